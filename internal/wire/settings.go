@@ -1,0 +1,28 @@
+package wire
+
+// ClusterSettings are fixed by `shredstore init` and known to every node.
+type ClusterSettings struct {
+	ClusterID ClusterID `json:"cluster_id"`
+	// Region is the SigV4 region that gateways report.
+	Region string `json:"region"`
+	// KeyNodes are the key nodes that create the cluster. Later members are
+	// known only to the key service.
+	KeyNodes []NamedAddress `json:"key_nodes"`
+	// PartitionCount is the number of storage Raft groups.
+	PartitionCount int `json:"partition_count"`
+	// InitialStorageNodes is how many storage nodes must register before the
+	// partitions are first placed.
+	InitialStorageNodes int `json:"initial_storage_nodes"`
+	// BackupRepository is a directory or an s3:// URL that receives data
+	// backups and the key archive. Empty disables both.
+	BackupRepository string `json:"backup_repository,omitempty"`
+}
+
+// NamedAddress is a node's name and the host:port at which peers reach it.
+type NamedAddress struct {
+	Name    string `json:"name"`
+	Address string `json:"address"`
+}
+
+// ID returns the node's ID.
+func (n NamedAddress) ID() NodeID { return NewNodeID(n.Name) }
