@@ -1,0 +1,52 @@
+package client
+
+import (
+	"context"
+	"net/http"
+)
+
+// AccessKey is a SigV4 credential. It answers POST access-keys.
+type AccessKey struct {
+	ID string `json:"id"`
+	// Secret is returned once, at creation.
+	Secret      string `json:"secret,omitempty"`
+	Description string `json:"description,omitempty"`
+	// Permissions holds any of read, write, erase, audit and admin. None implies another.
+	Permissions []string `json:"permissions"`
+	// DailyErasureQuota bounds new erasures per day. Zero means no quota.
+	DailyErasureQuota uint64 `json:"daily_erasure_quota"`
+}
+
+// CreateAccessKeyRequest is the body of POST access-keys.
+type CreateAccessKeyRequest struct {
+	Description string   `json:"description,omitempty"`
+	Permissions []string `json:"permissions"`
+	// DailyErasureQuota is 100,000 if nil. Zero means no quota.
+	DailyErasureQuota *uint64 `json:"daily_erasure_quota,omitempty"`
+}
+
+// AccessKeysResponse answers GET access-keys.
+type AccessKeysResponse struct {
+	AccessKeys []AccessKey `json:"access_keys"`
+}
+
+// CreateAccessKey returns a new, durable credential with its secret. If the
+// error wraps ErrUnavailable the key may exist; ListAccessKeys shows it.
+func (c *Client) CreateAccessKey(ctx context.Context, request CreateAccessKeyRequest) (AccessKey, error) {
+	var key AccessKey
+	err := c.Call(ctx, Request{Method: http.MethodPost, Path: "access-keys", Body: request, AtMostOnce: true}, &key)
+	return key, err
+}
+
+// ListAccessKeys returns every valid credential, without secrets.
+func (c *Client) ListAccessKeys(ctx context.Context) ([]AccessKey, error) {
+	var response AccessKeysResponse
+	err := c.Call(ctx, Request{Method: http.MethodGet, Path: "access-keys"}, &response)
+	return response.AccessKeys, err
+}
+
+// RevokeAccessKey durably revokes the credential accessKeyID (DELETE
+// access-keys/ID). The error wraps ErrNotFound if no such key is valid.
+func (c *Client) RevokeAccessKey(ctx context.Context, accessKeyID string) error {
+	return c.Call(ctx, Request{Method: http.MethodDelete, Path: "access-keys/" + accessKeyID}, nil)
+}

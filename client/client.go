@@ -1,0 +1,182 @@
+// Package client calls Shredstore's user, erasure and administration API. It
+// signs requests with SigV4, fails over between gateways and retries while the
+// cluster is unavailable. Use any S3 SDK for objects, and package receipt to
+// verify receipts.
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/url"
+	"sync/atomic"
+	"time"
+)
+
+// PathPrefix precedes the path of every route.
+const PathPrefix = "/_shredstore/v1/"
+
+const (
+	defaultAttemptTimeout = 15 * time.Second
+	defaultRetryTimeout   = 30 * time.Second
+	dialTimeout           = 3 * time.Second
+	idleConnectionTimeout = 30 * time.Second
+	maxIdleConnections    = 256
+	minBackoff            = 25 * time.Millisecond
+	maxBackoffDoublings   = 6
+	maxResponseBytes      = 512 << 20
+)
+
+// Client is a connection pool to the gateways of one cluster. It is safe for
+// concurrent use.
+type Client struct {
+	config    Config
+	endpoints []url.URL
+	// preferredIndex is the endpoint that answered last.
+	preferredIndex atomic.Int64
+}
+
+// New returns a client. It does not contact the cluster.
+func New(config Config) (*Client, error) {
+	endpoints, err := config.ParseEndpoints()
+	if err != nil {
+		return nil, err
+	}
+	if config.AccessKeyID == "" || config.SecretAccessKey == "" {
+		return nil, errors.New("AccessKeyID and SecretAccessKey must be set")
+	}
+	config.Region = cmp.Or(config.Region, DefaultRegion)
+	config.AttemptTimeout = cmp.Or(config.AttemptTimeout, defaultAttemptTimeout)
+	config.RetryTimeout = cmp.Or(config.RetryTimeout, defaultRetryTimeout)
+	if config.HTTPClient == nil {
+		config.HTTPClient = &http.Client{
+			Transport: &http.Transport{
+				Proxy:               http.ProxyFromEnvironment,
+				DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
+				TLSClientConfig:     config.TLS,
+				MaxIdleConnsPerHost: maxIdleConnections,
+				IdleConnTimeout:     idleConnectionTimeout,
+			},
+			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+		}
+	}
+	client := &Client{config: config, endpoints: endpoints}
+	client.preferredIndex.Store(int64(rand.IntN(len(endpoints))))
+	return client, nil
+}
+
+// Close releases idle connections.
+func (c *Client) Close() { c.config.HTTPClient.CloseIdleConnections() }
+
+// Request describes one call of a JSON route.
+type Request struct {
+	Method string
+	// Path is unescaped and relative to PathPrefix, such as "erasures/halina".
+	Path  string
+	Query url.Values
+	// Body is encoded as JSON unless it is nil.
+	Body any
+	// Wait extends Config.AttemptTimeout for a route that takes long by design.
+	Wait time.Duration
+	// AtMostOnce marks a request that is not idempotent. It is repeated only
+	// if no connection was established.
+	AtMostOnce bool
+}
+
+// Call sends request and decodes a 2xx answer into response, unless that is
+// nil. While the cluster is unavailable it tries every endpoint in rounds, with
+// backoff, until Config.RetryTimeout; the error then wraps ErrUnavailable and
+// the outcome is unknown. Any other error response is returned as an *Error.
+func (c *Client) Call(ctx context.Context, request Request, response any) error {
+	var requestBody []byte
+	if request.Body != nil {
+		var err error
+		if requestBody, err = json.Marshal(request.Body); err != nil {
+			return fmt.Errorf("encode request body: %w", err)
+		}
+	}
+	responseBody, err := c.sendWithRetries(ctx, request, requestBody)
+	if err != nil || response == nil {
+		return err
+	}
+	if err := json.Unmarshal(responseBody, response); err != nil {
+		return fmt.Errorf("decode response body: %w", err)
+	}
+	return nil
+}
+
+func (c *Client) sendWithRetries(ctx context.Context, request Request, requestBody []byte) ([]byte, error) {
+	deadline := time.Now().Add(c.config.RetryTimeout)
+	firstIndex := int(c.preferredIndex.Load())
+	for attempt := 0; ; attempt++ {
+		endpointIndex := (firstIndex + attempt) % len(c.endpoints)
+		responseBody, err := c.sendOnce(ctx, c.endpoints[endpointIndex], request, requestBody)
+		switch {
+		case !isUnavailable(err):
+			c.preferredIndex.Store(int64(endpointIndex))
+			return responseBody, err
+		case ctx.Err() != nil:
+			return nil, ctx.Err()
+		}
+		c.preferredIndex.CompareAndSwap(int64(endpointIndex), int64((endpointIndex+1)%len(c.endpoints)))
+		if request.AtMostOnce && !isDialError(err) {
+			return nil, err
+		}
+		if isRoundComplete := (attempt+1)%len(c.endpoints) == 0; !isRoundComplete {
+			continue
+		}
+		if time.Now().After(deadline) {
+			return nil, err
+		}
+		if waitErr := waitBackoff(ctx, attempt/len(c.endpoints)); waitErr != nil {
+			return nil, fmt.Errorf("%w after %w", waitErr, err)
+		}
+	}
+}
+
+func (c *Client) sendOnce(ctx context.Context, target url.URL, request Request, requestBody []byte) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, c.config.AttemptTimeout+request.Wait)
+	defer cancel()
+	target.Path, target.RawQuery = PathPrefix+request.Path, request.Query.Encode()
+	httpRequest, err := http.NewRequestWithContext(ctx, request.Method, target.String(), bytes.NewReader(requestBody))
+	if err != nil {
+		return nil, err
+	}
+	if requestBody != nil {
+		httpRequest.Header.Set("Content-Type", "application/json")
+	}
+	//SIGN
+	httpResponse, err := c.config.HTTPClient.Do(httpRequest)
+	if err != nil {
+		return nil, classifyTransportError(err)
+	}
+	defer httpResponse.Body.Close()
+	responseBody, err := io.ReadAll(io.LimitReader(httpResponse.Body, maxResponseBytes+1))
+	switch {
+	case err != nil:
+		return nil, classifyTransportError(err)
+	case len(responseBody) > maxResponseBytes:
+		return nil, fmt.Errorf("response body exceeds %d bytes", maxResponseBytes)
+	case httpResponse.StatusCode/100 != 2:
+		return nil, decodeError(httpResponse.StatusCode, responseBody)
+	}
+	return responseBody, nil
+}
+
+// waitBackoff sleeps for a random time that doubles with attempt, or until ctx ends.
+func waitBackoff(ctx context.Context, attempt int) error {
+	backoff := minBackoff << min(attempt, maxBackoffDoublings)
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(backoff/2 + rand.N(backoff/2)):
+		return nil
+	}
+}

@@ -1,0 +1,161 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/url"
+	"time"
+)
+
+const (
+	// MaxBatchReceipts is the number of users that one POST receipts request may name.
+	MaxBatchReceipts = 1000
+
+	receiptPollWait = 10 * time.Second
+)
+
+// ErasureState is the progress of a user's erasure.
+type ErasureState string
+
+// The states of an erasure.
+const (
+	// ErasurePending means that the request is durable and has no receipt yet.
+	ErasurePending ErasureState = "pending"
+	// ErasureComplete means that the receipt has been issued.
+	ErasureComplete ErasureState = "complete"
+	// ErasureNotRequested appears only in the answer to POST receipts.
+	ErasureNotRequested ErasureState = "not_requested"
+)
+
+// Erasure is an accepted erasure request.
+type Erasure struct {
+	User  string       `json:"user"`
+	State ErasureState `json:"state"`
+	// Existed is false if the user had never been created.
+	Existed bool `json:"existed"`
+}
+
+// ErasuresResponse answers POST erasures, in request order.
+type ErasuresResponse struct {
+	Erasures []Erasure `json:"erasures"`
+}
+
+// ErasureStatus answers GET erasures/USER.
+type ErasureStatus struct {
+	User  string       `json:"user"`
+	State ErasureState `json:"state"`
+	// Receipt is the input of package receipt. It is set once State is ErasureComplete.
+	Receipt json.RawMessage `json:"receipt,omitempty"`
+}
+
+// ReceiptsRequest is the body of POST receipts[?wait=30s]. The gateway answers
+// when no named erasure is pending, or after wait.
+type ReceiptsRequest struct {
+	Users []string `json:"users"`
+	// StatesOnly omits the receipts from the response.
+	StatesOnly bool `json:"states_only,omitempty"`
+}
+
+// ReceiptsResponse answers POST receipts, in request order.
+type ReceiptsResponse struct {
+	Erasures []ErasureStatus `json:"erasures"`
+}
+
+func (e Erasure) getUserID() string       { return e.User }
+func (s ErasureStatus) getUserID() string { return s.User }
+
+// RequestErasures irreversibly requests the erasure of the users, and returns
+// one result for each in the order of userIDs. A returned request is durable
+// and will get a receipt. With an error it returns the results of the batches
+// that succeeded; the outcome of the next batch is unknown. Retries are idempotent.
+func (c *Client) RequestErasures(ctx context.Context, userIDs ...string) ([]Erasure, error) {
+	return callInBatches(userIDs, MaxBatchUsers, func(batch []string) ([]Erasure, error) {
+		var response ErasuresResponse
+		err := c.Call(ctx, Request{Method: http.MethodPost, Path: "erasures", Body: UsersRequest{Users: batch}}, &response)
+		return response.Erasures, err
+	})
+}
+
+// GetErasure returns the state of the erasure of userID, waiting at most wait
+// for its receipt. The error wraps ErrNotFound if it was never requested.
+func (c *Client) GetErasure(ctx context.Context, userID string, wait time.Duration) (ErasureStatus, error) {
+	var status ErasureStatus
+	if err := ValidateUserID(userID); err != nil {
+		return status, err
+	}
+	err := c.Call(ctx, Request{Method: http.MethodGet, Path: "erasures/" + userID, Query: encodeWait(wait), Wait: wait}, &status)
+	return status, err
+}
+
+// GetErasures returns the state of each erasure in the order of request.Users.
+// Each batch of MaxBatchReceipts users waits at most wait for all its receipts.
+func (c *Client) GetErasures(ctx context.Context, request ReceiptsRequest, wait time.Duration) ([]ErasureStatus, error) {
+	return callInBatches(request.Users, MaxBatchReceipts, func(batch []string) ([]ErasureStatus, error) {
+		var response ReceiptsResponse
+		body := ReceiptsRequest{Users: batch, StatesOnly: request.StatesOnly}
+		err := c.Call(ctx, Request{Method: http.MethodPost, Path: "receipts", Query: encodeWait(wait), Body: body, Wait: wait}, &response)
+		return response.Erasures, err
+	})
+}
+
+// WaitForErasures returns once every erasure in request.Users is complete. It
+// keeps polling through outages until ctx ends. The error wraps ErrNotFound if
+// one of the erasures was never requested.
+func (c *Client) WaitForErasures(ctx context.Context, request ReceiptsRequest) ([]ErasureStatus, error) {
+	return callInBatches(request.Users, MaxBatchReceipts, func(batch []string) ([]ErasureStatus, error) {
+		for attempt := 0; ; attempt++ {
+			statuses, err := c.GetErasures(ctx, ReceiptsRequest{Users: batch, StatesOnly: request.StatesOnly}, receiptPollWait)
+			if err == nil {
+				err = checkComplete(statuses)
+			}
+			if !isUnavailable(err) {
+				return statuses, err
+			}
+			if err := waitBackoff(ctx, attempt); err != nil {
+				return nil, err
+			}
+		}
+	})
+}
+
+// WaitForReceipt is WaitForErasures for one user. It does not verify the
+// receipt; use package receipt with a trust file obtained out of band.
+func (c *Client) WaitForReceipt(ctx context.Context, userID string) (json.RawMessage, error) {
+	statuses, err := c.WaitForErasures(ctx, ReceiptsRequest{Users: []string{userID}})
+	if err != nil {
+		return nil, err
+	}
+	return statuses[0].Receipt, nil
+}
+
+// GetTrust returns the cluster's trust file. An auditor must use the copy saved
+// at cluster creation instead, because the cluster is the party being audited.
+func (c *Client) GetTrust(ctx context.Context) (json.RawMessage, error) {
+	var trust json.RawMessage
+	err := c.Call(ctx, Request{Method: http.MethodGet, Path: "trust"}, &trust)
+	return trust, err
+}
+
+// checkComplete returns ErrUnavailable while an erasure is pending.
+func checkComplete(statuses []ErasureStatus) error {
+	var err error
+	for _, status := range statuses {
+		switch status.State {
+		case ErasureComplete:
+		case ErasurePending:
+			err = ErrUnavailable
+		default:
+			return fmt.Errorf("erasure of user %q has state %q: %w", status.User, status.State, ErrNotFound)
+		}
+	}
+	return err
+}
+
+func encodeWait(wait time.Duration) url.Values {
+	if wait <= 0 {
+		return nil
+	}
+	return url.Values{"wait": {fmt.Sprintf("%dms", wait.Milliseconds())}}
+}

@@ -1,0 +1,84 @@
+package client
+
+import (
+	"crypto/tls"
+	"encoding/json"
+	"encoding/xml"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+)
+
+// Error classes, for errors.Is.
+var (
+	// ErrUnavailable means overload, no quorum or no answer. The outcome is unknown.
+	ErrUnavailable = errors.New("cluster unavailable")
+	// ErrInvalid means that the request was malformed. Nothing changed.
+	ErrInvalid = errors.New("invalid request")
+	// ErrDenied means that the credential is wrong or lacks a permission.
+	ErrDenied = errors.New("access denied")
+	// ErrNotFound means that the named item does not exist.
+	ErrNotFound = errors.New("not found")
+	// ErrConflict means that the cluster's state forbids the request.
+	ErrConflict = errors.New("conflict")
+	// ErrErased means that the user's erasure has been requested.
+	ErrErased = errors.New("user erased")
+	// ErrQuota means that the access key's daily erasure quota is exhausted.
+	ErrQuota = errors.New("quota exceeded")
+)
+
+var errorClassByStatus = map[int]error{
+	http.StatusBadRequest:         ErrInvalid,
+	http.StatusForbidden:          ErrDenied,
+	http.StatusNotFound:           ErrNotFound,
+	http.StatusConflict:           ErrConflict,
+	http.StatusPreconditionFailed: ErrConflict,
+	http.StatusGone:               ErrErased,
+	http.StatusTooManyRequests:    ErrQuota,
+	http.StatusBadGateway:         ErrUnavailable,
+	http.StatusServiceUnavailable: ErrUnavailable,
+	http.StatusGatewayTimeout:     ErrUnavailable,
+}
+
+// Error is an error response from a gateway. It wraps the class of its status code.
+type Error struct {
+	StatusCode int    `json:"-" xml:"-"`
+	Code       string `json:"code" xml:"Code"`
+	Message    string `json:"message" xml:"Message"`
+}
+
+func (e *Error) Error() string {
+	if e.Message == "" {
+		return fmt.Sprintf("HTTP %d %s", e.StatusCode, http.StatusText(e.StatusCode))
+	}
+	return fmt.Sprintf("%s (HTTP %d %s)", e.Message, e.StatusCode, e.Code)
+}
+
+func (e *Error) Unwrap() error { return errorClassByStatus[e.StatusCode] }
+
+// decodeError accepts the JSON of an admin route and the XML of S3. Any other
+// body, such as a proxy's, leaves only the status code.
+func decodeError(statusCode int, body []byte) *Error {
+	decoded := &Error{StatusCode: statusCode}
+	if json.Unmarshal(body, decoded) != nil && xml.Unmarshal(body, decoded) != nil {
+		return &Error{StatusCode: statusCode}
+	}
+	return decoded
+}
+
+func isUnavailable(err error) bool { return errors.Is(err, ErrUnavailable) }
+
+// classifyTransportError marks err as ErrUnavailable unless it is a
+// configuration error that no retry can fix.
+func classifyTransportError(err error) error {
+	if _, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err); isUntrusted || errors.Is(err, http.ErrSchemeMismatch) {
+		return err
+	}
+	return fmt.Errorf("%w: %w", ErrUnavailable, err)
+}
+
+func isDialError(err error) bool {
+	operationErr, ok := errors.AsType[*net.OpError](err)
+	return ok && operationErr.Op == "dial"
+}

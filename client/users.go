@@ -1,0 +1,105 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+)
+
+const (
+	// MaxUserIDBytes is the length limit of a user ID.
+	MaxUserIDBytes = 63
+	// MaxBatchUsers is the number of users that one creation or erasure request may name.
+	MaxBatchUsers = 10_000
+)
+
+// UserState is the outcome of a request to create a user.
+type UserState string
+
+// The outcomes of CreateUsers.
+const (
+	UserCreated UserState = "created"
+	UserExists  UserState = "exists"
+	// UserErased means that the ID has a tombstone and can never be created.
+	UserErased UserState = "erased"
+)
+
+// UsersRequest is the body of POST users and POST erasures.
+type UsersRequest struct {
+	Users []string `json:"users"`
+}
+
+// User is the outcome of creating one user.
+type User struct {
+	User  string    `json:"user"`
+	State UserState `json:"state"`
+}
+
+// UsersResponse answers POST users, in request order.
+type UsersResponse struct {
+	Users []User `json:"users"`
+}
+
+// ValidateUserID returns an error that wraps ErrInvalid unless userID has 1 to
+// 63 characters of a-z 0-9 . _ - and starts with a letter or digit. The error
+// does not contain userID.
+func ValidateUserID(userID string) error {
+	for index, character := range userID {
+		isAlphanumeric := 'a' <= character && character <= 'z' || '0' <= character && character <= '9'
+		switch {
+		case isAlphanumeric:
+		case character != '.' && character != '_' && character != '-':
+			return invalidUserIDError(fmt.Sprintf("contains %q; only a-z 0-9 . _ - are allowed", character))
+		case index == 0:
+			return invalidUserIDError(fmt.Sprintf("starts with %q; expected a letter or digit", character))
+		}
+	}
+	if userID == "" || len(userID) > MaxUserIDBytes {
+		return invalidUserIDError(fmt.Sprintf("has %d characters; expected 1 to %d", len(userID), MaxUserIDBytes))
+	}
+	return nil
+}
+
+type invalidUserIDError string
+
+func (e invalidUserIDError) Error() string { return "user ID " + string(e) }
+func (e invalidUserIDError) Unwrap() error { return ErrInvalid }
+
+// CreateUsers creates the users and returns their states in the order of
+// userIDs. A returned user's key is durable. The call is idempotent; after an
+// internal retry a new user may be reported as UserExists. With an error it
+// returns the results of the batches that succeeded.
+func (c *Client) CreateUsers(ctx context.Context, userIDs ...string) ([]User, error) {
+	return callInBatches(userIDs, MaxBatchUsers, func(batch []string) ([]User, error) {
+		var response UsersResponse
+		err := c.Call(ctx, Request{Method: http.MethodPost, Path: "users", Body: UsersRequest{Users: batch}}, &response)
+		return response.Users, err
+	})
+}
+
+func (u User) getUserID() string { return u.User }
+
+type userResult interface{ getUserID() string }
+
+// callInBatches validates all userIDs, then passes them to call in batches of
+// batchSize, and checks that each result belongs to the user at its index.
+func callInBatches[Result userResult](userIDs []string, batchSize int, call func([]string) ([]Result, error)) ([]Result, error) {
+	for index, userID := range userIDs {
+		if err := ValidateUserID(userID); err != nil {
+			return nil, fmt.Errorf("userIDs[%d]: %w", index, err)
+		}
+	}
+	results := make([]Result, 0, len(userIDs))
+	for batch := range slices.Chunk(userIDs, batchSize) {
+		batchResults, err := call(batch)
+		if err != nil {
+			return results, err
+		}
+		if !slices.EqualFunc(batch, batchResults, func(userID string, result Result) bool { return userID == result.getUserID() }) {
+			return results, fmt.Errorf("the %d results of the response do not match the %d requested users", len(batchResults), len(batch))
+		}
+		results = append(results, batchResults...)
+	}
+	return results, nil
+}
