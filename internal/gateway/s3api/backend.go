@@ -1,0 +1,126 @@
+package s3api
+
+import (
+	"context"
+	"io"
+
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+// Backend stores what the S3 API reads and writes. The server has
+// authenticated, authorized and validated each call, and itself implements
+// conditional reads, ranges, copies, DeleteObjects, ETags and checksums.
+//
+// Methods are called concurrently. A method may retain the strings and slices
+// that it receives, but not ctx or a Body: both are reused by a later request.
+// ctx has no deadline; it is canceled once the request has transferred no body
+// byte for Limits.StallTimeout.
+//
+// An error that wraps an *Error is sent as that S3 error. Otherwise
+// wire.ErrErased gives 410, a transient or context error gives 503,
+// wire.ErrInvalid 400, wire.ErrDenied and wire.ErrQuota 403, wire.ErrNotFound
+// 404 and wire.ErrConflict 409. Any other error gives 500 and is logged, so its
+// text must hold no user data.
+type Backend interface {
+	// GetAccessKey returns the credential with the given ID, or an error that
+	// wraps wire.ErrNotFound. It is called for every request. The server does
+	// not modify the result.
+	GetAccessKey(ctx context.Context, id string) (*wire.AccessKey, error)
+
+	BucketBackend
+	ObjectBackend
+	UploadBackend
+}
+
+// BucketBackend manages buckets. Here and in the other interfaces, a method
+// given an unknown bucket returns ErrNoSuchBucket, and one given an erased
+// bucket returns wire.ErrErased.
+type BucketBackend interface {
+	// CreateBucket creates the user. It returns nil if the user exists.
+	CreateBucket(ctx context.Context, bucket string) error
+	// HeadBucket returns nil if the user exists.
+	HeadBucket(ctx context.Context, bucket string) error
+	// DeleteBucket requests erasure against the quota of accessKey, or returns
+	// ErrBucketNotEmpty.
+	DeleteBucket(ctx context.Context, bucket string, accessKey *wire.AccessKey) error
+	// ListBuckets returns one page of live users.
+	ListBuckets(ctx context.Context, query BucketQuery) (BucketListing, error)
+	// GetBucketConfig returns the configuration in effect, which includes the
+	// cluster-wide versioning default.
+	GetBucketConfig(ctx context.Context, bucket string) (BucketConfig, error)
+	// UpdateBucketConfig atomically applies update, which may be called again
+	// after a conflict. update replaces fields and never modifies a slice.
+	UpdateBucketConfig(ctx context.Context, bucket string, update func(*BucketConfig)) error
+}
+
+// ObjectBackend manages objects and their versions.
+type ObjectBackend interface {
+	// PutObject reads all of input.Body and then commits a new version. It
+	// returns an error of the body unchanged or wrapped, and commits nothing.
+	PutObject(ctx context.Context, input PutInput) (WriteResult, error)
+	// HeadObject describes a version, or returns ErrNoSuchKey or, if
+	// ref.VersionID is set, ErrNoSuchVersion. A delete marker is not an error:
+	// it is returned with DeleteMarker set.
+	HeadObject(ctx context.Context, ref ObjectRef) (ObjectInfo, error)
+	// GetObject is HeadObject plus access to the bytes of that same version.
+	// The Content is nil for a delete marker.
+	GetObject(ctx context.Context, ref ObjectRef) (ObjectInfo, Content, error)
+	// DeleteObject removes a version or adds a delete marker. Without a
+	// condition, a missing key or version is not an error.
+	DeleteObject(ctx context.Context, ref ObjectRef, condition Condition) (WriteResult, error)
+	// SetObjectTags replaces the tags of a version. It returns the errors of
+	// HeadObject, and ErrMethodNotAllowed for a delete marker.
+	SetObjectTags(ctx context.Context, ref ObjectRef, tags []Field) (WriteResult, error)
+	// ListObjects lists current versions other than delete markers, in byte
+	// order of their keys.
+	ListObjects(ctx context.Context, query ListQuery) (Listing[ObjectInfo], error)
+	// ListVersions lists all versions and delete markers, in byte order of
+	// their keys and newest first within a key.
+	ListVersions(ctx context.Context, query ListQuery) (Listing[ObjectInfo], error)
+}
+
+// UploadBackend manages multipart uploads. A method given an UploadRef that
+// does not name an open upload of that key returns ErrNoSuchUpload.
+type UploadBackend interface {
+	// CreateUpload stores upload, whose UploadID and Initiated it assigns, and
+	// returns the upload ID. Upload and version IDs are URL-safe ASCII.
+	CreateUpload(ctx context.Context, bucket string, upload UploadInfo) (uploadID string, err error)
+	// GetUpload returns what CreateUpload stored.
+	GetUpload(ctx context.Context, ref UploadRef) (UploadInfo, error)
+	// PutPart stores or replaces a part, with body.Digest(). It treats body as
+	// PutObject does.
+	PutPart(ctx context.Context, ref UploadRef, partNumber int, body Body) error
+	// ListParts returns all parts in ascending order of their numbers.
+	ListParts(ctx context.Context, ref UploadRef) ([]PartInfo, error)
+	// CompleteUpload calls input.Assemble, commits the resulting object with
+	// the upload's headers and tags, and removes the upload.
+	CompleteUpload(ctx context.Context, input CompleteInput) (WriteResult, error)
+	// AbortUpload removes the upload and its parts.
+	AbortUpload(ctx context.Context, ref UploadRef) error
+	// ListUploads lists open uploads by key and then by initiation time.
+	ListUploads(ctx context.Context, query ListQuery) (Listing[UploadInfo], error)
+}
+
+// Body is the payload of a write, free of chunk framing.
+//
+// The Read that would deliver the last byte first verifies the length, hashes,
+// signatures and checksums, and on failure returns no bytes and an error. So a
+// caller that has received Size bytes, as from io.ReadFull, holds a verified
+// payload. An empty payload is verified before the backend is called.
+type Body interface {
+	io.Reader
+	// Size returns the payload's length in bytes.
+	Size() int64
+	// Digest returns the ETag and checksum, once Size bytes have been read.
+	Digest() Digest
+}
+
+// Content gives access to the bytes of one object version. It holds no
+// resource until OpenRange is called, which happens at most once.
+type Content interface {
+	// OpenRange returns a reader of exactly length bytes from offset. The range
+	// is within the object and is not empty. The server uses the reader's
+	// io.WriterTo for large ranges if it has one, and always closes it. A read
+	// error after the response has started aborts the connection.
+	OpenRange(ctx context.Context, offset, length int64) (io.ReadCloser, error)
+}

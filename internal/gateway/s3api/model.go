@@ -1,0 +1,223 @@
+package s3api
+
+import (
+	"time"
+
+	"github.com/harbornote/shredstore/internal/gateway/sigv4"
+)
+
+// NullVersionID identifies a version written while versioning was off or
+// suspended.
+const NullVersionID = "null"
+
+// Field is a Name and a Value: a header or a tag.
+type Field = sigv4.Field
+
+// ObjectRef names a version. An empty VersionID selects the current one.
+type ObjectRef struct {
+	Bucket, Key, VersionID string
+}
+
+// UploadRef names a multipart upload.
+type UploadRef struct {
+	Bucket, Key, UploadID string
+}
+
+// Digest identifies the bytes of an object or part. A backend stores both
+// strings unchanged.
+type Digest struct {
+	// ETag has no quotes: hexadecimal MD5, with "-N" for an object of N parts.
+	ETag string
+	// Checksum is "ALGORITHM:value", or empty if the client sent none.
+	Checksum string
+}
+
+// ObjectInfo describes an object version. Listings need not set Headers, Tags
+// or PartSizes, and only listings need to set Key.
+type ObjectInfo struct {
+	Digest
+	Key string
+	// VersionID is empty or NullVersionID for the null version. The
+	// x-amz-version-id header is sent only if it is not empty.
+	VersionID    string
+	Size         int64
+	LastModified time.Time
+	DeleteMarker bool
+	// IsLatest is read only from the results of ListVersions.
+	IsLatest bool
+	// Headers holds content-type, x-amz-meta-* and the other stored headers.
+	Headers []Field
+	Tags    []Field
+	// PartSizes holds the size of each part of a multipart object.
+	PartSizes []int64
+}
+
+// Condition is the precondition of a write. The backend must decide it
+// atomically with the write.
+type Condition struct {
+	// IfAbsent requires that the key has no current object.
+	IfAbsent bool
+	// IfMatch, unless empty, requires a current object with this ETag, or with
+	// any ETag if it is "*".
+	IfMatch string
+}
+
+// IsZero reports whether the write is unconditional.
+func (c Condition) IsZero() bool { return c == Condition{} }
+
+// Check returns the S3 error for a write under c, given the ETag of the current
+// object. currentETag is empty if there is none or it is a delete marker.
+func (c Condition) Check(currentETag string) error {
+	switch {
+	case c.IfAbsent && currentETag != "":
+		return ErrPreconditionFailed
+	case c.IfMatch == "":
+		return nil
+	case currentETag == "":
+		return ErrNoSuchKey
+	case c.IfMatch != "*" && c.IfMatch != currentETag:
+		return ErrPreconditionFailed
+	}
+	return nil
+}
+
+// PutInput is the argument of PutObject.
+type PutInput struct {
+	Bucket, Key   string
+	Body          Body
+	Headers, Tags []Field
+	Condition     Condition
+}
+
+// WriteResult describes the version that a write created, changed or removed.
+type WriteResult struct {
+	// VersionID is empty if versioning has never been on for the bucket.
+	VersionID string
+	// DeleteMarker reports that DeleteObject added or removed a delete marker.
+	DeleteMarker bool
+	// LastModified is the time of the version that PutObject created.
+	LastModified time.Time
+}
+
+// UploadInfo describes an open multipart upload.
+type UploadInfo struct {
+	Key, UploadID string
+	Initiated     time.Time
+	Headers, Tags []Field
+	// ChecksumScheme is "ALGORITHM:TYPE" or empty. A backend stores it unchanged.
+	ChecksumScheme string
+}
+
+// PartInfo describes an uploaded part.
+type PartInfo struct {
+	Digest
+	Number       int
+	Size         int64
+	LastModified time.Time
+}
+
+// CompleteInput is the argument of CompleteUpload.
+type CompleteInput struct {
+	UploadRef
+	Condition Condition
+	// Assemble checks the client's part list against the stored parts, given in
+	// ascending order, and describes the object. It may be called again after a
+	// conflict. Its error must be returned.
+	Assemble func(upload UploadInfo, stored []PartInfo) (Assembly, error)
+}
+
+// Assembly is the object that a multipart upload becomes.
+type Assembly struct {
+	Digest
+	Size int64
+	// Parts are the stored parts that make up the object, in order.
+	Parts []PartInfo
+}
+
+// ListQuery selects one page of objects, versions or uploads.
+type ListQuery struct {
+	Bucket, Prefix, Delimiter string
+	// AfterKey excludes every key and common prefix that is not greater.
+	AfterKey string
+	// AfterID, a version or upload ID, includes the entries of AfterKey that
+	// follow that one.
+	AfterID string
+	// MaxCount, from 1 to 1000, bounds entries plus common prefixes.
+	MaxCount int
+}
+
+// Listing is one page of objects, versions or uploads.
+type Listing[Entry any] struct {
+	Entries        []Entry
+	CommonPrefixes []string
+	// Truncated reports that more entries or common prefixes follow. The server
+	// derives the next query from the last of either.
+	Truncated bool
+}
+
+// BucketQuery selects one page of buckets.
+type BucketQuery struct {
+	Prefix string
+	// Token is the NextToken of the previous page, as sent by the client.
+	Token string
+	// MaxCount is from 1 to 10000. A page may hold fewer.
+	MaxCount int
+}
+
+// BucketListing is one page of buckets, in any order.
+type BucketListing struct {
+	Buckets []BucketInfo
+	// NextToken is printable ASCII, and empty on the last page.
+	NextToken string
+}
+
+// BucketInfo describes a bucket.
+type BucketInfo struct {
+	Name string
+	// Created may be zero if it is unknown.
+	Created time.Time
+}
+
+// VersioningStatus is the versioning state of a bucket.
+type VersioningStatus string
+
+// The versioning states. A bucket never returns to VersioningOff.
+const (
+	VersioningOff       VersioningStatus = ""
+	VersioningEnabled   VersioningStatus = "Enabled"
+	VersioningSuspended VersioningStatus = "Suspended"
+)
+
+// BucketConfig is the configuration of a bucket. Its JSON form is stable, for
+// storage. The backend acts on Versioning and Lifecycle, and only stores the
+// other fields.
+type BucketConfig struct {
+	Versioning VersioningStatus `json:"versioning,omitempty"`
+	Lifecycle  []LifecycleRule  `json:"lifecycle,omitempty"`
+	CORS       []CORSRule       `json:"cors,omitempty"`
+	Tags       []Field          `json:"tags,omitempty"`
+}
+
+// LifecycleRule expires noncurrent versions and abandoned uploads of the keys
+// that start with Prefix.
+type LifecycleRule struct {
+	ID      string `json:"id,omitempty"`
+	Enabled bool   `json:"enabled"`
+	Prefix  string `json:"prefix,omitempty"`
+	// NoncurrentDays, unless zero, expires a version that long after it was
+	// superseded, except for the NewerNoncurrentVersions newest such versions.
+	NoncurrentDays          int `json:"noncurrent_days,omitempty"`
+	NewerNoncurrentVersions int `json:"newer_noncurrent_versions,omitempty"`
+	// AbortUploadDays, unless zero, aborts an upload that long after it began.
+	AbortUploadDays int `json:"abort_upload_days,omitempty"`
+}
+
+// CORSRule allows cross-origin requests.
+type CORSRule struct {
+	ID             string   `json:"id,omitempty"              xml:"ID,omitempty"`
+	AllowedOrigins []string `json:"allowed_origins"           xml:"AllowedOrigin"`
+	AllowedMethods []string `json:"allowed_methods"           xml:"AllowedMethod"`
+	AllowedHeaders []string `json:"allowed_headers,omitempty" xml:"AllowedHeader"`
+	ExposeHeaders  []string `json:"expose_headers,omitempty"  xml:"ExposeHeader"`
+	MaxAgeSeconds  *int     `json:"max_age_seconds,omitempty" xml:"MaxAgeSeconds"`
+}
