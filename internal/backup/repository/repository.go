@@ -1,0 +1,67 @@
+// Package repository stores the immutable files of data backups and of the key
+// archive in a directory or in an S3 bucket.
+package repository
+
+import (
+	"context"
+	"fmt"
+	"io/fs"
+	"strings"
+
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+// File describes one stored file.
+type File struct {
+	Name      string
+	SizeBytes int64
+}
+
+// Repository is a set of files with slash-separated relative names. It is safe
+// for concurrent use, also by several processes. Every error names the file.
+type Repository interface {
+	// Put returns nil once the file is durable. Readers see all of content or
+	// none of it. An existing file of that name is replaced.
+	Put(ctx context.Context, name string, content []byte) error
+	// Get returns a file's content, or an error that wraps wire.ErrNotFound.
+	Get(ctx context.Context, name string) ([]byte, error)
+	// GetRange returns length bytes from offset. The error wraps
+	// wire.ErrCorrupt if the file ends before the range does.
+	GetRange(ctx context.Context, name string, offset int64, length int) ([]byte, error)
+	// List returns the files whose names start with prefix, sorted by name.
+	List(ctx context.Context, prefix string) ([]File, error)
+	// Delete removes a file. A missing file is not an error.
+	Delete(ctx context.Context, name string) error
+}
+
+// Open returns the repository at location, without performing I/O. A location
+// is a directory, which the first Put creates, or a URL of the form
+// s3://BUCKET[/PREFIX]?endpoint=URL[&region=REGION].
+func Open(location string) (Repository, error) {
+	switch {
+	case location == "":
+		return nil, fmt.Errorf("no backup repository is configured: %w", wire.ErrInvalid)
+	case IsDirectory(location):
+		return newDirectory(location), nil
+	default:
+		return openBucket(location)
+	}
+}
+
+// IsDirectory reports whether location is a path and not a URL.
+func IsDirectory(location string) bool { return !strings.Contains(location, "://") }
+
+func validateName(name string) error {
+	if !fs.ValidPath(name) || name == "." {
+		return fmt.Errorf("repository file name %q is not a clean relative path: %w", name, wire.ErrInvalid)
+	}
+	return nil
+}
+
+func newMissingFileError(name string) error {
+	return fmt.Errorf("repository file %s is missing: %w", name, wire.ErrNotFound)
+}
+
+func newTruncatedFileError(name string, offset int64, length int) error {
+	return fmt.Errorf("repository file %s ends before offset %d: %w", name, offset+int64(length), wire.ErrCorrupt)
+}
