@@ -1,0 +1,82 @@
+package multiraft
+
+import (
+	"context"
+	"io"
+
+	"github.com/harbornote/shredstore/internal/wal"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+// Entry is a committed log entry that is also synced on this node.
+type Entry struct {
+	Index uint64
+	Term  uint64
+	// Data is the proposed command. It is empty in Raft's own entries, which
+	// only advance the applied index. It must not be modified. It may be
+	// retained, but it shares its allocation with other entries.
+	Data []byte
+	// Location addresses Data in this node's log.
+	Location wal.Location
+	// IsLocal means that a Proposal on this node waits for the entry.
+	IsLocal bool
+	// Context is that Proposal's Context.
+	Context any
+	// Result is set by Apply and passed to that Proposal's Done.
+	Result any
+}
+
+// Leadership is a replica's view of who leads its group.
+type Leadership struct {
+	Term uint64
+	// Leader is zero while no leader is known.
+	Leader wire.NodeID
+	// IsLeader means that this replica leads and has applied every entry of
+	// earlier terms. Only ReadIndex proves that it still does.
+	IsLeader bool
+}
+
+// StateMachine is the replicated state of one group.
+//
+// Apply, OpenSnapshot and ObserveLeadership run on the group's worker, one at
+// a time; they may call the Group's non-blocking methods. Apply and
+// OpenSnapshot never overlap with RestoreSnapshot. GetDurableIndex and
+// RequestFlush may be called at any time and must not block.
+type StateMachine interface {
+	// Apply applies consecutive entries, starting after the durable index that
+	// the state machine reported at StartGroup or after a restored snapshot.
+	// The first index of a new group is 2. Apply need not sync anything and
+	// must not retain the slice. An error fails the host.
+	Apply(entries []Entry) error
+	// GetDurableIndex returns the applied index, empty entries included, that
+	// would survive a crash, or 0. The log is truncated no further.
+	GetDurableIndex() uint64
+	// RequestFlush asks that the durable index soon reach the applied index.
+	// It is repeated until then, for many groups at once.
+	RequestFlush()
+	// OpenSnapshot quickly captures the state as of the last applied entry.
+	OpenSnapshot() (Snapshot, error)
+	// RestoreSnapshot replaces all state with the output of Snapshot.Write and
+	// returns once the durable index equals index. The reader returns io.EOF
+	// only after a complete stream. The restore need not be atomic: after an
+	// error or a crash, nothing is applied until another restore has succeeded.
+	RestoreSnapshot(ctx context.Context, index uint64, reader io.Reader) error
+	// ObserveLeadership reports each change of leadership.
+	ObserveLeadership(leadership Leadership)
+}
+
+// Snapshot is a point-in-time view of a state machine.
+type Snapshot interface {
+	// Write streams the state. It runs on its own goroutine, concurrently with
+	// Apply. The writer is buffered and rate-limited.
+	Write(ctx context.Context, writer io.Writer) error
+	// Close releases the view.
+	Close()
+}
+
+// PromotionGate is an optional extension of StateMachine.
+type PromotionGate interface {
+	// IsReadyToVote is polled on a learner's worker and must not block. The
+	// leader promotes the learner only after it has returned true.
+	IsReadyToVote() bool
+}

@@ -1,0 +1,75 @@
+package wal
+
+import (
+	"fmt"
+	"hash/crc32"
+
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+var checksumTable = crc32.MakeTable(crc32.Castagnoli)
+
+func computeChecksum(data []byte) uint32 { return crc32.Checksum(data, checksumTable) }
+
+// SegmentID numbers the segments of one log from 1. An ID is never reused.
+type SegmentID uint32
+
+// Location addresses bytes in this node's log. It differs between replicas. It
+// carries the checksum of those bytes, so every read is verified.
+type Location struct {
+	Segment  SegmentID
+	Offset   uint32
+	Length   uint32
+	Checksum uint32
+}
+
+// Slice returns the location of data[offset:offset+length], where data holds
+// the bytes that l addresses.
+func (l Location) Slice(data []byte, offset, length int) Location {
+	return Location{
+		Segment:  l.Segment,
+		Offset:   l.Offset + uint32(offset),
+		Length:   uint32(length),
+		Checksum: computeChecksum(data[offset : offset+length]),
+	}
+}
+
+// Append encodes l in at most 19 bytes.
+func (l Location) Append(buffer []byte) []byte {
+	buffer = wire.AppendUvarint(buffer, uint64(l.Segment))
+	buffer = wire.AppendUvarint(buffer, uint64(l.Offset))
+	buffer = wire.AppendUvarint(buffer, uint64(l.Length))
+	return wire.AppendUint32(buffer, l.Checksum)
+}
+
+// DecodeLocation decodes the output of Location.Append.
+func DecodeLocation(decoder *wire.Decoder) Location {
+	return Location{
+		Segment:  SegmentID(decoder.Uvarint()),
+		Offset:   uint32(decoder.Uvarint()),
+		Length:   uint32(decoder.Uvarint()),
+		Checksum: decoder.Uint32(),
+	}
+}
+
+func (l Location) verifyChecksum(data []byte) error {
+	if computeChecksum(data) != l.Checksum {
+		return fmt.Errorf("log segment %d: checksum mismatch in %d bytes at offset %d: %w",
+			l.Segment, l.Length, l.Offset, wire.ErrCorrupt)
+	}
+	return nil
+}
+
+// Position is how far a log has advanced. Witnesses record it to detect a disk
+// that went back in time.
+type Position struct {
+	// BootCount is the number of times that the log was opened.
+	BootCount uint64 `json:"boot_count"`
+	// Sequence is the number of batches synced over all boots.
+	Sequence uint64 `json:"sequence"`
+}
+
+// IsBehind reports whether p lacks something that witnessed had.
+func (p Position) IsBehind(witnessed Position) bool {
+	return p.BootCount < witnessed.BootCount || p.Sequence < witnessed.Sequence
+}
