@@ -6,7 +6,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/harbornote/shredstore/internal/transport"
 	"github.com/harbornote/shredstore/internal/wire"
 )
 
@@ -15,7 +14,7 @@ type Config struct {
 	// Directory holds the log and nothing else. It is created if missing.
 	Directory string
 	// Endpoint carries the host's messages. It serves one open host at a time.
-	Endpoint *transport.Endpoint
+	Endpoint any
 	Logger   *slog.Logger
 	Metrics  prometheus.Registerer
 	// StoresValues means that state machines keep Entry.Location, and free

@@ -18,6 +18,9 @@ type Entry struct {
 	Data []byte
 	// Location addresses Data in this node's log.
 	Location wal.Location
+	// Voters is the voter set as of this entry, in ascending order. It is the
+	// same on every replica and in every replay, and must not be modified.
+	Voters []wire.ReplicaID
 	// IsLocal means that a Proposal on this node waits for the entry.
 	IsLocal bool
 	// Context is that Proposal's Context.
@@ -54,8 +57,10 @@ type StateMachine interface {
 	// RequestFlush asks that the durable index soon reach the applied index.
 	// It is repeated until then, for many groups at once.
 	RequestFlush()
-	// OpenSnapshot quickly captures the state as of the last applied entry.
-	OpenSnapshot() (Snapshot, error)
+	// OpenSnapshot quickly captures the state as of an index between the
+	// durable and the applied index. If that precedes the latest membership
+	// change, the host closes the snapshot, calls RequestFlush and retries.
+	OpenSnapshot() (snapshot Snapshot, index uint64, err error)
 	// RestoreSnapshot replaces all state with the output of Snapshot.Write and
 	// returns once the durable index equals index. The reader returns io.EOF
 	// only after a complete stream. The restore need not be atomic: after an
@@ -68,15 +73,19 @@ type StateMachine interface {
 // Snapshot is a point-in-time view of a state machine.
 type Snapshot interface {
 	// Write streams the state. It runs on its own goroutine, concurrently with
-	// Apply. The writer is buffered and rate-limited.
-	Write(ctx context.Context, writer io.Writer) error
+	// Apply. The writer is buffered and rate-limited. The receiver's state is
+	// intact as of sinceIndex (0 if it is empty, or after an interrupted
+	// restore), so Write may send only the later changes, or ignore sinceIndex.
+	Write(ctx context.Context, sinceIndex uint64, writer io.Writer) error
 	// Close releases the view.
 	Close()
 }
 
 // PromotionGate is an optional extension of StateMachine.
 type PromotionGate interface {
-	// IsReadyToVote is polled on a learner's worker and must not block. The
-	// leader promotes the learner only after it has returned true.
+	// IsReadyToVote is polled on every replica's worker while a membership
+	// change is pending, and must not block. A learner is promoted only after it
+	// has returned true; a voter is removed only after a majority of the
+	// remaining voters have returned true since they applied the last change.
 	IsReadyToVote() bool
 }

@@ -23,35 +23,6 @@ type Location struct {
 	Checksum uint32
 }
 
-// Slice returns the location of data[offset:offset+length], where data holds
-// the bytes that l addresses.
-func (l Location) Slice(data []byte, offset, length int) Location {
-	return Location{
-		Segment:  l.Segment,
-		Offset:   l.Offset + uint32(offset),
-		Length:   uint32(length),
-		Checksum: computeChecksum(data[offset : offset+length]),
-	}
-}
-
-// Append encodes l in at most 19 bytes.
-func (l Location) Append(buffer []byte) []byte {
-	buffer = wire.AppendUvarint(buffer, uint64(l.Segment))
-	buffer = wire.AppendUvarint(buffer, uint64(l.Offset))
-	buffer = wire.AppendUvarint(buffer, uint64(l.Length))
-	return wire.AppendUint32(buffer, l.Checksum)
-}
-
-// DecodeLocation decodes the output of Location.Append.
-func DecodeLocation(decoder *wire.Decoder) Location {
-	return Location{
-		Segment:  SegmentID(decoder.Uvarint()),
-		Offset:   uint32(decoder.Uvarint()),
-		Length:   uint32(decoder.Uvarint()),
-		Checksum: decoder.Uint32(),
-	}
-}
-
 func (l Location) verifyChecksum(data []byte) error {
 	if computeChecksum(data) != l.Checksum {
 		return fmt.Errorf("log segment %d: checksum mismatch in %d bytes at offset %d: %w",
