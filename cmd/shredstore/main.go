@@ -1,0 +1,13 @@
+// Shredstore is an S3-compatible replicated store in which erasing a user makes
+// every copy of the user's data unreadable and yields a signed receipt.
+package main
+
+import (
+	"os"
+
+	"github.com/harbornote/shredstore/internal/cli"
+)
+
+func main() {
+	os.Exit(cli.Main())
+}

@@ -1,0 +1,196 @@
+// Package transport carries RPCs and one-way messages between nodes as batched
+// frames over mutual TLS 1.3. Each method is authorized by the role in the
+// caller's certificate.
+//
+// A sent payload is copied before the sending function returns, and a received
+// payload belongs to the receiver. Neither this package nor crypto/tls wipes
+// its buffers, so a payload must not contain an unwrapped erasable key.
+package transport
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/pki"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+// Lane selects one of the connections to a peer, so that bulk transfers do not
+// delay small requests and neither delays heartbeats. Messages on one lane
+// arrive in order, but a reconnection may drop some.
+type Lane uint8
+
+// The lanes to each peer. Each is dialed on first use.
+const (
+	LaneControl Lane = iota
+	LaneDefault
+	LaneBulk
+
+	laneCount = iota
+)
+
+// Peer is the authenticated identity of a caller.
+type Peer = pki.Identity
+
+// PeerInfo says where a node can be dialed.
+type PeerInfo struct {
+	ID      wire.NodeID `json:"id"`
+	Role    wire.Role   `json:"role"`
+	Address string      `json:"address"`
+}
+
+// DialFunc opens a connection to a peer.
+type DialFunc func(ctx context.Context, peer PeerInfo) (net.Conn, error)
+
+// Config configures an Endpoint. Only Credentials is required.
+type Config struct {
+	Credentials *pki.Credentials
+	Logger      *slog.Logger
+	// Dial defaults to NewTCPDialer(nil).
+	Dial DialFunc
+	// PingTimeout is how long a peer may leave a ping unanswered before calls
+	// to it fail. It defaults to 300 ms.
+	PingTimeout time.Duration
+}
+
+// Endpoint is one node's client and server. It is safe for concurrent use.
+type Endpoint struct {
+	config     Config
+	ctx        context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+
+	handlers sync.Map // wire.Method to handler
+	peers    sync.Map // wire.NodeID to *peerLanes
+
+	mu       sync.Mutex // guards denied and sessions, and orders goroutine starts before Close
+	denied   map[wire.NodeID]bool
+	sessions map[*session]struct{}
+}
+
+// NewEndpoint returns an endpoint that can call peers. Serve makes it callable.
+func NewEndpoint(config Config) *Endpoint {
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	config.PingTimeout = cmp.Or(config.PingTimeout, defaultPingTimeout)
+	if config.Dial == nil {
+		config.Dial = NewTCPDialer(nil)
+	}
+	e := &Endpoint{config: config, denied: map[wire.NodeID]bool{}, sessions: map[*session]struct{}{}}
+	e.ctx, e.cancel = context.WithCancel(context.Background())
+	return e
+}
+
+// ID returns this node's ID.
+func (e *Endpoint) ID() wire.NodeID { return e.config.Credentials.Identity().ID }
+
+// Role returns this node's role.
+func (e *Endpoint) Role() wire.Role { return e.config.Credentials.Identity().Role }
+
+// Close ends every connection and waits for the connections' goroutines. It
+// cancels the contexts of running handlers but does not wait for them.
+func (e *Endpoint) Close() {
+	e.mu.Lock()
+	e.cancel()
+	e.mu.Unlock()
+	e.goroutines.Wait()
+}
+
+// startGoroutine runs task unless the endpoint is closed.
+func (e *Endpoint) startGoroutine(task func()) (started bool) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.ctx.Err() != nil {
+		return false
+	}
+	e.goroutines.Go(task)
+	return true
+}
+
+// SetPeer adds a node to the directory or changes its address. A node may add
+// itself and then call itself.
+func (e *Endpoint) SetPeer(info PeerInfo) {
+	if peer, err := e.findPeer(info.ID); err == nil && peer.info == info {
+		return
+	}
+	e.mu.Lock()
+	var previous any
+	if !e.denied[info.ID] {
+		previous, _ = e.peers.Swap(info.ID, &peerLanes{endpoint: e, info: info})
+	}
+	e.mu.Unlock()
+	if previous != nil {
+		previous.(*peerLanes).close()
+	}
+}
+
+// DenyPeer removes a node from the directory, ends its connections and refuses
+// it from now on.
+func (e *Endpoint) DenyPeer(id wire.NodeID) {
+	e.mu.Lock()
+	e.denied[id] = true
+	for session := range e.sessions {
+		if session.peer.ID == id {
+			session.cancel()
+		}
+	}
+	previous, _ := e.peers.LoadAndDelete(id)
+	e.mu.Unlock()
+	if previous != nil {
+		previous.(*peerLanes).close()
+	}
+}
+
+// ListPeers returns the directory's nodes that have one of roles, by ID.
+func (e *Endpoint) ListPeers(roles wire.Role) []PeerInfo {
+	var peers []PeerInfo
+	for _, value := range e.peers.Range {
+		if info := value.(*peerLanes).info; info.Role&roles != 0 {
+			peers = append(peers, info)
+		}
+	}
+	slices.SortFunc(peers, func(a, b PeerInfo) int { return cmp.Compare(a.ID, b.ID) })
+	return peers
+}
+
+func (e *Endpoint) findPeer(id wire.NodeID) (*peerLanes, error) {
+	value, exists := e.peers.Load(id)
+	if !exists {
+		return nil, fmt.Errorf("node %s has no known address: %w", id, wire.ErrUnavailable)
+	}
+	return value.(*peerLanes), nil
+}
+
+func (e *Endpoint) getConnection(node wire.NodeID, lane Lane) (*clientConnection, error) {
+	peer, err := e.findPeer(node)
+	if err != nil {
+		return nil, err
+	}
+	return peer.getConnection(lane)
+}
+
+// Call sends a request once and returns the handler's reply or error. If ctx
+// ends, the connection breaks or the peer stops answering pings, the error
+// matches wire.ErrUnavailable and the outcome is unknown.
+func (e *Endpoint) Call(ctx context.Context, node wire.NodeID, lane Lane, method wire.Method, payload []byte) ([]byte, error) {
+	connection, err := e.getConnection(node, lane)
+	if err != nil {
+		return nil, err
+	}
+	return connection.call(ctx, method, payload)
+}
+
+// Send queues a one-way message without blocking. The message may be lost even
+// if Send returns nil.
+func (e *Endpoint) Send(node wire.NodeID, lane Lane, method wire.Method, payload []byte) error {
+	connection, err := e.getConnection(node, lane)
+	if err != nil {
+		return err
+	}
+	return connection.queue.push(frameHeader{kind: frameMessage, method: method}, payload, maxRequestQueueBytes)
+}

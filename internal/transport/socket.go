@@ -1,0 +1,131 @@
+package transport
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	dialTimeout      = 2 * time.Second
+	handshakeTimeout = 10 * time.Second
+	// tcpUserTimeout ends a connection whose data stays unacknowledged, which
+	// otherwise retransmits too rarely to notice that a partition has healed.
+	tcpUserTimeout = 5 * time.Second
+
+	readBufferBytes = 64 << 10
+	maxWriteBytes   = 256 << 10
+)
+
+var recordBufferPool = sync.Pool{New: func() any { return new([]byte) }}
+
+// NewTCPDialer returns a DialFunc whose connections come from sourceIP, or from
+// the address that the kernel picks if sourceIP is nil.
+func NewTCPDialer(sourceIP net.IP) DialFunc {
+	dialer := net.Dialer{Timeout: dialTimeout, Control: setSocketOptions}
+	if sourceIP != nil {
+		dialer.LocalAddr = &net.TCPAddr{IP: sourceIP}
+	}
+	return func(ctx context.Context, peer PeerInfo) (net.Conn, error) {
+		return dialer.DialContext(ctx, "tcp", peer.Address)
+	}
+}
+
+func setSocketOptions(_, _ string, raw syscall.RawConn) error {
+	var optionErr error
+	err := raw.Control(func(descriptor uintptr) {
+		optionErr = errors.Join(
+			unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(tcpUserTimeout.Milliseconds())),
+			// Without this, each connection with a source address reserves a port.
+			unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1))
+	})
+	return errors.Join(err, optionErr)
+}
+
+// bufferedConn sits below TLS, which otherwise makes one system call for each
+// 16 KiB record.
+type bufferedConn struct {
+	net.Conn
+	reader    *bufio.Reader
+	readCount *atomic.Uint64
+
+	mu      sync.Mutex // TLS also writes alerts from the reading goroutine
+	records *[]byte    // collects writes unless nil
+}
+
+func (c *bufferedConn) Read(buffer []byte) (int, error) {
+	length, err := c.reader.Read(buffer)
+	c.readCount.Add(1)
+	return length, err
+}
+
+func (c *bufferedConn) Write(record []byte) (int, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.records == nil {
+		return c.Conn.Write(record)
+	}
+	*c.records = append(*c.records, record...)
+	return len(record), nil
+}
+
+func (c *bufferedConn) startBuffering() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.records = recordBufferPool.Get().(*[]byte)
+}
+
+func (c *bufferedConn) flush() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	_, err := c.Conn.Write(*c.records)
+	*c.records = (*c.records)[:0]
+	recordBufferPool.Put(c.records)
+	c.records = nil
+	return err
+}
+
+// secureSocket is a TLS connection that has completed its handshake.
+type secureSocket struct {
+	*tls.Conn
+	buffered *bufferedConn
+}
+
+// performHandshake secures raw with tls.Client or tls.Server. raw is closed
+// when ctx ends, and each read from it increments readCount.
+func performHandshake(ctx context.Context, raw net.Conn, newConn func(net.Conn, *tls.Config) *tls.Conn,
+	config *tls.Config, readCount *atomic.Uint64,
+) (*secureSocket, error) {
+	context.AfterFunc(ctx, func() { _ = raw.Close() })
+	config.NextProtos = []string{protocolVersion}
+	config.DynamicRecordSizingDisabled = true
+	buffered := &bufferedConn{Conn: raw, reader: bufio.NewReaderSize(raw, readBufferBytes), readCount: readCount}
+	socket := &secureSocket{Conn: newConn(buffered, config), buffered: buffered}
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	if err := socket.HandshakeContext(ctx); err != nil {
+		return nil, fmt.Errorf("TLS handshake with %s: %w", raw.RemoteAddr(), err)
+	}
+	return socket, nil
+}
+
+func (s *secureSocket) writeBatch(batch []byte) error {
+	for part := range slices.Chunk(batch, maxWriteBytes) {
+		s.buffered.startBuffering()
+		_, err := s.Write(part)
+		if err := errors.Join(err, s.buffered.flush()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
