@@ -1,0 +1,105 @@
+// Package idlist reads lists of user IDs as people export them: one ID per
+// line, or one column of a delimited table. Erasure is irreversible, so it
+// validates the whole input and refuses whatever has two plausible readings.
+package idlist
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+// MaxInputBytes is the size limit of the decoded input.
+const MaxInputBytes = 1 << 30
+
+const separators = ",;\t|"
+
+// Options resolves what the input leaves open.
+type Options struct {
+	// Column is the header name of the ID column, or its 1-based number in a
+	// table without a header. It may be empty if there is only one column.
+	Column string
+	// Literal accepts valid IDs that resemble a header, a missing value or a
+	// number reformatted by a spreadsheet.
+	Literal bool
+}
+
+// List is a validated input.
+type List struct {
+	// UserIDs are distinct, valid and in input order. There is at least one.
+	UserIDs []string
+	// DuplicateCount is the number of rows that repeated an earlier ID.
+	DuplicateCount int
+	// SkippedLines are the numbers of the title, header and comment lines.
+	SkippedLines []int
+}
+
+// LineError is the reason for refusing the input, and where it arose.
+type LineError struct {
+	Line   int
+	Reason string
+}
+
+func (e *LineError) Error() string { return fmt.Sprintf("line %d: %s", e.Line, e.Reason) }
+
+func newLineError(line int, format string, arguments ...any) error {
+	return &LineError{Line: line, Reason: fmt.Sprintf(format, arguments...)}
+}
+
+// Read parses all of input, which is UTF-8, or UTF-16 with a byte order mark.
+func Read(input io.Reader, options Options) (List, error) {
+	decoded := transform.NewReader(input, unicode.BOMOverride(transform.Nop))
+	text, err := io.ReadAll(io.LimitReader(decoded, MaxInputBytes+1))
+	if err != nil {
+		return List{}, err
+	}
+	if len(text) > MaxInputBytes {
+		return List{}, fmt.Errorf("input exceeds %d bytes; split it", MaxInputBytes)
+	}
+	if bytes.ContainsRune(text, '\r') {
+		text = bytes.ReplaceAll(bytes.ReplaceAll(text, []byte("\r\n"), []byte("\n")), []byte("\r"), []byte("\n"))
+	}
+	return parseWithEachSeparator(text, options)
+}
+
+// parseWithEachSeparator returns the list on which all successful separators
+// agree. If none succeeds, it returns the error of the one that matched best.
+func parseWithEachSeparator(text []byte, options Options) (List, error) {
+	var accepted *parser
+	var bestErr error
+	bestScore := -1
+	for _, separator := range findSeparators(text) {
+		candidate := newParser(separator, options)
+		err := candidate.parseText(text)
+		switch {
+		case err != nil:
+			if score := candidate.getMatchScore(); score > bestScore {
+				bestErr, bestScore = err, score
+			}
+		case accepted != nil && !slices.Equal(accepted.list.UserIDs, candidate.list.UserIDs):
+			return List{}, newLineError(accepted.firstLine, "separators %q and %q give different IDs; export the file with one separator", accepted.separator, separator)
+		default:
+			accepted = candidate
+		}
+	}
+	if accepted == nil {
+		return List{}, bestErr
+	}
+	if len(accepted.list.UserIDs) == 0 {
+		return List{}, errors.New("input contains no user ID")
+	}
+	return accepted.list, nil
+}
+
+func findSeparators(text []byte) []rune {
+	found := slices.DeleteFunc([]rune(separators), func(separator rune) bool { return !bytes.ContainsRune(text, separator) })
+	if len(found) == 0 {
+		return []rune{','}
+	}
+	return found
+}

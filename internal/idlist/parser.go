@@ -1,0 +1,212 @@
+package idlist
+
+import (
+	"bytes"
+	"encoding/csv"
+	"errors"
+	"io"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/harbornote/shredstore/client"
+)
+
+// maxTitleRows bounds the search for a header.
+const maxTitleRows = 20
+
+// row is a record with at least one non-empty cell.
+type row struct {
+	line int
+	// cells are trimmed and exclude trailing empty cells, which width counts.
+	cells []string
+	width int
+}
+
+func (r row) getCell(index int) string {
+	if index >= len(r.cells) {
+		return ""
+	}
+	return r.cells[index]
+}
+
+// parser reads the input under the assumption of one separator.
+type parser struct {
+	separator rune
+	options   Options
+	reader    *csv.Reader
+
+	columnIndex int
+	header      []string
+	// firstLine and firstWidth describe the header, or else the first data row.
+	firstLine  int
+	firstWidth int
+
+	seen map[string]struct{}
+	list List
+}
+
+func newParser(separator rune, options Options) *parser {
+	return &parser{separator: separator, options: options, seen: map[string]struct{}{}}
+}
+
+// getMatchScore ranks failed parses: the true separator splits the first row
+// and accepts the most rows.
+func (p *parser) getMatchScore() int { return p.firstWidth + len(p.list.UserIDs) }
+
+func (p *parser) parseText(text []byte) error {
+	p.reader = csv.NewReader(bytes.NewReader(text))
+	p.reader.Comma = p.separator
+	p.reader.FieldsPerRecord = -1
+	p.reader.TrimLeadingSpace = p.separator != '\t'
+	if err := p.selectColumn(); err != nil {
+		return err
+	}
+	for {
+		current, err := p.readRow()
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+		if p.isHeaderOrTitle(current) {
+			p.list.SkippedLines = append(p.list.SkippedLines, current.line)
+		} else if err := p.addRow(current); err != nil {
+			return err
+		}
+	}
+}
+
+// readRow returns the next row that is neither blank nor a comment.
+func (p *parser) readRow() (row, error) {
+	for {
+		cells, err := p.reader.Read()
+		if parseErr, ok := errors.AsType[*csv.ParseError](err); ok {
+			return row{}, newLineError(parseErr.StartLine, "%v", parseErr.Err)
+		}
+		if err != nil {
+			return row{}, err
+		}
+		current := row{width: len(cells)}
+		current.line, _ = p.reader.FieldPos(0)
+		for index := range cells {
+			if cells[index] = strings.TrimSpace(cells[index]); cells[index] != "" {
+				current.cells = cells[:index+1]
+			}
+		}
+		if len(current.cells) == 1 && strings.HasPrefix(cells[0]+" ", "# ") {
+			p.list.SkippedLines = append(p.list.SkippedLines, current.line)
+		} else if len(current.cells) > 0 {
+			return current, nil
+		}
+	}
+}
+
+// selectColumn resolves Options.Column. For a name, it consumes the rows up to
+// and including the header.
+func (p *parser) selectColumn() error {
+	name := strings.TrimSpace(p.options.Column)
+	if number, err := strconv.Atoi(name); name == "" || err == nil && number > 0 {
+		p.columnIndex = max(number-1, 0)
+		return nil
+	}
+	matchesName := func(cell string) bool { return strings.EqualFold(cell, name) }
+	var titles []row
+	for len(titles) <= maxTitleRows {
+		current, err := p.readRow()
+		if errors.Is(err, io.EOF) {
+			break
+		}
+		if err != nil {
+			return err
+		}
+		if index := slices.IndexFunc(current.cells, matchesName); index >= 0 {
+			p.columnIndex, p.header, p.firstLine, p.firstWidth = index, current.cells, current.line, current.width
+			if slices.ContainsFunc(current.cells[index+1:], matchesName) {
+				return newLineError(current.line, "more than one column is named %q", name)
+			}
+			return p.skipTitles(titles)
+		}
+		titles = append(titles, current)
+	}
+	if len(titles) == 0 {
+		return nil
+	}
+	p.firstWidth = titles[0].width
+	return newLineError(titles[0].line, "no column is named %q; the first row is %.200q", name, strings.Join(titles[0].cells, ", "))
+}
+
+func (p *parser) skipTitles(titles []row) error {
+	for _, title := range titles {
+		if cell := title.getCell(p.columnIndex); title.width >= len(p.header) && client.ValidateUserID(cell) == nil {
+			return newLineError(title.line, "%q precedes the header in line %d and could be a title or a user ID; remove or move it", cell, p.firstLine)
+		}
+		p.list.SkippedLines = append(p.list.SkippedLines, title.line)
+	}
+	p.list.SkippedLines = append(p.list.SkippedLines, p.firstLine)
+	return nil
+}
+
+// isHeaderOrTitle reports whether current cannot be data: it repeats the header,
+// as in concatenated exports, or it is a caption above the first ID.
+func (p *parser) isHeaderOrTitle(current row) bool {
+	cell := current.getCell(p.columnIndex)
+	if p.header != nil {
+		return slices.Equal(current.cells, p.header) && (len(p.header) > 1 || client.ValidateUserID(cell) != nil)
+	}
+	isColumnKnown := p.options.Column != "" || len(current.cells) == 1
+	return p.firstLine == 0 && isColumnKnown && isCaption(cell)
+}
+
+func (p *parser) addRow(current row) error {
+	if p.firstLine == 0 {
+		p.firstLine, p.firstWidth = current.line, current.width
+	}
+	if err := p.checkWidth(current); err != nil {
+		return err
+	}
+	userID := current.getCell(p.columnIndex)
+	if err := p.checkUserID(userID, current.line); err != nil {
+		return err
+	}
+	if _, isDuplicate := p.seen[userID]; isDuplicate {
+		p.list.DuplicateCount++
+		return nil
+	}
+	userID = strings.Clone(userID) // Releases the other cells of the row.
+	p.seen[userID] = struct{}{}
+	p.list.UserIDs = append(p.list.UserIDs, userID)
+	return nil
+}
+
+// checkWidth refuses a row in which a missing or unquoted separator may have
+// shifted another value into the ID column, or an ID out of it.
+func (p *parser) checkWidth(current row) error {
+	if p.options.Column == "" && len(current.cells) > 1 {
+		return newLineError(current.line, "found %d columns separated by %q; select the ID column with --column, or write one ID per line", len(current.cells), p.separator)
+	}
+	if len(current.cells) > p.firstWidth || p.columnIndex > 0 && current.width != p.firstWidth && len(current.cells) != len(p.header) {
+		return newLineError(current.line, "found %d columns, but line %d has %d", current.width, p.firstLine, p.firstWidth)
+	}
+	return nil
+}
+
+func (p *parser) checkUserID(userID string, line int) error {
+	if userID == "" {
+		return newLineError(line, "column %d is empty", p.columnIndex+1)
+	}
+	if err := client.ValidateUserID(userID); err != nil {
+		return newLineError(line, "%.80q: %v", userID, err)
+	}
+	switch {
+	case p.options.Literal:
+	case line == p.firstLine && resemblesHeader(userID):
+		return newLineError(line, "%q could be a header or a user ID; pass --column %s if it is a header, or --literal if it is an ID", userID, userID)
+	case p.header != nil && strings.EqualFold(userID, p.header[p.columnIndex]):
+		return newLineError(line, "%q could be a repeated header or a user ID; remove it, or pass --literal if it is an ID", userID)
+	case resemblesExportArtifact(userID):
+		return newLineError(line, "%q could be a missing value or a reformatted number; correct it, or pass --literal if it is an ID", userID)
+	}
+	return nil
+}
