@@ -18,6 +18,8 @@ import (
 	"net/url"
 	"sync/atomic"
 	"time"
+
+	"github.com/harbornote/shredstore/internal/gateway/sigv4"
 )
 
 // PathPrefix precedes the path of every route.
@@ -39,6 +41,7 @@ const (
 type Client struct {
 	config    Config
 	endpoints []url.URL
+	signer    *sigv4.Signer
 	// preferredIndex is the endpoint that answered last.
 	preferredIndex atomic.Int64
 }
@@ -67,7 +70,7 @@ func New(config Config) (*Client, error) {
 			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		}
 	}
-	client := &Client{config: config, endpoints: endpoints}
+	client := &Client{config: config, endpoints: endpoints, signer: sigv4.NewSigner(config.AccessKeyID, config.SecretAccessKey, config.Region)}
 	client.preferredIndex.Store(int64(rand.IntN(len(endpoints))))
 	return client, nil
 }
@@ -152,7 +155,7 @@ func (c *Client) sendOnce(ctx context.Context, target url.URL, request Request, 
 	if requestBody != nil {
 		httpRequest.Header.Set("Content-Type", "application/json")
 	}
-	//SIGN
+	c.signer.SignHTTP(httpRequest, sigv4.HashPayload(requestBody), time.Now())
 	httpResponse, err := c.config.HTTPClient.Do(httpRequest)
 	if err != nil {
 		return nil, classifyTransportError(err)

@@ -35,7 +35,7 @@ var errorClassByStatus = map[int]error{
 	http.StatusConflict:           ErrConflict,
 	http.StatusPreconditionFailed: ErrConflict,
 	http.StatusGone:               ErrErased,
-	http.StatusTooManyRequests:    ErrQuota,
+	http.StatusTooManyRequests:    ErrUnavailable,
 	http.StatusBadGateway:         ErrUnavailable,
 	http.StatusServiceUnavailable: ErrUnavailable,
 	http.StatusGatewayTimeout:     ErrUnavailable,
@@ -55,7 +55,12 @@ func (e *Error) Error() string {
 	return fmt.Sprintf("%s (HTTP %d %s)", e.Message, e.StatusCode, e.Code)
 }
 
-func (e *Error) Unwrap() error { return errorClassByStatus[e.StatusCode] }
+func (e *Error) Unwrap() error {
+	if e.Code == "QuotaExceeded" {
+		return ErrQuota
+	}
+	return errorClassByStatus[e.StatusCode]
+}
 
 // decodeError accepts the JSON of an admin route and the XML of S3. Any other
 // body, such as a proxy's, leaves only the status code.
