@@ -85,3 +85,8 @@ func (u *Upload) Abort() {}
 func (c *Client) GetChunk(ctx context.Context, user wire.StorageID, blob BlobRef, index uint32) ([]byte, error) {
 	return nil, wire.ErrUnavailable
 }
+
+// GetChunkRange is GetChunk for at most length bytes from offset.
+func (c *Client) GetChunkRange(ctx context.Context, user wire.StorageID, blob BlobRef, index uint32, offset, length int) ([]byte, error) {
+	return nil, wire.ErrUnavailable
+}

@@ -2,6 +2,7 @@ package storageclient
 
 import (
 	"fmt"
+	"math"
 
 	"github.com/harbornote/shredstore/internal/wire"
 )
@@ -43,6 +44,9 @@ type Record struct {
 	Value []byte
 	// Blobs are the large values that the record owns, in the order written.
 	Blobs []BlobRef
+	// ExpiresAt is the Unix time in seconds after which storage nodes delete the
+	// record, possibly hours late. Zero means never.
+	ExpiresAt int64
 	// Deleted marks a deletion in a scan or export of changes.
 	Deleted bool
 }
@@ -92,6 +96,7 @@ type Mutation struct {
 	Key       []byte
 	Meta      []byte
 	Value     []byte
+	ExpiresAt int64
 	// Blobs must each come from one of Commit.Uploads, or from a record that the
 	// same commit replaces or deletes.
 	Blobs []BlobRef
@@ -101,11 +106,15 @@ type Mutation struct {
 type Condition struct {
 	// Key is a record key or, with Prefix, a possibly empty key prefix.
 	Key []byte
-	// Revision is the expected revision of the record. Zero requires absence.
+	// Revision is the expected revision of the record. Zero requires absence,
+	// and AnyRevision existence.
 	Revision Revision
 	// Prefix requires that no record's key starts with Key.
 	Prefix bool
 }
+
+// AnyRevision in a Condition matches every existing record.
+const AnyRevision Revision = math.MaxUint64
 
 // Commit is an atomic change to one user's records.
 type Commit struct {

@@ -1,0 +1,282 @@
+package export
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harbornote/shredstore/internal/storageclient"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+const (
+	maxConcurrentCommits = 128
+	// maxConcurrentCommitBytes is the size above which a commit runs alone,
+	// which bounds the memory of an import.
+	maxConcurrentCommitBytes = 256 << 10
+	// encodingOverheadBytes bounds what a mutation or a blob adds to a commit
+	// besides Meta and Value.
+	encodingOverheadBytes = 160
+)
+
+// ImportOptions select what Import restores.
+type ImportOptions struct {
+	// IncludeUser selects the users to restore. Nil selects all.
+	IncludeUser func(wire.StorageID) bool
+	// Overwrite replaces existing objects and configs instead of skipping them.
+	Overwrite bool
+	// DryRun counts without writing.
+	DryRun bool
+}
+
+// ImportSummary counts the objects that Import handled.
+type ImportSummary struct {
+	RestoredObjects uint64 `json:"restored_objects"`
+	// ExistingObjects were skipped because they exist.
+	ExistingObjects uint64 `json:"existing_objects"`
+	// ErasedObjects were skipped because their user is fenced.
+	ErasedObjects uint64 `json:"erased_objects"`
+	Fences        uint64 `json:"fences"`
+}
+
+// Import restores source, a full stream or the result of Merge, through Raft.
+// The cluster may have any partition count. Fences are committed before any
+// record, and a fence always wins. Each object is restored atomically unless its
+// records exceed storageclient.MaxCommitBytes. Import is safe to run again.
+func Import(ctx context.Context, client *storageclient.Client, source Source, options ImportOptions) (ImportSummary, error) {
+	commits, ctx := errgroup.WithContext(ctx)
+	commits.SetLimit(maxConcurrentCommits)
+	im := &importer{client: client, source: source, options: options, commits: commits}
+	err := VisitItems(source, func(item *Item) error { return im.importItem(ctx, item) })
+	if err == nil {
+		err = errors.Join(im.commitFences(ctx), im.finishObject(ctx))
+	}
+	if im.object != nil {
+		im.object.abortUploads()
+	}
+	if commitErr := commits.Wait(); commitErr != nil {
+		err = commitErr
+	}
+	return im.summary, err
+}
+
+type importer struct {
+	client  *storageclient.Client
+	source  Source
+	options ImportOptions
+	commits *errgroup.Group
+	fences  []wire.StorageID
+	object  *importedObject
+
+	mutex   sync.Mutex
+	summary ImportSummary
+}
+
+// importedObject collects the records that share an object ID.
+type importedObject struct {
+	id          []byte
+	commit      storageclient.Commit
+	commitBytes int
+	isChecked   bool
+	// refusal is wire.ErrConflict or wire.ErrErased once the object is skipped.
+	refusal error
+}
+
+func (o *importedObject) abortUploads() {
+	for _, upload := range o.commit.Uploads {
+		upload.Abort()
+	}
+}
+
+// absorbRefusal records err if it means that the object must be skipped, and
+// returns any other error.
+func (o *importedObject) absorbRefusal(err error) error {
+	if errors.Is(err, wire.ErrErased) || errors.Is(err, storageclient.ErrConditionFailed) {
+		o.refusal = err
+		return nil
+	}
+	return err
+}
+
+func (im *importer) importItem(ctx context.Context, item *Item) error {
+	if item.Record.Deleted || (im.options.IncludeUser != nil && !im.options.IncludeUser(item.User)) {
+		return ctx.Err()
+	}
+	switch item.Kind {
+	case KindFence:
+		if im.fences = append(im.fences, item.User); len(im.fences) < storageclient.MaxScanRecords {
+			return nil
+		}
+		return im.commitFences(ctx)
+	case KindConfig:
+		im.commits.Go(func() error { return im.commitConfig(ctx, item) })
+		return nil
+	default:
+		if err := im.commitFences(ctx); err != nil {
+			return err
+		}
+		if err := im.selectObject(ctx, item); err != nil {
+			return err
+		}
+		return im.object.absorbRefusal(im.addRecord(ctx, &item.Record))
+	}
+}
+
+func (im *importer) commitFences(ctx context.Context) error {
+	users := im.fences
+	im.fences = nil
+	im.summary.Fences += uint64(len(users))
+	if len(users) == 0 || im.options.DryRun {
+		return nil
+	}
+	for _, err := range im.client.Fence(ctx, users) {
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (im *importer) commitConfig(ctx context.Context, item *Item) error {
+	if im.options.DryRun {
+		return nil
+	}
+	commit := &storageclient.Commit{User: item.User, IgnoreConfig: im.options.Overwrite, NewConfig: item.Record.Value}
+	err := im.commit(ctx, commit)
+	if _, exists := errors.AsType[*storageclient.ConfigChangedError](err); exists || errors.Is(err, wire.ErrErased) {
+		return nil
+	}
+	return err
+}
+
+// selectObject makes the object of item current, finishing the previous one.
+func (im *importer) selectObject(ctx context.Context, item *Item) error {
+	id := item.Record.Key[:storageclient.ObjectIDBytes]
+	if im.object != nil && im.object.commit.User == item.User && bytes.Equal(im.object.id, id) {
+		return nil
+	}
+	if err := im.finishObject(ctx); err != nil {
+		return err
+	}
+	commit := storageclient.Commit{User: item.User, IgnoreConfig: true}
+	if im.options.Overwrite {
+		commit.Mutations = []storageclient.Mutation{{Operation: storageclient.OperationDeletePrefix, Key: id}}
+	} else {
+		commit.Conditions = []storageclient.Condition{{Key: id, Prefix: true}}
+	}
+	im.object = &importedObject{id: id, commit: commit}
+	return nil
+}
+
+func (im *importer) addRecord(ctx context.Context, record *storageclient.Record) error {
+	object := im.object
+	if object.refusal != nil || im.options.DryRun {
+		return nil
+	}
+	recordBytes := len(record.Meta) + len(record.Value) + encodingOverheadBytes*(2+len(record.Blobs))
+	if object.commitBytes+recordBytes > storageclient.MaxCommitBytes {
+		if err := im.commit(ctx, &object.commit); err != nil {
+			return err
+		}
+		object.commit = storageclient.Commit{User: object.commit.User, IgnoreConfig: true}
+		object.commitBytes, object.isChecked = 0, true
+	}
+	if len(record.Blobs) > 0 && !object.isChecked {
+		object.isChecked = true
+		if err := im.checkObject(ctx, object); err != nil {
+			return err
+		}
+	}
+	for index := range record.Blobs {
+		if err := im.uploadBlob(ctx, &record.Blobs[index]); err != nil {
+			return err
+		}
+	}
+	object.commitBytes += recordBytes
+	object.commit.Mutations = append(object.commit.Mutations, storageclient.Mutation{
+		Key: record.Key, Meta: record.Meta, Value: record.Value, Blobs: record.Blobs, ExpiresAt: record.ExpiresAt,
+	})
+	return nil
+}
+
+// checkObject predicts the refusal of object's commit without writing.
+func (im *importer) checkObject(ctx context.Context, object *importedObject) error {
+	return storageclient.RetryOverload(ctx, func() error {
+		result, err := im.client.Scan(ctx, storageclient.Scan{User: object.commit.User, Prefix: object.id, Limit: 1})
+		if err == nil && len(result.Records) > 0 && !im.options.Overwrite {
+			return storageclient.ErrConditionFailed
+		}
+		return err
+	})
+}
+
+// uploadBlob copies the chunks of blob from the source and updates its handle.
+func (im *importer) uploadBlob(ctx context.Context, blob *storageclient.BlobRef) error {
+	commit := &im.object.commit
+	var upload *storageclient.Upload
+	err := storageclient.RetryOverload(ctx, func() (err error) {
+		upload, err = im.client.BeginUpload(ctx, commit.User, blob.ID)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	commit.Uploads = append(commit.Uploads, upload)
+	for index := range blob.ChunkCount {
+		chunk, err := im.source.ReadChunk()
+		if err != nil {
+			return err
+		}
+		if err := storageclient.RetryOverload(ctx, func() error { return upload.PutChunk(ctx, index, chunk) }); err != nil {
+			return err
+		}
+	}
+	*blob = upload.Finish()
+	return nil
+}
+
+func (im *importer) finishObject(ctx context.Context) error {
+	object := im.object
+	if object == nil {
+		return nil
+	}
+	im.object = nil
+	if object.commitBytes > maxConcurrentCommitBytes {
+		return im.commitObject(ctx, object)
+	}
+	im.commits.Go(func() error { return im.commitObject(ctx, object) })
+	return ctx.Err()
+}
+
+func (im *importer) commitObject(ctx context.Context, object *importedObject) error {
+	defer object.abortUploads()
+	err := object.refusal
+	if err == nil && im.options.DryRun {
+		err = im.checkObject(ctx, object)
+	} else if err == nil {
+		err = im.commit(ctx, &object.commit)
+	}
+	im.mutex.Lock()
+	defer im.mutex.Unlock()
+	switch {
+	case err == nil:
+		im.summary.RestoredObjects++
+	case errors.Is(err, wire.ErrErased):
+		im.summary.ErasedObjects++
+	case errors.Is(err, storageclient.ErrConditionFailed):
+		im.summary.ExistingObjects++
+	default:
+		return err
+	}
+	return nil
+}
+
+func (im *importer) commit(ctx context.Context, commit *storageclient.Commit) error {
+	return storageclient.RetryOverload(ctx, func() error {
+		_, err := im.client.Commit(ctx, commit)
+		return err
+	})
+}

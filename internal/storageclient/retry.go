@@ -1,0 +1,49 @@
+package storageclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+const (
+	minRetryDelay = 2 * time.Millisecond
+	maxRetryDelay = 64 * time.Millisecond
+)
+
+// The two causes of wire.ErrConflict from Commit.
+var (
+	// ErrConditionFailed means that one of Commit.Conditions did not hold.
+	ErrConditionFailed = fmt.Errorf("commit condition failed: %w", wire.ErrConflict)
+	// ErrBlobUnavailable means that a blob's upload expired or was aborted, or
+	// that the record which owned the blob has changed.
+	ErrBlobUnavailable = fmt.Errorf("blob is no longer available: %w", wire.ErrConflict)
+)
+
+// RetryOverload repeats operation with backoff while it fails with
+// wire.ErrOverloaded. It suits background work, which should yield to clients.
+func RetryOverload(ctx context.Context, operation func() error) error {
+	for attempt := 0; ; attempt++ {
+		err := operation()
+		if !errors.Is(err, wire.ErrOverloaded) || !waitBeforeRetry(ctx, attempt) {
+			return err
+		}
+	}
+}
+
+// waitBeforeRetry sleeps for a jittered, exponentially growing delay. It returns
+// false if ctx ended first.
+func waitBeforeRetry(ctx context.Context, attempt int) bool {
+	const maxDoublings = 16
+	delay := min(minRetryDelay<<min(attempt, maxDoublings), maxRetryDelay)
+	select {
+	case <-time.After(delay/2 + rand.N(delay)):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
