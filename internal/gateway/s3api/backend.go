@@ -109,9 +109,15 @@ type UploadBackend interface {
 // payload. An empty payload is verified before the backend is called.
 type Body interface {
 	io.Reader
+	// Interrupt fails only the reading of the payload. The client still receives
+	// the error that the backend returns.
+	Interrupter
 	// Size returns the payload's length in bytes.
 	Size() int64
-	// Digest returns the ETag and checksum, once Size bytes have been read.
+	// Bytes returns the whole verified payload if it is already in memory, as
+	// most small ones are. It is valid until the backend's method returns.
+	Bytes() (payload []byte, ok bool)
+	// Digest returns the ETag and checksum, once the payload is verified.
 	Digest() Digest
 }
 
@@ -121,6 +127,14 @@ type Content interface {
 	// OpenRange returns a reader of exactly length bytes from offset. The range
 	// is within the object and is not empty. The server uses the reader's
 	// io.WriterTo for large ranges if it has one, and always closes it. A read
-	// error after the response has started aborts the connection.
+	// error after the response has started aborts the connection. The writer
+	// passed to WriteTo is an Interrupter that aborts the connection too.
 	OpenRange(ctx context.Context, offset, length int64) (io.ReadCloser, error)
+}
+
+// Interrupter ends a transfer that may be blocked on a client.
+type Interrupter interface {
+	// Interrupt makes the current and all later network calls of the transfer
+	// fail. It may be called from any goroutine until the transfer ends.
+	Interrupt()
 }
