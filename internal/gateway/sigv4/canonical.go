@@ -95,8 +95,7 @@ func AppendCanonicalQuery(buffer []byte, query []Field) []byte {
 type Message struct {
 	Method string
 	// Path is percent-decoded.
-	Path string
-	// Query excludes X-Amz-Signature.
+	Path  string
 	Query []Field
 	// Headers includes "host".
 	Headers []Field

@@ -12,23 +12,24 @@ import (
 // signature is an HMAC-SHA256 value.
 type signature [sha256.Size]byte
 
-// parseSignature decodes 64 hexadecimal digits.
-func parseSignature(text string) (parsed signature, ok bool) {
+// parseSignature decodes 64 hexadecimal digits. Any other text gives the zero
+// signature, which matches nothing.
+func parseSignature(text string) signature {
 	var digits [2 * sha256.Size]byte
-	if len(text) != len(digits) {
-		return parsed, false
-	}
+	var parsed signature
 	copy(digits[:], text)
-	_, err := hex.Decode(parsed[:], digits[:])
-	return parsed, err == nil
+	if _, err := hex.Decode(parsed[:], digits[:]); err != nil || len(text) != len(digits) {
+		return signature{}
+	}
+	return parsed
 }
 
 // equals compares in constant time.
 func (s signature) equals(other signature) bool { return hmac.Equal(s[:], other[:]) }
 
-// SigningKey is the key derived from a secret for one date and region. Deriving
+// signingKey is the key derived from a secret for one date and region. Deriving
 // it costs four HMACs, so callers cache it. It is safe for concurrent use.
-type SigningKey struct {
+type signingKey struct {
 	scope  string
 	states sync.Pool // of *signingState
 }
@@ -39,21 +40,21 @@ type signingState struct {
 	buffer []byte
 }
 
-// NewSigningKey derives the key for scope, "DATE/REGION/s3/aws4_request".
-func NewSigningKey(secret, scope string) *SigningKey {
+// newSigningKey derives the key for scope, "DATE/REGION/s3/aws4_request".
+func newSigningKey(secret, scope string) *signingKey {
 	material := []byte("AWS4" + secret)
 	for element := range strings.SplitSeq(scope, "/") {
 		mac := hmac.New(sha256.New, material)
 		mac.Write([]byte(element))
 		material = mac.Sum(nil)
 	}
-	key := &SigningKey{scope: strings.Clone(scope)}
+	key := &signingKey{scope: strings.Clone(scope)}
 	key.states.New = func() any { return &signingState{mac: hmac.New(sha256.New, material)} }
 	return key
 }
 
 // signMessage returns the signature of a request.
-func (k *SigningKey) signMessage(message *Message, signedHeaders, timestamp string) signature {
+func (k *signingKey) signMessage(message *Message, signedHeaders, timestamp string) signature {
 	state := k.acquireState()
 	state.buffer = message.appendCanonical(state.buffer[:0], signedHeaders)
 	digest := sha256.Sum256(state.buffer)
@@ -61,18 +62,18 @@ func (k *SigningKey) signMessage(message *Message, signedHeaders, timestamp stri
 }
 
 // signDigests returns the signature of a chunk or trailer.
-func (k *SigningKey) signDigests(label, timestamp string, digests ...[sha256.Size]byte) signature {
+func (k *signingKey) signDigests(label, timestamp string, digests ...[sha256.Size]byte) signature {
 	return k.finishSignature(k.acquireState(), label, timestamp, digests...)
 }
 
-func (k *SigningKey) acquireState() *signingState {
+func (k *signingKey) acquireState() *signingState {
 	state, _ := k.states.Get().(*signingState)
 	return state
 }
 
 // finishSignature signs the lines label, timestamp, scope and digests, and
 // releases state.
-func (k *SigningKey) finishSignature(state *signingState, label, timestamp string, digests ...[sha256.Size]byte) signature {
+func (k *signingKey) finishSignature(state *signingState, label, timestamp string, digests ...[sha256.Size]byte) signature {
 	text := appendAll(state.buffer[:0], label, "\n", timestamp, "\n", k.scope)
 	for index := range digests {
 		text = hex.AppendEncode(append(text, '\n'), digests[index][:])

@@ -21,7 +21,7 @@ type Signer struct {
 type signingTime struct {
 	unixSeconds int64
 	timestamp   string
-	key         *SigningKey
+	key         *signingKey
 }
 
 // NewSigner returns a Signer for the service "s3" in region.
@@ -116,7 +116,7 @@ func (s *Signer) getSigningTime(now time.Time) *signingTime {
 	if previous != nil && strings.HasPrefix(previous.timestamp, date) {
 		current.key = previous.key
 	} else {
-		current.key = NewSigningKey(s.secret, date+"/"+s.region+scopeSuffix)
+		current.key = newSigningKey(s.secret, date+"/"+s.region+scopeSuffix)
 	}
 	s.latest.Store(current)
 	return current

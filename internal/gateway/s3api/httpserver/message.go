@@ -1,0 +1,79 @@
+// Package httpserver is the gateway's HTTP/1.1 and HTTPS front end. It owns the
+// connections: their limit, their timeouts and their graceful shutdown. Its
+// Handler interface exposes nothing of the HTTP library underneath.
+package httpserver
+
+import (
+	"context"
+	"errors"
+	"io"
+
+	"github.com/harbornote/shredstore/internal/gateway/sigv4"
+)
+
+// MaxHeadBytes bounds the request line and the headers together.
+const MaxHeadBytes = 16 << 10
+
+// ErrHeadTooLarge means that a request exceeds MaxHeadBytes.
+var ErrHeadTooLarge = errors.New("request head too large")
+
+// Handler answers requests. Its methods are called concurrently.
+type Handler interface {
+	// ServeRequest fills in response, which is empty.
+	ServeRequest(ctx context.Context, request *Request, response *Response)
+	// ServeProtocolError fills in the response to a request that could not be
+	// read. err matches ErrHeadTooLarge, io.ErrUnexpectedEOF or
+	// os.ErrDeadlineExceeded, or else the request is malformed.
+	ServeProtocolError(err error, response *Response)
+}
+
+// Request is an HTTP request. Its strings alias buffers that are overwritten
+// once the response has been sent.
+type Request struct {
+	Method string
+	// Target is the path and query, as sent.
+	Target string
+	// Headers has names in lower case, and includes "host".
+	Headers []sigv4.Field
+	// ContentLength is negative if the body uses chunked transfer coding.
+	ContentLength int64
+	// Body may end with io.EOF before ContentLength bytes. It fails with
+	// os.ErrDeadlineExceeded if the client is too slow.
+	Body    io.Reader
+	Control Control
+}
+
+// Control acts on a request in flight, from any goroutine.
+type Control interface {
+	// InterruptRead makes reads of the body fail once they reach the network.
+	InterruptRead()
+	// InterruptWrite makes writes of the response fail.
+	InterruptWrite()
+	// ReportProgress restarts the stall timeout of the request's context.
+	ReportProgress()
+}
+
+// Response is an HTTP response.
+type Response struct {
+	Status int
+	// Headers excludes Content-Length. Names are sent in the case given.
+	Headers []sigv4.Field
+	// Body is a reused buffer to append to.
+	Body []byte
+	// Stream, if set, replaces Body. It is always closed.
+	Stream Stream
+	// ContentLength is the length of Stream, or that reported for a HEAD request.
+	ContentLength int64
+}
+
+// Stream is a response body that is produced while it is sent. An error from
+// WriteTo aborts the connection.
+type Stream interface {
+	io.WriterTo
+	io.Closer
+}
+
+// AddHeader appends a header.
+func (r *Response) AddHeader(name, value string) {
+	r.Headers = append(r.Headers, sigv4.Field{Name: name, Value: value})
+}

@@ -1,0 +1,173 @@
+package httpserver
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/valyala/fasthttp"
+)
+
+const (
+	// idleTimeout exceeds that of common clients, so that they close first.
+	idleTimeout = 120 * time.Second
+	// reducedTimeout replaces the idle timeout during shutdown, and also the
+	// client timeout while the connection limit is nearly reached.
+	reducedTimeout = time.Second
+	// samplingInterval is the resolution of all timeouts.
+	samplingInterval = 250 * time.Millisecond
+	acceptRetryDelay = 50 * time.Millisecond
+)
+
+// Config configures a Server. Only TLS and DrainDelay are optional.
+type Config struct {
+	Handler Handler
+	TLS     *tls.Config
+	Logger  *slog.Logger
+	// MaxConnections bounds open connections. Further ones wait in the
+	// listener's backlog while idle and slow ones are closed.
+	MaxConnections int
+	// ClientTimeout is how far a client may fall behind 1 KiB/s while the server
+	// waits for it to send a request or receive a response.
+	ClientTimeout time.Duration
+	// StallTimeout cancels the context of a handler that makes no progress.
+	StallTimeout time.Duration
+	// DrainDelay is how long connections are still accepted during shutdown.
+	DrainDelay time.Duration
+	// ShutdownTimeout is how long requests in flight may then take.
+	ShutdownTimeout time.Duration
+}
+
+// Server serves one listener.
+type Server struct {
+	config     Config
+	protocol   *fasthttp.Server
+	isDraining atomic.Bool
+	// slots holds one element per open connection.
+	slots    chan struct{}
+	handlers sync.WaitGroup
+
+	mutex       sync.Mutex
+	connections map[*connection]struct{}
+}
+
+// New returns a Server that is ready for Serve.
+func New(config Config) *Server {
+	server := &Server{
+		config:      config,
+		slots:       make(chan struct{}, config.MaxConnections),
+		connections: map[*connection]struct{}{},
+	}
+	server.protocol = server.newProtocolServer()
+	return server
+}
+
+// CountConnections returns the number of open connections.
+func (s *Server) CountConnections() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.connections)
+}
+
+// Serve answers requests until ctx is canceled or listener fails. It then ends
+// each busy connection with "Connection: close" on its next response, closes
+// those that stay idle, and returns once no handler is running.
+func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
+	stopSampling := make(chan struct{})
+	defer close(stopSampling)
+	go s.sampleConnections(stopSampling)
+
+	stopAccepting := make(chan struct{})
+	acceptResult := make(chan error, 1)
+	s.handlers.Go(func() { acceptResult <- s.acceptConnections(listener, stopAccepting) })
+	var err error
+	select {
+	case err = <-acceptResult:
+	case <-ctx.Done():
+	}
+	s.isDraining.Store(true)
+	time.Sleep(s.config.DrainDelay)
+	close(stopAccepting)
+	_ = listener.Close() // It is already closed if accepting failed.
+
+	abortTimer := time.AfterFunc(s.config.ShutdownTimeout, func() {
+		for _, open := range s.listConnections() {
+			open.abortRequest()
+		}
+	})
+	defer abortTimer.Stop()
+	s.handlers.Wait()
+	return err
+}
+
+func (s *Server) acceptConnections(listener net.Listener, stop <-chan struct{}) error {
+	for {
+		select {
+		case s.slots <- struct{}{}:
+		case <-stop:
+			return nil
+		}
+		socket, err := listener.Accept()
+		switch {
+		case err == nil:
+			s.startConnection(socket)
+		case errors.Is(err, net.ErrClosed):
+			return fmt.Errorf("accept on %s: %w", listener.Addr(), err)
+		default:
+			<-s.slots
+			s.config.Logger.Warn("accepting a connection failed", "error", err)
+			time.Sleep(acceptRetryDelay)
+		}
+	}
+}
+
+func (s *Server) startConnection(socket net.Conn) {
+	accepted := &connection{Conn: socket}
+	accepted.startPhase(false)
+	s.mutex.Lock()
+	s.connections[accepted] = struct{}{}
+	s.mutex.Unlock()
+	s.handlers.Go(func() {
+		s.serveConnection(accepted)
+		s.mutex.Lock()
+		delete(s.connections, accepted)
+		s.mutex.Unlock()
+		<-s.slots
+	})
+}
+
+func (s *Server) listConnections() []*connection {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.AppendSeq(make([]*connection, 0, len(s.connections)), maps.Keys(s.connections))
+}
+
+func (s *Server) sampleConnections(stop <-chan struct{}) {
+	ticker := time.NewTicker(samplingInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-stop:
+			return
+		case <-ticker.C:
+		}
+		connections := s.listConnections()
+		limits := timeouts{idle: idleTimeout, client: s.config.ClientTimeout, stall: s.config.StallTimeout}
+		if len(connections) >= s.config.MaxConnections*9/10 {
+			limits.idle, limits.client = reducedTimeout, min(limits.client, reducedTimeout)
+		} else if s.isDraining.Load() {
+			limits.idle = reducedTimeout
+		}
+		for _, open := range connections {
+			open.checkTimeouts(samplingInterval, limits)
+		}
+	}
+}
