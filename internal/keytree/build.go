@@ -1,0 +1,144 @@
+package keytree
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/harbornote/shredstore/internal/keymem"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+// subtree is a node and the subjects of a batch that lie below it.
+type subtree struct {
+	level    uint8
+	position Position
+	subjects []wire.Subject
+}
+
+// split returns the children of t that have subjects below them.
+func (t subtree) split(shape Shape) []subtree {
+	var children []subtree
+	for position, subjects := range shape.groupByAncestor(t.subjects, t.level+1) {
+		children = append(children, subtree{level: t.level + 1, position: position, subjects: subjects})
+	}
+	return children
+}
+
+func newRootSubtree(subjects []wire.Subject) subtree {
+	return subtree{subjects: slices.Compact(slices.SortedFunc(slices.Values(subjects), compareSubjects))}
+}
+
+// builder collects the entries of an update. Its goroutine relies on the
+// tree's storeMutex being read-locked.
+type builder struct {
+	*Keyring
+	bound binding
+	// levels holds the node entries of each level below the root, in order.
+	levels [][]NodeEntry
+	users  []UserEntry
+}
+
+func (k *Keyring) newBuilder() *builder {
+	return &builder{Keyring: k, bound: newBinding(k.tree.cluster), levels: make([][]NodeEntry, k.tree.shape.Depth)}
+}
+
+// buildChildren calls build for each index of children. The children of the
+// root are built in parallel.
+func (b *builder) buildChildren(parent subtree, childCount int, build func(b *builder, index int) error) error {
+	if parent.position != rootPosition {
+		var err error
+		for index := 0; index < childCount && err == nil; index++ {
+			err = build(b, index)
+		}
+		return err
+	}
+	builders := make([]*builder, childCount)
+	err := runTasks(childCount, len(parent.subjects), func(index int) error {
+		builders[index] = b.newBuilder()
+		return build(builders[index], index)
+	})
+	if err != nil {
+		return err
+	}
+	for _, child := range builders {
+		b.users = append(b.users, child.users...)
+		for level, nodes := range child.levels {
+			b.levels[level] = append(b.levels[level], nodes...)
+		}
+	}
+	return nil
+}
+
+func (b *builder) finishUpdate() *Update {
+	return &Update{Shape: b.tree.shape, BaseRoot: b.tree.root.Nonce(), Nodes: slices.Concat(b.levels...), Users: b.users}
+}
+
+// BuildInsert returns an update that gives a random key to each of subjects that
+// has none; Update.Users lists them. Lookup returns the keys after the commit.
+//
+// An update is built on the committed tree. Check rejects it as stale after a
+// rotation, or after an insertion that adds one of the same nodes or subjects.
+func (k *Keyring) BuildInsert(subjects []wire.Subject) (*Update, error) {
+	root := newRootSubtree(subjects)
+	k.tree.storeMutex.RLock()
+	defer k.tree.storeMutex.RUnlock()
+	if !k.isActive() {
+		return nil, ErrLocked
+	}
+	b := k.newBuilder()
+	if err := b.insertBelow(root, k.nodeKeys.Load(int(rootPosition))); err != nil {
+		return nil, err
+	}
+	return b.finishUpdate(), nil
+}
+
+func (b *builder) insertBelow(node subtree, key keymem.Key) error {
+	if node.level == b.tree.shape.Depth {
+		return b.insertUsers(node.subjects, key)
+	}
+	children := node.split(b.tree.shape)
+	return b.buildChildren(node, len(children), func(b *builder, index int) error {
+		return b.insertNode(children[index], key)
+	})
+}
+
+func (b *builder) insertNode(node subtree, parentKey keymem.Key) error {
+	_, exists, err := b.tree.findNode(node.position)
+	if err != nil {
+		return err
+	}
+	var key keymem.Key
+	if exists {
+		if key, err = b.getNodeKey(node.position, b.bound); err != nil {
+			return err
+		}
+	} else {
+		key = keymem.GenerateKey()
+		defer key.Destroy()
+		entry := NodeEntry{Position: node.position, Wrapped: wrapKey(parentKey, key, b.bound.bindNode(node.position))}
+		b.levels[node.level-1] = append(b.levels[node.level-1], entry)
+	}
+	return b.insertBelow(node, key)
+}
+
+func (b *builder) insertUsers(subjects []wire.Subject, leafKey keymem.Key) error {
+	cipher := leafKey.NewCipher()
+	defer cipher.Destroy()
+	for _, subject := range subjects {
+		exists, err := b.tree.Contains(subject)
+		if err != nil {
+			return err
+		}
+		if !exists {
+			key := keymem.GenerateKey()
+			wrapped := cipher.Wrap(key, keymem.GenerateNonce(), b.bound.bindUser(subject))
+			key.Destroy()
+			b.users = append(b.users, UserEntry{Subject: subject, Wrapped: wrapped})
+		}
+	}
+	return nil
+}
+
+func comparePosition(node NodeEntry, position Position) int {
+	return cmp.Compare(node.Position, position)
+}
