@@ -1,0 +1,51 @@
+// Package keyclient is how other roles reach the key service. It also defines
+// the RPC messages, which the key service imports.
+//
+// Every method calls the key service leader, follows redirections and retries
+// until its context ends. The leader confirms its leadership before it answers,
+// so every answer reflects all changes acknowledged before the call began.
+package keyclient
+
+import (
+	"github.com/harbornote/shredstore/internal/keymem"
+	"github.com/harbornote/shredstore/internal/transport"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+// The RPCs that the key service offers to other roles.
+const (
+	MethodLookupKeys = wire.KeyMethodBase + iota
+	MethodCreateUsers
+	MethodCheckUsers
+	MethodListUsers
+	MethodRequestErasures
+	MethodGetErasures
+	MethodListErased
+	MethodCheckErased
+	MethodRenewLease
+	MethodReleaseLease
+	MethodCreateAccessKey
+	MethodListAccessKeys
+	MethodRevokeAccessKey
+	MethodGetTrust
+	MethodGetLogHead
+	MethodReadLog
+	MethodGetStatus
+	MethodWaitUntilArchived
+
+	// PeerMethodBase is the first method number of RPCs between key nodes.
+	PeerMethodBase = wire.KeyMethodBase + 128
+)
+
+// Client calls the key service. It is safe for concurrent use and needs no
+// cleanup.
+type Client struct {
+	leader   *transport.LeaderClient
+	lookups  lookupQueue
+	exchange keymem.Exchange
+}
+
+// New returns a client of the key nodes in the directory of endpoint.
+func New(endpoint *transport.Endpoint) *Client {
+	return &Client{leader: transport.NewLeaderClient(endpoint)}
+}

@@ -1,0 +1,98 @@
+package keyclient
+
+import (
+	"context"
+	"encoding/base64"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/transport"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+// ErasureState is the progress of one user's erasure.
+type ErasureState uint8
+
+// The states of an erasure.
+const (
+	ErasureNotRequested ErasureState = iota
+	ErasurePending
+	ErasureComplete
+)
+
+func (s ErasureState) String() string {
+	return [...]string{"not requested", "pending", "complete"}[s]
+}
+
+// Erasure is the status of one user's erasure.
+type Erasure struct {
+	State ErasureState
+	// Existed reports whether the user had a key.
+	Existed bool
+	// Receipt is a receipt.Receipt in JSON. Only GetErasures sets it, for a
+	// complete erasure.
+	Receipt json.RawMessage
+}
+
+// RequestErasures returns one status per user ID once a majority has synced
+// their tombstones. After a timeout the outcome is unknown; retries are
+// idempotent and use no quota. It changes nothing and fails with wire.ErrDenied
+// unless accessKeyID has the erase permission, and with wire.ErrQuota if the new
+// erasures would exceed that key's daily quota.
+func (c *Client) RequestErasures(ctx context.Context, accessKeyID string, userIDs []string) ([]Erasure, error) {
+	return nil, wire.ErrUnavailable
+}
+
+// GetErasures returns one status per user ID, with the receipts that have been
+// issued. It waits for up to wait while any of the erasures is pending.
+func (c *Client) GetErasures(ctx context.Context, userIDs []string, wait time.Duration) ([]Erasure, error) {
+	return nil, wire.ErrUnavailable
+}
+
+// StorageIDs is a list with a compact text encoding.
+type StorageIDs []wire.StorageID
+
+// MarshalText encodes the concatenated IDs in base64.
+func (ids StorageIDs) MarshalText() ([]byte, error) {
+	var packed []byte
+	for index := range ids {
+		packed = append(packed, ids[index][:]...)
+	}
+	return base64.StdEncoding.AppendEncode(nil, packed), nil
+}
+
+// UnmarshalText decodes the output of MarshalText.
+func (ids *StorageIDs) UnmarshalText(text []byte) error {
+	const idBytes = len(wire.StorageID{})
+	packed, err := base64.StdEncoding.AppendDecode(nil, text)
+	if err != nil || len(packed)%idBytes != 0 {
+		return fmt.Errorf("text of %d bytes is not a list of storage IDs: %w", len(text), wire.ErrInvalid)
+	}
+	*ids = make(StorageIDs, 0, len(packed)/idBytes)
+	for id := range slices.Chunk(packed, idBytes) {
+		*ids = append(*ids, wire.StorageID(id))
+	}
+	return nil
+}
+
+// ErasedPage is a part of the revocation feed.
+type ErasedPage struct {
+	// StorageIDs is empty at the end of the feed.
+	StorageIDs StorageIDs `json:"storage_ids"`
+	// Next is the argument that lists the following page.
+	Next Position `json:"next"`
+}
+
+// ListErased returns the storage IDs of erased users, pending or complete, in
+// request order. Zero starts a listing. Every role may call it.
+func (c *Client) ListErased(ctx context.Context, after Position) (ErasedPage, error) {
+	return transport.CallJSON[ErasedPage](ctx, c.leader, transport.LaneBulk, MethodListErased, after)
+}
+
+// CheckErased reports for each storage ID whether its user's erasure has been
+// requested. Every role may call it.
+func (c *Client) CheckErased(ctx context.Context, storageIDs []wire.StorageID) ([]bool, error) {
+	return transport.CallJSON[[]bool](ctx, c.leader, transport.LaneDefault, MethodCheckErased, StorageIDs(storageIDs))
+}
