@@ -7,6 +7,8 @@ import (
 	"github.com/harbornote/shredstore/internal/wire"
 )
 
+const checksumBytes = crc32.Size
+
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 
 func computeChecksum(data []byte) uint32 { return crc32.Checksum(data, checksumTable) }
@@ -15,7 +17,7 @@ func computeChecksum(data []byte) uint32 { return crc32.Checksum(data, checksumT
 type SegmentID uint32
 
 // Location addresses bytes in this node's log. It differs between replicas. It
-// carries the checksum of those bytes, so every read is verified.
+// carries the checksum of those bytes.
 type Location struct {
 	Segment  SegmentID
 	Offset   uint32
@@ -23,7 +25,19 @@ type Location struct {
 	Checksum uint32
 }
 
-func (l Location) verifyChecksum(data []byte) error {
+// NewLocation returns the location of data, which starts offset bytes into the
+// record at address.
+func NewLocation(address Address, offset int, data []byte) Location {
+	return Location{
+		Segment:  address.Segment,
+		Offset:   address.Offset + uint32(offset),
+		Length:   uint32(len(data)),
+		Checksum: computeChecksum(data),
+	}
+}
+
+// Verify fails with wire.ErrCorrupt unless data has the location's checksum.
+func (l Location) Verify(data []byte) error {
 	if computeChecksum(data) != l.Checksum {
 		return fmt.Errorf("log segment %d: checksum mismatch in %d bytes at offset %d: %w",
 			l.Segment, l.Length, l.Offset, wire.ErrCorrupt)
