@@ -1,6 +1,7 @@
 package keytree
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"iter"
@@ -83,7 +84,7 @@ func (t *Tree) appendSurvivors(users []UserEntry, leaf Position, removed []wire.
 	encodeBound := func(leaf Position) []byte {
 		// The bound after the last leaf carries into the prefix.
 		offset := uint64(leaf-t.shape.firstPosition(t.shape.Depth)) << (56 - t.shape.pathBits())
-		return binary.BigEndian.AppendUint64(nil, userPrefix<<56+offset)
+		return bytes.TrimRight(binary.BigEndian.AppendUint64(nil, userPrefix<<56+offset), "\x00")
 	}
 	err := t.store.Scan(encodeBound(leaf), encodeBound(leaf+1), func(key, value []byte) error {
 		entry, err := decodeUserRecord(key, value)

@@ -1,0 +1,93 @@
+package receipt
+
+import (
+	"bytes"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"reflect"
+)
+
+// MaxDocumentBytes bounds the size of a receipt or trust file.
+const MaxDocumentBytes = 4 << 20
+
+// Hash is a 32-byte value, written as lowercase hexadecimal digits.
+type Hash [32]byte
+
+// MarshalText implements encoding.TextMarshaler.
+func (h Hash) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, h[:]), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (h *Hash) UnmarshalText(text []byte) error { return decodeHex(h[:], text) }
+
+// PublicKey is an Ed25519 public key, written as lowercase hexadecimal digits.
+type PublicKey [32]byte
+
+// MarshalText implements encoding.TextMarshaler.
+func (k PublicKey) MarshalText() ([]byte, error) { return Hash(k).MarshalText() }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (k *PublicKey) UnmarshalText(text []byte) error { return decodeHex(k[:], text) }
+
+// ClusterID identifies a cluster. It is written as lowercase hexadecimal digits.
+type ClusterID [16]byte
+
+func (id ClusterID) String() string { return hex.EncodeToString(id[:]) }
+
+// MarshalText implements encoding.TextMarshaler.
+func (id ClusterID) MarshalText() ([]byte, error) { return []byte(id.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (id *ClusterID) UnmarshalText(text []byte) error { return decodeHex(id[:], text) }
+
+func decodeHex(destination, text []byte) error {
+	if len(text) == hex.EncodedLen(len(destination)) && !bytes.ContainsAny(text, "ABCDEF") {
+		if _, err := hex.Decode(destination, text); err == nil {
+			return nil
+		}
+	}
+	return fmt.Errorf("%w: %.80q is not %d lowercase hexadecimal digits", ErrMalformed, text, 2*len(destination))
+}
+
+// decodeDocument accepts any member order, white space, string escaping and a
+// leading byte order mark. Unlike encoding/json, it rejects missing, unknown,
+// repeated and differently cased members, so that every JSON parser sees the
+// values that were verified.
+func decodeDocument(data []byte, document any) error {
+	if len(data) > MaxDocumentBytes {
+		return fmt.Errorf("%w: document exceeds the limit of %d bytes", ErrMalformed, MaxDocumentBytes)
+	}
+	data = bytes.TrimPrefix(data, []byte("\ufeff"))
+	var actual, expected map[string]any
+	if err := json.Unmarshal(data, &actual); err != nil {
+		return fmt.Errorf("%w: %w", ErrMalformed, err)
+	}
+	if actual["version"] != float64(FormatVersion) {
+		return fmt.Errorf(`%w: member "version" is %.20v, expected %d`, ErrMalformed, actual["version"], FormatVersion)
+	}
+	if err := json.Unmarshal(data, document); err != nil {
+		return fmt.Errorf("%w: %w", ErrMalformed, err)
+	}
+	canonical, err := json.Marshal(document)
+	if err != nil || json.Unmarshal(canonical, &expected) != nil ||
+		!reflect.DeepEqual(actual, expected) || countMembers(data) != countMembers(canonical) {
+		return fmt.Errorf("%w: a JSON member is missing, unknown, repeated or not in canonical form", ErrMalformed)
+	}
+	return nil
+}
+
+// countMembers returns the number of object members in valid JSON.
+func countMembers(data []byte) (count int) {
+	isInString := false
+	for index := 0; index < len(data); index++ {
+		switch {
+		case data[index] == '\\':
+			index++
+		case data[index] == '"':
+			isInString = !isInString
+		case data[index] == ':' && !isInString:
+			count++
+		}
+	}
+	return count
+}
