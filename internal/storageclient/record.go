@@ -30,10 +30,18 @@ const (
 	MaxScanRecords = 10_000
 )
 
-// Revision identifies one write of a record or config: the index of its Raft
-// entry. Zero means absent. A restore assigns new revisions, so a revision must
-// not be stored inside a value.
+// Revision identifies one write of a record or config, and grows with each
+// command of a partition. Zero means absent. A restore assigns new revisions, so
+// a revision must not be stored inside a value.
 type Revision = uint64
+
+// NewRevision returns the revision of a command in the Raft entry at entryIndex.
+func NewRevision(entryIndex uint64, commandIndex int) Revision {
+	return entryIndex*MaxBatchCommands + uint64(commandIndex)
+}
+
+// GetEntryIndex returns the entryIndex that was passed to NewRevision.
+func GetEntryIndex(revision Revision) uint64 { return revision / MaxBatchCommands }
 
 // Record is one entry of a user's sorted key space.
 type Record struct {
@@ -59,7 +67,7 @@ type BlobID [16]byte
 type BlobRef struct {
 	ID         BlobID
 	ChunkCount uint32
-	// Handle locates the chunks: the index of the Raft entry that began the
+	// Handle locates the chunks: the revision of the command that began the
 	// upload. A restore changes it, so it must not be stored inside a value.
 	Handle uint64
 }

@@ -1,0 +1,148 @@
+package storageclient
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+const (
+	// maxBatchBytes closes a batch, unless a single request is larger.
+	maxBatchBytes = 512 << 10
+	// maxQueuedBytes bounds the requests that wait in one pipeline.
+	maxQueuedBytes = 64 << 20
+)
+
+var payloadPool = sync.Pool{New: func() any { return new([]byte) }}
+
+// pipelineLimits tune a pipeline.
+type pipelineLimits struct {
+	// headerBytes are reserved at the start of each payload.
+	headerBytes        int
+	maxBatchRequests   int
+	maxBatchesInFlight int
+}
+
+// session is the right to have one batch in flight.
+type session struct {
+	id, sequence uint64
+}
+
+// batch is a group of requests that share one call, one timer and one wake-up.
+type batch[Reply any] struct {
+	payload      *[]byte
+	requestCount int
+	deadline     time.Time
+
+	done  chan struct{}
+	reply Reply
+	err   error
+}
+
+// pipeline batches the requests to one partition. A request is sent at once if
+// a session is idle, and otherwise joins the next batch, so batches grow with
+// the load and cost a lone request nothing.
+type pipeline[Reply any] struct {
+	limits pipelineLimits
+	send   func(ctx context.Context, sender *session, payload []byte, requestCount int) (Reply, error)
+
+	mutex        sync.Mutex
+	queue        []*batch[Reply]
+	queuedBytes  int
+	idleSessions []*session
+	senderCount  int
+}
+
+// enqueue adds the request that encode appends, of about sizeBytes, and returns
+// its batch and its index there.
+func (p *pipeline[Reply]) enqueue(sizeBytes int, encode func([]byte) []byte) (*batch[Reply], int, error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.queuedBytes >= maxQueuedBytes {
+		return nil, 0, fmt.Errorf("partition queue at limit of %d bytes: %w", maxQueuedBytes, wire.ErrOverloaded)
+	}
+	open := p.getOpenBatch(sizeBytes)
+	p.queuedBytes -= len(*open.payload)
+	*open.payload = encode(*open.payload)
+	p.queuedBytes += len(*open.payload)
+	open.requestCount++
+	return open, open.requestCount - 1, nil
+}
+
+func (p *pipeline[Reply]) getOpenBatch(sizeBytes int) *batch[Reply] {
+	if len(p.queue) > 0 {
+		last := p.queue[len(p.queue)-1]
+		if last.requestCount < p.limits.maxBatchRequests && len(*last.payload)+sizeBytes <= maxBatchBytes {
+			return last
+		}
+	}
+	open := &batch[Reply]{payload: payloadPool.Get().(*[]byte), deadline: time.Now().Add(requestTimeout), done: make(chan struct{})}
+	*open.payload = append((*open.payload)[:0], make([]byte, p.limits.headerBytes)...)
+	p.queue = append(p.queue, open)
+	p.queuedBytes += p.limits.headerBytes
+	if p.senderCount < p.limits.maxBatchesInFlight {
+		p.senderCount++
+		go p.sendBatches(p.takeSession())
+	}
+	return open
+}
+
+func (p *pipeline[Reply]) takeSession() *session {
+	if len(p.idleSessions) == 0 {
+		return &session{id: max(rand.Uint64(), 1)}
+	}
+	last := len(p.idleSessions) - 1
+	taken := p.idleSessions[last]
+	p.idleSessions = p.idleSessions[:last]
+	return taken
+}
+
+func (p *pipeline[Reply]) sendBatches(sender *session) {
+	for next := p.takeBatch(sender); next != nil; next = p.takeBatch(sender) {
+		ctx, cancel := context.WithDeadline(context.Background(), next.deadline)
+		next.reply, next.err = p.send(ctx, sender, *next.payload, next.requestCount)
+		cancel()
+		close(next.done)
+		payloadPool.Put(next.payload)
+	}
+}
+
+// takeBatch closes and returns the oldest batch. If there is none, it releases
+// sender and returns nil.
+func (p *pipeline[Reply]) takeBatch(sender *session) *batch[Reply] {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if len(p.queue) == 0 {
+		p.idleSessions = append(p.idleSessions, sender)
+		p.senderCount--
+		return nil
+	}
+	oldest := p.queue[0]
+	p.queue[0] = nil
+	p.queue = p.queue[1:]
+	p.queuedBytes -= len(*oldest.payload)
+	return oldest
+}
+
+// wait returns nil once b.reply is set.
+func (b *batch[Reply]) wait(ctx context.Context) error {
+	if ctx.Done() == nil {
+		<-b.done
+		return b.err
+	}
+	select {
+	case <-b.done:
+		return b.err
+	case <-ctx.Done():
+	}
+	select {
+	case <-b.done:
+		return b.err
+	default:
+		return fmt.Errorf("%w: %w", wire.ErrUnavailable, context.Cause(ctx))
+	}
+}
