@@ -1,0 +1,125 @@
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"net/http"
+	"time"
+)
+
+// BackupOperation is what a backup job does.
+type BackupOperation string
+
+// The operations of backup jobs.
+const (
+	BackupCreate  BackupOperation = "create"
+	BackupVerify  BackupOperation = "verify"
+	BackupRestore BackupOperation = "restore"
+	BackupPrune   BackupOperation = "prune"
+)
+
+// BackupRequest is the body of POST backup-jobs.
+type BackupRequest struct {
+	// RequestID makes retries idempotent. RunBackupJob generates one if needed.
+	RequestID string          `json:"request_id"`
+	Operation BackupOperation `json:"operation"`
+	// BackupID names the backup to verify or restore.
+	BackupID string `json:"backup_id,omitempty"`
+	// DryRun makes a restore or prune count without changing anything.
+	DryRun bool `json:"dry_run,omitempty"`
+
+	// Full makes a new backup share no file with earlier ones.
+	Full bool `json:"full,omitempty"`
+
+	// A restore needs either All or User. A job never reports User back.
+	All  bool   `json:"all,omitempty"`
+	User string `json:"user,omitempty"`
+	// Overwrite makes a restore replace objects that exist.
+	Overwrite bool `json:"overwrite,omitempty"`
+	// DiscardMinority lets a restore of all users re-create partitions that lost
+	// their majority for good although some replica may survive.
+	DiscardMinority bool `json:"discard_minority,omitempty"`
+
+	// KeepLast makes a prune keep that many backups, regardless of their age.
+	// Zero applies Policy.BackupRetentionSeconds.
+	KeepLast int `json:"keep_last,omitempty"`
+}
+
+// BackupResult holds the counts of a job.
+type BackupResult struct {
+	WrittenBytes    int64    `json:"written_bytes"`
+	VerifiedBytes   int64    `json:"verified_bytes"`
+	RestoredObjects uint64   `json:"restored_objects"`
+	ExistingObjects uint64   `json:"existing_objects"`
+	ErasedObjects   uint64   `json:"erased_objects"`
+	DeletedBytes    int64    `json:"deleted_bytes"`
+	DeletedBackups  []string `json:"deleted_backups,omitempty"`
+	// RecreatedPartitions counts the lost partitions that a restore replaced.
+	RecreatedPartitions int `json:"recreated_partitions"`
+}
+
+// BackupProgress is how far a running job has advanced in its current phase.
+type BackupProgress struct {
+	Phase           string `json:"phase"`
+	DonePartitions  int    `json:"done_partitions"`
+	TotalPartitions int    `json:"total_partitions"`
+}
+
+// BackupJob answers POST backup-jobs and GET backup-jobs/ID.
+type BackupJob struct {
+	// ID is also the ID of the backup that a create job writes.
+	ID         string         `json:"id"`
+	Request    BackupRequest  `json:"request"`
+	IsFinished bool           `json:"finished"`
+	Progress   BackupProgress `json:"progress,omitzero"`
+	// Error is empty if the finished job succeeded.
+	Error  string       `json:"error,omitempty"`
+	Result BackupResult `json:"result"`
+}
+
+// Backup describes a complete backup.
+type Backup struct {
+	ID        string    `json:"id"`
+	StartedAt time.Time `json:"started_at"`
+	// TotalBytes is what a restore reads, and WrittenBytes the part of it that
+	// this backup added to the repository.
+	TotalBytes   int64 `json:"total_bytes"`
+	WrittenBytes int64 `json:"written_bytes"`
+	// Error is set if the backup's manifest is damaged.
+	Error string `json:"error,omitempty"`
+}
+
+// BackupsResponse answers GET backups.
+type BackupsResponse struct {
+	Backups []Backup `json:"backups"`
+}
+
+// ListBackups returns the complete backups, oldest first.
+func (c *Client) ListBackups(ctx context.Context) ([]Backup, error) {
+	var response BackupsResponse
+	err := c.Call(ctx, Request{Method: http.MethodGet, Path: "backups"}, &response)
+	return response.Backups, err
+}
+
+// RunBackupJob submits a job and waits until it has finished, passing each
+// progress report to observe unless that is nil. A submitted job is durable: it
+// continues if ctx ends and resumes after failures of nodes.
+func (c *Client) RunBackupJob(ctx context.Context, request BackupRequest, observe func(BackupJob)) (BackupJob, error) {
+	if request.RequestID == "" {
+		request.RequestID = rand.Text()
+	}
+	job, err := postJSON[BackupJob](ctx, c, "backup-jobs", request)
+	for err == nil && !job.IsFinished {
+		if observe != nil {
+			observe(job)
+		}
+		// The server holds the request for up to a second while the job runs.
+		job.Progress = BackupProgress{}
+		err = c.Call(ctx, Request{Method: http.MethodGet, Path: "backup-jobs/" + job.ID}, &job)
+	}
+	if err == nil && job.Error != "" {
+		err = errors.New(job.Error)
+	}
+	return job, err
+}

@@ -1,0 +1,151 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"time"
+)
+
+// NodeState is the membership state of a node.
+type NodeState string
+
+// The states of a node.
+const (
+	NodeActive   NodeState = "active"
+	NodeDraining NodeState = "draining"
+	// NodeDrained is a draining node that holds no replica any more.
+	NodeDrained NodeState = "drained"
+	// NodeRemoved is permanent: the name is locked out.
+	NodeRemoved NodeState = "removed"
+)
+
+// NodeStatus describes one node.
+type NodeStatus struct {
+	Name    string    `json:"name"`
+	Role    string    `json:"role"`
+	Address string    `json:"address"`
+	Zone    string    `json:"zone,omitempty"`
+	Host    string    `json:"host,omitempty"`
+	State   NodeState `json:"state"`
+	// IsUp means that the node contacted the controller in the last few seconds.
+	IsUp         bool   `json:"up"`
+	ReplicaCount int    `json:"replica_count"`
+	LeaderCount  int    `json:"leader_count"`
+	DiskBytes    uint64 `json:"disk_bytes,omitempty"`
+	FreeBytes    uint64 `json:"free_bytes,omitempty"`
+}
+
+// PartitionCounts summarizes the health of the partitions. A healthy replica is
+// a voter that is up and has caught up since its node started.
+type PartitionCounts struct {
+	Total int `json:"total"`
+	// UnderReplicated partitions have fewer healthy replicas than they should.
+	UnderReplicated int `json:"under_replicated"`
+	// Unavailable partitions lack a healthy majority, or await a restore.
+	Unavailable int `json:"unavailable"`
+	// Moving partitions have a membership change in progress.
+	Moving int `json:"moving"`
+}
+
+// BackupStatus describes the data backups.
+type BackupStatus struct {
+	IsEnabled bool `json:"enabled"`
+	// LastID and LastStartedAt describe the newest complete backup.
+	LastID        string    `json:"last_id,omitempty"`
+	LastStartedAt time.Time `json:"last_started_at,omitzero"`
+	// LastError says why the latest attempt failed, if it did.
+	LastError string `json:"last_error,omitempty"`
+	// Jobs lists the unfinished jobs.
+	Jobs []BackupJob `json:"jobs,omitempty"`
+}
+
+// ClusterStatus answers GET status.
+type ClusterStatus struct {
+	ClusterID        string          `json:"cluster_id"`
+	ControllerLeader string          `json:"controller_leader"`
+	Nodes            []NodeStatus    `json:"nodes"`
+	Partitions       PartitionCounts `json:"partitions"`
+	Backup           BackupStatus    `json:"backup"`
+	// KeyService holds the key epoch, the members, the pending erasures and the
+	// state of the key archive. If it is absent, KeyServiceError says why.
+	KeyService      json.RawMessage `json:"key_service,omitempty"`
+	KeyServiceError string          `json:"key_service_error,omitempty"`
+}
+
+// DrainRequest is the body of POST nodes/drain.
+type DrainRequest struct {
+	Node string `json:"node"`
+	// Cancel makes the node active again.
+	Cancel bool `json:"cancel,omitempty"`
+}
+
+// RemoveRequest is the body of POST nodes/remove.
+type RemoveRequest struct {
+	Node string `json:"node"`
+	// Force removes a storage node even if that costs a partition its majority.
+	Force bool `json:"force,omitempty"`
+}
+
+// SafeToStopRequest is the body of POST nodes/safe-to-stop.
+type SafeToStopRequest struct {
+	Nodes []string `json:"nodes"`
+}
+
+// SafeToStopResponse answers a SafeToStopRequest.
+type SafeToStopResponse struct {
+	IsSafe  bool     `json:"safe"`
+	Reasons []string `json:"reasons,omitempty"`
+}
+
+// Policy holds the settings of repair and backups that can change at run time.
+type Policy struct {
+	// RepairDelaySeconds is how long a storage node may be down before its
+	// replicas are rebuilt elsewhere.
+	RepairDelaySeconds int64 `json:"repair_delay_seconds"`
+	// MaxMovesPerNode bounds the replicas that are moving to one node at a time.
+	MaxMovesPerNode int64 `json:"max_moves_per_node"`
+	// BackupIntervalSeconds is the period of scheduled backups; 0 disables them.
+	BackupIntervalSeconds int64 `json:"backup_interval_seconds"`
+	// BackupOffsetSeconds shifts the schedule from midnight UTC.
+	BackupOffsetSeconds    int64 `json:"backup_offset_seconds"`
+	BackupRetentionSeconds int64 `json:"backup_retention_seconds"`
+	// BackupBytesPerSecond bounds each storage node's repository traffic.
+	BackupBytesPerSecond int64 `json:"backup_bytes_per_second"`
+}
+
+func postJSON[Response any](ctx context.Context, c *Client, path string, body any) (Response, error) {
+	var response Response
+	err := c.Call(ctx, Request{Method: http.MethodPost, Path: path, Body: body}, &response)
+	return response, err
+}
+
+// GetStatus returns the state of the nodes, partitions, key service and backups.
+func (c *Client) GetStatus(ctx context.Context) (ClusterStatus, error) {
+	var status ClusterStatus
+	err := c.Call(ctx, Request{Method: http.MethodGet, Path: "status"}, &status)
+	return status, err
+}
+
+// DrainNode starts to move every replica off a storage node. It is idempotent;
+// repeat it until the returned state is NodeDrained.
+func (c *Client) DrainNode(ctx context.Context, request DrainRequest) (NodeStatus, error) {
+	return postJSON[NodeStatus](ctx, c, "nodes/drain", request)
+}
+
+// RemoveNode permanently locks a node out of the cluster. It is idempotent.
+func (c *Client) RemoveNode(ctx context.Context, request RemoveRequest) (NodeStatus, error) {
+	return postJSON[NodeStatus](ctx, c, "nodes/remove", request)
+}
+
+// CheckSafeToStop reports whether every quorum and the root key would survive
+// if all the named nodes stopped now. It reserves nothing.
+func (c *Client) CheckSafeToStop(ctx context.Context, nodeNames ...string) (SafeToStopResponse, error) {
+	return postJSON[SafeToStopResponse](ctx, c, "nodes/safe-to-stop", SafeToStopRequest{Nodes: nodeNames})
+}
+
+// UpdatePolicy sets the fields of the Policy that changes names by their JSON
+// names, and returns the result. Without changes it only reads.
+func (c *Client) UpdatePolicy(ctx context.Context, changes map[string]int64) (Policy, error) {
+	return postJSON[Policy](ctx, c, "policy", changes)
+}

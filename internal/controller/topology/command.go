@@ -1,0 +1,157 @@
+package topology
+
+import (
+	"fmt"
+
+	"github.com/harbornote/shredstore/internal/placement"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+// Command is one change of a State. Witnesses are applied first, and then the
+// one other field that is set. A command that fails changes nothing else.
+type Command struct {
+	Witnesses   []Witness                    `json:"witnesses,omitempty"`
+	Initialize  *Initialization              `json:"initialize,omitempty"`
+	Admit       *placement.Node              `json:"admit,omitempty"`
+	Register    *placement.Registration      `json:"register,omitempty"`
+	Drain       *Drain                       `json:"drain,omitempty"`
+	Remove      string                       `json:"remove,omitempty"`
+	Create      *Creation                    `json:"create,omitempty"`
+	Moves       []Move                       `json:"moves,omitempty"`
+	Memberships []placement.MembershipReport `json:"memberships,omitempty"`
+}
+
+// Initialization is the first command. Later ones are ignored.
+type Initialization struct {
+	Epoch     uint64 `json:"epoch"`
+	IsRebuilt bool   `json:"rebuilt"`
+}
+
+// Drain starts or cancels the draining of a storage node.
+type Drain struct {
+	Name       string `json:"name"`
+	IsDraining bool   `json:"draining"`
+}
+
+// Move gives a partition other nodes or another preferred leader.
+type Move struct {
+	Partition wire.PartitionID `json:"id"`
+	// BaseIndex is the ModifiedIndex that the planner saw. The move is dropped if
+	// the partition has changed since.
+	BaseIndex uint64        `json:"base,omitempty"`
+	Nodes     []wire.NodeID `json:"nodes"`
+	Leader    wire.NodeID   `json:"leader"`
+}
+
+// Creation starts an empty Raft group for each of Partitions.
+type Creation struct {
+	// Incarnation is zero in a new cluster, and random when a restore replaces
+	// lost groups.
+	Incarnation uint64 `json:"incarnation,omitempty"`
+	Partitions  []Move `json:"partitions"`
+}
+
+// Apply applies the command at logIndex.
+func (s *State) Apply(logIndex uint64, command *Command) error {
+	s.logIndex = logIndex
+	s.recordWitnesses(command.Witnesses)
+	switch {
+	case command.Initialize != nil && s.Version.Epoch == 0:
+		s.Version = placement.Version{Epoch: command.Initialize.Epoch, Index: logIndex}
+		s.IsRebuilt = command.Initialize.IsRebuilt
+	case command.Admit != nil:
+		return s.admitNode(*command.Admit)
+	case command.Register != nil:
+		return s.registerStore(command.Register)
+	case command.Drain != nil:
+		return s.drainNode(*command.Drain)
+	case command.Remove != "":
+		return s.removeNode(command.Remove)
+	case command.Create != nil:
+		s.createPartitions(command.Create)
+	}
+	for _, move := range command.Moves {
+		if s.Partitions[move.Partition].ModifiedIndex == move.BaseIndex {
+			s.updatePartition(move.Partition, func(partition *Partition) { partition.applyMove(move) })
+		}
+	}
+	for _, report := range command.Memberships {
+		if s.IsReportUseful(report) {
+			s.updatePartition(report.Partition, func(partition *Partition) { s.applyReport(partition, report) })
+		}
+	}
+	return nil
+}
+
+// FinishRestore lets the partitions that a restore re-created serve users.
+func (s *State) FinishRestore(logIndex uint64) {
+	s.logIndex = logIndex
+	for _, partition := range s.Partitions {
+		if partition.IsRestoring {
+			s.updatePartition(partition.Partition, func(next *Partition) { next.IsRestoring = false })
+		}
+	}
+}
+
+// CheckAdmission returns why description may not be admitted, or nil.
+func (r *Records) CheckAdmission(description placement.Node) error {
+	node, exists := r.Nodes[description.ID()]
+	switch {
+	case !exists:
+		return nil
+	case node.IsRemoved:
+		return fmt.Errorf("node %q was removed from the cluster; join under another name: %w", description.Name, wire.ErrDenied)
+	case node.Name != description.Name || node.Role != description.Role:
+		return fmt.Errorf("the ID of %s node %q belongs to %s node %q; choose another name: %w",
+			description.Role, description.Name, node.Role, node.Name, wire.ErrConflict)
+	}
+	return nil
+}
+
+func (s *State) admitNode(description placement.Node) error {
+	if err := s.CheckAdmission(description); err != nil {
+		return err
+	}
+	if node := s.Nodes[description.ID()]; node.Node != description {
+		node.Node = description
+		s.publishNode(node)
+	}
+	return nil
+}
+
+func (s *State) drainNode(drain Drain) error {
+	node, err := s.FindNode(drain.Name)
+	if err != nil {
+		return err
+	}
+	if node.Role != wire.RoleStorage || node.IsRemoved {
+		return fmt.Errorf("node %q is not a current storage node: %w", node.Name, wire.ErrInvalid)
+	}
+	if remaining := s.CountUsableNodes() - 1; drain.IsDraining && node.CanHoldReplicas() && remaining < ReplicaCount {
+		return fmt.Errorf("draining %q would leave %d storage nodes for %d replicas; add a node first: %w",
+			node.Name, remaining, ReplicaCount, wire.ErrConflict)
+	}
+	node.IsDraining = drain.IsDraining
+	s.Nodes[node.ID()] = node
+	return nil
+}
+
+func (s *State) removeNode(name string) error {
+	node, err := s.FindNode(name)
+	if err == nil && !node.IsRemoved {
+		node.IsRemoved = true
+		s.publishNode(node)
+	}
+	return err
+}
+
+func (s *State) createPartitions(creation *Creation) {
+	if s.IsRebuilt && creation.Incarnation == 0 {
+		return
+	}
+	for _, move := range creation.Partitions {
+		if s.Partitions[move.Partition].ModifiedIndex == move.BaseIndex {
+			s.updatePartition(move.Partition, func(partition *Partition) { partition.create(move, creation.Incarnation) })
+		}
+	}
+}

@@ -1,0 +1,223 @@
+package topology
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+const (
+	// hostConflictCost makes sharing a host worse than any sharing of zones.
+	hostConflictCost = ReplicaCount + 1
+	// toleranceDivisor sets the tolerated imbalance to an eighth of the mean load,
+	// a little more than one copyset, so that copysets move whole.
+	toleranceDivisor = 8
+)
+
+// Health is what the controller leader observes about a storage node. A node that
+// is neither up nor dead is left alone.
+type Health struct {
+	IsUp bool
+	// IsDead means down for longer than the repair delay.
+	IsDead     bool
+	IsDiskFull bool
+}
+
+// candidate is a node in the planner's model of the cluster.
+type candidate struct {
+	Health
+	id         wire.NodeID
+	zone, host string
+	// isUsable means that the node may receive replicas.
+	isUsable      bool
+	isDraining    bool
+	replicaCount  int
+	leaderCount   int
+	incomingCount int
+	// peers counts the partitions shared with each other node.
+	peers map[*candidate]int
+	// groups lists the node's partitions as of the start of the planning pass.
+	groups []*group
+}
+
+// group is a partition in the planner's model.
+type group struct {
+	record    *Partition
+	members   []*candidate
+	leader    *candidate
+	hasQuorum bool
+	isPlanned bool
+}
+
+// model is the placement that results from the moves planned so far.
+type model struct {
+	candidates map[wire.NodeID]*candidate
+	// usable is sorted by ID.
+	usable []*candidate
+	groups []*group
+	// tolerance is the difference in replica counts that is left unbalanced.
+	tolerance int
+	moves     []Move
+}
+
+func newModel(records *Records, health map[wire.NodeID]Health) *model {
+	m := &model{candidates: make(map[wire.NodeID]*candidate, len(records.Nodes))}
+	for _, id := range slices.Sorted(maps.Keys(records.Nodes)) {
+		if node := m.getCandidate(id, records, health); node.isUsable {
+			m.usable = append(m.usable, node)
+		}
+	}
+	m.tolerance = max(1, len(records.Partitions)*ReplicaCount/max(len(m.usable), 1)/toleranceDivisor)
+	return m
+}
+
+func (m *model) getCandidate(id wire.NodeID, records *Records, health map[wire.NodeID]Health) *candidate {
+	if node := m.candidates[id]; node != nil {
+		return node
+	}
+	record := records.Nodes[id]
+	node := &candidate{
+		Health: health[id], id: id, zone: record.Zone, host: record.Host,
+		isDraining: record.IsDraining, peers: map[*candidate]int{},
+	}
+	if record.IsRemoved {
+		node.Health = Health{IsDead: true}
+	}
+	node.isUsable = node.IsUp && record.CanHoldReplicas()
+	m.candidates[id] = node
+	return node
+}
+
+// loadPartitions adds the current placement to the model.
+func (m *model) loadPartitions(records *Records, health map[wire.NodeID]Health) {
+	for _, record := range records.Partitions {
+		if !record.IsPlaced() {
+			continue
+		}
+		upCount := 0
+		for replica := range record.Replicas() {
+			if m.getCandidate(replica.Node(), records, health).IsUp {
+				upCount++
+			}
+		}
+		g := &group{record: record, leader: m.candidates[record.PreferredLeader], hasQuorum: upCount >= record.GetMajority()}
+		for _, replica := range record.Target {
+			member := m.candidates[replica.Node()]
+			g.members, member.groups = append(g.members, member), append(member.groups, g)
+			if g.hasQuorum && !slices.Contains(record.Voters, replica) {
+				member.incomingCount++
+			}
+		}
+		g.account(1)
+		m.groups = append(m.groups, g)
+	}
+}
+
+// account adds the group to its members' counts, or with delta -1 removes it.
+func (g *group) account(delta int) {
+	g.leader.leaderCount += delta
+	for _, member := range g.members {
+		member.replicaCount += delta
+		for _, peer := range g.members {
+			if peer == member {
+				continue
+			}
+			if member.peers[peer] += delta; member.peers[peer] == 0 {
+				delete(member.peers, peer)
+			}
+		}
+	}
+}
+
+// isStable reports whether the group can move without adding to a risk.
+func (g *group) isStable() bool {
+	isDown := func(member *candidate) bool { return !member.IsUp }
+	return !g.isPlanned && !g.record.IsChanging && !g.record.IsRestoring && !slices.ContainsFunc(g.members, isDown)
+}
+
+// listMembersExcept returns the group's members without excluded.
+func (g *group) listMembersExcept(excluded *candidate) []*candidate {
+	return slices.DeleteFunc(slices.Clone(g.members), func(member *candidate) bool { return member == excluded })
+}
+
+// moveReplica plans to replace source, unless it is nil, with destination,
+// unless that is nil.
+func (m *model) moveReplica(g *group, source, destination *candidate) {
+	g.account(-1)
+	g.members = g.listMembersExcept(source)
+	if g.leader == source {
+		g.leader = destination
+		if len(g.members) > 0 {
+			g.leader = findLeastLeading(g.members)
+		}
+	}
+	if destination != nil {
+		g.members = append(g.members, destination)
+		destination.incomingCount++
+	}
+	g.account(1)
+	m.recordMove(g)
+}
+
+func (m *model) recordMove(g *group) {
+	move := Move{Partition: g.record.Partition, BaseIndex: g.record.ModifiedIndex, Leader: g.leader.id}
+	for _, member := range g.members {
+		move.Nodes = append(move.Nodes, member.id)
+	}
+	g.isPlanned, m.moves = true, append(m.moves, move)
+}
+
+func findLeastLeading(members []*candidate) *candidate {
+	return slices.MinFunc(members, func(a, b *candidate) int { return a.leaderCount - b.leaderCount })
+}
+
+// computeConflictCost measures the failure domains that c shares with the
+// members other than itself and excluded.
+func (c *candidate) computeConflictCost(members []*candidate, excluded *candidate) int {
+	cost := 0
+	for _, member := range members {
+		if member == c || member == excluded {
+			continue
+		}
+		if c.host != "" && member.host == c.host {
+			cost += hostConflictCost
+		}
+		if member.zone == c.zone {
+			cost++
+		}
+	}
+	return cost
+}
+
+// countNewPeers returns how many of the members other than excluded share no
+// partition with c yet.
+func (c *candidate) countNewPeers(members []*candidate, excluded *candidate) int {
+	count := 0
+	for _, member := range members {
+		if member != excluded && c.peers[member] == 0 {
+			count++
+		}
+	}
+	return count
+}
+
+// rank orders choices lexicographically; the lowest wins.
+type rank [4]int
+
+func (r rank) isBetter(other rank) bool { return slices.Compare(r[:], other[:]) < 0 }
+
+// chooseCandidate returns the best usable node outside members, or nil.
+func (m *model) chooseCandidate(members []*candidate, computeRank func(*candidate) rank) *candidate {
+	var best *candidate
+	var bestRank rank
+	for _, node := range m.usable {
+		if slices.Contains(members, node) {
+			continue
+		}
+		if nodeRank := computeRank(node); best == nil || nodeRank.isBetter(bestRank) {
+			best, bestRank = node, nodeRank
+		}
+	}
+	return best
+}

@@ -1,0 +1,147 @@
+package topology
+
+import (
+	"slices"
+
+	"github.com/harbornote/shredstore/internal/placement"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+// generationMargin is skipped when the versions that an earlier controller
+// issued are unknown, so that no replica ID is issued twice.
+const generationMargin = 1024
+
+// Partition is the record of one partition.
+type Partition struct {
+	placement.Assignment
+	// Voters are the group's voters as last reported by its leader.
+	Voters []wire.ReplicaID `json:"voters,omitempty"`
+	// Lost lists possible members whose store is gone.
+	Lost          []wire.ReplicaID `json:"lost,omitempty"`
+	ModifiedIndex uint64           `json:"modified"`
+}
+
+// IsPlaced reports whether the partition's membership is known.
+func (p *Partition) IsPlaced() bool { return len(p.Target) > 0 }
+
+// GetMajority returns the number of voters that the group needs.
+func (p *Partition) GetMajority() int { return len(p.Voters)/2 + 1 }
+
+func (p *Partition) clone() *Partition {
+	clone := *p
+	clone.Target, clone.Outgoing, clone.Lost = slices.Clone(p.Target), slices.Clone(p.Outgoing), slices.Clone(p.Lost)
+	return &clone
+}
+
+// findUnusedVersion returns a version above every generation that may exist.
+func (p *Partition) findUnusedVersion() uint32 {
+	version := p.Version
+	for _, replica := range slices.Concat(p.Outgoing, p.Voters) {
+		version = max(version, replica.Generation())
+	}
+	return version + generationMargin
+}
+
+func (p *Partition) create(move Move, incarnation uint64) {
+	assignment := placement.Assignment{Partition: p.Partition, Version: 1, PreferredLeader: move.Leader}
+	if incarnation != 0 {
+		assignment.Incarnation, assignment.Version, assignment.IsRestoring = incarnation, p.findUnusedVersion(), true
+	}
+	for _, node := range move.Nodes {
+		assignment.Target = append(assignment.Target, wire.NewReplicaID(node, assignment.Version))
+	}
+	slices.Sort(assignment.Target)
+	assignment.InitialVoters = assignment.Target
+	*p = Partition{Assignment: assignment, Voters: assignment.Target}
+}
+
+func (p *Partition) applyMove(move Move) {
+	p.PreferredLeader = move.Leader
+	if target := p.resolveTarget(move.Nodes); !slices.Equal(target, p.Target) {
+		p.changeTarget(target)
+	}
+}
+
+// resolveTarget returns the replicas for the next version. A node keeps the
+// replica that it runs, which may still be a voter.
+func (p *Partition) resolveTarget(nodes []wire.NodeID) []wire.ReplicaID {
+	target := make([]wire.ReplicaID, len(nodes))
+	for index, node := range nodes {
+		if target[index] = p.FindReplica(node); target[index] == 0 {
+			target[index] = wire.NewReplicaID(node, p.Version+1)
+		}
+	}
+	slices.Sort(target)
+	return slices.Compact(target)
+}
+
+func (p *Partition) changeTarget(target []wire.ReplicaID) {
+	p.Outgoing = slices.DeleteFunc(slices.Collect(p.Replicas()), func(replica wire.ReplicaID) bool {
+		return slices.Contains(target, replica)
+	})
+	p.Target, p.IsChanging = target, true
+	p.Version++
+}
+
+// IsReportUseful reports whether applying report would change its partition.
+func (r *Records) IsReportUseful(report placement.MembershipReport) bool {
+	if int(report.Partition) >= len(r.Partitions) || len(report.Voters) == 0 {
+		return false
+	}
+	partition := r.Partitions[report.Partition]
+	return partition.IsChanging && partition.Version == report.Version &&
+		(!partition.IsPlaced() || slices.Equal(report.Voters, partition.Target))
+}
+
+func (s *State) applyReport(partition *Partition, report placement.MembershipReport) {
+	partition.Voters = report.Voters
+	if !partition.IsPlaced() {
+		s.adoptVoters(partition)
+		return
+	}
+	partition.Outgoing, partition.Lost, partition.IsChanging = nil, nil, false
+	isMember := func(replica wire.ReplicaID) bool { return slices.Contains(partition.Target, replica) }
+	if !slices.ContainsFunc(partition.InitialVoters, isMember) {
+		partition.InitialVoters = nil
+	}
+}
+
+// adoptVoters makes the voters that a group elected its leader with the target
+// of a rebuilt record. Raft, not the controller, resolves which of the replicas
+// found on disks are current.
+func (s *State) adoptVoters(partition *Partition) {
+	for _, voter := range partition.Voters {
+		switch running := partition.FindReplica(voter.Node()); {
+		case running == voter:
+		case running == 0 && s.Nodes[voter.Node()].Store.ID == 0:
+			// The node has not registered yet; registerStore will check its disk.
+			partition.Outgoing = append(partition.Outgoing, voter)
+		default:
+			partition.Lost = append(partition.Lost, voter)
+		}
+	}
+	partition.Version = partition.findUnusedVersion()
+	partition.changeTarget(partition.resolveTarget(listNodes(partition.Voters)))
+	partition.PreferredLeader = partition.Target[int(partition.Partition)%len(partition.Target)].Node()
+}
+
+func listNodes(replicas []wire.ReplicaID) []wire.NodeID {
+	nodes := make([]wire.NodeID, len(replicas))
+	for index, replica := range replicas {
+		nodes[index] = replica.Node()
+	}
+	return nodes
+}
+
+// CountSurvivingVoters returns how many voters of partition may still have their
+// data, whether or not their nodes are up. Of a partition that is not placed it
+// counts the replicas found so far.
+func (r *Records) CountSurvivingVoters(partition *Partition) int {
+	count := 0
+	for replica := range partition.Replicas() {
+		if !r.Nodes[replica.Node()].IsRemoved && (!partition.IsPlaced() || slices.Contains(partition.Voters, replica)) {
+			count++
+		}
+	}
+	return count
+}

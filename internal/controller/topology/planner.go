@@ -1,0 +1,209 @@
+package topology
+
+import (
+	"slices"
+
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+// These limits bound the work of one planning pass.
+const (
+	maxPlannedMoveCount = 512
+	// maxSourceCount is how many of the most loaded nodes with a movable replica
+	// are compared for one destination.
+	maxSourceCount = 8
+	// maxFailuresPerZone is how many of a zone's least loaded nodes may find no
+	// replica to take before the rest of the zone is skipped.
+	maxFailuresPerZone = 4
+)
+
+type planner struct {
+	*model
+	maxMovesPerNode int
+}
+
+// PlanMoves returns the next moves, most urgent first: repair, drain, spreading
+// over failure domains, and balancing of replicas and leaders. No node gets more
+// than maxMovesPerNode incoming replicas at a time. Planning again after each
+// result has been carried out ends with no moves.
+func PlanMoves(records *Records, health map[wire.NodeID]Health, maxMovesPerNode int) []Move {
+	p := planner{model: newModel(records, health), maxMovesPerNode: maxMovesPerNode}
+	p.loadPartitions(records, health)
+	p.planEachGroup(p.repairGroup)
+	p.planEachGroup(p.drainGroup)
+	available := countDomains(p.usable)
+	p.planEachGroup(func(g *group) { p.spreadGroup(g, available) })
+	p.balanceReplicas()
+	p.planEachGroup(p.balanceLeader)
+	return p.moves
+}
+
+func (p *planner) planEachGroup(plan func(*group)) {
+	for _, g := range p.groups {
+		if len(p.moves) < maxPlannedMoveCount && g.hasQuorum && !g.isPlanned {
+			plan(g)
+		}
+	}
+}
+
+func (p *planner) repairGroup(g *group) {
+	var dead *candidate
+	if index := slices.IndexFunc(g.members, func(member *candidate) bool { return member.IsDead }); index >= 0 {
+		dead = g.members[index]
+	}
+	switch {
+	case len(g.members) > ReplicaCount && dead != nil:
+		p.moveReplica(g, dead, nil)
+	case len(g.members) > ReplicaCount && g.isStable():
+		p.moveReplica(g, findWorstMember(g), nil)
+	case dead != nil || len(g.members) < ReplicaCount:
+		p.moveIfIdle(g, dead, p.chooseReplacement(g, dead))
+	}
+}
+
+func (p *planner) drainGroup(g *group) {
+	index := slices.IndexFunc(g.members, func(member *candidate) bool { return member.isDraining })
+	if index >= 0 && !g.record.IsChanging {
+		p.moveIfIdle(g, g.members[index], p.chooseReplacement(g, g.members[index]))
+	}
+}
+
+// chooseReplacement prefers nodes that are peers of the remaining members, which
+// bounds each node's peers, unless they are more loaded than the tolerance.
+func (p *planner) chooseReplacement(g *group, source *candidate) *candidate {
+	return p.chooseCandidate(g.members, func(node *candidate) rank {
+		fullness := 0
+		if node.IsDiskFull {
+			fullness = 1
+		}
+		load := (ReplicaCount-1)*node.replicaCount + p.tolerance*node.countNewPeers(g.members, source)
+		return rank{fullness, node.computeConflictCost(g.members, source), load, len(node.peers)}
+	})
+}
+
+// moveIfIdle waits for a busy destination, since settling for another would add
+// peers for good. The group's whole copyset waits, which saves searching again.
+func (p *planner) moveIfIdle(g *group, source, destination *candidate) {
+	if destination != nil && destination.incomingCount < p.maxMovesPerNode {
+		p.moveReplica(g, source, destination)
+		return
+	}
+	for _, other := range g.members[0].groups {
+		other.isPlanned = other.isPlanned || slices.Equal(other.members, g.members)
+	}
+}
+
+// domainCounts holds numbers of distinct failure domains, up to ReplicaCount.
+type domainCounts struct{ zones, hosts int }
+
+func countDomains(nodes []*candidate) domainCounts {
+	zones, hosts := make([]string, 0, ReplicaCount), make([]string, 0, ReplicaCount)
+	for _, node := range nodes {
+		if len(zones) < ReplicaCount && !slices.Contains(zones, node.zone) {
+			zones = append(zones, node.zone)
+		}
+		if len(hosts) < ReplicaCount && (node.host == "" || !slices.Contains(hosts, node.host)) {
+			hosts = append(hosts, node.host)
+		}
+	}
+	return domainCounts{zones: len(zones), hosts: len(hosts)}
+}
+
+func (p *planner) spreadGroup(g *group, available domainCounts) {
+	if used := countDomains(g.members); !g.isStable() || (used.zones >= available.zones && used.hosts >= available.hosts) {
+		return
+	}
+	source := findWorstMember(g)
+	destination := p.chooseReplacement(g, source)
+	if destination != nil && !destination.IsDiskFull &&
+		destination.computeConflictCost(g.members, source) < source.computeConflictCost(g.members, nil) {
+		p.moveIfIdle(g, source, destination)
+	}
+}
+
+// findWorstMember returns the most loaded of the members that share the most
+// failure domains.
+func findWorstMember(g *group) *candidate {
+	return slices.MaxFunc(g.members, func(a, b *candidate) int {
+		if difference := a.computeConflictCost(g.members, nil) - b.computeConflictCost(g.members, nil); difference != 0 {
+			return difference
+		}
+		return a.replicaCount - b.replicaCount
+	})
+}
+
+func (p *planner) balanceReplicas() {
+	byLoad := slices.Clone(p.usable)
+	slices.SortStableFunc(byLoad, func(a, b *candidate) int { return a.replicaCount - b.replicaCount })
+	failureCounts := map[string]int{}
+	for _, destination := range byLoad {
+		for !destination.IsDiskFull && destination.incomingCount < p.maxMovesPerNode &&
+			failureCounts[destination.zone] < maxFailuresPerZone && len(p.moves) < maxPlannedMoveCount {
+			choice := p.chooseReplicaFor(destination, byLoad)
+			if choice.group == nil {
+				failureCounts[destination.zone]++
+				break
+			}
+			p.moveReplica(choice.group, choice.source, destination)
+		}
+	}
+}
+
+// replicaChoice is the best replica found so far for destination to take.
+type replicaChoice struct {
+	destination *candidate
+	tolerance   int
+	group       *group
+	source      *candidate
+	rank        rank
+}
+
+// consider reports whether the replica of g on source may move.
+func (c *replicaChoice) consider(g *group, source *candidate) bool {
+	if source.replicaCount-c.destination.replicaCount <= c.tolerance || !g.isStable() || slices.Contains(g.members, c.destination) ||
+		c.destination.computeConflictCost(g.members, source) > source.computeConflictCost(g.members, nil) {
+		return false
+	}
+	load := c.tolerance*c.destination.countNewPeers(g.members, source) - (ReplicaCount-1)*source.replicaCount
+	if moveRank := (rank{load, int(g.record.Partition), int(source.id)}); c.group == nil || moveRank.isBetter(c.rank) {
+		c.group, c.source, c.rank = g, source, moveRank
+	}
+	return true
+}
+
+// chooseReplicaFor searches the partitions of destination's peers, and of the
+// most loaded nodes.
+func (p *planner) chooseReplicaFor(destination *candidate, byLoad []*candidate) replicaChoice {
+	choice := replicaChoice{destination: destination, tolerance: p.tolerance}
+	for peer := range destination.peers {
+		for _, g := range peer.groups {
+			for _, source := range g.members {
+				choice.consider(g, source)
+			}
+		}
+	}
+	sourceCount := 0
+	for _, source := range slices.Backward(byLoad) {
+		isMovable := false
+		for _, g := range source.groups {
+			isMovable = choice.consider(g, source) || isMovable
+		}
+		if isMovable {
+			sourceCount++
+		}
+		if source == destination || sourceCount == maxSourceCount {
+			break
+		}
+	}
+	return choice
+}
+
+func (p *planner) balanceLeader(g *group) {
+	leader := findLeastLeading(g.members)
+	if g.isStable() && !leader.isDraining && g.leader.leaderCount-leader.leaderCount > max(1, p.tolerance/ReplicaCount) {
+		g.leader.leaderCount--
+		g.leader = leader
+		leader.leaderCount++
+		p.recordMove(g)
+	}
+}

@@ -1,0 +1,156 @@
+// Package topology is the controller's replicated record of nodes and
+// partitions, and the planner that changes it. It is deterministic and performs
+// no I/O.
+package topology
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/harbornote/shredstore/internal/placement"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+// ReplicaCount is the number of replicas of a partition, given enough nodes.
+const ReplicaCount = 3
+
+// Node is the record of an admitted node.
+type Node struct {
+	placement.Node
+	IsDraining bool `json:"draining,omitempty"`
+	IsRemoved  bool `json:"removed,omitempty"`
+	// ModifiedIndex is the log index of the last change that watchers can see.
+	ModifiedIndex uint64 `json:"modified"`
+	// Session and Store are zero until a storage node registers.
+	Session uint64 `json:"session,omitempty"`
+	Store   Store  `json:"store,omitzero"`
+	// RetiredStores may return: the node may have started on the wrong mount.
+	RetiredStores []Store `json:"retired_stores,omitempty"`
+}
+
+// CanHoldReplicas reports whether partitions may be placed on the node.
+func (n Node) CanHoldReplicas() bool { return n.Store.ID != 0 && !n.IsDraining && !n.IsRemoved }
+
+// Records is the durable part of a State. A record is replaced, never modified,
+// so a Clone stays valid while the State changes.
+type Records struct {
+	Version placement.Version `json:"version"`
+	// IsRebuilt means that partitions existed before these records did.
+	IsRebuilt  bool                 `json:"rebuilt,omitempty"`
+	Nodes      map[wire.NodeID]Node `json:"nodes"`
+	Partitions []*Partition         `json:"partitions"`
+}
+
+// Clone returns a copy that later changes do not affect.
+func (r *Records) Clone() *Records {
+	clone := *r
+	clone.Nodes, clone.Partitions = maps.Clone(r.Nodes), slices.Clone(r.Partitions)
+	return &clone
+}
+
+// FindNode returns the record of the node called name.
+func (r *Records) FindNode(name string) (Node, error) {
+	node := r.Nodes[wire.NewNodeID(name)]
+	if node.Name != name || name == "" {
+		return Node{}, fmt.Errorf("node %q: %w", name, wire.ErrNotFound)
+	}
+	return node, nil
+}
+
+// CountUsableNodes returns the number of nodes that can hold replicas.
+func (r *Records) CountUsableNodes() int {
+	count := 0
+	for _, node := range r.Nodes {
+		if node.CanHoldReplicas() {
+			count++
+		}
+	}
+	return count
+}
+
+// State is Records plus the indexes that keep the cost of a node's heartbeat
+// independent of the cluster's size. It is not safe for concurrent use.
+type State struct {
+	Records
+	// logIndex is the index of the command that is being applied.
+	logIndex         uint64
+	partitionsByNode map[wire.NodeID]map[wire.PartitionID]struct{}
+	lostCounts       map[wire.NodeID]int
+	unplacedCount    int
+	// viewIndexes holds the last change to each storage node's partitions or
+	// peers, and sharedViewIndex the last change that concerns every node.
+	viewIndexes     map[wire.NodeID]uint64
+	sharedViewIndex uint64
+}
+
+// NewState returns the state of a cluster without nodes.
+func NewState(partitionCount int) *State {
+	records := &Records{Nodes: map[wire.NodeID]Node{}, Partitions: make([]*Partition, partitionCount)}
+	for index := range records.Partitions {
+		records.Partitions[index] = &Partition{Assignment: placement.Assignment{Partition: wire.PartitionID(index)}}
+	}
+	return RestoreState(records)
+}
+
+// RestoreState returns a state that owns records.
+func RestoreState(records *Records) *State {
+	state := &State{
+		Records:          *records,
+		partitionsByNode: map[wire.NodeID]map[wire.PartitionID]struct{}{},
+		lostCounts:       map[wire.NodeID]int{},
+		viewIndexes:      map[wire.NodeID]uint64{},
+		sharedViewIndex:  records.Version.Index,
+	}
+	for _, partition := range records.Partitions {
+		state.indexPartition(partition, 1)
+	}
+	return state
+}
+
+// indexPartition adds a record to the indexes if delta is 1, and removes it if
+// delta is -1.
+func (s *State) indexPartition(partition *Partition, delta int) {
+	if !partition.IsPlaced() {
+		s.unplacedCount += delta
+	}
+	for _, replica := range partition.Lost {
+		s.lostCounts[replica.Node()] += delta
+	}
+	for _, replica := range slices.Concat(partition.Target, partition.Outgoing, partition.Lost) {
+		node := replica.Node()
+		s.viewIndexes[node] = s.logIndex
+		if delta < 0 {
+			delete(s.partitionsByNode[node], partition.Partition)
+			continue
+		}
+		if s.partitionsByNode[node] == nil {
+			s.partitionsByNode[node] = map[wire.PartitionID]struct{}{}
+		}
+		s.partitionsByNode[node][partition.Partition] = struct{}{}
+	}
+}
+
+// updatePartition replaces a partition's record with a modified copy.
+func (s *State) updatePartition(id wire.PartitionID, modify func(*Partition)) {
+	next := s.Partitions[id].clone()
+	modify(next)
+	next.ModifiedIndex, s.Version.Index = s.logIndex, s.logIndex
+	s.indexPartition(s.Partitions[id], -1)
+	s.indexPartition(next, 1)
+	s.Partitions[id] = next
+}
+
+// publishNode stores a node whose description or removal watchers must learn.
+func (s *State) publishNode(node Node) {
+	node.ModifiedIndex, s.Version.Index = s.logIndex, s.logIndex
+	s.Nodes[node.ID()] = node
+	if node.Role == wire.RoleKey || node.IsRemoved {
+		s.sharedViewIndex = s.logIndex
+	}
+	for id := range s.partitionsByNode[node.ID()] {
+		for replica := range s.Partitions[id].Replicas() {
+			s.viewIndexes[replica.Node()] = s.logIndex
+		}
+	}
+}

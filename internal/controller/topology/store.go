@@ -1,0 +1,151 @@
+package topology
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/harbornote/shredstore/internal/placement"
+	"github.com/harbornote/shredstore/internal/wal"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+// These limits bound the records of a node that loses its disk again and again.
+const (
+	maxRetiredStoreCount = 4
+	maxLostReplicaCount  = 32
+)
+
+// Store is one generation of a storage node's data.
+type Store struct {
+	ID placement.StoreID `json:"id"`
+	// Witnessed is the highest position that the store is known to have reached.
+	Witnessed wal.Position `json:"witnessed"`
+}
+
+// Witness is the position in a node's latest heartbeat.
+type Witness struct {
+	Node     wire.NodeID  `json:"node"`
+	Session  uint64       `json:"session"`
+	Position wal.Position `json:"position"`
+}
+
+// IsWitnessNew reports whether witness advances the record of its node.
+func (r *Records) IsWitnessNew(witness Witness) bool {
+	node := r.Nodes[witness.Node]
+	return node.Store.ID != 0 && node.Session == witness.Session && node.Store.Witnessed.IsBehind(witness.Position)
+}
+
+func (s *State) recordWitnesses(witnesses []Witness) {
+	for _, witness := range witnesses {
+		if s.IsWitnessNew(witness) {
+			node := s.Nodes[witness.Node]
+			node.Store.Witnessed = witness.Position
+			s.Nodes[witness.Node] = node
+		}
+	}
+}
+
+// IsRejoined reports whether no group can need one of node's earlier stores.
+func (s *State) IsRejoined(node wire.NodeID) bool {
+	return s.unplacedCount == 0 && s.lostCounts[node] == 0
+}
+
+func (s *State) registerStore(registration *placement.Registration) error {
+	id := registration.Node.ID()
+	if err := s.CheckAdmission(registration.Node); err != nil || s.Nodes[id].Session == registration.Session {
+		return err
+	}
+	if err := s.checkStore(s.Nodes[id], registration); err != nil {
+		return err
+	}
+	if err := s.admitNode(registration.Node); err != nil {
+		return err
+	}
+	node := s.Nodes[id]
+	if node.Store.ID != registration.Store {
+		s.IsRebuilt = s.IsRebuilt || (node.Store.ID == 0 && len(registration.Replicas) > 0)
+		node.RetiredStores = retireStore(node, registration.Store)
+		s.replaceReplicas(id, registration.Replicas)
+	}
+	node.Session, node.Store = registration.Session, Store{ID: registration.Store, Witnessed: registration.Position}
+	s.Nodes[id] = node
+	return nil
+}
+
+// checkStore returns why the replicas in a registering store must not run.
+func (s *State) checkStore(node Node, registration *placement.Registration) error {
+	for id := range registration.Replicas {
+		if int(id) >= len(s.Partitions) {
+			return fmt.Errorf("the store holds a partition beyond the cluster's %d: %w", len(s.Partitions), wire.ErrConflict)
+		}
+	}
+	for _, store := range append([]Store{node.Store}, node.RetiredStores...) {
+		if store.ID != registration.Store {
+			continue
+		}
+		if registration.Position.IsBehind(store.Witnessed) {
+			return fmt.Errorf("log position %+v is behind witnessed position %+v: %w", registration.Position, store.Witnessed, wire.ErrStale)
+		}
+		return nil
+	}
+	switch {
+	case len(registration.Replicas) == 0:
+		return nil
+	case node.Store.ID != 0:
+		return fmt.Errorf("store %016x has no witness: %w", registration.Store, wire.ErrStale)
+	case !s.IsRebuilt && s.unplacedCount < len(s.Partitions):
+		return fmt.Errorf("the store holds %d replicas that this cluster never placed; check the data directory: %w",
+			len(registration.Replicas), wire.ErrConflict)
+	}
+	return nil
+}
+
+// retireStore returns the retired stores of node once current takes over. The
+// stores with the longest logs are kept.
+func retireStore(node Node, current placement.StoreID) []Store {
+	retired := slices.DeleteFunc(append([]Store{node.Store}, node.RetiredStores...), func(store Store) bool {
+		return store.ID == 0 || store.ID == current
+	})
+	slices.SortStableFunc(retired, func(a, b Store) int { return cmp.Compare(b.Witnessed.Sequence, a.Witnessed.Sequence) })
+	return retired[:min(len(retired), maxRetiredStoreCount)]
+}
+
+// replaceReplicas updates every partition of a node that has changed to a store
+// which holds the given replicas.
+func (s *State) replaceReplicas(node wire.NodeID, stored map[wire.PartitionID]wire.ReplicaID) {
+	ids := slices.AppendSeq(slices.Collect(maps.Keys(s.partitionsByNode[node])), maps.Keys(stored))
+	slices.Sort(ids)
+	for _, id := range slices.Compact(ids) {
+		partition, usable := s.Partitions[id], stored[id]
+		if partition.FindReplica(node) == usable {
+			continue
+		}
+		if partition.IsPlaced() && !slices.Contains(partition.Lost, usable) {
+			usable = 0
+		}
+		if usable != 0 || partition.FindReplica(node) != 0 {
+			s.updatePartition(id, func(next *Partition) { next.replaceReplica(node, usable) })
+		}
+	}
+}
+
+// replaceReplica marks the replica that node ran as lost. The node continues with
+// stored, or if that is zero and it belongs to the target, with a new replica.
+func (p *Partition) replaceReplica(node wire.NodeID, stored wire.ReplicaID) {
+	targetNodes := listNodes(p.Target)
+	if running := p.FindReplica(node); running != 0 && (len(p.Lost) < maxLostReplicaCount || slices.Contains(p.Voters, running)) {
+		p.Lost = append(p.Lost, running)
+	}
+	isOnNode := func(replica wire.ReplicaID) bool { return replica.Node() == node }
+	p.Target, p.Outgoing = slices.DeleteFunc(p.Target, isOnNode), slices.DeleteFunc(p.Outgoing, isOnNode)
+	if stored != 0 {
+		p.Outgoing = append(p.Outgoing, stored)
+		p.Lost = slices.DeleteFunc(p.Lost, func(replica wire.ReplicaID) bool { return replica == stored })
+	}
+	p.IsChanging = true
+	if len(targetNodes) > 0 {
+		p.changeTarget(p.resolveTarget(targetNodes))
+	}
+}
