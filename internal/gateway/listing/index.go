@@ -1,0 +1,128 @@
+package listing
+
+import (
+	"container/list"
+	"context"
+	"errors"
+	"sync/atomic"
+
+	"github.com/harbornote/shredstore/internal/storageclient"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+// Batch is one decrypted page of a storage scan.
+type Batch struct {
+	// Entries replace the entries that have the same RecordKey.
+	Entries []*Entry
+	// RemovedKeys are the record keys that were deleted or left the view.
+	RemovedKeys []string
+	// Next is the after argument of the following page, or nil on the last.
+	Next     []byte
+	Position storageclient.Position
+}
+
+// Source returns one page of a scan, with the arguments and errors of
+// storageclient.Client.Scan.
+type Source func(since storageclient.Position, after []byte) (Batch, error)
+
+// Index is a sorted copy of one view of a user.
+type Index struct {
+	cache *Cache
+	key   indexKey
+	// element, nil once evicted, and chargedBytes are guarded by cache.mutex.
+	element      *list.Element
+	chargedBytes int
+
+	// startedPassCount numbers the scans of storage.
+	startedPassCount atomic.Uint64
+
+	// lock guards the remaining fields.
+	lock semaphore
+	// window is nil until a full scan has completed.
+	window *window
+	// position is a point up to which window holds every change.
+	position storageclient.Position
+	// snapshotPass is the scan that left window a consistent snapshot, or zero.
+	snapshotPass uint64
+}
+
+// List returns one page as of a moment during the call.
+func (x *Index) List(ctx context.Context, source Source, query Query) (Page, error) {
+	earlierPassCount := x.startedPassCount.Load()
+	if err := x.lock.acquire(ctx); err != nil {
+		return Page{}, err
+	}
+	defer x.lock.release()
+
+	start := query.getStart()
+	if x.window != nil && !x.window.covers(start) {
+		x.window = nil
+	}
+	for {
+		// Listings that waited for the same scan share it.
+		if x.window == nil || x.snapshotPass <= earlierPassCount {
+			if err := x.refresh(ctx, source, start); err != nil {
+				return Page{}, err
+			}
+		}
+		page := x.window.collectPage(query, start)
+		if !page.Truncated || page.getCount() > 0 {
+			return page, nil
+		}
+		// The rest of the window is hidden or deleted.
+		start, x.window = *x.window.end, nil
+	}
+}
+
+// refresh scans until one pass fits a single page, which makes the window an
+// exact snapshot at that page's position.
+func (x *Index) refresh(ctx context.Context, source Source, start Cursor) error {
+	x.snapshotPass = 0
+	for {
+		pass := x.startedPassCount.Add(1)
+		isSnapshot, err := x.scanOnce(ctx, source, start)
+		switch {
+		case errors.Is(err, wire.ErrStale) && x.window != nil:
+			x.window = nil
+		case err != nil:
+			return err
+		case isSnapshot:
+			x.snapshotPass = pass
+			return nil
+		}
+	}
+}
+
+// scanOnce applies one pass: the changes since x.position or, without a window,
+// all records.
+func (x *Index) scanOnce(ctx context.Context, source Source, start Cursor) (isSinglePage bool, err error) {
+	target, since := x.window, x.position
+	if target == nil {
+		target, since = newWindow(x.cache.capacityBytes/2), storageclient.Position{}
+	}
+	applyPage := func(after []byte) (Batch, error) {
+		batch, err := source(since, after)
+		if err == nil {
+			target.applyBatch(batch, start)
+			x.cache.chargeIndex(x, target.usedBytes)
+		}
+		return batch, err
+	}
+	first, err := applyPage(nil)
+	if err != nil {
+		return false, err
+	}
+	if first.Next != nil {
+		if err := x.cache.builds.acquire(ctx); err != nil {
+			return false, err
+		}
+		defer x.cache.builds.release()
+	}
+	for batch := first; batch.Next != nil; {
+		if batch, err = applyPage(batch.Next); err != nil {
+			return false, err
+		}
+	}
+	x.window, x.position = target, first.Position
+	return first.Next == nil, nil
+}

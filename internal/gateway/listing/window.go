@@ -1,0 +1,123 @@
+package listing
+
+import (
+	"bytes"
+	"strings"
+
+	"github.com/RaduBerinde/btreemap"
+
+	"github.com/harbornote/shredstore/internal/envelope"
+)
+
+// Cursor is a point in the listing order.
+type Cursor struct {
+	Name string
+	// Order sorts the entries of one name.
+	Order envelope.ID
+}
+
+func (c Cursor) compare(other Cursor) int {
+	if order := strings.Compare(c.Name, other.Name); order != 0 {
+		return order
+	}
+	return bytes.Compare(c.Order[:], other.Order[:])
+}
+
+// Entry is one listed record. It is immutable once a Source has returned it.
+type Entry struct {
+	envelope.Summary
+	// Order sorts the entries of one name.
+	Order     envelope.ID
+	RecordKey string
+	// ExpiresAt, unless zero, is the Unix time from which the entry is hidden.
+	ExpiresAt int64
+}
+
+func (e *Entry) getCursor() Cursor { return Cursor{e.Name, e.Order} }
+
+func (e *Entry) estimateBytes() int {
+	const structAndIndexBytes = 240
+	return structAndIndexBytes + len(e.Name) + len(e.RecordKey) + len(e.ETag) + len(e.Checksum)
+}
+
+// compareEntries breaks ties by record key, because a version that moves between
+// two records is briefly in both while a scan is being applied.
+func compareEntries(left, right *Entry) int {
+	if order := left.getCursor().compare(right.getCursor()); order != 0 {
+		return order
+	}
+	return strings.Compare(left.RecordKey, right.RecordKey)
+}
+
+// window holds every entry in a range of cursors, which narrows as necessary to
+// keep the entries within capacityBytes.
+type window struct {
+	start Cursor
+	// end is exclusive. Nil means unbounded.
+	end *Cursor
+
+	sorted      *btreemap.BTreeMap[*Entry, struct{}]
+	byRecordKey map[string]*Entry
+
+	usedBytes, capacityBytes int
+}
+
+func newWindow(capacityBytes int) *window {
+	const treeDegree = 32
+	return &window{
+		sorted:        btreemap.New[*Entry, struct{}](treeDegree, compareEntries),
+		byRecordKey:   map[string]*Entry{},
+		capacityBytes: capacityBytes,
+	}
+}
+
+func (w *window) covers(cursor Cursor) bool {
+	return cursor.compare(w.start) >= 0 && (w.end == nil || cursor.compare(*w.end) < 0)
+}
+
+// applyBatch updates the window, which keeps covering the cursor needed.
+func (w *window) applyBatch(batch Batch, needed Cursor) {
+	for _, recordKey := range batch.RemovedKeys {
+		w.removeRecord(recordKey)
+	}
+	for _, entry := range batch.Entries {
+		w.removeRecord(entry.RecordKey)
+		if w.covers(entry.getCursor()) {
+			w.sorted.ReplaceOrInsert(entry, struct{}{})
+			w.byRecordKey[entry.RecordKey] = entry
+			w.usedBytes += entry.estimateBytes()
+		}
+	}
+	if w.usedBytes > w.capacityBytes {
+		w.narrow(needed)
+	}
+}
+
+func (w *window) removeRecord(recordKey string) {
+	if entry, exists := w.byRecordKey[recordKey]; exists {
+		w.sorted.Delete(entry)
+		delete(w.byRecordKey, recordKey)
+		w.usedBytes -= entry.estimateBytes()
+	}
+}
+
+// narrow drops the entries before needed, then the last entries until the rest fit.
+func (w *window) narrow(needed Cursor) {
+	w.start = needed
+	for {
+		first, _, exists := w.sorted.Min()
+		if !exists || w.covers(first.getCursor()) {
+			break
+		}
+		w.removeRecord(first.RecordKey)
+	}
+	for w.sorted.Len() > 0 {
+		last, _, _ := w.sorted.Max()
+		cursor := last.getCursor()
+		if cursor == needed || w.usedBytes <= w.capacityBytes && w.covers(cursor) {
+			break
+		}
+		w.end = &cursor
+		w.removeRecord(last.RecordKey)
+	}
+}
