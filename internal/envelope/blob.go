@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/harbornote/shredstore/internal/keymem"
-	"github.com/harbornote/shredstore/internal/wire"
 )
 
 // A blob is authenticated in segments and stored in chunks of whole segments.

@@ -1,0 +1,170 @@
+// Package keycache holds a gateway's user keys under a lease from the key
+// service, and applies the revocation feed to them.
+//
+// Keys live outside the Go heap and are reachable only through a Session, for
+// the duration of a call that does no I/O. A revocation therefore never waits
+// for a client or a storage node.
+//
+// Locks are taken in this order: lease, shard, then session or revocation log.
+package keycache
+
+import (
+	"context"
+	"fmt"
+	"hash/maphash"
+	"log/slog"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/keyclient"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+const shardCount = 64
+
+// ErrNoLease means that the gateway may not use cached keys or credentials.
+var ErrNoLease = fmt.Errorf("gateway has no valid key lease: %w", wire.ErrUnavailable)
+
+// KeyService is the part of *keyclient.Client that a Cache uses.
+type KeyService interface {
+	LookupKey(ctx context.Context, userID string) (keyclient.KeyInfo, error)
+	RenewLease(ctx context.Context, request keyclient.LeaseRequest) (keyclient.LeaseReply, error)
+	ReleaseLease(ctx context.Context, session keyclient.Session) error
+}
+
+// PlaintextCache holds data that was decrypted with cached keys. Its methods are
+// called after the affected sessions have ended and before the key service
+// learns of that, and must not block.
+type PlaintextCache interface {
+	DropUsers(users []wire.StorageID)
+	DropAll()
+}
+
+// Config configures a Cache.
+type Config struct {
+	KeyService   KeyService
+	LeaseSession keyclient.Session
+	Plaintext    PlaintextCache
+	// Capacity is the number of keys to hold.
+	Capacity int
+	// ReadClock returns the time on a clock that also runs during a suspend. Nil
+	// selects CLOCK_BOOTTIME.
+	ReadClock func() time.Duration
+	// SetReady is told when the lease is acquired and lost.
+	SetReady func(bool)
+	Logger   *slog.Logger
+}
+
+// Cache is safe for concurrent use. It serves keys only while Run is running.
+type Cache struct {
+	config      Config
+	seed        maphash.Seed
+	lease       lease
+	revocations revocationLog
+	shards      [shardCount]shard
+}
+
+// Statistics describes a Cache. All fields but KeyCount are cumulative.
+type Statistics struct {
+	KeyCount, HitCount, MissCount uint64
+}
+
+// New returns an empty cache without a lease.
+func New(config Config) *Cache {
+	if config.ReadClock == nil {
+		config.ReadClock = readBootClock
+	}
+	cache := &Cache{config: config, seed: maphash.MakeSeed()}
+	cache.revocations.reset(0)
+	for index := range cache.shards {
+		cache.shards[index].initialize((config.Capacity + shardCount - 1) / shardCount)
+	}
+	return cache
+}
+
+// OpenSession attaches session, which must not be open, to the key of userID.
+// It fails with wire.ErrNotFound for an unknown user and wire.ErrErased for an
+// erased one.
+func (c *Cache) OpenSession(ctx context.Context, userID string, session *Session) error {
+	if len(userID) > keyclient.MaxUserIDBytes {
+		return fmt.Errorf("user ID has %d bytes, limit is %d: %w", len(userID), keyclient.MaxUserIDBytes, wire.ErrInvalid)
+	}
+	user := c.hashUserID(userID)
+	*session = Session{cache: c, shard: c.getShard(user)}
+	if session.shard.attachCached(user, session) {
+		return nil
+	}
+	return c.loadKey(ctx, user, session)
+}
+
+// loadKey fetches a key from the key service and attaches session to it.
+func (c *Cache) loadKey(ctx context.Context, user hashedUserID, session *Session) error {
+	for {
+		if err := c.CheckLease(); err != nil {
+			return err
+		}
+		info, err := c.config.KeyService.LookupKey(ctx, user.id)
+		if err != nil {
+			return err
+		}
+		if admitted, err := c.admitKey(user, info, session); admitted || err != nil {
+			return err
+		}
+	}
+}
+
+// admitKey caches a key, or destroys it if a revocation may have overtaken it. The
+// checks run under the shard's lock, and a revocation or lease expiry is
+// published before it sweeps the shards, so one of the two sees the other.
+func (c *Cache) admitKey(user hashedUserID, info keyclient.KeyInfo, session *Session) (admitted bool, err error) {
+	session.shard.mutex.Lock()
+	defer session.shard.mutex.Unlock()
+	revoked, known := c.revocations.findSince(info.Position, info.StorageID)
+	switch {
+	case revoked:
+		info.Key.Destroy()
+		return false, wire.ErrErased
+	case !known || !c.hasLease():
+		info.Key.Destroy()
+		return false, nil
+	}
+	err = session.shard.insertLocked(user, info.Key, info.StorageID, session)
+	return err == nil, err
+}
+
+// EvictErased ends the sessions and wipes the keys of users whose erasure this
+// gateway has requested, without waiting for the revocation feed.
+func (c *Cache) EvictErased(userIDs []string) {
+	for _, userID := range userIDs {
+		user := c.hashUserID(userID)
+		c.getShard(user).revokeUser(user)
+	}
+}
+
+// GetStatistics returns the current counters.
+func (c *Cache) GetStatistics() Statistics {
+	var total Statistics
+	for index := range c.shards {
+		c.shards[index].addStatistics(&total)
+	}
+	return total
+}
+
+func (c *Cache) hashUserID(userID string) hashedUserID {
+	return hashedUserID{id: userID, hash: maphash.String(c.seed, userID)}
+}
+
+func (c *Cache) getShard(user hashedUserID) *shard { return &c.shards[user.hash%shardCount] }
+
+func (c *Cache) revokeUsers(users []wire.StorageID) {
+	for index := range c.shards {
+		c.shards[index].revokeStorageIDs(users)
+	}
+	c.config.Plaintext.DropUsers(users)
+}
+
+func (c *Cache) wipeAll() {
+	for index := range c.shards {
+		c.shards[index].wipeAll()
+	}
+	c.config.Plaintext.DropAll()
+}

@@ -1,0 +1,103 @@
+package keycache
+
+import (
+	"errors"
+	"sync"
+
+	"github.com/harbornote/shredstore/internal/keymem"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+var errSessionClosed = errors.New("key session is closed")
+
+// Interrupter is a transfer that may be blocked on a client.
+type Interrupter interface {
+	// Interrupt makes the transfer fail. It must not block.
+	Interrupt()
+}
+
+// Session is one request's access to a user key. It ends early when the key is
+// revoked or the lease is lost. UseKey and Check may run concurrently.
+type Session struct {
+	cache     *Cache
+	shard     *shard
+	slotIndex uint32
+	key       keymem.UserKey
+	storageID wire.StorageID
+	hint      uint64
+
+	// previous and next link the shard's open sessions, under the shard's lock.
+	previous, next *Session
+
+	// mutex is held for reading while key is in use. It guards the fields below.
+	mutex       sync.RWMutex
+	interrupter Interrupter
+	// err is set when the session ends, under the shard's lock as well.
+	err error
+}
+
+// StorageID returns the user's name on storage nodes.
+func (s *Session) StorageID() wire.StorageID { return s.storageID }
+
+// UseKey calls use with the user key, unless the session has ended. use must not
+// block, and must wipe whatever it derives from the key before it returns.
+func (s *Session) UseKey(use func(keymem.UserKey) error) error {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if s.err != nil {
+		return s.err
+	}
+	return use(s.key)
+}
+
+// Check returns nil if the user's plaintext may still be sent. Call it after the
+// plaintext has been produced, before each response and each streamed chunk.
+func (s *Session) Check() error {
+	// The lease comes first: a renewal ends sessions before it extends the lease.
+	if err := s.cache.CheckLease(); err != nil {
+		return err
+	}
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.err
+}
+
+// SetInterrupter registers the transfer to interrupt if the session ends early,
+// or none if interrupter is nil. It fails if the session has already ended.
+func (s *Session) SetInterrupter(interrupter Interrupter) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.interrupter = interrupter
+	return s.err
+}
+
+func (s *Session) interruptTransfer() {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if s.interrupter != nil {
+		s.interrupter.Interrupt()
+	}
+}
+
+// GetHint returns a value that was given to SetHint for this user, or zero if
+// the key has been evicted since.
+func (s *Session) GetHint() uint64 { return s.hint }
+
+// SetHint stores a value beside the cached key, for later sessions.
+func (s *Session) SetHint(hint uint64) {
+	s.hint = hint
+	s.shard.mutex.Lock()
+	defer s.shard.mutex.Unlock()
+	if s.err == nil {
+		s.shard.slots[s.slotIndex].hint = hint
+	}
+}
+
+// Close ends an open session.
+func (s *Session) Close() {
+	s.shard.mutex.Lock()
+	defer s.shard.mutex.Unlock()
+	if s.err == nil {
+		s.shard.detachLocked(s, errSessionClosed)
+	}
+}

@@ -1,0 +1,218 @@
+package keycache
+
+import (
+	"fmt"
+	"sync"
+
+	"github.com/harbornote/shredstore/internal/keyclient"
+	"github.com/harbornote/shredstore/internal/keymem"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+var errHashCollision = fmt.Errorf("cached key displaced by a user ID with the same hash: %w", wire.ErrUnavailable)
+
+type hashedUserID struct {
+	id   string
+	hash uint64
+}
+
+// slot is one cached key. It holds no pointer.
+type slot struct {
+	key          keymem.UserKey
+	storageID    wire.StorageID
+	hint         uint64
+	userHash     uint64
+	sessionCount uint32
+	// referenced is the second-chance bit of the CLOCK eviction policy.
+	referenced   bool
+	userIDLength uint8
+	userID       [keyclient.MaxUserIDBytes]byte
+}
+
+// shard holds the keys of the users whose ID hashes to it. Its slots and
+// maps hold no pointers, so the garbage collector does not scan them.
+type shard struct {
+	mutex       sync.Mutex
+	capacity    int
+	slots       []slot
+	freeIndexes []uint32
+	clockHand   int
+	byUserHash  map[uint64]uint32
+	byStorageID map[wire.StorageID]uint32
+	sessions    *Session
+
+	hitCount, missCount uint64
+}
+
+func (s *shard) initialize(capacity int) {
+	s.capacity = capacity
+	s.byUserHash = map[uint64]uint32{}
+	s.byStorageID = map[wire.StorageID]uint32{}
+}
+
+func (s *shard) findLocked(user hashedUserID) (uint32, bool) {
+	index, exists := s.byUserHash[user.hash]
+	if !exists {
+		return 0, false
+	}
+	cached := &s.slots[index]
+	return index, string(cached.userID[:cached.userIDLength]) == user.id
+}
+
+// attachCached attaches session to the key of user, if that key is cached.
+func (s *shard) attachCached(user hashedUserID, session *Session) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	index, exists := s.findLocked(user)
+	if !exists {
+		s.missCount++
+		return false
+	}
+	s.hitCount++
+	s.slots[index].referenced = true
+	s.attachLocked(index, session)
+	return true
+}
+
+// insertLocked takes ownership of key and attaches session to the slot of user.
+func (s *shard) insertLocked(user hashedUserID, key keymem.UserKey, storageID wire.StorageID, session *Session) error {
+	if index, exists := s.byUserHash[user.hash]; exists {
+		if s.slots[index].storageID == storageID {
+			key.Destroy()
+			s.attachLocked(index, session)
+			return nil
+		}
+		s.removeLocked(index, errHashCollision)
+	}
+	index, err := s.takeFreeIndexLocked()
+	if err != nil {
+		key.Destroy()
+		return err
+	}
+	inserted := &s.slots[index]
+	inserted.key, inserted.storageID, inserted.userHash = key, storageID, user.hash
+	inserted.userIDLength = uint8(copy(inserted.userID[:], user.id))
+	s.byUserHash[user.hash], s.byStorageID[storageID] = index, index
+	s.attachLocked(index, session)
+	return nil
+}
+
+func (s *shard) takeFreeIndexLocked() (uint32, error) {
+	if len(s.freeIndexes) == 0 {
+		if len(s.slots) < s.capacity {
+			s.slots = append(s.slots, slot{})
+			return uint32(len(s.slots) - 1), nil
+		}
+		if !s.evictOneLocked() {
+			return 0, fmt.Errorf("all %d keys of a cache shard are in use: %w", len(s.slots), wire.ErrOverloaded)
+		}
+	}
+	index := s.freeIndexes[len(s.freeIndexes)-1]
+	s.freeIndexes = s.freeIndexes[:len(s.freeIndexes)-1]
+	return index, nil
+}
+
+func (s *shard) evictOneLocked() bool {
+	for range 2 * len(s.slots) {
+		s.clockHand = (s.clockHand + 1) % len(s.slots)
+		candidate := &s.slots[s.clockHand]
+		if !candidate.referenced && candidate.sessionCount == 0 {
+			s.removeLocked(uint32(s.clockHand), nil)
+			return true
+		}
+		candidate.referenced = false
+	}
+	return false
+}
+
+// removeLocked ends the sessions of a slot with cause, and wipes the slot.
+func (s *shard) removeLocked(index uint32, cause error) {
+	removed := &s.slots[index]
+	for session := s.sessions; removed.sessionCount > 0; {
+		next := session.next
+		if session.slotIndex == index {
+			s.abortLocked(session, cause)
+		}
+		session = next
+	}
+	delete(s.byUserHash, removed.userHash)
+	delete(s.byStorageID, removed.storageID)
+	removed.key.Destroy()
+	*removed = slot{}
+	s.freeIndexes = append(s.freeIndexes, index)
+}
+
+func (s *shard) revokeUser(user hashedUserID) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if index, exists := s.findLocked(user); exists {
+		s.removeLocked(index, wire.ErrErased)
+	}
+}
+
+func (s *shard) revokeStorageIDs(users []wire.StorageID) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, user := range users {
+		if index, exists := s.byStorageID[user]; exists {
+			s.removeLocked(index, wire.ErrErased)
+		}
+	}
+}
+
+func (s *shard) wipeAll() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for s.sessions != nil {
+		s.abortLocked(s.sessions, ErrNoLease)
+	}
+	for index := range s.slots {
+		s.slots[index].key.Destroy()
+	}
+	clear(s.slots)
+	clear(s.byUserHash)
+	clear(s.byStorageID)
+	s.slots, s.freeIndexes = s.slots[:0], nil
+}
+
+func (s *shard) attachLocked(index uint32, session *Session) {
+	cached := &s.slots[index]
+	cached.sessionCount++
+	session.key, session.storageID, session.hint = cached.key, cached.storageID, cached.hint
+	session.slotIndex, session.next = index, s.sessions
+	if s.sessions != nil {
+		s.sessions.previous = session
+	}
+	s.sessions = session
+}
+
+// detachLocked ends session with cause, once its key is not in use.
+func (s *shard) detachLocked(session *Session, cause error) {
+	s.slots[session.slotIndex].sessionCount--
+	session.mutex.Lock()
+	session.err = cause
+	session.mutex.Unlock()
+
+	if session.previous == nil {
+		s.sessions = session.next
+	} else {
+		session.previous.next = session.next
+	}
+	if session.next != nil {
+		session.next.previous = session.previous
+	}
+	session.previous, session.next = nil, nil
+}
+
+func (s *shard) abortLocked(session *Session, cause error) {
+	s.detachLocked(session, cause)
+	session.interruptTransfer()
+}
+
+func (s *shard) addStatistics(total *Statistics) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	total.KeyCount += uint64(len(s.byUserHash))
+	total.HitCount += s.hitCount
+	total.MissCount += s.missCount
+}
