@@ -16,6 +16,11 @@ type ClusterSettings struct {
 	// BackupRepository is a directory or an s3:// URL that receives data
 	// backups and the key archive. Empty disables both.
 	BackupRepository string `json:"backup_repository,omitempty"`
+	// Versioning makes every bucket start with versioning enabled.
+	Versioning bool `json:"versioning,omitempty"`
+	// NoncurrentVersionDays is how long noncurrent versions are kept in buckets
+	// that have no lifecycle rule. Zero keeps them.
+	NoncurrentVersionDays int `json:"noncurrent_version_days,omitempty"`
 }
 
 // NamedAddress is a node's name and the host:port at which peers reach it.

@@ -1,0 +1,41 @@
+package gateway
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/gateway/s3api"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+// adminTimeout is how long an admin request waits for a quorum before its 503.
+const adminTimeout = 15 * time.Second
+
+type adminHandler = func(ctx context.Context, request *s3api.AdminRequest) (status int, response any, err error)
+
+func (b *backend) listAdminRoutes() []s3api.AdminRoute {
+	return slices.Concat(
+		b.listUserRoutes(),
+		b.listAccessKeyRoutes(),
+		[]s3api.AdminRoute{newAdminRoute(http.MethodGet, "trust", wire.AllPermissions, b.handleGetTrust)},
+	)
+}
+
+// newAdminRoute returns a route whose handler runs under adminTimeout.
+func newAdminRoute(method, path string, permission wire.Permission, handle adminHandler) s3api.AdminRoute {
+	return s3api.AdminRoute{
+		Method: method, Path: path, Permission: permission,
+		Handle: func(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
+			ctx, cancel := context.WithTimeout(ctx, adminTimeout)
+			defer cancel()
+			return handle(ctx, request)
+		},
+	}
+}
+
+func (b *backend) handleGetTrust(ctx context.Context, _ *s3api.AdminRequest) (int, any, error) {
+	trust, err := b.keyService.GetTrust(ctx)
+	return http.StatusOK, trust, err
+}

@@ -1,0 +1,61 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+
+	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/gateway/s3api"
+	"github.com/harbornote/shredstore/internal/keyclient"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+const maxDescriptionBytes = 256
+
+func (b *backend) listAccessKeyRoutes() []s3api.AdminRoute {
+	return []s3api.AdminRoute{
+		newAdminRoute(http.MethodPost, "access-keys", wire.PermissionAdmin, b.handleCreateAccessKey),
+		newAdminRoute(http.MethodGet, "access-keys", wire.PermissionAdmin, b.handleListAccessKeys),
+		newAdminRoute(http.MethodDelete, "access-keys/{id}", wire.PermissionAdmin, b.handleRevokeAccessKey),
+	}
+}
+
+func (b *backend) handleCreateAccessKey(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
+	var body client.CreateAccessKeyRequest
+	if err := request.DecodeJSON(&body); err != nil {
+		return 0, nil, err
+	}
+	permissions, err := wire.ParsePermissions(body.Permissions)
+	switch {
+	case err != nil:
+		return 0, nil, err
+	case permissions == 0:
+		return 0, nil, fmt.Errorf("permissions is empty, expected any of %s: %w", wire.AllPermissions, wire.ErrInvalid)
+	case len(body.Description) > maxDescriptionBytes:
+		return 0, nil, fmt.Errorf("description has %d bytes, limit is %d: %w", len(body.Description), maxDescriptionBytes, wire.ErrInvalid)
+	}
+	key := wire.GenerateAccessKey(permissions)
+	key.Description = body.Description
+	if body.DailyErasureQuota != nil {
+		key.DailyErasureQuota = *body.DailyErasureQuota
+	}
+	return http.StatusOK, describeAccessKey(key), b.keyService.CreateAccessKey(ctx, key)
+}
+
+func (b *backend) handleListAccessKeys(ctx context.Context, _ *s3api.AdminRequest) (int, any, error) {
+	infos, err := b.keyService.ListAccessKeys(ctx)
+	keys := mapSlice(infos, func(info keyclient.AccessKeyInfo) client.AccessKey { return describeAccessKey(info.Key) })
+	return http.StatusOK, client.AccessKeysResponse{AccessKeys: keys}, err
+}
+
+func (b *backend) handleRevokeAccessKey(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
+	return http.StatusOK, struct{}{}, b.keyService.RevokeAccessKey(ctx, request.PathValues["id"])
+}
+
+func describeAccessKey(key wire.AccessKey) client.AccessKey {
+	return client.AccessKey{
+		ID: key.ID, Secret: key.Secret, Description: key.Description,
+		Permissions: key.Permissions.Names(), DailyErasureQuota: key.DailyErasureQuota,
+	}
+}

@@ -1,0 +1,157 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/gateway/s3api"
+	"github.com/harbornote/shredstore/internal/keyclient"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+// maxReceiptWait bounds the wait parameter. A longer one is shortened to it.
+const maxReceiptWait = 5 * time.Minute
+
+var (
+	errErasureNotRequested = fmt.Errorf("erasure of this user was never requested: %w", wire.ErrNotFound)
+
+	userStates = map[keyclient.UserState]client.UserState{
+		keyclient.UserCreated: client.UserCreated,
+		keyclient.UserExists:  client.UserExists,
+		keyclient.UserErased:  client.UserErased,
+	}
+	erasureStates = map[keyclient.ErasureState]client.ErasureState{
+		keyclient.ErasureNotRequested: client.ErasureNotRequested,
+		keyclient.ErasurePending:      client.ErasurePending,
+		keyclient.ErasureComplete:     client.ErasureComplete,
+	}
+)
+
+func (b *backend) listUserRoutes() []s3api.AdminRoute {
+	const readsReceipts = wire.PermissionErase | wire.PermissionAudit
+	return []s3api.AdminRoute{
+		newAdminRoute(http.MethodPost, "users", wire.PermissionWrite, b.handleCreateUsers),
+		newAdminRoute(http.MethodPost, "erasures", wire.PermissionErase, b.handleRequestErasures),
+		{Method: http.MethodGet, Path: "erasures/{user}", Permission: readsReceipts, Handle: b.handleGetErasure},
+		{Method: http.MethodPost, Path: "receipts", Permission: readsReceipts, Handle: b.handleGetReceipts},
+	}
+}
+
+func (b *backend) handleCreateUsers(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
+	userIDs, err := decodeUserIDs(request)
+	if err != nil {
+		return 0, nil, err
+	}
+	states, err := b.keyService.CreateUsers(ctx, userIDs)
+	if err != nil {
+		return 0, nil, err
+	}
+	users := make([]client.User, len(states))
+	for index, state := range states {
+		users[index] = client.User{User: userIDs[index], State: userStates[state]}
+	}
+	return http.StatusOK, client.UsersResponse{Users: users}, nil
+}
+
+func (b *backend) handleRequestErasures(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
+	userIDs, err := decodeUserIDs(request)
+	if err != nil {
+		return 0, nil, err
+	}
+	accepted, err := b.requestErasures(ctx, request.AccessKey, userIDs)
+	if err != nil {
+		return 0, nil, err
+	}
+	erasures := make([]client.Erasure, len(accepted))
+	for index, erasure := range accepted {
+		erasures[index] = client.Erasure{User: userIDs[index], State: erasureStates[erasure.State], Existed: erasure.Existed}
+	}
+	return http.StatusAccepted, client.ErasuresResponse{Erasures: erasures}, nil
+}
+
+// requestErasures returns once the requests are durable and this gateway refuses the users.
+func (b *backend) requestErasures(ctx context.Context, accessKey *wire.AccessKey, userIDs []string) ([]keyclient.Erasure, error) {
+	erasures, err := b.keyService.RequestErasures(ctx, accessKey.ID, userIDs)
+	if err == nil {
+		b.keys.EvictErased(userIDs)
+	}
+	return erasures, err
+}
+
+func (b *backend) handleGetErasure(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
+	statuses, err := b.getErasureStatuses(ctx, request, client.ReceiptsRequest{Users: []string{request.PathValues["user"]}})
+	if err != nil {
+		return 0, nil, err
+	}
+	if statuses[0].State == client.ErasureNotRequested {
+		return 0, nil, errErasureNotRequested
+	}
+	return http.StatusOK, statuses[0], nil
+}
+
+func (b *backend) handleGetReceipts(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
+	var query client.ReceiptsRequest
+	if err := request.DecodeJSON(&query); err != nil {
+		return 0, nil, err
+	}
+	statuses, err := b.getErasureStatuses(ctx, request, query)
+	return http.StatusOK, client.ReceiptsResponse{Erasures: statuses}, err
+}
+
+func (b *backend) getErasureStatuses(ctx context.Context, request *s3api.AdminRequest, query client.ReceiptsRequest) ([]client.ErasureStatus, error) {
+	if err := validateUserIDs(query.Users, client.MaxBatchReceipts); err != nil {
+		return nil, err
+	}
+	wait, err := parseWait(request)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, wait+adminTimeout)
+	defer cancel()
+	erasures, err := b.keyService.GetErasures(ctx, query.Users, wait)
+	if err != nil {
+		return nil, err
+	}
+	statuses := make([]client.ErasureStatus, len(erasures))
+	for index, erasure := range erasures {
+		statuses[index] = client.ErasureStatus{User: query.Users[index], State: erasureStates[erasure.State]}
+		if !query.StatesOnly {
+			statuses[index].Receipt = erasure.Receipt
+		}
+	}
+	return statuses, nil
+}
+
+func parseWait(request *s3api.AdminRequest) (time.Duration, error) {
+	if !request.Query.Has("wait") {
+		return 0, nil
+	}
+	wait, err := time.ParseDuration(request.Query.Get("wait"))
+	if err != nil || wait < 0 {
+		return 0, fmt.Errorf("wait=%q is not a duration such as 30s: %w", request.Query.Get("wait"), wire.ErrInvalid)
+	}
+	return min(wait, maxReceiptWait), nil
+}
+
+func decodeUserIDs(request *s3api.AdminRequest) ([]string, error) {
+	var body client.UsersRequest
+	if err := request.DecodeJSON(&body); err != nil {
+		return nil, err
+	}
+	return body.Users, validateUserIDs(body.Users, client.MaxBatchUsers)
+}
+
+func validateUserIDs(userIDs []string, maxCount int) error {
+	if len(userIDs) == 0 || len(userIDs) > maxCount {
+		return fmt.Errorf("users has %d elements, expected 1 to %d: %w", len(userIDs), maxCount, wire.ErrInvalid)
+	}
+	for index, userID := range userIDs {
+		if err := client.ValidateUserID(userID); err != nil {
+			return s3api.ErrInvalidArgument.WithMessage("users[%d]: %v", index, err)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,114 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"io"
+	"sync"
+
+	"github.com/harbornote/shredstore/internal/envelope"
+	"github.com/harbornote/shredstore/internal/gateway/s3api"
+	"github.com/harbornote/shredstore/internal/keymem"
+	"github.com/harbornote/shredstore/internal/storageclient"
+)
+
+type chunkBuffer = [envelope.SealedChunkBytes]byte
+
+var chunkPool = sync.Pool{New: func() any { return new(chunkBuffer) }}
+
+// blobWriter reads a body chunk by chunk, while earlier chunks are encrypted and
+// stored concurrently.
+type blobWriter struct {
+	request *userRequest
+	blob    envelope.Blob
+	// ctx is canceled with the first failure.
+	ctx       context.Context
+	fail      context.CancelCauseFunc
+	getUpload func() (*storageclient.Upload, error)
+	// window holds one element per chunk in memory.
+	window  chan struct{}
+	workers sync.WaitGroup
+}
+
+// uploadBlob stores body as one blob of the request's transaction, and returns
+// the fields of the record that owns it. An empty blob has no BlobRef.
+func (r *userRequest) uploadBlob(body s3api.Body) ([]envelope.Blob, []storageclient.BlobRef, error) {
+	blob := envelope.Blob{Size: body.Size()}
+	if blob.Size == 0 {
+		return []envelope.Blob{blob}, nil, nil
+	}
+	rand.Read(blob.ID[:])
+	if err := r.session.SetInterrupter(body); err != nil {
+		return nil, nil, err
+	}
+	window, err := r.chunkBudget.reserveWindow((blob.Size + envelope.ChunkBytes - 1) / envelope.ChunkBytes)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer r.chunkBudget.releaseWindow(window)
+
+	writer := &blobWriter{request: r, blob: blob, window: make(chan struct{}, window)}
+	if err := writer.writeBody(body); err != nil {
+		return nil, nil, err
+	}
+	return []envelope.Blob{blob}, []storageclient.BlobRef{r.transaction.upload.Finish()}, nil
+}
+
+func (w *blobWriter) writeBody(body io.Reader) error {
+	// Each storage call has its own timeout, and the request's context must not
+	// be used after the request.
+	w.ctx, w.fail = context.WithCancelCause(context.Background())
+	defer w.fail(nil)
+	w.getUpload = sync.OnceValues(func() (*storageclient.Upload, error) {
+		return w.request.storage.BeginUpload(w.ctx, w.request.session.StorageID(), w.blob.ID)
+	})
+	// A failure to begin reaches the caller through storeChunk.
+	w.workers.Go(func() { w.request.transaction.upload, _ = w.getUpload() })
+
+	var readErr error
+	for index := int64(0); index*envelope.ChunkBytes < w.blob.Size && readErr == nil && w.ctx.Err() == nil; index++ {
+		readErr = w.readChunk(body, index)
+	}
+	w.workers.Wait()
+	return cmp.Or(context.Cause(w.ctx), readErr)
+}
+
+// readChunk reads the chunk at index and starts storing it.
+func (w *blobWriter) readChunk(body io.Reader, index int64) error {
+	w.window <- struct{}{}
+	buffer := chunkPool.Get().(*chunkBuffer)
+	releaseBuffer := func() {
+		chunkPool.Put(buffer)
+		<-w.window
+	}
+	chunk := buffer[:envelope.GetSealedSize(min(envelope.ChunkBytes, w.blob.Size-index*envelope.ChunkBytes))]
+	for segment := range envelope.IterateSegments(chunk) {
+		if _, err := io.ReadFull(body, segment); err != nil {
+			releaseBuffer()
+			return err
+		}
+	}
+	w.workers.Go(func() {
+		defer releaseBuffer()
+		if err := w.storeChunk(index, chunk); err != nil {
+			w.fail(err)
+		}
+	})
+	return nil
+}
+
+func (w *blobWriter) storeChunk(index int64, chunk []byte) error {
+	err := w.request.session.UseKey(func(userKey keymem.UserKey) error {
+		envelope.SealSegments(userKey, w.blob.ID, index*envelope.SegmentsPerChunk, chunk)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	upload, err := w.getUpload()
+	if err != nil {
+		return err
+	}
+	return upload.PutChunk(w.ctx, uint32(index), chunk)
+}

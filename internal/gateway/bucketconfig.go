@@ -1,0 +1,177 @@
+package gateway
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"github.com/harbornote/shredstore/internal/envelope"
+	"github.com/harbornote/shredstore/internal/gateway/s3api"
+	"github.com/harbornote/shredstore/internal/keymem"
+	"github.com/harbornote/shredstore/internal/storageclient"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+var errBucketClosed = &s3api.Error{
+	Status: http.StatusServiceUnavailable, Code: "ServiceUnavailable",
+	Message: "The bucket is being deleted. If this persists, repeat the DeleteBucket request.",
+}
+
+// bucketConfig is the plaintext of a user's config record.
+type bucketConfig struct {
+	s3api.BucketConfig
+	// PendingDeletionCount is the number of DeleteBucket requests that found the
+	// bucket empty and may erase its user. While there is one, writes are refused.
+	PendingDeletionCount int `json:"pending_deletion_count,omitempty"`
+}
+
+// bucketPolicy is the part of a bucketConfig that every write needs. It is cached
+// beside the user key and may be out of date: storage refuses a commit whose
+// configRevision is not current.
+type bucketPolicy struct {
+	configRevision storageclient.Revision
+	flags          uint64
+}
+
+// The flags of a bucketPolicy.
+const (
+	policyVersioningEnabled = 1 << iota
+	policyVersioningSuspended
+	policyHasLifecycle
+	policyClosed
+
+	policyFlagCount = iota
+)
+
+func newBucketPolicy(revision storageclient.Revision, config *bucketConfig) bucketPolicy {
+	policy := bucketPolicy{configRevision: revision}
+	switch config.Versioning {
+	case s3api.VersioningEnabled:
+		policy.flags = policyVersioningEnabled
+	case s3api.VersioningSuspended:
+		policy.flags = policyVersioningSuspended
+	}
+	if len(config.Lifecycle) > 0 {
+		policy.flags |= policyHasLifecycle
+	}
+	if config.PendingDeletionCount > 0 {
+		policy.flags |= policyClosed
+	}
+	return policy
+}
+
+func (p bucketPolicy) hasFlag(mask uint64) bool { return p.flags&mask != 0 }
+
+// isVersioned reports whether versioning has ever been enabled.
+func (p bucketPolicy) isVersioned() bool {
+	return p.hasFlag(policyVersioningEnabled | policyVersioningSuspended)
+}
+
+// getPolicy returns the cached policy. Without one it assumes that the user has
+// no config record.
+func (r *userRequest) getPolicy() bucketPolicy {
+	hint := r.session.GetHint()
+	if hint == 0 && r.config.Settings.Versioning {
+		hint = policyVersioningEnabled
+	}
+	return bucketPolicy{configRevision: hint >> policyFlagCount, flags: hint & (1<<policyFlagCount - 1)}
+}
+
+func (r *userRequest) cachePolicy(policy bucketPolicy) {
+	r.session.SetHint(policy.configRevision<<policyFlagCount | policy.flags)
+}
+
+// getWritePolicy is getPolicy for a bucket that must accept writes.
+func (r *userRequest) getWritePolicy() (bucketPolicy, error) {
+	if r.getPolicy().hasFlag(policyClosed) {
+		config, err := r.loadConfig()
+		if err != nil {
+			return bucketPolicy{}, err
+		}
+		if config.PendingDeletionCount > 0 {
+			return bucketPolicy{}, errBucketClosed
+		}
+	}
+	return r.getPolicy(), nil
+}
+
+// loadConfig reads the user's configuration and caches its policy.
+func (r *userRequest) loadConfig() (*bucketConfig, error) {
+	stored, err := r.storage.GetConfig(r.ctx, r.session.StorageID())
+	if err != nil {
+		return nil, err
+	}
+	return r.openConfig(stored)
+}
+
+// openConfig decrypts stored in place and caches its policy.
+func (r *userRequest) openConfig(stored storageclient.UserConfig) (*bucketConfig, error) {
+	config := new(bucketConfig)
+	if r.config.Settings.Versioning {
+		config.Versioning = s3api.VersioningEnabled
+	}
+	err := r.session.UseKey(func(userKey keymem.UserKey) error {
+		if stored.Revision == 0 {
+			return nil
+		}
+		plaintext, err := envelope.OpenConfig(userKey, stored.Value)
+		if err != nil || json.Unmarshal(plaintext, config) != nil {
+			return fmt.Errorf("open bucket config at revision %d: %w", stored.Revision, wire.ErrCorrupt)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	r.cachePolicy(newBucketPolicy(stored.Revision, config))
+	return config, nil
+}
+
+// updateConfig atomically applies update. It fails with
+// storageclient.ErrConditionFailed unless conditions hold.
+func (r *userRequest) updateConfig(update func(*bucketConfig), conditions ...storageclient.Condition) error {
+	for {
+		config, err := r.loadConfig()
+		if err != nil {
+			return err
+		}
+		update(config)
+		commit := storageclient.Commit{User: r.session.StorageID(), ConfigRevision: r.getPolicy().configRevision, Conditions: conditions}
+		err = r.session.UseKey(func(userKey keymem.UserKey) error {
+			plaintext, err := json.Marshal(config)
+			commit.NewConfig = envelope.SealConfig(userKey, plaintext)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		revision, err := r.storage.Commit(r.ctx, &commit)
+		if err == nil {
+			r.cachePolicy(newBucketPolicy(revision, config))
+		}
+		if _, isConfigChange := errors.AsType[*storageclient.ConfigChangedError](err); !isConfigChange {
+			return err
+		}
+	}
+}
+
+func (b *backend) GetBucketConfig(ctx context.Context, bucket string) (s3api.BucketConfig, error) {
+	config, err := serveUser(ctx, b, bucket, (*userRequest).loadConfig)
+	if err != nil {
+		return s3api.BucketConfig{}, err
+	}
+	return config.BucketConfig, nil
+}
+
+func (b *backend) UpdateBucketConfig(ctx context.Context, bucket string, update func(*s3api.BucketConfig)) error {
+	return b.runForUser(ctx, bucket, func(r *userRequest) error {
+		if err := r.updateConfig(func(config *bucketConfig) { update(&config.BucketConfig) }); err != nil {
+			return err
+		}
+		// This runs even if the rules are unchanged, because the request may be
+		// the retry of one that stopped here.
+		return r.rescheduleExpiries()
+	})
+}

@@ -1,0 +1,91 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"strings"
+
+	"github.com/harbornote/shredstore/internal/gateway/s3api"
+	"github.com/harbornote/shredstore/internal/keyclient"
+	"github.com/harbornote/shredstore/internal/storageclient"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+func (b *backend) CreateBucket(ctx context.Context, bucket string) error {
+	states, err := b.keyService.CreateUsers(ctx, []string{bucket})
+	if err == nil && states[0] == keyclient.UserErased {
+		return wire.ErrErased
+	}
+	return err
+}
+
+func (b *backend) HeadBucket(ctx context.Context, bucket string) error {
+	// Reading the configuration takes the request through the user's fence.
+	_, err := b.GetBucketConfig(ctx, bucket)
+	return err
+}
+
+// DeleteBucket closes the bucket to writes in the commit that finds it empty, so
+// that no write is acknowledged and then erased with it.
+func (b *backend) DeleteBucket(ctx context.Context, bucket string, accessKey *wire.AccessKey) error {
+	if err := b.runForUser(ctx, bucket, (*userRequest).closeEmptyBucket); err != nil {
+		return err
+	}
+	_, err := b.requestErasures(ctx, accessKey, []string{bucket})
+	if !errors.Is(err, wire.ErrQuota) && !errors.Is(err, wire.ErrDenied) {
+		return err // The erasure may have been accepted, so the bucket stays closed.
+	}
+	reopenErr := b.runForUser(ctx, bucket, func(r *userRequest) error {
+		return r.updateConfig(func(config *bucketConfig) { config.PendingDeletionCount-- })
+	})
+	return cmp.Or(reopenErr, err)
+}
+
+func (r *userRequest) closeEmptyBucket() error {
+	if err := r.deleteExpiredRecords(); err != nil {
+		return err
+	}
+	err := r.updateConfig(func(config *bucketConfig) { config.PendingDeletionCount++ }, storageclient.Condition{Prefix: true})
+	if errors.Is(err, storageclient.ErrConditionFailed) {
+		return s3api.ErrBucketNotEmpty
+	}
+	return err
+}
+
+// deleteExpiredRecords removes the records that no listing shows, or returns
+// ErrBucketNotEmpty at the first other record.
+func (r *userRequest) deleteExpiredRecords() error {
+	const batchRecordCount = 256
+	for {
+		page, err := r.storage.Scan(r.ctx, storageclient.Scan{User: r.session.StorageID(), Limit: batchRecordCount})
+		if err != nil || len(page.Records) == 0 {
+			return err
+		}
+		commit := storageclient.Commit{User: r.session.StorageID(), IgnoreConfig: true}
+		for _, stored := range page.Records {
+			if !isExpired(&stored) {
+				return s3api.ErrBucketNotEmpty
+			}
+			commit.Conditions = append(commit.Conditions, storageclient.Condition{Key: stored.Key, Revision: stored.Revision})
+			commit.Mutations = append(commit.Mutations, storageclient.Mutation{Operation: storageclient.OperationDelete, Key: stored.Key})
+		}
+		if _, err := r.storage.Commit(r.ctx, &commit); err != nil && !errors.Is(err, wire.ErrConflict) {
+			return err
+		}
+	}
+}
+
+func (b *backend) ListBuckets(ctx context.Context, query s3api.BucketQuery) (s3api.BucketListing, error) {
+	page, err := b.keyService.ListUsers(ctx, query.Token, query.MaxCount)
+	if err != nil {
+		return s3api.BucketListing{}, err
+	}
+	result := s3api.BucketListing{NextToken: page.NextCursor}
+	for _, user := range page.Users {
+		if strings.HasPrefix(user.ID, query.Prefix) {
+			result.Buckets = append(result.Buckets, s3api.BucketInfo{Name: user.ID, Created: user.CreatedAt})
+		}
+	}
+	return result, b.keys.CheckLease()
+}

@@ -1,0 +1,84 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/harbornote/shredstore/internal/envelope"
+	"github.com/harbornote/shredstore/internal/storageclient"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+// inlineContent is a body that was stored in its record, and also its reader. It
+// has passed its last revocation check.
+type inlineContent struct {
+	bytes.Reader
+	body []byte
+}
+
+func (c *inlineContent) OpenRange(_ context.Context, offset, length int64) (io.ReadCloser, error) {
+	c.Reset(c.body[offset : offset+length])
+	return c, nil
+}
+
+func (c *inlineContent) Close() error { return nil }
+
+// blobContent is a body that is stored in blobs.
+type blobContent struct {
+	backend *backend
+	bucket  string
+	blobs   []envelope.Blob
+	// blobRefs locate those of blobs that are not empty.
+	blobRefs []storageclient.BlobRef
+}
+
+func (c *blobContent) OpenRange(ctx context.Context, offset, length int64) (io.ReadCloser, error) {
+	cursor := blobCursor{blobs: c.blobs, blobRefs: c.blobRefs, offset: offset, remaining: length}
+	return c.backend.openBlobReader(ctx, c.bucket, cursor)
+}
+
+// blobCursor splits a range of a body into reads of single chunks.
+type blobCursor struct {
+	blobs    []envelope.Blob
+	blobRefs []storageclient.BlobRef
+	// offset is relative to the start of blobs[0].
+	offset, remaining int64
+}
+
+// chunkRange is a run of whole segments within one chunk.
+type chunkRange struct {
+	blobRef      storageclient.BlobRef
+	firstSegment int64
+	sealedLength int
+	// skippedBytes and length select the requested part of the plaintext.
+	skippedBytes, length int
+}
+
+// takeRange advances the cursor to the end of its chunk or of the whole range.
+func (c *blobCursor) takeRange() (chunkRange, error) {
+	for ; c.offset >= c.blobs[0].Size; c.blobs = c.blobs[1:] {
+		c.offset -= c.blobs[0].Size
+		if c.blobs[0].Size > 0 && len(c.blobRefs) > 0 {
+			c.blobRefs = c.blobRefs[1:]
+		}
+	}
+	// The record authenticates blobs but not blobRefs.
+	blob := c.blobs[0]
+	if len(c.blobRefs) == 0 || c.blobRefs[0].ID != blob.ID {
+		return chunkRange{}, fmt.Errorf("record does not own blob %x of its manifest: %w", blob.ID, wire.ErrCorrupt)
+	}
+	end := min(c.offset+c.remaining, blob.Size, (c.offset/envelope.ChunkBytes+1)*envelope.ChunkBytes)
+	firstSegment, lastSegment := c.offset/envelope.SegmentBytes, (end-1)/envelope.SegmentBytes
+	segmentsEnd := min(blob.Size, (lastSegment+1)*envelope.SegmentBytes)
+	taken := chunkRange{
+		blobRef:      c.blobRefs[0],
+		firstSegment: firstSegment,
+		sealedLength: int(envelope.GetSealedSize(segmentsEnd - firstSegment*envelope.SegmentBytes)),
+		skippedBytes: int(c.offset % envelope.SegmentBytes),
+		length:       int(end - c.offset),
+	}
+	c.offset, c.remaining = end, c.remaining-(end-c.offset)
+	return taken, nil
+}

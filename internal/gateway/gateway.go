@@ -1,0 +1,123 @@
+// Package gateway is the gateway role. It implements the S3 backend and the
+// admin routes: it encrypts and decrypts with leased user keys, and keeps all
+// state on storage and key nodes. It writes nothing to disk.
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/harbornote/shredstore/internal/gateway/keycache"
+	"github.com/harbornote/shredstore/internal/gateway/listing"
+	"github.com/harbornote/shredstore/internal/gateway/s3api"
+	"github.com/harbornote/shredstore/internal/keyclient"
+	"github.com/harbornote/shredstore/internal/placement"
+	"github.com/harbornote/shredstore/internal/storageclient"
+	"github.com/harbornote/shredstore/internal/transport"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+// The defaults of Config.
+const (
+	DefaultKeyCacheUsers     = 4_000_000
+	DefaultListingCacheBytes = 1 << 30
+	DefaultUploadExpiry      = 7 * 24 * time.Hour
+)
+
+// Config configures Run. A zero limit selects its default.
+type Config struct {
+	Endpoint  *transport.Endpoint
+	Placement *placement.Watcher
+	Settings  wire.ClusterSettings
+	// PeerAddress is the address that Endpoint has bound. It must stay bound until
+	// Run returns; see keyclient.NewSession.
+	PeerAddress string
+
+	// Listener accepts S3 clients. Run closes it.
+	Listener net.Listener
+	// TLSCertificateFile, TLSKeyFile and Domains are as in s3api.Config.
+	TLSCertificateFile, TLSKeyFile string
+	Domains                        []string
+
+	// KeyCacheUsers bounds the number of cached user keys.
+	KeyCacheUsers int
+	// ListingCacheBytes bounds the decrypted names that are kept for listings.
+	ListingCacheBytes int
+	// UploadExpiry is the lifetime of a multipart upload that no lifecycle rule covers.
+	UploadExpiry time.Duration
+
+	Logger *slog.Logger
+	// Metrics may be nil.
+	Metrics prometheus.Registerer
+	// SetReady is told whether the gateway holds a key lease.
+	SetReady func(bool)
+}
+
+// backend implements s3api.Backend and the admin routes.
+type backend struct {
+	config      Config
+	keyService  *keyclient.Client
+	storage     *storageclient.Client
+	keys        *keycache.Cache
+	listings    *listing.Cache
+	chunkBudget chunkBudget
+	objectLocks objectLocks
+}
+
+// Run serves clients until ctx is canceled. It then finishes the requests in
+// flight, wipes its keys and releases its lease, for which Endpoint and Placement
+// must keep working until it returns.
+func Run(ctx context.Context, config Config) error {
+	b := newBackend(config)
+	if config.Metrics != nil {
+		b.registerMetrics(config.Metrics)
+	}
+
+	leaseContext, endLease := context.WithCancel(context.WithoutCancel(ctx))
+	var leaseHolder sync.WaitGroup
+	leaseHolder.Go(func() { b.keys.Run(leaseContext) })
+	defer leaseHolder.Wait()
+	defer endLease()
+
+	return s3api.Serve(ctx, config.Listener, s3api.Config{
+		Backend:            b,
+		AdminRoutes:        b.listAdminRoutes(),
+		Region:             config.Settings.Region,
+		Domains:            config.Domains,
+		TLSCertificateFile: config.TLSCertificateFile,
+		TLSKeyFile:         config.TLSKeyFile,
+		IsReady:            func() bool { return b.keys.CheckLease() == nil },
+		Logger:             config.Logger,
+		Metrics:            config.Metrics,
+	})
+}
+
+func newBackend(config Config) *backend {
+	config.UploadExpiry = cmp.Or(config.UploadExpiry, DefaultUploadExpiry)
+	b := &backend{
+		config:      config,
+		keyService:  keyclient.New(config.Endpoint),
+		storage:     storageclient.New(config.Endpoint, config.Placement),
+		listings:    listing.NewCache(cmp.Or(config.ListingCacheBytes, DefaultListingCacheBytes)),
+		objectLocks: newObjectLocks(),
+	}
+	b.keys = keycache.New(keycache.Config{
+		KeyService:   b.keyService,
+		LeaseSession: keyclient.NewSession(config.PeerAddress),
+		Plaintext:    b.listings,
+		Capacity:     cmp.Or(config.KeyCacheUsers, DefaultKeyCacheUsers),
+		SetReady:     config.SetReady,
+		Logger:       config.Logger,
+	})
+	return b
+}
+
+func (b *backend) GetAccessKey(_ context.Context, id string) (*wire.AccessKey, error) {
+	return b.keys.GetAccessKey(id)
+}

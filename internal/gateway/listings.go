@@ -1,0 +1,144 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/envelope"
+	"github.com/harbornote/shredstore/internal/gateway/listing"
+	"github.com/harbornote/shredstore/internal/gateway/s3api"
+	"github.com/harbornote/shredstore/internal/keymem"
+	"github.com/harbornote/shredstore/internal/storageclient"
+)
+
+var errInvalidUploadMarker = s3api.ErrInvalidArgument.WithMessage("The upload-id-marker is not valid.")
+
+func (b *backend) ListObjects(ctx context.Context, query s3api.ListQuery) (s3api.Listing[s3api.ObjectInfo], error) {
+	return listView(ctx, b, listing.ViewObjects, query, (*userRequest).describeEntry)
+}
+
+func (b *backend) ListVersions(ctx context.Context, query s3api.ListQuery) (s3api.Listing[s3api.ObjectInfo], error) {
+	return listView(ctx, b, listing.ViewVersions, query, (*userRequest).describeEntry)
+}
+
+func (b *backend) ListUploads(ctx context.Context, query s3api.ListQuery) (s3api.Listing[s3api.UploadInfo], error) {
+	return listView(ctx, b, listing.ViewUploads, query, func(_ *userRequest, entry *listing.Entry) s3api.UploadInfo {
+		return describeUploadSummary(entry.Order, &entry.Summary)
+	})
+}
+
+func (r *userRequest) describeEntry(entry *listing.Entry) s3api.ObjectInfo {
+	info := r.describeSummary(&entry.Summary)
+	info.IsLatest = entry.SupersededAt == 0
+	return info
+}
+
+func listView[Entry any](
+	ctx context.Context, b *backend, view listing.View, query s3api.ListQuery, describe func(*userRequest, *listing.Entry) Entry,
+) (s3api.Listing[Entry], error) {
+	return serveUser(ctx, b, query.Bucket, func(r *userRequest) (s3api.Listing[Entry], error) {
+		page, err := r.listPage(view, query)
+		entries := mapSlice(page.Entries, func(entry *listing.Entry) Entry { return describe(r, entry) })
+		return s3api.Listing[Entry]{Entries: entries, CommonPrefixes: page.CommonPrefixes, Truncated: page.Truncated}, err
+	})
+}
+
+func (r *userRequest) listPage(view listing.View, query s3api.ListQuery) (listing.Page, error) {
+	afterOrder, err := r.resolveMarker(view, query)
+	if err != nil {
+		return listing.Page{}, err
+	}
+	var index *listing.Index
+	err = r.session.UseKey(func(keymem.UserKey) error {
+		index = r.listings.GetIndex(r.session.StorageID(), view)
+		return nil
+	})
+	if err != nil {
+		return listing.Page{}, err
+	}
+	cancel := r.extendTimeout()
+	defer cancel()
+	source := func(since storageclient.Position, after []byte) (listing.Batch, error) {
+		return r.scanBatch(view, storageclient.Scan{User: r.session.StorageID(), Since: since, After: after})
+	}
+	return index.List(r.ctx, source, listing.Query{
+		Prefix: query.Prefix, Delimiter: query.Delimiter, AfterName: query.AfterKey, AfterOrder: afterOrder,
+		MaxCount: query.MaxCount, Now: time.Now().Unix(),
+	})
+}
+
+// resolveMarker returns the order of the entry that query.AfterID names.
+func (r *userRequest) resolveMarker(view listing.View, query s3api.ListQuery) (*envelope.ID, error) {
+	if query.AfterID == "" {
+		return nil, nil
+	}
+	if id, isValid := parseID(query.AfterID); isValid {
+		return &id, nil
+	}
+	if view == listing.ViewUploads {
+		return nil, errInvalidUploadMarker
+	}
+	object, err := r.deriveObjectID(query.AfterKey)
+	if err != nil {
+		return nil, err
+	}
+	nullVersion, err := r.findVersion(object, query.AfterID)
+	if errors.Is(err, s3api.ErrNoSuchVersion) {
+		// Its order went with it. Repeat the key's versions rather than skip one.
+		return &envelope.ID{}, nil
+	}
+	return new(getVersionOrder(&nullVersion.Summary)), err
+}
+
+// scanBatch reads one page of scan and decrypts the records that belong to view.
+func (r *userRequest) scanBatch(view listing.View, scan storageclient.Scan) (listing.Batch, error) {
+	page, err := r.storage.Scan(r.ctx, scan)
+	if err != nil {
+		return listing.Batch{}, err
+	}
+	batch := listing.Batch{Position: page.Position}
+	if page.More {
+		batch.Next = page.Records[len(page.Records)-1].Key
+	}
+	for index := range page.Records {
+		stored := &page.Records[index]
+		entry, err := r.openEntry(view, stored)
+		switch {
+		case err != nil:
+			return listing.Batch{}, err
+		case entry == nil:
+			batch.RemovedKeys = append(batch.RemovedKeys, string(stored.Key))
+		default:
+			batch.Entries = append(batch.Entries, entry)
+		}
+	}
+	return batch, nil
+}
+
+// openEntry returns the entry of stored in view, or nil if it has none.
+func (r *userRequest) openEntry(view listing.View, stored *storageclient.Record) (*listing.Entry, error) {
+	key, err := envelope.ParseRecordKey(stored.Key)
+	if err != nil || stored.Deleted || !isKindInView(key.Kind, view) {
+		return nil, err
+	}
+	summary, err := r.openSummary(stored)
+	if err != nil || summary.DeleteMarker && view == listing.ViewObjects {
+		return nil, err
+	}
+	entry := &listing.Entry{Summary: summary, Order: key.ID, RecordKey: string(stored.Key), ExpiresAt: stored.ExpiresAt}
+	if view == listing.ViewVersions {
+		entry.Order = getVersionOrder(&summary)
+	}
+	return entry, nil
+}
+
+func isKindInView(kind envelope.Kind, view listing.View) bool {
+	switch kind {
+	case envelope.KindCurrent:
+		return view != listing.ViewUploads
+	case envelope.KindNoncurrent:
+		return view == listing.ViewVersions
+	}
+	return kind == envelope.KindUpload && view == listing.ViewUploads
+}

@@ -1,0 +1,201 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/envelope"
+	"github.com/harbornote/shredstore/internal/gateway/s3api"
+	"github.com/harbornote/shredstore/internal/storageclient"
+)
+
+func (b *backend) CreateUpload(ctx context.Context, bucket string, info s3api.UploadInfo) (string, error) {
+	return serveUser(ctx, b, bucket, func(r *userRequest) (string, error) {
+		object, err := r.deriveObjectID(info.Key)
+		if err != nil {
+			return "", err
+		}
+		now := time.Now()
+		upload := record{key: envelope.RecordKey{Object: object, Kind: envelope.KindUpload, ID: generateID(uint64(now.UnixMicro()))}}
+		upload.Summary = envelope.Summary{Name: info.Key, Checksum: info.ChecksumScheme, ModifiedMillis: now.UnixMilli()}
+		upload.Headers, upload.Tags = toStoredFields(info.Headers), toStoredFields(info.Tags)
+		return formatID(upload.key.ID), r.transact(object, func(*transaction) error {
+			rules, err := r.loadExpiryRules()
+			if err != nil {
+				return err
+			}
+			upload.expiresAt = rules.getUploadExpiry(info.Key, now)
+			return r.putRecord(&upload)
+		})
+	})
+}
+
+func (b *backend) GetUpload(ctx context.Context, ref s3api.UploadRef) (s3api.UploadInfo, error) {
+	return serveUser(ctx, b, ref.Bucket, func(r *userRequest) (s3api.UploadInfo, error) {
+		upload, err := r.loadUpload(ref)
+		return describeUpload(&upload), err
+	})
+}
+
+func (b *backend) PutPart(ctx context.Context, ref s3api.UploadRef, partNumber int, body s3api.Body) error {
+	return b.runForUser(ctx, ref.Bucket, func(r *userRequest) error {
+		upload, err := r.loadUpload(ref)
+		if err != nil {
+			return err
+		}
+		part := record{key: getPartKey(&upload, partNumber), expiresAt: upload.expiresAt}
+		if part.Blobs, part.blobRefs, err = r.uploadBlob(body); err != nil {
+			return err
+		}
+		part.Summary = newSummary("", body.Size(), body.Digest())
+		part.ModifiedMillis = time.Now().UnixMilli()
+		return r.modifyUpload(ref, &upload, func() error { return r.putRecord(&part) })
+	})
+}
+
+func (b *backend) ListParts(ctx context.Context, ref s3api.UploadRef) ([]s3api.PartInfo, error) {
+	return serveUser(ctx, b, ref.Bucket, func(r *userRequest) ([]s3api.PartInfo, error) {
+		upload, err := r.loadUpload(ref)
+		if err != nil {
+			return nil, err
+		}
+		parts, err := r.loadParts(ref, &upload)
+		return mapSlice(parts, describePart), err
+	})
+}
+
+func (b *backend) CompleteUpload(ctx context.Context, input s3api.CompleteInput) (s3api.WriteResult, error) {
+	return serveUser(ctx, b, input.Bucket, func(r *userRequest) (s3api.WriteResult, error) {
+		upload, err := r.loadUpload(input.UploadRef)
+		if err != nil {
+			return s3api.WriteResult{}, err
+		}
+		var version record
+		// Parts need no conditions: storage refuses the blob of a replaced part.
+		err = r.modifyUpload(input.UploadRef, &upload, func() (err error) {
+			if version, err = r.assembleParts(input, &upload); err != nil {
+				return err
+			}
+			r.transaction.deleteUpload(&upload)
+			return r.planNewVersion(&version, input.Condition)
+		})
+		return r.describeWrite(&version), err
+	})
+}
+
+func (b *backend) AbortUpload(ctx context.Context, ref s3api.UploadRef) error {
+	return b.runForUser(ctx, ref.Bucket, func(r *userRequest) error {
+		upload, err := r.loadUpload(ref)
+		if err != nil {
+			return err
+		}
+		return r.modifyUpload(ref, &upload, func() error {
+			r.transaction.deleteUpload(&upload)
+			return nil
+		})
+	})
+}
+
+func (r *userRequest) loadUpload(ref s3api.UploadRef) (record, error) {
+	id, isValid := parseID(ref.UploadID)
+	if !isValid {
+		return record{}, s3api.ErrNoSuchUpload
+	}
+	object, err := r.deriveObjectID(ref.Key)
+	if err != nil {
+		return record{}, err
+	}
+	upload, err := r.loadRecord(envelope.RecordKey{Object: object, Kind: envelope.KindUpload, ID: id})
+	if err == nil && !upload.exists() {
+		return record{}, s3api.ErrNoSuchUpload
+	}
+	return upload, err
+}
+
+// modifyUpload commits the transaction that plan fills if upload is still open.
+func (r *userRequest) modifyUpload(ref s3api.UploadRef, upload *record, plan func() error) error {
+	isRetry := false
+	return r.transact(upload.key.Object, func(t *transaction) error {
+		if isRetry {
+			if _, err := r.loadUpload(ref); err != nil {
+				return err
+			}
+		}
+		isRetry = true
+		t.requireRevision(upload.key, storageclient.AnyRevision)
+		return plan()
+	})
+}
+
+func (t *transaction) deleteUpload(upload *record) {
+	t.deleteRecord(upload.key)
+	t.addMutation(storageclient.Mutation{Operation: storageclient.OperationDeletePrefix, Key: getPartKey(upload, 0).AppendPrefix(nil)})
+}
+
+// loadParts returns the parts of an open upload in ascending order.
+func (r *userRequest) loadParts(ref s3api.UploadRef, upload *record) ([]record, error) {
+	var parts []record
+	for stored, err := range r.scanRecords(storageclient.Scan{Prefix: getPartKey(upload, 0).AppendPrefix(nil), IncludeValues: true}) {
+		if err != nil {
+			return nil, err
+		}
+		part, err := r.openRecord(stored)
+		if err != nil {
+			return nil, err
+		}
+		parts = append(parts, part)
+	}
+	// An upload that ended during the scan must not appear to lack parts.
+	_, err := r.loadUpload(ref)
+	return parts, err
+}
+
+// assembleParts returns the version that the parts selected by input make up.
+func (r *userRequest) assembleParts(input s3api.CompleteInput, upload *record) (record, error) {
+	parts, err := r.loadParts(input.UploadRef, upload)
+	if err != nil {
+		return record{}, err
+	}
+	stored := mapSlice(parts, describePart)
+	assembly, err := input.Assemble(describeUpload(upload), stored)
+	if err != nil {
+		return record{}, err
+	}
+	version := record{key: envelope.RecordKey{Object: upload.key.Object}}
+	version.Summary = newSummary(upload.Name, assembly.Size, assembly.Digest)
+	version.Multipart, version.Headers, version.Tags = true, upload.Headers, upload.Tags
+	for _, selected := range assembly.Parts {
+		index, _ := slices.BinarySearchFunc(stored, selected, func(left, right s3api.PartInfo) int {
+			return cmp.Compare(left.Number, right.Number)
+		})
+		version.Blobs = append(version.Blobs, parts[index].Blobs...)
+		version.blobRefs = append(version.blobRefs, parts[index].blobRefs...)
+	}
+	return version, nil
+}
+
+func getPartKey(upload *record, partNumber int) envelope.RecordKey {
+	return envelope.RecordKey{Object: upload.key.Object, Kind: envelope.KindPart, ID: upload.key.ID, PartNumber: uint16(partNumber)}
+}
+
+func describeUpload(upload *record) s3api.UploadInfo {
+	info := describeUploadSummary(upload.key.ID, &upload.Summary)
+	info.Headers, info.Tags = toAPIFields(upload.Headers), toAPIFields(upload.Tags)
+	return info
+}
+
+func describeUploadSummary(id envelope.ID, summary *envelope.Summary) s3api.UploadInfo {
+	return s3api.UploadInfo{
+		Key: summary.Name, UploadID: formatID(id),
+		Initiated: time.UnixMilli(summary.ModifiedMillis), ChecksumScheme: summary.Checksum,
+	}
+}
+
+func describePart(part record) s3api.PartInfo {
+	return s3api.PartInfo{
+		Digest: s3api.Digest{ETag: part.ETag, Checksum: part.Checksum},
+		Number: int(part.key.PartNumber), Size: part.Size, LastModified: time.UnixMilli(part.ModifiedMillis),
+	}
+}

@@ -1,0 +1,169 @@
+package gateway
+
+import (
+	"context"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/envelope"
+	"github.com/harbornote/shredstore/internal/gateway/s3api"
+)
+
+func (b *backend) PutObject(ctx context.Context, input s3api.PutInput) (s3api.WriteResult, error) {
+	return serveUser(ctx, b, input.Bucket, func(r *userRequest) (s3api.WriteResult, error) { return r.putObject(&input) })
+}
+
+func (r *userRequest) putObject(input *s3api.PutInput) (result s3api.WriteResult, err error) {
+	var version record
+	if version.key.Object, err = r.deriveObjectID(input.Key); err != nil {
+		return result, err
+	}
+	if input.Body.Size() <= envelope.MaxInlineBytes {
+		version.Inline, err = r.readInlineBody(input.Body)
+	} else {
+		version.Blobs, version.blobRefs, err = r.uploadBlob(input.Body)
+	}
+	if err != nil {
+		return result, err
+	}
+	version.Summary = newSummary(input.Key, input.Body.Size(), input.Body.Digest())
+	version.Headers, version.Tags = toStoredFields(input.Headers), toStoredFields(input.Tags)
+	err = r.transact(version.key.Object, func(*transaction) error { return r.planNewVersion(&version, input.Condition) })
+	return r.describeWrite(&version), err
+}
+
+// readInlineBody returns the verified payload, which is valid until the request ends.
+func (r *userRequest) readInlineBody(body s3api.Body) ([]byte, error) {
+	if payload, isBuffered := body.Bytes(); isBuffered {
+		return payload, nil
+	}
+	if err := r.session.SetInterrupter(body); err != nil {
+		return nil, err
+	}
+	r.payload = slices.Grow(r.payload[:0], int(body.Size()))[:body.Size()]
+	_, err := io.ReadFull(body, r.payload)
+	return r.payload, err
+}
+
+func (b *backend) HeadObject(ctx context.Context, ref s3api.ObjectRef) (s3api.ObjectInfo, error) {
+	info, _, err := b.GetObject(ctx, ref)
+	return info, err
+}
+
+func (b *backend) GetObject(ctx context.Context, ref s3api.ObjectRef) (s3api.ObjectInfo, s3api.Content, error) {
+	var version record
+	info, err := serveUser(ctx, b, ref.Bucket, func(r *userRequest) (s3api.ObjectInfo, error) {
+		object, err := r.deriveObjectID(ref.Key)
+		if err == nil {
+			version, err = r.findVersion(object, ref.VersionID)
+		}
+		return r.describeObject(&version), err
+	})
+	switch {
+	case err != nil || version.DeleteMarker:
+		return info, nil, err
+	case len(version.Blobs) == 0:
+		return info, &inlineContent{body: version.Inline}, nil
+	}
+	return info, &blobContent{backend: b, bucket: ref.Bucket, blobs: version.Blobs, blobRefs: version.blobRefs}, nil
+}
+
+func (b *backend) DeleteObject(ctx context.Context, ref s3api.ObjectRef, condition s3api.Condition) (s3api.WriteResult, error) {
+	return b.modifyObject(ctx, ref, func(r *userRequest, object envelope.ObjectID) (record, error) {
+		if ref.VersionID != "" {
+			return r.planVersionDeletion(object, ref.VersionID, condition)
+		}
+		marker := record{key: envelope.RecordKey{Object: object}}
+		if r.transaction.policy.isVersioned() {
+			marker.Name, marker.DeleteMarker = ref.Key, true
+			err := r.planNewVersion(&marker, condition)
+			return marker, err
+		}
+		_, err := r.checkCurrentVersion(object, condition)
+		r.transaction.deleteRecord(marker.key)
+		return record{}, err
+	})
+}
+
+func (b *backend) SetObjectTags(ctx context.Context, ref s3api.ObjectRef, tags []s3api.Field) (s3api.WriteResult, error) {
+	return b.modifyObject(ctx, ref, func(r *userRequest, object envelope.ObjectID) (record, error) {
+		version, err := r.findVersion(object, ref.VersionID)
+		if err != nil {
+			return version, err
+		}
+		if version.DeleteMarker {
+			return version, s3api.ErrMethodNotAllowed
+		}
+		version.Tags = toStoredFields(tags)
+		r.transaction.requireRevision(version.key, version.revision)
+		return version, r.putRecord(&version)
+	})
+}
+
+// modifyObject commits the transaction that plan fills, and describes the version
+// that plan returns.
+func (b *backend) modifyObject(
+	ctx context.Context, ref s3api.ObjectRef, plan func(*userRequest, envelope.ObjectID) (record, error),
+) (s3api.WriteResult, error) {
+	return serveUser(ctx, b, ref.Bucket, func(r *userRequest) (s3api.WriteResult, error) {
+		object, err := r.deriveObjectID(ref.Key)
+		if err != nil {
+			return s3api.WriteResult{}, err
+		}
+		var version record
+		err = r.transact(object, func(*transaction) (err error) {
+			version, err = plan(r, object)
+			return err
+		})
+		return r.describeWrite(&version), err
+	})
+}
+
+func newSummary(name string, size int64, digest s3api.Digest) envelope.Summary {
+	return envelope.Summary{Name: name, Size: size, ETag: digest.ETag, Checksum: digest.Checksum}
+}
+
+func (r *userRequest) describeWrite(version *record) s3api.WriteResult {
+	return s3api.WriteResult{
+		VersionID:    r.formatVersionID(version.VersionID),
+		DeleteMarker: version.DeleteMarker,
+		LastModified: time.UnixMilli(version.ModifiedMillis),
+	}
+}
+
+func (r *userRequest) describeSummary(summary *envelope.Summary) s3api.ObjectInfo {
+	return s3api.ObjectInfo{
+		Digest:       s3api.Digest{ETag: summary.ETag, Checksum: summary.Checksum},
+		Key:          summary.Name,
+		VersionID:    r.formatVersionID(summary.VersionID),
+		Size:         summary.Size,
+		LastModified: time.UnixMilli(summary.ModifiedMillis),
+		DeleteMarker: summary.DeleteMarker,
+	}
+}
+
+func (r *userRequest) describeObject(version *record) s3api.ObjectInfo {
+	info := r.describeSummary(&version.Summary)
+	info.Headers, info.Tags = toAPIFields(version.Headers), toAPIFields(version.Tags)
+	if version.Multipart {
+		info.PartSizes = mapSlice(version.Blobs, func(blob envelope.Blob) int64 { return blob.Size })
+	}
+	return info
+}
+
+func toStoredFields(fields []s3api.Field) []envelope.Field {
+	return mapSlice(fields, func(field s3api.Field) envelope.Field { return envelope.Field(field) })
+}
+
+func toAPIFields(fields []envelope.Field) []s3api.Field {
+	return mapSlice(fields, func(field envelope.Field) s3api.Field { return s3api.Field(field) })
+}
+
+func mapSlice[From, To any](source []From, convert func(From) To) []To {
+	converted := make([]To, len(source))
+	for index, element := range source {
+		converted[index] = convert(element)
+	}
+	return converted
+}

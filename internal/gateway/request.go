@@ -1,0 +1,170 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"iter"
+	"sync"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/envelope"
+	"github.com/harbornote/shredstore/internal/gateway/keycache"
+	"github.com/harbornote/shredstore/internal/gateway/s3api"
+	"github.com/harbornote/shredstore/internal/keymem"
+	"github.com/harbornote/shredstore/internal/storageclient"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+// fullScanTimeout bounds an operation that scans all records of a user.
+const fullScanTimeout = 10 * time.Minute
+
+// userRequest is one operation on one user's records.
+type userRequest struct {
+	*backend
+	ctx         context.Context
+	session     keycache.Session
+	transaction transaction
+	// payload is the buffer for an inline body that arrives in several reads.
+	payload []byte
+}
+
+var requestPool = sync.Pool{New: func() any { return new(userRequest) }}
+
+// serveUser runs operation with the key of bucket. If the key was revoked or the
+// lease was lost meanwhile, that error replaces whatever operation returned.
+func serveUser[Result any](ctx context.Context, b *backend, bucket string, operation func(*userRequest) (Result, error)) (Result, error) {
+	var none Result
+	request, err := b.openRequest(ctx, bucket)
+	if err != nil {
+		return none, err
+	}
+	defer request.close()
+	result, err := operation(request)
+	if err := cmp.Or(request.session.Check(), err); err != nil {
+		return none, err
+	}
+	return result, nil
+}
+
+// runForUser is serveUser for an operation without a result.
+func (b *backend) runForUser(ctx context.Context, bucket string, operation func(*userRequest) error) error {
+	_, err := serveUser(ctx, b, bucket, func(r *userRequest) (struct{}, error) { return struct{}{}, operation(r) })
+	return err
+}
+
+func (b *backend) openRequest(ctx context.Context, bucket string) (*userRequest, error) {
+	request := requestPool.Get().(*userRequest)
+	if err := b.keys.OpenSession(ctx, bucket, &request.session); err != nil {
+		requestPool.Put(request)
+		if errors.Is(err, wire.ErrNotFound) {
+			return nil, s3api.ErrNoSuchBucket
+		}
+		return nil, err
+	}
+	request.backend, request.ctx = b, ctx
+	return request, nil
+}
+
+func (r *userRequest) close() {
+	r.transaction.abortUpload()
+	r.session.Close()
+	r.ctx = nil
+	requestPool.Put(r)
+}
+
+// extendTimeout replaces the request's stall timeout with fullScanTimeout.
+func (r *userRequest) extendTimeout() (cancel context.CancelFunc) {
+	r.ctx, cancel = context.WithTimeout(context.Background(), fullScanTimeout)
+	return cancel
+}
+
+func (r *userRequest) deriveObjectID(name string) (object envelope.ObjectID, err error) {
+	err = r.session.UseKey(func(userKey keymem.UserKey) error {
+		object = envelope.DeriveObjectID(userKey, name)
+		return nil
+	})
+	return object, err
+}
+
+// record is a decrypted record with its storage attributes.
+type record struct {
+	envelope.Record
+	key envelope.RecordKey
+	// revision is zero if the record does not exist.
+	revision  storageclient.Revision
+	blobRefs  []storageclient.BlobRef
+	expiresAt int64
+}
+
+func (r *record) exists() bool { return r.revision != 0 }
+
+// isExpired reports whether storage nodes may delete a record. They do so with a
+// delay, during which the gateway treats it as absent.
+func isExpired(stored *storageclient.Record) bool {
+	return stored.ExpiresAt != 0 && stored.ExpiresAt <= time.Now().Unix()
+}
+
+// loadRecord reads and decrypts the record at key, which need not exist.
+func (r *userRequest) loadRecord(key envelope.RecordKey) (record, error) {
+	result, err := r.storage.Get(r.ctx, r.session.StorageID(), key.Append(nil))
+	if err != nil {
+		return record{}, err
+	}
+	if result.ConfigRevision != r.getPolicy().configRevision {
+		if _, err := r.loadConfig(); err != nil {
+			return record{}, err
+		}
+	}
+	if !result.Found || isExpired(&result.Record) {
+		return record{key: key}, nil
+	}
+	return r.openRecord(&result.Record)
+}
+
+// openRecord decrypts stored in place.
+func (r *userRequest) openRecord(stored *storageclient.Record) (record, error) {
+	key, err := envelope.ParseRecordKey(stored.Key)
+	if err != nil {
+		return record{}, err
+	}
+	opened := record{key: key, revision: stored.Revision, blobRefs: stored.Blobs, expiresAt: stored.ExpiresAt}
+	err = r.session.UseKey(func(userKey keymem.UserKey) (err error) {
+		opened.Record, err = envelope.OpenRecord(userKey, stored.Key, stored.Meta, stored.Value)
+		return err
+	})
+	return opened, err
+}
+
+// openSummary decrypts the Meta of stored in place.
+func (r *userRequest) openSummary(stored *storageclient.Record) (summary envelope.Summary, err error) {
+	err = r.session.UseKey(func(userKey keymem.UserKey) error {
+		summary, err = envelope.OpenSummary(userKey, stored.Key, stored.Meta)
+		return err
+	})
+	return summary, err
+}
+
+// scanRecords yields the user's records that scan selects, over as many pages as
+// necessary, and ends after an error.
+func (r *userRequest) scanRecords(scan storageclient.Scan) iter.Seq2[*storageclient.Record, error] {
+	scan.User = r.session.StorageID()
+	return func(yield func(*storageclient.Record, error) bool) {
+		for {
+			page, err := r.storage.Scan(r.ctx, scan)
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			for index := range page.Records {
+				if !yield(&page.Records[index], nil) {
+					return
+				}
+			}
+			if !page.More {
+				return
+			}
+			scan.After = page.Records[len(page.Records)-1].Key
+		}
+	}
+}

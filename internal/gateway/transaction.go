@@ -1,0 +1,155 @@
+package gateway
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/harbornote/shredstore/internal/envelope"
+	"github.com/harbornote/shredstore/internal/keymem"
+	"github.com/harbornote/shredstore/internal/storageclient"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+const objectLockCount = 1024
+
+var errUploadLost = fmt.Errorf("uploaded chunks expired before their commit: %w", wire.ErrUnavailable)
+
+// transaction accumulates one commit. Its buffers are reused by later requests.
+type transaction struct {
+	commit storageclient.Commit
+	// buffer backs the keys and ciphertexts of commit.
+	buffer []byte
+	// policy is what the commit assumes about the bucket's configuration.
+	policy bucketPolicy
+	// upload holds the request's chunks until they are committed.
+	upload *storageclient.Upload
+}
+
+func (t *transaction) begin(user wire.StorageID, policy bucketPolicy) {
+	t.buffer, t.policy = t.buffer[:0], policy
+	t.commit = storageclient.Commit{
+		User:           user,
+		ConfigRevision: policy.configRevision,
+		Conditions:     t.commit.Conditions[:0],
+		Mutations:      t.commit.Mutations[:0],
+	}
+	if t.upload != nil {
+		t.commit.Uploads = []*storageclient.Upload{t.upload}
+	}
+}
+
+func (t *transaction) abortUpload() {
+	if t.upload != nil {
+		t.upload.Abort()
+		t.upload = nil
+	}
+}
+
+func (t *transaction) encodeKey(key envelope.RecordKey) []byte {
+	start := len(t.buffer)
+	t.buffer = key.Append(t.buffer)
+	return t.buffer[start:]
+}
+
+// requireRevision makes the commit conditional on the revision of a record.
+func (t *transaction) requireRevision(key envelope.RecordKey, revision storageclient.Revision) {
+	t.commit.Conditions = append(t.commit.Conditions, storageclient.Condition{Key: t.encodeKey(key), Revision: revision})
+}
+
+func (t *transaction) addMutation(mutation storageclient.Mutation) {
+	t.commit.Mutations = append(t.commit.Mutations, mutation)
+}
+
+func (t *transaction) deleteRecord(key envelope.RecordKey) {
+	t.addMutation(storageclient.Mutation{Operation: storageclient.OperationDelete, Key: t.encodeKey(key)})
+}
+
+// putRecord encrypts written and adds it to the request's transaction.
+func (r *userRequest) putRecord(written *record) error {
+	t := &r.transaction
+	return r.session.UseKey(func(userKey keymem.UserKey) error {
+		key := t.encodeKey(written.key)
+		sealed, valueLength := envelope.SealRecord(t.buffer, userKey, key, &written.Record)
+		valueStart := len(sealed) - valueLength
+		t.addMutation(storageclient.Mutation{
+			Key: key, Meta: sealed[len(t.buffer):valueStart], Value: sealed[valueStart:],
+			Blobs: written.blobRefs, ExpiresAt: written.expiresAt,
+		})
+		t.buffer = sealed
+		return nil
+	})
+}
+
+// transact calls plan to fill the request's transaction, and commits it. It
+// starts again if one of the transaction's conditions fails or the bucket's
+// configuration has changed. After wire.ErrUnavailable the outcome is unknown.
+func (r *userRequest) transact(object envelope.ObjectID, plan func(*transaction) error) error {
+	err := r.attemptCommit(plan)
+	if !errors.Is(err, wire.ErrConflict) {
+		return err
+	}
+	// Writers of a contended object take turns, or N of them would make N² attempts.
+	unlock, err := r.objectLocks.lockObject(r.ctx, object)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	for r.ctx.Err() == nil {
+		if err := r.attemptCommit(plan); !errors.Is(err, wire.ErrConflict) {
+			return err
+		}
+	}
+	return r.ctx.Err()
+}
+
+func (r *userRequest) attemptCommit(plan func(*transaction) error) error {
+	t := &r.transaction
+	for {
+		policy, err := r.getWritePolicy()
+		if err != nil {
+			return err
+		}
+		t.begin(r.session.StorageID(), policy)
+		if err := plan(t); err != nil || len(t.commit.Mutations) == 0 {
+			return err
+		}
+		if _, err = r.storage.Commit(r.ctx, &t.commit); err == nil {
+			t.upload = nil
+			return nil
+		}
+		if t.upload != nil && errors.Is(err, storageclient.ErrBlobUnavailable) {
+			return errUploadLost
+		}
+		changed, isConfigChange := errors.AsType[*storageclient.ConfigChangedError](err)
+		if !isConfigChange {
+			return err
+		}
+		if _, err := r.openConfig(changed.Current); err != nil {
+			return err
+		}
+	}
+}
+
+// objectLocks are striped locks that reduce conflicts between this gateway's
+// requests. Correctness rests on commit conditions alone.
+type objectLocks []chan struct{}
+
+func newObjectLocks() objectLocks {
+	locks := make(objectLocks, objectLockCount)
+	for index := range locks {
+		locks[index] = make(chan struct{}, 1)
+	}
+	return locks
+}
+
+func (l objectLocks) lockObject(ctx context.Context, object envelope.ObjectID) (unlock func(), err error) {
+	lock := l[binary.BigEndian.Uint32(object[:])%objectLockCount]
+	select {
+	case lock <- struct{}{}:
+		return func() { <-lock }, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
