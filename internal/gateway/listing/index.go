@@ -54,33 +54,32 @@ func (x *Index) List(ctx context.Context, source Source, query Query) (Page, err
 	}
 	defer x.lock.release()
 
-	start := query.getStart()
-	if x.window != nil && !x.window.covers(start) {
+	if x.window != nil && !x.window.covers(query.getStart()) {
 		x.window = nil
 	}
 	for {
 		// Listings that waited for the same scan share it.
 		if x.window == nil || x.snapshotPass <= earlierPassCount {
-			if err := x.refresh(ctx, source, start); err != nil {
+			if err := x.refresh(ctx, source, query); err != nil {
 				return Page{}, err
 			}
 		}
-		page := x.window.collectPage(query, start)
+		page := x.window.collectPage(query)
 		if !page.Truncated || page.getCount() > 0 {
 			return page, nil
 		}
-		// The rest of the window is hidden or deleted.
-		start, x.window = *x.window.end, nil
+		// The rest of the window has expired or been deleted.
+		x.window = nil
 	}
 }
 
 // refresh scans until one pass fits a single page, which makes the window an
 // exact snapshot at that page's position.
-func (x *Index) refresh(ctx context.Context, source Source, start Cursor) error {
+func (x *Index) refresh(ctx context.Context, source Source, query Query) error {
 	x.snapshotPass = 0
 	for {
 		pass := x.startedPassCount.Add(1)
-		isSnapshot, err := x.scanOnce(ctx, source, start)
+		isSnapshot, err := x.scanOnce(ctx, source, query)
 		switch {
 		case errors.Is(err, wire.ErrStale) && x.window != nil:
 			x.window = nil
@@ -95,7 +94,7 @@ func (x *Index) refresh(ctx context.Context, source Source, start Cursor) error 
 
 // scanOnce applies one pass: the changes since x.position or, without a window,
 // all records.
-func (x *Index) scanOnce(ctx context.Context, source Source, start Cursor) (isSinglePage bool, err error) {
+func (x *Index) scanOnce(ctx context.Context, source Source, query Query) (isSinglePage bool, err error) {
 	target, since := x.window, x.position
 	if target == nil {
 		target, since = newWindow(x.cache.capacityBytes/2), storageclient.Position{}
@@ -103,7 +102,7 @@ func (x *Index) scanOnce(ctx context.Context, source Source, start Cursor) (isSi
 	applyPage := func(after []byte) (Batch, error) {
 		batch, err := source(since, after)
 		if err == nil {
-			target.applyBatch(batch, start)
+			target.applyBatch(batch, query)
 			x.cache.chargeIndex(x, target.usedBytes)
 		}
 		return batch, err

@@ -80,11 +80,11 @@ func incrementBytes(number []byte) []byte {
 	return nil
 }
 
-// collectPage lists from start. If the window ends before the query's prefix
+// collectPage answers query. If the window ends before the query's prefix
 // does, the page is truncated there, and may be empty.
-func (w *window) collectPage(query Query, start Cursor) Page {
+func (w *window) collectPage(query Query) Page {
 	var page Page
-	for next := &start; next != nil; {
+	for next := new(query.getStart()); next != nil; {
 		next = w.collectRun(query, *next, &page)
 	}
 	if w.end != nil && w.end.compare(getCursorAfterPrefix(query.Prefix)) < 0 {
@@ -101,7 +101,7 @@ func (w *window) collectRun(query Query, start Cursor, page *Page) *Cursor {
 		if !strings.HasPrefix(entry.Name, query.Prefix) {
 			break
 		}
-		if entry.ExpiresAt != 0 && entry.ExpiresAt <= query.Now {
+		if entry.isExpired(query.Now) {
 			continue
 		}
 		if page.getCount() == query.MaxCount {

@@ -35,6 +35,8 @@ type Entry struct {
 
 func (e *Entry) getCursor() Cursor { return Cursor{e.Name, e.Order} }
 
+func (e *Entry) isExpired(now int64) bool { return e.ExpiresAt != 0 && e.ExpiresAt <= now }
+
 func (e *Entry) estimateBytes() int {
 	const structAndIndexBytes = 240
 	return structAndIndexBytes + len(e.Name) + len(e.RecordKey) + len(e.ETag) + len(e.Checksum)
@@ -75,21 +77,21 @@ func (w *window) covers(cursor Cursor) bool {
 	return cursor.compare(w.start) >= 0 && (w.end == nil || cursor.compare(*w.end) < 0)
 }
 
-// applyBatch updates the window, which keeps covering the cursor needed.
-func (w *window) applyBatch(batch Batch, needed Cursor) {
+// applyBatch updates the window, which keeps covering the start of query.
+func (w *window) applyBatch(batch Batch, query Query) {
 	for _, recordKey := range batch.RemovedKeys {
 		w.removeRecord(recordKey)
 	}
 	for _, entry := range batch.Entries {
 		w.removeRecord(entry.RecordKey)
-		if w.covers(entry.getCursor()) {
+		if w.covers(entry.getCursor()) && !entry.isExpired(query.Now) {
 			w.sorted.ReplaceOrInsert(entry, struct{}{})
 			w.byRecordKey[entry.RecordKey] = entry
 			w.usedBytes += entry.estimateBytes()
 		}
 	}
 	if w.usedBytes > w.capacityBytes {
-		w.narrow(needed)
+		w.narrow(query.getStart())
 	}
 }
 

@@ -1,0 +1,191 @@
+package envelope
+
+import (
+	"bytes"
+	"crypto/rand"
+	"encoding/hex"
+	"errors"
+	"reflect"
+	"slices"
+	"testing"
+
+	"github.com/harbornote/shredstore/internal/keymem"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+func newUserKey(t testing.TB, fill byte) keymem.UserKey {
+	key := keymem.UserKey{Key: keymem.ImportKey(bytes.Repeat([]byte{fill}, keymem.KeySize))}
+	t.Cleanup(key.Destroy)
+	return key
+}
+
+func newSampleRecord() Record {
+	return Record{
+		Summary{
+			Name: "notes/marker", ETag: "0cc175b9c0f1b6a831c399e269772661", Checksum: "CRC32:marker", Size: 11,
+			ModifiedMillis: 1_800_000_000_000, VersionID: ID{1, 2, 3}, Sequence: 7, SupersededAt: 9, Multipart: true,
+		},
+		Contents{
+			Headers: []Field{{"content-type", "image/jpeg"}, {"x-amz-meta-marker", ""}},
+			Tags:    []Field{{"marker", "marker"}},
+			Blobs:   []Blob{{ID: [16]byte{4}, Size: 1 << 33}},
+			Inline:  []byte("marker body"),
+		},
+	}
+}
+
+func sealFields(userKey keymem.UserKey, recordKey []byte, record Record) (meta, value []byte) {
+	sealed, valueLength := SealRecord(nil, userKey, recordKey, &record)
+	return sealed[:len(sealed)-valueLength], sealed[len(sealed)-valueLength:]
+}
+
+func TestRecordRoundTrip(t *testing.T) {
+	userKey := newUserKey(t, 1)
+	for _, etag := range []string{"", "0cc175b9c0f1b6a831c399e269772661", "0CC175B9C0F1B6A831C399E269772661", "0cc175b9c0f1b6a831c399e269772661-2"} {
+		expected := newSampleRecord()
+		expected.ETag = etag
+		meta, value := sealFields(userKey, []byte("key"), expected)
+		if bytes.Contains(slices.Concat(meta, value), []byte("marker")) {
+			t.Fatal("the sealed record contains plaintext")
+		}
+		if summary, err := OpenSummary(userKey, []byte("key"), bytes.Clone(meta)); err != nil || summary != expected.Summary {
+			t.Errorf("OpenSummary = %+v, %v; expected %+v", summary, err, expected.Summary)
+		}
+		if actual, err := OpenRecord(userKey, []byte("key"), meta, value); err != nil || !reflect.DeepEqual(actual, expected) {
+			t.Errorf("OpenRecord = %+v, %v; expected %+v", actual, err, expected)
+		}
+	}
+}
+
+func TestModifiedRecordIsRejected(t *testing.T) {
+	userKey, recordKey := newUserKey(t, 1), []byte("key")
+	meta, value := sealFields(userKey, recordKey, newSampleRecord())
+	_, otherValue := sealFields(userKey, recordKey, newSampleRecord())
+	expectCorrupt := func(name string, userKey keymem.UserKey, fields ...[]byte) {
+		t.Helper()
+		if _, err := OpenRecord(userKey, fields[0], bytes.Clone(fields[1]), bytes.Clone(fields[2])); !errors.Is(err, wire.ErrCorrupt) {
+			t.Errorf("%s: error = %v, expected ErrCorrupt", name, err)
+		}
+	}
+	expectCorrupt("other user", newUserKey(t, 2), recordKey, meta, value)
+	expectCorrupt("value of another write", userKey, recordKey, meta, otherValue)
+	for fieldIndex, field := range [][]byte{recordKey, meta, value} {
+		for offset := range field {
+			fields := [][]byte{recordKey, meta, value}
+			fields[fieldIndex] = field[:offset]
+			expectCorrupt("truncated", userKey, fields...)
+			fields[fieldIndex] = bytes.Clone(field)
+			fields[fieldIndex][offset] ^= 1
+			expectCorrupt("flipped bit", userKey, fields...)
+		}
+	}
+}
+
+func TestRecordKeyRoundTrip(t *testing.T) {
+	object := DeriveObjectID(newUserKey(t, 1), "name")
+	if object == DeriveObjectID(newUserKey(t, 2), "name") {
+		t.Error("two users have the same object ID")
+	}
+	for _, key := range []RecordKey{{Object: object}, {object, KindNoncurrent, ID{}, 0}, {object, KindUpload, ID{1}, 0}, {object, KindPart, ID{1}, 10_000}} {
+		encoded := key.Append(nil)
+		if parsed, err := ParseRecordKey(encoded); err != nil || parsed != key {
+			t.Errorf("ParseRecordKey = %v, %v; expected %v", parsed, err, key)
+		}
+		for _, malformed := range [][]byte{encoded[:len(encoded)-1], append(encoded, 0)} {
+			if _, err := ParseRecordKey(malformed); !errors.Is(err, wire.ErrCorrupt) {
+				t.Errorf("ParseRecordKey(%x): error = %v, expected ErrCorrupt", malformed, err)
+			}
+		}
+	}
+}
+
+func TestConfigRoundTrip(t *testing.T) {
+	sealed := SealConfig(newUserKey(t, 1), []byte("config"))
+	if _, err := OpenConfig(newUserKey(t, 2), bytes.Clone(sealed)); !errors.Is(err, wire.ErrCorrupt) {
+		t.Errorf("other user: error = %v, expected ErrCorrupt", err)
+	}
+	if config, err := OpenConfig(newUserKey(t, 1), sealed); err != nil || string(config) != "config" {
+		t.Errorf("OpenConfig = %q, %v", config, err)
+	}
+}
+
+func TestSegmentsAreBoundToBlobAndIndex(t *testing.T) {
+	userKey, blobID := newUserKey(t, 1), [16]byte{1}
+	for _, size := range []int64{1, SegmentBytes - 1, SegmentBytes, SegmentBytes + 1, ChunkBytes} {
+		sealed := make([]byte, GetSealedSize(size))
+		rand.Read(sealed)
+		expected := slices.Concat(slices.Collect(IterateSegments(sealed))...)
+		SealSegments(userKey, blobID, 16, sealed)
+		for name, err := range map[string]error{
+			"other index": OpenSegments(userKey, blobID, 17, bytes.Clone(sealed)),
+			"other blob":  OpenSegments(userKey, [16]byte{2}, 16, bytes.Clone(sealed)),
+			"other user":  OpenSegments(newUserKey(t, 2), blobID, 16, bytes.Clone(sealed)),
+			"truncated":   OpenSegments(userKey, blobID, 16, bytes.Clone(sealed[:len(sealed)-2])),
+		} {
+			if !errors.Is(err, wire.ErrCorrupt) {
+				t.Errorf("size %d, %s: error = %v, expected ErrCorrupt", size, name, err)
+			}
+		}
+		err := OpenSegments(userKey, blobID, 16, sealed)
+		if actual := slices.Concat(slices.Collect(IterateSegments(sealed))...); err != nil || int64(len(actual)) != size || !bytes.Equal(actual, expected) {
+			t.Errorf("size %d: opened %d bytes with error %v, expected the original", size, len(actual), err)
+		}
+	}
+}
+
+// TestVersion1Vectors reads ciphertexts that every later release must still open.
+func TestVersion1Vectors(t *testing.T) {
+	decode := func(text string) []byte {
+		decoded, err := hex.DecodeString(text)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return decoded
+	}
+	userKey, expected := newUserKey(t, 1), newSampleRecord()
+	recordKey := RecordKey{Object: DeriveObjectID(userKey, expected.Name)}.Append(nil)
+	meta := decode("01635e023506ff7bde72b1ea3065f9b6e1ecc59780da7df4ea7f2cf4c26291022bb8c8212db30655b6bbae9bb24e25f1cfd3" +
+		"6c4683981205e98aee4848afef79f5eed7ed6c0da6f169f0436c18e6fceeb09a38ae59cc6bef8189c6e0c0aaab2774553ce6ee")
+	value := decode("56cbed01df8691062afe0af4160a299f10317b6de40289060c6f3d170dc0139ff19b648c0cf9890f6f50b34d0e81cc0e2dab" +
+		"d914f00f6848e293654e757b7d3a3116d1990d72da327ae97e50e6c6b38de5f461c35f39")
+	if actual, err := OpenRecord(userKey, recordKey, meta, value); err != nil || !reflect.DeepEqual(actual, expected) {
+		t.Errorf("OpenRecord = %+v, %v; expected %+v", actual, err, expected)
+	}
+	segment := decode("21a56d533b6553372462d315f2a2f1a895d9ddff9e9b98")
+	if err := OpenSegments(userKey, [16]byte{4}, 3, segment); err != nil || !bytes.HasPrefix(segment, []byte("segment")) {
+		t.Errorf("OpenSegments gave %q, %v", segment, err)
+	}
+}
+
+func FuzzDecodeRecord(f *testing.F) {
+	sample := newSampleRecord()
+	f.Add(sample.Summary.appendEncoding(nil))
+	f.Add(sample.Contents.appendEncoding(nil))
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		if summary, err := decodeSummary(encoded); err == nil {
+			if decoded, err := decodeSummary(summary.appendEncoding(nil)); err != nil || decoded != summary {
+				t.Errorf("summary %+v became %+v, %v", summary, decoded, err)
+			}
+		}
+		if contents, err := decodeContents(encoded); err == nil {
+			if decoded, err := decodeContents(contents.appendEncoding(nil)); err != nil || !reflect.DeepEqual(decoded, contents) {
+				t.Errorf("contents %+v became %+v, %v", contents, decoded, err)
+			}
+		}
+	})
+}
+
+func BenchmarkSealNote(b *testing.B) {
+	userKey := newUserKey(b, 1)
+	record := Record{
+		Summary{Name: "notes/00000001", ETag: "0cc175b9c0f1b6a831c399e269772661", Size: 1024, ModifiedMillis: 1_800_000_000_000},
+		Contents{Headers: []Field{{"content-type", "application/octet-stream"}}, Inline: make([]byte, 1024)},
+	}
+	var sealed []byte
+	b.ReportAllocs()
+	for b.Loop() {
+		object := DeriveObjectID(userKey, record.Name)
+		sealed, _ = SealRecord(sealed[:0], userKey, object[:], &record)
+	}
+	b.ReportMetric(float64(len(sealed)-len(record.Inline)), "overhead-bytes")
+}

@@ -1,0 +1,230 @@
+package keycache
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/keyclient"
+	"github.com/harbornote/shredstore/internal/keymem"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+const testCapacity = 16 * shardCount
+
+type stalledTransfer struct{ isInterrupted atomic.Bool }
+
+func (s *stalledTransfer) Interrupt() { s.isInterrupted.Store(true) }
+
+func isDestroyed(key keymem.UserKey) (destroyed bool) {
+	defer func() { destroyed = recover() != nil }()
+	key.StorageID()
+	return false
+}
+
+func TestKeyStaysCachedAcrossRenewals(t *testing.T) {
+	runWithCache(t, testCapacity, func(f *fixture) {
+		first := f.openSession("halina", nil)
+		first.SetHint(7)
+		first.Close()
+		time.Sleep(10 * keyclient.LeaseDuration)
+		second := f.openSession("halina", nil)
+		f.expectError("Check", second.Check(), nil)
+		if lookupCount := f.getState().lookupCount; lookupCount != 1 || second.GetHint() != 7 {
+			f.t.Errorf("lookupCount = %d and hint = %d, expected 1 and 7", lookupCount, second.GetHint())
+		}
+		for id, expected := range map[string]error{"valid": nil, "unknown": wire.ErrNotFound} {
+			_, err := f.cache.GetAccessKey(id)
+			f.expectError("GetAccessKey", err, expected)
+		}
+		if f.stop(); !f.getState().isReleased || !isDestroyed(second.key) {
+			f.t.Error("Run returned without wiping the key and releasing the lease")
+		}
+	})
+}
+
+func TestRevocationDoesNotWaitForStalledClient(t *testing.T) {
+	runWithCache(t, testCapacity, func(f *fixture) {
+		erased, live := f.openSession("halina", nil), f.openSession("other", nil)
+		var transfer stalledTransfer
+		f.expectError("SetInterrupter", erased.SetInterrupter(&transfer), nil)
+		f.eraseUser("halina")
+		synctest.Wait()
+
+		if !f.isConfirmed("halina") || !transfer.isInterrupted.Load() || !isDestroyed(erased.key) || len(f.getState().droppedUsers) != 1 {
+			f.t.Error("expected a confirmed revocation, an interrupted transfer, a destroyed key and dropped names")
+		}
+		f.expectError("Check", erased.Check(), wire.ErrErased)
+		f.expectError("UseKey", erased.UseKey(func(keymem.UserKey) error { return nil }), wire.ErrErased)
+		f.expectError("SetInterrupter", erased.SetInterrupter(&transfer), wire.ErrErased)
+		f.expectError("Check of the live user", live.Check(), nil)
+		erased.Close()
+		f.openSession("halina", wire.ErrErased)
+	})
+}
+
+func TestOvertakenKeyReplyIsDiscarded(t *testing.T) {
+	scenarios := map[string]func(*fixture){
+		"revocation": func(f *fixture) { f.eraseUser("halina") },
+		"feed reset": func(f *fixture) {
+			f.updateState(func(s *serviceState) { s.resetsFeed = true })
+			f.eraseUser("halina")
+		},
+		"revocation no longer in the log": func(f *fixture) {
+			f.eraseUser("halina")
+			for generation := range 3 {
+				for index := range generationRevocationCount {
+					f.eraseUser(fmt.Sprint(generation, index))
+				}
+				synctest.Wait()
+			}
+		},
+	}
+	for name, overtake := range scenarios {
+		t.Run(name, func(t *testing.T) {
+			runWithCache(t, testCapacity, func(f *fixture) {
+				f.updateState(func(s *serviceState) { s.lookupDelay = time.Minute })
+				var request sync.WaitGroup
+				request.Go(func() { f.openSession("halina", wire.ErrErased) })
+				synctest.Wait()
+				overtake(f)
+				request.Wait()
+				f.expectKeyCount(0)
+			})
+		})
+	}
+}
+
+func TestOtherUsersRevocationKeepsKeyReply(t *testing.T) {
+	runWithCache(t, testCapacity, func(f *fixture) {
+		f.updateState(func(s *serviceState) { s.lookupDelay = time.Second })
+		time.AfterFunc(time.Millisecond, func() { f.eraseUser("other") })
+		if f.openSession("halina", nil); f.getState().lookupCount != 1 {
+			f.t.Errorf("lookupCount = %d, expected 1", f.getState().lookupCount)
+		}
+	})
+}
+
+func TestLeaseExpiresWithoutGrant(t *testing.T) {
+	for name, fault := range map[string]serviceState{"lost replies": {losesReplies: true}, "incomplete feed": {withholdsGrant: true}} {
+		t.Run(name, func(t *testing.T) {
+			runWithCache(t, testCapacity, func(f *fixture) {
+				session := f.openSession("halina", nil)
+				f.updateState(func(s *serviceState) { *s = fault })
+				time.Sleep(keyclient.LeaseDuration + 2*expiryCheckInterval)
+
+				if f.isReady.Load() || !isDestroyed(session.key) || f.getState().dropAllCount != 1 {
+					f.t.Error("expected an idle gateway to wipe its keys and names and to report that it is not ready")
+				}
+				f.openSession("halina", ErrNoLease)
+				_, err := f.cache.GetAccessKey("valid")
+				f.expectError("GetAccessKey", err, ErrNoLease)
+
+				f.updateState(func(s *serviceState) { s.losesReplies, s.withholdsGrant = false, false })
+				time.Sleep(time.Second)
+				f.expectError("Check of a new session", f.openSession("halina", nil).Check(), nil)
+				f.expectError("Check of the old session", session.Check(), ErrNoLease)
+			})
+		})
+	}
+}
+
+func TestResumedProcessWipesBeforeAnswering(t *testing.T) {
+	runWithCache(t, testCapacity, func(f *fixture) {
+		session := f.openSession("halina", nil)
+		f.suspendedNanos.Add(int64(keyclient.LeaseDuration))
+		f.expectError("Check", session.Check(), ErrNoLease)
+		f.expectKeyCount(0)
+	})
+}
+
+func TestLeaseCountsFromSendTime(t *testing.T) {
+	runWithCache(t, testCapacity, func(f *fixture) {
+		session := f.openSession("halina", nil)
+		// A grant is computed, and the process is suspended before it arrives.
+		f.updateState(func(s *serviceState) { s.renewalDelay = time.Second })
+		time.Sleep(renewalWait + time.Second - time.Millisecond)
+		f.updateState(func(s *serviceState) { s.losesReplies = true })
+		f.suspendedNanos.Add(int64(keyclient.LeaseDuration))
+		time.Sleep(2 * time.Millisecond)
+		f.expectError("CheckLease", f.cache.CheckLease(), ErrNoLease)
+		f.expectError("Check", session.Check(), ErrNoLease)
+	})
+}
+
+func TestKeyReplyAfterLeaseExpiryIsDiscarded(t *testing.T) {
+	runWithCache(t, testCapacity, func(f *fixture) {
+		f.updateState(func(s *serviceState) { s.lookupDelay, s.losesReplies = time.Minute, true })
+		f.openSession("halina", ErrNoLease)
+		f.expectKeyCount(0)
+	})
+}
+
+func TestEvictionWipesIdleKeysOnly(t *testing.T) {
+	runWithCache(t, testCapacity, func(f *fixture) {
+		active, idle := f.openSession("active", nil), f.openSession("idle", nil)
+		idle.Close()
+		for index := range 20 * testCapacity {
+			f.openSession(fmt.Sprint(index), nil).Close()
+		}
+		f.expectKeyCount(testCapacity)
+		if isDestroyed(active.key) || !isDestroyed(idle.key) {
+			f.t.Error("expected only the key without a session to be destroyed")
+		}
+	})
+}
+
+// useRandomUser runs one request, which must get the right key and must fail if
+// it began after the user's revocation was confirmed.
+func (f *fixture) useRandomUser(userCount int) {
+	userID := fmt.Sprint(rand.IntN(userCount))
+	var session Session
+	if err := f.cache.OpenSession(f.t.Context(), userID, &session); err != nil {
+		if !errors.Is(err, wire.ErrOverloaded) {
+			f.expectError("OpenSession", err, wire.ErrErased)
+		}
+		return
+	}
+	defer session.Close()
+	expected := newUserKey(userID)
+	defer expected.Destroy()
+	runtime.Gosched()
+	wasConfirmed := f.isConfirmed(userID)
+	err := session.UseKey(func(key keymem.UserKey) error {
+		if runtime.Gosched(); !key.Equal(expected.Key) || f.isConfirmed(userID) {
+			f.t.Errorf("user %s: the key is wrong, or its revocation was confirmed while it was in use", userID)
+		}
+		return nil
+	})
+	if wasConfirmed {
+		f.expectError("UseKey", err, wire.ErrErased)
+		f.expectError("Check", session.Check(), wire.ErrErased)
+	}
+}
+
+func TestRequestsRaceRevocationsAndEvictions(t *testing.T) {
+	const userCount = 400
+	runWithCache(t, 2*shardCount, func(f *fixture) {
+		var erasedCount atomic.Int64
+		var clients sync.WaitGroup
+		for range 8 {
+			clients.Go(func() {
+				for range userCount / 8 {
+					for range 50 {
+						f.useRandomUser(userCount)
+					}
+					f.eraseUser(fmt.Sprint(erasedCount.Add(1) - 1))
+				}
+			})
+		}
+		clients.Wait()
+		synctest.Wait()
+		f.expectKeyCount(0)
+	})
+}

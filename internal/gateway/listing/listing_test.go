@@ -1,0 +1,252 @@
+package listing
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/harbornote/shredstore/internal/envelope"
+	"github.com/harbornote/shredstore/internal/storageclient"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+const testNow = 100
+
+// modelStore implements the scans of a partition for one user.
+type modelStore struct {
+	mutex     sync.Mutex
+	entries   map[string]*Entry
+	changedAt map[string]uint64
+	// index is the latest change, and horizon the oldest valid Since.
+	index, horizon  uint64
+	pageRecordCount int
+	scannedCount    int
+	// beforeScan, if set, may change the store or fail the scan.
+	beforeScan func() error
+}
+
+func newModelStore(pageRecordCount int) *modelStore {
+	return &modelStore{entries: map[string]*Entry{}, changedAt: map[string]uint64{}, index: 1, pageRecordCount: pageRecordCount}
+}
+
+// setRecord stores entry, or deletes the record if entry is nil.
+func (s *modelStore) setRecord(recordKey string, entry *Entry) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.index++
+	s.changedAt[recordKey] = s.index
+	if delete(s.entries, recordKey); entry != nil {
+		entry.RecordKey = recordKey
+		s.entries[recordKey] = entry
+	}
+}
+
+func (s *modelStore) addName(name string) {
+	s.setRecord(name, &Entry{Summary: envelope.Summary{Name: name}})
+}
+
+func (s *modelStore) scanPage(since storageclient.Position, after []byte) (Batch, error) {
+	if s.beforeScan != nil {
+		if err := s.beforeScan(); err != nil {
+			return Batch{}, err
+		}
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if since.Index != 0 && since.Index < s.horizon {
+		return Batch{}, wire.ErrStale
+	}
+	batch := Batch{Position: storageclient.Position{Index: s.index}}
+	keys := slices.DeleteFunc(slices.Sorted(maps.Keys(s.changedAt)), func(key string) bool {
+		return key <= string(after) || s.changedAt[key] <= since.Index || since.Index == 0 && s.entries[key] == nil
+	})
+	if len(keys) > s.pageRecordCount {
+		keys = keys[:s.pageRecordCount]
+		batch.Next = []byte(keys[len(keys)-1])
+	}
+	for _, key := range keys {
+		if entry := s.entries[key]; entry != nil {
+			batch.Entries = append(batch.Entries, entry)
+		} else {
+			batch.RemovedKeys = append(batch.RemovedKeys, key)
+		}
+	}
+	s.scannedCount += len(keys)
+	return batch, nil
+}
+
+func formatEntry(entry *Entry) string { return fmt.Sprintf("%s\x00%d", entry.Name, entry.Order[15]) }
+
+// listExpected returns everything that query and its following pages must list.
+func (s *modelStore) listExpected(query Query) []string {
+	items := map[string]bool{}
+	for _, entry := range s.entries {
+		if !strings.HasPrefix(entry.Name, query.Prefix) || entry.ExpiresAt == testNow {
+			continue
+		}
+		if index := strings.Index(entry.Name[len(query.Prefix):], query.Delimiter); query.Delimiter != "" && index >= 0 {
+			if commonPrefix := entry.Name[:len(query.Prefix)+index+len(query.Delimiter)]; commonPrefix > query.AfterName {
+				items[commonPrefix] = true
+			}
+		} else if entry.Name > query.AfterName ||
+			entry.Name == query.AfterName && query.AfterOrder != nil && bytes.Compare(entry.Order[:], query.AfterOrder[:]) > 0 {
+			items[formatEntry(entry)] = true
+		}
+	}
+	return slices.Sorted(maps.Keys(items))
+}
+
+func generateName(random *rand.Rand, length int) string {
+	name := make([]byte, length)
+	for index := range name {
+		name[index] = "ab/\xff"[random.IntN(4)]
+	}
+	return string(name)
+}
+
+func (s *modelStore) changeRandomRecord(random *rand.Rand) {
+	entry := &Entry{Summary: envelope.Summary{Name: generateName(random, 1+random.IntN(3))}, Order: envelope.ID{15: byte(random.IntN(3))}}
+	recordKey := fmt.Sprint(entry.Order[15], entry.Name)
+	switch random.IntN(8) {
+	case 0, 1, 2:
+		entry = nil
+	case 3:
+		entry.ExpiresAt = testNow
+	case 4:
+		entry.ExpiresAt = testNow + 1
+	}
+	s.setRecord(recordKey, entry)
+}
+
+func generateQuery(random *rand.Rand) Query {
+	query := Query{
+		Prefix: generateName(random, random.IntN(3)), Delimiter: generateName(random, random.IntN(3)),
+		AfterName: generateName(random, random.IntN(4)), MaxCount: 1 + random.IntN(20), Now: testNow,
+	}
+	if random.IntN(2) == 0 {
+		query.AfterOrder = &envelope.ID{15: byte(random.IntN(3))}
+	}
+	return query
+}
+
+func checkPage(page Page, query Query, expected []string) error {
+	var entries []string
+	for _, entry := range page.Entries {
+		entries = append(entries, formatEntry(entry))
+	}
+	actual := slices.Sorted(slices.Values(slices.Concat(entries, page.CommonPrefixes)))
+	isValid := slices.IsSorted(entries) && slices.IsSorted(page.CommonPrefixes) &&
+		len(actual) <= min(query.MaxCount, len(expected)) && slices.Equal(actual, expected[:len(actual)]) &&
+		(page.Truncated && len(actual) > 0 || !page.Truncated && len(actual) == len(expected))
+	if !isValid {
+		return fmt.Errorf("query %#v: listed %q with Truncated=%t, expected a prefix of %q", query, actual, page.Truncated, expected)
+	}
+	return nil
+}
+
+// TestListMatchesModel changes records between the pages of each scan, fails
+// scans and expires their history, with caches too small and large enough.
+func TestListMatchesModel(t *testing.T) {
+	for seed := range uint64(60) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		capacityBytes := []int{2 << 10, 12 << 10, 1 << 20}[seed%3]
+		cache, store := NewCache(capacityBytes), newModelStore(4+random.IntN(40))
+		store.beforeScan = func() error {
+			for range random.IntN(3) {
+				store.changeRandomRecord(random)
+			}
+			switch random.IntN(100) {
+			case 0:
+				store.horizon = store.index
+			case 1:
+				return wire.ErrUnavailable
+			}
+			return nil
+		}
+		for step := range 200 {
+			query := generateQuery(random)
+			page, err := cache.GetIndex(wire.StorageID{}, ViewVersions).List(t.Context(), store.scanPage, query)
+			if err == nil {
+				err = checkPage(page, query, store.listExpected(query))
+			}
+			if err != nil && !errors.Is(err, wire.ErrUnavailable) {
+				t.Fatalf("seed %d, step %d: %v", seed, step, err)
+			}
+			if cache.GetUsedBytes() > capacityBytes {
+				t.Fatalf("seed %d: cache uses %d bytes, limit is %d", seed, cache.GetUsedBytes(), capacityBytes)
+			}
+		}
+	}
+}
+
+func TestPagesDoNotRescan(t *testing.T) {
+	const objectCount = 1000
+	for capacityBytes, maxScanCount := range map[int]int{1 << 20: 1, 200 << 10: 3} {
+		cache, store := NewCache(capacityBytes), newModelStore(100)
+		for index := range objectCount {
+			store.addName(fmt.Sprintf("%04d", index))
+		}
+		listedCount := 0
+		for query, isTruncated := (Query{MaxCount: 10}), true; isTruncated; {
+			page, err := cache.GetIndex(wire.StorageID{}, ViewObjects).List(t.Context(), store.scanPage, query)
+			if err != nil {
+				t.Fatal(err)
+			}
+			listedCount += len(page.Entries)
+			query.AfterName, isTruncated = page.Entries[len(page.Entries)-1].Name, page.Truncated
+		}
+		if listedCount != objectCount || store.scannedCount > maxScanCount*objectCount {
+			t.Errorf("capacityBytes=%d: listed %d of %d objects by scanning %d records", capacityBytes, listedCount, objectCount, store.scannedCount)
+		}
+	}
+}
+
+func TestConcurrentListingsSeeEarlierWrites(t *testing.T) {
+	cache, store := NewCache(1<<20), newModelStore(50)
+	var writers sync.WaitGroup
+	for writerIndex := range 8 {
+		writers.Go(func() {
+			for index := range 50 {
+				name := fmt.Sprintf("%d/%03d", writerIndex, index)
+				store.addName(name)
+				page, err := cache.GetIndex(wire.StorageID{}, ViewObjects).List(t.Context(), store.scanPage, Query{Prefix: name, MaxCount: 1})
+				if err != nil || len(page.Entries) != 1 {
+					t.Errorf("listing of %s has %d entries and error %v", name, len(page.Entries), err)
+				}
+			}
+		})
+	}
+	writers.Wait()
+}
+
+func TestCachedListingPassesFence(t *testing.T) {
+	cache, store := NewCache(1<<20), newModelStore(50)
+	store.addName("name")
+	for _, expected := range []error{nil, wire.ErrErased, wire.ErrErased} {
+		store.beforeScan = func() error { return expected }
+		if _, err := cache.GetIndex(wire.StorageID{}, ViewObjects).List(t.Context(), store.scanPage, Query{MaxCount: 1}); !errors.Is(err, expected) {
+			t.Fatalf("error = %v, expected %v", err, expected)
+		}
+	}
+}
+
+func TestIndexDroppedDuringScanStaysDropped(t *testing.T) {
+	cache, store, user := NewCache(1<<20), newModelStore(50), wire.StorageID{1}
+	store.addName("name")
+	store.beforeScan = func() error {
+		cache.DropUsers([]wire.StorageID{user})
+		return nil
+	}
+	if _, err := cache.GetIndex(user, ViewUploads).List(t.Context(), store.scanPage, Query{MaxCount: 1}); err != nil {
+		t.Fatal(err)
+	}
+	if cache.GetUsedBytes() != 0 || len(cache.indexes) != 0 {
+		t.Errorf("cache holds %d indexes and %d bytes, expected none", len(cache.indexes), cache.GetUsedBytes())
+	}
+}
