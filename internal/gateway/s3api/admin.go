@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"net/http"
 	"net/url"
+	"strings"
 
 	"github.com/harbornote/shredstore/internal/wire"
 )
@@ -22,7 +24,7 @@ type AdminRoute struct {
 	Permission wire.Permission
 	// Handle returns the HTTP status and a value to send as JSON. Errors map to
 	// statuses as for a Backend, and their text is sent to the client. ctx has
-	// no deadline; it is canceled when the server stops.
+	// no deadline; it is canceled a few seconds after the server begins to stop.
 	Handle func(ctx context.Context, request *AdminRequest) (status int, response any, err error)
 }
 
@@ -48,4 +50,77 @@ func (r *AdminRequest) DecodeJSON(target any) error {
 		return ErrInvalidArgument.WithMessage("The body has data after the JSON value at offset %d.", decoder.InputOffset())
 	}
 	return nil
+}
+
+// matchPath returns the values of the route's wildcards if path matches.
+func (r *AdminRoute) matchPath(path string) (values map[string]string, ok bool) {
+	patterns, segments := strings.Split(r.Path, "/"), strings.Split(path, "/")
+	if len(patterns) != len(segments) {
+		return nil, false
+	}
+	values = map[string]string{}
+	for index, pattern := range patterns {
+		if strings.HasPrefix(pattern, "{") {
+			values[strings.Trim(pattern, "{}")] = segments[index]
+		} else if pattern != segments[index] {
+			return nil, false
+		}
+	}
+	return values, true
+}
+
+func (x *exchange) findAdminRoute() (*AdminRoute, map[string]string, error) {
+	err := ErrNotImplemented
+	for index := range x.handler.config.AdminRoutes {
+		route := &x.handler.config.AdminRoutes[index]
+		if values, ok := route.matchPath(strings.TrimPrefix(x.path, AdminPathPrefix)); ok {
+			if route.Method == x.request.Method {
+				return route, values, nil
+			}
+			err = ErrMethodNotAllowed
+		}
+	}
+	return nil, nil, err
+}
+
+// serveAdmin answers an admin request. These have a limit of their own, so that
+// neither long polls nor an overload of S3 requests can starve the other kind.
+func (x *exchange) serveAdmin() error {
+	if err := x.authenticate(); err != nil {
+		return err
+	}
+	route, pathValues, err := x.findAdminRoute()
+	if err != nil {
+		return err
+	}
+	if err := x.requirePermission(route.Permission); err != nil {
+		return err
+	}
+	if err := x.acquireSlot(&x.handler.adminRequests); err != nil {
+		return err
+	}
+	request := &AdminRequest{AccessKey: x.accessKey, PathValues: pathValues, Query: url.Values{}}
+	for _, parameter := range x.query {
+		request.Query.Add(parameter.Name, parameter.Value)
+	}
+	if request.Body, err = x.readDocument(); err != nil {
+		return err
+	}
+	status, response, err := route.Handle(x.handler.adminContext, request)
+	if err != nil {
+		return err
+	}
+	return x.writeJSON(status, response)
+}
+
+func (x *exchange) writeJSON(status int, value any) error {
+	x.response.Status = status
+	if status == http.StatusNoContent {
+		return nil
+	}
+	body := bytes.NewBuffer(x.response.Body)
+	err := json.NewEncoder(body).Encode(value)
+	x.response.Body = body.Bytes()
+	x.response.AddHeader("Content-Type", "application/json")
+	return err
 }

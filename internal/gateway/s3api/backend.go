@@ -18,13 +18,13 @@ import (
 //
 // An error that wraps an *Error is sent as that S3 error. Otherwise
 // wire.ErrErased gives 410, a transient or context error gives 503,
-// wire.ErrInvalid 400, wire.ErrDenied and wire.ErrQuota 403, wire.ErrNotFound
-// 404 and wire.ErrConflict 409. Any other error gives 500 and is logged, so its
+// wire.ErrInvalid 400, wire.ErrDenied 403, wire.ErrNotFound 404, wire.ErrConflict
+// 409 and wire.ErrQuota 429. Any other error gives 500 and is logged, so its
 // text must hold no user data.
 type Backend interface {
 	// GetAccessKey returns the credential with the given ID, or an error that
-	// wraps wire.ErrNotFound. It is called for every request. The server does
-	// not modify the result.
+	// wraps wire.ErrNotFound. It is called for every request, and must clone id
+	// to retain it. The server does not modify the result.
 	GetAccessKey(ctx context.Context, id string) (*wire.AccessKey, error)
 
 	BucketBackend

@@ -205,9 +205,8 @@ type LifecycleRule struct {
 	Enabled bool   `json:"enabled"`
 	Prefix  string `json:"prefix,omitempty"`
 	// NoncurrentDays, unless zero, expires a version that long after it was
-	// superseded, except for the NewerNoncurrentVersions newest such versions.
-	NoncurrentDays          int `json:"noncurrent_days,omitempty"`
-	NewerNoncurrentVersions int `json:"newer_noncurrent_versions,omitempty"`
+	// superseded.
+	NoncurrentDays int `json:"noncurrent_days,omitempty"`
 	// AbortUploadDays, unless zero, aborts an upload that long after it began.
 	AbortUploadDays int `json:"abort_upload_days,omitempty"`
 }

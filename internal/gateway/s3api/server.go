@@ -4,12 +4,16 @@
 package s3api
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"net"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/harbornote/shredstore/internal/gateway/s3api/httpserver"
 )
 
 // Config configures Serve.
@@ -26,8 +30,11 @@ type Config struct {
 	TLSCertificateFile, TLSKeyFile string
 	// IsReady decides the answer of /readyz. Nil means always ready.
 	IsReady func() bool
-	Limits  Limits
-	Logger  *slog.Logger
+	// DrainDelay is how long a stopping server still accepts connections while
+	// /readyz fails, so that a load balancer can notice.
+	DrainDelay time.Duration
+	Limits     Limits
+	Logger     *slog.Logger
 	// Metrics may be nil.
 	Metrics prometheus.Registerer
 }
@@ -35,29 +42,57 @@ type Config struct {
 // Limits bounds the resources that clients can occupy. A zero field selects its
 // default.
 type Limits struct {
-	// StallTimeout ends a request that transfers no body byte for this long.
+	// MaxConnections bounds open connections. Default 32768.
+	MaxConnections int
+	// MinConcurrency is the number of concurrent requests that is admitted
+	// however slow the backend is. Default 1024.
+	MinConcurrency int
+	// MaxTransfers bounds streamed uploads, downloads and copies. Default 1024.
+	MaxTransfers int
+	// ClientTimeout is how far a client may fall behind 1 KiB/s. Default 20 s.
+	ClientTimeout time.Duration
+	// StallTimeout ends a request whose backend makes no progress. Default 10 s.
 	StallTimeout time.Duration
+	// ShutdownTimeout bounds the wait for requests in flight. Default 60 s.
+	ShutdownTimeout time.Duration
+}
+
+func (l Limits) withDefaults() Limits {
+	return Limits{
+		MaxConnections:  cmp.Or(l.MaxConnections, 32768),
+		MinConcurrency:  cmp.Or(l.MinConcurrency, 1024),
+		MaxTransfers:    cmp.Or(l.MaxTransfers, 1024),
+		ClientTimeout:   cmp.Or(l.ClientTimeout, 20*time.Second),
+		StallTimeout:    cmp.Or(l.StallTimeout, 10*time.Second),
+		ShutdownTimeout: cmp.Or(l.ShutdownTimeout, time.Minute),
+	}
 }
 
 // Serve answers requests from listener, a TCP listener, until ctx is canceled.
 // It then finishes the requests in flight, closes listener and returns nil. The
 // Backend must keep working until Serve has returned.
 func Serve(ctx context.Context, listener net.Listener, config Config) error {
-	<-ctx.Done()
-	return listener.Close()
-}
-
-// IsValidBucketName reports whether name is a user ID: 1 to 63 characters of
-// a-z, 0-9, '.', '_' and '-', starting with a letter or digit.
-func IsValidBucketName(name string) bool {
-	const maxBucketNameLength = 63
-	for index := range len(name) {
-		switch character := name[index]; {
-		case character >= 'a' && character <= 'z', character >= '0' && character <= '9':
-		case index > 0 && (character == '.' || character == '_' || character == '-'):
-		default:
-			return false
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	handler := NewHandler(ctx, config)
+	limits := handler.config.Limits
+	serverConfig := httpserver.Config{
+		Handler:         handler,
+		Logger:          handler.config.Logger,
+		MaxConnections:  limits.MaxConnections,
+		ClientTimeout:   limits.ClientTimeout,
+		StallTimeout:    limits.StallTimeout,
+		DrainDelay:      config.DrainDelay,
+		ShutdownTimeout: limits.ShutdownTimeout,
+	}
+	if config.TLSCertificateFile != "" || config.TLSKeyFile != "" {
+		var err error
+		serverConfig.TLS, err = httpserver.NewTLSConfig(config.TLSCertificateFile, config.TLSKeyFile, serverConfig.Logger)
+		if err != nil {
+			return errors.Join(err, listener.Close())
 		}
 	}
-	return name != "" && len(name) <= maxBucketNameLength
+	server := httpserver.New(serverConfig)
+	registerGauge(config.Metrics, "connections", "Open client connections.", func() int64 { return int64(server.CountConnections()) })
+	return server.Serve(ctx, listener)
 }

@@ -68,6 +68,9 @@ func trackState(conn net.Conn, state fasthttp.ConnState) {
 	if state == fasthttp.StateIdle {
 		current.socket.hasUnreadBody = false
 		current.releaseResponse()
+		if current.socket.isInterrupted.Load() {
+			current.socket.InterruptRead() // No further request could be answered.
+		}
 	}
 }
 

@@ -1,0 +1,82 @@
+package s3api
+
+import (
+	"cmp"
+	"errors"
+	"strings"
+
+	"golang.org/x/net/http/httpguts"
+
+	"github.com/harbornote/shredstore/internal/gateway/sigv4"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+// authenticate verifies the signature, and sets x.accessKey and x.payloadHash.
+// The body is verified against the hash later, while it is read.
+func (x *exchange) authenticate() (err error) {
+	if x.authorization, err = sigv4.ParseAuthorization(x.request.Headers, x.query, x.receivedAt); err != nil {
+		return err
+	}
+	accessKey, err := x.backend.GetAccessKey(x.ctx, x.authorization.AccessKeyID)
+	if errors.Is(err, wire.ErrNotFound) {
+		return errInvalidAccessKey
+	} else if err != nil {
+		return err
+	}
+	if x.payloadHash, err = x.findPayloadHash(); err != nil {
+		return err
+	}
+	message := sigv4.Message{Method: x.request.Method, Path: x.path, Query: x.query, Headers: x.request.Headers, PayloadHash: x.payloadHash}
+	if err := x.handler.verifier.Verify(&x.authorization, accessKey.Secret, message); err != nil {
+		return err
+	}
+	x.accessKey = accessKey
+	return x.addQueryHeaders()
+}
+
+func (x *exchange) findPayloadHash() (string, error) {
+	declared := x.getHeader("x-amz-content-sha256")
+	if x.authorization.Presigned {
+		return cmp.Or(x.getParameter("X-Amz-Content-Sha256"), declared, sigv4.UnsignedPayload), nil
+	}
+	if declared != "" {
+		return declared, nil
+	}
+	// General-purpose SigV4 clients sign the body's hash without declaring it.
+	if err := x.bufferDocument(); err != nil {
+		return "", err
+	}
+	return sigv4.HashPayload(x.body.bytes), nil
+}
+
+// addQueryHeaders turns x-amz-* parameters into headers. Presigners move such
+// headers into the query, so that the URL is all that a browser needs.
+func (x *exchange) addQueryHeaders() error {
+	// Some SDKs presign a PUT with the checksum of the empty body that they see.
+	placeholder := Field{Name: "x-amz-checksum-crc32", Value: "AAAAAA=="}
+	for _, parameter := range x.query {
+		parameter.Name = strings.ToLower(parameter.Name)
+		switch parameter.Name {
+		case "x-amz-algorithm", "x-amz-credential", "x-amz-expires", "x-amz-signature", "x-amz-signedheaders", "x-amz-sdk-checksum-algorithm":
+			continue
+		}
+		if !strings.HasPrefix(parameter.Name, amzPrefix) || parameter == placeholder {
+			continue
+		}
+		if !httpguts.ValidHeaderFieldName(parameter.Name) || !httpguts.ValidHeaderFieldValue(parameter.Value) {
+			return ErrInvalidArgument.WithMessage("The parameter %q is not valid as a header.", parameter.Name)
+		}
+		if value, found := sigv4.FindField(x.request.Headers, parameter.Name); !found || value != parameter.Value {
+			x.request.Headers = append(x.request.Headers, parameter)
+		}
+	}
+	return nil
+}
+
+// requirePermission requires any permission of the mask.
+func (x *exchange) requirePermission(mask wire.Permission) error {
+	if x.accessKey.Permissions&mask == 0 {
+		return ErrAccessDenied.WithMessage("The access key lacks the permission %s.", strings.Join(mask.Names(), " or "))
+	}
+	return nil
+}

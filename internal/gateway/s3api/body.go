@@ -1,0 +1,111 @@
+package s3api
+
+import (
+	"errors"
+	"io"
+	"math/bits"
+	"os"
+	"sync"
+
+	"github.com/harbornote/shredstore/internal/gateway/sigv4"
+)
+
+const (
+	// maxBufferedBytes is the largest body that is held in memory and not
+	// streamed: a 64 KiB payload and its chunk framing.
+	maxBufferedBytes = 65 << 10
+	// maxDocumentBytes bounds an XML or JSON body. A list of 10,000 parts with
+	// SHA-256 checksums takes 2 MiB.
+	maxDocumentBytes = 4 << 20
+)
+
+// bufferPools[n] holds buffers of 2^n KiB.
+var bufferPools [8]sync.Pool
+
+// bufferedBody is a request body, as sent, that has been read into memory.
+type bufferedBody struct {
+	isPresent bool
+	bytes     []byte
+	pool      *sync.Pool
+	pooled    *[]byte
+}
+
+func (b *bufferedBody) allocate(sizeBytes int) {
+	sizeClass := bits.Len(uint(sizeBytes-1) >> 10)
+	b.pool = &bufferPools[sizeClass]
+	if b.pooled, _ = b.pool.Get().(*[]byte); b.pooled == nil {
+		b.pooled = new(make([]byte, 1024<<sizeClass))
+	}
+	b.bytes = (*b.pooled)[:sizeBytes]
+}
+
+func (b *bufferedBody) release() {
+	if b.pool != nil {
+		b.pool.Put(b.pooled)
+	}
+}
+
+// bufferSmallBody reads the body if it is known not to exceed maxBufferedBytes.
+func (x *exchange) bufferSmallBody() error {
+	length := x.request.ContentLength
+	if x.body.isPresent || length < 0 || length > maxBufferedBytes {
+		return nil
+	}
+	x.body.isPresent = true
+	if length == 0 {
+		return nil
+	}
+	x.body.allocate(int(length))
+	_, err := io.ReadFull(x.request.Body, x.body.bytes)
+	return classifyReadError(err)
+}
+
+// bufferDocument reads a body of up to maxDocumentBytes.
+func (x *exchange) bufferDocument() error {
+	if err := x.bufferSmallBody(); err != nil || x.body.isPresent {
+		return err
+	}
+	if x.request.ContentLength > maxDocumentBytes {
+		return errDocumentTooLarge
+	}
+	if !x.handler.largeDocuments.tryAcquire() {
+		return errSlowDown
+	}
+	x.documentSlot = &x.handler.largeDocuments
+	document, err := io.ReadAll(io.LimitReader(x.request.Body, maxDocumentBytes+1))
+	switch {
+	case err != nil:
+		return classifyReadError(err)
+	case len(document) > maxDocumentBytes:
+		return errDocumentTooLarge
+	case int64(len(document)) < x.request.ContentLength:
+		return errIncompleteBody
+	}
+	x.body = bufferedBody{isPresent: true, bytes: document}
+	return nil
+}
+
+// readDocument returns a verified copy of an XML or JSON payload.
+func (x *exchange) readDocument() ([]byte, error) {
+	if err := x.bufferDocument(); err != nil {
+		return nil, err
+	}
+	verified, err := x.openPayload(nil)
+	if err != nil {
+		return nil, err
+	}
+	return io.ReadAll(verified)
+}
+
+// classifyReadError attributes a failed read of the body to the client.
+func classifyReadError(err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, sigv4.ErrSignatureMismatch), errors.Is(err, sigv4.ErrMalformedChunk):
+		return classifyError(err)
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		return errRequestTimeout
+	}
+	return errIncompleteBody
+}

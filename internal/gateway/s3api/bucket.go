@@ -1,0 +1,126 @@
+package s3api
+
+import (
+	"cmp"
+	"encoding/xml"
+	"net/http"
+	"time"
+)
+
+const (
+	defaultRegion     = "us-east-1"
+	maxBucketPageSize = 10000
+)
+
+func (x *exchange) createBucket() error {
+	if x.request.ContentLength != 0 {
+		// Any location is accepted, as is a signature for any region.
+		var request struct {
+			XMLName            xml.Name `xml:"CreateBucketConfiguration"`
+			LocationConstraint string
+			Unknown            []xmlElement `xml:",any"`
+		}
+		if err := x.readXML(&request); err != nil {
+			return err
+		}
+		if err := rejectElements(request.Unknown); err != nil {
+			return err
+		}
+	}
+	if err := x.backend.CreateBucket(x.ctx, x.bucket); err != nil {
+		return err
+	}
+	x.response.AddHeader("Location", "/"+x.bucket)
+	return nil
+}
+
+func (x *exchange) headBucket() error {
+	if err := x.backend.HeadBucket(x.ctx, x.bucket); err != nil {
+		return err
+	}
+	x.response.AddHeader("x-amz-bucket-region", x.handler.config.Region)
+	return nil
+}
+
+func (x *exchange) deleteBucket() error {
+	x.response.Status = http.StatusNoContent
+	return x.backend.DeleteBucket(x.ctx, x.bucket, x.accessKey)
+}
+
+func (x *exchange) getBucketLocation() error {
+	if err := x.backend.HeadBucket(x.ctx, x.bucket); err != nil {
+		return err
+	}
+	document := x.startXML("LocationConstraint")
+	if region := x.handler.config.Region; region != defaultRegion {
+		document.addEscaped(region)
+	}
+	document.finish()
+	return nil
+}
+
+func (x *exchange) listBuckets() (err error) {
+	query := BucketQuery{Prefix: x.getParameter("prefix"), Token: x.getParameter("continuation-token")}
+	if query.MaxCount, err = x.getIntegerParameter("max-buckets", maxBucketPageSize, 1, maxBucketPageSize); err != nil {
+		return err
+	}
+	var listing BucketListing
+	region := x.handler.config.Region
+	if cmp.Or(x.getParameter("bucket-region"), region) == region {
+		if listing, err = x.backend.ListBuckets(x.ctx, query); err != nil {
+			return err
+		}
+	}
+	document := x.startXML("ListAllMyBucketsResult")
+	document.addOwner("Owner")
+	document.openElement("Buckets")
+	for _, bucket := range listing.Buckets {
+		document.openElement("Bucket")
+		document.addText("Name", bucket.Name)
+		document.addTime("CreationDate", cmp.Or(bucket.Created, time.Unix(0, 0)))
+		document.addText("BucketRegion", region)
+		document.closeElement("Bucket")
+	}
+	document.closeElement("Buckets")
+	document.addOptionalText("Prefix", query.Prefix)
+	document.addOptionalText("ContinuationToken", listing.NextToken)
+	document.finish()
+	return nil
+}
+
+// updateBucketConfig applies update and answers with status.
+func (x *exchange) updateBucketConfig(status int, update func(*BucketConfig)) error {
+	x.response.Status = status
+	return x.backend.UpdateBucketConfig(x.ctx, x.bucket, update)
+}
+
+func (x *exchange) getBucketVersioning() error {
+	config, err := x.backend.GetBucketConfig(x.ctx, x.bucket)
+	if err != nil {
+		return err
+	}
+	document := x.startXML("VersioningConfiguration")
+	document.addOptionalText("Status", string(config.Versioning))
+	document.finish()
+	return nil
+}
+
+func (x *exchange) putBucketVersioning() error {
+	var request struct {
+		XMLName   xml.Name `xml:"VersioningConfiguration"`
+		Status    VersioningStatus
+		MfaDelete string
+		Unknown   []xmlElement `xml:",any"`
+	}
+	switch err := x.readXML(&request); {
+	case err != nil:
+		return err
+	case len(request.Unknown) > 0:
+		return rejectElements(request.Unknown)
+	case request.MfaDelete != "" && request.MfaDelete != "Disabled":
+		return ErrNotImplemented.WithMessage("MfaDelete is not supported.")
+	case request.Status != VersioningEnabled && request.Status != VersioningSuspended:
+		return errMalformedXML.WithMessage("The versioning status is %q, not Enabled or Suspended.", request.Status)
+	}
+	return x.updateBucketConfig(http.StatusOK, func(config *BucketConfig) { config.Versioning = request.Status })
+}

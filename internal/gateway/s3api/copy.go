@@ -1,0 +1,184 @@
+package s3api
+
+import (
+	"cmp"
+	"io"
+	"net/http"
+	"strings"
+
+	"github.com/harbornote/shredstore/internal/gateway/s3api/checksum"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/httpserver"
+	"github.com/harbornote/shredstore/internal/gateway/sigv4"
+)
+
+// copySource is the version that x-amz-copy-source names. A copy reads it and
+// writes a new object, so the bytes are encrypted again under the target's key.
+type copySource struct {
+	ref     ObjectRef
+	info    ObjectInfo
+	content Content
+}
+
+func parseCopySource(header string) (ObjectRef, error) {
+	parsed, err := parseTarget("/"+header, "", nil)
+	if err == nil {
+		ref := ObjectRef{}
+		ref.Bucket, ref.Key, _ = strings.Cut(strings.TrimPrefix(parsed.path[1:], "/"), "/")
+		ref.VersionID, _ = sigv4.FindField(parsed.query, "versionId")
+		if ref.Key != "" && (len(parsed.query) == 0 || len(parsed.query) == 1 && ref.VersionID != "") {
+			return ref, validateNames(ref.Bucket, ref.Key)
+		}
+	}
+	return ObjectRef{}, ErrInvalidArgument.WithMessage("%s is not of the form BUCKET/KEY[?versionId=ID], percent-encoded.", copySourceHeader)
+}
+
+func (x *exchange) getCopySource() (source copySource, err error) {
+	if err := x.requirePermission(canRead); err != nil {
+		return source, err
+	}
+	if source.ref, err = parseCopySource(x.getHeader(copySourceHeader)); err != nil {
+		return source, err
+	}
+	source.info, source.content, err = x.backend.GetObject(x.ctx, source.ref)
+	switch {
+	case err != nil:
+		return source, err
+	case source.info.DeleteMarker && source.ref.VersionID != "":
+		return source, ErrInvalidRequest.WithMessage("The source of a copy must not be a delete marker.")
+	case source.info.DeleteMarker:
+		return source, ErrNoSuchKey
+	case x.evaluateReadConditions(copySourceHeader+"-", &source.info) != http.StatusOK:
+		return source, ErrPreconditionFailed
+	}
+	x.addOptionalHeader("x-amz-copy-source-version-id", source.info.VersionID)
+	return source, nil
+}
+
+func (x *exchange) copyObject() error {
+	source, err := x.getCopySource()
+	if err != nil {
+		return err
+	}
+	input := PutInput{Bucket: x.bucket, Key: x.key}
+	if input.Headers, err = x.applyDirective("x-amz-metadata-directive", source.info.Headers, x.collectStoredHeaders); err != nil {
+		return err
+	}
+	if input.Tags, err = x.applyDirective("x-amz-tagging-directive", source.info.Tags, x.parseTaggingHeader); err != nil {
+		return err
+	}
+	if input.Condition, err = x.parseWriteCondition(); err != nil {
+		return err
+	}
+	algorithm, err := x.findRequestedAlgorithm()
+	if err != nil {
+		return err
+	}
+	if source.ref == x.getObjectRef() && x.getHeader("x-amz-metadata-directive") != "REPLACE" &&
+		algorithm == nil && x.getHeader("x-amz-storage-class") == "" && x.getHeader(encryptionHeader) == "" {
+		return ErrInvalidRequest.WithMessage("A copy of an object onto itself must replace its metadata.")
+	}
+	sourceAlgorithm, _ := source.info.splitChecksum()
+	body, err := x.openCopyBody(source.content, byteRange{length: source.info.Size}, cmp.Or(algorithm, sourceAlgorithm))
+	if err != nil {
+		return err
+	}
+	defer body.source.Close()
+	input.Body = body
+	result, err := x.backend.PutObject(x.ctx, input)
+	if err != nil {
+		return err
+	}
+	x.addWriteHeaders(result)
+	document := x.startXML("CopyObjectResult")
+	document.addTime("LastModified", result.LastModified)
+	document.addDigest(body.Digest())
+	document.finish()
+	return nil
+}
+
+// applyDirective chooses between the source's fields and those of the request.
+func (x *exchange) applyDirective(header string, copied []Field, getReplacement func() ([]Field, error)) ([]Field, error) {
+	switch directive := x.getHeader(header); directive {
+	case "", "COPY":
+		return copied, nil
+	case "REPLACE":
+		return getReplacement()
+	default:
+		return nil, ErrInvalidArgument.WithMessage("%s is %q, not COPY or REPLACE.", header, directive)
+	}
+}
+
+func (x *exchange) copyPart() error {
+	partNumber, scheme, err := x.preparePart()
+	if err != nil {
+		return err
+	}
+	source, err := x.getCopySource()
+	if err != nil {
+		return err
+	}
+	selected := byteRange{length: source.info.Size}
+	if header := x.getHeader("x-amz-copy-source-range"); header != "" {
+		specifier, isValid := parseRangeSpecifier(header)
+		if !isValid || specifier.first < 0 || specifier.last < 0 || specifier.last >= source.info.Size {
+			return ErrInvalidArgument.WithMessage("x-amz-copy-source-range is %q, not bytes=FIRST-LAST within %d bytes.", header, source.info.Size)
+		}
+		selected, _ = specifier.resolve(source.info.Size)
+	}
+	body, err := x.openCopyBody(source.content, selected, scheme.algorithm)
+	if err != nil {
+		return err
+	}
+	defer body.source.Close()
+	if err := x.backend.PutPart(x.ctx, x.getUploadRef(), partNumber, body); err != nil {
+		return err
+	}
+	document := x.startXML("CopyPartResult")
+	document.addTime("LastModified", x.receivedAt)
+	document.addDigest(body.Digest())
+	document.finish()
+	return nil
+}
+
+// copyBody is the Body of a copy.
+type copyBody struct {
+	source               io.ReadCloser
+	control              httpserver.Control
+	digester             digester
+	size, remainingBytes int64
+	err                  error
+}
+
+func (x *exchange) openCopyBody(content Content, selected byteRange, algorithm *checksum.Algorithm) (body *copyBody, err error) {
+	if selected.length > maxPayloadBytes {
+		return nil, ErrInvalidRequest.WithMessage("The copy source has %d bytes, more than the limit of %d.", selected.length, maxPayloadBytes)
+	}
+	body = &copyBody{
+		source: http.NoBody, control: x.request.Control, digester: x.hashes.newDigester(false, algorithm),
+		size: selected.length, remainingBytes: selected.length,
+	}
+	if selected.length > 0 {
+		body.source, err = x.openContent(content, selected)
+	}
+	return body, err
+}
+
+func (b *copyBody) Size() int64           { return b.size }
+func (b *copyBody) Digest() Digest        { return b.digester.computeDigest() }
+func (b *copyBody) Bytes() ([]byte, bool) { return nil, false }
+
+// Interrupt does nothing, since a copy never waits for the client.
+func (b *copyBody) Interrupt() {}
+
+func (b *copyBody) Read(buffer []byte) (int, error) {
+	if b.err != nil || b.remainingBytes == 0 {
+		return 0, cmp.Or(b.err, io.EOF)
+	}
+	buffer = buffer[:min(int64(len(buffer)), b.remainingBytes)]
+	if b.err = b.digester.readAndHash(b.source, buffer); b.err != nil {
+		return 0, b.err
+	}
+	b.remainingBytes -= int64(len(buffer))
+	b.control.ReportProgress()
+	return len(buffer), nil
+}

@@ -1,0 +1,161 @@
+package s3api
+
+import (
+	"encoding/xml"
+	"errors"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+
+	"golang.org/x/net/http/httpguts"
+
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+const (
+	maxCORSRuleCount     = 100
+	maxCORSDocumentBytes = 64 << 10
+)
+
+var corsMethods = []string{http.MethodGet, http.MethodHead, http.MethodPut, http.MethodPost, http.MethodDelete}
+
+func (r *CORSRule) validate() error {
+	if len(r.AllowedOrigins) == 0 || len(r.AllowedMethods) == 0 {
+		return errMalformedXML.WithMessage("A CORS rule needs an AllowedOrigin and an AllowedMethod.")
+	}
+	for _, method := range r.AllowedMethods {
+		if !slices.Contains(corsMethods, method) {
+			return ErrInvalidRequest.WithMessage("AllowedMethod is %q, not one of %q.", method, corsMethods)
+		}
+	}
+	for _, pattern := range slices.Concat(r.AllowedOrigins, r.AllowedHeaders) {
+		if strings.Count(pattern, "*") > 1 {
+			return ErrInvalidRequest.WithMessage("The pattern %q has more than one wildcard.", pattern)
+		}
+	}
+	for _, name := range r.ExposeHeaders {
+		if !httpguts.ValidHeaderFieldName(name) {
+			return ErrInvalidRequest.WithMessage("ExposeHeader %q is not a header name.", name)
+		}
+	}
+	return nil
+}
+
+// allowsRequest takes headerNames as a comma-separated list.
+func (r *CORSRule) allowsRequest(origin, method, headerNames string) bool {
+	for name := range strings.SplitSeq(headerNames, ",") {
+		if name = strings.TrimSpace(name); name != "" && !matchesAnyPattern(r.AllowedHeaders, name) {
+			return false
+		}
+	}
+	return matchesAnyPattern(r.AllowedOrigins, origin) && slices.Contains(r.AllowedMethods, method)
+}
+
+// matchesAnyPattern ignores case. A pattern has at most one "*".
+func matchesAnyPattern(patterns []string, text string) bool {
+	text = strings.ToLower(text)
+	return slices.ContainsFunc(patterns, func(pattern string) bool {
+		prefix, suffix, hasWildcard := strings.Cut(strings.ToLower(pattern), "*")
+		rest, hasPrefix := strings.CutPrefix(text, prefix)
+		return hasPrefix && strings.HasSuffix(rest, suffix) && (hasWildcard || rest == "")
+	})
+}
+
+// applyCORSRule adds the headers of the first rule that allows the request. It
+// runs before authentication, so it does not reveal whether the user exists.
+func (x *exchange) applyCORSRule(origin, method, headerNames string) error {
+	if !IsValidBucketName(x.bucket) {
+		return errOriginForbidden
+	}
+	if !x.handler.requests.tryAcquire() {
+		return errSlowDown
+	}
+	defer x.handler.requests.release()
+	x.response.AddHeader("Vary", "Origin, Access-Control-Request-Headers, Access-Control-Request-Method")
+	config, err := x.backend.GetBucketConfig(x.ctx, x.bucket)
+	if err != nil && !errors.Is(err, ErrNoSuchBucket) && !errors.Is(err, wire.ErrErased) {
+		return err
+	}
+	index := slices.IndexFunc(config.CORS, func(rule CORSRule) bool { return rule.allowsRequest(origin, method, headerNames) })
+	if index < 0 {
+		return errOriginForbidden
+	}
+	rule := config.CORS[index]
+	if slices.Contains(rule.AllowedOrigins, "*") {
+		origin = "*"
+	} else {
+		x.response.AddHeader("Access-Control-Allow-Credentials", "true")
+	}
+	x.response.AddHeader("Access-Control-Allow-Origin", origin)
+	x.response.AddHeader("Access-Control-Allow-Methods", strings.Join(rule.AllowedMethods, ", "))
+	x.addOptionalHeader("Access-Control-Allow-Headers", headerNames)
+	x.addOptionalHeader("Access-Control-Expose-Headers", strings.Join(rule.ExposeHeaders, ", "))
+	if rule.MaxAgeSeconds != nil {
+		x.response.AddHeader("Access-Control-Max-Age", strconv.Itoa(*rule.MaxAgeSeconds))
+	}
+	return nil
+}
+
+func (x *exchange) addCORSHeaders() {
+	if origin := x.getHeader("origin"); origin != "" {
+		// The request proceeds either way: it is the browser that enforces CORS.
+		_ = x.applyCORSRule(origin, x.request.Method, "")
+	}
+}
+
+func (x *exchange) servePreflight() error {
+	origin, method := x.getHeader("origin"), x.getHeader("access-control-request-method")
+	if origin == "" || method == "" {
+		return errMalformedHTTP.WithMessage("OPTIONS requires the headers Origin and Access-Control-Request-Method.")
+	}
+	return x.applyCORSRule(origin, method, x.getHeader("access-control-request-headers"))
+}
+
+func (x *exchange) putBucketCORS() error {
+	var request struct {
+		XMLName xml.Name   `xml:"CORSConfiguration"`
+		Rules   []CORSRule `xml:"CORSRule"`
+	}
+	if err := x.readXML(&request); err != nil {
+		return err
+	}
+	if count := len(request.Rules); count == 0 || count > maxCORSRuleCount || x.payload.Size() > maxCORSDocumentBytes {
+		return errMalformedXML.WithMessage("A CORS configuration has 1 to %d rules in at most %d bytes.", maxCORSRuleCount, maxCORSDocumentBytes)
+	}
+	for _, rule := range request.Rules {
+		if err := rule.validate(); err != nil {
+			return err
+		}
+	}
+	return x.updateBucketConfig(http.StatusOK, func(config *BucketConfig) { config.CORS = request.Rules })
+}
+
+func (x *exchange) getBucketCORS() error {
+	config, err := x.backend.GetBucketConfig(x.ctx, x.bucket)
+	if err != nil {
+		return err
+	}
+	if len(config.CORS) == 0 {
+		return errNoSuchCORS
+	}
+	document := x.startXML("CORSConfiguration")
+	for _, rule := range config.CORS {
+		document.openElement("CORSRule")
+		document.addOptionalText("ID", rule.ID)
+		document.addTexts("AllowedOrigin", rule.AllowedOrigins)
+		document.addTexts("AllowedMethod", rule.AllowedMethods)
+		document.addTexts("AllowedHeader", rule.AllowedHeaders)
+		document.addTexts("ExposeHeader", rule.ExposeHeaders)
+		if rule.MaxAgeSeconds != nil {
+			document.addInteger("MaxAgeSeconds", int64(*rule.MaxAgeSeconds))
+		}
+		document.closeElement("CORSRule")
+	}
+	document.finish()
+	return nil
+}
+
+func (x *exchange) deleteBucketCORS() error {
+	return x.updateBucketConfig(http.StatusNoContent, func(config *BucketConfig) { config.CORS = nil })
+}

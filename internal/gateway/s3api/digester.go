@@ -1,0 +1,145 @@
+package s3api
+
+import (
+	"crypto/md5"
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/hex"
+	"errors"
+	"hash"
+	"io"
+	"strings"
+	"sync"
+
+	"github.com/harbornote/shredstore/internal/gateway/s3api/checksum"
+)
+
+const (
+	compositeChecksum  = "COMPOSITE"
+	fullObjectChecksum = "FULL_OBJECT"
+	// hashStepBytes is the unit in which a large read is handed to MD5.
+	hashStepBytes = 64 << 10
+)
+
+// hashCache holds the hash states that the requests of one exchange reuse.
+type hashCache struct {
+	md5, sha256, checksum hash.Hash
+	// algorithm is that of checksum.
+	algorithm *checksum.Algorithm
+	sum       [sha256.Size]byte
+}
+
+// digester computes the hashes of one payload.
+type digester struct {
+	*hashCache
+	hasSHA256, hasChecksum bool
+}
+
+// newDigester always computes MD5. algorithm may be nil.
+func (c *hashCache) newDigester(hasSHA256 bool, algorithm *checksum.Algorithm) digester {
+	if c.md5 == nil {
+		c.md5, c.sha256 = md5.New(), sha256.New()
+	}
+	c.md5.Reset()
+	c.sha256.Reset()
+	if algorithm != nil {
+		if algorithm != c.algorithm {
+			c.algorithm, c.checksum = algorithm, algorithm.NewHash()
+		}
+		c.checksum.Reset()
+	}
+	return digester{hashCache: c, hasSHA256: hasSHA256, hasChecksum: algorithm != nil}
+}
+
+func (d digester) hashBytes(data []byte) {
+	d.md5.Write(data)
+	d.hashWithoutMD5(data)
+}
+
+func (d digester) hashWithoutMD5(data []byte) {
+	if d.hasSHA256 {
+		d.sha256.Write(data)
+	}
+	if d.hasChecksum {
+		d.checksum.Write(data)
+	}
+}
+
+// readAndHash fills buffer from source. MD5 is slower than everything else that
+// an upload does, so for a large buffer it runs on a goroutine of its own.
+func (d digester) readAndHash(source io.Reader, buffer []byte) error {
+	if len(buffer) <= 2*hashStepBytes {
+		err := fillBuffer(source, buffer)
+		d.hashBytes(buffer)
+		return err
+	}
+	steps := make(chan []byte, len(buffer)/hashStepBytes+1)
+	var hasher sync.WaitGroup
+	hasher.Go(func() {
+		for step := range steps {
+			d.md5.Write(step)
+		}
+	})
+	defer hasher.Wait()
+	defer close(steps)
+	for offset := 0; offset < len(buffer); offset += hashStepBytes {
+		step := buffer[offset:min(len(buffer), offset+hashStepBytes)]
+		if err := fillBuffer(source, step); err != nil {
+			return err
+		}
+		steps <- step
+		d.hashWithoutMD5(step)
+	}
+	return nil
+}
+
+// fillBuffer never returns io.EOF, which a caller could take for success.
+func fillBuffer(source io.Reader, buffer []byte) error {
+	_, err := io.ReadFull(source, buffer)
+	if errors.Is(err, io.EOF) {
+		return io.ErrUnexpectedEOF
+	}
+	return err
+}
+
+func (d digester) computeDigest() Digest {
+	var text [128]byte
+	encoded := hex.AppendEncode(text[:0], d.md5.Sum(d.sum[:0]))
+	if d.hasChecksum {
+		encoded = append(append(encoded, d.algorithm.Name...), ':')
+		encoded = base64.StdEncoding.AppendEncode(encoded, d.checksum.Sum(d.sum[:0]))
+	}
+	both := string(encoded)
+	return Digest{ETag: both[:2*md5.Size], Checksum: both[2*md5.Size:]}
+}
+
+// matchesSHA256 compares the payload's hash with hexadecimal digits.
+func (d digester) matchesSHA256(expected string) bool {
+	var digits [2 * sha256.Size]byte
+	hex.Encode(digits[:], d.sha256.Sum(d.sum[:0]))
+	return string(digits[:]) == expected || string(digits[:]) == strings.ToLower(expected)
+}
+
+// splitChecksum parses d.Checksum. The algorithm is nil if there is none.
+func (d Digest) splitChecksum() (algorithm *checksum.Algorithm, value string) {
+	name, value, _ := strings.Cut(d.Checksum, ":")
+	return checksum.FindByName(name), value
+}
+
+func (d Digest) getChecksumType() string {
+	if strings.Contains(d.Checksum, "-") {
+		return compositeChecksum
+	}
+	return fullObjectChecksum
+}
+
+func (d Digest) quoteETag() string { return `"` + d.ETag + `"` }
+
+func unquoteETag(etag string) string { return strings.Trim(strings.TrimSpace(etag), `"`) }
+
+func (x *exchange) addChecksumHeaders(digest Digest) {
+	if algorithm, value := digest.splitChecksum(); algorithm != nil {
+		x.response.AddHeader(algorithm.Header, value)
+		x.response.AddHeader("x-amz-checksum-type", digest.getChecksumType())
+	}
+}

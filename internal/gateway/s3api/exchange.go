@@ -1,0 +1,204 @@
+package s3api
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"runtime/debug"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/gateway/s3api/httpserver"
+	"github.com/harbornote/shredstore/internal/gateway/sigv4"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+// exchange is one request and its response. Exchanges are pooled for the sake of
+// the fields that follow requestState.
+type exchange struct {
+	requestState
+	hashes hashCache
+}
+
+type requestState struct {
+	target
+	ctx           context.Context
+	handler       *Handler
+	backend       Backend
+	request       *httpserver.Request
+	response      *httpserver.Response
+	receivedAt    time.Time
+	operationName string
+	// headerGroups holds the group of each header that is present.
+	headerGroups headerGroup
+
+	accessKey     *wire.AccessKey
+	authorization sigv4.Authorization
+	payloadHash   string
+
+	// slot and documentSlot are the limiters that have admitted the request.
+	slot, documentSlot *limiter
+	body               bufferedBody
+	payload            payload
+}
+
+// serveWithRecovery confines a panic to the request that caused it.
+func (x *exchange) serveWithRecovery() (err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("panic: %v\n%s", cause, debug.Stack())
+		}
+	}()
+	x.response.Status = http.StatusOK
+	if x.target, err = parseTarget(x.request.Target, x.getHeader("host"), x.handler.config.Domains); err != nil {
+		return err
+	}
+	switch {
+	case !x.isVirtualHosted && strings.HasPrefix(x.path, AdminPathPrefix):
+		x.operationName = adminOperationName
+		return x.serveAdmin()
+	case x.request.Method == http.MethodOptions:
+		x.operationName = "Preflight"
+		return x.servePreflight()
+	case x.isHealthCheck():
+		x.operationName = "HealthCheck"
+		x.serveHealthCheck()
+		return nil
+	}
+	return x.serveOperation()
+}
+
+// isHealthCheck tells probes from signed requests for the users "healthz" and
+// "readyz".
+func (x *exchange) isHealthCheck() bool {
+	return (x.path == "/healthz" || x.path == "/readyz") &&
+		(x.request.Method == http.MethodGet || x.request.Method == http.MethodHead) &&
+		len(x.query) == 0 && x.getHeader("authorization") == ""
+}
+
+func (x *exchange) serveHealthCheck() {
+	isReady := x.handler.config.IsReady
+	text := "ok\n"
+	if x.path == "/readyz" && (x.handler.serverContext.Err() != nil || isReady != nil && !isReady()) {
+		x.response.Status, text = http.StatusServiceUnavailable, "not ready\n"
+	}
+	x.response.AddHeader("Content-Type", "text/plain")
+	x.response.Body = append(x.response.Body, text...)
+}
+
+func (x *exchange) serveOperation() error {
+	selected, routeErr := x.selectOperation()
+	if routeErr == nil {
+		x.operationName = selected.name
+	}
+	x.addCORSHeaders()
+	if err := x.authenticate(); err != nil {
+		return err
+	}
+	if routeErr != nil {
+		return routeErr
+	}
+	if err := x.requirePermission(selected.permission); err != nil {
+		return err
+	}
+	if err := x.checkHeaders(selected.headers); err != nil {
+		return err
+	}
+	// A small body is read first, so that a slow client occupies no slot.
+	if err := x.bufferSmallBody(); err != nil {
+		return err
+	}
+	if err := x.acquireSlot(&x.handler.requests.limiter); err != nil {
+		return err
+	}
+	return selected.serve(x)
+}
+
+// acquireSlot moves the request from its current limiter, if any, to next.
+func (x *exchange) acquireSlot(next *limiter) error {
+	if !next.tryAcquire() {
+		return errSlowDown
+	}
+	x.slot.release()
+	x.slot = next
+	return nil
+}
+
+func (x *exchange) releaseResources() {
+	x.slot.release()
+	x.documentSlot.release()
+	x.body.release()
+	x.requestState = requestState{}
+}
+
+func (x *exchange) writeError(err error) {
+	failure := classifyError(err)
+	requestID := strconv.FormatUint(rand.Uint64(), 16)
+	x.response.Body, x.response.ContentLength = x.response.Body[:0], 0
+	x.response.AddHeader("x-amz-request-id", requestID)
+	if failure == errInternal {
+		x.handler.logFailure(x.operationName, requestID, err)
+	}
+	if x.operationName != adminOperationName {
+		writeErrorXML(x.response, failure, requestID)
+		return
+	}
+	if failure == errInternal || failure == errUnavailable {
+		failure = failure.WithMessage("%v", err)
+	}
+	_ = x.writeJSON(failure.Status, failure) // Encoding two strings cannot fail.
+}
+
+func writeErrorXML(response *httpserver.Response, failure *Error, requestID string) {
+	response.Status = failure.Status
+	document := startXML(response, "Error", "")
+	document.addText("Code", failure.Code)
+	document.addText("Message", failure.Message)
+	document.addOptionalText("RequestId", requestID)
+	document.finish()
+}
+
+// getHeader returns a string that aliases the connection's buffer.
+func (x *exchange) getHeader(name string) string {
+	value, _ := sigv4.FindField(x.request.Headers, name)
+	return value
+}
+
+func (x *exchange) getParameter(name string) string {
+	value, _ := sigv4.FindField(x.query, name)
+	return value
+}
+
+func (x *exchange) hasParameter(name string) bool {
+	_, found := sigv4.FindField(x.query, name)
+	return found
+}
+
+// getIntegerParameter returns fallback if the parameter is absent.
+func (x *exchange) getIntegerParameter(name string, fallback, minimum, maximum int) (int, error) {
+	text, found := sigv4.FindField(x.query, name)
+	if !found {
+		return fallback, nil
+	}
+	value, err := strconv.Atoi(text)
+	if err != nil || value < minimum || value > maximum {
+		return 0, ErrInvalidArgument.WithMessage("The parameter %s is %q, not an integer from %d to %d.", name, text, minimum, maximum)
+	}
+	return value, nil
+}
+
+func (x *exchange) getObjectRef() ObjectRef {
+	return ObjectRef{Bucket: x.bucket, Key: x.key, VersionID: x.getParameter("versionId")}
+}
+
+func (x *exchange) getUploadRef() UploadRef {
+	return UploadRef{Bucket: x.bucket, Key: x.key, UploadID: x.getParameter("uploadId")}
+}
+
+func (x *exchange) addOptionalHeader(name, value string) {
+	if value != "" {
+		x.response.AddHeader(name, value)
+	}
+}

@@ -1,0 +1,111 @@
+package s3api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/harbornote/shredstore/internal/gateway/s3api/httpserver"
+	"github.com/harbornote/shredstore/internal/gateway/sigv4"
+)
+
+// adminShutdownTimeout is how long an admin request, such as a long poll, may
+// delay a shutdown.
+const adminShutdownTimeout = 3 * time.Second
+
+// Handler is the protocol layer, independent of any HTTP server library.
+type Handler struct {
+	config   Config
+	verifier sigv4.Verifier
+	metrics  *requestMetrics
+	// serverContext ends when shutdown begins, and adminContext a little later.
+	serverContext, adminContext context.Context
+
+	requests      adaptiveLimiter
+	transfers     limiter
+	adminRequests limiter
+	// largeDocuments bounds the XML and JSON bodies over maxBufferedBytes.
+	largeDocuments limiter
+
+	exchanges sync.Pool // of *exchange
+	errorLog  rate.Sometimes
+}
+
+// NewHandler returns the handler that Serve runs. ctx is canceled when the
+// server begins to stop.
+func NewHandler(ctx context.Context, config Config) *Handler {
+	const maxAdminRequests, maxLargeDocuments, unthrottledLogCount = 8192, 128, 20
+	config.Limits = config.Limits.withDefaults()
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	config.Region = cmp.Or(config.Region, defaultRegion)
+	domains := []string{"localhost"}
+	for _, domain := range config.Domains {
+		domains = append(domains, strings.ToLower(domain))
+	}
+	slices.SortFunc(domains, func(left, right string) int { return len(right) - len(left) })
+	config.Domains = domains
+
+	adminContext, cancelAdmin := context.WithCancel(context.WithoutCancel(ctx))
+	context.AfterFunc(ctx, func() { time.AfterFunc(config.DrainDelay+adminShutdownTimeout, cancelAdmin) })
+	handler := &Handler{
+		config:        config,
+		metrics:       newRequestMetrics(config.Metrics),
+		serverContext: ctx,
+		adminContext:  adminContext,
+		exchanges:     sync.Pool{New: func() any { return new(exchange) }},
+		errorLog:      rate.Sometimes{First: unthrottledLogCount, Interval: time.Second},
+	}
+	handler.requests.start(ctx, int64(config.Limits.MinConcurrency))
+	handler.transfers.limit.Store(int64(config.Limits.MaxTransfers))
+	handler.adminRequests.limit.Store(maxAdminRequests)
+	handler.largeDocuments.limit.Store(maxLargeDocuments)
+	registerGauge(config.Metrics, "requests_in_flight", "Admitted S3 requests other than transfers.", handler.requests.countInFlight)
+	registerGauge(config.Metrics, "transfers_in_flight", "Streamed uploads, downloads and copies.", handler.transfers.countInFlight)
+	return handler
+}
+
+// ServeRequest implements httpserver.Handler.
+func (h *Handler) ServeRequest(ctx context.Context, request *httpserver.Request, response *httpserver.Response) {
+	x, _ := h.exchanges.Get().(*exchange)
+	x.requestState = requestState{
+		ctx: ctx, handler: h, backend: h.config.Backend, request: request, response: response,
+		receivedAt: time.Now(), operationName: "Unknown",
+	}
+	if err := x.serveWithRecovery(); err != nil {
+		x.writeError(err)
+	}
+	h.metrics.observeRequest(x.operationName, response.Status, time.Since(x.receivedAt))
+	x.releaseResources()
+	h.exchanges.Put(x)
+}
+
+// ServeProtocolError implements httpserver.Handler.
+func (h *Handler) ServeProtocolError(err error, response *httpserver.Response) {
+	failure := errMalformedHTTP
+	switch {
+	case errors.Is(err, httpserver.ErrHeadTooLarge):
+		failure = errHeadTooLarge
+	case errors.Is(err, io.ErrUnexpectedEOF):
+		failure = errIncompleteBody
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		failure = errRequestTimeout
+	}
+	writeErrorXML(response, failure, "")
+	h.metrics.observeRequest("Unknown", failure.Status, 0)
+}
+
+// logFailure logs an error of no known class, at a bounded rate.
+func (h *Handler) logFailure(operationName, requestID string, err error) {
+	h.errorLog.Do(func() {
+		h.config.Logger.Error("request failed", "operation", operationName, "request_id", requestID, "error", err)
+	})
+}

@@ -1,0 +1,218 @@
+package s3api
+
+import (
+	"cmp"
+	"context"
+	"encoding/base64"
+	"math"
+
+	"github.com/harbornote/shredstore/internal/gateway/sigv4"
+)
+
+const maxPageSize = 1000
+
+func (x *exchange) getPageSize(parameter string) (int, error) {
+	size, err := x.getIntegerParameter(parameter, maxPageSize, 0, math.MaxInt32)
+	return min(size, maxPageSize), err
+}
+
+// listEntry is an entry of a Listing.
+type listEntry interface {
+	// getMarkers returns the AfterKey and AfterID that resume after the entry.
+	getMarkers() (key, id string)
+}
+
+func (o ObjectInfo) getMarkers() (key, id string) { return o.Key, cmp.Or(o.VersionID, NullVersionID) }
+func (u UploadInfo) getMarkers() (key, id string) { return u.Key, u.UploadID }
+
+// page is one page of any listing, and the writer of its XML.
+type page[Entry listEntry] struct {
+	Listing[Entry]
+	*xmlWriter
+	query        ListQuery
+	isURLEncoded bool
+	// nextKey and nextID are empty unless the listing is truncated.
+	nextKey, nextID string
+}
+
+// startPage completes query from the parameters that all listings share, fetches
+// the page, and writes the elements that all listings share.
+func startPage[Entry listEntry](x *exchange, root, sizeParameter string, query ListQuery,
+	list func(context.Context, ListQuery) (Listing[Entry], error),
+) (_ *page[Entry], err error) {
+	query.Bucket, query.Prefix, query.Delimiter = x.bucket, x.getParameter("prefix"), x.getParameter("delimiter")
+	if query.MaxCount, err = x.getPageSize(sizeParameter); err != nil {
+		return nil, err
+	}
+	encoding := x.getParameter("encoding-type")
+	p := &page[Entry]{query: query, isURLEncoded: encoding == "url"}
+	switch {
+	case encoding != "" && !p.isURLEncoded:
+		err = ErrInvalidArgument.WithMessage("The parameter encoding-type is %q, not url.", encoding)
+	case query.MaxCount == 0:
+		err = x.backend.HeadBucket(x.ctx, x.bucket)
+	default:
+		p.Listing, err = list(x.ctx, query)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if count := len(p.Entries); p.Truncated && count > 0 {
+		p.nextKey, p.nextID = p.Entries[count-1].getMarkers()
+	}
+	if count := len(p.CommonPrefixes); p.Truncated && count > 0 && p.CommonPrefixes[count-1] > p.nextKey {
+		p.nextKey, p.nextID = p.CommonPrefixes[count-1], ""
+	}
+	p.xmlWriter = x.startXML(root)
+	p.addKey("Prefix", query.Prefix)
+	p.addOptionalKey("Delimiter", query.Delimiter)
+	p.addOptionalText("EncodingType", encoding)
+	p.addBoolean("IsTruncated", p.Truncated)
+	return p, nil
+}
+
+// addKey adds a key or a part of one, in the requested encoding.
+func (p *page[Entry]) addKey(name, key string) {
+	if !p.isURLEncoded {
+		p.addText(name, key)
+		return
+	}
+	p.openElement(name)
+	p.buffer = sigv4.AppendEscapedPath(p.buffer, key)
+	p.closeElement(name)
+}
+
+func (p *page[Entry]) addOptionalKey(name, key string) {
+	if key != "" {
+		p.addKey(name, key)
+	}
+}
+
+func (p *page[Entry]) finishPage() {
+	for _, prefix := range p.CommonPrefixes {
+		p.openElement("CommonPrefixes")
+		p.addKey("Prefix", prefix)
+		p.closeElement("CommonPrefixes")
+	}
+	p.finish()
+}
+
+func (x *exchange) listObjectsV1() error {
+	query := ListQuery{AfterKey: x.getParameter("marker")}
+	p, err := startPage(x, "ListBucketResult", "max-keys", query, x.backend.ListObjects)
+	if err != nil {
+		return err
+	}
+	p.addKey("Marker", query.AfterKey)
+	p.addOptionalKey("NextMarker", p.nextKey)
+	finishObjectPage(p, true)
+	return nil
+}
+
+func (x *exchange) listObjectsV2() error {
+	if listType := x.getParameter("list-type"); listType != "2" {
+		return ErrInvalidArgument.WithMessage("The parameter list-type is %q, not 2.", listType)
+	}
+	token, startAfter := x.getParameter("continuation-token"), x.getParameter("start-after")
+	lastKey, err := base64.RawURLEncoding.DecodeString(token)
+	if err != nil {
+		return ErrInvalidArgument.WithMessage("The continuation token is invalid.")
+	}
+	p, err := startPage(x, "ListBucketResult", "max-keys", ListQuery{AfterKey: cmp.Or(string(lastKey), startAfter)}, x.backend.ListObjects)
+	if err != nil {
+		return err
+	}
+	p.addOptionalKey("StartAfter", startAfter)
+	p.addOptionalText("ContinuationToken", token)
+	p.addOptionalText("NextContinuationToken", base64.RawURLEncoding.EncodeToString([]byte(p.nextKey)))
+	p.addInteger("KeyCount", int64(len(p.Entries)+len(p.CommonPrefixes)))
+	finishObjectPage(p, x.getParameter("fetch-owner") == "true")
+	return nil
+}
+
+func finishObjectPage(p *page[ObjectInfo], hasOwner bool) {
+	p.addText("Name", p.query.Bucket)
+	p.addInteger("MaxKeys", int64(p.query.MaxCount))
+	for index := range p.Entries {
+		p.openElement("Contents")
+		addObjectDetails(p, &p.Entries[index], hasOwner)
+		p.closeElement("Contents")
+	}
+	p.finishPage()
+}
+
+func addObjectDetails(p *page[ObjectInfo], object *ObjectInfo, hasOwner bool) {
+	p.addKey("Key", object.Key)
+	p.addTime("LastModified", object.LastModified)
+	if hasOwner {
+		p.addOwner("Owner")
+	}
+	if object.DeleteMarker {
+		return
+	}
+	p.addText("ETag", object.quoteETag())
+	if algorithm, _ := object.splitChecksum(); algorithm != nil {
+		p.addText("ChecksumAlgorithm", algorithm.Name)
+		p.addText("ChecksumType", object.getChecksumType())
+	}
+	p.addInteger("Size", object.Size)
+	p.addText("StorageClass", storageClass)
+}
+
+func (x *exchange) listVersions() error {
+	query := ListQuery{AfterKey: x.getParameter("key-marker"), AfterID: x.getParameter("version-id-marker")}
+	if query.AfterKey == "" && query.AfterID != "" {
+		return ErrInvalidArgument.WithMessage("The parameter version-id-marker requires key-marker.")
+	}
+	p, err := startPage(x, "ListVersionsResult", "max-keys", query, x.backend.ListVersions)
+	if err != nil {
+		return err
+	}
+	p.addText("Name", x.bucket)
+	p.addInteger("MaxKeys", int64(p.query.MaxCount))
+	p.addMarkers("VersionIdMarker")
+	for index := range p.Entries {
+		version, name := &p.Entries[index], "Version"
+		if version.DeleteMarker {
+			name = "DeleteMarker"
+		}
+		p.openElement(name)
+		addObjectDetails(p, version, true)
+		p.addText("VersionId", cmp.Or(version.VersionID, NullVersionID))
+		p.addBoolean("IsLatest", version.IsLatest)
+		p.closeElement(name)
+	}
+	p.finishPage()
+	return nil
+}
+
+func (p *page[Entry]) addMarkers(idMarkerName string) {
+	p.addKey("KeyMarker", p.query.AfterKey)
+	p.addText(idMarkerName, p.query.AfterID)
+	p.addOptionalKey("NextKeyMarker", p.nextKey)
+	p.addOptionalText("Next"+idMarkerName, p.nextID)
+}
+
+func (x *exchange) listUploads() error {
+	query := ListQuery{AfterKey: x.getParameter("key-marker")}
+	if query.AfterKey != "" {
+		query.AfterID = x.getParameter("upload-id-marker")
+	}
+	p, err := startPage(x, "ListMultipartUploadsResult", "max-uploads", query, x.backend.ListUploads)
+	if err != nil {
+		return err
+	}
+	p.addText("Bucket", x.bucket)
+	p.addInteger("MaxUploads", int64(p.query.MaxCount))
+	p.addMarkers("UploadIdMarker")
+	for _, upload := range p.Entries {
+		p.openElement("Upload")
+		p.addKey("Key", upload.Key)
+		p.addText("UploadId", upload.UploadID)
+		p.addTime("Initiated", upload.Initiated)
+		p.addUploadDetails(&upload)
+		p.closeElement("Upload")
+	}
+	p.finishPage()
+	return nil
+}

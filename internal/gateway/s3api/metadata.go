@@ -1,0 +1,104 @@
+package s3api
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+
+	"golang.org/x/net/http/httpguts"
+)
+
+const (
+	maxUserMetadataBytes = 2 << 10
+	maxStoredHeaderBytes = 8 << 10
+	defaultContentType   = "binary/octet-stream"
+	overridePrefix       = "response-"
+)
+
+func isStoredHeader(name string) bool {
+	switch name {
+	case "content-type", "cache-control", "content-disposition", "content-encoding", "content-language", "expires", encryptionHeader:
+		return true
+	}
+	return strings.HasPrefix(name, userMetadataPrefix)
+}
+
+// collectStoredHeaders copies the request headers that are kept with an object.
+func (x *exchange) collectStoredHeaders() ([]Field, error) {
+	var stored []Field
+	var userBytes, totalBytes int
+	for _, header := range x.request.Headers {
+		if !isStoredHeader(header.Name) {
+			continue
+		}
+		if header.Name == "content-encoding" {
+			header.Value = removeChunkedEncoding(header.Value)
+		}
+		if name, isUserMetadata := strings.CutPrefix(header.Name, userMetadataPrefix); isUserMetadata {
+			userBytes += len(name) + len(header.Value)
+		} else if header.Value == "" {
+			continue
+		}
+		if totalBytes += len(header.Name) + len(header.Value); userBytes > maxUserMetadataBytes || totalBytes > maxStoredHeaderBytes {
+			return nil, errMetadataTooLarge
+		}
+		if index := indexField(stored, header.Name); index >= 0 {
+			stored[index].Value += "," + header.Value
+			continue
+		}
+		name, value, _ := strings.Cut(header.Name+":"+header.Value, ":") // One allocation copies both.
+		stored = append(stored, Field{Name: name, Value: value})
+	}
+	return stored, nil
+}
+
+// collectMetadata returns the stored headers and the tags of a new object.
+func (x *exchange) collectMetadata() (headers, tags []Field, err error) {
+	if headers, err = x.collectStoredHeaders(); err == nil {
+		tags, err = x.parseTaggingHeader()
+	}
+	return headers, tags, err
+}
+
+func indexField(fields []Field, name string) int {
+	return slices.IndexFunc(fields, func(field Field) bool { return field.Name == name })
+}
+
+// removeChunkedEncoding removes "aws-chunked", which describes the request and
+// not the object.
+func removeChunkedEncoding(contentEncoding string) string {
+	encodings := slices.DeleteFunc(strings.Split(contentEncoding, ","), isChunkedEncoding)
+	return strings.TrimSpace(strings.Join(encodings, ","))
+}
+
+func isChunkedEncoding(encoding string) bool {
+	return strings.EqualFold(strings.TrimSpace(encoding), "aws-chunked")
+}
+
+// applyOverrides returns the stored headers as changed by response-* parameters.
+func (x *exchange) applyOverrides(stored []Field) ([]Field, error) {
+	for _, parameter := range x.query {
+		name, isOverride := strings.CutPrefix(parameter.Name, overridePrefix)
+		if !isOverride {
+			continue
+		}
+		if !httpguts.ValidHeaderFieldValue(parameter.Value) {
+			return nil, ErrInvalidArgument.WithMessage("The parameter %s is not a valid header value.", parameter.Name)
+		}
+		stored = slices.DeleteFunc(slices.Clone(stored), func(field Field) bool { return field.Name == name })
+		stored = append(stored, Field{Name: name, Value: parameter.Value})
+	}
+	return stored, nil
+}
+
+func (x *exchange) addStoredHeaders(stored []Field) {
+	if indexField(stored, "content-type") < 0 {
+		x.response.AddHeader("Content-Type", defaultContentType)
+	}
+	for _, header := range stored {
+		if !strings.HasPrefix(header.Name, amzPrefix) {
+			header.Name = http.CanonicalHeaderKey(header.Name)
+		}
+		x.response.AddHeader(header.Name, header.Value)
+	}
+}

@@ -1,0 +1,171 @@
+package s3api
+
+import (
+	"cmp"
+	"crypto/md5"
+	"encoding/hex"
+	"encoding/xml"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/harbornote/shredstore/internal/gateway/s3api/checksum"
+	"github.com/harbornote/shredstore/internal/gateway/sigv4"
+)
+
+// completion is a CompleteMultipartUpload request.
+type completion struct {
+	XMLName xml.Name     `xml:"CompleteMultipartUpload"`
+	Parts   []listedPart `xml:"Part"`
+
+	// These come from headers, and are empty if the client states nothing.
+	expectedSize, expectedType string
+	expectedChecksum           declaredChecksum
+}
+
+type listedPart struct {
+	PartNumber int
+	ETag       string
+	Checksums  []xmlElement `xml:",any"`
+}
+
+func (x *exchange) completeUpload() (err error) {
+	request := completion{
+		expectedSize:     x.getHeader("x-amz-mp-object-size"),
+		expectedType:     x.getHeader("x-amz-checksum-type"),
+		expectedChecksum: x.takeObjectChecksum(),
+	}
+	if err := x.readXML(&request); err != nil {
+		return err
+	}
+	if err := request.checkPartOrder(); err != nil {
+		return err
+	}
+	input := CompleteInput{UploadRef: x.getUploadRef()}
+	if input.Condition, err = x.parseWriteCondition(); err != nil {
+		return err
+	}
+	var assembly Assembly
+	input.Assemble = func(upload UploadInfo, stored []PartInfo) (_ Assembly, err error) {
+		assembly, err = request.assembleParts(upload.getChecksumScheme(), stored)
+		return assembly, err
+	}
+	result, err := x.backend.CompleteUpload(x.ctx, input)
+	if err != nil {
+		return err
+	}
+	x.addWriteHeaders(result)
+	document := x.startObjectXML("CompleteMultipartUploadResult")
+	document.addText("Location", x.formatLocation())
+	document.addDigest(assembly.Digest)
+	if assembly.Checksum != "" {
+		document.addText("ChecksumType", assembly.getChecksumType())
+	}
+	document.finish()
+	return nil
+}
+
+func (x *exchange) formatLocation() string {
+	scheme := "http://"
+	if x.handler.config.TLSCertificateFile != "" || x.getHeader("x-forwarded-proto") == "https" {
+		scheme = "https://"
+	}
+	return scheme + x.getHeader("host") + string(sigv4.AppendEscapedPath(nil, x.path))
+}
+
+// takeObjectChecksum removes the checksum header from the request, because on
+// this operation it describes the object and not the XML body.
+func (x *exchange) takeObjectChecksum() (declared declaredChecksum) {
+	x.request.Headers = slices.DeleteFunc(x.request.Headers, func(header Field) bool {
+		algorithm := checksum.FindByHeader(header.Name)
+		if algorithm != nil {
+			declared = declaredChecksum{algorithm: algorithm, value: header.Value}
+		}
+		return algorithm != nil || header.Name == "x-amz-sdk-checksum-algorithm"
+	})
+	return declared
+}
+
+func (c *completion) checkPartOrder() error {
+	if count := len(c.Parts); count == 0 || count > maxPartCount {
+		return errMalformedXML.WithMessage("The request lists %d parts, not 1 to %d.", count, maxPartCount)
+	}
+	for index, part := range c.Parts[1:] {
+		if part.PartNumber <= c.Parts[index].PartNumber {
+			return errInvalidPartOrder
+		}
+	}
+	return nil
+}
+
+func (c *completion) assembleParts(scheme checksumScheme, stored []PartInfo) (assembly Assembly, err error) {
+	var partSums []byte
+	for position, listed := range c.Parts {
+		index, found := findPart(stored, listed.PartNumber)
+		if !found || !listed.matchesDigest(stored[index].Digest) {
+			return assembly, errInvalidPart.WithMessage("Part %d was not uploaded, or has another ETag or checksum.", listed.PartNumber)
+		}
+		part := stored[index]
+		if part.Size < minPartBytes && position < len(c.Parts)-1 {
+			return assembly, errEntityTooSmall
+		}
+		if partSums, err = hex.AppendDecode(partSums, []byte(part.ETag)); err != nil {
+			return assembly, fmt.Errorf("decode the stored ETag of part %d: %w", part.Number, err)
+		}
+		assembly.Parts = append(assembly.Parts, part)
+		assembly.Size += part.Size
+	}
+	if c.expectedSize != "" && c.expectedSize != strconv.FormatInt(assembly.Size, 10) {
+		return assembly, ErrInvalidRequest.WithMessage("x-amz-mp-object-size is %q, but the parts have %d bytes.", c.expectedSize, assembly.Size)
+	}
+	assembly.ETag = fmt.Sprintf("%x-%d", md5.Sum(partSums), len(assembly.Parts))
+	assembly.Checksum, err = c.combineChecksums(scheme, assembly.Parts)
+	return assembly, err
+}
+
+func (p *listedPart) matchesDigest(stored Digest) bool {
+	for _, element := range p.Checksums {
+		if name, isChecksum := strings.CutPrefix(element.XMLName.Local, "Checksum"); isChecksum && element.Text != "" && name+":"+element.Text != stored.Checksum {
+			return false
+		}
+	}
+	return unquoteETag(p.ETag) == stored.ETag
+}
+
+// combineChecksums returns the object's Digest.Checksum, verified against the
+// request's headers.
+func (c *completion) combineChecksums(scheme checksumScheme, parts []PartInfo) (_ string, err error) {
+	expected := c.expectedChecksum
+	if scheme.algorithm == nil {
+		if expected.algorithm == nil {
+			return "", nil
+		}
+		if scheme, err = newChecksumScheme(expected.algorithm, c.expectedType); err != nil {
+			return "", err
+		}
+	}
+	algorithm := scheme.algorithm
+	if cmp.Or(expected.algorithm, algorithm) != algorithm || cmp.Or(c.expectedType, scheme.checksumType) != scheme.checksumType {
+		return "", ErrInvalidRequest.WithMessage("The upload was created with the checksum %s of type %s.", algorithm.Name, scheme.checksumType)
+	}
+	sums := make([]checksum.Part, len(parts))
+	for index, part := range parts {
+		partAlgorithm, value := part.splitChecksum()
+		if partAlgorithm != algorithm {
+			return "", ErrInvalidRequest.WithMessage("Part %d has no %s checksum.", part.Number, algorithm.Name)
+		}
+		sums[index].Sum, _ = algorithm.DecodeValue(value)
+		sums[index].SizeBytes = part.Size
+	}
+	combine := algorithm.CombineFullObject
+	if scheme.checksumType == compositeChecksum {
+		combine = algorithm.CombineComposite
+	}
+	value := combine(sums)
+	// Clients state a composite checksum with or without its part count.
+	if withoutCount, _, _ := strings.Cut(value, "-"); expected.algorithm != nil && expected.value != value && expected.value != withoutCount {
+		return "", errBadDigest.WithMessage("The %s checksum does not match the parts.", algorithm.Name)
+	}
+	return algorithm.Name + ":" + value, nil
+}

@@ -1,0 +1,148 @@
+package s3api
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strconv"
+
+	"github.com/harbornote/shredstore/internal/gateway/s3api/httpserver"
+	"github.com/harbornote/shredstore/internal/gateway/sigv4"
+)
+
+func (x *exchange) headObject() error {
+	info, err := x.backend.HeadObject(x.ctx, x.getObjectRef())
+	if err != nil {
+		return err
+	}
+	return x.sendObject(&info, nil)
+}
+
+func (x *exchange) getObject() error {
+	info, content, err := x.backend.GetObject(x.ctx, x.getObjectRef())
+	if err != nil {
+		return err
+	}
+	return x.sendObject(&info, content)
+}
+
+// sendObject answers a GET, or a HEAD if content is nil.
+func (x *exchange) sendObject(info *ObjectInfo, content Content) (err error) {
+	x.addOptionalHeader("x-amz-version-id", info.VersionID)
+	if info.DeleteMarker {
+		x.response.AddHeader("x-amz-delete-marker", "true")
+		if x.hasParameter("versionId") {
+			return ErrMethodNotAllowed
+		}
+		return ErrNoSuchKey
+	}
+	if info.Headers, err = x.applyOverrides(info.Headers); err != nil {
+		return err
+	}
+	switch x.evaluateReadConditions("", info) {
+	case http.StatusPreconditionFailed:
+		return ErrPreconditionFailed
+	case http.StatusNotModified:
+		x.sendNotModified(info)
+		return nil
+	}
+	selected, isPartial, err := x.selectRange(info)
+	if err != nil {
+		return err
+	}
+	if content != nil && selected.length > 0 {
+		if err := x.sendContent(content, selected); err != nil {
+			return err
+		}
+	}
+	x.response.ContentLength = selected.length
+	x.addValidatorHeaders(info)
+	x.addStoredHeaders(info.Headers)
+	x.response.AddHeader("Accept-Ranges", "bytes")
+	if len(info.Tags) > 0 {
+		x.response.AddHeader("x-amz-tagging-count", strconv.Itoa(len(info.Tags)))
+	}
+	if isPartial {
+		x.response.Status = http.StatusPartialContent
+		x.response.AddHeader("Content-Range", fmt.Sprintf("bytes %d-%d/%d", selected.offset, selected.offset+selected.length-1, info.Size))
+	}
+	if selected.length == info.Size && x.getHeader("x-amz-checksum-mode") == "ENABLED" {
+		x.addChecksumHeaders(info.Digest)
+	}
+	return nil
+}
+
+func (x *exchange) sendNotModified(info *ObjectInfo) {
+	x.response.Status = http.StatusNotModified
+	x.addValidatorHeaders(info)
+	for _, name := range []string{"cache-control", "expires"} {
+		value, _ := sigv4.FindField(info.Headers, name)
+		x.addOptionalHeader(http.CanonicalHeaderKey(name), value)
+	}
+}
+
+func (x *exchange) addValidatorHeaders(info *ObjectInfo) {
+	x.response.AddHeader("ETag", info.quoteETag())
+	x.response.AddHeader("Last-Modified", info.LastModified.UTC().Format(http.TimeFormat))
+}
+
+// sendContent reads a small range into the response, and streams a large one.
+func (x *exchange) sendContent(content Content, selected byteRange) error {
+	reader, err := x.openContent(content, selected)
+	if err != nil {
+		return err
+	}
+	if selected.length > maxBufferedBytes {
+		x.response.Stream = &download{reader: reader, handler: x.handler, control: x.request.Control, slot: x.slot}
+		x.slot = nil
+		return nil
+	}
+	defer reader.Close()
+	x.response.Body = slices.Grow(x.response.Body, int(selected.length))[:selected.length]
+	_, err = io.ReadFull(reader, x.response.Body)
+	return err
+}
+
+// openContent admits a large range as a transfer.
+func (x *exchange) openContent(content Content, selected byteRange) (io.ReadCloser, error) {
+	if selected.length > maxBufferedBytes {
+		if err := x.acquireSlot(&x.handler.transfers); err != nil {
+			return nil, err
+		}
+	}
+	return content.OpenRange(x.ctx, selected.offset, selected.length)
+}
+
+// download is a streamed response. It outlives its exchange, and is also the
+// writer that the backend's reader receives.
+type download struct {
+	reader  io.ReadCloser
+	handler *Handler
+	control httpserver.Control
+	slot    *limiter
+
+	client    io.Writer
+	clientErr error
+}
+
+func (d *download) WriteTo(client io.Writer) (int64, error) {
+	d.client = client
+	written, err := io.Copy(d, d.reader)
+	if err != nil && d.clientErr == nil && classifyError(err) == errInternal {
+		d.handler.logFailure("GetObject", "", err)
+	}
+	return written, err
+}
+
+func (d *download) Write(data []byte) (written int, _ error) {
+	written, d.clientErr = d.client.Write(data)
+	return written, d.clientErr
+}
+
+func (d *download) Interrupt() { d.control.InterruptWrite() }
+
+func (d *download) Close() error {
+	d.slot.release()
+	return d.reader.Close()
+}

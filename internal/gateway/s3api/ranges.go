@@ -1,0 +1,85 @@
+package s3api
+
+import (
+	"errors"
+	"strconv"
+	"strings"
+)
+
+// byteRange is a range of an object.
+type byteRange struct {
+	offset, length int64
+}
+
+// rangeSpecifier is "bytes=first-last". An omitted bound is negative.
+type rangeSpecifier struct {
+	first, last int64
+}
+
+// parseRangeSpecifier accepts exactly one range.
+func parseRangeSpecifier(header string) (specifier rangeSpecifier, ok bool) {
+	bounds, hasUnit := strings.CutPrefix(header, "bytes=")
+	firstText, lastText, hasDash := strings.Cut(bounds, "-")
+	if !hasUnit || !hasDash || bounds == "-" {
+		return specifier, false
+	}
+	first, isFirstValid := parseRangeBound(firstText)
+	last, isLastValid := parseRangeBound(lastText)
+	return rangeSpecifier{first, last}, isFirstValid && isLastValid && (last < 0 || first <= last)
+}
+
+// parseRangeBound clamps a number that is too large.
+func parseRangeBound(text string) (bound int64, ok bool) {
+	if text == "" {
+		return -1, true
+	}
+	value, err := strconv.ParseUint(text, 10, 62)
+	return int64(value), err == nil || errors.Is(err, strconv.ErrRange)
+}
+
+// resolve returns the bytes that s selects from an object of size bytes.
+func (s rangeSpecifier) resolve(size int64) (selected byteRange, isSatisfiable bool) {
+	start, end := s.first, size
+	if s.first < 0 {
+		start = max(0, size-s.last)
+	} else if s.last >= 0 {
+		end = min(size, s.last+1)
+	}
+	return byteRange{offset: start, length: end - start}, start < end
+}
+
+// selectRange applies the Range header or the partNumber parameter.
+func (x *exchange) selectRange(info *ObjectInfo) (selected byteRange, isPartial bool, err error) {
+	whole := byteRange{length: info.Size}
+	partNumber, err := x.getIntegerParameter("partNumber", 0, 1, maxPartCount)
+	header := x.getHeader("range")
+	switch {
+	case err != nil:
+		return whole, false, err
+	case partNumber > 0 && header != "":
+		return whole, false, ErrInvalidRequest.WithMessage("Range and partNumber exclude each other.")
+	case partNumber > max(1, len(info.PartSizes)):
+		return whole, false, errInvalidPartNumber
+	case partNumber > 0 && len(info.PartSizes) == 0:
+		return whole, info.Size > 0, nil
+	case partNumber > 0:
+		for _, size := range info.PartSizes[:partNumber] {
+			selected = byteRange{offset: selected.offset + selected.length, length: size}
+		}
+		x.response.AddHeader("x-amz-mp-parts-count", strconv.Itoa(len(info.PartSizes)))
+		return selected, selected.length > 0, nil
+	case strings.Contains(header, ","):
+		return whole, false, ErrNotImplemented.WithMessage("A request may have only one range.")
+	}
+	// Like S3, ignore an invalid Range header.
+	specifier, isValid := parseRangeSpecifier(header)
+	if !isValid || !x.matchesIfRange(info) {
+		return whole, false, nil
+	}
+	selected, isSatisfiable := specifier.resolve(info.Size)
+	if !isSatisfiable {
+		x.response.AddHeader("Content-Range", "bytes */"+strconv.FormatInt(info.Size, 10))
+		return whole, false, errInvalidRange
+	}
+	return selected, true, nil
+}

@@ -1,0 +1,130 @@
+package s3api
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+const adminOperationName = "Admin"
+
+// operation is a supported S3 operation.
+type operation struct {
+	name   string
+	method string
+	// subresource is the query parameter that selects the operation, if any.
+	subresource string
+	serve       func(*exchange) error
+	// permission admits an access key that has any permission of the mask.
+	permission wire.Permission
+	// headers and parameters list what the operation accepts beyond what all do.
+	// An operation that accepts copyHeaders is selected by x-amz-copy-source.
+	headers    headerGroup
+	parameters []string
+}
+
+const (
+	canRead        = wire.PermissionRead
+	canWrite       = wire.PermissionWrite
+	canReadOrWrite = canRead | canWrite
+)
+
+var (
+	versionParameters = []string{"versionId"}
+	partParameters    = []string{"partNumber"}
+	readParameters    = []string{
+		"versionId", "partNumber", "response-cache-control", "response-content-disposition", "response-content-encoding",
+		"response-content-language", "response-content-type", "response-expires",
+	}
+)
+
+func makeListParameters(names ...string) []string {
+	return append(names, "prefix", "delimiter", "encoding-type")
+}
+
+// In each table, the first operation that matches is selected.
+var (
+	serviceOperations = []operation{
+		{"ListBuckets", http.MethodGet, "", (*exchange).listBuckets, canRead, 0, []string{"prefix", "continuation-token", "max-buckets", "bucket-region"}},
+	}
+	bucketOperations = []operation{
+		{"ListObjectsV2", http.MethodGet, "list-type", (*exchange).listObjectsV2, canRead, 0, makeListParameters("max-keys", "continuation-token", "start-after", "fetch-owner")},
+		{"ListObjectVersions", http.MethodGet, "versions", (*exchange).listVersions, canRead, 0, makeListParameters("max-keys", "key-marker", "version-id-marker")},
+		{"ListMultipartUploads", http.MethodGet, "uploads", (*exchange).listUploads, canRead, 0, makeListParameters("max-uploads", "key-marker", "upload-id-marker")},
+		{"GetBucketLocation", http.MethodGet, "location", (*exchange).getBucketLocation, wire.AllPermissions, 0, nil},
+		{"GetBucketVersioning", http.MethodGet, "versioning", (*exchange).getBucketVersioning, canRead, 0, nil},
+		{"GetBucketLifecycleConfiguration", http.MethodGet, "lifecycle", (*exchange).getBucketLifecycle, canRead, 0, nil},
+		{"GetBucketCors", http.MethodGet, "cors", (*exchange).getBucketCORS, canRead, 0, nil},
+		{"GetBucketTagging", http.MethodGet, "tagging", (*exchange).getBucketTags, canRead, 0, nil},
+		{"ListObjects", http.MethodGet, "", (*exchange).listObjectsV1, canRead, 0, makeListParameters("max-keys", "marker")},
+		{"HeadBucket", http.MethodHead, "", (*exchange).headBucket, wire.AllPermissions, 0, nil},
+		{"PutBucketVersioning", http.MethodPut, "versioning", (*exchange).putBucketVersioning, canWrite, 0, nil},
+		{"PutBucketLifecycleConfiguration", http.MethodPut, "lifecycle", (*exchange).putBucketLifecycle, canWrite, 0, nil},
+		{"PutBucketCors", http.MethodPut, "cors", (*exchange).putBucketCORS, canWrite, 0, nil},
+		{"PutBucketTagging", http.MethodPut, "tagging", (*exchange).putBucketTags, canWrite, 0, nil},
+		{"CreateBucket", http.MethodPut, "", (*exchange).createBucket, canWrite, 0, nil},
+		{"DeleteObjects", http.MethodPost, "delete", (*exchange).deleteObjects, canWrite, 0, nil},
+		{"DeleteBucketLifecycle", http.MethodDelete, "lifecycle", (*exchange).deleteBucketLifecycle, canWrite, 0, nil},
+		{"DeleteBucketCors", http.MethodDelete, "cors", (*exchange).deleteBucketCORS, canWrite, 0, nil},
+		{"DeleteBucketTagging", http.MethodDelete, "tagging", (*exchange).deleteBucketTags, canWrite, 0, nil},
+		{"DeleteBucket", http.MethodDelete, "", (*exchange).deleteBucket, wire.PermissionErase, 0, nil},
+	}
+	objectOperations = []operation{
+		{"UploadPartCopy", http.MethodPut, "uploadId", (*exchange).copyPart, canWrite, copyHeaders | copyRangeHeader, partParameters},
+		{"UploadPart", http.MethodPut, "uploadId", (*exchange).uploadPart, canWrite, checksumSchemeHeaders, partParameters},
+		{"PutObjectTagging", http.MethodPut, "tagging", (*exchange).putObjectTags, canWrite, 0, versionParameters},
+		{"CopyObject", http.MethodPut, "", (*exchange).copyObject, canWrite, copyHeaders | directiveHeaders | newObjectHeaders | etagConditionHeaders, nil},
+		{"PutObject", http.MethodPut, "", (*exchange).putObject, canWrite, newObjectHeaders | etagConditionHeaders, nil},
+		{"ListParts", http.MethodGet, "uploadId", (*exchange).listParts, canReadOrWrite, 0, []string{"max-parts", "part-number-marker"}},
+		{"GetObjectTagging", http.MethodGet, "tagging", (*exchange).getObjectTags, canRead, 0, versionParameters},
+		{"GetObject", http.MethodGet, "", (*exchange).getObject, canRead, readHeaders | etagConditionHeaders, readParameters},
+		{"HeadObject", http.MethodHead, "", (*exchange).headObject, canRead, readHeaders | etagConditionHeaders, readParameters},
+		{"CreateMultipartUpload", http.MethodPost, "uploads", (*exchange).createUpload, canWrite, newObjectHeaders, nil},
+		{"CompleteMultipartUpload", http.MethodPost, "uploadId", (*exchange).completeUpload, canWrite, etagConditionHeaders | checksumSchemeHeaders | objectSizeHeader, nil},
+		{"AbortMultipartUpload", http.MethodDelete, "uploadId", (*exchange).abortUpload, canWrite, 0, nil},
+		{"DeleteObjectTagging", http.MethodDelete, "tagging", (*exchange).deleteObjectTags, canWrite, 0, versionParameters},
+		{"DeleteObject", http.MethodDelete, "", (*exchange).deleteObject, canWrite, ifMatchHeader, versionParameters},
+	}
+)
+
+func (x *exchange) selectOperation() (*operation, error) {
+	table := serviceOperations
+	if x.path != "/" || x.isVirtualHosted {
+		if err := validateNames(x.bucket, x.key); err != nil {
+			return nil, err
+		}
+		table = objectOperations
+		if x.key == "" {
+			table = bucketOperations
+		}
+	}
+	isCopy := x.getHeader(copySourceHeader) != "" || slices.ContainsFunc(x.query, func(parameter Field) bool {
+		return strings.EqualFold(parameter.Name, copySourceHeader)
+	})
+	for index := range table {
+		candidate := &table[index]
+		if candidate.method == x.request.Method && (isCopy || candidate.headers&copyHeaders == 0) &&
+			(candidate.subresource == "" || x.hasParameter(candidate.subresource)) {
+			return candidate, candidate.checkParameters(x.query)
+		}
+	}
+	return nil, ErrNotImplemented
+}
+
+// checkParameters refuses unknown parameters, since one may name an unsupported
+// operation: PUT ?acl must not overwrite an object. S3 ignores parameters that
+// start with "x-", except for x-amz-*, which are checked as headers.
+func (o *operation) checkParameters(query []Field) error {
+	for _, parameter := range query {
+		name := parameter.Name
+		if name != o.subresource && !slices.Contains(o.parameters, name) && !strings.HasPrefix(name, "x-") && !strings.HasPrefix(name, "X-") {
+			return ErrNotImplemented.WithMessage("The query parameter %q is not supported on this request.", name)
+		}
+		if parameter.Value == "" && (name == "" || name == "versionId") {
+			return ErrInvalidArgument.WithMessage("The query parameter %q is empty.", name)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,129 @@
+package s3api
+
+import (
+	"encoding/xml"
+	"net/http"
+	"strings"
+	"unicode/utf8"
+)
+
+const (
+	maxObjectTagCount     = 10
+	maxBucketTagCount     = 50
+	maxTagKeyCharacters   = 128
+	maxTagValueCharacters = 256
+)
+
+func validateTags(tags []Field, maxCount int) error {
+	if len(tags) > maxCount {
+		return errInvalidTag.WithMessage("There are %d tags, more than the limit of %d.", len(tags), maxCount)
+	}
+	for index, tag := range tags {
+		switch {
+		case tag.Name == "" || utf8.RuneCountInString(tag.Name) > maxTagKeyCharacters:
+			return errInvalidTag.WithMessage("The key of tag %d does not have 1 to %d characters.", index+1, maxTagKeyCharacters)
+		case utf8.RuneCountInString(tag.Value) > maxTagValueCharacters:
+			return errInvalidTag.WithMessage("The value of tag %d exceeds %d characters.", index+1, maxTagValueCharacters)
+		case indexField(tags, tag.Name) != index:
+			return errInvalidTag.WithMessage("The tag key %q is repeated.", tag.Name)
+		}
+	}
+	return nil
+}
+
+func (x *exchange) parseTaggingHeader() ([]Field, error) {
+	tags, err := parseQuery(strings.Clone(x.getHeader("x-amz-tagging")))
+	if err != nil {
+		return nil, ErrInvalidArgument.WithMessage("x-amz-tagging is not a percent-encoded UTF-8 query string.")
+	}
+	return tags, validateTags(tags, maxObjectTagCount)
+}
+
+func (x *exchange) readTagging(maxCount int) ([]Field, error) {
+	var request struct {
+		XMLName xml.Name `xml:"Tagging"`
+		TagSet  *struct {
+			Tags []struct{ Key, Value string } `xml:"Tag"`
+		}
+	}
+	if err := x.readXML(&request); err != nil {
+		return nil, err
+	}
+	if request.TagSet == nil {
+		return nil, errMalformedXML
+	}
+	var tags []Field
+	for _, tag := range request.TagSet.Tags {
+		tags = append(tags, Field{Name: tag.Key, Value: tag.Value})
+	}
+	return tags, validateTags(tags, maxCount)
+}
+
+func (x *exchange) writeTagging(tags []Field) {
+	document := x.startXML("Tagging")
+	document.openElement("TagSet")
+	for _, tag := range tags {
+		document.openElement("Tag")
+		document.addText("Key", tag.Name)
+		document.addText("Value", tag.Value)
+		document.closeElement("Tag")
+	}
+	document.closeElement("TagSet")
+	document.finish()
+}
+
+func (x *exchange) getObjectTags() error {
+	info, err := x.backend.HeadObject(x.ctx, x.getObjectRef())
+	if err != nil {
+		return err
+	}
+	if info.DeleteMarker {
+		return ErrMethodNotAllowed
+	}
+	x.addOptionalHeader("x-amz-version-id", info.VersionID)
+	x.writeTagging(info.Tags)
+	return nil
+}
+
+func (x *exchange) putObjectTags() error {
+	tags, err := x.readTagging(maxObjectTagCount)
+	if err != nil {
+		return err
+	}
+	return x.setObjectTags(tags)
+}
+
+func (x *exchange) deleteObjectTags() error {
+	x.response.Status = http.StatusNoContent
+	return x.setObjectTags(nil)
+}
+
+func (x *exchange) setObjectTags(tags []Field) error {
+	result, err := x.backend.SetObjectTags(x.ctx, x.getObjectRef(), tags)
+	x.addWriteHeaders(result)
+	return err
+}
+
+func (x *exchange) getBucketTags() error {
+	config, err := x.backend.GetBucketConfig(x.ctx, x.bucket)
+	if err != nil {
+		return err
+	}
+	if len(config.Tags) == 0 {
+		return errNoSuchTagSet
+	}
+	x.writeTagging(config.Tags)
+	return nil
+}
+
+func (x *exchange) putBucketTags() error {
+	tags, err := x.readTagging(maxBucketTagCount)
+	if err != nil {
+		return err
+	}
+	return x.updateBucketConfig(http.StatusNoContent, func(config *BucketConfig) { config.Tags = tags })
+}
+
+func (x *exchange) deleteBucketTags() error {
+	return x.updateBucketConfig(http.StatusNoContent, func(config *BucketConfig) { config.Tags = nil })
+}

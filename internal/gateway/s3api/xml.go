@@ -1,0 +1,150 @@
+package s3api
+
+import (
+	"encoding/xml"
+	"strconv"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/gateway/s3api/httpserver"
+)
+
+const (
+	xmlNamespace = "http://s3.amazonaws.com/doc/2006-03-01/"
+	storageClass = "STANDARD"
+	// ownerName is reported as the owner of everything. There are no accounts.
+	ownerName = "shredstore"
+)
+
+// xmlWriter appends a document to a response. encoding/xml is not used because
+// it replaces control characters, which would make a listing name a key that
+// does not exist. Like S3, xmlWriter sends them as character references.
+type xmlWriter struct {
+	response *httpserver.Response
+	buffer   []byte
+	root     string
+}
+
+func startXML(response *httpserver.Response, root, namespace string) *xmlWriter {
+	w := &xmlWriter{response: response, buffer: response.Body, root: root}
+	w.addMarkup(xml.Header, "<", root)
+	if namespace != "" {
+		w.addMarkup(` xmlns="`, namespace, `"`)
+	}
+	w.addMarkup(">")
+	return w
+}
+
+func (x *exchange) startXML(root string) *xmlWriter { return startXML(x.response, root, xmlNamespace) }
+
+// finish closes the root element and sets the response's body.
+func (w *xmlWriter) finish() {
+	w.closeElement(w.root)
+	w.response.Body = w.buffer
+	w.response.AddHeader("Content-Type", "application/xml")
+}
+
+func (w *xmlWriter) addMarkup(pieces ...string) {
+	for _, piece := range pieces {
+		w.buffer = append(w.buffer, piece...)
+	}
+}
+
+func (w *xmlWriter) openElement(name string)  { w.addMarkup("<", name, ">") }
+func (w *xmlWriter) closeElement(name string) { w.addMarkup("</", name, ">") }
+
+func (w *xmlWriter) addText(name, text string) {
+	w.openElement(name)
+	w.addEscaped(text)
+	w.closeElement(name)
+}
+
+func (w *xmlWriter) addEscaped(text string) {
+	start := 0
+	for index := range len(text) {
+		if reference := xmlReferences[text[index]]; reference != "" {
+			w.addMarkup(text[start:index], reference)
+			start = index + 1
+		}
+	}
+	w.addMarkup(text[start:])
+}
+
+var xmlReferences = func() [256]string {
+	references := [256]string{'<': "&lt;", '>': "&gt;", '&': "&amp;", '"': "&quot;"}
+	for control := range int(' ') {
+		references[control] = "&#" + strconv.Itoa(control) + ";"
+	}
+	return references
+}()
+
+func (w *xmlWriter) addOptionalText(name, text string) {
+	if text != "" {
+		w.addText(name, text)
+	}
+}
+
+func (w *xmlWriter) addTexts(name string, texts []string) {
+	for _, text := range texts {
+		w.addText(name, text)
+	}
+}
+
+func (w *xmlWriter) addInteger(name string, value int64) {
+	w.openElement(name)
+	w.buffer = strconv.AppendInt(w.buffer, value, 10)
+	w.closeElement(name)
+}
+
+func (w *xmlWriter) addBoolean(name string, value bool) { w.addText(name, strconv.FormatBool(value)) }
+
+// addTime drops fractions of a second, as S3 does, so that a listing agrees with
+// the Last-Modified header.
+func (w *xmlWriter) addTime(name string, value time.Time) {
+	w.openElement(name)
+	w.buffer = value.UTC().AppendFormat(w.buffer, time.RFC3339)
+	w.buffer = append(w.buffer[:len(w.buffer)-len("Z")], ".000Z"...)
+	w.closeElement(name)
+}
+
+func (w *xmlWriter) addOwner(name string) {
+	w.openElement(name)
+	w.addText("ID", ownerName)
+	w.addText("DisplayName", ownerName)
+	w.closeElement(name)
+}
+
+// addDigest adds the ETag and any checksum.
+func (w *xmlWriter) addDigest(digest Digest) {
+	w.addText("ETag", digest.quoteETag())
+	if algorithm, value := digest.splitChecksum(); algorithm != nil {
+		w.addText("Checksum"+algorithm.Name, value)
+	}
+}
+
+// xmlElement captures an element for which a request type has no field.
+type xmlElement struct {
+	XMLName xml.Name
+	Text    string `xml:",chardata"`
+}
+
+// rejectElements returns 501 if there is any element.
+func rejectElements(elements ...[]xmlElement) error {
+	for _, group := range elements {
+		if len(group) > 0 {
+			return ErrNotImplemented.WithMessage("The XML element %s is not supported.", group[0].XMLName.Local)
+		}
+	}
+	return nil
+}
+
+// readXML decodes the verified payload into document.
+func (x *exchange) readXML(document any) error {
+	body, err := x.readDocument()
+	if err != nil {
+		return err
+	}
+	if err := xml.Unmarshal(body, document); err != nil {
+		return errMalformedXML.WithMessage("The XML is invalid: %q.", err)
+	}
+	return nil
+}
