@@ -43,7 +43,7 @@ func getSlot(index uint32) *slot {
 
 // allocateKey returns a key of zero bytes and its material.
 func allocateKey() (Key, *[KeySize]byte) {
-	shardIndex := rand.Uint32N(shardCount) //nolint:gosec // The choice only spreads lock contention.
+	shardIndex := rand.Uint32N(shardCount)
 	owner := &arena.shards[shardIndex]
 	owner.mutex.Lock()
 	if len(owner.freeIndexes) == 0 {

@@ -20,5 +20,5 @@ func mapChunk() *chunk {
 	// Locking fails above RLIMIT_MEMLOCK. Plaintext on the heap is not locked
 	// either, so hosts must run without unencrypted swap in any case.
 	_ = unix.Mlock(memory)
-	return (*chunk)(unsafe.Pointer(unsafe.SliceData(memory))) //nolint:gosec // The mapping has the size of a chunk, which holds no pointers.
+	return (*chunk)(unsafe.Pointer(unsafe.SliceData(memory)))
 }
