@@ -36,6 +36,8 @@ type builder struct {
 	// levels holds the node entries of each level below the root, in order.
 	levels [][]NodeEntry
 	users  []UserEntry
+	// observeKey, if set, receives each generated user key.
+	observeKey func(wire.Subject, keymem.UserKey)
 }
 
 func (k *Keyring) newBuilder() *builder {
@@ -55,6 +57,7 @@ func (b *builder) buildChildren(parent subtree, childCount int, build func(b *bu
 	builders := make([]*builder, childCount)
 	err := runTasks(childCount, len(parent.subjects), func(index int) error {
 		builders[index] = b.newBuilder()
+		builders[index].observeKey = b.observeKey
 		return build(builders[index], index)
 	})
 	if err != nil {
@@ -79,6 +82,12 @@ func (b *builder) finishUpdate() *Update {
 // An update is built on the committed tree. Check rejects it as stale after a
 // rotation, or after an insertion that adds one of the same nodes or subjects.
 func (k *Keyring) BuildInsert(subjects []wire.Subject) (*Update, error) {
+	return k.BuildObservedInsert(subjects, nil)
+}
+
+// BuildObservedInsert is BuildInsert that also passes each new key to observe,
+// concurrently. The key is valid only during that call.
+func (k *Keyring) BuildObservedInsert(subjects []wire.Subject, observe func(wire.Subject, keymem.UserKey)) (*Update, error) {
 	root := newRootSubtree(subjects)
 	k.tree.storeMutex.RLock()
 	defer k.tree.storeMutex.RUnlock()
@@ -86,6 +95,7 @@ func (k *Keyring) BuildInsert(subjects []wire.Subject) (*Update, error) {
 		return nil, ErrLocked
 	}
 	b := k.newBuilder()
+	b.observeKey = observe
 	if err := b.insertBelow(root, k.nodeKeys.Load(int(rootPosition))); err != nil {
 		return nil, err
 	}
@@ -132,6 +142,9 @@ func (b *builder) insertUsers(subjects []wire.Subject, leafKey keymem.Key) error
 		if !exists {
 			key := keymem.GenerateKey()
 			wrapped := cipher.Wrap(key, keymem.GenerateNonce(), b.bound.bindUser(subject))
+			if b.observeKey != nil {
+				b.observeKey(subject, keymem.UserKey{Key: key})
+			}
 			key.Destroy()
 			b.users = append(b.users, UserEntry{Subject: subject, Wrapped: wrapped})
 		}

@@ -1,0 +1,68 @@
+// Package keyservice runs a key node: it connects the replicated state (package
+// state) and the protocol logic (package protocol) to Raft, the disk, the
+// network and the clock. docs/key-service.md describes the protocol.
+package keyservice
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/harbornote/shredstore/internal/multiraft"
+	"github.com/harbornote/shredstore/internal/seal"
+	"github.com/harbornote/shredstore/internal/transport"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+// Storage is the part of *storageclient.Client that the key service uses.
+type Storage interface {
+	// Fence returns one error per user, nil once the fence is durable.
+	Fence(ctx context.Context, users []wire.StorageID) []error
+	// ListFences returns the next fenced users of partition, or none at the end.
+	ListFences(ctx context.Context, partition wire.PartitionID, after wire.StorageID) ([]wire.StorageID, error)
+}
+
+// ControllerConfig is what the controller replica shares with the key service
+// replica.
+type ControllerConfig struct {
+	Host          *multiraft.Host
+	Replica       wire.ReplicaID
+	InitialVoters []wire.ReplicaID
+	// Directory is discarded together with the log of Host.
+	Directory string
+	// IsRecovered means that the cluster was rebuilt from the key archive.
+	IsRecovered bool
+}
+
+// Config configures a key node.
+type Config struct {
+	Name string
+	// Address is where peers reach Endpoint.
+	Address       string
+	DataDirectory string
+	// Endpoint must know this node and at least one other key node. Run adds the
+	// other members.
+	Endpoint *transport.Endpoint
+	// SealStore is open and may be empty. The caller closes it after Run.
+	SealStore *seal.Store
+	Settings  wire.ClusterSettings
+	// InitialAccessKey is stored when the cluster is created.
+	InitialAccessKey wire.AccessKey
+	// Replaces names the member that this node replaces. It is ignored once Name
+	// is a member.
+	Replaces string
+	// RoundInterval overrides the time between seal rounds, which is otherwise
+	// the longest seal.RoundInterval of any member.
+	RoundInterval time.Duration
+	Storage       Storage
+	// StartController, if set, is called for each replica that the node opens.
+	// stop is called before the host closes.
+	StartController func(ControllerConfig) (stop func(), err error)
+
+	Logger *slog.Logger
+	// Metrics and SetReady may be nil.
+	Metrics  prometheus.Registerer
+	SetReady func(bool)
+}
