@@ -1,11 +1,13 @@
 package multiraft
 
 import (
+	"cmp"
 	"log/slog"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/harbornote/shredstore/internal/transport"
 	"github.com/harbornote/shredstore/internal/wire"
 )
 
@@ -14,7 +16,7 @@ type Config struct {
 	// Directory holds the log and nothing else. It is created if missing.
 	Directory string
 	// Endpoint carries the host's messages. It serves one open host at a time.
-	Endpoint any
+	Endpoint *transport.Endpoint
 	Logger   *slog.Logger
 	Metrics  prometheus.Registerer
 	// StoresValues means that state machines keep Entry.Location, and free
@@ -25,11 +27,23 @@ type Config struct {
 	// SegmentBytes is the size at which a segment is closed: 64 MiB by default.
 	SegmentBytes int64
 	// MaxRetainedBytes bounds the log that is kept so that lagging replicas
-	// need no snapshot: 4 GiB by default.
+	// need no snapshot: 64 segments by default. While no replica lags, a
+	// sixteenth of it is kept.
 	MaxRetainedBytes int64
 	// SnapshotBytesPerSecond bounds all outgoing snapshots together: 128 MiB/s
 	// by default.
 	SnapshotBytesPerSecond int64
+}
+
+func (c Config) withDefaults() Config {
+	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
+	if c.FS == nil {
+		c.FS = vfs.Default
+	}
+	c.SegmentBytes = cmp.Or(c.SegmentBytes, 64<<20)
+	c.MaxRetainedBytes = cmp.Or(c.MaxRetainedBytes, 64*c.SegmentBytes)
+	c.SnapshotBytesPerSecond = cmp.Or(c.SnapshotBytesPerSecond, 128<<20)
+	return c
 }
 
 // GroupConfig configures one replica.
@@ -66,15 +80,6 @@ type Proposal struct {
 
 // MaxEntryBytes bounds Proposal.Data.
 const MaxEntryBytes = 16 << 20
-
-// Membership lists a group's replicas in ascending order.
-type Membership struct {
-	Voters   []wire.ReplicaID `json:"voters"`
-	Learners []wire.ReplicaID `json:"learners,omitempty"`
-	// Index is the log index of the committed change that produced the
-	// membership, or 0 in a replica that is still empty.
-	Index uint64 `json:"index"`
-}
 
 // Status is a recent view of one replica. Its slices must not be modified.
 type Status struct {

@@ -1,0 +1,91 @@
+package multiraft
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+const (
+	// tickInterval is the unit of every constant that is named in ticks.
+	tickInterval = 50 * time.Millisecond
+	// idleTickInterval applies while no group and no peer needs ticks.
+	idleTickInterval = time.Second
+	// leaderCheckInterval is how often a quiescent follower verifies its leader,
+	// in case the message that announced the leader's end was lost.
+	leaderCheckInterval = 30 * time.Second
+)
+
+// hostClock produces ticks at one of two rates.
+type hostClock struct {
+	isRequested atomic.Bool
+	requests    chan struct{}
+}
+
+func (c *hostClock) requestFastTicks() {
+	if !c.isRequested.Swap(true) {
+		select {
+		case c.requests <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// run calls tick, which reports whether it needs the fast rate, until ctx ends.
+func (c *hostClock) run(ctx context.Context, tick func(elapsed time.Duration) bool) {
+	interval := tickInterval
+	timer := time.NewTimer(interval)
+	defer timer.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-c.requests:
+			if interval == tickInterval {
+				continue
+			}
+			interval = tickInterval
+		case <-timer.C:
+			c.isRequested.Store(false)
+			if tick(interval) {
+				interval = tickInterval
+			} else {
+				interval = idleTickInterval
+			}
+		}
+		timer.Reset(interval)
+	}
+}
+
+// tick reports whether a group or a peer needs the fast rate.
+func (h *Host) tick(elapsed time.Duration) bool {
+	isBusy := h.detector.tick(elapsed)
+	h.visitGroups(func(group *Group) {
+		if group.needsTicks.Load() {
+			isBusy = true
+			group.enqueueTick()
+		}
+	})
+	if h.sinceLeaderCheck += elapsed; h.sinceLeaderCheck >= leaderCheckInterval {
+		h.sinceLeaderCheck = 0
+		h.checkLeadersAndPeers()
+	}
+	h.requestRetention()
+	return isBusy
+}
+
+func (h *Host) checkLeadersAndPeers() {
+	members := map[wire.NodeID]bool{}
+	h.visitGroups(func(group *Group) {
+		status := group.GetStatus()
+		for _, member := range status.Membership.listMembers() {
+			members[member.Node()] = true
+		}
+		if members[status.Leader] = true; !status.IsLeader {
+			group.enqueueTask((*replica).verifyLeader)
+		}
+	})
+	h.detector.retainPeers(members)
+}

@@ -1,0 +1,167 @@
+package multiraft
+
+import (
+	"maps"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+const (
+	// A peer is active for activeDuration after a Raft message was sent to it.
+	activeDuration = 500 * time.Millisecond
+	// A peer is pinged after a period of silence, and suspected if it stays
+	// silent for the timeout after that.
+	activeSilence     = 100 * time.Millisecond
+	activePingTimeout = 250 * time.Millisecond
+	idleSilence       = 3 * time.Second
+	idlePingTimeout   = 2 * time.Second
+	// suspectPingInterval spaces the pings that look for a peer's return.
+	suspectPingInterval = 500 * time.Millisecond
+)
+
+// failureDetector decides for all groups which nodes are reachable. Any message
+// is evidence of life, so pings are sent only on silent links. Time advances
+// only through tick, so a pause of this process does not count against a peer.
+type failureDetector struct {
+	sendPing func(wire.NodeID)
+	// observeChange is called when a peer fails, returns or has restarted.
+	observeChange func(wire.NodeID)
+	// observeActivity is called when a peer needs frequent ticks.
+	observeActivity func()
+
+	// updateMutex serializes the replacement of peers, which is immutable.
+	updateMutex sync.Mutex
+	peers       atomic.Pointer[map[wire.NodeID]*peerState]
+}
+
+type peerState struct {
+	wasHeard    atomic.Bool
+	wasUsed     atomic.Bool
+	isSuspected atomic.Bool
+	instanceID  atomic.Uint64
+
+	// These fields belong to tick.
+	activeRemaining time.Duration
+	silence         time.Duration
+	isPinged        bool
+	sinceFirstPing  time.Duration
+	sinceLastPing   time.Duration
+}
+
+func (d *failureDetector) loadPeers() map[wire.NodeID]*peerState {
+	if peers := d.peers.Load(); peers != nil {
+		return *peers
+	}
+	return nil
+}
+
+func (d *failureDetector) updatePeers(modify func(map[wire.NodeID]*peerState)) {
+	d.updateMutex.Lock()
+	defer d.updateMutex.Unlock()
+	peers := map[wire.NodeID]*peerState{}
+	maps.Copy(peers, d.loadPeers())
+	modify(peers)
+	d.peers.Store(&peers)
+}
+
+// getPeer starts to watch node if necessary.
+func (d *failureDetector) getPeer(node wire.NodeID) *peerState {
+	peer := d.loadPeers()[node]
+	if peer == nil {
+		d.updatePeers(func(peers map[wire.NodeID]*peerState) {
+			if peers[node] == nil {
+				peers[node] = &peerState{}
+			}
+			peer = peers[node]
+		})
+	}
+	return peer
+}
+
+// retainPeers stops watching the nodes that are not in members.
+func (d *failureDetector) retainPeers(members map[wire.NodeID]bool) {
+	d.updatePeers(func(peers map[wire.NodeID]*peerState) {
+		maps.DeleteFunc(peers, func(node wire.NodeID, _ *peerState) bool { return !members[node] })
+	})
+}
+
+func (d *failureDetector) isReachable(node wire.NodeID) bool {
+	return !d.getPeer(node).isSuspected.Load()
+}
+
+func (d *failureDetector) countSuspected() (count int) {
+	for _, peer := range d.loadPeers() {
+		if peer.isSuspected.Load() {
+			count++
+		}
+	}
+	return count
+}
+
+func (d *failureDetector) markUsed(node wire.NodeID) {
+	if peer := d.getPeer(node); !peer.wasUsed.Load() {
+		peer.wasUsed.Store(true)
+		d.observeActivity()
+	}
+}
+
+func (d *failureDetector) markHeard(node wire.NodeID) {
+	peer := d.getPeer(node)
+	if !peer.wasHeard.Load() {
+		peer.wasHeard.Store(true)
+	}
+	if peer.isSuspected.Load() && peer.isSuspected.Swap(false) {
+		d.observeChange(node)
+	}
+}
+
+// recordInstance takes the random ID under which a peer's host was opened.
+func (d *failureDetector) recordInstance(node wire.NodeID, instanceID uint64) {
+	if previous := d.getPeer(node).instanceID.Swap(instanceID); previous != 0 && previous != instanceID {
+		d.observeChange(node)
+	}
+}
+
+// tick reports whether any peer is active.
+func (d *failureDetector) tick(elapsed time.Duration) (hasActivePeer bool) {
+	for node, peer := range d.loadPeers() {
+		needsPing, hasChanged := peer.tick(elapsed)
+		if needsPing {
+			d.sendPing(node)
+		}
+		if hasChanged {
+			d.observeChange(node)
+		}
+		hasActivePeer = hasActivePeer || peer.activeRemaining > 0
+	}
+	return hasActivePeer
+}
+
+func (p *peerState) tick(elapsed time.Duration) (needsPing, hasChanged bool) {
+	p.activeRemaining = max(p.activeRemaining-elapsed, 0)
+	if p.wasUsed.Swap(false) {
+		p.activeRemaining = activeDuration
+	}
+	if p.wasHeard.Swap(false) {
+		p.silence, p.isPinged = 0, false
+		return false, p.isSuspected.Swap(false)
+	}
+	p.silence += elapsed
+	p.sinceFirstPing += elapsed
+	p.sinceLastPing += elapsed
+	silenceLimit, timeout, pingInterval := idleSilence, idlePingTimeout, suspectPingInterval
+	if p.activeRemaining > 0 {
+		silenceLimit, timeout, pingInterval = activeSilence, activePingTimeout, activeSilence
+	}
+	switch {
+	case !p.isPinged && p.silence >= silenceLimit:
+		p.isPinged, p.sinceFirstPing, p.sinceLastPing = true, 0, 0
+		return true, false
+	case p.isPinged && p.sinceLastPing >= pingInterval:
+		p.sinceLastPing, needsPing = 0, true
+	}
+	return needsPing, p.isPinged && p.sinceFirstPing >= timeout && !p.isSuspected.Swap(true)
+}

@@ -1,0 +1,110 @@
+package multiraft
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+const (
+	// leaderProbeTimeoutTicks ends the wait for a leader whose node answers
+	// pings but whose replica is silent.
+	leaderProbeTimeoutTicks  = 60
+	leaderProbeIntervalTicks = 5
+)
+
+// followingState belongs to a replica that knows another to be the leader. It
+// has no election timer: it trusts the leader until the failure detector or a
+// probe says otherwise.
+type followingState struct {
+	// probeTicks counts from 1 while the leader is being verified.
+	probeTicks      int
+	isProbeAnswered bool
+	isReadyToVote   bool
+	// lacksAcknowledgedEntries means that the leader counts on entries that the
+	// replica discarded when it was removed.
+	lacksAcknowledgedEntries bool
+}
+
+func (r *replica) receiveFromLeader(m *message) {
+	if r.log.isRestoring && m.Type != raftpb.MsgHeartbeat {
+		return
+	}
+	if m.Term < r.raftStatus.Term || m.Type == raftpb.MsgTimeoutNow {
+		r.step(m.Message)
+		return
+	}
+	leaderCommit, lacksEntries := m.Commit, false
+	if m.Type == raftpb.MsgHeartbeat {
+		leaderCommit, lacksEntries = m.leaderCommit, r.checkAcknowledgedIndex(max(m.Index, m.Commit))
+		if lacksEntries {
+			m.Commit = 0
+		}
+	}
+	r.step(m.Message)
+	r.following.isProbeAnswered = true
+	if m.Type == raftpb.MsgHeartbeat {
+		r.retainIndex = m.retainIndex
+		r.following.lacksAcknowledgedEntries = lacksEntries
+		r.following.isReadyToVote = m.hasFlag(flagAsksReadiness) && r.isReadyToVote()
+	}
+	if r.recovery != nil {
+		r.recovery.observeLeaderCommit(leaderCommit)
+		r.checkRecovery()
+	}
+}
+
+// checkAcknowledgedIndex reports whether the log ends before an index that the
+// replica acknowledged to the current leader. Unless a removal explains that,
+// the disk went back in time.
+func (r *replica) checkAcknowledgedIndex(index uint64) bool {
+	lastIndex := r.log.getLastIndex()
+	if index > max(lastIndex, r.log.voteFloor.Index) {
+		r.abort(fmt.Errorf("index %d was acknowledged but the last index is %d: %w", index, lastIndex, ErrRolledBack))
+	}
+	return index > lastIndex
+}
+
+func (r *replica) isReadyToVote() bool {
+	gate, hasGate := r.machine.(PromotionGate)
+	return !r.needsRestore() && (!hasGate || gate.IsReadyToVote())
+}
+
+func (r *replica) completeHeartbeatResponse(m *message) {
+	m.Index, m.Commit, m.retainIndex = r.appliedIndex, r.raftStatus.Commit, r.retainIndex
+	m.setFlag(flagReadyToVote, r.following.isReadyToVote)
+	m.setFlag(flagNeedsSnapshot, r.log.isRestoring || r.following.lacksAcknowledgedEntries)
+}
+
+// verifyLeader makes a follower ask its leader for a heartbeat. The traffic
+// also makes the failure detector watch the leader's node closely.
+func (r *replica) verifyLeader() {
+	if r.leading == nil && r.getLeader() != 0 && r.following.probeTicks == 0 {
+		r.following.probeTicks, r.following.isProbeAnswered = 1, false
+		r.probeLeader()
+	}
+}
+
+func (r *replica) probeLeader() {
+	probe := r.newReport(kindProbe)
+	probe.To = r.raftStatus.Lead
+	r.send(probe)
+}
+
+func (r *replica) tickFollower() {
+	state := &r.following
+	if state.probeTicks == 0 || state.isProbeAnswered {
+		state.probeTicks = 0
+		return
+	}
+	state.probeTicks++
+	if state.probeTicks > leaderProbeTimeoutTicks {
+		r.forgetLeader()
+	} else if state.probeTicks%leaderProbeIntervalTicks == 0 {
+		r.probeLeader()
+	}
+}
+
+// forgetLeader also lets the replica vote: etcd/raft ignores vote requests
+// while it knows a leader and is not ticked.
+func (r *replica) forgetLeader() { r.step(raftpb.Message{Type: raftpb.MsgForgetLeader}) }
