@@ -1,0 +1,153 @@
+package bench
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math"
+	"net"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/bench/httpconn"
+	"github.com/harbornote/shredstore/internal/bench/model"
+	"github.com/harbornote/shredstore/internal/bench/report"
+)
+
+var errRejected = errors.New("the server is overloaded or unavailable")
+
+// finishOperation checks the answer to op, sets its outcome and updates the model.
+func (r *run) finishOperation(op *operation, response httpconn.Response, transportErr error) {
+	op.Completed, op.Outcome = time.Now(), report.Failed
+	switch status := response.StatusCode; {
+	case transportErr != nil:
+		if networkErr, ok := errors.AsType[*net.OpError](transportErr); ok {
+			networkErr.Source = nil // The local port would make every message distinct.
+		}
+		op.err = transportErr
+		r.recordError(op.err)
+	case status == http.StatusServiceUnavailable || status == http.StatusTooManyRequests:
+		op.Outcome, op.err = report.Rejected, errRejected
+	case status >= http.StatusInternalServerError:
+		op.err = newStatusError(response)
+		r.recordError(op.err)
+	default:
+		if op.Outcome, op.err = r.checkAnswer(op, response); op.err != nil {
+			op.Outcome, op.err = report.Failed, wrongAnswerError{fmt.Errorf("%s %s: %w", op.Kind, r.formatResource(op), op.err)}
+			r.recordWrongAnswer(op.err)
+		}
+	}
+	if op.Kind == report.Write || op.Kind == report.Photo {
+		r.objects.EndWrite(op.object, op.version, op.Outcome == report.Succeeded)
+	}
+}
+
+// wrongAnswerError is an answer that the model rules out.
+type wrongAnswerError struct{ error }
+
+func (r *run) formatResource(op *operation) string {
+	if op.Kind == report.Signup {
+		return "/" + op.bucket
+	}
+	return r.names.formatObjectPath(op.object)
+}
+
+func newStatusError(response httpconn.Response) error {
+	code, _ := cutElement(response.Body, "Code")
+	return fmt.Errorf("unexpected status %d %.40q", response.StatusCode, code)
+}
+
+// cutElement returns the content of the first XML element called name and the
+// input after it, or nil twice. Generated keys need no unescaping.
+func cutElement(document []byte, name string) (content, rest []byte) {
+	_, rest, _ = bytes.Cut(document, []byte("<"+name+">"))
+	content, rest, _ = bytes.Cut(rest, []byte("</"+name+">"))
+	return content, rest
+}
+
+func (r *run) checkAnswer(op *operation, response httpconn.Response) (report.Outcome, error) {
+	switch status := response.StatusCode; {
+	case op.Kind == report.Signup:
+		// The bucket of a generic S3 server may exist; a new user may not.
+		if status != http.StatusOK && (status != http.StatusConflict || op.bucket != r.config.Bucket) {
+			return report.Failed, newStatusError(response)
+		}
+		return report.Succeeded, nil
+	case status == http.StatusGone && r.population.GetState(op.object.User) == model.Live:
+		return report.Failed, errors.New("status 410 for a user whose erasure was not requested")
+	case status == http.StatusGone:
+		return report.Erased, nil
+	case op.hadReceipt:
+		return report.Failed, fmt.Errorf("status %d after the user's receipt, expected 410", status)
+	case op.Kind == report.Read || op.Kind == report.Range:
+		return report.Succeeded, r.checkRead(op, response)
+	case status != http.StatusOK:
+		return report.Failed, newStatusError(response)
+	case op.Kind == report.List:
+		return report.Succeeded, r.checkListing(op, response.Body)
+	case r.config.Store == nil && !bytes.Equal(response.ETag, op.expectedETag[:]):
+		return report.Failed, fmt.Errorf("ETag is %.40q, expected %q", response.ETag, op.expectedETag[:])
+	}
+	return report.Succeeded, nil
+}
+
+func (r *run) checkRead(op *operation, response httpconn.Response) error {
+	expectedStatus := http.StatusOK
+	if op.Kind == report.Range {
+		expectedStatus = http.StatusPartialContent
+	}
+	switch {
+	case response.StatusCode == http.StatusNotFound && !bytes.Contains(response.Body, []byte("NoSuchBucket")):
+		if !r.objects.EndRead(op.object, op.snapshot, model.Absent) {
+			return errors.New("lost write: status 404 for an object that was stored")
+		}
+		return nil
+	case response.StatusCode != expectedStatus:
+		return newStatusError(response)
+	case len(response.Body) != op.length:
+		return fmt.Errorf("body has %d bytes, expected %d", len(response.Body), op.length)
+	}
+	version, found := r.values.FindVersion(op.object, r.objects.GetLatestVersion(op.object), op.offset, response.Body)
+	if !found {
+		return errors.New("body matches no version that was written")
+	}
+	if !r.objects.EndRead(op.object, op.snapshot, version) {
+		return fmt.Errorf("stale read: version %d was superseded before the read began, at version %d", version, op.snapshot.Latest)
+	}
+	return nil
+}
+
+// checkListing requires ascending keys of known objects with the right sizes, and
+// every required object up to the end of the page.
+func (r *run) checkListing(op *operation, document []byte) error {
+	prefix := r.names.appendKeyPrefix(nil, op.object)
+	objectCount := r.objects.CountObjects(op.object.User, op.object.Class)
+	required, listed := op.requiredIndexes, op.object
+	op.nextIndex = op.object.Index
+	for entry, rest := cutElement(document, "Contents"); entry != nil; entry, rest = cutElement(rest, "Contents") {
+		key, _ := cutElement(entry, "Key")
+		digits, hasPrefix := bytes.CutPrefix(key, prefix)
+		number, err := strconv.ParseUint(string(digits), 10, 32)
+		if listed.Index = uint32(number - indexBase); !hasPrefix || err != nil || listed.Index >= objectCount {
+			return fmt.Errorf("listed key %.80q was never written", key)
+		}
+		if listed.Index < op.nextIndex {
+			return fmt.Errorf("listed key %q is out of order", key)
+		}
+		if size, _ := cutElement(entry, "Size"); string(size) != strconv.Itoa(r.values.GetSize(listed)) {
+			return fmt.Errorf("listed key %q has size %.20q, expected %d", key, size, r.values.GetSize(listed))
+		}
+		if len(required) > 0 && required[0] == listed.Index {
+			required = required[1:]
+		}
+		op.nextIndex = listed.Index + 1
+	}
+	if isTruncated, _ := cutElement(document, "IsTruncated"); string(isTruncated) != "true" || op.nextIndex == op.object.Index {
+		op.nextIndex = math.MaxUint32
+	}
+	if len(required) > 0 && required[0] < op.nextIndex {
+		return fmt.Errorf("listing omits the stored object at index %d", required[0])
+	}
+	return nil
+}

@@ -1,0 +1,65 @@
+package httpconn
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// dialDescriptor returns a non-blocking socket that Go's poller does not watch.
+func dialDescriptor(endpoint *Endpoint) (int, error) {
+	connection, err := endpoint.dial()
+	if err != nil {
+		return noDescriptor, err
+	}
+	defer connection.Close()
+	tcpConnection, isTCP := connection.(*net.TCPConn)
+	if !isTCP {
+		return noDescriptor, fmt.Errorf("endpoint %s is not plain TCP", &endpoint.URL)
+	}
+	// Without linger, closed connections hold no ephemeral port in TIME_WAIT.
+	if err := tcpConnection.SetLinger(0); err != nil {
+		return noDescriptor, err
+	}
+	rawConnection, err := tcpConnection.SyscallConn()
+	if err != nil {
+		return noDescriptor, err
+	}
+	duplicate := noDescriptor
+	controlErr := rawConnection.Control(func(descriptor uintptr) {
+		duplicate, err = unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, 0)
+	})
+	return duplicate, cmp.Or(controlErr, err)
+}
+
+// transferBytes calls sendto or recvfrom on a non-blocking socket, which needs no
+// notification of Go's scheduler.
+func transferBytes(trap uintptr, descriptor int, data []byte) (int, error) {
+	count, _, errno := unix.RawSyscall6(trap, uintptr(descriptor),
+		uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)), unix.MSG_NOSIGNAL, 0, 0)
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(count), nil
+}
+
+// waitForEvents returns the ready events in buffer. It blocks in ppoll, because
+// the timeout of epoll_wait has a resolution of only 1 ms. It may return early.
+func waitForEvents(epoll int, buffer []unix.EpollEvent, timeout time.Duration) []unix.EpollEvent {
+	count, err := unix.EpollWait(epoll, buffer, 0)
+	if count == 0 && timeout > 0 {
+		timespec := unix.NsecToTimespec(int64(timeout))
+		if count, err = unix.Ppoll([]unix.PollFd{{Fd: int32(epoll), Events: unix.POLLIN}}, &timespec, nil); count > 0 {
+			count, err = unix.EpollWait(epoll, buffer, 0)
+		}
+	}
+	if err != nil && !errors.Is(err, unix.EINTR) {
+		panic(fmt.Sprintf("wait on epoll descriptor %d: %v", epoll, err))
+	}
+	return buffer[:max(count, 0)]
+}

@@ -1,0 +1,233 @@
+// Package model is the load generator's record of what it has sent: which users
+// exist, what each object version contains, and which versions a linearizable
+// store may return. It performs no I/O. All types are safe for concurrent use.
+package model
+
+import (
+	"iter"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+)
+
+// Class selects the name prefix and size of an object.
+type Class uint8
+
+// The classes of objects.
+const (
+	Note Class = iota
+	Photo
+
+	classCount
+)
+
+// Object identifies the Index-th object of one class of a user.
+type Object struct {
+	User  uint32
+	Index uint32
+	Class Class
+}
+
+func (o Object) pack() uint64 { return uint64(o.User)<<32 | uint64(o.Index)<<1 | uint64(o.Class) }
+
+// Version numbers the writes of one object from 1, in the order they began.
+type Version uint32
+
+const (
+	// Absent is the version of an object before its first write.
+	Absent Version = 0
+
+	inFlight    Version = math.MaxUint32
+	stripeCount         = 256
+)
+
+// candidate is a write that no completed operation is known to have superseded.
+type candidate struct {
+	version Version
+	// latestAtEnd is the newest version begun when this write was acknowledged,
+	// or inFlight. Every higher version follows this write in real time.
+	latestAtEnd Version
+}
+
+type stripe struct {
+	mu     sync.Mutex
+	latest map[uint64]Version
+	// candidates omits an object whose only candidate is its latest version.
+	candidates map[uint64][]candidate
+	// indeterminate holds writes without an answer, which may apply at any time.
+	indeterminate map[objectVersion]struct{}
+	_             [32]byte // Separates the cache lines of adjacent stripes.
+}
+
+type objectVersion struct {
+	object  Object
+	version Version
+}
+
+// Objects tracks the versions of all objects. A Begin call must precede the
+// request and an End call must follow the response; delays between them and the
+// network weaken the check but never produce a false violation.
+type Objects struct {
+	// counts[user] is guarded by the user's stripe.
+	counts  [][classCount]uint32
+	stripes [stripeCount]stripe
+}
+
+// NewObjects returns the model of userCount users without objects.
+func NewObjects(userCount int) *Objects {
+	objects := &Objects{counts: make([][classCount]uint32, userCount)}
+	for index := range objects.stripes {
+		s := &objects.stripes[index]
+		s.latest, s.candidates, s.indeterminate = map[uint64]Version{}, map[uint64][]candidate{}, map[objectVersion]struct{}{}
+	}
+	return objects
+}
+
+func (o *Objects) lockStripe(user uint32) *stripe {
+	s := &o.stripes[user%stripeCount]
+	s.mu.Lock()
+	return s
+}
+
+// BeginWrite registers a write to a random existing object of the user, or to a
+// new one if preferNew is set or there is none. A new object gets version 1.
+func (o *Objects) BeginWrite(user uint32, class Class, preferNew bool) (Object, Version) {
+	s := o.lockStripe(user)
+	defer s.mu.Unlock()
+	count := &o.counts[user][class]
+	object := Object{User: user, Class: class, Index: *count}
+	if preferNew || *count == 0 {
+		*count++
+	} else {
+		object.Index = rand.Uint32N(*count)
+	}
+	key := object.pack()
+	previous := s.latest[key]
+	s.latest[key] = previous + 1
+	candidates, exists := s.candidates[key]
+	if !exists {
+		candidates = append(make([]candidate, 0, 2), candidate{previous, previous})
+	}
+	s.candidates[key] = append(candidates, candidate{previous + 1, inFlight})
+	return object, previous + 1
+}
+
+// EndWrite records that a write was acknowledged, or that its outcome is unknown.
+func (o *Objects) EndWrite(object Object, version Version, isAcknowledged bool) {
+	s := o.lockStripe(object.User)
+	defer s.mu.Unlock()
+	key := object.pack()
+	candidates := s.candidates[key]
+	index := slices.Index(candidates, candidate{version, inFlight})
+	if !isAcknowledged {
+		s.candidates[key] = slices.Delete(candidates, index, index+1)
+		s.indeterminate[objectVersion{object, version}] = struct{}{}
+		return
+	}
+	latest := s.latest[key]
+	candidates[index].latestAtEnd = latest
+	if candidates = deleteSuperseded(candidates, version); len(candidates) == 1 && version == latest {
+		delete(s.candidates, key)
+	} else {
+		s.candidates[key] = candidates
+	}
+}
+
+// deleteSuperseded removes the writes that ended before appliedVersion began.
+func deleteSuperseded(candidates []candidate, appliedVersion Version) []candidate {
+	return slices.DeleteFunc(candidates, func(c candidate) bool { return c.latestAtEnd < appliedVersion })
+}
+
+// CountObjects returns how many objects of the class the user has begun to write.
+func (o *Objects) CountObjects(user uint32, class Class) uint32 {
+	s := o.lockStripe(user)
+	defer s.mu.Unlock()
+	return o.counts[user][class]
+}
+
+// ReadSnapshot holds the versions that were current when a read began.
+type ReadSnapshot struct {
+	// Versions and any version above Latest may be returned.
+	Versions []Version
+	Latest   Version
+}
+
+// BeginRead overwrites snapshot, reusing its memory.
+func (o *Objects) BeginRead(object Object, snapshot *ReadSnapshot) {
+	s := o.lockStripe(object.User)
+	defer s.mu.Unlock()
+	snapshot.Latest, snapshot.Versions = s.latest[object.pack()], snapshot.Versions[:0]
+	candidates, exists := s.candidates[object.pack()]
+	if !exists {
+		snapshot.Versions = append(snapshot.Versions, snapshot.Latest)
+	}
+	for _, c := range candidates {
+		snapshot.Versions = append(snapshot.Versions, c.version)
+	}
+}
+
+// EndRead reports whether a read that began at snapshot may return version. If
+// so, later reads may no longer return a write that ended before version began.
+func (o *Objects) EndRead(object Object, snapshot ReadSnapshot, version Version) bool {
+	s := o.lockStripe(object.User)
+	defer s.mu.Unlock()
+	key := object.pack()
+	if !slices.Contains(snapshot.Versions, version) && (version <= snapshot.Latest || version > s.latest[key]) {
+		if _, isIndeterminate := s.indeterminate[objectVersion{object, version}]; !isIndeterminate {
+			return false
+		}
+	}
+	if candidates, exists := s.candidates[key]; exists {
+		s.candidates[key] = deleteSuperseded(candidates, version)
+	}
+	return true
+}
+
+// GetLatestVersion returns the newest version that has begun.
+func (o *Objects) GetLatestVersion(object Object) Version {
+	s := o.lockStripe(object.User)
+	defer s.mu.Unlock()
+	return s.latest[object.pack()]
+}
+
+// ListRequired returns, in order, those of the indexCount indexes from
+// first.Index whose objects a listing that begins now must contain.
+func (o *Objects) ListRequired(first Object, indexCount uint32) []uint32 {
+	s := o.lockStripe(first.User)
+	defer s.mu.Unlock()
+	var indexes []uint32
+	end := min(first.Index+indexCount, o.counts[first.User][first.Class])
+	for object := first; object.Index < end; object.Index++ {
+		if candidates := s.candidates[object.pack()]; len(candidates) == 0 || candidates[0].version != Absent {
+			indexes = append(indexes, object.Index)
+		}
+	}
+	return indexes
+}
+
+// SampleObjects returns at most limit objects at an even stride, and their
+// count. No write may begin while it or the sequence runs.
+func (o *Objects) SampleObjects(limit int) (iter.Seq[Object], int) {
+	total := 0
+	for _, counts := range o.counts {
+		total += int(counts[Note]) + int(counts[Photo])
+	}
+	limit = min(limit, total)
+	return func(yield func(Object) bool) {
+		credit := total - 1
+		for user, counts := range o.counts {
+			for class, count := range counts {
+				for index := range count {
+					if credit += limit; credit < total {
+						continue
+					}
+					credit -= total
+					if !yield(Object{User: uint32(user), Class: Class(class), Index: index}) {
+						return
+					}
+				}
+			}
+		}
+	}, limit
+}

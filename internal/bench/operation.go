@@ -1,0 +1,108 @@
+package bench
+
+import (
+	"crypto/md5"
+	"math/rand/v2"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/bench/model"
+	"github.com/harbornote/shredstore/internal/bench/report"
+)
+
+const (
+	maxRangeBytes   = 64 << 10
+	listingPageSize = 1000
+)
+
+// operation is one request with the model state needed to check its answer.
+type operation struct {
+	report.Sample
+	deadline time.Time
+	// err is the reason for a miss.
+	err error
+
+	object model.Object
+	// hadReceipt is set if the user's receipt arrived before the request began.
+	hadReceipt bool
+
+	version      model.Version
+	expectedETag [2 * md5.Size]byte
+
+	snapshot       model.ReadSnapshot
+	offset, length int
+
+	// requiredIndexes must appear in a listing; nextIndex starts its next page.
+	requiredIndexes []uint32
+	nextIndex       uint32
+
+	// bucket is what a sign-up creates.
+	bucket string
+}
+
+func (r *run) beginOperation(op *operation, kind report.Kind, object model.Object) {
+	op.Kind, op.object, op.IsOverwrite = kind, object, false
+	op.hadReceipt = r.population.GetState(object.User) == model.ReceiptIssued
+}
+
+func (r *run) beginWrite(op *operation, user uint32, class model.Class, preferNew bool) {
+	kind := report.Write
+	if class == model.Photo {
+		kind = report.Photo
+	}
+	object, version := r.objects.BeginWrite(user, class, preferNew)
+	r.beginOperation(op, kind, object)
+	op.version, op.IsOverwrite = version, version > 1
+}
+
+func (r *run) beginRead(op *operation, object model.Object) {
+	r.beginOperation(op, report.Read, object)
+	r.objects.BeginRead(object, &op.snapshot)
+	op.offset, op.length = 0, r.values.GetSize(object)
+}
+
+// beginRangeRead selects a random range that is long enough to identify a version.
+func (r *run) beginRangeRead(op *operation, object model.Object) {
+	r.beginRead(op, object)
+	op.Kind = report.Range
+	if op.offset = rand.IntN(op.length - model.MinValueBytes + 1); op.offset < model.MinValueBytes {
+		op.offset = 0
+	}
+	op.length = model.MinValueBytes + rand.IntN(min(op.length-op.offset, maxRangeBytes)-model.MinValueBytes+1)
+}
+
+// beginListing lists one page of the user's objects of the class, from first.
+func (r *run) beginListing(op *operation, first model.Object) {
+	r.beginOperation(op, report.List, first)
+	op.requiredIndexes = r.objects.ListRequired(first, listingPageSize+1)
+}
+
+func beginSignup(op *operation, bucket string) {
+	op.Kind, op.bucket, op.hadReceipt = report.Signup, bucket, false
+}
+
+// primaryMix draws the writes, reads and ranges of one worker.
+type primaryMix struct {
+	run        *run
+	sampleRank func() int
+	// newObjectCredit offsets the first write to a user, which cannot be an
+	// overwrite, so that the total reaches Workload.OverwriteFraction.
+	newObjectCredit float64
+}
+
+func (m *primaryMix) beginOperation(op *operation) {
+	r := m.run
+	user := r.population.SampleUser(m.sampleRank)
+	if rand.Float64() >= r.config.ReadFraction {
+		m.newObjectCredit += 1 - r.config.OverwriteFraction
+		if r.beginWrite(op, user, model.Note, m.newObjectCredit >= 1); !op.IsOverwrite {
+			m.newObjectCredit--
+		}
+		return
+	}
+	object := model.Object{User: user, Index: rand.Uint32N(max(r.objects.CountObjects(user, model.Note), 1))}
+	if rand.Float64() < r.config.RangeFraction {
+		r.beginRangeRead(op, object)
+	} else {
+		r.beginRead(op, object)
+	}
+}

@@ -1,0 +1,107 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/harbornote/shredstore/internal/bench/model"
+	"github.com/harbornote/shredstore/internal/bench/report"
+)
+
+const monitorInterval = 100 * time.Millisecond
+
+type phaseConfig struct {
+	// rate is the total of all shards, or zero for a closed loop.
+	rate             float64
+	warmup, duration time.Duration
+	// abortFraction, unless zero, ends the phase once that fraction of all its
+	// requests has exceeded the latency limit.
+	abortFraction float64
+}
+
+// phase is a warm-up followed by a measurement at one rate.
+type phase struct {
+	phaseConfig
+	start, end      time.Time
+	shardRate       float64
+	sampleRank      func() int
+	recorder        *report.Recorder
+	connectionCount atomic.Int64
+
+	isAborted      bool
+	generatorCores float64
+}
+
+func (r *run) newPhase(config phaseConfig) *phase {
+	p := &phase{phaseConfig: config, shardRate: config.rate, sampleRank: func() int { return 0 }}
+	if r.config.Distribution != DistributionHot {
+		parameters := model.DistributionConfig{UserCount: r.config.UserCount, ShardIndex: r.config.ShardIndex, ShardCount: r.config.ShardCount}
+		if r.config.Distribution == DistributionZipf {
+			parameters.Exponent = zipfExponent
+		}
+		if r.config.MaxUserRate > 0 {
+			parameters.MaxShare = r.config.MaxUserRate / config.rate
+		}
+		distribution := model.NewDistribution(parameters)
+		p.sampleRank, p.shardRate = distribution.SampleRank, config.rate*distribution.Share
+	}
+	delay := config.warmup
+	if !r.config.StartAt.IsZero() {
+		if delay = time.Until(r.config.StartAt); delay < 0 {
+			r.recordError(fmt.Errorf("shard %d began %s after --start-at and skipped that load", r.config.ShardIndex, -delay.Round(time.Millisecond)))
+		}
+	}
+	p.start = time.Now().Add(delay)
+	p.end = p.start.Add(config.duration)
+	p.recorder = report.NewRecorder(p.start, config.duration, r.config.LatencyLimit, r.config.Timeout)
+	return p
+}
+
+// runPhase returns when every request has finished. Receipts may arrive later.
+func (r *run) runPhase(ctx context.Context, config phaseConfig) *phase {
+	p := r.newPhase(config)
+	r.config.ReportProgress("Waiting for the start time")
+	sleepUntil(ctx, p.start.Add(-config.warmup))
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	loadStart, cpuAtStart := time.Now(), getProcessCPUTime()
+	var workers sync.WaitGroup
+	for _, s := range r.buildStreams(p) {
+		workers.Go(func() { r.runWorker(ctx, p, s) })
+	}
+	workers.Go(func() { r.wave.requestErasures(ctx, p) })
+	if p.isAborted = r.monitorPhase(ctx, p); p.isAborted {
+		cancel()
+	}
+	p.generatorCores = float64(getProcessCPUTime()-cpuAtStart) / float64(time.Since(loadStart))
+	workers.Wait()
+	return p
+}
+
+// monitorPhase reports progress until the phase ends, or returns true to abort it.
+func (r *run) monitorPhase(ctx context.Context, p *phase) bool {
+	load := fmt.Sprintf("%.0f/s", p.rate)
+	if p.rate == 0 {
+		load = fmt.Sprintf("%d connections", r.config.Concurrency)
+	}
+	for time.Now().Before(p.end) && sleepUntil(ctx, time.Now().Add(min(monitorInterval, time.Until(p.end)))) {
+		exceededCount := p.recorder.CountExceeded()
+		if p.abortFraction > 0 && float64(exceededCount) > p.abortFraction*p.shardRate*p.duration.Seconds() {
+			return true
+		}
+		r.config.ReportProgress("Load of %s: second %.0f of %.0f, %d requests over the limit",
+			load, max(time.Since(p.start), 0).Seconds(), p.duration.Seconds(), exceededCount)
+	}
+	return false
+}
+
+func getProcessCPUTime() time.Duration {
+	var usage unix.Rusage
+	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // Cannot fail with these arguments.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}

@@ -1,0 +1,103 @@
+package bench
+
+import (
+	"cmp"
+	"math"
+	"runtime"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/harbornote/shredstore/internal/bench/httpconn"
+	"github.com/harbornote/shredstore/internal/bench/model"
+	"github.com/harbornote/shredstore/internal/bench/report"
+)
+
+const (
+	// An open loop gets enough connections to keep sending through a stall of
+	// stallAllowance, within these bounds.
+	stallAllowance         = 250 * time.Millisecond
+	minOpenLoopConnections = 256
+	maxOpenLoopConnections = 16384
+	maxBytesInFlight       = 1 << 30
+	reservedDescriptors    = 1024
+
+	// A worker is loaded to about half a core by this many 1 KiB requests per second.
+	ratePerWorker = 40_000
+	// A request of this size costs twice the CPU of an empty one.
+	bytesPerRequestCost            = 4 << 10
+	closedLoopConnectionsPerWorker = 32
+	closedLoopProcessorsPerWorker  = 4
+)
+
+// stream is the share of the load that one worker generates.
+type stream struct {
+	// kind labels the operations that are never begun.
+	kind report.Kind
+	// rate is zero in a closed loop, which keeps maxConnections busy.
+	rate                            float64
+	maxConnections, warmConnections int
+	beginOperation                  func(*operation)
+	newDriver                       func(*worker) (driver, error)
+}
+
+// getConnectionLimit returns how many connections RLIMIT_NOFILE leaves for the load.
+func getConnectionLimit() int {
+	var limit unix.Rlimit
+	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &limit); err != nil {
+		return minOpenLoopConnections
+	}
+	return max(int(min(limit.Cur, math.MaxInt32))-reservedDescriptors, minOpenLoopConnections)
+}
+
+func (r *run) buildStreams(p *phase) []stream {
+	sampleUser := func() uint32 { return r.population.SampleUser(p.sampleRank) }
+	streams := r.buildPrimaryStreams(p)
+	addStream := func(kind report.Kind, totalRate float64, bodyBytes int, beginOperation func(*operation)) {
+		if rate := totalRate / float64(r.config.ShardCount); rate > 0 {
+			streams = append(streams, stream{
+				kind: kind, rate: rate, maxConnections: computeMaxConnections(rate, bodyBytes),
+				beginOperation: beginOperation, newDriver: newGoroutineDriver,
+			})
+		}
+	}
+	addStream(report.Photo, r.config.PhotoRate, r.config.PhotoBytes, func(op *operation) { r.beginWrite(op, sampleUser(), model.Photo, true) })
+	addStream(report.List, r.config.ListRate, 1, func(op *operation) { r.beginListing(op, model.Object{User: sampleUser()}) })
+	addStream(report.Signup, r.config.SignupRate, 1, func(op *operation) { beginSignup(op, r.names.formatSignupID(r.signupCount.Add(1))) })
+	return streams
+}
+
+func computeMaxConnections(rate float64, bodyBytes int) int {
+	count := max(int(rate*stallAllowance.Seconds()), minOpenLoopConnections)
+	return min(count, maxOpenLoopConnections, maxBytesInFlight/bodyBytes, getConnectionLimit())
+}
+
+func (r *run) buildPrimaryStreams(p *phase) []stream {
+	config := &r.config
+	connectionCount := cmp.Or(config.Concurrency, config.MaxConnections, computeMaxConnections(p.shardRate, config.MaxBytes))
+	newDriver, costFactor := newGoroutineDriver, 1
+	if config.Store == nil && config.MaxBytes <= maxRangeBytes && !slices.ContainsFunc(r.endpoints, func(e httpconn.Endpoint) bool { return e.UsesTLS() }) {
+		newDriver, costFactor = newMultiplexerDriver, 1+(config.MinBytes+config.MaxBytes)/2/bytesPerRequestCost
+	}
+	workerCount := int(math.Ceil(p.shardRate * float64(costFactor) / ratePerWorker))
+	if config.Concurrency > 0 {
+		workerCount = min(config.Concurrency*costFactor/closedLoopConnectionsPerWorker, runtime.GOMAXPROCS(0)/closedLoopProcessorsPerWorker)
+	}
+	workerCount = max(min(workerCount, runtime.GOMAXPROCS(0), connectionCount), 1)
+
+	streams := make([]stream, workerCount)
+	for index := range streams {
+		mix := &primaryMix{run: r, sampleRank: p.sampleRank}
+		s := stream{
+			kind: report.Write, rate: p.shardRate / float64(workerCount), maxConnections: (connectionCount + index) / workerCount,
+			beginOperation: mix.beginOperation, newDriver: newDriver,
+		}
+		if config.ReadFraction == 1 {
+			s.kind = report.Read
+		}
+		s.warmConnections = min(int(s.rate*config.LatencyLimit.Seconds()), s.maxConnections)
+		streams[index] = s
+	}
+	return streams
+}

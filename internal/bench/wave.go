@@ -1,0 +1,165 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/bench/model"
+	"github.com/harbornote/shredstore/internal/bench/report"
+)
+
+const (
+	waveBatchInterval = 100 * time.Millisecond
+	// This fraction of erasures picks users in proportion to their traffic; the
+	// others pick uniformly.
+	activeErasureFraction = 0.05
+	// The pick by traffic skips this many top ranks. Otherwise they would always
+	// be under erasure, and much of the load would be cheap 410 responses.
+	protectedRankCount = 100
+	// The wave leaves this fraction of the users alive.
+	survivorFraction = 0.1
+)
+
+var errWaveExhausted = errors.New("the wave stopped early with 90% of the users erased; raise --users")
+
+// wave requests erasures during each phase and follows them to their receipts,
+// also after the phase has ended.
+type wave struct {
+	run *run
+	// receiptCtx outlives the phases.
+	receiptCtx     context.Context
+	cancelReceipts context.CancelFunc
+	batches        sync.WaitGroup
+	remainingCount int
+}
+
+func newWave(ctx context.Context, r *run) *wave {
+	w := &wave{run: r, remainingCount: int(float64(r.population.CountLiveUsers()) * (1 - survivorFraction))}
+	w.receiptCtx, w.cancelReceipts = context.WithCancel(ctx)
+	return w
+}
+
+// requestErasures starts batches at the configured rate until the phase ends.
+func (w *wave) requestErasures(ctx context.Context, p *phase) {
+	perBatch := w.run.config.ErasureRate / float64(w.run.config.ShardCount) * waveBatchInterval.Seconds()
+	credit := 0.0
+	for scheduled := time.Now(); perBatch > 0 && scheduled.Before(p.end) && sleepUntil(ctx, scheduled); scheduled = scheduled.Add(waveBatchInterval) {
+		var users []uint32
+		for credit += perBatch; credit >= 1 && w.remainingCount > 0; credit-- {
+			w.remainingCount--
+			if user, found := w.run.population.BeginErasure(w.pickActiveRank(p)); found {
+				users = append(users, user)
+			}
+		}
+		if len(users) > 0 {
+			w.batches.Go(func() { w.eraseBatch(p.recorder, scheduled, users) })
+		}
+		if credit >= 1 {
+			w.run.recordError(errWaveExhausted)
+			return
+		}
+	}
+}
+
+// pickActiveRank returns a rank drawn by traffic, or 0 for a uniform pick.
+func (w *wave) pickActiveRank(p *phase) int {
+	const maxAttempts = 8
+	if rand.Float64() >= activeErasureFraction {
+		return 0
+	}
+	for range maxAttempts {
+		if rank := p.sampleRank(); rank*w.run.config.ShardCount >= protectedRankCount {
+			return rank
+		}
+	}
+	return 0
+}
+
+func (w *wave) eraseBatch(recorder *report.Recorder, scheduled time.Time, users []uint32) {
+	r, ctx := w.run, w.receiptCtx
+	recordOutcome := func(kind report.Kind, err error) {
+		sample := report.Sample{Kind: kind, Scheduled: scheduled, Completed: time.Now()}
+		if err != nil {
+			sample.Outcome = report.Failed
+		}
+		for range users {
+			recorder.RecordSamples(sample)
+		}
+	}
+	userIDs := make([]string, len(users))
+	for index, user := range users {
+		userIDs[index] = r.names.formatUserID(user)
+	}
+	r.updateChecks(func(checks *report.Checks) { checks.ErasuresRequested += int64(len(users)) })
+	erasures, err := callUntilAnswered(w, func() ([]client.Erasure, error) { return r.cluster.RequestErasures(ctx, userIDs...) })
+	recordOutcome(report.Erasure, err)
+	var statuses []client.ErasureStatus
+	if err == nil {
+		statuses, err = callUntilAnswered(w, func() ([]client.ErasureStatus, error) {
+			return r.cluster.WaitForErasures(ctx, client.ReceiptsRequest{Users: userIDs})
+		})
+	}
+	if recordOutcome(report.Receipt, err); err != nil {
+		return
+	}
+	for _, user := range users {
+		r.population.EndErasure(user)
+	}
+	for index, user := range users {
+		w.checkErasure(user, erasures[index], statuses[index])
+	}
+}
+
+// callUntilAnswered repeats call through outages and server errors.
+func callUntilAnswered[Result any](w *wave, call func() (Result, error)) (Result, error) {
+	for {
+		result, err := call()
+		switch {
+		case err == nil || w.receiptCtx.Err() != nil:
+		case errors.Is(err, client.ErrNotFound):
+			w.run.recordWrongAnswer(fmt.Errorf("lost erasure request: %w", err))
+		case errors.Is(err, client.ErrDenied) || errors.Is(err, client.ErrQuota) || errors.Is(err, client.ErrInvalid):
+			w.run.abort(fmt.Errorf("erasure wave: %w", err))
+		default:
+			w.run.recordError(err)
+			sleepUntil(w.receiptCtx, time.Now().Add(retryInterval))
+			continue
+		}
+		return result, err
+	}
+}
+
+// checkErasure verifies the receipt, and that an object of the user is refused.
+func (w *wave) checkErasure(user uint32, erasure client.Erasure, status client.ErasureStatus) {
+	r := w.run
+	if !erasure.Existed {
+		r.recordWrongAnswer(fmt.Errorf("erasure of %s reports that the user never existed", erasure.User))
+	}
+	if err := r.config.VerifyReceipt(erasure.User, status.Receipt); err != nil {
+		r.recordWrongAnswer(fmt.Errorf("receipt of %s: %w", erasure.User, err))
+	} else {
+		r.updateChecks(func(checks *report.Checks) { checks.ReceiptsVerified++ })
+	}
+	if r.objects.CountObjects(user, model.Note) == 0 {
+		return
+	}
+	finished, err := r.executeTask(w.receiptCtx, func(op *operation) { r.beginRead(op, model.Object{User: user}) })
+	if err != nil {
+		r.recordUnanswered(fmt.Errorf("read after a receipt: %w", err))
+	} else if finished.Outcome == report.Erased {
+		r.updateChecks(func(checks *report.Checks) { checks.ReadsRefused++ })
+	}
+}
+
+// waitForReceipts ends the wave once all batches are checked, or after VerifyTimeout.
+func (w *wave) waitForReceipts() {
+	w.run.config.ReportProgress("Waiting for receipts")
+	defer w.cancelReceipts()
+	defer time.AfterFunc(w.run.config.VerifyTimeout, w.cancelReceipts).Stop()
+	w.batches.Wait()
+}

@@ -1,0 +1,152 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/harbornote/shredstore/internal/bench/report"
+)
+
+const (
+	maxStartsPerIteration = 128
+	maxPollWait           = 50 * time.Millisecond
+	sampleBatchSize       = 256
+	// A worker above minTickedRate wakes once per tick instead of once per event.
+	// That saves CPU and adds up to two ticks to the measured latency.
+	minTickedRate = 5000
+	tickInterval  = 250 * time.Microsecond
+	// One operation in warmConnectionStride opens a spare connection, so that a
+	// later latency spike does not cause a burst of TCP handshakes.
+	warmConnectionStride = 12
+)
+
+var errNotSent = errors.New("requests timed out before a connection became free")
+
+// worker schedules the operations of one stream on its own connections.
+type worker struct {
+	run    *run
+	phase  *phase
+	stream stream
+	driver driver
+
+	connections []connection
+	// Connections below usedCount have carried an operation; idleIndexes is the
+	// stack of those that carry none now.
+	usedCount   int
+	idleIndexes []int
+
+	nextScheduled time.Time
+	startCount    int
+	samples       []report.Sample
+	lastFlush     time.Time
+}
+
+// runWorker returns when the phase is over and no operation is in progress.
+func (r *run) runWorker(ctx context.Context, p *phase, s stream) {
+	w := &worker{run: r, phase: p, stream: s, connections: make([]connection, s.maxConnections), nextScheduled: time.Now()}
+	var err error
+	if w.driver, err = s.newDriver(w); err != nil {
+		r.abort(err)
+		return
+	}
+	defer w.driver.closeConnections()
+	defer w.flushSamples()
+	w.advanceSchedule()
+	for {
+		iterationStart := time.Now()
+		isScheduling := ctx.Err() == nil && w.nextScheduled.Before(p.end)
+		if isScheduling {
+			w.startDueOperations(iterationStart)
+		} else if len(w.idleIndexes) == w.usedCount {
+			return
+		}
+		w.waitForWork(iterationStart, isScheduling)
+		if len(w.samples) >= sampleBatchSize || iterationStart.Sub(w.lastFlush) >= maxPollWait {
+			w.flushSamples()
+		}
+	}
+}
+
+// advanceSchedule draws the next Poisson arrival. A closed loop is always due.
+func (w *worker) advanceSchedule() {
+	if w.stream.rate > 0 {
+		w.nextScheduled = w.nextScheduled.Add(time.Duration(rand.ExpFloat64() / w.stream.rate * float64(time.Second)))
+	}
+}
+
+func (w *worker) hasFreeConnection() bool {
+	return len(w.idleIndexes) > 0 || w.usedCount < len(w.connections)
+}
+
+func (w *worker) startDueOperations(now time.Time) {
+	if w.stream.rate == 0 {
+		w.nextScheduled = now
+	}
+	w.dropExpiredOperations(now)
+	for range maxStartsPerIteration {
+		if w.nextScheduled.After(now) || !w.nextScheduled.Before(w.phase.end) || !w.hasFreeConnection() {
+			return
+		}
+		index := w.acquireConnection()
+		op := &w.connections[index].op
+		op.Scheduled, op.deadline = w.nextScheduled, now.Add(w.run.config.Timeout)
+		w.stream.beginOperation(op)
+		w.driver.startOperation(index)
+		w.advanceSchedule()
+	}
+}
+
+// dropExpiredOperations counts the backlog older than the timeout as failed.
+func (w *worker) dropExpiredOperations(now time.Time) {
+	sampleCount := len(w.samples)
+	for now.Sub(w.nextScheduled) > w.run.config.Timeout && w.nextScheduled.Before(w.phase.end) {
+		w.samples = append(w.samples, report.Sample{Kind: w.stream.kind, Outcome: report.Failed, Scheduled: w.nextScheduled, Completed: now})
+		w.advanceSchedule()
+	}
+	if len(w.samples) > sampleCount {
+		w.run.recordError(errNotSent)
+	}
+}
+
+func (w *worker) acquireConnection() int {
+	w.startCount++
+	needsSpare := w.usedCount < w.stream.warmConnections && w.startCount%warmConnectionStride == 0
+	if last := len(w.idleIndexes) - 1; last >= 0 && !needsSpare {
+		index := w.idleIndexes[last]
+		w.idleIndexes = w.idleIndexes[:last]
+		return index
+	}
+	w.connections[w.usedCount].endpointNumber = w.run.config.ShardIndex + int(w.phase.connectionCount.Add(1))
+	w.usedCount++
+	return w.usedCount - 1
+}
+
+func (w *worker) releaseConnection(index int) {
+	op := &w.connections[index].op
+	op.deadline = time.Time{}
+	w.samples = append(w.samples, op.Sample)
+	w.idleIndexes = append(w.idleIndexes, index)
+}
+
+func (w *worker) waitForWork(iterationStart time.Time, isScheduling bool) {
+	wait := maxPollWait
+	if isScheduling && w.hasFreeConnection() {
+		wait = min(time.Until(w.nextScheduled), wait)
+		if w.stream.rate >= minTickedRate && w.nextScheduled.After(iterationStart) {
+			// time.Sleep would round up to the poller's resolution of 1 ms.
+			remainder := unix.NsecToTimespec(int64(max(tickInterval-time.Since(iterationStart), 0)))
+			_ = unix.Nanosleep(&remainder, nil) // A signal only shortens the tick.
+			wait = 0
+		}
+	}
+	w.driver.pollCompletions(wait)
+}
+
+func (w *worker) flushSamples() {
+	w.phase.recorder.RecordSamples(w.samples...)
+	w.samples, w.lastFlush = w.samples[:0], time.Now()
+}

@@ -1,0 +1,147 @@
+package cli
+
+import (
+	"fmt"
+	"math"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/harbornote/shredstore/internal/bench"
+)
+
+func init() { registerCommand(newBenchCommand) }
+
+type benchOptions struct {
+	config                 bench.Config
+	size, photoSize, shard string
+	trustPath              string
+	output                 benchOutputFlags
+}
+
+func newBenchCommand() *cobra.Command {
+	options := benchOptions{config: bench.NewStandardConfig()}
+	command := &cobra.Command{
+		Use:   "bench",
+		Short: "Generate load and check every answer",
+		Long: `Create users, write to them during an erasure wave, check every answer and verify
+every receipt. Only users that bench created are erased.
+
+Without --rate or --concurrency, search for the highest rate whose p99 latency
+stays within --latency-limit for the whole --duration. The exit status is 1 if a
+check fails; a missed latency limit is only reported.`,
+		Example: `  shredstore bench
+  shredstore bench --rate 20000 --duration 10s --read-fraction 0.5 --size 100..64KiB
+  SHREDSTORE_ENDPOINTS=http://127.0.0.1:9100 shredstore bench --bucket bench --concurrency 64`,
+		Args: cobra.NoArgs,
+		RunE: options.runBench,
+	}
+	command.Flags().SortFlags = false
+	options.registerLoadFlags(command.Flags())
+	options.registerWorkloadFlags(command.Flags())
+	options.registerRunFlags(command.Flags())
+	options.output.register(command)
+	command.AddCommand(newBenchMergeCommand())
+	return command
+}
+
+func (o *benchOptions) registerLoadFlags(flags *pflag.FlagSet) {
+	c := &o.config
+	flags.Float64Var(&c.Rate, "rate", 0, "open loop: writes and reads per second, over all shards")
+	flags.IntVar(&c.Concurrency, "concurrency", 0, "closed loop: requests in flight from this process")
+	flags.DurationVar(&c.Duration, "duration", c.Duration, "length of the measurement")
+	flags.DurationVar(&c.Warmup, "warmup", c.Warmup, "load before the measurement")
+	flags.DurationVar(&c.LatencyLimit, "latency-limit", c.LatencyLimit, "limit of the 99th percentile")
+	flags.DurationVar(&c.Timeout, "timeout", c.Timeout, "timeout of one request")
+	flags.Float64Var(&c.SearchStartRate, "search-from", c.SearchStartRate, "first rate of the search")
+	flags.DurationVar(&c.TrialDuration, "trial-duration", c.TrialDuration, "length of each trial of the search")
+	flags.IntVar(&c.MaxConnections, "connections", 0, "connection limit of an open loop (default: rate/4, from 256 to 16384)")
+}
+
+func (o *benchOptions) registerWorkloadFlags(flags *pflag.FlagSet) {
+	w := &o.config.Workload
+	flags.IntVar(&w.UserCount, "users", w.UserCount, "number of users, over all shards")
+	flags.StringVar(&w.Distribution, "distribution", w.Distribution, "zipf (exponent 0.99), uniform, or hot (one user)")
+	flags.Float64Var(&w.MaxUserRate, "max-user-rate", 0, "cap on one user's mean requests per second")
+	flags.StringVar(&o.size, "size", "1KiB", "object `SIZE`, or a log-uniform range MIN..MAX")
+	flags.Float64Var(&w.OverwriteFraction, "overwrite-fraction", w.OverwriteFraction, "fraction of writes that replace an object")
+	flags.Float64Var(&w.ReadFraction, "read-fraction", 0, "fraction of requests that are reads")
+	flags.Float64Var(&w.RangeFraction, "range-fraction", 0, "fraction of reads that ask for a byte range")
+	flags.IntVar(&w.PreloadCount, "preload", 0, "objects to write for each user first (at least 1 with reads)")
+	flags.Float64Var(&w.ErasureRate, "erasure-rate", w.ErasureRate, "erasures per second")
+	flags.Float64Var(&w.PhotoRate, "photo-rate", 0, "additional photo uploads per second")
+	flags.StringVar(&o.photoSize, "photo-size", "2MiB", "`SIZE` of a photo")
+	flags.Float64Var(&w.SignupRate, "signup-rate", 0, "additional CreateBucket requests per second")
+	flags.Float64Var(&w.ListRate, "list-rate", 0, "additional listings of one page per second")
+}
+
+func (o *benchOptions) registerRunFlags(flags *pflag.FlagSet) {
+	c := &o.config
+	flags.StringVar(&c.Bucket, "bucket", "", "target another S3 server: keep all users in bucket `NAME`, without erasures")
+	flags.StringVar(&o.trustPath, "trust", os.Getenv("SHREDSTORE_TRUST"), "trust `FILE` for receipts, if not $SHREDSTORE_TRUST")
+	flags.IntVar(&c.ReadBackLimit, "read-back", c.ReadBackLimit, "objects to read back after the load, at most")
+	flags.BoolVar(&c.FullListing, "full-listing", false, "time a full listing of the most popular user after the load")
+	flags.DurationVar(&c.VerifyTimeout, "verify-timeout", c.VerifyTimeout, "timeout for the last receipts and for each read-back")
+	flags.StringVar(&c.UserPrefix, "user-prefix", "", "reuse, and erase, the users `PREFIX`-0, PREFIX-1, ...; it must start with \"bench\"")
+	flags.BoolVar(&c.SetupOnly, "setup-only", false, "stop after user creation and preload")
+	flags.StringVar(&o.shard, "shard", "0/1", "generate share `I/N` of the users and rates, I from 0")
+	flags.TimeVar(&c.StartAt, "start-at", time.Time{}, []string{time.RFC3339}, "RFC 3339 `TIME` at which the measurement begins")
+}
+
+func (o *benchOptions) runBench(command *cobra.Command, _ []string) error {
+	if o.config.Bucket != "" && !command.Flags().Changed("erasure-rate") {
+		o.config.ErasureRate = 0
+	}
+	err := o.completeConfig()
+	if err != nil {
+		return newUsageError("%w", err)
+	}
+	if o.config.Client, err = loadClientConfig(); err != nil {
+		return err
+	}
+	if o.config.ErasureRate > 0 && !o.config.SetupOnly {
+		if o.trustPath == "" {
+			return newUsageError("verifying receipts needs --trust or SHREDSTORE_TRUST")
+		}
+		if o.config.VerifyReceipt, err = bench.NewReceiptCheck(o.trustPath); err != nil {
+			return err
+		}
+	}
+	progress := newProgressLine(command)
+	o.config.ReportProgress = progress.update
+	result, err := bench.Run(command.Context(), o.config)
+	progress.clear()
+	if err != nil {
+		return err
+	}
+	return o.output.printReport(command, result)
+}
+
+// completeConfig parses the textual flags into o.config and validates it.
+func (o *benchOptions) completeConfig() error {
+	c := &o.config
+	minSize, maxSize, isRange := strings.Cut(o.size, "..")
+	if !isRange {
+		maxSize = minSize
+	}
+	for destination, text := range map[*int]string{&c.MinBytes: minSize, &c.MaxBytes: maxSize, &c.PhotoBytes: o.photoSize} {
+		byteCount, err := humanize.ParseBytes(text)
+		if err != nil {
+			return fmt.Errorf("size %q is not a number with an optional unit, such as 100 or 64KiB", text)
+		}
+		*destination = int(min(byteCount, math.MaxInt32))
+	}
+	indexText, countText, _ := strings.Cut(o.shard, "/")
+	var indexErr, countErr error
+	c.ShardIndex, indexErr = strconv.Atoi(indexText)
+	c.ShardCount, countErr = strconv.Atoi(countText)
+	if indexErr != nil || countErr != nil {
+		return fmt.Errorf("--shard %q does not have the form I/N", o.shard)
+	}
+	return c.Validate()
+}
