@@ -1,6 +1,7 @@
 package pki
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"crypto/tls"
 	"crypto/x509"
@@ -76,7 +77,8 @@ func (c *Credentials) NewServerConfig() *tls.Config {
 	}
 }
 
-// NewClientConfig returns a TLS configuration that accepts only expected.
+// NewClientConfig returns a TLS configuration that accepts only expected. A
+// zero ID stands for any node of the role.
 func (c *Credentials) NewClientConfig(expected Identity) *tls.Config {
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13,
@@ -87,7 +89,7 @@ func (c *Credentials) NewClientConfig(expected Identity) *tls.Config {
 		},
 		VerifyConnection: func(state tls.ConnectionState) error {
 			actual, err := IdentifyPeer(state)
-			if err == nil && actual != expected {
+			if err == nil && actual != (Identity{ID: cmp.Or(expected.ID, actual.ID), Role: expected.Role}) {
 				err = fmt.Errorf("peer is %s node %s, expected %s node %s",
 					actual.Role, actual.ID, expected.Role, expected.ID)
 			}

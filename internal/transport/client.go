@@ -2,7 +2,6 @@ package transport
 
 import (
 	"context"
-	"crypto/tls"
 	"fmt"
 	"math"
 	"sync"
@@ -61,24 +60,14 @@ func (c *clientConnection) run() {
 	var goroutines sync.WaitGroup
 	defer goroutines.Wait()
 	goroutines.Go(func() { c.fail(c.monitor.run()) })
-	socket, err := c.dial()
+	socket, roundTripTime, err := dialPeer(c.ctx, c.config, c.peer, &c.monitor.readCount)
 	if err != nil {
 		c.fail(err)
 		return
 	}
+	c.monitor.roundTripNanos.Store(int64(roundTripTime))
 	goroutines.Go(func() { c.fail(c.queue.drain(c.ctx, socket)) })
 	c.fail(readFrames(socket, MaxPayloadBytes, c.handleFrame))
-}
-
-func (c *clientConnection) dial() (*secureSocket, error) {
-	start := time.Now()
-	raw, err := c.config.Dial(c.ctx, c.peer)
-	if err != nil {
-		return nil, err
-	}
-	c.monitor.roundTripNanos.Store(int64(time.Since(start)))
-	config := c.config.Credentials.NewClientConfig(Peer{ID: c.peer.ID, Role: c.peer.Role})
-	return performHandshake(c.ctx, raw, tls.Client, config, &c.monitor.readCount)
 }
 
 func (c *clientConnection) handleFrame(header frameHeader, payload []byte) error {

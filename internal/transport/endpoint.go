@@ -15,6 +15,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/pki"
@@ -68,6 +69,7 @@ type Endpoint struct {
 
 	handlers sync.Map // wire.Method to handler
 	peers    sync.Map // wire.NodeID to *peerLanes
+	seeds    sync.Map // wire.NodeID to the address passed to AddSeed
 
 	mu       sync.Mutex // guards denied and sessions, and orders goroutine starts before Close
 	denied   map[wire.NodeID]bool
@@ -129,6 +131,27 @@ func (e *Endpoint) SetPeer(info PeerInfo) {
 	}
 }
 
+// AddSeed is SetPeer for an address that the operator gave. The address stays
+// the fallback for when a later one, which may come from old state, fails.
+func (e *Endpoint) AddSeed(info PeerInfo) {
+	e.seeds.Store(info.ID, info.Address)
+	e.SetPeer(info)
+}
+
+// Identify returns which node of role listens at address.
+func (e *Endpoint) Identify(ctx context.Context, role wire.Role, address string) (PeerInfo, error) {
+	ctx, closeSocket := context.WithCancel(ctx)
+	defer closeSocket()
+	info := PeerInfo{Role: role, Address: address}
+	socket, _, err := dialPeer(ctx, &e.config, info, new(atomic.Uint64))
+	if err != nil {
+		return PeerInfo{}, err
+	}
+	identity, err := pki.IdentifyPeer(socket.ConnectionState())
+	info.ID = identity.ID
+	return info, err
+}
+
 // DenyPeer removes a node from the directory, ends its connections and refuses
 // it from now on.
 func (e *Endpoint) DenyPeer(id wire.NodeID) {
@@ -143,6 +166,16 @@ func (e *Endpoint) DenyPeer(id wire.NodeID) {
 	e.mu.Unlock()
 	if previous != nil {
 		previous.(*peerLanes).close()
+	}
+}
+
+// Reconnect ends the connections that this node dialed, so that later calls
+// present its current certificate.
+func (e *Endpoint) Reconnect() {
+	for id, value := range e.peers.Range {
+		previous := value.(*peerLanes)
+		e.peers.CompareAndSwap(id, previous, &peerLanes{endpoint: e, info: previous.info})
+		previous.close()
 	}
 }
 

@@ -39,7 +39,11 @@ func (p *peerLanes) getConnection(lane Lane) (*clientConnection, error) {
 	if current := p.lanes[lane].Load(); current != previous {
 		return current, nil
 	}
-	connection := newClientConnection(p.endpoint, p.info)
+	info := p.info
+	if seed, exists := p.endpoint.seeds.Load(info.ID); exists && previous != nil && previous.peer == info {
+		info.Address = seed.(string)
+	}
+	connection := newClientConnection(p.endpoint, info)
 	if !p.endpoint.startGoroutine(connection.run) {
 		return nil, errConnectionClosed
 	}

@@ -101,6 +101,36 @@ type secureSocket struct {
 	buffered *bufferedConn
 }
 
+// dialPeer returns a socket that lasts until ctx ends.
+func dialPeer(ctx context.Context, config *Config, peer PeerInfo, readCount *atomic.Uint64,
+) (socket *secureSocket, roundTripTime time.Duration, err error) {
+	raw, err := config.Dial(ctx, peer)
+	if err != nil {
+		return nil, 0, err
+	}
+	roundTripTime = getRoundTripTime(raw)
+	tlsConfig := config.Credentials.NewClientConfig(Peer{ID: peer.ID, Role: peer.Role})
+	socket, err = performHandshake(ctx, raw, tls.Client, tlsConfig, readCount)
+	return socket, roundTripTime, err
+}
+
+// getRoundTripTime returns the kernel's estimate, which unlike the duration of
+// a dial excludes scheduling delays, or zero if there is none.
+func getRoundTripTime(connection net.Conn) (roundTripTime time.Duration) {
+	tcp, isTCP := connection.(*net.TCPConn)
+	if !isTCP {
+		return 0
+	}
+	if raw, err := tcp.SyscallConn(); err == nil {
+		_ = raw.Control(func(descriptor uintptr) {
+			if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+				roundTripTime = time.Duration(info.Rtt) * time.Microsecond
+			}
+		})
+	}
+	return roundTripTime
+}
+
 // performHandshake secures raw with tls.Client or tls.Server. raw is closed
 // when ctx ends, and each read from it increments readCount.
 func performHandshake(ctx context.Context, raw net.Conn, newConn func(net.Conn, *tls.Config) *tls.Conn,

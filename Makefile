@@ -1,0 +1,34 @@
+VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo development)
+TOOLS_DIRECTORY ?= $(or $(XDG_CACHE_HOME),$(HOME)/.cache)/shredstore/tools
+ARCHIVE = shredstore-$(VERSION)-linux-$(shell go env GOARCH)
+
+# runtime/secret erases the key copies that the standard library makes.
+export GOEXPERIMENT = runtimesecret
+export CGO_ENABLED = 0
+
+.PHONY: build demo test lint release
+
+build:
+	go build -trimpath -o bin/shredstore \
+		-ldflags '-X github.com/harbornote/shredstore/internal/cli.version=$(VERSION)' ./cmd/shredstore
+
+demo: build
+	scripts/demo.sh bin/shredstore
+
+test:
+	scripts/install-test-tools.sh '$(TOOLS_DIRECTORY)'
+	PATH='$(TOOLS_DIRECTORY)/bin':"$$PATH" scripts/test.sh
+
+lint:
+	go build ./...
+	go vet ./...
+	go -C tools build -o ../bin/golangci-lint github.com/golangci/golangci-lint/v2/cmd/golangci-lint
+	bin/golangci-lint run ./...
+	scripts/install-test-tools.sh '$(TOOLS_DIRECTORY)'
+	'$(TOOLS_DIRECTORY)/bin/shellcheck' .ci/run $$(find . -name '*.sh')
+
+release: build
+	mkdir -p dist
+	tar -czf dist/$(ARCHIVE).tar.gz --transform 's,^,$(ARCHIVE)/,' \
+		bin/shredstore README.md CHANGELOG.md docs deploy scripts/demo.sh
+	cd dist && sha256sum $(ARCHIVE).tar.gz > $(ARCHIVE).tar.gz.sha256

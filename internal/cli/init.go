@@ -1,0 +1,104 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/harbornote/shredstore/internal/node"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+const noBackupRepository = "none"
+
+func init() { registerCommand(newInitCommand) }
+
+type initOptions struct {
+	directory string
+	keyNodes  []string
+	settings  wire.ClusterSettings
+}
+
+func newInitCommand() *cobra.Command {
+	var options initOptions
+	command := &cobra.Command{
+		Use:   "init --dir DIR --key-nodes NODE,... --backup-repository LOCATION",
+		Short: "Create a cluster's join tokens and first access key",
+		Long: `Create the trust material of a new cluster in DIR: one join token for each role,
+and admin.env with the first access key. Then run 'shredstore serve' on each host.`,
+		Example: `  shredstore init --dir ./secrets --storage-nodes 6 --backup-repository /mnt/backups \
+    --key-nodes key-1=a.example:7000,key-2=b.example:7000,key-3=c.example:7000`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return options.run(command) },
+	}
+	flags, settings := command.Flags(), &options.settings
+	flags.StringVar(&options.directory, "dir", "", "new or empty directory for the tokens")
+	flags.StringSliceVar(&options.keyNodes, "key-nodes", nil, "the key nodes, five in production, each as [NAME=]HOST:PORT")
+	flags.IntVar(&settings.InitialStorageNodes, "storage-nodes", 3, "number of storage nodes to wait for before placing partitions")
+	flags.IntVar(&settings.PartitionCount, "partitions", 0, "number of partitions, which is permanent (default 16 for every 3 storage nodes)")
+	flags.StringVar(&settings.Region, "region", node.DefaultRegion, "region name that gateways report")
+	flags.StringVar(&settings.BackupRepository, "backup-repository", "",
+		"for backups and the key archive: a directory that all nodes share, s3://BUCKET/PREFIX?endpoint=URL, or none")
+	flags.BoolVar(&settings.Versioning, "versioning", false, "start every bucket with versioning enabled")
+	flags.IntVar(&settings.NoncurrentVersionDays, "noncurrent-version-days", 0, "expire noncurrent versions after this many days (default: keep)")
+	return command
+}
+
+func (o *initOptions) run(command *cobra.Command) error {
+	settings, err := o.completeSettings()
+	if err != nil {
+		return err
+	}
+	if entries, _ := os.ReadDir(o.directory); len(entries) > 0 { // a write reports any other problem
+		return fmt.Errorf("directory %s is not empty; init never overwrites a cluster's tokens", o.directory)
+	}
+	accessKey := wire.GenerateAccessKey(wire.PermissionAdmin | wire.PermissionAudit)
+	accessKey.Description = "init"
+	tokens, err := node.CreateCluster(settings, accessKey)
+	if err != nil {
+		return classifyInvalidAsUsage(err)
+	}
+	if err := tokens.WriteFiles(o.directory); err != nil {
+		return err
+	}
+	environment := fmt.Sprintf("export AWS_ACCESS_KEY_ID=%s\nexport AWS_SECRET_ACCESS_KEY=%s\nexport AWS_REGION=%s\n",
+		accessKey.ID, accessKey.Secret, settings.Region)
+	if err := node.WritePrivateFile(filepath.Join(o.directory, "admin.env"), []byte(environment)); err != nil {
+		return err
+	}
+	fmt.Fprintf(command.OutOrStdout(), `Created cluster %s in %s. Keep these files secret:
+  key.token      for key nodes only; it holds the certificate authority
+  storage.token  for storage nodes
+  gateway.token  for gateways
+  admin.env      an access key with the admin and audit permissions
+Next, run 'shredstore serve' on each host, and save 'shredstore receipt trust'.
+`, tokens[wire.RoleKey].Settings.ClusterID, o.directory)
+	return nil
+}
+
+func (o *initOptions) completeSettings() (wire.ClusterSettings, error) {
+	settings := o.settings
+	switch repository := settings.BackupRepository; {
+	case o.directory == "" || len(o.keyNodes) == 0:
+		return settings, newUsageError("--dir and --key-nodes are required")
+	case repository == "":
+		return settings, newUsageError("--backup-repository is required; %q runs without backups", noBackupRepository)
+	case repository == noBackupRepository:
+		settings.BackupRepository = ""
+	case !filepath.IsAbs(repository) && !strings.HasPrefix(repository, "s3://"):
+		return settings, newUsageError("--backup-repository %q is neither an absolute path nor an s3:// URL", repository)
+	}
+	settings.PartitionCount = cmp.Or(settings.PartitionCount, node.GetDefaultPartitionCount(settings.InitialStorageNodes))
+	for _, keyNode := range o.keyNodes {
+		name, address, hasName := strings.Cut(strings.TrimSpace(keyNode), "=")
+		if !hasName {
+			address = name
+		}
+		settings.KeyNodes = append(settings.KeyNodes, wire.NamedAddress{Name: name, Address: address})
+	}
+	return settings, nil
+}

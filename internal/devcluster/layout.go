@@ -1,0 +1,241 @@
+// Package devcluster lays out and supervises a cluster whose nodes are
+// processes on one machine.
+package devcluster
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/harbornote/shredstore/internal/node"
+	"github.com/harbornote/shredstore/internal/seal"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+// Addresses are the host:port pairs of one node.
+type Addresses struct {
+	// Listen accepts other nodes, which dial Advertise if it is set.
+	Listen, Advertise string
+	Metrics           string
+	// S3 is used by gateways only.
+	S3 string
+}
+
+// Options describe a local cluster. A zero count means the count of the
+// existing cluster in Directory, or else the default.
+type Options struct {
+	Directory string
+	// SealDirectory defaults to a subdirectory of the user's state directory.
+	SealDirectory string
+	// BackupRepository defaults to a subdirectory of Directory.
+	BackupRepository string
+	// Executable is the path of the shredstore binary.
+	Executable string
+
+	KeyNodeCount, StorageNodeCount, GatewayCount, PartitionCount int
+	// HTTPS makes gateways serve TLS with a self-signed certificate.
+	HTTPS bool
+	// GetAddresses assigns the addresses of the node of role with a zero-based index.
+	GetAddresses func(layout *Layout, role wire.Role, index int) Addresses
+	// ExtraArguments are appended to the command of each node of a role.
+	ExtraArguments map[wire.Role][]string
+}
+
+// Default node counts.
+const (
+	DefaultKeyNodeCount     = 5
+	DefaultStorageNodeCount = 3
+	DefaultGatewayCount     = 2
+
+	zoneCount = 3
+)
+
+// NodeSpec is one node's entry in cluster.json.
+type NodeSpec struct {
+	Name          string   `json:"name"`
+	Role          string   `json:"role"`
+	PID           int      `json:"pid"`
+	DataDirectory string   `json:"data_dir"`
+	SealDirectory string   `json:"seal_dir"`
+	Command       []string `json:"command"`
+	LogFile       string   `json:"log_file"`
+	MetricsURL    string   `json:"metrics_url"`
+	S3URL         string   `json:"s3_url,omitempty"`
+}
+
+// Layout is a cluster directory that is ready for its nodes to start. Its
+// Options have every default filled in.
+type Layout struct {
+	Options
+	AccessKey wire.AccessKey
+}
+
+// Prepare creates the cluster in options.Directory, or resumes the one there.
+func Prepare(options Options) (*Layout, error) {
+	layout := &Layout{Options: options}
+	var err error
+	if layout.Directory, err = filepath.Abs(options.Directory); err != nil {
+		return nil, err
+	}
+	layout.BackupRepository = cmp.Or(options.BackupRepository, filepath.Join(layout.Directory, "backups"))
+	tokens, err := layout.loadTokens()
+	if err != nil {
+		return nil, err
+	}
+	layout.AccessKey = tokens[wire.RoleKey].InitialAccessKey
+	if err := layout.resolveSealDirectory(tokens[wire.RoleKey].Settings.ClusterID); err != nil {
+		return nil, err
+	}
+	if err := tokens.WriteFiles(layout.getTokenDirectory()); err != nil {
+		return nil, err
+	}
+	if layout.HTTPS {
+		return layout, layout.writeGatewayCertificate()
+	}
+	return layout, nil
+}
+
+// loadTokens fills in the counts and returns tokens that carry the current
+// addresses and paths, which change when the directory is moved.
+func (l *Layout) loadTokens() (node.Tokens, error) {
+	keyToken, err := node.ReadTokenFile(node.GetTokenPath(l.getTokenDirectory(), wire.RoleKey))
+	isNew := errors.Is(err, fs.ErrNotExist)
+	if err != nil && !isNew {
+		return nil, err
+	}
+	existing := keyToken.Settings
+	l.KeyNodeCount = cmp.Or(l.KeyNodeCount, len(existing.KeyNodes), DefaultKeyNodeCount)
+	l.StorageNodeCount = cmp.Or(l.StorageNodeCount, existing.InitialStorageNodes, DefaultStorageNodeCount)
+	l.PartitionCount = cmp.Or(l.PartitionCount, existing.PartitionCount, node.GetDefaultPartitionCount(l.StorageNodeCount))
+	if l.GatewayCount = cmp.Or(l.GatewayCount, DefaultGatewayCount); l.GatewayCount < 0 {
+		return nil, fmt.Errorf("gateway count %d is negative: %w", l.GatewayCount, wire.ErrInvalid)
+	}
+	settings := wire.ClusterSettings{
+		ClusterID: existing.ClusterID, Region: node.DefaultRegion, PartitionCount: l.PartitionCount,
+		InitialStorageNodes: l.StorageNodeCount, BackupRepository: l.BackupRepository,
+	}
+	for index := range l.KeyNodeCount {
+		addresses := l.GetAddresses(l, wire.RoleKey, index)
+		settings.KeyNodes = append(settings.KeyNodes, wire.NamedAddress{
+			Name: formatNodeName(wire.RoleKey, index), Address: cmp.Or(addresses.Advertise, addresses.Listen),
+		})
+	}
+	if isNew {
+		accessKey := wire.GenerateAccessKey(wire.AllPermissions)
+		accessKey.DailyErasureQuota, accessKey.Description = 0, "dev"
+		return node.CreateCluster(settings, accessKey)
+	}
+	if l.KeyNodeCount != len(existing.KeyNodes) || l.StorageNodeCount != existing.InitialStorageNodes ||
+		l.PartitionCount != existing.PartitionCount {
+		return nil, fmt.Errorf("the cluster in %s has %d key nodes, %d storage nodes and %d partitions, which cannot change: %w",
+			l.Directory, len(existing.KeyNodes), existing.InitialStorageNodes, existing.PartitionCount, wire.ErrInvalid)
+	}
+	keyToken.Settings = settings
+	return node.DeriveTokens(keyToken)
+}
+
+// resolveSealDirectory records the seal directory, so that a later start finds
+// it without being told.
+func (l *Layout) resolveSealDirectory(clusterID wire.ClusterID) error {
+	recordPath := filepath.Join(l.Directory, "seal-dir")
+	recorded, err := os.ReadFile(recordPath)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if l.SealDirectory = cmp.Or(l.SealDirectory, string(recorded)); l.SealDirectory == "" {
+		stateDirectory := os.Getenv("XDG_STATE_HOME")
+		if stateDirectory == "" {
+			home, err := os.UserHomeDir()
+			if err != nil {
+				return fmt.Errorf("choose a seal directory: %w", err)
+			}
+			stateDirectory = filepath.Join(home, ".local", "state")
+		}
+		l.SealDirectory = filepath.Join(stateDirectory, "shredstore", "seal", clusterID.String())
+	}
+	if l.SealDirectory, err = filepath.Abs(l.SealDirectory); err != nil {
+		return err
+	}
+	if err := seal.CheckDirectory(l.SealDirectory, l.Directory, l.BackupRepository); err != nil {
+		return err
+	}
+	if len(recorded) > 0 {
+		return nil
+	}
+	return node.WritePrivateFile(recordPath, []byte(l.SealDirectory))
+}
+
+func (l *Layout) getTokenDirectory() string { return filepath.Join(l.Directory, "tokens") }
+
+// TrustFile returns the path of the file that verifies the cluster's receipts.
+func (l *Layout) TrustFile() string { return filepath.Join(l.Directory, "trust.json") }
+
+func formatNodeName(role wire.Role, index int) string { return fmt.Sprintf("%s-%d", role, index+1) }
+
+// ListNodes returns the key nodes, storage nodes and gateways, in that order.
+func (l *Layout) ListNodes() []NodeSpec {
+	var nodes []NodeSpec
+	appendNodes := func(role wire.Role, count int) {
+		for index := range count {
+			nodes = append(nodes, l.DescribeNode(role, index))
+		}
+	}
+	appendNodes(wire.RoleKey, l.KeyNodeCount)
+	appendNodes(wire.RoleStorage, l.StorageNodeCount)
+	appendNodes(wire.RoleGateway, l.GatewayCount)
+	return nodes
+}
+
+// DescribeNode returns the node of role with a zero-based index. An index past
+// the role's count describes a node that can join later.
+func (l *Layout) DescribeNode(role wire.Role, index int) NodeSpec {
+	name, addresses := formatNodeName(role, index), l.GetAddresses(l, role, index)
+	spec := NodeSpec{
+		Name: name, Role: role.String(), MetricsURL: "http://" + addresses.Metrics,
+		DataDirectory: filepath.Join(l.Directory, name), LogFile: filepath.Join(l.Directory, "logs", name+".log"),
+	}
+	spec.Command = []string{
+		l.Executable, "serve", "--role", spec.Role, "--name", name, "--zone", fmt.Sprintf("zone-%d", index%zoneCount+1),
+		"--token-file", node.GetTokenPath(l.getTokenDirectory(), role),
+		"--listen", addresses.Listen, "--metrics-listen", addresses.Metrics,
+	}
+	if addresses.Advertise != "" {
+		spec.Command = append(spec.Command, "--advertise", addresses.Advertise)
+	}
+	switch role {
+	case wire.RoleKey:
+		spec.SealDirectory = filepath.Join(l.SealDirectory, name)
+		spec.Command = append(spec.Command, "--data-dir", spec.DataDirectory, "--seal-store", "file", "--seal-dir", spec.SealDirectory)
+	case wire.RoleStorage:
+		spec.Command = append(spec.Command, "--data-dir", spec.DataDirectory, "--host", name)
+	default:
+		spec.S3URL = "http://" + addresses.S3
+		spec.Command = append(spec.Command, "--s3-listen", addresses.S3)
+		if l.HTTPS {
+			spec.S3URL = "https://" + addresses.S3
+			spec.Command = append(spec.Command, "--tls-cert", l.CertificateFile(), "--tls-key", l.getPrivateKeyFile())
+		}
+	}
+	spec.Command = append(spec.Command, l.ExtraArguments[role]...)
+	return spec
+}
+
+// AssignConsecutivePorts returns an Options.GetAddresses for loopback. The
+// gateways serve S3 from basePort up, and each node takes two more ports.
+func AssignConsecutivePorts(basePort int) func(*Layout, wire.Role, int) Addresses {
+	return func(layout *Layout, role wire.Role, index int) Addresses {
+		nodeIndex := index
+		if role != wire.RoleKey {
+			nodeIndex += layout.KeyNodeCount
+		}
+		if role == wire.RoleGateway {
+			nodeIndex += layout.StorageNodeCount
+		}
+		formatAddress := func(offset int) string { return fmt.Sprintf("127.0.0.1:%d", basePort+offset) }
+		offset := layout.GatewayCount + 2*nodeIndex
+		return Addresses{S3: formatAddress(index), Listen: formatAddress(offset), Metrics: formatAddress(offset + 1)}
+	}
+}

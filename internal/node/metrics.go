@@ -1,0 +1,67 @@
+package node
+
+import (
+	"fmt"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"net/netip"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+)
+
+const metricsHeaderTimeout = 10 * time.Second
+
+// readiness answers /readyz with the value that the role last stored.
+type readiness struct{ atomic.Bool }
+
+func (r *readiness) ServeHTTP(writer http.ResponseWriter, _ *http.Request) {
+	if !r.Load() {
+		http.Error(writer, "not ready", http.StatusServiceUnavailable)
+		return
+	}
+	fmt.Fprintln(writer, "ready")
+}
+
+// serveMetrics serves the endpoints for monitoring until stop is called.
+func (n *instance) serveMetrics() (stop func(), err error) {
+	if n.MetricsAddress == "" {
+		return func() {}, nil
+	}
+	listener, err := net.Listen("tcp", n.MetricsAddress)
+	if err != nil {
+		return nil, fmt.Errorf("listen for metrics: %w", err)
+	}
+	n.metrics.MustRegister(
+		collectors.NewGoCollector(),
+		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
+		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "shredstore_certificate_expiry_timestamp_seconds",
+			Help: "Unix time at which the node's certificate expires.",
+		}, func() float64 { return float64(max(n.credentials.Expiry().Unix(), 0)) }))
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", promhttp.HandlerFor(n.metrics, promhttp.HandlerOpts{}))
+	mux.Handle("GET /readyz", &n.readiness)
+	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") })
+	mux.Handle("GET /debug/pprof/", restrictToLoopback(pprof.Index))
+	mux.Handle("GET /debug/pprof/profile", restrictToLoopback(pprof.Profile))
+	mux.Handle("GET /debug/pprof/trace", restrictToLoopback(pprof.Trace))
+	server := &http.Server{Handler: mux, ReadHeaderTimeout: metricsHeaderTimeout}
+	go func() { _ = server.Serve(listener) }() // returns ErrServerClosed after stop
+	return func() { _ = server.Close() }, nil
+}
+
+// restrictToLoopback keeps other hosts from starting costly profiles.
+func restrictToLoopback(handler http.HandlerFunc) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		if remote, err := netip.ParseAddrPort(request.RemoteAddr); err != nil || !remote.Addr().IsLoopback() {
+			http.Error(writer, "profiles are served to loopback clients only", http.StatusForbidden)
+			return
+		}
+		handler(writer, request)
+	}
+}

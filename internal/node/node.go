@@ -1,0 +1,183 @@
+// Package node creates clusters and wires the packages of one role into a
+// running process.
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"sync"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sys/unix"
+
+	"github.com/harbornote/shredstore/internal/pki"
+	"github.com/harbornote/shredstore/internal/placement"
+	"github.com/harbornote/shredstore/internal/transport"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+// Config configures one node. Token selects the role.
+type Config struct {
+	Token pki.Token
+	// Name identifies the node across restarts. It defaults to AdvertiseAddress.
+	Name string
+	// Zone and Host are the failure domains over which replicas are spread.
+	Zone, Host string
+	// ListenAddress accepts other nodes, which dial AdvertiseAddress. That
+	// defaults to ListenAddress, with the host name in place of a wildcard.
+	ListenAddress, AdvertiseAddress string
+	// JoinAddresses are key nodes to try besides those named in Token.
+	JoinAddresses []string
+	// MetricsAddress serves /metrics, /healthz and /readyz unless it is empty.
+	MetricsAddress string
+	// DataDirectory is required for key and storage nodes.
+	DataDirectory string
+
+	Key     KeyOptions
+	Gateway GatewayOptions
+	Logger  *slog.Logger
+}
+
+// instance holds what the roles of a running node have in common.
+type instance struct {
+	Config
+	self        placement.Node
+	credentials *pki.Credentials
+	endpoint    *transport.Endpoint
+	watcher     *placement.Watcher
+	metrics     *prometheus.Registry
+	readiness   readiness
+	// background holds the tasks that end with the node's context.
+	background sync.WaitGroup
+}
+
+// Run serves the role of config.Token until ctx ends, and then returns nil.
+func Run(ctx context.Context, config Config) error {
+	n, err := newInstance(config)
+	if err != nil {
+		return err
+	}
+	if config.DataDirectory != "" {
+		lock, err := LockDirectory(config.DataDirectory)
+		if err != nil {
+			return err
+		}
+		defer lock.Close()
+	}
+	stopMetrics, err := n.serveMetrics()
+	if err != nil {
+		return err
+	}
+	defer stopMetrics()
+	listener, err := net.Listen("tcp", config.ListenAddress)
+	if err != nil {
+		return fmt.Errorf("listen for other nodes: %w", err)
+	}
+	n.endpoint = transport.NewEndpoint(transport.Config{
+		Credentials: n.credentials, Logger: n.Logger, Dial: transport.NewTCPDialer(getSourceIP(listener)),
+	})
+	defer n.endpoint.Close()
+	n.endpoint.Serve(listener)
+	n.Logger.Info("node started", "address", n.self.Address, "node_id", n.self.ID().String())
+	if err := n.runRole(ctx); ctx.Err() == nil || !errors.Is(err, context.Canceled) {
+		return err
+	}
+	return nil
+}
+
+func newInstance(config Config) (*instance, error) {
+	hostName, err := os.Hostname()
+	if err != nil {
+		return nil, err
+	}
+	host, port, err := net.SplitHostPort(config.ListenAddress)
+	if err != nil {
+		return nil, fmt.Errorf("listen address %q is not HOST:PORT: %w", config.ListenAddress, wire.ErrInvalid)
+	}
+	if host == "" || net.ParseIP(host).IsUnspecified() {
+		host = hostName
+	}
+	address := cmp.Or(config.AdvertiseAddress, net.JoinHostPort(host, port))
+	self := placement.Node{
+		Name: cmp.Or(config.Name, address), Address: address,
+		Role: config.Token.Role, Zone: config.Zone, Host: cmp.Or(config.Host, hostName),
+	}
+	if self.Role == wire.RoleKey {
+		matchInitialKeyNode(config, &self)
+	}
+	if err := validateNamedAddress(wire.NamedAddress{Name: self.Name, Address: self.Address}); err != nil {
+		return nil, err
+	}
+	config.Logger = config.Logger.With("node", self.Name)
+	credentials, err := pki.NewCredentials(config.Token.AuthorityCertificate, self.Name, self.Role)
+	return &instance{Config: config, self: self, credentials: credentials, metrics: prometheus.NewRegistry()}, err
+}
+
+// matchInitialKeyNode completes self from the list given to `init`, so that an
+// initial key node needs only its name or only its address.
+func matchInitialKeyNode(config Config, self *placement.Node) {
+	for _, initial := range config.Token.Settings.KeyNodes {
+		if config.Name == "" && initial.Address == self.Address {
+			self.Name = initial.Name
+		}
+		if config.AdvertiseAddress == "" && initial.Name == config.Name {
+			self.Address = initial.Address
+		}
+	}
+}
+
+func (n *instance) runRole(ctx context.Context) error {
+	// Background tasks outlive ctx, because a role still needs current placement
+	// while it shuts down.
+	backgroundCtx, stopBackground := context.WithCancel(context.WithoutCancel(ctx))
+	defer n.background.Wait()
+	defer stopBackground()
+	n.addSeeds(backgroundCtx)
+	if err := n.waitForCertificate(ctx); err != nil {
+		return err
+	}
+	n.background.Go(func() { n.renewCertificate(backgroundCtx, certificateRenewalInterval) })
+	n.watcher = placement.NewWatcher(placement.WatcherConfig{
+		Endpoint: n.endpoint, Self: n.self, PartitionCount: n.Token.Settings.PartitionCount, Logger: n.Logger,
+	})
+	n.background.Go(func() { n.watcher.Run(backgroundCtx) })
+	switch n.self.Role {
+	case wire.RoleKey:
+		n.background.Go(func() { n.announceKeyNode(backgroundCtx) })
+		return n.runKeyNode(ctx)
+	case wire.RoleStorage:
+		return n.runStorageNode(ctx)
+	default:
+		return n.runGateway(ctx)
+	}
+}
+
+// getSourceIP returns the listener's IP unless it is a wildcard, so that a node
+// on a host with several interfaces uses one of them in both directions.
+func getSourceIP(listener net.Listener) net.IP {
+	if ip := listener.Addr().(*net.TCPAddr).IP; !ip.IsUnspecified() {
+		return ip
+	}
+	return nil
+}
+
+// LockDirectory creates directory and locks it against other processes until
+// the returned file is closed.
+func LockDirectory(directory string) (*os.File, error) {
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return nil, err
+	}
+	file, err := os.Open(directory)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		return nil, errors.Join(fmt.Errorf("directory %s is in use by another process: %w", directory, err), file.Close())
+	}
+	return file, nil
+}

@@ -1,0 +1,43 @@
+package harness
+
+import (
+	"os"
+	"os/exec"
+	"testing"
+	"time"
+)
+
+const pollInterval = 100 * time.Millisecond
+
+// RequireNoError ends the test if err is not nil.
+func RequireNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// WaitUntil polls check until it returns nil, and ends the test after Timeout.
+func WaitUntil(t testing.TB, condition string, check func() error) {
+	t.Helper()
+	deadline := time.Now().Add(Timeout)
+	for err := check(); err != nil; err = check() {
+		if time.Now().After(deadline) {
+			t.Fatalf("timed out after %s waiting until %s: %v", Timeout, condition, err)
+		}
+		time.Sleep(pollInterval)
+	}
+}
+
+// IsLongRun reports whether SHREDSTORE_LONG_TESTS asks for longer test runs.
+func IsLongRun() bool { return os.Getenv("SHREDSTORE_LONG_TESTS") != "" }
+
+// CopyDirectory replaces destination with a copy of source. Stop or pause the
+// node that writes to source first.
+func CopyDirectory(t testing.TB, source, destination string) {
+	t.Helper()
+	RequireNoError(t, os.RemoveAll(destination))
+	if output, err := exec.Command("cp", "-a", "--sparse=always", source, destination).CombinedOutput(); err != nil {
+		t.Fatalf("copy %s to %s: %v\n%s", source, destination, err, output)
+	}
+}

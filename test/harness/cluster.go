@@ -1,0 +1,218 @@
+// Package harness runs clusters of real shredstore processes for tests. Each
+// cluster has its own range of loopback addresses and each node its own IP, so
+// tests can run in parallel.
+package harness
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/devcluster"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+const (
+	// Timeout bounds every wait. It is generous because tests assert no speed.
+	Timeout = 2 * time.Minute
+
+	coresPerCluster = 4
+	failureLogBytes = 3000
+
+	reservationPort = "6999"
+	nodePort        = "7000"
+	proxyPort       = "7001"
+	metricsPort     = "7002"
+	s3Port          = "7003"
+)
+
+// clusterSlots bounds the tests of one package that run clusters at once.
+var (
+	clusterSlots = make(chan struct{}, max(runtime.NumCPU()/coresPerCluster, 1))
+	slotHolders  sync.Map // testing.TB to struct{}
+)
+
+// Options configure Start. The zero value gives 5 key nodes, 3 storage nodes
+// and 2 gateways.
+type Options struct {
+	KeyNodeCount, StorageNodeCount, GatewayCount, PartitionCount int
+	// HTTPS makes the gateways serve TLS; see Layout.CertificateFile.
+	HTTPS bool
+	// BackupRepository defaults to a directory inside the cluster's.
+	BackupRepository string
+	// ExtraArguments are appended to the serve command of each node of a role.
+	ExtraArguments map[wire.Role][]string
+	// Partitionable routes traffic between nodes through Cluster.Network.
+	Partitionable bool
+}
+
+// Cluster is a running cluster. Its nodes are named key-1, storage-1,
+// gateway-1 and so on. Methods that can fail end the test.
+type Cluster struct {
+	*devcluster.Layout
+	// Client has every permission and fails over between the gateways.
+	Client *client.Client
+	// Network is nil unless Options.Partitionable is set.
+	Network *Network
+
+	t        testing.TB
+	ipPrefix string
+	mu       sync.Mutex
+	nodes    []*Node
+}
+
+// Start returns a cluster that serves requests. It is killed, and its files are
+// removed, when the test ends.
+func Start(t testing.TB, options Options) *Cluster {
+	t.Helper()
+	c := New(t, options)
+	c.StartNodes(c.ListNodes(wire.AllRoles)...)
+	RequireNoError(t, c.WriteClientFiles(t.Context()))
+	return c
+}
+
+// New is like Start, but starts no process and writes no trust file.
+func New(t testing.TB, options Options) *Cluster {
+	t.Helper()
+	acquireClusterSlot(t)
+	c := &Cluster{t: t, ipPrefix: reserveIPPrefix(t)}
+	if options.Partitionable {
+		c.Network = newNetwork(t)
+	}
+	directory := t.TempDir()
+	var err error
+	c.Layout, err = devcluster.Prepare(devcluster.Options{
+		Directory: filepath.Join(directory, "cluster"), SealDirectory: filepath.Join(directory, "seal"),
+		Executable: GetExecutable(t), GetAddresses: c.getAddresses, HTTPS: options.HTTPS,
+		KeyNodeCount: options.KeyNodeCount, StorageNodeCount: options.StorageNodeCount,
+		GatewayCount: options.GatewayCount, PartitionCount: options.PartitionCount,
+		BackupRepository: options.BackupRepository, ExtraArguments: options.ExtraArguments,
+	})
+	RequireNoError(t, err)
+	c.Client, err = c.NewClient()
+	RequireNoError(t, err)
+	t.Cleanup(c.killNodes)
+	for _, spec := range c.Layout.ListNodes() {
+		role, err := wire.ParseRole(spec.Role)
+		RequireNoError(t, err)
+		c.AddNode(role)
+	}
+	return c
+}
+
+func acquireClusterSlot(t testing.TB) {
+	if _, holdsSlot := slotHolders.LoadOrStore(t, struct{}{}); !holdsSlot {
+		clusterSlots <- struct{}{}
+		t.Cleanup(func() { <-clusterSlots })
+	}
+}
+
+// reserveIPPrefix returns the first three octets of a loopback range that no
+// other test uses.
+func reserveIPPrefix(t testing.TB) string {
+	var prefix string
+	WaitUntil(t, "a loopback range is free", func() error {
+		prefix = fmt.Sprintf("127.%d.%d.", 1+rand.N(250), rand.N(256))
+		listener, err := net.Listen("tcp", net.JoinHostPort(prefix+"1", reservationPort))
+		if err == nil {
+			t.Cleanup(func() { _ = listener.Close() })
+		}
+		return err
+	})
+	return prefix
+}
+
+func (c *Cluster) getIP(role wire.Role, index int) string {
+	firstOctets := map[wire.Role]int{wire.RoleKey: 10, wire.RoleGateway: 40, wire.RoleStorage: 60}
+	return fmt.Sprint(c.ipPrefix, firstOctets[role]+index+1)
+}
+
+func (c *Cluster) getAddresses(_ *devcluster.Layout, role wire.Role, index int) devcluster.Addresses {
+	host := c.getIP(role, index) + ":"
+	addresses := devcluster.Addresses{Listen: host + nodePort, Metrics: host + metricsPort, S3: host + s3Port}
+	if c.Network != nil {
+		addresses.Advertise = host + proxyPort
+	}
+	return addresses
+}
+
+// AddNode describes one more node of role. It does not start it.
+func (c *Cluster) AddNode(role wire.Role) *Node {
+	index := len(c.ListNodes(role))
+	node := &Node{NodeSpec: c.DescribeNode(role, index), IP: c.getIP(role, index), role: role, t: c.t}
+	if c.Network != nil {
+		c.Network.addNode(node)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.nodes = append(c.nodes, node)
+	return node
+}
+
+// ListNodes returns the nodes, running or not, that have one of roles.
+func (c *Cluster) ListNodes(roles wire.Role) []*Node {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(c.nodes), func(node *Node) bool { return node.role&roles == 0 })
+}
+
+// GetNode returns the node called name.
+func (c *Cluster) GetNode(name string) *Node {
+	c.t.Helper()
+	nodes := c.ListNodes(wire.AllRoles)
+	index := slices.IndexFunc(nodes, func(node *Node) bool { return node.Name == name })
+	if index < 0 {
+		c.t.Fatalf("no node is called %q", name)
+	}
+	return nodes[index]
+}
+
+// StartNodes starts those of nodes that are not running, and waits until all
+// of nodes are ready.
+func (c *Cluster) StartNodes(nodes ...*Node) {
+	c.t.Helper()
+	var processes []*devcluster.Process
+	for _, node := range nodes {
+		node.Start()
+		processes = append(processes, node.process.Load())
+	}
+	ctx, cancel := context.WithTimeout(c.t.Context(), Timeout)
+	defer cancel()
+	RequireNoError(c.t, devcluster.WaitUntilReady(ctx, processes, io.Discard))
+}
+
+func (c *Cluster) killNodes() {
+	c.Client.Close()
+	for _, node := range c.ListNodes(wire.AllRoles) {
+		node.Pause() // so that no log fills with reports about dead peers
+	}
+	for _, node := range c.ListNodes(wire.AllRoles) {
+		node.Kill()
+		node.reportPanic()
+	}
+	if c.t.Failed() {
+		c.reportLogs()
+	}
+}
+
+// reportLogs prints the end of each log, and keeps the whole logs.
+func (c *Cluster) reportLogs() {
+	for _, node := range c.ListNodes(wire.AllRoles) {
+		tail := node.ReadLogTail()
+		c.t.Logf("end of the log of %s:\n%s", node.Name, tail[max(len(tail)-failureLogBytes, 0):])
+	}
+	directory, err := os.MkdirTemp("", "shredstore-test-logs-")
+	if err == nil && os.CopyFS(directory, os.DirFS(filepath.Join(c.Directory, "logs"))) == nil {
+		c.t.Logf("whole logs are in %s", directory)
+	}
+}

@@ -1,0 +1,100 @@
+package harness
+
+import (
+	"net"
+	"sync"
+	"testing"
+)
+
+const proxyBufferBytes = 32 << 10
+
+// direction is a pair of node IPs.
+type direction struct{ source, destination string }
+
+// Network proxies every connection between nodes. Bytes in a blocked direction
+// are held, without any error, and delivered late when the block ends.
+type Network struct {
+	t testing.TB
+
+	mu      sync.Mutex
+	changed *sync.Cond
+	blocked map[direction]bool
+}
+
+func newNetwork(t testing.TB) *Network {
+	n := &Network{t: t, blocked: map[direction]bool{}}
+	n.changed = sync.NewCond(&n.mu)
+	t.Cleanup(n.Heal)
+	return n
+}
+
+// Block holds what each of sources sends to each of destinations.
+func (n *Network) Block(sources, destinations []*Node) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, source := range sources {
+		for _, destination := range destinations {
+			n.blocked[direction{source.IP, destination.IP}] = source != destination
+		}
+	}
+}
+
+// Partition blocks both directions between two sets of nodes.
+func (n *Network) Partition(left, right []*Node) {
+	n.Block(left, right)
+	n.Block(right, left)
+}
+
+// Heal ends every block.
+func (n *Network) Heal() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	clear(n.blocked)
+	n.changed.Broadcast()
+}
+
+func (n *Network) addNode(node *Node) {
+	listener, err := net.Listen("tcp", net.JoinHostPort(node.IP, proxyPort))
+	RequireNoError(n.t, err)
+	n.t.Cleanup(func() { _ = listener.Close() })
+	go func() {
+		for {
+			caller, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			go n.proxyConnection(caller, node.IP)
+		}
+	}()
+}
+
+func (n *Network) proxyConnection(caller net.Conn, calleeIP string) {
+	callerIP := caller.RemoteAddr().(*net.TCPAddr).IP.String()
+	callee, err := net.Dial("tcp", net.JoinHostPort(calleeIP, nodePort))
+	if err != nil {
+		_ = caller.Close()
+		return
+	}
+	go n.copyBytes(direction{calleeIP, callerIP}, callee, caller)
+	n.copyBytes(direction{callerIP, calleeIP}, caller, callee)
+}
+
+func (n *Network) copyBytes(way direction, source, destination net.Conn) {
+	defer destination.Close()
+	buffer := make([]byte, proxyBufferBytes)
+	for {
+		length, readErr := source.Read(buffer)
+		n.waitUntilUnblocked(way)
+		if _, err := destination.Write(buffer[:length]); err != nil || readErr != nil {
+			return
+		}
+	}
+}
+
+func (n *Network) waitUntilUnblocked(way direction) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for n.blocked[way] {
+		n.changed.Wait()
+	}
+}

@@ -1,0 +1,78 @@
+package harness
+
+import (
+	"os"
+	"regexp"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/harbornote/shredstore/internal/devcluster"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+var panicPattern = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE)(.*\n){1,30}`)
+
+// Node is a member of a Cluster, across restarts. A test may change Command
+// while the node is stopped.
+type Node struct {
+	devcluster.NodeSpec
+	IP string
+
+	t       testing.TB
+	role    wire.Role
+	process atomic.Pointer[devcluster.Process]
+}
+
+// IsRunning reports whether the node has a process, which may be paused.
+func (n *Node) IsRunning() bool {
+	process := n.process.Load()
+	return process != nil && !process.HasExited()
+}
+
+// Start starts the node unless it is running, and updates PID. It does not
+// wait; see Cluster.StartNodes.
+func (n *Node) Start() {
+	n.t.Helper()
+	if n.IsRunning() {
+		return
+	}
+	process, err := devcluster.StartProcess(n.NodeSpec)
+	RequireNoError(n.t, err)
+	n.PID = process.PID
+	n.process.Store(process)
+}
+
+// Kill ends the node with SIGKILL and waits for it.
+func (n *Node) Kill() {
+	if n.IsRunning() {
+		n.process.Load().Kill()
+	}
+}
+
+// Stop shuts the node down gracefully and waits for it.
+func (n *Node) Stop() {
+	if n.IsRunning() {
+		n.process.Load().Stop()
+	}
+}
+
+// Pause freezes the node until Resume.
+func (n *Node) Pause() { n.sendSignal(syscall.SIGSTOP) }
+
+// Resume continues a paused node.
+func (n *Node) Resume() { n.sendSignal(syscall.SIGCONT) }
+
+func (n *Node) sendSignal(signal syscall.Signal) {
+	if n.IsRunning() {
+		n.process.Load().Signal(signal)
+	}
+}
+
+// reportPanic fails the test if any run of the node panicked.
+func (n *Node) reportPanic() {
+	log, _ := os.ReadFile(n.LogFile) // a node that never started has no log
+	if trace := panicPattern.Find(log); trace != nil {
+		n.t.Errorf("node %s panicked:\n%s", n.Name, trace)
+	}
+}
