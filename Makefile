@@ -1,12 +1,13 @@
 VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo development)
 TOOLS_DIRECTORY ?= $(or $(XDG_CACHE_HOME),$(HOME)/.cache)/shredstore/tools
+WITH_TOOLS = PATH='$(TOOLS_DIRECTORY)/bin':"$$PATH"
 ARCHIVE = shredstore-$(VERSION)-linux-$(shell go env GOARCH)
 
 # runtime/secret erases the key copies that the standard library makes.
 export GOEXPERIMENT = runtimesecret
 export CGO_ENABLED = 0
 
-.PHONY: build demo test lint release
+.PHONY: build demo test-tools test lint release
 
 build:
 	go build -trimpath -o bin/shredstore \
@@ -15,17 +16,18 @@ build:
 demo: build
 	scripts/demo.sh bin/shredstore
 
-test:
+test-tools:
 	scripts/install-test-tools.sh '$(TOOLS_DIRECTORY)'
-	PATH='$(TOOLS_DIRECTORY)/bin':"$$PATH" scripts/test.sh
 
-lint:
+test: test-tools
+	$(WITH_TOOLS) scripts/test.sh
+
+lint: test-tools
 	go build ./...
 	go vet ./...
 	go -C tools build -o ../bin/golangci-lint github.com/golangci/golangci-lint/v2/cmd/golangci-lint
 	bin/golangci-lint run ./...
-	scripts/install-test-tools.sh '$(TOOLS_DIRECTORY)'
-	'$(TOOLS_DIRECTORY)/bin/shellcheck' .ci/run $$(find . -name '*.sh')
+	$(WITH_TOOLS) shellcheck .ci/run $$(find . -name '*.sh')
 
 release: build
 	mkdir -p dist

@@ -46,12 +46,13 @@ type Config struct {
 // instance holds what the roles of a running node have in common.
 type instance struct {
 	Config
-	self        placement.Node
-	credentials *pki.Credentials
-	endpoint    *transport.Endpoint
-	watcher     *placement.Watcher
-	metrics     *prometheus.Registry
-	readiness   readiness
+	self         placement.Node
+	boundAddress string
+	credentials  *pki.Credentials
+	endpoint     *transport.Endpoint
+	watcher      *placement.Watcher
+	metrics      *prometheus.Registry
+	readiness    readiness
 	// background holds the tasks that end with the node's context.
 	background sync.WaitGroup
 }
@@ -78,6 +79,7 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return fmt.Errorf("listen for other nodes: %w", err)
 	}
+	n.boundAddress = listener.Addr().String()
 	n.endpoint = transport.NewEndpoint(transport.Config{
 		Credentials: n.credentials, Logger: n.Logger, Dial: transport.NewTCPDialer(getSourceIP(listener)),
 	})

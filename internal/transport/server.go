@@ -171,6 +171,9 @@ func (e *Endpoint) admitSession(s *session) error {
 }
 
 func (s *session) handleFrame(header frameHeader, payload []byte) error {
+	if err := s.ctx.Err(); err != nil { // frames may still be buffered after DenyPeer
+		return err
+	}
 	if s.frameCount++; s.peer.Role == wire.RoleUnenrolled && s.frameCount > maxUnenrolledFrameCount {
 		return fmt.Errorf("unenrolled caller sent more than %d frames", maxUnenrolledFrameCount)
 	}

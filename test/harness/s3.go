@@ -4,14 +4,14 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 
+	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/smithy-go"
-
-	"github.com/aws/aws-sdk-go-v2/aws"
 
 	"github.com/harbornote/shredstore/client"
 	"github.com/harbornote/shredstore/internal/node"
@@ -91,4 +91,21 @@ func (c *Cluster) WaitForReceipts(userIDs ...string) [][]byte {
 		RequireNoError(c.t, c.VerifyReceipt(userID, receipts[index]))
 	}
 	return receipts
+}
+
+// VerifyReceipt checks offline that encoded is a valid receipt for userID.
+func (c *Cluster) VerifyReceipt(userID string, encoded []byte) error {
+	trustFile, err := os.ReadFile(c.TrustFile())
+	if err != nil {
+		return err
+	}
+	trust, err := receipt.ParseTrust(trustFile)
+	if err != nil {
+		return err
+	}
+	result, err := receipt.NewVerifier(trust).VerifyJSON(encoded)
+	if err == nil && result.User != userID {
+		err = fmt.Errorf("receipt names user %q, expected %q", result.User, userID)
+	}
+	return err
 }

@@ -1,0 +1,88 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/pki"
+	"github.com/harbornote/shredstore/internal/placement"
+	"github.com/harbornote/shredstore/internal/transport"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+const removedNodeName = "removed"
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func newTestInstance(t *testing.T, name string, token pki.Token, address string, joinAddresses ...string) *instance {
+	n, err := newInstance(Config{
+		Token: token, Name: name, ListenAddress: address, JoinAddresses: joinAddresses, Logger: slog.New(slog.DiscardHandler),
+	})
+	requireNoError(t, err)
+	n.endpoint = transport.NewEndpoint(transport.Config{Credentials: n.credentials})
+	t.Cleanup(n.endpoint.Close)
+	n.addSeeds(t.Context())
+	return n
+}
+
+// startEnrollmentServer runs a key node that admits all but removedNodeName.
+func startEnrollmentServer(t *testing.T) (server *instance, tokens Tokens) {
+	authority, err := pki.NewAuthority(wire.ClusterID{})
+	requireNoError(t, err)
+	tokens, err = DeriveTokens(authority.NewToken(wire.RoleKey, wire.ClusterSettings{}))
+	requireNoError(t, err)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	requireNoError(t, err)
+	server = newTestInstance(t, "key-1", tokens[wire.RoleKey], listener.Addr().String())
+	requireNoError(t, server.waitForCertificate(t.Context()))
+	serveEnrollment(server.endpoint, authority, func(_ context.Context, node placement.Node) error {
+		if node.Name == removedNodeName {
+			return wire.ErrDenied
+		}
+		return nil
+	})
+	server.endpoint.Serve(listener)
+	return server, tokens
+}
+
+func TestNodeEnrollsThroughJoinAddressAndRenews(t *testing.T) {
+	server, tokens := startEnrollmentServer(t)
+	transport.HandleJSON(server.endpoint, 1, wire.RoleStorage, func(_ context.Context, peer transport.Peer, _ int) (wire.NodeID, error) {
+		return peer.ID, nil
+	})
+	n := newTestInstance(t, "storage-1", tokens[wire.RoleStorage], "127.0.0.1:0", server.self.Address)
+	requireNoError(t, n.waitForCertificate(t.Context()))
+	id, err := transport.CallJSON[wire.NodeID](t.Context(), transport.NewLeaderClient(n.endpoint), transport.LaneControl, 1, 0)
+	if err != nil || id != wire.NewNodeID("storage-1") {
+		t.Fatalf("server identified node %s, error = %v", id, err)
+	}
+
+	firstExpiry := n.credentials.Expiry()
+	go n.renewCertificate(t.Context(), 50*time.Millisecond)
+	for deadline := time.Now().Add(time.Minute); !n.credentials.Expiry().After(firstExpiry); time.Sleep(50 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("the certificate was not renewed")
+		}
+	}
+}
+
+func TestEnrollmentIsRefused(t *testing.T) {
+	server, tokens := startEnrollmentServer(t)
+	relabeled := tokens[wire.RoleStorage]
+	relabeled.Role = wire.RoleGateway
+	for name, token := range map[string]pki.Token{"wrong-role": relabeled, removedNodeName: tokens[wire.RoleStorage]} {
+		n := newTestInstance(t, name, token, "127.0.0.1:0", server.self.Address)
+		if err := n.waitForCertificate(t.Context()); !errors.Is(err, wire.ErrDenied) {
+			t.Errorf("%s: error = %v, expected ErrDenied", name, err)
+		}
+	}
+}

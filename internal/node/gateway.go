@@ -1,0 +1,48 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"net"
+
+	"github.com/harbornote/shredstore/internal/gateway"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+// GatewayOptions configure the gateway role.
+type GatewayOptions struct {
+	// Config holds the TLS files, domains and limits. The node sets the rest.
+	gateway.Config
+	// S3Address accepts S3 clients.
+	S3Address string
+	// IsBehindTLSProxy allows plain HTTP beyond loopback.
+	IsBehindTLSProxy bool
+}
+
+// Validate refuses options under which user data would cross a network in clear.
+func (o *GatewayOptions) Validate() error {
+	if (o.TLSCertificateFile == "") != (o.TLSKeyFile == "") {
+		return fmt.Errorf("--tls-cert and --tls-key go together: %w", wire.ErrInvalid)
+	}
+	address, err := net.ResolveTCPAddr("tcp", o.S3Address)
+	if err != nil {
+		return fmt.Errorf("--s3-listen: %w: %w", err, wire.ErrInvalid)
+	}
+	if !address.IP.IsLoopback() && o.TLSCertificateFile == "" && !o.IsBehindTLSProxy {
+		return fmt.Errorf("--s3-listen %s is beyond loopback, so it needs --tls-cert and --tls-key, or --behind-tls-proxy: %w",
+			o.S3Address, wire.ErrInvalid)
+	}
+	return nil
+}
+
+func (n *instance) runGateway(ctx context.Context) error {
+	listener, err := net.Listen("tcp", n.Gateway.S3Address)
+	if err != nil {
+		return fmt.Errorf("listen for S3 clients: %w", err)
+	}
+	config := n.Gateway.Config
+	config.Endpoint, config.Placement, config.Settings = n.endpoint, n.watcher, n.Token.Settings
+	config.PeerAddress, config.Listener = n.boundAddress, listener
+	config.Logger, config.Metrics, config.SetReady = n.Logger, n.metrics, n.readiness.Store
+	return gateway.Run(ctx, config)
+}

@@ -1,0 +1,63 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/harbornote/shredstore/internal/placement"
+	"github.com/harbornote/shredstore/internal/seal"
+	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/receipt"
+)
+
+// KeyOptions configure the key role.
+type KeyOptions struct {
+	// SealStore is "file", which needs SealDirectory, or "tpm", which needs
+	// TPMDevice. It has no default, because it decides how safe an erasure is.
+	SealStore     string
+	SealDirectory string
+	TPMDevice     string
+}
+
+// Validate checks that exactly one seal store is chosen.
+func (o *KeyOptions) Validate() error {
+	isFile := o.SealStore == string(receipt.StoreFile) && o.SealDirectory != "" && o.TPMDevice == ""
+	isTPM := o.SealStore == string(receipt.StoreTPM) && o.TPMDevice != "" && o.SealDirectory == ""
+	if !isFile && !isTPM {
+		return fmt.Errorf("a key node needs either --seal-store tpm with --tpm-device, or --seal-store file with --seal-dir: %w",
+			wire.ErrInvalid)
+	}
+	return nil
+}
+
+// OpenSealStore opens the chosen store. It refuses a file store inside one of
+// copiedDirectories.
+func (o *KeyOptions) OpenSealStore(copiedDirectories ...string) (*seal.Store, error) {
+	if o.TPMDevice != "" {
+		return seal.OpenTPM(o.TPMDevice)
+	}
+	return seal.OpenFile(o.SealDirectory, copiedDirectories...)
+}
+
+func (n *instance) runKeyNode(ctx context.Context) error {
+	authority, err := n.Token.Authority()
+	if err != nil {
+		return err
+	}
+	store, err := n.Key.OpenSealStore(n.DataDirectory, n.Token.Settings.BackupRepository)
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	serveEnrollment(n.endpoint, authority, placement.NewClient(n.endpoint).AdmitNode)
+	return errors.Join(ctx.Err(), errors.ErrUnsupported)
+}
+
+// announceKeyNode tells the controller this node's address. Other roles do so
+// when they enroll.
+func (n *instance) announceKeyNode(ctx context.Context) {
+	if err := placement.NewClient(n.endpoint).AdmitNode(ctx, n.self); err != nil && ctx.Err() == nil {
+		n.Logger.Error("the controller refused this node", "error", err)
+	}
+}

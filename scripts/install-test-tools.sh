@@ -1,0 +1,29 @@
+#!/usr/bin/env bash
+# Installs the programs that the tests and linters run, unless they are present.
+# Usage: install-test-tools.sh TOOLS_DIRECTORY
+set -euo pipefail
+
+tools_directory=$1
+export PATH="$tools_directory/bin:$PATH"
+
+has_programs() {
+  for program in "$@"; do
+    command -v "$program" >/dev/null || return 1
+  done
+}
+
+if ! has_programs swtpm spin gcc curl; then
+  run_as_root=()
+  [ "$(id -u)" = 0 ] || run_as_root=(sudo)
+  "${run_as_root[@]}" apt-get update
+  "${run_as_root[@]}" env DEBIAN_FRONTEND=noninteractive apt-get install -y swtpm spin gcc libc6-dev curl
+fi
+
+if ! { has_programs aws rclone minio shellcheck python && python -c 'import boto3'; }; then
+  if ! has_programs micromamba; then
+    echo "The tests need aws, rclone, minio, shellcheck and python with boto3: install them, or micromamba." >&2
+    exit 1
+  fi
+  micromamba create --yes --quiet --prefix "$tools_directory" --channel conda-forge \
+    awscli boto3 rclone minio-server shellcheck
+fi
