@@ -18,7 +18,10 @@ var (
 
 // computeHMAC writes HMAC-SHA-256(k, prefix || parts...) to output. crypto/hmac
 // keeps the padded key in heap objects that cannot be wiped; this composition
-// of RFC 2104 stays on the stack.
+// of RFC 2104 stays on the stack. If it were inlined, the compiler would stop
+// inlining sha256.New in the closure, and every buffer would escape.
+//
+//go:noinline
 func (k Key) computeHMAC(output *[sha256.Size]byte, prefix []byte, parts [][]byte) {
 	k.Expose(func(material []byte) {
 		var paddedKey, block [sha256.BlockSize]byte

@@ -132,7 +132,9 @@ func (r *reconciler) loadSubjects(ctx context.Context) error {
 	return err
 }
 
-func compareSubjects(left, right listedSubject) int { return bytes.Compare(left.subject[:], right.subject[:]) }
+func compareSubjects(left, right listedSubject) int {
+	return bytes.Compare(left.subject[:], right.subject[:])
+}
 
 func (r *reconciler) verifyLog(ctx context.Context) error {
 	if err := readLines(ctx, r.Config, checkpointsFileName, r.verifyCheckpoint); err != nil {

@@ -1,4 +1,5 @@
-// Package sealtest provides an in-memory seal.Device with fault injection.
+// Package sealtest provides seal store devices for tests: one in memory with
+// fault injection, and an emulated TPM.
 package sealtest
 
 import (
