@@ -16,8 +16,10 @@ const (
 	overloadDelay = 2 * time.Second
 	// recoveryDelay is how long no request is refused before an overload ends.
 	recoveryDelay = time.Second
-	// smoothingFactor weights the newest interval in the mean throughput.
+	// smoothingFactor weights the newest interval in a moving average.
 	smoothingFactor = 0.2
+	// drainingRatio is the fraction of its peak below which a queue is draining.
+	drainingRatio = 0.95
 )
 
 // limiter bounds concurrency. It refuses and never queues.
@@ -56,7 +58,10 @@ type adaptiveLimiter struct {
 
 	// The remaining fields belong to adaptLimit.
 	requestsPerSecond float64
-	isOverloaded      bool
+	// queueLength is the smoothed number in flight, and peakQueueLength its
+	// maximum during transitionTime.
+	queueLength, peakQueueLength float64
+	isOverloaded                 bool
 	// transitionTime is how long the evidence has contradicted isOverloaded.
 	transitionTime time.Duration
 }
@@ -78,11 +83,17 @@ func (l *adaptiveLimiter) adaptLimit() {
 	limit := max(l.minLimit, int64(l.requestsPerSecond*targetLatency.Seconds()))
 	hasExcess := l.refusalCount.Swap(0) > 0 || l.countInFlight() > limit
 
+	l.queueLength += smoothingFactor * (float64(l.countInFlight()) - l.queueLength)
+	l.peakQueueLength = max(l.peakQueueLength, l.queueLength)
+
 	l.transitionTime += admissionInterval
-	if hasExcess == l.isOverloaded {
-		l.transitionTime = 0
-	} else if l.transitionTime >= overloadDelay || l.isOverloaded && l.transitionTime >= recoveryDelay {
-		l.isOverloaded, l.transitionTime = hasExcess, 0
+	if l.isOverloaded {
+		l.isOverloaded = hasExcess || l.transitionTime < recoveryDelay
+	} else if l.transitionTime >= overloadDelay {
+		l.isOverloaded = hasExcess && l.queueLength >= drainingRatio*l.peakQueueLength
+	}
+	if hasExcess == l.isOverloaded || l.transitionTime >= overloadDelay {
+		l.transitionTime, l.peakQueueLength = 0, 0
 	}
 	if !l.isOverloaded {
 		limit = math.MaxInt64

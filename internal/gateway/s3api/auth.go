@@ -14,13 +14,14 @@ import (
 // authenticate verifies the signature, and sets x.accessKey and x.payloadHash.
 // The body is verified against the hash later, while it is read.
 func (x *exchange) authenticate() (err error) {
+	if x.legacyAuthorization != nil {
+		return x.authenticateLegacyURL()
+	}
 	if x.authorization, err = sigv4.ParseAuthorization(x.request.Headers, x.query, x.receivedAt); err != nil {
 		return err
 	}
-	accessKey, err := x.backend.GetAccessKey(x.ctx, x.authorization.AccessKeyID)
-	if errors.Is(err, wire.ErrNotFound) {
-		return errInvalidAccessKey
-	} else if err != nil {
+	accessKey, err := x.findAccessKey(x.authorization.AccessKeyID)
+	if err != nil {
 		return err
 	}
 	if x.payloadHash, err = x.findPayloadHash(); err != nil {
@@ -32,6 +33,27 @@ func (x *exchange) authenticate() (err error) {
 	}
 	x.accessKey = accessKey
 	return x.addQueryHeaders()
+}
+
+func (x *exchange) authenticateLegacyURL() error {
+	accessKey, err := x.findAccessKey(x.legacyAuthorization.AccessKeyID)
+	if err != nil {
+		return err
+	}
+	message := sigv4.Message{Method: x.request.Method, Path: "/" + x.bucket + "/" + x.key, Query: x.query, Headers: x.request.Headers}
+	if err := x.legacyAuthorization.Verify(accessKey.Secret, message, x.receivedAt); err != nil {
+		return err
+	}
+	x.accessKey, x.payloadHash = accessKey, sigv4.UnsignedPayload
+	return x.addQueryHeaders()
+}
+
+func (x *exchange) findAccessKey(id string) (*wire.AccessKey, error) {
+	accessKey, err := x.backend.GetAccessKey(x.ctx, id)
+	if errors.Is(err, wire.ErrNotFound) {
+		return nil, errInvalidAccessKey
+	}
+	return accessKey, err
 }
 
 func (x *exchange) findPayloadHash() (string, error) {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/gateway/s3api/httpserver"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/sigv2"
 	"github.com/harbornote/shredstore/internal/gateway/sigv4"
 	"github.com/harbornote/shredstore/internal/wire"
 )
@@ -37,6 +38,8 @@ type requestState struct {
 	accessKey     *wire.AccessKey
 	authorization sigv4.Authorization
 	payloadHash   string
+	// legacyAuthorization is set in place of authorization for a SigV2 URL.
+	legacyAuthorization *sigv2.Authorization
 
 	// slot and documentSlot are the limiters that have admitted the request.
 	slot, documentSlot *limiter
@@ -89,6 +92,9 @@ func (x *exchange) serveHealthCheck() {
 }
 
 func (x *exchange) serveOperation() error {
+	if x.key != "" {
+		x.legacyAuthorization, x.query = sigv2.ExtractAuthorization(x.query)
+	}
 	selected, routeErr := x.selectOperation()
 	if routeErr == nil {
 		x.operationName = selected.name

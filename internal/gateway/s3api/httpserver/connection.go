@@ -133,7 +133,9 @@ func (c *connection) checkTimeouts(interval time.Duration, limits timeouts) {
 		current.stallTime += interval
 	}
 	switch {
-	case current.idleTime > limits.idle || current.clientLag > limits.client:
+	case current.idleTime > limits.idle:
+		_ = c.Conn.Close()
+	case current.clientLag > limits.client:
 		// Writes fail one interval after reads, which lets an error response out.
 		if c.isInterrupted.Load() {
 			c.InterruptWrite()

@@ -1,0 +1,57 @@
+package s3api
+
+import (
+	"testing"
+	"time"
+)
+
+// loadModel offers requests to a limiter in front of a backend of fixed capacity.
+type loadModel struct {
+	limiter adaptiveLimiter
+}
+
+// runLoad advances in steps of 1 ms. Rates are in requests per step.
+func (m *loadModel) runLoad(duration time.Duration, offeredRate, capacity int64) (completed, refused int64) {
+	for elapsed := time.Duration(0); elapsed < duration; elapsed += time.Millisecond {
+		if elapsed%admissionInterval == 0 {
+			m.limiter.adaptLimit()
+		}
+		for range offeredRate {
+			if !m.limiter.tryAcquire() {
+				refused++
+			}
+		}
+		for range min(capacity, m.limiter.countInFlight()) {
+			m.limiter.release()
+			completed++
+		}
+	}
+	return completed, refused
+}
+
+func TestOverloadKeepsThroughputAndBoundsTheQueue(t *testing.T) {
+	const capacity = 50
+	model := loadModel{limiter: adaptiveLimiter{minLimit: 1024}}
+	model.runLoad(6*time.Second, 2*capacity, capacity)
+	completed, refused := model.runLoad(time.Second, 2*capacity, capacity)
+	if completed != 1000*capacity || refused < 990*capacity {
+		t.Errorf("completed %d and refused %d in a second, expected about %d of each", completed, refused, 1000*capacity)
+	}
+	if queued, limit := model.limiter.countInFlight(), capacity*targetLatency.Milliseconds(); queued > limit {
+		t.Errorf("requests in flight = %d, expected at most %d", queued, limit)
+	}
+	if _, refused := model.runLoad(2*time.Second, capacity/2, capacity); refused > 0 || model.limiter.isOverloaded {
+		t.Errorf("after the overload: refused %d, isOverloaded = %t", refused, model.limiter.isOverloaded)
+	}
+}
+
+func TestFailoverStallRefusesNothing(t *testing.T) {
+	const capacity, offeredRate = 50, 35
+	model := loadModel{limiter: adaptiveLimiter{minLimit: 1024}}
+	_, before := model.runLoad(2*time.Second, offeredRate, capacity)
+	_, during := model.runLoad(time.Second, offeredRate, 0)
+	_, after := model.runLoad(5*time.Second, offeredRate, capacity)
+	if before+during+after > 0 {
+		t.Errorf("refused %d before, %d during and %d after the stall, expected none", before, during, after)
+	}
+}

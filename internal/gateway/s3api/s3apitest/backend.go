@@ -1,0 +1,203 @@
+// Package s3apitest provides an in-memory s3api.Backend without versioning, for
+// tests and benchmarks of the protocol layer alone.
+package s3apitest
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/gateway/s3api"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+// Secret is the secret of every access key.
+const Secret = "test-secret"
+
+// AccessKeyID has all permissions. Any list of permission names separated by
+// dots is the ID of an access key with those permissions.
+const AccessKeyID = "read.write.erase.audit.admin"
+
+// Backend treats every bucket as existing and as holding the same objects. The
+// methods that it does not define panic.
+type Backend struct {
+	s3api.Backend
+
+	mutex   sync.Mutex
+	config  s3api.BucketConfig
+	objects map[string]object
+	uploads map[string]upload
+}
+
+type object struct {
+	info    s3api.ObjectInfo
+	content Content
+}
+
+type upload struct {
+	info  s3api.UploadInfo
+	parts map[int]object
+}
+
+// Content is an s3api.Content in memory.
+type Content []byte
+
+// OpenRange implements s3api.Content.
+func (c Content) OpenRange(_ context.Context, offset, length int64) (io.ReadCloser, error) {
+	return io.NopCloser(bytes.NewReader(c[offset : offset+length])), nil
+}
+
+// NewBackend returns an empty Backend.
+func NewBackend() *Backend {
+	return &Backend{objects: map[string]object{}, uploads: map[string]upload{}}
+}
+
+// CountObjects returns the number of stored objects.
+func (b *Backend) CountObjects() int {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return len(b.objects)
+}
+
+var fullAccessKey = wire.AccessKey{ID: AccessKeyID, Secret: Secret, Permissions: wire.AllPermissions}
+
+// GetAccessKey implements s3api.Backend.
+func (*Backend) GetAccessKey(_ context.Context, id string) (*wire.AccessKey, error) {
+	if id == AccessKeyID {
+		return &fullAccessKey, nil
+	}
+	permissions, err := wire.ParsePermissions(strings.Split(id, "."))
+	if err != nil {
+		return nil, wire.ErrNotFound
+	}
+	return &wire.AccessKey{ID: strings.Clone(id), Secret: Secret, Permissions: permissions}, nil
+}
+
+// GetBucketConfig implements s3api.Backend.
+func (b *Backend) GetBucketConfig(context.Context, string) (s3api.BucketConfig, error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.config, nil
+}
+
+// UpdateBucketConfig implements s3api.Backend.
+func (b *Backend) UpdateBucketConfig(_ context.Context, _ string, update func(*s3api.BucketConfig)) error {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	update(&b.config)
+	return nil
+}
+
+// readObject reads exactly Size bytes, which is all that a Body requires.
+func readObject(body s3api.Body) (object, error) {
+	content := make(Content, body.Size())
+	_, err := io.ReadFull(body, content)
+	return object{s3api.ObjectInfo{Digest: body.Digest(), Size: body.Size(), LastModified: time.Now()}, content}, err
+}
+
+// PutObject implements s3api.Backend.
+func (b *Backend) PutObject(_ context.Context, input s3api.PutInput) (s3api.WriteResult, error) {
+	created, err := readObject(input.Body)
+	if err != nil {
+		return s3api.WriteResult{}, err
+	}
+	created.info.Key, created.info.Headers, created.info.Tags = input.Key, input.Headers, input.Tags
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.commitObject(created, input.Condition)
+}
+
+func (b *Backend) commitObject(created object, condition s3api.Condition) (s3api.WriteResult, error) {
+	if err := condition.Check(b.objects[created.info.Key].info.ETag); err != nil {
+		return s3api.WriteResult{}, err
+	}
+	b.objects[created.info.Key] = created
+	return s3api.WriteResult{LastModified: created.info.LastModified}, nil
+}
+
+// GetObject implements s3api.Backend.
+func (b *Backend) GetObject(_ context.Context, ref s3api.ObjectRef) (s3api.ObjectInfo, s3api.Content, error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	stored, found := b.objects[ref.Key]
+	if !found {
+		return stored.info, nil, s3api.ErrNoSuchKey
+	}
+	return stored.info, stored.content, nil
+}
+
+// HeadObject implements s3api.Backend.
+func (b *Backend) HeadObject(ctx context.Context, ref s3api.ObjectRef) (s3api.ObjectInfo, error) {
+	info, _, err := b.GetObject(ctx, ref)
+	return info, err
+}
+
+// ListObjects returns all objects on one page.
+func (b *Backend) ListObjects(context.Context, s3api.ListQuery) (listing s3api.Listing[s3api.ObjectInfo], _ error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for _, key := range slices.Sorted(maps.Keys(b.objects)) {
+		listing.Entries = append(listing.Entries, b.objects[key].info)
+	}
+	return listing, nil
+}
+
+// CreateUpload implements s3api.Backend.
+func (b *Backend) CreateUpload(_ context.Context, _ string, info s3api.UploadInfo) (string, error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	info.UploadID = rand.Text()
+	b.uploads[info.UploadID] = upload{info: info, parts: map[int]object{}}
+	return info.UploadID, nil
+}
+
+// GetUpload implements s3api.Backend.
+func (b *Backend) GetUpload(_ context.Context, ref s3api.UploadRef) (s3api.UploadInfo, error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	open, found := b.uploads[ref.UploadID]
+	if !found {
+		return open.info, s3api.ErrNoSuchUpload
+	}
+	return open.info, nil
+}
+
+// PutPart implements s3api.Backend.
+func (b *Backend) PutPart(_ context.Context, ref s3api.UploadRef, partNumber int, body s3api.Body) error {
+	part, err := readObject(body)
+	if err != nil {
+		return err
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.uploads[ref.UploadID].parts[partNumber] = part
+	return nil
+}
+
+// CompleteUpload leaves the upload open, so that a test can complete it again.
+func (b *Backend) CompleteUpload(_ context.Context, input s3api.CompleteInput) (s3api.WriteResult, error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	open := b.uploads[input.UploadID]
+	var stored []s3api.PartInfo
+	for _, number := range slices.Sorted(maps.Keys(open.parts)) {
+		info := open.parts[number].info
+		stored = append(stored, s3api.PartInfo{Digest: info.Digest, Number: number, Size: info.Size})
+	}
+	assembly, err := input.Assemble(open.info, stored)
+	if err != nil {
+		return s3api.WriteResult{}, err
+	}
+	created := object{info: s3api.ObjectInfo{Digest: assembly.Digest, Key: input.Key, Size: assembly.Size}}
+	for _, part := range assembly.Parts {
+		created.content = append(created.content, open.parts[part.Number].content...)
+		created.info.PartSizes = append(created.info.PartSizes, part.Size)
+	}
+	return b.commitObject(created, input.Condition)
+}
