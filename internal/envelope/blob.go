@@ -3,7 +3,6 @@ package envelope
 import (
 	"encoding/binary"
 	"fmt"
-	"iter"
 	"slices"
 
 	"github.com/harbornote/shredstore/internal/keymem"
@@ -32,45 +31,39 @@ func GetSealedSize(size int64) int64 {
 	return size + (size+SegmentBytes-1)/SegmentBytes*keymem.TagSize
 }
 
-// IterateSegments yields the part of each segment of buffer that holds the
-// plaintext before SealSegments and after OpenSegments.
-func IterateSegments(buffer []byte) iter.Seq[[]byte] {
-	return func(yield func([]byte) bool) {
-		for segment := range slices.Chunk(buffer, SealedSegmentBytes) {
-			if !yield(segment[:len(segment)-keymem.TagSize]) {
-				return
-			}
-		}
-	}
-}
-
-// SealSegments encrypts buffer in place. It holds consecutive segments of the
-// blob blobID, starting with the one at index firstSegment.
-func SealSegments(userKey keymem.UserKey, blobID [16]byte, firstSegment int64, buffer []byte) {
+// SealSegments encrypts consecutive segments of the blob blobID, starting with
+// the one at index firstSegment. It works in place if the capacity of plaintext
+// holds the result.
+func SealSegments(userKey keymem.UserKey, blobID [16]byte, firstSegment int64, plaintext []byte) []byte {
 	cipher := userKey.DeriveCipher(blobLabel, blobID[:])
 	defer cipher.Destroy()
+	sealedLength := int(GetSealedSize(int64(len(plaintext))))
+	sealed := slices.Grow(plaintext, sealedLength-len(plaintext))[:sealedLength]
 	var nonce segmentNonce
-	index := firstSegment
-	for plaintext := range IterateSegments(buffer) {
-		cipher.Seal(plaintext[:0], nonce.setIndex(index), plaintext, nil)
-		index++
+	// Each tag moves the later segments, so the last one goes first.
+	for index := (len(plaintext)+SegmentBytes-1)/SegmentBytes - 1; index >= 0; index-- {
+		source := plaintext[index*SegmentBytes : min(len(plaintext), (index+1)*SegmentBytes)]
+		segment := append(sealed[index*SealedSegmentBytes:][:0], source...)
+		cipher.Seal(segment[:0], nonce.setIndex(firstSegment+int64(index)), segment, nil)
 	}
+	return sealed
 }
 
-// OpenSegments reverses SealSegments in place. It overwrites buffer also on
+// OpenSegments reverses SealSegments in place. It overwrites sealed also on
 // failure. To detect truncation, compare the length with the blob's Size.
-func OpenSegments(userKey keymem.UserKey, blobID [16]byte, firstSegment int64, buffer []byte) error {
+func OpenSegments(userKey keymem.UserKey, blobID [16]byte, firstSegment int64, sealed []byte) ([]byte, error) {
 	cipher := userKey.DeriveCipher(blobLabel, blobID[:])
 	defer cipher.Destroy()
 	var nonce segmentNonce
-	index := firstSegment
-	for segment := range slices.Chunk(buffer, SealedSegmentBytes) {
-		if _, err := cipher.Open(segment[:0], nonce.setIndex(index), segment, nil); err != nil {
-			return fmt.Errorf("open blob segment %d: %w", index, err)
+	plaintext, index := sealed[:0], firstSegment
+	for segment := range slices.Chunk(sealed, SealedSegmentBytes) {
+		opened, err := cipher.Open(segment[:0], nonce.setIndex(index), segment, nil)
+		if err != nil {
+			return nil, fmt.Errorf("open blob segment %d: %w", index, err)
 		}
-		index++
+		plaintext, index = append(plaintext, opened...), index+1
 	}
-	return nil
+	return plaintext, nil
 }
 
 type segmentNonce [keymem.NonceSize]byte

@@ -112,22 +112,24 @@ func TestConfigRoundTrip(t *testing.T) {
 func TestSegmentsAreBoundToBlobAndIndex(t *testing.T) {
 	userKey, blobID := newUserKey(t, 1), [16]byte{1}
 	for _, size := range []int64{1, SegmentBytes - 1, SegmentBytes, SegmentBytes + 1, ChunkBytes} {
-		sealed := make([]byte, GetSealedSize(size))
-		rand.Read(sealed)
-		expected := slices.Concat(slices.Collect(IterateSegments(sealed))...)
-		SealSegments(userKey, blobID, 16, sealed)
+		expected := make([]byte, size)
+		rand.Read(expected)
+		sealed := SealSegments(userKey, blobID, 16, append(make([]byte, 0, SealedChunkBytes), expected...))
+		openCopy := func(userKey keymem.UserKey, blobID [16]byte, firstSegment int64, sealed []byte) error {
+			_, err := OpenSegments(userKey, blobID, firstSegment, bytes.Clone(sealed))
+			return err
+		}
 		for name, err := range map[string]error{
-			"other index": OpenSegments(userKey, blobID, 17, bytes.Clone(sealed)),
-			"other blob":  OpenSegments(userKey, [16]byte{2}, 16, bytes.Clone(sealed)),
-			"other user":  OpenSegments(newUserKey(t, 2), blobID, 16, bytes.Clone(sealed)),
-			"truncated":   OpenSegments(userKey, blobID, 16, bytes.Clone(sealed[:len(sealed)-2])),
+			"other index": openCopy(userKey, blobID, 17, sealed),
+			"other blob":  openCopy(userKey, [16]byte{2}, 16, sealed),
+			"other user":  openCopy(newUserKey(t, 2), blobID, 16, sealed),
+			"truncated":   openCopy(userKey, blobID, 16, sealed[:len(sealed)-2]),
 		} {
 			if !errors.Is(err, wire.ErrCorrupt) {
 				t.Errorf("size %d, %s: error = %v, expected ErrCorrupt", size, name, err)
 			}
 		}
-		err := OpenSegments(userKey, blobID, 16, sealed)
-		if actual := slices.Concat(slices.Collect(IterateSegments(sealed))...); err != nil || int64(len(actual)) != size || !bytes.Equal(actual, expected) {
+		if actual, err := OpenSegments(userKey, blobID, 16, sealed); err != nil || !bytes.Equal(actual, expected) {
 			t.Errorf("size %d: opened %d bytes with error %v, expected the original", size, len(actual), err)
 		}
 	}
@@ -152,7 +154,7 @@ func TestVersion1Vectors(t *testing.T) {
 		t.Errorf("OpenRecord = %+v, %v; expected %+v", actual, err, expected)
 	}
 	segment := decode("21a56d533b6553372462d315f2a2f1a895d9ddff9e9b98")
-	if err := OpenSegments(userKey, [16]byte{4}, 3, segment); err != nil || !bytes.HasPrefix(segment, []byte("segment")) {
+	if segment, err := OpenSegments(userKey, [16]byte{4}, 3, segment); err != nil || string(segment) != "segment" {
 		t.Errorf("OpenSegments gave %q, %v", segment, err)
 	}
 }

@@ -13,26 +13,30 @@ import (
 	"github.com/harbornote/shredstore/internal/wire"
 )
 
+// maxPieceBytes bounds the plaintext that one revocation check releases.
+const maxPieceBytes = 256 << 10
+
 var errBlobReclaimed = fmt.Errorf("object was replaced and reclaimed during the read: %w", wire.ErrUnavailable)
 
 // blobReader streams a range of a body. It fetches and decrypts chunks ahead of
-// its consumer, and checks for a revocation before it releases each segment.
+// its consumer, and checks for a revocation before it releases each piece.
 type blobReader struct {
 	request *userRequest
 	cancel  context.CancelFunc
 	cursor  blobCursor
 	window  int
 	// fetches are the chunks in flight, in order.
-	fetches []*chunkFetch
-	// segments is the unread plaintext of the current chunk.
-	segments [][]byte
+	fetches    []*chunkFetch
+	hasFetched bool
+	// unread is the rest of the current chunk.
+	unread []byte
 }
 
-// chunkFetch is the result of fetchSegments, once done is closed.
+// chunkFetch is the result of fetchChunk, once done is closed.
 type chunkFetch struct {
-	done     chan struct{}
-	segments [][]byte
-	err      error
+	done      chan struct{}
+	plaintext []byte
+	err       error
 }
 
 // openBlobReader returns once the first chunk has arrived, so that most failures
@@ -46,7 +50,7 @@ func (b *backend) openBlobReader(ctx context.Context, bucket string, cursor blob
 	request.ctx, reader.cancel = context.WithCancel(context.Background())
 	reader.window, err = b.chunkBudget.reserveWindow((cursor.remaining + envelope.ChunkBytes - 1) / envelope.ChunkBytes)
 	if err == nil {
-		_, err = reader.peekSegment()
+		_, err = reader.peekPiece()
 	}
 	if err != nil {
 		reader.release()
@@ -56,33 +60,31 @@ func (b *backend) openBlobReader(ctx context.Context, bucket string, cursor blob
 }
 
 func (r *blobReader) Read(destination []byte) (int, error) {
-	segment, err := r.peekSegment()
+	piece, err := r.peekPiece()
 	if err != nil {
 		return 0, err
 	}
-	count := copy(destination, segment)
-	if r.segments[0] = segment[count:]; count == len(segment) {
-		r.segments = r.segments[1:]
-	}
+	count := copy(destination, piece)
+	r.unread = r.unread[count:]
 	return count, nil
 }
 
 func (r *blobReader) WriteTo(destination io.Writer) (written int64, err error) {
 	if interrupter, isInterrupter := destination.(s3api.Interrupter); isInterrupter {
-		// peekSegment reports a session that has ended.
+		// peekPiece reports a session that has ended.
 		_ = r.request.session.SetInterrupter(interrupter)
 		defer func() { _ = r.request.session.SetInterrupter(nil) }()
 	}
 	for !r.isExhausted() {
-		segment, err := r.peekSegment()
+		piece, err := r.peekPiece()
 		if err != nil {
 			return written, err
 		}
-		count, err := destination.Write(segment)
+		count, err := destination.Write(piece)
 		if written += int64(count); err != nil {
 			return written, err
 		}
-		r.segments = r.segments[1:]
+		r.unread = r.unread[count:]
 	}
 	return written, nil
 }
@@ -105,22 +107,22 @@ func (r *blobReader) release() {
 }
 
 func (r *blobReader) isExhausted() bool {
-	return len(r.segments) == 0 && len(r.fetches) == 0 && r.cursor.remaining == 0
+	return len(r.unread) == 0 && len(r.fetches) == 0 && r.cursor.remaining == 0
 }
 
-// peekSegment returns the next unread plaintext, which may be sent at once.
-func (r *blobReader) peekSegment() ([]byte, error) {
+// peekPiece returns the next unread plaintext, which may be sent at once.
+func (r *blobReader) peekPiece() ([]byte, error) {
 	if r.isExhausted() {
 		return nil, io.EOF
 	}
 	var fetchErr error
-	if len(r.segments) == 0 {
+	if len(r.unread) == 0 {
 		fetchErr = r.awaitChunk()
 	}
 	if err := cmp.Or(r.request.session.Check(), fetchErr); err != nil {
 		return nil, err
 	}
-	return r.segments[0], nil
+	return r.unread[:min(len(r.unread), maxPieceBytes)], nil
 }
 
 // awaitChunk fills the window and makes its first chunk the current one. A
@@ -131,26 +133,30 @@ func (r *blobReader) awaitChunk() error {
 		if err != nil {
 			return err
 		}
-		fetch := &chunkFetch{done: make(chan struct{})}
-		r.fetches = append(r.fetches, fetch)
+		fetch, isFirst := &chunkFetch{done: make(chan struct{})}, !r.hasFetched
+		r.fetches, r.hasFetched = append(r.fetches, fetch), true
 		go func() {
 			defer close(fetch.done)
-			fetch.segments, fetch.err = r.request.fetchSegments(chunk)
+			fetch.plaintext, fetch.err = r.request.fetchChunk(chunk, isFirst)
 		}()
 	}
 	first := r.fetches[0]
 	if <-first.done; first.err == nil {
 		r.fetches[0] = nil
-		r.segments, r.fetches = first.segments, r.fetches[1:]
+		r.unread, r.fetches = first.plaintext, r.fetches[1:]
 	}
 	return first.err
 }
 
-// fetchSegments returns the requested plaintext of chunk, one slice per segment.
-func (r *userRequest) fetchSegments(chunk chunkRange) ([][]byte, error) {
+// fetchChunk returns the requested plaintext of chunk.
+func (r *userRequest) fetchChunk(chunk chunkRange, isFirst bool) ([]byte, error) {
 	chunkIndex := uint32(chunk.firstSegment / envelope.SegmentsPerChunk)
 	offset := int(chunk.firstSegment%envelope.SegmentsPerChunk) * envelope.SealedSegmentBytes
-	sealed, err := r.storage.GetChunkRange(r.ctx, r.session.StorageID(), chunk.blobRef, chunkIndex, offset, chunk.sealedLength)
+	var sealed, plaintext []byte
+	err := transferChunk(r.ctx, isFirst, func() (err error) {
+		sealed, err = r.storage.GetChunkRange(r.ctx, r.session.StorageID(), chunk.blobRef, chunkIndex, offset, chunk.sealedLength)
+		return err
+	})
 	switch {
 	case errors.Is(err, wire.ErrNotFound):
 		return nil, errBlobReclaimed
@@ -160,16 +166,11 @@ func (r *userRequest) fetchSegments(chunk chunkRange) ([][]byte, error) {
 		return nil, fmt.Errorf("chunk %d gave %d bytes, expected %d: %w", chunkIndex, len(sealed), chunk.sealedLength, wire.ErrCorrupt)
 	}
 	err = r.session.UseKey(func(userKey keymem.UserKey) error {
-		return envelope.OpenSegments(userKey, chunk.blobRef.ID, chunk.firstSegment, sealed)
+		plaintext, err = envelope.OpenSegments(userKey, chunk.blobRef.ID, chunk.firstSegment, sealed)
+		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	segments := make([][]byte, 0, envelope.SegmentsPerChunk)
-	for segment := range envelope.IterateSegments(sealed) {
-		segment = segment[chunk.skippedBytes:min(len(segment), chunk.skippedBytes+chunk.length)]
-		segments = append(segments, segment)
-		chunk.skippedBytes, chunk.length = 0, chunk.length-len(segment)
-	}
-	return segments, nil
+	return plaintext[chunk.skippedBytes:][:chunk.length], nil
 }

@@ -56,9 +56,7 @@ func (r *userRequest) uploadBlob(body s3api.Body) ([]envelope.Blob, []storagecli
 }
 
 func (w *blobWriter) writeBody(body io.Reader) error {
-	// Each storage call has its own timeout, and the request's context must not
-	// be used after the request.
-	w.ctx, w.fail = context.WithCancelCause(context.Background())
+	w.ctx, w.fail = context.WithCancelCause(w.request.ctx)
 	defer w.fail(nil)
 	w.getUpload = sync.OnceValues(func() (*storageclient.Upload, error) {
 		return w.request.storage.BeginUpload(w.ctx, w.request.session.StorageID(), w.blob.ID)
@@ -82,12 +80,10 @@ func (w *blobWriter) readChunk(body io.Reader, index int64) error {
 		chunkPool.Put(buffer)
 		<-w.window
 	}
-	chunk := buffer[:envelope.GetSealedSize(min(envelope.ChunkBytes, w.blob.Size-index*envelope.ChunkBytes))]
-	for segment := range envelope.IterateSegments(chunk) {
-		if _, err := io.ReadFull(body, segment); err != nil {
-			releaseBuffer()
-			return err
-		}
+	chunk := buffer[:min(envelope.ChunkBytes, w.blob.Size-index*envelope.ChunkBytes)]
+	if _, err := io.ReadFull(body, chunk); err != nil {
+		releaseBuffer()
+		return err
 	}
 	w.workers.Go(func() {
 		defer releaseBuffer()
@@ -100,7 +96,7 @@ func (w *blobWriter) readChunk(body io.Reader, index int64) error {
 
 func (w *blobWriter) storeChunk(index int64, chunk []byte) error {
 	err := w.request.session.UseKey(func(userKey keymem.UserKey) error {
-		envelope.SealSegments(userKey, w.blob.ID, index*envelope.SegmentsPerChunk, chunk)
+		chunk = envelope.SealSegments(userKey, w.blob.ID, index*envelope.SegmentsPerChunk, chunk)
 		return nil
 	})
 	if err != nil {
@@ -110,5 +106,5 @@ func (w *blobWriter) storeChunk(index int64, chunk []byte) error {
 	if err != nil {
 		return err
 	}
-	return upload.PutChunk(w.ctx, uint32(index), chunk)
+	return transferChunk(w.ctx, index == 0, func() error { return upload.PutChunk(w.ctx, uint32(index), chunk) })
 }

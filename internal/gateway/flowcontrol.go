@@ -1,9 +1,12 @@
 package gateway
 
 import (
+	"context"
 	"fmt"
 	"sync/atomic"
+	"time"
 
+	"github.com/harbornote/shredstore/internal/storageclient"
 	"github.com/harbornote/shredstore/internal/wire"
 )
 
@@ -14,6 +17,8 @@ const (
 	maxReservedChunks = 4096
 	// maxPipelinedChunks is the usage above which a new transfer gets one chunk.
 	maxPipelinedChunks = 1024
+	// overloadRetryTimeout is how long a transfer in progress waits for storage.
+	overloadRetryTimeout = 5 * time.Second
 )
 
 // chunkBudget bounds the memory of streamed uploads and downloads.
@@ -36,3 +41,14 @@ func (b *chunkBudget) reserveWindow(chunkCount int64) (int, error) {
 }
 
 func (b *chunkBudget) releaseWindow(window int) { b.reservedCount.Add(-int64(window)) }
+
+// transferChunk runs the storage call for one chunk. Overload refuses a transfer
+// at its first chunk and only delays the others, so that no finished work is lost.
+func transferChunk(ctx context.Context, isFirst bool, call func() error) error {
+	if isFirst {
+		return call()
+	}
+	ctx, cancel := context.WithTimeout(ctx, overloadRetryTimeout)
+	defer cancel()
+	return storageclient.RetryOverload(ctx, call)
+}
