@@ -143,6 +143,17 @@ func (b *BatchDecoder) Next() bool {
 	return b.err == nil
 }
 
+// Release drops every reference to the batch, and keeps the decoder's own memory.
+func (b *BatchDecoder) Release() {
+	clear(b.Command.Conditions[:cap(b.Command.Conditions)])
+	clear(b.Command.Mutations[:cap(b.Command.Mutations)])
+	b.decoder, b.Command.NewConfig = wire.Decoder{}, nil
+	const maxRetainedElements = 16
+	if cap(b.Command.Conditions)+cap(b.Command.Mutations) > maxRetainedElements {
+		b.Command = Command{}
+	}
+}
+
 // Err returns why decoding stopped before the end of the batch, or nil.
 func (b *BatchDecoder) Err() error { return b.err }
 

@@ -1,6 +1,7 @@
 package storageclient
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/harbornote/shredstore/internal/wire"
@@ -158,6 +159,22 @@ type ChunkID struct {
 	Blob  BlobRef
 	Index uint32
 }
+
+// EnumerateChunks yields every chunk of blobs in order.
+func EnumerateChunks(user wire.StorageID, blobs ...BlobRef) iter.Seq[ChunkID] {
+	return func(yield func(ChunkID) bool) {
+		for _, blob := range blobs {
+			for index := range blob.ChunkCount {
+				if !yield(ChunkID{User: user, Blob: blob, Index: index}) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// SelectAll returns the request for the whole chunk.
+func (id ChunkID) SelectAll() ChunkRequest { return ChunkRequest{ChunkID: id, Length: MaxChunkBytes} }
 
 // ChunkRequest names a chunk and, for a read, at most Length bytes from Offset.
 type ChunkRequest struct {

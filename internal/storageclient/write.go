@@ -105,7 +105,7 @@ func (c *Client) describeConfigChange(ctx context.Context, user wire.StorageID) 
 
 // Fence makes every later operation on users fail, and has their data reclaimed.
 // It returns one error per user, nil once a majority has synced that fence. It
-// is idempotent and works on all partitions in parallel. Gateways are denied.
+// is idempotent and works on all partitions in parallel. It needs the key role.
 func (c *Client) Fence(ctx context.Context, users []wire.StorageID) []error {
 	pending := make([]pendingCommand, len(users))
 	for index, user := range users {

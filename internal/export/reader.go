@@ -72,7 +72,9 @@ func (r *Reader) Next() (Item, error) {
 	}
 	r.previous.Kind, r.previous.User = item.Kind, item.User
 	r.previous.Record.Key = append(r.previous.Record.Key[:0], item.Record.Key...)
-	r.remainingChunks = item.CountChunks()
+	if len(r.header.ReplicaState) == 0 {
+		r.remainingChunks = item.CountChunks()
+	}
 	return item, nil
 }
 

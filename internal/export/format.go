@@ -50,7 +50,8 @@ type Header struct {
 	SinceIndex uint64
 	// Index is the Raft index as of which the stream is consistent.
 	Index uint64
-	// ReplicaState is what a snapshot needs besides the items. Backups omit it.
+	// ReplicaState is set only in a snapshot, which has no chunks: its receiver
+	// fetches the ones that it lacks.
 	ReplicaState []byte
 }
 

@@ -1,0 +1,148 @@
+package engine
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"hash/maphash"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+var hashSeed = maphash.MakeSeed()
+
+// writeBuffer holds a partition's index changes since the last checkpoint. An
+// empty value removes its key. It contains no pointers per change, so the
+// collector ignores it, and slices of its arena never change. A nil buffer is
+// empty.
+type writeBuffer struct {
+	arena   []byte
+	changes []change
+	// byKey maps the hash of a key, incremented on collision, to its change.
+	byKey map[uint64]uint32
+	// lastByUser maps the hash of a user to one plus the index of the user's last
+	// new key. Colliding users share a chain.
+	lastByUser map[uint64]uint32
+}
+
+type change struct {
+	offset, keyLength, valueLength uint32
+	// previousOfUser continues the chain of lastByUser.
+	previousOfUser uint32
+}
+
+type keyValue struct{ key, value []byte }
+
+// newWriteBuffer returns an empty buffer with room for changeCount changes.
+func newWriteBuffer(changeCount int) *writeBuffer {
+	const typicalChangeBytes = 72
+	return &writeBuffer{
+		arena:      make([]byte, 0, changeCount*typicalChangeBytes),
+		changes:    make([]change, 0, changeCount),
+		byKey:      make(map[uint64]uint32, changeCount),
+		lastByUser: make(map[uint64]uint32, changeCount/2),
+	}
+}
+
+func hashUser(user wire.StorageID) uint64 {
+	return binary.BigEndian.Uint64(user[:]) ^ binary.LittleEndian.Uint64(user[8:])
+}
+
+func (b *writeBuffer) getKeyValue(index uint32) keyValue {
+	change := b.changes[index]
+	data := b.arena[change.offset:]
+	return keyValue{key: data[:change.keyLength], value: data[change.keyLength:][:change.valueLength]}
+}
+
+func (b *writeBuffer) findChange(key []byte) (hash uint64, index uint32, exists bool) {
+	for hash = maphash.Bytes(hashSeed, key); ; hash++ {
+		if index, exists = b.byKey[hash]; !exists || bytes.Equal(b.getKeyValue(index).key, key) {
+			return hash, index, exists
+		}
+	}
+}
+
+func (b *writeBuffer) get(key []byte) (value []byte, exists bool) {
+	if b == nil {
+		return nil, false
+	}
+	if _, index, exists := b.findChange(key); exists {
+		return b.getKeyValue(index).value, true
+	}
+	return nil, false
+}
+
+func (b *writeBuffer) set(key, value []byte) {
+	next := change{offset: uint32(len(b.arena)), keyLength: uint32(len(key)), valueLength: uint32(len(value))}
+	b.arena = append(append(b.arena, key...), value...)
+	hash, index, exists := b.findChange(key)
+	if exists {
+		next.previousOfUser = b.changes[index].previousOfUser
+		b.changes[index] = next
+		return
+	}
+	userHash := hashUser(decodeKeyUser(key))
+	next.previousOfUser = b.lastByUser[userHash]
+	b.byKey[hash] = uint32(len(b.changes))
+	b.changes = append(b.changes, next)
+	b.lastByUser[userHash] = uint32(len(b.changes))
+}
+
+// appendRange appends the changes of user from lower up to upper, unsorted, and
+// returns how many changes it examined.
+func (b *writeBuffer) appendRange(result []keyValue, user wire.StorageID, lower, upper []byte) (_ []keyValue, examinedCount int) {
+	if b == nil {
+		return result, 0
+	}
+	for next := b.lastByUser[hashUser(user)]; next != 0; next = b.changes[next-1].previousOfUser {
+		examinedCount++
+		if pair := b.getKeyValue(next - 1); bytes.Compare(pair.key, lower) >= 0 && bytes.Compare(pair.key, upper) < 0 {
+			result = append(result, pair)
+		}
+	}
+	return result, examinedCount
+}
+
+// writeTo adds the changes to table in key order.
+func (b *writeBuffer) writeTo(table *sstable.Writer) error {
+	if b == nil {
+		return nil
+	}
+	// prefix decides most comparisons without touching the arena.
+	type sortKey struct {
+		prefix uint64
+		index  uint32
+	}
+	order := make([]sortKey, len(b.changes))
+	for index := range uint32(len(order)) {
+		order[index] = sortKey{binary.BigEndian.Uint64(b.getKeyValue(index).key[sectionKeyBytes-1:]), index}
+	}
+	slices.SortFunc(order, func(x, y sortKey) int {
+		if x.prefix != y.prefix {
+			return cmp.Compare(x.prefix, y.prefix)
+		}
+		return bytes.Compare(b.getKeyValue(x.index).key, b.getKeyValue(y.index).key)
+	})
+	for _, next := range order {
+		var err error
+		if pair := b.getKeyValue(next.index); len(pair.value) == 0 {
+			err = table.Delete(pair.key)
+		} else {
+			err = table.Set(pair.key, pair.value)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (b *writeBuffer) getSizeBytes() int64 {
+	if b == nil {
+		return 0
+	}
+	return int64(len(b.arena))
+}

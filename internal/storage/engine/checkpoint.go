@@ -1,0 +1,120 @@
+package engine
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2/sstable"
+)
+
+// stallFactor is the multiple of Config.WriteBufferBytes at which updates wait
+// for a checkpoint.
+const stallFactor = 8
+
+// RequestCheckpoint has a checkpoint written soon. It does not block.
+func (e *Engine) RequestCheckpoint() {
+	select {
+	case e.checkpointRequests <- struct{}{}:
+	default:
+	}
+}
+
+func (e *Engine) runCheckpoints(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-e.checkpointRequests:
+			if e.Checkpoint() != nil {
+				return
+			}
+		}
+	}
+}
+
+func (e *Engine) limitBufferedBytes() error {
+	if !e.reclaimer.hasChanges.Load() {
+		e.reclaimer.hasChanges.Store(true)
+	}
+	bufferedBytes := e.bufferedBytes.Load()
+	if bufferedBytes >= stallFactor*e.config.WriteBufferBytes {
+		return e.Checkpoint()
+	}
+	if bufferedBytes >= e.config.WriteBufferBytes {
+		e.RequestCheckpoint()
+	}
+	return nil
+}
+
+// frozenPartition is a partition's share of a checkpoint.
+type frozenPartition struct {
+	partition    *Partition
+	appliedIndex uint64
+	state        []byte
+	changes      *writeBuffer
+}
+
+// Checkpoint makes every update that has returned durable, and visible to views.
+// A failure is permanent.
+func (e *Engine) Checkpoint() error {
+	e.ingestMutex.Lock()
+	defer e.ingestMutex.Unlock()
+	if e.checkpointErr != nil {
+		return e.checkpointErr
+	}
+	var frozen []frozenPartition
+	for _, partition := range e.ListPartitions() {
+		frozen = partition.appendFrozen(frozen)
+	}
+	if len(frozen) == 0 {
+		return nil
+	}
+	if err := e.ingestTable(func(table *sstable.Writer) error { return writeFrozen(table, frozen) }); err != nil {
+		e.checkpointErr = fmt.Errorf("write index checkpoint: %w", err)
+		e.config.OnFailure(e.checkpointErr)
+		return e.checkpointErr
+	}
+	for _, share := range frozen {
+		share.partition.releaseFrozen(share.appliedIndex)
+	}
+	// Requests are repeated while they are unmet, so one that arrived during this
+	// checkpoint would only cause a second, nearly empty one.
+	select {
+	case <-e.checkpointRequests:
+	default:
+	}
+	return nil
+}
+
+func writeFrozen(table *sstable.Writer, frozen []frozenPartition) error {
+	for _, share := range frozen {
+		if err := table.Set(appendSectionKey(nil, share.partition.id, sectionState), share.state); err != nil {
+			return err
+		}
+		if err := share.changes.writeTo(table); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *Partition) appendFrozen(frozen []frozenPartition) []frozenPartition {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if !p.isDirty {
+		return frozen
+	}
+	p.frozen, p.lastChangeCount = p.active, 0
+	if p.frozen != nil {
+		p.lastChangeCount = len(p.frozen.changes)
+	}
+	p.discardChanges()
+	return append(frozen, frozenPartition{partition: p, appliedIndex: p.state.AppliedIndex, state: p.state.encode(nil), changes: p.frozen})
+}
+
+func (p *Partition) releaseFrozen(durableIndex uint64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.frozen = nil
+	p.durableIndex.Store(durableIndex)
+}

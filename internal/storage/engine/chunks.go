@@ -1,0 +1,193 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/harbornote/shredstore/internal/storageclient"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+const chunkSuffix = ".chunk"
+
+// ChunkStore keeps each chunk of a partition in a file of its own, so deleting a
+// blob frees its space without copying. A file has its final name only once it
+// is complete and synced.
+type ChunkStore struct {
+	engine       *Engine
+	fs           vfs.FS
+	directory    string
+	hasDirectory atomic.Bool
+	// sizeBytes is approximate, and counts old files only once isMeasured, which
+	// belongs to reclamation.
+	sizeBytes  atomic.Int64
+	isMeasured bool
+
+	// directoryMutex is shared by changes to files, and excludes destroy.
+	directoryMutex sync.RWMutex
+	isDestroyed    bool
+
+	garbageMutex sync.Mutex
+	// garbage holds the chunk files of unreferenced blobs, by handle.
+	garbage map[uint64][]chunkName
+	// retainedUntil postpones the deletion of blobs, by handle.
+	retainedUntil map[uint64]time.Time
+}
+
+// chunkName identifies a chunk file within a partition.
+type chunkName struct {
+	handle uint64
+	index  uint32
+}
+
+func newChunkStore(engine *Engine, id wire.PartitionID) *ChunkStore {
+	return &ChunkStore{
+		engine: engine, fs: engine.config.FS, directory: engine.getPath(chunkDirectory, strconv.Itoa(int(id))),
+		retainedUntil: make(map[uint64]time.Time),
+	}
+}
+
+func (s *ChunkStore) getPath(name chunkName) string {
+	return fmt.Sprintf("%s/%d-%d%s", s.directory, name.handle, name.index, chunkSuffix)
+}
+
+func getChunkName(id storageclient.ChunkID) chunkName {
+	return chunkName{handle: id.Blob.Handle, index: id.Index}
+}
+
+func (s *ChunkStore) listChunks() ([]chunkName, error) {
+	fileNames, err := s.fs.List(s.directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	names := make([]chunkName, 0, len(fileNames))
+	for _, fileName := range fileNames {
+		handleText, indexText, _ := strings.Cut(strings.TrimSuffix(fileName, chunkSuffix), "-")
+		handle, handleErr := strconv.ParseUint(handleText, 10, 64)
+		index, indexErr := strconv.ParseUint(indexText, 10, 32)
+		if handleErr == nil && indexErr == nil {
+			names = append(names, chunkName{handle: handle, index: uint32(index)})
+		}
+	}
+	return names, err
+}
+
+// Put returns once the chunk is durable. It replaces an existing copy.
+func (s *ChunkStore) Put(id storageclient.ChunkID, chunk []byte) error {
+	temporaryPath := s.engine.newTemporaryPath()
+	writer, err := createDirectWriter(s.fs, temporaryPath)
+	if err != nil {
+		return err
+	}
+	writer.write(encodeChunkHeader(id, chunk))
+	writer.write(chunk)
+	if err = writer.finish(); err == nil {
+		err = s.installFile(temporaryPath, getChunkName(id), writer.size)
+	}
+	if err != nil {
+		_ = s.fs.Remove(temporaryPath) // The file may have been renamed already.
+	}
+	return err
+}
+
+func (s *ChunkStore) installFile(temporaryPath string, name chunkName, sizeBytes int64) error {
+	s.directoryMutex.RLock()
+	defer s.directoryMutex.RUnlock()
+	if s.isDestroyed {
+		return errRemoved
+	}
+	if !s.hasDirectory.Load() {
+		if err := errors.Join(s.fs.MkdirAll(s.directory, directoryMode), syncDirectory(s.fs, filepath.Dir(s.directory))); err != nil {
+			return err
+		}
+		s.hasDirectory.Store(true)
+	}
+	addedBytes := sizeBytes - s.getFileSize(name)
+	if err := s.fs.Rename(temporaryPath, s.getPath(name)); err != nil {
+		return err
+	}
+	s.sizeBytes.Add(addedBytes)
+	s.engine.reclaimer.addedChunkBytes.Add(addedBytes)
+	return s.Sync()
+}
+
+// Sync makes every chunk that Has reports durable.
+func (s *ChunkStore) Sync() error {
+	if err := syncDirectory(s.fs, s.directory); s.hasDirectory.Load() || !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// getFileSize returns zero for a missing file.
+func (s *ChunkStore) getFileSize(name chunkName) int64 {
+	info, err := s.fs.Stat(s.getPath(name))
+	if err != nil {
+		return 0
+	}
+	return info.Size()
+}
+
+// Has reports whether the chunk's file exists, without verifying it.
+func (s *ChunkStore) Has(id storageclient.ChunkID) bool { return s.getFileSize(getChunkName(id)) > 0 }
+
+// AppendRange appends the verified bytes that request selects to buffer. It fails
+// with wire.ErrNotFound or wire.ErrCorrupt.
+func (s *ChunkStore) AppendRange(buffer []byte, request storageclient.ChunkRequest) ([]byte, error) {
+	path := s.getPath(getChunkName(request.ChunkID))
+	file, err := s.fs.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("chunk file %s: %w", path, wire.ErrNotFound)
+	}
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	header, err := readChunkHeader(file)
+	if err == nil && (header.user != request.User || header.blob != request.Blob.ID || header.index != request.Index) {
+		err = fmt.Errorf("it holds another chunk: %w", wire.ErrNotFound)
+	}
+	if err == nil {
+		buffer, err = header.appendRange(buffer, file, int(request.Offset), int(request.Length))
+	}
+	if err != nil {
+		return nil, fmt.Errorf("chunk file %s: %w", path, err)
+	}
+	return buffer, nil
+}
+
+// ListMissingChunks returns the chunks that records refer to and that have no file.
+func (p *Partition) ListMissingChunks() ([]storageclient.ChunkID, error) {
+	view, err := p.OpenCurrentView()
+	if err != nil {
+		return nil, err
+	}
+	defer view.Close()
+	names, err := p.Chunks.listChunks()
+	if err != nil {
+		return nil, err
+	}
+	isStored := make(map[chunkName]bool, len(names))
+	for _, name := range names {
+		isStored[name] = true
+	}
+	var missing []storageclient.ChunkID
+	err = view.VisitRecords(0, func(item *Item) error {
+		for id := range storageclient.EnumerateChunks(item.User, item.Blobs...) {
+			if !isStored[getChunkName(id)] {
+				missing = append(missing, id)
+			}
+		}
+		return nil
+	})
+	return missing, err
+}

@@ -1,0 +1,213 @@
+// Package engine stores the replicas of one storage node.
+//
+// A value is written once, by the Raft log. The index, a Pebble database, holds
+// only its address and checksums. Applied changes collect in a write buffer per
+// partition, and a checkpoint ingests all buffers as one sorted table, so the
+// database is always durable and consistent with a Raft index. Reclamation scans
+// the index, copies the live values of sparse segments to packs under unchanged
+// addresses, and deletes chunk files that nothing refers to.
+package engine
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/harbornote/shredstore/internal/wal"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+// The subdirectories of Config.Directory.
+const (
+	indexDirectory     = "index"
+	packDirectory      = "packs"
+	chunkDirectory     = "chunks"
+	temporaryDirectory = "tmp"
+)
+
+const (
+	defaultIndexCacheBytes  = 128 << 20
+	defaultWriteBufferBytes = 24 << 20
+	defaultMinReclaimBytes  = 128 << 20
+)
+
+// Log is the part of the Raft log that holds values.
+type Log interface {
+	ReadAt(id wal.SegmentID, offset int64, buffer []byte) error
+	ListSegments() []wal.Segment
+	Free(id wal.SegmentID) error
+}
+
+// Config configures an Engine. Sizes have defaults.
+type Config struct {
+	Directory string
+	FS        vfs.FS
+	Log       Log
+	Logger    *slog.Logger
+	// OnFailure reports that the index is damaged (wire.ErrCorrupt) or cannot be
+	// written. It must not block.
+	OnFailure func(error)
+	// IndexCacheBytes bounds the cache of index blocks.
+	IndexCacheBytes int64
+	// WriteBufferBytes of buffered index changes trigger a checkpoint.
+	WriteBufferBytes int64
+	// MinReclaimBytes is the least growth that makes reclamation urgent.
+	MinReclaimBytes int64
+}
+
+// Engine is safe for concurrent use.
+type Engine struct {
+	config         Config
+	options        *pebble.Options
+	database       *pebble.DB
+	values         *valueStore
+	temporaryCount atomic.Uint64
+
+	bufferedBytes      atomic.Int64
+	checkpointRequests chan struct{}
+	stopCheckpoints    context.CancelFunc
+	background         sync.WaitGroup
+	// ingestMutex orders all changes to the database. It guards checkpointErr,
+	// and precedes the mutexes of the engine and of partitions.
+	ingestMutex   sync.Mutex
+	checkpointErr error
+
+	reclaimer reclaimer
+
+	mutex      sync.Mutex
+	partitions map[wire.PartitionID]*Partition
+	views      map[*View]struct{}
+}
+
+// Open opens or creates the engine. It fails with wire.ErrCorrupt if the index
+// is damaged.
+func Open(config Config) (*Engine, error) {
+	config.IndexCacheBytes = cmp.Or(config.IndexCacheBytes, defaultIndexCacheBytes)
+	config.WriteBufferBytes = cmp.Or(config.WriteBufferBytes, defaultWriteBufferBytes)
+	config.MinReclaimBytes = cmp.Or(config.MinReclaimBytes, defaultMinReclaimBytes)
+	e := &Engine{
+		config:             config,
+		options:            newIndexOptions(config),
+		checkpointRequests: make(chan struct{}, 1),
+		partitions:         make(map[wire.PartitionID]*Partition),
+		views:              make(map[*View]struct{}),
+	}
+	e.reclaimer.hasChanges.Store(true)
+	err := e.createDirectories()
+	if err != nil {
+		return nil, err
+	}
+	if e.database, err = pebble.Open(e.getPath(indexDirectory), e.options); err != nil {
+		return nil, fmt.Errorf("open index in %s: %w", config.Directory, classifyOpenError(err))
+	}
+	if err := errors.Join(e.removeTemporaryFiles(), e.loadPartitions()); err != nil {
+		return nil, errors.Join(classifyOpenError(err), e.database.Close())
+	}
+	if e.values, err = openValueStore(config); err != nil {
+		return nil, errors.Join(err, e.database.Close())
+	}
+	var ctx context.Context
+	ctx, e.stopCheckpoints = context.WithCancel(context.Background())
+	e.background.Go(func() { e.runCheckpoints(ctx) })
+	return e, nil
+}
+
+// Close writes a checkpoint and releases the files. No other call may be running.
+func (e *Engine) Close() error {
+	e.stopCheckpoints()
+	e.background.Wait()
+	return errors.Join(e.Checkpoint(), e.values.close(), e.database.Close())
+}
+
+func (e *Engine) getPath(elements ...string) string {
+	return filepath.Join(e.config.Directory, filepath.Join(elements...))
+}
+
+func (e *Engine) newTemporaryPath() string {
+	return e.getPath(temporaryDirectory, strconv.FormatUint(e.temporaryCount.Add(1), 10))
+}
+
+func (e *Engine) createDirectories() error {
+	for _, name := range []string{indexDirectory, packDirectory, chunkDirectory, temporaryDirectory} {
+		if err := e.config.FS.MkdirAll(e.getPath(name), directoryMode); err != nil {
+			return err
+		}
+	}
+	return syncDirectory(e.config.FS, e.config.Directory)
+}
+
+func (e *Engine) removeTemporaryFiles() error {
+	names, err := e.config.FS.List(e.getPath(temporaryDirectory))
+	for _, name := range names {
+		err = errors.Join(err, e.config.FS.RemoveAll(e.getPath(temporaryDirectory, name)))
+	}
+	return err
+}
+
+func (e *Engine) loadPartitions() error {
+	iterator, err := e.database.NewIter(nil)
+	if err != nil {
+		return err
+	}
+	for isValid := iterator.First(); isValid && err == nil; {
+		partition := newPartition(e, decodeKeyPartition(iterator.Key()))
+		e.partitions[partition.id] = partition
+		err = partition.load()
+		isValid = iterator.SeekGE(appendSectionKey(nil, partition.id, sectionEnd))
+	}
+	return errors.Join(err, iterator.Close())
+}
+
+// OpenPartition returns a partition's replica, which is empty if none is stored.
+func (e *Engine) OpenPartition(id wire.PartitionID) *Partition {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.partitions[id] == nil {
+		e.partitions[id] = newPartition(e, id)
+	}
+	return e.partitions[id]
+}
+
+// ListPartitions returns the stored and the opened partitions in order.
+func (e *Engine) ListPartitions() []*Partition {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return slices.SortedFunc(maps.Values(e.partitions), func(a, b *Partition) int { return cmp.Compare(a.id, b.id) })
+}
+
+// RemovePartition durably deletes a partition's replica, if there is one.
+func (e *Engine) RemovePartition(id wire.PartitionID) error {
+	e.ingestMutex.Lock()
+	defer e.ingestMutex.Unlock()
+	partition := e.OpenPartition(id)
+	partition.markRemoved()
+	if partition.GetDurableIndex() > 0 {
+		err := e.ingestTable(func(table *sstable.Writer) error { return deletePartitionKeys(table, id) })
+		if err != nil {
+			return fmt.Errorf("remove partition %d: %w", id, err)
+		}
+		e.reclaimer.hasChanges.Store(true)
+	}
+	if err := partition.Chunks.destroy(); err != nil {
+		return fmt.Errorf("remove chunks of partition %d: %w", id, err)
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	delete(e.partitions, id)
+	return nil
+}
+
+// GetIndexBytes returns the disk space of the index.
+func (e *Engine) GetIndexBytes() uint64 { return e.database.Metrics().DiskSpaceUsage() }

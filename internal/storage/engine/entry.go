@@ -1,0 +1,198 @@
+package engine
+
+import (
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+
+	"github.com/harbornote/shredstore/internal/storageclient"
+	"github.com/harbornote/shredstore/internal/wal"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+// section follows the partition in an index key.
+type section uint8
+
+const (
+	sectionState section = iota
+	sectionUsers
+	sectionRecords
+	sectionEnd
+)
+
+const (
+	sectionKeyBytes = 4 + 1
+	userKeyBytes    = sectionKeyBytes + len(wire.StorageID{})
+)
+
+// The flags of an encoded Entry.
+const (
+	flagDeleted = 1 << iota
+	flagExpires
+	flagBlobs
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+func computeChecksum(data []byte) uint32 { return crc32.Checksum(data, castagnoli) }
+
+func appendSectionKey(buffer []byte, partition wire.PartitionID, section section) []byte {
+	return append(wire.AppendUint32(buffer, uint32(partition)), byte(section))
+}
+
+func appendUserKey(buffer []byte, partition wire.PartitionID, user wire.StorageID) []byte {
+	return append(appendSectionKey(buffer, partition, sectionUsers), user[:]...)
+}
+
+func appendRecordKey(buffer []byte, partition wire.PartitionID, user wire.StorageID, key []byte) []byte {
+	return append(append(appendSectionKey(buffer, partition, sectionRecords), user[:]...), key...)
+}
+
+func decodeKeyPartition(indexKey []byte) wire.PartitionID {
+	return wire.PartitionID(binary.BigEndian.Uint32(indexKey))
+}
+
+func decodeKeyUser(indexKey []byte) wire.StorageID {
+	return wire.StorageID(indexKey[sectionKeyBytes:])
+}
+
+// decodeRevision returns the revision with which every index value starts.
+func decodeRevision(value []byte) uint64 {
+	revision, _ := binary.Uvarint(value)
+	return revision
+}
+
+// getMinRevision returns the lowest revision of a change after sinceIndex, or
+// zero for no bound.
+func getMinRevision(sinceIndex uint64) uint64 {
+	if sinceIndex == 0 {
+		return 0
+	}
+	return storageclient.NewRevision(sinceIndex+1, 0)
+}
+
+// Address is where a payload was first written on this node: a segment and an
+// offset. It stays valid when the payload moves to a pack.
+type Address uint64
+
+// NewAddress returns the address of offset in segment.
+func NewAddress(segment wal.SegmentID, offset uint32) Address {
+	return Address(segment)<<32 | Address(offset)
+}
+
+func (a Address) getSegment() wal.SegmentID { return wal.SegmentID(a >> 32) }
+func (a Address) getOffset() int64          { return int64(uint32(a)) }
+
+// Pointer locates and verifies a payload: a record's meta followed by its value.
+type Pointer struct {
+	Address                     Address
+	MetaLength, ValueLength     uint32
+	MetaChecksum, ValueChecksum uint32
+}
+
+// NewPointer returns the pointer to meta and value, which are stored at address.
+func NewPointer(address Address, meta, value []byte) Pointer {
+	return Pointer{
+		Address:    address,
+		MetaLength: uint32(len(meta)), MetaChecksum: computeChecksum(meta),
+		ValueLength: uint32(len(value)), ValueChecksum: computeChecksum(value),
+	}
+}
+
+// GetLength returns the length of the meta, plus that of the value if included.
+func (p Pointer) GetLength(includeValue bool) int {
+	if includeValue {
+		return int(p.MetaLength) + int(p.ValueLength)
+	}
+	return int(p.MetaLength)
+}
+
+// Entry is what the index holds about a record.
+type Entry struct {
+	Revision uint64
+	// Deleted marks a tombstone, which tells scans and exports of a deletion.
+	Deleted   bool
+	ExpiresAt int64
+	Pointer   Pointer
+	Blobs     []storageclient.BlobRef
+}
+
+// Item is an Entry with its key.
+type Item struct {
+	User wire.StorageID
+	Key  []byte
+	Entry
+}
+
+func (e *Entry) encode(buffer []byte) []byte {
+	buffer = wire.AppendUvarint(buffer, e.Revision)
+	if e.Deleted {
+		return append(buffer, flagDeleted)
+	}
+	flagsOffset := len(buffer)
+	buffer = wire.AppendUvarint(append(buffer, 0), uint64(e.Pointer.Address))
+	buffer = wire.AppendUvarint(wire.AppendUvarint(buffer, uint64(e.Pointer.MetaLength)), uint64(e.Pointer.ValueLength))
+	buffer = wire.AppendUint32(wire.AppendUint32(buffer, e.Pointer.MetaChecksum), e.Pointer.ValueChecksum)
+	if e.ExpiresAt != 0 {
+		buffer[flagsOffset] |= flagExpires
+		buffer = wire.AppendUvarint(buffer, uint64(e.ExpiresAt))
+	}
+	if len(e.Blobs) > 0 {
+		buffer[flagsOffset] |= flagBlobs
+		buffer = storageclient.AppendBlobRefs(buffer, e.Blobs)
+	}
+	return buffer
+}
+
+func (e *Entry) decode(value []byte) error {
+	decoder := wire.NewDecoder(value)
+	*e = Entry{Revision: decoder.Uvarint()}
+	flags := decoder.Byte()
+	if e.Deleted = flags&flagDeleted != 0; !e.Deleted {
+		e.Pointer = Pointer{
+			Address:    Address(decoder.Uvarint()),
+			MetaLength: uint32(decoder.Uvarint()), ValueLength: uint32(decoder.Uvarint()),
+			MetaChecksum: decoder.Uint32(), ValueChecksum: decoder.Uint32(),
+		}
+	}
+	if flags&flagExpires != 0 {
+		e.ExpiresAt = int64(decoder.Uvarint())
+	}
+	if flags&flagBlobs != 0 {
+		e.Blobs = storageclient.DecodeBlobRefs(decoder)
+	}
+	return finishDecoding(decoder, "index entry")
+}
+
+// finishDecoding reports stored data that does not decode as corruption.
+func finishDecoding(decoder *wire.Decoder, description string) error {
+	if err := decoder.Finish(); err != nil {
+		return fmt.Errorf("%s: %s: %w", description, err.Error(), wire.ErrCorrupt)
+	}
+	return nil
+}
+
+// UserState is what every operation must know about a user. It is kept in memory
+// for users with a fence or a config.
+type UserState uint64
+
+const userFencedBit UserState = 1 << 63
+
+// IsFenced reports whether the user has been erased.
+func (s UserState) IsFenced() bool { return s&userFencedBit != 0 }
+
+// GetRevision returns the revision of the fence, or else that of the config.
+func (s UserState) GetRevision() uint64 { return uint64(s &^ userFencedBit) }
+
+func encodeUser(buffer []byte, state UserState, config []byte) []byte {
+	return append(wire.AppendBool(wire.AppendUvarint(buffer, state.GetRevision()), state.IsFenced()), config...)
+}
+
+func decodeUser(value []byte) (state UserState, config []byte, err error) {
+	decoder := wire.NewDecoder(value)
+	if state = UserState(decoder.Uvarint()); decoder.Bool() {
+		state |= userFencedBit
+	}
+	config = decoder.Next(decoder.Remaining())
+	return state, config, finishDecoding(decoder, "user state")
+}

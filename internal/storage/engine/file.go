@@ -1,0 +1,111 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"unsafe"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+const (
+	directoryMode = 0o700
+	// alignmentBytes is the granularity of direct I/O.
+	alignmentBytes = 4096
+	// directBufferBytes lets a chunk of a little over 1 MiB take one write.
+	directBufferBytes = 1<<20 + 64<<10
+)
+
+var directBufferPool = sync.Pool{New: func() any {
+	buffer := make([]byte, directBufferBytes+alignmentBytes)
+	start := int(-uintptr(unsafe.Pointer(unsafe.SliceData(buffer))) % alignmentBytes)
+	return (*[directBufferBytes]byte)(buffer[start:])
+}}
+
+// directWriter writes a new file sequentially, bypassing the page cache where the
+// filesystem allows it. That saves CPU, and leaves no dirty pages whose writeback
+// would delay the log's syncs. The first error is kept until finish.
+type directWriter struct {
+	file         vfs.File
+	buffer       *[directBufferBytes]byte
+	bufferedSize int
+	// size counts the bytes passed to write.
+	size int64
+	err  error
+}
+
+func createDirectWriter(fs vfs.FS, path string) (*directWriter, error) {
+	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	if descriptor := file.Fd(); descriptor != vfs.InvalidFd {
+		// A filesystem without direct I/O refuses the flag, and buffers the writes.
+		_, _ = unix.FcntlInt(descriptor, unix.F_SETFL, unix.O_DIRECT)
+	}
+	return &directWriter{file: file, buffer: directBufferPool.Get().(*[directBufferBytes]byte)}, nil
+}
+
+func (w *directWriter) write(data []byte) {
+	w.size += int64(len(data))
+	for len(data) > 0 {
+		copiedSize := copy(w.buffer[w.bufferedSize:], data)
+		data = data[copiedSize:]
+		if w.bufferedSize += copiedSize; w.bufferedSize == directBufferBytes {
+			w.flush()
+		}
+	}
+}
+
+// pad writes zeros until suffixBytes more would end the file at an aligned size.
+func (w *directWriter) pad(suffixBytes int64) {
+	var zeros [alignmentBytes]byte
+	w.write(zeros[:-(w.size+suffixBytes)&(alignmentBytes-1)])
+}
+
+func (w *directWriter) flush() {
+	if w.err == nil && w.bufferedSize > 0 {
+		_, w.err = w.file.Write(w.buffer[:w.bufferedSize])
+	}
+	w.bufferedSize = 0
+}
+
+// finish pads, syncs and closes the file.
+func (w *directWriter) finish() error {
+	w.pad(0)
+	if w.flush(); w.err == nil {
+		w.err = w.file.Sync()
+	}
+	return errors.Join(w.err, w.close())
+}
+
+func (w *directWriter) close() error {
+	directBufferPool.Put(w.buffer)
+	w.buffer = nil
+	return w.file.Close()
+}
+
+func syncDirectory(fs vfs.FS, path string) error {
+	directory, err := fs.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// readFullAt fills buffer. A short file or an unreadable sector is corruption.
+func readFullAt(file io.ReaderAt, offset int64, buffer []byte) error {
+	readSize, err := file.ReadAt(buffer, offset)
+	if readSize == len(buffer) {
+		return nil
+	}
+	if errors.Is(err, io.EOF) || errors.Is(err, unix.EIO) {
+		return fmt.Errorf("read %d of %d bytes at offset %d: %s: %w", readSize, len(buffer), offset, err.Error(), wire.ErrCorrupt)
+	}
+	return err
+}

@@ -1,0 +1,104 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+var errUnsupportedVersion = errors.New("written by another release")
+
+func newIndexOptions(config Config) *pebble.Options {
+	const bloomBitsPerKey, maxCompactions = 10, 3
+	options := &pebble.Options{
+		FS:                 config.FS,
+		Logger:             indexLogger{config.Logger},
+		CacheSize:          config.IndexCacheBytes,
+		FormatMajorVersion: pebble.FormatTableFormatV6,
+		// Every change arrives as an ingested table, so the memtable stays empty.
+		DisableWAL:                 true,
+		MemTableSize:               256 << 10,
+		L0CompactionThreshold:      8,
+		L0StopWritesThreshold:      math.MaxInt32,
+		LBaseMaxBytes:              256 << 20,
+		CompactionConcurrencyRange: func() (int, int) { return 1, maxCompactions },
+		EventListener: &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
+			config.OnFailure(fmt.Errorf("index table %s: %w", info.Path, wire.ErrCorrupt))
+		}},
+	}
+	options.TargetFileSizes[0] = 16 << 20
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
+	// Keys and checksums are random, so blocks do not compress.
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	// Reclamation's full scans must not trigger read-driven compactions.
+	options.Experimental.ReadSamplingMultiplier = -1
+	options.EnsureDefaults()
+	return options
+}
+
+// classifyOpenError marks as corruption every failure to load the index that the
+// operating system did not cause. Pebble does not mark all of them.
+func classifyOpenError(err error) error {
+	errno, isSystemError := errors.AsType[syscall.Errno](err)
+	if (isSystemError && errno != syscall.ENOENT) || errors.Is(err, errUnsupportedVersion) {
+		return err
+	}
+	return fmt.Errorf("%w: %w", wire.ErrCorrupt, err)
+}
+
+// writeTable creates a synced table from the keys that fill adds in order, and
+// returns its path.
+func (e *Engine) writeTable(fill func(*sstable.Writer) error) (string, error) {
+	path := e.newTemporaryPath()
+	file, err := e.config.FS.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return "", err
+	}
+	// Writing back early keeps the final sync from delaying the log's syncs.
+	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: e.options.BytesPerSync})
+	table := sstable.NewWriter(objstorageprovider.NewFileWritable(file), e.options.MakeWriterOptions(0, e.database.TableFormat()))
+	if err := errors.Join(fill(table), table.Close()); err != nil {
+		return "", errors.Join(err, e.config.FS.Remove(path))
+	}
+	return path, nil
+}
+
+// ingestTable applies the keys that fill adds, atomically and durably. The
+// caller holds ingestMutex.
+func (e *Engine) ingestTable(fill func(*sstable.Writer) error) error {
+	path, err := e.writeTable(fill)
+	if err != nil {
+		return err
+	}
+	return e.database.Ingest(context.Background(), []string{path})
+}
+
+func deletePartitionKeys(table *sstable.Writer, id wire.PartitionID) error {
+	return table.DeleteRange(appendSectionKey(nil, id, sectionState), appendSectionKey(nil, id, sectionEnd))
+}
+
+type indexLogger struct{ logger *slog.Logger }
+
+func (l indexLogger) Infof(format string, arguments ...any) {
+	l.logger.Debug("index event", "detail", fmt.Sprintf(format, arguments...))
+}
+
+func (l indexLogger) Errorf(format string, arguments ...any) {
+	l.logger.Error("index error", "detail", fmt.Sprintf(format, arguments...))
+}
+
+// Fatalf must not return.
+func (l indexLogger) Fatalf(format string, arguments ...any) {
+	panic("index: " + fmt.Sprintf(format, arguments...))
+}

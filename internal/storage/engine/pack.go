@@ -1,0 +1,200 @@
+package engine
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"sort"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/harbornote/shredstore/internal/wal"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+// A pack is an immutable file of payloads in address order: the payloads, a table
+// of their addresses and offsets, a summary, padding and a trailer. The table has
+// no checksum, because a wrong offset fails the checksum of the payload.
+const (
+	packMagic        = "SHREDPK\x01"
+	packTrailerBytes = 3*4 + len(packMagic)
+	packRowBytes     = 8 + 4
+	packRowsPerBlock = 128
+	packBlockBytes   = packRowBytes * packRowsPerBlock
+	// maxPackBytes is the payload size at which a new pack is started.
+	maxPackBytes = 64 << 20
+)
+
+// packSummary is the part of a pack that is kept in memory.
+type packSummary struct {
+	tableOffset, tableBytes int64
+	// blockAddresses holds the first address of each block of the table.
+	blockAddresses []Address
+	// segments lists the segments whose live payloads the pack holds.
+	segments []wal.SegmentID
+}
+
+func (s *packSummary) encode() []byte {
+	buffer := wire.AppendUint32(wire.AppendUint32(nil, uint32(s.tableOffset)), uint32(s.tableBytes))
+	buffer = wire.AppendUvarint(buffer, uint64(len(s.blockAddresses)))
+	for _, address := range s.blockAddresses {
+		buffer = wire.AppendUint64(buffer, uint64(address))
+	}
+	buffer = wire.AppendUvarint(buffer, uint64(len(s.segments)))
+	for _, segment := range s.segments {
+		buffer = wire.AppendUint32(buffer, uint32(segment))
+	}
+	return buffer
+}
+
+func decodePackSummary(encoded []byte) (packSummary, error) {
+	decoder := wire.NewDecoder(encoded)
+	summary := packSummary{tableOffset: int64(decoder.Uint32()), tableBytes: int64(decoder.Uint32())}
+	summary.blockAddresses = make([]Address, decoder.Count(8))
+	for index := range summary.blockAddresses {
+		summary.blockAddresses[index] = Address(decoder.Uint64())
+	}
+	for range decoder.Count(4) {
+		summary.segments = append(summary.segments, wal.SegmentID(decoder.Uint32()))
+	}
+	if blockCount := (summary.tableBytes + packBlockBytes - 1) / packBlockBytes; blockCount != int64(len(summary.blockAddresses)) {
+		return packSummary{}, fmt.Errorf("pack summary lists %d of %d blocks: %w", len(summary.blockAddresses), blockCount, wire.ErrCorrupt)
+	}
+	return summary, finishDecoding(decoder, "pack summary")
+}
+
+type pack struct {
+	packSummary
+	path      string
+	sizeBytes int64
+	// isPending means that the index does not refer to the pack yet. It is guarded
+	// by the value store's mutex.
+	isPending bool
+
+	mutex sync.RWMutex
+	file  vfs.File // nil once closed
+}
+
+func openPack(fs vfs.FS, path string) (*pack, error) {
+	file, err := fs.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	p := &pack{path: path, file: file}
+	if err := p.readSummary(); err != nil {
+		return nil, errors.Join(fmt.Errorf("pack %s: %w", path, err), file.Close())
+	}
+	return p, nil
+}
+
+func (p *pack) readSummary() error {
+	info, err := p.file.Stat()
+	if err != nil {
+		return err
+	}
+	p.sizeBytes = info.Size()
+	trailer := make([]byte, packTrailerBytes)
+	if err := readFullAt(p.file, max(p.sizeBytes-int64(packTrailerBytes), 0), trailer); err != nil {
+		return err
+	}
+	decoder := wire.NewDecoder(trailer)
+	offset, length, checksum := int64(decoder.Uint32()), int64(decoder.Uint32()), decoder.Uint32()
+	if string(decoder.Next(len(packMagic))) != packMagic || offset+length > p.sizeBytes {
+		return fmt.Errorf("invalid trailer: %w", wire.ErrCorrupt)
+	}
+	encoded := make([]byte, length)
+	if err := readFullAt(p.file, offset, encoded); err != nil {
+		return err
+	}
+	if computeChecksum(encoded) != checksum {
+		return fmt.Errorf("summary checksum mismatch: %w", wire.ErrCorrupt)
+	}
+	p.packSummary, err = decodePackSummary(encoded)
+	return err
+}
+
+// readAt fails with wal.ErrSegmentFreed once the pack has been replaced.
+func (p *pack) readAt(offset int64, buffer []byte) error {
+	p.mutex.RLock()
+	defer p.mutex.RUnlock()
+	if p.file == nil {
+		return wal.ErrSegmentFreed
+	}
+	return readFullAt(p.file, offset, buffer)
+}
+
+func (p *pack) close() error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	file := p.file
+	if p.file = nil; file == nil {
+		return nil
+	}
+	return file.Close()
+}
+
+// packLocator translates addresses to offsets, keeping the last table block.
+type packLocator struct {
+	pack       *pack
+	blockIndex int
+	rows       []byte
+	block      [packBlockBytes]byte
+}
+
+func (l *packLocator) findOffset(p *pack, address Address) (int64, error) {
+	blockIndex, startsBlock := slices.BinarySearch(p.blockAddresses, address)
+	if !startsBlock {
+		blockIndex = max(blockIndex-1, 0)
+	}
+	if l.pack != p || l.blockIndex != blockIndex {
+		start := int64(blockIndex) * packBlockBytes
+		l.pack, l.rows = nil, l.block[:min(packBlockBytes, p.tableBytes-start)]
+		if err := p.readAt(p.tableOffset+start, l.rows); err != nil {
+			return 0, err
+		}
+		l.pack, l.blockIndex = p, blockIndex
+	}
+	getAddress := func(row int) Address { return Address(binary.BigEndian.Uint64(l.rows[row*packRowBytes:])) }
+	rowCount := len(l.rows) / packRowBytes
+	row := sort.Search(rowCount, func(row int) bool { return getAddress(row) >= address })
+	if row == rowCount || getAddress(row) != address {
+		return 0, fmt.Errorf("pack %s lacks address %#x: %w", p.path, address, wire.ErrCorrupt)
+	}
+	return int64(binary.BigEndian.Uint32(l.rows[row*packRowBytes+8:])), nil
+}
+
+// packWriter creates a pack.
+type packWriter struct {
+	number  uint32
+	path    string
+	output  *directWriter
+	table   []byte
+	summary packSummary
+}
+
+// add appends a payload, whose address must exceed the previous one.
+func (w *packWriter) add(address Address, parts ...[]byte) {
+	if len(w.table)%packBlockBytes == 0 {
+		w.summary.blockAddresses = append(w.summary.blockAddresses, address)
+	}
+	if segments := w.summary.segments; len(segments) == 0 || segments[len(segments)-1] != address.getSegment() {
+		w.summary.segments = append(segments, address.getSegment())
+	}
+	w.table = wire.AppendUint32(wire.AppendUint64(w.table, uint64(address)), uint32(w.output.size))
+	for _, part := range parts {
+		w.output.write(part)
+	}
+}
+
+func (w *packWriter) finish() error {
+	w.summary.tableOffset, w.summary.tableBytes = w.output.size, int64(len(w.table))
+	w.output.write(w.table)
+	summary := w.summary.encode()
+	trailer := wire.AppendUint32(wire.AppendUint32(nil, uint32(w.output.size)), uint32(len(summary)))
+	w.output.write(summary)
+	w.output.pad(int64(packTrailerBytes))
+	w.output.write(append(wire.AppendUint32(trailer, computeChecksum(summary)), packMagic...))
+	return w.output.finish()
+}

@@ -1,0 +1,189 @@
+package engine
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"maps"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+var errRemoved = fmt.Errorf("the replica was removed: %w", wire.ErrNotLeader)
+
+// Partition is the local state of one replica. Its reads see every update that
+// has returned; it is the caller's job to make them linearizable.
+type Partition struct {
+	// Chunks holds the chunks of the partition's blobs.
+	Chunks *ChunkStore
+
+	engine       *Engine
+	id           wire.PartitionID
+	appliedIndex atomic.Uint64
+	durableIndex atomic.Uint64
+	// isPurgingSuspended is set while an incremental snapshot is restored.
+	isPurgingSuspended atomic.Bool
+
+	mutex sync.RWMutex
+	state State
+	users map[wire.StorageID]UserState
+	// changeLogs holds the recent changes of large users that are being listed.
+	changeLogs map[wire.StorageID]*changeLog
+	// active shadows frozen, which a checkpoint is writing, and that shadows the
+	// database.
+	active, frozen *writeBuffer
+	// lastChangeCount sizes the next buffer.
+	lastChangeCount int
+	isDirty         bool
+	isRemoved       bool
+	keyScratch      []byte
+	valueScratch    []byte
+}
+
+func newPartition(engine *Engine, id wire.PartitionID) *Partition {
+	return &Partition{
+		Chunks: newChunkStore(engine, id),
+		engine: engine, id: id, state: newState(), users: make(map[wire.StorageID]UserState),
+	}
+}
+
+// ID returns the partition's ID.
+func (p *Partition) ID() wire.PartitionID { return p.id }
+
+// GetAppliedIndex returns the index of the last update.
+func (p *Partition) GetAppliedIndex() uint64 { return p.appliedIndex.Load() }
+
+// GetDurableIndex returns the applied index that would survive a crash.
+func (p *Partition) GetDurableIndex() uint64 { return p.durableIndex.Load() }
+
+// load replaces the state in memory with that in the database.
+func (p *Partition) load() error {
+	view, err := p.OpenView()
+	if err != nil {
+		return err
+	}
+	defer view.Close()
+	p.discardChanges()
+	p.changeLogs = nil
+	p.state, p.users = view.state, make(map[wire.StorageID]UserState)
+	p.state.Sessions, p.state.Uploads = maps.Clone(view.state.Sessions), maps.Clone(view.state.Uploads)
+	p.appliedIndex.Store(p.state.AppliedIndex)
+	p.durableIndex.Store(p.state.AppliedIndex)
+	return view.VisitUsers(wire.StorageID{}, 0, func(user wire.StorageID, state UserState, _ []byte) error {
+		p.users[user] = state
+		return nil
+	})
+}
+
+func (p *Partition) discardChanges() {
+	p.engine.bufferedBytes.Add(-p.active.getSizeBytes())
+	p.active, p.isDirty = nil, false
+}
+
+func (p *Partition) markRemoved() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.discardChanges()
+	p.isRemoved = true
+}
+
+// GetConfigRevision returns the revision of user's config. It fails with
+// wire.ErrErased if the user is fenced.
+func (p *Partition) GetConfigRevision(user wire.StorageID) (uint64, error) {
+	p.mutex.RLock()
+	defer p.mutex.RUnlock()
+	return p.checkUser(user)
+}
+
+func (p *Partition) checkUser(user wire.StorageID) (configRevision uint64, err error) {
+	switch state := p.users[user]; {
+	case p.isRemoved:
+		return 0, errRemoved
+	case state.IsFenced():
+		return 0, wire.ErrErased
+	default:
+		return state.GetRevision(), nil
+	}
+}
+
+// Get returns the entry of a record, with a zero Revision if there is none, and
+// the revision of the user's config. It fails with wire.ErrErased if the user is
+// fenced.
+func (p *Partition) Get(user wire.StorageID, key []byte) (entry Entry, configRevision uint64, err error) {
+	value, configRevision, err := p.readUserValue(user, appendRecordKey(make([]byte, 0, userKeyBytes+len(key)), p.id, user, key))
+	if err != nil {
+		return Entry{}, 0, err
+	}
+	entry, err = decodeLiveEntry(value)
+	return entry, configRevision, err
+}
+
+// GetConfig returns the config of user, with a zero revision if there is none.
+// It fails with wire.ErrErased if the user is fenced.
+func (p *Partition) GetConfig(user wire.StorageID) (config []byte, revision uint64, err error) {
+	if revision, err = p.GetConfigRevision(user); revision == 0 {
+		return nil, 0, err
+	}
+	value, _, err := p.readUserValue(user, appendUserKey(nil, p.id, user))
+	if err != nil {
+		return nil, 0, err
+	}
+	state, config, err := decodeUser(value)
+	return config, state.GetRevision(), err
+}
+
+// readUserValue reads the database outside the lock, so that a cache miss does
+// not delay updates. It checks the fence last, because a fence hides records.
+func (p *Partition) readUserValue(user wire.StorageID, indexKey []byte) (value []byte, configRevision uint64, err error) {
+	p.mutex.RLock()
+	value, isBuffered := p.getBufferedValue(indexKey)
+	p.mutex.RUnlock()
+	if !isBuffered {
+		if value, err = readValue(p.engine.database, indexKey); err != nil {
+			return nil, 0, err
+		}
+	}
+	configRevision, err = p.GetConfigRevision(user)
+	return value, configRevision, err
+}
+
+func (p *Partition) getBufferedValue(indexKey []byte) (value []byte, exists bool) {
+	if value, exists = p.active.get(indexKey); exists {
+		return value, true
+	}
+	return p.frozen.get(indexKey)
+}
+
+// readValue returns a copy of the value at indexKey, or nil.
+func readValue(reader pebble.Reader, indexKey []byte) ([]byte, error) {
+	value, closer, err := reader.Get(indexKey)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	return bytes.Clone(value), closer.Close()
+}
+
+// decodeLiveEntry returns the zero entry for an empty value or a tombstone.
+func decodeLiveEntry(value []byte) (entry Entry, err error) {
+	if len(value) == 0 {
+		return Entry{}, nil
+	}
+	if err := entry.decode(value); err != nil || entry.Deleted {
+		return Entry{}, err
+	}
+	return entry, nil
+}
+
+// ListUploads returns the user of each open upload, by handle.
+func (p *Partition) ListUploads() map[uint64]wire.StorageID {
+	p.mutex.RLock()
+	defer p.mutex.RUnlock()
+	return maps.Clone(p.state.Uploads)
+}

@@ -1,0 +1,95 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+const (
+	// A pass is urgent once the data has grown by 1/growthDivisor of the live
+	// bytes, which bounds both the garbage and the index entries scanned per write.
+	growthDivisor = 4
+	// Other passes spend at most 1/dutyCycleDivisor of the time scanning.
+	dutyCycleDivisor = 100
+)
+
+// reclaimer is the state that schedules reclamation.
+type reclaimer struct {
+	hasChanges      atomic.Bool
+	addedChunkBytes atomic.Int64
+
+	// mutex is held during a pass.
+	mutex        sync.Mutex
+	liveBytes    int64
+	fileBytes    int64
+	finishedAt   time.Time
+	scanDuration time.Duration
+	nextExpiry   int64
+}
+
+// ReclaimReport is the result of one pass.
+type ReclaimReport struct {
+	RecordCount int64
+	// LiveBytes counts payloads and chunks.
+	LiveBytes int64
+	// FreedBytes counts the segments and packs deleted, and CopiedBytes the live
+	// payloads that were copied out of them.
+	FreedBytes, CopiedBytes int64
+	// HasLostValues means that compaction dropped unreadable payloads.
+	HasLostValues bool
+	// Expired holds some of the records whose ExpiresAt has passed.
+	Expired map[wire.PartitionID][]Item
+}
+
+// IsReclaimDue reports whether Reclaim should run now. Unless the data is growing
+// fast, passes are at least minInterval apart, and an idle engine needs none.
+func (e *Engine) IsReclaimDue(now time.Time, minInterval time.Duration, freeDiskBytes int64) bool {
+	r := &e.reclaimer
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	growthBytes := sumFileBytes(e.values.listCandidates()) - r.fileBytes + r.addedChunkBytes.Load()
+	if growthBytes >= max(e.config.MinReclaimBytes, min(r.liveBytes, freeDiskBytes)/growthDivisor) {
+		return true
+	}
+	hasWork := growthBytes > 0 || r.hasChanges.Load() || now.Unix() > r.nextExpiry
+	return hasWork && now.Sub(r.finishedAt) >= max(minInterval, dutyCycleDivisor*r.scanDuration)
+}
+
+// Reclaim scans the index once. It frees or compacts sparse segments and packs,
+// purges the entries of fenced users and old tombstones, and marks unreferenced
+// chunks for DeleteGarbageChunks. It tolerates less garbage on a fuller disk.
+func (e *Engine) Reclaim(ctx context.Context, now time.Time, freeDiskBytes int64) (ReclaimReport, error) {
+	r := &e.reclaimer
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.hasChanges.Store(false)
+	r.addedChunkBytes.Store(0)
+	started := time.Now()
+	// The order matters. No new pointer into a candidate is ever created, so the
+	// checkpoint that follows holds all of them.
+	candidates := e.values.listCandidates()
+	r.fileBytes = sumFileBytes(candidates)
+	marks := &marking{engine: e, now: now, nextExpiry: math.MaxInt64}
+	defer marks.closeViews()
+	err := e.Checkpoint()
+	if err == nil {
+		err = marks.markLiveData(ctx)
+	}
+	r.scanDuration = time.Since(started)
+	if err == nil {
+		r.liveBytes, r.nextExpiry = marks.report.LiveBytes, marks.nextExpiry
+		err = errors.Join(marks.compact(ctx, selectVictims(candidates, marks.segments, freeDiskBytes)), ctx.Err())
+	}
+	if err != nil || marks.hasOlderViews {
+		r.hasChanges.Store(true)
+	}
+	r.fileBytes += marks.addedFileBytes - marks.report.FreedBytes
+	r.finishedAt = now.Add(time.Since(started))
+	return marks.report, err
+}

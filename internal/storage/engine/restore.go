@@ -1,0 +1,139 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"github.com/harbornote/shredstore/internal/export"
+	"github.com/harbornote/shredstore/internal/storageclient"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+// Restore applies a snapshot, full or incremental, atomically and durably. It
+// must not overlap with Update. Chunks are not part of a snapshot.
+func (p *Partition) Restore(ctx context.Context, snapshot *export.Reader) error {
+	e, header := p.engine, snapshot.Header()
+	state, err := decodeState(header.ReplicaState)
+	if err != nil {
+		return err
+	}
+	appliedIndex := p.GetAppliedIndex()
+	continuesReplica := header.SinceIndex == 0 || (header.SinceIndex <= appliedIndex && appliedIndex <= header.Index)
+	if header.Partition != p.id || state.AppliedIndex != header.Index || !continuesReplica {
+		return fmt.Errorf("snapshot of partition %d from index %d to %d does not fit partition %d at index %d: %w",
+			header.Partition, header.SinceIndex, header.Index, p.id, appliedIndex, wire.ErrInvalid)
+	}
+	payloads := e.values.newImporter()
+	defer payloads.release()
+	path, err := e.writeTable(func(table *sstable.Writer) error {
+		if header.SinceIndex == 0 {
+			if err := deletePartitionKeys(table, p.id); err != nil {
+				return err
+			}
+		} else {
+			state.TombstoneHorizon = max(state.TombstoneHorizon, p.suspendPurging())
+		}
+		if err := table.Set(appendSectionKey(nil, p.id, sectionState), state.encode(nil)); err != nil {
+			return err
+		}
+		err := export.VisitItems(snapshot, func(item *export.Item) error {
+			return errors.Join(ctx.Err(), p.restoreItem(table, payloads, item))
+		})
+		if err != nil {
+			return err
+		}
+		// An incremental snapshot builds on the buffered changes.
+		return errors.Join(payloads.finish(), e.Checkpoint())
+	})
+	defer p.isPurgingSuspended.Store(false)
+	if err != nil {
+		return err
+	}
+	return p.installTable(path)
+}
+
+// suspendPurging fixes the tombstone horizon, and returns it.
+func (p *Partition) suspendPurging() uint64 {
+	p.isPurgingSuspended.Store(true)
+	p.mutex.RLock()
+	defer p.mutex.RUnlock()
+	return p.state.TombstoneHorizon
+}
+
+func (p *Partition) restoreItem(table *sstable.Writer, payloads *payloadImporter, item *export.Item) error {
+	record := &item.Record
+	switch item.Kind {
+	case export.KindFence:
+		return table.Set(appendUserKey(nil, p.id, item.User), encodeUser(nil, UserState(record.Revision)|userFencedBit, nil))
+	case export.KindConfig:
+		return table.Set(appendUserKey(nil, p.id, item.User), encodeUser(nil, UserState(record.Revision), record.Value))
+	default:
+		pointer, err := payloads.add(record.Meta, record.Value)
+		if err != nil {
+			return err
+		}
+		entry := Entry{Revision: record.Revision, Deleted: record.Deleted, ExpiresAt: record.ExpiresAt, Pointer: pointer, Blobs: record.Blobs}
+		return table.Set(appendRecordKey(nil, p.id, item.User, record.Key), entry.encode(nil))
+	}
+}
+
+func (p *Partition) installTable(path string) error {
+	e := p.engine
+	e.ingestMutex.Lock()
+	defer e.ingestMutex.Unlock()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.isRemoved {
+		return errors.Join(errRemoved, e.config.FS.Remove(path))
+	}
+	e.reclaimer.hasChanges.Store(true)
+	err := e.database.Ingest(context.Background(), []string{path})
+	if err == nil {
+		err = p.load()
+	}
+	if err != nil {
+		p.isRemoved = true
+		p.discardChanges()
+		e.config.OnFailure(fmt.Errorf("install snapshot of partition %d: %w", p.id, err))
+	}
+	return err
+}
+
+// Replacement is an intact copy of a record whose local payload is damaged.
+type Replacement struct {
+	User   wire.StorageID
+	Record storageclient.Record
+}
+
+// Repair stores the payloads of replacements, and points each record that is
+// still at the same revision to its new copy.
+func (p *Partition) Repair(replacements []Replacement) error {
+	payloads := p.engine.values.newImporter()
+	defer payloads.release()
+	pointers := make([]Pointer, len(replacements))
+	for index, replacement := range replacements {
+		var err error
+		if pointers[index], err = payloads.add(replacement.Record.Meta, replacement.Record.Value); err != nil {
+			return err
+		}
+	}
+	if err := payloads.finish(); err != nil {
+		return err
+	}
+	return p.modify(func(transaction Transaction) error {
+		for index, replacement := range replacements {
+			entry, err := transaction.Get(replacement.User, replacement.Record.Key)
+			if err != nil {
+				return err
+			}
+			if entry.Revision == replacement.Record.Revision {
+				entry.Pointer = pointers[index]
+				transaction.Put(replacement.User, replacement.Record.Key, &entry)
+			}
+		}
+		return nil
+	})
+}

@@ -1,0 +1,161 @@
+package engine
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/harbornote/shredstore/internal/storageclient"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+// maxBufferedChangesPerScan is the number of one user's unsorted changes at
+// which a scan asks for a checkpoint, so that repeated scans stay linear.
+const maxBufferedChangesPerScan = 2048
+
+// keyUpperBound sorts after every record key.
+var keyUpperBound = bytes.Repeat([]byte{math.MaxUint8}, storageclient.MaxKeyBytes+1)
+
+// Page is the index's part of a scan result.
+type Page struct {
+	Items          []Item
+	More           bool
+	AppliedIndex   uint64
+	ConfigRevision uint64
+}
+
+// Scan returns up to scan.Limit entries, and ends the page once their payloads
+// reach maxBytes. It fails with wire.ErrErased if the user is fenced, and with
+// wire.ErrStale if the changes after scan.Since are not known.
+func (p *Partition) Scan(scan *storageclient.Scan, maxBytes int) (Page, error) {
+	page, cursor, err := p.startScan(scan)
+	if err != nil {
+		return Page{}, err
+	}
+	pageBytes := 0
+	err = cursor.visitAndClose(func(item *Item) bool {
+		if page.More = len(page.Items) == scan.Limit || pageBytes >= maxBytes; page.More {
+			return false
+		}
+		page.Items = append(page.Items, item.Clone())
+		pageBytes += item.GetSizeBytes(scan.IncludeValues)
+		return true
+	})
+	if cursor.skippedCount > maxSkippedEntries {
+		p.trackChanges(scan.User)
+	}
+	return page, err
+}
+
+// Clone returns a copy that remains valid after a visit.
+func (i *Item) Clone() Item { return Item{User: i.User, Key: bytes.Clone(i.Key), Entry: i.Entry} }
+
+// GetSizeBytes approximates the size of the record with or without its value.
+func (e *Entry) GetSizeBytes(includeValue bool) int {
+	const blobRefBytes = 32
+	return e.Pointer.GetLength(includeValue) + blobRefBytes*len(e.Blobs)
+}
+
+func (p *Partition) startScan(scan *storageclient.Scan) (Page, *cursor, error) {
+	p.mutex.RLock()
+	defer p.mutex.RUnlock()
+	configRevision, err := p.checkUser(scan.User)
+	if err != nil {
+		return Page{}, nil, err
+	}
+	if since := scan.Since.Index; since != 0 && (since < p.state.TombstoneHorizon || since > p.state.AppliedIndex) {
+		return Page{}, nil, fmt.Errorf("changes are known from index %d to %d, not from %d: %w",
+			p.state.TombstoneHorizon, p.state.AppliedIndex, since, wire.ErrStale)
+	}
+	cursor, err := p.openCursor(scan)
+	return Page{AppliedIndex: p.state.AppliedIndex, ConfigRevision: configRevision}, cursor, err
+}
+
+// cursor merges a range of the write buffers with the database, as they were
+// when it was opened.
+type cursor struct {
+	user        wire.StorageID
+	minRevision uint64
+	buffered    []keyValue
+	// iterator is nil if buffered holds everything.
+	iterator *pebble.Iterator
+	// skippedCount counts the entries older than minRevision.
+	skippedCount int
+}
+
+// openCursor requires the partition's lock.
+func (p *Partition) openCursor(scan *storageclient.Scan) (*cursor, error) {
+	lower := appendRecordKey(nil, p.id, scan.User, scan.Prefix)
+	upper := slices.Concat(lower, keyUpperBound)
+	if len(scan.After) > 0 && bytes.Compare(scan.After, scan.Prefix) >= 0 {
+		if lower = append(appendRecordKey(lower[:0], p.id, scan.User, scan.After), 0); bytes.Compare(lower, upper) > 0 {
+			lower = upper
+		}
+	}
+	c := &cursor{user: scan.User, minRevision: getMinRevision(scan.Since.Index)}
+	if log := p.changeLogs[scan.User]; log != nil && scan.Since.Index >= log.startIndex {
+		c.buffered, _ = log.changes.appendRange(nil, scan.User, lower, upper)
+		return c, nil
+	}
+	buffered, activeCount := p.active.appendRange(nil, scan.User, lower, upper)
+	if activeCount > maxBufferedChangesPerScan {
+		p.engine.RequestCheckpoint()
+	}
+	c.buffered, _ = p.frozen.appendRange(buffered, scan.User, lower, upper)
+	var err error
+	c.iterator, err = p.engine.database.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+	return c, err
+}
+
+// visitAndClose passes visit each item until it returns false. Tombstones are
+// included only in a scan for changes.
+func (c *cursor) visitAndClose(visit func(*Item) bool) error {
+	item := Item{User: c.user}
+	var err error
+	for pair := range c.mergeSources {
+		if len(pair.value) == 0 || decodeRevision(pair.value) < c.minRevision {
+			c.skippedCount++
+			continue
+		}
+		item.Key = pair.key[userKeyBytes:]
+		if err = item.decode(pair.value); err != nil || ((!item.Deleted || c.minRevision > 0) && !visit(&item)) {
+			break
+		}
+	}
+	if c.iterator == nil {
+		return err
+	}
+	return errors.Join(err, c.iterator.Close())
+}
+
+// mergeSources yields the newest value of each key in order. Closing the iterator
+// reports a failed read.
+func (c *cursor) mergeSources(yield func(keyValue) bool) {
+	// The active buffer's changes precede the frozen one's, so they survive.
+	slices.SortStableFunc(c.buffered, func(a, b keyValue) int { return bytes.Compare(a.key, b.key) })
+	buffered := slices.CompactFunc(c.buffered, func(a, b keyValue) bool { return bytes.Equal(a.key, b.key) })
+	for isValid := c.iterator != nil && c.iterator.First(); isValid || len(buffered) > 0; {
+		order := -1
+		if !isValid {
+			order = 1
+		} else if len(buffered) > 0 {
+			order = bytes.Compare(c.iterator.Key(), buffered[0].key)
+		}
+		var next keyValue
+		if order < 0 {
+			next = keyValue{key: c.iterator.Key(), value: c.iterator.Value()}
+		} else {
+			next, buffered = buffered[0], buffered[1:]
+		}
+		if !yield(next) {
+			return
+		}
+		if order <= 0 {
+			isValid = c.iterator.Next()
+		}
+	}
+}

@@ -1,0 +1,98 @@
+package engine
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+
+	"github.com/harbornote/shredstore/internal/storageclient"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+const (
+	// indexFormatVersion covers the keys and values of a partition's index.
+	indexFormatVersion = 1
+	// MaxSessions bounds the client sessions that a partition remembers.
+	MaxSessions = 2048
+)
+
+// Session is the outcome of the latest batch of a client session.
+type Session struct {
+	Sequence   uint64
+	EntryIndex uint64
+	// Statuses omits trailing successes.
+	Statuses []byte
+}
+
+// State is the part of a replica that is neither a user nor a record. Except for
+// TombstoneHorizon it is the same on every replica at AppliedIndex.
+type State struct {
+	AppliedIndex uint64
+	// TombstoneHorizon is the index up to which tombstones may have been purged.
+	TombstoneHorizon uint64
+	// EvictionIndex is the highest EntryIndex of a forgotten session.
+	EvictionIndex uint64
+	Sessions      map[uint64]Session
+	// Uploads maps the handle of each open upload to its user.
+	Uploads map[uint64]wire.StorageID
+}
+
+func newState() State {
+	return State{Sessions: make(map[uint64]Session), Uploads: make(map[uint64]wire.StorageID)}
+}
+
+// RecordSession stores a session, evicting the least recently used one if there
+// are too many.
+func (s *State) RecordSession(id uint64, session Session) {
+	if s.Sessions[id] = session; len(s.Sessions) <= MaxSessions {
+		return
+	}
+	var oldestID uint64
+	s.EvictionIndex = math.MaxUint64
+	for id, session := range s.Sessions {
+		if session.EntryIndex < s.EvictionIndex {
+			oldestID, s.EvictionIndex = id, session.EntryIndex
+		}
+	}
+	delete(s.Sessions, oldestID)
+}
+
+func (s *State) encode(buffer []byte) []byte {
+	buffer = append(wire.AppendUvarint(buffer, storageclient.NewRevision(s.AppliedIndex, 0)), indexFormatVersion)
+	buffer = wire.AppendUvarint(wire.AppendUvarint(buffer, s.TombstoneHorizon), s.EvictionIndex)
+	buffer = wire.AppendUvarint(buffer, uint64(len(s.Sessions)))
+	for id, session := range s.Sessions {
+		buffer = wire.AppendUvarint(wire.AppendUint64(buffer, id), session.Sequence)
+		buffer = wire.AppendBytes(wire.AppendUvarint(buffer, session.EntryIndex), session.Statuses)
+	}
+	buffer = wire.AppendUvarint(buffer, uint64(len(s.Uploads)))
+	for handle, user := range s.Uploads {
+		buffer = append(wire.AppendUvarint(buffer, handle), user[:]...)
+	}
+	return buffer
+}
+
+// decodeState returns the empty state for an empty value.
+func decodeState(value []byte) (State, error) {
+	state := newState()
+	if len(value) == 0 {
+		return state, nil
+	}
+	decoder := wire.NewDecoder(value)
+	state.AppliedIndex = storageclient.GetEntryIndex(decoder.Uvarint())
+	if version := decoder.Byte(); version != indexFormatVersion {
+		return State{}, fmt.Errorf("index format version is %d, expected %d: %w", version, indexFormatVersion, errUnsupportedVersion)
+	}
+	state.TombstoneHorizon, state.EvictionIndex = decoder.Uvarint(), decoder.Uvarint()
+	for range decoder.Count(1) {
+		id := decoder.Uint64()
+		state.Sessions[id] = Session{Sequence: decoder.Uvarint(), EntryIndex: decoder.Uvarint(), Statuses: bytes.Clone(decoder.Bytes())}
+	}
+	for range decoder.Count(1) {
+		var user wire.StorageID
+		handle := decoder.Uvarint()
+		decoder.Fill(user[:])
+		state.Uploads[handle] = user
+	}
+	return state, finishDecoding(decoder, "replica state")
+}

@@ -1,0 +1,116 @@
+package engine
+
+import (
+	"github.com/harbornote/shredstore/internal/storageclient"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+// Transaction reads and changes a partition inside Partition.Update. Its reads
+// see its own changes.
+type Transaction struct {
+	partition *Partition
+}
+
+// Update calls apply, and advances the applied index to appliedIndex. Readers and
+// checkpoints see all of the changes or none. After an error from apply the
+// partition refuses every operation until the engine is opened again.
+func (p *Partition) Update(appliedIndex uint64, apply func(Transaction) error) error {
+	return p.modify(func(transaction Transaction) error {
+		if err := apply(transaction); err != nil {
+			p.discardChanges()
+			p.isRemoved = true
+			return err
+		}
+		p.state.AppliedIndex = appliedIndex
+		p.appliedIndex.Store(appliedIndex)
+		return nil
+	})
+}
+
+// modify runs change under the lock, and then bounds the write buffers.
+func (p *Partition) modify(change func(Transaction) error) error {
+	p.mutex.Lock()
+	err := errRemoved
+	if !p.isRemoved {
+		p.isDirty = true
+		sizeBefore := p.active.getSizeBytes()
+		err = change(Transaction{p})
+		p.engine.bufferedBytes.Add(max(p.active.getSizeBytes()-sizeBefore, 0))
+	}
+	p.mutex.Unlock()
+	if err != nil {
+		return err
+	}
+	return p.engine.limitBufferedBytes()
+}
+
+// GetState returns the replica's state for modification.
+func (t Transaction) GetState() *State { return &t.partition.state }
+
+// GetUser returns the state of user.
+func (t Transaction) GetUser(user wire.StorageID) UserState { return t.partition.users[user] }
+
+// Get returns the entry of a record, with a zero Revision if there is none.
+func (t Transaction) Get(user wire.StorageID, key []byte) (Entry, error) {
+	value, err := t.getValue(user, key)
+	if err != nil {
+		return Entry{}, err
+	}
+	return decodeLiveEntry(value)
+}
+
+func (t Transaction) getValue(user wire.StorageID, key []byte) ([]byte, error) {
+	p := t.partition
+	p.keyScratch = appendRecordKey(p.keyScratch[:0], p.id, user, key)
+	if value, isBuffered := p.getBufferedValue(p.keyScratch); isBuffered {
+		return value, nil
+	}
+	return readValue(p.engine.database, p.keyScratch)
+}
+
+// VisitPrefix passes visit the records of user whose keys start with prefix,
+// until it returns false. The function may change the partition, and must not
+// retain the item.
+func (t Transaction) VisitPrefix(user wire.StorageID, prefix []byte, visit func(*Item) bool) error {
+	cursor, err := t.partition.openCursor(&storageclient.Scan{User: user, Prefix: prefix})
+	if err != nil {
+		return err
+	}
+	return cursor.visitAndClose(visit)
+}
+
+// Put sets the entry, or tombstone, of a record without reading the index.
+func (t Transaction) Put(user wire.StorageID, key []byte, entry *Entry) {
+	t.partition.valueScratch = entry.encode(t.partition.valueScratch[:0])
+	t.setRecordValue(user, key, t.partition.valueScratch)
+}
+
+// SetConfig replaces the config of user.
+func (t Transaction) SetConfig(user wire.StorageID, revision uint64, config []byte) {
+	t.setUser(user, UserState(revision), config)
+}
+
+// Fence marks user as erased for good.
+func (t Transaction) Fence(user wire.StorageID, revision uint64) {
+	t.setUser(user, UserState(revision)|userFencedBit, nil)
+}
+
+func (t Transaction) setUser(user wire.StorageID, state UserState, config []byte) {
+	t.partition.users[user] = state
+	t.setValue(appendUserKey(nil, t.partition.id, user), encodeUser(nil, state, config))
+}
+
+func (t Transaction) setRecordValue(user wire.StorageID, key, value []byte) {
+	p := t.partition
+	p.keyScratch = appendRecordKey(p.keyScratch[:0], p.id, user, key)
+	t.setValue(p.keyScratch, value)
+	p.logChange(user, p.keyScratch, value)
+}
+
+func (t Transaction) setValue(indexKey, value []byte) {
+	p := t.partition
+	if p.active == nil {
+		p.active = newWriteBuffer(p.lastChangeCount)
+	}
+	p.active.set(indexKey, value)
+}

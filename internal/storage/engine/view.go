@@ -1,0 +1,171 @@
+package engine
+
+import (
+	"bytes"
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+// View is a partition as of a checkpoint. While it is open, reclamation keeps the
+// values and chunks that it refers to, and nothing else.
+type View struct {
+	partition *Partition
+	snapshot  *pebble.Snapshot
+	state     State
+	// referenceCount is guarded by the engine's mutex.
+	referenceCount int
+}
+
+// OpenView returns the partition as of the last checkpoint.
+func (p *Partition) OpenView() (*View, error) {
+	e := p.engine
+	e.mutex.Lock()
+	view := &View{partition: p, snapshot: e.database.NewSnapshot(), referenceCount: 1}
+	e.views[view] = struct{}{}
+	e.mutex.Unlock()
+	value, err := readValue(view.snapshot, appendSectionKey(nil, p.id, sectionState))
+	if err == nil {
+		view.state, err = decodeState(value)
+	}
+	if err != nil {
+		view.Close()
+		return nil, err
+	}
+	return view, nil
+}
+
+// OpenCurrentView returns a view that includes every update that has returned.
+func (p *Partition) OpenCurrentView() (*View, error) {
+	appliedIndex := p.GetAppliedIndex()
+	if p.GetDurableIndex() < appliedIndex {
+		if err := p.engine.Checkpoint(); err != nil {
+			return nil, err
+		}
+	}
+	view, err := p.OpenView()
+	if err == nil && view.GetIndex() < appliedIndex {
+		view.Close()
+		return nil, errRemoved
+	}
+	return view, err
+}
+
+// retainViews returns every open view. The caller closes each.
+func (e *Engine) retainViews() []*View {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	views := make([]*View, 0, len(e.views))
+	for view := range e.views {
+		view.referenceCount++
+		views = append(views, view)
+	}
+	return views
+}
+
+// Close releases the view.
+func (v *View) Close() {
+	e := v.partition.engine
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if v.referenceCount--; v.referenceCount == 0 {
+		delete(e.views, v)
+		_ = v.snapshot.Close() // Closing an open snapshot cannot fail.
+	}
+}
+
+// GetIndex returns the view's applied index.
+func (v *View) GetIndex() uint64 { return v.state.AppliedIndex }
+
+// KnowsChangesSince reports whether the view holds every deletion after index.
+func (v *View) KnowsChangesSince(index uint64) bool {
+	return index >= v.state.TombstoneHorizon && index <= v.state.AppliedIndex
+}
+
+// EncodeState returns the replica state that Partition.Restore expects.
+func (v *View) EncodeState() []byte { return v.state.encode(nil) }
+
+func (v *View) openIterator(lower []byte, section section) (*pebble.Iterator, error) {
+	return v.snapshot.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: appendSectionKey(nil, v.partition.id, section+1)})
+}
+
+// visitSection passes visit each key of section from lower that changed after
+// sinceIndex.
+func (v *View) visitSection(lower []byte, section section, sinceIndex uint64, visit func(key, value []byte) error) error {
+	minRevision := getMinRevision(sinceIndex)
+	iterator, err := v.openIterator(lower, section)
+	if err != nil {
+		return err
+	}
+	for isValid := iterator.First(); isValid && err == nil; isValid = iterator.Next() {
+		if value := iterator.Value(); minRevision == 0 || decodeRevision(value) >= minRevision {
+			err = visit(iterator.Key(), value)
+		}
+	}
+	return errors.Join(err, iterator.Close())
+}
+
+// VisitUsers passes visit, in order from first, each user whose fence or config
+// is newer than sinceIndex. The function must not retain config.
+func (v *View) VisitUsers(first wire.StorageID, sinceIndex uint64, visit func(user wire.StorageID, state UserState, config []byte) error) error {
+	return v.visitSection(appendUserKey(nil, v.partition.id, first), sectionUsers, sinceIndex, func(key, value []byte) error {
+		state, config, err := decodeUser(value)
+		if err != nil {
+			return err
+		}
+		return visit(decodeKeyUser(key), state, config)
+	})
+}
+
+// VisitRecords passes visit, in order, the records of users that are not fenced.
+// Unless sinceIndex is zero it passes only the later changes, tombstones
+// included. The function must not retain the item.
+func (v *View) VisitRecords(sinceIndex uint64, visit func(*Item) error) error {
+	return v.visitEntries(sinceIndex, func(item *Item, isFenced bool) error {
+		if isFenced || (item.Deleted && sinceIndex == 0) {
+			return nil
+		}
+		return visit(item)
+	})
+}
+
+// visitEntries is VisitRecords with all tombstones and fenced users included.
+func (v *View) visitEntries(sinceIndex uint64, visit func(item *Item, isFenced bool) error) error {
+	users, err := v.openIterator(appendSectionKey(nil, v.partition.id, sectionUsers), sectionUsers)
+	if err != nil {
+		return err
+	}
+	users.First()
+	var item Item
+	var isFenced bool
+	lower := appendSectionKey(nil, v.partition.id, sectionRecords)
+	err = v.visitSection(lower, sectionRecords, sinceIndex, func(key, value []byte) (err error) {
+		if user := decodeKeyUser(key); user != item.User || item.Key == nil {
+			item.User = user
+			if isFenced, err = v.seekFence(users, user); err != nil {
+				return err
+			}
+		}
+		item.Key = key[userKeyBytes:]
+		if err := item.decode(value); err != nil {
+			return err
+		}
+		return visit(&item, isFenced)
+	})
+	return errors.Join(err, users.Close())
+}
+
+// seekFence advances users to user, and reports whether that user is fenced.
+func (v *View) seekFence(users *pebble.Iterator, user wire.StorageID) (bool, error) {
+	precedesUser := func() bool { return users.Valid() && bytes.Compare(users.Key()[sectionKeyBytes:], user[:]) < 0 }
+	if precedesUser() && users.Next() && precedesUser() {
+		users.SeekGE(appendUserKey(nil, v.partition.id, user))
+	}
+	if !users.Valid() || decodeKeyUser(users.Key()) != user {
+		return false, users.Error()
+	}
+	state, _, err := decodeUser(users.Value())
+	return state.IsFenced(), err
+}

@@ -1,0 +1,137 @@
+package storage
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/harbornote/shredstore/internal/storageclient"
+	"github.com/harbornote/shredstore/internal/transport"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+var replyPool = sync.Pool{New: func() any { return new([]byte) }}
+
+// callLimit bounds the calls of one class that run, and those that wait to run.
+type callLimit struct {
+	name          string
+	running       chan struct{}
+	maxAdmitted   int32
+	admittedCount atomic.Int32
+}
+
+// callLimits keep each class of calls from starving the others. Peers have their
+// own class, because calls of the other classes wait for them.
+type callLimits struct {
+	gets, scans, chunkReads, chunkWrites, replications, peerReads *callLimit
+}
+
+func newCallLimits() callLimits {
+	newLimit := func(name string, maxRunning int, maxAdmitted int32) *callLimit {
+		return &callLimit{name: name, running: make(chan struct{}, maxRunning), maxAdmitted: maxAdmitted}
+	}
+	return callLimits{
+		gets:         newLimit("get", 128, 8192),
+		scans:        newLimit("scan", 16, 2048),
+		chunkReads:   newLimit("chunk_read", 32, 2048),
+		chunkWrites:  newLimit("chunk_write", 8, 384),
+		replications: newLimit("blob_replication", 8, 1024),
+		peerReads:    newLimit("peer_read", 8, 1024),
+	}
+}
+
+// handler serves one method on a goroutine per call.
+type handler struct {
+	roles wire.Role
+	limit *callLimit
+	// isLinearizable runs serve only on a leader that has passed ReadIndex.
+	isLinearizable bool
+	// serve decodes the request after the partition, and appends the reply.
+	serve func(r *replica, request *wire.Decoder, reply []byte) ([]byte, error)
+}
+
+func (s *Server) listHandlers() map[wire.Method]handler {
+	const clients, peers = wire.AllRoles, wire.RoleStorage
+	return map[wire.Method]handler{
+		storageclient.MethodGet:           {clients, s.limits.gets, true, (*replica).serveGet},
+		storageclient.MethodScan:          {clients, s.limits.scans, true, (*replica).serveScan},
+		storageclient.MethodListFences:    {wire.RoleKey, s.limits.scans, true, (*replica).serveListFences},
+		storageclient.MethodGetChunk:      {clients, s.limits.chunkReads, true, (*replica).serveGetChunk},
+		storageclient.MethodPutChunk:      {clients, s.limits.chunkWrites, false, (*replica).servePutChunk},
+		storageclient.MethodReplicateBlob: {clients, s.limits.replications, false, (*replica).serveReplicateBlob},
+		storageclient.MethodFetchChunk:    {peers, s.limits.peerReads, false, (*replica).serveFetchChunk},
+		storageclient.MethodFetchRecord:   {peers, s.limits.peerReads, false, (*replica).serveFetchRecord},
+	}
+}
+
+func (s *Server) registerHandlers() {
+	s.config.Endpoint.HandleInline(storageclient.MethodWrite, wire.AllRoles, s.handleWrite)
+	for method, handler := range s.listHandlers() {
+		s.config.Endpoint.HandleInline(method, handler.roles, func(request transport.Request) { s.admitCall(&handler, request) })
+	}
+}
+
+func (s *Server) removeHandlers() {
+	s.config.Endpoint.RemoveHandler(storageclient.MethodWrite)
+	for method := range s.listHandlers() {
+		s.config.Endpoint.RemoveHandler(method)
+	}
+}
+
+// call is an admitted request.
+type call struct {
+	handler *handler
+	replica *replica
+	request transport.Request
+	decoder wire.Decoder
+}
+
+func (s *Server) admitCall(handler *handler, request transport.Request) {
+	c := &call{handler: handler, request: request, decoder: *wire.NewDecoder(request.Payload)}
+	var err error
+	if c.replica, err = s.beginCall(wire.PartitionID(c.decoder.Uint32())); err != nil {
+		request.Reply(nil, err)
+		return
+	}
+	switch limit := handler.limit; {
+	case limit.admittedCount.Add(1) > limit.maxAdmitted:
+		s.metrics.refusedCalls.WithLabelValues(limit.name).Inc()
+		c.finish(nil, fmt.Errorf("%s queue at limit %d: %w", limit.name, limit.maxAdmitted, wire.ErrOverloaded))
+	case handler.isLinearizable:
+		c.replica.group.ReadIndex(c.resumeAfterReadIndex)
+	default:
+		go c.run(c.replica.ctx)
+	}
+}
+
+func (c *call) resumeAfterReadIndex(_ uint64, err error) {
+	if err != nil {
+		c.finish(nil, err)
+		return
+	}
+	go c.run(c.replica.ctx)
+}
+
+func (c *call) run(ctx context.Context) {
+	select {
+	case c.handler.limit.running <- struct{}{}:
+	case <-ctx.Done():
+		c.finish(nil, ctx.Err())
+		return
+	}
+	buffer := replyPool.Get().(*[]byte)
+	reply, err := c.handler.serve(c.replica, &c.decoder, (*buffer)[:0])
+	c.finish(reply, err)
+	<-c.handler.limit.running
+	if reply != nil {
+		*buffer = reply
+	}
+	replyPool.Put(buffer)
+}
+
+func (c *call) finish(reply []byte, err error) {
+	c.request.Reply(reply, err)
+	c.handler.limit.admittedCount.Add(-1)
+	c.replica.server.calls.Done()
+}

@@ -1,0 +1,114 @@
+package storage
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/harbornote/shredstore/internal/multiraft"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+// ReplicaConfig describes a replica to start. See multiraft.GroupConfig.
+type ReplicaConfig struct {
+	Partition       wire.PartitionID
+	Replica         wire.ReplicaID
+	InitialVoters   []wire.ReplicaID
+	PreferredLeader wire.NodeID
+}
+
+// StartReplica starts a stored replica or creates one. It fails with
+// wire.ErrConflict if the partition is running or stored under another replica
+// ID, and with wire.ErrCorrupt if its index does not fit the log.
+func (s *Server) StartReplica(config ReplicaConfig) error {
+	s.lifecycleMutex.Lock()
+	defer s.lifecycleMutex.Unlock()
+	if s.ctx.Err() != nil {
+		return fmt.Errorf("the storage server is closed: %w", wire.ErrUnavailable)
+	}
+	if s.host.GetGroup(config.Partition.Group()) != nil {
+		return fmt.Errorf("partition %d is running: %w", config.Partition, wire.ErrConflict)
+	}
+	if s.ListReplicas()[config.Partition] == 0 {
+		if err := s.engine.RemovePartition(config.Partition); err != nil {
+			return err
+		}
+	}
+	r := newReplica(s, config)
+	var err error
+	r.group, err = s.host.StartGroup(multiraft.GroupConfig{
+		ID: config.Partition.Group(), Replica: config.Replica, InitialVoters: config.InitialVoters,
+		PreferredLeader: config.PreferredLeader, StateMachine: r,
+	})
+	if err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	s.replicas[config.Partition] = r
+	s.mutex.Unlock()
+	if s.isMaintaining {
+		return nil
+	}
+	s.isMaintaining = true
+	s.startMaintenance()
+	return s.removeOrphanedPartitions()
+}
+
+// removeOrphanedPartitions finishes the removals that a crash interrupted.
+func (s *Server) removeOrphanedPartitions() error {
+	stored := s.ListReplicas()
+	for _, partition := range s.engine.ListPartitions() {
+		if id := partition.ID(); stored[id] == 0 && s.host.GetGroup(id.Group()) == nil {
+			if err := s.engine.RemovePartition(id); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// RemoveReplica stops a replica, if it runs, and durably deletes its data.
+func (s *Server) RemoveReplica(partition wire.PartitionID) error {
+	s.lifecycleMutex.Lock()
+	defer s.lifecycleMutex.Unlock()
+	s.mutex.Lock()
+	if r := s.replicas[partition]; r != nil {
+		r.cancel()
+		delete(s.replicas, partition)
+	}
+	s.mutex.Unlock()
+	if err := s.host.RemoveGroup(partition.Group()); err != nil {
+		return err
+	}
+	return s.engine.RemovePartition(partition)
+}
+
+// ListReplicas returns the stored replicas, started or not.
+func (s *Server) ListReplicas() map[wire.PartitionID]wire.ReplicaID {
+	replicas := make(map[wire.PartitionID]wire.ReplicaID)
+	for group, replica := range s.host.ListStoredGroups() {
+		if partition, isPartition := group.Partition(); isPartition {
+			replicas[partition] = replica
+		}
+	}
+	return replicas
+}
+
+// listRunningReplicas returns the started replicas in a varying order.
+func (s *Server) listRunningReplicas() []*replica {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return slices.Collect(maps.Values(s.replicas))
+}
+
+// beginCall returns a running replica, and delays Close until s.calls.Done.
+func (s *Server) beginCall(partition wire.PartitionID) (*replica, error) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	r := s.replicas[partition]
+	if r == nil {
+		return nil, fmt.Errorf("node %s runs no replica of partition %d: %w", s.config.Endpoint.ID(), partition, wire.ErrNotLeader)
+	}
+	s.calls.Add(1)
+	return r, nil
+}

@@ -1,0 +1,178 @@
+// Package storage is the storage role's data path: the partition state machine,
+// the RPCs of package storageclient, snapshots and exports, and the background
+// work that reclaims, scrubs and repairs. It sees only ciphertext.
+package storage
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/harbornote/shredstore/internal/multiraft"
+	"github.com/harbornote/shredstore/internal/storage/engine"
+	"github.com/harbornote/shredstore/internal/transport"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+const logDirectory = "log"
+
+// Config configures a Server. Only Directory and Endpoint are required.
+type Config struct {
+	Directory string
+	Endpoint  *transport.Endpoint
+	Logger    *slog.Logger
+	Metrics   prometheus.Registerer
+	// FS defaults to the operating system's filesystem.
+	FS vfs.FS
+	// SegmentBytes is the size of a log segment: 64 MiB by default.
+	SegmentBytes int64
+	// RetainedLogBytes bounds the log kept for lagging replicas: 512 MiB by default.
+	RetainedLogBytes int64
+	// IndexCacheBytes bounds the cache of index blocks: 128 MiB by default.
+	IndexCacheBytes int64
+	// ReservedDiskBytes is the free space below which new data is refused, so that
+	// deletions, fences and reclamation still have room: 256 MiB by default.
+	ReservedDiskBytes int64
+	// UploadTimeout aborts an upload without activity: 15 minutes by default.
+	UploadTimeout time.Duration
+	// ReclaimInterval is the least time between reclamation passes unless the data
+	// is growing fast: 15 seconds by default.
+	ReclaimInterval time.Duration
+	// ScrubInterval is the mean time between scrubs: 24 hours by default.
+	ScrubInterval time.Duration
+	// ScrubBytesPerSecond paces a scrub: 32 MiB/s by default.
+	ScrubBytesPerSecond int64
+}
+
+func (c *Config) setDefaults() {
+	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
+	c.FS = cmp.Or(c.FS, vfs.Default)
+	c.SegmentBytes = cmp.Or(c.SegmentBytes, 64<<20)
+	c.RetainedLogBytes = cmp.Or(c.RetainedLogBytes, 512<<20)
+	c.ReservedDiskBytes = cmp.Or(c.ReservedDiskBytes, 256<<20)
+	c.UploadTimeout = cmp.Or(c.UploadTimeout, 15*time.Minute)
+	c.ReclaimInterval = cmp.Or(c.ReclaimInterval, 15*time.Second)
+	c.ScrubInterval = cmp.Or(c.ScrubInterval, 24*time.Hour)
+	c.ScrubBytesPerSecond = cmp.Or(c.ScrubBytesPerSecond, 32<<20)
+}
+
+// Server runs the replicas of one storage node. It is safe for concurrent use.
+type Server struct {
+	config  Config
+	host    *multiraft.Host
+	engine  *engine.Engine
+	metrics *metrics
+	limits  callLimits
+
+	// ctx ends at Close. failure ends, with a cause, when the server has failed.
+	ctx        context.Context
+	cancel     context.CancelFunc
+	failure    context.Context
+	fail       context.CancelCauseFunc
+	background sync.WaitGroup
+	calls      sync.WaitGroup
+
+	scrubRequests chan struct{}
+	freeDiskBytes atomic.Int64
+	liveBytes     atomic.Int64
+	recordCount   atomic.Int64
+
+	// lifecycleMutex orders the starting and removal of replicas, and Close.
+	lifecycleMutex sync.Mutex
+	isMaintaining  bool
+
+	mutex    sync.RWMutex
+	replicas map[wire.PartitionID]*replica
+}
+
+// Open opens or creates a node's data and serves its RPCs. It starts no replica,
+// and deletes no data before the first StartReplica has succeeded. It fails with
+// wire.ErrCorrupt if the log or the index is damaged.
+func Open(config Config) (*Server, error) {
+	config.setDefaults()
+	s := &Server{
+		config: config, limits: newCallLimits(),
+		scrubRequests: make(chan struct{}, 1), replicas: make(map[wire.PartitionID]*replica),
+	}
+	s.failure, s.fail = context.WithCancelCause(context.Background())
+	var err error
+	s.host, err = multiraft.Open(multiraft.Config{
+		Directory: filepath.Join(config.Directory, logDirectory), FS: config.FS,
+		Endpoint: config.Endpoint, Logger: config.Logger, Metrics: config.Metrics,
+		StoresValues: true, SegmentBytes: config.SegmentBytes, MaxRetainedBytes: config.RetainedLogBytes,
+	})
+	if err != nil {
+		return nil, err
+	}
+	s.engine, err = engine.Open(engine.Config{
+		Directory: config.Directory, FS: config.FS, Log: s.host.Log(), Logger: config.Logger, OnFailure: s.fail,
+		IndexCacheBytes: config.IndexCacheBytes, MinReclaimBytes: 2 * config.SegmentBytes,
+	})
+	if err != nil {
+		return nil, errors.Join(err, s.host.Close())
+	}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.metrics = newMetrics(s)
+	s.measureFreeDisk()
+	s.background.Go(s.watchHost)
+	s.registerHandlers()
+	return s, nil
+}
+
+func (s *Server) watchHost() {
+	select {
+	case <-s.host.Failed():
+		s.fail(s.host.Err())
+	case <-s.ctx.Done():
+	}
+}
+
+// Close stops the replicas and releases the directory. Call it once.
+func (s *Server) Close() error {
+	s.lifecycleMutex.Lock()
+	defer s.lifecycleMutex.Unlock()
+	s.cancel()
+	s.removeHandlers()
+	s.mutex.Lock()
+	clear(s.replicas)
+	s.mutex.Unlock()
+	s.background.Wait()
+	hostErr := s.host.Close()
+	s.calls.Wait()
+	return errors.Join(hostErr, s.engine.Close())
+}
+
+// Host returns the Raft host, for witnesses, membership and leadership.
+func (s *Server) Host() *multiraft.Host { return s.host }
+
+// Failed is closed when the host or the engine has failed. The server must then
+// be closed.
+func (s *Server) Failed() <-chan struct{} { return s.failure.Done() }
+
+// Err returns nil or why the server failed. After wire.ErrCorrupt or
+// multiraft.ErrRolledBack the node must rejoin with an empty directory.
+func (s *Server) Err() error { return context.Cause(s.failure) }
+
+// Usage describes a node's disk.
+type Usage struct {
+	DiskTotalBytes, DiskFreeBytes uint64
+	// LiveBytes and RecordCount are as of the last reclamation pass.
+	LiveBytes, RecordCount uint64
+}
+
+// GetUsage returns the node's disk usage. Unknown figures are zero.
+func (s *Server) GetUsage() Usage {
+	disk, _ := s.config.FS.GetDiskUsage(s.config.Directory)
+	return Usage{
+		DiskTotalBytes: disk.TotalBytes, DiskFreeBytes: disk.AvailBytes,
+		LiveBytes: uint64(s.liveBytes.Load()), RecordCount: uint64(s.recordCount.Load()),
+	}
+}
