@@ -1,0 +1,140 @@
+package protocol
+
+import (
+	"slices"
+
+	"github.com/harbornote/shredstore/internal/keyservice/state"
+	"github.com/harbornote/shredstore/internal/seal"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+// Origin is the archived state from which an incarnation starts. It is zero for
+// a new cluster.
+type Origin struct {
+	Incarnation uint64     `json:"incarnation"`
+	Mark        state.Mark `json:"mark"`
+}
+
+// Offer is a node's readiness to found a Raft group on Origin.
+type Offer struct {
+	Origin    Origin    `json:"origin"`
+	Candidate Candidate `json:"candidate"`
+}
+
+// Founding is the decision to start a Raft group. Every member is an initial
+// voter, but only the directories that Founders name may run those replicas: any
+// other directory might be the successor of one that has already voted.
+type Founding struct {
+	Origin      Origin         `json:"origin"`
+	Incarnation uint64         `json:"incarnation"`
+	Founders    []state.Member `json:"founders"`
+}
+
+// PeerStatus is a key node's answer to a probe from another.
+type PeerStatus struct {
+	Offer    *Offer    `json:"offer,omitempty"`
+	Founding *Founding `json:"founding,omitempty"`
+	// Witnessed is the last position that the probing node reported.
+	Witnessed Witness `json:"witnessed"`
+	HasLeader bool    `json:"has_leader"`
+}
+
+// NewOffer returns what a node with no replica offers to its peers. It is nil for
+// a new cluster on a used seal store, whose keys still guard the existing one.
+func (r *NodeRecord) NewOffer(candidate Candidate) *Offer {
+	if r.Replica != 0 || (r.Origin == Origin{} && candidate.StoreIncarnation != 0) {
+		return nil
+	}
+	candidate.Member.JoinID = r.Directory
+	return &Offer{Origin: r.Origin, Candidate: candidate}
+}
+
+// DecideFounding returns the founding in which the node that made own takes
+// part, or nil. statuses are the answers of its peers. A new cluster needs an
+// offer from every one of r.Peers, and a recovery needs a majority.
+func (r *NodeRecord) DecideFounding(own *Offer, statuses []PeerStatus) *Founding {
+	founding := findFounding(own, statuses)
+	if founding == nil && !slices.ContainsFunc(statuses, func(status PeerStatus) bool {
+		return status.HasLeader || (status.Founding != nil && status.Founding.Origin == own.Origin)
+	}) {
+		founding = r.collectOffers(own, statuses)
+	}
+	if founding == nil {
+		return nil
+	}
+	unused := Witness{Generation: state.GetFirstGeneration(founding.Incarnation)}
+	if slices.ContainsFunc(statuses, func(status PeerStatus) bool { return unused.IsBehind(status.Witnessed) }) {
+		return nil
+	}
+	return founding
+}
+
+func findFounding(own *Offer, statuses []PeerStatus) *Founding {
+	isOwn := func(founder state.Member) bool {
+		return founder.JoinID == own.Candidate.Member.JoinID && founder.Signer == own.Candidate.Member.Signer
+	}
+	for _, status := range statuses {
+		if status.Founding != nil && slices.ContainsFunc(status.Founding.Founders, isOwn) {
+			return status.Founding
+		}
+	}
+	return nil
+}
+
+func (r *NodeRecord) collectOffers(own *Offer, statuses []PeerStatus) *Founding {
+	candidates := map[wire.NodeID]Candidate{own.Candidate.Member.Node: own.Candidate}
+	for _, status := range statuses {
+		if status.Offer != nil && status.Offer.Origin == own.Origin {
+			candidates[status.Offer.Candidate.Member.Node] = status.Offer.Candidate
+		}
+	}
+	founding := &Founding{Origin: own.Origin, Incarnation: own.Origin.Incarnation + 1}
+	for _, peer := range r.Peers {
+		if candidate, found := candidates[peer.ID()]; found {
+			founding.Founders = append(founding.Founders, candidate.Member)
+			// An earlier recovery that committed anything claimed a majority of stores.
+			founding.Incarnation = max(founding.Incarnation, candidate.StoreIncarnation+1)
+		}
+	}
+	if count := len(founding.Founders); count <= len(r.Peers)/2 || (own.Origin == Origin{} && count < len(r.Peers)) {
+		return nil
+	}
+	return founding
+}
+
+// Found makes the record that of an initial voter of founding on node.
+func (r *NodeRecord) Found(founding *Founding, node wire.NodeID, store *seal.Store) {
+	replica := wire.NewReplicaID(node, state.GetFirstGeneration(founding.Incarnation))
+	r.Admit(Admission{Replica: replica, Incarnation: founding.Incarnation, Peers: r.Peers}, r.Directory, store)
+	r.Founding = founding
+}
+
+// ListInitialVoters returns the voters that create the Raft group, or nil if the
+// replica joined an existing group. Peers changes only after the group exists.
+func (r *NodeRecord) ListInitialVoters() []wire.ReplicaID {
+	if r.Founding == nil {
+		return nil
+	}
+	voters := make([]wire.ReplicaID, len(r.Peers))
+	for index, peer := range r.Peers {
+		voters[index] = wire.NewReplicaID(peer.ID(), r.Replica.Generation())
+	}
+	return voters
+}
+
+// BuildFirstCommand returns the command that starts the incarnation. A leader
+// proposes it if its state is of an earlier incarnation.
+func (f *Founding) BuildFirstCommand(current *state.State) (state.Command, error) {
+	if f.Origin != (Origin{}) {
+		founders := &state.View{Control: &state.Control{Members: f.Founders}}
+		return &state.Reincarnate{Incarnation: f.Incarnation, Addresses: ListPeers(founders)}, nil
+	}
+	root, sealedRoot, err := generateRoot(current.Cluster(), f.Founders)
+	if err != nil {
+		return nil, err
+	}
+	// The leader collects shares as after any election, which proves them usable.
+	defer root.Destroy()
+	epoch := state.CommitEpoch{Update: current.Tree().BuildGenesis(root), SealedRoot: sealedRoot}
+	return &state.Genesis{Members: f.Founders, Epoch: epoch}, nil
+}

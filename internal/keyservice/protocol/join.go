@@ -1,0 +1,140 @@
+package protocol
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/harbornote/shredstore/internal/keyservice/state"
+	"github.com/harbornote/shredstore/internal/seal"
+	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/receipt"
+)
+
+// Candidate describes a node that has no usable replica, and its seal store.
+type Candidate struct {
+	// Member.JoinID names the directory that the replica will use.
+	Member state.Member `json:"member"`
+	KeyIDs []seal.KeyID `json:"key_ids"`
+	// StoreIncarnation is zero if the store has never belonged to a member.
+	StoreIncarnation uint64 `json:"store_incarnation"`
+	// Replaces names the member to replace if Member's name is not one.
+	Replaces string `json:"replaces,omitempty"`
+}
+
+// NewCandidate describes the node self. It first gives an empty store a signing
+// key and a seal key, which destroys nothing.
+func NewCandidate(cluster wire.ClusterID, self wire.NamedAddress, store *seal.Store, joinID string) (Candidate, error) {
+	identity, isInitialized := store.Identity()
+	if !isInitialized {
+		if err := store.Initialize(cluster, 0); err != nil {
+			return Candidate{}, err
+		}
+	}
+	if identity.Incarnation == 0 && len(store.ListKeys()) == 0 {
+		if _, err := store.GenerateKey(seal.Checkpoint{}); err != nil {
+			return Candidate{}, err
+		}
+	}
+	member := state.Member{
+		Signer: receipt.Member{Name: self.Name, PublicKey: GetSigningKey(store), SealStore: store.Type()},
+		Node:   self.ID(), Address: self.Address, JoinID: joinID,
+	}
+	for _, key := range store.ListKeys() {
+		member.SealKey, member.SealKeyID = key.PublicKey, key.ID
+	}
+	return Candidate{Member: member, KeyIDs: listKeyIDs(store), StoreIncarnation: identity.Incarnation}, nil
+}
+
+// Admission is the leader's answer to a Candidate.
+type Admission struct {
+	// MustResetStore approves the destruction of the store's contents, which no
+	// epoch needs. The node then asks again with a new identity, unless IsRetired.
+	MustResetStore bool `json:"must_reset_store,omitempty"`
+	// IsRetired means that a node of another name has replaced this one.
+	IsRetired bool `json:"is_retired,omitempty"`
+
+	Replica     wire.ReplicaID      `json:"replica"`
+	Incarnation uint64              `json:"incarnation"`
+	Peers       []wire.NamedAddress `json:"peers"`
+}
+
+// ListPeers returns the names and addresses of the participants of view.
+func ListPeers(view *state.View) []wire.NamedAddress {
+	var peers []wire.NamedAddress
+	for _, member := range view.ListParticipants() {
+		if !slices.ContainsFunc(peers, func(peer wire.NamedAddress) bool { return peer.Name == member.Signer.Name }) {
+			peers = append(peers, wire.NamedAddress{Name: member.Signer.Name, Address: member.Address})
+		}
+	}
+	return peers
+}
+
+// DecideJoin answers a candidate that arrived before the leader confirmed its
+// leadership and read view. If it returns a command, the caller proposes it and
+// calls DecideJoin again. An error says why the candidate must wait.
+func (r *Roster) DecideJoin(view *state.View, group GroupStatus, candidate Candidate) (Admission, state.Command, error) {
+	offered := candidate.Member
+	member := view.FindParticipant(offered.Signer.PublicKey)
+	switch {
+	case candidate.StoreIncarnation > view.Incarnation:
+		return Admission{}, nil, fmt.Errorf("the seal store is of incarnation %d, but the leader's is %d: %w",
+			candidate.StoreIncarnation, view.Incarnation, wire.ErrStale)
+	case member != nil && member.Signer.Name != offered.Signer.Name:
+		return Admission{}, nil, fmt.Errorf("the seal store belongs to key node %s: %w", member.Signer.Name, wire.ErrConflict)
+	case member == nil || (!slices.Contains(candidate.KeyIDs, member.SealKeyID) && !view.IsOutgoing(member)):
+		return r.decideReplacement(view, group, candidate)
+	case member.JoinID != offered.JoinID:
+		return Admission{}, &state.RejoinMember{
+			SigningKey: member.Signer.PublicKey, Previous: member.Replica, JoinID: offered.JoinID, Address: offered.Address,
+		}, nil
+	}
+	return Admission{Replica: member.Replica, Incarnation: view.Incarnation, Peers: ListPeers(view)}, nil, nil
+}
+
+func (r *Roster) decideReplacement(view *state.View, group GroupStatus, candidate Candidate) (Admission, state.Command, error) {
+	signer := candidate.Member.Signer
+	namesake := view.FindMemberByName(signer.Name)
+	isRetiredKey := slices.Contains(view.RetiredKeys, signer.PublicKey)
+	if isRetiredKey && namesake == nil && group.IsRootOpen {
+		return Admission{MustResetStore: true, IsRetired: true}, nil, nil
+	}
+	outgoing := cmp.Or(namesake, view.FindMemberByName(candidate.Replaces))
+	if outgoing == nil {
+		return Admission{}, nil, fmt.Errorf("key node %s is not a member, and --replaces %q names none: %w",
+			signer.Name, candidate.Replaces, wire.ErrNotFound)
+	}
+	if namesake != nil && namesake.Signer.PublicKey != signer.PublicKey && r.GetHealth(namesake).HasShare {
+		return Admission{}, nil, fmt.Errorf("key node %s reported another seal store moments ago: %w", signer.Name, wire.ErrConflict)
+	}
+	if err := r.checkReplaceable(view, group, outgoing); err != nil {
+		return Admission{}, nil, err
+	}
+	if isRetiredKey || outgoing.Signer.PublicKey == signer.PublicKey || candidate.StoreIncarnation != 0 || len(candidate.KeyIDs) != 1 {
+		return Admission{MustResetStore: true}, nil, nil
+	}
+	return Admission{}, &state.ReplaceMember{
+		Outgoing: outgoing.Signer, Incoming: candidate.Member, RequestedAtMillis: r.clock.GetWallTime().UnixMilli(),
+	}, nil
+}
+
+// checkReplaceable fails unless the cluster can do without the seal store of outgoing.
+func (r *Roster) checkReplaceable(view *state.View, group GroupStatus, outgoing *state.Member) error {
+	if !group.IsRootOpen {
+		return fmt.Errorf("the leader has not opened the root of epoch %d: %w", view.Epoch, wire.ErrConflict)
+	}
+	if (view.Replacement != nil && !view.IsIncoming(outgoing)) || hasDepartedVoter(view, group.Voters) {
+		return fmt.Errorf("another key node is being replaced: %w", wire.ErrConflict)
+	}
+	shareCount := 0
+	for index := range view.Members {
+		if member := &view.Members[index]; member != outgoing && r.GetHealth(member).HasShare {
+			shareCount++
+		}
+	}
+	if shareCount < view.Majority() {
+		return fmt.Errorf("%d members other than %s are reachable with their shares, expected %d: %w",
+			shareCount, outgoing.Signer.Name, view.Majority(), wire.ErrConflict)
+	}
+	return nil
+}

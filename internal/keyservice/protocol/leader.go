@@ -1,0 +1,163 @@
+package protocol
+
+import (
+	"math"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/keyservice/state"
+	"github.com/harbornote/shredstore/internal/seal"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+const (
+	// lateCosignatureTimeout is the wait for the other members once a majority
+	// has cosigned.
+	lateCosignatureTimeout = 200 * time.Millisecond
+	// requestCheckpointAge is the age at which a request that has no removal yet
+	// gets a round of its own, so that auditors see it in a signed log.
+	requestCheckpointAge = time.Minute
+)
+
+// LeaderConfig configures a Leader.
+type LeaderConfig struct {
+	State          *state.State
+	Clock          Clock
+	PartitionCount int
+	// RoundInterval overrides the longest seal.RoundInterval of any member.
+	RoundInterval time.Duration
+}
+
+// Leader drives erasures and seal rounds during one leadership term. It starts
+// from committed state alone. One goroutine at a time may call Step; all other
+// methods are safe concurrently with it.
+type Leader struct {
+	Leases   *LeaseTable
+	Erasures *ErasureTracker
+	Roster   *Roster
+
+	config           LeaderConfig
+	archivedSequence atomic.Uint64
+	// majorityAt is when the round of log size majoritySize had a majority.
+	majoritySize uint64
+	majorityAt   time.Duration
+}
+
+// NewLeader returns the logic of a replica that has just been elected and has
+// applied every entry of earlier terms.
+func NewLeader(config LeaderConfig) *Leader {
+	return &Leader{
+		Leases: &LeaseTable{clock: config.Clock, leases: map[state.LeaseID]*leaseProgress{}},
+		Erasures: &ErasureTracker{
+			state: config.State, clock: config.Clock, partitionCount: config.PartitionCount,
+			fences: fenceQueue{partitions: map[wire.PartitionID]*partitionQueue{}},
+		},
+		Roster: &Roster{clock: config.Clock, reports: map[wire.ReplicaID]receivedReport{}},
+		config: config,
+	}
+}
+
+// SetArchivedSequence records the Mark.Sequence up to which the key archive is
+// complete: math.MaxUint64 if there is no archive.
+func (l *Leader) SetArchivedSequence(sequence uint64) { l.archivedSequence.Store(sequence) }
+
+// GetArchivedSequence returns the last argument of SetArchivedSequence.
+func (l *Leader) GetArchivedSequence() uint64 { return l.archivedSequence.Load() }
+
+// GetReleasedSequence returns the sequence up to which nothing waits for the key
+// archive: the archived sequence or, while an erasure is overdue, the current one.
+func (l *Leader) GetReleasedSequence() uint64 {
+	current := l.config.State.View().Mark.Sequence
+	if age, _ := l.DescribeOldestErasure(); age >= OverdueTimeout {
+		return current
+	}
+	return min(l.GetArchivedSequence(), current)
+}
+
+// Step returns the commands to propose now, once the root is open. Before the
+// next call, the caller must see each of them applied or rejected, repeating
+// proposals if needed.
+func (l *Leader) Step() ([]state.Command, error) {
+	view := l.config.State.View()
+	confirmed, expired := l.Leases.collectLeases(view)
+	commands, err := l.Erasures.step(view, confirmed)
+	if len(expired) > 0 {
+		commands = append(commands, &state.DropLeases{IDs: expired})
+	}
+	if l.shouldCloseRound(view) {
+		commands = append(commands, &state.CloseRound{Size: view.Round.Checkpoint.Size})
+	}
+	if l.shouldOpenRound(view) {
+		commands = append(commands, &state.OpenRound{OpenedAtMillis: l.config.Clock.GetWallTime().UnixMilli()})
+	}
+	return commands, err
+}
+
+func (l *Leader) shouldCloseRound(view *state.View) bool {
+	if !view.CanCloseRound() {
+		return false
+	}
+	now := l.config.Clock.GetMonotonicTime()
+	if l.majoritySize != view.Round.Checkpoint.Size {
+		l.majoritySize, l.majorityAt = view.Round.Checkpoint.Size, now
+	}
+	isAwaited := func(member *state.Member) bool {
+		return view.AwaitsCosignature(member) && l.Roster.GetHealth(member).IsReachable
+	}
+	return now-l.majorityAt >= lateCosignatureTimeout || !slices.ContainsFunc(view.ListParticipants(), isAwaited)
+}
+
+func (l *Leader) shouldOpenRound(view *state.View) bool {
+	if view.Round.IsOpen || view.Round.Checkpoint.Size == view.LogSize {
+		return false
+	}
+	if view.Replacement != nil {
+		return true
+	}
+	// A wall clock that went back by more than the interval does not stop rounds.
+	if view.Round.OpenedAtMillis != 0 && getAge(l.config.Clock, view.Round.OpenedAtMillis).Abs() < l.getRoundInterval(view) {
+		return false
+	}
+	age, _ := l.DescribeOldestErasure()
+	return view.LoggedCount > view.ReceiptCount || age >= requestCheckpointAge
+}
+
+func (l *Leader) getRoundInterval(view *state.View) time.Duration {
+	if l.config.RoundInterval != 0 {
+		return l.config.RoundInterval
+	}
+	var interval time.Duration
+	for _, member := range view.Members {
+		interval = max(interval, seal.RoundInterval(member.Signer.SealStore))
+	}
+	return interval
+}
+
+// DescribeOldestErasure returns the age of the oldest erasure without a receipt
+// and what it waits for, or zero.
+func (l *Leader) DescribeOldestErasure() (age time.Duration, blocker string) {
+	view := l.config.State.View()
+	oldestMillis, blocker := l.Erasures.describeOldest(view)
+	if unsealedMillis := view.OldestUnsealedMillis(); unsealedMillis != 0 && (oldestMillis == 0 || unsealedMillis < oldestMillis) {
+		oldestMillis, blocker = unsealedMillis, l.describeRoundBlocker(view)
+	}
+	return getAge(l.config.Clock, oldestMillis), blocker
+}
+
+func (l *Leader) describeRoundBlocker(view *state.View) string {
+	if !view.Round.IsOpen {
+		return "the next seal round"
+	}
+	var names []string
+	for _, member := range view.ListParticipants() {
+		if member.ShareSequence > l.GetArchivedSequence() {
+			return "the key archive"
+		}
+		if view.AwaitsCosignature(member) {
+			names = append(names, member.Signer.Name)
+		}
+	}
+	return "cosignatures of " + strings.Join(names, ", ")
+}

@@ -1,0 +1,146 @@
+package protocol
+
+import (
+	"fmt"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/keyclient"
+	"github.com/harbornote/shredstore/internal/keyservice/state"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+const (
+	// LeaseExpiry is when the leader considers a lease over. The margin allows
+	// for clock rates that differ by 5%.
+	LeaseExpiry = keyclient.LeaseDuration + keyclient.LeaseDuration/20
+	// maxFeedPageCount bounds the revocations of one reply.
+	maxFeedPageCount = 1 << 15
+	// maxFeedLagCount is the lag at which a gateway wipes its cache and skips ahead.
+	maxFeedLagCount = 1 << 20
+)
+
+type leaseProgress struct {
+	// renewedAt starts at the time when this leader first saw the lease, which is
+	// after every renewal that an earlier leader granted was sent.
+	renewedAt        time.Duration
+	confirmed        uint64
+	accessKeyVersion uint64
+	isExpired        bool
+}
+
+// LeaseTable is what one leader knows about the registered gateways. It is safe
+// for concurrent use.
+type LeaseTable struct {
+	clock  Clock
+	mutex  sync.Mutex
+	leases map[state.LeaseID]*leaseProgress
+}
+
+func (t *LeaseTable) getProgress(id state.LeaseID) *leaseProgress {
+	if t.leases[id] == nil {
+		t.leases[id] = &leaseProgress{renewedAt: t.clock.GetMonotonicTime()}
+	}
+	return t.leases[id]
+}
+
+// RenewLease records a request that arrived before the leader confirmed its
+// leadership and read view. It fails with wire.ErrNotFound if the holder must be
+// registered first.
+func (t *LeaseTable) RenewLease(view *state.View, holder state.LeaseHolder, request keyclient.LeaseRequest) error {
+	if end := view.GetFeedPosition(view.RevocationCount); uint64(request.Confirmed) > end {
+		return fmt.Errorf("gateway confirmed position %d, but the revocation feed ends at %d: %w", request.Confirmed, end, wire.ErrStale)
+	}
+	id, found := view.FindLease(holder)
+	if !found {
+		return fmt.Errorf("lease of gateway %s: %w", holder.Node, wire.ErrNotFound)
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	progress := t.getProgress(id)
+	if progress.isExpired {
+		return fmt.Errorf("lease of gateway %s is being dropped: %w", holder.Node, wire.ErrUnavailable)
+	}
+	progress.renewedAt = t.clock.GetMonotonicTime()
+	progress.confirmed = max(progress.confirmed, uint64(request.Confirmed))
+	progress.accessKeyVersion = request.AccessKeyVersion
+	return nil
+}
+
+// collectLeases returns the feed position that every unexpired lease has
+// confirmed, and the leases that must be dropped.
+func (t *LeaseTable) collectLeases(view *state.View) (confirmed uint64, expired []state.LeaseID) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	confirmed = math.MaxUint64
+	now := t.clock.GetMonotonicTime()
+	for id, progress := range t.leases {
+		if now-progress.renewedAt > 2*LeaseExpiry {
+			delete(t.leases, id)
+		}
+	}
+	for _, lease := range view.Leases {
+		progress := t.getProgress(lease.ID)
+		if progress.isExpired = now-progress.renewedAt > LeaseExpiry; progress.isExpired {
+			expired = append(expired, lease.ID)
+		} else {
+			confirmed = min(confirmed, progress.confirmed)
+		}
+	}
+	return confirmed, expired
+}
+
+// HasAccessKeyVersion reports whether every registered gateway has confirmed version.
+func (t *LeaseTable) HasAccessKeyVersion(view *state.View, version uint64) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, lease := range view.Leases {
+		if t.getProgress(lease.ID).accessKeyVersion < version {
+			return false
+		}
+	}
+	return true
+}
+
+// getFeedOffset returns the number of revocations up to position, or false if
+// position is not one of this incarnation.
+func getFeedOffset(view *state.View, position keyclient.Position) (uint64, bool) {
+	if uint64(position) < view.GetFeedPosition(0) || uint64(position) > view.GetFeedPosition(view.RevocationCount) {
+		return 0, false
+	}
+	return uint64(position) - view.GetFeedPosition(0), true
+}
+
+// ReadFeed returns the revocations of view after a position. A position of
+// another incarnation restarts the feed.
+func ReadFeed(current *state.State, view *state.View, after keyclient.Position) (keyclient.ErasedPage, error) {
+	offset, _ := getFeedOffset(view, after)
+	revoked, err := current.ListRevocations(offset, int(min(view.RevocationCount-offset, maxFeedPageCount)))
+	next := view.GetFeedPosition(offset + uint64(len(revoked)))
+	return keyclient.ErasedPage{StorageIDs: revoked, Next: keyclient.Position(next)}, err
+}
+
+// HasLeaseUpdate reports whether view holds anything that the sender of request lacks.
+func HasLeaseUpdate(view *state.View, request keyclient.LeaseRequest) bool {
+	return uint64(request.Confirmed) != view.GetFeedPosition(view.RevocationCount) || request.AccessKeyVersion != view.AccessKeyVersion
+}
+
+// BuildLeaseReply answers a request that RenewLease has accepted.
+func (u *Unlocked) BuildLeaseReply(request keyclient.LeaseRequest) (reply keyclient.LeaseReply, err error) {
+	view := u.state.View()
+	end := keyclient.Position(view.GetFeedPosition(view.RevocationCount))
+	reply = keyclient.LeaseReply{Reset: true, Position: end, AccessKeyVersion: view.AccessKeyVersion}
+	if offset, isValid := getFeedOffset(view, request.Confirmed); isValid && view.RevocationCount-offset <= maxFeedLagCount {
+		page, err := ReadFeed(u.state, view, request.Confirmed)
+		if err != nil {
+			return reply, err
+		}
+		reply.Reset, reply.Revoked, reply.Position = false, page.StorageIDs, page.Next
+	}
+	reply.Granted = reply.Position == end
+	if request.AccessKeyVersion != view.AccessKeyVersion {
+		reply.AccessKeys, err = u.UnwrapAccessKeys(view)
+	}
+	return reply, err
+}

@@ -1,0 +1,115 @@
+package protocol
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"crypto/subtle"
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/keyclient"
+	"github.com/harbornote/shredstore/internal/keymem"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+// The user listing is a sequence of chunks: a creation time, then entries. An
+// entry is a prefix of the subject and the user ID encrypted under the user's
+// own key, so that it is erased with that key.
+const (
+	listingChunkEntryCount = 256
+	listingSubjectBytes    = 6
+	listingPaddingBytes    = 16
+	// maxListingScanCount bounds the entries, live or not, that one page reads.
+	maxListingScanCount = 4 * keyclient.MaxBatchUserCount
+	listingLabel        = "shredstore user listing v1"
+)
+
+// applyListingKeystream encrypts or decrypts in place. Each user key encrypts
+// one user ID, which its subject authenticates, so no nonce or tag is stored.
+func applyListingKeystream(key keymem.UserKey, data []byte) {
+	for offset := 0; offset < len(data); offset += sha256.Size {
+		keystream := key.Sum(listingLabel, []byte{byte(offset)})
+		subtle.XORBytes(data[offset:], data[offset:], keystream[:])
+	}
+}
+
+func encodeListingEntry(subject wire.Subject, key keymem.UserKey, userID string) []byte {
+	blockCount := (len(userID) + listingPaddingBytes - 1) / listingPaddingBytes
+	entry := make([]byte, listingSubjectBytes+blockCount*listingPaddingBytes)
+	copy(entry, subject[:listingSubjectBytes])
+	copy(entry[listingSubjectBytes:], userID)
+	applyListingKeystream(key, entry[listingSubjectBytes:])
+	return entry
+}
+
+func encodeListingChunks(entries [][]byte, createdAt time.Time) [][]byte {
+	var chunks [][]byte
+	for group := range slices.Chunk(entries, listingChunkEntryCount) {
+		chunk := wire.AppendUvarint(nil, uint64(createdAt.Unix()))
+		for _, entry := range group {
+			chunk = wire.AppendBytes(chunk, entry)
+		}
+		chunks = append(chunks, chunk)
+	}
+	return chunks
+}
+
+func (u *Unlocked) readListingChunk(index uint64) (entries [][]byte, createdAt time.Time, err error) {
+	chunk, err := u.state.GetListingChunk(index)
+	if err != nil {
+		return nil, time.Time{}, err
+	}
+	decoder := wire.NewDecoder(chunk)
+	createdAt = time.Unix(int64(decoder.Uvarint()), 0).UTC()
+	for decoder.Remaining() > 0 {
+		entries = append(entries, decoder.Bytes())
+	}
+	return entries, createdAt, decoder.Err()
+}
+
+// appendListedUser appends the user of entry if she is live.
+func (u *Unlocked) appendListedUser(users []keyclient.ListedUser, entry []byte, createdAt time.Time) ([]keyclient.ListedUser, error) {
+	err := u.state.Tree().VisitSubjects(entry[:listingSubjectBytes], func(subject wire.Subject) error {
+		key, userState, err := u.LookupUser(subject)
+		if userState != keyclient.UserExists {
+			return err
+		}
+		defer key.Destroy()
+		padded := bytes.Clone(entry[listingSubjectBytes:])
+		applyListingKeystream(key, padded)
+		userID := string(bytes.TrimRight(padded, "\x00"))
+		if derived, _ := u.DeriveSubject(userID); derived == subject {
+			users = append(users, keyclient.ListedUser{ID: userID, StorageID: key.StorageID(), CreatedAt: createdAt})
+		}
+		return nil
+	})
+	return users, err
+}
+
+// ListUsers returns one page of live users in order of creation.
+func (u *Unlocked) ListUsers(request keyclient.ListUsersRequest) (page keyclient.UserPage, err error) {
+	position, err := strconv.ParseUint("0"+request.Cursor, 10, 64)
+	if err != nil || request.Limit < 1 || request.Limit > keyclient.MaxBatchUserCount {
+		return page, fmt.Errorf("cursor is malformed or limit %d is not 1 to %d: %w",
+			request.Limit, keyclient.MaxBatchUserCount, wire.ErrInvalid)
+	}
+	scannedCount := 0
+	firstEntry := position % listingChunkEntryCount
+	for chunkIndex := position / listingChunkEntryCount; chunkIndex < u.state.View().ListingChunkCount; chunkIndex++ {
+		entries, createdAt, err := u.readListingChunk(chunkIndex)
+		for entryIndex := firstEntry; entryIndex < uint64(len(entries)) && err == nil; entryIndex++ {
+			if scannedCount++; len(page.Users) == request.Limit || scannedCount > maxListingScanCount {
+				page.NextCursor = strconv.FormatUint(chunkIndex*listingChunkEntryCount+entryIndex, 10)
+				return page, nil
+			}
+			page.Users, err = u.appendListedUser(page.Users, entries[entryIndex], createdAt)
+		}
+		if err != nil {
+			return keyclient.UserPage{}, err
+		}
+		firstEntry = 0
+	}
+	return page, nil
+}

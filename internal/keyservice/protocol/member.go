@@ -1,0 +1,189 @@
+package protocol
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/harbornote/shredstore/internal/keyservice/state"
+	"github.com/harbornote/shredstore/internal/seal"
+	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/receipt"
+)
+
+// Report is what a member periodically sends to the leader.
+type Report struct {
+	Replica    wire.ReplicaID    `json:"replica"`
+	SigningKey receipt.PublicKey `json:"signing_key"`
+	KeyIDs     []seal.KeyID      `json:"key_ids"`
+	// AwaitedSequence, if not zero, is the released sequence at which the member
+	// can continue.
+	AwaitedSequence uint64                `json:"awaited_sequence,omitempty"`
+	Publish         *state.PublishSealKey `json:"publish,omitempty"`
+	Cosign          *state.Cosign         `json:"cosign,omitempty"`
+	// Problem is the failure that ended the member's step.
+	Problem string `json:"problem,omitempty"`
+}
+
+// GetCommand returns the command that the leader must propose, or nil.
+func (r *Report) GetCommand() state.Command {
+	switch {
+	case r.Publish != nil:
+		return r.Publish
+	case r.Cosign != nil:
+		return r.Cosign
+	}
+	return nil
+}
+
+// Member performs one key node's part of seal rounds. Its only state is the seal
+// store, so it resumes from any step after a crash.
+type Member struct {
+	Replica wire.ReplicaID
+	Store   *seal.Store
+	Clock   Clock
+	// RecordCheckpoint durably raises NodeRecord.CheckpointSize.
+	RecordCheckpoint func(size uint64) error
+}
+
+// Step advances the seal store as far as view allows. Every entry that view
+// reflects must be committed and synced locally; an outdated view is safe.
+// releasedSequence is the largest Leader.GetReleasedSequence seen by this replica.
+func (m *Member) Step(view *state.View, releasedSequence uint64) Report {
+	identity, _ := m.Store.Identity()
+	report := Report{Replica: m.Replica, SigningKey: GetSigningKey(m.Store)}
+	if self := view.FindParticipant(report.SigningKey); self != nil && view.Incarnation == identity.Incarnation {
+		step := memberStep{Member: m, view: view, self: self, releasedSequence: releasedSequence, report: &report}
+		run := step.rotateKey
+		if view.IsOutgoing(self) {
+			run = step.approveReplacement
+		}
+		if err := run(); err != nil {
+			report.Problem = err.Error()
+		}
+	}
+	report.KeyIDs = listKeyIDs(m.Store)
+	return report
+}
+
+type memberStep struct {
+	*Member
+	view             *state.View
+	self             *state.Member
+	releasedSequence uint64
+	report           *Report
+}
+
+func (s *memberStep) rotateKey() error {
+	keys := s.Store.ListKeys()
+	checkpoint := seal.Checkpoint{Size: s.view.Round.Checkpoint.Size, Hash: s.view.Round.Checkpoint.RootHash}
+	switch publishedIndex := slices.IndexFunc(keys, func(key seal.KeyInfo) bool { return key.ID == s.self.SealKeyID }); {
+	case publishedIndex < 0 || s.self.HasUnusedSealKey():
+		// Either the view is outdated, or the leader has the next move.
+		return nil
+	case publishedIndex < len(keys)-1:
+		s.report.Publish = &state.PublishSealKey{
+			SigningKey: s.report.SigningKey, Previous: s.self.SealKeyID, SealKey: keys[len(keys)-1].PublicKey,
+		}
+		return nil
+	case publishedIndex > 0:
+		return s.destroyOlderKey(keys[0].ID)
+	case keys[0].Checkpoint != checkpoint:
+		return s.generateKey(checkpoint)
+	default:
+		// The only key was generated after this member applied the checkpoint.
+		return s.cosignCheckpoint()
+	}
+}
+
+func (s *memberStep) generateKey(checkpoint seal.Checkpoint) error {
+	if err := s.RecordCheckpoint(checkpoint.Size); err != nil {
+		return fmt.Errorf("record checkpoint of size %d: %w", checkpoint.Size, err)
+	}
+	if _, err := s.Store.GenerateKey(checkpoint); err != nil {
+		return fmt.Errorf("generate seal key: %w", err)
+	}
+	return s.rotateKey()
+}
+
+// awaitRelease reports whether the key archive holds the command at sequence.
+func (s *memberStep) awaitRelease(sequence uint64) bool {
+	if sequence > s.releasedSequence {
+		s.report.AwaitedSequence = sequence
+	}
+	return s.report.AwaitedSequence == 0
+}
+
+func (s *memberStep) destroyOlderKey(olderID seal.KeyID) error {
+	if !s.awaitRelease(s.self.ShareSequence) {
+		return nil
+	}
+	share, err := s.Store.OpenShare(s.view.SealedRoot)
+	if err != nil {
+		return fmt.Errorf("check share of epoch %d: %w", s.view.Epoch, err)
+	}
+	share.Value.Destroy()
+	if err := s.Store.DestroyKey(olderID); err != nil {
+		return fmt.Errorf("destroy seal key: %w", err)
+	}
+	return s.rotateKey()
+}
+
+// approveReplacement destroys every seal key once an epoch needs none of them.
+func (s *memberStep) approveReplacement() error {
+	incoming := s.view.Members[s.view.Replacement.MemberIndex]
+	if incoming.ShareSequence == 0 || !s.awaitRelease(incoming.ShareSequence) {
+		return nil
+	}
+	for _, keyID := range listKeyIDs(s.Store) {
+		if err := s.Store.DestroyKey(keyID); err != nil {
+			return fmt.Errorf("destroy seal key: %w", err)
+		}
+	}
+	return s.cosignCheckpoint()
+}
+
+func (s *memberStep) cosignCheckpoint() error {
+	if !s.view.AwaitsCosignature(s.self) {
+		return nil
+	}
+	// Rounding up keeps the completion time from preceding the request time.
+	cosignature, err := s.view.Round.Checkpoint.Cosign(s.self.Signer, s.Store, s.Clock.GetWallTime().Unix()+1)
+	if err != nil {
+		return fmt.Errorf("cosign checkpoint: %w", err)
+	}
+	s.report.Cosign = &state.Cosign{SigningKey: s.report.SigningKey, Cosignature: cosignature}
+	return nil
+}
+
+// ShareRequest names a leader and the epoch whose root it opens.
+type ShareRequest struct {
+	Leader wire.NodeID `json:"leader"`
+	Term   uint64      `json:"term"`
+	Epoch  uint64      `json:"epoch"`
+}
+
+// ReleaseShare returns the member's share, which the caller must destroy, if
+// request names the latest epoch of view and the leader and term that this
+// member's replica follows.
+func (m *Member) ReleaseShare(view *state.View, leader wire.NodeID, term uint64, request ShareRequest) (seal.Share, error) {
+	expected := ShareRequest{Leader: leader, Term: term, Epoch: view.Epoch}
+	if request != expected || view.SealedRoot == nil {
+		return seal.Share{}, fmt.Errorf("share request %+v, expected %+v: %w", request, expected, wire.ErrStale)
+	}
+	return m.Store.OpenShare(view.SealedRoot)
+}
+
+// GetSigningKey returns the public signing key of store, or zero if it is empty.
+func GetSigningKey(store *seal.Store) (signingKey receipt.PublicKey) {
+	identity, _ := store.Identity()
+	copy(signingKey[:], identity.SigningKey)
+	return signingKey
+}
+
+func listKeyIDs(store *seal.Store) []seal.KeyID {
+	var keyIDs []seal.KeyID
+	for _, key := range store.ListKeys() {
+		keyIDs = append(keyIDs, key.ID)
+	}
+	return keyIDs
+}

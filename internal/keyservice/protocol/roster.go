@@ -1,0 +1,106 @@
+package protocol
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/keyservice/state"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+const (
+	// ReportInterval is the longest time between the reports of a member.
+	ReportInterval = 500 * time.Millisecond
+	reportTimeout  = 4 * ReportInterval
+)
+
+// GroupStatus is what the leader knows beyond its state.
+type GroupStatus struct {
+	// Voters are those of the Raft group.
+	Voters []wire.ReplicaID
+	// IsRootOpen proves that the leader's state matches a majority of the current
+	// seal stores. A started copy of old data directories can elect a leader, but
+	// that leader cannot open its root.
+	IsRootOpen bool
+}
+
+// Health is the leader's view of a member.
+type Health struct {
+	IsReachable bool
+	// HasShare means that the member holds the key to its current share.
+	HasShare bool
+	// HasOlderKey means that it also holds the key to its previous share.
+	HasOlderKey bool
+	Problem     string
+}
+
+type receivedReport struct {
+	Report
+	receivedAt time.Duration
+}
+
+// Roster holds the members' recent reports and decides who may join. It is safe
+// for concurrent use.
+type Roster struct {
+	clock   Clock
+	mutex   sync.Mutex
+	reports map[wire.ReplicaID]receivedReport
+}
+
+// GetHealth returns what member last reported, if it did so recently.
+func (r *Roster) GetHealth(member *state.Member) Health {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	report, found := r.reports[member.Replica]
+	if !found || r.clock.GetMonotonicTime()-report.receivedAt > reportTimeout {
+		return Health{}
+	}
+	shareKeyIndex := slices.Index(report.KeyIDs, member.ShareKeyID)
+	return Health{IsReachable: true, HasShare: shareKeyIndex >= 0, HasOlderKey: shareKeyIndex > 0, Problem: report.Problem}
+}
+
+// ObserveReport records a report that arrived before the leader confirmed its
+// leadership and read view. It returns true if the sender must stop its replica
+// and ask to join.
+func (r *Roster) ObserveReport(view *state.View, group GroupStatus, report Report) (isSuperseded bool) {
+	member := view.FindParticipant(report.SigningKey)
+	if member == nil {
+		// A replaced member votes until its removal, which may need its vote.
+		isLeaving := slices.Contains(view.RetiredKeys, report.SigningKey) && slices.Contains(group.Voters, report.Replica)
+		return group.IsRootOpen && !isLeaving
+	}
+	if member.Replica != report.Replica {
+		return group.IsRootOpen || member.Replica.Generation() > report.Replica.Generation()
+	}
+	r.mutex.Lock()
+	r.reports[report.Replica] = receivedReport{Report: report, receivedAt: r.clock.GetMonotonicTime()}
+	r.mutex.Unlock()
+	lacksKey := !slices.Contains(report.KeyIDs, member.SealKeyID) && !view.IsOutgoing(member)
+	return lacksKey && r.checkReplaceable(view, group, member) == nil
+}
+
+// PlanMembership returns the Raft membership to move to from the current voters.
+// An incoming member is a learner until it is approved and the outgoing voter
+// has been removed.
+func PlanMembership(view *state.View, currentVoters []wire.ReplicaID) (voters, learners []wire.ReplicaID) {
+	isRemovalPending := hasDepartedVoter(view, currentVoters)
+	for _, member := range view.ListParticipants() {
+		switch {
+		case view.IsOutgoing(member) && view.FindMemberByName(member.Signer.Name) != nil:
+			// The incoming member runs on the same node, so this replica is gone.
+		case view.IsIncoming(member) || (isRemovalPending && !slices.Contains(currentVoters, member.Replica)):
+			learners = append(learners, member.Replica)
+		default:
+			voters = append(voters, member.Replica)
+		}
+	}
+	return voters, learners
+}
+
+func hasDepartedVoter(view *state.View, voters []wire.ReplicaID) bool {
+	participants := view.ListParticipants()
+	return slices.ContainsFunc(voters, func(voter wire.ReplicaID) bool {
+		return !slices.ContainsFunc(participants, func(member *state.Member) bool { return member.Node == voter.Node() })
+	})
+}

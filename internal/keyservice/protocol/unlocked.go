@@ -1,0 +1,166 @@
+package protocol
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/keyclient"
+	"github.com/harbornote/shredstore/internal/keymem"
+	"github.com/harbornote/shredstore/internal/keyservice/state"
+	"github.com/harbornote/shredstore/internal/keytree"
+	"github.com/harbornote/shredstore/internal/seal"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+const (
+	accessKeyCipherLabel = "shredstore access key secret v1"
+	accessKeyDigestLabel = "shredstore access key digest v1"
+	// maxAccessKeyFieldBytes bounds the ID, the secret and the description.
+	maxAccessKeyFieldBytes = 256
+)
+
+// Unlocked is a state together with its root. Only the leader has one. It is
+// safe for concurrent use.
+type Unlocked struct {
+	state      *state.State
+	keyring    *keytree.Keyring
+	subjectKey keymem.SubjectKey
+}
+
+// Unlock recombines the root of the current epoch. It fails with
+// wire.ErrUnavailable if shares are too few. The caller keeps the shares.
+func Unlock(current *state.State, shares []seal.Share) (*Unlocked, error) {
+	root, err := current.View().SealedRoot.Combine(shares)
+	if err != nil {
+		return nil, err
+	}
+	defer root.Destroy()
+	keyring, err := current.Tree().Unlock(root)
+	if err != nil {
+		return nil, err
+	}
+	subjectKey, err := keyring.CloneSubjectKey()
+	return &Unlocked{state: current, keyring: keyring, subjectKey: subjectKey}, err
+}
+
+// WipeTreeKeys wipes the root and the node keys. Concurrent and later calls that
+// need them fail with keytree.ErrLocked.
+func (u *Unlocked) WipeTreeKeys() { u.keyring.Destroy() }
+
+// Destroy wipes every key. The caller must order it after all other calls.
+func (u *Unlocked) Destroy() {
+	u.keyring.Destroy()
+	u.subjectKey.Destroy()
+}
+
+// DeriveSubject returns the subject and the salt of userID.
+func (u *Unlocked) DeriveSubject(userID string) (wire.Subject, [32]byte) {
+	return u.subjectKey.DeriveSubject(userID)
+}
+
+// DeriveSubjects returns the subject of each user ID.
+func (u *Unlocked) DeriveSubjects(userIDs []string) []wire.Subject {
+	subjects := make([]wire.Subject, len(userIDs))
+	for index, userID := range userIDs {
+		subjects[index], _ = u.DeriveSubject(userID)
+	}
+	return subjects
+}
+
+// LookupUser returns the state of subject and, for keyclient.UserExists, its
+// key, which the caller must destroy.
+func (u *Unlocked) LookupUser(subject wire.Subject) (keymem.UserKey, keyclient.UserState, error) {
+	// The tombstone is read last. In the other order, a concurrent erasure could
+	// make a user look unknown.
+	key, err := u.keyring.Lookup(subject)
+	if err != nil && !errors.Is(err, wire.ErrNotFound) {
+		return keymem.UserKey{}, keyclient.UserUnknown, err
+	}
+	if _, isErased, err := u.state.GetTombstone(subject); err != nil || isErased {
+		key.Destroy()
+		return keymem.UserKey{}, keyclient.UserErased, err
+	}
+	if key.IsZero() {
+		return key, keyclient.UserUnknown, nil
+	}
+	return key, keyclient.UserExists, nil
+}
+
+// DescribeUser returns the state and storage ID of subject.
+func (u *Unlocked) DescribeUser(subject wire.Subject) (keyclient.UserInfo, error) {
+	key, userState, err := u.LookupUser(subject)
+	defer key.Destroy()
+	switch {
+	case err != nil || userState == keyclient.UserUnknown:
+		return keyclient.UserInfo{}, err
+	case userState == keyclient.UserExists:
+		return keyclient.UserInfo{State: userState, StorageID: key.StorageID()}, nil
+	}
+	tombstone, _, err := u.state.GetTombstone(subject)
+	return keyclient.UserInfo{State: userState, StorageID: tombstone.StorageID}, err
+}
+
+// BuildErasureRequest returns the command that erases those of subjects that
+// have no tombstone. It needs no proposal if it has no targets.
+func (u *Unlocked) BuildErasureRequest(accessKeyID string, subjects []wire.Subject, now time.Time) (*state.RequestErasures, error) {
+	command := &state.RequestErasures{AccessKeyID: accessKeyID, RequestedAtMillis: now.UnixMilli()}
+	for _, subject := range subjects {
+		info, err := u.DescribeUser(subject)
+		if err != nil {
+			return nil, err
+		}
+		if info.State != keyclient.UserErased {
+			command.Targets = append(command.Targets, state.ErasureTarget{Subject: subject, StorageID: info.StorageID})
+		}
+	}
+	return command, nil
+}
+
+// FindSubjects returns the live users among storageIDs. It unwraps every user
+// key, so it serves only the fence scan after a recovery.
+func (u *Unlocked) FindSubjects(storageIDs map[wire.StorageID]bool) ([]wire.Subject, error) {
+	var subjects []wire.Subject
+	err := u.state.Tree().VisitSubjects(nil, func(subject wire.Subject) error {
+		info, err := u.DescribeUser(subject)
+		if info.State == keyclient.UserExists && storageIDs[info.StorageID] {
+			subjects = append(subjects, subject)
+		}
+		return err
+	})
+	return subjects, err
+}
+
+// BuildAccessKey returns the command that stores key with its secret wrapped.
+func (u *Unlocked) BuildAccessKey(key wire.AccessKey, now time.Time) (*state.CreateAccessKey, error) {
+	if key.ID == "" || key.Secret == "" || key.Permissions == 0 || key.Permissions&^wire.AllPermissions != 0 ||
+		max(len(key.ID), len(key.Secret), len(key.Description)) > maxAccessKeyFieldBytes {
+		return nil, fmt.Errorf("access key needs an ID, a secret, known permissions and fields of at most %d bytes: %w",
+			maxAccessKeyFieldBytes, wire.ErrInvalid)
+	}
+	cipher := u.subjectKey.DeriveCipher(accessKeyCipherLabel)
+	defer cipher.Destroy()
+	nonce, digest := keymem.GenerateNonce(), u.subjectKey.Sum(accessKeyDigestLabel, []byte(key.Secret))
+	wrapped := cipher.Seal(nonce[:], nonce[:], []byte(key.Secret), []byte(key.ID))
+	key.Secret = ""
+	return &state.CreateAccessKey{AccessKey: state.AccessKey{
+		Key: key, WrappedSecret: wrapped, SecretDigest: digest[:], CreatedAtMillis: now.UnixMilli(),
+	}}, nil
+}
+
+// UnwrapAccessKeys returns the access keys of view with their secrets.
+func (u *Unlocked) UnwrapAccessKeys(view *state.View) ([]wire.AccessKey, error) {
+	cipher := u.subjectKey.DeriveCipher(accessKeyCipherLabel)
+	defer cipher.Destroy()
+	keys := make([]wire.AccessKey, len(view.AccessKeys))
+	for index, stored := range view.AccessKeys {
+		nonce, ciphertext := stored.WrappedSecret[:keymem.NonceSize], stored.WrappedSecret[keymem.NonceSize:]
+		secret, err := cipher.Open(nil, nonce, ciphertext, []byte(stored.Key.ID))
+		if err != nil {
+			return nil, fmt.Errorf("unwrap access key %s: %w", stored.Key.ID, err)
+		}
+		keys[index] = stored.Key
+		keys[index].Secret = string(secret)
+	}
+	return keys, nil
+}

@@ -1,0 +1,77 @@
+package state
+
+import (
+	"encoding/json"
+	"fmt"
+	"reflect"
+	"slices"
+
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+const commandFormatVersion = 1
+
+// Command is a change to the state. Applying one a second time is harmless, so a
+// proposal with an unknown outcome may be repeated.
+type Command interface {
+	apply(tx *transaction) (value any, err error)
+}
+
+// binaryCommand is a frequent or large command. The others are encoded in JSON.
+type binaryCommand interface {
+	appendTo(buffer []byte) []byte
+	decodeFrom(decoder *wire.Decoder) error
+}
+
+// commandTypes is indexed by the encoded kind; append only.
+var commandTypes = []reflect.Type{
+	reflect.TypeFor[Genesis](),
+	reflect.TypeFor[Reincarnate](),
+	reflect.TypeFor[FinishFenceScan](),
+	reflect.TypeFor[CreateUsers](),
+	reflect.TypeFor[RequestErasures](),
+	reflect.TypeFor[CommitEpoch](),
+	reflect.TypeFor[LogRemovals](),
+	reflect.TypeFor[OpenRound](),
+	reflect.TypeFor[PublishSealKey](),
+	reflect.TypeFor[Cosign](),
+	reflect.TypeFor[CloseRound](),
+	reflect.TypeFor[RejoinMember](),
+	reflect.TypeFor[ReplaceMember](),
+	reflect.TypeFor[RegisterLease](),
+	reflect.TypeFor[DropLeases](),
+	reflect.TypeFor[CreateAccessKey](),
+	reflect.TypeFor[RevokeAccessKey](),
+}
+
+// Encode returns the log entry of command: a format version, a kind and a body.
+func Encode(command Command) []byte {
+	header := []byte{commandFormatVersion, byte(slices.Index(commandTypes, reflect.TypeOf(command).Elem()))}
+	if binary, isBinary := command.(binaryCommand); isBinary {
+		return binary.appendTo(header)
+	}
+	body, err := json.Marshal(command)
+	if err != nil {
+		panic(fmt.Sprintf("encode command of type %T: %v", command, err))
+	}
+	return append(header, body...)
+}
+
+// Decode reads the output of Encode. The command may alias data.
+func Decode(data []byte) (Command, error) {
+	decoder := wire.NewDecoder(data)
+	version, kind := decoder.Byte(), int(decoder.Byte())
+	if version != commandFormatVersion || kind >= len(commandTypes) {
+		return nil, fmt.Errorf("command has format version %d and kind %d, expected version %d and a kind below %d: %w",
+			version, kind, commandFormatVersion, len(commandTypes), wire.ErrInvalid)
+	}
+	command := reflect.New(commandTypes[kind]).Interface().(Command)
+	if binary, isBinary := command.(binaryCommand); isBinary {
+		if err := binary.decodeFrom(decoder); err != nil {
+			return nil, err
+		}
+	} else if err := json.Unmarshal(decoder.Next(decoder.Remaining()), command); err != nil {
+		return nil, fmt.Errorf("decode command of type %T: %w: %w", command, err, wire.ErrInvalid)
+	}
+	return command, decoder.Finish()
+}

@@ -1,0 +1,180 @@
+package state
+
+import (
+	"slices"
+
+	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/receipt"
+)
+
+// ErasureTarget is a subject to erase.
+type ErasureTarget struct {
+	Subject wire.Subject
+	// StorageID is zero if the leader found no key for the subject.
+	StorageID wire.StorageID
+}
+
+// RequestErasures writes a tombstone for each target that has none. Its value is
+// the []wire.Subject that it skipped because they were created after the leader
+// looked for their keys; the leader requests those again.
+type RequestErasures struct {
+	// AccessKeyID is charged for the new tombstones. It is empty if the key
+	// service itself repeats a request.
+	AccessKeyID       string
+	RequestedAtMillis int64
+	Targets           []ErasureTarget
+}
+
+func (c *RequestErasures) appendTo(buffer []byte) []byte {
+	buffer = wire.AppendUvarint(wire.AppendString(buffer, c.AccessKeyID), uint64(c.RequestedAtMillis))
+	buffer = wire.AppendUvarint(buffer, uint64(len(c.Targets)))
+	for _, target := range c.Targets {
+		buffer = append(append(buffer, target.Subject[:]...), target.StorageID[:]...)
+	}
+	return buffer
+}
+
+func (c *RequestErasures) decodeFrom(decoder *wire.Decoder) error {
+	c.AccessKeyID, c.RequestedAtMillis = decoder.Text(), int64(decoder.Uvarint())
+	c.Targets = make([]ErasureTarget, decoder.Count(len(wire.Subject{})+len(wire.StorageID{})))
+	for index := range c.Targets {
+		decoder.Fill(c.Targets[index].Subject[:])
+		decoder.Fill(c.Targets[index].StorageID[:])
+	}
+	return decoder.Err()
+}
+
+func (c *RequestErasures) apply(tx *transaction) (any, error) {
+	accepted, skipped, err := c.selectTargets(tx)
+	if err != nil {
+		return nil, err
+	}
+	if c.AccessKeyID != "" {
+		if err := tx.chargeErasures(c.AccessKeyID, len(accepted)+len(skipped), c.RequestedAtMillis); err != nil {
+			return nil, err
+		}
+	}
+	for _, target := range accepted {
+		tx.acceptErasure(target, c.RequestedAtMillis)
+	}
+	return skipped, nil
+}
+
+func (c *RequestErasures) selectTargets(tx *transaction) (accepted []ErasureTarget, skipped []wire.Subject, err error) {
+	seen := make(map[wire.Subject]bool, len(c.Targets))
+	for _, target := range c.Targets {
+		_, isErased, err := tx.GetTombstone(target.Subject)
+		if err != nil {
+			return nil, nil, err
+		}
+		if isErased || seen[target.Subject] {
+			continue
+		}
+		seen[target.Subject] = true
+		wasCreated := false
+		if target.StorageID == (wire.StorageID{}) {
+			if wasCreated, err = tx.tree.Contains(target.Subject); err != nil {
+				return nil, nil, err
+			}
+		}
+		if wasCreated {
+			skipped = append(skipped, target.Subject)
+		} else {
+			accepted = append(accepted, target)
+		}
+	}
+	return accepted, skipped, nil
+}
+
+func (tx *transaction) acceptErasure(target ErasureTarget, requestedAtMillis int64) {
+	erasure := PendingErasure{
+		Sequence:          tx.next.RequestCount,
+		Subject:           target.Subject,
+		RequestedAtMillis: requestedAtMillis,
+		Tombstone:         Tombstone{StorageID: target.StorageID},
+	}
+	tx.next.RequestCount++
+	if erasure.Existed() {
+		tx.setRecord(encodeIndexKey(revocationPrefix, tx.next.RevocationCount), target.StorageID[:])
+		tx.setRecord(encodeKey(erasedPrefix, target.StorageID[:]), []byte{})
+		tx.next.RevocationCount++
+		tx.next.UserCount--
+	}
+	erasure.RevocationCount = tx.next.RevocationCount
+	erasure.RequestIndex = tx.appendLogEntry(erasure.newLogEntry(receipt.KindRequest))
+	tx.setTombstone(erasure.Subject, erasure.Tombstone)
+	tx.setPending(erasure)
+}
+
+func (e PendingErasure) newLogEntry(kind receipt.EntryKind) receipt.Entry {
+	return receipt.Entry{
+		Kind:              kind,
+		Subject:           receipt.Hash(e.Subject),
+		RequestedAtMillis: e.RequestedAtMillis,
+		RemovalEpoch:      e.RemovalEpoch,
+		Existed:           e.Existed(),
+	}
+}
+
+// LogRemovals appends the removal entries of erasures whose revocation has
+// ended. It ignores an erasure that is still in the tree or already logged.
+type LogRemovals struct {
+	Sequences []uint64
+	// IsUnfenced means that the wait for the fences timed out. The erasures stay
+	// pending, so that later leaders keep trying, until they are listed again.
+	IsUnfenced bool
+}
+
+func (c *LogRemovals) appendTo(buffer []byte) []byte {
+	buffer = wire.AppendUvarint(wire.AppendBool(buffer, c.IsUnfenced), uint64(len(c.Sequences)))
+	for _, sequence := range c.Sequences {
+		buffer = wire.AppendUvarint(buffer, sequence)
+	}
+	return buffer
+}
+
+func (c *LogRemovals) decodeFrom(decoder *wire.Decoder) error {
+	c.IsUnfenced = decoder.Bool()
+	c.Sequences = make([]uint64, decoder.Count(1))
+	for index := range c.Sequences {
+		c.Sequences[index] = decoder.Uvarint()
+	}
+	return decoder.Err()
+}
+
+func (c *LogRemovals) apply(tx *transaction) (any, error) {
+	slices.Sort(c.Sequences)
+	for _, sequence := range slices.Compact(c.Sequences) {
+		if sequence >= tx.next.RemovedCount {
+			break
+		}
+		if err := c.logRemoval(tx, sequence); err != nil {
+			return nil, err
+		}
+	}
+	return nil, nil
+}
+
+func (c *LogRemovals) logRemoval(tx *transaction, sequence uint64) error {
+	key := encodeIndexKey(pendingPrefix, sequence)
+	value, found, err := tx.store.Get(nil, key)
+	if err != nil || !found {
+		return err
+	}
+	erasure, err := decodePending(sequence, value)
+	if err != nil {
+		return err
+	}
+	if erasure.RemovalIndex == 0 {
+		erasure.RemovalIndex = tx.appendLogEntry(erasure.newLogEntry(receipt.KindRemoval))
+		tx.setTombstone(erasure.Subject, erasure.Tombstone)
+		tx.next.LoggedCount++
+		tx.next.OldestLoggedMillis = selectEarlier(tx.next.OldestLoggedMillis, erasure.RequestedAtMillis)
+	}
+	if c.IsUnfenced {
+		tx.setPending(erasure)
+	} else {
+		tx.deleteRecord(key)
+	}
+	return nil
+}

@@ -1,0 +1,87 @@
+package state
+
+import (
+	"fmt"
+
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+// A recovery loses the unarchived tail of the history. Each incarnation starts
+// its counters above any value that such a tail can have used.
+const (
+	generationsPerIncarnation = 1 << 16
+	// countersPerIncarnation applies to epoch numbers, feed positions and access
+	// key versions. With reused epoch numbers a lost checkpoint could recur, and
+	// a seal key generated for the lost one would count as fresh.
+	countersPerIncarnation = 1_000_000_000_000
+)
+
+// GetFirstGeneration returns the replica generation of the initial voters of an
+// incarnation.
+func GetFirstGeneration(incarnation uint64) uint32 {
+	return uint32(incarnation-1) * generationsPerIncarnation
+}
+
+func (c *Control) getCounterBase() uint64 { return (c.Incarnation - 1) * countersPerIncarnation }
+
+func (c *Control) startIncarnation(incarnation uint64) {
+	c.Incarnation = incarnation
+	c.Epoch = c.getCounterBase()
+	c.AccessKeyVersion = c.getCounterBase()
+	c.LastGeneration = GetFirstGeneration(incarnation)
+	for _, member := range c.ListParticipants() {
+		member.Replica, member.JoinID = wire.NewReplicaID(member.Node, c.LastGeneration), ""
+	}
+}
+
+// Genesis is the first command of a cluster.
+type Genesis struct {
+	Members []Member    `json:"members"`
+	Epoch   CommitEpoch `json:"epoch"`
+}
+
+func (c *Genesis) apply(tx *transaction) (any, error) {
+	if tx.next.Incarnation != 0 {
+		return nil, fmt.Errorf("genesis in incarnation %d: %w", tx.next.Incarnation, wire.ErrStale)
+	}
+	control := tx.editControl()
+	control.Members = c.Members
+	control.InitialSigners = control.ListSigners()
+	if err := control.validateMembers(); err != nil {
+		return nil, err
+	}
+	control.startIncarnation(1)
+	return c.Epoch.apply(tx)
+}
+
+// Reincarnate is the first command after a recovery from the key archive.
+type Reincarnate struct {
+	Incarnation uint64 `json:"incarnation"`
+	// Addresses are those of the members that took part in the recovery.
+	Addresses []wire.NamedAddress `json:"addresses"`
+}
+
+func (c *Reincarnate) apply(tx *transaction) (any, error) {
+	if tx.next.Incarnation == 0 || c.Incarnation <= tx.next.Incarnation {
+		return nil, fmt.Errorf("incarnation %d cannot follow %d: %w", c.Incarnation, tx.next.Incarnation, wire.ErrStale)
+	}
+	control := tx.editControl()
+	control.startIncarnation(c.Incarnation)
+	control.NeedsFenceScan = true
+	for _, moved := range c.Addresses {
+		if member := control.FindMemberByName(moved.Name); member != nil {
+			member.Address = moved.Address
+		}
+	}
+	// This lease has no holder. It stands for the registrations in the lost tail.
+	control.Leases = append(control.Leases, Lease{ID: LeaseID(tx.next.Mark.Sequence)})
+	return nil, nil
+}
+
+// FinishFenceScan records that every fenced user has a tombstone again.
+type FinishFenceScan struct{}
+
+func (*FinishFenceScan) apply(tx *transaction) (any, error) {
+	tx.editControl().NeedsFenceScan = false
+	return nil, nil
+}

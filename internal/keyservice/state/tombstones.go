@@ -1,0 +1,114 @@
+package state
+
+import (
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+// Tombstone is the permanent record of an erased subject.
+type Tombstone struct {
+	// StorageID is zero if the user never had a key.
+	StorageID wire.StorageID
+	// RequestIndex and RemovalIndex are indexes in the receipt log. RemovalIndex
+	// is zero until the removal is logged.
+	RequestIndex uint64
+	RemovalIndex uint64
+}
+
+// Existed reports whether the user had a key.
+func (t Tombstone) Existed() bool { return t.StorageID != wire.StorageID{} }
+
+// HasReceipt reports whether the receipt of the erasure is issued as of view.
+func (t Tombstone) HasReceipt(view *View) bool {
+	return t.RemovalIndex != 0 && t.RemovalIndex < view.SealedSize
+}
+
+func (t Tombstone) appendTo(buffer []byte) []byte {
+	return wire.AppendUvarint(wire.AppendUvarint(append(buffer, t.StorageID[:]...), t.RequestIndex), t.RemovalIndex)
+}
+
+func decodeTombstone(value []byte) (tombstone Tombstone, err error) {
+	decoder := wire.NewDecoder(value)
+	decoder.Fill(tombstone.StorageID[:])
+	tombstone.RequestIndex, tombstone.RemovalIndex = decoder.Uvarint(), decoder.Uvarint()
+	if decoder.Finish() != nil {
+		return Tombstone{}, newCorruptRecordError("tombstone", value)
+	}
+	return tombstone, nil
+}
+
+// GetTombstone returns the tombstone of subject, if it has one.
+func (s *State) GetTombstone(subject wire.Subject) (tombstone Tombstone, found bool, err error) {
+	value, found, err := s.store.Get(nil, encodeKey(tombstonePrefix, subject[:]))
+	if err != nil || !found {
+		return Tombstone{}, false, err
+	}
+	tombstone, err = decodeTombstone(value)
+	return tombstone, err == nil, err
+}
+
+func (tx *transaction) setTombstone(subject wire.Subject, tombstone Tombstone) {
+	tx.setRecord(encodeKey(tombstonePrefix, subject[:]), tombstone.appendTo(nil))
+}
+
+// PendingErasure is a request whose removal is not logged, or whose fence has
+// not committed.
+type PendingErasure struct {
+	Sequence          uint64
+	Subject           wire.Subject
+	RequestedAtMillis int64
+	// RevocationCount is the length of the revocation feed after the request.
+	RevocationCount uint64
+	// RemovalEpoch is zero while the user is in the tree.
+	RemovalEpoch uint64
+	Tombstone
+}
+
+func (tx *transaction) setPending(erasure PendingErasure) {
+	value := wire.AppendUvarint(erasure.Subject[:], uint64(erasure.RequestedAtMillis))
+	value = wire.AppendUvarint(wire.AppendUvarint(value, erasure.RevocationCount), erasure.RemovalEpoch)
+	tx.setRecord(encodeIndexKey(pendingPrefix, erasure.Sequence), erasure.appendTo(value))
+}
+
+func decodePending(sequence uint64, value []byte) (erasure PendingErasure, err error) {
+	decoder := wire.NewDecoder(value)
+	erasure.Sequence = sequence
+	decoder.Fill(erasure.Subject[:])
+	erasure.RequestedAtMillis = int64(decoder.Uvarint())
+	erasure.RevocationCount, erasure.RemovalEpoch = decoder.Uvarint(), decoder.Uvarint()
+	// After a decoding failure nothing remains, which is a malformed tombstone.
+	erasure.Tombstone, err = decodeTombstone(decoder.Next(decoder.Remaining()))
+	return erasure, err
+}
+
+// ListPending returns at most limit pending erasures from firstSequence on.
+func (s *State) ListPending(firstSequence uint64, limit int) ([]PendingErasure, error) {
+	var erasures []PendingErasure
+	err := s.scanIndexed(pendingPrefix, firstSequence, limit, func(sequence uint64, value []byte) error {
+		erasure, err := decodePending(sequence, value)
+		erasures = append(erasures, erasure)
+		return err
+	})
+	return erasures, err
+}
+
+// GetFeedPosition returns the position after the first revocationCount
+// revocations. Positions of different incarnations do not overlap.
+func (c *Control) GetFeedPosition(revocationCount uint64) uint64 {
+	return c.getCounterBase() + 1 + revocationCount
+}
+
+// ListRevocations returns at most limit revoked users after the first offset.
+func (s *State) ListRevocations(offset uint64, limit int) ([]wire.StorageID, error) {
+	var storageIDs []wire.StorageID
+	err := s.scanIndexed(revocationPrefix, offset, limit, func(_ uint64, value []byte) error {
+		storageIDs = append(storageIDs, wire.StorageID(value))
+		return nil
+	})
+	return storageIDs, err
+}
+
+// IsErased reports whether storageID belongs to an erased user.
+func (s *State) IsErased(storageID wire.StorageID) (bool, error) {
+	_, found, err := s.store.Get(nil, encodeKey(erasedPrefix, storageID[:]))
+	return found, err
+}

@@ -1,0 +1,67 @@
+package state
+
+import (
+	"fmt"
+
+	"github.com/harbornote/shredstore/internal/keytree"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+// CreateUsers inserts user keys. Its value is the []wire.Subject that it left
+// out because they were erased after the leader built the update.
+type CreateUsers struct {
+	Update *keytree.Update
+	// ListingChunks hold the encrypted IDs of the users. They are stored as they are.
+	ListingChunks [][]byte
+}
+
+func (c *CreateUsers) appendTo(buffer []byte) []byte {
+	buffer = wire.AppendUvarint(buffer, uint64(len(c.ListingChunks)))
+	for _, chunk := range c.ListingChunks {
+		buffer = wire.AppendBytes(buffer, chunk)
+	}
+	return c.Update.AppendTo(buffer)
+}
+
+func (c *CreateUsers) decodeFrom(decoder *wire.Decoder) (err error) {
+	c.ListingChunks = make([][]byte, decoder.Count(1))
+	for index := range c.ListingChunks {
+		c.ListingChunks[index] = decoder.Bytes()
+	}
+	c.Update, err = keytree.DecodeUpdate(decoder)
+	return err
+}
+
+func (c *CreateUsers) apply(tx *transaction) (_ any, err error) {
+	if c.Update.IsRotation() {
+		return nil, fmt.Errorf("user creation replaces the root: %w", wire.ErrInvalid)
+	}
+	var erased []wire.Subject
+	remaining := c.Update.Users[:0]
+	for _, user := range c.Update.Users {
+		switch _, isErased, err := tx.GetTombstone(user.Subject); {
+		case err != nil:
+			return nil, err
+		case isErased:
+			erased = append(erased, user.Subject)
+		default:
+			remaining = append(remaining, user)
+		}
+	}
+	c.Update.Users = remaining
+	if tx.treeChange, err = tx.tree.Check(c.Update); err != nil {
+		return nil, err
+	}
+	tx.next.UserCount += uint64(len(remaining))
+	for _, chunk := range c.ListingChunks {
+		tx.setRecord(encodeIndexKey(listingPrefix, tx.next.ListingChunkCount), chunk)
+		tx.next.ListingChunkCount++
+	}
+	return erased, nil
+}
+
+// GetListingChunk returns a chunk whose index is below View.ListingChunkCount.
+func (s *State) GetListingChunk(index uint64) ([]byte, error) {
+	chunk, _, err := s.store.Get(nil, encodeIndexKey(listingPrefix, index))
+	return chunk, err
+}
