@@ -28,7 +28,8 @@ const (
 	MethodListAccessKeys
 	MethodRevokeAccessKey
 	MethodGetTrust
-	MethodGetLogHead
+	MethodGetSalts
+	MethodListCheckpoints
 	MethodReadLog
 	MethodGetStatus
 	MethodWaitUntilArchived

@@ -12,6 +12,14 @@ import (
 	"github.com/harbornote/shredstore/internal/wire"
 )
 
+const (
+	// MaxReceiptWait bounds the wait of one RPC, which a new leader starts again.
+	MaxReceiptWait = 2 * time.Second
+	// maxReceiptBatchCount keeps a reply below transport.MaxPayloadBytes for
+	// receipts of up to 128 KiB, which hold some 80 member replacements.
+	maxReceiptBatchCount = 256
+)
+
 // ErasureState is the progress of one user's erasure.
 type ErasureState uint8
 
@@ -36,19 +44,55 @@ type Erasure struct {
 	Receipt json.RawMessage
 }
 
+// AppendTo appends the encoding of e in an RPC reply.
+func (e Erasure) AppendTo(buffer []byte) []byte {
+	return wire.AppendBytes(wire.AppendBool(append(buffer, byte(e.State)), e.Existed), e.Receipt)
+}
+
 // RequestErasures returns one status per user ID once a majority has synced
 // their tombstones. After a timeout the outcome is unknown; retries are
 // idempotent and use no quota. It changes nothing and fails with wire.ErrDenied
 // unless accessKeyID has the erase permission, and with wire.ErrQuota if the new
 // erasures would exceed that key's daily quota.
 func (c *Client) RequestErasures(ctx context.Context, accessKeyID string, userIDs []string) ([]Erasure, error) {
-	return nil, wire.ErrUnavailable
+	return c.callForErasures(ctx, transport.LaneDefault, MethodRequestErasures, wire.AppendString(nil, accessKeyID), userIDs)
 }
 
 // GetErasures returns one status per user ID, with the receipts that have been
 // issued. It waits for up to wait while any of the erasures is pending.
 func (c *Client) GetErasures(ctx context.Context, userIDs []string, wait time.Duration) ([]Erasure, error) {
-	return nil, wire.ErrUnavailable
+	deadline := time.Now().Add(wait)
+	erasures := make([]Erasure, 0, len(userIDs))
+	for len(erasures) < len(userIDs) {
+		batch := userIDs[len(erasures):min(len(erasures)+maxReceiptBatchCount, len(userIDs))]
+		remaining := max(time.Until(deadline), 0)
+		header := wire.AppendUvarint(nil, uint64(min(remaining, MaxReceiptWait)))
+		statuses, err := c.callForErasures(ctx, transport.LaneBulk, MethodGetErasures, header, batch)
+		if err != nil {
+			return nil, err
+		}
+		isPending := func(erasure Erasure) bool { return erasure.State == ErasurePending }
+		if remaining <= MaxReceiptWait || !slices.ContainsFunc(statuses, isPending) {
+			erasures = append(erasures, statuses...)
+		}
+	}
+	return erasures, nil
+}
+
+func (c *Client) callForErasures(ctx context.Context, lane transport.Lane, method wire.Method, header []byte, userIDs []string) ([]Erasure, error) {
+	reply, err := c.leader.Call(ctx, lane, method, AppendUserIDs(header, userIDs))
+	if err != nil {
+		return nil, err
+	}
+	decoder := wire.NewDecoder(reply)
+	erasures := make([]Erasure, len(userIDs))
+	for index := range erasures {
+		erasures[index] = Erasure{State: ErasureState(decoder.Byte()), Existed: decoder.Bool()}
+		if encoded := decoder.Bytes(); len(encoded) > 0 {
+			erasures[index].Receipt = encoded
+		}
+	}
+	return erasures, decoder.Finish()
 }
 
 // StorageIDs is a list with a compact text encoding.

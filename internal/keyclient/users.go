@@ -84,8 +84,8 @@ func (c *Client) CheckUsers(ctx context.Context, userIDs []string) ([]UserInfo, 
 	return transport.CallJSON[[]UserInfo](ctx, c.leader, transport.LaneDefault, MethodCheckUsers, userIDs)
 }
 
-// ListUsers returns at most limit live users in subject order, which is stable
-// but unrelated to the order of user IDs. An empty cursor starts a listing.
+// ListUsers returns at most limit live users in order of creation. An empty
+// cursor starts a listing.
 func (c *Client) ListUsers(ctx context.Context, cursor string, limit int) (UserPage, error) {
 	return transport.CallJSON[UserPage](ctx, c.leader, transport.LaneBulk, MethodListUsers, ListUsersRequest{cursor, limit})
 }

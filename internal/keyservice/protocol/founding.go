@@ -25,9 +25,10 @@ type Offer struct {
 // voter, but only the directories that Founders name may run those replicas: any
 // other directory might be the successor of one that has already voted.
 type Founding struct {
-	Origin      Origin         `json:"origin"`
-	Incarnation uint64         `json:"incarnation"`
-	Founders    []state.Member `json:"founders"`
+	Origin      Origin           `json:"origin"`
+	Incarnation uint64           `json:"incarnation"`
+	Founders    []state.Member   `json:"founders"`
+	Voters      []wire.ReplicaID `json:"voters"`
 }
 
 // PeerStatus is a key node's answer to a probe from another.
@@ -99,6 +100,9 @@ func (r *NodeRecord) collectOffers(own *Offer, statuses []PeerStatus) *Founding 
 	if count := len(founding.Founders); count <= len(r.Peers)/2 || (own.Origin == Origin{} && count < len(r.Peers)) {
 		return nil
 	}
+	for _, peer := range r.Peers {
+		founding.Voters = append(founding.Voters, wire.NewReplicaID(peer.ID(), state.GetFirstGeneration(founding.Incarnation)))
+	}
 	return founding
 }
 
@@ -110,16 +114,12 @@ func (r *NodeRecord) Found(founding *Founding, node wire.NodeID, store *seal.Sto
 }
 
 // ListInitialVoters returns the voters that create the Raft group, or nil if the
-// replica joined an existing group. Peers changes only after the group exists.
+// replica joined an existing group.
 func (r *NodeRecord) ListInitialVoters() []wire.ReplicaID {
 	if r.Founding == nil {
 		return nil
 	}
-	voters := make([]wire.ReplicaID, len(r.Peers))
-	for index, peer := range r.Peers {
-		voters[index] = wire.NewReplicaID(peer.ID(), r.Replica.Generation())
-	}
-	return voters
+	return r.Founding.Voters
 }
 
 // BuildFirstCommand returns the command that starts the incarnation. A leader

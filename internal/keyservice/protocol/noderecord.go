@@ -1,9 +1,9 @@
 package protocol
 
 import (
+	"errors"
 	"fmt"
 
-	"github.com/harbornote/shredstore/internal/keyservice/state"
 	"github.com/harbornote/shredstore/internal/seal"
 	"github.com/harbornote/shredstore/internal/wal"
 	"github.com/harbornote/shredstore/internal/wire"
@@ -62,7 +62,7 @@ func (r *NodeRecord) CheckReplica(store *seal.Store) error {
 	case r.Replica == 0:
 		return fmt.Errorf("the data directory holds no replica: %w", wire.ErrNotFound)
 	case r.Defect != "":
-		return fmt.Errorf("%s", r.Defect)
+		return errors.New(r.Defect)
 	case r.SigningKey != GetSigningKey(store):
 		return fmt.Errorf("the seal store is not the one that this data directory was used with; "+
 			"check its mount, and whether the data directory is a copy: %w", wire.ErrStale)

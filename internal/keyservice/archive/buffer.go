@@ -1,0 +1,93 @@
+package archive
+
+import (
+	"sync"
+
+	"github.com/harbornote/shredstore/internal/keyservice/state"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+const (
+	maxBufferBytes  = 128 << 20
+	maxSegmentBytes = 8 << 20
+)
+
+type bufferedCommand struct {
+	data []byte
+	end  state.Mark
+}
+
+// Buffer holds the latest applied commands. Every replica keeps one, so that a
+// new leader continues the archive without writing a base. It is safe for
+// concurrent use.
+type Buffer struct {
+	mutex     sync.Mutex
+	start     state.Mark
+	commands  []bufferedCommand
+	sizeBytes int
+}
+
+// Reset empties the buffer of a state that is at mark.
+func (b *Buffer) Reset(mark state.Mark) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.start, b.commands, b.sizeBytes = mark, nil, 0
+}
+
+// Append retains the command that moved the state to end. A full buffer drops
+// its oldest commands.
+func (b *Buffer) Append(data []byte, end state.Mark) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.commands = append(b.commands, bufferedCommand{data: data, end: end})
+	for b.sizeBytes += len(data); b.sizeBytes > maxBufferBytes; {
+		b.dropOldest()
+	}
+}
+
+// Trim drops the commands up to archivedSequence.
+func (b *Buffer) Trim(archivedSequence uint64) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for len(b.commands) > 0 && b.start.Sequence < archivedSequence {
+		b.dropOldest()
+	}
+}
+
+func (b *Buffer) dropOldest() {
+	b.start = b.commands[0].end
+	b.sizeBytes -= len(b.commands[0].data)
+	b.commands[0] = bufferedCommand{}
+	b.commands = b.commands[1:]
+}
+
+// getMark returns the buffered mark that is nearest to sequence.
+func (b *Buffer) getMark(sequence uint64) state.Mark {
+	start, _, _ := b.readSegment(sequence, 0)
+	return start
+}
+
+// readSegment encodes about limitBytes of the commands after the buffered mark
+// that is nearest to sequence.
+func (b *Buffer) readSegment(sequence uint64, limitBytes int) (start, end state.Mark, body []byte) {
+	b.mutex.Lock()
+	skippedCount := min(max(sequence, b.start.Sequence)-b.start.Sequence, uint64(len(b.commands)))
+	if start = b.start; skippedCount > 0 {
+		start = b.commands[skippedCount-1].end
+	}
+	var selected [][]byte
+	end, sizeBytes := start, 0
+	for _, command := range b.commands[skippedCount:] {
+		if sizeBytes >= limitBytes {
+			break
+		}
+		selected, end, sizeBytes = append(selected, command.data), command.end, sizeBytes+len(command.data)
+	}
+	b.mutex.Unlock()
+	const maxLengthPrefixBytes = 4
+	body = make([]byte, 0, sizeBytes+maxLengthPrefixBytes*len(selected))
+	for _, data := range selected {
+		body = wire.AppendBytes(body, data)
+	}
+	return start, end, body
+}

@@ -1,0 +1,115 @@
+// Package archive keeps a continuous copy of the key service's state in the
+// backup repository: a base, which is an export of the state, and segments,
+// which hold the commands after it. Like a data directory, it holds only wrapped
+// keys and encrypted shares.
+package archive
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"path"
+	"slices"
+
+	"github.com/harbornote/shredstore/internal/keyservice/state"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+// FileKind says what the body of an archive file holds.
+type FileKind byte
+
+// The kinds of archive file.
+const (
+	// KindSegment holds length-prefixed commands.
+	KindSegment FileKind = iota + 1
+	// KindBasePart holds one chunk of state.Export.
+	KindBasePart
+	// KindManifest completes a base and holds its part count.
+	KindManifest
+)
+
+// FileMagic starts every archive file and names the format version. It is
+// followed by the kind, the body and a CRC-32C of those and of the file's name.
+const FileMagic = "shredstore key archive 1\n"
+
+// File names sort by sequence. Each incarnation has its own directory.
+const (
+	markFormat     = "%020d-%08x"
+	segmentFormat  = "segment-" + markFormat + "-" + markFormat
+	basePartFormat = "base-" + markFormat + "-%06d"
+	manifestFormat = "manifest-" + markFormat
+)
+
+var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+
+func getClusterPrefix(cluster wire.ClusterID) string { return "keys/" + cluster.String() + "/" }
+
+// file describes an archive file, as far as its name does.
+type file struct {
+	kind        FileKind
+	incarnation uint64
+	// start is the mark before a segment's first command.
+	start     state.Mark
+	end       state.Mark
+	partIndex int
+}
+
+func (f file) getName(cluster wire.ClusterID) string {
+	directory := fmt.Sprintf("%s%06d/", getClusterPrefix(cluster), f.incarnation)
+	switch f.kind {
+	case KindSegment:
+		return directory + fmt.Sprintf(segmentFormat, f.start.Sequence, f.start.Checksum, f.end.Sequence, f.end.Checksum)
+	case KindBasePart:
+		return directory + fmt.Sprintf(basePartFormat, f.end.Sequence, f.end.Checksum, f.partIndex)
+	default:
+		return directory + fmt.Sprintf(manifestFormat, f.end.Sequence, f.end.Checksum)
+	}
+}
+
+func parseName(cluster wire.ClusterID, name string) (parsed file, isValid bool) {
+	scanName := func(format string, fields ...any) bool {
+		_, err := fmt.Sscanf(name, getClusterPrefix(cluster)+"%06d/"+format, append([]any{&parsed.incarnation}, fields...)...)
+		return err == nil
+	}
+	switch start, end := &parsed.start, &parsed.end; {
+	case scanName(segmentFormat, &start.Sequence, &start.Checksum, &end.Sequence, &end.Checksum):
+		parsed.kind = KindSegment
+	case scanName(basePartFormat, &end.Sequence, &end.Checksum, &parsed.partIndex):
+		parsed.kind = KindBasePart
+	case scanName(manifestFormat, &end.Sequence, &end.Checksum):
+		parsed.kind = KindManifest
+	}
+	return parsed, parsed.kind != 0 && parsed.getName(cluster) == name
+}
+
+func computeChecksum(name string, content []byte) uint32 {
+	return crc32.Update(crc32.Checksum(content, castagnoliTable), castagnoliTable, []byte(path.Base(name)))
+}
+
+func encodeFile(name string, kind FileKind, body []byte) []byte {
+	content := slices.Concat([]byte(FileMagic), []byte{byte(kind)}, body, make([]byte, crc32.Size))
+	checked := content[:len(content)-crc32.Size]
+	return wire.AppendUint32(checked, computeChecksum(name, checked))
+}
+
+// DecodeFile checks the content of the archive file called name and returns its
+// kind and body.
+func DecodeFile(name string, content []byte) (FileKind, []byte, error) {
+	bodyEnd := len(content) - crc32.Size
+	if bodyEnd <= len(FileMagic) || !bytes.HasPrefix(content, []byte(FileMagic)) ||
+		binary.BigEndian.Uint32(content[bodyEnd:]) != computeChecksum(name, content[:bodyEnd]) {
+		return 0, nil, fmt.Errorf("key archive file %s has a wrong header or checksum: %w", name, wire.ErrCorrupt)
+	}
+	return FileKind(content[len(FileMagic)]), content[len(FileMagic)+1 : bodyEnd], nil
+}
+
+// DecodeSegment returns the encoded commands in the body of a segment.
+func DecodeSegment(body []byte) ([][]byte, error) {
+	var commands [][]byte
+	decoder := wire.NewDecoder(body)
+	for decoder.Remaining() > 0 {
+		commands = append(commands, decoder.Bytes())
+	}
+	return commands, decoder.Err()
+}

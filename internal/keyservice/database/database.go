@@ -1,0 +1,127 @@
+// Package database stores the key service's state in Pebble. Pebble's own
+// write-ahead log is off, because the Raft log replays what was not flushed.
+package database
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/harbornote/shredstore/internal/keytree"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+// reader implements keytree.Store.
+type reader struct{ source pebble.Reader }
+
+// Get appends the value of key to destination.
+func (r reader) Get(destination, key []byte) (value []byte, found bool, err error) {
+	stored, closer, err := r.source.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, false, nil
+	}
+	if err != nil {
+		return nil, false, classifyError(err)
+	}
+	value = append(destination, stored...) //nolint:gocritic // The contract is to append to destination.
+	return value, true, classifyError(closer.Close())
+}
+
+// Scan visits the records in [lower, upper) and stops at the first error.
+func (r reader) Scan(lower, upper []byte, visit func(key, value []byte) error) error {
+	iterator, err := r.source.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+	if err != nil {
+		return classifyError(err)
+	}
+	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
+		if err = visit(iterator.Key(), iterator.Value()); err != nil {
+			break
+		}
+	}
+	if closeErr := iterator.Close(); closeErr != nil {
+		return classifyError(closeErr)
+	}
+	return err
+}
+
+// Close releases the database or snapshot. The caller must order it after all
+// other calls. It does not flush.
+func (r reader) Close() error { return r.source.Close() }
+
+// classifyError marks as corruption every failure that the operating system did
+// not cause, and a missing file. Pebble does not mark all of them.
+func classifyError(err error) error {
+	if errno, isSystemError := errors.AsType[syscall.Errno](err); err == nil || (isSystemError && errno != syscall.ENOENT) {
+		return err
+	}
+	return fmt.Errorf("%w: %w", wire.ErrCorrupt, err)
+}
+
+// Database implements state.Store.
+type Database struct {
+	reader
+	pebble *pebble.DB
+}
+
+// Open opens or creates the database below parentDirectory. It fails with
+// wire.ErrCorrupt if that is damaged, and calls onCorruption for damage found later.
+func Open(parentDirectory string, logger *slog.Logger, onCorruption func(error)) (*Database, error) {
+	directory := filepath.Join(parentDirectory, DirectoryName)
+	opened, err := pebble.Open(directory, newOptions(logger, onCorruption))
+	if err != nil {
+		return nil, fmt.Errorf("open key database %s: %w", directory, classifyError(err))
+	}
+	return &Database{reader: reader{opened}, pebble: opened}, nil
+}
+
+// Write applies writes atomically. A crash keeps a prefix of the calls.
+func (d *Database) Write(writes []keytree.Write) error {
+	const overheadBytes = 8
+	batchBytes := 2 * overheadBytes
+	for _, write := range writes {
+		batchBytes += len(write.Key) + len(write.Value) + overheadBytes
+	}
+	batch := d.pebble.NewBatchWithSize(batchBytes)
+	defer batch.Close()
+	var err error
+	for index := 0; index < len(writes) && err == nil; index++ {
+		if write := writes[index]; write.Value == nil {
+			err = batch.Delete(write.Key, nil)
+		} else {
+			err = batch.Set(write.Key, write.Value, nil)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return batch.Commit(pebble.NoSync)
+}
+
+// Clear deletes every record.
+func (d *Database) Clear() error { return d.pebble.DeleteRange([]byte{0}, []byte{0xff}, pebble.NoSync) }
+
+// Flush returns nil once all earlier writes are durable. Pebble retries a failed
+// flush, so on a full disk only ctx ends the call.
+func (d *Database) Flush(ctx context.Context) error {
+	flushed, err := d.pebble.AsyncFlush()
+	if err != nil {
+		return err
+	}
+	select {
+	case <-flushed:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// Snapshot is an unchanging view of a Database.
+type Snapshot struct{ reader }
+
+// OpenSnapshot returns the current contents. Close it before the database.
+func (d *Database) OpenSnapshot() Snapshot { return Snapshot{reader{d.pebble.NewSnapshot()}} }

@@ -1,0 +1,42 @@
+package database
+
+import (
+	"errors"
+	"log/slog"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2/sstable"
+)
+
+const (
+	// DirectoryName is the name of a database's directory, by which its tables
+	// are told from those of storage nodes.
+	DirectoryName = "key-state"
+	// TableExtension ends the name of every file that ReadTable reads.
+	TableExtension = ".sst"
+)
+
+// ReadTable passes visit every value in one table file, superseded ones included,
+// without opening its database. The arguments are valid only during the call.
+func ReadTable(path string, visit func(key, value []byte)) error {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	table, err := sstable.NewMemReader(content, newOptions(slog.Default(), nil).MakeReaderOptions())
+	if err != nil {
+		return classifyError(err)
+	}
+	defer table.Close()
+	iterator, err := table.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles)
+	if err != nil {
+		return classifyError(err)
+	}
+	for record := iterator.First(); record != nil && err == nil; record = iterator.Next() {
+		var value []byte
+		if value, _, err = record.Value(nil); err == nil {
+			visit(record.K.UserKey, value)
+		}
+	}
+	return classifyError(errors.Join(err, iterator.Close()))
+}
