@@ -1,18 +1,27 @@
-// Package controller decides where partitions live.
+// Package controller keeps the cluster's membership and placement in a Raft group
+// on the key nodes. Its leader witnesses the storage nodes' disks, repairs and
+// balances partitions, and runs backup jobs. It is off the path of reads and writes.
 package controller
 
 import (
-	"errors"
+	"cmp"
+	"context"
+	"fmt"
 	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/harbornote/shredstore/internal/backup"
+	"github.com/harbornote/shredstore/internal/keyclient"
 	"github.com/harbornote/shredstore/internal/multiraft"
-	"github.com/harbornote/shredstore/internal/placement"
-	"github.com/harbornote/shredstore/internal/storageclient"
 	"github.com/harbornote/shredstore/internal/transport"
 	"github.com/harbornote/shredstore/internal/wire"
 )
+
+const tickInterval = 50 * time.Millisecond
 
 // Config configures a controller replica.
 type Config struct {
@@ -29,20 +38,82 @@ type Config struct {
 	Endpoint    *transport.Endpoint
 	Settings    wire.ClusterSettings
 	// Storage reapplies fences during a restore.
-	Storage *storageclient.Client
+	Storage backup.Fencer
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
 }
 
-var _ placement.Node
-
 // Controller is a running replica of the controller group.
-type Controller struct{}
+type Controller struct {
+	config  Config
+	machine *machine
+	group   *multiraft.Group
+	keys    *keyclient.Client
+	// leader is nil unless this replica leads the group.
+	leader     atomic.Pointer[leader]
+	methods    []wire.Method
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+}
 
 // Start starts a replica. It fails with wire.ErrCorrupt if the state file is
 // damaged.
-func Start(config Config) (*Controller, error) { return nil, errors.ErrUnsupported }
+func Start(config Config) (*Controller, error) {
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	if config.Metrics == nil {
+		config.Metrics = prometheus.NewRegistry()
+	}
+	c := &Controller{config: config, keys: keyclient.New(config.Endpoint)}
+	var err error
+	if c.machine, err = openMachine(config.Directory, config.Settings.PartitionCount); err != nil {
+		return nil, fmt.Errorf("open controller state in %s: %w", config.Directory, err)
+	}
+	c.group, err = config.Host.StartGroup(multiraft.GroupConfig{
+		ID: wire.ControllerGroup, Replica: config.Replica, InitialVoters: config.InitialVoters, StateMachine: c.machine,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("start controller group: %w", err)
+	}
+	if err := config.Metrics.Register(metricsCollector{c}); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	c.cancel = cancel
+	c.goroutines.Go(func() { c.machine.runFlusher(ctx, config.Logger) })
+	c.goroutines.Go(func() { c.followLeadership(ctx) })
+	c.registerHandlers()
+	return c, nil
+}
 
 // Stop ends the replica's goroutines and unregisters its handlers and metrics,
 // after which another replica may be started. Closing the host stops the group.
-func (c *Controller) Stop() {}
+func (c *Controller) Stop() {
+	for _, method := range c.methods {
+		c.config.Endpoint.RemoveHandler(method)
+	}
+	c.config.Metrics.Unregister(metricsCollector{c})
+	c.cancel()
+	c.goroutines.Wait()
+}
+
+// followLeadership runs a new leader in each term that this replica leads.
+func (c *Controller) followLeadership(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case term := <-c.machine.ledTerms:
+			stop := context.AfterFunc(ctx, term.end)
+			newLeader(c).run(term)
+			stop()
+		}
+	}
+}
+
+func sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-time.After(duration):
+	case <-ctx.Done():
+	}
+	return ctx.Err()
+}

@@ -127,12 +127,14 @@ func (s *State) drainNode(drain Drain) error {
 	if node.Role != wire.RoleStorage || node.IsRemoved {
 		return fmt.Errorf("node %q is not a current storage node: %w", node.Name, wire.ErrInvalid)
 	}
-	if remaining := s.CountUsableNodes() - 1; drain.IsDraining && node.CanHoldReplicas() && remaining < ReplicaCount {
+	if remaining := s.countUsableNodes() - 1; drain.IsDraining && node.CanHoldReplicas() && remaining < ReplicaCount {
 		return fmt.Errorf("draining %q would leave %d storage nodes for %d replicas; add a node first: %w",
 			node.Name, remaining, ReplicaCount, wire.ErrConflict)
 	}
-	node.IsDraining = drain.IsDraining
-	s.Nodes[node.ID()] = node
+	if node.IsDraining != drain.IsDraining {
+		node.IsDraining = drain.IsDraining
+		s.publishNode(node)
+	}
 	return nil
 }
 
@@ -151,7 +153,7 @@ func (s *State) createPartitions(creation *Creation) {
 	}
 	for _, move := range creation.Partitions {
 		if s.Partitions[move.Partition].ModifiedIndex == move.BaseIndex {
-			s.updatePartition(move.Partition, func(partition *Partition) { partition.create(move, creation.Incarnation) })
+			s.updatePartition(move.Partition, func(partition *Partition) { partition.create(move, creation.Incarnation, s.logIndex) })
 		}
 	}
 }

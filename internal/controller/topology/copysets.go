@@ -10,10 +10,10 @@ import (
 const copysetsPerNode = 9
 
 // PlanCreation places the given partitions evenly on the usable nodes that are
-// up. It returns nothing if there is no such node.
-func PlanCreation(records *Records, health map[wire.NodeID]Health, partitions []*Partition) []Move {
+// up. It returns nothing if there are fewer than minNodeCount of them.
+func PlanCreation(records *Records, health map[wire.NodeID]Health, partitions []*Partition, minNodeCount int) []Move {
 	m := newModel(records, health)
-	if len(m.usable) == 0 {
+	if len(m.usable) < max(minNodeCount, 1) {
 		return nil
 	}
 	// Each copyset takes the least loaded nodes, so any prefix of the list is

@@ -17,8 +17,10 @@ type Partition struct {
 	// Voters are the group's voters as last reported by its leader.
 	Voters []wire.ReplicaID `json:"voters,omitempty"`
 	// Lost lists possible members whose store is gone.
-	Lost          []wire.ReplicaID `json:"lost,omitempty"`
-	ModifiedIndex uint64           `json:"modified"`
+	Lost []wire.ReplicaID `json:"lost,omitempty"`
+	// CreatedIndex and ModifiedIndex are log indexes of the controller.
+	CreatedIndex  uint64 `json:"created,omitempty"`
+	ModifiedIndex uint64 `json:"modified"`
 }
 
 // IsPlaced reports whether the partition's membership is known.
@@ -42,7 +44,7 @@ func (p *Partition) findUnusedVersion() uint32 {
 	return version + generationMargin
 }
 
-func (p *Partition) create(move Move, incarnation uint64) {
+func (p *Partition) create(move Move, incarnation, logIndex uint64) {
 	assignment := placement.Assignment{Partition: p.Partition, Version: 1, PreferredLeader: move.Leader}
 	if incarnation != 0 {
 		assignment.Incarnation, assignment.Version, assignment.IsRestoring = incarnation, p.findUnusedVersion(), true
@@ -52,7 +54,7 @@ func (p *Partition) create(move Move, incarnation uint64) {
 	}
 	slices.Sort(assignment.Target)
 	assignment.InitialVoters = assignment.Target
-	*p = Partition{Assignment: assignment, Voters: assignment.Target}
+	*p = Partition{Assignment: assignment, Voters: assignment.Target, CreatedIndex: logIndex}
 }
 
 func (p *Partition) applyMove(move Move) {
@@ -131,17 +133,4 @@ func listNodes(replicas []wire.ReplicaID) []wire.NodeID {
 		nodes[index] = replica.Node()
 	}
 	return nodes
-}
-
-// CountSurvivingVoters returns how many voters of partition may still have their
-// data, whether or not their nodes are up. Of a partition that is not placed it
-// counts the replicas found so far.
-func (r *Records) CountSurvivingVoters(partition *Partition) int {
-	count := 0
-	for replica := range partition.Replicas() {
-		if !r.Nodes[replica.Node()].IsRemoved && (!partition.IsPlaced() || slices.Contains(partition.Voters, replica)) {
-			count++
-		}
-	}
-	return count
 }

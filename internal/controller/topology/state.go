@@ -58,8 +58,8 @@ func (r *Records) FindNode(name string) (Node, error) {
 	return node, nil
 }
 
-// CountUsableNodes returns the number of nodes that can hold replicas.
-func (r *Records) CountUsableNodes() int {
+// countUsableNodes returns the number of nodes that can hold replicas.
+func (r *Records) countUsableNodes() int {
 	count := 0
 	for _, node := range r.Nodes {
 		if node.CanHoldReplicas() {
@@ -106,6 +106,17 @@ func RestoreState(records *Records) *State {
 		state.indexPartition(partition, 1)
 	}
 	return state
+}
+
+// ListStorageNodes returns the storage nodes that are admitted or hold a replica.
+func (s *State) ListStorageNodes() []wire.NodeID {
+	nodes := slices.AppendSeq(make([]wire.NodeID, 0, len(s.Nodes)), maps.Keys(s.partitionsByNode))
+	for id, node := range s.Nodes {
+		if node.Role == wire.RoleStorage && s.partitionsByNode[id] == nil {
+			nodes = append(nodes, id)
+		}
+	}
+	return nodes
 }
 
 // indexPartition adds a record to the indexes if delta is 1, and removes it if

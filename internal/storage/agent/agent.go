@@ -1,16 +1,26 @@
-// Package agent runs a storage node on the controller's instructions.
+// Package agent runs a storage node on the controller's instructions: it checks
+// the disk against its witness, rejoins after the disk was lost, sends heartbeats,
+// and starts, moves and removes replicas.
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/harbornote/shredstore/internal/placement"
+	"github.com/harbornote/shredstore/internal/storageclient"
 	"github.com/harbornote/shredstore/internal/transport"
 	"github.com/harbornote/shredstore/internal/wire"
+)
+
+const (
+	minRestartDelay = 100 * time.Millisecond
+	maxRestartDelay = 10 * time.Second
 )
 
 // Config configures a storage node.
@@ -26,5 +36,72 @@ type Config struct {
 	SetReady func(bool)
 }
 
-// Run serves the storage role until ctx ends, and then returns nil.
-func Run(ctx context.Context, config Config) error { return errors.ErrUnsupported }
+// refusalError is an answer of the controller that only an operator can resolve.
+type refusalError struct{ error }
+
+type agent struct {
+	Config
+	controller *placement.Client
+	storage    *storageclient.Client
+	stores     *storeSet
+}
+
+// Run serves the storage role until ctx ends, and then returns nil. After an I/O
+// error it reopens the store. If the store is corrupt or went back in time, it
+// continues with an empty one, and deletes the old one once every partition has
+// replaced its replica. It fails if the node was removed, or if the node's name
+// or data directory belongs to another node.
+func Run(ctx context.Context, config Config) error {
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	if config.SetReady == nil {
+		config.SetReady = func(bool) {}
+	}
+	stores, err := openStoreSet(config.DataDirectory, config.Settings.ClusterID, config.Endpoint.ID())
+	if err != nil {
+		return err
+	}
+	defer stores.close()
+	a := &agent{
+		Config: config, stores: stores,
+		controller: placement.NewClient(config.Endpoint), storage: storageclient.New(config.Endpoint, config.Placement),
+	}
+	for restartDelay := minRestartDelay; ; restartDelay = min(2*restartDelay, maxRestartDelay) {
+		startedAt := time.Now()
+		err := a.runSession(ctx)
+		if ctx.Err() != nil {
+			return nil
+		}
+		if refusal, isRefused := errors.AsType[refusalError](err); isRefused {
+			return refusal.error
+		}
+		if errors.Is(err, wire.ErrCorrupt) || errors.Is(err, wire.ErrStale) {
+			a.Logger.Warn("the store is corrupt or went back in time; rejoining with an empty one", "error", err)
+			stores.retireCurrent()
+		} else {
+			a.Logger.Error("the store stopped; reopening it", "error", err)
+		}
+		if time.Since(startedAt) > maxRestartDelay {
+			restartDelay = minRestartDelay
+		}
+		if sleep(ctx, restartDelay) != nil {
+			return nil
+		}
+	}
+}
+
+func sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-time.After(duration):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// classifyControllerError marks the answers that a retry cannot change.
+func classifyControllerError(err error) error {
+	if errors.Is(err, wire.ErrDenied) || errors.Is(err, wire.ErrConflict) {
+		return refusalError{err}
+	}
+	return err
+}

@@ -1,0 +1,218 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/backup/repository"
+	"github.com/harbornote/shredstore/internal/keyclient"
+	"github.com/harbornote/shredstore/internal/transport"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+// stallTimeout is how long one step of a job may make no progress before the
+// job fails.
+const stallTimeout = 2 * time.Minute
+
+// Cluster is what a Coordinator needs from the controller.
+type Cluster interface {
+	// ListTaskNodes returns the storage nodes that are up and hold partition, the
+	// preferred leader first. If there are none, it returns another node that is up.
+	ListTaskNodes(partition wire.PartitionID) []wire.NodeID
+	// GetLineage fails if partition has no data to back up.
+	GetLineage(partition wire.PartitionID) (Lineage, error)
+	// RecreateLostPartitions replaces the partitions that have lost their majority
+	// for good with empty ones, unless request is a dry run, and returns them in
+	// order. They serve no user until a restore of all users has succeeded.
+	RecreateLostPartitions(ctx context.Context, request client.BackupRequest) ([]wire.PartitionID, error)
+}
+
+// KeyService is the part of keyclient.Client that a Coordinator uses.
+type KeyService interface {
+	WaitUntilArchived(ctx context.Context) error
+	ListErased(ctx context.Context, after keyclient.Position) (keyclient.ErasedPage, error)
+}
+
+// Fencer is the part of storageclient.Client that a Coordinator uses.
+type Fencer interface {
+	Fence(ctx context.Context, users []wire.StorageID) []error
+}
+
+// Coordinator runs jobs on a key node.
+type Coordinator struct {
+	Endpoint *transport.Endpoint
+	Settings wire.ClusterSettings
+	Files    repository.Repository
+	Cluster  Cluster
+	Keys     KeyService
+	Fencer   Fencer
+}
+
+// jobRun is one attempt at a job.
+type jobRun struct {
+	*Coordinator
+	job            Job
+	policy         client.Policy
+	reportProgress func(client.BackupProgress)
+
+	mutex    sync.Mutex
+	progress client.BackupProgress
+	result   client.BackupResult
+}
+
+// RunJob runs job to its end. After an interruption it may be called again, on
+// any key node, and then resumes the job.
+func (c *Coordinator) RunJob(ctx context.Context, job Job, policy client.Policy, reportProgress func(client.BackupProgress)) (client.BackupResult, error) {
+	run := &jobRun{Coordinator: c, job: job, policy: policy, reportProgress: reportProgress}
+	var err error
+	switch job.Request.Operation {
+	case client.BackupCreate:
+		err = run.createBackup(ctx)
+	case client.BackupVerify:
+		_, err = run.verifyBackup(ctx)
+	case client.BackupRestore:
+		err = run.restoreBackup(ctx)
+	case client.BackupPrune:
+		err = run.pruneBackups(ctx)
+	}
+	return run.result, err
+}
+
+func (r *jobRun) createBackup(ctx context.Context) error {
+	tasks := r.newTasks(TaskExport, r.Settings.PartitionCount)
+	for _, task := range tasks {
+		var err error
+		if task.Lineage, err = r.Cluster.GetLineage(task.Partition); err != nil {
+			return err
+		}
+		if !r.job.Request.Full {
+			task.PreviousCreateID = r.job.PreviousCreateID
+		}
+	}
+	results, err := r.runTasks(ctx, tasks)
+	if err != nil {
+		return err
+	}
+	archiveContext, cancel := context.WithTimeout(ctx, stallTimeout)
+	defer cancel()
+	if err := r.Keys.WaitUntilArchived(archiveContext); err != nil {
+		return fmt.Errorf("the key archive does not hold the keys of the backup's users: %w", err)
+	}
+	manifest := Manifest{ID: r.job.ID, ClusterID: r.Settings.ClusterID, WrittenBytes: r.result.WrittenBytes}
+	for _, result := range results {
+		manifest.Layers = append(manifest.Layers, result.Layer)
+		manifest.TotalBytes += result.ChainBytes
+	}
+	return writeDocument(ctx, r.Files, formatManifestName(manifest.ID), manifest)
+}
+
+// verifyBackup checks every file that the job's users depend on.
+func (r *jobRun) verifyBackup(ctx context.Context) (*Manifest, error) {
+	manifest, err := ReadManifest(ctx, r.Files, r.Settings.ClusterID, r.job.Request.BackupID)
+	if err != nil {
+		return nil, err
+	}
+	tasks := r.newTasks(TaskVerify, len(manifest.Layers))
+	for _, task := range tasks {
+		task.Layers = []string{manifest.Layers[task.Partition]}
+	}
+	_, err = r.runTasks(ctx, tasks)
+	return manifest, err
+}
+
+func (r *jobRun) restoreBackup(ctx context.Context) error {
+	request := r.job.Request
+	manifest, err := r.verifyBackup(ctx)
+	if err != nil {
+		return fmt.Errorf("nothing was restored: %w", err)
+	}
+	var lost []wire.PartitionID
+	if request.All {
+		if lost, err = r.Cluster.RecreateLostPartitions(ctx, request); err != nil {
+			return err
+		}
+		r.result.RecreatedPartitions = len(lost)
+	}
+	if request.All && !request.DryRun {
+		if err := r.reapplyFences(ctx); err != nil {
+			return fmt.Errorf("reapply fences: %w", err)
+		}
+	}
+	tasks := r.newTasks(TaskImport, r.Settings.PartitionCount)
+	for _, task := range tasks {
+		task.Layers = selectOverlappingLayers(manifest.Layers, int(task.Partition), r.Settings.PartitionCount)
+		task.User, task.Overwrite, task.DryRun = r.job.User, request.Overwrite, request.DryRun
+		_, isLost := slices.BinarySearch(lost, task.Partition)
+		task.IsLost = isLost && request.DryRun
+	}
+	_, err = r.runTasks(ctx, tasks)
+	return err
+}
+
+// selectOverlappingLayers returns the layers whose ranges of storage IDs overlap
+// that of partition, which is one of partitionCount.
+func selectOverlappingLayers(layers []string, partition, partitionCount int) []string {
+	return layers[partition*len(layers)/partitionCount : ((partition+1)*len(layers)+partitionCount-1)/partitionCount]
+}
+
+// reapplyFences fences every user whose erasure has been requested. The key
+// service itself fences the users of later requests.
+func (r *jobRun) reapplyFences(ctx context.Context) error {
+	r.beginPhase("fence", 0)
+	var position keyclient.Position
+	for {
+		page, err := r.fencePage(ctx, position)
+		if err != nil || len(page.StorageIDs) == 0 {
+			return err
+		}
+		position = page.Next
+	}
+}
+
+func (r *jobRun) fencePage(ctx context.Context, after keyclient.Position) (keyclient.ErasedPage, error) {
+	ctx, cancel := context.WithTimeout(ctx, stallTimeout)
+	defer cancel()
+	page, err := r.Keys.ListErased(ctx, after)
+	if err != nil {
+		return page, err
+	}
+	for _, err := range r.Fencer.Fence(ctx, page.StorageIDs) {
+		if err != nil {
+			return page, err
+		}
+	}
+	return page, nil
+}
+
+// newTasks returns a task for each of partitionCount partitions, or only for that
+// of the job's user.
+func (r *jobRun) newTasks(kind TaskKind, partitionCount int) []*Task {
+	var tasks []*Task
+	for partition := range wire.PartitionID(partitionCount) {
+		if r.job.User == (wire.StorageID{}) || r.job.User.Partition(partitionCount) == partition {
+			tasks = append(tasks, &Task{JobID: r.job.ID, Kind: kind, Partition: partition, BytesPerSecond: r.policy.BackupBytesPerSecond})
+		}
+	}
+	return tasks
+}
+
+func (r *jobRun) beginPhase(phase string, partitionCount int) {
+	r.progress = client.BackupProgress{Phase: phase, TotalPartitions: partitionCount}
+	r.reportProgress(r.progress)
+}
+
+func (r *jobRun) recordTask(result TaskResult) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.result.WrittenBytes += result.WrittenBytes
+	r.result.VerifiedBytes += result.VerifiedBytes
+	r.result.RestoredObjects += result.RestoredObjects
+	r.result.ExistingObjects += result.ExistingObjects
+	r.result.ErasedObjects += result.ErasedObjects
+	r.progress.DonePartitions++
+	r.reportProgress(r.progress)
+}

@@ -1,0 +1,148 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/harbornote/shredstore/internal/backup/repository"
+	"github.com/harbornote/shredstore/internal/export"
+	"github.com/harbornote/shredstore/internal/storageclient"
+	"github.com/harbornote/shredstore/internal/transport"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+// methodRunTask starts a Task unless it is running, and waits briefly for it.
+// Polling lets a long task outlive a broken connection.
+const methodRunTask = wire.BackupMethodBase
+
+const (
+	taskPollTimeout = time.Second
+	// taskLease is how long a task runs, or its result is kept, without a poll.
+	taskLease    = 5 * time.Second
+	maxTaskCount = 16
+)
+
+// Exporter writes the changes of a partition that the local node leads.
+type Exporter interface {
+	Export(ctx context.Context, partition wire.PartitionID, sinceIndex uint64, output io.Writer) (export.Header, error)
+}
+
+// WorkerConfig configures a Worker.
+type WorkerConfig struct {
+	Endpoint *transport.Endpoint
+	Settings wire.ClusterSettings
+	Exporter Exporter
+	Storage  *storageclient.Client
+	Logger   *slog.Logger
+}
+
+// Worker runs tasks on a storage node.
+type Worker struct {
+	config         WorkerConfig
+	openRepository func() (repository.Repository, error)
+	limiter        *rate.Limiter
+	goroutines     sync.WaitGroup
+
+	mutex        sync.Mutex
+	tasks        map[taskKey]*taskRun
+	runningCount int
+	isStopped    bool
+}
+
+type taskKey struct {
+	jobID     string
+	kind      TaskKind
+	partition wire.PartitionID
+}
+
+type taskRun struct {
+	cancel context.CancelFunc
+	lease  *time.Timer
+	done   chan struct{}
+	result TaskResult
+	err    error
+}
+
+// StartWorker serves tasks from key nodes until Stop.
+func StartWorker(config WorkerConfig) *Worker {
+	worker := &Worker{config: config, limiter: rate.NewLimiter(rate.Inf, blockBytes), tasks: map[taskKey]*taskRun{}}
+	worker.openRepository = sync.OnceValues(func() (repository.Repository, error) {
+		return repository.Open(config.Settings.BackupRepository)
+	})
+	transport.HandleJSON(config.Endpoint, methodRunTask, wire.RoleKey, worker.handleTask)
+	return worker
+}
+
+// Stop cancels the running tasks and waits for them.
+func (w *Worker) Stop() {
+	w.config.Endpoint.RemoveHandler(methodRunTask)
+	w.mutex.Lock()
+	w.isStopped = true
+	for _, run := range w.tasks {
+		run.cancel()
+	}
+	w.mutex.Unlock()
+	w.goroutines.Wait()
+}
+
+func (w *Worker) handleTask(_ context.Context, _ transport.Peer, task Task) (TaskResult, error) {
+	key := taskKey{task.JobID, task.Kind, task.Partition}
+	run, err := w.startOrRenewTask(key, task)
+	if err != nil {
+		return TaskResult{}, err
+	}
+	select {
+	case <-run.done:
+		if run.err != nil {
+			w.discardTask(key, run)
+		}
+		return run.result, run.err
+	case <-time.After(taskPollTimeout):
+		return TaskResult{IsRunning: true}, nil
+	}
+}
+
+func (w *Worker) startOrRenewTask(key taskKey, task Task) (*taskRun, error) {
+	files, err := w.openRepository()
+	if err != nil {
+		return nil, err
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if run := w.tasks[key]; run != nil {
+		run.lease.Reset(taskLease)
+		return run, nil
+	}
+	if w.isStopped || w.runningCount >= maxTaskCount {
+		return nil, fmt.Errorf("backup worker is stopping or at its limit of %d tasks: %w", maxTaskCount, wire.ErrOverloaded)
+	}
+	w.limiter.SetLimit(rate.Limit(task.BytesPerSecond))
+	ctx, cancel := context.WithCancel(context.Background())
+	run := &taskRun{cancel: cancel, done: make(chan struct{})}
+	run.lease = time.AfterFunc(taskLease, func() { w.discardTask(key, run) })
+	w.tasks[key] = run
+	w.runningCount++
+	w.goroutines.Go(func() {
+		defer close(run.done)
+		run.result, run.err = w.executeTask(ctx, throttledRepository{files, w.limiter}, task)
+		w.mutex.Lock()
+		defer w.mutex.Unlock()
+		w.runningCount--
+	})
+	return run, nil
+}
+
+func (w *Worker) discardTask(key taskKey, run *taskRun) {
+	run.cancel()
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.tasks[key] == run {
+		delete(w.tasks, key)
+	}
+}

@@ -1,0 +1,184 @@
+package controller
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/controller/topology"
+	"github.com/harbornote/shredstore/internal/keyclient"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+func (l *leader) updatePolicy(ctx context.Context, changes map[string]int64) (policy client.Policy, err error) {
+	// Validating first keeps arbitrary input out of the log.
+	if err = applyPolicyChanges(&policy, changes); err == nil && len(changes) > 0 {
+		_, err = l.propose(ctx, command{PolicyChanges: changes})
+	}
+	l.machine.read(func() { policy = l.machine.policy })
+	return policy, err
+}
+
+func (l *leader) findNode(name string) (node topology.Node, err error) {
+	l.machine.read(func() { node, err = l.machine.topology.FindNode(name) })
+	return node, err
+}
+
+// changeNode commits a change to the node called name and describes the result.
+func (l *leader) changeNode(ctx context.Context, name string, change topology.Command) (client.NodeStatus, error) {
+	if err := l.changeTopology(ctx, change); err != nil {
+		return client.NodeStatus{}, err
+	}
+	o, err := l.observeRecent(ctx)
+	return o.describeNode(wire.NewNodeID(name)), err
+}
+
+func (l *leader) drainNode(ctx context.Context, request client.DrainRequest) (client.NodeStatus, error) {
+	if _, err := l.findNode(request.Node); err != nil {
+		return client.NodeStatus{}, err
+	}
+	return l.changeNode(ctx, request.Node, topology.Command{Drain: &topology.Drain{Name: request.Node, IsDraining: !request.Cancel}})
+}
+
+func (l *leader) removeNode(ctx context.Context, request client.RemoveRequest) (client.NodeStatus, error) {
+	l.adminMutex.Lock()
+	defer l.adminMutex.Unlock()
+	node, err := l.findNode(request.Node)
+	switch {
+	case err != nil || node.IsRemoved:
+	case node.Role == wire.RoleKey:
+		err = l.checkKeyNodeRemoval(ctx, node)
+	case node.Role == wire.RoleStorage && !request.Force:
+		err = l.checkStorageNodeRemoval(ctx, node)
+	}
+	if err != nil {
+		return client.NodeStatus{}, err
+	}
+	return l.changeNode(ctx, node.Name, topology.Command{Remove: node.Name})
+}
+
+func (l *leader) checkKeyNodeRemoval(ctx context.Context, node topology.Node) error {
+	status, err := l.getKeyStatus(ctx)
+	isMember := slices.ContainsFunc(status.Members, func(member keyclient.MemberStatus) bool { return member.Node == node.ID() }) ||
+		slices.ContainsFunc(l.group.GetStatus().Membership.Voters, func(voter wire.ReplicaID) bool { return voter.Node() == node.ID() })
+	if isMember {
+		return fmt.Errorf("key node %q is still a member; replace it first: %w", node.Name, wire.ErrConflict)
+	}
+	return err
+}
+
+func (l *leader) checkStorageNodeRemoval(ctx context.Context, node topology.Node) error {
+	o, err := l.observeFresh(ctx)
+	if err != nil {
+		return err
+	}
+	if status := o.describeNode(node.ID()); status.IsUp && status.ReplicaCount > 0 {
+		return fmt.Errorf("node %q is up and holds %d replicas; drain it first, or use --force: %w", node.Name, status.ReplicaCount, wire.ErrConflict)
+	}
+	if reason := o.checkPartitionQuorums([]wire.NodeID{node.ID()}); reason != "" {
+		return fmt.Errorf("without node %q, %s; use --force only if its disk is lost for good: %w", node.Name, reason, wire.ErrConflict)
+	}
+	return nil
+}
+
+func (l *leader) checkSafeToStop(ctx context.Context, request client.SafeToStopRequest) (client.SafeToStopResponse, error) {
+	var stopping []wire.NodeID
+	var roles wire.Role
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(request.Nodes))) {
+		node, err := l.findNode(name)
+		if err != nil {
+			return client.SafeToStopResponse{}, err
+		}
+		stopping, roles = append(stopping, node.ID()), roles|node.Role
+	}
+	o, err := l.observeFresh(ctx)
+	reasons := []string{o.checkPartitionQuorums(stopping)}
+	if roles&wire.RoleKey != 0 {
+		reasons = append(reasons, l.checkKeyQuorum(ctx, o, stopping), l.checkControllerQuorum(o, stopping))
+	}
+	if roles&wire.RoleGateway != 0 {
+		reasons = append(reasons, o.checkGateways(stopping))
+	}
+	reasons = slices.DeleteFunc(reasons, func(reason string) bool { return reason == "" })
+	return client.SafeToStopResponse{IsSafe: len(reasons) == 0, Reasons: reasons}, err
+}
+
+func (o *observation) isStayingUp(node wire.NodeID, stopping []wire.NodeID) bool {
+	_, isUp := o.contacts[node]
+	return isUp && !slices.Contains(stopping, node)
+}
+
+// checkPartitionQuorums, like the other checks, returns why the nodes in stopping
+// must keep running, or "".
+func (o *observation) checkPartitionQuorums(stopping []wire.NodeID) string {
+	var endangered []wire.PartitionID
+	for _, partition := range o.Records.Partitions {
+		for replica := range partition.Replicas() {
+			if slices.Contains(stopping, replica.Node()) && !o.keepsMajority(partition, stopping) {
+				endangered = append(endangered, partition.Partition)
+				break
+			}
+		}
+	}
+	if len(endangered) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%d partitions, such as partition %d, would lack a healthy majority", len(endangered), endangered[0])
+}
+
+// keepsMajority checks both ends of a move, which may complete at any time.
+func (o *observation) keepsMajority(partition *topology.Partition, stopping []wire.NodeID) bool {
+	stayingCount := 0
+	for _, replica := range partition.Target {
+		if o.isStayingUp(replica.Node(), stopping) {
+			stayingCount++
+		}
+	}
+	return stayingCount > len(partition.Target)/2 && o.countHealthyVoters(partition, stopping...) >= partition.GetMajority()
+}
+
+func (l *leader) checkKeyQuorum(ctx context.Context, o *observation, stopping []wire.NodeID) string {
+	status, err := l.getKeyStatus(ctx)
+	if err != nil {
+		return fmt.Sprintf("the key service does not answer: %v", err)
+	}
+	voterCount, shareCount := 0, 0
+	for _, member := range status.Members {
+		if !member.Reachable || !o.isStayingUp(member.Node, stopping) {
+			continue
+		}
+		if member.Voter && member.Problem == "" {
+			voterCount++
+		}
+		if member.HasShare {
+			shareCount++
+		}
+	}
+	if min(voterCount, shareCount) >= status.ShareThreshold {
+		return ""
+	}
+	return fmt.Sprintf("the key service would have %d voters and %d root shares, but needs %d of each", voterCount, shareCount, status.ShareThreshold)
+}
+
+func (l *leader) checkControllerQuorum(o *observation, stopping []wire.NodeID) string {
+	voters, stayingCount := l.group.GetStatus().Membership.Voters, 0
+	for _, voter := range voters {
+		if o.isStayingUp(voter.Node(), stopping) {
+			stayingCount++
+		}
+	}
+	if stayingCount > len(voters)/2 {
+		return ""
+	}
+	return fmt.Sprintf("the controller would have %d of its %d voters", stayingCount, len(voters))
+}
+
+func (o *observation) checkGateways(stopping []wire.NodeID) string {
+	for id, node := range o.Records.Nodes {
+		if node.Role == wire.RoleGateway && o.isStayingUp(id, stopping) {
+			return ""
+		}
+	}
+	return "no gateway would be up"
+}

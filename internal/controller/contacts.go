@@ -1,0 +1,102 @@
+package controller
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/controller/topology"
+	"github.com/harbornote/shredstore/internal/placement"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+const (
+	// downTimeout is the silence after which a node is down. Nodes contact the
+	// leader about once a second.
+	downTimeout = 4 * time.Second
+	// contactWindow is a time within which every running node makes contact.
+	contactWindow = 1500 * time.Millisecond
+	// A disk with less than 1/fullDiskDivisor free takes replicas only for repair.
+	fullDiskDivisor = 20
+)
+
+// contact is the latest message from a node. Only storage nodes set Heartbeat.
+type contact struct {
+	placement.Heartbeat
+	receivedAt time.Time
+}
+
+func (c contact) getWitness(node wire.NodeID) topology.Witness {
+	return topology.Witness{Node: node, Session: c.Session, Position: c.Position}
+}
+
+// contactTable is the leader's volatile knowledge of the nodes.
+type contactTable struct {
+	mutex       sync.Mutex
+	contacts    map[wire.NodeID]contact
+	memberships map[wire.PartitionID]placement.MembershipReport
+	createdAt   time.Time
+	// listeningSince is the earliest time from which a node's silence counts.
+	listeningSince time.Time
+	lastReceivedAt time.Time
+}
+
+func newContactTable(now time.Time) *contactTable {
+	return &contactTable{
+		contacts: map[wire.NodeID]contact{}, memberships: map[wire.PartitionID]placement.MembershipReport{},
+		createdAt: now, listeningSince: now, lastReceivedAt: now,
+	}
+}
+
+func (t *contactTable) recordContact(node wire.NodeID, heartbeat placement.Heartbeat, now time.Time) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	// If no node was heard, the leader itself was paused or cut off.
+	if now.Sub(t.lastReceivedAt) > downTimeout {
+		t.listeningSince = now
+	}
+	t.contacts[node], t.lastReceivedAt = contact{heartbeat, now}, now
+	for _, report := range heartbeat.Memberships {
+		t.memberships[report.Partition] = report
+	}
+}
+
+func (t *contactTable) getContact(node wire.NodeID) contact {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.contacts[node]
+}
+
+func (t *contactTable) isUp(node wire.NodeID) bool {
+	return time.Since(t.getContact(node).receivedAt) < downTimeout
+}
+
+func (t *contactTable) copyContacts() map[wire.NodeID]contact {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return maps.Clone(t.contacts)
+}
+
+func (t *contactTable) takeMemberships() []placement.MembershipReport {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	defer clear(t.memberships)
+	return slices.Collect(maps.Values(t.memberships))
+}
+
+func (t *contactTable) assessHealth(nodes []wire.NodeID, repairDelay time.Duration, now time.Time) map[wire.NodeID]topology.Health {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	health := make(map[wire.NodeID]topology.Health, len(nodes))
+	for _, node := range nodes {
+		latest := t.contacts[node]
+		silence := now.Sub(latest.receivedAt)
+		health[node] = topology.Health{
+			IsUp:       silence < downTimeout,
+			IsDead:     min(silence, now.Sub(t.listeningSince)) > max(repairDelay, downTimeout),
+			IsDiskFull: latest.FreeBytes < latest.DiskBytes/fullDiskDivisor,
+		}
+	}
+	return health
+}

@@ -1,0 +1,127 @@
+package controller
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/controller/topology"
+	"github.com/harbornote/shredstore/internal/placement"
+	"github.com/harbornote/shredstore/internal/transport"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+// maxDescriptionBytes bounds the strings of a placement.Node together.
+const maxDescriptionBytes = 1024
+
+func (c *Controller) registerHandlers() {
+	handleOnLeader(c, placement.MethodAdmitNode, wire.AllRoles, (*leader).admitNode)
+	handleOnLeader(c, placement.MethodFetchUpdate, wire.AllRoles, (*leader).buildUpdate)
+	handleOnLeader(c, placement.MethodRegisterStore, wire.RoleStorage, (*leader).registerStore)
+	handleOnLeader(c, placement.MethodHeartbeat, wire.RoleStorage, (*leader).receiveHeartbeat)
+	handleAdminRequest(c, placement.MethodGetStatus, (*leader).getStatus)
+	handleAdminRequest(c, placement.MethodDrainNode, (*leader).drainNode)
+	handleAdminRequest(c, placement.MethodRemoveNode, (*leader).removeNode)
+	handleAdminRequest(c, placement.MethodCheckSafeToStop, (*leader).checkSafeToStop)
+	handleAdminRequest(c, placement.MethodUpdatePolicy, (*leader).updatePolicy)
+	handleAdminRequest(c, placement.MethodSubmitBackupJob, (*leader).submitJob)
+	handleAdminRequest(c, placement.MethodGetBackupJob, (*leader).waitForJob)
+	handleAdminRequest(c, placement.MethodListBackups, (*leader).listBackups)
+}
+
+// handleOnLeader registers a method that followers answer with a redirection.
+func handleOnLeader[Input, Output any](c *Controller, method wire.Method, roles wire.Role,
+	handle func(*leader, context.Context, transport.Peer, Input) (Output, error),
+) {
+	c.methods = append(c.methods, method)
+	transport.HandleJSON(c.config.Endpoint, method, roles, func(ctx context.Context, peer transport.Peer, input Input) (output Output, err error) {
+		if current := c.leader.Load(); current != nil {
+			return handle(current, ctx, peer, input)
+		}
+		// A follower checks that its leader is alive only while the group is in use.
+		c.group.ReadIndex(func(uint64, error) {})
+		return output, &wire.NotLeaderError{Leader: c.group.GetStatus().Leader}
+	})
+}
+
+// handleAdminRequest registers a method that gateways forward for an operator.
+// It runs on state that includes every change acknowledged before the call.
+func handleAdminRequest[Input, Output any](c *Controller, method wire.Method, handle func(*leader, context.Context, Input) (Output, error)) {
+	handleOnLeader(c, method, wire.RoleGateway, func(l *leader, ctx context.Context, _ transport.Peer, input Input) (output Output, err error) {
+		if _, err := c.group.ReadIndexAndWait(ctx); err != nil {
+			return output, err
+		}
+		return handle(l, ctx, input)
+	})
+}
+
+func validateDescription(peer transport.Peer, node placement.Node) error {
+	if length := len(node.Name) + len(node.Address) + len(node.Zone) + len(node.Host); node.Name == "" || length > maxDescriptionBytes {
+		return fmt.Errorf("a node needs a name, and at most %d bytes of name, address, zone and host: %w", maxDescriptionBytes, wire.ErrInvalid)
+	}
+	if peer.Role != wire.RoleKey && (peer.ID != node.ID() || peer.Role != node.Role) {
+		return fmt.Errorf("%s node %s may not describe %s node %q: %w", peer.Role, peer.ID, node.Role, node.Name, wire.ErrDenied)
+	}
+	return nil
+}
+
+func (l *leader) admitNode(ctx context.Context, peer transport.Peer, node placement.Node) (struct{}, error) {
+	if err := validateDescription(peer, node); err != nil {
+		return struct{}{}, err
+	}
+	return struct{}{}, l.changeTopology(ctx, topology.Command{Admit: &node})
+}
+
+func (l *leader) buildUpdate(_ context.Context, peer transport.Peer, request placement.UpdateRequest) (update placement.Update, _ error) {
+	if peer.Role != wire.RoleStorage {
+		l.contacts.recordContact(peer.ID, placement.Heartbeat{}, time.Now())
+	}
+	l.machine.read(func() { update = l.machine.topology.BuildUpdate(peer.ID, peer.Role, request.Since) })
+	return update, nil
+}
+
+func (l *leader) registerStore(ctx context.Context, peer transport.Peer, registration placement.Registration) (version placement.Version, _ error) {
+	if err := validateDescription(peer, registration.Node); err != nil {
+		return version, err
+	}
+	latestWitness := l.contacts.getContact(peer.ID).getWitness(peer.ID)
+	err := l.changeTopology(ctx, topology.Command{Witnesses: []topology.Witness{latestWitness}, Register: &registration})
+	l.machine.read(func() { version = l.machine.topology.GetViewVersion(peer.ID) })
+	return version, err
+}
+
+func (l *leader) receiveHeartbeat(ctx context.Context, peer transport.Peer, heartbeat placement.Heartbeat) (placement.HeartbeatReply, error) {
+	reply, err := l.answerHeartbeat(peer.ID, &heartbeat)
+	if err != nil {
+		// A refusal stops the node, so it must not come from a deposed leader.
+		if _, err := l.group.ReadIndexAndWait(ctx); err != nil {
+			return reply, err
+		}
+		return l.answerHeartbeat(peer.ID, &heartbeat)
+	}
+	slices.Sort(heartbeat.Recovering)
+	l.contacts.recordContact(peer.ID, heartbeat, time.Now())
+	return reply, nil
+}
+
+// answerHeartbeat also drops the heartbeat's outdated membership reports.
+func (l *leader) answerHeartbeat(id wire.NodeID, heartbeat *placement.Heartbeat) (reply placement.HeartbeatReply, err error) {
+	l.machine.read(func() {
+		state := l.machine.topology
+		switch node := state.Nodes[id]; {
+		case node.IsRemoved:
+			err = state.CheckAdmission(node.Node)
+		case node.Session == 0:
+			err = fmt.Errorf("the controller has no registration of node %s: %w", id, wire.ErrNotFound)
+		case node.Session != heartbeat.Session:
+			err = fmt.Errorf("another process, at %s, has registered as node %q: %w", node.Address, node.Name, wire.ErrConflict)
+		default:
+			reply = placement.HeartbeatReply{Placement: state.GetViewVersion(id), Witnessed: node.Store.Witnessed, IsRejoined: state.IsRejoined(id)}
+		}
+		heartbeat.Memberships = slices.DeleteFunc(heartbeat.Memberships, func(report placement.MembershipReport) bool {
+			return !state.IsReportUseful(report) || state.Partitions[report.Partition].FindReplica(id) == 0
+		})
+	})
+	return reply, err
+}

@@ -1,0 +1,159 @@
+package controller
+
+import (
+	"context"
+	"encoding/json"
+	"maps"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/controller/topology"
+	"github.com/harbornote/shredstore/internal/placement"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+const (
+	witnessInterval = time.Second
+	// planningPauseFactor makes planning use at most a tenth of a core.
+	planningPauseFactor = 9
+)
+
+// leader is the controller's activity during one term.
+type leader struct {
+	*Controller
+	contacts *contactTable
+	// runningJobs maps the ID of each job in progress to its client.BackupProgress.
+	runningJobs sync.Map
+	// lastInheritedJobID is the last job that an earlier leader may have started.
+	lastInheritedJobID string
+	// adminMutex keeps two removals from both relying on the other's node.
+	adminMutex  sync.Mutex
+	activities  sync.WaitGroup
+	witnessedAt time.Time
+	// settledInput is the last input for which the planner found nothing to do.
+	settledInput  planningInput
+	settledHealth map[wire.NodeID]topology.Health
+}
+
+// planningInput identifies what the planner reads from the replicated state.
+type planningInput struct {
+	version         placement.Version
+	maxMovesPerNode int64
+}
+
+func newLeader(c *Controller) *leader {
+	return &leader{Controller: c, contacts: newContactTable(time.Now())}
+}
+
+// run leads the cluster until ctx ends.
+func (l *leader) run(ctx context.Context) {
+	initialization := topology.Initialization{Epoch: rand.Uint64() | 1, IsRebuilt: l.config.IsRecovered}
+	for l.changeTopology(ctx, topology.Command{Initialize: &initialization}) != nil {
+		if sleep(ctx, tickInterval) != nil {
+			return
+		}
+	}
+	for _, job := range l.machine.takeSnapshot().Jobs.ListRunnable() {
+		l.lastInheritedJobID = job.ID
+	}
+	l.config.Logger.Info("became controller leader")
+	l.leader.Store(l)
+	for _, step := range []func(context.Context) error{l.mirrorKeyGroup, l.commitReports, l.planPlacement, l.startJobs} {
+		l.activities.Go(func() {
+			for sleep(ctx, tickInterval) == nil {
+				if err := step(ctx); err != nil && !wire.IsTransient(err) && ctx.Err() == nil {
+					l.config.Logger.Warn("controller step failed", "error", err)
+				}
+			}
+		})
+	}
+	<-ctx.Done()
+	l.leader.Store(nil)
+	l.activities.Wait()
+}
+
+// propose returns the result of a command once it has been applied.
+func (l *leader) propose(ctx context.Context, c command) (any, error) {
+	c.Version, c.Time = commandVersion, time.Now().UTC()
+	data, err := json.Marshal(c)
+	if err != nil {
+		return nil, err
+	}
+	result, err := l.group.ProposeAndWait(ctx, data)
+	if refusal, isRefused := result.(error); isRefused {
+		return nil, refusal
+	}
+	return result, err
+}
+
+func (l *leader) changeTopology(ctx context.Context, change topology.Command) error {
+	_, err := l.propose(ctx, command{Command: change})
+	return err
+}
+
+func (l *leader) mirrorKeyGroup(context.Context) error {
+	if keyGroup := l.config.Host.GetGroup(wire.KeyServiceGroup); keyGroup != nil {
+		if status := keyGroup.GetStatus(); !status.IsRecovering && status.Leader != 0 && len(status.Membership.Voters) > 0 {
+			l.group.SetTarget(status.Membership.Voters, status.Membership.Learners)
+		}
+	}
+	return nil
+}
+
+// commitReports logs the memberships that heartbeats reported and, once per
+// witnessInterval, the positions of all storage nodes in one entry.
+func (l *leader) commitReports(ctx context.Context) error {
+	change := topology.Command{Memberships: l.contacts.takeMemberships()}
+	if time.Since(l.witnessedAt) >= witnessInterval {
+		l.witnessedAt = time.Now()
+		contacts := l.contacts.copyContacts()
+		l.machine.read(func() {
+			for node, contact := range contacts {
+				if witness := contact.getWitness(node); l.machine.topology.IsWitnessNew(witness) {
+					change.Witnesses = append(change.Witnesses, witness)
+				}
+			}
+		})
+	}
+	if len(change.Memberships)+len(change.Witnesses) == 0 {
+		return nil
+	}
+	return l.changeTopology(ctx, change)
+}
+
+// planPlacement runs the planner if its input has changed.
+func (l *leader) planPlacement(ctx context.Context) error {
+	startedAt := time.Now()
+	var input planningInput
+	l.machine.read(func() { input = planningInput{l.machine.topology.Version, l.machine.policy.MaxMovesPerNode} })
+	health := l.assessHealth()
+	if input == l.settledInput && maps.Equal(health, l.settledHealth) {
+		return nil
+	}
+	records := l.machine.takeSnapshot().Records
+	var change topology.Command
+	if records.IsRebuilt || records.Partitions[0].IsPlaced() {
+		change.Moves = topology.PlanMoves(records, health, int(input.maxMovesPerNode))
+	} else if moves := topology.PlanCreation(records, health, records.Partitions, l.config.Settings.InitialStorageNodes); moves != nil {
+		l.config.Logger.Info("placing partitions", "partition_count", len(moves))
+		change.Create = &topology.Creation{Partitions: moves}
+	}
+	pause := planningPauseFactor * time.Since(startedAt)
+	if change.Moves == nil && change.Create == nil {
+		l.settledInput, l.settledHealth = input, health
+	} else if err := l.changeTopology(ctx, change); err != nil {
+		return err
+	}
+	return sleep(ctx, min(pause, downTimeout))
+}
+
+// assessHealth classifies every storage node that is admitted or holds a replica.
+func (l *leader) assessHealth() map[wire.NodeID]topology.Health {
+	var nodes []wire.NodeID
+	var repairDelay time.Duration
+	l.machine.read(func() {
+		nodes, repairDelay = l.machine.topology.ListStorageNodes(), time.Duration(l.machine.policy.RepairDelaySeconds)*time.Second
+	})
+	return l.contacts.assessHealth(nodes, repairDelay, time.Now())
+}

@@ -1,0 +1,129 @@
+package controller
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/backup"
+	"github.com/harbornote/shredstore/internal/backup/repository"
+	"github.com/harbornote/shredstore/internal/controller/topology"
+	"github.com/harbornote/shredstore/internal/multiraft"
+)
+
+const commandVersion = 1
+
+// command is a log entry of the controller group, in JSON.
+type command struct {
+	Version int       `json:"version"`
+	Time    time.Time `json:"time"`
+	topology.Command
+	PolicyChanges map[string]int64   `json:"policy,omitempty"`
+	SubmitJob     *backup.Submission `json:"submit_job,omitempty"`
+	FinishJob     *backup.Outcome    `json:"finish_job,omitempty"`
+}
+
+// machine is the controller group's state machine. Nothing slow runs under its
+// mutex, because Apply shares a worker with the key service.
+type machine struct {
+	mutex        sync.RWMutex
+	appliedIndex uint64
+	topology     *topology.State
+	policy       client.Policy
+	jobs         backup.Queue
+
+	// fileMutex serializes the writers of the state file.
+	fileMutex     sync.Mutex
+	files         repository.Repository
+	durableIndex  atomic.Uint64
+	flushRequests chan struct{}
+
+	// ledTerms holds the latest term in which this replica became leader.
+	ledTerms    chan *ledTerm
+	currentTerm *ledTerm
+}
+
+// ledTerm is a context that ends when the replica loses leadership.
+type ledTerm struct {
+	context.Context
+	end    context.CancelFunc
+	number uint64
+}
+
+// Apply implements multiraft.StateMachine.
+func (m *machine) Apply(entries []multiraft.Entry) error {
+	for index := range entries {
+		entry := &entries[index]
+		decoded := command{Version: commandVersion}
+		if len(entry.Data) > 0 {
+			if err := json.Unmarshal(entry.Data, &decoded); err != nil {
+				return fmt.Errorf("decode controller entry %d: %w", entry.Index, err)
+			}
+		}
+		if decoded.Version != commandVersion {
+			return fmt.Errorf("controller entry %d has format version %d, expected %d", entry.Index, decoded.Version, commandVersion)
+		}
+		entry.Result = m.applyCommand(entry.Index, &decoded)
+		if entry.Index%flushIntervalEntries == 0 {
+			m.RequestFlush()
+		}
+	}
+	return nil
+}
+
+// applyCommand returns nil, an error, or the backup.Job of a submission.
+func (m *machine) applyCommand(logIndex uint64, c *command) any {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.appliedIndex = logIndex
+	if m.jobs.CreatedAt.IsZero() {
+		m.jobs.CreatedAt = c.Time
+	}
+	switch {
+	case c.PolicyChanges != nil:
+		return applyPolicyChanges(&m.policy, c.PolicyChanges)
+	case c.SubmitJob != nil:
+		job, err := m.jobs.Submit(*c.SubmitJob, c.Time)
+		if err != nil {
+			return err
+		}
+		return job
+	case c.FinishJob != nil:
+		job := m.jobs.Finish(*c.FinishJob)
+		if job != nil && job.Error == "" && job.Request.Operation == client.BackupRestore && job.Request.All && !job.Request.DryRun {
+			m.topology.FinishRestore(logIndex)
+		}
+		return nil
+	default:
+		return m.topology.Apply(logIndex, &c.Command)
+	}
+}
+
+// ObserveLeadership implements multiraft.StateMachine.
+func (m *machine) ObserveLeadership(leadership multiraft.Leadership) {
+	if m.currentTerm != nil && (!leadership.IsLeader || m.currentTerm.number != leadership.Term) {
+		m.currentTerm.end()
+		m.currentTerm = nil
+	}
+	if m.currentTerm != nil || !leadership.IsLeader {
+		return
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	m.currentTerm = &ledTerm{Context: ctx, end: cancel, number: leadership.Term}
+	select {
+	case <-m.ledTerms:
+	default:
+	}
+	m.ledTerms <- m.currentTerm
+}
+
+// read calls inspect while no command is being applied.
+func (m *machine) read(inspect func()) {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	inspect()
+}

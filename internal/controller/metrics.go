@@ -1,0 +1,67 @@
+package controller
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/harbornote/shredstore/client"
+)
+
+func describeGauge(name, help string, labels ...string) *prometheus.Desc {
+	return prometheus.NewDesc("shredstore_"+name, help, labels, nil)
+}
+
+var (
+	leaderGauge          = describeGauge("controller_leader", "1 on the controller leader, which alone exports the cluster's gauges.")
+	partitionsGauge      = describeGauge("partitions", "Partitions in the cluster.")
+	underReplicatedGauge = describeGauge("partitions_under_replicated", "Partitions with fewer healthy replicas than their target.")
+	unavailableGauge     = describeGauge("partitions_unavailable", "Partitions without a healthy majority.")
+	movingGauge          = describeGauge("partitions_moving", "Partitions with a membership change in progress.")
+	nodeUpGauge          = describeGauge("cluster_node_up", "1 if the node contacted the controller recently.", "node", "role")
+	diskGauge            = describeGauge("cluster_node_disk_bytes", "Size of a storage node's filesystem.", "node")
+	diskFreeGauge        = describeGauge("cluster_node_disk_free_bytes", "Free space of a storage node's filesystem.", "node")
+	backupAgeGauge       = describeGauge("backup_age_seconds", "Time since the newest complete backup started, or else since the cluster was created.")
+)
+
+// metricsCollector computes the gauges at each scrape.
+type metricsCollector struct{ controller *Controller }
+
+func (c metricsCollector) Describe(descriptions chan<- *prometheus.Desc) {
+	for _, description := range []*prometheus.Desc{
+		leaderGauge, partitionsGauge, underReplicatedGauge, unavailableGauge, movingGauge, nodeUpGauge, diskGauge, diskFreeGauge, backupAgeGauge,
+	} {
+		descriptions <- description
+	}
+}
+
+func (c metricsCollector) Collect(metrics chan<- prometheus.Metric) {
+	emit := func(description *prometheus.Desc, value float64, labels ...string) {
+		metrics <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, value, labels...)
+	}
+	indicator := map[bool]float64{true: 1}
+	l := c.controller.leader.Load()
+	emit(leaderGauge, indicator[l != nil])
+	if l == nil || time.Since(l.contacts.createdAt) < contactWindow {
+		return
+	}
+	o := l.observe(time.Now().Add(-downTimeout))
+	counts := o.countPartitions()
+	emit(partitionsGauge, float64(counts.Total))
+	emit(underReplicatedGauge, float64(counts.UnderReplicated))
+	emit(unavailableGauge, float64(counts.Unavailable))
+	emit(movingGauge, float64(counts.Moving))
+	for _, node := range o.describeNodes() {
+		if node.State != client.NodeRemoved {
+			emit(nodeUpGauge, indicator[node.IsUp], node.Name, node.Role)
+		}
+		if node.DiskBytes > 0 {
+			emit(diskGauge, float64(node.DiskBytes), node.Name)
+			emit(diskFreeGauge, float64(node.FreeBytes), node.Name)
+		}
+	}
+	if l.config.Settings.BackupRepository != "" {
+		emit(backupAgeGauge, time.Since(cmp.Or(o.Jobs.GetLastBackupTime(), o.Jobs.CreatedAt)).Seconds())
+	}
+}

@@ -1,0 +1,150 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"slices"
+	"time"
+
+	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/controller/topology"
+	"github.com/harbornote/shredstore/internal/keyclient"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+const keyStatusTimeout = 3 * time.Second
+
+// observation joins the replicated state with the nodes' latest reports.
+type observation struct {
+	*snapshot
+	// contacts holds the nodes that are up.
+	contacts      map[wire.NodeID]contact
+	replicaCounts map[wire.NodeID]int
+}
+
+// observe counts a node as up if it made contact after since.
+func (l *leader) observe(since time.Time) *observation {
+	o := &observation{snapshot: l.machine.takeSnapshot(), contacts: l.contacts.copyContacts(), replicaCounts: map[wire.NodeID]int{}}
+	for id, latest := range o.contacts {
+		if node := o.Records.Nodes[id]; latest.receivedAt.Before(since) || node.IsRemoved || node.Session != latest.Session {
+			delete(o.contacts, id)
+		}
+	}
+	for _, partition := range o.Records.Partitions {
+		for replica := range partition.Replicas() {
+			o.replicaCounts[replica.Node()]++
+		}
+	}
+	return o
+}
+
+// observeRecent first gives the nodes time to find a new leader.
+func (l *leader) observeRecent(ctx context.Context) (*observation, error) {
+	err := sleep(ctx, time.Until(l.contacts.createdAt.Add(contactWindow)))
+	return l.observe(time.Now().Add(-downTimeout)), err
+}
+
+// observeFresh counts only the nodes that make contact after the call, so that a
+// node that has just stopped is not relied on.
+func (l *leader) observeFresh(ctx context.Context) (*observation, error) {
+	since := time.Now()
+	err := sleep(ctx, contactWindow)
+	return l.observe(since), err
+}
+
+// countHealthyVoters counts the voters that are up, caught up and not on one of
+// the excluded nodes.
+func (o *observation) countHealthyVoters(partition *topology.Partition, excluded ...wire.NodeID) int {
+	count := 0
+	for replica := range partition.Replicas() {
+		latest, isUp := o.contacts[replica.Node()]
+		_, isRecovering := slices.BinarySearch(latest.Recovering, partition.Partition)
+		isStarted := latest.Placement.Index >= partition.CreatedIndex && latest.Placement.Index > 0
+		if isUp && isStarted && !isRecovering && slices.Contains(partition.Voters, replica) && !slices.Contains(excluded, replica.Node()) {
+			count++
+		}
+	}
+	return count
+}
+
+func (o *observation) countPartitions() client.PartitionCounts {
+	counts := client.PartitionCounts{Total: len(o.Records.Partitions)}
+	for _, partition := range o.Records.Partitions {
+		healthyCount := o.countHealthyVoters(partition)
+		if healthyCount < max(len(partition.Target), 1) {
+			counts.UnderReplicated++
+		}
+		if healthyCount < partition.GetMajority() || partition.IsRestoring {
+			counts.Unavailable++
+		}
+		if partition.IsChanging {
+			counts.Moving++
+		}
+	}
+	return counts
+}
+
+func (o *observation) describeNode(id wire.NodeID) client.NodeStatus {
+	node := o.Records.Nodes[id]
+	latest, isUp := o.contacts[id]
+	status := client.NodeStatus{
+		Name: node.Name, Role: node.Role.String(), Address: node.Address, Zone: node.Zone, Host: node.Host,
+		State: client.NodeActive, IsUp: isUp, ReplicaCount: o.replicaCounts[id], LeaderCount: latest.LeaderCount,
+		DiskBytes: latest.DiskBytes, FreeBytes: latest.FreeBytes,
+	}
+	switch {
+	case node.IsRemoved:
+		status.State = client.NodeRemoved
+	case node.IsDraining && status.ReplicaCount == 0:
+		status.State = client.NodeDrained
+	case node.IsDraining:
+		status.State = client.NodeDraining
+	}
+	return status
+}
+
+func (o *observation) describeNodes() []client.NodeStatus {
+	nodes := make([]client.NodeStatus, 0, len(o.Records.Nodes))
+	for id := range o.Records.Nodes {
+		nodes = append(nodes, o.describeNode(id))
+	}
+	// Comparing lengths puts storage-9 before storage-10.
+	slices.SortFunc(nodes, func(a, b client.NodeStatus) int {
+		return cmp.Or(cmp.Compare(a.Role, b.Role), len(a.Name)-len(b.Name), cmp.Compare(a.Name, b.Name))
+	})
+	return nodes
+}
+
+func (l *leader) getStatus(ctx context.Context, _ struct{}) (client.ClusterStatus, error) {
+	o, err := l.observeRecent(ctx)
+	if err != nil {
+		return client.ClusterStatus{}, err
+	}
+	status := client.ClusterStatus{
+		ClusterID:        l.config.Settings.ClusterID.String(),
+		ControllerLeader: o.Records.Nodes[l.config.Endpoint.ID()].Name,
+		Nodes:            o.describeNodes(),
+		Partitions:       o.countPartitions(),
+		Backup: client.BackupStatus{
+			IsEnabled: l.config.Settings.BackupRepository != "",
+			LastID:    o.Jobs.LastBackupID, LastStartedAt: o.Jobs.GetLastBackupTime(), LastError: o.Jobs.LastError,
+		},
+	}
+	for _, job := range o.Jobs.ListUnfinished() {
+		status.Backup.Jobs = append(status.Backup.Jobs, l.describeJob(job))
+	}
+	keyStatus, err := l.getKeyStatus(ctx)
+	if err != nil {
+		status.KeyServiceError = err.Error()
+		return status, nil
+	}
+	status.KeyService, err = json.Marshal(keyStatus)
+	return status, err
+}
+
+func (l *leader) getKeyStatus(ctx context.Context) (keyclient.Status, error) {
+	ctx, cancel := context.WithTimeout(ctx, keyStatusTimeout)
+	defer cancel()
+	return l.keys.GetStatus(ctx)
+}

@@ -1,0 +1,45 @@
+package agent
+
+import (
+	"sync"
+
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+// scopedRegisterer remembers the collectors of one session, so that the next
+// session can register the same metrics.
+type scopedRegisterer struct {
+	prometheus.Registerer
+	mutex      sync.Mutex
+	collectors []prometheus.Collector
+}
+
+func newScopedRegisterer(parent prometheus.Registerer) *scopedRegisterer {
+	if parent == nil {
+		parent = prometheus.NewRegistry()
+	}
+	return &scopedRegisterer{Registerer: parent}
+}
+
+func (r *scopedRegisterer) Register(collector prometheus.Collector) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.collectors = append(r.collectors, collector)
+	return r.Registerer.Register(collector)
+}
+
+func (r *scopedRegisterer) MustRegister(collectors ...prometheus.Collector) {
+	for _, collector := range collectors {
+		if err := r.Register(collector); err != nil {
+			panic(err)
+		}
+	}
+}
+
+func (r *scopedRegisterer) unregisterAll() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, collector := range r.collectors {
+		r.Unregister(collector)
+	}
+}

@@ -1,0 +1,174 @@
+package agent
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/multiraft"
+	"github.com/harbornote/shredstore/internal/placement"
+	"github.com/harbornote/shredstore/internal/storage"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+const (
+	// minLeadershipDuration delays the transfer to the preferred leader, which
+	// may just have resigned because it is stopping.
+	minLeadershipDuration = 3 * time.Second
+	// maxTransfersPerPass spreads the short stalls that transfers cause.
+	maxTransfersPerPass = 16
+	resignTimeout       = 500 * time.Millisecond
+	resignPollInterval  = 10 * time.Millisecond
+)
+
+// replica is a running replica with its assignment.
+type replica struct {
+	*placement.Partition
+	group *multiraft.Group
+	// leadingSince is zero unless the replica led its group at the last pass.
+	leadingSince time.Time
+}
+
+// replicaSet makes the replicas of one server match the placement.
+type replicaSet struct {
+	server   *storage.Server
+	self     wire.NodeID
+	version  placement.Version
+	replicas map[wire.PartitionID]*replica
+}
+
+func newReplicaSet(server *storage.Server, self wire.NodeID) *replicaSet {
+	return &replicaSet{server: server, self: self, replicas: map[wire.PartitionID]*replica{}}
+}
+
+// reconcile applies a map that the controller has just confirmed to be current.
+func (s *replicaSet) reconcile(current *placement.Map) error {
+	if current.Version != s.version {
+		if err := s.applyMap(current); err != nil {
+			return err
+		}
+		s.version = current.Version
+	}
+	now, transferCount := time.Now(), 0
+	for _, r := range s.replicas {
+		status := r.group.GetStatus()
+		if !status.IsLeader || !r.isAssignmentUsable(status) {
+			r.leadingSince = time.Time{}
+			continue
+		}
+		if r.leadingSince.IsZero() {
+			r.leadingSince = now
+		}
+		if r.IsChanging || !r.isTargetReached(status) {
+			r.group.SetTarget(r.Target, nil)
+		} else if r.PreferredLeader != s.self && now.Sub(r.leadingSince) >= minLeadershipDuration &&
+			transferCount < maxTransfersPerPass && !slices.Contains(status.Lagging, r.FindReplica(r.PreferredLeader)) {
+			r.group.TransferLeadership(r.PreferredLeader)
+			r.leadingSince = now
+			transferCount++
+		}
+	}
+	return nil
+}
+
+func (s *replicaSet) applyMap(current *placement.Map) error {
+	for id, stored := range s.server.ListReplicas() {
+		if current.GetPartition(id).FindReplica(s.self) != stored {
+			if err := s.server.RemoveReplica(id); err != nil {
+				return fmt.Errorf("remove replica %s of partition %d: %w", stored, id, err)
+			}
+			delete(s.replicas, id)
+		}
+	}
+	for _, partition := range current.ListPartitions() {
+		id, assigned := partition.Partition, partition.FindReplica(s.self)
+		if assigned == 0 {
+			continue
+		}
+		if s.replicas[id] == nil {
+			err := s.server.StartReplica(storage.ReplicaConfig{
+				Partition: id, Replica: assigned, InitialVoters: partition.InitialVoters, PreferredLeader: partition.PreferredLeader,
+			})
+			if err != nil {
+				return fmt.Errorf("start replica %s of partition %d: %w", assigned, id, err)
+			}
+			s.replicas[id] = &replica{group: s.server.Host().GetGroup(id.Group())}
+		}
+		s.replicas[id].Partition = partition
+	}
+	return nil
+}
+
+// isAssignmentUsable reports whether the assignment has a target and is at least
+// as new as every member of the group.
+func (r *replica) isAssignmentUsable(status multiraft.Status) bool {
+	isNewer := func(member wire.ReplicaID) bool { return member.Generation() > r.Version }
+	return len(r.Target) > 0 && !slices.ContainsFunc(status.Membership.Voters, isNewer) && !slices.ContainsFunc(status.Membership.Learners, isNewer)
+}
+
+func (r *replica) isTargetReached(status multiraft.Status) bool {
+	return len(status.Membership.Learners) == 0 && slices.Equal(status.Membership.Voters, r.Target)
+}
+
+// isReportDue reports whether the controller waits for this membership.
+func (r *replica) isReportDue(status multiraft.Status) bool {
+	return r.IsChanging && status.IsLeader && (len(r.Target) == 0 || r.isTargetReached(status))
+}
+
+// buildReport returns the part of a heartbeat that describes the replicas.
+func (s *replicaSet) buildReport(ctx context.Context) placement.Heartbeat {
+	ctx, cancel := context.WithTimeout(ctx, maxHeartbeatInterval/2)
+	defer cancel()
+	heartbeat := placement.Heartbeat{Placement: s.version}
+	var mutex sync.Mutex
+	var confirmations sync.WaitGroup
+	for id, r := range s.replicas {
+		status := r.group.GetStatus()
+		if status.IsLeader {
+			heartbeat.LeaderCount++
+		}
+		if status.IsRecovering {
+			heartbeat.Recovering = append(heartbeat.Recovering, id)
+		}
+		if !r.isReportDue(status) {
+			continue
+		}
+		// Outgoing replicas are deleted on this report, so a deposed leader must
+		// not make it.
+		confirmations.Go(func() {
+			_, err := r.group.ReadIndexAndWait(ctx)
+			if confirmed := r.group.GetStatus(); err == nil && r.isReportDue(confirmed) {
+				mutex.Lock()
+				defer mutex.Unlock()
+				report := placement.MembershipReport{Partition: id, Version: r.Version, Voters: confirmed.Membership.Voters}
+				heartbeat.Memberships = append(heartbeat.Memberships, report)
+			}
+		})
+	}
+	confirmations.Wait()
+	return heartbeat
+}
+
+// resignLeadership hands over the groups that this node leads, so that stopping
+// it causes no election timeout.
+func (s *replicaSet) resignLeadership() {
+	deadline := time.Now().Add(resignTimeout)
+	var transfers sync.WaitGroup
+	for id, r := range s.replicas {
+		transfers.Go(func() {
+			for status := r.group.GetStatus(); status.IsLeader && time.Now().Before(deadline); status = r.group.GetStatus() {
+				successors := slices.DeleteFunc(slices.Clone(status.Membership.Voters), func(voter wire.ReplicaID) bool {
+					return voter == status.Replica || slices.Contains(status.Lagging, voter)
+				})
+				if len(successors) == 0 {
+					return
+				}
+				r.group.TransferLeadership(successors[int(id)%len(successors)].Node())
+				time.Sleep(resignPollInterval)
+			}
+		})
+	}
+	transfers.Wait()
+}

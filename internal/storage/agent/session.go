@@ -1,0 +1,136 @@
+package agent
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/backup"
+	"github.com/harbornote/shredstore/internal/placement"
+	"github.com/harbornote/shredstore/internal/storage"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+// Heartbeats follow each other quickly after a change of placement, so that its
+// next step starts soon, and then slow down.
+const (
+	minHeartbeatInterval = 50 * time.Millisecond
+	maxHeartbeatInterval = time.Second
+)
+
+// session is the time from opening a store to closing it.
+type session struct {
+	*agent
+	id       uint64
+	server   *storage.Server
+	replicas *replicaSet
+	cleanup  sync.WaitGroup
+}
+
+// runSession returns why the current store had to be closed.
+func (a *agent) runSession(ctx context.Context) error {
+	current, err := a.stores.ensureCurrent()
+	if err != nil {
+		return err
+	}
+	metrics := newScopedRegisterer(a.Metrics)
+	defer metrics.unregisterAll()
+	server, err := storage.Open(storage.Config{Directory: current.directory, Endpoint: a.Endpoint, Logger: a.Logger, Metrics: metrics})
+	if err != nil {
+		return err
+	}
+	s := &session{agent: a, id: rand.Uint64() | 1, server: server, replicas: newReplicaSet(server, a.Endpoint.ID())}
+	defer s.close()
+	sessionContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		select {
+		case <-server.Failed():
+			cancel()
+		case <-sessionContext.Done():
+		}
+	}()
+	err = s.serve(sessionContext, current.id)
+	if ctx.Err() != nil {
+		s.replicas.resignLeadership()
+	}
+	return cmp.Or(server.Err(), err)
+}
+
+func (s *session) close() {
+	s.SetReady(false)
+	if err := s.server.Close(); err != nil {
+		s.Logger.Warn("closing the store failed", "error", err)
+	}
+	s.cleanup.Wait()
+}
+
+// serve starts no replica until the controller has compared the store with its
+// witness, and afterwards acts only on a map that a heartbeat has just confirmed.
+func (s *session) serve(ctx context.Context, storeID placement.StoreID) error {
+	registered, err := s.controller.RegisterStore(ctx, placement.Registration{
+		Node: s.Placement.GetSelf(), Store: storeID, Session: s.id,
+		Position: s.server.Host().GetPositionAtOpen(), Replicas: s.server.ListReplicas(),
+	})
+	if err != nil {
+		return classifyControllerError(err)
+	}
+	worker := backup.StartWorker(backup.WorkerConfig{
+		Endpoint: s.Endpoint, Settings: s.Settings, Exporter: s.server, Storage: s.storage, Logger: s.Logger,
+	})
+	defer worker.Stop()
+	interval := minHeartbeatInterval
+	for required := registered; ; interval = min(interval*3/2, maxHeartbeatInterval) {
+		if current := s.waitForMap(ctx, required); current != nil {
+			if current.Version != s.replicas.version {
+				interval = minHeartbeatInterval
+			}
+			if err := s.replicas.reconcile(current); err != nil {
+				return err
+			}
+			s.SetReady(true)
+		}
+		if err := sleep(ctx, interval); err != nil {
+			return err
+		}
+		if required, err = s.sendHeartbeat(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+// waitForMap returns nil if no map that covers required arrives in time, which
+// it never will if the controller's state has been rebuilt meanwhile.
+func (s *session) waitForMap(ctx context.Context, required placement.Version) *placement.Map {
+	ctx, cancel := context.WithTimeout(ctx, maxHeartbeatInterval)
+	defer cancel()
+	current, _ := s.Placement.WaitForMap(ctx, func(candidate *placement.Map) bool { return candidate.Version.Covers(required) })
+	return current
+}
+
+// sendHeartbeat returns the version that the node's map must cover.
+func (s *session) sendHeartbeat(ctx context.Context) (placement.Version, error) {
+	heartbeat, usage := s.replicas.buildReport(ctx), s.server.GetUsage()
+	heartbeat.Session, heartbeat.Position = s.id, s.server.Host().GetPosition()
+	heartbeat.DiskBytes, heartbeat.FreeBytes = usage.DiskTotalBytes, usage.DiskFreeBytes
+	reply, err := s.controller.SendHeartbeat(ctx, heartbeat)
+	if err != nil {
+		return placement.Version{}, classifyControllerError(err)
+	}
+	// A virtual machine can be rolled back together with its running processes.
+	if heartbeat.Position.IsBehind(reply.Witnessed) {
+		return placement.Version{}, fmt.Errorf("the running log at %+v is behind its witness at %+v: %w", heartbeat.Position, reply.Witnessed, wire.ErrStale)
+	}
+	if reply.IsRejoined {
+		for _, retired := range s.stores.takeRetired() {
+			s.cleanup.Go(func() {
+				s.Logger.Info("deleted a retired store", "directory", retired.directory, "error", os.RemoveAll(retired.directory))
+			})
+		}
+	}
+	return reply.Placement, nil
+}

@@ -1,0 +1,89 @@
+package agent
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+
+	"github.com/harbornote/shredstore/internal/placement"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+// storeNameFormat holds a store's sequence number, its ID and its owner. Keeping
+// them in the directory's name makes creation atomic, and leaves no file whose
+// corruption could hide which store is current.
+const storeNameFormat = "store-%08d-%016x-%s"
+
+// store is a directory with one generation of the node's replicas.
+type store struct {
+	id        placement.StoreID
+	directory string
+}
+
+// storeSet is the content of a data directory.
+type storeSet struct {
+	root *os.File
+	// owner identifies the cluster and the node.
+	owner        string
+	lastSequence int
+	// current is nil if the next session needs a new store.
+	current *store
+	retired []*store
+}
+
+func openStoreSet(dataDirectory string, cluster wire.ClusterID, node wire.NodeID) (*storeSet, error) {
+	if err := os.MkdirAll(dataDirectory, 0o700); err != nil {
+		return nil, err
+	}
+	entries, err := os.ReadDir(dataDirectory)
+	if err != nil {
+		return nil, err
+	}
+	set := &storeSet{owner: fmt.Sprintf("%.8s-%s", cluster, node)}
+	for _, entry := range entries {
+		found := &store{directory: filepath.Join(dataDirectory, entry.Name())}
+		var sequence int
+		var owner string
+		if _, err := fmt.Sscanf(entry.Name(), storeNameFormat, &sequence, &found.id, &owner); err != nil {
+			continue
+		}
+		if owner != set.owner {
+			return nil, fmt.Errorf("%s belongs to another cluster or node name (%s, expected %s): %w", found.directory, owner, set.owner, wire.ErrConflict)
+		}
+		set.retireCurrent()
+		set.current, set.lastSequence = found, sequence
+	}
+	set.root, err = os.Open(dataDirectory)
+	return set, err
+}
+
+func (s *storeSet) close() { _ = s.root.Close() }
+
+// ensureCurrent returns the current store, creating it durably if there is none.
+func (s *storeSet) ensureCurrent() (*store, error) {
+	if s.current == nil {
+		created := &store{id: placement.StoreID(rand.Uint64() | 1)}
+		created.directory = filepath.Join(s.root.Name(), fmt.Sprintf(storeNameFormat, s.lastSequence+1, created.id, s.owner))
+		if err := os.Mkdir(created.directory, 0o700); err != nil {
+			return nil, err
+		}
+		s.current = created
+		s.lastSequence++
+	}
+	return s.current, s.root.Sync()
+}
+
+func (s *storeSet) retireCurrent() {
+	if s.current != nil {
+		s.current, s.retired = nil, append(s.retired, s.current)
+	}
+}
+
+// takeRetired returns the retired stores and forgets them.
+func (s *storeSet) takeRetired() []*store {
+	retired := s.retired
+	s.retired = nil
+	return retired
+}
