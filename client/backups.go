@@ -97,8 +97,7 @@ type BackupsResponse struct {
 
 // ListBackups returns the complete backups, oldest first.
 func (c *Client) ListBackups(ctx context.Context) ([]Backup, error) {
-	var response BackupsResponse
-	err := c.Call(ctx, Request{Method: http.MethodGet, Path: "backups"}, &response)
+	response, err := getJSON[BackupsResponse](ctx, c, "backups")
 	return response.Backups, err
 }
 
@@ -122,4 +121,45 @@ func (c *Client) RunBackupJob(ctx context.Context, request BackupRequest, observ
 		err = errors.New(job.Error)
 	}
 	return job, err
+}
+
+// DrillRequest is the body of POST backup-drills.
+type DrillRequest struct {
+	BackupID       string `json:"backup_id"`
+	FirstPartition int    `json:"first_partition"`
+	// MaxPartitions bounds the partitions of this step. Zero leaves it to the server.
+	MaxPartitions int `json:"max_partitions,omitempty"`
+}
+
+// DrillCounts says what a restore drill decrypted.
+type DrillCounts struct {
+	DecryptedUsers   int64 `json:"decrypted_users"`
+	DecryptedRecords int64 `json:"decrypted_records"`
+	DecryptedBytes   int64 `json:"decrypted_bytes"`
+	// ErasedUsers have ciphertext in the backup, but no key.
+	ErasedUsers int64 `json:"erased_users"`
+}
+
+// Add adds other to c.
+func (c *DrillCounts) Add(other DrillCounts) {
+	c.DecryptedUsers += other.DecryptedUsers
+	c.DecryptedRecords += other.DecryptedRecords
+	c.DecryptedBytes += other.DecryptedBytes
+	c.ErasedUsers += other.ErasedUsers
+}
+
+// DrillResponse answers a DrillRequest.
+type DrillResponse struct {
+	DrillCounts
+	// NextPartition equals PartitionCount after the last step.
+	NextPartition  int `json:"next_partition"`
+	PartitionCount int `json:"partition_count"`
+}
+
+// RunDrillStep has a gateway decrypt some partitions of a backup with the current
+// keys, and discard the plaintext. It changes nothing.
+func (c *Client) RunDrillStep(ctx context.Context, request DrillRequest) (DrillResponse, error) {
+	var response DrillResponse
+	err := c.Call(ctx, Request{Method: http.MethodPost, Path: "backup-drills", Body: request, Wait: 24 * time.Hour}, &response)
+	return response, err
 }

@@ -114,6 +114,12 @@ type Policy struct {
 	BackupBytesPerSecond int64 `json:"backup_bytes_per_second"`
 }
 
+func getJSON[Response any](ctx context.Context, c *Client, path string) (Response, error) {
+	var response Response
+	err := c.Call(ctx, Request{Method: http.MethodGet, Path: path}, &response)
+	return response, err
+}
+
 func postJSON[Response any](ctx context.Context, c *Client, path string, body any) (Response, error) {
 	var response Response
 	err := c.Call(ctx, Request{Method: http.MethodPost, Path: path, Body: body}, &response)
@@ -122,13 +128,16 @@ func postJSON[Response any](ctx context.Context, c *Client, path string, body an
 
 // GetStatus returns the state of the nodes, partitions, key service and backups.
 func (c *Client) GetStatus(ctx context.Context) (ClusterStatus, error) {
-	var status ClusterStatus
-	err := c.Call(ctx, Request{Method: http.MethodGet, Path: "status"}, &status)
-	return status, err
+	return getJSON[ClusterStatus](ctx, c, "status")
+}
+
+// GetNode describes the node called name.
+func (c *Client) GetNode(ctx context.Context, name string) (NodeStatus, error) {
+	return getJSON[NodeStatus](ctx, c, "nodes/"+name)
 }
 
 // DrainNode starts to move every replica off a storage node. It is idempotent;
-// repeat it until the returned state is NodeDrained.
+// poll GetNode until the state is NodeDrained.
 func (c *Client) DrainNode(ctx context.Context, request DrainRequest) (NodeStatus, error) {
 	return postJSON[NodeStatus](ctx, c, "nodes/drain", request)
 }

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -30,8 +31,13 @@ func (l *leader) changeNode(ctx context.Context, name string, change topology.Co
 	if err := l.changeTopology(ctx, change); err != nil {
 		return client.NodeStatus{}, err
 	}
+	return l.getNode(ctx, name)
+}
+
+func (l *leader) getNode(ctx context.Context, name string) (client.NodeStatus, error) {
+	node, findErr := l.findNode(name)
 	o, err := l.observeRecent(ctx)
-	return o.describeNode(wire.NewNodeID(name)), err
+	return o.describeNode(node.ID()), cmp.Or(findErr, err)
 }
 
 func (l *leader) drainNode(ctx context.Context, request client.DrainRequest) (client.NodeStatus, error) {

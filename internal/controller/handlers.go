@@ -21,6 +21,7 @@ func (c *Controller) registerHandlers() {
 	handleOnLeader(c, placement.MethodRegisterStore, wire.RoleStorage, (*leader).registerStore)
 	handleOnLeader(c, placement.MethodHeartbeat, wire.RoleStorage, (*leader).receiveHeartbeat)
 	handleAdminRequest(c, placement.MethodGetStatus, (*leader).getStatus)
+	handleAdminRequest(c, placement.MethodGetNode, (*leader).getNode)
 	handleAdminRequest(c, placement.MethodDrainNode, (*leader).drainNode)
 	handleAdminRequest(c, placement.MethodRemoveNode, (*leader).removeNode)
 	handleAdminRequest(c, placement.MethodCheckSafeToStop, (*leader).checkSafeToStop)

@@ -13,6 +13,7 @@ const (
 	MethodRegisterStore
 	MethodHeartbeat
 	MethodGetStatus
+	MethodGetNode
 	MethodDrainNode
 	MethodRemoveNode
 	MethodCheckSafeToStop

@@ -1,0 +1,71 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/harbornote/shredstore/client"
+)
+
+func init() { registerCommand(newPolicyCommand) }
+
+func newPolicyCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "policy",
+		Short:   "Show or change the settings of repair and backups",
+		Long:    "Show the cluster's settings of repair and backups, after changing those that flags name.",
+		Example: "  shredstore policy --repair-delay 10m --backup-retention 840h",
+		Args:    cobra.NoArgs,
+	}
+	flags := command.Flags()
+	flags.Duration("repair-delay", 0, "how long a storage node may be down before its replicas are rebuilt")
+	flags.Int64("max-moves-per-node", 0, "replicas that may move to one node at a time")
+	flags.Duration("backup-interval", 0, "period of scheduled backups; 0 disables them")
+	flags.Duration("backup-offset", 0, "start of scheduled backups after midnight UTC")
+	flags.Duration("backup-retention", 0, "age after which a backup is pruned")
+	flags.Int64("backup-bytes-per-second", 0, "limit of each storage node's repository traffic")
+	return clusterReport[client.Policy]{
+		fetch: func(cluster *client.Client, _ []string) (client.Policy, error) {
+			changes, err := collectPolicyChanges(flags)
+			if err != nil {
+				return client.Policy{}, err
+			}
+			return cluster.UpdatePolicy(command.Context(), changes)
+		},
+		printText: printPolicy,
+	}.attachTo(command)
+}
+
+// collectPolicyChanges maps the flags that are set to fields of client.Policy.
+func collectPolicyChanges(flags *pflag.FlagSet) (changes map[string]int64, usageErr error) {
+	changes = map[string]int64{}
+	flags.Visit(func(flag *pflag.Flag) {
+		field := strings.ReplaceAll(flag.Name, "-", "_")
+		if value, err := flags.GetInt64(flag.Name); err == nil {
+			changes[field] = value
+		} else if duration, err := flags.GetDuration(flag.Name); err == nil {
+			changes[field+"_seconds"] = int64(duration / time.Second)
+			if duration%time.Second != 0 {
+				usageErr = newUsageError("--%s is %s, expected whole seconds", flag.Name, duration)
+			}
+		}
+	})
+	return changes, usageErr
+}
+
+func printPolicy(output io.Writer, policy client.Policy) {
+	fmt.Fprintf(output, "repair-delay\t%s\n", formatSeconds(float64(policy.RepairDelaySeconds)))
+	fmt.Fprintf(output, "max-moves-per-node\t%d\n", policy.MaxMovesPerNode)
+	fmt.Fprintf(output, "backup-interval\t%s\n", formatSeconds(float64(policy.BackupIntervalSeconds)))
+	fmt.Fprintf(output, "backup-offset\t%s\n", formatSeconds(float64(policy.BackupOffsetSeconds)))
+	fmt.Fprintf(output, "backup-retention\t%s\n", formatSeconds(float64(policy.BackupRetentionSeconds)))
+	fmt.Fprintf(output, "backup-bytes-per-second\t%d (%s)\n", policy.BackupBytesPerSecond, formatByteCount(policy.BackupBytesPerSecond))
+}
+
+func formatByteCount(byteCount int64) string { return humanize.IBytes(uint64(byteCount)) }

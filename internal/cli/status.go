@@ -1,0 +1,124 @@
+package cli
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/keyclient"
+)
+
+// maxPrintedNodes is the number of nodes up to which text output has healthy ones.
+const maxPrintedNodes = 50
+
+func init() { registerCommand(newStatusCommand) }
+
+func newStatusCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "status",
+		Short:   "Show nodes, partitions, pending erasures and backups",
+		Example: "  shredstore status --json",
+		Args:    cobra.NoArgs,
+	}
+	return clusterReport[client.ClusterStatus]{
+		fetch: func(cluster *client.Client, _ []string) (client.ClusterStatus, error) {
+			return cluster.GetStatus(command.Context())
+		},
+		printText: printStatus,
+	}.attachTo(command)
+}
+
+func printStatus(output io.Writer, status client.ClusterStatus) {
+	counts := status.Partitions
+	fmt.Fprintf(output, "Cluster:\t%s, controller leader %s\n", status.ClusterID, status.ControllerLeader)
+	fmt.Fprintf(output, "Partitions:\t%d; %d unavailable, %d under-replicated, %d moving\n", counts.Total, counts.Unavailable, counts.UnderReplicated, counts.Moving)
+	var keyStatus keyclient.Status
+	if err := json.Unmarshal(status.KeyService, &keyStatus); err != nil {
+		fmt.Fprintf(output, "Key service:\tunknown: %s\n", cmp.Or(status.KeyServiceError, err.Error()))
+	} else {
+		printKeyStatus(output, keyStatus)
+	}
+	printBackupStatus(output, status.Backup)
+	printNodes(output, status.Nodes)
+}
+
+func formatSeconds(seconds float64) string {
+	return time.Duration(seconds * float64(time.Second)).Round(time.Second / 10).String()
+}
+
+func formatYesNo(value bool) string {
+	if value {
+		return "yes"
+	}
+	return "no"
+}
+
+func printKeyStatus(output io.Writer, status keyclient.Status) {
+	shareCount := 0
+	for _, member := range status.Members {
+		if member.HasShare {
+			shareCount++
+		}
+	}
+	fmt.Fprintf(output, "Key service:\tleader %s, epoch %d, %d users, key wiping active: %s\n", status.Leader, status.Epoch, status.UserCount, formatYesNo(status.WipingActive))
+	fmt.Fprintf(output, "Root shares:\t%d of %d available, %d needed, root open: %s\n", shareCount, len(status.Members), status.ShareThreshold, formatYesNo(status.RootOpen))
+	for _, member := range status.Members {
+		printIfSet(output, "Problem of "+member.Name, member.Problem)
+	}
+	printIfSet(output, "Replacement", status.Replacement)
+	fmt.Fprintf(output, "Erasures:\t%d pending, %d receipts\n", status.PendingErasureCount, status.ReceiptCount)
+	if status.PendingErasureCount > 0 {
+		fmt.Fprintf(output, "Oldest pending:\t%s old; blocked by: %s\n", formatSeconds(status.OldestPendingSeconds), status.OldestPendingBlocker)
+	}
+	if status.Archive.Enabled {
+		fmt.Fprintf(output, "Key archive:\trecoverable: %s, lag %s\n", formatYesNo(status.Archive.Recoverable), formatSeconds(status.Archive.LagSeconds))
+	}
+	printIfSet(output, "Key archive error", status.Archive.LastError)
+}
+
+func printIfSet(output io.Writer, label, value string) {
+	if value != "" {
+		fmt.Fprintf(output, "%s:\t%s\n", label, value)
+	}
+}
+
+func printBackupStatus(output io.Writer, status client.BackupStatus) {
+	switch {
+	case !status.IsEnabled:
+		fmt.Fprintln(output, "Backups:\tdisabled, as is the key archive: the cluster has no repository")
+	case status.LastID == "":
+		fmt.Fprintln(output, "Last backup:\tnone")
+	default:
+		fmt.Fprintf(output, "Last backup:\t%s (%s)\n", status.LastID, humanize.Time(status.LastStartedAt))
+	}
+	printIfSet(output, "Backup error", status.LastError)
+	for _, job := range status.Jobs {
+		fmt.Fprintf(output, "Backup job:\t%s\n", describeBackupJob(job))
+	}
+}
+
+func printNodes(output io.Writer, nodes []client.NodeStatus) {
+	fmt.Fprintln(output, "\nNODE\tROLE\tZONE\tADDRESS\tUP\tSTATE\tREPLICAS\tLEADERS\tFREE")
+	omittedCount := 0
+	for _, node := range nodes {
+		if len(nodes) > maxPrintedNodes && node.IsUp && node.State == client.NodeActive {
+			omittedCount++
+			continue
+		}
+		free := "-"
+		if node.DiskBytes > 0 {
+			free = humanize.IBytes(node.FreeBytes)
+		}
+		fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%s\t%s\t%d\t%d\t%s\n",
+			node.Name, node.Role, cmp.Or(node.Zone, "-"), node.Address, formatYesNo(node.IsUp), node.State, node.ReplicaCount, node.LeaderCount, free)
+	}
+	if omittedCount > 0 {
+		fmt.Fprintf(output, "%d more nodes are up and active; --json lists them\n", omittedCount)
+	}
+}

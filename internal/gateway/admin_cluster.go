@@ -1,0 +1,77 @@
+package gateway
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+
+	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/backup"
+	"github.com/harbornote/shredstore/internal/gateway/s3api"
+	"github.com/harbornote/shredstore/internal/keyclient"
+	"github.com/harbornote/shredstore/internal/placement"
+	"github.com/harbornote/shredstore/internal/transport"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+// payloadBuilder turns an admin request into the payload of a controller RPC.
+type payloadBuilder = func(ctx context.Context, request *s3api.AdminRequest) (any, error)
+
+// listClusterRoutes returns the routes that are forwarded to the controller.
+func (b *backend) listClusterRoutes() []s3api.AdminRoute {
+	controller := placement.NewClient(b.config.Endpoint)
+	forward := func(httpMethod, path string, permission wire.Permission, method wire.Method, buildPayload payloadBuilder) s3api.AdminRoute {
+		return newAdminRoute(httpMethod, path, permission, func(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
+			payload, err := buildPayload(ctx, request)
+			if err != nil {
+				return 0, nil, err
+			}
+			reply, err := transport.CallJSON[json.RawMessage](ctx, controller, transport.LaneBulk, method, payload)
+			return http.StatusOK, reply, err
+		})
+	}
+	const admin, adminOrAudit = wire.PermissionAdmin, wire.PermissionAdmin | wire.PermissionAudit
+	ignoreBody := func(context.Context, *s3api.AdminRequest) (any, error) { return struct{}{}, nil }
+	getPathID := func(_ context.Context, request *s3api.AdminRequest) (any, error) {
+		return request.PathValues["id"], nil
+	}
+	return []s3api.AdminRoute{
+		forward(http.MethodGet, "status", adminOrAudit, placement.MethodGetStatus, ignoreBody),
+		forward(http.MethodGet, "nodes/{id}", adminOrAudit, placement.MethodGetNode, getPathID),
+		forward(http.MethodPost, "nodes/drain", admin, placement.MethodDrainNode, decodeBody[client.DrainRequest]),
+		forward(http.MethodPost, "nodes/remove", admin, placement.MethodRemoveNode, decodeBody[client.RemoveRequest]),
+		forward(http.MethodPost, "nodes/safe-to-stop", adminOrAudit, placement.MethodCheckSafeToStop, decodeBody[client.SafeToStopRequest]),
+		forward(http.MethodPost, "policy", admin, placement.MethodUpdatePolicy, decodeBody[map[string]int64]),
+		forward(http.MethodGet, "backups", adminOrAudit, placement.MethodListBackups, ignoreBody),
+		forward(http.MethodPost, "backup-jobs", admin, placement.MethodSubmitBackupJob, b.buildSubmission),
+		forward(http.MethodGet, "backup-jobs/{id}", admin, placement.MethodGetBackupJob, getPathID),
+	}
+}
+
+func decodeBody[Body any](_ context.Context, request *s3api.AdminRequest) (any, error) {
+	body := new(Body)
+	return body, request.DecodeJSON(body)
+}
+
+// buildSubmission replaces the user ID of a restore with the storage ID, because
+// the controller logs the submission.
+func (b *backend) buildSubmission(ctx context.Context, request *s3api.AdminRequest) (any, error) {
+	submission := &backup.Submission{}
+	if err := request.DecodeJSON(&submission.Request); err != nil {
+		return nil, err
+	}
+	if userID := submission.Request.User; userID != "" && submission.Request.Operation == client.BackupRestore {
+		users, err := b.keyService.CheckUsers(ctx, []string{userID})
+		switch {
+		case err != nil:
+			return nil, err
+		case users[0].State == keyclient.UserUnknown:
+			return nil, fmt.Errorf("the user to restore: %w", wire.ErrNotFound)
+		case users[0].State == keyclient.UserErased:
+			return nil, fmt.Errorf("no backup can restore this user: %w", wire.ErrErased)
+		}
+		submission.Request.User, submission.User = "", users[0].StorageID
+	}
+	return submission, submission.Validate()
+}

@@ -1,0 +1,180 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/backup"
+	"github.com/harbornote/shredstore/internal/backup/repository"
+	"github.com/harbornote/shredstore/internal/envelope"
+	"github.com/harbornote/shredstore/internal/export"
+	"github.com/harbornote/shredstore/internal/gateway/s3api"
+	"github.com/harbornote/shredstore/internal/keyclient"
+	"github.com/harbornote/shredstore/internal/keymem"
+	"github.com/harbornote/shredstore/internal/storageclient"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+const (
+	// drillStepUserCount is about how many user IDs one step holds in memory.
+	drillStepUserCount = 1_000_000
+	drillConcurrency   = 4
+)
+
+// listDrillRoutes returns the route of the read-only restore drill, which runs on
+// a gateway because only gateways get user keys.
+func (b *backend) listDrillRoutes() []s3api.AdminRoute {
+	return []s3api.AdminRoute{{Method: http.MethodPost, Path: "backup-drills", Permission: wire.PermissionAdmin, Handle: b.handleDrillStep}}
+}
+
+func (b *backend) handleDrillStep(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
+	var step client.DrillRequest
+	if err := request.DecodeJSON(&step); err != nil {
+		return 0, nil, err
+	}
+	files, err := repository.Open(b.config.Settings.BackupRepository)
+	if err != nil {
+		return 0, nil, err
+	}
+	manifest, err := backup.ReadManifest(ctx, files, b.config.Settings.ClusterID, step.BackupID)
+	if err != nil {
+		return 0, nil, err
+	}
+	response := client.DrillResponse{PartitionCount: len(manifest.Layers)}
+	userIDs, err := b.selectDrillUsers(ctx, step, &response)
+	if err != nil {
+		return 0, nil, err
+	}
+	drills := make([]partitionDrill, response.NextPartition-step.FirstPartition)
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(drillConcurrency)
+	for index := range drills {
+		drills[index] = partitionDrill{backend: b, userIDs: userIDs}
+		group.Go(func() error {
+			return drills[index].decryptPartition(ctx, files, manifest.Layers[step.FirstPartition+index])
+		})
+	}
+	err = group.Wait()
+	for _, drill := range drills {
+		response.Add(drill.counts)
+	}
+	return http.StatusOK, response, err
+}
+
+// selectDrillUsers sets response.NextPartition, and returns the live users of the
+// partitions of the step.
+func (b *backend) selectDrillUsers(ctx context.Context, step client.DrillRequest, response *client.DrillResponse) (map[wire.StorageID]string, error) {
+	if step.FirstPartition < 0 || step.FirstPartition >= response.PartitionCount {
+		return nil, fmt.Errorf("first_partition is %d, but the backup has %d partitions: %w", step.FirstPartition, response.PartitionCount, wire.ErrInvalid)
+	}
+	status, err := b.keyService.GetStatus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	stepLength := max(1, response.PartitionCount/int(1+status.UserCount/drillStepUserCount))
+	if step.MaxPartitions > 0 {
+		stepLength = min(stepLength, step.MaxPartitions)
+	}
+	response.NextPartition = min(step.FirstPartition+stepLength, response.PartitionCount)
+	userIDs := map[wire.StorageID]string{}
+	for cursor := ""; ; {
+		page, err := b.keyService.ListUsers(ctx, cursor, keyclient.MaxBatchUserCount)
+		for _, user := range page.Users {
+			if partition := int(user.StorageID.Partition(response.PartitionCount)); partition >= step.FirstPartition && partition < response.NextPartition {
+				userIDs[user.StorageID] = user.ID
+			}
+		}
+		if cursor = page.NextCursor; err != nil || cursor == "" {
+			return userIDs, err
+		}
+	}
+}
+
+// partitionDrill decrypts one partition of a backup.
+type partitionDrill struct {
+	backend      *backend
+	userIDs      map[wire.StorageID]string
+	counts       client.DrillCounts
+	previousUser wire.StorageID
+	// keylessUsers must all turn out to be erased.
+	keylessUsers []wire.StorageID
+}
+
+func (d *partitionDrill) decryptPartition(ctx context.Context, files repository.Repository, layerName string) error {
+	source, err := backup.OpenPartition(ctx, files, layerName)
+	if err != nil {
+		return err
+	}
+	if err := export.VisitItems(source, func(item *export.Item) error { return d.decryptItem(ctx, source, item) }); err != nil {
+		return fmt.Errorf("decrypt layer %s: %w", layerName, err)
+	}
+	d.counts.ErasedUsers = int64(len(d.keylessUsers))
+	for batch := range slices.Chunk(d.keylessUsers, keyclient.MaxBatchUserCount) {
+		areErased, err := d.backend.keyService.CheckErased(ctx, batch)
+		if err != nil {
+			return err
+		}
+		if slices.Contains(areErased, false) {
+			return fmt.Errorf("layer %s holds a user who has no key and was not erased: %w", layerName, wire.ErrCorrupt)
+		}
+	}
+	return nil
+}
+
+func (d *partitionDrill) decryptItem(ctx context.Context, source export.Source, item *export.Item) error {
+	if item.Kind != export.KindRecord {
+		return nil
+	}
+	userID, isLive := d.userIDs[item.User]
+	if item.User != d.previousUser && isLive {
+		d.counts.DecryptedUsers++
+	} else if item.User != d.previousUser {
+		d.keylessUsers = append(d.keylessUsers, item.User)
+	}
+	if d.previousUser = item.User; !isLive {
+		return nil
+	}
+	err := d.backend.runForUser(ctx, userID, func(r *userRequest) error { return d.decryptRecord(r, source, &item.Record) })
+	if errors.Is(err, wire.ErrErased) {
+		return nil
+	}
+	return err
+}
+
+func (d *partitionDrill) decryptRecord(r *userRequest, source export.Source, stored *storageclient.Record) error {
+	opened, err := r.openRecord(stored)
+	if err != nil {
+		return err
+	}
+	d.counts.DecryptedRecords++
+	d.counts.DecryptedBytes += opened.Size
+	var missingBytes int64
+	for _, blob := range opened.Blobs {
+		missingBytes += envelope.GetSealedSize(blob.Size)
+	}
+	for _, blob := range stored.Blobs {
+		for chunkIndex := range int64(blob.ChunkCount) {
+			chunk, err := source.ReadChunk()
+			if err != nil {
+				return err
+			}
+			missingBytes -= int64(len(chunk))
+			err = r.session.UseKey(func(userKey keymem.UserKey) error {
+				return envelope.OpenSegments(userKey, blob.ID, chunkIndex*envelope.SegmentsPerChunk, chunk)
+			})
+			if clear(chunk); err != nil {
+				return err
+			}
+		}
+	}
+	if missingBytes != 0 {
+		return fmt.Errorf("the chunks of a record lack %d bytes: %w", missingBytes, wire.ErrCorrupt)
+	}
+	return nil
+}
