@@ -1,0 +1,130 @@
+package topology
+
+import (
+	"fmt"
+	"reflect"
+	"testing"
+)
+
+func TestCreationSpreadsAndBalances(t *testing.T) {
+	for _, size := range []struct{ nodes, zones, partitions int }{
+		{3, 3, 16}, {3, 1, 16}, {4, 1, 16}, {6, 2, 64}, {10, 5, 128}, {30, 3, 512}, {100, 1, 3000}, {999, 3, 30_000},
+	} {
+		t.Run(fmt.Sprintf("%+v", size), func(t *testing.T) {
+			c := newPlacedCluster(t, size.nodes, size.zones, size.partitions)
+			if copyCount := c.runPlanner(); copyCount != 0 {
+				t.Errorf("a new placement needed %d moves", copyCount)
+			}
+			c.checkPlacement(min(size.zones, ReplicaCount), 2*copysetsPerNode)
+		})
+	}
+}
+
+func TestCreationAvoidsSharedHosts(t *testing.T) {
+	c := newEmptyCluster(t, 256)
+	for index := range 24 {
+		c.addNode("zone", fmt.Sprint("host-", index/6))
+	}
+	c.createPartitions()
+	c.checkPlacement(1, 20)
+}
+
+func TestPlanningIsDeterministic(t *testing.T) {
+	buildRecords := func() Records {
+		c := newPlacedCluster(t, 30, 3, 900)
+		c.health[getNodeID(4)] = Health{IsDead: true}
+		c.addNodes(7, 3)
+		c.runPlanner()
+		return c.Records
+	}
+	if first, second := buildRecords(), buildRecords(); !reflect.DeepEqual(first, second) {
+		t.Fatal("two runs with the same input differ")
+	}
+}
+
+func TestChurnKeepsPeersBounded(t *testing.T) {
+	c := newPlacedCluster(t, 150, 3, 4500)
+	for index := range 15 {
+		c.health[getNodeID(index)] = Health{IsDead: true}
+		c.runPlanner()
+		c.addNodes(1, 3)
+		c.runPlanner()
+	}
+	c.checkPlacement(3, 32)
+	for index := 15; index < 30; index++ {
+		c.mustApply(Command{Drain: &Drain{Name: formatNodeName(index), IsDraining: true}})
+	}
+	c.runPlanner()
+	c.checkPlacement(3, 32)
+	c.addNodes(135, 3)
+	if copyCount, halfCount := c.runPlanner(), 4500*ReplicaCount/2; copyCount > halfCount*11/10 {
+		t.Errorf("doubling the cluster copied %d replicas, expected about %d", copyCount, halfCount)
+	}
+	c.checkPlacement(3, 32)
+}
+
+func TestBrieflyDownNodeIsLeftAlone(t *testing.T) {
+	c := newPlacedCluster(t, 6, 3, 64)
+	c.health[getNodeID(0)] = Health{}
+	if moves := PlanMoves(&c.Records, c.health, testMovesPerNode); len(moves) != 0 {
+		t.Fatalf("moves = %v, expected none", moves)
+	}
+}
+
+func TestPartitionWithoutQuorumKeepsItsReplicas(t *testing.T) {
+	c := newPlacedCluster(t, 3, 3, 16)
+	c.health[getNodeID(0)], c.health[getNodeID(1)] = Health{IsDead: true}, Health{IsDead: true}
+	c.addNodes(3, 3)
+	if copyCount := c.runPlanner(); copyCount != 0 {
+		t.Fatalf("planned %d copies that no leader can make", copyCount)
+	}
+}
+
+func TestReplicasReturnToRecoveredZone(t *testing.T) {
+	c := newPlacedCluster(t, 12, 3, 256)
+	for _, health := range []Health{{IsDead: true}, {IsUp: true}} {
+		for index := 0; index < 12; index += 3 {
+			c.health[getNodeID(index)] = health
+		}
+		c.runPlanner()
+		c.checkPlacement(map[bool]int{true: 3, false: 2}[health.IsUp], 11)
+	}
+}
+
+func TestSingleNodeGrowsToFullReplication(t *testing.T) {
+	c := newPlacedCluster(t, 1, 3, 16)
+	c.addNodes(2, 3)
+	c.runPlanner()
+	c.checkPlacement(3, 2)
+}
+
+func TestFullDiskReceivesNoReplicas(t *testing.T) {
+	c := newPlacedCluster(t, 4, 1, 64)
+	c.addNodes(1, 1)
+	c.health[getNodeID(0)], c.health[getNodeID(4)] = Health{IsDead: true}, Health{IsUp: true, IsDiskFull: true}
+	c.runPlanner()
+	if count := len(c.partitionsByNode[getNodeID(4)]); count != 0 {
+		t.Fatalf("the full node received %d replicas", count)
+	}
+}
+
+func BenchmarkPlanning(b *testing.B) {
+	c := newPlacedCluster(b, 999, 3, 30_000)
+	planMoves := func(b *testing.B) {
+		for b.Loop() {
+			PlanMoves(&c.Records, c.health, testMovesPerNode)
+		}
+	}
+	b.Run("creation", func(b *testing.B) {
+		for b.Loop() {
+			PlanCreation(&c.Records, c.health, c.Partitions, 1)
+		}
+	})
+	b.Run("balanced", planMoves)
+	c.addNodes(300, 3)
+	b.Run("300 new nodes", planMoves)
+	for index := 0; index < 999; index += 3 {
+		c.health[getNodeID(index)] = Health{IsDead: true}
+	}
+	b.Run("333 dead nodes", planMoves)
+}
