@@ -166,7 +166,8 @@ func (d *partitionDrill) decryptRecord(r *userRequest, source export.Source, sto
 			}
 			missingBytes -= int64(len(chunk))
 			err = r.session.UseKey(func(userKey keymem.UserKey) error {
-				return envelope.OpenSegments(userKey, blob.ID, chunkIndex*envelope.SegmentsPerChunk, chunk)
+				_, err := envelope.OpenSegments(userKey, blob.ID, chunkIndex*envelope.SegmentsPerChunk, chunk)
+				return err
 			})
 			if clear(chunk); err != nil {
 				return err
