@@ -64,6 +64,13 @@ func newDiskFlags(config *node.Config) *pflag.FlagSet {
 }
 
 func newKeyNodeFlags(options *node.KeyOptions) *pflag.FlagSet {
+	flags := newSealStoreFlags(options)
+	flags.StringVar(&options.Replaces, "replaces", "", "key: name of the member that this new node replaces")
+	flags.DurationVar(&options.RoundInterval, "round-interval", 0, "key: time between seal rounds (default: set by the seal stores' type)")
+	return flags
+}
+
+func newSealStoreFlags(options *node.KeyOptions) *pflag.FlagSet {
 	flags := new(pflag.FlagSet)
 	flags.StringVar(&options.SealStore, "seal-store", "", "key: tpm, or file, whose old keys may remain on flash storage")
 	flags.StringVar(&options.SealDirectory, "seal-dir", "", "key: directory of the file seal store, which must never be copied")

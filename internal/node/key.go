@@ -2,11 +2,14 @@ package node
 
 import (
 	"context"
-	"errors"
 	"fmt"
+	"time"
 
+	"github.com/harbornote/shredstore/internal/controller"
+	"github.com/harbornote/shredstore/internal/keyservice"
 	"github.com/harbornote/shredstore/internal/placement"
 	"github.com/harbornote/shredstore/internal/seal"
+	"github.com/harbornote/shredstore/internal/storageclient"
 	"github.com/harbornote/shredstore/internal/wire"
 	"github.com/harbornote/shredstore/receipt"
 )
@@ -18,6 +21,9 @@ type KeyOptions struct {
 	SealStore     string
 	SealDirectory string
 	TPMDevice     string
+	// Replaces and RoundInterval are as in keyservice.Config.
+	Replaces      string
+	RoundInterval time.Duration
 }
 
 // Validate checks that exactly one seal store is chosen.
@@ -51,7 +57,28 @@ func (n *instance) runKeyNode(ctx context.Context) error {
 	}
 	defer store.Close()
 	serveEnrollment(n.endpoint, authority, placement.NewClient(n.endpoint).AdmitNode)
-	return errors.Join(ctx.Err(), errors.ErrUnsupported)
+	storage := storageclient.New(n.endpoint, n.watcher)
+	return keyservice.Run(ctx, keyservice.Config{
+		Name: n.self.Name, Address: n.self.Address, DataDirectory: n.DataDirectory, Endpoint: n.endpoint,
+		SealStore: store, Settings: n.Token.Settings, InitialAccessKey: n.Token.InitialAccessKey,
+		Replaces: n.Key.Replaces, RoundInterval: n.Key.RoundInterval, Storage: storage,
+		StartController: func(shared keyservice.ControllerConfig) (func(), error) {
+			return n.startController(shared, storage)
+		},
+		Logger: n.Logger, Metrics: n.metrics, SetReady: n.readiness.Store,
+	})
+}
+
+func (n *instance) startController(shared keyservice.ControllerConfig, storage *storageclient.Client) (stop func(), err error) {
+	replica, err := controller.Start(controller.Config{
+		Host: shared.Host, Replica: shared.Replica, InitialVoters: shared.InitialVoters,
+		Directory: shared.Directory, IsRecovered: shared.IsRecovered,
+		Endpoint: n.endpoint, Settings: n.Token.Settings, Storage: storage, Logger: n.Logger, Metrics: n.metrics,
+	})
+	if err != nil {
+		return nil, err
+	}
+	return replica.Stop, nil
 }
 
 // announceKeyNode tells the controller this node's address. Other roles do so
