@@ -1,0 +1,75 @@
+package backup
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+func TestScheduleRunsNightlyAndRetriesHourly(t *testing.T) {
+	now := time.Date(2027, 1, 1, 12, 0, 0, 0, time.UTC)
+	queue, policy := Queue{CreatedAt: now}, client.Policy{BackupIntervalSeconds: 24 * 3600, BackupOffsetSeconds: 2 * 3600}
+	var history []string
+	for ; now.Day() < 4; now = now.Add(time.Minute) {
+		if due := queue.FindDueJob(policy, now); due != nil {
+			job, err := queue.Submit(*due, now)
+			if err != nil || due.Validate() != nil {
+				t.Fatal(err, due.Validate())
+			}
+			outcome := Outcome{JobID: job.ID}
+			if now.Day() == 3 && now.Hour() == 2 {
+				outcome.Error = "failed"
+			}
+			queue.Finish(outcome)
+			history = append(history, fmt.Sprint(job.Request.Operation, now.Format(" 2 15:04")))
+		}
+	}
+	expected := []string{"create 1 13:00", "prune 1 13:01", "create 2 02:00", "prune 2 02:01", "create 3 02:00", "create 3 03:00", "prune 3 03:01"}
+	if !slices.Equal(history, expected) {
+		t.Fatalf("history = %q, expected %q", history, expected)
+	}
+}
+
+func TestQueueOrdersConflictingJobs(t *testing.T) {
+	var queue Queue
+	now := time.Now()
+	for index, operation := range []client.BackupOperation{"create", "restore", "create", "prune", "verify"} {
+		submission := Submission{Request: client.BackupRequest{RequestID: fmt.Sprint(index), Operation: operation}}
+		for range 2 { // a retry, and a clock that goes backwards
+			now = now.Add(-time.Hour)
+			if _, err := queue.Submit(submission, now); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	previousID := ""
+	for _, expectedCount := range []int{2, 1, 1, 1, 0} {
+		runnable := queue.ListRunnable()
+		if len(runnable) != expectedCount {
+			t.Fatalf("runnable = %+v, expected %d jobs", runnable, expectedCount)
+		}
+		for _, job := range runnable {
+			if job.ID <= previousID {
+				t.Fatalf("job %s follows job %s", job.ID, previousID)
+			}
+			previousID = queue.Finish(Outcome{JobID: job.ID}).ID
+		}
+	}
+}
+
+func TestOverlappingLayersCoverEveryUser(t *testing.T) {
+	layers := []string{"0", "1", "2", "3", "4", "5", "6"}
+	for partitionCount := 1; partitionCount < 20; partitionCount++ {
+		for prefix := range 1 << 12 {
+			user := wire.StorageID{byte(prefix >> 4), byte(prefix << 4)}
+			selected := selectOverlappingLayers(layers, int(user.Partition(partitionCount)), partitionCount)
+			if !slices.Contains(selected, layers[user.Partition(len(layers))]) {
+				t.Fatalf("%d partitions: layers %v lack user %x", partitionCount, selected, user)
+			}
+		}
+	}
+}

@@ -1,0 +1,32 @@
+package agent
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+func TestNewestStoreIsCurrent(t *testing.T) {
+	directory := t.TempDir()
+	var newest *store
+	for storeCount := range 12 {
+		stores, err := openStoreSet(directory, wire.ClusterID{1}, 7)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if newest != nil && (*stores.current != *newest || len(stores.retired) != storeCount-1) {
+			t.Fatalf("current = %v with %d retired, expected %v with %d", stores.current, len(stores.retired), newest, storeCount-1)
+		}
+		stores.retireCurrent()
+		if newest, err = stores.ensureCurrent(); err != nil {
+			t.Fatal(err)
+		}
+		stores.close()
+	}
+	for node, cluster := range map[wire.NodeID]wire.ClusterID{7: {2}, 8: {1}} {
+		if _, err := openStoreSet(directory, cluster, node); !errors.Is(err, wire.ErrConflict) {
+			t.Errorf("node %s of cluster %s: error = %v, expected ErrConflict", node, cluster, err)
+		}
+	}
+}
