@@ -1,9 +1,145 @@
 package keyservice
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/backup/repository"
+	"github.com/harbornote/shredstore/internal/keymem"
+	"github.com/harbornote/shredstore/internal/keyservice/archive"
+	"github.com/harbornote/shredstore/internal/keyservice/protocol"
+	"github.com/harbornote/shredstore/internal/seal"
+	"github.com/harbornote/shredstore/internal/transport"
+	"github.com/harbornote/shredstore/internal/wire"
 )
 
-// Run serves the key role until ctx ends.
-func Run(ctx context.Context, config Config) error { return errors.ErrUnsupported }
+const (
+	// reopenDelay separates attempts to open a replica that keeps failing.
+	reopenDelay = 250 * time.Millisecond
+	// retryDelay separates attempts to reach peers.
+	retryDelay = 50 * time.Millisecond
+	// problemLogInterval bounds how often a lasting problem is logged.
+	problemLogInterval = 5 * time.Second
+)
+
+// node is a running key node. It has at most one replica at a time.
+type node struct {
+	Config
+	record    *recordFile
+	witnesses witnessTable
+	leader    *transport.LeaderClient
+	exchange  keymem.Exchange
+	// archive is nil if the cluster has no backup repository.
+	archive *archive.Archive
+
+	replica atomic.Pointer[replica]
+	// offer is set while the node can found a Raft group.
+	offer       atomic.Pointer[protocol.Offer]
+	lookupCount atomic.Uint64
+
+	problemMutex sync.Mutex
+	problem      string
+	// problemLogTimes holds when each activity's problem was last logged.
+	problemLogTimes map[string]time.Time
+}
+
+// Run serves the key role until ctx ends. It creates the cluster together with the
+// other initial key nodes, and rejoins by itself after the loss, rollback or
+// corruption of its data directory or seal store. It fails only if either of
+// those belongs to another node or cluster, or cannot be read.
+func Run(ctx context.Context, config Config) error {
+	n, err := newNode(config)
+	if err != nil {
+		return err
+	}
+	n.addPeers(n.record.get().Peers)
+	n.registerPeerHandlers()
+	n.registerClientHandlers()
+	if n.Metrics != nil {
+		n.Metrics.MustRegister(collector{n})
+		defer n.Metrics.Unregister(collector{n})
+	}
+	var background sync.WaitGroup
+	defer background.Wait()
+	background.Go(func() { n.saveWitnesses(ctx) })
+	for isRunning := true; isRunning; isRunning = waitForEvent(ctx, reopenDelay, nil) {
+		err := n.obtainReplica(ctx)
+		for err == nil {
+			err = n.replaceReplica(ctx, n.runReplica(ctx))
+		}
+		n.reportProblem(ctx, "run replica", err)
+	}
+	return nil
+}
+
+func newNode(config Config) (n *node, err error) {
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	if config.SetReady == nil {
+		config.SetReady = func(bool) {}
+	}
+	n = &node{Config: config, leader: transport.NewLeaderClient(config.Endpoint), problemLogTimes: map[string]time.Time{}}
+	if err := checkStoreCluster(config.SealStore, config.Settings.ClusterID); err != nil {
+		return nil, err
+	}
+	if config.Settings.BackupRepository != "" {
+		if n.archive, err = openArchive(config.Settings); err != nil {
+			return nil, err
+		}
+	}
+	if n.record, err = openRecordFile(config.DataDirectory, config.Settings, config.Name); err != nil && !isRecordAbsent(err) {
+		return nil, err
+	}
+	if errors.Is(err, wire.ErrCorrupt) {
+		n.Logger.Warn("the key node starts without its damaged record", "error", err)
+	}
+	n.witnesses.restore(n.record.get().Witnessed)
+	return n, nil
+}
+
+func checkStoreCluster(store *seal.Store, expected wire.ClusterID) error {
+	if identity, isInitialized := store.Identity(); isInitialized && identity.Cluster != expected {
+		return fmt.Errorf("the seal store belongs to cluster %s, expected %s: %w", identity.Cluster, expected, wire.ErrInvalid)
+	}
+	return nil
+}
+
+func openArchive(settings wire.ClusterSettings) (*archive.Archive, error) {
+	opened, err := repository.Open(settings.BackupRepository)
+	return &archive.Archive{Repository: opened, Cluster: settings.ClusterID}, err
+}
+
+// addPeers enters other key nodes in the endpoint's directory.
+func (n *node) addPeers(peers []wire.NamedAddress) {
+	for _, peer := range peers {
+		if peer.Name != n.Name {
+			n.Endpoint.SetPeer(transport.PeerInfo{ID: peer.ID(), Role: wire.RoleKey, Address: peer.Address})
+		}
+	}
+}
+
+// reportProblem logs why an activity cannot proceed, and keeps the reason for
+// the callers that the node refuses. It ignores nil and the effects of ctx ending.
+func (n *node) reportProblem(ctx context.Context, activity string, err error) {
+	if err == nil || ctx.Err() != nil {
+		return
+	}
+	n.problemMutex.Lock()
+	defer n.problemMutex.Unlock()
+	n.problem = err.Error()
+	if time.Since(n.problemLogTimes[activity]) >= problemLogInterval {
+		n.problemLogTimes[activity] = time.Now()
+		n.Logger.Warn("the key node cannot proceed and will try again", "activity", activity, "error", err)
+	}
+}
+
+func (n *node) newUnavailableError() error {
+	n.problemMutex.Lock()
+	defer n.problemMutex.Unlock()
+	return fmt.Errorf("key node %s is %w: %s", n.Name, wire.ErrUnavailable, cmp.Or(n.problem, "starting"))
+}

@@ -90,13 +90,13 @@ func (w *Writer) advanceArchivedSequence() {
 }
 
 // WriteSegment archives the next buffered commands, if there are any. It returns
-// true if it stopped at the size limit of a segment.
-func (w *Writer) WriteSegment(ctx context.Context) (isFull bool, err error) {
+// the last written sequence, and whether it stopped at the size limit of a segment.
+func (w *Writer) WriteSegment(ctx context.Context) (sequence uint64, isFull bool, err error) {
 	start, end, body := w.buffer.readSegment(w.runEnd, maxSegmentBytes)
 	if len(body) > 0 {
 		segment := file{kind: KindSegment, incarnation: w.incarnation, start: start, end: end}
 		if err := w.archive.writeFile(ctx, segment, body); err != nil {
-			return false, err
+			return 0, false, err
 		}
 	}
 	w.mutex.Lock()
@@ -108,7 +108,7 @@ func (w *Writer) WriteSegment(ctx context.Context) (isFull bool, err error) {
 	w.segmentBytes += int64(len(body))
 	w.segmentCount += min(len(body), 1)
 	w.advanceArchivedSequence()
-	return len(body) >= maxSegmentBytes, nil
+	return end.Sequence, len(body) >= maxSegmentBytes, nil
 }
 
 // NeedsBase reports whether the segments have a gap or exceed their limits.

@@ -43,7 +43,8 @@ type PeerStatus struct {
 // NewOffer returns what a node with no replica offers to its peers. It is nil for
 // a new cluster on a used seal store, whose keys still guard the existing one.
 func (r *NodeRecord) NewOffer(candidate Candidate) *Offer {
-	if r.Replica != 0 || (r.Origin == Origin{} && candidate.StoreIncarnation != 0) {
+	isPeer := slices.ContainsFunc(r.Peers, func(peer wire.NamedAddress) bool { return peer.ID() == candidate.Member.Node })
+	if r.Replica != 0 || !isPeer || (r.Origin == Origin{} && candidate.StoreIncarnation != 0) {
 		return nil
 	}
 	candidate.Member.JoinID = r.Directory
@@ -126,7 +127,7 @@ func (r *NodeRecord) ListInitialVoters() []wire.ReplicaID {
 // proposes it if its state is of an earlier incarnation.
 func (f *Founding) BuildFirstCommand(current *state.State) (state.Command, error) {
 	if f.Origin != (Origin{}) {
-		founders := &state.View{Control: &state.Control{Members: f.Founders}}
+		founders := &state.Control{Members: f.Founders}
 		return &state.Reincarnate{Incarnation: f.Incarnation, Addresses: ListPeers(founders)}, nil
 	}
 	root, sealedRoot, err := generateRoot(current.Cluster(), f.Founders)

@@ -59,10 +59,10 @@ type Admission struct {
 	Peers       []wire.NamedAddress `json:"peers"`
 }
 
-// ListPeers returns the names and addresses of the participants of view.
-func ListPeers(view *state.View) []wire.NamedAddress {
+// ListPeers returns the names and addresses of the participants of control.
+func ListPeers(control *state.Control) []wire.NamedAddress {
 	var peers []wire.NamedAddress
-	for _, member := range view.ListParticipants() {
+	for _, member := range control.ListParticipants() {
 		if !slices.ContainsFunc(peers, func(peer wire.NamedAddress) bool { return peer.Name == member.Signer.Name }) {
 			peers = append(peers, wire.NamedAddress{Name: member.Signer.Name, Address: member.Address})
 		}
@@ -89,7 +89,7 @@ func (r *Roster) DecideJoin(view *state.View, group GroupStatus, candidate Candi
 			SigningKey: member.Signer.PublicKey, Previous: member.Replica, JoinID: offered.JoinID, Address: offered.Address,
 		}, nil
 	}
-	return Admission{Replica: member.Replica, Incarnation: view.Incarnation, Peers: ListPeers(view)}, nil, nil
+	return Admission{Replica: member.Replica, Incarnation: view.Incarnation, Peers: ListPeers(view.Control)}, nil, nil
 }
 
 func (r *Roster) decideReplacement(view *state.View, group GroupStatus, candidate Candidate) (Admission, state.Command, error) {

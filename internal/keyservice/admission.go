@@ -1,0 +1,156 @@
+package keyservice
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/keyservice/protocol"
+	"github.com/harbornote/shredstore/internal/transport"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+const (
+	joinTimeout = 3 * time.Second
+	// admissionGracePeriod is how long a node waits before it logs why. Peers that
+	// start together need that time.
+	admissionGracePeriod = time.Second
+)
+
+var (
+	errNoQuorum = errors.New("no key service quorum is reachable to admit this node, so it waits and destroys nothing; " +
+		"if every current data directory is lost, run 'shredstore key-service recover'")
+	errAwaitingFounders = errors.New("the other key nodes have not all started")
+	errRetired          = errors.New("another key node has replaced this one; empty its data directory to use it again")
+	errStoreWasReset    = errors.New("the seal store was reset with the quorum's approval")
+)
+
+// obtainReplica returns nil once the record names a replica that may run.
+func (n *node) obtainReplica(ctx context.Context) error {
+	if n.record.get().IsRetired {
+		return errRetired
+	}
+	if reason := n.record.get().CheckReplica(n.SealStore); reason != nil {
+		return n.seekAdmission(ctx, reason)
+	}
+	return nil
+}
+
+// replaceReplica obtains a new replica if failure condemns the last one, and
+// otherwise returns failure.
+func (n *node) replaceReplica(ctx context.Context, failure error) error {
+	switch {
+	case errors.Is(failure, wire.ErrStale):
+		// Evidence of a rollback may not be found a second time, unlike corruption.
+		err := n.record.update(func(record *protocol.NodeRecord) { record.Defect = failure.Error() })
+		n.reportProblem(ctx, "record the defect", err)
+	case !errors.Is(failure, wire.ErrCorrupt):
+		return failure
+	}
+	return n.seekAdmission(ctx, failure)
+}
+
+// seekAdmission founds a Raft group or joins the running one. reason is why the
+// node has no replica. Any earlier replica's directory is kept.
+func (n *node) seekAdmission(ctx context.Context, reason error) error {
+	n.Logger.Info("the key node needs a new replica", "reason", reason)
+	directory, startedAt := generateDirectoryName(), time.Now()
+	for {
+		err := n.attemptAdmission(ctx, directory)
+		if err == nil || errors.Is(err, errRetired) {
+			n.offer.Store(nil)
+			return err
+		}
+		delay := retryDelay
+		if time.Since(startedAt) > admissionGracePeriod {
+			n.reportProblem(ctx, "obtain replica", fmt.Errorf("%w; %w", reason, err))
+			delay = reopenDelay
+		}
+		if !waitForEvent(ctx, delay, nil) {
+			return ctx.Err()
+		}
+	}
+}
+
+func (n *node) attemptAdmission(ctx context.Context, directory string) error {
+	self := wire.NamedAddress{Name: n.Name, Address: n.Address}
+	candidate, err := protocol.NewCandidate(n.Settings.ClusterID, self, n.SealStore, directory)
+	if err != nil {
+		return fmt.Errorf("prepare the seal store: %w", err)
+	}
+	candidate.Replaces = n.Replaces
+	offer, err := n.publishOffer(candidate)
+	if err != nil {
+		return err
+	}
+	statuses := slices.Collect(maps.Values(n.probePeers(ctx, func(wire.NodeID) *protocol.Witness { return nil })))
+	if offer != nil {
+		if founding := n.record.get().DecideFounding(offer, statuses); founding != nil {
+			n.Logger.Info("founding the key service group", "incarnation", founding.Incarnation)
+			return n.record.update(func(record *protocol.NodeRecord) { record.Found(founding, self.ID(), n.SealStore) })
+		}
+	}
+	switch {
+	case slices.ContainsFunc(statuses, func(status protocol.PeerStatus) bool { return status.HasLeader }):
+		return n.joinGroup(ctx, candidate)
+	case offer != nil:
+		return errAwaitingFounders
+	}
+	return errNoQuorum
+}
+
+func (n *node) publishOffer(candidate protocol.Candidate) (*protocol.Offer, error) {
+	offer := n.record.get().NewOffer(candidate)
+	if offer != nil && n.offer.Load() == nil {
+		// The offer names the record's directory, which a restart must not change.
+		if err := n.record.update(func(*protocol.NodeRecord) {}); err != nil {
+			return nil, err
+		}
+	}
+	n.offer.Store(offer)
+	return offer, nil
+}
+
+func (n *node) joinGroup(ctx context.Context, candidate protocol.Candidate) error {
+	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
+	defer cancel()
+	admission, err := transport.CallJSON[protocol.Admission](ctx, n.leader, transport.LaneControl, methodJoin, candidate)
+	if err != nil {
+		return err
+	}
+	if admission.MustResetStore {
+		return n.resetStore(admission.IsRetired && n.record.get().Replica != 0)
+	}
+	n.Logger.Info("joining the key service group as a learner", "replica", admission.Replica.String())
+	n.addPeers(admission.Peers)
+	return n.record.update(func(record *protocol.NodeRecord) { record.Admit(admission, candidate.Member.JoinID, n.SealStore) })
+}
+
+// resetStore returns why the attempt to join has ended.
+func (n *node) resetStore(isRetired bool) error {
+	n.Logger.Warn("destroying the seal store's keys, which the quorum does not need")
+	if err := n.SealStore.Reset(); err != nil {
+		return fmt.Errorf("reset the seal store: %w", err)
+	}
+	if !isRetired {
+		return errStoreWasReset
+	}
+	return errors.Join(errRetired, n.record.update(func(record *protocol.NodeRecord) { record.IsRetired = true }))
+}
+
+// removeOldReplicas deletes the directories of every replica but the current one.
+func (n *node) removeOldReplicas() error {
+	entries, err := os.ReadDir(n.DataDirectory)
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), replicaDirectoryPrefix) && entry.Name() != n.record.get().Directory {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(n.DataDirectory, entry.Name())))
+		}
+	}
+	return err
+}

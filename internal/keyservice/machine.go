@@ -1,0 +1,189 @@
+package keyservice
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/keyservice/archive"
+	"github.com/harbornote/shredstore/internal/keyservice/database"
+	"github.com/harbornote/shredstore/internal/keyservice/state"
+	"github.com/harbornote/shredstore/internal/multiraft"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+const (
+	// flushInterval bounds the log that a restart replays.
+	flushInterval = 30 * time.Second
+	// minFlushInterval keeps repeated requests from writing tiny tables.
+	minFlushInterval      = 250 * time.Millisecond
+	maxSnapshotChunkBytes = 64 << 20
+)
+
+// machine adapts the state and its database to multiraft.StateMachine.
+type machine struct {
+	cluster  wire.ClusterID
+	database *database.Database
+	// state is replaced by a snapshot.
+	state atomic.Pointer[state.State]
+	// unarchived is nil if there is no key archive.
+	unarchived *archive.Buffer
+
+	durableIndex  atomic.Uint64
+	flushRequests chan struct{}
+
+	leadership        atomic.Pointer[multiraft.Leadership]
+	leadershipChanged signal
+	controlChanged    signal
+	// requestsChanged covers erasure requests and access keys.
+	requestsChanged signal
+	receiptsIssued  signal
+}
+
+func (m *machine) getView() *state.View { return m.state.Load().View() }
+
+// loadState reads a database that has no unflushed writes.
+func (m *machine) loadState() error {
+	view, err := state.ReadView(m.database)
+	if err == nil && view.Progress == (state.Progress{}) {
+		err = m.database.Clear() // It may hold a part of a snapshot.
+	}
+	if err != nil {
+		return err
+	}
+	loaded, err := state.Open(state.Config{Cluster: m.cluster, Store: m.database})
+	if err != nil {
+		return err
+	}
+	if m.unarchived != nil {
+		m.unarchived.Reset(view.Mark)
+	}
+	m.state.Store(loaded)
+	m.durableIndex.Store(view.AppliedIndex)
+	m.controlChanged.broadcast()
+	return nil
+}
+
+func (m *machine) Apply(entries []multiraft.Entry) error {
+	current := m.state.Load()
+	before := current.View()
+	for index := range entries {
+		entry := &entries[index]
+		result, err := current.Apply(entry.Index, entry.Data)
+		if err != nil {
+			return err
+		}
+		entry.Result = result
+		if m.unarchived != nil && len(entry.Data) > 0 {
+			m.unarchived.Append(entry.Data, current.View().Mark)
+		}
+	}
+	after := current.View()
+	if after.Control != before.Control {
+		m.controlChanged.broadcast()
+	}
+	if after.RequestCount != before.RequestCount || after.AccessKeyVersion != before.AccessKeyVersion {
+		m.requestsChanged.broadcast()
+	}
+	if after.SealedSize != before.SealedSize {
+		m.receiptsIssued.broadcast()
+	}
+	return nil
+}
+
+func (m *machine) ObserveLeadership(leadership multiraft.Leadership) {
+	m.leadership.Store(&leadership)
+	m.leadershipChanged.broadcast()
+}
+
+func (m *machine) GetDurableIndex() uint64 { return m.durableIndex.Load() }
+
+func (m *machine) RequestFlush() {
+	select {
+	case m.flushRequests <- struct{}{}:
+	default:
+	}
+}
+
+func (m *machine) flushState(ctx context.Context) error {
+	durableIndex, appliedIndex := m.durableIndex.Load(), m.getView().AppliedIndex
+	if appliedIndex <= durableIndex {
+		return nil
+	}
+	if err := m.database.Flush(ctx); err != nil {
+		return err
+	}
+	// The exchange fails if a snapshot was restored meanwhile.
+	m.durableIndex.CompareAndSwap(durableIndex, appliedIndex)
+	return nil
+}
+
+func (m *machine) runFlushes(ctx context.Context) error {
+	for waitForEvent(ctx, flushInterval, m.flushRequests) {
+		if err := m.flushState(ctx); err != nil {
+			return err
+		}
+		waitForEvent(ctx, minFlushInterval, nil)
+	}
+	return nil
+}
+
+// snapshotStream writes a snapshot as length-prefixed chunks of state.Export.
+type snapshotStream struct{ snapshot database.Snapshot }
+
+func (s snapshotStream) Write(ctx context.Context, _ uint64, writer io.Writer) error {
+	return state.Export(s.snapshot, func(chunk []byte) error {
+		_, err := writer.Write(wire.AppendUvarint(nil, uint64(len(chunk))))
+		if err == nil {
+			_, err = writer.Write(chunk)
+		}
+		return errors.Join(err, ctx.Err())
+	})
+}
+
+func (s snapshotStream) Close() { s.snapshot.Close() }
+
+func (m *machine) OpenSnapshot() (multiraft.Snapshot, uint64, error) {
+	return snapshotStream{m.database.OpenSnapshot()}, m.getView().AppliedIndex, nil
+}
+
+func (m *machine) RestoreSnapshot(ctx context.Context, _ uint64, reader io.Reader) error {
+	if err := m.database.Clear(); err != nil {
+		return err
+	}
+	if err := m.importChunks(bufio.NewReader(reader)); err != nil {
+		return fmt.Errorf("import key service snapshot: %w", err)
+	}
+	if err := m.database.Flush(ctx); err != nil {
+		return err
+	}
+	return m.loadState()
+}
+
+func (m *machine) importChunks(reader *bufio.Reader) error {
+	var chunk []byte
+	for {
+		chunkBytes, err := binary.ReadUvarint(reader)
+		switch {
+		case errors.Is(err, io.EOF):
+			return nil
+		case err != nil:
+			return err
+		case chunkBytes > maxSnapshotChunkBytes:
+			return fmt.Errorf("chunk of %d bytes exceeds %d: %w", chunkBytes, maxSnapshotChunkBytes, wire.ErrInvalid)
+		}
+		chunk = slices.Grow(chunk[:0], int(chunkBytes))[:chunkBytes]
+		if _, err := io.ReadFull(reader, chunk); err != nil {
+			return err
+		}
+		if err := state.ImportChunk(m.database, chunk); err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,88 @@
+package keyservice
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/harbornote/shredstore/internal/keyclient"
+)
+
+type metric[Source any] struct {
+	description *prometheus.Desc
+	getValue    func(Source) float64
+}
+
+func newMetric[Source any](name, help string, getValue func(Source) float64) metric[Source] {
+	return metric[Source]{description: prometheus.NewDesc("shredstore_"+name, help, nil, nil), getValue: getValue}
+}
+
+// nodeCounters are reported by every key node.
+var nodeCounters = []metric[*node]{
+	newMetric("seal_store_writes_total", "Slot writes in the lifetime of the seal store.",
+		func(n *node) float64 { return float64(n.SealStore.WriteCount()) }),
+	newMetric("key_lookups_total", "User key lookups answered.",
+		func(n *node) float64 { return float64(n.lookupCount.Load()) }),
+}
+
+// leaderGauges are reported by the leader only.
+var leaderGauges = []metric[keyclient.Status]{
+	newMetric("key_root_open", "1 if the leader has recombined the root.",
+		func(s keyclient.Status) float64 { return convertToNumber(s.RootOpen) }),
+	newMetric("key_epoch", "Number of the current epoch.",
+		func(s keyclient.Status) float64 { return float64(s.Epoch) }),
+	newMetric("key_users", "Users that have a key and no tombstone.",
+		func(s keyclient.Status) float64 { return float64(s.UserCount) }),
+	newMetric("key_receipts", "Receipts issued since the cluster was created.",
+		func(s keyclient.Status) float64 { return float64(s.ReceiptCount) }),
+	newMetric("key_pending_erasures", "Erasure requests without a receipt.",
+		func(s keyclient.Status) float64 { return float64(s.PendingErasureCount) }),
+	newMetric("key_oldest_pending_erasure_seconds", "Age of the oldest erasure request without a receipt.",
+		func(s keyclient.Status) float64 { return s.OldestPendingSeconds }),
+	newMetric("key_root_share_margin", "Reachable root shares beyond the threshold.", countSpareShares),
+	newMetric("key_archive_lag_seconds", "Age of the oldest change that the key archive lacks.",
+		func(s keyclient.Status) float64 { return s.Archive.LagSeconds }),
+	newMetric("key_archive_recoverable", "1 if a majority of the current seal stores opens the key archive.",
+		func(s keyclient.Status) float64 { return convertToNumber(s.Archive.Recoverable) }),
+}
+
+func convertToNumber(value bool) float64 {
+	if value {
+		return 1
+	}
+	return 0
+}
+
+func countSpareShares(status keyclient.Status) float64 {
+	margin := -float64(status.ShareThreshold)
+	for _, member := range status.Members {
+		margin += convertToNumber(member.HasShare)
+	}
+	return margin
+}
+
+// collector implements prometheus.Collector.
+type collector struct{ node *node }
+
+func (collector) Describe(descriptions chan<- *prometheus.Desc) {
+	for _, counter := range nodeCounters {
+		descriptions <- counter.description
+	}
+	for _, gauge := range leaderGauges {
+		descriptions <- gauge.description
+	}
+}
+
+func (c collector) Collect(samples chan<- prometheus.Metric) {
+	for _, counter := range nodeCounters {
+		samples <- prometheus.MustNewConstMetric(counter.description, prometheus.CounterValue, counter.getValue(c.node))
+	}
+	r := c.node.replica.Load()
+	if r == nil {
+		return
+	}
+	if t := r.terms.current.Load(); t != nil {
+		status := t.buildStatus()
+		for _, gauge := range leaderGauges {
+			samples <- prometheus.MustNewConstMetric(gauge.description, prometheus.GaugeValue, gauge.getValue(status))
+		}
+	}
+}

@@ -1,0 +1,121 @@
+package keyservice
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+
+	"github.com/harbornote/shredstore/internal/keyservice/archive"
+	"github.com/harbornote/shredstore/internal/keyservice/database"
+	"github.com/harbornote/shredstore/internal/keyservice/protocol"
+	"github.com/harbornote/shredstore/internal/keyservice/state"
+	"github.com/harbornote/shredstore/internal/seal"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+// RecoveryConfig configures Recover on one key node's host.
+type RecoveryConfig struct {
+	Settings wire.ClusterSettings
+	// SealStore is only read.
+	SealStore *seal.Store
+	// DataDirectory must not hold a replica.
+	DataDirectory string
+	// ReportProgress receives the bytes read so far and their total.
+	ReportProgress func(doneBytes, totalBytes int64)
+}
+
+// Recovery describes the state that the key archive holds.
+type Recovery struct {
+	// Name is the member that the seal store belongs to.
+	Name                string   `json:"name"`
+	Members             []string `json:"members"`
+	ShareThreshold      int      `json:"share_threshold"`
+	Incarnation         uint64   `json:"incarnation"`
+	Sequence            uint64   `json:"sequence"`
+	Epoch               uint64   `json:"epoch"`
+	UserCount           uint64   `json:"user_count"`
+	ReceiptCount        uint64   `json:"receipt_count"`
+	PendingErasureCount uint64   `json:"pending_erasure_count"`
+	// UnusedSegment names the first archive file that follows a missing one.
+	UnusedSegment string `json:"unused_segment,omitempty"`
+}
+
+// Recover rebuilds one key node's state from the key archive, and checks that its
+// seal store opens its share of the archived root. Once Run has started on a
+// majority of directories so prepared, they found the next incarnation. After an
+// error the data directory is as before.
+func Recover(ctx context.Context, config RecoveryConfig) (Recovery, error) {
+	if config.Settings.BackupRepository == "" {
+		return Recovery{}, fmt.Errorf("the cluster has no backup repository, so it has no key archive: %w", wire.ErrInvalid)
+	}
+	if err := checkStoreCluster(config.SealStore, config.Settings.ClusterID); err != nil {
+		return Recovery{}, err
+	}
+	if logs, _ := fs.Glob(os.DirFS(config.DataDirectory), replicaDirectoryPrefix+"*/"+logDirectoryName); len(logs) > 0 {
+		return Recovery{}, fmt.Errorf("%s holds a replica, which may be newer than the key archive; "+
+			"start the node, or move the directory away to recover: %w", config.DataDirectory, wire.ErrConflict)
+	}
+	directory := generateDirectoryName()
+	recovery, err := prepareDirectory(ctx, config, directory)
+	if err != nil {
+		return Recovery{}, errors.Join(err, os.RemoveAll(filepath.Join(config.DataDirectory, directory)))
+	}
+	return recovery, nil
+}
+
+func prepareDirectory(ctx context.Context, config RecoveryConfig, directory string) (Recovery, error) {
+	restored, err := restoreDatabase(ctx, config, filepath.Join(config.DataDirectory, directory))
+	if err != nil {
+		return Recovery{}, err
+	}
+	view := restored.State.View()
+	member, err := protocol.CheckArchivedShare(view, config.SealStore)
+	if err != nil && restored.UnusedSegment != "" {
+		err = fmt.Errorf("%w; the archive file before %s is missing", err, restored.UnusedSegment)
+	}
+	if err != nil {
+		return Recovery{}, err
+	}
+	file, err := openRecordFile(config.DataDirectory, config.Settings, member.Signer.Name)
+	if err != nil && !isRecordAbsent(err) {
+		return Recovery{}, err
+	}
+	recovery := Recovery{
+		Name:                member.Signer.Name,
+		ShareThreshold:      view.Majority(),
+		Incarnation:         view.Incarnation,
+		Sequence:            view.Mark.Sequence,
+		Epoch:               view.Epoch,
+		UserCount:           view.UserCount,
+		ReceiptCount:        view.ReceiptCount,
+		PendingErasureCount: view.RequestCount - view.ReceiptCount,
+		UnusedSegment:       restored.UnusedSegment,
+	}
+	for _, signer := range view.ListSigners() {
+		recovery.Members = append(recovery.Members, signer.Name)
+	}
+	return recovery, file.update(func(record *protocol.NodeRecord) { *record = protocol.NewRecoveredRecord(view, directory) })
+}
+
+// restoreDatabase returns a state of which only the view remains usable.
+func restoreDatabase(ctx context.Context, config RecoveryConfig, directory string) (archive.Restored, error) {
+	source, err := openArchive(config.Settings)
+	if err != nil {
+		return archive.Restored{}, err
+	}
+	// A read of damaged data also returns the error that the callback receives.
+	opened, err := database.Open(directory, slog.Default(), func(error) {})
+	if err != nil {
+		return archive.Restored{}, err
+	}
+	defer opened.Close()
+	restored, err := source.Restore(ctx, state.Config{Cluster: source.Cluster, Store: opened}, config.ReportProgress)
+	if err != nil {
+		return archive.Restored{}, err
+	}
+	return restored, opened.Flush(ctx)
+}

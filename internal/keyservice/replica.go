@@ -1,0 +1,131 @@
+package keyservice
+
+import (
+	"context"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/keyservice/archive"
+	"github.com/harbornote/shredstore/internal/keyservice/database"
+	"github.com/harbornote/shredstore/internal/keyservice/protocol"
+	"github.com/harbornote/shredstore/internal/multiraft"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+const (
+	logDirectoryName        = "log"
+	controllerDirectoryName = "controller"
+	// retainedLogBytes covers some 5 minutes of a 556/s erasure wave.
+	retainedLogBytes  = 512 << 20
+	finalFlushTimeout = 2 * time.Second
+)
+
+// replica is a key node's running member of the Raft group.
+type replica struct {
+	*node
+	machine *machine
+	group   *multiraft.Group
+	member  protocol.Member
+	terms   termSlot
+}
+
+// runReplica runs the replica that the record names, and returns why it stopped.
+func (n *node) runReplica(ctx context.Context) error {
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	record := n.record.get()
+	if err := record.ClaimStore(n.SealStore); err != nil {
+		return err
+	}
+	directory := filepath.Join(n.DataDirectory, record.Directory)
+	opened, err := database.Open(directory, n.Logger, fail)
+	if err != nil {
+		return err
+	}
+	defer opened.Close()
+	r := n.newReplica(opened)
+	if err := r.machine.loadState(); err != nil {
+		return err
+	}
+	defer r.flushBeforeClose()
+	host, err := multiraft.Open(multiraft.Config{
+		Directory: filepath.Join(directory, logDirectoryName), Endpoint: n.Endpoint, Logger: n.Logger, Metrics: n.Metrics,
+		MaxRetainedBytes: retainedLogBytes,
+	})
+	if err != nil {
+		return err
+	}
+	defer host.Close()
+	detector := &rollbackDetector{node: n, host: host, compared: map[wire.NodeID]bool{}}
+	if err := detector.waitForWitnesses(ctx); err != nil {
+		return err
+	}
+	stopController, err := r.startGroups(host, directory)
+	if err != nil {
+		return err
+	}
+	defer stopController()
+	r.serve(ctx, fail, r.machine.runFlushes, r.followLeadership, r.runMember, detector.reportPositions, func(context.Context) error {
+		select {
+		case <-ctx.Done():
+		case <-host.Failed():
+		}
+		return host.Err()
+	})
+	return context.Cause(ctx)
+}
+
+func (n *node) newReplica(opened *database.Database) *replica {
+	r := &replica{
+		node:    n,
+		machine: &machine{cluster: n.Settings.ClusterID, database: opened, flushRequests: make(chan struct{}, 1)},
+		member: protocol.Member{
+			Replica: n.record.get().Replica, Store: n.SealStore, Clock: systemClock{},
+			RecordCheckpoint: func(size uint64) error {
+				return n.record.update(func(record *protocol.NodeRecord) { record.CheckpointSize = max(record.CheckpointSize, size) })
+			},
+		},
+	}
+	if n.archive != nil {
+		r.machine.unarchived = &archive.Buffer{}
+	}
+	return r
+}
+
+func (r *replica) startGroups(host *multiraft.Host, directory string) (stopController func(), err error) {
+	record := r.record.get()
+	r.group, err = host.StartGroup(multiraft.GroupConfig{
+		ID: wire.KeyServiceGroup, Replica: record.Replica, InitialVoters: record.ListInitialVoters(), StateMachine: r.machine,
+	})
+	if err != nil || r.StartController == nil {
+		return func() {}, err
+	}
+	return r.StartController(ControllerConfig{
+		Host:          host,
+		Replica:       record.Replica,
+		InitialVoters: record.ListInitialVoters(),
+		Directory:     filepath.Join(directory, controllerDirectoryName),
+		IsRecovered:   record.Incarnation > 1,
+	})
+}
+
+// serve offers the replica to RPC handlers until one of loops returns, which ends
+// ctx through fail, and then waits for the others.
+func (r *replica) serve(ctx context.Context, fail context.CancelCauseFunc, loops ...func(context.Context) error) {
+	r.node.replica.Store(r)
+	var running sync.WaitGroup
+	for _, loop := range loops {
+		running.Go(func() { fail(loop(ctx)) })
+	}
+	running.Wait()
+	r.node.replica.Store(nil)
+	r.SetReady(false)
+}
+
+// flushBeforeClose only shortens the next start, which replays the log otherwise.
+func (r *replica) flushBeforeClose() {
+	ctx, cancel := context.WithTimeout(context.Background(), finalFlushTimeout)
+	defer cancel()
+	r.reportProblem(ctx, "flush key database", r.machine.flushState(ctx))
+}

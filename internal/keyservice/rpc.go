@@ -1,0 +1,128 @@
+package keyservice
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/keyclient"
+	"github.com/harbornote/shredstore/internal/transport"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+// The RPCs between key nodes.
+const (
+	methodProbe = keyclient.PeerMethodBase + iota
+	methodGetShare
+	methodReport
+	methodJoin
+)
+
+// termTimeout is how long a call waits for a new leader to open the root.
+const termTimeout = 500 * time.Millisecond
+
+// rootRequirement says whether a handler uses term.unlocked.
+type rootRequirement bool
+
+const (
+	withRoot    rootRequirement = true
+	withoutRoot rootRequirement = false
+)
+
+// leaderCall is an RPC that arrived before its term confirmed the leadership.
+type leaderCall struct {
+	*term
+	// ctx ends with the call or with the term.
+	ctx  context.Context
+	peer transport.Peer
+}
+
+// onLeader adapts handle to the transport. Every replica passes the call to
+// ReadIndex, which also makes followers check that their leader is alive.
+func onLeader[Request, Reply any](
+	n *node, requirement rootRequirement, handle func(leaderCall, Request) (Reply, error),
+) func(context.Context, transport.Peer, Request) (Reply, error) {
+	return func(ctx context.Context, peer transport.Peer, request Request) (reply Reply, err error) {
+		t, err := n.acquireTerm(ctx, requirement)
+		if err != nil {
+			return reply, err
+		}
+		defer t.handlers.release()
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		defer context.AfterFunc(t.ctx, cancel)()
+		reply, err = handle(leaderCall{term: t, ctx: ctx, peer: peer}, request)
+		if !t.isCurrent() {
+			// A snapshot may have replaced the state while handle read it.
+			return *new(Reply), fmt.Errorf("term %d ended: %w", t.number, wire.ErrUnavailable)
+		}
+		return reply, err
+	}
+}
+
+func (t *term) isCurrent() bool {
+	leadership := t.machine.leadership.Load()
+	return t.ctx.Err() == nil && leadership.IsLeader && leadership.Term == t.number
+}
+
+// acquireTerm confirms the leadership. The caller must release term.handlers.
+func (n *node) acquireTerm(ctx context.Context, requirement rootRequirement) (t *term, err error) {
+	r := n.replica.Load()
+	if r == nil {
+		return nil, n.newUnavailableError()
+	}
+	if _, err := r.group.ReadIndexAndWait(ctx); err != nil {
+		return nil, err
+	}
+	isUsable := func() bool {
+		t = r.terms.current.Load()
+		return t != nil && (t.isServing.Load() || (requirement == withoutRoot && t.state.View().Incarnation == n.record.get().Incarnation))
+	}
+	if (!isUsable() && !r.terms.changed.waitUntil(ctx, termTimeout, isUsable)) || !t.handlers.acquire() {
+		return nil, n.newUnavailableError()
+	}
+	return t, nil
+}
+
+func (n *node) registerPeerHandlers() {
+	transport.HandleJSON(n.Endpoint, methodProbe, wire.RoleKey, n.answerProbe)
+	transport.HandleJSON(n.Endpoint, methodGetShare, wire.RoleKey, n.releaseShare)
+	transport.HandleJSON(n.Endpoint, methodReport, wire.RoleKey, onLeader(n, withoutRoot, leaderCall.acceptReport))
+	transport.HandleJSON(n.Endpoint, methodJoin, wire.RoleKey, onLeader(n, withoutRoot, leaderCall.admitCandidate))
+}
+
+func (n *node) registerClientHandlers() {
+	const gateways, everyRole = wire.RoleGateway, wire.AllRoles
+	n.Endpoint.Handle(keyclient.MethodLookupKeys, gateways, onLeader(n, withRoot, leaderCall.lookupKeys))
+	n.Endpoint.Handle(keyclient.MethodCreateUsers, gateways, onLeader(n, withRoot, leaderCall.acceptCreations))
+	n.Endpoint.Handle(keyclient.MethodRequestErasures, gateways, onLeader(n, withRoot, leaderCall.acceptErasures))
+	n.Endpoint.Handle(keyclient.MethodGetErasures, gateways, onLeader(n, withRoot, leaderCall.getErasures))
+	handleJSON(n, keyclient.MethodCheckUsers, gateways|wire.RoleKey, leaderCall.checkUsers)
+	handleJSON(n, keyclient.MethodListUsers, gateways, leaderCall.listUsers)
+	handleJSON(n, keyclient.MethodListErased, everyRole, leaderCall.listErased)
+	handleJSON(n, keyclient.MethodCheckErased, everyRole, leaderCall.checkErased)
+	handleJSON(n, keyclient.MethodRenewLease, gateways, leaderCall.renewLease)
+	handleJSON(n, keyclient.MethodReleaseLease, gateways, leaderCall.releaseLease)
+	handleJSON(n, keyclient.MethodCreateAccessKey, gateways, leaderCall.createAccessKey)
+	handleJSON(n, keyclient.MethodListAccessKeys, gateways, leaderCall.listAccessKeys)
+	handleJSON(n, keyclient.MethodRevokeAccessKey, gateways, leaderCall.revokeAccessKey)
+	handleJSON(n, keyclient.MethodGetTrust, everyRole, leaderCall.getTrust)
+	handleJSON(n, keyclient.MethodGetSalts, gateways, leaderCall.getSalts)
+	handleJSON(n, keyclient.MethodListCheckpoints, gateways, leaderCall.listCheckpoints)
+	handleJSON(n, keyclient.MethodReadLog, gateways, leaderCall.readLog)
+	handleJSON(n, keyclient.MethodWaitUntilArchived, everyRole, leaderCall.waitUntilArchived)
+	transport.HandleJSON(n.Endpoint, keyclient.MethodGetStatus, everyRole, onLeader(n, withoutRoot, leaderCall.getStatus))
+}
+
+func handleJSON[Request, Reply any](n *node, method wire.Method, roles wire.Role, handle func(leaderCall, Request) (Reply, error)) {
+	transport.HandleJSON(n.Endpoint, method, roles, onLeader(n, withRoot, handle))
+}
+
+// mapUntilError returns the results of convert for inputs, or its first error.
+func mapUntilError[Input, Output any](inputs []Input, convert func(Input) (Output, error)) (outputs []Output, err error) {
+	outputs = make([]Output, len(inputs))
+	for index := 0; index < len(inputs) && err == nil; index++ {
+		outputs[index], err = convert(inputs[index])
+	}
+	return outputs, err
+}

@@ -1,0 +1,119 @@
+package keyservice
+
+import (
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/keyclient"
+	"github.com/harbornote/shredstore/internal/keyservice/protocol"
+	"github.com/harbornote/shredstore/internal/keyservice/state"
+	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/receipt"
+)
+
+func (c leaderCall) describeErasure(subject wire.Subject) (keyclient.Erasure, state.Tombstone, error) {
+	view := c.state.View()
+	tombstone, found, err := c.state.GetTombstone(subject)
+	erasure := keyclient.Erasure{State: keyclient.ErasurePending, Existed: tombstone.Existed()}
+	if !found {
+		erasure.State = keyclient.ErasureNotRequested
+	} else if tombstone.HasReceipt(view) {
+		erasure.State = keyclient.ErasureComplete
+	}
+	return erasure, tombstone, err
+}
+
+func (c leaderCall) acceptErasures(payload []byte) (reply []byte, err error) {
+	decoder := wire.NewDecoder(payload)
+	accessKeyID := decoder.Text()
+	userIDs, err := keyclient.DecodeUserIDs(decoder)
+	if err != nil {
+		return nil, err
+	}
+	if accessKeyID == "" {
+		return nil, fmt.Errorf("the erasure request names no access key: %w", wire.ErrDenied)
+	}
+	subjects := c.unlocked.DeriveSubjects(userIDs)
+	err = c.eraseSubjects(c.ctx, accessKeyID, subjects)
+	for index := 0; index < len(subjects) && err == nil; index++ {
+		var erasure keyclient.Erasure
+		erasure, _, err = c.describeErasure(subjects[index])
+		reply = erasure.AppendTo(reply)
+	}
+	return reply, err
+}
+
+func (c leaderCall) getErasures(payload []byte) (reply []byte, err error) {
+	decoder := wire.NewDecoder(payload)
+	deadline := time.Now().Add(time.Duration(min(decoder.Uvarint(), uint64(keyclient.MaxReceiptWait))))
+	userIDs, err := keyclient.DecodeUserIDs(decoder)
+	builder := c.state.NewReceiptBuilder()
+	for index := 0; index < len(userIDs) && err == nil; index++ {
+		var erasure keyclient.Erasure
+		erasure, err = c.waitForErasure(builder, userIDs[index], deadline)
+		reply = erasure.AppendTo(reply)
+	}
+	return reply, err
+}
+
+// waitForErasure returns the erasure of userID once it is not pending, or at deadline.
+func (c leaderCall) waitForErasure(builder *state.ReceiptBuilder, userID string, deadline time.Time) (erasure keyclient.Erasure, err error) {
+	subject, salt := c.unlocked.DeriveSubject(userID)
+	var tombstone state.Tombstone
+	c.machine.receiptsIssued.waitUntil(c.ctx, time.Until(deadline), func() bool {
+		erasure, tombstone, err = c.describeErasure(subject)
+		return erasure.State != keyclient.ErasurePending
+	})
+	if erasure.State != keyclient.ErasureComplete {
+		return erasure, err
+	}
+	built, err := builder.BuildReceipt(userID, salt, tombstone)
+	if err == nil {
+		erasure.Receipt, err = json.Marshal(built)
+	}
+	return erasure, err
+}
+
+func (c leaderCall) listErased(after keyclient.Position) (keyclient.ErasedPage, error) {
+	return protocol.ReadFeed(c.state, c.state.View(), after)
+}
+
+func (c leaderCall) checkErased(storageIDs keyclient.StorageIDs) ([]bool, error) {
+	if len(storageIDs) > keyclient.MaxBatchUserCount {
+		return nil, fmt.Errorf("%d storage IDs exceed the limit of %d: %w", len(storageIDs), keyclient.MaxBatchUserCount, wire.ErrInvalid)
+	}
+	return mapUntilError(storageIDs, c.state.IsErased)
+}
+
+func (c leaderCall) getTrust(struct{}) (*receipt.Trust, error) {
+	return receipt.NewTrust(receipt.ClusterID(c.Settings.ClusterID), c.state.View().InitialSigners), nil
+}
+
+func (c leaderCall) getSalts(userIDs []string) ([]*receipt.Hash, error) {
+	if err := keyclient.ValidateUserIDs(userIDs...); err != nil {
+		return nil, err
+	}
+	return mapUntilError(userIDs, func(userID string) (*receipt.Hash, error) {
+		subject, salt := c.unlocked.DeriveSubject(userID)
+		if _, isErased, err := c.state.GetTombstone(subject); !isErased {
+			return nil, err
+		}
+		return new(receipt.Hash(salt)), nil
+	})
+}
+
+func (c leaderCall) listCheckpoints(afterSize uint64) (keyclient.CheckpointPage, error) {
+	checkpoints, err := c.state.ListCheckpoints(min(afterSize, c.state.View().LogSize), keyclient.MaxCheckpointPageCount)
+	return keyclient.CheckpointPage{Checkpoints: checkpoints, SignerChain: c.state.View().SignerChain}, err
+}
+
+func (c leaderCall) readLog(request keyclient.ReadLogRequest) (keyclient.LogPage, error) {
+	page := keyclient.LogPage{LogSize: c.state.View().LogSize}
+	start := min(request.Start, page.LogSize)
+	entries, err := c.state.ReadLog(start, int(min(request.Count, page.LogSize-start, keyclient.MaxLogPageCount)))
+	for _, entry := range entries {
+		page.Entries = entry.AppendTo(page.Entries)
+	}
+	return page, err
+}

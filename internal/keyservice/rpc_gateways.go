@@ -1,0 +1,86 @@
+package keyservice
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/keyclient"
+	"github.com/harbornote/shredstore/internal/keyservice/protocol"
+	"github.com/harbornote/shredstore/internal/keyservice/state"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+const (
+	// minFeedInterval bounds each gateway's request rate during an erasure wave.
+	minFeedInterval = 25 * time.Millisecond
+	// accessKeyTimeout bounds the wait for gateways to learn of an access key change.
+	accessKeyTimeout      = 2 * time.Second
+	accessKeyPollInterval = 5 * time.Millisecond
+	maxSessionBytes       = 64
+)
+
+func (c leaderCall) renewLease(request keyclient.LeaseRequest) (keyclient.LeaseReply, error) {
+	if len(request.Session) > maxSessionBytes {
+		return keyclient.LeaseReply{}, fmt.Errorf("session of %d bytes exceeds %d: %w", len(request.Session), maxSessionBytes, wire.ErrInvalid)
+	}
+	holder := state.LeaseHolder{Node: c.peer.ID, Session: string(request.Session)}
+	err := c.logic.Leases.RenewLease(c.state.View(), holder, request)
+	if errors.Is(err, wire.ErrNotFound) {
+		if _, err = c.propose(c.ctx, &state.RegisterLease{Holder: holder}); err == nil {
+			err = c.logic.Leases.RenewLease(c.state.View(), holder, request)
+		}
+	}
+	if err != nil {
+		return keyclient.LeaseReply{}, err
+	}
+	wait := min(request.Wait, keyclient.MaxLeaseWait)
+	waitForEvent(c.ctx, min(wait, minFeedInterval), nil)
+	c.machine.requestsChanged.waitUntil(c.ctx, wait-minFeedInterval, func() bool { return protocol.HasLeaseUpdate(c.state.View(), request) })
+	return c.unlocked.BuildLeaseReply(request)
+}
+
+func (c leaderCall) releaseLease(session keyclient.Session) (_ struct{}, err error) {
+	if id, found := c.state.View().FindLease(state.LeaseHolder{Node: c.peer.ID, Session: string(session)}); found {
+		_, err = c.propose(c.ctx, &state.DropLeases{IDs: []state.LeaseID{id}})
+	}
+	return struct{}{}, err
+}
+
+func (t *term) storeAccessKey(ctx context.Context, key wire.AccessKey) error {
+	command, err := t.unlocked.BuildAccessKey(key, time.Now())
+	if err != nil {
+		return err
+	}
+	return t.changeAccessKeys(ctx, command)
+}
+
+// changeAccessKeys commits command and waits briefly until every gateway has it.
+func (t *term) changeAccessKeys(ctx context.Context, command state.Command) error {
+	if _, err := t.propose(ctx, command); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, accessKeyTimeout)
+	defer cancel()
+	version := t.state.View().AccessKeyVersion
+	for ctx.Err() == nil && !t.logic.Leases.HasAccessKeyVersion(t.state.View(), version) {
+		waitForEvent(ctx, accessKeyPollInterval, nil)
+	}
+	return nil
+}
+
+func (c leaderCall) createAccessKey(key wire.AccessKey) (struct{}, error) {
+	return struct{}{}, c.storeAccessKey(c.ctx, key)
+}
+
+func (c leaderCall) revokeAccessKey(accessKeyID string) (struct{}, error) {
+	return struct{}{}, c.changeAccessKeys(c.ctx, &state.RevokeAccessKey{ID: accessKeyID})
+}
+
+func (c leaderCall) listAccessKeys(struct{}) ([]keyclient.AccessKeyInfo, error) {
+	return mapUntilError(c.state.View().AccessKeys, func(stored state.AccessKey) (keyclient.AccessKeyInfo, error) {
+		count, err := c.state.CountErasuresToday(stored.Key.ID, time.Now().UnixMilli())
+		return keyclient.AccessKeyInfo{Key: stored.Key, CreatedAt: time.UnixMilli(stored.CreatedAtMillis).UTC(), ErasuresToday: count}, err
+	})
+}

@@ -1,0 +1,46 @@
+package keyservice
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/harbornote/shredstore/internal/keyservice/protocol"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+func (c leaderCall) acceptReport(report protocol.Report) (reportReply, error) {
+	group := c.getGroupStatus()
+	if c.logic.Roster.ObserveReport(c.state.View(), group, report) {
+		return reportReply{IsSuperseded: true}, nil
+	}
+	if !group.IsRootOpen {
+		return reportReply{}, nil
+	}
+	if command := report.GetCommand(); command != nil {
+		// A rejection means that the member's view was outdated, which passes.
+		if _, err := c.propose(c.ctx, command); wire.IsTransient(err) {
+			return reportReply{}, err
+		}
+	}
+	c.archiver.waitForSequence(c.ctx, report.AwaitedSequence, protocol.ReportInterval)
+	return reportReply{
+		IsServing:        slices.Contains(group.Voters, report.Replica),
+		ArchivedSequence: c.logic.GetArchivedSequence(),
+		ReleasedSequence: c.logic.GetReleasedSequence(),
+	}, nil
+}
+
+func (c leaderCall) admitCandidate(candidate protocol.Candidate) (protocol.Admission, error) {
+	if name := candidate.Member.Signer.Name; wire.NewNodeID(name) != c.peer.ID {
+		return protocol.Admission{}, fmt.Errorf("node %s asks to join as %s: %w", c.peer.ID, name, wire.ErrDenied)
+	}
+	for {
+		admission, command, err := c.logic.Roster.DecideJoin(c.state.View(), c.getGroupStatus(), candidate)
+		if command == nil {
+			return admission, err
+		}
+		if _, err := c.propose(c.ctx, command); err != nil {
+			return admission, err
+		}
+	}
+}

@@ -1,0 +1,64 @@
+package keyservice
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/keyclient"
+	"github.com/harbornote/shredstore/internal/keymem"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+// archiveBarrierTimeout ends one attempt of the client, so that the error that it
+// reports says why the archive is behind.
+const archiveBarrierTimeout = 5 * time.Second
+
+func (c leaderCall) getStatus(struct{}) (keyclient.Status, error) { return c.buildStatus(), nil }
+
+func (c leaderCall) waitUntilArchived(struct{}) (struct{}, error) {
+	view := c.state.View()
+	if !c.archiver.waitForSequence(c.ctx, view.Mark.Sequence, archiveBarrierTimeout) {
+		return struct{}{}, fmt.Errorf("the key archive is %w: %+v", wire.ErrUnavailable, c.archiver.getStatus(view))
+	}
+	return struct{}{}, nil
+}
+
+// buildStatus reads only memory.
+func (t *term) buildStatus() keyclient.Status {
+	view, group := t.state.View(), t.getGroupStatus()
+	oldestAge, blocker := t.logic.DescribeOldestErasure()
+	status := keyclient.Status{
+		Leader:               t.Name,
+		Incarnation:          view.Incarnation,
+		Epoch:                view.Epoch,
+		RootOpen:             group.IsRootOpen,
+		ShareThreshold:       view.Majority(),
+		UserCount:            view.UserCount,
+		ReceiptCount:         view.ReceiptCount,
+		PendingErasureCount:  view.RequestCount - view.ReceiptCount,
+		OldestPendingSeconds: max(oldestAge, 0).Seconds(),
+		OldestPendingBlocker: blocker,
+		GatewayCount:         len(view.Leases),
+		Archive:              t.archiver.getStatus(view),
+		WipingActive:         keymem.IsWipingActive(),
+	}
+	if replacement := view.Replacement; replacement != nil {
+		status.Replacement = fmt.Sprintf("%s replaces %s once a majority approves",
+			view.Members[replacement.MemberIndex].Signer.Name, replacement.Outgoing.Signer.Name)
+	}
+	for _, member := range view.Members {
+		health := t.logic.Roster.GetHealth(&member)
+		status.Members = append(status.Members, keyclient.MemberStatus{
+			Name:          member.Signer.Name,
+			Node:          member.Node,
+			Address:       member.Address,
+			SealStoreType: string(member.Signer.SealStore),
+			Reachable:     health.IsReachable,
+			Voter:         slices.Contains(group.Voters, member.Replica),
+			HasShare:      health.HasShare,
+			Problem:       health.Problem,
+		})
+	}
+	return status
+}

@@ -1,0 +1,168 @@
+package keyservice
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/keyservice/protocol"
+	"github.com/harbornote/shredstore/internal/keyservice/state"
+	"github.com/harbornote/shredstore/internal/multiraft"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+// termSlot holds the term of a replica that leads.
+type termSlot struct {
+	current atomic.Pointer[term]
+	// changed also fires when the current term starts to serve.
+	changed     signal
+	unlockMutex sync.Mutex
+}
+
+// term is one period of leadership. Everything that holds the root belongs to it.
+type term struct {
+	*replica
+	number uint64
+	// ctx ends with the leadership.
+	ctx      context.Context
+	state    *state.State
+	logic    *protocol.Leader
+	handlers useGuard
+	// unlocked is set before isServing.
+	unlocked  *protocol.Unlocked
+	isServing atomic.Bool
+
+	creations creationQueue
+	archiver  archiver
+}
+
+// followLeadership runs a term for each period in which the replica leads.
+func (r *replica) followLeadership(ctx context.Context) error {
+	var running sync.WaitGroup
+	defer running.Wait()
+	for ctx.Err() == nil {
+		changed, leadership := r.machine.leadershipChanged.subscribe(), r.machine.leadership.Load()
+		termContext, endTerm := context.WithCancel(ctx)
+		if leadership != nil && leadership.IsLeader {
+			t := r.newTerm(termContext, leadership.Term)
+			r.terms.current.Store(t)
+			r.terms.changed.broadcast()
+			running.Go(t.run)
+		}
+		for waitForEvent(ctx, time.Hour, changed) {
+			if changed = r.machine.leadershipChanged.subscribe(); r.machine.leadership.Load() != leadership {
+				break
+			}
+		}
+		r.terms.current.Store(nil)
+		endTerm()
+	}
+	return nil
+}
+
+func (r *replica) newTerm(ctx context.Context, number uint64) *term {
+	t := &term{replica: r, number: number, ctx: ctx, state: r.machine.state.Load()}
+	t.logic = protocol.NewLeader(protocol.LeaderConfig{
+		State: t.state, Clock: systemClock{}, PartitionCount: r.Settings.PartitionCount, RoundInterval: r.RoundInterval,
+	})
+	t.creations.requests = make(chan *creationRequest, maxQueuedCreationCount)
+	t.archiver.term, t.archiver.currentAt = t, time.Now()
+	return t
+}
+
+func (t *term) run() {
+	var loops sync.WaitGroup
+	defer func() {
+		loops.Wait()
+		t.handlers.closeAndWait()
+		if t.unlocked != nil {
+			t.unlocked.Destroy()
+		}
+	}()
+	if !t.retryUntilDone("start incarnation", t.startIncarnation) {
+		return
+	}
+	loops.Go(t.maintainMembership)
+	if !t.openRoot() {
+		return
+	}
+	defer t.unlocked.WipeTreeKeys()
+	if !t.retryUntilDone("store initial access key", t.storeInitialAccessKey) {
+		return
+	}
+	t.Logger.Info("leading the key service", "term", t.number, "epoch", t.state.View().Epoch)
+	t.isServing.Store(true)
+	t.terms.changed.broadcast()
+	loops.Go(t.runSequencer)
+	loops.Go(t.runErasures)
+	loops.Go(t.archiver.run)
+	loops.Go(func() { t.retryUntilDone("scan fences", t.scanFences) })
+	<-t.ctx.Done()
+}
+
+// retryUntilDone returns false if the term ends before attempt succeeds.
+func (t *term) retryUntilDone(activity string, attempt func() error) bool {
+	for {
+		err := attempt()
+		t.reportProblem(t.ctx, activity, err)
+		if err == nil || !waitForEvent(t.ctx, reopenDelay, nil) {
+			return err == nil
+		}
+	}
+}
+
+func (t *term) startIncarnation() error {
+	founding := t.record.get().Founding
+	if founding == nil || t.state.View().Incarnation >= founding.Incarnation {
+		return nil
+	}
+	command, err := founding.BuildFirstCommand(t.state)
+	if err == nil {
+		_, err = t.propose(t.ctx, command)
+	}
+	return err
+}
+
+func (t *term) storeInitialAccessKey() error {
+	if t.state.View().AccessKeyVersion != 0 {
+		return nil
+	}
+	return t.storeAccessKey(t.ctx, t.InitialAccessKey)
+}
+
+// propose returns the value of command once it is applied, or its rejection. It
+// waits while the group is overloaded.
+func (t *term) propose(ctx context.Context, command state.Command) (any, error) {
+	results := make(chan state.Result, 1)
+	proposal := multiraft.Proposal{Data: state.Encode(command), Term: t.number, Done: func(result any, err error) {
+		if err != nil {
+			result = state.Result{Rejection: err}
+		}
+		results <- result.(state.Result)
+	}}
+	for {
+		t.group.Propose(proposal)
+		select {
+		case <-ctx.Done():
+			return nil, newCanceledError(ctx)
+		case result := <-results:
+			if !errors.Is(result.Rejection, wire.ErrOverloaded) || !waitForEvent(ctx, retryDelay, nil) {
+				return result.Value, result.Rejection
+			}
+		}
+	}
+}
+
+func (t *term) getGroupStatus() protocol.GroupStatus {
+	return protocol.GroupStatus{Voters: t.group.GetStatus().Membership.Voters, IsRootOpen: t.isServing.Load()}
+}
+
+// maintainMembership moves the Raft membership to the members in the state.
+func (t *term) maintainMembership() {
+	const interval = 100 * time.Millisecond
+	for isLeading := true; isLeading; isLeading = waitForEvent(t.ctx, interval, nil) {
+		t.group.SetTarget(protocol.PlanMembership(t.state.View(), t.getGroupStatus().Voters))
+	}
+}

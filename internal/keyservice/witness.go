@@ -1,0 +1,155 @@
+package keyservice
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/keyservice/protocol"
+	"github.com/harbornote/shredstore/internal/multiraft"
+	"github.com/harbornote/shredstore/internal/transport"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+const (
+	probeTimeout        = time.Second
+	probeInterval       = 500 * time.Millisecond
+	witnessSaveInterval = time.Second
+)
+
+// witnessTable holds the furthest position that each peer has reported.
+type witnessTable struct {
+	mutex     sync.Mutex
+	positions map[wire.NodeID]protocol.Witness
+}
+
+func (t *witnessTable) restore(saved map[wire.NodeID]protocol.Witness) {
+	t.positions = map[wire.NodeID]protocol.Witness{}
+	maps.Copy(t.positions, saved)
+}
+
+// recordPosition returns the position of peer after noting reported, if not nil.
+func (t *witnessTable) recordPosition(peer wire.NodeID, reported *protocol.Witness) protocol.Witness {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if reported != nil && !reported.IsBehind(t.positions[peer]) {
+		t.positions[peer] = *reported
+	}
+	return t.positions[peer]
+}
+
+func (t *witnessTable) clonePositions() map[wire.NodeID]protocol.Witness {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return maps.Clone(t.positions)
+}
+
+func (n *node) saveWitnesses(ctx context.Context) {
+	for isRunning := true; isRunning; {
+		isRunning = waitForEvent(ctx, witnessSaveInterval, nil)
+		if positions := n.witnesses.clonePositions(); !maps.Equal(positions, n.record.get().Witnessed) {
+			err := n.record.update(func(record *protocol.NodeRecord) { record.Witnessed = positions })
+			n.reportProblem(ctx, "save witnessed positions", err)
+		}
+	}
+}
+
+// answerProbe works whether or not the node has a replica.
+func (n *node) answerProbe(_ context.Context, peer transport.Peer, reported *protocol.Witness) (protocol.PeerStatus, error) {
+	status := protocol.PeerStatus{
+		Offer:     n.offer.Load(),
+		Founding:  n.record.get().Founding,
+		Witnessed: n.witnesses.recordPosition(peer.ID, reported),
+	}
+	if reported != nil {
+		status.Founding = nil // The peer runs a replica already.
+	}
+	if r := n.replica.Load(); r != nil {
+		status.HasLeader = r.group.GetStatus().Leader != 0
+	}
+	return status, nil
+}
+
+// probePeers returns the answers of the reachable key nodes. It sends each the
+// position that getWitness returns for it.
+func (n *node) probePeers(ctx context.Context, getWitness func(wire.NodeID) *protocol.Witness) map[wire.NodeID]protocol.PeerStatus {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	var mutex sync.Mutex
+	var calls sync.WaitGroup
+	statuses := map[wire.NodeID]protocol.PeerStatus{}
+	for _, peer := range n.Endpoint.ListPeers(wire.RoleKey) {
+		if peer.ID == n.Endpoint.ID() {
+			continue
+		}
+		witness := getWitness(peer.ID)
+		calls.Go(func() {
+			status, err := transport.CallJSON[protocol.PeerStatus](ctx, n.Endpoint.To(peer.ID), transport.LaneControl, methodProbe, witness)
+			mutex.Lock()
+			defer mutex.Unlock()
+			if err == nil {
+				statuses[peer.ID] = status
+			}
+		})
+	}
+	calls.Wait()
+	return statuses
+}
+
+// rollbackDetector compares the position at which a log was opened with the
+// peers' records. A peer learns later positions only after that comparison.
+type rollbackDetector struct {
+	node     *node
+	host     *multiraft.Host
+	compared map[wire.NodeID]bool
+	// hasSeenLeader means that a peer is part of a working group.
+	hasSeenLeader bool
+}
+
+func (d *rollbackDetector) exchangePositions(ctx context.Context) error {
+	generation := d.node.record.get().Replica.Generation()
+	opened := protocol.Witness{Generation: generation, Position: d.host.GetPositionAtOpen()}
+	statuses := d.node.probePeers(ctx, func(peer wire.NodeID) *protocol.Witness {
+		if !d.compared[peer] {
+			return nil
+		}
+		return &protocol.Witness{Generation: generation, Position: d.host.GetPosition()}
+	})
+	for peer, status := range statuses {
+		if !d.compared[peer] && opened.IsBehind(status.Witnessed) {
+			return fmt.Errorf("the data directory is an old copy at %+v, and node %s witnessed %+v: %w",
+				opened, peer, status.Witnessed, multiraft.ErrRolledBack)
+		}
+		d.compared[peer] = true
+		d.hasSeenLeader = d.hasSeenLeader || status.HasLeader
+	}
+	return nil
+}
+
+// waitForWitnesses returns nil once the peers that agree make a majority with this
+// node. A leader also suffices, because the recorded peers may be outdated.
+func (d *rollbackDetector) waitForWitnesses(ctx context.Context) error {
+	for startedAt := time.Now(); ; {
+		expectedCount := (len(d.node.record.get().Peers) - 1) / 2
+		if err := d.exchangePositions(ctx); err != nil || d.hasSeenLeader || len(d.compared) >= expectedCount {
+			return err
+		}
+		if time.Since(startedAt) > admissionGracePeriod {
+			d.node.reportProblem(ctx, "compare with witnesses",
+				fmt.Errorf("%d other key nodes are reachable, expected %d", len(d.compared), expectedCount))
+		}
+		if !waitForEvent(ctx, retryDelay, nil) {
+			return ctx.Err()
+		}
+	}
+}
+
+func (d *rollbackDetector) reportPositions(ctx context.Context) error {
+	for {
+		if err := d.exchangePositions(ctx); err != nil || !waitForEvent(ctx, probeInterval, nil) {
+			return err
+		}
+	}
+}
