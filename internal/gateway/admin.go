@@ -19,6 +19,7 @@ func (b *backend) listAdminRoutes() []s3api.AdminRoute {
 	return slices.Concat(
 		b.listUserRoutes(),
 		b.listAccessKeyRoutes(),
+		b.listReceiptLogRoutes(),
 		b.listClusterRoutes(),
 		b.listDrillRoutes(),
 		[]s3api.AdminRoute{newAdminRoute(http.MethodGet, "trust", wire.AllPermissions, b.handleGetTrust)},

@@ -21,6 +21,9 @@ const FileName = "seal-store"
 // blockBytes is the distance between slots, so that a torn write affects one slot.
 const blockBytes = 4096
 
+// FileBytes is the size of a file store.
+const FileBytes = SlotCount * blockBytes
+
 // fileDevice overwrites slots in place. Renaming or truncating the file would
 // leave the old blocks on the disk.
 type fileDevice struct{ *os.File }
@@ -63,7 +66,12 @@ func OpenFile(directory string, copiedDirectories ...string) (*Store, error) {
 // OpenFileReadOnly opens the file store in directory without locking or
 // modifying it.
 func OpenFileReadOnly(directory string) (*Store, error) {
-	file, err := os.Open(filepath.Join(directory, FileName))
+	return OpenFileCopy(filepath.Join(directory, FileName))
+}
+
+// OpenFileCopy is OpenFileReadOnly for the path of a store's file.
+func OpenFileCopy(path string) (*Store, error) {
+	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
@@ -72,8 +80,8 @@ func OpenFileReadOnly(directory string) (*Store, error) {
 
 func preallocateSlots(file *os.File) error {
 	size, err := file.Seek(0, io.SeekEnd)
-	if err == nil && size < SlotCount*blockBytes {
-		_, err = file.Write(make([]byte, SlotCount*blockBytes-size))
+	if err == nil && size < FileBytes {
+		_, err = file.Write(make([]byte, FileBytes-size))
 	}
 	return err
 }

@@ -1,0 +1,64 @@
+package gateway
+
+import (
+	"context"
+	"net/http"
+	"strconv"
+
+	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/gateway/s3api"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+const logPageEntryCount = 1 << 14
+
+func (b *backend) listReceiptLogRoutes() []s3api.AdminRoute {
+	return []s3api.AdminRoute{
+		newAdminRoute(http.MethodGet, "receipt-log/entries", wire.PermissionAudit, b.handleReadLogEntries),
+		newAdminRoute(http.MethodGet, "receipt-log/checkpoints", wire.PermissionAudit, b.handleListCheckpoints),
+		newAdminRoute(http.MethodPost, "receipt-log/salts", wire.PermissionAudit, b.handleGetSalts),
+	}
+}
+
+// parseLogIndex returns the value of the query parameter called name.
+func parseLogIndex(request *s3api.AdminRequest, name string) (uint64, error) {
+	text := request.Query.Get(name)
+	index, err := strconv.ParseUint(text, 10, 63)
+	if err != nil {
+		return 0, s3api.ErrInvalidArgument.WithMessage("%s is %.40q, expected a non-negative integer", name, text)
+	}
+	return index, nil
+}
+
+func (b *backend) handleReadLogEntries(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
+	start, err := parseLogIndex(request, "start")
+	if err != nil {
+		return 0, nil, err
+	}
+	page, err := b.keyService.ReadLog(ctx, start, logPageEntryCount)
+	return http.StatusOK, client.LogEntriesResponse{Size: page.LogSize, Entries: page.Entries}, err
+}
+
+func (b *backend) handleListCheckpoints(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
+	afterSize, err := parseLogIndex(request, "after")
+	if err != nil {
+		return 0, nil, err
+	}
+	page, err := b.keyService.ListCheckpoints(ctx, afterSize)
+	return http.StatusOK, client.CheckpointsResponse(page), err
+}
+
+func (b *backend) handleGetSalts(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
+	userIDs, err := decodeUserIDs(request)
+	if err != nil {
+		return 0, nil, err
+	}
+	salts, err := b.keyService.GetSalts(ctx, userIDs)
+	response := client.SaltsResponse{Salts: []client.UserSalt{}}
+	for index, salt := range salts {
+		if salt != nil {
+			response.Salts = append(response.Salts, client.UserSalt{User: userIDs[index], Salt: *salt})
+		}
+	}
+	return http.StatusOK, response, err
+}
