@@ -117,7 +117,7 @@ func openArchive(settings wire.ClusterSettings) (*archive.Archive, error) {
 // addPeers enters other key nodes in the endpoint's directory.
 func (n *node) addPeers(peers []wire.NamedAddress) {
 	for _, peer := range peers {
-		if peer.Name != n.Name {
+		if peer.Name != n.Name && peer.Address != "" {
 			n.Endpoint.SetPeer(transport.PeerInfo{ID: peer.ID(), Role: wire.RoleKey, Address: peer.Address})
 		}
 	}

@@ -1,0 +1,271 @@
+package keyservice
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/keyclient"
+	"github.com/harbornote/shredstore/internal/seal"
+	"github.com/harbornote/shredstore/internal/seal/sealtest"
+	"github.com/harbornote/shredstore/internal/transport"
+	"github.com/harbornote/shredstore/internal/transport/transporttest"
+	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/receipt"
+)
+
+const (
+	testTimeout        = time.Minute
+	testPartitionCount = 4
+)
+
+func requireNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func requireErrorClass(t testing.TB, err, expected error) {
+	t.Helper()
+	if !errors.Is(err, expected) {
+		t.Fatalf("error = %v, expected %v", err, expected)
+	}
+}
+
+func waitUntil(t testing.TB, description string, condition func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timeout while waiting until %s", description)
+		}
+	}
+}
+
+// fakeStorage implements Storage.
+type fakeStorage struct {
+	mutex       sync.Mutex
+	fenced      []wire.StorageID
+	unavailable []wire.PartitionID
+}
+
+func (s *fakeStorage) setUnavailable(partitions ...wire.PartitionID) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.unavailable = partitions
+}
+
+func (s *fakeStorage) isFenced(user wire.StorageID) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Contains(s.fenced, user)
+}
+
+func (s *fakeStorage) Fence(_ context.Context, users []wire.StorageID) []error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	failures := make([]error, len(users))
+	for index, user := range users {
+		if slices.Contains(s.unavailable, user.Partition(testPartitionCount)) {
+			failures[index] = wire.ErrUnavailable
+		} else {
+			s.fenced = append(s.fenced, user)
+		}
+	}
+	return failures
+}
+
+func (s *fakeStorage) ListFences(_ context.Context, partition wire.PartitionID, after wire.StorageID) ([]wire.StorageID, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	compareIDs := func(left, right wire.StorageID) int { return bytes.Compare(left[:], right[:]) }
+	return slices.DeleteFunc(slices.SortedFunc(slices.Values(s.fenced), compareIDs), func(user wire.StorageID) bool {
+		return user.Partition(testPartitionCount) != partition || compareIDs(user, after) <= 0
+	}), nil
+}
+
+type testNode struct {
+	name          string
+	dataDirectory string
+	device        *sealtest.Device
+	replaces      string
+	isReady       atomic.Bool
+	// stop is nil unless the node runs.
+	stop func()
+}
+
+// testCluster runs key nodes in the test's process, over loopback TLS.
+type testCluster struct {
+	t         testing.TB
+	ctx       context.Context
+	network   *transporttest.Network
+	settings  wire.ClusterSettings
+	accessKey wire.AccessKey
+	storage   *fakeStorage
+	nodes     []*testNode
+	client    *keyclient.Client
+	verifier  *receipt.Verifier
+}
+
+func startCluster(t testing.TB, nodeCount int) *testCluster {
+	ctx, cancel := context.WithTimeout(t.Context(), 2*testTimeout)
+	t.Cleanup(cancel)
+	c := &testCluster{
+		t: t, ctx: ctx, network: transporttest.NewNetwork(t), storage: &fakeStorage{},
+		settings:  wire.ClusterSettings{ClusterID: wire.ClusterID{1}, PartitionCount: testPartitionCount, BackupRepository: t.TempDir()},
+		accessKey: wire.GenerateAccessKey(wire.AllPermissions),
+	}
+	c.accessKey.DailyErasureQuota = 0
+	for range nodeCount {
+		name := c.addNode().name
+		c.settings.KeyNodes = append(c.settings.KeyNodes, wire.NamedAddress{Name: name})
+	}
+	t.Cleanup(func() { c.stopNodes(c.nodes...) })
+	c.client = keyclient.New(c.network.AddEndpoint("gateway-1", wire.RoleGateway))
+	c.startNodes(c.nodes...)
+	encoded, err := c.client.GetTrust(c.ctx)
+	requireNoError(t, err)
+	trust, err := receipt.ParseTrust(encoded)
+	requireNoError(t, err)
+	c.verifier = receipt.NewVerifier(trust)
+	return c
+}
+
+func (c *testCluster) addNode() *testNode {
+	name := fmt.Sprintf("key-%d", len(c.nodes)+1)
+	added := &testNode{name: name, dataDirectory: filepath.Join(filepath.Dir(c.settings.BackupRepository), name), device: &sealtest.Device{}}
+	c.nodes = append(c.nodes, added)
+	return added
+}
+
+func (c *testCluster) openStore(node *testNode) *seal.Store {
+	store, err := seal.Open(node.device)
+	requireNoError(c.t, err)
+	return store
+}
+
+func (c *testCluster) startNodes(nodes ...*testNode) {
+	for _, node := range nodes {
+		c.startNode(node, c.network.AddEndpoint(node.name, wire.RoleKey))
+	}
+}
+
+// startNode leaves Config.Address empty, because the network maintains addresses.
+func (c *testCluster) startNode(node *testNode, endpoint *transport.Endpoint) {
+	config := Config{
+		Name: node.name, DataDirectory: node.dataDirectory, Endpoint: endpoint, SealStore: c.openStore(node),
+		Settings: c.settings, InitialAccessKey: c.accessKey, Replaces: node.replaces, Storage: c.storage,
+		Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", node.name), SetReady: node.isReady.Store,
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	done := make(chan error, 1)
+	go func() { done <- Run(ctx, config) }()
+	node.stop = func() {
+		cancel()
+		requireNoError(c.t, <-done)
+		endpoint.Close()
+		requireNoError(c.t, config.SealStore.Close())
+	}
+}
+
+func (c *testCluster) stopNodes(nodes ...*testNode) {
+	for _, node := range nodes {
+		if node.stop != nil {
+			node.stop()
+			node.stop = nil
+		}
+	}
+}
+
+func (c *testCluster) getStatus() keyclient.Status {
+	c.t.Helper()
+	status, err := c.client.GetStatus(c.ctx)
+	requireNoError(c.t, err)
+	return status
+}
+
+func (c *testCluster) findLeader() *testNode {
+	name := c.getStatus().Leader
+	return c.nodes[slices.IndexFunc(c.nodes, func(node *testNode) bool { return node.name == name })]
+}
+
+// waitUntilHealthy waits until the members are exactly nodes, as voters with shares.
+func (c *testCluster) waitUntilHealthy(nodes ...*testNode) {
+	c.t.Helper()
+	waitUntil(c.t, "every member votes and has a share", func() bool {
+		members := c.getStatus().Members
+		return len(members) == len(nodes) && !slices.ContainsFunc(members, func(member keyclient.MemberStatus) bool {
+			isExpected := slices.ContainsFunc(nodes, func(node *testNode) bool { return node.name == member.Name })
+			return !isExpected || !member.Voter || !member.HasShare
+		})
+	})
+	waitUntil(c.t, "every member is ready", func() bool {
+		return !slices.ContainsFunc(nodes, func(node *testNode) bool { return !node.isReady.Load() })
+	})
+}
+
+// createUser returns the storage ID of a new user.
+func (c *testCluster) createUser(userID string) wire.StorageID {
+	c.t.Helper()
+	_, err := c.client.CreateUsers(c.ctx, []string{userID})
+	requireNoError(c.t, err)
+	storageID, err := c.lookupStorageID(userID)
+	requireNoError(c.t, err)
+	return storageID
+}
+
+func (c *testCluster) lookupStorageID(userID string) (wire.StorageID, error) {
+	info, err := c.client.LookupKey(c.ctx, userID)
+	info.Key.Destroy()
+	return info.StorageID, err
+}
+
+func (c *testCluster) requireLive(userID string, expected wire.StorageID) {
+	c.t.Helper()
+	if actual, err := c.lookupStorageID(userID); err != nil || actual != expected {
+		c.t.Fatalf("user %s has storage ID %x and error %v, expected %x", userID, actual, err, expected)
+	}
+}
+
+func (c *testCluster) requireErased(userID string) {
+	c.t.Helper()
+	_, err := c.lookupStorageID(userID)
+	requireErrorClass(c.t, err, wire.ErrErased)
+}
+
+func (c *testCluster) requestErasures(userIDs ...string) {
+	c.t.Helper()
+	_, err := c.client.RequestErasures(c.ctx, c.accessKey.ID, userIDs)
+	requireNoError(c.t, err)
+}
+
+func (c *testCluster) getErasure(userID string, wait time.Duration) keyclient.Erasure {
+	c.t.Helper()
+	erasures, err := c.client.GetErasures(c.ctx, []string{userID}, wait)
+	requireNoError(c.t, err)
+	return erasures[0]
+}
+
+// waitForReceipt returns what the user's receipt proves under the original trust file.
+func (c *testCluster) waitForReceipt(userID string) receipt.Result {
+	c.t.Helper()
+	result, err := c.verifier.VerifyJSON(c.getErasure(userID, testTimeout).Receipt)
+	if err != nil || result.User != userID {
+		c.t.Fatalf("receipt of %s names user %q with error %v; status %+v", userID, result.User, err, c.getStatus())
+	}
+	return result
+}
+
+func (c *testCluster) eraseUser(userID string) receipt.Result {
+	c.t.Helper()
+	c.requestErasures(userID)
+	return c.waitForReceipt(userID)
+}

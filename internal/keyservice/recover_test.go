@@ -1,0 +1,106 @@
+package keyservice
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/harbornote/shredstore/internal/keyclient"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+func (c *testCluster) removeDataDirectories(nodes ...*testNode) {
+	for _, node := range nodes {
+		requireNoError(c.t, os.RemoveAll(node.dataDirectory))
+	}
+}
+
+func (c *testCluster) recoverNode(node *testNode) error {
+	_, err := Recover(c.ctx, RecoveryConfig{
+		Settings: c.settings, SealStore: c.openStore(node), DataDirectory: node.dataDirectory, ReportProgress: func(_, _ int64) {},
+	})
+	return err
+}
+
+func TestRecoveryRequestsFencedErasuresAgain(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 5)
+	liveID, lostID := c.createUser("marek"), c.createUser("zofia")
+	c.createUser("halina")
+	c.eraseUser("halina")
+	c.waitUntilHealthy(c.nodes...)
+	requireNoError(t, c.client.WaitUntilArchived(c.ctx))
+	c.stopNodes(c.nodes...)
+	// This fence stands for a request in the unarchived tail.
+	c.storage.Fence(c.ctx, []wire.StorageID{lostID})
+
+	requireErrorClass(t, c.recoverNode(c.nodes[0]), wire.ErrConflict)
+	// The fourth node stays empty and the fifth keeps the old incarnation.
+	c.removeDataDirectories(c.nodes[:4]...)
+	for _, node := range c.nodes[:3] {
+		requireNoError(t, c.recoverNode(node))
+	}
+	c.startNodes(c.nodes...)
+	c.waitUntilHealthy(c.nodes...)
+	c.requireLive("marek", liveID)
+	c.requireErased("halina")
+	c.waitForReceipt("halina")
+	waitUntil(t, "the lost erasure is requested again", func() bool { return c.getErasure("zofia", 0).State != keyclient.ErasureNotRequested })
+	requireNoError(t, c.client.WaitUntilArchived(c.ctx))
+
+	c.stopNodes(c.nodes...)
+	c.removeDataDirectories(c.nodes...)
+	for _, node := range c.nodes[2:] {
+		requireNoError(t, c.recoverNode(node))
+	}
+	c.startNodes(c.nodes[2:]...)
+	c.requireLive("marek", liveID)
+	c.requireErased("zofia")
+	if incarnation := c.getStatus().Incarnation; incarnation != 3 {
+		t.Fatalf("incarnation = %d, expected 3", incarnation)
+	}
+}
+
+func TestArchiveOlderThanSealStoresDoesNotOpen(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	c.createUser("halina")
+	requireNoError(t, c.client.WaitUntilArchived(c.ctx))
+	oldRepository := t.TempDir()
+	copyDirectory(t, c.settings.BackupRepository, oldRepository)
+	signers := c.eraseUser("halina").Signers
+	c.stopNodes(c.nodes...)
+	c.removeDataDirectories(c.nodes...)
+	c.settings.BackupRepository = oldRepository
+	for _, node := range c.nodes {
+		if node.name != signers[0].Name {
+			continue
+		}
+		if err := c.recoverNode(node); err == nil || !strings.Contains(err.Error(), "older than the seal store") {
+			t.Fatalf("error = %v, expected that the archive is older than the seal store", err)
+		}
+		if entries, _ := os.ReadDir(node.dataDirectory); len(entries) > 0 {
+			t.Fatalf("the failed recovery left %v", entries)
+		}
+	}
+}
+
+func TestReceiptWaitsForTheArchive(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	requireNoError(t, c.client.WaitUntilArchived(c.ctx))
+	repository := c.settings.BackupRepository
+	requireNoError(t, os.RemoveAll(repository))
+	requireNoError(t, os.WriteFile(repository, nil, 0o600))
+	c.requestErasures("halina")
+	c.waitForBlocker("the key archive")
+	if status := c.getStatus().Archive; status.LastError == "" || status.LagSeconds == 0 {
+		t.Fatalf("archive status = %+v, expected an error and a lag", status)
+	}
+	// The repository returns empty, so the leader must write a new base.
+	requireNoError(t, os.Remove(repository))
+	c.waitForReceipt("halina")
+	c.stopNodes(c.nodes...)
+	c.removeDataDirectories(c.nodes[0])
+	requireNoError(t, c.recoverNode(c.nodes[0]))
+}

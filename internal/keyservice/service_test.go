@@ -1,0 +1,236 @@
+package keyservice
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/keyclient"
+	"github.com/harbornote/shredstore/internal/transport"
+	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/receipt"
+)
+
+func generateUserIDs(first, count int) []string {
+	userIDs := make([]string, count)
+	for index := range userIDs {
+		userIDs[index] = fmt.Sprintf("user-%09d", first+index)
+	}
+	return userIDs
+}
+
+func TestUserLifecycle(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	_, err := c.lookupStorageID("halina")
+	requireErrorClass(t, err, wire.ErrNotFound)
+	erasedID, liveID := c.createUser("halina"), c.createUser("marek")
+
+	if !c.eraseUser("halina").Existed || c.eraseUser("unknown").Existed || !c.storage.isFenced(erasedID) {
+		t.Fatal("expected that only halina existed, and that she is fenced")
+	}
+	c.requireErased("halina")
+	c.requireLive("marek", liveID)
+	states, err := c.client.CreateUsers(c.ctx, []string{"halina", "marek", "unknown", "new", "new"})
+	expected := []keyclient.UserState{keyclient.UserErased, keyclient.UserExists, keyclient.UserErased, keyclient.UserCreated, keyclient.UserExists}
+	if err != nil || !slices.Equal(states, expected) {
+		t.Fatalf("states = %v with error %v, expected %v", states, err, expected)
+	}
+	if erased, err := c.client.CheckErased(c.ctx, []wire.StorageID{erasedID, liveID}); err != nil || !erased[0] || erased[1] {
+		t.Fatalf("CheckErased = %v with error %v, expected [true false]", erased, err)
+	}
+	if page, err := c.client.ListErased(c.ctx, 0); err != nil || !slices.Equal(page.StorageIDs, keyclient.StorageIDs{erasedID}) {
+		t.Fatalf("ListErased = %v with error %v, expected only %x", page, err, erasedID)
+	}
+	if erasure := c.getErasure("marek", testTimeout); erasure.State != keyclient.ErasureNotRequested {
+		t.Fatalf("erasure state of a live user = %s", erasure.State)
+	}
+}
+
+func TestReceiptNeverChangesAndIsInTheExportedLog(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	c.eraseUser("halina")
+	first := c.getErasure("halina", 0).Receipt
+	c.stopNodes(c.findLeader())
+	c.eraseUser("marek")
+	if second := c.getErasure("halina", 0).Receipt; !bytes.Equal(first, second) {
+		t.Fatalf("receipt changed from %s to %s", first, second)
+	}
+	salts, err := c.client.GetSalts(c.ctx, []string{"halina", "live"})
+	requireNoError(t, err)
+	page, err := c.client.ReadLog(c.ctx, 1, 100)
+	requireNoError(t, err)
+	entry, err := receipt.ParseEntry(page.Entries[:receipt.EntryBytes])
+	if err != nil || page.LogSize != 4 || salts[1] != nil || entry.Subject != receipt.ComputeSubject(*salts[0], "halina") {
+		t.Fatalf("entry 1 of %d = %+v with error %v, expected the removal of halina in a log of 4", page.LogSize, entry, err)
+	}
+	if listed, err := c.client.ListCheckpoints(c.ctx, 2); err != nil || len(listed.Checkpoints) != 1 || listed.Checkpoints[0].Size != 4 {
+		t.Fatalf("checkpoints after size 2 = %+v with error %v, expected one of size 4", listed, err)
+	}
+}
+
+func TestListUsersPagesThroughLiveUsers(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	expected := append(generateUserIDs(0, 700), strings.Repeat("x", keyclient.MaxUserIDBytes), "y")
+	_, err := c.client.CreateUsers(c.ctx, expected)
+	requireNoError(t, err)
+	c.requestErasures(expected[:100]...)
+	var listed []string
+	for cursor, isFirst := "", true; isFirst || cursor != ""; isFirst = false {
+		page, err := c.client.ListUsers(c.ctx, cursor, 97)
+		requireNoError(t, err)
+		for _, user := range page.Users {
+			listed = append(listed, user.ID)
+		}
+		cursor = page.NextCursor
+	}
+	if !slices.Equal(listed, expected[100:]) {
+		t.Fatalf("listed users = %v, expected %v", listed, expected[100:])
+	}
+}
+
+func TestCreationRacingErasureIsErasedOrRefused(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	userIDs := generateUserIDs(0, 300)
+	states := make([]keyclient.UserState, len(userIDs))
+	var calls sync.WaitGroup
+	for index, userID := range userIDs {
+		calls.Go(func() {
+			created, err := c.client.CreateUsers(c.ctx, []string{userID})
+			if copy(states[index:], created) != 1 {
+				t.Errorf("create %s: %v", userID, err)
+			}
+		})
+		time.Sleep(time.Duration(index%10) * 100 * time.Microsecond)
+		c.requestErasures(userID)
+	}
+	calls.Wait()
+	infos, err := c.client.CheckUsers(c.ctx, userIDs)
+	requireNoError(t, err)
+	for index, userID := range userIDs {
+		result := c.waitForReceipt(userID)
+		if states[index] == keyclient.UserCreated && (!result.Existed || !c.storage.isFenced(infos[index].StorageID)) {
+			t.Fatalf("user %s was created, but her erasure has existed = %t or no fence", userID, result.Existed)
+		}
+		c.requireErased(userID)
+	}
+	if status := c.getStatus(); status.UserCount != 0 || status.PendingErasureCount != 0 {
+		t.Fatalf("status = %+v, expected no user and no pending erasure", status)
+	}
+}
+
+func (c *testCluster) waitForBlocker(expected string) {
+	c.t.Helper()
+	waitUntil(c.t, "the oldest erasure waits for "+expected, func() bool {
+		status := c.getStatus()
+		return status.OldestPendingSeconds > 1 && strings.Contains(status.OldestPendingBlocker, expected)
+	})
+}
+
+func TestUnavailablePartitionDelaysOnlyItsUsers(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	blocked := c.createUser("halina").Partition(testPartitionCount)
+	otherUser := "other"
+	for c.createUser(otherUser).Partition(testPartitionCount) == blocked {
+		otherUser += "x"
+	}
+	c.storage.setUnavailable(blocked)
+	c.requestErasures("halina", otherUser)
+	c.waitForReceipt(otherUser)
+	c.stopNodes(c.findLeader())
+	c.waitForBlocker(fmt.Sprintf("the fence in partition %d", blocked))
+	c.storage.setUnavailable()
+	c.waitForReceipt("halina")
+}
+
+func TestReceiptWaitsForLeaseHolders(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	renewLease := func(confirmed keyclient.Position) keyclient.LeaseReply {
+		reply, err := c.client.RenewLease(c.ctx, keyclient.LeaseRequest{Session: "first", Confirmed: confirmed})
+		requireNoError(t, err)
+		return reply
+	}
+	registration := renewLease(0)
+	if !registration.Reset || !registration.Granted || !slices.Equal(registration.AccessKeys, []wire.AccessKey{c.accessKey}) {
+		t.Fatalf("first reply = %+v, expected a reset, a lease and the initial access key", registration)
+	}
+	storageID := c.createUser("halina")
+	c.requestErasures("halina")
+	c.stopNodes(c.findLeader())
+	feed := renewLease(registration.Position)
+	if feed.Reset || feed.Position != registration.Position+1 || !slices.Equal(feed.Revoked, keyclient.StorageIDs{storageID}) {
+		t.Fatalf("second reply = %+v, expected one revocation", feed)
+	}
+	c.waitForBlocker("gateway")
+	renewLease(feed.Position)
+	c.waitForReceipt("halina")
+
+	_, err := c.client.RenewLease(c.ctx, keyclient.LeaseRequest{Session: "first", Confirmed: feed.Position + 1})
+	requireErrorClass(t, err, wire.ErrStale)
+	requireNoError(t, c.client.ReleaseLease(c.ctx, "first"))
+	if count := c.getStatus().GatewayCount; count != 0 {
+		t.Fatalf("gateway count after the release = %d, expected 0", count)
+	}
+}
+
+func TestAccessKeysAndQuota(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	limited, reader := wire.GenerateAccessKey(wire.PermissionErase), wire.GenerateAccessKey(wire.PermissionRead)
+	limited.DailyErasureQuota = 2
+	for _, key := range []wire.AccessKey{limited, limited, reader} {
+		requireNoError(t, c.client.CreateAccessKey(c.ctx, key))
+	}
+	requestErasures := func(key wire.AccessKey, userIDs ...string) error {
+		_, err := c.client.RequestErasures(c.ctx, key.ID, userIDs)
+		return err
+	}
+	storageID := c.createUser("c")
+	requireErrorClass(t, requestErasures(reader, "c"), wire.ErrDenied)
+	requireErrorClass(t, requestErasures(wire.AccessKey{}, "c"), wire.ErrDenied)
+	requireErrorClass(t, requestErasures(limited, "a", "b", "c"), wire.ErrQuota)
+	requireNoError(t, requestErasures(limited, "a", "b", "a"))
+	requireNoError(t, requestErasures(limited, "a", "b"))
+	requireErrorClass(t, requestErasures(limited, "c"), wire.ErrQuota)
+	c.requireLive("c", storageID)
+	if listed, err := c.client.ListAccessKeys(c.ctx); err != nil || len(listed) != 3 || listed[1].Key.Secret != "" {
+		t.Fatalf("access keys = %v with error %v, expected 3 without secrets", listed, err)
+	}
+	for range 2 {
+		requireNoError(t, c.client.RevokeAccessKey(c.ctx, limited.ID))
+	}
+	requireErrorClass(t, requestErasures(limited, "c"), wire.ErrDenied)
+	requireErrorClass(t, c.client.CreateAccessKey(c.ctx, limited), wire.ErrConflict)
+	requireErrorClass(t, c.client.RevokeAccessKey(c.ctx, "missing"), wire.ErrNotFound)
+	requireErrorClass(t, c.client.RevokeAccessKey(c.ctx, c.accessKey.ID), wire.ErrConflict)
+}
+
+func TestOnlyAuthorizedCallersReceiveKeysAndShares(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	c.createUser("halina")
+	storageNode := c.network.AddEndpoint("storage-1", wire.RoleStorage)
+	_, err := keyclient.New(storageNode).LookupKey(c.ctx, "halina")
+	requireErrorClass(t, err, wire.ErrDenied)
+
+	fetchShare := func(caller *transport.Endpoint, term uint64) error {
+		member := caller.To(wire.NewNodeID(c.findLeader().name))
+		request := shareRequest{Term: term, Epoch: c.getStatus().Epoch}
+		_, err := transport.CallJSON[shareReply](c.ctx, member, transport.LaneControl, methodGetShare, request)
+		return err
+	}
+	requireErrorClass(t, fetchShare(storageNode, 0), wire.ErrDenied)
+	notLeader := c.network.AddEndpoint("key-9", wire.RoleKey)
+	for term := range uint64(10) {
+		requireErrorClass(t, fetchShare(notLeader, term), wire.ErrStale)
+	}
+}
