@@ -186,7 +186,7 @@ func (p *parser) checkWidth(current row) error {
 	if p.options.Column == "" && len(current.cells) > 1 {
 		return newLineError(current.line, "found %d columns separated by %q; select the ID column with --column, or write one ID per line", len(current.cells), p.separator)
 	}
-	if len(current.cells) > p.firstWidth || p.columnIndex > 0 && current.width != p.firstWidth && len(current.cells) != len(p.header) {
+	if len(current.cells) > p.firstWidth || p.columnIndex > 0 && current.width != p.firstWidth {
 		return newLineError(current.line, "found %d columns, but line %d has %d", current.width, p.firstLine, p.firstWidth)
 	}
 	return nil

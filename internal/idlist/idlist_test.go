@@ -1,0 +1,105 @@
+package idlist
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"golang.org/x/text/encoding/unicode"
+
+	"github.com/harbornote/shredstore/client"
+)
+
+func TestExportVariantsGiveSameList(t *testing.T) {
+	utf16, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String("halina\r\n007\r\n")
+	for name, test := range map[string]struct{ input, column string }{
+		"plain":               {"halina\n007\n", ""},
+		"BOM and CRLF":        {"\ufeffhalina\r\n007", ""},
+		"CR":                  {"halina\r007\r", ""},
+		"UTF-16":              {utf16, ""},
+		"blank rows":          {"\n halina\u00a0\n \t\n\n007\t\n\n", ""},
+		"comment":             {"# closed in May\nhalina\n007\n", ""},
+		"duplicates":          {"halina\n007\nhalina\n", ""},
+		"quotes, empty cells": {"\"halina\";;\n;;\n\"007\";;\n", ""},
+		"title and caption":   {"Closed accounts 2030\n\nUser ID\nhalina\n007\n", ""},
+		"named single column": {"user_id\nhalina\n007\n", "user_id"},
+		"commas":              {"name, USER_ID\n\"Nowak; H,\nK\", halina\nBond,007\n", "user_id"},
+		"semicolons":          {"sep=;\nname;user_id\nNowak, H;halina\nBond;007\n", "user_id"},
+		"tabs and title":      {"Export\t\n\t\nname\tuser_id\n\thalina\nBond\t007\n", "user_id"},
+		"concatenated":        {"a|user_id\n1|halina\na|user_id\n2|007\n", "user_id"},
+		"numbered column":     {"1,halina\n2,007\n", "2"},
+	} {
+		list, err := Read(strings.NewReader(test.input), Options{Column: test.column})
+		if err != nil || !slices.Equal(list.UserIDs, []string{"halina", "007"}) {
+			t.Errorf("%s: IDs = %q, error = %v", name, list.UserIDs, err)
+		}
+	}
+}
+
+func TestAmbiguousInputIsRefusedWithItsLine(t *testing.T) {
+	for _, test := range []struct{ input, column, expectedMessage string }{
+		{"\n \n", "", "no user ID"},
+		{"user_id\n", "user_id", "no user ID"},
+		{"\nuser_id\nhalina\n", "", `line 2: "user_id" could be a header`},
+		{"closed_accounts\nhalina\n", "", "line 1: \"closed_accounts\" could be a header"},
+		{"name,id\nx,halina\n", "2", `line 1: "id" could be a header`},
+		{"id\nhalina\nid\n", "id", `line 3: "id" could be a repeated header`},
+		{"halina\nid\nmarek\n", "id", `line 1: "halina" precedes the header`},
+		{"Halina\nmarek\n", "", `line 1: "Halina": user ID contains 'H'`},
+		{"halina marek\n", "", "line 1: \"halina marek\": user ID contains ' '"},
+		{"halina\r\n\r\n#N/A\r\n", "", `line 3: "#N/A"`},
+		{"halina\n-x\n", "", "line 2: \"-x\": user ID starts with"},
+		{strings.Repeat("a", 64), "", "has 64 characters"},
+		{"halina\n1234.0\n", "", "line 2: \"1234.0\" could be a missing value or a reformatted number"},
+		{"halina\nnull\n", "", `line 2: "null" could be`},
+		{"halina\nmarek;olga\n", "", "line 2: found 2 columns separated by ';'"},
+		{"a;b\n1;2\n", "id", `line 1: no column is named "id"; the first row is "a, b"`},
+		{"id,ID\n1,2\n", "id", "line 1: more than one column"},
+		{"name,id\nnowak,h,halina\n", "id", "line 2: found 3 columns, but line 1 has 2"},
+		{"name,id,note\nnowak,h,halina,\n", "id", "line 2: found 4 columns, but line 1 has 3"},
+		{"name,id,plan\nhalina,free\n", "id", "line 2: found 2 columns"},
+		{"name;id\na,b;halina\nmarek;\n", "id", "line 3: column 2 is empty"},
+		{"id,note\nhalina,\"open\nmarek,x\n", "id", "line 2: extraneous or missing"},
+		{"x;a;y,b\n", "2", "give different IDs"},
+	} {
+		list, err := Read(strings.NewReader(test.input), Options{Column: test.column})
+		if err == nil || !strings.Contains(err.Error(), test.expectedMessage) || list.UserIDs != nil {
+			t.Errorf("%q: IDs = %q, error = %v, expected %q", test.input, list.UserIDs, err, test.expectedMessage)
+		}
+	}
+}
+
+func TestLiteralAcceptsEveryValidID(t *testing.T) {
+	expected := []string{"user_id", "null", "1.0"}
+	list, err := Read(strings.NewReader(strings.Join(expected, "\n")), Options{Literal: true})
+	if err != nil || !slices.Equal(list.UserIDs, expected) {
+		t.Errorf("IDs = %q, error = %v", list.UserIDs, err)
+	}
+}
+
+func FuzzRead(f *testing.F) {
+	f.Add("Title\nname;id\n\"a;b\";halina\n", "id")
+	f.Add("halina\r\n", "")
+	f.Fuzz(func(t *testing.T, input, column string) {
+		list, _ := Read(strings.NewReader(input), Options{Column: column})
+		for _, userID := range list.UserIDs {
+			if err := client.ValidateUserID(userID); err != nil {
+				t.Errorf("%q: %v", userID, err)
+			}
+		}
+	})
+}
+
+func BenchmarkReadTwoMillionRows(b *testing.B) {
+	input := []byte("closed_at,user_id\r\n")
+	for index := range 2_000_000 {
+		input = fmt.Appendf(input, "2030-01-01,user-%d\r\n", index)
+	}
+	for b.Loop() {
+		if _, err := Read(bytes.NewReader(input), Options{Column: "user_id"}); err != nil {
+			b.Fatal(err)
+		}
+	}
+}
