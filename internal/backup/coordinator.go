@@ -149,7 +149,9 @@ func (r *jobRun) restoreBackup(ctx context.Context) error {
 		_, isLost := slices.BinarySearch(lost, task.Partition)
 		task.IsLost = isLost && request.DryRun
 	}
-	_, err = r.runTasks(ctx, tasks)
+	if _, err = r.runTasks(ctx, tasks); err != nil && !request.DryRun {
+		waitForTaskExpiry(ctx)
+	}
 	return err
 }
 

@@ -96,11 +96,15 @@ func (r *jobRun) pollTask(ctx context.Context, node wire.NodeID, task *Task) (Ta
 			continue
 		}
 		if errors.Is(err, wire.ErrUnavailable) && task.Kind == TaskImport && !task.DryRun {
-			select {
-			case <-time.After(TaskExpiry):
-			case <-ctx.Done():
-			}
+			waitForTaskExpiry(ctx)
 		}
 		return result, err
+	}
+}
+
+func waitForTaskExpiry(ctx context.Context) {
+	select {
+	case <-time.After(TaskExpiry):
+	case <-ctx.Done():
 	}
 }

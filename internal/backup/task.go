@@ -169,7 +169,13 @@ func (w *Worker) importChain(ctx context.Context, files repository.Repository, n
 	if task.IsLost {
 		return countObjects(source)
 	}
-	return export.Import(ctx, w.config.Storage, source, export.ImportOptions{Overwrite: task.Overwrite, DryRun: task.DryRun})
+	summary, err := export.Import(ctx, w.config.Storage, source, export.ImportOptions{Overwrite: task.Overwrite, DryRun: task.DryRun})
+	// A leader accepts no commits from other storage nodes. That stops an import
+	// on a node that was paused while another node finished the task.
+	if errors.Is(err, wire.ErrDenied) {
+		err = fmt.Errorf("only the leader may import: %w", wire.ErrNotLeader)
+	}
+	return summary, err
 }
 
 func countObjects(source export.Source) (export.ImportSummary, error) {
