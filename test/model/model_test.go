@@ -1,0 +1,97 @@
+// Package model_test checks the Spin model of seal rounds and key node
+// replacement exhaustively, and checks that the model detects planted bugs.
+package model_test
+
+import (
+	"cmp"
+	_ "embed"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/harbornote/shredstore/test/harness"
+)
+
+//go:embed seal_rounds.pml
+var model []byte
+
+// Patterns in the verifier's output.
+const (
+	noViolation      = `errors: 0`
+	userRecovered    = `assertion violated .*targetKey`
+	shareDestroyed   = `assertion violated \(shareKey`
+	receiptNotIssued = `acceptance cycle \(at depth`
+)
+
+var incompleteSearch = regexp.MustCompile(`Search not completed|depth too small|out of memory`)
+
+type modelCase struct {
+	memberCount, replacementCount int
+	checksLiveness, isLong        bool
+	bug                           string
+	expected                      string
+}
+
+func TestSealRoundModel(t *testing.T) {
+	if _, err := exec.LookPath("spin"); err != nil {
+		t.Skip("spin is not installed; `make test` installs it")
+	}
+	for _, c := range []modelCase{
+		{memberCount: 3, replacementCount: 2, expected: noViolation},
+		{memberCount: 3, replacementCount: 1, checksLiveness: true, expected: noViolation},
+		{memberCount: 3, replacementCount: 2, checksLiveness: true, isLong: true, expected: noViolation},
+		{memberCount: 5, isLong: true, expected: noViolation},
+		{memberCount: 5, checksLiveness: true, isLong: true, expected: noViolation},
+		{memberCount: 3, bug: "COSIGN_WITH_EARLIER_KEY", expected: userRecovered},
+		{memberCount: 3, bug: "DESTROY_WHEN_PROPOSED", expected: shareDestroyed},
+		{memberCount: 3, checksLiveness: true, bug: "NO_EPOCH_FOR_UNUSED_KEY", expected: receiptNotIssued},
+		{memberCount: 3, replacementCount: 1, bug: "NO_APPROVAL", expected: userRecovered},
+		{memberCount: 3, replacementCount: 1, bug: "OUTGOING_ATTESTS_ERASURE", expected: userRecovered},
+		{memberCount: 3, replacementCount: 1, bug: "OUTGOING_DESTROYS_EARLY", expected: shareDestroyed},
+		{memberCount: 3, replacementCount: 1, checksLiveness: true, bug: "ABANDONED_ROUND_NOT_REOPENED", expected: receiptNotIssued},
+		{memberCount: 3, replacementCount: 2, bug: "OUTGOING_APPROVES_SUPERSEDED", expected: userRecovered},
+	} {
+		name := fmt.Sprintf("%s/members=%d,replacements=%d,liveness=%t",
+			cmp.Or(c.bug, "correct"), c.memberCount, c.replacementCount, c.checksLiveness)
+		t.Run(name, func(t *testing.T) {
+			if c.isLong && !harness.IsLongRun() {
+				t.Skip("SHREDSTORE_LONG_TESTS is not set")
+			}
+			t.Parallel()
+			output := c.runVerifier(t)
+			if !regexp.MustCompile(c.expected).MatchString(output) || (c.bug == "" && incompleteSearch.MatchString(output)) {
+				t.Fatalf("expected %q from a complete search:\n%s", c.expected, output)
+			}
+			t.Log(regexp.MustCompile(`\S+ states, stored`).FindString(output))
+		})
+	}
+}
+
+func (c modelCase) runVerifier(t *testing.T) (output string) {
+	directory := t.TempDir()
+	harness.RequireNoError(t, os.WriteFile(filepath.Join(directory, "model.pml"), model, 0o600))
+	definitions := fmt.Sprintf("-DMEMBER_COUNT=%d -DREPLACEMENT_COUNT=%d -DBUG_%s", c.memberCount, c.replacementCount, c.bug)
+	// -E accepts the final state, in which the cluster has no work.
+	modeDefinition, searchOption := "-DSAFETY", "-E"
+	if c.checksLiveness {
+		modeDefinition, searchOption = "-DLIVENESS", "-a"
+	}
+	for _, commandLine := range []string{
+		fmt.Sprintf("spin %s %s -a model.pml", definitions, modeDefinition),
+		fmt.Sprintf("gcc -O1 -w -DNOREDUCE %s -o pan pan.c", modeDefinition),
+		fmt.Sprintf("./pan %s -n -m100000", searchOption),
+	} {
+		arguments := strings.Fields(commandLine)
+		command := exec.CommandContext(t.Context(), arguments[0], arguments[1:]...)
+		command.Dir = directory
+		combined, err := command.CombinedOutput()
+		if output = string(combined); err != nil {
+			t.Fatalf("%s: %v\n%s", commandLine, err, output)
+		}
+	}
+	return output
+}
