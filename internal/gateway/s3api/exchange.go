@@ -2,6 +2,7 @@ package s3api
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -95,17 +96,32 @@ func (x *exchange) serveOperation() error {
 	if x.key != "" {
 		x.legacyAuthorization, x.query = sigv2.ExtractAuthorization(x.query)
 	}
-	selected, routeErr := x.selectOperation()
-	if routeErr == nil {
+	selected, err := x.selectOperation()
+	if err == nil {
 		x.operationName = selected.name
 	}
 	x.addCORSHeaders()
 	if err := x.authenticate(); err != nil {
 		return err
 	}
-	if routeErr != nil {
-		return routeErr
+	if err == nil {
+		err = x.runOperation(selected)
 	}
+	if err != nil && x.isSupersededByErasure(err) {
+		return errUserErased
+	}
+	return err
+}
+
+// isSupersededByErasure reports whether a request that was refused as invalid or
+// unsupported is for an erased user, for whom every request gets 410.
+func (x *exchange) isSupersededByErasure(err error) bool {
+	status := classifyError(err).Status
+	return (status == http.StatusBadRequest || status == http.StatusNotImplemented) &&
+		IsValidBucketName(x.bucket) && errors.Is(x.backend.HeadBucket(x.ctx, x.bucket), wire.ErrErased)
+}
+
+func (x *exchange) runOperation(selected *operation) error {
 	if err := x.requirePermission(selected.permission); err != nil {
 		return err
 	}

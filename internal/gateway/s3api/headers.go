@@ -57,6 +57,7 @@ var headerRules = map[string]headerRule{
 	"x-amz-user-agent":                      {},
 	"x-amz-acl":                             {values: []string{"private", "bucket-owner-full-control", "bucket-owner-read"}},
 	"x-amz-bucket-object-lock-enabled":      {values: []string{"false", "False"}},
+	"x-amz-object-annotation-directive":     {values: []string{"COPY", "EXCLUDE"}},
 	"x-amz-object-ownership":                {values: []string{"BucketOwnerEnforced"}},
 	"x-amz-optional-object-attributes":      {values: []string{"RestoreStatus"}},
 	"x-amz-storage-class":                   {values: []string{storageClass}},

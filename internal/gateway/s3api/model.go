@@ -124,6 +124,10 @@ type CompleteInput struct {
 	// ascending order, and describes the object. It may be called again after a
 	// conflict. Its error must be returned.
 	Assemble func(upload UploadInfo, stored []PartInfo) (Assembly, error)
+	// ConfirmRetry is called in place of Assemble, with the object's digest, if
+	// the key's current version is the result of this upload. A client retries
+	// after a lost response, and must not be told that its write failed.
+	ConfirmRetry func(completed Digest) error
 }
 
 // Assembly is the object that a multipart upload becomes.

@@ -51,6 +51,13 @@ func (x *exchange) completeUpload() (err error) {
 		assembly, err = request.assembleParts(upload.getChecksumScheme(), stored)
 		return assembly, err
 	}
+	input.ConfirmRetry = func(completed Digest) error {
+		if completed.ETag != request.computeETag() {
+			return ErrNoSuchUpload
+		}
+		assembly.Digest = completed
+		return nil
+	}
 	result, err := x.backend.CompleteUpload(x.ctx, input)
 	if err != nil {
 		return err
@@ -100,7 +107,6 @@ func (c *completion) checkPartOrder() error {
 }
 
 func (c *completion) assembleParts(scheme checksumScheme, stored []PartInfo) (assembly Assembly, err error) {
-	var partSums []byte
 	for position, listed := range c.Parts {
 		index, found := findPart(stored, listed.PartNumber)
 		if !found || !listed.matchesDigest(stored[index].Digest) {
@@ -110,18 +116,24 @@ func (c *completion) assembleParts(scheme checksumScheme, stored []PartInfo) (as
 		if part.Size < minPartBytes && position < len(c.Parts)-1 {
 			return assembly, errEntityTooSmall
 		}
-		if partSums, err = hex.AppendDecode(partSums, []byte(part.ETag)); err != nil {
-			return assembly, fmt.Errorf("decode the stored ETag of part %d: %w", part.Number, err)
-		}
 		assembly.Parts = append(assembly.Parts, part)
 		assembly.Size += part.Size
 	}
 	if c.expectedSize != "" && c.expectedSize != strconv.FormatInt(assembly.Size, 10) {
 		return assembly, ErrInvalidRequest.WithMessage("x-amz-mp-object-size is %q, but the parts have %d bytes.", c.expectedSize, assembly.Size)
 	}
-	assembly.ETag = fmt.Sprintf("%x-%d", md5.Sum(partSums), len(assembly.Parts))
+	assembly.ETag = c.computeETag()
 	assembly.Checksum, err = c.combineChecksums(scheme, assembly.Parts)
 	return assembly, err
+}
+
+// computeETag returns the ETag of an object that has the listed parts.
+func (c *completion) computeETag() string {
+	var partSums []byte
+	for _, part := range c.Parts {
+		partSums, _ = hex.AppendDecode(partSums, []byte(unquoteETag(part.ETag))) // An invalid ETag matches no stored part.
+	}
+	return fmt.Sprintf("%x-%d", md5.Sum(partSums), len(c.Parts))
 }
 
 func (p *listedPart) matchesDigest(stored Digest) bool {

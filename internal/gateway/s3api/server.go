@@ -9,6 +9,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -42,7 +43,8 @@ type Config struct {
 // Limits bounds the resources that clients can occupy. A zero field selects its
 // default.
 type Limits struct {
-	// MaxConnections bounds open connections. Default 32768.
+	// MaxConnections bounds open connections. Default 32768, or three quarters
+	// of the file descriptor limit if that is less.
 	MaxConnections int
 	// MinConcurrency is the number of concurrent requests that is admitted
 	// however slow the backend is. Default 1024.
@@ -59,13 +61,23 @@ type Limits struct {
 
 func (l Limits) withDefaults() Limits {
 	return Limits{
-		MaxConnections:  cmp.Or(l.MaxConnections, 32768),
+		MaxConnections:  cmp.Or(l.MaxConnections, computeConnectionLimit()),
 		MinConcurrency:  cmp.Or(l.MinConcurrency, 1024),
 		MaxTransfers:    cmp.Or(l.MaxTransfers, 1024),
 		ClientTimeout:   cmp.Or(l.ClientTimeout, 20*time.Second),
 		StallTimeout:    cmp.Or(l.StallTimeout, 10*time.Second),
 		ShutdownTimeout: cmp.Or(l.ShutdownTimeout, time.Minute),
 	}
+}
+
+// computeConnectionLimit leaves file descriptors for connections to other nodes.
+func computeConnectionLimit() int {
+	const maxConnections = 32768
+	var descriptors syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &descriptors); err != nil {
+		return maxConnections
+	}
+	return int(min(maxConnections, descriptors.Cur/4*3))
 }
 
 // Serve answers requests from listener, a TCP listener, until ctx is canceled.

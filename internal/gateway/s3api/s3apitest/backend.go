@@ -79,6 +79,9 @@ func (*Backend) GetAccessKey(_ context.Context, id string) (*wire.AccessKey, err
 	return &wire.AccessKey{ID: strings.Clone(id), Secret: Secret, Permissions: permissions}, nil
 }
 
+// HeadBucket implements s3api.Backend.
+func (*Backend) HeadBucket(context.Context, string) error { return nil }
+
 // GetBucketConfig implements s3api.Backend.
 func (b *Backend) GetBucketConfig(context.Context, string) (s3api.BucketConfig, error) {
 	b.mutex.Lock()
