@@ -25,9 +25,7 @@ func (r *replica) serveGetChunk(decoder *wire.Decoder, reply []byte) ([]byte, er
 	if err != nil {
 		return nil, err
 	}
-	if nextIndex := request.Index + 1; nextIndex < request.Blob.ChunkCount {
-		r.partition.Chunks.Retain(time.Now(), nextIndex, request.Blob)
-	}
+	r.partition.Chunks.RetainAfterRead(time.Now(), request.ChunkID)
 	return r.appendChunk(r.appendAppliedIndex(reply), request)
 }
 

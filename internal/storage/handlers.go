@@ -11,7 +11,11 @@ import (
 	"github.com/harbornote/shredstore/internal/wire"
 )
 
-var replyPool = sync.Pool{New: func() any { return new([]byte) }}
+var (
+	errStopping = fmt.Errorf("the replica is stopping: %w", wire.ErrUnavailable)
+
+	replyPool = sync.Pool{New: func() any { return new([]byte) }}
+)
 
 // callLimit bounds the calls of one class that run, and those that wait to run.
 type callLimit struct {
@@ -117,11 +121,15 @@ func (c *call) run(ctx context.Context) {
 	select {
 	case c.handler.limit.running <- struct{}{}:
 	case <-ctx.Done():
-		c.finish(nil, ctx.Err())
+		c.finish(nil, errStopping)
 		return
 	}
 	buffer := replyPool.Get().(*[]byte)
 	reply, err := c.handler.serve(c.replica, &c.decoder, (*buffer)[:0])
+	if ctx.Err() != nil || c.replica.server.failure.Err() != nil {
+		// The client must ask another replica instead of reporting this one's errors.
+		err = errStopping
+	}
 	c.finish(reply, err)
 	<-c.handler.limit.running
 	if reply != nil {

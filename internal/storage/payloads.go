@@ -27,8 +27,11 @@ func (r *replica) readRecord(item *engine.Item, includeValue bool, scratch *[]by
 		return record, err
 	}
 	record, fetchErr := r.fetchRecord(item)
+	if errors.Is(fetchErr, wire.ErrNotFound) {
+		return storageclient.Record{}, fmt.Errorf("%w; %s", err, fetchErr.Error())
+	}
 	if fetchErr != nil {
-		return storageclient.Record{}, fmt.Errorf("partition %d: %w; no peer has a copy: %s", r.partition.ID(), err, fetchErr.Error())
+		return storageclient.Record{}, fetchErr
 	}
 	r.queueRepair(engine.Replacement{User: item.User, Record: record})
 	if !includeValue {

@@ -75,8 +75,7 @@ func (r *replica) lookUp(request storageclient.GetRequest, scratch *[]byte, resu
 		return err
 	}
 	if len(item.Blobs) > 1 {
-		// Reading a chunk retains only its own blob.
-		r.partition.Chunks.Retain(time.Now(), 0, item.Blobs...)
+		r.partition.Chunks.RetainTogether(time.Now(), item.Blobs)
 	}
 	result.Record, err = r.readRecord(&item, true, scratch)
 	return err

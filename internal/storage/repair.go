@@ -164,6 +164,9 @@ func (r *replica) appendChunk(buffer []byte, request storageclient.ChunkRequest)
 	if fetchErr != nil {
 		return nil, fetchErr
 	}
+	if !isMissing {
+		r.server.requestScrub()
+	}
 	r.logFailure("store fetched chunk", r.storeFetchedChunk(request.ChunkID, chunk))
 	chunk = chunk[min(int(request.Offset), len(chunk)):]
 	return append(buffer, chunk[:min(int(request.Length), len(chunk))]...), nil

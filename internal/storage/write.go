@@ -59,6 +59,9 @@ func (s *Server) admitWrite(request transport.Request) (*replica, error) {
 		return nil, err
 	}
 	defer s.calls.Done()
+	if request.Peer.Role == wire.RoleStorage && request.Peer.ID != r.id.Node() {
+		return nil, r.refuseRemoteImport()
+	}
 	// A follower passes the batch to its group, which redirects the client and
 	// checks that the leader is alive.
 	if !r.isLeader.Load() {
@@ -72,6 +75,15 @@ func (s *Server) admitWrite(request transport.Request) (*replica, error) {
 		return r, s.checkFreeDisk()
 	}
 	return r, nil
+}
+
+// refuseRemoteImport lets only a partition's leader restore into it. A node that
+// was paused during a restore then cannot overwrite later writes when it resumes.
+func (r *replica) refuseRemoteImport() error {
+	if leader := r.group.GetStatus().Leader; leader != r.id.Node() {
+		return &wire.NotLeaderError{Leader: leader}
+	}
+	return fmt.Errorf("a storage node may write only to partitions that it leads: %w", wire.ErrDenied)
 }
 
 func (s *Server) checkFreeDisk() error {

@@ -17,25 +17,51 @@ const (
 	// A reader retains a blob for readTimePerChunk for each chunk that it has yet
 	// to read, up to maxReadRetention.
 	readTimePerChunk = 5 * time.Second
-	maxReadRetention = 5 * time.Minute
+	maxReadRetention = 2 * time.Minute
 )
 
-// Retain postpones the deletion of blobs, which a reader is expected to read in
-// order, starting at chunk firstIndex of the first.
-func (s *ChunkStore) Retain(now time.Time, firstIndex uint32, blobs ...storageclient.BlobRef) {
+// retention keeps unreferenced blobs for their readers.
+type retention struct {
+	deadline time.Time
+	// isShared means that it covers all blobs of a record.
+	isShared bool
+}
+
+// RetainTogether makes a read of any of a record's blobs retain all of them.
+func (s *ChunkStore) RetainTogether(now time.Time, blobs []storageclient.BlobRef) {
 	s.garbageMutex.Lock()
 	defer s.garbageMutex.Unlock()
+	shared := s.retainUntil(blobs[0].Handle, now.Add(readTimePerChunk))
+	shared.isShared = true
 	for _, blob := range blobs {
-		now = now.Add(min(time.Duration(blob.ChunkCount-min(firstIndex, blob.ChunkCount))*readTimePerChunk, maxReadRetention))
-		s.retainUntil(blob.Handle, now)
-		firstIndex = 0
+		s.retentions[blob.Handle] = shared
 	}
 }
 
-func (s *ChunkStore) retainUntil(handle uint64, deadline time.Time) {
-	if deadline.After(s.retainedUntil[handle]) {
-		s.retainedUntil[handle] = deadline
+// RetainAfterRead postpones the deletion of the chunks that a reader of chunk id
+// is expected to ask for next.
+func (s *ChunkStore) RetainAfterRead(now time.Time, id storageclient.ChunkID) {
+	s.garbageMutex.Lock()
+	defer s.garbageMutex.Unlock()
+	duration := time.Duration(int64(id.Blob.ChunkCount)-int64(id.Index)-1) * readTimePerChunk
+	if existing := s.retentions[id.Blob.Handle]; existing != nil && existing.isShared {
+		duration = maxReadRetention
 	}
+	if duration > 0 {
+		s.retainUntil(id.Blob.Handle, now.Add(min(duration, maxReadRetention)))
+	}
+}
+
+func (s *ChunkStore) retainUntil(handle uint64, deadline time.Time) *retention {
+	retained := s.retentions[handle]
+	if retained == nil {
+		retained = new(retention)
+		s.retentions[handle] = retained
+	}
+	if deadline.After(retained.deadline) {
+		retained.deadline = deadline
+	}
+	return retained
 }
 
 // markGarbage finds the chunks that no commit can refer to any more. Whether a
@@ -93,9 +119,9 @@ func (e *Engine) DeleteGarbageChunks(now time.Time) (deletedBytes int64, err err
 func (s *ChunkStore) takeDeletableGarbage(now time.Time) (deletable []chunkName) {
 	s.garbageMutex.Lock()
 	defer s.garbageMutex.Unlock()
-	maps.DeleteFunc(s.retainedUntil, func(_ uint64, deadline time.Time) bool { return !now.Before(deadline) })
+	maps.DeleteFunc(s.retentions, func(_ uint64, retained *retention) bool { return !now.Before(retained.deadline) })
 	for handle, names := range s.garbage {
-		if _, isRetained := s.retainedUntil[handle]; !isRetained {
+		if s.retentions[handle] == nil {
 			deletable = append(deletable, names...)
 			delete(s.garbage, handle)
 		}

@@ -9,7 +9,6 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -39,8 +38,8 @@ type ChunkStore struct {
 	garbageMutex sync.Mutex
 	// garbage holds the chunk files of unreferenced blobs, by handle.
 	garbage map[uint64][]chunkName
-	// retainedUntil postpones the deletion of blobs, by handle.
-	retainedUntil map[uint64]time.Time
+	// retentions postpone the deletion of blobs, by handle.
+	retentions map[uint64]*retention
 }
 
 // chunkName identifies a chunk file within a partition.
@@ -52,7 +51,7 @@ type chunkName struct {
 func newChunkStore(engine *Engine, id wire.PartitionID) *ChunkStore {
 	return &ChunkStore{
 		engine: engine, fs: engine.config.FS, directory: engine.getPath(chunkDirectory, strconv.Itoa(int(id))),
-		retainedUntil: make(map[uint64]time.Time),
+		retentions: make(map[uint64]*retention),
 	}
 }
 
@@ -167,7 +166,7 @@ func (s *ChunkStore) AppendRange(buffer []byte, request storageclient.ChunkReque
 
 // ListMissingChunks returns the chunks that records refer to and that have no file.
 func (p *Partition) ListMissingChunks() ([]storageclient.ChunkID, error) {
-	view, err := p.OpenCurrentView()
+	view, err := p.openViewIncluding(p.lastBlobIndex.Load())
 	if err != nil {
 		return nil, err
 	}

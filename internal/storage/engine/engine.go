@@ -193,15 +193,16 @@ func (e *Engine) RemovePartition(id wire.PartitionID) error {
 	defer e.ingestMutex.Unlock()
 	partition := e.OpenPartition(id)
 	partition.markRemoved()
+	// The index goes last, so that an interrupted removal can be found and repeated.
+	if err := partition.Chunks.destroy(); err != nil {
+		return fmt.Errorf("remove chunks of partition %d: %w", id, err)
+	}
 	if partition.GetDurableIndex() > 0 {
 		err := e.ingestTable(func(table *sstable.Writer) error { return deletePartitionKeys(table, id) })
 		if err != nil {
 			return fmt.Errorf("remove partition %d: %w", id, err)
 		}
 		e.reclaimer.hasChanges.Store(true)
-	}
-	if err := partition.Chunks.destroy(); err != nil {
-		return fmt.Errorf("remove chunks of partition %d: %w", id, err)
 	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()

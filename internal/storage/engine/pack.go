@@ -180,7 +180,7 @@ func (w *packWriter) add(address Address, parts ...[]byte) {
 		w.summary.blockAddresses = append(w.summary.blockAddresses, address)
 	}
 	if segments := w.summary.segments; len(segments) == 0 || segments[len(segments)-1] != address.getSegment() {
-		w.summary.segments = append(segments, address.getSegment())
+		w.summary.segments = append(w.summary.segments, address.getSegment())
 	}
 	w.table = wire.AppendUint32(wire.AppendUint64(w.table, uint64(address)), uint32(w.output.size))
 	for _, part := range parts {

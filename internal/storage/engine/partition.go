@@ -25,6 +25,8 @@ type Partition struct {
 	id           wire.PartitionID
 	appliedIndex atomic.Uint64
 	durableIndex atomic.Uint64
+	// lastBlobIndex is the index of the last update that wrote a blob reference.
+	lastBlobIndex atomic.Uint64
 	// isPurgingSuspended is set while an incremental snapshot is restored.
 	isPurgingSuspended atomic.Bool
 

@@ -81,6 +81,9 @@ func (t Transaction) VisitPrefix(user wire.StorageID, prefix []byte, visit func(
 
 // Put sets the entry, or tombstone, of a record without reading the index.
 func (t Transaction) Put(user wire.StorageID, key []byte, entry *Entry) {
+	if len(entry.Blobs) > 0 {
+		t.partition.lastBlobIndex.Store(max(t.partition.lastBlobIndex.Load(), storageclient.GetEntryIndex(entry.Revision)))
+	}
 	t.partition.valueScratch = entry.encode(t.partition.valueScratch[:0])
 	t.setRecordValue(user, key, t.partition.valueScratch)
 }

@@ -38,8 +38,9 @@ func (p *Partition) OpenView() (*View, error) {
 }
 
 // OpenCurrentView returns a view that includes every update that has returned.
-func (p *Partition) OpenCurrentView() (*View, error) {
-	appliedIndex := p.GetAppliedIndex()
+func (p *Partition) OpenCurrentView() (*View, error) { return p.openViewIncluding(p.GetAppliedIndex()) }
+
+func (p *Partition) openViewIncluding(appliedIndex uint64) (*View, error) {
 	if p.GetDurableIndex() < appliedIndex {
 		if err := p.engine.Checkpoint(); err != nil {
 			return nil, err

@@ -1,0 +1,80 @@
+package engine
+
+import (
+	"bytes"
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/harbornote/shredstore/internal/storageclient"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+func FuzzIndexAndPackDecoders(f *testing.F) {
+	state := newState()
+	state.Sessions[1], state.Uploads[2] = Session{Statuses: []byte{1}}, wire.StorageID{3}
+	f.Add(state.encode(nil))
+	f.Add((&Entry{Revision: 1, ExpiresAt: 2, Blobs: []storageclient.BlobRef{{Handle: 3}}}).encode(nil))
+	f.Add(encodeUser(nil, 5, []byte("config")))
+	f.Add((&packSummary{tableBytes: packRowBytes, blockAddresses: []Address{1}}).encode())
+	f.Fuzz(func(t *testing.T, data []byte) {
+		_, _ = decodeState(data)
+		_, _, _ = decodeUser(data)
+		_, _ = decodePackSummary(data)
+		var entry, decoded Entry
+		if entry.decode(data) == nil && (decoded.decode(entry.encode(nil)) != nil || !reflect.DeepEqual(entry, decoded)) {
+			t.Fatalf("entry %+v became %+v", entry, decoded)
+		}
+	})
+}
+
+func TestChunkFileDetectsEveryFlippedByteAndTruncation(t *testing.T) {
+	chunk := newPayload(1)
+	file := slices.Concat(encodeChunkHeader(storageclient.ChunkID{}, chunk), chunk)
+	readChunk := func(contents []byte) error {
+		header, err := readChunkHeader(bytes.NewReader(contents))
+		if err == nil {
+			_, err = header.appendRange(nil, bytes.NewReader(contents), 0, len(chunk))
+		}
+		return err
+	}
+	requireSuccess(t, readChunk(file))
+	for offset := range file {
+		file[offset] ^= 1
+		expectErrorClass(t, readChunk(file), wire.ErrCorrupt)
+		file[offset] ^= 1
+		expectErrorClass(t, readChunk(file[:offset]), wire.ErrCorrupt)
+	}
+}
+
+func TestDamagedIndexIsReportedAsCorruption(t *testing.T) {
+	overwrite := func(path string) error {
+		contents, err := os.ReadFile(path)
+		copy(contents[10:], "damage")
+		return errors.Join(err, os.WriteFile(path, contents, 0o600))
+	}
+	for name, test := range map[string]struct {
+		pattern string
+		damage  func(string) error
+	}{
+		"overwritten table": {"*.sst", overwrite}, "missing table": {"*.sst", os.Remove}, "missing manifest": {"MANIFEST-*", os.Remove},
+	} {
+		t.Run(name, func(t *testing.T) {
+			config := Config{Directory: t.TempDir(), FS: vfs.Default, Logger: slog.New(slog.DiscardHandler), OnFailure: func(error) {}}
+			engine, err := Open(config)
+			requireSuccess(t, err)
+			requireSuccess(t, engine.OpenPartition(1).Update(1, func(Transaction) error { return nil }))
+			requireSuccess(t, engine.Close())
+			paths, err := filepath.Glob(filepath.Join(config.Directory, indexDirectory, test.pattern))
+			requireSuccess(t, errors.Join(err, test.damage(paths[len(paths)-1])))
+			_, err = Open(config)
+			expectErrorClass(t, err, wire.ErrCorrupt)
+		})
+	}
+}
