@@ -56,7 +56,10 @@ type Config struct {
 	// RoundInterval overrides the time between seal rounds, which is otherwise
 	// the longest seal.RoundInterval of any member.
 	RoundInterval time.Duration
-	Storage       Storage
+	// RetainedLogBytes bounds the log that is kept so that a returning member
+	// needs no snapshot: 512 MiB by default.
+	RetainedLogBytes int64
+	Storage          Storage
 	// StartController, if set, is called for each replica that the node opens.
 	// stop is called before the host closes.
 	StartController func(ControllerConfig) (stop func(), err error)

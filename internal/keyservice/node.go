@@ -20,6 +20,11 @@ import (
 )
 
 const (
+	// defaultRetainedLogBytes covers some 5 minutes of a 556/s erasure wave.
+	defaultRetainedLogBytes = 512 << 20
+	minRetainedLogBytes     = 512 << 10
+	// maxRoundInterval lets two rounds follow protocol.OverdueTimeout within 24 hours.
+	maxRoundInterval = 4 * time.Hour
 	// reopenDelay separates attempts to open a replica that keeps failing.
 	reopenDelay = 250 * time.Millisecond
 	// retryDelay separates attempts to reach peers.
@@ -80,6 +85,11 @@ func Run(ctx context.Context, config Config) error {
 
 func newNode(config Config) (n *node, err error) {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
+	config.RetainedLogBytes = cmp.Or(config.RetainedLogBytes, defaultRetainedLogBytes)
+	if config.RetainedLogBytes < minRetainedLogBytes || config.RoundInterval < 0 || config.RoundInterval > maxRoundInterval {
+		return nil, fmt.Errorf("retained log of %d bytes is below %d, or round interval %s is not between 0 and %s: %w",
+			config.RetainedLogBytes, minRetainedLogBytes, config.RoundInterval, maxRoundInterval, wire.ErrInvalid)
+	}
 	if config.SetReady == nil {
 		config.SetReady = func(bool) {}
 	}

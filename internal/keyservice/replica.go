@@ -16,9 +16,9 @@ import (
 const (
 	logDirectoryName        = "log"
 	controllerDirectoryName = "controller"
-	// retainedLogBytes covers some 5 minutes of a 556/s erasure wave.
-	retainedLogBytes  = 512 << 20
-	finalFlushTimeout = 2 * time.Second
+	retainedSegmentCount    = 8
+	maxLogSegmentBytes      = 64 << 20
+	finalFlushTimeout       = 2 * time.Second
 )
 
 // replica is a key node's running member of the Raft group.
@@ -51,7 +51,7 @@ func (n *node) runReplica(ctx context.Context) error {
 	defer r.flushBeforeClose()
 	host, err := multiraft.Open(multiraft.Config{
 		Directory: filepath.Join(directory, logDirectoryName), Endpoint: n.Endpoint, Logger: n.Logger, Metrics: n.Metrics,
-		MaxRetainedBytes: retainedLogBytes,
+		MaxRetainedBytes: n.RetainedLogBytes, SegmentBytes: min(n.RetainedLogBytes/retainedSegmentCount, maxLogSegmentBytes),
 	})
 	if err != nil {
 		return err

@@ -21,9 +21,10 @@ type KeyOptions struct {
 	SealStore     string
 	SealDirectory string
 	TPMDevice     string
-	// Replaces and RoundInterval are as in keyservice.Config.
-	Replaces      string
-	RoundInterval time.Duration
+	// The remaining fields are as in keyservice.Config.
+	Replaces         string
+	RoundInterval    time.Duration
+	RetainedLogBytes int64
 }
 
 // Validate checks that exactly one seal store is chosen.
@@ -61,7 +62,7 @@ func (n *instance) runKeyNode(ctx context.Context) error {
 	return keyservice.Run(ctx, keyservice.Config{
 		Name: n.self.Name, Address: n.self.Address, DataDirectory: n.DataDirectory, Endpoint: n.endpoint,
 		SealStore: store, Settings: n.Token.Settings, InitialAccessKey: n.Token.InitialAccessKey,
-		Replaces: n.Key.Replaces, RoundInterval: n.Key.RoundInterval, Storage: storage,
+		Replaces: n.Key.Replaces, RoundInterval: n.Key.RoundInterval, RetainedLogBytes: n.Key.RetainedLogBytes, Storage: storage,
 		StartController: func(shared keyservice.ControllerConfig) (func(), error) {
 			return n.startController(shared, storage)
 		},

@@ -1,0 +1,138 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/harbornote/shredstore/internal/keyservice"
+	"github.com/harbornote/shredstore/internal/node"
+	"github.com/harbornote/shredstore/internal/seal"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+func init() {
+	registerCommand(func() *cobra.Command {
+		return newCommandGroup("key-service", "Recover the key service from the key archive", newRecoverCommand())
+	})
+}
+
+type recoverOptions struct {
+	tokenFile     string
+	dataDirectory string
+	sealStore     node.KeyOptions
+	isCheck       bool
+	isJSON        bool
+}
+
+func newRecoverCommand() *cobra.Command {
+	var options recoverOptions
+	command := &cobra.Command{
+		Use:   "recover --token-file FILE --seal-store TYPE (--data-dir DIR | --check)",
+		Short: "Rebuild a key node's data directory from the key archive",
+		Long: `Rebuild the key service after a majority of its data directories are lost.
+Stop every key node, run this command on each key node's host, then start the key
+nodes. It reads only that host's seal store, and changes neither the store nor the
+archive. A majority of the key nodes must succeed; the others rejoin by themselves.
+
+With --check it is a drill that is safe beside a running key node: it rebuilds the
+state in the temporary directory, checks this host's share, and deletes the state.`,
+		Example: `  shredstore key-service recover --check --token-file key.token --seal-store tpm --tpm-device /dev/tpmrm0
+  shredstore key-service recover --token-file key.token --data-dir /var/lib/shredstore \
+    --seal-store file --seal-dir /var/lib/shredstore-seal`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return options.run(command) },
+	}
+	flags := command.Flags()
+	flags.StringVar(&options.tokenFile, "token-file", "", "the key nodes' join token, which names the backup repository")
+	flags.StringVar(&options.dataDirectory, "data-dir", "", "the key node's data directory, which must hold no replica")
+	flags.BoolVar(&options.isCheck, "check", false, "only check that this host could recover")
+	flags.BoolVar(&options.isJSON, "json", false, "print JSON")
+	flags.AddFlagSet(newSealStoreFlags(&options.sealStore))
+	return command
+}
+
+func (o *recoverOptions) run(command *cobra.Command) error {
+	if o.tokenFile == "" || (o.dataDirectory == "" && !o.isCheck) {
+		return newUsageError("--token-file is required, and so is --data-dir unless --check is given")
+	}
+	if err := o.sealStore.Validate(); err != nil {
+		return classifyInvalidAsUsage(err)
+	}
+	token, err := node.ReadTokenFile(o.tokenFile)
+	if err != nil {
+		return err
+	}
+	run := o.recoverDirectory
+	if o.isCheck {
+		run = o.checkRecovery
+	}
+	progress := newProgressLine(command)
+	recovery, err := run(command, keyservice.RecoveryConfig{Settings: token.Settings, ReportProgress: func(doneBytes, totalBytes int64) {
+		progress.update("Read %d of %d MiB of the key archive", doneBytes>>20, totalBytes>>20)
+	}})
+	progress.clear()
+	if err != nil {
+		return err
+	}
+	if o.isJSON {
+		return printJSON(command, recovery)
+	}
+	o.printRecovery(command, recovery)
+	return nil
+}
+
+func (o *recoverOptions) recoverDirectory(command *cobra.Command, config keyservice.RecoveryConfig) (keyservice.Recovery, error) {
+	lock, err := node.LockDirectory(o.dataDirectory)
+	if err != nil {
+		return keyservice.Recovery{}, err
+	}
+	defer lock.Close()
+	config.DataDirectory = o.dataDirectory
+	return o.recoverWithSealStore(command, config)
+}
+
+func (o *recoverOptions) checkRecovery(command *cobra.Command, config keyservice.RecoveryConfig) (recovery keyservice.Recovery, err error) {
+	if config.DataDirectory, err = os.MkdirTemp("", "shredstore-recovery-check-"); err != nil {
+		return recovery, err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(config.DataDirectory)) }()
+	// A running cluster may rotate the seal key or replace the base during an attempt.
+	const attemptCount = 3
+	for range attemptCount {
+		if recovery, err = o.recoverWithSealStore(command, config); !errors.Is(err, wire.ErrNotFound) {
+			break
+		}
+	}
+	return recovery, err
+}
+
+func (o *recoverOptions) recoverWithSealStore(command *cobra.Command, config keyservice.RecoveryConfig) (_ keyservice.Recovery, err error) {
+	if o.sealStore.TPMDevice != "" {
+		config.SealStore, err = seal.OpenTPMReadOnly(o.sealStore.TPMDevice)
+	} else {
+		config.SealStore, err = seal.OpenFileReadOnly(o.sealStore.SealDirectory)
+	}
+	if err != nil {
+		return keyservice.Recovery{}, err
+	}
+	defer config.SealStore.Close()
+	return keyservice.Recover(command.Context(), config)
+}
+
+func (o *recoverOptions) printRecovery(command *cobra.Command, recovery keyservice.Recovery) {
+	output := command.OutOrStdout()
+	fmt.Fprintf(output, "The key archive ends at epoch %d: %d users, %d receipts, %d pending erasures.\n",
+		recovery.Epoch, recovery.UserCount, recovery.ReceiptCount, recovery.PendingErasureCount)
+	if recovery.UnusedSegment != "" {
+		fmt.Fprintf(output, "Warning: the archive file before %s is missing, so later changes are lost.\n", recovery.UnusedSegment)
+	}
+	fmt.Fprintf(output, "The seal store of %s opens its share. Recovery needs %d of %s.\n",
+		recovery.Name, recovery.ShareThreshold, strings.Join(recovery.Members, ", "))
+	if !o.isCheck {
+		fmt.Fprintf(output, "%s is ready. Run this command for the other key nodes, then start them all.\n", o.dataDirectory)
+	}
+}

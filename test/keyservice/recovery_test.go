@@ -1,0 +1,66 @@
+package keyservice
+
+import (
+	"bytes"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/test/harness"
+)
+
+func listRecoverArguments(node *harness.Node, extra ...string) []string {
+	return append([]string{
+		"key-service", "recover", "--token-file", getFlagValue(node, "--token-file"),
+		"--data-dir", node.DataDirectory, "--seal-store", "file", "--seal-dir", node.SealDirectory,
+	}, extra...)
+}
+
+func TestRecoveryAfterEveryKeyDataDirectoryIsLost(t *testing.T) {
+	t.Parallel()
+	cluster := startWithUsers(t, "marek", "halina", "zofia")
+	cluster.EraseUsers("halina")
+	keyNodes := cluster.ListNodes(wire.RoleKey)
+	if output := cluster.RunCLI(listRecoverArguments(keyNodes[0], "--check")...); !strings.Contains(output, "2 users") {
+		t.Fatalf("drill output = %q, expected 2 users", output)
+	}
+	for _, node := range keyNodes {
+		node.Kill()
+		harness.RequireNoError(t, os.RemoveAll(node.DataDirectory))
+	}
+	// One host is lost with its seal store, and the operator skips another.
+	harness.RequireNoError(t, os.RemoveAll(keyNodes[0].SealDirectory))
+	for _, node := range keyNodes[2:] {
+		cluster.RunCLI(listRecoverArguments(node)...)
+	}
+	cluster.StartNodes(keyNodes...)
+	requireUsers(t, cluster, "marek", "halina")
+	cluster.WaitForReceipts("halina")
+	cluster.EraseUsers("zofia")
+	requireUsers(t, cluster, "marek", "halina", "zofia")
+}
+
+func TestArchiveFromBeforeAReceiptDoesNotOpen(t *testing.T) {
+	t.Parallel()
+	cluster := startWithUsers(t, "halina")
+	cluster.EraseUsers("unknown") // A receipt proves that the archive is complete.
+	keyNodes := cluster.ListNodes(wire.RoleKey)
+	oldRepository := t.TempDir()
+	stopNodes(cluster, wire.RoleKey)
+	harness.CopyDirectory(t, cluster.BackupRepository, oldRepository)
+	cluster.StartNodes(keyNodes[2:]...)
+	cluster.EraseUsers("halina")
+	stopNodes(cluster, wire.RoleGateway, wire.RoleKey)
+	harness.CopyDirectory(t, oldRepository, cluster.BackupRepository)
+	sealStores := readSealStores(t, cluster)
+	for _, node := range keyNodes[2:] {
+		harness.RequireNoError(t, os.RemoveAll(node.DataDirectory))
+		if result := cluster.TryCLI(listRecoverArguments(node)...); result.ExitCode != 1 || !strings.Contains(result.Stderr, "older than the seal store") {
+			t.Errorf("recovery of %s = %+v, expected that the archive is older than the seal store", node.Name, result)
+		}
+	}
+	if !bytes.Equal(readSealStores(t, cluster), sealStores) {
+		t.Error("a failed recovery changed a seal store")
+	}
+}
