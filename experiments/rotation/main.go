@@ -35,7 +35,7 @@ var (
 	fanoutBits    = flag.Uint("fanout-bits", 4, "base-2 logarithm of the fan-out")
 	depth         = flag.Uint("depth", 5, "levels below the root")
 	userCount     = flag.Int("users", 2_500_000, "users to create")
-	prefixBits    = flag.Uint("prefix-bits", 0, "leading zero bits of every subject: N gives the leaf size of 2^N times the users")
+	densityBits   = flag.Uint("density-bits", 0, "bits zeroed in every subject: N gives the leaf size of 2^N times the users")
 	phaseDuration = flag.Duration("duration", 2*time.Second, "duration of each phase")
 )
 
@@ -106,7 +106,10 @@ func makeSubjects(start, count int) []wire.Subject {
 	subjects := make([]wire.Subject, count)
 	for index := range subjects {
 		subject := sha256.Sum256(wire.AppendUint64(nil, uint64(start+index)))
-		binary.BigEndian.PutUint64(subject[:], binary.BigEndian.Uint64(subject[:])>>*prefixBits)
+		// The first bits stay random, because the root's children are built in parallel.
+		const randomBits = 5
+		zeroedMask := (uint64(1)<<*densityBits - 1) << (64 - randomBits - *densityBits)
+		binary.BigEndian.PutUint64(subject[:], binary.BigEndian.Uint64(subject[:])&^zeroedMask)
 		subjects[index] = subject
 	}
 	return subjects

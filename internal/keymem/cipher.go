@@ -110,7 +110,7 @@ func (c *Cipher) Open(destination, nonce, ciphertext, additionalData []byte) ([]
 // Wrap encrypts key. Under one cipher key, a nonce must not be used for two
 // different inputs.
 func (c *Cipher) Wrap(key Key, nonce Nonce, additionalData []byte) WrappedKey {
-	prefix := append(c.scratch[:0], nonce[:]...)
+	prefix := c.scratch[:copy(c.scratch[:], nonce[:])]
 	key.Expose(func(material []byte) { c.aead.Seal(prefix, prefix, material, additionalData) })
 	return c.scratch
 }

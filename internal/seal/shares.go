@@ -17,6 +17,9 @@ import (
 
 const sealedRootFormatVersion = 1
 
+// scalarField is the prime field of the Shamir polynomial.
+var scalarField = group.Ristretto255 //nolint:staticcheck // It is deprecated for discrete logarithms; no group element is used.
+
 // Recipient is a member and the seal key to encrypt its share to.
 type Recipient struct {
 	Member    wire.NodeID
@@ -86,7 +89,7 @@ func GenerateRoot(cluster wire.ClusterID, recipients []Recipient) (keymem.Key, *
 func (r *SealedRoot) generateShares() []Share {
 	shares := make([]Share, len(r.Shares))
 	keymem.Protect(func() {
-		sharing := secretsharing.New(rand.Reader, uint(r.Threshold()-1), group.Ristretto255.RandomScalar(rand.Reader))
+		sharing := secretsharing.New(rand.Reader, uint(r.Threshold()-1), scalarField.RandomScalar(rand.Reader))
 		for index, share := range sharing.Share(uint(len(shares))) {
 			shares[index] = Share{Member: r.Shares[index].Member, Value: keymem.ImportKey(encodeScalar(share.Value))}
 		}
@@ -171,7 +174,7 @@ func (r *SealedRoot) Combine(shares []Share) (root keymem.Key, err error) {
 func (r *SealedRoot) interpolateRoot(values map[int]keymem.Key) (keymem.Key, error) {
 	var points []secretsharing.Share
 	for index, value := range values {
-		point := secretsharing.Share{ID: group.Ristretto255.NewScalar().SetUint64(uint64(index + 1)), Value: group.Ristretto255.NewScalar()}
+		point := secretsharing.Share{ID: scalarField.NewScalar().SetUint64(uint64(index + 1)), Value: scalarField.NewScalar()}
 		var err error
 		value.Expose(func(material []byte) { err = point.Value.UnmarshalBinary(material) })
 		if err != nil {
