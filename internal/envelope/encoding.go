@@ -13,6 +13,7 @@ import (
 // The flags of an encoded Summary.
 const (
 	flagDeleteMarker = 1 << iota
+	// flagMultipart precedes UploadID.
 	flagMultipart
 	// flagVersioned precedes VersionID, Sequence and SupersededAt.
 	flagVersioned
@@ -32,7 +33,7 @@ func (s *Summary) getFlags() (flags byte) {
 	if s.DeleteMarker {
 		flags |= flagDeleteMarker
 	}
-	if s.Multipart {
+	if s.UploadID != (ID{}) {
 		flags |= flagMultipart
 	}
 	if s.VersionID != (ID{}) || s.Sequence != 0 || s.SupersededAt != 0 {
@@ -59,13 +60,16 @@ func (s *Summary) appendEncoding(buffer []byte) []byte {
 		buffer = wire.AppendUvarint(append(buffer, s.VersionID[:]...), s.Sequence)
 		buffer = wire.AppendUvarint(buffer, uint64(s.SupersededAt))
 	}
+	if flags&flagMultipart != 0 {
+		buffer = append(buffer, s.UploadID[:]...)
+	}
 	return buffer
 }
 
 func decodeSummary(encoded []byte) (Summary, error) {
 	decoder := wire.NewDecoder(encoded)
 	flags := decoder.Byte()
-	summary := Summary{Name: decoder.Text(), DeleteMarker: flags&flagDeleteMarker != 0, Multipart: flags&flagMultipart != 0}
+	summary := Summary{Name: decoder.Text(), DeleteMarker: flags&flagDeleteMarker != 0}
 	if flags&flagBinaryETag != 0 {
 		summary.ETag = hex.EncodeToString(decoder.Next(md5.Size))
 	} else {
@@ -78,6 +82,9 @@ func decodeSummary(encoded []byte) (Summary, error) {
 		decoder.Fill(summary.VersionID[:])
 		summary.Sequence = decoder.Uvarint()
 		summary.SupersededAt = int64(decoder.Uvarint())
+	}
+	if flags&flagMultipart != 0 {
+		decoder.Fill(summary.UploadID[:])
 	}
 	if decoder.Finish() != nil {
 		return Summary{}, fmt.Errorf("record summary of %d bytes is malformed: %w", len(encoded), wire.ErrCorrupt)

@@ -23,7 +23,7 @@ func newSampleRecord() Record {
 	return Record{
 		Summary{
 			Name: "notes/marker", ETag: "0cc175b9c0f1b6a831c399e269772661", Checksum: "CRC32:marker", Size: 11,
-			ModifiedMillis: 1_800_000_000_000, VersionID: ID{1, 2, 3}, Sequence: 7, SupersededAt: 9, Multipart: true,
+			ModifiedMillis: 1_800_000_000_000, VersionID: ID{1, 2, 3}, Sequence: 7, SupersededAt: 9, UploadID: ID{5},
 		},
 		Contents{
 			Headers: []Field{{"content-type", "image/jpeg"}, {"x-amz-meta-marker", ""}},
@@ -146,10 +146,10 @@ func TestVersion1Vectors(t *testing.T) {
 	}
 	userKey, expected := newUserKey(t, 1), newSampleRecord()
 	recordKey := RecordKey{Object: DeriveObjectID(userKey, expected.Name)}.Append(nil)
-	meta := decode("01635e023506ff7bde72b1ea3065f9b6e1ecc59780da7df4ea7f2cf4c26291022bb8c8212db30655b6bbae9bb24e25f1cfd3" +
-		"6c4683981205e98aee4848afef79f5eed7ed6c0da6f169f0436c18e6fceeb09a38ae59cc6bef8189c6e0c0aaab2774553ce6ee")
-	value := decode("56cbed01df8691062afe0af4160a299f10317b6de40289060c6f3d170dc0139ff19b648c0cf9890f6f50b34d0e81cc0e2dab" +
-		"d914f00f6848e293654e757b7d3a3116d1990d72da327ae97e50e6c6b38de5f461c35f39")
+	meta := decode("0161b5aef5d49f834d942b8de152ac58a7b39d984f361bcdc97b741b5034bddc4c0f2d00ee1031c41e579f64c8b2e8c6fe163ea7b36872906ffc957b" +
+		"6bb86c3c67cc9cc8e9d1e5db05ca6cbbfa2e42721eab5512ae7e061577170aaa156e0c28e12c58bc7e3dd27ea3f87a667ced65d2c57d9959ad")
+	value := decode("0ad80a9583c4b8bf94c2162f57085067c16ef3477638abe994612295bf0b319fbccaece7ef7d25e7e8a457ea8e6d12cf44463456d3bec1cb8f3c7d03" +
+		"2d715084c751ef240ab6c66578e0e6fbc741a4cd150bf6b3c14f")
 	if actual, err := OpenRecord(userKey, recordKey, meta, value); err != nil || !reflect.DeepEqual(actual, expected) {
 		t.Errorf("OpenRecord = %+v, %v; expected %+v", actual, err, expected)
 	}

@@ -37,8 +37,9 @@ type Summary struct {
 	Sequence uint64
 	// SupersededAt is the Unix time in seconds at which a version became noncurrent.
 	SupersededAt int64
+	// UploadID is the multipart upload that became this version, if any.
+	UploadID     ID
 	DeleteMarker bool
-	Multipart    bool
 }
 
 // Contents is the rest of a record. It is stored as the record's Value.

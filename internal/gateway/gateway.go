@@ -41,9 +41,10 @@ type Config struct {
 
 	// Listener accepts S3 clients. Run closes it.
 	Listener net.Listener
-	// TLSCertificateFile, TLSKeyFile and Domains are as in s3api.Config.
+	// TLSCertificateFile, TLSKeyFile, Domains and DrainDelay are as in s3api.Config.
 	TLSCertificateFile, TLSKeyFile string
 	Domains                        []string
+	DrainDelay                     time.Duration
 
 	// KeyCacheUsers bounds the number of cached user keys.
 	KeyCacheUsers int
@@ -92,6 +93,7 @@ func Run(ctx context.Context, config Config) error {
 		Domains:            config.Domains,
 		TLSCertificateFile: config.TLSCertificateFile,
 		TLSKeyFile:         config.TLSKeyFile,
+		DrainDelay:         config.DrainDelay,
 		IsReady:            func() bool { return b.keys.CheckLease() == nil },
 		Logger:             config.Logger,
 		Metrics:            config.Metrics,

@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -68,21 +69,44 @@ func (b *backend) ListParts(ctx context.Context, ref s3api.UploadRef) ([]s3api.P
 
 func (b *backend) CompleteUpload(ctx context.Context, input s3api.CompleteInput) (s3api.WriteResult, error) {
 	return serveUser(ctx, b, input.Bucket, func(r *userRequest) (s3api.WriteResult, error) {
-		upload, err := r.loadUpload(input.UploadRef)
-		if err != nil {
-			return s3api.WriteResult{}, err
+		version, err := r.completeUpload(input)
+		if errors.Is(err, s3api.ErrNoSuchUpload) {
+			version, err = r.findCompletedVersion(input)
 		}
-		var version record
-		// Parts need no conditions: storage refuses the blob of a replaced part.
-		err = r.modifyUpload(input.UploadRef, &upload, func() (err error) {
-			if version, err = r.assembleParts(input, &upload); err != nil {
-				return err
-			}
-			r.transaction.deleteUpload(&upload)
-			return r.planNewVersion(&version, input.Condition)
-		})
 		return r.describeWrite(&version), err
 	})
+}
+
+func (r *userRequest) completeUpload(input s3api.CompleteInput) (version record, err error) {
+	upload, err := r.loadUpload(input.UploadRef)
+	if err != nil {
+		return record{}, err
+	}
+	// Parts need no conditions: storage refuses the blob of a replaced part.
+	err = r.modifyUpload(input.UploadRef, &upload, func() (err error) {
+		if version, err = r.assembleParts(input, &upload); err != nil {
+			return err
+		}
+		r.transaction.deleteUpload(&upload)
+		return r.planNewVersion(&version, input.Condition)
+	})
+	return version, err
+}
+
+// findCompletedVersion answers a repeated request whose first attempt committed.
+func (r *userRequest) findCompletedVersion(input s3api.CompleteInput) (record, error) {
+	object, err := r.deriveObjectID(input.Key)
+	if err != nil {
+		return record{}, err
+	}
+	current, err := r.loadRecord(envelope.RecordKey{Object: object})
+	if err != nil {
+		return record{}, err
+	}
+	if id, isValid := parseID(input.UploadID); !isValid || id != current.UploadID {
+		return record{}, s3api.ErrNoSuchUpload
+	}
+	return current, input.ConfirmRetry(s3api.Digest{ETag: current.ETag, Checksum: current.Checksum})
 }
 
 func (b *backend) AbortUpload(ctx context.Context, ref s3api.UploadRef) error {
@@ -165,7 +189,7 @@ func (r *userRequest) assembleParts(input s3api.CompleteInput, upload *record) (
 	}
 	version := record{key: envelope.RecordKey{Object: upload.key.Object}}
 	version.Summary = newSummary(upload.Name, assembly.Size, assembly.Digest)
-	version.Multipart, version.Headers, version.Tags = true, upload.Headers, upload.Tags
+	version.UploadID, version.Headers, version.Tags = upload.key.ID, upload.Headers, upload.Tags
 	for _, selected := range assembly.Parts {
 		index, _ := slices.BinarySearchFunc(stored, selected, func(left, right s3api.PartInfo) int {
 			return cmp.Compare(left.Number, right.Number)

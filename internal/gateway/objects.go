@@ -146,7 +146,7 @@ func (r *userRequest) describeSummary(summary *envelope.Summary) s3api.ObjectInf
 func (r *userRequest) describeObject(version *record) s3api.ObjectInfo {
 	info := r.describeSummary(&version.Summary)
 	info.Headers, info.Tags = toAPIFields(version.Headers), toAPIFields(version.Tags)
-	if version.Multipart {
+	if version.UploadID != (envelope.ID{}) {
 		info.PartSizes = mapSlice(version.Blobs, func(blob envelope.Blob) int64 { return blob.Size })
 	}
 	return info

@@ -62,9 +62,11 @@ func testMultipart(t *bucketTest) {
 	_, err := t.gateways[1].Get(t.Context(), *t.bucket, *uploadKey)
 	t.requireErrorCode(err, "NoSuchKey")
 
-	t.requireSuccess(t.gateways[1].CompleteMultipartUpload(t.Context(), &s3.CompleteMultipartUploadInput{
-		Bucket: t.bucket, Key: uploadKey, UploadId: uploadID, MultipartUpload: &types.CompletedMultipartUpload{Parts: parts},
-	}))
+	for _, gateway := range t.gateways { // The second request is a retry.
+		t.requireSuccess(gateway.CompleteMultipartUpload(t.Context(), &s3.CompleteMultipartUploadInput{
+			Bucket: t.bucket, Key: uploadKey, UploadId: uploadID, MultipartUpload: &types.CompletedMultipartUpload{Parts: parts},
+		}))
+	}
 	t.requireRanges(*uploadKey, slices.Concat(bodies...), len(bodies[0]))
 	t.requireBody(0, s3.GetObjectInput{Key: uploadKey, PartNumber: new(int32(2))}, bodies[1])
 	head, err := t.gateways[0].HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: t.bucket, Key: uploadKey})
