@@ -172,8 +172,8 @@ func (r *replica) checkSyncTimeout() {
 	if sequence := r.pendingSyncs[0].sequence; sequence != state.oldestSyncSequence {
 		state.oldestSyncSequence, state.oldestSyncTicks = sequence, 0
 	}
-	if state.oldestSyncTicks++; state.oldestSyncTicks%syncTimeoutTicks == 0 {
-		r.transferLeadership(func(follower *followerState) bool { return follower.match == r.log.getLastIndex() })
+	if state.oldestSyncTicks++; state.oldestSyncTicks >= syncTimeoutTicks {
+		r.transferLeadership(func(follower *followerState) bool { return follower.match > r.appliedIndex })
 	}
 }
 
