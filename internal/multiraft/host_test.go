@@ -267,3 +267,23 @@ func TestReadEntriesFindsCommandsOnDisk(t *testing.T) {
 		t.Fatalf("foundCount = %d, error = %v; expected 3", foundCount, err)
 	}
 }
+
+func TestReadsFollowLeadershipTransfer(t *testing.T) {
+	t.Parallel()
+	cluster := newTestCluster(t, 3, Config{})
+	for _, target := range cluster.nodes {
+		cluster.commitCommands(1, cluster.nodes...)
+		minIndex := toIndex(len(target.machines[testGroup].getHistory()))
+		waitUntil(t, "the target serves reads", func() bool {
+			for _, node := range cluster.nodes {
+				node.host.checkLeadersAndPeers()
+				node.getGroup().TransferLeadership(target.replica.Node())
+			}
+			index, err := target.getGroup().ReadIndexAndWait(t.Context())
+			if err == nil && index < minIndex || err != nil && !errors.Is(err, wire.ErrNotLeader) {
+				t.Fatalf("index = %d with error %v, expected at least %d", index, err, minIndex)
+			}
+			return err == nil
+		})
+	}
+}

@@ -68,6 +68,10 @@ func (m *message) getSender() wire.ReplicaID { return wire.ReplicaID(m.From) }
 
 func (m *message) getLogPosition() logPosition { return logPosition{Term: m.LogTerm, Index: m.Index} }
 
+func (m *message) getCommitPosition() logPosition {
+	return logPosition{Term: m.commitTerm, Index: m.Commit}
+}
+
 // newAbsentReply answers a message whose recipient does not run on this node,
 // if the sender waits for an answer.
 func (m *message) newAbsentReply() (message, bool) {

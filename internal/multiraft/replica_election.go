@@ -18,9 +18,9 @@ const (
 	voteTimeoutTicks    = 8
 	// maxBackoffExponent bounds the doubling of timeouts after each attempt.
 	maxBackoffExponent = 4
-	// maxTieBreakAttempts is for how many campaigns a pre-candidate ignores its
-	// rivals of lower priority.
-	maxTieBreakAttempts = 3
+	// maxTieBreakCount is how many requests of rivals a pre-candidate ignores.
+	// It is bounded because the pre-candidate may be unable to win.
+	maxTieBreakCount = 3
 )
 
 // electionState belongs to a replica that knows no leader. Voters campaign in a
@@ -28,6 +28,7 @@ const (
 type electionState struct {
 	campaignDelayTicks int
 	campaignCount      int
+	tieBreakCount      int
 	// candidateTerm is the last term for which voteTimeoutTicks was started.
 	candidateTerm      uint64
 	supportedCandidate wire.ReplicaID
@@ -130,7 +131,13 @@ func (r *replica) receiveVoteRequest(m *message) {
 	if candidate == r.getLeader() && m.Term > r.raftStatus.Term {
 		r.forgetLeader()
 	}
-	if !r.canVoteFor(position) || m.Type == raftpb.MsgPreVote && r.outranks(candidate, position) {
+	if !r.canVoteFor(position) {
+		return
+	}
+	if m.Type == raftpb.MsgPreVote && r.outranks(candidate, position) {
+		// The rival knows no leader either, so it would grant a request now.
+		r.election.tieBreakCount++
+		r.election.campaignDelayTicks = 0
 		return
 	}
 	r.step(m.Message)
@@ -143,7 +150,7 @@ func (r *replica) receiveVoteRequest(m *message) {
 // outranks keeps two pre-candidates with equal logs from granting each other's
 // requests and then splitting the vote.
 func (r *replica) outranks(candidate wire.ReplicaID, position logPosition) bool {
-	return r.raftStatus.RaftState == raft.StatePreCandidate && r.election.campaignCount <= maxTieBreakAttempts &&
+	return r.raftStatus.RaftState == raft.StatePreCandidate && r.election.tieBreakCount < maxTieBreakCount &&
 		position == r.log.getLastPosition() && r.getPriority(r.id) < r.getPriority(candidate) && r.canCampaign()
 }
 
@@ -167,9 +174,13 @@ func (r *replica) receiveReport(m *message) {
 	if m.getSender() == r.getLeader() && (m.kind == kindAbsent || m.Term >= r.raftStatus.Term) {
 		r.forgetLeader()
 	}
-	if r.recovery != nil && m.kind != kindAbsent {
+	if m.kind == kindAbsent {
+		return
+	}
+	if r.recovery != nil {
 		r.recovery.recordReport(m)
 	}
+	r.adoptCommitIndex(m)
 	if m.kind == kindProbe {
 		report := r.newReport(kindReport)
 		report.To = m.From
@@ -177,5 +188,19 @@ func (r *replica) receiveReport(m *message) {
 		if m.hasFlag(flagFirstProbe) && r.getLeader() == 0 {
 			r.shortenElectionDelay(m.getSender().Node())
 		}
+	}
+}
+
+// adoptCommitIndex lets a replica without a leader learn from a peer that an
+// entry is committed. A replica that has not applied the removal of a voter
+// would otherwise wait for the vote of a replica that no longer exists.
+func (r *replica) adoptCommitIndex(report *message) {
+	committed := report.getCommitPosition()
+	if r.getLeader() != 0 || committed.Index <= r.raftStatus.Commit {
+		return
+	}
+	if r.drainReady(); r.getLeader() == 0 && r.log.contains(committed) {
+		r.step(raftpb.Message{Type: raftpb.MsgHeartbeat, From: report.From, Term: r.raftStatus.Term, Commit: committed.Index})
+		r.forgetLeader()
 	}
 }

@@ -66,6 +66,9 @@ func (r *replica) applyMembershipChange(entry *raftpb.Entry) {
 	if err != nil {
 		r.abort(err)
 	}
+	// The commit index is stored and announced at once, because a removed voter
+	// is soon deleted, and an election must not depend on it after a restart.
+	r.log.writeEntries(nil)
 	r.membership = result
 	r.node.ApplyConfChange(change)
 	r.refreshRaftStatus()
@@ -74,6 +77,9 @@ func (r *replica) applyMembershipChange(entry *raftpb.Entry) {
 		state.followers = slices.DeleteFunc(state.followers, func(follower *followerState) bool { return !result.hasMember(follower.id) })
 		state.resetReadiness()
 		r.refreshFollowers()
+		for _, follower := range state.followers {
+			r.sendHeartbeat(follower)
+		}
 	}
 }
 

@@ -35,7 +35,7 @@ type peerReport struct {
 }
 
 func (s *recoveryState) recordReport(m *message) {
-	if committed := (logPosition{Term: m.commitTerm, Index: m.Commit}); s.committed.isBehind(committed) {
+	if committed := m.getCommitPosition(); s.committed.isBehind(committed) {
 		s.committed = committed
 	}
 	report := peerReport{expiryTick: s.elapsedTicks + longerLogTimeoutTicks}

@@ -6,6 +6,8 @@ import (
 	"os"
 	"testing"
 	"time"
+
+	"github.com/harbornote/shredstore/internal/wire"
 )
 
 // runSeeds names each subtest after its seed, so -run 'Test/seed=N$' repeats it.
@@ -124,5 +126,22 @@ func TestLeaderWithStalledDiskHandsOver(t *testing.T) {
 		leader, _ := s.findLeader()
 		leader.store.requestSync = func() {}
 		s.commitCommand(2 * syncTimeoutTicks * tickInterval)
+	})
+}
+
+func TestElectionDoesNotNeedRemovedVoter(t *testing.T) {
+	runSeeds(t, 10, func(t *testing.T, seed uint64) {
+		s := newSimulation(t, seed, 4, 4)
+		leader, followers := s.findLeader()
+		s.target = newMembership([]wire.ReplicaID{leader.id, followers[0].id, followers[1].id}, nil)
+		s.reconcileReplicas()
+		s.checkConvergence()
+		s.runFor(time.Second)
+		for _, node := range s.nodes {
+			node.crash()
+		}
+		followers[0].boot()
+		followers[1].boot()
+		s.commitCommand(10 * time.Second)
 	})
 }
