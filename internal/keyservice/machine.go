@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -29,6 +30,7 @@ const (
 // machine adapts the state and its database to multiraft.StateMachine.
 type machine struct {
 	cluster  wire.ClusterID
+	logger   *slog.Logger
 	database *database.Database
 	// state is replaced by a snapshot.
 	state atomic.Pointer[state.State]
@@ -153,7 +155,8 @@ func (m *machine) OpenSnapshot() (multiraft.Snapshot, uint64, error) {
 	return snapshotStream{m.database.OpenSnapshot()}, m.getView().AppliedIndex, nil
 }
 
-func (m *machine) RestoreSnapshot(ctx context.Context, _ uint64, reader io.Reader) error {
+func (m *machine) RestoreSnapshot(ctx context.Context, index uint64, reader io.Reader) error {
+	m.logger.Info("restoring a key service snapshot", "index", index)
 	if err := m.database.Clear(); err != nil {
 		return err
 	}

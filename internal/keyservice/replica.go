@@ -1,6 +1,7 @@
 package keyservice
 
 import (
+	"cmp"
 	"context"
 	"path/filepath"
 	"sync"
@@ -26,8 +27,10 @@ type replica struct {
 	*node
 	machine *machine
 	group   *multiraft.Group
-	member  protocol.Member
-	terms   termSlot
+	// controllerGroup equals group if the node runs no controller.
+	controllerGroup *multiraft.Group
+	member          protocol.Member
+	terms           termSlot
 }
 
 // runReplica runs the replica that the record names, and returns why it stopped.
@@ -66,6 +69,7 @@ func (n *node) runReplica(ctx context.Context) error {
 		return err
 	}
 	defer stopController()
+	r.controllerGroup = cmp.Or(host.GetGroup(wire.ControllerGroup), r.group)
 	r.serve(ctx, fail, r.machine.runFlushes, r.followLeadership, r.runMember, detector.reportPositions, func(context.Context) error {
 		select {
 		case <-ctx.Done():
@@ -79,7 +83,7 @@ func (n *node) runReplica(ctx context.Context) error {
 func (n *node) newReplica(opened *database.Database) *replica {
 	r := &replica{
 		node:    n,
-		machine: &machine{cluster: n.Settings.ClusterID, database: opened, flushRequests: make(chan struct{}, 1)},
+		machine: &machine{cluster: n.Settings.ClusterID, logger: n.Logger, database: opened, flushRequests: make(chan struct{}, 1)},
 		member: protocol.Member{
 			Replica: n.record.get().Replica, Store: n.SealStore, Clock: systemClock{},
 			RecordCheckpoint: func(size uint64) error {

@@ -2,7 +2,6 @@ package keyservice
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/harbornote/shredstore/internal/keyservice/protocol"
 	"github.com/harbornote/shredstore/internal/wire"
@@ -24,7 +23,7 @@ func (c leaderCall) acceptReport(report protocol.Report) (reportReply, error) {
 	}
 	c.archiver.waitForSequence(c.ctx, report.AwaitedSequence, protocol.ReportInterval)
 	return reportReply{
-		IsServing:        slices.Contains(group.Voters, report.Replica),
+		IsServing:        group.IsFullVoter(c.state.View(), report.Replica),
 		ArchivedSequence: c.logic.GetArchivedSequence(),
 		ReleasedSequence: c.logic.GetReleasedSequence(),
 	}, nil

@@ -2,7 +2,6 @@ package keyservice
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/keyclient"
@@ -55,7 +54,7 @@ func (t *term) buildStatus() keyclient.Status {
 			Address:       member.Address,
 			SealStoreType: string(member.Signer.SealStore),
 			Reachable:     health.IsReachable,
-			Voter:         slices.Contains(group.Voters, member.Replica),
+			Voter:         group.IsFullVoter(view, member.Replica),
 			HasShare:      health.HasShare,
 			Problem:       health.Problem,
 		})

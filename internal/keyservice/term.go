@@ -156,7 +156,11 @@ func (t *term) propose(ctx context.Context, command state.Command) (any, error) 
 }
 
 func (t *term) getGroupStatus() protocol.GroupStatus {
-	return protocol.GroupStatus{Voters: t.group.GetStatus().Membership.Voters, IsRootOpen: t.isServing.Load()}
+	return protocol.GroupStatus{
+		Voters:           t.group.GetStatus().Membership.Voters,
+		ControllerVoters: t.controllerGroup.GetStatus().Membership.Voters,
+		IsRootOpen:       t.isServing.Load(),
+	}
 }
 
 // maintainMembership moves the Raft membership to the members in the state.

@@ -123,7 +123,9 @@ func (r *Roster) checkReplaceable(view *state.View, group GroupStatus, outgoing 
 	if !group.IsRootOpen {
 		return fmt.Errorf("the leader has not opened the root of epoch %d: %w", view.Epoch, wire.ErrConflict)
 	}
-	if (view.Replacement != nil && !view.IsIncoming(outgoing)) || hasDepartedVoter(view, group.Voters) {
+	// The controller keeps a departed voter for as long as its successor is stuck.
+	isControllerBehind := hasDepartedVoter(view, group.ControllerVoters) && slices.Contains(group.ControllerVoters, outgoing.Replica)
+	if (view.Replacement != nil && !view.IsIncoming(outgoing)) || hasDepartedVoter(view, group.Voters) || isControllerBehind {
 		return fmt.Errorf("another key node is being replaced: %w", wire.ErrConflict)
 	}
 	shareCount := 0

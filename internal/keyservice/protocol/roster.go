@@ -19,10 +19,21 @@ const (
 type GroupStatus struct {
 	// Voters are those of the Raft group.
 	Voters []wire.ReplicaID
+	// ControllerVoters are those of the controller's group, which follows Voters
+	// with a delay. A replacement is finished only when it has followed.
+	ControllerVoters []wire.ReplicaID
 	// IsRootOpen proves that the leader's state matches a majority of the current
 	// seal stores. A started copy of old data directories can elect a leader, but
 	// that leader cannot open its root.
 	IsRootOpen bool
+}
+
+// IsFullVoter reports whether replica votes in both groups and, if it is the
+// newest, whether both have removed the voter that it replaced.
+func (g GroupStatus) IsFullVoter(view *state.View, replica wire.ReplicaID) bool {
+	isNewest := replica.Generation() == view.LastGeneration
+	return slices.Contains(g.Voters, replica) && slices.Contains(g.ControllerVoters, replica) &&
+		(!isNewest || !hasDepartedVoter(view, g.ControllerVoters))
 }
 
 // Health is the leader's view of a member.
@@ -67,7 +78,8 @@ func (r *Roster) ObserveReport(view *state.View, group GroupStatus, report Repor
 	member := view.FindParticipant(report.SigningKey)
 	if member == nil {
 		// A replaced member votes until its removal, which may need its vote.
-		isLeaving := slices.Contains(view.RetiredKeys, report.SigningKey) && slices.Contains(group.Voters, report.Replica)
+		isLeaving := slices.Contains(view.RetiredKeys, report.SigningKey) &&
+			slices.Contains(slices.Concat(group.Voters, group.ControllerVoters), report.Replica)
 		return group.IsRootOpen && !isLeaving
 	}
 	if member.Replica != report.Replica {
