@@ -1,0 +1,29 @@
+# What real S3 clients need
+
+## Problem
+
+Unsupported requests must get 501 and never a silent success, while five clients must work at their default settings. The two pull in opposite directions.
+
+## Allowlist against denylist
+
+| Option | Outcome |
+|---|---|
+| Refuse the known unsupported subresources and headers, and ignore the rest, as S3 does | Rejected. S3 keeps adding operations that differ only by a query parameter, and `PUT /user/key?newOperation` would overwrite the object with that operation's XML. |
+| Each operation lists the parameters and header groups that it accepts | Chosen. |
+
+The cost appeared in the first real run: AWS CLI 2.36 sends `x-amz-object-annotation-directive` on every copy, so `aws s3 cp` between buckets failed with 501. Both of its values are now accepted, since no object has annotations. A new client default can break a client in the same way; the error names the header, and the fix is one line in `headerRules`.
+
+## Wrong guesses
+
+- **"Every current client signs with SigV4."** `generate_presigned_url` of boto3 1.43 produces SigV2 unless configured otherwise. `s3api/sigv2` accepts it for presigned object URLs only. SigV2 leaves most query parameters unsigned; here all must be signed, which is why bucket listings are excluded.
+- **"S3 requests carry `x-amz-content-sha256`."** The AWS SDK's general-purpose signer, the natural tool for the admin API, signs the body's hash without sending it. The gateway then buffers the body, up to 4 MiB, to compute it.
+- **"The server accepts a wrong secret."** The first bad-signature test stored its object. aws-sdk-go-v2 caches the signing key by access key ID, so a used client signed with the right key. The test now makes a new client.
+- **"A completed upload is gone."** A client whose CompleteMultipartUpload response is lost retries it, and `NoSuchUpload` would report a committed write as failed. The retry now succeeds while that object is current.
+
+## Verification before commit
+
+Reporting a bad checksum at `io.EOF` is the usual design, but a backend that calls `io.ReadFull` for the declared size never reads the EOF and would commit. The read that would deliver the last byte verifies first, trailers included, and returns no bytes on failure.
+
+## XML
+
+`encoding/xml` replaces control characters with U+FFFD, so a listing would name a key that does not exist, and a sync tool would act on it. Responses use a small append-only writer that emits character references, as S3 does. Requests are still parsed by `encoding/xml`.
