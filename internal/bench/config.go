@@ -168,7 +168,9 @@ func (w Workload) formatDescription() string {
 		}
 	}
 	addPart(w.MaxUserRate, "/s per user at most")
-	addPart(100*w.OverwriteFraction, "% overwrites")
+	if w.ReadFraction < 1 {
+		addPart(100*w.OverwriteFraction, "% overwrites")
+	}
 	addPart(100*w.ReadFraction, "% reads")
 	addPart(100*w.RangeFraction, "% of reads with a range")
 	addPart(w.ErasureRate, " erasures/s")

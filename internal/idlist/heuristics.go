@@ -15,8 +15,15 @@ const (
 var (
 	headerPattern   = regexp.MustCompile(`(?i)^((` + headerWords + `)[ ._:-]*)+$|[ ._-]ids?$`)
 	titlePattern    = regexp.MustCompile(`(?i)\b(users|accounts|customers|members|ids|export|exported|report|list)\b`)
-	artifactPattern = regexp.MustCompile(`^(null|none|nan|undefined|[0-9]+\.0+|[0-9]\.[0-9]+e[0-9]+)$`)
+	artifactPattern = regexp.MustCompile(`^(total|null|none|nan|undefined|[0-9]+\.0+|[0-9]\.[0-9]+e[0-9]+)$`)
 )
+
+var wordSeparatorReplacer = strings.NewReplacer(" ", "_", "-", "_")
+
+// normalizeColumnName makes "User ID" equal to "user_id".
+func normalizeColumnName(name string) string {
+	return wordSeparatorReplacer.Replace(strings.ToLower(name))
+}
 
 // resemblesHeader reports whether cell is a usual name of an ID column.
 func resemblesHeader(cell string) bool { return headerPattern.MatchString(cell) }
@@ -32,5 +39,5 @@ func isCaption(cell string) bool {
 }
 
 // resemblesExportArtifact reports whether userID is what an export writes for a
-// missing value, or for a numeric ID that it converted to floating point.
+// total row, a missing value, or a numeric ID that it converted to floating point.
 func resemblesExportArtifact(userID string) bool { return artifactPattern.MatchString(userID) }

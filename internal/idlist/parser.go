@@ -111,7 +111,7 @@ func (p *parser) selectColumn() error {
 		p.columnIndex = max(number-1, 0)
 		return nil
 	}
-	matchesName := func(cell string) bool { return strings.EqualFold(cell, name) }
+	matchesName := func(cell string) bool { return normalizeColumnName(cell) == normalizeColumnName(name) }
 	var titles []row
 	for len(titles) <= maxTitleRows {
 		current, err := p.readRow()
@@ -206,7 +206,7 @@ func (p *parser) checkUserID(userID string, line int) error {
 	case p.header != nil && strings.EqualFold(userID, p.header[p.columnIndex]):
 		return newLineError(line, "%q could be a repeated header or a user ID; remove it, or pass --literal if it is an ID", userID)
 	case resemblesExportArtifact(userID):
-		return newLineError(line, "%q could be a missing value or a reformatted number; correct it, or pass --literal if it is an ID", userID)
+		return newLineError(line, "%q could be a total, a missing value or a reformatted number; correct it, or pass --literal if it is an ID", userID)
 	}
 	return nil
 }
