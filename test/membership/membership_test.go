@@ -58,9 +58,7 @@ func TestJoinDrainAndRemoveFailNoRequest(t *testing.T) {
 	removed.Start()
 	waitUntilLockedOut(t, removed)
 	waitUntilReplicated(t, cluster, map[string]int{"storage-1": 0})
-	if load.finish(); load.failureCount.Load() > 0 {
-		t.Errorf("%d requests failed", load.failureCount.Load())
-	}
+	load.finishWithoutFailures()
 }
 
 func TestDeadNodesAreReplacedAcrossControllerFailover(t *testing.T) {
@@ -75,7 +73,7 @@ func TestDeadNodesAreReplacedAcrossControllerFailover(t *testing.T) {
 		waitUntilReplicated(t, cluster, map[string]int{name: 0})
 	}
 	cluster.GetNode("storage-4").Kill()
-	load.finish()
+	load.finishWithoutFailures()
 }
 
 func TestSafeToStop(t *testing.T) {
@@ -106,5 +104,5 @@ func TestLeadersReturnAfterRestart(t *testing.T) {
 		}
 		return err
 	})
-	load.finish()
+	load.finishWithoutFailures()
 }

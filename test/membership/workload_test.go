@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
@@ -90,7 +91,7 @@ func (w *workload) readAndOverwrite(o *object, version uint64) {
 		o.uncertainVersions = append(o.uncertainVersions, version)
 	}
 	if (readErr != nil || writeErr != nil) && w.failureCount.Add(1) == 1 {
-		w.t.Logf("first failure: read: %v; write: %v", readErr, writeErr)
+		w.t.Logf("first failure at %s: read: %v; write: %v", time.Now().Format(time.StampMilli), readErr, writeErr)
 	}
 }
 
@@ -114,6 +115,13 @@ func (w *workload) finish() {
 	w.stopWriters()
 	for _, o := range w.objects {
 		harness.WaitUntil(w.t, o.userID+" is readable", func() error { return w.checkObject(o) })
+	}
+}
+
+// finishWithoutFailures is finish for tests in which every request must succeed.
+func (w *workload) finishWithoutFailures() {
+	if w.finish(); w.failureCount.Load() > 0 {
+		w.t.Errorf("%d requests failed", w.failureCount.Load())
 	}
 }
 
