@@ -126,7 +126,7 @@ func TestSetTargetReplacesLeaderOnlyAfterGateOpens(t *testing.T) {
 	leader, followers := cluster.waitForLeader(members...)
 	cluster.startGroup(incoming, testGroup, nil)
 	incoming.machines[testGroup].isNotReady.Store(true)
-	remaining := append(followers, incoming)
+	remaining := []*testNode{followers[0], followers[1], incoming}
 	waitUntil(t, "the learner has recovered", func() bool {
 		for _, node := range members {
 			node.getGroup().SetTarget(listReplicas(remaining...), nil)

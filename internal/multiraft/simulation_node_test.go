@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/harbornote/shredstore/internal/wal"
 	"github.com/harbornote/shredstore/internal/wire"
 )
@@ -69,10 +71,13 @@ type simulatedNode struct {
 	pausedUntil time.Duration
 	isSuspected map[wire.NodeID]bool
 	isRestoring bool
+	// grantedVote is the last vote that left the node.
+	grantedVote raftpb.HardState
 }
 
 func (n *simulatedNode) replaceDisk() {
 	n.id++
+	n.grantedVote = raftpb.HardState{}
 	n.store, n.machine = &simulatedStore{firstSegment: 1}, &historyMachine{}
 }
 
@@ -93,6 +98,9 @@ func (n *simulatedNode) boot() {
 	}
 	n.simulation.requireNoError(n.logs.finishReplay(store))
 	if log := n.logs[n.simulation.group]; log != nil && !log.isRemoved {
+		if stored := log.hardState; stored.Term < n.grantedVote.Term || stored.Term == n.grantedVote.Term && stored.Vote != n.grantedVote.Vote {
+			n.simulation.fail("replica %s granted %+v but stored %+v", n.id, n.grantedVote, stored)
+		}
 		n.startReplica(nil)
 	}
 }
@@ -211,6 +219,9 @@ func (n *simulatedNode) sendMessage(m *message) {
 	sender, recipient := n.id.Node(), s.getNode(wire.ReplicaID(m.To))
 	payload := appendMessage(nil, m)
 	s.trace.Write(payload)
+	if m.Type == raftpb.MsgVoteResp && !m.Reject {
+		n.grantedVote = raftpb.HardState{Term: m.Term, Vote: m.To}
+	}
 	for !s.isCut[[2]wire.NodeID{sender, recipient.id.Node()}] && !s.drawPercent(s.lossPercent) && recipient != n {
 		s.scheduleAfter(s.drawDelay(), func() {
 			received, err := decodeMessage(payload, sender, recipient.id.Node())

@@ -32,8 +32,9 @@ type batchHeader struct {
 	payloadChecksum uint32
 }
 
-func (h batchHeader) encode(destination []byte) {
-	buffer := append(destination[:0], batchMagic...)
+// encode overwrites the start of buffer.
+func (h batchHeader) encode(buffer []byte) {
+	buffer = append(buffer[:0], batchMagic...)
 	buffer = wire.AppendUint64(buffer, h.logID)
 	buffer = wire.AppendUint32(buffer, uint32(h.segment))
 	buffer = wire.AppendUint64(buffer, h.sequence)
