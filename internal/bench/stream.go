@@ -23,10 +23,10 @@ const (
 	maxBytesInFlight       = 1 << 30
 	reservedDescriptors    = 1024
 
-	// A worker is loaded to about half a core by this many 1 KiB requests per second.
-	ratePerWorker = 40_000
+	// A worker is loaded to about 40% of a core by this many 1 KiB requests per second.
+	ratePerWorker = 16_000
 	// A request of this size costs twice the CPU of an empty one.
-	bytesPerRequestCost            = 4 << 10
+	bytesPerRequestCost            = 8 << 10
 	closedLoopConnectionsPerWorker = 32
 	closedLoopProcessorsPerWorker  = 4
 )

@@ -72,10 +72,12 @@ func (h *Histogram) UnmarshalText(text []byte) (err error) {
 	return nil
 }
 
-// Statistics describes the requests of one kind in an interval. Completed and
-// PerSecond cover the successes that arrived in it; all other fields cover the
+// Statistics describes the requests of one kind in an interval. Completed
+// counts the successes that arrived in it; the fields after it cover the
 // requests that were scheduled in it.
 type Statistics struct {
+	// PerSecond uses the lower of Completed and Succeeded, so that neither building
+	// a backlog nor draining an earlier one counts as throughput.
 	PerSecond float64 `json:"per_second"`
 	Completed int64   `json:"completed"`
 
@@ -139,7 +141,7 @@ func (i Interval) computeDerivedFields(secondCount int) {
 		values := s.Histogram.getValues()
 		getMilliseconds := func(percentile float64) float64 { return float64(values.ValueAtPercentile(percentile)) / 1000 }
 		s.P50, s.P99, s.P999, s.Max = getMilliseconds(50), getMilliseconds(99), getMilliseconds(99.9), getMilliseconds(100)
-		s.PerSecond = float64(s.Completed) / float64(secondCount)
+		s.PerSecond = float64(min(s.Completed, s.Succeeded)) / float64(secondCount)
 	}
 }
 
