@@ -53,7 +53,7 @@ func (r rewrapper) rewrap(wrapped *keymem.WrappedKey, additionalData []byte) err
 }
 
 // forEachProtected calls visit, which must not allocate, for each entry until
-// one fails. Sharing one keymem.Protect call halves the cost of a rewrap.
+// one fails. The entries share one keymem.Protect call, and so one stack wipe.
 func forEachProtected[T any](entries []T, visit func(*T) error) (err error) {
 	keymem.Protect(func() {
 		for index := 0; index < len(entries) && err == nil; index++ {
