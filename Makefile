@@ -1,7 +1,8 @@
 VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo development)
 TOOLS_DIRECTORY ?= $(or $(XDG_CACHE_HOME),$(HOME)/.cache)/shredstore/tools
 WITH_TOOLS = PATH='$(TOOLS_DIRECTORY)/bin':"$$PATH"
-ARCHIVE = shredstore-$(VERSION)-linux-$(shell go env GOARCH)
+DIST_DIRECTORY ?= dist
+ARCHIVE ?= shredstore-$(VERSION)-linux-$(shell go env GOARCH)
 
 # runtime/secret erases the key copies that the standard library makes.
 export GOEXPERIMENT = runtimesecret
@@ -14,7 +15,7 @@ build:
 		-ldflags '-X github.com/harbornote/shredstore/internal/cli.version=$(VERSION)' ./cmd/shredstore
 
 demo: build
-	scripts/demo.sh bin/shredstore
+	go run -trimpath ./cmd/demo bin/shredstore
 
 test-tools:
 	scripts/install-test-tools.sh '$(TOOLS_DIRECTORY)'
@@ -30,7 +31,7 @@ lint: test-tools
 	$(WITH_TOOLS) shellcheck .ci/run $$(find . -name '*.sh')
 
 release: build
-	mkdir -p dist
-	tar -czf dist/$(ARCHIVE).tar.gz --transform 's,^,$(ARCHIVE)/,' \
-		bin/shredstore README.md CHANGELOG.md docs deploy scripts/demo.sh
-	cd dist && sha256sum $(ARCHIVE).tar.gz > $(ARCHIVE).tar.gz.sha256
+	mkdir -p $(DIST_DIRECTORY)
+	tar -czf $(DIST_DIRECTORY)/$(ARCHIVE).tar.gz --transform 's,^,$(ARCHIVE)/,' \
+		bin/shredstore README.md CHANGELOG.md docs deploy
+	cd $(DIST_DIRECTORY) && sha256sum $(ARCHIVE).tar.gz > $(ARCHIVE).tar.gz.sha256

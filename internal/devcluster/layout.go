@@ -222,20 +222,3 @@ func (l *Layout) DescribeNode(role wire.Role, index int) NodeSpec {
 	spec.Command = append(spec.Command, l.ExtraArguments[role]...)
 	return spec
 }
-
-// AssignConsecutivePorts returns an Options.GetAddresses for loopback. The
-// gateways serve S3 from basePort up, and each node takes two more ports.
-func AssignConsecutivePorts(basePort int) func(*Layout, wire.Role, int) Addresses {
-	return func(layout *Layout, role wire.Role, index int) Addresses {
-		nodeIndex := index
-		if role != wire.RoleKey {
-			nodeIndex += layout.KeyNodeCount
-		}
-		if role == wire.RoleGateway {
-			nodeIndex += layout.StorageNodeCount
-		}
-		formatAddress := func(offset int) string { return fmt.Sprintf("127.0.0.1:%d", basePort+offset) }
-		offset := layout.GatewayCount + 2*nodeIndex
-		return Addresses{S3: formatAddress(index), Listen: formatAddress(offset), Metrics: formatAddress(offset + 1)}
-	}
-}
