@@ -1,0 +1,40 @@
+package audit_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/harbornote/shredstore/internal/audit"
+	"github.com/harbornote/shredstore/internal/seal/sealtest"
+	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/receipt"
+	"github.com/harbornote/shredstore/test/harness"
+)
+
+func TestErasureWithTPMSealStores(t *testing.T) {
+	t.Parallel()
+	cluster := harness.New(t, harness.Options{KeyNodeCount: 3, GatewayCount: 1})
+	var sources []string
+	for _, node := range cluster.ListNodes(wire.RoleKey) {
+		device := sealtest.StartEmulator(t).SocketPath
+		for _, flag := range []string{"--seal-store", "--seal-dir"} {
+			index := slices.Index(node.Command, flag)
+			node.Command = slices.Delete(node.Command, index, index+2)
+		}
+		node.Command = append(node.Command, "--seal-store", "tpm", "--tpm-device", device, "--round-interval", "1s")
+		sources = append(sources, "--tpm", device)
+	}
+	nodes := cluster.ListNodes(wire.AllRoles)
+	cluster.StartNodes(nodes...)
+	harness.RequireNoError(t, cluster.WriteClientFiles(t.Context()))
+	cluster.CreateUsers("halina", "marek")
+	storeObjects(t, cluster.NewS3Client(0), "halina")
+	storeObjects(t, cluster.NewS3Client(0), "marek")
+
+	trust, err := receipt.ParseTrust([]byte(cluster.RunCLI("receipt", "trust", "--require-tpm")))
+	harness.RequireNoError(t, err)
+	_, err = receipt.NewVerifier(trust).VerifyJSON(cluster.EraseUsers("halina")[0])
+	harness.RequireNoError(t, err)
+	killNodes(nodes)
+	checkVerdicts(t, cluster, audit.VerdictErased, audit.VerdictRecovered, sources, []string{cluster.Directory})
+}
