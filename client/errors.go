@@ -56,7 +56,7 @@ func (e *Error) Error() string {
 }
 
 func (e *Error) Unwrap() error {
-	if e.Code == "QuotaExceeded" {
+	if e.Code == "QuotaExceeded" { // Any other 429 is a proxy's rate limit, which a retry can pass.
 		return ErrQuota
 	}
 	return errorClassByStatus[e.StatusCode]

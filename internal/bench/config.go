@@ -44,6 +44,9 @@ type Workload struct {
 
 	ErasureRate, PhotoRate, SignupRate, ListRate float64
 	PhotoBytes                                   int
+	// WaveDelay, unless zero, starts the wave that long into the measurement
+	// instead of with the warm-up. WaveDuration, unless zero, limits its length.
+	WaveDelay, WaveDuration time.Duration
 }
 
 // Store is a target that does not speak S3. It must be safe for concurrent use.
@@ -143,6 +146,7 @@ func (c *Config) Validate() error {
 		{!c.isSearch() || c.ShardCount == 1 && c.StartAt.IsZero(), "--shard and --start-at need --rate or --concurrency"},
 		{isWholeSeconds(c.Duration) && isWholeSeconds(c.TrialDuration), "--duration and --trial-duration must be whole seconds, from 1s to 24h"},
 		{c.Warmup >= 0 && c.LatencyLimit > 0 && c.Timeout > c.LatencyLimit && c.VerifyTimeout > 0, "durations must be positive, and --timeout must exceed --latency-limit"},
+		{min(c.WaveDelay, c.WaveDuration) >= 0 && (!c.isSearch() || c.WaveDelay+c.WaveDuration == 0), "--wave-delay and --wave-duration must be positive, and need --rate or --concurrency"},
 		{c.UserPrefix == "" || client.ValidateUserID(c.UserPrefix) == nil && strings.HasPrefix(c.UserPrefix, "bench") && len(c.UserPrefix) <= maxUserPrefixBytes,
 			fmt.Sprintf("--user-prefix must start with \"bench\" and be a valid user ID of at most %d characters", maxUserPrefixBytes)},
 		{c.targetsShredstore() || c.ErasureRate == 0 && c.SignupRate == 0, "--bucket excludes --erasure-rate and --signup-rate"},
@@ -174,6 +178,8 @@ func (w Workload) formatDescription() string {
 	addPart(100*w.ReadFraction, "% reads")
 	addPart(100*w.RangeFraction, "% of reads with a range")
 	addPart(w.ErasureRate, " erasures/s")
+	addPart(w.WaveDelay.Seconds(), " s before the wave")
+	addPart(w.WaveDuration.Seconds(), " s of wave")
 	addPart(w.PhotoRate, fmt.Sprintf(" photos/s of %d B", w.PhotoBytes))
 	addPart(w.SignupRate, " sign-ups/s")
 	addPart(w.ListRate, " listings/s")

@@ -179,6 +179,18 @@ func TestChecksDetectWrongAnswers(t *testing.T) {
 	}
 }
 
+func TestWaveCanBeConfinedToPartOfRun(t *testing.T) {
+	t.Parallel()
+	config := newTestConfig(t, httptest.NewServer(benchtest.NewServer()))
+	config.Duration, config.WaveDelay, config.WaveDuration = 3*time.Second, time.Second, time.Second
+	series := runConfig(t, config).Series
+	for second, expected := range []int64{0, 50, 0} {
+		if actual := series[second].GetStatistics(report.Receipt).Succeeded; actual != expected {
+			t.Errorf("second %d: %d receipts, expected %d", second, actual, expected)
+		}
+	}
+}
+
 func TestMissingReceiptFailsChecks(t *testing.T) {
 	t.Parallel()
 	config := newTestConfig(t, httptest.NewServer(rewriteResponses("receipts", replaceInBody("complete", "pending"))))

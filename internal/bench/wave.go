@@ -47,8 +47,9 @@ func newWave(ctx context.Context, r *run) *wave {
 // requestErasures starts batches at the configured rate until the phase ends.
 func (w *wave) requestErasures(ctx context.Context, p *phase) {
 	perBatch := w.run.config.ErasureRate / float64(w.run.config.ShardCount) * waveBatchInterval.Seconds()
+	start, end := w.computeBounds(p)
 	credit := 0.0
-	for scheduled := time.Now(); perBatch > 0 && scheduled.Before(p.end) && sleepUntil(ctx, scheduled); scheduled = scheduled.Add(waveBatchInterval) {
+	for scheduled := start; perBatch > 0 && scheduled.Before(end) && sleepUntil(ctx, scheduled); scheduled = scheduled.Add(waveBatchInterval) {
 		var users []uint32
 		for credit += perBatch; credit >= 1 && w.remainingCount > 0; credit-- {
 			w.remainingCount--
@@ -64,6 +65,17 @@ func (w *wave) requestErasures(ctx context.Context, p *phase) {
 			return
 		}
 	}
+}
+
+func (w *wave) computeBounds(p *phase) (start, end time.Time) {
+	start, end = time.Now(), p.end
+	if delay := w.run.config.WaveDelay; delay > 0 {
+		start = p.start.Add(delay)
+	}
+	if duration := w.run.config.WaveDuration; duration > 0 && duration < end.Sub(start) {
+		end = start.Add(duration)
+	}
+	return start, end
 }
 
 // pickActiveRank returns a rank drawn by traffic, or 0 for a uniform pick.

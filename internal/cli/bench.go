@@ -74,6 +74,8 @@ func (o *benchOptions) registerWorkloadFlags(flags *pflag.FlagSet) {
 	flags.Float64Var(&w.RangeFraction, "range-fraction", 0, "fraction of reads that ask for a byte range")
 	flags.IntVar(&w.PreloadCount, "preload", 0, "objects to write for each user first (at least 1 with reads)")
 	flags.Float64Var(&w.ErasureRate, "erasure-rate", w.ErasureRate, "erasures per second")
+	flags.DurationVar(&w.WaveDelay, "wave-delay", 0, "start the erasures this long into the measurement")
+	flags.DurationVar(&w.WaveDuration, "wave-duration", 0, "stop the erasures after this long")
 	flags.Float64Var(&w.PhotoRate, "photo-rate", 0, "additional photo uploads per second")
 	flags.StringVar(&o.photoSize, "photo-size", "2MiB", "`SIZE` of a photo")
 	flags.Float64Var(&w.SignupRate, "signup-rate", 0, "additional CreateBucket requests per second")
