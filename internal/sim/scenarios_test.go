@@ -1,0 +1,139 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/keyservice/protocol"
+)
+
+// startWithUsers returns the first of several users, whose key every gateway caches.
+func (s *simulator) startWithUsers() *user {
+	for range 4 {
+		s.addUser()
+	}
+	first := s.users[0]
+	s.runUntil("every gateway caches the key", func() bool {
+		return s.isSettled() && !slices.ContainsFunc(s.gateways, func(g *gateway) bool {
+			return !g.hasLease() || !slices.Contains(g.cache, cachedKey{subject: first.subject, storageID: first.storageID})
+		})
+	})
+	return first
+}
+
+func runScenario(t *testing.T, scenario func(*simulator)) {
+	t.Helper()
+	if err := runSimulation(t, 1, plantedBug{}, scenario); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// crashedOperations each start something that TestCrashAtEveryStep interrupts.
+var crashedOperations = map[string]func(*simulator){
+	"erasure and seal round":        func(s *simulator) { s.users[0].isErasureRequested = true },
+	"replacement by another node":   func(s *simulator) { s.findLeader().addSuccessor() },
+	"replacement of the seal store": func(s *simulator) { s.nodes[0].loseSealKeys() },
+}
+
+// runWithCrash returns the counters of faults as of the end of the operation.
+func runWithCrash(t *testing.T, startOperation func(*simulator), faults faultInjector) faultInjector {
+	err := runSimulation(t, 1, plantedBug{}, func(s *simulator) {
+		s.startWithUsers()
+		s.faults = faults
+		startOperation(s)
+		s.runUntil("the operation is complete", func() bool {
+			return s.isSettled() && s.oracle.newest.FindMemberByName(s.nodes[len(s.nodes)-1].name) != nil && s.isRepaired()
+		})
+		faults = s.faults
+		s.waitUntilSettled()
+	})
+	if err != nil {
+		t.Fatalf("crash at disk operation %d: %v", faults.crashOperation, err)
+	}
+	return faults
+}
+
+// TestCrashAtEveryStep crashes at every seal store write and at least once for each
+// log entry. A long run crashes at every disk operation of every node.
+func TestCrashAtEveryStep(t *testing.T) {
+	// An entry takes two operations on each member.
+	const stride = 2*memberCount - 1
+	for name, startOperation := range crashedOperations {
+		t.Run(name, func(t *testing.T) {
+			counted := runWithCrash(t, startOperation, faultInjector{})
+			for number := 1; number <= counted.operationCount; number++ {
+				if isLongRun() || number%stride == 0 || slices.Contains(counted.sealOperations, number) {
+					runWithCrash(t, startOperation, faultInjector{crashOperation: number})
+					runWithCrash(t, startOperation, faultInjector{crashOperation: number, crashesEveryNode: true})
+				}
+			}
+		})
+	}
+}
+
+func TestReceiptComesAlthoughLeaseRepliesAreLost(t *testing.T) {
+	runScenario(t, func(s *simulator) {
+		erased := s.startWithUsers()
+		s.gateways[0].receiveBlockedUntil = permanentOutage
+		erased.isErasureRequested = true
+		s.waitUntilSettled()
+		if _, isRegistered := s.oracle.newest.FindLease(s.gateways[0].holder); !isRegistered {
+			failSimulation(errBroken, "the renewals did not reach the leader")
+		}
+	})
+}
+
+func TestNewLeaderWaitsForTheLeaseOfAPausedGateway(t *testing.T) {
+	runScenario(t, func(s *simulator) {
+		erased := s.startWithUsers()
+		s.gateways[0].pausedUntil = permanentOutage
+		s.findLeader().pausedUntil = s.now + 10*time.Second
+		erased.isErasureRequested = true
+		s.waitUntilSettled()
+		s.runUntil("the paused gateway is deregistered", func() bool { return len(s.oracle.newest.Leases) == gatewayCount-1 })
+	})
+}
+
+func TestOverdueErasureNeedsOnlyTheKeyMajority(t *testing.T) {
+	runScenario(t, func(s *simulator) {
+		erased := s.startWithUsers()
+		partition := erased.storageID.Partition(partitionCount)
+		s.storage.downUntil[partition], s.faults.archiveDownUntil = permanentOutage, permanentOutage
+		erased.isErasureRequested = true
+		for hour := time.Hour; hour <= protocol.OverdueTimeout+time.Hour; hour += time.Hour {
+			s.runFor(5 * time.Second)
+			s.oracle.allowsUnfenced = hour >= protocol.OverdueTimeout
+			for _, n := range s.nodes {
+				n.wallOffset += time.Hour
+			}
+		}
+		s.waitUntilSettled()
+		s.crashEveryNode()
+		s.storage.downUntil[partition] = 0
+		s.runUntil("a later leader commits the fence", func() bool {
+			leader := s.findLeader()
+			return s.storage.fenced[erased.storageID] && leader != nil && len(requireValue(leader.state.ListPending(0, 1))) == 0
+		})
+		s.waitUntilSettled()
+	})
+}
+
+// startReplacementWithTwoDown leaves only the outgoing member and two others to approve.
+func (s *simulator) startReplacementWithTwoDown() (incoming *node) {
+	s.runFor(time.Second)
+	incoming = s.nodes[0].addSuccessor()
+	s.runUntil("the replacement has started", func() bool { return s.oracle.newest.Replacement != nil })
+	s.nodes[3].crashProcess(permanentOutage)
+	s.nodes[4].crashProcess(permanentOutage)
+	return incoming
+}
+
+func TestOutgoingMemberApprovesItsReplacement(t *testing.T) {
+	runScenario(t, func(s *simulator) {
+		erased := s.startWithUsers()
+		s.startReplacementWithTwoDown()
+		erased.isErasureRequested = true
+		s.waitUntilSettled()
+	})
+}
