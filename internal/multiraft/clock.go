@@ -16,6 +16,11 @@ const (
 	// leaderCheckInterval is how often a quiescent follower verifies its leader,
 	// in case the message that announced the leader's end was lost.
 	leaderCheckInterval = 30 * time.Second
+	// The interval between log writes grows by batchIntervalPerRate for each
+	// entry per second. Every sync starts a round of messages in each busy group,
+	// so at high rates fewer syncs save much CPU, and at low rates nothing waits.
+	batchIntervalPerRate = 20 * time.Nanosecond
+	maxBatchInterval     = 3 * time.Millisecond
 )
 
 // hostClock produces ticks at one of two rates.
@@ -72,6 +77,8 @@ func (h *Host) tick(elapsed time.Duration) bool {
 		h.sinceLeaderCheck = 0
 		h.checkLeadersAndPeers()
 	}
+	entriesPerSecond := time.Duration(h.appendedEntryCount.Swap(0)) * time.Second / elapsed
+	h.log.SetBatchInterval(min(entriesPerSecond*batchIntervalPerRate, maxBatchInterval))
 	h.requestRetention()
 	return isBusy
 }

@@ -14,6 +14,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/wal"
@@ -31,16 +32,18 @@ type Host struct {
 	config Config
 	nodeID wire.NodeID
 	// instanceID lets peers notice that the host was opened again.
-	instanceID        uint64
-	log               *wal.Log
-	workers           *workerPool
-	detector          *failureDetector
-	metrics           *hostMetrics
-	clock             hostClock
-	sinceLeaderCheck  time.Duration
-	retentionRequests chan struct{}
-	snapshotSlots     chan struct{}
-	snapshotLimiter   rateLimiter
+	instanceID       uint64
+	log              *wal.Log
+	workers          *workerPool
+	detector         *failureDetector
+	metrics          *hostMetrics
+	clock            hostClock
+	sinceLeaderCheck time.Duration
+	// appendedEntryCount counts since the last tick.
+	appendedEntryCount atomic.Uint64
+	retentionRequests  chan struct{}
+	snapshotSlots      chan struct{}
+	snapshotLimiter    rateLimiter
 
 	// failure is cancelled with the cause that Err returns.
 	failure context.Context

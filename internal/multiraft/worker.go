@@ -197,9 +197,12 @@ func (e groupEnvironment) startSnapshot(recipient wire.ReplicaID, term uint64) {
 
 func (e groupEnvironment) publishStatus(status Status) {
 	e.statusMutex.Lock()
-	wasLeader := e.status.IsLeader
+	wasLeader, previousLastIndex := e.status.IsLeader, e.status.LastIndex
 	e.status = status
 	e.statusMutex.Unlock()
+	if status.LastIndex > previousLastIndex && !status.IsRecovering {
+		e.host.appendedEntryCount.Add(status.LastIndex - previousLastIndex)
+	}
 	if status.IsLeader && !wasLeader {
 		e.host.metrics.electionsWon.Inc()
 		e.host.config.Logger.Debug("became leader", "group", e.id, "term", status.Term)

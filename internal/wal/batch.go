@@ -102,6 +102,8 @@ type batch struct {
 	sequence      uint64
 	buffer        []byte
 	notifications []func()
+	// isFull means that a record did not fit, so another batch waits.
+	isFull bool
 }
 
 func (b *batch) appendRecord(record []byte) Address {
@@ -152,6 +154,7 @@ func (q *batchQueue) reserve(recordBytes int) *batch {
 		if length <= maxBatchBytes && int64(q.endOffset+length) <= q.segmentBytes {
 			return last
 		}
+		last.isFull = true
 		q.endOffset += roundUpToBlock(len(last.buffer))
 	}
 	if q.endOffset > 0 && int64(q.endOffset+batchHeaderBytes+required) > q.segmentBytes {
@@ -161,7 +164,7 @@ func (q *batchQueue) reserve(recordBytes int) *batch {
 	q.sequence++
 	created := q.allocateBatch()
 	created.start, created.sequence = Address{Segment: q.segment, Offset: uint32(q.endOffset)}, q.sequence
-	created.buffer = created.buffer[:batchHeaderBytes]
+	created.buffer, created.isFull = created.buffer[:batchHeaderBytes], false
 	q.batches = append(q.batches, created)
 	return created
 }

@@ -58,8 +58,10 @@ type Log struct {
 	segments       *segmentSet
 	positionAtOpen Position
 	syncedSequence atomic.Uint64
-	wakeWriter     chan struct{}
-	writerStopped  chan struct{}
+	// batchInterval holds a time.Duration.
+	batchInterval atomic.Int64
+	wakeWriter    chan struct{}
+	writerStopped chan struct{}
 
 	mutex sync.Mutex
 	queue batchQueue
@@ -166,6 +168,10 @@ func (l *Log) Sync() error {
 		return l.err
 	}
 }
+
+// SetBatchInterval sets the least time between the starts of two writes, unless
+// a batch is full. It trades latency for fewer, larger writes.
+func (l *Log) SetBatchInterval(interval time.Duration) { l.batchInterval.Store(int64(interval)) }
 
 func (l *Log) signalWriter() {
 	select {

@@ -53,8 +53,13 @@ func (w *segmentWriter) writeUntilClosed() error {
 		written, isIdle = next, false
 		switch {
 		case next != nil:
+			startTime := time.Now()
 			if err := w.writeBatch(next); err != nil {
 				return err
+			}
+			w.log.config.ObserveSync(roundUpToBlock(len(next.buffer)), time.Since(startTime))
+			if !next.isFull {
+				time.Sleep(time.Duration(w.log.batchInterval.Load()) - time.Since(startTime))
 			}
 		case isClosed:
 			return nil
@@ -88,7 +93,6 @@ func (w *segmentWriter) takeBatch(written *batch, isIdle bool) (next *batch, isC
 }
 
 func (w *segmentWriter) writeBatch(next *batch) error {
-	startTime := time.Now()
 	if next.start.Segment != w.segment {
 		if err := w.switchSegment(next.start.Segment, next.sequence); err != nil {
 			return err
@@ -107,7 +111,6 @@ func (w *segmentWriter) writeBatch(next *batch) error {
 	for _, notify := range next.notifications {
 		notify()
 	}
-	w.log.config.ObserveSync(len(data), time.Since(startTime))
 	w.needsConfirmation = next.hasRecords()
 	if w.prepared == nil && endOffset >= w.log.config.SegmentBytes/2 {
 		w.startPreparing(w.segment+1, w.log.config.SegmentBytes)
