@@ -38,10 +38,12 @@ type failureDetector struct {
 }
 
 type peerState struct {
-	wasHeard    atomic.Bool
-	wasUsed     atomic.Bool
-	isSuspected atomic.Bool
-	instanceID  atomic.Uint64
+	wasHeard atomic.Bool
+	wasUsed  atomic.Bool
+	// isDisconnected means that a send has failed since the peer was last heard.
+	isDisconnected atomic.Bool
+	isSuspected    atomic.Bool
+	instanceID     atomic.Uint64
 
 	// These fields belong to tick.
 	activeRemaining time.Duration
@@ -108,10 +110,19 @@ func (d *failureDetector) markUsed(node wire.NodeID) {
 	}
 }
 
+// markDisconnected makes one silent tick suffice for suspicion. The connections
+// of a killed process fail at once, so no timeout is needed to detect it.
+func (d *failureDetector) markDisconnected(node wire.NodeID) {
+	d.getPeer(node).isDisconnected.Store(true)
+}
+
 func (d *failureDetector) markHeard(node wire.NodeID) {
 	peer := d.getPeer(node)
 	if !peer.wasHeard.Load() {
 		peer.wasHeard.Store(true)
+	}
+	if peer.isDisconnected.Load() {
+		peer.isDisconnected.Store(false)
 	}
 	if peer.isSuspected.Load() && peer.isSuspected.Swap(false) {
 		d.observeChange(node)
@@ -158,10 +169,10 @@ func (p *peerState) tick(elapsed time.Duration) (needsPing, hasChanged bool) {
 	}
 	switch {
 	case !p.isPinged && p.silence >= silenceLimit:
-		p.isPinged, p.sinceFirstPing, p.sinceLastPing = true, 0, 0
-		return true, false
+		p.isPinged, p.sinceFirstPing, p.sinceLastPing, needsPing = true, 0, 0, true
 	case p.isPinged && p.sinceLastPing >= pingInterval:
 		p.sinceLastPing, needsPing = 0, true
 	}
-	return needsPing, p.isPinged && p.sinceFirstPing >= timeout && !p.isSuspected.Swap(true)
+	hasFailed := p.isDisconnected.Load() || p.isPinged && p.sinceFirstPing >= timeout
+	return needsPing, hasFailed && !p.isSuspected.Swap(true)
 }

@@ -41,6 +41,14 @@ func TestFailureDetector(t *testing.T) {
 		t.Errorf("an idle peer was suspected after %s, expected %s", actual, expected)
 	}
 
+	detector.markHeard(peer)
+	detector.markDisconnected(peer)
+	for _, expected := range []bool{true, false} {
+		if detector.tick(tickInterval); detector.isReachable(peer) != expected {
+			t.Errorf("isReachable = %t for a disconnected peer", !expected)
+		}
+	}
+
 	changeCount = 0
 	for _, instanceID := range []uint64{5, 5, 6} {
 		detector.recordInstance(peer, instanceID)

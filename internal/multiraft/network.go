@@ -1,6 +1,8 @@
 package multiraft
 
 import (
+	"errors"
+
 	"github.com/harbornote/shredstore/internal/transport"
 	"github.com/harbornote/shredstore/internal/wire"
 )
@@ -44,7 +46,9 @@ func (h *Host) sendMessage(m *message) {
 	h.detector.markUsed(node)
 	buffer := bufferPool.Get().(*[]byte)
 	*buffer = appendMessage((*buffer)[:0], m)
-	_ = h.config.Endpoint.Send(node, transport.LaneDefault, methodMessage, *buffer) // Raft tolerates loss.
+	if err := h.config.Endpoint.Send(node, transport.LaneDefault, methodMessage, *buffer); errors.Is(err, wire.ErrUnavailable) {
+		h.detector.markDisconnected(node)
+	}
 	bufferPool.Put(buffer)
 }
 
