@@ -39,7 +39,7 @@ func newCallLimits() callLimits {
 		gets:         newLimit("get", 128, 8192),
 		scans:        newLimit("scan", 16, 2048),
 		chunkReads:   newLimit("chunk_read", 32, 2048),
-		chunkWrites:  newLimit("chunk_write", 8, 384),
+		chunkWrites:  newLimit("chunk_write", 32, 384),
 		replications: newLimit("blob_replication", 8, 1024),
 		peerReads:    newLimit("peer_read", 8, 1024),
 	}

@@ -22,7 +22,10 @@ import (
 	"github.com/harbornote/shredstore/internal/wire"
 )
 
-const logDirectory = "log"
+const (
+	logDirectory          = "log"
+	maxCheckpointInterval = 1500 * time.Millisecond
+)
 
 // Config configures a Server. Only Directory and Endpoint are required.
 type Config struct {
@@ -115,6 +118,7 @@ func Open(config Config) (*Server, error) {
 	s.engine, err = engine.Open(engine.Config{
 		Directory: config.Directory, FS: config.FS, Log: s.host.Log(), Logger: config.Logger, OnFailure: s.fail,
 		IndexCacheBytes: config.IndexCacheBytes, MinReclaimBytes: 2 * config.SegmentBytes,
+		CheckpointInterval: min(maxCheckpointInterval, config.ReclaimInterval),
 	})
 	if err != nil {
 		return nil, errors.Join(err, s.host.Close())

@@ -3,6 +3,7 @@ package engine
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/sstable"
 )
@@ -11,8 +12,20 @@ import (
 // for a checkpoint.
 const stallFactor = 8
 
-// RequestCheckpoint has a checkpoint written soon. It does not block.
+// RequestCheckpoint starts a checkpoint unless the last one is recent, so callers
+// repeat it. It does not block.
 func (e *Engine) RequestCheckpoint() {
+	if !e.hasRecentCheckpoint() {
+		e.startCheckpoint()
+	}
+}
+
+func (e *Engine) hasRecentCheckpoint() bool {
+	last := e.lastCheckpointAt.Load()
+	return last != nil && time.Since(*last) < e.config.CheckpointInterval
+}
+
+func (e *Engine) startCheckpoint() {
 	select {
 	case e.checkpointRequests <- struct{}{}:
 	default:
@@ -41,7 +54,7 @@ func (e *Engine) limitBufferedBytes() error {
 		return e.Checkpoint()
 	}
 	if bufferedBytes >= e.config.WriteBufferBytes {
-		e.RequestCheckpoint()
+		e.startCheckpoint()
 	}
 	return nil
 }
@@ -69,6 +82,7 @@ func (e *Engine) Checkpoint() error {
 	if len(frozen) == 0 {
 		return nil
 	}
+	e.lastCheckpointAt.Store(new(time.Now()))
 	if err := e.ingestTable(func(table *sstable.Writer) error { return writeFrozen(table, frozen) }); err != nil {
 		e.checkpointErr = fmt.Errorf("write index checkpoint: %w", err)
 		e.config.OnFailure(e.checkpointErr)

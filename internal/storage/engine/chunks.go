@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -16,7 +17,11 @@ import (
 	"github.com/harbornote/shredstore/internal/wire"
 )
 
-const chunkSuffix = ".chunk"
+const (
+	chunkSuffix = ".chunk"
+	// maxChunkBytesInFlight bounds what a sync of the log can be queued behind.
+	maxChunkBytesInFlight = 9 << 19
+)
 
 // ChunkStore keeps each chunk of a partition in a file of its own, so deleting a
 // blob frees its space without copying. A file has its final name only once it
@@ -63,6 +68,7 @@ func getChunkName(id storageclient.ChunkID) chunkName {
 	return chunkName{handle: id.Blob.Handle, index: id.Index}
 }
 
+// listChunks also removes the unfinished files of earlier runs.
 func (s *ChunkStore) listChunks() ([]chunkName, error) {
 	fileNames, err := s.fs.List(s.directory)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -70,6 +76,9 @@ func (s *ChunkStore) listChunks() ([]chunkName, error) {
 	}
 	names := make([]chunkName, 0, len(fileNames))
 	for _, fileName := range fileNames {
+		if s.engine.isAbandonedTemporaryName(fileName) {
+			_ = s.fs.Remove(filepath.Join(s.directory, fileName)) // The next listing tries again.
+		}
 		handleText, indexText, _ := strings.Cut(strings.TrimSuffix(fileName, chunkSuffix), "-")
 		handle, handleErr := strconv.ParseUint(handleText, 10, 64)
 		index, indexErr := strconv.ParseUint(indexText, 10, 32)
@@ -82,41 +91,53 @@ func (s *ChunkStore) listChunks() ([]chunkName, error) {
 
 // Put returns once the chunk is durable. It replaces an existing copy.
 func (s *ChunkStore) Put(id storageclient.ChunkID, chunk []byte) error {
-	temporaryPath := s.engine.newTemporaryPath()
-	writer, err := createDirectWriter(s.fs, temporaryPath)
-	if err != nil {
-		return err
-	}
-	writer.write(encodeChunkHeader(id, chunk))
-	writer.write(chunk)
-	if err = writer.finish(); err == nil {
-		err = s.installFile(temporaryPath, getChunkName(id), writer.size)
-	}
-	if err != nil {
-		_ = s.fs.Remove(temporaryPath) // The file may have been renamed already.
-	}
-	return err
-}
-
-func (s *ChunkStore) installFile(temporaryPath string, name chunkName, sizeBytes int64) error {
+	header := encodeChunkHeader(id, chunk)
 	s.directoryMutex.RLock()
 	defer s.directoryMutex.RUnlock()
-	if s.isDestroyed {
-		return errRemoved
-	}
-	if !s.hasDirectory.Load() {
-		if err := errors.Join(s.fs.MkdirAll(s.directory, directoryMode), syncDirectory(s.fs, filepath.Dir(s.directory))); err != nil {
-			return err
-		}
-		s.hasDirectory.Store(true)
-	}
-	addedBytes := sizeBytes - s.getFileSize(name)
-	if err := s.fs.Rename(temporaryPath, s.getPath(name)); err != nil {
+	if err := s.createDirectory(); err != nil {
 		return err
+	}
+	// A rename between directories would take a lock of the whole filesystem.
+	name, temporaryPath := getChunkName(id), filepath.Join(s.directory, s.engine.newTemporaryName())
+	sizeBytes, err := s.writeFile(temporaryPath, header, chunk)
+	addedBytes := sizeBytes - s.getFileSize(name)
+	if err == nil {
+		err = s.fs.Rename(temporaryPath, s.getPath(name))
+	}
+	if err != nil {
+		return errors.Join(err, s.fs.Remove(temporaryPath))
 	}
 	s.sizeBytes.Add(addedBytes)
 	s.engine.reclaimer.addedChunkBytes.Add(addedBytes)
 	return s.Sync()
+}
+
+func (s *ChunkStore) createDirectory() error {
+	if s.isDestroyed {
+		return errRemoved
+	}
+	if s.hasDirectory.Load() {
+		return nil
+	}
+	err := errors.Join(s.fs.MkdirAll(s.directory, directoryMode), syncDirectory(s.fs, filepath.Dir(s.directory)))
+	s.hasDirectory.CompareAndSwap(false, err == nil)
+	return err
+}
+
+func (s *ChunkStore) writeFile(path string, header, chunk []byte) (sizeBytes int64, err error) {
+	weight := min(int64(len(chunk)), maxChunkBytesInFlight)
+	if err := s.engine.chunkWrites.Acquire(context.Background(), weight); err != nil {
+		return 0, err
+	}
+	defer s.engine.chunkWrites.Release(weight)
+	writer, err := createDirectWriter(s.fs, path)
+	if err != nil {
+		return 0, err
+	}
+	writer.write(header)
+	writer.write(chunk)
+	err = writer.finish()
+	return writer.size, err
 }
 
 // Sync makes every chunk that Has reports durable.

@@ -11,19 +11,22 @@ package engine
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
 	"path/filepath"
 	"slices"
-	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/harbornote/shredstore/internal/wal"
 	"github.com/harbornote/shredstore/internal/wire"
@@ -38,6 +41,8 @@ const (
 )
 
 const (
+	temporarySuffix = ".tmp"
+
 	defaultIndexCacheBytes  = 128 << 20
 	defaultWriteBufferBytes = 24 << 20
 	defaultMinReclaimBytes  = 128 << 20
@@ -63,19 +68,26 @@ type Config struct {
 	IndexCacheBytes int64
 	// WriteBufferBytes of buffered index changes trigger a checkpoint.
 	WriteBufferBytes int64
+	// CheckpointInterval is the least time between checkpoints that are not urgent.
+	// Larger checkpoints absorb more overwrites and cause less index compaction.
+	CheckpointInterval time.Duration
 	// MinReclaimBytes is the least growth that makes reclamation urgent.
 	MinReclaimBytes int64
 }
 
 // Engine is safe for concurrent use.
 type Engine struct {
-	config         Config
-	options        *pebble.Options
-	database       *pebble.DB
-	values         *valueStore
+	config      Config
+	options     *pebble.Options
+	database    *pebble.DB
+	values      *valueStore
+	chunkWrites *semaphore.Weighted
+	// runID distinguishes the temporary files of this run from abandoned ones.
+	runID          string
 	temporaryCount atomic.Uint64
 
 	bufferedBytes      atomic.Int64
+	lastCheckpointAt   atomic.Pointer[time.Time]
 	checkpointRequests chan struct{}
 	stopCheckpoints    context.CancelFunc
 	background         sync.WaitGroup
@@ -100,6 +112,8 @@ func Open(config Config) (*Engine, error) {
 	e := &Engine{
 		config:             config,
 		options:            newIndexOptions(config),
+		chunkWrites:        semaphore.NewWeighted(maxChunkBytesInFlight),
+		runID:              rand.Text(),
 		checkpointRequests: make(chan struct{}, 1),
 		partitions:         make(map[wire.PartitionID]*Partition),
 		views:              make(map[*View]struct{}),
@@ -135,8 +149,16 @@ func (e *Engine) getPath(elements ...string) string {
 	return filepath.Join(e.config.Directory, filepath.Join(elements...))
 }
 
+func (e *Engine) newTemporaryName() string {
+	return fmt.Sprintf("%s-%d%s", e.runID, e.temporaryCount.Add(1), temporarySuffix)
+}
+
 func (e *Engine) newTemporaryPath() string {
-	return e.getPath(temporaryDirectory, strconv.FormatUint(e.temporaryCount.Add(1), 10))
+	return e.getPath(temporaryDirectory, e.newTemporaryName())
+}
+
+func (e *Engine) isAbandonedTemporaryName(name string) bool {
+	return strings.HasSuffix(name, temporarySuffix) && !strings.HasPrefix(name, e.runID)
 }
 
 func (e *Engine) createDirectories() error {

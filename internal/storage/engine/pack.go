@@ -78,7 +78,7 @@ type pack struct {
 }
 
 func openPack(fs vfs.FS, path string) (*pack, error) {
-	file, err := fs.Open(path)
+	file, err := fs.Open(path, vfs.RandomReadsOption)
 	if err != nil {
 		return nil, err
 	}

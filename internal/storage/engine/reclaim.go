@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -71,13 +72,18 @@ func (e *Engine) Reclaim(ctx context.Context, now time.Time, freeDiskBytes int64
 	r.hasChanges.Store(false)
 	r.addedChunkBytes.Store(0)
 	started := time.Now()
-	// The order matters. No new pointer into a candidate is ever created, so the
-	// checkpoint that follows holds all of them.
+	// Every pointer into a candidate is in a checkpoint already, so the views that
+	// are opened afterwards hold all of them.
 	candidates := e.values.listCandidates()
 	r.fileBytes = sumFileBytes(candidates)
 	marks := &marking{engine: e, now: now, nextExpiry: math.MaxInt64}
 	defer marks.closeViews()
-	err := e.Checkpoint()
+	var err error
+	if e.hasRecentCheckpoint() {
+		r.hasChanges.CompareAndSwap(false, e.hasUnsavedUpdates())
+	} else {
+		err = e.Checkpoint()
+	}
 	if err == nil {
 		err = marks.markLiveData(ctx)
 	}
@@ -92,4 +98,8 @@ func (e *Engine) Reclaim(ctx context.Context, now time.Time, freeDiskBytes int64
 	r.fileBytes += marks.addedFileBytes - marks.report.FreedBytes
 	r.finishedAt = now.Add(time.Since(started))
 	return marks.report, err
+}
+
+func (e *Engine) hasUnsavedUpdates() bool {
+	return slices.ContainsFunc(e.ListPartitions(), func(p *Partition) bool { return p.GetDurableIndex() < p.GetAppliedIndex() })
 }

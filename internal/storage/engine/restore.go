@@ -123,7 +123,7 @@ func (p *Partition) Repair(replacements []Replacement) error {
 	if err := payloads.finish(); err != nil {
 		return err
 	}
-	return p.modify(func(transaction Transaction) error {
+	err := p.modify(func(transaction Transaction) error {
 		for index, replacement := range replacements {
 			entry, err := transaction.Get(replacement.User, replacement.Record.Key)
 			if err != nil {
@@ -136,4 +136,6 @@ func (p *Partition) Repair(replacements []Replacement) error {
 		}
 		return nil
 	})
+	// Reclamation must find the new pointers once the pack is released.
+	return errors.Join(err, p.engine.Checkpoint())
 }

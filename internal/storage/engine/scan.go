@@ -103,7 +103,7 @@ func (p *Partition) openCursor(scan *storageclient.Scan) (*cursor, error) {
 	}
 	buffered, activeCount := p.active.appendRange(nil, scan.User, lower, upper)
 	if activeCount > maxBufferedChangesPerScan {
-		p.engine.RequestCheckpoint()
+		p.engine.startCheckpoint()
 	}
 	c.buffered, _ = p.frozen.appendRange(buffered, scan.User, lower, upper)
 	var err error
