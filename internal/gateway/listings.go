@@ -9,7 +9,6 @@ import (
 	"github.com/harbornote/shredstore/internal/gateway/listing"
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
 	"github.com/harbornote/shredstore/internal/keymem"
-	"github.com/harbornote/shredstore/internal/storageclient"
 )
 
 var errInvalidUploadMarker = s3api.ErrInvalidArgument.WithMessage("The upload-id-marker is not valid.")
@@ -59,10 +58,8 @@ func (r *userRequest) listPage(view listing.View, query s3api.ListQuery) (listin
 	}
 	cancel := r.extendTimeout()
 	defer cancel()
-	source := func(since storageclient.Position, after []byte) (listing.Batch, error) {
-		return r.scanBatch(view, storageclient.Scan{User: r.session.StorageID(), Since: since, After: after})
-	}
-	return index.List(r.ctx, source, listing.Query{
+	source := &listingSource{request: r, view: view}
+	return index.List(r.ctx, source.scanBatch, listing.Query{
 		Prefix: query.Prefix, Delimiter: query.Delimiter, AfterName: query.AfterKey, AfterOrder: afterOrder,
 		MaxCount: query.MaxCount, Now: time.Now().Unix(),
 	})
@@ -89,56 +86,4 @@ func (r *userRequest) resolveMarker(view listing.View, query s3api.ListQuery) (*
 		return &envelope.ID{}, nil
 	}
 	return new(getVersionOrder(&nullVersion.Summary)), err
-}
-
-// scanBatch reads one page of scan and decrypts the records that belong to view.
-func (r *userRequest) scanBatch(view listing.View, scan storageclient.Scan) (listing.Batch, error) {
-	page, err := r.storage.Scan(r.ctx, scan)
-	if err != nil {
-		return listing.Batch{}, err
-	}
-	batch := listing.Batch{Position: page.Position}
-	if page.More {
-		batch.Next = page.Records[len(page.Records)-1].Key
-	}
-	for index := range page.Records {
-		stored := &page.Records[index]
-		entry, err := r.openEntry(view, stored)
-		switch {
-		case err != nil:
-			return listing.Batch{}, err
-		case entry == nil:
-			batch.RemovedKeys = append(batch.RemovedKeys, string(stored.Key))
-		default:
-			batch.Entries = append(batch.Entries, entry)
-		}
-	}
-	return batch, nil
-}
-
-// openEntry returns the entry of stored in view, or nil if it has none.
-func (r *userRequest) openEntry(view listing.View, stored *storageclient.Record) (*listing.Entry, error) {
-	key, err := envelope.ParseRecordKey(stored.Key)
-	if err != nil || stored.Deleted || !isKindInView(key.Kind, view) {
-		return nil, err
-	}
-	summary, err := r.openSummary(stored)
-	if err != nil || summary.DeleteMarker && view == listing.ViewObjects {
-		return nil, err
-	}
-	entry := &listing.Entry{Summary: summary, Order: key.ID, RecordKey: string(stored.Key), ExpiresAt: stored.ExpiresAt}
-	if view == listing.ViewVersions {
-		entry.Order = getVersionOrder(&summary)
-	}
-	return entry, nil
-}
-
-func isKindInView(kind envelope.Kind, view listing.View) bool {
-	switch kind {
-	case envelope.KindCurrent:
-		return view != listing.ViewUploads
-	case envelope.KindNoncurrent:
-		return view == listing.ViewVersions
-	}
-	return kind == envelope.KindUpload && view == listing.ViewUploads
 }

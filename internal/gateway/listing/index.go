@@ -22,7 +22,7 @@ type Batch struct {
 }
 
 // Source returns one page of a scan, with the arguments and errors of
-// storageclient.Client.Scan.
+// storageclient.Client.Scan. after is nil or the Next of the previous call.
 type Source func(since storageclient.Position, after []byte) (Batch, error)
 
 // Index is a sorted copy of one view of a user.
@@ -99,6 +99,7 @@ func (x *Index) scanOnce(ctx context.Context, source Source, query Query) (isSin
 	if target == nil {
 		target, since = newWindow(x.cache.capacityBytes/2), storageclient.Position{}
 	}
+	defer target.sortEntries()
 	applyPage := func(after []byte) (Batch, error) {
 		batch, err := source(since, after)
 		if err == nil {

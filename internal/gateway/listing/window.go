@@ -2,6 +2,7 @@ package listing
 
 import (
 	"bytes"
+	"slices"
 	"strings"
 
 	"github.com/RaduBerinde/btreemap"
@@ -51,6 +52,12 @@ func compareEntries(left, right *Entry) int {
 	return strings.Compare(left.RecordKey, right.RecordKey)
 }
 
+// sortKey repeats the name of entry, which saves a cache miss per comparison.
+type sortKey struct {
+	name  string
+	entry *Entry
+}
+
 // window holds every entry in a range of cursors, which narrows as necessary to
 // keep the entries within capacityBytes.
 type window struct {
@@ -60,6 +67,8 @@ type window struct {
 
 	sorted      *btreemap.BTreeMap[*Entry, struct{}]
 	byRecordKey map[string]*Entry
+	// unsorted holds the entries of the scan in progress that sorted lacks.
+	unsorted []sortKey
 
 	usedBytes, capacityBytes int
 }
@@ -77,7 +86,8 @@ func (w *window) covers(cursor Cursor) bool {
 	return cursor.compare(w.start) >= 0 && (w.end == nil || cursor.compare(*w.end) < 0)
 }
 
-// applyBatch updates the window, which keeps covering the start of query.
+// applyBatch updates the window, which keeps covering the start of query. Call
+// sortEntries at the end of each scan.
 func (w *window) applyBatch(batch Batch, query Query) {
 	for _, recordKey := range batch.RemovedKeys {
 		w.removeRecord(recordKey)
@@ -85,7 +95,7 @@ func (w *window) applyBatch(batch Batch, query Query) {
 	for _, entry := range batch.Entries {
 		w.removeRecord(entry.RecordKey)
 		if w.covers(entry.getCursor()) && !entry.isExpired(query.Now) {
-			w.sorted.ReplaceOrInsert(entry, struct{}{})
+			w.unsorted = append(w.unsorted, sortKey{entry.Name, entry})
 			w.byRecordKey[entry.RecordKey] = entry
 			w.usedBytes += entry.estimateBytes()
 		}
@@ -93,6 +103,16 @@ func (w *window) applyBatch(batch Batch, query Query) {
 	if w.usedBytes > w.capacityBytes {
 		w.narrow(query.getStart())
 	}
+}
+
+// sortEntries moves the unsorted entries into the tree. Inserting them in order
+// is several times faster than in the random order of a scan.
+func (w *window) sortEntries() {
+	slices.SortFunc(w.unsorted, func(left, right sortKey) int { return strings.Compare(left.name, right.name) })
+	for _, key := range w.unsorted {
+		w.sorted.ReplaceOrInsert(key.entry, struct{}{})
+	}
+	w.unsorted = nil
 }
 
 func (w *window) removeRecord(recordKey string) {
@@ -105,6 +125,7 @@ func (w *window) removeRecord(recordKey string) {
 
 // narrow drops the entries before needed, then the last entries until the rest fit.
 func (w *window) narrow(needed Cursor) {
+	w.sortEntries()
 	w.start = needed
 	for {
 		first, _, exists := w.sorted.Min()
