@@ -1,9 +1,10 @@
 // Command pebblevalues compares the storage engine, which leaves values in the
 // log, with three designs that keep them or their pointers in Pebble's memtable.
-// It runs three replicas on one disk without Raft. See journal/value-storage.md.
+// It runs replicas on one disk without Raft. See journal/value-storage.md.
 package main
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"io/fs"
@@ -14,9 +15,9 @@ import (
 	"sync"
 	"syscall"
 	"time"
-)
 
-const replicaCount = 3
+	"golang.org/x/sys/unix"
+)
 
 func main() {
 	design := flag.String("design", "engine", "engine, pebble-pointers, pebble-blobs or pebble-inline")
@@ -25,13 +26,18 @@ func main() {
 	valueBytes := flag.Int("value-bytes", 1150, "mean value size")
 	overwritePercent := flag.Int("overwrite-percent", 80, "share of writes that replace a value")
 	cacheMebibytes := flag.Int64("cache-mib", 128, "block cache per replica")
+	replicaCount := flag.Int("replicas", 3, "number of replicas")
+	bypassPageCache := flag.Bool("no-page-cache", false, "keep dropping the files from the page cache, as on a node with little memory")
 	flag.Parse()
 	directory, err := os.MkdirTemp("", "pebblevalues")
 	exitOnError(err)
 	defer os.RemoveAll(directory)
 
+	if *bypassPageCache {
+		go dropCachedPages(directory)
+	}
 	load := newWorkload(*writeCount, *valueBytes, *overwritePercent)
-	var replicas [replicaCount]*replica
+	replicas := make([]*replica, *replicaCount)
 	for index := range replicas {
 		replicas[index] = openReplica(filepath.Join(directory, strconv.Itoa(index)), *design, *cacheMebibytes<<20)
 	}
@@ -43,7 +49,7 @@ func main() {
 		}
 		writers.Wait()
 	})
-	fmt.Printf(" | %5d MB on disk, %4d MB index, %4d MB live", sumFileSizes(directory)/replicaCount/1e6,
+	fmt.Printf(" | %5d MB on disk, %4d MB index, %4d MB live", sumFileSizes(directory)/int64(len(replicas))/1e6,
 		sumFileSizes(filepath.Join(directory, "0", "index"))/1e6, len(load.versions)**valueBytes/1e6)
 	measurePhase("read", *readCount, func() { load.verifyRandomReads(replicas[0].store, *readCount) })
 	fmt.Println()
@@ -77,6 +83,17 @@ func sumFileSizes(directory string) (totalBytes int64) {
 		return nil
 	})
 	return totalBytes
+}
+
+func dropCachedPages(directory string) {
+	for range time.Tick(50 * time.Millisecond) {
+		paths, _ := filepath.Glob(filepath.Join(directory, "*", "*", "*"))
+		for _, path := range paths {
+			if file, err := os.Open(path); err == nil {
+				exitOnError(errors.Join(unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED), file.Close()))
+			}
+		}
+	}
 }
 
 func exitOnError(err error) {

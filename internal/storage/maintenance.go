@@ -1,9 +1,6 @@
 package storage
 
-import (
-	"math"
-	"time"
-)
+import "time"
 
 const maxMaintenancePeriod = 500 * time.Millisecond
 
@@ -12,7 +9,7 @@ const maxMaintenancePeriod = 500 * time.Millisecond
 func (s *Server) startMaintenance() {
 	fetchingReplicas, fetchPacer := make(chan struct{}, maxFetchingReplicas), &pacer{bytesPerSecond: fetchBytesPerSecond}
 	s.runPeriodically(func(now time.Time) {
-		s.measureFreeDisk()
+		s.freeDiskBytes.Store(s.config.measureFreeDisk())
 		s.startChunkFetches(now, fetchingReplicas, fetchPacer)
 		for _, r := range s.listRunningReplicas() {
 			r.abortIdleUploads(now)
@@ -41,15 +38,6 @@ func (s *Server) runPeriodically(task func(now time.Time)) {
 			}
 		}
 	})
-}
-
-// measureFreeDisk treats a filesystem that reports no usage as unlimited.
-func (s *Server) measureFreeDisk() {
-	freeBytes := int64(math.MaxInt64)
-	if usage, err := s.config.FS.GetDiskUsage(s.config.Directory); err == nil {
-		freeBytes = int64(usage.AvailBytes)
-	}
-	s.freeDiskBytes.Store(freeBytes)
 }
 
 func (s *Server) deleteGarbageChunks(now time.Time) {

@@ -174,3 +174,27 @@ func TestFullDiskRefusesDataButNotDeletionsOrFences(t *testing.T) {
 	requireError(t, upload.PutChunk(t.Context(), 0, []byte("chunk")), wire.ErrOverloaded)
 	c.fenceUser(newUser(1))
 }
+
+func TestStorageNodeWritesOnlyToPartitionsThatItLeads(t *testing.T) {
+	t.Parallel()
+	c, put := newTestCluster(t, 1, newSmallConfig()), newPut(newUser(1), newKey(1), []byte("restored"))
+	_, err := storageclient.New(c.network.AddEndpoint("outsider", wire.RoleStorage), c.watcher).Commit(t.Context(), &put)
+	requireError(t, err, wire.ErrDenied)
+	waitUntil(t, "the leader has written", func() bool {
+		leader, _ := c.findLeader()
+		_, err := storageclient.New(leader.config.Endpoint, c.watcher).Commit(t.Context(), &put)
+		return err == nil
+	})
+}
+
+func TestFullScanQueueRefusesScansButNotReads(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 1, newSmallConfig())
+	c.commit(newPut(newUser(1), newKey(1), []byte("value")))
+	for _, node := range c.nodes {
+		node.server.limits.scans.admittedCount.Add(node.server.limits.scans.maxAdmitted)
+	}
+	_, err := c.client.Scan(t.Context(), storageclient.Scan{User: newUser(1)})
+	requireError(t, err, wire.ErrOverloaded)
+	c.expectValue(newUser(1), newKey(1), []byte("value"))
+}

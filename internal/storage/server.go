@@ -7,7 +7,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io/fs"
 	"log/slog"
+	"math"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -37,7 +39,8 @@ type Config struct {
 	FS vfs.FS
 	// SegmentBytes is the size of a log segment: 64 MiB by default.
 	SegmentBytes int64
-	// RetainedLogBytes bounds the log kept for lagging replicas: 512 MiB by default.
+	// RetainedLogBytes bounds the log kept for lagging replicas. The default is a
+	// sixteenth of the free disk space, between 256 MiB and 4 GiB.
 	RetainedLogBytes int64
 	// IndexCacheBytes bounds the cache of index blocks: 128 MiB by default.
 	IndexCacheBytes int64
@@ -59,12 +62,25 @@ func (c *Config) setDefaults() {
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	c.FS = cmp.Or(c.FS, vfs.Default)
 	c.SegmentBytes = cmp.Or(c.SegmentBytes, 64<<20)
-	c.RetainedLogBytes = cmp.Or(c.RetainedLogBytes, 512<<20)
+	c.RetainedLogBytes = cmp.Or(c.RetainedLogBytes, min(max(c.measureFreeDisk()/16, 256<<20), 4<<30))
 	c.ReservedDiskBytes = cmp.Or(c.ReservedDiskBytes, 256<<20)
 	c.UploadTimeout = cmp.Or(c.UploadTimeout, 15*time.Minute)
 	c.ReclaimInterval = cmp.Or(c.ReclaimInterval, 15*time.Second)
 	c.ScrubInterval = cmp.Or(c.ScrubInterval, 24*time.Hour)
 	c.ScrubBytesPerSecond = cmp.Or(c.ScrubBytesPerSecond, 32<<20)
+}
+
+// measureFreeDisk treats a filesystem that reports no usage as unlimited.
+func (c *Config) measureFreeDisk() int64 {
+	for path := c.Directory; ; path = filepath.Dir(path) {
+		usage, err := c.FS.GetDiskUsage(path)
+		if err == nil {
+			return int64(usage.AvailBytes)
+		}
+		if !errors.Is(err, fs.ErrNotExist) || path == filepath.Dir(path) {
+			return math.MaxInt64
+		}
+	}
 }
 
 // Server runs the replicas of one storage node. It is safe for concurrent use.
@@ -125,7 +141,7 @@ func Open(config Config) (*Server, error) {
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.metrics = newMetrics(s)
-	s.measureFreeDisk()
+	s.freeDiskBytes.Store(config.measureFreeDisk())
 	s.background.Go(s.watchHost)
 	s.registerHandlers()
 	return s, nil
