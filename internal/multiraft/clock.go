@@ -91,7 +91,7 @@ func (h *Host) checkLeadersAndPeers() {
 			members[member.Node()] = true
 		}
 		if members[status.Leader] = true; !status.IsLeader {
-			group.enqueueTask((*replica).verifyLeader)
+			group.enqueueTask((*replica).sendPeriodicProbe)
 		}
 	})
 	h.detector.retainPeers(members)

@@ -16,7 +16,7 @@ const (
 	// silent for the timeout after that.
 	activeSilence     = 100 * time.Millisecond
 	activePingTimeout = 250 * time.Millisecond
-	idleSilence       = 3 * time.Second
+	idleSilence       = 5 * time.Second
 	idlePingTimeout   = 2 * time.Second
 	// suspectPingInterval spaces the pings that look for a peer's return.
 	suspectPingInterval = 500 * time.Millisecond

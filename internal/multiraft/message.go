@@ -40,6 +40,9 @@ const (
 	// flagFirstProbe says that the sender has just started, so an election that
 	// lacked a majority may now succeed.
 	flagFirstProbe
+	// flagPeriodicProbe says that a leader need not answer, so that the probe
+	// leaves both nodes idle.
+	flagPeriodicProbe
 )
 
 // message is what two replicas of one group exchange.

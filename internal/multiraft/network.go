@@ -43,7 +43,9 @@ func (h *Host) sendMessage(m *message) {
 	if node == h.nodeID {
 		return // The recipient is another generation of this node.
 	}
-	h.detector.markUsed(node)
+	if !m.hasFlag(flagPeriodicProbe) {
+		h.detector.markUsed(node)
+	}
 	buffer := bufferPool.Get().(*[]byte)
 	*buffer = appendMessage((*buffer)[:0], m)
 	if err := h.config.Endpoint.Send(node, transport.LaneDefault, methodMessage, *buffer); errors.Is(err, wire.ErrUnavailable) {
@@ -55,7 +57,7 @@ func (h *Host) sendMessage(m *message) {
 func (h *Host) handleMessage(request transport.Request) {
 	m, err := decodeMessage(request.Payload, request.Peer.ID, h.nodeID)
 	if err != nil {
-		h.config.Logger.Warn("malformed raft message", "peer", request.Peer.ID, "error", err)
+		h.config.Logger.Warn("malformed raft message", "peer", request.Peer.ID.String(), "error", err)
 		return
 	}
 	h.detector.markHeard(request.Peer.ID)
@@ -77,7 +79,7 @@ func (h *Host) handlePong(request transport.Request) {
 }
 
 func (h *Host) observePeerChange(node wire.NodeID) {
-	h.config.Logger.Info("raft peer changed", "peer", node, "is_reachable", h.detector.isReachable(node))
+	h.config.Logger.Info("raft peer changed", "peer", node.String(), "is_reachable", h.detector.isReachable(node))
 	task := func(r *replica) { r.observePeerChange(node) }
 	h.visitGroups(func(group *Group) { group.enqueueTask(task) })
 }

@@ -196,7 +196,8 @@ func (r *replica) receiveReport(m *message) {
 // would otherwise wait for the vote of a replica that no longer exists.
 func (r *replica) adoptCommitIndex(report *message) {
 	committed := report.getCommitPosition()
-	if r.getLeader() != 0 || committed.Index <= r.raftStatus.Commit {
+	isVoting := r.raftStatus.RaftState == raft.StateCandidate || r.election.supportedCandidate != 0
+	if r.getLeader() != 0 || isVoting || committed.Index <= r.raftStatus.Commit {
 		return
 	}
 	if r.drainReady(); r.getLeader() == 0 && r.log.contains(committed) {

@@ -81,12 +81,20 @@ func (r *replica) completeHeartbeatResponse(m *message) {
 func (r *replica) verifyLeader() {
 	if r.leading == nil && r.getLeader() != 0 && r.following.probeTicks == 0 {
 		r.following.probeTicks, r.following.isProbeAnswered = 1, false
-		r.probeLeader()
+		r.probeLeader(0)
 	}
 }
 
-func (r *replica) probeLeader() {
+// sendPeriodicProbe gets an answer only if the presumed leader does not lead.
+func (r *replica) sendPeriodicProbe() {
+	if r.leading == nil && r.getLeader() != 0 {
+		r.probeLeader(flagPeriodicProbe)
+	}
+}
+
+func (r *replica) probeLeader(flags messageFlags) {
 	probe := r.newReport(kindProbe)
+	probe.flags |= flags
 	probe.To = r.raftStatus.Lead
 	r.send(probe)
 }
@@ -101,7 +109,7 @@ func (r *replica) tickFollower() {
 	if state.probeTicks > leaderProbeTimeoutTicks {
 		r.forgetLeader()
 	} else if state.probeTicks%leaderProbeIntervalTicks == 0 {
-		r.probeLeader()
+		r.probeLeader(0)
 	}
 }
 

@@ -234,7 +234,7 @@ func (r *replica) receiveReportAsLeader(m *message) {
 	case follower == nil:
 	case m.kind == kindAbsent:
 		follower.isConfirmed = false
-	case m.kind == kindProbe:
+	case m.kind == kindProbe && (!m.hasFlag(flagPeriodicProbe) || m.Term != r.raftStatus.Term):
 		r.sendHeartbeat(follower)
 	}
 }

@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"fmt"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -73,7 +74,7 @@ func (r *replica) applyMembershipChange(entry *raftpb.Entry) {
 	r.node.ApplyConfChange(change)
 	r.refreshRaftStatus()
 	if state := r.leading; state != nil {
-		r.logger.Logger.Info("membership changed", "voters", result.Voters, "learners", result.Learners)
+		r.logger.Logger.Info("membership changed", "voters", fmt.Sprint(result.Voters), "learners", fmt.Sprint(result.Learners))
 		state.followers = slices.DeleteFunc(state.followers, func(follower *followerState) bool { return !result.hasMember(follower.id) })
 		state.resetReadiness()
 		r.refreshFollowers()

@@ -42,7 +42,7 @@ func simulateFaults(t *testing.T, seed uint64) (traceDigest uint32) {
 	s.scheduleEvery(300*time.Millisecond, whileFaulty(func() { s.drawNode().machine.RequestFlush() }))
 	s.scheduleEvery(300*time.Millisecond, s.reconcileReplicas)
 	for _, node := range s.nodes {
-		s.scheduleEvery(leaderCheckInterval, func() { node.deliver((*replica).verifyLeader) })
+		s.scheduleEvery(leaderCheckInterval, func() { node.deliver((*replica).sendPeriodicProbe) })
 	}
 	s.runFor(40 * time.Second)
 	s.endFaults()

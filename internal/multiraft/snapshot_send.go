@@ -60,7 +60,7 @@ func (g *Group) runSnapshotTransfer(recipient wire.ReplicaID, term uint64) {
 		level = slog.LevelDebug
 	}
 	g.host.config.Logger.Log(g.ctx, level, "snapshot transfer ended",
-		"group", g.id, "recipient", recipient, "duration", time.Since(startTime), "error", err)
+		"group", g.id, "recipient", recipient.String(), "duration", time.Since(startTime), "error", err)
 }
 
 func (g *Group) sendSnapshot(recipient wire.ReplicaID, term uint64) error {
