@@ -16,18 +16,23 @@ import (
 
 var binaryDirectory string
 
-var buildExecutable = sync.OnceValues(func() (string, error) {
+var buildDefaultExecutable = sync.OnceValues(func() (string, error) { return BuildExecutable("shredstore") })
+
+// BuildExecutable builds this tree with extra flags for go build, and returns the
+// path of a file called name, which Main deletes.
+func BuildExecutable(name string, flags ...string) (string, error) {
 	if binaryDirectory == "" {
 		return "", errors.New("the test package's TestMain must call harness.Main")
 	}
-	path := filepath.Join(binaryDirectory, "shredstore")
-	build := exec.Command("go", "build", "-o", path, "github.com/harbornote/shredstore/cmd/shredstore")
+	path := filepath.Join(binaryDirectory, name)
+	build := exec.Command("go", "build", "-o", path)
+	build.Args = append(append(build.Args, flags...), "github.com/harbornote/shredstore/cmd/shredstore")
 	build.Env = append([]string{"CGO_ENABLED=0", "GOEXPERIMENT=runtimesecret"}, os.Environ()...)
 	if output, err := build.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("build shredstore: %w\n%s", err, output)
 	}
 	return path, nil
-})
+}
 
 // Main is the body of TestMain in a package that uses the harness.
 func Main(m *testing.M) {
@@ -42,7 +47,7 @@ func Main(m *testing.M) {
 // GetExecutable returns the path of a shredstore binary built from this tree.
 func GetExecutable(t testing.TB) string {
 	t.Helper()
-	path, err := buildExecutable()
+	path, err := buildDefaultExecutable()
 	RequireNoError(t, err)
 	return path
 }

@@ -1,7 +1,10 @@
 package harness
 
 import (
+	"bytes"
+	"fmt"
 	"os"
+	"path/filepath"
 	"regexp"
 	"sync/atomic"
 	"syscall"
@@ -59,6 +62,22 @@ func (n *Node) Stop() {
 
 // Pause freezes the node until Resume.
 func (n *Node) Pause() { n.sendSignal(syscall.SIGSTOP) }
+
+// Freeze is like Pause, but returns only when every thread has stopped, so that
+// the node's files no longer change.
+func (n *Node) Freeze() {
+	n.t.Helper()
+	n.Pause()
+	WaitUntil(n.t, n.Name+" has stopped", func() error {
+		paths, err := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", n.PID))
+		for _, path := range paths {
+			if status, _ := os.ReadFile(path); n.IsRunning() && !bytes.Contains(status, []byte("(stopped)")) {
+				return fmt.Errorf("%s shows a running thread", path)
+			}
+		}
+		return err
+	})
+}
 
 // Resume continues a paused node.
 func (n *Node) Resume() { n.sendSignal(syscall.SIGCONT) }

@@ -1,0 +1,94 @@
+package faults
+
+import (
+	"slices"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/test/harness"
+)
+
+var processFaults = []fault{
+	{"kill", (*injector).killMinority},
+	{"kill repeatedly during recovery", (*injector).killRepeatedly},
+	{"pause", (*injector).pauseMinority},
+	{"full outage, then a bare majority", (*injector).killAllAndStartMajority},
+}
+
+var networkFaults = []fault{
+	{"two-way partition", func(i *injector) { i.isolateMinority(i.Network.Partition) }},
+	{"one-way partition from a minority", func(i *injector) { i.isolateMinority(i.Network.Block) }},
+	{"one-way partition to a minority", func(i *injector) {
+		i.isolateMinority(func(minority, majority []*harness.Node) { i.Network.Block(majority, minority) })
+	}},
+	{"changing one-way links", (*injector).blockRandomLinks},
+}
+
+func (i *injector) killMinority() {
+	roles, _ := i.drawRoles()
+	killNodes(i.drawMinority(roles))
+	i.holdFault(true)
+}
+
+func (i *injector) killRepeatedly() {
+	victims := i.drawMinority(wire.RoleKey | wire.RoleStorage)
+	killNodes(victims)
+	i.interruptRecovery(victims, 6)
+}
+
+// interruptRecovery starts and kills nodes up to maxCount times.
+func (i *injector) interruptRecovery(nodes []*harness.Node, maxCount int) {
+	for range 1 + i.random.IntN(maxCount) {
+		applyToNodes(nodes, (*harness.Node).Start)
+		i.sleepUpTo(200 * time.Millisecond << i.random.IntN(4))
+		killNodes(nodes)
+		i.logEvent("  killed during recovery")
+	}
+}
+
+func (i *injector) pauseMinority() {
+	roles, hasGateway := i.drawRoles()
+	victims := i.drawMinority(roles)
+	applyToNodes(victims, (*harness.Node).Pause)
+	i.holdFault(!hasGateway)
+	applyToNodes(victims, (*harness.Node).Resume)
+}
+
+func (i *injector) killAllAndStartMajority() {
+	var absent []*harness.Node
+	preferred := append(slices.Clone(i.suspects), i.FindKeyLeader())
+	for _, role := range []wire.Role{wire.RoleKey, wire.RoleStorage} {
+		absent = append(absent, i.rankNodes(role, preferred...)[:maxVictimCounts[role]]...)
+	}
+	i.waitUntilSafeToStop(absent)
+	i.logEvent("  absent: %v", listNames(absent))
+	killNodes(i.ListNodes(wire.AllRoles))
+	for _, node := range i.rankNodes(wire.AllRoles, absent...)[len(absent):] {
+		node.Start()
+		i.sleepUpTo(300 * time.Millisecond)
+	}
+	i.WaitForProgress()
+	i.logEvent("  requests succeed")
+	i.WaitForNewReceipt()
+}
+
+// isolateMinority leaves either one gateway with the minority, or all gateways
+// connected to both sides.
+func (i *injector) isolateMinority(block func(minority, majority []*harness.Node)) {
+	roles, hasGateway := i.drawRoles()
+	victims := i.drawMinority(roles)
+	block(victims, i.listOtherNodes(roles, victims...))
+	i.holdFault(!hasGateway)
+	i.Network.Heal()
+}
+
+// blockRandomLinks may leave no connected majority, which must cost only time.
+func (i *injector) blockRandomLinks() {
+	for range 6 {
+		for _, source := range i.ListNodes(wire.AllRoles) {
+			i.Network.Block([]*harness.Node{source}, i.rankNodes(wire.AllRoles)[:i.random.IntN(5)])
+		}
+		i.sleepUpTo(2 * time.Second)
+		i.Network.Heal()
+	}
+}

@@ -1,0 +1,28 @@
+package storageclient
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/faultswitch"
+)
+
+func (c *Client) Commit(ctx context.Context, commit *Commit) (Revision, error) {
+	if len(commit.Conditions) == 0 && len(commit.Mutations) == 1 && rand.N(20) == 0 && faultswitch.IsEnabled("lose-writes") {
+		return 1, nil
+	}
+	if len(commit.Conditions) > 0 && faultswitch.IsEnabled("ignore-conditions") {
+		time.Sleep(50 * time.Millisecond)
+		commit.Conditions = nil
+	}
+	return c.originalCommit(ctx, commit)
+}
+
+func (c *Client) Scan(ctx context.Context, scan Scan) (ScanResult, error) {
+	result, err := c.originalScan(ctx, scan)
+	if scan.Since != (Position{}) && !result.More && len(result.Records) > 0 && faultswitch.IsEnabled("lose-listing-changes") {
+		result.Records = nil
+	}
+	return result, err
+}
