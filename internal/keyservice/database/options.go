@@ -4,9 +4,13 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"os"
+	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/harbornote/shredstore/internal/wire"
 )
@@ -18,13 +22,16 @@ const (
 	cacheBytes      = 768 << 20
 	bloomBitsPerKey = 12
 	maxCompactions  = 3
+	failureBackoff  = 250 * time.Millisecond
 )
 
 // newOptions tunes Pebble for uniformly random keys and point reads. See
 // journal/key-database.md.
 func newOptions(logger *slog.Logger, onCorruption func(error)) *pebble.Options {
+	hasFailed := new(atomic.Bool)
 	options := &pebble.Options{
-		Logger:                      pebbleLogger{logger},
+		FS:                          backoffFS{vfs.Default, hasFailed},
+		Logger:                      pebbleLogger{logger, hasFailed},
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
 		DisableWAL:                  true,
 		CacheSize:                   cacheBytes,
@@ -48,16 +55,37 @@ func newOptions(logger *slog.Logger, onCorruption func(error)) *pebble.Options {
 	return options
 }
 
-type pebbleLogger struct{ logger *slog.Logger }
+// backoffFS delays the first new file after a failure. Pebble itself retries a
+// failed flush or compaction at once, thousands of times a second on a full disk.
+type backoffFS struct {
+	vfs.FS
+	hasFailed *atomic.Bool
+}
+
+func (f backoffFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if f.hasFailed.Swap(false) {
+		time.Sleep(failureBackoff)
+	}
+	return f.FS.Create(name, category)
+}
+
+type pebbleLogger struct {
+	logger    *slog.Logger
+	hasFailed *atomic.Bool
+}
 
 func (l pebbleLogger) Infof(format string, arguments ...any) {
 	l.logger.Debug("key database", "detail", fmt.Sprintf(format, arguments...))
 }
 
 func (l pebbleLogger) Errorf(format string, arguments ...any) {
+	l.hasFailed.Store(true)
 	l.logger.Error("key database failure", "error", fmt.Sprintf(format, arguments...))
 }
 
-func (pebbleLogger) Fatalf(format string, arguments ...any) {
-	panic("key database: " + fmt.Sprintf(format, arguments...))
+// Fatalf must not return. Pebble calls it, holding its locks, when a write to its
+// MANIFEST fails, so only a new process can open the database again.
+func (l pebbleLogger) Fatalf(format string, arguments ...any) {
+	l.logger.Error("the key database cannot continue; exiting", "error", fmt.Sprintf(format, arguments...))
+	os.Exit(1)
 }
