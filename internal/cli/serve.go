@@ -45,6 +45,7 @@ logs JSON lines to standard error. SIGTERM shuts it down gracefully.`,
 	flags.StringVar(&config.AdvertiseAddress, "advertise", "", "address that other nodes dial (default: --listen, with the host name)")
 	flags.StringSliceVar(&config.JoinAddresses, "join", nil, "addresses of key nodes, besides those in the token")
 	flags.StringVar(&config.MetricsAddress, "metrics-listen", "", "address that serves /metrics, /healthz and /readyz")
+	flags.IntVar(&config.CPUCount, "cpus", 0, "most cores to use; set it when nodes share a machine (default: all)")
 	flags.TextVar(&options.logLevel, "log-level", slog.LevelInfo, "debug, info, warn or error")
 	options.roleFlags = map[wire.Role]*pflag.FlagSet{
 		wire.RoleKey | wire.RoleStorage: newDiskFlags(config),

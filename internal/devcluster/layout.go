@@ -9,6 +9,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
+	"strconv"
 
 	"github.com/harbornote/shredstore/internal/node"
 	"github.com/harbornote/shredstore/internal/seal"
@@ -200,7 +202,7 @@ func (l *Layout) DescribeNode(role wire.Role, index int) NodeSpec {
 	spec.Command = []string{
 		l.Executable, "serve", "--role", spec.Role, "--name", name, "--zone", fmt.Sprintf("zone-%d", index%zoneCount+1),
 		"--token-file", node.GetTokenPath(l.getTokenDirectory(), role),
-		"--listen", addresses.Listen, "--metrics-listen", addresses.Metrics,
+		"--listen", addresses.Listen, "--metrics-listen", addresses.Metrics, "--cpus", strconv.Itoa(l.getCPUShare(role)),
 	}
 	if addresses.Advertise != "" {
 		spec.Command = append(spec.Command, "--advertise", addresses.Advertise)
@@ -221,4 +223,20 @@ func (l *Layout) DescribeNode(role wire.Role, index int) NodeSpec {
 	}
 	spec.Command = append(spec.Command, l.ExtraArguments[role]...)
 	return spec
+}
+
+// getCPUShare returns the cores that one node of role may use. A process that
+// assumes the whole machine wakes idle threads that take CPU from the others
+// (journal/write-path.md). The shares overlap, since roles peak at different times.
+func (l *Layout) getCPUShare(role wire.Role) int {
+	const minShare = 2
+	coreCount := runtime.GOMAXPROCS(0)
+	switch role {
+	case wire.RoleGateway:
+		return max(coreCount*3/4/l.GatewayCount, minShare)
+	case wire.RoleStorage:
+		return max(coreCount/2/l.StorageNodeCount, minShare)
+	default: // only the leader is busy
+		return max(coreCount/8, minShare)
+	}
 }

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"runtime"
 	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -37,6 +38,8 @@ type Config struct {
 	MetricsAddress string
 	// DataDirectory is required for key and storage nodes.
 	DataDirectory string
+	// CPUCount limits the threads that run Go code at once. Zero uses every core.
+	CPUCount int
 
 	Key     KeyOptions
 	Gateway GatewayOptions
@@ -69,6 +72,9 @@ func Run(ctx context.Context, config Config) error {
 			return err
 		}
 		defer lock.Close()
+	}
+	if config.CPUCount > 0 {
+		runtime.GOMAXPROCS(config.CPUCount)
 	}
 	stopMetrics, err := n.serveMetrics()
 	if err != nil {
