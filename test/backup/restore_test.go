@@ -1,9 +1,16 @@
 package backup
 
 import (
+	"bytes"
 	"fmt"
+	"io"
+	"os"
+	"slices"
 	"sync"
 	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
 	"github.com/harbornote/shredstore/client"
 	"github.com/harbornote/shredstore/internal/wire"
@@ -101,4 +108,87 @@ func TestSurvivingReplicaIsDiscardedOnlyOnRequest(t *testing.T) {
 	d.wipeStorageNodes(2)
 	d.expectFailure("--discard-minority", "restore", backup.ID, "--all", "--yes")
 	d.restoreAndCheck(backup, "--discard-minority")
+}
+
+func TestRestoreAfterEveryDataDirectoryIsLost(t *testing.T) {
+	t.Parallel()
+	d := startDataset(t, "", 24)
+	backup := d.createBackup()
+	d.eraseUsers(d.userIDs[0])
+	for _, node := range d.ListNodes(wire.AllRoles) {
+		node.Kill()
+		harness.RequireNoError(t, os.RemoveAll(node.DataDirectory))
+	}
+	for _, node := range d.ListNodes(wire.RoleKey) {
+		tokenFile := node.Command[slices.Index(node.Command, "--token-file")+1]
+		d.RunCLI("key-service", "recover", "--token-file", tokenFile, "--data-dir", node.DataDirectory, "--seal-store", "file", "--seal-dir", node.SealDirectory)
+	}
+	d.GetNode("gateway-1").Start() // It is not ready until partitions exist.
+	d.StartNodes(d.ListNodes(wire.RoleKey | wire.RoleStorage)...)
+	d.restoreAndCheck(backup)
+	d.eraseUsers(d.userIDs[1])
+	d.checkObjects()
+}
+
+func TestPausedImportCannotOverwriteLaterWrites(t *testing.T) {
+	t.Parallel()
+	d := startDataset(t, "", 16)
+	d.putPhotos(d.userIDs)
+	backup, paused := d.createBackup(), d.GetNode("storage-1")
+	d.RunCLI("policy", "--backup-bytes-per-second", fmt.Sprint(2<<20))
+	request := client.BackupRequest{Operation: client.BackupRestore, BackupID: backup.ID, All: true, Overwrite: true}
+	_, err := d.Client.RunBackupJob(t.Context(), request, func(job client.BackupJob) {
+		if job.Progress.Phase == "import" {
+			paused.Pause()
+		}
+	})
+	harness.RequireNoError(t, err)
+	for path := range backup.contents {
+		d.putObject(path.userID, path.name, noteBytes)
+	}
+	paused.Resume()
+	// This job makes the resumed node read for longer than its import would need.
+	d.runJob("verify", backup.ID)
+	d.checkObjects()
+}
+
+func TestRestoreIncludesVersionsAndUnfinishedUploads(t *testing.T) {
+	t.Parallel()
+	d := startDataset(t, "", 1)
+	ctx, bucket := t.Context(), &d.userIDs[0]
+	_, err := d.s3.PutBucketVersioning(ctx, &s3.PutBucketVersioningInput{
+		Bucket: bucket, VersioningConfiguration: &types.VersioningConfiguration{Status: types.BucketVersioningStatusEnabled},
+	})
+	harness.RequireNoError(t, err)
+	d.putPhotos(d.userIDs)
+	firstPhoto := d.createBackup().contents[objectPath{*bucket, "photo"}]
+	d.putPhotos(d.userIDs)
+	upload, err := d.s3.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{Bucket: bucket, Key: new("video")})
+	harness.RequireNoError(t, err)
+	part, err := d.s3.UploadPart(ctx, &s3.UploadPartInput{Bucket: bucket, Key: upload.Key, UploadId: upload.UploadId, PartNumber: new(int32(1)), Body: bytes.NewReader(firstPhoto)})
+	harness.RequireNoError(t, err)
+	backup := d.createBackup()
+	d.wipeStorageNodes(3)
+	d.restoreAndCheck(backup)
+	d.RunCLI("backup", "verify", "--decrypt")
+
+	_, err = d.s3.CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{
+		Bucket: bucket, Key: upload.Key, UploadId: upload.UploadId,
+		MultipartUpload: &types.CompletedMultipartUpload{Parts: []types.CompletedPart{{ETag: part.ETag, PartNumber: new(int32(1))}}},
+	})
+	harness.RequireNoError(t, err)
+	if body, err := d.s3.Get(ctx, *bucket, "video"); !bytes.Equal(body, firstPhoto) {
+		t.Fatalf("the completed upload has %d other bytes: %v", len(body), err)
+	}
+	d.putPhotos(d.userIDs)
+	listing, err := d.s3.ListObjectVersions(ctx, &s3.ListObjectVersionsInput{Bucket: bucket, Prefix: new("photo")})
+	if harness.RequireNoError(t, err); len(listing.Versions) != 3 {
+		t.Fatalf("the photo has %d versions, expected 3", len(listing.Versions))
+	}
+	oldest, err := d.s3.GetObject(ctx, &s3.GetObjectInput{Bucket: bucket, Key: new("photo"), VersionId: listing.Versions[2].VersionId})
+	harness.RequireNoError(t, err)
+	defer oldest.Body.Close()
+	if body, err := io.ReadAll(oldest.Body); !bytes.Equal(body, firstPhoto) {
+		t.Fatalf("the oldest version has %d other bytes: %v", len(body), err)
+	}
 }
