@@ -45,8 +45,12 @@ func (i *injector) wipeDisks(includesSealStore bool) {
 	}
 	i.suspects = nil
 	i.holdFault(true)
-	if i.drawBool() {
+	switch i.random.IntN(3) {
+	case 0:
 		i.interruptRecovery(victims, 3)
+	case 1:
+		applyToNodes(victims, (*harness.Node).Start)
+		i.disturbNodes(i.ListNodes(wire.RoleKey | wire.RoleStorage))
 	}
 }
 
@@ -78,6 +82,9 @@ func (i *injector) flipBits(stop, start func(*harness.Node)) {
 		stop(node)
 		random := i.forkRandom()
 		locations := harness.FlipBits(i.t, node.DataDirectory, 1<<random.IntN(5), random)
+		if node.SealDirectory != "" && random.IntN(3) == 0 {
+			locations = append(locations, harness.FlipBits(i.t, node.SealDirectory, 4, random)...)
+		}
 		i.logEvent("  flipped on %s: %v", node.Name, locations)
 		start(node)
 	}

@@ -19,11 +19,11 @@ import (
 const (
 	moduleDirectory = "../.."
 	// overlayDirectory mirrors the module. Each method in it wraps the real method
-	// of the same name, which the build renames to originalName.
+	// of the same name, which the build renames to NameUnwrapped.
 	overlayDirectory = "testdata/overlay"
 )
 
-var methodPattern = regexp.MustCompile(`(?m)^(func \([^)]+\) )(\w+\()`)
+var methodPattern = regexp.MustCompile(`(?m)^(func \([^)]+\) \w+)\(`)
 
 // buildInstrumentedExecutable returns the real binary with switches that plant a
 // bug, or inject a fault that no proxy of TLS connections could.
@@ -59,7 +59,7 @@ func (o *buildOverlay) addWrappers(path string, entry fs.DirEntry, err error) er
 	o.Replace[target] = path
 	wrappers, err := os.ReadFile(path)
 	for _, match := range methodPattern.FindAllSubmatch(wrappers, -1) {
-		if err := o.replaceText(filepath.Dir(target), match[0], slices.Concat(match[1], []byte("original"), match[2])); err != nil {
+		if err := o.replaceText(filepath.Dir(target), match[0], slices.Concat(match[1], []byte("Unwrapped("))); err != nil {
 			return err
 		}
 	}

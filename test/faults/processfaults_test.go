@@ -12,6 +12,7 @@ var processFaults = []fault{
 	{"kill", (*injector).killMinority},
 	{"kill repeatedly during recovery", (*injector).killRepeatedly},
 	{"pause", (*injector).pauseMinority},
+	{"crashes and pauses that do not wait for recovery", func(i *injector) { i.disturbNodes(i.ListNodes(wire.RoleKey | wire.RoleStorage)) }},
 	{"full outage, then a bare majority", (*injector).killAllAndStartMajority},
 }
 
@@ -52,6 +53,23 @@ func (i *injector) pauseMinority() {
 	applyToNodes(victims, (*harness.Node).Pause)
 	i.holdFault(!hasGateway)
 	applyToNodes(victims, (*harness.Node).Resume)
+}
+
+// disturbNodes may stop a majority. It loses no disk, so that must cost only time.
+func (i *injector) disturbNodes(nodes []*harness.Node) {
+	for range 12 {
+		node := nodes[i.random.IntN(len(nodes))]
+		if i.drawBool() {
+			i.logEvent("  restarting %s", node.Name)
+			node.Kill()
+			node.Start()
+		} else {
+			i.logEvent("  pausing %s", node.Name)
+			node.Pause()
+		}
+		i.sleepUpTo(time.Second)
+		node.Resume()
+	}
 }
 
 func (i *injector) killAllAndStartMajority() {

@@ -1,10 +1,14 @@
 package faults
 
 import (
+	"context"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
+	"time"
 
+	"github.com/harbornote/shredstore/client"
 	"github.com/harbornote/shredstore/internal/wire"
 	"github.com/harbornote/shredstore/test/harness"
 )
@@ -23,34 +27,72 @@ func (r *run) injectFaults(repeatCount int, faults []fault) {
 		i.injectFault(faults[index%len(faults)])
 	}
 	i.logEvent("repaired")
+}
+
+func (r *run) checkFaults(repeatCount int, faults []fault) {
+	r.injectFaults(repeatCount, faults)
 	r.requireValidHistory()
 }
 
-// truncateKeyLogEarly makes a returning key node likely to need a snapshot.
-func truncateKeyLogEarly(node *harness.Node) {
-	if node.Role == wire.RoleKey.String() {
-		node.Command = append(node.Command, "--retained-log-bytes", "524288")
+// accelerateMaintenance returns an argument for startRun that makes log truncation,
+// snapshots, compaction and scrubs happen within seconds.
+func accelerateMaintenance(t *testing.T) func(*harness.Node) {
+	return func(node *harness.Node) {
+		instrumentNode(t, "accelerate-maintenance")(node)
+		if node.Role == wire.RoleKey.String() {
+			node.Command = append(node.Command, "--retained-log-bytes", "524288")
+		}
 	}
 }
 
-func TestProcessFaults(t *testing.T) { startRun(t, 3).injectFaults(2, processFaults) }
+func TestProcessFaults(t *testing.T) {
+	startRun(t, 3, accelerateMaintenance(t)).checkFaults(2, processFaults)
+}
 
-func TestNetworkFaults(t *testing.T) { startRun(t, 3).injectFaults(3, networkFaults) }
+func TestNetworkFaults(t *testing.T) {
+	startRun(t, 3, accelerateMaintenance(t)).checkFaults(3, networkFaults)
+}
 
-func TestLostDisks(t *testing.T) { startRun(t, 3).injectFaults(2, diskLossFaults) }
+func TestLostDisks(t *testing.T) { startRun(t, 3).checkFaults(2, diskLossFaults) }
 
 func TestDiskErrors(t *testing.T) {
-	startRun(t, 3, truncateKeyLogEarly).injectFaults(3, diskErrorFaults)
+	startRun(t, 3, accelerateMaintenance(t)).checkFaults(3, diskErrorFaults)
 }
 
 func TestFullDisks(t *testing.T) {
-	startRun(t, 3, truncateKeyLogEarly, (*harness.Node).MountMemoryDisk).injectFaults(2, fullDiskFaults)
+	startRun(t, 3, accelerateMaintenance(t), (*harness.Node).MountMemoryDisk).checkFaults(2, fullDiskFaults)
 }
 
 // With spare storage nodes and a short repair delay, replicas move during faults.
 func TestMixedFaultsWhileReplicasMove(t *testing.T) {
-	r := startRun(t, 5, truncateKeyLogEarly)
+	r := startRun(t, 5)
 	_, err := r.Client.UpdatePolicy(t.Context(), map[string]int64{"repair_delay_seconds": 4})
 	harness.RequireNoError(t, err)
-	r.injectFaults(1, slices.Concat(processFaults, networkFaults, diskLossFaults, diskErrorFaults))
+	r.checkFaults(1, slices.Concat(processFaults, networkFaults, diskLossFaults, diskErrorFaults))
+}
+
+// The last backup builds on incremental backups that were written during faults.
+// Restoring it over the idle cluster must change no object.
+func TestBackupsDuringFaults(t *testing.T) {
+	r := startRun(t, 3, accelerateMaintenance(t))
+	create := client.BackupRequest{Operation: client.BackupCreate}
+	ctx, stopBackups := context.WithCancel(t.Context())
+	var backups sync.WaitGroup
+	backups.Go(func() {
+		for ; ctx.Err() == nil; time.Sleep(rand.N(4 * time.Second)) {
+			_, _ = r.Client.RunBackupJob(ctx, create, nil) // A fault may fail a backup.
+		}
+	})
+	r.injectFaults(1, slices.Concat(processFaults, diskLossFaults))
+	stopBackups()
+	r.StopLoad()
+	backups.Wait()
+
+	ctx, cancel := context.WithTimeout(t.Context(), 2*harness.Timeout)
+	defer cancel()
+	last, err := r.Client.RunBackupJob(ctx, create, nil)
+	harness.RequireNoError(t, err)
+	_, err = r.Client.RunBackupJob(ctx, client.BackupRequest{Operation: client.BackupRestore, BackupID: last.ID, All: true, Overwrite: true}, nil)
+	harness.RequireNoError(t, err)
+	r.requireValidHistory()
 }

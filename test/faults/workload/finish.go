@@ -15,17 +15,22 @@ import (
 
 const readBackConcurrency = 16
 
-// Finish stops the load, waits for every receipt, reads everything back through
-// gateways with empty caches, and returns the violations in the history. Every
-// fault must have ended.
-func (w *Workload) Finish() []history.Violation {
+// StopLoad stops the load and waits for every receipt. Every fault must have ended.
+func (w *Workload) StopLoad() {
 	w.t.Helper()
 	w.stopLoad()
 	timeout := time.AfterFunc(harness.Timeout, w.stopRetries)
 	w.goroutines.Wait()
 	if !timeout.Stop() {
 		w.t.Errorf("a creation or erasure was still unfinished %s after the last fault", harness.Timeout)
-	} else {
+	}
+}
+
+// Finish calls StopLoad, reads everything back through gateways with empty caches,
+// and returns the violations in the history.
+func (w *Workload) Finish() []history.Violation {
+	w.t.Helper()
+	if w.StopLoad(); w.retryContext.Err() == nil {
 		w.restartGateways()
 		w.readBack()
 	}

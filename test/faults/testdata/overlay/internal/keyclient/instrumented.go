@@ -11,7 +11,7 @@ import (
 )
 
 func (c *Client) LookupKey(ctx context.Context, userID string) (KeyInfo, error) {
-	info, err := c.originalLookupKey(ctx, userID)
+	info, err := c.LookupKeyUnwrapped(ctx, userID)
 	for err == nil && faultswitch.IsEnabled("delay-key-of-"+userID) {
 		time.Sleep(10 * time.Millisecond)
 	}
@@ -19,7 +19,7 @@ func (c *Client) LookupKey(ctx context.Context, userID string) (KeyInfo, error) 
 }
 
 func (c *Client) RenewLease(ctx context.Context, request LeaseRequest) (LeaseReply, error) {
-	reply, err := c.originalRenewLease(ctx, request)
+	reply, err := c.RenewLeaseUnwrapped(ctx, request)
 	if err == nil && faultswitch.IsEnabled("lose-renewal-replies") {
 		return LeaseReply{}, wire.ErrUnavailable
 	}
@@ -33,11 +33,11 @@ func (c *Client) RequestErasures(ctx context.Context, accessKeyID string, userID
 	if faultswitch.IsEnabled("lose-erasure-requests") {
 		return slices.Repeat([]Erasure{{State: ErasurePending, Existed: true}}, len(userIDs)), nil
 	}
-	return c.originalRequestErasures(ctx, accessKeyID, userIDs)
+	return c.RequestErasuresUnwrapped(ctx, accessKeyID, userIDs)
 }
 
 func (c *Client) GetErasures(ctx context.Context, userIDs []string, wait time.Duration) ([]Erasure, error) {
-	erasures, err := c.originalGetErasures(ctx, userIDs, wait)
+	erasures, err := c.GetErasuresUnwrapped(ctx, userIDs, wait)
 	for index, erasure := range erasures {
 		if erasure.State == ErasureComplete && faultswitch.IsEnabled("alter-receipts") {
 			erasures[index].Receipt = bytes.Replace(erasure.Receipt, []byte("true"), []byte("false"), 1)

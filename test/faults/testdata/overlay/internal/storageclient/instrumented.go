@@ -16,11 +16,11 @@ func (c *Client) Commit(ctx context.Context, commit *Commit) (Revision, error) {
 		time.Sleep(50 * time.Millisecond)
 		commit.Conditions = nil
 	}
-	return c.originalCommit(ctx, commit)
+	return c.CommitUnwrapped(ctx, commit)
 }
 
 func (c *Client) Scan(ctx context.Context, scan Scan) (ScanResult, error) {
-	result, err := c.originalScan(ctx, scan)
+	result, err := c.ScanUnwrapped(ctx, scan)
 	if scan.Since != (Position{}) && !result.More && len(result.Records) > 0 && faultswitch.IsEnabled("lose-listing-changes") {
 		result.Records = nil
 	}

@@ -7,6 +7,6 @@ import (
 
 func (t Transaction) Fence(user wire.StorageID, revision uint64) {
 	if !faultswitch.IsEnabled("ignore-fences") {
-		t.originalFence(user, revision)
+		t.FenceUnwrapped(user, revision)
 	}
 }
