@@ -85,10 +85,8 @@ func (n *node) attemptAdmission(ctx context.Context, directory string) error {
 		return fmt.Errorf("prepare the seal store: %w", err)
 	}
 	candidate.Replaces = n.Replaces
-	offer, err := n.publishOffer(candidate)
-	if err != nil {
-		return err
-	}
+	offer := n.record.get().NewOffer(candidate)
+	n.offer.Store(offer)
 	statuses := slices.Collect(maps.Values(n.probePeers(ctx, func(wire.NodeID) *protocol.Witness { return nil })))
 	if offer != nil {
 		if founding := n.record.get().DecideFounding(offer, statuses); founding != nil {
@@ -103,18 +101,6 @@ func (n *node) attemptAdmission(ctx context.Context, directory string) error {
 		return errAwaitingFounders
 	}
 	return errNoQuorum
-}
-
-func (n *node) publishOffer(candidate protocol.Candidate) (*protocol.Offer, error) {
-	offer := n.record.get().NewOffer(candidate)
-	if offer != nil && n.offer.Load() == nil {
-		// The offer names the record's directory, which a restart must not change.
-		if err := n.record.update(func(*protocol.NodeRecord) {}); err != nil {
-			return nil, err
-		}
-	}
-	n.offer.Store(offer)
-	return offer, nil
 }
 
 func (n *node) joinGroup(ctx context.Context, candidate protocol.Candidate) error {

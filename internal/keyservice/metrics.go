@@ -75,7 +75,7 @@ func (c collector) Collect(samples chan<- prometheus.Metric) {
 	for _, counter := range nodeCounters {
 		samples <- prometheus.MustNewConstMetric(counter.description, prometheus.CounterValue, counter.getValue(c.node))
 	}
-	r := c.node.replica.Load()
+	r := c.node.current.Load()
 	if r == nil {
 		return
 	}

@@ -43,7 +43,8 @@ type node struct {
 	// archive is nil if the cluster has no backup repository.
 	archive *archive.Archive
 
-	replica atomic.Pointer[replica]
+	// current is nil unless a replica runs.
+	current atomic.Pointer[replica]
 	// offer is set while the node can found a Raft group.
 	offer       atomic.Pointer[protocol.Offer]
 	lookupCount atomic.Uint64

@@ -98,7 +98,9 @@ func prepareDirectory(ctx context.Context, config RecoveryConfig, directory stri
 	for _, signer := range view.ListSigners() {
 		recovery.Members = append(recovery.Members, signer.Name)
 	}
-	return recovery, file.update(func(record *protocol.NodeRecord) { *record = protocol.NewRecoveredRecord(view, directory) })
+	return recovery, file.update(func(record *protocol.NodeRecord) {
+		*record = protocol.NewRecoveredRecord(view, directory, config.SealStore)
+	})
 }
 
 // restoreDatabase returns a state of which only the view remains usable.

@@ -117,13 +117,13 @@ func (r *replica) startGroups(host *multiraft.Host, directory string) (stopContr
 // serve offers the replica to RPC handlers until one of loops returns, which ends
 // ctx through fail, and then waits for the others.
 func (r *replica) serve(ctx context.Context, fail context.CancelCauseFunc, loops ...func(context.Context) error) {
-	r.node.replica.Store(r)
+	r.current.Store(r)
 	var running sync.WaitGroup
 	for _, loop := range loops {
 		running.Go(func() { fail(loop(ctx)) })
 	}
 	running.Wait()
-	r.node.replica.Store(nil)
+	r.current.Store(nil)
 	r.SetReady(false)
 }
 

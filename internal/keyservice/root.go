@@ -28,7 +28,7 @@ type shareReply struct {
 }
 
 func (n *node) releaseShare(_ context.Context, peer transport.Peer, request shareRequest) (shareReply, error) {
-	r := n.replica.Load()
+	r := n.current.Load()
 	if r == nil {
 		return shareReply{}, n.newUnavailableError()
 	}

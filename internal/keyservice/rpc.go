@@ -67,7 +67,7 @@ func (t *term) isCurrent() bool {
 
 // acquireTerm confirms the leadership. The caller must release term.handlers.
 func (n *node) acquireTerm(ctx context.Context, requirement rootRequirement) (t *term, err error) {
-	r := n.replica.Load()
+	r := n.current.Load()
 	if r == nil {
 		return nil, n.newUnavailableError()
 	}

@@ -66,7 +66,7 @@ func (n *node) answerProbe(_ context.Context, peer transport.Peer, reported *pro
 	if reported != nil {
 		status.Founding = nil // The peer runs a replica already.
 	}
-	if r := n.replica.Load(); r != nil {
+	if r := n.current.Load(); r != nil {
 		status.HasLeader = r.group.GetStatus().Leader != 0
 	}
 	return status, nil

@@ -43,7 +43,7 @@ func (s *simulator) countDiskOperation() bool {
 func (s *simulator) handleCrashPoint(crashed *node) {
 	for _, n := range s.nodes {
 		if n == crashed || s.faults.crashesEveryNode {
-			n.crashProcess(max(n.downUntil-s.now, s.drawDuration(maxOutage)))
+			n.crashProcess(s.drawDuration(maxOutage))
 		}
 	}
 }
@@ -92,7 +92,7 @@ func (s *simulator) crashEveryNode() {
 }
 
 // isRepaired reports whether every member's disks hold a voter and its seal key,
-// whether or not the member runs.
+// whether or not the member runs, unless it is gone for good.
 func (s *simulator) isRepaired() bool {
 	view, voters := s.oracle.newest, s.oracle.newestVoters
 	if leader := s.findLeader(); leader != nil && leader.state.View().Mark == view.Mark {
@@ -100,7 +100,7 @@ func (s *simulator) isRepaired() bool {
 	}
 	return len(voters) == memberCount && view.Replacement == nil && !slices.ContainsFunc(view.Members, func(member state.Member) bool {
 		n := s.findNode(member.Node)
-		if !slices.Contains(voters, member.Replica) || n.disk.record.Replica != member.Replica ||
+		if n.downUntil >= permanentOutage || !slices.Contains(voters, member.Replica) || n.disk.record.Replica != member.Replica ||
 			!slices.Contains(n.disk.snapshot.Metadata.ConfState.Voters, uint64(member.Replica)) {
 			return true
 		}
@@ -182,8 +182,9 @@ func (s *simulator) recoverFromArchive() {
 	s.crashEveryNode()
 	for _, n := range s.nodes {
 		n.wipeDataDisk()
-		if _, err := protocol.CheckArchivedShare(view, requireValue(seal.Open(n.device.Clone()))); err == nil {
-			n.disk.record, n.disk.snapshot.Data = protocol.NewRecoveredRecord(view, s.generateDirectoryName()), records.exportRecords()
+		store := requireValue(seal.Open(n.device.Clone()))
+		if _, err := protocol.CheckArchivedShare(view, store); err == nil {
+			n.disk.record, n.disk.snapshot.Data = protocol.NewRecoveredRecord(view, s.generateDirectoryName(), store), records.exportRecords()
 		}
 	}
 	// The clients repeat the requests of the unarchived tail.

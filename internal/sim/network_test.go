@@ -49,7 +49,7 @@ type network struct {
 // sendMessage runs deliver later on destination. Messages overtake each other.
 func (h *host) sendMessage(destination *host, deliver func()) {
 	const faultProbability, maxDelay, maxLongDelay = 0.02, 2 * tickInterval, 5 * time.Second
-	drawFault := func() bool { return h.network.isUnreliable && h.drawChance(faultProbability) }
+	drawFault := func() bool { return h.network.isUnreliable && destination != h && h.drawChance(faultProbability) }
 	for isSent := h.canReach(destination) && !drawFault(); isSent; isSent = drawFault() {
 		delay := h.drawDuration(maxDelay)
 		if drawFault() {

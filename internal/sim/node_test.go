@@ -61,7 +61,7 @@ func (n *node) getTerm() *term {
 func (n *node) crashProcess(downtime time.Duration) {
 	n.traceEvent("%s is down for %s", n.name, downtime)
 	n.stopReplica()
-	n.store, n.downUntil, n.pausedUntil = nil, n.now+downtime, 0
+	n.store, n.downUntil, n.pausedUntil = nil, max(n.downUntil, n.now+downtime), 0
 }
 
 func (n *node) stopReplica() {

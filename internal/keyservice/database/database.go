@@ -49,10 +49,6 @@ func (r reader) Scan(lower, upper []byte, visit func(key, value []byte) error) e
 	return err
 }
 
-// Close releases the database or snapshot. The caller must order it after all
-// other calls. It does not flush.
-func (r reader) Close() error { return r.source.Close() }
-
 // classifyError marks as corruption every failure that the operating system did
 // not cause, and a missing file. Pebble does not mark all of them.
 func classifyError(err error) error {
@@ -62,10 +58,11 @@ func classifyError(err error) error {
 	return fmt.Errorf("%w: %w", wire.ErrCorrupt, err)
 }
 
-// Database implements state.Store.
+// Database implements state.Store. One goroutine at a time may write.
 type Database struct {
 	reader
 	pebble *pebble.DB
+	pool   cursorPool
 }
 
 // Open opens or creates the database below parentDirectory. It fails with
@@ -99,11 +96,17 @@ func (d *Database) Write(writes []keytree.Write) error {
 	if err != nil {
 		return err
 	}
-	return batch.Commit(pebble.NoSync)
+	return d.pool.runWrite(func() error { return batch.Commit(pebble.NoSync) })
 }
 
 // Clear deletes every record.
-func (d *Database) Clear() error { return d.pebble.DeleteRange([]byte{0}, []byte{0xff}, pebble.NoSync) }
+func (d *Database) Clear() error {
+	return d.pool.runWrite(func() error { return d.pebble.DeleteRange([]byte{0}, []byte{0xff}, pebble.NoSync) })
+}
+
+// Close releases the database without flushing it. The caller must order it after
+// all other calls.
+func (d *Database) Close() error { return d.pool.runWrite(d.pebble.Close) }
 
 // Flush returns nil once all earlier writes are durable. Pebble retries a failed
 // flush, so on a full disk only ctx ends the call.
@@ -122,6 +125,9 @@ func (d *Database) Flush(ctx context.Context) error {
 
 // Snapshot is an unchanging view of a Database.
 type Snapshot struct{ reader }
+
+// Close releases the snapshot.
+func (s Snapshot) Close() error { return s.source.Close() }
 
 // OpenSnapshot returns the current contents. Close it before the database.
 func (d *Database) OpenSnapshot() Snapshot { return Snapshot{reader{d.pebble.NewSnapshot()}} }

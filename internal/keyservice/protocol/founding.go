@@ -22,8 +22,7 @@ type Offer struct {
 }
 
 // Founding is the decision to start a Raft group. Every member is an initial
-// voter, but only the directories that Founders name may run those replicas: any
-// other directory might be the successor of one that has already voted.
+// voter. Founders are those whose offers made the decision.
 type Founding struct {
 	Origin      Origin           `json:"origin"`
 	Incarnation uint64           `json:"incarnation"`
@@ -44,10 +43,14 @@ type PeerStatus struct {
 // a new cluster on a used seal store, whose keys still guard the existing one.
 func (r *NodeRecord) NewOffer(candidate Candidate) *Offer {
 	isPeer := slices.ContainsFunc(r.Peers, func(peer wire.NamedAddress) bool { return peer.ID() == candidate.Member.Node })
-	if r.Replica != 0 || !isPeer || (r.Origin == Origin{} && candidate.StoreIncarnation != 0) {
+	isStoreSuitable := candidate.StoreIncarnation == 0
+	if r.Origin != (Origin{}) {
+		isStoreSuitable = candidate.Member.Signer.PublicKey == r.SigningKey
+	}
+	if r.Replica != 0 || !isPeer || !isStoreSuitable {
 		return nil
 	}
-	candidate.Member.JoinID = r.Directory
+	candidate.Member.JoinID = ""
 	return &Offer{Origin: r.Origin, Candidate: candidate}
 }
 
@@ -55,32 +58,29 @@ func (r *NodeRecord) NewOffer(candidate Candidate) *Offer {
 // part, or nil. statuses are the answers of its peers. A new cluster needs an
 // offer from every one of r.Peers, and a recovery needs a majority.
 func (r *NodeRecord) DecideFounding(own *Offer, statuses []PeerStatus) *Founding {
-	founding := findFounding(own, statuses)
-	if founding == nil && !slices.ContainsFunc(statuses, func(status PeerStatus) bool {
-		return status.HasLeader || (status.Founding != nil && status.Founding.Origin == own.Origin)
-	}) {
-		founding = r.collectOffers(own, statuses)
-	}
-	if founding == nil {
-		return nil
-	}
-	unused := Witness{Generation: state.GetFirstGeneration(founding.Incarnation)}
-	if slices.ContainsFunc(statuses, func(status PeerStatus) bool { return unused.IsBehind(status.Witnessed) }) {
-		return nil
-	}
-	return founding
-}
-
-func findFounding(own *Offer, statuses []PeerStatus) *Founding {
-	isOwn := func(founder state.Member) bool {
-		return founder.JoinID == own.Candidate.Member.JoinID && founder.Signer == own.Candidate.Member.Signer
-	}
+	var latest *Founding
+	hasLeader := false
 	for _, status := range statuses {
-		if status.Founding != nil && slices.ContainsFunc(status.Founding.Founders, isOwn) {
-			return status.Founding
+		hasLeader = hasLeader || status.HasLeader
+		if other := status.Founding; other != nil && other.Origin == own.Origin && (latest == nil || other.Incarnation > latest.Incarnation) {
+			latest = other
 		}
 	}
+	switch {
+	case latest == nil && !hasLeader:
+		return r.collectOffers(own, statuses)
+	case latest != nil && latest.canAdmit(own.Candidate):
+		return latest
+	}
 	return nil
+}
+
+// canAdmit reports whether candidate may run its initial voter. A replica starts
+// only after ClaimStore, so a store of an earlier incarnation proves that no lost
+// data directory has voted under that replica ID.
+func (f *Founding) canAdmit(candidate Candidate) bool {
+	isFounder := slices.ContainsFunc(f.Founders, func(founder state.Member) bool { return founder.Signer == candidate.Member.Signer })
+	return candidate.StoreIncarnation < f.Incarnation && (isFounder || f.Origin != Origin{})
 }
 
 func (r *NodeRecord) collectOffers(own *Offer, statuses []PeerStatus) *Founding {

@@ -29,8 +29,13 @@ func CheckArchivedShare(view *state.View, store *seal.Store) (*state.Member, err
 }
 
 // NewRecoveredRecord returns the record of a node whose directory holds the
-// archived view.
-func NewRecoveredRecord(view *state.View, directory string) NodeRecord {
+// archived view, and whose store has passed CheckArchivedShare.
+func NewRecoveredRecord(view *state.View, directory string, store *seal.Store) NodeRecord {
 	members := &state.Control{Members: view.Members}
-	return NodeRecord{Directory: directory, Origin: Origin{Incarnation: view.Incarnation, Mark: view.Mark}, Peers: ListPeers(members)}
+	return NodeRecord{
+		Directory:  directory,
+		SigningKey: GetSigningKey(store),
+		Origin:     Origin{Incarnation: view.Incarnation, Mark: view.Mark},
+		Peers:      ListPeers(members),
+	}
 }

@@ -60,14 +60,17 @@ func (s *Sequencer) BuildCreation(userIDs []string, subjects []wire.Subject) (*C
 		firstIndexes:   make(map[wire.Subject]int, len(subjects)),
 		listingEntries: make([][]byte, len(subjects)),
 	}
-	candidates := make([]wire.Subject, 0, len(subjects))
 	for index, subject := range slices.Backward(subjects) {
-		_, isErased, err := s.unlocked.state.GetTombstone(subject)
-		if err != nil {
+		creation.firstIndexes[subject] = index
+	}
+	candidates := make([]wire.Subject, 0, len(subjects))
+	for _, subject := range slices.SortedFunc(slices.Values(subjects), state.CompareSubjects) {
+		switch _, isErased, err := s.unlocked.state.GetTombstone(subject); {
+		case err != nil:
 			return nil, err
-		}
-		if !isErased {
-			creation.firstIndexes[subject] = index
+		case isErased:
+			delete(creation.firstIndexes, subject)
+		default:
 			candidates = append(candidates, subject)
 		}
 	}

@@ -71,12 +71,16 @@ func (u *Unlocked) DeriveSubjects(userIDs []string) []wire.Subject {
 // LookupUser returns the state of subject and, for keyclient.UserExists, its
 // key, which the caller must destroy.
 func (u *Unlocked) LookupUser(subject wire.Subject) (keymem.UserKey, keyclient.UserState, error) {
-	// The tombstone is read last. In the other order, a concurrent erasure could
-	// make a user look unknown.
+	mayBeErased := u.state.MayAwaitRemoval(subject)
 	key, err := u.keyring.Lookup(subject)
+	if err == nil && !mayBeErased {
+		return key, keyclient.UserExists, nil
+	}
 	if err != nil && !errors.Is(err, wire.ErrNotFound) {
 		return keymem.UserKey{}, keyclient.UserUnknown, err
 	}
+	// The tombstone is read last. In the other order, a concurrent erasure could
+	// make a user look unknown.
 	if _, isErased, err := u.state.GetTombstone(subject); err != nil || isErased {
 		key.Destroy()
 		return keymem.UserKey{}, keyclient.UserErased, err

@@ -69,6 +69,9 @@ func (c *Control) installShares(sealed *seal.SealedRoot, sequence uint64) error 
 	return nil
 }
 
+// CompareSubjects orders subjects as their records are stored.
+func CompareSubjects(left, right wire.Subject) int { return bytes.Compare(left[:], right[:]) }
+
 // markRemoved requires the sorted subjects to be those of the next requests.
 func (tx *transaction) markRemoved(subjects []wire.Subject) error {
 	erasures, err := tx.ListPending(tx.next.RemovedCount, len(subjects))
@@ -81,11 +84,12 @@ func (tx *transaction) markRemoved(subjects []wire.Subject) error {
 		erasure.RemovalEpoch = tx.next.Epoch
 		tx.setPending(erasure)
 	}
-	slices.SortFunc(expected, func(left, right wire.Subject) int { return bytes.Compare(left[:], right[:]) })
+	slices.SortFunc(expected, CompareSubjects)
 	if !slices.Equal(subjects, expected) {
 		return fmt.Errorf("the %d removed subjects are not those of the requests from sequence %d: %w",
 			len(subjects), tx.next.RemovedCount, wire.ErrInvalid)
 	}
+	tx.removed = subjects
 	tx.next.RemovedCount += uint64(len(subjects))
 	return nil
 }

@@ -94,6 +94,7 @@ func (tx *transaction) acceptErasure(target ErasureTarget, requestedAtMillis int
 		Tombstone:         Tombstone{StorageID: target.StorageID},
 	}
 	tx.next.RequestCount++
+	tx.unremoved.getCounter(target.Subject).Add(1)
 	if erasure.Existed() {
 		tx.setRecord(encodeIndexKey(revocationPrefix, tx.next.RevocationCount), target.StorageID[:])
 		tx.setRecord(encodeKey(erasedPrefix, target.StorageID[:]), []byte{})

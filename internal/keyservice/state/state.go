@@ -34,14 +34,15 @@ type Config struct {
 // State is one replica's state. One goroutine at a time may call Apply; all
 // other methods are safe concurrently with it.
 type State struct {
-	cluster wire.ClusterID
-	store   Store
-	tree    *keytree.Tree
-	log     *receiptlog.Log
-	view    atomic.Pointer[View]
+	cluster   wire.ClusterID
+	store     Store
+	tree      *keytree.Tree
+	log       *receiptlog.Log
+	view      atomic.Pointer[View]
+	unremoved unremovedFilter
 }
 
-// Open returns the state in config.Store. It reads a bounded number of records.
+// Open returns the state in config.Store. Its cost does not depend on the user count.
 func Open(config Config) (*State, error) {
 	s := &State{cluster: config.Cluster, store: config.Store}
 	view, err := ReadView(config.Store)
@@ -56,7 +57,7 @@ func Open(config Config) (*State, error) {
 	if s.log, err = receiptlog.Open(config.Store, view.LogSize); err != nil {
 		return nil, err
 	}
-	return s, nil
+	return s, s.loadUnremoved()
 }
 
 // Cluster returns the ID of the cluster.
@@ -113,6 +114,7 @@ type transaction struct {
 	next       View
 	writes     []keytree.Write
 	treeChange *keytree.Change
+	removed    []wire.Subject
 }
 
 func (tx *transaction) setRecord(key, value []byte) {
@@ -154,8 +156,12 @@ func (tx *transaction) commit() error {
 			return tx.store.Write(append(writes, tx.writes...))
 		})
 	}
-	if err == nil {
-		tx.view.Store(new(tx.next))
+	if err != nil {
+		return err
 	}
-	return err
+	for _, subject := range tx.removed {
+		tx.unremoved.getCounter(subject).Add(-1)
+	}
+	tx.view.Store(new(tx.next))
+	return nil
 }
