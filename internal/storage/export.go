@@ -42,21 +42,23 @@ func (r *replica) exportView(ctx context.Context, view *engine.View, header expo
 	if err != nil {
 		return export.Header{}, err
 	}
-	e := exporter{replica: r, writer: writer, includeChunks: len(header.ReplicaState) == 0}
+	e := exporter{replica: r, writer: writer, isSnapshot: len(header.ReplicaState) > 0}
 	if err := view.VisitUsers(wire.StorageID{}, header.SinceIndex, e.writeUser); err != nil {
 		return export.Header{}, err
 	}
-	if err := visitPages(view, header.SinceIndex, func(page []engine.Item) error { return e.writePage(ctx, page) }); err != nil {
+	if err := e.writeRecords(ctx, view, header.SinceIndex); err != nil {
 		return export.Header{}, err
 	}
 	return header, writer.Close()
 }
 
 type exporter struct {
-	replica       *replica
-	writer        *export.Writer
-	includeChunks bool
-	chunk         []byte
+	replica *replica
+	writer  *export.Writer
+	// A snapshot has no chunks. Even a full one has the tombstones, because its
+	// receiver goes on to answer for the same history as the sender.
+	isSnapshot bool
+	chunk      []byte
 }
 
 func (e *exporter) writeUser(user wire.StorageID, state engine.UserState, config []byte) error {
@@ -67,11 +69,29 @@ func (e *exporter) writeUser(user wire.StorageID, state engine.UserState, config
 	return e.writer.WriteItem(&item)
 }
 
+func (e *exporter) writeRecords(ctx context.Context, view *engine.View, sinceIndex uint64) error {
+	var page []engine.Item
+	pageBytes := 0
+	err := view.VisitChanges(sinceIndex, e.isSnapshot || sinceIndex > 0, func(item *engine.Item) error {
+		page = append(page, item.Clone())
+		if pageBytes += item.GetSizeBytes(true); len(page) < minPrefetchedRecords && pageBytes < maxReplyBytes {
+			return nil
+		}
+		full := page
+		page, pageBytes = page[:0], 0
+		return e.writePage(ctx, full)
+	})
+	if err != nil {
+		return err
+	}
+	return e.writePage(ctx, page)
+}
+
 func (e *exporter) writePage(ctx context.Context, page []engine.Item) error {
-	records, err := e.replica.readRecords(page, true)
+	records, err := e.replica.readRecords(page, true, maxExportReaders)
 	for index := 0; index < len(page) && err == nil; index++ {
 		item := export.Item{Kind: export.KindRecord, User: page[index].User, Record: records[index]}
-		if err = e.writer.WriteItem(&item); err == nil && e.includeChunks {
+		if err = e.writer.WriteItem(&item); err == nil && !e.isSnapshot {
 			err = e.writeChunks(ctx, &item)
 		}
 	}

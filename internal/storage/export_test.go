@@ -115,3 +115,19 @@ func TestSlowExportKeepsItsValuesWithoutStoppingReclamation(t *testing.T) {
 		}
 	}
 }
+
+func TestRebuiltReplicaReportsDeletionsFromBeforeItsSnapshot(t *testing.T) {
+	t.Parallel()
+	c, user := newTestCluster(t, 1, newSmallConfig()), newUser(1)
+	c.commit(newPut(user, newKey(1), []byte("deleted")))
+	full, header := c.exportPartition(0)
+	c.commit(newDelete(user, newKey(1)))
+	c.changeVoters(c.startNewNode(), c.startNewNode(), c.startNewNode())
+
+	changes, _ := c.scanAll(storageclient.Scan{User: user, Since: storageclient.Position{Index: header.Index}})
+	if len(changes) != 1 || !changes[0].Deleted {
+		t.Errorf("changes = %+v, expected the deletion", changes)
+	}
+	incremental, _ := c.exportPartition(header.Index)
+	c.expectImport(export.ImportOptions{}, export.ImportSummary{}, full, incremental)
+}

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/harbornote/shredstore/internal/storage/engine"
 	"github.com/harbornote/shredstore/internal/storageclient"
 	"github.com/harbornote/shredstore/internal/wire"
 )
@@ -90,7 +91,7 @@ func (f *chunkFetcher) finishRound(err error) {
 }
 
 // startChunkFetches starts a round for each replica that needs one.
-func (s *Server) startChunkFetches(now time.Time, running chan struct{}, pacer *pacer) {
+func (s *Server) startChunkFetches(now time.Time, running chan struct{}, pacer *engine.Pacer) {
 	for _, r := range s.listRunningReplicas() {
 		due, mustRun := r.fetcher.startRound(now)
 		if !mustRun {
@@ -108,7 +109,7 @@ func (s *Server) startChunkFetches(now time.Time, running chan struct{}, pacer *
 	}
 }
 
-func (r *replica) runFetchRound(chunks []storageclient.ChunkID, pacer *pacer) error {
+func (r *replica) runFetchRound(chunks []storageclient.ChunkID, pacer *engine.Pacer) error {
 	inventory := r.fetcher.requestedInventories.Load()
 	err := r.ctx.Err()
 	if err == nil && inventory != r.fetcher.finishedInventories.Load() {
@@ -128,7 +129,7 @@ func (r *replica) runFetchRound(chunks []storageclient.ChunkID, pacer *pacer) er
 
 // copyMissingChunks makes chunks durable on this replica, except for those that a
 // majority lacks, which it counts.
-func (r *replica) copyMissingChunks(chunks []storageclient.ChunkID, pacer *pacer) (int64, error) {
+func (r *replica) copyMissingChunks(chunks []storageclient.ChunkID, pacer *engine.Pacer) (int64, error) {
 	var lostCount atomic.Int64
 	fetches, ctx := errgroup.WithContext(r.ctx)
 	fetches.SetLimit(maxParallelChunkFetches)
@@ -145,7 +146,7 @@ func (r *replica) copyMissingChunks(chunks []storageclient.ChunkID, pacer *pacer
 			if err != nil {
 				return err
 			}
-			return errors.Join(r.storeFetchedChunk(id, chunk), pacer.wait(ctx, len(chunk)))
+			return errors.Join(r.storeFetchedChunk(id, chunk), pacer.Wait(ctx, len(chunk)))
 		})
 	}
 	err := errors.Join(fetches.Wait(), r.ctx.Err(), r.partition.Chunks.Sync())

@@ -1,13 +1,17 @@
 package storage
 
-import "time"
+import (
+	"time"
+
+	"github.com/harbornote/shredstore/internal/storage/engine"
+)
 
 const maxMaintenancePeriod = 500 * time.Millisecond
 
 // startMaintenance runs each kind of background work on its own goroutine, so
 // that a long compaction delays neither chunk fetches nor deletions.
 func (s *Server) startMaintenance() {
-	fetchingReplicas, fetchPacer := make(chan struct{}, maxFetchingReplicas), &pacer{bytesPerSecond: fetchBytesPerSecond}
+	fetchingReplicas, fetchPacer := make(chan struct{}, maxFetchingReplicas), &engine.Pacer{BytesPerSecond: fetchBytesPerSecond}
 	s.runPeriodically(func(now time.Time) {
 		s.freeDiskBytes.Store(s.config.measureFreeDisk())
 		s.startChunkFetches(now, fetchingReplicas, fetchPacer)

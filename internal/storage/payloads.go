@@ -1,9 +1,9 @@
 package storage
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -13,10 +13,13 @@ import (
 )
 
 const (
-	// Neighbouring records are scattered over the log, so a page is read by up to
-	// maxParallelReads goroutines, each with at least minRecordsPerReader.
-	maxParallelReads    = 16
+	// Neighbouring records are scattered over the disk, so several goroutines read
+	// a page. Exports use fewer, because the kernel serves reads before log writes.
+	maxScanReaders      = 16
+	maxExportReaders    = 2
 	minRecordsPerReader = 8
+	// minPrefetchedRecords is the page size that suggests more pages will follow.
+	minPrefetchedRecords = 1000
 )
 
 // readRecord returns the record of item, from a peer if the local copy is
@@ -41,47 +44,24 @@ func (r *replica) readRecord(item *engine.Item, includeValue bool, scratch *[]by
 }
 
 // readRecords is readRecord for a page of items.
-func (r *replica) readRecords(items []engine.Item, includeValues bool) ([]storageclient.Record, error) {
+func (r *replica) readRecords(items []engine.Item, includeValues bool, maxReaders int) ([]storageclient.Record, error) {
+	var prefetcher *engine.Prefetcher
+	if len(items) >= minPrefetchedRecords {
+		prefetcher = r.server.engine.NewPrefetcher()
+	}
 	records := make([]storageclient.Record, len(items))
-	shareSize := max(minRecordsPerReader, (len(items)+maxParallelReads-1)/maxParallelReads)
-	if len(items) <= shareSize {
-		return records, r.readShare(items, records, includeValues)
-	}
-	var readers errgroup.Group
-	remaining := records
-	for share := range slices.Chunk(items, shareSize) {
-		results := remaining[:len(share)]
-		remaining = remaining[len(share):]
-		readers.Go(func() error { return r.readShare(share, results, includeValues) })
-	}
-	return records, readers.Wait()
-}
-
-func (r *replica) readShare(items []engine.Item, records []storageclient.Record, includeValues bool) (err error) {
-	for index := 0; index < len(items) && err == nil; index++ {
-		var payload []byte
-		records[index], err = r.readRecord(&items[index], includeValues, &payload)
-	}
-	return err
-}
-
-// visitPages passes visit the items of View.VisitRecords in pages, which it must
-// not retain.
-func visitPages(view *engine.View, sinceIndex uint64, visit func([]engine.Item) error) error {
-	const maxPageItems = 1024
-	var page []engine.Item
-	pageBytes := 0
-	err := view.VisitRecords(sinceIndex, func(item *engine.Item) error {
-		page = append(page, item.Clone())
-		if pageBytes += item.GetSizeBytes(true); len(page) < maxPageItems && pageBytes < maxReplyBytes {
-			return nil
+	shareSize := max(minRecordsPerReader, (len(items)+maxReaders-1)/maxReaders)
+	readShare := func(first int) (err error) {
+		for index := first; index < min(first+shareSize, len(items)) && err == nil; index++ {
+			var payload []byte
+			prefetcher.Prefetch(items[index].Pointer)
+			records[index], err = r.readRecord(&items[index], includeValues, &payload)
 		}
-		full := page
-		page, pageBytes = page[:0], 0
-		return visit(full)
-	})
-	if err != nil {
 		return err
 	}
-	return visit(page)
+	var readers errgroup.Group
+	for first := shareSize; first < len(items); first += shareSize {
+		readers.Go(func() error { return readShare(first) })
+	}
+	return records, cmp.Or(readShare(0), readers.Wait())
 }

@@ -36,7 +36,7 @@ func (s *Server) runScrubs() {
 // scrubReplicas verifies every index block, value and chunk, and repairs from
 // peers. It returns the number of records that it could not repair.
 func (s *Server) scrubReplicas() (damagedCount int) {
-	pacer := &pacer{bytesPerSecond: s.config.ScrubBytesPerSecond}
+	pacer := &engine.Pacer{BytesPerSecond: s.config.ScrubBytesPerSecond}
 	for _, r := range s.listRunningReplicas() {
 		scrub := scrubber{replica: r, pacer: pacer}
 		r.logFailure("scrub", scrub.verifyPartition(r.ctx))
@@ -52,7 +52,7 @@ func (s *Server) scrubReplicas() (damagedCount int) {
 
 type scrubber struct {
 	replica      *replica
-	pacer        *pacer
+	pacer        *engine.Pacer
 	buffer       []byte
 	damagedCount int
 }
@@ -65,7 +65,7 @@ func (s *scrubber) verifyPartition(ctx context.Context) error {
 	}
 	defer view.Close()
 	defer r.storeRepairs()
-	return view.VisitRecords(0, func(item *engine.Item) error {
+	return view.VisitRecords(func(item *engine.Item) error {
 		if err := s.verifyRecord(ctx, item); err == nil || ctx.Err() != nil {
 			return ctx.Err()
 		}
@@ -84,9 +84,9 @@ func (s *scrubber) verifyRecord(ctx context.Context, item *engine.Item) error {
 		if s.buffer, err = s.replica.appendChunk(s.buffer[:0], id.SelectAll()); err != nil {
 			damage = err
 		}
-		if err := s.pacer.wait(ctx, len(s.buffer)); err != nil {
+		if err := s.pacer.Wait(ctx, len(s.buffer)); err != nil {
 			return err
 		}
 	}
-	return errors.Join(damage, s.pacer.wait(ctx, max(item.Pointer.GetLength(true), minScrubReadBytes)))
+	return errors.Join(damage, s.pacer.Wait(ctx, max(item.Pointer.GetLength(true), minScrubReadBytes)))
 }

@@ -201,7 +201,7 @@ func (p *Partition) ListMissingChunks() ([]storageclient.ChunkID, error) {
 		isStored[name] = true
 	}
 	var missing []storageclient.ChunkID
-	err = view.VisitRecords(0, func(item *Item) error {
+	err = view.VisitRecords(func(item *Item) error {
 		for id := range storageclient.EnumerateChunks(item.User, item.Blobs...) {
 			if !isStored[getChunkName(id)] {
 				missing = append(missing, id)

@@ -11,98 +11,13 @@ import (
 )
 
 const (
-	// maxGarbageRatio is the garbage that may remain after a pass, as a fraction
-	// of the live bytes. Adding the growth until the next pass keeps it below one.
-	maxGarbageRatio = 0.6
-	// A file with less than minUtilization is compacted in any case.
-	minUtilization = 0.25
 	// maxCopiedPayloads bounds the memory of one pass.
 	maxCopiedPayloads = 4 << 20
 	// Live payloads less than maxReadGapBytes apart are read together, up to
 	// maxReadBytes.
-	maxReadGapBytes = 32 << 10
-	maxReadBytes    = 1 << 20
+	maxReadGapBytes = 64 << 10
+	maxReadBytes    = 512 << 10
 )
-
-// candidate is a file that compaction may replace: a retired segment or a pack.
-type candidate struct {
-	// pack is nil for the log's segment.
-	pack      *pack
-	segment   wal.SegmentID
-	sizeBytes int64
-	// segments lists the segments whose reads go to this file.
-	segments []wal.SegmentID
-	segmentUsage
-}
-
-func (c *candidate) getUtilization() float64 {
-	return float64(c.liveBytes) / float64(max(c.sizeBytes, 1))
-}
-
-// getGarbageBytes approximates what compacting the file would free.
-func (c *candidate) getGarbageBytes() int64 {
-	return max(c.sizeBytes-c.liveBytes-c.payloadCount*packRowBytes-2*alignmentBytes, 0)
-}
-
-func (s *valueStore) listCandidates() []*candidate {
-	logSegments := s.log.ListSegments()
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	var candidates []*candidate
-	add := func(file *candidate, segments ...wal.SegmentID) {
-		for _, segment := range segments {
-			if s.packsBySegment[segment] == file.pack {
-				file.segments = append(file.segments, segment)
-			}
-		}
-		candidates = append(candidates, file)
-	}
-	for _, segment := range logSegments {
-		if segment.IsRetired {
-			add(&candidate{segment: segment.ID, sizeBytes: segment.Bytes}, segment.ID)
-		}
-	}
-	for pack := range s.packs {
-		if !pack.isPending {
-			add(&candidate{pack: pack, sizeBytes: pack.sizeBytes}, pack.segments...)
-		}
-	}
-	return candidates
-}
-
-func sumFileBytes(candidates []*candidate) (totalBytes int64) {
-	for _, file := range candidates {
-		totalBytes += file.sizeBytes
-	}
-	return totalBytes
-}
-
-// selectVictims returns the files to compact, sparsest first.
-func selectVictims(candidates []*candidate, usage map[wal.SegmentID]*segmentUsage, freeDiskBytes int64) (victims []*candidate) {
-	var liveBytes, garbageBytes, payloadCount int64
-	for _, file := range candidates {
-		for _, segment := range file.segments {
-			if live := usage[segment]; live != nil {
-				file.liveBytes += live.liveBytes
-				file.payloadCount += live.payloadCount
-			}
-		}
-		liveBytes += file.liveBytes
-		garbageBytes += file.getGarbageBytes()
-	}
-	slices.SortFunc(candidates, func(a, b *candidate) int { return cmp.Compare(a.getUtilization(), b.getUtilization()) })
-	allowedGarbageBytes := min(int64(maxGarbageRatio*float64(liveBytes)), freeDiskBytes/2)
-	for _, file := range candidates {
-		isWorthwhile := file.getGarbageBytes() > file.sizeBytes/8 &&
-			(garbageBytes > allowedGarbageBytes || file.getUtilization() < minUtilization)
-		if file.liveBytes == 0 || (isWorthwhile && payloadCount < maxCopiedPayloads) {
-			victims = append(victims, file)
-			garbageBytes -= file.getGarbageBytes()
-			payloadCount += file.payloadCount
-		}
-	}
-	return victims
-}
 
 // extent is a live payload. offset is its position in the file that holds it.
 type extent struct {
@@ -112,7 +27,7 @@ type extent struct {
 
 // compact replaces victims with packs of their live payloads. The index does not
 // change, so compaction neither looks up records nor races with writes.
-func (m *marking) compact(ctx context.Context, victims []*candidate) error {
+func (m *marking) compact(ctx context.Context, victims []*candidate, policy compactionPolicy) error {
 	for ; len(victims) > 0 && victims[0].liveBytes == 0; victims = victims[1:] {
 		if err := m.deleteFiles(victims[:1]); err != nil {
 			return err
@@ -122,6 +37,7 @@ func (m *marking) compact(ctx context.Context, victims []*candidate) error {
 		return nil
 	}
 	extents, err := m.collectExtents(ctx, victims)
+	pacer := policy.newPacer(victims)
 	for len(victims) > 0 && err == nil {
 		// Small groups return space early, and keep packs near maxPackBytes.
 		const maxGroupFileBytes = 4 * maxPackBytes
@@ -130,7 +46,7 @@ func (m *marking) compact(ctx context.Context, victims []*candidate) error {
 			sumFileBytes(victims[:groupSize]) < maxGroupFileBytes; groupSize++ {
 			liveBytes += victims[groupSize].liveBytes
 		}
-		if err = m.writePack(ctx, victims[:groupSize], extents); err == nil {
+		if err = m.writePack(ctx, victims[:groupSize], extents, pacer); err == nil {
 			err = m.deleteFiles(victims[:groupSize])
 		}
 		victims = victims[groupSize:]
@@ -155,7 +71,7 @@ func (m *marking) collectExtents(ctx context.Context, victims []*candidate) (map
 		}
 	}
 	for _, view := range m.views {
-		err := view.VisitRecords(0, func(item *Item) error {
+		err := view.VisitRecords(func(item *Item) error {
 			length := uint32(item.Pointer.GetLength(true))
 			if list := extents[item.Pointer.Address.getSegment()]; list != nil && length > 0 {
 				*list = append(*list, extent{address: item.Pointer.Address, length: length})
@@ -169,16 +85,16 @@ func (m *marking) collectExtents(ctx context.Context, victims []*candidate) (map
 	return extents, nil
 }
 
-func (m *marking) writePack(ctx context.Context, files []*candidate, extents map[wal.SegmentID]*[]extent) error {
+func (m *marking) writePack(ctx context.Context, files []*candidate, extents map[wal.SegmentID]*[]extent, pacer *Pacer) error {
 	store := m.engine.values
 	writer, err := store.createPack()
 	if err != nil {
 		return err
 	}
-	copier := extentCopier{writer: writer}
+	copier := extentCopier{writer: writer, pacer: pacer}
 	for _, segment := range listSegments(files) {
 		copier.source = store.findSource(segment)
-		if err := errors.Join(copier.copyExtents(*extents[segment]), ctx.Err()); err != nil {
+		if err := copier.copyExtents(ctx, *extents[segment]); err != nil {
 			return errors.Join(err, store.discardPack(writer))
 		}
 	}
@@ -213,13 +129,14 @@ func (m *marking) deleteFiles(files []*candidate) (err error) {
 // in the index, so damage is carried along until a read or scrub repairs it.
 type extentCopier struct {
 	writer    *packWriter
+	pacer     *Pacer
 	source    segmentSource
 	locator   packLocator
 	buffer    []byte
 	lostCount int
 }
 
-func (c *extentCopier) copyExtents(extents []extent) error {
+func (c *extentCopier) copyExtents(ctx context.Context, extents []extent) error {
 	slices.SortFunc(extents, func(a, b extent) int { return cmp.Compare(a.address, b.address) })
 	located := extents[:0]
 	for _, next := range slices.Compact(extents) {
@@ -235,8 +152,11 @@ func (c *extentCopier) copyExtents(extents []extent) error {
 		located = append(located, next)
 	}
 	for len(located) > 0 {
-		count := countNearbyExtents(located)
+		count, sizeBefore := countNearbyExtents(located), c.writer.output.size
 		if err := c.copyRange(located[:count]); err != nil {
+			return err
+		}
+		if err := errors.Join(c.pacer.Wait(ctx, int(c.writer.output.size-sizeBefore)), ctx.Err()); err != nil {
 			return err
 		}
 		located = located[count:]

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"os"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -98,7 +99,9 @@ func (l indexLogger) Errorf(format string, arguments ...any) {
 	l.logger.Error("index error", "detail", fmt.Sprintf(format, arguments...))
 }
 
-// Fatalf must not return.
+// Fatalf ends the process. Pebble calls it, with its locks held, when it cannot
+// write its manifest, and can neither continue nor be closed afterwards.
 func (l indexLogger) Fatalf(format string, arguments ...any) {
-	panic("index: " + fmt.Sprintf(format, arguments...))
+	l.logger.Error("the index cannot be written, so the node exits", "detail", fmt.Sprintf(format, arguments...))
+	os.Exit(1)
 }

@@ -80,7 +80,7 @@ func (m *marking) markLiveData(ctx context.Context) error {
 	}
 	retainedBlobs := make(map[*Partition][]uint64)
 	for _, view := range m.views[currentCount:] {
-		err := view.VisitRecords(0, func(item *Item) error {
+		err := view.VisitRecords(func(item *Item) error {
 			m.markPayload(item.Pointer)
 			for _, blob := range item.Blobs {
 				retainedBlobs[view.partition] = append(retainedBlobs[view.partition], blob.Handle)

@@ -15,7 +15,7 @@ import (
 const (
 	// A pass is urgent once the data has grown by 1/growthDivisor of the live
 	// bytes, which bounds both the garbage and the index entries scanned per write.
-	growthDivisor = 4
+	growthDivisor = 5
 	// Other passes spend at most 1/dutyCycleDivisor of the time scanning.
 	dutyCycleDivisor = 100
 )
@@ -24,11 +24,13 @@ const (
 type reclaimer struct {
 	hasChanges      atomic.Bool
 	addedChunkBytes atomic.Int64
+	// fileBytes is the size of the segments and packs that a pass has examined.
+	fileBytes atomic.Int64
 
 	// mutex is held during a pass.
 	mutex        sync.Mutex
 	liveBytes    int64
-	fileBytes    int64
+	startedAt    time.Time
 	finishedAt   time.Time
 	scanDuration time.Duration
 	nextExpiry   int64
@@ -54,7 +56,7 @@ func (e *Engine) IsReclaimDue(now time.Time, minInterval time.Duration, freeDisk
 	r := &e.reclaimer
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	growthBytes := sumFileBytes(e.values.listCandidates()) - r.fileBytes + r.addedChunkBytes.Load()
+	growthBytes := sumFileBytes(e.values.listCandidates()) - r.fileBytes.Load() + r.addedChunkBytes.Load()
 	if growthBytes >= max(e.config.MinReclaimBytes, min(r.liveBytes, freeDiskBytes)/growthDivisor) {
 		return true
 	}
@@ -75,7 +77,12 @@ func (e *Engine) Reclaim(ctx context.Context, now time.Time, freeDiskBytes int64
 	// Every pointer into a candidate is in a checkpoint already, so the views that
 	// are opened afterwards hold all of them.
 	candidates := e.values.listCandidates()
-	r.fileBytes = sumFileBytes(candidates)
+	growthBytes := sumFileBytes(candidates) - r.fileBytes.Swap(sumFileBytes(candidates))
+	policy := compactionPolicy{freeDiskBytes: freeDiskBytes}
+	if !r.startedAt.IsZero() {
+		policy.growthBytesPerSecond = int64(float64(growthBytes) / max(now.Sub(r.startedAt), time.Second).Seconds())
+	}
+	r.startedAt = now
 	marks := &marking{engine: e, now: now, nextExpiry: math.MaxInt64}
 	defer marks.closeViews()
 	var err error
@@ -90,12 +97,13 @@ func (e *Engine) Reclaim(ctx context.Context, now time.Time, freeDiskBytes int64
 	r.scanDuration = time.Since(started)
 	if err == nil {
 		r.liveBytes, r.nextExpiry = marks.report.LiveBytes, marks.nextExpiry
-		err = errors.Join(marks.compact(ctx, selectVictims(candidates, marks.segments, freeDiskBytes)), ctx.Err())
+		err = errors.Join(marks.compact(ctx, policy.selectVictims(candidates, marks.segments), policy), ctx.Err())
 	}
-	if err != nil || marks.hasOlderViews {
+	if err != nil || marks.hasOlderViews || policy.growthBytesPerSecond > 0 {
+		// Another pass may free more once exports and growth have ended.
 		r.hasChanges.Store(true)
 	}
-	r.fileBytes += marks.addedFileBytes - marks.report.FreedBytes
+	r.fileBytes.Add(marks.addedFileBytes - marks.report.FreedBytes)
 	r.finishedAt = now.Add(time.Since(started))
 	return marks.report, err
 }

@@ -33,6 +33,7 @@ type valueStore struct {
 	directory string
 	// hadDamagedPack is set if a pack was unreadable at start.
 	hadDamagedPack bool
+	prefetched     *prefetchedBlocks
 
 	mutex          sync.RWMutex
 	packs          map[*pack]struct{}
@@ -43,7 +44,8 @@ type valueStore struct {
 func openValueStore(config Config) (*valueStore, error) {
 	s := &valueStore{
 		fs: config.FS, log: config.Log, directory: filepath.Join(config.Directory, packDirectory),
-		packs: make(map[*pack]struct{}), packsBySegment: make(map[wal.SegmentID]*pack),
+		prefetched: new(prefetchedBlocks),
+		packs:      make(map[*pack]struct{}), packsBySegment: make(map[wal.SegmentID]*pack),
 	}
 	names, err := s.fs.List(s.directory)
 	if err != nil {

@@ -121,18 +121,20 @@ func (v *View) VisitUsers(first wire.StorageID, sinceIndex uint64, visit func(us
 }
 
 // VisitRecords passes visit, in order, the records of users that are not fenced.
-// Unless sinceIndex is zero it passes only the later changes, tombstones
-// included. The function must not retain the item.
-func (v *View) VisitRecords(sinceIndex uint64, visit func(*Item) error) error {
+// The function must not retain the item.
+func (v *View) VisitRecords(visit func(*Item) error) error { return v.VisitChanges(0, false, visit) }
+
+// VisitChanges is VisitRecords for the entries that are newer than sinceIndex.
+func (v *View) VisitChanges(sinceIndex uint64, includeTombstones bool, visit func(*Item) error) error {
 	return v.visitEntries(sinceIndex, func(item *Item, isFenced bool) error {
-		if isFenced || (item.Deleted && sinceIndex == 0) {
+		if isFenced || (item.Deleted && !includeTombstones) {
 			return nil
 		}
 		return visit(item)
 	})
 }
 
-// visitEntries is VisitRecords with all tombstones and fenced users included.
+// visitEntries is VisitChanges with tombstones and fenced users included.
 func (v *View) visitEntries(sinceIndex uint64, visit func(item *Item, isFenced bool) error) error {
 	users, err := v.openIterator(appendSectionKey(nil, v.partition.id, sectionUsers), sectionUsers)
 	if err != nil {

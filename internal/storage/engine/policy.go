@@ -1,0 +1,127 @@
+package engine
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/harbornote/shredstore/internal/wal"
+)
+
+const (
+	// maxGarbageRatio is the garbage that may remain after a pass, as a fraction of
+	// the live bytes. With the growth until the next pass it stays below one.
+	maxGarbageRatio = 0.7
+	// A growing node also keeps graceSeconds of its growth, up to maxGraceBytes:
+	// the longer a file waits, the less of it is left to copy.
+	graceSeconds  = 3
+	maxGraceBytes = 384 << 20
+	// Below idleBytesPerSecond of growth, a file with less than minUtilization is
+	// compacted in any case.
+	idleBytesPerSecond = 8 << 20
+	minUtilization     = 0.25
+	// Compaction frees space paceFactor times as fast as the data grows, and at
+	// least minFreedBytesPerSecond. At full speed its reads would starve the log.
+	paceFactor             = 1.5
+	minFreedBytesPerSecond = 64 << 20
+)
+
+// compactionPolicy decides which files a pass compacts, and how fast.
+type compactionPolicy struct {
+	freeDiskBytes, growthBytesPerSecond int64
+}
+
+// candidate is a file that compaction may replace: a retired segment or a pack.
+type candidate struct {
+	// pack is nil for the log's segment.
+	pack      *pack
+	segment   wal.SegmentID
+	sizeBytes int64
+	// segments lists the segments whose reads go to this file.
+	segments []wal.SegmentID
+	segmentUsage
+}
+
+func (c *candidate) getUtilization() float64 {
+	return float64(c.liveBytes) / float64(max(c.sizeBytes, 1))
+}
+
+// getGarbageBytes approximates what compacting the file would free.
+func (c *candidate) getGarbageBytes() int64 {
+	return max(c.sizeBytes-c.liveBytes-c.payloadCount*packRowBytes-2*alignmentBytes, 0)
+}
+
+func (s *valueStore) listCandidates() []*candidate {
+	logSegments := s.log.ListSegments()
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	var candidates []*candidate
+	add := func(file *candidate, segments ...wal.SegmentID) {
+		for _, segment := range segments {
+			if s.packsBySegment[segment] == file.pack {
+				file.segments = append(file.segments, segment)
+			}
+		}
+		candidates = append(candidates, file)
+	}
+	for _, segment := range logSegments {
+		if segment.IsRetired {
+			add(&candidate{segment: segment.ID, sizeBytes: segment.Bytes}, segment.ID)
+		}
+	}
+	for pack := range s.packs {
+		if !pack.isPending {
+			add(&candidate{pack: pack, sizeBytes: pack.sizeBytes}, pack.segments...)
+		}
+	}
+	return candidates
+}
+
+func sumFileBytes(candidates []*candidate) (totalBytes int64) {
+	for _, file := range candidates {
+		totalBytes += file.sizeBytes
+	}
+	return totalBytes
+}
+
+// selectVictims returns the files to compact, sparsest first.
+func (p compactionPolicy) selectVictims(candidates []*candidate, usage map[wal.SegmentID]*segmentUsage) (victims []*candidate) {
+	var liveBytes, garbageBytes, payloadCount int64
+	for _, file := range candidates {
+		for _, segment := range file.segments {
+			if live := usage[segment]; live != nil {
+				file.liveBytes += live.liveBytes
+				file.payloadCount += live.payloadCount
+			}
+		}
+		liveBytes += file.liveBytes
+		garbageBytes += file.getGarbageBytes()
+	}
+	slices.SortFunc(candidates, func(a, b *candidate) int { return cmp.Compare(a.getUtilization(), b.getUtilization()) })
+	graceBytes := min(graceSeconds*p.growthBytesPerSecond, maxGraceBytes)
+	allowedGarbageBytes := min(int64(maxGarbageRatio*float64(liveBytes))+graceBytes, p.freeDiskBytes/2)
+	isIdle := p.growthBytesPerSecond < idleBytesPerSecond
+	for _, file := range candidates {
+		isWorthwhile := file.getGarbageBytes() > file.sizeBytes/8 &&
+			(garbageBytes > allowedGarbageBytes || (isIdle && file.getUtilization() < minUtilization))
+		if file.liveBytes == 0 || (isWorthwhile && payloadCount < maxCopiedPayloads) {
+			victims = append(victims, file)
+			garbageBytes -= file.getGarbageBytes()
+			payloadCount += file.payloadCount
+		}
+	}
+	return victims
+}
+
+// newPacer returns the pacer for the live bytes that are copied out of victims.
+func (p compactionPolicy) newPacer(victims []*candidate) *Pacer {
+	var liveBytes, garbageBytes int64
+	for _, file := range victims {
+		liveBytes += file.liveBytes
+		garbageBytes += file.getGarbageBytes()
+	}
+	if garbageBytes >= p.freeDiskBytes {
+		return nil
+	}
+	freedBytesPerSecond := max(paceFactor*float64(p.growthBytesPerSecond), minFreedBytesPerSecond)
+	return &Pacer{BytesPerSecond: 1 + int64(freedBytesPerSecond*float64(liveBytes)/float64(garbageBytes))}
+}

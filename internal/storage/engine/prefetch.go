@@ -1,0 +1,77 @@
+package engine
+
+import (
+	"hash/maphash"
+	"sync"
+	"sync/atomic"
+
+	"github.com/harbornote/shredstore/internal/wal"
+)
+
+const (
+	prefetchBlockBytes = 64 << 10
+	prefetchSlotCount  = 128 << 10
+	// With more value files than maxPrefetchedBytes, a block's other payloads would
+	// leave the page cache before they are needed.
+	maxPrefetchedBytes = prefetchBlockBytes * prefetchSlotCount
+)
+
+var prefetchBufferPool = sync.Pool{New: func() any { return new([prefetchBlockBytes]byte) }}
+
+// prefetchedBlocks is a lossy set of the blocks that were read recently.
+type prefetchedBlocks [prefetchSlotCount]atomic.Uint32
+
+// add reports whether the block was absent.
+func (b *prefetchedBlocks) add(source segmentSource, blockIndex int64) bool {
+	type block struct {
+		pack    *pack
+		segment wal.SegmentID
+		index   int64
+	}
+	id := block{pack: source.pack, index: blockIndex}
+	if source.pack == nil {
+		id.segment = source.segment
+	}
+	hash := maphash.Comparable(hashSeed, id)
+	tag := uint32(hash>>32) | 1
+	return b[hash%prefetchSlotCount].Swap(tag) != tag
+}
+
+// Prefetcher speeds up reading many records in key order, which is random order on
+// disk. A request costs a disk about as much as 100 KiB of transfer, so it loads
+// the block around each payload into the page cache. It is safe for concurrent
+// use, and nil does nothing.
+type Prefetcher struct {
+	values *valueStore
+	// The log may still write to activeSegment and later ones, past the page cache.
+	activeSegment wal.SegmentID
+}
+
+// NewPrefetcher returns nil if the node has too much data to benefit.
+func (e *Engine) NewPrefetcher() *Prefetcher {
+	segments := e.config.Log.ListSegments()
+	if len(segments) == 0 || e.reclaimer.fileBytes.Load() > maxPrefetchedBytes {
+		return nil
+	}
+	return &Prefetcher{values: e.values, activeSegment: segments[len(segments)-1].ID}
+}
+
+// Prefetch loads the block at which a payload starts. The read of the payload
+// reports any error.
+func (p *Prefetcher) Prefetch(pointer Pointer) {
+	if p == nil || pointer.GetLength(true) == 0 {
+		return
+	}
+	source := p.values.findSource(pointer.Address.getSegment())
+	if source.pack == nil && source.segment >= p.activeSegment {
+		return
+	}
+	locator := locatorPool.Get().(*packLocator)
+	offset, err := source.findOffset(locator, pointer.Address)
+	locatorPool.Put(locator)
+	if blockIndex := offset / prefetchBlockBytes; err == nil && p.values.prefetched.add(source, blockIndex) {
+		buffer := prefetchBufferPool.Get().(*[prefetchBlockBytes]byte)
+		_ = source.readAt(blockIndex*prefetchBlockBytes, buffer[:])
+		prefetchBufferPool.Put(buffer)
+	}
+}
