@@ -96,7 +96,8 @@ type Engine struct {
 	ingestMutex   sync.Mutex
 	checkpointErr error
 
-	reclaimer reclaimer
+	reclaimer          reclaimer
+	lastAppliedSegment atomic.Uint32
 
 	mutex      sync.Mutex
 	partitions map[wire.PartitionID]*Partition

@@ -49,11 +49,23 @@ type Prefetcher struct {
 
 // NewPrefetcher returns nil if the node has too much data to benefit.
 func (e *Engine) NewPrefetcher() *Prefetcher {
-	segments := e.config.Log.ListSegments()
-	if len(segments) == 0 || e.reclaimer.fileBytes.Load() > maxPrefetchedBytes {
+	if e.reclaimer.fileBytes.Load() > maxPrefetchedBytes {
 		return nil
 	}
-	return &Prefetcher{values: e.values, activeSegment: segments[len(segments)-1].ID}
+	activeSegment := wal.SegmentID(e.lastAppliedSegment.Load())
+	for _, segment := range e.config.Log.ListSegments() {
+		if segment.IsRetired {
+			activeSegment = max(activeSegment, segment.ID+1)
+		}
+	}
+	return &Prefetcher{values: e.values, activeSegment: activeSegment}
+}
+
+// observeSegment notes that the log has finished writing the earlier segments.
+func (e *Engine) observeSegment(segment wal.SegmentID) {
+	if segment < importedSegmentBit && uint32(segment) > e.lastAppliedSegment.Load() {
+		e.lastAppliedSegment.Store(uint32(segment))
+	}
 }
 
 // Prefetch loads the block at which a payload starts. The read of the payload

@@ -84,6 +84,7 @@ func (t Transaction) Put(user wire.StorageID, key []byte, entry *Entry) {
 	if len(entry.Blobs) > 0 {
 		t.partition.lastBlobIndex.Store(max(t.partition.lastBlobIndex.Load(), storageclient.GetEntryIndex(entry.Revision)))
 	}
+	t.partition.engine.observeSegment(entry.Pointer.Address.getSegment())
 	t.partition.valueScratch = entry.encode(t.partition.valueScratch[:0])
 	t.setRecordValue(user, key, t.partition.valueScratch)
 }
