@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
@@ -13,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/harbornote/shredstore/internal/transport"
 	"github.com/harbornote/shredstore/internal/wal"
 	"github.com/harbornote/shredstore/internal/wire"
 )
@@ -286,4 +288,22 @@ func TestReadsFollowLeadershipTransfer(t *testing.T) {
 			return err == nil
 		})
 	}
+}
+
+func TestSnapshotTransferSurvivesLostReplies(t *testing.T) {
+	t.Parallel()
+	cluster := newTestCluster(t, 4, Config{})
+	cluster.commitCommands(1200, cluster.nodes[:3]...) // The snapshot exceeds one chunk.
+	incoming := cluster.nodes[3]
+	var callCount atomic.Int64
+	incoming.config.Endpoint.Handle(methodSnapshotChunk, wire.RoleStorage, func(ctx context.Context, peer transport.Peer, payload []byte) ([]byte, error) {
+		reply, err := incoming.host.handleSnapshotChunk(ctx, peer, payload)
+		if callCount.Add(1)%2 == 1 {
+			return nil, wire.ErrUnavailable
+		}
+		return reply, err
+	})
+	cluster.startGroup(incoming, testGroup, nil)
+	cluster.changeVoters(listReplicas(cluster.nodes...), cluster.nodes...)
+	cluster.commitCommands(1, cluster.nodes...)
 }

@@ -50,9 +50,8 @@ func (h *Host) runRetention(ctx context.Context) {
 			h.fail(err)
 			return
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(retentionInterval):
+		if waitForDelay(ctx, retentionInterval) != nil {
+			return
 		}
 	}
 }

@@ -6,13 +6,14 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/transport"
 	"github.com/harbornote/shredstore/internal/wire"
 )
 
-var errTransferEnded = fmt.Errorf("the snapshot transfer was abandoned: %w", wire.ErrUnavailable)
+var errTransferEnded = fmt.Errorf("the snapshot transfer was abandoned: %w", wire.ErrStale)
 
 // snapshotAcceptance answers a snapshotOffer.
 type snapshotAcceptance struct {
@@ -32,19 +33,27 @@ const (
 type chunkTrailer struct {
 	group      wire.GroupID
 	transferID uint64
-	kind       chunkKind
+	// index counts the chunks of a transfer from 0, so that a chunk can be retried.
+	index uint32
+	kind  chunkKind
 }
 
-const chunkTrailerBytes = 4 + 8 + 1
+const chunkTrailerBytes = 4 + 8 + 4 + 1
 
 func appendChunkTrailer(data []byte, trailer chunkTrailer) []byte {
-	return append(wire.AppendUint64(wire.AppendUint32(data, uint32(trailer.group)), trailer.transferID), byte(trailer.kind))
+	data = wire.AppendUint64(wire.AppendUint32(data, uint32(trailer.group)), trailer.transferID)
+	return append(wire.AppendUint32(data, trailer.index), byte(trailer.kind))
 }
 
 func decodeChunk(payload []byte) ([]byte, chunkTrailer, error) {
 	decoder := wire.NewDecoder(payload)
 	data := decoder.Next(len(payload) - chunkTrailerBytes)
-	trailer := chunkTrailer{group: wire.GroupID(decoder.Uint32()), transferID: decoder.Uint64(), kind: chunkKind(decoder.Byte())}
+	trailer := chunkTrailer{
+		group:      wire.GroupID(decoder.Uint32()),
+		transferID: decoder.Uint64(),
+		index:      decoder.Uint32(),
+		kind:       chunkKind(decoder.Byte()),
+	}
 	return data, trailer, decoder.Finish()
 }
 
@@ -60,6 +69,9 @@ type snapshotRestore struct {
 	// err is set before finished is closed.
 	finished chan struct{}
 	err      error
+
+	chunkMutex     sync.Mutex
+	nextChunkIndex uint32
 }
 
 func (h *Host) handleSnapshotOffer(ctx context.Context, peer transport.Peer, offer snapshotOffer) (snapshotAcceptance, error) {
@@ -139,10 +151,7 @@ func (h *Host) handleSnapshotChunk(_ context.Context, peer transport.Peer, paylo
 	if restore == nil || restore.transferID != trailer.transferID || restore.offer.Leader.Node() != peer.ID {
 		return nil, errTransferEnded
 	}
-	restore.idleTimer.Reset(snapshotTimeout)
-	if len(data) > 0 {
-		_, err = restore.writer.Write(data)
-	}
+	err = restore.writeChunk(trailer.index, data)
 	switch {
 	case err != nil || trailer.kind >= chunkAborted:
 		restore.cancel()
@@ -153,4 +162,19 @@ func (h *Host) handleSnapshotChunk(_ context.Context, peer transport.Peer, paylo
 	}
 	<-restore.finished
 	return nil, errors.Join(restore.err, err)
+}
+
+// writeChunk waits until the state machine has read data. It skips a duplicate.
+func (s *snapshotRestore) writeChunk(index uint32, data []byte) (err error) {
+	s.chunkMutex.Lock()
+	defer s.chunkMutex.Unlock()
+	if index > s.nextChunkIndex || s.ctx.Err() != nil {
+		return errTransferEnded
+	}
+	s.idleTimer.Reset(snapshotTimeout)
+	if index == s.nextChunkIndex && len(data) > 0 {
+		s.nextChunkIndex++
+		_, err = s.writer.Write(data)
+	}
+	return err
 }

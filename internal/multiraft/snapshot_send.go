@@ -18,6 +18,9 @@ const (
 	// snapshotTimeout bounds each step of a transfer on both sides. The last
 	// step includes the recipient's flush.
 	snapshotTimeout = 5 * time.Minute
+	// A chunk is retried, so that a brief outage does not restart a long transfer.
+	maxChunkAttemptCount = 20
+	chunkRetryDelay      = 250 * time.Millisecond
 )
 
 // rateLimiter spaces the chunks of all outgoing snapshots.
@@ -33,6 +36,10 @@ func (l *rateLimiter) waitForBytes(ctx context.Context, byteCount int) error {
 	delay := max(time.Until(l.nextTime), 0)
 	l.nextTime = time.Now().Add(delay + time.Duration(byteCount)*time.Second/time.Duration(l.bytesPerSecond))
 	l.mutex.Unlock()
+	return waitForDelay(ctx, delay)
+}
+
+func waitForDelay(ctx context.Context, delay time.Duration) error {
 	select {
 	case <-time.After(delay):
 		return nil
@@ -107,6 +114,7 @@ type snapshotWriter struct {
 	group      *Group
 	peer       transport.Caller
 	transferID uint64
+	chunkIndex uint32
 	data       []byte
 	// err is sticky, so that no stream with a gap can complete.
 	err error
@@ -137,8 +145,14 @@ func (w *snapshotWriter) sendChunk(kind chunkKind) error {
 	host.metrics.snapshotBytes.Add(float64(len(w.data)))
 	ctx, cancel := context.WithTimeout(w.group.ctx, snapshotTimeout)
 	defer cancel()
-	payload := appendChunkTrailer(w.data, chunkTrailer{group: w.group.id, transferID: w.transferID, kind: kind})
-	_, w.err = w.peer.Call(ctx, transport.LaneBulk, methodSnapshotChunk, payload)
+	payload := appendChunkTrailer(w.data, chunkTrailer{w.group.id, w.transferID, w.chunkIndex, kind})
+	for range maxChunkAttemptCount {
+		_, w.err = w.peer.Call(ctx, transport.LaneBulk, methodSnapshotChunk, payload)
+		if !errors.Is(w.err, wire.ErrUnavailable) || kind == chunkAborted || waitForDelay(ctx, chunkRetryDelay) != nil {
+			break
+		}
+	}
 	w.data = payload[:0]
+	w.chunkIndex++
 	return w.err
 }

@@ -2,11 +2,15 @@ package wal
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"slices"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/harbornote/shredstore/internal/wire"
 )
 
 // createDirectory durably creates directory and its missing ancestors.
@@ -55,7 +59,18 @@ func readFile(filesystem vfs.FS, path string, buffer []byte) (data []byte, err e
 	}
 	data = slices.Grow(buffer[:0], int(info.Size()))[:info.Size()]
 	_, err = io.ReadFull(file, data)
-	return data, err
+	return data, classifyReadError(err)
+}
+
+// classifyReadError marks as wire.ErrCorrupt the errors that a retry cannot fix.
+func classifyReadError(err error) error {
+	switch {
+	case errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist):
+		return fmt.Errorf("the file is truncated or missing: %w", wire.ErrCorrupt)
+	case errors.Is(err, syscall.EIO):
+		return fmt.Errorf("%w: %w", err, wire.ErrCorrupt)
+	}
+	return err
 }
 
 // replaceFile atomically and durably sets the content of path.

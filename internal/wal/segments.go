@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
-	"io/fs"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -13,8 +11,6 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/harbornote/shredstore/internal/wire"
 )
 
 const (
@@ -201,10 +197,7 @@ func (s *segmentSet) readAt(id SegmentID, offset int64, buffer []byte) error {
 	if err == nil {
 		return nil
 	}
-	if errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) {
-		err = fmt.Errorf("the file is truncated or missing: %w", wire.ErrCorrupt)
-	}
-	return fmt.Errorf("read %d bytes at offset %d of log segment %d: %w", len(buffer), offset, id, err)
+	return fmt.Errorf("read %d bytes at offset %d of log segment %d: %w", len(buffer), offset, id, classifyReadError(err))
 }
 
 func (s *segmentSet) readFromFile(id SegmentID, file *segmentFile, offset int64, buffer []byte) error {
