@@ -46,7 +46,8 @@ func (c *Client) ListAccessKeys(ctx context.Context) ([]AccessKey, error) {
 }
 
 // RevokeAccessKey durably revokes the credential accessKeyID (DELETE
-// access-keys/ID). The error wraps ErrNotFound if no such key is valid.
+// access-keys/ID). It is idempotent. The error wraps ErrNotFound if the key
+// never existed, and ErrConflict if it is the last with the admin permission.
 func (c *Client) RevokeAccessKey(ctx context.Context, accessKeyID string) error {
 	return c.Call(ctx, Request{Method: http.MethodDelete, Path: "access-keys/" + accessKeyID}, nil)
 }

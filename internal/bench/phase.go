@@ -65,16 +65,20 @@ func (r *run) newPhase(config phaseConfig) *phase {
 // runPhase returns when every request has finished. Receipts may arrive later.
 func (r *run) runPhase(ctx context.Context, config phaseConfig) *phase {
 	p := r.newPhase(config)
-	r.config.ReportProgress("Waiting for the start time")
-	sleepUntil(ctx, p.start.Add(-config.warmup))
+	if warmupStart := p.start.Add(-config.warmup); time.Now().Before(warmupStart) {
+		r.config.ReportProgress("Waiting for the start time")
+		sleepUntil(ctx, warmupStart)
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	loadStart, cpuAtStart := time.Now(), getProcessCPUTime()
 	var workers sync.WaitGroup
 	for _, s := range r.buildStreams(p) {
 		workers.Go(func() { r.runWorker(ctx, p, s) })
 	}
 	workers.Go(func() { r.wave.requestErasures(ctx, p) })
+	r.config.ReportProgress("Warming up")
+	sleepUntil(ctx, p.start)
+	loadStart, cpuAtStart := time.Now(), getProcessCPUTime()
 	if p.isAborted = r.monitorPhase(ctx, p); p.isAborted {
 		cancel()
 	}

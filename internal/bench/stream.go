@@ -22,6 +22,8 @@ const (
 	maxOpenLoopConnections = 16384
 	maxBytesInFlight       = 1 << 30
 	reservedDescriptors    = 1024
+	// Dialing becomes expensive once half of the 28,000 ephemeral ports are in use.
+	maxEndpointConnections = 12_000
 
 	// A worker is loaded to about 40% of a core by this many 1 KiB requests per second.
 	ratePerWorker = 16_000
@@ -57,7 +59,7 @@ func (r *run) buildStreams(p *phase) []stream {
 	addStream := func(kind report.Kind, totalRate float64, bodyBytes int, beginOperation func(*operation)) {
 		if rate := totalRate / float64(r.config.ShardCount); rate > 0 {
 			streams = append(streams, stream{
-				kind: kind, rate: rate, maxConnections: computeMaxConnections(rate, bodyBytes),
+				kind: kind, rate: rate, maxConnections: r.computeMaxConnections(rate, bodyBytes),
 				beginOperation: beginOperation, newDriver: newGoroutineDriver,
 			})
 		}
@@ -68,14 +70,14 @@ func (r *run) buildStreams(p *phase) []stream {
 	return streams
 }
 
-func computeMaxConnections(rate float64, bodyBytes int) int {
+func (r *run) computeMaxConnections(rate float64, bodyBytes int) int {
 	count := max(int(rate*stallAllowance.Seconds()), minOpenLoopConnections)
-	return min(count, maxOpenLoopConnections, maxBytesInFlight/bodyBytes, getConnectionLimit())
+	return min(count, maxOpenLoopConnections, maxEndpointConnections*max(len(r.endpoints), 1), maxBytesInFlight/bodyBytes, getConnectionLimit())
 }
 
 func (r *run) buildPrimaryStreams(p *phase) []stream {
 	config := &r.config
-	connectionCount := cmp.Or(config.Concurrency, config.MaxConnections, computeMaxConnections(p.shardRate, config.MaxBytes))
+	connectionCount := cmp.Or(config.Concurrency, config.MaxConnections, r.computeMaxConnections(p.shardRate, config.MaxBytes))
 	newDriver, costFactor := newGoroutineDriver, 1
 	if config.Store == nil && config.MaxBytes <= maxRangeBytes && !slices.ContainsFunc(r.endpoints, func(e httpconn.Endpoint) bool { return e.UsesTLS() }) {
 		newDriver, costFactor = newMultiplexerDriver, 1+(config.MinBytes+config.MaxBytes)/2/bytesPerRequestCost

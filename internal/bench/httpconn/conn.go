@@ -34,7 +34,7 @@ type Endpoint struct {
 func (e *Endpoint) UsesTLS() bool { return e.URL.Scheme == "https" }
 
 func (e *Endpoint) dial() (connection net.Conn, err error) {
-	dialer := &net.Dialer{Timeout: dialTimeout, KeepAlive: -1}
+	dialer := &net.Dialer{Timeout: dialTimeout, KeepAlive: -1, Control: disableLinger}
 	address := net.JoinHostPort(e.URL.Hostname(), cmp.Or(e.URL.Port(), e.URL.Scheme))
 	if e.UsesTLS() {
 		connection, err = tls.DialWithDialer(dialer, "tcp", address, e.TLS)

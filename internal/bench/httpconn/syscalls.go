@@ -5,11 +5,21 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"syscall"
 	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
+
+// disableLinger keeps closed connections out of TIME_WAIT, where they would hold
+// ephemeral ports and slow down the next phase's dials.
+func disableLinger(_, _ string, connection syscall.RawConn) (err error) {
+	controlErr := connection.Control(func(descriptor uintptr) {
+		err = unix.SetsockoptLinger(int(descriptor), unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
+	})
+	return cmp.Or(controlErr, err)
+}
 
 // dialDescriptor returns a non-blocking socket that Go's poller does not watch.
 func dialDescriptor(endpoint *Endpoint) (int, error) {
@@ -21,10 +31,6 @@ func dialDescriptor(endpoint *Endpoint) (int, error) {
 	tcpConnection, isTCP := connection.(*net.TCPConn)
 	if !isTCP {
 		return noDescriptor, fmt.Errorf("endpoint %s is not plain TCP", &endpoint.URL)
-	}
-	// Without linger, closed connections hold no ephemeral port in TIME_WAIT.
-	if err := tcpConnection.SetLinger(0); err != nil {
-		return noDescriptor, err
 	}
 	rawConnection, err := tcpConnection.SyscallConn()
 	if err != nil {

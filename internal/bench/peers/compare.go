@@ -40,7 +40,11 @@ type system struct {
 	caveat string
 }
 
-const shredstoreName = "shredstore"
+const (
+	shredstoreName = "shredstore"
+	// maxClosedLoopDuration bounds the disk space that a measurement fills.
+	maxClosedLoopDuration = 10 * time.Second
+)
 
 var systems = []system{
 	{shredstoreName, false, startShredstore, 40_000, 80_000, ""},
@@ -61,6 +65,12 @@ var workloads = []workload{
 	{"small-writes", "1 KiB writes/s at p99 <= 50 ms (Shredstore during the erasure wave)", false, func(c *bench.Config, s system) {
 		c.SearchStartRate = s.firstWriteRate
 	}},
+	{"peak-writes", "1 KiB writes/s without a latency limit (Shredstore during the erasure wave)", false, func(c *bench.Config, s system) {
+		c.Concurrency, c.Duration = 2048, min(c.Duration, maxClosedLoopDuration)
+		if s.isS3Peer {
+			c.Concurrency = 256 // More requests in flight would approach the timeout.
+		}
+	}},
 	{"small-reads", "1 KiB reads/s at p99 <= 50 ms", false, func(c *bench.Config, s system) {
 		c.SearchStartRate, c.ReadFraction, c.UserCount, c.ErasureRate = s.firstReadRate, 1, 4000, 0
 	}},
@@ -76,7 +86,7 @@ var workloads = []workload{
 
 func configureLargeObjects(c *bench.Config) {
 	c.MinBytes, c.MaxBytes, c.Concurrency, c.Distribution, c.ErasureRate, c.ReadBackLimit = 2<<20, 2<<20, 32, bench.DistributionUniform, 0, 200
-	c.Duration = min(c.Duration, 10*time.Second) // Bounds the disk space.
+	c.Duration = min(c.Duration, maxClosedLoopDuration)
 }
 
 // Compare writes each measurement's report to log, and the ratios to output. A
