@@ -127,8 +127,8 @@ func (o *recoverOptions) printRecovery(command *cobra.Command, recovery keyservi
 	output := command.OutOrStdout()
 	fmt.Fprintf(output, "The key archive ends at epoch %d: %d users, %d receipts, %d pending erasures.\n",
 		recovery.Epoch, recovery.UserCount, recovery.ReceiptCount, recovery.PendingErasureCount)
-	if recovery.UnusedSegment != "" {
-		fmt.Fprintf(output, "Warning: the archive file before %s is missing, so later changes are lost.\n", recovery.UnusedSegment)
+	if recovery.UnusedFile != "" {
+		fmt.Fprintf(output, "Warning: the archive file before %s is missing, so later changes are lost.\n", recovery.UnusedFile)
 	}
 	fmt.Fprintf(output, "The seal store of %s opens its share. Recovery needs %d of %s.\n",
 		recovery.Name, recovery.ShareThreshold, strings.Join(recovery.Members, ", "))

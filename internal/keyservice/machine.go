@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -24,6 +25,8 @@ const (
 	flushInterval = 30 * time.Second
 	// minFlushInterval keeps repeated requests from writing tiny tables.
 	minFlushInterval      = 250 * time.Millisecond
+	meanScrubInterval     = 12 * time.Hour
+	scrubBytesPerSecond   = 16 << 20
 	maxSnapshotChunkBytes = 64 << 20
 )
 
@@ -132,6 +135,21 @@ func (m *machine) runFlushes(ctx context.Context) error {
 			return err
 		}
 		waitForEvent(ctx, minFlushInterval, nil)
+	}
+	return nil
+}
+
+// runScrubs reads the whole database now and then. A follower reads little of it
+// otherwise, and would find damage only when the cluster needs its copy.
+func (m *machine) runScrubs(ctx context.Context) error {
+	for waitForEvent(ctx, rand.N(2*meanScrubInterval), nil) {
+		err := state.Export(m.database, func(chunk []byte) error {
+			waitForEvent(ctx, time.Duration(len(chunk))*time.Second/scrubBytesPerSecond, nil)
+			return ctx.Err()
+		})
+		if err != nil {
+			return err
+		}
 	}
 	return nil
 }

@@ -40,8 +40,8 @@ type Recovery struct {
 	UserCount           uint64   `json:"user_count"`
 	ReceiptCount        uint64   `json:"receipt_count"`
 	PendingErasureCount uint64   `json:"pending_erasure_count"`
-	// UnusedSegment names the first archive file that follows a missing one.
-	UnusedSegment string `json:"unused_segment,omitempty"`
+	// UnusedFile names the first archive file that follows a missing one.
+	UnusedFile string `json:"unused_file,omitempty"`
 }
 
 // Recover rebuilds one key node's state from the key archive, and checks that its
@@ -74,8 +74,8 @@ func prepareDirectory(ctx context.Context, config RecoveryConfig, directory stri
 	}
 	view := restored.State.View()
 	member, err := protocol.CheckArchivedShare(view, config.SealStore)
-	if err != nil && restored.UnusedSegment != "" {
-		err = fmt.Errorf("%w; the archive file before %s is missing", err, restored.UnusedSegment)
+	if err != nil && restored.UnusedFile != "" {
+		err = fmt.Errorf("%w; the archive file before %s is missing", err, restored.UnusedFile)
 	}
 	if err != nil {
 		return Recovery{}, err
@@ -93,7 +93,7 @@ func prepareDirectory(ctx context.Context, config RecoveryConfig, directory stri
 		UserCount:           view.UserCount,
 		ReceiptCount:        view.ReceiptCount,
 		PendingErasureCount: view.RequestCount - view.ReceiptCount,
-		UnusedSegment:       restored.UnusedSegment,
+		UnusedFile:          restored.UnusedFile,
 	}
 	for _, signer := range view.ListSigners() {
 		recovery.Members = append(recovery.Members, signer.Name)

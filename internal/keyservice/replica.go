@@ -70,13 +70,14 @@ func (n *node) runReplica(ctx context.Context) error {
 	}
 	defer stopController()
 	r.controllerGroup = cmp.Or(host.GetGroup(wire.ControllerGroup), r.group)
-	r.serve(ctx, fail, r.machine.runFlushes, r.followLeadership, r.runMember, detector.reportPositions, func(context.Context) error {
+	watchHost := func(ctx context.Context) error {
 		select {
 		case <-ctx.Done():
 		case <-host.Failed():
 		}
 		return host.Err()
-	})
+	}
+	r.serve(ctx, fail, watchHost, r.machine.runFlushes, r.machine.runScrubs, r.followLeadership, r.runMember, detector.reportPositions)
 	return context.Cause(ctx)
 }
 

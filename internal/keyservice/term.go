@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/keymem"
 	"github.com/harbornote/shredstore/internal/keyservice/protocol"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 	"github.com/harbornote/shredstore/internal/multiraft"
@@ -79,6 +80,7 @@ func (t *term) run() {
 		t.handlers.closeAndWait()
 		if t.unlocked != nil {
 			t.unlocked.Destroy()
+			keymem.Collect() // A cut-off node sees no seal round that would do so.
 		}
 	}()
 	if !t.retryUntilDone("start incarnation", t.startIncarnation) {

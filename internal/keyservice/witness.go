@@ -141,7 +141,7 @@ func (d *rollbackDetector) waitForWitnesses(ctx context.Context) error {
 				fmt.Errorf("%d other key nodes are reachable, expected %d", len(d.compared), expectedCount))
 		}
 		if !waitForEvent(ctx, retryDelay, nil) {
-			return ctx.Err()
+			return context.Cause(ctx)
 		}
 	}
 }

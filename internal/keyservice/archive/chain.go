@@ -23,7 +23,7 @@ type chain struct {
 	end          state.Mark
 	baseBytes    int64
 	segmentBytes int64
-	// gap is a segment that starts after end, if there is one.
+	// gap is a later file that needs a missing one, if there is one.
 	gap *file
 }
 
@@ -40,11 +40,14 @@ func (a Archive) visitFiles(ctx context.Context, visit func(parsed file, sizeByt
 // findChain relies on the order of names: incarnations ascend and, in each,
 // base parts precede manifests, which precede segments.
 func (a Archive) findChain(ctx context.Context) (found chain, err error) {
-	baseBytes := map[state.Mark]int64{}
+	baseBytes, partCounts := map[state.Mark]int64{}, map[state.Mark]int{}
 	err = a.visitFiles(ctx, func(parsed file, sizeBytes int64) {
 		switch {
 		case parsed.kind == KindBasePart:
 			baseBytes[parsed.end] += sizeBytes
+			partCounts[parsed.end]++
+		case parsed.kind == KindManifest && partCounts[parsed.end] < parsed.partIndex:
+			found.gap = &parsed
 		case parsed.kind == KindManifest:
 			found = chain{manifest: parsed, end: parsed.end, baseBytes: baseBytes[parsed.end]}
 		case parsed.incarnation != found.manifest.incarnation || parsed.end.Sequence <= found.end.Sequence:
@@ -78,8 +81,8 @@ func (a Archive) readFile(ctx context.Context, described file) ([]byte, error) {
 type Restored struct {
 	// State has the applied index 0, as the start of a new Raft group.
 	State *state.State
-	// UnusedSegment names the first segment that follows a missing one, if any.
-	UnusedSegment string
+	// UnusedFile names the first file that follows a missing one, if any.
+	UnusedFile string
 }
 
 // Restore fills the empty store of config with the newest archived state.
@@ -90,7 +93,7 @@ func (a Archive) Restore(ctx context.Context, config state.Config, reportProgres
 		return Restored{}, err
 	}
 	if found.manifest.kind == 0 {
-		return Restored{}, fmt.Errorf("the repository has no key archive under %s: %w", getClusterPrefix(a.Cluster), wire.ErrNotFound)
+		return Restored{}, fmt.Errorf("the repository has no complete base of the key archive under %s: %w", getClusterPrefix(a.Cluster), wire.ErrNotFound)
 	}
 	var doneBytes int64
 	readFile := func(described file) ([]byte, error) {
@@ -111,21 +114,26 @@ func (a Archive) Restore(ctx context.Context, config state.Config, reportProgres
 		return Restored{}, err
 	}
 	if found.gap != nil {
-		restored.UnusedSegment = found.gap.getName(a.Cluster)
+		restored.UnusedFile = found.gap.getName(a.Cluster)
 	}
 	_, err = restored.State.Apply(0, nil)
 	return restored, err
 }
 
 func importBase(store state.Store, manifest file, readFile func(file) ([]byte, error)) error {
-	body, err := readFile(manifest)
-	part := file{kind: KindBasePart, incarnation: manifest.incarnation, end: manifest.end}
-	for partCount := int(wire.NewDecoder(body).Uvarint()); part.partIndex < partCount && err == nil; part.partIndex++ {
-		if body, err = readFile(part); err == nil {
-			err = state.ImportChunk(store, body)
+	if _, err := readFile(manifest); err != nil {
+		return err
+	}
+	for index := range manifest.partIndex {
+		chunk, err := readFile(file{kind: KindBasePart, incarnation: manifest.incarnation, end: manifest.end, partIndex: index})
+		if err != nil {
+			return err
+		}
+		if err := state.ImportChunk(store, chunk); err != nil {
+			return err
 		}
 	}
-	return err
+	return nil
 }
 
 func replaySegment(current *state.State, segment file, readFile func(file) ([]byte, error)) error {

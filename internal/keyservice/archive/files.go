@@ -25,7 +25,7 @@ const (
 	KindSegment FileKind = iota + 1
 	// KindBasePart holds one chunk of state.Export.
 	KindBasePart
-	// KindManifest completes a base and holds its part count.
+	// KindManifest is empty. It completes a base, and its name holds the part count.
 	KindManifest
 )
 
@@ -38,7 +38,7 @@ const (
 	markFormat     = "%020d-%08x"
 	segmentFormat  = "segment-" + markFormat + "-" + markFormat
 	basePartFormat = "base-" + markFormat + "-%06d"
-	manifestFormat = "manifest-" + markFormat
+	manifestFormat = "manifest-" + markFormat + "-%06d"
 )
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
@@ -50,8 +50,9 @@ type file struct {
 	kind        FileKind
 	incarnation uint64
 	// start is the mark before a segment's first command.
-	start     state.Mark
-	end       state.Mark
+	start state.Mark
+	end   state.Mark
+	// partIndex of a manifest follows that of its last part.
 	partIndex int
 }
 
@@ -63,7 +64,7 @@ func (f file) getName(cluster wire.ClusterID) string {
 	case KindBasePart:
 		return directory + fmt.Sprintf(basePartFormat, f.end.Sequence, f.end.Checksum, f.partIndex)
 	default:
-		return directory + fmt.Sprintf(manifestFormat, f.end.Sequence, f.end.Checksum)
+		return directory + fmt.Sprintf(manifestFormat, f.end.Sequence, f.end.Checksum, f.partIndex)
 	}
 }
 
@@ -77,7 +78,7 @@ func parseName(cluster wire.ClusterID, name string) (parsed file, isValid bool) 
 		parsed.kind = KindSegment
 	case scanName(basePartFormat, &end.Sequence, &end.Checksum, &parsed.partIndex):
 		parsed.kind = KindBasePart
-	case scanName(manifestFormat, &end.Sequence, &end.Checksum):
+	case scanName(manifestFormat, &end.Sequence, &end.Checksum, &parsed.partIndex):
 		parsed.kind = KindManifest
 	}
 	return parsed, parsed.kind != 0 && parsed.getName(cluster) == name

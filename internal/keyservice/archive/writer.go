@@ -3,7 +3,6 @@ package archive
 import (
 	"context"
 	"fmt"
-	"slices"
 	"sync"
 
 	"github.com/harbornote/shredstore/internal/keyservice/state"
@@ -138,8 +137,8 @@ func (w *Writer) WriteBase(ctx context.Context, snapshot keytree.Store, pace fun
 	if err != nil {
 		return err
 	}
-	manifest := file{kind: KindManifest, incarnation: w.incarnation, end: view.Mark}
-	if err := w.archive.writeFile(ctx, manifest, wire.AppendUvarint(nil, uint64(part.partIndex))); err != nil {
+	manifest := file{kind: KindManifest, incarnation: w.incarnation, end: view.Mark, partIndex: part.partIndex}
+	if err := w.archive.writeFile(ctx, manifest, nil); err != nil {
 		return err
 	}
 	w.mutex.Lock()
@@ -149,8 +148,6 @@ func (w *Writer) WriteBase(ctx context.Context, snapshot keytree.Store, pace fun
 	return w.archive.deleteReplaced(ctx, manifest)
 }
 
-// deleteReplaced deletes a manifest before its parts, so that no manifest
-// describes an incomplete base.
 func (a Archive) deleteReplaced(ctx context.Context, manifest file) error {
 	var replaced []file
 	err := a.visitFiles(ctx, func(parsed file, _ int64) {
@@ -159,7 +156,6 @@ func (a Archive) deleteReplaced(ctx context.Context, manifest file) error {
 			replaced = append(replaced, parsed)
 		}
 	})
-	slices.Reverse(replaced)
 	for index := 0; index < len(replaced) && err == nil; index++ {
 		err = a.Repository.Delete(ctx, replaced[index].getName(a.Cluster))
 	}

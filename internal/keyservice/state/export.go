@@ -7,8 +7,8 @@ import (
 
 const exportChunkBytes = 4 << 20
 
-// Export passes emit every record of a store that does not change, in chunks of
-// about 4 MiB. A chunk is valid only during the call.
+// Export passes emit every record of snapshot, in chunks of about 4 MiB.
+// A chunk is valid only during the call.
 func Export(snapshot keytree.Store, emit func(chunk []byte) error) error {
 	var chunk []byte
 	err := snapshot.Scan([]byte{0}, []byte{progressPrefix + 1}, func(key, value []byte) error {

@@ -19,7 +19,7 @@ const (
 	revocationPrefix             // Key: feed offset. Value: storage ID.
 	erasedPrefix                 // Key: storage ID. Value: empty.
 	checkpointPrefix             // Key: log size. Value: signed note.
-	listingPrefix                // Key: chunk index. Value: ListingChunk.
+	listingPrefix                // Key: chunk index. Value: encrypted user IDs.
 	usagePrefix                  // Key: access key ID. Value: accessKeyUsage.
 
 	controlPrefix = 0xf0 // Value: Control in JSON.

@@ -1,0 +1,123 @@
+package state_test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/keyservice/protocol"
+	"github.com/harbornote/shredstore/internal/keyservice/state"
+	"github.com/harbornote/shredstore/internal/keytree"
+	"github.com/harbornote/shredstore/internal/kvtest"
+	"github.com/harbornote/shredstore/internal/seal"
+	"github.com/harbornote/shredstore/internal/seal/sealtest"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+var startTime = time.Date(2027, time.January, 1, 12, 0, 0, 0, time.UTC)
+
+type stoppedClock struct{}
+
+func (stoppedClock) GetWallTime() time.Time { return startTime }
+
+func (stoppedClock) GetMonotonicTime() time.Duration { return 0 }
+
+func requireValue[Value any](value Value, err error) Value {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// fixture is one replica after genesis, with the root and every seal store.
+type fixture struct {
+	*state.State
+	t         testing.TB
+	config    state.Config
+	stores    map[string]*seal.Store
+	unlocked  *protocol.Unlocked
+	sequencer *protocol.Sequencer
+}
+
+func newFixture(t testing.TB) *fixture {
+	f := &fixture{t: t, stores: map[string]*seal.Store{}}
+	// Two leaves, so that users share them.
+	f.config = state.Config{Store: kvtest.NewStore(t), Tree: keytree.Config{Shape: keytree.Shape{FanoutBits: 1, Depth: 1}}}
+	f.State = requireValue(state.Open(f.config))
+	var founding protocol.Founding
+	for _, name := range []string{"a", "b", "c", "d", "e"} {
+		founding.Founders = append(founding.Founders, f.newMember(name))
+	}
+	f.requireAccepted(requireValue(founding.BuildFirstCommand(f.State)))
+	f.reopenState()
+	return f
+}
+
+func (f *fixture) reopenState() {
+	f.State = requireValue(state.Open(f.config))
+	var shares []seal.Share
+	for _, member := range f.View().Members {
+		shares = append(shares, requireValue(f.stores[member.Signer.Name].OpenShare(f.View().SealedRoot)))
+	}
+	f.unlocked = requireValue(protocol.Unlock(f.State, shares))
+	f.sequencer = protocol.NewSequencer(f.unlocked, stoppedClock{})
+}
+
+func (f *fixture) newMember(name string) state.Member {
+	f.stores[name] = requireValue(seal.Open(&sealtest.Device{}))
+	return requireValue(protocol.NewCandidate(wire.ClusterID{}, wire.NamedAddress{Name: name}, f.stores[name], "")).Member
+}
+
+func (f *fixture) applyCommand(command state.Command) state.Result {
+	return requireValue(f.Apply(f.View().AppliedIndex+1, state.Encode(command)))
+}
+
+func (f *fixture) requireAccepted(command state.Command) any {
+	f.t.Helper()
+	result := f.applyCommand(command)
+	if result.Rejection != nil {
+		f.t.Fatalf("%T was rejected: %v", command, result.Rejection)
+	}
+	return result.Value
+}
+
+func (f *fixture) requireRejected(command state.Command, expected error) {
+	f.t.Helper()
+	before, rootVersion := *f.View(), f.Tree().RootVersion()
+	if rejection := f.applyCommand(command).Rejection; !errors.Is(rejection, expected) {
+		f.t.Fatalf("rejection of %T = %v, expected %v", command, rejection, expected)
+	}
+	before.AppliedIndex, before.Mark = f.View().AppliedIndex, f.View().Mark
+	if *f.View() != before || f.Tree().RootVersion() != rootVersion {
+		f.t.Fatalf("the rejected %T changed the state", command)
+	}
+}
+
+func (f *fixture) buildCreation(userIDs ...string) *state.CreateUsers {
+	return requireValue(f.sequencer.BuildCreation(userIDs, f.unlocked.DeriveSubjects(userIDs))).Command
+}
+
+func (f *fixture) buildErasure(userIDs ...string) *state.RequestErasures {
+	return requireValue(f.unlocked.BuildErasureRequest("", f.unlocked.DeriveSubjects(userIDs), startTime))
+}
+
+func (f *fixture) buildEpoch() *state.CommitEpoch { return requireValue(f.sequencer.BuildEpoch()) }
+
+func (f *fixture) buildCosign(name string) *state.Cosign {
+	member := f.View().FindParticipant(protocol.GetSigningKey(f.stores[name]))
+	cosignature := requireValue(f.View().Round.Checkpoint.Cosign(member.Signer, f.stores[name], startTime.Unix()))
+	return &state.Cosign{SigningKey: member.Signer.PublicKey, Cosignature: cosignature}
+}
+
+func (f *fixture) buildReplacement(outgoing, incoming string) *state.ReplaceMember {
+	return &state.ReplaceMember{Outgoing: f.View().FindMemberByName(outgoing).Signer, Incoming: f.newMember(incoming)}
+}
+
+// generateUserIDs returns enough IDs to put several in each leaf.
+func generateUserIDs(prefix string) (userIDs []string) {
+	for index := range 64 {
+		userIDs = append(userIDs, fmt.Sprint(prefix, index))
+	}
+	return userIDs
+}
