@@ -77,8 +77,8 @@ func (h *Host) tick(elapsed time.Duration) bool {
 		h.sinceLeaderCheck = 0
 		h.checkLeadersAndPeers()
 	}
-	entriesPerSecond := time.Duration(h.appendedEntryCount.Swap(0)) * time.Second / elapsed
-	h.log.SetBatchInterval(min(entriesPerSecond*batchIntervalPerRate, maxBatchInterval))
+	entriesPerSecond := float64(h.appendedEntryCount.Swap(0)) / elapsed.Seconds()
+	h.log.SetBatchInterval(min(time.Duration(entriesPerSecond)*batchIntervalPerRate, maxBatchInterval))
 	h.requestRetention()
 	return isBusy
 }
