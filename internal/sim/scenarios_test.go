@@ -8,6 +8,10 @@ import (
 	"github.com/harbornote/shredstore/internal/keyservice/protocol"
 )
 
+func (g *gateway) servesUser(u *user) bool {
+	return g.hasLease() && slices.Contains(g.cache, cachedKey{subject: u.subject, storageID: u.storageID})
+}
+
 // startWithUsers returns the first of several users, whose key every gateway caches.
 func (s *simulator) startWithUsers() *user {
 	for range 4 {
@@ -15,9 +19,7 @@ func (s *simulator) startWithUsers() *user {
 	}
 	first := s.users[0]
 	s.runUntil("every gateway caches the key", func() bool {
-		return s.isSettled() && !slices.ContainsFunc(s.gateways, func(g *gateway) bool {
-			return !g.hasLease() || !slices.Contains(g.cache, cachedKey{subject: first.subject, storageID: first.storageID})
-		})
+		return s.isSettled() && !slices.ContainsFunc(s.gateways, func(g *gateway) bool { return !g.servesUser(first) })
 	})
 	return first
 }
@@ -133,6 +135,33 @@ func TestOutgoingMemberApprovesItsReplacement(t *testing.T) {
 	runScenario(t, func(s *simulator) {
 		erased := s.startWithUsers()
 		s.startReplacementWithTwoDown()
+		erased.isErasureRequested = true
+		s.waitUntilSettled()
+	})
+}
+
+func TestRecoveryForgetsNoShareHolder(t *testing.T) {
+	runScenario(t, func(s *simulator) {
+		erased := s.startWithUsers()
+		s.faults.archiveDownUntil = s.now + 4*time.Second
+		incoming := s.startReplacementWithTwoDown()
+		s.runFor(time.Second)
+		incoming.crashProcess(permanentOutage)
+		s.recoverFromArchive()
+		erased.isErasureRequested = true
+		s.waitUntilSettled()
+	})
+}
+
+func TestRecoveryWaitsForAnUnarchivedLease(t *testing.T) {
+	runScenario(t, func(s *simulator) {
+		erased := s.startWithUsers()
+		s.faults.archiveDownUntil = permanentOutage
+		late := newGateway(s)
+		s.gateways = append(s.gateways, late)
+		s.runUntil("the late gateway caches the key", func() bool { return late.servesUser(erased) })
+		late.pausedUntil, s.faults.archiveDownUntil = permanentOutage, 0
+		s.recoverFromArchive()
 		erased.isErasureRequested = true
 		s.waitUntilSettled()
 	})
