@@ -85,6 +85,7 @@ func Run(ctx context.Context, config Config) error {
 	leaseHolder.Go(func() { b.keys.Run(leaseContext) })
 	defer leaseHolder.Wait()
 	defer endLease()
+	b.waitForFirstLease(ctx)
 
 	return s3api.Serve(ctx, config.Listener, s3api.Config{
 		Backend:            b,
@@ -98,6 +99,17 @@ func Run(ctx context.Context, config Config) error {
 		Logger:             config.Logger,
 		Metrics:            config.Metrics,
 	})
+}
+
+// waitForFirstLease leaves the first clients in the listener's backlog for a
+// moment, so that a healthy restart answers none of them with 503.
+func (b *backend) waitForFirstLease(ctx context.Context) {
+	const timeout, pollInterval = 2 * time.Second, 5 * time.Millisecond
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for ctx.Err() == nil && b.keys.CheckLease() != nil {
+		time.Sleep(pollInterval)
+	}
 }
 
 func newBackend(config Config) *backend {
