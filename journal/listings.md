@@ -18,3 +18,17 @@ Storage orders a user's records by keyed hash. Scanning them for each page of 1,
 A scan of several pages is not a snapshot: a version that moves between two records can appear twice or not at all. The index therefore repeats passes over the changes until one fits a single page.
 
 When a window of names held only expired entries, the first version skipped to the window's end and rebuilt from there. The model test found that a name created before that point during the rebuild was missing from the page. The rebuild now starts from the query's own marker and leaves expired entries out.
+
+## Speed
+
+First page of a cold 500,000-object user. One cluster, with the gateways restarted on each binary in turn, three times, on a machine shared with other jobs. Later pages of 1,000 took 4 to 6 ms in every version.
+
+| Version | First page |
+|---|---|
+| Scan, decrypt and insert in sequence | 4.1 to 4.8 s |
+| Next storage page prefetched; four decrypting goroutines | 2.9 to 3.0 s |
+| Entries sorted before their insertion into the tree | 1.5 to 1.8 s |
+
+The last two binaries also had a 128 MiB heap ballast, whose share was not measured separately. Decryption was expected to dominate, with a key derivation per record, but it cost 3 µs per entry against 5 µs for B-tree insertion in random order, where each comparison misses the cache twice.
+
+Before the sorting change, `bench --full-listing` took 8.3 and 11.4 s for about 520,000 objects, the client's XML parsing included. It was not measured again afterwards.
