@@ -43,7 +43,8 @@ func SealSegments(userKey keymem.UserKey, blobID [16]byte, firstSegment int64, p
 	// Each tag moves the later segments, so the last one goes first.
 	for index := (len(plaintext)+SegmentBytes-1)/SegmentBytes - 1; index >= 0; index-- {
 		source := plaintext[index*SegmentBytes : min(len(plaintext), (index+1)*SegmentBytes)]
-		segment := append(sealed[index*SealedSegmentBytes:][:0], source...)
+		segment := sealed[index*SealedSegmentBytes:][:len(source)]
+		copy(segment, source)
 		cipher.Seal(segment[:0], nonce.setIndex(firstSegment+int64(index)), segment, nil)
 	}
 	return sealed
