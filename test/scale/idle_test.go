@@ -3,108 +3,108 @@ package scale
 
 import (
 	"fmt"
-	"io"
-	"net/http"
 	"os"
-	"regexp"
 	"strconv"
 	"strings"
-	"sync"
-	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/devcluster"
 	"github.com/harbornote/shredstore/internal/wire"
 	"github.com/harbornote/shredstore/test/harness"
 )
 
 const (
-	// partitionsPerNode gives each node 99 replicas.
-	partitionsPerNode = 33
-	settlingDuration  = 10 * time.Second
-	idleDuration      = 30 * time.Second
-	scraperCount      = 16
+	// partitionsPerNode gives each node 90 replicas.
+	partitionsPerNode = 30
+	basePort          = 21000
+	settlingDuration  = 8 * time.Second
+	idleDuration      = 10 * time.Second
 )
-
-var leaderCountPattern = regexp.MustCompile(`(?m)^shredstore_raft_leaders (\d+)$`)
 
 func TestMain(m *testing.M) { harness.Main(m) }
 
-// BenchmarkIdleCluster reports the time until every partition has a leader,
-// after the first start and after all storage nodes were killed, and what an
-// idle node costs. Run it with -benchtime 1x.
+// BenchmarkIdleCluster reports the time until every replica has caught up with a
+// leader, after the first start and after all processes were killed, and what
+// idle nodes cost. Run it with -benchtime 1x.
 func BenchmarkIdleCluster(b *testing.B) {
-	harness.GetExecutable(b)
+	executable := harness.GetExecutable(b)
 	// With more threads each, 1,000 processes exceed the default kernel.pid_max.
 	b.Setenv("GOMAXPROCS", "2")
 	for _, nodeCount := range []int{100, 300, 1000} {
 		b.Run(fmt.Sprint("nodes=", nodeCount), func(b *testing.B) {
-			cluster := harness.New(b, harness.Options{StorageNodeCount: nodeCount, PartitionCount: nodeCount * partitionsPerNode})
-			keyNodes, storageNodes := cluster.ListNodes(wire.RoleKey), cluster.ListNodes(wire.RoleStorage)
-			cluster.StartNodes(keyNodes...)
-			b.ReportMetric(measureStart(b, cluster, storageNodes).Seconds(), "start-s")
-
-			time.Sleep(settlingDuration)
-			keyBefore, storageBefore := sumUsage(b, keyNodes), sumUsage(b, storageNodes)
-			time.Sleep(idleDuration)
-			keyAfter, storageAfter := sumUsage(b, keyNodes), sumUsage(b, storageNodes)
-			b.ReportMetric((keyAfter.centiseconds-keyBefore.centiseconds)/idleDuration.Seconds(), "key-tier-cpu-%")
-			b.ReportMetric((storageAfter.centiseconds-storageBefore.centiseconds)/idleDuration.Seconds()/float64(nodeCount), "cpu-%/node")
-			b.ReportMetric(storageAfter.residentMiB/float64(nodeCount), "MiB/node")
-
-			for _, stop := range []func(*harness.Node){(*harness.Node).Pause, (*harness.Node).Kill} {
-				for _, node := range storageNodes {
-					stop(node)
-				}
-			}
-			b.ReportMetric(measureStart(b, cluster, storageNodes).Seconds(), "restart-s")
+			layout, err := devcluster.Prepare(devcluster.Options{
+				Directory: b.TempDir(), SealDirectory: b.TempDir(), Executable: executable, GetAddresses: devcluster.AssignConsecutivePorts(basePort),
+				StorageNodeCount: nodeCount, PartitionCount: nodeCount * partitionsPerNode,
+			})
+			harness.RequireNoError(b, err)
+			processes := measureStart(b, layout, "start-s")
+			measureIdleCost(b, layout, processes)
+			killProcesses(processes)
+			measureStart(b, layout, "restart-s")
 		})
 	}
 }
 
-func measureStart(b *testing.B, cluster *harness.Cluster, nodes []*harness.Node) time.Duration {
+func killProcesses(processes []*devcluster.Process) {
+	for _, process := range processes {
+		process.Signal(syscall.SIGKILL)
+	}
+	for _, process := range processes {
+		process.Kill()
+	}
+}
+
+func measureStart(b *testing.B, layout *devcluster.Layout, unit string) (processes []*devcluster.Process) {
+	b.Cleanup(func() { killProcesses(processes) })
 	startTime := time.Now()
-	cluster.StartNodes(nodes...)
-	harness.WaitUntil(b, "every partition has a leader", func() error {
-		if actual, expected := countLeaders(nodes), len(nodes)*partitionsPerNode; actual < expected {
-			return fmt.Errorf("%d leaders, expected %d", actual, expected)
+	for _, spec := range layout.ListNodes() {
+		process, err := devcluster.StartProcess(spec)
+		harness.RequireNoError(b, err)
+		processes = append(processes, process)
+	}
+	waitUntilHealthy(b, layout)
+	b.ReportMetric(time.Since(startTime).Seconds(), unit)
+	return processes
+}
+
+func waitUntilHealthy(b *testing.B, layout *devcluster.Layout) (status client.ClusterStatus) {
+	cluster, err := layout.NewClient()
+	harness.RequireNoError(b, err)
+	defer cluster.Close()
+	harness.WaitUntil(b, "every replica is healthy", func() error {
+		if status, err = cluster.GetStatus(b.Context()); err == nil && status.Partitions.UnderReplicated > 0 {
+			return fmt.Errorf("partitions = %+v", status.Partitions)
 		}
-		return nil
+		return err
 	})
-	return time.Since(startTime)
+	return status
 }
 
-func countLeaders(nodes []*harness.Node) int {
-	var total atomic.Int64
-	var scrapers sync.WaitGroup
-	for first := range scraperCount {
-		scrapers.Go(func() {
-			for index := first; index < len(nodes); index += scraperCount {
-				total.Add(scrapeLeaderCount(nodes[index]))
-			}
-		})
+func measureIdleCost(b *testing.B, layout *devcluster.Layout, processes []*devcluster.Process) {
+	time.Sleep(settlingDuration)
+	leaderName := waitUntilHealthy(b, layout).ControllerLeader
+	var leader, storage []*devcluster.Process
+	for _, process := range processes {
+		if process.Name == leaderName {
+			leader = append(leader, process)
+		} else if process.Role == wire.RoleStorage.String() {
+			storage = append(storage, process)
+		}
 	}
-	scrapers.Wait()
-	return int(total.Load())
-}
-
-// scrapeLeaderCount returns 0 for a node that does not report the metric yet.
-func scrapeLeaderCount(node *harness.Node) (count int64) {
-	response, err := http.Get(node.MetricsURL + "/metrics")
-	if err != nil {
-		return 0
-	}
-	defer response.Body.Close()
-	body, _ := io.ReadAll(response.Body)
-	if match := leaderCountPattern.FindSubmatch(body); match != nil {
-		count, _ = strconv.ParseInt(string(match[1]), 10, 64)
-	}
-	return count
+	leaderBefore, storageBefore := sumUsage(b, leader), sumUsage(b, storage)
+	time.Sleep(idleDuration)
+	leaderAfter, storageAfter := sumUsage(b, leader), sumUsage(b, storage)
+	b.ReportMetric((leaderAfter.centiseconds-leaderBefore.centiseconds)/idleDuration.Seconds(), "controller-cpu-%")
+	b.ReportMetric((storageAfter.centiseconds-storageBefore.centiseconds)/idleDuration.Seconds()/float64(len(storage)), "cpu-%/node")
+	b.ReportMetric(storageAfter.residentMiB/float64(len(storage)), "MiB/node")
 }
 
 type resourceUsage struct{ centiseconds, residentMiB float64 }
 
-func sumUsage(b *testing.B, nodes []*harness.Node) (total resourceUsage) {
+func sumUsage(b *testing.B, nodes []*devcluster.Process) (total resourceUsage) {
 	// The field numbers are those of proc_pid_stat(5).
 	const userTimeField, systemTimeField, residentPagesField = 14, 15, 24
 	for _, node := range nodes {
