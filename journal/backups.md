@@ -1,0 +1,27 @@
+# Data backups: chains per partition
+
+**Problem.** An incremental backup must cost what changed, pruning must never break a kept backup, and any node may fail during a job.
+
+- **Chains of export streams, not content-addressed chunks.** Ciphertext never repeats, and scattered 1 KiB overwrites would change most chunks of a
+  sorted stream. This was reasoned, not measured. The price is a periodic full layer, and that restoring one user reads her whole partition.
+- **A storage node chooses the parent layer from the repository**, not from the last manifest. Resuming then needs no state: any finished layer is
+  reused, also one of a failed job. That requires two guards, because a log index means nothing in another history: the partition's lineage must
+  match, and the layer must not be newer than the last job that this controller knows.
+- **Tasks are polled under a lease.** One long call would be aborted by a single missed ping.
+- **Only a partition's leader may import into it.** The first version relied on the lease alone. A node paused during `restore --overwrite` could then
+  resume after the job had finished elsewhere, and overwrite later writes with commits that it had already queued. This was found by review;
+  `TestPausedImportCannotOverwriteLaterWrites` runs the scenario, but was not run against the first version.
+
+## Timings
+
+Single runs: 3 storage nodes, 16 partitions, a directory repository on the same disk, the rate limit lifted, and other jobs keeping the load average at
+140 to 170. Verification read from the page cache. Restores are onto three wiped disks, and include a 4 s wait before partitions are declared lost.
+
+| Data | Full backup | No change | Verify | With `--decrypt` | Restore |
+|---|---|---|---|---|---|
+| 1,000 notes, 1 MiB | 0.64 s | 0.08 s | 0.09 s | 0.31 s | 4.8 s |
+| 500,000 notes, 561 MiB | 3.5 s | 0.11 s | 0.22 s | 2.8 s | 11.6 s |
+| 750 photos, 1.5 GiB | 2.4 s | 0.08 s | 0.44 s | 1.1 s | 11.9 s |
+
+Write p99 at 30,000 writes/s with the photo data and the default rate limit was 108 ms alone, 160 ms beside a backup and 174 ms beside a rebuild, with no
+failed request. The machine missed 50 ms even without either, so this run does not show whether the target is met.
