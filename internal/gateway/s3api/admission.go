@@ -9,17 +9,20 @@ import (
 
 const (
 	admissionInterval = 100 * time.Millisecond
-	// targetLatency is the mean latency of admitted requests during an overload.
-	targetLatency = 100 * time.Millisecond
+	// targetLatency is the mean latency of admitted requests during an overload,
+	// unless twice the backend's unloaded latency is more.
+	targetLatency = 30 * time.Millisecond
 	// overloadDelay is how long a queue must persist before requests are
 	// refused. It exceeds a failover, whose queue drains by itself.
-	overloadDelay = 2 * time.Second
+	overloadDelay = 3 * time.Second
 	// recoveryDelay is how long no request is refused before an overload ends.
 	recoveryDelay = time.Second
 	// smoothingFactor weights the newest interval in a moving average.
 	smoothingFactor = 0.2
+	// settlingTime is how long the moving averages take to follow a change.
+	settlingTime = time.Second
 	// drainingRatio is the fraction of its peak below which a queue is draining.
-	drainingRatio = 0.95
+	drainingRatio = 0.5
 )
 
 // limiter bounds concurrency. It refuses and never queues.
@@ -37,6 +40,14 @@ func (l *limiter) tryAcquire() bool {
 	l.inFlight.Add(-1)
 	l.refusalCount.Add(1)
 	return false
+}
+
+// refuseIfFull is a cheap preliminary to tryAcquire.
+func (l *limiter) refuseIfFull() (isRefused bool) {
+	if isRefused = l.countInFlight() >= l.limit.Load(); isRefused {
+		l.refusalCount.Add(1)
+	}
+	return isRefused
 }
 
 // release does nothing on a nil limiter.
@@ -58,6 +69,11 @@ type adaptiveLimiter struct {
 
 	// The remaining fields belong to adaptLimit.
 	requestsPerSecond float64
+	// shortQueueTime is how long at most minLimit requests have been in flight.
+	shortQueueTime time.Duration
+	// unloadedLatencySeconds is the lowest latency since shortQueueTime last
+	// exceeded settlingTime.
+	unloadedLatencySeconds float64
 	// queueLength is the smoothed number in flight, and peakQueueLength its
 	// maximum during transitionTime.
 	queueLength, peakQueueLength float64
@@ -78,12 +94,8 @@ func (l *adaptiveLimiter) start(ctx context.Context, minLimit int64) {
 
 // adaptLimit accounts for one admissionInterval.
 func (l *adaptiveLimiter) adaptLimit() {
-	throughput := float64(l.releaseCount.Swap(0)) / admissionInterval.Seconds()
-	l.requestsPerSecond += smoothingFactor * (throughput - l.requestsPerSecond)
-	limit := max(l.minLimit, int64(l.requestsPerSecond*targetLatency.Seconds()))
-	hasExcess := l.refusalCount.Swap(0) > 0 || l.countInFlight() > limit
-
-	l.queueLength += smoothingFactor * (float64(l.countInFlight()) - l.queueLength)
+	limit := l.estimateLimit()
+	hasExcess := l.refusalCount.Swap(0) > 0 || l.queueLength > float64(limit)
 	l.peakQueueLength = max(l.peakQueueLength, l.queueLength)
 
 	l.transitionTime += admissionInterval
@@ -99,4 +111,19 @@ func (l *adaptiveLimiter) adaptLimit() {
 		limit = math.MaxInt64
 	}
 	l.limit.Store(limit)
+}
+
+// estimateLimit updates the averages and returns the limit for an overload.
+func (l *adaptiveLimiter) estimateLimit() int64 {
+	throughput := float64(l.releaseCount.Swap(0)) / admissionInterval.Seconds()
+	l.requestsPerSecond += smoothingFactor * (throughput - l.requestsPerSecond)
+	l.queueLength += smoothingFactor * (float64(l.countInFlight()) - l.queueLength)
+	latencySeconds := l.queueLength / max(1, l.requestsPerSecond)
+	if l.shortQueueTime += admissionInterval; l.countInFlight() > l.minLimit {
+		l.shortQueueTime = 0
+	}
+	if l.shortQueueTime >= settlingTime || latencySeconds < l.unloadedLatencySeconds {
+		l.unloadedLatencySeconds = latencySeconds
+	}
+	return max(l.minLimit, int64(l.requestsPerSecond*max(targetLatency.Seconds(), 2*l.unloadedLatencySeconds)))
 }

@@ -32,7 +32,7 @@ func (m *loadModel) runLoad(duration time.Duration, offeredRate, capacity int64)
 func TestOverloadKeepsThroughputAndBoundsTheQueue(t *testing.T) {
 	const capacity = 50
 	model := loadModel{limiter: adaptiveLimiter{minLimit: 1024}}
-	model.runLoad(6*time.Second, 2*capacity, capacity)
+	model.runLoad(10*time.Second, 2*capacity, capacity)
 	completed, refused := model.runLoad(time.Second, 2*capacity, capacity)
 	if completed != 1000*capacity || refused < 990*capacity {
 		t.Errorf("completed %d and refused %d in a second, expected about %d of each", completed, refused, 1000*capacity)
@@ -53,5 +53,41 @@ func TestFailoverStallRefusesNothing(t *testing.T) {
 	_, after := model.runLoad(5*time.Second, offeredRate, capacity)
 	if before+during+after > 0 {
 		t.Errorf("refused %d before, %d during and %d after the stall, expected none", before, during, after)
+	}
+}
+
+// A backend across distant sites is slower than targetLatency without being
+// overloaded.
+func TestHighUnloadedLatencyIsNotAnOverload(t *testing.T) {
+	const maxRate, latencySteps = 50, 200
+	limiter := adaptiveLimiter{minLimit: 1024}
+	var admitted [latencySteps]int
+	for step := range 60_000 {
+		if time.Duration(step)*time.Millisecond%admissionInterval == 0 {
+			limiter.adaptLimit()
+		}
+		count := &admitted[step%latencySteps]
+		for ; *count > 0; *count-- {
+			limiter.release()
+		}
+		for offeredRate := min(maxRate, step/500); *count < offeredRate; *count++ {
+			if !limiter.tryAcquire() {
+				t.Fatalf("refused a request after %d ms", step)
+			}
+		}
+	}
+}
+
+// The queue of clients with a bounded connection pool fluctuates and never grows.
+func TestFluctuatingQueueIsAnOverload(t *testing.T) {
+	const capacity = 50
+	model := loadModel{limiter: adaptiveLimiter{minLimit: 1024}}
+	model.runLoad(100*time.Millisecond, 2*capacity, capacity)
+	for range 4 {
+		model.runLoad(500*time.Millisecond, capacity+6, capacity)
+		model.runLoad(500*time.Millisecond, capacity-6, capacity)
+	}
+	if !model.limiter.isOverloaded {
+		t.Errorf("isOverloaded = false with %d requests in flight", model.limiter.countInFlight())
 	}
 }

@@ -100,6 +100,9 @@ func (x *exchange) serveOperation() error {
 	if err == nil {
 		x.operationName = selected.name
 	}
+	if x.handler.requests.refuseIfFull() {
+		return errSlowDown
+	}
 	x.addCORSHeaders()
 	if err := x.authenticate(); err != nil {
 		return err

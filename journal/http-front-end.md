@@ -1,0 +1,44 @@
+# The HTTP front end: fasthttp against net/http
+
+## Problem
+
+HTTP is the one cost of a small write that cannot be batched: each request takes its own read, write and goroutine wake-up. The protocol layer sees only `httpserver.Handler`, so the same code runs on both libraries. The net/http side is `experiments/nethttp`.
+
+## Measurements
+
+`go run ./experiments/nethttp [-method GET] [-size 2097152 -clients 32]`: signed requests, a backend that stores nothing, a server with `GOMAXPROCS=4`, 256 clients, three alternating runs of 1 to 2 s. Other jobs shared the machine, so server CPU time per request is the figure to trust.
+
+| Server CPU per request | fasthttp | net/http | fasthttp, TLS | net/http, TLS | net/http, HTTP/2 |
+|---|---|---|---|---|---|
+| 1 KiB PUT, µs | 34 to 37 | 51 to 54 | 37 to 42 | 53 to 62 | 90 to 94 |
+| 1 KiB GET, µs | 33 to 34 | 53 to 55 | 36 to 37 | 56 to 59 | 95 to 102 |
+| 2 MiB PUT, ms | 6.2 to 6.4 | 6.4 to 6.7 | 7.3 to 7.8 | 7.4 to 7.6 | 8.6 to 9.0 |
+| 2 MiB GET, ms | 0.82 to 0.89 | 0.84 to 0.88 | 2.3 to 2.5 | 2.2 to 2.6 | 8.7 to 9.6 |
+
+One result favors net/http: at equal CPU per request it served 7,300 to 7,400 plain 2 MiB GETs per second against 4,700 to 5,000. It used over 6 cores to do so, probably because its single 2 MiB write keeps running in the kernel after Go has handed the processor on.
+
+| Other criteria | fasthttp | net/http |
+|---|---|---|
+| HTTP/2 | No. It cost 1.5 to 1.7 times HTTP/1.1 for small requests, and all five tested clients work without it. | Yes |
+| `Expect: 100-continue` | Answered before the handler runs, so a refused upload is still sent. The connection discards it for up to 2 s so that a TCP reset does not destroy the error response. | Answered at the first read of the body |
+| Truncated streamed body | Ends with a plain `io.EOF`; the protocol layer counts bytes itself | `io.ErrUnexpectedEOF` |
+| Error log | Quotes requests, which are user data, so it is discarded | |
+| Handler panic | Ends the process unless the handler recovers | Recovered |
+| Client disconnect | Not noticed while the backend works; the stall timeout bounds the waste | Cancels the context |
+| Request strings | Alias reused buffers; anything given to the backend is copied | Owned |
+
+fasthttp is the default: it saves about 17 µs of each small write, and each weakness above has a bounded remedy.
+
+## Timeouts without timers
+
+Both libraries offer whole-request deadlines, which cannot tell a 5 GiB upload from a client that sends a byte a second. Each connection instead counts its bytes, and one goroutine samples all of them every 250 ms. That gives a minimum rate, a stall timeout and an idle timeout with no timer or context per request. The first version expired idle connections through the read deadline, which made fasthttp send a 400 to a client that had asked nothing; they are now closed.
+
+## Further changes, each alone
+
+| Change | Result | Kept |
+|---|---|---|
+| MD5 on its own goroutine within each large read | One client, 2 MiB PUTs: 139 to 155/s became 215 to 229/s, for 6 to 22% more CPU | Yes |
+| `recvfrom` and `sendto` as raw system calls, bypassing the scheduler | Alone: 34.4 to 35.5 µs became 32.3 to 33.0. In a real gateway, beside an unchanged one in the same run: between 3% less and 4% more CPU over six runs. | No: it needs `unsafe` and gains nothing measurable |
+| `GOMAXPROCS=8` in place of 32 for a gateway that shares the machine with a whole cluster | 98 to 114 µs per write became 74 to 85, side by side in three runs | A matter for whoever starts the processes |
+
+The wrong guess was that scheduler hand-offs during system calls were the waste. A `perf` profile of a real gateway at 146,000 writes/s, 85 µs each, shows 23% in the scheduler parking and waking idle threads even with raw calls. The rest of this layer is 15% sending, 6% receiving, 6% authentication, 2.5% parsing HTTP and about 4% hashing the payload.
