@@ -158,7 +158,8 @@ func (p *peerState) tick(elapsed time.Duration) (needsPing, hasChanged bool) {
 	}
 	if p.wasHeard.Swap(false) {
 		p.silence, p.isPinged = 0, false
-		return false, p.isSuspected.Swap(false)
+		// The first ping tells the peer of a restart that was too quick to notice.
+		return p.instanceID.Load() == 0, p.isSuspected.Swap(false)
 	}
 	p.silence += elapsed
 	p.sinceFirstPing += elapsed

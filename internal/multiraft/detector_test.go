@@ -25,13 +25,16 @@ func TestFailureDetector(t *testing.T) {
 		return elapsed
 	}
 
+	detector.markHeard(peer)
+	detector.tick(tickInterval)
+	detector.recordInstance(peer, 5)
 	for range 100 {
 		detector.markUsed(peer)
 		detector.markHeard(peer)
 		detector.tick(tickInterval)
 	}
-	if pingCount != 0 || changeCount != 0 {
-		t.Errorf("pingCount = %d and changeCount = %d on a busy link, expected 0", pingCount, changeCount)
+	if pingCount != 1 || changeCount != 0 {
+		t.Errorf("pingCount = %d and changeCount = %d on a busy link, expected 1 and 0", pingCount, changeCount)
 	}
 	if actual, expected := measureDetection(true), tickInterval+activeSilence+activePingTimeout; actual != expected {
 		t.Errorf("an active peer was suspected after %s, expected %s", actual, expected)
