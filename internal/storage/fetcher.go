@@ -32,6 +32,8 @@ const (
 type chunkFetcher struct {
 	requestedInventories atomic.Uint64
 	finishedInventories  atomic.Uint64
+	// isMissingChunks is set from when a round finds a chunk missing until one succeeds.
+	isMissingChunks atomic.Bool
 
 	mutex     sync.Mutex
 	expected  []expectedBlob
@@ -118,13 +120,25 @@ func (r *replica) runFetchRound(chunks []storageclient.ChunkID, pacer *engine.Pa
 	if err != nil {
 		return err
 	}
+	chunks = slices.DeleteFunc(chunks, r.partition.Chunks.Has)
+	r.fetcher.isMissingChunks.Store(len(chunks) > 0)
 	// Peers have reclaimed a chunk that a majority lacks, because its record has
 	// been replaced. If it is lost instead, the scrub reports it.
 	if _, err := r.copyMissingChunks(chunks, pacer); err != nil {
 		return err
 	}
+	r.fetcher.isMissingChunks.Store(false)
 	r.fetcher.finishedInventories.Store(inventory)
 	return nil
+}
+
+// IsMissingChunks reports whether the replica of partition is known to lack chunks
+// of records that it has applied.
+func (s *Server) IsMissingChunks(partition wire.PartitionID) bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	r := s.replicas[partition]
+	return r != nil && r.fetcher.isMissingChunks.Load()
 }
 
 // copyMissingChunks makes chunks durable on this replica, except for those that a

@@ -4,7 +4,9 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/harbornote/shredstore/internal/wire"
 	"github.com/harbornote/shredstore/test/faults/history"
+	"github.com/harbornote/shredstore/test/harness"
 )
 
 // Each bug is planted in one gateway of three, under the ordinary workload.
@@ -28,13 +30,34 @@ func TestCheckerCatchesMutatedBinary(t *testing.T) {
 			planted := enableSwitch(t, r.GetNode("gateway-1"), mutation.gatewaySwitch)
 			planted.waitForUses(mutation.useCount)
 			planted.disable()
-			violations := r.Finish()
-			for _, rule := range mutation.expectedRules {
-				if !slices.ContainsFunc(violations, func(violation history.Violation) bool { return violation.Rule == rule }) {
-					t.Errorf("none of %d violations is of rule %q", len(violations), rule)
-				}
-			}
-			t.Logf("violation count = %d", len(violations))
+			r.requireViolations(mutation.expectedRules...)
 		})
+	}
+}
+
+// This bug shows only under a fault: an isolated replica answers from its own state.
+func TestCheckerCatchesReadsWithoutQuorum(t *testing.T) {
+	const userID = "marek"
+	r := startRun(t, 3, instrumentNode(t))
+	isolated, gateway := r.GetNode("storage-1"), r.GetNode("gateway-1")
+	gateway.Stop() // It would refuse a replica that is behind a position it has seen.
+	r.Network.Partition([]*harness.Node{isolated, gateway}, r.listOtherNodes(wire.RoleStorage, isolated))
+	planted := enableSwitch(t, isolated, "read-without-quorum")
+	r.StartNodes(gateway)
+	r.createUser(r.Clients[1], userID, noteBytes)
+	r.repeatUntilStatus(history.NotFound, func() history.Reply { return getObject(r.Clients[0], userID) })
+	planted.disable()
+	r.Network.Heal()
+	r.requireViolations(history.RuleLinearizable)
+}
+
+func (r *run) requireViolations(expectedRules ...history.Rule) {
+	r.t.Helper()
+	violations := r.Finish()
+	r.t.Logf("violation count = %d", len(violations))
+	for _, rule := range expectedRules {
+		if !slices.ContainsFunc(violations, func(violation history.Violation) bool { return violation.Rule == rule }) {
+			r.t.Errorf("no violation is of rule %q", rule)
+		}
 	}
 }

@@ -129,7 +129,7 @@ func (s *replicaSet) buildReport(ctx context.Context) placement.Heartbeat {
 		if status.IsLeader {
 			heartbeat.LeaderCount++
 		}
-		if status.IsRecovering {
+		if status.IsRecovering || s.server.IsMissingChunks(id) {
 			heartbeat.Recovering = append(heartbeat.Recovering, id)
 		}
 		if !r.isReportDue(status) {

@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/faultswitch"
+	"github.com/harbornote/shredstore/internal/storageclient"
+	"github.com/harbornote/shredstore/internal/wire"
 )
 
 func (c *Config) setDefaults() {
@@ -12,4 +14,11 @@ func (c *Config) setDefaults() {
 		c.ReclaimInterval, c.ScrubInterval = 200*time.Millisecond, 5*time.Second
 	}
 	c.setDefaultsUnwrapped()
+}
+
+func (r *replica) fetchChunk(id storageclient.ChunkID) ([]byte, error) {
+	if faultswitch.IsEnabled("stall-chunk-fetches") {
+		return nil, wire.ErrUnavailable
+	}
+	return r.fetchChunkUnwrapped(id)
 }
