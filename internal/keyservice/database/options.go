@@ -20,6 +20,7 @@ const (
 	// cacheBytes includes the memtables, which Pebble charges to the cache. The
 	// rest holds the filters and indexes of 40 million keys several times over.
 	cacheBytes      = 768 << 20
+	tableBytes      = 64 << 20
 	bloomBitsPerKey = 12
 	maxCompactions  = 3
 	failureBackoff  = 250 * time.Millisecond
@@ -46,7 +47,10 @@ func newOptions(logger *slog.Logger, onCorruption func(error)) *pebble.Options {
 			onCorruption(fmt.Errorf("key database table %s: %w", info.Path, wire.ErrCorrupt))
 		}},
 	}
-	options.TargetFileSizes[0] = 16 << 20
+	for level := range options.TargetFileSizes {
+		options.TargetFileSizes[level] = tableBytes
+	}
+	options.Levels[0].IndexBlockSize = 1 << 20 // One index level per table.
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	// Uniform lookups would otherwise trigger compactions of every table.

@@ -38,6 +38,9 @@ func decodeTombstone(value []byte) (tombstone Tombstone, err error) {
 
 // GetTombstone returns the tombstone of subject, if it has one.
 func (s *State) GetTombstone(subject wire.Subject) (tombstone Tombstone, found bool, err error) {
+	if s.View().RequestCount == 0 {
+		return Tombstone{}, false, nil // This speeds up the first import of users.
+	}
 	value, found, err := s.store.Get(nil, encodeKey(tombstonePrefix, subject[:]))
 	if err != nil || !found {
 		return Tombstone{}, false, err
