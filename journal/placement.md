@@ -25,6 +25,9 @@ Each choice scans all nodes, so the first placement is quadratic; it runs once. 
 A storage node receives only its own partitions and peers; its heartbeat reply says when to fetch. Gateways and key nodes poll for deltas once a second.
 Long polling was rejected without being built: the transport pings during every outstanding call, so 1,000 open polls would cost more than the heartbeats.
 
+**A bug.** `TestStateSurvivesRestart`, which restarts all key nodes on new ports, hung in 4 of 12 runs. The controller sent out their recorded addresses,
+which replaced the working ones. Now the leader sends the addresses that it dials itself, and a key node admits itself at every start: 0 of 30 runs hang.
+
 ## Many processes on one machine
 
 30 partitions per node, `GOMAXPROCS=2`. The first two rows are from `go test ./test/scale -bench Idle -benchtime 1x`; the last is from `shredstore dev`

@@ -71,6 +71,11 @@ func (l *leader) admitNode(ctx context.Context, peer transport.Peer, node placem
 	if err := validateDescription(peer, node); err != nil {
 		return struct{}{}, err
 	}
+	var err error
+	l.machine.read(func() { err = l.machine.topology.CheckAdmission(node) })
+	if err == nil && node.Role == wire.RoleKey {
+		l.config.Endpoint.SetPeer(transport.PeerInfo{ID: node.ID(), Role: node.Role, Address: node.Address})
+	}
 	return struct{}{}, l.changeTopology(ctx, topology.Command{Admit: &node})
 }
 
@@ -79,6 +84,15 @@ func (l *leader) buildUpdate(_ context.Context, peer transport.Peer, request pla
 		l.contacts.recordContact(peer.ID, placement.Heartbeat{}, time.Now())
 	}
 	l.machine.read(func() { update = l.machine.topology.BuildUpdate(peer.ID, peer.Role, request.Since) })
+	// The record of a key node that has just moved is out of date, and a watcher
+	// that used it could lose the controller for good.
+	for _, keyNode := range l.config.Endpoint.ListPeers(wire.RoleKey) {
+		for index, node := range update.Nodes {
+			if node.Role == wire.RoleKey && node.ID() == keyNode.ID {
+				update.Nodes[index].Address = keyNode.Address
+			}
+		}
+	}
 	return update, nil
 }
 

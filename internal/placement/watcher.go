@@ -35,6 +35,9 @@ type Watcher struct {
 	client          *Client
 	current         atomic.Pointer[publishedMap]
 	refreshRequests chan struct{}
+	// needsAdmission starts true on a key node, which may have a new address and
+	// is not admitted through enrolment.
+	needsAdmission bool
 }
 
 type publishedMap struct {
@@ -48,6 +51,7 @@ func NewWatcher(config WatcherConfig) *Watcher {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	watcher := NewStaticWatcher(config.PartitionCount)
 	watcher.config, watcher.client = config, NewClient(config.Endpoint)
+	watcher.needsAdmission = config.Self.Role == wire.RoleKey
 	return watcher
 }
 
@@ -145,8 +149,9 @@ func (w *Watcher) fetchUpdate(ctx context.Context) error {
 		}
 		w.publishMap(current.applyUpdate(&update, w.config.Self.Role))
 	}
-	if update.IsCallerUnknown {
-		return w.client.AdmitNode(ctx, w.config.Self)
+	if update.IsCallerUnknown || w.needsAdmission {
+		err = w.client.AdmitNode(ctx, w.config.Self)
+		w.needsAdmission = err != nil
 	}
-	return nil
+	return err
 }
