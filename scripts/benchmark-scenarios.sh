@@ -1,0 +1,152 @@
+#!/usr/bin/env bash
+# Usage: scripts/benchmark-scenarios.sh SCENARIO...
+#
+# Runs the scenarios of docs/performance.md in order on one fresh cluster. Without
+# arguments it lists them. It needs jq and `make build`, and reads the variables
+# of lib/cluster.sh and these:
+#
+#   PEAK_RATE         writes per second that count as peak load (default: 150000)
+#   DURATION_SECONDS  length of each measurement (default: 20)
+#   OUTPUT_DIRECTORY  existing directory that keeps the full reports
+set -euo pipefail
+export LC_ALL=C
+# shellcheck source=scripts/lib/cluster.sh
+source "$(dirname "$0")/lib/cluster.sh"
+# shellcheck source=scripts/lib/measure.sh
+source "$(dirname "$0")/lib/measure.sh"
+
+peak_rate=${PEAK_RATE:-150000}
+duration_seconds=${DURATION_SECONDS:-20}
+half_load=(--rate $((peak_rate / 2)))
+high_load=(--rate $((peak_rate * 7 / 10)))
+closed_loop=(--concurrency 2048)
+no_wave=(--erasure-rate 0)
+large_objects=(--size 2MiB --concurrency 32 --duration 10s --read-back 200 "${no_wave[@]}")
+
+# measure [BENCH_ARGUMENT...] varies the standard workload. Scenarios share its users.
+measure() {
+	measure_load "$scenario" --user-prefix bench-scenarios --duration "${duration_seconds}s" --read-back 20000 "$@"
+}
+
+# measure_event FUNCTION [BENCH_ARGUMENT...] calls FUNCTION 3 s into the measurement.
+measure_event() {
+	local lead_seconds=8 event_pid
+	run_bench --user-prefix bench-scenarios --setup-only >/dev/null 2>&1
+	{ sleep $((lead_seconds + 3)) && "$1"; } &
+	event_pid=$!
+	measure --start-at "$(date --utc --date "$lead_seconds seconds" +%FT%T.%NZ)" "${@:2}"
+	wait "$event_pid"
+}
+
+query_status() { "$binary" status --json | jq -er "$1"; }
+
+wait_until_healthy() {
+	local deadline=$((SECONDS + 180))
+	until query_status '(.nodes | all(.up)) and .partitions.under_replicated + .partitions.moving == 0
+		and (.key_service.members | all(.reachable and .has_share))' >/dev/null; do
+		((SECONDS < deadline)) || return 1
+		sleep 0.5
+	done
+}
+
+# The next functions act on $node. A node can be the target of only one scenario
+# that kills it, because cluster.json keeps its first process ID.
+signal_node() { kill -s "$1" "$(get_node_field "$node" pid)"; }
+kill_node() { signal_node KILL; }
+pause_node() { signal_node STOP && sleep 5 && signal_node CONT; }
+
+# restart_node [DELAY_SECONDS] starts the node's process in the background.
+restart_node() {
+	local command
+	mapfile -t command < <(get_node_field "$node" 'command[]')
+	{ sleep "${1:-0}" && exec "${command[@]}"; } >>"$(get_node_field "$node" log_file)" 2>&1 &
+}
+
+measure_kill() {
+	measure_event kill_node "${high_load[@]}"
+	restart_node
+	time_command "catch-up of $node" wait_until_healthy
+}
+
+scenario_headline() { measure --duration 60s --read-back 200000 --search-from "$peak_rate"; }
+scenario_peak() { measure --rate "$peak_rate"; }
+scenario_closed_loop() { measure "${closed_loop[@]}"; }
+scenario_overload() { measure --rate $((peak_rate * 2)); }
+scenario_wave() { measure "${high_load[@]}"; }
+scenario_no_wave() { measure "${high_load[@]}" "${no_wave[@]}"; }
+scenario_fast_wave() { measure "${high_load[@]}" --user-prefix bench-fast-wave --users 3000000 --erasure-rate 6667; }
+scenario_one_client() { measure --concurrency 1 --duration 5s --users 1000 --read-fraction 0.5 "${no_wave[@]}"; }
+scenario_hot_user() { measure "${closed_loop[@]}" --distribution hot; }
+scenario_cold_users() { measure "${closed_loop[@]}" --distribution uniform --user-prefix bench-cold --users 3000000 --warmup 0s; }
+scenario_mixed_sizes() { measure --concurrency 256 --size 100..64KiB; }
+scenario_half_reads() { measure "${closed_loop[@]}" --read-fraction 0.5; }
+scenario_reads() { measure "${closed_loop[@]}" --read-fraction 1; }
+scenario_ranges() { measure "${large_objects[@]}" --users 128 --concurrency 256 --read-fraction 1 --range-fraction 1; }
+scenario_large_reads() { measure "${large_objects[@]}" --users 128 --read-fraction 1; }
+scenario_large_writes() { measure "${large_objects[@]}" --users 1000 --overwrite-fraction 0; }
+scenario_signups_and_listings() { measure "${half_load[@]}" --signup-rate 500 --list-rate 100; }
+scenario_photos() { measure "${half_load[@]}" --photo-rate 20; }
+scenario_kill_storage() { node=storage-1 measure_kill; }
+scenario_pause_storage() { node=storage-2 measure_event pause_node "${high_load[@]}"; }
+scenario_kill_key_leader() { node=$(query_status .key_service.leader) measure_kill; }
+scenario_pause_key_leader() { node=$(query_status .key_service.leader) measure_event pause_node "${high_load[@]}"; }
+
+create_backup() { time_command "full backup" "$binary" backup create --full; }
+scenario_backup() { measure_event create_backup "${half_load[@]}"; }
+
+# The node returns with an empty disk and copies what earlier scenarios wrote.
+scenario_rebuild() {
+	local node=storage-3 restart_delay_seconds=8 timer_pid
+	kill_node
+	rm -rf "$directory/cluster/$node"
+	restart_node "$restart_delay_seconds"
+	{ sleep "$restart_delay_seconds" && time_command "rebuild of $node" wait_until_healthy; } &
+	timer_pid=$!
+	measure "${half_load[@]}"
+	wait "$timer_pid"
+}
+
+scenario_full_listing() {
+	local object_count
+	for object_count in 50000 500000; do
+		measure --user-prefix "bench-list-$object_count" --users 1 --distribution hot --preload "$object_count" \
+			--full-listing --rate 100 --warmup 0s --duration 1s "${no_wave[@]}"
+	done
+}
+
+print_disk_use() {
+	while sleep 10; do
+		du --summarize --block-size 1MB "$directory/cluster/storage-1" 2>/dev/null | cut -f 1 || true
+	done
+}
+
+# Run it first: one million objects of 1 KiB must be the only live data.
+scenario_disk_use() {
+	local sampler_pid
+	print_disk_use >"$directory/disk-use.txt" &
+	sampler_pid=$!
+	measure "${high_load[@]}" --users 100000 --preload 10 --distribution uniform --overwrite-fraction 1 "${no_wave[@]}"
+	kill "$sampler_pid"
+	echo "  MB on storage-1, every 10 s: $(xargs <"$directory/disk-use.txt")"
+}
+
+scenario_purge() {
+	seq --format bench-purge-%.0f 2000000 >"$directory/users.txt"
+	time_command "user create --file" "$binary" user create --file "$directory/users.txt"
+	time_command "erase --file --wait" "$binary" erase --file "$directory/users.txt" --wait --yes
+}
+
+for scenario in "${@:-}"; do
+	if ! declare -F "scenario_${scenario//-/_}" >/dev/null; then
+		echo "usage: $0 SCENARIO...; the scenarios are:" >&2
+		compgen -A function scenario_ | sed 's/^scenario_/  /; s/_/-/g' >&2
+		exit 2
+	fi
+done
+
+start_cluster
+output_directory=${OUTPUT_DIRECTORY:-$directory}
+sample_resources >"$output_directory/resources.txt" &
+for scenario; do
+	"scenario_${scenario//-/_}"
+done

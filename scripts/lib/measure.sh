@@ -1,0 +1,76 @@
+# shellcheck shell=bash
+# Measurements on the cluster of lib/cluster.sh.
+# shellcheck disable=SC2154 # $directory and $output_directory belong to the caller.
+
+# query_nodes FILTER applies a jq filter to each node in cluster.json.
+query_nodes() { jq -r ".nodes[] | $1" "$directory/cluster/cluster.json"; }
+
+# get_node_field NAME FIELD prints a field of one node.
+get_node_field() { query_nodes "select(.name == \"$1\") | .$2"; }
+
+# sample_resources prints, twice a second: the time; the CPU ticks of gateways,
+# storage nodes, key nodes and the idle task; and the KiB read from and written to disk.
+sample_resources() {
+	local nodes
+	nodes=$(query_nodes '"\(.role) /proc/\(.pid)/stat"')
+	while sleep 0.5; do
+		awk -v time="$EPOCHREALTIME" '
+			$2 ~ "^/proc/" && (getline line <$2) > 0 { split(line, field); value[$1] += field[14] + field[15] }
+			$1 == "cpu" { value["idle"] = $5 + $6 }
+			/^pgpg/ { value[$1] = $2 }
+			END { print time, value["gateway"], value["storage"], value["key"], value["idle"], value["pgpgin"], value["pgpgout"] }
+		' - /proc/stat /proc/vmstat <<<"$nodes"
+	done
+}
+
+# print_resources REPORT prints the mean usage during the report's measurement.
+print_resources() {
+	local start seconds generator_cores
+	read -r start seconds generator_cores < <(jq -r '"\(.start) \(.series | length) \(.generator_cores)"' "$1")
+	awk -v start="$(date --date "$start" +%s.%N)" -v seconds="$seconds" -v generator="$generator_cores" -v hertz="$(getconf CLK_TCK)" '
+		function get_rate(column) { return (last[column] - first[column]) / (last[1] - first[1]) }
+		$1 >= start && $1 <= start + seconds { if (count++) split($0, last); else split($0, first) }
+		END {
+			if (count > 1) printf "  cores: gateways %.1f, storage %.1f, keys %.1f, generator %.1f, idle %.1f; disk MB/s: %.0f read, %.0f written\n",
+				get_rate(2) / hertz, get_rate(3) / hertz, get_rate(4) / hertz, generator, get_rate(5) / hertz, get_rate(6) * 1024e-6, get_rate(7) * 1024e-6
+		}' "$output_directory/resources.txt"
+}
+
+# print_report NAME REPORT prints one line for each kind of request.
+print_report() {
+	jq -r --arg name "$1" '
+		def format: . * 10 | round / 10;
+		"\($name): \(if .target_rate > 0 then "\(.target_rate | round)/s" else "closed loop" end) for \(.series | length) s",
+		(.steps[]? | select(.name == "full listing") | "  \(.name): \(.count) in \(.seconds * 1000 | round) ms"),
+		(.total | del(.erasure) | to_entries | reverse[] | .key as $kind | .value
+			| "  \($kind) \(.per_second | round)/s, p50 \(.p50_ms | format), p99 \(.p99_ms | format), max \(.max_ms | round) ms"
+			+ if .rejected + .failed > 0 then ", \(.rejected) rejected, \(.failed) failed" else "" end),
+		(.checks | (.wrong_answer_examples + .error_examples // [])[:2][] | "  error: \(.)")
+	' "$2"
+}
+
+# measure_load NAME [BENCH_ARGUMENT...] runs the generator and prints a summary.
+measure_load() {
+	local name=$1 report=$output_directory/$1.json status=0
+	shift
+	run_bench --report "$report" "$@" >"$output_directory/$name.txt" 2>&1 || status=$?
+	if [[ -s $report ]]; then
+		print_report "$name" "$report"
+		print_resources "$report"
+	fi
+	if ((status != 0)); then
+		tail -n 2 "$output_directory/$name.txt" >&2
+	fi
+	return "$status"
+}
+
+# time_command NAME COMMAND... prints how long the command took.
+time_command() {
+	local name=$1 start=${EPOCHREALTIME/./}
+	shift
+	if ! "$@" >"$directory/command.txt" 2>&1; then
+		tail -n 2 "$directory/command.txt" >&2
+		return 1
+	fi
+	echo "$name: $(((${EPOCHREALTIME/./} - start) / 1000)) ms"
+}
