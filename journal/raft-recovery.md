@@ -22,7 +22,9 @@ The commit index is not synced by itself, which saves a write for each batch. In
 
 Applying a membership change now stores and announces the commit index, and replicas without a leader adopt each other's commit index. `TestElectionDoesNotNeedRemovedVoter` covers it. The first form of the adoption demoted a candidate in the middle of its election in 4 of 5,000 failovers; it now waits until the vote is over.
 
-One case remains. If a leader applies a removal, reaches no other voter afterwards, has the removed replica deleted and is then lost for good, the group has no majority. No data is lost, but it cannot elect a leader.
+That left one case: the removed replica is deleted before any follower has synced the commit, and then the leader is lost. ReadIndex before the deletion did not help, because a follower answers a heartbeat before it syncs. Followers now report when they have, and the agent reports a membership only once a majority has (`TestRemovedVoterIsKeptUntilMembershipIsDurable`).
+
+A review found what the simulation could not, because its state machine keeps no locations: a replica that had accepted a snapshot truncated its log past the durable index. An incremental snapshot keeps those entries, so reclamation could free their values. `TestIncrementalSnapshotRetainsUnflushedEntries` covers it.
 
 ## Does the simulation catch bugs?
 

@@ -95,4 +95,8 @@ type Status struct {
 	// Lagging lists, on the leader, the members that are unreachable or not
 	// caught up.
 	Lagging []wire.ReplicaID
+	// IsMembershipDurable means, on the leader, that a majority of the voters has
+	// synced the commit of Membership. Until then an election may still need the
+	// votes of former members, so those must not be deleted.
+	IsMembershipDurable bool
 }

@@ -43,6 +43,9 @@ const (
 	// flagPeriodicProbe says that a leader need not answer, so that the probe
 	// leaves both nodes idle.
 	flagPeriodicProbe
+	// flagMembershipSynced, on a heartbeat response, says that the membership as of
+	// the sender's applied index would survive a crash.
+	flagMembershipSynced
 )
 
 // message is what two replicas of one group exchange.

@@ -54,6 +54,10 @@ type replica struct {
 	appliedIndex uint64
 	// membership is as of appliedIndex.
 	membership Membership
+	// membershipSequence is the batch of the log that stores membership's commit.
+	membershipSequence uint64
+	// restoreSinceIndex is the applied index on which an accepted snapshot builds.
+	restoreSinceIndex uint64
 	// leadership is what the state machine has last observed.
 	leadership Leadership
 	// retainIndex is the last index that every member is known to have.
@@ -408,7 +412,7 @@ func (r *replica) publishStatus() {
 		IsRecovering: r.recovery != nil || r.needsRestore(),
 	}
 	if r.leading != nil {
-		status.Lagging = r.leading.lagging
+		status.Lagging, status.IsMembershipDurable = r.leading.lagging, r.isMembershipDurable()
 	}
 	r.environment.publishStatus(status)
 }

@@ -73,6 +73,7 @@ func (r *replica) isReadyToVote() bool {
 func (r *replica) completeHeartbeatResponse(m *message) {
 	m.Index, m.Commit, m.retainIndex = r.appliedIndex, r.raftStatus.Commit, r.retainIndex
 	m.setFlag(flagReadyToVote, r.following.isReadyToVote)
+	m.setFlag(flagMembershipSynced, r.isMembershipSynced())
 	m.setFlag(flagNeedsSnapshot, r.log.isRestoring || r.following.lacksAcknowledgedEntries)
 }
 

@@ -63,6 +63,8 @@ type followerState struct {
 	retainIndex   uint64
 	isReadyToVote bool
 	needsSnapshot bool
+	// syncedMembershipIndex is an index whose membership the follower has synced.
+	syncedMembershipIndex uint64
 
 	silentTicks        int
 	allowsEmptyAppend  bool
@@ -128,7 +130,7 @@ func (s *leadingState) isCaughtUp(follower *followerState) bool {
 func (r *replica) needsHeartbeat(follower *followerState) bool {
 	isSettled := r.leading.isCaughtUp(follower) && follower.match >= r.log.getLastIndex() &&
 		follower.commitIndex >= r.raftStatus.Commit && follower.retainIndex >= r.retainIndex &&
-		r.requests.unconfirmedRound == nil && r.leading.target == nil
+		follower.syncedMembershipIndex >= r.membership.Index && r.requests.unconfirmedRound == nil && r.leading.target == nil
 	return follower.isReachable && !isSettled
 }
 
@@ -222,6 +224,9 @@ func (r *replica) receiveFromFollower(m *message) {
 	if m.Type == raftpb.MsgHeartbeatResp {
 		follower.commitIndex, follower.retainIndex = m.Commit, m.retainIndex
 		follower.isReadyToVote = m.hasFlag(flagReadyToVote) && m.Index >= r.membership.Index
+		if m.hasFlag(flagMembershipSynced) {
+			follower.syncedMembershipIndex = m.Index
+		}
 		if follower.needsSnapshot = m.hasFlag(flagNeedsSnapshot); follower.needsSnapshot {
 			r.requestSnapshot(follower.id)
 		}

@@ -70,7 +70,7 @@ func (r *replica) applyMembershipChange(entry *raftpb.Entry) {
 	// The commit index is stored and announced at once, because a removed voter
 	// is soon deleted, and an election must not depend on it after a restart.
 	r.log.writeEntries(nil)
-	r.membership = result
+	r.membership, r.membershipSequence = result, r.log.lastSequence
 	r.node.ApplyConfChange(change)
 	r.refreshRaftStatus()
 	if state := r.leading; state != nil {
@@ -82,6 +82,21 @@ func (r *replica) applyMembershipChange(entry *raftpb.Entry) {
 			r.sendHeartbeat(follower)
 		}
 	}
+}
+
+func (r *replica) isMembershipSynced() bool {
+	return !r.needsRestore() && r.log.isSynced(r.membershipSequence)
+}
+
+// isMembershipDurable implements Status.IsMembershipDurable. Every majority then
+// includes a voter from which the others can adopt the commit index.
+func (r *replica) isMembershipDurable() bool {
+	return r.membership.hasMajority(func(voter wire.ReplicaID) bool {
+		if follower := r.findFollower(voter); follower != nil {
+			return follower.syncedMembershipIndex >= r.membership.Index
+		}
+		return voter == r.id && r.isMembershipSynced()
+	})
 }
 
 // transferLeadership hands over to the first eligible voter that is caught up.

@@ -97,6 +97,7 @@ func (r *replica) acceptSnapshot(offer snapshotOffer, done func(sinceIndex uint6
 		state.isRestoring = true
 		r.log.writeState(recordState, state)
 	}
+	r.restoreSinceIndex = sinceIndex
 	r.deferUntilSynced(pendingSync{callback: func() { done(sinceIndex, nil) }})
 }
 
@@ -116,6 +117,7 @@ func (r *replica) installSnapshot(offer snapshotOffer, done func(err error)) {
 	state.base, state.baseMembership, state.isRestoring = offer.Position, offer.Membership, false
 	r.log.hardState.Commit = max(r.log.hardState.Commit, offer.Position.Index)
 	r.log.writeState(kind, state)
+	r.membershipSequence = r.log.lastSequence
 
 	r.appliedIndex, r.following = offer.Position.Index, followingState{}
 	r.cache.tail, r.cache.tailBytes = nil, 0

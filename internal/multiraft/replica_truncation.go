@@ -26,7 +26,8 @@ func (r *replica) releaseSegments(limits retentionLimits) {
 		return
 	}
 	durableIndex := r.appliedIndex
-	if !r.needsRestore() {
+	// An incremental snapshot keeps the applied entries, and so their locations.
+	if !r.needsRestore() || r.log.base.Index < r.restoreSinceIndex {
 		durableIndex = min(max(r.machine.GetDurableIndex(), log.base.Index), r.appliedIndex)
 	}
 	if durableIndex < min(r.appliedIndex, log.findLastIndexBefore(limits.soft)) {

@@ -66,6 +66,7 @@ type simulatedNode struct {
 	// logs is nil while the node is down, and replica also while it is removed.
 	logs    groupLogSet
 	replica *replica
+	status  Status
 	// failure is what stopped the replica.
 	failure     error
 	pausedUntil time.Duration
@@ -251,7 +252,10 @@ func (n *simulatedNode) startFetch(firstIndex uint64, slots []entrySlot) {
 	})
 }
 
-func (n *simulatedNode) publishStatus(status Status) { n.simulation.checkStatus(n, status) }
+func (n *simulatedNode) publishStatus(status Status) {
+	n.status = status
+	n.simulation.checkStatus(n, status)
+}
 
 // startSnapshot reports the outcome to the leader at a random time, as a
 // connection that breaks would.

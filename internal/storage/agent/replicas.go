@@ -114,7 +114,7 @@ func (r *replica) isTargetReached(status multiraft.Status) bool {
 
 // isReportDue reports whether the controller waits for this membership.
 func (r *replica) isReportDue(status multiraft.Status) bool {
-	return r.IsChanging && status.IsLeader && (len(r.Target) == 0 || r.isTargetReached(status))
+	return r.IsChanging && status.IsLeader && status.IsMembershipDurable && (len(r.Target) == 0 || r.isTargetReached(status))
 }
 
 // buildReport returns the part of a heartbeat that describes the replicas.
