@@ -14,8 +14,7 @@ const (
 
 // leafFilter is a Bloom filter of the subjects in one leaf: one cache line, with
 // 0.5% false positives at 38 users. It lets creations skip the store. It is kept
-// only in memory, so it is complete only if this process saw the leaf created or
-// rotated; bit 0 says so. See journal/key-database.md.
+// only in memory, and bit 0 says that it is complete. See journal/key-database.md.
 type leafFilter [filterWordCount]atomic.Uint64
 
 // locateBit uses the end of subject, because its start selects the leaf.
@@ -32,9 +31,6 @@ func (f *leafFilter) addSubject(subject *wire.Subject) {
 }
 
 func (f *leafFilter) excludesSubject(subject *wire.Subject) bool {
-	if f[0].Load()&1 == 0 {
-		return false
-	}
 	for hashIndex := range filterHashCount {
 		if word, mask := f.locateBit(subject, hashIndex); word.Load()&mask == 0 {
 			return true
@@ -47,23 +43,30 @@ func (t *Tree) getFilter(leaf Position) *leafFilter {
 	return &t.filters[int(leaf)-t.shape.interiorCount()]
 }
 
-// updateFilters must precede the store write of change.
-func (t *Tree) updateFilters(change *Change) {
-	for index := range change.update.Users {
-		subject := &change.update.Users[index].Subject
+// loadFilter completes the filter of leaf on its first use. A concurrent commit
+// adds its own subjects, and bits are never cleared.
+func (t *Tree) loadFilter(leaf Position) (*leafFilter, error) {
+	filter := t.getFilter(leaf)
+	if filter[0].Load()&1 != 0 {
+		return filter, nil
+	}
+	var users []UserEntry
+	_, exists, err := t.findNode(leaf)
+	if exists {
+		users, err = t.appendSurvivors(nil, leaf, nil)
+	}
+	if err != nil {
+		return nil, err
+	}
+	t.addToFilters(users)
+	filter[0].Or(1)
+	return filter, nil
+}
+
+// addToFilters must precede the store write of users.
+func (t *Tree) addToFilters(users []UserEntry) {
+	for index := range users {
+		subject := &users[index].Subject
 		t.getFilter(t.shape.locateLeaf(*subject)).addSubject(subject)
-	}
-	markComplete := func(position Position) {
-		if int(position) >= t.shape.interiorCount() {
-			t.getFilter(position)[0].Or(1)
-		}
-	}
-	for _, position := range change.rotated {
-		markComplete(position)
-	}
-	if !change.update.IsRotation() {
-		for _, node := range change.update.Nodes {
-			markComplete(node.Position)
-		}
 	}
 }

@@ -101,6 +101,9 @@ func (t *Tree) appendSurvivors(users []UserEntry, leaf Position, removed []wire.
 type page []byte
 
 func (p page) search(childIndex byte) (offset int, found bool) {
+	if offset = int(childIndex) * pageEntryBytes; offset < len(p) && p[offset] == childIndex {
+		return offset, true // In a full page, each step of a search would miss the CPU cache.
+	}
 	index, found := sort.Find(len(p)/pageEntryBytes, func(index int) int {
 		return int(childIndex) - int(p[index*pageEntryBytes])
 	})

@@ -101,8 +101,8 @@ func (t *Tree) RootVersion() Version {
 
 // Contains reports whether the tree holds a key for subject.
 func (t *Tree) Contains(subject wire.Subject) (bool, error) {
-	if t.getFilter(t.shape.locateLeaf(subject)).excludesSubject(&subject) {
-		return false, nil
+	if filter, err := t.loadFilter(t.shape.locateLeaf(subject)); err != nil || filter.excludesSubject(&subject) {
+		return false, err
 	}
 	_, found, err := t.readUser(subject)
 	return found, err
@@ -121,7 +121,9 @@ func (t *Tree) BuildGenesis(root keymem.Key) *Update {
 // returns nil. Commit then wipes the keyring's retired keys.
 func (t *Tree) Commit(change *Change, write func([]Write) error) error {
 	writes := change.encodeWrites()
-	t.updateFilters(change)
+	if !change.update.IsRotation() {
+		t.addToFilters(change.update.Users)
+	}
 	t.storeMutex.Lock()
 	defer t.storeMutex.Unlock()
 	if err := write(writes); err != nil {

@@ -128,8 +128,8 @@ func TestQuotaRestartsOnlyOnALaterDay(t *testing.T) {
 	key := wire.GenerateAccessKey(wire.PermissionErase)
 	key.DailyErasureQuota = 1
 	f.requireAccepted(requireValue(f.unlocked.BuildAccessKey(key, startTime)))
-	buildErasure := func(userID string, dayOffset time.Duration) state.Command {
-		return requireValue(f.unlocked.BuildErasureRequest(key.ID, f.unlocked.DeriveSubjects([]string{userID}), startTime.Add(dayOffset*24*time.Hour)))
+	buildErasure := func(userID string, dayOffset int) state.Command {
+		return requireValue(f.unlocked.BuildErasureRequest(key.ID, f.unlocked.DeriveSubjects([]string{userID}), startTime.AddDate(0, 0, dayOffset)))
 	}
 	f.requireAccepted(buildErasure("first", 0))
 	f.requireRejected(buildErasure("second", 0), wire.ErrQuota)
