@@ -20,7 +20,7 @@ import (
 const (
 	chunkSuffix = ".chunk"
 	// maxChunkBytesInFlight bounds what a sync of the log can be queued behind.
-	maxChunkBytesInFlight = 9 << 19
+	maxChunkBytesInFlight = 5 << 19
 )
 
 // ChunkStore keeps each chunk of a partition in a file of its own, so deleting a
@@ -125,17 +125,17 @@ func (s *ChunkStore) createDirectory() error {
 }
 
 func (s *ChunkStore) writeFile(path string, header, chunk []byte) (sizeBytes int64, err error) {
-	weight := min(int64(len(chunk)), maxChunkBytesInFlight)
-	if err := s.engine.chunkWrites.Acquire(context.Background(), weight); err != nil {
-		return 0, err
-	}
-	defer s.engine.chunkWrites.Release(weight)
 	writer, err := createDirectWriter(s.fs, path)
 	if err != nil {
 		return 0, err
 	}
+	weight := min(int64(len(chunk)), maxChunkBytesInFlight)
+	_ = s.engine.chunkWrites.Acquire(context.Background(), weight) // Only its context can fail it.
 	writer.write(header)
 	writer.write(chunk)
+	writer.pad(0)
+	writer.flush()
+	s.engine.chunkWrites.Release(weight)
 	err = writer.finish()
 	return writer.size, err
 }
