@@ -13,11 +13,13 @@ var diskLossFaults = []fault{
 	{"wiped data directories and seal stores", func(i *injector) { i.wipeDisks(true) }},
 	{"rollback by seconds", func(i *injector) { i.rollBackDisks(3 * time.Second) }},
 	{"rollback too recent for a witness", func(i *injector) { i.rollBackDisks(0) }},
+	{"start on empty mounts, then on the original disks", (*injector).swapMounts},
 }
 
 var diskErrorFaults = []fault{
-	{"flipped bits at rest", func(i *injector) { i.flipBits((*harness.Node).Kill, (*harness.Node).Start) }},
-	{"flipped bits under a running node", func(i *injector) { i.flipBits((*harness.Node).Freeze, (*harness.Node).Resume) }},
+	{"flipped bits at rest", func(i *injector) { i.damageFiles(harness.FlipBit, (*harness.Node).Kill) }},
+	{"flipped bits under a running node", func(i *injector) { i.damageFiles(harness.FlipBit, (*harness.Node).Freeze) }},
+	{"truncated and missing files", func(i *injector) { i.damageFiles(harness.TruncateOrRemove, (*harness.Node).Kill) }},
 	{"failed and torn writes", func(i *injector) { i.refuseWrites((*harness.Node).FailWrites) }},
 }
 
@@ -54,6 +56,36 @@ func (i *injector) wipeDisks(includesSealStore bool) {
 	}
 }
 
+// swapMounts returns the original disks at any stage of the rejoin, and loses the new ones.
+func (i *injector) swapMounts() {
+	const unmountedSuffix = ".unmounted"
+	victims := i.drawDiskVictims()
+	killNodes(victims)
+	var directories []string
+	for _, node := range victims {
+		choices := [][]string{{node.DataDirectory}, {node.SealDirectory}, {node.DataDirectory, node.SealDirectory}}
+		if node.SealDirectory == "" {
+			choices = choices[:1]
+		}
+		directories = append(directories, choices[i.random.IntN(len(choices))]...)
+	}
+	for _, directory := range directories {
+		i.logEvent("  unmounting %s", directory)
+		i.replaceDirectory(directory, directory+unmountedSuffix)
+	}
+	applyToNodes(victims, (*harness.Node).Start)
+	i.sleepUpTo(500 * time.Millisecond << i.random.IntN(5))
+	killNodes(victims)
+	for _, directory := range directories {
+		i.replaceDirectory(directory+unmountedSuffix, directory)
+	}
+}
+
+func (i *injector) replaceDirectory(source, destination string) {
+	harness.RequireNoError(i.t, os.RemoveAll(destination))
+	harness.RequireNoError(i.t, os.Rename(source, destination))
+}
+
 // rollBackDisks restores snapshots of running nodes that are at least minAge old.
 func (i *injector) rollBackDisks(minAge time.Duration) {
 	const snapshotSuffix = ".snapshot"
@@ -67,8 +99,7 @@ func (i *injector) rollBackDisks(minAge time.Duration) {
 	i.sleepUpTo(time.Second)
 	killNodes(victims)
 	for _, node := range victims {
-		harness.RequireNoError(i.t, os.RemoveAll(node.DataDirectory))
-		harness.RequireNoError(i.t, os.Rename(node.DataDirectory+snapshotSuffix, node.DataDirectory))
+		i.replaceDirectory(node.DataDirectory+snapshotSuffix, node.DataDirectory)
 	}
 	i.logEvent("  rolled back")
 	if i.drawBool() {
@@ -76,17 +107,18 @@ func (i *injector) rollBackDisks(minAge time.Duration) {
 	}
 }
 
-func (i *injector) flipBits(stop, start func(*harness.Node)) {
+func (i *injector) damageFiles(damage harness.Damage, stop func(*harness.Node)) {
 	i.suspects = i.drawDiskVictims()
 	for _, node := range i.suspects {
 		stop(node)
 		random := i.forkRandom()
-		locations := harness.FlipBits(i.t, node.DataDirectory, 1<<random.IntN(5), random)
+		locations := harness.DamageFiles(i.t, node.DataDirectory, 1<<random.IntN(4), random, damage)
 		if node.SealDirectory != "" && random.IntN(3) == 0 {
-			locations = append(locations, harness.FlipBits(i.t, node.SealDirectory, 4, random)...)
+			locations = append(locations, harness.DamageFiles(i.t, node.SealDirectory, 4, random, damage)...)
 		}
-		i.logEvent("  flipped on %s: %v", node.Name, locations)
-		start(node)
+		i.logEvent("  damaged on %s: %v", node.Name, locations)
+		node.Resume()
+		node.Start()
 	}
 	i.sleepUpTo(4 * time.Second)
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harbornote/shredstore/client"
 	"github.com/harbornote/shredstore/internal/wire"
 	"github.com/harbornote/shredstore/test/harness"
 )
@@ -59,16 +60,33 @@ func (i *injector) pauseMinority() {
 func (i *injector) disturbNodes(nodes []*harness.Node) {
 	for range 12 {
 		node := nodes[i.random.IntN(len(nodes))]
-		if i.drawBool() {
-			i.logEvent("  restarting %s", node.Name)
+		switch i.random.IntN(5) {
+		case 0:
+			i.logEvent("  stopping %s", node.Name)
+			node.Stop()
+		case 1, 2:
+			i.logEvent("  killing %s", node.Name)
 			node.Kill()
-			node.Start()
-		} else {
+		default:
 			i.logEvent("  pausing %s", node.Name)
 			node.Pause()
 		}
+		node.Start()
 		i.sleepUpTo(time.Second)
 		node.Resume()
+	}
+}
+
+// interruptDrain needs at least four storage nodes.
+func (i *injector) interruptDrain() {
+	drained := i.rankNodes(wire.RoleStorage)[0]
+	for _, isCanceled := range []bool{false, true} {
+		i.logEvent("  drain of %s: canceled = %t", drained.Name, isCanceled)
+		harness.WaitUntil(i.t, "the drain request is accepted", func() error {
+			_, err := i.Client.DrainNode(i.t.Context(), client.DrainRequest{Node: drained.Name, Cancel: isCanceled})
+			return err
+		})
+		i.disturbNodes(i.ListNodes(wire.RoleStorage))
 	}
 }
 

@@ -65,10 +65,19 @@ func TestFullDisks(t *testing.T) {
 
 // With spare storage nodes and a short repair delay, replicas move during faults.
 func TestMixedFaultsWhileReplicasMove(t *testing.T) {
-	r := startRun(t, 5)
-	_, err := r.Client.UpdatePolicy(t.Context(), map[string]int64{"repair_delay_seconds": 4})
-	harness.RequireNoError(t, err)
-	r.checkFaults(1, slices.Concat(processFaults, networkFaults, diskLossFaults, diskErrorFaults))
+	t.Parallel()
+	drain := []fault{{"crashes during a drain and its cancellation", (*injector).interruptDrain}}
+	for name, faults := range map[string][]fault{
+		"crashes and disk errors":   slices.Concat(drain, processFaults, diskErrorFaults),
+		"partitions and lost disks": slices.Concat(drain, networkFaults, diskLossFaults),
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := startRun(t, 5)
+			_, err := r.Client.UpdatePolicy(t.Context(), map[string]int64{"repair_delay_seconds": 4})
+			harness.RequireNoError(t, err)
+			r.checkFaults(1, faults)
+		})
+	}
 }
 
 // The last backup builds on incremental backups that were written during faults.

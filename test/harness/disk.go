@@ -1,14 +1,11 @@
 package harness
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
-	"math/rand/v2"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"syscall"
 	"testing"
 
@@ -88,37 +85,4 @@ func (n *Node) FailWrites() (restore func()) {
 			_ = unix.Prlimit(n.PID, unix.RLIMIT_FSIZE, &original, nil) // It fails only if the process has just ended.
 		}
 	}
-}
-
-// FlipBits inverts count bits in random files below directory, never in the zeros
-// at the end of a preallocated file. It returns their locations. Stop or pause the
-// node that writes to directory first.
-func FlipBits(t testing.TB, directory string, count int, random *rand.Rand) (locations []string) {
-	t.Helper()
-	pathsByExtension, extensions := map[string][]string{}, []string{}
-	RequireNoError(t, filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
-		if extension := filepath.Ext(path); err == nil && entry.Type().IsRegular() {
-			if pathsByExtension[extension] = append(pathsByExtension[extension], path); len(pathsByExtension[extension]) == 1 {
-				extensions = append(extensions, extension)
-			}
-		}
-		return err
-	}))
-	// Drawing the extension first keeps many chunk files from hiding the few others.
-	for len(locations) < count {
-		paths := pathsByExtension[extensions[random.IntN(len(extensions))]]
-		path := paths[random.IntN(len(paths))]
-		content, err := os.ReadFile(path)
-		RequireNoError(t, err)
-		if content = bytes.TrimRight(content, "\x00"); len(content) == 0 {
-			continue
-		}
-		offset := random.IntN(len(content))
-		file, err := os.OpenFile(path, os.O_WRONLY, 0)
-		RequireNoError(t, err)
-		_, err = file.WriteAt([]byte{content[offset] ^ 1<<random.IntN(8)}, int64(offset))
-		RequireNoError(t, errors.Join(err, file.Close()))
-		locations = append(locations, fmt.Sprintf("%s@%d/%d", filepath.Base(path), offset, len(content)))
-	}
-	return locations
 }
