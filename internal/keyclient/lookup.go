@@ -14,9 +14,12 @@ import (
 )
 
 const (
-	maxLookupSenderCount = 4
-	maxLookupBatchCount  = 1024
-	maxQueuedLookupCount = 1 << 16
+	// Beyond baseLookupSenderCount batches in flight, only a full batch starts
+	// another. The leader answers each batch on one core.
+	baseLookupSenderCount = 4
+	maxLookupSenderCount  = 16
+	maxLookupBatchCount   = 256
+	maxQueuedLookupCount  = 1 << 16
 	// lookupAttemptTimeout bounds how long a batch outlives its callers.
 	lookupAttemptTimeout = time.Second
 )
@@ -89,7 +92,8 @@ func (c *Client) enqueueLookup(request *lookup) error {
 		return fmt.Errorf("lookup queue at limit %d: %w", maxQueuedLookupCount, wire.ErrOverloaded)
 	}
 	queue.waiting = append(queue.waiting, request)
-	if queue.senderCount < maxLookupSenderCount {
+	hasFullBatch := len(queue.waiting)%maxLookupBatchCount == 0
+	if queue.senderCount < baseLookupSenderCount || (hasFullBatch && queue.senderCount < maxLookupSenderCount) {
 		queue.senderCount++
 		go c.sendLookups()
 	}

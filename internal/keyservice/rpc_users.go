@@ -1,8 +1,11 @@
 package keyservice
 
 import (
+	"slices"
+
 	"github.com/harbornote/shredstore/internal/keyclient"
 	"github.com/harbornote/shredstore/internal/keymem"
+	"github.com/harbornote/shredstore/internal/keyservice/state"
 	"github.com/harbornote/shredstore/internal/wire"
 )
 
@@ -24,20 +27,40 @@ func (c leaderCall) lookupKeys(payload []byte) ([]byte, error) {
 	view := c.state.View()
 	reply := append(make([]byte, 0, (len(userIDs)+1)*(1+keymem.WrappedKeySize)), publicKey[:]...)
 	reply = wire.AppendUint64(reply, view.GetFeedPosition(view.RevocationCount))
-	for index, subject := range c.unlocked.DeriveSubjects(userIDs) {
-		key, userState, err := c.unlocked.LookupUser(subject)
+	results, err := c.wrapUserKeys(userIDs, cipher)
+	for index := range results {
+		if reply = append(reply, byte(results[index].userState)); results[index].userState == keyclient.UserExists {
+			reply = append(reply, results[index].wrapped[:]...)
+		}
+	}
+	c.lookupCount.Add(uint64(len(results)))
+	return reply, err
+}
+
+type lookupResult struct {
+	userState keyclient.UserState
+	wrapped   keymem.WrappedKey
+}
+
+// wrapUserKeys reads in subject order, in which the database is faster.
+func (c leaderCall) wrapUserKeys(userIDs []string, cipher *keymem.Cipher) ([]lookupResult, error) {
+	subjects, order := c.unlocked.DeriveSubjects(userIDs), make([]int, len(userIDs))
+	for index := range order {
+		order[index] = index
+	}
+	slices.SortFunc(order, func(left, right int) int { return state.CompareSubjects(subjects[left], subjects[right]) })
+	results := make([]lookupResult, len(userIDs))
+	for _, index := range order {
+		key, userState, err := c.unlocked.LookupUser(subjects[index])
 		if err != nil {
 			return nil, err
 		}
-		reply = append(reply, byte(userState))
-		if userState == keyclient.UserExists {
-			wrapped := cipher.Wrap(key.Key, keymem.GenerateNonce(), []byte(userIDs[index]))
-			reply = append(reply, wrapped[:]...)
+		if results[index].userState = userState; userState == keyclient.UserExists {
+			results[index].wrapped = cipher.Wrap(key.Key, keymem.GenerateNonce(), []byte(userIDs[index]))
 			key.Destroy()
 		}
 	}
-	c.lookupCount.Add(uint64(len(userIDs)))
-	return reply, nil
+	return results, nil
 }
 
 func (c leaderCall) acceptCreations(payload []byte) ([]byte, error) {

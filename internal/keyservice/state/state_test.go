@@ -3,7 +3,6 @@ package state_test
 import (
 	"errors"
 	"testing"
-	"time"
 
 	"github.com/harbornote/shredstore/internal/keyclient"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
