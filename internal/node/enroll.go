@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/pki"
@@ -42,6 +43,9 @@ func serveEnrollment(endpoint *transport.Endpoint, authority *pki.Authority, adm
 			if err := authority.CheckJoinSecret(request.Node.Role, request.Secret); err != nil {
 				return nil, err
 			}
+			if err := checkNameIsFree(endpoint, request.Node); err != nil {
+				return nil, err
+			}
 			if err := admit(ctx, request.Node); err != nil {
 				return nil, err
 			}
@@ -56,6 +60,17 @@ func serveEnrollment(endpoint *transport.Endpoint, authority *pki.Authority, adm
 			}
 			return endpoint.ListPeers(wire.RoleKey), nil
 		})
+}
+
+// checkNameIsFree refuses a node that has the ID of a key node, whose entry it would
+// overwrite in every directory. The controller knows only the key nodes that have
+// announced themselves since the cluster was created or recovered.
+func checkNameIsFree(endpoint *transport.Endpoint, node placement.Node) error {
+	hasSameID := func(keyNode transport.PeerInfo) bool { return keyNode.ID == node.ID() }
+	if slices.ContainsFunc(endpoint.ListPeers(wire.RoleKey), hasSameID) {
+		return fmt.Errorf("the ID of %s node %q belongs to a key node; choose another name: %w", node.Role, node.Name, wire.ErrConflict)
+	}
+	return nil
 }
 
 func (n *instance) newEnrollRequest() enrollRequest {

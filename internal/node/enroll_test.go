@@ -86,3 +86,16 @@ func TestEnrollmentIsRefused(t *testing.T) {
 		}
 	}
 }
+
+// The admit function accepts the name, as the controller does until the key node
+// has announced itself.
+func TestNameOfAKeyNodeIsRefused(t *testing.T) {
+	server, tokens := startEnrollmentServer(t)
+	server.endpoint.SetPeer(transport.PeerInfo{ID: wire.NewNodeID("key-2"), Role: wire.RoleKey, Address: server.self.Address})
+	for _, role := range []wire.Role{wire.RoleStorage, wire.RoleGateway} {
+		n := newTestInstance(t, "key-2", tokens[role], "127.0.0.1:0", server.self.Address)
+		if err := n.waitForCertificate(t.Context()); !errors.Is(err, wire.ErrConflict) {
+			t.Errorf("%s: error = %v, expected ErrConflict", role, err)
+		}
+	}
+}

@@ -57,6 +57,12 @@ func (n *instance) runKeyNode(ctx context.Context) error {
 		return err
 	}
 	defer store.Close()
+	// A member must start without a quorum, but a replacement needs one anyway.
+	if identity, _ := store.Identity(); n.Key.Replaces != "" && identity.Incarnation == 0 {
+		if err := n.reserveName(ctx); err != nil {
+			return fmt.Errorf("join the cluster as key node %s: %w", n.self.Name, err)
+		}
+	}
 	serveEnrollment(n.endpoint, authority, placement.NewClient(n.endpoint).AdmitNode)
 	storage := storageclient.New(n.endpoint, n.watcher)
 	return keyservice.Run(ctx, keyservice.Config{
@@ -80,6 +86,24 @@ func (n *instance) startController(shared keyservice.ControllerConfig, storage *
 		return nil, err
 	}
 	return replica.Stop, nil
+}
+
+// reserveName waits until the controller admits this node, which proves that no
+// removed node and no node of another role has its name.
+func (n *instance) reserveName(ctx context.Context) error {
+	controllerClient := placement.NewClient(n.endpoint)
+	for {
+		attemptContext, cancel := context.WithTimeout(ctx, enrollTimeout)
+		err := controllerClient.AdmitNode(attemptContext, n.self)
+		cancel()
+		if !wire.IsTransient(err) {
+			return err
+		}
+		if !sleep(ctx, seedRetryDelay) {
+			return ctx.Err()
+		}
+		n.Logger.Warn("waiting for a majority of key nodes to admit this node", "error", err)
+	}
 }
 
 // announceKeyNode tells the controller this node's address. Other roles do so
