@@ -138,6 +138,9 @@ type DrillCounts struct {
 	DecryptedBytes   int64 `json:"decrypted_bytes"`
 	// ErasedUsers have ciphertext in the backup, but no key.
 	ErasedUsers int64 `json:"erased_users"`
+	// LostUsers have ciphertext in the backup and neither a key nor a tombstone,
+	// because a recovery of the key service lost their creation.
+	LostUsers int64 `json:"lost_users"`
 }
 
 // Add adds other to c.
@@ -146,6 +149,7 @@ func (c *DrillCounts) Add(other DrillCounts) {
 	c.DecryptedRecords += other.DecryptedRecords
 	c.DecryptedBytes += other.DecryptedBytes
 	c.ErasedUsers += other.ErasedUsers
+	c.LostUsers += other.LostUsers
 }
 
 // DrillResponse answers a DrillRequest.

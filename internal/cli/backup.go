@@ -108,6 +108,9 @@ func newBackupVerifyCommand() *cobra.Command {
 			if counts := verification.DrillCounts; counts != nil {
 				fmt.Fprintf(output, "Decrypted %d records (%s) of %d users; %d erased users have no key\n",
 					counts.DecryptedRecords, formatByteCount(counts.DecryptedBytes), counts.DecryptedUsers, counts.ErasedUsers)
+				if counts.LostUsers > 0 {
+					fmt.Fprintf(output, "%d users lost their keys in a recovery of the key service\n", counts.LostUsers)
+				}
 			}
 		},
 	}.attachTo(command)

@@ -46,8 +46,12 @@ func (b *backend) handleDrillStep(ctx context.Context, request *s3api.AdminReque
 	if err != nil {
 		return 0, nil, err
 	}
+	status, err := b.keyService.GetStatus(ctx)
+	if err != nil {
+		return 0, nil, err
+	}
 	response := client.DrillResponse{PartitionCount: len(manifest.Layers)}
-	userIDs, err := b.selectDrillUsers(ctx, step, &response)
+	userIDs, err := b.selectDrillUsers(ctx, step, status.UserCount, &response)
 	if err != nil {
 		return 0, nil, err
 	}
@@ -55,7 +59,7 @@ func (b *backend) handleDrillStep(ctx context.Context, request *s3api.AdminReque
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(drillConcurrency)
 	for index := range drills {
-		drills[index] = partitionDrill{backend: b, userIDs: userIDs}
+		drills[index] = partitionDrill{backend: b, userIDs: userIDs, isRecovered: status.Incarnation > 1}
 		group.Go(func() error {
 			return drills[index].decryptPartition(ctx, files, manifest.Layers[step.FirstPartition+index])
 		})
@@ -69,15 +73,13 @@ func (b *backend) handleDrillStep(ctx context.Context, request *s3api.AdminReque
 
 // selectDrillUsers sets response.NextPartition, and returns the live users of the
 // partitions of the step.
-func (b *backend) selectDrillUsers(ctx context.Context, step client.DrillRequest, response *client.DrillResponse) (map[wire.StorageID]string, error) {
+func (b *backend) selectDrillUsers(
+	ctx context.Context, step client.DrillRequest, userCount uint64, response *client.DrillResponse,
+) (map[wire.StorageID]string, error) {
 	if step.FirstPartition < 0 || step.FirstPartition >= response.PartitionCount {
 		return nil, fmt.Errorf("first_partition is %d, but the backup has %d partitions: %w", step.FirstPartition, response.PartitionCount, wire.ErrInvalid)
 	}
-	status, err := b.keyService.GetStatus(ctx)
-	if err != nil {
-		return nil, err
-	}
-	stepLength := max(1, response.PartitionCount/int(1+status.UserCount/drillStepUserCount))
+	stepLength := max(1, response.PartitionCount/int(1+userCount/drillStepUserCount))
 	if step.MaxPartitions > 0 {
 		stepLength = min(stepLength, step.MaxPartitions)
 	}
@@ -102,8 +104,11 @@ type partitionDrill struct {
 	userIDs      map[wire.StorageID]string
 	counts       client.DrillCounts
 	previousUser wire.StorageID
-	// keylessUsers must all turn out to be erased.
+	// keylessUsers must all turn out to be erased, unless isRecovered.
 	keylessUsers []wire.StorageID
+	// isRecovered means that the key service was rebuilt from its archive. Storage
+	// nodes keep the ciphertext of users whose creation was not archived.
+	isRecovered bool
 }
 
 func (d *partitionDrill) decryptPartition(ctx context.Context, files repository.Repository, layerName string) error {
@@ -114,14 +119,20 @@ func (d *partitionDrill) decryptPartition(ctx context.Context, files repository.
 	if err := export.VisitItems(source, func(item *export.Item) error { return d.decryptItem(ctx, source, item) }); err != nil {
 		return fmt.Errorf("decrypt layer %s: %w", layerName, err)
 	}
-	d.counts.ErasedUsers = int64(len(d.keylessUsers))
 	for batch := range slices.Chunk(d.keylessUsers, keyclient.MaxBatchUserCount) {
 		areErased, err := d.backend.keyService.CheckErased(ctx, batch)
 		if err != nil {
 			return err
 		}
-		if slices.Contains(areErased, false) {
-			return fmt.Errorf("layer %s holds a user who has no key and was not erased: %w", layerName, wire.ErrCorrupt)
+		for _, isErased := range areErased {
+			switch {
+			case isErased:
+				d.counts.ErasedUsers++
+			case d.isRecovered:
+				d.counts.LostUsers++
+			default:
+				return fmt.Errorf("layer %s holds a user who has no key and was not erased: %w", layerName, wire.ErrCorrupt)
+			}
 		}
 	}
 	return nil
