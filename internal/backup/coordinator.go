@@ -107,7 +107,7 @@ func (r *jobRun) createBackup(ctx context.Context) error {
 		manifest.Layers = append(manifest.Layers, result.Layer)
 		manifest.TotalBytes += result.ChainBytes
 	}
-	return writeDocument(ctx, r.Files, formatManifestName(manifest.ID), manifest)
+	return writeManifest(ctx, r.Files, manifest)
 }
 
 // verifyBackup checks every file that the job's users depend on.

@@ -15,6 +15,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/harbornote/shredstore/client"
 	"github.com/harbornote/shredstore/internal/backup/repository"
 	"github.com/harbornote/shredstore/internal/wire"
@@ -25,7 +27,11 @@ const (
 	idLayout       = "20060102T150405.000Z"
 	manifestPrefix = "backups/"
 	documentSuffix = ".json"
+	// repositoryConcurrency bounds the coordinator's own requests to the repository.
+	repositoryConcurrency = 16
 )
+
+var errForeignBackup = fmt.Errorf("each cluster needs its own repository: %w", wire.ErrCorrupt)
 
 // Manifest describes a complete backup. It is written last.
 type Manifest struct {
@@ -61,6 +67,23 @@ func readDocument(ctx context.Context, files repository.Repository, name string,
 	return repository.DecodeDocument(name, encoded, value)
 }
 
+// writeManifest completes a backup, unless this node cannot read one of its layers.
+// A storage node that lacks the repository's mount writes them to its own disk.
+func writeManifest(ctx context.Context, files repository.Repository, manifest Manifest) error {
+	reads, readContext := errgroup.WithContext(ctx)
+	reads.SetLimit(repositoryConcurrency)
+	for _, name := range manifest.Layers {
+		reads.Go(func() error {
+			_, err := readLayer(readContext, files, name)
+			return err
+		})
+	}
+	if err := reads.Wait(); err != nil {
+		return fmt.Errorf("read back a storage node's layer (all key and storage nodes must share the repository): %w", err)
+	}
+	return writeDocument(ctx, files, formatManifestName(manifest.ID), manifest)
+}
+
 // ReadManifest returns the manifest of backup id, which must be of cluster.
 func ReadManifest(ctx context.Context, files repository.Repository, cluster wire.ClusterID, id string) (*Manifest, error) {
 	if parseID(id).IsZero() {
@@ -72,7 +95,7 @@ func ReadManifest(ctx context.Context, files repository.Repository, cluster wire
 	}
 	if manifest.ID != id || manifest.ClusterID != cluster {
 		return nil, fmt.Errorf("file %s describes backup %s of cluster %s, but this is cluster %s: %w",
-			name, manifest.ID, manifest.ClusterID, cluster, wire.ErrCorrupt)
+			name, manifest.ID, manifest.ClusterID, cluster, errForeignBackup)
 	}
 	return manifest, nil
 }

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -12,8 +13,6 @@ import (
 	"github.com/harbornote/shredstore/internal/backup/repository"
 	"github.com/harbornote/shredstore/internal/wire"
 )
-
-const pruneConcurrency = 16
 
 // pruneBackups deletes the expired manifests, and then every file that no
 // remaining backup needs. The newest backup never expires.
@@ -28,9 +27,14 @@ func (r *jobRun) pruneBackups(ctx context.Context) error {
 	ids = slices.DeleteFunc(ids, func(id string) bool { return id > r.job.ID })
 	expiredCount := r.countExpired(ids)
 	keptLayers := make([][]string, r.Settings.PartitionCount)
-	for _, id := range slices.Backward(ids[expiredCount:]) {
+	for index, id := range slices.Backward(ids) {
 		manifest, err := ReadManifest(ctx, r.Files, r.Settings.ClusterID, id)
-		if err != nil {
+		switch {
+		case errors.Is(err, errForeignBackup):
+			return fmt.Errorf("nothing was pruned: %w", err)
+		case index < expiredCount:
+			continue
+		case err != nil:
 			return fmt.Errorf("nothing was pruned, because the files of a kept backup are unknown: %w", err)
 		}
 		keptLayers = append(keptLayers, make([][]string, max(0, len(manifest.Layers)-len(keptLayers)))...)
@@ -46,7 +50,7 @@ func (r *jobRun) pruneBackups(ctx context.Context) error {
 	var deletedBytes atomic.Int64
 	r.beginPhase("prune", len(keptLayers))
 	var sweeps errgroup.Group
-	sweeps.SetLimit(pruneConcurrency)
+	sweeps.SetLimit(repositoryConcurrency)
 	for partition, names := range keptLayers {
 		sweeps.Go(func() error {
 			defer r.recordTask(TaskResult{})
@@ -63,8 +67,14 @@ func (r *jobRun) countExpired(ids []string) int {
 	if keepLast := r.job.Request.KeepLast; keepLast > 0 {
 		return max(0, len(ids)-keepLast)
 	}
+	// Age alone would let one wrong clock, or a long outage, expire every backup
+	// but the newest. So a retention period's number of backups is always kept.
+	minKeptCount := 1
+	if interval := r.policy.BackupIntervalSeconds; interval > 0 {
+		minKeptCount = max(1, int(r.policy.BackupRetentionSeconds/interval))
+	}
 	count := 0
-	for count < len(ids)-1 && parseID(r.job.ID).Sub(parseID(ids[count])).Seconds() > float64(r.policy.BackupRetentionSeconds) {
+	for count < len(ids)-minKeptCount && parseID(r.job.ID).Sub(parseID(ids[count])).Seconds() > float64(r.policy.BackupRetentionSeconds) {
 		count++
 	}
 	return count

@@ -38,6 +38,8 @@ type Outcome struct {
 	JobID  string              `json:"job_id"`
 	Error  string              `json:"error,omitempty"`
 	Result client.BackupResult `json:"result"`
+	// FoundDamage means that the job failed on a corrupt file of the repository.
+	FoundDamage bool `json:"found_damage,omitempty"`
 }
 
 // Queue is the replicated list of jobs. It is deterministic and performs no I/O.
@@ -50,6 +52,9 @@ type Queue struct {
 	// later attempt.
 	LastBackupID string `json:"last_backup_id,omitempty"`
 	LastError    string `json:"last_error,omitempty"`
+	// NeedsFullBackup is set from a report of damage until a full backup completes.
+	// An incremental backup could depend on the damaged file.
+	NeedsFullBackup bool `json:"needs_full_backup,omitempty"`
 }
 
 // Validate returns why the submission is malformed, or nil.
@@ -95,6 +100,7 @@ func (q *Queue) Submit(submission Submission, now time.Time) (Job, error) {
 	}
 	if job.Request.Operation == client.BackupCreate {
 		q.LastCreateID = job.ID
+		job.Request.Full = job.Request.Full || q.NeedsFullBackup
 	}
 	q.Jobs = append(slices.Clone(q.Jobs), job)
 	if len(q.Jobs) > maxRecordedJobCount {
@@ -123,7 +129,10 @@ func (q *Queue) Finish(outcome Outcome) *Job {
 	if job.Request.Operation == client.BackupCreate {
 		if q.LastError = job.Error; job.Error == "" {
 			q.LastBackupID = job.ID
+			q.NeedsFullBackup = q.NeedsFullBackup && !job.Request.Full
 		}
+	} else if outcome.FoundDamage {
+		q.NeedsFullBackup = true
 	}
 	return job
 }

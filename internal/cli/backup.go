@@ -198,7 +198,7 @@ func newBackupPruneCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "prune",
 		Short:   "Delete expired backups and the files that no other backup needs",
-		Long:    "Delete the backups that are older than the retention that `shredstore policy` shows.\nThe newest backup is always kept.",
+		Long:    "Delete the backups that are older than the retention that `shredstore policy` shows.\nThe newest backups are always kept: as many as the schedule makes in that time, and at least one.",
 		Example: "  shredstore backup prune --dry-run",
 		Args:    cobra.NoArgs,
 	}

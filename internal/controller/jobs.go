@@ -2,6 +2,7 @@ package controller
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -83,7 +84,7 @@ func (l *leader) startJobs(ctx context.Context) error {
 func (l *leader) completeJob(ctx context.Context, job backup.Job, policy client.Policy) {
 	defer l.runningJobs.Delete(job.ID)
 	result, err := l.runJob(ctx, job, policy)
-	outcome := backup.Outcome{JobID: job.ID, Result: result}
+	outcome := backup.Outcome{JobID: job.ID, Result: result, FoundDamage: errors.Is(err, wire.ErrCorrupt)}
 	if err != nil {
 		outcome.Error = err.Error()
 	}

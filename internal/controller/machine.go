@@ -83,6 +83,10 @@ func (m *machine) applyCommand(logIndex uint64, c *command) any {
 	if m.jobs.CreatedAt.IsZero() {
 		m.jobs.CreatedAt = c.Time
 	}
+	if c.Initialize != nil && c.Initialize.IsRebuilt && m.topology.Version.Epoch == 0 {
+		// The lost policy may have kept backups for longer than the default does.
+		m.policy.BackupRetentionSeconds = maxPolicySeconds
+	}
 	switch {
 	case c.PolicyChanges != nil:
 		return applyPolicyChanges(&m.policy, c.PolicyChanges)

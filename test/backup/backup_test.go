@@ -110,6 +110,23 @@ func TestDamagedBackupNamesTheFileAndChangesNothing(t *testing.T) {
 	d.restoreAndCheck(backup)
 }
 
+func TestBackupAfterReportOfDamageIsIntact(t *testing.T) {
+	t.Parallel()
+	d := startDataset(t, "", 4)
+	damaged := d.createBackup()
+	paths, err := filepath.Glob(filepath.Join(d.BackupRepository, "data/000000/*.000000"))
+	harness.RequireNoError(t, err)
+	content, err := os.ReadFile(paths[0])
+	harness.RequireNoError(t, err)
+	content[0] ^= 1
+	harness.RequireNoError(t, os.WriteFile(paths[0], content, 0o600))
+	d.expectFailure(filepath.Base(paths[0]), "verify", damaged.ID)
+	d.RunCLI("backup", "verify", d.createBackup().ID)
+	if d.createBackup().Request.Full {
+		t.Error("the second backup after the damage is full, expected incremental")
+	}
+}
+
 func TestBackupResumesAfterNodeFailures(t *testing.T) {
 	t.Parallel()
 	d := startDataset(t, "", 16)
