@@ -1,6 +1,7 @@
 package devcluster
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -45,11 +46,37 @@ func FindFreePorts() (basePort int, err error) {
 
 func checkPortBlock(basePort int) error {
 	for offset := range portBlockSize {
-		listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", basePort+offset))
-		if err != nil {
+		if err := checkAddress(fmt.Sprintf("127.0.0.1:%d", basePort+offset)); err != nil {
 			return err
 		}
-		_ = listener.Close()
+	}
+	return nil
+}
+
+// checkAddress returns an error unless a listener can bind address.
+func checkAddress(address string) error {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return err
+	}
+	return listener.Close()
+}
+
+// checkAddresses fails if an address of a node is in use. The process behind it
+// could otherwise answer that node's readiness probe.
+func (l *Layout) checkAddresses() error {
+	counts := map[wire.Role]int{wire.RoleKey: l.KeyNodeCount, wire.RoleStorage: l.StorageNodeCount, wire.RoleGateway: l.GatewayCount}
+	for role, count := range counts {
+		for index := range count {
+			addresses := l.GetAddresses(l, role, index)
+			err := cmp.Or(checkAddress(addresses.Listen), checkAddress(addresses.Metrics))
+			if role == wire.RoleGateway {
+				err = cmp.Or(checkAddress(addresses.S3), err)
+			}
+			if err != nil {
+				return fmt.Errorf("node %s: %w; stop the process that uses the port, or choose another --base-port", formatNodeName(role, index), err)
+			}
+		}
 	}
 	return nil
 }

@@ -42,6 +42,9 @@ func Run(ctx context.Context, options Options, output io.Writer) error {
 	if err != nil {
 		return err
 	}
+	if err := layout.checkAddresses(); err != nil {
+		return err
+	}
 	var processes []*Process
 	defer func() { stopProcesses(processes) }()
 	for _, spec := range layout.ListNodes() {

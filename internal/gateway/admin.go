@@ -27,9 +27,9 @@ func (b *backend) listAdminRoutes() []s3api.AdminRoute {
 }
 
 // newAdminRoute returns a route whose handler runs under adminTimeout.
-func newAdminRoute(method, path string, permission wire.Permission, handle adminHandler) s3api.AdminRoute {
+func newAdminRoute(method, path string, permission wire.Permission, handle adminHandler, parameters ...string) s3api.AdminRoute {
 	return s3api.AdminRoute{
-		Method: method, Path: path, Permission: permission,
+		Method: method, Path: path, Parameters: parameters, Permission: permission,
 		Handle: func(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
 			ctx, cancel := context.WithTimeout(ctx, adminTimeout)
 			defer cancel()

@@ -14,8 +14,8 @@ const logPageEntryCount = 1 << 14
 
 func (b *backend) listReceiptLogRoutes() []s3api.AdminRoute {
 	return []s3api.AdminRoute{
-		newAdminRoute(http.MethodGet, "receipt-log/entries", wire.PermissionAudit, b.handleReadLogEntries),
-		newAdminRoute(http.MethodGet, "receipt-log/checkpoints", wire.PermissionAudit, b.handleListCheckpoints),
+		newAdminRoute(http.MethodGet, "receipt-log/entries", wire.PermissionAudit, b.handleReadLogEntries, "start"),
+		newAdminRoute(http.MethodGet, "receipt-log/checkpoints", wire.PermissionAudit, b.handleListCheckpoints, "after"),
 		newAdminRoute(http.MethodPost, "receipt-log/salts", wire.PermissionAudit, b.handleGetSalts),
 	}
 }

@@ -35,8 +35,8 @@ func (b *backend) listUserRoutes() []s3api.AdminRoute {
 	return []s3api.AdminRoute{
 		newAdminRoute(http.MethodPost, "users", wire.PermissionWrite, b.handleCreateUsers),
 		newAdminRoute(http.MethodPost, "erasures", wire.PermissionErase, b.handleRequestErasures),
-		{Method: http.MethodGet, Path: "erasures/{user}", Permission: readsReceipts, Handle: b.handleGetErasure},
-		{Method: http.MethodPost, Path: "receipts", Permission: readsReceipts, Handle: b.handleGetReceipts},
+		{Method: http.MethodGet, Path: "erasures/{user}", Parameters: []string{"wait"}, Permission: readsReceipts, Handle: b.handleGetErasure},
+		{Method: http.MethodPost, Path: "receipts", Parameters: []string{"wait"}, Permission: readsReceipts, Handle: b.handleGetReceipts},
 	}
 }
 

@@ -73,6 +73,9 @@ func Run(ctx context.Context, config Config) error {
 		}
 		defer lock.Close()
 	}
+	if err := disableCoreDumps(); err != nil {
+		n.Logger.Warn("a core dump of this process could contain keys and plaintext", "error", err)
+	}
 	if config.CPUCount > 0 {
 		runtime.GOMAXPROCS(config.CPUCount)
 	}

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 
 	"github.com/harbornote/shredstore/internal/wire"
@@ -20,6 +21,9 @@ type AdminRoute struct {
 	// Path follows AdminPathPrefix. A segment in braces, as in
 	// "erasures/{user}", matches any one segment.
 	Path string
+	// Parameters names the query parameters that Handle reads. Any other is
+	// refused: a caller who adds ?dry_run=true must not erase a user.
+	Parameters []string
 	// Permission admits an access key that has any permission of the mask.
 	Permission wire.Permission
 	// Handle returns the HTTP status and a value to send as JSON. Errors map to
@@ -41,12 +45,13 @@ type AdminRequest struct {
 // DecodeJSON decodes the body into target. Malformed JSON, an unknown field or
 // trailing data gives an error that is sent as status 400.
 func (r *AdminRequest) DecodeJSON(target any) error {
-	decoder := json.NewDecoder(bytes.NewReader(r.Body))
+	body := bytes.TrimPrefix(r.Body, []byte("\uFEFF"))
+	decoder := json.NewDecoder(bytes.NewReader(body))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(target); err != nil {
 		return ErrInvalidArgument.WithMessage("The body is not the expected JSON: %v.", err)
 	}
-	if len(bytes.TrimSpace(r.Body[decoder.InputOffset():])) > 0 {
+	if len(bytes.TrimSpace(body[decoder.InputOffset():])) > 0 {
 		return ErrInvalidArgument.WithMessage("The body has data after the JSON value at offset %d.", decoder.InputOffset())
 	}
 	return nil
@@ -101,6 +106,10 @@ func (x *exchange) serveAdmin() error {
 	}
 	request := &AdminRequest{AccessKey: x.accessKey, PathValues: pathValues, Query: url.Values{}}
 	for _, parameter := range x.query {
+		// X-Amz-* parameters carry the signature of a presigned URL.
+		if !slices.Contains(route.Parameters, parameter.Name) && !strings.HasPrefix(parameter.Name, "X-Amz-") {
+			return ErrInvalidArgument.WithMessage("The query parameter %.64q is not supported on this request.", parameter.Name)
+		}
 		request.Query.Add(parameter.Name, parameter.Value)
 	}
 	if request.Body, err = x.readDocument(); err != nil {

@@ -42,7 +42,7 @@ func TestAdminRoutes(t *testing.T) {
 	const target, body = s3api.AdminPathPrefix + "echo/halina?wait=1s", `{"text": "a"}`
 	server := startServer(t, func(config *s3api.Config) {
 		config.AdminRoutes = []s3api.AdminRoute{{
-			Method: "POST", Path: "echo/{user}", Permission: wire.PermissionErase | wire.PermissionAudit,
+			Method: "POST", Path: "echo/{user}", Parameters: []string{"wait"}, Permission: wire.PermissionErase | wire.PermissionAudit,
 			Handle: func(_ context.Context, request *s3api.AdminRequest) (int, any, error) {
 				var input struct{ Text string }
 				err := request.DecodeJSON(&input)
