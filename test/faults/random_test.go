@@ -14,7 +14,7 @@ import (
 )
 
 // longRunFactor multiplies the number of faults under SHREDSTORE_LONG_TESTS.
-const longRunFactor = 8
+const longRunFactor = 4
 
 // injectFaults injects each of faults repeatCount times, in random order.
 func (r *run) injectFaults(repeatCount int, faults []fault) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -22,8 +23,15 @@ const (
 	retryDelay      = 50 * time.Millisecond
 )
 
-// writePercents holds the share of writes of each worker of a gateway.
-var writePercents = []int{0, 0, 50, 50, 70, 70}
+// listWritePercents returns the share of writes of each worker of a gateway.
+func listWritePercents() []int {
+	const longRunFactor = 4
+	percents := []int{0, 0, 50, 50, 70, 70}
+	if harness.IsLongRun() {
+		return slices.Repeat(percents, longRunFactor)
+	}
+	return percents
+}
 
 // Workload drives one cluster and records one history.
 type Workload struct {
@@ -63,7 +71,7 @@ func Start(t testing.TB, cluster *harness.Cluster, seed uint64) *Workload {
 	harness.RequireNoError(t, w.retryContext.Err())
 	streams := rand.New(rand.NewPCG(seed, 0))
 	for _, client := range w.Clients {
-		for _, writePercent := range writePercents {
+		for _, writePercent := range listWritePercents() {
 			requester := worker{w, client, rand.New(rand.NewPCG(seed, streams.Uint64()))}
 			w.goroutines.Go(func() { requester.runRequests(writePercent) })
 		}
