@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/sstable"
 
+	"github.com/harbornote/shredstore/internal/wal"
 	"github.com/harbornote/shredstore/internal/wire"
 )
 
@@ -26,6 +27,8 @@ type writeBuffer struct {
 	// lastByUser maps the hash of a user to one plus the index of the user's last
 	// new key. Colliding users share a chain.
 	lastByUser map[uint64]uint32
+	// oldestSegment is the lowest segment that a change points into.
+	oldestSegment wal.SegmentID
 }
 
 type change struct {
@@ -40,10 +43,11 @@ type keyValue struct{ key, value []byte }
 func newWriteBuffer(changeCount int) *writeBuffer {
 	const typicalChangeBytes = 72
 	return &writeBuffer{
-		arena:      make([]byte, 0, changeCount*typicalChangeBytes),
-		changes:    make([]change, 0, changeCount),
-		byKey:      make(map[uint64]uint32, changeCount),
-		lastByUser: make(map[uint64]uint32, changeCount/2),
+		oldestSegment: importedSegmentBit,
+		arena:         make([]byte, 0, changeCount*typicalChangeBytes),
+		changes:       make([]change, 0, changeCount),
+		byKey:         make(map[uint64]uint32, changeCount),
+		lastByUser:    make(map[uint64]uint32, changeCount/2),
 	}
 }
 
@@ -138,6 +142,10 @@ func (b *writeBuffer) writeTo(table *sstable.Writer) error {
 		}
 	}
 	return nil
+}
+
+func (b *writeBuffer) pointsAtOrBefore(segment wal.SegmentID) bool {
+	return b != nil && b.oldestSegment <= segment
 }
 
 func (b *writeBuffer) getSizeBytes() int64 {

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/wal"
 	"github.com/harbornote/shredstore/internal/wire"
 )
 
@@ -74,8 +75,8 @@ func (e *Engine) Reclaim(ctx context.Context, now time.Time, freeDiskBytes int64
 	r.hasChanges.Store(false)
 	r.addedChunkBytes.Store(0)
 	started := time.Now()
-	// Every pointer into a candidate is in a checkpoint already, so the views that
-	// are opened afterwards hold all of them.
+	// No new pointer into a candidate is ever created, so the order below makes the
+	// views hold all of them.
 	candidates := e.values.listCandidates()
 	growthBytes := sumFileBytes(candidates) - r.fileBytes.Swap(sumFileBytes(candidates))
 	policy := compactionPolicy{freeDiskBytes: freeDiskBytes}
@@ -86,7 +87,7 @@ func (e *Engine) Reclaim(ctx context.Context, now time.Time, freeDiskBytes int64
 	marks := &marking{engine: e, now: now, nextExpiry: math.MaxInt64}
 	defer marks.closeViews()
 	var err error
-	if e.hasRecentCheckpoint() {
+	if e.hasRecentCheckpoint() && !e.hasBufferedPointers(candidates) {
 		r.hasChanges.CompareAndSwap(false, e.hasUnsavedUpdates())
 	} else {
 		err = e.Checkpoint()
@@ -110,4 +111,17 @@ func (e *Engine) Reclaim(ctx context.Context, now time.Time, freeDiskBytes int64
 
 func (e *Engine) hasUnsavedUpdates() bool {
 	return slices.ContainsFunc(e.ListPartitions(), func(p *Partition) bool { return p.GetDurableIndex() < p.GetAppliedIndex() })
+}
+
+// hasBufferedPointers reports whether a write buffer may point into a candidate.
+func (e *Engine) hasBufferedPointers(candidates []*candidate) bool {
+	var lastRetired wal.SegmentID
+	for _, file := range candidates {
+		lastRetired = max(lastRetired, file.segment)
+	}
+	return slices.ContainsFunc(e.ListPartitions(), func(p *Partition) bool {
+		p.mutex.RLock()
+		defer p.mutex.RUnlock()
+		return p.active.pointsAtOrBefore(lastRetired) || p.frozen.pointsAtOrBefore(lastRetired)
+	})
 }

@@ -128,3 +128,15 @@ func TestChunkIsGarbageOnlyWhenTheLogSaysSo(t *testing.T) {
 	expectChunk("retained by a reader", time.Hour, true)
 	expectChunk("garbage", 3*time.Hour, false)
 }
+
+// Raft gives up a replica's log without a flush when it accepts a snapshot, and an
+// incremental snapshot then builds on the buffered changes.
+func TestRetiredSegmentSurvivesWhileOnlyTheBufferPointsIntoIt(t *testing.T) {
+	f, user := newFixture(t), wire.StorageID{1}
+	f.engine.config.CheckpointInterval = time.Hour
+	f.put(user, newKey(1), newPayload(1))
+	f.reclaim()
+	f.put(user, newKey(2), newPayload(2))
+	f.reclaim()
+	f.expectPayload(user, newKey(2), newPayload(2))
+}

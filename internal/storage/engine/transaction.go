@@ -81,12 +81,16 @@ func (t Transaction) VisitPrefix(user wire.StorageID, prefix []byte, visit func(
 
 // Put sets the entry, or tombstone, of a record without reading the index.
 func (t Transaction) Put(user wire.StorageID, key []byte, entry *Entry) {
+	p := t.partition
+	p.valueScratch = entry.encode(p.valueScratch[:0])
+	t.setRecordValue(user, key, p.valueScratch)
 	if len(entry.Blobs) > 0 {
-		t.partition.lastBlobIndex.Store(max(t.partition.lastBlobIndex.Load(), storageclient.GetEntryIndex(entry.Revision)))
+		p.lastBlobIndex.Store(max(p.lastBlobIndex.Load(), storageclient.GetEntryIndex(entry.Revision)))
 	}
-	t.partition.engine.observeSegment(entry.Pointer.Address.getSegment())
-	t.partition.valueScratch = entry.encode(t.partition.valueScratch[:0])
-	t.setRecordValue(user, key, t.partition.valueScratch)
+	if segment := entry.Pointer.Address.getSegment(); segment != 0 {
+		p.active.oldestSegment = min(p.active.oldestSegment, segment)
+		p.engine.observeSegment(segment)
+	}
 }
 
 // SetConfig replaces the config of user.
