@@ -97,6 +97,9 @@ func (r *jobRun) createBackup(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := r.checkLineages(tasks); err != nil {
+		return err
+	}
 	archiveContext, cancel := context.WithTimeout(ctx, stallTimeout)
 	defer cancel()
 	if err := r.Keys.WaitUntilArchived(archiveContext); err != nil {
@@ -108,6 +111,17 @@ func (r *jobRun) createBackup(ctx context.Context) error {
 		manifest.TotalBytes += result.ChainBytes
 	}
 	return writeManifest(ctx, r.Files, manifest)
+}
+
+// checkLineages fails if a restore has re-created a partition since its task was
+// planned. The task may then have exported the new group before it was filled.
+func (r *jobRun) checkLineages(tasks []*Task) error {
+	for _, task := range tasks {
+		if lineage, err := r.Cluster.GetLineage(task.Partition); err != nil || lineage != task.Lineage {
+			return fmt.Errorf("a restore re-created partition %d during the backup: %w", task.Partition, wire.ErrConflict)
+		}
+	}
+	return nil
 }
 
 // verifyBackup checks every file that the job's users depend on.

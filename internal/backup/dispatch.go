@@ -65,21 +65,33 @@ func (r *jobRun) chooseNextNode(partition wire.PartitionID, previous wire.NodeID
 	return nodes[(slices.Index(nodes, previous)+1)%len(nodes)]
 }
 
+// retryBudget bounds the attempts at one task.
+type retryBudget struct {
+	// deadline ends the tolerance for the current outage.
+	deadline     time.Time
+	failureCount int
+}
+
+// allowRetry records an attempt that failed with err. One that ran for longer than
+// stallTimeout counts as a failure, and starts a new outage.
+func (b *retryBudget) allowRetry(err error, startedAt, now time.Time) bool {
+	if !wire.IsTransient(err) || (!b.deadline.IsZero() && now.After(b.deadline)) {
+		b.failureCount++
+	}
+	if b.deadline.IsZero() || now.Sub(startedAt) > stallTimeout {
+		b.deadline = now.Add(stallTimeout)
+	}
+	return b.failureCount < maxFailureCount
+}
+
 func (r *jobRun) runTask(ctx context.Context, task *Task) (TaskResult, error) {
 	node := r.chooseNextNode(task.Partition, 0)
-	var deadline time.Time
-	for failureCount := 0; ; {
+	var budget retryBudget
+	for {
+		startedAt := time.Now()
 		result, err := r.pollTask(ctx, node, task)
-		if err == nil || ctx.Err() != nil || errors.Is(err, wire.ErrCorrupt) {
+		if err == nil || ctx.Err() != nil || errors.Is(err, wire.ErrCorrupt) || !budget.allowRetry(err, startedAt, time.Now()) {
 			return result, err
-		}
-		if deadline.IsZero() {
-			deadline = time.Now().Add(stallTimeout)
-		}
-		if !wire.IsTransient(err) || time.Now().After(deadline) {
-			if failureCount++; failureCount == maxFailureCount {
-				return result, err
-			}
 		}
 		time.Sleep(retryDelay)
 		node = r.chooseNextNode(task.Partition, node)
