@@ -10,6 +10,10 @@
 - **Raft rebuilds the controller's state.** Choosing a membership from the nodes' reports needs a rule for conflicting reports, which is a consensus
   algorithm. Instead every replica found is run, and the elected leader's confirmed membership is adopted.
 - **A lost partition stays unavailable.** Re-creating it automatically would turn lost data into 404 answers. Only `backup restore --all` does so.
+- **Keeping the old store to the end needs twice the space.** A disk that was more than half full never finished its rejoin. Under disk pressure
+  the old store now goes as soon as every group has added the learner, which proves a majority without it. A completely full disk could not even
+  open its store to delete replicas that had long been rebuilt. A reserve file was rejected, because running replicas would use it up again; the
+  node instead asks the controller whether anything still needs it. `test/faults/capacity_test.go` covers both.
 
 ## Time to rebuild one of three nodes
 

@@ -20,6 +20,7 @@ func (c *Controller) registerHandlers() {
 	handleOnLeader(c, placement.MethodFetchUpdate, wire.AllRoles, (*leader).buildUpdate)
 	handleOnLeader(c, placement.MethodRegisterStore, wire.RoleStorage, (*leader).registerStore)
 	handleOnLeader(c, placement.MethodHeartbeat, wire.RoleStorage, (*leader).receiveHeartbeat)
+	handleOnLeader(c, placement.MethodCheckReleased, wire.RoleStorage, (*leader).checkReleased)
 	handleAdminRequest(c, placement.MethodGetStatus, (*leader).getStatus)
 	handleAdminRequest(c, placement.MethodGetNode, (*leader).getNode)
 	handleAdminRequest(c, placement.MethodDrainNode, (*leader).drainNode)
@@ -139,4 +140,12 @@ func (l *leader) answerHeartbeat(id wire.NodeID, heartbeat *placement.Heartbeat)
 		})
 	})
 	return reply, err
+}
+
+// checkReleased confirms leadership, because the node deletes its data on the answer.
+func (l *leader) checkReleased(ctx context.Context, peer transport.Peer, _ struct{}) (isReleased bool, err error) {
+	if _, err = l.group.ReadIndexAndWait(ctx); err == nil {
+		l.machine.read(func() { isReleased = l.machine.topology.IsReleased(peer.ID) })
+	}
+	return isReleased, err
 }

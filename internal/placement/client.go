@@ -39,3 +39,9 @@ func (c *Client) RegisterStore(ctx context.Context, registration Registration) (
 func (c *Client) SendHeartbeat(ctx context.Context, heartbeat Heartbeat) (HeartbeatReply, error) {
 	return transport.CallJSON[HeartbeatReply](ctx, c, transport.LaneControl, MethodHeartbeat, heartbeat)
 }
+
+// CheckReleased reports whether no partition needs any store of the calling node.
+// It needs no session, so a node can ask even if it cannot open its store.
+func (c *Client) CheckReleased(ctx context.Context) (bool, error) {
+	return transport.CallJSON[bool](ctx, c, transport.LaneControl, MethodCheckReleased, struct{}{})
+}

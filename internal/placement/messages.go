@@ -6,7 +6,7 @@ import (
 )
 
 // The RPCs that the controller leader serves. The payloads of those from
-// MethodGetStatus on are the JSON types of package client.
+// MethodGetStatus to MethodListBackups are the JSON types of package client.
 const (
 	MethodAdmitNode = wire.ControllerMethodBase + iota
 	MethodFetchUpdate
@@ -21,6 +21,7 @@ const (
 	MethodSubmitBackupJob
 	MethodGetBackupJob
 	MethodListBackups
+	MethodCheckReleased
 )
 
 // UpdateRequest asks for the changes after Since.

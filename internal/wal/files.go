@@ -13,14 +13,14 @@ import (
 	"github.com/harbornote/shredstore/internal/wire"
 )
 
-// createDirectory durably creates directory and its missing ancestors.
-func createDirectory(filesystem vfs.FS, directory string) error {
+// CreateDirectory durably creates directory and its missing ancestors.
+func CreateDirectory(filesystem vfs.FS, directory string) error {
 	if _, err := filesystem.Stat(directory); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	parent := filesystem.PathDir(directory)
 	if parent != directory {
-		if err := createDirectory(filesystem, parent); err != nil {
+		if err := CreateDirectory(filesystem, parent); err != nil {
 			return err
 		}
 	}

@@ -58,6 +58,26 @@ func (p *planner) repairGroup(g *group) {
 		p.moveReplica(g, findWorstMember(g), nil)
 	case dead != nil || len(g.members) < ReplicaCount:
 		p.moveIfIdle(g, dead, p.chooseReplacement(g, dead))
+	case g.record.IsChanging:
+		p.redirectRebuild(g)
+	}
+}
+
+// redirectRebuild gives the replacement of a lost or dead voter another node if its
+// disk has become full, because the rebuild may never finish there.
+func (p *planner) redirectRebuild(g *group) {
+	isMissing := func(voter wire.ReplicaID) bool {
+		node := p.candidates[voter.Node()]
+		return node == nil || node.IsDead || slices.Contains(g.record.Lost, voter)
+	}
+	index := slices.IndexFunc(g.members, func(member *candidate) bool {
+		return member.IsDiskFull && !slices.Contains(g.record.Voters, g.record.FindReplica(member.id))
+	})
+	if index < 0 || !slices.ContainsFunc(g.record.Voters, isMissing) {
+		return
+	}
+	if destination := p.chooseReplacement(g, g.members[index]); destination != nil && !destination.IsDiskFull {
+		p.moveIfIdle(g, g.members[index], destination)
 	}
 }
 

@@ -108,6 +108,16 @@ func TestFullDiskReceivesNoReplicas(t *testing.T) {
 	}
 }
 
+func TestRebuildLeavesDiskThatBecameFull(t *testing.T) {
+	c := newPlacedCluster(t, 5, 1, 16)
+	c.registerEmptyStore(c.Nodes[getNodeID(0)].Node)
+	c.health[getNodeID(0)] = Health{IsUp: true, IsDiskFull: true}
+	c.mustApply(Command{Moves: PlanMoves(&c.Records, c.health, len(c.Partitions))})
+	if count := c.buildModel().candidates[getNodeID(0)].incomingCount; count != 0 {
+		t.Fatalf("%d replicas still wait for the full node", count)
+	}
+}
+
 func BenchmarkPlanning(b *testing.B) {
 	c := newPlacedCluster(b, 999, 3, 30_000)
 	planMoves := func(b *testing.B) {

@@ -52,6 +52,12 @@ func (s *State) IsRejoined(node wire.NodeID) bool {
 	return s.unplacedCount == 0 && s.lostCounts[node] == 0
 }
 
+// IsReleased reports whether node has registered before, and no group can need any
+// of its stores.
+func (s *State) IsReleased(node wire.NodeID) bool {
+	return s.Nodes[node].Store.ID != 0 && s.IsRejoined(node) && len(s.partitionsByNode[node]) == 0
+}
+
 func (s *State) registerStore(registration *placement.Registration) error {
 	id := registration.Node.ID()
 	if err := s.CheckAdmission(registration.Node); err != nil || s.Nodes[id].Session == registration.Session {

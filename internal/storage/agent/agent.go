@@ -8,6 +8,8 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"os"
+	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -80,6 +82,9 @@ func Run(ctx context.Context, config Config) error {
 		} else {
 			a.Logger.Error("the store stopped; reopening it", "error", err)
 		}
+		if errors.Is(err, syscall.ENOSPC) {
+			a.deleteReleasedStores(ctx)
+		}
 		if time.Since(startedAt) > maxRestartDelay {
 			restartDelay = minRestartDelay
 		}
@@ -87,6 +92,24 @@ func Run(ctx context.Context, config Config) error {
 			return nil
 		}
 	}
+}
+
+// deleteReleasedStores frees a disk that is too full to open a store, once the
+// controller has rebuilt all of its replicas elsewhere.
+func (a *agent) deleteReleasedStores(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, maxHeartbeatInterval)
+	defer cancel()
+	if isReleased, err := a.controller.CheckReleased(ctx); err != nil || !isReleased {
+		return
+	}
+	a.stores.retireCurrent()
+	for _, retired := range a.stores.takeRetired() {
+		a.deleteStore(retired)
+	}
+}
+
+func (a *agent) deleteStore(retired *store) {
+	a.Logger.Info("deleted a retired store", "directory", retired.directory, "error", os.RemoveAll(retired.directory))
 }
 
 func sleep(ctx context.Context, duration time.Duration) error {

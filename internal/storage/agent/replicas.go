@@ -101,6 +101,17 @@ func (s *replicaSet) applyMap(current *placement.Map) error {
 	return nil
 }
 
+// areAdmitted reports whether a leader has contacted the node's replica of every
+// partition in current. Each group has then committed the addition of that replica
+// with a majority that includes no retired store.
+func (s *replicaSet) areAdmitted(current *placement.Map) bool {
+	partitions := current.ListPartitions()
+	return len(partitions) > 0 && !slices.ContainsFunc(partitions, func(partition *placement.Partition) bool {
+		r := s.replicas[partition.Partition]
+		return r == nil || r.group.GetStatus().Leader == 0
+	})
+}
+
 // isAssignmentUsable reports whether the assignment has a target and is at least
 // as new as every member of the group.
 func (r *replica) isAssignmentUsable(status multiraft.Status) bool {

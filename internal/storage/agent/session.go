@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"sync"
 	"time"
 
@@ -125,12 +124,16 @@ func (s *session) sendHeartbeat(ctx context.Context) (placement.Version, error) 
 	if heartbeat.Position.IsBehind(reply.Witnessed) {
 		return placement.Version{}, fmt.Errorf("the running log at %+v is behind its witness at %+v: %w", heartbeat.Position, reply.Witnessed, wire.ErrStale)
 	}
-	if reply.IsRejoined {
+	if reply.IsRejoined || (isDiskLow(usage) && s.replicas.areAdmitted(s.Placement.GetMap())) {
 		for _, retired := range s.stores.takeRetired() {
-			s.cleanup.Go(func() {
-				s.Logger.Info("deleted a retired store", "directory", retired.directory, "error", os.RemoveAll(retired.directory))
-			})
+			s.cleanup.Go(func() { s.deleteStore(retired) })
 		}
 	}
 	return reply.Placement, nil
+}
+
+// isDiskLow reports whether a retired store may keep the current one from catching up.
+func isDiskLow(usage storage.Usage) bool {
+	const minFreeBytes, minFreeDivisor = 1 << 30, 10
+	return usage.DiskTotalBytes > 0 && usage.DiskFreeBytes < max(minFreeBytes, usage.DiskTotalBytes/minFreeDivisor)
 }

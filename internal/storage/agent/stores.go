@@ -6,7 +6,10 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/harbornote/shredstore/internal/placement"
+	"github.com/harbornote/shredstore/internal/wal"
 	"github.com/harbornote/shredstore/internal/wire"
 )
 
@@ -33,7 +36,7 @@ type storeSet struct {
 }
 
 func openStoreSet(dataDirectory string, cluster wire.ClusterID, node wire.NodeID) (*storeSet, error) {
-	if err := os.MkdirAll(dataDirectory, 0o700); err != nil {
+	if err := wal.CreateDirectory(vfs.Default, dataDirectory); err != nil {
 		return nil, err
 	}
 	entries, err := os.ReadDir(dataDirectory)
