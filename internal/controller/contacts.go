@@ -17,8 +17,12 @@ const (
 	downTimeout = 4 * time.Second
 	// contactWindow is a time within which every running node makes contact.
 	contactWindow = 1500 * time.Millisecond
-	// A disk with less than 1/fullDiskDivisor free takes replicas only for repair.
-	fullDiskDivisor = 20
+	// A disk that another replica would leave with less than 1/fullDiskDivisor free
+	// takes replicas only for repair. Below 1/exhaustedDiskDivisor it gives some up.
+	fullDiskDivisor      = 20
+	exhaustedDiskDivisor = 50
+	// minFreeBytes keeps both limits above the reserve at which a node refuses data.
+	minFreeBytes = 512 << 20
 )
 
 // contact is the latest message from a node. Only storage nodes set Heartbeat.
@@ -93,9 +97,10 @@ func (t *contactTable) assessHealth(nodes []wire.NodeID, repairDelay time.Durati
 		latest := t.contacts[node]
 		silence := now.Sub(latest.receivedAt)
 		health[node] = topology.Health{
-			IsUp:       silence < downTimeout,
-			IsDead:     min(silence, now.Sub(t.listeningSince)) > max(repairDelay, downTimeout),
-			IsDiskFull: latest.FreeBytes < latest.DiskBytes/fullDiskDivisor,
+			IsUp:            silence < downTimeout,
+			IsDead:          min(silence, now.Sub(t.listeningSince)) > max(repairDelay, downTimeout),
+			IsDiskFull:      latest.DiskBytes > 0 && latest.FreeBytes < max(latest.DiskBytes/fullDiskDivisor, minFreeBytes)+latest.ReplicaBytes,
+			IsDiskExhausted: latest.DiskBytes > 0 && latest.FreeBytes < max(latest.DiskBytes/exhaustedDiskDivisor, minFreeBytes),
 		}
 	}
 	return health

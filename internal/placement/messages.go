@@ -65,6 +65,8 @@ type Heartbeat struct {
 	Position  wal.Position `json:"position"`
 	DiskBytes uint64       `json:"disk_bytes"`
 	FreeBytes uint64       `json:"free_bytes"`
+	// ReplicaBytes estimates the disk space that one more replica would take.
+	ReplicaBytes uint64 `json:"replica_bytes,omitempty"`
 	// Placement is the version of the map that the rest of the report refers to.
 	Placement   Version `json:"placement"`
 	LeaderCount int     `json:"leader_count"`

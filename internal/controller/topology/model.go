@@ -22,6 +22,8 @@ type Health struct {
 	// IsDead means down for longer than the repair delay.
 	IsDead     bool
 	IsDiskFull bool
+	// IsDiskExhausted means that the node is about to refuse data. It implies IsDiskFull.
+	IsDiskExhausted bool
 }
 
 // candidate is a node in the planner's model of the cluster.
@@ -35,6 +37,7 @@ type candidate struct {
 	replicaCount  int
 	leaderCount   int
 	incomingCount int
+	outgoingCount int
 	// peers counts the partitions shared with each other node.
 	peers map[*candidate]int
 	// groups lists the node's partitions as of the start of the planning pass.
@@ -107,6 +110,11 @@ func (m *model) loadPartitions(records *Records, health map[wire.NodeID]Health) 
 			g.members, member.groups = append(g.members, member), append(member.groups, g)
 			if g.hasQuorum && !slices.Contains(record.Voters, replica) {
 				member.incomingCount++
+			}
+		}
+		for _, replica := range record.Outgoing {
+			if g.hasQuorum {
+				m.candidates[replica.Node()].outgoingCount++
 			}
 		}
 		g.account(1)

@@ -31,6 +31,7 @@ func PlanMoves(records *Records, health map[wire.NodeID]Health, maxMovesPerNode 
 	p.loadPartitions(records, health)
 	p.planEachGroup(p.repairGroup)
 	p.planEachGroup(p.drainGroup)
+	p.planEachGroup(p.relieveExhaustedDisk)
 	available := countDomains(p.usable)
 	p.planEachGroup(func(g *group) { p.spreadGroup(g, available) })
 	p.balanceReplicas()
@@ -85,6 +86,19 @@ func (p *planner) drainGroup(g *group) {
 	index := slices.IndexFunc(g.members, func(member *candidate) bool { return member.isDraining })
 	if index >= 0 && !g.record.IsChanging {
 		p.moveIfIdle(g, g.members[index], p.chooseReplacement(g, g.members[index]))
+	}
+}
+
+// relieveExhaustedDisk moves one replica at a time off a node without free space.
+func (p *planner) relieveExhaustedDisk(g *group) {
+	index := slices.IndexFunc(g.members, func(member *candidate) bool { return member.IsDiskExhausted && member.outgoingCount == 0 })
+	if index < 0 || !g.isStable() {
+		return
+	}
+	source := g.members[index]
+	if destination := p.chooseReplacement(g, source); destination != nil && !destination.IsDiskFull {
+		source.outgoingCount++
+		p.moveIfIdle(g, source, destination)
 	}
 }
 

@@ -118,6 +118,20 @@ func TestRebuildLeavesDiskThatBecameFull(t *testing.T) {
 	}
 }
 
+func TestExhaustedDiskGivesUpOneReplicaAtATime(t *testing.T) {
+	c := newPlacedCluster(t, 5, 1, 16)
+	c.health[getNodeID(0)] = Health{IsUp: true, IsDiskFull: true, IsDiskExhausted: true}
+	for range 2 {
+		expectedCount := len(c.partitionsByNode[getNodeID(0)]) - 1
+		for range 2 {
+			c.mustApply(Command{Moves: PlanMoves(&c.Records, c.health, testMovesPerNode)})
+		}
+		if c.reportTargets(); len(c.partitionsByNode[getNodeID(0)]) != expectedCount {
+			t.Fatalf("the node has %d replicas, expected %d", len(c.partitionsByNode[getNodeID(0)]), expectedCount)
+		}
+	}
+}
+
 func BenchmarkPlanning(b *testing.B) {
 	c := newPlacedCluster(b, 999, 3, 30_000)
 	planMoves := func(b *testing.B) {

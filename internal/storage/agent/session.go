@@ -116,6 +116,8 @@ func (s *session) sendHeartbeat(ctx context.Context) (placement.Version, error) 
 	heartbeat, usage := s.replicas.buildReport(ctx), s.server.GetUsage()
 	heartbeat.Session, heartbeat.Position = s.id, s.server.Host().GetPosition()
 	heartbeat.DiskBytes, heartbeat.FreeBytes = usage.DiskTotalBytes, usage.DiskFreeBytes
+	const spaceAmplification = 2
+	heartbeat.ReplicaBytes = spaceAmplification * usage.LiveBytes / uint64(max(len(s.replicas.replicas), 1))
 	reply, err := s.controller.SendHeartbeat(ctx, heartbeat)
 	if err != nil {
 		return placement.Version{}, classifyControllerError(err)
