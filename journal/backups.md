@@ -25,3 +25,14 @@ Single runs: 3 storage nodes, 16 partitions, a directory repository on the same 
 
 Write p99 at 30,000 writes/s with the photo data and the default rate limit was 108 ms alone, 160 ms beside a backup and 174 ms beside a rebuild, with no
 failed request. The machine missed 50 ms even without either, so this run does not show whether the target is met.
+
+## What a review found
+
+Each defect has a test that failed before its fix.
+
+| Defect | Wrong assumption | Fix |
+|---|---|---|
+| A backup that waited for a lost partition exported the empty group that a restore had just re-created, and was listed as complete | The lineage read when the job starts still holds when its task runs | Compare it again before the manifest |
+| A restore that was interrupted within an object of several commits reported success with versions missing | An object that exists is complete | Continue if the stored records are exactly the first commits |
+| A multipart object that took over 15 minutes to copy could never be restored | Uploads are committed soon after their last chunk | Renew the earlier uploads |
+| A gateway with a map up to 1 s old read 404 from a partition that was being restored | Routing suffices to keep gateways out | The replica refuses them too |

@@ -2,9 +2,11 @@ package export
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -20,6 +22,9 @@ const (
 	// encodingOverheadBytes bounds what a mutation or a blob adds to a commit
 	// besides Meta and Value.
 	encodingOverheadBytes = 160
+
+	defaultRenewalInterval = 3 * time.Minute
+	maxConcurrentRenewals  = 8
 )
 
 // ImportOptions select what Import restores.
@@ -30,6 +35,9 @@ type ImportOptions struct {
 	Overwrite bool
 	// DryRun counts without writing.
 	DryRun bool
+	// RenewalInterval is how often an object's finished uploads are renewed while
+	// its later blobs are copied: 3 minutes by default.
+	RenewalInterval time.Duration
 }
 
 // ImportSummary counts the objects that Import handled.
@@ -45,8 +53,10 @@ type ImportSummary struct {
 // Import restores source, a full stream or the result of Merge, through Raft.
 // The cluster may have any partition count. Fences are committed before any
 // record, and a fence always wins. Each object is restored atomically unless its
-// records exceed storageclient.MaxCommitBytes. Import is safe to run again.
+// records exceed storageclient.MaxCommitBytes. Import is safe to run again, and
+// then completes such an object.
 func Import(ctx context.Context, client *storageclient.Client, source Source, options ImportOptions) (ImportSummary, error) {
+	options.RenewalInterval = cmp.Or(options.RenewalInterval, defaultRenewalInterval)
 	commits, ctx := errgroup.WithContext(ctx)
 	commits.SetLimit(maxConcurrentCommits)
 	im := &importer{client: client, source: source, options: options, commits: commits}
@@ -81,6 +91,9 @@ type importedObject struct {
 	commit      storageclient.Commit
 	commitBytes int
 	isChecked   bool
+	renewedAt   time.Time
+	// stored is set while the object exists with the records read so far.
+	stored *storedRecords
 	// refusal is wire.ErrConflict or wire.ErrErased once the object is skipped.
 	refusal error
 }
@@ -167,7 +180,7 @@ func (im *importer) selectObject(ctx context.Context, item *Item) error {
 	} else {
 		commit.Conditions = []storageclient.Condition{{Key: id, Prefix: true}}
 	}
-	im.object = &importedObject{id: id, commit: commit}
+	im.object = &importedObject{id: id, commit: commit, renewedAt: time.Now()}
 	return nil
 }
 
@@ -177,40 +190,75 @@ func (im *importer) addRecord(ctx context.Context, record *storageclient.Record)
 		return nil
 	}
 	recordBytes := len(record.Meta) + len(record.Value) + encodingOverheadBytes*(2+len(record.Blobs))
-	if object.commitBytes+recordBytes > storageclient.MaxCommitBytes {
-		if err := im.commit(ctx, &object.commit); err != nil {
-			return err
-		}
-		object.commit = storageclient.Commit{User: object.commit.User, IgnoreConfig: true}
-		object.commitBytes, object.isChecked = 0, true
-	}
-	if len(record.Blobs) > 0 && !object.isChecked {
-		object.isChecked = true
+	isCommitFull := object.commitBytes+recordBytes > storageclient.MaxCommitBytes
+	if (isCommitFull || len(record.Blobs) > 0) && !object.isChecked {
 		if err := im.checkObject(ctx, object); err != nil {
 			return err
 		}
+	}
+	if isCommitFull {
+		if err := im.startNextCommit(ctx, object); err != nil {
+			return err
+		}
+	}
+	if object.commitBytes += recordBytes; object.stored != nil {
+		return object.stored.matchNext(ctx, record.Key, record.Meta)
 	}
 	for index := range record.Blobs {
 		if err := im.uploadBlob(ctx, &record.Blobs[index]); err != nil {
 			return err
 		}
 	}
-	object.commitBytes += recordBytes
 	object.commit.Mutations = append(object.commit.Mutations, storageclient.Mutation{
 		Key: record.Key, Meta: record.Meta, Value: record.Value, Blobs: record.Blobs, ExpiresAt: record.ExpiresAt,
 	})
 	return nil
 }
 
-// checkObject predicts the refusal of object's commit without writing.
+// checkObject predicts the refusal of object's commit without writing. It sets
+// object.stored if that depends on records that have not been read yet.
 func (im *importer) checkObject(ctx context.Context, object *importedObject) error {
-	return storageclient.RetryOverload(ctx, func() error {
-		result, err := im.client.Scan(ctx, storageclient.Scan{User: object.commit.User, Prefix: object.id, Limit: 1})
-		if err == nil && len(result.Records) > 0 && !im.options.Overwrite {
-			return storageclient.ErrConditionFailed
-		}
+	object.isChecked = true
+	stored := &storedRecords{client: im.client, scan: storageclient.Scan{User: object.commit.User, Prefix: object.id}}
+	if err := stored.fetchPage(ctx); err != nil || stored.isExhausted() || im.options.Overwrite {
 		return err
-	})
+	}
+	object.stored = stored
+	for _, mutation := range object.commit.Mutations {
+		if err := stored.matchNext(ctx, mutation.Key, mutation.Meta); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// startNextCommit commits the records collected so far. If an interrupted import
+// has stored exactly those, it continues from there.
+func (im *importer) startNextCommit(ctx context.Context, object *importedObject) error {
+	next := storageclient.Commit{User: object.commit.User, IgnoreConfig: true}
+	if object.stored == nil {
+		if err := im.commit(ctx, &object.commit); err != nil {
+			return err
+		}
+	} else if object.stored.isExhausted() {
+		next.Conditions, object.stored = []storageclient.Condition{object.stored.lastMatch}, nil
+	}
+	object.commit, object.commitBytes = next, 0
+	return nil
+}
+
+// renewUploads keeps the current object's uploads from expiring before its commit.
+func (im *importer) renewUploads(ctx context.Context) error {
+	if time.Since(im.object.renewedAt) < im.options.RenewalInterval {
+		return nil
+	}
+	defer func() { im.object.renewedAt = time.Now() }()
+	renewals, ctx := errgroup.WithContext(ctx)
+	renewals.SetLimit(maxConcurrentRenewals)
+	for _, upload := range im.object.commit.Uploads {
+		renewals.Go(func() error { return storageclient.RetryOverload(ctx, func() error { return upload.Renew(ctx) }) })
+	}
+	return renewals.Wait()
 }
 
 // uploadBlob copies the chunks of blob from the source and updates its handle.
@@ -231,6 +279,9 @@ func (im *importer) uploadBlob(ctx context.Context, blob *storageclient.BlobRef)
 			return err
 		}
 		if err := storageclient.RetryOverload(ctx, func() error { return upload.PutChunk(ctx, index, chunk) }); err != nil {
+			return err
+		}
+		if err := im.renewUploads(ctx); err != nil {
 			return err
 		}
 	}
@@ -256,7 +307,10 @@ func (im *importer) commitObject(ctx context.Context, object *importedObject) er
 	err := object.refusal
 	if err == nil && im.options.DryRun {
 		err = im.checkObject(ctx, object)
-	} else if err == nil {
+	}
+	if err == nil && object.stored != nil {
+		err = storageclient.ErrConditionFailed
+	} else if err == nil && !im.options.DryRun {
 		err = im.commit(ctx, &object.commit)
 	}
 	im.mutex.Lock()

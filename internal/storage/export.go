@@ -16,7 +16,7 @@ import (
 // zero, the stream holds only the later changes; if those are no longer known it
 // is a full stream, and the returned header has a zero SinceIndex.
 func (s *Server) Export(ctx context.Context, partition wire.PartitionID, sinceIndex uint64, output io.Writer) (export.Header, error) {
-	r, err := s.beginCall(partition)
+	r, err := s.beginCall(partition, wire.RoleStorage)
 	if err != nil {
 		return export.Header{}, err
 	}

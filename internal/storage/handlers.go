@@ -94,7 +94,7 @@ type call struct {
 func (s *Server) admitCall(handler *handler, request transport.Request) {
 	c := &call{handler: handler, request: request, decoder: *wire.NewDecoder(request.Payload)}
 	var err error
-	if c.replica, err = s.beginCall(wire.PartitionID(c.decoder.Uint32())); err != nil {
+	if c.replica, err = s.beginCall(wire.PartitionID(c.decoder.Uint32()), request.Peer.Role); err != nil {
 		request.Reply(nil, err)
 		return
 	}

@@ -15,6 +15,8 @@ type ReplicaConfig struct {
 	Replica         wire.ReplicaID
 	InitialVoters   []wire.ReplicaID
 	PreferredLeader wire.NodeID
+	// IsRestoring is the initial value of SetRestoring.
+	IsRestoring bool
 }
 
 // StartReplica starts a stored replica or creates one. It fails with
@@ -46,7 +48,19 @@ func (s *Server) StartReplica(config ReplicaConfig) error {
 	s.mutex.Lock()
 	s.replicas[config.Partition] = r
 	s.mutex.Unlock()
-	if s.isMaintaining {
+	return s.ensureMaintenance()
+}
+
+// StartMaintenance starts reclamation and the other background work, which the
+// first StartReplica also does. A node without replicas needs it to free its disk.
+func (s *Server) StartMaintenance() error {
+	s.lifecycleMutex.Lock()
+	defer s.lifecycleMutex.Unlock()
+	return s.ensureMaintenance()
+}
+
+func (s *Server) ensureMaintenance() error {
+	if s.isMaintaining || s.ctx.Err() != nil {
 		return nil
 	}
 	s.isMaintaining = true
@@ -65,6 +79,16 @@ func (s *Server) removeOrphanedPartitions() error {
 		}
 	}
 	return nil
+}
+
+// SetRestoring sets whether a running replica refuses gateways because its fences
+// and data are being restored. A gateway's map may be too old to show that.
+func (s *Server) SetRestoring(partition wire.PartitionID, isRestoring bool) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if r := s.replicas[partition]; r != nil {
+		r.isRestoring.Store(isRestoring)
+	}
 }
 
 // RemoveReplica stops a replica, if it runs, and durably deletes its data.
@@ -101,13 +125,16 @@ func (s *Server) listRunningReplicas() []*replica {
 	return slices.Collect(maps.Values(s.replicas))
 }
 
-// beginCall returns a running replica, and delays Close until s.calls.Done.
-func (s *Server) beginCall(partition wire.PartitionID) (*replica, error) {
+// beginCall returns a replica that serves caller, and delays Close until s.calls.Done.
+func (s *Server) beginCall(partition wire.PartitionID, caller wire.Role) (*replica, error) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	r := s.replicas[partition]
 	if r == nil {
 		return nil, fmt.Errorf("node %s runs no replica of partition %d: %w", s.config.Endpoint.ID(), partition, wire.ErrNotLeader)
+	}
+	if caller == wire.RoleGateway && r.isRestoring.Load() {
+		return nil, fmt.Errorf("partition %d is being restored: %w", partition, wire.ErrNotLeader)
 	}
 	s.calls.Add(1)
 	return r, nil

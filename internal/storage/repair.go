@@ -45,11 +45,11 @@ func (r *replica) listPeers() (peers, voters []wire.ReplicaID) {
 // It fails with wire.ErrNotFound if this replica and the peers that have no
 // intact copy are a majority, and otherwise with wire.ErrUnavailable.
 func (r *replica) askPeers(method wire.Method, request []byte, accept func(reply []byte) error) error {
-	payload := append(storageclient.AppendPartition(nil, r.partition.ID()), request...)
 	peers, voters := r.listPeers()
 	lacking := []wire.ReplicaID{r.id}
 	isBusy := false
 	for _, peer := range peers {
+		payload := append(wire.AppendUint64(storageclient.AppendPartition(nil, r.partition.ID()), uint64(peer)), request...)
 		ctx, cancel := context.WithTimeout(r.ctx, peerCallTimeout)
 		reply, err := r.server.config.Endpoint.Call(ctx, peer.Node(), transport.LaneBulk, method, payload)
 		cancel()
@@ -61,16 +61,25 @@ func (r *replica) askPeers(method wire.Method, request []byte, accept func(reply
 			return nil
 		case errors.Is(err, wire.ErrOverloaded):
 			isBusy = true
-		case wire.IsTransient(err):
-			r.unreachablePeer.Store(uint64(peer))
-		default:
+		case errors.Is(err, wire.ErrNotFound) || errors.Is(err, wire.ErrCorrupt) || errors.Is(err, wire.ErrErased):
 			lacking = append(lacking, peer)
+		default:
+			r.unreachablePeer.Store(uint64(peer))
 		}
 	}
 	if !isBusy && storageclient.IncludesMajority(lacking, voters) {
 		return fmt.Errorf("replicas %v of partition %d have no copy: %w", lacking, r.partition.ID(), wire.ErrNotFound)
 	}
 	return fmt.Errorf("the peers of partition %d are %w", r.partition.ID(), wire.ErrUnavailable)
+}
+
+// checkRecipient decodes the replica that askPeers has addressed. That an empty
+// successor on the same node has no copy does not show that a voter reclaimed it.
+func (r *replica) checkRecipient(decoder *wire.Decoder) error {
+	if recipient := wire.ReplicaID(decoder.Uint64()); recipient != r.id {
+		return fmt.Errorf("replica %s runs in place of %s: %w", r.id, recipient, wire.ErrUnavailable)
+	}
+	return nil
 }
 
 // fetchRecord returns a peer's copy of exactly the revision of item.
@@ -88,6 +97,9 @@ func (r *replica) fetchRecord(item *engine.Item) (record storageclient.Record, e
 }
 
 func (r *replica) serveFetchRecord(decoder *wire.Decoder, reply []byte) ([]byte, error) {
+	if err := r.checkRecipient(decoder); err != nil {
+		return nil, err
+	}
 	request := storageclient.DecodeGetRequest(decoder)
 	entry, _, err := r.partition.Get(request.User, request.Key)
 	if err := errors.Join(decoder.Finish(), err); err != nil {
@@ -173,6 +185,9 @@ func (r *replica) appendChunk(buffer []byte, request storageclient.ChunkRequest)
 }
 
 func (r *replica) serveFetchChunk(decoder *wire.Decoder, reply []byte) ([]byte, error) {
+	if err := r.checkRecipient(decoder); err != nil {
+		return nil, err
+	}
 	request := storageclient.DecodeChunkRequest(decoder)
 	if err := decoder.Finish(); err != nil {
 		return nil, err

@@ -26,6 +26,8 @@ type replica struct {
 	ctx      context.Context
 	cancel   context.CancelFunc
 	isLeader atomic.Bool
+	// isRestoring is the value of Server.SetRestoring.
+	isRestoring atomic.Bool
 
 	applier applier
 	// voters is the voter set of the last applied entry.
@@ -40,6 +42,7 @@ type replica struct {
 func newReplica(server *Server, config ReplicaConfig) *replica {
 	r := &replica{server: server, id: config.Replica, partition: server.engine.OpenPartition(config.Partition)}
 	r.ctx, r.cancel = context.WithCancel(server.ctx)
+	r.isRestoring.Store(config.IsRestoring)
 	r.fetcher.requestInventory()
 	return r
 }

@@ -113,7 +113,7 @@ type Server struct {
 }
 
 // Open opens or creates a node's data and serves its RPCs. It starts no replica,
-// and deletes no data before the first StartReplica has succeeded. It fails with
+// and deletes no data before StartReplica or StartMaintenance. It fails with
 // wire.ErrCorrupt if the log or the index is damaged.
 func Open(config Config) (*Server, error) {
 	config.setDefaults()

@@ -54,7 +54,7 @@ func (s *Server) admitWrite(request transport.Request) (*replica, error) {
 	if batch.hasFence && request.Peer.Role != wire.RoleKey {
 		return nil, fmt.Errorf("role %s may not fence users: %w", request.Peer.Role, wire.ErrDenied)
 	}
-	r, err := s.beginCall(batch.Partition)
+	r, err := s.beginCall(batch.Partition, request.Peer.Role)
 	if err != nil {
 		return nil, err
 	}

@@ -29,9 +29,11 @@ const (
 	// MethodReplicateBlob takes a ChunkRequest, and returns a Holder once the
 	// replica has fetched every chunk of the blob.
 	MethodReplicateBlob
-	// MethodFetchChunk takes a peer's ChunkRequest and returns the local copy.
+	// MethodFetchChunk takes the recipient's replica ID and a ChunkRequest, and
+	// returns the local copy.
 	MethodFetchChunk
-	// MethodFetchRecord takes a peer's GetRequest and returns the local record.
+	// MethodFetchRecord takes the recipient's replica ID and a GetRequest, and
+	// returns the local record.
 	MethodFetchRecord
 )
 

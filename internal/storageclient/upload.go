@@ -66,6 +66,14 @@ func (u *Upload) Finish() BlobRef {
 	return u.blob
 }
 
+// Renew restarts the upload's timeout by replicating none of its chunks. It may
+// miss the leader, so call it several times within the timeout.
+func (u *Upload) Renew(ctx context.Context) error {
+	request := ChunkRequest{ChunkID: ChunkID{User: u.user, Blob: BlobRef{Handle: u.Finish().Handle}}}
+	_, err := u.route.callMajority(ctx, requestTimeout, MethodReplicateBlob, request, nil)
+	return err
+}
+
 // Abort releases the chunks in the background. It has no effect on a blob that
 // has been committed, so it is safe to defer.
 func (u *Upload) Abort() {

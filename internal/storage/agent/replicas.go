@@ -90,6 +90,7 @@ func (s *replicaSet) applyMap(current *placement.Map) error {
 		if s.replicas[id] == nil {
 			err := s.server.StartReplica(storage.ReplicaConfig{
 				Partition: id, Replica: assigned, InitialVoters: partition.InitialVoters, PreferredLeader: partition.PreferredLeader,
+				IsRestoring: partition.IsRestoring,
 			})
 			if err != nil {
 				return fmt.Errorf("start replica %s of partition %d: %w", assigned, id, err)
@@ -97,8 +98,9 @@ func (s *replicaSet) applyMap(current *placement.Map) error {
 			s.replicas[id] = &replica{group: s.server.Host().GetGroup(id.Group())}
 		}
 		s.replicas[id].Partition = partition
+		s.server.SetRestoring(id, partition.IsRestoring)
 	}
-	return nil
+	return s.server.StartMaintenance()
 }
 
 // areAdmitted reports whether a leader has contacted the node's replica of every
