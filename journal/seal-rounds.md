@@ -37,6 +37,13 @@ Each came from asking who holds a share that the majority does not count.
 A scripted simulation fails without the second rule, and another without the fourth. The third rests on reasoning
 alone: its counterexample needs a backlog of more than one epoch.
 
+## Found by review
+
+- A restarted gateway reuses its session, so that receipts do not wait for the dead process's lease. A late release
+  from that process dropped its successor's lease. The lease now names the process's start time.
+- The 12-hour limit used only wall time. After a longer outage of the key service it passed over a healthy archive
+  and an untried fence at once. A leader must now have waited 30 s itself.
+
 ## A rule that was relaxed
 
 The design encrypts each share to the newest committed key. Enforcing that at apply would reject every epoch that

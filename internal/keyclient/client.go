@@ -7,6 +7,8 @@
 package keyclient
 
 import (
+	"time"
+
 	"github.com/harbornote/shredstore/internal/keymem"
 	"github.com/harbornote/shredstore/internal/transport"
 	"github.com/harbornote/shredstore/internal/wire"
@@ -41,12 +43,13 @@ const (
 // Client calls the key service. It is safe for concurrent use and needs no
 // cleanup.
 type Client struct {
-	leader   *transport.LeaderClient
-	lookups  lookupQueue
-	exchange keymem.Exchange
+	leader    *transport.LeaderClient
+	lookups   lookupQueue
+	exchange  keymem.Exchange
+	startedAt time.Duration
 }
 
 // New returns a client of the key nodes in the directory of endpoint.
 func New(endpoint *transport.Endpoint) *Client {
-	return &Client{leader: transport.NewLeaderClient(endpoint)}
+	return &Client{leader: transport.NewLeaderClient(endpoint), startedAt: readBootTime()}
 }

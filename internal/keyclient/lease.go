@@ -9,6 +9,8 @@ import (
 	"os"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/harbornote/shredstore/internal/transport"
 	"github.com/harbornote/shredstore/internal/wire"
 )
@@ -43,9 +45,21 @@ func NewSession(listenAddress string) Session {
 	return Session(hex.EncodeToString(digest[:16]))
 }
 
+// readBootTime returns CLOCK_BOOTTIME, which orders the processes of a session.
+func readBootTime() time.Duration {
+	var now unix.Timespec
+	if err := unix.ClockGettime(unix.CLOCK_BOOTTIME, &now); err != nil {
+		panic(fmt.Sprintf("read CLOCK_BOOTTIME: %v", err))
+	}
+	return time.Duration(now.Nano())
+}
+
 // LeaseRequest registers a gateway or renews its lease.
 type LeaseRequest struct {
 	Session Session `json:"session"`
+	// StartedAt is set by the Client. It keeps a late request of one process from
+	// affecting the lease of its successor in the same session.
+	StartedAt time.Duration `json:"started_at"`
 	// Confirmed is the Position of the last reply that the gateway has fully
 	// applied: keys wiped and requests aborted. Receipts wait for it. It is zero
 	// in a process's first request.
@@ -80,12 +94,14 @@ type LeaseReply struct {
 // revocation feed. It fails with wire.ErrStale if the key service is behind
 // request.Confirmed. Only gateways may call it.
 func (c *Client) RenewLease(ctx context.Context, request LeaseRequest) (LeaseReply, error) {
+	request.StartedAt = c.startedAt
 	return transport.CallJSON[LeaseReply](ctx, c.leader, transport.LaneControl, MethodRenewLease, request)
 }
 
 // ReleaseLease deregisters a gateway that has stopped serving and wiped its
 // keys, so that receipts do not wait for its lease to expire.
 func (c *Client) ReleaseLease(ctx context.Context, session Session) error {
-	_, err := transport.CallJSON[struct{}](ctx, c.leader, transport.LaneControl, MethodReleaseLease, session)
+	request := LeaseRequest{Session: session, StartedAt: c.startedAt}
+	_, err := transport.CallJSON[struct{}](ctx, c.leader, transport.LaneControl, MethodReleaseLease, request)
 	return err
 }

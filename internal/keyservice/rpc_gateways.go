@@ -21,11 +21,15 @@ const (
 	maxSessionBytes       = 64
 )
 
+func (c leaderCall) getLeaseHolder(request keyclient.LeaseRequest) state.LeaseHolder {
+	return state.LeaseHolder{Node: c.peer.ID, Session: string(request.Session), StartedAt: request.StartedAt}
+}
+
 func (c leaderCall) renewLease(request keyclient.LeaseRequest) (keyclient.LeaseReply, error) {
 	if len(request.Session) > maxSessionBytes {
 		return keyclient.LeaseReply{}, fmt.Errorf("session of %d bytes exceeds %d: %w", len(request.Session), maxSessionBytes, wire.ErrInvalid)
 	}
-	holder := state.LeaseHolder{Node: c.peer.ID, Session: string(request.Session)}
+	holder := c.getLeaseHolder(request)
 	err := c.logic.Leases.RenewLease(c.state.View(), holder, request)
 	if errors.Is(err, wire.ErrNotFound) {
 		if _, err = c.propose(c.ctx, &state.RegisterLease{Holder: holder}); err == nil {
@@ -41,8 +45,8 @@ func (c leaderCall) renewLease(request keyclient.LeaseRequest) (keyclient.LeaseR
 	return c.unlocked.BuildLeaseReply(request)
 }
 
-func (c leaderCall) releaseLease(session keyclient.Session) (_ struct{}, err error) {
-	if id, found := c.state.View().FindLease(state.LeaseHolder{Node: c.peer.ID, Session: string(session)}); found {
+func (c leaderCall) releaseLease(request keyclient.LeaseRequest) (_ struct{}, err error) {
+	if id, found := c.state.View().FindLease(c.getLeaseHolder(request)); found {
 		_, err = c.propose(c.ctx, &state.DropLeases{IDs: []state.LeaseID{id}})
 	}
 	return struct{}{}, err

@@ -8,6 +8,9 @@ import (
 )
 
 func (c leaderCall) acceptReport(report protocol.Report) (reportReply, error) {
+	if report.Replica.Node() != c.peer.ID || (report.Publish != nil && report.Publish.SigningKey != report.SigningKey) {
+		return reportReply{}, fmt.Errorf("node %s reports for another member: %w", c.peer.ID, wire.ErrDenied)
+	}
 	group := c.getGroupStatus()
 	if c.logic.Roster.ObserveReport(c.state.View(), group, report) {
 		return reportReply{IsSuperseded: true}, nil

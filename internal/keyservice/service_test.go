@@ -182,6 +182,26 @@ func TestReceiptWaitsForLeaseHolders(t *testing.T) {
 	}
 }
 
+func TestLateRequestsOfAnExitedGatewayKeepItsSuccessorRegistered(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	endpoint := c.network.AddEndpoint("gateway-2", wire.RoleGateway)
+	request := keyclient.LeaseRequest{Session: "shared"}
+	var processes [2]*keyclient.Client
+	for index := range processes {
+		processes[index] = keyclient.New(endpoint)
+		_, err := processes[index].RenewLease(c.ctx, request)
+		requireNoError(t, err)
+	}
+	c.stopNodes(c.findLeader())
+	requireNoError(t, processes[0].ReleaseLease(c.ctx, request.Session))
+	_, err := processes[0].RenewLease(c.ctx, request)
+	requireErrorClass(t, err, wire.ErrStale)
+	if count := c.getStatus().GatewayCount; count != 1 {
+		t.Fatalf("gateway count = %d, expected 1", count)
+	}
+}
+
 func TestAccessKeysAndQuota(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)

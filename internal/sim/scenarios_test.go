@@ -121,6 +121,23 @@ func TestOverdueErasureNeedsOnlyTheKeyMajority(t *testing.T) {
 	})
 }
 
+func TestLongKeyOutageSkipsNeitherFenceNorArchive(t *testing.T) {
+	runScenario(t, func(s *simulator) {
+		erased := s.startWithUsers()
+		s.storage.downUntil[erased.storageID.Partition(partitionCount)] = s.now + 10*time.Second
+		s.faults.archiveDownUntil = s.now + 20*time.Second
+		erased.isErasureRequested = true
+		s.runUntil("the request is acknowledged", func() bool { return erased.erasureSequence != 0 })
+		s.crashEveryNode()
+		for _, n := range s.nodes {
+			n.wallOffset += 2 * protocol.OverdueTimeout
+		}
+		s.runFor(15 * time.Second)
+		s.recoverFromArchive()
+		s.waitUntilSettled()
+	})
+}
+
 // startReplacementWithTwoDown leaves only the outgoing member and two others to approve.
 func (s *simulator) startReplacementWithTwoDown() (incoming *node) {
 	s.runFor(time.Second)

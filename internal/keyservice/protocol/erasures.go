@@ -112,7 +112,7 @@ func (t *ErasureTracker) takeOverdue() []uint64 {
 	var overdue []uint64
 	for ; len(t.unfenced) > 0 && len(overdue) < maxStepErasureCount; t.unfenced = t.unfenced[1:] {
 		if erasure := t.unfenced[0]; !erasure.isFenced {
-			if getAge(t.clock, erasure.RequestedAtMillis) < OverdueTimeout {
+			if getAge(t.clock, erasure.RequestedAtMillis) < OverdueTimeout || t.clock.GetMonotonicTime()-erasure.loadedAt < minOverdueWait {
 				break
 			}
 			overdue = append(overdue, erasure.Sequence)

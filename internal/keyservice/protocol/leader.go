@@ -39,6 +39,10 @@ type Leader struct {
 
 	config           LeaderConfig
 	archivedSequence atomic.Uint64
+	// The archive is stalled if it lacks awaitedSequence long after awaitedSince.
+	isArchiveStalled atomic.Bool
+	awaitedSequence  uint64
+	awaitedSince     time.Duration
 	// majorityAt is when the round of log size majoritySize had a majority.
 	majoritySize uint64
 	majorityAt   time.Duration
@@ -66,10 +70,11 @@ func (l *Leader) SetArchivedSequence(sequence uint64) { l.archivedSequence.Store
 func (l *Leader) GetArchivedSequence() uint64 { return l.archivedSequence.Load() }
 
 // GetReleasedSequence returns the sequence up to which nothing waits for the key
-// archive: the archived sequence or, while an erasure is overdue, the current one.
+// archive: the archived sequence or, while an erasure is overdue and the archive
+// is stalled, the current one.
 func (l *Leader) GetReleasedSequence() uint64 {
 	current := l.config.State.View().Mark.Sequence
-	if age, _ := l.DescribeOldestErasure(); age >= OverdueTimeout {
+	if age, _ := l.DescribeOldestErasure(); age >= OverdueTimeout && l.isArchiveStalled.Load() {
 		return current
 	}
 	return min(l.GetArchivedSequence(), current)
@@ -80,6 +85,7 @@ func (l *Leader) GetReleasedSequence() uint64 {
 // proposals if needed.
 func (l *Leader) Step() ([]state.Command, error) {
 	view := l.config.State.View()
+	l.observeArchive(view)
 	confirmed, expired := l.Leases.collectLeases(view)
 	commands, err := l.Erasures.step(view, confirmed)
 	if len(expired) > 0 {
@@ -92,6 +98,14 @@ func (l *Leader) Step() ([]state.Command, error) {
 		commands = append(commands, &state.OpenRound{OpenedAtMillis: l.config.Clock.GetWallTime().UnixMilli()})
 	}
 	return commands, err
+}
+
+func (l *Leader) observeArchive(view *state.View) {
+	now := l.config.Clock.GetMonotonicTime()
+	if l.GetArchivedSequence() >= l.awaitedSequence {
+		l.awaitedSequence, l.awaitedSince = view.Mark.Sequence, now
+	}
+	l.isArchiveStalled.Store(now-l.awaitedSince >= minOverdueWait)
 }
 
 func (l *Leader) shouldCloseRound(view *state.View) bool {

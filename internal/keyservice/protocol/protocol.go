@@ -15,9 +15,14 @@ type Clock interface {
 	GetMonotonicTime() time.Duration
 }
 
-// OverdueTimeout is the age of an erasure request at which the waits for its
-// fence and for the key archive end.
-const OverdueTimeout = 12 * time.Hour
+const (
+	// OverdueTimeout is the age of an erasure request at which the waits for its
+	// fence and for the key archive end.
+	OverdueTimeout = 12 * time.Hour
+	// minOverdueWait is how long the current leader must itself have waited. A
+	// request also ages during an outage of the key service, or by a clock step.
+	minOverdueWait = 30 * time.Second
+)
 
 // getAge returns how long ago unixMillis was, or zero if it is zero.
 func getAge(clock Clock, unixMillis int64) time.Duration {

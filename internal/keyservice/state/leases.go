@@ -3,6 +3,7 @@ package state
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/harbornote/shredstore/internal/wire"
 )
@@ -16,6 +17,8 @@ type LeaseID uint64
 type LeaseHolder struct {
 	Node    wire.NodeID `json:"node"`
 	Session string      `json:"session"`
+	// StartedAt orders the processes of a session, of which only the last runs.
+	StartedAt time.Duration `json:"started_at"`
 }
 
 // Lease is the registration of a gateway that may cache user keys.
@@ -34,7 +37,8 @@ func (c *Control) FindLease(holder LeaseHolder) (LeaseID, bool) {
 	return 0, false
 }
 
-// RegisterLease registers a gateway unless it is registered.
+// RegisterLease registers a gateway unless it is registered. It drops the lease
+// of the previous process in the same session.
 type RegisterLease struct {
 	Holder LeaseHolder `json:"holder"`
 }
@@ -43,10 +47,16 @@ func (c *RegisterLease) apply(tx *transaction) (any, error) {
 	if _, found := tx.next.FindLease(c.Holder); found {
 		return nil, nil
 	}
-	if len(tx.next.Leases) >= maxLeaseCount {
+	control := tx.editControl()
+	hasSameSession := func(lease Lease) bool {
+		return lease.Holder.Node == c.Holder.Node && lease.Holder.Session == c.Holder.Session
+	}
+	if index := slices.IndexFunc(control.Leases, hasSameSession); index >= 0 && control.Leases[index].Holder.StartedAt > c.Holder.StartedAt {
+		return nil, fmt.Errorf("a later process of gateway %s is registered: %w", c.Holder.Node, wire.ErrStale)
+	}
+	if control.Leases = slices.DeleteFunc(control.Leases, hasSameSession); len(control.Leases) >= maxLeaseCount {
 		return nil, fmt.Errorf("gateway count at limit %d: %w", maxLeaseCount, wire.ErrQuota)
 	}
-	control := tx.editControl()
 	control.Leases = append(control.Leases, Lease{ID: LeaseID(tx.next.Mark.Sequence), Holder: c.Holder})
 	return nil, nil
 }

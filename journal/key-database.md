@@ -1,0 +1,69 @@
+# The key database: creations and cold lookups
+
+## Problem
+
+40 million keys in 10 minutes is 67,000 creations a second, through one sequencer that builds, replicates and
+applies one batch at a time. Lookups have 32 µs of CPU each (250,000 a second on 8 cores). Keys are uniformly random,
+and a restart may not scan them.
+
+## Method
+
+`internal/keyservice/scale_test.go` runs a one-member key service and its client in one process:
+
+```sh
+CGO_ENABLED=0 GOEXPERIMENT=runtimesecret GOMAXPROCS=8 SHREDSTORE_KEY_BENCHMARK_DIR=DIR \
+  go test -run '^$' -bench Create -benchtime 3000000x ./internal/keyservice
+```
+
+The 32-core machine was shared, with a load average of 160 to 220. The creation rows are single runs, not
+alternated, so read them as directions. CPU includes the client.
+
+## Layout
+
+Each user is one Pebble record, so a creation is one write and a lookup one read. A record per leaf would make
+erasures cheaper, but each creation would rewrite 1.7 KB on average: 70 GB for 40 million (calculated, not built).
+Encrypted user IDs go in append-only chunks, 23 bytes a user, where a second random record would cost about 55.
+
+## Creations
+
+| Version | Users created | Per second | CPU each |
+|---|---|---|---|
+| `pebble.DB.Get` for two existence and two tombstone checks | first million | 47,000 | 47 µs |
+| Reused iterators with last-level filters, sorted tombstone checks | first million | 80,000 | 30 µs |
+| Leaf filters, complete only for leaves that this process created | first million | 73,000 | 31 µs |
+| The same after a restart | next 2.5 million | 82,000 | 32 µs |
+| Leaf filters that fill on first use | first 3 million | 136,000 | 18 µs |
+
+Reads were half of the first profile. `Get` opens a table iterator per level per call and skips the last level's
+filters. The first leaf filter gained nothing: in a young tree most users land in a leaf that the same batch creates,
+and after a restart no leaf was complete. Scanning a leaf on first use fixed both and is less code. The filters take
+64 MiB. The last three rows also skip tombstone reads until the first erasure, which was not measured by itself.
+
+What remains is the memtable insert (1.6 µs, serial), cipher set-up and compaction.
+
+## Cold lookups
+
+| Version | Users | Per second | CPU each |
+|---|---|---|---|
+| `Get` for the key and for the tombstone | 1 million | 138,000 | 31 µs |
+| Reused iterators; a counter per subject prefix replaces the tombstone read | 1 million | 182,000 | 24 µs |
+| 4 batches of up to 1,024 in flight per gateway | 3 million | 160,000; 166,000; 182,000 | 26 to 31 µs |
+| Up to 16 batches of 256, read in subject order | 3 million | 258,000; 264,000; 291,000 | 26 µs |
+
+The last two rows were alternated. The gain is parallelism, since the leader answers a batch on one core. I expected
+sorting to save CPU, and at this size it did not measurably.
+
+## Erasures
+
+The one-member service completed 8,400 erasures a second at 3 million users, with every receipt fetched. On a
+five-member `dev` cluster at 556 a second, receipts had a p99 of 0.95 s. At 6,667 a second they fell behind (4,900 a
+second, p99 6 s) while the leader used 1.7 cores; the overloaded machine may or may not be the cause.
+
+Each single erasure request was one Raft entry, so one sync on each member. Starting overlapping calls on 20 ms
+boundaries lets them share syncs. A follower went from 0.33 to 0.30 cores, which is within the noise, and the median
+request from 17 to 23 ms. It stays because it bounds the syncs of requests at 50 a second on a disk shared with data.
+
+## Failover
+
+From the signal to the end of a `user create` command on the `dev` cluster: 0.44 to 0.48 s for a paused leader (four
+runs), and 0.15 and 0.35 s for a killed one. A node with 3 million users served 0.03 to 0.6 s after its start.
