@@ -51,5 +51,5 @@ type Client struct {
 
 // New returns a client of the key nodes in the directory of endpoint.
 func New(endpoint *transport.Endpoint) *Client {
-	return &Client{leader: transport.NewLeaderClient(endpoint), startedAt: readBootTime()}
+	return &Client{leader: transport.NewLeaderClient(endpoint), startedAt: ReadBootClock()}
 }

@@ -45,8 +45,9 @@ func NewSession(listenAddress string) Session {
 	return Session(hex.EncodeToString(digest[:16]))
 }
 
-// readBootTime returns CLOCK_BOOTTIME, which orders the processes of a session.
-func readBootTime() time.Duration {
+// ReadBootClock returns CLOCK_BOOTTIME, which measures leases and orders the
+// processes of a session.
+func ReadBootClock() time.Duration {
 	var now unix.Timespec
 	if err := unix.ClockGettime(unix.CLOCK_BOOTTIME, &now); err != nil {
 		panic(fmt.Sprintf("read CLOCK_BOOTTIME: %v", err))
