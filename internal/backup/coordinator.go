@@ -196,12 +196,25 @@ func (r *jobRun) fencePage(ctx context.Context, after keyclient.Position) (keycl
 	if err != nil {
 		return page, err
 	}
-	for _, err := range r.Fencer.Fence(ctx, page.StorageIDs) {
-		if err != nil {
-			return page, err
+	return page, r.fenceUsers(ctx, page.StorageIDs)
+}
+
+// fenceUsers repeats the fences that fail with a transient error until ctx ends.
+// Those sent before this node learns of a re-created partition always do.
+func (r *jobRun) fenceUsers(ctx context.Context, users []wire.StorageID) error {
+	for ; ; time.Sleep(retryDelay) {
+		var failedUsers []wire.StorageID
+		for index, err := range r.Fencer.Fence(ctx, users) {
+			if wire.IsTransient(err) && ctx.Err() == nil {
+				failedUsers = append(failedUsers, users[index])
+			} else if err != nil {
+				return err
+			}
+		}
+		if users = failedUsers; len(users) == 0 {
+			return nil
 		}
 	}
-	return page, nil
 }
 
 // newTasks returns a task for each of partitionCount partitions, or only for that

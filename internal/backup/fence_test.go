@@ -1,0 +1,28 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"testing"
+
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+// scriptedFencer holds the results of each user's successive fences.
+type scriptedFencer map[wire.StorageID][]error
+
+func (f scriptedFencer) Fence(_ context.Context, users []wire.StorageID) (errs []error) {
+	for _, user := range users {
+		errs, f[user] = append(errs, f[user][0]), f[user][1:]
+	}
+	return errs
+}
+
+func TestRestoreRepeatsFencesAfterTransientErrors(t *testing.T) {
+	for _, expected := range []error{nil, wire.ErrDenied} {
+		run := &jobRun{Coordinator: &Coordinator{Fencer: scriptedFencer{{1}: {nil}, {2}: {wire.ErrUnavailable, wire.ErrOverloaded, expected}}}}
+		if err := run.fenceUsers(t.Context(), []wire.StorageID{{1}, {2}}); !errors.Is(err, expected) {
+			t.Errorf("error = %v, expected %v", err, expected)
+		}
+	}
+}
