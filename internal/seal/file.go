@@ -57,7 +57,7 @@ func OpenFile(directory string, copiedDirectories ...string) (*Store, error) {
 		return nil, err
 	}
 	// The sync also covers a key that a crashed process wrote but did not sync.
-	if err := errors.Join(preallocateSlots(file), file.Sync(), syncDirectory(directory)); err != nil {
+	if err := errors.Join(preallocateSlots(file), file.Sync(), dropCachedPages(file), syncDirectory(directory)); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	return loadStore(&Store{device: fileDevice{file}, storeType: receipt.StoreFile, collectGarbage: keymem.Collect})
@@ -84,6 +84,12 @@ func preallocateSlots(file *os.File) error {
 		_, err = file.Write(make([]byte, FileBytes-size))
 	}
 	return err
+}
+
+// dropCachedPages makes later reads come from the disk. After a failed sync, the
+// page cache keeps a key that the disk lacks, and no later sync writes it.
+func dropCachedPages(file *os.File) error {
+	return unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED)
 }
 
 // createFile opens a file for writing and keeps any existing content.
