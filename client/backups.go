@@ -40,6 +40,9 @@ type BackupRequest struct {
 	// DiscardMinority lets a restore of all users re-create partitions that lost
 	// their majority for good although some replica may survive.
 	DiscardMinority bool `json:"discard_minority,omitempty"`
+	// LostOnly limits a restore of all users to the re-created partitions, so that
+	// objects deleted from the others since the backup stay deleted.
+	LostOnly bool `json:"lost_only,omitempty"`
 
 	// KeepLast makes a prune keep that many backups, regardless of their age.
 	// Zero applies Policy.BackupRetentionSeconds.

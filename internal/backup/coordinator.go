@@ -156,17 +156,30 @@ func (r *jobRun) restoreBackup(ctx context.Context) error {
 			return fmt.Errorf("reapply fences: %w", err)
 		}
 	}
-	tasks := r.newTasks(TaskImport, r.Settings.PartitionCount)
-	for _, task := range tasks {
-		task.Layers = selectOverlappingLayers(manifest.Layers, int(task.Partition), r.Settings.PartitionCount)
-		task.User, task.Overwrite, task.DryRun = r.job.User, request.Overwrite, request.DryRun
-		_, isLost := slices.BinarySearch(lost, task.Partition)
-		task.IsLost = isLost && request.DryRun
+	tasks := r.newImportTasks(manifest, lost)
+	if len(tasks) == 0 {
+		return nil
 	}
 	if _, err = r.runTasks(ctx, tasks); err != nil && !request.DryRun {
 		waitForTaskExpiry(ctx)
 	}
 	return err
+}
+
+func (r *jobRun) newImportTasks(manifest *Manifest, lost []wire.PartitionID) (tasks []*Task) {
+	request := r.job.Request
+	for _, task := range r.newTasks(TaskImport, r.Settings.PartitionCount) {
+		_, isLost := slices.BinarySearch(lost, task.Partition)
+		// A partition that an earlier attempt re-created has no lineage yet.
+		if _, err := r.Cluster.GetLineage(task.Partition); request.LostOnly && !isLost && err == nil {
+			continue
+		}
+		task.Layers = selectOverlappingLayers(manifest.Layers, int(task.Partition), r.Settings.PartitionCount)
+		task.User, task.Overwrite, task.DryRun = r.job.User, request.Overwrite, request.DryRun
+		task.IsLost = isLost && request.DryRun
+		tasks = append(tasks, task)
+	}
+	return tasks
 }
 
 // selectOverlappingLayers returns the layers whose ranges of storage IDs overlap

@@ -73,6 +73,8 @@ func (s *Submission) Validate() error {
 		problem = "only verify and restore take backup_id"
 	case request.Operation == client.BackupRestore && request.All == (s.User != wire.StorageID{}):
 		problem = "a restore needs either all or user"
+	case request.LostOnly && !request.All:
+		problem = "lost_only needs all"
 	case request.User != "":
 		problem = "only a restore takes user"
 	case request.DryRun && request.Operation == client.BackupCreate:

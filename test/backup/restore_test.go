@@ -101,6 +101,17 @@ func TestRestoreOntoNewStorageTierOfAnotherSize(t *testing.T) {
 	d.restoreAndCheck(next)
 }
 
+func TestRestoreOfLostPartitionsKeepsDeletionsElsewhere(t *testing.T) {
+	t.Parallel()
+	d := startDataset(t, "", 24)
+	backup := d.createBackup()
+	d.deleteAllObjects()
+	d.runJob("restore", backup.ID, "--all", "--lost-only", "--yes")
+	d.checkObjects()
+	d.wipeStorageNodes(3)
+	d.restoreAndCheck(backup, "--lost-only")
+}
+
 func TestSurvivingReplicaIsDiscardedOnlyOnRequest(t *testing.T) {
 	t.Parallel()
 	d := startDataset(t, "", 24)
