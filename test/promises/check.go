@@ -1,0 +1,146 @@
+package main
+
+import (
+	"bytes"
+	"fmt"
+	"net/http"
+	"path"
+)
+
+// The evidence that every record must contain.
+const (
+	evidenceReads        = "object reads checked for linearizability"
+	evidenceRefusedReads = "reads after a receipt, refused with 410"
+	evidenceRacingWrites = "writes that raced an erasure"
+	evidenceReceipts     = "receipts verified"
+)
+
+func (e *exchange) String() string {
+	return fmt.Sprintf("%s %s/%s/%s from %d to %d: status %d %s", e.Operation, e.Endpoint, e.User, e.Object, e.Start, e.End, e.Status, e.Code)
+}
+
+// checkRecord checks P1 to P4 as far as clients can observe them.
+func checkRecord(history *record, trust *trustFile) *report {
+	r := newReport()
+	for userID, user := range history.groupByUser() {
+		for _, e := range user.exchanges {
+			r.checkReply(user, e)
+			if e.Operation != operationErase && e.Operation != operationPoll {
+				r.checkAgainstErasure(user, e)
+			}
+		}
+		r.checkObjects(userID, user, history.RestoredAt)
+		r.checkReceipts(userID, user, trust)
+	}
+	r.requireEvidence(promiseDurability, evidenceReads)
+	r.requireEvidence(promiseUnreadable, evidenceRefusedReads)
+	r.requireEvidence(promiseRacingWrite, evidenceRacingWrites)
+	r.requireEvidence(promiseReceipt, evidenceReceipts)
+	return r
+}
+
+// checkReply relies on the workload, which uses a user only after her creation was
+// acknowledged, and polls an erasure only after it was.
+func (r *report) checkReply(user *userHistory, e *exchange) {
+	r.addEvidence(promiseInterface, "requests")
+	switch {
+	case e.Defect != "":
+		r.addViolation(promiseInterface, "%s: %s", e, e.Defect)
+	case !e.isDefinite():
+		r.addEvidence(promiseInterface, "requests with a 503 or no reply")
+	case e.isSuccess() && (e.Operation == operationPut || e.Operation == operationDelete):
+		r.addEvidence(promiseDurability, "acknowledged writes")
+	case e.isSuccess(), e.Operation == operationGet && e.Code == "NoSuchKey":
+	case e.Status == http.StatusGone && e.Code == "UserErased":
+		if e.End < user.erasureSentAt {
+			r.addViolation(promiseDurability, "%s: nobody had requested the erasure", e)
+		}
+	case e.Code == "NoSuchBucket":
+		r.addViolation(promiseDurability, "%s: the user is lost", e)
+	case e.Operation == operationPoll && e.Status == http.StatusNotFound:
+		r.addViolation(promiseReceipt, "%s: the erasure request is lost", e)
+	default:
+		r.addViolation(promiseInterface, "%s: undocumented reply", e)
+	}
+}
+
+func (r *report) checkAgainstErasure(user *userHistory, e *exchange) {
+	checked, evidence := promiseRacingWrite, "writes and sign-ups after a receipt, refused with 410"
+	if e.Operation == operationGet || e.Operation == operationList {
+		checked, evidence = promiseUnreadable, evidenceRefusedReads
+	}
+	switch {
+	case e.Start < user.receiptSeenAt:
+		if e.Operation == operationPut && e.End > user.erasureSentAt {
+			r.addEvidence(promiseRacingWrite, evidenceRacingWrites)
+		}
+	case e.Status == http.StatusGone:
+		r.addEvidence(checked, evidence)
+	case e.Status != 0 && e.Status != http.StatusServiceUnavailable:
+		r.addViolation(checked, "%s: the receipt was seen at %d", e, user.receiptSeenAt)
+	}
+}
+
+// checkObjects treats a listing as one read of each object under its prefix.
+func (r *report) checkObjects(userID string, user *userHistory, restoredAt int64) {
+	reads := map[string][]*exchange{}
+	for _, e := range user.exchanges {
+		if (e.Operation == operationGet || e.Operation == operationList) && (e.isSuccess() || e.Code == "NoSuchKey") {
+			reads[e.Object] = append(reads[e.Object], e)
+		}
+	}
+	registers := collectWrites(user.exchanges)
+	for name, object := range registers {
+		if err := r.checkObject(name, object, append(reads[name], reads[path.Dir(name)+"/"]...), restoredAt); err != nil {
+			r.addViolation(promiseDurability, "%s/%s: %v", userID, name, err)
+		}
+	}
+	for _, e := range user.exchanges {
+		for name := range e.Listing {
+			if registers[name] == nil || path.Dir(name)+"/" != e.Object {
+				r.addViolation(promiseDurability, "%s: nobody wrote %q under this prefix", e, name)
+			}
+		}
+	}
+}
+
+func (r *report) checkObject(name string, object *register, reads []*exchange, restoredAt int64) error {
+	for _, read := range reads {
+		if restoredAt != 0 && read.Start > restoredAt && object.zones[absentDigest] != nil {
+			continue
+		}
+		digest := read.Digest
+		if read.Operation == operationList {
+			digest = read.Listing[name]
+		}
+		r.addEvidence(promiseDurability, evidenceReads)
+		if err := object.addRead(read, digest); err != nil {
+			return err
+		}
+	}
+	return object.checkZones()
+}
+
+func (r *report) checkReceipts(userID string, user *userHistory, trust *trustFile) {
+	var first []byte
+	for _, e := range user.exchanges {
+		switch {
+		case e.Operation != operationPoll || !e.isSuccess(), e.Receipt == nil && e.Start < user.receiptSeenAt:
+		case first == nil:
+			first = e.Receipt
+		case bytes.Equal(e.Receipt, first):
+			r.addEvidence(promiseReceipt, "receipts fetched again, unchanged")
+		default:
+			r.addViolation(promiseReceipt, "%s: the receipt changed or is pending again", e)
+		}
+	}
+	if first == nil {
+		if user.erasureAckedAt != never {
+			r.addViolation(promiseReceipt, "%s: the erasure acknowledged at %d got no receipt", userID, user.erasureAckedAt)
+		}
+	} else if err := trust.verifyReceipt(first, userID); err != nil {
+		r.addViolation(promiseReceipt, "receipt of %s: %v", userID, err)
+	} else {
+		r.addEvidence(promiseReceipt, evidenceReceipts)
+	}
+}

@@ -1,0 +1,97 @@
+package main
+
+import (
+	"encoding/json"
+	"go/build"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/harbornote/shredstore/test/harness"
+)
+
+func TestProgramImportsOnlyStandardLibrary(t *testing.T) {
+	program, err := build.ImportDir(".", 0)
+	harness.RequireNoError(t, err)
+	if slices.ContainsFunc(program.Imports, func(path string) bool { return strings.Contains(path, ".") }) {
+		t.Errorf("imports = %v, expected only the standard library", program.Imports)
+	}
+}
+
+func TestObjectHistories(t *testing.T) {
+	const name = "prefix/note"
+	newExchange := func(kind operation, digest string, start, end int64, status int) *exchange {
+		e := &exchange{Operation: kind, Object: name, Digest: digest, Start: start, End: end, Status: status}
+		if status == 404 {
+			e.Code = "NoSuchKey"
+		}
+		return e
+	}
+	newPut := func(digest string, start, end int64) *exchange {
+		return newExchange(operationPut, digest, start, end, 200)
+	}
+	newGet := func(digest string, start int64) *exchange {
+		return newExchange(operationGet, digest, start, start+1, 200)
+	}
+	newList := func(listing map[string]string) *exchange {
+		return &exchange{Operation: operationList, Object: "prefix/", Start: 30, End: 31, Status: 200, Listing: listing}
+	}
+	unknownPut, deletion := newExchange(operationPut, "b", 10, 11, 503), newExchange(operationDelete, "", 10, 11, 204)
+	notFound := newExchange(operationGet, "", 20, 21, 404)
+	for _, test := range []struct {
+		name      string
+		isValid   bool
+		exchanges []*exchange // after an acknowledged put of "a"
+	}{
+		{"reads during a write", true, []*exchange{newPut("b", 10, 50), newGet("a", 20), newGet("b", 30)}},
+		{"concurrent writes", true, []*exchange{newPut("b", 10, 15), newPut("c", 12, 17), newGet("b", 20)}},
+		{"late effect of an unknown write", true, []*exchange{unknownPut, newPut("c", 12, 13), newGet("c", 20), newGet("b", 30)}},
+		{"delete", true, []*exchange{deletion, notFound, newList(nil)}},
+		{"lost object", false, []*exchange{notFound}},
+		{"lost overwrite", false, []*exchange{newPut("b", 10, 11), newGet("a", 20)}},
+		{"lost delete", false, []*exchange{deletion, newGet("a", 20)}},
+		{"older value after a newer", false, []*exchange{newPut("b", 10, 50), newGet("b", 20), newGet("a", 30)}},
+		{"unknown write undone", false, []*exchange{unknownPut, newGet("b", 20), newGet("a", 30)}},
+		{"corrupt body", false, []*exchange{newGet("x", 20)}},
+		{"read before its write", false, []*exchange{newGet("b", 5), newPut("b", 10, 11)}},
+		{"incomplete listing", false, []*exchange{newList(nil)}},
+		{"stale listing", false, []*exchange{newPut("b", 10, 11), newList(map[string]string{name: "a"})}},
+		{"unknown name in a listing", false, []*exchange{newList(map[string]string{name: "a", "prefix/other": "a"})}},
+	} {
+		result := newReport()
+		result.checkObjects("user", &userHistory{exchanges: append(test.exchanges, newPut("a", 1, 2))}, 0)
+		if isValid := result.getError() == nil; isValid != test.isValid {
+			t.Errorf("%s: valid = %t, expected %t\n%s", test.name, isValid, test.isValid, result)
+		}
+	}
+}
+
+// TestVerifierAgreesWithPublishedVectors also shows that docs/receipts.md suffices
+// to write a verifier.
+func TestVerifierAgreesWithPublishedVectors(t *testing.T) {
+	paths, _ := filepath.Glob("../../receipt/testdata/vectors/*.json")
+	if len(paths) == 0 {
+		t.Fatal("found no test vectors")
+	}
+	for _, path := range paths {
+		vector, err := readJSON[struct {
+			Trust struct {
+				trustFile
+				RequireTPM bool `json:"require_tpm"`
+			}
+			Receipt  json.RawMessage
+			Expected string
+		}](path)
+		harness.RequireNoError(t, err)
+		var receipt receiptDocument
+		_ = json.Unmarshal(vector.Receipt, &receipt) // verifyReceipt reports the error
+		isValid := vector.Expected == "valid" && receipt.Entry.Existed
+		if vector.Expected == "malformed" || vector.Trust.RequireTPM {
+			continue
+		}
+		if err := vector.Trust.verifyReceipt(vector.Receipt, receipt.User); (err == nil) != isValid {
+			t.Errorf("%s: error = %v, expected %s", filepath.Base(path), err, vector.Expected)
+		}
+	}
+}

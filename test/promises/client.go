@@ -1,0 +1,178 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"crypto/hmac"
+	"crypto/md5"
+	"crypto/sha256"
+	"encoding/json"
+	"encoding/xml"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+)
+
+const (
+	requestTimeout = 20 * time.Second
+	retryDelay     = 50 * time.Millisecond
+	erasuresPath   = "/_shredstore/v1/erasures"
+	metadataHeader = "X-Amz-Meta-Label"
+)
+
+var httpClient = &http.Client{Timeout: requestTimeout, Transport: &http.Transport{MaxIdleConnsPerHost: 256}}
+
+type credentials struct{ accessKeyID, secret string }
+
+// signRequest adds a SigV4 signature. The path and query must be canonical.
+func (c credentials) signRequest(request *http.Request, body []byte) {
+	timestamp, payloadHash := time.Now().UTC().Format("20060102T150405Z"), fmt.Sprintf("%x", sha256.Sum256(body))
+	request.Header.Set("Host", request.URL.Host)
+	request.Header.Set("X-Amz-Date", timestamp)
+	request.Header.Set("X-Amz-Content-Sha256", payloadHash)
+	names := slices.Sorted(maps.Keys(request.Header))
+	signedHeaders := strings.ToLower(strings.Join(names, ";"))
+	canonical := fmt.Appendf(nil, "%s\n%s\n%s\n", request.Method, request.URL.Path, request.URL.RawQuery)
+	for _, name := range names {
+		canonical = fmt.Appendf(canonical, "%s:%s\n", strings.ToLower(name), request.Header.Get(name))
+	}
+	canonical = fmt.Appendf(canonical, "\n%s\n%s", signedHeaders, payloadHash)
+	scope := timestamp[:8] + "/us-east-1/s3/aws4_request"
+	stringToSign := fmt.Sprintf("AWS4-HMAC-SHA256\n%s\n%s\n%x", timestamp, scope, sha256.Sum256(canonical))
+	signature := []byte("AWS4" + c.secret)
+	for _, message := range append(strings.Split(scope, "/"), stringToSign) {
+		mac := hmac.New(sha256.New, signature)
+		mac.Write([]byte(message))
+		signature = mac.Sum(nil)
+	}
+	request.Header.Set("Authorization",
+		fmt.Sprintf("AWS4-HMAC-SHA256 Credential=%s/%s, SignedHeaders=%s, Signature=%x", c.accessKeyID, scope, signedHeaders, signature))
+}
+
+// client sends requests to one gateway, and records each attempt.
+type client struct {
+	credentials
+	endpoint string
+	history  *record
+}
+
+func computeDigest(body []byte) string { return fmt.Sprintf("%x", md5.Sum(body)) }
+
+// sendRequest makes one attempt. Only a put takes a body.
+func (c *client) sendRequest(ctx context.Context, kind operation, user, object string, body []byte) *exchange {
+	e := &exchange{Operation: kind, Endpoint: c.endpoint, User: user, Object: object, Start: readClock()}
+	if err := c.completeExchange(ctx, e, body); err != nil {
+		e.Error = err.Error()
+	}
+	e.End = readClock()
+	c.history.addExchange(e)
+	return e
+}
+
+// retryRequest repeats a request until its outcome is known, and a poll until the
+// erasure is not pending. It gives up when ctx ends.
+func (c *client) retryRequest(ctx context.Context, kind operation, user, object string) *exchange {
+	for ; ; time.Sleep(retryDelay) {
+		e := c.sendRequest(ctx, kind, user, object, nil)
+		isPending := kind == operationPoll && e.isSuccess() && e.Receipt == nil
+		if (e.isDefinite() && !isPending) || ctx.Err() != nil {
+			return e
+		}
+	}
+}
+
+func (c *client) completeExchange(ctx context.Context, e *exchange, body []byte) error {
+	method, target, header := http.MethodGet, "/"+e.User+"/"+e.Object, http.Header{}
+	switch e.Operation {
+	case operationCreate:
+		method = http.MethodPut
+	case operationPut:
+		method, e.Digest = http.MethodPut, computeDigest(body)
+		header.Set(metadataHeader, c.history.Marker+e.Digest)
+		header.Set("X-Amz-Tagging", c.history.Marker+"="+c.history.Marker)
+		header.Set("Content-Type", "application/"+c.history.Marker)
+	case operationDelete:
+		method = http.MethodDelete
+	case operationList:
+		target = "/" + e.User + "?list-type=2&prefix=" + url.QueryEscape(e.Object)
+	case operationErase:
+		method, target, body = http.MethodPost, erasuresPath, fmt.Appendf(nil, `{"users": [%q]}`, e.User)
+	case operationPoll:
+		target = erasuresPath + "/" + e.User + "?wait=1s"
+	}
+	request, err := http.NewRequestWithContext(ctx, method, c.endpoint+target, bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	request.Header = header
+	c.signRequest(request, body)
+	response, err := httpClient.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	e.Status = response.StatusCode
+	reply, err := io.ReadAll(response.Body)
+	if err != nil {
+		return err
+	}
+	if err := c.parseReply(e, response.Header, reply); err != nil {
+		e.Defect = err.Error()
+	}
+	return nil
+}
+
+func (c *client) parseReply(e *exchange, header http.Header, reply []byte) error {
+	switch {
+	case e.Operation == operationErase || e.Operation == operationPoll:
+		return parseErasure(e, reply)
+	case !e.isSuccess():
+		var failure struct{ Code string }
+		err := xml.Unmarshal(reply, &failure)
+		e.Code = failure.Code
+		return err
+	case e.Operation == operationList:
+		return parseListing(e, reply)
+	case e.Operation == operationGet:
+		if e.Digest = computeDigest(reply); header.Get(metadataHeader) != c.history.Marker+e.Digest {
+			return fmt.Errorf("metadata %q belongs to another body", header.Get(metadataHeader))
+		}
+	}
+	if etag := strings.Trim(header.Get("ETag"), `"`); etag != e.Digest {
+		return fmt.Errorf("ETag is %q, expected %q", etag, e.Digest)
+	}
+	return nil
+}
+
+func parseErasure(e *exchange, reply []byte) error {
+	var erasure struct {
+		Code, State string
+		Receipt     json.RawMessage
+	}
+	err := json.Unmarshal(reply, &erasure)
+	if e.Code, e.Receipt = erasure.Code, erasure.Receipt; (erasure.State == "complete") != (e.Receipt != nil) {
+		return fmt.Errorf("state %q has a receipt of %d bytes", erasure.State, len(e.Receipt))
+	}
+	return err
+}
+
+func parseListing(e *exchange, reply []byte) error {
+	var page struct {
+		IsTruncated bool
+		Contents    []struct{ Key, ETag string }
+	}
+	err := xml.Unmarshal(reply, &page)
+	e.Listing = map[string]string{}
+	for index, entry := range page.Contents {
+		if page.IsTruncated || (index > 0 && page.Contents[index-1].Key >= entry.Key) {
+			return fmt.Errorf("the listing is truncated, or unsorted at %q", entry.Key)
+		}
+		e.Listing[entry.Key] = strings.Trim(entry.ETag, `"`)
+	}
+	return err
+}
