@@ -16,6 +16,7 @@ import (
 	"github.com/harbornote/shredstore/internal/bench/model"
 	"github.com/harbornote/shredstore/internal/bench/report"
 	"github.com/harbornote/shredstore/internal/gateway/sigv4"
+	"github.com/harbornote/shredstore/internal/wait"
 )
 
 // run is the state shared by all phases of one call of Run.
@@ -150,9 +151,5 @@ func (r *run) recordUnanswered(err error) {
 
 // sleepUntil reports whether deadline came before the end of ctx.
 func sleepUntil(ctx context.Context, deadline time.Time) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(time.Until(deadline)):
-	}
-	return ctx.Err() == nil
+	return wait.Sleep(ctx, time.Until(deadline)) == nil
 }

@@ -109,11 +109,3 @@ func (c *Controller) followLeadership(ctx context.Context) {
 		}
 	}
 }
-
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
-	return ctx.Err()
-}

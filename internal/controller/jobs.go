@@ -9,6 +9,7 @@ import (
 	"github.com/harbornote/shredstore/client"
 	"github.com/harbornote/shredstore/internal/backup"
 	"github.com/harbornote/shredstore/internal/backup/repository"
+	"github.com/harbornote/shredstore/internal/wait"
 	"github.com/harbornote/shredstore/internal/wire"
 )
 
@@ -43,7 +44,7 @@ func (l *leader) waitForJob(ctx context.Context, id string) (client.BackupJob, e
 		if job == nil {
 			return client.BackupJob{}, fmt.Errorf("backup job %.64q: %w", id, wire.ErrNotFound)
 		}
-		if job.IsFinished || time.Now().After(deadline) || sleep(ctx, jobPollInterval) != nil {
+		if job.IsFinished || time.Now().After(deadline) || wait.Sleep(ctx, jobPollInterval) != nil {
 			return l.describeJob(*job), nil
 		}
 	}
@@ -100,7 +101,7 @@ func (l *leader) runJob(ctx context.Context, job backup.Job, policy client.Polic
 	files, err := repository.Open(l.config.Settings.BackupRepository)
 	if err == nil && job.Request.Operation == client.BackupRestore && job.ID <= l.lastInheritedJobID {
 		// The previous leader's imports must end before this restore can.
-		err = sleep(ctx, time.Until(l.contacts.createdAt.Add(backup.TaskExpiry)))
+		err = wait.Sleep(ctx, time.Until(l.contacts.createdAt.Add(backup.TaskExpiry)))
 	}
 	if err != nil {
 		return client.BackupResult{}, err

@@ -10,6 +10,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/controller/topology"
 	"github.com/harbornote/shredstore/internal/placement"
+	"github.com/harbornote/shredstore/internal/wait"
 	"github.com/harbornote/shredstore/internal/wire"
 )
 
@@ -50,7 +51,7 @@ func newLeader(c *Controller) *leader {
 func (l *leader) run(ctx context.Context) {
 	initialization := topology.Initialization{Epoch: rand.Uint64() | 1, IsRebuilt: l.config.IsRecovered}
 	for l.changeTopology(ctx, topology.Command{Initialize: &initialization}) != nil {
-		if sleep(ctx, tickInterval) != nil {
+		if wait.Sleep(ctx, tickInterval) != nil {
 			return
 		}
 	}
@@ -61,7 +62,7 @@ func (l *leader) run(ctx context.Context) {
 	l.leader.Store(l)
 	for _, step := range []func(context.Context) error{l.mirrorKeyGroup, l.commitReports, l.planPlacement, l.startJobs} {
 		l.activities.Go(func() {
-			for sleep(ctx, tickInterval) == nil {
+			for wait.Sleep(ctx, tickInterval) == nil {
 				if err := step(ctx); err != nil && !wire.IsTransient(err) && ctx.Err() == nil {
 					l.config.Logger.Warn("controller step failed", "error", err)
 				}
@@ -145,7 +146,7 @@ func (l *leader) planPlacement(ctx context.Context) error {
 	} else if err := l.changeTopology(ctx, change); err != nil {
 		return err
 	}
-	return sleep(ctx, min(pause, downTimeout))
+	return wait.Sleep(ctx, min(pause, downTimeout))
 }
 
 // assessHealth classifies every storage node that is admitted or holds a replica.

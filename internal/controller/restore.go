@@ -9,6 +9,7 @@ import (
 	"github.com/harbornote/shredstore/client"
 	"github.com/harbornote/shredstore/internal/backup"
 	"github.com/harbornote/shredstore/internal/controller/topology"
+	"github.com/harbornote/shredstore/internal/wait"
 	"github.com/harbornote/shredstore/internal/wire"
 )
 
@@ -53,7 +54,7 @@ func (l *leader) RecreateLostPartitions(ctx context.Context, request client.Back
 		return nil, nil
 	}
 	// Nodes may be restarting, or about to report that a group has recovered.
-	if err := sleep(ctx, downTimeout); err != nil {
+	if err := wait.Sleep(ctx, downTimeout); err != nil {
 		return nil, err
 	}
 	records, health := l.machine.takeSnapshot().Records, l.assessHealth()

@@ -10,6 +10,7 @@ import (
 	"github.com/harbornote/shredstore/client"
 	"github.com/harbornote/shredstore/internal/controller/topology"
 	"github.com/harbornote/shredstore/internal/keyclient"
+	"github.com/harbornote/shredstore/internal/wait"
 	"github.com/harbornote/shredstore/internal/wire"
 )
 
@@ -41,7 +42,7 @@ func (l *leader) observe(since time.Time) *observation {
 
 // observeRecent first gives the nodes time to find a new leader.
 func (l *leader) observeRecent(ctx context.Context) (*observation, error) {
-	err := sleep(ctx, time.Until(l.contacts.createdAt.Add(contactWindow)))
+	err := wait.Sleep(ctx, time.Until(l.contacts.createdAt.Add(contactWindow)))
 	return l.observe(time.Now().Add(-downTimeout)), err
 }
 
@@ -49,7 +50,7 @@ func (l *leader) observeRecent(ctx context.Context) (*observation, error) {
 // node that has just stopped is not relied on.
 func (l *leader) observeFresh(ctx context.Context) (*observation, error) {
 	since := time.Now()
-	err := sleep(ctx, contactWindow)
+	err := wait.Sleep(ctx, contactWindow)
 	return l.observe(since), err
 }
 

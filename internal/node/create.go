@@ -9,6 +9,9 @@ import (
 	"path/filepath"
 	"regexp"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/harbornote/shredstore/internal/durable"
 	"github.com/harbornote/shredstore/internal/pki"
 	"github.com/harbornote/shredstore/internal/wire"
 )
@@ -137,7 +140,7 @@ func ReadTokenFile(path string) (pki.Token, error) {
 // WritePrivateFile atomically replaces path with a file that only its owner can
 // read, creating parent directories.
 func WritePrivateFile(path string, content []byte) error {
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+	if err := durable.CreateDirectory(vfs.Default, filepath.Dir(path)); err != nil {
 		return err
 	}
 	file, err := os.OpenFile(path+".tmp", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
@@ -148,5 +151,5 @@ func WritePrivateFile(path string, content []byte) error {
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	return os.Rename(file.Name(), path)
+	return errors.Join(os.Rename(file.Name(), path), durable.SyncDirectory(vfs.Default, filepath.Dir(path)))
 }

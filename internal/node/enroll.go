@@ -11,6 +11,7 @@ import (
 	"github.com/harbornote/shredstore/internal/pki"
 	"github.com/harbornote/shredstore/internal/placement"
 	"github.com/harbornote/shredstore/internal/transport"
+	"github.com/harbornote/shredstore/internal/wait"
 	"github.com/harbornote/shredstore/internal/wire"
 )
 
@@ -92,7 +93,7 @@ func (n *instance) addSeeds(ctx context.Context) {
 		n.background.Go(func() {
 			for attempt := 0; ; attempt++ {
 				err := n.discoverKeyNodes(ctx, address)
-				if err == nil || !sleep(ctx, seedRetryDelay) {
+				if err == nil || wait.Sleep(ctx, seedRetryDelay) != nil {
 					return
 				}
 				if attempt == 1 {
@@ -134,13 +135,13 @@ func (n *instance) waitForCertificate(ctx context.Context) error {
 		}
 		n.Logger.Warn("waiting for a majority of key nodes to admit this node", "error", err)
 		if errors.Is(err, wire.ErrOverloaded) {
-			sleep(ctx, seedRetryDelay)
+			_ = wait.Sleep(ctx, seedRetryDelay)
 		}
 	}
 }
 
 func (n *instance) renewCertificate(ctx context.Context, interval time.Duration) {
-	for sleep(ctx, interval) {
+	for wait.Sleep(ctx, interval) == nil {
 		if err := n.obtainCertificate(ctx); err != nil && ctx.Err() == nil {
 			n.Logger.Warn("certificate renewal failed", "expiry", n.credentials.Expiry(), "error", err)
 		}
@@ -163,14 +164,4 @@ func (n *instance) obtainCertificate(ctx context.Context) error {
 		return err
 	}
 	return n.credentials.SetCertificate(certificate)
-}
-
-// sleep reports whether duration passed before ctx ended.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
 }

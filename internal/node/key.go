@@ -10,6 +10,7 @@ import (
 	"github.com/harbornote/shredstore/internal/placement"
 	"github.com/harbornote/shredstore/internal/seal"
 	"github.com/harbornote/shredstore/internal/storageclient"
+	"github.com/harbornote/shredstore/internal/wait"
 	"github.com/harbornote/shredstore/internal/wire"
 	"github.com/harbornote/shredstore/receipt"
 )
@@ -99,7 +100,7 @@ func (n *instance) reserveName(ctx context.Context) error {
 		if !wire.IsTransient(err) {
 			return err
 		}
-		if !sleep(ctx, seedRetryDelay) {
+		if wait.Sleep(ctx, seedRetryDelay) != nil {
 			return ctx.Err()
 		}
 		n.Logger.Warn("waiting for a majority of key nodes to admit this node", "error", err)

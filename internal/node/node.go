@@ -13,9 +13,11 @@ import (
 	"runtime"
 	"sync"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sys/unix"
 
+	"github.com/harbornote/shredstore/internal/durable"
 	"github.com/harbornote/shredstore/internal/pki"
 	"github.com/harbornote/shredstore/internal/placement"
 	"github.com/harbornote/shredstore/internal/transport"
@@ -180,7 +182,7 @@ func getSourceIP(listener net.Listener) net.IP {
 // LockDirectory creates directory and locks it against other processes until
 // the returned file is closed.
 func LockDirectory(directory string) (*os.File, error) {
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+	if err := durable.CreateDirectory(vfs.Default, directory); err != nil {
 		return nil, err
 	}
 	file, err := os.Open(directory)

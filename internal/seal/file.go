@@ -10,6 +10,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/harbornote/shredstore/internal/durable"
 	"github.com/harbornote/shredstore/internal/keymem"
 	"github.com/harbornote/shredstore/internal/wire"
 	"github.com/harbornote/shredstore/receipt"
@@ -57,7 +60,7 @@ func OpenFile(directory string, copiedDirectories ...string) (*Store, error) {
 		return nil, err
 	}
 	// The sync also covers a key that a crashed process wrote but did not sync.
-	if err := errors.Join(preallocateSlots(file), file.Sync(), dropCachedPages(file), syncDirectory(directory)); err != nil {
+	if err := errors.Join(preallocateSlots(file), file.Sync(), dropCachedPages(file), durable.SyncDirectory(vfs.Default, directory)); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	return loadStore(&Store{device: fileDevice{file}, storeType: receipt.StoreFile, collectGarbage: keymem.Collect})
@@ -94,7 +97,7 @@ func dropCachedPages(file *os.File) error {
 
 // createFile opens a file for writing and keeps any existing content.
 func createFile(directory, name string) (*os.File, error) {
-	if err := createDirectory(filepath.Clean(directory)); err != nil {
+	if err := durable.CreateDirectory(vfs.Default, filepath.Clean(directory)); err != nil {
 		return nil, err
 	}
 	return os.OpenFile(filepath.Join(directory, name), os.O_RDWR|os.O_CREATE, 0o600)
@@ -109,29 +112,6 @@ func lockOrClose(file *os.File) error {
 		err = ErrLocked
 	}
 	return errors.Join(fmt.Errorf("lock %s: %w", file.Name(), err), file.Close())
-}
-
-// createDirectory is os.MkdirAll with a sync of each modified parent.
-func createDirectory(directory string) error {
-	if _, err := os.Stat(directory); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	parent := filepath.Dir(directory)
-	if err := createDirectory(parent); err != nil {
-		return err
-	}
-	if err := os.Mkdir(directory, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
-		return err
-	}
-	return syncDirectory(parent)
-}
-
-func syncDirectory(directory string) error {
-	file, err := os.Open(directory)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
 }
 
 // CheckDirectory fails with wire.ErrInvalid if directory is, after resolving

@@ -16,6 +16,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/harbornote/shredstore/internal/durable"
 )
 
 var (
@@ -72,7 +74,7 @@ type Log struct {
 // Open replays the log, increments its boot count and starts a new segment. It
 // ignores a torn last batch, and fails with wire.ErrCorrupt on other damage.
 func Open(config Config) (*Log, error) {
-	if err := CreateDirectory(config.FS, config.Directory); err != nil {
+	if err := durable.CreateDirectory(config.FS, config.Directory); err != nil {
 		return nil, fmt.Errorf("create log directory %s: %w", config.Directory, err)
 	}
 	directoryLock, err := config.FS.Lock(config.FS.PathJoin(config.Directory, lockFileName))

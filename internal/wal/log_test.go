@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/harbornote/shredstore/internal/durable"
 	"github.com/harbornote/shredstore/internal/wire"
 )
 
@@ -198,7 +199,7 @@ func TestDamageToSyncedRecordsIsCorruption(t *testing.T) {
 		data, err := readFile(disk, path, nil)
 		requireNoError(t, errors.Join(err, disk.Remove(path)))
 		if data = damage(data); data != nil {
-			requireNoError(t, replaceFile(disk, path, data))
+			requireNoError(t, durable.ReplaceFile(disk, path, data))
 		}
 		if _, _, err := openTestLog(disk, testDirectory); !errors.Is(err, wire.ErrCorrupt) {
 			t.Errorf("%s of %s: error = %v, expected ErrCorrupt", description, path, err)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/harbornote/shredstore/internal/durable"
 	"github.com/harbornote/shredstore/internal/wire"
 )
 
@@ -98,7 +99,7 @@ func (f *manifestFile) update(modify func(*manifest)) error {
 	defer f.updateMutex.Unlock()
 	updated := f.get()
 	modify(&updated)
-	if err := replaceFile(f.fs, f.fs.PathJoin(f.directory, manifestFileName), updated.encode()); err != nil {
+	if err := durable.ReplaceFile(f.fs, f.fs.PathJoin(f.directory, manifestFileName), updated.encode()); err != nil {
 		return fmt.Errorf("replace %s: %w", manifestFileName, err)
 	}
 	f.current.Store(&updated)

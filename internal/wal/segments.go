@@ -11,6 +11,8 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/harbornote/shredstore/internal/durable"
 )
 
 const (
@@ -143,7 +145,7 @@ func (s *segmentSet) create(id SegmentID, preallocatedBytes int64) (vfs.File, er
 		_ = file.Preallocate(0, preallocatedBytes) // A full disk is reported by the write.
 	}
 	info, err := file.Stat()
-	if err := errors.Join(err, syncDirectory(s.fs, s.directory)); err != nil {
+	if err := errors.Join(err, durable.SyncDirectory(s.fs, s.directory)); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	s.mutex.Lock()

@@ -12,6 +12,10 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/harbornote/shredstore/internal/durable"
 )
 
 const (
@@ -43,7 +47,7 @@ func (d *directory) Put(ctx context.Context, name string, content []byte) error 
 	parent := filePath
 	for range strings.Count(name, "/") + 2 {
 		parent = filepath.Dir(parent)
-		if err := syncDirectory(parent); err != nil && !errors.Is(err, fs.ErrPermission) {
+		if err := durable.SyncDirectory(vfs.Default, parent); err != nil && !errors.Is(err, fs.ErrPermission) {
 			return fmt.Errorf("sync directory of repository file %s: %w", name, err)
 		}
 	}
@@ -66,14 +70,6 @@ func writeAtomically(filePath string, content []byte) error {
 		return errors.Join(err, os.Remove(file.Name()))
 	}
 	return nil
-}
-
-func syncDirectory(directoryPath string) error {
-	handle, err := os.Open(directoryPath)
-	if err != nil {
-		return err
-	}
-	return errors.Join(handle.Sync(), handle.Close())
 }
 
 func (d *directory) Get(ctx context.Context, name string) ([]byte, error) {
@@ -154,7 +150,7 @@ func (d *directory) Delete(ctx context.Context, name string) error {
 		return err
 	}
 	// Callers order their deletions, such as a manifest before its data.
-	if err := syncDirectory(filepath.Dir(filePath)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := durable.SyncDirectory(vfs.Default, filepath.Dir(filePath)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	if strings.Contains(name, "/") {

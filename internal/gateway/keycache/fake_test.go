@@ -14,6 +14,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/keyclient"
 	"github.com/harbornote/shredstore/internal/keymem"
+	"github.com/harbornote/shredstore/internal/wait"
 	"github.com/harbornote/shredstore/internal/wire"
 )
 
@@ -142,7 +143,7 @@ func (f *fixture) RenewLease(ctx context.Context, request keyclient.LeaseRequest
 		}
 	}
 	state := f.getState()
-	if !sleep(ctx, state.renewalDelay) || state.losesReplies {
+	if wait.Sleep(ctx, state.renewalDelay) != nil || state.losesReplies {
 		return keyclient.LeaseReply{}, wire.ErrUnavailable
 	}
 	reply := keyclient.LeaseReply{

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/keyclient"
+	"github.com/harbornote/shredstore/internal/wait"
 	"github.com/harbornote/shredstore/internal/wire"
 )
 
@@ -35,7 +36,7 @@ type lease struct {
 func (c *Cache) Run(ctx context.Context) {
 	var watchdog sync.WaitGroup
 	watchdog.Go(func() {
-		for sleep(ctx, expiryCheckInterval) {
+		for wait.Sleep(ctx, expiryCheckInterval) == nil {
 			_ = c.CheckLease() // Called for its wipe.
 		}
 	})
@@ -96,7 +97,7 @@ func (c *Cache) renewUntilCanceled(ctx context.Context) {
 	request := keyclient.LeaseRequest{Session: c.config.LeaseSession}
 	for failing := false; ctx.Err() == nil; {
 		err := c.renewLease(ctx, &request)
-		if err != nil && sleep(ctx, renewalRetryDelay) && !failing {
+		if err != nil && wait.Sleep(ctx, renewalRetryDelay) == nil && !failing {
 			c.config.Logger.Warn("key lease renewal failed; retrying", "error", err)
 		}
 		failing = err != nil
@@ -153,15 +154,5 @@ func (c *Cache) extendLease(expiry time.Duration) {
 	if c.lease.expiry.Swap(int64(expiry)) == 0 {
 		c.config.Logger.Info("key lease acquired")
 		c.config.SetReady(true)
-	}
-}
-
-// sleep waits for duration and reports whether ctx is still live.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
 	}
 }

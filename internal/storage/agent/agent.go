@@ -17,6 +17,7 @@ import (
 	"github.com/harbornote/shredstore/internal/placement"
 	"github.com/harbornote/shredstore/internal/storageclient"
 	"github.com/harbornote/shredstore/internal/transport"
+	"github.com/harbornote/shredstore/internal/wait"
 	"github.com/harbornote/shredstore/internal/wire"
 )
 
@@ -88,7 +89,7 @@ func Run(ctx context.Context, config Config) error {
 		if time.Since(startedAt) > maxRestartDelay {
 			restartDelay = minRestartDelay
 		}
-		if sleep(ctx, restartDelay) != nil {
+		if wait.Sleep(ctx, restartDelay) != nil {
 			return nil
 		}
 	}
@@ -110,15 +111,6 @@ func (a *agent) deleteReleasedStores(ctx context.Context) {
 
 func (a *agent) deleteStore(retired *store) {
 	a.Logger.Info("deleted a retired store", "directory", retired.directory, "error", os.RemoveAll(retired.directory))
-}
-
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }
 
 // classifyControllerError marks the answers that a retry cannot change.

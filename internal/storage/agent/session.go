@@ -11,6 +11,7 @@ import (
 	"github.com/harbornote/shredstore/internal/backup"
 	"github.com/harbornote/shredstore/internal/placement"
 	"github.com/harbornote/shredstore/internal/storage"
+	"github.com/harbornote/shredstore/internal/wait"
 	"github.com/harbornote/shredstore/internal/wire"
 )
 
@@ -93,7 +94,7 @@ func (s *session) serve(ctx context.Context, storeID placement.StoreID) error {
 			}
 			s.SetReady(true)
 		}
-		if err := sleep(ctx, interval); err != nil {
+		if err := wait.Sleep(ctx, interval); err != nil {
 			return err
 		}
 		if required, err = s.sendHeartbeat(ctx); err != nil {

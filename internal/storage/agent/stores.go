@@ -8,8 +8,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/harbornote/shredstore/internal/durable"
 	"github.com/harbornote/shredstore/internal/placement"
-	"github.com/harbornote/shredstore/internal/wal"
 	"github.com/harbornote/shredstore/internal/wire"
 )
 
@@ -36,7 +36,7 @@ type storeSet struct {
 }
 
 func openStoreSet(dataDirectory string, cluster wire.ClusterID, node wire.NodeID) (*storeSet, error) {
-	if err := wal.CreateDirectory(vfs.Default, dataDirectory); err != nil {
+	if err := durable.CreateDirectory(vfs.Default, dataDirectory); err != nil {
 		return nil, err
 	}
 	entries, err := os.ReadDir(dataDirectory)
