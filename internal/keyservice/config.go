@@ -59,7 +59,9 @@ type Config struct {
 	// RetainedLogBytes bounds the log that is kept so that a returning member
 	// needs no snapshot: 512 MiB by default.
 	RetainedLogBytes int64
-	Storage          Storage
+	// CachedUserCount is as in database.Config.
+	CachedUserCount int
+	Storage         Storage
 	// StartController, if set, is called for each replica that the node opens.
 	// stop is called before the host closes.
 	StartController func(ControllerConfig) (stop func(), err error)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -90,6 +91,9 @@ func newNode(config Config) (n *node, err error) {
 	if config.RetainedLogBytes < minRetainedLogBytes || config.RoundInterval < 0 || config.RoundInterval > maxRoundInterval {
 		return nil, fmt.Errorf("retained log of %d bytes is below %d, or round interval %s is not between 0 and %s: %w",
 			config.RetainedLogBytes, minRetainedLogBytes, config.RoundInterval, maxRoundInterval, wire.ErrInvalid)
+	}
+	if config.CachedUserCount < 0 || config.CachedUserCount > math.MaxInt32 {
+		return nil, fmt.Errorf("cached user count %d is not between 0 and %d: %w", config.CachedUserCount, math.MaxInt32, wire.ErrInvalid)
 	}
 	if config.SetReady == nil {
 		config.SetReady = func(bool) {}

@@ -110,7 +110,10 @@ func restoreDatabase(ctx context.Context, config RecoveryConfig, directory strin
 		return archive.Restored{}, err
 	}
 	// A read of damaged data also returns the error that the callback receives.
-	opened, err := database.Open(directory, slog.Default(), func(error) {})
+	opened, err := database.Open(database.Config{
+		ParentDirectory: directory, Logger: slog.Default(), OnCorruption: func(error) {},
+		CachedUserCount: 1, // A drill shares its machine with a running key node.
+	})
 	if err != nil {
 		return archive.Restored{}, err
 	}

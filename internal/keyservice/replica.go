@@ -42,7 +42,9 @@ func (n *node) runReplica(ctx context.Context) error {
 		return err
 	}
 	directory := filepath.Join(n.DataDirectory, record.Directory)
-	opened, err := database.Open(directory, n.Logger, fail)
+	opened, err := database.Open(database.Config{
+		ParentDirectory: directory, CachedUserCount: n.CachedUserCount, Logger: n.Logger, OnCorruption: fail,
+	})
 	if err != nil {
 		return err
 	}

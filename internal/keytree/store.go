@@ -32,6 +32,10 @@ const (
 	userPrefix = 3 // Key: a subject. Value: the wrapped user key.
 )
 
+// UserRecordPrefix starts the key of each user's record: a subject follows it, and
+// the value is a keymem.WrappedKey.
+const UserRecordPrefix = userPrefix
+
 const (
 	subjectBytes    = len(wire.Subject{})
 	rootRecordBytes = 2 + keymem.WrappedKeySize

@@ -36,7 +36,6 @@ type Tree struct {
 	shape      Shape
 	store      Store
 	replaceKey func(level uint8, retired keymem.Key) keymem.Key
-	filters    []leafFilter
 
 	// storeMutex is write-locked while the store is ahead of the fields below.
 	// Lock it before stateMutex.
@@ -63,8 +62,7 @@ func Open(config Config) (*Tree, error) {
 	}
 	tree := &Tree{
 		cluster: config.Cluster, shape: config.Shape, store: config.Store, replaceKey: config.ReplaceKey,
-		pages:   make([]atomic.Pointer[page], config.Shape.interiorCount()),
-		filters: make([]leafFilter, config.Shape.nodeCount()-config.Shape.interiorCount()),
+		pages: make([]atomic.Pointer[page], config.Shape.interiorCount()),
 	}
 	if err := tree.loadRoot(); err != nil {
 		return nil, fmt.Errorf("open key tree: %w", err)
@@ -101,9 +99,6 @@ func (t *Tree) RootVersion() Version {
 
 // Contains reports whether the tree holds a key for subject.
 func (t *Tree) Contains(subject wire.Subject) (bool, error) {
-	if filter, err := t.loadFilter(t.shape.locateLeaf(subject)); err != nil || filter.excludesSubject(&subject) {
-		return false, err
-	}
 	_, found, err := t.readUser(subject)
 	return found, err
 }
@@ -121,9 +116,6 @@ func (t *Tree) BuildGenesis(root keymem.Key) *Update {
 // returns nil. Commit then wipes the keyring's retired keys.
 func (t *Tree) Commit(change *Change, write func([]Write) error) error {
 	writes := change.encodeWrites()
-	if !change.update.IsRotation() {
-		t.addToFilters(change.update.Users)
-	}
 	t.storeMutex.Lock()
 	defer t.storeMutex.Unlock()
 	if err := write(writes); err != nil {

@@ -67,9 +67,9 @@ func (p *cursorPool) runWrite(write func() error) error {
 	return write()
 }
 
-// Get appends the value of key to destination. It is fastest if consecutive calls
-// of a goroutine have ascending keys.
-func (d *Database) Get(destination, key []byte) (value []byte, found bool, err error) {
+// getStored is Get without the user table. It is fastest if consecutive calls of a
+// goroutine have ascending keys.
+func (d *Database) getStored(destination, key []byte) (value []byte, found bool, err error) {
 	version := d.pool.version.Load()
 	if version%2 == 1 {
 		// An open iterator might lack a write that another read has already seen.

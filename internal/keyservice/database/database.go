@@ -3,11 +3,13 @@
 package database
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"path/filepath"
+	"sync"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -58,25 +60,50 @@ func classifyError(err error) error {
 	return fmt.Errorf("%w: %w", wire.ErrCorrupt, err)
 }
 
-// Database implements state.Store. One goroutine at a time may write.
+// Config configures a Database.
+type Config struct {
+	// ParentDirectory receives the directory DirectoryName.
+	ParentDirectory string
+	// CachedUserCount bounds the wrapped user keys that are also kept in memory, at
+	// 96 bytes each. The default is 50 million or half of the machine's memory.
+	CachedUserCount int
+	Logger          *slog.Logger
+	// OnCorruption receives damage that is found after Open.
+	OnCorruption func(error)
+}
+
+// Database implements state.Store.
 type Database struct {
 	reader
 	pebble *pebble.DB
 	pool   cursorPool
+	// writeMutex orders the changes to pebble and users.
+	writeMutex  sync.Mutex
+	users       *userTable
+	loader      sync.WaitGroup
+	stopLoading context.CancelFunc
 }
 
-// Open opens or creates the database below parentDirectory. It fails with
-// wire.ErrCorrupt if that is damaged, and calls onCorruption for damage found later.
-func Open(parentDirectory string, logger *slog.Logger, onCorruption func(error)) (*Database, error) {
-	directory := filepath.Join(parentDirectory, DirectoryName)
-	opened, err := pebble.Open(directory, newOptions(logger, onCorruption))
+// Open opens or creates a database, and loads the wrapped user keys in the
+// background. It fails with wire.ErrCorrupt if the database is damaged.
+func Open(config Config) (*Database, error) {
+	users, err := newUserTable(cmp.Or(config.CachedUserCount, getDefaultCachedUserCount()))
 	if err != nil {
-		return nil, fmt.Errorf("open key database %s: %w", directory, classifyError(err))
+		return nil, err
 	}
-	return &Database{reader: reader{opened}, pebble: opened}, nil
+	directory := filepath.Join(config.ParentDirectory, DirectoryName)
+	opened, err := pebble.Open(directory, newOptions(config.Logger, config.OnCorruption))
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("open key database %s: %w", directory, classifyError(err)), users.releaseMemory())
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	d := &Database{reader: reader{opened}, pebble: opened, users: users, stopLoading: cancel}
+	d.loader.Go(func() { d.loadUsers(ctx) })
+	return d, nil
 }
 
-// Write applies writes atomically. A crash keeps a prefix of the calls.
+// Write applies writes. A crash keeps a prefix of the calls, each one whole. Until
+// Write returns, a reader may see some of its user records without the others.
 func (d *Database) Write(writes []keytree.Write) error {
 	const overheadBytes = 8
 	batchBytes := 2 * overheadBytes
@@ -96,17 +123,38 @@ func (d *Database) Write(writes []keytree.Write) error {
 	if err != nil {
 		return err
 	}
-	return d.pool.runWrite(func() error { return batch.Commit(pebble.NoSync) })
+	d.writeMutex.Lock()
+	defer d.writeMutex.Unlock()
+	if err := d.pool.runWrite(func() error { return batch.Commit(pebble.NoSync) }); err != nil {
+		return err
+	}
+	for _, write := range writes {
+		if subject := parseSubject(write.Key); subject != nil {
+			d.users.followWrite(subject, write.Value)
+		}
+	}
+	return nil
 }
 
 // Clear deletes every record.
 func (d *Database) Clear() error {
-	return d.pool.runWrite(func() error { return d.pebble.DeleteRange([]byte{0}, []byte{0xff}, pebble.NoSync) })
+	d.writeMutex.Lock()
+	defer d.writeMutex.Unlock()
+	d.users.dropBuckets(0, d.users.completeCount.Load())
+	if err := d.pool.runWrite(func() error { return d.pebble.DeleteRange([]byte{0}, []byte{0xff}, pebble.NoSync) }); err != nil {
+		return err
+	}
+	d.users.completeCount.Store(bucketCount)
+	return nil
 }
 
 // Close releases the database without flushing it. The caller must order it after
 // all other calls.
-func (d *Database) Close() error { return d.pool.runWrite(d.pebble.Close) }
+func (d *Database) Close() error {
+	d.stopLoading()
+	d.loader.Wait()
+	return errors.Join(d.pool.runWrite(d.pebble.Close), d.users.releaseMemory())
+}
 
 // Flush returns nil once all earlier writes are durable. Pebble retries a failed
 // flush, so on a full disk only ctx ends the call.

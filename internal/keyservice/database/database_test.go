@@ -21,7 +21,7 @@ func requireNoError(t *testing.T, err error) {
 }
 
 func openDatabase(t *testing.T, directory string) *Database {
-	opened, err := Open(directory, slog.Default(), func(err error) { t.Error(err) })
+	opened, err := Open(Config{ParentDirectory: directory, Logger: slog.Default(), OnCorruption: func(err error) { t.Error(err) }})
 	requireNoError(t, err)
 	return opened
 }

@@ -1,0 +1,113 @@
+package database
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/harbornote/shredstore/internal/keytree"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+const (
+	// maxDefaultCachedUserCount keeps a key node below 8 GiB.
+	maxDefaultCachedUserCount = 50_000_000
+	// loadStepBucketCount bounds how long loading delays a write: some 10,000
+	// users of 40 million.
+	loadStepBucketCount = 2048
+	// maxScanBucketCount exceeds the 8 buckets of a leaf.
+	maxScanBucketCount = 64
+)
+
+var errTableFull = errors.New("the table of wrapped keys is full")
+
+// getDefaultCachedUserCount uses at most half of the machine's memory.
+func getDefaultCachedUserCount() int {
+	var machine unix.Sysinfo_t
+	if unix.Sysinfo(&machine) != nil {
+		return 0
+	}
+	return min(maxDefaultCachedUserCount, int(machine.Totalram)*int(machine.Unit)/2/userEntryBytes)
+}
+
+func isUserKey(key []byte) bool { return len(key) > 0 && key[0] == keytree.UserRecordPrefix }
+
+// parseSubject returns nil unless key is that of a user record.
+func parseSubject(key []byte) *wire.Subject {
+	if !isUserKey(key) || len(key) != 1+len(wire.Subject{}) {
+		return nil
+	}
+	return (*wire.Subject)(key[1:])
+}
+
+// Get appends the value of key to destination.
+func (d *Database) Get(destination, key []byte) (value []byte, found bool, err error) {
+	if subject := parseSubject(key); subject != nil {
+		if value, found, isKnown := d.users.findUser(destination, subject); isKnown {
+			return value, found, nil
+		}
+	}
+	return d.getStored(destination, key)
+}
+
+// Scan visits the records in [lower, upper) and stops at the first error.
+func (d *Database) Scan(lower, upper []byte, visit func(key, value []byte) error) (err error) {
+	users, isKnown := d.listCachedUsers(lower, upper)
+	if !isKnown {
+		return d.reader.Scan(lower, upper, visit)
+	}
+	key := []byte{keytree.UserRecordPrefix}
+	for index := 0; index < len(users) && err == nil; index++ {
+		if key = append(key[:1], users[index].Subject[:]...); bytes.Compare(key, lower) >= 0 && bytes.Compare(key, upper) < 0 {
+			err = visit(key, users[index].Wrapped[:])
+		}
+	}
+	return err
+}
+
+// listCachedUsers returns a superset of a short range of user records.
+func (d *Database) listCachedUsers(lower, upper []byte) (users []keytree.UserEntry, isKnown bool) {
+	if !isUserKey(lower) || !isUserKey(upper) {
+		return nil, false
+	}
+	first, last := locateBucket(lower[1:]), locateBucket(upper[1:])
+	isKnown = last-first < maxScanBucketCount
+	for bucket := first; bucket <= last && isKnown; bucket++ {
+		users, isKnown = d.users.appendBucket(users, bucket)
+	}
+	return users, isKnown
+}
+
+// loadUsers fills the table while the database serves. A failed read ends it, and
+// corruption is also reported to the callback of Open.
+func (d *Database) loadUsers(ctx context.Context) {
+	for hasMore := true; hasMore && ctx.Err() == nil; {
+		hasMore = d.loadNextBuckets()
+	}
+}
+
+func (d *Database) loadNextBuckets() (hasMore bool) {
+	d.writeMutex.Lock()
+	defer d.writeMutex.Unlock()
+	first := d.users.completeCount.Load()
+	end := min(first+loadStepBucketCount, bucketCount)
+	encodeBound := func(bucket uint32) []byte {
+		// The bound after the last bucket carries into the prefix.
+		return bytes.TrimRight(binary.BigEndian.AppendUint64(nil, keytree.UserRecordPrefix<<56+uint64(bucket)<<(56-bucketBits)), "\x00")
+	}
+	err := d.reader.Scan(encodeBound(first), encodeBound(end), func(key, value []byte) error {
+		if !d.users.setUser(parseSubject(key), value) {
+			return errTableFull
+		}
+		return nil
+	})
+	if err != nil {
+		d.users.dropBuckets(first, end)
+		return false
+	}
+	d.users.completeCount.Store(end)
+	return end < bucketCount
+}

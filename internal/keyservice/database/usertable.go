@@ -1,0 +1,172 @@
+package database
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/harbornote/shredstore/internal/keytree"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+const (
+	// bucketBits gives chains of about 5 entries at 40 million users.
+	bucketBits     = 23
+	bucketCount    = 1 << bucketBits
+	stripeCount    = 4096
+	userEntryBytes = int(unsafe.Sizeof(userEntry{}))
+)
+
+// entryIndex is an index in userTable.entries. Zero ends a chain.
+type entryIndex uint32
+
+type userEntry struct {
+	next entryIndex
+	keytree.UserEntry
+}
+
+// userTable holds, in subject order, every wrapped user key of the buckets below
+// completeCount. It has no secret. One goroutine at a time may modify it,
+// concurrently with any number of readers.
+type userTable struct {
+	// memory is outside the Go heap, where the collector would let it double.
+	memory  []byte
+	heads   []entryIndex
+	entries []userEntry
+	// A stripe guards the chains of its buckets.
+	stripes       [stripeCount]sync.RWMutex
+	completeCount atomic.Uint32
+
+	// Entries above lastUsed were never allocated.
+	lastUsed, firstFree entryIndex
+}
+
+// newUserTable reserves address space. Pages use memory once they are written.
+func newUserTable(capacity int) (*userTable, error) {
+	const headBytes = bucketCount * int(unsafe.Sizeof(entryIndex(0)))
+	memory, err := unix.Mmap(-1, 0, headBytes+(capacity+1)*userEntryBytes,
+		unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_NORESERVE)
+	if err != nil {
+		return nil, fmt.Errorf("map a table of %d wrapped keys: %w", capacity, err)
+	}
+	return &userTable{
+		memory:  memory,
+		heads:   unsafe.Slice((*entryIndex)(unsafe.Pointer(&memory[0])), bucketCount),
+		entries: unsafe.Slice((*userEntry)(unsafe.Pointer(&memory[headBytes])), capacity+1),
+	}, nil
+}
+
+func (t *userTable) releaseMemory() error { return unix.Munmap(t.memory) }
+
+// locateBucket accepts a subject or any prefix of one.
+func locateBucket(subject []byte) uint32 {
+	var padded [4]byte
+	copy(padded[:], subject)
+	return binary.BigEndian.Uint32(padded[:]) >> (32 - bucketBits)
+}
+
+// findLink returns the link to the first entry of bucket that is not before subject.
+func (t *userTable) findLink(bucket uint32, subject *wire.Subject) (link *entryIndex, isEqual bool) {
+	for link = &t.heads[bucket]; *link != 0; link = &t.entries[*link].next {
+		if order := bytes.Compare(t.entries[*link].Subject[:], subject[:]); order >= 0 {
+			return link, order == 0
+		}
+	}
+	return link, false
+}
+
+// findUser appends the wrapped key of subject to destination. The result is valid
+// only if isKnown.
+func (t *userTable) findUser(destination []byte, subject *wire.Subject) (wrapped []byte, found, isKnown bool) {
+	bucket := locateBucket(subject[:])
+	stripe := &t.stripes[bucket%stripeCount]
+	stripe.RLock()
+	defer stripe.RUnlock()
+	if bucket >= t.completeCount.Load() {
+		return nil, false, false
+	}
+	link, found := t.findLink(bucket, subject)
+	if found {
+		destination = append(destination, t.entries[*link].Wrapped[:]...)
+	}
+	return destination, found, true
+}
+
+// appendBucket appends the users of bucket. The result is valid only if isKnown.
+func (t *userTable) appendBucket(users []keytree.UserEntry, bucket uint32) (_ []keytree.UserEntry, isKnown bool) {
+	stripe := &t.stripes[bucket%stripeCount]
+	stripe.RLock()
+	defer stripe.RUnlock()
+	isKnown = bucket < t.completeCount.Load()
+	for index := t.heads[bucket]; index != 0; index = t.entries[index].next {
+		users = append(users, t.entries[index].UserEntry)
+	}
+	return users, isKnown
+}
+
+// setUser stores the wrapped key of subject or, if that is nil, deletes it. It
+// returns false if the table is full.
+func (t *userTable) setUser(subject *wire.Subject, wrapped []byte) bool {
+	bucket := locateBucket(subject[:])
+	stripe := &t.stripes[bucket%stripeCount]
+	stripe.Lock()
+	defer stripe.Unlock()
+	link, found := t.findLink(bucket, subject)
+	if wrapped == nil {
+		if found {
+			t.freeEntry(link)
+		}
+		return true
+	}
+	if !found {
+		added := t.allocateEntry()
+		if added == 0 {
+			return false
+		}
+		t.entries[added].Subject, t.entries[added].next, *link = *subject, *link, added
+	}
+	copy(t.entries[*link].Wrapped[:], wrapped)
+	return true
+}
+
+func (t *userTable) allocateEntry() (index entryIndex) {
+	if index = t.firstFree; index != 0 {
+		t.firstFree = t.entries[index].next
+	} else if int(t.lastUsed)+1 < len(t.entries) {
+		t.lastUsed++
+		index = t.lastUsed
+	}
+	return index
+}
+
+func (t *userTable) freeEntry(link *entryIndex) {
+	freed := *link
+	*link, t.entries[freed].next, t.firstFree = t.entries[freed].next, t.firstFree, freed
+}
+
+// dropBuckets makes every bucket from first on unknown, and empties those below end.
+func (t *userTable) dropBuckets(first, end uint32) {
+	t.completeCount.Store(first)
+	for bucket := first; bucket < end; bucket++ {
+		if head := &t.heads[bucket]; *head != 0 {
+			stripe := &t.stripes[bucket%stripeCount]
+			stripe.Lock()
+			for *head != 0 {
+				t.freeEntry(head)
+			}
+			stripe.Unlock()
+		}
+	}
+}
+
+// followWrite keeps the complete buckets complete. A full table gives up its last ones.
+func (t *userTable) followWrite(subject *wire.Subject, wrapped []byte) {
+	for end := t.completeCount.Load(); locateBucket(subject[:]) < end && !t.setUser(subject, wrapped); end-- {
+		t.dropBuckets(end-1, end)
+	}
+}
