@@ -24,7 +24,7 @@ type fault struct {
 type injector struct {
 	*run
 	random *rand.Rand
-	// suspects may have flipped bits that no read or scrub has found yet. They count
+	// suspects may have damage that no read or scrub has found yet. They count
 	// as lost until their disks are wiped.
 	suspects []*harness.Node
 }
@@ -83,7 +83,7 @@ func (i *injector) rankNodes(role wire.Role, preferred ...*harness.Node) []*harn
 }
 
 // drawMinority returns a minority of each of roles that includes required, and
-// usually the key leader.
+// often the key leader.
 func (i *injector) drawMinority(roles wire.Role, required ...*harness.Node) (victims []*harness.Node) {
 	preferred := slices.Clone(required)
 	if i.drawBool() {

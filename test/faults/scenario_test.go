@@ -68,6 +68,8 @@ func TestGatewayWithWarmCacheAndDownloadIsIsolatedAcrossErasure(t *testing.T) {
 			harness.RequireNoError(t, err)
 			defer download.Body.Close()
 			finishDownload := readSlowly(download.Body)
+			// The gateway must notice from its lease alone, before any revocation arrives.
+			r.Network.Block(r.ListNodes(wire.RoleKey), []*harness.Node{r.GetNode("gateway-1")})
 			resume := isolateNode(r, r.GetNode("gateway-1"), r.ListNodes(wire.RoleStorage)...)
 			r.eraseUsers(erasedUserID)
 
