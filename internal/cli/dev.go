@@ -4,6 +4,8 @@ import (
 	"errors"
 	"math"
 	"os"
+	"os/signal"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -39,7 +41,13 @@ Seal stores are kept outside DIR, so that a copy of DIR cannot undo an erasure.`
 				return err
 			}
 			options.GetAddresses = devcluster.AssignConsecutivePorts(basePort)
-			return classifyInvalidAsUsage(devcluster.Run(command.Context(), options, command.ErrOrStderr()))
+			ctx := command.Context()
+			if !signal.Ignored(syscall.SIGHUP) { // a closed terminal stops the cluster, except under nohup
+				var stop func()
+				ctx, stop = signal.NotifyContext(ctx, syscall.SIGHUP)
+				defer stop()
+			}
+			return classifyInvalidAsUsage(devcluster.Run(ctx, options, command.ErrOrStderr()))
 		},
 	}
 	flags := command.Flags()

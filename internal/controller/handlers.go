@@ -9,6 +9,7 @@ import (
 	"github.com/harbornote/shredstore/internal/controller/topology"
 	"github.com/harbornote/shredstore/internal/placement"
 	"github.com/harbornote/shredstore/internal/transport"
+	"github.com/harbornote/shredstore/internal/wait"
 	"github.com/harbornote/shredstore/internal/wire"
 )
 
@@ -72,12 +73,34 @@ func (l *leader) admitNode(ctx context.Context, peer transport.Peer, node placem
 	if err := validateDescription(peer, node); err != nil {
 		return struct{}{}, err
 	}
-	var err error
+	err := l.checkNameIsFree(ctx, node)
+	if err != nil {
+		return struct{}{}, err
+	}
 	l.machine.read(func() { err = l.machine.topology.CheckAdmission(node) })
 	if err == nil && node.Role == wire.RoleKey {
 		l.config.Endpoint.SetPeer(transport.PeerInfo{ID: node.ID(), Role: node.Role, Address: node.Address})
 	}
 	return struct{}{}, l.changeTopology(ctx, topology.Command{Admit: &node})
+}
+
+// checkNameIsFree refuses a storage node while another address sends heartbeats
+// under its name. Admitting it would discard the replicas of a healthy node.
+func (l *leader) checkNameIsFree(ctx context.Context, node placement.Node) error {
+	var current placement.Node
+	l.machine.read(func() { current = l.machine.topology.Nodes[node.ID()].Node })
+	if current.Role != wire.RoleStorage || current.Address == node.Address || !l.contacts.isUp(node.ID()) {
+		return nil
+	}
+	// The first window lets the last heartbeat of a stopped process arrive.
+	secondWindowStart := time.Now().Add(contactWindow)
+	if err := wait.Sleep(ctx, 2*contactWindow); err != nil {
+		return err
+	}
+	if l.contacts.getContact(node.ID()).receivedAt.After(secondWindowStart) {
+		return fmt.Errorf("storage node %q is running at %s; stop it, or choose another name: %w", node.Name, current.Address, wire.ErrConflict)
+	}
+	return nil
 }
 
 func (l *leader) buildUpdate(_ context.Context, peer transport.Peer, request placement.UpdateRequest) (update placement.Update, _ error) {

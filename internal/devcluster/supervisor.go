@@ -35,6 +35,9 @@ func Run(ctx context.Context, options Options, output io.Writer) error {
 	}
 	defer lock.Close()
 	manifestPath := filepath.Join(options.Directory, "cluster.json")
+	if err := checkForeignFiles(options.Directory, manifestPath); err != nil {
+		return err
+	}
 	if err := os.RemoveAll(manifestPath); err != nil {
 		return err
 	}
@@ -68,6 +71,21 @@ func Run(ctx context.Context, options Options, output io.Writer) error {
 		layout.KeyNodeCount, layout.StorageNodeCount, layout.GatewayCount, layout.SealDirectory)
 	fmt.Fprintf(output, "To use it, run in another shell:\n  . %s\n", quoteForShell(layout.getEnvironmentFile()))
 	reportExits(ctx, processes, output)
+	return nil
+}
+
+// checkForeignFiles fails if directory holds no cluster, but has a file that a new
+// cluster would replace.
+func checkForeignFiles(directory, manifestPath string) error {
+	layout := &Layout{Options: Options{Directory: directory}}
+	if _, err := os.Stat(node.GetTokenPath(layout.getTokenDirectory(), wire.RoleKey)); err == nil {
+		return nil
+	}
+	for _, path := range []string{manifestPath, layout.getEnvironmentFile(), layout.TrustFile()} {
+		if _, err := os.Lstat(path); err == nil {
+			return fmt.Errorf("a new cluster would replace %s; choose another directory", path)
+		}
+	}
 	return nil
 }
 

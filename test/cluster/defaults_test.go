@@ -2,14 +2,17 @@ package cluster
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
 	"os/exec"
+	"os/signal"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -61,11 +64,50 @@ func TestDevRefusesPortsOfRunningCluster(t *testing.T) {
 	// With the same tokens, the running nodes would pass every probe of the copy.
 	directory := t.TempDir()
 	harness.CopyDirectory(t, filepath.Join(running.directory, "tokens"), filepath.Join(directory, "tokens"))
+	requireRefusal(t, "--base-port", slices.Concat(running.command.Args[1:], []string{"--dir", directory, "--seal-dir", t.TempDir()})...)
+	running.stop()
+}
+
+func TestDevKeepsForeignFiles(t *testing.T) {
+	for _, name := range []string{"env", "cluster.json", "trust.json"} {
+		path := filepath.Join(t.TempDir(), name)
+		harness.RequireNoError(t, os.WriteFile(path, []byte("mine"), 0o600))
+		requireRefusal(t, path, "dev", "--dir", filepath.Dir(path), "--seal-dir", t.TempDir())
+		if content, err := os.ReadFile(path); string(content) != "mine" {
+			t.Errorf("%s = %q, error = %v, expected it unchanged", name, content, err)
+		}
+	}
+}
+
+func TestDevStopsCleanlyWhenTerminalCloses(t *testing.T) {
+	if signal.Ignored(syscall.SIGHUP) {
+		t.Skip("the test runs under nohup, which dev would inherit")
+	}
+	run := startDev(t, harness.GetExecutable(t), filepath.Join(t.TempDir(), "cluster"))
+	harness.RequireNoError(t, errors.Join(run.command.Process.Signal(syscall.SIGHUP), run.command.Wait()))
+}
+
+func TestStorageNodeWithNameOfRunningNodeIsRefused(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{})
+	second := cluster.DescribeNode(wire.RoleStorage, cluster.StorageNodeCount)
+	requireRefusal(t, "is running at", append(second.Command[1:], "--name", "storage-1")...)
+	harness.WaitUntil(t, "the cluster is intact", cluster.CheckRepaired)
+}
+
+func TestGatewayRefusesNegativeLimits(t *testing.T) {
+	for _, flag := range []string{"--upload-expiry=-1h", "--key-cache-users=-1", "--listing-cache-bytes=-1"} {
+		requireRefusal(t, "must not be negative", "serve", "--role", "gateway", "--token-file", os.DevNull, flag)
+	}
+}
+
+// requireRefusal requires that shredstore fails with message in its output.
+func requireRefusal(t *testing.T, message string, arguments ...string) {
+	t.Helper()
+	executable := harness.GetExecutable(t)
 	ctx, cancel := context.WithTimeout(t.Context(), harness.Timeout)
 	defer cancel()
-	arguments := slices.Concat(running.command.Args[1:], []string{"--dir", directory, "--seal-dir", t.TempDir()})
-	if output, err := exec.CommandContext(ctx, running.executable, arguments...).CombinedOutput(); err == nil || !strings.Contains(string(output), "--base-port") {
-		t.Errorf("second dev: error = %v, output = %q, expected a refusal that names --base-port", err, output)
+	if output, err := exec.CommandContext(ctx, executable, arguments...).CombinedOutput(); err == nil || !strings.Contains(string(output), message) {
+		t.Fatalf("shredstore %v: error = %v, output = %q, expected a failure with %q", arguments, err, output, message)
 	}
-	running.stop()
 }
