@@ -36,8 +36,8 @@ Encrypted user IDs go in append-only chunks, 23 bytes a user, where a second ran
 
 Reads were half of the first profile. `Get` opens a table iterator per level per call and skips the last level's
 filters. The first leaf filter gained nothing: in a young tree most users land in a leaf that the same batch creates,
-and after a restart no leaf was complete. Scanning a leaf on first use fixed both and is less code. The filters take
-64 MiB. The last three rows also skip tombstone reads until the first erasure, which was not measured by itself.
+and after a restart no leaf was complete. Scanning a leaf on first use fixed both. The table described below then
+replaced the filters, which are in commit ec16d5e. The last three rows also skip tombstone reads until the first erasure, which was not measured by itself.
 
 What remains is the memtable insert (1.6 µs, serial), cipher set-up and compaction.
 
@@ -53,9 +53,26 @@ What remains is the memtable insert (1.6 µs, serial), cipher set-up and compact
 The last two rows were alternated. The gain is parallelism, since the leader answers a batch on one core. I expected
 sorting to save CPU, and at this size it did not measurably.
 
+## Wrapped keys in memory
+
+Three million users fit in Pebble's cache, which hid the real cost. With 40 million on five 8-core machines, the leader
+answered 105,000 lookups a second, and 155,000 with the smaller batches. In the first profile 78% of the time was in
+Pebble, mostly opening a table on each level and managing the block cache; reading the file was 9%.
+
+Every replica now keeps all wrapped user keys in a write-through table, 96 bytes each. It is outside the Go heap, which
+would double it and scan it in the collection that follows each seal round. It loads in the background, and a bucket
+that is not loaded, or does not fit, is read from Pebble. Filling a leaf on its first lookup would make the first
+million lookups after a restart scans of every level.
+
+| At 3 million users, just after a start | Pebble and leaf filters | Table |
+|---|---|---|
+| Lookups a second, alternated | 292,000; 312,000; 345,000 | 351,000; 379,000; 394,000 |
+| Erasures a second, one run each | 9,400 | 10,500 |
+| Creations a second, one run each, not alternated | 136,000 | 127,000 |
+
 ## Erasures
 
-The one-member service completed 8,400 erasures a second at 3 million users, with every receipt fetched. On a
+The rates above include fetching every receipt. On a
 five-member `dev` cluster at 556 a second, receipts had a p99 of 0.95 s. At 6,667 a second they fell behind (4,900 a
 second, p99 6 s) while the leader used 1.7 cores; the overloaded machine may or may not be the cause.
 
