@@ -1,0 +1,116 @@
+// Command keylookups measures the key leader of a test cluster with uniformly
+// random lookups, as gateways with empty caches send them. The users must exist:
+//
+//	shredstore bench --users 40000000 --user-prefix bench-a --setup-only
+//	keylookups -token-file key.token -users 40000000 -user-prefix bench-a
+//
+// docs/scale.md has the results.
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"log"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strconv"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harbornote/shredstore/internal/keyclient"
+	"github.com/harbornote/shredstore/internal/pki"
+	"github.com/harbornote/shredstore/internal/transport"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+var (
+	tokenPath   = flag.String("token-file", "key.token", "the cluster's key token")
+	userPrefix  = flag.String("user-prefix", "bench-a", "prefix of the users that bench created")
+	userCount   = flag.Int("users", 1_000_000, "number of users")
+	clientCount = flag.Int("clients", 4, "number of simulated gateways")
+	concurrency = flag.Int("concurrency", 2048, "lookups in flight over all clients")
+	duration    = flag.Duration("duration", 20*time.Second, "length of the measurement")
+)
+
+func main() {
+	flag.Parse()
+	if *userCount < 1 || *clientCount < 1 || *concurrency < 1 || *duration < time.Second {
+		log.Fatal("-users, -clients and -concurrency must be positive, and -duration at least 1s")
+	}
+	if err := measureLookups(); err != nil {
+		log.Fatal(err)
+	}
+}
+
+func measureLookups() error {
+	encodedToken, err := os.ReadFile(*tokenPath)
+	if err != nil {
+		return err
+	}
+	token, err := pki.ParseToken(string(encodedToken))
+	if err != nil {
+		return err
+	}
+	clients := make([]*keyclient.Client, *clientCount)
+	for index := range clients {
+		if clients[index], err = newClient(token); err != nil {
+			return err
+		}
+	}
+	workerLatencies := make([][]time.Duration, *concurrency)
+	workers, ctx := errgroup.WithContext(context.Background())
+	start := time.Now()
+	for index := range workerLatencies {
+		workers.Go(func() (err error) {
+			workerLatencies[index], err = sendLookups(ctx, clients[index%len(clients)], start.Add(*duration))
+			return err
+		})
+	}
+	if err := workers.Wait(); err != nil {
+		return err
+	}
+	elapsed := time.Since(start)
+	latencies := slices.Concat(workerLatencies...)
+	slices.Sort(latencies)
+	count := len(latencies)
+	fmt.Printf("%.0f lookups/s, p50 %v, p99 %v, max %v\n",
+		float64(count)/elapsed.Seconds(), latencies[count/2], latencies[count*99/100], latencies[count-1])
+	return nil
+}
+
+// newClient connects with a gateway certificate from the token's authority.
+func newClient(token pki.Token) (*keyclient.Client, error) {
+	authority, err := token.Authority()
+	if err != nil {
+		return nil, err
+	}
+	credentials, err := pki.NewCredentials(token.AuthorityCertificate, fmt.Sprintf("keylookups-%d", rand.Uint32()), wire.RoleGateway)
+	if err != nil {
+		return nil, err
+	}
+	if err := authority.Certify(credentials); err != nil {
+		return nil, err
+	}
+	endpoint := transport.NewEndpoint(transport.Config{Credentials: credentials, Logger: slog.Default(), Dial: transport.NewTCPDialer(nil)})
+	for _, keyNode := range token.Settings.KeyNodes {
+		endpoint.AddSeed(transport.PeerInfo{ID: keyNode.ID(), Role: wire.RoleKey, Address: keyNode.Address})
+	}
+	return keyclient.New(endpoint), nil
+}
+
+func sendLookups(ctx context.Context, client *keyclient.Client, deadline time.Time) (latencies []time.Duration, _ error) {
+	for start := time.Now(); start.Before(deadline); start = time.Now() {
+		info, err := client.LookupKey(ctx, *userPrefix+"-"+strconv.Itoa(rand.IntN(*userCount)))
+		if err != nil && !errors.Is(err, wire.ErrErased) {
+			return nil, err
+		}
+		info.Key.Destroy()
+		latencies = append(latencies, time.Since(start))
+	}
+	return latencies, nil
+}
