@@ -69,6 +69,8 @@ func (s *ChunkStore) retainUntil(handle uint64, deadline time.Time) *retention {
 // view, is not open in view, and no record has it. It returns the size of the
 // other chunks.
 func (s *ChunkStore) markGarbage(now time.Time, view *View, referenced map[uint64]struct{}) (liveBytes int64, err error) {
+	s.sweepMutex.Lock()
+	defer s.sweepMutex.Unlock()
 	countedBytes := s.sizeBytes.Load()
 	names, err := s.listChunks()
 	if err != nil {
@@ -110,7 +112,7 @@ func (s *ChunkStore) sumFileSizes(names []chunkName) (totalBytes int64) {
 // no reader retains at now. It returns their size.
 func (e *Engine) DeleteGarbageChunks(now time.Time) (deletedBytes int64, err error) {
 	for _, partition := range e.ListPartitions() {
-		partitionBytes, partitionErr := partition.Chunks.deleteFiles(partition.Chunks.takeDeletableGarbage(now))
+		partitionBytes, partitionErr := partition.Chunks.deleteGarbage(now)
 		deletedBytes, err = deletedBytes+partitionBytes, errors.Join(err, partitionErr)
 	}
 	return deletedBytes, err
@@ -129,20 +131,20 @@ func (s *ChunkStore) takeDeletableGarbage(now time.Time) (deletable []chunkName)
 	return deletable
 }
 
-func (s *ChunkStore) deleteFiles(names []chunkName) (deletedBytes int64, err error) {
+func (s *ChunkStore) deleteGarbage(now time.Time) (deletedBytes int64, err error) {
 	s.directoryMutex.RLock()
 	defer s.directoryMutex.RUnlock()
 	if s.isDestroyed {
 		return 0, nil
 	}
-	deletedBytes = s.sumFileSizes(names)
-	for _, name := range names {
-		if removeErr := s.fs.Remove(s.getPath(name)); !errors.Is(removeErr, fs.ErrNotExist) {
-			err = errors.Join(err, removeErr)
-		}
+	s.sweepMutex.Lock()
+	for _, name := range s.takeDeletableGarbage(now) {
+		sizeBytes, spareErr := s.addSpare(now, name)
+		deletedBytes, err = deletedBytes+sizeBytes, errors.Join(err, spareErr)
 	}
 	s.sizeBytes.Add(-deletedBytes)
-	return deletedBytes, err
+	s.sweepMutex.Unlock()
+	return deletedBytes, errors.Join(err, s.removeExpiredSpares(now))
 }
 
 // destroy durably detaches the directory, and deletes it in the background.

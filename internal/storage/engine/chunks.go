@@ -40,11 +40,14 @@ type ChunkStore struct {
 	directoryMutex sync.RWMutex
 	isDestroyed    bool
 
+	// sweepMutex keeps files from being deleted while they are being counted.
+	sweepMutex   sync.Mutex
 	garbageMutex sync.Mutex
 	// garbage holds the chunk files of unreferenced blobs, by handle.
 	garbage map[uint64][]chunkName
 	// retentions postpone the deletion of blobs, by handle.
 	retentions map[uint64]*retention
+	spares     []spareFile
 }
 
 // chunkName identifies a chunk file within a partition.
@@ -97,9 +100,12 @@ func (s *ChunkStore) Put(id storageclient.ChunkID, chunk []byte) error {
 	if err := s.createDirectory(); err != nil {
 		return err
 	}
-	// A rename between directories would take a lock of the whole filesystem.
-	name, temporaryPath := getChunkName(id), filepath.Join(s.directory, s.engine.newTemporaryName())
-	sizeBytes, err := s.writeFile(temporaryPath, header, chunk)
+	name, sizeBytes := getChunkName(id), alignSize(len(header)+len(chunk))
+	file, temporaryPath, err := s.openTemporaryFile(sizeBytes)
+	if err != nil {
+		return err
+	}
+	err = s.writeFile(newDirectWriter(file), header, chunk)
 	addedBytes := sizeBytes - s.getFileSize(name)
 	if err == nil {
 		err = s.fs.Rename(temporaryPath, s.getPath(name))
@@ -124,11 +130,7 @@ func (s *ChunkStore) createDirectory() error {
 	return err
 }
 
-func (s *ChunkStore) writeFile(path string, header, chunk []byte) (sizeBytes int64, err error) {
-	writer, err := createDirectWriter(s.fs, path)
-	if err != nil {
-		return 0, err
-	}
+func (s *ChunkStore) writeFile(writer *directWriter, header, chunk []byte) error {
 	weight := min(int64(len(chunk)), maxChunkBytesInFlight)
 	_ = s.engine.chunkWrites.Acquire(context.Background(), weight) // Only its context can fail it.
 	writer.write(header)
@@ -136,8 +138,7 @@ func (s *ChunkStore) writeFile(path string, header, chunk []byte) (sizeBytes int
 	writer.pad(0)
 	writer.flush()
 	s.engine.chunkWrites.Release(weight)
-	err = writer.finish()
-	return writer.size, err
+	return writer.finish()
 }
 
 // Sync makes every chunk that Has reports durable.

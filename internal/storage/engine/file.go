@@ -27,7 +27,7 @@ var directBufferPool = sync.Pool{New: func() any {
 	return (*[directBufferBytes]byte)(buffer[start:])
 }}
 
-// directWriter writes a new file sequentially, bypassing the page cache where the
+// directWriter writes a file sequentially, bypassing the page cache where the
 // filesystem allows it. That saves CPU, and leaves no dirty pages whose writeback
 // would delay the log's syncs. The first error is kept until finish.
 type directWriter struct {
@@ -39,17 +39,15 @@ type directWriter struct {
 	err  error
 }
 
-func createDirectWriter(fs vfs.FS, path string) (*directWriter, error) {
-	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return nil, err
-	}
+func newDirectWriter(file vfs.File) *directWriter {
 	if descriptor := file.Fd(); descriptor != vfs.InvalidFd {
 		// A filesystem without direct I/O refuses the flag, and buffers the writes.
 		_, _ = unix.FcntlInt(descriptor, unix.F_SETFL, unix.O_DIRECT)
 	}
-	return &directWriter{file: file, buffer: directBufferPool.Get().(*[directBufferBytes]byte)}, nil
+	return &directWriter{file: file, buffer: directBufferPool.Get().(*[directBufferBytes]byte)}
 }
+
+func alignSize(sizeBytes int) int64 { return int64(sizeBytes+alignmentBytes-1) &^ (alignmentBytes - 1) }
 
 func (w *directWriter) write(data []byte) {
 	w.size += int64(len(data))

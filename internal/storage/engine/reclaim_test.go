@@ -140,3 +140,28 @@ func TestRetiredSegmentSurvivesWhileOnlyTheBufferPointsIntoIt(t *testing.T) {
 	f.reclaim()
 	f.expectPayload(user, newKey(2), newPayload(2))
 }
+
+func TestDeletedChunkFilesAreReusedOrRemoved(t *testing.T) {
+	f := newFixture(t)
+	chunks := f.partition.Chunks
+	expectFileCount := func(delay time.Duration, expected int) {
+		t.Helper()
+		_, err := f.engine.DeleteGarbageChunks(time.Now().Add(delay))
+		requireSuccess(t, err)
+		if names, err := f.fs.List(chunks.directory); err != nil || len(names) != expected {
+			t.Fatalf("files = %v, error = %v, expected %d", names, err, expected)
+		}
+	}
+	for index := range uint32(2) {
+		requireSuccess(t, chunks.Put(storageclient.ChunkID{Index: index}, []byte("a garbage chunk")))
+	}
+	f.reclaim()
+	expectFileCount(time.Hour, 2)
+	id := storageclient.ChunkID{Blob: storageclient.BlobRef{Handle: storageclient.NewRevision(1, 0)}}
+	requireSuccess(t, chunks.Put(id, []byte("new")))
+	expectFileCount(0, 2)
+	expectFileCount(2*time.Hour, 1)
+	if chunk, err := chunks.AppendRange(nil, id.SelectAll()); err != nil || string(chunk) != "new" {
+		t.Fatalf("chunk = %q, error = %v", chunk, err)
+	}
+}

@@ -173,11 +173,11 @@ func (s *valueStore) createPack() (*packWriter, error) {
 	number := s.lastPackNumber
 	s.mutex.Unlock()
 	path := filepath.Join(filepath.Dir(s.directory), temporaryDirectory, fmt.Sprintf("%010d%s", number, packSuffix))
-	output, err := createDirectWriter(s.fs, path)
+	file, err := s.fs.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
 	}
-	return &packWriter{number: number, path: path, output: output}, nil
+	return &packWriter{number: number, path: path, output: newDirectWriter(file)}, nil
 }
 
 func (s *valueStore) discardPack(writer *packWriter) error {
