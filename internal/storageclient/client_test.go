@@ -3,6 +3,7 @@ package storageclient
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"testing"
 
 	"github.com/harbornote/shredstore/internal/placement"
@@ -92,6 +93,26 @@ func TestOversizedCommitsAreInvalid(t *testing.T) {
 	} {
 		if _, err := new(Client).Commit(t.Context(), &commit); !errors.Is(err, wire.ErrInvalid) {
 			t.Errorf("%s: error = %v, expected ErrInvalid", name, err)
+		}
+	}
+}
+
+func TestWriteIsNotRetriedOnARecreatedPartition(t *testing.T) {
+	var client atomic.Pointer[Client]
+	var attemptCount atomic.Int32
+	client.Store(newScriptedClient(t, func(BatchHeader) (Status, error) {
+		if attemptCount.Add(1) != 2 {
+			return StatusOK, nil
+		}
+		watcher := client.Load().placement
+		assignment := watcher.GetMap().GetPartition(0).Assignment
+		assignment.Incarnation++
+		watcher.SetAssignments(assignment)
+		return 0, wire.ErrNotLeader
+	}))
+	for _, expected := range []error{nil, wire.ErrUnavailable, nil} {
+		if _, err := client.Load().Commit(t.Context(), &Commit{}); !errors.Is(err, expected) {
+			t.Fatalf("error = %v, expected %v", err, expected)
 		}
 	}
 }

@@ -82,6 +82,10 @@ func (r *route) callLeader(ctx context.Context, lane transport.Lane, method wire
 			return leaderReply{}, fmt.Errorf("partition %d is %w after %d attempts: %s", r.partition, wire.ErrUnavailable, attempt+1, err.Error())
 		}
 		if current := r.getSeenPosition(); current.Incarnation != seen.Incarnation {
+			if method == MethodWrite && seen.Index > 0 {
+				// The batch's session, revisions and handles belong to the old group.
+				return leaderReply{}, fmt.Errorf("partition %d was re-created during the write: %w", r.partition, wire.ErrUnavailable)
+			}
 			seen = Position{Incarnation: current.Incarnation}
 		}
 	}
