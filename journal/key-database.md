@@ -70,11 +70,23 @@ million lookups after a restart scans of every level.
 | Erasures a second, one run each | 9,400 | 10,500 |
 | Creations a second, one run each, not alternated | 136,000 | 127,000 |
 
+With 40 million users on the 8-core machines, the loaded table gave 652,000 lookups a second, and the leader's resident
+memory rose from 1.8 to 6.6 GiB. After all five nodes were restarted under saturating lookups, the first three 10 s
+windows gave 67,000, 124,000 and 200,000. Creating the 40 million took 500 s, with a version from before the filters worked.
+
+## Compaction
+
+In one profile at 556 erasures a second, flushes and compactions were 60% of a follower's CPU. Pebble's event log showed
+each flush followed by a tiny one, because the host repeats its request while a flush runs; a 30 s timer added more.
+Four flushes then rewrote the next level, on all five nodes at once. Now the repeated request is dropped, the timer is
+5 minutes, and each node draws a threshold of 8 to 12 flushes. The three changes were not measured separately.
+
 ## Erasures
 
 The rates above include fetching every receipt. On a
-five-member `dev` cluster at 556 a second, receipts had a p99 of 0.95 s. At 6,667 a second they fell behind (4,900 a
-second, p99 6 s) while the leader used 1.7 cores; the overloaded machine may or may not be the cause.
+five-member `dev` cluster at 556 a second, receipts had a p99 of 0.95 s. At 6,667 a second, with 1 million users and a
+load average of 13, there was no backlog in two runs of 18 s, and the p99 was 1.06 and 1.25 s. At a load average of 190
+receipts fell behind (4,900 a second, p99 6 s).
 
 Each single erasure request was one Raft entry, so one sync on each member. Starting overlapping calls on 20 ms
 boundaries lets them share syncs. A follower went from 0.33 to 0.30 cores, which is within the noise, and the median

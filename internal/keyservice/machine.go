@@ -21,8 +21,9 @@ import (
 )
 
 const (
-	// flushInterval bounds the log that a restart replays.
-	flushInterval = 30 * time.Second
+	// flushInterval applies to a quiet log. The host requests a flush for each full
+	// segment, which bounds what a restart replays.
+	flushInterval = 5 * time.Minute
 	// minFlushInterval keeps repeated requests from writing tiny tables.
 	minFlushInterval      = 250 * time.Millisecond
 	meanScrubInterval     = 12 * time.Hour
@@ -134,7 +135,8 @@ func (m *machine) runFlushes(ctx context.Context) error {
 		if err := m.flushState(ctx); err != nil {
 			return err
 		}
-		waitForEvent(ctx, minFlushInterval, nil)
+		// The host repeated its request during the flush, and asks again if it must.
+		waitForEvent(ctx, minFlushInterval, m.flushRequests)
 	}
 	return nil
 }

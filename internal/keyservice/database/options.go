@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"math/rand/v2"
 	"os"
 	"sync/atomic"
 	"time"
@@ -19,11 +20,13 @@ const (
 	memTableBytes = 128 << 20
 	// cacheBytes includes the memtables, which Pebble charges to the cache. The
 	// rest holds the filters and indexes of 40 million keys several times over.
-	cacheBytes      = 768 << 20
-	tableBytes      = 64 << 20
-	bloomBitsPerKey = 12
-	maxCompactions  = 3
-	failureBackoff  = 250 * time.Millisecond
+	cacheBytes = 768 << 20
+	tableBytes = 64 << 20
+	// Pebble compacts at half as many sublevels, and then rewrites the whole next level.
+	minL0CompactionThreshold = 16
+	bloomBitsPerKey          = 12
+	maxCompactions           = 3
+	failureBackoff           = 250 * time.Millisecond
 )
 
 // newOptions tunes Pebble for uniformly random keys and point reads. See
@@ -38,7 +41,8 @@ func newOptions(logger *slog.Logger, onCorruption func(error)) *pebble.Options {
 		CacheSize:                   cacheBytes,
 		MemTableSize:                memTableBytes,
 		MemTableStopWritesThreshold: 3,
-		L0CompactionThreshold:       8,
+		// Replicas receive the same writes, and should not all compact at once.
+		L0CompactionThreshold: minL0CompactionThreshold + rand.N(minL0CompactionThreshold/2),
 		// A stalled write would stall the lookups that wait for it.
 		L0StopWritesThreshold:      math.MaxInt32,
 		LBaseMaxBytes:              1 << 30,

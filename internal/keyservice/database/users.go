@@ -14,7 +14,7 @@ import (
 
 const (
 	// maxDefaultCachedUserCount keeps a key node below 8 GiB.
-	maxDefaultCachedUserCount = 50_000_000
+	maxDefaultCachedUserCount = 45_000_000
 	// loadStepBucketCount bounds how long loading delays a write: some 10,000
 	// users of 40 million.
 	loadStepBucketCount = 2048
