@@ -34,10 +34,10 @@ type worker struct {
 	driver driver
 
 	connections []connection
-	// Connections below usedCount have carried an operation; idleIndexes is the
-	// stack of those that carry none now.
-	usedCount   int
-	idleIndexes []int
+	// Connections below usedCount have carried an operation; idle holds those
+	// that carry none now.
+	usedCount int
+	idle      idlePool
 
 	nextScheduled time.Time
 	startCount    int
@@ -48,6 +48,7 @@ type worker struct {
 // runWorker returns when the phase is over and no operation is in progress.
 func (r *run) runWorker(ctx context.Context, p *phase, s stream) {
 	w := &worker{run: r, phase: p, stream: s, connections: make([]connection, s.maxConnections), nextScheduled: time.Now()}
+	w.idle = newIdlePool(len(r.endpoints))
 	var err error
 	if w.driver, err = s.newDriver(w); err != nil {
 		r.abort(err)
@@ -61,7 +62,7 @@ func (r *run) runWorker(ctx context.Context, p *phase, s stream) {
 		isScheduling := ctx.Err() == nil && w.nextScheduled.Before(p.end)
 		if isScheduling {
 			w.startDueOperations(iterationStart)
-		} else if len(w.idleIndexes) == w.usedCount {
+		} else if w.idle.count == w.usedCount {
 			return
 		}
 		w.waitForWork(iterationStart, isScheduling)
@@ -79,7 +80,7 @@ func (w *worker) advanceSchedule() {
 }
 
 func (w *worker) hasFreeConnection() bool {
-	return len(w.idleIndexes) > 0 || w.usedCount < len(w.connections)
+	return w.idle.count > 0 || w.usedCount < len(w.connections)
 }
 
 func (w *worker) startDueOperations(now time.Time) {
@@ -115,10 +116,8 @@ func (w *worker) dropExpiredOperations(now time.Time) {
 func (w *worker) acquireConnection() int {
 	w.startCount++
 	needsSpare := w.usedCount < w.stream.warmConnections && w.startCount%warmConnectionStride == 0
-	if last := len(w.idleIndexes) - 1; last >= 0 && !needsSpare {
-		index := w.idleIndexes[last]
-		w.idleIndexes = w.idleIndexes[:last]
-		return index
+	if w.idle.count > 0 && !needsSpare {
+		return w.idle.takeConnection()
 	}
 	w.connections[w.usedCount].endpointNumber = w.run.config.ShardIndex + int(w.phase.connectionCount.Add(1))
 	w.usedCount++
@@ -129,7 +128,7 @@ func (w *worker) releaseConnection(index int) {
 	op := &w.connections[index].op
 	op.deadline = time.Time{}
 	w.samples = append(w.samples, op.Sample)
-	w.idleIndexes = append(w.idleIndexes, index)
+	w.idle.addConnection(index, w.connections[index].endpointNumber)
 }
 
 func (w *worker) waitForWork(iterationStart time.Time, isScheduling bool) {
