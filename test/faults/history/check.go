@@ -14,8 +14,8 @@ import (
 const (
 	// never is later than every recorded time.
 	never = time.Duration(math.MaxInt64)
-	// searchTimeout bounds the search for a linearization of one prefix.
-	searchTimeout = time.Minute
+	// porcupineTimeout is the time after which searchWriteOrders decides a prefix.
+	porcupineTimeout = 50 * time.Millisecond
 	// maxEvidenceCount bounds the operations that a Violation prints.
 	maxEvidenceCount = 25
 )
@@ -98,21 +98,28 @@ func constrainsObjects(operation *Operation) bool {
 
 // checkLinearizable takes the operations of one prefix in the order of their End.
 func (c *checker) checkLinearizable(operations []*Operation) {
-	switch searchLinearization(operations, never) {
-	case porcupine.Ok:
-	case porcupine.Unknown:
-		c.addViolation(RuleLinearizable, fmt.Sprintf("no linearization was found in %s", searchTimeout), operations...)
-	case porcupine.Illegal:
-		index := slices.IndexFunc(operations, func(operation *Operation) bool {
-			return searchLinearization(operations, operation.End) != porcupine.Ok
-		})
-		c.addViolation(RuleLinearizable, "no order explains the last of these replies", operations[:index+1]...)
+	if isLinearizable(listIntervals(operations, never)) {
+		return
 	}
+	index := slices.IndexFunc(operations, func(operation *Operation) bool {
+		return !searchWriteOrders(listIntervals(operations, operation.End))
+	})
+	c.addViolation(RuleLinearizable, "no order explains the last of these replies", operations[:index+1]...)
 }
 
-// searchLinearization checks the history as it was known at cutoff.
-func searchLinearization(operations []*Operation, cutoff time.Duration) porcupine.CheckResult {
-	var intervals []porcupine.Operation
+var model = porcupine.Model{
+	Init:  func() any { return objects{} },
+	Step:  func(state, input, _ any) (bool, any) { return state.(objects).applyOperation(input.(*Operation)) },
+	Equal: func(left, right any) bool { return left.(objects).isEqual(right.(objects)) },
+}
+
+func isLinearizable(intervals []porcupine.Operation) bool {
+	result := porcupine.CheckOperationsTimeout(model, intervals, porcupineTimeout)
+	return result == porcupine.Ok || (result == porcupine.Unknown && searchWriteOrders(intervals))
+}
+
+// listIntervals returns the history as it was known at cutoff.
+func listIntervals(operations []*Operation, cutoff time.Duration) (intervals []porcupine.Operation) {
 	for _, operation := range operations {
 		if operation.End > cutoff {
 			if operation.Start > cutoff || !operation.IsWrite() {
@@ -126,9 +133,5 @@ func searchLinearization(operations []*Operation, cutoff time.Duration) porcupin
 		}
 		intervals = append(intervals, porcupine.Operation{Input: operation, Call: int64(operation.Start), Return: int64(end)})
 	}
-	return porcupine.CheckOperationsTimeout(porcupine.Model{
-		Init:  func() any { return objects{} },
-		Step:  func(state, input, _ any) (bool, any) { return state.(objects).applyOperation(input.(*Operation)) },
-		Equal: func(left, right any) bool { return left.(objects).isEqual(right.(objects)) },
-	}, intervals, searchTimeout)
+	return intervals
 }

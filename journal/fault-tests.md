@@ -1,0 +1,40 @@
+# Fault tests
+
+The promises had to be checked from outside, by someone who did not write the system. [docs/promises.md](../docs/promises.md#fault-tests)
+describes the harness.
+
+## Faults found
+
+| Symptom | Cause | Fix and regression test |
+|---|---|---|
+| **Wrong answer.** A listing kept showing an object 36 s after its deletion. It failed 7 runs in which a disk was replaced. | A full snapshot omitted tombstones, but its receiver took over the sender's tombstone horizon and answered scans for changes without them. Incremental snapshots and backups rely on the same horizon. | Full snapshots carry tombstones. `TestRebuiltReplicaReportsDeletionsFromBeforeItsSnapshot` |
+| `status` reported full replication while a returned replica lacked photo chunks. `safe-to-stop` uses the same count. Found by reading the code, then reproduced. | Heartbeats reported only the Raft log's recovery. | They include missing chunks. `TestReplicaThatLacksChunksIsNotReportedAsHealthy` |
+| Key nodes panicked on a full disk. Storage nodes had the same code. | Pebble calls `Fatalf` when a MANIFEST write fails. | The node logs the cause and exits with 1, so it still needs a supervisor. `TestFullDisks` |
+| A key node with a full disk created thousands of table files in seconds. | Pebble retries a failed flush at once. | A backoff of 250 ms. No test asserts the rate. |
+
+After the first fix, no run showed a violation. In all, 96 random runs passed, with 945 faults and 5.1 million operations; six of them used
+a binary built with `-race`. From the end of a fault to full repair and successful requests took 2.6 s at the median and 22 s at most, on a
+machine with a load average near 190.
+
+## Design
+
+- **One history per prefix of three objects**, so that a listing is checked as a snapshot. A prefix takes no more writes after 60, or with four
+  unresolved ones. That bounds the search, and leaves old objects that must survive later faults.
+- **One barrier at a time.** Fences would hide a broken lease, so the lease scenarios disable them. With lease expiry and the check for
+  overtaken key replies removed by hand, the four gateway scenarios fail.
+- **Switches in an overlay.** A proxy of TLS connections cannot lose only renewal replies or delay one key reply.
+- **Small segments.** At the default 64 MiB, a short run hardly compacts or truncates a storage log.
+- **Two kinds of full disk.** A shrunken tmpfs gives a real ENOSPC, but not within preallocated files. `RLIMIT_FSIZE` fails and tears those writes too.
+
+## Wrong guesses and faults of the tests
+
+- A lagging replica and a wiped one might both conclude that a chunk was reclaimed while its only holder is down. A test showed no loss:
+  the learner does not count toward that majority, and a change of voters starts a new inventory.
+- The paused-gateway scenario passed with lease expiry removed, because the revocation arrived right after the resume. It now withholds the revocation.
+- With 72 clients, porcupine did not decide one prefix in a minute (seed 3530660010), and a second run of a million operations timed out
+  in the checker without a verdict. Porcupine tries every subset of concurrent reads. After 50 ms, an exact search that branches only on writes now
+  takes over. It agrees with porcupine on 20,000 random histories, and found the saved history of that seed (410,589 operations) linearizable in 28 s.
+
+## Not covered here
+
+Power loss and failed `fsync`, clock skew, and rolled-back seal stores.
