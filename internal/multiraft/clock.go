@@ -17,8 +17,9 @@ const (
 	// in case the message that announced the leader's end was lost.
 	leaderCheckInterval = 30 * time.Second
 	// The interval between log writes grows by batchIntervalPerRate for each
-	// entry per second. Every sync starts a round of messages in each busy group,
-	// so at high rates fewer syncs save much CPU, and at low rates nothing waits.
+	// entry or KiB per second, since one entry may hold many commands. Every sync
+	// starts a round of messages in each busy group, so at high rates fewer syncs
+	// save much CPU, and at low rates nothing waits.
 	batchIntervalPerRate = 20 * time.Nanosecond
 	maxBatchInterval     = 3 * time.Millisecond
 )
@@ -77,11 +78,22 @@ func (h *Host) tick(elapsed time.Duration) bool {
 		h.sinceLeaderCheck = 0
 		h.checkLeadersAndPeers()
 	}
-	entriesPerSecond := float64(h.appendedEntryCount.Swap(0)) / elapsed.Seconds()
-	h.log.SetBatchInterval(min(time.Duration(entriesPerSecond)*batchIntervalPerRate, maxBatchInterval))
+	appendRate := float64(max(h.appendedEntryCount.Swap(0), h.syncedBytes.Swap(0)>>10)) / elapsed.Seconds()
+	h.log.SetBatchInterval(min(time.Duration(appendRate)*batchIntervalPerRate, maxBatchInterval))
 	h.requestRetention()
 	return isBusy
 }
+
+// observeSync runs on the log's writer.
+func (h *Host) observeSync(batchBytes int, duration time.Duration) {
+	const averagedSyncCount = 8
+	h.syncedBytes.Add(uint64(batchBytes))
+	h.meanSyncNanos.Add((int64(duration) - h.meanSyncNanos.Load()) / averagedSyncCount)
+	h.metrics.observeSync(batchBytes, duration)
+}
+
+// GetMeanSyncDuration returns a moving average over the log's latest writes.
+func (h *Host) GetMeanSyncDuration() time.Duration { return time.Duration(h.meanSyncNanos.Load()) }
 
 func (h *Host) checkLeadersAndPeers() {
 	members := map[wire.NodeID]bool{}

@@ -39,11 +39,12 @@ type Host struct {
 	metrics          *hostMetrics
 	clock            hostClock
 	sinceLeaderCheck time.Duration
-	// appendedEntryCount counts since the last tick.
-	appendedEntryCount atomic.Uint64
-	retentionRequests  chan struct{}
-	snapshotSlots      chan struct{}
-	snapshotLimiter    rateLimiter
+	// appendedEntryCount and syncedBytes count since the last tick.
+	appendedEntryCount, syncedBytes atomic.Uint64
+	meanSyncNanos                   atomic.Int64
+	retentionRequests               chan struct{}
+	snapshotSlots                   chan struct{}
+	snapshotLimiter                 rateLimiter
 
 	// failure is cancelled with the cause that Err returns.
 	failure context.Context
@@ -68,7 +69,7 @@ func Open(config Config) (*Host, error) {
 		Directory:      config.Directory,
 		SegmentBytes:   h.config.SegmentBytes,
 		Replay:         h.logs.replayRecord,
-		ObserveSync:    h.metrics.observeSync,
+		ObserveSync:    h.observeSync,
 		ObserveFailure: h.fail,
 	})
 	if err != nil {
