@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -20,6 +21,9 @@ const (
 	minRecordsPerReader = 8
 	// minPrefetchedRecords is the page size that suggests more pages will follow.
 	minPrefetchedRecords = 1000
+	// While the log's syncs take longer than congestedSyncDuration, all exports of
+	// a node share one read in flight.
+	congestedSyncDuration = 2 * time.Millisecond
 )
 
 // readRecord returns the record of item, from a peer if the local copy is
@@ -44,18 +48,30 @@ func (r *replica) readRecord(item *engine.Item, includeValue bool, scratch *[]by
 }
 
 // readRecords is readRecord for a page of items.
-func (r *replica) readRecords(items []engine.Item, includeValues bool, maxReaders int) ([]storageclient.Record, error) {
+func (r *replica) readRecords(items []engine.Item, includeValues, isExport bool) ([]storageclient.Record, error) {
+	maxReaders := maxScanReaders
+	if isExport {
+		maxReaders = maxExportReaders
+	}
 	var prefetcher *engine.Prefetcher
 	if len(items) >= minPrefetchedRecords {
 		prefetcher = r.server.engine.NewPrefetcher()
 	}
 	records := make([]storageclient.Record, len(items))
+	readItem := func(index int) (err error) {
+		if isExport && r.server.host.GetMeanSyncDuration() > congestedSyncDuration {
+			r.server.exportReadMutex.Lock()
+			defer r.server.exportReadMutex.Unlock()
+		}
+		var payload []byte
+		prefetcher.Prefetch(items[index].Pointer)
+		records[index], err = r.readRecord(&items[index], includeValues, &payload)
+		return err
+	}
 	shareSize := max(minRecordsPerReader, (len(items)+maxReaders-1)/maxReaders)
 	readShare := func(first int) (err error) {
 		for index := first; index < min(first+shareSize, len(items)) && err == nil; index++ {
-			var payload []byte
-			prefetcher.Prefetch(items[index].Pointer)
-			records[index], err = r.readRecord(&items[index], includeValues, &payload)
+			err = readItem(index)
 		}
 		return err
 	}

@@ -93,7 +93,7 @@ func (r *replica) serveScan(request *wire.Decoder, reply []byte) ([]byte, error)
 			return err
 		}
 		result.More, result.Position.Index, result.ConfigRevision = page.More, page.AppliedIndex, page.ConfigRevision
-		result.Records, err = r.readRecords(page.Items, scan.IncludeValues, maxScanReaders)
+		result.Records, err = r.readRecords(page.Items, scan.IncludeValues, false)
 		return err
 	})
 	if err != nil {

@@ -104,6 +104,9 @@ type Server struct {
 	liveBytes     atomic.Int64
 	recordCount   atomic.Int64
 
+	// exportReadMutex serializes the reads of exports while the disk is congested.
+	exportReadMutex sync.Mutex
+
 	// lifecycleMutex orders the starting and removal of replicas, and Close.
 	lifecycleMutex sync.Mutex
 	isMaintaining  bool
