@@ -11,7 +11,10 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -24,9 +27,16 @@ const (
 	// abandonedFileAge is the age at which a temporary file is presumed to be
 	// left over from a crash.
 	abandonedFileAge = time.Hour
+	// writeStepBytes bounds the repository data in the disk's queue, behind which
+	// the syncs of a log on the same disk wait.
+	writeStepBytes = 1 << 20
 )
 
-type directory struct{ root string }
+type directory struct {
+	root string
+	// writeMutex is held during each write of writeStepBytes.
+	writeMutex sync.Mutex
+}
 
 func newDirectory(root string) *directory { return &directory{root: filepath.Clean(root)} }
 
@@ -39,7 +49,7 @@ func (d *directory) Put(ctx context.Context, name string, content []byte) error 
 	if err != nil {
 		return err
 	}
-	if err := writeAtomically(filePath, content); err != nil {
+	if err := d.writeAtomically(filePath, content); err != nil {
 		return fmt.Errorf("write repository file %s: %w", name, err)
 	}
 	// Another process may have created an ancestor without syncing it yet, so
@@ -54,7 +64,7 @@ func (d *directory) Put(ctx context.Context, name string, content []byte) error 
 	return nil
 }
 
-func writeAtomically(filePath string, content []byte) error {
+func (d *directory) writeAtomically(filePath string, content []byte) error {
 	if err := os.MkdirAll(filepath.Dir(filePath), 0o750); err != nil {
 		return err
 	}
@@ -62,7 +72,7 @@ func writeAtomically(filePath string, content []byte) error {
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(content)
+	err = d.writeInSteps(file, content)
 	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
 		err = os.Rename(file.Name(), filePath)
 	}
@@ -70,6 +80,20 @@ func writeAtomically(filePath string, content []byte) error {
 		return errors.Join(err, os.Remove(file.Name()))
 	}
 	return nil
+}
+
+func (d *directory) writeInSteps(file *os.File, content []byte) (err error) {
+	for ; len(content) > writeStepBytes && err == nil; content = content[writeStepBytes:] {
+		if _, err = file.Write(content[:writeStepBytes]); err == nil {
+			d.writeMutex.Lock()
+			err = unix.SyncFileRange(int(file.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
+			d.writeMutex.Unlock()
+		}
+	}
+	if err == nil {
+		_, err = file.Write(content)
+	}
+	return err
 }
 
 func (d *directory) Get(ctx context.Context, name string) ([]byte, error) {
