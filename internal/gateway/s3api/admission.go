@@ -19,6 +19,9 @@ const (
 	recoveryDelay = time.Second
 	// smoothingFactor weights the newest interval in a moving average.
 	smoothingFactor = 0.2
+	// capacityDecay forgets the highest throughput over about ten seconds. A limit
+	// that followed every dip would lower the throughput, and so itself, further.
+	capacityDecay = 0.99
 	// settlingTime is how long the moving averages take to follow a change.
 	settlingTime = time.Second
 	// drainingRatio is the fraction of its peak below which a queue is draining.
@@ -68,7 +71,7 @@ type adaptiveLimiter struct {
 	minLimit int64
 
 	// The remaining fields belong to adaptLimit.
-	requestsPerSecond float64
+	requestsPerSecond, capacityPerSecond float64
 	// shortQueueTime is how long at most minLimit requests have been in flight.
 	shortQueueTime time.Duration
 	// unloadedLatencySeconds is the lowest latency since shortQueueTime last
@@ -117,6 +120,7 @@ func (l *adaptiveLimiter) adaptLimit() {
 func (l *adaptiveLimiter) estimateLimit() int64 {
 	throughput := float64(l.releaseCount.Swap(0)) / admissionInterval.Seconds()
 	l.requestsPerSecond += smoothingFactor * (throughput - l.requestsPerSecond)
+	l.capacityPerSecond = max(l.requestsPerSecond, capacityDecay*l.capacityPerSecond)
 	l.queueLength += smoothingFactor * (float64(l.countInFlight()) - l.queueLength)
 	latencySeconds := l.queueLength / max(1, l.requestsPerSecond)
 	if l.shortQueueTime += admissionInterval; l.countInFlight() > l.minLimit {
@@ -125,5 +129,5 @@ func (l *adaptiveLimiter) estimateLimit() int64 {
 	if l.shortQueueTime >= settlingTime || latencySeconds < l.unloadedLatencySeconds {
 		l.unloadedLatencySeconds = latencySeconds
 	}
-	return max(l.minLimit, int64(l.requestsPerSecond*max(targetLatency.Seconds(), 2*l.unloadedLatencySeconds)))
+	return max(l.minLimit, int64(l.capacityPerSecond*max(targetLatency.Seconds(), 2*l.unloadedLatencySeconds)))
 }
