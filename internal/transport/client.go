@@ -148,6 +148,12 @@ func (c *clientConnection) getPendingBytes() int {
 	return c.pendingBytes
 }
 
+func (c *clientConnection) countPendingCalls() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.pending)
+}
+
 // refuseCalls fails pending calls with err, and new ones until acceptCalls.
 func (c *clientConnection) refuseCalls(err error) {
 	c.mu.Lock()

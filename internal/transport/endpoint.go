@@ -24,7 +24,8 @@ import (
 
 // Lane selects one of the connections to a peer, so that bulk transfers do not
 // delay small requests and neither delays heartbeats. Messages on one lane
-// arrive in order, but a reconnection may drop some.
+// arrive in order, but a reconnection may drop some. Concurrent calls on
+// LaneBulk may use further connections.
 type Lane uint8
 
 // The lanes to each peer. Each is dialed on first use.
@@ -199,19 +200,18 @@ func (e *Endpoint) findPeer(id wire.NodeID) (*peerLanes, error) {
 	return value.(*peerLanes), nil
 }
 
-func (e *Endpoint) getConnection(node wire.NodeID, lane Lane) (*clientConnection, error) {
-	peer, err := e.findPeer(node)
-	if err != nil {
-		return nil, err
-	}
-	return peer.getConnection(lane)
-}
-
 // Call sends a request once and returns the handler's reply or error. If ctx
 // ends, the connection breaks or the peer stops answering pings, the error
 // matches wire.ErrUnavailable and the outcome is unknown.
 func (e *Endpoint) Call(ctx context.Context, node wire.NodeID, lane Lane, method wire.Method, payload []byte) ([]byte, error) {
-	connection, err := e.getConnection(node, lane)
+	peer, err := e.findPeer(node)
+	if err != nil {
+		return nil, err
+	}
+	if lane == LaneBulk {
+		lane = peer.selectBulkLane()
+	}
+	connection, err := peer.getConnection(lane)
 	if err != nil {
 		return nil, err
 	}
@@ -221,7 +221,11 @@ func (e *Endpoint) Call(ctx context.Context, node wire.NodeID, lane Lane, method
 // Send queues a one-way message without blocking. The message may be lost even
 // if Send returns nil.
 func (e *Endpoint) Send(node wire.NodeID, lane Lane, method wire.Method, payload []byte) error {
-	connection, err := e.getConnection(node, lane)
+	peer, err := e.findPeer(node)
+	if err != nil {
+		return err
+	}
+	connection, err := peer.getConnection(lane)
 	if err != nil {
 		return err
 	}

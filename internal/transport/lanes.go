@@ -1,22 +1,45 @@
 package transport
 
 import (
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
 )
 
-// redialDelay is how long calls fail at once after a connection has failed.
-const redialDelay = 50 * time.Millisecond
+const (
+	// redialDelay is how long calls fail at once after a connection has failed.
+	redialDelay = 50 * time.Millisecond
+	// One goroutine decrypts all frames of a connection, about 700 MB/s. Once
+	// LaneBulk has busyCallCount calls pending, further ones use overflow lanes.
+	busyCallCount     = 3
+	overflowLaneCount = 2
+)
 
 // peerLanes holds the connections to one peer and replaces those that fail.
 type peerLanes struct {
 	endpoint *Endpoint
 	info     PeerInfo
-	lanes    [laneCount]atomic.Pointer[clientConnection]
+	lanes    [laneCount + overflowLaneCount]atomic.Pointer[clientConnection]
 
 	mu     sync.Mutex // guards closed and stores to lanes
 	closed bool
+}
+
+// selectBulkLane returns the first bulk lane that is not busy, or else the one
+// with the fewest pending calls.
+func (p *peerLanes) selectBulkLane() Lane {
+	selected, minCallCount := LaneBulk, math.MaxInt
+	for lane := LaneBulk; lane <= LaneBulk+overflowLaneCount && minCallCount >= busyCallCount; lane++ {
+		connection := p.lanes[lane].Load()
+		if connection == nil {
+			return lane
+		}
+		if callCount := connection.countPendingCalls(); callCount < minCallCount {
+			selected, minCallCount = lane, callCount
+		}
+	}
+	return selected
 }
 
 // getConnection returns the lane's connection, which may still be dialing.
