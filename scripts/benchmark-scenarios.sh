@@ -91,6 +91,13 @@ scenario_pause_storage() { node=storage-2 measure_event pause_node "${high_load[
 scenario_kill_key_leader() { node=$(query_status .key_service.leader) measure_kill; }
 scenario_pause_key_leader() { node=$(query_status .key_service.leader) measure_event pause_node "${high_load[@]}"; }
 
+# With 32 KiB values the disk, not the shared CPU, limits the throughput.
+scenario_disk_overload() {
+	local workload=(--size 32KiB --users 10000 "${no_wave[@]}")
+	measure "${workload[@]}" --concurrency 512 --duration 5s
+	measure "${workload[@]}" --rate "$(jq '.total.write.per_second * 2' "$output_directory/$scenario.json")" --warmup 10s
+}
+
 create_backup() { time_command "full backup" "$binary" backup create --full; }
 scenario_backup() { measure_event create_backup "${half_load[@]}"; }
 

@@ -28,10 +28,12 @@ print_resources() {
 	local start seconds generator_cores
 	read -r start seconds generator_cores < <(jq -r '"\(.start) \(.series | length) \(.generator_cores)"' "$1")
 	awk -v start="$(date --date "$start" +%s.%N)" -v seconds="$seconds" -v generator="$generator_cores" -v hertz="$(getconf CLK_TCK)" '
-		function get_rate(column) { return (last[column] - first[column]) / (last[1] - first[1]) }
-		$1 >= start && $1 <= start + seconds { if (count++) split($0, last); else split($0, first) }
+		function get_rate(column) { return increase[column] / increase[1] }
+		# A sum of CPU ticks decreases when a node is killed.
+		previous[1] >= start && $1 <= start + seconds { for (i = 1; i <= NF; i++) if ($i > previous[i]) increase[i] += $i - previous[i] }
+		{ split($0, previous) }
 		END {
-			if (count > 1) printf "  cores: gateways %.1f, storage %.1f, keys %.1f, generator %.1f, idle %.1f; disk MB/s: %.0f read, %.0f written\n",
+			if (increase[1] > 0) printf "  cores: gateways %.1f, storage %.1f, keys %.1f, generator %.1f, idle %.1f; disk MB/s: %.0f read, %.0f written\n",
 				get_rate(2) / hertz, get_rate(3) / hertz, get_rate(4) / hertz, generator, get_rate(5) / hertz, get_rate(6) * 1024e-6, get_rate(7) * 1024e-6
 		}' "$output_directory/resources.txt"
 }
