@@ -88,6 +88,8 @@ type Config struct {
 	StartAt time.Time
 	// UserPrefix lets runs share users. It is random if empty.
 	UserPrefix string
+	// SkipsUserCreation assumes that every user of UserPrefix exists and is live.
+	SkipsUserCreation bool
 	// SetupOnly ends the run after user creation and preload.
 	SetupOnly bool
 	// ReadBackLimit bounds the number of objects read after the load.
@@ -147,6 +149,7 @@ func (c *Config) Validate() error {
 		{isWholeSeconds(c.Duration) && isWholeSeconds(c.TrialDuration), "--duration and --trial-duration must be whole seconds, from 1s to 24h"},
 		{c.Warmup >= 0 && c.LatencyLimit > 0 && c.Timeout > c.LatencyLimit && c.VerifyTimeout > 0, "durations must be positive, and --timeout must exceed --latency-limit"},
 		{min(c.WaveDelay, c.WaveDuration) >= 0 && (!c.isSearch() || c.WaveDelay+c.WaveDuration == 0), "--wave-delay and --wave-duration must be positive, and need --rate or --concurrency"},
+		{!c.SkipsUserCreation || c.UserPrefix != "", "--skip-user-creation needs --user-prefix"},
 		{c.UserPrefix == "" || client.ValidateUserID(c.UserPrefix) == nil && strings.HasPrefix(c.UserPrefix, "bench") && len(c.UserPrefix) <= maxUserPrefixBytes,
 			fmt.Sprintf("--user-prefix must start with \"bench\" and be a valid user ID of at most %d characters", maxUserPrefixBytes)},
 		{c.targetsShredstore() || c.ErasureRate == 0 && c.SignupRate == 0, "--bucket excludes --erasure-rate and --signup-rate"},

@@ -19,7 +19,7 @@ const creationConcurrency = 8
 // prepareTarget creates the users or the bucket, and preloads the objects.
 func (r *run) prepareTarget(ctx context.Context) error {
 	isErased := make([]bool, model.CountShardUsers(r.config.UserCount, r.config.ShardIndex, r.config.ShardCount))
-	if r.config.targetsShredstore() {
+	if r.config.targetsShredstore() && !r.config.SkipsUserCreation {
 		if err := r.createUsers(ctx, isErased); err != nil {
 			return fmt.Errorf("create users: %w", err)
 		}
