@@ -61,3 +61,7 @@ Compaction is paced by the log's growth instead of running in bursts. Exports re
 values in key order, which is random on disk, so they load the 64 KiB around each
 value into the page cache: `BenchmarkNoteExport` went from 59,000 records/s with 16
 readers to 114,000 with 2 (one run each, loaded machine).
+
+Passes on a quiet node were first spaced at 100 times the last scan's duration. That
+duration included a checkpoint's syncs, so one stall could postpone reclamation by
+minutes. The spacing now follows the entry count.

@@ -27,7 +27,7 @@ func (quietLogger) Infof(string, ...any) {}
 
 func openPebbleStore(directory, design string, log *wal.Log, cacheBytes int64) *pebbleStore {
 	options := &pebble.Options{
-		Logger: quietLogger{pebble.DefaultLogger},
+		Logger:     quietLogger{pebble.DefaultLogger},
 		DisableWAL: true, CacheSize: cacheBytes + 128<<20, FormatMajorVersion: pebble.FormatValueSeparation,
 		MemTableSize: 64 << 20, MemTableStopWritesThreshold: 4, L0StopWritesThreshold: 32, LBaseMaxBytes: 512 << 20,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 4 },

@@ -148,12 +148,13 @@ func (e *Entry) decode(value []byte) error {
 	decoder := wire.NewDecoder(value)
 	*e = Entry{Revision: decoder.Uvarint()}
 	flags := decoder.Byte()
-	if e.Deleted = flags&flagDeleted != 0; !e.Deleted {
-		e.Pointer = Pointer{
-			Address:    Address(decoder.Uvarint()),
-			MetaLength: uint32(decoder.Uvarint()), ValueLength: uint32(decoder.Uvarint()),
-			MetaChecksum: decoder.Uint32(), ValueChecksum: decoder.Uint32(),
-		}
+	if e.Deleted = flags&flagDeleted != 0; e.Deleted {
+		return finishDecoding(decoder, "tombstone")
+	}
+	e.Pointer = Pointer{
+		Address:    Address(decoder.Uvarint()),
+		MetaLength: uint32(decoder.Uvarint()), ValueLength: uint32(decoder.Uvarint()),
+		MetaChecksum: decoder.Uint32(), ValueChecksum: decoder.Uint32(),
 	}
 	if flags&flagExpires != 0 {
 		e.ExpiresAt = int64(decoder.Uvarint())

@@ -17,8 +17,10 @@ const (
 	// A pass is urgent once the data has grown by 1/growthDivisor of the live
 	// bytes, which bounds both the garbage and the index entries scanned per write.
 	growthDivisor = 5
-	// Other passes spend at most 1/dutyCycleDivisor of the time scanning.
-	dutyCycleDivisor = 100
+	// Other passes are intervalPerEntry apart for each entry scanned, which keeps
+	// scanning near 2% of a core. A measured duration would turn one stall into a
+	// long pause.
+	intervalPerEntry = 10 * time.Microsecond
 )
 
 // reclaimer is the state that schedules reclamation.
@@ -29,12 +31,12 @@ type reclaimer struct {
 	fileBytes atomic.Int64
 
 	// mutex is held during a pass.
-	mutex        sync.Mutex
-	liveBytes    int64
-	startedAt    time.Time
-	finishedAt   time.Time
-	scanDuration time.Duration
-	nextExpiry   int64
+	mutex      sync.Mutex
+	liveBytes  int64
+	startedAt  time.Time
+	finishedAt time.Time
+	entryCount int
+	nextExpiry int64
 }
 
 // ReclaimReport is the result of one pass.
@@ -62,7 +64,7 @@ func (e *Engine) IsReclaimDue(now time.Time, minInterval time.Duration, freeDisk
 		return true
 	}
 	hasWork := growthBytes > 0 || r.hasChanges.Load() || now.Unix() > r.nextExpiry
-	return hasWork && now.Sub(r.finishedAt) >= max(minInterval, dutyCycleDivisor*r.scanDuration)
+	return hasWork && now.Sub(r.finishedAt) >= max(minInterval, time.Duration(r.entryCount)*intervalPerEntry)
 }
 
 // Reclaim scans the index once. It frees or compacts sparse segments and packs,
@@ -95,7 +97,7 @@ func (e *Engine) Reclaim(ctx context.Context, now time.Time, freeDiskBytes int64
 	if err == nil {
 		err = marks.markLiveData(ctx)
 	}
-	r.scanDuration = time.Since(started)
+	r.entryCount = marks.entryCount
 	if err == nil {
 		r.liveBytes, r.nextExpiry = marks.report.LiveBytes, marks.nextExpiry
 		err = errors.Join(marks.compact(ctx, policy.selectVictims(candidates, marks.segments), policy), ctx.Err())
