@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/credentials"
 
 	"github.com/harbornote/shredstore/internal/pki"
+	"github.com/harbornote/shredstore/internal/testutil"
 	"github.com/harbornote/shredstore/internal/transport"
 	"github.com/harbornote/shredstore/internal/transport/transporttest"
 	"github.com/harbornote/shredstore/internal/wire"
@@ -49,7 +50,7 @@ func BenchmarkGRPCUnary(b *testing.B) {
 // order, so it needs no call IDs, which favors it.
 func BenchmarkGRPCStream(b *testing.B) {
 	stream, err := connectGRPC(b).NewStream(b.Context(), &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, "/echo/stream")
-	requireNoError(b, err)
+	testutil.RequireNoError(b, err)
 	waiters := make(chan chan []byte, maxCallerCount)
 	go func() {
 		var reply []byte
@@ -91,7 +92,7 @@ func measureEcho(b *testing.B, echo echoFunc) {
 
 func getCPUNanos(b *testing.B) int64 {
 	var usage syscall.Rusage
-	requireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	testutil.RequireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 	return usage.Utime.Nano() + usage.Stime.Nano()
 }
 
@@ -107,12 +108,12 @@ func (rawCodec) Unmarshal(data []byte, message any) error {
 
 func connectGRPC(b *testing.B) *grpc.ClientConn {
 	authority, err := pki.NewAuthority(wire.ClusterID{})
-	requireNoError(b, err)
+	testutil.RequireNoError(b, err)
 	node, err := pki.NewCredentials(authority.Certificate(), "node", wire.RoleStorage)
-	requireNoError(b, err)
-	requireNoError(b, authority.Certify(node))
+	testutil.RequireNoError(b, err)
+	testutil.RequireNoError(b, authority.Certify(node))
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(b, err)
+	testutil.RequireNoError(b, err)
 	server := grpc.NewServer(grpc.Creds(credentials.NewTLS(node.NewServerConfig())), grpc.ForceServerCodec(rawCodec{}),
 		grpc.InitialWindowSize(windowBytes), grpc.InitialConnWindowSize(windowBytes), grpc.UnknownServiceHandler(echoMessages))
 	go func() { _ = server.Serve(listener) }()
@@ -121,7 +122,7 @@ func connectGRPC(b *testing.B) *grpc.ClientConn {
 		grpc.WithTransportCredentials(credentials.NewTLS(node.NewClientConfig(node.Identity()))),
 		grpc.WithInitialWindowSize(windowBytes), grpc.WithInitialConnWindowSize(windowBytes),
 		grpc.WithDefaultCallOptions(grpc.ForceCodec(rawCodec{})))
-	requireNoError(b, err)
+	testutil.RequireNoError(b, err)
 	b.Cleanup(func() { _ = connection.Close() })
 	return connection
 }
@@ -132,11 +133,4 @@ func echoMessages(_ any, stream grpc.ServerStream) (err error) {
 		err = stream.SendMsg(&payload)
 	}
 	return err
-}
-
-func requireNoError(b *testing.B, err error) {
-	b.Helper()
-	if err != nil {
-		b.Fatal(err)
-	}
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/harbornote/shredstore/internal/placement"
 	"github.com/harbornote/shredstore/internal/storage/agent"
 	"github.com/harbornote/shredstore/internal/storageclient"
+	"github.com/harbornote/shredstore/internal/testutil"
 	"github.com/harbornote/shredstore/internal/transport"
 	"github.com/harbornote/shredstore/internal/transport/transporttest"
 	"github.com/harbornote/shredstore/internal/wire"
@@ -42,13 +43,6 @@ type testCluster struct {
 	storage   *storageclient.Client
 }
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func startTestCluster(t *testing.T) *testCluster {
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
@@ -67,7 +61,7 @@ func startTestCluster(t *testing.T) *testCluster {
 	for partition := range testPartitionCount {
 		user, key := getTestRecord(partition)
 		_, err := c.storage.Commit(ctx, &storageclient.Commit{User: user, Mutations: []storageclient.Mutation{{Key: key, Value: key}}})
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 	}
 	return c
 }
@@ -140,7 +134,7 @@ func (c *testCluster) startStorageNode(name string) {
 func (c *testCluster) wipeNodes(names ...string) {
 	for _, name := range names {
 		c.stoppers[name]()
-		requireNoError(c.t, os.RemoveAll(filepath.Join(c.directory, name)))
+		testutil.RequireNoError(c.t, os.RemoveAll(filepath.Join(c.directory, name)))
 	}
 }
 
@@ -148,7 +142,7 @@ func (c *testCluster) waitForPartitions(underReplicatedCount int) client.Cluster
 	c.t.Helper()
 	for {
 		status, err := transport.CallJSON[client.ClusterStatus](c.ctx, c.admin, transport.LaneControl, placement.MethodGetStatus, struct{}{})
-		requireNoError(c.t, err)
+		testutil.RequireNoError(c.t, err)
 		if status.Partitions == (client.PartitionCounts{Total: testPartitionCount, UnderReplicated: underReplicatedCount}) {
 			return status
 		}
@@ -185,7 +179,7 @@ func TestStateSurvivesRestart(t *testing.T) {
 		return transport.CallJSON[client.Policy](c.ctx, c.admin, transport.LaneControl, placement.MethodUpdatePolicy, changes)
 	}
 	expected, err := updatePolicy(map[string]int64{"max_moves_per_node": 7})
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	if _, err := updatePolicy(map[string]int64{"repair_delay_seconds": 5, "max_moves_per_node": 0}); !errors.Is(err, wire.ErrInvalid) {
 		t.Fatalf("error = %v, expected ErrInvalid", err)
 	}
@@ -205,7 +199,7 @@ func TestStateSurvivesRestart(t *testing.T) {
 
 func TestDamagedStateFileIsCorrupt(t *testing.T) {
 	directory := t.TempDir()
-	requireNoError(t, os.WriteFile(filepath.Join(directory, stateFileName), []byte(`{"version":1}`), 0o600))
+	testutil.RequireNoError(t, os.WriteFile(filepath.Join(directory, stateFileName), []byte(`{"version":1}`), 0o600))
 	if _, err := openMachine(directory, testPartitionCount); !errors.Is(err, wire.ErrCorrupt) {
 		t.Fatalf("error = %v, expected ErrCorrupt", err)
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/harbornote/shredstore/internal/keyclient"
 	"github.com/harbornote/shredstore/internal/seal"
 	"github.com/harbornote/shredstore/internal/seal/sealtest"
+	"github.com/harbornote/shredstore/internal/testutil"
 	"github.com/harbornote/shredstore/internal/transport"
 	"github.com/harbornote/shredstore/internal/transport/transporttest"
 	"github.com/harbornote/shredstore/internal/wire"
@@ -27,26 +28,10 @@ const (
 	testPartitionCount = 4
 )
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func requireErrorClass(t testing.TB, err, expected error) {
 	t.Helper()
 	if !errors.Is(err, expected) {
 		t.Fatalf("error = %v, expected %v", err, expected)
-	}
-}
-
-func waitUntil(t testing.TB, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout while waiting until %s", description)
-		}
 	}
 }
 
@@ -132,9 +117,9 @@ func startCluster(t testing.TB, nodeCount int) *testCluster {
 	c.client = keyclient.New(c.network.AddEndpoint("gateway-1", wire.RoleGateway))
 	c.startNodes(c.nodes...)
 	encoded, err := c.client.GetTrust(c.ctx)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	trust, err := receipt.ParseTrust(encoded)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	c.verifier = receipt.NewVerifier(trust)
 	return c
 }
@@ -148,7 +133,7 @@ func (c *testCluster) addNode() *testNode {
 
 func (c *testCluster) openStore(node *testNode) *seal.Store {
 	store, err := seal.Open(node.device)
-	requireNoError(c.t, err)
+	testutil.RequireNoError(c.t, err)
 	return store
 }
 
@@ -170,9 +155,9 @@ func (c *testCluster) startNode(node *testNode, endpoint *transport.Endpoint) {
 	go func() { done <- Run(ctx, config) }()
 	node.stop = func() {
 		cancel()
-		requireNoError(c.t, <-done)
+		testutil.RequireNoError(c.t, <-done)
 		endpoint.Close()
-		requireNoError(c.t, config.SealStore.Close())
+		testutil.RequireNoError(c.t, config.SealStore.Close())
 	}
 }
 
@@ -188,7 +173,7 @@ func (c *testCluster) stopNodes(nodes ...*testNode) {
 func (c *testCluster) getStatus() keyclient.Status {
 	c.t.Helper()
 	status, err := c.client.GetStatus(c.ctx)
-	requireNoError(c.t, err)
+	testutil.RequireNoError(c.t, err)
 	return status
 }
 
@@ -200,14 +185,14 @@ func (c *testCluster) findLeader() *testNode {
 // waitUntilHealthy waits until the members are exactly nodes, as voters with shares.
 func (c *testCluster) waitUntilHealthy(nodes ...*testNode) {
 	c.t.Helper()
-	waitUntil(c.t, "every member votes and has a share", func() bool {
+	testutil.WaitUntil(c.t, testTimeout, "every member votes and has a share", func() bool {
 		members := c.getStatus().Members
 		return len(members) == len(nodes) && !slices.ContainsFunc(members, func(member keyclient.MemberStatus) bool {
 			isExpected := slices.ContainsFunc(nodes, func(node *testNode) bool { return node.name == member.Name })
 			return !isExpected || !member.Voter || !member.HasShare
 		})
 	})
-	waitUntil(c.t, "every member is ready", func() bool {
+	testutil.WaitUntil(c.t, testTimeout, "every member is ready", func() bool {
 		return !slices.ContainsFunc(nodes, func(node *testNode) bool { return !node.isReady.Load() })
 	})
 }
@@ -216,9 +201,9 @@ func (c *testCluster) waitUntilHealthy(nodes ...*testNode) {
 func (c *testCluster) createUser(userID string) wire.StorageID {
 	c.t.Helper()
 	_, err := c.client.CreateUsers(c.ctx, []string{userID})
-	requireNoError(c.t, err)
+	testutil.RequireNoError(c.t, err)
 	storageID, err := c.lookupStorageID(userID)
-	requireNoError(c.t, err)
+	testutil.RequireNoError(c.t, err)
 	return storageID
 }
 
@@ -244,13 +229,13 @@ func (c *testCluster) requireErased(userID string) {
 func (c *testCluster) requestErasures(userIDs ...string) {
 	c.t.Helper()
 	_, err := c.client.RequestErasures(c.ctx, c.accessKey.ID, userIDs)
-	requireNoError(c.t, err)
+	testutil.RequireNoError(c.t, err)
 }
 
 func (c *testCluster) getErasure(userID string, wait time.Duration) keyclient.Erasure {
 	c.t.Helper()
 	erasures, err := c.client.GetErasures(c.ctx, []string{userID}, wait)
-	requireNoError(c.t, err)
+	testutil.RequireNoError(c.t, err)
 	return erasures[0]
 }
 

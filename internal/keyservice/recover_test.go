@@ -6,12 +6,13 @@ import (
 	"testing"
 
 	"github.com/harbornote/shredstore/internal/keyclient"
+	"github.com/harbornote/shredstore/internal/testutil"
 	"github.com/harbornote/shredstore/internal/wire"
 )
 
 func (c *testCluster) removeDataDirectories(nodes ...*testNode) {
 	for _, node := range nodes {
-		requireNoError(c.t, os.RemoveAll(node.dataDirectory))
+		testutil.RequireNoError(c.t, os.RemoveAll(node.dataDirectory))
 	}
 }
 
@@ -29,7 +30,7 @@ func TestRecoveryRequestsFencedErasuresAgain(t *testing.T) {
 	c.createUser("halina")
 	c.eraseUser("halina")
 	c.waitUntilHealthy(c.nodes...)
-	requireNoError(t, c.client.WaitUntilArchived(c.ctx))
+	testutil.RequireNoError(t, c.client.WaitUntilArchived(c.ctx))
 	c.stopNodes(c.nodes...)
 	// This fence stands for a request in the unarchived tail.
 	c.storage.Fence(c.ctx, []wire.StorageID{lostID})
@@ -38,20 +39,20 @@ func TestRecoveryRequestsFencedErasuresAgain(t *testing.T) {
 	// The fourth node stays empty and the fifth keeps the old incarnation.
 	c.removeDataDirectories(c.nodes[:4]...)
 	for _, node := range c.nodes[:3] {
-		requireNoError(t, c.recoverNode(node))
+		testutil.RequireNoError(t, c.recoverNode(node))
 	}
 	c.startNodes(c.nodes...)
 	c.waitUntilHealthy(c.nodes...)
 	c.requireLive("marek", liveID)
 	c.requireErased("halina")
 	c.waitForReceipt("halina")
-	waitUntil(t, "the lost erasure is requested again", func() bool { return c.getErasure("zofia", 0).State != keyclient.ErasureNotRequested })
-	requireNoError(t, c.client.WaitUntilArchived(c.ctx))
+	testutil.WaitUntil(t, testTimeout, "the lost erasure is requested again", func() bool { return c.getErasure("zofia", 0).State != keyclient.ErasureNotRequested })
+	testutil.RequireNoError(t, c.client.WaitUntilArchived(c.ctx))
 
 	c.stopNodes(c.nodes...)
 	c.removeDataDirectories(c.nodes...)
 	for _, node := range c.nodes[2:] {
-		requireNoError(t, c.recoverNode(node))
+		testutil.RequireNoError(t, c.recoverNode(node))
 	}
 	c.startNodes(c.nodes[2:]...)
 	c.requireLive("marek", liveID)
@@ -65,7 +66,7 @@ func TestArchiveOlderThanSealStoresDoesNotOpen(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
 	c.createUser("halina")
-	requireNoError(t, c.client.WaitUntilArchived(c.ctx))
+	testutil.RequireNoError(t, c.client.WaitUntilArchived(c.ctx))
 	oldRepository := t.TempDir()
 	copyDirectory(t, c.settings.BackupRepository, oldRepository)
 	signers := c.eraseUser("halina").Signers
@@ -88,19 +89,19 @@ func TestArchiveOlderThanSealStoresDoesNotOpen(t *testing.T) {
 func TestReceiptWaitsForTheArchive(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
-	requireNoError(t, c.client.WaitUntilArchived(c.ctx))
+	testutil.RequireNoError(t, c.client.WaitUntilArchived(c.ctx))
 	repository := c.settings.BackupRepository
-	requireNoError(t, os.RemoveAll(repository))
-	requireNoError(t, os.WriteFile(repository, nil, 0o600))
+	testutil.RequireNoError(t, os.RemoveAll(repository))
+	testutil.RequireNoError(t, os.WriteFile(repository, nil, 0o600))
 	c.requestErasures("halina")
 	c.waitForBlocker("the key archive")
 	if status := c.getStatus().Archive; status.LastError == "" || status.LagSeconds == 0 {
 		t.Fatalf("archive status = %+v, expected an error and a lag", status)
 	}
 	// The repository returns empty, so the leader must write a new base.
-	requireNoError(t, os.Remove(repository))
+	testutil.RequireNoError(t, os.Remove(repository))
 	c.waitForReceipt("halina")
 	c.stopNodes(c.nodes...)
 	c.removeDataDirectories(c.nodes[0])
-	requireNoError(t, c.recoverNode(c.nodes[0]))
+	testutil.RequireNoError(t, c.recoverNode(c.nodes[0]))
 }

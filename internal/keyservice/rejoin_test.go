@@ -13,13 +13,14 @@ import (
 	"github.com/harbornote/shredstore/internal/keyservice/database"
 	"github.com/harbornote/shredstore/internal/keyservice/protocol"
 	"github.com/harbornote/shredstore/internal/seal/sealtest"
+	"github.com/harbornote/shredstore/internal/testutil"
 	"github.com/harbornote/shredstore/internal/wire"
 )
 
 func copyDirectory(t testing.TB, source, destination string) {
 	t.Helper()
-	requireNoError(t, os.RemoveAll(destination))
-	requireNoError(t, os.CopyFS(destination, os.DirFS(source)))
+	testutil.RequireNoError(t, os.RemoveAll(destination))
+	testutil.RequireNoError(t, os.CopyFS(destination, os.DirFS(source)))
 }
 
 func damageFiles(t testing.TB, pattern string) {
@@ -30,22 +31,22 @@ func damageFiles(t testing.TB, pattern string) {
 	}
 	for _, path := range paths {
 		content, err := os.ReadFile(path)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		content[20] ^= 1
-		requireNoError(t, os.WriteFile(path, content, 0o600))
+		testutil.RequireNoError(t, os.WriteFile(path, content, 0o600))
 	}
 }
 
 func (c *testCluster) readRecord(node *testNode) *protocol.NodeRecord {
 	file, err := openRecordFile(node.dataDirectory, c.settings, node.name)
-	requireNoError(c.t, err)
+	testutil.RequireNoError(c.t, err)
 	return file.get()
 }
 
 // waitForRefusal waits until calls fail with a message that contains expected.
 func (c *testCluster) waitForRefusal(expected string) {
 	c.t.Helper()
-	waitUntil(c.t, "the key nodes say "+expected, func() bool {
+	testutil.WaitUntil(c.t, testTimeout, "the key nodes say "+expected, func() bool {
 		ctx, cancel := context.WithTimeout(c.ctx, 100*time.Millisecond)
 		defer cancel()
 		_, err := c.client.CheckUsers(ctx, []string{"halina"})
@@ -57,7 +58,7 @@ func (c *testCluster) waitForRefusal(expected string) {
 // nodeFaults each damage a stopped node.
 var nodeFaults = map[string]func(c *testCluster, node *testNode){
 	"empty data directory": func(c *testCluster, node *testNode) {
-		requireNoError(c.t, os.RemoveAll(node.dataDirectory))
+		testutil.RequireNoError(c.t, os.RemoveAll(node.dataDirectory))
 	},
 	"damaged record": func(c *testCluster, node *testNode) {
 		damageFiles(c.t, filepath.Join(node.dataDirectory, recordFileName))
@@ -74,12 +75,12 @@ var nodeFaults = map[string]func(c *testCluster, node *testNode){
 	"empty seal store": func(_ *testCluster, node *testNode) { node.device = &sealtest.Device{} },
 	"empty data directory and seal store": func(c *testCluster, node *testNode) {
 		node.device = &sealtest.Device{}
-		requireNoError(c.t, os.RemoveAll(node.dataDirectory))
+		testutil.RequireNoError(c.t, os.RemoveAll(node.dataDirectory))
 	},
 	"lost seal key": func(c *testCluster, node *testNode) {
 		store := c.openStore(node)
 		for _, key := range store.ListKeys() {
-			requireNoError(c.t, store.DestroyKey(key.ID))
+			testutil.RequireNoError(c.t, store.DestroyKey(key.ID))
 		}
 	},
 }
@@ -91,7 +92,7 @@ func (c *testCluster) rollBackAcross(node *testNode, change func()) {
 	c.startNodes(node)
 	c.waitUntilHealthy(c.nodes...)
 	change()
-	waitUntil(c.t, "a peer has witnessed the second boot", func() bool {
+	testutil.WaitUntil(c.t, testTimeout, "a peer has witnessed the second boot", func() bool {
 		return c.readRecord(c.nodes[1]).Witnessed[wire.NewNodeID(node.name)].Position.BootCount > 1
 	})
 	c.stopNodes(node)
@@ -112,7 +113,7 @@ func TestDamagedNodeRejoinsWithoutOperator(t *testing.T) {
 			c.stopNodes(damaged)
 			damageNode(c, damaged)
 			c.startNodes(damaged)
-			waitUntil(t, "the node has a new replica", func() bool {
+			testutil.WaitUntil(t, testTimeout, "the node has a new replica", func() bool {
 				file, _ := openRecordFile(damaged.dataDirectory, c.settings, damaged.name)
 				return file.get().Replica.Generation() > 0
 			})
@@ -176,7 +177,7 @@ func TestDeadNodeIsReplacedByAnotherName(t *testing.T) {
 	c.waitUntilHealthy(c.nodes[1:]...)
 
 	c.startNodes(outgoing)
-	waitUntil(t, "the returning node has retired", func() bool { return c.readRecord(outgoing).IsRetired })
+	testutil.WaitUntil(t, testTimeout, "the returning node has retired", func() bool { return c.readRecord(outgoing).IsRetired })
 	c.stopNodes(c.nodes...)
 	if _, hasSigningKey := c.openStore(outgoing).Identity(); hasSigningKey {
 		t.Fatal("the retired node kept its signing key")

@@ -15,6 +15,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/keyclient"
 	"github.com/harbornote/shredstore/internal/seal"
+	"github.com/harbornote/shredstore/internal/testutil"
 	"github.com/harbornote/shredstore/internal/transport/transporttest"
 	"github.com/harbornote/shredstore/internal/wire"
 )
@@ -33,7 +34,7 @@ type benchmarkNode struct {
 func startBenchmarkNode(b *testing.B) benchmarkNode {
 	directory := cmp.Or(os.Getenv("SHREDSTORE_KEY_BENCHMARK_DIR"), b.TempDir())
 	store, err := seal.OpenFile(filepath.Join(directory, "seal"))
-	requireNoError(b, err)
+	testutil.RequireNoError(b, err)
 	network := transporttest.NewNetwork(b)
 	config := Config{
 		Name: "key-1", DataDirectory: filepath.Join(directory, "data"), Endpoint: network.AddEndpoint("key-1", wire.RoleKey),
@@ -46,13 +47,13 @@ func startBenchmarkNode(b *testing.B) benchmarkNode {
 	go func() { done <- Run(ctx, config) }()
 	b.Cleanup(func() {
 		cancel()
-		requireNoError(b, cmp.Or(<-done, store.Close()))
+		testutil.RequireNoError(b, cmp.Or(<-done, store.Close()))
 	})
 	client := keyclient.New(network.AddEndpoint("gateway-1", wire.RoleGateway))
 	_, err = client.GetTrust(ctx)
-	requireNoError(b, err)
+	testutil.RequireNoError(b, err)
 	status, err := client.GetStatus(ctx)
-	requireNoError(b, err)
+	testutil.RequireNoError(b, err)
 	b.Logf("started with %d users in %s", status.UserCount, time.Since(startedAt))
 	b.ResetTimer()
 	erasedCount := int(status.ReceiptCount + status.PendingErasureCount)
@@ -100,7 +101,7 @@ func startPopulatedNode(b *testing.B, liveCount int) benchmarkNode {
 	n := startBenchmarkNode(b)
 	for ; n.createdCount-n.erasedCount < liveCount; n.createdCount += keyclient.MaxBatchUserCount {
 		_, err := n.CreateUsers(b.Context(), generateUserIDs(n.createdCount, keyclient.MaxBatchUserCount))
-		requireNoError(b, err)
+		testutil.RequireNoError(b, err)
 	}
 	b.ResetTimer()
 	return n

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/keyclient"
+	"github.com/harbornote/shredstore/internal/testutil"
 	"github.com/harbornote/shredstore/internal/transport"
 	"github.com/harbornote/shredstore/internal/wire"
 	"github.com/harbornote/shredstore/receipt"
@@ -62,9 +63,9 @@ func TestReceiptNeverChangesAndIsInTheExportedLog(t *testing.T) {
 		t.Fatalf("receipt changed from %s to %s", first, second)
 	}
 	salts, err := c.client.GetSalts(c.ctx, []string{"halina", "live"})
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	page, err := c.client.ReadLog(c.ctx, 1, 100)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	entry, err := receipt.ParseEntry(page.Entries[:receipt.EntryBytes])
 	if err != nil || page.LogSize != 4 || salts[1] != nil || entry.Subject != receipt.ComputeSubject(*salts[0], "halina") {
 		t.Fatalf("entry 1 of %d = %+v with error %v, expected the removal of halina in a log of 4", page.LogSize, entry, err)
@@ -79,12 +80,12 @@ func TestListUsersPagesThroughLiveUsers(t *testing.T) {
 	c := startCluster(t, 3)
 	expected := append(generateUserIDs(0, 700), strings.Repeat("x", keyclient.MaxUserIDBytes), "y")
 	_, err := c.client.CreateUsers(c.ctx, expected)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	c.requestErasures(expected[:100]...)
 	var listed []string
 	for cursor, isFirst := "", true; isFirst || cursor != ""; isFirst = false {
 		page, err := c.client.ListUsers(c.ctx, cursor, 97)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		for _, user := range page.Users {
 			listed = append(listed, user.ID)
 		}
@@ -113,7 +114,7 @@ func TestCreationRacingErasureIsErasedOrRefused(t *testing.T) {
 	}
 	calls.Wait()
 	infos, err := c.client.CheckUsers(c.ctx, userIDs)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	for index, userID := range userIDs {
 		result := c.waitForReceipt(userID)
 		if states[index] == keyclient.UserCreated && (!result.Existed || !c.storage.isFenced(infos[index].StorageID)) {
@@ -128,7 +129,7 @@ func TestCreationRacingErasureIsErasedOrRefused(t *testing.T) {
 
 func (c *testCluster) waitForBlocker(expected string) {
 	c.t.Helper()
-	waitUntil(c.t, "the oldest erasure waits for "+expected, func() bool {
+	testutil.WaitUntil(c.t, testTimeout, "the oldest erasure waits for "+expected, func() bool {
 		status := c.getStatus()
 		return status.OldestPendingSeconds > 1 && strings.Contains(status.OldestPendingBlocker, expected)
 	})
@@ -156,7 +157,7 @@ func TestReceiptWaitsForLeaseHolders(t *testing.T) {
 	c := startCluster(t, 3)
 	renewLease := func(confirmed keyclient.Position) keyclient.LeaseReply {
 		reply, err := c.client.RenewLease(c.ctx, keyclient.LeaseRequest{Session: "first", Confirmed: confirmed})
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		return reply
 	}
 	registration := renewLease(0)
@@ -176,7 +177,7 @@ func TestReceiptWaitsForLeaseHolders(t *testing.T) {
 
 	_, err := c.client.RenewLease(c.ctx, keyclient.LeaseRequest{Session: "first", Confirmed: feed.Position + 1})
 	requireErrorClass(t, err, wire.ErrStale)
-	requireNoError(t, c.client.ReleaseLease(c.ctx, "first"))
+	testutil.RequireNoError(t, c.client.ReleaseLease(c.ctx, "first"))
 	if count := c.getStatus().GatewayCount; count != 0 {
 		t.Fatalf("gateway count after the release = %d, expected 0", count)
 	}
@@ -191,10 +192,10 @@ func TestLateRequestsOfAnExitedGatewayKeepItsSuccessorRegistered(t *testing.T) {
 	for index := range processes {
 		processes[index] = keyclient.New(endpoint)
 		_, err := processes[index].RenewLease(c.ctx, request)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 	}
 	c.stopNodes(c.findLeader())
-	requireNoError(t, processes[0].ReleaseLease(c.ctx, request.Session))
+	testutil.RequireNoError(t, processes[0].ReleaseLease(c.ctx, request.Session))
 	_, err := processes[0].RenewLease(c.ctx, request)
 	requireErrorClass(t, err, wire.ErrStale)
 	if count := c.getStatus().GatewayCount; count != 1 {
@@ -208,7 +209,7 @@ func TestAccessKeysAndQuota(t *testing.T) {
 	limited, reader := wire.GenerateAccessKey(wire.PermissionErase), wire.GenerateAccessKey(wire.PermissionRead)
 	limited.DailyErasureQuota = 2
 	for _, key := range []wire.AccessKey{limited, limited, reader} {
-		requireNoError(t, c.client.CreateAccessKey(c.ctx, key))
+		testutil.RequireNoError(t, c.client.CreateAccessKey(c.ctx, key))
 	}
 	requestErasures := func(key wire.AccessKey, userIDs ...string) error {
 		_, err := c.client.RequestErasures(c.ctx, key.ID, userIDs)
@@ -218,15 +219,15 @@ func TestAccessKeysAndQuota(t *testing.T) {
 	requireErrorClass(t, requestErasures(reader, "c"), wire.ErrDenied)
 	requireErrorClass(t, requestErasures(wire.AccessKey{}, "c"), wire.ErrDenied)
 	requireErrorClass(t, requestErasures(limited, "a", "b", "c"), wire.ErrQuota)
-	requireNoError(t, requestErasures(limited, "a", "b", "a"))
-	requireNoError(t, requestErasures(limited, "a", "b"))
+	testutil.RequireNoError(t, requestErasures(limited, "a", "b", "a"))
+	testutil.RequireNoError(t, requestErasures(limited, "a", "b"))
 	requireErrorClass(t, requestErasures(limited, "c"), wire.ErrQuota)
 	c.requireLive("c", storageID)
 	if listed, err := c.client.ListAccessKeys(c.ctx); err != nil || len(listed) != 3 || listed[1].Key.Secret != "" {
 		t.Fatalf("access keys = %v with error %v, expected 3 without secrets", listed, err)
 	}
 	for range 2 {
-		requireNoError(t, c.client.RevokeAccessKey(c.ctx, limited.ID))
+		testutil.RequireNoError(t, c.client.RevokeAccessKey(c.ctx, limited.ID))
 	}
 	requireErrorClass(t, requestErasures(limited, "c"), wire.ErrDenied)
 	requireErrorClass(t, c.client.CreateAccessKey(c.ctx, limited), wire.ErrConflict)

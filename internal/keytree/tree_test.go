@@ -14,6 +14,7 @@ import (
 	"github.com/harbornote/shredstore/internal/keymem"
 	"github.com/harbornote/shredstore/internal/keytree"
 	"github.com/harbornote/shredstore/internal/kvtest"
+	"github.com/harbornote/shredstore/internal/testutil"
 	"github.com/harbornote/shredstore/internal/wire"
 )
 
@@ -30,42 +31,35 @@ type fixture struct {
 	pool    *keytree.Pool
 }
 
-func requireValue[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
 func newFixture(t testing.TB, config keytree.Config) *fixture {
 	f := &fixture{t: t, config: config, store: kvtest.NewStore(t), root: keymem.GenerateKey(), pool: keytree.NewPool(config.Shape)}
 	f.config.Store = f.store
-	f.tree = requireValue(keytree.Open(f.config))
+	f.tree = testutil.RequireValue(keytree.Open(f.config))
 	f.commitUpdate(f.tree.BuildGenesis(f.root))
 	f.reopenTree()
 	return f
 }
 
 func (f *fixture) reopenTree() {
-	f.tree = requireValue(keytree.Open(f.config))
-	f.keyring = requireValue(f.tree.Unlock(f.root))
+	f.tree = testutil.RequireValue(keytree.Open(f.config))
+	f.keyring = testutil.RequireValue(f.tree.Unlock(f.root))
 }
 
 func (f *fixture) commitUpdate(update *keytree.Update) {
 	f.pool.AddUpdate(update)
-	decoded := requireValue(keytree.DecodeUpdate(wire.NewDecoder(update.AppendTo(nil))))
-	if err := f.tree.Commit(requireValue(f.tree.Check(decoded)), f.store.Write); err != nil {
+	decoded := testutil.RequireValue(keytree.DecodeUpdate(wire.NewDecoder(update.AppendTo(nil))))
+	if err := f.tree.Commit(testutil.RequireValue(f.tree.Check(decoded)), f.store.Write); err != nil {
 		f.t.Fatal(err)
 	}
 }
 
 func (f *fixture) insertUsers(subjects []wire.Subject) {
-	f.commitUpdate(requireValue(f.keyring.BuildInsert(subjects)))
+	f.commitUpdate(testutil.RequireValue(f.keyring.BuildInsert(subjects)))
 }
 
 func (f *fixture) removeUsers(subjects []wire.Subject) {
 	f.root = keymem.GenerateKey()
-	f.commitUpdate(requireValue(f.keyring.BuildRemoval(subjects, f.root)))
+	f.commitUpdate(testutil.RequireValue(f.keyring.BuildRemoval(subjects, f.root)))
 }
 
 // lookupStorageID returns a fingerprint of the subject's key, or zero if it has none.
@@ -75,7 +69,7 @@ func (f *fixture) lookupStorageID(subject wire.Subject) wire.StorageID {
 		return wire.StorageID{}
 	}
 	defer key.Destroy()
-	return requireValue(key, err).StorageID()
+	return testutil.RequireValue(key, err).StorageID()
 }
 
 func (f *fixture) recoverKeys(pool *keytree.Pool) map[wire.Subject][]keymem.Key {
@@ -105,7 +99,7 @@ func TestRandomOperationsKeepExactlyTheLiveUsers(t *testing.T) {
 				case 0:
 					f.reopenTree()
 				case 1:
-					f.pool.AddUpdate(requireValue(f.keyring.BuildRemoval(batch, keymem.GenerateKey())))
+					f.pool.AddUpdate(testutil.RequireValue(f.keyring.BuildRemoval(batch, keymem.GenerateKey())))
 				case 2, 3:
 					f.removeUsers(slices.Concat(batch, batch))
 					for _, subject := range batch {
@@ -167,7 +161,7 @@ func TestPoolDetectsSkippedRotationAtEveryLevel(t *testing.T) {
 func TestCheckRejectsIncorrectRotations(t *testing.T) {
 	f := newFixture(t, keytree.Config{Shape: smallShape})
 	subjects := makeSubjects(200)
-	insertion := requireValue(f.keyring.BuildInsert(subjects))
+	insertion := testutil.RequireValue(f.keyring.BuildInsert(subjects))
 	f.commitUpdate(insertion)
 	// Subject 0 is first in its leaf, and its path is nodes 1 and 5.
 	for name, testCase := range map[string]struct {
@@ -190,7 +184,7 @@ func TestCheckRejectsIncorrectRotations(t *testing.T) {
 		"kept removed user":     {func(u *keytree.Update) { u.Users = slices.Insert(u.Users, 0, insertion.Users[0]) }, wire.ErrStale},
 		"user of another leaf":  {func(u *keytree.Update) { u.Users = append(u.Users, insertion.Users[199]) }, wire.ErrStale},
 	} {
-		update := requireValue(f.keyring.BuildRemoval(subjects[:1], keymem.GenerateKey()))
+		update := testutil.RequireValue(f.keyring.BuildRemoval(subjects[:1], keymem.GenerateKey()))
 		testCase.modify(update)
 		if _, err := f.tree.Check(update); !errors.Is(err, testCase.expected) {
 			t.Errorf("%s: error = %v, expected %v", name, err, testCase.expected)
@@ -216,9 +210,9 @@ func TestCheckRejectsSecondOfTwoConflictingUpdates(t *testing.T) {
 		var updates [2]*keytree.Update
 		for index, operation := range operations {
 			if subjects := []wire.Subject{operation.subject}; operation.isRemoval {
-				updates[index] = requireValue(f.keyring.BuildRemoval(subjects, keymem.GenerateKey()))
+				updates[index] = testutil.RequireValue(f.keyring.BuildRemoval(subjects, keymem.GenerateKey()))
 			} else {
-				updates[index] = requireValue(f.keyring.BuildInsert(subjects))
+				updates[index] = testutil.RequireValue(f.keyring.BuildInsert(subjects))
 			}
 		}
 		f.commitUpdate(updates[0])
@@ -230,8 +224,8 @@ func TestCheckRejectsSecondOfTwoConflictingUpdates(t *testing.T) {
 
 func TestRotationByAnotherLeaderLocksKeyring(t *testing.T) {
 	f := newFixture(t, keytree.Config{Shape: smallShape})
-	subjectKey, newRoot := requireValue(f.keyring.CloneSubjectKey()), keymem.GenerateKey()
-	update := requireValue(f.keyring.BuildRemoval(nil, newRoot))
+	subjectKey, newRoot := testutil.RequireValue(f.keyring.CloneSubjectKey()), keymem.GenerateKey()
+	update := testutil.RequireValue(f.keyring.BuildRemoval(nil, newRoot))
 	f.reopenTree()
 	f.commitUpdate(update)
 	if _, err := f.keyring.Lookup(wire.Subject{}); !errors.Is(err, keytree.ErrLocked) || !f.keyring.IsLocked() {
@@ -240,21 +234,21 @@ func TestRotationByAnotherLeaderLocksKeyring(t *testing.T) {
 	if _, err := f.tree.Unlock(f.root); !errors.Is(err, wire.ErrStale) {
 		t.Errorf("Unlock with the retired root: error = %v, expected ErrStale", err)
 	}
-	if !requireValue(requireValue(f.tree.Unlock(newRoot)).CloneSubjectKey()).Equal(subjectKey.Key) {
+	if !testutil.RequireValue(testutil.RequireValue(f.tree.Unlock(newRoot)).CloneSubjectKey()).Equal(subjectKey.Key) {
 		t.Error("the rotation changed the subject key")
 	}
 }
 
 func TestWrappedKeyIsBoundToSubjectAndCluster(t *testing.T) {
 	f := newFixture(t, keytree.Config{Shape: smallShape})
-	update := requireValue(f.keyring.BuildInsert([]wire.Subject{{0, 1}}))
+	update := testutil.RequireValue(f.keyring.BuildInsert([]wire.Subject{{0, 1}}))
 	update.Users[0].Subject = wire.Subject{0, 2}
 	f.commitUpdate(update)
 	if _, err := f.keyring.Lookup(wire.Subject{0, 2}); !errors.Is(err, wire.ErrCorrupt) {
 		t.Errorf("Lookup of a moved key: error = %v, expected ErrCorrupt", err)
 	}
 	f.config.Cluster[0]++
-	if _, err := requireValue(keytree.Open(f.config)).Unlock(f.root); err == nil {
+	if _, err := testutil.RequireValue(keytree.Open(f.config)).Unlock(f.root); err == nil {
 		t.Error("the root unlocked the tree under another cluster ID")
 	}
 }
@@ -288,8 +282,8 @@ func FuzzCheckUpdate(f *testing.F) {
 	fixture := newFixture(f, keytree.Config{Shape: smallShape})
 	subjects := makeSubjects(8)
 	fixture.insertUsers(subjects[:6])
-	f.Add(requireValue(fixture.keyring.BuildInsert(subjects)).AppendTo(nil))
-	f.Add(requireValue(fixture.keyring.BuildRemoval(subjects[:2], fixture.root)).AppendTo(nil))
+	f.Add(testutil.RequireValue(fixture.keyring.BuildInsert(subjects)).AppendTo(nil))
+	f.Add(testutil.RequireValue(fixture.keyring.BuildRemoval(subjects[:2], fixture.root)).AppendTo(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		update, err := keytree.DecodeUpdate(wire.NewDecoder(data))
 		if err == nil {

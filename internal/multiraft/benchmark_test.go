@@ -8,10 +8,10 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/testutil"
 	"github.com/harbornote/shredstore/internal/transport/transporttest"
 	"github.com/harbornote/shredstore/internal/wire"
 )
@@ -55,7 +55,7 @@ func startBenchmarkGroups(b *testing.B, groupCount int) (leaders []*Group) {
 			}
 			groups = append(groups, group)
 		}
-		waitUntil(b, "a leader is elected", func() bool {
+		testutil.WaitUntil(b, testTimeout, "a leader is elected", func() bool {
 			index := slices.IndexFunc(groups, func(group *Group) bool { return group.GetStatus().IsLeader })
 			if index >= 0 {
 				leaders = append(leaders, groups[index])
@@ -64,14 +64,6 @@ func startBenchmarkGroups(b *testing.B, groupCount int) (leaders []*Group) {
 		})
 	}
 	return leaders
-}
-
-func getProcessorTime(b *testing.B) time.Duration {
-	var usage syscall.Rusage
-	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
-		b.Fatal(err)
-	}
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 // BenchmarkOpenLoop offers 1 KiB entries to 16 groups at a fixed rate. Its CPU
@@ -85,7 +77,7 @@ func BenchmarkOpenLoop(b *testing.B) {
 			var failureCount atomic.Int64
 			pending.Add(b.N)
 			b.ResetTimer()
-			startTime, startProcessorTime := time.Now(), getProcessorTime(b)
+			startTime, startProcessorTime := time.Now(), testutil.GetProcessorTime(b)
 			for index := range b.N {
 				scheduledTime := startTime.Add(time.Duration(index) * time.Second / time.Duration(entriesPerSecond))
 				time.Sleep(time.Until(scheduledTime))
@@ -97,7 +89,7 @@ func BenchmarkOpenLoop(b *testing.B) {
 				}})
 			}
 			pending.Wait()
-			b.ReportMetric(float64((getProcessorTime(b)-startProcessorTime).Microseconds())/float64(b.N), "cpu-µs/op")
+			b.ReportMetric(float64((testutil.GetProcessorTime(b)-startProcessorTime).Microseconds())/float64(b.N), "cpu-µs/op")
 			slices.Sort(latencies)
 			b.ReportMetric(1000*latencies[b.N/2].Seconds(), "p50-ms")
 			b.ReportMetric(1000*latencies[b.N*99/100].Seconds(), "p99-ms")

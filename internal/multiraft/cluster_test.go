@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/harbornote/shredstore/internal/testutil"
 	"github.com/harbornote/shredstore/internal/transport/transporttest"
 	"github.com/harbornote/shredstore/internal/wire"
 )
@@ -113,20 +114,11 @@ func (c *testCluster) crashNode(node *testNode) {
 	}
 }
 
-func waitUntil(t testing.TB, description string, isSatisfied func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(testTimeout); !isSatisfied(); time.Sleep(2 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout of %s waiting until %s", testTimeout, description)
-		}
-	}
-}
-
 // waitForLeader returns the leader of testGroup and the other nodes.
 func (c *testCluster) waitForLeader(nodes ...*testNode) (leader *testNode, others []*testNode) {
 	c.t.Helper()
 	var index int
-	waitUntil(c.t, "a leader is elected", func() bool {
+	testutil.WaitUntil(c.t, testTimeout, "a leader is elected", func() bool {
 		index = slices.IndexFunc(nodes, func(node *testNode) bool { return node.getGroup().GetStatus().IsLeader })
 		return index >= 0
 	})
@@ -159,7 +151,7 @@ func (c *testCluster) commitCommands(count int, nodes ...*testNode) {
 func (c *testCluster) waitForHistory(node *testNode, id wire.GroupID, expected []appliedEntry) {
 	c.t.Helper()
 	machine := node.machines[id]
-	waitUntil(c.t, "the replica has caught up", func() bool { return len(machine.getHistory()) >= len(expected) })
+	testutil.WaitUntil(c.t, testTimeout, "the replica has caught up", func() bool { return len(machine.getHistory()) >= len(expected) })
 	if !slices.Equal(machine.getHistory()[:len(expected)], expected) {
 		c.t.Fatalf("replica %s of group %d has a different history", node.replica, id)
 	}
@@ -168,7 +160,7 @@ func (c *testCluster) waitForHistory(node *testNode, id wire.GroupID, expected [
 // changeVoters drives the membership of testGroup, which runs on nodes.
 func (c *testCluster) changeVoters(voters []wire.ReplicaID, nodes ...*testNode) {
 	c.t.Helper()
-	waitUntil(c.t, "the membership equals the target", func() bool {
+	testutil.WaitUntil(c.t, testTimeout, "the membership equals the target", func() bool {
 		leader, _ := c.waitForLeader(nodes...)
 		leader.getGroup().SetTarget(voters, nil)
 		return leader.getGroup().GetStatus().Membership.hasSameMembers(Membership{Voters: voters})

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/harbornote/shredstore/internal/testutil"
 	"github.com/harbornote/shredstore/internal/transport"
 	"github.com/harbornote/shredstore/internal/wal"
 	"github.com/harbornote/shredstore/internal/wire"
@@ -64,10 +65,10 @@ func TestIdleGroupIsQuiescent(t *testing.T) {
 	isQuiescent := func() bool {
 		return !slices.ContainsFunc(cluster.nodes, func(node *testNode) bool { return node.getGroup().needsTicks.Load() })
 	}
-	waitUntil(t, "the healthy group is quiescent", isQuiescent)
+	testutil.WaitUntil(t, testTimeout, "the healthy group is quiescent", isQuiescent)
 	cluster.crashNode(cluster.nodes[0])
 	cluster.commitCommands(3, cluster.nodes[1:]...)
-	waitUntil(t, "the group with a failed member is quiescent", isQuiescent)
+	testutil.WaitUntil(t, testTimeout, "the group with a failed member is quiescent", isQuiescent)
 }
 
 func TestOutageRepair(t *testing.T) {
@@ -84,7 +85,7 @@ func TestOutageRepair(t *testing.T) {
 			cluster.crashNode(stopped)
 			cluster.commitCommands(150, running...)
 			for _, node := range running {
-				waitUntil(t, "the log is truncated", func() bool {
+				testutil.WaitUntil(t, testTimeout, "the log is truncated", func() bool {
 					return !test.expectsSnapshot || node.host.Log().ListSegments()[0].ID > 2
 				})
 			}
@@ -107,9 +108,9 @@ func TestIdleAndRemovedGroupsRetainNoSegments(t *testing.T) {
 	if err := node.host.RemoveGroup(removedGroup); err != nil {
 		t.Fatal(err)
 	}
-	waitUntil(t, "the idle group has applied an entry", func() bool { return len(node.machines[idleGroup].getHistory()) > 0 })
+	testutil.WaitUntil(t, testTimeout, "the idle group has applied an entry", func() bool { return len(node.machines[idleGroup].getHistory()) > 0 })
 	_, initialSegment := node.host.Log().GetReplayRange()
-	waitUntil(t, "the initial segments are freed", func() bool {
+	testutil.WaitUntil(t, testTimeout, "the initial segments are freed", func() bool {
 		cluster.commitCommands(1, cluster.nodes...)
 		return node.host.Log().ListSegments()[0].ID > initialSegment
 	})
@@ -129,7 +130,7 @@ func TestSetTargetReplacesLeaderOnlyAfterGateOpens(t *testing.T) {
 	cluster.startGroup(incoming, testGroup, nil)
 	incoming.machines[testGroup].isNotReady.Store(true)
 	remaining := []*testNode{followers[0], followers[1], incoming}
-	waitUntil(t, "the learner has recovered", func() bool {
+	testutil.WaitUntil(t, testTimeout, "the learner has recovered", func() bool {
 		for _, node := range members {
 			node.getGroup().SetTarget(listReplicas(remaining...), nil)
 		}
@@ -166,7 +167,7 @@ func TestRolledBackDiskFailsAndRejoins(t *testing.T) {
 	if position := node.host.GetPositionAtOpen(); !position.IsBehind(witnessed) {
 		t.Errorf("position %+v is not behind %+v", position, witnessed)
 	}
-	waitUntil(t, "the host reports the rollback", func() bool { return errors.Is(node.host.Err(), ErrRolledBack) })
+	testutil.WaitUntil(t, testTimeout, "the host reports the rollback", func() bool { return errors.Is(node.host.Err(), ErrRolledBack) })
 
 	cluster.crashNode(node)
 	node.replaceDisk()
@@ -200,7 +201,7 @@ func TestDiskFailureYieldsNoAcknowledgement(t *testing.T) {
 			if _, err := leader.getGroup().ProposeAndWait(t.Context(), []byte("unsynced")); err == nil {
 				t.Fatal("a proposal succeeded with two of three disks failing")
 			}
-			waitUntil(t, "a host reports the error", func() bool {
+			testutil.WaitUntil(t, testTimeout, "a host reports the error", func() bool {
 				return errors.Is(errors.Join(cluster.nodes[0].host.Err(), cluster.nodes[1].host.Err()), syscall.ENOSPC)
 			})
 		})
@@ -276,7 +277,7 @@ func TestReadsFollowLeadershipTransfer(t *testing.T) {
 	for _, target := range cluster.nodes {
 		cluster.commitCommands(1, cluster.nodes...)
 		minIndex := toIndex(len(target.machines[testGroup].getHistory()))
-		waitUntil(t, "the target serves reads", func() bool {
+		testutil.WaitUntil(t, testTimeout, "the target serves reads", func() bool {
 			for _, node := range cluster.nodes {
 				node.host.checkLeadersAndPeers()
 				node.getGroup().TransferLeadership(target.replica.Node())

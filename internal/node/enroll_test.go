@@ -10,24 +10,18 @@ import (
 
 	"github.com/harbornote/shredstore/internal/pki"
 	"github.com/harbornote/shredstore/internal/placement"
+	"github.com/harbornote/shredstore/internal/testutil"
 	"github.com/harbornote/shredstore/internal/transport"
 	"github.com/harbornote/shredstore/internal/wire"
 )
 
 const removedNodeName = "removed"
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func newTestInstance(t *testing.T, name string, token pki.Token, address string, joinAddresses ...string) *instance {
 	n, err := newInstance(Config{
 		Token: token, Name: name, ListenAddress: address, JoinAddresses: joinAddresses, Logger: slog.New(slog.DiscardHandler),
 	})
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	n.endpoint = transport.NewEndpoint(transport.Config{Credentials: n.credentials})
 	t.Cleanup(n.endpoint.Close)
 	n.addSeeds(t.Context())
@@ -37,13 +31,13 @@ func newTestInstance(t *testing.T, name string, token pki.Token, address string,
 // startEnrollmentServer runs a key node that admits all but removedNodeName.
 func startEnrollmentServer(t *testing.T) (server *instance, tokens Tokens) {
 	authority, err := pki.NewAuthority(wire.ClusterID{})
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	tokens, err = DeriveTokens(authority.NewToken(wire.RoleKey, wire.ClusterSettings{}))
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	server = newTestInstance(t, "key-1", tokens[wire.RoleKey], listener.Addr().String())
-	requireNoError(t, server.waitForCertificate(t.Context()))
+	testutil.RequireNoError(t, server.waitForCertificate(t.Context()))
 	serveEnrollment(server.endpoint, authority, func(_ context.Context, node placement.Node) error {
 		if node.Name == removedNodeName {
 			return wire.ErrDenied
@@ -60,7 +54,7 @@ func TestNodeEnrollsThroughJoinAddressAndRenews(t *testing.T) {
 		return peer.ID, nil
 	})
 	n := newTestInstance(t, "storage-1", tokens[wire.RoleStorage], "127.0.0.1:0", server.self.Address)
-	requireNoError(t, n.waitForCertificate(t.Context()))
+	testutil.RequireNoError(t, n.waitForCertificate(t.Context()))
 	id, err := transport.CallJSON[wire.NodeID](t.Context(), transport.NewLeaderClient(n.endpoint), transport.LaneControl, 1, 0)
 	if err != nil || id != wire.NewNodeID("storage-1") {
 		t.Fatalf("server identified node %s, error = %v", id, err)

@@ -8,13 +8,14 @@ import (
 	"github.com/harbornote/shredstore/internal/keymem"
 	"github.com/harbornote/shredstore/internal/seal"
 	"github.com/harbornote/shredstore/internal/seal/sealtest"
+	"github.com/harbornote/shredstore/internal/testutil"
 	"github.com/harbornote/shredstore/internal/wire"
 )
 
 func createMembers(count int) (stores []*seal.Store, recipients []seal.Recipient) {
 	for index := range count {
-		store := requireValue(seal.Open(new(sealtest.Device)))
-		key := requireValue(store.GenerateKey(seal.Checkpoint{}))
+		store := testutil.RequireValue(seal.Open(new(sealtest.Device)))
+		key := testutil.RequireValue(store.GenerateKey(seal.Checkpoint{}))
 		stores = append(stores, store)
 		recipients = append(recipients, seal.Recipient{Member: wire.NodeID(100 - index), PublicKey: key.PublicKey})
 	}
@@ -23,7 +24,7 @@ func createMembers(count int) (stores []*seal.Store, recipients []seal.Recipient
 
 func generateRoot(recipients []seal.Recipient) (keymem.Key, *seal.SealedRoot) {
 	root, sealed, err := seal.GenerateRoot(testCluster, recipients)
-	return root, requireValue(seal.DecodeSealedRoot(wire.NewDecoder(requireValue(sealed, err).AppendTo(nil))))
+	return root, testutil.RequireValue(seal.DecodeSealedRoot(wire.NewDecoder(testutil.RequireValue(sealed, err).AppendTo(nil))))
 }
 
 func TestExactlyTheMajoritiesRecoverTheRoot(t *testing.T) {
@@ -34,12 +35,12 @@ func TestExactlyTheMajoritiesRecoverTheRoot(t *testing.T) {
 			var shares []seal.Share
 			for index, store := range stores {
 				if subset&(1<<index) != 0 {
-					shares = append(shares, requireValue(store.OpenShare(sealed)))
+					shares = append(shares, testutil.RequireValue(store.OpenShare(sealed)))
 				}
 			}
 			recovered, err := sealed.Combine(slices.Repeat(shares, 2))
 			if 2*len(shares) <= memberCount {
-				requireError(t, err, wire.ErrUnavailable)
+				testutil.RequireError(t, err, wire.ErrUnavailable)
 			} else if err != nil || !recovered.Equal(root) {
 				t.Fatalf("subset %b of %d members: another root, or the error %v", subset, memberCount, err)
 			}
@@ -52,8 +53,8 @@ func TestMinorityInterpolatesAnotherRoot(t *testing.T) {
 	stores, recipients := createMembers(5)
 	root, sealed := generateRoot(recipients)
 	sealed.Shares = sealed.Shares[:3]
-	shares := []seal.Share{requireValue(stores[0].OpenShare(sealed)), requireValue(stores[1].OpenShare(sealed))}
-	if requireValue(sealed.Combine(shares)).Equal(root) {
+	shares := []seal.Share{testutil.RequireValue(stores[0].OpenShare(sealed)), testutil.RequireValue(stores[1].OpenShare(sealed))}
+	if testutil.RequireValue(sealed.Combine(shares)).Equal(root) {
 		t.Fatal("two of five shares determine the root")
 	}
 }
@@ -69,12 +70,12 @@ func TestAlteredSharesAreRejected(t *testing.T) {
 	} {
 		_, sealed := generateRoot(recipients)
 		modify(sealed)
-		requireError(t, getError(stores[0].OpenShare(sealed)), wire.ErrCorrupt)
+		testutil.RequireError(t, getError(stores[0].OpenShare(sealed)), wire.ErrCorrupt)
 	}
 	_, first := generateRoot(recipients)
 	_, second := generateRoot(recipients)
-	mixed := []seal.Share{requireValue(stores[0].OpenShare(first)), requireValue(stores[1].OpenShare(second))}
-	requireError(t, getError(second.Combine(mixed)), wire.ErrCorrupt)
+	mixed := []seal.Share{testutil.RequireValue(stores[0].OpenShare(first)), testutil.RequireValue(stores[1].OpenShare(second))}
+	testutil.RequireError(t, getError(second.Combine(mixed)), wire.ErrCorrupt)
 }
 
 func TestGenerateRootRejectsInvalidRecipients(t *testing.T) {
@@ -86,7 +87,7 @@ func TestGenerateRootRejectsInvalidRecipients(t *testing.T) {
 		{valid[0], {Member: valid[1].Member, PublicKey: valid[1].PublicKey[1:]}},
 	} {
 		_, _, err := seal.GenerateRoot(testCluster, recipients)
-		requireError(t, err, wire.ErrInvalid)
+		testutil.RequireError(t, err, wire.ErrInvalid)
 	}
 }
 
@@ -94,7 +95,7 @@ func FuzzDecodeSealedRoot(f *testing.F) {
 	f.Add((&seal.SealedRoot{Shares: []seal.SealedShare{{Member: 1, Ciphertext: []byte("share")}}}).AppendTo(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		sealed, err := seal.DecodeSealedRoot(wire.NewDecoder(data))
-		if err == nil && !reflect.DeepEqual(requireValue(seal.DecodeSealedRoot(wire.NewDecoder(sealed.AppendTo(nil)))), sealed) {
+		if err == nil && !reflect.DeepEqual(testutil.RequireValue(seal.DecodeSealedRoot(wire.NewDecoder(sealed.AppendTo(nil)))), sealed) {
 			t.Fatal("the encoding does not round-trip")
 		}
 	})

@@ -16,25 +16,12 @@ import (
 
 	"github.com/harbornote/shredstore/internal/seal"
 	"github.com/harbornote/shredstore/internal/seal/sealtest"
+	"github.com/harbornote/shredstore/internal/testutil"
 	"github.com/harbornote/shredstore/internal/wire"
 	"github.com/harbornote/shredstore/receipt"
 )
 
 var testCluster = wire.ClusterID{7}
-
-func requireValue[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
-func requireError(t *testing.T, actual, expected error) {
-	t.Helper()
-	if !errors.Is(actual, expected) {
-		t.Fatalf("error = %v, expected %v", actual, expected)
-	}
-}
 
 func getError[T any](_ T, err error) error { return err }
 
@@ -72,9 +59,9 @@ func (b backend) reopenStore(t *testing.T, store *seal.Store) *seal.Store {
 		return []any{identity, exists, store.ListKeys(), store.WriteCount()}
 	}
 	expected := describe(store)
-	requireError(t, store.Close(), nil)
+	testutil.RequireError(t, store.Close(), nil)
 	b.restart()
-	store = requireValue(b.open())
+	store = testutil.RequireValue(b.open())
 	if actual := describe(store); !reflect.DeepEqual(actual, expected) || store.Type() != b.storeType {
 		t.Fatalf("%s store after a restart = %v, expected %v", store.Type(), actual, expected)
 	}
@@ -82,35 +69,35 @@ func (b backend) reopenStore(t *testing.T, store *seal.Store) *seal.Store {
 }
 
 func runStoreSuite(t *testing.T, b backend) {
-	store := b.reopenStore(t, requireValue(b.open()))
-	requireError(t, getError(b.open()), seal.ErrLocked)
-	requireError(t, getError(store.Sign(nil)), wire.ErrNotFound)
-	requireError(t, store.Initialize(testCluster, 1), nil)
-	requireError(t, store.Initialize(wire.ClusterID{8}, 1), wire.ErrConflict)
+	store := b.reopenStore(t, testutil.RequireValue(b.open()))
+	testutil.RequireError(t, getError(b.open()), seal.ErrLocked)
+	testutil.RequireError(t, getError(store.Sign(nil)), wire.ErrNotFound)
+	testutil.RequireError(t, store.Initialize(testCluster, 1), nil)
+	testutil.RequireError(t, store.Initialize(wire.ClusterID{8}, 1), wire.ErrConflict)
 	original, _ := store.Identity()
 
-	older := requireValue(store.GenerateKey(seal.Checkpoint{}))
-	newer := requireValue(store.GenerateKey(seal.Checkpoint{Size: 9, Hash: [32]byte{9}}))
-	requireError(t, getError(store.GenerateKey(seal.Checkpoint{})), wire.ErrConflict)
+	older := testutil.RequireValue(store.GenerateKey(seal.Checkpoint{}))
+	newer := testutil.RequireValue(store.GenerateKey(seal.Checkpoint{Size: 9, Hash: [32]byte{9}}))
+	testutil.RequireError(t, getError(store.GenerateKey(seal.Checkpoint{})), wire.ErrConflict)
 	_, sealed, err := seal.GenerateRoot(testCluster, []seal.Recipient{{Member: 1, PublicKey: older.PublicKey}})
-	requireError(t, err, nil)
+	testutil.RequireError(t, err, nil)
 	store = b.reopenStore(t, store)
 
-	reader := requireValue(b.openReadOnly())
-	requireError(t, getError(reader.OpenShare(sealed)), nil)
-	requireError(t, reader.DestroyKey(older.ID), wire.ErrDenied)
-	requireError(t, reader.Close(), nil)
+	reader := testutil.RequireValue(b.openReadOnly())
+	testutil.RequireError(t, getError(reader.OpenShare(sealed)), nil)
+	testutil.RequireError(t, reader.DestroyKey(older.ID), wire.ErrDenied)
+	testutil.RequireError(t, reader.Close(), nil)
 
 	seed := store.CopySeed(older.ID)
-	wasStored := bytes.Contains(requireValue(store.ReadSlots()), seed)
-	requireError(t, store.DestroyKey(older.ID), nil)
-	if !wasStored || bytes.Contains(requireValue(store.ReadSlots()), seed) {
+	wasStored := bytes.Contains(testutil.RequireValue(store.ReadSlots()), seed)
+	testutil.RequireError(t, store.DestroyKey(older.ID), nil)
+	if !wasStored || bytes.Contains(testutil.RequireValue(store.ReadSlots()), seed) {
 		t.Fatalf("wasStored = %t, or the destroyed key is still on the device", wasStored)
 	}
-	requireError(t, getError(store.OpenShare(sealed)), wire.ErrNotFound)
+	testutil.RequireError(t, getError(store.OpenShare(sealed)), wire.ErrNotFound)
 
-	newest := requireValue(store.GenerateKey(seal.Checkpoint{Size: 12}))
-	requireError(t, errors.Join(store.SetIncarnation(2), store.SetIncarnation(3)), nil)
+	newest := testutil.RequireValue(store.GenerateKey(seal.Checkpoint{Size: 12}))
+	testutil.RequireError(t, errors.Join(store.SetIncarnation(2), store.SetIncarnation(3)), nil)
 	store = b.reopenStore(t, store)
 	if identity, _ := store.Identity(); identity.Incarnation != 3 || identity.Cluster != testCluster || store.WriteCount() != 7 {
 		t.Fatalf("identity = %+v and WriteCount = %d, expected incarnation 3 and 7 writes", identity, store.WriteCount())
@@ -118,16 +105,16 @@ func runStoreSuite(t *testing.T, b backend) {
 	if !reflect.DeepEqual(store.ListKeys(), []seal.KeyInfo{newer, newest}) {
 		t.Fatal("ListKeys is not ordered by age")
 	}
-	if !ed25519.Verify(original.SigningKey, []byte("message"), requireValue(store.Sign([]byte("message")))) {
+	if !ed25519.Verify(original.SigningKey, []byte("message"), testutil.RequireValue(store.Sign([]byte("message")))) {
 		t.Fatal("the signature does not match the original signing key")
 	}
 
-	requireError(t, store.Reset(), nil)
+	testutil.RequireError(t, store.Reset(), nil)
 	store = b.reopenStore(t, store)
 	if _, exists := store.Identity(); exists || len(store.ListKeys()) > 0 {
 		t.Fatal("Reset left a key")
 	}
-	requireError(t, store.Close(), nil)
+	testutil.RequireError(t, store.Close(), nil)
 }
 
 // rateLimitedTPM answers the next rejectionCount writes with TPM_RC_NV_RATE.
@@ -145,43 +132,43 @@ func (r *rateLimitedTPM) Send(command []byte) ([]byte, error) {
 }
 
 func TestTPMRateLimitIsRetriedThenReported(t *testing.T) {
-	store := requireValue(seal.OpenTPM(sealtest.StartEmulator(t).SocketPath))
+	store := testutil.RequireValue(seal.OpenTPM(sealtest.StartEmulator(t).SocketPath))
 	defer store.Close()
 	limiter := &rateLimitedTPM{rejectionCount: 3}
 	store.InterceptTPM(func(tpm transport.TPM) transport.TPM { limiter.TPM = tpm; return limiter })
-	requireError(t, store.Initialize(testCluster, 1), nil)
-	key := requireValue(store.GenerateKey(seal.Checkpoint{}))
+	testutil.RequireError(t, store.Initialize(testCluster, 1), nil)
+	key := testutil.RequireValue(store.GenerateKey(seal.Checkpoint{}))
 
 	limiter.rejectionCount = 1000
-	requireError(t, store.DestroyKey(key.ID), wire.ErrOverloaded)
-	requireError(t, getError(store.Sign(nil)), wire.ErrOverloaded)
+	testutil.RequireError(t, store.DestroyKey(key.ID), wire.ErrOverloaded)
+	testutil.RequireError(t, getError(store.Sign(nil)), wire.ErrOverloaded)
 	if len(store.ListKeys()) != 1 {
 		t.Fatal("ListKeys omits a key that is still in the TPM")
 	}
 	limiter.rejectionCount = 0
-	requireError(t, errors.Join(store.DestroyKey(key.ID), getError(store.Sign(nil))), nil)
+	testutil.RequireError(t, errors.Join(store.DestroyKey(key.ID), getError(store.Sign(nil))), nil)
 }
 
 func TestFailedWriteLosesNoOtherKeyAndHidesNone(t *testing.T) {
 	initial := new(sealtest.Device)
-	store := requireValue(seal.Open(initial))
-	requireError(t, store.Initialize(testCluster, 1), nil)
+	store := testutil.RequireValue(seal.Open(initial))
+	testutil.RequireError(t, store.Initialize(testCluster, 1), nil)
 	identity, _ := store.Identity()
-	kept := requireValue(store.GenerateKey(seal.Checkpoint{}))
+	kept := testutil.RequireValue(store.GenerateKey(seal.Checkpoint{}))
 	for skippedWrites := range 3 {
 		for persistedBytes := range seal.SlotBytes + 1 {
 			device := initial.Clone()
-			store := requireValue(seal.Open(device))
+			store := testutil.RequireValue(seal.Open(device))
 			device.FailWrite(skippedWrites, persistedBytes)
 			added, err := store.GenerateKey(seal.Checkpoint{Size: 1})
-			requireError(t, errors.Join(err, store.SetIncarnation(2), store.DestroyKey(added.ID)), sealtest.ErrInjected)
+			testutil.RequireError(t, errors.Join(err, store.SetIncarnation(2), store.DestroyKey(added.ID)), sealtest.ErrInjected)
 
-			crashed := requireValue(seal.Open(device.Clone()))
+			crashed := testutil.RequireValue(seal.Open(device.Clone()))
 			if recovered, _ := crashed.Identity(); !recovered.SigningKey.Equal(identity.SigningKey) || crashed.ListKeys()[0].ID != kept.ID {
 				t.Fatalf("write %d torn at byte %d lost another key", skippedWrites, persistedBytes)
 			}
-			requireValue(store.Sign(nil))
-			if !reflect.DeepEqual(requireValue(seal.Open(device)).ListKeys(), store.ListKeys()) {
+			testutil.RequireValue(store.Sign(nil))
+			if !reflect.DeepEqual(testutil.RequireValue(seal.Open(device)).ListKeys(), store.ListKeys()) {
 				t.Fatalf("write %d torn at byte %d: Sign succeeded while the device held an unlisted key", skippedWrites, persistedBytes)
 			}
 		}
@@ -191,23 +178,23 @@ func TestFailedWriteLosesNoOtherKeyAndHidesNone(t *testing.T) {
 func TestOpenOverwritesDamagedSlotInPlace(t *testing.T) {
 	directory := t.TempDir()
 	path := filepath.Join(directory, seal.FileName)
-	store := requireValue(seal.OpenFile(directory))
-	created := requireValue(os.Stat(path))
-	seed := store.CopySeed(requireValue(store.GenerateKey(seal.Checkpoint{})).ID)
-	requireError(t, store.Close(), nil)
-	data := requireValue(os.ReadFile(path))
+	store := testutil.RequireValue(seal.OpenFile(directory))
+	created := testutil.RequireValue(os.Stat(path))
+	seed := store.CopySeed(testutil.RequireValue(store.GenerateKey(seal.Checkpoint{})).ID)
+	testutil.RequireError(t, store.Close(), nil)
+	data := testutil.RequireValue(os.ReadFile(path))
 	data[bytes.Index(data, seed)-1]++
-	requireError(t, os.WriteFile(path, data, 0o600), nil)
+	testutil.RequireError(t, os.WriteFile(path, data, 0o600), nil)
 
-	requireError(t, requireValue(seal.OpenFileReadOnly(directory)).Close(), nil)
-	if !slices.Equal(requireValue(os.ReadFile(path)), data) {
+	testutil.RequireError(t, testutil.RequireValue(seal.OpenFileReadOnly(directory)).Close(), nil)
+	if !slices.Equal(testutil.RequireValue(os.ReadFile(path)), data) {
 		t.Fatal("OpenFileReadOnly modified the file")
 	}
-	requireError(t, requireValue(seal.OpenFile(directory)).Close(), nil)
-	if bytes.Contains(requireValue(os.ReadFile(path)), seed) {
+	testutil.RequireError(t, testutil.RequireValue(seal.OpenFile(directory)).Close(), nil)
+	if bytes.Contains(testutil.RequireValue(os.ReadFile(path)), seed) {
 		t.Error("the key of a damaged slot is still in the file")
 	}
-	if current := requireValue(os.Stat(path)); !os.SameFile(created, current) || current.Size() != created.Size() {
+	if current := testutil.RequireValue(os.Stat(path)); !os.SameFile(created, current) || current.Size() != created.Size() {
 		t.Error("the file was replaced or resized")
 	}
 }
@@ -215,12 +202,12 @@ func TestOpenOverwritesDamagedSlotInPlace(t *testing.T) {
 func TestOpenFileRefusesCopiedDirectories(t *testing.T) {
 	base := t.TempDir()
 	dataDirectory, link := filepath.Join(base, "data"), filepath.Join(base, "link")
-	requireError(t, errors.Join(os.Mkdir(dataDirectory, 0o700), os.Symlink(dataDirectory, link)), nil)
+	testutil.RequireError(t, errors.Join(os.Mkdir(dataDirectory, 0o700), os.Symlink(dataDirectory, link)), nil)
 	for _, directory := range []string{dataDirectory, dataDirectory + "/a/b", link + "/seal"} {
-		requireError(t, getError(seal.OpenFile(directory, "", dataDirectory)), wire.ErrInvalid)
+		testutil.RequireError(t, getError(seal.OpenFile(directory, "", dataDirectory)), wire.ErrInvalid)
 	}
-	if len(requireValue(os.ReadDir(dataDirectory))) > 0 {
+	if len(testutil.RequireValue(os.ReadDir(dataDirectory))) > 0 {
 		t.Error("a refused call created files")
 	}
-	requireError(t, seal.CheckDirectory(dataDirectory+"-seal", "", dataDirectory, "s3://bucket/prefix"), nil)
+	testutil.RequireError(t, seal.CheckDirectory(dataDirectory+"-seal", "", dataDirectory, "s3://bucket/prefix"), nil)
 }

@@ -7,21 +7,14 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"testing"
-	"time"
 
 	"github.com/harbornote/shredstore/internal/storageclient"
+	"github.com/harbornote/shredstore/internal/testutil"
 	"github.com/harbornote/shredstore/internal/wire"
 )
 
 const benchmarkPartitionCount = 16
-
-func getProcessorTime(b *testing.B) time.Duration {
-	var usage syscall.Rusage
-	requireSuccess(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-}
 
 // runOperations calls operation with each number below count from concurrency
 // goroutines.
@@ -44,11 +37,11 @@ func runOperations(b *testing.B, count, concurrency int, operation func(number i
 // measureOperations also reports the processor time of the client and all replicas.
 func measureOperations(b *testing.B, concurrency int, operation func(number int) error) {
 	b.ReportAllocs()
-	before := getProcessorTime(b)
+	before := testutil.GetProcessorTime(b)
 	b.ResetTimer()
 	runOperations(b, b.N, concurrency, operation)
 	b.StopTimer()
-	b.ReportMetric(float64((getProcessorTime(b)-before).Microseconds())/float64(b.N), "cpu-µs/op")
+	b.ReportMetric(float64((testutil.GetProcessorTime(b)-before).Microseconds())/float64(b.N), "cpu-µs/op")
 	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "op/s")
 }
 
@@ -109,6 +102,6 @@ func BenchmarkNoteExport(b *testing.B) {
 	leader, _ := c.findLeader()
 	b.ResetTimer()
 	_, err := leader.server.Export(b.Context(), 0, 0, io.Discard)
-	requireSuccess(b, err)
+	testutil.RequireNoError(b, err)
 	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "op/s")
 }

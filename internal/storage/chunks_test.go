@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/storageclient"
+	"github.com/harbornote/shredstore/internal/testutil"
 	"github.com/harbornote/shredstore/internal/wire"
 )
 
@@ -23,7 +24,7 @@ func (c *testCluster) waitForChunkCount(blob storageclient.BlobRef, expected uin
 	c.t.Helper()
 	for _, node := range c.nodes {
 		if node.server != nil {
-			waitUntil(c.t, node.name+" has the expected chunk count", func() bool { return node.countChunks(blob) == expected })
+			testutil.WaitUntil(c.t, waitTimeout, node.name+" has the expected chunk count", func() bool { return node.countChunks(blob) == expected })
 		}
 	}
 }
@@ -41,7 +42,7 @@ func TestChunkRanges(t *testing.T) {
 		}
 	}
 	_, err := c.client.GetChunk(t.Context(), newUser(2), upload.Finish(), 0)
-	requireError(t, err, wire.ErrNotFound)
+	testutil.RequireError(t, err, wire.ErrNotFound)
 }
 
 func TestBlobsMoveOnlyFromReplacedRecords(t *testing.T) {
@@ -52,7 +53,7 @@ func TestBlobsMoveOnlyFromReplacedRecords(t *testing.T) {
 	move := newBlobPut(user, newKey(1), upload)
 	move.Uploads = nil
 	_, err := c.client.Commit(t.Context(), &move)
-	requireError(t, err, storageclient.ErrBlobUnavailable)
+	testutil.RequireError(t, err, storageclient.ErrBlobUnavailable)
 
 	move.Mutations = append(move.Mutations, storageclient.Mutation{Operation: storageclient.OperationDeletePrefix, Key: partKey[:20]})
 	c.commit(move)
@@ -89,7 +90,7 @@ func TestExpiredUploadCannotCommit(t *testing.T) {
 	c.waitForChunkCount(upload.Finish(), 0)
 	commit := newBlobPut(newUser(1), newKey(1), upload)
 	_, err := c.client.Commit(t.Context(), &commit)
-	requireError(t, err, storageclient.ErrBlobUnavailable)
+	testutil.RequireError(t, err, storageclient.ErrBlobUnavailable)
 }
 
 func TestReturningReplicaFetchesChunks(t *testing.T) {

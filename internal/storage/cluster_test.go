@@ -13,6 +13,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/placement"
 	"github.com/harbornote/shredstore/internal/storageclient"
+	"github.com/harbornote/shredstore/internal/testutil"
 	"github.com/harbornote/shredstore/internal/transport/transporttest"
 	"github.com/harbornote/shredstore/internal/wire"
 )
@@ -90,9 +91,9 @@ func (c *testCluster) startNode(node *testNode) {
 	node.config.Endpoint = c.network.AddEndpoint(node.name, wire.RoleStorage)
 	var err error
 	node.server, err = Open(node.config)
-	requireSuccess(c.t, err)
+	testutil.RequireNoError(c.t, err)
 	for _, partition := range c.watcher.GetMap().ListPartitions() {
-		requireSuccess(c.t, node.server.StartReplica(ReplicaConfig{
+		testutil.RequireNoError(c.t, node.server.StartReplica(ReplicaConfig{
 			Partition: partition.Partition, Replica: node.replica, InitialVoters: c.voters, PreferredLeader: partition.PreferredLeader,
 		}))
 	}
@@ -119,7 +120,7 @@ func (c *testCluster) findLeader() (leader *testNode, followers []*testNode) {
 	c.t.Helper()
 	followers = slices.DeleteFunc(slices.Clone(c.nodes), func(node *testNode) bool { return node.server == nil })
 	index := -1
-	waitUntil(c.t, "a leader exists", func() bool {
+	testutil.WaitUntil(c.t, waitTimeout, "a leader exists", func() bool {
 		index = slices.IndexFunc(followers, func(node *testNode) bool {
 			_, err := node.getReplica().group.ReadIndexAndWait(c.t.Context())
 			return err == nil
@@ -132,7 +133,7 @@ func (c *testCluster) findLeader() (leader *testNode, followers []*testNode) {
 
 func (c *testCluster) transferLeadership(target *testNode) {
 	c.t.Helper()
-	waitUntil(c.t, target.name+" leads", func() bool {
+	testutil.WaitUntil(c.t, waitTimeout, target.name+" leads", func() bool {
 		leader, _ := c.findLeader()
 		if leader != target {
 			leader.getReplica().group.TransferLeadership(target.replica.Node())
@@ -149,7 +150,7 @@ func (c *testCluster) changeVoters(nodes ...*testNode) {
 		target = append(target, node.replica)
 	}
 	slices.Sort(target)
-	waitUntil(c.t, "the voters have changed", func() bool {
+	testutil.WaitUntil(c.t, waitTimeout, "the voters have changed", func() bool {
 		leader, _ := c.findLeader()
 		leader.getReplica().group.SetTarget(target, nil)
 		return slices.Equal(leader.getReplica().group.GetStatus().Membership.Voters, target)
@@ -171,7 +172,7 @@ func (c *testCluster) startNewNode() *testNode {
 func (c *testCluster) commit(commit storageclient.Commit) storageclient.Revision {
 	c.t.Helper()
 	revision, err := c.client.Commit(c.t.Context(), &commit)
-	requireSuccess(c.t, err)
+	testutil.RequireNoError(c.t, err)
 	return revision
 }
 
@@ -193,23 +194,23 @@ func newBlobPut(user wire.StorageID, key []byte, upload *storageclient.Upload) s
 func (c *testCluster) uploadChunks(user wire.StorageID, chunks ...[]byte) *storageclient.Upload {
 	c.t.Helper()
 	upload, err := c.client.BeginUpload(c.t.Context(), user, storageclient.BlobID(newMeta(chunks[0])))
-	requireSuccess(c.t, err)
+	testutil.RequireNoError(c.t, err)
 	for index, chunk := range chunks {
-		requireSuccess(c.t, upload.PutChunk(c.t.Context(), uint32(index), chunk))
+		testutil.RequireNoError(c.t, upload.PutChunk(c.t.Context(), uint32(index), chunk))
 	}
 	return upload
 }
 
 func (c *testCluster) fenceUser(user wire.StorageID) {
 	c.t.Helper()
-	requireSuccess(c.t, errors.Join(c.keyClient.Fence(c.t.Context(), []wire.StorageID{user})...))
+	testutil.RequireNoError(c.t, errors.Join(c.keyClient.Fence(c.t.Context(), []wire.StorageID{user})...))
 }
 
 // expectValue checks a record. A nil value means that it must not exist.
 func (c *testCluster) expectValue(user wire.StorageID, key, expected []byte) {
 	c.t.Helper()
 	result, err := c.client.Get(c.t.Context(), user, key)
-	requireSuccess(c.t, err)
+	testutil.RequireNoError(c.t, err)
 	if result.Found != (expected != nil) || !bytes.Equal(result.Record.Value, expected) {
 		c.t.Fatalf("record %x: found = %v, value = %.16x, expected %.16x", key, result.Found, result.Record.Value, expected)
 	}
@@ -218,11 +219,11 @@ func (c *testCluster) expectValue(user wire.StorageID, key, expected []byte) {
 func (c *testCluster) expectChunks(user wire.StorageID, key []byte, expected ...[]byte) {
 	c.t.Helper()
 	result, err := c.client.Get(c.t.Context(), user, key)
-	requireSuccess(c.t, err)
+	testutil.RequireNoError(c.t, err)
 	var actual [][]byte
 	for id := range storageclient.EnumerateChunks(user, result.Record.Blobs...) {
 		chunk, err := c.client.GetChunk(c.t.Context(), user, id.Blob, id.Index)
-		requireSuccess(c.t, err)
+		testutil.RequireNoError(c.t, err)
 		actual = append(actual, chunk)
 	}
 	if !slices.EqualFunc(actual, expected, bytes.Equal) {
@@ -233,7 +234,7 @@ func (c *testCluster) expectChunks(user wire.StorageID, key []byte, expected ...
 // writeUntil overwrites an unrelated record, which rotates the log, until isDone.
 func (c *testCluster) writeUntil(description string, isDone func() bool) {
 	c.t.Helper()
-	waitUntil(c.t, description, func() bool {
+	testutil.WaitUntil(c.t, waitTimeout, description, func() bool {
 		c.commit(newPut(newUser(-1), newKey(0), newValue(0, 32<<10)))
 		return isDone()
 	})
@@ -269,25 +270,4 @@ func newValue(seed, sizeBytes int) []byte {
 	value := make([]byte, sizeBytes)
 	_, _ = rand.NewChaCha8([32]byte(newMeta(newKey(seed)))).Read(value)
 	return value
-}
-
-func requireSuccess(t testing.TB, err error) {
-	t.Helper()
-	requireError(t, err, nil)
-}
-
-func requireError(t testing.TB, err, expected error) {
-	t.Helper()
-	if !errors.Is(err, expected) {
-		t.Fatalf("error = %v, expected %v", err, expected)
-	}
-}
-
-func waitUntil(t testing.TB, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(waitTimeout); !condition(); time.Sleep(5 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout after %v waiting until %s", waitTimeout, description)
-		}
-	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/export"
 	"github.com/harbornote/shredstore/internal/storageclient"
+	"github.com/harbornote/shredstore/internal/testutil"
 	"github.com/harbornote/shredstore/internal/wire"
 )
 
@@ -15,7 +16,7 @@ func (c *testCluster) exportPartition(sinceIndex uint64) ([]byte, export.Header)
 	leader, _ := c.findLeader()
 	var stream bytes.Buffer
 	header, err := leader.server.Export(c.t.Context(), 0, sinceIndex, &stream)
-	requireSuccess(c.t, err)
+	testutil.RequireNoError(c.t, err)
 	return stream.Bytes(), header
 }
 
@@ -24,11 +25,11 @@ func (c *testCluster) expectImport(options export.ImportOptions, expected export
 	var chain []*export.Reader
 	for _, stream := range streams {
 		reader, err := export.NewReader(bytes.NewReader(stream))
-		requireSuccess(c.t, err)
+		testutil.RequireNoError(c.t, err)
 		chain = append(chain, reader)
 	}
 	source, err := export.Merge(chain...)
-	requireSuccess(c.t, err)
+	testutil.RequireNoError(c.t, err)
 	if summary, err := export.Import(c.t.Context(), c.keyClient, source, options); err != nil || summary != expected {
 		c.t.Fatalf("summary = %+v, error = %v, expected %+v", summary, err, expected)
 	}
@@ -60,7 +61,7 @@ func TestIncrementalExportsRestoreOntoAnotherPartitionCount(t *testing.T) {
 		t.Errorf("config = %q, error = %v", config.Value, err)
 	}
 	_, err := restored.client.Get(t.Context(), erased, newKey(1))
-	requireError(t, err, wire.ErrErased)
+	testutil.RequireError(t, err, wire.ErrErased)
 }
 
 func TestImportTreatsObjectsAsUnitsAndFencesWin(t *testing.T) {
@@ -96,7 +97,7 @@ func TestSlowExportKeepsItsValuesWithoutStoppingReclamation(t *testing.T) {
 		c.commit(newPut(user, newKey(number), newValue(number, valueBytes)))
 	}
 	leader, _ := c.findLeader()
-	waitUntil(t, "reclamation has seen the records", func() bool { return leader.server.GetUsage().RecordCount == recordCount })
+	testutil.WaitUntil(t, waitTimeout, "reclamation has seen the records", func() bool { return leader.server.GetUsage().RecordCount == recordCount })
 	input, output := io.Pipe()
 	defer input.Close()
 	go func() {
@@ -104,11 +105,11 @@ func TestSlowExportKeepsItsValuesWithoutStoppingReclamation(t *testing.T) {
 		output.CloseWithError(err)
 	}()
 	reader, err := export.NewReader(input)
-	requireSuccess(t, err)
+	testutil.RequireNoError(t, err)
 	for number := range recordCount {
 		c.commit(newDelete(user, newKey(number)))
 	}
-	waitUntil(t, "reclamation has seen the deletions", func() bool { return leader.server.GetUsage().RecordCount == 0 })
+	testutil.WaitUntil(t, waitTimeout, "reclamation has seen the deletions", func() bool { return leader.server.GetUsage().RecordCount == 0 })
 	for number := range recordCount {
 		if item, err := reader.Next(); err != nil || !bytes.Equal(item.Record.Value, newValue(number, valueBytes)) {
 			t.Fatalf("record %d has a wrong value, error = %v", number, err)

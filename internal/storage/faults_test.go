@@ -14,6 +14,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/storage/engine"
 	"github.com/harbornote/shredstore/internal/storageclient"
+	"github.com/harbornote/shredstore/internal/testutil"
 	"github.com/harbornote/shredstore/internal/wire"
 )
 
@@ -53,7 +54,7 @@ func TestIncrementsApplyExactlyOnceAcrossLeaderFailures(t *testing.T) {
 			c.stopNode(leader)
 		}
 		before := acknowledgedCount.Load()
-		waitUntil(t, "writes resume", func() bool { return acknowledgedCount.Load() > before+10 })
+		testutil.WaitUntil(t, waitTimeout, "writes resume", func() bool { return acknowledgedCount.Load() > before+10 })
 		if c.network.Heal(); leader.server == nil {
 			c.startNode(leader)
 		}
@@ -128,7 +129,7 @@ func TestClientRefusesGroupBehindSeenPosition(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
 	defer cancel()
 	_, err := c.client.Get(ctx, newUser(1), newKey(1))
-	requireError(t, err, wire.ErrUnavailable)
+	testutil.RequireError(t, err, wire.ErrUnavailable)
 
 	assignment := c.watcher.GetMap().GetPartition(0).Assignment
 	assignment.Incarnation++
@@ -161,7 +162,7 @@ func TestStaleReplicaLeadsWithTheFencesAndDeletionsItMissed(t *testing.T) {
 		t.Fatalf("config = %q, error = %v", config.Value, err)
 	}
 	_, err := c.client.Get(t.Context(), erased, newKey(0))
-	requireError(t, err, wire.ErrErased)
+	testutil.RequireError(t, err, wire.ErrErased)
 }
 
 func TestAcknowledgedWritesSurvivePowerLossOfAllNodes(t *testing.T) {

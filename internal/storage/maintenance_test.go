@@ -11,6 +11,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/storage/engine"
 	"github.com/harbornote/shredstore/internal/storageclient"
+	"github.com/harbornote/shredstore/internal/testutil"
 	"github.com/harbornote/shredstore/internal/wire"
 )
 
@@ -40,7 +41,7 @@ func (c *testCluster) damageFiles(node *testNode, damage func(contents []byte) [
 	c.stopNode(node)
 	for path, contents := range node.readFiles() {
 		if strings.HasSuffix(path, ".pack") || strings.HasSuffix(path, ".chunk") {
-			requireSuccess(c.t, os.WriteFile(path, damage(contents), 0o600))
+			testutil.RequireNoError(c.t, os.WriteFile(path, damage(contents), 0o600))
 		}
 	}
 	c.startNode(node)
@@ -73,7 +74,7 @@ func TestDamagedFilesAreRepairedFromPeers(t *testing.T) {
 		c.expectChunks(user, key, value)
 	}
 	scrub := func(c *testCluster, node *testNode) {
-		waitUntil(c.t, "the scrub succeeds", func() bool { return node.server.scrubReplicas() == 0 })
+		testutil.WaitUntil(c.t, waitTimeout, "the scrub succeeds", func() bool { return node.server.scrubReplicas() == 0 })
 	}
 	for name, test := range map[string]struct {
 		damage func([]byte) []byte
@@ -91,7 +92,7 @@ func TestDamagedFilesAreRepairedFromPeers(t *testing.T) {
 			c.retireLog()
 			c.damageFiles(c.nodes[0], test.damage)
 			test.repair(c, c.nodes[0])
-			waitUntil(t, "the local copy is intact", func() bool { return c.nodes[0].hasIntactCopy(user, key) })
+			testutil.WaitUntil(t, waitTimeout, "the local copy is intact", func() bool { return c.nodes[0].hasIntactCopy(user, key) })
 		})
 	}
 }
@@ -105,7 +106,7 @@ func TestDamageOnEveryReplicaIsReportedAsCorruption(t *testing.T) {
 		c.damageFiles(node, func(contents []byte) []byte { return bytes.ReplaceAll(contents, value, newValue(2, 100)) })
 	}
 	_, err := c.client.Get(t.Context(), newUser(1), newKey(1))
-	requireError(t, err, wire.ErrCorrupt)
+	testutil.RequireError(t, err, wire.ErrCorrupt)
 	if damagedCount := c.nodes[0].server.scrubReplicas(); damagedCount != 1 {
 		t.Fatalf("scrub found %d damaged records, expected 1", damagedCount)
 	}
@@ -124,7 +125,7 @@ func TestDiskUseLevelsOffAndFencedDataDisappears(t *testing.T) {
 		c.commit(newPut(user, newKey(key), newValue(version, valueBytes)))
 	}
 	for _, node := range c.nodes {
-		waitUntil(t, "disk use is within twice the live bytes", func() bool {
+		testutil.WaitUntil(t, waitTimeout, "disk use is within twice the live bytes", func() bool {
 			usedBytes := 0
 			for _, contents := range node.readFiles() {
 				usedBytes += len(contents)
@@ -144,9 +145,9 @@ func TestRemovedReplicaLeavesNoData(t *testing.T) {
 	c.commit(newBlobPut(newUser(1), newKey(1), upload))
 	c.waitForChunkCount(upload.Finish(), 1)
 	node := c.nodes[1]
-	waitUntil(t, "the record is counted", func() bool { return node.server.GetUsage().RecordCount == 1 })
-	requireSuccess(t, node.server.RemoveReplica(0))
-	waitUntil(t, "the data is gone", func() bool { return node.server.GetUsage().RecordCount == 0 && !node.containsBytes(chunk) })
+	testutil.WaitUntil(t, waitTimeout, "the record is counted", func() bool { return node.server.GetUsage().RecordCount == 1 })
+	testutil.RequireNoError(t, node.server.RemoveReplica(0))
+	testutil.WaitUntil(t, waitTimeout, "the data is gone", func() bool { return node.server.GetUsage().RecordCount == 0 && !node.containsBytes(chunk) })
 	if replicas := node.server.ListReplicas(); len(replicas) > 0 {
 		t.Fatalf("replicas = %v, expected none", replicas)
 	}
@@ -178,7 +179,7 @@ func TestOfflineReaderFindsEverythingAndWritesNothing(t *testing.T) {
 	c.stopNode(leader)
 
 	filesBefore, found := leader.readFiles(), make(valueCollector)
-	requireSuccess(t, VisitStoredData(leader.config.Directory, found))
+	testutil.RequireNoError(t, VisitStoredData(leader.config.Directory, found))
 	for _, value := range []string{"packed", "overwritten", "fenced", "uncommitted"} {
 		if found[value] == 0 {
 			t.Errorf("value %q was not found", value)

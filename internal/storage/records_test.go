@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/storageclient"
+	"github.com/harbornote/shredstore/internal/testutil"
 	"github.com/harbornote/shredstore/internal/wire"
 )
 
@@ -39,7 +40,7 @@ func TestConditionsAreDecidedAtApply(t *testing.T) {
 			expectedErr, value = storageclient.ErrConditionFailed, nil
 		}
 		_, err := c.client.Commit(t.Context(), &commit)
-		requireError(t, err, expectedErr)
+		testutil.RequireError(t, err, expectedErr)
 		c.expectValue(user, key, value)
 	}
 }
@@ -67,7 +68,7 @@ func TestFenceRefusesEveryOperation(t *testing.T) {
 	put := newBlobPut(user, newKey(1), upload)
 	c.commit(put)
 	c.commit(newPut(other, newKey(1), []byte("kept")))
-	requireError(t, c.client.Fence(ctx, []wire.StorageID{other})[0], wire.ErrDenied)
+	testutil.RequireError(t, c.client.Fence(ctx, []wire.StorageID{other})[0], wire.ErrDenied)
 	c.fenceUser(user)
 	c.fenceUser(user)
 
@@ -78,7 +79,7 @@ func TestFenceRefusesEveryOperation(t *testing.T) {
 	_, beginErr := c.client.BeginUpload(ctx, user, storageclient.BlobID{})
 	_, chunkErr := c.client.GetChunk(ctx, user, upload.Finish(), 0)
 	for _, err := range []error{commitErr, getErr, configErr, scanErr, beginErr, chunkErr} {
-		requireError(t, err, wire.ErrErased)
+		testutil.RequireError(t, err, wire.ErrErased)
 	}
 	c.expectValue(other, newKey(1), []byte("kept"))
 	fences, err := c.keyClient.ListFences(ctx, 0, wire.StorageID{})
@@ -94,7 +95,7 @@ func (c *testCluster) scanAll(scan storageclient.Scan) (records []storageclient.
 	c.t.Helper()
 	for {
 		page, err := c.client.Scan(c.t.Context(), scan)
-		requireSuccess(c.t, err)
+		testutil.RequireNoError(c.t, err)
 		if first.Index == 0 {
 			first = page.Position
 		}
@@ -128,7 +129,7 @@ func TestScanReturnsPagesAndChanges(t *testing.T) {
 	}
 	position.Incarnation++
 	_, err := c.client.Scan(t.Context(), storageclient.Scan{User: user, Since: position})
-	requireError(t, err, wire.ErrStale)
+	testutil.RequireError(t, err, wire.ErrStale)
 }
 
 func TestConcurrentReadsOfLargestValuesFitTheirReplies(t *testing.T) {
@@ -154,7 +155,7 @@ func TestExpiredRecordsAreDeleted(t *testing.T) {
 		commit.Mutations[0].ExpiresAt = time.Now().Add(lifetime).Unix()
 		c.commit(commit)
 	}
-	waitUntil(t, "the record has expired", func() bool {
+	testutil.WaitUntil(t, waitTimeout, "the record has expired", func() bool {
 		result, err := c.client.Get(t.Context(), user, newKey(1))
 		return err == nil && !result.Found
 	})
@@ -168,10 +169,10 @@ func TestFullDiskRefusesDataButNotDeletionsOrFences(t *testing.T) {
 	c, put := newTestCluster(t, 1, config), newPut(newUser(1), newKey(1), []byte("value"))
 	c.commit(newDelete(newUser(1), newKey(1)))
 	_, err := c.client.Commit(t.Context(), &put)
-	requireError(t, err, wire.ErrOverloaded)
+	testutil.RequireError(t, err, wire.ErrOverloaded)
 	upload, err := c.client.BeginUpload(t.Context(), newUser(1), storageclient.BlobID{})
-	requireSuccess(t, err)
-	requireError(t, upload.PutChunk(t.Context(), 0, []byte("chunk")), wire.ErrOverloaded)
+	testutil.RequireNoError(t, err)
+	testutil.RequireError(t, upload.PutChunk(t.Context(), 0, []byte("chunk")), wire.ErrOverloaded)
 	c.fenceUser(newUser(1))
 }
 
@@ -179,8 +180,8 @@ func TestStorageNodeWritesOnlyToPartitionsThatItLeads(t *testing.T) {
 	t.Parallel()
 	c, put := newTestCluster(t, 1, newSmallConfig()), newPut(newUser(1), newKey(1), []byte("restored"))
 	_, err := storageclient.New(c.network.AddEndpoint("outsider", wire.RoleStorage), c.watcher).Commit(t.Context(), &put)
-	requireError(t, err, wire.ErrDenied)
-	waitUntil(t, "the leader has written", func() bool {
+	testutil.RequireError(t, err, wire.ErrDenied)
+	testutil.WaitUntil(t, waitTimeout, "the leader has written", func() bool {
 		leader, _ := c.findLeader()
 		_, err := storageclient.New(leader.config.Endpoint, c.watcher).Commit(t.Context(), &put)
 		return err == nil
@@ -195,6 +196,6 @@ func TestFullScanQueueRefusesScansButNotReads(t *testing.T) {
 		node.server.limits.scans.admittedCount.Add(node.server.limits.scans.maxAdmitted)
 	}
 	_, err := c.client.Scan(t.Context(), storageclient.Scan{User: newUser(1)})
-	requireError(t, err, wire.ErrOverloaded)
+	testutil.RequireError(t, err, wire.ErrOverloaded)
 	c.expectValue(newUser(1), newKey(1), []byte("value"))
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/export"
 	"github.com/harbornote/shredstore/internal/storageclient"
+	"github.com/harbornote/shredstore/internal/testutil"
 	"github.com/harbornote/shredstore/internal/wire"
 )
 
@@ -30,8 +31,8 @@ func TestRestoringReplicaRefusesGatewayWithStaleMap(t *testing.T) {
 		writeErrors <- err
 	}()
 	_, err := c.client.Get(ctx, newUser(1), newKey(1))
-	requireError(t, err, wire.ErrUnavailable)
-	requireError(t, <-writeErrors, wire.ErrUnavailable)
+	testutil.RequireError(t, err, wire.ErrUnavailable)
+	testutil.RequireError(t, <-writeErrors, wire.ErrUnavailable)
 	setRestoring(false)
 	c.expectValue(newUser(1), newKey(1), nil)
 }
@@ -47,10 +48,10 @@ func TestNodeWithoutReplicasReclaimsItsValues(t *testing.T) {
 	c.stopNode(node)
 	var err error
 	node.server, err = Open(node.config)
-	requireSuccess(t, err)
-	requireSuccess(t, node.server.RemoveReplica(0))
-	requireSuccess(t, node.server.StartMaintenance())
-	waitUntil(t, "the retired segments are freed", func() bool { return !node.server.Host().Log().ListSegments()[0].IsRetired })
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, node.server.RemoveReplica(0))
+	testutil.RequireNoError(t, node.server.StartMaintenance())
+	testutil.WaitUntil(t, waitTimeout, "the retired segments are freed", func() bool { return !node.server.Host().Log().ListSegments()[0].IsRetired })
 }
 
 func TestEmptySuccessorDoesNotProveThatChunkWasReclaimed(t *testing.T) {
@@ -67,7 +68,7 @@ func TestEmptySuccessorDoesNotProveThatChunkWasReclaimed(t *testing.T) {
 	c.startNode(wiped)
 	c.startNode(lagging)
 	_, err := lagging.getReplica().fetchChunk(storageclient.ChunkID{User: user, Blob: upload.Finish()})
-	requireError(t, err, wire.ErrUnavailable)
+	testutil.RequireError(t, err, wire.ErrUnavailable)
 }
 
 // faultySource fails after itemLimit items, and delays each chunk.
@@ -110,7 +111,7 @@ func TestInterruptedImportOfLargeObjectResumes(t *testing.T) {
 
 	restored := newTestCluster(t, 1, Config{})
 	for _, itemLimit := range []int{3, 6} {
-		requireError(t, restored.importFromFaultySource(backup, faultySource{itemLimit: itemLimit}, export.ImportOptions{}), io.ErrClosedPipe)
+		testutil.RequireError(t, restored.importFromFaultySource(backup, faultySource{itemLimit: itemLimit}, export.ImportOptions{}), io.ErrClosedPipe)
 	}
 	restored.expectImport(export.ImportOptions{}, export.ImportSummary{RestoredObjects: 1}, backup)
 	for version := range versionCount {
@@ -144,6 +145,6 @@ func TestImportRenewsUploadsOfEarlierParts(t *testing.T) {
 	config.UploadTimeout = uploadTimeout
 	restored := newTestCluster(t, 1, config)
 	source := faultySource{itemLimit: 2, chunkDelay: uploadTimeout * 5 / 4 / partCount}
-	requireSuccess(t, restored.importFromFaultySource(backup, source, export.ImportOptions{RenewalInterval: uploadTimeout / 10}))
+	testutil.RequireNoError(t, restored.importFromFaultySource(backup, source, export.ImportOptions{RenewalInterval: uploadTimeout / 10}))
 	restored.expectChunks(user, newKey(1), parts...)
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/harbornote/shredstore/internal/durable"
+	"github.com/harbornote/shredstore/internal/testutil"
 	"github.com/harbornote/shredstore/internal/wire"
 )
 
@@ -40,13 +41,6 @@ func openTestLog(filesystem vfs.FS, directory string) (log *Log, replayed []stor
 		ObserveFailure: func(error) {},
 	})
 	return log, replayed, err
-}
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 // appendTestRecord appends up to three blocks that are unique to number.
@@ -138,7 +132,7 @@ func (w *workload) checkRecovery(disk vfs.FS) error {
 
 func TestCrashAtEveryOperation(t *testing.T) {
 	disk, state, random := vfs.NewCrashableMem(), &workload{}, rand.New(rand.NewPCG(1, 1))
-	requireNoError(t, state.run(errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+	testutil.RequireNoError(t, state.run(errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		state.update(func() {
 			for _, percent := range []int{0, 30, 50, 70, 100} {
 				survivor := disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: random})
@@ -177,14 +171,14 @@ func TestErrorAtEveryOperation(t *testing.T) {
 func createTestLog(t testing.TB) (disk *vfs.MemFS, records []storedRecord) {
 	disk = vfs.NewCrashableMem()
 	log, _, err := openTestLog(disk, testDirectory)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	for number := range 12 {
 		records = append(records, appendTestRecord(log, number))
-		requireNoError(t, log.Sync())
+		testutil.RequireNoError(t, log.Sync())
 	}
 	// Close writes the confirmation of this record.
 	records = append(records, appendTestRecord(log, len(records)))
-	requireNoError(t, log.Close())
+	testutil.RequireNoError(t, log.Close())
 	return disk, records
 }
 
@@ -197,9 +191,9 @@ func TestDamageToSyncedRecordsIsCorruption(t *testing.T) {
 	checkDamage := func(description, path string, damage func(data []byte) []byte) {
 		disk := original.CrashClone(vfs.CrashCloneCfg{})
 		data, err := readFile(disk, path, nil)
-		requireNoError(t, errors.Join(err, disk.Remove(path)))
+		testutil.RequireNoError(t, errors.Join(err, disk.Remove(path)))
 		if data = damage(data); data != nil {
-			requireNoError(t, durable.ReplaceFile(disk, path, data))
+			testutil.RequireNoError(t, durable.ReplaceFile(disk, path, data))
 		}
 		if _, _, err := openTestLog(disk, testDirectory); !errors.Is(err, wire.ErrCorrupt) {
 			t.Errorf("%s of %s: error = %v, expected ErrCorrupt", description, path, err)
@@ -227,16 +221,16 @@ func TestDamageToSyncedRecordsIsCorruption(t *testing.T) {
 // The operating system's filesystem adds direct I/O and the page cache.
 func TestReadsRaceWithRecycling(t *testing.T) {
 	log, _, err := openTestLog(vfs.Default, t.TempDir())
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	defer log.Close()
 	var readers sync.WaitGroup
 	defer readers.Wait()
 	state := &workload{}
 	for range 30 {
-		requireNoError(t, state.runStep(log))
+		testutil.RequireNoError(t, state.runStep(log))
 		records := state.records
 		newest := records[len(records)-1]
-		requireNoError(t, log.ReadAt(newest.address.Segment, int64(newest.address.Offset), make([]byte, 1)))
+		testutil.RequireNoError(t, log.ReadAt(newest.address.Segment, int64(newest.address.Offset), make([]byte, 1)))
 		readers.Go(func() {
 			for _, record := range slices.Backward(records) {
 				if _, err := log.Read(NewLocation(record.address, 0, []byte(record.content))); err != nil && !errors.Is(err, ErrSegmentFreed) {
@@ -257,18 +251,18 @@ func TestPositionRevealsOlderCopy(t *testing.T) {
 	disk, _ := createTestLog(t)
 	olderCopy := disk.CrashClone(vfs.CrashCloneCfg{})
 	log, _, err := openTestLog(disk, testDirectory)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	copyFromSameBoot := disk.CrashClone(vfs.CrashCloneCfg{})
-	requireNoError(t, log.Sync())
+	testutil.RequireNoError(t, log.Sync())
 	witnessed := log.GetPosition()
-	requireNoError(t, log.Close())
+	testutil.RequireNoError(t, log.Close())
 	for candidate, expected := range map[*vfs.MemFS]bool{olderCopy: true, copyFromSameBoot: true, vfs.NewMem(): true, disk: false} {
 		log, _, err := openTestLog(candidate, testDirectory)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		if position := log.GetPositionAtOpen(); position.IsBehind(witnessed) != expected {
 			t.Errorf("%+v.IsBehind(%+v) = %t", position, witnessed, !expected)
 		}
-		requireNoError(t, log.Close())
+		testutil.RequireNoError(t, log.Close())
 	}
 }
 

@@ -9,15 +9,9 @@ import (
 	"github.com/harbornote/shredstore/internal/backup/repository"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 	"github.com/harbornote/shredstore/internal/kvtest"
+	"github.com/harbornote/shredstore/internal/testutil"
 	"github.com/harbornote/shredstore/internal/wire"
 )
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 // testReplica applies a history in which each command registers one lease.
 type testReplica struct {
@@ -33,7 +27,7 @@ type testReplica struct {
 
 func newArchive(t *testing.T) Archive {
 	opened, err := repository.Open(t.TempDir())
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return Archive{Repository: opened}
 }
 
@@ -41,7 +35,7 @@ func newReplica(t *testing.T, archive Archive) *testReplica {
 	r := &testReplica{t: t, archive: archive, store: kvtest.NewStore(t)}
 	var err error
 	r.state, err = state.Open(state.Config{Store: r.store})
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return r
 }
 
@@ -49,7 +43,7 @@ func (r *testReplica) applyUpTo(sequence uint64) {
 	for next := r.state.View().Mark.Sequence + 1; next <= sequence; next++ {
 		data := state.Encode(&state.RegisterLease{Holder: state.LeaseHolder{Node: r.node, Session: fmt.Sprint(next)}})
 		_, err := r.state.Apply(next, data)
-		requireNoError(r.t, err)
+		testutil.RequireNoError(r.t, err)
 		r.buffer.Append(data, r.state.View().Mark)
 	}
 }
@@ -62,17 +56,17 @@ func (r *testReplica) openWriter() (err error) {
 func (r *testReplica) writeSegmentUpTo(sequence uint64) {
 	r.applyUpTo(sequence)
 	_, _, err := r.writer.WriteSegment(r.t.Context())
-	requireNoError(r.t, err)
+	testutil.RequireNoError(r.t, err)
 }
 
 func (r *testReplica) writeBase() {
-	requireNoError(r.t, r.writer.WriteBase(r.t.Context(), r.store, func(int) {}))
+	testutil.RequireNoError(r.t, r.writer.WriteBase(r.t.Context(), r.store, func(int) {}))
 }
 
 // startArchive returns a leader that has archived a base at 2 and segments to 4 and 6.
 func startArchive(t *testing.T) *testReplica {
 	leader := newReplica(t, newArchive(t))
-	requireNoError(t, leader.openWriter())
+	testutil.RequireNoError(t, leader.openWriter())
 	leader.writeSegmentUpTo(2)
 	leader.writeBase()
 	leader.writeSegmentUpTo(4)
@@ -87,7 +81,7 @@ func restoreArchive(t *testing.T, archive Archive) (Restored, error) {
 func requireRestoredSequence(t *testing.T, archive Archive, expected int) Restored {
 	t.Helper()
 	restored, err := restoreArchive(t, archive)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	if view := restored.State.View(); view.Mark.Sequence != uint64(expected) || len(view.Leases) != expected || view.AppliedIndex != 0 {
 		t.Fatalf("restored %+v with %d leases, expected sequence %d", view.Progress, len(view.Leases), expected)
 	}
@@ -98,7 +92,7 @@ func TestDeposedLeaderDoesNotDamageTheArchive(t *testing.T) {
 	deposed := startArchive(t)
 	leader := newReplica(t, deposed.archive)
 	leader.applyUpTo(8)
-	requireNoError(t, leader.openWriter())
+	testutil.RequireNoError(t, leader.openWriter())
 	leader.writeSegmentUpTo(9)
 	deposed.writeSegmentUpTo(7)
 	deposed.writeBase()
@@ -147,19 +141,19 @@ func TestDamagedFileIsNamedAndMissingFileIsNoticed(t *testing.T) {
 	leader := startArchive(t)
 	stored := leader.archive.Repository
 	files, err := stored.List(t.Context(), "keys/")
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	for _, file := range files {
 		content, err := stored.Get(t.Context(), file.Name)
-		requireNoError(t, err)
-		requireNoError(t, stored.Put(t.Context(), file.Name, content[:len(content)-1]))
+		testutil.RequireNoError(t, err)
+		testutil.RequireNoError(t, stored.Put(t.Context(), file.Name, content[:len(content)-1]))
 		if _, err := restoreArchive(t, leader.archive); !errors.Is(err, wire.ErrCorrupt) || !strings.Contains(err.Error(), file.Name) {
 			t.Errorf("error = %v, expected corruption of %s", err, file.Name)
 		}
-		requireNoError(t, stored.Delete(t.Context(), file.Name))
+		testutil.RequireNoError(t, stored.Delete(t.Context(), file.Name))
 		if err := leader.writer.VerifyListing(t.Context()); !errors.Is(err, wire.ErrNotFound) {
 			t.Errorf("error without %s = %v, expected %v", file.Name, err, wire.ErrNotFound)
 		}
-		requireNoError(t, stored.Put(t.Context(), file.Name, content))
+		testutil.RequireNoError(t, stored.Put(t.Context(), file.Name, content))
 	}
-	requireNoError(t, leader.writer.VerifyListing(t.Context()))
+	testutil.RequireNoError(t, leader.writer.VerifyListing(t.Context()))
 }

@@ -11,18 +11,12 @@ import (
 	"testing"
 
 	"github.com/harbornote/shredstore/internal/keytree"
+	"github.com/harbornote/shredstore/internal/testutil"
 )
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func openDatabase(t *testing.T, directory string) *Database {
 	opened, err := Open(Config{ParentDirectory: directory, Logger: slog.Default(), OnCorruption: func(err error) { t.Error(err) }})
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return opened
 }
 
@@ -36,14 +30,14 @@ func TestReadsMatchAModelAcrossFlushesAndRestarts(t *testing.T) {
 		for range 20 {
 			index := random.IntN(keyCount)
 			current[index] = [][]byte{nil, {}, {byte(step)}}[random.IntN(3)]
-			requireNoError(t, opened.Write([]keytree.Write{{Key: encodeKey(index), Value: current[index]}}))
+			testutil.RequireNoError(t, opened.Write([]keytree.Write{{Key: encodeKey(index), Value: current[index]}}))
 		}
 		switch random.IntN(10) {
 		case 0:
-			requireNoError(t, opened.Close())
+			testutil.RequireNoError(t, opened.Close())
 			opened, current = openDatabase(t, directory), flushed
 		case 1, 2, 3:
-			requireNoError(t, opened.Flush(t.Context()))
+			testutil.RequireNoError(t, opened.Flush(t.Context()))
 			flushed = current
 		}
 		for readCount, index := 0, 0; readCount < keyCount; readCount, index = readCount+1, (index+random.IntN(8))%keyCount {
@@ -53,7 +47,7 @@ func TestReadsMatchAModelAcrossFlushesAndRestarts(t *testing.T) {
 			}
 		}
 	}
-	requireNoError(t, opened.Close())
+	testutil.RequireNoError(t, opened.Close())
 }
 
 func TestReadsNeverGoBackInTime(t *testing.T) {
@@ -76,7 +70,7 @@ func TestReadsNeverGoBackInTime(t *testing.T) {
 		})
 	}
 	for value := range uint64(lastValue + 1) {
-		requireNoError(t, opened.Write([]keytree.Write{{Key: []byte{1}, Value: binary.AppendUvarint(nil, value)}}))
+		testutil.RequireNoError(t, opened.Write([]keytree.Write{{Key: []byte{1}, Value: binary.AppendUvarint(nil, value)}}))
 		newestSeen.Store(value)
 	}
 	readers.Wait()
@@ -85,17 +79,17 @@ func TestReadsNeverGoBackInTime(t *testing.T) {
 func TestReadTableFindsDeletedValues(t *testing.T) {
 	directory := t.TempDir()
 	opened := openDatabase(t, directory)
-	requireNoError(t, opened.Write([]keytree.Write{{Key: []byte{1}, Value: []byte("deleted")}}))
+	testutil.RequireNoError(t, opened.Write([]keytree.Write{{Key: []byte{1}, Value: []byte("deleted")}}))
 	snapshot := opened.OpenSnapshot() // It keeps the value in the table.
-	requireNoError(t, opened.Write([]keytree.Write{{Key: []byte{1}}}))
-	requireNoError(t, opened.Flush(t.Context()))
+	testutil.RequireNoError(t, opened.Write([]keytree.Write{{Key: []byte{1}}}))
+	testutil.RequireNoError(t, opened.Flush(t.Context()))
 	tables, err := filepath.Glob(filepath.Join(directory, DirectoryName, "*"+TableExtension))
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	var values []byte
-	requireNoError(t, ReadTable(tables[0], func(_, value []byte) { values = append(values, value...) }))
+	testutil.RequireNoError(t, ReadTable(tables[0], func(_, value []byte) { values = append(values, value...) }))
 	if string(values) != "deleted" {
 		t.Errorf("values = %q, expected the deleted one", values)
 	}
-	requireNoError(t, snapshot.Close())
-	requireNoError(t, opened.Close())
+	testutil.RequireNoError(t, snapshot.Close())
+	testutil.RequireNoError(t, opened.Close())
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/keymem"
 	"github.com/harbornote/shredstore/internal/keytree"
+	"github.com/harbornote/shredstore/internal/testutil"
 )
 
 const testUserCount = 400
@@ -24,7 +25,7 @@ func encodeUserKey(index int) []byte {
 }
 
 func readRange(t *testing.T, store keytree.Store, lower, upper []byte) (records []byte) {
-	requireNoError(t, store.Scan(lower, upper, func(key, value []byte) error {
+	testutil.RequireNoError(t, store.Scan(lower, upper, func(key, value []byte) error {
 		records = append(append(records, key...), value...)
 		return nil
 	}))
@@ -53,16 +54,16 @@ func TestUserTableAgreesWithPebble(t *testing.T) {
 			random := rand.New(rand.NewPCG(1, 1))
 			for restart := range 6 {
 				opened, err := Open(config)
-				requireNoError(t, err)
+				testutil.RequireNoError(t, err)
 				for step := range 10 {
 					writes := make([]keytree.Write, 40)
 					for index := range writes {
 						value := bytes.Repeat([]byte{byte(random.Uint32())}, keymem.WrappedKeySize)
 						writes[index] = keytree.Write{Key: encodeUserKey(random.IntN(testUserCount)), Value: [][]byte{nil, value, value}[random.IntN(3)]}
 					}
-					requireNoError(t, opened.Write(writes))
+					testutil.RequireNoError(t, opened.Write(writes))
 					if restart == 3 && step == 2 {
-						requireNoError(t, opened.Clear())
+						testutil.RequireNoError(t, opened.Clear())
 					} else if step == restart {
 						opened.loader.Wait()
 					}
@@ -71,8 +72,8 @@ func TestUserTableAgreesWithPebble(t *testing.T) {
 				if isComplete := opened.users.completeCount.Load() == bucketCount; isComplete != (capacity == testUserCount) {
 					t.Fatalf("after restart %d, the table is complete = %t", restart, isComplete)
 				}
-				requireNoError(t, opened.Flush(t.Context()))
-				requireNoError(t, opened.Close())
+				testutil.RequireNoError(t, opened.Flush(t.Context()))
+				testutil.RequireNoError(t, opened.Close())
 			}
 		})
 	}
@@ -80,10 +81,10 @@ func TestUserTableAgreesWithPebble(t *testing.T) {
 
 func TestUserStaysVisibleWhileItsBucketIsLoadedAndDropped(t *testing.T) {
 	opened, err := Open(Config{ParentDirectory: t.TempDir(), CachedUserCount: testUserCount / 2, Logger: slog.Default()})
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	defer opened.Close()
 	writeUser := func(index int) {
-		requireNoError(t, opened.Write([]keytree.Write{{Key: encodeUserKey(index), Value: make([]byte, keymem.WrappedKeySize)}}))
+		testutil.RequireNoError(t, opened.Write([]keytree.Write{{Key: encodeUserKey(index), Value: make([]byte, keymem.WrappedKeySize)}}))
 	}
 	writeUser(testUserCount - 1)
 	var isDone atomic.Bool

@@ -12,6 +12,7 @@ import (
 	"github.com/harbornote/shredstore/internal/kvtest"
 	"github.com/harbornote/shredstore/internal/seal"
 	"github.com/harbornote/shredstore/internal/seal/sealtest"
+	"github.com/harbornote/shredstore/internal/testutil"
 	"github.com/harbornote/shredstore/internal/wire"
 )
 
@@ -22,13 +23,6 @@ type stoppedClock struct{}
 func (stoppedClock) GetWallTime() time.Time { return startTime }
 
 func (stoppedClock) GetMonotonicTime() time.Duration { return 0 }
-
-func requireValue[Value any](value Value, err error) Value {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
 
 // fixture is one replica after genesis, with the root and every seal store.
 type fixture struct {
@@ -44,33 +38,33 @@ func newFixture(t testing.TB) *fixture {
 	f := &fixture{t: t, stores: map[string]*seal.Store{}}
 	// Two leaves, so that users share them.
 	f.config = state.Config{Store: kvtest.NewStore(t), Tree: keytree.Config{Shape: keytree.Shape{FanoutBits: 1, Depth: 1}}}
-	f.State = requireValue(state.Open(f.config))
+	f.State = testutil.RequireValue(state.Open(f.config))
 	var founding protocol.Founding
 	for _, name := range []string{"a", "b", "c", "d", "e"} {
 		founding.Founders = append(founding.Founders, f.newMember(name))
 	}
-	f.requireAccepted(requireValue(founding.BuildFirstCommand(f.State)))
+	f.requireAccepted(testutil.RequireValue(founding.BuildFirstCommand(f.State)))
 	f.reopenState()
 	return f
 }
 
 func (f *fixture) reopenState() {
-	f.State = requireValue(state.Open(f.config))
+	f.State = testutil.RequireValue(state.Open(f.config))
 	var shares []seal.Share
 	for _, member := range f.View().Members {
-		shares = append(shares, requireValue(f.stores[member.Signer.Name].OpenShare(f.View().SealedRoot)))
+		shares = append(shares, testutil.RequireValue(f.stores[member.Signer.Name].OpenShare(f.View().SealedRoot)))
 	}
-	f.unlocked = requireValue(protocol.Unlock(f.State, shares))
+	f.unlocked = testutil.RequireValue(protocol.Unlock(f.State, shares))
 	f.sequencer = protocol.NewSequencer(f.unlocked, stoppedClock{})
 }
 
 func (f *fixture) newMember(name string) state.Member {
-	f.stores[name] = requireValue(seal.Open(&sealtest.Device{}))
-	return requireValue(protocol.NewCandidate(wire.ClusterID{}, wire.NamedAddress{Name: name}, f.stores[name], "")).Member
+	f.stores[name] = testutil.RequireValue(seal.Open(&sealtest.Device{}))
+	return testutil.RequireValue(protocol.NewCandidate(wire.ClusterID{}, wire.NamedAddress{Name: name}, f.stores[name], "")).Member
 }
 
 func (f *fixture) applyCommand(command state.Command) state.Result {
-	return requireValue(f.Apply(f.View().AppliedIndex+1, state.Encode(command)))
+	return testutil.RequireValue(f.Apply(f.View().AppliedIndex+1, state.Encode(command)))
 }
 
 func (f *fixture) requireAccepted(command state.Command) any {
@@ -95,18 +89,20 @@ func (f *fixture) requireRejected(command state.Command, expected error) {
 }
 
 func (f *fixture) buildCreation(userIDs ...string) *state.CreateUsers {
-	return requireValue(f.sequencer.BuildCreation(userIDs, f.unlocked.DeriveSubjects(userIDs))).Command
+	return testutil.RequireValue(f.sequencer.BuildCreation(userIDs, f.unlocked.DeriveSubjects(userIDs))).Command
 }
 
 func (f *fixture) buildErasure(userIDs ...string) *state.RequestErasures {
-	return requireValue(f.unlocked.BuildErasureRequest("", f.unlocked.DeriveSubjects(userIDs), startTime))
+	return testutil.RequireValue(f.unlocked.BuildErasureRequest("", f.unlocked.DeriveSubjects(userIDs), startTime))
 }
 
-func (f *fixture) buildEpoch() *state.CommitEpoch { return requireValue(f.sequencer.BuildEpoch()) }
+func (f *fixture) buildEpoch() *state.CommitEpoch {
+	return testutil.RequireValue(f.sequencer.BuildEpoch())
+}
 
 func (f *fixture) buildCosign(name string) *state.Cosign {
 	member := f.View().FindParticipant(protocol.GetSigningKey(f.stores[name]))
-	cosignature := requireValue(f.View().Round.Checkpoint.Cosign(member.Signer, f.stores[name], startTime.Unix()))
+	cosignature := testutil.RequireValue(f.View().Round.Checkpoint.Cosign(member.Signer, f.stores[name], startTime.Unix()))
 	return &state.Cosign{SigningKey: member.Signer.PublicKey, Cosignature: cosignature}
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/harbornote/shredstore/internal/keyclient"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 	"github.com/harbornote/shredstore/internal/seal"
+	"github.com/harbornote/shredstore/internal/testutil"
 	"github.com/harbornote/shredstore/internal/wire"
 )
 
@@ -58,7 +59,7 @@ func TestKeyAwaitingRemovalIsRefusedAfterRestart(t *testing.T) {
 	f.requireAccepted(erasure)
 	f.reopenState()
 	subject := erasure.Targets[0].Subject
-	if info := requireValue(f.unlocked.DescribeUser(subject)); info.State != keyclient.UserErased {
+	if info := testutil.RequireValue(f.unlocked.DescribeUser(subject)); info.State != keyclient.UserErased {
 		t.Fatalf("user state = %s, expected erased", info.State)
 	}
 	f.requireAccepted(&state.LogRemovals{Sequences: []uint64{0}})
@@ -79,7 +80,7 @@ func TestDelayedPublicationCannotRestoreAnOldSealKey(t *testing.T) {
 	var publications []*state.PublishSealKey
 	for range 2 {
 		member := f.View().Members[0]
-		key := requireValue(f.stores["a"].GenerateKey(seal.Checkpoint{}))
+		key := testutil.RequireValue(f.stores["a"].GenerateKey(seal.Checkpoint{}))
 		publication := &state.PublishSealKey{SigningKey: member.Signer.PublicKey, Previous: member.SealKeyID, SealKey: key.PublicKey}
 		inFlight := f.buildEpoch()
 		f.requireAccepted(publication)
@@ -88,7 +89,7 @@ func TestDelayedPublicationCannotRestoreAnOldSealKey(t *testing.T) {
 			t.Fatal("an epoch that was built earlier counts as using the new key")
 		}
 		f.requireAccepted(f.buildEpoch())
-		requireValue(0, f.stores["a"].DestroyKey(member.SealKeyID))
+		testutil.RequireValue(0, f.stores["a"].DestroyKey(member.SealKeyID))
 		publications = append(publications, publication)
 	}
 	f.requireRejected(publications[0], wire.ErrStale)
@@ -126,9 +127,9 @@ func TestQuotaRestartsOnlyOnALaterDay(t *testing.T) {
 	f := newFixture(t)
 	key := wire.GenerateAccessKey(wire.PermissionErase)
 	key.DailyErasureQuota = 1
-	f.requireAccepted(requireValue(f.unlocked.BuildAccessKey(key, startTime)))
+	f.requireAccepted(testutil.RequireValue(f.unlocked.BuildAccessKey(key, startTime)))
 	buildErasure := func(userID string, dayOffset int) state.Command {
-		return requireValue(f.unlocked.BuildErasureRequest(key.ID, f.unlocked.DeriveSubjects([]string{userID}), startTime.AddDate(0, 0, dayOffset)))
+		return testutil.RequireValue(f.unlocked.BuildErasureRequest(key.ID, f.unlocked.DeriveSubjects([]string{userID}), startTime.AddDate(0, 0, dayOffset)))
 	}
 	f.requireAccepted(buildErasure("first", 0))
 	f.requireRejected(buildErasure("second", 0), wire.ErrQuota)

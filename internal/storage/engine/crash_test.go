@@ -12,6 +12,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/export"
 	"github.com/harbornote/shredstore/internal/storageclient"
+	"github.com/harbornote/shredstore/internal/testutil"
 	"github.com/harbornote/shredstore/internal/wire"
 )
 
@@ -24,14 +25,14 @@ func newSnapshot(t *testing.T, partition wire.PartitionID, sinceIndex, index uin
 	state := State{AppliedIndex: index}
 	var stream bytes.Buffer
 	writer, err := export.NewWriter(&stream, export.Header{Partition: partition, SinceIndex: sinceIndex, Index: index, ReplicaState: state.encode(nil)})
-	requireSuccess(t, err)
+	testutil.RequireNoError(t, err)
 	for number := range crashKeyCount {
 		record := storageclient.Record{Key: newKey(number), Revision: storageclient.NewRevision(index, 0), Value: payload}
-		requireSuccess(t, writer.WriteItem(&export.Item{Kind: export.KindRecord, User: crashUser, Record: record}))
+		testutil.RequireNoError(t, writer.WriteItem(&export.Item{Kind: export.KindRecord, User: crashUser, Record: record}))
 	}
-	requireSuccess(t, writer.Close())
+	testutil.RequireNoError(t, writer.Close())
 	reader, err := export.NewReader(&stream)
-	requireSuccess(t, err)
+	testutil.RequireNoError(t, err)
 	return reader
 }
 
@@ -49,7 +50,7 @@ func runCrashWorkload(f *fixture) map[uint64][crashKeyCount][]byte {
 		}
 		if index := f.partition.GetAppliedIndex(); round == 1 || round == 2 {
 			sinceIndex := index * uint64(round-1)
-			requireSuccess(f.t, f.partition.Restore(f.t.Context(), newSnapshot(f.t, f.partition.id, sinceIndex, index+50, newPayload(-round))))
+			testutil.RequireNoError(f.t, f.partition.Restore(f.t.Context(), newSnapshot(f.t, f.partition.id, sinceIndex, index+50, newPayload(-round))))
 			for number := range payloads {
 				payloads[number] = newPayload(-round)
 			}
@@ -57,11 +58,11 @@ func runCrashWorkload(f *fixture) map[uint64][crashKeyCount][]byte {
 		}
 		f.reclaim()
 		entry, _, err := f.partition.Get(crashUser, newKey(0))
-		requireSuccess(f.t, err)
+		testutil.RequireNoError(f.t, err)
 		record := storageclient.Record{Key: newKey(0), Revision: entry.Revision, Value: payloads[0]}
-		requireSuccess(f.t, f.partition.Repair([]Replacement{{User: crashUser, Record: record}}))
+		testutil.RequireNoError(f.t, f.partition.Repair([]Replacement{{User: crashUser, Record: record}}))
 	}
-	requireSuccess(f.t, f.engine.RemovePartition(f.partition.id))
+	testutil.RequireNoError(f.t, f.engine.RemovePartition(f.partition.id))
 	f.reclaim()
 	return history
 }

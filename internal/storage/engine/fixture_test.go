@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/harbornote/shredstore/internal/storageclient"
+	"github.com/harbornote/shredstore/internal/testutil"
 	"github.com/harbornote/shredstore/internal/wal"
 	"github.com/harbornote/shredstore/internal/wire"
 )
@@ -89,7 +90,7 @@ func newMemoryLog() *memoryLog {
 func openFixture(t *testing.T, fs vfs.FS, log *memoryLog) *fixture {
 	f := &fixture{t: t, fs: fs, log: log}
 	f.openEngine()
-	t.Cleanup(func() { requireSuccess(t, f.engine.Close()) })
+	t.Cleanup(func() { testutil.RequireNoError(t, f.engine.Close()) })
 	return f
 }
 
@@ -99,19 +100,19 @@ func (f *fixture) openEngine() {
 		Directory: "/", FS: f.fs, Log: f.log, Logger: slog.New(slog.DiscardHandler),
 		OnFailure: func(err error) { f.t.Errorf("engine failed: %v", err) },
 	})
-	requireSuccess(f.t, err)
+	testutil.RequireNoError(f.t, err)
 	f.partition = f.engine.OpenPartition(7)
 }
 
 func (f *fixture) reopenEngine() {
-	requireSuccess(f.t, f.engine.Close())
+	testutil.RequireNoError(f.t, f.engine.Close())
 	f.openEngine()
 }
 
 // update applies one entry.
 func (f *fixture) update(apply func(transaction Transaction, revision uint64)) {
 	index := f.partition.GetAppliedIndex() + 1
-	requireSuccess(f.t, f.partition.Update(index, func(transaction Transaction) error {
+	testutil.RequireNoError(f.t, f.partition.Update(index, func(transaction Transaction) error {
 		apply(transaction, storageclient.NewRevision(index, 0))
 		return nil
 	}))
@@ -132,14 +133,14 @@ func (f *fixture) put(user wire.StorageID, key, payload []byte) {
 func (f *fixture) readPayload(item *Item) []byte {
 	f.t.Helper()
 	record, err := f.engine.ReadRecord(item, true, new([]byte))
-	requireSuccess(f.t, err)
+	testutil.RequireNoError(f.t, err)
 	return slices.Concat(record.Meta, record.Value)
 }
 
 func (f *fixture) expectPayload(user wire.StorageID, key, expected []byte) {
 	f.t.Helper()
 	entry, _, err := f.partition.Get(user, key)
-	requireSuccess(f.t, err)
+	testutil.RequireNoError(f.t, err)
 	if actual := f.readPayload(&Item{Entry: entry}); !bytes.Equal(actual, expected) {
 		f.t.Fatalf("record %s = %.20q, expected %.20q", key, actual, expected)
 	}
@@ -149,20 +150,13 @@ func (f *fixture) reclaim() ReclaimReport {
 	f.t.Helper()
 	f.log.retireSegment()
 	report, err := f.engine.Reclaim(f.t.Context(), time.Now(), math.MaxInt64)
-	requireSuccess(f.t, err)
+	testutil.RequireNoError(f.t, err)
 	return report
 }
 
 func newKey(number int) []byte { return fmt.Appendf(nil, "%016d", number) }
 
 func newPayload(version int) []byte { return bytes.Repeat(fmt.Appendf(nil, "%08d", version), 500) }
-
-func requireSuccess(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatalf("unexpected error: %v", err)
-	}
-}
 
 func expectErrorClass(t testing.TB, err, class error) {
 	t.Helper()

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/harbornote/shredstore/internal/storageclient"
+	"github.com/harbornote/shredstore/internal/testutil"
 	"github.com/harbornote/shredstore/internal/wire"
 )
 
@@ -44,7 +45,7 @@ func TestChunkFileDetectsEveryFlippedByteAndTruncation(t *testing.T) {
 		}
 		return err
 	}
-	requireSuccess(t, readChunk(file))
+	testutil.RequireNoError(t, readChunk(file))
 	for offset := range file {
 		file[offset] ^= 1
 		expectErrorClass(t, readChunk(file), wire.ErrCorrupt)
@@ -68,11 +69,11 @@ func TestDamagedIndexIsReportedAsCorruption(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			config := Config{Directory: t.TempDir(), FS: vfs.Default, Logger: slog.New(slog.DiscardHandler), OnFailure: func(error) {}}
 			engine, err := Open(config)
-			requireSuccess(t, err)
-			requireSuccess(t, engine.OpenPartition(1).Update(1, func(Transaction) error { return nil }))
-			requireSuccess(t, engine.Close())
+			testutil.RequireNoError(t, err)
+			testutil.RequireNoError(t, engine.OpenPartition(1).Update(1, func(Transaction) error { return nil }))
+			testutil.RequireNoError(t, engine.Close())
 			paths, err := filepath.Glob(filepath.Join(config.Directory, indexDirectory, test.pattern))
-			requireSuccess(t, errors.Join(err, test.damage(paths[len(paths)-1])))
+			testutil.RequireNoError(t, errors.Join(err, test.damage(paths[len(paths)-1])))
 			_, err = Open(config)
 			expectErrorClass(t, err, wire.ErrCorrupt)
 		})

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/harbornote/shredstore/internal/storageclient"
+	"github.com/harbornote/shredstore/internal/testutil"
 	"github.com/harbornote/shredstore/internal/wire"
 )
 
@@ -26,7 +27,7 @@ func (f *fixture) expectScan(scan storageclient.Scan, model map[string]modelReco
 		return isHidden || !strings.HasPrefix(key, string(scan.Prefix)) || key <= string(scan.After)
 	})
 	page, err := f.partition.Scan(&scan, math.MaxInt)
-	requireSuccess(f.t, err)
+	testutil.RequireNoError(f.t, err)
 	if page.More != (len(expected) > scan.Limit) || len(page.Items) != min(len(expected), scan.Limit) {
 		f.t.Fatalf("scan %+v: %d items, more = %v, expected %d in all", scan, len(page.Items), page.More, len(expected))
 	}
@@ -65,7 +66,7 @@ func TestRandomOperationsMatchModel(t *testing.T) {
 				case choice < 190:
 					f.partition.trackChanges(user)
 				case choice < 195:
-					requireSuccess(t, f.engine.Checkpoint())
+					testutil.RequireNoError(t, f.engine.Checkpoint())
 				case choice < 199:
 					f.reclaim()
 				default:

@@ -8,15 +8,16 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/storageclient"
+	"github.com/harbornote/shredstore/internal/testutil"
 	"github.com/harbornote/shredstore/internal/wire"
 )
 
 func (f *fixture) countEntries() (entryCount int) {
-	requireSuccess(f.t, f.engine.Checkpoint())
+	testutil.RequireNoError(f.t, f.engine.Checkpoint())
 	view, err := f.partition.OpenView()
-	requireSuccess(f.t, err)
+	testutil.RequireNoError(f.t, err)
 	defer view.Close()
-	requireSuccess(f.t, view.visitEntries(0, func(*Item, bool) error {
+	testutil.RequireNoError(f.t, view.visitEntries(0, func(*Item, bool) error {
 		entryCount++
 		return nil
 	}))
@@ -65,7 +66,7 @@ func TestReadsOfLiveValuesSucceedDuringCompaction(t *testing.T) {
 	f, user := newFixture(t), wire.StorageID{1}
 	f.put(user, newKey(-1), newPayload(-1))
 	entry, _, err := f.partition.Get(user, newKey(-1))
-	requireSuccess(t, err)
+	testutil.RequireNoError(t, err)
 	var isStopped atomic.Bool
 	var readers sync.WaitGroup
 	readers.Go(func() {
@@ -101,7 +102,7 @@ func TestChunkIsGarbageOnlyWhenTheLogSaysSo(t *testing.T) {
 	f, user := newFixture(t), wire.StorageID{1}
 	// The chunk arrives before this replica has applied the start of its upload.
 	id := storageclient.ChunkID{User: user, Blob: storageclient.BlobRef{Handle: storageclient.NewRevision(1, 0), ChunkCount: 1}}
-	requireSuccess(t, f.partition.Chunks.Put(id, []byte("chunk")))
+	testutil.RequireNoError(t, f.partition.Chunks.Put(id, []byte("chunk")))
 	expectChunk := func(reason string, delay time.Duration, expected bool) {
 		t.Helper()
 		f.reclaim()
@@ -118,7 +119,7 @@ func TestChunkIsGarbageOnlyWhenTheLogSaysSo(t *testing.T) {
 	})
 	expectChunk("referenced by a record", time.Hour, true)
 	view, err := f.partition.OpenCurrentView()
-	requireSuccess(t, err)
+	testutil.RequireNoError(t, err)
 	f.put(user, newKey(1), nil)
 	expectChunk("referenced by a view", time.Hour, true)
 	view.Close()
@@ -147,18 +148,18 @@ func TestDeletedChunkFilesAreReusedOrRemoved(t *testing.T) {
 	expectFileCount := func(delay time.Duration, expected int) {
 		t.Helper()
 		_, err := f.engine.DeleteGarbageChunks(time.Now().Add(delay))
-		requireSuccess(t, err)
+		testutil.RequireNoError(t, err)
 		if names, err := f.fs.List(chunks.directory); err != nil || len(names) != expected {
 			t.Fatalf("files = %v, error = %v, expected %d", names, err, expected)
 		}
 	}
 	for index := range uint32(2) {
-		requireSuccess(t, chunks.Put(storageclient.ChunkID{Index: index}, []byte("a garbage chunk")))
+		testutil.RequireNoError(t, chunks.Put(storageclient.ChunkID{Index: index}, []byte("a garbage chunk")))
 	}
 	f.reclaim()
 	expectFileCount(time.Hour, 2)
 	id := storageclient.ChunkID{Blob: storageclient.BlobRef{Handle: storageclient.NewRevision(1, 0)}}
-	requireSuccess(t, chunks.Put(id, []byte("new")))
+	testutil.RequireNoError(t, chunks.Put(id, []byte("new")))
 	expectFileCount(0, 2)
 	expectFileCount(2*time.Hour, 1)
 	if chunk, err := chunks.AppendRange(nil, id.SelectAll()); err != nil || string(chunk) != "new" {
