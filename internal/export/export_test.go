@@ -49,7 +49,7 @@ func mergeStreams(streams ...[]byte) ([]byte, error) {
 	}
 	var merged bytes.Buffer
 	writer, err := NewWriter(&merged, Header{})
-	err = errors.Join(err, Copy(writer, source), writer.Close())
+	err = errors.Join(err, copyItems(writer, source), writer.Close())
 	return merged.Bytes(), err
 }
 
@@ -100,5 +100,24 @@ func FuzzReader(f *testing.F) {
 		if _, err := mergeStreams(data); err != nil && !errors.Is(err, wire.ErrCorrupt) && !errors.Is(err, wire.ErrInvalid) {
 			t.Fatalf("error %v has no class", err)
 		}
+	})
+}
+
+// copyItems writes every item and chunk of source to writer.
+func copyItems(writer *Writer, source Source) error {
+	return VisitItems(source, func(item *Item) error {
+		if err := writer.WriteItem(item); err != nil {
+			return err
+		}
+		for range item.CountChunks() {
+			chunk, err := source.ReadChunk()
+			if err != nil {
+				return err
+			}
+			if err := writer.WriteChunk(chunk); err != nil {
+				return err
+			}
+		}
+		return nil
 	})
 }

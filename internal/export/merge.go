@@ -29,25 +29,6 @@ func Merge(chain ...*Reader) (Source, error) {
 	return merged, nil
 }
 
-// Copy writes every item and chunk of source to writer.
-func Copy(writer *Writer, source Source) error {
-	return VisitItems(source, func(item *Item) error {
-		if err := writer.WriteItem(item); err != nil {
-			return err
-		}
-		for range item.CountChunks() {
-			chunk, err := source.ReadChunk()
-			if err != nil {
-				return err
-			}
-			if err := writer.WriteChunk(chunk); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-}
-
 // VisitItems calls visit for each remaining item of source, until the first
 // error. The function may read the item's chunks and keep the item.
 func VisitItems(source Source, visit func(*Item) error) error {

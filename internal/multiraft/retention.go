@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/wait"
 	"github.com/harbornote/shredstore/internal/wal"
 )
 
@@ -50,7 +51,7 @@ func (h *Host) runRetention(ctx context.Context) {
 			h.fail(err)
 			return
 		}
-		if waitForDelay(ctx, retentionInterval) != nil {
+		if wait.Sleep(ctx, retentionInterval) != nil {
 			return
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/transport"
+	"github.com/harbornote/shredstore/internal/wait"
 	"github.com/harbornote/shredstore/internal/wire"
 )
 
@@ -36,16 +37,7 @@ func (l *rateLimiter) waitForBytes(ctx context.Context, byteCount int) error {
 	delay := max(time.Until(l.nextTime), 0)
 	l.nextTime = time.Now().Add(delay + time.Duration(byteCount)*time.Second/time.Duration(l.bytesPerSecond))
 	l.mutex.Unlock()
-	return waitForDelay(ctx, delay)
-}
-
-func waitForDelay(ctx context.Context, delay time.Duration) error {
-	select {
-	case <-time.After(delay):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	return wait.Sleep(ctx, delay)
 }
 
 func (g *Group) runSnapshotTransfer(recipient wire.ReplicaID, term uint64) {
@@ -148,7 +140,7 @@ func (w *snapshotWriter) sendChunk(kind chunkKind) error {
 	payload := appendChunkTrailer(w.data, chunkTrailer{w.group.id, w.transferID, w.chunkIndex, kind})
 	for range maxChunkAttemptCount {
 		_, w.err = w.peer.Call(ctx, transport.LaneBulk, methodSnapshotChunk, payload)
-		if !errors.Is(w.err, wire.ErrUnavailable) || kind == chunkAborted || waitForDelay(ctx, chunkRetryDelay) != nil {
+		if !errors.Is(w.err, wire.ErrUnavailable) || kind == chunkAborted || wait.Sleep(ctx, chunkRetryDelay) != nil {
 			break
 		}
 	}

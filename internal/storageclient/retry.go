@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/wait"
 	"github.com/harbornote/shredstore/internal/wire"
 )
 
@@ -40,10 +41,5 @@ func RetryOverload(ctx context.Context, operation func() error) error {
 func waitBeforeRetry(ctx context.Context, attempt int) bool {
 	const maxDoublings = 16
 	delay := min(minRetryDelay<<min(attempt, maxDoublings), maxRetryDelay)
-	select {
-	case <-time.After(delay/2 + rand.N(delay)):
-		return true
-	case <-ctx.Done():
-		return false
-	}
+	return wait.Sleep(ctx, delay/2+rand.N(delay)) == nil
 }

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/durable"
 	"github.com/harbornote/shredstore/internal/storageclient"
 )
 
@@ -163,5 +164,5 @@ func (s *ChunkStore) destroy() error {
 			s.engine.config.Logger.Warn("deleting the chunks of a removed replica failed", "error", err)
 		}
 	})
-	return syncDirectory(s.fs, filepath.Dir(s.directory))
+	return durable.SyncDirectory(s.fs, filepath.Dir(s.directory))
 }

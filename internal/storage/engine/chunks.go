@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/harbornote/shredstore/internal/durable"
 	"github.com/harbornote/shredstore/internal/storageclient"
 	"github.com/harbornote/shredstore/internal/wire"
 )
@@ -125,7 +126,7 @@ func (s *ChunkStore) createDirectory() error {
 	if s.hasDirectory.Load() {
 		return nil
 	}
-	err := errors.Join(s.fs.MkdirAll(s.directory, directoryMode), syncDirectory(s.fs, filepath.Dir(s.directory)))
+	err := errors.Join(s.fs.MkdirAll(s.directory, directoryMode), durable.SyncDirectory(s.fs, filepath.Dir(s.directory)))
 	s.hasDirectory.CompareAndSwap(false, err == nil)
 	return err
 }
@@ -143,7 +144,7 @@ func (s *ChunkStore) writeFile(writer *directWriter, header, chunk []byte) error
 
 // Sync makes every chunk that Has reports durable.
 func (s *ChunkStore) Sync() error {
-	if err := syncDirectory(s.fs, s.directory); s.hasDirectory.Load() || !errors.Is(err, fs.ErrNotExist) {
+	if err := durable.SyncDirectory(s.fs, s.directory); s.hasDirectory.Load() || !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return nil

@@ -28,6 +28,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/harbornote/shredstore/internal/durable"
 	"github.com/harbornote/shredstore/internal/wal"
 	"github.com/harbornote/shredstore/internal/wire"
 )
@@ -168,7 +169,7 @@ func (e *Engine) createDirectories() error {
 			return err
 		}
 	}
-	return syncDirectory(e.config.FS, e.config.Directory)
+	return durable.SyncDirectory(e.config.FS, e.config.Directory)
 }
 
 func (e *Engine) removeTemporaryFiles() error {

@@ -88,14 +88,6 @@ func (w *directWriter) close() error {
 	return w.file.Close()
 }
 
-func syncDirectory(fs vfs.FS, path string) error {
-	directory, err := fs.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
-}
-
 // readFullAt fills buffer. A short file or an unreadable sector is corruption.
 func readFullAt(file io.ReaderAt, offset int64, buffer []byte) error {
 	readSize, err := file.ReadAt(buffer, offset)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/harbornote/shredstore/internal/durable"
 	"github.com/harbornote/shredstore/internal/storageclient"
 	"github.com/harbornote/shredstore/internal/wal"
 	"github.com/harbornote/shredstore/internal/wire"
@@ -193,7 +194,7 @@ func (s *valueStore) installPack(writer *packWriter, isPending bool) (*pack, err
 	if err := s.fs.Rename(writer.path, path); err != nil {
 		return nil, err
 	}
-	if err := syncDirectory(s.fs, s.directory); err != nil {
+	if err := durable.SyncDirectory(s.fs, s.directory); err != nil {
 		return nil, err
 	}
 	installed, err := openPack(s.fs, path)

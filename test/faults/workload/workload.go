@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/wait"
 	"github.com/harbornote/shredstore/internal/wire"
 	"github.com/harbornote/shredstore/test/faults/history"
 	"github.com/harbornote/shredstore/test/harness"
@@ -85,11 +86,7 @@ func Start(t testing.TB, cluster *harness.Cluster, seed uint64) *Workload {
 
 // sleep reports whether the load is still running after duration.
 func (w *Workload) sleep(duration time.Duration) bool {
-	select {
-	case <-w.loadContext.Done():
-	case <-time.After(duration):
-	}
-	return w.loadContext.Err() == nil
+	return wait.Sleep(w.loadContext, duration) == nil
 }
 
 // retryUntil calls attempt with one gateway after another, and reports whether it
