@@ -233,9 +233,9 @@ func (l *Layout) getCPUShare(role wire.Role) int {
 	coreCount := runtime.GOMAXPROCS(0)
 	switch role {
 	case wire.RoleGateway:
-		return max(coreCount*5/8/l.GatewayCount, minShare)
+		return max(coreCount/2/l.GatewayCount, minShare)
 	case wire.RoleStorage:
-		return max(coreCount/2/l.StorageNodeCount, minShare)
+		return max(coreCount*3/8/l.StorageNodeCount, minShare)
 	default: // only the leader is busy
 		return max(coreCount/4, minShare)
 	}
