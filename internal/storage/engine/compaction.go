@@ -14,9 +14,9 @@ const (
 	// maxCopiedPayloads bounds the memory of one pass.
 	maxCopiedPayloads = 4 << 20
 	// Live payloads less than maxReadGapBytes apart are read together, up to
-	// maxReadBytes.
+	// maxReadBytes, which bounds how long a read delays a sync of the log.
 	maxReadGapBytes = 64 << 10
-	maxReadBytes    = 512 << 10
+	maxReadBytes    = 128 << 10
 )
 
 // extent is a live payload. offset is its position in the file that holds it.
