@@ -9,7 +9,6 @@ import (
 	"github.com/harbornote/shredstore/internal/controller/topology"
 	"github.com/harbornote/shredstore/internal/placement"
 	"github.com/harbornote/shredstore/internal/transport"
-	"github.com/harbornote/shredstore/internal/wait"
 	"github.com/harbornote/shredstore/internal/wire"
 )
 
@@ -84,23 +83,21 @@ func (l *leader) admitNode(ctx context.Context, peer transport.Peer, node placem
 	return struct{}{}, l.changeTopology(ctx, topology.Command{Admit: &node})
 }
 
-// checkNameIsFree refuses a storage node while another address sends heartbeats
-// under its name. Admitting it would discard the replicas of a healthy node.
+// checkNameIsFree refuses a storage node while a process of that name answers at
+// another address. Admitting it would discard the replicas of a healthy node.
 func (l *leader) checkNameIsFree(ctx context.Context, node placement.Node) error {
 	var current placement.Node
 	l.machine.read(func() { current = l.machine.topology.Nodes[node.ID()].Node })
-	if current.Role != wire.RoleStorage || current.Address == node.Address || !l.contacts.isUp(node.ID()) {
+	if current.Role != wire.RoleStorage || current.Address == node.Address {
 		return nil
 	}
-	// The first window lets the last heartbeat of a stopped process arrive.
-	secondWindowStart := time.Now().Add(contactWindow)
-	if err := wait.Sleep(ctx, 2*contactWindow); err != nil {
-		return err
-	}
-	if l.contacts.getContact(node.ID()).receivedAt.After(secondWindowStart) {
+	const probeTimeout = 2 * time.Second
+	probeCtx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	if peer, err := l.config.Endpoint.Identify(probeCtx, wire.RoleStorage, current.Address); err == nil && peer.ID == node.ID() {
 		return fmt.Errorf("storage node %q is running at %s; stop it, or choose another name: %w", node.Name, current.Address, wire.ErrConflict)
 	}
-	return nil
+	return ctx.Err()
 }
 
 func (l *leader) buildUpdate(_ context.Context, peer transport.Peer, request placement.UpdateRequest) (update placement.Update, _ error) {
