@@ -160,7 +160,7 @@ func (tx *transaction) commit() error {
 		return err
 	}
 	for _, subject := range tx.removed {
-		tx.unremoved.getCounter(subject).Add(-1)
+		tx.unremoved.addCount(subject, -1)
 	}
 	tx.view.Store(new(tx.next))
 	return nil
