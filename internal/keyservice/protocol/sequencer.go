@@ -15,10 +15,12 @@ import (
 const (
 	// epochInterval is the time for which removals accumulate into one batch.
 	epochInterval = 100 * time.Millisecond
-	// minEpochInterval applies to full batches and to unused seal keys. It lets
-	// the members' publications of one round share an epoch.
+	// minEpochInterval applies to unused seal keys. It lets the members'
+	// publications of one round share an epoch.
 	minEpochInterval = 15 * time.Millisecond
-	maxEpochBytes    = 4 << 20
+	// fullEpochInterval only lets waiting creations go before a full batch.
+	fullEpochInterval = time.Millisecond
+	maxEpochBytes     = 4 << 20
 	// A removal logs at most interiorRemovalBytes, and userRemovalBytes for each
 	// other user of its leaf.
 	interiorRemovalBytes = 3 << 10
@@ -128,7 +130,9 @@ func (s *Sequencer) GetEpochDelay(releasedSequence uint64) (delay time.Duration,
 		s.hasWork, s.dueSince = true, now
 	}
 	interval := epochInterval
-	if hasUnusedKey || removalCount >= uint64(getRemovalBatchLimit(view)) {
+	if removalCount >= uint64(getRemovalBatchLimit(view)) {
+		interval = fullEpochInterval
+	} else if hasUnusedKey {
 		interval = minEpochInterval
 	}
 	return max(0, s.dueSince+interval-now), true
