@@ -81,12 +81,6 @@ func hashFiles(t *testing.T, directories []string) map[string][sha256.Size]byte 
 	return hashes
 }
 
-func killNodes(nodes []*harness.Node) {
-	for _, node := range nodes {
-		node.Kill()
-	}
-}
-
 // checkVerdicts audits halina, marek and a user that never existed.
 func checkVerdicts(t *testing.T, cluster *harness.Cluster, halina, marek audit.Verdict, paths ...[]string) audit.Report {
 	t.Helper()
@@ -126,7 +120,7 @@ func TestAuditRecoversOnlyLiveUsersAfterReceipt(t *testing.T) {
 	}
 	// A gateway that stops gracefully releases its lease, so the erasure need not wait for it.
 	cluster.GetNode("gateway-1").Stop()
-	killNodes(nodes)
+	harness.KillNodes(nodes)
 	oldData, oldRepository, oldSeals := copyDirectories(t, data...), copyDirectories(t, repository...), copyDirectories(t, seals...)
 	checkVerdicts(t, cluster, audit.VerdictRecovered, audit.VerdictRecovered, oldData, seals[:3])
 	checkVerdicts(t, cluster, audit.VerdictRecovered, audit.VerdictRecovered, oldRepository, seals)
@@ -135,7 +129,7 @@ func TestAuditRecoversOnlyLiveUsersAfterReceipt(t *testing.T) {
 	cluster.StartNodes(slices.Concat(keyNodes[:3], cluster.ListNodes(wire.RoleStorage|wire.RoleGateway))...)
 	cluster.EraseUsers("halina")
 	cluster.RunCLI("backup", "create")
-	killNodes(nodes)
+	harness.KillNodes(nodes)
 
 	everything := slices.Concat(oldData, data, oldRepository, repository, seals)
 	hashesBefore := hashFiles(t, everything)

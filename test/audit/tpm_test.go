@@ -35,6 +35,6 @@ func TestErasureWithTPMSealStores(t *testing.T) {
 	harness.RequireNoError(t, err)
 	_, err = receipt.NewVerifier(trust).VerifyJSON(cluster.EraseUsers("halina")[0])
 	harness.RequireNoError(t, err)
-	killNodes(nodes)
+	harness.KillNodes(nodes)
 	checkVerdicts(t, cluster, audit.VerdictErased, audit.VerdictRecovered, sources, []string{cluster.Directory})
 }

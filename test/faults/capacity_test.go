@@ -25,18 +25,12 @@ func startWithMemoryDisk(t *testing.T, storageNodeCount, photoBytes int) (*harne
 		return cluster.NewS3Client(0).Put(t.Context(), "marek", "photo", make([]byte, photoBytes))
 	})
 	harness.WaitUntil(t, "the photo is replicated", cluster.CheckRepaired)
-	return cluster, node, listStores(t, node)[0]
-}
-
-func listStores(t *testing.T, node *harness.Node) []string {
-	stores, err := filepath.Glob(filepath.Join(node.DataDirectory, "store-*"))
-	harness.RequireNoError(t, err)
-	return stores
+	return cluster, node, node.ListStores()[0]
 }
 
 func waitUntilStoreIsReplaced(t *testing.T, cluster *harness.Cluster, node *harness.Node, oldStore string) {
 	harness.WaitUntil(t, "the store is replaced", func() error {
-		if stores := listStores(t, node); len(stores) == 0 || slices.Contains(stores, oldStore) {
+		if stores := node.ListStores(); len(stores) == 0 || slices.Contains(stores, oldStore) {
 			return fmt.Errorf("stores = %v", stores)
 		}
 		return cluster.CheckRepaired()

@@ -38,7 +38,7 @@ var fullDiskFaults = []fault{
 
 func (i *injector) wipeDisks(includesSealStore bool) {
 	victims := i.drawDiskVictims()
-	killNodes(victims)
+	harness.KillNodes(victims)
 	for _, node := range victims {
 		harness.RequireNoError(i.t, os.RemoveAll(node.DataDirectory))
 		if includesSealStore {
@@ -51,7 +51,7 @@ func (i *injector) wipeDisks(includesSealStore bool) {
 	case 0:
 		i.interruptRecovery(victims, 3)
 	case 1:
-		applyToNodes(victims, (*harness.Node).Start)
+		harness.ApplyToNodes(victims, (*harness.Node).Start)
 		i.disturbNodes(i.ListNodes(wire.RoleKey | wire.RoleStorage))
 	}
 }
@@ -60,7 +60,7 @@ func (i *injector) wipeDisks(includesSealStore bool) {
 func (i *injector) swapMounts() {
 	const unmountedSuffix = ".unmounted"
 	victims := i.drawDiskVictims()
-	killNodes(victims)
+	harness.KillNodes(victims)
 	var directories []string
 	for _, node := range victims {
 		choices := [][]string{{node.DataDirectory}, {node.SealDirectory}, {node.DataDirectory, node.SealDirectory}}
@@ -73,9 +73,9 @@ func (i *injector) swapMounts() {
 		i.logEvent("  unmounting %s", directory)
 		i.replaceDirectory(directory, directory+unmountedSuffix)
 	}
-	applyToNodes(victims, (*harness.Node).Start)
+	harness.ApplyToNodes(victims, (*harness.Node).Start)
 	i.sleepUpTo(500 * time.Millisecond << i.random.IntN(5))
-	killNodes(victims)
+	harness.KillNodes(victims)
 	for _, directory := range directories {
 		i.replaceDirectory(directory+unmountedSuffix, directory)
 	}
@@ -94,10 +94,10 @@ func (i *injector) rollBackDisks(minAge time.Duration) {
 		node.Freeze()
 		harness.CopyDirectory(i.t, node.DataDirectory, node.DataDirectory+snapshotSuffix)
 	}
-	applyToNodes(victims, (*harness.Node).Resume)
+	harness.ApplyToNodes(victims, (*harness.Node).Resume)
 	time.Sleep(minAge)
 	i.sleepUpTo(time.Second)
-	killNodes(victims)
+	harness.KillNodes(victims)
 	for _, node := range victims {
 		i.replaceDirectory(node.DataDirectory+snapshotSuffix, node.DataDirectory)
 	}

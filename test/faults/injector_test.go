@@ -45,7 +45,7 @@ func (i *injector) injectFault(injected fault) {
 // must do everything else by itself.
 func (i *injector) waitForRepair() {
 	harness.WaitUntil(i.t, "the cluster has repaired itself", func() error {
-		applyToNodes(i.ListNodes(wire.AllRoles), (*harness.Node).Start)
+		harness.ApplyToNodes(i.ListNodes(wire.AllRoles), (*harness.Node).Start)
 		return i.CheckRepaired()
 	})
 	i.WaitForProgress()

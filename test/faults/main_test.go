@@ -71,19 +71,7 @@ func (r *run) listOtherNodes(roles wire.Role, excluded ...*harness.Node) []*harn
 	return slices.DeleteFunc(r.ListNodes(roles), func(node *harness.Node) bool { return slices.Contains(excluded, node) })
 }
 
-func applyToNodes(nodes []*harness.Node, action func(*harness.Node)) {
-	for _, node := range nodes {
-		action(node)
-	}
-}
-
-// killNodes ends nodes at nearly the same instant.
-func killNodes(nodes []*harness.Node) {
-	applyToNodes(nodes, (*harness.Node).Pause)
-	applyToNodes(nodes, (*harness.Node).Kill)
-}
-
 func listNames(nodes []*harness.Node) (names []string) {
-	applyToNodes(nodes, func(node *harness.Node) { names = append(names, node.Name) })
+	harness.ApplyToNodes(nodes, func(node *harness.Node) { names = append(names, node.Name) })
 	return names
 }

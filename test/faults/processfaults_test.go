@@ -28,22 +28,22 @@ var networkFaults = []fault{
 
 func (i *injector) killMinority() {
 	roles, _ := i.drawRoles()
-	killNodes(i.drawMinority(roles))
+	harness.KillNodes(i.drawMinority(roles))
 	i.holdFault(true)
 }
 
 func (i *injector) killRepeatedly() {
 	victims := i.drawMinority(wire.RoleKey | wire.RoleStorage)
-	killNodes(victims)
+	harness.KillNodes(victims)
 	i.interruptRecovery(victims, 6)
 }
 
 // interruptRecovery starts and kills nodes up to maxCount times.
 func (i *injector) interruptRecovery(nodes []*harness.Node, maxCount int) {
 	for range 1 + i.random.IntN(maxCount) {
-		applyToNodes(nodes, (*harness.Node).Start)
+		harness.ApplyToNodes(nodes, (*harness.Node).Start)
 		i.sleepUpTo(200 * time.Millisecond << i.random.IntN(4))
-		killNodes(nodes)
+		harness.KillNodes(nodes)
 		i.logEvent("  killed during recovery")
 	}
 }
@@ -51,9 +51,9 @@ func (i *injector) interruptRecovery(nodes []*harness.Node, maxCount int) {
 func (i *injector) pauseMinority() {
 	roles, hasGateway := i.drawRoles()
 	victims := i.drawMinority(roles)
-	applyToNodes(victims, (*harness.Node).Pause)
+	harness.ApplyToNodes(victims, (*harness.Node).Pause)
 	i.holdFault(!hasGateway)
-	applyToNodes(victims, (*harness.Node).Resume)
+	harness.ApplyToNodes(victims, (*harness.Node).Resume)
 }
 
 // disturbNodes may stop a majority. It loses no disk, so that must cost only time.
@@ -98,7 +98,7 @@ func (i *injector) killAllAndStartMajority() {
 	}
 	i.waitUntilSafeToStop(absent)
 	i.logEvent("  absent: %v", listNames(absent))
-	killNodes(i.ListNodes(wire.AllRoles))
+	harness.KillNodes(i.ListNodes(wire.AllRoles))
 	for _, node := range i.rankNodes(wire.AllRoles, absent...)[len(absent):] {
 		node.Start()
 		i.sleepUpTo(300 * time.Millisecond)

@@ -101,7 +101,7 @@ func New(t testing.TB, options Options) *Cluster {
 	RequireNoError(t, err)
 	c.Client, err = c.NewClient()
 	RequireNoError(t, err)
-	t.Cleanup(c.killNodes)
+	t.Cleanup(c.shutDown)
 	for _, spec := range c.Layout.ListNodes() {
 		role, err := wire.ParseRole(spec.Role)
 		RequireNoError(t, err)
@@ -191,15 +191,11 @@ func (c *Cluster) StartNodes(nodes ...*Node) {
 	RequireNoError(c.t, devcluster.WaitUntilReady(ctx, processes, io.Discard))
 }
 
-func (c *Cluster) killNodes() {
+func (c *Cluster) shutDown() {
 	c.Client.Close()
-	for _, node := range c.ListNodes(wire.AllRoles) {
-		node.Pause() // so that no log fills with reports about dead peers
-	}
-	for _, node := range c.ListNodes(wire.AllRoles) {
-		node.Kill()
-		node.reportPanic()
-	}
+	nodes := c.ListNodes(wire.AllRoles)
+	KillNodes(nodes)
+	ApplyToNodes(nodes, (*Node).reportPanic)
 	if c.t.Failed() {
 		c.reportLogs()
 	}

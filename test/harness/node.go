@@ -88,6 +88,28 @@ func (n *Node) sendSignal(signal syscall.Signal) {
 	}
 }
 
+// ListStores returns the store directories of a storage node, one per generation.
+func (n *Node) ListStores() []string {
+	n.t.Helper()
+	stores, err := filepath.Glob(filepath.Join(n.DataDirectory, "store-*"))
+	RequireNoError(n.t, err)
+	return stores
+}
+
+// ApplyToNodes calls action with each of nodes in order.
+func ApplyToNodes(nodes []*Node, action func(*Node)) {
+	for _, node := range nodes {
+		action(node)
+	}
+}
+
+// KillNodes ends nodes at nearly the same instant: it pauses all of them first,
+// so that none reacts to the exit of another.
+func KillNodes(nodes []*Node) {
+	ApplyToNodes(nodes, (*Node).Pause)
+	ApplyToNodes(nodes, (*Node).Kill)
+}
+
 // reportPanic fails the test if any run of the node panicked.
 func (n *Node) reportPanic() {
 	log, _ := os.ReadFile(n.LogFile) // a node that never started has no log

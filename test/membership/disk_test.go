@@ -12,22 +12,16 @@ import (
 	"github.com/harbornote/shredstore/test/harness"
 )
 
-func listStores(t *testing.T, node *harness.Node) []string {
-	stores, err := filepath.Glob(filepath.Join(node.DataDirectory, "store-*"))
-	harness.RequireNoError(t, err)
-	return stores
-}
-
 // restartWithDamage kills node, damages its disk, and waits until it has rejoined
 // with a new store and deleted the old one.
 func restartWithDamage(t *testing.T, cluster *harness.Cluster, node *harness.Node, damageDisk func()) {
 	t.Helper()
 	node.Kill()
-	oldStores := listStores(t, node)
+	oldStores := node.ListStores()
 	damageDisk()
 	cluster.StartNodes(node)
 	harness.WaitUntil(t, node.Name+" has rejoined", func() error {
-		if stores := listStores(t, node); len(stores) != 1 || slices.Contains(oldStores, stores[0]) {
+		if stores := node.ListStores(); len(stores) != 1 || slices.Contains(oldStores, stores[0]) {
 			return fmt.Errorf("stores = %v", stores)
 		}
 		return nil
@@ -63,7 +57,7 @@ func TestCorruptDiskRejoins(t *testing.T) {
 	load := startWorkload(t, cluster)
 	node := cluster.GetNode("storage-1")
 	restartWithDamage(t, cluster, node, func() {
-		harness.RequireNoError(t, filepath.WalkDir(listStores(t, node)[0], func(path string, entry fs.DirEntry, err error) error {
+		harness.RequireNoError(t, filepath.WalkDir(node.ListStores()[0], func(path string, entry fs.DirEntry, err error) error {
 			if err != nil || entry.IsDir() {
 				return err
 			}
