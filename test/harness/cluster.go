@@ -42,6 +42,11 @@ var (
 	slotHolders  sync.Map // testing.TB to struct{}
 )
 
+// hostOctets holds the inclusive range of the last IP octet of each role's nodes.
+var hostOctets = map[wire.Role]struct{ first, last int }{
+	wire.RoleKey: {11, 40}, wire.RoleGateway: {41, 60}, wire.RoleStorage: {61, 255},
+}
+
 // Options configure Start. The zero value gives 5 key nodes, 3 storage nodes
 // and 2 gateways.
 type Options struct {
@@ -133,8 +138,11 @@ func reserveIPPrefix(t testing.TB) string {
 }
 
 func (c *Cluster) getIP(role wire.Role, index int) string {
-	firstOctets := map[wire.Role]int{wire.RoleKey: 10, wire.RoleGateway: 40, wire.RoleStorage: 60}
-	return fmt.Sprint(c.ipPrefix, firstOctets[role]+index+1)
+	octets := hostOctets[role]
+	if maxNodeCount := octets.last - octets.first + 1; index >= maxNodeCount {
+		c.t.Fatalf("%v node %d has no address: a test cluster has at most %d nodes of that role", role, index+1, maxNodeCount)
+	}
+	return fmt.Sprint(c.ipPrefix, octets.first+index)
 }
 
 func (c *Cluster) getAddresses(_ *devcluster.Layout, role wire.Role, index int) devcluster.Addresses {
