@@ -51,7 +51,7 @@ func newWorkload(writeCount, valueBytes, overwritePercent int) *workload {
 	return w
 }
 
-func scramble(number uint64) uint64 {
+func hashNumber(number uint64) uint64 {
 	const multiplier = 0x9e3779b97f4a7c15
 	number *= multiplier
 	return (number ^ number>>32) * multiplier
@@ -60,14 +60,14 @@ func scramble(number uint64) uint64 {
 func (w *workload) fillName(name *recordName, record int32) {
 	user := uint64(w.users[record])
 	for index, seed := range []uint64{user, ^user, uint64(record), ^uint64(record)} {
-		binary.BigEndian.PutUint64(name[8*index:], scramble(seed))
+		binary.BigEndian.PutUint64(name[8*index:], hashNumber(seed))
 	}
 }
 
 // getValue returns the incompressible value of a write: half to one and a half
 // times the mean size.
 func (w *workload) getValue(version int) []byte {
-	hash := scramble(uint64(version))
+	hash := hashNumber(uint64(version))
 	return w.noise[hash%noiseBytes:][:w.valueBytes/2+int(hash>>32)%w.valueBytes]
 }
 

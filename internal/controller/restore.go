@@ -67,7 +67,7 @@ func (l *leader) RecreateLostPartitions(ctx context.Context, request client.Back
 			len(damage.Unreachable), damage.Unreachable[0].Partition, wire.ErrConflict)
 	case len(damage.Lost) == 0:
 		return nil, nil
-	case damage.MayHaveSurvivors && !request.DiscardMinority:
+	case damage.MayHoldData && !request.DiscardMinority:
 		return nil, fmt.Errorf("%d partitions have no majority, but a replica with newer data may survive; --discard-minority deletes such replicas: %w",
 			len(damage.Lost), wire.ErrConflict)
 	case moves == nil:

@@ -104,9 +104,9 @@ func (o *importedObject) abortUploads() {
 	}
 }
 
-// absorbRefusal records err if it means that the object must be skipped, and
+// recordRefusal records err if it means that the object must be skipped, and
 // returns any other error.
-func (o *importedObject) absorbRefusal(err error) error {
+func (o *importedObject) recordRefusal(err error) error {
 	if errors.Is(err, wire.ErrErased) || errors.Is(err, storageclient.ErrConditionFailed) {
 		o.refusal = err
 		return nil
@@ -134,7 +134,7 @@ func (im *importer) importItem(ctx context.Context, item *Item) error {
 		if err := im.selectObject(ctx, item); err != nil {
 			return err
 		}
-		return im.object.absorbRefusal(im.addRecord(ctx, &item.Record))
+		return im.object.recordRefusal(im.addRecord(ctx, &item.Record))
 	}
 }
 

@@ -176,19 +176,19 @@ func (c *Change) replaceNode(committed, replacement NodeEntry) error {
 // checkRewrappedUsers requires update.Users to be exactly the surviving users
 // of leaves, with unchanged versions.
 func (c *Change) checkRewrappedUsers(leaves []Position) error {
-	survivorCounts := make([]int, len(leaves))
+	remainingCounts := make([]int, len(leaves))
 	err := runTasks(len(leaves), len(leaves), func(index int) error {
 		rewrapped := c.update.listUsers(leaves[index])
-		survivors, err := c.tree.appendSurvivors(make([]UserEntry, 0, len(rewrapped)), leaves[index], c.update.Removed)
-		if err == nil && !slices.EqualFunc(survivors, rewrapped, hasSameVersion) {
-			return fmt.Errorf("the %d users that the rotation lists in leaf %d differ from its %d survivors: %w",
-				len(rewrapped), leaves[index], len(survivors), wire.ErrStale)
+		remainingUsers, err := c.tree.appendRemainingUsers(make([]UserEntry, 0, len(rewrapped)), leaves[index], c.update.Removed)
+		if err == nil && !slices.EqualFunc(remainingUsers, rewrapped, hasSameVersion) {
+			return fmt.Errorf("the %d users that the rotation lists in leaf %d differ from its %d remaining users: %w",
+				len(rewrapped), leaves[index], len(remainingUsers), wire.ErrStale)
 		}
-		survivorCounts[index] = len(survivors)
+		remainingCounts[index] = len(remainingUsers)
 		return err
 	})
 	addedCount := len(c.update.Users)
-	for _, count := range survivorCounts {
+	for _, count := range remainingCounts {
 		addedCount -= count
 	}
 	if err == nil && addedCount != 0 {

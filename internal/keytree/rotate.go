@@ -76,7 +76,7 @@ func (b *builder) rotateNode(node subtree, freshKey keymem.Key) error {
 		return b.rotateInterior(node, ciphers)
 	}
 	start := len(b.users)
-	if b.users, err = b.tree.appendSurvivors(b.users, node.position, node.subjects); err != nil {
+	if b.users, err = b.tree.appendRemainingUsers(b.users, node.position, node.subjects); err != nil {
 		return err
 	}
 	return forEachProtected(b.users[start:], func(user *UserEntry) error {
@@ -98,7 +98,7 @@ func (b *builder) rotateInterior(node subtree, ciphers rewrapper) error {
 	if err != nil {
 		return err
 	}
-	return b.descend(node, entries, (*builder).rotateNode, func(entry *NodeEntry) (keymem.Key, error) {
+	return b.visitChildren(node, entries, (*builder).rotateNode, func(entry *NodeEntry) (keymem.Key, error) {
 		retiredKey, err := b.getNodeKey(entry.Position, b.bound)
 		if err != nil {
 			return keymem.Key{}, err
@@ -109,9 +109,9 @@ func (b *builder) rotateInterior(node subtree, ciphers rewrapper) error {
 	})
 }
 
-// descend calls visit for each child of node that is in entries and has subjects
+// visitChildren calls visit for each child of node that is in entries and has subjects
 // below it. It passes the key from createKey, and destroys that key afterwards.
-func (b *builder) descend(
+func (b *builder) visitChildren(
 	node subtree, entries []NodeEntry,
 	visit func(*builder, subtree, keymem.Key) error, createKey func(*NodeEntry) (keymem.Key, error),
 ) error {
@@ -153,7 +153,7 @@ func (b *builder) verifyNode(update *Update, node subtree, key keymem.Key) error
 		return err
 	}
 	verifyChild := func(b *builder, child subtree, key keymem.Key) error { return b.verifyNode(update, child, key) }
-	return b.descend(node, entries, verifyChild, unwrapChild)
+	return b.visitChildren(node, entries, verifyChild, unwrapChild)
 }
 
 func discardKey(key keymem.Key, err error) error {

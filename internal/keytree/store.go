@@ -83,8 +83,8 @@ func (t *Tree) readUser(subject wire.Subject) (entry UserEntry, found bool, err 
 	return entry, err == nil, err
 }
 
-// appendSurvivors appends the users of leaf that are not in removed, which is sorted.
-func (t *Tree) appendSurvivors(users []UserEntry, leaf Position, removed []wire.Subject) ([]UserEntry, error) {
+// appendRemainingUsers appends the users of leaf that are not in removed, which is sorted.
+func (t *Tree) appendRemainingUsers(users []UserEntry, leaf Position, removed []wire.Subject) ([]UserEntry, error) {
 	encodeBound := func(leaf Position) []byte {
 		// The bound after the last leaf carries into the prefix.
 		offset := uint64(leaf-t.shape.firstPosition(t.shape.Depth)) << (56 - t.shape.pathBits())

@@ -104,11 +104,11 @@ func (c *testCluster) startGroup(node *testNode, id wire.GroupID, voters []wire.
 func (c *testCluster) crashNode(node *testNode) {
 	node.host.cancel()
 	<-node.host.stopped
-	survivor := node.disk.CrashClone(vfs.CrashCloneCfg{})
+	crashedDisk := node.disk.CrashClone(vfs.CrashCloneCfg{})
 	if err := node.host.Close(); err != nil {
 		c.t.Fatal(err)
 	}
-	node.setDisk(survivor)
+	node.setDisk(crashedDisk)
 	for _, machine := range node.machines {
 		machine.discardUnflushed()
 	}

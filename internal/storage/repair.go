@@ -41,10 +41,10 @@ func (r *replica) listPeers() (peers, voters []wire.ReplicaID) {
 	return peers, membership.Voters
 }
 
-// askPeers sends a request to one peer after another until accept takes a reply.
+// queryPeers sends a request to one peer after another until accept takes a reply.
 // It fails with wire.ErrNotFound if this replica and the peers that have no
 // intact copy are a majority, and otherwise with wire.ErrUnavailable.
-func (r *replica) askPeers(method wire.Method, request []byte, accept func(reply []byte) error) error {
+func (r *replica) queryPeers(method wire.Method, request []byte, accept func(reply []byte) error) error {
 	peers, voters := r.listPeers()
 	lacking := []wire.ReplicaID{r.id}
 	isBusy := false
@@ -73,7 +73,7 @@ func (r *replica) askPeers(method wire.Method, request []byte, accept func(reply
 	return fmt.Errorf("the peers of partition %d are %w", r.partition.ID(), wire.ErrUnavailable)
 }
 
-// checkRecipient decodes the replica that askPeers has addressed. That an empty
+// checkRecipient decodes the replica that queryPeers has addressed. That an empty
 // successor on the same node has no copy does not show that a voter reclaimed it.
 func (r *replica) checkRecipient(decoder *wire.Decoder) error {
 	if recipient := wire.ReplicaID(decoder.Uint64()); recipient != r.id {
@@ -85,7 +85,7 @@ func (r *replica) checkRecipient(decoder *wire.Decoder) error {
 // fetchRecord returns a peer's copy of exactly the revision of item.
 func (r *replica) fetchRecord(item *engine.Item) (record storageclient.Record, err error) {
 	request := storageclient.GetRequest{User: item.User, Key: item.Key}
-	err = r.askPeers(storageclient.MethodFetchRecord, request.Append(nil), func(reply []byte) error {
+	err = r.queryPeers(storageclient.MethodFetchRecord, request.Append(nil), func(reply []byte) error {
 		decoder := wire.NewDecoder(reply)
 		record = storageclient.DecodeRecord(decoder)
 		if record.Revision != item.Revision || engine.NewPointer(item.Pointer.Address, record.Meta, record.Value) != item.Pointer {
@@ -143,7 +143,7 @@ func (r *replica) storeRepairs() {
 
 // fetchChunk returns a peer's copy of a chunk.
 func (r *replica) fetchChunk(id storageclient.ChunkID) (chunk []byte, err error) {
-	err = r.askPeers(storageclient.MethodFetchChunk, id.SelectAll().Append(nil), func(reply []byte) error {
+	err = r.queryPeers(storageclient.MethodFetchChunk, id.SelectAll().Append(nil), func(reply []byte) error {
 		chunk = reply
 		return nil
 	})

@@ -135,8 +135,8 @@ func TestCrashAtEveryOperation(t *testing.T) {
 	testutil.RequireNoError(t, state.run(errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		state.update(func() {
 			for _, percent := range []int{0, 30, 50, 70, 100} {
-				survivor := disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: random})
-				if err := state.checkRecovery(survivor); err != nil {
+				crashedDisk := disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: random})
+				if err := state.checkRecovery(crashedDisk); err != nil {
 					t.Errorf("crash before %+v that keeps %d%% of unsynced data: %v", operation, percent, err)
 				}
 			}

@@ -37,32 +37,32 @@ var fullDiskFaults = []fault{
 }
 
 func (i *injector) wipeDisks(includesSealStore bool) {
-	victims := i.drawDiskVictims()
-	harness.KillNodes(victims)
-	for _, node := range victims {
+	targets := i.drawDiskTargets()
+	harness.KillNodes(targets)
+	for _, node := range targets {
 		harness.RequireNoError(i.t, os.RemoveAll(node.DataDirectory))
 		if includesSealStore {
 			harness.RequireNoError(i.t, os.RemoveAll(node.SealDirectory))
 		}
 	}
-	i.suspects = nil
+	i.damagedNodes = nil
 	i.holdFault(true)
 	switch i.random.IntN(3) {
 	case 0:
-		i.interruptRecovery(victims, 3)
+		i.interruptRecovery(targets, 3)
 	case 1:
-		harness.ApplyToNodes(victims, (*harness.Node).Start)
-		i.disturbNodes(i.ListNodes(wire.RoleKey | wire.RoleStorage))
+		harness.ApplyToNodes(targets, (*harness.Node).Start)
+		i.injectProcessFaults(i.ListNodes(wire.RoleKey | wire.RoleStorage))
 	}
 }
 
 // swapMounts returns the original disks at any stage of the rejoin, and loses the new ones.
 func (i *injector) swapMounts() {
 	const unmountedSuffix = ".unmounted"
-	victims := i.drawDiskVictims()
-	harness.KillNodes(victims)
+	targets := i.drawDiskTargets()
+	harness.KillNodes(targets)
 	var directories []string
-	for _, node := range victims {
+	for _, node := range targets {
 		choices := [][]string{{node.DataDirectory}, {node.SealDirectory}, {node.DataDirectory, node.SealDirectory}}
 		if node.SealDirectory == "" {
 			choices = choices[:1]
@@ -73,9 +73,9 @@ func (i *injector) swapMounts() {
 		i.logEvent("  unmounting %s", directory)
 		i.replaceDirectory(directory, directory+unmountedSuffix)
 	}
-	harness.ApplyToNodes(victims, (*harness.Node).Start)
+	harness.ApplyToNodes(targets, (*harness.Node).Start)
 	i.sleepUpTo(500 * time.Millisecond << i.random.IntN(5))
-	harness.KillNodes(victims)
+	harness.KillNodes(targets)
 	for _, directory := range directories {
 		i.replaceDirectory(directory+unmountedSuffix, directory)
 	}
@@ -89,27 +89,27 @@ func (i *injector) replaceDirectory(source, destination string) {
 // rollBackDisks restores snapshots of running nodes that are at least minAge old.
 func (i *injector) rollBackDisks(minAge time.Duration) {
 	const snapshotSuffix = ".snapshot"
-	victims := i.drawDiskVictims()
-	for _, node := range victims {
+	targets := i.drawDiskTargets()
+	for _, node := range targets {
 		node.Freeze()
 		harness.CopyDirectory(i.t, node.DataDirectory, node.DataDirectory+snapshotSuffix)
 	}
-	harness.ApplyToNodes(victims, (*harness.Node).Resume)
+	harness.ApplyToNodes(targets, (*harness.Node).Resume)
 	time.Sleep(minAge)
 	i.sleepUpTo(time.Second)
-	harness.KillNodes(victims)
-	for _, node := range victims {
+	harness.KillNodes(targets)
+	for _, node := range targets {
 		i.replaceDirectory(node.DataDirectory+snapshotSuffix, node.DataDirectory)
 	}
 	i.logEvent("  rolled back")
 	if i.drawBool() {
-		i.interruptRecovery(victims, 3)
+		i.interruptRecovery(targets, 3)
 	}
 }
 
 func (i *injector) damageFiles(damage harness.Damage, stop func(*harness.Node)) {
-	i.suspects = i.drawDiskVictims()
-	for _, node := range i.suspects {
+	i.damagedNodes = i.drawDiskTargets()
+	for _, node := range i.damagedNodes {
 		stop(node)
 		random := i.forkRandom()
 		locations := harness.DamageFiles(i.t, node.DataDirectory, 1<<random.IntN(4), random, damage)
@@ -132,7 +132,7 @@ func (i *injector) refuseWrites(begin func(*harness.Node) (restore func())) {
 		defer begin(node)()
 	}
 	i.holdFault(true)
-	if i.drawBool() && len(i.suspects) == 0 {
+	if i.drawBool() && len(i.damagedNodes) == 0 {
 		i.WaitForNewReceipt()
 	}
 }

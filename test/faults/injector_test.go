@@ -10,8 +10,8 @@ import (
 	"github.com/harbornote/shredstore/test/harness"
 )
 
-// maxVictimCounts holds the size of a minority of each role.
-var maxVictimCounts = map[wire.Role]int{wire.RoleKey: 2, wire.RoleStorage: 1, wire.RoleGateway: 1}
+// maxTargetCounts holds the size of a minority of each role.
+var maxTargetCounts = map[wire.Role]int{wire.RoleKey: 2, wire.RoleStorage: 1, wire.RoleGateway: 1}
 
 // fault begins, lasts and ends within one call of inject.
 type fault struct {
@@ -24,9 +24,9 @@ type fault struct {
 type injector struct {
 	*run
 	random *rand.Rand
-	// suspects may have damage that no read or scrub has found yet. They count
+	// damagedNodes may have damage that no read or scrub has found yet. They count
 	// as lost until their disks are wiped.
-	suspects []*harness.Node
+	damagedNodes []*harness.Node
 }
 
 func (i *injector) logEvent(format string, arguments ...any) {
@@ -64,7 +64,7 @@ func (i *injector) holdFault(mustBeAvailable bool) {
 		i.sleepUpTo(time.Second)
 		return
 	}
-	if mustBeAvailable && len(i.suspects) == 0 {
+	if mustBeAvailable && len(i.damagedNodes) == 0 {
 		i.WaitForProgress()
 	}
 	i.sleepUpTo(5 * time.Second)
@@ -84,28 +84,28 @@ func (i *injector) rankNodes(role wire.Role, preferred ...*harness.Node) []*harn
 
 // drawMinority returns a minority of each of roles that includes required, and
 // often the key leader.
-func (i *injector) drawMinority(roles wire.Role, required ...*harness.Node) (victims []*harness.Node) {
+func (i *injector) drawMinority(roles wire.Role, required ...*harness.Node) (targets []*harness.Node) {
 	preferred := slices.Clone(required)
 	if i.drawBool() {
 		preferred = append(preferred, i.FindKeyLeader())
 	}
 	for _, role := range []wire.Role{wire.RoleKey, wire.RoleStorage, wire.RoleGateway} {
-		for rank, node := range i.rankNodes(role, preferred...)[:maxVictimCounts[role]] {
+		for rank, node := range i.rankNodes(role, preferred...)[:maxTargetCounts[role]] {
 			if isDrawn := i.drawBool(); roles&role != 0 && (rank == 0 || isDrawn || slices.Contains(required, node)) {
-				victims = append(victims, node)
+				targets = append(targets, node)
 			}
 		}
 	}
-	i.logEvent("  victims: %v", listNames(victims))
-	return victims
+	i.logEvent("  targets: %v", listNames(targets))
+	return targets
 }
 
-// drawDiskVictims returns a minority whose disks may be lost, once the cluster
+// drawDiskTargets returns a minority whose disks may be lost, once the cluster
 // confirms that every other replica is current.
-func (i *injector) drawDiskVictims() []*harness.Node {
-	victims := i.drawMinority(wire.RoleKey|wire.RoleStorage, i.suspects...)
-	i.waitUntilSafeToStop(victims)
-	return victims
+func (i *injector) drawDiskTargets() []*harness.Node {
+	targets := i.drawMinority(wire.RoleKey|wire.RoleStorage, i.damagedNodes...)
+	i.waitUntilSafeToStop(targets)
+	return targets
 }
 
 func (i *injector) waitUntilSafeToStop(nodes []*harness.Node) {

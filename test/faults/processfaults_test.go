@@ -13,7 +13,7 @@ var processFaults = []fault{
 	{"kill", (*injector).killMinority},
 	{"kill repeatedly during recovery", (*injector).killRepeatedly},
 	{"pause", (*injector).pauseMinority},
-	{"crashes and pauses that do not wait for recovery", func(i *injector) { i.disturbNodes(i.ListNodes(wire.RoleKey | wire.RoleStorage)) }},
+	{"crashes and pauses that do not wait for recovery", func(i *injector) { i.injectProcessFaults(i.ListNodes(wire.RoleKey | wire.RoleStorage)) }},
 	{"full outage, then a bare majority", (*injector).killAllAndStartMajority},
 }
 
@@ -33,9 +33,9 @@ func (i *injector) killMinority() {
 }
 
 func (i *injector) killRepeatedly() {
-	victims := i.drawMinority(wire.RoleKey | wire.RoleStorage)
-	harness.KillNodes(victims)
-	i.interruptRecovery(victims, 6)
+	targets := i.drawMinority(wire.RoleKey | wire.RoleStorage)
+	harness.KillNodes(targets)
+	i.interruptRecovery(targets, 6)
 }
 
 // interruptRecovery starts and kills nodes up to maxCount times.
@@ -50,14 +50,14 @@ func (i *injector) interruptRecovery(nodes []*harness.Node, maxCount int) {
 
 func (i *injector) pauseMinority() {
 	roles, hasGateway := i.drawRoles()
-	victims := i.drawMinority(roles)
-	harness.ApplyToNodes(victims, (*harness.Node).Pause)
+	targets := i.drawMinority(roles)
+	harness.ApplyToNodes(targets, (*harness.Node).Pause)
 	i.holdFault(!hasGateway)
-	harness.ApplyToNodes(victims, (*harness.Node).Resume)
+	harness.ApplyToNodes(targets, (*harness.Node).Resume)
 }
 
-// disturbNodes may stop a majority. It loses no disk, so that must cost only time.
-func (i *injector) disturbNodes(nodes []*harness.Node) {
+// injectProcessFaults may stop a majority. It loses no disk, so that must cost only time.
+func (i *injector) injectProcessFaults(nodes []*harness.Node) {
 	for range 12 {
 		node := nodes[i.random.IntN(len(nodes))]
 		switch i.random.IntN(5) {
@@ -86,15 +86,15 @@ func (i *injector) interruptDrain() {
 			_, err := i.Client.DrainNode(i.t.Context(), client.DrainRequest{Node: drained.Name, Cancel: isCanceled})
 			return err
 		})
-		i.disturbNodes(i.ListNodes(wire.RoleStorage))
+		i.injectProcessFaults(i.ListNodes(wire.RoleStorage))
 	}
 }
 
 func (i *injector) killAllAndStartMajority() {
 	var absent []*harness.Node
-	preferred := append(slices.Clone(i.suspects), i.FindKeyLeader())
+	preferred := append(slices.Clone(i.damagedNodes), i.FindKeyLeader())
 	for _, role := range []wire.Role{wire.RoleKey, wire.RoleStorage} {
-		absent = append(absent, i.rankNodes(role, preferred...)[:maxVictimCounts[role]]...)
+		absent = append(absent, i.rankNodes(role, preferred...)[:maxTargetCounts[role]]...)
 	}
 	i.waitUntilSafeToStop(absent)
 	i.logEvent("  absent: %v", listNames(absent))
@@ -112,8 +112,8 @@ func (i *injector) killAllAndStartMajority() {
 // connected to both sides.
 func (i *injector) isolateMinority(block func(minority, majority []*harness.Node)) {
 	roles, hasGateway := i.drawRoles()
-	victims := i.drawMinority(roles)
-	block(victims, i.listOtherNodes(roles, victims...))
+	targets := i.drawMinority(roles)
+	block(targets, i.listOtherNodes(roles, targets...))
 	i.holdFault(!hasGateway)
 	i.Network.Heal()
 }

@@ -22,12 +22,12 @@ func (f *fixture) withCorruption(t *testing.T, corrupt func(request []byte) []by
 		var encoded bytes.Buffer
 		request.Header.Del("Expect")
 		harness.RequireNoError(t, request.Write(&encoded))
-		conn := check(net.Dial("tcp", f.getAddress())).requireSuccess(t)
+		conn := checkCall(net.Dial("tcp", f.getAddress())).requireSuccess(t)
 		if f.isHTTPS {
 			conn = tls.Client(conn, &tls.Config{RootCAs: f.httpClient.Transport.(*http.Transport).TLSClientConfig.RootCAs, ServerName: request.URL.Hostname()})
 		}
 		t.Cleanup(func() { conn.Close() })
-		check(conn.Write(corrupt(encoded.Bytes()))).requireSuccess(t)
+		checkCall(conn.Write(corrupt(encoded.Bytes()))).requireSuccess(t)
 		harness.RequireNoError(t, conn.(interface{ CloseWrite() error }).CloseWrite())
 		return http.ReadResponse(bufio.NewReader(conn), request)
 	}
@@ -56,7 +56,7 @@ func testInvalidWritesStoreNothing(t *testing.T, f *fixture) {
 			putObject := func(input s3.PutObjectInput, options ...func(*s3.Options)) outcome[*s3.PutObjectOutput] {
 				input.Bucket, input.Key, input.Body = f.bucket, &key, bytes.NewReader(generateBytes(size))
 				// A used client would sign with the key that it has cached for the access key ID.
-				return check(f.cluster.NewS3Client(0, options...).PutObject(t.Context(), &input))
+				return checkCall(f.cluster.NewS3Client(0, options...).PutObject(t.Context(), &input))
 			}
 			putObject(s3.PutObjectInput{}, withCredentials(f.cluster.AccessKey.ID, "wrong")).expectCode(t, "SignatureDoesNotMatch")
 			putObject(s3.PutObjectInput{}, withCredentials("UNKNOWN", "wrong")).expectCode(t, "InvalidAccessKeyId")

@@ -27,7 +27,7 @@ func (f *fixture) listKeysV2(t *testing.T, input s3.ListObjectsV2Input) (names [
 	t.Helper()
 	input.Bucket = f.bucket
 	for pages := s3.NewListObjectsV2Paginator(f.client, &input); pages.HasMorePages(); {
-		page := check(pages.NextPage(t.Context())).requireSuccess(t)
+		page := checkCall(pages.NextPage(t.Context())).requireSuccess(t)
 		names = append(names, mergePage(t, page.Contents, page.CommonPrefixes)...)
 	}
 	return names
@@ -37,7 +37,7 @@ func (f *fixture) listKeysV1(t *testing.T, input s3.ListObjectsInput) (names []s
 	t.Helper()
 	input.Bucket = f.bucket
 	for isTruncated := true; isTruncated; {
-		page := check(f.reader.ListObjects(t.Context(), &input)).requireSuccess(t)
+		page := checkCall(f.reader.ListObjects(t.Context(), &input)).requireSuccess(t)
 		names = append(names, mergePage(t, page.Contents, page.CommonPrefixes)...)
 		isTruncated, input.Marker = *page.IsTruncated, page.NextMarker
 	}
@@ -76,16 +76,16 @@ func testListings(t *testing.T, f *fixture) {
 
 func (f *fixture) deleteObjects(t *testing.T, identifiers []types.ObjectIdentifier) {
 	t.Helper()
-	output := check(f.client.DeleteObjects(t.Context(), &s3.DeleteObjectsInput{Bucket: f.bucket, Delete: &types.Delete{Objects: identifiers}})).requireSuccess(t)
+	output := checkCall(f.client.DeleteObjects(t.Context(), &s3.DeleteObjectsInput{Bucket: f.bucket, Delete: &types.Delete{Objects: identifiers}})).requireSuccess(t)
 	expectEqual(t, "deleted count", len(output.Deleted), len(identifiers))
 }
 
 func (f *fixture) setVersioning(t *testing.T, status types.BucketVersioningStatus) {
 	t.Helper()
-	check(f.client.PutBucketVersioning(t.Context(), &s3.PutBucketVersioningInput{
+	checkCall(f.client.PutBucketVersioning(t.Context(), &s3.PutBucketVersioningInput{
 		Bucket: f.bucket, VersioningConfiguration: &types.VersioningConfiguration{Status: status},
 	})).requireSuccess(t)
-	expectEqual(t, "versioning", check(f.reader.GetBucketVersioning(t.Context(), &s3.GetBucketVersioningInput{Bucket: f.bucket})).requireSuccess(t).Status, status)
+	expectEqual(t, "versioning", checkCall(f.reader.GetBucketVersioning(t.Context(), &s3.GetBucketVersioningInput{Bucket: f.bucket})).requireSuccess(t).Status, status)
 }
 
 type listedVersion struct {
@@ -96,7 +96,7 @@ type listedVersion struct {
 func (f *fixture) listVersions(t *testing.T) (versions []listedVersion) {
 	t.Helper()
 	for pages := s3.NewListObjectVersionsPaginator(f.reader, &s3.ListObjectVersionsInput{Bucket: f.bucket, MaxKeys: aws.Int32(1)}); pages.HasMorePages(); {
-		page := check(pages.NextPage(t.Context())).requireSuccess(t)
+		page := checkCall(pages.NextPage(t.Context())).requireSuccess(t)
 		for _, version := range page.Versions {
 			versions = append(versions, listedVersion{*version.Key, *version.VersionId, *version.IsLatest, false})
 		}
@@ -110,19 +110,19 @@ func (f *fixture) listVersions(t *testing.T) (versions []listedVersion) {
 func testVersioning(t *testing.T, f *fixture) {
 	ctx := t.Context()
 	getVersion := func(id string) outcome[*s3.GetObjectOutput] {
-		return check(f.reader.GetObject(ctx, &s3.GetObjectInput{Bucket: f.bucket, Key: new("key"), VersionId: &id}))
+		return checkCall(f.reader.GetObject(ctx, &s3.GetObjectInput{Bucket: f.bucket, Key: new("key"), VersionId: &id}))
 	}
 	unversioned, photo, note := generateBytes(photoBytes), generateBytes(photoBytes), generateBytes(noteBytes)
 	expectEqual(t, "VersionId", f.putObject(t, "key", unversioned).VersionId, nil)
 	f.setVersioning(t, types.BucketVersioningStatusEnabled)
 	photoID, noteID, otherID := *f.putObject(t, "key", photo).VersionId, *f.putObject(t, "key", note).VersionId, *f.putObject(t, "other", nil).VersionId
-	markerID := *check(f.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: f.bucket, Key: new("key")})).requireSuccess(t).VersionId
+	markerID := *checkCall(f.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: f.bucket, Key: new("key")})).requireSuccess(t).VersionId
 
 	expectEqual(t, "versions", f.listVersions(t), []listedVersion{
 		{"key", markerID, true, true}, {"key", noteID, false, false}, {"key", photoID, false, false}, {"key", "null", false, false}, {"other", otherID, true, false},
 	})
 	expectEqual(t, "keys", f.listKeysV2(t, s3.ListObjectsV2Input{}), []string{"other"})
-	check(f.reader.Get(ctx, *f.bucket, "key")).expectCode(t, "NoSuchKey")
+	checkCall(f.reader.Get(ctx, *f.bucket, "key")).expectCode(t, "NoSuchKey")
 	getVersion(markerID).expectCode(t, "MethodNotAllowed")
 	expectContent(t, getVersion("null").requireSuccess(t).Body, unversioned)
 	expectContent(t, getVersion(noteID).requireSuccess(t).Body, note)
@@ -130,7 +130,7 @@ func testVersioning(t *testing.T, f *fixture) {
 	f.deleteObjects(t, []types.ObjectIdentifier{{Key: new("key"), VersionId: &markerID}, {Key: new("key"), VersionId: &noteID}})
 	getVersion(noteID).expectCode(t, "NoSuchVersion")
 	expectEqual(t, "current version", *f.expectObject(t, "key", photo).VersionId, photoID)
-	restoredID := *check(f.client.CopyObject(ctx, &s3.CopyObjectInput{
+	restoredID := *checkCall(f.client.CopyObject(ctx, &s3.CopyObjectInput{
 		Bucket: f.bucket, Key: new("key"), CopySource: new(*f.bucket + "/key?versionId=null"),
 	})).requireSuccess(t).VersionId
 	f.expectObject(t, "key", unversioned)
@@ -142,8 +142,8 @@ func testVersioning(t *testing.T, f *fixture) {
 		{"key", "null", true, false}, {"key", restoredID, false, false}, {"key", photoID, false, false}, {"other", otherID, true, false},
 	})
 	for _, version := range versions {
-		check(f.client.DeleteBucket(ctx, &s3.DeleteBucketInput{Bucket: f.bucket})).expectCode(t, "BucketNotEmpty")
-		check(f.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: f.bucket, Key: &version.key, VersionId: &version.id})).requireSuccess(t)
+		checkCall(f.client.DeleteBucket(ctx, &s3.DeleteBucketInput{Bucket: f.bucket})).expectCode(t, "BucketNotEmpty")
+		checkCall(f.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: f.bucket, Key: &version.key, VersionId: &version.id})).requireSuccess(t)
 	}
-	check(f.client.DeleteBucket(ctx, &s3.DeleteBucketInput{Bucket: f.bucket})).requireSuccess(t)
+	checkCall(f.client.DeleteBucket(ctx, &s3.DeleteBucketInput{Bucket: f.bucket})).requireSuccess(t)
 }

@@ -86,7 +86,7 @@ type outcome[Value any] struct {
 	err   error
 }
 
-func check[Value any](value Value, err error) outcome[Value] { return outcome[Value]{value, err} }
+func checkCall[Value any](value Value, err error) outcome[Value] { return outcome[Value]{value, err} }
 
 func (o outcome[Value]) requireSuccess(t *testing.T) Value {
 	t.Helper()
@@ -119,26 +119,26 @@ func computeETag(body []byte) string { return fmt.Sprintf(`"%x"`, md5.Sum(body))
 func expectContent(t *testing.T, body io.ReadCloser, expected []byte) {
 	t.Helper()
 	defer body.Close()
-	if actual := check(io.ReadAll(body)).requireSuccess(t); !bytes.Equal(actual, expected) {
+	if actual := checkCall(io.ReadAll(body)).requireSuccess(t); !bytes.Equal(actual, expected) {
 		t.Errorf("content = %.60q (%d bytes), expected %.60q (%d bytes)", actual, len(actual), expected, len(expected))
 	}
 }
 
 func (f *fixture) createBucket(t *testing.T, name string) *string {
 	t.Helper()
-	check(f.client.CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: &name})).requireSuccess(t)
+	checkCall(f.client.CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: &name})).requireSuccess(t)
 	return &name
 }
 
 func (f *fixture) putObject(t *testing.T, key string, body []byte) *s3.PutObjectOutput {
 	t.Helper()
-	return check(f.client.PutObject(t.Context(), &s3.PutObjectInput{Bucket: f.bucket, Key: &key, Body: bytes.NewReader(body)})).requireSuccess(t)
+	return checkCall(f.client.PutObject(t.Context(), &s3.PutObjectInput{Bucket: f.bucket, Key: &key, Body: bytes.NewReader(body)})).requireSuccess(t)
 }
 
 // expectObject reads through the gateway that did not write.
 func (f *fixture) expectObject(t *testing.T, key string, expected []byte) *s3.GetObjectOutput {
 	t.Helper()
-	output := check(f.reader.GetObject(t.Context(), &s3.GetObjectInput{Bucket: f.bucket, Key: &key})).requireSuccess(t)
+	output := checkCall(f.reader.GetObject(t.Context(), &s3.GetObjectInput{Bucket: f.bucket, Key: &key})).requireSuccess(t)
 	expectContent(t, output.Body, expected)
 	return output
 }
@@ -146,11 +146,11 @@ func (f *fixture) expectObject(t *testing.T, key string, expected []byte) *s3.Ge
 // sendRequest sends a request without an S3 client, as a browser would.
 func (f *fixture) sendRequest(t *testing.T, method, url string, body []byte, expectedStatus int) []byte {
 	t.Helper()
-	request := check(http.NewRequestWithContext(t.Context(), method, url, bytes.NewReader(body))).requireSuccess(t)
+	request := checkCall(http.NewRequestWithContext(t.Context(), method, url, bytes.NewReader(body))).requireSuccess(t)
 	response, err := f.httpClient.Do(request)
 	harness.RequireNoError(t, err)
 	defer response.Body.Close()
-	received := check(io.ReadAll(response.Body)).requireSuccess(t)
+	received := checkCall(io.ReadAll(response.Body)).requireSuccess(t)
 	if response.StatusCode != expectedStatus {
 		t.Fatalf("%s %s = %d %.500s, expected status %d", method, url, response.StatusCode, received, expectedStatus)
 	}

@@ -16,7 +16,7 @@ import (
 
 func (f *fixture) newMinIOClient(t *testing.T, hasTrailers bool) *minio.Client {
 	t.Helper()
-	return check(minio.New(f.getAddress(), &minio.Options{
+	return checkCall(minio.New(f.getAddress(), &minio.Options{
 		Creds:  credentials.NewStaticV4(f.cluster.AccessKey.ID, f.cluster.AccessKey.Secret, ""),
 		Secure: f.isHTTPS, Transport: f.httpClient.Transport, TrailingHeaders: hasTrailers,
 	})).requireSuccess(t)
@@ -28,33 +28,33 @@ func testMinIO(t *testing.T, f *fixture) {
 	ctx, client := t.Context(), f.newMinIOClient(t, false)
 	f.bucket = new(*f.bucket + "-minio")
 	harness.RequireNoError(t, client.MakeBucket(ctx, *f.bucket, minio.MakeBucketOptions{}))
-	expectEqual(t, "BucketExists", check(client.BucketExists(ctx, "never-created")).requireSuccess(t), false)
+	expectEqual(t, "BucketExists", checkCall(client.BucketExists(ctx, "never-created")).requireSuccess(t), false)
 
 	var body []byte
 	for _, writer := range []*minio.Client{client, f.newMinIOClient(t, true)} {
 		for _, size := range []int{0, noteBytes, photoBytes, multipartBytes} {
 			body = generateBytes(size)
 			options := minio.PutObjectOptions{UserMetadata: map[string]string{"Camera": "X100"}, UserTags: map[string]string{"a": "b c"}}
-			check(writer.PutObject(ctx, *f.bucket, specialKey, bytes.NewReader(body), int64(size), options)).requireSuccess(t)
+			checkCall(writer.PutObject(ctx, *f.bucket, specialKey, bytes.NewReader(body), int64(size), options)).requireSuccess(t)
 			expectEqual(t, "Content-Encoding", f.expectObject(t, specialKey, body).ContentEncoding, nil)
-			expectContent(t, check(writer.GetObject(ctx, *f.bucket, specialKey, minio.GetObjectOptions{})).requireSuccess(t), body)
+			expectContent(t, checkCall(writer.GetObject(ctx, *f.bucket, specialKey, minio.GetObjectOptions{})).requireSuccess(t), body)
 		}
 	}
 	f.expectTags(t, specialKey, "a=b c")
-	expectEqual(t, "metadata", check(client.StatObject(ctx, *f.bucket, specialKey, minio.StatObjectOptions{})).requireSuccess(t).UserMetadata["Camera"], "X100")
-	link := check(client.PresignedGetObject(ctx, *f.bucket, specialKey, time.Hour, url.Values{"response-content-disposition": {`attachment; filename="a b"`}})).requireSuccess(t)
+	expectEqual(t, "metadata", checkCall(client.StatObject(ctx, *f.bucket, specialKey, minio.StatObjectOptions{})).requireSuccess(t).UserMetadata["Camera"], "X100")
+	link := checkCall(client.PresignedGetObject(ctx, *f.bucket, specialKey, time.Hour, url.Values{"response-content-disposition": {`attachment; filename="a b"`}})).requireSuccess(t)
 	expectEqual(t, "presigned download", computeETag(f.sendRequest(t, "GET", link.String(), nil, http.StatusOK)), computeETag(body))
 
 	source := minio.CopySrcOptions{Bucket: *f.bucket, Object: specialKey}
-	check(client.CopyObject(ctx, minio.CopyDestOptions{Bucket: *f.bucket, Object: "copied"}, source)).requireSuccess(t)
+	checkCall(client.CopyObject(ctx, minio.CopyDestOptions{Bucket: *f.bucket, Object: "copied"}, source)).requireSuccess(t)
 	f.expectObject(t, "copied", body)
 	head := minio.CopySrcOptions{Bucket: *f.bucket, Object: "copied", MatchRange: true, End: noteBytes - 1}
-	check(client.ComposeObject(ctx, minio.CopyDestOptions{Bucket: *f.bucket, Object: "joined"}, source, head)).requireSuccess(t)
+	checkCall(client.ComposeObject(ctx, minio.CopyDestOptions{Bucket: *f.bucket, Object: "joined"}, source, head)).requireSuccess(t)
 	f.expectObject(t, "joined", slices.Concat(body, body[:noteBytes]))
 
 	var keys []string
 	for object := range client.ListObjects(ctx, *f.bucket, minio.ListObjectsOptions{Recursive: true}) {
-		keys = append(keys, check(object.Key, object.Err).requireSuccess(t))
+		keys = append(keys, checkCall(object.Key, object.Err).requireSuccess(t))
 	}
 	expectEqual(t, "keys", keys, []string{"copied", "joined", specialKey})
 	for failure := range client.RemoveObjects(ctx, *f.bucket, client.ListObjects(ctx, *f.bucket, minio.ListObjectsOptions{Recursive: true, WithVersions: true}), minio.RemoveObjectsOptions{}) {

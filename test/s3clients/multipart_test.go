@@ -21,11 +21,11 @@ type upload struct {
 func (f *fixture) createUpload(t *testing.T, input s3.CreateMultipartUploadInput) upload {
 	t.Helper()
 	input.Bucket = f.bucket
-	return upload{check(f.client.CreateMultipartUpload(t.Context(), &input)).requireSuccess(t), f.client.Client}
+	return upload{checkCall(f.client.CreateMultipartUpload(t.Context(), &input)).requireSuccess(t), f.client.Client}
 }
 
 func (u upload) putPart(t *testing.T, number int32, body []byte) outcome[*s3.UploadPartOutput] {
-	return check(u.client.UploadPart(t.Context(), &s3.UploadPartInput{
+	return checkCall(u.client.UploadPart(t.Context(), &s3.UploadPartInput{
 		Bucket: u.Bucket, Key: u.Key, UploadId: u.UploadId, PartNumber: &number, Body: bytes.NewReader(body), ChecksumAlgorithm: u.ChecksumAlgorithm,
 	}))
 }
@@ -33,7 +33,7 @@ func (u upload) putPart(t *testing.T, number int32, body []byte) outcome[*s3.Upl
 func (u upload) listParts(t *testing.T) (parts []types.CompletedPart) {
 	t.Helper()
 	for pages := s3.NewListPartsPaginator(u.client, &s3.ListPartsInput{Bucket: u.Bucket, Key: u.Key, UploadId: u.UploadId, MaxParts: aws.Int32(2)}); pages.HasMorePages(); {
-		for _, part := range check(pages.NextPage(t.Context())).requireSuccess(t).Parts {
+		for _, part := range checkCall(pages.NextPage(t.Context())).requireSuccess(t).Parts {
 			parts = append(parts, types.CompletedPart{PartNumber: part.PartNumber, ETag: part.ETag, ChecksumCRC32: part.ChecksumCRC32, ChecksumSHA256: part.ChecksumSHA256})
 		}
 	}
@@ -41,7 +41,7 @@ func (u upload) listParts(t *testing.T) (parts []types.CompletedPart) {
 }
 
 func (u upload) completeParts(t *testing.T, parts []types.CompletedPart) outcome[*s3.CompleteMultipartUploadOutput] {
-	return check(u.client.CompleteMultipartUpload(t.Context(), &s3.CompleteMultipartUploadInput{
+	return checkCall(u.client.CompleteMultipartUpload(t.Context(), &s3.CompleteMultipartUploadInput{
 		Bucket: u.Bucket, Key: u.Key, UploadId: u.UploadId, MultipartUpload: &types.CompletedMultipartUpload{Parts: parts},
 	}))
 }
@@ -49,7 +49,7 @@ func (u upload) completeParts(t *testing.T, parts []types.CompletedPart) outcome
 func (f *fixture) listUploadIDs(t *testing.T) (ids []string) {
 	t.Helper()
 	for pages := s3.NewListMultipartUploadsPaginator(f.reader, &s3.ListMultipartUploadsInput{Bucket: f.bucket, MaxUploads: aws.Int32(1)}); pages.HasMorePages(); {
-		for _, listed := range check(pages.NextPage(t.Context())).requireSuccess(t).Uploads {
+		for _, listed := range checkCall(pages.NextPage(t.Context())).requireSuccess(t).Uploads {
 			ids = append(ids, *listed.UploadId)
 		}
 	}
@@ -62,19 +62,19 @@ func testMultipart(t *testing.T, f *fixture) {
 	kept := f.createUpload(t, s3.CreateMultipartUploadInput{Key: new(specialKey), ContentType: new("video/mp4"), Tagging: new("a=b")})
 	aborted := f.createUpload(t, s3.CreateMultipartUploadInput{Key: new(specialKey)})
 	expectEqual(t, "uploads", f.listUploadIDs(t), []string{*kept.UploadId, *aborted.UploadId})
-	check(f.client.AbortMultipartUpload(ctx, &s3.AbortMultipartUploadInput{Bucket: f.bucket, Key: aborted.Key, UploadId: aborted.UploadId})).requireSuccess(t)
+	checkCall(f.client.AbortMultipartUpload(ctx, &s3.AbortMultipartUploadInput{Bucket: f.bucket, Key: aborted.Key, UploadId: aborted.UploadId})).requireSuccess(t)
 	aborted.putPart(t, 1, first).expectCode(t, "NoSuchUpload")
 
 	kept.putPart(t, 1, []byte("replaced")).requireSuccess(t)
 	kept.putPart(t, 1, first).requireSuccess(t)
 	kept.putPart(t, 2, []byte("omitted")).requireSuccess(t)
-	check(f.client.UploadPartCopy(ctx, &s3.UploadPartCopyInput{
+	checkCall(f.client.UploadPartCopy(ctx, &s3.UploadPartCopyInput{
 		Bucket: f.bucket, Key: kept.Key, UploadId: kept.UploadId, PartNumber: aws.Int32(10000),
 		CopySource: f.formatCopySource("source"), CopySourceRange: new("bytes=5-1999999"),
 	})).requireSuccess(t)
 	parts := kept.listParts(t)
 	kept.completeParts(t, parts).expectCode(t, "EntityTooSmall")
-	check(f.reader.Get(ctx, *f.bucket, specialKey)).expectCode(t, "NoSuchKey")
+	checkCall(f.reader.Get(ctx, *f.bucket, specialKey)).expectCode(t, "NoSuchKey")
 
 	parts = slices.Delete(parts, 1, 2)
 	completed := kept.completeParts(t, parts).requireSuccess(t)
@@ -82,7 +82,7 @@ func testMultipart(t *testing.T, f *fixture) {
 	expectEqual(t, "headers", []string{*read.ETag, *read.ContentType}, []string{*completed.ETag, "video/mp4"})
 	expectEqual(t, "ETag of a retried completion", *kept.completeParts(t, parts).requireSuccess(t).ETag, *completed.ETag)
 	f.expectTags(t, specialKey, "a=b")
-	lastPart := check(f.reader.GetObject(ctx, &s3.GetObjectInput{Bucket: f.bucket, Key: kept.Key, PartNumber: aws.Int32(2)})).requireSuccess(t)
+	lastPart := checkCall(f.reader.GetObject(ctx, &s3.GetObjectInput{Bucket: f.bucket, Key: kept.Key, PartNumber: aws.Int32(2)})).requireSuccess(t)
 	expectContent(t, lastPart.Body, source[5:2000000])
 	expectEqual(t, "uploads", f.listUploadIDs(t), nil)
 }

@@ -27,21 +27,21 @@ func testBuckets(t *testing.T, f *fixture) {
 	}
 	var listed []string
 	for pages := s3.NewListBucketsPaginator(f.reader, &s3.ListBucketsInput{Prefix: f.bucket, MaxBuckets: aws.Int32(2)}); pages.HasMorePages(); {
-		for _, bucket := range check(pages.NextPage(ctx)).requireSuccess(t).Buckets {
+		for _, bucket := range checkCall(pages.NextPage(ctx)).requireSuccess(t).Buckets {
 			listed = append(listed, *bucket.Name)
 		}
 	}
 	slices.Sort(listed)
 	expectEqual(t, "buckets", listed, expected)
-	check(f.reader.HeadBucket(ctx, &s3.HeadBucketInput{Bucket: f.bucket})).requireSuccess(t)
-	check(f.reader.GetBucketLocation(ctx, &s3.GetBucketLocationInput{Bucket: f.bucket})).requireSuccess(t)
-	check(f.reader.Get(ctx, "never-created", "key")).expectCode(t, "NoSuchBucket")
-	check(f.reader.GetBucketPolicy(ctx, &s3.GetBucketPolicyInput{Bucket: f.bucket})).expectCode(t, "NotImplemented")
+	checkCall(f.reader.HeadBucket(ctx, &s3.HeadBucketInput{Bucket: f.bucket})).requireSuccess(t)
+	checkCall(f.reader.GetBucketLocation(ctx, &s3.GetBucketLocationInput{Bucket: f.bucket})).requireSuccess(t)
+	checkCall(f.reader.Get(ctx, "never-created", "key")).expectCode(t, "NoSuchBucket")
+	checkCall(f.reader.GetBucketPolicy(ctx, &s3.GetBucketPolicyInput{Bucket: f.bucket})).expectCode(t, "NotImplemented")
 
 	f.putObject(t, "note", nil)
-	check(f.client.DeleteBucket(ctx, &s3.DeleteBucketInput{Bucket: f.bucket})).expectCode(t, "BucketNotEmpty")
-	check(f.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: f.bucket, Key: new("note")})).requireSuccess(t)
-	check(f.client.DeleteBucket(ctx, &s3.DeleteBucketInput{Bucket: f.bucket})).requireSuccess(t)
+	checkCall(f.client.DeleteBucket(ctx, &s3.DeleteBucketInput{Bucket: f.bucket})).expectCode(t, "BucketNotEmpty")
+	checkCall(f.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: f.bucket, Key: new("note")})).requireSuccess(t)
+	checkCall(f.client.DeleteBucket(ctx, &s3.DeleteBucketInput{Bucket: f.bucket})).requireSuccess(t)
 	f.cluster.WaitForReceipts(*f.bucket)
 }
 
@@ -49,7 +49,7 @@ func testObjects(t *testing.T, f *fixture) {
 	ctx, metadata := t.Context(), map[string]string{"camera": "X100  V", "empty": ""}
 	for _, size := range []int{0, 1, noteBytes, 64 << 10, 64<<10 + 1, 1 << 20, photoBytes} {
 		body := generateBytes(size)
-		written := check(f.client.PutObject(ctx, &s3.PutObjectInput{
+		written := checkCall(f.client.PutObject(ctx, &s3.PutObjectInput{
 			Bucket: f.bucket, Key: new(specialKey), Body: bytes.NewReader(body), Metadata: metadata,
 			ContentType: new("image/jpeg"), CacheControl: new("max-age=60"), Tagging: new("album=a%20b"),
 		})).requireSuccess(t)
@@ -57,9 +57,9 @@ func testObjects(t *testing.T, f *fixture) {
 		expectEqual(t, "headers", aws.ToStringSlice([]*string{written.ETag, read.ETag, read.ContentType, read.CacheControl, read.ContentEncoding}),
 			[]string{computeETag(body), computeETag(body), "image/jpeg", "max-age=60", ""})
 		expectEqual(t, "metadata", read.Metadata, metadata)
-		head := check(f.reader.HeadObject(ctx, &s3.HeadObjectInput{Bucket: f.bucket, Key: new(specialKey)})).requireSuccess(t)
+		head := checkCall(f.reader.HeadObject(ctx, &s3.HeadObjectInput{Bucket: f.bucket, Key: new(specialKey)})).requireSuccess(t)
 		expectEqual(t, "ContentLength", *head.ContentLength, int64(size))
-		ranged := check(f.reader.GetObject(ctx, &s3.GetObjectInput{Bucket: f.bucket, Key: new(specialKey), Range: new(fmt.Sprintf("bytes=%d-%d", size/3, size*3/4))}))
+		ranged := checkCall(f.reader.GetObject(ctx, &s3.GetObjectInput{Bucket: f.bucket, Key: new(specialKey), Range: new(fmt.Sprintf("bytes=%d-%d", size/3, size*3/4))}))
 		if size == 0 {
 			ranged.expectCode(t, "InvalidRange")
 		} else {
@@ -67,24 +67,24 @@ func testObjects(t *testing.T, f *fixture) {
 		}
 		f.expectTags(t, specialKey, "album=a b")
 		tagging := &types.Tagging{TagSet: []types.Tag{{Key: new("<&>"), Value: new("ż")}}}
-		check(f.client.PutObjectTagging(ctx, &s3.PutObjectTaggingInput{Bucket: f.bucket, Key: new(specialKey), Tagging: tagging})).requireSuccess(t)
+		checkCall(f.client.PutObjectTagging(ctx, &s3.PutObjectTaggingInput{Bucket: f.bucket, Key: new(specialKey), Tagging: tagging})).requireSuccess(t)
 		f.expectTags(t, specialKey, "<&>=ż")
-		check(f.client.DeleteObjectTagging(ctx, &s3.DeleteObjectTaggingInput{Bucket: f.bucket, Key: new(specialKey)})).requireSuccess(t)
+		checkCall(f.client.DeleteObjectTagging(ctx, &s3.DeleteObjectTaggingInput{Bucket: f.bucket, Key: new(specialKey)})).requireSuccess(t)
 		f.expectTags(t, specialKey)
 		f.expectObject(t, specialKey, body)
 	}
 	for _, key := range []string{"/leading", "a//b/../c/.", "trailing/", strings.Repeat("ż", 512)} {
 		f.putObject(t, key, []byte(key))
 		f.expectObject(t, key, []byte(key))
-		check(f.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: f.bucket, Key: &key})).requireSuccess(t)
-		check(f.reader.Get(ctx, *f.bucket, key)).expectCode(t, "NoSuchKey")
+		checkCall(f.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: f.bucket, Key: &key})).requireSuccess(t)
+		checkCall(f.reader.Get(ctx, *f.bucket, key)).expectCode(t, "NoSuchKey")
 	}
 }
 
 func (f *fixture) expectTags(t *testing.T, key string, expected ...string) {
 	t.Helper()
 	var actual []string
-	for _, tag := range check(f.reader.GetObjectTagging(t.Context(), &s3.GetObjectTaggingInput{Bucket: f.bucket, Key: &key})).requireSuccess(t).TagSet {
+	for _, tag := range checkCall(f.reader.GetObjectTagging(t.Context(), &s3.GetObjectTaggingInput{Bucket: f.bucket, Key: &key})).requireSuccess(t).TagSet {
 		actual = append(actual, *tag.Key+"="+*tag.Value)
 	}
 	expectEqual(t, "tags", actual, expected)
@@ -102,7 +102,7 @@ func testChecksums(t *testing.T, f *fixture) {
 	for _, algorithm := range []types.ChecksumAlgorithm{"CRC32", "CRC32C", "CRC64NVME", "SHA1", "SHA256"} {
 		for _, size := range []int{0, noteBytes, photoBytes} {
 			body := generateBytes(size)
-			check(f.client.PutObject(t.Context(), &s3.PutObjectInput{Bucket: f.bucket, Key: new("key"), Body: bytes.NewReader(body), ChecksumAlgorithm: algorithm})).requireSuccess(t)
+			checkCall(f.client.PutObject(t.Context(), &s3.PutObjectInput{Bucket: f.bucket, Key: new("key"), Body: bytes.NewReader(body), ChecksumAlgorithm: algorithm})).requireSuccess(t)
 			expectValidatedChecksum(t, f.expectObject(t, "key", body), algorithm)
 		}
 	}
@@ -111,7 +111,7 @@ func testChecksums(t *testing.T, f *fixture) {
 func testConditionalWrites(t *testing.T, f *fixture) {
 	const writerCount = 8
 	input := s3.PutObjectInput{Bucket: f.bucket, Key: new("lock"), IfMatch: new(`"absent"`)}
-	check(f.client.PutObject(t.Context(), &input)).expectCode(t, "NoSuchKey")
+	checkCall(f.client.PutObject(t.Context(), &input)).expectCode(t, "NoSuchKey")
 	input.IfMatch, input.IfNoneMatch = nil, new("*")
 	for range 3 {
 		accepted := make(chan []byte, writerCount)
@@ -120,7 +120,7 @@ func testConditionalWrites(t *testing.T, f *fixture) {
 			writers.Go(func() {
 				body, attempt := generateBytes(noteBytes), input
 				attempt.Body = bytes.NewReader(body)
-				if result := check([]harness.S3Client{f.client, f.reader}[index%2].PutObject(t.Context(), &attempt)); result.err == nil {
+				if result := checkCall([]harness.S3Client{f.client, f.reader}[index%2].PutObject(t.Context(), &attempt)); result.err == nil {
 					accepted <- body
 				} else {
 					result.expectCode(t, "PreconditionFailed")
@@ -132,9 +132,9 @@ func testConditionalWrites(t *testing.T, f *fixture) {
 		}
 		input.IfMatch, input.IfNoneMatch = f.expectObject(t, "lock", <-accepted).ETag, nil
 	}
-	check(f.reader.GetObject(t.Context(), &s3.GetObjectInput{Bucket: f.bucket, Key: input.Key, IfNoneMatch: input.IfMatch})).expectCode(t, "NotModified")
-	check(f.client.DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: f.bucket, Key: input.Key, IfMatch: new(`"other"`)})).expectCode(t, "PreconditionFailed")
-	check(f.client.DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: f.bucket, Key: input.Key, IfMatch: input.IfMatch})).requireSuccess(t)
+	checkCall(f.reader.GetObject(t.Context(), &s3.GetObjectInput{Bucket: f.bucket, Key: input.Key, IfNoneMatch: input.IfMatch})).expectCode(t, "NotModified")
+	checkCall(f.client.DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: f.bucket, Key: input.Key, IfMatch: new(`"other"`)})).expectCode(t, "PreconditionFailed")
+	checkCall(f.client.DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: f.bucket, Key: input.Key, IfMatch: input.IfMatch})).requireSuccess(t)
 }
 
 func (f *fixture) formatCopySource(key string) *string {
@@ -149,21 +149,21 @@ func testCopy(t *testing.T, f *fixture) {
 	bodies := map[string][]byte{"empty": {}, specialKey: generateBytes(noteBytes), "photo": generateBytes(photoBytes)}
 	original, replacement := map[string]string{"a": "original"}, map[string]string{"b": "replacement"}
 	for key, body := range bodies {
-		check(f.client.PutObject(ctx, &s3.PutObjectInput{Bucket: source.bucket, Key: &key, Body: bytes.NewReader(body), Metadata: original, Tagging: new("a=b")})).requireSuccess(t)
+		checkCall(f.client.PutObject(ctx, &s3.PutObjectInput{Bucket: source.bucket, Key: &key, Body: bytes.NewReader(body), Metadata: original, Tagging: new("a=b")})).requireSuccess(t)
 		input := &s3.CopyObjectInput{Bucket: f.bucket, Key: &key, CopySource: source.formatCopySource(key), CopySourceIfMatch: new(`"other"`)}
-		check(f.client.CopyObject(ctx, input)).expectCode(t, "PreconditionFailed")
+		checkCall(f.client.CopyObject(ctx, input)).expectCode(t, "PreconditionFailed")
 		input.CopySourceIfMatch = new(computeETag(body))
-		expectEqual(t, "ETag", *check(f.client.CopyObject(ctx, input)).requireSuccess(t).CopyObjectResult.ETag, computeETag(body))
+		expectEqual(t, "ETag", *checkCall(f.client.CopyObject(ctx, input)).requireSuccess(t).CopyObjectResult.ETag, computeETag(body))
 	}
 	f.cluster.EraseUsers(*source.bucket)
 	for key, body := range bodies {
 		expectEqual(t, "metadata", f.expectObject(t, key, body).Metadata, original)
 		input := &s3.CopyObjectInput{Bucket: f.bucket, Key: &key, CopySource: source.formatCopySource(key)}
-		check(f.client.CopyObject(ctx, input)).expectCode(t, "UserErased")
+		checkCall(f.client.CopyObject(ctx, input)).expectCode(t, "UserErased")
 		input.CopySource = f.formatCopySource(key)
-		check(f.client.CopyObject(ctx, input)).expectCode(t, "InvalidRequest")
+		checkCall(f.client.CopyObject(ctx, input)).expectCode(t, "InvalidRequest")
 		input.MetadataDirective, input.Metadata = types.MetadataDirectiveReplace, replacement
-		check(f.client.CopyObject(ctx, input)).requireSuccess(t)
+		checkCall(f.client.CopyObject(ctx, input)).requireSuccess(t)
 		expectEqual(t, "metadata", f.expectObject(t, key, body).Metadata, replacement)
 		f.expectTags(t, key, "a=b")
 	}

@@ -46,7 +46,7 @@ func hashFiles(t *testing.T, directory string) map[string]string {
 	hashes := map[string]string{}
 	harness.RequireNoError(t, fs.WalkDir(os.DirFS(directory), ".", func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && !entry.IsDir() {
-			hashes[path] = computeETag(check(os.ReadFile(filepath.Join(directory, path))).requireSuccess(t))
+			hashes[path] = computeETag(checkCall(os.ReadFile(filepath.Join(directory, path))).requireSuccess(t))
 		}
 		return err
 	}))

@@ -44,6 +44,6 @@ func (m *model) chooseCopyset(tieBreaker rand.Source) []*candidate {
 			return rank{node.computeConflictCost(members, nil), node.replicaCount, -node.countNewPeers(members, nil), int(tieBreaker.Uint64())}
 		}))
 	}
-	(&group{members: members, leader: members[0]}).account(1)
+	(&group{members: members, leader: members[0]}).updateCounts(1)
 	return members
 }

@@ -13,8 +13,8 @@ type Damage struct {
 	// Lost partitions have a majority of their voters on wiped disks or removed
 	// nodes or, in rebuilt records, have not been found on any majority.
 	Lost []*Partition
-	// MayHaveSurvivors means that a replica of a lost partition may hold data.
-	MayHaveSurvivors bool
+	// MayHoldData means that a replica of a lost partition may hold data.
+	MayHoldData bool
 }
 
 // AssessDamage finds the partitions that a restore must wait for or re-create.
@@ -22,12 +22,12 @@ func AssessDamage(records *Records, health map[wire.NodeID]Health) Damage {
 	var damage Damage
 	unplacedCount := 0
 	for _, partition := range records.Partitions {
-		survivorCount, upCount := 0, 0
+		remainingCount, upCount := 0, 0
 		for replica := range partition.Replicas() {
 			if records.Nodes[replica.Node()].IsRemoved || (partition.IsPlaced() && !slices.Contains(partition.Voters, replica)) {
 				continue
 			}
-			survivorCount++
+			remainingCount++
 			if health[replica.Node()].IsUp {
 				upCount++
 			}
@@ -35,9 +35,9 @@ func AssessDamage(records *Records, health map[wire.NodeID]Health) Damage {
 		if !partition.IsPlaced() {
 			unplacedCount++
 		}
-		if !partition.IsPlaced() || survivorCount < partition.GetMajority() {
+		if !partition.IsPlaced() || remainingCount < partition.GetMajority() {
 			damage.Lost = append(damage.Lost, partition)
-			damage.MayHaveSurvivors = damage.MayHaveSurvivors || survivorCount > 0
+			damage.MayHoldData = damage.MayHoldData || remainingCount > 0
 		} else if upCount < partition.GetMajority() {
 			damage.Unreachable = append(damage.Unreachable, partition)
 		}
@@ -45,7 +45,7 @@ func AssessDamage(records *Records, health map[wire.NodeID]Health) Damage {
 	// If some partitions were found, the others may be on nodes that have not
 	// registered yet. If none was, the storage tier is new.
 	if unplacedCount > 0 && unplacedCount < len(records.Partitions) {
-		damage.MayHaveSurvivors = true
+		damage.MayHoldData = true
 	}
 	return damage
 }

@@ -117,13 +117,13 @@ func (m *model) loadPartitions(records *Records, health map[wire.NodeID]Health) 
 				m.candidates[replica.Node()].outgoingCount++
 			}
 		}
-		g.account(1)
+		g.updateCounts(1)
 		m.groups = append(m.groups, g)
 	}
 }
 
-// account adds the group to its members' counts, or with delta -1 removes it.
-func (g *group) account(delta int) {
+// updateCounts adds the group to its members' counts, or with delta -1 removes it.
+func (g *group) updateCounts(delta int) {
 	g.leader.leaderCount += delta
 	for _, member := range g.members {
 		member.replicaCount += delta
@@ -152,7 +152,7 @@ func (g *group) listMembersExcept(excluded *candidate) []*candidate {
 // moveReplica plans to replace source, unless it is nil, with destination,
 // unless that is nil.
 func (m *model) moveReplica(g *group, source, destination *candidate) {
-	g.account(-1)
+	g.updateCounts(-1)
 	g.members = g.listMembersExcept(source)
 	if g.leader == source {
 		g.leader = destination
@@ -164,7 +164,7 @@ func (m *model) moveReplica(g *group, source, destination *candidate) {
 		g.members = append(g.members, destination)
 		destination.incomingCount++
 	}
-	g.account(1)
+	g.updateCounts(1)
 	m.recordMove(g)
 }
 

@@ -192,8 +192,8 @@ type replicaChoice struct {
 	rank        rank
 }
 
-// consider reports whether the replica of g on source may move.
-func (c *replicaChoice) consider(g *group, source *candidate) bool {
+// evaluateReplica reports whether the replica of g on source may move.
+func (c *replicaChoice) evaluateReplica(g *group, source *candidate) bool {
 	if source.replicaCount-c.destination.replicaCount <= c.tolerance || !g.isStable() || slices.Contains(g.members, c.destination) ||
 		c.destination.computeConflictCost(g.members, source) > source.computeConflictCost(g.members, nil) {
 		return false
@@ -212,7 +212,7 @@ func (p *planner) chooseReplicaFor(destination *candidate, byLoad []*candidate) 
 	for peer := range destination.peers {
 		for _, g := range peer.groups {
 			for _, source := range g.members {
-				choice.consider(g, source)
+				choice.evaluateReplica(g, source)
 			}
 		}
 	}
@@ -220,7 +220,7 @@ func (p *planner) chooseReplicaFor(destination *candidate, byLoad []*candidate) 
 	for _, source := range slices.Backward(byLoad) {
 		isMovable := false
 		for _, g := range source.groups {
-			isMovable = choice.consider(g, source) || isMovable
+			isMovable = choice.evaluateReplica(g, source) || isMovable
 		}
 		if isMovable {
 			sourceCount++

@@ -77,12 +77,12 @@ func TestStoresReturnAfterStartOnWrongMounts(t *testing.T) {
 	for _, registration := range registrations {
 		c.registerEmptyStore(registration.Node)
 	}
-	if damage := AssessDamage(&c.Records, c.health); len(damage.Lost) != 1 || damage.MayHaveSurvivors {
-		t.Fatalf("damage = %+v, expected one partition without survivors", damage)
+	if damage := AssessDamage(&c.Records, c.health); len(damage.Lost) != 1 || damage.MayHoldData {
+		t.Fatalf("damage = %+v, expected one partition without remaining replicas", damage)
 	}
 	c.mustApply(Command{Register: registrations[0]})
-	if damage := AssessDamage(&c.Records, c.health); !damage.MayHaveSurvivors {
-		t.Fatalf("damage = %+v, expected a survivor", damage)
+	if damage := AssessDamage(&c.Records, c.health); !damage.MayHoldData {
+		t.Fatalf("damage = %+v, expected a remaining replica", damage)
 	}
 	c.mustApply(Command{Register: registrations[1]})
 	c.mustApply(Command{Register: registrations[2]})
