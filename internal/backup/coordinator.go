@@ -3,7 +3,6 @@ package backup
 import (
 	"context"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -136,98 +135,6 @@ func (r *jobRun) verifyBackup(ctx context.Context) (*Manifest, error) {
 	}
 	_, err = r.runTasks(ctx, tasks)
 	return manifest, err
-}
-
-func (r *jobRun) restoreBackup(ctx context.Context) error {
-	request := r.job.Request
-	manifest, err := r.verifyBackup(ctx)
-	if err != nil {
-		return fmt.Errorf("nothing was restored: %w", err)
-	}
-	var lost []wire.PartitionID
-	if request.All {
-		if lost, err = r.Cluster.RecreateLostPartitions(ctx, request); err != nil {
-			return err
-		}
-		r.result.RecreatedPartitions = len(lost)
-	}
-	if request.All && !request.DryRun {
-		if err := r.reapplyFences(ctx); err != nil {
-			return fmt.Errorf("reapply fences: %w", err)
-		}
-	}
-	tasks := r.newImportTasks(manifest, lost)
-	if len(tasks) == 0 {
-		return nil
-	}
-	if _, err = r.runTasks(ctx, tasks); err != nil && !request.DryRun {
-		waitForTaskExpiry(ctx)
-	}
-	return err
-}
-
-func (r *jobRun) newImportTasks(manifest *Manifest, lost []wire.PartitionID) (tasks []*Task) {
-	request := r.job.Request
-	for _, task := range r.newTasks(TaskImport, r.Settings.PartitionCount) {
-		_, isLost := slices.BinarySearch(lost, task.Partition)
-		// A partition that an earlier attempt re-created has no lineage yet.
-		if _, err := r.Cluster.GetLineage(task.Partition); request.LostOnly && !isLost && err == nil {
-			continue
-		}
-		task.Layers = selectOverlappingLayers(manifest.Layers, int(task.Partition), r.Settings.PartitionCount)
-		task.User, task.Overwrite, task.DryRun = r.job.User, request.Overwrite, request.DryRun
-		task.IsLost = isLost && request.DryRun
-		tasks = append(tasks, task)
-	}
-	return tasks
-}
-
-// selectOverlappingLayers returns the layers whose ranges of storage IDs overlap
-// that of partition, which is one of partitionCount.
-func selectOverlappingLayers(layers []string, partition, partitionCount int) []string {
-	return layers[partition*len(layers)/partitionCount : ((partition+1)*len(layers)+partitionCount-1)/partitionCount]
-}
-
-// reapplyFences fences every user whose erasure has been requested. The key
-// service itself fences the users of later requests.
-func (r *jobRun) reapplyFences(ctx context.Context) error {
-	r.beginPhase("fence", 0)
-	var position keyclient.Position
-	for {
-		page, err := r.fencePage(ctx, position)
-		if err != nil || len(page.StorageIDs) == 0 {
-			return err
-		}
-		position = page.Next
-	}
-}
-
-func (r *jobRun) fencePage(ctx context.Context, after keyclient.Position) (keyclient.ErasedPage, error) {
-	ctx, cancel := context.WithTimeout(ctx, stallTimeout)
-	defer cancel()
-	page, err := r.Keys.ListErased(ctx, after)
-	if err != nil {
-		return page, err
-	}
-	return page, r.fenceUsers(ctx, page.StorageIDs)
-}
-
-// fenceUsers repeats the fences that fail with a transient error until ctx ends.
-// Those sent before this node learns of a re-created partition always do.
-func (r *jobRun) fenceUsers(ctx context.Context, users []wire.StorageID) error {
-	for ; ; time.Sleep(retryDelay) {
-		var failedUsers []wire.StorageID
-		for index, err := range r.Fencer.Fence(ctx, users) {
-			if wire.IsTransient(err) && ctx.Err() == nil {
-				failedUsers = append(failedUsers, users[index])
-			} else if err != nil {
-				return err
-			}
-		}
-		if users = failedUsers; len(users) == 0 {
-			return nil
-		}
-	}
 }
 
 // newTasks returns a task for each of partitionCount partitions, or only for that
