@@ -5,16 +5,16 @@ import (
 	"os/exec"
 	"testing"
 	"time"
+
+	"github.com/harbornote/shredstore/internal/testutil"
 )
 
 const pollInterval = 100 * time.Millisecond
 
-// RequireNoError ends the test if err is not nil.
+// RequireNoError is testutil.RequireNoError, so that cluster tests need one import.
 func RequireNoError(t testing.TB, err error) {
 	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
+	testutil.RequireNoError(t, err)
 }
 
 // WaitUntil polls check until it returns nil, and ends the test after Timeout.
