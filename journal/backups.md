@@ -24,7 +24,7 @@ Single runs: 3 storage nodes, 16 partitions, a directory repository on the same 
 | 750 photos, 1.5 GiB | 2.4 s | 0.08 s | 0.44 s | 1.1 s | 11.9 s |
 
 Write p99 at 30,000 writes/s with the photo data and the default rate limit was 108 ms alone, 160 ms beside a backup and 174 ms beside a rebuild, with no
-failed request. The machine missed 50 ms even without either, so this run does not show whether the target is met.
+failed request. The machine missed 50 ms even without either, so this run does not show whether a p99 of 50 ms is met.
 
 ## What a review found
 

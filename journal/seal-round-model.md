@@ -29,7 +29,7 @@ receipt, and that no step destroys a key of the committed epoch.
 | No epoch for an unused seal key | No receipt |
 | A round abandoned by a replacement is not reopened | No receipt |
 
-The fourth is what the design as written allows. It was noticed while the state machine was written, and
+The fourth is what the first version of the protocol allowed. It was noticed while the state machine was written, and
 the model confirms it.
 
 Liveness needs more than any majority: a majority of the newest set and, during a replacement, a majority

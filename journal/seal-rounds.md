@@ -1,4 +1,4 @@
-# Seal rounds: rejected shortcuts, and rules that the design lacked
+# Seal rounds: rejected shortcuts, and rules that the first protocol lacked
 
 ## Problem
 
@@ -19,7 +19,7 @@ Random faults found the fourth only at the 15th seed: the request must commit be
 and its leader's isolation. They did not find the last in 55 s, but that was my planted bug being too weak: the
 real member destroyed its old key and generated the next in one step, before the shortcut could sign. Both now have scripts.
 
-## Rules added to the design
+## Rules added to the first protocol
 
 Each came from asking who holds a share that the majority does not count.
 
@@ -46,7 +46,7 @@ alone: its counterexample needs a backlog of more than one epoch.
 
 ## A rule that was relaxed
 
-The design encrypts each share to the newest committed key. Enforcing that at apply would reject every epoch that
+The first protocol encrypts each share to the newest committed key. Enforcing that at apply would reject every epoch that
 is in flight while a member publishes, and a wave has ten publications a second. Apply accepts the key of the
 current share too: the member cannot have destroyed it, and the result equals the order "epoch, then publication".
 The strict form was not built or measured.

@@ -1,7 +1,7 @@
 # Batched frames against gRPC
 
 Each write crosses the network three times, so the cost of a message sets much of the cost of a write.
-The design named gRPC. `experiments/grpcstreams` echoes 1 KiB from 256 callers over mutual TLS on
+gRPC was the first choice. `experiments/grpcstreams` echoes 1 KiB from 256 callers over mutual TLS on
 4 cores and checks each reply. gRPC got every advantage: no Protocol Buffers, 16 MiB windows, and no
 call IDs on the stream. Three alternating runs on a busy machine; CPU covers both ends.
 

@@ -26,7 +26,7 @@ the first three. The engine wins.
 
 Its cost is reads. The log bypasses the page cache, so reclamation and the first
 read of a value go to the disk (5 KB per read here). The Pebble designs read nothing
-from disk because this machine's page cache held all their files, but were still
+from disk because the benchmark machine's page cache held all their files, but were still
 compacting during the reads.
 
 ## The index
