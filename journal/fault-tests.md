@@ -35,6 +35,17 @@ machine with a load average near 190.
   in the checker without a verdict. Porcupine tries every subset of concurrent reads. After 50 ms, an exact search that branches only on writes now
   takes over. It agrees with porcupine on 20,000 random histories, and found the saved history of that seed (410,589 operations) linearizable in 28 s.
 
+## Independent review of the search
+
+Someone who did not write the search over write orders (commit `80cb643`) found it exactly as strict as porcupine.
+
+- It accepts a history only after it has ordered every operation. Each step passes the unchanged model, and starts no later than every
+  unordered operation returns. Like porcupine, it treats equal times as concurrent. Its two shortcuts, ordering reads early and skipping
+  visited states, only remove orders, so an error in them could reject a valid history but not accept an invalid one.
+- A timeout of porcupine never counts as a pass. The search has no limit of its own, so an undecided history fails by the timeout of `go test`.
+- The comparison with porcupine covered one object without listings, versions or tags, and the package's tests missed a planted bug that
+  accepted every listing. `TestWriteOrderSearchAgreesOnVersionsTagsAndListings` catches it. Both comparisons catch three other planted bugs.
+
 ## Not covered here
 
 Power loss and failed `fsync`, clock skew, and rolled-back seal stores.
