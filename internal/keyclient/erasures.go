@@ -14,7 +14,7 @@ import (
 
 const (
 	// MaxReceiptWait bounds the wait of one RPC, which a new leader starts again.
-	MaxReceiptWait = 2 * time.Second
+	MaxReceiptWait = 10 * time.Second
 	// maxReceiptBatchCount keeps a reply below transport.MaxPayloadBytes for
 	// receipts of up to 128 KiB, which hold some 80 member replacements.
 	maxReceiptBatchCount = 256

@@ -62,8 +62,9 @@ func (c leaderCall) waitForErasure(builder *state.ReceiptBuilder, userID string,
 	subject, salt := c.unlocked.DeriveSubject(userID)
 	var tombstone state.Tombstone
 	c.machine.receiptsIssued.waitUntil(c.ctx, time.Until(deadline), func() bool {
-		if erasure.State == keyclient.ErasurePending && c.state.MayAwaitRemoval(subject) {
-			return false // Otherwise each round would read the tombstones of the whole backlog.
+		if existed, isUnremoved := c.state.FindUnremoved(subject); isUnremoved {
+			erasure = keyclient.Erasure{State: keyclient.ErasurePending, Existed: existed}
+			return false
 		}
 		erasure, tombstone, err = c.describeErasure(subject)
 		return erasure.State != keyclient.ErasurePending

@@ -94,7 +94,7 @@ func (tx *transaction) acceptErasure(target ErasureTarget, requestedAtMillis int
 		Tombstone:         Tombstone{StorageID: target.StorageID},
 	}
 	tx.next.RequestCount++
-	tx.unremoved.addCount(target.Subject, 1)
+	tx.unremoved.addErasure(erasure)
 	if erasure.Existed() {
 		tx.setRecord(encodeIndexKey(revocationPrefix, tx.next.RevocationCount), target.StorageID[:])
 		tx.setRecord(encodeKey(erasedPrefix, target.StorageID[:]), []byte{})

@@ -39,7 +39,7 @@ type State struct {
 	tree      *keytree.Tree
 	log       *receiptlog.Log
 	view      atomic.Pointer[View]
-	unremoved unremovedFilter
+	unremoved unremovedSet
 }
 
 // Open returns the state in config.Store. Its cost does not depend on the user count.
@@ -160,7 +160,7 @@ func (tx *transaction) commit() error {
 		return err
 	}
 	for _, subject := range tx.removed {
-		tx.unremoved.addCount(subject, -1)
+		tx.unremoved.deleteSubject(subject)
 	}
 	tx.view.Store(new(tx.next))
 	return nil

@@ -1,53 +1,64 @@
 package state
 
 import (
-	"encoding/binary"
 	"math"
 	"sync"
 
 	"github.com/harbornote/shredstore/internal/wire"
 )
 
-// unremovedFilter counts, by a 72-bit prefix of the subject, the users who have a
-// tombstone and are still in the key tree. It spares other lookups the read of a
-// tombstone, however long the backlog is (journal/large-run.md).
-type unremovedFilter [256]unremovedShard
+// unremovedSet holds the subjects that have a tombstone and await their epoch. It
+// spares key lookups and polls for receipts the read of a tombstone, however long
+// the backlog is (journal/large-run.md).
+type unremovedSet [256]unremovedShard
 
 type unremovedShard struct {
-	mutex  sync.Mutex
-	counts map[uint64]int32
+	mutex sync.Mutex
+	// existed is Tombstone.Existed of each subject.
+	existed map[wire.Subject]bool
 }
 
-func (f *unremovedFilter) addCount(subject wire.Subject, delta int32) {
-	shard, prefix := &f[subject[0]], binary.BigEndian.Uint64(subject[1:])
+func (s *unremovedSet) addErasure(erasure PendingErasure) {
+	shard := &s[erasure.Subject[0]]
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
-	if shard.counts == nil {
-		shard.counts = map[uint64]int32{}
+	if shard.existed == nil {
+		shard.existed = map[wire.Subject]bool{}
 	}
-	if shard.counts[prefix] += delta; shard.counts[prefix] == 0 {
-		delete(shard.counts, prefix)
-	}
+	shard.existed[erasure.Subject] = erasure.Existed()
 }
 
-func (f *unremovedFilter) containsSubject(subject wire.Subject) bool {
-	shard := &f[subject[0]]
+func (s *unremovedSet) deleteSubject(subject wire.Subject) {
+	shard := &s[subject[0]]
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
-	return shard.counts[binary.BigEndian.Uint64(subject[1:])] != 0
+	if delete(shard.existed, subject); len(shard.existed) == 0 {
+		shard.existed = nil // A map never shrinks.
+	}
 }
 
 // loadUnremoved reads the backlog of the epochs, which is usually empty.
 func (s *State) loadUnremoved() error {
 	return s.scanIndexed(pendingPrefix, s.View().RemovedCount, math.MaxInt, func(sequence uint64, value []byte) error {
 		erasure, err := decodePending(sequence, value)
-		s.unremoved.addCount(erasure.Subject, 1)
+		s.unremoved.addErasure(erasure)
 		return err
 	})
+}
+
+// FindUnremoved reports whether the erasure of subject awaits its epoch, and if so,
+// whether the user had a key. It does not read the store.
+func (s *State) FindUnremoved(subject wire.Subject) (existed, found bool) {
+	shard := &s.unremoved[subject[0]]
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	existed, found = shard.existed[subject]
+	return existed, found
 }
 
 // MayAwaitRemoval returns false only if a key of subject that is read afterwards
 // had no tombstone at the time of the call.
 func (s *State) MayAwaitRemoval(subject wire.Subject) bool {
-	return s.unremoved.containsSubject(subject)
+	_, found := s.FindUnremoved(subject)
+	return found
 }

@@ -7,20 +7,21 @@ import (
 	"github.com/harbornote/shredstore/internal/wire"
 )
 
-func TestUnremovedFilterStaysExactUnderBacklog(t *testing.T) {
+func TestUnremovedSetStaysExactUnderBacklog(t *testing.T) {
 	const removedCount, requestCount, userCount = 50_000, 250_000, 300_000
 	deriveSubject := func(index uint64) wire.Subject { return sha256.Sum256(wire.AppendUint64(nil, index)) }
-	var filter unremovedFilter
+	var current State
 	for index := range uint64(requestCount) {
-		filter.addCount(deriveSubject(index), 1)
+		tombstone := Tombstone{StorageID: wire.StorageID{byte(index % 2)}}
+		current.unremoved.addErasure(PendingErasure{Subject: deriveSubject(index), Tombstone: tombstone})
 	}
 	for index := range uint64(removedCount) {
-		filter.addCount(deriveSubject(index), -1)
+		current.unremoved.deleteSubject(deriveSubject(index))
 	}
 	for index := range uint64(userCount) {
 		expected := index >= removedCount && index < requestCount
-		if actual := filter.containsSubject(deriveSubject(index)); actual != expected {
-			t.Fatalf("user %d: containsSubject = %t, expected %t", index, actual, expected)
+		if existed, found := current.FindUnremoved(deriveSubject(index)); found != expected || existed != (expected && index%2 == 1) {
+			t.Fatalf("user %d: existed = %t, found = %t, expected found = %t", index, existed, found, expected)
 		}
 	}
 }
