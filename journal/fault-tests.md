@@ -46,6 +46,23 @@ Someone who did not write the search over write orders (commit `80cb643`) found 
 - The comparison with porcupine covered one object without listings, versions or tags, and the package's tests missed a planted bug that
   accepted every listing. `TestWriteOrderSearchAgreesOnVersionsTagsAndListings` catches it. Both comparisons catch three other planted bugs.
 
+## The long run has not finished
+
+A run with `SHREDSTORE_LONG_TESTS=1` and `-parallel 3` at commit `e5ff70d` was stopped after 18 minutes, because it had used 40 GB of a shared
+disk. No test had failed.
+
+| Tests | Result |
+|---|---|
+| `TestProcessFaults`, `TestNetworkFaults`, `TestDiskErrors`, `TestFullDisks` | Passed, with 160 faults, in 270 to 568 s each |
+| Every scenario, capacity and mutation test | Passed |
+| `TestLostDisks` (seed 362985567) | No verdict: stopped in fault 23 of 40, at 22 GB |
+| `TestBackupsDuringFaults` (seed 3221634806) | No verdict: stopped in fault 24 of 40, at 18 GB |
+| `TestMixedFaultsWhileReplicasMove` | No verdict: one subtest stopped in fault 9 of 40, and the other had not started |
+
+The workload keeps old objects, so the data grows with time, and a rollback or rebuild takes time in proportion to the data. Each such fault
+therefore lengthens the next. At 6.9 GB and 49,000 chunks per node, a rebuild was still making progress after 65 s, and the harness allows
+120 s. With a larger disk, `TestLostDisks` may therefore exceed that timeout. Spare chunk files did not accumulate: there were five.
+
 ## Not covered here
 
 Power loss and failed `fsync`, clock skew, and rolled-back seal stores.
