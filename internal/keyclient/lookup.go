@@ -20,6 +20,9 @@ const (
 	maxLookupSenderCount  = 16
 	maxLookupBatchCount   = 256
 	maxQueuedLookupCount  = 1 << 16
+	// partialBatchInterval spaces batches that are not full, since each one costs a
+	// round of messages between all key nodes (journal/write-path.md).
+	partialBatchInterval = 2 * time.Millisecond
 	// lookupAttemptTimeout bounds how long a batch outlives its callers.
 	lookupAttemptTimeout = time.Second
 )
@@ -57,6 +60,7 @@ type lookupQueue struct {
 	mutex       sync.Mutex
 	waiting     []*lookup
 	senderCount int
+	lastBatchAt time.Time
 }
 
 // LookupKey returns the key of userID. It fails with wire.ErrNotFound for an
@@ -104,6 +108,7 @@ func (c *Client) enqueueLookup(request *lookup) error {
 // empty result ends the calling sender.
 func (q *lookupQueue) refillBatch(batch []*lookup) []*lookup {
 	batch = slices.DeleteFunc(batch, func(request *lookup) bool { return request.isClaimed.Load() })
+	time.Sleep(q.getBatchDelay())
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	takenCount := 0
@@ -115,8 +120,19 @@ func (q *lookupQueue) refillBatch(batch []*lookup) []*lookup {
 	q.waiting = slices.Delete(q.waiting, 0, takenCount)
 	if len(batch) == 0 {
 		q.senderCount--
+	} else {
+		q.lastBatchAt = time.Now()
 	}
 	return batch
+}
+
+func (q *lookupQueue) getBatchDelay() time.Duration {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if len(q.waiting) == 0 || len(q.waiting) >= maxLookupBatchCount {
+		return 0
+	}
+	return partialBatchInterval - min(time.Since(q.lastBatchAt), partialBatchInterval)
 }
 
 func (c *Client) sendLookups() {
