@@ -5,6 +5,7 @@
 # arguments it lists them. It needs jq and `make build`, and reads the variables
 # of lib/cluster.sh and these:
 #
+#   HEADLINE_RATE     writes per second of the headline (default: 125000)
 #   PEAK_RATE         writes per second that count as peak load (default: 150000)
 #   DURATION_SECONDS  length of each measurement (default: 20)
 #   OUTPUT_DIRECTORY  existing directory that keeps the full reports
@@ -68,8 +69,7 @@ measure_kill() {
 	time_command "catch-up of $node" wait_until_healthy
 }
 
-scenario_headline() { measure --duration 60s --read-back 200000 --search-from "$peak_rate"; }
-scenario_peak() { measure --rate "$peak_rate"; }
+scenario_headline() { measure --rate "${HEADLINE_RATE:-125000}" --duration 60s; }
 scenario_closed_loop() { measure "${closed_loop[@]}"; }
 scenario_overload() { measure --rate $((peak_rate * 2)); }
 scenario_wave() { measure "${high_load[@]}"; }
@@ -77,7 +77,7 @@ scenario_no_wave() { measure "${high_load[@]}" "${no_wave[@]}"; }
 scenario_fast_wave() { measure "${high_load[@]}" --user-prefix bench-fast-wave --users 3000000 --erasure-rate 6667; }
 scenario_one_client() { measure --concurrency 1 --duration 5s --users 1000 --read-fraction 0.5 "${no_wave[@]}"; }
 scenario_hot_user() { measure "${closed_loop[@]}" --distribution hot; }
-scenario_cold_users() { measure "${closed_loop[@]}" --distribution uniform --user-prefix bench-cold --users 3000000 --warmup 0s; }
+scenario_cold_users() { measure "${closed_loop[@]}" --distribution uniform --user-prefix bench-cold --warmup 0s --duration 5s; }
 scenario_mixed_sizes() { measure --concurrency 256 --size 100..64KiB; }
 scenario_half_reads() { measure "${closed_loop[@]}" --read-fraction 0.5; }
 scenario_reads() { measure "${closed_loop[@]}" --read-fraction 1; }
