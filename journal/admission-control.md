@@ -16,7 +16,7 @@ The model is `admission_test.go`: a backend of 50,000 requests/s in steps of 1 m
 | 30 ms in place of 100 ms | A backend whose unloaded latency is above the target would be throttled down to the minimum limit, so the target became the larger of 30 ms and twice the unloaded latency. Sampling that latency at the onset of the load overestimated it (9,949 in flight against 1,500); it is now sampled only after a second with a short queue. A real run on a saturated machine still refused nothing. The likely cause: a noisy queue is usually below 95% of its peak. |
 | 30 ms, for 3 s, unless the queue is below half of its peak | Chosen. The model keeps full throughput at twice the capacity, refuses nothing across a 1 s stall, and detects a fluctuating queue. |
 
-The chosen setting is tested in the model and over HTTP with a blocked backend. It has not been measured on a real cluster; the command is `shredstore bench --rate RATE --duration 15s --csv` with twice the peak rate, and the column is `rejected`.
+The chosen setting is tested in the model and over HTTP with a blocked backend. On a real cluster offered 300,000 writes/s it completed 92,700/s, and 35,000 in the worst second: the limit followed each dip in throughput and deepened it. It now follows the highest throughput of about ten seconds. That gave 106,200/s and 86,000 in the worst second (single runs, with other changes between them).
 
 ## Limits
 

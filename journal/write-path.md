@@ -23,4 +23,58 @@ Ten processes that each assume 32 cores wake idle threads all the time. Single r
 | 8, 4, 4 | 173,217 | 40.2 ms | | 80,637 |
 
 On a machine busy with other work the same change had saved a quarter of the gateways' CPU. On an idle
-one it mostly lowers the tail. `dev` uses 10, 5 and 8, since a small share slows user creation.
+one it mostly lowers the tail. `dev` uses 8, 4 and 8 (see below); a small key node share slows user creation.
+
+## Variants
+
+Single closed-loop runs of 12 or 13 s on fresh clusters, in the order shown. Each differs from its reference in
+one respect. On every new virtual machine the first runs were the slowest, by up to 20%, also after its memory had been
+written once. That drift is as large as the differences, so the rates below prove little.
+
+| Variant, 3,072 connections | Writes/s | p99, ms | Mean sync, ms |
+|---|---|---|---|
+| Reference | 136,626 | 52.7 | 1.8 |
+| 24 recycled log segments, not 4 | 147,954 | 48.9 | 1.3 |
+| No compaction | 159,157 | 46.8 | 1.1 |
+| 4 batches in flight per partition, not 2 | 150,354 | 49.2 | 1.3 |
+| Log writes at most 1 ms apart, not 3 (no effect, see below) | 154,131 | 47.4 | 1.4 |
+| `GOGC=400`, generator included | 164,144 | 42.8 | 1.1 |
+| 4 gateways | 155,021 | 45.8 | 1.1 |
+
+The guess was the disk, since compaction reads 300 MB/s. It was wrong: a sync took under 2 ms of a write's 16. Threads
+waited for a core 41% of the time while six cores were idle. The run also showed 700 syncs per second and node. The
+spacing of log writes counted entries, and an entry is a batch of commits, so it had hardly applied. It now counts KiB too.
+
+| Variant, 2,048 connections | Writes/s | p99, ms | Storage CPU per write, µs | Decision |
+|---|---|---|---|---|
+| Spacing by entries | 125,930 | 36.4 | 37 | Replaced |
+| Reference: spacing by KiB | 121,186 | 36.1 | 31 | Kept for the CPU |
+| Compaction reads of 128 KiB, not 512 | 129,652 | 32.1 | 33 | Kept |
+| `GOGC=400` in the cluster | 146,192 | 26.2 | 29 | Not adopted: heaps grow up to 2.5 times as large, against the memory targets |
+| Shares 8, 4, 6 in place of 10, 5, 8 | 145,697 | 28.2 | 30 | Kept as 8, 4, 8 |
+
+## Key lookups
+
+At 90,000 writes/s the key nodes used 4.7 cores, mostly in system calls and the scheduler: each small batch of lookups
+costs a ReadIndex round with four followers. Spacing batches that are not full by 2 ms lowered that from 4.6 to 3.2
+cores at 105,000 writes/s, but the later run had warmer key caches. In the closed loop on a fresh cluster it went from 4.2 to 3.6.
+
+## Backups and rebuilds
+
+The disk serves one queue. Two readers per exported partition, and backup files of 16 MiB synced at once, gave
+small writes at 75,000/s a p99 of 100 to 240 ms and then 503s. Exports now share one read per node while syncs take over
+2 ms, and repository files reach the disk 1 MiB at a time. The p99 became 39 and 51 ms beside a backup, and fell from 67
+to 34 ms beside a rebuild. The two changes were not timed separately, and the p99 beside photos also fell from 57 to
+20 ms between those virtual machines.
+
+## Large reads
+
+One goroutine decrypts a connection, so six bulk connections left half of the machine idle at 1,141 reads/s of 2 MiB
+(1,724 on another virtual machine). Up to three connections per peer gave 1,720 in the next run. Reusing payload buffers
+was not built: zeroing them is 6% of a gateway's CPU.
+
+## Open
+
+- The p99 of single seconds rises from about 20 to 50 or 60 ms in the last third of a 60 s run. Compactions of the key
+  nodes are the suspect: 42 s of overwrites without a wave kept a p99 of 25 ms.
+- The search lowers its rate by 7%, then 14%, after a miss, so a few slow seconds cost it much.
