@@ -49,6 +49,8 @@ type ChunkStore struct {
 	// retentions postpone the deletion of blobs, by handle.
 	retentions map[uint64]*retention
 	spares     []spareFile
+	// readerCounts holds the reads in progress, whose files must not become spares.
+	readerCounts map[chunkName]int
 }
 
 // chunkName identifies a chunk file within a partition.
@@ -60,7 +62,7 @@ type chunkName struct {
 func newChunkStore(engine *Engine, id wire.PartitionID) *ChunkStore {
 	return &ChunkStore{
 		engine: engine, fs: engine.config.FS, directory: engine.getPath(chunkDirectory, strconv.Itoa(int(id))),
-		retentions: make(map[uint64]*retention),
+		retentions: make(map[uint64]*retention), readerCounts: make(map[chunkName]int),
 	}
 }
 
@@ -165,7 +167,10 @@ func (s *ChunkStore) Has(id storageclient.ChunkID) bool { return s.getFileSize(g
 // AppendRange appends the verified bytes that request selects to buffer. It fails
 // with wire.ErrNotFound or wire.ErrCorrupt.
 func (s *ChunkStore) AppendRange(buffer []byte, request storageclient.ChunkRequest) ([]byte, error) {
-	path := s.getPath(getChunkName(request.ChunkID))
+	name := getChunkName(request.ChunkID)
+	s.addReaders(name, 1)
+	defer s.addReaders(name, -1)
+	path := s.getPath(name)
 	file, err := s.fs.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("chunk file %s: %w", path, wire.ErrNotFound)

@@ -21,7 +21,8 @@ type spareFile struct {
 	expiresAt time.Time
 }
 
-// addSpare deletes a chunk, but keeps its file for reuse. It returns the size.
+// addSpare deletes a chunk, but keeps its file for reuse unless it is being read.
+// It returns the size.
 func (s *ChunkStore) addSpare(now time.Time, name chunkName) (int64, error) {
 	spare := spareFile{path: s.newTemporaryPath(), sizeBytes: s.getFileSize(name), expiresAt: now.Add(spareLifetime)}
 	if err := s.fs.Rename(s.getPath(name), spare.path); errors.Is(err, fs.ErrNotExist) {
@@ -29,10 +30,28 @@ func (s *ChunkStore) addSpare(now time.Time, name chunkName) (int64, error) {
 	} else if err != nil {
 		return 0, err
 	}
+	// A reader is counted before it opens the file, which it cannot do after the rename.
+	if s.hasReaders(name) {
+		return spare.sizeBytes, s.fs.Remove(spare.path)
+	}
 	s.garbageMutex.Lock()
 	defer s.garbageMutex.Unlock()
 	s.spares = append(s.spares, spare)
 	return spare.sizeBytes, nil
+}
+
+func (s *ChunkStore) addReaders(name chunkName, delta int) {
+	s.garbageMutex.Lock()
+	defer s.garbageMutex.Unlock()
+	if s.readerCounts[name] += delta; s.readerCounts[name] == 0 {
+		delete(s.readerCounts, name)
+	}
+}
+
+func (s *ChunkStore) hasReaders(name chunkName) bool {
+	s.garbageMutex.Lock()
+	defer s.garbageMutex.Unlock()
+	return s.readerCounts[name] > 0
 }
 
 // newTemporaryPath stays in the store's directory, because a rename between
