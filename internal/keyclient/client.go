@@ -2,8 +2,8 @@
 // the RPC messages, which the key service imports.
 //
 // Every method calls the key service leader, follows redirections and retries
-// until its context ends. The leader confirms its leadership before it answers,
-// so every answer reflects all changes acknowledged before the call began.
+// until its context ends. Every answer reflects all changes acknowledged before
+// the call began.
 package keyclient
 
 import (
@@ -35,6 +35,9 @@ const (
 	MethodReadLog
 	MethodGetStatus
 	MethodWaitUntilArchived
+	// MethodLookupKeysUnderLease is MethodLookupKeys without ReadIndex. Only its
+	// answer UserUnknown can be stale.
+	MethodLookupKeysUnderLease
 
 	// PeerMethodBase is the first method number of RPCs between key nodes.
 	PeerMethodBase = wire.KeyMethodBase + 128
@@ -44,12 +47,16 @@ const (
 // cleanup.
 type Client struct {
 	leader    *transport.LeaderClient
-	lookups   lookupQueue
 	exchange  keymem.Exchange
 	startedAt time.Duration
+
+	leasedLookups, confirmedLookups *lookupQueue
 }
 
 // New returns a client of the key nodes in the directory of endpoint.
 func New(endpoint *transport.Endpoint) *Client {
-	return &Client{leader: transport.NewLeaderClient(endpoint), startedAt: ReadBootClock()}
+	c := &Client{leader: transport.NewLeaderClient(endpoint), startedAt: ReadBootClock()}
+	c.leasedLookups = newLookupQueue(c.newLookupSender(MethodLookupKeysUnderLease))
+	c.confirmedLookups = newLookupQueue(c.newLookupSender(MethodLookupKeys))
+	return c
 }

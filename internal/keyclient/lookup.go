@@ -2,29 +2,11 @@ package keyclient
 
 import (
 	"context"
-	"fmt"
-	"slices"
-	"sync"
-	"sync/atomic"
-	"time"
+	"errors"
 
 	"github.com/harbornote/shredstore/internal/keymem"
 	"github.com/harbornote/shredstore/internal/transport"
 	"github.com/harbornote/shredstore/internal/wire"
-)
-
-const (
-	// Beyond baseLookupSenderCount batches in flight, only a full batch starts
-	// another. The leader answers each batch on one core.
-	baseLookupSenderCount = 4
-	maxLookupSenderCount  = 16
-	maxLookupBatchCount   = 256
-	maxQueuedLookupCount  = 1 << 16
-	// partialBatchInterval spaces batches that are not full, since each one costs a
-	// round of messages between all key nodes (journal/write-path.md).
-	partialBatchInterval = 2 * time.Millisecond
-	// lookupAttemptTimeout bounds how long a batch outlives its callers.
-	lookupAttemptTimeout = time.Second
 )
 
 // KeyInfo is the result of a lookup.
@@ -38,31 +20,6 @@ type KeyInfo struct {
 	Position Position
 }
 
-type lookup struct {
-	userID string
-	// isClaimed is set by whichever comes first: the result or the cancellation.
-	isClaimed atomic.Bool
-	done      chan struct{}
-	info      KeyInfo
-	err       error
-}
-
-func (l *lookup) deliverResult(info KeyInfo, err error) {
-	if l.isClaimed.Swap(true) {
-		info.Key.Destroy()
-		return
-	}
-	l.info, l.err = info, err
-	close(l.done)
-}
-
-type lookupQueue struct {
-	mutex       sync.Mutex
-	waiting     []*lookup
-	senderCount int
-	lastBatchAt time.Time
-}
-
 // LookupKey returns the key of userID. It fails with wire.ErrNotFound for an
 // unknown user and wire.ErrErased for an erased one. Concurrent calls are
 // batched. Only gateways may call it.
@@ -70,87 +27,25 @@ func (c *Client) LookupKey(ctx context.Context, userID string) (KeyInfo, error) 
 	if err := ValidateUserIDs(userID); err != nil {
 		return KeyInfo{}, err
 	}
-	request := &lookup{userID: userID, done: make(chan struct{})}
-	if err := c.enqueueLookup(request); err != nil {
-		return KeyInfo{}, err
+	info, err := c.leasedLookups.lookupKey(ctx, userID)
+	if errors.Is(err, wire.ErrNotFound) {
+		// A newer leader may have created the user during the lease.
+		info, err = c.confirmedLookups.lookupKey(ctx, userID)
 	}
-	select {
-	case <-request.done:
-	case <-ctx.Done():
-		if !request.isClaimed.Swap(true) {
-			return KeyInfo{}, fmt.Errorf("look up key: %w: %w", ctx.Err(), wire.ErrUnavailable)
-		}
-		<-request.done
+	if err == nil {
+		info.StorageID = info.Key.StorageID()
 	}
-	if request.err == nil {
-		request.info.StorageID = request.info.Key.StorageID()
-	}
-	return request.info, request.err
+	return info, err
 }
 
-func (c *Client) enqueueLookup(request *lookup) error {
-	queue := &c.lookups
-	queue.mutex.Lock()
-	defer queue.mutex.Unlock()
-	if len(queue.waiting) >= maxQueuedLookupCount {
-		return fmt.Errorf("lookup queue at limit %d: %w", maxQueuedLookupCount, wire.ErrOverloaded)
-	}
-	queue.waiting = append(queue.waiting, request)
-	hasFullBatch := len(queue.waiting)%maxLookupBatchCount == 0
-	if queue.senderCount < baseLookupSenderCount || (hasFullBatch && queue.senderCount < maxLookupSenderCount) {
-		queue.senderCount++
-		go c.sendLookups()
-	}
-	return nil
-}
-
-// refillBatch drops the finished lookups of batch and adds waiting ones. An
-// empty result ends the calling sender.
-func (q *lookupQueue) refillBatch(batch []*lookup) []*lookup {
-	batch = slices.DeleteFunc(batch, func(request *lookup) bool { return request.isClaimed.Load() })
-	time.Sleep(q.getBatchDelay())
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	takenCount := 0
-	for ; takenCount < len(q.waiting) && len(batch) < maxLookupBatchCount; takenCount++ {
-		if request := q.waiting[takenCount]; !request.isClaimed.Load() {
-			batch = append(batch, request)
-		}
-	}
-	q.waiting = slices.Delete(q.waiting, 0, takenCount)
-	if len(batch) == 0 {
-		q.senderCount--
-	} else {
-		q.lastBatchAt = time.Now()
-	}
-	return batch
-}
-
-func (q *lookupQueue) getBatchDelay() time.Duration {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if len(q.waiting) == 0 || len(q.waiting) >= maxLookupBatchCount {
-		return 0
-	}
-	return partialBatchInterval - min(time.Since(q.lastBatchAt), partialBatchInterval)
-}
-
-func (c *Client) sendLookups() {
-	for batch := c.lookups.refillBatch(nil); len(batch) > 0; batch = c.lookups.refillBatch(batch) {
-		ctx, cancel := context.WithTimeout(context.Background(), lookupAttemptTimeout)
-		if err := c.sendLookupBatch(ctx, batch); err != nil && ctx.Err() == nil {
-			for _, request := range batch {
-				request.deliverResult(KeyInfo{}, err)
-			}
-		}
-		cancel()
-	}
+func (c *Client) newLookupSender(method wire.Method) func(context.Context, []*lookup) error {
+	return func(ctx context.Context, batch []*lookup) error { return c.sendLookupBatch(ctx, method, batch) }
 }
 
 // sendLookupBatch sends the session's public key and the user IDs. The reply
 // holds the leader's public key, the Position and, for each user, a UserState
 // that is followed by the wrapped key if it is UserExists.
-func (c *Client) sendLookupBatch(ctx context.Context, batch []*lookup) error {
+func (c *Client) sendLookupBatch(ctx context.Context, method wire.Method, batch []*lookup) error {
 	session := c.exchange.Acquire()
 	defer session.Release()
 	userIDs := make([]string, len(batch))
@@ -158,7 +53,7 @@ func (c *Client) sendLookupBatch(ctx context.Context, batch []*lookup) error {
 		userIDs[index] = request.userID
 	}
 	publicKey := session.PublicKey()
-	reply, err := c.leader.Call(ctx, transport.LaneControl, MethodLookupKeys, AppendUserIDs(publicKey[:], userIDs))
+	reply, err := c.leader.Call(ctx, transport.LaneControl, method, AppendUserIDs(publicKey[:], userIDs))
 	if err != nil {
 		return err
 	}

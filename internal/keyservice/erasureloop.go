@@ -151,6 +151,9 @@ func (s *fenceScan) eraseOrphans() error {
 
 // eraseSubjects returns nil once every one of subjects has a committed tombstone.
 func (t *term) eraseSubjects(ctx context.Context, accessKeyID string, subjects []wire.Subject) error {
+	if err := t.waitForPredecessorLeases(ctx); err != nil {
+		return err
+	}
 	for {
 		command, err := t.unlocked.BuildErasureRequest(accessKeyID, subjects, time.Now())
 		if err != nil || len(command.Targets) == 0 {

@@ -17,20 +17,25 @@ const (
 	methodGetShare
 	methodReport
 	methodJoin
+	methodConfirmTerm
 )
 
 // termTimeout is how long a call waits for a new leader to open the root.
 const termTimeout = 500 * time.Millisecond
 
-// rootRequirement says whether a handler uses term.unlocked.
-type rootRequirement bool
+// termRequirement is what a handler needs from the term.
+type termRequirement uint8
 
 const (
-	withRoot    rootRequirement = true
-	withoutRoot rootRequirement = false
+	// withoutRoot confirms the leadership with ReadIndex.
+	withoutRoot termRequirement = iota
+	// withRoot also waits until term.unlocked is set.
+	withRoot
+	// withRootUnderLease is withRoot, but a valid leader lease replaces ReadIndex.
+	withRootUnderLease
 )
 
-// leaderCall is an RPC that arrived before its term confirmed the leadership.
+// leaderCall is an RPC whose term has met its termRequirement.
 type leaderCall struct {
 	*term
 	// ctx ends with the call or with the term.
@@ -38,10 +43,10 @@ type leaderCall struct {
 	peer transport.Peer
 }
 
-// onLeader adapts handle to the transport. Every replica passes the call to
-// ReadIndex, which also makes followers check that their leader is alive.
+// onLeader adapts handle to the transport. A follower too passes the call to
+// ReadIndex, which makes it check that its leader is alive.
 func onLeader[Request, Reply any](
-	n *node, requirement rootRequirement, handle func(leaderCall, Request) (Reply, error),
+	n *node, requirement termRequirement, handle func(leaderCall, Request) (Reply, error),
 ) func(context.Context, transport.Peer, Request) (Reply, error) {
 	return func(ctx context.Context, peer transport.Peer, request Request) (reply Reply, err error) {
 		t, err := n.acquireTerm(ctx, requirement)
@@ -67,10 +72,13 @@ func (t *term) isCurrent() bool {
 }
 
 // acquireTerm confirms the leadership. The caller must release term.handlers.
-func (n *node) acquireTerm(ctx context.Context, requirement rootRequirement) (t *term, err error) {
+func (n *node) acquireTerm(ctx context.Context, requirement termRequirement) (t *term, err error) {
 	r := n.current.Load()
 	if r == nil {
 		return nil, n.newUnavailableError()
+	}
+	if t = r.terms.current.Load(); requirement == withRootUnderLease && t != nil && t.useLeaderLease() && t.isServing.Load() && t.handlers.acquire() {
+		return t, nil
 	}
 	if _, err := r.group.ReadIndexAndWait(ctx); err != nil {
 		return nil, err
@@ -94,7 +102,7 @@ func (a *callAligner) alignCalls(handle transport.Handler) transport.Handler {
 	return func(ctx context.Context, peer transport.Peer, payload []byte) ([]byte, error) {
 		defer a.activeCount.Add(-1)
 		if a.activeCount.Add(1) > 1 {
-			waitForEvent(ctx, interval-time.Since(processStart)%interval, nil)
+			waitForEvent(ctx, interval-keyclient.ReadBootClock()%interval, nil)
 		}
 		return handle(ctx, peer, payload)
 	}
@@ -103,6 +111,7 @@ func (a *callAligner) alignCalls(handle transport.Handler) transport.Handler {
 func (n *node) registerPeerHandlers() {
 	transport.HandleJSON(n.Endpoint, methodProbe, wire.RoleKey, n.answerProbe)
 	transport.HandleJSON(n.Endpoint, methodGetShare, wire.RoleKey, n.releaseShare)
+	transport.HandleJSON(n.Endpoint, methodConfirmTerm, wire.RoleKey, n.confirmTerm)
 	transport.HandleJSON(n.Endpoint, methodReport, wire.RoleKey, onLeader(n, withoutRoot, leaderCall.acceptReport))
 	transport.HandleJSON(n.Endpoint, methodJoin, wire.RoleKey, onLeader(n, withoutRoot, leaderCall.admitCandidate))
 }
@@ -111,6 +120,7 @@ func (n *node) registerClientHandlers() {
 	const gateways, everyRole = wire.RoleGateway, wire.AllRoles
 	erasureCalls := &callAligner{}
 	n.Endpoint.Handle(keyclient.MethodLookupKeys, gateways, onLeader(n, withRoot, leaderCall.lookupKeys))
+	n.Endpoint.Handle(keyclient.MethodLookupKeysUnderLease, gateways, onLeader(n, withRootUnderLease, leaderCall.lookupKeys))
 	n.Endpoint.Handle(keyclient.MethodCreateUsers, gateways, onLeader(n, withRoot, leaderCall.acceptCreations))
 	n.Endpoint.Handle(keyclient.MethodRequestErasures, gateways, erasureCalls.alignCalls(onLeader(n, withRoot, leaderCall.acceptErasures)))
 	n.Endpoint.Handle(keyclient.MethodGetErasures, gateways, erasureCalls.alignCalls(onLeader(n, withRoot, leaderCall.getErasures)))

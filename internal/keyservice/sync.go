@@ -6,17 +6,19 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/keyclient"
 	"github.com/harbornote/shredstore/internal/wire"
 )
 
-var processStart = time.Now()
+var processStart = keyclient.ReadBootClock()
 
-// systemClock implements protocol.Clock.
+// systemClock implements protocol.Clock. Its monotonic time includes a suspend,
+// which must end the leader's lease.
 type systemClock struct{}
 
 func (systemClock) GetWallTime() time.Time { return time.Now() }
 
-func (systemClock) GetMonotonicTime() time.Duration { return time.Since(processStart) }
+func (systemClock) GetMonotonicTime() time.Duration { return keyclient.ReadBootClock() - processStart }
 
 // signal wakes any number of goroutines. The zero value is ready to use.
 type signal struct {

@@ -110,6 +110,9 @@ func (t *term) acknowledgeCreation(request creationRequest, subject wire.Subject
 }
 
 func (t *term) eraseUser(u *user, caller *host) {
+	if t.logic.LeaderLease.GetPredecessorDelay() > 0 {
+		return // The caller retries.
+	}
 	command := requireValue(t.unlocked.BuildErasureRequest("", t.unlocked.DeriveSubjects([]string{u.id}), t.GetWallTime()))
 	if len(command.Targets) == 0 {
 		t.sendAcknowledgement(caller, func(sequence uint64) { u.erasureSequence = sequence })
@@ -179,7 +182,7 @@ func (g *gateway) applyLeaseReply(reply keyclient.LeaseReply, sentAt time.Durati
 
 func (g *gateway) lookupKey(u *user) {
 	wasErased, recoveryCount := u.erasureSequence != 0, g.faults.recoveryCount
-	g.callUnlockedLeader(func(t *term) {
+	g.callLeaderUnderLease(func(t *term) {
 		view := t.state.View()
 		subject, _ := t.unlocked.DeriveSubject(u.id)
 		info := requireValue(t.unlocked.DescribeUser(subject))

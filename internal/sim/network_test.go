@@ -76,9 +76,26 @@ func (s *simulator) deliverMessages() {
 // callLeader runs handle on every node that believes it leads, deposed ones
 // included, once ReadIndex has confirmed it.
 func (h *host) callLeader(handle func(*term)) {
+	h.sendToLeaders(func(r *replica) { r.confirmLeadership(handle) })
+}
+
+// callLeaderUnderLease is callUnlockedLeader, but a valid leader lease replaces ReadIndex.
+func (h *host) callLeaderUnderLease(handle func(*term)) {
+	h.sendToLeaders(func(r *replica) {
+		switch t := r.term; {
+		case t == nil || t.unlocked == nil:
+		case t.useLeaderLease():
+			handle(t)
+		default:
+			r.confirmLeadership(handle)
+		}
+	})
+}
+
+func (h *host) sendToLeaders(handle func(*replica)) {
 	for _, n := range h.nodes {
 		if n.getTerm() != nil {
-			h.sendToReplica(n, func(r *replica) { r.confirmLeadership(handle) })
+			h.sendToReplica(n, handle)
 		}
 	}
 }

@@ -59,6 +59,19 @@ func (t *term) getGroupStatus() protocol.GroupStatus {
 	return protocol.GroupStatus{Voters: t.listVoters(), ControllerVoters: t.listVoters(), IsRootOpen: t.unlocked != nil}
 }
 
+func (t *term) useLeaderLease() bool {
+	if recordConfirmation := t.logic.LeaderLease.StartRenewal(); recordConfirmation != nil {
+		for _, voter := range t.listVoters() {
+			t.sendToReplica(t.findNode(voter.Node()), func(r *replica) {
+				if status := r.raft.BasicStatus(); r.member.Replica == voter && status.Term == t.number && wire.ReplicaID(status.Lead).Node() == t.id {
+					r.sendMessage(t.host, func() { recordConfirmation(voter) })
+				}
+			})
+		}
+	}
+	return t.isCurrent() && t.logic.LeaderLease.IsValid(t.listVoters())
+}
+
 // propose calls done with the result, unless the term ends first.
 func (t *term) propose(command state.Command, done func(state.Result)) {
 	data := state.Encode(command)

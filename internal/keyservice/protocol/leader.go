@@ -33,9 +33,10 @@ type LeaderConfig struct {
 // from committed state alone. One goroutine at a time may call Step; all other
 // methods are safe concurrently with it.
 type Leader struct {
-	Leases   *LeaseTable
-	Erasures *ErasureTracker
-	Roster   *Roster
+	LeaderLease *LeaderLease
+	Leases      *LeaseTable
+	Erasures    *ErasureTracker
+	Roster      *Roster
 
 	config           LeaderConfig
 	archivedSequence atomic.Uint64
@@ -52,7 +53,8 @@ type Leader struct {
 // applied every entry of earlier terms.
 func NewLeader(config LeaderConfig) *Leader {
 	return &Leader{
-		Leases: &LeaseTable{clock: config.Clock, leases: map[state.LeaseID]*leaseProgress{}},
+		LeaderLease: newLeaderLease(config.Clock),
+		Leases:      &LeaseTable{clock: config.Clock, leases: map[state.LeaseID]*leaseProgress{}},
 		Erasures: &ErasureTracker{
 			state: config.State, clock: config.Clock, partitionCount: config.PartitionCount,
 			fences: fenceQueue{partitions: map[wire.PartitionID]*partitionQueue{}},
@@ -84,6 +86,9 @@ func (l *Leader) GetReleasedSequence() uint64 {
 // next call, the caller must see each of them applied or rejected, repeating
 // proposals if needed.
 func (l *Leader) Step() ([]state.Command, error) {
+	if l.LeaderLease.GetPredecessorDelay() > 0 {
+		return nil, nil
+	}
 	view := l.config.State.View()
 	l.observeArchive(view)
 	confirmed, expired := l.Leases.collectLeases(view)
