@@ -89,7 +89,7 @@ func (d decryptor) VisitRecord(user wire.StorageID, record storageclient.Record)
 func (d decryptor) VisitChunk(id storageclient.ChunkID, chunk []byte) error {
 	if target := d.targets[id.User]; !target.key.IsZero() {
 		firstSegment := int64(id.Index) * envelope.SegmentsPerChunk
-		if _, err := envelope.OpenSegments(target.key, id.Blob.ID, firstSegment, slices.Clone(chunk)); err == nil {
+		if _, err := envelope.OpenSegments(nil, target.key, id.Blob.ID, firstSegment, chunk); err == nil {
 			target.decryptedChunks[id] = true
 		}
 	}

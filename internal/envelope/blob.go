@@ -50,21 +50,22 @@ func SealSegments(userKey keymem.UserKey, blobID [16]byte, firstSegment int64, p
 	return sealed
 }
 
-// OpenSegments reverses SealSegments in place. It overwrites sealed also on
-// failure. To detect truncation, compare the length with the blob's Size.
-func OpenSegments(userKey keymem.UserKey, blobID [16]byte, firstSegment int64, sealed []byte) ([]byte, error) {
+// OpenSegments reverses SealSegments and appends the plaintext to buffer, which
+// must not overlap sealed. To detect truncation, compare the length with the
+// blob's Size.
+func OpenSegments(buffer []byte, userKey keymem.UserKey, blobID [16]byte, firstSegment int64, sealed []byte) ([]byte, error) {
 	cipher := userKey.DeriveCipher(blobLabel, blobID[:])
 	defer cipher.Destroy()
 	var nonce segmentNonce
-	plaintext, index := sealed[:0], firstSegment
+	buffer, index := slices.Grow(buffer, len(sealed)), firstSegment
 	for segment := range slices.Chunk(sealed, SealedSegmentBytes) {
-		opened, err := cipher.Open(segment[:0], nonce.setIndex(index), segment, nil)
-		if err != nil {
+		var err error
+		if buffer, err = cipher.Open(buffer, nonce.setIndex(index), segment, nil); err != nil {
 			return nil, fmt.Errorf("open blob segment %d: %w", index, err)
 		}
-		plaintext, index = append(plaintext, opened...), index+1
+		index++
 	}
-	return plaintext, nil
+	return buffer, nil
 }
 
 type segmentNonce [keymem.NonceSize]byte

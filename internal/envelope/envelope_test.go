@@ -116,7 +116,7 @@ func TestSegmentsAreBoundToBlobAndIndex(t *testing.T) {
 		rand.Read(expected)
 		sealed := SealSegments(userKey, blobID, 16, append(make([]byte, 0, SealedChunkBytes), expected...))
 		openCopy := func(userKey keymem.UserKey, blobID [16]byte, firstSegment int64, sealed []byte) error {
-			_, err := OpenSegments(userKey, blobID, firstSegment, bytes.Clone(sealed))
+			_, err := OpenSegments(nil, userKey, blobID, firstSegment, sealed)
 			return err
 		}
 		for name, err := range map[string]error{
@@ -129,7 +129,7 @@ func TestSegmentsAreBoundToBlobAndIndex(t *testing.T) {
 				t.Errorf("size %d, %s: error = %v, expected ErrCorrupt", size, name, err)
 			}
 		}
-		if actual, err := OpenSegments(userKey, blobID, 16, sealed); err != nil || !bytes.Equal(actual, expected) {
+		if actual, err := OpenSegments(nil, userKey, blobID, 16, sealed); err != nil || !bytes.Equal(actual, expected) {
 			t.Errorf("size %d: opened %d bytes with error %v, expected the original", size, len(actual), err)
 		}
 	}
@@ -154,7 +154,7 @@ func TestVersion1Vectors(t *testing.T) {
 		t.Errorf("OpenRecord = %+v, %v; expected %+v", actual, err, expected)
 	}
 	segment := decode("21a56d533b6553372462d315f2a2f1a895d9ddff9e9b98")
-	if segment, err := OpenSegments(userKey, [16]byte{4}, 3, segment); err != nil || string(segment) != "segment" {
+	if segment, err := OpenSegments(nil, userKey, [16]byte{4}, 3, segment); err != nil || string(segment) != "segment" {
 		t.Errorf("OpenSegments gave %q, %v", segment, err)
 	}
 }

@@ -177,10 +177,11 @@ func (d *partitionDrill) decryptRecord(r *userRequest, source export.Source, sto
 			}
 			missingBytes -= int64(len(chunk))
 			err = r.session.UseKey(func(userKey keymem.UserKey) error {
-				_, err := envelope.OpenSegments(userKey, blob.ID, chunkIndex*envelope.SegmentsPerChunk, chunk)
+				plaintext, err := envelope.OpenSegments(nil, userKey, blob.ID, chunkIndex*envelope.SegmentsPerChunk, chunk)
+				clear(plaintext)
 				return err
 			})
-			if clear(chunk); err != nil {
+			if err != nil {
 				return err
 			}
 		}

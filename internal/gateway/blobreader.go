@@ -7,36 +7,42 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/harbornote/shredstore/internal/bufferpool"
 	"github.com/harbornote/shredstore/internal/envelope"
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
 	"github.com/harbornote/shredstore/internal/keymem"
+	"github.com/harbornote/shredstore/internal/storageclient"
 	"github.com/harbornote/shredstore/internal/wire"
 )
 
-// maxPieceBytes bounds the plaintext that one revocation check releases.
-const maxPieceBytes = 256 << 10
+// segmentsPerPiece bounds the plaintext that one revocation check releases. A piece
+// stays in the CPU's cache between its decryption and its write to the socket.
+const segmentsPerPiece = 4
 
 var errBlobReclaimed = fmt.Errorf("object was replaced and reclaimed during the read: %w", wire.ErrUnavailable)
 
-// blobReader streams a range of a body. It fetches and decrypts chunks ahead of
-// its consumer, and checks for a revocation before it releases each piece.
+// blobReader streams a range of a body. It fetches chunks ahead of its consumer,
+// decrypts them piece by piece, and checks for a revocation before it releases
+// each piece.
 type blobReader struct {
 	request *userRequest
 	cancel  context.CancelFunc
 	cursor  blobCursor
 	window  int
-	// fetches are the chunks in flight, in order.
+	// fetches are the chunks in flight or in memory, in order.
 	fetches    []*chunkFetch
 	hasFetched bool
-	// unread is the rest of the current chunk.
-	unread []byte
+	// unread is the rest of the current piece, which is in pieceBuffer.
+	unread, pieceBuffer []byte
 }
 
-// chunkFetch is the result of fetchChunk, once done is closed.
+// chunkFetch is the part of a chunk that has yet to be decrypted.
 type chunkFetch struct {
-	done      chan struct{}
-	plaintext []byte
-	err       error
+	chunkRange
+	// sealed and err are the result of fetchChunk, once done is closed.
+	done   chan struct{}
+	sealed storageclient.ChunkRange
+	err    error
 }
 
 // openBlobReader returns once the first chunk has arrived, so that most failures
@@ -100,7 +106,9 @@ func (r *blobReader) release() {
 	r.cancel()
 	for _, fetch := range r.fetches {
 		<-fetch.done
+		fetch.sealed.Release()
 	}
+	bufferpool.Put(r.pieceBuffer)
 	r.request.chunkBudget.releaseWindow(r.window)
 	r.request.close()
 	r.request = nil
@@ -117,60 +125,77 @@ func (r *blobReader) peekPiece() ([]byte, error) {
 	}
 	var fetchErr error
 	if len(r.unread) == 0 {
-		fetchErr = r.awaitChunk()
+		fetchErr = r.decryptPiece()
 	}
 	if err := cmp.Or(r.request.session.Check(), fetchErr); err != nil {
 		return nil, err
 	}
-	return r.unread[:min(len(r.unread), maxPieceBytes)], nil
+	return r.unread, nil
 }
 
-// awaitChunk fills the window and makes its first chunk the current one. A
-// failed fetch stays first, so that no later call can skip it.
-func (r *blobReader) awaitChunk() error {
+// fillWindow starts the fetches for which the window has room.
+func (r *blobReader) fillWindow() error {
 	for len(r.fetches) < r.window && r.cursor.remaining > 0 {
 		chunk, err := r.cursor.takeRange()
 		if err != nil {
 			return err
 		}
-		fetch, isFirst := &chunkFetch{done: make(chan struct{})}, !r.hasFetched
+		fetch, isFirst := &chunkFetch{chunkRange: chunk, done: make(chan struct{})}, !r.hasFetched
 		r.fetches, r.hasFetched = append(r.fetches, fetch), true
 		go func() {
 			defer close(fetch.done)
-			fetch.plaintext, fetch.err = r.request.fetchChunk(chunk, isFirst)
+			fetch.sealed, fetch.err = r.request.fetchChunk(chunk, isFirst)
 		}()
 	}
-	first := r.fetches[0]
-	if <-first.done; first.err == nil {
-		r.fetches[0] = nil
-		r.unread, r.fetches = first.plaintext, r.fetches[1:]
-	}
-	return first.err
+	return nil
 }
 
-// fetchChunk returns the requested plaintext of chunk.
-func (r *userRequest) fetchChunk(chunk chunkRange, isFirst bool) ([]byte, error) {
+// decryptPiece waits for the first chunk of the window and makes its next piece the
+// current one. A failure consumes nothing, so that no later call can skip it.
+func (r *blobReader) decryptPiece() error {
+	if err := r.fillWindow(); err != nil {
+		return err
+	}
+	first := r.fetches[0]
+	if <-first.done; first.err != nil {
+		return first.err
+	}
+	sealed := first.sealed.Bytes[:min(len(first.sealed.Bytes), segmentsPerPiece*envelope.SealedSegmentBytes)]
+	if cap(r.pieceBuffer) < len(sealed) {
+		bufferpool.Put(r.pieceBuffer)
+		r.pieceBuffer = bufferpool.Get(len(sealed))
+	}
+	var plaintext []byte
+	err := r.request.session.UseKey(func(userKey keymem.UserKey) (err error) {
+		plaintext, err = envelope.OpenSegments(r.pieceBuffer[:0], userKey, first.blobRef.ID, first.firstSegment, sealed)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	r.unread = plaintext[first.skippedBytes:min(len(plaintext), first.skippedBytes+first.length)]
+	first.sealed.Bytes, first.skippedBytes = first.sealed.Bytes[len(sealed):], 0
+	first.firstSegment += segmentsPerPiece
+	if first.length -= len(r.unread); first.length == 0 {
+		first.sealed.Release()
+		r.fetches = r.fetches[1:]
+	}
+	return nil
+}
+
+// fetchChunk returns the sealed segments of chunk.
+func (r *userRequest) fetchChunk(chunk chunkRange, isFirst bool) (sealed storageclient.ChunkRange, err error) {
 	chunkIndex := uint32(chunk.firstSegment / envelope.SegmentsPerChunk)
 	offset := int(chunk.firstSegment%envelope.SegmentsPerChunk) * envelope.SealedSegmentBytes
-	var sealed, plaintext []byte
-	err := transferChunk(r.ctx, isFirst, func() (err error) {
+	err = transferChunk(r.ctx, isFirst, func() (err error) {
 		sealed, err = r.storage.GetChunkRange(r.ctx, r.session.StorageID(), chunk.blobRef, chunkIndex, offset, chunk.sealedLength)
 		return err
 	})
 	switch {
 	case errors.Is(err, wire.ErrNotFound):
-		return nil, errBlobReclaimed
-	case err != nil:
-		return nil, err
-	case len(sealed) != chunk.sealedLength:
-		return nil, fmt.Errorf("chunk %d gave %d bytes, expected %d: %w", chunkIndex, len(sealed), chunk.sealedLength, wire.ErrCorrupt)
+		err = errBlobReclaimed
+	case err == nil && len(sealed.Bytes) != chunk.sealedLength:
+		err = fmt.Errorf("chunk %d gave %d bytes, expected %d: %w", chunkIndex, len(sealed.Bytes), chunk.sealedLength, wire.ErrCorrupt)
 	}
-	err = r.session.UseKey(func(userKey keymem.UserKey) error {
-		plaintext, err = envelope.OpenSegments(userKey, chunk.blobRef.ID, chunk.firstSegment, sealed)
-		return err
-	})
-	if err != nil {
-		return nil, err
-	}
-	return plaintext[chunk.skippedBytes:][:chunk.length], nil
+	return sealed, err
 }

@@ -37,8 +37,8 @@ func TestChunkRanges(t *testing.T) {
 	for _, bounds := range [][2]int{{0, 1}, {65_535, 2}, {65_536, 65_536}, {199_999, 100}, {200_000, 5}, {70_000, 0}} {
 		offset, length := bounds[0], bounds[1]
 		actual, err := c.client.GetChunkRange(t.Context(), user, upload.Finish(), 0, offset, length)
-		if err != nil || !bytes.Equal(actual, chunk[offset:min(offset+length, len(chunk))]) {
-			t.Errorf("offset %d, length %d: %d wrong bytes, error = %v", offset, length, len(actual), err)
+		if err != nil || !bytes.Equal(actual.Bytes, chunk[offset:min(offset+length, len(chunk))]) {
+			t.Errorf("offset %d, length %d: %d wrong bytes, error = %v", offset, length, len(actual.Bytes), err)
 		}
 	}
 	_, err := c.client.GetChunk(t.Context(), newUser(2), upload.Finish(), 0)

@@ -106,23 +106,3 @@ func (c *Client) ListFences(ctx context.Context, partition wire.PartitionID, aft
 	users := decodeUsers(decoder)
 	return users, decoder.Finish()
 }
-
-// GetChunk returns chunk index of blob. It fails with wire.ErrNotFound if the
-// blob's record was replaced and has been reclaimed, which the leader postpones
-// while the blob is being read.
-func (c *Client) GetChunk(ctx context.Context, user wire.StorageID, blob BlobRef, index uint32) ([]byte, error) {
-	return c.GetChunkRange(ctx, user, blob, index, 0, MaxChunkBytes)
-}
-
-// GetChunkRange is GetChunk for at most length bytes from offset.
-func (c *Client) GetChunkRange(ctx context.Context, user wire.StorageID, blob BlobRef, index uint32, offset, length int) ([]byte, error) {
-	if offset < 0 || offset > MaxChunkBytes || length < 0 || index >= blob.ChunkCount {
-		return nil, fmt.Errorf("chunk %d of %d, offset %d, length %d: %w", index, blob.ChunkCount, offset, length, wire.ErrInvalid)
-	}
-	request := ChunkRequest{
-		ChunkID: ChunkID{User: user, Blob: blob, Index: index},
-		Offset:  uint32(offset), Length: uint32(min(length, MaxChunkBytes)),
-	}
-	reply, err := c.getUserRoute(user).read(ctx, MethodGetChunk, request.Append(nil))
-	return reply.body, err
-}

@@ -35,7 +35,8 @@ type route struct {
 // leaderReply is a leader's answer.
 type leaderReply struct {
 	position Position
-	body     []byte
+	// body is the part of payload after the position.
+	body, payload []byte
 	// followsUnknownOutcome means that an earlier attempt may have taken effect.
 	followsUnknownOutcome bool
 }
@@ -116,7 +117,7 @@ func (r *route) callNode(ctx context.Context, node wire.NodeID, lane transport.L
 	if r.seen.Incarnation == position.Incarnation {
 		r.seen.Index = max(r.seen.Index, position.Index)
 	}
-	return leaderReply{position: position, body: answer[decoder.Offset():]}, decoder.Err()
+	return leaderReply{position: position, body: answer[decoder.Offset():], payload: answer}, decoder.Err()
 }
 
 func (r *route) listNodes() []wire.NodeID {

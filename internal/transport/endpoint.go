@@ -2,9 +2,10 @@
 // frames over mutual TLS 1.3. Each method is authorized by the role in the
 // caller's certificate.
 //
-// A sent payload is copied before the sending function returns, and a received
-// payload belongs to the receiver. Neither this package nor crypto/tls wipes
-// its buffers, so a payload must not contain an unwrapped erasable key.
+// A sent payload is copied before the sending function returns, except by
+// Request.ReplyWithoutCopy. A received payload belongs to the receiver, who may
+// pass it to bufferpool.Put. Neither this package nor crypto/tls wipes its
+// buffers, so a payload must not contain an unwrapped erasable key.
 package transport
 
 import (

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/harbornote/shredstore/internal/bufferpool"
 	"github.com/harbornote/shredstore/internal/wire"
 )
 
@@ -57,7 +58,7 @@ func readFrames(reader io.Reader, maxPayloadBytes uint32, handle func(frameHeade
 		if length > maxPayloadBytes {
 			return fmt.Errorf("frame of %d bytes exceeds limit %d", length, maxPayloadBytes)
 		}
-		payload := make([]byte, length)
+		payload := bufferpool.Get(int(length))
 		if _, err := io.ReadFull(reader, payload); err != nil {
 			return err
 		}
