@@ -101,7 +101,7 @@ func (s *Server) admitCall(handler *handler, request transport.Request) {
 	switch limit := handler.limit; {
 	case limit.admittedCount.Add(1) > limit.maxAdmitted:
 		s.metrics.refusedCalls.WithLabelValues(limit.name).Inc()
-		c.finish(nil, fmt.Errorf("%s queue at limit %d: %w", limit.name, limit.maxAdmitted, wire.ErrOverloaded))
+		c.fail(fmt.Errorf("%s queue at limit %d: %w", limit.name, limit.maxAdmitted, wire.ErrOverloaded))
 	case handler.isLinearizable:
 		c.replica.group.ReadIndex(c.resumeAfterReadIndex)
 	default:
@@ -111,7 +111,7 @@ func (s *Server) admitCall(handler *handler, request transport.Request) {
 
 func (c *call) resumeAfterReadIndex(_ uint64, err error) {
 	if err != nil {
-		c.finish(nil, err)
+		c.fail(err)
 		return
 	}
 	go c.run(c.replica.ctx)
@@ -121,25 +121,32 @@ func (c *call) run(ctx context.Context) {
 	select {
 	case c.handler.limit.running <- struct{}{}:
 	case <-ctx.Done():
-		c.finish(nil, errStopping)
+		c.fail(errStopping)
 		return
 	}
+	defer func() { <-c.handler.limit.running }()
 	buffer := replyPool.Get().(*[]byte)
 	reply, err := c.handler.serve(c.replica, &c.decoder, (*buffer)[:0])
 	if ctx.Err() != nil || c.replica.server.failure.Err() != nil {
 		// The client must ask another replica instead of reporting this one's errors.
 		err = errStopping
 	}
-	c.finish(reply, err)
-	<-c.handler.limit.running
-	if reply != nil {
-		*buffer = reply
+	if err != nil {
+		c.fail(err)
+		replyPool.Put(buffer)
+		return
 	}
-	replyPool.Put(buffer)
+	*buffer = reply
+	c.request.ReplyWithoutCopy(reply, func() { replyPool.Put(buffer) })
+	c.releaseAdmission()
 }
 
-func (c *call) finish(reply []byte, err error) {
-	c.request.Reply(reply, err)
+func (c *call) fail(err error) {
+	c.request.Reply(nil, err)
+	c.releaseAdmission()
+}
+
+func (c *call) releaseAdmission() {
 	c.handler.limit.admittedCount.Add(-1)
 	c.replica.server.calls.Done()
 }

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/harbornote/shredstore/internal/bufferpool"
 	"github.com/harbornote/shredstore/internal/transport"
 	"github.com/harbornote/shredstore/internal/transport/transporttest"
 	"github.com/harbornote/shredstore/internal/wire"
@@ -34,6 +35,25 @@ func assertCallError(t *testing.T, client, server *transport.Endpoint, expected 
 
 func TestConcurrentCallsReceiveTheirOwnReplies(t *testing.T) {
 	_, client, server := startPair(t)
+	assertConcurrentEchoes(t, client, server)
+}
+
+func TestBorrowedReplyIsReleasedOnlyAfterItIsWritten(t *testing.T) {
+	_, client, server := startPair(t)
+	var borrowed sync.WaitGroup
+	server.HandleInline(testMethod, wire.AllRoles, func(request transport.Request) {
+		borrowed.Add(1)
+		request.ReplyWithoutCopy(request.Payload, func() {
+			clear(request.Payload)
+			bufferpool.Put(request.Payload)
+			borrowed.Done()
+		})
+	})
+	assertConcurrentEchoes(t, client, server)
+	borrowed.Wait()
+}
+
+func assertConcurrentEchoes(t *testing.T, client, server *transport.Endpoint) {
 	var callers sync.WaitGroup
 	for callerIndex := range 32 {
 		callers.Go(func() {

@@ -39,12 +39,15 @@ type frameHeader struct {
 }
 
 func appendFrame(buffer []byte, header frameHeader, payload []byte) []byte {
-	buffer = binary.BigEndian.AppendUint32(buffer, uint32(len(payload)))
+	return append(appendFrameHeader(buffer, header, len(payload)), payload...)
+}
+
+func appendFrameHeader(buffer []byte, header frameHeader, payloadBytes int) []byte {
+	buffer = binary.BigEndian.AppendUint32(buffer, uint32(payloadBytes))
 	buffer = append(buffer, byte(header.kind))
 	buffer = binary.BigEndian.AppendUint16(buffer, uint16(header.method))
 	buffer = binary.BigEndian.AppendUint32(buffer, header.callID)
-	buffer = binary.BigEndian.AppendUint32(buffer, header.timeoutMillis)
-	return append(buffer, payload...)
+	return binary.BigEndian.AppendUint32(buffer, header.timeoutMillis)
 }
 
 // readFrames passes each frame to handle until reading or handle fails.

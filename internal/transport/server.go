@@ -47,7 +47,22 @@ func (r Request) Reply(payload []byte, err error) {
 	if err != nil {
 		header.kind, payload = frameError, wire.AppendError(nil, err)
 	}
-	err = r.session.queue.push(header, payload, maxReplyQueueBytes)
+	r.queueReply(header, payload, nil)
+}
+
+// ReplyWithoutCopy is like Reply, but payload must stay unchanged until release is
+// called. release must not block, and is not called if the reply is lost.
+func (r Request) ReplyWithoutCopy(payload []byte, release func()) {
+	if len(payload) < minBorrowedBytes || r.header.kind != frameRequest {
+		r.Reply(payload, nil)
+		release()
+		return
+	}
+	r.queueReply(frameHeader{kind: frameReply, callID: r.header.callID}, payload, release)
+}
+
+func (r Request) queueReply(header frameHeader, payload []byte, release func()) {
+	err := r.session.queue.pushBorrowed(header, payload, release, maxReplyQueueBytes)
 	if errors.Is(err, wire.ErrInvalid) {
 		r.Reply(nil, err)
 	} else if err != nil {

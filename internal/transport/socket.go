@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -75,8 +74,18 @@ func (c *bufferedConn) Write(record []byte) (int, error) {
 	if c.records == nil {
 		return c.Conn.Write(record)
 	}
-	*c.records = append(*c.records, record...)
-	return len(record), nil
+	if *c.records = append(*c.records, record...); len(*c.records) < maxWriteBytes {
+		return len(record), nil
+	}
+	return len(record), c.writeRecordsLocked()
+}
+
+func (c *bufferedConn) writeRecordsLocked() (err error) {
+	if len(*c.records) > 0 {
+		_, err = c.Conn.Write(*c.records)
+		*c.records = (*c.records)[:0]
+	}
+	return err
 }
 
 func (c *bufferedConn) startBuffering() {
@@ -88,8 +97,7 @@ func (c *bufferedConn) startBuffering() {
 func (c *bufferedConn) flush() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	_, err := c.Conn.Write(*c.records)
-	*c.records = (*c.records)[:0]
+	err := c.writeRecordsLocked()
 	recordBufferPool.Put(c.records)
 	c.records = nil
 	return err
@@ -149,13 +157,7 @@ func performHandshake(ctx context.Context, raw net.Conn, newConn func(net.Conn, 
 	return socket, nil
 }
 
-func (s *secureSocket) writeBatch(batch []byte) error {
-	for part := range slices.Chunk(batch, maxWriteBytes) {
-		s.buffered.startBuffering()
-		_, err := s.Write(part)
-		if err := errors.Join(err, s.buffered.flush()); err != nil {
-			return err
-		}
-	}
-	return nil
+func (s *secureSocket) writeBatch(batch *frameBatch) error {
+	s.buffered.startBuffering()
+	return errors.Join(batch.writeTo(s.Conn), s.buffered.flush())
 }
