@@ -10,10 +10,10 @@ import (
 const (
 	// redialDelay is how long calls fail at once after a connection has failed.
 	redialDelay = 50 * time.Millisecond
-	// One goroutine decrypts all frames of a connection, about 700 MB/s. Once
+	// One goroutine decrypts all frames of a connection, 1 to 2 GB/s. Once
 	// LaneBulk has busyCallCount calls pending, further ones use overflow lanes.
-	busyCallCount     = 3
-	overflowLaneCount = 2
+	busyCallCount     = 2
+	overflowLaneCount = 7
 )
 
 // peerLanes holds the connections to one peer and replaces those that fail.
