@@ -13,8 +13,13 @@ const (
 	// unless twice the backend's unloaded latency is more.
 	targetLatency = 30 * time.Millisecond
 	// overloadDelay is how long a queue must persist before requests are
-	// refused. It exceeds a failover, whose queue drains by itself.
+	// refused.
 	overloadDelay = 3 * time.Second
+	// maxBurst and maxBacklog, in time at the usual request rate, are how far a
+	// queue's arrivals may lead that rate and its completions may trail it. The
+	// queue of a failover stays within both, however long it takes to drain.
+	maxBurst   = time.Second
+	maxBacklog = 2 * time.Second
 	// recoveryDelay is how long no request is refused before an overload ends.
 	recoveryDelay = time.Second
 	// smoothingFactor weights the newest interval in a moving average.
@@ -24,8 +29,6 @@ const (
 	capacityDecay = 0.99
 	// settlingTime is how long the moving averages take to follow a change.
 	settlingTime = time.Second
-	// drainingRatio is the fraction of its peak below which a queue is draining.
-	drainingRatio = 0.5
 )
 
 // limiter bounds concurrency. It refuses and never queues.
@@ -63,9 +66,10 @@ func (l *limiter) release() {
 
 func (l *limiter) countInFlight() int64 { return l.inFlight.Load() }
 
-// adaptiveLimiter admits everything until a queue persists, and then as many
-// requests as the backend completes in targetLatency. By Little's law that keeps
-// the backend saturated at that latency, whatever its capacity is.
+// adaptiveLimiter admits everything until a queue persists that no short stall
+// explains, and then as many requests as the backend completes in targetLatency.
+// By Little's law that keeps the backend saturated at that latency, whatever its
+// capacity is.
 type adaptiveLimiter struct {
 	limiter
 	minLimit int64
@@ -77,12 +81,29 @@ type adaptiveLimiter struct {
 	// unloadedLatencySeconds is the lowest latency since shortQueueTime last
 	// exceeded settlingTime.
 	unloadedLatencySeconds float64
-	// queueLength is the smoothed number in flight, and peakQueueLength its
-	// maximum during transitionTime.
-	queueLength, peakQueueLength float64
-	isOverloaded                 bool
-	// transitionTime is how long the evidence has contradicted isOverloaded.
-	transitionTime time.Duration
+	// queueLength is the smoothed number in flight, and sampledInFlight its last sample.
+	queueLength     float64
+	sampledInFlight int64
+	// usualPerSecond is the rate of arrivals before the current busyPeriod.
+	usualPerSecond float64
+	busyPeriod     busyPeriod
+	isOverloaded   bool
+	// recoveryTime is how long there has been neither a long queue nor a refusal.
+	recoveryTime time.Duration
+}
+
+// busyPeriod is a time during which the queue is continuously above the limit.
+type busyPeriod struct {
+	duration                      time.Duration
+	arrivalCount, completionCount int64
+}
+
+// isOverload reports whether the demand has risen or the capacity has fallen for
+// longer than a burst or a failover lasts.
+func (p busyPeriod) isOverload(usualPerSecond float64) bool {
+	return p.duration >= overloadDelay &&
+		(float64(p.arrivalCount) > usualPerSecond*(p.duration+maxBurst).Seconds() ||
+			float64(p.completionCount) <= usualPerSecond*(p.duration-maxBacklog).Seconds())
 }
 
 func (l *adaptiveLimiter) start(ctx context.Context, minLimit int64) {
@@ -97,18 +118,22 @@ func (l *adaptiveLimiter) start(ctx context.Context, minLimit int64) {
 
 // adaptLimit accounts for one admissionInterval.
 func (l *adaptiveLimiter) adaptLimit() {
-	limit := l.estimateLimit()
-	hasExcess := l.refusalCount.Swap(0) > 0 || l.queueLength > float64(limit)
-	l.peakQueueLength = max(l.peakQueueLength, l.queueLength)
+	completionCount, inFlight := l.releaseCount.Swap(0), l.countInFlight()
+	arrivalCount := completionCount + inFlight - l.sampledInFlight
+	l.sampledInFlight = inFlight
+	limit := l.estimateLimit(completionCount)
 
-	l.transitionTime += admissionInterval
-	if l.isOverloaded {
-		l.isOverloaded = hasExcess || l.transitionTime < recoveryDelay
-	} else if l.transitionTime >= overloadDelay {
-		l.isOverloaded = hasExcess && l.queueLength >= drainingRatio*l.peakQueueLength
-	}
-	if hasExcess == l.isOverloaded || l.transitionTime >= overloadDelay {
-		l.transitionTime, l.peakQueueLength = 0, 0
+	if l.refusalCount.Swap(0) > 0 || max(l.queueLength, float64(inFlight)) > float64(limit) {
+		l.recoveryTime = 0
+		l.busyPeriod.duration += admissionInterval
+		l.busyPeriod.arrivalCount += arrivalCount
+		l.busyPeriod.completionCount += completionCount
+		l.isOverloaded = l.isOverloaded || l.busyPeriod.isOverload(l.usualPerSecond)
+	} else {
+		l.recoveryTime += admissionInterval
+		l.busyPeriod = busyPeriod{}
+		l.usualPerSecond += smoothingFactor * (float64(arrivalCount)/admissionInterval.Seconds() - l.usualPerSecond)
+		l.isOverloaded = l.isOverloaded && l.recoveryTime < recoveryDelay
 	}
 	if !l.isOverloaded {
 		limit = math.MaxInt64
@@ -117,13 +142,13 @@ func (l *adaptiveLimiter) adaptLimit() {
 }
 
 // estimateLimit updates the averages and returns the limit for an overload.
-func (l *adaptiveLimiter) estimateLimit() int64 {
-	throughput := float64(l.releaseCount.Swap(0)) / admissionInterval.Seconds()
+func (l *adaptiveLimiter) estimateLimit(completionCount int64) int64 {
+	throughput := float64(completionCount) / admissionInterval.Seconds()
 	l.requestsPerSecond += smoothingFactor * (throughput - l.requestsPerSecond)
 	l.capacityPerSecond = max(l.requestsPerSecond, capacityDecay*l.capacityPerSecond)
-	l.queueLength += smoothingFactor * (float64(l.countInFlight()) - l.queueLength)
+	l.queueLength += smoothingFactor * (float64(l.sampledInFlight) - l.queueLength)
 	latencySeconds := l.queueLength / max(1, l.requestsPerSecond)
-	if l.shortQueueTime += admissionInterval; l.countInFlight() > l.minLimit {
+	if l.shortQueueTime += admissionInterval; l.sampledInFlight > l.minLimit {
 		l.shortQueueTime = 0
 	}
 	if l.shortQueueTime >= settlingTime || latencySeconds < l.unloadedLatencySeconds {

@@ -8,6 +8,9 @@ import (
 // loadModel offers requests to a limiter in front of a backend of fixed capacity.
 type loadModel struct {
 	limiter adaptiveLimiter
+	// connectionCount, unless zero, bounds the requests in flight. The others wait
+	// in the clients, and unsentCount counts them.
+	connectionCount, unsentCount int64
 }
 
 // runLoad advances in steps of 1 ms. Rates are in requests per step.
@@ -16,7 +19,8 @@ func (m *loadModel) runLoad(duration time.Duration, offeredRate, capacity int64)
 		if elapsed%admissionInterval == 0 {
 			m.limiter.adaptLimit()
 		}
-		for range offeredRate {
+		m.unsentCount += offeredRate
+		for ; m.unsentCount > 0 && (m.connectionCount == 0 || m.limiter.countInFlight() < m.connectionCount); m.unsentCount-- {
 			if !m.limiter.tryAcquire() {
 				refused++
 			}
@@ -53,6 +57,34 @@ func TestFailoverStallRefusesNothing(t *testing.T) {
 	_, after := model.runLoad(5*time.Second, offeredRate, capacity)
 	if before+during+after > 0 {
 		t.Errorf("refused %d before, %d during and %d after the stall, expected none", before, during, after)
+	}
+}
+
+// After a failover the new leader's caches are cold, so the queue drains slowly.
+// Clients with a bounded connection pool hold the rest of it.
+func TestSlowCatchUpRefusesNothing(t *testing.T) {
+	const offeredRate = 35
+	for _, connectionCount := range []int64{0, 8192} {
+		model := loadModel{limiter: adaptiveLimiter{minLimit: 1024}, connectionCount: connectionCount}
+		model.runLoad(5*time.Second, offeredRate, 50)
+		_, during := model.runLoad(time.Second, offeredRate, 0)
+		_, cold := model.runLoad(4*time.Second, offeredRate, offeredRate-2)
+		_, after := model.runLoad(20*time.Second, offeredRate, offeredRate+3)
+		if during+cold+after > 0 {
+			t.Errorf("connectionCount %d: refused %d during the stall, %d while cold and %d later, expected none", connectionCount, during, cold, after)
+		}
+	}
+}
+
+func TestLastingChangeIsAnOverload(t *testing.T) {
+	for name, change := range map[string]struct{ offeredRate, capacity int64 }{
+		"higher demand": {100, 50}, "lower capacity": {35, 15}, "outage": {35, 0},
+	} {
+		model := loadModel{limiter: adaptiveLimiter{minLimit: 1024}, connectionCount: 8192}
+		model.runLoad(5*time.Second, 35, 50)
+		if model.runLoad(4*time.Second, change.offeredRate, change.capacity); !model.limiter.isOverloaded {
+			t.Errorf("%s: isOverloaded = false after 4 s", name)
+		}
 	}
 }
 
