@@ -279,10 +279,25 @@ func TestSearchReportsMissWhenNoRateMeetsLimit(t *testing.T) {
 	}
 }
 
-func TestBisectRateFindsCapacityDespiteNearMisses(t *testing.T) {
+func TestConfirmRateCorrectsTheEstimateInBothDirections(t *testing.T) {
+	for _, capacity := range []float64{87_000, 93_000, 97_000, 100_000, 108_000, 115_000} {
+		reportedRate, runCount := 0.0, 0
+		confirmRate(100_000, func(rate float64, mustReport bool) bool {
+			if runCount++; rate <= capacity || mustReport {
+				reportedRate = rate
+			}
+			return rate <= capacity
+		})
+		if reportedRate > capacity || reportedRate*searchPrecision < capacity || runCount > fullRunBudget {
+			t.Errorf("capacity %.0f: reported rate = %.0f after %d runs", capacity, reportedRate, runCount)
+		}
+	}
+}
+
+func TestEstimateRateFindsCapacityDespiteNearMisses(t *testing.T) {
 	for _, capacity := range []float64{11, 700, 10_000, 137_000} {
 		trialCount := 0
-		rate := bisectRate(10_000, func(rate float64) verdict {
+		rate := estimateRate(10_000, func(rate float64) verdict {
 			switch trialCount++; {
 			case rate > capacity:
 				return overloaded

@@ -94,7 +94,7 @@ func (w *worker) startDueOperations(now time.Time) {
 		}
 		index := w.acquireConnection()
 		op := &w.connections[index].op
-		op.Scheduled, op.deadline = w.nextScheduled, now.Add(w.run.config.Timeout)
+		op.Scheduled, op.Sent, op.deadline = w.nextScheduled, now, now.Add(w.run.config.Timeout)
 		w.stream.beginOperation(op)
 		w.driver.startOperation(index)
 		w.advanceSchedule()

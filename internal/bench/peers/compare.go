@@ -47,11 +47,11 @@ const (
 )
 
 var systems = []system{
-	{shredstoreName, false, startShredstore, 40_000, 80_000, ""},
-	{"etcd", false, startEtcd, 10_000, 40_000, ""},
-	{"minio", true, startMinIO, 500, 5000, "erasure code 2+1"},
-	{"garage", true, startGarage, 200, 20_000, ""},
-	{"seaweedfs", true, startSeaweedFS, 2000, 5000, "no fsync"},
+	{shredstoreName, false, startShredstore, 130_000, 180_000, ""},
+	{"etcd", false, startEtcd, 14_000, 33_000, ""},
+	{"minio", true, startMinIO, 200, 13_000, "erasure code 2+1"},
+	{"garage", true, startGarage, 50, 70_000, ""},
+	{"seaweedfs", true, startSeaweedFS, 1000, 29_000, "no fsync"},
 }
 
 type workload struct {

@@ -7,10 +7,11 @@ import (
 
 // Sample is the result of one request.
 type Sample struct {
-	Kind                 Kind
-	Outcome              Outcome
-	IsOverwrite          bool
-	Scheduled, Completed time.Time
+	Kind        Kind
+	Outcome     Outcome
+	IsOverwrite bool
+	// Sent follows Scheduled by the time that the request waited in the generator.
+	Scheduled, Sent, Completed time.Time
 }
 
 // Recorder collects samples into one-second intervals and ignores those outside
@@ -71,6 +72,7 @@ func (r *Recorder) recordSample(sample Sample) {
 		s.Rejected++
 		latency = max(latency, r.timeout)
 		r.recordSample(Sample{Kind: Rejection, Scheduled: sample.Scheduled, Completed: sample.Completed})
+		r.recordSample(Sample{Kind: RejectionRoundTrip, Scheduled: sample.Sent, Completed: sample.Completed})
 	case Failed:
 		s.Failed++
 		latency = max(latency, r.timeout)

@@ -23,9 +23,11 @@ const (
 	Receipt Kind = "receipt"
 	// Rejection repeats the requests answered with 503, at their true latency.
 	Rejection Kind = "rejection"
+	// RejectionRoundTrip repeats them without the wait in the generator's own queue.
+	RejectionRoundTrip Kind = "rejection-rtt"
 )
 
-var kindOrder = []Kind{Write, Read, Range, Photo, List, Signup, Erasure, Receipt, Rejection}
+var kindOrder = []Kind{Write, Read, Range, Photo, List, Signup, Erasure, Receipt, Rejection, RejectionRoundTrip}
 
 // isPrimary reports whether the target rate and the latency limit apply to k.
 func (k Kind) isPrimary() bool { return k == Write || k == Read || k == Range }

@@ -50,11 +50,11 @@ func formatVerdict(meetsLimit bool) string {
 }
 
 func (i Interval) writeTable(output io.Writer) {
-	fmt.Fprintf(output, "%-9s %10s %9s %9s %9s %9s %10s %8s %8s %8s\n",
+	fmt.Fprintf(output, "%-13s %10s %9s %9s %9s %9s %10s %8s %8s %8s\n",
 		"", "per second", "p50 ms", "p99 ms", "p99.9 ms", "max ms", "succeeded", "410", "503", "failed")
 	for _, kind := range kindOrder {
 		if s := i[kind]; s != nil {
-			fmt.Fprintf(output, "%-9s %10.1f %9.2f %9.2f %9.2f %9.2f %10d %8d %8d %8d\n",
+			fmt.Fprintf(output, "%-13s %10.1f %9.2f %9.2f %9.2f %9.2f %10d %8d %8d %8d\n",
 				kind, s.PerSecond, s.P50, s.P99, s.P999, s.Max, s.Succeeded, s.Erased, s.Rejected, s.Failed)
 		}
 	}
