@@ -130,5 +130,6 @@ func (p *Partition) releaseFrozen(durableIndex uint64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.frozen = nil
+	p.databaseVersion++
 	p.durableIndex.Store(durableIndex)
 }

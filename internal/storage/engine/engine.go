@@ -29,6 +29,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/harbornote/shredstore/internal/durable"
+	"github.com/harbornote/shredstore/internal/storage/ringcache"
 	"github.com/harbornote/shredstore/internal/wal"
 	"github.com/harbornote/shredstore/internal/wire"
 )
@@ -87,6 +88,11 @@ type Engine struct {
 	runID          string
 	temporaryCount atomic.Uint64
 
+	// entryCache holds the current values of index keys that were read recently. A
+	// partition's lock orders the changes to its part.
+	entryCache     *ringcache.Cache
+	lastCacheScope atomic.Uint64
+
 	bufferedBytes      atomic.Int64
 	lastCheckpointAt   atomic.Pointer[time.Time]
 	checkpointRequests chan struct{}
@@ -115,6 +121,7 @@ func Open(config Config) (*Engine, error) {
 		config:             config,
 		options:            newIndexOptions(config),
 		chunkWrites:        semaphore.NewWeighted(maxChunkBytesInFlight),
+		entryCache:         newEntryCache(config),
 		runID:              rand.Text(),
 		checkpointRequests: make(chan struct{}, 1),
 		partitions:         make(map[wire.PartitionID]*Partition),

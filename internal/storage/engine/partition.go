@@ -1,14 +1,10 @@
 package engine
 
 import (
-	"bytes"
-	"errors"
 	"fmt"
 	"maps"
 	"sync"
 	"sync/atomic"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/harbornote/shredstore/internal/wire"
 )
@@ -38,6 +34,11 @@ type Partition struct {
 	// active shadows frozen, which a checkpoint is writing, and that shadows the
 	// database.
 	active, frozen *writeBuffer
+	// cacheScope names the partition's values in the engine's entryCache. It changes
+	// when a snapshot replaces them.
+	cacheScope uint64
+	// databaseVersion counts the changes of the database that buffers do not shadow.
+	databaseVersion uint64
 	// lastChangeCount sizes the next buffer.
 	lastChangeCount int
 	isDirty         bool
@@ -48,7 +49,7 @@ type Partition struct {
 
 func newPartition(engine *Engine, id wire.PartitionID) *Partition {
 	return &Partition{
-		Chunks: newChunkStore(engine, id),
+		Chunks: newChunkStore(engine, id), cacheScope: engine.lastCacheScope.Add(1),
 		engine: engine, id: id, state: newState(), users: make(map[wire.StorageID]UserState),
 	}
 }
@@ -70,7 +71,8 @@ func (p *Partition) load() error {
 	}
 	defer view.Close()
 	p.discardChanges()
-	p.changeLogs = nil
+	p.changeLogs, p.cacheScope = nil, p.engine.lastCacheScope.Add(1)
+	p.databaseVersion++
 	p.state, p.users = view.state, make(map[wire.StorageID]UserState)
 	p.state.Sessions, p.state.Uploads = maps.Clone(view.state.Sessions), maps.Clone(view.state.Uploads)
 	p.appliedIndex.Store(p.state.AppliedIndex)
@@ -110,77 +112,6 @@ func (p *Partition) checkUser(user wire.StorageID) (configRevision uint64, err e
 	default:
 		return state.GetRevision(), nil
 	}
-}
-
-// Get returns the entry of a record, with a zero Revision if there is none, and
-// the revision of the user's config. It fails with wire.ErrErased if the user is
-// fenced.
-func (p *Partition) Get(user wire.StorageID, key []byte) (entry Entry, configRevision uint64, err error) {
-	value, configRevision, err := p.readUserValue(user, appendRecordKey(make([]byte, 0, userKeyBytes+len(key)), p.id, user, key))
-	if err != nil {
-		return Entry{}, 0, err
-	}
-	entry, err = decodeLiveEntry(value)
-	return entry, configRevision, err
-}
-
-// GetConfig returns the config of user, with a zero revision if there is none.
-// It fails with wire.ErrErased if the user is fenced.
-func (p *Partition) GetConfig(user wire.StorageID) (config []byte, revision uint64, err error) {
-	if revision, err = p.GetConfigRevision(user); revision == 0 {
-		return nil, 0, err
-	}
-	value, _, err := p.readUserValue(user, appendUserKey(nil, p.id, user))
-	if err != nil {
-		return nil, 0, err
-	}
-	state, config, err := decodeUser(value)
-	return config, state.GetRevision(), err
-}
-
-// readUserValue reads the database outside the lock, so that a cache miss does
-// not delay updates. It checks the fence last, because a fence hides records.
-func (p *Partition) readUserValue(user wire.StorageID, indexKey []byte) (value []byte, configRevision uint64, err error) {
-	p.mutex.RLock()
-	value, isBuffered := p.getBufferedValue(indexKey)
-	p.mutex.RUnlock()
-	if !isBuffered {
-		if value, err = readValue(p.engine.database, indexKey); err != nil {
-			return nil, 0, err
-		}
-	}
-	configRevision, err = p.GetConfigRevision(user)
-	return value, configRevision, err
-}
-
-func (p *Partition) getBufferedValue(indexKey []byte) (value []byte, exists bool) {
-	if value, exists = p.active.get(indexKey); exists {
-		return value, true
-	}
-	return p.frozen.get(indexKey)
-}
-
-// readValue returns a copy of the value at indexKey, or nil.
-func readValue(reader pebble.Reader, indexKey []byte) ([]byte, error) {
-	value, closer, err := reader.Get(indexKey)
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil, nil
-	}
-	if err != nil {
-		return nil, err
-	}
-	return bytes.Clone(value), closer.Close()
-}
-
-// decodeLiveEntry returns the zero entry for an empty value or a tombstone.
-func decodeLiveEntry(value []byte) (entry Entry, err error) {
-	if len(value) == 0 {
-		return Entry{}, nil
-	}
-	if err := entry.decode(value); err != nil || entry.Deleted {
-		return Entry{}, err
-	}
-	return entry, nil
 }
 
 // ListUploads returns the user of each open upload, by handle.

@@ -121,4 +121,5 @@ func (t Transaction) setValue(indexKey, value []byte) {
 		p.active = newWriteBuffer(p.lastChangeCount)
 	}
 	p.active.set(indexKey, value)
+	p.engine.entryCache.Replace(p.getCacheKey(indexKey), value)
 }
