@@ -16,6 +16,7 @@ const maxOpenUploads = 1 << 16
 // applier is the partition state machine. Its outcomes depend only on the entries
 // and on replicated state.
 type applier struct {
+	engine      *engine.Engine
 	transaction engine.Transaction
 	entry       *multiraft.Entry
 	decoder     storageclient.BatchDecoder

@@ -129,5 +129,9 @@ func (a *applier) applyMutation(command *storageclient.Command, index int, revis
 		Revision: revision, Deleted: mutation.Operation == storageclient.OperationDelete, ExpiresAt: mutation.ExpiresAt,
 		Pointer: engine.NewPointer(address, mutation.Meta, mutation.Value), Blobs: mutation.Blobs,
 	})
+	// The log bypasses the page cache, and only the leader is asked for the value.
+	if a.entry.IsLocal {
+		a.engine.CachePayload(address, mutation.Meta, mutation.Value)
+	}
 	return nil
 }

@@ -2,7 +2,6 @@ package storage
 
 import (
 	"errors"
-	"time"
 
 	"github.com/harbornote/shredstore/internal/storage/engine"
 	"github.com/harbornote/shredstore/internal/storageclient"
@@ -30,54 +29,6 @@ func repeatAfterCorruption(read func() error) (err error) {
 			break
 		}
 	}
-	return err
-}
-
-func (r *replica) serveGet(requests *wire.Decoder, reply []byte) ([]byte, error) {
-	reply = r.appendAppliedIndex(reply)
-	scratch := replyPool.Get().(*[]byte)
-	defer replyPool.Put(scratch)
-	for requests.Remaining() > 0 {
-		request := storageclient.DecodeGetRequest(requests)
-		result := storageclient.GetReply{Status: storageclient.StatusDeferred}
-		if len(reply) < maxReplyBytes {
-			result.Err = repeatAfterCorruption(func() error { return r.lookUp(request, scratch, &result) })
-			result.Status = classifyLookup(&result)
-		}
-		reply = result.Append(reply)
-	}
-	return reply, requests.Err()
-}
-
-func classifyLookup(result *storageclient.GetReply) storageclient.Status {
-	switch {
-	case errors.Is(result.Err, wire.ErrErased):
-		return storageclient.StatusErased
-	case errors.Is(result.Err, wire.ErrNotLeader):
-		return storageclient.StatusDeferred
-	case result.Err != nil:
-		return storageclient.StatusFailed
-	case result.Record.Revision == 0:
-		return storageclient.StatusNotFound
-	default:
-		return storageclient.StatusOK
-	}
-}
-
-// lookUp sets the record, which aliases scratch, and config revision of result.
-func (r *replica) lookUp(request storageclient.GetRequest, scratch *[]byte, result *storageclient.GetReply) (err error) {
-	if len(request.Key) == 0 {
-		result.Record.Value, result.Record.Revision, err = r.partition.GetConfig(request.User)
-		return err
-	}
-	item := engine.Item{User: request.User, Key: request.Key}
-	if item.Entry, result.ConfigRevision, err = r.partition.Get(request.User, request.Key); err != nil {
-		return err
-	}
-	if len(item.Blobs) > 1 {
-		r.partition.Chunks.RetainTogether(time.Now(), item.Blobs)
-	}
-	result.Record, err = r.readRecord(&item, true, scratch)
 	return err
 }
 

@@ -41,6 +41,7 @@ type replica struct {
 
 func newReplica(server *Server, config ReplicaConfig) *replica {
 	r := &replica{server: server, id: config.Replica, partition: server.engine.OpenPartition(config.Partition)}
+	r.applier.engine = server.engine
 	r.ctx, r.cancel = context.WithCancel(server.ctx)
 	r.isRestoring.Store(config.IsRestoring)
 	r.fetcher.requestInventory()

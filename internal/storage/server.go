@@ -42,7 +42,7 @@ type Config struct {
 	// RetainedLogBytes bounds the log kept for lagging replicas. The default is a
 	// sixteenth of the free disk space, between 256 MiB and 4 GiB.
 	RetainedLogBytes int64
-	// IndexCacheBytes bounds the cache of index blocks: 128 MiB by default.
+	// IndexCacheBytes sizes the caches, as in engine.Config: 128 MiB by default.
 	IndexCacheBytes int64
 	// ReservedDiskBytes is the free space below which new data is refused, so that
 	// deletions, fences and reclamation still have room: 256 MiB by default.

@@ -246,6 +246,12 @@ func (l *Log) ReadAt(id SegmentID, offset int64, buffer []byte) error {
 	return l.segments.readAt(id, offset, buffer)
 }
 
+// StartRead asks the kernel to load a range that ReadAt is about to read. It does
+// not wait for the disk, and leaves errors to ReadAt.
+func (l *Log) StartRead(id SegmentID, offset int64, length int) {
+	_ = l.segments.useReader(id, func(reader vfs.File) error { return reader.Prefetch(offset, int64(length)) })
+}
+
 // Free recycles or deletes a retired segment. The caller has synced all
 // relocations out of it. After a crash the segment may be listed again.
 func (l *Log) Free(id SegmentID) error {

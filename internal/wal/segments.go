@@ -189,24 +189,28 @@ func (s *segmentSet) free(id SegmentID, segmentBytes int64) error {
 }
 
 func (s *segmentSet) readAt(id SegmentID, offset int64, buffer []byte) error {
-	s.mutex.RLock()
-	file := s.files[id]
-	s.mutex.RUnlock()
-	err := ErrSegmentFreed
-	if file != nil {
-		err = s.readFromFile(id, file, offset, buffer)
-	}
+	err := s.useReader(id, func(reader vfs.File) error {
+		_, err := reader.ReadAt(buffer, offset)
+		return err
+	})
 	if err == nil {
 		return nil
 	}
 	return fmt.Errorf("read %d bytes at offset %d of log segment %d: %w", len(buffer), offset, id, classifyReadError(err))
 }
 
-func (s *segmentSet) readFromFile(id SegmentID, file *segmentFile, offset int64, buffer []byte) error {
+// useReader calls use with the segment's file, which stays open during the call.
+func (s *segmentSet) useReader(id SegmentID, use func(vfs.File) error) error {
+	s.mutex.RLock()
+	file := s.files[id]
+	s.mutex.RUnlock()
+	if file == nil {
+		return ErrSegmentFreed
+	}
 	for {
 		file.readerMutex.RLock()
 		if file.reader != nil {
-			_, err := file.reader.ReadAt(buffer, offset)
+			err := use(file.reader)
 			file.readerMutex.RUnlock()
 			return err
 		}

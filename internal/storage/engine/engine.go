@@ -53,6 +53,7 @@ const (
 // Log is the part of the Raft log that holds values.
 type Log interface {
 	ReadAt(id wal.SegmentID, offset int64, buffer []byte) error
+	StartRead(id wal.SegmentID, offset int64, length int)
 	ListSegments() []wal.Segment
 	Free(id wal.SegmentID) error
 }
@@ -66,7 +67,8 @@ type Config struct {
 	// OnFailure reports that the index is damaged (wire.ErrCorrupt) or cannot be
 	// written. It must not block.
 	OnFailure func(error)
-	// IndexCacheBytes bounds the cache of index blocks.
+	// IndexCacheBytes bounds the cache of index blocks. The cache of payloads has the
+	// same size, and that of index entries a quarter of it.
 	IndexCacheBytes int64
 	// WriteBufferBytes of buffered index changes trigger a checkpoint.
 	WriteBufferBytes int64
@@ -92,6 +94,7 @@ type Engine struct {
 	// partition's lock orders the changes to its part.
 	entryCache     *ringcache.Cache
 	lastCacheScope atomic.Uint64
+	payloadCache   *ringcache.Cache
 
 	bufferedBytes      atomic.Int64
 	lastCheckpointAt   atomic.Pointer[time.Time]
@@ -122,6 +125,7 @@ func Open(config Config) (*Engine, error) {
 		options:            newIndexOptions(config),
 		chunkWrites:        semaphore.NewWeighted(maxChunkBytesInFlight),
 		entryCache:         newEntryCache(config),
+		payloadCache:       newPayloadCache(config),
 		runID:              rand.Text(),
 		checkpointRequests: make(chan struct{}, 1),
 		partitions:         make(map[wire.PartitionID]*Partition),

@@ -56,6 +56,8 @@ func (l *memoryLog) ReadAt(id wal.SegmentID, offset int64, buffer []byte) error 
 	return readFullAt(bytes.NewReader(l.segments[id]), offset, buffer)
 }
 
+func (*memoryLog) StartRead(wal.SegmentID, int64, int) {}
+
 func (l *memoryLog) ListSegments() (segments []wal.Segment) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

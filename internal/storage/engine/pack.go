@@ -125,6 +125,14 @@ func (p *pack) readAt(offset int64, buffer []byte) error {
 	return readFullAt(p.file, offset, buffer)
 }
 
+func (p *pack) startRead(offset int64, length int) {
+	p.mutex.RLock()
+	defer p.mutex.RUnlock()
+	if p.file != nil {
+		_ = p.file.Prefetch(offset, int64(length)) // The read reports any error.
+	}
+}
+
 func (p *pack) close() error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

@@ -78,12 +78,17 @@ func (p *Prefetcher) Prefetch(pointer Pointer) {
 	if source.pack == nil && source.segment >= p.activeSegment {
 		return
 	}
-	locator := locatorPool.Get().(*packLocator)
-	offset, err := source.findOffset(locator, pointer.Address)
-	locatorPool.Put(locator)
+	offset, err := source.locatePayload(pointer.Address)
 	if blockIndex := offset / prefetchBlockBytes; err == nil && p.values.prefetched.add(source, blockIndex) {
 		buffer := prefetchBufferPool.Get().(*[prefetchBlockBytes]byte)
 		_ = source.readAt(blockIndex*prefetchBlockBytes, buffer[:])
 		prefetchBufferPool.Put(buffer)
 	}
+}
+
+// locatePayload is findOffset with a pooled locator.
+func (s segmentSource) locatePayload(address Address) (int64, error) {
+	locator := locatorPool.Get().(*packLocator)
+	defer locatorPool.Put(locator)
+	return s.findOffset(locator, address)
 }

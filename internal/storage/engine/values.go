@@ -92,18 +92,22 @@ func (e *Engine) ReadRecord(item *Item, includeValue bool, scratch *[]byte) (sto
 }
 
 func (s *valueStore) readRecord(item *Item, includeValue bool, scratch *[]byte) (storageclient.Record, error) {
-	length, metaLength := item.Pointer.GetLength(includeValue), item.Pointer.MetaLength
+	length := item.Pointer.GetLength(includeValue)
 	*scratch = slices.Grow((*scratch)[:0], length)[:length]
 	if err := s.readPayload(item.Pointer, *scratch); err != nil {
 		return storageclient.Record{}, err
 	}
+	return item.newRecord(*scratch, includeValue), nil
+}
+
+func (i *Item) newRecord(payload []byte, includeValue bool) storageclient.Record {
 	record := storageclient.Record{
-		Key: item.Key, Revision: item.Revision, Deleted: item.Deleted, ExpiresAt: item.ExpiresAt, Meta: (*scratch)[:metaLength],
+		Key: i.Key, Revision: i.Revision, Deleted: i.Deleted, ExpiresAt: i.ExpiresAt, Meta: payload[:i.Pointer.MetaLength],
 	}
 	if includeValue {
-		record.Value, record.Blobs = (*scratch)[metaLength:], item.Blobs
+		record.Value, record.Blobs = payload[i.Pointer.MetaLength:], i.Blobs
 	}
-	return record, nil
+	return record
 }
 
 func (s *valueStore) readPayload(pointer Pointer, buffer []byte) error {
@@ -113,9 +117,14 @@ func (s *valueStore) readPayload(pointer Pointer, buffer []byte) error {
 	if err := s.readAt(pointer.Address, buffer); err != nil {
 		return err
 	}
-	meta, value := buffer[:pointer.MetaLength], buffer[pointer.MetaLength:]
-	if computeChecksum(meta) != pointer.MetaChecksum || (len(value) > 0 && computeChecksum(value) != pointer.ValueChecksum) {
-		return fmt.Errorf("checksum mismatch at address %#x: %w", pointer.Address, wire.ErrCorrupt)
+	return pointer.verifyPayload(buffer)
+}
+
+// verifyPayload checks a meta, and the value if that follows it.
+func (p Pointer) verifyPayload(payload []byte) error {
+	meta, value := payload[:p.MetaLength], payload[p.MetaLength:]
+	if computeChecksum(meta) != p.MetaChecksum || (len(value) > 0 && computeChecksum(value) != p.ValueChecksum) {
+		return fmt.Errorf("checksum mismatch at address %#x: %w", p.Address, wire.ErrCorrupt)
 	}
 	return nil
 }
