@@ -59,7 +59,7 @@ func (r *userRequest) listPage(view listing.View, query s3api.ListQuery) (listin
 	cancel := r.extendTimeout()
 	defer cancel()
 	source := &listingSource{request: r, view: view}
-	return index.List(r.ctx, source.scanBatch, listing.Query{
+	return index.List(r.ctx, source.scanBatches, listing.Query{
 		Prefix: query.Prefix, Delimiter: query.Delimiter, AfterName: query.AfterKey, AfterOrder: afterOrder,
 		MaxCount: query.MaxCount, Now: time.Now().Unix(),
 	})

@@ -1,8 +1,10 @@
 package gateway
 
 import (
+	"context"
+	"iter"
+	"math"
 	"runtime"
-	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -15,34 +17,77 @@ const (
 	// decryptionTaskRecords is how many records of a page one goroutine decrypts.
 	decryptionTaskRecords = 1000
 	maxDecryptionWorkers  = 4
+	// maxRangeScanners bounds the pages that one scan fetches or decrypts at once.
+	maxRangeScanners = 4
 )
 
 // listingSource scans and decrypts one view of a user for the listing cache.
 type listingSource struct {
 	request *userRequest
 	view    listing.View
-	// awaitNextPage returns the page that follows the last one returned.
-	awaitNextPage func() (storageclient.ScanResult, error)
 }
 
-// scanBatch is a listing.Source. It fetches the next page of a scan while the
-// current one is decrypted and indexed.
-func (s *listingSource) scanBatch(since storageclient.Position, after []byte) (listing.Batch, error) {
-	fetchPage := s.awaitNextPage
-	if after == nil {
-		fetchPage = s.prepareFetch(since, nil)
+// scanBatches is a listing.Source.
+func (s *listingSource) scanBatches(since storageclient.Position) iter.Seq2[listing.Batch, error] {
+	return func(yield func(listing.Batch, error) bool) {
+		scan := storageclient.Scan{User: s.request.session.StorageID(), Since: since}
+		first, err := s.scanBatch(s.request.ctx, &scan)
+		if !yield(first, err) || err != nil || !first.More {
+			return
+		}
+		ctx, cancel := context.WithCancel(s.request.ctx)
+		defer cancel()
+		batches := make(chan listing.Batch)
+		go func() {
+			err = s.scanRanges(ctx, scan, batches)
+			close(batches)
+		}()
+		// The loop outlasts the scanners, which use the request.
+		isConsumed := true
+		for batch := range batches {
+			if isConsumed = isConsumed && yield(batch, nil); !isConsumed {
+				cancel()
+			}
+		}
+		if isConsumed && err != nil {
+			yield(listing.Batch{}, err)
+		}
 	}
-	page, err := fetchPage()
+}
+
+// scanRanges sends the pages that follow scan.After to batches. Record keys start
+// with a hash, so their first byte divides them into ranges of similar size.
+func (s *listingSource) scanRanges(ctx context.Context, scan storageclient.Scan, batches chan<- listing.Batch) error {
+	scanners, ctx := errgroup.WithContext(ctx)
+	scanners.SetLimit(maxRangeScanners)
+	for firstByte := int(scan.After[0]); firstByte <= math.MaxUint8; firstByte++ {
+		keyRange := scan
+		keyRange.Prefix = []byte{byte(firstByte)}
+		scanners.Go(func() error {
+			for {
+				batch, err := s.scanBatch(ctx, &keyRange)
+				if err != nil {
+					return err
+				}
+				if batches <- batch; !batch.More {
+					return nil
+				}
+			}
+		})
+	}
+	return scanners.Wait()
+}
+
+// scanBatch returns the next page of scan, and advances scan.After.
+func (s *listingSource) scanBatch(ctx context.Context, scan *storageclient.Scan) (listing.Batch, error) {
+	page, err := s.request.storage.Scan(ctx, *scan)
 	if err != nil {
 		return listing.Batch{}, err
 	}
-	batch := listing.Batch{Position: page.Position}
 	if page.More {
-		batch.Next = page.Records[len(page.Records)-1].Key
-		next := sync.OnceValues(s.prepareFetch(since, batch.Next))
-		go func() { _, _ = next() }()
-		s.awaitNextPage = next
+		scan.After = page.Records[len(page.Records)-1].Key
 	}
+	batch := listing.Batch{More: page.More, Position: page.Position}
 	entries, err := s.openEntries(page.Records)
 	for index, entry := range entries {
 		if entry == nil {
@@ -52,14 +97,6 @@ func (s *listingSource) scanBatch(since storageclient.Position, after []byte) (l
 		}
 	}
 	return batch, err
-}
-
-// prepareFetch returns a call that does not refer to the request, so that it may
-// still be ending after the request has.
-func (s *listingSource) prepareFetch(since storageclient.Position, after []byte) func() (storageclient.ScanResult, error) {
-	ctx, storage := s.request.ctx, s.request.storage
-	scan := storageclient.Scan{User: s.request.session.StorageID(), Since: since, After: after}
-	return func() (storageclient.ScanResult, error) { return storage.Scan(ctx, scan) }
 }
 
 // openEntries returns the result of openEntry for each of records.

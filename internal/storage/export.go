@@ -88,7 +88,7 @@ func (e *exporter) writeRecords(ctx context.Context, view *engine.View, sinceInd
 }
 
 func (e *exporter) writePage(ctx context.Context, page []engine.Item) error {
-	records, err := e.replica.readRecords(page, true, true)
+	records, err := e.replica.readRecords(page, pageRead{includeValues: true, isExport: true})
 	for index := 0; index < len(page) && err == nil; index++ {
 		item := export.Item{Kind: export.KindRecord, User: page[index].User, Record: records[index]}
 		if err = e.writer.WriteItem(&item); err == nil && !e.isSnapshot {

@@ -47,25 +47,32 @@ func (r *replica) readRecord(item *engine.Item, includeValue bool, scratch *[]by
 	return record, nil
 }
 
+// pageRead describes a call of readRecords.
+type pageRead struct {
+	includeValues, isExport bool
+	// isPartOfLargeScan asks for prefetching even if the page is small.
+	isPartOfLargeScan bool
+}
+
 // readRecords is readRecord for a page of items.
-func (r *replica) readRecords(items []engine.Item, includeValues, isExport bool) ([]storageclient.Record, error) {
+func (r *replica) readRecords(items []engine.Item, read pageRead) ([]storageclient.Record, error) {
 	maxReaders := maxScanReaders
-	if isExport {
+	if read.isExport {
 		maxReaders = maxExportReaders
 	}
 	var prefetcher *engine.Prefetcher
-	if len(items) >= minPrefetchedRecords {
+	if read.isPartOfLargeScan || len(items) >= minPrefetchedRecords {
 		prefetcher = r.server.engine.NewPrefetcher()
 	}
 	records := make([]storageclient.Record, len(items))
 	readItem := func(index int) (err error) {
-		if isExport && r.server.host.GetMeanSyncDuration() > congestedSyncDuration {
+		if read.isExport && r.server.host.GetMeanSyncDuration() > congestedSyncDuration {
 			r.server.exportReadMutex.Lock()
 			defer r.server.exportReadMutex.Unlock()
 		}
 		var payload []byte
 		prefetcher.Prefetch(items[index].Pointer)
-		records[index], err = r.readRecord(&items[index], includeValues, &payload)
+		records[index], err = r.readRecord(&items[index], read.includeValues, &payload)
 		return err
 	}
 	shareSize := max(minRecordsPerReader, (len(items)+maxReaders-1)/maxReaders)

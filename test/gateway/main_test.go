@@ -42,6 +42,7 @@ func TestTwoGateways(t *testing.T) {
 		"conditional counter":      testConditionalCounter,
 		"copy outlives erasure":    testCopyOutlivesErasure,
 		"multipart":                testMultipart,
+		"listing of several pages": testListingOfSeveralScanPages,
 		"aborted upload":           testAbortedUpload,
 		"versions match model":     testVersionsMatchModel,
 		"concurrent versions":      testConcurrentVersions,

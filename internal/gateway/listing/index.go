@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"context"
 	"errors"
+	"iter"
 	"sync/atomic"
 
 	"github.com/harbornote/shredstore/internal/storageclient"
@@ -16,14 +17,15 @@ type Batch struct {
 	Entries []*Entry
 	// RemovedKeys are the record keys that were deleted or left the view.
 	RemovedKeys []string
-	// Next is the after argument of the following page, or nil on the last.
-	Next     []byte
+	// More, on the first page, reports that the scan has further pages.
+	More     bool
 	Position storageclient.Position
 }
 
-// Source returns one page of a scan, with the arguments and errors of
-// storageclient.Client.Scan. after is nil or the Next of the previous call.
-type Source func(since storageclient.Position, after []byte) (Batch, error)
+// Source yields the pages of a scan, with the argument and errors of
+// storageclient.Client.Scan. The pages after the first may come in any order, but
+// none is read before the first.
+type Source func(since storageclient.Position) iter.Seq2[Batch, error]
 
 // Index is a sorted copy of one view of a user.
 type Index struct {
@@ -100,29 +102,25 @@ func (x *Index) scanOnce(ctx context.Context, source Source, query Query) (isSin
 		target, since = newWindow(x.cache.capacityBytes/2), storageclient.Position{}
 	}
 	defer target.sortEntries()
-	applyPage := func(after []byte) (Batch, error) {
-		batch, err := source(since, after)
-		if err == nil {
-			target.applyBatch(batch, query)
-			x.cache.chargeIndex(x, target.usedBytes)
-		}
-		return batch, err
-	}
-	first, err := applyPage(nil)
-	if err != nil {
-		return false, err
-	}
-	if first.Next != nil {
-		if err := x.cache.builds.acquire(ctx); err != nil {
+	var first *Batch
+	releaseBuild := func() {}
+	defer func() { releaseBuild() }()
+	for batch, err := range source(since) {
+		if err != nil {
 			return false, err
 		}
-		defer x.cache.builds.release()
-	}
-	for batch := first; batch.Next != nil; {
-		if batch, err = applyPage(batch.Next); err != nil {
-			return false, err
+		target.applyBatch(batch, query)
+		x.cache.chargeIndex(x, target.usedBytes)
+		if first != nil {
+			continue
+		}
+		if first = &batch; first.More {
+			if err := x.cache.builds.acquire(ctx); err != nil {
+				return false, err
+			}
+			releaseBuild = x.cache.builds.release
 		}
 	}
 	x.window, x.position = target, first.Position
-	return first.Next == nil, nil
+	return !first.More, nil
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"iter"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -51,7 +52,18 @@ func (s *modelStore) addName(name string) {
 	s.setRecord(name, &Entry{Summary: envelope.Summary{Name: name}})
 }
 
-func (s *modelStore) scanPage(since storageclient.Position, after []byte) (Batch, error) {
+func (s *modelStore) scanPages(since storageclient.Position) iter.Seq2[Batch, error] {
+	return func(yield func(Batch, error) bool) {
+		for after := ""; ; {
+			if batch, err := s.scanPage(since, &after); !yield(batch, err) || !batch.More {
+				return
+			}
+		}
+	}
+}
+
+// scanPage returns the page that follows the key after, and advances that.
+func (s *modelStore) scanPage(since storageclient.Position, after *string) (Batch, error) {
 	if s.beforeScan != nil {
 		if err := s.beforeScan(); err != nil {
 			return Batch{}, err
@@ -64,11 +76,11 @@ func (s *modelStore) scanPage(since storageclient.Position, after []byte) (Batch
 	}
 	batch := Batch{Position: storageclient.Position{Index: s.index}}
 	keys := slices.DeleteFunc(slices.Sorted(maps.Keys(s.changedAt)), func(key string) bool {
-		return key <= string(after) || s.changedAt[key] <= since.Index || since.Index == 0 && s.entries[key] == nil
+		return key <= *after || s.changedAt[key] <= since.Index || since.Index == 0 && s.entries[key] == nil
 	})
 	if len(keys) > s.pageRecordCount {
 		keys = keys[:s.pageRecordCount]
-		batch.Next = []byte(keys[len(keys)-1])
+		batch.More, *after = true, keys[len(keys)-1]
 	}
 	for _, key := range keys {
 		if entry := s.entries[key]; entry != nil {
@@ -171,7 +183,7 @@ func TestListMatchesModel(t *testing.T) {
 		}
 		for step := range 200 {
 			query := generateQuery(random)
-			page, err := cache.GetIndex(wire.StorageID{}, ViewVersions).List(t.Context(), store.scanPage, query)
+			page, err := cache.GetIndex(wire.StorageID{}, ViewVersions).List(t.Context(), store.scanPages, query)
 			if err == nil {
 				err = checkPage(page, query, store.listExpected(query))
 			}
@@ -194,7 +206,7 @@ func TestPagesDoNotRescan(t *testing.T) {
 		}
 		listedCount := 0
 		for query, isTruncated := (Query{MaxCount: 10}), true; isTruncated; {
-			page, err := cache.GetIndex(wire.StorageID{}, ViewObjects).List(t.Context(), store.scanPage, query)
+			page, err := cache.GetIndex(wire.StorageID{}, ViewObjects).List(t.Context(), store.scanPages, query)
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -215,7 +227,7 @@ func TestConcurrentListingsSeeEarlierWrites(t *testing.T) {
 			for index := range 50 {
 				name := fmt.Sprintf("%d/%03d", writerIndex, index)
 				store.addName(name)
-				page, err := cache.GetIndex(wire.StorageID{}, ViewObjects).List(t.Context(), store.scanPage, Query{Prefix: name, MaxCount: 1})
+				page, err := cache.GetIndex(wire.StorageID{}, ViewObjects).List(t.Context(), store.scanPages, Query{Prefix: name, MaxCount: 1})
 				if err != nil || len(page.Entries) != 1 {
 					t.Errorf("listing of %s has %d entries and error %v", name, len(page.Entries), err)
 				}
@@ -230,7 +242,7 @@ func TestCachedListingPassesFence(t *testing.T) {
 	store.addName("name")
 	for _, expected := range []error{nil, wire.ErrErased, wire.ErrErased} {
 		store.beforeScan = func() error { return expected }
-		if _, err := cache.GetIndex(wire.StorageID{}, ViewObjects).List(t.Context(), store.scanPage, Query{MaxCount: 1}); !errors.Is(err, expected) {
+		if _, err := cache.GetIndex(wire.StorageID{}, ViewObjects).List(t.Context(), store.scanPages, Query{MaxCount: 1}); !errors.Is(err, expected) {
 			t.Fatalf("error = %v, expected %v", err, expected)
 		}
 	}
@@ -243,7 +255,7 @@ func TestIndexDroppedDuringScanStaysDropped(t *testing.T) {
 		cache.DropUsers([]wire.StorageID{user})
 		return nil
 	}
-	if _, err := cache.GetIndex(user, ViewUploads).List(t.Context(), store.scanPage, Query{MaxCount: 1}); err != nil {
+	if _, err := cache.GetIndex(user, ViewUploads).List(t.Context(), store.scanPages, Query{MaxCount: 1}); err != nil {
 		t.Fatal(err)
 	}
 	if cache.GetUsedBytes() != 0 || len(cache.indexes) != 0 {

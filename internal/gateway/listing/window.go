@@ -2,7 +2,6 @@ package listing
 
 import (
 	"bytes"
-	"slices"
 	"strings"
 
 	"github.com/RaduBerinde/btreemap"
@@ -50,12 +49,6 @@ func compareEntries(left, right *Entry) int {
 		return order
 	}
 	return strings.Compare(left.RecordKey, right.RecordKey)
-}
-
-// sortKey repeats the name of entry, which saves a cache miss per comparison.
-type sortKey struct {
-	name  string
-	entry *Entry
 }
 
 // window holds every entry in a range of cursors, which narrows as necessary to
@@ -108,7 +101,7 @@ func (w *window) applyBatch(batch Batch, query Query) {
 // sortEntries moves the unsorted entries into the tree. Inserting them in order
 // is several times faster than in the random order of a scan.
 func (w *window) sortEntries() {
-	slices.SortFunc(w.unsorted, func(left, right sortKey) int { return strings.Compare(left.name, right.name) })
+	sortByName(w.unsorted, maxSortDepth)
 	for _, key := range w.unsorted {
 		w.sorted.ReplaceOrInsert(key.entry, struct{}{})
 	}
