@@ -12,4 +12,5 @@ const (
 	KeyMethodBase
 	ControllerMethodBase
 	BackupMethodBase
+	AgentMethodBase
 )

@@ -2,9 +2,17 @@ package agent
 
 import (
 	"sync"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 )
+
+func newLatencyGauge(latencies *latencyTable) prometheus.Collector {
+	return prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "shredstore_storage_latency_seconds",
+		Help: "Mean time of a round trip to this node's peers plus a log sync; 0 without recent writes.",
+	}, func() float64 { return latencies.getLatency(latencies.self, time.Now()).Seconds() })
+}
 
 // scopedRegisterer remembers the collectors of one session, so that the next
 // session can register the same metrics.

@@ -13,16 +13,6 @@ import (
 	"github.com/harbornote/shredstore/internal/wire"
 )
 
-const (
-	// minLeadershipDuration delays the transfer to the preferred leader, which
-	// may just have resigned because it is stopping.
-	minLeadershipDuration = 3 * time.Second
-	// maxTransfersPerPass spreads the short stalls that transfers cause.
-	maxTransfersPerPass = 16
-	resignTimeout       = 500 * time.Millisecond
-	resignPollInterval  = 10 * time.Millisecond
-)
-
 // replica is a running replica with its assignment.
 type replica struct {
 	*placement.Partition
@@ -33,14 +23,15 @@ type replica struct {
 
 // replicaSet makes the replicas of one server match the placement.
 type replicaSet struct {
-	server   *storage.Server
-	self     wire.NodeID
-	version  placement.Version
-	replicas map[wire.PartitionID]*replica
+	server    *storage.Server
+	self      wire.NodeID
+	version   placement.Version
+	replicas  map[wire.PartitionID]*replica
+	latencies *latencyTable
 }
 
 func newReplicaSet(server *storage.Server, self wire.NodeID) *replicaSet {
-	return &replicaSet{server: server, self: self, replicas: map[wire.PartitionID]*replica{}}
+	return &replicaSet{server: server, self: self, replicas: map[wire.PartitionID]*replica{}, latencies: newLatencyTable(self)}
 }
 
 // reconcile applies a map that the controller has just confirmed to be current.
@@ -63,9 +54,9 @@ func (s *replicaSet) reconcile(current *placement.Map) error {
 		}
 		if r.IsChanging || !r.isTargetReached(status) {
 			r.group.SetTarget(r.Target, nil)
-		} else if r.PreferredLeader != s.self && now.Sub(r.leadingSince) >= minLeadershipDuration &&
-			transferCount < maxTransfersPerPass && !slices.Contains(status.Lagging, r.FindReplica(r.PreferredLeader)) {
-			r.group.TransferLeadership(r.PreferredLeader)
+		} else if successor := s.selectSuccessor(r, status, now); successor != s.self &&
+			now.Sub(r.leadingSince) >= minLeadershipDuration && transferCount < maxTransfersPerPass {
+			r.group.TransferLeadership(successor)
 			r.leadingSince = now
 			transferCount++
 		}
@@ -82,6 +73,7 @@ func (s *replicaSet) applyMap(current *placement.Map) error {
 			delete(s.replicas, id)
 		}
 	}
+	var peers []wire.NodeID
 	for _, partition := range current.ListPartitions() {
 		id, assigned := partition.Partition, partition.FindReplica(s.self)
 		if assigned == 0 {
@@ -99,7 +91,9 @@ func (s *replicaSet) applyMap(current *placement.Map) error {
 		}
 		s.replicas[id].Partition = partition
 		s.server.SetRestoring(id, partition.IsRestoring)
+		peers = append(peers, partition.Nodes...)
 	}
+	s.latencies.setPeers(peers)
 	return s.server.StartMaintenance()
 }
 
@@ -162,26 +156,4 @@ func (s *replicaSet) buildReport(ctx context.Context) placement.Heartbeat {
 	}
 	confirmations.Wait()
 	return heartbeat
-}
-
-// resignLeadership hands over the groups that this node leads, so that stopping
-// it causes no election timeout.
-func (s *replicaSet) resignLeadership() {
-	deadline := time.Now().Add(resignTimeout)
-	var transfers sync.WaitGroup
-	for id, r := range s.replicas {
-		transfers.Go(func() {
-			for status := r.group.GetStatus(); status.IsLeader && time.Now().Before(deadline); status = r.group.GetStatus() {
-				successors := slices.DeleteFunc(slices.Clone(status.Membership.Voters), func(voter wire.ReplicaID) bool {
-					return voter == status.Replica || slices.Contains(status.Lagging, voter)
-				})
-				if len(successors) == 0 {
-					return
-				}
-				r.group.TransferLeadership(successors[int(id)%len(successors)].Node())
-				time.Sleep(resignPollInterval)
-			}
-		})
-	}
-	transfers.Wait()
 }

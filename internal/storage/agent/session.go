@@ -25,10 +25,10 @@ const (
 // session is the time from opening a store to closing it.
 type session struct {
 	*agent
-	id       uint64
-	server   *storage.Server
-	replicas *replicaSet
-	cleanup  sync.WaitGroup
+	id         uint64
+	server     *storage.Server
+	replicas   *replicaSet
+	background sync.WaitGroup
 }
 
 // runSession returns why the current store had to be closed.
@@ -54,6 +54,8 @@ func (a *agent) runSession(ctx context.Context) error {
 		case <-sessionContext.Done():
 		}
 	}()
+	s.background.Go(func() { s.replicas.latencies.measure(sessionContext, a.Endpoint, server.Host()) })
+	metrics.MustRegister(newLatencyGauge(s.replicas.latencies))
 	err = s.serve(sessionContext, current.id)
 	if ctx.Err() != nil {
 		s.replicas.resignLeadership()
@@ -66,7 +68,7 @@ func (s *session) close() {
 	if err := s.server.Close(); err != nil {
 		s.Logger.Warn("closing the store failed", "error", err)
 	}
-	s.cleanup.Wait()
+	s.background.Wait()
 }
 
 // serve starts no replica until the controller has compared the store with its
@@ -129,7 +131,7 @@ func (s *session) sendHeartbeat(ctx context.Context) (placement.Version, error) 
 	}
 	if reply.IsRejoined || (isDiskLow(usage) && s.replicas.areAdmitted(s.Placement.GetMap())) {
 		for _, retired := range s.stores.takeRetired() {
-			s.cleanup.Go(func() { s.deleteStore(retired) })
+			s.background.Go(func() { s.deleteStore(retired) })
 		}
 	}
 	return reply.Placement, nil

@@ -34,6 +34,7 @@ type Network struct {
 	mu          sync.Mutex
 	isolated    map[wire.NodeID]bool
 	cut         map[link]bool
+	delays      map[wire.NodeID]time.Duration
 	connections map[link][]net.Conn
 }
 
@@ -47,6 +48,7 @@ func NewNetwork(t testing.TB) *Network {
 	return &Network{
 		t: t, authority: authority, endpoints: map[transport.PeerInfo]*transport.Endpoint{},
 		isolated: map[wire.NodeID]bool{}, cut: map[link]bool{}, connections: map[link][]net.Conn{},
+		delays: map[wire.NodeID]time.Duration{},
 	}
 }
 
@@ -95,11 +97,34 @@ func (n *Network) newDialer(source wire.NodeID) transport.DialFunc {
 			return nil, errors.New("network partition")
 		}
 		connection, err := dial(ctx, peer)
-		if err == nil {
-			n.connections[pair] = append(n.connections[pair], connection)
+		if err != nil {
+			return nil, err
 		}
-		return connection, err
+		n.connections[pair] = append(n.connections[pair], connection)
+		if delay := n.delays[source] + n.delays[peer.ID]; delay > 0 {
+			return delayedConn{Conn: connection, delay: delay}, nil
+		}
+		return connection, nil
 	}
+}
+
+type delayedConn struct {
+	net.Conn
+	delay time.Duration
+}
+
+func (c delayedConn) Write(data []byte) (int, error) {
+	time.Sleep(c.delay)
+	return c.Conn.Write(data)
+}
+
+// SetDelay lengthens every round trip from or to node by delay. It closes the
+// node's current connections.
+func (n *Network) SetDelay(node wire.NodeID, delay time.Duration) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.delays[node] = delay
+	n.closeConnections(func(pair link) bool { return pair[0] == node || pair[1] == node })
 }
 
 func (n *Network) isBlocked(pair link) bool {
@@ -111,7 +136,7 @@ func (n *Network) Isolate(node wire.NodeID) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.isolated[node] = true
-	n.closeBlockedConnections()
+	n.closeConnections(n.isBlocked)
 }
 
 // Cut separates two nodes from each other until Heal.
@@ -119,7 +144,7 @@ func (n *Network) Cut(a, b wire.NodeID) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.cut[newLink(a, b)] = true
-	n.closeBlockedConnections()
+	n.closeConnections(n.isBlocked)
 }
 
 // Heal ends every partition.
@@ -130,9 +155,9 @@ func (n *Network) Heal() {
 	clear(n.cut)
 }
 
-func (n *Network) closeBlockedConnections() {
+func (n *Network) closeConnections(isSelected func(link) bool) {
 	for pair, connections := range n.connections {
-		if n.isBlocked(pair) {
+		if isSelected(pair) {
 			for _, connection := range connections {
 				_ = connection.Close()
 			}

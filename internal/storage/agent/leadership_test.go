@@ -1,0 +1,36 @@
+package agent
+
+import (
+	"testing"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+func TestSelectLeader(t *testing.T) {
+	// Node 1 leads. Latencies are those of nodes 1, 2 and 3, in milliseconds.
+	for name, test := range map[string]struct {
+		latencies           []int
+		preferred, expected wire.NodeID
+	}{
+		"unknown latencies select the preferred leader": {[]int{0, 0, 0}, 2, 2},
+		"a lagging preferred leader is not selected":    {[]int{5, 5}, 3, 1},
+		"a slow leader selects the fastest follower":    {[]int{30, 12, 10}, 1, 3},
+		"a slow leader ignores unknown followers":       {[]int{30, 0, 0}, 1, 1},
+		"a difference within the margin is ignored":     {[]int{3, 1, 1}, 1, 1},
+		"a slow preferred leader is not selected":       {[]int{0, 30, 10}, 2, 1},
+		"between the thresholds a leader stays":         {[]int{15, 10, 10}, 1, 1},
+		"between the thresholds a successor stays":      {[]int{10, 15, 10}, 2, 1},
+		"a recovered preferred leader returns":          {[]int{10, 12, 10}, 2, 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var candidates []candidate
+			for index, latency := range test.latencies {
+				candidates = append(candidates, candidate{wire.NodeID(index + 1), time.Duration(latency) * time.Millisecond})
+			}
+			if actual := selectLeader(candidates[0], candidates[1:], test.preferred); actual != test.expected {
+				t.Errorf("selected node %d, expected %d", actual, test.expected)
+			}
+		})
+	}
+}
