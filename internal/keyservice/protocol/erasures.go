@@ -1,7 +1,10 @@
 package protocol
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -17,108 +20,102 @@ const (
 	maxWaitingErasureCount = 1 << 19
 )
 
-type trackedErasure struct {
-	state.PendingErasure
+// waitingErasure is an erasure that is not yet both removed and revoked.
+type waitingErasure struct {
+	sequence, revocationCount uint64
+	requestedAtMillis         int64
 	// loadedAt is after this leader was elected and applied the tombstone.
 	loadedAt time.Duration
 	isFenced bool
-	// awaitsOnlyFence means that the user is removed and no gateway has the key.
-	awaitsOnlyFence bool
 }
 
-// ErasureTracker follows each request until its removal is logged. It is safe
-// for concurrent use.
+// ErasureTracker follows each request until its removal is logged. Its memory and
+// the cost of a step are bounded, whatever the backlog. It is safe for concurrent use.
 type ErasureTracker struct {
-	state          *state.State
-	clock          Clock
-	partitionCount int
+	state *state.State
+	clock Clock
 
 	mutex        sync.Mutex
 	nextSequence uint64
 	// waiting is in request order, in which removals and revocations also end.
-	waiting []*trackedErasure
-	// unfenced left waiting before their fences committed. Its first element is
-	// neither fenced nor overdue after a step.
-	unfenced []*trackedErasure
+	waiting []waitingErasure
 	// ready holds the sequences whose removals can be logged.
-	ready  []uint64
-	fences fenceQueue
+	ready    []uint64
+	fences   fenceQueue
+	unfenced unfencedCursor
+}
+
+// listPendingRange returns at most limit pending erasures from firstSequence up to
+// endSequence, and the sequence at which to continue.
+func listPendingRange(current *state.State, firstSequence, endSequence uint64, limit int) (_ []state.PendingErasure, nextSequence uint64, _ error) {
+	if firstSequence >= endSequence {
+		return nil, firstSequence, nil
+	}
+	erasures, err := current.ListPending(firstSequence, int(min(endSequence-firstSequence, uint64(limit))))
+	if err != nil {
+		return nil, firstSequence, err
+	}
+	erasures = slices.DeleteFunc(erasures, func(erasure state.PendingErasure) bool { return erasure.Sequence >= endSequence })
+	if len(erasures) == limit {
+		endSequence = erasures[limit-1].Sequence + 1
+	}
+	return erasures, endSequence, nil
 }
 
 // step returns the commands that log removals. confirmed is the feed position
 // that every lease of view has confirmed.
-func (t *ErasureTracker) step(view *state.View, confirmed uint64) ([]state.Command, error) {
+func (t *ErasureTracker) step(view *state.View, confirmed uint64) (commands []state.Command, err error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if err := t.loadErasures(view); err != nil {
-		return nil, err
+	firstWaitingSequence := t.nextSequence
+	if len(t.waiting) > 0 {
+		firstWaitingSequence = t.waiting[0].sequence
 	}
-	t.releaseWaiting(view, confirmed)
-	var commands []state.Command
-	if overdue := t.takeOverdue(); len(overdue) > 0 {
+	overdue, err := t.unfenced.takeOverdue(t.state, t.clock, firstWaitingSequence)
+	if len(overdue) > 0 {
 		commands = append(commands, &state.LogRemovals{Sequences: overdue, IsUnfenced: true})
 	}
+	err = errors.Join(err, t.loadErasures(view))
+	err = errors.Join(err, t.fences.reloadOverflow(t.state, t.nextSequence))
+	t.releaseWaiting(view, confirmed)
 	if count := min(len(t.ready), maxStepErasureCount); count > 0 {
 		commands = append(commands, &state.LogRemovals{Sequences: t.ready[:count:count]})
 		t.ready = t.ready[count:]
 	}
-	return commands, nil
+	return commands, err
 }
 
 func (t *ErasureTracker) loadErasures(view *state.View) error {
-	if t.nextSequence >= view.RequestCount || len(t.waiting) >= maxWaitingErasureCount {
+	if t.nextSequence >= view.RequestCount || len(t.waiting)+len(t.ready) >= maxWaitingErasureCount {
 		return nil
 	}
-	loaded, err := t.state.ListPending(t.nextSequence, maxStepErasureCount)
-	if err != nil {
-		return err
-	}
-	if len(loaded) < maxStepErasureCount {
-		t.nextSequence = view.RequestCount
-	}
+	loaded, nextSequence, err := listPendingRange(t.state, t.nextSequence, view.RequestCount, maxStepErasureCount)
 	now := t.clock.GetMonotonicTime()
-	for _, pending := range loaded {
-		erasure := &trackedErasure{
-			PendingErasure: pending, loadedAt: now, isFenced: !pending.Existed(), awaitsOnlyFence: pending.RemovalIndex != 0,
-		}
-		t.nextSequence = max(t.nextSequence, pending.Sequence+1)
-		if !erasure.awaitsOnlyFence {
-			t.waiting = append(t.waiting, erasure)
-		}
-		if !erasure.isFenced {
-			t.fences.addErasure(pending.StorageID.Partition(t.partitionCount), erasure)
+	for _, erasure := range loaded {
+		t.fences.addErasure(erasure, queueComplete)
+		if erasure.RemovalIndex == 0 || !erasure.Existed() {
+			t.waiting = append(t.waiting, waitingErasure{
+				sequence: erasure.Sequence, revocationCount: erasure.RevocationCount, requestedAtMillis: erasure.RequestedAtMillis,
+				loadedAt: now, isFenced: !erasure.Existed(),
+			})
 		}
 	}
-	return nil
+	t.nextSequence = nextSequence
+	t.unfenced.recordLoad(nextSequence, now)
+	return err
 }
 
 func (t *ErasureTracker) releaseWaiting(view *state.View, confirmed uint64) {
 	for now := t.clock.GetMonotonicTime(); len(t.waiting) > 0; t.waiting = t.waiting[1:] {
 		erasure := t.waiting[0]
-		isRevoked := view.GetFeedPosition(erasure.RevocationCount) <= confirmed || now-erasure.loadedAt > LeaseExpiry
-		if erasure.Sequence >= view.RemovedCount || !isRevoked {
+		isRevoked := view.GetFeedPosition(erasure.revocationCount) <= confirmed || now-erasure.loadedAt > LeaseExpiry
+		if erasure.sequence >= view.RemovedCount || !isRevoked {
 			return
 		}
 		if erasure.isFenced {
-			t.ready = append(t.ready, erasure.Sequence)
-		} else {
-			erasure.awaitsOnlyFence = true
-			t.unfenced = append(t.unfenced, erasure)
+			t.ready = append(t.ready, erasure.sequence)
 		}
 	}
-}
-
-func (t *ErasureTracker) takeOverdue() []uint64 {
-	var overdue []uint64
-	for ; len(t.unfenced) > 0 && len(overdue) < maxStepErasureCount; t.unfenced = t.unfenced[1:] {
-		if erasure := t.unfenced[0]; !erasure.isFenced {
-			if getAge(t.clock, erasure.RequestedAtMillis) < OverdueTimeout || t.clock.GetMonotonicTime()-erasure.loadedAt < minOverdueWait {
-				break
-			}
-			overdue = append(overdue, erasure.Sequence)
-		}
-	}
-	return overdue
 }
 
 // StartFences returns the batches to send now. The caller must pass each of
@@ -134,10 +131,15 @@ func (t *ErasureTracker) StartFences() []FenceBatch {
 func (t *ErasureTracker) FinishFence(batch FenceBatch, isCommitted bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for _, erasure := range t.fences.finishBatch(batch, isCommitted, t.clock.GetMonotonicTime()) {
-		erasure.isFenced = true
-		if erasure.awaitsOnlyFence {
-			t.ready = append(t.ready, erasure.Sequence)
+	if t.fences.finishBatch(batch, isCommitted, t.clock.GetMonotonicTime()); !isCommitted {
+		return
+	}
+	compareSequences := func(erasure waitingErasure, sequence uint64) int { return cmp.Compare(erasure.sequence, sequence) }
+	for _, sequence := range batch.sequences {
+		if index, isWaiting := slices.BinarySearchFunc(t.waiting, sequence, compareSequences); isWaiting {
+			t.waiting[index].isFenced = true
+		} else {
+			t.ready = append(t.ready, sequence)
 		}
 	}
 }
@@ -147,15 +149,14 @@ func (t *ErasureTracker) FinishFence(batch FenceBatch, isCommitted bool) {
 func (t *ErasureTracker) describeOldest(view *state.View) (requestedAtMillis int64, blocker string) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	switch {
-	case len(t.unfenced) > 0:
-		oldest := t.unfenced[0]
-		return oldest.RequestedAtMillis, fmt.Sprintf("the fence in partition %d", oldest.StorageID.Partition(t.partitionCount))
+	switch unfenced := t.unfenced.oldest; {
+	case unfenced != nil:
+		return unfenced.RequestedAtMillis, fmt.Sprintf("the fence in partition %d", unfenced.StorageID.Partition(len(t.fences.partitions)))
 	case len(t.waiting) == 0:
 		return 0, ""
-	case t.waiting[0].Sequence >= view.RemovedCount:
-		return t.waiting[0].RequestedAtMillis, "the epoch that removes the key"
+	case t.waiting[0].sequence >= view.RemovedCount:
+		return t.waiting[0].requestedAtMillis, "the epoch that removes the key"
 	default:
-		return t.waiting[0].RequestedAtMillis, "a gateway's confirmation, or the end of its lease"
+		return t.waiting[0].requestedAtMillis, "a gateway's confirmation, or the end of its lease"
 	}
 }

@@ -55,12 +55,9 @@ func NewLeader(config LeaderConfig) *Leader {
 	return &Leader{
 		LeaderLease: newLeaderLease(config.Clock),
 		Leases:      &LeaseTable{clock: config.Clock, leases: map[state.LeaseID]*leaseProgress{}},
-		Erasures: &ErasureTracker{
-			state: config.State, clock: config.Clock, partitionCount: config.PartitionCount,
-			fences: fenceQueue{partitions: map[wire.PartitionID]*partitionQueue{}},
-		},
-		Roster: &Roster{clock: config.Clock, reports: map[wire.ReplicaID]receivedReport{}},
-		config: config,
+		Erasures:    &ErasureTracker{state: config.State, clock: config.Clock, fences: newFenceQueue(config.PartitionCount)},
+		Roster:      &Roster{clock: config.Clock, reports: map[wire.ReplicaID]receivedReport{}},
+		config:      config,
 	}
 }
 
