@@ -44,6 +44,8 @@ type Client struct {
 	signer    *sigv4.Signer
 	// preferredIndex is the endpoint that answered last.
 	preferredIndex atomic.Int64
+	// erasureSlots holds one element for each POST erasures request in progress.
+	erasureSlots chan struct{}
 }
 
 // New returns a client. It does not contact the cluster.
@@ -71,6 +73,7 @@ func New(config Config) (*Client, error) {
 		}
 	}
 	client := &Client{config: config, endpoints: endpoints, signer: sigv4.NewSigner(config.AccessKeyID, config.SecretAccessKey, config.Region)}
+	client.erasureSlots = make(chan struct{}, maxErasureRequestCount)
 	client.preferredIndex.Store(int64(rand.IntN(len(endpoints))))
 	return client, nil
 }

@@ -64,6 +64,20 @@ func TestErasureOfManyBatchesFailsOver(t *testing.T) {
 	}
 }
 
+func TestErasureRequestOutlastsTheRetryTimeoutWhileSlowedDown(t *testing.T) {
+	slowDown, server := &fixedResponse{statusCode: http.StatusServiceUnavailable, body: `{"code":"SlowDown"}`}, benchtest.NewServer()
+	cluster := newTestClient(t, client.Config{RetryTimeout: time.Nanosecond}, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if slowDown.requestCount.Load() < 3 {
+			slowDown.ServeHTTP(w, r)
+		} else {
+			server.ServeHTTP(w, r)
+		}
+	}))
+	if _, err := cluster.RequestErasures(t.Context(), "halina"); err != nil {
+		t.Errorf("error = %v after %d refusals", err, slowDown.requestCount.Load())
+	}
+}
+
 func TestInvalidUserIDSendsNothing(t *testing.T) {
 	server := &fixedResponse{statusCode: http.StatusOK}
 	userIDs := append(strings.Fields(strings.Repeat("halina ", client.MaxBatchUsers)), "../marek")

@@ -14,6 +14,9 @@ const (
 	MaxBatchReceipts = 1000
 
 	receiptPollWait = 10 * time.Second
+	// maxErasureRequestCount bounds a client's concurrent POST erasures requests.
+	// Further calls wait in the client, where they cost the cluster nothing.
+	maxErasureRequestCount = 64
 )
 
 // ErasureState is the progress of a user's erasure.
@@ -70,12 +73,27 @@ func (s ErasureStatus) getUserID() string { return s.User }
 // one result for each in the order of userIDs. A returned request is durable
 // and will get a receipt. With an error it returns the results of the batches
 // that succeeded; the outcome of the next batch is unknown. Retries are idempotent.
+//
+// The cluster accepts a large purge only as fast as it removes keys. While it answers
+// SlowDown, the call continues beyond Config.RetryTimeout, until ctx ends.
 func (c *Client) RequestErasures(ctx context.Context, userIDs ...string) ([]Erasure, error) {
-	return callInBatches(userIDs, MaxBatchUsers, func(batch []string) ([]Erasure, error) {
+	return callInBatches(userIDs, MaxBatchUsers, func(batch []string) ([]Erasure, error) { return c.requestErasureBatch(ctx, batch) })
+}
+
+func (c *Client) requestErasureBatch(ctx context.Context, userIDs []string) ([]Erasure, error) {
+	select {
+	case c.erasureSlots <- struct{}{}:
+		defer func() { <-c.erasureSlots }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	for {
 		var response ErasuresResponse
-		err := c.Call(ctx, Request{Method: http.MethodPost, Path: "erasures", Body: UsersRequest{Users: batch}}, &response)
-		return response.Erasures, err
-	})
+		err := c.Call(ctx, Request{Method: http.MethodPost, Path: "erasures", Body: UsersRequest{Users: userIDs}}, &response)
+		if !isOverloaded(err) || waitBackoff(ctx, 0) != nil {
+			return response.Erasures, err
+		}
+	}
 }
 
 // GetErasure returns the state of the erasure of userID, waiting at most wait

@@ -74,6 +74,11 @@ func decodeError(statusCode int, body []byte) *Error {
 
 func isUnavailable(err error) bool { return errors.Is(err, ErrUnavailable) }
 
+func isOverloaded(err error) bool {
+	refusal, ok := errors.AsType[*Error](err)
+	return ok && refusal.Code == "SlowDown"
+}
+
 // classifyTransportError marks err as ErrUnavailable unless it is a
 // configuration error that no retry can fix.
 func classifyTransportError(err error) error {

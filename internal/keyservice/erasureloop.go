@@ -159,11 +159,11 @@ func (t *term) eraseSubjects(ctx context.Context, accessKeyID string, subjects [
 		if err != nil || len(command.Targets) == 0 {
 			return err
 		}
-		skipped, err := t.propose(ctx, command)
+		skipped, err := t.proposeErasures(ctx, command)
 		if err != nil {
 			return err
 		}
 		// The first command has charged the access key for the skipped subjects too.
-		accessKeyID, subjects = "", skipped.([]wire.Subject)
+		accessKeyID, subjects = "", skipped
 	}
 }

@@ -3,7 +3,6 @@ package keyservice
 import (
 	"context"
 	"fmt"
-	"sync/atomic"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/keyclient"
@@ -93,21 +92,6 @@ func (n *node) acquireTerm(ctx context.Context, requirement termRequirement) (t 
 	return t, nil
 }
 
-// callAligner starts overlapping calls together, so that they share a ReadIndex
-// round and a log sync on every member. A call that is alone starts at once.
-type callAligner struct{ activeCount atomic.Int64 }
-
-func (a *callAligner) alignCalls(handle transport.Handler) transport.Handler {
-	const interval = 20 * time.Millisecond
-	return func(ctx context.Context, peer transport.Peer, payload []byte) ([]byte, error) {
-		defer a.activeCount.Add(-1)
-		if a.activeCount.Add(1) > 1 {
-			waitForEvent(ctx, interval-keyclient.ReadBootClock()%interval, nil)
-		}
-		return handle(ctx, peer, payload)
-	}
-}
-
 func (n *node) registerPeerHandlers() {
 	transport.HandleJSON(n.Endpoint, methodProbe, wire.RoleKey, n.answerProbe)
 	transport.HandleJSON(n.Endpoint, methodGetShare, wire.RoleKey, n.releaseShare)
@@ -118,12 +102,11 @@ func (n *node) registerPeerHandlers() {
 
 func (n *node) registerClientHandlers() {
 	const gateways, everyRole = wire.RoleGateway, wire.AllRoles
-	erasureCalls := &callAligner{}
 	n.Endpoint.Handle(keyclient.MethodLookupKeys, gateways, onLeader(n, withRoot, leaderCall.lookupKeys))
 	n.Endpoint.Handle(keyclient.MethodLookupKeysUnderLease, gateways, onLeader(n, withRootUnderLease, leaderCall.lookupKeys))
 	n.Endpoint.Handle(keyclient.MethodCreateUsers, gateways, onLeader(n, withRoot, leaderCall.acceptCreations))
-	n.Endpoint.Handle(keyclient.MethodRequestErasures, gateways, erasureCalls.alignCalls(onLeader(n, withRoot, leaderCall.acceptErasures)))
-	n.Endpoint.Handle(keyclient.MethodGetErasures, gateways, erasureCalls.alignCalls(onLeader(n, withRoot, leaderCall.getErasures)))
+	n.Endpoint.Handle(keyclient.MethodRequestErasures, gateways, gateCalls(maxErasureCallCount, onLeader(n, withRootUnderLease, leaderCall.acceptErasures)))
+	n.Endpoint.Handle(keyclient.MethodGetErasures, gateways, gateCalls(maxReceiptCallCount, onLeader(n, withRoot, leaderCall.getErasures)))
 	handleJSON(n, keyclient.MethodCheckUsers, gateways|wire.RoleKey, leaderCall.checkUsers)
 	handleJSON(n, keyclient.MethodListUsers, gateways, leaderCall.listUsers)
 	handleJSON(n, keyclient.MethodListErased, everyRole, leaderCall.listErased)

@@ -24,6 +24,7 @@ func (c leaderCall) describeErasure(subject wire.Subject) (keyclient.Erasure, st
 	return erasure, tombstone, err
 }
 
+// acceptErasures needs no ReadIndex: a tombstone is permanent, and a missing one is proposed.
 func (c leaderCall) acceptErasures(payload []byte) (reply []byte, err error) {
 	decoder := wire.NewDecoder(payload)
 	accessKeyID := decoder.Text()

@@ -36,6 +36,7 @@ type term struct {
 	isServing atomic.Bool
 
 	creations creationQueue
+	backlog   removalBacklog
 	archiver  archiver
 }
 

@@ -1,0 +1,40 @@
+package keyservice
+
+import (
+	"context"
+	"testing"
+
+	"github.com/harbornote/shredstore/internal/keyservice/state"
+	"github.com/harbornote/shredstore/internal/kvtest"
+	"github.com/harbornote/shredstore/internal/testutil"
+	"github.com/harbornote/shredstore/internal/transport"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+func TestBacklogCountsAcceptedAndReservedErasures(t *testing.T) {
+	current := testutil.RequireValue(state.Open(state.Config{Store: kvtest.NewStore(t)}))
+	testutil.RequireValue(current.Apply(1, state.Encode(&state.RequestErasures{Targets: make([]state.ErasureTarget, 1)})))
+	var backlog removalBacklog
+	if !backlog.tryReserve(current, maxUnremovedCount-2) || backlog.tryReserve(current, 2) || !backlog.tryReserve(current, 1) {
+		t.Fatalf("expected that reservations succeed only up to %d beside one accepted erasure", maxUnremovedCount-1)
+	}
+	if backlog.releaseReservation(2); !backlog.tryReserve(current, 2) {
+		t.Fatal("a released reservation still counts")
+	}
+}
+
+func TestCallBeyondTheLimitIsRefused(t *testing.T) {
+	var gated transport.Handler
+	depth := 0
+	gated = gateCalls(2, func(ctx context.Context, peer transport.Peer, payload []byte) ([]byte, error) {
+		depth++
+		return gated(ctx, peer, payload)
+	})
+	for range 2 {
+		depth = 0
+		_, err := gated(t.Context(), transport.Peer{}, nil)
+		if requireErrorClass(t, err, wire.ErrOverloaded); depth != 2 {
+			t.Fatalf("%d nested calls were admitted, expected 2", depth)
+		}
+	}
+}
