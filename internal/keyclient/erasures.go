@@ -39,6 +39,8 @@ type Erasure struct {
 	State ErasureState
 	// Existed reports whether the user had a key.
 	Existed bool
+	// StorageID is set only by RequestErasures, if Existed.
+	StorageID wire.StorageID
 	// Receipt is a receipt.Receipt in JSON. Only GetErasures sets it, for a
 	// complete erasure.
 	Receipt json.RawMessage
@@ -46,7 +48,8 @@ type Erasure struct {
 
 // AppendTo appends the encoding of e in an RPC reply.
 func (e Erasure) AppendTo(buffer []byte) []byte {
-	return wire.AppendBytes(wire.AppendBool(append(buffer, byte(e.State)), e.Existed), e.Receipt)
+	buffer = wire.AppendBool(append(buffer, byte(e.State)), e.Existed)
+	return wire.AppendBytes(append(buffer, e.StorageID[:]...), e.Receipt)
 }
 
 // RequestErasures returns one status per user ID once a majority has synced
@@ -88,6 +91,7 @@ func (c *Client) callForErasures(ctx context.Context, lane transport.Lane, metho
 	erasures := make([]Erasure, len(userIDs))
 	for index := range erasures {
 		erasures[index] = Erasure{State: ErasureState(decoder.Byte()), Existed: decoder.Bool()}
+		decoder.Fill(erasures[index].StorageID[:])
 		if encoded := decoder.Bytes(); len(encoded) > 0 {
 			erasures[index].Receipt = encoded
 		}

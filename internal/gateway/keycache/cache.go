@@ -131,13 +131,14 @@ func (c *Cache) admitKey(user hashedUserID, info keyclient.KeyInfo, session *Ses
 	return err == nil, err
 }
 
-// EvictErased ends the sessions and wipes the keys of users whose erasure this
-// gateway has requested, without waiting for the revocation feed.
-func (c *Cache) EvictErased(userIDs []string) {
-	for _, userID := range userIDs {
-		user := c.hashUserID(userID)
-		c.getShard(user).revokeUser(user)
+// RevokeUsers ends the sessions and wipes the keys of erased users, including the keys
+// of lookups in flight. A gateway that requests an erasure calls it ahead of the feed.
+func (c *Cache) RevokeUsers(users []wire.StorageID) {
+	c.revocations.addUsers(users)
+	for index := range c.shards {
+		c.shards[index].revokeStorageIDs(users)
 	}
+	c.config.Plaintext.DropUsers(users)
 }
 
 // GetStatistics returns the current counters.
@@ -154,13 +155,6 @@ func (c *Cache) hashUserID(userID string) hashedUserID {
 }
 
 func (c *Cache) getShard(user hashedUserID) *shard { return &c.shards[user.hash%shardCount] }
-
-func (c *Cache) revokeUsers(users []wire.StorageID) {
-	for index := range c.shards {
-		c.shards[index].revokeStorageIDs(users)
-	}
-	c.config.Plaintext.DropUsers(users)
-}
 
 func (c *Cache) wipeAll() {
 	for index := range c.shards {

@@ -101,6 +101,15 @@ func TestOvertakenKeyReplyIsDiscarded(t *testing.T) {
 	}
 }
 
+func TestLocalErasureRequestOvertakesKeyReply(t *testing.T) {
+	runWithCache(t, testCapacity, func(f *fixture) {
+		f.updateState(func(s *serviceState) { s.lookupDelay = time.Second })
+		time.AfterFunc(time.Millisecond, func() { f.cache.RevokeUsers([]wire.StorageID{getStorageID("halina")}) })
+		f.openSession("halina", wire.ErrErased)
+		f.expectKeyCount(0)
+	})
+}
+
 func TestOtherUsersRevocationKeepsKeyReply(t *testing.T) {
 	runWithCache(t, testCapacity, func(f *fixture) {
 		f.updateState(func(s *serviceState) { s.lookupDelay = time.Second })

@@ -142,14 +142,6 @@ func (s *shard) removeLocked(index uint32, cause error) {
 	s.freeIndexes = append(s.freeIndexes, index)
 }
 
-func (s *shard) revokeUser(user hashedUserID) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if index, exists := s.findLocked(user); exists {
-		s.removeLocked(index, wire.ErrErased)
-	}
-}
-
 func (s *shard) revokeStorageIDs(users []wire.StorageID) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
