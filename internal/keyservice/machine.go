@@ -108,6 +108,9 @@ func (m *machine) ObserveLeadership(leadership multiraft.Leadership) {
 	m.leadershipChanged.broadcast()
 }
 
+// IsWarmingUp implements multiraft.CampaignGate.
+func (m *machine) IsWarmingUp() bool { return m.database.IsLoading() }
+
 func (m *machine) GetDurableIndex() uint64 { return m.durableIndex.Load() }
 
 func (m *machine) RequestFlush() {

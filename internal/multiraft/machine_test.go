@@ -25,8 +25,8 @@ type appliedEntry struct {
 // snapshots, which is the least that the StateMachine contract allows.
 type historyMachine struct {
 	// readAt, if not nil, lets Apply check each Entry.Location.
-	readAt     func(id wal.SegmentID, offset int64, buffer []byte) error
-	isNotReady atomic.Bool
+	readAt                  func(id wal.SegmentID, offset int64, buffer []byte) error
+	isNotReady, isWarmingUp atomic.Bool
 
 	mutex        sync.Mutex
 	history      []appliedEntry
@@ -34,6 +34,8 @@ type historyMachine struct {
 	isRestoring  bool
 	restoreCount int
 }
+
+func (m *historyMachine) IsWarmingUp() bool { return m.isWarmingUp.Load() }
 
 func toIndex(entryCount int) uint64 { return bootstrapPosition.Index + uint64(entryCount) }
 

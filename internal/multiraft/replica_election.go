@@ -21,11 +21,14 @@ const (
 	// maxTieBreakCount is how many requests of rivals a pre-candidate ignores.
 	// It is bounded because the pre-candidate may be unable to win.
 	maxTieBreakCount = 3
+	// warmUpDelayTicks is how long a replica that is warming up waits for another leader.
+	warmUpDelayTicks = 20
 )
 
 // electionState belongs to a replica that knows no leader. Voters campaign in a
 // fixed order instead of after random timeouts, so one round usually suffices.
 type electionState struct {
+	elapsedTicks       int
 	campaignDelayTicks int
 	campaignCount      int
 	tieBreakCount      int
@@ -78,6 +81,9 @@ func (r *replica) canLead() bool {
 }
 
 func (r *replica) canCampaign() bool {
+	if gate, hasGate := r.machine.(CampaignGate); hasGate && r.election.elapsedTicks < warmUpDelayTicks && gate.IsWarmingUp() {
+		return false
+	}
 	return r.canLead() && r.appliedIndex >= r.raftStatus.Commit && r.canVoteFor(r.log.getLastPosition())
 }
 
@@ -85,6 +91,7 @@ func (r *replica) tickElection() {
 	if r.recovery != nil {
 		r.recovery.elapsedTicks++
 	}
+	r.election.elapsedTicks++
 	r.election.probeDelayTicks--
 	if r.canCampaign() {
 		r.election.campaignDelayTicks--

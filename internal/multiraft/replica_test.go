@@ -87,6 +87,23 @@ func TestRolledBackReplicaElectsNoStaleLeader(t *testing.T) {
 	})
 }
 
+func TestWarmingReplicaLeadsOnlyIfNoOtherCan(t *testing.T) {
+	runSeeds(t, 12, func(t *testing.T, seed uint64) {
+		s := newSimulation(t, seed, 3, 3)
+		leader, followers := s.findLeader()
+		s.commitCommand(time.Second)
+		s.checkConvergence()
+		warming, other, areBothWarming := followers[seed%2], followers[1-seed%2], seed%3 == 0
+		warming.machine.isWarmingUp.Store(true)
+		other.machine.isWarmingUp.Store(areBothWarming)
+		leader.crash()
+		s.commitCommand(10 * time.Second)
+		if !areBothWarming && warming.replica.leading != nil {
+			t.Fatal("the replica that is warming up leads")
+		}
+	})
+}
+
 func TestLeaderRevealsRollback(t *testing.T) {
 	runSeeds(t, 10, func(t *testing.T, seed uint64) {
 		s := newSimulation(t, seed, 3, 3)

@@ -81,6 +81,13 @@ type Snapshot interface {
 	Close()
 }
 
+// CampaignGate is an optional extension of StateMachine.
+type CampaignGate interface {
+	// IsWarmingUp reports whether the replica would be a slow leader for now. It then
+	// lets the other voters campaign first. It must not block.
+	IsWarmingUp() bool
+}
+
 // PromotionGate is an optional extension of StateMachine.
 type PromotionGate interface {
 	// IsReadyToVote is polled on every replica's worker while a membership

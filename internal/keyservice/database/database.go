@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -82,6 +83,7 @@ type Database struct {
 	users       *userTable
 	loader      sync.WaitGroup
 	stopLoading context.CancelFunc
+	isLoaded    atomic.Bool
 }
 
 // Open opens or creates a database, and loads the wrapped user keys in the

@@ -87,7 +87,11 @@ func (d *Database) loadUsers(ctx context.Context) {
 	for hasMore := true; hasMore && ctx.Err() == nil; {
 		hasMore = d.loadNextBuckets()
 	}
+	d.isLoaded.Store(true)
 }
+
+// IsLoading reports whether wrapped user keys are still being read into memory.
+func (d *Database) IsLoading() bool { return !d.isLoaded.Load() }
 
 func (d *Database) loadNextBuckets() (hasMore bool) {
 	d.writeMutex.Lock()
