@@ -123,12 +123,12 @@ func (c *Client) GetErasures(ctx context.Context, request ReceiptsRequest, wait 
 // one of the erasures was never requested.
 func (c *Client) WaitForErasures(ctx context.Context, request ReceiptsRequest) ([]ErasureStatus, error) {
 	return callInBatches(request.Users, MaxBatchReceipts, func(batch []string) ([]ErasureStatus, error) {
+		statuses := make([]ErasureStatus, len(batch))
+		for index, userID := range batch {
+			statuses[index] = ErasureStatus{User: userID, State: ErasurePending}
+		}
 		for attempt := 0; ; attempt++ {
-			statuses, err := c.GetErasures(ctx, ReceiptsRequest{Users: batch, StatesOnly: request.StatesOnly}, receiptPollWait)
-			if err == nil {
-				err = checkComplete(statuses)
-			}
-			if !isUnavailable(err) {
+			if err := c.pollPendingErasures(ctx, statuses, request.StatesOnly); !isUnavailable(err) {
 				return statuses, err
 			}
 			if err := waitBackoff(ctx, attempt); err != nil {
@@ -136,6 +136,26 @@ func (c *Client) WaitForErasures(ctx context.Context, request ReceiptsRequest) (
 			}
 		}
 	})
+}
+
+// pollPendingErasures updates the pending elements of statuses, so that no receipt is
+// fetched twice. It returns ErrUnavailable while one of them remains pending.
+func (c *Client) pollPendingErasures(ctx context.Context, statuses []ErasureStatus, statesOnly bool) error {
+	request := ReceiptsRequest{StatesOnly: statesOnly}
+	var pending []*ErasureStatus
+	for index := range statuses {
+		if status := &statuses[index]; status.State == ErasurePending {
+			request.Users, pending = append(request.Users, status.User), append(pending, status)
+		}
+	}
+	updates, err := c.GetErasures(ctx, request, receiptPollWait)
+	if err != nil {
+		return err
+	}
+	for index, update := range updates {
+		*pending[index] = update
+	}
+	return checkComplete(updates)
 }
 
 // WaitForReceipt is WaitForErasures for one user. It does not verify the

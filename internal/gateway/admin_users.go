@@ -118,16 +118,17 @@ func (b *backend) getErasureStatuses(ctx context.Context, request *s3api.AdminRe
 	}
 	ctx, cancel := context.WithTimeout(ctx, wait+adminTimeout)
 	defer cancel()
-	erasures, err := b.keyService.GetErasures(ctx, query.Users, wait)
+	getErasures := b.keyService.GetErasures
+	if query.StatesOnly {
+		getErasures = b.keyService.GetErasureStates
+	}
+	erasures, err := getErasures(ctx, query.Users, wait)
 	if err != nil {
 		return nil, err
 	}
 	statuses := make([]client.ErasureStatus, len(erasures))
 	for index, erasure := range erasures {
-		statuses[index] = client.ErasureStatus{User: query.Users[index], State: erasureStates[erasure.State]}
-		if !query.StatesOnly {
-			statuses[index].Receipt = erasure.Receipt
-		}
+		statuses[index] = client.ErasureStatus{User: query.Users[index], State: erasureStates[erasure.State], Receipt: erasure.Receipt}
 	}
 	return statuses, nil
 }

@@ -64,12 +64,21 @@ func (c *Client) RequestErasures(ctx context.Context, accessKeyID string, userID
 // GetErasures returns one status per user ID, with the receipts that have been
 // issued. It waits for up to wait while any of the erasures is pending.
 func (c *Client) GetErasures(ctx context.Context, userIDs []string, wait time.Duration) ([]Erasure, error) {
+	return c.pollErasures(ctx, userIDs, wait, true)
+}
+
+// GetErasureStates is GetErasures without the receipts.
+func (c *Client) GetErasureStates(ctx context.Context, userIDs []string, wait time.Duration) ([]Erasure, error) {
+	return c.pollErasures(ctx, userIDs, wait, false)
+}
+
+func (c *Client) pollErasures(ctx context.Context, userIDs []string, wait time.Duration, needsReceipts bool) ([]Erasure, error) {
 	deadline := time.Now().Add(wait)
 	erasures := make([]Erasure, 0, len(userIDs))
 	for len(erasures) < len(userIDs) {
 		batch := userIDs[len(erasures):min(len(erasures)+maxReceiptBatchCount, len(userIDs))]
 		remaining := max(time.Until(deadline), 0)
-		header := wire.AppendUvarint(nil, uint64(min(remaining, MaxReceiptWait)))
+		header := wire.AppendBool(wire.AppendUvarint(nil, uint64(min(remaining, MaxReceiptWait))), needsReceipts)
 		statuses, err := c.callForErasures(ctx, transport.LaneBulk, MethodGetErasures, header, batch)
 		if err != nil {
 			return nil, err

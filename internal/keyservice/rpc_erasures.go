@@ -1,9 +1,7 @@
 package keyservice
 
 import (
-	"encoding/json"
 	"fmt"
-	"time"
 
 	"github.com/harbornote/shredstore/internal/keyclient"
 	"github.com/harbornote/shredstore/internal/keyservice/protocol"
@@ -45,41 +43,6 @@ func (c leaderCall) acceptErasures(payload []byte) (reply []byte, err error) {
 		reply = erasure.AppendTo(reply)
 	}
 	return reply, err
-}
-
-func (c leaderCall) getErasures(payload []byte) (reply []byte, err error) {
-	decoder := wire.NewDecoder(payload)
-	deadline := time.Now().Add(time.Duration(min(decoder.Uvarint(), uint64(keyclient.MaxReceiptWait))))
-	userIDs, err := keyclient.DecodeUserIDs(decoder)
-	builder := c.state.NewReceiptBuilder()
-	for index := 0; index < len(userIDs) && err == nil; index++ {
-		var erasure keyclient.Erasure
-		erasure, err = c.waitForErasure(builder, userIDs[index], deadline)
-		reply = erasure.AppendTo(reply)
-	}
-	return reply, err
-}
-
-// waitForErasure returns the erasure of userID once it is not pending, or at deadline.
-func (c leaderCall) waitForErasure(builder *state.ReceiptBuilder, userID string, deadline time.Time) (erasure keyclient.Erasure, err error) {
-	subject, salt := c.unlocked.DeriveSubject(userID)
-	var tombstone state.Tombstone
-	c.machine.receiptsIssued.waitUntil(c.ctx, time.Until(deadline), func() bool {
-		if existed, isUnremoved := c.state.FindUnremoved(subject); isUnremoved {
-			erasure = keyclient.Erasure{State: keyclient.ErasurePending, Existed: existed}
-			return false
-		}
-		erasure, tombstone, err = c.describeErasure(subject)
-		return erasure.State != keyclient.ErasurePending
-	})
-	if erasure.State != keyclient.ErasureComplete {
-		return erasure, err
-	}
-	built, err := builder.BuildReceipt(userID, salt, tombstone)
-	if err == nil {
-		erasure.Receipt, err = json.Marshal(built)
-	}
-	return erasure, err
 }
 
 func (c leaderCall) listErased(after keyclient.Position) (keyclient.ErasedPage, error) {

@@ -38,6 +38,8 @@ type term struct {
 	creations creationQueue
 	backlog   removalBacklog
 	archiver  archiver
+	// receiptSlots holds one element for each call that is building receipts.
+	receiptSlots chan struct{}
 }
 
 // followLeadership runs a term for each period in which the replica leads.
@@ -65,7 +67,7 @@ func (r *replica) followLeadership(ctx context.Context) error {
 }
 
 func (r *replica) newTerm(ctx context.Context, number uint64) *term {
-	t := &term{replica: r, number: number, ctx: ctx, state: r.machine.state.Load()}
+	t := &term{replica: r, number: number, ctx: ctx, state: r.machine.state.Load(), receiptSlots: newReceiptSlots()}
 	t.logic = protocol.NewLeader(protocol.LeaderConfig{
 		State: t.state, Clock: systemClock{}, PartitionCount: r.Settings.PartitionCount, RoundInterval: r.RoundInterval,
 	})

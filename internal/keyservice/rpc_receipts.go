@@ -1,0 +1,86 @@
+package keyservice
+
+import (
+	"encoding/json"
+	"runtime"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/keyclient"
+	"github.com/harbornote/shredstore/internal/keyservice/state"
+	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/receipt"
+)
+
+// receiptCoreDivisor limits the building of receipts to a share of the cores. The end
+// of a seal round wakes all waiting calls at once, and they would delay key lookups.
+const receiptCoreDivisor = 4
+
+func newReceiptSlots() chan struct{} {
+	return make(chan struct{}, max(runtime.GOMAXPROCS(0)/receiptCoreDivisor, 1))
+}
+
+// observedErasure is an erasure with the inputs of its receipt.
+type observedErasure struct {
+	keyclient.Erasure
+	userID    string
+	salt      receipt.Hash
+	tombstone state.Tombstone
+}
+
+func (c leaderCall) getErasures(payload []byte) (reply []byte, err error) {
+	decoder := wire.NewDecoder(payload)
+	deadline := time.Now().Add(time.Duration(min(decoder.Uvarint(), uint64(keyclient.MaxReceiptWait))))
+	needsReceipts := decoder.Bool()
+	userIDs, err := keyclient.DecodeUserIDs(decoder)
+	if err != nil {
+		return nil, err
+	}
+	erasures, err := mapUntilError(userIDs, func(userID string) (observedErasure, error) { return c.waitForErasure(userID, deadline) })
+	if err == nil && needsReceipts {
+		err = c.attachReceipts(erasures)
+	}
+	for index := range erasures {
+		reply = erasures[index].AppendTo(reply)
+	}
+	return reply, err
+}
+
+// waitForErasure returns the erasure of userID once it is not pending, or at deadline.
+func (c leaderCall) waitForErasure(userID string, deadline time.Time) (observed observedErasure, err error) {
+	subject, salt := c.unlocked.DeriveSubject(userID)
+	observed.userID, observed.salt = userID, salt
+	c.machine.receiptsIssued.waitUntil(c.ctx, time.Until(deadline), func() bool {
+		if existed, isUnremoved := c.state.FindUnremoved(subject); isUnremoved {
+			observed.Erasure = keyclient.Erasure{State: keyclient.ErasurePending, Existed: existed}
+			return false
+		}
+		observed.Erasure, observed.tombstone, err = c.describeErasure(subject)
+		return observed.State != keyclient.ErasurePending
+	})
+	return observed, err
+}
+
+// attachReceipts sets the receipt of each complete erasure.
+func (c leaderCall) attachReceipts(erasures []observedErasure) error {
+	select {
+	case c.receiptSlots <- struct{}{}:
+		defer func() { <-c.receiptSlots }()
+	case <-c.ctx.Done():
+		return newCanceledError(c.ctx)
+	}
+	builder := c.state.NewReceiptBuilder()
+	for index := range erasures {
+		erasure := &erasures[index]
+		if erasure.State != keyclient.ErasureComplete {
+			continue
+		}
+		built, err := builder.BuildReceipt(erasure.userID, erasure.salt, erasure.tombstone)
+		if err == nil {
+			erasure.Receipt, err = json.Marshal(built)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
