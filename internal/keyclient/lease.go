@@ -9,8 +9,6 @@ import (
 	"os"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/harbornote/shredstore/internal/transport"
 	"github.com/harbornote/shredstore/internal/wire"
 )
@@ -43,16 +41,6 @@ func NewSession(listenAddress string) Session {
 	}
 	digest := sha256.Sum256(fmt.Appendf(nil, "%s %s %s", bootID, namespace, listenAddress))
 	return Session(hex.EncodeToString(digest[:16]))
-}
-
-// ReadBootClock returns CLOCK_BOOTTIME, which measures leases and orders the
-// processes of a session.
-func ReadBootClock() time.Duration {
-	var now unix.Timespec
-	if err := unix.ClockGettime(unix.CLOCK_BOOTTIME, &now); err != nil {
-		panic(fmt.Sprintf("read CLOCK_BOOTTIME: %v", err))
-	}
-	return time.Duration(now.Nano())
 }
 
 // LeaseRequest registers a gateway or renews its lease.

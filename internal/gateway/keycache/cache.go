@@ -71,7 +71,7 @@ type Statistics struct {
 // New returns an empty cache without a lease.
 func New(config Config) *Cache {
 	if config.ReadClock == nil {
-		config.ReadClock = keyclient.ReadBootClock
+		config.ReadClock = keyclient.EstimateBootClock
 	}
 	cache := &Cache{config: config, seed: maphash.MakeSeed()}
 	cache.revocations.reset(0)
