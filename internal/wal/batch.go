@@ -3,15 +3,15 @@ package wal
 import (
 	"encoding/binary"
 	"fmt"
-	"unsafe"
 
+	"github.com/harbornote/shredstore/internal/directio"
 	"github.com/harbornote/shredstore/internal/wire"
 )
 
 const (
 	// blockBytes aligns batches, as direct I/O requires. It also keeps a torn
 	// write from touching a block that holds synced records.
-	blockBytes = 4096
+	blockBytes = directio.BlockBytes
 	// batchMagic ends with the format version.
 	batchMagic        = "SHW1"
 	batchHeaderBytes  = 36
@@ -85,17 +85,6 @@ func visitRecords(payload []byte, visit func(offset int, record []byte) error) e
 	return nil
 }
 
-func roundUpToBlock(length int) int { return (length + blockBytes - 1) &^ (blockBytes - 1) }
-
-// allocateAligned returns an empty buffer whose address and capacity are
-// multiples of blockBytes.
-func allocateAligned(capacity int) []byte {
-	capacity = roundUpToBlock(capacity)
-	buffer := make([]byte, capacity+blockBytes)
-	start := int(-uintptr(unsafe.Pointer(&buffer[0])) & (blockBytes - 1))
-	return buffer[start : start : start+capacity]
-}
-
 // batch is the unit of one write and one sync.
 type batch struct {
 	start         Address
@@ -108,7 +97,7 @@ type batch struct {
 
 func (b *batch) appendRecord(record []byte) Address {
 	if required := len(b.buffer) + recordHeaderBytes + len(record); required > cap(b.buffer) {
-		b.buffer = append(allocateAligned(max(required, 2*cap(b.buffer))), b.buffer...)
+		b.buffer = append(directio.AllocateBuffer(max(required, 2*cap(b.buffer))), b.buffer...)
 	}
 	b.buffer = binary.BigEndian.AppendUint32(b.buffer, uint32(len(record)))
 	address := Address{Segment: b.start.Segment, Offset: b.start.Offset + uint32(len(b.buffer))}
@@ -128,7 +117,7 @@ func (b *batch) encode(logID uint64) []byte {
 		payloadBytes:    uint32(len(payload)),
 		payloadChecksum: computeChecksum(payload),
 	}.encode(b.buffer)
-	padded := b.buffer[:roundUpToBlock(len(b.buffer))]
+	padded := b.buffer[:directio.AlignSize(len(b.buffer))]
 	clear(padded[len(b.buffer):])
 	return padded
 }
@@ -155,7 +144,7 @@ func (q *batchQueue) reserve(recordBytes int) *batch {
 			return last
 		}
 		last.isFull = true
-		q.endOffset += roundUpToBlock(len(last.buffer))
+		q.endOffset += directio.AlignSize(len(last.buffer))
 	}
 	if q.endOffset > 0 && int64(q.endOffset+batchHeaderBytes+required) > q.segmentBytes {
 		q.segment++
@@ -172,7 +161,7 @@ func (q *batchQueue) reserve(recordBytes int) *batch {
 func (q *batchQueue) allocateBatch() *batch {
 	last := len(q.spareBatches) - 1
 	if last < 0 {
-		return &batch{buffer: allocateAligned(minBufferBytes)}
+		return &batch{buffer: directio.AllocateBuffer(minBufferBytes)}
 	}
 	spare := q.spareBatches[last]
 	q.spareBatches = q.spareBatches[:last]
@@ -188,7 +177,7 @@ func (q *batchQueue) pop() *batch {
 	q.batches[0] = nil
 	q.batches = q.batches[1:]
 	if len(q.batches) == 0 {
-		q.endOffset += roundUpToBlock(len(oldest.buffer))
+		q.endOffset += directio.AlignSize(len(oldest.buffer))
 	}
 	return oldest
 }

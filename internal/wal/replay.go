@@ -3,6 +3,7 @@ package wal
 import (
 	"fmt"
 
+	"github.com/harbornote/shredstore/internal/directio"
 	"github.com/harbornote/shredstore/internal/wire"
 )
 
@@ -68,7 +69,7 @@ func (r *segmentReplayer) replaySegment(id SegmentID, data []byte) error {
 			}
 			r.nextSequence++
 		}
-		offset += roundUpToBlock(batchHeaderBytes + len(payload))
+		offset += directio.AlignSize(batchHeaderBytes + len(payload))
 	}
 	return nil
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/harbornote/shredstore/internal/directio"
 	"github.com/harbornote/shredstore/internal/durable"
 )
 
@@ -140,7 +141,7 @@ func (s *segmentSet) create(id SegmentID, preallocatedBytes int64) (vfs.File, er
 	if err != nil {
 		return nil, err
 	}
-	enableDirectIO(file)
+	directio.Enable(file)
 	if preallocatedBytes > 0 {
 		_ = file.Preallocate(0, preallocatedBytes) // A full disk is reported by the write.
 	}

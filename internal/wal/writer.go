@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/harbornote/shredstore/internal/directio"
 )
 
 // confirmationDelay is how long the log is idle before an empty batch is
@@ -57,7 +59,7 @@ func (w *segmentWriter) writeUntilClosed() error {
 			if err := w.writeBatch(next); err != nil {
 				return err
 			}
-			w.log.config.ObserveSync(roundUpToBlock(len(next.buffer)), time.Since(startTime))
+			w.log.config.ObserveSync(directio.AlignSize(len(next.buffer)), time.Since(startTime))
 			if !next.isFull {
 				time.Sleep(time.Duration(w.log.batchInterval.Load()) - time.Since(startTime))
 			}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/harbornote/shredstore/internal/directio"
 	"github.com/harbornote/shredstore/internal/durable"
 	"github.com/harbornote/shredstore/internal/storageclient"
 	"github.com/harbornote/shredstore/internal/wire"
@@ -103,7 +104,7 @@ func (s *ChunkStore) Put(id storageclient.ChunkID, chunk []byte) error {
 	if err := s.createDirectory(); err != nil {
 		return err
 	}
-	name, sizeBytes := getChunkName(id), alignSize(len(header)+len(chunk))
+	name, sizeBytes := getChunkName(id), int64(directio.AlignSize(len(header)+len(chunk)))
 	file, temporaryPath, err := s.openTemporaryFile(sizeBytes)
 	if err != nil {
 		return err

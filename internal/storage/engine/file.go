@@ -5,26 +5,22 @@ import (
 	"fmt"
 	"io"
 	"sync"
-	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
+	"github.com/harbornote/shredstore/internal/directio"
 	"github.com/harbornote/shredstore/internal/wire"
 )
 
 const (
 	directoryMode = 0o700
-	// alignmentBytes is the granularity of direct I/O.
-	alignmentBytes = 4096
 	// directBufferBytes lets a chunk of a little over 1 MiB take one write.
 	directBufferBytes = 1<<20 + 64<<10
 )
 
 var directBufferPool = sync.Pool{New: func() any {
-	buffer := make([]byte, directBufferBytes+alignmentBytes)
-	start := int(-uintptr(unsafe.Pointer(unsafe.SliceData(buffer))) % alignmentBytes)
-	return (*[directBufferBytes]byte)(buffer[start:])
+	return (*[directBufferBytes]byte)(directio.AllocateBuffer(directBufferBytes)[:directBufferBytes])
 }}
 
 // directWriter writes a file sequentially, bypassing the page cache where the
@@ -40,14 +36,9 @@ type directWriter struct {
 }
 
 func newDirectWriter(file vfs.File) *directWriter {
-	if descriptor := file.Fd(); descriptor != vfs.InvalidFd {
-		// A filesystem without direct I/O refuses the flag, and buffers the writes.
-		_, _ = unix.FcntlInt(descriptor, unix.F_SETFL, unix.O_DIRECT)
-	}
+	directio.Enable(file)
 	return &directWriter{file: file, buffer: directBufferPool.Get().(*[directBufferBytes]byte)}
 }
-
-func alignSize(sizeBytes int) int64 { return int64(sizeBytes+alignmentBytes-1) &^ (alignmentBytes - 1) }
 
 func (w *directWriter) write(data []byte) {
 	w.size += int64(len(data))
@@ -62,8 +53,8 @@ func (w *directWriter) write(data []byte) {
 
 // pad writes zeros until suffixBytes more would end the file at an aligned size.
 func (w *directWriter) pad(suffixBytes int64) {
-	var zeros [alignmentBytes]byte
-	w.write(zeros[:-(w.size+suffixBytes)&(alignmentBytes-1)])
+	var zeros [directio.BlockBytes]byte
+	w.write(zeros[:-(w.size+suffixBytes)&(directio.BlockBytes-1)])
 }
 
 func (w *directWriter) flush() {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/harbornote/shredstore/internal/directio"
 	"github.com/harbornote/shredstore/internal/wal"
 )
 
@@ -47,7 +48,7 @@ func (c *candidate) getUtilization() float64 {
 
 // getGarbageBytes approximates what compacting the file would free.
 func (c *candidate) getGarbageBytes() int64 {
-	return max(c.sizeBytes-c.liveBytes-c.payloadCount*packRowBytes-2*alignmentBytes, 0)
+	return max(c.sizeBytes-c.liveBytes-c.payloadCount*packRowBytes-2*directio.BlockBytes, 0)
 }
 
 func (s *valueStore) listCandidates() []*candidate {
