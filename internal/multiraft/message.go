@@ -56,8 +56,8 @@ type message struct {
 	flags messageFlags
 	// leaderCommit is the commit index of a heartbeat's sender.
 	leaderCommit uint64
-	// retainIndex, on a heartbeat and its response, is the last index that
-	// every member has.
+	// retainIndex, on an append, a heartbeat and a heartbeat response, is the
+	// last index that every member has.
 	retainIndex uint64
 	commitTerm  uint64
 }

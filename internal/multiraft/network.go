@@ -3,6 +3,8 @@ package multiraft
 import (
 	"errors"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/harbornote/shredstore/internal/transport"
 	"github.com/harbornote/shredstore/internal/wire"
 )
@@ -48,10 +50,20 @@ func (h *Host) sendMessage(m *message) {
 	}
 	buffer := bufferPool.Get().(*[]byte)
 	*buffer = appendMessage((*buffer)[:0], m)
-	if err := h.config.Endpoint.Send(node, transport.LaneDefault, methodMessage, *buffer); errors.Is(err, wire.ErrUnavailable) {
+	if err := h.config.Endpoint.Send(node, selectLane(m), methodMessage, *buffer); errors.Is(err, wire.ErrUnavailable) {
 		h.detector.markDisconnected(node)
 	}
 	bufferPool.Put(buffer)
+}
+
+// selectLane keeps the heartbeats, votes and acknowledgments of the key nodes'
+// groups from waiting behind entries of several MiB. Partitions use one lane, so
+// that their messages share packets.
+func selectLane(m *message) transport.Lane {
+	if isPartition(m.group) || m.kind == kindRaft && m.Type == raftpb.MsgApp {
+		return transport.LaneDefault
+	}
+	return transport.LaneControl
 }
 
 func (h *Host) handleMessage(request transport.Request) {

@@ -42,9 +42,8 @@ func (r *replica) receiveFromLeader(m *message) {
 		}
 	}
 	r.step(m.Message)
-	r.following.isProbeAnswered = true
+	r.following.isProbeAnswered, r.retainIndex = true, m.retainIndex
 	if m.Type == raftpb.MsgHeartbeat {
-		r.retainIndex = m.retainIndex
 		r.following.lacksAcknowledgedEntries = lacksEntries
 		r.following.isReadyToVote = m.hasFlag(flagAsksReadiness) && r.isReadyToVote()
 	}

@@ -18,10 +18,6 @@ const (
 	// slowTickDivisor slows those ticks while a majority of the nodes is
 	// reachable, so that busy followers do not depose a leader.
 	slowTickDivisor = 20
-	// After promptHeartbeatCount unanswered heartbeats, a follower gets one
-	// every slowHeartbeatTicks.
-	promptHeartbeatCount = 4
-	slowHeartbeatTicks   = 10
 	// lagTicks is how far a follower may trail the commit index and still count
 	// as caught up: between one and two such periods.
 	lagTicks = 5
@@ -66,8 +62,13 @@ type followerState struct {
 	// syncedMembershipIndex is an index whose membership the follower has synced.
 	syncedMembershipIndex uint64
 
-	silentTicks        int
-	allowsEmptyAppend  bool
+	silentTicks int
+	// awaitedIndex is the first index that was unacknowledged at the last tick, or zero.
+	awaitedIndex uint64
+	// lastAppend describes the last append that was sent.
+	lastAppend            struct{ previousIndex, commitIndex uint64 }
+	allowsRedundantAppend bool
+
 	isSendingSnapshot  bool
 	snapshotDelayTicks int
 	snapshotFailures   int
@@ -101,7 +102,7 @@ func (r *replica) refreshFollowers() {
 		}
 		follower := r.findFollower(wire.ReplicaID(id))
 		if follower == nil {
-			follower = &followerState{id: wire.ReplicaID(id), allowsEmptyAppend: true}
+			follower = &followerState{id: wire.ReplicaID(id), allowsRedundantAppend: true}
 			state.followers = append(state.followers, follower)
 		}
 		follower.match, follower.isReplicating = progress.Match, progress.State == tracker.StateReplicate
@@ -126,14 +127,6 @@ func (s *leadingState) isCaughtUp(follower *followerState) bool {
 		follower.match >= s.recentCommits[0]
 }
 
-// needsHeartbeat reports whether the leader and follower have anything to settle.
-func (r *replica) needsHeartbeat(follower *followerState) bool {
-	isSettled := r.leading.isCaughtUp(follower) && follower.match >= r.log.getLastIndex() &&
-		follower.commitIndex >= r.raftStatus.Commit && follower.retainIndex >= r.retainIndex &&
-		follower.syncedMembershipIndex >= r.membership.Index && r.requests.unconfirmedRound == nil && r.leading.target == nil
-	return follower.isReachable && !isSettled
-}
-
 func (r *replica) needsQuorumCheck() bool {
 	return r.raftStatus.LeadTransferee != 0 || !r.membership.hasMajority(r.isReachable)
 }
@@ -151,13 +144,7 @@ func (r *replica) tickLeader() {
 	r.refreshFollowers()
 	for _, follower := range state.followers {
 		follower.snapshotDelayTicks = max(follower.snapshotDelayTicks-1, 0)
-		if !r.needsHeartbeat(follower) {
-			continue
-		}
-		follower.allowsEmptyAppend = !follower.isReplicating || follower.match < r.log.getLastIndex()
-		if follower.silentTicks++; follower.silentTicks <= promptHeartbeatCount || follower.silentTicks%slowHeartbeatTicks == 0 {
-			r.sendHeartbeat(follower)
-		}
+		r.tickHeartbeat(follower)
 	}
 	r.checkSyncTimeout()
 	if r.needsQuorumCheck() || state.tickCount%slowTickDivisor == 0 {
@@ -177,42 +164,6 @@ func (r *replica) checkSyncTimeout() {
 	if state.oldestSyncTicks++; state.oldestSyncTicks >= syncTimeoutTicks {
 		r.transferLeadership(func(follower *followerState) bool { return follower.match > r.appliedIndex })
 	}
-}
-
-// sendHeartbeat builds what etcd/raft would, which can only broadcast.
-func (r *replica) sendHeartbeat(follower *followerState) {
-	heartbeat := raftpb.Message{
-		Type:   raftpb.MsgHeartbeat,
-		To:     uint64(follower.id),
-		Term:   r.raftStatus.Term,
-		Commit: min(follower.match, r.raftStatus.Commit),
-	}
-	if round := r.requests.unconfirmedRound; round != nil {
-		heartbeat.Context = round.context
-	}
-	r.sendRaftMessage(&heartbeat)
-}
-
-func (r *replica) completeHeartbeat(m *message) {
-	if follower := r.findFollower(wire.ReplicaID(m.To)); follower != nil {
-		m.Index, m.leaderCommit, m.retainIndex = follower.match, r.raftStatus.Commit, r.retainIndex
-		m.setFlag(flagAsksReadiness, r.leading.target != nil)
-	}
-}
-
-// allowEmptyAppend limits appends without entries to one per tick, which is
-// enough to detect a lost append. The others only announce the commit index,
-// and are half of all messages. A partition's followers can learn it from the
-// next append or heartbeat; those of other groups take part in protocols that
-// wait for them to apply.
-func (r *replica) allowEmptyAppend(recipient wire.ReplicaID) bool {
-	follower := r.findFollower(recipient)
-	if _, isPartition := r.log.group.Partition(); !isPartition || follower == nil {
-		return true
-	}
-	isAllowed := follower.allowsEmptyAppend
-	follower.allowsEmptyAppend = false
-	return isAllowed
 }
 
 func (r *replica) receiveFromFollower(m *message) {

@@ -113,11 +113,12 @@ func (r *replica) deliverResponses(responses []raftpb.Message) {
 }
 
 func (r *replica) sendRaftMessage(raftMessage *raftpb.Message) {
-	if raftMessage.Type == raftpb.MsgApp && len(raftMessage.Entries) == 0 && !r.allowEmptyAppend(wire.ReplicaID(raftMessage.To)) {
-		return
-	}
 	m := message{Message: *raftMessage}
 	switch m.Type {
+	case raftpb.MsgApp:
+		if !r.completeAppend(&m) {
+			return
+		}
 	case raftpb.MsgHeartbeat:
 		r.completeHeartbeat(&m)
 	case raftpb.MsgHeartbeatResp:
