@@ -31,7 +31,7 @@ type connectionFailure struct {
 }
 
 // clientConnection is the dialing side of a connection: it sends requests and
-// messages, and receives replies.
+// messages, and receives replies and messages.
 type clientConnection struct {
 	config  *Config
 	peer    PeerInfo
@@ -39,6 +39,7 @@ type clientConnection struct {
 	cancel  context.CancelFunc
 	queue   *sendQueue
 	monitor *livenessMonitor
+	reverse *session
 	failure atomic.Pointer[connectionFailure]
 
 	mu           sync.Mutex
@@ -52,6 +53,7 @@ func newClientConnection(endpoint *Endpoint, peer PeerInfo) *clientConnection {
 	c := &clientConnection{config: &endpoint.config, peer: peer, queue: newSendQueue(), pending: map[uint32]pendingCall{}}
 	c.ctx, c.cancel = context.WithCancel(endpoint.ctx)
 	c.monitor = newLivenessMonitor(c)
+	c.reverse = c.newReverseSession(endpoint)
 	return c
 }
 
@@ -76,6 +78,8 @@ func (c *clientConnection) handleFrame(header frameHeader, payload []byte) error
 		c.completeCall(header.callID, callResult{payload: payload})
 	case frameError:
 		c.completeCall(header.callID, callResult{err: wire.NewDecoder(payload).RemoteError()})
+	case frameMessage:
+		c.reverse.endpoint.dispatchRequest(Request{Peer: c.reverse.peer, Payload: payload, session: c.reverse, header: header})
 	case framePong:
 		c.monitor.notifyPong()
 	default:

@@ -25,8 +25,8 @@ import (
 
 // Lane selects one of the connections to a peer, so that bulk transfers do not
 // delay small requests and neither delays heartbeats. Messages on one lane
-// arrive in order, but a reconnection may drop some. Concurrent calls on
-// LaneBulk may use further connections.
+// arrive in order, but a reconnection may drop or reorder some. Concurrent calls
+// on LaneBulk may use further connections.
 type Lane uint8
 
 // The lanes to each peer. Each is dialed on first use.
@@ -72,6 +72,7 @@ type Endpoint struct {
 	handlers sync.Map // wire.Method to handler
 	peers    sync.Map // wire.NodeID to *peerLanes
 	seeds    sync.Map // wire.NodeID to the address passed to AddSeed
+	offers   sync.Map // duplexKey to *atomic.Pointer[session]
 
 	mu       sync.Mutex // guards denied and sessions, and orders goroutine starts before Close
 	denied   map[wire.NodeID]bool
@@ -217,18 +218,4 @@ func (e *Endpoint) Call(ctx context.Context, node wire.NodeID, lane Lane, method
 		return nil, err
 	}
 	return connection.call(ctx, method, payload)
-}
-
-// Send queues a one-way message without blocking. The message may be lost even
-// if Send returns nil.
-func (e *Endpoint) Send(node wire.NodeID, lane Lane, method wire.Method, payload []byte) error {
-	peer, err := e.findPeer(node)
-	if err != nil {
-		return err
-	}
-	connection, err := peer.getConnection(lane)
-	if err != nil {
-		return err
-	}
-	return connection.queue.push(frameHeader{kind: frameMessage, method: method}, payload, maxRequestQueueBytes)
 }

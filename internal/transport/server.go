@@ -137,11 +137,14 @@ type session struct {
 	queue        *sendQueue
 	frameCount   int
 	handlerCount atomic.Int32
+	// offerSlot is nil unless the peer accepts messages on this connection.
+	offerSlot *atomic.Pointer[session]
 }
 
 func (e *Endpoint) serveConnection(raw net.Conn) {
 	s := &session{endpoint: e, queue: newSendQueue()}
 	s.ctx, s.cancel = context.WithCancel(e.ctx)
+	setAcceptedSocketOptions(raw)
 	err := s.serve(raw)
 	s.cancel()
 	s.queue.close()
@@ -196,6 +199,7 @@ func (s *session) handleFrame(header frameHeader, payload []byte) error {
 	case framePing:
 		return s.queue.push(frameHeader{kind: framePong}, nil, maxReplyQueueBytes)
 	case frameRequest, frameMessage:
+		s.acceptOffer(header)
 		s.endpoint.dispatchRequest(Request{Peer: s.peer, Payload: payload, session: s, header: header})
 		return nil
 	default:
