@@ -4,10 +4,19 @@ import (
 	"errors"
 	"sync/atomic"
 	"time"
+
+	"github.com/harbornote/shredstore/internal/wire"
 )
 
 const (
 	defaultPingTimeout = 300 * time.Millisecond
+	// controllerPingTimeout applies from storage nodes to key nodes. No request waits
+	// for those calls, and their retries from every node would overload a busy controller.
+	controllerPingTimeout = 1500 * time.Millisecond
+	// The ping timeout doubles for slowPeerDuration after a ping that took more than
+	// half of it but less than maxSlowPingDuration: such a peer is busy, not paused.
+	slowPeerDuration    = 30 * time.Second
+	maxSlowPingDuration = time.Second
 	// A connection is pinged after an interval of silence. The interval is
 	// minimal after a new call and doubles while the same calls stay pending,
 	// so a long poll costs few pings.
@@ -36,6 +45,8 @@ type livenessMonitor struct {
 	hasNewCall     atomic.Bool
 	newCalls       chan struct{}
 	pongs          chan struct{}
+	// slowUntil is when the ping timeout returns to its normal value.
+	slowUntil time.Time
 }
 
 func newLivenessMonitor(connection *clientConnection) *livenessMonitor {
@@ -65,12 +76,12 @@ func (m *livenessMonitor) run() error {
 		if m.hasNewCall.Swap(false) {
 			interval, interrupt = minPingInterval, nil
 		}
-		readCount := m.readCount.Load()
+		readCount, hadPendingCall := m.readCount.Load(), m.connection.getPendingBytes() > 0
 		if !m.sleep(interval, interrupt) {
 			continue
 		}
 		pendingBytes := m.connection.getPendingBytes()
-		if m.readCount.Load() == readCount && (pendingBytes > 0 || interval == idlePingInterval) {
+		if m.readCount.Load() == readCount && (hadPendingCall && pendingBytes > 0 || interval == idlePingInterval) {
 			if err := m.pingPeer(readCount, pendingBytes); err != nil {
 				return err
 			}
@@ -89,8 +100,8 @@ func (m *livenessMonitor) pingPeer(readCount uint64, pendingBytes int) error {
 	if err := c.queue.push(frameHeader{kind: framePing}, nil, maxReplyQueueBytes); err != nil {
 		return err
 	}
-	timeout := c.config.PingTimeout + 2*time.Duration(m.roundTripNanos.Load()) +
-		time.Duration(max(pendingBytes-unmeteredBytes, 0))*transferTimePerByte
+	timeout := m.getPingTimeout(pendingBytes)
+	defer m.recordPingDuration(time.Now())
 	if m.waitForRead(readCount, timeout) {
 		return nil
 	}
@@ -100,6 +111,24 @@ func (m *livenessMonitor) pingPeer(readCount uint64, pendingBytes int) error {
 	}
 	c.acceptCalls()
 	return nil
+}
+
+func (m *livenessMonitor) getPingTimeout(pendingBytes int) time.Duration {
+	c := m.connection
+	timeout := c.config.PingTimeout
+	if time.Now().Before(m.slowUntil) {
+		timeout *= 2
+	}
+	if c.peer.Role == wire.RoleKey && c.config.Credentials.Identity().Role == wire.RoleStorage {
+		timeout = max(timeout, controllerPingTimeout)
+	}
+	return timeout + 2*time.Duration(m.roundTripNanos.Load()) + time.Duration(max(pendingBytes-unmeteredBytes, 0))*transferTimePerByte
+}
+
+func (m *livenessMonitor) recordPingDuration(startTime time.Time) {
+	if duration := time.Since(startTime); duration > m.connection.config.PingTimeout/2 && duration < maxSlowPingDuration {
+		m.slowUntil = time.Now().Add(slowPeerDuration)
+	}
 }
 
 // waitForRead reports whether the connection's read count advanced in time.
