@@ -28,6 +28,7 @@ const (
 type hostClock struct {
 	isRequested atomic.Bool
 	requests    chan struct{}
+	congestion  congestionEstimator
 }
 
 func (c *hostClock) requestFastTicks() {
@@ -55,13 +56,14 @@ func (c *hostClock) run(ctx context.Context, tick func(elapsed time.Duration) bo
 			interval = tickInterval
 		case <-timer.C:
 			c.isRequested.Store(false)
+			c.congestion.tick(interval)
 			if tick(interval) {
 				interval = tickInterval
 			} else {
 				interval = idleTickInterval
 			}
 		}
-		timer.Reset(interval)
+		timer.Reset(c.congestion.stretchInterval(interval))
 	}
 }
 

@@ -10,7 +10,8 @@ import (
 )
 
 const (
-	// A peer is active for activeDuration after a Raft message was sent to it.
+	// A peer is active for activeDuration after markUsed, and after markAwaited
+	// until it is heard.
 	activeDuration = 500 * time.Millisecond
 	// A peer is pinged after a period of silence, and suspected if it stays
 	// silent for the timeout after that.
@@ -20,6 +21,12 @@ const (
 	idlePingTimeout   = 2 * time.Second
 	// suspectPingInterval spaces the pings that look for a peer's return.
 	suspectPingInterval = 500 * time.Millisecond
+	// A peer that answers a ping after minLateAnswerDelay, but before
+	// maxLateAnswerDelay, is busy, not paused. Its activePingTimeout is doubled for
+	// slowPeerDuration.
+	minLateAnswerDelay = 150 * time.Millisecond
+	maxLateAnswerDelay = time.Second
+	slowPeerDuration   = 30 * time.Second
 )
 
 // failureDetector decides for all groups which nodes are reachable. Any message
@@ -27,10 +34,14 @@ const (
 // only through tick, so a pause of this process does not count against a peer.
 type failureDetector struct {
 	sendPing func(wire.NodeID)
+	// isDisconnected reports whether the connection that carries pings has failed.
+	isDisconnected func(wire.NodeID) bool
 	// observeChange is called when a peer fails, returns or has restarted.
 	observeChange func(wire.NodeID)
 	// observeActivity is called when a peer needs frequent ticks.
 	observeActivity func()
+	// observeLateAnswer is called by tick.
+	observeLateAnswer func(wire.NodeID)
 
 	// updateMutex serializes the replacement of peers, which is immutable.
 	updateMutex sync.Mutex
@@ -38,19 +49,22 @@ type failureDetector struct {
 }
 
 type peerState struct {
-	wasHeard atomic.Bool
-	wasUsed  atomic.Bool
+	wasHeard   atomic.Bool
+	wasUsed    atomic.Bool
+	wasAwaited atomic.Bool
 	// isDisconnected means that a send has failed since the peer was last heard.
 	isDisconnected atomic.Bool
 	isSuspected    atomic.Bool
 	instanceID     atomic.Uint64
 
 	// These fields belong to tick.
-	activeRemaining time.Duration
-	silence         time.Duration
-	isPinged        bool
-	sinceFirstPing  time.Duration
-	sinceLastPing   time.Duration
+	usedRemaining    time.Duration
+	awaitedRemaining time.Duration
+	slowRemaining    time.Duration
+	silence          time.Duration
+	isPinged         bool
+	sinceFirstPing   time.Duration
+	sinceLastPing    time.Duration
 }
 
 func (d *failureDetector) loadPeers() map[wire.NodeID]*peerState {
@@ -103,9 +117,18 @@ func (d *failureDetector) countSuspected() (count int) {
 	return count
 }
 
+// markUsed watches node closely, because further requests are likely to depend on it.
 func (d *failureDetector) markUsed(node wire.NodeID) {
 	if peer := d.getPeer(node); !peer.wasUsed.Load() {
 		peer.wasUsed.Store(true)
+		d.observeActivity()
+	}
+}
+
+// markAwaited watches node closely until it is heard.
+func (d *failureDetector) markAwaited(node wire.NodeID) {
+	if peer := d.getPeer(node); !peer.wasAwaited.Load() {
+		peer.wasAwaited.Store(true)
 		d.observeActivity()
 	}
 }
@@ -120,6 +143,9 @@ func (d *failureDetector) markHeard(node wire.NodeID) {
 	peer := d.getPeer(node)
 	if !peer.wasHeard.Load() {
 		peer.wasHeard.Store(true)
+	}
+	if peer.wasAwaited.Load() {
+		peer.wasAwaited.Store(false)
 	}
 	if peer.isDisconnected.Load() {
 		peer.isDisconnected.Store(false)
@@ -139,34 +165,70 @@ func (d *failureDetector) recordInstance(node wire.NodeID, instanceID uint64) {
 // tick reports whether any peer is active.
 func (d *failureDetector) tick(elapsed time.Duration) (hasActivePeer bool) {
 	for node, peer := range d.loadPeers() {
-		needsPing, hasChanged := peer.tick(elapsed)
+		var needsPing, hasChanged bool
+		if peer.wasHeard.Swap(false) {
+			if peer.recordAnswer() {
+				d.observeLateAnswer(node)
+			}
+			peer.tickActivity(elapsed)
+			// The first ping tells the peer of a restart that was too quick to notice.
+			needsPing, hasChanged = peer.instanceID.Load() == 0, peer.isSuspected.Swap(false)
+		} else {
+			if peer.isPinged && d.isDisconnected(node) {
+				peer.isDisconnected.Store(true)
+			}
+			peer.tickActivity(elapsed)
+			needsPing, hasChanged = peer.tickSilence(elapsed)
+		}
 		if needsPing {
 			d.sendPing(node)
 		}
 		if hasChanged {
 			d.observeChange(node)
 		}
-		hasActivePeer = hasActivePeer || peer.activeRemaining > 0
+		hasActivePeer = hasActivePeer || peer.isActive()
 	}
 	return hasActivePeer
 }
 
-func (p *peerState) tick(elapsed time.Duration) (needsPing, hasChanged bool) {
-	p.activeRemaining = max(p.activeRemaining-elapsed, 0)
+func (p *peerState) isActive() bool { return p.usedRemaining > 0 || p.awaitedRemaining > 0 }
+
+// recordAnswer ends the peer's silence.
+func (p *peerState) recordAnswer() (isLate bool) {
+	isLate = p.isPinged && p.sinceFirstPing >= minLateAnswerDelay && p.sinceFirstPing < maxLateAnswerDelay
+	if isLate {
+		p.slowRemaining = slowPeerDuration
+	}
+	p.silence, p.isPinged, p.awaitedRemaining = 0, false, 0
+	return isLate
+}
+
+func (p *peerState) tickActivity(elapsed time.Duration) {
+	p.usedRemaining = max(p.usedRemaining-elapsed, 0)
+	p.awaitedRemaining = max(p.awaitedRemaining-elapsed, 0)
+	p.slowRemaining = max(p.slowRemaining-elapsed, 0)
 	if p.wasUsed.Swap(false) {
-		p.activeRemaining = activeDuration
+		p.usedRemaining = activeDuration
 	}
-	if p.wasHeard.Swap(false) {
-		p.silence, p.isPinged = 0, false
-		// The first ping tells the peer of a restart that was too quick to notice.
-		return p.instanceID.Load() == 0, p.isSuspected.Swap(false)
+	if p.wasAwaited.Swap(false) {
+		p.awaitedRemaining = activeDuration
 	}
+	// The activity must outlast the timeout of a ping that it has caused.
+	if p.isPinged && p.isActive() && !p.isSuspected.Load() {
+		p.awaitedRemaining = activeDuration
+	}
+}
+
+func (p *peerState) tickSilence(elapsed time.Duration) (needsPing, hasChanged bool) {
 	p.silence += elapsed
 	p.sinceFirstPing += elapsed
 	p.sinceLastPing += elapsed
 	silenceLimit, timeout, pingInterval := idleSilence, idlePingTimeout, suspectPingInterval
-	if p.activeRemaining > 0 {
+	if p.isActive() {
 		silenceLimit, timeout, pingInterval = activeSilence, activePingTimeout, activeSilence
+		if p.slowRemaining > 0 {
+			timeout *= 2
+		}
 	}
 	switch {
 	case !p.isPinged && p.silence >= silenceLimit:

@@ -11,9 +11,11 @@ func TestFailureDetector(t *testing.T) {
 	const peer = wire.NodeID(1)
 	var pingCount, changeCount int
 	detector := &failureDetector{
-		sendPing:        func(wire.NodeID) { pingCount++ },
-		observeChange:   func(wire.NodeID) { changeCount++ },
-		observeActivity: func() {},
+		sendPing:          func(wire.NodeID) { pingCount++ },
+		observeChange:     func(wire.NodeID) { changeCount++ },
+		observeActivity:   func() {},
+		observeLateAnswer: func(wire.NodeID) {},
+		isDisconnected:    func(wire.NodeID) bool { return false },
 	}
 	measureDetection := func(isUsed bool) (elapsed time.Duration) {
 		for detector.markHeard(peer); detector.isReachable(peer); elapsed += tickInterval {

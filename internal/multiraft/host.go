@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/transport"
 	"github.com/harbornote/shredstore/internal/wal"
 	"github.com/harbornote/shredstore/internal/wire"
 )
@@ -106,9 +107,11 @@ func newHost(config Config) *Host {
 	}
 	h.failure, h.fail = context.WithCancelCause(context.Background())
 	h.detector = &failureDetector{
-		sendPing:        func(node wire.NodeID) { h.sendInstanceID(node, methodPing) },
-		observeChange:   h.observePeerChange,
-		observeActivity: h.clock.requestFastTicks,
+		sendPing:          func(node wire.NodeID) { h.sendInstanceID(node, methodPing) },
+		observeChange:     h.observePeerChange,
+		observeActivity:   h.clock.requestFastTicks,
+		observeLateAnswer: h.clock.congestion.recordLateAnswer,
+		isDisconnected:    func(node wire.NodeID) bool { return config.Endpoint.IsDisconnected(node, transport.LaneControl) },
 	}
 	h.metrics = newHostMetrics(h)
 	return h

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"sync"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/harbornote/shredstore/internal/wire"
@@ -76,6 +77,16 @@ func (m *message) getLogPosition() logPosition { return logPosition{Term: m.LogT
 
 func (m *message) getCommitPosition() logPosition {
 	return logPosition{Term: m.commitTerm, Index: m.Commit}
+}
+
+// expectsAnswer reports whether a running recipient normally responds.
+func (m *message) expectsAnswer() bool {
+	return m.kind == kindProbe && !m.hasFlag(flagPeriodicProbe) || m.kind == kindRaft && !raft.IsResponseMsg(m.Type)
+}
+
+// indicatesUse reports whether a leader sent the message for a proposal or a read.
+func (m *message) indicatesUse() bool {
+	return m.Type == raftpb.MsgHeartbeat && len(m.Context) > 0 || len(m.Entries) > 0 && len(m.Entries[len(m.Entries)-1].Data) > 0
 }
 
 // newAbsentReply answers a message whose recipient does not run on this node,

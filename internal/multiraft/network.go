@@ -45,8 +45,8 @@ func (h *Host) sendMessage(m *message) {
 	if node == h.nodeID {
 		return // The recipient is another generation of this node.
 	}
-	if !m.hasFlag(flagPeriodicProbe) {
-		h.detector.markUsed(node)
+	if m.expectsAnswer() {
+		h.detector.markAwaited(node)
 	}
 	buffer := bufferPool.Get().(*[]byte)
 	*buffer = appendMessage((*buffer)[:0], m)
@@ -73,6 +73,9 @@ func (h *Host) handleMessage(request transport.Request) {
 		return
 	}
 	h.detector.markHeard(request.Peer.ID)
+	if m.indicatesUse() {
+		h.detector.markUsed(request.Peer.ID)
+	}
 	if group := h.GetGroup(m.group); group != nil && group.replicaID == wire.ReplicaID(m.To) {
 		group.enqueueMessage(&m)
 	} else if reply, isExpected := m.newAbsentReply(); isExpected {
