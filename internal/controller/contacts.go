@@ -57,13 +57,23 @@ func (t *contactTable) recordContact(node wire.NodeID, heartbeat placement.Heart
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	// If no node was heard, the leader itself was paused or cut off.
-	if now.Sub(t.lastReceivedAt) > downTimeout {
+	if now.Sub(t.lastReceivedAt) > contactWindow {
 		t.listeningSince = now
 	}
 	t.contacts[node], t.lastReceivedAt = contact{heartbeat, now}, now
 	for _, report := range heartbeat.Memberships {
 		t.memberships[report.Partition] = report
 	}
+}
+
+// getListeningSince returns the earliest time from which a node's silence counts.
+func (t *contactTable) getListeningSince(now time.Time) time.Time {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if now.Sub(t.lastReceivedAt) > contactWindow {
+		return now
+	}
+	return t.listeningSince
 }
 
 func (t *contactTable) getContact(node wire.NodeID) contact {

@@ -40,10 +40,28 @@ func (l *leader) observe(since time.Time) *observation {
 	return o
 }
 
-// observeRecent first gives the nodes time to find a new leader.
+// observeRecent first gives the nodes time to find a leader that is new, or was
+// itself unresponsive. Their silence until then says nothing about them.
 func (l *leader) observeRecent(ctx context.Context) (*observation, error) {
-	err := wait.Sleep(ctx, time.Until(l.contacts.createdAt.Add(contactWindow)))
-	return l.observe(time.Now().Add(-downTimeout)), err
+	deadline := l.contacts.getListeningSince(time.Now()).Add(downTimeout)
+	for time.Now().Before(deadline) && !l.areAllNodesUp() {
+		if err := wait.Sleep(ctx, tickInterval); err != nil {
+			return nil, err
+		}
+	}
+	return l.observe(time.Now().Add(-downTimeout)), nil
+}
+
+func (l *leader) areAllNodesUp() bool {
+	var nodes []wire.NodeID
+	l.machine.read(func() {
+		for id, node := range l.machine.topology.Nodes {
+			if !node.IsRemoved {
+				nodes = append(nodes, id)
+			}
+		}
+	})
+	return !slices.ContainsFunc(nodes, func(node wire.NodeID) bool { return !l.contacts.isUp(node) })
 }
 
 // observeFresh counts only the nodes that make contact after the call, so that a
