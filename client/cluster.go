@@ -54,7 +54,7 @@ type BackupStatus struct {
 	// LastID and LastStartedAt describe the newest complete backup.
 	LastID        string    `json:"last_id,omitempty"`
 	LastStartedAt time.Time `json:"last_started_at,omitzero"`
-	// LastError says why the latest attempt failed, if it did.
+	// LastError says why the latest attempt failed, or what damage was found since.
 	LastError string `json:"last_error,omitempty"`
 	// Jobs lists the unfinished jobs.
 	Jobs []BackupJob `json:"jobs,omitempty"`

@@ -36,3 +36,18 @@ Each defect has a test that failed before its fix.
 | A restore that was interrupted within an object of several commits reported success with versions missing | An object that exists is complete | Continue if the stored records are exactly the first commits |
 | A multipart object that took over 15 minutes to copy could never be restored | Uploads are committed soon after their last chunk | Renew the earlier uploads |
 | A gateway with a map up to 1 s old read 404 from a partition that was being restored | Routing suffices to keep gateways out | The replica refuses them too |
+
+## Scheduled verification
+
+The independent check noted that nothing scheduled `backup verify`. That default could lose data: a partition's full layer serves 48 to 95 nightly backups and only 35 are
+kept, so one flipped bit in it could spoil every kept backup without a sign.
+
+| Option | Outcome |
+|---|---|
+| Verify after every backup | Rereads the whole repository each night, which removes the benefit of incremental backups. Rejected on paper. |
+| Verify a seventh of the partitions each night | Even load, but needs a new kind of job. Not built. |
+| Verify one backup in seven, and start a full backup within an hour of finding damage | Chosen. It needs no new replicated state. |
+
+The first version measured the seven intervals from the current time, so at the start of an interval it verified the previous night's backup, every six days. The schedule's test found it.
+
+A node that exits on a full disk was left as it is. It has acknowledged nothing that it did not sync, and storage nodes refuse new values 256 MiB before that point.

@@ -16,6 +16,9 @@ const (
 	// scheduleRetryInterval separates the attempts at one scheduled backup. It is
 	// also the age below which a cluster gets no scheduled backup.
 	scheduleRetryInterval = time.Hour
+	// intervalsPerVerify is the period of scheduled verifications, in backup intervals.
+	// All kept backups of a partition may depend on one file, which only they reread.
+	intervalsPerVerify = 7
 )
 
 // Submission asks for a job. It holds no user ID.
@@ -49,7 +52,7 @@ type Queue struct {
 	Jobs         []Job     `json:"jobs,omitempty"`
 	LastCreateID string    `json:"last_create_id,omitempty"`
 	// LastBackupID is the newest complete backup, and LastError the error of a
-	// later attempt.
+	// later attempt, or of a later job that found damage.
 	LastBackupID string `json:"last_backup_id,omitempty"`
 	LastError    string `json:"last_error,omitempty"`
 	// NeedsFullBackup is set from a report of damage until a full backup completes.
@@ -134,7 +137,7 @@ func (q *Queue) Finish(outcome Outcome) *Job {
 			q.NeedsFullBackup = q.NeedsFullBackup && !job.Request.Full
 		}
 	} else if outcome.FoundDamage {
-		q.NeedsFullBackup = true
+		q.NeedsFullBackup, q.LastError = true, job.Error
 	}
 	return job
 }
@@ -170,27 +173,46 @@ func (j Job) conflictsWith(other Job) bool {
 // GetLastBackupTime returns when the newest complete backup started, or zero.
 func (q *Queue) GetLastBackupTime() time.Time { return parseID(q.LastBackupID) }
 
-// FindDueJob returns the job that the schedule requires at now, or nil: a backup
-// in each interval, and a prune once that backup is complete.
+// FindDueJob returns the job that the schedule requires at now, or nil: a backup in
+// each interval and after a report of damage, and then the jobs that follow it.
 func (q *Queue) FindDueJob(policy client.Policy, now time.Time) *Submission {
 	interval, offset := time.Duration(policy.BackupIntervalSeconds)*time.Second, time.Duration(policy.BackupOffsetSeconds)*time.Second
 	last := q.FindJob(q.LastCreateID)
 	if interval == 0 || (last != nil && !last.IsFinished) {
 		return nil
 	}
-	formatRequestID := func(operation client.BackupOperation, previousID string) string {
-		return fmt.Sprintf("scheduled %s after %s", operation, previousID)
+	lastIntervalStart := q.GetLastBackupTime().Add(-offset).Truncate(interval).Add(offset)
+	if last != nil && last.Error == "" && last.Request.RequestID == newScheduledJob(client.BackupCreate, last.PreviousCreateID).Request.RequestID {
+		if due := q.findFollowUpJob(lastIntervalStart.Add(-(intervalsPerVerify - 1) * interval)); due != nil {
+			return due
+		}
 	}
-	due := &Submission{}
-	due.Request = client.BackupRequest{Operation: client.BackupPrune, RequestID: formatRequestID(client.BackupPrune, q.LastCreateID)}
-	if last != nil && last.Error == "" && last.Request.RequestID == formatRequestID(client.BackupCreate, last.PreviousCreateID) &&
-		!slices.ContainsFunc(q.Jobs, func(job Job) bool { return job.Request == due.Request }) {
-		return due
-	}
-	intervalStart, retryInterval := now.Add(-offset).Truncate(interval).Add(offset), min(interval/2, scheduleRetryInterval)
-	if !q.GetLastBackupTime().Before(intervalStart) || now.Sub(parseID(q.LastCreateID)) < retryInterval || now.Sub(q.CreatedAt) < retryInterval {
+	isDue, retryInterval := q.NeedsFullBackup || !now.Before(lastIntervalStart.Add(interval)), min(interval/2, scheduleRetryInterval)
+	if !isDue || now.Sub(parseID(q.LastCreateID)) < retryInterval || now.Sub(q.CreatedAt) < retryInterval {
 		return nil
 	}
-	due.Request = client.BackupRequest{Operation: client.BackupCreate, RequestID: formatRequestID(client.BackupCreate, q.LastCreateID)}
-	return due
+	return newScheduledJob(client.BackupCreate, q.LastCreateID)
+}
+
+// findFollowUpJob returns the next job after the last backup, or nil: a prune, and
+// then a verification unless a backup from periodStart or later has passed one.
+func (q *Queue) findFollowUpJob(periodStart time.Time) *Submission {
+	prune := newScheduledJob(client.BackupPrune, q.LastCreateID)
+	if !slices.ContainsFunc(q.Jobs, func(job Job) bool { return job.Request == prune.Request }) {
+		return prune
+	}
+	verify := newScheduledJob(client.BackupVerify, q.LastCreateID)
+	verify.Request.BackupID = q.LastCreateID
+	if slices.ContainsFunc(q.Jobs, func(job Job) bool {
+		return job.Request == verify.Request ||
+			job.Request.Operation == client.BackupVerify && job.Error == "" && !parseID(job.Request.BackupID).Before(periodStart)
+	}) {
+		return nil
+	}
+	return verify
+}
+
+// newScheduledJob returns the submission of operation that follows the create job previousID.
+func newScheduledJob(operation client.BackupOperation, previousID string) *Submission {
+	return &Submission{Request: client.BackupRequest{Operation: operation, RequestID: fmt.Sprintf("scheduled %s after %s", operation, previousID)}}
 }

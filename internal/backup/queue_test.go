@@ -3,6 +3,7 @@ package backup
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -10,25 +11,52 @@ import (
 	"github.com/harbornote/shredstore/internal/wire"
 )
 
-func TestScheduleRunsNightlyAndRetriesHourly(t *testing.T) {
+// runSchedule returns the jobs that the default schedule starts from noon of day 1
+// until endDay. Each ends at once with the result of getOutcome.
+func runSchedule(t *testing.T, endDay int, getOutcome func(Job, time.Time) Outcome) (history []string) {
 	now := time.Date(2027, 1, 1, 12, 0, 0, 0, time.UTC)
 	queue, policy := Queue{CreatedAt: now}, client.Policy{BackupIntervalSeconds: 24 * 3600, BackupOffsetSeconds: 2 * 3600}
-	var history []string
-	for ; now.Day() < 4; now = now.Add(time.Minute) {
+	for ; now.Day() < endDay; now = now.Add(time.Minute) {
 		if due := queue.FindDueJob(policy, now); due != nil {
 			job, err := queue.Submit(*due, now)
 			if err != nil || due.Validate() != nil {
 				t.Fatal(err, due.Validate())
 			}
-			outcome := Outcome{JobID: job.ID}
-			if now.Day() == 3 && now.Hour() == 2 {
-				outcome.Error = "failed"
+			outcome, name := getOutcome(job, now), string(job.Request.Operation)
+			outcome.JobID = job.ID
+			if queue.Finish(outcome); job.Request.Full {
+				name = "full"
 			}
-			queue.Finish(outcome)
-			history = append(history, fmt.Sprint(job.Request.Operation, now.Format(" 2 15:04")))
+			history = append(history, name+now.Format(" 2 15:04"))
 		}
 	}
-	expected := []string{"create 1 13:00", "prune 1 13:01", "create 2 02:00", "prune 2 02:01", "create 3 02:00", "create 3 03:00", "prune 3 03:01"}
+	return history
+}
+
+func TestScheduleRunsNightlyAndRetriesHourly(t *testing.T) {
+	history := runSchedule(t, 4, func(_ Job, now time.Time) Outcome {
+		if now.Day() == 3 && now.Hour() == 2 {
+			return Outcome{Error: "failed"}
+		}
+		return Outcome{}
+	})
+	expected := []string{
+		"create 1 13:00", "prune 1 13:01", "verify 1 13:02", "create 2 02:00", "prune 2 02:01", "create 3 02:00", "create 3 03:00", "prune 3 03:01",
+	}
+	if !slices.Equal(history, expected) {
+		t.Fatalf("history = %q, expected %q", history, expected)
+	}
+}
+
+func TestScheduleVerifiesWeeklyAndReplacesDamagedBackup(t *testing.T) {
+	history := runSchedule(t, 24, func(job Job, now time.Time) Outcome {
+		if job.Request.Operation == client.BackupVerify && now.Day() == 15 && now.Hour() == 2 {
+			return Outcome{Error: "damaged", FoundDamage: true}
+		}
+		return Outcome{}
+	})
+	history = slices.DeleteFunc(history, func(job string) bool { return strings.HasPrefix(job, "create") || strings.HasPrefix(job, "prune") })
+	expected := []string{"verify 1 13:02", "verify 8 02:02", "verify 15 02:02", "full 15 03:00", "verify 15 03:02", "verify 22 02:02"}
 	if !slices.Equal(history, expected) {
 		t.Fatalf("history = %q, expected %q", history, expected)
 	}
