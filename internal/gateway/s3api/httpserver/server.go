@@ -8,12 +8,11 @@ import (
 	"log/slog"
 	"maps"
 	"net"
+	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/valyala/fasthttp"
 )
 
 const (
@@ -48,8 +47,9 @@ type Config struct {
 
 // Server serves one listener.
 type Server struct {
-	config     Config
-	protocol   *fasthttp.Server
+	config Config
+	// date is the value of the Date header.
+	date       atomic.Pointer[string]
 	isDraining atomic.Bool
 	// slots holds one element per open connection.
 	slots    chan struct{}
@@ -66,9 +66,11 @@ func New(config Config) *Server {
 		slots:       make(chan struct{}, config.MaxConnections),
 		connections: map[*connection]struct{}{},
 	}
-	server.protocol = server.newProtocolServer()
+	server.updateDate()
 	return server
 }
+
+func (s *Server) updateDate() { s.date.Store(new(time.Now().UTC().Format(http.TimeFormat))) }
 
 // CountConnections returns the number of open connections.
 func (s *Server) CountConnections() int {
@@ -130,15 +132,14 @@ func (s *Server) acceptConnections(listener net.Listener, stop <-chan struct{}) 
 }
 
 func (s *Server) startConnection(socket net.Conn) {
-	accepted := &connection{Conn: socket}
-	accepted.startPhase(false)
+	accepted := s.newSession(socket)
 	s.mutex.Lock()
-	s.connections[accepted] = struct{}{}
+	s.connections[&accepted.socket] = struct{}{}
 	s.mutex.Unlock()
 	s.handlers.Go(func() {
-		s.serveConnection(accepted)
+		accepted.serveRequests()
 		s.mutex.Lock()
-		delete(s.connections, accepted)
+		delete(s.connections, &accepted.socket)
 		s.mutex.Unlock()
 		<-s.slots
 	})
@@ -159,6 +160,7 @@ func (s *Server) sampleConnections(stop <-chan struct{}) {
 			return
 		case <-ticker.C:
 		}
+		s.updateDate()
 		connections := s.listConnections()
 		limits := timeouts{idle: idleTimeout, client: s.config.ClientTimeout, stall: s.config.StallTimeout}
 		if len(connections) >= s.config.MaxConnections*9/10 {
