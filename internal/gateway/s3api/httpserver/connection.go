@@ -22,7 +22,7 @@ var expiredDeadline = time.Unix(1, 0)
 // connection only counts what it does, and the server samples the counters in
 // checkTimeouts.
 type connection struct {
-	net.Conn
+	directSocket
 
 	// progress counts bytes transferred and calls of ReportProgress.
 	progress atomic.Int64
@@ -58,7 +58,7 @@ type timeouts struct {
 
 func (c *connection) Read(buffer []byte) (int, error) {
 	c.isBlocked.Store(true)
-	count, err := c.Conn.Read(buffer)
+	count, err := c.receiveBytes(buffer)
 	c.progress.Add(int64(count))
 	c.isBlocked.Store(false)
 	return count, err
@@ -71,7 +71,7 @@ func (c *connection) Write(buffer []byte) (written int, err error) {
 	c.isBlocked.Store(true)
 	for written < len(buffer) && err == nil {
 		var count int
-		count, err = c.Conn.Write(buffer[written:min(len(buffer), written+maxStepBytes)])
+		count, err = c.sendBytes(buffer[written:min(len(buffer), written+maxStepBytes)])
 		c.progress.Add(int64(count))
 		written += count
 	}
@@ -134,7 +134,7 @@ func (c *connection) checkTimeouts(interval time.Duration, limits timeouts) {
 	}
 	switch {
 	case current.idleTime > limits.idle:
-		_ = c.Conn.Close()
+		_ = c.Close()
 	case current.clientLag > limits.client:
 		// Writes fail one interval after reads, which lets an error response out.
 		if c.isInterrupted.Load() {
@@ -152,5 +152,5 @@ func (c *connection) abortRequest() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.cancelRequest()
-	_ = c.Conn.Close()
+	_ = c.Close()
 }

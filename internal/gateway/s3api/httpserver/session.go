@@ -32,7 +32,8 @@ type session struct {
 }
 
 func (s *Server) newSession(socket net.Conn) *session {
-	created := &session{server: s, socket: connection{Conn: socket}}
+	created := &session{server: s}
+	created.socket.initialize(socket)
 	created.socket.startPhase(false)
 	if created.stream = &created.socket; s.config.TLS != nil {
 		created.stream = tls.Server(&created.socket, s.config.TLS)
