@@ -15,6 +15,9 @@ const (
 	maxBatchBytes = 512 << 10
 	// maxQueuedBytes bounds the requests that wait in one pipeline.
 	maxQueuedBytes = 64 << 20
+	// cancellationDelay is the age from which the requests of a batch also watch
+	// their contexts. Waiting on two channels costs three times as much as on one.
+	cancellationDelay = 50 * time.Millisecond
 )
 
 var payloadPool = sync.Pool{New: func() any { return new([]byte) }}
@@ -38,9 +41,12 @@ type batch[Reply any] struct {
 	requestCount int
 	deadline     time.Time
 
-	done  chan struct{}
-	reply Reply
-	err   error
+	// doneOrSlow is closed after done, or earlier by slowTimer.
+	done, doneOrSlow chan struct{}
+	slowTimer        *time.Timer
+	isSlow           bool
+	reply            Reply
+	err              error
 }
 
 // pipeline batches the requests to one partition. A request is sent at once if
@@ -80,7 +86,7 @@ func (p *pipeline[Reply]) getOpenBatch(sizeBytes int) *batch[Reply] {
 			return last
 		}
 	}
-	open := &batch[Reply]{payload: payloadPool.Get().(*[]byte), deadline: time.Now().Add(requestTimeout), done: make(chan struct{})}
+	open := newBatch[Reply]()
 	*open.payload = append((*open.payload)[:0], make([]byte, p.limits.headerBytes)...)
 	p.queue = append(p.queue, open)
 	p.queuedBytes += p.limits.headerBytes
@@ -106,7 +112,7 @@ func (p *pipeline[Reply]) sendBatches(sender *session) {
 		ctx, cancel := context.WithDeadline(context.Background(), next.deadline)
 		next.reply, next.err = p.send(ctx, sender, *next.payload, next.requestCount)
 		cancel()
-		close(next.done)
+		next.finish()
 		payloadPool.Put(next.payload)
 	}
 }
@@ -128,10 +134,28 @@ func (p *pipeline[Reply]) takeBatch(sender *session) *batch[Reply] {
 	return oldest
 }
 
+func newBatch[Reply any]() *batch[Reply] {
+	b := &batch[Reply]{
+		payload: payloadPool.Get().(*[]byte), deadline: time.Now().Add(requestTimeout),
+		done: make(chan struct{}), doneOrSlow: make(chan struct{}),
+	}
+	b.slowTimer = time.AfterFunc(cancellationDelay, func() {
+		b.isSlow = true
+		close(b.doneOrSlow)
+	})
+	return b
+}
+
+func (b *batch[Reply]) finish() {
+	close(b.done)
+	if b.slowTimer.Stop() {
+		close(b.doneOrSlow)
+	}
+}
+
 // wait returns nil once b.reply is set.
 func (b *batch[Reply]) wait(ctx context.Context) error {
-	if ctx.Done() == nil {
-		<-b.done
+	if <-b.doneOrSlow; !b.isSlow {
 		return b.err
 	}
 	select {
