@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/harbornote/shredstore/internal/durable"
+	"github.com/harbornote/shredstore/internal/heap"
 	"github.com/harbornote/shredstore/internal/pki"
 	"github.com/harbornote/shredstore/internal/placement"
 	"github.com/harbornote/shredstore/internal/transport"
@@ -81,6 +82,7 @@ func Run(ctx context.Context, config Config) error {
 	if config.CPUCount > 0 {
 		runtime.GOMAXPROCS(config.CPUCount)
 	}
+	heap.StartPacing()
 	stopMetrics, err := n.serveMetrics()
 	if err != nil {
 		return err
