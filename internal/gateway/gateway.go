@@ -63,7 +63,7 @@ type Config struct {
 // backend implements s3api.Backend and the admin routes.
 type backend struct {
 	config      Config
-	keyService  *keyclient.Client
+	keyService  timedKeyService
 	storage     *storageclient.Client
 	keys        *keycache.Cache
 	listings    *listing.Cache
@@ -116,7 +116,7 @@ func newBackend(config Config) *backend {
 	config.UploadExpiry = cmp.Or(config.UploadExpiry, DefaultUploadExpiry)
 	b := &backend{
 		config:      config,
-		keyService:  keyclient.New(config.Endpoint),
+		keyService:  newTimedKeyService(keyclient.New(config.Endpoint)),
 		storage:     storageclient.New(config.Endpoint, config.Placement),
 		listings:    listing.NewCache(cmp.Or(config.ListingCacheBytes, DefaultListingCacheBytes)),
 		objectLocks: newObjectLocks(),

@@ -1,18 +1,43 @@
 package gateway
 
 import (
+	"context"
+	"time"
+
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/harbornote/shredstore/internal/envelope"
+	"github.com/harbornote/shredstore/internal/keyclient"
 )
 
+const metricPrefix = "shredstore_gateway_"
+
+// timedKeyService records the duration of each key lookup.
+type timedKeyService struct {
+	*keyclient.Client
+	lookupSeconds prometheus.Histogram
+}
+
+func newTimedKeyService(client *keyclient.Client) timedKeyService {
+	return timedKeyService{Client: client, lookupSeconds: prometheus.NewHistogram(prometheus.HistogramOpts{
+		Name: metricPrefix + "key_lookup_seconds", Help: "Time that a request waits for a key that is not cached.",
+		Buckets: []float64{.001, .002, .004, .008, .012, .016, .024, .032, .064, .128, .256, .512, 1},
+	})}
+}
+
+func (s timedKeyService) LookupKey(ctx context.Context, userID string) (keyclient.KeyInfo, error) {
+	startedAt := time.Now()
+	defer func() { s.lookupSeconds.Observe(time.Since(startedAt).Seconds()) }()
+	return s.Client.LookupKey(ctx, userID)
+}
+
 func (b *backend) registerMetrics(registerer prometheus.Registerer) {
-	const prefix = "shredstore_gateway_"
+	registerer.MustRegister(b.keyService.lookupSeconds)
 	registerGauge := func(name, help string, read func() float64) {
-		registerer.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + name, Help: help}, read))
+		registerer.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help}, read))
 	}
 	registerCounter := func(name, help string, read func() float64) {
-		registerer.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{Name: prefix + name, Help: help}, read))
+		registerer.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{Name: metricPrefix + name, Help: help}, read))
 	}
 	registerGauge("cached_keys", "User keys in the key cache.",
 		func() float64 { return float64(b.keys.GetStatistics().KeyCount) })
