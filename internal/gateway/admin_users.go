@@ -105,7 +105,25 @@ func (b *backend) handleGetReceipts(ctx context.Context, request *s3api.AdminReq
 		return 0, nil, err
 	}
 	statuses, err := b.getErasureStatuses(ctx, request, query)
-	return http.StatusOK, client.ReceiptsResponse{Erasures: statuses}, err
+	return http.StatusOK, encodeReceiptsResponse(statuses), err
+}
+
+// encodeReceiptsResponse encodes a client.ReceiptsResponse. encoding/json would parse
+// every receipt again, which was half of a gateway's CPU time for an erasure. A valid
+// user ID needs no escaping.
+func encodeReceiptsResponse(statuses []client.ErasureStatus) s3api.EncodedJSON {
+	encoded := []byte(`{"erasures":[`)
+	for index, status := range statuses {
+		if index > 0 {
+			encoded = append(encoded, ',')
+		}
+		encoded = append(encoded, `{"user":"`+status.User+`","state":"`+string(status.State)+`"`...)
+		if len(status.Receipt) > 0 {
+			encoded = append(append(encoded, `,"receipt":`...), status.Receipt...)
+		}
+		encoded = append(encoded, '}')
+	}
+	return append(encoded, "]}\n"...)
 }
 
 func (b *backend) getErasureStatuses(ctx context.Context, request *s3api.AdminRequest, query client.ReceiptsRequest) ([]client.ErasureStatus, error) {

@@ -32,6 +32,9 @@ type AdminRoute struct {
 	Handle func(ctx context.Context, request *AdminRequest) (status int, response any, err error)
 }
 
+// EncodedJSON is a response of an AdminRoute that is sent as it is.
+type EncodedJSON []byte
+
 // AdminRequest is an authenticated request for an AdminRoute.
 type AdminRequest struct {
 	AccessKey *wire.AccessKey
@@ -127,9 +130,13 @@ func (x *exchange) writeJSON(status int, value any) error {
 	if status == http.StatusNoContent {
 		return nil
 	}
+	x.response.AddHeader("Content-Type", "application/json")
+	if encoded, isEncoded := value.(EncodedJSON); isEncoded {
+		x.response.Body = append(x.response.Body, encoded...)
+		return nil
+	}
 	body := bytes.NewBuffer(x.response.Body)
 	err := json.NewEncoder(body).Encode(value)
 	x.response.Body = body.Bytes()
-	x.response.AddHeader("Content-Type", "application/json")
 	return err
 }
