@@ -90,6 +90,7 @@ func newGatewayFlags(options *node.GatewayOptions) *pflag.FlagSet {
 	flags.BoolVar(&options.IsBehindTLSProxy, "behind-tls-proxy", false, "gateway: serve plain HTTP beyond loopback, because a proxy terminates TLS")
 	flags.StringSliceVar(&options.Domains, "domain", nil, "gateway: domains for virtual-hosted addressing, as in BUCKET.DOMAIN")
 	flags.IntVar(&options.KeyCacheUsers, "key-cache-users", 0, "gateway: most user keys to cache (0 selects the default)")
+	flags.IntVar(&options.ChunkCacheBytes, "chunk-cache-bytes", 0, "gateway: memory for the ciphertext of repeated downloads (0 selects the default)")
 	flags.IntVar(&options.ListingCacheBytes, "listing-cache-bytes", 0, "gateway: memory for cached listings (0 selects the default)")
 	flags.DurationVar(&options.DrainDelay, "drain-delay", 0, "gateway: how long to keep serving after /readyz fails at shutdown")
 	flags.DurationVar(&options.UploadExpiry, "upload-expiry", 0, "gateway: lifetime of an unfinished multipart upload (0 selects the default)")

@@ -3,23 +3,12 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"errors"
-	"fmt"
 	"io"
 
 	"github.com/harbornote/shredstore/internal/bufferpool"
 	"github.com/harbornote/shredstore/internal/envelope"
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
-	"github.com/harbornote/shredstore/internal/keymem"
-	"github.com/harbornote/shredstore/internal/storageclient"
-	"github.com/harbornote/shredstore/internal/wire"
 )
-
-// segmentsPerPiece bounds the plaintext that one revocation check releases. A piece
-// stays in the CPU's cache between its decryption and its write to the socket.
-const segmentsPerPiece = 4
-
-var errBlobReclaimed = fmt.Errorf("object was replaced and reclaimed during the read: %w", wire.ErrUnavailable)
 
 // blobReader streams a range of a body. It fetches chunks ahead of its consumer,
 // decrypts them piece by piece, and checks for a revocation before it releases
@@ -34,15 +23,6 @@ type blobReader struct {
 	hasFetched bool
 	// unread is the rest of the current piece, which is in pieceBuffer.
 	unread, pieceBuffer []byte
-}
-
-// chunkFetch is the part of a chunk that has yet to be decrypted.
-type chunkFetch struct {
-	chunkRange
-	// sealed and err are the result of fetchChunk, once done is closed.
-	done   chan struct{}
-	sealed storageclient.ChunkRange
-	err    error
 }
 
 // openBlobReader returns once the first chunk has arrived, so that most failures
@@ -105,8 +85,7 @@ func (r *blobReader) Close() error {
 func (r *blobReader) release() {
 	r.cancel()
 	for _, fetch := range r.fetches {
-		<-fetch.done
-		fetch.sealed.Release()
+		fetch.release()
 	}
 	bufferpool.Put(r.pieceBuffer)
 	r.request.chunkBudget.releaseWindow(r.window)
@@ -135,67 +114,42 @@ func (r *blobReader) peekPiece() ([]byte, error) {
 
 // fillWindow starts the fetches for which the window has room.
 func (r *blobReader) fillWindow() error {
-	for len(r.fetches) < r.window && r.cursor.remaining > 0 {
+	var chunks []chunkRange
+	for len(r.fetches)+len(chunks) < r.window && r.cursor.remaining > 0 {
 		chunk, err := r.cursor.takeRange()
 		if err != nil {
 			return err
 		}
-		fetch, isFirst := &chunkFetch{chunkRange: chunk, done: make(chan struct{})}, !r.hasFetched
+		chunks = append(chunks, chunk)
+	}
+	// A read that fits in one window has just passed the fence with its record. A
+	// longer one passes it with each chunk, which also makes storage retain the blob.
+	usesCache := !r.hasFetched && r.cursor.remaining == 0
+	for _, chunk := range chunks {
+		fetch := &chunkFetch{chunkRange: chunk, request: r.request, usesCache: usesCache}
+		fetch.start(!r.hasFetched)
 		r.fetches, r.hasFetched = append(r.fetches, fetch), true
-		go func() {
-			defer close(fetch.done)
-			fetch.sealed, fetch.err = r.request.fetchChunk(chunk, isFirst)
-		}()
 	}
 	return nil
 }
 
 // decryptPiece waits for the first chunk of the window and makes its next piece the
 // current one. A failure consumes nothing, so that no later call can skip it.
-func (r *blobReader) decryptPiece() error {
+func (r *blobReader) decryptPiece() (err error) {
 	if err := r.fillWindow(); err != nil {
 		return err
 	}
 	first := r.fetches[0]
-	if <-first.done; first.err != nil {
+	if first.pending.Wait(); first.err != nil {
 		return first.err
 	}
-	sealed := first.sealed.Bytes[:min(len(first.sealed.Bytes), segmentsPerPiece*envelope.SealedSegmentBytes)]
-	if cap(r.pieceBuffer) < len(sealed) {
+	if pieceBytes := len(first.getSealedPiece()); cap(r.pieceBuffer) < pieceBytes {
 		bufferpool.Put(r.pieceBuffer)
-		r.pieceBuffer = bufferpool.Get(len(sealed))
+		r.pieceBuffer = bufferpool.Get(pieceBytes)
 	}
-	var plaintext []byte
-	err := r.request.session.UseKey(func(userKey keymem.UserKey) (err error) {
-		plaintext, err = envelope.OpenSegments(r.pieceBuffer[:0], userKey, first.blobRef.ID, first.firstSegment, sealed)
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	r.unread = plaintext[first.skippedBytes:min(len(plaintext), first.skippedBytes+first.length)]
-	first.sealed.Bytes, first.skippedBytes = first.sealed.Bytes[len(sealed):], 0
-	first.firstSegment += segmentsPerPiece
-	if first.length -= len(r.unread); first.length == 0 {
-		first.sealed.Release()
+	if r.unread, err = first.openPiece(r.pieceBuffer[:0]); first.length == 0 {
+		first.release()
 		r.fetches = r.fetches[1:]
 	}
-	return nil
-}
-
-// fetchChunk returns the sealed segments of chunk.
-func (r *userRequest) fetchChunk(chunk chunkRange, isFirst bool) (sealed storageclient.ChunkRange, err error) {
-	chunkIndex := uint32(chunk.firstSegment / envelope.SegmentsPerChunk)
-	offset := int(chunk.firstSegment%envelope.SegmentsPerChunk) * envelope.SealedSegmentBytes
-	err = transferChunk(r.ctx, isFirst, func() (err error) {
-		sealed, err = r.storage.GetChunkRange(r.ctx, r.session.StorageID(), chunk.blobRef, chunkIndex, offset, chunk.sealedLength)
-		return err
-	})
-	switch {
-	case errors.Is(err, wire.ErrNotFound):
-		err = errBlobReclaimed
-	case err == nil && len(sealed.Bytes) != chunk.sealedLength:
-		err = fmt.Errorf("chunk %d gave %d bytes, expected %d: %w", chunkIndex, len(sealed.Bytes), chunk.sealedLength, wire.ErrCorrupt)
-	}
-	return sealed, err
+	return err
 }

@@ -52,6 +52,7 @@ type chunkRange struct {
 	blobRef      storageclient.BlobRef
 	firstSegment int64
 	sealedLength int
+	isWholeChunk bool
 	// skippedBytes and length select the requested part of the plaintext.
 	skippedBytes, length int
 }
@@ -76,6 +77,7 @@ func (c *blobCursor) takeRange() (chunkRange, error) {
 		blobRef:      c.blobRefs[0],
 		firstSegment: firstSegment,
 		sealedLength: int(envelope.GetSealedSize(segmentsEnd - firstSegment*envelope.SegmentBytes)),
+		isWholeChunk: firstSegment%envelope.SegmentsPerChunk == 0 && (segmentsEnd == blob.Size || segmentsEnd%envelope.ChunkBytes == 0),
 		skippedBytes: int(c.offset % envelope.SegmentBytes),
 		length:       int(end - c.offset),
 	}

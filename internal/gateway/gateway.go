@@ -13,6 +13,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/harbornote/shredstore/internal/gateway/chunkcache"
 	"github.com/harbornote/shredstore/internal/gateway/keycache"
 	"github.com/harbornote/shredstore/internal/gateway/listing"
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
@@ -27,6 +28,7 @@ import (
 const (
 	DefaultKeyCacheUsers     = 4_000_000
 	DefaultListingCacheBytes = 1 << 30
+	DefaultChunkCacheBytes   = 1 << 30
 	DefaultUploadExpiry      = 7 * 24 * time.Hour
 )
 
@@ -50,6 +52,8 @@ type Config struct {
 	KeyCacheUsers int
 	// ListingCacheBytes bounds the decrypted names that are kept for listings.
 	ListingCacheBytes int
+	// ChunkCacheBytes bounds the ciphertext that is kept for repeated downloads.
+	ChunkCacheBytes int
 	// UploadExpiry is the lifetime of a multipart upload that no lifecycle rule covers.
 	UploadExpiry time.Duration
 
@@ -67,6 +71,7 @@ type backend struct {
 	storage     *storageclient.Client
 	keys        *keycache.Cache
 	listings    *listing.Cache
+	chunks      *chunkcache.Cache
 	chunkBudget chunkBudget
 	objectLocks objectLocks
 }
@@ -119,6 +124,7 @@ func newBackend(config Config) *backend {
 		keyService:  newTimedKeyService(keyclient.New(config.Endpoint)),
 		storage:     storageclient.New(config.Endpoint, config.Placement),
 		listings:    listing.NewCache(cmp.Or(config.ListingCacheBytes, DefaultListingCacheBytes)),
+		chunks:      chunkcache.New(cmp.Or(config.ChunkCacheBytes, DefaultChunkCacheBytes)),
 		objectLocks: newObjectLocks(),
 	}
 	b.keys = keycache.New(keycache.Config{

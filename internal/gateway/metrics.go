@@ -47,6 +47,12 @@ func (b *backend) registerMetrics(registerer prometheus.Registerer) {
 		func() float64 { return float64(b.keys.GetStatistics().MissCount) })
 	registerGauge("listing_cache_bytes", "Estimated size of the listing cache.",
 		func() float64 { return float64(b.listings.GetUsedBytes()) })
+	registerGauge("chunk_cache_bytes", "Size of the chunk cache.",
+		func() float64 { return float64(b.chunks.GetStatistics().UsedBytes) })
+	registerCounter("chunk_cache_hits_total", "Chunk reads that the chunk cache answered.",
+		func() float64 { return float64(b.chunks.GetStatistics().HitCount) })
+	registerCounter("chunk_cache_misses_total", "Chunk reads that the chunk cache passed to storage.",
+		func() float64 { return float64(b.chunks.GetStatistics().MissCount) })
 	registerGauge("stream_buffer_bytes", "Memory reserved by streamed uploads and downloads.",
 		func() float64 { return float64(b.chunkBudget.reservedCount.Load() * envelope.SealedChunkBytes) })
 }

@@ -24,9 +24,9 @@ func (o *GatewayOptions) Validate() error {
 	if (o.TLSCertificateFile == "") != (o.TLSKeyFile == "") {
 		return fmt.Errorf("--tls-cert and --tls-key go together: %w", wire.ErrInvalid)
 	}
-	if o.UploadExpiry < 0 || o.KeyCacheUsers < 0 || o.ListingCacheBytes < 0 {
-		return fmt.Errorf("--upload-expiry %s, --key-cache-users %d and --listing-cache-bytes %d must not be negative: %w",
-			o.UploadExpiry, o.KeyCacheUsers, o.ListingCacheBytes, wire.ErrInvalid)
+	if o.UploadExpiry < 0 || o.KeyCacheUsers < 0 || o.ListingCacheBytes < 0 || o.ChunkCacheBytes < 0 {
+		return fmt.Errorf("--upload-expiry %s, --key-cache-users %d, --listing-cache-bytes %d and --chunk-cache-bytes %d must not be negative: %w",
+			o.UploadExpiry, o.KeyCacheUsers, o.ListingCacheBytes, o.ChunkCacheBytes, wire.ErrInvalid)
 	}
 	address, err := net.ResolveTCPAddr("tcp", o.S3Address)
 	if err != nil {

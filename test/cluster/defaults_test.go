@@ -96,7 +96,7 @@ func TestStorageNodeWithNameOfRunningNodeIsRefused(t *testing.T) {
 }
 
 func TestGatewayRefusesNegativeLimits(t *testing.T) {
-	for _, flag := range []string{"--upload-expiry=-1h", "--key-cache-users=-1", "--listing-cache-bytes=-1"} {
+	for _, flag := range []string{"--upload-expiry=-1h", "--key-cache-users=-1", "--listing-cache-bytes=-1", "--chunk-cache-bytes=-1"} {
 		requireRefusal(t, "must not be negative", "serve", "--role", "gateway", "--token-file", os.DevNull, flag)
 	}
 }

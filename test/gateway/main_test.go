@@ -39,6 +39,7 @@ func TestTwoGateways(t *testing.T) {
 	cluster := harness.Start(t, harness.Options{KeyNodeCount: 3})
 	for name, test := range map[string]func(*bucketTest){
 		"sizes and ranges":         testSizesAndRanges,
+		"cached chunks":            testCachedChunks,
 		"conditional counter":      testConditionalCounter,
 		"copy outlives erasure":    testCopyOutlivesErasure,
 		"multipart":                testMultipart,

@@ -37,6 +37,21 @@ func testSizesAndRanges(t *bucketTest) {
 	}
 }
 
+// testCachedChunks reads each version often enough for the chunk cache to admit it.
+func testCachedChunks(t *bucketTest) {
+	for range 2 {
+		body := generateBody(2*envelope.ChunkBytes + 17)
+		harness.RequireNoError(t, t.gateways[0].Put(t.Context(), *t.bucket, "photo", body))
+		for readIndex := range 3 * len(t.gateways) {
+			t.requireBody(readIndex%len(t.gateways), s3.GetObjectInput{Key: new("photo")}, body)
+		}
+		t.requireRanges("photo", body, envelope.SegmentBytes, envelope.ChunkBytes)
+	}
+	t.eraseUser()
+	_, err := t.gateways[0].GetObject(t.Context(), &s3.GetObjectInput{Bucket: t.bucket, Key: new("photo")})
+	t.requireErrorCode(err, "UserErased")
+}
+
 // testConditionalCounter counts in an object's length, by compare-and-swap.
 func testConditionalCounter(t *bucketTest) {
 	const writerCount, incrementCount = 6, 10

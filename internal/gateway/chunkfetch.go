@@ -1,0 +1,98 @@
+package gateway
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/harbornote/shredstore/internal/envelope"
+	"github.com/harbornote/shredstore/internal/gateway/chunkcache"
+	"github.com/harbornote/shredstore/internal/keymem"
+	"github.com/harbornote/shredstore/internal/storageclient"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+// segmentsPerPiece bounds the plaintext that one revocation check releases. A piece
+// stays in the CPU's cache between its decryption and its write to the socket.
+const segmentsPerPiece = 4
+
+var errBlobReclaimed = fmt.Errorf("object was replaced and reclaimed during the read: %w", wire.ErrUnavailable)
+
+// chunkFetch obtains a range of one chunk from the cache or from storage, and
+// decrypts it piece by piece.
+type chunkFetch struct {
+	// chunkRange's skippedBytes and length describe what has yet to be decrypted.
+	chunkRange
+	request   *userRequest
+	usesCache bool
+
+	// The fields below are valid once pending is done.
+	pending sync.WaitGroup
+	sealed  storageclient.ChunkRange
+	err     error
+	// isCacheable means that sealed is a whole chunk that the cache lacked.
+	isCacheable bool
+	// openedBytes is the length of the prefix of sealed that has been decrypted.
+	openedBytes int
+}
+
+func (f *chunkFetch) getKey() chunkcache.Key {
+	return chunkcache.Key{
+		User: f.request.session.StorageID(), Blob: f.blobRef.ID, Index: uint32(f.firstSegment / envelope.SegmentsPerChunk),
+	}
+}
+
+func (f *chunkFetch) start(isFirst bool) {
+	offset := int(f.firstSegment%envelope.SegmentsPerChunk) * envelope.SealedSegmentBytes
+	if f.usesCache {
+		if cached := f.request.chunks.Get(f.getKey()); len(cached) >= offset+f.sealedLength {
+			f.sealed.Bytes = cached[offset:][:f.sealedLength]
+			return
+		}
+		f.isCacheable = f.isWholeChunk
+	}
+	f.pending.Go(func() { f.err = f.readFromStorage(offset, isFirst) })
+}
+
+func (f *chunkFetch) readFromStorage(offset int, isFirst bool) error {
+	r, key := f.request, f.getKey()
+	err := transferChunk(r.ctx, isFirst, func() (err error) {
+		f.sealed, err = r.storage.GetChunkRange(r.ctx, key.User, f.blobRef, key.Index, offset, f.sealedLength)
+		return err
+	})
+	switch {
+	case errors.Is(err, wire.ErrNotFound):
+		return errBlobReclaimed
+	case err == nil && len(f.sealed.Bytes) != f.sealedLength:
+		return fmt.Errorf("chunk %d gave %d bytes, expected %d: %w", key.Index, len(f.sealed.Bytes), f.sealedLength, wire.ErrCorrupt)
+	}
+	return err
+}
+
+func (f *chunkFetch) getSealedPiece() []byte {
+	return f.sealed.Bytes[f.openedBytes:min(f.sealedLength, f.openedBytes+segmentsPerPiece*envelope.SealedSegmentBytes)]
+}
+
+// openPiece decrypts the next piece into buffer and returns its requested part.
+func (f *chunkFetch) openPiece(buffer []byte) ([]byte, error) {
+	sealed, firstSegment := f.getSealedPiece(), f.firstSegment+int64(f.openedBytes/envelope.SealedSegmentBytes)
+	err := f.request.session.UseKey(func(userKey keymem.UserKey) (err error) {
+		buffer, err = envelope.OpenSegments(buffer, userKey, f.blobRef.ID, firstSegment, sealed)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	piece := buffer[f.skippedBytes:min(len(buffer), f.skippedBytes+f.length)]
+	f.openedBytes, f.skippedBytes, f.length = f.openedBytes+len(sealed), 0, f.length-len(piece)
+	return piece, nil
+}
+
+// release waits for the fetch and frees its buffer. Only a chunk that has been
+// authenticated to its end is offered to the cache.
+func (f *chunkFetch) release() {
+	if f.pending.Wait(); f.isCacheable && f.length == 0 {
+		f.request.chunks.Offer(f.getKey(), f.sealed.Bytes)
+	}
+	f.sealed.Release()
+}
