@@ -42,7 +42,7 @@ func RecoverKeys(ctx context.Context, sources Sources) (*Recovery, error) {
 			return nil, err
 		}
 	}
-	findings := offline.NewFindings(keytree.DefaultShape)
+	findings := offline.NewFindings()
 	err = files.visitFiles(ctx, "Reading keys", func(path string) error {
 		return errors.Join(stores.addFile(path), findings.AddFile(path))
 	})

@@ -8,6 +8,10 @@ import (
 	"github.com/harbornote/shredstore/internal/wire"
 )
 
+// minParallelSubjectCount is the size from which a subtree below the root is
+// also built in parallel.
+const minParallelSubjectCount = 1024
+
 // subtree is a node and the subjects of a batch that lie below it.
 type subtree struct {
 	level    uint8
@@ -24,6 +28,8 @@ func (t subtree) split(shape Shape) []subtree {
 	return children
 }
 
+func (t subtree) comparePosition(position Position) int { return cmp.Compare(t.position, position) }
+
 func newRootSubtree(subjects []wire.Subject) subtree {
 	return subtree{subjects: slices.Compact(slices.SortedFunc(slices.Values(subjects), compareSubjects))}
 }
@@ -32,7 +38,8 @@ func newRootSubtree(subjects []wire.Subject) subtree {
 // tree's storeMutex being read-locked.
 type builder struct {
 	*Keyring
-	bound binding
+	bound   binding
+	scratch keymem.RewrapScratch
 	// levels holds the node entries of each level below the root, in order.
 	levels [][]NodeEntry
 	users  []UserEntry
@@ -40,14 +47,18 @@ type builder struct {
 	observeKey func(wire.Subject, keymem.UserKey)
 }
 
+// newBuilder returns a builder whose scratch the caller must destroy.
 func (k *Keyring) newBuilder() *builder {
-	return &builder{Keyring: k, bound: newBinding(k.tree.cluster), levels: make([][]NodeEntry, k.tree.shape.Depth)}
+	return &builder{
+		Keyring: k, bound: newBinding(k.tree.cluster), scratch: keymem.NewRewrapScratch(),
+		levels: make([][]NodeEntry, k.tree.shape.Depth),
+	}
 }
 
 // buildChildren calls build for each index of children. The children of the
-// root are built in parallel.
+// root and of large subtrees are built in parallel.
 func (b *builder) buildChildren(parent subtree, childCount int, build func(b *builder, index int) error) error {
-	if parent.position != rootPosition {
+	if parent.position != rootPosition && len(parent.subjects) < minParallelSubjectCount {
 		var err error
 		for index := 0; index < childCount && err == nil; index++ {
 			err = build(b, index)
@@ -57,6 +68,7 @@ func (b *builder) buildChildren(parent subtree, childCount int, build func(b *bu
 	builders := make([]*builder, childCount)
 	err := runTasks(childCount, len(parent.subjects), func(index int) error {
 		builders[index] = b.newBuilder()
+		defer builders[index].scratch.Destroy()
 		builders[index].observeKey = b.observeKey
 		return build(builders[index], index)
 	})
@@ -95,46 +107,73 @@ func (k *Keyring) BuildObservedInsert(subjects []wire.Subject, observe func(wire
 		return nil, ErrLocked
 	}
 	b := k.newBuilder()
+	defer b.scratch.Destroy()
 	b.observeKey = observe
-	if err := b.insertBelow(root, k.nodeKeys.Load(int(rootPosition))); err != nil {
+	if err := b.insertBelow(root, keymem.Key{}); err != nil {
 		return nil, err
 	}
 	return b.finishUpdate(), nil
 }
 
-func (b *builder) insertBelow(node subtree, key keymem.Key) error {
-	if node.level == b.tree.shape.Depth {
-		return b.insertUsers(node.subjects, key)
+// insertBelow adds the subjects of node. newKey is the key of a node that this
+// update adds, and zero for a committed one, whose key is rarely needed.
+func (b *builder) insertBelow(node subtree, newKey keymem.Key) error {
+	shape := b.tree.shape
+	if len(node.subjects) == 1 && newKey.IsZero() {
+		leaf := shape.locateLeaf(node.subjects[0])
+		if _, exists, err := b.tree.nodes.findNode(leaf); err != nil {
+			return err
+		} else if exists {
+			node.level, node.position = shape.Depth, leaf
+		}
 	}
-	children := node.split(b.tree.shape)
+	if node.level == shape.Depth {
+		return b.insertUsers(node, newKey)
+	}
+	parent, children := node.position, node.split(shape)
 	return b.buildChildren(node, len(children), func(b *builder, index int) error {
-		return b.insertNode(children[index], key)
+		return b.insertNode(children[index], parent, newKey)
 	})
 }
 
-func (b *builder) insertNode(node subtree, parentKey keymem.Key) error {
-	_, exists, err := b.tree.findNode(node.position)
+// newNodeCipher returns a cipher under newKey or, if that is zero, under the
+// committed key of position.
+func (b *builder) newNodeCipher(position Position, newKey keymem.Key) (*keymem.Cipher, error) {
+	if !newKey.IsZero() {
+		return newKey.NewCipher(), nil
+	}
+	key, err := b.getNodeKey(position, b.bound)
+	if err != nil {
+		return nil, err
+	}
+	return key.NewCipher(), nil
+}
+
+func (b *builder) insertNode(node subtree, parent Position, newParentKey keymem.Key) error {
+	if _, exists, err := b.tree.nodes.findNode(node.position); err != nil {
+		return err
+	} else if exists {
+		return b.insertBelow(node, keymem.Key{})
+	}
+	cipher, err := b.newNodeCipher(parent, newParentKey)
 	if err != nil {
 		return err
 	}
-	var key keymem.Key
-	if exists {
-		if key, err = b.getNodeKey(node.position, b.bound); err != nil {
-			return err
-		}
-	} else {
-		key = keymem.GenerateKey()
-		defer key.Destroy()
-		entry := NodeEntry{Position: node.position, Wrapped: wrapKey(parentKey, key, b.bound.bindNode(node.position))}
-		b.levels[node.level-1] = append(b.levels[node.level-1], entry)
-	}
+	key := keymem.GenerateKey()
+	defer key.Destroy()
+	entry := NodeEntry{Position: node.position, Wrapped: cipher.Wrap(key, keymem.GenerateNonce(), b.bound.bindNode(node.position))}
+	cipher.Destroy()
+	b.levels[node.level-1] = append(b.levels[node.level-1], entry)
 	return b.insertBelow(node, key)
 }
 
-func (b *builder) insertUsers(subjects []wire.Subject, leafKey keymem.Key) error {
-	cipher := leafKey.NewCipher()
+func (b *builder) insertUsers(leaf subtree, newKey keymem.Key) error {
+	cipher, err := b.newNodeCipher(leaf.position, newKey)
+	if err != nil {
+		return err
+	}
 	defer cipher.Destroy()
-	for _, subject := range subjects {
+	for _, subject := range leaf.subjects {
 		exists, err := b.tree.Contains(subject)
 		if err != nil {
 			return err

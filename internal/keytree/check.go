@@ -2,7 +2,6 @@ package keytree
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/harbornote/shredstore/internal/wire"
@@ -12,8 +11,6 @@ import (
 type Change struct {
 	tree   *Tree
 	update *Update
-	// pages holds the new contents of each modified page.
-	pages map[Position]page
 	// rotated lists the nodes that receive a fresh key, in ascending order.
 	rotated []Position
 }
@@ -28,14 +25,14 @@ func (t *Tree) Check(update *Update) (*Change, error) {
 	if err := update.validate(); err != nil {
 		return nil, err
 	}
-	if err := t.checkShape(update.Shape); err != nil {
-		return nil, err
-	}
 	if current := t.RootVersion(); update.BaseRoot != current {
 		return nil, fmt.Errorf("base root version %x is not the current version %x: %w",
 			update.BaseRoot, current, wire.ErrStale)
 	}
-	change := &Change{tree: t, update: update, pages: map[Position]page{}}
+	if update.Shape != t.shape && update.BaseRoot != (Version{}) {
+		return nil, fmt.Errorf("shape %+v differs from the tree's shape %+v: %w", update.Shape, t.shape, wire.ErrInvalid)
+	}
+	change := &Change{tree: t, update: update}
 	check := change.checkInsertion
 	if update.IsRotation() {
 		check = change.checkRotation
@@ -46,63 +43,40 @@ func (t *Tree) Check(update *Update) (*Change, error) {
 	return change, nil
 }
 
-// requireNode checks whether a node exists, counting those added so far.
-func (c *Change) requireNode(position Position, expected bool) error {
-	exists := position == rootPosition
-	if !exists {
-		parent, childIndex := c.tree.shape.locateInParent(position)
-		parentPage, err := c.getPage(parent)
-		if err != nil {
-			return err
-		}
-		_, exists = parentPage.search(childIndex)
+// requireNode requires a node to be committed or added by the update.
+func (c *Change) requireNode(position Position) error {
+	if position == rootPosition {
+		return nil
 	}
-	if exists != expected {
-		return fmt.Errorf("node %d: exists = %t, expected %t: %w", position, exists, expected, wire.ErrStale)
+	if _, exists, err := c.tree.nodes.findNode(position); exists || err != nil {
+		return err
 	}
-	return nil
-}
-
-func (c *Change) getPage(position Position) (page, error) {
-	if changed, exists := c.pages[position]; exists {
-		return changed, nil
+	if _, isAdded := slices.BinarySearchFunc(c.update.Nodes, position, comparePosition); !isAdded {
+		return fmt.Errorf("node %d does not exist: %w", position, wire.ErrStale)
 	}
-	return c.tree.loadPage(position)
-}
-
-func (c *Change) setNode(node NodeEntry) error {
-	parent, childIndex := c.tree.shape.locateInParent(node.Position)
-	changed, exists := c.pages[parent]
-	if !exists {
-		committed, err := c.tree.loadPage(parent)
-		if err != nil {
-			return err
-		}
-		changed = slices.Clone(committed)
-	}
-	c.pages[parent] = changed.setChild(childIndex, node.Wrapped)
 	return nil
 }
 
 func (c *Change) checkInsertion() error {
-	for _, node := range c.update.Nodes {
-		parent, _ := c.tree.shape.locateInParent(node.Position)
-		if err := c.requireNode(parent, true); err != nil {
-			return err
-		}
-		if err := c.requireNode(node.Position, false); err != nil {
-			return err
-		}
-		if err := c.setNode(node); err != nil {
-			return err
-		}
+	nodes, users := c.update.Nodes, c.update.Users
+	if err := runTasks(len(nodes), len(users), func(index int) error { return c.checkNewNode(nodes[index].Position) }); err != nil {
+		return err
 	}
-	users := c.update.Users
 	return runTasks(len(users), len(users), func(index int) error { return c.checkNewUser(users[index].Subject) })
 }
 
+func (c *Change) checkNewNode(position Position) error {
+	if _, exists, err := c.tree.nodes.findNode(position); err != nil {
+		return err
+	} else if exists {
+		return fmt.Errorf("node %d already exists: %w", position, wire.ErrStale)
+	}
+	parent, _ := c.tree.shape.locateInParent(position)
+	return c.requireNode(parent)
+}
+
 func (c *Change) checkNewUser(subject wire.Subject) error {
-	if err := c.requireNode(c.tree.shape.locateLeaf(subject), true); err != nil {
+	if err := c.requireNode(c.tree.shape.locateLeaf(subject)); err != nil {
 		return err
 	}
 	exists, err := c.tree.Contains(subject)
@@ -125,10 +99,10 @@ func (c *Change) checkRotation() error {
 }
 
 func (c *Change) listRotatedNodes() error {
-	c.rotated = []Position{rootPosition}
+	c.rotated = append(make([]Position, 0, 1+len(c.update.Removed)*int(c.tree.shape.Depth)), rootPosition)
 	for level := range c.tree.shape.Depth {
 		for position := range c.tree.shape.groupByAncestor(c.update.Removed, level+1) {
-			_, exists, err := c.tree.findNode(position)
+			_, exists, err := c.tree.nodes.findNode(position)
 			if err != nil {
 				return err
 			}
@@ -143,34 +117,31 @@ func (c *Change) listRotatedNodes() error {
 // checkRewrappedNodes requires update.Nodes to be exactly the children of
 // parents, with a new version for the rotated ones only.
 func (c *Change) checkRewrappedNodes(parents []Position) error {
-	remaining := c.update.Nodes
+	remaining, rotated := c.update.Nodes, c.rotated[1:]
+	var committed []NodeEntry
 	for _, parent := range parents {
-		committed, err := c.tree.loadPage(parent)
-		if err != nil {
+		var err error
+		if committed, err = c.tree.nodes.appendChildren(committed[:0], parent); err != nil {
 			return err
 		}
-		for child := range committed.listChildren(c.tree.shape, parent) {
+		for index := range committed {
+			child := &committed[index]
 			if len(remaining) == 0 || remaining[0].Position != child.Position {
 				return fmt.Errorf("rotation drops node %d: %w", child.Position, wire.ErrStale)
 			}
-			if err := c.replaceNode(child, remaining[0]); err != nil {
-				return err
+			expected := len(rotated) > 0 && rotated[0] == child.Position
+			if isRotated := remaining[0].Wrapped.Nonce() != child.Wrapped.Nonce(); isRotated != expected {
+				return fmt.Errorf("node %d: rotated = %t, expected %t: %w", child.Position, isRotated, expected, wire.ErrInvalid)
 			}
-			remaining = remaining[1:]
+			if remaining = remaining[1:]; expected {
+				rotated = rotated[1:]
+			}
 		}
 	}
 	if len(remaining) > 0 {
 		return fmt.Errorf("rotation adds node %d: %w", remaining[0].Position, wire.ErrStale)
 	}
 	return nil
-}
-
-func (c *Change) replaceNode(committed, replacement NodeEntry) error {
-	_, expected := slices.BinarySearch(c.rotated, committed.Position)
-	if isRotated := replacement.Wrapped.Nonce() != committed.Wrapped.Nonce(); isRotated != expected {
-		return fmt.Errorf("node %d: rotated = %t, expected %t: %w", committed.Position, isRotated, expected, wire.ErrInvalid)
-	}
-	return c.setNode(replacement)
 }
 
 // checkRewrappedUsers requires update.Users to be exactly the surviving users
@@ -199,29 +170,4 @@ func (c *Change) checkRewrappedUsers(leaves []Position) error {
 
 func hasSameVersion(left, right UserEntry) bool {
 	return left.Subject == right.Subject && left.Wrapped.Nonce() == right.Wrapped.Nonce()
-}
-
-func (c *Change) encodeWrites() []Write {
-	update := c.update
-	userCount := len(update.Users) + len(update.Removed)
-	writes := make([]Write, 0, 1+len(c.pages)+userCount)
-	if update.IsRotation() {
-		writes = append(writes, encodeRootRecord(update.Shape, update.Root))
-	}
-	for _, position := range slices.Sorted(maps.Keys(c.pages)) {
-		writes = append(writes, Write{Key: encodePageKey(position), Value: c.pages[position]})
-	}
-	keys := make([]byte, 0, userCount*(1+subjectBytes))
-	addUserWrite := func(subject wire.Subject, value []byte) {
-		key := appendUserKey(keys, subject)
-		keys = key[len(key):]
-		writes = append(writes, Write{Key: slices.Clip(key), Value: value})
-	}
-	for index := range update.Users {
-		addUserWrite(update.Users[index].Subject, update.Users[index].Wrapped[:])
-	}
-	for _, subject := range update.Removed {
-		addUserWrite(subject, nil)
-	}
-	return writes
 }

@@ -15,7 +15,7 @@ var ErrLocked = fmt.Errorf("key tree is locked: %w", wire.ErrUnavailable)
 var errUnknownSubject = fmt.Errorf("subject has no key: %w", wire.ErrNotFound)
 
 // Keyring holds the root of a Tree and caches every node key that it unwraps
-// (54 MB for a full tree of DefaultShape). It follows the rotations that it
+// (270 MB for a full tree of DefaultShape). It follows the rotations that it
 // built; the commit of any other rotation destroys it. It is safe for
 // concurrent use.
 type Keyring struct {
@@ -162,7 +162,7 @@ func (k *Keyring) getNodeKey(position Position, bound binding) (keymem.Key, erro
 		return keymem.Key{}, err
 	}
 	// A missing node fails to unwrap.
-	wrapped, _, err := k.tree.findNode(position)
+	wrapped, _, err := k.tree.nodes.findNode(position)
 	if err != nil {
 		return keymem.Key{}, err
 	}

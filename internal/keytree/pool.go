@@ -20,24 +20,34 @@ func addWrapped[K comparable](sets map[K]wrappedSet, name K, wrapped keymem.Wrap
 // Pool is the adversary's view of a tree: wrapped keys of any age, committed or
 // not. It is held in memory and is not safe for concurrent use.
 type Pool struct {
-	shape Shape
-	// nodes[rootPosition] holds the wrappings of the subject key.
-	nodes map[Position]wrappedSet
-	users map[wire.Subject]wrappedSet
+	// subjectKeys holds the wrappings of the subject key, by the shape of their tree.
+	subjectKeys map[Shape]wrappedSet
+	nodes       map[childLocation]wrappedSet
+	users       map[wire.Subject]wrappedSet
 }
 
-// NewPool returns an empty pool for a tree of the given shape.
-func NewPool(shape Shape) *Pool {
-	return &Pool{shape: shape, nodes: map[Position]wrappedSet{}, users: map[wire.Subject]wrappedSet{}}
+// childLocation names a node as a page does, which needs no shape.
+type childLocation struct {
+	parent     Position
+	childIndex byte
+}
+
+func newChildLocation(parent Position, childIndex byte) childLocation {
+	return childLocation{parent: parent, childIndex: childIndex}
+}
+
+// NewPool returns an empty pool.
+func NewPool() *Pool {
+	return &Pool{subjectKeys: map[Shape]wrappedSet{}, nodes: map[childLocation]wrappedSet{}, users: map[wire.Subject]wrappedSet{}}
 }
 
 // AddUpdate adds the wrapped keys of update and ignores its removals.
 func (p *Pool) AddUpdate(update *Update) {
-	if update.IsRotation() {
-		addWrapped(p.nodes, rootPosition, update.Root)
+	if update.IsRotation() && update.Shape.validate() == nil {
+		addWrapped(p.subjectKeys, update.Shape, update.Root)
 	}
 	for _, node := range update.Nodes {
-		addWrapped(p.nodes, node.Position, node.Wrapped)
+		addWrapped(p.nodes, newChildLocation(update.Shape.locateInParent(node.Position)), node.Wrapped)
 	}
 	for _, user := range update.Users {
 		addWrapped(p.users, user.Subject, user.Wrapped)
@@ -48,12 +58,12 @@ func (p *Pool) AddUpdate(update *Update) {
 func (p *Pool) AddRecord(key, value []byte) {
 	switch {
 	case len(key) == 1 && key[0] == rootPrefix:
-		if _, root, err := decodeRootRecord(value); err == nil {
-			addWrapped(p.nodes, rootPosition, root)
+		if shape, root, err := decodeRootRecord(value); err == nil {
+			addWrapped(p.subjectKeys, shape, root)
 		}
-	case len(key) == len(encodePageKey(0)) && key[0] == pagePrefix && len(value)%pageEntryBytes == 0:
-		for child := range page(value).listChildren(p.shape, Position(binary.BigEndian.Uint32(key[1:]))) {
-			addWrapped(p.nodes, child.Position, child.Wrapped)
+	case len(key) == pageKeyBytes && key[0] == pagePrefix && len(value)%pageEntryBytes == 0:
+		for entry := range slices.Chunk(value, pageEntryBytes) {
+			addWrapped(p.nodes, newChildLocation(Position(binary.BigEndian.Uint32(key[1:])), entry[0]), keymem.WrappedKey(entry[1:]))
 		}
 	case len(key) > 0 && key[0] == userPrefix:
 		if user, err := decodeUserRecord(key, value); err == nil {
@@ -84,7 +94,14 @@ func (r Recovered) Destroy() {
 // node on every wrapping of that node's children, whatever their versions, so it
 // also finds a key that was kept under a new version.
 func (p *Pool) Recover(cluster wire.ClusterID, roots []keymem.Key) Recovered {
-	bound := newBinding(cluster)
+	recovered := Recovered{UserKeys: map[wire.Subject][]keymem.Key{}}
+	for shape := range p.subjectKeys {
+		p.recoverTree(&recovered, shape, newBinding(cluster), roots)
+	}
+	return recovered
+}
+
+func (p *Pool) recoverTree(recovered *Recovered, shape Shape, bound binding, roots []keymem.Key) {
 	nodeKeys := map[Position][]keymem.Key{}
 	var recoverNode func(Position) []keymem.Key
 	recoverNode = func(position Position) []keymem.Key {
@@ -93,27 +110,28 @@ func (p *Pool) Recover(cluster wire.ClusterID, roots []keymem.Key) Recovered {
 		}
 		keys, exists := nodeKeys[position]
 		if !exists {
-			parent, _ := p.shape.locateInParent(position)
-			parentKeys := recoverNode(parent)
-			keys = unwrapAll(parentKeys, p.nodes[position], bound.bindNode(position))
+			location := newChildLocation(shape.locateInParent(position))
+			keys = unwrapAll(recoverNode(location.parent), p.nodes[location], bound.bindNode(position))
 			nodeKeys[position] = keys
 		}
 		return keys
 	}
-	recovered := Recovered{
-		SubjectKeys: unwrapAll(roots, p.nodes[rootPosition], bound.bindSubjectKey()),
-		UserKeys:    map[wire.Subject][]keymem.Key{},
-	}
+	recovered.SubjectKeys = append(recovered.SubjectKeys, unwrapAll(roots, p.subjectKeys[shape], bound.bindSubjectKey())...)
 	for subject, candidates := range p.users {
-		leafKeys := recoverNode(p.shape.locateLeaf(subject))
+		leafKeys := recoverNode(shape.locateLeaf(subject))
 		if keys := unwrapAll(leafKeys, candidates, bound.bindUser(subject)); len(keys) > 0 {
-			recovered.UserKeys[subject] = keys
+			recovered.UserKeys[subject] = append(recovered.UserKeys[subject], keys...)
 		}
 	}
 	for _, keys := range nodeKeys {
 		destroyKeys(keys)
 	}
-	return recovered
+}
+
+func destroyKeys(keys []keymem.Key) {
+	for _, key := range keys {
+		key.Destroy()
+	}
 }
 
 // unwrapAll returns the distinct keys that any of parentKeys unwraps.

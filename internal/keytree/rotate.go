@@ -15,8 +15,7 @@ import (
 //
 // An update is built on the committed tree. Check rejects it as stale after
 // another rotation, or after an insertion directly below a node that it rotates.
-// A subject adds at most 5 KB for interior nodes of DefaultShape, and 92 bytes
-// for each other user in its leaf.
+// Shape.EstimateRemovalBytes gives its size.
 func (k *Keyring) BuildRemoval(subjects []wire.Subject, newRoot keymem.Key) (*Update, error) {
 	root := newRootSubtree(subjects)
 	k.tree.storeMutex.RLock()
@@ -25,144 +24,103 @@ func (k *Keyring) BuildRemoval(subjects []wire.Subject, newRoot keymem.Key) (*Up
 		return nil, ErrLocked
 	}
 	b := k.newBuilder()
-	if err := b.rotateNode(root, newRoot); err != nil {
-		return nil, err
+	defer b.scratch.Destroy()
+	if err := b.rotateNode(root, keyRotation{retired: k.nodeKeys.Load(int(rootPosition)), fresh: newRoot}); err != nil {
+		return nil, fmt.Errorf("build rotation: %w", err)
 	}
 	update := b.finishUpdate()
 	update.Removed = root.subjects
 	update.Root = wrapKey(newRoot, k.subjectKey.Key, b.bound.bindSubjectKey())
-	if err := k.newBuilder().verifyNode(update, root, newRoot); err != nil {
-		return nil, fmt.Errorf("verify rotation: %w", err)
-	}
 	k.pendingMutex.Lock()
 	defer k.pendingMutex.Unlock()
 	k.pendingRoots[update.Root.Nonce()] = newRoot.Clone()
 	return update, nil
 }
 
-// rewrapper moves wrapped keys from a node's retired key to its fresh key.
-type rewrapper struct{ retired, fresh *keymem.Cipher }
+// keyRotation is the key of a node before and after a rotation.
+type keyRotation struct{ retired, fresh keymem.Key }
 
-func (r rewrapper) rewrap(wrapped *keymem.WrappedKey, additionalData []byte) error {
-	key, err := r.retired.Unwrap(*wrapped, additionalData)
-	if err == nil {
-		*wrapped = r.fresh.Wrap(key, wrapped.Nonce(), additionalData)
-		key.Destroy()
+func destroyRotations(rotations []keyRotation) {
+	for _, keys := range rotations {
+		keys.retired.Destroy()
+		keys.fresh.Destroy()
 	}
-	return err
 }
 
-// forEachProtected calls visit, which must not allocate, for each entry until
-// one fails. The entries share one keymem.Protect call, and so one stack wipe.
-func forEachProtected[T any](entries []T, visit func(*T) error) (err error) {
+// runProtected calls run, which must not allocate, for each index below count
+// until one fails. The calls share one keymem.Protect call, and so one stack wipe.
+func runProtected(count int, run func(index int) error) (err error) {
 	keymem.Protect(func() {
-		for index := 0; index < len(entries) && err == nil; index++ {
-			err = visit(&entries[index])
+		for index := 0; index < count && err == nil; index++ {
+			err = run(index)
 		}
 	})
 	return err
 }
 
-// rotateNode wraps the surviving children of an existing node under freshKey.
-func (b *builder) rotateNode(node subtree, freshKey keymem.Key) error {
-	retiredKey, err := b.getNodeKey(node.position, b.bound)
-	if err != nil {
-		return err
+// rotateNode wraps the surviving children of an existing node under keys.fresh.
+func (b *builder) rotateNode(node subtree, keys keyRotation) error {
+	if node.level == b.tree.shape.Depth {
+		return b.rotateLeaf(node, keys)
 	}
-	ciphers := rewrapper{retired: retiredKey.NewCipher(), fresh: freshKey.NewCipher()}
-	defer ciphers.retired.Destroy()
-	defer ciphers.fresh.Destroy()
-	if node.level < b.tree.shape.Depth {
-		return b.rotateInterior(node, ciphers)
-	}
-	start := len(b.users)
-	if b.users, err = b.tree.appendRemainingUsers(b.users, node.position, node.subjects); err != nil {
-		return err
-	}
-	return forEachProtected(b.users[start:], func(user *UserEntry) error {
-		return ciphers.rewrap(&user.Wrapped, b.bound.bindUser(user.Subject))
-	})
-}
-
-func (b *builder) rotateInterior(node subtree, ciphers rewrapper) error {
-	committed, err := b.tree.loadPage(node.position)
-	if err != nil {
-		return err
-	}
-	start := len(b.levels[node.level])
-	b.levels[node.level] = slices.AppendSeq(b.levels[node.level], committed.listChildren(b.tree.shape, node.position))
-	entries := b.levels[node.level][start:]
-	err = forEachProtected(entries, func(entry *NodeEntry) error {
-		return ciphers.rewrap(&entry.Wrapped, b.bound.bindNode(entry.Position))
-	})
-	if err != nil {
-		return err
-	}
-	return b.visitChildren(node, entries, (*builder).rotateNode, func(entry *NodeEntry) (keymem.Key, error) {
-		retiredKey, err := b.getNodeKey(entry.Position, b.bound)
-		if err != nil {
-			return keymem.Key{}, err
-		}
-		freshKey := b.tree.replaceKey(node.level+1, retiredKey)
-		entry.Wrapped = ciphers.fresh.Wrap(freshKey, keymem.GenerateNonce(), b.bound.bindNode(entry.Position))
-		return freshKey, nil
-	})
-}
-
-// visitChildren calls visit for each child of node that is in entries and has subjects
-// below it. It passes the key from createKey, and destroys that key afterwards.
-func (b *builder) visitChildren(
-	node subtree, entries []NodeEntry,
-	visit func(*builder, subtree, keymem.Key) error, createKey func(*NodeEntry) (keymem.Key, error),
-) error {
 	children := node.split(b.tree.shape)
-	keys := make([]keymem.Key, len(children))
-	defer destroyKeys(keys)
-	for index, child := range children {
-		entryIndex, exists := slices.BinarySearchFunc(entries, child.position, comparePosition)
-		if !exists {
-			continue
-		}
-		var err error
-		if keys[index], err = createKey(&entries[entryIndex]); err != nil {
-			return err
-		}
+	childKeys := make([]keyRotation, len(children))
+	defer destroyRotations(childKeys)
+	if err := b.rewrapChildren(node, keys, children, childKeys); err != nil {
+		return err
 	}
 	return b.buildChildren(node, len(children), func(b *builder, index int) error {
-		if keys[index].IsZero() {
+		if childKeys[index].fresh.IsZero() {
 			return nil
 		}
-		return visit(b, children[index], keys[index])
+		return b.rotateNode(children[index], childKeys[index])
 	})
 }
 
-// verifyNode checks that key unwraps every entry of update below node.
-func (b *builder) verifyNode(update *Update, node subtree, key keymem.Key) error {
-	cipher := key.NewCipher()
-	defer cipher.Destroy()
-	if node.level == update.Shape.Depth {
-		return forEachProtected(update.listUsers(node.position), func(user *UserEntry) error {
-			return discardKey(cipher.Unwrap(user.Wrapped, b.bound.bindUser(user.Subject)))
-		})
-	}
-	unwrapChild := func(entry *NodeEntry) (keymem.Key, error) {
-		return cipher.Unwrap(entry.Wrapped, b.bound.bindNode(entry.Position))
-	}
-	entries := update.listChildren(node.position)
-	if err := forEachProtected(entries, func(entry *NodeEntry) error { return discardKey(unwrapChild(entry)) }); err != nil {
+func (b *builder) rotateLeaf(leaf subtree, keys keyRotation) (err error) {
+	start := len(b.users)
+	if b.users, err = b.tree.appendRemainingUsers(b.users, leaf.position, leaf.subjects); err != nil || len(b.users) == start {
 		return err
 	}
-	verifyChild := func(b *builder, child subtree, key keymem.Key) error { return b.verifyNode(update, child, key) }
-	return b.visitChildren(node, entries, verifyChild, unwrapChild)
+	users, retired, fresh := b.users[start:], keys.retired.NewCipher(), keys.fresh.NewCipher()
+	defer retired.Destroy()
+	defer fresh.Destroy()
+	return runProtected(len(users), func(index int) error {
+		return fresh.Rewrap(&users[index].Wrapped, retired, b.bound.bindUser(users[index].Subject), b.scratch)
+	})
 }
 
-func discardKey(key keymem.Key, err error) error {
-	key.Destroy()
-	return err
-}
-
-func destroyKeys(keys []keymem.Key) {
-	for _, key := range keys {
-		key.Destroy()
+// rewrapChildren adds the entries below an interior node. It replaces the key of
+// each of rotated that exists, and stores both of its keys in rotatedKeys.
+func (b *builder) rewrapChildren(node subtree, keys keyRotation, rotated []subtree, rotatedKeys []keyRotation) (err error) {
+	start := len(b.levels[node.level])
+	if b.levels[node.level], err = b.tree.nodes.appendChildren(b.levels[node.level], node.position); err != nil {
+		return err
 	}
+	entries, retired, fresh := b.levels[node.level][start:], keys.retired.NewCipher(), keys.fresh.NewCipher()
+	defer retired.Destroy()
+	defer fresh.Destroy()
+	return runProtected(len(entries), func(index int) (err error) {
+		entry := &entries[index]
+		childIndex, isRotated := slices.BinarySearchFunc(rotated, entry.Position, subtree.comparePosition)
+		if !isRotated {
+			return fresh.Rewrap(&entry.Wrapped, retired, b.bound.bindNode(entry.Position), b.scratch)
+		}
+		rotatedKeys[childIndex], err = b.replaceNodeKey(entry, node.level+1, retired, fresh)
+		return err
+	})
+}
+
+// replaceNodeKey gives entry a new key and version under freshParent. It obtains
+// keys.fresh from the new entry, so whatever that key opens, the new root reaches.
+func (b *builder) replaceNodeKey(entry *NodeEntry, level uint8, retiredParent, freshParent *keymem.Cipher) (keys keyRotation, err error) {
+	additionalData := b.bound.bindNode(entry.Position)
+	if keys.retired, err = retiredParent.Unwrap(entry.Wrapped, additionalData); err != nil {
+		return keys, err
+	}
+	generated := b.tree.replaceKey(level, keys.retired)
+	defer generated.Destroy()
+	entry.Wrapped = freshParent.Wrap(generated, keymem.GenerateNonce(), additionalData)
+	keys.fresh, err = freshParent.Unwrap(entry.Wrapped, additionalData)
+	return keys, err
 }

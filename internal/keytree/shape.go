@@ -22,9 +22,18 @@ type Shape struct {
 	Depth uint8
 }
 
-// DefaultShape has 2^20 leaves: 38 users per leaf at 40 million users. See
-// journal/key-tree.md.
-var DefaultShape = Shape{FanoutBits: 4, Depth: 5}
+// DefaultShape has 2^22 leaves: 9.5 users per leaf at 40 million users. Clusters
+// that were created with fan-out 16 and depth 5 keep that shape. See
+// journal/removal-cost.md.
+var DefaultShape = Shape{FanoutBits: 2, Depth: 11}
+
+// EstimateRemovalBytes returns the mean size that a subject adds to a rotation of
+// a few hundred subjects, in a tree of userCount users that has every node.
+func (s Shape) EstimateRemovalBytes(userCount uint64) int {
+	const sharedPathBits = 8
+	unsharedLevelCount := max(1, int(s.Depth)-sharedPathBits/int(s.FanoutBits))
+	return subjectBytes + unsharedLevelCount<<s.FanoutBits*nodeEntryBytes + int(userCount>>s.pathBits())*userEntryBytes
+}
 
 // Position numbers the nodes of a tree in breadth-first order.
 type Position uint32
@@ -67,13 +76,18 @@ func (s Shape) locateLeaf(subject wire.Subject) Position { return s.locateAncest
 
 // groupByAncestor splits sorted subjects by their node at level.
 func (s Shape) groupByAncestor(subjects []wire.Subject, level uint8) iter.Seq2[Position, []wire.Subject] {
-	return func(yield func(Position, []wire.Subject) bool) {
-		for start, end := 0, 0; start < len(subjects); start = end {
-			position := s.locateAncestor(subjects[start], level)
-			for end < len(subjects) && s.locateAncestor(subjects[end], level) == position {
+	return groupByPosition(subjects, func(subject *wire.Subject) Position { return s.locateAncestor(*subject, level) })
+}
+
+// groupByPosition splits values into the runs for which locate returns one position.
+func groupByPosition[T any](values []T, locate func(*T) Position) iter.Seq2[Position, []T] {
+	return func(yield func(Position, []T) bool) {
+		for start, end := 0, 0; start < len(values); start = end {
+			position := locate(&values[start])
+			for end = start + 1; end < len(values) && locate(&values[end]) == position; {
 				end++
 			}
-			if !yield(position, subjects[start:end]) {
+			if !yield(position, values[start:end]) {
 				return
 			}
 		}

@@ -4,9 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
-	"iter"
 	"slices"
-	"sort"
 
 	"github.com/harbornote/shredstore/internal/keymem"
 	"github.com/harbornote/shredstore/internal/wire"
@@ -39,6 +37,7 @@ const UserRecordPrefix = userPrefix
 const (
 	subjectBytes    = len(wire.Subject{})
 	rootRecordBytes = 2 + keymem.WrappedKeySize
+	pageKeyBytes    = 1 + 4
 	pageEntryBytes  = 1 + keymem.WrappedKeySize
 )
 
@@ -54,8 +53,8 @@ func decodeRootRecord(value []byte) (Shape, keymem.WrappedKey, error) {
 	return shape, keymem.WrappedKey(value[2:]), shape.validate()
 }
 
-func encodePageKey(position Position) []byte {
-	return binary.BigEndian.AppendUint32([]byte{pagePrefix}, uint32(position))
+func appendPageKey(buffer []byte, position Position) []byte {
+	return wire.AppendUint32(append(buffer, pagePrefix), uint32(position))
 }
 
 func appendUserKey(buffer []byte, subject wire.Subject) []byte {
@@ -100,71 +99,65 @@ func (t *Tree) appendRemainingUsers(users []UserEntry, leaf Position, removed []
 	return users, err
 }
 
-// A page holds the children of an interior node: for each, in ascending order,
-// its index and its wrapped key.
-type page []byte
-
-func (p page) search(childIndex byte) (offset int, found bool) {
-	if offset = int(childIndex) * pageEntryBytes; offset < len(p) && p[offset] == childIndex {
-		return offset, true // In a full page, each step of a search would miss the CPU cache.
-	}
-	index, found := sort.Find(len(p)/pageEntryBytes, func(index int) int {
-		return int(childIndex) - int(p[index*pageEntryBytes])
-	})
-	return index * pageEntryBytes, found
+// appendPageEntry appends one child to the record of a page, which lists its
+// children in ascending order.
+func (s Shape) appendPageEntry(record []byte, child *NodeEntry) []byte {
+	_, childIndex := s.locateInParent(child.Position)
+	return append(append(record, childIndex), child.Wrapped[:]...)
 }
 
-func (p page) findChild(childIndex byte) (keymem.WrappedKey, bool) {
-	offset, found := p.search(childIndex)
-	if !found {
-		return keymem.WrappedKey{}, false
-	}
-	return keymem.WrappedKey(p[offset+1:]), true
-}
-
-// setChild adds or replaces a child. It may modify p in place.
-func (p page) setChild(childIndex byte, wrapped keymem.WrappedKey) page {
-	offset, found := p.search(childIndex)
-	if !found {
-		p = slices.Insert(p, offset, make(page, pageEntryBytes)...)
-	}
-	p[offset] = childIndex
-	copy(p[offset+1:], wrapped[:])
-	return p
-}
-
-func (p page) listChildren(shape Shape, parent Position) iter.Seq[NodeEntry] {
-	return func(yield func(NodeEntry) bool) {
-		for entry := range slices.Chunk(p, pageEntryBytes) {
-			if !yield(NodeEntry{Position: shape.locateChild(parent, entry[0]), Wrapped: keymem.WrappedKey(entry[1:])}) {
-				return
-			}
+// decodeFrom sets the children that record lists.
+func (p page) decodeFrom(record []byte) error {
+	for entry := range slices.Chunk(record, pageEntryBytes) {
+		if len(entry) != pageEntryBytes || int(entry[0]) >= len(p) {
+			return newLengthError("page", record)
 		}
+		p[entry[0]] = keymem.WrappedKey(entry[1:])
 	}
+	return nil
 }
 
-// loadPage returns the immutable page of an interior position, which is empty
-// if the node does not exist. Loaded pages are never evicted: a full tree of
-// DefaultShape has 68 MB of them.
-func (t *Tree) loadPage(position Position) (page, error) {
-	if cached := t.pages[position].Load(); cached != nil {
-		return *cached, nil
+// encodeWrites returns the records that an accepted update changes, in key order
+// except for the deletions.
+func (t *Tree) encodeWrites(update *Update) ([]Write, error) {
+	userCount := len(update.Users) + len(update.Removed)
+	writes := make([]Write, 0, 1+len(update.Nodes)>>update.Shape.FanoutBits+userCount)
+	if update.IsRotation() {
+		writes = append(writes, encodeRootRecord(update.Shape, update.Root))
 	}
-	value, _, err := t.store.Get(nil, encodePageKey(position))
-	if err != nil {
-		return nil, err
+	writes, err := t.appendPageWrites(writes, update)
+	keys := make([]byte, 0, userCount*(1+subjectBytes))
+	addUserWrite := func(subject wire.Subject, value []byte) {
+		key := appendUserKey(keys, subject)
+		keys = key[len(key):]
+		writes = append(writes, Write{Key: slices.Clip(key), Value: value})
 	}
-	if len(value)%pageEntryBytes != 0 {
-		return nil, newLengthError("page", value)
+	for index := range update.Users {
+		addUserWrite(update.Users[index].Subject, update.Users[index].Wrapped[:])
 	}
-	t.pages[position].CompareAndSwap(nil, (*page)(&value))
-	return *t.pages[position].Load(), nil
+	for _, subject := range update.Removed {
+		addUserWrite(subject, nil)
+	}
+	return writes, err
 }
 
-// findNode returns the wrapped key of a non-root node.
-func (t *Tree) findNode(position Position) (wrapped keymem.WrappedKey, found bool, err error) {
-	parent, childIndex := t.shape.locateInParent(position)
-	parentPage, err := t.loadPage(parent)
-	wrapped, found = parentPage.findChild(childIndex)
-	return wrapped, found, err
+func (t *Tree) appendPageWrites(writes []Write, update *Update) (_ []Write, err error) {
+	buffer := make([]byte, 0, len(update.Nodes)*(pageKeyBytes+pageEntryBytes))
+	var merged []NodeEntry
+	for parent, children := range update.groupNodesByParent() {
+		if !update.IsRotation() { // A rotation lists every child.
+			if merged, err = t.nodes.appendChildren(append(merged[:0], children...), parent); err != nil {
+				return nil, err
+			}
+			slices.SortFunc(merged, func(left, right NodeEntry) int { return comparePosition(left, right.Position) })
+			children = merged
+		}
+		start := len(buffer)
+		buffer = appendPageKey(buffer, parent)
+		for index := range children {
+			buffer = update.Shape.appendPageEntry(buffer, &children[index])
+		}
+		writes = append(writes, Write{Key: slices.Clip(buffer[start:][:pageKeyBytes]), Value: slices.Clip(buffer[start+pageKeyBytes:])})
+	}
+	return writes, nil
 }

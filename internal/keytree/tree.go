@@ -11,7 +11,6 @@ package keytree
 import (
 	"fmt"
 	"sync"
-	"sync/atomic"
 
 	"github.com/harbornote/shredstore/internal/keymem"
 	"github.com/harbornote/shredstore/internal/wire"
@@ -20,7 +19,8 @@ import (
 // Config describes a tree.
 type Config struct {
 	Cluster wire.ClusterID
-	// Shape defaults to DefaultShape.
+	// Shape is that of BuildGenesis, and defaults to DefaultShape. From genesis
+	// on, a tree has the shape that was committed.
 	Shape Shape
 	Store Store
 	// ReplaceKey returns the key that succeeds retired at a rotated node of
@@ -33,7 +33,6 @@ type Config struct {
 // call Check and Commit; all other methods are safe concurrently with them.
 type Tree struct {
 	cluster    wire.ClusterID
-	shape      Shape
 	store      Store
 	replaceKey func(level uint8, retired keymem.Key) keymem.Key
 
@@ -44,8 +43,10 @@ type Tree struct {
 	// wait for store writes. Either read lock keeps the fields below stable.
 	stateMutex sync.RWMutex
 	root       keymem.WrappedKey
-	pages      []atomic.Pointer[page]
-	keyring    *Keyring
+	// shape and nodes do not change after genesis.
+	shape   Shape
+	nodes   *nodeTable
+	keyring *Keyring
 }
 
 // Open returns the tree in config.Store, which is empty before genesis. If the
@@ -60,34 +61,38 @@ func Open(config Config) (*Tree, error) {
 	if config.ReplaceKey == nil {
 		config.ReplaceKey = func(uint8, keymem.Key) keymem.Key { return keymem.GenerateKey() }
 	}
-	tree := &Tree{
-		cluster: config.Cluster, shape: config.Shape, store: config.Store, replaceKey: config.ReplaceKey,
-		pages: make([]atomic.Pointer[page], config.Shape.interiorCount()),
-	}
-	if err := tree.loadRoot(); err != nil {
+	tree := &Tree{cluster: config.Cluster, store: config.Store, replaceKey: config.ReplaceKey}
+	if err := tree.loadRoot(config.Shape); err != nil {
 		return nil, fmt.Errorf("open key tree: %w", err)
 	}
 	return tree, nil
 }
 
-func (t *Tree) loadRoot() error {
+// loadRoot uses shape unless the store has one.
+func (t *Tree) loadRoot(shape Shape) error {
 	value, found, err := t.store.Get(nil, []byte{rootPrefix})
-	if err != nil || !found {
-		return err
+	if found {
+		shape, t.root, err = decodeRootRecord(value)
 	}
-	shape, root, err := decodeRootRecord(value)
 	if err != nil {
 		return err
 	}
-	t.root = root
-	return t.checkShape(shape)
+	return t.setShape(shape)
 }
 
-func (t *Tree) checkShape(shape Shape) error {
+func (t *Tree) setShape(shape Shape) (err error) {
 	if shape != t.shape {
-		return fmt.Errorf("shape %+v differs from the configured shape %+v: %w", shape, t.shape, wire.ErrInvalid)
+		t.shape = shape
+		t.nodes, err = newNodeTable(shape, t.store)
 	}
-	return nil
+	return err
+}
+
+// Shape returns the geometry of the tree.
+func (t *Tree) Shape() Shape {
+	t.stateMutex.RLock()
+	defer t.stateMutex.RUnlock()
+	return t.shape
 }
 
 // RootVersion returns the version of the current root, or zero before genesis.
@@ -108,14 +113,17 @@ func (t *Tree) Contains(subject wire.Subject) (bool, error) {
 func (t *Tree) BuildGenesis(root keymem.Key) *Update {
 	subjectKey := keymem.GenerateKey()
 	defer subjectKey.Destroy()
-	return &Update{Shape: t.shape, Root: wrapKey(root, subjectKey, newBinding(t.cluster).bindSubjectKey())}
+	return &Update{Shape: t.Shape(), Root: wrapKey(root, subjectKey, newBinding(t.cluster).bindSubjectKey())}
 }
 
 // Commit applies a change that Check returned since the previous Commit. write
 // must make the writes readable through the Store, atomically, before it
 // returns nil. Commit then wipes the keyring's retired keys.
 func (t *Tree) Commit(change *Change, write func([]Write) error) error {
-	writes := change.encodeWrites()
+	writes, err := t.encodeWrites(change.update)
+	if err != nil {
+		return err
+	}
 	t.storeMutex.Lock()
 	defer t.storeMutex.Unlock()
 	if err := write(writes); err != nil {
@@ -123,8 +131,12 @@ func (t *Tree) Commit(change *Change, write func([]Write) error) error {
 	}
 	t.stateMutex.Lock()
 	defer t.stateMutex.Unlock()
-	for position, changed := range change.pages {
-		t.pages[position].Store(&changed)
+	if err := t.setShape(change.update.Shape); err != nil {
+		return err
+	}
+	// Check loaded these pages, so no reader has loaded them since the write.
+	for index := range change.update.Nodes {
+		t.nodes.setNode(&change.update.Nodes[index])
 	}
 	if change.update.IsRotation() {
 		t.root = change.update.Root

@@ -32,7 +32,7 @@ type fixture struct {
 }
 
 func newFixture(t testing.TB, config keytree.Config) *fixture {
-	f := &fixture{t: t, config: config, store: kvtest.NewStore(t), root: keymem.GenerateKey(), pool: keytree.NewPool(config.Shape)}
+	f := &fixture{t: t, config: config, store: kvtest.NewStore(t), root: keymem.GenerateKey(), pool: keytree.NewPool()}
 	f.config.Store = f.store
 	f.tree = testutil.RequireValue(keytree.Open(f.config))
 	f.commitUpdate(f.tree.BuildGenesis(f.root))
@@ -125,7 +125,7 @@ func (f *fixture) recordNewUsers(live map[wire.Subject]wire.StorageID, subjects 
 }
 
 func (f *fixture) checkLiveUsers(all []wire.Subject, live map[wire.Subject]wire.StorageID) {
-	storedPool := keytree.NewPool(f.config.Shape)
+	storedPool := keytree.NewPool()
 	if err := f.store.Scan(nil, nil, func(key, value []byte) error { storedPool.AddRecord(key, value); return nil }); err != nil {
 		f.t.Fatal(err)
 	}
@@ -220,6 +220,25 @@ func TestCheckRejectsSecondOfTwoConflictingUpdates(t *testing.T) {
 			t.Errorf("%s: error = %v, expected ErrStale", name, err)
 		}
 	}
+}
+
+func TestTreeKeepsTheShapeOfItsGenesis(t *testing.T) {
+	f := &fixture{t: t, store: kvtest.NewStore(t), root: keymem.GenerateKey(), pool: keytree.NewPool()}
+	f.config.Store = f.store
+	f.tree = testutil.RequireValue(keytree.Open(f.config))
+	f.commitUpdate(testutil.RequireValue(keytree.Open(keytree.Config{Store: f.store, Shape: smallShape})).BuildGenesis(f.root))
+	f.keyring = testutil.RequireValue(f.tree.Unlock(f.root))
+	subjects, live := makeSubjects(50), map[wire.Subject]wire.StorageID{}
+	f.insertUsers(subjects)
+	f.recordNewUsers(live, subjects[10:])
+	f.reopenTree()
+	f.removeUsers(subjects[:10])
+	if shape := f.tree.Shape(); shape != smallShape {
+		t.Errorf("shape = %+v, expected %+v", shape, smallShape)
+	}
+	// An audit may also read the files of a cluster that has another shape.
+	f.pool.AddUpdate(testutil.RequireValue(keytree.Open(keytree.Config{Store: kvtest.NewStore(t)})).BuildGenesis(keymem.GenerateKey()))
+	f.checkLiveUsers(subjects, live)
 }
 
 func TestRotationByAnotherLeaderLocksKeyring(t *testing.T) {

@@ -3,6 +3,7 @@ package keytree
 import (
 	"bytes"
 	"fmt"
+	"iter"
 	"slices"
 	"sort"
 
@@ -150,9 +151,7 @@ func newBinding(cluster wire.ClusterID) binding {
 	return append(make(binding, 0, len(cluster)+1+subjectBytes), cluster[:]...)
 }
 
-func (b binding) bindNode(position Position) []byte {
-	return wire.AppendUint32(append(b, pagePrefix), uint32(position))
-}
+func (b binding) bindNode(position Position) []byte { return appendPageKey(b, position) }
 
 func (b binding) bindUser(subject wire.Subject) []byte { return appendUserKey(b, subject) }
 
@@ -172,18 +171,16 @@ func unwrapKey(parent keymem.Key, wrapped keymem.WrappedKey, additionalData []by
 
 // listUsers returns the entries of u.Users that are in leaf.
 func (u *Update) listUsers(leaf Position) []UserEntry {
-	return selectByParent(u.Users, leaf, func(user *UserEntry) Position { return u.Shape.locateLeaf(user.Subject) })
+	findFirst := func(leaf Position) int {
+		return sort.Search(len(u.Users), func(index int) bool { return u.Shape.locateLeaf(u.Users[index].Subject) >= leaf })
+	}
+	return u.Users[findFirst(leaf):findFirst(leaf+1)]
 }
 
-// listChildren returns the entries of u.Nodes that are children of parent.
-func (u *Update) listChildren(parent Position) []NodeEntry {
-	return selectByParent(u.Nodes, parent, func(node *NodeEntry) Position {
-		position, _ := u.Shape.locateInParent(node.Position)
-		return position
+// groupNodesByParent splits u.Nodes into the entries of each page.
+func (u *Update) groupNodesByParent() iter.Seq2[Position, []NodeEntry] {
+	return groupByPosition(u.Nodes, func(node *NodeEntry) Position {
+		parent, _ := u.Shape.locateInParent(node.Position)
+		return parent
 	})
-}
-
-func selectByParent[T any](sorted []T, parent Position, getParent func(*T) Position) []T {
-	sorted = sorted[sort.Search(len(sorted), func(index int) bool { return getParent(&sorted[index]) >= parent }):]
-	return sorted[:sort.Search(len(sorted), func(index int) bool { return getParent(&sorted[index]) > parent })]
 }

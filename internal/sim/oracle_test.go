@@ -39,7 +39,7 @@ type oracle struct {
 
 func newOracle(s *simulator) *oracle {
 	return &oracle{
-		simulator: s, findings: offline.NewFindings(treeShape), newest: &state.View{Control: &state.Control{}},
+		simulator: s, findings: offline.NewFindings(), newest: &state.View{Control: &state.Control{}},
 		receipted: map[wire.Subject]bool{},
 	}
 }

@@ -31,10 +31,9 @@ type Findings struct {
 	seenRoots map[string]bool
 }
 
-// NewFindings returns empty findings for a tree of the given shape, which is
-// keytree.DefaultShape outside tests.
-func NewFindings(shape keytree.Shape) *Findings {
-	return &Findings{Pool: keytree.NewPool(shape), Tombstones: map[wire.Subject]wire.StorageID{}, seenRoots: map[string]bool{}}
+// NewFindings returns empty findings.
+func NewFindings() *Findings {
+	return &Findings{Pool: keytree.NewPool(), Tombstones: map[wire.Subject]wire.StorageID{}, seenRoots: map[string]bool{}}
 }
 
 // AddFile adds the contents of a log segment, a table of a key database or a key

@@ -7,7 +7,6 @@ import (
 	"github.com/harbornote/shredstore/internal/keyclient"
 	"github.com/harbornote/shredstore/internal/keymem"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
-	"github.com/harbornote/shredstore/internal/keytree"
 	"github.com/harbornote/shredstore/internal/seal"
 	"github.com/harbornote/shredstore/internal/wire"
 )
@@ -20,11 +19,11 @@ const (
 	minEpochInterval = 15 * time.Millisecond
 	// fullEpochInterval only lets waiting creations go before a full batch.
 	fullEpochInterval = time.Millisecond
-	maxEpochBytes     = 4 << 20
-	// A removal logs at most interiorRemovalBytes, and userRemovalBytes for each
-	// other user of its leaf.
-	interiorRemovalBytes = 3 << 10
-	userRemovalBytes     = len(wire.Subject{}) + keymem.WrappedKeySize
+	// fullEpochBytes of removals start an epoch early. Lookups queue behind an entry
+	// while it is sent and applied, so a wave is better spread over many small ones.
+	fullEpochBytes = 512 << 10
+	// maxEpochBytes bounds an epoch, which grows with the round trip and with a backlog.
+	maxEpochBytes = 3 << 20
 )
 
 // Sequencer builds every change to the key tree on the applied state. The caller
@@ -108,9 +107,9 @@ func (c *Creation) ListStates(value any) []keyclient.UserState {
 	return states
 }
 
-func getRemovalBatchLimit(view *state.View) int {
-	usersPerLeaf := int(view.UserCount >> (keytree.DefaultShape.FanoutBits * keytree.DefaultShape.Depth))
-	return max(1, maxEpochBytes/(interiorRemovalBytes+usersPerLeaf*userRemovalBytes))
+// countRemovals returns how many removals an epoch of about epochBytes holds.
+func (s *Sequencer) countRemovals(view *state.View, epochBytes int) uint64 {
+	return uint64(max(1, epochBytes/s.unlocked.state.Tree().Shape().EstimateRemovalBytes(view.UserCount)))
 }
 
 // GetEpochDelay returns the time until the next epoch is due, or false if none is
@@ -130,7 +129,7 @@ func (s *Sequencer) GetEpochDelay(releasedSequence uint64) (delay time.Duration,
 		s.hasWork, s.dueSince = true, now
 	}
 	interval := epochInterval
-	if removalCount >= uint64(getRemovalBatchLimit(view)) {
+	if removalCount >= s.countRemovals(view, fullEpochBytes) {
 		interval = fullEpochInterval
 	} else if hasUnusedKey {
 		interval = minEpochInterval
@@ -144,7 +143,7 @@ func (s *Sequencer) BuildEpoch() (*state.CommitEpoch, error) {
 	s.hasWork = false
 	current := s.unlocked.state
 	view := current.View()
-	removalCount := min(view.RequestCount-view.RemovedCount, uint64(getRemovalBatchLimit(view)))
+	removalCount := min(view.RequestCount-view.RemovedCount, s.countRemovals(view, maxEpochBytes))
 	erasures, err := current.ListPending(view.RemovedCount, int(removalCount))
 	if err != nil {
 		return nil, err
