@@ -6,11 +6,9 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
-	"unsafe"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/harbornote/shredstore/internal/keymem"
+	"github.com/harbornote/shredstore/internal/offheap"
 )
 
 // pagesPerRange is the number of consecutive pages that one scan of the store loads.
@@ -37,27 +35,23 @@ type nodeTable struct {
 	// slotIndexes holds the slot of each interior position. Slot 0 is an empty page.
 	slotIndexes   []uint32
 	lastSlotIndex atomic.Uint32
-	// slots is outside the Go heap, where the collector would let it double. It is
-	// unmapped once the table is unreachable.
+	// slots is outside the Go heap, and is released once the table is unreachable.
 	slots []keymem.WrappedKey
 }
 
 // newNodeTable reserves address space. A slot uses memory once it is assigned.
 func newNodeTable(shape Shape, store Store) (*nodeTable, error) {
-	elementCount := (1 + shape.interiorCount()) << shape.FanoutBits
-	memory, err := unix.Mmap(-1, 0, elementCount*keymem.WrappedKeySize,
-		unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_NORESERVE)
+	slots, err := offheap.Allocate[keymem.WrappedKey]((1 + shape.interiorCount()) << shape.FanoutBits)
 	if err != nil {
-		return nil, fmt.Errorf("map a table of %d wrapped node keys: %w", elementCount, err)
+		return nil, fmt.Errorf("allocate the table of wrapped node keys: %w", err)
 	}
-	_ = unix.Madvise(memory, unix.MADV_HUGEPAGE) // Without huge pages the table is only slower.
 	table := &nodeTable{
 		shape: shape, store: store,
 		ranges:      make([]pageRange, shape.interiorCount()/pagesPerRange+1),
 		slotIndexes: make([]uint32, shape.interiorCount()),
-		slots:       unsafe.Slice((*keymem.WrappedKey)(memory), elementCount),
+		slots:       slots,
 	}
-	runtime.AddCleanup(table, func(memory []byte) { _ = unix.Munmap(memory) }, memory)
+	runtime.AddCleanup(table, func(slots []keymem.WrappedKey) { _ = offheap.Release(slots) }, slots)
 	return table, nil
 }
 

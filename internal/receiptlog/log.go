@@ -14,9 +14,9 @@ import (
 )
 
 const (
-	// recordPrefix precedes an entry's index in a key. The value is the entry,
+	// RecordPrefix precedes an entry's index in a key. The value is the entry,
 	// then the hash of each subtree above it that ends at that entry.
-	recordPrefix = 4
+	RecordPrefix = 4
 	// cachedHashCount covers the proofs of the last 65,536 entries in 5 MiB.
 	cachedHashCount = 1 << 17
 )
@@ -32,7 +32,7 @@ type Store interface {
 }
 
 // Log is one replica's receipt log. One goroutine at a time may call Append,
-// Size and RootHash. Prove and ReadEntries are safe concurrently with them.
+// Size and RootHash. The other methods are safe concurrently with them.
 type Log struct {
 	store    Store
 	frontier Frontier
@@ -47,7 +47,7 @@ type cachedHash struct {
 	hash        tlog.Hash
 }
 
-func encodeKey(index uint64) []byte { return wire.AppendUint64([]byte{recordPrefix}, index) }
+func encodeKey(index uint64) []byte { return wire.AppendUint64([]byte{RecordPrefix}, index) }
 
 // Open returns the log of the first size entries in store. The caller persists
 // Size together with the records.
@@ -101,6 +101,27 @@ func (l *Log) Prove(index, size uint64) ([]receipt.Hash, error) {
 	return proof, nil
 }
 
+// ReadEntry returns the entry at index, which must be readable from the store.
+func (l *Log) ReadEntry(index uint64) (receipt.Entry, error) {
+	value, err := l.readRecord(index, receipt.EntryBytes)
+	if err != nil {
+		return receipt.Entry{}, err
+	}
+	return receipt.ParseEntry(value)
+}
+
+// readRecord returns the first length bytes of the record at index.
+func (l *Log) readRecord(index uint64, length int) ([]byte, error) {
+	value, _, err := l.store.Get(nil, encodeKey(index))
+	if err != nil {
+		return nil, err
+	}
+	if len(value) < length {
+		return nil, fmt.Errorf("receipt log record %d has %d bytes, expected at least %d: %w", index, len(value), length, wire.ErrCorrupt)
+	}
+	return value[:length], nil
+}
+
 // ReadEntries returns count entries from index start, all of which must be
 // readable from the store.
 func (l *Log) ReadEntries(start uint64, count int) ([]receipt.Entry, error) {
@@ -138,19 +159,14 @@ func (l *Log) readHashes(storedIndexes []int64) ([]tlog.Hash, error) {
 
 // loadHash reads the hash of the subtree of 2^level entries that ends at lastIndex.
 func (l *Log) loadHash(level int, lastIndex uint64) (tlog.Hash, error) {
-	value, _, err := l.store.Get(nil, encodeKey(lastIndex))
+	value, err := l.readRecord(lastIndex, receipt.EntryBytes+level*tlog.HashSize)
 	if err != nil {
 		return tlog.Hash{}, err
 	}
-	end := receipt.EntryBytes + level*tlog.HashSize
-	if len(value) < end {
-		return tlog.Hash{}, fmt.Errorf("receipt log record %d has %d bytes, expected at least %d: %w",
-			lastIndex, len(value), end, wire.ErrCorrupt)
-	}
 	if level == 0 {
-		return tlog.RecordHash(value[:end]), nil
+		return tlog.RecordHash(value), nil
 	}
-	return tlog.Hash(value[end-tlog.HashSize:]), nil
+	return tlog.Hash(value[len(value)-tlog.HashSize:]), nil
 }
 
 func (l *Log) findCachedHash(storedIndex int64) (tlog.Hash, bool) {

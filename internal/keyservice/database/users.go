@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"sync"
 
 	"golang.org/x/sys/unix"
 
@@ -18,7 +19,7 @@ const (
 	// loadStepBucketCount bounds how long loading delays a write: some 10,000
 	// users of 40 million.
 	loadStepBucketCount = 2048
-	// maxScanBucketCount exceeds the 8 buckets of a leaf.
+	// maxScanBucketCount exceeds the 2 or 8 buckets of a leaf.
 	maxScanBucketCount = 64
 )
 
@@ -53,32 +54,52 @@ func (d *Database) Get(destination, key []byte) (value []byte, found bool, err e
 	return d.getStored(destination, key)
 }
 
+// userScan is the reusable memory of a scan of the user table.
+type userScan struct {
+	users []keytree.UserEntry
+	key   []byte
+}
+
+var userScans = sync.Pool{New: func() any { return &userScan{key: []byte{keytree.UserRecordPrefix}} }}
+
 // Scan visits the records in [lower, upper) and stops at the first error.
 func (d *Database) Scan(lower, upper []byte, visit func(key, value []byte) error) (err error) {
-	users, isKnown := d.listCachedUsers(lower, upper)
-	if !isKnown {
+	scan := userScans.Get().(*userScan)
+	defer userScans.Put(scan)
+	var isKnown bool
+	if scan.users, isKnown = d.appendCachedUsers(scan.users[:0], lower, upper); !isKnown {
 		return d.reader.Scan(lower, upper, visit)
 	}
-	key := []byte{keytree.UserRecordPrefix}
-	for index := 0; index < len(users) && err == nil; index++ {
-		if key = append(key[:1], users[index].Subject[:]...); bytes.Compare(key, lower) >= 0 && bytes.Compare(key, upper) < 0 {
-			err = visit(key, users[index].Wrapped[:])
+	for index := 0; index < len(scan.users) && err == nil; index++ {
+		user := &scan.users[index]
+		scan.key = append(scan.key[:1], user.Subject[:]...)
+		if bytes.Compare(scan.key, lower) >= 0 && bytes.Compare(scan.key, upper) < 0 {
+			err = visit(scan.key, user.Wrapped[:])
 		}
 	}
 	return err
 }
 
-// listCachedUsers returns a superset of a short range of user records.
-func (d *Database) listCachedUsers(lower, upper []byte) (users []keytree.UserEntry, isKnown bool) {
+// appendCachedUsers appends a superset of a short range of user records.
+func (d *Database) appendCachedUsers(users []keytree.UserEntry, lower, upper []byte) (_ []keytree.UserEntry, isKnown bool) {
 	if !isUserKey(lower) || !isUserKey(upper) {
-		return nil, false
+		return users, false
 	}
-	first, last := locateBucket(lower[1:]), locateBucket(upper[1:])
-	isKnown = last-first < maxScanBucketCount
-	for bucket := first; bucket <= last && isKnown; bucket++ {
+	first, end := locateBucket(lower[1:]), locateBucket(upper[1:])
+	if !bytes.Equal(upper, encodeBucketBound(end)) {
+		end++
+	}
+	isKnown = end-first <= maxScanBucketCount
+	for bucket := first; bucket < end && isKnown; bucket++ {
 		users, isKnown = d.users.appendBucket(users, bucket)
 	}
 	return users, isKnown
+}
+
+// encodeBucketBound returns the shortest key that separates bucket from its predecessor.
+func encodeBucketBound(bucket uint32) []byte {
+	// The bound after the last bucket carries into the prefix.
+	return bytes.TrimRight(binary.BigEndian.AppendUint64(nil, keytree.UserRecordPrefix<<56+uint64(bucket)<<(56-bucketBits)), "\x00")
 }
 
 // loadUsers fills the table while the database serves. A failed read ends it, and
@@ -98,11 +119,7 @@ func (d *Database) loadNextBuckets() (hasMore bool) {
 	defer d.writeMutex.Unlock()
 	first := d.users.completeCount.Load()
 	end := min(first+loadStepBucketCount, bucketCount)
-	encodeBound := func(bucket uint32) []byte {
-		// The bound after the last bucket carries into the prefix.
-		return bytes.TrimRight(binary.BigEndian.AppendUint64(nil, keytree.UserRecordPrefix<<56+uint64(bucket)<<(56-bucketBits)), "\x00")
-	}
-	err := d.reader.Scan(encodeBound(first), encodeBound(end), func(key, value []byte) error {
+	err := d.reader.Scan(encodeBucketBound(first), encodeBucketBound(end), func(key, value []byte) error {
 		if !d.users.setUser(parseSubject(key), value) {
 			return errTableFull
 		}

@@ -3,14 +3,14 @@ package database
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
 	"unsafe"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/harbornote/shredstore/internal/keytree"
+	"github.com/harbornote/shredstore/internal/offheap"
 	"github.com/harbornote/shredstore/internal/wire"
 )
 
@@ -34,8 +34,7 @@ type userEntry struct {
 // completeCount. It has no secret. One goroutine at a time may modify it,
 // concurrently with any number of readers.
 type userTable struct {
-	// memory is outside the Go heap, where the collector would let it double.
-	memory  []byte
+	// heads and entries are outside the Go heap.
 	heads   []entryIndex
 	entries []userEntry
 	// A stripe guards the chains of its buckets.
@@ -48,20 +47,20 @@ type userTable struct {
 
 // newUserTable reserves address space. Pages use memory once they are written.
 func newUserTable(capacity int) (*userTable, error) {
-	const headBytes = bucketCount * int(unsafe.Sizeof(entryIndex(0)))
-	memory, err := unix.Mmap(-1, 0, headBytes+(capacity+1)*userEntryBytes,
-		unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_NORESERVE)
+	heads, err := offheap.Allocate[entryIndex](bucketCount)
 	if err != nil {
-		return nil, fmt.Errorf("map a table of %d wrapped keys: %w", capacity, err)
+		return nil, err
 	}
-	return &userTable{
-		memory:  memory,
-		heads:   unsafe.Slice((*entryIndex)(unsafe.Pointer(&memory[0])), bucketCount),
-		entries: unsafe.Slice((*userEntry)(unsafe.Pointer(&memory[headBytes])), capacity+1),
-	}, nil
+	entries, err := offheap.Allocate[userEntry](capacity + 1)
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("allocate a table of %d wrapped keys: %w", capacity, err), offheap.Release(heads))
+	}
+	return &userTable{heads: heads, entries: entries}, nil
 }
 
-func (t *userTable) releaseMemory() error { return unix.Munmap(t.memory) }
+func (t *userTable) releaseMemory() error {
+	return errors.Join(offheap.Release(t.heads), offheap.Release(t.entries))
+}
 
 // locateBucket accepts a subject or any prefix of one.
 func locateBucket(subject []byte) uint32 {

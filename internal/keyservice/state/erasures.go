@@ -63,7 +63,7 @@ func (c *RequestErasures) apply(tx *transaction) (any, error) {
 func (c *RequestErasures) selectTargets(tx *transaction) (accepted []ErasureTarget, skipped []wire.Subject, err error) {
 	seen := make(map[wire.Subject]bool, len(c.Targets))
 	for _, target := range c.Targets {
-		_, isErased, err := tx.GetTombstone(target.Subject)
+		hasKey, isErased, err := tx.inspectSubject(target.Subject)
 		if err != nil {
 			return nil, nil, err
 		}
@@ -71,19 +71,24 @@ func (c *RequestErasures) selectTargets(tx *transaction) (accepted []ErasureTarg
 			continue
 		}
 		seen[target.Subject] = true
-		wasCreated := false
-		if target.StorageID == (wire.StorageID{}) {
-			if wasCreated, err = tx.tree.Contains(target.Subject); err != nil {
-				return nil, nil, err
-			}
-		}
-		if wasCreated {
+		if hasKey && target.StorageID == (wire.StorageID{}) {
 			skipped = append(skipped, target.Subject)
 		} else {
 			accepted = append(accepted, target)
 		}
 	}
 	return accepted, skipped, nil
+}
+
+// inspectSubject reads a tombstone only for a subject without a key: one that has
+// both awaits its removal.
+func (tx *transaction) inspectSubject(subject wire.Subject) (hasKey, isErased bool, err error) {
+	if hasKey, err = tx.tree.Contains(subject); hasKey || err != nil {
+		_, isErased = tx.FindUnremoved(subject)
+		return hasKey, isErased, err
+	}
+	_, isErased, err = tx.GetTombstone(subject)
+	return false, isErased, err
 }
 
 func (tx *transaction) acceptErasure(target ErasureTarget, requestedAtMillis int64) {

@@ -48,7 +48,7 @@ func (b *ReceiptBuilder) BuildReceipt(userID string, salt receipt.Hash, tombston
 	if err := b.loadCheckpoint(index); err != nil {
 		return nil, err
 	}
-	entries, err := b.state.log.ReadEntries(index, 1)
+	entry, err := b.state.log.ReadEntry(index)
 	if err != nil {
 		return nil, err
 	}
@@ -62,7 +62,7 @@ func (b *ReceiptBuilder) BuildReceipt(userID string, salt receipt.Hash, tombston
 		Version:     receipt.FormatVersion,
 		User:        userID,
 		Salt:        salt,
-		Entry:       receipt.NewRemoval(index, entries[0]),
+		Entry:       receipt.NewRemoval(index, entry),
 		Proof:       proof,
 		Checkpoint:  b.checkpoint,
 		SignerChain: chain[:slices.IndexFunc(chain, isNamed)+1],
