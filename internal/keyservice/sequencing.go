@@ -8,6 +8,8 @@ import (
 
 	"github.com/harbornote/shredstore/internal/keyclient"
 	"github.com/harbornote/shredstore/internal/keyservice/protocol"
+	"github.com/harbornote/shredstore/internal/keyservice/state"
+	"github.com/harbornote/shredstore/internal/multiraft"
 	"github.com/harbornote/shredstore/internal/wire"
 )
 
@@ -52,35 +54,92 @@ func (t *term) createUsers(ctx context.Context, userIDs []string) ([]keyclient.U
 	}
 }
 
-// runSequencer alternates between epochs and creations, so neither starves.
+// sequencerLoop proposes the sequencer's commands. Creations and bursts of epochs
+// alternate, so neither starves.
+type sequencerLoop struct {
+	*term
+	sequencer *protocol.Sequencer
+	// outcomes has one channel for each epoch in flight, oldest first.
+	outcomes []chan error
+}
+
 func (t *term) runSequencer() {
-	sequencer := protocol.NewSequencer(t.unlocked, systemClock{})
+	loop := sequencerLoop{term: t, sequencer: protocol.NewSequencer(t.unlocked, systemClock{})}
 	for t.ctx.Err() == nil {
-		controlChanged, requestsChanged := t.machine.controlChanged.subscribe(), t.machine.requestsChanged.subscribe()
-		var epochDue <-chan time.Time
-		if delay, isNeeded := sequencer.GetEpochDelay(t.logic.GetReleasedSequence()); isNeeded && delay == 0 {
-			t.reportProblem(t.ctx, "commit epoch", t.commitEpoch(sequencer))
-			continue
-		} else if isNeeded {
-			epochDue = time.After(delay)
-		}
-		select {
-		case request := <-t.creations.requests:
-			t.commitCreations(sequencer, request)
-		case <-epochDue:
-		case <-controlChanged:
-		case <-requestsChanged:
-		case <-t.ctx.Done():
-		}
+		loop.runStep()
 	}
 }
 
-func (t *term) commitEpoch(sequencer *protocol.Sequencer) error {
-	epoch, err := sequencer.BuildEpoch()
-	if err == nil {
-		_, err = t.propose(t.ctx, epoch)
+func (l *sequencerLoop) runStep() {
+	controlChanged, requestsChanged := l.machine.controlChanged.subscribe(), l.machine.requestsChanged.subscribe()
+	epochDue := l.proposeDueEpochs()
+	var oldestOutcome chan error
+	if len(l.outcomes) > 0 {
+		oldestOutcome = l.outcomes[0]
 	}
-	return err
+	select {
+	case request := <-l.creations.requests:
+		for len(l.outcomes) > 0 {
+			l.finishEpoch(l.waitForOldestEpoch())
+		}
+		l.commitCreations(l.sequencer, request)
+	case err := <-oldestOutcome:
+		l.finishEpoch(err)
+	case <-epochDue:
+	case <-controlChanged:
+	case <-requestsChanged:
+	case <-l.ctx.Done():
+	}
+}
+
+// proposeDueEpochs returns the timer of the next epoch, or nil.
+func (l *sequencerLoop) proposeDueEpochs() <-chan time.Time {
+	for {
+		view := l.state.View()
+		delay, isNeeded := l.sequencer.GetEpochDelay(view, l.logic.GetReleasedSequence())
+		if !isNeeded {
+			return nil
+		}
+		if delay > 0 {
+			return time.After(delay)
+		}
+		epoch, err := l.sequencer.BuildEpoch(view)
+		if err != nil {
+			l.reportProblem(l.ctx, "build epoch", err)
+			return time.After(retryDelay)
+		}
+		l.proposeEpoch(epoch)
+	}
+}
+
+// proposeEpoch makes one attempt, because a second one could follow a successor.
+func (l *sequencerLoop) proposeEpoch(epoch *state.CommitEpoch) {
+	outcome := make(chan error, 1)
+	l.outcomes = append(l.outcomes, outcome)
+	l.group.Propose(multiraft.Proposal{Data: state.Encode(epoch), Term: l.number, Done: func(result any, err error) {
+		if err == nil {
+			err = result.(state.Result).Rejection
+		}
+		outcome <- err
+	}})
+}
+
+func (l *sequencerLoop) waitForOldestEpoch() error {
+	select {
+	case err := <-l.outcomes[0]:
+		return err
+	case <-l.ctx.Done():
+		return newCanceledError(l.ctx)
+	}
+}
+
+func (l *sequencerLoop) finishEpoch(err error) {
+	l.outcomes = l.outcomes[1:]
+	l.sequencer.FinishEpoch(err == nil)
+	l.reportProblem(l.ctx, "commit epoch", err)
+	if err != nil && len(l.outcomes) == 0 {
+		waitForEvent(l.ctx, retryDelay, nil)
+	}
 }
 
 // commitCreations commits first and the requests queued behind it as one command.

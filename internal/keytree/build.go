@@ -34,23 +34,30 @@ func newRootSubtree(subjects []wire.Subject) subtree {
 	return subtree{subjects: slices.Compact(slices.SortedFunc(slices.Values(subjects), compareSubjects))}
 }
 
+// buildInput is what the builders of one update share.
+type buildInput struct {
+	// predecessors are as in BuildRemoval.
+	predecessors []*Update
+	// observeKey, if set, receives each generated user key.
+	observeKey func(wire.Subject, keymem.UserKey)
+}
+
 // builder collects the entries of an update. Its goroutine relies on the
 // tree's storeMutex being read-locked.
 type builder struct {
 	*Keyring
+	buildInput
 	bound   binding
 	scratch keymem.RewrapScratch
 	// levels holds the node entries of each level below the root, in order.
 	levels [][]NodeEntry
 	users  []UserEntry
-	// observeKey, if set, receives each generated user key.
-	observeKey func(wire.Subject, keymem.UserKey)
 }
 
 // newBuilder returns a builder whose scratch the caller must destroy.
-func (k *Keyring) newBuilder() *builder {
+func (k *Keyring) newBuilder(input buildInput) *builder {
 	return &builder{
-		Keyring: k, bound: newBinding(k.tree.cluster), scratch: keymem.NewRewrapScratch(),
+		Keyring: k, buildInput: input, bound: newBinding(k.tree.cluster), scratch: keymem.NewRewrapScratch(),
 		levels: make([][]NodeEntry, k.tree.shape.Depth),
 	}
 }
@@ -67,9 +74,8 @@ func (b *builder) buildChildren(parent subtree, childCount int, build func(b *bu
 	}
 	builders := make([]*builder, childCount)
 	err := runTasks(childCount, len(parent.subjects), func(index int) error {
-		builders[index] = b.newBuilder()
+		builders[index] = b.newBuilder(b.buildInput)
 		defer builders[index].scratch.Destroy()
-		builders[index].observeKey = b.observeKey
 		return build(builders[index], index)
 	})
 	if err != nil {
@@ -84,8 +90,8 @@ func (b *builder) buildChildren(parent subtree, childCount int, build func(b *bu
 	return nil
 }
 
-func (b *builder) finishUpdate() *Update {
-	return &Update{Shape: b.tree.shape, BaseRoot: b.tree.root.Nonce(), Nodes: slices.Concat(b.levels...), Users: b.users}
+func (b *builder) finishUpdate(baseRoot Version) *Update {
+	return &Update{Shape: b.tree.shape, BaseRoot: baseRoot, Nodes: slices.Concat(b.levels...), Users: b.users}
 }
 
 // BuildInsert returns an update that gives a random key to each of subjects that
@@ -106,13 +112,12 @@ func (k *Keyring) BuildObservedInsert(subjects []wire.Subject, observe func(wire
 	if !k.isActive() {
 		return nil, ErrLocked
 	}
-	b := k.newBuilder()
+	b := k.newBuilder(buildInput{observeKey: observe})
 	defer b.scratch.Destroy()
-	b.observeKey = observe
 	if err := b.insertBelow(root, keymem.Key{}); err != nil {
 		return nil, err
 	}
-	return b.finishUpdate(), nil
+	return b.finishUpdate(k.tree.root.Nonce()), nil
 }
 
 // insertBelow adds the subjects of node. newKey is the key of a node that this

@@ -149,8 +149,8 @@ func (c *Change) checkRewrappedNodes(parents []Position) error {
 func (c *Change) checkRewrappedUsers(leaves []Position) error {
 	remainingCounts := make([]int, len(leaves))
 	err := runTasks(len(leaves), len(leaves), func(index int) error {
-		rewrapped := c.update.listUsers(leaves[index])
-		remainingUsers, err := c.tree.appendRemainingUsers(make([]UserEntry, 0, len(rewrapped)), leaves[index], c.update.Removed)
+		rewrapped, removed := c.update.listUsers(leaves[index]), c.update.listRemoved(leaves[index])
+		remainingUsers, err := c.tree.appendRemainingUsers(make([]UserEntry, 0, len(rewrapped)), leaves[index], removed)
 		if err == nil && !slices.EqualFunc(remainingUsers, rewrapped, hasSameVersion) {
 			return fmt.Errorf("the %d users that the rotation lists in leaf %d differ from its %d remaining users: %w",
 				len(rewrapped), leaves[index], len(remainingUsers), wire.ErrStale)

@@ -3,6 +3,7 @@ package keytree
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/harbornote/shredstore/internal/keymem"
@@ -24,8 +25,14 @@ type Keyring struct {
 	nodeKeys   keymem.Table
 
 	pendingMutex sync.Mutex
-	// pendingRoots holds the root of each rotation built on the current root.
-	pendingRoots map[Version]keymem.Key
+	// pendingRoots holds, in the order of their creation, the roots of the
+	// rotations that descend from the current root.
+	pendingRoots []versionedRoot
+}
+
+type versionedRoot struct {
+	key                  keymem.Key
+	version, baseVersion Version
 }
 
 // Unlock returns a keyring and destroys the previous one. It fails with
@@ -40,10 +47,9 @@ func (t *Tree) Unlock(root keymem.Key) (*Keyring, error) {
 		t.keyring.wipe()
 	}
 	t.keyring = &Keyring{
-		tree:         t,
-		subjectKey:   keymem.SubjectKey{Key: subjectKey},
-		nodeKeys:     keymem.NewTable(t.shape.nodeCount()),
-		pendingRoots: map[Version]keymem.Key{},
+		tree:       t,
+		subjectKey: keymem.SubjectKey{Key: subjectKey},
+		nodeKeys:   keymem.NewTable(t.shape.nodeCount()),
 	}
 	t.keyring.nodeKeys.StoreIfAbsent(int(rootPosition), root.Clone())
 	return t.keyring, nil
@@ -79,29 +85,53 @@ func (k *Keyring) isActive() bool { return k.tree.keyring == k }
 func (k *Keyring) wipe() {
 	k.subjectKey.Destroy()
 	k.nodeKeys.Clear()
-	k.wipePendingRoots()
-	k.tree.keyring = nil
+	for _, root := range k.pendingRoots {
+		root.key.Destroy()
+	}
+	k.pendingRoots, k.tree.keyring = nil, nil
 }
 
-func (k *Keyring) wipePendingRoots() {
-	for _, root := range k.pendingRoots {
-		root.Destroy()
+func findRoot(roots []versionedRoot, version Version) int {
+	return slices.IndexFunc(roots, func(root versionedRoot) bool { return root.version == version })
+}
+
+// findBaseRoot returns the root as of the last of predecessors. Its key is valid
+// while the caller holds either read lock.
+func (k *Keyring) findBaseRoot(predecessors []*Update) (versionedRoot, error) {
+	current := versionedRoot{key: k.nodeKeys.Load(int(rootPosition)), version: k.tree.root.Nonce()}
+	if len(predecessors) == 0 {
+		return current, nil
 	}
-	clear(k.pendingRoots)
+	k.pendingMutex.Lock()
+	defer k.pendingMutex.Unlock()
+	roots, version := append([]versionedRoot{current}, k.pendingRoots...), predecessors[len(predecessors)-1].Root.Nonce()
+	if index := findRoot(roots, version); index >= 0 {
+		return roots[index], nil
+	}
+	return versionedRoot{}, fmt.Errorf("root version %x of the last predecessor is superseded: %w", version, wire.ErrStale)
 }
 
 // retireKeys follows a committed rotation. The caller holds both write locks.
 func (k *Keyring) retireKeys(rotated []Position) {
-	root, exists := k.pendingRoots[k.tree.root.Nonce()]
-	if !exists {
+	version := k.tree.root.Nonce()
+	index := findRoot(k.pendingRoots, version)
+	if index < 0 {
 		k.wipe()
 		return
 	}
 	for _, position := range rotated {
 		k.nodeKeys.Delete(int(position))
 	}
-	k.nodeKeys.StoreIfAbsent(int(rootPosition), root.Clone())
-	k.wipePendingRoots()
+	k.nodeKeys.StoreIfAbsent(int(rootPosition), k.pendingRoots[index].key.Clone())
+	var descendants []versionedRoot
+	for _, root := range k.pendingRoots {
+		if root.baseVersion == version || findRoot(descendants, root.baseVersion) >= 0 {
+			descendants = append(descendants, root)
+		} else {
+			root.key.Destroy()
+		}
+	}
+	k.pendingRoots = descendants
 }
 
 // CloneSubjectKey returns a copy of the permanent subject key, which the caller

@@ -13,28 +13,56 @@ import (
 // the subject has a key. Every entry of the result has been unwrapped from
 // newRoot as a check. The caller keeps ownership of newRoot.
 //
-// An update is built on the committed tree. Check rejects it as stale after
-// another rotation, or after an insertion directly below a node that it rotates.
+// The update is built on the committed tree as changed by predecessors: consecutive
+// rotations of this keyring, oldest first, of which a prefix may have committed.
+// Check rejects it as stale unless they all commit first, and after another
+// rotation or an insertion directly below a node that it rotates.
 // Shape.EstimateRemovalBytes gives its size.
-func (k *Keyring) BuildRemoval(subjects []wire.Subject, newRoot keymem.Key) (*Update, error) {
+func (k *Keyring) BuildRemoval(subjects []wire.Subject, newRoot keymem.Key, predecessors ...*Update) (*Update, error) {
 	root := newRootSubtree(subjects)
 	k.tree.storeMutex.RLock()
 	defer k.tree.storeMutex.RUnlock()
 	if !k.isActive() {
 		return nil, ErrLocked
 	}
-	b := k.newBuilder()
+	base, err := k.findBaseRoot(predecessors)
+	if err != nil {
+		return nil, err
+	}
+	b := k.newBuilder(buildInput{predecessors: predecessors})
 	defer b.scratch.Destroy()
-	if err := b.rotateNode(root, keyRotation{retired: k.nodeKeys.Load(int(rootPosition)), fresh: newRoot}); err != nil {
+	if err := b.rotateNode(root, keyRotation{retired: base.key, fresh: newRoot}); err != nil {
 		return nil, fmt.Errorf("build rotation: %w", err)
 	}
-	update := b.finishUpdate()
+	update := b.finishUpdate(base.version)
 	update.Removed = root.subjects
 	update.Root = wrapKey(newRoot, k.subjectKey.Key, b.bound.bindSubjectKey())
 	k.pendingMutex.Lock()
 	defer k.pendingMutex.Unlock()
-	k.pendingRoots[update.Root.Nonce()] = newRoot.Clone()
+	k.pendingRoots = append(k.pendingRoots, versionedRoot{key: newRoot.Clone(), version: update.Root.Nonce(), baseVersion: base.version})
 	return update, nil
+}
+
+// appendChildren appends the children of parent as of the last predecessor.
+func (b *builder) appendChildren(children []NodeEntry, parent Position) ([]NodeEntry, error) {
+	for _, predecessor := range slices.Backward(b.predecessors) {
+		if rewrapped := predecessor.listChildren(parent); len(rewrapped) > 0 {
+			return append(children, rewrapped...), nil
+		}
+	}
+	return b.tree.nodes.appendChildren(children, parent)
+}
+
+// appendRemainingUsers appends the users that leaf has as of the last predecessor,
+// except leaf.subjects.
+func (b *builder) appendRemainingUsers(users []UserEntry, leaf subtree) ([]UserEntry, error) {
+	for _, predecessor := range slices.Backward(b.predecessors) {
+		if len(predecessor.listRemoved(leaf.position)) > 0 {
+			isRemoved := func(user UserEntry) bool { return containsSubject(leaf.subjects, user.Subject) }
+			return append(users, slices.DeleteFunc(slices.Clone(predecessor.listUsers(leaf.position)), isRemoved)...), nil
+		}
+	}
+	return b.tree.appendRemainingUsers(users, leaf.position, leaf.subjects)
 }
 
 // keyRotation is the key of a node before and after a rotation.
@@ -79,7 +107,7 @@ func (b *builder) rotateNode(node subtree, keys keyRotation) error {
 
 func (b *builder) rotateLeaf(leaf subtree, keys keyRotation) (err error) {
 	start := len(b.users)
-	if b.users, err = b.tree.appendRemainingUsers(b.users, leaf.position, leaf.subjects); err != nil || len(b.users) == start {
+	if b.users, err = b.appendRemainingUsers(b.users, leaf); err != nil || len(b.users) == start {
 		return err
 	}
 	users, retired, fresh := b.users[start:], keys.retired.NewCipher(), keys.fresh.NewCipher()
@@ -94,7 +122,7 @@ func (b *builder) rotateLeaf(leaf subtree, keys keyRotation) (err error) {
 // each of rotated that exists, and stores both of its keys in rotatedKeys.
 func (b *builder) rewrapChildren(node subtree, keys keyRotation, rotated []subtree, rotatedKeys []keyRotation) (err error) {
 	start := len(b.levels[node.level])
-	if b.levels[node.level], err = b.tree.nodes.appendChildren(b.levels[node.level], node.position); err != nil {
+	if b.levels[node.level], err = b.appendChildren(b.levels[node.level], node.position); err != nil {
 		return err
 	}
 	entries, retired, fresh := b.levels[node.level][start:], keys.retired.NewCipher(), keys.fresh.NewCipher()

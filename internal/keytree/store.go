@@ -91,7 +91,7 @@ func (t *Tree) appendRemainingUsers(users []UserEntry, leaf Position, removed []
 	}
 	err := t.store.Scan(encodeBound(leaf), encodeBound(leaf+1), func(key, value []byte) error {
 		entry, err := decodeUserRecord(key, value)
-		if _, isRemoved := slices.BinarySearchFunc(removed, entry.Subject, compareSubjects); !isRemoved {
+		if !containsSubject(removed, entry.Subject) {
 			users = append(users, entry)
 		}
 		return err
@@ -144,7 +144,7 @@ func (t *Tree) encodeWrites(update *Update) ([]Write, error) {
 func (t *Tree) appendPageWrites(writes []Write, update *Update) (_ []Write, err error) {
 	buffer := make([]byte, 0, len(update.Nodes)*(pageKeyBytes+pageEntryBytes))
 	var merged []NodeEntry
-	for parent, children := range update.groupNodesByParent() {
+	for parent, children := range groupByPosition(update.Nodes, update.locateParent) {
 		if !update.IsRotation() { // A rotation lists every child.
 			if merged, err = t.nodes.appendChildren(append(merged[:0], children...), parent); err != nil {
 				return nil, err

@@ -222,6 +222,40 @@ func TestCheckRejectsSecondOfTwoConflictingUpdates(t *testing.T) {
 	}
 }
 
+func TestRotationsBuiltOnUncommittedRotations(t *testing.T) {
+	for _, shape := range []keytree.Shape{smallShape, keytree.DefaultShape} {
+		f := newFixture(t, keytree.Config{Shape: shape})
+		all, live := makeSubjects(200), map[wire.Subject]wire.StorageID{}
+		f.insertUsers(all)
+		f.recordNewUsers(live, all[100:])
+		var updates []*keytree.Update
+		var roots []keymem.Key
+		// The last three rotations never commit, but the pool holds them.
+		for batch := range slices.Chunk(all[:130], 10) {
+			roots = append(roots, keymem.GenerateKey())
+			update := testutil.RequireValue(f.keyring.BuildRemoval(batch, roots[len(updates)], updates[max(0, len(updates)-5):]...))
+			f.pool.AddUpdate(update)
+			if updates = append(updates, update); len(updates) > 3 {
+				f.root = roots[len(updates)-4]
+				f.commitUpdate(updates[len(updates)-4])
+			}
+		}
+		f.checkLiveUsers(all, live)
+		for index, root := range roots {
+			if count := len(f.pool.Recover(f.config.Cluster, []keymem.Key{root}).UserKeys); count != 190-10*index {
+				t.Errorf("root %d reaches %d users, expected %d", index, count, 190-10*index)
+			}
+		}
+		if _, err := f.tree.Check(updates[11]); !errors.Is(err, wire.ErrStale) {
+			t.Errorf("Check before the predecessor's commit: error = %v, expected ErrStale", err)
+		}
+		f.removeUsers(nil)
+		if _, err := f.keyring.BuildRemoval(nil, keymem.GenerateKey(), updates[10:]...); !errors.Is(err, wire.ErrStale) {
+			t.Errorf("BuildRemoval on superseded predecessors: error = %v, expected ErrStale", err)
+		}
+	}
+}
+
 func TestTreeKeepsTheShapeOfItsGenesis(t *testing.T) {
 	f := &fixture{t: t, store: kvtest.NewStore(t), root: keymem.GenerateKey(), pool: keytree.NewPool()}
 	f.config.Store = f.store

@@ -3,7 +3,6 @@ package keytree
 import (
 	"bytes"
 	"fmt"
-	"iter"
 	"slices"
 	"sort"
 
@@ -132,6 +131,11 @@ func (u *Update) validate() error {
 
 func compareSubjects(left, right wire.Subject) int { return bytes.Compare(left[:], right[:]) }
 
+func containsSubject(sorted []wire.Subject, subject wire.Subject) bool {
+	_, found := slices.BinarySearchFunc(sorted, subject, compareSubjects)
+	return found
+}
+
 func compareUsers(left, right UserEntry) int { return compareSubjects(left.Subject, right.Subject) }
 
 func isStrictlyAscending[T any](values []T, compare func(T, T) int) bool {
@@ -171,16 +175,29 @@ func unwrapKey(parent keymem.Key, wrapped keymem.WrappedKey, additionalData []by
 
 // listUsers returns the entries of u.Users that are in leaf.
 func (u *Update) listUsers(leaf Position) []UserEntry {
-	findFirst := func(leaf Position) int {
-		return sort.Search(len(u.Users), func(index int) bool { return u.Shape.locateLeaf(u.Users[index].Subject) >= leaf })
-	}
-	return u.Users[findFirst(leaf):findFirst(leaf+1)]
+	return selectByPosition(u.Users, leaf, func(user *UserEntry) Position { return u.Shape.locateLeaf(user.Subject) })
 }
 
-// groupNodesByParent splits u.Nodes into the entries of each page.
-func (u *Update) groupNodesByParent() iter.Seq2[Position, []NodeEntry] {
-	return groupByPosition(u.Nodes, func(node *NodeEntry) Position {
-		parent, _ := u.Shape.locateInParent(node.Position)
-		return parent
-	})
+// listRemoved returns the subjects of u.Removed that are in leaf.
+func (u *Update) listRemoved(leaf Position) []wire.Subject {
+	return selectByPosition(u.Removed, leaf, func(subject *wire.Subject) Position { return u.Shape.locateLeaf(*subject) })
+}
+
+// listChildren returns the entries of u.Nodes that are children of parent.
+func (u *Update) listChildren(parent Position) []NodeEntry {
+	return selectByPosition(u.Nodes, parent, u.locateParent)
+}
+
+func (u *Update) locateParent(node *NodeEntry) Position {
+	parent, _ := u.Shape.locateInParent(node.Position)
+	return parent
+}
+
+func selectByPosition[T any](sorted []T, position Position, locate func(*T) Position) []T {
+	start := sort.Search(len(sorted), func(index int) bool { return locate(&sorted[index]) >= position })
+	end := start
+	for end < len(sorted) && locate(&sorted[end]) == position {
+		end++
+	}
+	return sorted[start:end]
 }

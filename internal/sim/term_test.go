@@ -40,7 +40,7 @@ type term struct {
 	callbacks []func(state.Result)
 	creations []creationRequest
 	// Each of these counts the unapplied proposals of one of the leader's loops.
-	treeProposalCount, stepProposalCount int
+	treeProposalCount, epochProposalCount, stepProposalCount int
 }
 
 func (r *replica) newTerm(number uint64) *term {
@@ -155,19 +155,31 @@ func (t *term) requestShares() {
 }
 
 func (t *term) runSequencer() {
-	if t.treeProposalCount > 0 {
+	if t.treeProposalCount > 0 || (len(t.creations) > 0 && t.epochProposalCount > 0) {
 		return
 	}
-	if delay, isNeeded := t.sequencer.GetEpochDelay(t.logic.GetReleasedSequence()); isNeeded && delay == 0 {
-		epoch := requireValue(t.sequencer.BuildEpoch())
-		if t.bug.alterEpoch != nil {
-			t.bug.alterEpoch(t, epoch)
-		}
-		t.deposeOnEpoch(t.node)
-		t.proposeCounted(epoch, &t.treeProposalCount)
+	view := t.state.View()
+	// An early epoch is always safe. It makes the few erasures of a run fill the pipeline.
+	if delay, isNeeded := t.sequencer.GetEpochDelay(view, t.logic.GetReleasedSequence()); isNeeded &&
+		(delay == 0 || (t.epochProposalCount > 0 && view.Replacement == nil)) {
+		t.proposeEpoch(requireValue(t.sequencer.BuildEpoch(view)))
 	} else if len(t.creations) > 0 {
 		t.commitCreations()
 	}
+}
+
+func (t *term) proposeEpoch(epoch *state.CommitEpoch) {
+	if t.bug.alterEpoch != nil {
+		t.bug.alterEpoch(t, epoch)
+	}
+	t.deposeOnEpoch(t.node)
+	if t.epochProposalCount++; t.epochProposalCount > 1 {
+		t.traceEvent("%s has %d epochs in flight", t.name, t.epochProposalCount)
+	}
+	t.propose(epoch, func(result state.Result) {
+		t.epochProposalCount--
+		t.sequencer.FinishEpoch(result.Rejection == nil)
+	})
 }
 
 func (t *term) runErasures() {

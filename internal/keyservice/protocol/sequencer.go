@@ -7,34 +7,22 @@ import (
 	"github.com/harbornote/shredstore/internal/keyclient"
 	"github.com/harbornote/shredstore/internal/keymem"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
-	"github.com/harbornote/shredstore/internal/seal"
 	"github.com/harbornote/shredstore/internal/wire"
 )
 
-const (
-	// epochInterval is the time for which removals accumulate into one batch.
-	epochInterval = 100 * time.Millisecond
-	// minEpochInterval applies to unused seal keys. It lets the members'
-	// publications of one round share an epoch.
-	minEpochInterval = 15 * time.Millisecond
-	// fullEpochInterval only lets waiting creations go before a full batch.
-	fullEpochInterval = time.Millisecond
-	// fullEpochBytes of removals start an epoch early. Lookups queue behind an entry
-	// while it is sent and applied, so a wave is better spread over many small ones.
-	fullEpochBytes = 512 << 10
-	// maxEpochBytes bounds an epoch, which grows with the round trip and with a backlog.
-	maxEpochBytes = 3 << 20
-)
-
-// Sequencer builds every change to the key tree on the applied state. The caller
-// must wait for each command's outcome before it builds the next. It is not safe
-// for concurrent use.
+// Sequencer builds every change to the key tree. Several epochs may be in flight,
+// but a creation is alone: the caller builds one only while no epoch is in flight,
+// and waits for its outcome. It is not safe for concurrent use.
 type Sequencer struct {
 	unlocked *Unlocked
 	clock    Clock
 	// dueSince is when work for the next epoch was first seen, if hasWork.
 	dueSince time.Duration
 	hasWork  bool
+	// inFlight holds the epochs that await FinishEpoch, oldest first.
+	inFlight []builtEpoch
+	// hasFailed means that a predecessor of inFlight failed, so all of them will.
+	hasFailed bool
 }
 
 // NewSequencer returns the sequencer of one leadership term.
@@ -105,67 +93,4 @@ func (c *Creation) ListStates(value any) []keyclient.UserState {
 		}
 	}
 	return states
-}
-
-// countRemovals returns how many removals an epoch of about epochBytes holds.
-func (s *Sequencer) countRemovals(view *state.View, epochBytes int) uint64 {
-	return uint64(max(1, epochBytes/s.unlocked.state.Tree().Shape().EstimateRemovalBytes(view.UserCount)))
-}
-
-// GetEpochDelay returns the time until the next epoch is due, or false if none is
-// needed. releasedSequence is Leader.GetReleasedSequence.
-func (s *Sequencer) GetEpochDelay(releasedSequence uint64) (delay time.Duration, isNeeded bool) {
-	view, now := s.unlocked.state.View(), s.clock.GetMonotonicTime()
-	removalCount := view.RequestCount - view.RemovedCount
-	hasUnusedKey := slices.ContainsFunc(view.Members, state.Member.HasUnusedSealKey)
-	if removalCount == 0 && !hasUnusedKey {
-		return 0, false
-	}
-	if view.Replacement != nil && view.Replacement.Sequence > releasedSequence {
-		// A recovery that forgot the incoming member would not count its share.
-		return minEpochInterval, true
-	}
-	if !s.hasWork {
-		s.hasWork, s.dueSince = true, now
-	}
-	interval := epochInterval
-	if removalCount >= s.countRemovals(view, fullEpochBytes) {
-		interval = fullEpochInterval
-	} else if hasUnusedKey {
-		interval = minEpochInterval
-	}
-	return max(0, s.dueSince+interval-now), true
-}
-
-// BuildEpoch returns an epoch with a fresh root, without the users of the oldest
-// erasure requests.
-func (s *Sequencer) BuildEpoch() (*state.CommitEpoch, error) {
-	s.hasWork = false
-	current := s.unlocked.state
-	view := current.View()
-	removalCount := min(view.RequestCount-view.RemovedCount, s.countRemovals(view, maxEpochBytes))
-	erasures, err := current.ListPending(view.RemovedCount, int(removalCount))
-	if err != nil {
-		return nil, err
-	}
-	subjects := make([]wire.Subject, len(erasures))
-	for index, erasure := range erasures {
-		subjects[index] = erasure.Subject
-	}
-	root, sealedRoot, err := generateRoot(current.Cluster(), view.Members)
-	if err != nil {
-		return nil, err
-	}
-	defer root.Destroy()
-	update, err := s.unlocked.keyring.BuildRemoval(subjects, root)
-	return &state.CommitEpoch{ParentEpoch: view.Epoch, Update: update, SealedRoot: sealedRoot}, err
-}
-
-// generateRoot gives every member a share, whether or not it is reachable.
-func generateRoot(cluster wire.ClusterID, members []state.Member) (keymem.Key, *seal.SealedRoot, error) {
-	recipients := make([]seal.Recipient, len(members))
-	for index, member := range members {
-		recipients[index] = seal.Recipient{Member: member.Node, PublicKey: member.SealKey}
-	}
-	return seal.GenerateRoot(cluster, recipients)
 }

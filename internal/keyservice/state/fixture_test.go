@@ -96,8 +96,10 @@ func (f *fixture) buildErasure(userIDs ...string) *state.RequestErasures {
 	return testutil.RequireValue(f.unlocked.BuildErasureRequest("", f.unlocked.DeriveSubjects(userIDs), startTime))
 }
 
+// buildEpoch leaves no epoch in flight, so each one is built on the applied state.
 func (f *fixture) buildEpoch() *state.CommitEpoch {
-	return testutil.RequireValue(f.sequencer.BuildEpoch())
+	defer f.sequencer.FinishEpoch(false)
+	return testutil.RequireValue(f.sequencer.BuildEpoch(f.View()))
 }
 
 func (f *fixture) buildCosign(name string) *state.Cosign {
