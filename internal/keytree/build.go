@@ -42,7 +42,7 @@ type buildInput struct {
 	observeKey func(wire.Subject, keymem.UserKey)
 }
 
-// builder collects the entries of an update. Its goroutine relies on the
+// builder collects the entries of an update. An insertion relies on the
 // tree's storeMutex being read-locked.
 type builder struct {
 	*Keyring

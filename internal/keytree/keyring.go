@@ -64,8 +64,9 @@ func (t *Tree) lockExclusively() (unlock func()) {
 	}
 }
 
-// Destroy waits for calls in progress and wipes every key. Later calls fail
-// with ErrLocked. Destroy is idempotent.
+// Destroy wipes every key. It waits for calls in progress, except for BuildRemoval,
+// which wipes its copies when it returns. Later calls fail with ErrLocked.
+// Destroy is idempotent.
 func (k *Keyring) Destroy() {
 	defer k.tree.lockExclusively()()
 	if k.isActive() {
@@ -95,20 +96,53 @@ func findRoot(roots []versionedRoot, version Version) int {
 	return slices.IndexFunc(roots, func(root versionedRoot) bool { return root.version == version })
 }
 
-// findBaseRoot returns the root as of the last of predecessors. Its key is valid
-// while the caller holds either read lock.
-func (k *Keyring) findBaseRoot(predecessors []*Update) (versionedRoot, error) {
-	current := versionedRoot{key: k.nodeKeys.Load(int(rootPosition)), version: k.tree.root.Nonce()}
-	if len(predecessors) == 0 {
-		return current, nil
+// getRootKey returns the current root or a pending one. The caller holds a read lock
+// and pendingMutex.
+func (k *Keyring) getRootKey(version Version) (keymem.Key, error) {
+	if !k.isActive() {
+		return keymem.Key{}, ErrLocked
 	}
+	if version == k.tree.root.Nonce() {
+		return k.nodeKeys.Load(int(rootPosition)), nil
+	}
+	if index := findRoot(k.pendingRoots, version); index >= 0 {
+		return k.pendingRoots[index].key, nil
+	}
+	return keymem.Key{}, fmt.Errorf("root version %x is superseded: %w", version, wire.ErrStale)
+}
+
+func (k *Keyring) lockRoots() (unlock func()) {
+	k.tree.stateMutex.RLock()
 	k.pendingMutex.Lock()
-	defer k.pendingMutex.Unlock()
-	roots, version := append([]versionedRoot{current}, k.pendingRoots...), predecessors[len(predecessors)-1].Root.Nonce()
-	if index := findRoot(roots, version); index >= 0 {
-		return roots[index], nil
+	return func() {
+		k.pendingMutex.Unlock()
+		k.tree.stateMutex.RUnlock()
 	}
-	return versionedRoot{}, fmt.Errorf("root version %x of the last predecessor is superseded: %w", version, wire.ErrStale)
+}
+
+// cloneBaseRoot returns a copy of the root as of the last of predecessors.
+func (k *Keyring) cloneBaseRoot(predecessors []*Update) (keymem.Key, Version, error) {
+	defer k.lockRoots()()
+	version := k.tree.root.Nonce()
+	if len(predecessors) > 0 {
+		version = predecessors[len(predecessors)-1].Root.Nonce()
+	}
+	key, err := k.getRootKey(version)
+	if err != nil {
+		return keymem.Key{}, version, err
+	}
+	return key.Clone(), version, nil
+}
+
+// addPendingRoot sets update.Root, and keeps a copy of root for the commit.
+func (k *Keyring) addPendingRoot(update *Update, root keymem.Key) error {
+	defer k.lockRoots()()
+	if _, err := k.getRootKey(update.BaseRoot); err != nil {
+		return err
+	}
+	update.Root = wrapKey(root, k.subjectKey.Key, newBinding(k.tree.cluster).bindSubjectKey())
+	k.pendingRoots = append(k.pendingRoots, versionedRoot{key: root.Clone(), version: update.Root.Nonce(), baseVersion: update.BaseRoot})
+	return nil
 }
 
 // retireKeys follows a committed rotation. The caller holds both write locks.

@@ -19,28 +19,24 @@ import (
 // rotation or an insertion directly below a node that it rotates.
 // Shape.EstimateRemovalBytes gives its size.
 func (k *Keyring) BuildRemoval(subjects []wire.Subject, newRoot keymem.Key, predecessors ...*Update) (*Update, error) {
-	root := newRootSubtree(subjects)
-	k.tree.storeMutex.RLock()
-	defer k.tree.storeMutex.RUnlock()
-	if !k.isActive() {
-		return nil, ErrLocked
-	}
-	base, err := k.findBaseRoot(predecessors)
+	retiredRoot, baseVersion, err := k.cloneBaseRoot(predecessors)
 	if err != nil {
 		return nil, err
 	}
-	b := k.newBuilder(buildInput{predecessors: predecessors})
+	defer retiredRoot.Destroy()
+	// No lock is held across the build, so predecessors commit meanwhile: they change
+	// only what the builder reads from them. Any other commit makes the result stale.
+	b, root := k.newBuilder(buildInput{predecessors: predecessors}), newRootSubtree(subjects)
 	defer b.scratch.Destroy()
-	if err := b.rotateNode(root, keyRotation{retired: base.key, fresh: newRoot}); err != nil {
+	if err := b.rotateNode(root, keyRotation{retired: retiredRoot, fresh: newRoot}); err != nil {
+		if k.IsLocked() {
+			return nil, ErrLocked
+		}
 		return nil, fmt.Errorf("build rotation: %w", err)
 	}
-	update := b.finishUpdate(base.version)
+	update := b.finishUpdate(baseVersion)
 	update.Removed = root.subjects
-	update.Root = wrapKey(newRoot, k.subjectKey.Key, b.bound.bindSubjectKey())
-	k.pendingMutex.Lock()
-	defer k.pendingMutex.Unlock()
-	k.pendingRoots = append(k.pendingRoots, versionedRoot{key: newRoot.Clone(), version: update.Root.Nonce(), baseVersion: base.version})
-	return update, nil
+	return update, k.addPendingRoot(update, newRoot)
 }
 
 // appendChildren appends the children of parent as of the last predecessor.
@@ -50,6 +46,8 @@ func (b *builder) appendChildren(children []NodeEntry, parent Position) ([]NodeE
 			return append(children, rewrapped...), nil
 		}
 	}
+	b.tree.stateMutex.RLock()
+	defer b.tree.stateMutex.RUnlock()
 	return b.tree.nodes.appendChildren(children, parent)
 }
 
@@ -91,6 +89,9 @@ func (b *builder) rotateNode(node subtree, keys keyRotation) error {
 	if node.level == b.tree.shape.Depth {
 		return b.rotateLeaf(node, keys)
 	}
+	if node.level == 1 {
+		b.reserveEntries(node)
+	}
 	children := node.split(b.tree.shape)
 	childKeys := make([]keyRotation, len(children))
 	defer destroyRotations(childKeys)
@@ -103,6 +104,14 @@ func (b *builder) rotateNode(node subtree, keys keyRotation) error {
 		}
 		return b.rotateNode(children[index], childKeys[index])
 	})
+}
+
+// reserveEntries makes room for the node entries of a rotation below node.
+func (b *builder) reserveEntries(node subtree) {
+	for level, parentCount := node.level, 1; level < b.tree.shape.Depth; level++ {
+		childCount := parentCount << b.tree.shape.FanoutBits
+		b.levels[level], parentCount = slices.Grow(b.levels[level], childCount), min(childCount, len(node.subjects))
+	}
 }
 
 func (b *builder) rotateLeaf(leaf subtree, keys keyRotation) (err error) {
