@@ -55,10 +55,10 @@ type machine struct {
 func (m *machine) getView() *state.View { return m.state.Load().View() }
 
 // loadState reads a database that has no unflushed writes.
-func (m *machine) loadState() error {
+func (m *machine) loadState(ctx context.Context) error {
 	view, err := state.ReadView(m.database)
 	if err == nil && view.Progress == (state.Progress{}) {
-		err = m.database.Clear() // It may hold a part of a snapshot.
+		err = m.database.Clear(ctx) // It may hold a part of a snapshot.
 	}
 	if err != nil {
 		return err
@@ -180,7 +180,7 @@ func (m *machine) OpenSnapshot() (multiraft.Snapshot, uint64, error) {
 
 func (m *machine) RestoreSnapshot(ctx context.Context, index uint64, reader io.Reader) error {
 	m.logger.Info("restoring a key service snapshot", "index", index)
-	if err := m.database.Clear(); err != nil {
+	if err := m.database.Clear(ctx); err != nil {
 		return err
 	}
 	if err := m.importChunks(bufio.NewReader(reader)); err != nil {
@@ -189,7 +189,7 @@ func (m *machine) RestoreSnapshot(ctx context.Context, index uint64, reader io.R
 	if err := m.database.Flush(ctx); err != nil {
 		return err
 	}
-	return m.loadState()
+	return m.loadState(ctx)
 }
 
 func (m *machine) importChunks(reader *bufio.Reader) error {

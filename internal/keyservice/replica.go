@@ -50,7 +50,7 @@ func (n *node) runReplica(ctx context.Context) error {
 	}
 	defer opened.Close()
 	r := n.newReplica(opened)
-	if err := r.machine.loadState(); err != nil {
+	if err := r.machine.loadState(ctx); err != nil {
 		return err
 	}
 	defer r.flushBeforeClose()

@@ -14,9 +14,9 @@ import (
 )
 
 const (
-	// RecordPrefix precedes an entry's index in a key. The value is the entry,
+	// recordPrefix precedes an entry's index in a key. The value is the entry,
 	// then the hash of each subtree above it that ends at that entry.
-	RecordPrefix = 4
+	recordPrefix = 4
 	// cachedHashCount covers the proofs of the last 65,536 entries in 5 MiB.
 	cachedHashCount = 1 << 17
 )
@@ -47,7 +47,7 @@ type cachedHash struct {
 	hash        tlog.Hash
 }
 
-func encodeKey(index uint64) []byte { return wire.AppendUint64([]byte{RecordPrefix}, index) }
+func encodeKey(index uint64) []byte { return wire.AppendUint64([]byte{recordPrefix}, index) }
 
 // Open returns the log of the first size entries in store. The caller persists
 // Size together with the records.

@@ -145,7 +145,7 @@ func (t *term) requestShares() {
 			share, err := holder.member.ReleaseShare(holder.state.View(), wire.ReplicaID(status.Lead).Node(), status.Term, request)
 			holder.sendToReplica(t.node, func(r *replica) {
 				if err == nil && r.term == t && t.unlocked == nil {
-					t.shares = append(t.shares, share)
+					t.shares = append(slices.DeleteFunc(t.shares, func(held seal.Share) bool { return held.Member == share.Member }), share)
 					t.unlocked, t.problem = protocol.Unlock(t.state, t.shares)
 					t.sequencer = protocol.NewSequencer(t.unlocked, t.host)
 				}

@@ -24,7 +24,7 @@ func (c *cursor) closeIterator() (err error) {
 	return err
 }
 
-// cursorPool reuses iterators for the point reads between two writes. Unlike
+// cursorPool reuses iterators for the point reads between two flushes. Unlike
 // pebble.DB.Get, an iterator consults the filters of the last level, and keeps
 // its tables open from one key to a nearby one. See journal/key-database.md.
 type cursorPool struct {
@@ -67,13 +67,13 @@ func (p *cursorPool) runWrite(write func() error) error {
 	return write()
 }
 
-// getStored is Get without the user table. It is fastest if consecutive calls of a
-// goroutine have ascending keys.
+// getStored is Get without the user table and the write buffers. It is fastest if
+// consecutive calls of a goroutine have ascending keys.
 func (d *Database) getStored(destination, key []byte) (value []byte, found bool, err error) {
 	version := d.pool.version.Load()
 	if version%2 == 1 {
 		// An open iterator might lack a write that another read has already seen.
-		return d.reader.Get(destination, key)
+		return d.getFromSource(destination, key)
 	}
 	c := d.pool.acquireCursor()
 	defer d.pool.releaseCursor(c)

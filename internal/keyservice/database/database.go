@@ -1,5 +1,6 @@
-// Package database stores the key service's state in Pebble. Pebble's own
-// write-ahead log is off, because the Raft log replays what was not flushed.
+// Package database stores the key service's state in Pebble. Writes collect in
+// a buffer, which a flush turns into one table. There is no write-ahead log,
+// because the Raft log replays what was not flushed.
 package database
 
 import (
@@ -20,10 +21,41 @@ import (
 )
 
 // reader implements keytree.Store.
-type reader struct{ source pebble.Reader }
+type reader struct {
+	source pebble.Reader
+	// mutex guards the fields below and the contents of the first buffer.
+	mutex sync.RWMutex
+	// buffers hold the writes that source may lack, newest first. The slice is
+	// replaced, never modified.
+	buffers []*writeBuffer
+	// lastStored, if not nil, holds the newest writes of source. An erasure reads its
+	// records again within seconds, which is faster from there.
+	lastStored *writeBuffer
+}
+
+// getBuffered is Get without Pebble. The result is valid only if isKnown.
+func (r *reader) getBuffered(destination, key []byte) (value []byte, found, isKnown bool) {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	var write keytree.Write
+	for index := 0; index < len(r.buffers) && !isKnown; index++ {
+		write, isKnown = r.buffers[index].findWrite(key)
+	}
+	if !isKnown && r.lastStored != nil {
+		write, isKnown = r.lastStored.findWrite(key)
+	}
+	return append(destination, write.Value...), write.Value != nil, isKnown
+}
 
 // Get appends the value of key to destination.
-func (r reader) Get(destination, key []byte) (value []byte, found bool, err error) {
+func (r *reader) Get(destination, key []byte) (value []byte, found bool, err error) {
+	if value, found, isKnown := r.getBuffered(destination, key); isKnown {
+		return value, found, nil
+	}
+	return r.getFromSource(destination, key)
+}
+
+func (r *reader) getFromSource(destination, key []byte) (value []byte, found bool, err error) {
 	stored, closer, err := r.source.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil, false, nil
@@ -33,23 +65,6 @@ func (r reader) Get(destination, key []byte) (value []byte, found bool, err erro
 	}
 	value = append(destination, stored...) //nolint:gocritic // The contract is to append to destination.
 	return value, true, classifyError(closer.Close())
-}
-
-// Scan visits the records in [lower, upper) and stops at the first error.
-func (r reader) Scan(lower, upper []byte, visit func(key, value []byte) error) error {
-	iterator, err := r.source.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
-	if err != nil {
-		return classifyError(err)
-	}
-	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
-		if err = visit(iterator.Key(), iterator.Value()); err != nil {
-			break
-		}
-	}
-	if closeErr := iterator.Close(); closeErr != nil {
-		return classifyError(closeErr)
-	}
-	return err
 }
 
 // classifyError marks as corruption every failure that the operating system did
@@ -76,14 +91,20 @@ type Config struct {
 // Database implements state.Store.
 type Database struct {
 	reader
-	pebble *pebble.DB
-	pool   cursorPool
-	// writeMutex orders the changes to pebble and users.
-	writeMutex  sync.Mutex
-	users       *userTable
-	loader      sync.WaitGroup
-	stopLoading context.CancelFunc
-	isLoaded    atomic.Bool
+	directory string
+	options   *pebble.Options
+	pebble    *pebble.DB
+	pool      cursorPool
+	// writeMutex orders the changes to the records and to users.
+	writeMutex sync.Mutex
+	users      *userTable
+	isLoaded   atomic.Bool
+
+	// ctx ends at Close, or when a flush finds corruption.
+	ctx             context.Context
+	stop            context.CancelCauseFunc
+	loader, flusher sync.WaitGroup
+	bufferFrozen    chan struct{}
 }
 
 // Open opens or creates a database, and loads the wrapped user keys in the
@@ -94,42 +115,32 @@ func Open(config Config) (*Database, error) {
 		return nil, err
 	}
 	directory := filepath.Join(config.ParentDirectory, DirectoryName)
-	opened, err := pebble.Open(directory, newOptions(config.Logger, config.OnCorruption))
+	options := newOptions(config.Logger, config.OnCorruption)
+	opened, err := pebble.Open(directory, options)
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open key database %s: %w", directory, classifyError(err)), users.releaseMemory())
 	}
-	ctx, cancel := context.WithCancel(context.Background())
-	d := &Database{reader: reader{opened}, pebble: opened, users: users, stopLoading: cancel}
-	d.loader.Go(func() { d.loadUsers(ctx) })
+	d := &Database{
+		reader:    reader{source: opened, buffers: []*writeBuffer{newWriteBuffer()}},
+		directory: directory, options: options, pebble: opened, users: users, bufferFrozen: make(chan struct{}, 1),
+	}
+	d.ctx, d.stop = context.WithCancelCause(context.Background())
+	d.loader.Go(func() { d.loadUsers(d.ctx) })
+	d.flusher.Go(func() { d.runFlushes(config) })
 	return d, nil
 }
 
 // Write applies writes. A crash keeps a prefix of the calls, each one whole. Until
 // Write returns, a reader may see some of its user records without the others.
 func (d *Database) Write(writes []keytree.Write) error {
-	const overheadBytes = 8
-	batchBytes := 2 * overheadBytes
-	for _, write := range writes {
-		batchBytes += len(write.Key) + len(write.Value) + overheadBytes
-	}
-	batch := d.pebble.NewBatchWithSize(batchBytes)
-	defer batch.Close()
-	var err error
-	for index := 0; index < len(writes) && err == nil; index++ {
-		if write := writes[index]; write.Value == nil {
-			err = batch.Delete(write.Key, nil)
-		} else {
-			err = batch.Set(write.Key, write.Value, nil)
+	if frozen := d.listFrozenBuffers(); sumBufferBytes(frozen) > maxFrozenBytes {
+		if err := d.waitUntilClosed(d.ctx, frozen[len(frozen)-1].stored); err != nil {
+			return err
 		}
-	}
-	if err != nil {
-		return err
 	}
 	d.writeMutex.Lock()
 	defer d.writeMutex.Unlock()
-	if err := d.pool.runWrite(func() error { return batch.Commit(pebble.NoSync) }); err != nil {
-		return err
-	}
+	d.bufferWrites(writes)
 	for _, write := range writes {
 		if subject := parseSubject(write.Key); subject != nil {
 			d.users.followWrite(subject, write.Value)
@@ -138,46 +149,59 @@ func (d *Database) Write(writes []keytree.Write) error {
 	return nil
 }
 
-// Clear deletes every record.
-func (d *Database) Clear() error {
+func (d *Database) bufferWrites(writes []keytree.Write) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	active := d.buffers[0]
+	for _, write := range writes {
+		active.setWrite(write)
+	}
+	if active.sizeBytes >= maxBufferBytes {
+		d.freezeBuffer()
+	}
+}
+
+// Clear deletes every record durably.
+func (d *Database) Clear(ctx context.Context) error {
 	d.writeMutex.Lock()
 	defer d.writeMutex.Unlock()
+	if err := d.Flush(ctx); err != nil {
+		return err
+	}
+	d.mutex.Lock()
+	d.lastStored = nil
+	d.mutex.Unlock()
 	d.users.dropBuckets(0, d.users.completeCount.Load())
 	if err := d.pool.runWrite(func() error { return d.pebble.DeleteRange([]byte{0}, []byte{0xff}, pebble.NoSync) }); err != nil {
 		return err
 	}
+	flushed, err := d.pebble.AsyncFlush()
+	if err != nil {
+		return err
+	}
 	d.users.completeCount.Store(bucketCount)
-	return nil
+	return d.waitUntilClosed(ctx, flushed)
 }
 
 // Close releases the database without flushing it. The caller must order it after
 // all other calls.
 func (d *Database) Close() error {
-	d.stopLoading()
+	d.stop(nil)
 	d.loader.Wait()
+	d.flusher.Wait()
 	return errors.Join(d.pool.runWrite(d.pebble.Close), d.users.releaseMemory())
 }
 
-// Flush returns nil once all earlier writes are durable. Pebble retries a failed
-// flush, so on a full disk only ctx ends the call.
-func (d *Database) Flush(ctx context.Context) error {
-	flushed, err := d.pebble.AsyncFlush()
-	if err != nil {
-		return err
-	}
-	select {
-	case <-flushed:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
-
 // Snapshot is an unchanging view of a Database.
-type Snapshot struct{ reader }
+type Snapshot struct{ *reader }
 
 // Close releases the snapshot.
 func (s Snapshot) Close() error { return s.source.Close() }
 
 // OpenSnapshot returns the current contents. Close it before the database.
-func (d *Database) OpenSnapshot() Snapshot { return Snapshot{reader{d.pebble.NewSnapshot()}} }
+func (d *Database) OpenSnapshot() Snapshot {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.freezeBuffer()
+	return Snapshot{&reader{source: d.pebble.NewSnapshot(), buffers: d.buffers[1:]}}
+}

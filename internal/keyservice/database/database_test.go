@@ -5,7 +5,9 @@ import (
 	"encoding/binary"
 	"log/slog"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -20,16 +22,62 @@ func openDatabase(t *testing.T, directory string) *Database {
 	return opened
 }
 
+// encodeKey gives each ten indexes the same first 12 bytes.
+func encodeKey(index int) []byte {
+	return append(binary.BigEndian.AppendUint64([]byte{1}, uint64(index/10)), make([]byte, index%10)...)
+}
+
+// requireScanEquals compares the records from the index first on with values.
+func requireScanEquals(t *testing.T, store keytree.Store, first int, values [][]byte) {
+	t.Helper()
+	var expected []byte
+	for index := first; index < len(values); index++ {
+		if values[index] != nil {
+			expected = append(append(expected, encodeKey(index)...), values[index]...)
+		}
+	}
+	if !bytes.Equal(readRange(t, store, encodeKey(first), encodeKey(len(values))), expected) {
+		t.Fatalf("the scan of keys %d to %d differs from the model", first, len(values))
+	}
+}
+
+func TestSnapshotsAndScansSpanUnflushedBuffers(t *testing.T) {
+	opened, random := openDatabase(t, t.TempDir()), rand.New(rand.NewPCG(1, 1))
+	defer opened.Close()
+	// A directory in the place of the next table fails every flush.
+	obstacle := filepath.Join(opened.directory, pendingTableName)
+	testutil.RequireNoError(t, os.MkdirAll(filepath.Join(obstacle, "child"), 0o700))
+	current, models := make([][]byte, 2000), map[Snapshot][][]byte{}
+	for step := range 5 {
+		for count := range 1000 {
+			index := random.IntN(len(current))
+			current[index] = [][]byte{nil, bytes.Repeat([]byte{byte(step)}, random.IntN(200))}[random.IntN(2)]
+			if count == 500 {
+				current[index] = make([]byte, chunkBytes+1)
+			}
+			testutil.RequireNoError(t, opened.Write([]keytree.Write{{Key: encodeKey(index), Value: current[index]}}))
+		}
+		requireScanEquals(t, opened, 0, current)
+		models[opened.OpenSnapshot()] = slices.Clone(current)
+	}
+	testutil.RequireNoError(t, os.Remove(filepath.Join(obstacle, "child")))
+	testutil.RequireNoError(t, opened.Flush(t.Context()))
+	requireScanEquals(t, opened, 0, current)
+	for snapshot, model := range models {
+		requireScanEquals(t, snapshot, 0, model)
+		testutil.RequireNoError(t, snapshot.Close())
+	}
+}
+
 func TestReadsMatchAModelAcrossFlushesAndRestarts(t *testing.T) {
 	const keyCount = 500
 	directory, random := t.TempDir(), rand.New(rand.NewPCG(1, 1))
 	opened := openDatabase(t, directory)
-	encodeKey := func(index int) []byte { return binary.BigEndian.AppendUint32([]byte{1}, uint32(index)) }
 	var current, flushed [keyCount][]byte
 	for step := range 200 {
 		for range 20 {
 			index := random.IntN(keyCount)
-			current[index] = [][]byte{nil, {}, {byte(step)}}[random.IntN(3)]
+			current[index] = [][]byte{nil, {}, bytes.Repeat([]byte{byte(step)}, random.IntN(1000))}[random.IntN(3)]
 			testutil.RequireNoError(t, opened.Write([]keytree.Write{{Key: encodeKey(index), Value: current[index]}}))
 		}
 		switch random.IntN(10) {
@@ -40,6 +88,7 @@ func TestReadsMatchAModelAcrossFlushesAndRestarts(t *testing.T) {
 			testutil.RequireNoError(t, opened.Flush(t.Context()))
 			flushed = current
 		}
+		requireScanEquals(t, opened, random.IntN(keyCount/2), current[:keyCount-random.IntN(keyCount/2)])
 		for readCount, index := 0, 0; readCount < keyCount; readCount, index = readCount+1, (index+random.IntN(8))%keyCount {
 			value, found, err := opened.Get(nil, encodeKey(index))
 			if err != nil || found != (current[index] != nil) || !bytes.Equal(value, current[index]) {
@@ -71,7 +120,9 @@ func TestReadsNeverGoBackInTime(t *testing.T) {
 	}
 	for value := range uint64(lastValue + 1) {
 		testutil.RequireNoError(t, opened.Write([]keytree.Write{{Key: []byte{1}, Value: binary.AppendUvarint(nil, value)}}))
-		newestSeen.Store(value)
+		if newestSeen.Store(value); value%1000 == 0 {
+			testutil.RequireNoError(t, opened.OpenSnapshot().Close()) // It starts a flush.
+		}
 	}
 	readers.Wait()
 }

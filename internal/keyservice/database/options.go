@@ -17,10 +17,8 @@ import (
 )
 
 const (
-	memTableBytes = 128 << 20
-	// cacheBytes includes the memtables, which Pebble charges to the cache. The
-	// rest holds the filters and indexes of 40 million keys several times over.
-	cacheBytes = 768 << 20
+	// cacheBytes holds the filters and indexes of 40 million keys several times over.
+	cacheBytes = 384 << 20
 	tableBytes = 64 << 20
 	// Pebble compacts at half as many sublevels, and then rewrites the whole next level.
 	minL0CompactionThreshold = 16
@@ -34,13 +32,11 @@ const (
 func newOptions(logger *slog.Logger, onCorruption func(error)) *pebble.Options {
 	hasFailed := new(atomic.Bool)
 	options := &pebble.Options{
-		FS:                          backoffFS{vfs.Default, hasFailed},
-		Logger:                      pebbleLogger{logger, hasFailed},
-		FormatMajorVersion:          pebble.FormatTableFormatV6,
-		DisableWAL:                  true,
-		CacheSize:                   cacheBytes,
-		MemTableSize:                memTableBytes,
-		MemTableStopWritesThreshold: 3,
+		FS:                 backoffFS{vfs.Default, hasFailed},
+		Logger:             pebbleLogger{logger, hasFailed},
+		FormatMajorVersion: pebble.FormatTableFormatV6,
+		DisableWAL:         true,
+		CacheSize:          cacheBytes,
 		// Replicas receive the same writes, and should not all compact at once.
 		L0CompactionThreshold: minL0CompactionThreshold + rand.N(minL0CompactionThreshold/2),
 		// A stalled write would stall the lookups that wait for it.
@@ -59,6 +55,8 @@ func newOptions(logger *slog.Logger, onCorruption func(error)) *pebble.Options {
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	// Uniform lookups would otherwise trigger compactions of every table.
 	options.Experimental.ReadSamplingMultiplier = -1
+	// Without a write-ahead log, a table that waited behind a memtable would not be durable.
+	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	options.EnsureDefaults()
 	return options
 }

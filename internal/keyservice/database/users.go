@@ -51,6 +51,9 @@ func (d *Database) Get(destination, key []byte) (value []byte, found bool, err e
 			return value, found, nil
 		}
 	}
+	if value, found, isKnown := d.getBuffered(destination, key); isKnown {
+		return value, found, nil
+	}
 	return d.getStored(destination, key)
 }
 

@@ -41,7 +41,7 @@ func requireSameAsPebble(t *testing.T, opened *Database) {
 			t.Fatalf("user %d: value %x, found %t, error %v, expected %x", index, value, found, err, expected)
 		}
 		upper := append(encodeUserKey(index|1), 0)
-		if !bytes.Equal(readRange(t, opened, key, upper), readRange(t, opened.reader, key, upper)) {
+		if !bytes.Equal(readRange(t, opened, key, upper), readRange(t, &opened.reader, key, upper)) {
 			t.Fatalf("the scan from user %d differs", index)
 		}
 	}
@@ -63,7 +63,7 @@ func TestUserTableAgreesWithPebble(t *testing.T) {
 					}
 					testutil.RequireNoError(t, opened.Write(writes))
 					if restart == 3 && step == 2 {
-						testutil.RequireNoError(t, opened.Clear())
+						testutil.RequireNoError(t, opened.Clear(t.Context()))
 					} else if step == restart {
 						opened.loader.Wait()
 					}

@@ -38,23 +38,6 @@ func encodeIndexKey(prefix byte, index uint64) []byte {
 	return wire.AppendUint64([]byte{prefix}, index)
 }
 
-// groupByPrefix returns writes in a stable order of their keys' first bytes.
-func groupByPrefix(writes []keytree.Write) []keytree.Write {
-	var offsets [1 + progressPrefix + 1]int
-	for _, write := range writes {
-		offsets[1+int(write.Key[0])]++
-	}
-	for index := 1; index < len(offsets); index++ {
-		offsets[index] += offsets[index-1]
-	}
-	grouped := make([]keytree.Write, len(writes))
-	for _, write := range writes {
-		grouped[offsets[write.Key[0]]] = write
-		offsets[write.Key[0]]++
-	}
-	return grouped
-}
-
 // encodeFixed encodes a struct of fixed-size fields in declaration order.
 func encodeFixed(record any) []byte {
 	encoded, err := binary.Append(nil, binary.BigEndian, record)

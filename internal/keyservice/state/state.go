@@ -44,7 +44,7 @@ type State struct {
 
 // Open returns the state in config.Store. Its cost does not depend on the user count.
 func Open(config Config) (*State, error) {
-	s := &State{cluster: config.Cluster, store: newRecentStore(config.Store)}
+	s := &State{cluster: config.Cluster, store: config.Store}
 	view, err := ReadView(config.Store)
 	if err != nil {
 		return nil, err
@@ -54,7 +54,7 @@ func Open(config Config) (*State, error) {
 	if s.tree, err = keytree.Open(config.Tree); err != nil {
 		return nil, err
 	}
-	if s.log, err = receiptlog.Open(s.store, view.LogSize); err != nil {
+	if s.log, err = receiptlog.Open(config.Store, view.LogSize); err != nil {
 		return nil, err
 	}
 	return s, s.loadUnremoved()
@@ -148,14 +148,12 @@ func (tx *transaction) commit() error {
 		}
 		tx.setRecord([]byte{controlPrefix}, encoded)
 	}
-	// Most prefixes have ascending keys, and Pebble inserts a key faster after its predecessor.
-	writes := groupByPrefix(tx.writes)
 	var err error
 	if tx.treeChange == nil {
-		err = tx.store.Write(writes)
+		err = tx.store.Write(tx.writes)
 	} else {
-		err = tx.tree.Commit(tx.treeChange, func(treeWrites []keytree.Write) error {
-			return tx.store.Write(append(treeWrites, writes...))
+		err = tx.tree.Commit(tx.treeChange, func(writes []keytree.Write) error {
+			return tx.store.Write(append(writes, tx.writes...))
 		})
 	}
 	if err != nil {

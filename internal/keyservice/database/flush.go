@@ -1,0 +1,137 @@
+package database
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/harbornote/shredstore/internal/wait"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+const (
+	maxBufferBytes = 96 << 20
+	// maxFrozenBytes is the backlog of flushes beyond which a write waits.
+	maxFrozenBytes = 2 * maxBufferBytes
+	// pendingTableName is the table that is being written. Pebble ignores the name.
+	pendingTableName = "flush.tmp"
+	writebackBytes   = 512 << 10
+)
+
+// freezeBuffer passes the active buffer to runFlushes unless it is empty. The
+// caller holds the write lock of mutex.
+func (d *Database) freezeBuffer() {
+	if d.buffers[0].sizeBytes == 0 {
+		return
+	}
+	d.buffers = slices.Concat([]*writeBuffer{newWriteBuffer()}, d.buffers)
+	select {
+	case d.bufferFrozen <- struct{}{}:
+	default:
+	}
+}
+
+// listFrozenBuffers returns the buffers that await their flush, newest first.
+func (d *Database) listFrozenBuffers() []*writeBuffer {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	return d.buffers[1:]
+}
+
+func sumBufferBytes(buffers []*writeBuffer) (sizeBytes int) {
+	for _, buffer := range buffers {
+		sizeBytes += buffer.sizeBytes
+	}
+	return sizeBytes
+}
+
+// Flush returns nil once all earlier writes are durable. A failed flush is
+// retried, so on a full disk only ctx ends the call.
+func (d *Database) Flush(ctx context.Context) error {
+	d.mutex.Lock()
+	d.freezeBuffer()
+	d.mutex.Unlock()
+	if frozen := d.listFrozenBuffers(); len(frozen) > 0 {
+		return d.waitUntilClosed(ctx, frozen[0].stored)
+	}
+	return nil
+}
+
+func (d *Database) waitUntilClosed(ctx context.Context, channel <-chan struct{}) error {
+	select {
+	case <-channel:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-d.ctx.Done():
+		return context.Cause(d.ctx)
+	}
+}
+
+// runFlushes stores the frozen buffers, oldest first, until d.ctx ends.
+func (d *Database) runFlushes(config Config) {
+	for d.ctx.Err() == nil {
+		frozen := d.listFrozenBuffers()
+		if len(frozen) == 0 {
+			select {
+			case <-d.bufferFrozen:
+			case <-d.ctx.Done():
+			}
+			continue
+		}
+		if err := classifyError(d.storeBuffer(frozen[len(frozen)-1])); errors.Is(err, wire.ErrCorrupt) {
+			d.stop(err)
+			config.OnCorruption(err)
+		} else if err != nil {
+			config.Logger.Error("key database failure", "error", err)
+			_ = wait.Sleep(d.ctx, failureBackoff) // The loop checks d.ctx.
+		}
+	}
+}
+
+func (d *Database) storeBuffer(oldest *writeBuffer) error {
+	path := filepath.Join(d.directory, pendingTableName)
+	// After a crash, the path may be a second link to a table of the database.
+	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	defer os.Remove(path)
+	if err := d.writeTable(path, oldest); err != nil {
+		return err
+	}
+	if err := d.pool.runWrite(func() error { return d.pebble.Ingest(context.Background(), []string{path}) }); err != nil {
+		return err
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.buffers, d.lastStored = slices.Clone(d.buffers[:len(d.buffers)-1]), oldest
+	close(oldest.stored)
+	return nil
+}
+
+func (d *Database) writeTable(path string, buffer *writeBuffer) error {
+	file, err := d.options.FS.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: writebackBytes})
+	table := sstable.NewWriter(objstorageprovider.NewFileWritable(file), d.options.MakeWriterOptions(0, d.pebble.TableFormat()))
+	for write := range buffer.listWrites(nil) {
+		if write.Value == nil {
+			err = table.Delete(write.Key)
+		} else {
+			err = table.Set(write.Key, write.Value)
+		}
+		if err != nil {
+			break
+		}
+	}
+	return errors.Join(err, table.Close())
+}
