@@ -121,7 +121,7 @@ func (p page) decodeFrom(record []byte) error {
 // except for the deletions.
 func (t *Tree) encodeWrites(update *Update) ([]Write, error) {
 	userCount := len(update.Users) + len(update.Removed)
-	writes := make([]Write, 0, 1+len(update.Nodes)>>update.Shape.FanoutBits+userCount)
+	writes := make([]Write, 0, 1+len(update.Nodes)+userCount)
 	if update.IsRotation() {
 		writes = append(writes, encodeRootRecord(update.Shape, update.Root))
 	}
@@ -142,7 +142,8 @@ func (t *Tree) encodeWrites(update *Update) ([]Write, error) {
 }
 
 func (t *Tree) appendPageWrites(writes []Write, update *Update) (_ []Write, err error) {
-	buffer := make([]byte, 0, len(update.Nodes)*(pageKeyBytes+pageEntryBytes))
+	const bufferBytes = 32 << 10 // It exceeds the largest page.
+	var buffer []byte
 	var merged []NodeEntry
 	for parent, children := range groupByPosition(update.Nodes, update.locateParent) {
 		if !update.IsRotation() { // A rotation lists every child.
@@ -151,6 +152,9 @@ func (t *Tree) appendPageWrites(writes []Write, update *Update) (_ []Write, err 
 			}
 			slices.SortFunc(merged, func(left, right NodeEntry) int { return comparePosition(left, right.Position) })
 			children = merged
+		}
+		if cap(buffer)-len(buffer) < pageKeyBytes+len(children)*pageEntryBytes {
+			buffer = make([]byte, 0, bufferBytes)
 		}
 		start := len(buffer)
 		buffer = appendPageKey(buffer, parent)
