@@ -5,11 +5,16 @@ import (
 	"context"
 	"encoding/base64"
 	"math"
+	"slices"
 
 	"github.com/harbornote/shredstore/internal/gateway/sigv4"
 )
 
-const maxPageSize = 1000
+const (
+	maxPageSize = 1000
+	// typicalEntryBytes is the length of the XML of one object with a short key.
+	typicalEntryBytes = 320
+)
 
 func (x *exchange) getPageSize(parameter string) (int, error) {
 	size, err := x.getIntegerParameter(parameter, maxPageSize, 0, math.MaxInt32)
@@ -64,6 +69,7 @@ func startPage[Entry listEntry](x *exchange, root, sizeParameter string, query L
 		p.nextKey, p.nextID = p.CommonPrefixes[count-1], ""
 	}
 	p.xmlWriter = x.startXML(root)
+	p.buffer = slices.Grow(p.buffer, len(p.Entries)*typicalEntryBytes)
 	p.addKey("Prefix", query.Prefix)
 	p.addOptionalKey("Delimiter", query.Delimiter)
 	p.addOptionalText("EncodingType", encoding)
@@ -150,7 +156,7 @@ func addObjectDetails(p *page[ObjectInfo], object *ObjectInfo, hasOwner bool) {
 	if object.DeleteMarker {
 		return
 	}
-	p.addText("ETag", object.quoteETag())
+	p.addETag(object.ETag)
 	if algorithm, _ := object.splitChecksum(); algorithm != nil {
 		p.addText("ChecksumAlgorithm", algorithm.Name)
 		p.addText("ChecksumType", object.getChecksumType())

@@ -49,8 +49,13 @@ func (w *xmlWriter) addMarkup(pieces ...string) {
 	}
 }
 
-func (w *xmlWriter) openElement(name string)  { w.addMarkup("<", name, ">") }
-func (w *xmlWriter) closeElement(name string) { w.addMarkup("</", name, ">") }
+func (w *xmlWriter) openElement(name string) {
+	w.buffer = append(append(append(w.buffer, '<'), name...), '>')
+}
+
+func (w *xmlWriter) closeElement(name string) {
+	w.buffer = append(append(append(w.buffer, "</"...), name...), '>')
+}
 
 func (w *xmlWriter) addText(name, text string) {
 	w.openElement(name)
@@ -113,9 +118,17 @@ func (w *xmlWriter) addOwner(name string) {
 	w.closeElement(name)
 }
 
+// addETag leaves the quotation marks unescaped, which XML allows in text and which
+// clients parse faster.
+func (w *xmlWriter) addETag(etag string) {
+	w.buffer = append(w.buffer, `<ETag>"`...)
+	w.addEscaped(etag)
+	w.buffer = append(w.buffer, `"</ETag>`...)
+}
+
 // addDigest adds the ETag and any checksum.
 func (w *xmlWriter) addDigest(digest Digest) {
-	w.addText("ETag", digest.quoteETag())
+	w.addETag(digest.ETag)
 	if algorithm, value := digest.splitChecksum(); algorithm != nil {
 		w.addText("Checksum"+algorithm.Name, value)
 	}
