@@ -125,7 +125,8 @@ func (r *userRequest) openEntry(view listing.View, stored *storageclient.Record)
 	if err != nil || summary.DeleteMarker && view == listing.ViewObjects {
 		return nil, err
 	}
-	entry := &listing.Entry{Summary: summary, Order: key.ID, RecordKey: string(stored.Key), ExpiresAt: stored.ExpiresAt}
+	entry := listing.NewEntry(summary, stored.Key)
+	entry.Order, entry.ExpiresAt = key.ID, stored.ExpiresAt
 	if view == listing.ViewVersions {
 		entry.Order = getVersionOrder(&summary)
 	}

@@ -2,6 +2,7 @@ package listing
 
 import (
 	"bytes"
+	"cmp"
 	"strings"
 
 	"github.com/RaduBerinde/btreemap"
@@ -33,6 +34,16 @@ type Entry struct {
 	ExpiresAt int64
 }
 
+// NewEntry returns an entry whose strings share one allocation, which saves cache
+// misses when it is listed and work for the garbage collector.
+func NewEntry(summary envelope.Summary, recordKey []byte) *Entry {
+	text := summary.Name + summary.ETag + summary.Checksum + string(recordKey)
+	for _, field := range []*string{&summary.Name, &summary.ETag, &summary.Checksum} {
+		*field, text = text[:len(*field)], text[len(*field):]
+	}
+	return &Entry{Summary: summary, RecordKey: text}
+}
+
 func (e *Entry) getCursor() Cursor { return Cursor{e.Name, e.Order} }
 
 func (e *Entry) isExpired(now int64) bool { return e.ExpiresAt != 0 && e.ExpiresAt <= now }
@@ -45,10 +56,10 @@ func (e *Entry) estimateBytes() int {
 // compareEntries breaks ties by record key, because a version that moves between
 // two records is briefly in both while a scan is being applied.
 func compareEntries(left, right *Entry) int {
-	if order := left.getCursor().compare(right.getCursor()); order != 0 {
+	if order := strings.Compare(left.Name, right.Name); order != 0 {
 		return order
 	}
-	return strings.Compare(left.RecordKey, right.RecordKey)
+	return cmp.Or(bytes.Compare(left.Order[:], right.Order[:]), strings.Compare(left.RecordKey, right.RecordKey))
 }
 
 // window holds every entry in a range of cursors, which narrows as necessary to
