@@ -19,6 +19,8 @@ const (
 	archivePollInterval   = 20 * time.Millisecond
 	archiveVerifyInterval = 5 * time.Minute
 	baseBytesPerSecond    = 200 << 20
+	// rebaseBytesPerSecond applies to a base that only replaces segments, for which nothing waits.
+	rebaseBytesPerSecond = 32 << 20
 )
 
 // archiver writes the key archive during one term.
@@ -89,7 +91,13 @@ func (a *archiver) writeSegments(ctx context.Context, writer *archive.Writer) er
 }
 
 func (a *archiver) writeBases(ctx context.Context, writer *archive.Writer) error {
-	pace := func(partBytes int) { waitForEvent(ctx, time.Duration(partBytes)*time.Second/baseBytesPerSecond, nil) }
+	pace := func(partBytes int) {
+		bytesPerSecond := baseBytesPerSecond
+		if writer.IsContiguous() {
+			bytesPerSecond = rebaseBytesPerSecond
+		}
+		waitForEvent(ctx, time.Duration(partBytes)*time.Second/time.Duration(bytesPerSecond), nil)
+	}
 	var err error
 	for err == nil && ctx.Err() == nil {
 		if !a.advanced.waitUntil(ctx, archiveVerifyInterval, writer.NeedsBase) {

@@ -79,6 +79,13 @@ func (w *Writer) VerifyListing(ctx context.Context) error {
 	return err
 }
 
+// IsContiguous reports whether the segments continue a base without a gap.
+func (w *Writer) IsContiguous() bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.isContiguous()
+}
+
 func (w *Writer) isContiguous() bool { return w.baseSequence != 0 && w.runStart <= w.baseSequence }
 
 func (w *Writer) advanceArchivedSequence() {

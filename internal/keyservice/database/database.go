@@ -105,6 +105,8 @@ type Database struct {
 	stop            context.CancelCauseFunc
 	loader, flusher sync.WaitGroup
 	bufferFrozen    chan struct{}
+	// sublevelCount is the depth of level 0 after the last flush.
+	sublevelCount atomic.Int32
 }
 
 // Open opens or creates a database, and loads the wrapped user keys in the
@@ -114,17 +116,18 @@ func Open(config Config) (*Database, error) {
 	if err != nil {
 		return nil, err
 	}
-	directory := filepath.Join(config.ParentDirectory, DirectoryName)
-	options := newOptions(config.Logger, config.OnCorruption)
-	opened, err := pebble.Open(directory, options)
-	if err != nil {
-		return nil, errors.Join(fmt.Errorf("open key database %s: %w", directory, classifyError(err)), users.releaseMemory())
-	}
 	d := &Database{
-		reader:    reader{source: opened, buffers: []*writeBuffer{newWriteBuffer()}},
-		directory: directory, options: options, pebble: opened, users: users, bufferFrozen: make(chan struct{}, 1),
+		reader:    reader{buffers: []*writeBuffer{newWriteBuffer()}},
+		directory: filepath.Join(config.ParentDirectory, DirectoryName),
+		options:   newOptions(config.Logger, config.OnCorruption),
+		users:     users, bufferFrozen: make(chan struct{}, 1),
 	}
 	d.ctx, d.stop = context.WithCancelCause(context.Background())
+	d.options.FS = &pacedFS{FS: d.options.FS, isAllowed: d.isPacingAllowed}
+	if d.pebble, err = pebble.Open(d.directory, d.options); err != nil {
+		return nil, errors.Join(fmt.Errorf("open key database %s: %w", d.directory, classifyError(err)), users.releaseMemory())
+	}
+	d.source = d.pebble
 	d.loader.Go(func() { d.loadUsers(d.ctx) })
 	d.flusher.Go(func() { d.runFlushes(config) })
 	return d, nil

@@ -109,6 +109,7 @@ func (d *Database) storeBuffer(oldest *writeBuffer) error {
 	if err := d.pool.runWrite(func() error { return d.pebble.Ingest(context.Background(), []string{path}) }); err != nil {
 		return err
 	}
+	d.sublevelCount.Store(d.pebble.Metrics().Levels[0].Sublevels)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.buffers, d.lastStored = slices.Clone(d.buffers[:len(d.buffers)-1]), oldest

@@ -1,0 +1,54 @@
+package database
+
+import (
+	"path/filepath"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// A paced table is written at up to 64 MiB/s. Unpaced, it takes several hundred,
+	// and the syncs of every log on the disk wait behind it.
+	pacingStepBytes    = 256 << 10
+	pacingStepInterval = 4 * time.Millisecond
+	// maxPacedSublevelCount is the depth of level 0 beyond which compactions are behind.
+	maxPacedSublevelCount = 18
+)
+
+// isPacingAllowed reports whether nothing waits for flushes or compactions to catch up.
+func (d *Database) isPacingAllowed() bool {
+	return d.ctx.Err() == nil && d.sublevelCount.Load() <= maxPacedSublevelCount &&
+		sumBufferBytes(d.listFrozenBuffers()) < maxBufferBytes
+}
+
+// pacedFS spreads the writes of each table over time while isAllowed returns true.
+type pacedFS struct {
+	vfs.FS
+	isAllowed func() bool
+}
+
+func (f *pacedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := f.FS.Create(name, category)
+	if err != nil || (filepath.Ext(name) != TableExtension && filepath.Base(name) != pendingTableName) {
+		return file, err
+	}
+	return &pacedFile{File: file, isAllowed: f.isAllowed}, nil
+}
+
+type pacedFile struct {
+	vfs.File
+	isAllowed     func() bool
+	stepBytes     int
+	stepStartedAt time.Time
+}
+
+func (f *pacedFile) Write(data []byte) (int, error) {
+	if f.stepBytes += len(data); f.stepBytes >= pacingStepBytes {
+		if f.isAllowed() {
+			time.Sleep(pacingStepInterval - time.Since(f.stepStartedAt))
+		}
+		f.stepBytes, f.stepStartedAt = 0, time.Now()
+	}
+	return f.File.Write(data)
+}
