@@ -42,7 +42,8 @@ func (d fileDevice) WriteSlot(index int, data []byte) error {
 	if _, err := d.WriteAt(data, int64(index)*blockBytes); err != nil {
 		return err
 	}
-	return d.Sync()
+	// The blocks exist already, and a full sync would commit the filesystem's journal.
+	return os.NewSyscallError("fdatasync", unix.Fdatasync(int(d.Fd())))
 }
 
 // OpenFile locks and opens the file store in directory, creating an empty one if
