@@ -79,7 +79,8 @@ func (n *node) runReplica(ctx context.Context) error {
 		}
 		return host.Err()
 	}
-	r.serve(ctx, fail, watchHost, r.machine.runFlushes, r.machine.runScrubs, r.followLeadership, r.runMember, detector.reportPositions)
+	r.serve(ctx, fail, watchHost, r.machine.runFlushes, r.machine.runScrubs, r.machine.runNodeLoading,
+		r.followLeadership, r.runMember, detector.reportPositions)
 	return context.Cause(ctx)
 }
 

@@ -9,6 +9,8 @@
 package keytree
 
 import (
+	"cmp"
+	"context"
 	"fmt"
 	"sync"
 
@@ -100,6 +102,19 @@ func (t *Tree) RootVersion() Version {
 	t.stateMutex.RLock()
 	defer t.stateMutex.RUnlock()
 	return t.root.Nonce()
+}
+
+// LoadNodes reads every node into memory, which is otherwise done on demand. It
+// stops when ctx ends.
+func (t *Tree) LoadNodes(ctx context.Context) error {
+	t.stateMutex.RLock()
+	nodes, isEmpty := t.nodes, !isPresent(&t.root)
+	t.stateMutex.RUnlock()
+	var err error
+	for parent := 0; parent < len(nodes.slotIndexes) && !isEmpty && err == nil; parent += pagesPerRange {
+		err = cmp.Or(nodes.loadRange(Position(parent)), ctx.Err())
+	}
+	return err
 }
 
 // Contains reports whether the tree holds a key for subject.

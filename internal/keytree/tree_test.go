@@ -313,6 +313,8 @@ func TestLookupsAreCorrectDuringRotations(t *testing.T) {
 	f.recordNewUsers(live, subjects[300:])
 	var readers sync.WaitGroup
 	var isDone atomic.Bool
+	f.reopenTree()
+	readers.Go(func() { testutil.RequireNoError(t, f.tree.LoadNodes(t.Context())) })
 	for range 4 {
 		readers.Go(func() {
 			for !isDone.Load() {
