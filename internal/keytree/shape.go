@@ -82,9 +82,9 @@ func (s Shape) groupByAncestor(subjects []wire.Subject, level uint8) iter.Seq2[P
 // groupByPosition splits values into the runs for which locate returns one position.
 func groupByPosition[T any](values []T, locate func(*T) Position) iter.Seq2[Position, []T] {
 	return func(yield func(Position, []T) bool) {
-		for start, end := 0, 0; start < len(values); start = end {
+		for start, end := 0, 1; start < len(values); start, end = end, end+1 {
 			position := locate(&values[start])
-			for end = start + 1; end < len(values) && locate(&values[end]) == position; {
+			for end < len(values) && locate(&values[end]) == position {
 				end++
 			}
 			if !yield(position, values[start:end]) {

@@ -1,0 +1,46 @@
+package state_test
+
+import (
+	"math"
+	"testing"
+
+	"github.com/harbornote/shredstore/internal/keyservice/state"
+	"github.com/harbornote/shredstore/internal/testutil"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+// startEpoch requests the erasure of userID, and leaves its epoch in flight.
+func (f *fixture) startEpoch(userID string) *state.CommitEpoch {
+	f.requireAccepted(f.buildErasure(userID))
+	return testutil.RequireValue(f.sequencer.BuildEpoch(f.View()))
+}
+
+func (f *fixture) requireEpochNeeded(expected bool) {
+	f.t.Helper()
+	if _, isNeeded := f.sequencer.GetEpochDelay(f.View(), math.MaxUint64); isNeeded != expected {
+		f.t.Fatalf("GetEpochDelay: isNeeded = %t, expected %t", isNeeded, expected)
+	}
+}
+
+func TestSuccessorsOfARejectedEpochAreRejectedAndRebuilt(t *testing.T) {
+	f, userIDs := newFixture(t), generateUserIDs("user")
+	f.requireAccepted(f.buildCreation(userIDs...))
+	first, second := f.startEpoch(userIDs[0]), f.startEpoch(userIDs[1])
+	f.requireEpochNeeded(false)
+	f.requireAccepted(first)
+	f.sequencer.FinishEpoch(true)
+	// The second epoch has a share for the outgoing member, and the third does not.
+	f.requireAccepted(f.buildReplacement("a", "f"))
+	third := f.startEpoch(userIDs[2])
+	f.requireAccepted(f.buildErasure(userIDs[3]))
+	f.requireRejected(second, wire.ErrStale)
+	f.sequencer.FinishEpoch(false)
+	f.requireEpochNeeded(false)
+	f.requireRejected(third, wire.ErrStale)
+	f.sequencer.FinishEpoch(false)
+	f.requireEpochNeeded(true)
+	f.requireAccepted(f.buildEpoch())
+	if count := f.View().RemovedCount; count != 4 {
+		t.Errorf("RemovedCount = %d, expected 4", count)
+	}
+}
