@@ -18,6 +18,8 @@ const (
 	voteTimeoutTicks    = 8
 	// maxBackoffExponent bounds the doubling of timeouts after each attempt.
 	maxBackoffExponent = 4
+	// maxCampaignDelayTicks bounds the extension of a timeout by slow syncs.
+	maxCampaignDelayTicks = 100
 	// maxTieBreakCount is how many requests of rivals a pre-candidate ignores.
 	// It is bounded because the pre-candidate may be unable to win.
 	maxTieBreakCount = 3
@@ -93,7 +95,11 @@ func (r *replica) tickElection() {
 	}
 	r.election.elapsedTicks++
 	r.election.probeDelayTicks--
-	if r.canCampaign() {
+	switch {
+	case len(r.pendingSyncs) > 0:
+		// A vote counts only once it is synced, and other voters may need as long.
+		r.election.campaignDelayTicks = min(r.election.campaignDelayTicks+1, maxCampaignDelayTicks)
+	case r.canCampaign():
 		r.election.campaignDelayTicks--
 	}
 }

@@ -162,3 +162,13 @@ func TestElectionDoesNotNeedRemovedVoter(t *testing.T) {
 		s.commitCommand(10 * time.Second)
 	})
 }
+
+func TestElectionSucceedsWithSlowSyncs(t *testing.T) {
+	runSeeds(t, 20, func(t *testing.T, seed uint64) {
+		s := newSimulation(t, seed, 3, 3)
+		leader, _ := s.findLeader()
+		s.syncDelay = 300 * time.Millisecond << (seed % 5)
+		leader.crash()
+		s.commitCommand(2*time.Second + 6*s.syncDelay)
+	})
+}

@@ -86,7 +86,7 @@ func (n *simulatedNode) boot() {
 	store := n.store
 	store.requestSync = func() {
 		count := len(store.records)
-		n.simulation.scheduleAfter(n.simulation.drawDelay(), func() {
+		n.simulation.scheduleAfter(n.simulation.syncDelay+n.simulation.drawDelay(), func() {
 			store.syncedCount = max(store.syncedCount, count)
 			n.deliver(func(*replica) {})
 		})

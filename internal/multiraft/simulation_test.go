@@ -31,6 +31,7 @@ type simulation struct {
 
 	hasFaults            bool
 	allowsRollback       bool
+	syncDelay            time.Duration
 	lossPercent          int
 	isCut                map[[2]wire.NodeID]bool
 	retainedSegmentCount wal.SegmentID
