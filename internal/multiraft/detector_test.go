@@ -7,58 +7,122 @@ import (
 	"github.com/harbornote/shredstore/internal/wire"
 )
 
-func TestFailureDetector(t *testing.T) {
-	const peer = wire.NodeID(1)
-	var pingCount, changeCount int
-	detector := &failureDetector{
-		sendPing:          func(wire.NodeID) { pingCount++ },
-		observeChange:     func(wire.NodeID) { changeCount++ },
-		observeActivity:   func() {},
-		observeLateAnswer: func(wire.NodeID) {},
-		isDisconnected:    func(wire.NodeID) bool { return false },
-	}
-	measureDetection := func(isUsed bool) (elapsed time.Duration) {
-		for detector.markHeard(peer); detector.isReachable(peer); elapsed += tickInterval {
-			if isUsed {
-				detector.markUsed(peer)
-			}
-			detector.tick(tickInterval)
-		}
-		return elapsed
-	}
+const testPeer = wire.NodeID(1)
 
-	detector.markHeard(peer)
+// testDetector counts the callbacks of a detector.
+type testDetector struct {
+	failureDetector
+	pingCount, changeCount, lateAnswerCount int
+	isRefused                               bool
+}
+
+func newTestDetector() *testDetector {
+	d := &testDetector{}
+	d.sendPing = func(wire.NodeID) { d.pingCount++ }
+	d.observeChange = func(wire.NodeID) { d.changeCount++ }
+	d.observeLateAnswer = func(wire.NodeID) { d.lateAnswerCount++ }
+	d.observeActivity = func() {}
+	d.isDisconnected = func(wire.NodeID) bool { return d.isRefused }
+	return d
+}
+
+// measureDetection returns the time from an answer of testPeer until it is suspected.
+func (d *testDetector) measureDetection(isUsed bool) (elapsed time.Duration) {
+	if isUsed {
+		d.markUsed(testPeer)
+	}
+	for d.markHeard(testPeer); d.isReachable(testPeer); elapsed += tickInterval {
+		d.tick(tickInterval)
+	}
+	return elapsed
+}
+
+func TestBusyPeerGetsLongerTimeout(t *testing.T) {
+	detector := newTestDetector()
+	normal := detector.measureDetection(true)
+	if actual, expected := detector.measureDetection(true), normal+activePingTimeout; actual != expected {
+		t.Errorf("a peer was suspected %s after a late answer, expected %s", actual, expected)
+	}
+	detector.tick(slowPeerDuration)
+	if actual := detector.measureDetection(true); actual != normal || detector.lateAnswerCount != 1 {
+		t.Errorf("after an outage: timeout = %s and lateAnswerCount = %d, expected %s and 1", actual, detector.lateAnswerCount, normal)
+	}
+}
+
+func TestRefusedPingNeedsNoTimeout(t *testing.T) {
+	detector := newTestDetector()
+	detector.isRefused = true
+	if actual, expected := detector.measureDetection(true), activeSilence+2*tickInterval; actual != expected {
+		t.Errorf("the peer was suspected after %s, expected %s", actual, expected)
+	}
+}
+
+func TestAnsweredMessageCausesNoPing(t *testing.T) {
+	detector := newTestDetector()
+	detector.recordInstance(testPeer, 5)
+	detector.markAwaited(testPeer)
+	wasActive := detector.tick(tickInterval)
+	detector.markHeard(testPeer)
+	if isActive := detector.tick(tickInterval); !wasActive || isActive || detector.pingCount > 0 {
+		t.Errorf("wasActive = %t, isActive = %t and pingCount = %d, expected true, false and 0", wasActive, isActive, detector.pingCount)
+	}
+}
+
+func TestOnlySeveralLatePeersStretchTicks(t *testing.T) {
+	for peerCount, expected := range map[int]time.Duration{congestedPeerCount - 1: tickInterval, congestedPeerCount: tickInterval << maxStretchExponent} {
+		var estimator congestionEstimator
+		for range 1000 {
+			estimator.tick(tickInterval)
+			for peer := range peerCount {
+				estimator.recordLateAnswer(wire.NodeID(peer))
+			}
+		}
+		if actual := estimator.stretchInterval(tickInterval); actual != expected {
+			t.Errorf("interval = %s with %d late peers, expected %s", actual, peerCount, expected)
+		}
+		for range maxStretchExponent {
+			estimator.tick(stretchHalfLife)
+		}
+		if actual := estimator.stretchInterval(tickInterval); actual != tickInterval {
+			t.Errorf("interval = %s after the congestion, expected %s", actual, tickInterval)
+		}
+	}
+}
+
+func TestFailureDetector(t *testing.T) {
+	detector := newTestDetector()
+	detector.markHeard(testPeer)
 	detector.tick(tickInterval)
-	detector.recordInstance(peer, 5)
+	detector.recordInstance(testPeer, 5)
 	for range 100 {
-		detector.markUsed(peer)
-		detector.markHeard(peer)
+		detector.markUsed(testPeer)
+		detector.markHeard(testPeer)
 		detector.tick(tickInterval)
 	}
-	if pingCount != 1 || changeCount != 0 {
-		t.Errorf("pingCount = %d and changeCount = %d on a busy link, expected 1 and 0", pingCount, changeCount)
+	if detector.pingCount != 1 || detector.changeCount != 0 {
+		t.Errorf("pingCount = %d and changeCount = %d on a busy link, expected 1 and 0", detector.pingCount, detector.changeCount)
 	}
-	if actual, expected := measureDetection(true), tickInterval+activeSilence+activePingTimeout; actual != expected {
+	if actual, expected := detector.measureDetection(true), tickInterval+activeSilence+activePingTimeout; actual != expected {
 		t.Errorf("an active peer was suspected after %s, expected %s", actual, expected)
 	}
-	detector.tick(activeDuration)
-	if actual, expected := measureDetection(false), tickInterval+idleSilence+idlePingTimeout; actual != expected {
+	detector.tick(maxLateAnswerDelay)
+	if actual, expected := detector.measureDetection(false), tickInterval+idleSilence+idlePingTimeout; actual != expected {
 		t.Errorf("an idle peer was suspected after %s, expected %s", actual, expected)
 	}
 
-	detector.markHeard(peer)
-	detector.markDisconnected(peer)
+	detector.markHeard(testPeer)
+	detector.markDisconnected(testPeer)
 	for _, expected := range []bool{true, false} {
-		if detector.tick(tickInterval); detector.isReachable(peer) != expected {
+		if detector.tick(tickInterval); detector.isReachable(testPeer) != expected {
 			t.Errorf("isReachable = %t for a disconnected peer", !expected)
 		}
 	}
 
-	changeCount = 0
+	detector.changeCount = 0
 	for _, instanceID := range []uint64{5, 5, 6} {
-		detector.recordInstance(peer, instanceID)
+		detector.recordInstance(testPeer, instanceID)
 	}
-	if changeCount != 1 {
-		t.Errorf("changeCount = %d after one restart, expected 1", changeCount)
+	if detector.changeCount != 1 {
+		t.Errorf("changeCount = %d after one restart, expected 1", detector.changeCount)
 	}
 }

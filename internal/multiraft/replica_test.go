@@ -172,3 +172,23 @@ func TestElectionSucceedsWithSlowSyncs(t *testing.T) {
 		s.commitCommand(2*time.Second + 6*s.syncDelay)
 	})
 }
+
+func TestSparseWriteCostsOneAppendPerFollower(t *testing.T) {
+	runSeeds(t, 10, func(t *testing.T, seed uint64) {
+		s := newSimulation(t, seed, 3, 3)
+		if !isPartition(s.group) {
+			return
+		}
+		leader, _ := s.findLeader()
+		const writeCount, messagesPerWrite = 50, 4
+		s.messageCount = 0
+		for range writeCount {
+			leader.deliver(func(r *replica) { r.propose([]Proposal{{Data: []byte("command")}}) })
+			s.runFor(20*time.Millisecond + s.drawDuration(100*time.Millisecond))
+		}
+		if s.messageCount != writeCount*messagesPerWrite {
+			s.fail("messageCount = %d, expected %d", s.messageCount, writeCount*messagesPerWrite)
+		}
+		s.checkConvergence()
+	})
+}

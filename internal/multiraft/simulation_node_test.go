@@ -220,6 +220,7 @@ func (n *simulatedNode) sendMessage(m *message) {
 	sender, recipient := n.id.Node(), s.getNode(wire.ReplicaID(m.To))
 	payload := appendMessage(nil, m)
 	s.trace.Write(payload)
+	s.messageCount++
 	if m.Type == raftpb.MsgVoteResp && !m.Reject {
 		n.grantedVote = raftpb.HardState{Term: m.Term, Vote: m.To}
 	}

@@ -27,7 +27,8 @@ type simulation struct {
 	events []simulatedEvent
 	nodes  []*simulatedNode
 	// trace digests every message that was sent.
-	trace hash.Hash32
+	trace        hash.Hash32
+	messageCount int
 
 	hasFaults            bool
 	allowsRollback       bool

@@ -3,7 +3,6 @@ package transport
 import (
 	"bytes"
 	"errors"
-	"net"
 	"testing"
 
 	"github.com/harbornote/shredstore/internal/pki"
@@ -15,18 +14,9 @@ func TestCallToFrozenPeerFailsAndLaterCallsResume(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	credentials, err := pki.NewCredentials(authority.Certificate(), "self", wire.RoleKey)
-	if err != nil {
-		t.Fatal(err)
-	}
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err := errors.Join(err, authority.Certify(credentials)); err != nil {
-		t.Fatal(err)
-	}
-	endpoint := NewEndpoint(Config{Credentials: credentials})
-	defer endpoint.Close()
-	endpoint.Serve(listener)
-	endpoint.SetPeer(PeerInfo{ID: endpoint.ID(), Role: wire.RoleKey, Address: listener.Addr().String()})
+	node := startTestNode(t, authority, "self", wire.RoleKey)
+	endpoint := node.Endpoint
+	endpoint.SetPeer(node.info)
 	resumed := make(chan struct{})
 	endpoint.HandleInline(1, wire.AllRoles, func(request Request) {
 		<-resumed // blocks the reading goroutine, as a paused process would
