@@ -103,7 +103,7 @@ func (r *replica) startRaft() {
 	node, err := raft.NewRawNode(&raft.Config{
 		ID:                        uint64(r.id),
 		ElectionTick:              quorumCheckTicks,
-		HeartbeatTick:             1,
+		HeartbeatTick:             quorumCheckTicks / 2,
 		Storage:                   raftStorage{r},
 		Applied:                   r.appliedIndex,
 		AsyncStorageWrites:        true,
