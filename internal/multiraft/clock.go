@@ -21,7 +21,12 @@ const (
 	// starts a round of messages in each busy group, so at high rates fewer syncs
 	// save much CPU, and at low rates nothing waits.
 	batchIntervalPerRate = 20 * time.Nanosecond
-	maxBatchInterval     = 3 * time.Millisecond
+	// Entries that are spread over many groups are not batched otherwise, so the
+	// interval also grows for each group, beyond unbatchedGroupCount, that appends
+	// during one tick. A single client rarely reaches that many.
+	batchIntervalPerGroup = 200 * time.Microsecond
+	unbatchedGroupCount   = 16
+	maxBatchInterval      = 3 * time.Millisecond
 )
 
 // hostClock produces ticks at one of two rates.
@@ -69,8 +74,11 @@ func (c *hostClock) run(ctx context.Context, tick func(elapsed time.Duration) bo
 
 // tick reports whether a group or a peer needs the fast rate.
 func (h *Host) tick(elapsed time.Duration) bool {
-	isBusy := h.detector.tick(elapsed)
+	isBusy, appendingGroupCount := h.detector.tick(elapsed), 0
 	h.visitGroups(func(group *Group) {
+		if group.hasAppended.Swap(false) {
+			appendingGroupCount++
+		}
 		if group.needsTicks.Load() {
 			isBusy = true
 			group.enqueueTick()
@@ -81,7 +89,8 @@ func (h *Host) tick(elapsed time.Duration) bool {
 		h.checkLeadersAndPeers()
 	}
 	appendRate := float64(max(h.appendedEntryCount.Swap(0), h.syncedBytes.Swap(0)>>10)) / elapsed.Seconds()
-	h.log.SetBatchInterval(min(time.Duration(appendRate)*batchIntervalPerRate, maxBatchInterval))
+	batchInterval := max(time.Duration(appendRate)*batchIntervalPerRate, time.Duration(appendingGroupCount-unbatchedGroupCount)*batchIntervalPerGroup)
+	h.log.SetBatchInterval(min(batchInterval, maxBatchInterval))
 	h.requestRetention()
 	return isBusy
 }

@@ -35,7 +35,9 @@ type Group struct {
 	// background counts the goroutines of log fetches and snapshots.
 	background sync.WaitGroup
 	needsTicks atomic.Bool
-	restore    atomic.Pointer[snapshotRestore]
+	// hasAppended means that the log has grown since the host's last tick.
+	hasAppended atomic.Bool
+	restore     atomic.Pointer[snapshotRestore]
 
 	// These fields belong to the worker that runs the group.
 	replica        *replica

@@ -202,6 +202,7 @@ func (e groupEnvironment) publishStatus(status Status) {
 	e.statusMutex.Unlock()
 	if status.LastIndex > previousLastIndex && !status.IsRecovering {
 		e.host.appendedEntryCount.Add(status.LastIndex - previousLastIndex)
+		e.hasAppended.Store(true)
 	}
 	if status.IsLeader && !wasLeader {
 		e.host.metrics.electionsWon.Inc()
