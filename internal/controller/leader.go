@@ -32,6 +32,7 @@ type leader struct {
 	adminMutex  sync.Mutex
 	activities  sync.WaitGroup
 	witnessedAt time.Time
+	archive     *archive
 	// settledInput is the last input for which the planner found nothing to do.
 	settledInput  planningInput
 	settledHealth map[wire.NodeID]topology.Health
@@ -49,8 +50,7 @@ func newLeader(c *Controller) *leader {
 
 // run leads the cluster until ctx ends.
 func (l *leader) run(ctx context.Context) {
-	initialization := topology.Initialization{Epoch: rand.Uint64() | 1, IsRebuilt: l.config.IsRecovered}
-	for l.changeTopology(ctx, topology.Command{Initialize: &initialization}) != nil {
+	for l.initializeState(ctx) != nil {
 		if wait.Sleep(ctx, tickInterval) != nil {
 			return
 		}
@@ -60,7 +60,7 @@ func (l *leader) run(ctx context.Context) {
 	}
 	l.config.Logger.Info("became controller leader")
 	l.leader.Store(l)
-	for _, step := range []func(context.Context) error{l.mirrorKeyGroup, l.commitReports, l.planPlacement, l.startJobs} {
+	for _, step := range []func(context.Context) error{l.mirrorKeyGroup, l.commitReports, l.planPlacement, l.startJobs, l.archiveState} {
 		l.activities.Go(func() {
 			for wait.Sleep(ctx, tickInterval) == nil {
 				if err := step(ctx); err != nil && !wire.IsTransient(err) && ctx.Err() == nil {
@@ -72,6 +72,21 @@ func (l *leader) run(ctx context.Context) {
 	<-ctx.Done()
 	l.leader.Store(nil)
 	l.activities.Wait()
+}
+
+// initializeState commits the first command, unless an earlier leader has. A recovered
+// cluster waits for its archive, because it would otherwise admit removed nodes.
+func (l *leader) initializeState(ctx context.Context) error {
+	first := command{Command: topology.Command{Initialize: &topology.Initialization{Epoch: rand.Uint64() | 1, IsRebuilt: l.config.IsRecovered}}}
+	if l.config.IsRecovered && l.config.Settings.BackupRepository != "" && l.machine.takeSnapshot().Records.Version.Epoch == 0 {
+		if err := l.addArchivedState(ctx, &first); err != nil {
+			l.config.Logger.Error("reading the archived policy and removed nodes failed; repair or delete a damaged file", "error", err)
+			_ = wait.Sleep(ctx, archiveRetryDelay)
+			return err
+		}
+	}
+	_, err := l.propose(ctx, first)
+	return err
 }
 
 // propose returns the result of a command once it has been applied.

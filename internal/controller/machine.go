@@ -22,9 +22,11 @@ type command struct {
 	Version int       `json:"version"`
 	Time    time.Time `json:"time"`
 	topology.Command
-	PolicyChanges map[string]int64   `json:"policy,omitempty"`
-	SubmitJob     *backup.Submission `json:"submit_job,omitempty"`
-	FinishJob     *backup.Outcome    `json:"finish_job,omitempty"`
+	// ArchivedPolicy may accompany Initialize.
+	ArchivedPolicy *client.Policy     `json:"archived_policy,omitempty"`
+	PolicyChanges  map[string]int64   `json:"policy,omitempty"`
+	SubmitJob      *backup.Submission `json:"submit_job,omitempty"`
+	FinishJob      *backup.Outcome    `json:"finish_job,omitempty"`
 }
 
 // machine is the controller group's state machine. Nothing slow runs under its
@@ -84,8 +86,12 @@ func (m *machine) applyCommand(logIndex uint64, c *command) any {
 		m.jobs.CreatedAt = c.Time
 	}
 	if c.Initialize != nil && c.Initialize.IsRebuilt && m.topology.Version.Epoch == 0 {
-		// The lost policy may have kept backups for longer than the default does.
-		m.policy.BackupRetentionSeconds = maxPolicySeconds
+		if c.ArchivedPolicy != nil {
+			m.policy = *c.ArchivedPolicy
+		} else {
+			// The lost policy may have kept backups for longer than the default does.
+			m.policy.BackupRetentionSeconds = maxPolicySeconds
+		}
 	}
 	switch {
 	case c.PolicyChanges != nil:

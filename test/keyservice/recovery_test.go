@@ -2,7 +2,9 @@ package keyservice
 
 import (
 	"bytes"
+	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -39,6 +41,42 @@ func TestRecoveryAfterEveryKeyDataDirectoryIsLost(t *testing.T) {
 	cluster.WaitForReceipts("halina")
 	cluster.EraseUsers("zofia")
 	requireUsers(t, cluster, "marek", "halina", "zofia")
+}
+
+func TestRecoveryKeepsPolicyAndRemovedNodes(t *testing.T) {
+	t.Parallel()
+	cluster := startWithUsers(t, "marek", "halina")
+	cluster.EraseUsers("halina")
+	removed := cluster.AddNode(wire.RoleGateway)
+	cluster.StartNodes(removed)
+	removed.Stop()
+	cluster.RunCLI("node", "remove", removed.Name)
+	const repairDelaySeconds = 123456789
+	expected, err := cluster.Client.UpdatePolicy(t.Context(), map[string]int64{"repair_delay_seconds": repairDelaySeconds})
+	harness.RequireNoError(t, err)
+	harness.WaitUntil(t, "the policy is archived", func() error {
+		paths, _ := filepath.Glob(filepath.Join(cluster.BackupRepository, "controller", "*", "policy.json"))
+		if content, _ := os.ReadFile(strings.Join(paths, "")); !bytes.Contains(content, fmt.Append(nil, repairDelaySeconds)) {
+			return fmt.Errorf("%v holds %q", paths, content)
+		}
+		return nil
+	})
+	stopNodes(cluster, wire.RoleKey)
+	for _, node := range cluster.ListNodes(wire.RoleKey) {
+		harness.RequireNoError(t, os.RemoveAll(node.DataDirectory))
+		cluster.RunCLI(listRecoverArguments(node)...)
+	}
+	cluster.StartNodes(cluster.ListNodes(wire.RoleKey)...)
+	if actual, err := cluster.Client.UpdatePolicy(t.Context(), map[string]int64{}); actual != expected {
+		t.Errorf("policy = %+v, %v, expected %+v", actual, err, expected)
+	}
+	removed.Start()
+	harness.WaitUntil(t, "the removed node is refused", func() error {
+		if log := removed.ReadLogTail(); removed.IsRunning() || !bytes.Contains(log, []byte("removed from the cluster")) {
+			return fmt.Errorf("log = %s", log)
+		}
+		return nil
+	})
 }
 
 func TestArchiveFromBeforeAReceiptDoesNotOpen(t *testing.T) {

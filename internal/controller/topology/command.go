@@ -25,6 +25,8 @@ type Command struct {
 type Initialization struct {
 	Epoch     uint64 `json:"epoch"`
 	IsRebuilt bool   `json:"rebuilt"`
+	// RemovedNodes were removed before the state was lost.
+	RemovedNodes []placement.Node `json:"removed_nodes,omitempty"`
 }
 
 // Drain starts or cancels the draining of a storage node.
@@ -59,6 +61,9 @@ func (s *State) Apply(logIndex uint64, command *Command) error {
 	case command.Initialize != nil && s.Version.Epoch == 0:
 		s.Version = placement.Version{Epoch: command.Initialize.Epoch, Index: logIndex}
 		s.IsRebuilt = command.Initialize.IsRebuilt
+		for _, description := range command.Initialize.RemovedNodes {
+			s.publishNode(Node{Node: description, IsRemoved: true})
+		}
 	case command.Admit != nil:
 		return s.admitNode(*command.Admit)
 	case command.Register != nil:

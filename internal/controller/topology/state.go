@@ -58,6 +58,16 @@ func (r *Records) FindNode(name string) (Node, error) {
 	return node, nil
 }
 
+// ListRemovedNodes returns the descriptions of the nodes that are locked out.
+func (r *Records) ListRemovedNodes() (removed []placement.Node) {
+	for _, node := range r.Nodes {
+		if node.IsRemoved {
+			removed = append(removed, node.Node)
+		}
+	}
+	return removed
+}
+
 // countUsableNodes returns the number of nodes that can hold replicas.
 func (r *Records) countUsableNodes() int {
 	count := 0
