@@ -11,7 +11,7 @@ const (
 	// duration of a tick. The window is in tick time, so it grows with the ticks.
 	congestedPeerCount = 3
 	congestionWindow   = time.Second
-	maxStretchExponent = 4
+	maxStretchExponent = 3
 	// stretchHalfLife is the time without congestion that halves the duration again.
 	stretchHalfLife = 5 * time.Second
 )
