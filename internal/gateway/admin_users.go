@@ -75,17 +75,10 @@ func (b *backend) handleRequestErasures(ctx context.Context, request *s3api.Admi
 // requestErasures returns once the requests are durable and this gateway refuses the users.
 func (b *backend) requestErasures(ctx context.Context, accessKey *wire.AccessKey, userIDs []string) ([]keyclient.Erasure, error) {
 	erasures, err := b.keyService.RequestErasures(ctx, accessKey.ID, userIDs)
-	if err != nil {
-		return nil, err
+	if err == nil {
+		b.keys.EvictErased(userIDs)
 	}
-	var erased []wire.StorageID
-	for _, erasure := range erasures {
-		if erasure.Existed {
-			erased = append(erased, erasure.StorageID)
-		}
-	}
-	b.keys.RevokeUsers(erased)
-	return erasures, nil
+	return erasures, err
 }
 
 func (b *backend) handleGetErasure(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {

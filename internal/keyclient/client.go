@@ -38,6 +38,7 @@ const (
 	// MethodLookupKeysUnderLease is MethodLookupKeys without ReadIndex. Only its
 	// answer UserUnknown can be stale.
 	MethodLookupKeysUnderLease
+	MethodGetErasureStates
 
 	// PeerMethodBase is the first method number of RPCs between key nodes.
 	PeerMethodBase = wire.KeyMethodBase + 128

@@ -39,8 +39,6 @@ type Erasure struct {
 	State ErasureState
 	// Existed reports whether the user had a key.
 	Existed bool
-	// StorageID is set only by RequestErasures, if Existed.
-	StorageID wire.StorageID
 	// Receipt is a receipt.Receipt in JSON. Only GetErasures sets it, for a
 	// complete erasure.
 	Receipt json.RawMessage
@@ -48,8 +46,7 @@ type Erasure struct {
 
 // AppendTo appends the encoding of e in an RPC reply.
 func (e Erasure) AppendTo(buffer []byte) []byte {
-	buffer = wire.AppendBool(append(buffer, byte(e.State)), e.Existed)
-	return wire.AppendBytes(append(buffer, e.StorageID[:]...), e.Receipt)
+	return wire.AppendBytes(wire.AppendBool(append(buffer, byte(e.State)), e.Existed), e.Receipt)
 }
 
 // RequestErasures returns one status per user ID once a majority has synced
@@ -64,22 +61,22 @@ func (c *Client) RequestErasures(ctx context.Context, accessKeyID string, userID
 // GetErasures returns one status per user ID, with the receipts that have been
 // issued. It waits for up to wait while any of the erasures is pending.
 func (c *Client) GetErasures(ctx context.Context, userIDs []string, wait time.Duration) ([]Erasure, error) {
-	return c.pollErasures(ctx, userIDs, wait, true)
+	return c.pollErasures(ctx, MethodGetErasures, userIDs, wait)
 }
 
 // GetErasureStates is GetErasures without the receipts.
 func (c *Client) GetErasureStates(ctx context.Context, userIDs []string, wait time.Duration) ([]Erasure, error) {
-	return c.pollErasures(ctx, userIDs, wait, false)
+	return c.pollErasures(ctx, MethodGetErasureStates, userIDs, wait)
 }
 
-func (c *Client) pollErasures(ctx context.Context, userIDs []string, wait time.Duration, needsReceipts bool) ([]Erasure, error) {
+func (c *Client) pollErasures(ctx context.Context, method wire.Method, userIDs []string, wait time.Duration) ([]Erasure, error) {
 	deadline := time.Now().Add(wait)
 	erasures := make([]Erasure, 0, len(userIDs))
 	for len(erasures) < len(userIDs) {
 		batch := userIDs[len(erasures):min(len(erasures)+maxReceiptBatchCount, len(userIDs))]
 		remaining := max(time.Until(deadline), 0)
-		header := wire.AppendBool(wire.AppendUvarint(nil, uint64(min(remaining, MaxReceiptWait))), needsReceipts)
-		statuses, err := c.callForErasures(ctx, transport.LaneBulk, MethodGetErasures, header, batch)
+		header := wire.AppendUvarint(nil, uint64(min(remaining, MaxReceiptWait)))
+		statuses, err := c.callForErasures(ctx, transport.LaneBulk, method, header, batch)
 		if err != nil {
 			return nil, err
 		}
@@ -100,7 +97,6 @@ func (c *Client) callForErasures(ctx context.Context, lane transport.Lane, metho
 	erasures := make([]Erasure, len(userIDs))
 	for index := range erasures {
 		erasures[index] = Erasure{State: ErasureState(decoder.Byte()), Existed: decoder.Bool()}
-		decoder.Fill(erasures[index].StorageID[:])
 		if encoded := decoder.Bytes(); len(encoded) > 0 {
 			erasures[index].Receipt = encoded
 		}

@@ -37,9 +37,7 @@ func (c leaderCall) acceptErasures(payload []byte) (reply []byte, err error) {
 	err = c.eraseSubjects(c.ctx, accessKeyID, subjects)
 	for index := 0; index < len(subjects) && err == nil; index++ {
 		var erasure keyclient.Erasure
-		var tombstone state.Tombstone
-		erasure, tombstone, err = c.describeErasure(subjects[index])
-		erasure.StorageID = tombstone.StorageID
+		erasure, _, err = c.describeErasure(subjects[index])
 		reply = erasure.AppendTo(reply)
 	}
 	return reply, err

@@ -27,22 +27,34 @@ type observedErasure struct {
 	tombstone state.Tombstone
 }
 
-func (c leaderCall) getErasures(payload []byte) (reply []byte, err error) {
+func encodeErasures(erasures []observedErasure) (reply []byte) {
+	for index := range erasures {
+		reply = erasures[index].AppendTo(reply)
+	}
+	return reply
+}
+
+func (c leaderCall) getErasureStates(payload []byte) ([]byte, error) {
+	erasures, err := c.waitForErasures(payload)
+	return encodeErasures(erasures), err
+}
+
+func (c leaderCall) getErasures(payload []byte) ([]byte, error) {
+	erasures, err := c.waitForErasures(payload)
+	if err == nil {
+		err = c.attachReceipts(erasures)
+	}
+	return encodeErasures(erasures), err
+}
+
+func (c leaderCall) waitForErasures(payload []byte) ([]observedErasure, error) {
 	decoder := wire.NewDecoder(payload)
 	deadline := time.Now().Add(time.Duration(min(decoder.Uvarint(), uint64(keyclient.MaxReceiptWait))))
-	needsReceipts := decoder.Bool()
 	userIDs, err := keyclient.DecodeUserIDs(decoder)
 	if err != nil {
 		return nil, err
 	}
-	erasures, err := mapUntilError(userIDs, func(userID string) (observedErasure, error) { return c.waitForErasure(userID, deadline) })
-	if err == nil && needsReceipts {
-		err = c.attachReceipts(erasures)
-	}
-	for index := range erasures {
-		reply = erasures[index].AppendTo(reply)
-	}
-	return reply, err
+	return mapUntilError(userIDs, func(userID string) (observedErasure, error) { return c.waitForErasure(userID, deadline) })
 }
 
 // waitForErasure returns the erasure of userID once it is not pending, or at deadline.

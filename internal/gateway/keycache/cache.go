@@ -93,6 +93,7 @@ func (c *Cache) OpenSession(ctx context.Context, userID string, session *Session
 	if session.shard.attachCached(user, session) {
 		return nil
 	}
+	defer session.shard.finishLoad(session)
 	return c.loadKey(ctx, user, session)
 }
 
@@ -120,7 +121,7 @@ func (c *Cache) admitKey(user hashedUserID, info keyclient.KeyInfo, session *Ses
 	defer session.shard.mutex.Unlock()
 	revoked, known := c.revocations.findSince(info.Position, info.StorageID)
 	switch {
-	case revoked:
+	case revoked || session.err != nil:
 		info.Key.Destroy()
 		return false, wire.ErrErased
 	case !known || !c.hasLease():
@@ -131,14 +132,14 @@ func (c *Cache) admitKey(user hashedUserID, info keyclient.KeyInfo, session *Ses
 	return err == nil, err
 }
 
-// RevokeUsers ends the sessions and wipes the keys of erased users, including the keys
-// of lookups in flight. A gateway that requests an erasure calls it ahead of the feed.
-func (c *Cache) RevokeUsers(users []wire.StorageID) {
-	c.revocations.addUsers(users)
-	for index := range c.shards {
-		c.shards[index].revokeStorageIDs(users)
+// EvictErased ends the sessions and wipes the keys of users whose erasure this
+// gateway has requested, without waiting for the revocation feed. That includes the
+// keys of their lookups in flight.
+func (c *Cache) EvictErased(userIDs []string) {
+	for _, userID := range userIDs {
+		user := c.hashUserID(userID)
+		c.getShard(user).revokeUser(user)
 	}
-	c.config.Plaintext.DropUsers(users)
 }
 
 // GetStatistics returns the current counters.
@@ -155,6 +156,13 @@ func (c *Cache) hashUserID(userID string) hashedUserID {
 }
 
 func (c *Cache) getShard(user hashedUserID) *shard { return &c.shards[user.hash%shardCount] }
+
+func (c *Cache) revokeUsers(users []wire.StorageID) {
+	for index := range c.shards {
+		c.shards[index].revokeStorageIDs(users)
+	}
+	c.config.Plaintext.DropUsers(users)
+}
 
 func (c *Cache) wipeAll() {
 	for index := range c.shards {

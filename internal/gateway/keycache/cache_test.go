@@ -104,7 +104,7 @@ func TestOvertakenKeyReplyIsDiscarded(t *testing.T) {
 func TestLocalErasureRequestOvertakesKeyReply(t *testing.T) {
 	runWithCache(t, testCapacity, func(f *fixture) {
 		f.updateState(func(s *serviceState) { s.lookupDelay = time.Second })
-		time.AfterFunc(time.Millisecond, func() { f.cache.RevokeUsers([]wire.StorageID{getStorageID("halina")}) })
+		time.AfterFunc(time.Millisecond, func() { f.cache.EvictErased([]string{"halina"}) })
 		f.openSession("halina", wire.ErrErased)
 		f.expectKeyCount(0)
 	})

@@ -135,8 +135,8 @@ func (c *Cache) applyFeed(reply keyclient.LeaseReply) {
 		c.revocations.reset(reply.Position)
 		c.wipeAll()
 	case len(reply.Revoked) > 0:
-		c.RevokeUsers(reply.Revoked)
-		c.revocations.advancePosition(reply.Position)
+		c.revocations.addUsers(reply.Revoked, reply.Position)
+		c.revokeUsers(reply.Revoked)
 	}
 }
 

@@ -34,18 +34,13 @@ func (l *revocationLog) reset(position keyclient.Position) {
 	l.previous, l.current = generation{start: position}, newGeneration(position)
 }
 
-func (l *revocationLog) addUsers(users []wire.StorageID) {
+// addUsers records the part of the feed that ends at position.
+func (l *revocationLog) addUsers(users []wire.StorageID, position keyclient.Position) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, user := range users {
 		l.current.users[user] = true
 	}
-}
-
-// advancePosition records that every user of the feed up to position has been added.
-func (l *revocationLog) advancePosition(position keyclient.Position) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
 	if len(l.current.users) >= generationRevocationCount {
 		l.previous, l.current = l.current, newGeneration(position)
 	}

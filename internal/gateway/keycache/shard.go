@@ -30,7 +30,7 @@ type slot struct {
 }
 
 // shard holds the keys of the users whose ID hashes to it. Its slots and
-// maps hold no pointers, so the garbage collector does not scan them.
+// their indexes hold no pointers, so the garbage collector does not scan them.
 type shard struct {
 	mutex       sync.Mutex
 	capacity    int
@@ -40,12 +40,15 @@ type shard struct {
 	byUserHash  map[uint64]uint32
 	byStorageID map[wire.StorageID]uint32
 	sessions    *Session
+	// loadingUserIDs holds the user ID of each session that waits for a lookup.
+	loadingUserIDs map[*Session]string
 
 	hitCount, missCount uint64
 }
 
 func (s *shard) initialize(capacity int) {
 	s.capacity = capacity
+	s.loadingUserIDs = map[*Session]string{}
 	s.byUserHash = map[uint64]uint32{}
 	s.byStorageID = map[wire.StorageID]uint32{}
 }
@@ -59,19 +62,27 @@ func (s *shard) findLocked(user hashedUserID) (uint32, bool) {
 	return index, string(cached.userID[:cached.userIDLength]) == user.id
 }
 
-// attachCached attaches session to the key of user, if that key is cached.
+// attachCached attaches session to the key of user, if that key is cached. Otherwise
+// the caller must call finishLoad.
 func (s *shard) attachCached(user hashedUserID, session *Session) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	index, exists := s.findLocked(user)
 	if !exists {
 		s.missCount++
+		s.loadingUserIDs[session] = user.id
 		return false
 	}
 	s.hitCount++
 	s.slots[index].referenced = true
 	s.attachLocked(index, session)
 	return true
+}
+
+func (s *shard) finishLoad(session *Session) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.loadingUserIDs, session)
 }
 
 // insertLocked takes ownership of key and attaches session to the slot of user.
@@ -140,6 +151,19 @@ func (s *shard) removeLocked(index uint32, cause error) {
 	removed.key.Destroy()
 	*removed = slot{}
 	s.freeIndexes = append(s.freeIndexes, index)
+}
+
+func (s *shard) revokeUser(user hashedUserID) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if index, exists := s.findLocked(user); exists {
+		s.removeLocked(index, wire.ErrErased)
+	}
+	for session, userID := range s.loadingUserIDs {
+		if userID == user.id {
+			session.err = wire.ErrErased
+		}
+	}
 }
 
 func (s *shard) revokeStorageIDs(users []wire.StorageID) {
