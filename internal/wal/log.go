@@ -252,6 +252,12 @@ func (l *Log) StartRead(id SegmentID, offset int64, length int) {
 	_ = l.segments.useReader(id, func(reader vfs.File) error { return reader.Prefetch(offset, int64(length)) })
 }
 
+// OpenSegment opens a segment's file for reading. The caller must close it before
+// the segment is freed.
+func (l *Log) OpenSegment(id SegmentID) (vfs.File, error) {
+	return l.config.FS.Open(l.segments.getPath(id, segmentSuffix))
+}
+
 // Free recycles or deletes a retired segment. The caller has synced all
 // relocations out of it. After a crash the segment may be listed again.
 func (l *Log) Free(id SegmentID) error {

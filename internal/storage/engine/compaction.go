@@ -1,29 +1,15 @@
 package engine
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
 
 	"github.com/harbornote/shredstore/internal/wal"
-	"github.com/harbornote/shredstore/internal/wire"
 )
 
-const (
-	// maxCopiedPayloads bounds the memory of one pass.
-	maxCopiedPayloads = 4 << 20
-	// Live payloads less than maxReadGapBytes apart are read together, up to
-	// maxReadBytes, which bounds how long a read delays a sync of the log.
-	maxReadGapBytes = 64 << 10
-	maxReadBytes    = 128 << 10
-)
-
-// extent is a live payload. offset is its position in the file that holds it.
-type extent struct {
-	address        Address
-	offset, length uint32
-}
+// maxCopiedPayloads bounds the memory of one pass.
+const maxCopiedPayloads = 4 << 20
 
 // compact replaces victims with packs of their live payloads. The index does not
 // change, so compaction neither looks up records nor races with writes.
@@ -37,7 +23,7 @@ func (m *marking) compact(ctx context.Context, victims []*candidate, policy comp
 		return nil
 	}
 	extents, err := m.collectExtents(ctx, victims)
-	pacer := policy.newPacer(victims)
+	copier := &extentCopier{store: m.engine.values, pacer: policy.newPacer(m.engine.config.Log, victims)}
 	for len(victims) > 0 && err == nil {
 		// Small groups return space early, and keep packs near maxPackBytes.
 		const maxGroupFileBytes = 4 * maxPackBytes
@@ -46,7 +32,7 @@ func (m *marking) compact(ctx context.Context, victims []*candidate, policy comp
 			sumFileBytes(victims[:groupSize]) < maxGroupFileBytes; groupSize++ {
 			liveBytes += victims[groupSize].liveBytes
 		}
-		if err = m.writePack(ctx, victims[:groupSize], extents, pacer); err == nil {
+		if err = m.writePack(ctx, victims[:groupSize], extents, copier); err == nil {
 			err = m.deleteFiles(victims[:groupSize])
 		}
 		victims = victims[groupSize:]
@@ -85,16 +71,15 @@ func (m *marking) collectExtents(ctx context.Context, victims []*candidate) (map
 	return extents, nil
 }
 
-func (m *marking) writePack(ctx context.Context, files []*candidate, extents map[wal.SegmentID]*[]extent, pacer *Pacer) error {
+func (m *marking) writePack(ctx context.Context, files []*candidate, extents map[wal.SegmentID]*[]extent, copier *extentCopier) error {
 	store := m.engine.values
 	writer, err := store.createPack()
 	if err != nil {
 		return err
 	}
-	copier := extentCopier{writer: writer, pacer: pacer}
+	copier.writer, copier.lostCount = writer, 0
 	for _, segment := range listSegments(files) {
-		copier.source = store.findSource(segment)
-		if err := copier.copyExtents(ctx, *extents[segment]); err != nil {
+		if err := copier.copyExtents(ctx, segment, *extents[segment]); err != nil {
 			return errors.Join(err, store.discardPack(writer))
 		}
 	}
@@ -123,77 +108,4 @@ func (m *marking) deleteFiles(files []*candidate) (err error) {
 		m.report.FreedBytes += file.sizeBytes
 	}
 	return nil
-}
-
-// extentCopier copies payloads to a pack. It verifies nothing: the checksums are
-// in the index, so damage is carried along until a read or scrub repairs it.
-type extentCopier struct {
-	writer    *packWriter
-	pacer     *Pacer
-	source    segmentSource
-	locator   packLocator
-	buffer    []byte
-	lostCount int
-}
-
-func (c *extentCopier) copyExtents(ctx context.Context, extents []extent) error {
-	slices.SortFunc(extents, func(a, b extent) int { return cmp.Compare(a.address, b.address) })
-	located := extents[:0]
-	for _, next := range slices.Compact(extents) {
-		offset, err := c.source.findOffset(&c.locator, next.address)
-		if errors.Is(err, wire.ErrCorrupt) {
-			c.lostCount++
-			continue
-		}
-		if err != nil {
-			return err
-		}
-		next.offset = uint32(offset)
-		located = append(located, next)
-	}
-	for len(located) > 0 {
-		count, sizeBefore := countNearbyExtents(located), c.writer.output.size
-		if err := c.copyRange(located[:count]); err != nil {
-			return err
-		}
-		if err := errors.Join(c.pacer.Wait(ctx, int(c.writer.output.size-sizeBefore)), ctx.Err()); err != nil {
-			return err
-		}
-		located = located[count:]
-	}
-	return nil
-}
-
-// countNearbyExtents returns how many of the first extents one read should cover.
-func countNearbyExtents(extents []extent) int {
-	for count := 1; count < len(extents); count++ {
-		previous, next := extents[count-1], extents[count]
-		gapBytes := int64(next.offset) - int64(previous.offset) - int64(previous.length)
-		if gapBytes < 0 || gapBytes > maxReadGapBytes || next.offset-extents[0].offset > maxReadBytes {
-			return count
-		}
-	}
-	return len(extents)
-}
-
-func (c *extentCopier) copyRange(extents []extent) error {
-	start, last := extents[0].offset, extents[len(extents)-1]
-	length := int(last.offset - start + last.length)
-	c.buffer = slices.Grow(c.buffer[:0], length)[:length]
-	err := c.source.readAt(int64(start), c.buffer)
-	switch {
-	case err == nil:
-		for _, next := range extents {
-			c.writer.add(next.address, c.buffer[next.offset-start:][:next.length])
-		}
-		return nil
-	case !errors.Is(err, wire.ErrCorrupt):
-		return err
-	case len(extents) == 1:
-		c.lostCount++
-		return nil
-	default:
-		middle := len(extents) / 2
-		return errors.Join(c.copyRange(extents[:middle]), c.copyRange(extents[middle:]))
-	}
 }

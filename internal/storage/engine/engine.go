@@ -54,6 +54,7 @@ const (
 type Log interface {
 	ReadAt(id wal.SegmentID, offset int64, buffer []byte) error
 	StartRead(id wal.SegmentID, offset int64, length int)
+	OpenSegment(id wal.SegmentID) (vfs.File, error)
 	ListSegments() []wal.Segment
 	Free(id wal.SegmentID) error
 }

@@ -58,6 +58,12 @@ func (l *memoryLog) ReadAt(id wal.SegmentID, offset int64, buffer []byte) error 
 
 func (*memoryLog) StartRead(wal.SegmentID, int64, int) {}
 
+func (l *memoryLog) OpenSegment(id wal.SegmentID) (vfs.File, error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return vfs.NewMemFile(l.segments[id]), nil
+}
+
 func (l *memoryLog) ListSegments() (segments []wal.Segment) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

@@ -6,6 +6,9 @@ import (
 	"time"
 )
 
+// maxBurst credits the time that the I/O itself took.
+const maxBurst = 10 * time.Millisecond
+
 // Pacer spreads background I/O evenly over time. A nil pacer imposes no limit.
 type Pacer struct {
 	BytesPerSecond int64
@@ -16,8 +19,6 @@ type Pacer struct {
 
 // Wait accounts for byteCount bytes, and sleeps until the rate allows more.
 func (p *Pacer) Wait(ctx context.Context, byteCount int) error {
-	// maxBurst credits the time that the I/O itself took.
-	const maxBurst = 10 * time.Millisecond
 	if p == nil {
 		return ctx.Err()
 	}
@@ -36,4 +37,14 @@ func (p *Pacer) Wait(ctx context.Context, byteCount int) error {
 	case <-ctx.Done():
 	}
 	return ctx.Err()
+}
+
+// isBehind reports whether the I/O has been slower than the rate allows.
+func (p *Pacer) isBehind() bool {
+	if p == nil {
+		return true
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return time.Since(p.resumeAt) > maxBurst/2
 }

@@ -3,6 +3,7 @@ package engine
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/harbornote/shredstore/internal/directio"
 	"github.com/harbornote/shredstore/internal/wal"
@@ -113,16 +114,49 @@ func (p compactionPolicy) selectVictims(candidates []*candidate, usage map[wal.S
 	return victims
 }
 
-// newPacer returns the pacer for the live bytes that are copied out of victims.
-func (p compactionPolicy) newPacer(victims []*candidate) *Pacer {
+// compactionPacer paces the live bytes that a pass copies by the growth of the log.
+type compactionPacer struct {
+	// Pacer is nil if the disk is nearly full.
+	*Pacer
+	log                Log
+	copiedPerFreedByte float64
+	// The fields below describe the log at the start of the pass.
+	startedAt            time.Time
+	lastSegment          wal.SegmentID
+	growthBytesPerSecond int64
+}
+
+func (p compactionPolicy) newPacer(log Log, victims []*candidate) *compactionPacer {
 	var liveBytes, garbageBytes int64
 	for _, file := range victims {
 		liveBytes += file.liveBytes
 		garbageBytes += file.getGarbageBytes()
 	}
-	if garbageBytes >= p.freeDiskBytes {
-		return nil
+	pacer := &compactionPacer{
+		log: log, copiedPerFreedByte: float64(liveBytes) / float64(garbageBytes),
+		startedAt: time.Now(), growthBytesPerSecond: p.growthBytesPerSecond,
 	}
-	freedBytesPerSecond := max(paceFactor*float64(p.growthBytesPerSecond), minFreedBytesPerSecond)
-	return &Pacer{BytesPerSecond: 1 + int64(freedBytesPerSecond*float64(liveBytes)/float64(garbageBytes))}
+	if garbageBytes < p.freeDiskBytes {
+		pacer.Pacer = new(Pacer)
+	}
+	for _, segment := range log.ListSegments() {
+		pacer.lastSegment = segment.ID
+	}
+	return pacer
+}
+
+// updateRate follows a load that changes during the pass. The growth before the
+// pass has the weight of one second.
+func (p *compactionPacer) updateRate(now time.Time) {
+	if p.Pacer == nil {
+		return
+	}
+	growthBytes := p.growthBytesPerSecond
+	for _, segment := range p.log.ListSegments() {
+		if segment.ID > p.lastSegment {
+			growthBytes += segment.Bytes
+		}
+	}
+	freedBytesPerSecond := max(paceFactor*float64(growthBytes)/(1+now.Sub(p.startedAt).Seconds()), minFreedBytesPerSecond)
+	p.BytesPerSecond = 1 + int64(freedBytesPerSecond*p.copiedPerFreedByte)
 }
