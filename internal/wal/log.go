@@ -266,3 +266,9 @@ func (l *Log) Free(id SegmentID) error {
 	}
 	return l.segments.free(id, l.config.SegmentBytes)
 }
+
+// SetRecycleLimit lets freed segments of up to sizeBytes in total wait for reuse, and
+// deletes the excess. A few may wait in any case.
+func (l *Log) SetRecycleLimit(sizeBytes int64) error {
+	return l.segments.setRecycleLimit(max(int(sizeBytes/l.config.SegmentBytes), minRecycleLimit))
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -293,4 +294,29 @@ func FuzzReplaySegment(f *testing.F) {
 			t.Fatalf("replayed %d and salvaged %d records with error %v", count, salvagedCount, err)
 		}
 	})
+}
+
+func TestRecycleLimitBoundsTheFreedFiles(t *testing.T) {
+	const raisedLimit = 2 * minRecycleLimit
+	directory := t.TempDir()
+	log, _, err := openTestLog(vfs.Default, directory)
+	testutil.RequireNoError(t, err)
+	defer log.Close()
+	expectFreedFiles := func(expected int) {
+		t.Helper()
+		if paths, err := filepath.Glob(filepath.Join(directory, "*"+recycledSuffix)); len(paths) != expected {
+			t.Fatalf("%d freed files, error = %v, expected %d", len(paths), err, expected)
+		}
+	}
+	for range raisedLimit + 2 {
+		log.Append(make([]byte, testSegmentBytes-blockBytes), nil)
+	}
+	first, active := log.GetReplayRange()
+	testutil.RequireNoError(t, errors.Join(log.RetireBefore(active), log.SetRecycleLimit(raisedLimit*testSegmentBytes)))
+	for id := first; id < active; id++ {
+		testutil.RequireNoError(t, log.Free(id))
+	}
+	expectFreedFiles(raisedLimit)
+	testutil.RequireNoError(t, log.SetRecycleLimit(0))
+	expectFreedFiles(minRecycleLimit)
 }

@@ -20,9 +20,9 @@ const (
 	segmentSuffix  = ".wal"
 	recycledSuffix = ".free"
 	segmentDigits  = 10
-	// maxRecycledCount bounds the freed files that wait for reuse. Overwriting
-	// one needs no filesystem journal commit, so its syncs are faster.
-	maxRecycledCount = 4
+	// minRecycleLimit freed files may always wait for reuse. Overwriting one needs
+	// no filesystem journal commit, so its syncs are faster.
+	minRecycleLimit = 4
 	// maxReaderCount bounds the file descriptors that stay open for reads.
 	maxReaderCount = 2048
 )
@@ -71,6 +71,8 @@ type segmentSet struct {
 	mutex    sync.RWMutex
 	files    map[SegmentID]*segmentFile
 	recycled []SegmentID
+	// recycleLimit bounds the length of recycled.
+	recycleLimit int
 	// readers lists files in the order in which their readers were opened.
 	readers []*segmentFile
 }
@@ -80,7 +82,7 @@ func loadSegmentSet(filesystem vfs.FS, directory string) (*segmentSet, error) {
 	if err != nil {
 		return nil, err
 	}
-	set := &segmentSet{fs: filesystem, directory: directory, files: map[SegmentID]*segmentFile{}}
+	set := &segmentSet{fs: filesystem, directory: directory, files: map[SegmentID]*segmentFile{}, recycleLimit: minRecycleLimit}
 	for _, name := range names {
 		if id, isRecycled := parseSegmentName(name, recycledSuffix); isRecycled {
 			set.recycled = append(set.recycled, id)
@@ -132,7 +134,7 @@ func (s *segmentSet) getFirstSequence(id SegmentID) uint64 {
 // create durably adds a segment and opens it for writing.
 func (s *segmentSet) create(id SegmentID, preallocatedBytes int64) (vfs.File, error) {
 	path := s.getPath(id, segmentSuffix)
-	if recycledID, exists := s.takeRecycled(); exists {
+	if recycledID, exists := s.takeRecycled(0); exists {
 		if err := s.fs.Rename(s.getPath(recycledID, recycledSuffix), path); err != nil {
 			return nil, err
 		}
@@ -155,10 +157,11 @@ func (s *segmentSet) create(id SegmentID, preallocatedBytes int64) (vfs.File, er
 	return file, nil
 }
 
-func (s *segmentSet) takeRecycled() (SegmentID, bool) {
+// takeRecycled returns a freed file if more than keptCount are waiting.
+func (s *segmentSet) takeRecycled(keptCount int) (SegmentID, bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if len(s.recycled) == 0 {
+	if len(s.recycled) <= keptCount {
 		return 0, false
 	}
 	id := s.recycled[0]
@@ -166,12 +169,22 @@ func (s *segmentSet) takeRecycled() (SegmentID, bool) {
 	return id, true
 }
 
+func (s *segmentSet) setRecycleLimit(fileCount int) (err error) {
+	s.mutex.Lock()
+	s.recycleLimit = fileCount
+	s.mutex.Unlock()
+	for id, exists := s.takeRecycled(fileCount); exists; id, exists = s.takeRecycled(fileCount) {
+		err = errors.Join(err, s.fs.Remove(s.getPath(id, recycledSuffix)))
+	}
+	return err
+}
+
 // free keeps the file for reuse if its size is near segmentBytes.
 func (s *segmentSet) free(id SegmentID, segmentBytes int64) error {
 	s.mutex.Lock()
 	file := s.files[id]
 	delete(s.files, id)
-	hasRoom := len(s.recycled) < maxRecycledCount
+	hasRoom := len(s.recycled) < s.recycleLimit
 	s.mutex.Unlock()
 	if file == nil {
 		return nil

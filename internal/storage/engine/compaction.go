@@ -14,6 +14,9 @@ const maxCopiedPayloads = 4 << 20
 // compact replaces victims with packs of their live payloads. The index does not
 // change, so compaction neither looks up records nor races with writes.
 func (m *marking) compact(ctx context.Context, victims []*candidate, policy compactionPolicy) error {
+	if err := m.engine.config.Log.SetRecycleLimit(policy.getRecycleLimit()); err != nil {
+		return err
+	}
 	for ; len(victims) > 0 && victims[0].liveBytes == 0; victims = victims[1:] {
 		if err := m.deleteFiles(victims[:1]); err != nil {
 			return err

@@ -57,6 +57,7 @@ type Log interface {
 	OpenSegment(id wal.SegmentID) (vfs.File, error)
 	ListSegments() []wal.Segment
 	Free(id wal.SegmentID) error
+	SetRecycleLimit(sizeBytes int64) error
 }
 
 // Config configures an Engine. Sizes have defaults.

@@ -80,6 +80,8 @@ func (l *memoryLog) Free(id wal.SegmentID) error {
 	return nil
 }
 
+func (l *memoryLog) SetRecycleLimit(int64) error { return nil }
+
 // fixture is an engine with one partition.
 type fixture struct {
 	t         *testing.T

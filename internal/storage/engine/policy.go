@@ -17,6 +17,10 @@ const (
 	// the longer a file waits, the less of it is left to copy.
 	graceSeconds  = 3
 	maxGraceBytes = 384 << 20
+	// The log may keep freed segments for recycleSeconds of its growth, up to
+	// maxRecycledBytes. Deleting one costs a discard, and its successor an allocation.
+	recycleSeconds   = 4
+	maxRecycledBytes = 1 << 30
 	// Below idleBytesPerSecond of growth, a file with less than minUtilization is
 	// compacted in any case.
 	idleBytesPerSecond = 8 << 20
@@ -30,6 +34,10 @@ const (
 // compactionPolicy decides which files a pass compacts, and how fast.
 type compactionPolicy struct {
 	freeDiskBytes, growthBytesPerSecond int64
+}
+
+func (p compactionPolicy) getRecycleLimit() int64 {
+	return min(recycleSeconds*p.growthBytesPerSecond, maxRecycledBytes, p.freeDiskBytes/8)
 }
 
 // candidate is a file that compaction may replace: a retired segment or a pack.
