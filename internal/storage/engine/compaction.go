@@ -25,7 +25,7 @@ func (m *marking) compact(ctx context.Context, victims []*candidate, policy comp
 	if len(victims) == 0 {
 		return nil
 	}
-	extents, err := m.collectExtents(ctx, victims)
+	err := m.collectExtents(ctx, victims)
 	copier := &extentCopier{store: m.engine.values, pacer: policy.newPacer(m.engine.config.Log, victims)}
 	for len(victims) > 0 && err == nil {
 		// Small groups return space early, and keep packs near maxPackBytes.
@@ -35,7 +35,7 @@ func (m *marking) compact(ctx context.Context, victims []*candidate, policy comp
 			sumFileBytes(victims[:groupSize]) < maxGroupFileBytes; groupSize++ {
 			liveBytes += victims[groupSize].liveBytes
 		}
-		if err = m.writePack(ctx, victims[:groupSize], extents, copier); err == nil {
+		if err = m.writePack(ctx, victims[:groupSize], copier); err == nil {
 			err = m.deleteFiles(victims[:groupSize])
 		}
 		victims = victims[groupSize:]
@@ -51,30 +51,32 @@ func listSegments(files []*candidate) (segments []wal.SegmentID) {
 	return segments
 }
 
-func (m *marking) collectExtents(ctx context.Context, victims []*candidate) (map[wal.SegmentID]*[]extent, error) {
-	extents := make(map[wal.SegmentID]*[]extent)
+// collectExtents lists the live payloads of victims, unless the first scan did.
+func (m *marking) collectExtents(ctx context.Context, victims []*candidate) error {
+	if m.hasExtents {
+		return nil
+	}
+	victimUsages := make(map[wal.SegmentID]*segmentUsage)
 	for _, segment := range listSegments(victims) {
-		extents[segment] = new([]extent)
 		if usage := m.segments[segment]; usage != nil {
-			*extents[segment] = make([]extent, 0, usage.payloadCount)
+			usage.extents, victimUsages[segment] = make([]extent, 0, usage.payloadCount), usage
 		}
 	}
 	for _, view := range m.views {
 		err := view.VisitRecords(func(item *Item) error {
-			length := uint32(item.Pointer.GetLength(true))
-			if list := extents[item.Pointer.Address.getSegment()]; list != nil && length > 0 {
-				*list = append(*list, extent{address: item.Pointer.Address, length: length})
+			if usage := victimUsages[item.Pointer.Address.getSegment()]; usage != nil {
+				usage.addExtent(item.Pointer)
 			}
 			return m.checkContext(ctx)
 		})
 		if err != nil {
-			return nil, err
+			return err
 		}
 	}
-	return extents, nil
+	return nil
 }
 
-func (m *marking) writePack(ctx context.Context, files []*candidate, extents map[wal.SegmentID]*[]extent, copier *extentCopier) error {
+func (m *marking) writePack(ctx context.Context, files []*candidate, copier *extentCopier) error {
 	store := m.engine.values
 	writer, err := store.createPack()
 	if err != nil {
@@ -82,7 +84,11 @@ func (m *marking) writePack(ctx context.Context, files []*candidate, extents map
 	}
 	copier.writer, copier.lostCount = writer, 0
 	for _, segment := range listSegments(files) {
-		if err := copier.copyExtents(ctx, segment, *extents[segment]); err != nil {
+		usage := m.segments[segment]
+		if usage == nil {
+			continue
+		}
+		if err := copier.copyExtents(ctx, segment, usage.extents); err != nil {
 			return errors.Join(err, store.discardPack(writer))
 		}
 	}

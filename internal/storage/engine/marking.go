@@ -27,6 +27,14 @@ const (
 // segmentUsage is the live part of a segment.
 type segmentUsage struct {
 	liveBytes, payloadCount int64
+	// extents lists the payloads if marking.hasExtents is set.
+	extents []extent
+}
+
+func (u *segmentUsage) addExtent(pointer Pointer) {
+	if length := uint32(pointer.GetLength(true)); length > 0 {
+		u.extents = append(u.extents, extent{address: pointer.Address, length: length})
+	}
 }
 
 // marking is the state of one reclamation pass.
@@ -38,8 +46,10 @@ type marking struct {
 	views         []*View
 	hasOlderViews bool
 	segments      map[wal.SegmentID]*segmentUsage
-	entryCount    int
-	nextExpiry    int64
+	// hasExtents spares compaction a second scan, up to maxCopiedPayloads entries.
+	hasExtents bool
+	entryCount int
+	nextExpiry int64
 
 	addedFileBytes int64
 	report         ReclaimReport
@@ -107,6 +117,9 @@ func (m *marking) markPayload(pointer Pointer) {
 	}
 	usage.liveBytes += int64(pointer.GetLength(true))
 	usage.payloadCount++
+	if m.hasExtents = m.hasExtents && m.entryCount < maxCopiedPayloads; m.hasExtents {
+		usage.addExtent(pointer)
+	}
 }
 
 func (m *marking) markRecord(partition wire.PartitionID, item *Item) {

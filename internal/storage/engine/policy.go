@@ -47,8 +47,8 @@ type candidate struct {
 	segment   wal.SegmentID
 	sizeBytes int64
 	// segments lists the segments whose reads go to this file.
-	segments []wal.SegmentID
-	segmentUsage
+	segments                []wal.SegmentID
+	liveBytes, payloadCount int64
 }
 
 func (c *candidate) getUtilization() float64 {

@@ -36,6 +36,8 @@ type reclaimer struct {
 	startedAt  time.Time
 	finishedAt time.Time
 	entryCount int
+	// hasCopied means that the last pass compacted, so the next one probably will.
+	hasCopied  bool
 	nextExpiry int64
 }
 
@@ -86,7 +88,7 @@ func (e *Engine) Reclaim(ctx context.Context, now time.Time, freeDiskBytes int64
 		policy.growthBytesPerSecond = int64(float64(growthBytes) / max(now.Sub(r.startedAt), time.Second).Seconds())
 	}
 	r.startedAt = now
-	marks := &marking{engine: e, now: now, nextExpiry: math.MaxInt64}
+	marks := &marking{engine: e, now: now, nextExpiry: math.MaxInt64, hasExtents: r.hasCopied && r.entryCount < maxCopiedPayloads}
 	defer marks.closeViews()
 	var err error
 	if e.hasRecentCheckpoint() && !e.hasBufferedPointers(candidates) {
@@ -107,7 +109,7 @@ func (e *Engine) Reclaim(ctx context.Context, now time.Time, freeDiskBytes int64
 		r.hasChanges.Store(true)
 	}
 	r.fileBytes.Add(marks.addedFileBytes - marks.report.FreedBytes)
-	r.finishedAt = now.Add(time.Since(started))
+	r.finishedAt, r.hasCopied = now.Add(time.Since(started)), marks.report.CopiedBytes > 0
 	return marks.report, err
 }
 
