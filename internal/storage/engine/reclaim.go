@@ -16,7 +16,7 @@ import (
 const (
 	// A pass is urgent once the data has grown by 1/growthDivisor of the live
 	// bytes, which bounds both the garbage and the index entries scanned per write.
-	growthDivisor = 5
+	growthDivisor = 4
 	// Other passes are intervalPerEntry apart for each entry scanned, which keeps
 	// scanning near 2% of a core. A measured duration would turn one stall into a
 	// long pause.
