@@ -32,8 +32,10 @@ var incompleteSearch = regexp.MustCompile(`Search not completed|depth too small|
 type modelCase struct {
 	memberCount, replacementCount int
 	checksLiveness, isLong        bool
-	bug                           string
-	expected                      string
+	// isPipelined allows two epochs in flight instead of one.
+	isPipelined bool
+	bug         string
+	expected    string
 }
 
 func TestSealRoundModel(t *testing.T) {
@@ -44,6 +46,9 @@ func TestSealRoundModel(t *testing.T) {
 		{memberCount: 3, replacementCount: 2, expected: noViolation},
 		{memberCount: 3, replacementCount: 1, checksLiveness: true, expected: noViolation},
 		{memberCount: 3, replacementCount: 2, checksLiveness: true, isLong: true, expected: noViolation},
+		{memberCount: 3, replacementCount: 1, isPipelined: true, expected: noViolation},
+		{memberCount: 3, replacementCount: 1, isPipelined: true, checksLiveness: true, expected: noViolation},
+		{memberCount: 3, replacementCount: 2, isPipelined: true, isLong: true, expected: noViolation},
 		{memberCount: 5, isLong: true, expected: noViolation},
 		{memberCount: 5, checksLiveness: true, isLong: true, expected: noViolation},
 		{memberCount: 3, bug: "COSIGN_WITH_EARLIER_KEY", expected: userRecovered},
@@ -55,8 +60,8 @@ func TestSealRoundModel(t *testing.T) {
 		{memberCount: 3, replacementCount: 1, checksLiveness: true, bug: "ABANDONED_ROUND_NOT_REOPENED", expected: receiptNotIssued},
 		{memberCount: 3, replacementCount: 2, bug: "OUTGOING_APPROVES_SUPERSEDED", expected: userRecovered},
 	} {
-		name := fmt.Sprintf("%s/members=%d,replacements=%d,liveness=%t",
-			cmp.Or(c.bug, "correct"), c.memberCount, c.replacementCount, c.checksLiveness)
+		name := fmt.Sprintf("%s/members=%d,replacements=%d,pipelined=%t,liveness=%t",
+			cmp.Or(c.bug, "correct"), c.memberCount, c.replacementCount, c.isPipelined, c.checksLiveness)
 		t.Run(name, func(t *testing.T) {
 			if c.isLong && !harness.IsLongRun() {
 				t.Skip("SHREDSTORE_LONG_TESTS is not set")
@@ -74,7 +79,8 @@ func TestSealRoundModel(t *testing.T) {
 func (c modelCase) runVerifier(t *testing.T) (output string) {
 	directory := t.TempDir()
 	harness.RequireNoError(t, os.WriteFile(filepath.Join(directory, "model.pml"), model, 0o600))
-	definitions := fmt.Sprintf("-DMEMBER_COUNT=%d -DREPLACEMENT_COUNT=%d -DBUG_%s", c.memberCount, c.replacementCount, c.bug)
+	definitions := fmt.Sprintf("-DMEMBER_COUNT=%d -DREPLACEMENT_COUNT=%d -DIS_PIPELINED=%t -DBUG_%s",
+		c.memberCount, c.replacementCount, c.isPipelined, c.bug)
 	// -E accepts the final state, in which the cluster has no work.
 	modeDefinition, searchOption := "-DSAFETY", "-E"
 	if c.checksLiveness {

@@ -17,6 +17,10 @@
 #define REPLACEMENT_COUNT 2
 #endif
 
+#ifndef IS_PIPELINED
+#define IS_PIPELINED true
+#endif
+
 #define MAX_NODES 7
 #define NODE_COUNT (MEMBER_COUNT + REPLACEMENT_COUNT)
 #define BIT(n) (1 << (n))
@@ -39,9 +43,9 @@ bool wasSuperseded, isRoundOpen, hasLogGrown;
 mtype = { Requested, Removed, Logged, Checkpointed, Complete };
 mtype erasure = Requested;
 
-/* The epoch in flight. */
-byte proposedKey[MAX_NODES];
-bool hasProposal, proposalRemovesUser;
+/* The oldest epoch in flight and, if IS_PIPELINED, one that is built on it. */
+byte proposedKey[MAX_NODES], successorKey[MAX_NODES];
+bool hasProposal, proposalRemovesUser, hasSuccessor, successorRemovesUser;
 
 /* The root that the adversary attacks: any one, committed or not, that reaches the user. */
 byte targetKey[MAX_NODES];
@@ -109,6 +113,9 @@ hidden byte nodeIndex;
 #define NEEDS_EPOCH (erasure == Requested || SUM(HAS_UNUSED_KEY) > 0)
 #endif
 
+#define IS_KEY_UNPROPOSED(n) (HAS_UNUSED_KEY(n) && sealKey[n] != proposedKey[n])
+#define CAN_PROPOSE_SUCCESSOR (IS_PIPELINED && hasProposal && !hasSuccessor && NEEDS_EPOCH && (!isStable || SUM(IS_KEY_UNPROPOSED) > 0))
+
 inline addMember() {
 	members = members | BIT(usedNodeCount);
 	keyCount[usedNodeCount] = 1;
@@ -121,7 +128,7 @@ inline addMember() {
 inline destroyOldestKey(n) {
 	assert(shareKey[n] != 1);
 	keyCount[n]--;
-	LOWER_RANK(sealKey[n]); LOWER_RANK(shareKey[n]); LOWER_RANK(proposedKey[n]); LOWER_RANK(targetKey[n])
+	LOWER_RANK(sealKey[n]); LOWER_RANK(shareKey[n]); LOWER_RANK(proposedKey[n]); LOWER_RANK(successorKey[n]); LOWER_RANK(targetKey[n])
 }
 
 /* A member with an outdated view generates a key for an earlier checkpoint. */
@@ -171,32 +178,33 @@ inline replaceMember(n) {
 	:: d_step { AWAITS_COSIGNATURE(n) && (HAS_ROTATED(n) || (IS_RELEASED(n) && keyCount[n] == 0)) -> applyCosign(n) } \
 	:: d_step { CAN_REPLACE(n) -> replaceMember(n) }
 
+#define IS_USER_IN_TREE (erasure == Requested && !proposalRemovesUser)
+
 /* Sequencer.BuildEpoch. The user may be behind other requests, until faults end. */
-inline proposeEpoch() {
-	d_step { hasProposal = true; FOR_EACH_NODE { proposedKey[nodeIndex] = HAS(members, nodeIndex) * sealKey[nodeIndex] }; skip };
-	if
-	:: erasure == Requested -> proposalRemovesUser = true
-	:: erasure == Requested && !isStable && !hasTarget ->
-		d_step { hasTarget = true; FOR_EACH_NODE { targetKey[nodeIndex] = proposedKey[nodeIndex] }; skip }
-	:: erasure != Requested || !isStable
+#define PROPOSE_EPOCH(isProposed, keys, removesUser) \
+	d_step { isProposed = true; FOR_EACH_NODE { keys[nodeIndex] = HAS(members, nodeIndex) * sealKey[nodeIndex] }; skip }; \
+	if \
+	:: IS_USER_IN_TREE -> removesUser = true \
+	:: IS_USER_IN_TREE && !isStable && !hasTarget -> \
+		d_step { hasTarget = true; FOR_EACH_NODE { targetKey[nodeIndex] = keys[nodeIndex] }; skip } \
+	:: !IS_USER_IN_TREE || !isStable \
 	fi
+
+inline dropOldestProposal() {
+	FOR_EACH_NODE { proposedKey[nodeIndex] = successorKey[nodeIndex]; successorKey[nodeIndex] = 0 };
+	hasProposal = hasSuccessor; hasSuccessor = false;
+	proposalRemovesUser = successorRemovesUser; successorRemovesUser = false
 }
 
-inline clearProposal() {
-	FOR_EACH_NODE { proposedKey[nodeIndex] = 0 };
-	hasProposal = false;
-	proposalRemovesUser = false
-}
-
-/* CommitEpoch.apply. */
+/* CommitEpoch.apply. The successor of a rejected epoch is stale. */
 inline commitEpoch() {
 	if
 	:: SUM(IS_STALE_SHARE) == 0 ->
 		FOR_EACH_NODE { shareKey[nodeIndex] = proposedKey[nodeIndex] };
 		erasure = (proposalRemovesUser -> Removed : erasure)
-	:: else
+	:: else -> dropOldestProposal()
 	fi;
-	clearProposal()
+	dropOldestProposal()
 }
 
 /* The assumption of P4: a majority of the newest members and of their approvers is back. */
@@ -212,10 +220,11 @@ active proctype Cluster() {
 	do
 	NODE_STEPS(0) NODE_STEPS(1) NODE_STEPS(2) NODE_STEPS(3) NODE_STEPS(4) NODE_STEPS(5) NODE_STEPS(6)
 	/* A newly elected leader needs a majority of shares before it builds an epoch. */
-	:: atomic { !hasProposal && NEEDS_EPOCH && SUM(OFFERS_SHARE) >= MAJORITY -> proposeEpoch() }
+	:: atomic { !hasProposal && NEEDS_EPOCH && SUM(OFFERS_SHARE) >= MAJORITY -> PROPOSE_EPOCH(hasProposal, proposedKey, proposalRemovesUser) }
+	:: atomic { CAN_PROPOSE_SUCCESSOR -> PROPOSE_EPOCH(hasSuccessor, successorKey, successorRemovesUser) }
 	:: d_step { hasProposal -> commitEpoch() }
-	/* The leader is deposed, and its epoch stays uncommitted on its disk. */
-	:: d_step { hasProposal && !isStable -> clearProposal() }
+	/* The leader is deposed, and its epochs stay uncommitted on its disk. */
+	:: d_step { hasProposal && !isStable -> dropOldestProposal(); dropOldestProposal() }
 	:: d_step { erasure == Removed -> erasure = Logged; hasLogGrown = true }
 	/* OpenRound.apply. */
 	:: d_step {
