@@ -91,10 +91,11 @@ scenario_pause_storage() { node=storage-2 measure_event pause_node "${high_load[
 scenario_kill_key_leader() { node=$(query_status .key_service.leader) measure_kill; }
 scenario_pause_key_leader() { node=$(query_status .key_service.leader) measure_event pause_node "${high_load[@]}"; }
 
-# With 32 KiB values the disk, not the shared CPU, limits the throughput.
+# With 32 KiB values the disk, not the shared CPU, limits the throughput. The
+# warm-up lets reclamation start, which shares the disk in both measurements.
 scenario_disk_overload() {
 	local workload=(--size 32KiB --users 10000 "${no_wave[@]}")
-	measure "${workload[@]}" --concurrency 512 --duration 5s
+	measure "${workload[@]}" --concurrency 512 --warmup 10s
 	measure "${workload[@]}" --rate "$(jq '.total.write.per_second * 2' "$output_directory/$scenario.json")" --warmup 10s
 }
 

@@ -18,6 +18,7 @@ func init() { registerCommand(newDevCommand) }
 func newDevCommand() *cobra.Command {
 	var options devcluster.Options
 	var basePort int
+	var gatewayArguments []string
 	command := &cobra.Command{
 		Use:   "dev --dir DIR",
 		Short: "Run a whole cluster on this machine",
@@ -41,6 +42,7 @@ Seal stores are kept outside DIR, so that a copy of DIR cannot undo an erasure.`
 				return err
 			}
 			options.GetAddresses = devcluster.AssignConsecutivePorts(basePort)
+			options.ExtraArguments = map[wire.Role][]string{wire.RoleGateway: gatewayArguments}
 			ctx := command.Context()
 			if !signal.Ignored(syscall.SIGHUP) { // a closed terminal stops the cluster, except under nohup
 				var stop func()
@@ -58,6 +60,7 @@ Seal stores are kept outside DIR, so that a copy of DIR cannot undo an erasure.`
 	flags.IntVar(&options.GatewayCount, "gateways", 0, "number of gateways (default 2)")
 	flags.IntVar(&options.PartitionCount, "partitions", 0, "number of partitions (default 16 for every 3 storage nodes)")
 	flags.IntVar(&basePort, "base-port", 9000, "first port; gateways serve S3 from here, and each node takes 2 more")
+	flags.StringArrayVar(&gatewayArguments, "gateway-arg", nil, "argument for the serve command of each gateway, such as --chunk-cache-bytes=1; repeatable")
 	flags.BoolVar(&options.HTTPS, "https", false, "serve S3 over TLS with a self-signed certificate")
 	return command
 }
