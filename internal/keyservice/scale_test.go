@@ -128,3 +128,22 @@ func BenchmarkEraseUsers(b *testing.B) {
 		return err
 	})
 }
+
+// BenchmarkRemoveOverSlowNetwork times a backlog of erasures until its last receipt,
+// on five members with a round trip of 30 ms.
+func BenchmarkRemoveOverSlowNetwork(b *testing.B) {
+	c, userIDs := startCluster(b, 5), generateUserIDs(0, 2*b.N)
+	for batch := range slices.Chunk(userIDs, keyclient.MaxBatchUserCount) {
+		testutil.RequireValue(c.client.CreateUsers(c.ctx, batch))
+	}
+	for _, node := range c.nodes {
+		c.network.SetDelay(wire.NewNodeID(node.name), 15*time.Millisecond)
+	}
+	c.eraseUser(userIDs[b.N])
+	b.ResetTimer()
+	for batch := range slices.Chunk(userIDs[:b.N], keyclient.MaxBatchUserCount) {
+		c.requestErasures(batch...)
+	}
+	c.waitForReceipt(userIDs[b.N-1])
+	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "users/s")
+}
