@@ -25,6 +25,7 @@ type Client struct {
 	endpoint  *transport.Endpoint
 	placement *placement.Watcher
 	routes    []atomic.Pointer[route]
+	readPacer pacer
 	// laggingChunkCount counts the chunks that were acknowledged to the caller
 	// while a replica's write of them is still in flight.
 	laggingChunkCount atomic.Int32

@@ -55,6 +55,8 @@ type batch[Reply any] struct {
 type pipeline[Reply any] struct {
 	limits pipelineLimits
 	send   func(ctx context.Context, sender *session, payload []byte, requestCount int) (Reply, error)
+	// pacer, unless nil, delays the batches that are not full.
+	pacer *pacer
 
 	mutex        sync.Mutex
 	queue        []*batch[Reply]
@@ -122,6 +124,11 @@ func (p *pipeline[Reply]) sendBatches(sender *session) {
 func (p *pipeline[Reply]) takeBatch(sender *session) *batch[Reply] {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if p.pacer != nil && len(p.queue) == 1 {
+		p.mutex.Unlock()
+		p.pacer.waitForNextSend()
+		p.mutex.Lock()
+	}
 	if len(p.queue) == 0 {
 		p.idleSessions = append(p.idleSessions, sender)
 		p.senderCount--

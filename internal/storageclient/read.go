@@ -8,8 +8,7 @@ import (
 	"github.com/harbornote/shredstore/internal/wire"
 )
 
-// A leader reads the records of one batch in sequence, so read batches are small
-// and many.
+// One goroutine of the leader serves a batch, so read batches are small and many.
 var readLimits = pipelineLimits{headerBytes: 4, maxBatchRequests: 32, maxBatchesInFlight: 8}
 
 // Get returns the record of user at key.
@@ -35,6 +34,8 @@ func (c *Client) GetConfig(ctx context.Context, user wire.StorageID) (UserConfig
 
 // lookUp returns a reply with StatusOK or StatusNotFound.
 func (c *Client) lookUp(ctx context.Context, request GetRequest) (*GetReply, error) {
+	c.readPacer.pendingCount.Add(1)
+	defer c.readPacer.pendingCount.Add(-1)
 	for {
 		reads, index, err := c.getUserRoute(request.User).reads.enqueue(len(request.Key), request.Append)
 		if err != nil {

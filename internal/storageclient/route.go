@@ -44,7 +44,7 @@ type leaderReply struct {
 func newRoute(client *Client, partition wire.PartitionID) *route {
 	r := &route{client: client, partition: partition}
 	r.writes.limits, r.writes.send = writeLimits, r.sendWrites
-	r.reads.limits, r.reads.send = readLimits, r.sendReads
+	r.reads.limits, r.reads.send, r.reads.pacer = readLimits, r.sendReads, &client.readPacer
 	return r
 }
 
