@@ -14,7 +14,7 @@ const (
 	// the live bytes. With the growth until the next pass, the index and the overhead
 	// of 1 KiB records, the data then stays within twice its plaintext.
 	maxGarbageRatio = 0.35
-	// A growing node keeps at least graceSeconds of its growth, up to maxGraceBytes:
+	// A growing node also keeps graceSeconds of its growth, up to maxGraceBytes:
 	// the longer a file waits, the less of it is left to copy.
 	graceSeconds  = 3
 	maxGraceBytes = 384 << 20
@@ -109,7 +109,7 @@ func (p compactionPolicy) selectVictims(candidates []*candidate, usage map[wal.S
 	}
 	slices.SortFunc(candidates, func(a, b *candidate) int { return cmp.Compare(a.getUtilization(), b.getUtilization()) })
 	graceBytes := min(graceSeconds*p.growthBytesPerSecond, maxGraceBytes)
-	allowedGarbageBytes := min(max(int64(maxGarbageRatio*float64(liveBytes)), graceBytes), p.freeDiskBytes/2)
+	allowedGarbageBytes := min(int64(maxGarbageRatio*float64(liveBytes))+graceBytes, p.freeDiskBytes/2)
 	isIdle := p.growthBytesPerSecond < idleBytesPerSecond
 	for _, file := range candidates {
 		isWorthwhile := file.getGarbageBytes() > file.sizeBytes/8 &&
