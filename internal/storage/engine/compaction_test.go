@@ -11,7 +11,8 @@ import (
 func TestCompactionPaceFollowsGrowthDuringThePass(t *testing.T) {
 	const segmentBytes, segmentCount = 1 << 20, 400
 	log, segment := newMemoryLog(), make([]byte, segmentBytes)
-	pacer := compactionPolicy{freeDiskBytes: math.MaxInt64}.newPacer(log, []*candidate{{sizeBytes: 1 << 30, liveBytes: 1 << 29}})
+	policy := compactionPolicy{freeDiskBytes: math.MaxInt64, urgentGrowthBytes: 1 << 29}
+	pacer := policy.newPacer(log, []*candidate{{sizeBytes: 1 << 30, liveBytes: 1 << 29}})
 	expectRate := func(expected float64) {
 		t.Helper()
 		if pacer.updateRate(pacer.startedAt.Add(time.Second)); math.Abs(float64(pacer.BytesPerSecond)/expected-1) > 0.01 {
@@ -23,7 +24,7 @@ func TestCompactionPaceFollowsGrowthDuringThePass(t *testing.T) {
 		log.segments[log.activeID] = segment
 		log.retireSegment()
 	}
-	expectRate(paceFactor * segmentBytes * segmentCount / 2)
+	expectRate(segmentBytes * segmentCount / 2 / dutyCycle)
 }
 
 func TestCompactionSalvagesTheReadablePartOfATruncatedSegment(t *testing.T) {

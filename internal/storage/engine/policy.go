@@ -26,15 +26,22 @@ const (
 	// compacted in any case.
 	idleBytesPerSecond = 8 << 20
 	minUtilization     = 0.25
-	// Compaction frees space paceFactor times as fast as the data grows, and at
-	// least minFreedBytesPerSecond. At full speed its reads would starve the log.
-	paceFactor             = 1.5
+	// Compaction takes dutyCycle of the time until the next pass. It frees space at
+	// most maxPaceFactor times as fast as the log grows, because its reads would
+	// starve the log, and at least minFreedBytesPerSecond.
+	dutyCycle              = 0.8
+	maxPaceFactor          = 1.5
 	minFreedBytesPerSecond = 64 << 20
+	// maxPassGrowthBytes bounds that time on a large node, where maxCopiedPayloads
+	// leaves garbage for the next pass.
+	maxPassGrowthBytes = 1 << 30
 )
 
 // compactionPolicy decides which files a pass compacts, and how fast.
 type compactionPolicy struct {
 	freeDiskBytes, growthBytesPerSecond int64
+	// urgentGrowthBytes is the growth that starts the next pass.
+	urgentGrowthBytes int64
 }
 
 func (p compactionPolicy) getRecycleLimit() int64 {
@@ -127,8 +134,8 @@ func (p compactionPolicy) selectVictims(candidates []*candidate, usage map[wal.S
 type compactionPacer struct {
 	// Pacer is nil if the disk is nearly full.
 	*Pacer
-	log                Log
-	copiedPerFreedByte float64
+	log                                     Log
+	copiedPerFreedByte, freedPerWrittenByte float64
 	// The fields below describe the log at the start of the pass.
 	startedAt            time.Time
 	lastSegment          wal.SegmentID
@@ -143,7 +150,8 @@ func (p compactionPolicy) newPacer(log Log, victims []*candidate) *compactionPac
 	}
 	pacer := &compactionPacer{
 		log: log, copiedPerFreedByte: float64(liveBytes) / float64(garbageBytes),
-		startedAt: time.Now(), growthBytesPerSecond: p.growthBytesPerSecond,
+		freedPerWrittenByte: min(float64(garbageBytes)/(dutyCycle*float64(min(p.urgentGrowthBytes, maxPassGrowthBytes))), maxPaceFactor),
+		startedAt:           time.Now(), growthBytesPerSecond: p.growthBytesPerSecond,
 	}
 	if garbageBytes < p.freeDiskBytes {
 		pacer.Pacer = new(Pacer)
@@ -166,6 +174,6 @@ func (p *compactionPacer) updateRate(now time.Time) {
 			growthBytes += segment.Bytes
 		}
 	}
-	freedBytesPerSecond := max(paceFactor*float64(growthBytes)/(1+now.Sub(p.startedAt).Seconds()), minFreedBytesPerSecond)
+	freedBytesPerSecond := max(p.freedPerWrittenByte*float64(growthBytes)/(1+now.Sub(p.startedAt).Seconds()), minFreedBytesPerSecond)
 	p.BytesPerSecond = 1 + int64(freedBytesPerSecond*p.copiedPerFreedByte)
 }

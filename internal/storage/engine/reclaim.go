@@ -62,11 +62,16 @@ func (e *Engine) IsReclaimDue(now time.Time, minInterval time.Duration, freeDisk
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	growthBytes := sumFileBytes(e.values.listCandidates()) - r.fileBytes.Load() + r.addedChunkBytes.Load()
-	if growthBytes >= max(e.config.MinReclaimBytes, min(r.liveBytes, freeDiskBytes)/growthDivisor) {
+	if growthBytes >= e.getUrgentGrowthBytes(freeDiskBytes) {
 		return true
 	}
 	hasWork := growthBytes > 0 || r.hasChanges.Load() || now.Unix() > r.nextExpiry
 	return hasWork && now.Sub(r.finishedAt) >= max(minInterval, time.Duration(r.entryCount)*intervalPerEntry)
+}
+
+// getUrgentGrowthBytes requires the reclaimer's mutex.
+func (e *Engine) getUrgentGrowthBytes(freeDiskBytes int64) int64 {
+	return max(e.config.MinReclaimBytes, min(e.reclaimer.liveBytes, freeDiskBytes)/growthDivisor)
 }
 
 // Reclaim scans the index once. It frees or compacts sparse segments and packs,
@@ -102,6 +107,7 @@ func (e *Engine) Reclaim(ctx context.Context, now time.Time, freeDiskBytes int64
 	r.entryCount = marks.entryCount
 	if err == nil {
 		r.liveBytes, r.nextExpiry = marks.report.LiveBytes, marks.nextExpiry
+		policy.urgentGrowthBytes = e.getUrgentGrowthBytes(freeDiskBytes)
 		err = errors.Join(marks.compact(ctx, policy.selectVictims(candidates, marks.segments), policy), ctx.Err())
 	}
 	if err != nil || marks.hasOlderViews || policy.growthBytesPerSecond > 0 {
