@@ -16,11 +16,15 @@ import (
 
 const metricsHeaderTimeout = 10 * time.Second
 
-// readiness answers /readyz with the value that the role last stored.
-type readiness struct{ atomic.Bool }
+// readiness answers /readyz with the value that the role last stored, until the
+// node begins to stop.
+type readiness struct {
+	atomic.Bool
+	isStopping atomic.Bool
+}
 
 func (r *readiness) ServeHTTP(writer http.ResponseWriter, _ *http.Request) {
-	if !r.Load() {
+	if !r.Load() || r.isStopping.Load() {
 		http.Error(writer, "not ready", http.StatusServiceUnavailable)
 		return
 	}

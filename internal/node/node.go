@@ -88,6 +88,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer stopMetrics()
+	context.AfterFunc(ctx, func() { n.readiness.isStopping.Store(true) })
 	listener, err := net.Listen("tcp", config.ListenAddress)
 	if err != nil {
 		return fmt.Errorf("listen for other nodes: %w", err)

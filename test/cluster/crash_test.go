@@ -7,9 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/aws/aws-sdk-go-v2/aws"
-	"github.com/aws/aws-sdk-go-v2/service/s3"
-
 	"github.com/harbornote/shredstore/internal/wire"
 	"github.com/harbornote/shredstore/test/harness"
 )
@@ -24,10 +21,11 @@ const (
 
 // workload writes new objects and requests erasures until it is stopped.
 type workload struct {
-	t       *testing.T
-	cluster *harness.Cluster
-	cancel  context.CancelFunc
-	writers sync.WaitGroup
+	t        *testing.T
+	cluster  *harness.Cluster
+	cancel   context.CancelFunc
+	writers  sync.WaitGroup
+	balancer *loadBalancer
 
 	mu       sync.Mutex
 	objects  []object
@@ -37,15 +35,14 @@ type workload struct {
 
 func startWorkload(t *testing.T, cluster *harness.Cluster) *workload {
 	ctx, cancel := context.WithCancel(t.Context())
-	w := &workload{t: t, cluster: cluster, cancel: cancel}
+	w := &workload{t: t, cluster: cluster, cancel: cancel, balancer: startLoadBalancer(t, cluster)}
 	t.Cleanup(w.stop)
 	for writerIndex := range writerCount {
 		userID := fmt.Sprint("writer-", writerIndex)
 		cluster.CreateUsers(userID)
-		client := cluster.NewS3Client(writerIndex%cluster.GatewayCount, func(options *s3.Options) { options.Retryer = aws.NopRetryer{} })
 		w.writers.Go(func() {
 			for sequence := 0; ctx.Err() == nil; sequence++ {
-				w.runStep(client, userID, sequence)
+				w.runStep(w.balancer.selectClient(writerIndex), userID, sequence)
 				time.Sleep(writeInterval)
 			}
 		})
@@ -139,9 +136,9 @@ func TestAcknowledgedRequestsSurviveKills(t *testing.T) {
 
 func TestRollingRestartFailsNoRequest(t *testing.T) {
 	t.Parallel()
-	cluster := harness.Start(t, harness.Options{})
+	cluster := harness.Start(t, harness.Options{ExtraArguments: map[wire.Role][]string{wire.RoleGateway: {"--drain-delay", "3s"}}})
 	load := startWorkload(t, cluster)
-	for _, node := range cluster.ListNodes(wire.RoleKey | wire.RoleStorage) {
+	for _, node := range cluster.ListNodes(wire.AllRoles) {
 		load.waitForProgress()
 		harness.WaitUntil(t, node.Name+" is safe to stop", func() error {
 			if result := cluster.TryCLI("node", "safe-to-stop", node.Name); result.ExitCode != 0 {
@@ -152,6 +149,7 @@ func TestRollingRestartFailsNoRequest(t *testing.T) {
 		node.Stop()
 		cluster.StartNodes(node)
 	}
+	load.waitForProgress()
 	load.stop()
 	if len(load.failures) > 0 {
 		t.Errorf("%d requests failed without client retries; the first: %v", len(load.failures), load.failures[0])
