@@ -27,8 +27,8 @@ const (
 	// capacityDecay forgets the highest throughput over about ten seconds. A limit
 	// that followed every dip would lower the throughput, and so itself, further.
 	capacityDecay = 0.99
-	// settlingTime is how long the moving averages take to follow a change.
-	settlingTime = time.Second
+	// maxUnloadedLatency excludes stalled requests from the unloaded latency.
+	maxUnloadedLatency = time.Second
 )
 
 // limiter bounds concurrency. It refuses and never queues.
@@ -73,14 +73,15 @@ func (l *limiter) countInFlight() int64 { return l.inFlight.Load() }
 type adaptiveLimiter struct {
 	limiter
 	minLimit int64
+	// unloadedCount and unloadedNanoseconds sum the requests of one interval that
+	// were admitted while at most minLimit were in flight.
+	unloadedCount, unloadedNanoseconds atomic.Int64
 
 	// The remaining fields belong to adaptLimit.
 	requestsPerSecond, capacityPerSecond float64
-	// shortQueueTime is how long at most minLimit requests have been in flight.
-	shortQueueTime time.Duration
-	// unloadedLatencySeconds is the lowest latency since shortQueueTime last
-	// exceeded settlingTime.
-	unloadedLatencySeconds float64
+	// unloadedLatencySeconds is the mean of the last minLimit such requests, or any
+	// lower mean latency since. unloadedWeight is the number of them that it covers.
+	unloadedLatencySeconds, unloadedWeight float64
 	// queueLength is the smoothed number in flight, and sampledInFlight its last sample.
 	queueLength     float64
 	sampledInFlight int64
@@ -92,16 +93,31 @@ type adaptiveLimiter struct {
 	recoveryTime time.Duration
 }
 
-// busyPeriod is a time during which the queue is continuously above the limit.
+// busyPeriod is a time during which the queue is mostly above the limit.
 type busyPeriod struct {
-	duration                      time.Duration
+	duration time.Duration
+	// excessTime is the time above the limit less the time below it, at most
+	// overloadDelay. The period ends when it returns to zero.
+	excessTime                    time.Duration
 	arrivalCount, completionCount int64
+}
+
+func (p *busyPeriod) addInterval(hasExcess bool, arrivalCount, completionCount int64) {
+	if hasExcess {
+		p.excessTime = min(p.excessTime+admissionInterval, overloadDelay)
+	} else if p.excessTime -= admissionInterval; p.excessTime <= 0 {
+		*p = busyPeriod{}
+		return
+	}
+	p.duration += admissionInterval
+	p.arrivalCount += arrivalCount
+	p.completionCount += completionCount
 }
 
 // isOverload reports whether the demand has risen or the capacity has fallen for
 // longer than a burst or a failover lasts.
-func (p busyPeriod) isOverload(usualPerSecond float64) bool {
-	return p.duration >= overloadDelay &&
+func (p *busyPeriod) isOverload(usualPerSecond float64) bool {
+	return p.excessTime == overloadDelay &&
 		(float64(p.arrivalCount) > usualPerSecond*(p.duration+maxBurst).Seconds() ||
 			float64(p.completionCount) <= usualPerSecond*(p.duration-maxBacklog).Seconds())
 }
@@ -123,18 +139,14 @@ func (l *adaptiveLimiter) adaptLimit() {
 	l.sampledInFlight = inFlight
 	limit := l.estimateLimit(completionCount)
 
-	if l.refusalCount.Swap(0) > 0 || max(l.queueLength, float64(inFlight)) > float64(limit) {
-		l.recoveryTime = 0
-		l.busyPeriod.duration += admissionInterval
-		l.busyPeriod.arrivalCount += arrivalCount
-		l.busyPeriod.completionCount += completionCount
-		l.isOverloaded = l.isOverloaded || l.busyPeriod.isOverload(l.usualPerSecond)
-	} else {
-		l.recoveryTime += admissionInterval
-		l.busyPeriod = busyPeriod{}
+	hasExcess := l.refusalCount.Swap(0) > 0 || max(l.queueLength, float64(inFlight)) > float64(limit)
+	if l.busyPeriod.addInterval(hasExcess, arrivalCount, completionCount); l.busyPeriod.duration == 0 {
 		l.usualPerSecond += smoothingFactor * (float64(arrivalCount)/admissionInterval.Seconds() - l.usualPerSecond)
-		l.isOverloaded = l.isOverloaded && l.recoveryTime < recoveryDelay
 	}
+	if l.recoveryTime += admissionInterval; hasExcess {
+		l.recoveryTime = 0
+	}
+	l.isOverloaded = l.isOverloaded && l.recoveryTime < recoveryDelay || l.busyPeriod.isOverload(l.usualPerSecond)
 	if !l.isOverloaded {
 		limit = math.MaxInt64
 	}
@@ -147,12 +159,30 @@ func (l *adaptiveLimiter) estimateLimit(completionCount int64) int64 {
 	l.requestsPerSecond += smoothingFactor * (throughput - l.requestsPerSecond)
 	l.capacityPerSecond = max(l.requestsPerSecond, capacityDecay*l.capacityPerSecond)
 	l.queueLength += smoothingFactor * (float64(l.sampledInFlight) - l.queueLength)
-	latencySeconds := l.queueLength / max(1, l.requestsPerSecond)
-	if l.shortQueueTime += admissionInterval; l.sampledInFlight > l.minLimit {
-		l.shortQueueTime = 0
-	}
-	if l.shortQueueTime >= settlingTime || latencySeconds < l.unloadedLatencySeconds {
-		l.unloadedLatencySeconds = latencySeconds
-	}
+	l.updateUnloadedLatency()
 	return max(l.minLimit, int64(l.capacityPerSecond*max(targetLatency.Seconds(), 2*l.unloadedLatencySeconds)))
+}
+
+func (l *adaptiveLimiter) updateUnloadedLatency() {
+	count := float64(l.unloadedCount.Swap(0))
+	if count == 0 {
+		if l.sampledInFlight > l.minLimit {
+			l.unloadedLatencySeconds = min(l.unloadedLatencySeconds, l.queueLength/max(1, l.requestsPerSecond))
+		}
+		return
+	}
+	totalSeconds := l.unloadedLatencySeconds*l.unloadedWeight + time.Duration(l.unloadedNanoseconds.Swap(0)).Seconds()
+	l.unloadedLatencySeconds = totalSeconds / (l.unloadedWeight + count)
+	l.unloadedWeight = min(l.unloadedWeight+count, float64(l.minLimit))
+}
+
+// hasShortQueue reports whether a request that has just been admitted should be
+// timed for observeUnloadedRequest.
+func (l *adaptiveLimiter) hasShortQueue() bool { return l.countInFlight() <= l.minLimit }
+
+func (l *adaptiveLimiter) observeUnloadedRequest(latency time.Duration) {
+	if latency < maxUnloadedLatency {
+		l.unloadedNanoseconds.Add(int64(latency))
+		l.unloadedCount.Add(1)
+	}
 }

@@ -92,19 +92,26 @@ func TestLastingChangeIsAnOverload(t *testing.T) {
 // overloaded.
 func TestHighUnloadedLatencyIsNotAnOverload(t *testing.T) {
 	const maxRate, latencySteps = 50, 200
-	limiter := adaptiveLimiter{minLimit: 1024}
-	var admitted [latencySteps]int
-	for step := range 60_000 {
-		if time.Duration(step)*time.Millisecond%admissionInterval == 0 {
-			limiter.adaptLimit()
-		}
-		count := &admitted[step%latencySteps]
-		for ; *count > 0; *count-- {
-			limiter.release()
-		}
-		for offeredRate := min(maxRate, step/500); *count < offeredRate; *count++ {
-			if !limiter.tryAcquire() {
-				t.Fatalf("refused a request after %d ms", step)
+	for name, stepsPerIncrease := range map[string]int{"gradual load": 500, "sudden load": 1} {
+		limiter := adaptiveLimiter{minLimit: 1024}
+		// hadShortQueue holds one element for each request in flight.
+		var hadShortQueue [latencySteps][]bool
+		for step := range 60_000 {
+			if time.Duration(step)*time.Millisecond%admissionInterval == 0 {
+				limiter.adaptLimit()
+			}
+			requests := &hadShortQueue[step%latencySteps]
+			for _, isUnloaded := range *requests {
+				if limiter.release(); isUnloaded {
+					limiter.observeUnloadedRequest(latencySteps * time.Millisecond)
+				}
+			}
+			*requests = (*requests)[:0]
+			for range min(maxRate, step/stepsPerIncrease) {
+				if !limiter.tryAcquire() {
+					t.Fatalf("%s: refused a request after %d ms", name, step)
+				}
+				*requests = append(*requests, limiter.hasShortQueue())
 			}
 		}
 	}

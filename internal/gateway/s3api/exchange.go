@@ -135,10 +135,19 @@ func (x *exchange) runOperation(selected *operation) error {
 	if err := x.bufferSmallBody(); err != nil {
 		return err
 	}
-	if err := x.acquireSlot(&x.handler.requests.limiter); err != nil {
+	requests := &x.handler.requests
+	if err := x.acquireSlot(&requests.limiter); err != nil {
 		return err
 	}
-	return selected.serve(x)
+	if !requests.hasShortQueue() {
+		return selected.serve(x)
+	}
+	admittedAt := time.Now()
+	err := selected.serve(x)
+	if isTransfer := x.slot != &requests.limiter; !isTransfer {
+		requests.observeUnloadedRequest(time.Since(admittedAt))
+	}
+	return err
 }
 
 // acquireSlot moves the request from its current limiter, if any, to next.
