@@ -30,12 +30,13 @@ type connection struct {
 	isBlocked atomic.Bool
 	// isInterrupted is set once a deadline has been made to expire.
 	isInterrupted atomic.Bool
+	// hasUnreadBody is used only by the connection's goroutine.
+	hasUnreadBody bool
 
 	mutex sync.Mutex
 	// requestContext is shared by successive requests until it is canceled.
 	requestContext context.Context
 	cancelRequest  context.CancelFunc
-	isContextLive  bool
 	phase          phase
 }
 
@@ -79,15 +80,15 @@ func (c *connection) Write(buffer []byte) (written int, err error) {
 	return written, err
 }
 
-// discardInput ends the output and waits for the client to close. Closing a
-// socket with unread data sends a TCP reset, which would discard the response too.
-func (c *connection) discardInput() {
-	if socket, ok := c.Conn.(*net.TCPConn); ok {
-		c.startPhase(false)
+// Close first discards what the client is still sending. Closing a socket with
+// unread data sends a TCP reset, which would discard the response too.
+func (c *connection) Close() error {
+	if socket, ok := c.Conn.(*net.TCPConn); ok && c.hasUnreadBody {
 		_ = socket.CloseWrite()
 		_ = socket.SetReadDeadline(time.Now().Add(lingerTimeout))
 		_, _ = io.Copy(io.Discard, socket)
 	}
+	return c.Conn.Close()
 }
 
 func (c *connection) InterruptRead() {
@@ -106,8 +107,7 @@ func (c *connection) ReportProgress() { c.progress.Add(1) }
 func (c *connection) startPhase(isActive bool) {
 	c.mutex.Lock()
 	c.phase = phase{isActive: isActive, sampledProgress: c.progress.Load()}
-	if !c.isContextLive {
-		c.isContextLive = true
+	if c.requestContext == nil || c.requestContext.Err() != nil {
 		c.requestContext, c.cancelRequest = context.WithCancel(context.Background())
 	}
 	c.mutex.Unlock()
@@ -134,7 +134,7 @@ func (c *connection) checkTimeouts(interval time.Duration, limits timeouts) {
 	}
 	switch {
 	case current.idleTime > limits.idle:
-		_ = c.Close()
+		_ = c.Conn.Close()
 	case current.clientLag > limits.client:
 		// Writes fail one interval after reads, which lets an error response out.
 		if c.isInterrupted.Load() {
@@ -142,7 +142,6 @@ func (c *connection) checkTimeouts(interval time.Duration, limits timeouts) {
 		}
 		c.InterruptRead()
 	case current.stallTime > limits.stall:
-		c.isContextLive = false
 		c.cancelRequest()
 	}
 }
@@ -152,5 +151,5 @@ func (c *connection) abortRequest() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.cancelRequest()
-	_ = c.Close()
+	_ = c.Conn.Close()
 }

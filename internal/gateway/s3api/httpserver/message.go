@@ -1,6 +1,6 @@
 // Package httpserver is the gateway's HTTP/1.1 and HTTPS front end. It owns the
-// connections: their limit, their timeouts and their graceful shutdown.
-// journal/http-front-end.md explains why it uses no HTTP server library.
+// connections: their limit, their timeouts and their graceful shutdown. Its
+// Handler interface exposes nothing of the HTTP library underneath.
 package httpserver
 
 import (
@@ -37,13 +37,10 @@ type Request struct {
 	Headers []sigv4.Field
 	// ContentLength is negative if the body uses chunked transfer coding.
 	ContentLength int64
-	// Body fails with io.ErrUnexpectedEOF if it is truncated, and with
+	// Body may end with io.EOF before ContentLength bytes. It fails with
 	// os.ErrDeadlineExceeded if the client is too slow.
-	Body io.Reader
-	// BufferedBody, unless empty, is the whole content of Body, which arrived with
-	// the head.
-	BufferedBody []byte
-	Control      Control
+	Body    io.Reader
+	Control Control
 }
 
 // Control acts on a request in flight, from any goroutine.

@@ -8,11 +8,12 @@ import (
 	"log/slog"
 	"maps"
 	"net"
-	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/valyala/fasthttp"
 )
 
 const (
@@ -47,9 +48,8 @@ type Config struct {
 
 // Server serves one listener.
 type Server struct {
-	config Config
-	// date is the value of the Date header.
-	date       atomic.Pointer[string]
+	config     Config
+	protocol   *fasthttp.Server
 	isDraining atomic.Bool
 	// slots holds one element per open connection.
 	slots    chan struct{}
@@ -66,11 +66,9 @@ func New(config Config) *Server {
 		slots:       make(chan struct{}, config.MaxConnections),
 		connections: map[*connection]struct{}{},
 	}
-	server.updateDate()
+	server.protocol = server.newProtocolServer()
 	return server
 }
-
-func (s *Server) updateDate() { s.date.Store(new(time.Now().UTC().Format(http.TimeFormat))) }
 
 // CountConnections returns the number of open connections.
 func (s *Server) CountConnections() int {
@@ -132,14 +130,16 @@ func (s *Server) acceptConnections(listener net.Listener, stop <-chan struct{}) 
 }
 
 func (s *Server) startConnection(socket net.Conn) {
-	accepted := s.newSession(socket)
+	accepted := new(connection)
+	accepted.initialize(socket)
+	accepted.startPhase(false)
 	s.mutex.Lock()
-	s.connections[&accepted.socket] = struct{}{}
+	s.connections[accepted] = struct{}{}
 	s.mutex.Unlock()
 	s.handlers.Go(func() {
-		accepted.serveRequests()
+		s.serveConnection(accepted)
 		s.mutex.Lock()
-		delete(s.connections, &accepted.socket)
+		delete(s.connections, accepted)
 		s.mutex.Unlock()
 		<-s.slots
 	})
@@ -160,7 +160,6 @@ func (s *Server) sampleConnections(stop <-chan struct{}) {
 			return
 		case <-ticker.C:
 		}
-		s.updateDate()
 		connections := s.listConnections()
 		limits := timeouts{idle: idleTimeout, client: s.config.ClientTimeout, stall: s.config.StallTimeout}
 		if len(connections) >= s.config.MaxConnections*9/10 {
