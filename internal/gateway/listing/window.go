@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"strings"
+	"sync"
 
 	"github.com/RaduBerinde/btreemap"
 
@@ -71,7 +72,8 @@ type window struct {
 
 	sorted      *btreemap.BTreeMap[*Entry, struct{}]
 	byRecordKey map[string]*Entry
-	// unsorted holds the entries of the scan in progress that sorted lacks.
+	// unsorted holds the entries of the scan in progress that sorted and byRecordKey
+	// lack. A scan returns each record at most once.
 	unsorted []sortKey
 
 	usedBytes, capacityBytes int
@@ -81,7 +83,6 @@ func newWindow(capacityBytes int) *window {
 	const treeDegree = 32
 	return &window{
 		sorted:        btreemap.New[*Entry, struct{}](treeDegree, compareEntries),
-		byRecordKey:   map[string]*Entry{},
 		capacityBytes: capacityBytes,
 	}
 }
@@ -100,7 +101,6 @@ func (w *window) applyBatch(batch Batch, query Query) {
 		w.removeRecord(entry.RecordKey)
 		if w.covers(entry.getCursor()) && !entry.isExpired(query.Now) {
 			w.unsorted = append(w.unsorted, sortKey{entry.Name, entry})
-			w.byRecordKey[entry.RecordKey] = entry
 			w.usedBytes += entry.estimateBytes()
 		}
 	}
@@ -112,11 +112,26 @@ func (w *window) applyBatch(batch Batch, query Query) {
 // sortEntries moves the unsorted entries into the tree. Inserting them in order
 // is several times faster than in the random order of a scan.
 func (w *window) sortEntries() {
+	if len(w.unsorted) == 0 {
+		return
+	}
 	sortByName(w.unsorted, maxSortDepth)
+	var mapping sync.WaitGroup
+	mapping.Go(w.mapUnsortedEntries)
 	for _, key := range w.unsorted {
 		w.sorted.ReplaceOrInsert(key.entry, struct{}{})
 	}
+	mapping.Wait()
 	w.unsorted = nil
+}
+
+func (w *window) mapUnsortedEntries() {
+	if w.byRecordKey == nil {
+		w.byRecordKey = make(map[string]*Entry, len(w.unsorted))
+	}
+	for _, key := range w.unsorted {
+		w.byRecordKey[key.entry.RecordKey] = key.entry
+	}
 }
 
 func (w *window) removeRecord(recordKey string) {
