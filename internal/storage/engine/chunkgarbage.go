@@ -153,10 +153,12 @@ func (s *ChunkStore) destroy() error {
 	s.directoryMutex.Lock()
 	defer s.directoryMutex.Unlock()
 	s.isDestroyed = true
-	detachedPath := s.engine.newTemporaryPath()
-	if err := s.fs.Rename(s.directory, detachedPath); errors.Is(err, fs.ErrNotExist) {
+	// A rename between directories locks the whole filesystem, even if it fails.
+	if _, err := s.fs.Stat(s.directory); errors.Is(err, fs.ErrNotExist) {
 		return nil
-	} else if err != nil {
+	}
+	detachedPath := s.engine.newTemporaryPath()
+	if err := s.fs.Rename(s.directory, detachedPath); err != nil {
 		return err
 	}
 	s.engine.background.Go(func() {
