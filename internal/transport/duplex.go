@@ -90,10 +90,11 @@ func (c *clientConnection) newReverseSession(endpoint *Endpoint) *session {
 	return &session{endpoint: endpoint, peer: Peer{ID: c.peer.ID, Role: c.peer.Role}, ctx: c.ctx, cancel: c.cancel}
 }
 
-// setAcceptedSocketOptions applies tcpUserTimeout to an accepted connection. If that
-// fails, TCP's own timeout remains.
+// setAcceptedSocketOptions gives an accepted connection the timeouts of a dialed one.
+// If that fails, TCP's own timeouts remain.
 func setAcceptedSocketOptions(connection net.Conn) {
 	if tcp, isTCP := connection.(*net.TCPConn); isTCP {
+		_ = tcp.SetKeepAliveConfig(keepAliveConfig)
 		if raw, err := tcp.SyscallConn(); err == nil {
 			_ = setSocketOptions("", "", raw)
 		}

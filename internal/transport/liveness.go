@@ -17,12 +17,11 @@ const (
 	// half of it but less than maxSlowPingDuration: such a peer is busy, not paused.
 	slowPeerDuration    = 30 * time.Second
 	maxSlowPingDuration = time.Second
-	// A connection is pinged after an interval of silence. The interval is
+	// A connection with pending calls is pinged after an interval of silence, which is
 	// minimal after a new call and doubles while the same calls stay pending,
 	// so a long poll costs few pings.
 	minPingInterval     = 100 * time.Millisecond
 	maxPendingInterval  = 2 * time.Second
-	idlePingInterval    = 10 * time.Second
 	unresponsiveTimeout = 5 * time.Second
 	// transferTimePerByte, which equals 10 MB/s, extends the ping timeout for
 	// the request bytes that may be queued ahead of the ping.
@@ -70,28 +69,37 @@ func sendSignal(signals chan<- struct{}) {
 
 // run returns when the connection must end.
 func (m *livenessMonitor) run() error {
-	interval := idlePingInterval
-	for m.connection.ctx.Err() == nil {
+	for {
+		select {
+		case <-m.newCalls:
+			if err := m.watchPendingCalls(); err != nil {
+				return err
+			}
+		case <-m.connection.ctx.Done():
+			return errConnectionClosed
+		}
+	}
+}
+
+// watchPendingCalls returns nil once the connection is idle.
+func (m *livenessMonitor) watchPendingCalls() error {
+	for interval := minPingInterval; ; interval = min(2*interval, maxPendingInterval) {
 		interrupt := m.newCalls
 		if m.hasNewCall.Swap(false) {
 			interval, interrupt = minPingInterval, nil
 		}
 		readCount, hadPendingCall := m.readCount.Load(), m.connection.getPendingBytes() > 0
-		if !m.sleep(interval, interrupt) {
-			continue
-		}
+		isElapsed := m.sleep(interval, interrupt)
 		pendingBytes := m.connection.getPendingBytes()
-		if m.readCount.Load() == readCount && (hadPendingCall && pendingBytes > 0 || interval == idlePingInterval) {
+		if pendingBytes == 0 && !m.hasNewCall.Load() || m.connection.ctx.Err() != nil {
+			return nil
+		}
+		if isElapsed && hadPendingCall && m.readCount.Load() == readCount {
 			if err := m.pingPeer(readCount, pendingBytes); err != nil {
 				return err
 			}
 		}
-		interval = min(2*interval, maxPendingInterval)
-		if pendingBytes == 0 {
-			interval = idlePingInterval
-		}
 	}
-	return errConnectionClosed
 }
 
 // pingPeer waits for any data from the peer, refusing calls while it is overdue.

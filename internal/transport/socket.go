@@ -26,12 +26,15 @@ const (
 	maxWriteBytes   = 256 << 10
 )
 
+// keepAliveConfig has the kernel probe an idle connection, which wakes neither process.
+var keepAliveConfig = net.KeepAliveConfig{Enable: true, Idle: 10 * time.Second, Interval: tcpUserTimeout}
+
 var recordBufferPool = sync.Pool{New: func() any { return new([]byte) }}
 
 // NewTCPDialer returns a DialFunc whose connections come from sourceIP, or from
 // the address that the kernel picks if sourceIP is nil.
 func NewTCPDialer(sourceIP net.IP) DialFunc {
-	dialer := net.Dialer{Timeout: dialTimeout, Control: setSocketOptions}
+	dialer := net.Dialer{Timeout: dialTimeout, KeepAliveConfig: keepAliveConfig, Control: setSocketOptions}
 	if sourceIP != nil {
 		dialer.LocalAddr = &net.TCPAddr{IP: sourceIP}
 	}
