@@ -102,20 +102,10 @@ func (n *Network) newDialer(source wire.NodeID) transport.DialFunc {
 		}
 		n.connections[pair] = append(n.connections[pair], connection)
 		if delay := n.delays[source] + n.delays[peer.ID]; delay > 0 {
-			return delayedConn{Conn: connection, delay: delay}, nil
+			return newDelayedConn(connection, delay), nil
 		}
 		return connection, nil
 	}
-}
-
-type delayedConn struct {
-	net.Conn
-	delay time.Duration
-}
-
-func (c delayedConn) Write(data []byte) (int, error) {
-	time.Sleep(c.delay)
-	return c.Conn.Write(data)
 }
 
 // SetDelay lengthens every round trip from or to node by delay. It closes the
