@@ -4,7 +4,8 @@ import (
 	"bytes"
 	"encoding/binary"
 	"iter"
-	"slices"
+
+	"github.com/tidwall/btree"
 
 	"github.com/harbornote/shredstore/internal/keytree"
 )
@@ -15,176 +16,106 @@ const (
 	// A record starts with the lengths of its key and value, 4 bytes each.
 	recordHeaderBytes = 8
 	deletedLength     = 1<<32 - 1
-	blockEntryCount   = 64
+	// noLocation marks an entry that precedes all others with its first 12 key bytes.
+	noLocation = 1<<32 - 1
 )
 
-// keyPrefix is the first 12 bytes of a key, padded with zeros. It decides nearly
-// every comparison without a read of the record.
-type keyPrefix struct {
-	high uint64
-	low  uint32
-}
-
-func getKeyPrefix(key []byte) keyPrefix {
-	var padded [12]byte
-	copy(padded[:], key)
-	return keyPrefix{high: binary.BigEndian.Uint64(padded[:]), low: binary.BigEndian.Uint32(padded[8:])}
-}
-
+// bufferEntry has no pointer, so the garbage collector does not scan the index.
 type bufferEntry struct {
-	// high and low are those of keyPrefix, which would add padding.
+	// high and low are the first 12 bytes of the key, padded with zeros. They decide
+	// nearly every comparison without a read of the record.
 	high uint64
 	low  uint32
 	// location is a chunk index and an offset in that chunk.
 	location uint32
 }
 
-type bufferBlock struct {
-	count   int
-	entries [blockEntryCount]bufferEntry
+func newBufferEntry(key []byte, location uint32) bufferEntry {
+	var padded [12]byte
+	copy(padded[:], key)
+	return bufferEntry{high: binary.BigEndian.Uint64(padded[:]), low: binary.BigEndian.Uint32(padded[8:]), location: location}
 }
 
-// writeBuffer is a sorted set of writes: a B-tree of two levels whose records are
-// replaced in place. An insertion misses the CPU cache a few times, where Pebble's
-// skiplist misses it some 15 times. Reads are safe concurrently with each other.
+// writeBuffer is a sorted set of writes. It takes the place of Pebble's memtable,
+// whose skiplist misses the CPU cache at most steps (journal/removal-cost.md).
+// Reads are safe concurrently with each other, and a record never changes.
 type writeBuffer struct {
 	chunks    [][]byte
 	sizeBytes int
-	blocks    []*bufferBlock
-	// blockOrder lists the indexes of blocks in key order, and separators the first
-	// entry of each of those but the first.
-	blockOrder []uint32
-	separators []bufferEntry
+	index     *btree.BTreeG[bufferEntry]
+	// lastPath speeds up the insertion of consecutive keys.
+	lastPath btree.PathHint
 	// stored is closed once the writes are durable in Pebble.
 	stored chan struct{}
 }
 
 func newWriteBuffer() *writeBuffer {
-	return &writeBuffer{blocks: []*bufferBlock{{}}, blockOrder: []uint32{0}, stored: make(chan struct{})}
+	b := &writeBuffer{stored: make(chan struct{})}
+	b.index = btree.NewBTreeGOptions(b.isBefore, btree.Options{NoLocks: true})
+	return b
 }
 
-func (b *writeBuffer) getRecord(location uint32) []byte {
-	return b.chunks[location>>chunkOffsetBits][location%chunkBytes:]
+func (b *writeBuffer) isBefore(left, right bufferEntry) bool {
+	switch {
+	case left.high != right.high:
+		return left.high < right.high
+	case left.low != right.low:
+		return left.low < right.low
+	case left.location == noLocation || right.location == noLocation:
+		return right.location != noLocation
+	}
+	return bytes.Compare(b.readRecord(left.location).Key, b.readRecord(right.location).Key) < 0
 }
 
-// decodeRecord returns a write that aliases record.
-func decodeRecord(record []byte) keytree.Write {
+func (b *writeBuffer) readRecord(location uint32) keytree.Write {
+	record := b.chunks[location>>chunkOffsetBits][location%chunkBytes:]
 	keyBytes, valueBytes := binary.LittleEndian.Uint32(record), binary.LittleEndian.Uint32(record[4:])
-	write := keytree.Write{Key: record[recordHeaderBytes:][:keyBytes]}
+	write := keytree.Write{Key: record[recordHeaderBytes:][:keyBytes:keyBytes]}
 	if valueBytes != deletedLength {
-		write.Value = record[recordHeaderBytes+keyBytes:][:valueBytes]
+		write.Value = record[recordHeaderBytes+keyBytes:][:valueBytes:valueBytes]
 	}
 	return write
 }
 
-func appendRecord(buffer []byte, write keytree.Write) []byte {
-	valueBytes := uint32(len(write.Value))
-	if write.Value == nil {
-		valueBytes = deletedLength
-	}
-	buffer = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(buffer, uint32(len(write.Key))), valueBytes)
-	return append(append(buffer, write.Key...), write.Value...)
-}
-
-func getRecordBytes(write keytree.Write) int {
-	return recordHeaderBytes + len(write.Key) + len(write.Value)
-}
-
 func (b *writeBuffer) addRecord(write keytree.Write) (location uint32) {
-	last, recordBytes := len(b.chunks)-1, getRecordBytes(write)
+	last, recordBytes := len(b.chunks)-1, recordHeaderBytes+len(write.Key)+len(write.Value)
 	if last < 0 || len(b.chunks[last])+recordBytes > chunkBytes {
 		b.chunks = append(b.chunks, make([]byte, 0, max(recordBytes, chunkBytes)))
 		last++
 	}
-	location = uint32(last<<chunkOffsetBits + len(b.chunks[last]))
-	b.chunks[last] = appendRecord(b.chunks[last], write)
+	chunk, valueBytes := b.chunks[last], uint32(len(write.Value))
+	if write.Value == nil {
+		valueBytes = deletedLength
+	}
+	location = uint32(last<<chunkOffsetBits + len(chunk))
+	chunk = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(chunk, uint32(len(write.Key))), valueBytes)
+	b.chunks[last] = append(append(chunk, write.Key...), write.Value...)
 	b.sizeBytes += recordBytes
 	return location
 }
 
-// searchEntries returns the index of the first entry that is not before key.
-func (b *writeBuffer) searchEntries(entries []bufferEntry, key []byte, prefix keyPrefix) (index int, found bool) {
-	for end := len(entries); index < end; {
-		middle := (index + end) / 2
-		entry := &entries[middle]
-		isBefore := entry.high < prefix.high || (entry.high == prefix.high && entry.low < prefix.low)
-		if entry.high == prefix.high && entry.low == prefix.low {
-			order := bytes.Compare(decodeRecord(b.getRecord(entry.location)).Key, key)
-			if order == 0 {
-				return middle, true
-			}
-			isBefore = order < 0
-		}
-		if isBefore {
-			index = middle + 1
-		} else {
-			end = middle
-		}
-	}
-	return index, false
-}
-
-// locateKey returns where key is or belongs: an index of blockOrder and one in that block.
-func (b *writeBuffer) locateKey(key []byte) (rank, index int, found bool) {
-	prefix := getKeyPrefix(key)
-	if rank, found = b.searchEntries(b.separators, key, prefix); found {
-		return rank + 1, 0, true
-	}
-	block := b.getBlock(rank)
-	index, found = b.searchEntries(block.entries[:block.count], key, prefix)
-	return rank, index, found
-}
-
-func (b *writeBuffer) getBlock(rank int) *bufferBlock { return b.blocks[b.blockOrder[rank]] }
-
-// findWrite returns the last write of key, which is valid until the next setWrite.
-func (b *writeBuffer) findWrite(key []byte) (write keytree.Write, found bool) {
-	rank, index, found := b.locateKey(key)
-	if found {
-		write = decodeRecord(b.getRecord(b.getBlock(rank).entries[index].location))
-	}
-	return write, found
-}
-
 // setWrite copies write, which replaces any earlier one of its key.
 func (b *writeBuffer) setWrite(write keytree.Write) {
-	rank, index, found := b.locateKey(write.Key)
-	block := b.getBlock(rank)
-	if found {
-		if record := b.getRecord(block.entries[index].location); len(write.Value) <= len(decodeRecord(record).Value) {
-			appendRecord(record[:0], write)
-		} else {
-			block.entries[index].location = b.addRecord(write)
-		}
-		return
-	}
-	prefix := getKeyPrefix(write.Key)
-	copy(block.entries[index+1:], block.entries[index:block.count])
-	block.entries[index] = bufferEntry{high: prefix.high, low: prefix.low, location: b.addRecord(write)}
-	if block.count++; block.count == blockEntryCount {
-		b.splitBlock(rank)
-	}
+	b.index.SetHint(newBufferEntry(write.Key, b.addRecord(write)), &b.lastPath)
 }
 
-func (b *writeBuffer) splitBlock(rank int) {
-	left, right := b.getBlock(rank), new(bufferBlock)
-	left.count = blockEntryCount / 2
-	right.count = copy(right.entries[:], left.entries[left.count:])
-	b.blockOrder = slices.Insert(b.blockOrder, rank+1, uint32(len(b.blocks)))
-	b.separators = slices.Insert(b.separators, rank, right.entries[0])
-	b.blocks = append(b.blocks, right)
+// findWrite returns the last write of key.
+func (b *writeBuffer) findWrite(key []byte) (write keytree.Write, found bool) {
+	for next := range b.listWrites(key) {
+		if found = bytes.Equal(next.Key, key); found {
+			write = next
+		}
+		break
+	}
+	return write, found
 }
 
 // listWrites yields the writes from the key lower on, in key order.
 func (b *writeBuffer) listWrites(lower []byte) iter.Seq[keytree.Write] {
 	return func(yield func(keytree.Write) bool) {
-		for rank, index, _ := b.locateKey(lower); rank < len(b.blockOrder); rank, index = rank+1, 0 {
-			block := b.getBlock(rank)
-			for _, entry := range block.entries[index:block.count] {
-				if !yield(decodeRecord(b.getRecord(entry.location))) {
-					return
-				}
-			}
-		}
+		b.index.Ascend(newBufferEntry(lower, noLocation), func(entry bufferEntry) bool {
+			write := b.readRecord(entry.location)
+			return bytes.Compare(write.Key, lower) < 0 || yield(write)
+		})
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/harbornote/shredstore/internal/keytree"
 	"github.com/harbornote/shredstore/internal/wire"
@@ -86,6 +87,8 @@ type Config struct {
 	Logger          *slog.Logger
 	// OnCorruption receives damage that is found after Open.
 	OnCorruption func(error)
+	// FS defaults to the operating system's filesystem.
+	FS vfs.FS
 }
 
 // Database implements state.Store.
@@ -119,7 +122,7 @@ func Open(config Config) (*Database, error) {
 	d := &Database{
 		reader:    reader{buffers: []*writeBuffer{newWriteBuffer()}},
 		directory: filepath.Join(config.ParentDirectory, DirectoryName),
-		options:   newOptions(config.Logger, config.OnCorruption),
+		options:   newOptions(cmp.Or(config.FS, vfs.Default), config.Logger, config.OnCorruption),
 		users:     users, bufferFrozen: make(chan struct{}, 1),
 	}
 	d.ctx, d.stop = context.WithCancelCause(context.Background())

@@ -16,7 +16,7 @@ import (
 	"github.com/harbornote/shredstore/internal/testutil"
 )
 
-func openDatabase(t *testing.T, directory string) *Database {
+func openDatabase(t testing.TB, directory string) *Database {
 	opened, err := Open(Config{ParentDirectory: directory, Logger: slog.Default(), OnCorruption: func(err error) { t.Error(err) }})
 	testutil.RequireNoError(t, err)
 	return opened

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 
@@ -90,7 +89,7 @@ func (d *Database) runFlushes(config Config) {
 			d.stop(err)
 			config.OnCorruption(err)
 		} else if err != nil {
-			config.Logger.Error("key database failure", "error", err)
+			config.Logger.Error("key database failure", "error", err.Error())
 			_ = wait.Sleep(d.ctx, failureBackoff) // The loop checks d.ctx.
 		}
 	}
@@ -99,10 +98,10 @@ func (d *Database) runFlushes(config Config) {
 func (d *Database) storeBuffer(oldest *writeBuffer) error {
 	path := filepath.Join(d.directory, pendingTableName)
 	// After a crash, the path may be a second link to a table of the database.
-	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := d.options.FS.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	defer os.Remove(path)
+	defer func() { _ = d.options.FS.Remove(path) }() // A successful ingestion has removed it.
 	if err := d.writeTable(path, oldest); err != nil {
 		return err
 	}

@@ -29,10 +29,10 @@ const (
 
 // newOptions tunes Pebble for uniformly random keys and point reads. See
 // journal/key-database.md.
-func newOptions(logger *slog.Logger, onCorruption func(error)) *pebble.Options {
+func newOptions(filesystem vfs.FS, logger *slog.Logger, onCorruption func(error)) *pebble.Options {
 	hasFailed := new(atomic.Bool)
 	options := &pebble.Options{
-		FS:                 backoffFS{vfs.Default, hasFailed},
+		FS:                 backoffFS{filesystem, hasFailed},
 		Logger:             pebbleLogger{logger, hasFailed},
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		DisableWAL:         true,

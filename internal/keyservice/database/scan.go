@@ -2,7 +2,6 @@ package database
 
 import (
 	"bytes"
-	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -10,16 +9,16 @@ import (
 	"github.com/harbornote/shredstore/internal/keytree"
 )
 
-// scanBatchBytes is what a scan copies from a write buffer at a time.
-const scanBatchBytes = 16 << 10
+// scanBatchSize is the number of writes that a scan reads under one lock.
+const scanBatchSize = 256
 
 // bufferCursor reads a range of a write buffer that may change meanwhile.
 type bufferCursor struct {
 	buffer *writeBuffer
 	// nextKey is where the next batch starts, or nil after the last one.
 	nextKey, upper []byte
-	// batch holds copied records, of which remaining follow current.
-	batch, remaining []byte
+	// remaining is the part of batch after current.
+	batch, remaining []keytree.Write
 	// current has a nil Key at the end of the range.
 	current keytree.Write
 }
@@ -33,11 +32,11 @@ func (c *bufferCursor) copyBatch(mutex *sync.RWMutex) {
 		if bytes.Compare(write.Key, c.upper) >= 0 {
 			break
 		}
-		if len(c.batch) >= scanBatchBytes {
-			c.nextKey = slices.Clone(write.Key)
+		if len(c.batch) >= scanBatchSize {
+			c.nextKey = write.Key
 			break
 		}
-		c.batch = appendRecord(c.batch, write)
+		c.batch = append(c.batch, write)
 	}
 	c.remaining = c.batch
 }
@@ -47,8 +46,7 @@ func (c *bufferCursor) advanceRecord(mutex *sync.RWMutex) {
 		c.copyBatch(mutex)
 	}
 	if c.current = (keytree.Write{}); len(c.remaining) > 0 {
-		c.current = decodeRecord(c.remaining)
-		c.remaining = c.remaining[getRecordBytes(c.current):]
+		c.current, c.remaining = c.remaining[0], c.remaining[1:]
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"os"
 
 	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 const (
@@ -23,7 +24,7 @@ func ReadTable(path string, visit func(key, value []byte)) error {
 	if err != nil {
 		return err
 	}
-	table, err := sstable.NewMemReader(content, newOptions(slog.Default(), nil).MakeReaderOptions())
+	table, err := sstable.NewMemReader(content, newOptions(vfs.Default, slog.Default(), nil).MakeReaderOptions())
 	if err != nil {
 		return classifyError(err)
 	}
