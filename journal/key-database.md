@@ -76,6 +76,8 @@ windows gave 67,000, 124,000 and 200,000. Creating the 40 million took 500 s, wi
 
 ## Compaction
 
+[removal-cost.md](removal-cost.md) later replaced the memtable and paced the writes of tables.
+
 In one profile at 556 erasures a second, flushes and compactions were 60% of a follower's CPU. Pebble's event log showed
 each flush followed by a tiny one, because the host repeats its request while a flush runs; a 30 s timer added more.
 Four flushes then rewrote the next level, on all five nodes at once. Now the repeated request is dropped, the timer is

@@ -2,6 +2,7 @@
 
 The tree must hold 40 million users, create over 100,000 a second, look up 250,000 a second on 8 cores and
 remove 6,667 a second. [rotation-batching.md](rotation-batching.md) has the measurements.
+[removal-cost.md](removal-cost.md) later changed the shape and the page cache, and pipelined the epochs.
 
 ## Records
 

@@ -65,7 +65,7 @@ makes batches larger and each removal cheaper.
 
 ## Decision
 
-Fan-out 16, depth 5.
+Fan-out 16, depth 5. [removal-cost.md](removal-cost.md) later reversed this.
 
 The fan-out was expected to decide the cost of a removal. With batching it hardly does: fan-outs 4, 16 and 32
 all have 2^20 leaves and are within 12% in bytes, because the 38 users of a leaf dominate. The number of leaves
