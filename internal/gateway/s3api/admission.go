@@ -3,6 +3,7 @@ package s3api
 import (
 	"context"
 	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -29,6 +30,8 @@ const (
 	capacityDecay = 0.99
 	// maxUnloadedLatency excludes stalled requests from the unloaded latency.
 	maxUnloadedLatency = time.Second
+	// minSampleRequests is the number of requests that make a sample of that latency.
+	minSampleRequests = 64
 )
 
 // limiter bounds concurrency. It refuses and never queues.
@@ -73,15 +76,16 @@ func (l *limiter) countInFlight() int64 { return l.inFlight.Load() }
 type adaptiveLimiter struct {
 	limiter
 	minLimit int64
-	// unloadedCount and unloadedNanoseconds sum the requests of one interval that
-	// were admitted while at most minLimit were in flight.
+	// unloadedCount and unloadedNanoseconds sum, for the next sample, the requests
+	// that were admitted while at most minLimit were in flight.
 	unloadedCount, unloadedNanoseconds atomic.Int64
 
 	// The remaining fields belong to adaptLimit.
 	requestsPerSecond, capacityPerSecond float64
-	// unloadedLatencySeconds is the mean of the last minLimit such requests, or any
-	// lower mean latency since. unloadedWeight is the number of them that it covers.
-	unloadedLatencySeconds, unloadedWeight float64
+	// unloadedLatencies holds the latest samples. The lowest one counts, because a
+	// sudden load slows even its first requests.
+	unloadedLatencies [10]time.Duration
+	sampleCount       int
 	// queueLength is the smoothed number in flight, and sampledInFlight its last sample.
 	queueLength     float64
 	sampledInFlight int64
@@ -159,21 +163,18 @@ func (l *adaptiveLimiter) estimateLimit(completionCount int64) int64 {
 	l.requestsPerSecond += smoothingFactor * (throughput - l.requestsPerSecond)
 	l.capacityPerSecond = max(l.requestsPerSecond, capacityDecay*l.capacityPerSecond)
 	l.queueLength += smoothingFactor * (float64(l.sampledInFlight) - l.queueLength)
-	l.updateUnloadedLatency()
-	return max(l.minLimit, int64(l.capacityPerSecond*max(targetLatency.Seconds(), 2*l.unloadedLatencySeconds)))
+	return max(l.minLimit, int64(l.capacityPerSecond*max(targetLatency, 2*l.estimateUnloadedLatency()).Seconds()))
 }
 
-func (l *adaptiveLimiter) updateUnloadedLatency() {
-	count := float64(l.unloadedCount.Swap(0))
-	if count == 0 {
-		if l.sampledInFlight > l.minLimit {
-			l.unloadedLatencySeconds = min(l.unloadedLatencySeconds, l.queueLength/max(1, l.requestsPerSecond))
-		}
-		return
+func (l *adaptiveLimiter) estimateUnloadedLatency() time.Duration {
+	if l.unloadedCount.Load() >= minSampleRequests {
+		l.unloadedLatencies[l.sampleCount%len(l.unloadedLatencies)] = time.Duration(l.unloadedNanoseconds.Swap(0) / l.unloadedCount.Swap(0))
+		l.sampleCount++
 	}
-	totalSeconds := l.unloadedLatencySeconds*l.unloadedWeight + time.Duration(l.unloadedNanoseconds.Swap(0)).Seconds()
-	l.unloadedLatencySeconds = totalSeconds / (l.unloadedWeight + count)
-	l.unloadedWeight = min(l.unloadedWeight+count, float64(l.minLimit))
+	if l.sampleCount == 0 {
+		return 0
+	}
+	return slices.Min(l.unloadedLatencies[:min(l.sampleCount, len(l.unloadedLatencies))])
 }
 
 // hasShortQueue reports whether a request that has just been admitted should be

@@ -117,6 +117,26 @@ func TestHighUnloadedLatencyIsNotAnOverload(t *testing.T) {
 	}
 }
 
+func TestSlowOnsetDoesNotRaiseTheUnloadedLatency(t *testing.T) {
+	var limiter adaptiveLimiter
+	observeSample := func(latency time.Duration) time.Duration {
+		for range minSampleRequests {
+			limiter.observeUnloadedRequest(latency)
+		}
+		return limiter.estimateUnloadedLatency()
+	}
+	const fast, slow = 10 * time.Millisecond, 60 * time.Millisecond
+	observeSample(fast)
+	for range len(limiter.unloadedLatencies) - 1 {
+		if estimate := observeSample(slow); estimate != fast {
+			t.Fatalf("estimate = %s while a fast sample is recent, expected %s", estimate, fast)
+		}
+	}
+	if estimate := observeSample(slow); estimate != slow {
+		t.Errorf("estimate = %s after a lasting change, expected %s", estimate, slow)
+	}
+}
+
 // The queue of clients with a bounded connection pool fluctuates and never grows.
 func TestFluctuatingQueueIsAnOverload(t *testing.T) {
 	const capacity = 50
