@@ -53,6 +53,8 @@ type lookupQueue struct {
 	sendBatch func(ctx context.Context, batch []*lookup) error
 	// inFlight holds one element for each batch that is being sent.
 	inFlight chan struct{}
+	// batchFilled ends the dispatcher's delay.
+	batchFilled chan struct{}
 
 	mutex         sync.Mutex
 	waiting       []*lookup
@@ -62,7 +64,7 @@ type lookupQueue struct {
 }
 
 func newLookupQueue(sendBatch func(context.Context, []*lookup) error) *lookupQueue {
-	return &lookupQueue{sendBatch: sendBatch, inFlight: make(chan struct{}, maxInFlightBatchCount)}
+	return &lookupQueue{sendBatch: sendBatch, inFlight: make(chan struct{}, maxInFlightBatchCount), batchFilled: make(chan struct{}, 1)}
 }
 
 // lookupKey adds userID to the next batch and waits for its result.
@@ -89,6 +91,9 @@ func (q *lookupQueue) enqueueLookup(request *lookup) error {
 		return fmt.Errorf("lookup queue at limit %d: %w", maxQueuedLookupCount, wire.ErrOverloaded)
 	}
 	q.waiting = append(q.waiting, request)
+	if len(q.waiting) == maxLookupBatchCount && len(q.batchFilled) == 0 {
+		q.batchFilled <- struct{}{}
+	}
 	if !q.isDispatching {
 		q.isDispatching = true
 		go q.dispatchBatches()
@@ -99,7 +104,10 @@ func (q *lookupQueue) enqueueLookup(request *lookup) error {
 // dispatchBatches runs until no lookup is waiting.
 func (q *lookupQueue) dispatchBatches() {
 	for {
-		time.Sleep(q.getBatchDelay())
+		select {
+		case <-time.After(q.getBatchDelay()):
+		case <-q.batchFilled:
+		}
 		q.inFlight <- struct{}{}
 		batch, hasMore := q.takeBatch()
 		if !hasMore {
