@@ -16,6 +16,9 @@ The last row was run once by hand with hash compaction (`-DHC4`, 7 GB, 7 minutes
 miss states. Safety is that fewer than a majority of shares of any root that reaches the user survive the
 receipt, and that no step destroys a key of the committed epoch.
 
+Those rows allow one epoch in flight. With two, of which any prefix commits, three members have no violation either: safety
+with two replacements (19,157,543 states), and liveness with one (1,564,395 states). The leader allows six.
+
 ## Planted bugs, all detected
 
 | Bug | Consequence |
