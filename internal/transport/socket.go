@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/harbornote/shredstore/internal/rawsocket"
 )
 
 const (
@@ -150,7 +152,9 @@ func performHandshake(ctx context.Context, raw net.Conn, newConn func(net.Conn, 
 	context.AfterFunc(ctx, func() { _ = raw.Close() })
 	config.NextProtos = []string{protocolVersion}
 	config.DynamicRecordSizingDisabled = true
-	buffered := &bufferedConn{Conn: raw, reader: bufio.NewReaderSize(raw, readBufferBytes), readCount: readCount}
+	direct := new(rawsocket.Socket)
+	direct.Initialize(raw)
+	buffered := &bufferedConn{Conn: direct, reader: bufio.NewReaderSize(direct, readBufferBytes), readCount: readCount}
 	socket := &secureSocket{Conn: newConn(buffered, config), buffered: buffered}
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/harbornote/shredstore/internal/rawsocket"
 )
 
 const (
@@ -22,7 +24,7 @@ var expiredDeadline = time.Unix(1, 0)
 // connection only counts what it does, and the server samples the counters in
 // checkTimeouts.
 type connection struct {
-	directSocket
+	rawsocket.Socket
 
 	// progress counts bytes transferred and calls of ReportProgress.
 	progress atomic.Int64
@@ -59,7 +61,7 @@ type timeouts struct {
 
 func (c *connection) Read(buffer []byte) (int, error) {
 	c.isBlocked.Store(true)
-	count, err := c.receiveBytes(buffer)
+	count, err := c.Socket.Read(buffer)
 	c.progress.Add(int64(count))
 	c.isBlocked.Store(false)
 	return count, err
@@ -72,7 +74,7 @@ func (c *connection) Write(buffer []byte) (written int, err error) {
 	c.isBlocked.Store(true)
 	for written < len(buffer) && err == nil {
 		var count int
-		count, err = c.sendBytes(buffer[written:min(len(buffer), written+maxStepBytes)])
+		count, err = c.Socket.Write(buffer[written:min(len(buffer), written+maxStepBytes)])
 		c.progress.Add(int64(count))
 		written += count
 	}

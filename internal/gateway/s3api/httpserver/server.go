@@ -131,7 +131,7 @@ func (s *Server) acceptConnections(listener net.Listener, stop <-chan struct{}) 
 
 func (s *Server) startConnection(socket net.Conn) {
 	accepted := new(connection)
-	accepted.initialize(socket)
+	accepted.Initialize(socket)
 	accepted.startPhase(false)
 	s.mutex.Lock()
 	s.connections[accepted] = struct{}{}

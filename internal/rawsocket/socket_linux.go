@@ -1,4 +1,8 @@
-package httpserver
+// Package rawsocket makes the small transfers of a TCP connection without announcing
+// the system calls to Go's scheduler. In a busy process the scheduler gives the
+// processor to another thread whenever the kernel has delayed a call by 20 µs, and
+// in an idle one each call first wakes the runtime's monitor thread.
+package rawsocket
 
 import (
 	"io"
@@ -10,11 +14,9 @@ import (
 )
 
 // maxDirectBytes bounds the time for which a direct call occupies a processor.
-const maxDirectBytes = 16 << 10
+const maxDirectBytes = 64 << 10
 
-// directCall is one direction of a non-blocking socket. Unlike net.Conn it does
-// not announce its system calls to Go's scheduler, which gives the processor to
-// another thread whenever the kernel has delayed a call by 20 µs.
+// directCall is one direction of a non-blocking socket.
 type directCall struct {
 	trap uintptr
 	// attempt is attemptTransfer, bound once so that a call does not allocate.
@@ -44,15 +46,17 @@ func (c *directCall) takeResult(pollErr error) (int, error) {
 	return int(c.count), nil
 }
 
-// directSocket makes the small transfers of a TCP connection with direct calls.
-type directSocket struct {
+// Socket is a net.Conn that permits one Read and one Write at a time. It must not be
+// copied after Initialize.
+type Socket struct {
 	net.Conn
 	// raw is nil if Conn is not a TCP connection.
 	raw           syscall.RawConn
 	receive, send directCall
 }
 
-func (s *directSocket) initialize(socket net.Conn) {
+// Initialize makes s use socket, which may be of any type.
+func (s *Socket) Initialize(socket net.Conn) {
 	s.Conn = socket
 	if tcpSocket, isTCP := socket.(*net.TCPConn); isTCP {
 		s.raw, _ = tcpSocket.SyscallConn() // Fails only for an uninitialized connection.
@@ -61,23 +65,27 @@ func (s *directSocket) initialize(socket net.Conn) {
 	s.send = directCall{trap: unix.SYS_SENDTO, attempt: s.send.attemptTransfer}
 }
 
-func (s *directSocket) isDirect(buffer []byte) bool {
+func (s *Socket) isDirect(buffer []byte) bool {
 	return s.raw != nil && len(buffer) > 0 && len(buffer) <= maxDirectBytes
 }
 
-func (s *directSocket) receiveBytes(buffer []byte) (int, error) {
+func (s *Socket) Read(buffer []byte) (int, error) {
 	if !s.isDirect(buffer) {
-		return s.Read(buffer)
+		return s.Conn.Read(buffer)
 	}
 	s.receive.buffer = buffer
 	return s.receive.takeResult(s.raw.Read(s.receive.attempt))
 }
 
-// sendBytes may send only a prefix of buffer.
-func (s *directSocket) sendBytes(buffer []byte) (int, error) {
+func (s *Socket) Write(buffer []byte) (written int, err error) {
 	if !s.isDirect(buffer) {
-		return s.Write(buffer)
+		return s.Conn.Write(buffer)
 	}
-	s.send.buffer = buffer
-	return s.send.takeResult(s.raw.Write(s.send.attempt))
+	for written < len(buffer) && err == nil {
+		var count int
+		s.send.buffer = buffer[written:]
+		count, err = s.send.takeResult(s.raw.Write(s.send.attempt))
+		written += count
+	}
+	return written, err
 }
