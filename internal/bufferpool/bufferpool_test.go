@@ -3,7 +3,7 @@ package bufferpool
 import "testing"
 
 func TestGetReturnsDistinctBuffersOfTheRequestedLength(t *testing.T) {
-	for _, length := range []int{1, MinBytes - 1, MinBytes, MinBytes + 1, MinBytes + classBytes, MaxBytes, MaxBytes + 1} {
+	for _, length := range []int{1, minBytes - 1, minBytes, minBytes + 1, minBytes + classBytes, maxBytes, maxBytes + 1} {
 		Put(Get(length)[:0])
 		Put(Get(length)[1:])
 		first, second := Get(length), Get(length)
