@@ -129,21 +129,24 @@ func BenchmarkEraseUsers(b *testing.B) {
 	})
 }
 
-// BenchmarkRemoveOverSlowNetwork times a backlog of erasures until its last receipt,
-// on five members with a round trip of 30 ms.
+// BenchmarkRemoveOverSlowNetwork times a backlog of erasures until its last removal is
+// logged, on five members with a round trip of 30 ms.
 func BenchmarkRemoveOverSlowNetwork(b *testing.B) {
 	c, userIDs := startCluster(b, 5), generateUserIDs(0, 2*b.N)
 	for batch := range slices.Chunk(userIDs, keyclient.MaxBatchUserCount) {
 		testutil.RequireValue(c.client.CreateUsers(c.ctx, batch))
 	}
 	for _, node := range c.nodes {
-		c.network.SetDelay(wire.NewNodeID(node.name), 15*time.Millisecond)
+		// A Raft message and its response each pass the delays of both nodes.
+		c.network.SetDelay(wire.NewNodeID(node.name), 30*time.Millisecond/4)
 	}
 	c.eraseUser(userIDs[b.N])
 	b.ResetTimer()
 	for batch := range slices.Chunk(userIDs[:b.N], keyclient.MaxBatchUserCount) {
 		c.requestErasures(batch...)
 	}
-	c.waitForReceipt(userIDs[b.N-1])
+	for testutil.RequireValue(c.client.ReadLog(c.ctx, 0, 0)).LogSize < uint64(2*(b.N+1)) {
+		time.Sleep(10 * time.Millisecond)
+	}
 	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "users/s")
 }
