@@ -38,7 +38,7 @@ type machine struct {
 	database *database.Database
 	// state is replaced by a snapshot.
 	state atomic.Pointer[state.State]
-	// loadedState is the last state whose key tree is in memory.
+	// loadedState is the last state whose caches are loaded.
 	loadedState atomic.Pointer[state.State]
 	// unarchived is nil if there is no key archive.
 	unarchived *archive.Buffer
@@ -115,13 +115,13 @@ func (m *machine) IsWarmingUp() bool {
 	return m.database.IsLoading() || m.loadedState.Load() != m.state.Load()
 }
 
-// runNodeLoading loads the nodes of each state's key tree, so that the first lookups
+// runCacheLoading loads the caches of each state, so that the first lookups
 // after an election do not wait for the disk.
-func (m *machine) runNodeLoading(ctx context.Context) error {
+func (m *machine) runCacheLoading(ctx context.Context) error {
 	for ctx.Err() == nil {
 		changed := m.controlChanged.subscribe()
 		if current := m.state.Load(); current != m.loadedState.Load() {
-			if err := current.Tree().LoadNodes(ctx); err != nil {
+			if err := current.LoadCaches(ctx); err != nil {
 				return err
 			}
 			m.loadedState.Store(current)

@@ -79,7 +79,7 @@ func (n *node) runReplica(ctx context.Context) error {
 		}
 		return host.Err()
 	}
-	r.serve(ctx, fail, watchHost, r.machine.runFlushes, r.machine.runScrubs, r.machine.runNodeLoading,
+	r.serve(ctx, fail, watchHost, r.machine.runFlushes, r.machine.runScrubs, r.machine.runCacheLoading,
 		r.followLeadership, r.runMember, detector.reportPositions)
 	return context.Cause(ctx)
 }

@@ -100,6 +100,7 @@ func (tx *transaction) acceptErasure(target ErasureTarget, requestedAtMillis int
 	}
 	tx.next.RequestCount++
 	tx.unremoved.addErasure(erasure)
+	tx.requested = append(tx.requested, target.Subject)
 	if erasure.Existed() {
 		tx.setRecord(encodeIndexKey(revocationPrefix, tx.next.RevocationCount), target.StorageID[:])
 		tx.setRecord(encodeKey(erasedPrefix, target.StorageID[:]), []byte{})

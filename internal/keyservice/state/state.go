@@ -34,12 +34,13 @@ type Config struct {
 // State is one replica's state. One goroutine at a time may call Apply; all
 // other methods are safe concurrently with it.
 type State struct {
-	cluster   wire.ClusterID
-	store     Store
-	tree      *keytree.Tree
-	log       *receiptlog.Log
-	view      atomic.Pointer[View]
-	unremoved unremovedSet
+	cluster    wire.ClusterID
+	store      Store
+	tree       *keytree.Tree
+	log        *receiptlog.Log
+	view       atomic.Pointer[View]
+	unremoved  unremovedSet
+	tombstones tombstoneFilter
 }
 
 // Open returns the state in config.Store. Its cost does not depend on the user count.
@@ -114,7 +115,8 @@ type transaction struct {
 	next       View
 	writes     []keytree.Write
 	treeChange *keytree.Change
-	removed    []wire.Subject
+	// requested receive a tombstone, and removed leave the key tree.
+	requested, removed []wire.Subject
 }
 
 func (tx *transaction) setRecord(key, value []byte) {
@@ -158,6 +160,9 @@ func (tx *transaction) commit() error {
 	}
 	if err != nil {
 		return err
+	}
+	for _, subject := range tx.requested {
+		tx.tombstones.addSubject(subject)
 	}
 	for _, subject := range tx.removed {
 		tx.unremoved.deleteSubject(subject)
