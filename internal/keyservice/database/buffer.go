@@ -101,20 +101,27 @@ func (b *writeBuffer) setWrite(write keytree.Write) {
 
 // findWrite returns the last write of key.
 func (b *writeBuffer) findWrite(key []byte) (write keytree.Write, found bool) {
-	for next := range b.listWrites(key) {
-		if found = bytes.Equal(next.Key, key); found {
-			write = next
-		}
-		break
+	if write, found = b.findFirstWrite(key, nil); !found || !bytes.Equal(write.Key, key) {
+		return keytree.Write{}, false
 	}
-	return write, found
+	return write, true
 }
 
-// listWrites yields the writes from the key lower on, in key order.
-func (b *writeBuffer) listWrites(lower []byte) iter.Seq[keytree.Write] {
+func (b *writeBuffer) findFirstWrite(lower, upper []byte) (write keytree.Write, found bool) {
+	for first := range b.listWrites(lower, upper) {
+		return first, true
+	}
+	return keytree.Write{}, false
+}
+
+// listWrites yields the writes in [lower, upper) in key order. A nil upper is unlimited.
+func (b *writeBuffer) listWrites(lower, upper []byte) iter.Seq[keytree.Write] {
 	return func(yield func(keytree.Write) bool) {
 		b.index.Ascend(newBufferEntry(lower, noLocation), func(entry bufferEntry) bool {
 			write := b.readRecord(entry.location)
+			if upper != nil && bytes.Compare(write.Key, upper) >= 0 {
+				return false
+			}
 			return bytes.Compare(write.Key, lower) < 0 || yield(write)
 		})
 	}

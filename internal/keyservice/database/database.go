@@ -1,5 +1,5 @@
 // Package database stores the key service's state in Pebble. Writes collect in
-// a buffer, which a flush turns into one table. There is no write-ahead log,
+// a buffer, which a flush passes to Pebble as tables. There is no write-ahead log,
 // because the Raft log replays what was not flushed.
 package database
 

@@ -45,7 +45,7 @@ func TestSnapshotsAndScansSpanUnflushedBuffers(t *testing.T) {
 	opened, random := openDatabase(t, t.TempDir()), rand.New(rand.NewPCG(1, 1))
 	defer opened.Close()
 	// A directory in the place of the next table fails every flush.
-	obstacle := filepath.Join(opened.directory, pendingTableName)
+	obstacle := opened.getPendingPath(0)
 	testutil.RequireNoError(t, os.MkdirAll(filepath.Join(obstacle, "child"), 0o700))
 	current, models := make([][]byte, 2000), map[Snapshot][][]byte{}
 	for step := range 5 {

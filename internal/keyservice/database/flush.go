@@ -3,7 +3,9 @@ package database
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
+	"iter"
 	"path/filepath"
 	"slices"
 
@@ -11,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/harbornote/shredstore/internal/keytree"
 	"github.com/harbornote/shredstore/internal/wait"
 	"github.com/harbornote/shredstore/internal/wire"
 )
@@ -19,8 +22,9 @@ const (
 	maxBufferBytes = 96 << 20
 	// maxFrozenBytes is the backlog of flushes beyond which a write waits.
 	maxFrozenBytes = 2 * maxBufferBytes
-	// pendingTableName is the table that is being written. Pebble ignores the name.
-	pendingTableName = "flush.tmp"
+	// pendingExtension marks the tables that are being written. Pebble ignores it.
+	pendingExtension = ".flush"
+	userRangeBits    = 3
 	writebackBytes   = 512 << 10
 )
 
@@ -95,17 +99,55 @@ func (d *Database) runFlushes(config Config) {
 	}
 }
 
+// tableBounds separate the tables of a flush: the tree's nodes, each range of users
+// and the other records. A table across all of them would make every compaction
+// rewrite the whole next level, and exclude all others meanwhile.
+var tableBounds = func() [][]byte {
+	bounds := [][]byte{{}}
+	for index := range 1 << userRangeBits {
+		bounds = append(bounds, []byte{keytree.UserRecordPrefix, byte(index << (8 - userRangeBits))})
+	}
+	return append(bounds, []byte{keytree.UserRecordPrefix + 1})
+}()
+
+func (d *Database) getPendingPath(tableIndex int) string {
+	return filepath.Join(d.directory, fmt.Sprint("table-", tableIndex, pendingExtension))
+}
+
+// removePendingTables must precede their creation: after a crash, one may be a
+// second link to a table of the database.
+func (d *Database) removePendingTables() error {
+	for index := range tableBounds {
+		if err := d.options.FS.Remove(d.getPendingPath(index)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d *Database) ingestBuffer(buffer *writeBuffer) error {
+	if err := d.removePendingTables(); err != nil {
+		return err
+	}
+	var paths []string
+	for index, lower := range tableBounds {
+		var upper []byte
+		if index+1 < len(tableBounds) {
+			upper = tableBounds[index+1]
+		}
+		if _, hasWrites := buffer.findFirstWrite(lower, upper); hasWrites {
+			paths = append(paths, d.getPendingPath(index))
+			if err := d.writeTable(d.getPendingPath(index), buffer.listWrites(lower, upper)); err != nil {
+				return err
+			}
+		}
+	}
+	return d.pool.runWrite(func() error { return d.pebble.Ingest(context.Background(), paths) })
+}
+
 func (d *Database) storeBuffer(oldest *writeBuffer) error {
-	path := filepath.Join(d.directory, pendingTableName)
-	// After a crash, the path may be a second link to a table of the database.
-	if err := d.options.FS.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	defer func() { _ = d.options.FS.Remove(path) }() // A successful ingestion has removed it.
-	if err := d.writeTable(path, oldest); err != nil {
-		return err
-	}
-	if err := d.pool.runWrite(func() error { return d.pebble.Ingest(context.Background(), []string{path}) }); err != nil {
+	if err := d.ingestBuffer(oldest); err != nil {
+		_ = d.removePendingTables() // This only frees space; the next attempt repeats it.
 		return err
 	}
 	d.sublevelCount.Store(d.pebble.Metrics().Levels[0].Sublevels)
@@ -116,14 +158,14 @@ func (d *Database) storeBuffer(oldest *writeBuffer) error {
 	return nil
 }
 
-func (d *Database) writeTable(path string, buffer *writeBuffer) error {
+func (d *Database) writeTable(path string, writes iter.Seq[keytree.Write]) error {
 	file, err := d.options.FS.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
 	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: writebackBytes})
 	table := sstable.NewWriter(objstorageprovider.NewFileWritable(file), d.options.MakeWriterOptions(0, d.pebble.TableFormat()))
-	for write := range buffer.listWrites(nil) {
+	for write := range writes {
 		if write.Value == nil {
 			err = table.Delete(write.Key)
 		} else {

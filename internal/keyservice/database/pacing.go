@@ -30,7 +30,7 @@ type pacedFS struct {
 
 func (f *pacedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := f.FS.Create(name, category)
-	if err != nil || (filepath.Ext(name) != TableExtension && filepath.Base(name) != pendingTableName) {
+	if err != nil || (filepath.Ext(name) != TableExtension && filepath.Ext(name) != pendingExtension) {
 		return file, err
 	}
 	return &pacedFile{File: file, isAllowed: f.isAllowed}, nil

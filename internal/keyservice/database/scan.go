@@ -28,10 +28,7 @@ func (c *bufferCursor) copyBatch(mutex *sync.RWMutex) {
 	defer mutex.RUnlock()
 	lower := c.nextKey
 	c.batch, c.nextKey = c.batch[:0], nil
-	for write := range c.buffer.listWrites(lower) {
-		if bytes.Compare(write.Key, c.upper) >= 0 {
-			break
-		}
+	for write := range c.buffer.listWrites(lower, c.upper) {
 		if len(c.batch) >= scanBatchSize {
 			c.nextKey = write.Key
 			break

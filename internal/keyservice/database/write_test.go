@@ -1,6 +1,7 @@
 package database
 
 import (
+	"bytes"
 	"encoding/binary"
 	"log/slog"
 	"math/rand/v2"
@@ -17,6 +18,9 @@ import (
 
 const crashKeyCount = 300
 
+// lastKey is in another table of a flush than the results of encodeKey.
+var lastKey = []byte{0xf0}
+
 func openOnFilesystem(t *testing.T, filesystem vfs.FS) *Database {
 	return testutil.RequireValue(Open(Config{
 		FS: filesystem, CachedUserCount: 1, Logger: slog.New(slog.DiscardHandler), OnCorruption: func(err error) { t.Error(err) },
@@ -28,6 +32,9 @@ func readGeneration(t *testing.T, opened *Database) uint64 {
 	value, _, err := opened.Get(nil, encodeKey(0))
 	testutil.RequireNoError(t, err)
 	requireScanEquals(t, opened, 0, slices.Repeat([][]byte{value}, crashKeyCount))
+	if last, _, err := opened.Get(nil, lastKey); err != nil || !bytes.Equal(last, value) {
+		t.Fatalf("the last table has value %x with error %v, expected %x", last, err, value)
+	}
 	generation, _ := binary.Uvarint(value)
 	return generation
 }
@@ -37,7 +44,7 @@ func writeGeneration(t *testing.T, opened *Database, generation uint64) {
 	for index := range writes {
 		writes[index] = keytree.Write{Key: encodeKey(index), Value: binary.AppendUvarint(nil, generation)}
 	}
-	testutil.RequireNoError(t, opened.Write(writes))
+	testutil.RequireNoError(t, opened.Write(append(writes, keytree.Write{Key: lastKey, Value: writes[0].Value})))
 }
 
 // crashRecorder keeps what a power loss and a kill would leave before each change
