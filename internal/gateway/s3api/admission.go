@@ -3,6 +3,7 @@ package s3api
 import (
 	"context"
 	"math"
+	"runtime/metrics"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -32,6 +33,13 @@ const (
 	maxUnloadedLatency = time.Second
 	// minSampleRequests is the number of requests that make a sample of that latency.
 	minSampleRequests = 64
+	// A refusal costs almost half the CPU time of a small write, so refusing the
+	// whole excess would starve a gateway that has no spare CPU. Such a gateway
+	// queues for up to maxExtraLatency longer, until it completes
+	// completionsPerRefusal requests for each one that it refuses.
+	completionsPerRefusal = 8
+	maxExtraLatency       = 500 * time.Millisecond
+	extraLatencyStep      = 5 * time.Millisecond
 )
 
 // limiter bounds concurrency. It refuses and never queues.
@@ -86,6 +94,7 @@ type adaptiveLimiter struct {
 	// sudden load slows even its first requests.
 	unloadedLatencies [10]time.Duration
 	sampleCount       int
+	extraLatency      time.Duration
 	// queueLength is the smoothed number in flight, and sampledInFlight its last sample.
 	queueLength     float64
 	sampledInFlight int64
@@ -131,19 +140,31 @@ func (l *adaptiveLimiter) start(ctx context.Context, minLimit int64) {
 	l.limit.Store(math.MaxInt64)
 	go func() {
 		for ticks := time.Tick(admissionInterval); ctx.Err() == nil; <-ticks {
-			l.adaptLimit()
+			l.adaptLimit(isCPUSaturated())
 		}
 	}()
 }
 
+// isCPUSaturated reports whether more goroutines wait for a processor than run.
+func isCPUSaturated() bool {
+	samples := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}, {Name: "/sched/gomaxprocs:threads"}}
+	metrics.Read(samples)
+	return samples[0].Value.Uint64() > samples[1].Value.Uint64()
+}
+
 // adaptLimit accounts for one admissionInterval.
-func (l *adaptiveLimiter) adaptLimit() {
-	completionCount, inFlight := l.releaseCount.Swap(0), l.countInFlight()
+func (l *adaptiveLimiter) adaptLimit(isCPUSaturated bool) {
+	completionCount, refusalCount, inFlight := l.releaseCount.Swap(0), l.refusalCount.Swap(0), l.countInFlight()
+	if isCPUSaturated && refusalCount*completionsPerRefusal > completionCount {
+		l.extraLatency = min(l.extraLatency+extraLatencyStep, maxExtraLatency)
+	} else {
+		l.extraLatency = max(l.extraLatency-extraLatencyStep, 0)
+	}
 	arrivalCount := completionCount + inFlight - l.sampledInFlight
 	l.sampledInFlight = inFlight
 	limit := l.estimateLimit(completionCount)
 
-	hasExcess := l.refusalCount.Swap(0) > 0 || max(l.queueLength, float64(inFlight)) > float64(limit)
+	hasExcess := refusalCount > 0 || max(l.queueLength, float64(inFlight)) > float64(limit)
 	if l.busyPeriod.addInterval(hasExcess, arrivalCount, completionCount); l.busyPeriod.duration == 0 {
 		l.usualPerSecond += smoothingFactor * (float64(arrivalCount)/admissionInterval.Seconds() - l.usualPerSecond)
 	}
@@ -163,7 +184,8 @@ func (l *adaptiveLimiter) estimateLimit(completionCount int64) int64 {
 	l.requestsPerSecond += smoothingFactor * (throughput - l.requestsPerSecond)
 	l.capacityPerSecond = max(l.requestsPerSecond, capacityDecay*l.capacityPerSecond)
 	l.queueLength += smoothingFactor * (float64(l.sampledInFlight) - l.queueLength)
-	return max(l.minLimit, int64(l.capacityPerSecond*max(targetLatency, 2*l.estimateUnloadedLatency()).Seconds()))
+	latency := max(targetLatency, 2*l.estimateUnloadedLatency()) + l.extraLatency
+	return max(l.minLimit, int64(l.capacityPerSecond*latency.Seconds()))
 }
 
 func (l *adaptiveLimiter) estimateUnloadedLatency() time.Duration {

@@ -17,7 +17,7 @@ type loadModel struct {
 func (m *loadModel) runLoad(duration time.Duration, offeredRate, capacity int64) (completed, refused int64) {
 	for elapsed := time.Duration(0); elapsed < duration; elapsed += time.Millisecond {
 		if elapsed%admissionInterval == 0 {
-			m.limiter.adaptLimit()
+			m.limiter.adaptLimit(false)
 		}
 		m.unsentCount += offeredRate
 		for ; m.unsentCount > 0 && (m.connectionCount == 0 || m.limiter.countInFlight() < m.connectionCount); m.unsentCount-- {
@@ -46,6 +46,34 @@ func TestOverloadKeepsThroughputAndBoundsTheQueue(t *testing.T) {
 	}
 	if _, refused := model.runLoad(2*time.Second, capacity/2, capacity); refused > 0 || model.limiter.isOverloaded {
 		t.Errorf("after the overload: refused %d, isOverloaded = %t", refused, model.limiter.isOverloaded)
+	}
+}
+
+// Every connection sends again at once, and refusals compete with admitted
+// requests for the gateway's CPU.
+func TestRefusalsDoNotStarveASaturatedGateway(t *testing.T) {
+	const connectionCount, eventsPerStep, eventsPerCompletion = 8192, 200, 2
+	limiter := adaptiveLimiter{minLimit: 1024}
+	isAdmitted := make([]bool, connectionCount)
+	const warmupSteps, measuredSteps = 20_000, 10_000
+	completionCount, index := 0, 0
+	for step := range warmupSteps + measuredSteps {
+		if time.Duration(step)*time.Millisecond%admissionInterval == 0 {
+			limiter.adaptLimit(true)
+		}
+		if step == warmupSteps {
+			completionCount = 0
+		}
+		for range eventsPerStep {
+			if index = (index + 1) % connectionCount; isAdmitted[index] {
+				limiter.release()
+				completionCount++
+			}
+			isAdmitted[index] = !isAdmitted[index] && limiter.tryAcquire()
+		}
+	}
+	if capacity := measuredSteps * eventsPerStep / eventsPerCompletion; completionCount < capacity*85/100 {
+		t.Errorf("completed %d requests, expected at least 85%% of %d", completionCount, capacity)
 	}
 }
 
@@ -98,7 +126,7 @@ func TestHighUnloadedLatencyIsNotAnOverload(t *testing.T) {
 		var hadShortQueue [latencySteps][]bool
 		for step := range 60_000 {
 			if time.Duration(step)*time.Millisecond%admissionInterval == 0 {
-				limiter.adaptLimit()
+				limiter.adaptLimit(false)
 			}
 			requests := &hadShortQueue[step%latencySteps]
 			for _, isUnloaded := range *requests {
