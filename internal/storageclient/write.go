@@ -8,7 +8,7 @@ import (
 	"github.com/harbornote/shredstore/internal/wire"
 )
 
-var writeLimits = pipelineLimits{headerBytes: batchHeaderBytes, maxBatchRequests: MaxBatchCommands, maxBatchesInFlight: 2}
+var writeLimits = pipelineLimits{headerBytes: batchHeaderBytes, maxBatchRequests: MaxBatchCommands, maxBatchesInFlight: 4}
 
 // writeReply is the outcome of a batch.
 type writeReply struct {
