@@ -44,5 +44,4 @@ At 999 nodes the start saturated the machine while about 42,000 TLS connections 
 **What failed.** The first two runs with 999 nodes never became healthy. With 32 processors each, the processes reached `kernel.pid_max` (32,768
 threads), and in the second run 129 of them crashed. With `GOMAXPROCS=2` the machine had 11,000 threads.
 
-**Open.** The benchmark's first run at 1,000 nodes failed after 193 s: a wait of 2 minutes ended with 18,551 partitions under-replicated and 5,897
-unavailable. The total time implies that this was the restart, not the first start. The cause has not been investigated.
+The benchmark's first restart of 1,000 nodes left 5,897 partitions unavailable after 2 minutes: see [mass-restart.md](mass-restart.md).
