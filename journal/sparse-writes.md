@@ -35,7 +35,7 @@ it polls every 20 µs after each wake-up. The following are single runs.
 | Variant | Wake-ups | Storage CPU, µs |
 |---|---|---|
 | Reference, before syncs were spaced, on a busy machine | 25 | 1,205 |
-| Socket calls hidden from the scheduler (`experiments/directsocket/transport.patch`) | 28 | 1,282 |
+| Socket calls hidden from the scheduler | 28 | 1,282 |
 | Also 3 ms between syncs | 20 | 1,270 |
 | Also no yield before a socket write | 21 | 1,251 |
 | Final code, storage nodes confined to 10 cores | 26 | 1,107 |
@@ -43,7 +43,8 @@ it polls every 20 µs after each wake-up. The following are single runs.
 | The same with `--cpus 2` and a timer slack of 0.5 ms | 19 | 895 |
 | The same with a timer slack of 2 ms | 15 | 828 |
 
-I expected the hidden calls to keep the monitor thread asleep. They did not help, presumably because log writes wake it anyway.
+I expected the hidden calls to keep the monitor thread asleep. They did not help, presumably because log writes wake it anyway;
+`internal/rawsocket` is in use for the latency of reads.
 Timer slack (systemd's `TimerSlackNSec`) does help, and did not raise the latency here. It is not a default, because it delays
 every timer and was not measured on a node with a dense load. Set it where several lightly loaded storage nodes share a machine.
 
