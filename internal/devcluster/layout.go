@@ -233,7 +233,7 @@ func (l *Layout) getCPUShare(role wire.Role) int {
 	coreCount := runtime.GOMAXPROCS(0)
 	switch role {
 	case wire.RoleGateway:
-		return max(coreCount/2/l.GatewayCount, minShare)
+		return max(coreCount*5/8/l.GatewayCount, minShare)
 	case wire.RoleStorage:
 		return max(coreCount*3/8/l.StorageNodeCount, minShare)
 	default: // only the leader is busy

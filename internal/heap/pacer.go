@@ -13,10 +13,14 @@ import (
 )
 
 const (
-	// collectionInterval is the intended time between two garbage collections.
-	collectionInterval = 2 * time.Second
-	maxHeadroomBytes   = 512 << 20
-	defaultGCPercent   = 100
+	// A collection scans every stack, and slows requests meanwhile. The intended
+	// time between two collections therefore grows with the number of goroutines.
+	minCollectionInterval  = 2 * time.Second
+	maxCollectionInterval  = 10 * time.Second
+	intervalPerGoroutine   = time.Millisecond
+	maxHeadroomBytes       = 2 << 30
+	maxHeadroomBytesPerCPU = 192 << 20
+	defaultGCPercent       = 100
 	// minScannedBytes is the runtime's minimum heap goal, which scales with GOGC.
 	minScannedBytes = 4 << 20
 )
@@ -24,7 +28,7 @@ const (
 var startOnce sync.Once
 
 // StartPacing lets the heap grow, between two collections, by what the process
-// allocates in collectionInterval, up to maxHeadroomBytes. The headroom is never
+// allocates in the intended time between them. The headroom is never
 // below the runtime's default. Only the first call of a process has an effect,
 // and none has if the environment sets GOGC.
 func StartPacing() {
@@ -32,7 +36,7 @@ func StartPacing() {
 		return
 	}
 	startOnce.Do(func() {
-		(&pacer{previous: readUsage()}).scheduleAdjustment()
+		(&pacer{windowStart: readUsage()}).scheduleAdjustment()
 	})
 }
 
@@ -41,6 +45,7 @@ type usage struct {
 	sampledAt time.Time
 	// allocatedBytes is cumulative. GOGC is a percentage of scannedBytes.
 	allocatedBytes, scannedBytes uint64
+	goroutineCount, cpuCount     int
 }
 
 func readUsage() usage {
@@ -48,7 +53,10 @@ func readUsage() usage {
 		{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}, {Name: "/gc/scan/globals:bytes"},
 	}
 	metrics.Read(samples)
-	current := usage{sampledAt: time.Now(), allocatedBytes: samples[0].Value.Uint64()}
+	current := usage{
+		sampledAt: time.Now(), allocatedBytes: samples[0].Value.Uint64(),
+		goroutineCount: runtime.NumGoroutine(), cpuCount: runtime.GOMAXPROCS(0),
+	}
 	for _, sample := range samples[1:] {
 		current.scannedBytes += sample.Value.Uint64()
 	}
@@ -57,7 +65,9 @@ func readUsage() usage {
 
 // pacer runs after collections and has no timer, so it never wakes an idle node.
 type pacer struct {
-	previous usage
+	// bytesPerSecond is the allocation rate of the window that ended at windowStart.
+	bytesPerSecond float64
+	windowStart    usage
 }
 
 // scheduleAdjustment calls adjustHeadroom after the next collection.
@@ -66,17 +76,20 @@ func (p *pacer) scheduleAdjustment() {
 }
 
 func (p *pacer) adjustHeadroom() {
-	defer p.scheduleAdjustment()
-	if time.Since(p.previous.sampledAt) < collectionInterval {
-		return
-	}
-	current := readUsage()
-	debug.SetGCPercent(computeGCPercent(p.previous, current))
-	p.previous = current
+	debug.SetGCPercent(p.computeGCPercent(readUsage()))
+	p.scheduleAdjustment()
 }
 
-func computeGCPercent(previous, current usage) int {
-	bytesPerSecond := float64(current.allocatedBytes-previous.allocatedBytes) / current.sampledAt.Sub(previous.sampledAt).Seconds()
-	headroomBytes := min(uint64(bytesPerSecond*collectionInterval.Seconds()), maxHeadroomBytes)
+// computeGCPercent measures the rate over at least minCollectionInterval, so that
+// a short burst gets no more headroom than it has allocated.
+func (p *pacer) computeGCPercent(current usage) int {
+	elapsed := current.sampledAt.Sub(p.windowStart.sampledAt)
+	bytesPerSecond := float64(current.allocatedBytes-p.windowStart.allocatedBytes) / max(elapsed, minCollectionInterval).Seconds()
+	if elapsed >= minCollectionInterval {
+		p.bytesPerSecond, p.windowStart = bytesPerSecond, current
+	}
+	interval := min(minCollectionInterval+time.Duration(current.goroutineCount)*intervalPerGoroutine, maxCollectionInterval)
+	headroomBytes := uint64(max(bytesPerSecond, p.bytesPerSecond) * interval.Seconds())
+	headroomBytes = min(headroomBytes, uint64(current.cpuCount)*maxHeadroomBytesPerCPU, maxHeadroomBytes)
 	return max(int(100*headroomBytes/max(current.scannedBytes, minScannedBytes)), defaultGCPercent)
 }
