@@ -16,7 +16,7 @@ func TestHeadroomFollowsTheAllocationRate(t *testing.T) {
 		"large heap":               {1000, 4096, 0, 100},
 		"empty heap":               {10, 0, 0, 500},
 		"many goroutines":          {100, 200, 4000, 300},
-		"goroutines above the cap": {100, 500, 30_000, 200},
+		"goroutines above the cap": {50, 250, 30_000, 200},
 	} {
 		previous := usage{sampledAt: time.Now(), allocatedBytes: 1 << 40}
 		current := usage{
