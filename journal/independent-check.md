@@ -63,7 +63,7 @@ P4's 12-hour fallbacks were not reached; only the simulation covers them.
 
 ## Left as it is
 
-- Nothing schedules `backup verify`, so damage that keeps a file's size goes unnoticed until someone runs it.
+- Nothing scheduled `backup verify`, so damage that kept a file's size went unnoticed. It was [fixed later](backups.md#scheduled-verification).
 - Outside the systemd unit, the operator must disable swap. Join tokens cannot be revoked.
 - `DELETE /BUCKET/`, which is also a DeleteObject with an empty key, is DeleteBucket. It needs the `erase`
   permission and an empty bucket.

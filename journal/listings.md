@@ -32,3 +32,21 @@ First page of a cold 500,000-object user. One cluster, with the gateways restart
 The last two binaries also had a 128 MiB heap ballast, whose share was not measured separately. Decryption was expected to dominate, with a key derivation per record, but it cost 3 µs per entry against 5 µs for B-tree insertion in random order, where each comparison misses the cache twice.
 
 Before the sorting change, `bench --full-listing` took 8.3 and 11.4 s for about 520,000 objects, the client's XML parsing included. It was not measured again afterwards.
+
+## Parallel ranges
+
+The scan was still one page after another, and one core sorted. After its first page, a scan now takes the ranges of the keys' first byte four at a time, which needs no
+change of the protocol. The sort uses up to eight cores, an entry's strings share one allocation, and the map is built at its final size. These were timed only together: the first
+page of 500,000 objects of 1 KiB, on fresh clusters in turn, beside other jobs.
+
+| Version | Values on disk only | Values in the page cache |
+|---|---|---|
+| Before | 2.86, 3.45, 3.15 s | 1.70, 2.15, 2.02 s |
+| After | 2.77, 2.84, 2.22 s | 1.57, 1.38, 1.28 s |
+
+The guess was 1.2 s from the disk. It was wrong: the storage node is the limit. It loads 600 MB of values to reach the summaries between them, and makes one system call per
+summary. Keeping summaries in the index would remove both, but about double the index bytes of every write. That was not built.
+
+Later pages are limited by the client: aws-sdk-go-v2 spent 18 of a page's 23 ms parsing XML. Encoding a page went from 0.69 to 0.74 ms to 0.24 to 0.28 ms (`BenchmarkEncodeObjectPage`,
+three alternated runs), and an ETag's quotation marks are no longer escaped. All pages of 500,000 objects then took 8.2 s with the SDK and 5.1 s with `bench`, one run each.
+Omitting the two checksum elements would save the SDK more, but S3 sends them.
