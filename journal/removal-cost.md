@@ -22,6 +22,9 @@ and the builds also differ by changes to other components. Trust CPU time more t
 The aim was a third of the CPU and disk bytes, and **it was missed**. The disk rows are windows of 10 s, which may or may not
 contain a compaction or an archive base.
 
+With 3 million users, 105,000 writes/s and 6,667 erasures/s for 25 s, write p99 was 46 ms (108 ms in the earlier report) and receipt p99
+1.0 s. That leaves no slack: 7 of the 25 seconds exceeded 50 ms. The key nodes used 5.8 cores, and wrote about 190 of the disk's 730 MB/s.
+
 One run with 40 million users, five 8-core key nodes, 30 storage machines and 200,000 writes/s had a write p99 of 66 ms both before
 and during a wave of 3,600/s, and a receipt p99 of 1.0 s. Applying took 24% of one core, which extrapolates to about 14,000/s.
 Creation took 285 s, and a key node at most 5.1 GiB. That run preceded the library B-tree and the last two fixes below.
