@@ -95,7 +95,7 @@ func (c *extentCopier) copyExtents(ctx context.Context, segment wal.SegmentID, e
 		if err := c.copyRuns(file, runs[:count]); err != nil {
 			return err
 		}
-		if err := c.pacer.Wait(ctx, int(c.writer.output.size-sizeBefore)); err != nil {
+		if err := c.pacer.waitAfterCopy(ctx, segment, c.writer.output.size-sizeBefore); err != nil {
 			return err
 		}
 		runs = runs[count:]

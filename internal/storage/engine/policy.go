@@ -2,6 +2,7 @@ package engine
 
 import (
 	"cmp"
+	"context"
 	"slices"
 	"time"
 
@@ -130,12 +131,15 @@ func (p compactionPolicy) selectVictims(candidates []*candidate, usage map[wal.S
 	return victims
 }
 
-// compactionPacer paces the live bytes that a pass copies by the growth of the log.
+// compactionPacer paces the bytes that a pass frees by the growth of the log.
 type compactionPacer struct {
 	// Pacer is nil if the disk is nearly full.
 	*Pacer
-	log                                     Log
-	copiedPerFreedByte, freedPerWrittenByte float64
+	log                 Log
+	freedPerWrittenByte float64
+	// freedPerCopiedByte is the ratio in the file of each segment. A common ratio would
+	// let the sparsest files be read in a burst.
+	freedPerCopiedByte map[wal.SegmentID]float64
 	// The fields below describe the log at the start of the pass.
 	startedAt            time.Time
 	lastSegment          wal.SegmentID
@@ -143,13 +147,16 @@ type compactionPacer struct {
 }
 
 func (p compactionPolicy) newPacer(log Log, victims []*candidate) *compactionPacer {
-	var liveBytes, garbageBytes int64
+	var garbageBytes int64
+	freedPerCopiedByte := make(map[wal.SegmentID]float64)
 	for _, file := range victims {
-		liveBytes += file.liveBytes
 		garbageBytes += file.getGarbageBytes()
+		for _, segment := range file.segments {
+			freedPerCopiedByte[segment] = float64(file.getGarbageBytes()) / float64(file.liveBytes)
+		}
 	}
 	pacer := &compactionPacer{
-		log: log, copiedPerFreedByte: float64(liveBytes) / float64(garbageBytes),
+		log: log, freedPerCopiedByte: freedPerCopiedByte,
 		freedPerWrittenByte: min(float64(garbageBytes)/(dutyCycle*float64(min(p.urgentGrowthBytes, maxPassGrowthBytes))), maxPaceFactor),
 		startedAt:           time.Now(), growthBytesPerSecond: p.growthBytesPerSecond,
 	}
@@ -175,5 +182,10 @@ func (p *compactionPacer) updateRate(now time.Time) {
 		}
 	}
 	freedBytesPerSecond := max(p.freedPerWrittenByte*float64(growthBytes)/(1+now.Sub(p.startedAt).Seconds()), minFreedBytesPerSecond)
-	p.BytesPerSecond = 1 + int64(freedBytesPerSecond*p.copiedPerFreedByte)
+	p.BytesPerSecond = int64(freedBytesPerSecond)
+}
+
+// waitAfterCopy accounts for the space that copying from segment will free.
+func (p *compactionPacer) waitAfterCopy(ctx context.Context, segment wal.SegmentID, copiedBytes int64) error {
+	return p.Wait(ctx, int(float64(copiedBytes)*p.freedPerCopiedByte[segment]))
 }
