@@ -19,9 +19,8 @@ const (
 	// the longer a file waits, the less of it is left to copy.
 	graceSeconds  = 3
 	maxGraceBytes = 384 << 20
-	// The log may keep freed segments for recycleSeconds of its growth, up to
-	// maxRecycledBytes. Deleting one costs a discard, and its successor an allocation.
-	recycleSeconds   = 4
+	// A log that is not idle may keep maxRecycledBytes of freed segments. Deleting one
+	// costs a discard, and its successor an allocation.
 	maxRecycledBytes = 1 << 30
 	// Below idleBytesPerSecond of growth, a file with less than minUtilization is
 	// compacted in any case.
@@ -45,8 +44,13 @@ type compactionPolicy struct {
 	urgentGrowthBytes int64
 }
 
+func (p compactionPolicy) isIdle() bool { return p.growthBytesPerSecond < idleBytesPerSecond }
+
 func (p compactionPolicy) getRecycleLimit() int64 {
-	return min(recycleSeconds*p.growthBytesPerSecond, maxRecycledBytes, p.freeDiskBytes/8)
+	if p.isIdle() {
+		return 0
+	}
+	return min(maxRecycledBytes, p.freeDiskBytes/8)
 }
 
 // candidate is a file that compaction may replace: a retired segment or a pack.
@@ -118,10 +122,9 @@ func (p compactionPolicy) selectVictims(candidates []*candidate, usage map[wal.S
 	slices.SortFunc(candidates, func(a, b *candidate) int { return cmp.Compare(a.getUtilization(), b.getUtilization()) })
 	graceBytes := min(graceSeconds*p.growthBytesPerSecond, maxGraceBytes)
 	allowedGarbageBytes := min(int64(maxGarbageRatio*float64(liveBytes))+graceBytes, p.freeDiskBytes/2)
-	isIdle := p.growthBytesPerSecond < idleBytesPerSecond
 	for _, file := range candidates {
 		isWorthwhile := file.getGarbageBytes() > file.sizeBytes/8 &&
-			(garbageBytes > allowedGarbageBytes || (isIdle && file.getUtilization() < minUtilization))
+			(garbageBytes > allowedGarbageBytes || (p.isIdle() && file.getUtilization() < minUtilization))
 		if file.liveBytes == 0 || (isWorthwhile && payloadCount < maxCopiedPayloads) {
 			victims = append(victims, file)
 			garbageBytes -= file.getGarbageBytes()
