@@ -174,7 +174,7 @@ func (s *segmentSet) setRecycleLimit(fileCount int) (err error) {
 	s.recycleLimit = fileCount
 	s.mutex.Unlock()
 	for id, exists := s.takeRecycled(fileCount); exists; id, exists = s.takeRecycled(fileCount) {
-		err = errors.Join(err, s.fs.Remove(s.getPath(id, recycledSuffix)))
+		err = errors.Join(err, durable.RemoveGradually(s.fs, s.getPath(id, recycledSuffix)))
 	}
 	return err
 }
@@ -191,7 +191,7 @@ func (s *segmentSet) free(id SegmentID, segmentBytes int64) error {
 	}
 	file.closeReader(ErrSegmentFreed)
 	if !hasRoom || file.sizeBytes < segmentBytes/2 || file.sizeBytes > segmentBytes {
-		return s.fs.Remove(s.getPath(id, segmentSuffix))
+		return durable.RemoveGradually(s.fs, s.getPath(id, segmentSuffix))
 	}
 	if err := s.fs.Rename(s.getPath(id, segmentSuffix), s.getPath(id, recycledSuffix)); err != nil {
 		return err

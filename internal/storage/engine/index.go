@@ -38,6 +38,8 @@ func newIndexOptions(config Config) *pebble.Options {
 			config.OnFailure(fmt.Errorf("index table %s: %w", info.Path, wire.ErrCorrupt))
 		}},
 	}
+	// Deleting the inputs of a compaction at once would stall the log behind their discards.
+	options.TargetByteDeletionRate = 32 << 20
 	options.TargetFileSizes[0] = 16 << 20
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
 	// Keys and checksums are random, so blocks do not compress.

@@ -233,5 +233,5 @@ func (s *valueStore) removePack(removed *pack) error {
 		}
 	}
 	s.mutex.Unlock()
-	return errors.Join(removed.close(), s.fs.Remove(removed.path))
+	return errors.Join(removed.close(), durable.RemoveGradually(s.fs, removed.path))
 }
