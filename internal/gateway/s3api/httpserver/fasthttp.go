@@ -7,6 +7,7 @@ import (
 	"log"
 	"net"
 	"os"
+	"runtime"
 	"sync"
 	"unsafe"
 
@@ -15,8 +16,14 @@ import (
 	"github.com/harbornote/shredstore/internal/gateway/sigv4"
 )
 
-// maxPooledBodyBytes bounds the response buffers that are kept for reuse.
-const maxPooledBodyBytes = 512 << 10
+const (
+	// maxPooledBodyBytes bounds the response buffers that are kept for reuse.
+	maxPooledBodyBytes = 512 << 10
+	// stackPaddingBytes keeps a quarter of a 16 KiB stack in use between requests.
+	// Otherwise each garbage collection shrinks the stacks of idle connections,
+	// which triples its duration (journal/heap-headroom.md).
+	stackPaddingBytes = 3 << 10
+)
 
 var bodyBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
@@ -53,6 +60,8 @@ func (s *Server) newProtocolServer() *fasthttp.Server {
 }
 
 func (s *Server) serveConnection(socket *connection) {
+	var stackPadding [stackPaddingBytes]byte
+	defer runtime.KeepAlive(&stackPadding)
 	current := &session{Conn: socket, socket: socket}
 	if s.config.TLS != nil {
 		current.Conn = tls.Server(socket, s.config.TLS)
