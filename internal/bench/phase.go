@@ -62,6 +62,17 @@ func (r *run) newPhase(config phaseConfig) *phase {
 	return p
 }
 
+// computeRateFraction returns the fraction of the rate that applies at instant. It
+// rises to 1 over the first two thirds of the warm-up, so that opening thousands of
+// connections leaves no backlog for the measurement.
+func (p *phase) computeRateFraction(instant time.Time) float64 {
+	rampDuration, elapsed := p.warmup*2/3, instant.Sub(p.start)+p.warmup
+	if elapsed >= rampDuration {
+		return 1
+	}
+	return float64(elapsed) / float64(rampDuration)
+}
+
 // runPhase returns when every request has finished. Receipts may arrive later.
 func (r *run) runPhase(ctx context.Context, config phaseConfig) *phase {
 	p := r.newPhase(config)

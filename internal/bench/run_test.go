@@ -279,6 +279,15 @@ func TestSearchReportsMissWhenNoRateMeetsLimit(t *testing.T) {
 	}
 }
 
+func TestRateIsFullBeforeTheMeasurementStarts(t *testing.T) {
+	p := phase{phaseConfig: phaseConfig{warmup: 3 * time.Second}, start: time.Now()}
+	for offset, expected := range map[time.Duration]float64{-3 * time.Second: 0, -2 * time.Second: 0.5, -time.Second: 1, time.Minute: 1} {
+		if fraction := p.computeRateFraction(p.start.Add(offset)); fraction != expected {
+			t.Errorf("fraction at %s = %f, expected %f", offset, fraction, expected)
+		}
+	}
+}
+
 func TestConfirmRateCorrectsTheEstimateInBothDirections(t *testing.T) {
 	for _, capacity := range []float64{87_000, 93_000, 97_000, 100_000, 108_000, 115_000} {
 		reportedRate, runCount := 0.0, 0

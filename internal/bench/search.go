@@ -11,7 +11,7 @@ import (
 const (
 	minSearchRate   = 10
 	searchPrecision = 1.05
-	maxTrialWarmup  = time.Second
+	maxTrialWarmup  = 2 * time.Second
 	// A trial ends as overloaded once this fraction of its requests exceeded the limit.
 	overloadFraction = 0.2
 	// A full-length run has missed the limit once this fraction exceeded it.

@@ -146,7 +146,7 @@ func measureSystem(ctx context.Context, options Options, s system, w workload) (
 	}
 	defer func() { err = errors.Join(err, c.destroy()) }()
 	config := bench.NewStandardConfig()
-	config.Duration, config.TrialDuration, config.Warmup, config.ReadBackLimit = options.Duration, 2*time.Second, time.Second, 5000
+	config.Duration, config.TrialDuration, config.Warmup, config.ReadBackLimit = options.Duration, 2*time.Second, 2*time.Second, 5000
 	if w.configure(&config, s); s.name != shredstoreName {
 		config.ErasureRate = 0
 	}
