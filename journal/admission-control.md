@@ -18,6 +18,32 @@ The model is `admission_test.go`: a backend of 50,000 requests/s in steps of 1 m
 
 The chosen setting is tested in the model and over HTTP with a blocked backend. On a real cluster offered 300,000 writes/s it completed 92,700/s, and 35,000 in the worst second: the limit followed each dip in throughput and deepened it. It now follows the highest throughput of about ten seconds. That gave 106,200/s and 86,000 in the worst second (single runs, with other changes between them).
 
+## A failover that looked like an overload
+
+On 600 nodes, 28,252 writes got a 503 exactly 3 s after the key leader was killed. The new leader was slow, so the queue had not halved by then. No threshold on the queue can tell that from an overload, because clients hold most of it. The counts can: after a stall, arrivals only catch up with their earlier rate. A persistent queue is now an overload only if arrivals have gained 1 s on that rate, or completions have lost 2 s. In the model, a 1 s stall followed by 4 s below the offered rate and a slow catch-up refuses nothing.
+
+## An overload that was not noticed
+
+Runs at 300,000/s often refused nothing. A log of each interval showed why: the unloaded latency, taken by Little's law from a few requests, was 49 ms, so the limit was above the generator's connection count.
+
+| Estimate of the unloaded latency | Outcome |
+|---|---|
+| Mean of the last 1,024 requests that found a short queue | 57 ms on one gateway, which refused nothing. Thousands of new connections slow even the first requests. |
+| Lowest of the last ten samples of such requests | 5 ms, and refusals began after 3 s. Chosen. The model also accepts a sudden load on a backend that is 200 ms away. |
+
+One interval below the limit also restarted the 3 s. It now only counts against them.
+
+## Refusals starve a busy gateway
+
+A refusal precedes authentication, but its HTTP round trip costs about 28 µs against a write's 60, mostly in the kernel. At twice a gateway's own capacity, refusing the whole excess leaves under a fifth of the throughput. Single runs at 300,000/s, with 8 cores per gateway and a closed-loop peak of 206,000:
+
+| Limit | Writes/s | 503s/s | p99 of a 503 from its send time | Wait in the generator |
+|---|---|---|---|---|
+| 30 ms of work | 73,000, and 47,000 in the worst second | 226,000 | 86 ms | 1.2 s, not shrinking |
+| Raised while the CPU is saturated and over one request in nine is refused (chosen) | 174,000 | 26,000 | 45 ms | Until the timeout |
+
+Neither answers 300,000 requests a second promptly, because the generator needs 9 of the same cores. Throughput was preferred. Where storage is the bottleneck the gateway has spare CPU, and the whole excess gets its 503 at once.
+
 ## Limits
 
-A refusal precedes authentication, but still costs its HTTP round trip, over 25 µs of the gateway's 85 µs per write. Where the gateway's own CPU is the bottleneck, throughput therefore falls under overload. The gateway also sees only requests that have been sent: a client with fewer connections than the limit queues in its own pool and gets no 503.
+The gateway sees only requests that have been sent: a client with fewer connections than the limit queues in its own pool and gets no 503. The limit covers all partitions together, so requests for a slow one can occupy most of it.

@@ -38,7 +38,28 @@ Both libraries offer whole-request deadlines, which cannot tell a 5 GiB upload f
 | Change | Result | Kept |
 |---|---|---|
 | MD5 on its own goroutine within each large read | One client, 2 MiB PUTs: 139 to 155/s became 215 to 229/s, for 6 to 22% more CPU | Yes |
-| `recvfrom` and `sendto` as raw system calls, bypassing the scheduler | Alone: 34.4 to 35.5 µs became 32.3 to 33.0. In a real gateway, beside an unchanged one in the same run: between 3% less and 4% more CPU over six runs. | No: it needs `unsafe` and gains nothing measurable |
+| `recvfrom` and `sendto` as raw system calls, bypassing the scheduler | Alone: 34.4 to 35.5 µs became 32.3 to 33.0. In a real gateway, beside an unchanged one in the same run: between 3% less and 4% more CPU over six runs. | Not then: it needs `unsafe` and gained nothing measurable. See below. |
 | `GOMAXPROCS=8` in place of 32 for a gateway that shares the machine with a whole cluster | 98 to 114 µs per write became 74 to 85, side by side in three runs | A matter for whoever starts the processes |
 
 The wrong guess was that scheduler hand-offs during system calls were the waste. A `perf` profile of a real gateway at 146,000 writes/s, 85 µs each, shows 23% in the scheduler parking and waking idle threads even with raw calls. The rest of this layer is 15% sending, 6% receiving, 6% authentication, 2.5% parsing HTTP and about 4% hashing the payload.
+
+## A server of our own
+
+In a real gateway fasthttp took 15% of the CPU, three times its share in the test above. A connection waits 10 ms for its commit, and by then its memory has left the caches. fasthttp spreads that memory over dozens of allocations, with a copy of every header.
+
+Commit c4ad16d serves HTTP/1.1 from two allocations per connection, with headers and small bodies read in place. Commit 1f62de0 adds its framing tests and a fuzz test against net/http, and 261f270 is the last commit that contains it. The S3 client tests passed.
+
+| One gateway of each kind in the same run, on a busy machine | Own server | fasthttp |
+|---|---|---|
+| CPU per 1 KiB write, µs, two runs | 77.4; 58.8 | 92.7; 72.5 |
+| Resident memory with about 8,000 connections, MB | 463; 530 | 756; 796 |
+
+Three alternating closed-loop runs of the whole cluster, on a very busy host, showed no gain: 96,000, 23,000 and 127,000 writes/s against fasthttp's 113,000, 18,000 and 138,000.
+
+fasthttp stays. A sixth of the gateways' CPU is about a tenth of the cluster's, and that does not pay for maintaining an HTTP parser on the public port.
+
+| Other change | Result | Kept |
+|---|---|---|
+| `ReduceMemoryUsage`, over a 2 KiB read buffer | 63.5 µs against 61.1 in the same run | No |
+| Raw `recvfrom` and `sendto` again, with 8 cores per gateway | Not timed by itself: the paired run mixed incompatible versions | Yes, since the transport uses the same code |
+| Waiting for readiness in place of the read that returns `EAGAIN` | Rejected on paper: `RawConn.Read` clears the readiness of a pipelined request that has already arrived | No |

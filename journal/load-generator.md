@@ -39,6 +39,10 @@ Drawing them from the traffic distribution fails on paper. The top user has 6.5%
 
 One stall of 80 ms fails a 3 s trial, and would cap a plain bisection. etcd, for example, gave a p99 of 52 ms and then 39 ms at the same 16,105/s. So a near miss gets a second trial. Trials only choose the rate; the result is one full-length run, and a failed one is never repeated at the same rate.
 
+The first search lowered the rate by 7%, then 14%, after a full run missed, and never raised it. It reported 83,000/s where a fixed 110,000 held. Full runs now search in both directions, in steps that start at 5%, and the fastest one that held is reported.
+
+Failed trials also failed in their first seconds. Each phase opened about 9,000 connections at the full rate, fell behind, opened all 16,384, and needed seconds to drain that backlog: 180,000/s still got 503s after a warm-up of 4 s. The rate now rises over two thirds of the warm-up. That was not timed by itself.
+
 ## Peers
 
 Checked with `strace` in a network namespace without a route:

@@ -73,8 +73,22 @@ One goroutine decrypts a connection, so six bulk connections left half of the ma
 (1,724 on another virtual machine). Up to three connections per peer gave 1,720 in the next run. Reusing payload buffers
 was not built: zeroing them is 6% of a gateway's CPU.
 
-## Open
+## From 110,000 to 170,000 writes/s
 
-- The p99 of single seconds rises from about 20 to 50 or 60 ms in the last third of a 60 s run. Compactions of the key
-  nodes are the suspect: 42 s of overwrites without a wave kept a p99 of 25 ms.
-- The search lowers its rate by 7%, then 14%, after a miss, so a few slow seconds cost it much.
+A gateway's profile is flat. Its largest user-space items after the hashes are first accesses to a connection's stack and
+buffers, which have left the caches during the commit. The open loop was limited by its tail, not by CPU; see
+[garbage collection](heap-headroom.md) and the [generator's warm-up](load-generator.md). Single runs:
+
+| Change | Result | Decision |
+|---|---|---|
+| 3,072 connections in the closed loop, not 2,048 | 206,000 writes/s against 159,000. A write takes 12 to 15 ms, mostly waiting for log writes that are 3 ms apart, so 2,048 connections cannot saturate the machine. | The scenario uses 3,072 |
+| 4 batches in flight per partition, not 2 | 209,000 against 206,000, at equal CPU per write. At a round trip of 5 ms, 8 batches had a p99 of 54 against 59 ms. | Kept |
+| A request waits on one channel until its batch is 50 ms old | `select` fell from 4.5% of a gateway's profile to under 2% | Kept |
+| 11 cores per gateway, not 8, at 180,000/s | 75 against 69 µs per write. With 8, the gateways were about 80% busy and did not recover from a stall within 6 s. The run also changed the heap's headroom. | 10 |
+| Gateways and storage nodes pinned to cores | 129,000 against 105,000 in the closed loop, but 113,000 against 128,000 in an open loop beside other jobs | Not adopted: `dev` does not own the machine |
+
+About six cores stay idle even at a load average of 130, while threads wait in run queues for longer than they run.
+Pinned cores were only 3 to 11% idle. The likely cause is this kernel's placement of waking threads: it boots with
+`sched_vcpu_pack=15` and without halt polling.
+
+At 206,000 writes/s the disk writes 880 MB/s and compaction reads 580, together over three quarters of its bandwidth.

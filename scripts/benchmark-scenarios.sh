@@ -20,7 +20,7 @@ peak_rate=${PEAK_RATE:-150000}
 duration_seconds=${DURATION_SECONDS:-20}
 half_load=(--rate $((peak_rate / 2)))
 high_load=(--rate $((peak_rate * 7 / 10)))
-closed_loop=(--concurrency 2048)
+closed_loop=(--concurrency 3072)
 no_wave=(--erasure-rate 0)
 large_objects=(--size 2MiB --concurrency 32 --duration 10s --read-back 200 "${no_wave[@]}")
 
