@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/harbornote/shredstore/internal/bufferpool"
 	"github.com/harbornote/shredstore/internal/storageclient"
 	"github.com/harbornote/shredstore/internal/transport"
 	"github.com/harbornote/shredstore/internal/wire"
@@ -127,6 +128,9 @@ func (c *call) run(ctx context.Context) {
 	defer func() { <-c.handler.limit.running }()
 	buffer := replyPool.Get().(*[]byte)
 	reply, err := c.handler.serve(c.replica, &c.decoder, (*buffer)[:0])
+	if c.handler.limit == c.replica.server.limits.chunkWrites {
+		bufferpool.Put(c.request.Payload) // A chunk write retains nothing of its request.
+	}
 	if ctx.Err() != nil || c.replica.server.failure.Err() != nil {
 		// The client must ask another replica instead of reporting this one's errors.
 		err = errStopping

@@ -109,7 +109,7 @@ func (s *ChunkStore) Put(id storageclient.ChunkID, chunk []byte) error {
 	if err != nil {
 		return err
 	}
-	err = s.writeFile(newDirectWriter(file), header, chunk)
+	err = s.writeFile(file, header, chunk)
 	addedBytes := sizeBytes - s.getFileSize(name)
 	if err == nil {
 		err = s.fs.Rename(temporaryPath, s.getPath(name))
@@ -134,13 +134,15 @@ func (s *ChunkStore) createDirectory() error {
 	return err
 }
 
-func (s *ChunkStore) writeFile(writer *directWriter, header, chunk []byte) error {
+func (s *ChunkStore) writeFile(file vfs.File, header, chunk []byte) error {
 	weight := min(int64(len(chunk)), maxChunkBytesInFlight)
 	_ = s.engine.chunkWrites.Acquire(context.Background(), weight) // Only its context can fail it.
+	writer := newDirectWriter(file)
 	writer.write(header)
 	writer.write(chunk)
 	writer.pad(0)
 	writer.flush()
+	writer.releaseBuffer()
 	s.engine.chunkWrites.Release(weight)
 	return writer.finish()
 }

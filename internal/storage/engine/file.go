@@ -74,9 +74,16 @@ func (w *directWriter) finish() error {
 }
 
 func (w *directWriter) close() error {
-	directBufferPool.Put(w.buffer)
-	w.buffer = nil
+	w.releaseBuffer()
 	return w.file.Close()
+}
+
+// releaseBuffer ends the writes. Only finish or close may follow.
+func (w *directWriter) releaseBuffer() {
+	if w.buffer != nil {
+		directBufferPool.Put(w.buffer)
+		w.buffer = nil
+	}
 }
 
 // readFullAt fills buffer. A short file or an unreadable sector is corruption.
