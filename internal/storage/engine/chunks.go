@@ -22,7 +22,7 @@ import (
 const (
 	chunkSuffix = ".chunk"
 	// maxChunkBytesInFlight bounds what a sync of the log can be queued behind.
-	maxChunkBytesInFlight = 5 << 19
+	maxChunkBytesInFlight = 9 << 19
 )
 
 // ChunkStore keeps each chunk of a partition in a file of its own, so deleting a
