@@ -71,7 +71,7 @@ to 34 ms beside a rebuild. The two changes were not timed separately, and the p9
 
 One goroutine decrypts a connection, so six bulk connections left half of the machine idle at 1,141 reads/s of 2 MiB
 (1,724 on another virtual machine). Up to three connections per peer gave 1,720 in the next run. Reusing payload buffers
-was not built: zeroing them is 6% of a gateway's CPU.
+was not built then: zeroing them is 6% of a gateway's CPU. [Reading 2 MiB objects](large-reads.md) continues this.
 
 ## From 110,000 to 170,000 writes/s
 
