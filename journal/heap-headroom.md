@@ -26,7 +26,7 @@ second with a collection had a p99 near 55 ms against 30.
 |---|---|---|
 | A ballast or a fixed minimum heap | Rejected on paper: 1,000 idle nodes would each grow into it. | No |
 | Headroom of 2 s of allocations, set after each collection | Storage nodes collect every 2 s, with 0.8 GB resident at 160,000 writes/s. An idle node keeps `GOGC=100` and has no timer. | Yes |
-| The percentage recomputed only every 2 s | A bug. It had been computed for a 60 MB heap, the load's connections made that 280 MB, and the goal became 2.1 GB. Memory that a virtual machine has never touched costs 14 µs a page, against 2. | Fixed |
+| The percentage recomputed only every 2 s | A bug. It had been computed for a 60 MB heap, the load's connections made that 280 MB, and the goal became 2.1 GB. A first access to memory cost 2 to 14 µs per 4 KiB on this virtual machine. | Fixed |
 | 1 ms more for each goroutine, up to 10 s, 192 MiB per CPU and 2 GiB | A gateway at 85,000 writes/s collects every 6.5 s, not 2.2, with 1.3 GB resident, not 0.9. | Yes |
 | `GODEBUG=gcshrinkstackoff=1` on one of two gateways | Its marking took 21 to 35 ms. The other's took 23 to 117 ms: an idle connection's stack shrinks to 8 KiB, and its next request doubles it again. | No: a program cannot set it for itself |
 | 3 KiB of padding in each connection's first frame, so that a quarter of the stack stays in use | Marking takes 160 to 300 ms of CPU, against up to 990. | Yes |

@@ -45,7 +45,7 @@ The wrong guess was that scheduler hand-offs during system calls were the waste.
 
 ## A server of our own
 
-In a real gateway fasthttp took 15% of the CPU, three times its share in the test above. A connection waits 10 ms for its commit, and by then its memory has left the caches. fasthttp spreads that memory over dozens of allocations, with a copy of every header.
+In a real gateway fasthttp took 15% of the CPU. A connection waits 10 ms for its commit, and by then its memory has left the caches. fasthttp spreads that memory over dozens of allocations, with a copy of every header.
 
 Commit c4ad16d serves HTTP/1.1 from two allocations per connection, with headers and small bodies read in place. Commit 1f62de0 adds its framing tests and a fuzz test against net/http, and 261f270 is the last commit that contains it. The S3 client tests passed.
 
