@@ -111,9 +111,9 @@ so the second was chosen. Its bounded part is about 1 GiB: 384 MiB of recent gar
 - **Sizing the pool of recycled segments by the last pass's growth was a mistake:** each dip
   in the load deleted several segments on all nodes at once. A second machine showed seconds
   with a p99 over 100 ms in that version, although gateway pauses may have caused them. The
-  pool now shrinks only when the log is idle, files are truncated 2 MiB at a time, and Pebble
-  paces its deletions.
+  pool now has a floor of 384 MiB unless the log is idle, files are truncated 2 MiB at a time,
+  and Pebble paces its deletions. A floor of 1 GiB held `disk-use` at its peak of 3,130 MiB.
 
-The last three changes together took `no-wave` from a p99 of 18.0 to 14.7 ms, and its worst
+With that higher floor, the last three changes together took `no-wave` from a p99 of 18.0 to 14.7 ms, and its worst
 second from 24 to 17 ms; `wave` went from 16.6 to 16.1 ms. In `closed-loop` the worst second
 rose from 23 to 68 ms, beside an index compaction. These are single runs.

@@ -19,8 +19,10 @@ const (
 	// the longer a file waits, the less of it is left to copy.
 	graceSeconds  = 3
 	maxGraceBytes = 384 << 20
-	// A log that is not idle may keep maxRecycledBytes of freed segments. Deleting one
-	// costs a discard, and its successor an allocation.
+	// A log that is not idle may keep recycleSeconds of its growth in freed segments,
+	// within these bounds. Deleting one costs a discard, and its successor an allocation.
+	recycleSeconds   = 2
+	minRecycledBytes = 384 << 20
 	maxRecycledBytes = 1 << 30
 	// Below idleBytesPerSecond of growth, a file with less than minUtilization is
 	// compacted in any case.
@@ -50,7 +52,7 @@ func (p compactionPolicy) getRecycleLimit() int64 {
 	if p.isIdle() {
 		return 0
 	}
-	return min(maxRecycledBytes, p.freeDiskBytes/8)
+	return min(max(recycleSeconds*p.growthBytesPerSecond, minRecycledBytes), maxRecycledBytes, p.freeDiskBytes/8)
 }
 
 // candidate is a file that compaction may replace: a retired segment or a pack.
