@@ -20,7 +20,9 @@ The chosen setting is tested in the model and over HTTP with a blocked backend. 
 
 ## A failover that looked like an overload
 
-On 600 nodes, 28,252 writes got a 503 exactly 3 s after the key leader was killed. The new leader was slow, so the queue had not halved by then. No threshold on the queue can tell that from an overload, because clients hold most of it. The counts can: after a stall, arrivals only catch up with their earlier rate. A persistent queue is now an overload only if arrivals have gained 1 s on that rate, or completions have lost 2 s. In the model, a 1 s stall followed by 4 s below the offered rate and a slow catch-up refuses nothing.
+On 600 nodes, 28,252 writes got a 503 exactly 3 s after the key leader was killed. The new leader was slow, so the queue had not halved by then. No threshold on the queue can tell that from an overload, because clients hold most of it. The counts can: after a stall, arrivals only catch up with their earlier rate. A persistent queue became an overload only if arrivals had gained 1 s on that rate, or completions had lost 2 s. In the model, a 1 s stall followed by 4 s below the offered rate and a slow catch-up refuses nothing.
+
+That rule first missed a demand that rises gradually: the earlier rate had followed it up to the capacity, where a bounded connection pool holds the arrivals. `disk-overload` fell from 14,100 to 8,200 writes/s once the generator had a gradual warm-up. The earlier rate is now averaged over 1 s, not 0.5. The margin for arrivals is the size of the stall, if there was one, in place of 1 s. A queue of 30 s is an overload in any case.
 
 ## An overload that was not noticed
 

@@ -17,11 +17,13 @@ const (
 	// overloadDelay is how long a queue must persist before requests are
 	// refused.
 	overloadDelay = 3 * time.Second
-	// maxBurst and maxBacklog, in time at the usual request rate, are how far a
-	// queue's arrivals may lead that rate and its completions may trail it. The
-	// queue of a failover stays within both, however long it takes to drain.
-	maxBurst   = time.Second
+	// maxBacklog, in time at the usual request rate, is how far completions may
+	// trail that rate. It exceeds a failover.
 	maxBacklog = 2 * time.Second
+	// maxBusyPeriod detects a demand that has slowly risen above the capacity.
+	maxBusyPeriod = 30 * time.Second
+	// usualRateWindow is the time constant of the usual request rate.
+	usualRateWindow = time.Second
 	// recoveryDelay is how long no request is refused before an overload ends.
 	recoveryDelay = time.Second
 	// smoothingFactor weights the newest interval in a moving average.
@@ -113,9 +115,11 @@ type busyPeriod struct {
 	// overloadDelay. The period ends when it returns to zero.
 	excessTime                    time.Duration
 	arrivalCount, completionCount int64
+	// peakBacklog is the most requests by which completions have trailed the usual rate.
+	peakBacklog float64
 }
 
-func (p *busyPeriod) addInterval(hasExcess bool, arrivalCount, completionCount int64) {
+func (p *busyPeriod) addInterval(hasExcess bool, arrivalCount, completionCount int64, usualPerSecond float64) {
 	if hasExcess {
 		p.excessTime = min(p.excessTime+admissionInterval, overloadDelay)
 	} else if p.excessTime -= admissionInterval; p.excessTime <= 0 {
@@ -125,13 +129,16 @@ func (p *busyPeriod) addInterval(hasExcess bool, arrivalCount, completionCount i
 	p.duration += admissionInterval
 	p.arrivalCount += arrivalCount
 	p.completionCount += completionCount
+	p.peakBacklog = max(p.peakBacklog, usualPerSecond*p.duration.Seconds()-float64(p.completionCount))
 }
 
 // isOverload reports whether the demand has risen or the capacity has fallen for
-// longer than a burst or a failover lasts.
+// longer than a burst or a failover lasts. After a stall, arrivals only catch up
+// with the usual rate; peakBacklog is a margin for that rate's error.
 func (p *busyPeriod) isOverload(usualPerSecond float64) bool {
 	return p.excessTime == overloadDelay &&
-		(float64(p.arrivalCount) > usualPerSecond*(p.duration+maxBurst).Seconds() ||
+		(p.duration >= maxBusyPeriod ||
+			float64(p.arrivalCount) > usualPerSecond*p.duration.Seconds()+p.peakBacklog ||
 			float64(p.completionCount) <= usualPerSecond*(p.duration-maxBacklog).Seconds())
 }
 
@@ -165,8 +172,8 @@ func (l *adaptiveLimiter) adaptLimit(isCPUSaturated bool) {
 	limit := l.estimateLimit(completionCount)
 
 	hasExcess := refusalCount > 0 || max(l.queueLength, float64(inFlight)) > float64(limit)
-	if l.busyPeriod.addInterval(hasExcess, arrivalCount, completionCount); l.busyPeriod.duration == 0 {
-		l.usualPerSecond += smoothingFactor * (float64(arrivalCount)/admissionInterval.Seconds() - l.usualPerSecond)
+	if l.busyPeriod.addInterval(hasExcess, arrivalCount, completionCount, l.usualPerSecond); l.busyPeriod.duration == 0 {
+		l.usualPerSecond += (float64(arrivalCount) - l.usualPerSecond*admissionInterval.Seconds()) / usualRateWindow.Seconds()
 	}
 	if l.recoveryTime += admissionInterval; hasExcess {
 		l.recoveryTime = 0

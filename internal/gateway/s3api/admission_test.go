@@ -116,6 +116,20 @@ func TestLastingChangeIsAnOverload(t *testing.T) {
 	}
 }
 
+// With a bounded connection pool, arrivals level off at the capacity.
+func TestRisingDemandIsAnOverload(t *testing.T) {
+	const capacity = 50
+	for stepDuration, maxDelay := range map[time.Duration]time.Duration{admissionInterval: 8 * time.Second, time.Second: maxBusyPeriod + 3*time.Second} {
+		model := loadModel{limiter: adaptiveLimiter{minLimit: 1024}, connectionCount: 8192}
+		for offeredRate := range capacity + int64(maxDelay/stepDuration) {
+			model.runLoad(stepDuration, offeredRate, capacity)
+		}
+		if !model.limiter.isOverloaded {
+			t.Errorf("steps of %s: isOverloaded = false %s after the demand reached the capacity", stepDuration, maxDelay)
+		}
+	}
+}
+
 // A backend across distant sites is slower than targetLatency without being
 // overloaded.
 func TestHighUnloadedLatencyIsNotAnOverload(t *testing.T) {
