@@ -13,12 +13,6 @@ const (
 	maxUnfinishedJobCount = 64
 	maxRecordedJobCount   = 256
 	maxRequestIDBytes     = 64
-	// scheduleRetryInterval separates the attempts at one scheduled backup. It is
-	// also the age below which a cluster gets no scheduled backup.
-	scheduleRetryInterval = time.Hour
-	// intervalsPerVerify is the period of scheduled verifications, in backup intervals.
-	// All kept backups of a partition may depend on one file, which only they reread.
-	intervalsPerVerify = 7
 )
 
 // Submission asks for a job. It holds no user ID.
@@ -55,8 +49,8 @@ type Queue struct {
 	// later attempt, or of a later job that found damage.
 	LastBackupID string `json:"last_backup_id,omitempty"`
 	LastError    string `json:"last_error,omitempty"`
-	// NeedsFullBackup is set from a report of damage until a full backup completes.
-	// An incremental backup could depend on the damaged file.
+	// NeedsFullBackup is set from when a verify or restore finds damage until a full
+	// backup completes. An incremental backup could depend on the damaged file.
 	NeedsFullBackup bool `json:"needs_full_backup,omitempty"`
 }
 
@@ -92,8 +86,8 @@ func (s *Submission) Validate() error {
 
 // Submit appends a job, or returns the recorded one with the same request ID.
 func (q *Queue) Submit(submission Submission, now time.Time) (Job, error) {
-	if index := slices.IndexFunc(q.Jobs, func(job Job) bool { return job.Request.RequestID == submission.Request.RequestID }); index >= 0 {
-		return q.Jobs[index], nil
+	if recorded := q.findRequest(submission.Request.RequestID); recorded != nil {
+		return *recorded, nil
 	}
 	if len(q.ListUnfinished()) >= maxUnfinishedJobCount {
 		return Job{}, fmt.Errorf("backup job queue at limit %d: %w", maxUnfinishedJobCount, wire.ErrOverloaded)
@@ -117,7 +111,15 @@ func (q *Queue) Submit(submission Submission, now time.Time) (Job, error) {
 
 // FindJob returns the record of job id, which must not be modified, or nil.
 func (q *Queue) FindJob(id string) *Job {
-	if index := slices.IndexFunc(q.Jobs, func(job Job) bool { return job.ID == id }); index >= 0 {
+	return q.findFirstJob(func(job Job) bool { return job.ID == id })
+}
+
+func (q *Queue) findRequest(requestID string) *Job {
+	return q.findFirstJob(func(job Job) bool { return job.Request.RequestID == requestID })
+}
+
+func (q *Queue) findFirstJob(isMatch func(Job) bool) *Job {
+	if index := slices.IndexFunc(q.Jobs, isMatch); index >= 0 {
 		return &q.Jobs[index]
 	}
 	return nil
@@ -137,7 +139,8 @@ func (q *Queue) Finish(outcome Outcome) *Job {
 			q.NeedsFullBackup = q.NeedsFullBackup && !job.Request.Full
 		}
 	} else if outcome.FoundDamage {
-		q.NeedsFullBackup, q.LastError = true, job.Error
+		// A prune reports a damaged old backup until that expires, and no new one helps.
+		q.NeedsFullBackup, q.LastError = q.NeedsFullBackup || job.Request.Operation != client.BackupPrune, job.Error
 	}
 	return job
 }
@@ -172,47 +175,3 @@ func (j Job) conflictsWith(other Job) bool {
 
 // GetLastBackupTime returns when the newest complete backup started, or zero.
 func (q *Queue) GetLastBackupTime() time.Time { return parseID(q.LastBackupID) }
-
-// FindDueJob returns the job that the schedule requires at now, or nil: a backup in
-// each interval and after a report of damage, and then the jobs that follow it.
-func (q *Queue) FindDueJob(policy client.Policy, now time.Time) *Submission {
-	interval, offset := time.Duration(policy.BackupIntervalSeconds)*time.Second, time.Duration(policy.BackupOffsetSeconds)*time.Second
-	last := q.FindJob(q.LastCreateID)
-	if interval == 0 || (last != nil && !last.IsFinished) {
-		return nil
-	}
-	lastIntervalStart := q.GetLastBackupTime().Add(-offset).Truncate(interval).Add(offset)
-	if last != nil && last.Error == "" && last.Request.RequestID == newScheduledJob(client.BackupCreate, last.PreviousCreateID).Request.RequestID {
-		if due := q.findFollowUpJob(lastIntervalStart.Add(-(intervalsPerVerify - 1) * interval)); due != nil {
-			return due
-		}
-	}
-	isDue, retryInterval := q.NeedsFullBackup || !now.Before(lastIntervalStart.Add(interval)), min(interval/2, scheduleRetryInterval)
-	if !isDue || now.Sub(parseID(q.LastCreateID)) < retryInterval || now.Sub(q.CreatedAt) < retryInterval {
-		return nil
-	}
-	return newScheduledJob(client.BackupCreate, q.LastCreateID)
-}
-
-// findFollowUpJob returns the next job after the last backup, or nil: a prune, and
-// then a verification unless a backup from periodStart or later has passed one.
-func (q *Queue) findFollowUpJob(periodStart time.Time) *Submission {
-	prune := newScheduledJob(client.BackupPrune, q.LastCreateID)
-	if !slices.ContainsFunc(q.Jobs, func(job Job) bool { return job.Request == prune.Request }) {
-		return prune
-	}
-	verify := newScheduledJob(client.BackupVerify, q.LastCreateID)
-	verify.Request.BackupID = q.LastCreateID
-	if slices.ContainsFunc(q.Jobs, func(job Job) bool {
-		return job.Request == verify.Request ||
-			job.Request.Operation == client.BackupVerify && job.Error == "" && !parseID(job.Request.BackupID).Before(periodStart)
-	}) {
-		return nil
-	}
-	return verify
-}
-
-// newScheduledJob returns the submission of operation that follows the create job previousID.
-func newScheduledJob(operation client.BackupOperation, previousID string) *Submission {
-	return &Submission{Request: client.BackupRequest{Operation: operation, RequestID: fmt.Sprintf("scheduled %s after %s", operation, previousID)}}
-}

@@ -55,10 +55,60 @@ func TestScheduleVerifiesWeeklyAndReplacesDamagedBackup(t *testing.T) {
 		}
 		return Outcome{}
 	})
+	expectVerifiesAndFullBackups(t, history,
+		"verify 1 13:02", "verify 8 02:02", "verify 15 02:02", "full 15 03:00", "verify 15 03:02", "verify 22 02:02")
+}
+
+func expectVerifiesAndFullBackups(t *testing.T, history []string, expected ...string) {
+	t.Helper()
 	history = slices.DeleteFunc(history, func(job string) bool { return strings.HasPrefix(job, "create") || strings.HasPrefix(job, "prune") })
-	expected := []string{"verify 1 13:02", "verify 8 02:02", "verify 15 02:02", "full 15 03:00", "verify 15 03:02", "verify 22 02:02"}
 	if !slices.Equal(history, expected) {
 		t.Fatalf("history = %q, expected %q", history, expected)
+	}
+}
+
+// failWithDamage makes every job of operation find damage.
+func failWithDamage(operation client.BackupOperation) func(Job, time.Time) Outcome {
+	return func(job Job, _ time.Time) Outcome {
+		if job.Request.Operation == operation {
+			return Outcome{Error: "damaged", FoundDamage: true}
+		}
+		return Outcome{}
+	}
+}
+
+func TestRepeatedDamageCausesOneFullBackupPerInterval(t *testing.T) {
+	expectVerifiesAndFullBackups(t, runSchedule(t, 3, failWithDamage(client.BackupVerify)),
+		"verify 1 13:02", "full 1 14:00", "verify 1 14:02", "full 2 02:00", "verify 2 02:02")
+}
+
+// Every prune fails until the backup with a damaged manifest has expired.
+func TestDamagedOldManifestCausesVerifiesInsteadOfFullBackups(t *testing.T) {
+	expectVerifiesAndFullBackups(t, runSchedule(t, 3, failWithDamage(client.BackupPrune)), "verify 1 13:02", "verify 2 02:02")
+}
+
+func TestLongVerifyDelaysNoRestore(t *testing.T) {
+	var queue Queue
+	policy := client.Policy{BackupIntervalSeconds: 24 * 3600}
+	now := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
+	for ; now.Day() < 4; now = now.Add(time.Minute) {
+		if due := queue.FindDueJob(policy, now); due != nil {
+			if _, err := queue.Submit(*due, now); err != nil {
+				t.Fatal(err)
+			}
+		}
+		for _, job := range queue.ListRunnable() {
+			if job.Request.Operation != client.BackupVerify {
+				queue.Finish(Outcome{JobID: job.ID})
+			}
+		}
+	}
+	if day := queue.GetLastBackupTime().Day(); day != 3 {
+		t.Errorf("the last backup is from day %d, expected 3", day)
+	}
+	restore, err := queue.Submit(Submission{Request: client.BackupRequest{Operation: client.BackupRestore, RequestID: "restore"}}, now)
+	if err != nil || !slices.ContainsFunc(queue.ListRunnable(), func(job Job) bool { return job.ID == restore.ID }) {
+		t.Errorf("the restore is not runnable; error = %v", err)
 	}
 }
 
