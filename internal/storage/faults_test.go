@@ -18,6 +18,24 @@ import (
 	"github.com/harbornote/shredstore/internal/wire"
 )
 
+// failLeaders alternately isolates and stops the leader, and waits each time until
+// acknowledgedCount grows again.
+func (c *testCluster) failLeaders(acknowledgedCount *atomic.Int64) {
+	for round := range 4 {
+		leader, _ := c.findLeader()
+		if round%2 == 0 {
+			c.network.Isolate(leader.replica.Node())
+		} else {
+			c.stopNode(leader)
+		}
+		before := acknowledgedCount.Load()
+		testutil.WaitUntil(c.t, waitTimeout, "writes resume", func() bool { return acknowledgedCount.Load() > before+10 })
+		if c.network.Heal(); leader.server == nil {
+			c.startNode(leader)
+		}
+	}
+}
+
 func TestIncrementsApplyExactlyOnceAcrossLeaderFailures(t *testing.T) {
 	t.Parallel()
 	c, user, key := newTestCluster(t, 1, newSmallConfig()), newUser(1), newKey(1)
@@ -46,19 +64,7 @@ func TestIncrementsApplyExactlyOnceAcrossLeaderFailures(t *testing.T) {
 			}
 		})
 	}
-	for round := range 4 {
-		leader, _ := c.findLeader()
-		if round%2 == 0 {
-			c.network.Isolate(leader.replica.Node())
-		} else {
-			c.stopNode(leader)
-		}
-		before := acknowledgedCount.Load()
-		testutil.WaitUntil(t, waitTimeout, "writes resume", func() bool { return acknowledgedCount.Load() > before+10 })
-		if c.network.Heal(); leader.server == nil {
-			c.startNode(leader)
-		}
-	}
+	c.failLeaders(&acknowledgedCount)
 	isStopped.Store(true)
 	writers.Wait()
 	c.expectValue(user, key, strconv.AppendInt(nil, acknowledgedCount.Load(), 10))
