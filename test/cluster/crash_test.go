@@ -134,25 +134,33 @@ func TestAcknowledgedRequestsSurviveKills(t *testing.T) {
 	load.assertAcknowledgedSurvived()
 }
 
+func (w *workload) stopAndAssertNoFailure() {
+	w.waitForProgress()
+	w.stop()
+	if len(w.failures) > 0 {
+		w.t.Errorf("%d requests failed without client retries; the first: %v", len(w.failures), w.failures[0])
+	}
+	w.assertAcknowledgedSurvived()
+}
+
+func stopNodeSafely(t *testing.T, cluster *harness.Cluster, node *harness.Node) {
+	harness.WaitUntil(t, node.Name+" is safe to stop", func() error {
+		if result := cluster.TryCLI("node", "safe-to-stop", node.Name); result.ExitCode != 0 {
+			return fmt.Errorf("%+v", result)
+		}
+		return nil
+	})
+	node.Stop()
+}
+
 func TestRollingRestartFailsNoRequest(t *testing.T) {
 	t.Parallel()
 	cluster := harness.Start(t, harness.Options{ExtraArguments: map[wire.Role][]string{wire.RoleGateway: {"--drain-delay", "3s"}}})
 	load := startWorkload(t, cluster)
 	for _, node := range cluster.ListNodes(wire.AllRoles) {
 		load.waitForProgress()
-		harness.WaitUntil(t, node.Name+" is safe to stop", func() error {
-			if result := cluster.TryCLI("node", "safe-to-stop", node.Name); result.ExitCode != 0 {
-				return fmt.Errorf("%+v", result)
-			}
-			return nil
-		})
-		node.Stop()
+		stopNodeSafely(t, cluster, node)
 		cluster.StartNodes(node)
 	}
-	load.waitForProgress()
-	load.stop()
-	if len(load.failures) > 0 {
-		t.Errorf("%d requests failed without client retries; the first: %v", len(load.failures), load.failures[0])
-	}
-	load.assertAcknowledgedSurvived()
+	load.stopAndAssertNoFailure()
 }
