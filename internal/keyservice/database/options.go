@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/harbornote/shredstore/internal/durable"
 	"github.com/harbornote/shredstore/internal/wire"
 )
 
@@ -32,7 +33,7 @@ const (
 func newOptions(filesystem vfs.FS, logger *slog.Logger, onCorruption func(error)) *pebble.Options {
 	hasFailed := new(atomic.Bool)
 	options := &pebble.Options{
-		FS:                 backoffFS{filesystem, hasFailed},
+		FS:                 backoffFS{durable.NewPebbleFS(filesystem), hasFailed},
 		Logger:             pebbleLogger{logger, hasFailed},
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		DisableWAL:         true,

@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/harbornote/shredstore/internal/durable"
 	"github.com/harbornote/shredstore/internal/wire"
 )
 
@@ -23,7 +24,7 @@ var errUnsupportedVersion = errors.New("written by another release")
 func newIndexOptions(config Config) *pebble.Options {
 	const bloomBitsPerKey, maxCompactions = 10, 3
 	options := &pebble.Options{
-		FS:                 config.FS,
+		FS:                 durable.NewPebbleFS(config.FS),
 		Logger:             indexLogger{config.Logger},
 		CacheSize:          config.IndexCacheBytes,
 		FormatMajorVersion: pebble.FormatTableFormatV6,

@@ -6,7 +6,9 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -62,18 +64,21 @@ func (r *crashRecorder) recordCrashes(operation errorfs.Op) error {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for _, percent := range []int{0, 100} {
-		random := rand.New(rand.NewPCG(1, 1))
+	for _, percent := range []int{0, 25, 50, 50, 75, 100} {
+		random := rand.New(rand.NewPCG(1, uint64(len(r.crashes))))
 		r.crashes[r.filesystem.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: random})] = r.confirmed
 	}
 	return nil
 }
 
 func TestCrashAtEveryOperationKeepsWholeWritesAndConfirmedFlushes(t *testing.T) {
-	const lastGeneration = 5
+	const restartCount, lastGeneration = 3, 5
 	recorder := &crashRecorder{filesystem: vfs.NewCrashableMem(), crashes: map[*vfs.MemFS]uint64{}}
-	testutil.RequireNoError(t, openOnFilesystem(t, recorder.filesystem).Close())
-	opened := openOnFilesystem(t, errorfs.Wrap(recorder.filesystem, errorfs.InjectorFunc(recorder.recordCrashes)))
+	recorded := errorfs.Wrap(recorder.filesystem, errorfs.InjectorFunc(recorder.recordCrashes))
+	for range restartCount { // Each start replaces the manifest.
+		testutil.RequireNoError(t, openOnFilesystem(t, recorded).Close())
+	}
+	opened := openOnFilesystem(t, recorded)
 	for generation := uint64(1); generation <= lastGeneration; generation++ {
 		writeGeneration(t, opened, generation)
 		testutil.RequireNoError(t, opened.OpenSnapshot().Close()) // It starts a flush.
@@ -97,24 +102,49 @@ func TestCrashAtEveryOperationKeepsWholeWritesAndConfirmedFlushes(t *testing.T) 
 	}
 }
 
-// BenchmarkWritePages writes what epochs of 200 removals do to the six lowest levels
-// of the key tree. An operation is one removal.
-func BenchmarkWritePages(b *testing.B) {
-	const removalCount = 200
-	opened, value := openDatabase(b, b.TempDir()), make([]byte, 244)
-	defer opened.Close()
-	for range b.N / removalCount {
-		var positions []uint32
-		for range removalCount {
-			for position, level := 1<<20+rand.Uint32N(1<<20), 0; level < 6; position, level = position/4, level+1 {
-				positions = append(positions, position)
-			}
-		}
-		slices.Sort(positions)
-		writes := make([]keytree.Write, len(positions))
-		for index, position := range positions {
-			writes[index] = keytree.Write{Key: binary.BigEndian.AppendUint32([]byte{2}, position), Value: value}
-		}
-		testutil.RequireNoError(b, opened.Write(writes))
+// killedFS omits the syncs of manifests once isKilled is set, as a process does that
+// is killed between a write and its sync.
+type killedFS struct {
+	vfs.FS
+	isKilled atomic.Bool
+}
+
+func (f *killedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := f.FS.Create(name, category)
+	if strings.Contains(name, "MANIFEST") {
+		file = killedFile{File: file, isKilled: &f.isKilled}
+	}
+	return file, err
+}
+
+type killedFile struct {
+	vfs.File
+	isKilled *atomic.Bool
+}
+
+func (f killedFile) Sync() error {
+	if f.isKilled.Load() {
+		return nil
+	}
+	return f.File.Sync()
+}
+
+// The Raft log is truncated up to the index that an opened database shows.
+func TestContentsAtOpenSurviveAPowerLoss(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	filesystem := &killedFS{FS: disk}
+	killed := openOnFilesystem(t, filesystem)
+	for generation := uint64(1); generation <= 2; generation++ {
+		writeGeneration(t, killed, generation)
+		testutil.RequireNoError(t, killed.Flush(t.Context()))
+		filesystem.isKilled.Store(true)
+	}
+	testutil.RequireNoError(t, killed.Close())
+	restarted := openOnFilesystem(t, disk)
+	defer restarted.Close()
+	afterPowerLoss := openOnFilesystem(t, disk.CrashClone(vfs.CrashCloneCfg{}))
+	defer afterPowerLoss.Close()
+	if actual, expected := readGeneration(t, afterPowerLoss), readGeneration(t, restarted); actual != expected {
+		t.Fatalf("generation = %d after the power loss, expected %d", actual, expected)
 	}
 }
