@@ -69,7 +69,7 @@ minutes. The spacing now follows the entry count.
 ## Throughput under `disk-overload`
 
 32 KiB writes peaked at 10,300/s and gave 6,700/s at twice that rate. Overload was the
-wrong suspect. The peak was measured in a cluster's first seconds, before reclamation,
+wrong suspect, probably; the old version was not rerun with a warm-up. The peak was measured in a cluster's first seconds, before reclamation,
 and the second run paid for both. Reclamation also fell behind: in a closed loop it read
 30 MB/s per node beside 580 MB/s of log, and a node held 5.0 GiB after 15 s.
 
@@ -80,7 +80,7 @@ and the second run paid for both. Reclamation also fell behind: in a closed loop
 
 With both, a node held 3.9 GiB after 21 s, at 13,100 writes/s in place of 16,700 (one run
 each, not timed separately). With a peak measured after 10 s, the scenario gave 13,474/s
-and then 14,102/s at twice the rate.
+and then 14,102/s at twice the rate; a later run gave 16,722 and 15,867/s.
 
 ## Disk use against copying
 
@@ -95,7 +95,8 @@ and then 14,102/s at twice the rate.
 The first grew by 1.9 times the stored bytes plus the index, which is more than twice the
 plaintext of 1 KiB records. The others grow by 1.6 times. The last kept the disk 90% busy,
 so the second was chosen. Its bounded part is about 1 GiB: 384 MiB of recent garbage, 0 to
-6 recycled segments of 64 MiB, and 5 to 7 (calculated) that Raft still needs.
+6 recycled segments of 64 MiB, and 5 to 7 (calculated) that Raft still needs. A run
+with all changes below levelled off at 2,690 to 2,750 MiB, with a write p99 of 15 ms.
 
 ## Cost and tail
 
