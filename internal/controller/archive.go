@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -17,6 +18,9 @@ const (
 	policyFileName    = "policy.json"
 	removedNodePrefix = "removed/"
 	archiveRetryDelay = 10 * time.Second
+	// archiveVerifyInterval bounds how long a damaged file, or the late write of a
+	// deposed leader, stays in the repository.
+	archiveVerifyInterval = time.Minute
 )
 
 // archive keeps in the backup repository the state that storage nodes cannot report
@@ -24,9 +28,10 @@ const (
 type archive struct {
 	files  repository.Repository
 	prefix string
-	// savedPolicy and savedNodes are what this leader has written.
-	savedPolicy client.Policy
-	savedNodes  map[wire.NodeID]bool
+	// savedPolicy and savedNodeCount describe the files as of savedAt.
+	savedPolicy    client.Policy
+	savedNodeCount int
+	savedAt        time.Time
 }
 
 func openArchive(settings wire.ClusterSettings) (*archive, error) {
@@ -34,13 +39,17 @@ func openArchive(settings wire.ClusterSettings) (*archive, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &archive{files: files, prefix: "controller/" + settings.ClusterID.String() + "/", savedNodes: map[wire.NodeID]bool{}}, nil
+	return &archive{files: files, prefix: "controller/" + settings.ClusterID.String() + "/"}, nil
 }
 
-func (a *archive) putDocument(ctx context.Context, name string, value any) error {
+// updateDocument writes value unless the file holds it already.
+func (a *archive) updateDocument(ctx context.Context, name string, value any) error {
 	encoded, err := repository.EncodeDocument(value)
 	if err != nil {
 		return err
+	}
+	if stored, err := a.files.Get(ctx, name); err == nil && bytes.Equal(stored, encoded) {
+		return nil
 	}
 	return a.files.Put(ctx, name, encoded)
 }
@@ -53,22 +62,22 @@ func (a *archive) getDocument(ctx context.Context, name string, value any) error
 	return repository.DecodeDocument(name, encoded, value)
 }
 
+// saveChanges accesses the repository only after a change or archiveVerifyInterval.
+// Removals are permanent, so their count identifies them.
 func (a *archive) saveChanges(ctx context.Context, policy client.Policy, removedNodes []placement.Node) error {
+	if policy == a.savedPolicy && len(removedNodes) == a.savedNodeCount && time.Since(a.savedAt) < archiveVerifyInterval {
+		return nil
+	}
+	a.savedAt = time.Time{} // A write that fails may still take effect.
+	if err := a.updateDocument(ctx, a.prefix+policyFileName, policy); err != nil {
+		return err
+	}
 	for _, node := range removedNodes {
-		if a.savedNodes[node.ID()] {
-			continue
-		}
-		if err := a.putDocument(ctx, a.prefix+removedNodePrefix+node.ID().String()+".json", node); err != nil {
+		if err := a.updateDocument(ctx, a.prefix+removedNodePrefix+node.ID().String()+".json", node); err != nil {
 			return err
 		}
-		a.savedNodes[node.ID()] = true
 	}
-	if policy != a.savedPolicy {
-		if err := a.putDocument(ctx, a.prefix+policyFileName, policy); err != nil {
-			return err
-		}
-		a.savedPolicy = policy
-	}
+	a.savedPolicy, a.savedNodeCount, a.savedAt = policy, len(removedNodes), time.Now()
 	return nil
 }
 
