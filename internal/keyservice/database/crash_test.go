@@ -9,7 +9,9 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
+	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -100,6 +102,28 @@ func TestCrashAtEveryOperationKeepsWholeWritesAndConfirmedFlushes(t *testing.T) 
 		}
 		testutil.RequireNoError(t, reopened.Close())
 	}
+}
+
+// A key node discards a corrupt database, and a full disk may affect all of them at once.
+func TestFailureAtEveryOperationOfAFlushIsRetried(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var remainingCount atomic.Int64
+		opened := openOnFilesystem(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			// A failed write to the manifest ends the process.
+			if !strings.Contains(operation.Path, "MANIFEST") && remainingCount.Add(-1) == 0 {
+				return syscall.ENOSPC
+			}
+			return nil
+		})))
+		defer opened.Close()
+		for generation := uint64(1); remainingCount.Load() <= 0; generation++ {
+			writeGeneration(t, opened, generation)
+			remainingCount.Store(int64(generation))
+			testutil.RequireNoError(t, opened.Flush(t.Context()))
+		}
+		remainingCount.Store(0)
+		readGeneration(t, opened)
+	})
 }
 
 // killedFS omits the syncs of manifests once isKilled is set, as a process does that
