@@ -106,7 +106,7 @@ func (b *builder) rotateNode(node subtree, keys keyRotation) error {
 	})
 }
 
-// reserveEntries makes room for the node entries of a rotation below node.
+// reserveEntries preallocates the node entries of a rotation below node.
 func (b *builder) reserveEntries(node subtree) {
 	for level, parentCount := node.level, 1; level < b.tree.shape.Depth; level++ {
 		childCount := parentCount << b.tree.shape.FanoutBits

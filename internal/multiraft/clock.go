@@ -68,7 +68,7 @@ func (c *hostClock) run(ctx context.Context, tick func(elapsed time.Duration) bo
 				interval = idleTickInterval
 			}
 		}
-		timer.Reset(c.congestion.stretchInterval(interval))
+		timer.Reset(c.congestion.scaleInterval(interval))
 	}
 }
 

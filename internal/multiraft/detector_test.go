@@ -68,8 +68,8 @@ func TestAnsweredMessageCausesNoPing(t *testing.T) {
 	}
 }
 
-func TestOnlySeveralLatePeersStretchTicks(t *testing.T) {
-	for peerCount, expected := range map[int]time.Duration{congestedPeerCount - 1: tickInterval, congestedPeerCount: tickInterval << maxStretchExponent} {
+func TestOnlySeveralLatePeersSlowTicks(t *testing.T) {
+	for peerCount, expected := range map[int]time.Duration{congestedPeerCount - 1: tickInterval, congestedPeerCount: tickInterval << maxSlowdownExponent} {
 		var estimator congestionEstimator
 		for range 1000 {
 			estimator.tick(tickInterval)
@@ -77,13 +77,13 @@ func TestOnlySeveralLatePeersStretchTicks(t *testing.T) {
 				estimator.recordLateAnswer(wire.NodeID(peer))
 			}
 		}
-		if actual := estimator.stretchInterval(tickInterval); actual != expected {
+		if actual := estimator.scaleInterval(tickInterval); actual != expected {
 			t.Errorf("interval = %s with %d late peers, expected %s", actual, peerCount, expected)
 		}
-		for range maxStretchExponent {
-			estimator.tick(stretchHalfLife)
+		for range maxSlowdownExponent {
+			estimator.tick(slowdownHalfLife)
 		}
-		if actual := estimator.stretchInterval(tickInterval); actual != tickInterval {
+		if actual := estimator.scaleInterval(tickInterval); actual != tickInterval {
 			t.Errorf("interval = %s after the congestion, expected %s", actual, tickInterval)
 		}
 	}

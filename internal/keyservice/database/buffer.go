@@ -36,7 +36,7 @@ func newBufferEntry(key []byte, location uint32) bufferEntry {
 	return bufferEntry{high: binary.BigEndian.Uint64(padded[:]), low: binary.BigEndian.Uint32(padded[8:]), location: location}
 }
 
-// writeBuffer is a sorted set of writes. It takes the place of Pebble's memtable,
+// writeBuffer is a sorted set of writes. It replaces Pebble's memtable,
 // whose skiplist misses the CPU cache at most steps (journal/removal-cost.md).
 // Reads are safe concurrently with each other, and a record never changes.
 type writeBuffer struct {

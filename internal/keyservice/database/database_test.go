@@ -44,9 +44,9 @@ func requireScanEquals(t *testing.T, store keytree.Store, first int, values [][]
 func TestSnapshotsAndScansSpanUnflushedBuffers(t *testing.T) {
 	opened, random := openDatabase(t, t.TempDir()), rand.New(rand.NewPCG(1, 1))
 	defer opened.Close()
-	// A directory in the place of the next table fails every flush.
-	obstacle := opened.getPendingPath(0)
-	testutil.RequireNoError(t, os.MkdirAll(filepath.Join(obstacle, "child"), 0o700))
+	// A directory at the path of the next table fails every flush.
+	pendingPath := opened.getPendingPath(0)
+	testutil.RequireNoError(t, os.MkdirAll(filepath.Join(pendingPath, "child"), 0o700))
 	current, models := make([][]byte, 2000), map[Snapshot][][]byte{}
 	for step := range 5 {
 		for count := range 1000 {
@@ -60,7 +60,7 @@ func TestSnapshotsAndScansSpanUnflushedBuffers(t *testing.T) {
 		requireScanEquals(t, opened, 0, current)
 		models[opened.OpenSnapshot()] = slices.Clone(current)
 	}
-	testutil.RequireNoError(t, os.Remove(filepath.Join(obstacle, "child")))
+	testutil.RequireNoError(t, os.Remove(filepath.Join(pendingPath, "child")))
 	testutil.RequireNoError(t, opened.Flush(t.Context()))
 	requireScanEquals(t, opened, 0, current)
 	for snapshot, model := range models {

@@ -38,7 +38,7 @@ func TestLeaderLeaseNeedsAMajorityAndCountsFromTheQuery(t *testing.T) {
 	requireValidity("at LeaderLeaseDuration after the query", false)
 }
 
-func TestNewLeaderOutwaitsASlowerClock(t *testing.T) {
+func TestPredecessorDelayCoversASlowerClock(t *testing.T) {
 	clock := &manualClock{now: time.Hour}
 	lease := newLeaderLease(clock)
 	if clock.now += LeaderLeaseDuration * 104 / 100; lease.GetPredecessorDelay() == 0 {

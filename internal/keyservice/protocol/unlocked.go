@@ -71,7 +71,7 @@ func (u *Unlocked) DeriveSubjects(userIDs []string) []wire.Subject {
 // LookupUser returns the state of subject and, for keyclient.UserExists, its
 // key, which the caller must destroy.
 func (u *Unlocked) LookupUser(subject wire.Subject) (keymem.UserKey, keyclient.UserState, error) {
-	mayBeErased := u.state.MayAwaitRemoval(subject)
+	_, mayBeErased := u.state.FindUnremoved(subject)
 	key, err := u.keyring.Lookup(subject)
 	if err == nil && !mayBeErased {
 		return key, keyclient.UserExists, nil

@@ -70,7 +70,7 @@ func TestKeyAwaitingRemovalIsRefusedAfterRestart(t *testing.T) {
 	for range 2 {
 		f.requireAccepted(&state.LogRemovals{Sequences: []uint64{0, 0}})
 	}
-	if f.View().LoggedCount != 1 || f.MayAwaitRemoval(subject) {
+	if _, isUnremoved := f.FindUnremoved(subject); f.View().LoggedCount != 1 || isUnremoved {
 		t.Fatalf("progress = %+v, expected one logged removal", f.View().Progress)
 	}
 }

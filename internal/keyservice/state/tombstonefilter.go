@@ -22,7 +22,7 @@ func (w *filterWords) locateBits(subject wire.Subject) (word *atomic.Uint64, mas
 	return &w[binary.BigEndian.Uint32(subject[:])/(1<<32/filterWordCount)], mask
 }
 
-// tombstoneFilter is a Bloom filter that spares a creation the read of a tombstone,
+// tombstoneFilter is a Bloom filter that lets a creation skip the read of a tombstone,
 // which would search every level of the store.
 type tombstoneFilter struct {
 	// words is nil until loading starts.

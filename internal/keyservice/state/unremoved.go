@@ -47,18 +47,12 @@ func (s *State) loadUnremoved() error {
 }
 
 // FindUnremoved reports whether the erasure of subject awaits its epoch, and if so,
-// whether the user had a key. It does not read the store.
+// whether the user had a key. It does not read the store. If found is false, a key of
+// subject that is read afterwards had no tombstone at the time of the call.
 func (s *State) FindUnremoved(subject wire.Subject) (existed, found bool) {
 	shard := &s.unremoved[subject[0]]
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
 	existed, found = shard.existed[subject]
 	return existed, found
-}
-
-// MayAwaitRemoval returns false only if a key of subject that is read afterwards
-// had no tombstone at the time of the call.
-func (s *State) MayAwaitRemoval(subject wire.Subject) bool {
-	_, found := s.FindUnremoved(subject)
-	return found
 }
