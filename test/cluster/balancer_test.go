@@ -16,10 +16,12 @@ import (
 
 const healthCheckInterval = 100 * time.Millisecond
 
-// loadBalancer routes by each gateway's /readyz. Its clients never retry.
+// loadBalancer routes by each gateway's /readyz while isRerouting is set. At other
+// times it must not hide the failures of a gateway. Its clients never retry.
 type loadBalancer struct {
-	clients []harness.S3Client
-	isReady []atomic.Bool
+	clients     []harness.S3Client
+	isReady     []atomic.Bool
+	isRerouting atomic.Bool
 }
 
 func startLoadBalancer(t *testing.T, cluster *harness.Cluster) *loadBalancer {
@@ -41,7 +43,7 @@ func startLoadBalancer(t *testing.T, cluster *harness.Cluster) *loadBalancer {
 // selectClient returns the client of the first ready gateway from preferredIndex on.
 func (b *loadBalancer) selectClient(preferredIndex int) harness.S3Client {
 	for offset := range b.clients {
-		if index := (preferredIndex + offset) % len(b.clients); b.isReady[index].Load() {
+		if index := (preferredIndex + offset) % len(b.clients); b.isRerouting.Load() && b.isReady[index].Load() {
 			return b.clients[index]
 		}
 	}

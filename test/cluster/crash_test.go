@@ -3,6 +3,7 @@ package cluster
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -143,9 +144,10 @@ func (w *workload) stopAndAssertNoFailure() {
 	w.assertAcknowledgedSurvived()
 }
 
-func stopNodeSafely(t *testing.T, cluster *harness.Cluster, node *harness.Node) {
-	harness.WaitUntil(t, node.Name+" is safe to stop", func() error {
-		if result := cluster.TryCLI("node", "safe-to-stop", node.Name); result.ExitCode != 0 {
+func (w *workload) stopNodeSafely(node *harness.Node) {
+	w.balancer.isRerouting.Store(slices.Contains(w.cluster.ListNodes(wire.RoleGateway), node))
+	harness.WaitUntil(w.t, node.Name+" is safe to stop", func() error {
+		if result := w.cluster.TryCLI("node", "safe-to-stop", node.Name); result.ExitCode != 0 {
 			return fmt.Errorf("%+v", result)
 		}
 		return nil
@@ -159,7 +161,7 @@ func TestRollingRestartFailsNoRequest(t *testing.T) {
 	load := startWorkload(t, cluster)
 	for _, node := range cluster.ListNodes(wire.AllRoles) {
 		load.waitForProgress()
-		stopNodeSafely(t, cluster, node)
+		load.stopNodeSafely(node)
 		cluster.StartNodes(node)
 	}
 	load.stopAndAssertNoFailure()

@@ -54,7 +54,7 @@ func TestRollingUpgradeFailsNoRequest(t *testing.T) {
 	for _, node := range nodes {
 		time.Sleep(mixedVersionDuration)
 		load.waitForProgress()
-		stopNodeSafely(t, cluster, node)
+		load.stopNodeSafely(node)
 		node.Command[0] = cluster.Executable
 		cluster.StartNodes(node)
 		t.Logf("upgraded %s at %s", node.Name, time.Now().Format(time.TimeOnly))
