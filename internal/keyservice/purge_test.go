@@ -1,0 +1,66 @@
+package keyservice
+
+import (
+	"errors"
+	"os"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/harbornote/shredstore/internal/keyclient"
+	"github.com/harbornote/shredstore/internal/testutil"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+// startPurge requests all batches of userIDs at once, and repeats those that are refused.
+func (c *testCluster) startPurge(userIDs []string) (waitUntilAccepted func()) {
+	var callers sync.WaitGroup
+	for batch := range slices.Chunk(userIDs, keyclient.MaxBatchUserCount) {
+		callers.Go(func() {
+			err := wire.ErrOverloaded
+			for errors.Is(err, wire.ErrOverloaded) {
+				_, err = c.client.RequestErasures(c.ctx, c.accessKey.ID, batch)
+			}
+			if err != nil {
+				c.t.Error(err)
+			}
+		})
+	}
+	c.t.Cleanup(callers.Wait)
+	return callers.Wait
+}
+
+func (c *testCluster) requireCreationsRefused(userIDs []string) {
+	c.t.Helper()
+	for batch := range slices.Chunk(userIDs, keyclient.MaxBatchUserCount) {
+		for index, userState := range testutil.RequireValue(c.client.CreateUsers(c.ctx, batch)) {
+			if userState != keyclient.UserErased {
+				c.t.Fatalf("state of %s = %v, expected %v", batch[index], userState, keyclient.UserErased)
+			}
+		}
+	}
+}
+
+func TestPurgeBeyondTheBacklogLimitSurvivesASnapshotOnEveryNode(t *testing.T) {
+	c, purgedIDs := startCluster(t, 3), generateUserIDs(0, maxUnremovedCount+keyclient.MaxBatchUserCount)
+	testutil.RequireValue(c.client.CreateUsers(c.ctx, purgedIDs[:keyclient.MaxBatchUserCount]))
+	liveStorageID := c.createUser("live")
+	waitUntilAccepted := c.startPurge(purgedIDs)
+	for _, userID := range generateUserIDs(len(purgedIDs), 3) {
+		c.createUser(userID)
+		c.eraseUser(userID)
+		c.requireLive("live", liveStorageID)
+	}
+	waitUntilAccepted()
+	for _, node := range c.nodes {
+		c.stopNodes(node)
+		testutil.RequireNoError(t, os.RemoveAll(node.dataDirectory))
+		c.startNodes(node)
+		c.waitUntilHealthy(c.nodes...)
+	}
+	c.requireCreationsRefused(purgedIDs)
+	for batch := range slices.Chunk(purgedIDs, keyclient.MaxBatchUserCount) {
+		c.waitForReceipt(batch[len(batch)-1])
+	}
+	c.requireLive("live", liveStorageID)
+}
