@@ -14,6 +14,8 @@ const (
 	// maxUnremovedCount bounds the accepted erasures that await their epoch, each of
 	// which every key node holds in memory.
 	maxUnremovedCount = 1 << 16
+	// singleErasureHeadroom is how far requests for one user may exceed that bound.
+	singleErasureHeadroom = 4096
 	// backlogTimeout is how long a request waits for epochs to shorten the backlog.
 	backlogTimeout = 5 * time.Second
 )
@@ -31,7 +33,12 @@ func (b *removalBacklog) tryReserve(current *state.State, erasureCount int) bool
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	view := current.View()
-	if int(view.RequestCount-view.RemovedCount)+b.reservedCount+erasureCount > maxUnremovedCount {
+	limit := maxUnremovedCount - b.reservedCount
+	if erasureCount == 1 {
+		// maxErasureCallCount bounds the single erasures that are being proposed.
+		limit = maxUnremovedCount + singleErasureHeadroom
+	}
+	if int(view.RequestCount-view.RemovedCount)+erasureCount > limit {
 		return false
 	}
 	b.reservedCount += erasureCount
@@ -46,7 +53,7 @@ func (b *removalBacklog) releaseReservation(erasureCount int) {
 
 // proposeErasures returns the subjects that command skipped. If the backlog stays too
 // long for command, it fails with wire.ErrOverloaded and changes nothing. A small
-// command may pass a large one, so a purge does not delay single requests.
+// command may pass a large one, and batches never exclude a single erasure.
 func (t *term) proposeErasures(ctx context.Context, command *state.RequestErasures) ([]wire.Subject, error) {
 	erasureCount := len(command.Targets)
 	if !t.machine.controlChanged.waitUntil(ctx, backlogTimeout, func() bool { return t.backlog.tryReserve(t.state, erasureCount) }) {

@@ -2,6 +2,7 @@ package keyservice
 
 import (
 	"context"
+	"encoding/binary"
 	"testing"
 
 	"github.com/harbornote/shredstore/internal/keyservice/state"
@@ -20,6 +21,25 @@ func TestBacklogCountsAcceptedAndReservedErasures(t *testing.T) {
 	}
 	if backlog.releaseReservation(2); !backlog.tryReserve(current, 2) {
 		t.Fatal("a released reservation still counts")
+	}
+}
+
+func TestBatchesLeaveCapacityForSingleErasures(t *testing.T) {
+	current := testutil.RequireValue(state.Open(state.Config{Store: kvtest.NewStore(t)}))
+	targets := make([]state.ErasureTarget, maxUnremovedCount+singleErasureHeadroom)
+	for index := range targets {
+		binary.BigEndian.PutUint32(targets[index].Subject[:], uint32(index))
+	}
+	var backlog removalBacklog
+	// A batch that is applied but not yet answered counts twice.
+	backlog.tryReserve(current, maxUnremovedCount)
+	testutil.RequireValue(current.Apply(1, state.Encode(&state.RequestErasures{Targets: targets[:maxUnremovedCount]})))
+	if !backlog.tryReserve(current, 1) {
+		t.Fatal("a single erasure was refused because of batches")
+	}
+	testutil.RequireValue(current.Apply(2, state.Encode(&state.RequestErasures{Targets: targets[maxUnremovedCount:]})))
+	if backlog.tryReserve(current, 1) {
+		t.Fatalf("a single erasure was admitted beside %d others", len(targets))
 	}
 }
 
