@@ -88,8 +88,8 @@ With the deeper tree, skiplist insertion alone became half of the apply time.
 The library keeps most of the gain. The buffer also answers the reads of a recent erasure's records. A separate hash cache did that
 first, and cost a follower about as much CPU as it saved. Apply no longer reads the tombstone of a user who has a key.
 
-The crash test keeps none or all of the unsynced data. When it kept a random half, Pebble's `Open` failed on a manifest marker that had
-survived without its manifest. A key node treats that as corruption and rejoins.
+When the crash test kept a random half of the unsynced data, Pebble's `Open` failed on a manifest marker that had survived without its
+manifest. [key-path-review.md](key-path-review.md) has the cause and the fix.
 
 Two problems appeared only with 40 million users:
 
