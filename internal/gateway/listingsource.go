@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"iter"
-	"math"
 	"runtime"
 
 	"golang.org/x/sync/errgroup"
@@ -17,8 +16,6 @@ const (
 	// decryptionTaskRecords is how many records of a page one goroutine decrypts.
 	decryptionTaskRecords = 1000
 	maxDecryptionWorkers  = 4
-	// maxRangeScanners bounds the pages that one scan fetches or decrypts at once.
-	maxRangeScanners = 4
 )
 
 // listingSource scans and decrypts one view of a user for the listing cache.
@@ -31,7 +28,7 @@ type listingSource struct {
 func (s *listingSource) scanBatches(since storageclient.Position) iter.Seq2[listing.Batch, error] {
 	return func(yield func(listing.Batch, error) bool) {
 		scan := storageclient.Scan{User: s.request.session.StorageID(), Since: since}
-		first, err := s.scanBatch(s.request.ctx, &scan)
+		first, err := s.scanFirstBatch(&scan)
 		if !yield(first, err) || err != nil || !first.More {
 			return
 		}
@@ -39,7 +36,13 @@ func (s *listingSource) scanBatches(since storageclient.Position) iter.Seq2[list
 		defer cancel()
 		batches := make(chan listing.Batch)
 		go func() {
-			err = s.scanRanges(ctx, scan, batches)
+			err = scanKeyRanges(ctx, s.request.storage, scan, func(records []storageclient.Record) error {
+				batch, err := s.openBatch(records)
+				if err == nil {
+					batches <- batch
+				}
+				return err
+			})
 			close(batches)
 		}()
 		// The loop outlasts the scanners, which use the request.
@@ -55,43 +58,25 @@ func (s *listingSource) scanBatches(since storageclient.Position) iter.Seq2[list
 	}
 }
 
-// scanRanges sends the pages that follow scan.After to batches. Record keys start
-// with a hash, so their first byte divides them into ranges of similar size.
-func (s *listingSource) scanRanges(ctx context.Context, scan storageclient.Scan, batches chan<- listing.Batch) error {
-	scanners, ctx := errgroup.WithContext(ctx)
-	scanners.SetLimit(maxRangeScanners)
-	for firstByte := int(scan.After[0]); firstByte <= math.MaxUint8; firstByte++ {
-		keyRange := scan
-		keyRange.Prefix = []byte{byte(firstByte)}
-		scanners.Go(func() error {
-			for {
-				batch, err := s.scanBatch(ctx, &keyRange)
-				if err != nil {
-					return err
-				}
-				if batches <- batch; !batch.More {
-					return nil
-				}
-			}
-		})
-	}
-	return scanners.Wait()
-}
-
-// scanBatch returns the next page of scan, and advances scan.After.
-func (s *listingSource) scanBatch(ctx context.Context, scan *storageclient.Scan) (listing.Batch, error) {
-	page, err := s.request.storage.Scan(ctx, *scan)
+// scanFirstBatch returns the first page of scan, and advances scan.After.
+func (s *listingSource) scanFirstBatch(scan *storageclient.Scan) (listing.Batch, error) {
+	page, err := s.request.storage.Scan(s.request.ctx, *scan)
 	if err != nil {
 		return listing.Batch{}, err
 	}
 	if page.More {
 		scan.After = page.Records[len(page.Records)-1].Key
 	}
-	batch := listing.Batch{More: page.More, Position: page.Position}
-	entries, err := s.openEntries(page.Records)
+	batch, err := s.openBatch(page.Records)
+	batch.More, batch.Position = page.More, page.Position
+	return batch, err
+}
+
+func (s *listingSource) openBatch(records []storageclient.Record) (batch listing.Batch, err error) {
+	entries, err := s.openEntries(records)
 	for index, entry := range entries {
 		if entry == nil {
-			batch.RemovedKeys = append(batch.RemovedKeys, string(page.Records[index].Key))
+			batch.RemovedKeys = append(batch.RemovedKeys, string(records[index].Key))
 		} else {
 			batch.Entries = append(batch.Entries, entry)
 		}

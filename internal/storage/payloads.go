@@ -50,8 +50,6 @@ func (r *replica) readRecord(item *engine.Item, includeValue bool, scratch *[]by
 // pageRead describes a call of readRecords.
 type pageRead struct {
 	includeValues, isExport bool
-	// isPartOfLargeScan asks for prefetching even if the page is small.
-	isPartOfLargeScan bool
 }
 
 // readRecords is readRecord for a page of items.
@@ -61,7 +59,7 @@ func (r *replica) readRecords(items []engine.Item, read pageRead) ([]storageclie
 		maxReaders = maxExportReaders
 	}
 	var prefetcher *engine.Prefetcher
-	if read.isPartOfLargeScan || len(items) >= minPrefetchedRecords {
+	if len(items) >= minPrefetchedRecords {
 		prefetcher = r.server.engine.NewPrefetcher()
 	}
 	records := make([]storageclient.Record, len(items))

@@ -37,8 +37,6 @@ func (r *replica) serveScan(request *wire.Decoder, reply []byte) ([]byte, error)
 	if err := request.Finish(); err != nil {
 		return nil, err
 	}
-	// Gateways divide the scan of a large user by the first byte of the keys.
-	read := pageRead{includeValues: scan.IncludeValues, isPartOfLargeScan: len(scan.Prefix) == 1}
 	var result storageclient.ScanResult
 	err := repeatAfterCorruption(func() error {
 		page, err := r.partition.Scan(&scan, maxReplyBytes)
@@ -46,7 +44,7 @@ func (r *replica) serveScan(request *wire.Decoder, reply []byte) ([]byte, error)
 			return err
 		}
 		result.More, result.Position.Index, result.ConfigRevision = page.More, page.AppliedIndex, page.ConfigRevision
-		result.Records, err = r.readRecords(page.Items, read)
+		result.Records, err = r.readRecords(page.Items, pageRead{includeValues: scan.IncludeValues})
 		return err
 	})
 	if err != nil {
