@@ -34,7 +34,7 @@ func RemoveGradually(filesystem vfs.FS, path string) error {
 	return errors.Join(err, file.Close())
 }
 
-// truncateInSteps spares a file with another hard link. It stops at an error, because
+// truncateInSteps skips a file with another hard link. It stops at an error, because
 // closing the file frees the rest.
 func truncateInSteps(descriptor int) {
 	var status unix.Stat_t

@@ -7,15 +7,12 @@ import (
 	"io"
 	"sync"
 
+	"github.com/harbornote/shredstore/internal/bufferpool"
 	"github.com/harbornote/shredstore/internal/envelope"
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
 	"github.com/harbornote/shredstore/internal/keymem"
 	"github.com/harbornote/shredstore/internal/storageclient"
 )
-
-type chunkBuffer = [envelope.SealedChunkBytes]byte
-
-var chunkPool = sync.Pool{New: func() any { return new(chunkBuffer) }}
 
 // blobWriter reads a body chunk by chunk, while earlier chunks are encrypted and
 // stored concurrently.
@@ -75,9 +72,9 @@ func (w *blobWriter) writeBody(body io.Reader) error {
 // readChunk reads the chunk at index and starts storing it.
 func (w *blobWriter) readChunk(body io.Reader, index int64) error {
 	w.window <- struct{}{}
-	buffer := chunkPool.Get().(*chunkBuffer)
+	buffer := bufferpool.Get(envelope.SealedChunkBytes)
 	releaseBuffer := func() {
-		chunkPool.Put(buffer)
+		bufferpool.Put(buffer)
 		<-w.window
 	}
 	chunk := buffer[:min(envelope.ChunkBytes, w.blob.Size-index*envelope.ChunkBytes)]

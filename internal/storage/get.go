@@ -73,12 +73,12 @@ func (r *replica) findEntry(user wire.StorageID, key []byte) lookup {
 
 // finishLookup returns a reply whose record aliases scratch.
 func (r *replica) finishLookup(found *lookup, scratch *[]byte) (result storageclient.GetReply) {
-	isRepeated := false
-	result.Err = repeatAfterCorruption(func() (err error) {
-		if isRepeated {
+	isRetry := false
+	result.Err = retryAfterCorruption(func() (err error) {
+		if isRetry {
 			*found = r.findEntry(found.User, found.Key)
 		}
-		isRepeated = true
+		isRetry = true
 		result.Record, err = r.readFoundRecord(found, scratch)
 		return err
 	})

@@ -22,8 +22,8 @@ func (r *replica) appendAppliedIndex(reply []byte) []byte {
 	return wire.AppendUvarint(reply, r.partition.GetAppliedIndex())
 }
 
-// repeatAfterCorruption calls read until it no longer fails with wire.ErrCorrupt.
-func repeatAfterCorruption(read func() error) (err error) {
+// retryAfterCorruption calls read until it no longer fails with wire.ErrCorrupt.
+func retryAfterCorruption(read func() error) (err error) {
 	for range maxReadAttempts {
 		if err = read(); !errors.Is(err, wire.ErrCorrupt) {
 			break
@@ -38,7 +38,7 @@ func (r *replica) serveScan(request *wire.Decoder, reply []byte) ([]byte, error)
 		return nil, err
 	}
 	var result storageclient.ScanResult
-	err := repeatAfterCorruption(func() error {
+	err := retryAfterCorruption(func() error {
 		page, err := r.partition.Scan(&scan, maxReplyBytes)
 		if err != nil {
 			return err

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/bufferpool"
 	"github.com/harbornote/shredstore/internal/transport"
 	"github.com/harbornote/shredstore/internal/wire"
 )
@@ -18,8 +19,6 @@ const (
 	maxLaggingChunks = 16
 	maxLagWait       = 250 * time.Millisecond
 )
-
-var chunkPayloadPool = sync.Pool{New: func() any { return new([]byte) }}
 
 // holderSet collects the confirmations of one request.
 type holderSet struct {
@@ -51,11 +50,11 @@ type holderResult struct {
 func (r *route) callMajority(ctx context.Context, timeout time.Duration, method wire.Method, request ChunkRequest, data []byte) ([]wire.ReplicaID, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	header := request.Append(AppendPartition(nil, r.partition))
 	var holders holderSet
 	for attempt := 0; ; attempt++ {
 		nodes := slices.DeleteFunc(slices.Clone(r.listNodes()), holders.includesNode)
-		payload := chunkPayloadPool.Get().(*[]byte)
-		*payload = append(request.Append(AppendPartition((*payload)[:0], r.partition)), data...)
+		payload := append(append(bufferpool.Get(len(header) + len(data))[:0], header...), data...)
 		calls := r.client.startBroadcast(timeout, nodes, method, payload)
 		err := calls.collectHolders(ctx, &holders)
 		r.client.limitLag(calls)
@@ -83,7 +82,7 @@ type broadcast struct {
 
 // startBroadcast starts one call per node, and releases payload after the last. The
 // calls outlive the caller's context, so that the slowest replica is written too.
-func (c *Client) startBroadcast(timeout time.Duration, nodes []wire.NodeID, method wire.Method, payload *[]byte) *broadcast {
+func (c *Client) startBroadcast(timeout time.Duration, nodes []wire.NodeID, method wire.Method, payload []byte) *broadcast {
 	b := &broadcast{results: make(chan holderResult, len(nodes))}
 	b.ctx, b.cancel = context.WithTimeout(context.Background(), timeout)
 	var calls sync.WaitGroup
@@ -91,7 +90,7 @@ func (c *Client) startBroadcast(timeout time.Duration, nodes []wire.NodeID, meth
 		calls.Go(func() {
 			var result holderResult
 			var reply []byte
-			if reply, result.err = c.endpoint.Call(b.ctx, node, transport.LaneBulk, method, *payload); result.err == nil {
+			if reply, result.err = c.endpoint.Call(b.ctx, node, transport.LaneBulk, method, payload); result.err == nil {
 				result.holder, result.err = decodeHolder(reply)
 			}
 			b.results <- result
@@ -99,7 +98,7 @@ func (c *Client) startBroadcast(timeout time.Duration, nodes []wire.NodeID, meth
 	}
 	go func() {
 		calls.Wait()
-		chunkPayloadPool.Put(payload)
+		bufferpool.Put(payload)
 		b.cancel()
 	}()
 	return b

@@ -44,41 +44,6 @@ const (
 	extraLatencyStep      = 5 * time.Millisecond
 )
 
-// limiter bounds concurrency. It refuses and never queues.
-type limiter struct {
-	limit    atomic.Int64
-	inFlight atomic.Int64
-	// releaseCount and refusalCount are reset by whoever adapts the limit.
-	releaseCount, refusalCount atomic.Int64
-}
-
-func (l *limiter) tryAcquire() bool {
-	if l.inFlight.Add(1) <= l.limit.Load() {
-		return true
-	}
-	l.inFlight.Add(-1)
-	l.refusalCount.Add(1)
-	return false
-}
-
-// refuseIfFull is a cheap preliminary to tryAcquire.
-func (l *limiter) refuseIfFull() (isRefused bool) {
-	if isRefused = l.countInFlight() >= l.limit.Load(); isRefused {
-		l.refusalCount.Add(1)
-	}
-	return isRefused
-}
-
-// release does nothing on a nil limiter.
-func (l *limiter) release() {
-	if l != nil {
-		l.inFlight.Add(-1)
-		l.releaseCount.Add(1)
-	}
-}
-
-func (l *limiter) countInFlight() int64 { return l.inFlight.Load() }
-
 // adaptiveLimiter admits everything until a queue persists that no short stall
 // explains, and then as many requests as the backend completes in targetLatency.
 // By Little's law that keeps the backend saturated at that latency, whatever its

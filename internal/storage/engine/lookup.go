@@ -11,7 +11,7 @@ import (
 	"github.com/harbornote/shredstore/internal/wire"
 )
 
-// newEntryCache returns the cache that spares point reads the search of the database.
+// newEntryCache returns the cache that lets point reads skip the database.
 func newEntryCache(config Config) *ringcache.Cache {
 	const bytesPerSlot = 64
 	return ringcache.New(config.IndexCacheBytes/4, bytesPerSlot)

@@ -46,7 +46,7 @@ type marking struct {
 	views         []*View
 	hasOlderViews bool
 	segments      map[wal.SegmentID]*segmentUsage
-	// hasExtents spares compaction a second scan, up to maxCopiedPayloads entries.
+	// hasExtents lets compaction skip a second scan, up to maxCopiedPayloads entries.
 	hasExtents bool
 	entryCount int
 	nextExpiry int64

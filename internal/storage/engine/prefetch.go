@@ -2,9 +2,9 @@ package engine
 
 import (
 	"hash/maphash"
-	"sync"
 	"sync/atomic"
 
+	"github.com/harbornote/shredstore/internal/bufferpool"
 	"github.com/harbornote/shredstore/internal/wal"
 )
 
@@ -15,8 +15,6 @@ const (
 	// leave the page cache before they are needed.
 	maxPrefetchedBytes = prefetchBlockBytes * prefetchSlotCount
 )
-
-var prefetchBufferPool = sync.Pool{New: func() any { return new([prefetchBlockBytes]byte) }}
 
 // prefetchedBlocks is a lossy set of the blocks that were read recently.
 type prefetchedBlocks [prefetchSlotCount]atomic.Uint32
@@ -80,15 +78,8 @@ func (p *Prefetcher) Prefetch(pointer Pointer) {
 	}
 	offset, err := source.locatePayload(pointer.Address)
 	if blockIndex := offset / prefetchBlockBytes; err == nil && p.values.prefetched.add(source, blockIndex) {
-		buffer := prefetchBufferPool.Get().(*[prefetchBlockBytes]byte)
-		_ = source.readAt(blockIndex*prefetchBlockBytes, buffer[:])
-		prefetchBufferPool.Put(buffer)
+		buffer := bufferpool.Get(prefetchBlockBytes)
+		_ = source.readAt(blockIndex*prefetchBlockBytes, buffer)
+		bufferpool.Put(buffer)
 	}
-}
-
-// locatePayload is findOffset with a pooled locator.
-func (s segmentSource) locatePayload(address Address) (int64, error) {
-	locator := locatorPool.Get().(*packLocator)
-	defer locatorPool.Put(locator)
-	return s.findOffset(locator, address)
 }

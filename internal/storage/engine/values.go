@@ -130,10 +130,8 @@ func (p Pointer) verifyPayload(payload []byte) error {
 }
 
 func (s *valueStore) readAt(address Address, buffer []byte) error {
-	locator := locatorPool.Get().(*packLocator)
-	defer locatorPool.Put(locator)
 	for source := s.findSource(address.getSegment()); ; {
-		offset, err := source.findOffset(locator, address)
+		offset, err := source.locatePayload(address)
 		if err == nil {
 			err = source.readAt(offset, buffer)
 		}
@@ -167,6 +165,13 @@ func (s segmentSource) findOffset(locator *packLocator, address Address) (int64,
 		return address.getOffset(), nil
 	}
 	return locator.findOffset(s.pack, address)
+}
+
+// locatePayload is findOffset with a pooled locator.
+func (s segmentSource) locatePayload(address Address) (int64, error) {
+	locator := locatorPool.Get().(*packLocator)
+	defer locatorPool.Put(locator)
+	return s.findOffset(locator, address)
 }
 
 func (s segmentSource) readAt(offset int64, buffer []byte) error {

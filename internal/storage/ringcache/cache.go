@@ -19,8 +19,8 @@ const (
 	blockBytes = 32 << 10
 	// headerBytes covers an item's scope, name length and value length.
 	headerBytes = 8 + 2 + 2
-	// A slot holds a position above tagBits bits of its key's hash. The tag spares
-	// most misses a read of the ring.
+	// A slot holds a position above tagBits bits of its key's hash. With the tag,
+	// most misses do not read the ring.
 	tagBits = 8
 	tagMask = 1<<tagBits - 1
 )
