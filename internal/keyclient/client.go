@@ -39,6 +39,8 @@ const (
 	// answer UserUnknown can be stale.
 	MethodLookupKeysUnderLease
 	MethodGetErasureStates
+	// MethodGetCompressedErasures is MethodGetErasures with a reply from CompressReply.
+	MethodGetCompressedErasures
 
 	// PeerMethodBase is the first method number of RPCs between key nodes.
 	PeerMethodBase = wire.KeyMethodBase + 128

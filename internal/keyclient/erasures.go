@@ -61,7 +61,7 @@ func (c *Client) RequestErasures(ctx context.Context, accessKeyID string, userID
 // GetErasures returns one status per user ID, with the receipts that have been
 // issued. It waits for up to wait while any of the erasures is pending.
 func (c *Client) GetErasures(ctx context.Context, userIDs []string, wait time.Duration) ([]Erasure, error) {
-	return c.pollErasures(ctx, MethodGetErasures, userIDs, wait)
+	return c.pollErasures(ctx, MethodGetCompressedErasures, userIDs, wait)
 }
 
 // GetErasureStates is GetErasures without the receipts.
@@ -90,6 +90,9 @@ func (c *Client) pollErasures(ctx context.Context, method wire.Method, userIDs [
 
 func (c *Client) callForErasures(ctx context.Context, lane transport.Lane, method wire.Method, header []byte, userIDs []string) ([]Erasure, error) {
 	reply, err := c.leader.Call(ctx, lane, method, AppendUserIDs(header, userIDs))
+	if err == nil && method == MethodGetCompressedErasures {
+		reply, err = decompressReply(reply)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -107,6 +107,7 @@ func (n *node) registerClientHandlers() {
 	n.Endpoint.Handle(keyclient.MethodCreateUsers, gateways, onLeader(n, withRoot, leaderCall.acceptCreations))
 	n.Endpoint.Handle(keyclient.MethodRequestErasures, gateways, gateCalls(maxErasureCallCount, onLeader(n, withRootUnderLease, leaderCall.acceptErasures)))
 	n.Endpoint.Handle(keyclient.MethodGetErasures, gateways, gateCalls(maxReceiptCallCount, onLeader(n, withRoot, leaderCall.getErasures)))
+	n.Endpoint.Handle(keyclient.MethodGetCompressedErasures, gateways, gateCalls(maxReceiptCallCount, onLeader(n, withRoot, leaderCall.getCompressedErasures)))
 	n.Endpoint.Handle(keyclient.MethodGetErasureStates, gateways, gateCalls(maxReceiptCallCount, onLeader(n, withRoot, leaderCall.getErasureStates)))
 	handleJSON(n, keyclient.MethodCheckUsers, gateways|wire.RoleKey, leaderCall.checkUsers)
 	handleJSON(n, keyclient.MethodListUsers, gateways, leaderCall.listUsers)

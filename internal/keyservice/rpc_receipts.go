@@ -47,6 +47,14 @@ func (c leaderCall) getErasures(payload []byte) ([]byte, error) {
 	return encodeErasures(erasures), err
 }
 
+func (c leaderCall) getCompressedErasures(payload []byte) ([]byte, error) {
+	reply, err := c.getErasures(payload)
+	if err != nil {
+		return nil, err
+	}
+	return keyclient.CompressReply(reply), nil
+}
+
 func (c leaderCall) waitForErasures(payload []byte) ([]observedErasure, error) {
 	decoder := wire.NewDecoder(payload)
 	deadline := time.Now().Add(time.Duration(min(decoder.Uvarint(), uint64(keyclient.MaxReceiptWait))))
