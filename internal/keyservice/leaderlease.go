@@ -2,6 +2,8 @@ package keyservice
 
 import (
 	"context"
+	"sync"
+	"time"
 
 	"github.com/harbornote/shredstore/internal/keyservice/protocol"
 	"github.com/harbornote/shredstore/internal/transport"
@@ -33,15 +35,27 @@ func (t *term) useLeaderLease() bool {
 	if recordConfirmation := t.logic.LeaderLease.StartRenewal(); recordConfirmation != nil {
 		// Raft traffic makes the failure detectors of all members use their short timeouts.
 		t.group.ReadIndex(func(uint64, error) {})
-		for _, voter := range voters {
-			go func() {
-				if t.queryVoter(voter) {
-					recordConfirmation(voter)
-				}
-			}()
-		}
+		t.queryVoters(voters, recordConfirmation)
 	}
 	return t.logic.LeaderLease.IsValid(voters)
+}
+
+// queryVoters returns at once. It passes the round trip of the first follower that
+// confirms t to the pacer.
+func (t *term) queryVoters(voters []wire.ReplicaID, recordConfirmation func(wire.ReplicaID)) {
+	var firstReply sync.Once
+	for _, voter := range voters {
+		go func() {
+			startedAt := time.Now()
+			if !t.queryVoter(voter) {
+				return
+			}
+			recordConfirmation(voter)
+			if voter != t.member.Replica {
+				firstReply.Do(func() { t.pacer.RecordRoundTrip(time.Since(startedAt)) })
+			}
+		}()
+	}
 }
 
 // queryVoter reports whether voter follows t.

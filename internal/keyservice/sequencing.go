@@ -64,7 +64,7 @@ type sequencerLoop struct {
 }
 
 func (t *term) runSequencer() {
-	loop := sequencerLoop{term: t, sequencer: protocol.NewSequencer(t.unlocked, systemClock{})}
+	loop := sequencerLoop{term: t, sequencer: protocol.NewSequencer(t.unlocked, systemClock{}, t.pacer)}
 	for t.ctx.Err() == nil {
 		loop.runStep()
 	}

@@ -37,6 +37,7 @@ type term struct {
 
 	creations creationQueue
 	backlog   removalBacklog
+	pacer     *protocol.RemovalPacer
 	archiver  archiver
 	// receiptSlots holds one element for each call that is building receipts.
 	receiptSlots chan struct{}
@@ -71,6 +72,7 @@ func (r *replica) newTerm(ctx context.Context, number uint64) *term {
 	t.logic = protocol.NewLeader(protocol.LeaderConfig{
 		State: t.state, Clock: systemClock{}, PartitionCount: r.Settings.PartitionCount, RoundInterval: r.RoundInterval,
 	})
+	t.pacer = protocol.NewRemovalPacer(systemClock{})
 	t.creations.requests = make(chan *creationRequest, maxQueuedCreationCount)
 	t.archiver.term, t.archiver.currentAt = t, time.Now()
 	return t

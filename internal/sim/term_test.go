@@ -147,7 +147,7 @@ func (t *term) requestShares() {
 				if err == nil && r.term == t && t.unlocked == nil {
 					t.shares = append(slices.DeleteFunc(t.shares, func(held seal.Share) bool { return held.Member == share.Member }), share)
 					t.unlocked, t.problem = protocol.Unlock(t.state, t.shares)
-					t.sequencer = protocol.NewSequencer(t.unlocked, t.host)
+					t.sequencer = protocol.NewSequencer(t.unlocked, t.host, protocol.NewRemovalPacer(t.host))
 				}
 			})
 		})

@@ -16,6 +16,7 @@ import (
 type Sequencer struct {
 	unlocked *Unlocked
 	clock    Clock
+	pacer    *RemovalPacer
 	// dueSince is when work for the next epoch was first seen, if hasWork.
 	dueSince time.Duration
 	hasWork  bool
@@ -26,8 +27,8 @@ type Sequencer struct {
 }
 
 // NewSequencer returns the sequencer of one leadership term.
-func NewSequencer(unlocked *Unlocked, clock Clock) *Sequencer {
-	return &Sequencer{unlocked: unlocked, clock: clock}
+func NewSequencer(unlocked *Unlocked, clock Clock, pacer *RemovalPacer) *Sequencer {
+	return &Sequencer{unlocked: unlocked, clock: clock, pacer: pacer}
 }
 
 // Creation is a batch of users to create.

@@ -52,7 +52,8 @@ func (b epochBase) hasUnusedSealKey(member state.Member) bool {
 }
 
 func (s *Sequencer) getRemovalLimit(view *state.View) uint64 {
-	return uint64(max(1, maxEpochBytes/s.unlocked.state.Tree().Shape().EstimateRemovalBytes(view.UserCount)))
+	_, pacedLimit := s.pacer.getAllowance()
+	return min(pacedLimit, uint64(max(1, maxEpochBytes/s.unlocked.state.Tree().Shape().EstimateRemovalBytes(view.UserCount))))
 }
 
 // GetEpochDelay returns the time until the next epoch is due, or false if none is
@@ -78,7 +79,8 @@ func (s *Sequencer) GetEpochDelay(view *state.View, releasedSequence uint64) (de
 	} else if hasUnusedKey {
 		interval = minEpochInterval
 	}
-	return max(0, s.dueSince+interval-now), true
+	nextEpochAt, _ := s.pacer.getAllowance()
+	return max(0, s.dueSince+interval-now, nextEpochAt-now), true
 }
 
 // BuildEpoch returns an epoch with a fresh root, without the users of the oldest
@@ -95,6 +97,7 @@ func (s *Sequencer) BuildEpoch(view *state.View) (*state.CommitEpoch, error) {
 	if err != nil {
 		return nil, err
 	}
+	s.pacer.recordEpoch(len(subjects))
 	root, sealedRoot, err := generateRoot(s.unlocked.state.Cluster(), view.Members)
 	if err != nil {
 		return nil, err

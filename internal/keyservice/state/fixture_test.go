@@ -55,7 +55,7 @@ func (f *fixture) reopenState() {
 		shares = append(shares, testutil.RequireValue(f.stores[member.Signer.Name].OpenShare(f.View().SealedRoot)))
 	}
 	f.unlocked = testutil.RequireValue(protocol.Unlock(f.State, shares))
-	f.sequencer = protocol.NewSequencer(f.unlocked, stoppedClock{})
+	f.sequencer = protocol.NewSequencer(f.unlocked, stoppedClock{}, protocol.NewRemovalPacer(stoppedClock{}))
 }
 
 func (f *fixture) newMember(name string) state.Member {
