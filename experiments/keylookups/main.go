@@ -34,13 +34,14 @@ var (
 	userCount   = flag.Int("users", 1_000_000, "number of users")
 	clientCount = flag.Int("clients", 4, "number of simulated gateways")
 	concurrency = flag.Int("concurrency", 2048, "lookups in flight over all clients")
+	interval    = flag.Duration("interval", 0, "open loop: time between the lookups of each of the -concurrency workers")
 	duration    = flag.Duration("duration", 20*time.Second, "length of the measurement")
 )
 
 func main() {
 	flag.Parse()
-	if *userCount < 1 || *clientCount < 1 || *concurrency < 1 || *duration < time.Second {
-		log.Fatal("-users, -clients and -concurrency must be positive, and -duration at least 1s")
+	if *userCount < 1 || *clientCount < 1 || *concurrency < 1 || *duration < time.Second || *interval < 0 {
+		log.Fatal("-users, -clients and -concurrency must be positive, -duration at least 1s and -interval at least 0s")
 	}
 	if err := measureLookups(); err != nil {
 		log.Fatal(err)
@@ -104,7 +105,10 @@ func newClient(token pki.Token) (*keyclient.Client, error) {
 }
 
 func sendLookups(ctx context.Context, client *keyclient.Client, deadline time.Time) (latencies []time.Duration, _ error) {
-	for start := time.Now(); start.Before(deadline); start = time.Now() {
+	for start := time.Now().Add(rand.N(*interval + 1)); start.Before(deadline); start = start.Add(*interval) {
+		if time.Sleep(time.Until(start)); *interval == 0 {
+			start = time.Now()
+		}
 		info, err := client.LookupKey(ctx, *userPrefix+"-"+strconv.Itoa(rand.IntN(*userCount)))
 		if err != nil && !errors.Is(err, wire.ErrErased) {
 			return nil, err
