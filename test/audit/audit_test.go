@@ -146,3 +146,30 @@ func TestAuditRecoversOnlyLiveUsersAfterReceipt(t *testing.T) {
 		t.Errorf("audit of a missing path: %+v", result)
 	}
 }
+
+func TestAuditReadsTablesOfInterruptedFlush(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{GatewayCount: 1})
+	cluster.CreateUsers("halina")
+	leader := cluster.FindKeyLeader()
+	harness.KillNodes(slices.DeleteFunc(cluster.ListNodes(wire.AllRoles), func(node *harness.Node) bool { return node == leader }))
+	leader.Stop()
+	tables, err := filepath.Glob(filepath.Join(leader.DataDirectory, "*", "key-state", "*.sst"))
+	if err != nil || len(tables) == 0 {
+		t.Fatalf("tables = %v with error %v, expected at least one", tables, err)
+	}
+	for _, table := range tables {
+		harness.RequireNoError(t, os.Rename(table, table+".flush"))
+	}
+	directory := filepath.Dir(tables[0])
+	content, err := os.ReadFile(tables[0] + ".flush")
+	harness.RequireNoError(t, err)
+	harness.RequireNoError(t, os.WriteFile(filepath.Join(directory, "table-0.flush"), nil, 0o600))
+	harness.RequireNoError(t, os.WriteFile(filepath.Join(directory, "table-1.flush"), content[:len(content)/2], 0o600))
+
+	var report audit.Report
+	harness.RequireNoError(t, json.Unmarshal([]byte(cluster.RunCLI("audit", "--json", "--user", "halina", directory, cluster.SealDirectory)), &report))
+	if !report.Users[0].KeyRecovered || len(report.DamagedFiles) != 2 {
+		t.Errorf("audit reported %+v, expected the user's key and 2 damaged files", report)
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"log/slog"
 	"os"
+	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -13,9 +14,16 @@ const (
 	// DirectoryName is the name of a database's directory, by which its tables
 	// are told from those of storage nodes.
 	DirectoryName = "key-state"
-	// TableExtension ends the name of every file that ReadTable reads.
+	// TableExtension ends the name of each table of a database.
 	TableExtension = ".sst"
 )
+
+// IsTableFile reports whether path names a table of a key database, including one
+// that a crash left before it became part of the database.
+func IsTableFile(path string) bool {
+	extension := filepath.Ext(path)
+	return (extension == TableExtension || extension == pendingExtension) && filepath.Base(filepath.Dir(path)) == DirectoryName
+}
 
 // ReadTable passes visit every value in one table file, superseded ones included,
 // without opening its database. The arguments are valid only during the call.

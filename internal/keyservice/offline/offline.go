@@ -6,7 +6,6 @@ package offline
 import (
 	"io"
 	"os"
-	"path/filepath"
 
 	"github.com/harbornote/shredstore/internal/keyservice/archive"
 	"github.com/harbornote/shredstore/internal/keyservice/database"
@@ -48,7 +47,7 @@ func (f *Findings) AddFile(path string) error {
 			}
 			return nil
 		})
-	case filepath.Ext(path) == database.TableExtension && filepath.Base(filepath.Dir(path)) == database.DirectoryName:
+	case database.IsTableFile(path):
 		return database.ReadTable(path, f.AddRecord)
 	default:
 		return f.addArchiveFile(path)
