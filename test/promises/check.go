@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"net/http"
 	"path"
@@ -25,10 +26,13 @@ func checkRecord(history *record, trust *trustFile) *report {
 	for userID, user := range history.groupByUser() {
 		for _, e := range user.exchanges {
 			r.checkReply(user, e)
-			if e.Operation != operationErase && e.Operation != operationPoll {
+			if e.isS3Request() {
 				r.checkAgainstErasure(user, e)
 			}
 		}
+		r.checkAgainstAcknowledgement(user)
+		r.checkPurge(user)
+		r.countRepeatedDownloads(user, formatObjectName(history.Marker, photoIndex))
 		r.checkObjects(userID, user, history.RestoredAt)
 		r.checkReceipts(userID, user, trust)
 	}
@@ -78,6 +82,45 @@ func (r *report) checkAgainstErasure(user *userHistory, e *exchange) {
 		r.addEvidence(checked, evidence)
 	case e.Status != 0 && e.Status != http.StatusServiceUnavailable:
 		r.addViolation(checked, "%s: the receipt was seen at %d", e, user.receiptSeenAt)
+	}
+}
+
+// checkAgainstAcknowledgement checks the requests between a 202 and the receipt. Only
+// another gateway, which had been asked for the user before, may still serve them.
+func (r *report) checkAgainstAcknowledgement(user *userHistory) {
+	mayHaveKey, acknowledgedAt := map[string]bool{}, map[string]int64{}
+	for _, e := range user.exchanges {
+		if e.isS3Request() && e.Start < user.erasureAckedAt {
+			mayHaveKey[e.Endpoint] = true
+		} else if e.Operation == operationErase && e.isSuccess() {
+			acknowledgedAt[e.Endpoint] = e.End
+		}
+	}
+	for _, e := range user.exchanges {
+		refusedFrom, gateway := user.erasureAckedAt, "a gateway without the key"
+		if mayHaveKey[e.Endpoint] {
+			refusedFrom, gateway = cmp.Or(acknowledgedAt[e.Endpoint], never), "the gateway that sent it"
+		}
+		switch {
+		case !e.isS3Request() || e.Start < refusedFrom || e.Start >= user.receiptSeenAt:
+		case e.Status == http.StatusGone:
+			r.addEvidence(promiseInterface, "requests after a 202, refused with 410 by "+gateway)
+		case e.Status != 0 && e.Status != http.StatusServiceUnavailable:
+			r.addViolation(promiseInterface, "%s: served after the 202 at %d by %s", e, refusedFrom, gateway)
+		}
+	}
+}
+
+// countRepeatedDownloads counts the downloads that a chunk cache may have served.
+func (r *report) countRepeatedDownloads(user *userHistory, photoName string) {
+	const downloadsUntilCached = 2
+	downloadCounts := map[string]int{}
+	for _, e := range user.exchanges {
+		if e.Operation == operationGet && e.Object == photoName && e.isSuccess() {
+			if downloadCounts[e.Endpoint+e.Digest]++; downloadCounts[e.Endpoint+e.Digest] > downloadsUntilCached {
+				r.addEvidence(promiseDurability, "downloads of a photo that the gateway had read twice")
+			}
+		}
 	}
 }
 

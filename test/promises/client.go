@@ -59,13 +59,22 @@ type client struct {
 	credentials
 	endpoint string
 	history  *record
+	trust    *trustFile
+	// purgeSize, unless 0, makes each request a batch of that many users.
+	purgeSize int
+}
+
+func (c *client) withPurgeSize(purgeSize int) *client {
+	batchClient := *c
+	batchClient.purgeSize = purgeSize
+	return &batchClient
 }
 
 func computeDigest(body []byte) string { return fmt.Sprintf("%x", md5.Sum(body)) }
 
 // sendRequest makes one attempt. Only a put takes a body.
 func (c *client) sendRequest(ctx context.Context, kind operation, user, object string, body []byte) *exchange {
-	e := &exchange{Operation: kind, Endpoint: c.endpoint, User: user, Object: object, Start: readClock()}
+	e := &exchange{Operation: kind, Endpoint: c.endpoint, User: user, Object: object, PurgeSize: c.purgeSize, Start: readClock()}
 	if err := c.completeExchange(ctx, e, body); err != nil {
 		e.Error = err.Error()
 	}
@@ -79,14 +88,14 @@ func (c *client) sendRequest(ctx context.Context, kind operation, user, object s
 func (c *client) retryRequest(ctx context.Context, kind operation, user, object string) *exchange {
 	for ; ; time.Sleep(retryDelay) {
 		e := c.sendRequest(ctx, kind, user, object, nil)
-		isPending := kind == operationPoll && e.isSuccess() && e.Receipt == nil
+		isPending := kind == operationPoll && e.isSuccess() && e.Receipt == nil && e.States["not_requested"] == 0
 		if (e.isDefinite() && !isPending) || ctx.Err() != nil {
 			return e
 		}
 	}
 }
 
-func (c *client) completeExchange(ctx context.Context, e *exchange, body []byte) error {
+func (c *client) buildRequest(ctx context.Context, e *exchange, body []byte) (*http.Request, error) {
 	method, target, header := http.MethodGet, "/"+e.User+"/"+e.Object, http.Header{}
 	switch e.Operation {
 	case operationCreate:
@@ -105,12 +114,24 @@ func (c *client) completeExchange(ctx context.Context, e *exchange, body []byte)
 	case operationPoll:
 		target = erasuresPath + "/" + e.User + "?wait=1s"
 	}
+	if e.PurgeSize > 0 {
+		method, target = http.MethodPost, purgeTargets[e.Operation]
+		body = fmt.Appendf(nil, `{"users": ["%s"]}`, strings.Join(listPurgeUsers(e), `","`))
+	}
 	request, err := http.NewRequestWithContext(ctx, method, c.endpoint+target, bytes.NewReader(body))
 	if err != nil {
-		return err
+		return nil, err
 	}
 	request.Header = header
 	c.signRequest(request, body)
+	return request, nil
+}
+
+func (c *client) completeExchange(ctx context.Context, e *exchange, body []byte) error {
+	request, err := c.buildRequest(ctx, e, body)
+	if err != nil {
+		return err
+	}
 	response, err := httpClient.Do(request)
 	if err != nil {
 		return err
@@ -129,6 +150,8 @@ func (c *client) completeExchange(ctx context.Context, e *exchange, body []byte)
 
 func (c *client) parseReply(e *exchange, header http.Header, reply []byte) error {
 	switch {
+	case e.PurgeSize > 0:
+		return c.parsePurgeReply(e, reply)
 	case e.Operation == operationErase || e.Operation == operationPoll:
 		return parseErasure(e, reply)
 	case !e.isSuccess():

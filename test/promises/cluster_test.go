@@ -27,6 +27,13 @@ type loadedCluster struct {
 	stopLoad func() error
 }
 
+func choosePurgeSize() int {
+	if harness.IsLongRun() {
+		return maxPurgeSize
+	}
+	return 10
+}
+
 func startLoadedCluster(t *testing.T) *loadedCluster {
 	c := &loadedCluster{Cluster: harness.Start(t, harness.Options{GatewayCount: 3, Partitionable: true}), t: t, oldDisks: t.TempDir()}
 	var err error
@@ -34,7 +41,7 @@ func startLoadedCluster(t *testing.T) *loadedCluster {
 	harness.RequireNoError(t, err)
 	c.workload = newWorkload(workloadConfig{
 		credentials: credentials{c.AccessKey.ID, c.AccessKey.Secret}, endpoints: c.ListEndpoints(),
-		clientsPerEndpoint: 3, finishTimeout: harness.Timeout,
+		trust: c.trust, clientsPerEndpoint: 3, purgeSize: choosePurgeSize(), finishTimeout: harness.Timeout,
 	}, newRecord())
 	loadContext, cancel := context.WithCancel(t.Context())
 	loadResult := make(chan error)
@@ -76,6 +83,19 @@ func (c *loadedCluster) waitForProgress(event string) {
 	harness.WaitUntil(c.t, "receipts are issued after "+event, func() error {
 		if users := c.workload.temporaryUsers.getItems()[firstIndex:]; !slices.ContainsFunc(users, func(u *user) bool { return u.hasReceipt.Load() }) {
 			return fmt.Errorf("none of %d new users has a receipt", len(users))
+		}
+		return nil
+	})
+}
+
+func (c *loadedCluster) waitForPurges(event string) {
+	const expectedCount = 10
+	c.t.Helper()
+	firstIndex := len(c.workload.purgedUsers.getItems())
+	c.t.Logf("%d: %s", readClock(), event)
+	harness.WaitUntil(c.t, "purges are acknowledged after "+event, func() error {
+		if count := len(c.workload.purgedUsers.getItems()) - firstIndex; count < expectedCount {
+			return fmt.Errorf("%d purges were acknowledged, expected %d", count, expectedCount)
 		}
 		return nil
 	})
@@ -201,6 +221,82 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	harness.RequireNoError(t, c.workload.reread(t.Context(), true))
 	requireViolations(t, checkRecord(c.workload.history, c.trust))
 	requireViolations(t, c.inspectDisks())
+}
+
+// TestPromisesHoldAcrossKeyLeaderChanges leaves each deposed leader reachable for the
+// gateways, and in one case as the only key node that a gateway reaches.
+func TestPromisesHoldAcrossKeyLeaderChanges(t *testing.T) {
+	t.Parallel()
+	c, roundCount := startLoadedCluster(t), 1
+	if harness.IsLongRun() {
+		roundCount = 10
+	}
+	for range roundCount {
+		leader := c.FindKeyLeader()
+		followers := slices.DeleteFunc(c.ListNodes(wire.RoleKey), func(node *harness.Node) bool { return node == leader })
+		c.Network.Partition([]*harness.Node{leader, c.GetNode("gateway-3")}, followers)
+		c.waitForPurges("the key leader and a gateway are cut off from the other key nodes")
+		c.Network.Heal()
+		c.waitForRepair()
+
+		leader = c.FindKeyLeader()
+		leader.Pause()
+		c.waitForPurges("the key leader is paused")
+		leader.Resume()
+		c.waitForRepair()
+
+		leader = c.FindKeyLeader()
+		leader.Kill()
+		c.waitForPurges("the key leader is killed")
+		harness.CopyDirectory(t, leader.DataDirectory, filepath.Join(c.oldDisks, leader.Name))
+		c.waitForRepair()
+	}
+	harness.RequireNoError(t, c.stopLoad())
+	requireViolations(t, checkRecord(c.workload.history, c.trust))
+	requireViolations(t, c.inspectDisks())
+}
+
+func TestRestoreReplacesCachedObjects(t *testing.T) {
+	t.Parallel()
+	const userID = "halina"
+	cluster := &loadedCluster{Cluster: harness.Start(t, harness.Options{GatewayCount: 1}), t: t}
+	c := &client{credentials: credentials{cluster.AccessKey.ID, cluster.AccessKey.Secret}, endpoint: cluster.ListEndpoints()[0], history: newRecord()}
+	requireDigests := func(expected map[string]string) {
+		t.Helper()
+		for name, digest := range expected {
+			for range 4 {
+				if e := c.retryRequest(t.Context(), operationGet, userID, name); e.Digest != digest || e.Defect != "" {
+					t.Fatalf("%s: digest = %q with defect %q, expected %q", e, e.Digest, e.Defect, digest)
+				}
+			}
+		}
+	}
+	writeAndRead := func(kind operation, note, photo []byte) map[string]string {
+		digests := map[string]string{}
+		for name, body := range map[string][]byte{"note": note, "photo": photo} {
+			harness.WaitUntil(t, "the write of "+name+" succeeds", func() error {
+				e := c.sendRequest(t.Context(), kind, userID, name, body)
+				if digests[name] = e.Digest; !e.isSuccess() {
+					return fmt.Errorf("%s %s", e, e.Error)
+				}
+				return nil
+			})
+		}
+		requireDigests(digests)
+		return digests
+	}
+	cluster.CreateUsers(userID)
+	original := writeAndRead(operationPut, []byte("original"), generateText("original", 2<<20))
+	backupID := cluster.createBackup()
+	writeAndRead(operationPut, []byte("replaced"), generateText("replaced", 2<<20))
+	cluster.RunCLI("backup", "restore", backupID, "--all", "--overwrite", "--yes")
+	requireDigests(original)
+	writeAndRead(operationDelete, nil, nil)
+	cluster.RunCLI("backup", "restore", backupID, "--all", "--yes")
+	requireDigests(original)
+	cluster.EraseUsers(userID)
+	cluster.RunCLI("backup", "restore", backupID, "--all", "--overwrite", "--yes")
+	requireDigests(map[string]string{"note": absentDigest, "photo": absentDigest})
 }
 
 // TestCheckerReportsBrokenAssumptions does what the documents forbid: it copies

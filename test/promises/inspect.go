@@ -75,7 +75,8 @@ func (r *report) auditUsers(ctx context.Context, users map[string]*userHistory, 
 		return fmt.Errorf("run %s audit: %w", executable, err)
 	}
 	var audit struct {
-		Users []struct {
+		UserKeysRecovered int `json:"user_keys_recovered"`
+		Users             []struct {
 			User, Verdict    string
 			KeyRecovered     bool `json:"key_recovered"`
 			ObjectsDecrypted int  `json:"objects_decrypted"`
@@ -84,6 +85,7 @@ func (r *report) auditUsers(ctx context.Context, users map[string]*userHistory, 
 	if err := json.Unmarshal(output, &audit); err != nil || len(audit.Users) != len(users) {
 		return fmt.Errorf("audit printed %.200q, expected JSON with %d users", output, len(users))
 	}
+	r.checkRecoveredKeyCount(users, audit.UserKeysRecovered)
 	for _, result := range audit.Users {
 		switch user := users[result.User]; {
 		case user.receiptSeenAt != never && (result.KeyRecovered || result.ObjectsDecrypted > 0 || result.Verdict == "recovered"):
@@ -97,4 +99,18 @@ func (r *report) auditUsers(ctx context.Context, users map[string]*userHistory, 
 		}
 	}
 	return nil
+}
+
+// checkRecoveredKeyCount covers the purged users, who are too many to name.
+func (r *report) checkRecoveredKeyCount(users map[string]*userHistory, recoveredCount int) {
+	liveCount := 0
+	for _, user := range users {
+		if user.receiptSeenAt == never {
+			liveCount += max(user.purgeSize, 1)
+		}
+	}
+	if recoveredCount > liveCount {
+		r.addViolation(promiseUnreadable, "audit recovered %d user keys, but only %d users have no receipt", recoveredCount, liveCount)
+	}
+	r.addEvidenceCount(promiseUnreadable, "user keys that audit recovered in all", recoveredCount)
 }

@@ -4,7 +4,7 @@
 // It shares no code with the product or its other tests: it has its own request
 // signer, receipt verifier and consistency check, and imports only the standard
 // library. Credentials come from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, and
-// need the permissions read, write and erase.
+// need the permissions read, write and erase, and no erasure quota.
 package main
 
 import (
@@ -51,10 +51,12 @@ func main() {
 	flags.StringVar(&o.executable, "shredstore", "shredstore", "the binary that runs the audit")
 	flags.DurationVar(&o.duration, "duration", time.Minute, "length of the load")
 	flags.IntVar(&o.workload.clientsPerEndpoint, "clients", 4, "concurrent clients of each gateway")
+	flags.IntVar(&o.workload.purgeSize, "purge-size", 20, "users that each gateway creates and erases in one batch, 1 to 1000")
 	flags.DurationVar(&o.workload.finishTimeout, "finish-timeout", 10*time.Minute, "limit for the last receipts and reads")
 	flags.BoolVar(&o.isRestored, "restored", false, "a backup was restored, so deleted objects may exist again")
 	_ = flags.Parse(os.Args[min(2, len(os.Args)):]) // exits on an error
-	if o.paths = flags.Args(); o.recordPath == "" || (*endpoints == "" && len(o.paths) == 0) {
+	isPurgeSizeValid := o.workload.purgeSize >= 1 && o.workload.purgeSize <= maxPurgeSize
+	if o.paths = flags.Args(); o.recordPath == "" || !isPurgeSizeValid || (*endpoints == "" && len(o.paths) == 0) {
 		flags.Usage()
 		os.Exit(2)
 	}
@@ -100,6 +102,7 @@ func (o *options) extendRecord(history *record, sendRequests func(*workload) err
 	if err != nil {
 		return nil, err
 	}
+	o.workload.trust = trust
 	err = sendRequests(newWorkload(o.workload, history))
 	return checkRecord(history, trust), errors.Join(err, history.writeFile(o.recordPath))
 }

@@ -7,8 +7,12 @@ import (
 	"sync/atomic"
 )
 
-// objectsPerPrefix keeps the listing of a prefix within one page.
-const objectsPerPrefix = 16
+const (
+	// objectsPerPrefix keeps the listing of a prefix within one page.
+	objectsPerPrefix = 16
+	// photoIndex names the object of each user that is always stored in chunks.
+	photoIndex = 0
+)
 
 // appendOnlyList is safe for concurrent use.
 type appendOnlyList[Item any] struct {
@@ -47,6 +51,8 @@ type user struct {
 	objects    appendOnlyList[*object]
 	nameCount  atomic.Int64
 	hasReceipt atomic.Bool
+	// photo is nil until its first put was acknowledged.
+	photo atomic.Pointer[object]
 }
 
 type object struct {
@@ -67,13 +73,25 @@ func getCommonBody(marker string) []byte { return []byte("profile " + marker) }
 // generateBody returns a unique note or, rarely, a photo of one or two chunks.
 func generateBody(marker string) []byte {
 	const maxNoteBytes, maxPhotoBytes, notesPerPhoto = 2 << 10, 1400 << 10, 200
-	sizeBytes := 1 + rand.N(maxNoteBytes)
 	if rand.N(notesPerPhoto) == 0 {
-		sizeBytes = 1 + rand.N(maxPhotoBytes)
+		return generateText(marker, 1+rand.N(maxPhotoBytes))
 	}
-	var body []byte
-	for len(body) < sizeBytes {
-		body = fmt.Appendf(body, "%s %016x\n", marker, rand.Uint64())
+	return generateText(marker, 1+rand.N(maxNoteBytes))
+}
+
+// generatePhoto returns a unique body of one or two chunks or, rarely, one that is
+// too long for a gateway's chunk cache.
+func generatePhoto(marker string) []byte {
+	const minBytes, maxBytes, uncachedBytes, cachedPerUncached = 65 << 10, 1400 << 10, 9 << 20, 50
+	if rand.N(cachedPerUncached) == 0 {
+		return generateText(marker, uncachedBytes)
 	}
-	return body
+	return generateText(marker, minBytes+rand.N(maxBytes-minBytes))
+}
+
+func generateText(marker string, minBytes int) (text []byte) {
+	for len(text) < minBytes {
+		text = fmt.Appendf(text, "%s %016x\n", marker, rand.Uint64())
+	}
+	return text
 }

@@ -38,11 +38,15 @@ type exchange struct {
 	Error  string `json:"error,omitempty"`
 	// Defect says why a whole reply is malformed.
 	Defect string `json:"defect,omitempty"`
-	// Digest is the MD5 of the object body that was sent or received.
+	// Digest is the MD5 of the object body that was sent or received, or of a purge's receipts.
 	Digest string `json:"digest,omitempty"`
 	// Listing maps object names to ETags.
 	Listing map[string]string `json:"listing,omitempty"`
 	Receipt json.RawMessage   `json:"receipt,omitempty"`
+	// PurgeSize is the number of users in a batch request. States counts them by
+	// their state in the reply.
+	PurgeSize int            `json:"purge_size,omitempty"`
+	States    map[string]int `json:"states,omitempty"`
 }
 
 // isDefinite reports whether the outcome of the request is known.
@@ -51,6 +55,10 @@ func (e *exchange) isDefinite() bool {
 }
 
 func (e *exchange) isSuccess() bool { return e.Error == "" && e.Status/100 == 2 }
+
+func (e *exchange) isS3Request() bool {
+	return e.Operation != operationErase && e.Operation != operationPoll && e.PurgeSize == 0
+}
 
 // record holds every exchange of a run.
 type record struct {
@@ -61,6 +69,8 @@ type record struct {
 	Exchanges  []*exchange `json:"exchanges"`
 
 	mutex sync.Mutex
+	// verifiedDigests holds the Digest of each purge whose receipts were verified.
+	verifiedDigests sync.Map
 }
 
 var processStart = time.Now()
@@ -115,6 +125,7 @@ const never int64 = 1<<63 - 1
 type userHistory struct {
 	exchanges                                    []*exchange
 	erasureSentAt, erasureAckedAt, receiptSeenAt int64
+	purgeSize                                    int
 }
 
 func (r *record) groupByUser() map[string]*userHistory {
@@ -127,7 +138,7 @@ func (r *record) groupByUser() map[string]*userHistory {
 			user = &userHistory{erasureSentAt: never, erasureAckedAt: never, receiptSeenAt: never}
 			users[e.User] = user
 		}
-		user.exchanges = append(user.exchanges, e)
+		user.exchanges, user.purgeSize = append(user.exchanges, e), max(user.purgeSize, e.PurgeSize)
 		if e.Operation == operationErase {
 			user.erasureSentAt = min(user.erasureSentAt, e.Start)
 			if e.isSuccess() {

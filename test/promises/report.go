@@ -36,7 +36,11 @@ func (r *report) addViolation(violated promise, format string, arguments ...any)
 }
 
 func (r *report) addEvidence(checked promise, description string) {
-	r.evidence[string(checked)+" "+description]++
+	r.addEvidenceCount(checked, description, 1)
+}
+
+func (r *report) addEvidenceCount(checked promise, description string, count int) {
+	r.evidence[string(checked)+" "+description] += count
 }
 
 // requireEvidence keeps a run that never exercised a promise from passing.

@@ -13,8 +13,9 @@ import (
 const (
 	permanentUserCount = 48
 	requestInterval    = 10 * time.Millisecond
-	// Each gateway gets a sign-up and an erasure in each waveInterval. A user is
-	// erased waveLength sign-ups after her own.
+	photoInterval      = 100 * time.Millisecond
+	// Each gateway gets a sign-up, an erasure and a purge in each waveInterval. A user
+	// is erased waveLength sign-ups after her own.
 	waveInterval = 200 * time.Millisecond
 	waveLength   = 6
 )
@@ -22,7 +23,9 @@ const (
 type workloadConfig struct {
 	credentials        credentials
 	endpoints          []string
+	trust              *trustFile
 	clientsPerEndpoint int
+	purgeSize          int
 	finishTimeout      time.Duration
 }
 
@@ -36,12 +39,14 @@ type workload struct {
 	// A temporary user is added to erasedUsers when her erasure is acknowledged,
 	// and to usersWithReceipt when a gateway has returned her receipt.
 	permanentUsers, temporaryUsers, erasedUsers, usersWithReceipt appendOnlyList[*user]
+	// purgedUsers holds the last user of each batch whose erasure was acknowledged.
+	purgedUsers appendOnlyList[*user]
 }
 
 func newWorkload(config workloadConfig, history *record) *workload {
 	w := &workload{workloadConfig: config, history: history}
 	for _, endpoint := range config.endpoints {
-		w.clients = append(w.clients, &client{config.credentials, endpoint, history})
+		w.clients = append(w.clients, &client{credentials: config.credentials, endpoint: endpoint, history: history, trust: config.trust})
 	}
 	return w
 }
@@ -77,6 +82,13 @@ func (w *workload) run(ctx context.Context, stop <-chan struct{}) error {
 		// A gateway that returns from a fault is first asked for the users whose keys
 		// it had cached when the fault began.
 		startLoop(requestInterval, newListFollower(&w.usersWithReceipt, func(u *user) { w.probeErasedUser(loadContext, c, u.id) }))
+		startLoop(photoInterval, func() { w.sendPhotoRequests(loadContext, c) })
+		startLoop(waveInterval, func() { w.runPurge(loadContext, c, &loops) })
+		startLoop(waveInterval, func() {
+			if u := w.purgedUsers.chooseItem(waveLength); u != nil {
+				probePurge(loadContext, c.withPurgeSize(w.purgeSize), u.id)
+			}
+		})
 	}
 	<-stop
 	defer time.AfterFunc(w.finishTimeout, cancel).Stop()
@@ -95,8 +107,12 @@ func newListFollower(list *appendOnlyList[*user], visitUser func(*user)) func() 
 	}
 }
 
+func (w *workload) newUser() *user {
+	return &user{id: fmt.Sprintf("%s-%d", w.history.Marker, w.userCount.Add(1))}
+}
+
 func (w *workload) createUser(ctx context.Context, c *client, list *appendOnlyList[*user]) *user {
-	u := &user{id: fmt.Sprintf("%s-%d", w.history.Marker, w.userCount.Add(1))}
+	u := w.newUser()
 	c.retryRequest(ctx, operationCreate, u.id, "")
 	list.addItem(u)
 	return u
@@ -131,12 +147,18 @@ func (w *workload) createObject(ctx context.Context, c *client, u *user) {
 	}
 }
 
-func (w *workload) sendRandomRequest(ctx context.Context, c *client) {
-	const hotUserCount, hotObjectCount = 8, 2
-	u := w.permanentUsers.chooseItem(hotUserCount)
+// chooseUser returns nil before the first sign-ups.
+func (w *workload) chooseUser() *user {
+	const hotUserCount = 8
 	if rand.N(2) == 0 {
-		u = w.temporaryUsers.chooseItem(3 * waveLength * len(w.clients) / 2)
+		return w.temporaryUsers.chooseItem(3 * waveLength * len(w.clients) / 2)
 	}
+	return w.permanentUsers.chooseItem(hotUserCount)
+}
+
+func (w *workload) sendRandomRequest(ctx context.Context, c *client) {
+	const hotObjectCount = 2
+	u := w.chooseUser()
 	if u == nil {
 		return
 	}
@@ -154,9 +176,31 @@ func (w *workload) sendRandomRequest(ctx context.Context, c *client) {
 	}
 }
 
+// sendPhotoRequests may replace or delete a photo, and then downloads it often enough
+// for the gateway to serve it from the chunk cache.
+func (w *workload) sendPhotoRequests(ctx context.Context, c *client) {
+	const downloadCount = 3
+	u, name := w.chooseUser(), formatObjectName(w.history.Marker, photoIndex)
+	if u == nil {
+		return
+	}
+	switch photo, percentile := u.photo.Load(), rand.N(100); {
+	case photo == nil || percentile < 15:
+		if c.sendRequest(ctx, operationPut, u.id, name, generatePhoto(w.history.Marker)).isSuccess() {
+			u.photo.CompareAndSwap(nil, &object{name: name})
+		}
+	case percentile < 25 && !photo.wasDeleted.Swap(true):
+		c.sendRequest(ctx, operationDelete, u.id, name, nil)
+	}
+	for range downloadCount {
+		c.sendRequest(ctx, operationGet, u.id, name, nil)
+	}
+}
+
 func (w *workload) probeErasedUser(ctx context.Context, c *client, userID string) {
 	name := formatObjectName(w.history.Marker, 1)
 	c.retryRequest(ctx, operationGet, userID, name)
+	c.retryRequest(ctx, operationGet, userID, formatObjectName(w.history.Marker, photoIndex))
 	c.retryRequest(ctx, operationList, userID, path.Dir(name)+"/")
 	c.retryRequest(ctx, operationCreate, userID, "")
 }
@@ -184,6 +228,9 @@ func (w *workload) reread(ctx context.Context, isRestored bool) error {
 	for userID, history := range w.history.groupByUser() {
 		if history.erasureSentAt != never {
 			startTask(func(c *client) {
+				if history.purgeSize > 0 {
+					probePurge(ctx, c.withPurgeSize(history.purgeSize), userID)
+				}
 				c.retryRequest(ctx, operationPoll, userID, "")
 				w.probeErasedUser(ctx, c, userID)
 			})
