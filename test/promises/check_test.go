@@ -67,6 +67,38 @@ func TestObjectHistories(t *testing.T) {
 	}
 }
 
+func TestHistoriesAfterAcknowledgedErasure(t *testing.T) {
+	newGet := func(endpoint string, start int64, status int) *exchange {
+		return &exchange{Operation: operationGet, Endpoint: endpoint, Start: start, End: start + 1, Status: status}
+	}
+	newBatch := func(kind operation, start int64, digest string, states map[string]int) *exchange {
+		return &exchange{Operation: kind, Start: start, End: start + 1, Status: 200, PurgeSize: 2, States: states, Digest: digest}
+	}
+	created, complete := map[string]int{"created": 2}, map[string]int{"complete": 2}
+	for _, test := range []struct {
+		name      string
+		isValid   bool
+		exchanges []*exchange // around a 202 from gateway "a" at time 11
+	}{
+		{"another gateway with the key", true, []*exchange{newGet("b", 1, 200), newGet("b", 20, 200)}},
+		{"refused sign-ups", true, []*exchange{newBatch(operationCreate, 1, "", created), newBatch(operationCreate, 20, "", map[string]int{"erased": 2})}},
+		{"another gateway without the key", false, []*exchange{newGet("b", 20, 404)}},
+		{"the acknowledging gateway", false, []*exchange{newGet("a", 1, 200), newGet("a", 20, 200)}},
+		{"re-created user", false, []*exchange{newBatch(operationCreate, 20, "", map[string]int{"erased": 1, "created": 1})}},
+		{"lost users", false, []*exchange{newBatch(operationCreate, 1, "", created), newBatch(operationCreate, 5, "", created)}},
+		{"lost request", false, []*exchange{newBatch(operationPoll, 20, "", map[string]int{"pending": 1, "not_requested": 1})}},
+		{"changed receipt", false, []*exchange{newBatch(operationPoll, 20, "x", complete), newBatch(operationPoll, 30, "y", complete)}},
+	} {
+		history := record{Exchanges: append(test.exchanges, &exchange{Operation: operationErase, Endpoint: "a", Start: 10, End: 11, Status: 202})}
+		result, user := newReport(), history.groupByUser()[""]
+		result.checkAgainstAcknowledgement(user)
+		result.checkPurge(user)
+		if isValid := result.getError() == nil; isValid != test.isValid {
+			t.Errorf("%s: valid = %t, expected %t\n%s", test.name, isValid, test.isValid, result)
+		}
+	}
+}
+
 // TestVerifierAgreesWithPublishedVectors also shows that docs/receipts.md suffices
 // to write a verifier.
 func TestVerifierAgreesWithPublishedVectors(t *testing.T) {

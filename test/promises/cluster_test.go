@@ -223,8 +223,8 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	requireViolations(t, c.inspectDisks())
 }
 
-// TestPromisesHoldAcrossKeyLeaderChanges leaves each deposed leader reachable for the
-// gateways, and in one case as the only key node that a gateway reaches.
+// TestPromisesHoldAcrossKeyLeaderChanges includes a deposed leader that is the only key
+// node that one gateway reaches, while its successor acknowledges erasures.
 func TestPromisesHoldAcrossKeyLeaderChanges(t *testing.T) {
 	t.Parallel()
 	c, roundCount := startLoadedCluster(t), 1
@@ -234,8 +234,10 @@ func TestPromisesHoldAcrossKeyLeaderChanges(t *testing.T) {
 	for range roundCount {
 		leader := c.FindKeyLeader()
 		followers := slices.DeleteFunc(c.ListNodes(wire.RoleKey), func(node *harness.Node) bool { return node == leader })
-		c.Network.Partition([]*harness.Node{leader, c.GetNode("gateway-3")}, followers)
-		c.waitForPurges("the key leader and a gateway are cut off from the other key nodes")
+		c.Network.Partition([]*harness.Node{leader, c.GetNode("gateway-3")}, append(followers, c.GetNode("gateway-1"), c.GetNode("gateway-2")))
+		// The next leader's fences would hide a key that the deposed leader released.
+		c.Network.Partition(followers, c.ListNodes(wire.RoleStorage))
+		c.waitForPurges("the key leader and a gateway are cut off from the other key nodes and gateways")
 		c.Network.Heal()
 		c.waitForRepair()
 

@@ -26,17 +26,23 @@ func listPurgeUsers(e *exchange) []string {
 	return append(userIDs, e.User)
 }
 
-// runPurge asks every gateway for the last user right after the 202. All gateways
-// but that of c have never cached the key, so they must look it up.
-func (w *workload) runPurge(ctx context.Context, c *client, probes *sync.WaitGroup) {
-	u, batchClient := w.newUser(), c.withPurgeSize(w.purgeSize)
-	batchClient.retryRequest(ctx, operationCreate, u.id, "")
-	w.createObject(ctx, c, u)
-	batchClient.retryRequest(ctx, operationErase, u.id, "")
-	for _, other := range w.clients {
-		probes.Go(func() { other.sendRequest(ctx, operationGet, u.id, formatObjectName(w.history.Marker, 1), nil) })
+// advancePurge adds a batch to queue, and erases its oldest once it is full, so that
+// a deposed leader knows the users that its successor erases first. Right after the
+// 202 it asks every gateway for the last user, whose key only that of c has cached.
+func (w *workload) advancePurge(ctx context.Context, c *client, queue []*user, probes *sync.WaitGroup) []*user {
+	newest, batchClient := w.newUser(), c.withPurgeSize(w.purgeSize)
+	batchClient.retryRequest(ctx, operationCreate, newest.id, "")
+	w.createObject(ctx, c, newest)
+	if queue = append(queue, newest); len(queue) <= waveLength {
+		return queue
 	}
-	w.purgedUsers.addItem(u)
+	oldest := queue[0]
+	batchClient.retryRequest(ctx, operationErase, oldest.id, "")
+	for _, other := range w.clients {
+		probes.Go(func() { other.sendRequest(ctx, operationGet, oldest.id, formatObjectName(w.history.Marker, 1), nil) })
+	}
+	w.purgedUsers.addItem(oldest)
+	return queue[1:]
 }
 
 // probePurge fetches the receipts of a batch, and tries to create its users again.
@@ -87,7 +93,7 @@ func (c *client) verifyPurgeReceipts(digest string, results []purgeResult) error
 }
 
 func (r *report) checkPurge(user *userHistory) {
-	firstDigest := ""
+	firstDigest, createdAt := "", never
 	for _, e := range user.exchanges {
 		switch {
 		case e.States == nil:
@@ -99,6 +105,10 @@ func (r *report) checkPurge(user *userHistory) {
 			r.addEvidenceCount(promiseRacingWrite, "sign-ups of purged users, refused", e.PurgeSize)
 		case e.Operation == operationCreate && e.Start > user.erasureAckedAt:
 			r.addViolation(promiseRacingWrite, "%s: purged users exist again: states are %v", e, e.States)
+		case e.States["created"] > 0 && e.Start > createdAt:
+			r.addViolation(promiseDurability, "%s: users were lost: states are %v", e, e.States)
+		case e.Operation == operationCreate:
+			createdAt = min(createdAt, e.End)
 		case e.Digest == "":
 		case firstDigest == "":
 			firstDigest = e.Digest

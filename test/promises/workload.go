@@ -72,7 +72,7 @@ func (w *workload) run(ctx context.Context, stop <-chan struct{}) error {
 		for range w.clientsPerEndpoint {
 			startLoop(requestInterval, func() { w.sendRandomRequest(loadContext, c) })
 		}
-		var wave []*user
+		var wave, purgeQueue []*user
 		startLoop(waveInterval, func() { wave = w.advanceWave(loadContext, c, wave) })
 		startLoop(requestInterval, newListFollower(&w.erasedUsers, func(u *user) {
 			if c.retryRequest(loadContext, operationPoll, u.id, "").Receipt != nil && !u.hasReceipt.Swap(true) {
@@ -83,7 +83,7 @@ func (w *workload) run(ctx context.Context, stop <-chan struct{}) error {
 		// it had cached when the fault began.
 		startLoop(requestInterval, newListFollower(&w.usersWithReceipt, func(u *user) { w.probeErasedUser(loadContext, c, u.id) }))
 		startLoop(photoInterval, func() { w.sendPhotoRequests(loadContext, c) })
-		startLoop(waveInterval, func() { w.runPurge(loadContext, c, &loops) })
+		startLoop(waveInterval, func() { purgeQueue = w.advancePurge(loadContext, c, purgeQueue, &loops) })
 		startLoop(waveInterval, func() {
 			if u := w.purgedUsers.chooseItem(waveLength); u != nil {
 				probePurge(loadContext, c.withPurgeSize(w.purgeSize), u.id)
@@ -235,6 +235,9 @@ func (w *workload) reread(ctx context.Context, isRestored bool) error {
 				w.probeErasedUser(ctx, c, userID)
 			})
 			continue
+		}
+		if history.purgeSize > 0 {
+			startTask(func(c *client) { c.withPurgeSize(history.purgeSize).retryRequest(ctx, operationCreate, userID, "") })
 		}
 		for name := range collectWrites(history.exchanges) {
 			startTask(func(c *client) { c.retryRequest(ctx, operationGet, userID, name) })
