@@ -1,13 +1,14 @@
 # An erasure wave at 40 million users
 
 **Problem.** Erase 2 million of 40 million users in 10 minutes, beside 200,000 writes/s on 600 storage nodes. The
-setup is that of [scale.md](../docs/scale.md). The target was missed.
+setup is that of [scale.md](../docs/scale.md). Runs 1 to 3 used version 0.1.0 and 32 gateways, and missed the target.
 
 | Run | Erasures/s | Receipts/s | Outcome |
 |---|---|---|---|
 | 1 | 3,600 | 2,400, falling below 500 | Stopped with 1.15 million pending. The key group passed term 30, and its leader reached 8.3 GiB. |
 | 2 | 2,200 | 1,300, falling to about 800 | 105,000 writes/s on average; 42 million writes failed. No wrong answer, but 468,830 of 1,012,000 receipts were missing two minutes after the load. |
-| 3 | 1,500 | 1,500 | All checks passed, and only the kill changed the leader. |
+| 3 | 1,500 | 1,500 | All checks passed, and only the kill changed the leader. Write p99 was 117 ms before the wave, 183 ms in it and about 500 ms after the failover. |
+| 4 | 3,600 | 3,600 | Complete; see [the last section](#run-4). |
 
 ## A backlog made itself worse
 
@@ -52,3 +53,29 @@ a closed connection.
 
 `bench` found the live users by creating them again, at under 100,000/s, which would have idled 900 cores for
 seven minutes. `--skip-user-creation` avoids that.
+
+## Run 4
+
+Between runs 3 and 4 came [cheaper, pipelined epochs](removal-cost.md), key lookups under a leader lease, a bound on the backlog,
+[fewer messages per write](sparse-writes.md) and [slow nodes giving up leadership](slow-nodes.md). The 503s of run 3 match the
+[gateway's limiter](admission-control.md), which refused requests after any queue that lasted 3 s. The changes were not timed one by one at this size.
+
+A rehearsal on 30 storage machines with 60 partitions showed no cost of the wave at all: a p99 of 66 ms before and during it. **I expected
+the same on 600 nodes, and was wrong.** The p99 rose from 52 ms to 77 ms under the first leader, and to between 114 and 150 ms under the second.
+With 12,000 partitions each fence is a message of its own, and the leader's tunnel was already near its limit.
+
+| Second | TCP segments/s sent by the leader's machine, tunnel included | Write p99 | Receipt p99 |
+|---|---|---|---|
+| 200; 320; 550 | 92,564; 93,795; 92,503 | 114 to 150 ms | 6 to 12 s |
+| 60 (first leader) | 108,186 | 77 ms | 4.4 s |
+| 420 | 125,718 | 55 ms | 1.0 s |
+
+The same plateau three times, with the leader's cores a fifth idle, pointed to the link and not to the CPU. The good minute began
+seconds before the power cut; presumably another guest of that host paused. [leader-uplink.md](leader-uplink.md) has the reproduction and the fix.
+I feared that its pacing would take a jittery network for a full one. On 30 machines with 40 million users it still carried 3,606 erasures/s.
+
+The rehearsal also found that creating users fell from 140,000/s to between 5,000 and 20,000/s once tombstones existed, because each
+creation searched Pebble for one. With a filter in memory, that read is skipped.
+
+In the last run on 30 machines, two generators logged a connection that the gateway had closed. No measured write failed, so the request
+was in the warm-up or was a check that is retried. The suspect is the gateway's idle timeout of 120 s, which was not confirmed.

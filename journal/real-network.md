@@ -48,3 +48,19 @@ The generator reused the connection that had become idle last, which nothing tie
 load. It now picks the endpoint with the most idle connections, as a load balancer would. Slow gateways
 then received 4,600 requests/s and fast ones 8,300, and the worst gateway's share of writes over 100 ms fell
 from 42% to 2.4%. That second run also had more users and a larger key leader.
+
+## After the leader lease
+
+Single runs of 8 s on 30 machines, 60 partitions, 200,000 writes/s, 1.4 million users, no wave:
+
+| Write batches in flight per partition | p50 | p99 |
+|---|---|---|
+| 1 | 25.9 ms | 63 ms |
+| 2 | 26.9 ms | 62 ms |
+| 8 | 24.3 ms | 62 ms; 50 to 62 ms in all seconds but one |
+| 8, without spacing of log syncs | 24.3 ms | 59 ms |
+
+Four became the default. With 30 partitions, two batches and a wave, 30 s gave 22 and 55 ms.
+
+Two guesses about the hosts were wrong. Lowering the nodes' priority cannot help the tunnel, which already runs at a higher one.
+CUBIC in place of BBR gave a p99 of 33 to 41 ms against 27 to 29 ms, on six machines at 36,000 writes/s.

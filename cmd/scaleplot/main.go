@@ -30,13 +30,13 @@ func plotLargeRun(directory string) error {
 		return panel{title: title, yTicks: ticks, points: seconds.listPoints(kind, "second", column)}
 	}
 	latency := newPanel("Write p99 in ms (logarithmic; dashed: the 50 ms target)", "write", "p99_ms", 10, 100, 1000, 10_000)
-	latency.isLogarithmic, latency.reference = true, []point{{0, 50}, {300, 50}}
+	latency.isLogarithmic, latency.reference = true, []point{{0, 50}, {600, 50}}
 	plot := figure{
-		xLabel: "Seconds", xTicks: []float64{0, 50, 100, 150, 200, 250, 300},
+		xLabel: "Seconds", xTicks: []float64{0, 100, 200, 300, 400, 500, 600},
 		panels: []panel{
 			newPanel("Writes completed per second", "write", "completed", 0, 100_000, 200_000, 300_000),
 			latency,
-			newPanel("Request to receipt, p99 in ms, by request time", "receipt", "p99_ms", 0, 4000, 8000, 12_000),
+			newPanel("Request to receipt, p99 in ms, by request time", "receipt", "p99_ms", 0, 5000, 10_000, 15_000),
 		},
 	}
 	for _, row := range events.rows {
