@@ -54,6 +54,9 @@ files from the page cache every 50 ms. The write buffer is 24 MiB.
 Writes hardly notice, because they never look anything up. Reads fall to about a
 third. Their bytes include compactions that were still running.
 
+[scale.md](../docs/scale.md#an-index-larger-than-memory) has a later run under a kernel limit. Its first attempt was killed for
+lack of memory, because the workload's own tables took 16 bytes per write.
+
 ## What failed
 
 A Pebble block property with each block's revision range was meant to let

@@ -50,7 +50,7 @@ func main() {
 		writers.Wait()
 	})
 	fmt.Printf(" | %5d MB on disk, %4d MB index, %4d MB live", sumFileSizes(directory)/int64(len(replicas))/1e6,
-		sumFileSizes(filepath.Join(directory, "0", "index"))/1e6, len(load.versions)**valueBytes/1e6)
+		sumFileSizes(filepath.Join(directory, "0", "index"))/1e6, load.recordCount**valueBytes/1e6)
 	measurePhase("read", *readCount, func() { load.verifyRandomReads(replicas[0].store, *readCount) })
 	fmt.Println()
 	for _, r := range replicas {

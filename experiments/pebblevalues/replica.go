@@ -94,11 +94,11 @@ func (r *replica) applyWorkload(load *workload) {
 
 func (r *replica) logWorkload(load *workload, synced chan<- []write) {
 	defer close(synced)
-	for first := 0; first < len(load.writes); first += writesPerSync {
-		writes := make([]write, min(writesPerSync, len(load.writes)-first))
+	for first := 0; first < load.writeCount; first += writesPerSync {
+		writes := make([]write, min(writesPerSync, load.writeCount-first))
 		for index := range writes {
 			next := &writes[index]
-			load.fillName(&next.name, load.writes[first+index])
+			load.fillName(&next.name, load.getRecord(first+index))
 			next.value = load.getValue(first + index)
 			next.address, _ = r.log.Append(next.value, nil)
 		}
