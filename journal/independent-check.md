@@ -14,7 +14,7 @@ written from the documents by someone who had not written the product ([usage](.
   whole cluster back, and requires violations of all of P1 to P5. `TestObjectHistories` has ten invalid histories.
 - It sends no conditional write, copy, multipart upload or versioned write, and uses no TPM.
 
-## Runs
+## Runs of 0.1.0
 
 All had load and an erasure wave throughout, and ended with the loss of every storage disk, a restore of the last and
 of earlier backups, a second read of everything, and `inspect`. None found a violation.
@@ -43,6 +43,57 @@ P4's 12-hour fallbacks were not reached; only the simulation covers them.
 `INTERFACE.md` and the documents also promise commands, exit codes, JSON shapes, statuses, permissions, quotas, and
 `dev`'s files. These were tried by hand, with bad input too; the departures are below.
 
+## Runs of 0.2.0
+
+The leader lease, pipelined epochs, the key database's write buffer, the tombstone filter and three caches came after those
+runs. The load erased at most 15 users a second and rarely read a photo twice, so it would have missed most of them. It now has:
+
+- **Purges** through the batch routes. Every receipt is verified, and erased batches are created again during and after the run.
+  `audit` is asked for one user of each batch, and its total of recovered keys must not exceed the live users.
+- **A rule for the time between the 202 and the receipt.** The gateway that sent the 202 must refuse the user, and so must any
+  gateway that had never been asked for that user. Each purge sends such a request to every gateway at once.
+- **One photo for each user,** downloaded three times in a row, between overwrites, a delete, the erasure and the restore.
+  `TestRestoreReplacesCachedObjects` covers `restore --overwrite`, which the linearizability check cannot model.
+
+All four runs used the product code of f87bc67, and none found a violation. All ended with `inspect`, and all but E with the restores above.
+
+| Run | Faults |
+|---|---|
+| D. `TestPromisesHoldUnderFaults`, long | Those of A |
+| E. `TestPromisesHoldAcrossKeyLeaderChanges`, long | The key leader cut off together with a gateway, paused and killed, ten times each |
+| F. One machine, S3 repository, 300 s | 63 kills or pauses: 37 of the key leader, and 26 of 1 to 11 random nodes |
+| G. 14 servers in 3 zones, S3 repository, 350 s | Power loss of one zone (twice) and of all servers (four times; once after a partition, and once with about 67,000 erasures pending); the key leader killed and paused twice each; key nodes limited to 80 Mbit/s for 55 s; two-way and one-way partitions, one past the gateway's lease; a zone with old disks, then one with empty disks |
+
+| Promise | Evidence | D | E | F | G |
+|---|---|---|---|---|---|
+| | Requests recorded | 65,838 | 82,442 | 649,755 | 456,882 |
+| P1 | Acknowledged writes | 12,110 | 19,462 | 151,320 | 96,638 |
+| | Object reads, all linearizable | 37,720 | 60,098 | 571,633 | 356,351 |
+| | Third and later downloads of a photo by one gateway | 1,420 | 2,416 | 7,538 | 4,535 |
+| P2 | Reads refused with 410 | 12,223 | 13,922 | 74,395 | 50,010 |
+| | Keys that `audit` recovered, equal to the live users | 18,068 | 18,068 | 18,068 | 10,868 |
+| | Verdicts `erased`, of erased users named; the others were `inconclusive` | 990 of 990 | 405 of 1,344 | 773 of 4,170 | 1,845 of 3,325 |
+| P3 | Writes that raced an erasure | 3,132 | 3,314 | 25,208 | 23,485 |
+| | Sign-ups of purged users, all refused | 1,052,000 | 819,000 | 4,659,000 | 2,020,800 |
+| P4 | Purged users, each with a valid, unchanging receipt | 474,000 | 635,000 | 2,018,000 | 943,200 |
+| P5 | Files without the marker or the known ETag | 2,019 | 789 | 2,753 | 3,538 |
+| After a 202 | Refusals by a gateway without the key | 950 | 1,363 | 4,020 | 3,243 |
+| | Refusals by the gateway that sent it | 4,081 | 2,777 | 16,909 | 16,488 |
+
+No metric shows whether the limited links of G made the leader pace its epochs. No run had clock skew.
+
+Planted bugs showed whether the additions can fail:
+
+| Planted bug | Result |
+|---|---|
+| The tombstone filter is empty after a restart | Violations of P1 to P4 |
+| An isolated leader steps down late | None, rightly: the lease alone suffices |
+| The same, with a leader lease of one minute | 10 reads served after a 202, in each of two runs |
+
+The first versions of E missed the last one. The successor erased only users that it had created itself, and the deposed leader
+confirms its leadership before it calls a user unknown. Batches now wait in a queue before their erasure. E also cuts the successor
+off from the storage nodes, whose fences would hide a stale key, and the other gateways off from the deposed leader.
+
 ## Findings
 
 | Found by | Fault | Fix | Test |
@@ -60,6 +111,7 @@ P4's 12-hour fallbacks were not reached; only the simulation covers them.
 | Reading | One wrong clock, or a long outage, would expire every backup but the newest. | A retention period's number is always kept. | `TestPruneAfterClockJumpKeepsOneRetentionPeriod` |
 | A caveat | Only the systemd unit disabled core dumps. | Each node does. | `TestNodesDisableCoreDumps` |
 | Reading | A negative `--upload-expiry` would expire every upload at once. | It is a usage error. | `TestGatewayRefusesNegativeLimits` |
+| Reading, for 0.2.0 | `audit` silently skipped the `.flush` tables that a crash leaves in a key database. G's files had 20. | It reads them, and lists an incomplete one as damaged. | `TestAuditReadsTablesOfInterruptedFlush` |
 
 ## Left as it is
 
@@ -69,3 +121,4 @@ P4's 12-hour fallbacks were not reached; only the simulation covers them.
   permission and an empty bucket.
 - A repeated member of an admin request's JSON keeps its last value. The reply lists the users that were affected.
 - Admin conflicts have the S3 code `ConditionalRequestConflict`.
+- `audit` gets nothing from a key table without its footer. The Raft log or the older tables still hold the records of an unfinished flush or compaction.
