@@ -218,6 +218,16 @@ func TestShutdownFinishesRequestsInFlight(t *testing.T) {
 	busy.receiveReply(t).expectStatus(t, 200, "").expectHeaders(t, headers{"Connection": "close"})
 }
 
+func TestIdleConnectionStaysOpenDuringDrainDelay(t *testing.T) {
+	t.Parallel()
+	server := startServer(t, func(config *s3api.Config) { config.DrainDelay = 10 * time.Second })
+	idle := server.openConnection(t)
+	go server.stop()
+	time.Sleep(2 * time.Second) // Twice the idle timeout that applies after the delay.
+	idle.sendHead(t, "PUT", "/user/key", "")
+	idle.receiveReply(t).expectStatus(t, 200, "").expectHeaders(t, headers{"Connection": "close"})
+}
+
 func TestPersistentQueueGets503UntilItDrains(t *testing.T) {
 	t.Parallel()
 	blockage, unblock := context.WithCancel(t.Context())

@@ -19,8 +19,8 @@ import (
 const (
 	// idleTimeout exceeds that of common clients, so that they close first.
 	idleTimeout = 120 * time.Second
-	// reducedTimeout replaces the idle timeout during shutdown, and also the
-	// client timeout while the connection limit is nearly reached.
+	// reducedTimeout replaces the idle timeout after the drain delay, and also
+	// the client timeout while the connection limit is nearly reached.
 	reducedTimeout = time.Second
 	// samplingInterval is the resolution of all timeouts.
 	samplingInterval = 250 * time.Millisecond
@@ -51,6 +51,9 @@ type Server struct {
 	config     Config
 	protocol   *fasthttp.Server
 	isDraining atomic.Bool
+	// isPastDrainDelay allows closing idle connections. Until it is set, a load
+	// balancer may be about to send a request on any of them.
+	isPastDrainDelay atomic.Bool
 	// slots holds one element per open connection.
 	slots    chan struct{}
 	handlers sync.WaitGroup
@@ -79,7 +82,7 @@ func (s *Server) CountConnections() int {
 
 // Serve answers requests until ctx is canceled or listener fails. It then ends
 // each busy connection with "Connection: close" on its next response, closes
-// those that stay idle, and returns once no handler is running.
+// idle ones after DrainDelay, and returns once no handler is running.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	stopSampling := make(chan struct{})
 	defer close(stopSampling)
@@ -95,6 +98,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	}
 	s.isDraining.Store(true)
 	time.Sleep(s.config.DrainDelay)
+	s.isPastDrainDelay.Store(true)
 	close(stopAccepting)
 	_ = listener.Close() // It is already closed if accepting failed.
 
@@ -164,7 +168,7 @@ func (s *Server) sampleConnections(stop <-chan struct{}) {
 		limits := timeouts{idle: idleTimeout, client: s.config.ClientTimeout, stall: s.config.StallTimeout}
 		if len(connections) >= s.config.MaxConnections*9/10 {
 			limits.idle, limits.client = reducedTimeout, min(limits.client, reducedTimeout)
-		} else if s.isDraining.Load() {
+		} else if s.isPastDrainDelay.Load() {
 			limits.idle = reducedTimeout
 		}
 		for _, open := range connections {
