@@ -131,11 +131,11 @@ print_disk_use() {
 # Run it first: one million objects of 1 KiB must be the only live data.
 scenario_disk_use() {
 	local sampler_pid
-	print_disk_use >"$directory/disk-use.txt" &
+	print_disk_use >"$directory/disk-use-samples.txt" &
 	sampler_pid=$!
 	measure "${high_load[@]}" --users 100000 --preload 10 --distribution uniform --overwrite-fraction 1 "${no_wave[@]}"
 	kill "$sampler_pid"
-	echo "  MB on storage-1, every 10 s: $(xargs <"$directory/disk-use.txt")"
+	echo "  MB on storage-1, every 10 s: $(xargs <"$directory/disk-use-samples.txt")"
 }
 
 scenario_purge() {
