@@ -42,6 +42,13 @@ const (
 	completionsPerRefusal = 8
 	maxExtraLatency       = 500 * time.Millisecond
 	extraLatencyStep      = 5 * time.Millisecond
+	// If the backend has pauses longer than targetLatency, the limit itself causes
+	// refusals. While they are under maxJitterRefusalRatio of the completions, the
+	// queue grows by up to maxJitter. It shrinks by jitterDecay in each interval
+	// without a refusal.
+	maxJitterRefusalRatio = 0.25
+	maxJitter             = 70 * time.Millisecond
+	jitterDecay           = 100 * time.Microsecond
 )
 
 // adaptiveLimiter admits everything until a queue persists that no short stall
@@ -56,7 +63,7 @@ type adaptiveLimiter struct {
 	unloadedCount, unloadedNanoseconds atomic.Int64
 
 	// The remaining fields belong to adaptLimit.
-	requestsPerSecond, capacityPerSecond float64
+	requestsPerSecond, refusalsPerSecond, capacityPerSecond float64
 	// unloadedLatencies holds the latest samples. The lowest one counts, because a
 	// sudden load slows even its first requests.
 	unloadedLatencies [10]time.Duration
@@ -127,11 +134,7 @@ func isCPUSaturated() bool {
 // adaptLimit accounts for one admissionInterval.
 func (l *adaptiveLimiter) adaptLimit(isCPUSaturated bool) {
 	completionCount, refusalCount, inFlight := l.releaseCount.Swap(0), l.refusalCount.Swap(0), l.countInFlight()
-	if isCPUSaturated && refusalCount*completionsPerRefusal > completionCount {
-		l.extraLatency = min(l.extraLatency+extraLatencyStep, maxExtraLatency)
-	} else {
-		l.extraLatency = max(l.extraLatency-extraLatencyStep, 0)
-	}
+	l.adaptExtraLatency(completionCount, refusalCount, isCPUSaturated)
 	arrivalCount := completionCount + inFlight - l.sampledInFlight
 	l.sampledInFlight = inFlight
 	limit := l.estimateLimit(completionCount)
@@ -148,6 +151,20 @@ func (l *adaptiveLimiter) adaptLimit(isCPUSaturated bool) {
 		limit = math.MaxInt64
 	}
 	l.limit.Store(limit)
+}
+
+func (l *adaptiveLimiter) adaptExtraLatency(completionCount, refusalCount int64, isCPUSaturated bool) {
+	l.refusalsPerSecond += smoothingFactor * (float64(refusalCount)/admissionInterval.Seconds() - l.refusalsPerSecond)
+	switch {
+	case isCPUSaturated && refusalCount*completionsPerRefusal > completionCount:
+		l.extraLatency = min(l.extraLatency+extraLatencyStep, maxExtraLatency)
+	case l.refusalsPerSecond > maxJitterRefusalRatio*l.requestsPerSecond || l.extraLatency > maxJitter:
+		l.extraLatency = max(l.extraLatency-extraLatencyStep, 0)
+	case refusalCount > 0:
+		l.extraLatency = min(l.extraLatency+extraLatencyStep, maxJitter)
+	default:
+		l.extraLatency = max(l.extraLatency-jitterDecay, 0)
+	}
 }
 
 // estimateLimit updates the averages and returns the limit for an overload.

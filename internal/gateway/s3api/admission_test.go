@@ -8,6 +8,7 @@ import (
 // loadModel offers requests to a limiter in front of a backend of fixed capacity.
 type loadModel struct {
 	limiter adaptiveLimiter
+	elapsed time.Duration
 	// connectionCount, unless zero, bounds the requests in flight. The others wait
 	// in the clients, and unsentCount counts them.
 	connectionCount, unsentCount int64
@@ -15,8 +16,8 @@ type loadModel struct {
 
 // runLoad advances in steps of 1 ms. Rates are in requests per step.
 func (m *loadModel) runLoad(duration time.Duration, offeredRate, capacity int64) (completed, refused int64) {
-	for elapsed := time.Duration(0); elapsed < duration; elapsed += time.Millisecond {
-		if elapsed%admissionInterval == 0 {
+	for end := m.elapsed + duration; m.elapsed < end; m.elapsed += time.Millisecond {
+		if m.elapsed%admissionInterval == 0 {
 			m.limiter.adaptLimit(false)
 		}
 		m.unsentCount += offeredRate
@@ -46,6 +47,36 @@ func TestOverloadKeepsThroughputAndBoundsTheQueue(t *testing.T) {
 	}
 	if _, refused := model.runLoad(2*time.Second, capacity/2, capacity); refused > 0 || model.limiter.isOverloaded {
 		t.Errorf("after the overload: refused %d, isOverloaded = %t", refused, model.limiter.isOverloaded)
+	}
+}
+
+// A busy disk pauses for longer than targetLatency, although its mean capacity suffices.
+func TestOverloadEndsDespiteJitter(t *testing.T) {
+	const offeredRate, burstCapacity = 50, 75
+	model := loadModel{limiter: adaptiveLimiter{minLimit: 1024}}
+	runWithJitter := func(cycleCount int) (refused int64) {
+		for range cycleCount {
+			_, duringPause := model.runLoad(50*time.Millisecond, offeredRate, 0)
+			_, duringBurst := model.runLoad(160*time.Millisecond, offeredRate, burstCapacity)
+			refused += duringPause + duringBurst
+		}
+		return refused
+	}
+	if model.runLoad(5*time.Second, offeredRate, offeredRate/2); !model.limiter.isOverloaded {
+		t.Fatal("isOverloaded = false at twice the capacity")
+	}
+	runWithJitter(25)
+	if refused := runWithJitter(500); refused > 0 {
+		t.Errorf("refused %d requests after the capacity had returned, expected none", refused)
+	}
+}
+
+func TestSlightOverloadBoundsTheQueue(t *testing.T) {
+	const capacity = 50
+	model := loadModel{limiter: adaptiveLimiter{minLimit: 1024}}
+	model.runLoad(time.Minute, capacity+2, capacity)
+	if queued, limit := model.limiter.countInFlight(), capacity*(targetLatency+maxJitter).Milliseconds(); queued > limit {
+		t.Errorf("requests in flight = %d, expected at most %d", queued, limit)
 	}
 }
 
