@@ -46,6 +46,21 @@ A refusal precedes authentication, but its HTTP round trip costs about 28 µs ag
 
 Neither answers 300,000 requests a second promptly, because the generator needs 9 of the same cores. Throughput was preferred. Where storage is the bottleneck the gateway has spare CPU, and the whole excess gets its 503 at once.
 
+## An overload that did not end
+
+In a run of 210 s at 105,000 writes/s, a dip of 5 s was followed by 75 s in which about 3% of the writes were refused. Before and after, the cluster served all of them at the same median of 30 ms. A limit of 30 ms of work is exceeded by every fluctuation of such a backend, and each refusal postponed the end of the overload.
+
+The limit now grows to 100 ms of work while few requests are refused. The first version judged "few" in each interval of 100 ms, and gained nothing in the model (576,400 refusals against 593,400), because an interval with a pause has many. A moving average gives none.
+
+On a real cluster at 75,000 writes/s, all storage nodes were stopped for 4 s and then for 50 ms of every 210. Three alternating runs, the last on a very busy host:
+
+| | Refusals in the last 20 s of 35 |
+|---|---|
+| Before | 235,868; 266,527; 491,204 |
+| After | 0; 0; 118,812 |
+
+The cost is that a slight but real overload queues for 100 ms, not 30. `disk-overload` in the same runs kept 115%, 48% and 76% of its peak before, and 91%, 42% and 42% after. The low results are about 580 MB/s of values, the rate of [the slowed disk](write-path.md#runs-of-minutes), so these runs cannot show whether the change costs throughput there.
+
 ## Limits
 
 The gateway sees only requests that have been sent: a client with fewer connections than the limit queues in its own pool and gets no 503. The limit covers all partitions together, so requests for a slow one can occupy most of it.

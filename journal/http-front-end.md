@@ -63,3 +63,9 @@ fasthttp stays. A sixth of the gateways' CPU is about a tenth of the cluster's, 
 | `ReduceMemoryUsage`, over a 2 KiB read buffer | 63.5 µs against 61.1 in the same run | No |
 | Raw `recvfrom` and `sendto` again, with 8 cores per gateway | Not timed by itself: the paired run mixed incompatible versions | Yes, since the transport uses the same code |
 | Waiting for readiness in place of the read that returns `EAGAIN` | Rejected on paper: `RawConn.Read` clears the readiness of a pipelined request that has already arrived | No |
+
+## Closing idle connections during a drain
+
+`TestRollingRestartFailsNoRequest` failed once in a full test run: two requests failed, the first with a broken pipe, about when a gateway began to drain. The gateway closed connections that had been idle for 1 s as soon as the drain began. A load balancer has not noticed by then, and `Connection: close` on the busy connections moves its requests to exactly those idle ones.
+
+Idle connections now stay open until the drain delay has passed. `TestIdleConnectionStaysOpenDuringDrainDelay` fails without that. The rolling restart test is unchanged. It passed 60 times both before and after the fix, so that this race caused its failure is inferred from the error and its time.

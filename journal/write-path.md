@@ -92,3 +92,27 @@ Pinned cores were only 3 to 11% idle. The likely cause is this kernel's placemen
 `sched_vcpu_pack=15` and without halt polling.
 
 At 206,000 writes/s the disk writes 880 MB/s and compaction reads 580, together over three quarters of its bandwidth.
+
+## Runs of minutes
+
+The headline is 125,000/s because 140,000/s did not repeat: its p99 was 199, 26 and 30 ms on one virtual machine, and it got
+503s in three runs of three on another. 125,000/s also failed twice on a host that took 1.7 and 8 of the cores.
+
+The first explanation was that the disk slows after 35 to 60 GB of writes. That was too simple. `fio` overwrote 6 GB of files at
+1.95 GB/s for 215 GB without slowing. Only new files slow down, after 40 to 50 GB, to between 0.46 and 0.94 GB/s. A write cache
+in the host is the likely reason.
+
+The disk is not the whole cause either. One node in a run at 105,000/s, from samples of 3 s:
+
+| Seconds | Log, MB/s | Packs and index written, MB/s | Read, MB/s | Index files, MB |
+|---|---|---|---|---|
+| 10 to 40 | 124 | 19 to 58 | 85 to 145 | 24 to 83 |
+| 175 to 210 | 124 | 32 to 144 | 49 to 203 | 433 to 677 |
+
+Each compaction of level 0 rewrites a base level that keeps growing, and it is not paced. Untried: a higher level 0 threshold,
+which costs reads. That run also showed [an overload that did not end](admission-control.md#an-overload-that-did-not-end).
+The runs of 300 s in the documentation predate that fix.
+
+`fast-wave` had a p99 of 46 ms for 25 s, which hid its result for 300 s: 15% and 12% of the writes refused on two machines.
+Admission control was the suspect, wrongly. On a busy host, 45 s without it gave 74,700 writes/s with timeouts, and 66,200 with it;
+neither is near the 105,000 offered. A key follower wrote 11 GB in those 300 s, of which about 3 GB were its log.

@@ -5,7 +5,7 @@
 # arguments it lists them. It needs jq and `make build`, and reads the variables
 # of lib/cluster.sh and these:
 #
-#   HEADLINE_RATE     writes per second of the headline (default: 110000)
+#   HEADLINE_RATE     writes per second of the headline (default: 125000)
 #   PEAK_RATE         writes per second that count as peak load (default: 150000)
 #   DURATION_SECONDS  length of each measurement (default: 20)
 #   OUTPUT_DIRECTORY  existing directory that keeps the full reports
@@ -69,7 +69,7 @@ measure_kill() {
 	time_command "catch-up of $node" wait_until_healthy
 }
 
-scenario_headline() { measure --rate "${HEADLINE_RATE:-110000}" --duration 60s; }
+scenario_headline() { measure --rate "${HEADLINE_RATE:-125000}" --duration 60s; }
 scenario_closed_loop() { measure "${closed_loop[@]}"; }
 scenario_overload() { measure --rate $((peak_rate * 2)); }
 scenario_wave() { measure "${high_load[@]}"; }
