@@ -94,6 +94,22 @@ The first versions of E missed the last one. The successor erased only users tha
 confirms its leadership before it calls a user unknown. Batches now wait in a queue before their erasure. E also cuts the successor
 off from the storage nodes, whose fences would hide a stale key, and the other gateways off from the deposed leader.
 
+### Repeated after the fixes to draining and admission
+
+D and E ran again on 1e7e750, as did H: 11 servers in 3 zones for 330 s. In H the key leader was killed and paused, the network was
+partitioned in both ways, one zone lost power three times (returning intact, old and empty), and all servers lost power twice. None found a violation.
+
+| Promise | Evidence | D | E | H |
+|---|---|---|---|---|
+| P1 | Acknowledged writes | 12,025 | 26,469 | 36,837 |
+| P2 | Reads refused with 410 | 12,220 | 19,442 | 29,361 |
+| | Verdicts `erased`; the others were `inconclusive` | 1,031 of 1,031 | 1,376 of 1,883 | 2,162 of 2,570 |
+| P3 | Writes that raced an erasure | 3,036 | 4,492 | 10,122 |
+| P4 | Purged users with a valid receipt | 498,000 | 907,000 | 463,200 |
+| P5 | Files without user data | 2,124 | 1,206 | 2,921 |
+
+The `inspect` of H omitted most copies of key nodes taken after the power losses. No run has enough clients to cause an overload.
+
 ## Findings
 
 | Found by | Fault | Fix | Test |
