@@ -64,3 +64,5 @@ The cost is that a slight but real overload queues for 100 ms, not 30. `disk-ove
 ## Limits
 
 The gateway sees only requests that have been sent: a client with fewer connections than the limit queues in its own pool and gets no 503. The limit covers all partitions together, so requests for a slow one can occupy most of it.
+
+An overload still does not end while the backend keeps pausing for over about 80 ms. An independent run with pauses of 150 ms in every 510 refused nothing without an earlier overload, and 25% after one. Ending the overload when a quarter of the samples find a short queue cut the model's refusals from 1,473,792 to 290,627, and no further, probably because the overload began again. It was not kept: a full fix must also change the rule that starts an overload, for example to CoDel's minimum queue over a window.
