@@ -32,6 +32,8 @@ type faultInjector struct {
 
 	archiveDownUntil time.Duration
 	recoveryCount    int
+	// isMembershipFrozen delays the leader's changes of Raft membership.
+	isMembershipFrozen bool
 }
 
 // countDiskOperation reports whether the process crashes during the operation.

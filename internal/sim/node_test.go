@@ -26,6 +26,8 @@ type node struct {
 	oldDisk   dataDisk
 	downUntil time.Duration
 	problem   error
+	// remountDisks is nil unless the node runs on empty mounts.
+	remountDisks func()
 
 	// store is nil while the process is down.
 	store     *seal.Store

@@ -14,8 +14,8 @@ func isLongRun() bool { return os.Getenv("SHREDSTORE_LONG_TESTS") == "1" }
 
 // faultMix gives the mean time between events of each kind. Zero means never.
 type faultMix struct {
-	transientFault, permanentFault, recovery time.Duration
-	deposeProbability                        float64
+	transientFault, permanentFault, mountSwap, recovery time.Duration
+	deposeProbability                                   float64
 }
 
 var defaultMix = faultMix{transientFault: 2 * time.Second, permanentFault: 3 * time.Second, recovery: time.Minute, deposeProbability: 0.05}
@@ -54,6 +54,9 @@ func (m faultMix) runScenario(s *simulator) {
 		if s.drawEvent(m.permanentFault) {
 			s.injectPermanentFault()
 		}
+		if s.drawEvent(m.mountSwap) {
+			drawElement(s, s.nodes[:memberCount/2]).swapMounts()
+		}
 		if s.drawEvent(m.recovery) && len(s.oracle.receipted) > 0 {
 			lag := s.drawDuration(maxOutage)
 			s.faults.archiveDownUntil = s.now + lag + 2*tickInterval
@@ -74,7 +77,9 @@ func (m faultMix) runScenario(s *simulator) {
 	s.waitUntilSettled()
 }
 
-func TestPromisesHoldUnderRandomFaults(t *testing.T) {
+func TestPromisesHoldUnderRandomFaults(t *testing.T) { defaultMix.runSeeds(t) }
+
+func (m faultMix) runSeeds(t *testing.T) {
 	firstSeed, seedCount := uint64(0), uint64(15)
 	if seed, err := strconv.ParseUint(os.Getenv(seedVariable), 10, 64); err == nil {
 		firstSeed, seedCount = seed, 1
@@ -83,7 +88,7 @@ func TestPromisesHoldUnderRandomFaults(t *testing.T) {
 		seedCount = 300
 	}
 	for seed := firstSeed; seed < firstSeed+seedCount; seed++ {
-		if err := runSimulation(t, seed, plantedBug{}, defaultMix.runScenario); err != nil {
+		if err := runSimulation(t, seed, plantedBug{}, m.runScenario); err != nil {
 			t.Error(err)
 		}
 	}

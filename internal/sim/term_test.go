@@ -131,7 +131,7 @@ func (t *term) runTick() {
 	case isStepDue:
 		t.requestShares()
 	}
-	if isStepDue {
+	if isStepDue && !t.faults.isMembershipFrozen {
 		t.changeMembership()
 	}
 }

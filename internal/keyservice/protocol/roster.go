@@ -77,8 +77,9 @@ func (r *Roster) GetHealth(member *state.Member) Health {
 func (r *Roster) ObserveReport(view *state.View, group GroupStatus, report Report) (isSuperseded bool) {
 	member := view.FindParticipant(report.SigningKey)
 	if member == nil {
-		// A replaced member votes until its removal, which may need its vote.
-		isLeaving := slices.Contains(view.RetiredKeys, report.SigningKey) &&
+		// A replaced member votes until its removal, which may need its vote. If its node
+		// has a successor, the removal waits for that replica, so this one must stop.
+		isLeaving := slices.Contains(view.RetiredKeys, report.SigningKey) && hasDeparted(view, report.Replica.Node()) &&
 			slices.Contains(slices.Concat(group.Voters, group.ControllerVoters), report.Replica)
 		return group.IsRootOpen && !isLeaving
 	}
@@ -111,8 +112,10 @@ func PlanMembership(view *state.View, currentVoters []wire.ReplicaID) (voters, l
 }
 
 func hasDepartedVoter(view *state.View, voters []wire.ReplicaID) bool {
-	participants := view.ListParticipants()
-	return slices.ContainsFunc(voters, func(voter wire.ReplicaID) bool {
-		return !slices.ContainsFunc(participants, func(member *state.Member) bool { return member.Node == voter.Node() })
-	})
+	return slices.ContainsFunc(voters, func(voter wire.ReplicaID) bool { return hasDeparted(view, voter.Node()) })
+}
+
+// hasDeparted reports whether no participant runs on node.
+func hasDeparted(view *state.View, node wire.NodeID) bool {
+	return !slices.ContainsFunc(view.ListParticipants(), func(member *state.Member) bool { return member.Node == node })
 }
