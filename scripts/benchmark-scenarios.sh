@@ -99,6 +99,27 @@ scenario_disk_overload() {
 	measure "${workload[@]}" --rate "$(jq '.total.write.per_second * 2' "$output_directory/$scenario.json")" --warmup 10s
 }
 
+# pause_storage SECONDS stops every storage node.
+pause_storage() {
+	local pids
+	mapfile -t pids < <(query_nodes 'select(.role == "storage") | .pid')
+	kill -s STOP "${pids[@]}" && sleep "$1" && kill -s CONT "${pids[@]}"
+}
+
+repeat_storage_pauses() {
+	local deadline=$((SECONDS + 37))
+	pause_storage 4
+	while ((SECONDS < deadline)); do
+		sleep 0.35 && pause_storage 0.15
+	done
+}
+
+# The first pause starts an overload, which must end although shorter ones continue.
+scenario_overload_recovery() {
+	measure_event repeat_storage_pauses "${half_load[@]}" --duration 40s
+	echo "  rejected in the last 20 s: $(jq '[.series[-20:][].write.rejected] | add' "$output_directory/$scenario.json")"
+}
+
 create_backup() { time_command "full backup" "$binary" backup create --full; }
 scenario_backup() { measure_event create_backup "${half_load[@]}"; }
 

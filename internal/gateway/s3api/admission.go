@@ -26,6 +26,9 @@ const (
 	usualRateWindow = time.Second
 	// recoveryDelay is how long no request is refused before an overload ends.
 	recoveryDelay = time.Second
+	// minStandingTime is how long the queue must not have drained to count as
+	// standing. A backend that drains it between two pauses has spare capacity.
+	minStandingTime = time.Second
 	// smoothingFactor weights the newest interval in a moving average.
 	smoothingFactor = 0.2
 	// capacityDecay forgets the highest throughput over about ten seconds. A limit
@@ -78,6 +81,8 @@ type adaptiveLimiter struct {
 	isOverloaded   bool
 	// recoveryTime is how long there has been neither a long queue nor a refusal.
 	recoveryTime time.Duration
+	// standingTime is how long ago a sample last found the queue drained.
+	standingTime time.Duration
 }
 
 // busyPeriod is a time during which the queue is mostly above the limit.
@@ -137,7 +142,10 @@ func (l *adaptiveLimiter) adaptLimit(isCPUSaturated bool) {
 	l.adaptExtraLatency(completionCount, refusalCount, isCPUSaturated)
 	arrivalCount := completionCount + inFlight - l.sampledInFlight
 	l.sampledInFlight = inFlight
-	limit := l.estimateLimit(completionCount)
+	limit, drainedLength := l.estimateLimit(completionCount)
+	if l.standingTime += admissionInterval; inFlight < drainedLength {
+		l.standingTime = 0
+	}
 
 	hasExcess := refusalCount > 0 || max(l.queueLength, float64(inFlight)) > float64(limit)
 	if l.busyPeriod.addInterval(hasExcess, arrivalCount, completionCount, l.usualPerSecond); l.busyPeriod.duration == 0 {
@@ -146,7 +154,8 @@ func (l *adaptiveLimiter) adaptLimit(isCPUSaturated bool) {
 	if l.recoveryTime += admissionInterval; hasExcess {
 		l.recoveryTime = 0
 	}
-	l.isOverloaded = l.isOverloaded && l.recoveryTime < recoveryDelay || l.busyPeriod.isOverload(l.usualPerSecond)
+	l.isOverloaded = l.isOverloaded && l.recoveryTime < recoveryDelay ||
+		l.standingTime >= minStandingTime && l.busyPeriod.isOverload(l.usualPerSecond)
 	if !l.isOverloaded {
 		limit = math.MaxInt64
 	}
@@ -158,6 +167,11 @@ func (l *adaptiveLimiter) adaptExtraLatency(completionCount, refusalCount int64,
 	switch {
 	case isCPUSaturated && refusalCount*completionsPerRefusal > completionCount:
 		l.extraLatency = min(l.extraLatency+extraLatencyStep, maxExtraLatency)
+	case l.isOverloaded && l.standingTime < minStandingTime:
+		// The limit is too low to keep the backend busy from one pause to the next.
+		if refusalCount > 0 {
+			l.extraLatency = min(l.extraLatency+extraLatencyStep, maxExtraLatency)
+		}
 	case l.refusalsPerSecond > maxJitterRefusalRatio*l.requestsPerSecond || l.extraLatency > maxJitter:
 		l.extraLatency = max(l.extraLatency-extraLatencyStep, 0)
 	case refusalCount > 0:
@@ -167,14 +181,16 @@ func (l *adaptiveLimiter) adaptExtraLatency(completionCount, refusalCount int64,
 	}
 }
 
-// estimateLimit updates the averages and returns the limit for an overload.
-func (l *adaptiveLimiter) estimateLimit(completionCount int64) int64 {
+// estimateLimit updates the averages and returns the limit for an overload, and the
+// length below which the queue counts as drained.
+func (l *adaptiveLimiter) estimateLimit(completionCount int64) (limit, drainedLength int64) {
 	throughput := float64(completionCount) / admissionInterval.Seconds()
 	l.requestsPerSecond += smoothingFactor * (throughput - l.requestsPerSecond)
 	l.capacityPerSecond = max(l.requestsPerSecond, capacityDecay*l.capacityPerSecond)
 	l.queueLength += smoothingFactor * (float64(l.sampledInFlight) - l.queueLength)
-	latency := max(targetLatency, 2*l.estimateUnloadedLatency()) + l.extraLatency
-	return max(l.minLimit, int64(l.capacityPerSecond*latency.Seconds()))
+	latency := max(targetLatency, 2*l.estimateUnloadedLatency())
+	limit = max(l.minLimit, int64(l.capacityPerSecond*(latency+l.extraLatency).Seconds()))
+	return limit, min(limit/2, max(l.minLimit, int64(l.capacityPerSecond*latency.Seconds())))
 }
 
 func (l *adaptiveLimiter) estimateUnloadedLatency() time.Duration {

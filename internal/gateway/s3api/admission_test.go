@@ -50,24 +50,53 @@ func TestOverloadKeepsThroughputAndBoundsTheQueue(t *testing.T) {
 	}
 }
 
+// pauseCycle is a backend that alternates between a pause and its burst capacity.
+type pauseCycle struct {
+	pause, burst  time.Duration
+	burstCapacity int64
+}
+
+func (m *loadModel) runCycles(duration time.Duration, offeredRate int64, cycle pauseCycle) (completed, refused int64) {
+	for end := m.elapsed + duration; m.elapsed < end; {
+		_, refusedInPause := m.runLoad(cycle.pause, offeredRate, 0)
+		completedInBurst, refusedInBurst := m.runLoad(cycle.burst, offeredRate, cycle.burstCapacity)
+		completed, refused = completed+completedInBurst, refused+refusedInPause+refusedInBurst
+	}
+	return completed, refused
+}
+
 // A busy disk pauses for longer than targetLatency, although its mean capacity suffices.
-func TestOverloadEndsDespiteJitter(t *testing.T) {
-	const offeredRate, burstCapacity = 50, 75
-	model := loadModel{limiter: adaptiveLimiter{minLimit: 1024}}
-	runWithJitter := func(cycleCount int) (refused int64) {
-		for range cycleCount {
-			_, duringPause := model.runLoad(50*time.Millisecond, offeredRate, 0)
-			_, duringBurst := model.runLoad(160*time.Millisecond, offeredRate, burstCapacity)
-			refused += duringPause + duringBurst
+func TestOverloadEndsDespitePauses(t *testing.T) {
+	const offeredRate = 50
+	for cycle, maxRecoveryTime := range map[pauseCycle]time.Duration{
+		{50 * time.Millisecond, 160 * time.Millisecond, 75}:   5 * time.Second,
+		{150 * time.Millisecond, 360 * time.Millisecond, 75}:  10 * time.Second,
+		{150 * time.Millisecond, 360 * time.Millisecond, 125}: 10 * time.Second,
+		{400 * time.Millisecond, 730 * time.Millisecond, 100}: 30 * time.Second,
+	} {
+		model := loadModel{limiter: adaptiveLimiter{minLimit: 1024}}
+		if model.runLoad(5*time.Second, offeredRate, offeredRate/2); !model.limiter.isOverloaded {
+			t.Fatal("isOverloaded = false at twice the capacity")
 		}
-		return refused
+		model.runCycles(maxRecoveryTime, offeredRate, cycle)
+		if _, refused := model.runCycles(5*time.Minute, offeredRate, cycle); refused > 0 {
+			t.Errorf("cycle %+v: refused %d requests after the capacity had returned, expected none", cycle, refused)
+		}
 	}
-	if model.runLoad(5*time.Second, offeredRate, offeredRate/2); !model.limiter.isOverloaded {
-		t.Fatal("isOverloaded = false at twice the capacity")
+}
+
+func TestOverloadWithPausesKeepsThroughputAndBoundsTheQueue(t *testing.T) {
+	const offeredRate, cycleCount = 60, 100
+	cycle := pauseCycle{150 * time.Millisecond, 360 * time.Millisecond, 75}
+	duration := cycleCount * (cycle.pause + cycle.burst)
+	model := loadModel{limiter: adaptiveLimiter{minLimit: 1024}}
+	model.runCycles(duration, offeredRate, cycle)
+	completed, _ := model.runCycles(duration, offeredRate, cycle)
+	if capacity := cycleCount * cycle.burst.Milliseconds() * cycle.burstCapacity; completed < capacity*99/100 {
+		t.Errorf("completed %d requests, expected at least 99%% of %d", completed, capacity)
 	}
-	runWithJitter(25)
-	if refused := runWithJitter(500); refused > 0 {
-		t.Errorf("refused %d requests after the capacity had returned, expected none", refused)
+	if limit, maxLimit := model.limiter.limit.Load(), offeredRate*cycle.pause.Milliseconds(); limit > maxLimit {
+		t.Errorf("limit = %d, expected at most %d", limit, maxLimit)
 	}
 }
 
