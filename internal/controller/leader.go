@@ -18,6 +18,9 @@ const (
 	witnessInterval = time.Second
 	// planningPauseFactor makes planning use at most a tenth of a core.
 	planningPauseFactor = 9
+	// mirrorTimeout is how long a node may lead although its key replica has no leader.
+	mirrorTimeout          = 5 * time.Second
+	keyLeaderCheckInterval = time.Second
 )
 
 // leader is the controller's activity during one term.
@@ -33,6 +36,9 @@ type leader struct {
 	activities  sync.WaitGroup
 	witnessedAt time.Time
 	archive     *archive
+	// mirroredAt is when the node's key replica was last current.
+	mirroredAt         time.Time
+	keyLeaderCheckedAt time.Time
 	// settledInput is the last input for which the planner found nothing to do.
 	settledInput  planningInput
 	settledHealth map[wire.NodeID]topology.Health
@@ -59,6 +65,7 @@ func (l *leader) run(ctx context.Context) {
 		l.lastInheritedJobID = job.ID
 	}
 	l.config.Logger.Info("became controller leader")
+	l.mirroredAt = time.Now()
 	l.leader.Store(l)
 	for _, step := range []func(context.Context) error{l.mirrorKeyGroup, l.commitReports, l.planPlacement, l.startJobs, l.archiveState} {
 		l.activities.Go(func() {
@@ -108,11 +115,25 @@ func (l *leader) changeTopology(ctx context.Context, change topology.Command) er
 	return err
 }
 
+// mirrorKeyGroup copies the membership of the node's key replica. A replica that
+// missed its own removal never learns of it, so without a key leader the node
+// transfers the controller's leadership.
 func (l *leader) mirrorKeyGroup(context.Context) error {
-	if keyGroup := l.config.Host.GetGroup(wire.KeyServiceGroup); keyGroup != nil {
-		if status := keyGroup.GetStatus(); !status.IsRecovering && status.Leader != 0 && len(status.Membership.Voters) > 0 {
-			l.group.SetTarget(status.Membership.Voters, status.Membership.Learners)
-		}
+	keyGroup := l.config.Host.GetGroup(wire.KeyServiceGroup)
+	if keyGroup == nil {
+		return nil
+	}
+	status := keyGroup.GetStatus()
+	if !status.IsLeader && time.Since(l.keyLeaderCheckedAt) >= keyLeaderCheckInterval {
+		l.keyLeaderCheckedAt = time.Now()
+		keyGroup.ReadIndex(func(uint64, error) {}) // A follower then checks that its leader answers.
+	}
+	if !status.IsRecovering && status.Leader != 0 && len(status.Membership.Voters) > 0 {
+		l.mirroredAt = time.Now()
+		l.group.SetTarget(status.Membership.Voters, status.Membership.Learners)
+	} else if time.Since(l.mirroredAt) >= mirrorTimeout {
+		voters := l.group.GetStatus().Membership.Voters
+		l.group.TransferLeadership(voters[rand.IntN(len(voters))].Node())
 	}
 	return nil
 }

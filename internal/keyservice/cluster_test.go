@@ -13,7 +13,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/controller"
 	"github.com/harbornote/shredstore/internal/keyclient"
+	"github.com/harbornote/shredstore/internal/multiraft"
 	"github.com/harbornote/shredstore/internal/seal"
 	"github.com/harbornote/shredstore/internal/seal/sealtest"
 	"github.com/harbornote/shredstore/internal/testutil"
@@ -83,6 +85,8 @@ type testNode struct {
 	device        *sealtest.Device
 	replaces      string
 	isReady       atomic.Bool
+	// host is set once the node has started a controller.
+	host atomic.Pointer[multiraft.Host]
 	// stop is nil unless the node runs.
 	stop func()
 }
@@ -98,9 +102,13 @@ type testCluster struct {
 	nodes     []*testNode
 	client    *keyclient.Client
 	verifier  *receipt.Verifier
+
+	hasControllers bool
 }
 
-func startCluster(t testing.TB, nodeCount int) *testCluster {
+func enableControllers(c *testCluster) { c.hasControllers = true }
+
+func startCluster(t testing.TB, nodeCount int, options ...func(*testCluster)) *testCluster {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*testTimeout)
 	t.Cleanup(cancel)
 	c := &testCluster{
@@ -109,6 +117,9 @@ func startCluster(t testing.TB, nodeCount int) *testCluster {
 		accessKey: wire.GenerateAccessKey(wire.AllPermissions),
 	}
 	c.accessKey.DailyErasureQuota = 0
+	for _, applyOption := range options {
+		applyOption(c)
+	}
 	for range nodeCount {
 		name := c.addNode().name
 		c.settings.KeyNodes = append(c.settings.KeyNodes, wire.NamedAddress{Name: name})
@@ -149,6 +160,16 @@ func (c *testCluster) startNode(node *testNode, endpoint *transport.Endpoint) {
 		Name: node.name, DataDirectory: node.dataDirectory, Endpoint: endpoint, SealStore: c.openStore(node),
 		Settings: c.settings, InitialAccessKey: c.accessKey, Replaces: node.replaces, Storage: c.storage,
 		Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", node.name), SetReady: node.isReady.Store,
+	}
+	if c.hasControllers {
+		config.StartController = func(shared ControllerConfig) (func(), error) {
+			started, err := controller.Start(controller.Config{
+				Host: shared.Host, Replica: shared.Replica, InitialVoters: shared.InitialVoters, Directory: shared.Directory,
+				Endpoint: endpoint, Settings: c.settings, Logger: config.Logger,
+			})
+			node.host.Store(shared.Host)
+			return started.Stop, err
+		}
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	done := make(chan error, 1)

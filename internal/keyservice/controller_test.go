@@ -1,0 +1,42 @@
+package keyservice
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/harbornote/shredstore/internal/multiraft"
+	"github.com/harbornote/shredstore/internal/testutil"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+func (n *testNode) getGroup(id wire.GroupID) *multiraft.Group { return n.host.Load().GetGroup(id) }
+
+func (c *testCluster) transferLeadership(id wire.GroupID, successor *testNode) {
+	c.t.Helper()
+	testutil.WaitUntil(c.t, testTimeout, successor.name+" leads", func() bool {
+		for _, node := range c.nodes {
+			node.getGroup(id).TransferLeadership(wire.NewNodeID(successor.name))
+		}
+		return successor.getGroup(id).GetStatus().IsLeader
+	})
+}
+
+func TestControllerLeaderMissesItsRemovalFromTheKeyGroup(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, enableControllers)
+	c.waitUntilHealthy(c.nodes...)
+	outgoing, keyLeader := c.nodes[0], c.nodes[1]
+	outgoingReplica := c.readRecord(outgoing).Replica
+	c.transferLeadership(wire.ControllerGroup, outgoing)
+	c.transferLeadership(wire.KeyServiceGroup, keyLeader)
+	c.network.Cut(wire.NewNodeID(outgoing.name), wire.NewNodeID(keyLeader.name))
+	incoming := c.addNode()
+	incoming.replaces = outgoing.name
+	c.startNodes(incoming)
+	testutil.WaitUntil(t, testTimeout, "the key group has removed the outgoing voter", func() bool {
+		return !slices.Contains(keyLeader.getGroup(wire.KeyServiceGroup).GetStatus().Membership.Voters, outgoingReplica)
+	})
+	c.network.Heal()
+	c.waitUntilHealthy(c.nodes[1:]...)
+	testutil.WaitUntil(t, testTimeout, "the outgoing node has retired", func() bool { return c.readRecord(outgoing).IsRetired })
+}
