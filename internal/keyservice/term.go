@@ -174,6 +174,7 @@ func (t *term) getGroupStatus() protocol.GroupStatus {
 func (t *term) maintainMembership() {
 	const interval = 100 * time.Millisecond
 	for isLeading := true; isLeading; isLeading = waitForEvent(t.ctx, interval, nil) {
-		t.group.SetTarget(protocol.PlanMembership(t.state.View(), t.getGroupStatus().Voters))
+		status := t.group.GetStatus()
+		t.group.SetTarget(protocol.PlanMembership(t.state.View(), status.Membership.Voters, status.Lagging))
 	}
 }

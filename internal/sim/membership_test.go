@@ -12,7 +12,8 @@ import (
 // changeMembership takes one step toward protocol.PlanMembership, in the order
 // that multiraft.Group.SetTarget documents.
 func (t *term) changeMembership() {
-	voters, learners := protocol.PlanMembership(t.state.View(), t.listVoters())
+	lagging := slices.DeleteFunc(t.listVoters(), func(voter wire.ReplicaID) bool { return !t.isLagging(voter) })
+	voters, learners := protocol.PlanMembership(t.state.View(), t.listVoters(), lagging)
 	target, current := slices.Concat(voters, learners), t.listVoters()
 	for _, learner := range t.membership.Learners {
 		current = append(current, wire.ReplicaID(learner))

@@ -183,3 +183,20 @@ func TestRecoveryWaitsForAnUnarchivedLease(t *testing.T) {
 		s.waitUntilSettled()
 	})
 }
+
+func TestMinorityLosesSealStoresDuringAReplacement(t *testing.T) {
+	runScenario(t, func(s *simulator) {
+		erased := s.startWithUsers()
+		s.runFor(time.Second)
+		s.nodes[0].addSuccessor()
+		s.runUntil("the replacement has started", func() bool { return s.oracle.newest.Replacement != nil })
+		s.faults.isMembershipFrozen = true
+		s.runUntil("the replacement is approved", func() bool { return s.oracle.newest.Replacement == nil })
+		s.nodes[3].detachSealStore()
+		s.nodes[4].detachSealStore()
+		s.faults.isMembershipFrozen = false
+		s.runUntil("every member is repaired", s.isRepaired)
+		erased.isErasureRequested = true
+		s.waitUntilSettled()
+	})
+}

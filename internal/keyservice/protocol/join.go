@@ -123,9 +123,11 @@ func (r *Roster) checkReplaceable(view *state.View, group GroupStatus, outgoing 
 	if !group.IsRootOpen {
 		return fmt.Errorf("the leader has not opened the root of epoch %d: %w", view.Epoch, wire.ErrConflict)
 	}
-	// The controller keeps a departed voter for as long as its successor is stuck.
-	isControllerBehind := hasDepartedVoter(view, group.ControllerVoters) && slices.Contains(group.ControllerVoters, outgoing.Replica)
-	if (view.Replacement != nil && !view.IsIncoming(outgoing)) || hasDepartedVoter(view, group.Voters) || isControllerBehind {
+	// A group keeps a departed voter for as long as a learner is stuck, so a learner may be replaced.
+	mustAwaitRemoval := func(voters []wire.ReplicaID) bool {
+		return hasDepartedVoter(view, voters) && slices.Contains(voters, outgoing.Replica)
+	}
+	if (view.Replacement != nil && !view.IsIncoming(outgoing)) || mustAwaitRemoval(group.Voters) || mustAwaitRemoval(group.ControllerVoters) {
 		return fmt.Errorf("another key node is being replaced: %w", wire.ErrConflict)
 	}
 	shareCount := 0

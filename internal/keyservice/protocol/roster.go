@@ -94,10 +94,13 @@ func (r *Roster) ObserveReport(view *state.View, group GroupStatus, report Repor
 }
 
 // PlanMembership returns the Raft membership to move to from the current voters.
-// An incoming member is a learner until it is approved and the outgoing voter
-// has been removed.
-func PlanMembership(view *state.View, currentVoters []wire.ReplicaID) (voters, learners []wire.ReplicaID) {
-	isRemovalPending := hasDepartedVoter(view, currentVoters)
+// An incoming member is a learner until it is approved. The voter that it replaces
+// stays until the promotion, so that the group tolerates as many faults as before,
+// unless that voter is in lagging: then it is removed first.
+func PlanMembership(view *state.View, currentVoters, lagging []wire.ReplicaID) (voters, learners []wire.ReplicaID) {
+	isRemovalPending := slices.ContainsFunc(currentVoters, func(voter wire.ReplicaID) bool {
+		return hasDeparted(view, voter.Node()) && slices.Contains(lagging, voter)
+	})
 	for _, member := range view.ListParticipants() {
 		switch {
 		case view.IsOutgoing(member) && view.FindMemberByName(member.Signer.Name) != nil:

@@ -1,0 +1,65 @@
+package keyservice
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/keyclient"
+	"github.com/harbornote/shredstore/internal/keyservice/protocol"
+	"github.com/harbornote/shredstore/internal/testutil"
+	"github.com/harbornote/shredstore/internal/transport"
+	"github.com/harbornote/shredstore/internal/wire"
+)
+
+// approveSuccessor returns a stopped node whose replacement of outgoing is approved.
+func (c *testCluster) approveSuccessor(outgoing *testNode) *testNode {
+	c.t.Helper()
+	incoming := c.addNode()
+	store, endpoint := c.openStore(incoming), c.network.AddEndpoint(incoming.name, wire.RoleKey)
+	defer store.Close()
+	defer endpoint.Close()
+	candidate, err := protocol.NewCandidate(c.settings.ClusterID, wire.NamedAddress{Name: incoming.name}, store, generateDirectoryName())
+	testutil.RequireNoError(c.t, err)
+	candidate.Replaces = outgoing.name
+	_, err = transport.CallJSON[protocol.Admission](c.ctx, transport.NewLeaderClient(endpoint), transport.LaneControl, methodJoin, candidate)
+	testutil.RequireNoError(c.t, err)
+	testutil.WaitUntil(c.t, testTimeout, "the replacement is approved", func() bool {
+		status := c.getStatus()
+		return status.Replacement == "" &&
+			slices.ContainsFunc(status.Members, func(member keyclient.MemberStatus) bool { return member.Name == incoming.name })
+	})
+	return incoming
+}
+
+func TestMemberLosesADiskBeforeASuccessorHasCaughtUp(t *testing.T) {
+	t.Parallel()
+	for _, fault := range []string{"empty data directory", "empty seal store"} {
+		t.Run(fault, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, 3, enableControllers)
+			storageID := c.createUser("marek")
+			c.waitUntilHealthy(c.nodes...)
+			incoming, damaged := c.approveSuccessor(c.nodes[0]), c.nodes[1]
+			// The leader makes every membership change that does not need the successor.
+			time.Sleep(time.Second)
+			c.stopNodes(damaged)
+			nodeFaults[fault](c, damaged)
+			c.startNodes(damaged, incoming)
+			testutil.WaitUntil(t, testTimeout, "both nodes are ready", func() bool { return damaged.isReady.Load() && incoming.isReady.Load() })
+			c.waitUntilHealthy(c.nodes[1:]...)
+			c.requireLive("marek", storageID)
+			c.eraseUser("marek")
+		})
+	}
+}
+
+func TestApprovedSuccessorLosesItsSealStore(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, enableControllers)
+	c.waitUntilHealthy(c.nodes...)
+	incoming := c.approveSuccessor(c.nodes[0])
+	nodeFaults["empty seal store"](c, incoming)
+	c.startNodes(incoming)
+	c.waitUntilHealthy(c.nodes[1:]...)
+}
