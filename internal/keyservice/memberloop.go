@@ -63,9 +63,17 @@ func (l *memberLoop) runStep(ctx context.Context) error {
 	return nil
 }
 
-// recordPeers follows changes of members, except while the log is replayed.
+// recordPeers follows changes of members, except while the log is replayed. It keeps
+// a replaced node that still votes, because an election after a restart may need it.
 func (l *memberLoop) recordPeers(view *state.View) error {
 	peers, record := protocol.ListPeers(view.Control), l.record.get()
+	voters := slices.Concat(l.group.GetStatus().Membership.Voters, l.controllerGroup.GetStatus().Membership.Voters)
+	for _, recorded := range record.Peers {
+		if slices.ContainsFunc(voters, func(voter wire.ReplicaID) bool { return voter.Node() == recorded.ID() }) &&
+			protocol.HasDeparted(view, recorded.ID()) {
+			peers = append(peers, recorded)
+		}
+	}
 	if view.Incarnation != record.Incarnation || slices.Equal(peers, record.Peers) || l.group.GetStatus().IsRecovering {
 		return nil
 	}

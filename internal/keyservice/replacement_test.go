@@ -63,3 +63,21 @@ func TestApprovedSuccessorLosesItsSealStore(t *testing.T) {
 	c.startNodes(incoming)
 	c.waitUntilHealthy(c.nodes[1:]...)
 }
+
+func TestAddressOfAReplacedVoterIsRecordedUntilItsRemoval(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, enableControllers)
+	c.waitUntilHealthy(c.nodes...)
+	outgoing, remaining := c.nodes[0], c.nodes[1]
+	isRecorded := func() bool {
+		return slices.ContainsFunc(c.readRecord(remaining).Peers, func(peer wire.NamedAddress) bool { return peer.Name == outgoing.name })
+	}
+	incoming := c.approveSuccessor(outgoing)
+	// The receipt needs a cosignature of remaining, which has then seen the approval.
+	c.eraseUser("halina")
+	if !isRecorded() {
+		t.Fatalf("the record of %s lacks the voter %s", remaining.name, outgoing.name)
+	}
+	c.startNodes(incoming)
+	testutil.WaitUntil(t, testTimeout, "the record omits the removed voter", func() bool { return !isRecorded() })
+}

@@ -79,7 +79,7 @@ func (r *Roster) ObserveReport(view *state.View, group GroupStatus, report Repor
 	if member == nil {
 		// A replaced member votes until its removal, which may need its vote. If its node
 		// has a successor, the removal waits for that replica, so this one must stop.
-		isLeaving := slices.Contains(view.RetiredKeys, report.SigningKey) && hasDeparted(view, report.Replica.Node()) &&
+		isLeaving := slices.Contains(view.RetiredKeys, report.SigningKey) && HasDeparted(view, report.Replica.Node()) &&
 			slices.Contains(slices.Concat(group.Voters, group.ControllerVoters), report.Replica)
 		return group.IsRootOpen && !isLeaving
 	}
@@ -99,7 +99,7 @@ func (r *Roster) ObserveReport(view *state.View, group GroupStatus, report Repor
 // unless that voter is in lagging: then it is removed first.
 func PlanMembership(view *state.View, currentVoters, lagging []wire.ReplicaID) (voters, learners []wire.ReplicaID) {
 	isRemovalPending := slices.ContainsFunc(currentVoters, func(voter wire.ReplicaID) bool {
-		return hasDeparted(view, voter.Node()) && slices.Contains(lagging, voter)
+		return HasDeparted(view, voter.Node()) && slices.Contains(lagging, voter)
 	})
 	for _, member := range view.ListParticipants() {
 		switch {
@@ -115,10 +115,10 @@ func PlanMembership(view *state.View, currentVoters, lagging []wire.ReplicaID) (
 }
 
 func hasDepartedVoter(view *state.View, voters []wire.ReplicaID) bool {
-	return slices.ContainsFunc(voters, func(voter wire.ReplicaID) bool { return hasDeparted(view, voter.Node()) })
+	return slices.ContainsFunc(voters, func(voter wire.ReplicaID) bool { return HasDeparted(view, voter.Node()) })
 }
 
-// hasDeparted reports whether no participant runs on node.
-func hasDeparted(view *state.View, node wire.NodeID) bool {
+// HasDeparted reports whether no participant runs on node.
+func HasDeparted(view *state.View, node wire.NodeID) bool {
 	return !slices.ContainsFunc(view.ListParticipants(), func(member *state.Member) bool { return member.Node == node })
 }
