@@ -61,8 +61,23 @@ On a real cluster at 75,000 writes/s, all storage nodes were stopped for 4 s and
 
 The cost is that a slight but real overload queues for 100 ms, not 30. `disk-overload` in the same runs kept 115%, 48% and 76% of its peak before, and 91%, 42% and 42% after. The low results are about 580 MB/s of values, the rate of [the slowed disk](write-path.md#runs-of-minutes), so these runs cannot show whether the change costs throughput there.
 
+### Longer pauses
+
+With pauses of 150 ms in every 510, an independent run refused nothing without an earlier overload, and 25% after one. Ending the overload when a quarter of the samples find a short queue cut the model's refusals from 1,473,792 to 290,627, and no further, probably because the overload began again.
+
+The rule that was kept comes from CoDel: a queue that drains at least once a second is not a standing one. Such a queue starts no overload. During an overload it shows that the limit leaves the backend idle, so each interval with a refusal raises the limit. The model then refuses nothing in 5 minutes, against 3.7 million. In a real overload with the same pauses it completes over 99% of the capacity, against 85%.
+
+Three alternating runs of 3ff1a1a and 2bb50b2, the first pair on a busy host:
+
+| Scenario | Before | After |
+|---|---|---|
+| `overload-recovery`: refusals in the last 20 s | 393,150; 359,109; 358,586 | 0; 0; 0 |
+| `overload`, 15 s: writes/s | 84,885; 179,803; 178,276 | 166,212; 185,349; 178,640 |
+| The same: refusals of 4.5 million requests | 166,273; 100,504; 91,640 | 48,822; 53,541; 15,995 |
+| `disk-overload`, 15 s: share of the peak | 108%; 95%; 104% | 113%; 102%; 109% |
+
+A gateway without spare CPU now refuses even less of the excess, which waits in the generator. The peaks of `disk-overload` were only 9,100 to 11,000 writes/s here, after the other two scenarios had used the disk.
+
 ## Limits
 
 The gateway sees only requests that have been sent: a client with fewer connections than the limit queues in its own pool and gets no 503. The limit covers all partitions together, so requests for a slow one can occupy most of it.
-
-An overload still does not end while the backend keeps pausing for over about 80 ms. An independent run with pauses of 150 ms in every 510 refused nothing without an earlier overload, and 25% after one. Ending the overload when a quarter of the samples find a short queue cut the model's refusals from 1,473,792 to 290,627, and no further, probably because the overload began again. It was not kept: a full fix must also change the rule that starts an overload, for example to CoDel's minimum queue over a window.

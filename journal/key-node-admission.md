@@ -40,3 +40,34 @@ replaced node must not stop while it is still a controller voter.
 **Bugs of the simulator.** It lost and duplicated a node's messages to itself, which proposed one creation twice and
 left a learner waiting for a snapshot; and it destroyed further disks while a member was gone for good. These
 accounted for the other failing seeds: after these fixes, seeds 0 to 1,199 passed.
+
+## Replacements that never finished
+
+**Original disks return.** `TestLostDisks` failed once, with seed 1600647437. A node had joined from empty mounts under a new
+identity, that replacement was approved before Raft removed the old voter, and then the original disks came back. A retired voter
+ran until its removal, and the removal waited for the successor on the same node. The node logged nothing, so I first searched
+its shutdown for a deadlock. A retired voter now stops if its node has a successor.
+
+The simulation had never returned a seal store. I discarded three versions of that fault:
+
+| Version | Outcome |
+|---|---|
+| Swap any two members once the cluster looks repaired | 3 of 3,000 seeds lost the quorum: a delayed join request of the previous swap superseded a third member. |
+| Swap two fixed nodes at any time | Missed the bug in all 15 seeds, since the next swap released the stuck node. 12 of 3,000 seeds panicked; the two that I traced swapped during the founding, a rollback that the simulator cannot detect. |
+| Swap one member of a repaired cluster | Found the bug, but covered less than the real test. |
+
+The kept version swaps two fixed nodes whenever they run their current replica. It fails 5 of 15 seeds without the fix, and none of 3,000 with it.
+
+A review for the same kind of fault reproduced three more, all with `--replaces`:
+
+| Fault | Fix |
+|---|---|
+| The design removes the old voter before it promotes the new one. Three key nodes then have two voters for the whole snapshot transfer, and one lost disk ends the quorum. | An old voter that is caught up stays until the promotion. One that is down or lagging is still removed first. |
+| Seal stores lost before that removal blocked it, and their own replacement waited for it. | The same |
+| The outgoing node led the controller and missed its own removal from the key group, so the controller's group never followed. | A controller leader without a current key replica for 5 s transfers its leadership. |
+
+The new order departs from the design. Shares and cosignatures follow the member set, not the Raft voters, so it does not change what a
+receipt proves. Its cost is that the old node may lead, and so hold the root, until the promotion. Members keep its address for that long.
+
+Not fixed, and not reproduced: a lagging controller group can promote the successor before it removes a dead old voter. With three key
+nodes, a second fault in that window would end the controller's quorum.
