@@ -110,6 +110,34 @@ partitioned in both ways, one zone lost power three times (returning intact, old
 
 The `inspect` of H omitted most copies of key nodes taken after the power losses. No run has enough clients to cause an overload.
 
+### Repeated after the fixes to key node replacement
+
+D and E ran again on 0971f78, as did I: 11 servers of one core in 3 zones for 537 s, with the faults of H, a paused zone, and these:
+
+- Nine starts of a key node on an empty data directory and seal store, with the originals back after 0.3 to 2 s. The leader had admitted the empty node in four.
+- Three replacements of the running key leader. Between approval and promotion, another key node lost its data directory in the first and
+  its power in the second. In the third all servers lost power, and it finished while one zone was still down.
+
+None found a violation, and every member was healthy again after each of these faults. Run I ended with the loss of every storage disk,
+a restore of three backups, and `inspect` of all files.
+
+| Promise | Evidence | D | E | I |
+|---|---|---|---|---|
+| P1 | Acknowledged writes | 11,224 | 24,892 | 59,721 |
+| | Object reads, all linearizable | 36,873 | 80,100 | 187,623 |
+| P2 | Reads refused with 410 | 8,175 | 15,241 | 63,998 |
+| | Keys that `audit` recovered, equal to the live users | 18,068 | 18,068 | 3,668 |
+| | Verdicts `erased`; the others were `inconclusive` | 711 of 717 | 1,434 of 1,434 | 5,098 of 5,657 |
+| P3 | Writes that raced an erasure | 2,514 | 3,920 | 14,104 |
+| P4 | Purged users with a valid receipt | 364,000 | 715,000 | 554,000 |
+| P5 | Files without user data | 1,544 | 1,541 | 2,724 |
+
+In I, the key leader's core was saturated. It lost its leadership twice with no fault of its own injected, and `status` showed running members
+as unreachable for seconds. After the power loss of the third replacement, the root opened 25 s after the restart; the successor's snapshot
+took the last 10 s. `audit` recovered three roots, and no erased user's key. None of these was traced further.
+
+No run overloaded a gateway. Every node of I had all key addresses in `--join`, so it does not show that the recorded peers suffice.
+
 ## Findings
 
 | Found by | Fault | Fix | Test |
