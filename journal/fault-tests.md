@@ -62,6 +62,7 @@ disk. No test had failed.
 The workload keeps old objects, so the data grows with time, and a rollback or rebuild takes time in proportion to the data. Each such fault
 therefore lengthens the next. At 6.9 GB and 49,000 chunks per node, a rebuild was still making progress after 65 s, and the harness allows
 120 s. With a larger disk, `TestLostDisks` may therefore exceed that timeout. Spare chunk files did not accumulate: there were five.
+A second attempt at `TestLostDisks` alone (commit `fbae18d`, seed 2851143885) was stopped in fault 24, at 38 GB, without a failure.
 
 ## Not covered here
 

@@ -12,6 +12,8 @@ type loadModel struct {
 	// connectionCount, unless zero, bounds the requests in flight. The others wait
 	// in the clients, and unsentCount counts them.
 	connectionCount, unsentCount int64
+	// minInFlight is the number of requests that the backend's own latency keeps in flight.
+	minInFlight int64
 }
 
 // runLoad advances in steps of 1 ms. Rates are in requests per step.
@@ -26,7 +28,7 @@ func (m *loadModel) runLoad(duration time.Duration, offeredRate, capacity int64)
 				refused++
 			}
 		}
-		for range min(capacity, m.limiter.countInFlight()) {
+		for range min(capacity, m.limiter.countInFlight()-m.minInFlight) {
 			m.limiter.release()
 			completed++
 		}
@@ -82,6 +84,20 @@ func TestOverloadEndsDespitePauses(t *testing.T) {
 		if _, refused := model.runCycles(5*time.Minute, offeredRate, cycle); refused > 0 {
 			t.Errorf("cycle %+v: refused %d requests after the capacity had returned, expected none", cycle, refused)
 		}
+	}
+}
+
+// A backend whose latency is near targetLatency never drains its queue.
+func TestOverloadEndsDespiteJitterOfASlowBackend(t *testing.T) {
+	const offeredRate, latencyMillis = 50, 25
+	cycle := pauseCycle{20 * time.Millisecond, 190 * time.Millisecond, 75}
+	model := loadModel{limiter: adaptiveLimiter{minLimit: 1024}, minInFlight: offeredRate * latencyMillis}
+	if model.runLoad(5*time.Second, 2*offeredRate, offeredRate); !model.limiter.isOverloaded {
+		t.Fatal("isOverloaded = false at twice the capacity")
+	}
+	model.runCycles(5*time.Second, offeredRate, cycle)
+	if _, refused := model.runCycles(time.Minute, offeredRate, cycle); refused > 0 {
+		t.Errorf("refused %d requests after the demand had fallen, expected none", refused)
 	}
 }
 
