@@ -46,6 +46,16 @@ Someone who did not write the search over write orders (commit `80cb643`) found 
 - The comparison with porcupine covered one object without listings, versions or tags, and the package's tests missed a planted bug that
   accepted every listing. `TestWriteOrderSearchAgreesOnVersionsTagsAndListings` catches it. Both comparisons catch three other planted bugs.
 
+## Repeating the suite
+
+The random tests draw new seeds in every run, so one pass says little about a rare fault. Two copies of the suite ran side by side on 32 cores,
+and one run of the first 31 failed: `TestFullDisks`, seed 149052489, with a division by zero in Pebble 2.1.7.
+
+`pebble.Open` can start an overdue compaction before it writes its options file. If that write fails, it frees its caches and unlocks the
+directory while the compaction runs. Both of our databases retry a failed open. They now use a scheduler that grants nothing until the open has
+succeeded. Limiting the concurrency to zero during the open would have been shorter, but Pebble caches that value until the next flush, and its
+default scheduler would still leak a goroutine with each such failure.
+
 ## The long run has not finished
 
 A run with `SHREDSTORE_LONG_TESTS=1` and `-parallel 3` at commit `e5ff70d` was stopped after 18 minutes, because it had used 40 GB of a shared

@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/harbornote/shredstore/internal/durable"
 	"github.com/harbornote/shredstore/internal/keytree"
 	"github.com/harbornote/shredstore/internal/wire"
 )
@@ -80,7 +81,7 @@ func Open(config Config) (*Database, error) {
 	}
 	d.ctx, d.stop = context.WithCancelCause(context.Background())
 	d.options.FS = &pacedFS{FS: d.options.FS, isAllowed: d.isPacingAllowed}
-	if d.pebble, err = pebble.Open(d.directory, d.options); err != nil {
+	if d.pebble, err = durable.OpenPebble(d.directory, d.options); err != nil {
 		return nil, errors.Join(fmt.Errorf("open key database %s: %w", d.directory, classifyError(err)), users.releaseMemory())
 	}
 	d.source = d.pebble

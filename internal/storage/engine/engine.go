@@ -138,7 +138,7 @@ func Open(config Config) (*Engine, error) {
 	if err != nil {
 		return nil, err
 	}
-	if e.database, err = pebble.Open(e.getPath(indexDirectory), e.options); err != nil {
+	if e.database, err = durable.OpenPebble(e.getPath(indexDirectory), e.options); err != nil {
 		return nil, fmt.Errorf("open index in %s: %w", config.Directory, classifyOpenError(err))
 	}
 	if err := errors.Join(e.removeTemporaryFiles(), e.loadPartitions()); err != nil {
