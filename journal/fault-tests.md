@@ -48,13 +48,15 @@ Someone who did not write the search over write orders (commit `80cb643`) found 
 
 ## Repeating the suite
 
-The random tests draw new seeds in every run, so one pass says little about a rare fault. Two copies of the suite ran side by side on 32 cores,
+The random tests draw new seeds in every run, so one pass says little about a rare fault. The whole suite and this package ran side by side on 32 cores,
 and one run of the first 31 failed: `TestFullDisks`, seed 149052489, with a division by zero in Pebble 2.1.7.
 
 `pebble.Open` can start an overdue compaction before it writes its options file. If that write fails, it frees its caches and unlocks the
 directory while the compaction runs. Both of our databases retry a failed open. They now use a scheduler that grants nothing until the open has
 succeeded. Limiting the concurrency to zero during the open would have been shorter, but Pebble caches that value until the next flush, and its
 default scheduler would still leak a goroutine with each such failure.
+
+With the new scheduler (76454c8), `headline` had a p99 of 33; 31; 31 ms on a development machine of 32 cores, alternating with the baseline's 371; 188; 255 ms.
 
 ## The long run has not finished
 
