@@ -138,6 +138,25 @@ took the last 10 s. `audit` recovered three roots, and no erased user's key. Non
 
 No run overloaded a gateway. Every node of I had all key addresses in `--join`, so it does not show that the recorded peers suffice.
 
+### Repeated after the new compaction scheduler
+
+Run J used 76454c8: 11 servers of one core in 3 zones for 330 s, with the faults of H and a killed storage node and gateway. It ended
+like I, and found no violation.
+
+| Promise | Evidence | J |
+|---|---|---|
+| P1 | Acknowledged writes | 53,882 |
+| | Object reads, all linearizable | 172,350 |
+| P2 | Reads refused with 410 | 54,532 |
+| | Keys that `audit` recovered, equal to the live users | 3,668 |
+| | Verdicts `erased`; the others were `inconclusive` | 4,236 of 4,450 |
+| P3 | Writes that raced an erasure | 12,440 |
+| P4 | Purged users with a valid receipt | 438,200 |
+| P5 | Files without user data | 3,181 |
+
+The manifests of every key and storage node record compactions. `audit` listed one damaged file, the unfinished output of a compaction
+in a copy of a paused key node; later copies held the complete table. D and E were not repeated, and J had no full disk, the fault that the scheduler is for.
+
 ## Findings
 
 | Found by | Fault | Fix | Test |
