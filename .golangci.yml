@@ -62,9 +62,9 @@ linters:
             - { pkg: github.com/harbornote/shredstore/internal/gateway, desc: roles never import each other }
             - { pkg: github.com/harbornote/shredstore/internal/keyservice, desc: roles never import each other }
             - { pkg: github.com/harbornote/shredstore/internal/controller, desc: roles never import each other }
-            - { pkg: github.com/harbornote/shredstore/internal/envelope, desc: storage and backup handle only ciphertext }
-            - { pkg: github.com/harbornote/shredstore/internal/keytree, desc: storage and backup handle only ciphertext }
-            - { pkg: github.com/harbornote/shredstore/internal/seal, desc: storage and backup handle only ciphertext }
+            - { pkg: github.com/harbornote/shredstore/internal/crypto/envelope, desc: storage and backup handle only ciphertext }
+            - { pkg: github.com/harbornote/shredstore/internal/crypto/keytree, desc: storage and backup handle only ciphertext }
+            - { pkg: github.com/harbornote/shredstore/internal/crypto/seal, desc: storage and backup handle only ciphertext }
         receipt:
           files: ["${base-path}/receipt/*.go", "!$test"]
           deny:

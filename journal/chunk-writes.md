@@ -7,7 +7,7 @@ behind them.
 
 ## Options
 
-`go test ./experiments/leaderchunks -bench . -benchtime 600x` uploads new 2 MiB photos
+`go -C experiments test ./leaderchunks -bench . -benchtime 600x` uploads new 2 MiB photos
 in a closed loop beside 20,000 notes/s, with three replicas in one process, and reads
 every photo back. Three alternating runs, load average 12 to 17 of 32 cores:
 

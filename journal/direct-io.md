@@ -7,7 +7,7 @@ costs about seven write requests where a shared file needs two or three.
 
 ## Options
 
-`go run ./experiments/chunkfiles`, three alternating runs:
+`go -C experiments run ./chunkfiles`, three alternating runs:
 
 | Layout | Buffer of 4 KiB pages, MB/s | Buffer of huge pages, MB/s |
 |---|---|---|

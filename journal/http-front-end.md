@@ -6,7 +6,7 @@ HTTP is the one cost of a small write that cannot be batched: each request takes
 
 ## Measurements
 
-`go run ./experiments/nethttp [-method GET] [-size 2097152 -clients 32]`: signed requests, a backend that stores nothing, a server with `GOMAXPROCS=4`, 256 clients, three alternating runs of 1 to 2 s. Other jobs shared the machine, so server CPU time per request is the figure to trust.
+`go -C experiments run ./nethttp [-method GET] [-size 2097152 -clients 32]`: signed requests, a backend that stores nothing, a server with `GOMAXPROCS=4`, 256 clients, three alternating runs of 1 to 2 s. Other jobs shared the machine, so server CPU time per request is the figure to trust.
 
 | Server CPU per request | fasthttp | net/http | fasthttp, TLS | net/http, TLS | net/http, HTTP/2 |
 |---|---|---|---|---|---|

@@ -7,7 +7,7 @@ check, a log write with fsync, the apply check and the commit to Pebble. It has 
 is rotation per erasure.
 
 ```sh
-GOEXPERIMENT=runtimesecret GOMAXPROCS=8 GOGC=400 go run ./experiments/rotation -dir DIR \
+GOEXPERIMENT=runtimesecret GOMAXPROCS=8 GOGC=400 go -C experiments run ./rotation -dir DIR \
   -users 620000 -duration 1s -fanout-bits 4 -depth 5 -density-bits 6
 ```
 

@@ -7,7 +7,7 @@ may write about 1,950 bytes per 1,150-byte value, the log included.
 
 ## Options
 
-`go run ./experiments/pebblevalues -design D -replicas 1 -writes 4000000 -reads 32000`
+`go -C experiments run ./pebblevalues -design D -replicas 1 -writes 4000000 -reads 32000`
 uses the real log without Raft: a million users of Zipf activity, values of 575 to
 1,725 bytes, 80% overwrites once a user has a record, 1.4 GB live at the end, every
 read checked. Three alternating runs on the 32-core machine while it was heavily

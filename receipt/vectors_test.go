@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harbornote/shredstore/internal/receiptlog/receipttest"
+	"github.com/harbornote/shredstore/internal/crypto/receiptlog/receipttest"
 	"github.com/harbornote/shredstore/receipt"
 )
 

@@ -15,8 +15,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/harbornote/shredstore/internal/directio"
-	"github.com/harbornote/shredstore/internal/durable"
+	"github.com/harbornote/shredstore/internal/sys/directio"
+	"github.com/harbornote/shredstore/internal/sys/durable"
 )
 
 const (

@@ -12,11 +12,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/api/keyapi"
+	"github.com/harbornote/shredstore/internal/api/keyclient"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/crypto/keymem"
 	"github.com/harbornote/shredstore/internal/gateway/keycache"
 	"github.com/harbornote/shredstore/internal/gateway/listing"
-	"github.com/harbornote/shredstore/internal/keyclient"
-	"github.com/harbornote/shredstore/internal/keymem"
-	"github.com/harbornote/shredstore/internal/wire"
 )
 
 const userCount = 2_000_000
@@ -29,12 +30,12 @@ func (keyService) LookupKey(context.Context, string) (keyclient.KeyInfo, error) 
 	return keyclient.KeyInfo{Key: key, StorageID: key.StorageID()}, nil
 }
 
-func (keyService) RenewLease(ctx context.Context, _ keyclient.LeaseRequest) (keyclient.LeaseReply, error) {
+func (keyService) RenewLease(ctx context.Context, _ keyapi.LeaseRequest) (keyapi.LeaseReply, error) {
 	time.Sleep(10 * time.Millisecond)
-	return keyclient.LeaseReply{Granted: true}, ctx.Err()
+	return keyapi.LeaseReply{Granted: true}, ctx.Err()
 }
 
-func (keyService) ReleaseLease(context.Context, keyclient.Session) error { return nil }
+func (keyService) ReleaseLease(context.Context, keyapi.Session) error { return nil }
 
 // lruCache is the losing design, without its eviction and lease.
 type lruCache struct {

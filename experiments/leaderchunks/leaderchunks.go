@@ -1,7 +1,7 @@
 // Package leaderchunks stores photo chunks through the Raft leader, as records of
 // their own, to compare that with writing them directly to the replicas. Run
 //
-//	go test ./experiments/leaderchunks -bench . -benchtime 1000x
+//	go -C experiments test ./leaderchunks -bench . -benchtime 1000x
 //
 // and see journal/chunk-writes.md.
 package leaderchunks
@@ -10,8 +10,9 @@ import (
 	"context"
 	"slices"
 
-	"github.com/harbornote/shredstore/internal/storageclient"
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/storageclient"
+	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
 func getChunkKey(key []byte, index int) []byte {
@@ -21,9 +22,9 @@ func getChunkKey(key []byte, index int) []byte {
 // PutPhoto commits each chunk, and the manifest at key with the last one.
 func PutPhoto(ctx context.Context, client *storageclient.Client, user wire.StorageID, key []byte, chunks [][]byte) error {
 	for index, chunk := range chunks {
-		commit := storageclient.Commit{User: user, Mutations: []storageclient.Mutation{{Key: getChunkKey(key, index), Value: chunk}}}
+		commit := storageapi.Commit{User: user, Mutations: []storageapi.Mutation{{Key: getChunkKey(key, index), Value: chunk}}}
 		if index == len(chunks)-1 {
-			commit.Mutations = append(commit.Mutations, storageclient.Mutation{Key: key})
+			commit.Mutations = append(commit.Mutations, storageapi.Mutation{Key: key})
 		}
 		if _, err := client.Commit(ctx, &commit); err != nil {
 			return err

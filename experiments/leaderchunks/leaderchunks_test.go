@@ -12,11 +12,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harbornote/shredstore/internal/placement"
-	"github.com/harbornote/shredstore/internal/storage"
-	"github.com/harbornote/shredstore/internal/storageclient"
-	"github.com/harbornote/shredstore/internal/transport/transporttest"
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/api/placement"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/storageclient"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/replication/transport/transporttest"
+	"github.com/harbornote/shredstore/internal/storage/partition"
 )
 
 const (
@@ -34,13 +35,13 @@ type design struct {
 }
 
 func putPhotoDirectly(ctx context.Context, client *storageclient.Client, user wire.StorageID, key []byte, chunks [][]byte) error {
-	upload, err := client.BeginUpload(ctx, user, storageclient.BlobID(key))
+	upload, err := client.BeginUpload(ctx, user, storageapi.BlobID(key))
 	for index := 0; index < len(chunks) && err == nil; index++ {
 		err = upload.PutChunk(ctx, uint32(index), chunks[index])
 	}
 	if err == nil {
-		manifest := storageclient.Mutation{Key: key, Blobs: []storageclient.BlobRef{upload.Finish()}}
-		_, err = client.Commit(ctx, &storageclient.Commit{User: user, Mutations: []storageclient.Mutation{manifest}, Uploads: []*storageclient.Upload{upload}})
+		manifest := storageapi.Mutation{Key: key, Blobs: []storageapi.BlobRef{upload.Finish()}}
+		_, err = client.Commit(ctx, &storageapi.Commit{User: user, Mutations: []storageapi.Mutation{manifest}, Uploads: []storageapi.Upload{upload}})
 	}
 	return err
 }
@@ -60,11 +61,11 @@ func startCluster(b *testing.B) *storageclient.Client {
 		voters = append(voters, wire.NewReplicaID(wire.NewNodeID(name), 1))
 	}
 	for index, name := range names {
-		server, err := storage.Open(storage.Config{Directory: b.TempDir(), Endpoint: network.AddEndpoint(name, wire.RoleStorage)})
-		for partition := wire.PartitionID(0); partition < partitionCount && err == nil; partition++ {
-			leader := voters[int(partition)%len(voters)].Node()
-			watcher.SetAssignments(placement.Assignment{Partition: partition, Target: voters, PreferredLeader: leader})
-			err = server.StartReplica(storage.ReplicaConfig{Partition: partition, Replica: voters[index], InitialVoters: voters, PreferredLeader: leader})
+		server, err := partition.Open(partition.Config{Directory: b.TempDir(), Endpoint: network.AddEndpoint(name, wire.RoleStorage)})
+		for id := wire.PartitionID(0); id < partitionCount && err == nil; id++ {
+			leader := voters[int(id)%len(voters)].Node()
+			watcher.SetAssignments(placement.Assignment{Partition: id, Target: voters, PreferredLeader: leader})
+			err = server.StartReplica(partition.ReplicaConfig{Partition: id, Replica: voters[index], InitialVoters: voters, PreferredLeader: leader})
 		}
 		if err != nil {
 			b.Fatal(err)
@@ -110,7 +111,7 @@ func writeNotes(ctx context.Context, b *testing.B, client *storageclient.Client,
 			number++
 			user, key := getName("note", number)
 			writers.Go(func() {
-				_, err := client.Commit(b.Context(), &storageclient.Commit{User: user, Mutations: []storageclient.Mutation{{Key: key, Value: value}}})
+				_, err := client.Commit(b.Context(), &storageapi.Commit{User: user, Mutations: []storageapi.Mutation{{Key: key, Value: value}}})
 				notes.recordResult(b, scheduled, err)
 			})
 		}

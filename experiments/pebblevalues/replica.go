@@ -10,9 +10,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/replication/wal"
 	"github.com/harbornote/shredstore/internal/storage/engine"
-	"github.com/harbornote/shredstore/internal/storageclient"
-	"github.com/harbornote/shredstore/internal/wal"
 )
 
 const (
@@ -120,7 +120,7 @@ func (s *engineStore) apply(writes []write) error {
 			next := &writes[position]
 			user, key := next.name.split()
 			pointer := engine.NewPointer(engine.NewAddress(next.address.Segment, next.address.Offset), nil, next.value)
-			transaction.Put(user, key, &engine.Entry{Revision: storageclient.NewRevision(index, position), Pointer: pointer})
+			transaction.Put(user, key, &engine.Entry{Revision: storageapi.NewRevision(index, position), Pointer: pointer})
 		}
 		return nil
 	})

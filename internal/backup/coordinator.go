@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/keyapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup/repository"
-	"github.com/harbornote/shredstore/internal/keyclient"
-	"github.com/harbornote/shredstore/internal/transport"
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/replication/transport"
 )
 
 // stallTimeout is how long one step of a job may make no progress before the
@@ -33,7 +33,7 @@ type Cluster interface {
 // KeyService is the part of keyclient.Client that a Coordinator uses.
 type KeyService interface {
 	WaitUntilArchived(ctx context.Context) error
-	ListErased(ctx context.Context, after keyclient.Position) (keyclient.ErasedPage, error)
+	ListErased(ctx context.Context, after keyapi.Position) (keyapi.ErasedPage, error)
 }
 
 // Fencer is the part of storageclient.Client that a Coordinator uses.

@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/client"
-	"github.com/harbornote/shredstore/internal/export"
-	"github.com/harbornote/shredstore/internal/transport/transporttest"
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/api/export"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/replication/transport/transporttest"
 )
 
 // recreatedCluster has one partition, which a restore re-creates empty just before

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
 // scriptedFencer holds the results of each user's successive fences.

@@ -8,9 +8,9 @@ import (
 	"path"
 	"strings"
 
+	"github.com/harbornote/shredstore/internal/api/export"
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup/repository"
-	"github.com/harbornote/shredstore/internal/export"
-	"github.com/harbornote/shredstore/internal/wire"
 )
 
 const dataPrefix = "data/"

@@ -10,10 +10,10 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/export"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup/repository"
-	"github.com/harbornote/shredstore/internal/export"
-	"github.com/harbornote/shredstore/internal/storageclient"
-	"github.com/harbornote/shredstore/internal/wire"
 )
 
 // testPartition is a partition whose record at log index i has key i, and a
@@ -48,7 +48,7 @@ func (p *testPartition) Export(_ context.Context, _ wire.PartitionID, sinceIndex
 	writer, err := export.NewWriter(output, header)
 	p.requireNoError(err)
 	for index := sinceIndex + 1; index <= p.logIndex; index++ {
-		record := storageclient.Record{Key: wire.AppendUint64(make([]byte, 8), index), Revision: index, Value: make([]byte, p.valueBytes)}
+		record := storageapi.Record{Key: wire.AppendUint64(make([]byte, 8), index), Revision: index, Value: make([]byte, p.valueBytes)}
 		p.requireNoError(writer.WriteItem(&export.Item{Kind: export.KindRecord, Record: record}))
 	}
 	return header, writer.Close()

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/client"
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
 func (p *testPartition) requireBackupCount(t *testing.T, expectedCount int) {

@@ -7,8 +7,8 @@ import (
 	"io"
 	"slices"
 
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup/repository"
-	"github.com/harbornote/shredstore/internal/wire"
 )
 
 // These sizes are part of the repository format.

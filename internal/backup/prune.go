@@ -10,8 +10,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup/repository"
-	"github.com/harbornote/shredstore/internal/wire"
 )
 
 // pruneBackups deletes the expired manifests, and then every file that no

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/client"
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
 // runSchedule returns the jobs that the default schedule starts from noon of day 1

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/harbornote/shredstore/internal/keyclient"
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/api/keyapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
 func (r *jobRun) restoreBackup(ctx context.Context) error {
@@ -64,7 +64,7 @@ func selectOverlappingLayers(layers []string, partition, partitionCount int) []s
 // service itself fences the users of later requests.
 func (r *jobRun) reapplyFences(ctx context.Context) error {
 	r.beginPhase("fence", 0)
-	var position keyclient.Position
+	var position keyapi.Position
 	for {
 		page, err := r.fencePage(ctx, position)
 		if err != nil || len(page.StorageIDs) == 0 {
@@ -74,7 +74,7 @@ func (r *jobRun) reapplyFences(ctx context.Context) error {
 	}
 }
 
-func (r *jobRun) fencePage(ctx context.Context, after keyclient.Position) (keyclient.ErasedPage, error) {
+func (r *jobRun) fencePage(ctx context.Context, after keyapi.Position) (keyapi.ErasedPage, error) {
 	ctx, cancel := context.WithTimeout(ctx, stallTimeout)
 	defer cancel()
 	page, err := r.Keys.ListErased(ctx, after)

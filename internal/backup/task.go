@@ -6,10 +6,10 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/harbornote/shredstore/internal/api/export"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup/repository"
-	"github.com/harbornote/shredstore/internal/export"
-	"github.com/harbornote/shredstore/internal/storageclient"
-	"github.com/harbornote/shredstore/internal/wire"
 )
 
 // minChainLimit is the fewest layers after which a chain is restarted. The limit
@@ -183,7 +183,7 @@ func countObjects(source export.Source) (export.ImportSummary, error) {
 	previous := &export.Item{}
 	err := export.VisitItems(source, func(item *export.Item) error {
 		if item.Kind == export.KindRecord &&
-			(item.User != previous.User || !bytes.HasPrefix(previous.Record.Key, item.Record.Key[:storageclient.ObjectIDBytes])) {
+			(item.User != previous.User || !bytes.HasPrefix(previous.Record.Key, item.Record.Key[:storageapi.ObjectIDBytes])) {
 			summary.RestoredObjects++
 		}
 		previous = item

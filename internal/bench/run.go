@@ -16,7 +16,7 @@ import (
 	"github.com/harbornote/shredstore/internal/bench/model"
 	"github.com/harbornote/shredstore/internal/bench/report"
 	"github.com/harbornote/shredstore/internal/gateway/sigv4"
-	"github.com/harbornote/shredstore/internal/wait"
+	"github.com/harbornote/shredstore/internal/sys/wait"
 )
 
 // run is the state shared by all phases of one call of Run.

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/harbornote/shredstore/internal/audit"
+	"github.com/harbornote/shredstore/internal/evidence/audit"
 )
 
 func init() { registerCommand(newAuditCommand) }

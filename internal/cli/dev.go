@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/devcluster"
-	"github.com/harbornote/shredstore/internal/wire"
 )
 
 func init() { registerCommand(newDevCommand) }

@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/harbornote/shredstore/client"
-	"github.com/harbornote/shredstore/internal/idlist"
+	"github.com/harbornote/shredstore/internal/evidence/idlist"
 )
 
 // idFileFlags are the flags of a command that reads a list of user IDs.

@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/node"
-	"github.com/harbornote/shredstore/internal/wire"
 )
 
 const noBackupRepository = "none"

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/harbornote/shredstore/internal/reconcile"
+	"github.com/harbornote/shredstore/internal/evidence/reconcile"
 )
 
 const defaultExportDirectory = "receipts"

@@ -6,8 +6,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/node"
-	"github.com/harbornote/shredstore/internal/wire"
 )
 
 func init() { registerCommand(newServeCommand) }

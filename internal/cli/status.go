@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/harbornote/shredstore/client"
-	"github.com/harbornote/shredstore/internal/keyclient"
+	"github.com/harbornote/shredstore/internal/api/keyapi"
 )
 
 // maxPrintedNodes is the number of nodes up to which text output has healthy ones.
@@ -38,7 +38,7 @@ func printStatus(output io.Writer, status client.ClusterStatus) {
 	counts := status.Partitions
 	fmt.Fprintf(output, "Cluster:\t%s, controller leader %s\n", status.ClusterID, status.ControllerLeader)
 	fmt.Fprintf(output, "Partitions:\t%d; %d unavailable, %d under-replicated, %d moving\n", counts.Total, counts.Unavailable, counts.UnderReplicated, counts.Moving)
-	var keyStatus keyclient.Status
+	var keyStatus keyapi.Status
 	if err := json.Unmarshal(status.KeyService, &keyStatus); err != nil {
 		fmt.Fprintf(output, "Key service:\tunknown: %s\n", cmp.Or(status.KeyServiceError, err.Error()))
 	} else {
@@ -59,7 +59,7 @@ func formatYesNo(value bool) string {
 	return "no"
 }
 
-func printKeyStatus(output io.Writer, status keyclient.Status) {
+func printKeyStatus(output io.Writer, status keyapi.Status) {
 	shareCount := 0
 	for _, member := range status.Members {
 		if member.HasShare {

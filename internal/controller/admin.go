@@ -7,9 +7,9 @@ import (
 	"slices"
 
 	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/keyapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/controller/topology"
-	"github.com/harbornote/shredstore/internal/keyclient"
-	"github.com/harbornote/shredstore/internal/wire"
 )
 
 func (l *leader) updatePolicy(ctx context.Context, changes map[string]int64) (policy client.Policy, err error) {
@@ -66,7 +66,7 @@ func (l *leader) removeNode(ctx context.Context, request client.RemoveRequest) (
 
 func (l *leader) checkKeyNodeRemoval(ctx context.Context, node topology.Node) error {
 	status, err := l.getKeyStatus(ctx)
-	isMember := slices.ContainsFunc(status.Members, func(member keyclient.MemberStatus) bool { return member.Node == node.ID() }) ||
+	isMember := slices.ContainsFunc(status.Members, func(member keyapi.MemberStatus) bool { return member.Node == node.ID() }) ||
 		slices.ContainsFunc(l.group.GetStatus().Membership.Voters, func(voter wire.ReplicaID) bool { return voter.Node() == node.ID() })
 	if isMember {
 		return fmt.Errorf("key node %q is still a member; replace it first: %w", node.Name, wire.ErrConflict)

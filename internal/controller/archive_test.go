@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/client"
-	"github.com/harbornote/shredstore/internal/placement"
-	"github.com/harbornote/shredstore/internal/testutil"
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/api/placement"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
 
 // A recovery with an earlier, shorter retention would delete backups.

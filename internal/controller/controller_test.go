@@ -13,14 +13,15 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/harbornote/shredstore/client"
-	"github.com/harbornote/shredstore/internal/multiraft"
-	"github.com/harbornote/shredstore/internal/placement"
+	"github.com/harbornote/shredstore/internal/api/placement"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/storageclient"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/replication/multiraft"
+	"github.com/harbornote/shredstore/internal/replication/transport"
+	"github.com/harbornote/shredstore/internal/replication/transport/transporttest"
 	"github.com/harbornote/shredstore/internal/storage/agent"
-	"github.com/harbornote/shredstore/internal/storageclient"
-	"github.com/harbornote/shredstore/internal/testutil"
-	"github.com/harbornote/shredstore/internal/transport"
-	"github.com/harbornote/shredstore/internal/transport/transporttest"
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
 
 const (
@@ -60,7 +61,7 @@ func startTestCluster(t *testing.T) *testCluster {
 	c.admin, c.storage = placement.NewClient(endpoint), storageclient.New(endpoint, watcher)
 	for partition := range testPartitionCount {
 		user, key := getTestRecord(partition)
-		_, err := c.storage.Commit(ctx, &storageclient.Commit{User: user, Mutations: []storageclient.Mutation{{Key: key, Value: key}}})
+		_, err := c.storage.Commit(ctx, &storageapi.Commit{User: user, Mutations: []storageapi.Mutation{{Key: key, Value: key}}})
 		testutil.RequireNoError(t, err)
 	}
 	return c

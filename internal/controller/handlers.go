@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/api/placement"
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/controller/topology"
-	"github.com/harbornote/shredstore/internal/placement"
-	"github.com/harbornote/shredstore/internal/transport"
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/replication/transport"
 )
 
 // maxDescriptionBytes bounds the strings of a placement.Node together.

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/client"
-	"github.com/harbornote/shredstore/internal/storageclient"
-	"github.com/harbornote/shredstore/internal/wait"
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/sys/wait"
 )
 
 func TestLeadershipLeavesSlowNodeAndReturns(t *testing.T) {
@@ -21,7 +21,7 @@ func TestLeadershipLeavesSlowNodeAndReturns(t *testing.T) {
 		user, key := getTestRecord(0)
 		for wait.Sleep(c.ctx, 100*time.Millisecond) == nil {
 			// The writes only keep the nodes probing, so their results do not matter.
-			_, _ = c.storage.Commit(c.ctx, &storageclient.Commit{User: user, Mutations: []storageclient.Mutation{{Key: key, Value: key}}})
+			_, _ = c.storage.Commit(c.ctx, &storageapi.Commit{User: user, Mutations: []storageapi.Mutation{{Key: key, Value: key}}})
 		}
 	})
 	waitUntilLeading := func(expected bool) {

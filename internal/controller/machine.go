@@ -12,7 +12,7 @@ import (
 	"github.com/harbornote/shredstore/internal/backup"
 	"github.com/harbornote/shredstore/internal/backup/repository"
 	"github.com/harbornote/shredstore/internal/controller/topology"
-	"github.com/harbornote/shredstore/internal/multiraft"
+	"github.com/harbornote/shredstore/internal/replication/multiraft"
 )
 
 const commandVersion = 1

@@ -4,7 +4,7 @@ import (
 	"fmt"
 
 	"github.com/harbornote/shredstore/client"
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
 const (

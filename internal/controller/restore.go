@@ -7,10 +7,10 @@ import (
 	"slices"
 
 	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup"
 	"github.com/harbornote/shredstore/internal/controller/topology"
-	"github.com/harbornote/shredstore/internal/wait"
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/sys/wait"
 )
 
 // ListTaskNodes implements backup.Cluster.

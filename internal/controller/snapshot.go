@@ -8,11 +8,11 @@ import (
 	"log/slog"
 
 	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup"
 	"github.com/harbornote/shredstore/internal/backup/repository"
 	"github.com/harbornote/shredstore/internal/controller/topology"
-	"github.com/harbornote/shredstore/internal/multiraft"
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/replication/multiraft"
 )
 
 const (

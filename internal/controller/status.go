@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/keyapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/controller/topology"
-	"github.com/harbornote/shredstore/internal/keyclient"
-	"github.com/harbornote/shredstore/internal/wait"
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/sys/wait"
 )
 
 const keyStatusTimeout = 3 * time.Second
@@ -162,7 +162,7 @@ func (l *leader) getStatus(ctx context.Context, _ struct{}) (client.ClusterStatu
 	return status, err
 }
 
-func (l *leader) getKeyStatus(ctx context.Context) (keyclient.Status, error) {
+func (l *leader) getKeyStatus(ctx context.Context) (keyapi.Status, error) {
 	ctx, cancel := context.WithTimeout(ctx, keyStatusTimeout)
 	defer cancel()
 	return l.keys.GetStatus(ctx)

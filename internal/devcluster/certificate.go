@@ -15,8 +15,8 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/node"
-	"github.com/harbornote/shredstore/internal/wire"
 )
 
 const maxIdleConnectionsPerGateway = 256

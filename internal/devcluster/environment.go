@@ -9,8 +9,8 @@ import (
 	"strings"
 
 	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/node"
-	"github.com/harbornote/shredstore/internal/wire"
 )
 
 var shellSafePattern = regexp.MustCompile(`^[A-Za-z0-9_@%+=:,./-]+$`)

@@ -12,9 +12,9 @@ import (
 	"runtime"
 	"strconv"
 
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/crypto/seal"
 	"github.com/harbornote/shredstore/internal/node"
-	"github.com/harbornote/shredstore/internal/seal"
-	"github.com/harbornote/shredstore/internal/wire"
 )
 
 // Addresses are the host:port pairs of one node.

@@ -6,7 +6,7 @@ import (
 	"math/rand/v2"
 	"net"
 
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
 // FindFreePorts searches blocks of ports below the kernel's ephemeral range.

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
-	"github.com/harbornote/shredstore/internal/wire"
 )
 
 // adminTimeout is how long an admin request waits for a quorum before its 503.

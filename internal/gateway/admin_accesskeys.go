@@ -6,9 +6,9 @@ import (
 	"net/http"
 
 	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/keyapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
-	"github.com/harbornote/shredstore/internal/keyclient"
-	"github.com/harbornote/shredstore/internal/wire"
 )
 
 const maxDescriptionBytes = 256
@@ -45,7 +45,7 @@ func (b *backend) handleCreateAccessKey(ctx context.Context, request *s3api.Admi
 
 func (b *backend) handleListAccessKeys(ctx context.Context, _ *s3api.AdminRequest) (int, any, error) {
 	infos, err := b.keyService.ListAccessKeys(ctx)
-	keys := mapSlice(infos, func(info keyclient.AccessKeyInfo) client.AccessKey { return describeAccessKey(info.Key) })
+	keys := mapSlice(infos, func(info keyapi.AccessKeyInfo) client.AccessKey { return describeAccessKey(info.Key) })
 	return http.StatusOK, client.AccessKeysResponse{AccessKeys: keys}, err
 }
 

@@ -7,12 +7,12 @@ import (
 	"net/http"
 
 	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/keyapi"
+	"github.com/harbornote/shredstore/internal/api/placement"
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup"
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
-	"github.com/harbornote/shredstore/internal/keyclient"
-	"github.com/harbornote/shredstore/internal/placement"
-	"github.com/harbornote/shredstore/internal/transport"
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/replication/transport"
 )
 
 // payloadBuilder turns an admin request into the payload of a controller RPC.
@@ -66,9 +66,9 @@ func (b *backend) buildSubmission(ctx context.Context, request *s3api.AdminReque
 		switch {
 		case err != nil:
 			return nil, err
-		case users[0].State == keyclient.UserUnknown:
+		case users[0].State == keyapi.UserUnknown:
 			return nil, fmt.Errorf("the user to restore: %w", wire.ErrNotFound)
-		case users[0].State == keyclient.UserErased:
+		case users[0].State == keyapi.UserErased:
 			return nil, fmt.Errorf("no backup can restore this user: %w", wire.ErrErased)
 		}
 		submission.Request.User, submission.User = "", users[0].StorageID

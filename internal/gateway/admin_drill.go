@@ -10,15 +10,15 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/export"
+	"github.com/harbornote/shredstore/internal/api/keyapi"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup"
 	"github.com/harbornote/shredstore/internal/backup/repository"
-	"github.com/harbornote/shredstore/internal/envelope"
-	"github.com/harbornote/shredstore/internal/export"
+	"github.com/harbornote/shredstore/internal/crypto/envelope"
+	"github.com/harbornote/shredstore/internal/crypto/keymem"
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
-	"github.com/harbornote/shredstore/internal/keyclient"
-	"github.com/harbornote/shredstore/internal/keymem"
-	"github.com/harbornote/shredstore/internal/storageclient"
-	"github.com/harbornote/shredstore/internal/wire"
 )
 
 const (
@@ -86,7 +86,7 @@ func (b *backend) selectDrillUsers(
 	response.NextPartition = min(step.FirstPartition+stepLength, response.PartitionCount)
 	userIDs := map[wire.StorageID]string{}
 	for cursor := ""; ; {
-		page, err := b.keyService.ListUsers(ctx, cursor, keyclient.MaxBatchUserCount)
+		page, err := b.keyService.ListUsers(ctx, cursor, keyapi.MaxBatchUserCount)
 		for _, user := range page.Users {
 			if partition := int(user.StorageID.Partition(response.PartitionCount)); partition >= step.FirstPartition && partition < response.NextPartition {
 				userIDs[user.StorageID] = user.ID
@@ -119,7 +119,7 @@ func (d *partitionDrill) decryptPartition(ctx context.Context, files repository.
 	if err := export.VisitItems(source, func(item *export.Item) error { return d.decryptItem(ctx, source, item) }); err != nil {
 		return fmt.Errorf("decrypt layer %s: %w", layerName, err)
 	}
-	for batch := range slices.Chunk(d.keylessUsers, keyclient.MaxBatchUserCount) {
+	for batch := range slices.Chunk(d.keylessUsers, keyapi.MaxBatchUserCount) {
 		areErased, err := d.backend.keyService.CheckErased(ctx, batch)
 		if err != nil {
 			return err
@@ -158,7 +158,7 @@ func (d *partitionDrill) decryptItem(ctx context.Context, source export.Source, 
 	return err
 }
 
-func (d *partitionDrill) decryptRecord(r *userRequest, source export.Source, stored *storageclient.Record) error {
+func (d *partitionDrill) decryptRecord(r *userRequest, source export.Source, stored *storageapi.Record) error {
 	opened, err := r.openRecord(stored)
 	if err != nil {
 		return err

@@ -6,8 +6,8 @@ import (
 	"strconv"
 
 	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
-	"github.com/harbornote/shredstore/internal/wire"
 )
 
 const logPageEntryCount = 1 << 14

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/keyapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
-	"github.com/harbornote/shredstore/internal/keyclient"
-	"github.com/harbornote/shredstore/internal/wire"
 )
 
 // maxReceiptWait bounds the wait parameter. A longer one is shortened to it.
@@ -18,15 +18,15 @@ const maxReceiptWait = 5 * time.Minute
 var (
 	errErasureNotRequested = fmt.Errorf("erasure of this user was never requested: %w", wire.ErrNotFound)
 
-	userStates = map[keyclient.UserState]client.UserState{
-		keyclient.UserCreated: client.UserCreated,
-		keyclient.UserExists:  client.UserExists,
-		keyclient.UserErased:  client.UserErased,
+	userStates = map[keyapi.UserState]client.UserState{
+		keyapi.UserCreated: client.UserCreated,
+		keyapi.UserExists:  client.UserExists,
+		keyapi.UserErased:  client.UserErased,
 	}
-	erasureStates = map[keyclient.ErasureState]client.ErasureState{
-		keyclient.ErasureNotRequested: client.ErasureNotRequested,
-		keyclient.ErasurePending:      client.ErasurePending,
-		keyclient.ErasureComplete:     client.ErasureComplete,
+	erasureStates = map[keyapi.ErasureState]client.ErasureState{
+		keyapi.ErasureNotRequested: client.ErasureNotRequested,
+		keyapi.ErasurePending:      client.ErasurePending,
+		keyapi.ErasureComplete:     client.ErasureComplete,
 	}
 )
 
@@ -73,7 +73,7 @@ func (b *backend) handleRequestErasures(ctx context.Context, request *s3api.Admi
 }
 
 // requestErasures returns once the requests are durable and this gateway refuses the users.
-func (b *backend) requestErasures(ctx context.Context, accessKey *wire.AccessKey, userIDs []string) ([]keyclient.Erasure, error) {
+func (b *backend) requestErasures(ctx context.Context, accessKey *wire.AccessKey, userIDs []string) ([]keyapi.Erasure, error) {
 	erasures, err := b.keyService.RequestErasures(ctx, accessKey.ID, userIDs)
 	if err == nil {
 		b.keys.EvictErased(userIDs)

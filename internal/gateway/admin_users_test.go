@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/harbornote/shredstore/client"
-	"github.com/harbornote/shredstore/internal/testutil"
+	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
 
 func TestReceiptsResponseMatchesEncodingJSON(t *testing.T) {

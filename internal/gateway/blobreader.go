@@ -5,9 +5,9 @@ import (
 	"context"
 	"io"
 
-	"github.com/harbornote/shredstore/internal/bufferpool"
-	"github.com/harbornote/shredstore/internal/envelope"
+	"github.com/harbornote/shredstore/internal/crypto/envelope"
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
+	"github.com/harbornote/shredstore/internal/sys/bufferpool"
 )
 
 // blobReader streams a range of a body. It fetches chunks ahead of its consumer,

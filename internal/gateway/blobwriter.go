@@ -7,11 +7,12 @@ import (
 	"io"
 	"sync"
 
-	"github.com/harbornote/shredstore/internal/bufferpool"
-	"github.com/harbornote/shredstore/internal/envelope"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/storageclient"
+	"github.com/harbornote/shredstore/internal/crypto/envelope"
+	"github.com/harbornote/shredstore/internal/crypto/keymem"
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
-	"github.com/harbornote/shredstore/internal/keymem"
-	"github.com/harbornote/shredstore/internal/storageclient"
+	"github.com/harbornote/shredstore/internal/sys/bufferpool"
 )
 
 // blobWriter reads a body chunk by chunk, while earlier chunks are encrypted and
@@ -30,7 +31,7 @@ type blobWriter struct {
 
 // uploadBlob stores body as one blob of the request's transaction, and returns
 // the fields of the record that owns it. An empty blob has no BlobRef.
-func (r *userRequest) uploadBlob(body s3api.Body) ([]envelope.Blob, []storageclient.BlobRef, error) {
+func (r *userRequest) uploadBlob(body s3api.Body) ([]envelope.Blob, []storageapi.BlobRef, error) {
 	blob := envelope.Blob{Size: body.Size()}
 	if blob.Size == 0 {
 		return []envelope.Blob{blob}, nil, nil
@@ -49,7 +50,7 @@ func (r *userRequest) uploadBlob(body s3api.Body) ([]envelope.Blob, []storagecli
 	if err := writer.writeBody(body); err != nil {
 		return nil, nil, err
 	}
-	return []envelope.Blob{blob}, []storageclient.BlobRef{r.transaction.upload.Finish()}, nil
+	return []envelope.Blob{blob}, []storageapi.BlobRef{r.transaction.upload.Finish()}, nil
 }
 
 func (w *blobWriter) writeBody(body io.Reader) error {

@@ -7,11 +7,11 @@ import (
 	"fmt"
 	"net/http"
 
-	"github.com/harbornote/shredstore/internal/envelope"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/crypto/envelope"
+	"github.com/harbornote/shredstore/internal/crypto/keymem"
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
-	"github.com/harbornote/shredstore/internal/keymem"
-	"github.com/harbornote/shredstore/internal/storageclient"
-	"github.com/harbornote/shredstore/internal/wire"
 )
 
 var errBucketClosed = &s3api.Error{
@@ -31,7 +31,7 @@ type bucketConfig struct {
 // beside the user key and may be out of date: storage refuses a commit whose
 // configRevision is not current.
 type bucketPolicy struct {
-	configRevision storageclient.Revision
+	configRevision storageapi.Revision
 	flags          uint64
 }
 
@@ -45,7 +45,7 @@ const (
 	policyFlagCount = iota
 )
 
-func newBucketPolicy(revision storageclient.Revision, config *bucketConfig) bucketPolicy {
+func newBucketPolicy(revision storageapi.Revision, config *bucketConfig) bucketPolicy {
 	policy := bucketPolicy{configRevision: revision}
 	switch config.Versioning {
 	case s3api.VersioningEnabled:
@@ -107,7 +107,7 @@ func (r *userRequest) loadConfig() (*bucketConfig, error) {
 }
 
 // openConfig decrypts stored in place and caches its policy.
-func (r *userRequest) openConfig(stored storageclient.UserConfig) (*bucketConfig, error) {
+func (r *userRequest) openConfig(stored storageapi.UserConfig) (*bucketConfig, error) {
 	config := new(bucketConfig)
 	if r.config.Settings.Versioning {
 		config.Versioning = s3api.VersioningEnabled
@@ -130,15 +130,15 @@ func (r *userRequest) openConfig(stored storageclient.UserConfig) (*bucketConfig
 }
 
 // updateConfig atomically applies update. It fails with
-// storageclient.ErrConditionFailed unless conditions hold.
-func (r *userRequest) updateConfig(update func(*bucketConfig), conditions ...storageclient.Condition) error {
+// storageapi.ErrConditionFailed unless conditions hold.
+func (r *userRequest) updateConfig(update func(*bucketConfig), conditions ...storageapi.Condition) error {
 	for {
 		config, err := r.loadConfig()
 		if err != nil {
 			return err
 		}
 		update(config)
-		commit := storageclient.Commit{User: r.session.StorageID(), ConfigRevision: r.getPolicy().configRevision, Conditions: conditions}
+		commit := storageapi.Commit{User: r.session.StorageID(), ConfigRevision: r.getPolicy().configRevision, Conditions: conditions}
 		err = r.session.UseKey(func(userKey keymem.UserKey) error {
 			plaintext, err := json.Marshal(config)
 			commit.NewConfig = envelope.SealConfig(userKey, plaintext)
@@ -151,7 +151,7 @@ func (r *userRequest) updateConfig(update func(*bucketConfig), conditions ...sto
 		if err == nil {
 			r.cachePolicy(newBucketPolicy(revision, config))
 		}
-		if _, isConfigChange := errors.AsType[*storageclient.ConfigChangedError](err); !isConfigChange {
+		if _, isConfigChange := errors.AsType[*storageapi.ConfigChangedError](err); !isConfigChange {
 			return err
 		}
 	}

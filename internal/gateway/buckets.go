@@ -6,15 +6,15 @@ import (
 	"errors"
 	"strings"
 
+	"github.com/harbornote/shredstore/internal/api/keyapi"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
-	"github.com/harbornote/shredstore/internal/keyclient"
-	"github.com/harbornote/shredstore/internal/storageclient"
-	"github.com/harbornote/shredstore/internal/wire"
 )
 
 func (b *backend) CreateBucket(ctx context.Context, bucket string) error {
 	states, err := b.keyService.CreateUsers(ctx, []string{bucket})
-	if err == nil && states[0] == keyclient.UserErased {
+	if err == nil && states[0] == keyapi.UserErased {
 		return wire.ErrErased
 	}
 	return err
@@ -46,8 +46,8 @@ func (r *userRequest) closeEmptyBucket() error {
 	if err := r.deleteExpiredRecords(); err != nil {
 		return err
 	}
-	err := r.updateConfig(func(config *bucketConfig) { config.PendingDeletionCount++ }, storageclient.Condition{Prefix: true})
-	if errors.Is(err, storageclient.ErrConditionFailed) {
+	err := r.updateConfig(func(config *bucketConfig) { config.PendingDeletionCount++ }, storageapi.Condition{Prefix: true})
+	if errors.Is(err, storageapi.ErrConditionFailed) {
 		return s3api.ErrBucketNotEmpty
 	}
 	return err
@@ -58,17 +58,17 @@ func (r *userRequest) closeEmptyBucket() error {
 func (r *userRequest) deleteExpiredRecords() error {
 	const batchRecordCount = 256
 	for {
-		page, err := r.storage.Scan(r.ctx, storageclient.Scan{User: r.session.StorageID(), Limit: batchRecordCount})
+		page, err := r.storage.Scan(r.ctx, storageapi.Scan{User: r.session.StorageID(), Limit: batchRecordCount})
 		if err != nil || len(page.Records) == 0 {
 			return err
 		}
-		commit := storageclient.Commit{User: r.session.StorageID(), IgnoreConfig: true}
+		commit := storageapi.Commit{User: r.session.StorageID(), IgnoreConfig: true}
 		for _, stored := range page.Records {
 			if !isExpired(&stored) {
 				return s3api.ErrBucketNotEmpty
 			}
-			commit.Conditions = append(commit.Conditions, storageclient.Condition{Key: stored.Key, Revision: stored.Revision})
-			commit.Mutations = append(commit.Mutations, storageclient.Mutation{Operation: storageclient.OperationDelete, Key: stored.Key})
+			commit.Conditions = append(commit.Conditions, storageapi.Condition{Key: stored.Key, Revision: stored.Revision})
+			commit.Mutations = append(commit.Mutations, storageapi.Mutation{Operation: storageapi.OperationDelete, Key: stored.Key})
 		}
 		if _, err := r.storage.Commit(r.ctx, &commit); err != nil && !errors.Is(err, wire.ErrConflict) {
 			return err

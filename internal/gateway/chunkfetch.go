@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"sync"
 
-	"github.com/harbornote/shredstore/internal/envelope"
+	"github.com/harbornote/shredstore/internal/api/storageclient"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/crypto/envelope"
+	"github.com/harbornote/shredstore/internal/crypto/keymem"
 	"github.com/harbornote/shredstore/internal/gateway/chunkcache"
-	"github.com/harbornote/shredstore/internal/keymem"
-	"github.com/harbornote/shredstore/internal/storageclient"
-	"github.com/harbornote/shredstore/internal/wire"
 )
 
 // segmentsPerPiece bounds the plaintext that one revocation check releases. A piece

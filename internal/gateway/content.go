@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/harbornote/shredstore/internal/envelope"
-	"github.com/harbornote/shredstore/internal/storageclient"
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/crypto/envelope"
 )
 
 // inlineContent is a body that was stored in its record, and also its reader. It
@@ -31,7 +31,7 @@ type blobContent struct {
 	bucket  string
 	blobs   []envelope.Blob
 	// blobRefs locate those of blobs that are not empty.
-	blobRefs []storageclient.BlobRef
+	blobRefs []storageapi.BlobRef
 }
 
 func (c *blobContent) OpenRange(ctx context.Context, offset, length int64) (io.ReadCloser, error) {
@@ -42,14 +42,14 @@ func (c *blobContent) OpenRange(ctx context.Context, offset, length int64) (io.R
 // blobCursor splits a range of a body into reads of single chunks.
 type blobCursor struct {
 	blobs    []envelope.Blob
-	blobRefs []storageclient.BlobRef
+	blobRefs []storageapi.BlobRef
 	// offset is relative to the start of blobs[0].
 	offset, remaining int64
 }
 
 // chunkRange is a run of whole segments within one chunk.
 type chunkRange struct {
-	blobRef      storageclient.BlobRef
+	blobRef      storageapi.BlobRef
 	firstSegment int64
 	sealedLength int
 	isWholeChunk bool

@@ -13,15 +13,16 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/harbornote/shredstore/internal/api/keyapi"
+	"github.com/harbornote/shredstore/internal/api/keyclient"
+	"github.com/harbornote/shredstore/internal/api/placement"
+	"github.com/harbornote/shredstore/internal/api/storageclient"
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/gateway/chunkcache"
 	"github.com/harbornote/shredstore/internal/gateway/keycache"
 	"github.com/harbornote/shredstore/internal/gateway/listing"
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
-	"github.com/harbornote/shredstore/internal/keyclient"
-	"github.com/harbornote/shredstore/internal/placement"
-	"github.com/harbornote/shredstore/internal/storageclient"
-	"github.com/harbornote/shredstore/internal/transport"
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/replication/transport"
 )
 
 // The defaults of Config.
@@ -38,7 +39,7 @@ type Config struct {
 	Placement *placement.Watcher
 	Settings  wire.ClusterSettings
 	// PeerAddress is the address that Endpoint has bound. It must stay bound until
-	// Run returns; see keyclient.NewSession.
+	// Run returns; see keyapi.NewSession.
 	PeerAddress string
 
 	// Listener accepts S3 clients. Run closes it.
@@ -129,7 +130,7 @@ func newBackend(config Config) *backend {
 	}
 	b.keys = keycache.New(keycache.Config{
 		KeyService:   b.keyService,
-		LeaseSession: keyclient.NewSession(config.PeerAddress),
+		LeaseSession: keyapi.NewSession(config.PeerAddress),
 		Plaintext:    b.listings,
 		Capacity:     cmp.Or(config.KeyCacheUsers, DefaultKeyCacheUsers),
 		SetReady:     config.SetReady,

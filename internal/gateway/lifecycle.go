@@ -5,9 +5,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/harbornote/shredstore/internal/envelope"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/crypto/envelope"
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
-	"github.com/harbornote/shredstore/internal/storageclient"
 )
 
 const secondsPerDay = 24 * 60 * 60
@@ -89,7 +89,7 @@ func (r *userRequest) reschedulePage(after []byte) (next []byte, err error) {
 	if err != nil {
 		return nil, err
 	}
-	page, err := r.storage.Scan(r.ctx, storageclient.Scan{User: r.session.StorageID(), After: after, Limit: pageRecordCount})
+	page, err := r.storage.Scan(r.ctx, storageapi.Scan{User: r.session.StorageID(), After: after, Limit: pageRecordCount})
 	if err != nil {
 		return nil, err
 	}
@@ -108,7 +108,7 @@ func (r *userRequest) reschedulePage(after []byte) (next []byte, err error) {
 	return next, nil
 }
 
-func (r *userRequest) rescheduleVersion(rules expiryRules, stored *storageclient.Record) error {
+func (r *userRequest) rescheduleVersion(rules expiryRules, stored *storageapi.Record) error {
 	key, err := envelope.ParseRecordKey(stored.Key)
 	if err != nil || key.Kind != envelope.KindNoncurrent {
 		return err

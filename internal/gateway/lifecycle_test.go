@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harbornote/shredstore/internal/envelope"
+	"github.com/harbornote/shredstore/internal/crypto/envelope"
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
 )
 

@@ -5,10 +5,10 @@ import (
 	"errors"
 	"time"
 
-	"github.com/harbornote/shredstore/internal/envelope"
+	"github.com/harbornote/shredstore/internal/crypto/envelope"
+	"github.com/harbornote/shredstore/internal/crypto/keymem"
 	"github.com/harbornote/shredstore/internal/gateway/listing"
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
-	"github.com/harbornote/shredstore/internal/keymem"
 )
 
 var errInvalidUploadMarker = s3api.ErrInvalidArgument.WithMessage("The upload-id-marker is not valid.")

@@ -7,9 +7,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/harbornote/shredstore/internal/envelope"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/crypto/envelope"
 	"github.com/harbornote/shredstore/internal/gateway/listing"
-	"github.com/harbornote/shredstore/internal/storageclient"
 )
 
 const (
@@ -25,9 +25,9 @@ type listingSource struct {
 }
 
 // scanBatches is a listing.Source.
-func (s *listingSource) scanBatches(since storageclient.Position) iter.Seq2[listing.Batch, error] {
+func (s *listingSource) scanBatches(since storageapi.Position) iter.Seq2[listing.Batch, error] {
 	return func(yield func(listing.Batch, error) bool) {
-		scan := storageclient.Scan{User: s.request.session.StorageID(), Since: since}
+		scan := storageapi.Scan{User: s.request.session.StorageID(), Since: since}
 		first, err := s.scanFirstBatch(&scan)
 		if !yield(first, err) || err != nil || !first.More {
 			return
@@ -36,7 +36,7 @@ func (s *listingSource) scanBatches(since storageclient.Position) iter.Seq2[list
 		defer cancel()
 		batches := make(chan listing.Batch)
 		go func() {
-			err = scanKeyRanges(ctx, s.request.storage, scan, func(records []storageclient.Record) error {
+			err = scanKeyRanges(ctx, s.request.storage, scan, func(records []storageapi.Record) error {
 				batch, err := s.openBatch(records)
 				if err == nil {
 					batches <- batch
@@ -59,7 +59,7 @@ func (s *listingSource) scanBatches(since storageclient.Position) iter.Seq2[list
 }
 
 // scanFirstBatch returns the first page of scan, and advances scan.After.
-func (s *listingSource) scanFirstBatch(scan *storageclient.Scan) (listing.Batch, error) {
+func (s *listingSource) scanFirstBatch(scan *storageapi.Scan) (listing.Batch, error) {
 	page, err := s.request.storage.Scan(s.request.ctx, *scan)
 	if err != nil {
 		return listing.Batch{}, err
@@ -72,7 +72,7 @@ func (s *listingSource) scanFirstBatch(scan *storageclient.Scan) (listing.Batch,
 	return batch, err
 }
 
-func (s *listingSource) openBatch(records []storageclient.Record) (batch listing.Batch, err error) {
+func (s *listingSource) openBatch(records []storageapi.Record) (batch listing.Batch, err error) {
 	entries, err := s.openEntries(records)
 	for index, entry := range entries {
 		if entry == nil {
@@ -85,7 +85,7 @@ func (s *listingSource) openBatch(records []storageclient.Record) (batch listing
 }
 
 // openEntries returns the result of openEntry for each of records.
-func (s *listingSource) openEntries(records []storageclient.Record) ([]*listing.Entry, error) {
+func (s *listingSource) openEntries(records []storageapi.Record) ([]*listing.Entry, error) {
 	entries := make([]*listing.Entry, len(records))
 	var workers errgroup.Group
 	workers.SetLimit(min(maxDecryptionWorkers, (runtime.GOMAXPROCS(0)+1)/2))
@@ -101,7 +101,7 @@ func (s *listingSource) openEntries(records []storageclient.Record) ([]*listing.
 }
 
 // openEntry returns the entry of stored in view, or nil if it has none.
-func (r *userRequest) openEntry(view listing.View, stored *storageclient.Record) (*listing.Entry, error) {
+func (r *userRequest) openEntry(view listing.View, stored *storageapi.Record) (*listing.Entry, error) {
 	key, err := envelope.ParseRecordKey(stored.Key)
 	if err != nil || stored.Deleted || !isKindInView(key.Kind, view) {
 		return nil, err

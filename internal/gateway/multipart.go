@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/harbornote/shredstore/internal/envelope"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/crypto/envelope"
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
-	"github.com/harbornote/shredstore/internal/storageclient"
 )
 
 func (b *backend) CreateUpload(ctx context.Context, bucket string, info s3api.UploadInfo) (string, error) {
@@ -148,20 +148,20 @@ func (r *userRequest) modifyUpload(ref s3api.UploadRef, upload *record, plan fun
 			}
 		}
 		isRetry = true
-		t.requireRevision(upload.key, storageclient.AnyRevision)
+		t.requireRevision(upload.key, storageapi.AnyRevision)
 		return plan()
 	})
 }
 
 func (t *transaction) deleteUpload(upload *record) {
 	t.deleteRecord(upload.key)
-	t.addMutation(storageclient.Mutation{Operation: storageclient.OperationDeletePrefix, Key: getPartKey(upload, 0).AppendPrefix(nil)})
+	t.addMutation(storageapi.Mutation{Operation: storageapi.OperationDeletePrefix, Key: getPartKey(upload, 0).AppendPrefix(nil)})
 }
 
 // loadParts returns the parts of an open upload in ascending order.
 func (r *userRequest) loadParts(ref s3api.UploadRef, upload *record) ([]record, error) {
 	var parts []record
-	for stored, err := range r.scanRecords(storageclient.Scan{Prefix: getPartKey(upload, 0).AppendPrefix(nil), IncludeValues: true}) {
+	for stored, err := range r.scanRecords(storageapi.Scan{Prefix: getPartKey(upload, 0).AppendPrefix(nil), IncludeValues: true}) {
 		if err != nil {
 			return nil, err
 		}

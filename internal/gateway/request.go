@@ -8,12 +8,12 @@ import (
 	"sync"
 	"time"
 
-	"github.com/harbornote/shredstore/internal/envelope"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/crypto/envelope"
+	"github.com/harbornote/shredstore/internal/crypto/keymem"
 	"github.com/harbornote/shredstore/internal/gateway/keycache"
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
-	"github.com/harbornote/shredstore/internal/keymem"
-	"github.com/harbornote/shredstore/internal/storageclient"
-	"github.com/harbornote/shredstore/internal/wire"
 )
 
 // fullScanTimeout bounds an operation that scans all records of a user.
@@ -92,8 +92,8 @@ type record struct {
 	envelope.Record
 	key envelope.RecordKey
 	// revision is zero if the record does not exist.
-	revision  storageclient.Revision
-	blobRefs  []storageclient.BlobRef
+	revision  storageapi.Revision
+	blobRefs  []storageapi.BlobRef
 	expiresAt int64
 }
 
@@ -101,7 +101,7 @@ func (r *record) exists() bool { return r.revision != 0 }
 
 // isExpired reports whether storage nodes may delete a record. They do so with a
 // delay, during which the gateway treats it as absent.
-func isExpired(stored *storageclient.Record) bool {
+func isExpired(stored *storageapi.Record) bool {
 	return stored.ExpiresAt != 0 && stored.ExpiresAt <= time.Now().Unix()
 }
 
@@ -123,7 +123,7 @@ func (r *userRequest) loadRecord(key envelope.RecordKey) (record, error) {
 }
 
 // openRecord decrypts stored in place.
-func (r *userRequest) openRecord(stored *storageclient.Record) (record, error) {
+func (r *userRequest) openRecord(stored *storageapi.Record) (record, error) {
 	key, err := envelope.ParseRecordKey(stored.Key)
 	if err != nil {
 		return record{}, err
@@ -137,7 +137,7 @@ func (r *userRequest) openRecord(stored *storageclient.Record) (record, error) {
 }
 
 // openSummary decrypts the Meta of stored in place.
-func (r *userRequest) openSummary(stored *storageclient.Record) (summary envelope.Summary, err error) {
+func (r *userRequest) openSummary(stored *storageapi.Record) (summary envelope.Summary, err error) {
 	err = r.session.UseKey(func(userKey keymem.UserKey) error {
 		summary, err = envelope.OpenSummary(userKey, stored.Key, stored.Meta)
 		return err
@@ -147,9 +147,9 @@ func (r *userRequest) openSummary(stored *storageclient.Record) (summary envelop
 
 // scanRecords yields the user's records that scan selects, over as many pages as
 // necessary, and ends after an error.
-func (r *userRequest) scanRecords(scan storageclient.Scan) iter.Seq2[*storageclient.Record, error] {
+func (r *userRequest) scanRecords(scan storageapi.Scan) iter.Seq2[*storageapi.Record, error] {
 	scan.User = r.session.StorageID()
-	return func(yield func(*storageclient.Record, error) bool) {
+	return func(yield func(*storageapi.Record, error) bool) {
 		for {
 			page, err := r.storage.Scan(r.ctx, scan)
 			if err != nil {

@@ -6,10 +6,11 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/harbornote/shredstore/internal/envelope"
-	"github.com/harbornote/shredstore/internal/keymem"
-	"github.com/harbornote/shredstore/internal/storageclient"
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/storageclient"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/crypto/envelope"
+	"github.com/harbornote/shredstore/internal/crypto/keymem"
 )
 
 const objectLockCount = 1024
@@ -18,7 +19,7 @@ var errUploadLost = fmt.Errorf("uploaded chunks expired before their commit: %w"
 
 // transaction accumulates one commit. Its buffers are reused by later requests.
 type transaction struct {
-	commit storageclient.Commit
+	commit storageapi.Commit
 	// buffer backs the keys and ciphertexts of commit.
 	buffer []byte
 	// policy is what the commit assumes about the bucket's configuration.
@@ -29,14 +30,14 @@ type transaction struct {
 
 func (t *transaction) begin(user wire.StorageID, policy bucketPolicy) {
 	t.buffer, t.policy = t.buffer[:0], policy
-	t.commit = storageclient.Commit{
+	t.commit = storageapi.Commit{
 		User:           user,
 		ConfigRevision: policy.configRevision,
 		Conditions:     t.commit.Conditions[:0],
 		Mutations:      t.commit.Mutations[:0],
 	}
 	if t.upload != nil {
-		t.commit.Uploads = []*storageclient.Upload{t.upload}
+		t.commit.Uploads = []storageapi.Upload{t.upload}
 	}
 }
 
@@ -54,16 +55,16 @@ func (t *transaction) encodeKey(key envelope.RecordKey) []byte {
 }
 
 // requireRevision makes the commit conditional on the revision of a record.
-func (t *transaction) requireRevision(key envelope.RecordKey, revision storageclient.Revision) {
-	t.commit.Conditions = append(t.commit.Conditions, storageclient.Condition{Key: t.encodeKey(key), Revision: revision})
+func (t *transaction) requireRevision(key envelope.RecordKey, revision storageapi.Revision) {
+	t.commit.Conditions = append(t.commit.Conditions, storageapi.Condition{Key: t.encodeKey(key), Revision: revision})
 }
 
-func (t *transaction) addMutation(mutation storageclient.Mutation) {
+func (t *transaction) addMutation(mutation storageapi.Mutation) {
 	t.commit.Mutations = append(t.commit.Mutations, mutation)
 }
 
 func (t *transaction) deleteRecord(key envelope.RecordKey) {
-	t.addMutation(storageclient.Mutation{Operation: storageclient.OperationDelete, Key: t.encodeKey(key)})
+	t.addMutation(storageapi.Mutation{Operation: storageapi.OperationDelete, Key: t.encodeKey(key)})
 }
 
 // putRecord encrypts written and adds it to the request's transaction.
@@ -73,7 +74,7 @@ func (r *userRequest) putRecord(written *record) error {
 		key := t.encodeKey(written.key)
 		sealed, valueLength := envelope.SealRecord(t.buffer, userKey, key, &written.Record)
 		valueStart := len(sealed) - valueLength
-		t.addMutation(storageclient.Mutation{
+		t.addMutation(storageapi.Mutation{
 			Key: key, Meta: sealed[len(t.buffer):valueStart], Value: sealed[valueStart:],
 			Blobs: written.blobRefs, ExpiresAt: written.expiresAt,
 		})
@@ -119,10 +120,10 @@ func (r *userRequest) attemptCommit(plan func(*transaction) error) error {
 			t.upload = nil
 			return nil
 		}
-		if t.upload != nil && errors.Is(err, storageclient.ErrBlobUnavailable) {
+		if t.upload != nil && errors.Is(err, storageapi.ErrBlobUnavailable) {
 			return errUploadLost
 		}
-		changed, isConfigChange := errors.AsType[*storageclient.ConfigChangedError](err)
+		changed, isConfigChange := errors.AsType[*storageapi.ConfigChangedError](err)
 		if !isConfigChange {
 			return err
 		}

@@ -4,9 +4,9 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/harbornote/shredstore/internal/envelope"
-	"github.com/harbornote/shredstore/internal/storageclient"
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/crypto/envelope"
 )
 
 func TestChunkBudgetNarrowsWindowsAndThenRefuses(t *testing.T) {
@@ -42,7 +42,7 @@ func TestOverloadRefusesOnlyTheFirstChunk(t *testing.T) {
 
 func TestBlobRefsMustMatchTheManifest(t *testing.T) {
 	blobs := []envelope.Blob{{ID: [16]byte{1}, Size: 10}, {ID: [16]byte{2}, Size: 10}}
-	for name, blobRefs := range map[string][]storageclient.BlobRef{
+	for name, blobRefs := range map[string][]storageapi.BlobRef{
 		"swapped": {{ID: blobs[1].ID}, {ID: blobs[0].ID}},
 		"missing": {{ID: blobs[0].ID}},
 		"none":    nil,

@@ -7,9 +7,9 @@ import (
 	"errors"
 	"time"
 
-	"github.com/harbornote/shredstore/internal/envelope"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/crypto/envelope"
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
-	"github.com/harbornote/shredstore/internal/storageclient"
 )
 
 // An object's newest version is in its current record, and every other version in
@@ -88,7 +88,7 @@ func (r *userRequest) findVersion(object envelope.ObjectID, versionID string) (r
 	}
 	// The version may move between the two reads. It did not if the current
 	// record is unchanged afterwards.
-	for checkedRevision := storageclient.Revision(0); current.exists() && current.revision != checkedRevision; {
+	for checkedRevision := storageapi.Revision(0); current.exists() && current.revision != checkedRevision; {
 		if current.VersionID == id {
 			return current, nil
 		}
@@ -193,7 +193,7 @@ func (r *userRequest) planVersionDeletion(object envelope.ObjectID, versionID st
 func (r *userRequest) findNewestNoncurrent(object envelope.ObjectID) (newest record, err error) {
 	const pageRecordCount = 4
 	prefix := getNoncurrentKey(object, envelope.ID{}).AppendPrefix(nil)
-	for stored, err := range r.scanRecords(storageclient.Scan{Prefix: prefix, Limit: pageRecordCount, IncludeValues: true}) {
+	for stored, err := range r.scanRecords(storageapi.Scan{Prefix: prefix, Limit: pageRecordCount, IncludeValues: true}) {
 		if err != nil {
 			return record{}, err
 		}

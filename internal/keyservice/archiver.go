@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/harbornote/shredstore/internal/keyclient"
+	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/keyservice/archive"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 )
@@ -137,15 +137,15 @@ func (a *archiver) waitForSequence(ctx context.Context, sequence uint64, timeout
 	return a.advanced.waitUntil(ctx, timeout, func() bool { return a.term.logic.GetArchivedSequence() >= sequence })
 }
 
-func (a *archiver) getStatus(view *state.View) keyclient.ArchiveStatus {
+func (a *archiver) getStatus(view *state.View) keyapi.ArchiveStatus {
 	if a.term.archive == nil {
-		return keyclient.ArchiveStatus{}
+		return keyapi.ArchiveStatus{}
 	}
 	archivedSequence := a.term.logic.GetArchivedSequence()
 	holders := slices.DeleteFunc(view.ListParticipants(), func(member *state.Member) bool {
 		return view.IsOutgoing(member) || (member.ShareSequence > archivedSequence && !a.term.logic.Roster.GetHealth(member).HasOlderKey)
 	})
-	status := keyclient.ArchiveStatus{Enabled: true, Recoverable: archivedSequence != 0 && len(holders) >= view.Majority()}
+	status := keyapi.ArchiveStatus{Enabled: true, Recoverable: archivedSequence != 0 && len(holders) >= view.Majority()}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if archivedSequence < view.Mark.Sequence {

@@ -5,11 +5,11 @@ import (
 	"encoding/binary"
 	"testing"
 
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/crypto/keytree/kvtest"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
-	"github.com/harbornote/shredstore/internal/kvtest"
-	"github.com/harbornote/shredstore/internal/testutil"
-	"github.com/harbornote/shredstore/internal/transport"
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/replication/transport"
+	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
 
 func TestBacklogCountsAcceptedAndReservedErasures(t *testing.T) {

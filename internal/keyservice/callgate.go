@@ -6,9 +6,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/harbornote/shredstore/internal/keyclient"
-	"github.com/harbornote/shredstore/internal/transport"
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/api/keyapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/replication/transport"
 )
 
 const (
@@ -29,7 +29,7 @@ func gateCalls(maxActiveCount int64, handle transport.Handler) transport.Handler
 		if count := activeCount.Add(1); count > maxActiveCount {
 			return nil, fmt.Errorf("concurrent calls at limit %d: %w", maxActiveCount, wire.ErrOverloaded)
 		} else if count > 1 {
-			waitForEvent(ctx, callAlignment-keyclient.ReadBootClock()%callAlignment, nil)
+			waitForEvent(ctx, callAlignment-keyapi.ReadBootClock()%callAlignment, nil)
 		}
 		return handle(ctx, peer, payload)
 	}

@@ -13,15 +13,16 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/api/keyapi"
+	"github.com/harbornote/shredstore/internal/api/keyclient"
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/controller"
-	"github.com/harbornote/shredstore/internal/keyclient"
-	"github.com/harbornote/shredstore/internal/multiraft"
-	"github.com/harbornote/shredstore/internal/seal"
-	"github.com/harbornote/shredstore/internal/seal/sealtest"
-	"github.com/harbornote/shredstore/internal/testutil"
-	"github.com/harbornote/shredstore/internal/transport"
-	"github.com/harbornote/shredstore/internal/transport/transporttest"
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/crypto/seal"
+	"github.com/harbornote/shredstore/internal/crypto/seal/sealtest"
+	"github.com/harbornote/shredstore/internal/replication/multiraft"
+	"github.com/harbornote/shredstore/internal/replication/transport"
+	"github.com/harbornote/shredstore/internal/replication/transport/transporttest"
+	"github.com/harbornote/shredstore/internal/sys/testutil"
 	"github.com/harbornote/shredstore/receipt"
 )
 
@@ -191,7 +192,7 @@ func (c *testCluster) stopNodes(nodes ...*testNode) {
 	}
 }
 
-func (c *testCluster) getStatus() keyclient.Status {
+func (c *testCluster) getStatus() keyapi.Status {
 	c.t.Helper()
 	status, err := c.client.GetStatus(c.ctx)
 	testutil.RequireNoError(c.t, err)
@@ -208,7 +209,7 @@ func (c *testCluster) waitUntilHealthy(nodes ...*testNode) {
 	c.t.Helper()
 	testutil.WaitUntil(c.t, testTimeout, "every member votes and has a share", func() bool {
 		members := c.getStatus().Members
-		return len(members) == len(nodes) && !slices.ContainsFunc(members, func(member keyclient.MemberStatus) bool {
+		return len(members) == len(nodes) && !slices.ContainsFunc(members, func(member keyapi.MemberStatus) bool {
 			isExpected := slices.ContainsFunc(nodes, func(node *testNode) bool { return node.name == member.Name })
 			return !isExpected || !member.Voter || !member.HasShare
 		})
@@ -253,7 +254,7 @@ func (c *testCluster) requestErasures(userIDs ...string) {
 	testutil.RequireNoError(c.t, err)
 }
 
-func (c *testCluster) getErasure(userID string, wait time.Duration) keyclient.Erasure {
+func (c *testCluster) getErasure(userID string, wait time.Duration) keyapi.Erasure {
 	c.t.Helper()
 	erasures, err := c.client.GetErasures(c.ctx, []string{userID}, wait)
 	testutil.RequireNoError(c.t, err)

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/harbornote/shredstore/internal/multiraft"
-	"github.com/harbornote/shredstore/internal/testutil"
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/replication/multiraft"
+	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
 
 func (n *testNode) getGroup(id wire.GroupID) *multiraft.Group { return n.host.Load().GetGroup(id) }

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/keyservice/protocol"
-	"github.com/harbornote/shredstore/internal/wire"
 )
 
 const (

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/harbornote/shredstore/internal/keyclient"
+	"github.com/harbornote/shredstore/internal/api/keyapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
-	"github.com/harbornote/shredstore/internal/wire"
 )
 
 // fenceScan finds the erasures that a recovery lost but a storage node fenced.
@@ -98,7 +98,7 @@ func (s *fenceScan) eraseOrphans() error {
 		return err
 	}
 	s.Logger.Info("requesting again the erasures that the recovery lost", "erasure_count", len(subjects))
-	for batch := range slices.Chunk(subjects, keyclient.MaxBatchUserCount) {
+	for batch := range slices.Chunk(subjects, keyapi.MaxBatchUserCount) {
 		if err := s.eraseSubjects(s.ctx, "", batch); err != nil {
 			return err
 		}

@@ -5,10 +5,10 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/harbornote/shredstore/internal/keyclient"
+	"github.com/harbornote/shredstore/internal/api/keyclient"
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/keyservice/protocol"
-	"github.com/harbornote/shredstore/internal/testutil"
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
 
 // isolateLeaderWithLease returns a client that reaches only the leader, which has

@@ -3,7 +3,7 @@ package keyservice
 import (
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/harbornote/shredstore/internal/keyclient"
+	"github.com/harbornote/shredstore/internal/api/keyapi"
 )
 
 type metric[Source any] struct {
@@ -24,24 +24,24 @@ var nodeCounters = []metric[*node]{
 }
 
 // leaderGauges are reported by the leader only.
-var leaderGauges = []metric[keyclient.Status]{
+var leaderGauges = []metric[keyapi.Status]{
 	newMetric("key_root_open", "1 if the leader has recombined the root.",
-		func(s keyclient.Status) float64 { return convertToNumber(s.RootOpen) }),
+		func(s keyapi.Status) float64 { return convertToNumber(s.RootOpen) }),
 	newMetric("key_epoch", "Number of the current epoch.",
-		func(s keyclient.Status) float64 { return float64(s.Epoch) }),
+		func(s keyapi.Status) float64 { return float64(s.Epoch) }),
 	newMetric("key_users", "Users that have a key and no tombstone.",
-		func(s keyclient.Status) float64 { return float64(s.UserCount) }),
+		func(s keyapi.Status) float64 { return float64(s.UserCount) }),
 	newMetric("key_receipts", "Receipts issued since the cluster was created.",
-		func(s keyclient.Status) float64 { return float64(s.ReceiptCount) }),
+		func(s keyapi.Status) float64 { return float64(s.ReceiptCount) }),
 	newMetric("key_pending_erasures", "Erasure requests without a receipt.",
-		func(s keyclient.Status) float64 { return float64(s.PendingErasureCount) }),
+		func(s keyapi.Status) float64 { return float64(s.PendingErasureCount) }),
 	newMetric("key_oldest_pending_erasure_seconds", "Age of the oldest erasure request without a receipt.",
-		func(s keyclient.Status) float64 { return s.OldestPendingSeconds }),
+		func(s keyapi.Status) float64 { return s.OldestPendingSeconds }),
 	newMetric("key_root_share_margin", "Reachable root shares beyond the threshold.", countSpareShares),
 	newMetric("key_archive_lag_seconds", "Age of the oldest change that the key archive lacks.",
-		func(s keyclient.Status) float64 { return s.Archive.LagSeconds }),
+		func(s keyapi.Status) float64 { return s.Archive.LagSeconds }),
 	newMetric("key_archive_recoverable", "1 if a majority of the current seal stores opens the key archive.",
-		func(s keyclient.Status) float64 { return convertToNumber(s.Archive.Recoverable) }),
+		func(s keyapi.Status) float64 { return convertToNumber(s.Archive.Recoverable) }),
 }
 
 func convertToNumber(value bool) float64 {
@@ -51,7 +51,7 @@ func convertToNumber(value bool) float64 {
 	return 0
 }
 
-func countSpareShares(status keyclient.Status) float64 {
+func countSpareShares(status keyapi.Status) float64 {
 	margin := -float64(status.ShareThreshold)
 	for _, member := range status.Members {
 		margin += convertToNumber(member.HasShare)

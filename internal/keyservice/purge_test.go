@@ -7,15 +7,15 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/harbornote/shredstore/internal/keyclient"
-	"github.com/harbornote/shredstore/internal/testutil"
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/api/keyapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
 
 // startPurge requests all batches of userIDs at once, and repeats those that are refused.
 func (c *testCluster) startPurge(userIDs []string) (waitUntilAccepted func()) {
 	var callers sync.WaitGroup
-	for batch := range slices.Chunk(userIDs, keyclient.MaxBatchUserCount) {
+	for batch := range slices.Chunk(userIDs, keyapi.MaxBatchUserCount) {
 		callers.Go(func() {
 			err := wire.ErrOverloaded
 			for errors.Is(err, wire.ErrOverloaded) {
@@ -32,18 +32,18 @@ func (c *testCluster) startPurge(userIDs []string) (waitUntilAccepted func()) {
 
 func (c *testCluster) requireCreationsRefused(userIDs []string) {
 	c.t.Helper()
-	for batch := range slices.Chunk(userIDs, keyclient.MaxBatchUserCount) {
+	for batch := range slices.Chunk(userIDs, keyapi.MaxBatchUserCount) {
 		for index, userState := range testutil.RequireValue(c.client.CreateUsers(c.ctx, batch)) {
-			if userState != keyclient.UserErased {
-				c.t.Fatalf("state of %s = %v, expected %v", batch[index], userState, keyclient.UserErased)
+			if userState != keyapi.UserErased {
+				c.t.Fatalf("state of %s = %v, expected %v", batch[index], userState, keyapi.UserErased)
 			}
 		}
 	}
 }
 
 func TestPurgeBeyondTheBacklogLimitSurvivesASnapshotOnEveryNode(t *testing.T) {
-	c, purgedIDs := startCluster(t, 3), generateUserIDs(0, maxUnremovedCount+keyclient.MaxBatchUserCount)
-	testutil.RequireValue(c.client.CreateUsers(c.ctx, purgedIDs[:keyclient.MaxBatchUserCount]))
+	c, purgedIDs := startCluster(t, 3), generateUserIDs(0, maxUnremovedCount+keyapi.MaxBatchUserCount)
+	testutil.RequireValue(c.client.CreateUsers(c.ctx, purgedIDs[:keyapi.MaxBatchUserCount]))
 	liveStorageID := c.createUser("live")
 	waitUntilAccepted := c.startPurge(purgedIDs)
 	for _, userID := range generateUserIDs(len(purgedIDs), 3) {
@@ -59,7 +59,7 @@ func TestPurgeBeyondTheBacklogLimitSurvivesASnapshotOnEveryNode(t *testing.T) {
 		c.waitUntilHealthy(c.nodes...)
 	}
 	c.requireCreationsRefused(purgedIDs)
-	for batch := range slices.Chunk(purgedIDs, keyclient.MaxBatchUserCount) {
+	for batch := range slices.Chunk(purgedIDs, keyapi.MaxBatchUserCount) {
 		c.waitForReceipt(batch[len(batch)-1])
 	}
 	c.requireLive("live", liveStorageID)

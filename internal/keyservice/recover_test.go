@@ -5,9 +5,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/harbornote/shredstore/internal/keyclient"
-	"github.com/harbornote/shredstore/internal/testutil"
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/api/keyapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
 
 func (c *testCluster) removeDataDirectories(nodes ...*testNode) {
@@ -46,7 +46,7 @@ func TestRecoveryRequestsFencedErasuresAgain(t *testing.T) {
 	c.requireLive("marek", liveID)
 	c.requireErased("halina")
 	c.waitForReceipt("halina")
-	testutil.WaitUntil(t, testTimeout, "the lost erasure is requested again", func() bool { return c.getErasure("zofia", 0).State != keyclient.ErasureNotRequested })
+	testutil.WaitUntil(t, testTimeout, "the lost erasure is requested again", func() bool { return c.getErasure("zofia", 0).State != keyapi.ErasureNotRequested })
 	testutil.RequireNoError(t, c.client.WaitUntilArchived(c.ctx))
 
 	c.stopNodes(c.nodes...)

@@ -9,12 +9,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harbornote/shredstore/internal/keyclient"
+	"github.com/harbornote/shredstore/internal/api/keyclient"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/crypto/seal/sealtest"
 	"github.com/harbornote/shredstore/internal/keyservice/database"
 	"github.com/harbornote/shredstore/internal/keyservice/protocol"
-	"github.com/harbornote/shredstore/internal/seal/sealtest"
-	"github.com/harbornote/shredstore/internal/testutil"
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
 
 func copyDirectory(t testing.TB, source, destination string) {

@@ -5,11 +5,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harbornote/shredstore/internal/keyclient"
+	"github.com/harbornote/shredstore/internal/api/keyapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/keyservice/protocol"
-	"github.com/harbornote/shredstore/internal/testutil"
-	"github.com/harbornote/shredstore/internal/transport"
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/replication/transport"
+	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
 
 // approveSuccessor returns a stopped node whose replacement of outgoing is approved.
@@ -27,7 +27,7 @@ func (c *testCluster) approveSuccessor(outgoing *testNode) *testNode {
 	testutil.WaitUntil(c.t, testTimeout, "the replacement is approved", func() bool {
 		status := c.getStatus()
 		return status.Replacement == "" &&
-			slices.ContainsFunc(status.Members, func(member keyclient.MemberStatus) bool { return member.Name == incoming.name })
+			slices.ContainsFunc(status.Members, func(member keyapi.MemberStatus) bool { return member.Name == incoming.name })
 	})
 	return incoming
 }

@@ -6,12 +6,12 @@ import (
 	"sync"
 	"time"
 
-	"github.com/harbornote/shredstore/internal/keymem"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/crypto/keymem"
+	"github.com/harbornote/shredstore/internal/crypto/seal"
 	"github.com/harbornote/shredstore/internal/keyservice/protocol"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
-	"github.com/harbornote/shredstore/internal/seal"
-	"github.com/harbornote/shredstore/internal/transport"
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/replication/transport"
 )
 
 const minShareRetryDelay = 2 * time.Millisecond

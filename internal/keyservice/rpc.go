@@ -5,14 +5,14 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/harbornote/shredstore/internal/keyclient"
-	"github.com/harbornote/shredstore/internal/transport"
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/api/keyapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/replication/transport"
 )
 
 // The RPCs between key nodes.
 const (
-	methodProbe = keyclient.PeerMethodBase + iota
+	methodProbe = keyapi.PeerMethodBase + iota
 	methodGetShare
 	methodReport
 	methodJoin
@@ -102,28 +102,28 @@ func (n *node) registerPeerHandlers() {
 
 func (n *node) registerClientHandlers() {
 	const gateways, everyRole = wire.RoleGateway, wire.AllRoles
-	n.Endpoint.Handle(keyclient.MethodLookupKeys, gateways, onLeader(n, withRoot, leaderCall.lookupKeys))
-	n.Endpoint.Handle(keyclient.MethodLookupKeysUnderLease, gateways, onLeader(n, withRootUnderLease, leaderCall.lookupKeys))
-	n.Endpoint.Handle(keyclient.MethodCreateUsers, gateways, onLeader(n, withRoot, leaderCall.acceptCreations))
-	n.Endpoint.Handle(keyclient.MethodRequestErasures, gateways, gateCalls(maxErasureCallCount, onLeader(n, withRootUnderLease, leaderCall.acceptErasures)))
-	n.Endpoint.Handle(keyclient.MethodGetErasures, gateways, gateCalls(maxReceiptCallCount, onLeader(n, withRoot, leaderCall.getErasures)))
-	n.Endpoint.Handle(keyclient.MethodGetCompressedErasures, gateways, gateCalls(maxReceiptCallCount, onLeader(n, withRoot, leaderCall.getCompressedErasures)))
-	n.Endpoint.Handle(keyclient.MethodGetErasureStates, gateways, gateCalls(maxReceiptCallCount, onLeader(n, withRoot, leaderCall.getErasureStates)))
-	handleJSON(n, keyclient.MethodCheckUsers, gateways|wire.RoleKey, leaderCall.checkUsers)
-	handleJSON(n, keyclient.MethodListUsers, gateways, leaderCall.listUsers)
-	handleJSON(n, keyclient.MethodListErased, everyRole, leaderCall.listErased)
-	handleJSON(n, keyclient.MethodCheckErased, everyRole, leaderCall.checkErased)
-	handleJSON(n, keyclient.MethodRenewLease, gateways, leaderCall.renewLease)
-	handleJSON(n, keyclient.MethodReleaseLease, gateways, leaderCall.releaseLease)
-	handleJSON(n, keyclient.MethodCreateAccessKey, gateways, leaderCall.createAccessKey)
-	handleJSON(n, keyclient.MethodListAccessKeys, gateways, leaderCall.listAccessKeys)
-	handleJSON(n, keyclient.MethodRevokeAccessKey, gateways, leaderCall.revokeAccessKey)
-	handleJSON(n, keyclient.MethodGetTrust, everyRole, leaderCall.getTrust)
-	handleJSON(n, keyclient.MethodGetSalts, gateways, leaderCall.getSalts)
-	handleJSON(n, keyclient.MethodListCheckpoints, gateways, leaderCall.listCheckpoints)
-	handleJSON(n, keyclient.MethodReadLog, gateways, leaderCall.readLog)
-	handleJSON(n, keyclient.MethodWaitUntilArchived, everyRole, leaderCall.waitUntilArchived)
-	transport.HandleJSON(n.Endpoint, keyclient.MethodGetStatus, everyRole, onLeader(n, withoutRoot, leaderCall.getStatus))
+	n.Endpoint.Handle(keyapi.MethodLookupKeys, gateways, onLeader(n, withRoot, leaderCall.lookupKeys))
+	n.Endpoint.Handle(keyapi.MethodLookupKeysUnderLease, gateways, onLeader(n, withRootUnderLease, leaderCall.lookupKeys))
+	n.Endpoint.Handle(keyapi.MethodCreateUsers, gateways, onLeader(n, withRoot, leaderCall.acceptCreations))
+	n.Endpoint.Handle(keyapi.MethodRequestErasures, gateways, gateCalls(maxErasureCallCount, onLeader(n, withRootUnderLease, leaderCall.acceptErasures)))
+	n.Endpoint.Handle(keyapi.MethodGetErasures, gateways, gateCalls(maxReceiptCallCount, onLeader(n, withRoot, leaderCall.getErasures)))
+	n.Endpoint.Handle(keyapi.MethodGetCompressedErasures, gateways, gateCalls(maxReceiptCallCount, onLeader(n, withRoot, leaderCall.getCompressedErasures)))
+	n.Endpoint.Handle(keyapi.MethodGetErasureStates, gateways, gateCalls(maxReceiptCallCount, onLeader(n, withRoot, leaderCall.getErasureStates)))
+	handleJSON(n, keyapi.MethodCheckUsers, gateways|wire.RoleKey, leaderCall.checkUsers)
+	handleJSON(n, keyapi.MethodListUsers, gateways, leaderCall.listUsers)
+	handleJSON(n, keyapi.MethodListErased, everyRole, leaderCall.listErased)
+	handleJSON(n, keyapi.MethodCheckErased, everyRole, leaderCall.checkErased)
+	handleJSON(n, keyapi.MethodRenewLease, gateways, leaderCall.renewLease)
+	handleJSON(n, keyapi.MethodReleaseLease, gateways, leaderCall.releaseLease)
+	handleJSON(n, keyapi.MethodCreateAccessKey, gateways, leaderCall.createAccessKey)
+	handleJSON(n, keyapi.MethodListAccessKeys, gateways, leaderCall.listAccessKeys)
+	handleJSON(n, keyapi.MethodRevokeAccessKey, gateways, leaderCall.revokeAccessKey)
+	handleJSON(n, keyapi.MethodGetTrust, everyRole, leaderCall.getTrust)
+	handleJSON(n, keyapi.MethodGetSalts, gateways, leaderCall.getSalts)
+	handleJSON(n, keyapi.MethodListCheckpoints, gateways, leaderCall.listCheckpoints)
+	handleJSON(n, keyapi.MethodReadLog, gateways, leaderCall.readLog)
+	handleJSON(n, keyapi.MethodWaitUntilArchived, everyRole, leaderCall.waitUntilArchived)
+	transport.HandleJSON(n.Endpoint, keyapi.MethodGetStatus, everyRole, onLeader(n, withoutRoot, leaderCall.getStatus))
 }
 
 func handleJSON[Request, Reply any](n *node, method wire.Method, roles wire.Role, handle func(leaderCall, Request) (Reply, error)) {

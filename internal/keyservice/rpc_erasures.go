@@ -3,21 +3,21 @@ package keyservice
 import (
 	"fmt"
 
-	"github.com/harbornote/shredstore/internal/keyclient"
+	"github.com/harbornote/shredstore/internal/api/keyapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/keyservice/protocol"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
-	"github.com/harbornote/shredstore/internal/wire"
 	"github.com/harbornote/shredstore/receipt"
 )
 
-func (c leaderCall) describeErasure(subject wire.Subject) (keyclient.Erasure, state.Tombstone, error) {
+func (c leaderCall) describeErasure(subject wire.Subject) (keyapi.Erasure, state.Tombstone, error) {
 	view := c.state.View()
 	tombstone, found, err := c.state.GetTombstone(subject)
-	erasure := keyclient.Erasure{State: keyclient.ErasurePending, Existed: tombstone.Existed()}
+	erasure := keyapi.Erasure{State: keyapi.ErasurePending, Existed: tombstone.Existed()}
 	if !found {
-		erasure.State = keyclient.ErasureNotRequested
+		erasure.State = keyapi.ErasureNotRequested
 	} else if tombstone.HasReceipt(view) {
-		erasure.State = keyclient.ErasureComplete
+		erasure.State = keyapi.ErasureComplete
 	}
 	return erasure, tombstone, err
 }
@@ -26,7 +26,7 @@ func (c leaderCall) describeErasure(subject wire.Subject) (keyclient.Erasure, st
 func (c leaderCall) acceptErasures(payload []byte) (reply []byte, err error) {
 	decoder := wire.NewDecoder(payload)
 	accessKeyID := decoder.Text()
-	userIDs, err := keyclient.DecodeUserIDs(decoder)
+	userIDs, err := keyapi.DecodeUserIDs(decoder)
 	if err != nil {
 		return nil, err
 	}
@@ -36,20 +36,20 @@ func (c leaderCall) acceptErasures(payload []byte) (reply []byte, err error) {
 	subjects := c.unlocked.DeriveSubjects(userIDs)
 	err = c.eraseSubjects(c.ctx, accessKeyID, subjects)
 	for index := 0; index < len(subjects) && err == nil; index++ {
-		var erasure keyclient.Erasure
+		var erasure keyapi.Erasure
 		erasure, _, err = c.describeErasure(subjects[index])
 		reply = erasure.AppendTo(reply)
 	}
 	return reply, err
 }
 
-func (c leaderCall) listErased(after keyclient.Position) (keyclient.ErasedPage, error) {
+func (c leaderCall) listErased(after keyapi.Position) (keyapi.ErasedPage, error) {
 	return protocol.ReadFeed(c.state, c.state.View(), after)
 }
 
-func (c leaderCall) checkErased(storageIDs keyclient.StorageIDs) ([]bool, error) {
-	if len(storageIDs) > keyclient.MaxBatchUserCount {
-		return nil, fmt.Errorf("%d storage IDs exceed the limit of %d: %w", len(storageIDs), keyclient.MaxBatchUserCount, wire.ErrInvalid)
+func (c leaderCall) checkErased(storageIDs keyapi.StorageIDs) ([]bool, error) {
+	if len(storageIDs) > keyapi.MaxBatchUserCount {
+		return nil, fmt.Errorf("%d storage IDs exceed the limit of %d: %w", len(storageIDs), keyapi.MaxBatchUserCount, wire.ErrInvalid)
 	}
 	return mapUntilError(storageIDs, c.state.IsErased)
 }
@@ -59,7 +59,7 @@ func (c leaderCall) getTrust(struct{}) (*receipt.Trust, error) {
 }
 
 func (c leaderCall) getSalts(userIDs []string) ([]*receipt.Hash, error) {
-	if err := keyclient.ValidateUserIDs(userIDs...); err != nil {
+	if err := keyapi.ValidateUserIDs(userIDs...); err != nil {
 		return nil, err
 	}
 	return mapUntilError(userIDs, func(userID string) (*receipt.Hash, error) {
@@ -71,15 +71,15 @@ func (c leaderCall) getSalts(userIDs []string) ([]*receipt.Hash, error) {
 	})
 }
 
-func (c leaderCall) listCheckpoints(afterSize uint64) (keyclient.CheckpointPage, error) {
-	checkpoints, err := c.state.ListCheckpoints(min(afterSize, c.state.View().LogSize), keyclient.MaxCheckpointPageCount)
-	return keyclient.CheckpointPage{Checkpoints: checkpoints, SignerChain: c.state.View().SignerChain}, err
+func (c leaderCall) listCheckpoints(afterSize uint64) (keyapi.CheckpointPage, error) {
+	checkpoints, err := c.state.ListCheckpoints(min(afterSize, c.state.View().LogSize), keyapi.MaxCheckpointPageCount)
+	return keyapi.CheckpointPage{Checkpoints: checkpoints, SignerChain: c.state.View().SignerChain}, err
 }
 
-func (c leaderCall) readLog(request keyclient.ReadLogRequest) (keyclient.LogPage, error) {
-	page := keyclient.LogPage{LogSize: c.state.View().LogSize}
+func (c leaderCall) readLog(request keyapi.ReadLogRequest) (keyapi.LogPage, error) {
+	page := keyapi.LogPage{LogSize: c.state.View().LogSize}
 	start := min(request.Start, page.LogSize)
-	entries, err := c.state.ReadLog(start, int(min(request.Count, page.LogSize-start, keyclient.MaxLogPageCount)))
+	entries, err := c.state.ReadLog(start, int(min(request.Count, page.LogSize-start, keyapi.MaxLogPageCount)))
 	for _, entry := range entries {
 		page.Entries = entry.AppendTo(page.Entries)
 	}

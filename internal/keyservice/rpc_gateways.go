@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/harbornote/shredstore/internal/keyclient"
+	"github.com/harbornote/shredstore/internal/api/keyapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/keyservice/protocol"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
-	"github.com/harbornote/shredstore/internal/wire"
 )
 
 const (
@@ -21,13 +21,13 @@ const (
 	maxSessionBytes       = 64
 )
 
-func (c leaderCall) getLeaseHolder(request keyclient.LeaseRequest) state.LeaseHolder {
+func (c leaderCall) getLeaseHolder(request keyapi.LeaseRequest) state.LeaseHolder {
 	return state.LeaseHolder{Node: c.peer.ID, Session: string(request.Session), StartedAt: request.StartedAt}
 }
 
-func (c leaderCall) renewLease(request keyclient.LeaseRequest) (keyclient.LeaseReply, error) {
+func (c leaderCall) renewLease(request keyapi.LeaseRequest) (keyapi.LeaseReply, error) {
 	if len(request.Session) > maxSessionBytes {
-		return keyclient.LeaseReply{}, fmt.Errorf("session of %d bytes exceeds %d: %w", len(request.Session), maxSessionBytes, wire.ErrInvalid)
+		return keyapi.LeaseReply{}, fmt.Errorf("session of %d bytes exceeds %d: %w", len(request.Session), maxSessionBytes, wire.ErrInvalid)
 	}
 	holder := c.getLeaseHolder(request)
 	err := c.logic.Leases.RenewLease(c.state.View(), holder, request)
@@ -37,15 +37,15 @@ func (c leaderCall) renewLease(request keyclient.LeaseRequest) (keyclient.LeaseR
 		}
 	}
 	if err != nil {
-		return keyclient.LeaseReply{}, err
+		return keyapi.LeaseReply{}, err
 	}
-	wait := min(request.Wait, keyclient.MaxLeaseWait)
+	wait := min(request.Wait, keyapi.MaxLeaseWait)
 	waitForEvent(c.ctx, min(wait, minFeedInterval), nil)
 	c.machine.requestsChanged.waitUntil(c.ctx, wait-minFeedInterval, func() bool { return protocol.HasLeaseUpdate(c.state.View(), request) })
 	return c.unlocked.BuildLeaseReply(request)
 }
 
-func (c leaderCall) releaseLease(request keyclient.LeaseRequest) (_ struct{}, err error) {
+func (c leaderCall) releaseLease(request keyapi.LeaseRequest) (_ struct{}, err error) {
 	if id, found := c.state.View().FindLease(c.getLeaseHolder(request)); found {
 		_, err = c.propose(c.ctx, &state.DropLeases{IDs: []state.LeaseID{id}})
 	}
@@ -82,9 +82,9 @@ func (c leaderCall) revokeAccessKey(accessKeyID string) (struct{}, error) {
 	return struct{}{}, c.changeAccessKeys(c.ctx, &state.RevokeAccessKey{ID: accessKeyID})
 }
 
-func (c leaderCall) listAccessKeys(struct{}) ([]keyclient.AccessKeyInfo, error) {
-	return mapUntilError(c.state.View().AccessKeys, func(stored state.AccessKey) (keyclient.AccessKeyInfo, error) {
+func (c leaderCall) listAccessKeys(struct{}) ([]keyapi.AccessKeyInfo, error) {
+	return mapUntilError(c.state.View().AccessKeys, func(stored state.AccessKey) (keyapi.AccessKeyInfo, error) {
 		count, err := c.state.CountErasuresToday(stored.Key.ID, time.Now().UnixMilli())
-		return keyclient.AccessKeyInfo{Key: stored.Key, CreatedAt: time.UnixMilli(stored.CreatedAtMillis).UTC(), ErasuresToday: count}, err
+		return keyapi.AccessKeyInfo{Key: stored.Key, CreatedAt: time.UnixMilli(stored.CreatedAtMillis).UTC(), ErasuresToday: count}, err
 	})
 }

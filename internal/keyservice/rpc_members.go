@@ -3,8 +3,8 @@ package keyservice
 import (
 	"fmt"
 
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/keyservice/protocol"
-	"github.com/harbornote/shredstore/internal/wire"
 )
 
 func (c leaderCall) acceptReport(report protocol.Report) (reportReply, error) {

@@ -5,9 +5,9 @@ import (
 	"runtime"
 	"time"
 
-	"github.com/harbornote/shredstore/internal/keyclient"
+	"github.com/harbornote/shredstore/internal/api/keyapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
-	"github.com/harbornote/shredstore/internal/wire"
 	"github.com/harbornote/shredstore/receipt"
 )
 
@@ -21,7 +21,7 @@ func newReceiptSlots() chan struct{} {
 
 // observedErasure is an erasure with the inputs of its receipt.
 type observedErasure struct {
-	keyclient.Erasure
+	keyapi.Erasure
 	userID    string
 	salt      receipt.Hash
 	tombstone state.Tombstone
@@ -52,13 +52,13 @@ func (c leaderCall) getCompressedErasures(payload []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return keyclient.CompressReply(reply), nil
+	return keyapi.CompressReply(reply), nil
 }
 
 func (c leaderCall) waitForErasures(payload []byte) ([]observedErasure, error) {
 	decoder := wire.NewDecoder(payload)
-	deadline := time.Now().Add(time.Duration(min(decoder.Uvarint(), uint64(keyclient.MaxReceiptWait))))
-	userIDs, err := keyclient.DecodeUserIDs(decoder)
+	deadline := time.Now().Add(time.Duration(min(decoder.Uvarint(), uint64(keyapi.MaxReceiptWait))))
+	userIDs, err := keyapi.DecodeUserIDs(decoder)
 	if err != nil {
 		return nil, err
 	}
@@ -71,11 +71,11 @@ func (c leaderCall) waitForErasure(userID string, deadline time.Time) (observed 
 	observed.userID, observed.salt = userID, salt
 	c.machine.receiptsIssued.waitUntil(c.ctx, time.Until(deadline), func() bool {
 		if existed, isUnremoved := c.state.FindUnremoved(subject); isUnremoved {
-			observed.Erasure = keyclient.Erasure{State: keyclient.ErasurePending, Existed: existed}
+			observed.Erasure = keyapi.Erasure{State: keyapi.ErasurePending, Existed: existed}
 			return false
 		}
 		observed.Erasure, observed.tombstone, err = c.describeErasure(subject)
-		return observed.State != keyclient.ErasurePending
+		return observed.State != keyapi.ErasurePending
 	})
 	return observed, err
 }
@@ -91,7 +91,7 @@ func (c leaderCall) attachReceipts(erasures []observedErasure) error {
 	builder := c.state.NewReceiptBuilder()
 	for index := range erasures {
 		erasure := &erasures[index]
-		if erasure.State != keyclient.ErasureComplete {
+		if erasure.State != keyapi.ErasureComplete {
 			continue
 		}
 		built, err := builder.BuildReceipt(erasure.userID, erasure.salt, erasure.tombstone)

@@ -3,10 +3,10 @@ package keyservice
 import (
 	"slices"
 
-	"github.com/harbornote/shredstore/internal/keyclient"
-	"github.com/harbornote/shredstore/internal/keymem"
+	"github.com/harbornote/shredstore/internal/api/keyapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/crypto/keymem"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
-	"github.com/harbornote/shredstore/internal/wire"
 )
 
 // lookupKeys answers keyclient.Client.LookupKey, which documents the messages.
@@ -14,7 +14,7 @@ func (c leaderCall) lookupKeys(payload []byte) ([]byte, error) {
 	decoder := wire.NewDecoder(payload)
 	var callerKey keymem.SessionPublicKey
 	decoder.Fill(callerKey[:])
-	userIDs, err := keyclient.DecodeUserIDs(decoder)
+	userIDs, err := keyapi.DecodeUserIDs(decoder)
 	if err != nil {
 		return nil, err
 	}
@@ -29,7 +29,7 @@ func (c leaderCall) lookupKeys(payload []byte) ([]byte, error) {
 	reply = wire.AppendUint64(reply, view.GetFeedPosition(view.RevocationCount))
 	results, err := c.wrapUserKeys(userIDs, cipher)
 	for index := range results {
-		if reply = append(reply, byte(results[index].userState)); results[index].userState == keyclient.UserExists {
+		if reply = append(reply, byte(results[index].userState)); results[index].userState == keyapi.UserExists {
 			reply = append(reply, results[index].wrapped[:]...)
 		}
 	}
@@ -38,7 +38,7 @@ func (c leaderCall) lookupKeys(payload []byte) ([]byte, error) {
 }
 
 type lookupResult struct {
-	userState keyclient.UserState
+	userState keyapi.UserState
 	wrapped   keymem.WrappedKey
 }
 
@@ -55,7 +55,7 @@ func (c leaderCall) wrapUserKeys(userIDs []string, cipher *keymem.Cipher) ([]loo
 		if err != nil {
 			return nil, err
 		}
-		if results[index].userState = userState; userState == keyclient.UserExists {
+		if results[index].userState = userState; userState == keyapi.UserExists {
 			results[index].wrapped = cipher.Wrap(key.Key, keymem.GenerateNonce(), []byte(userIDs[index]))
 			key.Destroy()
 		}
@@ -64,7 +64,7 @@ func (c leaderCall) wrapUserKeys(userIDs []string, cipher *keymem.Cipher) ([]loo
 }
 
 func (c leaderCall) acceptCreations(payload []byte) ([]byte, error) {
-	userIDs, err := keyclient.DecodeUserIDs(wire.NewDecoder(payload))
+	userIDs, err := keyapi.DecodeUserIDs(wire.NewDecoder(payload))
 	if err != nil {
 		return nil, err
 	}
@@ -76,13 +76,13 @@ func (c leaderCall) acceptCreations(payload []byte) ([]byte, error) {
 	return reply, err
 }
 
-func (c leaderCall) checkUsers(userIDs []string) ([]keyclient.UserInfo, error) {
-	if err := keyclient.ValidateUserIDs(userIDs...); err != nil {
+func (c leaderCall) checkUsers(userIDs []string) ([]keyapi.UserInfo, error) {
+	if err := keyapi.ValidateUserIDs(userIDs...); err != nil {
 		return nil, err
 	}
 	return mapUntilError(c.unlocked.DeriveSubjects(userIDs), c.unlocked.DescribeUser)
 }
 
-func (c leaderCall) listUsers(request keyclient.ListUsersRequest) (keyclient.UserPage, error) {
+func (c leaderCall) listUsers(request keyapi.ListUsersRequest) (keyapi.UserPage, error) {
 	return c.unlocked.ListUsers(request)
 }

@@ -13,11 +13,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harbornote/shredstore/internal/keyclient"
-	"github.com/harbornote/shredstore/internal/seal"
-	"github.com/harbornote/shredstore/internal/testutil"
-	"github.com/harbornote/shredstore/internal/transport/transporttest"
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/api/keyapi"
+	"github.com/harbornote/shredstore/internal/api/keyclient"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/crypto/seal"
+	"github.com/harbornote/shredstore/internal/replication/transport/transporttest"
+	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
 
 const benchmarkAccessKeyID = "benchmark"
@@ -90,7 +91,7 @@ func runBatches(b *testing.B, workerCount, batchSize int, run func(offset, count
 
 func BenchmarkCreateUsers(b *testing.B) {
 	n := startBenchmarkNode(b)
-	runBatches(b, 4, keyclient.MaxBatchUserCount, func(offset, count int) error {
+	runBatches(b, 4, keyapi.MaxBatchUserCount, func(offset, count int) error {
 		_, err := n.CreateUsers(b.Context(), generateUserIDs(n.createdCount+offset, count))
 		return err
 	})
@@ -99,8 +100,8 @@ func BenchmarkCreateUsers(b *testing.B) {
 // startPopulatedNode creates users unless liveCount of them are live.
 func startPopulatedNode(b *testing.B, liveCount int) benchmarkNode {
 	n := startBenchmarkNode(b)
-	for ; n.createdCount-n.erasedCount < liveCount; n.createdCount += keyclient.MaxBatchUserCount {
-		_, err := n.CreateUsers(b.Context(), generateUserIDs(n.createdCount, keyclient.MaxBatchUserCount))
+	for ; n.createdCount-n.erasedCount < liveCount; n.createdCount += keyapi.MaxBatchUserCount {
+		_, err := n.CreateUsers(b.Context(), generateUserIDs(n.createdCount, keyapi.MaxBatchUserCount))
 		testutil.RequireNoError(b, err)
 	}
 	b.ResetTimer()
@@ -133,7 +134,7 @@ func BenchmarkEraseUsers(b *testing.B) {
 // logged, on five members with a round trip of 30 ms.
 func BenchmarkRemoveOverSlowNetwork(b *testing.B) {
 	c, userIDs := startCluster(b, 5), generateUserIDs(0, 2*b.N)
-	for batch := range slices.Chunk(userIDs, keyclient.MaxBatchUserCount) {
+	for batch := range slices.Chunk(userIDs, keyapi.MaxBatchUserCount) {
 		testutil.RequireValue(c.client.CreateUsers(c.ctx, batch))
 	}
 	for _, node := range c.nodes {
@@ -142,7 +143,7 @@ func BenchmarkRemoveOverSlowNetwork(b *testing.B) {
 	}
 	c.eraseUser(userIDs[b.N])
 	b.ResetTimer()
-	for batch := range slices.Chunk(userIDs[:b.N], keyclient.MaxBatchUserCount) {
+	for batch := range slices.Chunk(userIDs[:b.N], keyapi.MaxBatchUserCount) {
 		c.requestErasures(batch...)
 	}
 	for testutil.RequireValue(c.client.ReadLog(c.ctx, 0, 0)).LogSize < uint64(2*(b.N+1)) {

@@ -6,16 +6,16 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/harbornote/shredstore/internal/keyclient"
+	"github.com/harbornote/shredstore/internal/api/keyapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/keyservice/protocol"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
-	"github.com/harbornote/shredstore/internal/multiraft"
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/replication/multiraft"
 )
 
 const (
 	maxQueuedCreationCount = 16384
-	maxQueuedUserCount     = 64 * keyclient.MaxBatchUserCount
+	maxQueuedUserCount     = 64 * keyapi.MaxBatchUserCount
 	// creationBatchUserCount is the size at which a batch takes no more requests.
 	creationBatchUserCount = 8192
 )
@@ -24,7 +24,7 @@ type creationRequest struct {
 	userIDs  []string
 	subjects []wire.Subject
 	done     chan struct{}
-	states   []keyclient.UserState
+	states   []keyapi.UserState
 	err      error
 }
 
@@ -34,7 +34,7 @@ type creationQueue struct {
 }
 
 // createUsers passes userIDs to the sequencer and waits for their commit.
-func (t *term) createUsers(ctx context.Context, userIDs []string) ([]keyclient.UserState, error) {
+func (t *term) createUsers(ctx context.Context, userIDs []string) ([]keyapi.UserState, error) {
 	request := &creationRequest{userIDs: userIDs, done: make(chan struct{})}
 	if t.creations.userCount.Load() >= maxQueuedUserCount {
 		return nil, fmt.Errorf("creation queue at limit of %d users: %w", maxQueuedUserCount, wire.ErrOverloaded)
@@ -160,7 +160,7 @@ func (t *term) commitCreations(sequencer *protocol.Sequencer, first *creationReq
 	}
 }
 
-func (t *term) commitCreation(sequencer *protocol.Sequencer, userIDs []string, subjects []wire.Subject) ([]keyclient.UserState, error) {
+func (t *term) commitCreation(sequencer *protocol.Sequencer, userIDs []string, subjects []wire.Subject) ([]keyapi.UserState, error) {
 	creation, err := sequencer.BuildCreation(userIDs, subjects)
 	var value any
 	if err == nil && creation.Command != nil {

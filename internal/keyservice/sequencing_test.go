@@ -3,8 +3,8 @@ package keyservice
 import (
 	"testing"
 
-	"github.com/harbornote/shredstore/internal/testutil"
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
 
 func TestBacklogOfEpochsSurvivesCreationsAndAFailover(t *testing.T) {

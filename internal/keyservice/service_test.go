@@ -9,10 +9,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harbornote/shredstore/internal/keyclient"
-	"github.com/harbornote/shredstore/internal/testutil"
-	"github.com/harbornote/shredstore/internal/transport"
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/api/keyapi"
+	"github.com/harbornote/shredstore/internal/api/keyclient"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/replication/transport"
+	"github.com/harbornote/shredstore/internal/sys/testutil"
 	"github.com/harbornote/shredstore/receipt"
 )
 
@@ -37,17 +38,17 @@ func TestUserLifecycle(t *testing.T) {
 	c.requireErased("halina")
 	c.requireLive("marek", liveID)
 	states, err := c.client.CreateUsers(c.ctx, []string{"halina", "marek", "unknown", "new", "new"})
-	expected := []keyclient.UserState{keyclient.UserErased, keyclient.UserExists, keyclient.UserErased, keyclient.UserCreated, keyclient.UserExists}
+	expected := []keyapi.UserState{keyapi.UserErased, keyapi.UserExists, keyapi.UserErased, keyapi.UserCreated, keyapi.UserExists}
 	if err != nil || !slices.Equal(states, expected) {
 		t.Fatalf("states = %v with error %v, expected %v", states, err, expected)
 	}
 	if erased, err := c.client.CheckErased(c.ctx, []wire.StorageID{erasedID, liveID}); err != nil || !erased[0] || erased[1] {
 		t.Fatalf("CheckErased = %v with error %v, expected [true false]", erased, err)
 	}
-	if page, err := c.client.ListErased(c.ctx, 0); err != nil || !slices.Equal(page.StorageIDs, keyclient.StorageIDs{erasedID}) {
+	if page, err := c.client.ListErased(c.ctx, 0); err != nil || !slices.Equal(page.StorageIDs, keyapi.StorageIDs{erasedID}) {
 		t.Fatalf("ListErased = %v with error %v, expected only %x", page, err, erasedID)
 	}
-	if erasure := c.getErasure("marek", testTimeout); erasure.State != keyclient.ErasureNotRequested {
+	if erasure := c.getErasure("marek", testTimeout); erasure.State != keyapi.ErasureNotRequested {
 		t.Fatalf("erasure state of a live user = %s", erasure.State)
 	}
 }
@@ -78,7 +79,7 @@ func TestReceiptNeverChangesAndIsInTheExportedLog(t *testing.T) {
 func TestListUsersPagesThroughLiveUsers(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
-	expected := append(generateUserIDs(0, 700), strings.Repeat("x", keyclient.MaxUserIDBytes), "y")
+	expected := append(generateUserIDs(0, 700), strings.Repeat("x", keyapi.MaxUserIDBytes), "y")
 	_, err := c.client.CreateUsers(c.ctx, expected)
 	testutil.RequireNoError(t, err)
 	c.requestErasures(expected[:100]...)
@@ -100,7 +101,7 @@ func TestCreationRacingErasureIsErasedOrRefused(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
 	userIDs := generateUserIDs(0, 300)
-	states := make([]keyclient.UserState, len(userIDs))
+	states := make([]keyapi.UserState, len(userIDs))
 	var calls sync.WaitGroup
 	for index, userID := range userIDs {
 		calls.Go(func() {
@@ -117,7 +118,7 @@ func TestCreationRacingErasureIsErasedOrRefused(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	for index, userID := range userIDs {
 		result := c.waitForReceipt(userID)
-		if states[index] == keyclient.UserCreated && (!result.Existed || !c.storage.isFenced(infos[index].StorageID)) {
+		if states[index] == keyapi.UserCreated && (!result.Existed || !c.storage.isFenced(infos[index].StorageID)) {
 			t.Fatalf("user %s was created, but her erasure has existed = %t or no fence", userID, result.Existed)
 		}
 		c.requireErased(userID)
@@ -155,8 +156,8 @@ func TestUnavailablePartitionDelaysOnlyItsUsers(t *testing.T) {
 func TestReceiptWaitsForLeaseHolders(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
-	renewLease := func(confirmed keyclient.Position) keyclient.LeaseReply {
-		reply, err := c.client.RenewLease(c.ctx, keyclient.LeaseRequest{Session: "first", Confirmed: confirmed})
+	renewLease := func(confirmed keyapi.Position) keyapi.LeaseReply {
+		reply, err := c.client.RenewLease(c.ctx, keyapi.LeaseRequest{Session: "first", Confirmed: confirmed})
 		testutil.RequireNoError(t, err)
 		return reply
 	}
@@ -168,14 +169,14 @@ func TestReceiptWaitsForLeaseHolders(t *testing.T) {
 	c.requestErasures("halina")
 	c.stopNodes(c.findLeader())
 	feed := renewLease(registration.Position)
-	if feed.Reset || feed.Position != registration.Position+1 || !slices.Equal(feed.Revoked, keyclient.StorageIDs{storageID}) {
+	if feed.Reset || feed.Position != registration.Position+1 || !slices.Equal(feed.Revoked, keyapi.StorageIDs{storageID}) {
 		t.Fatalf("second reply = %+v, expected one revocation", feed)
 	}
 	c.waitForBlocker("gateway")
 	renewLease(feed.Position)
 	c.waitForReceipt("halina")
 
-	_, err := c.client.RenewLease(c.ctx, keyclient.LeaseRequest{Session: "first", Confirmed: feed.Position + 1})
+	_, err := c.client.RenewLease(c.ctx, keyapi.LeaseRequest{Session: "first", Confirmed: feed.Position + 1})
 	requireErrorClass(t, err, wire.ErrStale)
 	testutil.RequireNoError(t, c.client.ReleaseLease(c.ctx, "first"))
 	if count := c.getStatus().GatewayCount; count != 0 {
@@ -187,7 +188,7 @@ func TestLateRequestsOfAnExitedGatewayKeepItsSuccessorRegistered(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
 	endpoint := c.network.AddEndpoint("gateway-2", wire.RoleGateway)
-	request := keyclient.LeaseRequest{Session: "shared"}
+	request := keyapi.LeaseRequest{Session: "shared"}
 	var processes [2]*keyclient.Client
 	for index := range processes {
 		processes[index] = keyclient.New(endpoint)

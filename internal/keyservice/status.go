@@ -4,16 +4,16 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/harbornote/shredstore/internal/keyclient"
-	"github.com/harbornote/shredstore/internal/keymem"
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/api/keyapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/crypto/keymem"
 )
 
 // archiveBarrierTimeout ends one attempt of the client, so that the error that it
 // reports says why the archive is behind.
 const archiveBarrierTimeout = 5 * time.Second
 
-func (c leaderCall) getStatus(struct{}) (keyclient.Status, error) { return c.buildStatus(), nil }
+func (c leaderCall) getStatus(struct{}) (keyapi.Status, error) { return c.buildStatus(), nil }
 
 func (c leaderCall) waitUntilArchived(struct{}) (struct{}, error) {
 	view := c.state.View()
@@ -24,10 +24,10 @@ func (c leaderCall) waitUntilArchived(struct{}) (struct{}, error) {
 }
 
 // buildStatus reads only memory.
-func (t *term) buildStatus() keyclient.Status {
+func (t *term) buildStatus() keyapi.Status {
 	view, group := t.state.View(), t.getGroupStatus()
 	oldestAge, blocker := t.logic.DescribeOldestErasure()
-	status := keyclient.Status{
+	status := keyapi.Status{
 		Leader:               t.Name,
 		Incarnation:          view.Incarnation,
 		Epoch:                view.Epoch,
@@ -48,7 +48,7 @@ func (t *term) buildStatus() keyclient.Status {
 	}
 	for _, member := range view.Members {
 		health := t.logic.Roster.GetHealth(&member)
-		status.Members = append(status.Members, keyclient.MemberStatus{
+		status.Members = append(status.Members, keyapi.MemberStatus{
 			Name:          member.Signer.Name,
 			Node:          member.Node,
 			Address:       member.Address,

@@ -6,11 +6,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/harbornote/shredstore/internal/keyclient"
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/api/keyapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
-var processStart = keyclient.ReadBootClock()
+var processStart = keyapi.ReadBootClock()
 
 // systemClock implements protocol.Clock. Its monotonic time includes a suspend,
 // which must end the leader's lease.
@@ -18,7 +18,7 @@ type systemClock struct{}
 
 func (systemClock) GetWallTime() time.Time { return time.Now() }
 
-func (systemClock) GetMonotonicTime() time.Duration { return keyclient.ReadBootClock() - processStart }
+func (systemClock) GetMonotonicTime() time.Duration { return keyapi.ReadBootClock() - processStart }
 
 // signal wakes any number of goroutines. The zero value is ready to use.
 type signal struct {

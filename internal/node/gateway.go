@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"net"
 
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/gateway"
-	"github.com/harbornote/shredstore/internal/wire"
 )
 
 // GatewayOptions configure the gateway role.

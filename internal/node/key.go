@@ -5,13 +5,13 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/api/placement"
+	"github.com/harbornote/shredstore/internal/api/storageclient"
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/controller"
+	"github.com/harbornote/shredstore/internal/crypto/seal"
 	"github.com/harbornote/shredstore/internal/keyservice"
-	"github.com/harbornote/shredstore/internal/placement"
-	"github.com/harbornote/shredstore/internal/seal"
-	"github.com/harbornote/shredstore/internal/storageclient"
-	"github.com/harbornote/shredstore/internal/wait"
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/sys/wait"
 	"github.com/harbornote/shredstore/receipt"
 )
 

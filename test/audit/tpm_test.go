@@ -4,9 +4,9 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/harbornote/shredstore/internal/audit"
-	"github.com/harbornote/shredstore/internal/seal/sealtest"
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/crypto/seal/sealtest"
+	"github.com/harbornote/shredstore/internal/evidence/audit"
 	"github.com/harbornote/shredstore/receipt"
 	"github.com/harbornote/shredstore/test/harness"
 )

@@ -14,8 +14,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/devcluster"
-	"github.com/harbornote/shredstore/internal/wire"
 	"github.com/harbornote/shredstore/test/harness"
 )
 

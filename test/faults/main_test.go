@@ -9,7 +9,7 @@ import (
 	"strconv"
 	"testing"
 
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/test/faults/workload"
 	"github.com/harbornote/shredstore/test/harness"
 )

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harbornote/shredstore/internal/testutil"
+	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
 
 const pollInterval = 100 * time.Millisecond

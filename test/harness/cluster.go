@@ -18,8 +18,8 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/devcluster"
-	"github.com/harbornote/shredstore/internal/wire"
 )
 
 const (

@@ -10,8 +10,8 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/devcluster"
-	"github.com/harbornote/shredstore/internal/wire"
 )
 
 var panicPattern = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE)(.*\n){1,30}`)

@@ -6,11 +6,11 @@ import (
 	"fmt"
 
 	"github.com/harbornote/shredstore/client"
-	"github.com/harbornote/shredstore/internal/keyclient"
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/api/keyapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
-func (c *Cluster) getStatus() (status client.ClusterStatus, keyStatus keyclient.Status, err error) {
+func (c *Cluster) getStatus() (status client.ClusterStatus, keyStatus keyapi.Status, err error) {
 	if status, err = c.Client.GetStatus(c.t.Context()); err != nil {
 		return status, keyStatus, err
 	}
@@ -24,7 +24,7 @@ func (c *Cluster) getStatus() (status client.ClusterStatus, keyStatus keyclient.
 // FindKeyLeader returns the leader of the key service, once it has one.
 func (c *Cluster) FindKeyLeader() *Node {
 	c.t.Helper()
-	var keyStatus keyclient.Status
+	var keyStatus keyapi.Status
 	WaitUntil(c.t, "the key service has a leader", func() (err error) {
 		_, keyStatus, err = c.getStatus()
 		return err

@@ -10,7 +10,7 @@ import (
 const module = "github.com/harbornote/shredstore/"
 
 func TestForbiddenPackagesAreUnreachable(t *testing.T) {
-	keyHolders := []string{"gateway", "keyservice", "controller", "envelope", "keytree", "seal"}
+	keyHolders := []string{"gateway", "keyservice", "controller", "crypto/envelope", "crypto/keytree", "crypto/seal"}
 	for importer, forbidden := range map[string][]string{
 		"internal/gateway":    {"keyservice", "controller", "storage"},
 		"internal/keyservice": {"gateway", "controller", "storage"},

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
 func TestKeyNodeWithTheNameOfAStorageNodeIsRefused(t *testing.T) {

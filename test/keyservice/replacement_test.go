@@ -5,8 +5,8 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/harbornote/shredstore/internal/seal"
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/crypto/seal"
 	"github.com/harbornote/shredstore/receipt"
 	"github.com/harbornote/shredstore/test/harness"
 )

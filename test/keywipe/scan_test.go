@@ -10,7 +10,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/harbornote/shredstore/internal/keymem"
+	"github.com/harbornote/shredstore/internal/crypto/keymem"
 	"github.com/harbornote/shredstore/test/harness"
 )
 

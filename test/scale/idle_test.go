@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/devcluster"
-	"github.com/harbornote/shredstore/internal/wire"
 	"github.com/harbornote/shredstore/test/harness"
 )
 

@@ -18,7 +18,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/harbornote/shredstore/internal/durable"
+	"github.com/harbornote/shredstore/internal/sys/durable"
 )
 
 const (

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup/repository"
 	"github.com/harbornote/shredstore/internal/backup/repository/repositorytest"
-	"github.com/harbornote/shredstore/internal/wire"
 )
 
 func TestDirectoryMeetsContract(t *testing.T) {

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/harbornote/shredstore/internal/placement"
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/api/placement"
+	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
 const testMovesPerNode = 4

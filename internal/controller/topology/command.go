@@ -3,8 +3,8 @@ package topology
 import (
 	"fmt"
 
-	"github.com/harbornote/shredstore/internal/placement"
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/api/placement"
+	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
 // Command is one change of a State. Witnesses are applied first, and then the

@@ -3,7 +3,7 @@ package topology
 import (
 	"math/rand/v2"
 
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
 // copysetsPerNode gives each node 18 peers, and leaves room for a repair.

@@ -3,8 +3,8 @@ package topology
 import (
 	"slices"
 
-	"github.com/harbornote/shredstore/internal/placement"
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/api/placement"
+	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
 // generationMargin is skipped when the versions that an earlier controller

@@ -3,7 +3,7 @@ package topology
 import (
 	"slices"
 
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
 // These limits bound the work of one planning pass.

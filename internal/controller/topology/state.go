@@ -8,8 +8,8 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/harbornote/shredstore/internal/placement"
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/api/placement"
+	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
 // ReplicaCount is the number of replicas of a partition, given enough nodes.

@@ -7,9 +7,9 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/harbornote/shredstore/internal/placement"
-	"github.com/harbornote/shredstore/internal/wal"
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/api/placement"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/replication/wal"
 )
 
 // describeStore returns the registration of a restart with an intact disk.

@@ -6,9 +6,9 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/harbornote/shredstore/internal/placement"
-	"github.com/harbornote/shredstore/internal/wal"
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/api/placement"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/replication/wal"
 )
 
 // These limits bound the records of a node that loses its disk again and again.

@@ -1,8 +1,8 @@
 package topology
 
 import (
-	"github.com/harbornote/shredstore/internal/placement"
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/api/placement"
+	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
 // GetViewVersion returns the version of the last change that concerns a storage

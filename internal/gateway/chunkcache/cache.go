@@ -9,7 +9,7 @@ import (
 	"hash/maphash"
 	"sync"
 
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
 const (

@@ -15,8 +15,9 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/harbornote/shredstore/internal/keyclient"
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/api/keyapi"
+	"github.com/harbornote/shredstore/internal/api/keyclient"
+	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
 const shardCount = 64
@@ -27,8 +28,8 @@ var ErrNoLease = fmt.Errorf("gateway has no valid key lease: %w", wire.ErrUnavai
 // KeyService is the part of *keyclient.Client that a Cache uses.
 type KeyService interface {
 	LookupKey(ctx context.Context, userID string) (keyclient.KeyInfo, error)
-	RenewLease(ctx context.Context, request keyclient.LeaseRequest) (keyclient.LeaseReply, error)
-	ReleaseLease(ctx context.Context, session keyclient.Session) error
+	RenewLease(ctx context.Context, request keyapi.LeaseRequest) (keyapi.LeaseReply, error)
+	ReleaseLease(ctx context.Context, session keyapi.Session) error
 }
 
 // PlaintextCache holds data that was decrypted with cached keys. Its methods are
@@ -42,7 +43,7 @@ type PlaintextCache interface {
 // Config configures a Cache.
 type Config struct {
 	KeyService   KeyService
-	LeaseSession keyclient.Session
+	LeaseSession keyapi.Session
 	Plaintext    PlaintextCache
 	// Capacity is the number of keys to hold.
 	Capacity int
@@ -71,7 +72,7 @@ type Statistics struct {
 // New returns an empty cache without a lease.
 func New(config Config) *Cache {
 	if config.ReadClock == nil {
-		config.ReadClock = keyclient.EstimateBootClock
+		config.ReadClock = keyapi.EstimateBootClock
 	}
 	cache := &Cache{config: config, seed: maphash.MakeSeed()}
 	cache.revocations.reset(0)
@@ -85,8 +86,8 @@ func New(config Config) *Cache {
 // It fails with wire.ErrNotFound for an unknown user and wire.ErrErased for an
 // erased one.
 func (c *Cache) OpenSession(ctx context.Context, userID string, session *Session) error {
-	if len(userID) > keyclient.MaxUserIDBytes {
-		return fmt.Errorf("user ID has %d bytes, limit is %d: %w", len(userID), keyclient.MaxUserIDBytes, wire.ErrInvalid)
+	if len(userID) > keyapi.MaxUserIDBytes {
+		return fmt.Errorf("user ID has %d bytes, limit is %d: %w", len(userID), keyapi.MaxUserIDBytes, wire.ErrInvalid)
 	}
 	user := c.hashUserID(userID)
 	*session = Session{cache: c, shard: c.getShard(user)}

@@ -11,9 +11,9 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/harbornote/shredstore/internal/keyclient"
-	"github.com/harbornote/shredstore/internal/keymem"
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/api/keyapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/crypto/keymem"
 )
 
 const testCapacity = 16 * shardCount
@@ -33,7 +33,7 @@ func TestKeyStaysCachedAcrossRenewals(t *testing.T) {
 		first := f.openSession("halina", nil)
 		first.SetHint(7)
 		first.Close()
-		time.Sleep(10 * keyclient.LeaseDuration)
+		time.Sleep(10 * keyapi.LeaseDuration)
 		second := f.openSession("halina", nil)
 		f.expectError("Check", second.Check(), nil)
 		if lookupCount := f.getState().lookupCount; lookupCount != 1 || second.GetHint() != 7 {
@@ -126,7 +126,7 @@ func TestLeaseExpiresWithoutGrant(t *testing.T) {
 			runWithCache(t, testCapacity, func(f *fixture) {
 				session := f.openSession("halina", nil)
 				f.updateState(func(s *serviceState) { *s = fault })
-				time.Sleep(keyclient.LeaseDuration + 2*expiryCheckInterval)
+				time.Sleep(keyapi.LeaseDuration + 2*expiryCheckInterval)
 
 				if f.isReady.Load() || !isDestroyed(session.key) || f.getState().dropAllCount != 1 {
 					f.t.Error("expected an idle gateway to wipe its keys and names and to report that it is not ready")
@@ -147,7 +147,7 @@ func TestLeaseExpiresWithoutGrant(t *testing.T) {
 func TestResumedProcessWipesBeforeAnswering(t *testing.T) {
 	runWithCache(t, testCapacity, func(f *fixture) {
 		session := f.openSession("halina", nil)
-		f.suspendedNanos.Add(int64(keyclient.LeaseDuration))
+		f.suspendedNanos.Add(int64(keyapi.LeaseDuration))
 		f.expectError("Check", session.Check(), ErrNoLease)
 		f.expectKeyCount(0)
 	})
@@ -160,7 +160,7 @@ func TestLeaseCountsFromSendTime(t *testing.T) {
 		f.updateState(func(s *serviceState) { s.renewalDelay = time.Second })
 		time.Sleep(renewalWait + time.Second - time.Millisecond)
 		f.updateState(func(s *serviceState) { s.losesReplies = true })
-		f.suspendedNanos.Add(int64(keyclient.LeaseDuration))
+		f.suspendedNanos.Add(int64(keyapi.LeaseDuration))
 		time.Sleep(2 * time.Millisecond)
 		f.expectError("CheckLease", f.cache.CheckLease(), ErrNoLease)
 		f.expectError("Check", session.Check(), ErrNoLease)

@@ -12,10 +12,11 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/harbornote/shredstore/internal/keyclient"
-	"github.com/harbornote/shredstore/internal/keymem"
-	"github.com/harbornote/shredstore/internal/wait"
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/api/keyapi"
+	"github.com/harbornote/shredstore/internal/api/keyclient"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/crypto/keymem"
+	"github.com/harbornote/shredstore/internal/sys/wait"
 )
 
 // fixture is a running Cache and its key service, in which every user exists. It
@@ -36,7 +37,7 @@ type fixture struct {
 type serviceState struct {
 	// feed[i] has position i+2.
 	feed        []wire.StorageID
-	confirmed   keyclient.Position
+	confirmed   keyapi.Position
 	lookupCount int
 	isReleased  bool
 	// droppedUsers and dropAllCount record the calls of the PlaintextCache.
@@ -89,7 +90,7 @@ func (f *fixture) updateState(update func(*serviceState)) serviceState {
 
 func (f *fixture) getState() serviceState { return f.updateState(func(*serviceState) {}) }
 
-func (s serviceState) getPosition() keyclient.Position { return keyclient.Position(len(s.feed) + 1) }
+func (s serviceState) getPosition() keyapi.Position { return keyapi.Position(len(s.feed) + 1) }
 
 func (f *fixture) eraseUser(userID string) {
 	f.updateState(func(s *serviceState) { s.feed = append(s.feed, getStorageID(userID)) })
@@ -134,7 +135,7 @@ func (f *fixture) LookupKey(_ context.Context, userID string) (keyclient.KeyInfo
 	return keyclient.KeyInfo{Key: newUserKey(userID), StorageID: getStorageID(userID), Position: state.getPosition()}, nil
 }
 
-func (f *fixture) RenewLease(ctx context.Context, request keyclient.LeaseRequest) (keyclient.LeaseReply, error) {
+func (f *fixture) RenewLease(ctx context.Context, request keyapi.LeaseRequest) (keyapi.LeaseReply, error) {
 	if f.updateState(func(s *serviceState) { s.confirmed = request.Confirmed }).getPosition() == request.Confirmed {
 		select {
 		case <-f.feedChanged:
@@ -144,9 +145,9 @@ func (f *fixture) RenewLease(ctx context.Context, request keyclient.LeaseRequest
 	}
 	state := f.getState()
 	if wait.Sleep(ctx, state.renewalDelay) != nil || state.losesReplies {
-		return keyclient.LeaseReply{}, wire.ErrUnavailable
+		return keyapi.LeaseReply{}, wire.ErrUnavailable
 	}
-	reply := keyclient.LeaseReply{
+	reply := keyapi.LeaseReply{
 		Reset:    request.Confirmed == 0 || state.resetsFeed && request.Confirmed < state.getPosition(),
 		Position: state.getPosition(), Granted: !state.withholdsGrant, AccessKeyVersion: 1,
 	}
@@ -159,7 +160,7 @@ func (f *fixture) RenewLease(ctx context.Context, request keyclient.LeaseRequest
 	return reply, nil
 }
 
-func (f *fixture) ReleaseLease(context.Context, keyclient.Session) error {
+func (f *fixture) ReleaseLease(context.Context, keyapi.Session) error {
 	f.expectKeyCount(0)
 	f.updateState(func(s *serviceState) { s.isReleased = true })
 	return nil

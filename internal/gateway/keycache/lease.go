@@ -6,9 +6,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/harbornote/shredstore/internal/keyclient"
-	"github.com/harbornote/shredstore/internal/wait"
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/api/keyapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/sys/wait"
 )
 
 const (
@@ -94,7 +94,7 @@ func (c *Cache) endLeaseLocked() {
 }
 
 func (c *Cache) renewUntilCanceled(ctx context.Context) {
-	request := keyclient.LeaseRequest{Session: c.config.LeaseSession}
+	request := keyapi.LeaseRequest{Session: c.config.LeaseSession}
 	for failing := false; ctx.Err() == nil; {
 		err := c.renewLease(ctx, &request)
 		if err != nil && wait.Sleep(ctx, renewalRetryDelay) == nil && !failing {
@@ -106,12 +106,12 @@ func (c *Cache) renewUntilCanceled(ctx context.Context) {
 
 // renewLease sends request, applies the reply, and updates request so that
 // sending it again confirms that reply.
-func (c *Cache) renewLease(ctx context.Context, request *keyclient.LeaseRequest) error {
+func (c *Cache) renewLease(ctx context.Context, request *keyapi.LeaseRequest) error {
 	ctx, cancel := context.WithTimeout(ctx, renewalTimeout)
 	defer cancel()
 	sentAt := c.config.ReadClock()
 	request.Wait = 0
-	if time.Duration(c.lease.expiry.Load())-sentAt > keyclient.LeaseDuration/2 {
+	if time.Duration(c.lease.expiry.Load())-sentAt > keyapi.LeaseDuration/2 {
 		request.Wait = renewalWait
 	}
 	reply, err := c.config.KeyService.RenewLease(ctx, *request)
@@ -123,13 +123,13 @@ func (c *Cache) renewLease(ctx context.Context, request *keyclient.LeaseRequest)
 		c.replaceAccessKeys(reply.AccessKeys)
 	}
 	if reply.Granted {
-		c.extendLease(sentAt + keyclient.LeaseDuration)
+		c.extendLease(sentAt + keyapi.LeaseDuration)
 	}
 	request.Confirmed, request.AccessKeyVersion = reply.Position, reply.AccessKeyVersion
 	return nil
 }
 
-func (c *Cache) applyFeed(reply keyclient.LeaseReply) {
+func (c *Cache) applyFeed(reply keyapi.LeaseReply) {
 	switch {
 	case reply.Reset:
 		c.revocations.reset(reply.Position)

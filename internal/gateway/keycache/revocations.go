@@ -3,8 +3,8 @@ package keycache
 import (
 	"sync"
 
-	"github.com/harbornote/shredstore/internal/keyclient"
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/api/keyapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
 // generationRevocationCount is how many revocations fill a generation.
@@ -19,23 +19,23 @@ type revocationLog struct {
 
 // generation holds the users revoked after start and before the next generation.
 type generation struct {
-	start keyclient.Position
+	start keyapi.Position
 	users map[wire.StorageID]bool
 }
 
-func newGeneration(start keyclient.Position) generation {
+func newGeneration(start keyapi.Position) generation {
 	return generation{start: start, users: map[wire.StorageID]bool{}}
 }
 
 // reset records that the revocations up to position are unknown.
-func (l *revocationLog) reset(position keyclient.Position) {
+func (l *revocationLog) reset(position keyapi.Position) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.previous, l.current = generation{start: position}, newGeneration(position)
 }
 
 // addUsers records the part of the feed that ends at position.
-func (l *revocationLog) addUsers(users []wire.StorageID, position keyclient.Position) {
+func (l *revocationLog) addUsers(users []wire.StorageID, position keyapi.Position) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, user := range users {
@@ -48,7 +48,7 @@ func (l *revocationLog) addUsers(users []wire.StorageID, position keyclient.Posi
 
 // findSince reports whether user is in the log, and whether the log holds every
 // applied revocation after position.
-func (l *revocationLog) findSince(position keyclient.Position, user wire.StorageID) (revoked, known bool) {
+func (l *revocationLog) findSince(position keyapi.Position, user wire.StorageID) (revoked, known bool) {
 	l.mutex.RLock()
 	defer l.mutex.RUnlock()
 	return l.current.users[user] || l.previous.users[user], position >= l.previous.start

@@ -4,8 +4,8 @@ import (
 	"errors"
 	"sync"
 
-	"github.com/harbornote/shredstore/internal/keymem"
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/crypto/keymem"
 )
 
 var errSessionClosed = errors.New("key session is closed")

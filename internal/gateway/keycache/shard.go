@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"sync"
 
-	"github.com/harbornote/shredstore/internal/keyclient"
-	"github.com/harbornote/shredstore/internal/keymem"
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/api/keyapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/crypto/keymem"
 )
 
 var errHashCollision = fmt.Errorf("cached key displaced by a user ID with the same hash: %w", wire.ErrUnavailable)
@@ -26,7 +26,7 @@ type slot struct {
 	// referenced is the second-chance bit of the CLOCK eviction policy.
 	referenced   bool
 	userIDLength uint8
-	userID       [keyclient.MaxUserIDBytes]byte
+	userID       [keyapi.MaxUserIDBytes]byte
 }
 
 // shard holds the keys of the users whose ID hashes to it. Its slots and

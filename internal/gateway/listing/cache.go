@@ -11,7 +11,7 @@ import (
 	"context"
 	"sync"
 
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
 // maxConcurrentBuilds bounds the scans of several pages in progress. An index

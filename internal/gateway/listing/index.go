@@ -7,8 +7,8 @@ import (
 	"iter"
 	"sync/atomic"
 
-	"github.com/harbornote/shredstore/internal/storageclient"
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
 // Batch is one decrypted page of a storage scan.
@@ -19,13 +19,13 @@ type Batch struct {
 	RemovedKeys []string
 	// More, on the first page, reports that the scan has further pages.
 	More     bool
-	Position storageclient.Position
+	Position storageapi.Position
 }
 
 // Source yields the pages of a scan, with the argument and errors of
 // storageclient.Client.Scan. The pages after the first may come in any order, but
 // none is read before the first.
-type Source func(since storageclient.Position) iter.Seq2[Batch, error]
+type Source func(since storageapi.Position) iter.Seq2[Batch, error]
 
 // Index is a sorted copy of one view of a user.
 type Index struct {
@@ -43,7 +43,7 @@ type Index struct {
 	// window is nil until a full scan has completed.
 	window *window
 	// position is a point up to which window holds every change.
-	position storageclient.Position
+	position storageapi.Position
 	// snapshotPass is the scan that left window a consistent snapshot, or zero.
 	snapshotPass uint64
 }
@@ -99,7 +99,7 @@ func (x *Index) refresh(ctx context.Context, source Source, query Query) error {
 func (x *Index) scanOnce(ctx context.Context, source Source, query Query) (isSinglePage bool, err error) {
 	target, since := x.window, x.position
 	if target == nil {
-		target, since = newWindow(x.cache.capacityBytes/2), storageclient.Position{}
+		target, since = newWindow(x.cache.capacityBytes/2), storageapi.Position{}
 	}
 	defer target.sortEntries()
 	var first *Batch

@@ -5,7 +5,7 @@ import (
 
 	"github.com/RaduBerinde/btreemap"
 
-	"github.com/harbornote/shredstore/internal/envelope"
+	"github.com/harbornote/shredstore/internal/crypto/envelope"
 )
 
 // Query selects one page.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/RaduBerinde/btreemap"
 
-	"github.com/harbornote/shredstore/internal/envelope"
+	"github.com/harbornote/shredstore/internal/crypto/envelope"
 )
 
 // Cursor is a point in the listing order.

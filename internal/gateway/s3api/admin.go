@@ -9,7 +9,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
 // AdminPathPrefix starts the path of every admin route.

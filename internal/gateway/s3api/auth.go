@@ -7,8 +7,8 @@ import (
 
 	"golang.org/x/net/http/httpguts"
 
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/gateway/sigv4"
-	"github.com/harbornote/shredstore/internal/wire"
 )
 
 // authenticate verifies the signature, and sets x.accessKey and x.payloadHash.

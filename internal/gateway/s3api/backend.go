@@ -4,7 +4,7 @@ import (
 	"context"
 	"io"
 
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
 // Backend stores what the S3 API reads and writes. The server has

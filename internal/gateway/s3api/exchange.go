@@ -11,10 +11,10 @@ import (
 	"strings"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/httpserver"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/sigv2"
 	"github.com/harbornote/shredstore/internal/gateway/sigv4"
-	"github.com/harbornote/shredstore/internal/wire"
 )
 
 // exchange is one request and its response. Exchanges are pooled for the sake of

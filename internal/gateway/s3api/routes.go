@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
 const adminOperationName = "Admin"

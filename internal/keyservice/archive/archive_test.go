@@ -6,11 +6,11 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup/repository"
+	"github.com/harbornote/shredstore/internal/crypto/keytree/kvtest"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
-	"github.com/harbornote/shredstore/internal/kvtest"
-	"github.com/harbornote/shredstore/internal/testutil"
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
 
 // testReplica applies a history in which each command registers one lease.

@@ -3,8 +3,8 @@ package archive
 import (
 	"sync"
 
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
-	"github.com/harbornote/shredstore/internal/wire"
 )
 
 const (

@@ -4,9 +4,9 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup/repository"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
-	"github.com/harbornote/shredstore/internal/wire"
 )
 
 // Archive is the key archive of one cluster.

@@ -12,8 +12,8 @@ import (
 	"path"
 	"slices"
 
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
-	"github.com/harbornote/shredstore/internal/wire"
 )
 
 // FileKind says what the body of an archive file holds.

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/crypto/keytree"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
-	"github.com/harbornote/shredstore/internal/keytree"
-	"github.com/harbornote/shredstore/internal/wire"
 )
 
 // A new base replaces the segments once they exceed one of these limits. The

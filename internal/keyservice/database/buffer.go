@@ -7,7 +7,7 @@ import (
 
 	"github.com/tidwall/btree"
 
-	"github.com/harbornote/shredstore/internal/keytree"
+	"github.com/harbornote/shredstore/internal/crypto/keytree"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/harbornote/shredstore/internal/keytree"
-	"github.com/harbornote/shredstore/internal/testutil"
+	"github.com/harbornote/shredstore/internal/crypto/keytree"
+	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
 
 // BenchmarkWritePages writes what epochs of 200 removals do to the six lowest levels

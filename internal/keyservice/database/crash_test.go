@@ -16,8 +16,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/harbornote/shredstore/internal/keytree"
-	"github.com/harbornote/shredstore/internal/testutil"
+	"github.com/harbornote/shredstore/internal/crypto/keytree"
+	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
 
 const crashKeyCount = 300

@@ -13,9 +13,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/harbornote/shredstore/internal/keytree"
-	"github.com/harbornote/shredstore/internal/wait"
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/crypto/keytree"
+	"github.com/harbornote/shredstore/internal/sys/wait"
 )
 
 const (

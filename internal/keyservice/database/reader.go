@@ -6,7 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/harbornote/shredstore/internal/keytree"
+	"github.com/harbornote/shredstore/internal/crypto/keytree"
 )
 
 // reader implements keytree.Store.

@@ -6,15 +6,15 @@ import (
 	"sync"
 	"time"
 
-	"github.com/harbornote/shredstore/internal/keyclient"
+	"github.com/harbornote/shredstore/internal/api/keyapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
-	"github.com/harbornote/shredstore/internal/wire"
 )
 
 const (
 	// LeaseExpiry is when the leader considers a lease over. The margin allows
 	// for clock rates that differ by 5%.
-	LeaseExpiry = keyclient.LeaseDuration + keyclient.LeaseDuration/20
+	LeaseExpiry = keyapi.LeaseDuration + keyapi.LeaseDuration/20
 	// maxFeedPageCount bounds the revocations of one reply.
 	maxFeedPageCount = 1 << 15
 	// maxFeedLagCount is the lag at which a gateway wipes its cache and skips ahead.
@@ -48,7 +48,7 @@ func (t *LeaseTable) getProgress(id state.LeaseID) *leaseProgress {
 // RenewLease records a request that arrived before the leader confirmed its
 // leadership and read view. It fails with wire.ErrNotFound if the holder must be
 // registered first.
-func (t *LeaseTable) RenewLease(view *state.View, holder state.LeaseHolder, request keyclient.LeaseRequest) error {
+func (t *LeaseTable) RenewLease(view *state.View, holder state.LeaseHolder, request keyapi.LeaseRequest) error {
 	if end := view.GetFeedPosition(view.RevocationCount); uint64(request.Confirmed) > end {
 		return fmt.Errorf("gateway confirmed position %d, but the revocation feed ends at %d: %w", request.Confirmed, end, wire.ErrStale)
 	}
@@ -105,7 +105,7 @@ func (t *LeaseTable) HasAccessKeyVersion(view *state.View, version uint64) bool 
 
 // getFeedOffset returns the number of revocations up to position, or false if
 // position is not one of this incarnation.
-func getFeedOffset(view *state.View, position keyclient.Position) (uint64, bool) {
+func getFeedOffset(view *state.View, position keyapi.Position) (uint64, bool) {
 	if uint64(position) < view.GetFeedPosition(0) || uint64(position) > view.GetFeedPosition(view.RevocationCount) {
 		return 0, false
 	}
@@ -114,23 +114,23 @@ func getFeedOffset(view *state.View, position keyclient.Position) (uint64, bool)
 
 // ReadFeed returns the revocations of view after a position. A position of
 // another incarnation restarts the feed.
-func ReadFeed(current *state.State, view *state.View, after keyclient.Position) (keyclient.ErasedPage, error) {
+func ReadFeed(current *state.State, view *state.View, after keyapi.Position) (keyapi.ErasedPage, error) {
 	offset, _ := getFeedOffset(view, after)
 	revoked, err := current.ListRevocations(offset, int(min(view.RevocationCount-offset, maxFeedPageCount)))
 	next := view.GetFeedPosition(offset + uint64(len(revoked)))
-	return keyclient.ErasedPage{StorageIDs: revoked, Next: keyclient.Position(next)}, err
+	return keyapi.ErasedPage{StorageIDs: revoked, Next: keyapi.Position(next)}, err
 }
 
 // HasLeaseUpdate reports whether view holds anything that the sender of request lacks.
-func HasLeaseUpdate(view *state.View, request keyclient.LeaseRequest) bool {
+func HasLeaseUpdate(view *state.View, request keyapi.LeaseRequest) bool {
 	return uint64(request.Confirmed) != view.GetFeedPosition(view.RevocationCount) || request.AccessKeyVersion != view.AccessKeyVersion
 }
 
 // BuildLeaseReply answers a request that RenewLease has accepted.
-func (u *Unlocked) BuildLeaseReply(request keyclient.LeaseRequest) (reply keyclient.LeaseReply, err error) {
+func (u *Unlocked) BuildLeaseReply(request keyapi.LeaseRequest) (reply keyapi.LeaseReply, err error) {
 	view := u.state.View()
-	end := keyclient.Position(view.GetFeedPosition(view.RevocationCount))
-	reply = keyclient.LeaseReply{Reset: true, Position: end, AccessKeyVersion: view.AccessKeyVersion}
+	end := keyapi.Position(view.GetFeedPosition(view.RevocationCount))
+	reply = keyapi.LeaseReply{Reset: true, Position: end, AccessKeyVersion: view.AccessKeyVersion}
 	if offset, isValid := getFeedOffset(view, request.Confirmed); isValid && view.RevocationCount-offset <= maxFeedLagCount {
 		page, err := ReadFeed(u.state, view, request.Confirmed)
 		if err != nil {

@@ -9,9 +9,9 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/harbornote/shredstore/internal/keyclient"
-	"github.com/harbornote/shredstore/internal/keymem"
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/api/keyapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/crypto/keymem"
 )
 
 // The user listing is a sequence of chunks: a creation time, then entries. An
@@ -22,7 +22,7 @@ const (
 	listingSubjectBytes    = 6
 	listingPaddingBytes    = 16
 	// maxListingScanCount bounds the entries, live or not, that one page reads.
-	maxListingScanCount = 4 * keyclient.MaxBatchUserCount
+	maxListingScanCount = 4 * keyapi.MaxBatchUserCount
 	listingLabel        = "shredstore user listing v1"
 )
 
@@ -70,10 +70,10 @@ func (u *Unlocked) readListingChunk(index uint64) (entries [][]byte, createdAt t
 }
 
 // appendListedUser appends the user of entry if she is live.
-func (u *Unlocked) appendListedUser(users []keyclient.ListedUser, entry []byte, createdAt time.Time) ([]keyclient.ListedUser, error) {
+func (u *Unlocked) appendListedUser(users []keyapi.ListedUser, entry []byte, createdAt time.Time) ([]keyapi.ListedUser, error) {
 	err := u.state.Tree().VisitSubjects(entry[:listingSubjectBytes], func(subject wire.Subject) error {
 		key, userState, err := u.LookupUser(subject)
-		if userState != keyclient.UserExists {
+		if userState != keyapi.UserExists {
 			return err
 		}
 		defer key.Destroy()
@@ -81,7 +81,7 @@ func (u *Unlocked) appendListedUser(users []keyclient.ListedUser, entry []byte, 
 		applyListingKeystream(key, padded)
 		userID := string(bytes.TrimRight(padded, "\x00"))
 		if derived, _ := u.DeriveSubject(userID); derived == subject {
-			users = append(users, keyclient.ListedUser{ID: userID, StorageID: key.StorageID(), CreatedAt: createdAt})
+			users = append(users, keyapi.ListedUser{ID: userID, StorageID: key.StorageID(), CreatedAt: createdAt})
 		}
 		return nil
 	})
@@ -89,11 +89,11 @@ func (u *Unlocked) appendListedUser(users []keyclient.ListedUser, entry []byte, 
 }
 
 // ListUsers returns one page of live users in order of creation.
-func (u *Unlocked) ListUsers(request keyclient.ListUsersRequest) (page keyclient.UserPage, err error) {
+func (u *Unlocked) ListUsers(request keyapi.ListUsersRequest) (page keyapi.UserPage, err error) {
 	position, err := strconv.ParseUint("0"+request.Cursor, 10, 64)
-	if err != nil || request.Limit < 1 || request.Limit > keyclient.MaxBatchUserCount {
+	if err != nil || request.Limit < 1 || request.Limit > keyapi.MaxBatchUserCount {
 		return page, fmt.Errorf("cursor is malformed or limit %d is not 1 to %d: %w",
-			request.Limit, keyclient.MaxBatchUserCount, wire.ErrInvalid)
+			request.Limit, keyapi.MaxBatchUserCount, wire.ErrInvalid)
 	}
 	scannedCount := 0
 	firstEntry := position % listingChunkEntryCount
@@ -107,7 +107,7 @@ func (u *Unlocked) ListUsers(request keyclient.ListUsersRequest) (page keyclient
 			page.Users, err = u.appendListedUser(page.Users, entries[entryIndex], createdAt)
 		}
 		if err != nil {
-			return keyclient.UserPage{}, err
+			return keyapi.UserPage{}, err
 		}
 		firstEntry = 0
 	}

@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/crypto/seal"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
-	"github.com/harbornote/shredstore/internal/seal"
-	"github.com/harbornote/shredstore/internal/wire"
 	"github.com/harbornote/shredstore/receipt"
 )
 

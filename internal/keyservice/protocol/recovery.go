@@ -3,9 +3,9 @@ package protocol
 import (
 	"fmt"
 
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/crypto/seal"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
-	"github.com/harbornote/shredstore/internal/seal"
-	"github.com/harbornote/shredstore/internal/wire"
 )
 
 // CheckArchivedShare returns the member that store belongs to if it opens its

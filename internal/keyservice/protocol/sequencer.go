@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/harbornote/shredstore/internal/keyclient"
-	"github.com/harbornote/shredstore/internal/keymem"
+	"github.com/harbornote/shredstore/internal/api/keyapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/crypto/keymem"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
-	"github.com/harbornote/shredstore/internal/wire"
 )
 
 // Sequencer builds every change to the key tree. Several epochs may be in flight,
@@ -77,20 +77,20 @@ func (s *Sequencer) BuildCreation(userIDs []string, subjects []wire.Subject) (*C
 
 // ListStates returns the outcome for each user, given the value of the applied
 // command, or nil if there was no command.
-func (c *Creation) ListStates(value any) []keyclient.UserState {
+func (c *Creation) ListStates(value any) []keyapi.UserState {
 	erasedSubjects, _ := value.([]wire.Subject)
 	for _, subject := range erasedSubjects {
 		delete(c.firstIndexes, subject)
 	}
-	states := make([]keyclient.UserState, len(c.subjects))
+	states := make([]keyapi.UserState, len(c.subjects))
 	for index, subject := range c.subjects {
 		switch _, isLive := c.firstIndexes[subject]; {
 		case !isLive:
-			states[index] = keyclient.UserErased
+			states[index] = keyapi.UserErased
 		case c.listingEntries[index] != nil:
-			states[index] = keyclient.UserCreated
+			states[index] = keyapi.UserCreated
 		default:
-			states[index] = keyclient.UserExists
+			states[index] = keyapi.UserExists
 		}
 	}
 	return states

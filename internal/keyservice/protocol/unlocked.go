@@ -5,12 +5,12 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/harbornote/shredstore/internal/keyclient"
-	"github.com/harbornote/shredstore/internal/keymem"
+	"github.com/harbornote/shredstore/internal/api/keyapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/crypto/keymem"
+	"github.com/harbornote/shredstore/internal/crypto/keytree"
+	"github.com/harbornote/shredstore/internal/crypto/seal"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
-	"github.com/harbornote/shredstore/internal/keytree"
-	"github.com/harbornote/shredstore/internal/seal"
-	"github.com/harbornote/shredstore/internal/wire"
 )
 
 const (
@@ -68,41 +68,41 @@ func (u *Unlocked) DeriveSubjects(userIDs []string) []wire.Subject {
 	return subjects
 }
 
-// LookupUser returns the state of subject and, for keyclient.UserExists, its
+// LookupUser returns the state of subject and, for keyapi.UserExists, its
 // key, which the caller must destroy.
-func (u *Unlocked) LookupUser(subject wire.Subject) (keymem.UserKey, keyclient.UserState, error) {
+func (u *Unlocked) LookupUser(subject wire.Subject) (keymem.UserKey, keyapi.UserState, error) {
 	_, mayBeErased := u.state.FindUnremoved(subject)
 	key, err := u.keyring.Lookup(subject)
 	if err == nil && !mayBeErased {
-		return key, keyclient.UserExists, nil
+		return key, keyapi.UserExists, nil
 	}
 	if err != nil && !errors.Is(err, wire.ErrNotFound) {
-		return keymem.UserKey{}, keyclient.UserUnknown, err
+		return keymem.UserKey{}, keyapi.UserUnknown, err
 	}
 	// The tombstone is read last. In the other order, a concurrent erasure could
 	// make a user look unknown.
 	if _, isErased, err := u.state.GetTombstone(subject); err != nil || isErased {
 		key.Destroy()
-		return keymem.UserKey{}, keyclient.UserErased, err
+		return keymem.UserKey{}, keyapi.UserErased, err
 	}
 	if key.IsZero() {
-		return key, keyclient.UserUnknown, nil
+		return key, keyapi.UserUnknown, nil
 	}
-	return key, keyclient.UserExists, nil
+	return key, keyapi.UserExists, nil
 }
 
 // DescribeUser returns the state and storage ID of subject.
-func (u *Unlocked) DescribeUser(subject wire.Subject) (keyclient.UserInfo, error) {
+func (u *Unlocked) DescribeUser(subject wire.Subject) (keyapi.UserInfo, error) {
 	key, userState, err := u.LookupUser(subject)
 	defer key.Destroy()
 	switch {
-	case err != nil || userState == keyclient.UserUnknown:
-		return keyclient.UserInfo{}, err
-	case userState == keyclient.UserExists:
-		return keyclient.UserInfo{State: userState, StorageID: key.StorageID()}, nil
+	case err != nil || userState == keyapi.UserUnknown:
+		return keyapi.UserInfo{}, err
+	case userState == keyapi.UserExists:
+		return keyapi.UserInfo{State: userState, StorageID: key.StorageID()}, nil
 	}
 	tombstone, _, err := u.state.GetTombstone(subject)
-	return keyclient.UserInfo{State: userState, StorageID: tombstone.StorageID}, err
+	return keyapi.UserInfo{State: userState, StorageID: tombstone.StorageID}, err
 }
 
 // BuildErasureRequest returns the command that erases those of subjects that
@@ -114,7 +114,7 @@ func (u *Unlocked) BuildErasureRequest(accessKeyID string, subjects []wire.Subje
 		if err != nil {
 			return nil, err
 		}
-		if info.State != keyclient.UserErased {
+		if info.State != keyapi.UserErased {
 			command.Targets = append(command.Targets, state.ErasureTarget{Subject: subject, StorageID: info.StorageID})
 		}
 	}
@@ -127,7 +127,7 @@ func (u *Unlocked) FindSubjects(storageIDs map[wire.StorageID]bool) ([]wire.Subj
 	var subjects []wire.Subject
 	err := u.state.Tree().VisitSubjects(nil, func(subject wire.Subject) error {
 		info, err := u.DescribeUser(subject)
-		if info.State == keyclient.UserExists && storageIDs[info.StorageID] {
+		if info.State == keyapi.UserExists && storageIDs[info.StorageID] {
 			subjects = append(subjects, subject)
 		}
 		return err

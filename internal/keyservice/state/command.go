@@ -6,7 +6,7 @@ import (
 	"reflect"
 	"slices"
 
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
 const commandFormatVersion = 1

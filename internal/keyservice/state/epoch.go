@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/harbornote/shredstore/internal/keytree"
-	"github.com/harbornote/shredstore/internal/seal"
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/crypto/keytree"
+	"github.com/harbornote/shredstore/internal/crypto/seal"
 )
 
 // CommitEpoch replaces the root, and removes the users of the oldest erasure

@@ -3,7 +3,7 @@ package state
 import (
 	"slices"
 
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/receipt"
 )
 

@@ -1,8 +1,8 @@
 package state
 
 import (
-	"github.com/harbornote/shredstore/internal/keytree"
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/crypto/keytree"
 )
 
 const exportChunkBytes = 4 << 20

@@ -6,14 +6,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/crypto/keytree"
+	"github.com/harbornote/shredstore/internal/crypto/keytree/kvtest"
+	"github.com/harbornote/shredstore/internal/crypto/seal"
+	"github.com/harbornote/shredstore/internal/crypto/seal/sealtest"
 	"github.com/harbornote/shredstore/internal/keyservice/protocol"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
-	"github.com/harbornote/shredstore/internal/keytree"
-	"github.com/harbornote/shredstore/internal/kvtest"
-	"github.com/harbornote/shredstore/internal/seal"
-	"github.com/harbornote/shredstore/internal/seal/sealtest"
-	"github.com/harbornote/shredstore/internal/testutil"
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
 
 var startTime = time.Date(2027, time.January, 1, 12, 0, 0, 0, time.UTC)

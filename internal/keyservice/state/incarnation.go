@@ -3,7 +3,7 @@ package state
 import (
 	"fmt"
 
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
 // A recovery loses the unarchived tail of the history. Each incarnation starts

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
 const maxLeaseCount = 4096

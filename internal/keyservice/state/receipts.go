@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/receipt"
 )
 

@@ -7,8 +7,8 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/harbornote/shredstore/internal/keytree"
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/crypto/keytree"
 )
 
 // The first byte of a record's key. The key tree owns 1 to 3 and the receipt log

@@ -4,11 +4,11 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/harbornote/shredstore/internal/keyclient"
+	"github.com/harbornote/shredstore/internal/api/keyapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/crypto/seal"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
-	"github.com/harbornote/shredstore/internal/seal"
-	"github.com/harbornote/shredstore/internal/testutil"
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
 
 func TestApplyRejectsFaultyEpochs(t *testing.T) {
@@ -59,7 +59,7 @@ func TestKeyAwaitingRemovalIsRefusedAfterRestart(t *testing.T) {
 	f.requireAccepted(erasure)
 	f.reopenState()
 	subject := erasure.Targets[0].Subject
-	if info := testutil.RequireValue(f.unlocked.DescribeUser(subject)); info.State != keyclient.UserErased {
+	if info := testutil.RequireValue(f.unlocked.DescribeUser(subject)); info.State != keyapi.UserErased {
 		t.Fatalf("user state = %s, expected erased", info.State)
 	}
 	f.requireAccepted(&state.LogRemovals{Sequences: []uint64{0}})

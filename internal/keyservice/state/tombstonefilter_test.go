@@ -4,7 +4,7 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/harbornote/shredstore/internal/testutil"
+	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
 
 func TestUsersErasedBeforeDuringAndAfterLoadingAreNotCreated(t *testing.T) {

@@ -1,7 +1,7 @@
 package state
 
 import (
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
 // Tombstone is the permanent record of an erased subject.

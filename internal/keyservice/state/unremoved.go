@@ -4,7 +4,7 @@ import (
 	"math"
 	"sync"
 
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
 // unremovedSet holds the subjects that have a tombstone and await their epoch. It

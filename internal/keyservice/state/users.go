@@ -3,8 +3,8 @@ package state
 import (
 	"fmt"
 
-	"github.com/harbornote/shredstore/internal/keytree"
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/crypto/keytree"
 )
 
 // CreateUsers inserts user keys. Its value is the []wire.Subject that it left

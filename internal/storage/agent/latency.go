@@ -7,10 +7,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/harbornote/shredstore/internal/multiraft"
-	"github.com/harbornote/shredstore/internal/transport"
-	"github.com/harbornote/shredstore/internal/wait"
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/replication/multiraft"
+	"github.com/harbornote/shredstore/internal/replication/transport"
+	"github.com/harbornote/shredstore/internal/sys/wait"
 )
 
 // methodGetLatency returns a storage node's own latency, as uvarint nanoseconds.

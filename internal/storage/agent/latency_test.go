@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
 func TestLatencyIgnoresOutliersAndOldSamples(t *testing.T) {

@@ -7,10 +7,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/harbornote/shredstore/internal/multiraft"
-	"github.com/harbornote/shredstore/internal/placement"
-	"github.com/harbornote/shredstore/internal/storage"
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/api/placement"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/replication/multiraft"
+	"github.com/harbornote/shredstore/internal/storage/partition"
 )
 
 // replica is a running replica with its assignment.
@@ -23,14 +23,14 @@ type replica struct {
 
 // replicaSet makes the replicas of one server match the placement.
 type replicaSet struct {
-	server    *storage.Server
+	server    *partition.Server
 	self      wire.NodeID
 	version   placement.Version
 	replicas  map[wire.PartitionID]*replica
 	latencies *latencyTable
 }
 
-func newReplicaSet(server *storage.Server, self wire.NodeID) *replicaSet {
+func newReplicaSet(server *partition.Server, self wire.NodeID) *replicaSet {
 	return &replicaSet{server: server, self: self, replicas: map[wire.PartitionID]*replica{}, latencies: newLatencyTable(self)}
 }
 
@@ -74,24 +74,24 @@ func (s *replicaSet) applyMap(current *placement.Map) error {
 		}
 	}
 	var peers []wire.NodeID
-	for _, partition := range current.ListPartitions() {
-		id, assigned := partition.Partition, partition.FindReplica(s.self)
+	for _, placed := range current.ListPartitions() {
+		id, assigned := placed.Partition, placed.FindReplica(s.self)
 		if assigned == 0 {
 			continue
 		}
 		if s.replicas[id] == nil {
-			err := s.server.StartReplica(storage.ReplicaConfig{
-				Partition: id, Replica: assigned, InitialVoters: partition.InitialVoters, PreferredLeader: partition.PreferredLeader,
-				IsRestoring: partition.IsRestoring,
+			err := s.server.StartReplica(partition.ReplicaConfig{
+				Partition: id, Replica: assigned, InitialVoters: placed.InitialVoters, PreferredLeader: placed.PreferredLeader,
+				IsRestoring: placed.IsRestoring,
 			})
 			if err != nil {
 				return fmt.Errorf("start replica %s of partition %d: %w", assigned, id, err)
 			}
 			s.replicas[id] = &replica{group: s.server.Host().GetGroup(id.Group())}
 		}
-		s.replicas[id].Partition = partition
-		s.server.SetRestoring(id, partition.IsRestoring)
-		peers = append(peers, partition.Nodes...)
+		s.replicas[id].Partition = placed
+		s.server.SetRestoring(id, placed.IsRestoring)
+		peers = append(peers, placed.Nodes...)
 	}
 	s.latencies.setPeers(peers)
 	return s.server.StartMaintenance()

@@ -8,11 +8,11 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/api/placement"
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup"
-	"github.com/harbornote/shredstore/internal/placement"
-	"github.com/harbornote/shredstore/internal/storage"
-	"github.com/harbornote/shredstore/internal/wait"
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/storage/partition"
+	"github.com/harbornote/shredstore/internal/sys/wait"
 )
 
 // Heartbeats follow each other quickly after a change of placement, so that its
@@ -26,7 +26,7 @@ const (
 type session struct {
 	*agent
 	id         uint64
-	server     *storage.Server
+	server     *partition.Server
 	replicas   *replicaSet
 	background sync.WaitGroup
 }
@@ -39,7 +39,7 @@ func (a *agent) runSession(ctx context.Context) error {
 	}
 	metrics := newScopedRegisterer(a.Metrics)
 	defer metrics.unregisterAll()
-	server, err := storage.Open(storage.Config{Directory: current.directory, Endpoint: a.Endpoint, Logger: a.Logger, Metrics: metrics})
+	server, err := partition.Open(partition.Config{Directory: current.directory, Endpoint: a.Endpoint, Logger: a.Logger, Metrics: metrics})
 	if err != nil {
 		return err
 	}
@@ -138,7 +138,7 @@ func (s *session) sendHeartbeat(ctx context.Context) (placement.Version, error) 
 }
 
 // isDiskLow reports whether a retired store may keep the current one from catching up.
-func isDiskLow(usage storage.Usage) bool {
+func isDiskLow(usage partition.Usage) bool {
 	const minFreeBytes, minFreeDivisor = 1 << 30, 10
 	return usage.DiskTotalBytes > 0 && usage.DiskFreeBytes < max(minFreeBytes, usage.DiskTotalBytes/minFreeDivisor)
 }

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
 func TestNewestStoreIsCurrent(t *testing.T) {

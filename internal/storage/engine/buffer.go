@@ -9,8 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/sstable"
 
-	"github.com/harbornote/shredstore/internal/wal"
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/replication/wal"
 )
 
 var hashSeed = maphash.MakeSeed()

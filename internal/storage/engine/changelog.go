@@ -1,6 +1,6 @@
 package engine
 
-import "github.com/harbornote/shredstore/internal/wire"
+import "github.com/harbornote/shredstore/internal/api/wire"
 
 const (
 	// A scan for changes filters the user's entries by revision. Once it has had to

@@ -6,8 +6,8 @@ import (
 	"io"
 	"slices"
 
-	"github.com/harbornote/shredstore/internal/storageclient"
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
 // A chunk file is a header, the chunk and padding. The header has one checksum
@@ -15,20 +15,20 @@ import (
 const (
 	chunkMagic       = "SHREDCK\x01"
 	chunkBlockBytes  = 64 << 10
-	maxChunkBlocks   = storageclient.MaxChunkBytes / chunkBlockBytes
+	maxChunkBlocks   = storageapi.MaxChunkBytes / chunkBlockBytes
 	checksumBytes    = 4
 	chunkHeaderBytes = len(chunkMagic) + 16 + 16 + 4 + 4 + (maxChunkBlocks+1)*checksumBytes
 )
 
 type chunkHeader struct {
 	user           wire.StorageID
-	blob           storageclient.BlobID
+	blob           storageapi.BlobID
 	index          uint32
 	length         int
 	blockChecksums []byte
 }
 
-func encodeChunkHeader(id storageclient.ChunkID, chunk []byte) []byte {
+func encodeChunkHeader(id storageapi.ChunkID, chunk []byte) []byte {
 	header := append(append(append(make([]byte, 0, chunkHeaderBytes), chunkMagic...), id.User[:]...), id.Blob.ID[:]...)
 	header = wire.AppendUint32(wire.AppendUint32(header, id.Index), uint32(len(chunk)))
 	for block := range slices.Chunk(chunk, chunkBlockBytes) {
@@ -50,7 +50,7 @@ func readChunkHeader(file io.ReaderAt) (header chunkHeader, err error) {
 	header.index, header.length = decoder.Uint32(), int(decoder.Uint32())
 	header.blockChecksums = decoder.Next(maxChunkBlocks * checksumBytes)
 	isIntact := computeChecksum(encoded[:decoder.Offset()]) == decoder.Uint32()
-	if !isIntact || string(magic) != chunkMagic || header.length > storageclient.MaxChunkBytes {
+	if !isIntact || string(magic) != chunkMagic || header.length > storageapi.MaxChunkBytes {
 		return chunkHeader{}, fmt.Errorf("invalid chunk header: %w", wire.ErrCorrupt)
 	}
 	return header, nil

@@ -7,8 +7,8 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/harbornote/shredstore/internal/durable"
-	"github.com/harbornote/shredstore/internal/storageclient"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/sys/durable"
 )
 
 const (
@@ -29,7 +29,7 @@ type retention struct {
 }
 
 // RetainTogether makes a read of any of a record's blobs retain all of them.
-func (s *ChunkStore) RetainTogether(now time.Time, blobs []storageclient.BlobRef) {
+func (s *ChunkStore) RetainTogether(now time.Time, blobs []storageapi.BlobRef) {
 	s.garbageMutex.Lock()
 	defer s.garbageMutex.Unlock()
 	shared := s.retainUntil(blobs[0].Handle, now.Add(readTimePerChunk))
@@ -41,7 +41,7 @@ func (s *ChunkStore) RetainTogether(now time.Time, blobs []storageclient.BlobRef
 
 // RetainAfterRead postpones the deletion of the chunks that a reader of chunk id
 // is expected to ask for next.
-func (s *ChunkStore) RetainAfterRead(now time.Time, id storageclient.ChunkID) {
+func (s *ChunkStore) RetainAfterRead(now time.Time, id storageapi.ChunkID) {
 	s.garbageMutex.Lock()
 	defer s.garbageMutex.Unlock()
 	duration := time.Duration(int64(id.Blob.ChunkCount)-int64(id.Index)-1) * readTimePerChunk
@@ -86,7 +86,7 @@ func (s *ChunkStore) markGarbage(now time.Time, view *View, referenced map[uint6
 	for _, name := range names {
 		_, isReferenced := referenced[name.handle]
 		_, isOpen := view.state.Uploads[name.handle]
-		if !isReferenced && !isOpen && storageclient.GetEntryIndex(name.handle) <= view.GetIndex() {
+		if !isReferenced && !isOpen && storageapi.GetEntryIndex(name.handle) <= view.GetIndex() {
 			garbage[name.handle] = append(garbage[name.handle], name)
 			liveBytes -= s.getFileSize(name)
 		}

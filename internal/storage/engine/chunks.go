@@ -13,10 +13,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/harbornote/shredstore/internal/directio"
-	"github.com/harbornote/shredstore/internal/durable"
-	"github.com/harbornote/shredstore/internal/storageclient"
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/sys/directio"
+	"github.com/harbornote/shredstore/internal/sys/durable"
 )
 
 const (
@@ -71,7 +71,7 @@ func (s *ChunkStore) getPath(name chunkName) string {
 	return fmt.Sprintf("%s/%d-%d%s", s.directory, name.handle, name.index, chunkSuffix)
 }
 
-func getChunkName(id storageclient.ChunkID) chunkName {
+func getChunkName(id storageapi.ChunkID) chunkName {
 	return chunkName{handle: id.Blob.Handle, index: id.Index}
 }
 
@@ -97,7 +97,7 @@ func (s *ChunkStore) listChunks() ([]chunkName, error) {
 }
 
 // Put returns once the chunk is durable. It replaces an existing copy.
-func (s *ChunkStore) Put(id storageclient.ChunkID, chunk []byte) error {
+func (s *ChunkStore) Put(id storageapi.ChunkID, chunk []byte) error {
 	header := encodeChunkHeader(id, chunk)
 	s.directoryMutex.RLock()
 	defer s.directoryMutex.RUnlock()
@@ -165,11 +165,11 @@ func (s *ChunkStore) getFileSize(name chunkName) int64 {
 }
 
 // Has reports whether the chunk's file exists, without verifying it.
-func (s *ChunkStore) Has(id storageclient.ChunkID) bool { return s.getFileSize(getChunkName(id)) > 0 }
+func (s *ChunkStore) Has(id storageapi.ChunkID) bool { return s.getFileSize(getChunkName(id)) > 0 }
 
 // AppendRange appends the verified bytes that request selects to buffer. It fails
 // with wire.ErrNotFound or wire.ErrCorrupt.
-func (s *ChunkStore) AppendRange(buffer []byte, request storageclient.ChunkRequest) ([]byte, error) {
+func (s *ChunkStore) AppendRange(buffer []byte, request storageapi.ChunkRequest) ([]byte, error) {
 	name := getChunkName(request.ChunkID)
 	s.addReaders(name, 1)
 	defer s.addReaders(name, -1)
@@ -196,7 +196,7 @@ func (s *ChunkStore) AppendRange(buffer []byte, request storageclient.ChunkReque
 }
 
 // ListMissingChunks returns the chunks that records refer to and that have no file.
-func (p *Partition) ListMissingChunks() ([]storageclient.ChunkID, error) {
+func (p *Partition) ListMissingChunks() ([]storageapi.ChunkID, error) {
 	view, err := p.openViewIncluding(p.lastBlobIndex.Load())
 	if err != nil {
 		return nil, err
@@ -210,9 +210,9 @@ func (p *Partition) ListMissingChunks() ([]storageclient.ChunkID, error) {
 	for _, name := range names {
 		isStored[name] = true
 	}
-	var missing []storageclient.ChunkID
+	var missing []storageapi.ChunkID
 	err = view.VisitRecords(func(item *Item) error {
-		for id := range storageclient.EnumerateChunks(item.User, item.Blobs...) {
+		for id := range storageapi.EnumerateChunks(item.User, item.Blobs...) {
 			if !isStored[getChunkName(id)] {
 				missing = append(missing, id)
 			}

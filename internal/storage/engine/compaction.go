@@ -5,7 +5,7 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/harbornote/shredstore/internal/wal"
+	"github.com/harbornote/shredstore/internal/replication/wal"
 )
 
 // maxCopiedPayloads bounds the memory of one pass.

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
 func TestCompactionPaceFollowsGrowthDuringThePass(t *testing.T) {

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/harbornote/shredstore/internal/wal"
+	"github.com/harbornote/shredstore/internal/replication/wal"
 )
 
 const (

@@ -10,10 +10,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/harbornote/shredstore/internal/export"
-	"github.com/harbornote/shredstore/internal/storageclient"
-	"github.com/harbornote/shredstore/internal/testutil"
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/api/export"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
 
 const crashKeyCount = 20
@@ -27,7 +27,7 @@ func newSnapshot(t *testing.T, partition wire.PartitionID, sinceIndex, index uin
 	writer, err := export.NewWriter(&stream, export.Header{Partition: partition, SinceIndex: sinceIndex, Index: index, ReplicaState: state.encode(nil)})
 	testutil.RequireNoError(t, err)
 	for number := range crashKeyCount {
-		record := storageclient.Record{Key: newKey(number), Revision: storageclient.NewRevision(index, 0), Value: payload}
+		record := storageapi.Record{Key: newKey(number), Revision: storageapi.NewRevision(index, 0), Value: payload}
 		testutil.RequireNoError(t, writer.WriteItem(&export.Item{Kind: export.KindRecord, User: crashUser, Record: record}))
 	}
 	testutil.RequireNoError(t, writer.Close())
@@ -59,7 +59,7 @@ func runCrashWorkload(f *fixture) map[uint64][crashKeyCount][]byte {
 		f.reclaim()
 		entry, _, err := f.partition.Get(crashUser, newKey(0))
 		testutil.RequireNoError(f.t, err)
-		record := storageclient.Record{Key: newKey(0), Revision: entry.Revision, Value: payloads[0]}
+		record := storageapi.Record{Key: newKey(0), Revision: entry.Revision, Value: payloads[0]}
 		testutil.RequireNoError(f.t, f.partition.Repair([]Replacement{{User: crashUser, Record: record}}))
 	}
 	testutil.RequireNoError(f.t, f.engine.RemovePartition(f.partition.id))

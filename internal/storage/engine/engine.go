@@ -28,10 +28,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/semaphore"
 
-	"github.com/harbornote/shredstore/internal/durable"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/replication/wal"
 	"github.com/harbornote/shredstore/internal/storage/ringcache"
-	"github.com/harbornote/shredstore/internal/wal"
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/sys/durable"
 )
 
 // The subdirectories of Config.Directory.

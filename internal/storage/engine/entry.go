@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"hash/crc32"
 
-	"github.com/harbornote/shredstore/internal/storageclient"
-	"github.com/harbornote/shredstore/internal/wal"
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/replication/wal"
 )
 
 // section follows the partition in an index key.
@@ -68,7 +68,7 @@ func getMinRevision(sinceIndex uint64) uint64 {
 	if sinceIndex == 0 {
 		return 0
 	}
-	return storageclient.NewRevision(sinceIndex+1, 0)
+	return storageapi.NewRevision(sinceIndex+1, 0)
 }
 
 // Address is where a payload was first written on this node: a segment and an
@@ -114,7 +114,7 @@ type Entry struct {
 	Deleted   bool
 	ExpiresAt int64
 	Pointer   Pointer
-	Blobs     []storageclient.BlobRef
+	Blobs     []storageapi.BlobRef
 }
 
 // Item is an Entry with its key.
@@ -139,7 +139,7 @@ func (e *Entry) encode(buffer []byte) []byte {
 	}
 	if len(e.Blobs) > 0 {
 		buffer[flagsOffset] |= flagBlobs
-		buffer = storageclient.AppendBlobRefs(buffer, e.Blobs)
+		buffer = storageapi.AppendBlobRefs(buffer, e.Blobs)
 	}
 	return buffer
 }
@@ -160,7 +160,7 @@ func (e *Entry) decode(value []byte) error {
 		e.ExpiresAt = int64(decoder.Uvarint())
 	}
 	if flags&flagBlobs != 0 {
-		e.Blobs = storageclient.DecodeBlobRefs(decoder)
+		e.Blobs = storageapi.DecodeBlobRefs(decoder)
 	}
 	return finishDecoding(decoder, "index entry")
 }

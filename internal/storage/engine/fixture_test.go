@@ -14,10 +14,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/harbornote/shredstore/internal/storageclient"
-	"github.com/harbornote/shredstore/internal/testutil"
-	"github.com/harbornote/shredstore/internal/wal"
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/replication/wal"
+	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
 
 // memoryLog is a log whose segments are retired on request.
@@ -123,7 +123,7 @@ func (f *fixture) reopenEngine() {
 func (f *fixture) update(apply func(transaction Transaction, revision uint64)) {
 	index := f.partition.GetAppliedIndex() + 1
 	testutil.RequireNoError(f.t, f.partition.Update(index, func(transaction Transaction) error {
-		apply(transaction, storageclient.NewRevision(index, 0))
+		apply(transaction, storageapi.NewRevision(index, 0))
 		return nil
 	}))
 }

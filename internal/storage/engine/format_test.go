@@ -12,16 +12,16 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/harbornote/shredstore/internal/storageclient"
-	"github.com/harbornote/shredstore/internal/testutil"
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
 
 func FuzzIndexAndPackDecoders(f *testing.F) {
 	state := newState()
 	state.Sessions[1], state.Uploads[2] = Session{Statuses: []byte{1}}, wire.StorageID{3}
 	f.Add(state.encode(nil))
-	f.Add((&Entry{Revision: 1, ExpiresAt: 2, Blobs: []storageclient.BlobRef{{Handle: 3}}}).encode(nil))
+	f.Add((&Entry{Revision: 1, ExpiresAt: 2, Blobs: []storageapi.BlobRef{{Handle: 3}}}).encode(nil))
 	f.Add(encodeUser(nil, 5, []byte("config")))
 	f.Add((&packSummary{tableBytes: packRowBytes, blockAddresses: []Address{1}}).encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
@@ -37,7 +37,7 @@ func FuzzIndexAndPackDecoders(f *testing.F) {
 
 func TestChunkFileDetectsEveryFlippedByteAndTruncation(t *testing.T) {
 	chunk := newPayload(1)
-	file := slices.Concat(encodeChunkHeader(storageclient.ChunkID{}, chunk), chunk)
+	file := slices.Concat(encodeChunkHeader(storageapi.ChunkID{}, chunk), chunk)
 	readChunk := func(contents []byte) error {
 		header, err := readChunkHeader(bytes.NewReader(contents))
 		if err == nil {

@@ -1,6 +1,6 @@
 package engine
 
-import "github.com/harbornote/shredstore/internal/wal"
+import "github.com/harbornote/shredstore/internal/replication/wal"
 
 // payloadImporter stores payloads that did not arrive through the log.
 // Reclamation ignores its packs until release.

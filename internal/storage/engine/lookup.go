@@ -6,9 +6,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/storage/ringcache"
-	"github.com/harbornote/shredstore/internal/storageclient"
-	"github.com/harbornote/shredstore/internal/wire"
 )
 
 // newEntryCache returns the cache that lets point reads skip the database.
@@ -22,7 +22,7 @@ func newEntryCache(config Config) *ringcache.Cache {
 // fenced.
 func (p *Partition) Get(user wire.StorageID, key []byte) (entry Entry, configRevision uint64, err error) {
 	const typicalEntryBytes = 64
-	indexKey := appendRecordKey(make([]byte, 0, userKeyBytes+storageclient.MaxKeyBytes), p.id, user, key)
+	indexKey := appendRecordKey(make([]byte, 0, userKeyBytes+storageapi.MaxKeyBytes), p.id, user, key)
 	value, configRevision, err := p.readUserValue(make([]byte, 0, typicalEntryBytes), user, indexKey)
 	if err != nil {
 		return Entry{}, 0, err

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harbornote/shredstore/internal/testutil"
+	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
 
 // newFlushedFixture returns a fixture whose database holds newPayload(1) at newKey(0).

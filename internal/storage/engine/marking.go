@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/harbornote/shredstore/internal/storageclient"
-	"github.com/harbornote/shredstore/internal/wal"
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/replication/wal"
 )
 
 const (
@@ -149,7 +149,7 @@ func (m *marking) markPartition(ctx context.Context, view *View, retainedBlobs [
 			purge.add(item)
 		case item.Deleted:
 			tombstoneCount++
-			tombstoneIndexSum += float64(storageclient.GetEntryIndex(item.Revision))
+			tombstoneIndexSum += float64(storageapi.GetEntryIndex(item.Revision))
 		default:
 			recordCount++
 			m.markRecord(view.partition.id, item)
@@ -162,7 +162,7 @@ func (m *marking) markPartition(ctx context.Context, view *View, retainedBlobs [
 	if err == nil && tombstoneCount > max(minRetainedTombstones, recordCount) {
 		purge.horizon = uint64(tombstoneIndexSum / float64(tombstoneCount))
 		err = view.visitEntries(0, func(item *Item, isFenced bool) error {
-			if !isFenced && item.Deleted && storageclient.GetEntryIndex(item.Revision) <= purge.horizon {
+			if !isFenced && item.Deleted && storageapi.GetEntryIndex(item.Revision) <= purge.horizon {
 				purge.add(item)
 			}
 			return m.checkContext(ctx)

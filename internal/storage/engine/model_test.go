@@ -10,9 +10,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/harbornote/shredstore/internal/storageclient"
-	"github.com/harbornote/shredstore/internal/testutil"
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
 
 type modelRecord struct {
@@ -21,7 +21,7 @@ type modelRecord struct {
 }
 
 // expectScan compares a scan with the records of the model.
-func (f *fixture) expectScan(scan storageclient.Scan, model map[string]modelRecord) {
+func (f *fixture) expectScan(scan storageapi.Scan, model map[string]modelRecord) {
 	expected := slices.DeleteFunc(slices.Sorted(maps.Keys(model)), func(key string) bool {
 		isHidden := model[key].index <= scan.Since.Index || (model[key].payload == nil && scan.Since.Index == 0)
 		return isHidden || !strings.HasPrefix(key, string(scan.Prefix)) || key <= string(scan.After)
@@ -77,8 +77,8 @@ func TestRandomOperationsMatchModel(t *testing.T) {
 	}
 }
 
-func drawScan(random *rand.Rand, user wire.StorageID, key []byte, appliedIndex uint64) storageclient.Scan {
-	scan := storageclient.Scan{User: user, Prefix: key[:14+random.IntN(3)], Limit: 1 + random.IntN(20)}
+func drawScan(random *rand.Rand, user wire.StorageID, key []byte, appliedIndex uint64) storageapi.Scan {
+	scan := storageapi.Scan{User: user, Prefix: key[:14+random.IntN(3)], Limit: 1 + random.IntN(20)}
 	if random.IntN(2) == 0 {
 		scan.After = newKey(random.IntN(40))
 	}
@@ -93,7 +93,7 @@ func TestScanForChangesOfLargeUserStopsReadingTheIndex(t *testing.T) {
 	for number := range 2 * maxSkippedEntries {
 		f.put(user, newKey(number), []byte("old"))
 	}
-	scan := storageclient.Scan{User: user, Limit: 10, Since: storageclient.Position{Index: f.partition.GetAppliedIndex()}}
+	scan := storageapi.Scan{User: user, Limit: 10, Since: storageapi.Position{Index: f.partition.GetAppliedIndex()}}
 	f.expectScan(scan, nil)
 	f.put(user, newKey(5), []byte("new"))
 	f.expectScan(scan, map[string]modelRecord{string(newKey(5)): {index: math.MaxUint64, payload: []byte("new")}})

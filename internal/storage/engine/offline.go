@@ -11,8 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/harbornote/shredstore/internal/storageclient"
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
 // IsChunkFile reports whether the file at path starts like a chunk file. An
@@ -28,18 +28,18 @@ func IsChunkFile(path string) bool {
 }
 
 // ReadChunkFile returns the chunk in a file. Its blob has only an ID.
-func ReadChunkFile(path string) (storageclient.ChunkID, []byte, error) {
+func ReadChunkFile(path string) (storageapi.ChunkID, []byte, error) {
 	file, err := os.Open(path)
 	if err != nil {
-		return storageclient.ChunkID{}, nil, err
+		return storageapi.ChunkID{}, nil, err
 	}
 	defer file.Close()
 	header, err := readChunkHeader(file)
 	if err != nil {
-		return storageclient.ChunkID{}, nil, err
+		return storageapi.ChunkID{}, nil, err
 	}
 	chunk, err := header.appendRange(nil, file, 0, header.length)
-	return storageclient.ChunkID{User: header.user, Blob: storageclient.BlobRef{ID: header.blob}, Index: header.index}, chunk, err
+	return storageapi.ChunkID{User: header.user, Blob: storageapi.BlobRef{ID: header.blob}, Index: header.index}, chunk, err
 }
 
 // HasPacks reports whether directory is an engine's and holds at least one pack.
@@ -56,7 +56,7 @@ func (lockFreeFS) Lock(string) (io.Closer, error) { return io.NopCloser(nil), ni
 // VisitPackedRecords passes visit every intact record whose payload is in a pack
 // of the engine in directory, fenced users included. It writes nothing. The
 // function may retain the record.
-func VisitPackedRecords(directory string, visit func(wire.StorageID, storageclient.Record) error) (err error) {
+func VisitPackedRecords(directory string, visit func(wire.StorageID, storageapi.Record) error) (err error) {
 	config := Config{Directory: directory, FS: lockFreeFS{vfs.Default}, Logger: slog.New(slog.DiscardHandler), OnFailure: func(error) {}}
 	options := newIndexOptions(config)
 	options.ReadOnly = true

@@ -1,8 +1,8 @@
 package engine
 
 import (
+	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/storage/ringcache"
-	"github.com/harbornote/shredstore/internal/storageclient"
 )
 
 // newPayloadCache returns the cache of small payloads by address. The payload at an
@@ -23,10 +23,10 @@ func (e *Engine) CachePayload(address Address, meta, value []byte) {
 
 // ReadCachedRecord is ReadRecord, with the value, if the payload is in memory. It
 // says nothing about the copy on disk.
-func (e *Engine) ReadCachedRecord(item *Item, scratch *[]byte) (_ storageclient.Record, isCached bool) {
+func (e *Engine) ReadCachedRecord(item *Item, scratch *[]byte) (_ storageapi.Record, isCached bool) {
 	*scratch, isCached = e.payloadCache.AppendValue((*scratch)[:0], item.Pointer.Address.getCacheKey())
 	if !isCached || len(*scratch) != item.Pointer.GetLength(true) || item.Pointer.verifyPayload(*scratch) != nil {
-		return storageclient.Record{}, false
+		return storageapi.Record{}, false
 	}
 	return item.newRecord(*scratch, true), true
 }

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/harbornote/shredstore/internal/directio"
-	"github.com/harbornote/shredstore/internal/wal"
+	"github.com/harbornote/shredstore/internal/replication/wal"
+	"github.com/harbornote/shredstore/internal/sys/directio"
 )
 
 const (

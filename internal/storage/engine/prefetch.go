@@ -4,8 +4,8 @@ import (
 	"hash/maphash"
 	"sync/atomic"
 
-	"github.com/harbornote/shredstore/internal/bufferpool"
-	"github.com/harbornote/shredstore/internal/wal"
+	"github.com/harbornote/shredstore/internal/replication/wal"
+	"github.com/harbornote/shredstore/internal/sys/bufferpool"
 )
 
 const (

@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harbornote/shredstore/internal/storageclient"
-	"github.com/harbornote/shredstore/internal/testutil"
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
 
 func (f *fixture) countEntries() (entryCount int) {
@@ -53,7 +53,7 @@ func TestPurgedTombstonesInvalidateOlderPositions(t *testing.T) {
 	if entryCount := f.countEntries(); entryCount != minRetainedTombstones/2+1 {
 		t.Errorf("%d tombstones remain, expected the newer half", entryCount)
 	}
-	scan := storageclient.Scan{User: user, Limit: 10, Since: storageclient.Position{Index: 10}}
+	scan := storageapi.Scan{User: user, Limit: 10, Since: storageapi.Position{Index: 10}}
 	_, err := f.partition.Scan(&scan, math.MaxInt)
 	expectErrorClass(t, err, wire.ErrStale)
 	scan.Since.Index = minRetainedTombstones
@@ -101,7 +101,7 @@ func TestIdleEngineNeedsNoReclamation(t *testing.T) {
 func TestChunkIsGarbageOnlyWhenTheLogSaysSo(t *testing.T) {
 	f, user := newFixture(t), wire.StorageID{1}
 	// The chunk arrives before this replica has applied the start of its upload.
-	id := storageclient.ChunkID{User: user, Blob: storageclient.BlobRef{Handle: storageclient.NewRevision(1, 0), ChunkCount: 1}}
+	id := storageapi.ChunkID{User: user, Blob: storageapi.BlobRef{Handle: storageapi.NewRevision(1, 0), ChunkCount: 1}}
 	testutil.RequireNoError(t, f.partition.Chunks.Put(id, []byte("chunk")))
 	expectChunk := func(reason string, delay time.Duration, expected bool) {
 		t.Helper()
@@ -115,7 +115,7 @@ func TestChunkIsGarbageOnlyWhenTheLogSaysSo(t *testing.T) {
 	expectChunk("open upload", time.Hour, true)
 	f.update(func(transaction Transaction, revision uint64) {
 		clear(transaction.GetState().Uploads)
-		transaction.Put(user, newKey(1), &Entry{Revision: revision, Blobs: []storageclient.BlobRef{id.Blob}})
+		transaction.Put(user, newKey(1), &Entry{Revision: revision, Blobs: []storageapi.BlobRef{id.Blob}})
 	})
 	expectChunk("referenced by a record", time.Hour, true)
 	view, err := f.partition.OpenCurrentView()
@@ -123,8 +123,8 @@ func TestChunkIsGarbageOnlyWhenTheLogSaysSo(t *testing.T) {
 	f.put(user, newKey(1), nil)
 	expectChunk("referenced by a view", time.Hour, true)
 	view.Close()
-	previousPart := storageclient.ChunkID{Blob: storageclient.BlobRef{Handle: 1, ChunkCount: 1}}
-	f.partition.Chunks.RetainTogether(time.Now(), []storageclient.BlobRef{previousPart.Blob, id.Blob})
+	previousPart := storageapi.ChunkID{Blob: storageapi.BlobRef{Handle: 1, ChunkCount: 1}}
+	f.partition.Chunks.RetainTogether(time.Now(), []storageapi.BlobRef{previousPart.Blob, id.Blob})
 	f.partition.Chunks.RetainAfterRead(time.Now().Add(2*time.Hour), previousPart)
 	expectChunk("retained by a reader", time.Hour, true)
 	expectChunk("garbage", 3*time.Hour, false)
@@ -154,11 +154,11 @@ func TestDeletedChunkFilesAreReusedOrRemoved(t *testing.T) {
 		}
 	}
 	for index := range uint32(2) {
-		testutil.RequireNoError(t, chunks.Put(storageclient.ChunkID{Index: index}, []byte("a garbage chunk")))
+		testutil.RequireNoError(t, chunks.Put(storageapi.ChunkID{Index: index}, []byte("a garbage chunk")))
 	}
 	f.reclaim()
 	expectFileCount(time.Hour, 2)
-	id := storageclient.ChunkID{Blob: storageclient.BlobRef{Handle: storageclient.NewRevision(1, 0)}}
+	id := storageapi.ChunkID{Blob: storageapi.BlobRef{Handle: storageapi.NewRevision(1, 0)}}
 	testutil.RequireNoError(t, chunks.Put(id, []byte("new")))
 	expectFileCount(0, 2)
 	expectFileCount(2*time.Hour, 1)

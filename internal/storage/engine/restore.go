@@ -7,9 +7,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/sstable"
 
-	"github.com/harbornote/shredstore/internal/export"
-	"github.com/harbornote/shredstore/internal/storageclient"
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/api/export"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
 // Restore applies a snapshot, full or incremental, atomically and durably. It
@@ -105,7 +105,7 @@ func (p *Partition) installTable(path string) error {
 // Replacement is an intact copy of a record whose local payload is damaged.
 type Replacement struct {
 	User   wire.StorageID
-	Record storageclient.Record
+	Record storageapi.Record
 }
 
 // Repair stores the payloads of replacements, and points each record that is

@@ -9,8 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/harbornote/shredstore/internal/storageclient"
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
 // maxBufferedChangesPerScan is the number of one user's unsorted changes at
@@ -18,7 +18,7 @@ import (
 const maxBufferedChangesPerScan = 2048
 
 // keyUpperBound sorts after every record key.
-var keyUpperBound = bytes.Repeat([]byte{math.MaxUint8}, storageclient.MaxKeyBytes+1)
+var keyUpperBound = bytes.Repeat([]byte{math.MaxUint8}, storageapi.MaxKeyBytes+1)
 
 // Page is the index's part of a scan result.
 type Page struct {
@@ -31,7 +31,7 @@ type Page struct {
 // Scan returns up to scan.Limit entries, and ends the page once their payloads
 // reach maxBytes. It fails with wire.ErrErased if the user is fenced, and with
 // wire.ErrStale if the changes after scan.Since are not known.
-func (p *Partition) Scan(scan *storageclient.Scan, maxBytes int) (Page, error) {
+func (p *Partition) Scan(scan *storageapi.Scan, maxBytes int) (Page, error) {
 	page, cursor, err := p.startScan(scan)
 	if err != nil {
 		return Page{}, err
@@ -60,7 +60,7 @@ func (e *Entry) GetSizeBytes(includeValue bool) int {
 	return e.Pointer.GetLength(includeValue) + blobRefBytes*len(e.Blobs)
 }
 
-func (p *Partition) startScan(scan *storageclient.Scan) (Page, *cursor, error) {
+func (p *Partition) startScan(scan *storageapi.Scan) (Page, *cursor, error) {
 	p.mutex.RLock()
 	defer p.mutex.RUnlock()
 	configRevision, err := p.checkUser(scan.User)
@@ -88,7 +88,7 @@ type cursor struct {
 }
 
 // openCursor requires the partition's lock.
-func (p *Partition) openCursor(scan *storageclient.Scan) (*cursor, error) {
+func (p *Partition) openCursor(scan *storageapi.Scan) (*cursor, error) {
 	lower := appendRecordKey(nil, p.id, scan.User, scan.Prefix)
 	upper := slices.Concat(lower, keyUpperBound)
 	if len(scan.After) > 0 && bytes.Compare(scan.After, scan.Prefix) >= 0 {

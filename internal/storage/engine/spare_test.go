@@ -6,13 +6,13 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/harbornote/shredstore/internal/storageclient"
-	"github.com/harbornote/shredstore/internal/testutil"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
 
 func TestChunkFileIsNotReusedDuringARead(t *testing.T) {
 	chunks := newFixture(t).partition.Chunks
-	deleted, added := storageclient.ChunkID{Index: 1}, storageclient.ChunkID{Index: 2}
+	deleted, added := storageapi.ChunkID{Index: 1}, storageapi.ChunkID{Index: 2}
 	testutil.RequireNoError(t, chunks.Put(deleted, []byte("old")))
 	chunks.garbage = map[uint64][]chunkName{0: {getChunkName(deleted)}}
 	// The deletion and the next Put run between the reads of the header and the data.

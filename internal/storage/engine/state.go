@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"math"
 
-	"github.com/harbornote/shredstore/internal/storageclient"
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
 const (
@@ -58,7 +58,7 @@ func (s *State) RecordSession(id uint64, session Session) {
 }
 
 func (s *State) encode(buffer []byte) []byte {
-	buffer = append(wire.AppendUvarint(buffer, storageclient.NewRevision(s.AppliedIndex, 0)), indexFormatVersion)
+	buffer = append(wire.AppendUvarint(buffer, storageapi.NewRevision(s.AppliedIndex, 0)), indexFormatVersion)
 	buffer = wire.AppendUvarint(wire.AppendUvarint(buffer, s.TombstoneHorizon), s.EvictionIndex)
 	buffer = wire.AppendUvarint(buffer, uint64(len(s.Sessions)))
 	for id, session := range s.Sessions {
@@ -79,7 +79,7 @@ func decodeState(value []byte) (State, error) {
 		return state, nil
 	}
 	decoder := wire.NewDecoder(value)
-	state.AppliedIndex = storageclient.GetEntryIndex(decoder.Uvarint())
+	state.AppliedIndex = storageapi.GetEntryIndex(decoder.Uvarint())
 	if version := decoder.Byte(); version != indexFormatVersion {
 		return State{}, fmt.Errorf("index format version is %d, expected %d: %w", version, indexFormatVersion, errUnsupportedVersion)
 	}

@@ -1,8 +1,8 @@
 package engine
 
 import (
-	"github.com/harbornote/shredstore/internal/storageclient"
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
 // Transaction reads and changes a partition inside Partition.Update. Its reads
@@ -72,7 +72,7 @@ func (t Transaction) getValue(user wire.StorageID, key []byte) ([]byte, error) {
 // until it returns false. The function may change the partition, and must not
 // retain the item.
 func (t Transaction) VisitPrefix(user wire.StorageID, prefix []byte, visit func(*Item) bool) error {
-	cursor, err := t.partition.openCursor(&storageclient.Scan{User: user, Prefix: prefix})
+	cursor, err := t.partition.openCursor(&storageapi.Scan{User: user, Prefix: prefix})
 	if err != nil {
 		return err
 	}
@@ -85,7 +85,7 @@ func (t Transaction) Put(user wire.StorageID, key []byte, entry *Entry) {
 	p.valueScratch = entry.encode(p.valueScratch[:0])
 	t.setRecordValue(user, key, p.valueScratch)
 	if len(entry.Blobs) > 0 {
-		p.lastBlobIndex.Store(max(p.lastBlobIndex.Load(), storageclient.GetEntryIndex(entry.Revision)))
+		p.lastBlobIndex.Store(max(p.lastBlobIndex.Load(), storageapi.GetEntryIndex(entry.Revision)))
 	}
 	if segment := entry.Pointer.Address.getSegment(); segment != 0 {
 		p.active.oldestSegment = min(p.active.oldestSegment, segment)

@@ -11,10 +11,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/harbornote/shredstore/internal/durable"
-	"github.com/harbornote/shredstore/internal/storageclient"
-	"github.com/harbornote/shredstore/internal/wal"
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/replication/wal"
+	"github.com/harbornote/shredstore/internal/sys/durable"
 )
 
 const (
@@ -87,21 +87,21 @@ func (e *Engine) HadDamagedPack() bool { return e.values.hadDamagedPack }
 // includeValue is set. The record aliases scratch, which grows as needed. It fails
 // with wire.ErrCorrupt if the payload is damaged, and also if it was reclaimed
 // because the record has changed.
-func (e *Engine) ReadRecord(item *Item, includeValue bool, scratch *[]byte) (storageclient.Record, error) {
+func (e *Engine) ReadRecord(item *Item, includeValue bool, scratch *[]byte) (storageapi.Record, error) {
 	return e.values.readRecord(item, includeValue, scratch)
 }
 
-func (s *valueStore) readRecord(item *Item, includeValue bool, scratch *[]byte) (storageclient.Record, error) {
+func (s *valueStore) readRecord(item *Item, includeValue bool, scratch *[]byte) (storageapi.Record, error) {
 	length := item.Pointer.GetLength(includeValue)
 	*scratch = slices.Grow((*scratch)[:0], length)[:length]
 	if err := s.readPayload(item.Pointer, *scratch); err != nil {
-		return storageclient.Record{}, err
+		return storageapi.Record{}, err
 	}
 	return item.newRecord(*scratch, includeValue), nil
 }
 
-func (i *Item) newRecord(payload []byte, includeValue bool) storageclient.Record {
-	record := storageclient.Record{
+func (i *Item) newRecord(payload []byte, includeValue bool) storageapi.Record {
+	record := storageapi.Record{
 		Key: i.Key, Revision: i.Revision, Deleted: i.Deleted, ExpiresAt: i.ExpiresAt, Meta: payload[:i.Pointer.MetaLength],
 	}
 	if includeValue {

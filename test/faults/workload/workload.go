@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harbornote/shredstore/internal/wait"
-	"github.com/harbornote/shredstore/internal/wire"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/sys/wait"
 	"github.com/harbornote/shredstore/test/faults/history"
 	"github.com/harbornote/shredstore/test/harness"
 )

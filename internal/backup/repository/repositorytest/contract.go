@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup/repository"
-	"github.com/harbornote/shredstore/internal/wire"
 )
 
 // CheckContract tests the empty repository at location.

@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/harbornote/shredstore/internal/rawsocket"
+	"github.com/harbornote/shredstore/internal/sys/rawsocket"
 )
 
 const (

@@ -13,8 +13,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
-	"github.com/harbornote/shredstore/internal/wire"
 )
 
 // Secret is the secret of every access key.

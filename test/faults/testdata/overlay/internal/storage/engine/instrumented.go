@@ -1,8 +1,8 @@
 package engine
 
 import (
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/faultswitch"
-	"github.com/harbornote/shredstore/internal/wire"
 )
 
 func (t Transaction) Fence(user wire.StorageID, revision uint64) {

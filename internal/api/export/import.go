@@ -1,0 +1,144 @@
+package export
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/storageclient"
+	"github.com/harbornote/shredstore/internal/api/wire"
+)
+
+const (
+	maxConcurrentCommits = 128
+	// maxConcurrentCommitBytes is the size above which a commit runs alone,
+	// which bounds the memory of an import.
+	maxConcurrentCommitBytes = 256 << 10
+	// encodingOverheadBytes bounds what a mutation or a blob adds to a commit
+	// besides Meta and Value.
+	encodingOverheadBytes = 160
+
+	defaultRenewalInterval = 3 * time.Minute
+	maxConcurrentRenewals  = 8
+)
+
+// ImportOptions select what Import restores.
+type ImportOptions struct {
+	// IncludeUser selects the users to restore. Nil selects all.
+	IncludeUser func(wire.StorageID) bool
+	// Overwrite replaces existing objects and configs instead of skipping them.
+	Overwrite bool
+	// DryRun counts without writing.
+	DryRun bool
+	// RenewalInterval is how often an object's finished uploads are renewed while
+	// its later blobs are copied: 3 minutes by default.
+	RenewalInterval time.Duration
+}
+
+// ImportSummary counts the objects that Import handled.
+type ImportSummary struct {
+	RestoredObjects uint64 `json:"restored_objects"`
+	// ExistingObjects were skipped because they exist.
+	ExistingObjects uint64 `json:"existing_objects"`
+	// ErasedObjects were skipped because their user is fenced.
+	ErasedObjects uint64 `json:"erased_objects"`
+	Fences        uint64 `json:"fences"`
+}
+
+// Import restores source, a full stream or the result of Merge, through Raft.
+// The cluster may have any partition count. Fences are committed before any
+// record, and a fence always wins. Each object is restored atomically unless its
+// records exceed storageapi.MaxCommitBytes. Import is safe to run again, and
+// then completes such an object.
+func Import(ctx context.Context, client *storageclient.Client, source Source, options ImportOptions) (ImportSummary, error) {
+	options.RenewalInterval = cmp.Or(options.RenewalInterval, defaultRenewalInterval)
+	commits, ctx := errgroup.WithContext(ctx)
+	commits.SetLimit(maxConcurrentCommits)
+	im := &importer{client: client, source: source, options: options, commits: commits}
+	err := VisitItems(source, func(item *Item) error { return im.importItem(ctx, item) })
+	if err == nil {
+		err = errors.Join(im.commitFences(ctx), im.finishObject(ctx))
+	}
+	if im.object != nil {
+		im.object.abortUploads()
+	}
+	if commitErr := commits.Wait(); commitErr != nil {
+		err = commitErr
+	}
+	return im.summary, err
+}
+
+type importer struct {
+	client  *storageclient.Client
+	source  Source
+	options ImportOptions
+	commits *errgroup.Group
+	fences  []wire.StorageID
+	object  *importedObject
+
+	mutex   sync.Mutex
+	summary ImportSummary
+}
+
+func (im *importer) importItem(ctx context.Context, item *Item) error {
+	if item.Record.Deleted || (im.options.IncludeUser != nil && !im.options.IncludeUser(item.User)) {
+		return ctx.Err()
+	}
+	switch item.Kind {
+	case KindFence:
+		if im.fences = append(im.fences, item.User); len(im.fences) < storageapi.MaxScanRecords {
+			return nil
+		}
+		return im.commitFences(ctx)
+	case KindConfig:
+		im.commits.Go(func() error { return im.commitConfig(ctx, item) })
+		return nil
+	default:
+		if err := im.commitFences(ctx); err != nil {
+			return err
+		}
+		if err := im.selectObject(ctx, item); err != nil {
+			return err
+		}
+		return im.object.recordRefusal(im.addRecord(ctx, &item.Record))
+	}
+}
+
+func (im *importer) commitFences(ctx context.Context) error {
+	users := im.fences
+	im.fences = nil
+	im.summary.Fences += uint64(len(users))
+	if len(users) == 0 || im.options.DryRun {
+		return nil
+	}
+	for _, err := range im.client.Fence(ctx, users) {
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (im *importer) commitConfig(ctx context.Context, item *Item) error {
+	if im.options.DryRun {
+		return nil
+	}
+	commit := &storageapi.Commit{User: item.User, IgnoreConfig: im.options.Overwrite, NewConfig: item.Record.Value}
+	err := im.commit(ctx, commit)
+	if _, exists := errors.AsType[*storageapi.ConfigChangedError](err); exists || errors.Is(err, wire.ErrErased) {
+		return nil
+	}
+	return err
+}
+
+func (im *importer) commit(ctx context.Context, commit *storageapi.Commit) error {
+	return storageclient.RetryOverload(ctx, func() error {
+		_, err := im.client.Commit(ctx, commit)
+		return err
+	})
+}

@@ -1,0 +1,29 @@
+package keyapi
+
+import (
+	"testing"
+	"time"
+)
+
+func TestEstimateStaysNearTheBootClock(t *testing.T) {
+	// An anchor without a monotonic reading is compared on the wall clock, as after a suspend.
+	for _, anchorAge := range []time.Duration{time.Hour, -time.Hour} {
+		latestAnchor.Store(&clockAnchor{takenAt: time.Now().Round(0).Add(-anchorAge), bootTime: -2 * time.Hour})
+		for range 10_000 {
+			before, estimate, after := ReadBootClock(), EstimateBootClock(), ReadBootClock()
+			if estimate < before-maxExtrapolation || estimate > after+maxExtrapolation {
+				t.Fatalf("estimate = %s, expected %s to %s", estimate, before, after)
+			}
+		}
+	}
+}
+
+func BenchmarkBootClock(b *testing.B) {
+	for name, readClock := range map[string]func() time.Duration{"read": ReadBootClock, "estimate": EstimateBootClock} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				readClock()
+			}
+		})
+	}
+}

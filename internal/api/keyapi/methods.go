@@ -1,0 +1,39 @@
+// Package keyapi defines the messages and domain types of the key service, which
+// both the service and its client use.
+package keyapi
+
+import (
+	"github.com/harbornote/shredstore/internal/api/wire"
+)
+
+// The RPCs that the key service offers to other roles.
+const (
+	MethodLookupKeys = wire.KeyMethodBase + iota
+	MethodCreateUsers
+	MethodCheckUsers
+	MethodListUsers
+	MethodRequestErasures
+	MethodGetErasures
+	MethodListErased
+	MethodCheckErased
+	MethodRenewLease
+	MethodReleaseLease
+	MethodCreateAccessKey
+	MethodListAccessKeys
+	MethodRevokeAccessKey
+	MethodGetTrust
+	MethodGetSalts
+	MethodListCheckpoints
+	MethodReadLog
+	MethodGetStatus
+	MethodWaitUntilArchived
+	// MethodLookupKeysUnderLease is MethodLookupKeys without ReadIndex. Only its
+	// answer UserUnknown can be stale.
+	MethodLookupKeysUnderLease
+	MethodGetErasureStates
+	// MethodGetCompressedErasures is MethodGetErasures with a reply from CompressReply.
+	MethodGetCompressedErasures
+
+	// PeerMethodBase is the first method number of RPCs between key nodes.
+	PeerMethodBase = wire.KeyMethodBase + 128
+)

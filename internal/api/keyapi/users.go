@@ -1,0 +1,97 @@
+package keyapi
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+)
+
+const (
+	// MaxBatchUserCount bounds the users or storage IDs of one call.
+	MaxBatchUserCount = 10_000
+	// MaxUserIDBytes bounds the length of a user ID.
+	MaxUserIDBytes = 63
+)
+
+// UserState is what the key service knows about a user ID.
+type UserState uint8
+
+// The states of a user ID.
+const (
+	// UserUnknown means neither created nor erased.
+	UserUnknown UserState = iota
+	// UserCreated means created by the call that returned the state.
+	UserCreated
+	// UserExists means created earlier and not erased.
+	UserExists
+	// UserErased means that erasure has been requested. It is permanent.
+	UserErased
+)
+
+func (s UserState) String() string {
+	return [...]string{"unknown", "created", "exists", "erased"}[s]
+}
+
+// UserInfo describes a user without the key.
+type UserInfo struct {
+	State UserState `json:"state"`
+	// StorageID is zero if the user never had a key.
+	StorageID wire.StorageID `json:"storage_id"`
+}
+
+// ListedUser is a live user.
+type ListedUser struct {
+	ID        string         `json:"id"`
+	StorageID wire.StorageID `json:"storage_id"`
+	CreatedAt time.Time      `json:"created_at"`
+}
+
+// ListUsersRequest is the payload of MethodListUsers.
+type ListUsersRequest struct {
+	Cursor string `json:"cursor"`
+	Limit  int    `json:"limit"`
+}
+
+// UserPage is one page of live users.
+type UserPage struct {
+	Users []ListedUser `json:"users"`
+	// NextCursor is empty on the last page. Other pages may hold no user.
+	NextCursor string `json:"next_cursor"`
+}
+
+// ValidateUserIDs checks MaxBatchUserCount and the length of each user ID.
+func ValidateUserIDs(userIDs ...string) error {
+	if len(userIDs) > MaxBatchUserCount {
+		return fmt.Errorf("%d user IDs exceed the limit of %d: %w", len(userIDs), MaxBatchUserCount, wire.ErrInvalid)
+	}
+	for index, userID := range userIDs {
+		if userID == "" || len(userID) > MaxUserIDBytes {
+			return fmt.Errorf("user ID at index %d has %d bytes, expected 1 to %d: %w",
+				index, len(userID), MaxUserIDBytes, wire.ErrInvalid)
+		}
+	}
+	return nil
+}
+
+// AppendUserIDs encodes a list of user IDs.
+func AppendUserIDs(buffer []byte, userIDs []string) []byte {
+	buffer = wire.AppendUvarint(buffer, uint64(len(userIDs)))
+	for _, userID := range userIDs {
+		buffer = wire.AppendString(buffer, userID)
+	}
+	return buffer
+}
+
+// DecodeUserIDs decodes and validates the output of AppendUserIDs, which must
+// end the message.
+func DecodeUserIDs(decoder *wire.Decoder) ([]string, error) {
+	userIDs := make([]string, min(decoder.Count(2), MaxBatchUserCount+1))
+	for index := range userIDs {
+		userIDs[index] = decoder.Text()
+	}
+	if err := ValidateUserIDs(userIDs...); err != nil {
+		return nil, err
+	}
+	return userIDs, decoder.Finish()
+}

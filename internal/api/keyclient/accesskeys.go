@@ -1,0 +1,32 @@
+package keyclient
+
+import (
+	"context"
+
+	"github.com/harbornote/shredstore/internal/api/keyapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/replication/transport"
+)
+
+// CreateAccessKey stores key, usually from wire.GenerateAccessKey. It returns
+// once the key is durable and, after a bounded wait, every gateway has it.
+// Retries are idempotent. An ID that was used for another secret or revoked
+// gives wire.ErrConflict.
+func (c *Client) CreateAccessKey(ctx context.Context, key wire.AccessKey) error {
+	_, err := transport.CallJSON[struct{}](ctx, c.leader, transport.LaneDefault, keyapi.MethodCreateAccessKey, key)
+	return err
+}
+
+// ListAccessKeys returns the valid access keys in order of creation.
+func (c *Client) ListAccessKeys(ctx context.Context) ([]keyapi.AccessKeyInfo, error) {
+	return transport.CallJSON[[]keyapi.AccessKeyInfo](ctx, c.leader, transport.LaneDefault, keyapi.MethodListAccessKeys, struct{}{})
+}
+
+// RevokeAccessKey invalidates a key and waits as CreateAccessKey does; an
+// unreachable gateway refuses the key when its lease ends. Retries are
+// idempotent. An unknown ID gives wire.ErrNotFound, and the last key with the
+// admin permission gives wire.ErrConflict.
+func (c *Client) RevokeAccessKey(ctx context.Context, accessKeyID string) error {
+	_, err := transport.CallJSON[struct{}](ctx, c.leader, transport.LaneDefault, keyapi.MethodRevokeAccessKey, accessKeyID)
+	return err
+}

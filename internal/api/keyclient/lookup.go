@@ -1,0 +1,89 @@
+package keyclient
+
+import (
+	"context"
+	"errors"
+
+	"github.com/harbornote/shredstore/internal/api/keyapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/crypto/keymem"
+	"github.com/harbornote/shredstore/internal/replication/transport"
+)
+
+// KeyInfo is the result of a lookup.
+type KeyInfo struct {
+	// Key belongs to the caller, who must destroy it.
+	Key       keymem.UserKey
+	StorageID wire.StorageID
+	// Position is the end of the revocation feed when the key was read: only a
+	// revocation after Position can name this user. Discard the key if one may
+	// already have been applied.
+	Position keyapi.Position
+}
+
+// LookupKey returns the key of userID. It fails with wire.ErrNotFound for an
+// unknown user and wire.ErrErased for an erased one. Concurrent calls are
+// batched. Only gateways may call it.
+func (c *Client) LookupKey(ctx context.Context, userID string) (KeyInfo, error) {
+	if err := keyapi.ValidateUserIDs(userID); err != nil {
+		return KeyInfo{}, err
+	}
+	info, err := c.leasedLookups.lookupKey(ctx, userID)
+	if errors.Is(err, wire.ErrNotFound) {
+		// A newer leader may have created the user during the lease.
+		info, err = c.confirmedLookups.lookupKey(ctx, userID)
+	}
+	if err == nil {
+		info.StorageID = info.Key.StorageID()
+	}
+	return info, err
+}
+
+func (c *Client) newLookupSender(method wire.Method) func(context.Context, []*lookup) error {
+	return func(ctx context.Context, batch []*lookup) error { return c.sendLookupBatch(ctx, method, batch) }
+}
+
+// sendLookupBatch sends the session's public key and the user IDs. The reply
+// holds the leader's public key, the Position and, for each user, a UserState
+// that is followed by the wrapped key if it is UserExists.
+func (c *Client) sendLookupBatch(ctx context.Context, method wire.Method, batch []*lookup) error {
+	session := c.exchange.Acquire()
+	defer session.Release()
+	userIDs := make([]string, len(batch))
+	for index, request := range batch {
+		userIDs[index] = request.userID
+	}
+	publicKey := session.PublicKey()
+	reply, err := c.leader.Call(ctx, transport.LaneControl, method, keyapi.AppendUserIDs(publicKey[:], userIDs))
+	if err != nil {
+		return err
+	}
+	decoder := wire.NewDecoder(reply)
+	decoder.Fill(publicKey[:])
+	position := keyapi.Position(decoder.Uint64())
+	cipher, err := session.NewCipher(publicKey)
+	if err != nil {
+		return err
+	}
+	defer cipher.Destroy()
+	for _, request := range batch {
+		key, err := decodeKey(decoder, cipher, request.userID)
+		request.deliverResult(KeyInfo{Key: keymem.UserKey{Key: key}, Position: position}, err)
+	}
+	return nil
+}
+
+func decodeKey(decoder *wire.Decoder, cipher *keymem.Cipher, userID string) (keymem.Key, error) {
+	state := keyapi.UserState(decoder.Byte())
+	switch {
+	case decoder.Err() != nil:
+		return keymem.Key{}, decoder.Err()
+	case state == keyapi.UserUnknown:
+		return keymem.Key{}, wire.ErrNotFound
+	case state == keyapi.UserErased:
+		return keymem.Key{}, wire.ErrErased
+	}
+	var wrapped keymem.WrappedKey
+	decoder.Fill(wrapped[:])
+	return cipher.Unwrap(wrapped, []byte(userID))
+}

@@ -1,0 +1,28 @@
+package keyclient
+
+import (
+	"context"
+	"encoding/json"
+
+	"github.com/harbornote/shredstore/internal/api/keyapi"
+	"github.com/harbornote/shredstore/internal/replication/transport"
+)
+
+// GetStatus returns the leader's view. Every role may call it.
+func (c *Client) GetStatus(ctx context.Context) (keyapi.Status, error) {
+	return transport.CallJSON[keyapi.Status](ctx, c.leader, transport.LaneControl, keyapi.MethodGetStatus, struct{}{})
+}
+
+// GetTrust returns the contents of the trust file: a receipt.Trust in JSON.
+// Every role may call it.
+func (c *Client) GetTrust(ctx context.Context) (json.RawMessage, error) {
+	return transport.CallJSON[json.RawMessage](ctx, c.leader, transport.LaneControl, keyapi.MethodGetTrust, struct{}{})
+}
+
+// WaitUntilArchived returns once the key archive holds every change that was
+// acknowledged before the call, which completes a data backup. It returns at
+// once if no archive is configured. Every role may call it.
+func (c *Client) WaitUntilArchived(ctx context.Context) error {
+	_, err := transport.CallJSON[struct{}](ctx, c.leader, transport.LaneControl, keyapi.MethodWaitUntilArchived, struct{}{})
+	return err
+}

@@ -1,0 +1,97 @@
+package placement
+
+import (
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/replication/wal"
+)
+
+// The RPCs that the controller leader serves. The payloads of those from
+// MethodGetStatus to MethodListBackups are the JSON types of package client.
+const (
+	MethodAdmitNode = wire.ControllerMethodBase + iota
+	MethodFetchUpdate
+	MethodRegisterStore
+	MethodHeartbeat
+	MethodGetStatus
+	MethodGetNode
+	MethodDrainNode
+	MethodRemoveNode
+	MethodCheckSafeToStop
+	MethodUpdatePolicy
+	MethodSubmitBackupJob
+	MethodGetBackupJob
+	MethodListBackups
+	MethodCheckReleased
+)
+
+// UpdateRequest asks for the changes after Since.
+type UpdateRequest struct {
+	Since Version `json:"since"`
+}
+
+// Update is the reply to an UpdateRequest.
+type Update struct {
+	Version Version `json:"version"`
+	// IsFull means that Assignments replaces every assignment of the caller.
+	IsFull      bool         `json:"full,omitempty"`
+	Assignments []Assignment `json:"assignments,omitempty"`
+	// Nodes lists the new or changed nodes that the caller may have to dial.
+	Nodes        []Node        `json:"nodes,omitempty"`
+	RemovedNodes []wire.NodeID `json:"removed_nodes,omitempty"`
+	// IsCallerUnknown means that the controller has no record of the caller.
+	IsCallerUnknown bool `json:"caller_unknown,omitempty"`
+}
+
+// StoreID is the random name of one generation of a storage node's data.
+type StoreID uint64
+
+// Registration asks whether a storage node may run the replicas of its store.
+// The controller answers wire.ErrStale if the store went back in time.
+type Registration struct {
+	Node  Node    `json:"node"`
+	Store StoreID `json:"store"`
+	// Session is random, and new each time that the store is opened.
+	Session uint64 `json:"session"`
+	// Position is compared with what the controller has witnessed.
+	Position wal.Position                        `json:"position"`
+	Replicas map[wire.PartitionID]wire.ReplicaID `json:"replicas,omitempty"`
+}
+
+// Heartbeat is a storage node's periodic report. The controller answers
+// wire.ErrNotFound if the node must register again, and wire.ErrConflict if a
+// later session has registered under the node's name.
+type Heartbeat struct {
+	Session   uint64       `json:"session"`
+	Position  wal.Position `json:"position"`
+	DiskBytes uint64       `json:"disk_bytes"`
+	FreeBytes uint64       `json:"free_bytes"`
+	// ReplicaBytes estimates the disk space that one more replica would take.
+	ReplicaBytes uint64 `json:"replica_bytes,omitempty"`
+	// Placement is the version of the map that the rest of the report refers to.
+	Placement   Version `json:"placement"`
+	LeaderCount int     `json:"leader_count"`
+	// Recovering lists the assigned partitions whose local replica has not caught
+	// up with a leader.
+	Recovering []wire.PartitionID `json:"recovering,omitempty"`
+	// Memberships describes changing partitions that the node leads.
+	Memberships []MembershipReport `json:"memberships,omitempty"`
+}
+
+// MembershipReport is a leader's confirmed statement that Voters are the
+// committed voters of a partition, made under the assignment of Version.
+type MembershipReport struct {
+	Partition wire.PartitionID `json:"partition"`
+	Version   uint32           `json:"version"`
+	Voters    []wire.ReplicaID `json:"voters"`
+}
+
+// HeartbeatReply is the reply to a Heartbeat.
+type HeartbeatReply struct {
+	// Placement is the version that the node's map must cover to be current.
+	Placement Version `json:"placement"`
+	// Witnessed is the highest position that the node is known to have reached.
+	Witnessed wal.Position `json:"witnessed"`
+	// IsRejoined means that no group still counts on a replica of one of the
+	// node's earlier stores, so these may be deleted.
+	IsRejoined bool `json:"rejoined"`
+}

@@ -1,0 +1,157 @@
+package placement
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/replication/transport"
+)
+
+const (
+	pollInterval = time.Second
+	// storagePollInterval is long because heartbeat replies announce changes.
+	storagePollInterval = time.Minute
+	minFetchInterval    = 50 * time.Millisecond
+	fetchTimeout        = 30 * time.Second
+)
+
+// WatcherConfig configures a Watcher.
+type WatcherConfig struct {
+	Endpoint *transport.Endpoint
+	// Self is admitted whenever the controller has no record of this node.
+	Self           Node
+	PartitionCount int
+	Logger         *slog.Logger
+}
+
+// Watcher keeps a node's Map and its endpoint's directory current. The map stays
+// usable while the controller is unreachable. It is safe for concurrent use.
+type Watcher struct {
+	config          WatcherConfig
+	client          *Client
+	current         atomic.Pointer[publishedMap]
+	refreshRequests chan struct{}
+	// needsAdmission starts true on a key node, which may have a new address and
+	// is not admitted through enrolment.
+	needsAdmission bool
+}
+
+type publishedMap struct {
+	placement *Map
+	// replaced is closed once a newer map is current.
+	replaced chan struct{}
+}
+
+// NewWatcher returns a watcher whose map is empty until Run has fetched one.
+func NewWatcher(config WatcherConfig) *Watcher {
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	watcher := NewStaticWatcher(config.PartitionCount)
+	watcher.config, watcher.client = config, NewClient(config.Endpoint)
+	watcher.needsAdmission = config.Self.Role == wire.RoleKey
+	return watcher
+}
+
+// NewStaticWatcher returns a watcher without a controller, for tests. Its map
+// changes only through SetAssignments, and Run must not be called.
+func NewStaticWatcher(partitionCount int, assignments ...Assignment) *Watcher {
+	watcher := &Watcher{refreshRequests: make(chan struct{}, 1)}
+	watcher.publishMap(&Map{partitions: make([]*Partition, partitionCount)})
+	watcher.SetAssignments(assignments...)
+	return watcher
+}
+
+// SetAssignments adds or replaces assignments in the map of a static watcher.
+func (w *Watcher) SetAssignments(assignments ...Assignment) {
+	w.publishMap(w.GetMap().applyUpdate(&Update{Assignments: assignments}, w.config.Self.Role))
+}
+
+func (w *Watcher) publishMap(next *Map) {
+	if previous := w.current.Swap(&publishedMap{placement: next, replaced: make(chan struct{})}); previous != nil {
+		close(previous.replaced)
+	}
+}
+
+// GetSelf returns the description of this node.
+func (w *Watcher) GetSelf() Node { return w.config.Self }
+
+// GetMap returns the current map with one atomic load. It never returns nil.
+func (w *Watcher) GetMap() *Map { return w.current.Load().placement }
+
+// RequestRefresh has the watcher fetch changes soon. Call it when the map seems
+// out of date. It never blocks, and frequent calls are coalesced.
+func (w *Watcher) RequestRefresh() {
+	select {
+	case w.refreshRequests <- struct{}{}:
+	default:
+	}
+}
+
+// WaitForMap returns the first map for which isAcceptable is true, such as
+// (*Map).IsComplete, and fetches changes frequently until then.
+func (w *Watcher) WaitForMap(ctx context.Context, isAcceptable func(*Map) bool) (*Map, error) {
+	for {
+		current := w.current.Load()
+		if isAcceptable(current.placement) {
+			return current.placement, nil
+		}
+		w.RequestRefresh()
+		select {
+		case <-current.replaced:
+		case <-time.After(2 * minFetchInterval):
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// Run fetches changes until ctx ends.
+func (w *Watcher) Run(ctx context.Context) {
+	for ctx.Err() == nil {
+		interval := pollInterval
+		if err := w.fetchUpdate(ctx); err != nil {
+			w.config.Logger.Debug("placement update failed", "error", err)
+		} else if w.config.Self.Role == wire.RoleStorage {
+			interval = storagePollInterval
+		}
+		time.Sleep(minFetchInterval)
+		select {
+		case <-w.refreshRequests:
+		case <-time.After(interval):
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (w *Watcher) fetchUpdate(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	defer cancel()
+	// A complete map can take megabytes. A storage node's share is small, and a
+	// second lane would double the controller's connections.
+	lane := transport.LaneBulk
+	if w.config.Self.Role == wire.RoleStorage {
+		lane = transport.LaneControl
+	}
+	current := w.GetMap()
+	update, err := transport.CallJSON[Update](ctx, w.client, lane, MethodFetchUpdate, UpdateRequest{Since: current.Version})
+	if err != nil {
+		return err
+	}
+	if !current.Version.Covers(update.Version) {
+		for _, node := range update.Nodes {
+			w.config.Endpoint.SetPeer(transport.PeerInfo{ID: node.ID(), Role: node.Role, Address: node.Address})
+		}
+		for _, id := range update.RemovedNodes {
+			w.config.Endpoint.DenyPeer(id)
+		}
+		w.publishMap(current.applyUpdate(&update, w.config.Self.Role))
+	}
+	if update.IsCallerUnknown || w.needsAdmission {
+		err = w.client.AdmitNode(ctx, w.config.Self)
+		w.needsAdmission = err != nil
+	}
+	return err
+}

@@ -1,0 +1,271 @@
+package storageapi
+
+import (
+	"fmt"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+)
+
+const (
+	// MaxBatchCommands bounds the commands of one batch.
+	MaxBatchCommands = 1024
+
+	batchFormatVersion = 1
+	// BatchHeaderBytes is the encoded size of a BatchHeader.
+	BatchHeaderBytes = 1 + 4 + 3*8
+)
+
+// BatchHeader starts a batch of commands. A batch is both the payload of
+// MethodWrite and the data of a Raft entry.
+type BatchHeader struct {
+	Partition wire.PartitionID
+	// Session and Sequence identify the batch across retries. A session has one
+	// batch in flight. Session zero is not deduplicated.
+	Session  uint64
+	Sequence uint64
+	// SeenIndex was committed before the batch was first sent.
+	SeenIndex uint64
+}
+
+// Append encodes the header.
+func (h BatchHeader) Append(buffer []byte) []byte {
+	buffer = wire.AppendUint32(append(buffer, batchFormatVersion), uint32(h.Partition))
+	return wire.AppendUint64(wire.AppendUint64(wire.AppendUint64(buffer, h.Session), h.Sequence), h.SeenIndex)
+}
+
+// CommandKind is the type of a Command.
+type CommandKind uint8
+
+// The kinds of commands.
+const (
+	CommandCommit CommandKind = iota + 1
+	CommandFence
+	CommandBeginUpload
+	CommandAbortUpload
+)
+
+// Command is one operation of a batch.
+type Command struct {
+	Kind CommandKind
+	// Commit has only User unless Kind is CommandCommit. Its Uploads are not
+	// encoded; FinishedUploads stands for them.
+	Commit
+	FinishedUploads []FinishedUpload
+	// AbortedHandle is the upload of CommandAbortUpload.
+	AbortedHandle uint64
+	// PayloadOffsets is set by decoding: for each mutation, the offset in the
+	// batch of Meta, which Value follows directly.
+	PayloadOffsets []int
+}
+
+// FinishedUpload states where the chunks of an upload were synced.
+type FinishedUpload struct {
+	Handle uint64
+	// HolderSets are the distinct sets of replicas that acknowledged a chunk.
+	HolderSets [][]wire.ReplicaID
+}
+
+// Append encodes the command.
+func (c *Command) Append(buffer []byte) []byte {
+	buffer = append(append(buffer, byte(c.Kind)), c.User[:]...)
+	switch c.Kind {
+	case CommandCommit:
+		return c.appendCommit(buffer)
+	case CommandAbortUpload:
+		return wire.AppendUvarint(buffer, c.AbortedHandle)
+	default:
+		return buffer
+	}
+}
+
+func (c *Command) appendCommit(buffer []byte) []byte {
+	buffer = wire.AppendUvarint(wire.AppendBool(buffer, c.IgnoreConfig), c.ConfigRevision)
+	buffer = wire.AppendUvarint(wire.AppendBytes(buffer, c.NewConfig), uint64(len(c.Conditions)))
+	for _, condition := range c.Conditions {
+		buffer = wire.AppendUvarint(wire.AppendBytes(buffer, condition.Key), condition.Revision)
+		buffer = wire.AppendBool(buffer, condition.Prefix)
+	}
+	buffer = wire.AppendUvarint(buffer, uint64(len(c.FinishedUploads)))
+	for _, upload := range c.FinishedUploads {
+		buffer = wire.AppendUvarint(wire.AppendUvarint(buffer, upload.Handle), uint64(len(upload.HolderSets)))
+		for _, holders := range upload.HolderSets {
+			buffer = appendReplicas(buffer, holders)
+		}
+	}
+	buffer = wire.AppendUvarint(buffer, uint64(len(c.Mutations)))
+	for index := range c.Mutations {
+		buffer = appendMutation(buffer, &c.Mutations[index])
+	}
+	return buffer
+}
+
+func appendMutation(buffer []byte, mutation *Mutation) []byte {
+	buffer = wire.AppendBytes(append(buffer, byte(mutation.Operation)), mutation.Key)
+	buffer = AppendBlobRefs(wire.AppendUvarint(buffer, uint64(mutation.ExpiresAt)), mutation.Blobs)
+	buffer = wire.AppendUvarint(wire.AppendUvarint(buffer, uint64(len(mutation.Meta))), uint64(len(mutation.Value)))
+	return append(append(buffer, mutation.Meta...), mutation.Value...)
+}
+
+// BatchDecoder iterates over the commands of a batch without allocating for
+// common commands. The zero value is ready for Reset.
+type BatchDecoder struct {
+	Header BatchHeader
+	// Command is valid until the next call to Next, and aliases the batch.
+	Command Command
+
+	decoder      wire.Decoder
+	commandCount int
+	err          error
+}
+
+// Reset starts decoding batch, and sets Header.
+func (b *BatchDecoder) Reset(batch []byte) {
+	b.decoder, b.commandCount = *wire.NewDecoder(batch), 0
+	version := b.decoder.Byte()
+	b.Header = BatchHeader{
+		Partition: wire.PartitionID(b.decoder.Uint32()),
+		Session:   b.decoder.Uint64(), Sequence: b.decoder.Uint64(), SeenIndex: b.decoder.Uint64(),
+	}
+	if b.err = b.decoder.Err(); b.err == nil && version != batchFormatVersion {
+		b.err = fmt.Errorf("batch format version is %d, expected %d: %w", version, batchFormatVersion, wire.ErrInvalid)
+	}
+}
+
+// Next sets Command and reports whether there was a valid one.
+func (b *BatchDecoder) Next() bool {
+	if b.err != nil || b.decoder.Remaining() == 0 {
+		return false
+	}
+	if b.commandCount++; b.commandCount > MaxBatchCommands {
+		b.err = fmt.Errorf("batch exceeds %d commands: %w", MaxBatchCommands, wire.ErrInvalid)
+	} else {
+		b.err = b.Command.decode(&b.decoder)
+	}
+	return b.err == nil
+}
+
+// Release drops every reference to the batch, and keeps the decoder's own memory.
+func (b *BatchDecoder) Release() {
+	clear(b.Command.Conditions[:cap(b.Command.Conditions)])
+	clear(b.Command.Mutations[:cap(b.Command.Mutations)])
+	b.decoder, b.Command.NewConfig = wire.Decoder{}, nil
+	const maxRetainedElements = 16
+	if cap(b.Command.Conditions)+cap(b.Command.Mutations) > maxRetainedElements {
+		b.Command = Command{}
+	}
+}
+
+// Err returns why decoding stopped before the end of the batch, or nil.
+func (b *BatchDecoder) Err() error { return b.err }
+
+func (c *Command) decode(decoder *wire.Decoder) error {
+	*c = Command{
+		Kind:           CommandKind(decoder.Byte()),
+		Commit:         Commit{Conditions: c.Conditions[:0], Mutations: c.Mutations[:0]},
+		PayloadOffsets: c.PayloadOffsets[:0],
+	}
+	decoder.Fill(c.User[:])
+	switch c.Kind {
+	case CommandCommit:
+		if c.decodeCommit(decoder); decoder.Err() == nil {
+			_, err := c.Validate()
+			return err
+		}
+	case CommandAbortUpload:
+		c.AbortedHandle = decoder.Uvarint()
+	case CommandFence, CommandBeginUpload:
+	default:
+		return fmt.Errorf("unknown command kind %d: %w", c.Kind, wire.ErrInvalid)
+	}
+	return decoder.Err()
+}
+
+func (c *Command) decodeCommit(decoder *wire.Decoder) {
+	const minConditionBytes, minUploadBytes = 3, 2
+	c.IgnoreConfig, c.ConfigRevision, c.NewConfig = decoder.Bool(), decoder.Uvarint(), decoder.Bytes()
+	for range decoder.Count(minConditionBytes) {
+		c.Conditions = append(c.Conditions, Condition{Key: decoder.Bytes(), Revision: decoder.Uvarint(), Prefix: decoder.Bool()})
+	}
+	for range decoder.Count(minUploadBytes) {
+		upload := FinishedUpload{Handle: decoder.Uvarint()}
+		for range decoder.Count(1) {
+			upload.HolderSets = append(upload.HolderSets, decodeReplicas(decoder))
+		}
+		c.FinishedUploads = append(c.FinishedUploads, upload)
+	}
+	for range decoder.Count(ObjectIDBytes) {
+		mutation := Mutation{
+			Operation: Operation(decoder.Byte()), Key: decoder.Bytes(),
+			ExpiresAt: int64(decoder.Uvarint()), Blobs: DecodeBlobRefs(decoder),
+		}
+		metaLength, valueLength := decoder.Count(1), decoder.Count(1)
+		c.PayloadOffsets = append(c.PayloadOffsets, decoder.Offset())
+		mutation.Meta, mutation.Value = decoder.Next(metaLength), decoder.Next(valueLength)
+		c.Mutations = append(c.Mutations, mutation)
+	}
+}
+
+// Validate checks the limits, and returns the approximate encoded size.
+func (c *Commit) Validate() (int, error) {
+	const fieldBytes, blobRefBytes = 16, 32
+	size := len(c.User) + fieldBytes + len(c.NewConfig)
+	for _, condition := range c.Conditions {
+		if len(condition.Key) > MaxKeyBytes {
+			return 0, ValidateKey(condition.Key)
+		}
+		size += fieldBytes + len(condition.Key)
+	}
+	for index := range c.Mutations {
+		mutation := &c.Mutations[index]
+		if err := mutation.validate(); err != nil {
+			return 0, err
+		}
+		size += fieldBytes + len(mutation.Key) + len(mutation.Meta) + len(mutation.Value) + blobRefBytes*len(mutation.Blobs)
+	}
+	if len(c.NewConfig) > MaxConfigBytes {
+		return 0, NewLimitError("config size", len(c.NewConfig), MaxConfigBytes)
+	}
+	if size > MaxCommitBytes {
+		return 0, NewLimitError("commit size", size, MaxCommitBytes)
+	}
+	return size, nil
+}
+
+func (m *Mutation) validate() error {
+	switch {
+	case m.Operation > OperationDeletePrefix:
+		return NewLimitError("operation", int(m.Operation), int(OperationDeletePrefix))
+	case len(m.Meta) > MaxMetaBytes:
+		return NewLimitError("meta size", len(m.Meta), MaxMetaBytes)
+	case len(m.Value) > MaxValueBytes:
+		return NewLimitError("value size", len(m.Value), MaxValueBytes)
+	}
+	for _, blob := range m.Blobs {
+		if blob.ChunkCount > MaxChunkCount {
+			return NewLimitError("chunk count", int(blob.ChunkCount), MaxChunkCount)
+		}
+	}
+	return ValidateKey(m.Key)
+}
+
+// NewLimitError reports that the parameter name has a value beyond limit.
+func NewLimitError(name string, value, limit int) error {
+	return fmt.Errorf("%s %d exceeds limit %d: %w", name, value, limit, wire.ErrInvalid)
+}
+
+func appendReplicas(buffer []byte, replicas []wire.ReplicaID) []byte {
+	buffer = wire.AppendUvarint(buffer, uint64(len(replicas)))
+	for _, replica := range replicas {
+		buffer = wire.AppendUint64(buffer, uint64(replica))
+	}
+	return buffer
+}
+
+func decodeReplicas(decoder *wire.Decoder) []wire.ReplicaID {
+	const replicaIDBytes = 8
+	replicas := make([]wire.ReplicaID, decoder.Count(replicaIDBytes))
+	for index := range replicas {
+		replicas[index] = wire.ReplicaID(decoder.Uint64())
+	}
+	return replicas
+}

@@ -1,0 +1,233 @@
+package storageapi
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+)
+
+// The methods that storage nodes serve. Except for MethodWrite, each request
+// starts with the partition (AppendPartition). Each reply from a leader starts
+// with the uvarint Raft index that it reflects.
+const (
+	// MethodWrite takes a batch of commands and returns one Status for each.
+	MethodWrite = wire.StorageMethodBase + iota
+	// MethodGet takes a sequence of GetRequest and returns a GetReply for each.
+	MethodGet
+	// MethodScan takes a Scan and returns a ScanResult.
+	MethodScan
+	// MethodListFences takes the user to start after and returns users.
+	MethodListFences
+	// MethodGetChunk takes a ChunkRequest and returns the bytes.
+	MethodGetChunk
+
+	// Any replica serves the methods below.
+
+	// MethodPutChunk takes a ChunkRequest and the bytes, and returns a Holder.
+	MethodPutChunk
+	// MethodReplicateBlob takes a ChunkRequest, and returns a Holder once the
+	// replica has fetched every chunk of the blob.
+	MethodReplicateBlob
+	// MethodFetchChunk takes the recipient's replica ID and a ChunkRequest, and
+	// returns the local copy.
+	MethodFetchChunk
+	// MethodFetchRecord takes the recipient's replica ID and a GetRequest, and
+	// returns the local record.
+	MethodFetchRecord
+)
+
+// Status is the outcome of one command or lookup. It is stored with sessions, so
+// new values are appended.
+type Status uint8
+
+// The outcomes of commands and lookups.
+const (
+	StatusOK Status = iota
+	StatusErased
+	StatusConditionFailed
+	StatusConfigChanged
+	StatusBlobUnavailable
+	// StatusUnderReplicated means that a chunk is not on a majority of the
+	// current voters.
+	StatusUnderReplicated
+	StatusTooManyUploads
+	// StatusSessionExpired is the only status of a batch that was not applied
+	// because the partition can no longer tell whether it is a retry.
+	StatusSessionExpired
+	StatusNotFound
+	// StatusDeferred means that the reply had no room for the record.
+	StatusDeferred
+	// StatusFailed means that GetReply.Err is set.
+	StatusFailed
+)
+
+// AppendPartition encodes the start of a request.
+func AppendPartition(buffer []byte, partition wire.PartitionID) []byte {
+	return wire.AppendUint32(buffer, uint32(partition))
+}
+
+// GetRequest names a record or, with an empty Key, the user's config.
+type GetRequest struct {
+	User wire.StorageID
+	Key  []byte
+}
+
+// Append encodes the request.
+func (r GetRequest) Append(buffer []byte) []byte {
+	return wire.AppendBytes(append(buffer, r.User[:]...), r.Key)
+}
+
+// DecodeGetRequest decodes the output of GetRequest.Append.
+func DecodeGetRequest(decoder *wire.Decoder) (request GetRequest) {
+	decoder.Fill(request.User[:])
+	request.Key = decoder.Bytes()
+	return request
+}
+
+// GetReply answers a GetRequest. A config is the Value of Record.
+type GetReply struct {
+	Status         Status
+	ConfigRevision Revision
+	Record         Record
+	Err            error
+}
+
+// Append encodes the reply.
+func (r *GetReply) Append(buffer []byte) []byte {
+	buffer = wire.AppendUvarint(append(buffer, byte(r.Status)), r.ConfigRevision)
+	switch r.Status {
+	case StatusOK:
+		return AppendRecord(buffer, &r.Record)
+	case StatusFailed:
+		return wire.AppendError(buffer, r.Err)
+	default:
+		return buffer
+	}
+}
+
+// DecodeGetReply reads the output of Append.
+func DecodeGetReply(decoder *wire.Decoder) GetReply {
+	reply := GetReply{Status: Status(decoder.Byte()), ConfigRevision: decoder.Uvarint()}
+	switch reply.Status {
+	case StatusOK:
+		reply.Record = DecodeRecord(decoder)
+	case StatusFailed:
+		reply.Err = decoder.RemoteError()
+	default:
+	}
+	return reply
+}
+
+// Append encodes the request.
+func (s *Scan) Append(buffer []byte) []byte {
+	buffer = wire.AppendBytes(wire.AppendBytes(append(buffer, s.User[:]...), s.Prefix), s.After)
+	buffer = wire.AppendBool(wire.AppendUvarint(buffer, uint64(max(s.Limit, 0))), s.IncludeValues)
+	return wire.AppendUvarint(buffer, s.Since.Index)
+}
+
+// DecodeScan decodes the request of MethodScan. Limit is 1 to MaxScanRecords.
+func DecodeScan(decoder *wire.Decoder) (scan Scan) {
+	decoder.Fill(scan.User[:])
+	scan.Prefix, scan.After = decoder.Bytes(), decoder.Bytes()
+	if scan.Limit = int(min(decoder.Uvarint(), MaxScanRecords)); scan.Limit == 0 {
+		scan.Limit = MaxScanRecords
+	}
+	scan.IncludeValues, scan.Since.Index = decoder.Bool(), decoder.Uvarint()
+	return scan
+}
+
+// Append encodes the reply of MethodScan, which starts with Position.Index.
+func (r *ScanResult) Append(buffer []byte) []byte {
+	buffer = wire.AppendUvarint(wire.AppendUvarint(buffer, r.Position.Index), r.ConfigRevision)
+	buffer = wire.AppendUvarint(wire.AppendBool(buffer, r.More), uint64(len(r.Records)))
+	for index := range r.Records {
+		buffer = AppendRecord(buffer, &r.Records[index])
+	}
+	return buffer
+}
+
+// DecodeScanResult reads the output of Append, which the leader sent at position.
+func DecodeScanResult(position Position, body []byte) (ScanResult, error) {
+	decoder := wire.NewDecoder(body)
+	result := ScanResult{Position: position, ConfigRevision: decoder.Uvarint(), More: decoder.Bool()}
+	result.Records = make([]Record, decoder.Count(ObjectIDBytes))
+	for index := range result.Records {
+		result.Records[index] = DecodeRecord(decoder)
+	}
+	return result, decoder.Finish()
+}
+
+// ChunkID names one chunk of a user's blob.
+type ChunkID struct {
+	User  wire.StorageID
+	Blob  BlobRef
+	Index uint32
+}
+
+// EnumerateChunks yields every chunk of blobs in order.
+func EnumerateChunks(user wire.StorageID, blobs ...BlobRef) iter.Seq[ChunkID] {
+	return func(yield func(ChunkID) bool) {
+		for _, blob := range blobs {
+			for index := range blob.ChunkCount {
+				if !yield(ChunkID{User: user, Blob: blob, Index: index}) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// SelectAll returns the request for the whole chunk.
+func (id ChunkID) SelectAll() ChunkRequest { return ChunkRequest{ChunkID: id, Length: MaxChunkBytes} }
+
+// ChunkRequest names a chunk and, for a read, at most Length bytes from Offset.
+type ChunkRequest struct {
+	ChunkID
+	Offset, Length uint32
+}
+
+// Append encodes the request.
+func (r ChunkRequest) Append(buffer []byte) []byte {
+	buffer = wire.AppendUint32(appendBlobRef(append(buffer, r.User[:]...), r.Blob), r.Index)
+	return wire.AppendUint32(wire.AppendUint32(buffer, r.Offset), r.Length)
+}
+
+// DecodeChunkRequest decodes the output of ChunkRequest.Append.
+func DecodeChunkRequest(decoder *wire.Decoder) (request ChunkRequest) {
+	decoder.Fill(request.User[:])
+	request.Blob, request.Index = decodeBlobRef(decoder), decoder.Uint32()
+	request.Offset, request.Length = decoder.Uint32(), decoder.Uint32()
+	return request
+}
+
+// Holder is a replica's confirmation that it has synced chunks.
+type Holder struct {
+	Replica wire.ReplicaID
+	// Voters are the group's voters as of the change at MembershipIndex.
+	Voters          []wire.ReplicaID
+	MembershipIndex uint64
+}
+
+// Append encodes the confirmation.
+func (h Holder) Append(buffer []byte) []byte {
+	return wire.AppendUvarint(appendReplicas(wire.AppendUint64(buffer, uint64(h.Replica)), h.Voters), h.MembershipIndex)
+}
+
+// DecodeHolder reads the output of Append.
+func DecodeHolder(payload []byte) (Holder, error) {
+	decoder := wire.NewDecoder(payload)
+	holder := Holder{Replica: wire.ReplicaID(decoder.Uint64()), Voters: decodeReplicas(decoder), MembershipIndex: decoder.Uvarint()}
+	return holder, decoder.Finish()
+}
+
+// IncludesMajority reports whether holders include more than half of voters.
+func IncludesMajority(holders, voters []wire.ReplicaID) bool {
+	holdingVoterCount := 0
+	for _, voter := range voters {
+		if slices.Contains(holders, voter) {
+			holdingVoterCount++
+		}
+	}
+	return 2*holdingVoterCount > len(voters)
+}

@@ -1,0 +1,200 @@
+// Package storageapi defines the records, commands and messages of the storage
+// tier, which both storage nodes and their client use.
+package storageapi
+
+import (
+	"context"
+	"fmt"
+	"math"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+)
+
+// Size limits. A request beyond one fails with wire.ErrInvalid.
+const (
+	// ObjectIDBytes is the length of the key prefix that identifies an object.
+	// Restore treats all records that share it as a unit.
+	ObjectIDBytes = 16
+	// MaxKeyBytes bounds Record.Key, which has at least ObjectIDBytes.
+	MaxKeyBytes = 64
+	// MaxMetaBytes bounds Record.Meta.
+	MaxMetaBytes = 32 << 10
+	// MaxValueBytes bounds Record.Value.
+	MaxValueBytes = 4 << 20
+	// MaxConfigBytes bounds UserConfig.Value.
+	MaxConfigBytes = 128 << 10
+	// MaxCommitBytes bounds an encoded Commit.
+	MaxCommitBytes = 8 << 20
+	// MaxChunkBytes bounds one chunk of a blob.
+	MaxChunkBytes = 8 << 20
+	// MaxChunkCount bounds BlobRef.ChunkCount.
+	MaxChunkCount = 1 << 20
+	// MaxScanRecords bounds one page of a scan.
+	MaxScanRecords = 10_000
+)
+
+// Revision identifies one write of a record or config, and grows with each
+// command of a partition. Zero means absent. A restore assigns new revisions, so
+// a revision must not be stored inside a value.
+type Revision = uint64
+
+// NewRevision returns the revision of a command in the Raft entry at entryIndex.
+func NewRevision(entryIndex uint64, commandIndex int) Revision {
+	return entryIndex*MaxBatchCommands + uint64(commandIndex)
+}
+
+// GetEntryIndex returns the entryIndex that was passed to NewRevision.
+func GetEntryIndex(revision Revision) uint64 { return revision / MaxBatchCommands }
+
+// Record is one entry of a user's sorted key space.
+type Record struct {
+	Key      []byte
+	Revision Revision
+	// Meta is the small part of the record, which every scan returns.
+	Meta  []byte
+	Value []byte
+	// Blobs are the large values that the record owns, in the order written.
+	Blobs []BlobRef
+	// ExpiresAt is the Unix time in seconds after which storage nodes delete the
+	// record, possibly hours late. Zero means never.
+	ExpiresAt int64
+	// Deleted marks a deletion in a scan or export of changes.
+	Deleted bool
+}
+
+// BlobID is the caller's random name for a blob. It survives a restore.
+type BlobID [16]byte
+
+// BlobRef refers to a sequence of immutable chunks. Take it from Upload.Finish
+// or Record.Blobs. A blob belongs to exactly one record.
+type BlobRef struct {
+	ID         BlobID
+	ChunkCount uint32
+	// Handle locates the chunks: the revision of the command that began the
+	// upload. A restore changes it, so it must not be stored inside a value.
+	Handle uint64
+}
+
+// UserConfig is a user's bucket configuration. The zero value means none.
+type UserConfig struct {
+	Revision Revision
+	Value    []byte
+}
+
+// Position is a point in the history of a partition. The zero value precedes
+// every write.
+type Position struct {
+	Incarnation uint64
+	Index       uint64
+}
+
+// Operation is the effect of a Mutation.
+type Operation uint8
+
+// The operations of a Mutation.
+const (
+	// OperationPut creates or replaces the record at Key.
+	OperationPut Operation = iota
+	// OperationDelete deletes the record at Key, if there is one.
+	OperationDelete
+	// OperationDeletePrefix deletes every record whose key starts with Key.
+	OperationDeletePrefix
+)
+
+// Mutation is one change in a Commit.
+type Mutation struct {
+	Operation Operation
+	Key       []byte
+	Meta      []byte
+	Value     []byte
+	ExpiresAt int64
+	// Blobs must each come from one of Commit.Uploads, or from a record that the
+	// same commit replaces or deletes.
+	Blobs []BlobRef
+}
+
+// Condition is a requirement on the state just before a Commit.
+type Condition struct {
+	// Key is a record key or, with Prefix, a possibly empty key prefix.
+	Key []byte
+	// Revision is the expected revision of the record. Zero requires absence,
+	// and AnyRevision existence.
+	Revision Revision
+	// Prefix requires that no record's key starts with Key.
+	Prefix bool
+}
+
+// AnyRevision in a Condition matches every existing record.
+const AnyRevision Revision = math.MaxUint64
+
+// Commit is an atomic change to one user's records.
+type Commit struct {
+	User wire.StorageID
+	// ConfigRevision is the revision of the config that the caller assumed.
+	ConfigRevision Revision
+	// IgnoreConfig skips the comparison of ConfigRevision.
+	IgnoreConfig bool
+	// NewConfig replaces the user's config unless it is empty.
+	NewConfig  []byte
+	Conditions []Condition
+	// Mutations take effect in order.
+	Mutations []Mutation
+	// Uploads are the finished uploads whose blobs Mutations refer to.
+	Uploads []Upload
+}
+
+// Upload is the client's handle of a blob whose chunks it has written.
+type Upload interface {
+	DescribeHolders() FinishedUpload
+	Replicate(ctx context.Context) error
+	Renew(ctx context.Context) error
+	MarkCommitted()
+	Abort()
+}
+
+// ConfigChangedError refuses a Commit whose ConfigRevision is out of date. It
+// matches wire.ErrStale.
+type ConfigChangedError struct {
+	// Current is a config at least as new as the one that refused the commit.
+	Current UserConfig
+}
+
+func (e *ConfigChangedError) Error() string {
+	return fmt.Sprintf("user config is now at revision %d", e.Current.Revision)
+}
+
+func (e *ConfigChangedError) Unwrap() error { return wire.ErrStale }
+
+// GetResult is the answer to Client.Get.
+type GetResult struct {
+	// Found reports whether Record exists.
+	Found  bool
+	Record Record
+	// ConfigRevision is the revision of the user's config.
+	ConfigRevision Revision
+}
+
+// Scan selects records of one user in key order.
+type Scan struct {
+	User   wire.StorageID
+	Prefix []byte
+	// After excludes keys up to and including it.
+	After []byte
+	// Limit bounds the record count. Zero means MaxScanRecords.
+	Limit int
+	// IncludeValues also returns Value and Blobs.
+	IncludeValues bool
+	// Since, unless zero, selects only what changed after that position,
+	// deletions included. Its cost follows the number of changes.
+	Since Position
+}
+
+// ScanResult is one page of a scan: a consistent view as of Position.
+type ScanResult struct {
+	Records []Record
+	// More reports that the scan must continue after the last of Records. A
+	// page may end before Limit, but is never empty when More is set.
+	More           bool
+	Position       Position
+	ConfigRevision Revision
+}

@@ -1,0 +1,90 @@
+package storageapi
+
+import (
+	"fmt"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+)
+
+// minBlobRefBytes is the shortest encoding of a BlobRef.
+const minBlobRefBytes = len(BlobID{}) + 2
+
+// ValidateKey returns wire.ErrInvalid unless key has a permitted length.
+func ValidateKey(key []byte) error {
+	if len(key) < ObjectIDBytes || len(key) > MaxKeyBytes {
+		return fmt.Errorf("key length %d is outside %d to %d: %w", len(key), ObjectIDBytes, MaxKeyBytes, wire.ErrInvalid)
+	}
+	return nil
+}
+
+// AppendBlobRefs encodes blobs. The encoding is part of the disk formats.
+func AppendBlobRefs(buffer []byte, blobs []BlobRef) []byte {
+	buffer = wire.AppendUvarint(buffer, uint64(len(blobs)))
+	for _, blob := range blobs {
+		buffer = appendBlobRef(buffer, blob)
+	}
+	return buffer
+}
+
+// DecodeBlobRefs decodes the output of AppendBlobRefs.
+func DecodeBlobRefs(decoder *wire.Decoder) []BlobRef {
+	count := decoder.Count(minBlobRefBytes)
+	if count == 0 {
+		return nil
+	}
+	blobs := make([]BlobRef, count)
+	for index := range blobs {
+		blobs[index] = decodeBlobRef(decoder)
+	}
+	return blobs
+}
+
+func appendBlobRef(buffer []byte, blob BlobRef) []byte {
+	buffer = wire.AppendUvarint(append(buffer, blob.ID[:]...), uint64(blob.ChunkCount))
+	return wire.AppendUvarint(buffer, blob.Handle)
+}
+
+func decodeBlobRef(decoder *wire.Decoder) (blob BlobRef) {
+	decoder.Fill(blob.ID[:])
+	blob.ChunkCount, blob.Handle = uint32(decoder.Uvarint()), decoder.Uvarint()
+	return blob
+}
+
+// AppendRecord encodes record. The encoding is part of the export format.
+func AppendRecord(buffer []byte, record *Record) []byte {
+	buffer = wire.AppendUvarint(wire.AppendBytes(buffer, record.Key), record.Revision)
+	buffer = wire.AppendUvarint(wire.AppendBool(buffer, record.Deleted), uint64(record.ExpiresAt))
+	buffer = AppendBlobRefs(buffer, record.Blobs)
+	return wire.AppendBytes(wire.AppendBytes(buffer, record.Meta), record.Value)
+}
+
+// DecodeRecord decodes the output of AppendRecord, aliasing the input.
+func DecodeRecord(decoder *wire.Decoder) Record {
+	return Record{
+		Key:       decoder.Bytes(),
+		Revision:  decoder.Uvarint(),
+		Deleted:   decoder.Bool(),
+		ExpiresAt: int64(decoder.Uvarint()),
+		Blobs:     DecodeBlobRefs(decoder),
+		Meta:      decoder.Bytes(),
+		Value:     decoder.Bytes(),
+	}
+}
+
+// AppendUsers encodes a list of users.
+func AppendUsers(buffer []byte, users []wire.StorageID) []byte {
+	buffer = wire.AppendUvarint(buffer, uint64(len(users)))
+	for _, user := range users {
+		buffer = append(buffer, user[:]...)
+	}
+	return buffer
+}
+
+// DecodeUsers reads the output of AppendUsers.
+func DecodeUsers(decoder *wire.Decoder) []wire.StorageID {
+	users := make([]wire.StorageID, decoder.Count(len(wire.StorageID{})))
+	for index := range users {
+		decoder.Fill(users[index][:])
+	}
+	return users
+}

@@ -1,0 +1,179 @@
+package storageclient
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+)
+
+const (
+	// maxBatchBytes closes a batch, unless a single request is larger.
+	maxBatchBytes = 512 << 10
+	// maxQueuedBytes bounds the requests that wait in one pipeline.
+	maxQueuedBytes = 64 << 20
+	// cancellationDelay is the age from which the requests of a batch also watch
+	// their contexts. Waiting on two channels costs three times as much as on one.
+	cancellationDelay = 50 * time.Millisecond
+)
+
+var payloadPool = sync.Pool{New: func() any { return new([]byte) }}
+
+// pipelineLimits tune a pipeline.
+type pipelineLimits struct {
+	// headerBytes are reserved at the start of each payload.
+	headerBytes        int
+	maxBatchRequests   int
+	maxBatchesInFlight int
+}
+
+// session is the right to have one batch in flight.
+type session struct {
+	id, sequence uint64
+}
+
+// batch is a group of requests that share one call, one timer and one wake-up.
+type batch[Reply any] struct {
+	payload      *[]byte
+	requestCount int
+	deadline     time.Time
+
+	// doneOrSlow is closed after done, or earlier by slowTimer.
+	done, doneOrSlow chan struct{}
+	slowTimer        *time.Timer
+	isSlow           bool
+	reply            Reply
+	err              error
+}
+
+// pipeline batches the requests to one partition. A request is sent at once if
+// a session is idle, and otherwise joins the next batch, so batches grow with
+// the load and cost a lone request nothing.
+type pipeline[Reply any] struct {
+	limits pipelineLimits
+	send   func(ctx context.Context, sender *session, payload []byte, requestCount int) (Reply, error)
+	// pacer, unless nil, delays the batches that are not full.
+	pacer *pacer
+
+	mutex        sync.Mutex
+	queue        []*batch[Reply]
+	queuedBytes  int
+	idleSessions []*session
+	senderCount  int
+}
+
+// enqueue adds the request that encode appends, of about sizeBytes, and returns
+// its batch and its index there.
+func (p *pipeline[Reply]) enqueue(sizeBytes int, encode func([]byte) []byte) (*batch[Reply], int, error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.queuedBytes >= maxQueuedBytes {
+		return nil, 0, fmt.Errorf("partition queue at limit of %d bytes: %w", maxQueuedBytes, wire.ErrOverloaded)
+	}
+	open := p.getOpenBatch(sizeBytes)
+	p.queuedBytes -= len(*open.payload)
+	*open.payload = encode(*open.payload)
+	p.queuedBytes += len(*open.payload)
+	open.requestCount++
+	return open, open.requestCount - 1, nil
+}
+
+func (p *pipeline[Reply]) getOpenBatch(sizeBytes int) *batch[Reply] {
+	if len(p.queue) > 0 {
+		last := p.queue[len(p.queue)-1]
+		if last.requestCount < p.limits.maxBatchRequests && len(*last.payload)+sizeBytes <= maxBatchBytes {
+			return last
+		}
+	}
+	open := newBatch[Reply]()
+	*open.payload = append((*open.payload)[:0], make([]byte, p.limits.headerBytes)...)
+	p.queue = append(p.queue, open)
+	p.queuedBytes += p.limits.headerBytes
+	if p.senderCount < p.limits.maxBatchesInFlight {
+		p.senderCount++
+		go p.sendBatches(p.takeSession())
+	}
+	return open
+}
+
+func (p *pipeline[Reply]) takeSession() *session {
+	if len(p.idleSessions) == 0 {
+		return &session{id: max(rand.Uint64(), 1)}
+	}
+	last := len(p.idleSessions) - 1
+	taken := p.idleSessions[last]
+	p.idleSessions = p.idleSessions[:last]
+	return taken
+}
+
+func (p *pipeline[Reply]) sendBatches(sender *session) {
+	for next := p.takeBatch(sender); next != nil; next = p.takeBatch(sender) {
+		ctx, cancel := context.WithDeadline(context.Background(), next.deadline)
+		next.reply, next.err = p.send(ctx, sender, *next.payload, next.requestCount)
+		cancel()
+		next.finish()
+		payloadPool.Put(next.payload)
+	}
+}
+
+// takeBatch closes and returns the oldest batch. If there is none, it releases
+// sender and returns nil.
+func (p *pipeline[Reply]) takeBatch(sender *session) *batch[Reply] {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.pacer != nil && len(p.queue) == 1 {
+		p.mutex.Unlock()
+		p.pacer.waitForNextSend()
+		p.mutex.Lock()
+	}
+	if len(p.queue) == 0 {
+		p.idleSessions = append(p.idleSessions, sender)
+		p.senderCount--
+		return nil
+	}
+	oldest := p.queue[0]
+	p.queue[0] = nil
+	p.queue = p.queue[1:]
+	p.queuedBytes -= len(*oldest.payload)
+	return oldest
+}
+
+func newBatch[Reply any]() *batch[Reply] {
+	b := &batch[Reply]{
+		payload: payloadPool.Get().(*[]byte), deadline: time.Now().Add(requestTimeout),
+		done: make(chan struct{}), doneOrSlow: make(chan struct{}),
+	}
+	b.slowTimer = time.AfterFunc(cancellationDelay, func() {
+		b.isSlow = true
+		close(b.doneOrSlow)
+	})
+	return b
+}
+
+func (b *batch[Reply]) finish() {
+	close(b.done)
+	if b.slowTimer.Stop() {
+		close(b.doneOrSlow)
+	}
+}
+
+// wait returns nil once b.reply is set.
+func (b *batch[Reply]) wait(ctx context.Context) error {
+	if <-b.doneOrSlow; !b.isSlow {
+		return b.err
+	}
+	select {
+	case <-b.done:
+		return b.err
+	case <-ctx.Done():
+	}
+	select {
+	case <-b.done:
+		return b.err
+	default:
+		return fmt.Errorf("%w: %w", wire.ErrUnavailable, context.Cause(ctx))
+	}
+}

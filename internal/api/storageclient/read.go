@@ -1,0 +1,110 @@
+package storageclient
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/replication/transport"
+)
+
+// One goroutine of the leader serves a batch, so read batches are small and many.
+var readLimits = pipelineLimits{headerBytes: 4, maxBatchRequests: 32, maxBatchesInFlight: 8}
+
+// Get returns the record of user at key.
+func (c *Client) Get(ctx context.Context, user wire.StorageID, key []byte) (storageapi.GetResult, error) {
+	if err := storageapi.ValidateKey(key); err != nil {
+		return storageapi.GetResult{}, err
+	}
+	reply, err := c.lookUp(ctx, storageapi.GetRequest{User: user, Key: key})
+	if err != nil {
+		return storageapi.GetResult{}, err
+	}
+	return storageapi.GetResult{Found: reply.Status == storageapi.StatusOK, Record: reply.Record, ConfigRevision: reply.ConfigRevision}, nil
+}
+
+// GetConfig returns the config of user.
+func (c *Client) GetConfig(ctx context.Context, user wire.StorageID) (storageapi.UserConfig, error) {
+	reply, err := c.lookUp(ctx, storageapi.GetRequest{User: user})
+	if err != nil {
+		return storageapi.UserConfig{}, err
+	}
+	return storageapi.UserConfig{Revision: reply.Record.Revision, Value: reply.Record.Value}, nil
+}
+
+// lookUp returns a reply with StatusOK or StatusNotFound.
+func (c *Client) lookUp(ctx context.Context, request storageapi.GetRequest) (*storageapi.GetReply, error) {
+	c.readPacer.pendingCount.Add(1)
+	defer c.readPacer.pendingCount.Add(-1)
+	for {
+		reads, index, err := c.getUserRoute(request.User).reads.enqueue(len(request.Key), request.Append)
+		if err != nil {
+			return nil, err
+		}
+		if err := reads.wait(ctx); err != nil {
+			return nil, err
+		}
+		switch reply := &reads.reply[index]; reply.Status {
+		case storageapi.StatusOK, storageapi.StatusNotFound:
+			return reply, nil
+		case storageapi.StatusFailed:
+			return nil, reply.Err
+		case storageapi.StatusDeferred:
+		default:
+			return nil, convertStatus(reply.Status)
+		}
+	}
+}
+
+func (r *route) sendReads(ctx context.Context, _ *session, payload []byte, requestCount int) ([]storageapi.GetReply, error) {
+	storageapi.AppendPartition(payload[:0], r.partition)
+	reply, err := r.callLeader(ctx, transport.LaneDefault, storageapi.MethodGet, payload)
+	if err != nil {
+		return nil, err
+	}
+	decoder := wire.NewDecoder(reply.body)
+	replies := make([]storageapi.GetReply, requestCount)
+	for index := range replies {
+		replies[index] = storageapi.DecodeGetReply(decoder)
+	}
+	return replies, decoder.Finish()
+}
+
+// read sends a request that is not batched and may have a large reply.
+func (r *route) read(ctx context.Context, method wire.Method, body []byte) (leaderReply, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	return r.callLeader(ctx, transport.LaneBulk, method, append(storageapi.AppendPartition(nil, r.partition), body...))
+}
+
+// Scan returns one page of records. To keep a copy of a user's records current,
+// remember the Position of the first page of a pass, and give it as Since on
+// every page of the next pass. wire.ErrStale means that the deletions since that
+// position are no longer known: start again with a zero Since.
+func (c *Client) Scan(ctx context.Context, scan storageapi.Scan) (storageapi.ScanResult, error) {
+	reply, err := c.getUserRoute(scan.User).read(ctx, storageapi.MethodScan, scan.Append(nil))
+	if err != nil {
+		return storageapi.ScanResult{}, err
+	}
+	if scan.Since.Index != 0 && scan.Since.Incarnation != reply.position.Incarnation {
+		return storageapi.ScanResult{}, fmt.Errorf("position of incarnation %d given to incarnation %d: %w",
+			scan.Since.Incarnation, reply.position.Incarnation, wire.ErrStale)
+	}
+	return storageapi.DecodeScanResult(reply.position, reply.body)
+}
+
+// ListFences returns up to MaxScanRecords fenced users of partition that sort
+// after the given one, in order. An empty result ends the list.
+func (c *Client) ListFences(ctx context.Context, partition wire.PartitionID, after wire.StorageID) ([]wire.StorageID, error) {
+	if int(partition) >= len(c.routes) {
+		return nil, storageapi.NewLimitError("partition", int(partition), len(c.routes)-1)
+	}
+	reply, err := c.getRoute(partition).read(ctx, storageapi.MethodListFences, after[:])
+	if err != nil {
+		return nil, err
+	}
+	decoder := wire.NewDecoder(reply.body)
+	users := storageapi.DecodeUsers(decoder)
+	return users, decoder.Finish()
+}

@@ -1,0 +1,168 @@
+package storageclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/replication/transport"
+)
+
+// suspicionDuration is how long a route avoids a node that gave no answer. Each
+// call to a paused node costs a ping timeout, and until the election ends its
+// followers still name it as the leader.
+const suspicionDuration = 600 * time.Millisecond
+
+// route is a client's state for one partition.
+type route struct {
+	client    *Client
+	partition wire.PartitionID
+	writes    pipeline[writeReply]
+	reads     pipeline[[]storageapi.GetReply]
+
+	mutex  sync.Mutex
+	leader wire.NodeID
+	// seen is the latest position in any reply.
+	seen           storageapi.Position
+	suspect        wire.NodeID
+	suspectedUntil time.Time
+}
+
+// leaderReply is a leader's answer.
+type leaderReply struct {
+	position storageapi.Position
+	// body is the part of payload after the position.
+	body, payload []byte
+	// followsUnknownOutcome means that an earlier attempt may have taken effect.
+	followsUnknownOutcome bool
+}
+
+func newRoute(client *Client, partition wire.PartitionID) *route {
+	r := &route{client: client, partition: partition}
+	r.writes.limits, r.writes.send = writeLimits, r.sendWrites
+	r.reads.limits, r.reads.send, r.reads.pacer = readLimits, r.sendReads, &client.readPacer
+	return r
+}
+
+// getSeenPosition returns the latest position in any reply from the partition's
+// current incarnation.
+func (r *route) getSeenPosition() storageapi.Position {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if incarnation := r.client.placement.GetMap().GetPartition(r.partition).Incarnation; incarnation != r.seen.Incarnation {
+		r.seen = storageapi.Position{Incarnation: incarnation}
+	}
+	return r.seen
+}
+
+// callLeader repeats a request until the leader answers or ctx ends. It refuses
+// an answer from a group that is behind a position seen before the call.
+func (r *route) callLeader(ctx context.Context, lane transport.Lane, method wire.Method, payload []byte) (leaderReply, error) {
+	seen := r.getSeenPosition()
+	isOutcomeUnknown := false
+	for attempt := 0; ; attempt++ {
+		node := r.selectNode()
+		reply, err := r.callNode(ctx, node, lane, method, payload, seen)
+		if err == nil {
+			reply.followsUnknownOutcome = isOutcomeUnknown
+			return reply, nil
+		}
+		if !wire.IsTransient(err) || (errors.Is(err, wire.ErrOverloaded) && !isOutcomeUnknown) {
+			return leaderReply{}, err
+		}
+		isOutcomeUnknown = isOutcomeUnknown || errors.Is(err, wire.ErrUnavailable)
+		if ctx.Err() == nil {
+			r.recordFailure(node, err)
+		}
+		const immediateRetryCount = 2
+		if ctx.Err() != nil || (attempt >= immediateRetryCount && !r.refreshAndWait(ctx, attempt-immediateRetryCount)) {
+			return leaderReply{}, fmt.Errorf("partition %d is %w after %d attempts: %s", r.partition, wire.ErrUnavailable, attempt+1, err.Error())
+		}
+		if current := r.getSeenPosition(); current.Incarnation != seen.Incarnation {
+			if method == storageapi.MethodWrite && seen.Index > 0 {
+				// The batch's session, revisions and handles belong to the old group.
+				return leaderReply{}, fmt.Errorf("partition %d was re-created during the write: %w", r.partition, wire.ErrUnavailable)
+			}
+			seen = storageapi.Position{Incarnation: current.Incarnation}
+		}
+	}
+}
+
+func (r *route) refreshAndWait(ctx context.Context, attempt int) bool {
+	r.client.placement.RequestRefresh()
+	return waitBeforeRetry(ctx, attempt)
+}
+
+func (r *route) callNode(ctx context.Context, node wire.NodeID, lane transport.Lane, method wire.Method, payload []byte, seen storageapi.Position) (leaderReply, error) {
+	if node == 0 {
+		return leaderReply{}, fmt.Errorf("the partition has no replicas in service: %w", wire.ErrNotLeader)
+	}
+	answer, err := r.client.endpoint.Call(ctx, node, lane, method, payload)
+	if err != nil {
+		return leaderReply{}, err
+	}
+	decoder := wire.NewDecoder(answer)
+	position := storageapi.Position{Incarnation: seen.Incarnation, Index: decoder.Uvarint()}
+	if position.Index < seen.Index {
+		return leaderReply{}, fmt.Errorf("node %s is at index %d, behind index %d that was already seen: %w",
+			node, position.Index, seen.Index, wire.ErrUnavailable)
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.leader = node
+	if r.seen.Incarnation == position.Incarnation {
+		r.seen.Index = max(r.seen.Index, position.Index)
+	}
+	return leaderReply{position: position, body: answer[decoder.Offset():], payload: answer}, decoder.Err()
+}
+
+func (r *route) listNodes() []wire.NodeID {
+	return r.client.placement.GetMap().GetPartition(r.partition).Nodes
+}
+
+// selectNode returns the presumed leader, or zero if the partition has no nodes.
+func (r *route) selectNode() wire.NodeID {
+	nodes := r.listNodes()
+	if len(nodes) == 0 {
+		return 0
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if !slices.Contains(nodes, r.leader) {
+		r.leader = nodes[0]
+	}
+	return r.leader
+}
+
+// recordFailure moves on from node: to the leader that err names, or else to the
+// next replica.
+func (r *route) recordFailure(node wire.NodeID, err error) {
+	if errors.Is(err, wire.ErrOverloaded) {
+		return
+	}
+	nodes := r.listNodes()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if now := time.Now(); errors.Is(err, wire.ErrUnavailable) {
+		r.suspect, r.suspectedUntil = node, now.Add(suspicionDuration)
+	} else if now.After(r.suspectedUntil) {
+		r.suspect = 0
+	}
+	if r.leader != node || len(nodes) == 0 {
+		return
+	}
+	if hint := wire.GetLeaderHint(err); hint != r.suspect && slices.Contains(nodes, hint) {
+		r.leader = hint
+		return
+	}
+	next := slices.Index(nodes, node) + 1
+	if nodes[next%len(nodes)] == r.suspect {
+		next++
+	}
+	r.leader = nodes[next%len(nodes)]
+}

@@ -1,0 +1,142 @@
+package storageclient
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/replication/transport"
+)
+
+var writeLimits = pipelineLimits{headerBytes: storageapi.BatchHeaderBytes, maxBatchRequests: storageapi.MaxBatchCommands, maxBatchesInFlight: 4}
+
+// writeReply is the outcome of a batch.
+type writeReply struct {
+	entryIndex uint64
+	// statuses holds one Status per command.
+	statuses []byte
+}
+
+// pendingCommand is a command in a batch that may not have been sent yet.
+type pendingCommand struct {
+	writes *batch[writeReply]
+	index  int
+	err    error
+}
+
+func (c *Client) enqueueCommand(command *storageapi.Command, sizeBytes int) (pending pendingCommand) {
+	pending.writes, pending.index, pending.err = c.getUserRoute(command.User).writes.enqueue(sizeBytes, command.Append)
+	return pending
+}
+
+func (p pendingCommand) wait(ctx context.Context) (storageapi.Revision, storageapi.Status, error) {
+	if p.err != nil {
+		return 0, 0, p.err
+	}
+	if err := p.writes.wait(ctx); err != nil {
+		return 0, 0, err
+	}
+	status := storageapi.Status(p.writes.reply.statuses[p.index])
+	if status != storageapi.StatusOK {
+		return 0, status, convertStatus(status)
+	}
+	return storageapi.NewRevision(p.writes.reply.entryIndex, p.index), status, nil
+}
+
+func convertStatus(status storageapi.Status) error {
+	switch status {
+	case storageapi.StatusErased:
+		return wire.ErrErased
+	case storageapi.StatusConditionFailed:
+		return storageapi.ErrConditionFailed
+	case storageapi.StatusBlobUnavailable:
+		return storageapi.ErrBlobUnavailable
+	case storageapi.StatusTooManyUploads:
+		return fmt.Errorf("the partition has too many open uploads: %w", wire.ErrOverloaded)
+	default:
+		return fmt.Errorf("the partition answered with status %d: %w", status, wire.ErrUnavailable)
+	}
+}
+
+// Commit applies commit at most once, and returns the revision of everything it
+// wrote once a majority has synced it. Nothing changed after wire.ErrConflict (a
+// condition failed, or a blob is no longer available), *ConfigChangedError,
+// wire.ErrInvalid or wire.ErrOverloaded. After wire.ErrUnavailable the outcome
+// is unknown. Commit retains none of the slices in commit.
+func (c *Client) Commit(ctx context.Context, commit *storageapi.Commit) (storageapi.Revision, error) {
+	sizeBytes, err := commit.Validate()
+	if err != nil {
+		return 0, err
+	}
+	const maxReplicationAttempts = 5
+	for attempt := 0; ; attempt++ {
+		command := storageapi.Command{Kind: storageapi.CommandCommit, Commit: *commit}
+		for _, upload := range commit.Uploads {
+			command.FinishedUploads = append(command.FinishedUploads, upload.DescribeHolders())
+		}
+		revision, status, err := c.enqueueCommand(&command, sizeBytes).wait(ctx)
+		switch {
+		case err == nil:
+			for _, upload := range commit.Uploads {
+				upload.MarkCommitted()
+			}
+			return revision, nil
+		case status == storageapi.StatusConfigChanged:
+			return 0, c.describeConfigChange(ctx, commit.User)
+		case status != storageapi.StatusUnderReplicated || attempt == maxReplicationAttempts:
+			return 0, err
+		}
+		// The voters have changed since a chunk was written.
+		for _, upload := range commit.Uploads {
+			if err := upload.Replicate(ctx); err != nil {
+				return 0, err
+			}
+		}
+	}
+}
+
+func (c *Client) describeConfigChange(ctx context.Context, user wire.StorageID) error {
+	config, err := c.GetConfig(ctx, user)
+	if err != nil {
+		return err
+	}
+	return &storageapi.ConfigChangedError{Current: config}
+}
+
+// Fence makes every later operation on users fail, and has their data reclaimed.
+// It returns one error per user, nil once a majority has synced that fence. It
+// is idempotent and works on all partitions in parallel. It needs the key role.
+func (c *Client) Fence(ctx context.Context, users []wire.StorageID) []error {
+	pending := make([]pendingCommand, len(users))
+	for index, user := range users {
+		pending[index] = c.enqueueCommand(&storageapi.Command{Kind: storageapi.CommandFence, Commit: storageapi.Commit{User: user}}, len(user))
+	}
+	errs := make([]error, len(users))
+	for index := range pending {
+		_, _, errs[index] = pending[index].wait(ctx)
+	}
+	return errs
+}
+
+func (r *route) sendWrites(ctx context.Context, sender *session, payload []byte, commandCount int) (writeReply, error) {
+	for {
+		sender.sequence++
+		header := storageapi.BatchHeader{Partition: r.partition, Session: sender.id, Sequence: sender.sequence, SeenIndex: r.getSeenPosition().Index}
+		header.Append(payload[:0])
+		reply, err := r.callLeader(ctx, transport.LaneDefault, storageapi.MethodWrite, payload)
+		switch {
+		case err != nil:
+			return writeReply{}, err
+		case len(reply.body) == 1 && storageapi.Status(reply.body[0]) == storageapi.StatusSessionExpired:
+			// The reply has advanced the seen position, so a new batch is accepted.
+			if reply.followsUnknownOutcome {
+				return writeReply{}, convertStatus(storageapi.StatusSessionExpired)
+			}
+		case len(reply.body) != commandCount:
+			return writeReply{}, fmt.Errorf("%d statuses for %d commands: %w", len(reply.body), commandCount, wire.ErrUnavailable)
+		default:
+			return writeReply{entryIndex: reply.position.Index, statuses: reply.body}, nil
+		}
+	}
+}

@@ -1,0 +1,150 @@
+package envelope
+
+import (
+	"crypto/md5"
+	"encoding/hex"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+)
+
+// The flags of an encoded Summary.
+const (
+	flagDeleteMarker = 1 << iota
+	// flagMultipart precedes UploadID.
+	flagMultipart
+	// flagVersioned precedes VersionID, Sequence and SupersededAt.
+	flagVersioned
+	// flagBinaryETag means that the ETag is an MD5 digest, stored as 16 bytes.
+	flagBinaryETag
+)
+
+// commonStrings are encoded as their index, which saves about 40 bytes per
+// object and replica. The table is part of the format and cannot change.
+var commonStrings = []string{
+	"content-type", "application/octet-stream", "binary/octet-stream", "application/json",
+	"text/plain", "text/plain; charset=utf-8", "text/markdown", "image/jpeg", "image/png",
+	"cache-control", "content-disposition", "content-encoding", "content-language", "expires",
+}
+
+func (s *Summary) getFlags() (flags byte) {
+	if s.DeleteMarker {
+		flags |= flagDeleteMarker
+	}
+	if s.UploadID != (ID{}) {
+		flags |= flagMultipart
+	}
+	if s.VersionID != (ID{}) || s.Sequence != 0 || s.SupersededAt != 0 {
+		flags |= flagVersioned
+	}
+	if len(s.ETag) == hex.EncodedLen(md5.Size) && strings.TrimLeft(s.ETag, "0123456789abcdef") == "" {
+		flags |= flagBinaryETag
+	}
+	return flags
+}
+
+func (s *Summary) appendEncoding(buffer []byte) []byte {
+	flags := s.getFlags()
+	buffer = wire.AppendString(append(buffer, flags), s.Name)
+	if flags&flagBinaryETag != 0 {
+		buffer, _ = hex.AppendDecode(buffer, []byte(s.ETag)) // getFlags has validated the digits.
+	} else {
+		buffer = wire.AppendString(buffer, s.ETag)
+	}
+	buffer = wire.AppendString(buffer, s.Checksum)
+	buffer = wire.AppendUvarint(buffer, uint64(s.Size))
+	buffer = wire.AppendUvarint(buffer, uint64(s.ModifiedMillis))
+	if flags&flagVersioned != 0 {
+		buffer = wire.AppendUvarint(append(buffer, s.VersionID[:]...), s.Sequence)
+		buffer = wire.AppendUvarint(buffer, uint64(s.SupersededAt))
+	}
+	if flags&flagMultipart != 0 {
+		buffer = append(buffer, s.UploadID[:]...)
+	}
+	return buffer
+}
+
+func decodeSummary(encoded []byte) (Summary, error) {
+	decoder := wire.NewDecoder(encoded)
+	flags := decoder.Byte()
+	summary := Summary{Name: decoder.Text(), DeleteMarker: flags&flagDeleteMarker != 0}
+	if flags&flagBinaryETag != 0 {
+		summary.ETag = hex.EncodeToString(decoder.Next(md5.Size))
+	} else {
+		summary.ETag = decoder.Text()
+	}
+	summary.Checksum = decoder.Text()
+	summary.Size = int64(decoder.Uvarint())
+	summary.ModifiedMillis = int64(decoder.Uvarint())
+	if flags&flagVersioned != 0 {
+		decoder.Fill(summary.VersionID[:])
+		summary.Sequence = decoder.Uvarint()
+		summary.SupersededAt = int64(decoder.Uvarint())
+	}
+	if flags&flagMultipart != 0 {
+		decoder.Fill(summary.UploadID[:])
+	}
+	if decoder.Finish() != nil {
+		return Summary{}, fmt.Errorf("record summary of %d bytes is malformed: %w", len(encoded), wire.ErrCorrupt)
+	}
+	return summary, nil
+}
+
+func (c *Contents) appendEncoding(buffer []byte) []byte {
+	buffer = appendFields(appendFields(buffer, c.Headers), c.Tags)
+	buffer = wire.AppendUvarint(buffer, uint64(len(c.Blobs)))
+	for _, blob := range c.Blobs {
+		buffer = wire.AppendUvarint(append(buffer, blob.ID[:]...), uint64(blob.Size))
+	}
+	return append(buffer, c.Inline...)
+}
+
+func decodeContents(encoded []byte) (Contents, error) {
+	decoder := wire.NewDecoder(encoded)
+	contents := Contents{Headers: decodeFields(decoder), Tags: decodeFields(decoder)}
+	for range decoder.Count(len(Blob{}.ID) + 1) {
+		var blob Blob
+		decoder.Fill(blob.ID[:])
+		blob.Size = int64(decoder.Uvarint())
+		contents.Blobs = append(contents.Blobs, blob)
+	}
+	if decoder.Err() != nil {
+		return Contents{}, fmt.Errorf("record contents of %d bytes are malformed: %w", len(encoded), wire.ErrCorrupt)
+	}
+	contents.Inline = decoder.Next(decoder.Remaining())
+	return contents, nil
+}
+
+func appendFields(buffer []byte, fields []Field) []byte {
+	buffer = wire.AppendUvarint(buffer, uint64(len(fields)))
+	for _, field := range fields {
+		buffer = appendFieldText(appendFieldText(buffer, field.Name), field.Value)
+	}
+	return buffer
+}
+
+func decodeFields(decoder *wire.Decoder) []Field {
+	count := decoder.Count(2)
+	fields := slices.Grow([]Field(nil), count)
+	for range count {
+		fields = append(fields, Field{decodeFieldText(decoder), decodeFieldText(decoder)})
+	}
+	return fields
+}
+
+func appendFieldText(buffer []byte, text string) []byte {
+	if index := slices.Index(commonStrings, text); index >= 0 {
+		return wire.AppendUvarint(buffer, uint64(index))
+	}
+	return append(wire.AppendUvarint(buffer, uint64(len(commonStrings)+len(text))), text...)
+}
+
+func decodeFieldText(decoder *wire.Decoder) string {
+	code := decoder.Uvarint()
+	if code < uint64(len(commonStrings)) {
+		return commonStrings[code]
+	}
+	return string(decoder.Next(int(code) - len(commonStrings)))
+}

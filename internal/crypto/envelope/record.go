@@ -1,0 +1,146 @@
+package envelope
+
+import (
+	"crypto/rand"
+	"fmt"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/crypto/keymem"
+)
+
+const (
+	// MaxInlineBytes is the size of the largest body that is stored in its record.
+	MaxInlineBytes = 64 << 10
+
+	formatVersion = 1
+	saltBytes     = 16
+	headerBytes   = 1 + saltBytes
+)
+
+// Each write of a record has its own key, so its two nonces are constants.
+var (
+	metaNonce  = make([]byte, keymem.NonceSize)
+	valueNonce = append(make([]byte, keymem.NonceSize-1), 1)
+)
+
+// Summary is the part of a record that listings need. It is stored as the
+// record's Meta.
+type Summary struct {
+	Name           string
+	ETag, Checksum string
+	Size           int64
+	// ModifiedMillis is the Unix time of the write in milliseconds.
+	ModifiedMillis int64
+	VersionID      ID
+	// Sequence increases with each version of an object. It is zero for an object
+	// written while versioning was off.
+	Sequence uint64
+	// SupersededAt is the Unix time in seconds at which a version became noncurrent.
+	SupersededAt int64
+	// UploadID is the multipart upload that became this version, if any.
+	UploadID     ID
+	DeleteMarker bool
+}
+
+// Contents is the rest of a record. It is stored as the record's Value.
+type Contents struct {
+	Headers, Tags []Field
+	// Blobs hold the body, in order, unless it is Inline.
+	Blobs  []Blob
+	Inline []byte
+}
+
+// Field is a header or a tag.
+type Field struct {
+	Name, Value string
+}
+
+// Record is an object version, a multipart upload or a part.
+type Record struct {
+	Summary
+	Contents
+}
+
+// SealRecord encrypts record under a new key that is bound to the encoded
+// recordKey. It appends the Meta and then the Value to buffer, and also returns
+// the length of the Value.
+func SealRecord(buffer []byte, userKey keymem.UserKey, recordKey []byte, record *Record) (sealed []byte, valueLength int) {
+	buffer = append(buffer, make([]byte, headerBytes)...)
+	header := buffer[len(buffer)-headerBytes:]
+	header[0] = formatVersion
+	rand.Read(header[1:])
+	cipher := userKey.DeriveCipher(recordLabel, header, recordKey)
+	defer cipher.Destroy()
+
+	start := len(buffer)
+	buffer = record.Summary.appendEncoding(buffer)
+	buffer = cipher.Seal(buffer[:start], metaNonce, buffer[start:], nil)
+	start = len(buffer)
+	buffer = record.Contents.appendEncoding(buffer)
+	buffer = cipher.Seal(buffer[:start], valueNonce, buffer[start:], nil)
+	return buffer, len(buffer) - start
+}
+
+// OpenSummary decrypts the Meta of a record. It overwrites meta, also on failure.
+func OpenSummary(userKey keymem.UserKey, recordKey, meta []byte) (Summary, error) {
+	cipher, err := deriveRecordCipher(userKey, recordKey, meta)
+	if err != nil {
+		return Summary{}, err
+	}
+	defer cipher.Destroy()
+	return openSummary(cipher, meta)
+}
+
+// OpenRecord decrypts a record in place: it overwrites meta and value, also on
+// failure, and the result's Inline aliases value.
+func OpenRecord(userKey keymem.UserKey, recordKey, meta, value []byte) (Record, error) {
+	cipher, err := deriveRecordCipher(userKey, recordKey, meta)
+	if err != nil {
+		return Record{}, err
+	}
+	defer cipher.Destroy()
+	summary, err := openSummary(cipher, meta)
+	if err != nil {
+		return Record{}, err
+	}
+	plaintext, err := cipher.Open(value[:0], valueNonce, value, nil)
+	if err != nil {
+		return Record{}, fmt.Errorf("open record value of %d bytes: %w", len(value), err)
+	}
+	contents, err := decodeContents(plaintext)
+	return Record{summary, contents}, err
+}
+
+// SealConfig encrypts a bucket configuration, as a record with an empty key.
+func SealConfig(userKey keymem.UserKey, config []byte) []byte {
+	sealed, valueLength := SealRecord(nil, userKey, nil, &Record{Contents: Contents{Inline: config}})
+	metaLength := len(sealed) - valueLength
+	return append(wire.AppendBytes(nil, sealed[:metaLength]), sealed[metaLength:]...)
+}
+
+// OpenConfig decrypts the output of SealConfig in place.
+func OpenConfig(userKey keymem.UserKey, sealed []byte) ([]byte, error) {
+	decoder := wire.NewDecoder(sealed)
+	meta := decoder.Bytes()
+	record, err := OpenRecord(userKey, nil, meta, decoder.Next(decoder.Remaining()))
+	return record.Inline, err
+}
+
+func deriveRecordCipher(userKey keymem.UserKey, recordKey, meta []byte) (*keymem.Cipher, error) {
+	if len(meta) < headerBytes {
+		return nil, fmt.Errorf("record meta has %d bytes, expected at least %d: %w", len(meta), headerBytes, wire.ErrCorrupt)
+	}
+	if meta[0] != formatVersion {
+		return nil, fmt.Errorf("record has format version %d, expected %d: %w", meta[0], formatVersion, wire.ErrCorrupt)
+	}
+	return userKey.DeriveCipher(recordLabel, meta[:headerBytes], recordKey), nil
+}
+
+func openSummary(cipher *keymem.Cipher, meta []byte) (Summary, error) {
+	ciphertext := meta[headerBytes:]
+	plaintext, err := cipher.Open(ciphertext[:0], metaNonce, ciphertext, nil)
+	if err != nil {
+		return Summary{}, fmt.Errorf("open record meta of %d bytes: %w", len(meta), err)
+	}
+	return decodeSummary(plaintext)
+}

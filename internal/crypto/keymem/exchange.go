@@ -1,0 +1,125 @@
+package keymem
+
+import (
+	"crypto/ecdh"
+	"fmt"
+	"reflect"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+)
+
+// sessionLifetime is how long Acquire returns the same session.
+const sessionLifetime = 250 * time.Millisecond
+
+// SessionPublicKey is the X25519 public key of a Session.
+type SessionPublicKey [32]byte
+
+// Exchange provides short-lived ciphers for sending keys to another process.
+// TLS and transport buffers cannot be wiped, so a key must never be in them
+// unwrapped. The channel must be authenticated. The zero value is ready to use.
+//
+// The client acquires a session, sends its public key with the request and
+// holds the session until the reply. The server acquires a session, wraps keys
+// with NewCipher(client public key) and random nonces, and replies with its own
+// public key, from which the client gets the same cipher.
+type Exchange struct {
+	mutex   sync.Mutex
+	current *Session
+}
+
+// Session is an ephemeral key pair and the secrets agreed with it.
+type Session struct {
+	privateKey     Key
+	publicKey      SessionPublicKey
+	referenceCount atomic.Int64
+
+	mutex      sync.Mutex
+	sharedKeys map[SessionPublicKey]Key
+}
+
+// Acquire returns the current session, which the caller must release.
+func (e *Exchange) Acquire() *Session {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.current == nil {
+		e.current = newSession()
+		time.AfterFunc(sessionLifetime, e.retireSession)
+	}
+	e.current.referenceCount.Add(1)
+	return e.current
+}
+
+func (e *Exchange) retireSession() {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.current.Release()
+	e.current = nil
+}
+
+func newSession() *Session {
+	session := &Session{privateKey: GenerateKey(), sharedKeys: map[SessionPublicKey]Key{}}
+	session.referenceCount.Store(1)
+	session.exposePrivateKey(func(privateKey *ecdh.PrivateKey) {
+		session.publicKey = SessionPublicKey(privateKey.PublicKey().Bytes())
+	})
+	return session
+}
+
+func (s *Session) exposePrivateKey(use func(*ecdh.PrivateKey)) {
+	s.privateKey.Expose(func(material []byte) {
+		privateKey, err := ecdh.X25519().NewPrivateKey(material)
+		if err != nil {
+			panic(fmt.Sprintf("create X25519 private key: %v", err))
+		}
+		use(privateKey)
+		// An idle gateway may not collect garbage for minutes, so the copy
+		// that crypto/ecdh made is zeroed now.
+		clear(reflect.ValueOf(privateKey).Elem().FieldByName("privateKey").Bytes())
+	})
+}
+
+// PublicKey returns the value that the peer passes to NewCipher.
+func (s *Session) PublicKey() SessionPublicKey { return s.publicKey }
+
+// NewCipher returns the cipher shared with peer, which the caller must destroy.
+// Only the first call for each peer performs a key agreement.
+func (s *Session) NewCipher(peer SessionPublicKey) (*Cipher, error) {
+	sharedKey, err := s.getSharedKey(peer)
+	if err != nil {
+		return nil, fmt.Errorf("session public key %x: %w: %w", peer, err, wire.ErrInvalid)
+	}
+	return sharedKey.DeriveCipher("shredstore key exchange v1"), nil
+}
+
+func (s *Session) getSharedKey(peer SessionPublicKey) (Key, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if sharedKey, exists := s.sharedKeys[peer]; exists {
+		return sharedKey, nil
+	}
+	publicKey, err := ecdh.X25519().NewPublicKey(peer[:])
+	if err != nil {
+		return Key{}, err
+	}
+	var sharedSecret []byte
+	s.exposePrivateKey(func(privateKey *ecdh.PrivateKey) { sharedSecret, err = privateKey.ECDH(publicKey) })
+	if err != nil {
+		return Key{}, err
+	}
+	s.sharedKeys[peer] = ImportKey(sharedSecret)
+	return s.sharedKeys[peer], nil
+}
+
+// Release ends one Acquire. The last release of a retired session wipes it.
+func (s *Session) Release() {
+	if s.referenceCount.Add(-1) > 0 {
+		return
+	}
+	s.privateKey.Destroy()
+	for _, sharedKey := range s.sharedKeys {
+		sharedKey.Destroy()
+	}
+}

@@ -1,0 +1,99 @@
+package keytree
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/crypto/keymem"
+)
+
+// minParallelSubjectCount is the size from which a subtree below the root is
+// also built in parallel.
+const minParallelSubjectCount = 1024
+
+// subtree is a node and the subjects of a batch that lie below it.
+type subtree struct {
+	level    uint8
+	position Position
+	subjects []wire.Subject
+}
+
+// split returns the children of t that have subjects below them.
+func (t subtree) split(shape Shape) []subtree {
+	var children []subtree
+	for position, subjects := range shape.groupByAncestor(t.subjects, t.level+1) {
+		children = append(children, subtree{level: t.level + 1, position: position, subjects: subjects})
+	}
+	return children
+}
+
+func (t subtree) comparePosition(position Position) int { return cmp.Compare(t.position, position) }
+
+func newRootSubtree(subjects []wire.Subject) subtree {
+	return subtree{subjects: slices.Compact(slices.SortedFunc(slices.Values(subjects), compareSubjects))}
+}
+
+// buildInput is what the builders of one update share.
+type buildInput struct {
+	// predecessors are as in BuildRemoval.
+	predecessors []*Update
+	// observeKey, if set, receives each generated user key.
+	observeKey func(wire.Subject, keymem.UserKey)
+}
+
+// builder collects the entries of an update. An insertion relies on the
+// tree's storeMutex being read-locked.
+type builder struct {
+	*Keyring
+	buildInput
+	bound   binding
+	scratch keymem.RewrapScratch
+	// levels holds the node entries of each level below the root, in order.
+	levels [][]NodeEntry
+	users  []UserEntry
+}
+
+// newBuilder returns a builder whose scratch the caller must destroy.
+func (k *Keyring) newBuilder(input buildInput) *builder {
+	return &builder{
+		Keyring: k, buildInput: input, bound: newBinding(k.tree.cluster), scratch: keymem.NewRewrapScratch(),
+		levels: make([][]NodeEntry, k.tree.shape.Depth),
+	}
+}
+
+// buildChildren calls build for each index of children. The children of the
+// root and of large subtrees are built in parallel.
+func (b *builder) buildChildren(parent subtree, childCount int, build func(b *builder, index int) error) error {
+	if parent.position != rootPosition && len(parent.subjects) < minParallelSubjectCount {
+		var err error
+		for index := 0; index < childCount && err == nil; index++ {
+			err = build(b, index)
+		}
+		return err
+	}
+	builders := make([]*builder, childCount)
+	err := runTasks(childCount, len(parent.subjects), func(index int) error {
+		builders[index] = b.newBuilder(b.buildInput)
+		defer builders[index].scratch.Destroy()
+		return build(builders[index], index)
+	})
+	if err != nil {
+		return err
+	}
+	for _, child := range builders {
+		b.users = append(b.users, child.users...)
+		for level, nodes := range child.levels {
+			b.levels[level] = append(b.levels[level], nodes...)
+		}
+	}
+	return nil
+}
+
+func (b *builder) finishUpdate(baseRoot Version) *Update {
+	return &Update{Shape: b.tree.shape, BaseRoot: baseRoot, Nodes: slices.Concat(b.levels...), Users: b.users}
+}
+
+func comparePosition(node NodeEntry, position Position) int {
+	return cmp.Compare(node.Position, position)
+}

@@ -1,0 +1,78 @@
+package seal
+
+import (
+	"crypto/ed25519"
+	"fmt"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/crypto/keymem"
+)
+
+var errNoIdentity = fmt.Errorf("seal store has no signing key: %w", wire.ErrNotFound)
+
+// findIdentity returns the newest identity record, or nil.
+func (s *Store) findIdentity() *record {
+	occupied := s.listOccupied(identitySlots)
+	if len(occupied) == 0 {
+		return nil
+	}
+	return &s.records[occupied[len(occupied)-1]]
+}
+
+// Identity returns the store's identity, or false before Initialize.
+func (s *Store) Identity() (Identity, bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	current := s.findIdentity()
+	if current == nil {
+		return Identity{}, false
+	}
+	return Identity{Cluster: wire.ClusterID(current.label[:]), Incarnation: current.number, SigningKey: current.publicKey}, true
+}
+
+// Initialize generates the signing key. It fails with wire.ErrConflict if the
+// store has one.
+func (s *Store) Initialize(cluster wire.ClusterID, incarnation uint64) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if current := s.findIdentity(); current != nil {
+		return fmt.Errorf("seal store already belongs to cluster %s, incarnation %d: %w",
+			wire.ClusterID(current.label[:]), current.number, wire.ErrConflict)
+	}
+	identity := record{number: incarnation, secret: keymem.GenerateKey()}
+	copy(identity.label[:], cluster[:])
+	_, err := s.addRecord(identitySlots, identity)
+	return err
+}
+
+// SetIncarnation atomically moves the store, with its keys, to incarnation.
+func (s *Store) SetIncarnation(incarnation uint64) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	current := s.findIdentity()
+	if current == nil {
+		return errNoIdentity
+	}
+	spareIndex := identitySlots[0]
+	if current == &s.records[spareIndex] {
+		spareIndex = identitySlots[1]
+	}
+	return s.writeRecord(spareIndex, record{number: incarnation, label: current.label, secret: current.secret.Clone()})
+}
+
+// Sign returns the Ed25519 signature of message. It fails while the device may
+// hold a key that ListKeys omits, which a failed write can cause.
+func (s *Store) Sign(message []byte) ([]byte, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if err := s.eraseDirtySlots(); err != nil {
+		return nil, err
+	}
+	current := s.findIdentity()
+	if current == nil {
+		return nil, errNoIdentity
+	}
+	signature := make([]byte, ed25519.SignatureSize)
+	current.secret.Expose(func(seed []byte) { copy(signature, ed25519.Sign(ed25519.NewKeyFromSeed(seed), message)) })
+	return signature, nil
+}

@@ -1,0 +1,223 @@
+// Package seal protects the root of the key tree. The root is split into Shamir
+// shares, each encrypted with HPKE to one member's seal key, and a member keeps
+// its seal keys in a Store: the only state in the system that must be erasable.
+package seal
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/receipt"
+)
+
+// ErrLocked means that another process has the store open.
+var ErrLocked = errors.New("seal store is locked by another process")
+
+var errReadOnly = fmt.Errorf("seal store is read-only or closed: %w", wire.ErrDenied)
+
+// Device is erasable storage of SlotCount slots of SlotBytes each. It must not
+// retain the buffers that it is given.
+type Device interface {
+	// ReadSlot fills data. A slot that was never written has arbitrary content.
+	ReadSlot(index int, data []byte) error
+	// WriteSlot returns nil once data has durably replaced the slot's content
+	// in place. After an error the slot may hold any mix of old and new bytes.
+	WriteSlot(index int, data []byte) error
+	Close() error
+}
+
+// Identity is the member that a store belongs to.
+type Identity struct {
+	Cluster     wire.ClusterID
+	Incarnation uint64
+	SigningKey  ed25519.PublicKey
+}
+
+// Checkpoint is the size and root hash of the receipt log.
+type Checkpoint struct {
+	Size uint64
+	Hash [32]byte
+}
+
+// KeyInfo is the public part of a seal key.
+type KeyInfo struct {
+	ID        KeyID
+	PublicKey PublicKey
+	// Checkpoint is the value that was passed to GenerateKey.
+	Checkpoint Checkpoint
+}
+
+// Store holds a member's signing key and at most two seal keys. It is safe for
+// concurrent use. Every change is durable when its method returns nil, and a
+// failed change may be retried.
+type Store struct {
+	device    Device
+	storeType receipt.StoreType
+	// collectGarbage erases the heap copies of a destroyed key.
+	collectGarbage func()
+
+	mutex      sync.Mutex
+	isReadOnly bool
+	records    [SlotCount]record
+	// isDirty marks the slots whose last write failed.
+	isDirty    [SlotCount]bool
+	writeCount uint64
+}
+
+// Open returns the store on a simulated device, which it reports as a file
+// store. Like OpenFile and OpenTPM, it overwrites every slot that holds no valid key.
+func Open(device Device) (*Store, error) {
+	return loadStore(&Store{device: device, storeType: receipt.StoreFile, collectGarbage: func() {}})
+}
+
+func loadStore(store *Store) (*Store, error) {
+	for index := range SlotCount {
+		if err := store.readSlot(index); err != nil {
+			return nil, errors.Join(fmt.Errorf("read seal store slot %d: %w", index, err), store.Close())
+		}
+	}
+	for index := range SlotCount {
+		if current := &store.records[index]; current.isEmpty() && !store.isReadOnly {
+			if err := store.device.WriteSlot(index, current.encode()); err != nil {
+				return nil, errors.Join(fmt.Errorf("overwrite seal store slot %d: %w", index, err), store.Close())
+			}
+		}
+	}
+	return store, nil
+}
+
+func (s *Store) readSlot(index int) error {
+	data := make([]byte, SlotBytes)
+	defer clear(data)
+	if err := s.device.ReadSlot(index, data); err != nil {
+		return err
+	}
+	decoded, err := decodeRecord(data)
+	if err == nil {
+		s.setRecord(index, decoded)
+	}
+	return err
+}
+
+func (s *Store) setRecord(index int, replacement record) {
+	switch {
+	case replacement.isEmpty():
+	case slices.Contains(identitySlots, index):
+		replacement.publicKey = make([]byte, ed25519.PublicKeySize)
+		replacement.secret.Expose(func(seed []byte) {
+			copy(replacement.publicKey, ed25519.NewKeyFromSeed(seed)[ed25519.SeedSize:])
+		})
+	default:
+		replacement.publicKey = derivePublicKey(replacement.secret)
+	}
+	s.records[index].secret.Destroy()
+	s.records[index] = replacement
+	s.writeCount = max(s.writeCount, replacement.writeCount)
+}
+
+// writeRecord takes ownership of the record's secret.
+func (s *Store) writeRecord(index int, replacement record) error {
+	replacement.writeCount = s.writeCount + 1
+	err := errReadOnly
+	if !s.isReadOnly {
+		data := replacement.encode()
+		err = s.device.WriteSlot(index, data)
+		clear(data)
+		s.isDirty[index] = err != nil
+	}
+	if err != nil {
+		replacement.secret.Destroy()
+		return fmt.Errorf("write seal store slot %d: %w", index, err)
+	}
+	s.setRecord(index, replacement)
+	return nil
+}
+
+// listOccupied returns those of slots that hold a key, oldest first.
+func (s *Store) listOccupied(slots []int) []int {
+	occupied := slices.DeleteFunc(slices.Clone(slots), func(index int) bool { return s.records[index].isEmpty() })
+	slices.SortFunc(occupied, func(left, right int) int {
+		return cmp.Compare(s.records[left].writeCount, s.records[right].writeCount)
+	})
+	return occupied
+}
+
+func (s *Store) eraseSlots(slots []int) error {
+	for _, index := range slots {
+		if err := s.writeRecord(index, record{}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// eraseDirtySlots erases what failed writes left behind: a key whose creation or
+// destruction did not complete.
+func (s *Store) eraseDirtySlots() error {
+	var slots []int
+	for index, isDirty := range s.isDirty {
+		if isDirty {
+			slots = append(slots, index)
+		}
+	}
+	return s.eraseSlots(slots)
+}
+
+// addRecord writes to an empty one of slots and takes ownership of the secret.
+func (s *Store) addRecord(slots []int, added record) (*record, error) {
+	for _, index := range slots {
+		if s.records[index].isEmpty() {
+			return &s.records[index], s.writeRecord(index, added)
+		}
+	}
+	added.secret.Destroy()
+	return nil, fmt.Errorf("seal store already holds %d keys: %w", len(slots), wire.ErrConflict)
+}
+
+// Type returns the kind of device, which the signer chain records.
+func (s *Store) Type() receipt.StoreType { return s.storeType }
+
+// RoundInterval returns the shortest time between seal rounds that a store of
+// storeType sustains. A round makes two writes, so a TPM rated for 100,000
+// writes lasts more than five years.
+func RoundInterval(storeType receipt.StoreType) time.Duration {
+	if storeType == receipt.StoreTPM {
+		return time.Hour
+	}
+	return 500 * time.Millisecond
+}
+
+// WriteCount returns the number of slot writes in the store's lifetime.
+func (s *Store) WriteCount() uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.writeCount
+}
+
+// Reset destroys the seal keys, then the signing key, and leaves the store empty.
+func (s *Store) Reset() error {
+	defer s.collectGarbage()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if err := s.eraseDirtySlots(); err != nil {
+		return err
+	}
+	return s.eraseSlots(slices.Concat(s.listOccupied(sealKeySlots), s.listOccupied(identitySlots)))
+}
+
+// Close wipes the keys in memory and releases the device.
+func (s *Store) Close() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isReadOnly = true
+	for index := range SlotCount {
+		s.setRecord(index, record{})
+	}
+	return s.device.Close()
+}

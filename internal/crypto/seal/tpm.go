@@ -1,0 +1,164 @@
+package seal
+
+import (
+	"crypto/subtle"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/google/go-tpm/tpm2"
+	"github.com/google/go-tpm/tpm2/transport"
+	"github.com/google/go-tpm/tpm2/transport/linuxudstpm"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/crypto/keymem"
+	"github.com/harbornote/shredstore/receipt"
+)
+
+const (
+	// firstNVIndex is in the range that the TCG reserves for the TPM's owner.
+	firstNVIndex = 0x01353300
+
+	initialTPMRetryDelay = 10 * time.Millisecond
+	maxTPMRetryDelay     = 3 * time.Second
+)
+
+// transientTPMCodes are the warnings after which a command may be repeated.
+var transientTPMCodes = []tpm2.TPMRC{
+	tpm2.TPMRCNVRate, tpm2.TPMRCNVUnavailable, tpm2.TPMRCRetry, tpm2.TPMRCYielded, tpm2.TPMRCTesting,
+}
+
+// tpmDevice keeps each slot in an ordinary NV index. The indexes have no
+// password, because one stored on a disk would be lost with that disk; the
+// permissions of the device file control access.
+type tpmDevice struct {
+	tpm        transport.TPM
+	lockedFile *os.File
+	sleep      func(time.Duration)
+}
+
+// OpenTPM locks and opens the store in the TPM 2.0 at path, which is a character
+// device or the Unix socket of an emulator. It defines missing NV indexes, which
+// requires that the owner hierarchy has no password. An operation that the TPM
+// rate-limits for about five seconds fails with wire.ErrOverloaded.
+func OpenTPM(path string) (*Store, error) { return openTPMStore(path, false) }
+
+// OpenTPMReadOnly opens the store in the TPM at path without locking or
+// modifying it.
+func OpenTPMReadOnly(path string) (*Store, error) { return openTPMStore(path, true) }
+
+func openTPMStore(path string, isReadOnly bool) (*Store, error) {
+	device, err := openTPMDevice(path)
+	if err != nil {
+		return nil, fmt.Errorf("open TPM: %w", err)
+	}
+	if !isReadOnly {
+		if err := lockOrClose(device.lockedFile); err != nil {
+			return nil, err
+		}
+	}
+	return loadStore(&Store{device: device, storeType: receipt.StoreTPM, collectGarbage: keymem.Collect, isReadOnly: isReadOnly})
+}
+
+func openTPMDevice(path string) (*tpmDevice, error) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return nil, err
+	}
+	device := &tpmDevice{sleep: time.Sleep}
+	switch {
+	case info.Mode()&fs.ModeCharDevice != 0:
+		device.lockedFile, err = os.OpenFile(path, os.O_RDWR, 0)
+		device.tpm = transport.FromReadWriter(device.lockedFile)
+	case info.Mode()&fs.ModeSocket != 0:
+		// The transport connects for each command, so it needs no Close.
+		if device.tpm, err = linuxudstpm.Open(path); err == nil {
+			device.lockedFile, err = createFile(filepath.Dir(path), filepath.Base(path)+".lock")
+		}
+	default:
+		err = fmt.Errorf("%s is neither a character device nor a socket: %w", path, wire.ErrInvalid)
+	}
+	return device, err
+}
+
+func (d *tpmDevice) Close() error { return d.lockedFile.Close() }
+
+// execute runs command, whose buffers may hold keys, until it no longer fails
+// with a transient code.
+func (d *tpmDevice) execute(command func() error) (err error) {
+	for delay := initialTPMRetryDelay; ; delay *= 2 {
+		keymem.Protect(func() { err = command() })
+		if code, _ := errors.AsType[tpm2.TPMRC](err); !slices.Contains(transientTPMCodes, code) {
+			return err
+		}
+		if delay > maxTPMRetryDelay {
+			return fmt.Errorf("%w: %w", err, wire.ErrOverloaded)
+		}
+		d.sleep(delay)
+	}
+}
+
+// getNVHandle returns the handle of a slot. go-tpm requires a name, but a
+// password session does not use its value.
+func getNVHandle(index int) tpm2.AuthHandle {
+	handle := tpm2.TPMHandle(firstNVIndex + index)
+	return tpm2.AuthHandle{Handle: handle, Name: tpm2.HandleName(handle), Auth: tpm2.PasswordAuth(nil)}
+}
+
+func (d *tpmDevice) readIndex(index int, data []byte) error {
+	return d.execute(func() error {
+		response, err := tpm2.NVRead{AuthHandle: getNVHandle(index), NVIndex: getNVHandle(index), Size: SlotBytes}.Execute(d.tpm)
+		if err == nil {
+			copy(data, response.Data.Buffer)
+		}
+		return err
+	})
+}
+
+func (d *tpmDevice) ReadSlot(index int, data []byte) error {
+	err := d.readIndex(index, data)
+	if errors.Is(err, tpm2.TPMRCHandle) || errors.Is(err, tpm2.TPMRCNVUninitialized) {
+		return nil
+	}
+	return err
+}
+
+// WriteSlot skips a write that would change nothing, to limit wear.
+func (d *tpmDevice) WriteSlot(index int, data []byte) error {
+	current := make([]byte, SlotBytes)
+	defer clear(current)
+	err := d.readIndex(index, current)
+	switch {
+	case errors.Is(err, tpm2.TPMRCHandle):
+		if err := d.defineIndex(index); err != nil {
+			return fmt.Errorf("define NV index %#x: %w", firstNVIndex+index, err)
+		}
+	case errors.Is(err, tpm2.TPMRCNVUninitialized):
+	case err != nil:
+		return err
+	case subtle.ConstantTimeCompare(current, data) == 1:
+		return nil
+	}
+	return d.execute(func() error {
+		handle := getNVHandle(index)
+		_, err := tpm2.NVWrite{AuthHandle: handle, NVIndex: handle, Data: tpm2.TPM2BMaxNVBuffer{Buffer: data}}.Execute(d.tpm)
+		return err
+	})
+}
+
+func (d *tpmDevice) defineIndex(index int) error {
+	public := tpm2.TPMSNVPublic{
+		NVIndex:    getNVHandle(index).Handle,
+		NameAlg:    tpm2.TPMAlgSHA256,
+		Attributes: tpm2.TPMANV{NT: tpm2.TPMNTOrdinary, AuthRead: true, AuthWrite: true, NoDA: true, WriteAll: true},
+		DataSize:   SlotBytes,
+	}
+	return d.execute(func() error {
+		_, err := tpm2.NVDefineSpace{AuthHandle: tpm2.TPMRHOwner, PublicInfo: tpm2.New2B(public)}.Execute(d.tpm)
+		return err
+	})
+}

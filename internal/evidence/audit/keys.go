@@ -1,0 +1,150 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"os"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/crypto/keymem"
+	"github.com/harbornote/shredstore/internal/crypto/keytree"
+	"github.com/harbornote/shredstore/internal/crypto/seal"
+	"github.com/harbornote/shredstore/internal/keyservice/offline"
+)
+
+// Recovery holds every key that a set of sources yields.
+type Recovery struct {
+	Roots []keymem.Key
+
+	inventory      *inventory
+	findings       *offline.Findings
+	sealStoreCount int
+	clusters       []recoveredCluster
+}
+
+type recoveredCluster struct {
+	keytree.Recovered
+	// hasLiveUser means that a subject without a tombstone is in UserKeys.
+	hasLiveUser bool
+}
+
+// RecoverKeys opens every share that it can, recombines every root that it can,
+// and unwraps to a fixed point. The caller must destroy the result.
+func RecoverKeys(ctx context.Context, sources Sources) (*Recovery, error) {
+	files, err := newInventory(sources)
+	if err != nil {
+		return nil, err
+	}
+	var stores sealStores
+	defer stores.closeAll()
+	for _, path := range sources.TPMPaths {
+		if err := stores.addStore(seal.OpenTPMReadOnly(path)); err != nil {
+			return nil, err
+		}
+	}
+	findings := offline.NewFindings()
+	err = files.visitFiles(ctx, "Reading keys", func(path string) error {
+		return errors.Join(stores.addFile(path), findings.AddFile(path))
+	})
+	if err != nil {
+		return nil, err
+	}
+	recovery := &Recovery{inventory: files, findings: findings, sealStoreCount: len(stores)}
+	rootsByCluster := map[wire.ClusterID][]keymem.Key{}
+	for _, sealed := range findings.SealedRoots {
+		if root, err := stores.openRoot(sealed); err == nil {
+			recovery.Roots = append(recovery.Roots, root)
+			rootsByCluster[sealed.Cluster] = append(rootsByCluster[sealed.Cluster], root)
+		}
+	}
+	files.reportProgress("Unwrapping keys under %d roots", len(recovery.Roots))
+	for cluster, roots := range rootsByCluster {
+		recovery.unwrapCluster(cluster, roots)
+	}
+	return recovery, nil
+}
+
+func (r *Recovery) unwrapCluster(id wire.ClusterID, roots []keymem.Key) {
+	cluster := recoveredCluster{Recovered: r.findings.Pool.Recover(id, roots)}
+	for subject := range cluster.UserKeys {
+		if _, isErased := r.findings.Tombstones[subject]; !isErased {
+			cluster.hasLiveUser = true
+			break
+		}
+	}
+	r.clusters = append(r.clusters, cluster)
+}
+
+// Destroy wipes every key.
+func (r *Recovery) Destroy() {
+	for _, root := range r.Roots {
+		root.Destroy()
+	}
+	for _, cluster := range r.clusters {
+		cluster.Destroy()
+	}
+}
+
+// Evidence is what a Recovery holds about one user ID.
+type Evidence struct {
+	// Keys belong to the Recovery.
+	Keys []keymem.Key
+
+	hasWrappedKey, hasLiveUser bool
+	// erasedStorageID is from the tombstone. It serves only to count ciphertext.
+	erasedStorageID wire.StorageID
+}
+
+// FindUser looks for userID under every recovered subject key.
+func (r *Recovery) FindUser(userID string) Evidence {
+	var evidence Evidence
+	for _, cluster := range r.clusters {
+		for _, subjectKey := range cluster.SubjectKeys {
+			subject, _ := keymem.SubjectKey{Key: subjectKey}.DeriveSubject(userID)
+			if r.findings.Pool.HasWrappedKey(subject) {
+				evidence.Keys = append(evidence.Keys, cluster.UserKeys[subject]...)
+				evidence.hasWrappedKey, evidence.erasedStorageID = true, r.findings.Tombstones[subject]
+				evidence.hasLiveUser = evidence.hasLiveUser || cluster.hasLiveUser
+			}
+		}
+	}
+	return evidence
+}
+
+type sealStores []*seal.Store
+
+func (s *sealStores) addStore(store *seal.Store, err error) error {
+	if err != nil {
+		return err
+	}
+	if len(store.ListKeys()) == 0 {
+		return store.Close()
+	}
+	*s = append(*s, store)
+	return nil
+}
+
+// addFile recognizes a seal store by its size and checksums, whatever its name.
+func (s *sealStores) addFile(path string) error {
+	if info, err := os.Stat(path); err != nil || info.Size() != seal.FileBytes {
+		return err
+	}
+	return s.addStore(seal.OpenFileCopy(path))
+}
+
+func (s *sealStores) closeAll() {
+	for _, store := range *s {
+		store.Close()
+	}
+}
+
+func (s *sealStores) openRoot(sealed *seal.SealedRoot) (keymem.Key, error) {
+	var shares []seal.Share
+	for _, store := range *s {
+		if share, err := store.OpenShare(sealed); err == nil {
+			shares = append(shares, share)
+		}
+	}
+	defer seal.DestroyShares(shares)
+	return sealed.Combine(shares)
+}

@@ -1,0 +1,97 @@
+package audit
+
+import (
+	"context"
+	"io"
+	"slices"
+
+	"github.com/harbornote/shredstore/internal/api/export"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/backup"
+	"github.com/harbornote/shredstore/internal/crypto/envelope"
+	"github.com/harbornote/shredstore/internal/crypto/keymem"
+	"github.com/harbornote/shredstore/internal/storage/partition"
+)
+
+// tally holds one user's distinct objects and chunks.
+type tally struct {
+	foundObjects, decryptedObjects map[envelope.ObjectID]bool
+	decryptedChunks                map[storageapi.ChunkID]bool
+}
+
+func newTally() *tally {
+	return &tally{map[envelope.ObjectID]bool{}, map[envelope.ObjectID]bool{}, map[storageapi.ChunkID]bool{}}
+}
+
+// target is a storage ID of an audited user. Its key is zero unless recovered.
+type target struct {
+	*tally
+	key keymem.UserKey
+}
+
+// decryptor implements partition.StoredDataVisitor, whose methods take no context.
+type decryptor struct {
+	ctx     context.Context
+	targets map[wire.StorageID]target
+}
+
+func (d decryptor) visitInventory(files *inventory) error {
+	for _, tree := range files.trees {
+		files.reportProgress("Decrypting data in %s", tree)
+		if err := partition.VisitStoredData(tree, d); err != nil {
+			return err
+		}
+	}
+	return files.visitFiles(d.ctx, "Decrypting backups", func(path string) error {
+		if !backup.IsFirstPart(path) {
+			return nil
+		}
+		return d.visitStream(backup.OpenStream(path))
+	})
+}
+
+func (d decryptor) visitStream(input io.Reader) error {
+	stream, err := export.NewReader(input)
+	if err != nil {
+		return err
+	}
+	return export.VisitItems(stream, func(item *export.Item) error {
+		for _, blob := range item.Record.Blobs {
+			for index := range blob.ChunkCount {
+				chunk, err := stream.ReadChunk()
+				if err == nil {
+					err = d.VisitChunk(storageapi.ChunkID{User: item.User, Blob: storageapi.BlobRef{ID: blob.ID}, Index: index}, chunk)
+				}
+				if err != nil {
+					return err
+				}
+			}
+		}
+		return d.VisitRecord(item.User, item.Record)
+	})
+}
+
+func (d decryptor) VisitRecord(user wire.StorageID, record storageapi.Record) error {
+	// Fences and bucket configurations have no record key.
+	recordKey, err := envelope.ParseRecordKey(record.Key)
+	if target, isAudited := d.targets[user]; isAudited && err == nil && !record.Deleted {
+		target.foundObjects[recordKey.Object] = true
+		if !target.key.IsZero() {
+			if _, err := envelope.OpenRecord(target.key, record.Key, slices.Clone(record.Meta), slices.Clone(record.Value)); err == nil {
+				target.decryptedObjects[recordKey.Object] = true
+			}
+		}
+	}
+	return d.ctx.Err()
+}
+
+func (d decryptor) VisitChunk(id storageapi.ChunkID, chunk []byte) error {
+	if target := d.targets[id.User]; !target.key.IsZero() {
+		firstSegment := int64(id.Index) * envelope.SegmentsPerChunk
+		if _, err := envelope.OpenSegments(nil, target.key, id.Blob.ID, firstSegment, chunk); err == nil {
+			target.decryptedChunks[id] = true
+		}
+	}
+	return d.ctx.Err()
+}

@@ -1,0 +1,135 @@
+package sim
+
+import (
+	"bytes"
+	"context"
+	"maps"
+	"slices"
+	"strings"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/backup/repository"
+	"github.com/harbornote/shredstore/internal/crypto/keytree"
+	"github.com/harbornote/shredstore/internal/crypto/seal"
+	"github.com/harbornote/shredstore/internal/crypto/seal/sealtest"
+	"github.com/harbornote/shredstore/internal/keyservice/protocol"
+	"github.com/harbornote/shredstore/internal/keyservice/state"
+)
+
+// dataDisk is the synced content of a data directory. Its slices are never
+// modified in place, so an assignment copies it.
+type dataDisk struct {
+	record    protocol.NodeRecord
+	hardState raftpb.HardState
+	// snapshot holds the state as of its last flush, and entries follow it.
+	snapshot raftpb.Snapshot
+	entries  []raftpb.Entry
+}
+
+func (d *dataDisk) appendEntries(entries []raftpb.Entry) {
+	if len(entries) > 0 {
+		d.entries = slices.Concat(d.entries[:entries[0].Index-d.snapshot.Metadata.Index-1], entries)
+	}
+}
+
+// sealDisk tears the write during which its node crashes.
+type sealDisk struct {
+	*sealtest.Device
+	owner *node
+}
+
+func (d sealDisk) WriteSlot(index int, data []byte) error {
+	isCrash := d.owner.countDiskOperation()
+	d.owner.faults.sealOperations = append(d.owner.faults.sealOperations, d.owner.faults.operationCount)
+	if isCrash || d.owner.drawChance(d.owner.faults.sealFailureProbability) {
+		d.FailWrite(0, drawElement(d.owner.simulator, []int{0, d.owner.random.IntN(seal.SlotBytes), seal.SlotBytes}))
+	}
+	err := d.Device.WriteSlot(index, data)
+	if isCrash {
+		panic(crashSignal{})
+	}
+	return err
+}
+
+// memoryStore implements state.Store.
+type memoryStore map[string][]byte
+
+func (m memoryStore) Get(destination, key []byte) ([]byte, bool, error) {
+	value, found := m[string(key)]
+	return append(destination, value...), found, nil
+}
+
+func (m memoryStore) Scan(lower, upper []byte, visit func(key, value []byte) error) error {
+	keys := slices.DeleteFunc(slices.Collect(maps.Keys(m)), func(key string) bool { return key < string(lower) || key >= string(upper) })
+	slices.Sort(keys)
+	for _, key := range keys {
+		if err := visit([]byte(key), m[key]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (m memoryStore) Write(writes []keytree.Write) error {
+	for _, write := range writes {
+		if m[string(write.Key)] = bytes.Clone(write.Value); write.Value == nil {
+			delete(m, string(write.Key))
+		}
+	}
+	return nil
+}
+
+func (m memoryStore) exportRecords() (exported []byte) {
+	requireNoError(state.Export(m, func(chunk []byte) error {
+		exported = append(exported, chunk...)
+		return nil
+	}))
+	return exported
+}
+
+// memoryRepository implements the methods of repository.Repository that the key
+// archive calls.
+type memoryRepository struct {
+	repository.Repository
+	files map[string][]byte
+}
+
+func (m *memoryRepository) Put(_ context.Context, name string, content []byte) error {
+	m.files[name] = content
+	return nil
+}
+
+func (m *memoryRepository) Get(_ context.Context, name string) ([]byte, error) {
+	if m.files[name] == nil {
+		return nil, wire.ErrNotFound
+	}
+	return m.files[name], nil
+}
+
+func (m *memoryRepository) List(_ context.Context, prefix string) (files []repository.File, _ error) {
+	for _, name := range slices.Sorted(maps.Keys(m.files)) {
+		if strings.HasPrefix(name, prefix) {
+			files = append(files, repository.File{Name: name, SizeBytes: int64(len(m.files[name]))})
+		}
+	}
+	return files, nil
+}
+
+// nodeRepository is the repository as one node writes it, with crashes.
+type nodeRepository struct {
+	*memoryRepository
+	writer *node
+}
+
+func (r nodeRepository) Put(ctx context.Context, name string, content []byte) error {
+	r.writer.passCrashPoint()
+	return r.memoryRepository.Put(ctx, name, content)
+}
+
+func (r nodeRepository) Delete(_ context.Context, name string) error {
+	r.writer.passCrashPoint()
+	delete(r.files, name)
+	return nil
+}

@@ -1,0 +1,121 @@
+package multiraft
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+)
+
+const (
+	// tickInterval is the unit of every constant that is named in ticks.
+	tickInterval = 50 * time.Millisecond
+	// idleTickInterval applies while no group and no peer needs ticks.
+	idleTickInterval = time.Second
+	// leaderCheckInterval is how often a quiescent follower verifies its leader,
+	// in case the message that announced the leader's end was lost.
+	leaderCheckInterval = 30 * time.Second
+	// The interval between log writes grows by batchIntervalPerRate for each
+	// entry or KiB per second, since one entry may hold many commands. Every sync
+	// starts a round of messages in each busy group, so at high rates fewer syncs
+	// save much CPU, and at low rates nothing waits.
+	batchIntervalPerRate = 20 * time.Nanosecond
+	// Entries that are spread over many groups are not batched otherwise, so the
+	// interval also grows for each group, beyond unbatchedGroupCount, that appends
+	// during one tick. A single client rarely reaches that many.
+	batchIntervalPerGroup = 200 * time.Microsecond
+	unbatchedGroupCount   = 16
+	maxBatchInterval      = 3 * time.Millisecond
+)
+
+// hostClock produces ticks at one of two rates.
+type hostClock struct {
+	isRequested atomic.Bool
+	requests    chan struct{}
+	congestion  congestionEstimator
+}
+
+func (c *hostClock) requestFastTicks() {
+	if !c.isRequested.Swap(true) {
+		select {
+		case c.requests <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// run calls tick, which reports whether it needs the fast rate, until ctx ends.
+func (c *hostClock) run(ctx context.Context, tick func(elapsed time.Duration) bool) {
+	interval := tickInterval
+	timer := time.NewTimer(interval)
+	defer timer.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-c.requests:
+			if interval == tickInterval {
+				continue
+			}
+			interval = tickInterval
+		case <-timer.C:
+			c.isRequested.Store(false)
+			c.congestion.tick(interval)
+			if tick(interval) {
+				interval = tickInterval
+			} else {
+				interval = idleTickInterval
+			}
+		}
+		timer.Reset(c.congestion.scaleInterval(interval))
+	}
+}
+
+// tick reports whether a group or a peer needs the fast rate.
+func (h *Host) tick(elapsed time.Duration) bool {
+	isBusy, appendingGroupCount := h.detector.tick(elapsed), 0
+	h.visitGroups(func(group *Group) {
+		if group.hasAppended.Swap(false) {
+			appendingGroupCount++
+		}
+		if group.needsTicks.Load() {
+			isBusy = true
+			group.enqueueTick()
+		}
+	})
+	if h.sinceLeaderCheck += elapsed; h.sinceLeaderCheck >= leaderCheckInterval {
+		h.sinceLeaderCheck = 0
+		h.checkLeadersAndPeers()
+	}
+	appendRate := float64(max(h.appendedEntryCount.Swap(0), h.syncedBytes.Swap(0)>>10)) / elapsed.Seconds()
+	batchInterval := max(time.Duration(appendRate)*batchIntervalPerRate, time.Duration(appendingGroupCount-unbatchedGroupCount)*batchIntervalPerGroup)
+	h.log.SetBatchInterval(min(batchInterval, maxBatchInterval))
+	h.requestRetention()
+	return isBusy
+}
+
+// observeSync runs on the log's writer.
+func (h *Host) observeSync(batchBytes int, duration time.Duration) {
+	const averagedSyncCount = 8
+	h.syncedBytes.Add(uint64(batchBytes))
+	h.meanSyncNanos.Add((int64(duration) - h.meanSyncNanos.Load()) / averagedSyncCount)
+	h.metrics.observeSync(batchBytes, duration)
+}
+
+// GetMeanSyncDuration returns a moving average over the log's latest writes.
+func (h *Host) GetMeanSyncDuration() time.Duration { return time.Duration(h.meanSyncNanos.Load()) }
+
+func (h *Host) checkLeadersAndPeers() {
+	members := map[wire.NodeID]bool{}
+	h.visitGroups(func(group *Group) {
+		status := group.GetStatus()
+		for _, member := range status.Membership.listMembers() {
+			members[member.Node()] = true
+		}
+		if members[status.Leader] = true; !status.IsLeader {
+			group.enqueueTask((*replica).sendPeriodicProbe)
+		}
+	})
+	h.detector.retainPeers(members)
+}

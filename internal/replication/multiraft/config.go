@@ -1,0 +1,102 @@
+package multiraft
+
+import (
+	"cmp"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/replication/transport"
+)
+
+// Config configures a Host. Only Directory and Endpoint are required.
+type Config struct {
+	// Directory holds the log and nothing else. It is created if missing.
+	Directory string
+	// Endpoint carries the host's messages. It serves one open host at a time.
+	Endpoint *transport.Endpoint
+	Logger   *slog.Logger
+	Metrics  prometheus.Registerer
+	// StoresValues means that state machines keep Entry.Location, and free
+	// retired segments themselves. Otherwise the host frees them.
+	StoresValues bool
+	// FS defaults to the operating system's filesystem.
+	FS vfs.FS
+	// SegmentBytes is the size at which a segment is closed: 64 MiB by default.
+	SegmentBytes int64
+	// MaxRetainedBytes bounds the log that is kept so that lagging replicas
+	// need no snapshot: 64 segments by default. While no replica lags, a
+	// sixteenth of it is kept.
+	MaxRetainedBytes int64
+	// SnapshotBytesPerSecond bounds all outgoing snapshots together: 128 MiB/s
+	// by default.
+	SnapshotBytesPerSecond int64
+}
+
+func (c Config) withDefaults() Config {
+	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
+	if c.FS == nil {
+		c.FS = vfs.Default
+	}
+	c.SegmentBytes = cmp.Or(c.SegmentBytes, 64<<20)
+	c.MaxRetainedBytes = cmp.Or(c.MaxRetainedBytes, 64*c.SegmentBytes)
+	c.SnapshotBytesPerSecond = cmp.Or(c.SnapshotBytesPerSecond, 128<<20)
+	return c
+}
+
+// GroupConfig configures one replica.
+type GroupConfig struct {
+	ID wire.GroupID
+	// Replica must equal the stored replica ID if the log holds the group. A
+	// node whose log was lost or rolled back must use a new generation.
+	Replica wire.ReplicaID
+	// InitialVoters creates the group, and must be the same set on each of
+	// them. It is ignored if the log holds or ever held the group, or if it
+	// lacks Replica. Without it the replica starts empty and waits for a leader
+	// to add it and send a snapshot.
+	InitialVoters []wire.ReplicaID
+	// PreferredLeader, if set, campaigns before the other replicas.
+	PreferredLeader wire.NodeID
+	StateMachine    StateMachine
+}
+
+// Proposal is a command to replicate.
+type Proposal struct {
+	// Data must not be empty, exceed MaxEntryBytes, or ever be modified again.
+	Data []byte
+	// Term, if not zero, refuses the proposal in any other term.
+	Term uint64
+	// Context reaches Apply on this node as Entry.Context.
+	Context any
+	// Done, if not nil, is called exactly once, possibly before Propose returns,
+	// and must not block. A nil error means that a majority synced the entry and
+	// this replica applied it. After wire.ErrUnavailable the outcome is unknown.
+	// After *wire.NotLeaderError, wire.ErrOverloaded or wire.ErrInvalid the
+	// entry will never be applied.
+	Done func(result any, err error)
+}
+
+// MaxEntryBytes bounds Proposal.Data.
+const MaxEntryBytes = 16 << 20
+
+// Status is a recent view of one replica. Its slices must not be modified.
+type Status struct {
+	Leadership
+	Replica      wire.ReplicaID
+	Membership   Membership
+	LastIndex    uint64
+	CommitIndex  uint64
+	AppliedIndex uint64
+	// IsRecovering means that the replica has not caught up with a leader since
+	// it started, or that it waits for a snapshot.
+	IsRecovering bool
+	// Lagging lists, on the leader, the members that are unreachable or not
+	// caught up.
+	Lagging []wire.ReplicaID
+	// IsMembershipDurable means, on the leader, that a majority of the voters has
+	// synced the commit of Membership. Until then an election may still need the
+	// votes of former members, so those must not be deleted.
+	IsMembershipDurable bool
+}

@@ -1,0 +1,54 @@
+package multiraft
+
+import (
+	"time"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+)
+
+const (
+	// Late answers of congestedPeerCount peers within congestionWindow double the
+	// duration of a tick. The window is in tick time, so it grows with the ticks.
+	congestedPeerCount  = 3
+	congestionWindow    = time.Second
+	maxSlowdownExponent = 3
+	// slowdownHalfLife is the time without congestion that halves the duration again.
+	slowdownHalfLife = 5 * time.Second
+)
+
+// congestionEstimator slows all of a host's timers while several peers answer
+// late. The cause is then this node, the network or an overloaded cluster, and
+// pings, retries and elections would add to it (journal/mass-restart.md). It
+// belongs to the clock's goroutine.
+type congestionEstimator struct {
+	latePeers map[wire.NodeID]bool
+	windowAge time.Duration
+	// hasDoubled limits each window to one doubling.
+	hasDoubled       bool
+	slowdownExponent int
+	slowdownAge      time.Duration
+}
+
+func (e *congestionEstimator) recordLateAnswer(node wire.NodeID) {
+	if e.latePeers == nil {
+		e.latePeers, e.windowAge = map[wire.NodeID]bool{}, 0
+	}
+	if e.latePeers[node] = true; len(e.latePeers) == congestedPeerCount && !e.hasDoubled {
+		e.slowdownExponent, e.slowdownAge, e.hasDoubled = min(e.slowdownExponent+1, maxSlowdownExponent), 0, true
+	}
+}
+
+// tick takes the interval before scaling.
+func (e *congestionEstimator) tick(interval time.Duration) {
+	if e.windowAge += interval; e.windowAge >= congestionWindow {
+		e.latePeers, e.hasDoubled = nil, false
+	}
+	if e.slowdownAge += e.scaleInterval(interval); e.slowdownAge >= slowdownHalfLife && !e.hasDoubled {
+		e.slowdownExponent, e.slowdownAge = max(e.slowdownExponent-1, 0), 0
+	}
+}
+
+// scaleInterval returns how long to wait for a tick that counts as interval.
+func (e *congestionEstimator) scaleInterval(interval time.Duration) time.Duration {
+	return max(interval, tickInterval<<e.slowdownExponent)
+}

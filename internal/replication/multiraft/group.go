@@ -1,0 +1,216 @@
+package multiraft
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+)
+
+const (
+	maxQueuedMessageCount = 4096
+	maxQueuedReadCount    = 65536
+	// maxQueuedProposalBytes counts proposalOverheadBytes for each proposal.
+	maxQueuedProposalBytes = 32 << 20
+	proposalOverheadBytes  = 256
+	// fullBatchBytes of proposals do not wait for the previous batch's sync.
+	fullBatchBytes = 256 << 10
+)
+
+// errStopped redirects the requests that reach a stopped replica.
+var errStopped = &wire.NotLeaderError{}
+
+// Group is a running replica. It is safe for concurrent use, and only its
+// methods that take a context block.
+type Group struct {
+	host      *Host
+	id        wire.GroupID
+	replicaID wire.ReplicaID
+	// ctx ends, and then stopped is closed, when the replica stops.
+	ctx     context.Context
+	cancel  context.CancelFunc
+	stopped chan struct{}
+	// background counts the goroutines of log fetches and snapshots.
+	background sync.WaitGroup
+	needsTicks atomic.Bool
+	// hasAppended means that the log has grown since the host's last tick.
+	hasAppended atomic.Bool
+	restore     atomic.Pointer[snapshotRestore]
+
+	// These fields belong to the worker that runs the group.
+	replica        *replica
+	spareEvents    groupEvents
+	spareProposals []Proposal
+
+	mutex         sync.Mutex
+	events        groupEvents
+	hasEvents     bool
+	proposals     []Proposal
+	proposalBytes int
+	// wakeBytes is the least proposalBytes that the replica would accept now.
+	wakeBytes int
+	// heldReadCount is the number of reads that wait inside the replica.
+	heldReadCount int
+	isScheduled   bool
+	isStopping    bool
+
+	statusMutex sync.Mutex
+	status      Status
+}
+
+// groupEvents is the input that waits for a group's worker.
+type groupEvents struct {
+	messages []message
+	reads    []readCallback
+	tasks    []func(*replica)
+	hasTick  bool
+}
+
+// Propose replicates a command. Proposals are appended in the order of the
+// calls, batched, and never forwarded to another node.
+func (g *Group) Propose(proposal Proposal) {
+	if err := g.enqueueProposal(proposal); err != nil {
+		proposal.finish(nil, err)
+	}
+}
+
+func (g *Group) enqueueProposal(proposal Proposal) error {
+	if length := len(proposal.Data); length == 0 || length > MaxEntryBytes {
+		return fmt.Errorf("proposal of %d bytes is outside the range 1 to %d: %w", length, MaxEntryBytes, wire.ErrInvalid)
+	}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.isStopping {
+		return errStopped
+	}
+	if g.proposalBytes >= maxQueuedProposalBytes {
+		return fmt.Errorf("proposal queue of group %d at limit of %d bytes: %w", g.id, maxQueuedProposalBytes, wire.ErrOverloaded)
+	}
+	g.proposals = append(g.proposals, proposal)
+	if g.proposalBytes += proposalOverheadBytes + len(proposal.Data); g.proposalBytes >= g.wakeBytes {
+		g.scheduleLocked()
+	}
+	return nil
+}
+
+// ProposeAndWait is the blocking form of Propose. If ctx ends first, the error
+// also matches wire.ErrUnavailable.
+func (g *Group) ProposeAndWait(ctx context.Context, data []byte) (any, error) {
+	return waitForCallback(ctx, func(done func(any, error)) { g.Propose(Proposal{Data: data, Done: done}) })
+}
+
+// ReadIndex calls done once a majority has confirmed, after this call, that the
+// replica leads, and the replica has applied index. Concurrent calls share one
+// round trip. done is called exactly once and must not block.
+func (g *Group) ReadIndex(done func(index uint64, err error)) {
+	var err error = errStopped
+	g.enqueue(func(events *groupEvents) {
+		if g.heldReadCount+len(events.reads) >= maxQueuedReadCount {
+			err = fmt.Errorf("read queue of group %d at limit %d: %w", g.id, maxQueuedReadCount, wire.ErrOverloaded)
+			return
+		}
+		events.reads, err = append(events.reads, done), nil
+	})
+	if err != nil {
+		done(0, err)
+	}
+}
+
+// ReadIndexAndWait is the blocking form of ReadIndex.
+func (g *Group) ReadIndexAndWait(ctx context.Context) (uint64, error) {
+	return waitForCallback(ctx, g.ReadIndex)
+}
+
+// TransferLeadership makes one attempt to hand leadership to the voter on node.
+// It does nothing unless this replica leads and that voter is caught up.
+func (g *Group) TransferLeadership(node wire.NodeID) {
+	g.enqueueTask(func(r *replica) {
+		r.transferLeadership(func(follower *followerState) bool { return follower.id.Node() == node })
+	})
+}
+
+// SetTarget makes the leader change the membership, one replica at a time,
+// until it equals voters and learners: it adds new replicas as learners,
+// promotes each once it is caught up and passes its PromotionGate, and then
+// removes the others, after handing over leadership if it is one of them. An
+// older generation of a node is removed just before the newer one is promoted.
+// The call does nothing on a follower, and the target is forgotten when
+// leadership is lost, so callers repeat it; that is cheap.
+func (g *Group) SetTarget(voters, learners []wire.ReplicaID) {
+	target := newMembership(voters, learners)
+	g.enqueueTask(func(r *replica) { r.setTarget(target) })
+}
+
+// GetStatus returns the replica's status without waiting for its worker.
+func (g *Group) GetStatus() Status {
+	g.statusMutex.Lock()
+	defer g.statusMutex.Unlock()
+	return g.status
+}
+
+// enqueue calls add and schedules the group, unless that is stopping.
+func (g *Group) enqueue(add func(*groupEvents)) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if !g.isStopping {
+		add(&g.events)
+		g.hasEvents = true
+		g.scheduleLocked()
+	}
+}
+
+// enqueueTask runs task on the worker, unless the group stops first.
+func (g *Group) enqueueTask(task func(*replica)) {
+	g.enqueue(func(events *groupEvents) { events.tasks = append(events.tasks, task) })
+}
+
+// enqueueMessage drops the message if the queue is full, as a network may.
+func (g *Group) enqueueMessage(m *message) {
+	g.enqueue(func(events *groupEvents) {
+		if len(events.messages) < maxQueuedMessageCount {
+			events.messages = append(events.messages, *m)
+		}
+	})
+}
+
+func (g *Group) enqueueTick() { g.enqueue(func(events *groupEvents) { events.hasTick = true }) }
+
+func (g *Group) wake() { g.enqueue(func(*groupEvents) {}) }
+
+func (g *Group) scheduleLocked() {
+	if !g.isScheduled {
+		g.isScheduled = true
+		g.host.workers.schedule(g)
+	}
+}
+
+func (g *Group) startStopping() {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.isStopping = true
+	g.cancel()
+	g.scheduleLocked()
+}
+
+func (g *Group) waitUntilStopped() {
+	<-g.stopped
+	g.background.Wait()
+}
+
+// waitForCallback returns what start passes to done, unless ctx ends first.
+func waitForCallback[Value any](ctx context.Context, start func(done func(Value, error))) (value Value, err error) {
+	type outcome struct {
+		value Value
+		err   error
+	}
+	outcomes := make(chan outcome, 1)
+	start(func(value Value, err error) { outcomes <- outcome{value, err} })
+	select {
+	case received := <-outcomes:
+		return received.value, received.err
+	case <-ctx.Done():
+		return value, fmt.Errorf("replica is %w: %w", wire.ErrUnavailable, context.Cause(ctx))
+	}
+}

@@ -1,0 +1,100 @@
+package multiraft
+
+import (
+	"errors"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/replication/transport"
+)
+
+const (
+	methodMessage = wire.RaftMethodBase + iota
+	methodPing
+	methodPong
+	methodOfferSnapshot
+	methodSnapshotChunk
+	methodEnd
+)
+
+// registerHandlers admits only peers of this node's role, so a storage node
+// cannot take part in the groups of key nodes.
+func (h *Host) registerHandlers() {
+	endpoint := h.config.Endpoint
+	role := endpoint.Role()
+	endpoint.HandleInline(methodMessage, role, h.handleMessage)
+	endpoint.HandleInline(methodPong, role, h.handlePong)
+	endpoint.HandleInline(methodPing, role, func(request transport.Request) {
+		h.sendInstanceID(request.Peer.ID, methodPong)
+		h.handlePong(request)
+	})
+	transport.HandleJSON(endpoint, methodOfferSnapshot, role, h.handleSnapshotOffer)
+	endpoint.Handle(methodSnapshotChunk, role, h.handleSnapshotChunk)
+}
+
+func (h *Host) removeHandlers() {
+	for method := methodMessage; method < methodEnd; method++ {
+		h.config.Endpoint.RemoveHandler(method)
+	}
+}
+
+// sendMessage relies on the transport to batch the frames for one peer.
+func (h *Host) sendMessage(m *message) {
+	node := wire.ReplicaID(m.To).Node()
+	if node == h.nodeID {
+		return // The recipient is another generation of this node.
+	}
+	if m.expectsAnswer() {
+		h.detector.markAwaited(node)
+	}
+	buffer := bufferPool.Get().(*[]byte)
+	*buffer = appendMessage((*buffer)[:0], m)
+	if err := h.config.Endpoint.Send(node, selectLane(m), methodMessage, *buffer); errors.Is(err, wire.ErrUnavailable) {
+		h.detector.markDisconnected(node)
+	}
+	bufferPool.Put(buffer)
+}
+
+// selectLane keeps the heartbeats, votes and acknowledgments of the key nodes'
+// groups from waiting behind entries of several MiB. Partitions use one lane, so
+// that their messages share packets.
+func selectLane(m *message) transport.Lane {
+	if isPartition(m.group) || m.kind == kindRaft && m.Type == raftpb.MsgApp {
+		return transport.LaneDefault
+	}
+	return transport.LaneControl
+}
+
+func (h *Host) handleMessage(request transport.Request) {
+	m, err := decodeMessage(request.Payload, request.Peer.ID, h.nodeID)
+	if err != nil {
+		h.config.Logger.Warn("malformed raft message", "peer", request.Peer.ID.String(), "error", err)
+		return
+	}
+	h.detector.markHeard(request.Peer.ID)
+	if m.indicatesUse() {
+		h.detector.markUsed(request.Peer.ID)
+	}
+	if group := h.GetGroup(m.group); group != nil && group.replicaID == wire.ReplicaID(m.To) {
+		group.enqueueMessage(&m)
+	} else if reply, isExpected := m.newAbsentReply(); isExpected {
+		h.sendMessage(&reply)
+	}
+}
+
+func (h *Host) sendInstanceID(node wire.NodeID, method wire.Method) {
+	// A lost ping is repeated until the peer is heard.
+	_ = h.config.Endpoint.Send(node, transport.LaneControl, method, wire.AppendUint64(nil, h.instanceID))
+}
+
+func (h *Host) handlePong(request transport.Request) {
+	h.detector.markHeard(request.Peer.ID)
+	h.detector.recordInstance(request.Peer.ID, wire.NewDecoder(request.Payload).Uint64())
+}
+
+func (h *Host) observePeerChange(node wire.NodeID) {
+	h.config.Logger.Info("raft peer changed", "peer", node.String(), "is_reachable", h.detector.isReachable(node))
+	task := func(r *replica) { r.observePeerChange(node) }
+	h.visitGroups(func(group *Group) { group.enqueueTask(task) })
+}

@@ -1,0 +1,220 @@
+package multiraft
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+)
+
+const (
+	// rankDelayTicks separates the first campaigns of a group's voters.
+	rankDelayTicks = 3
+	// preVoteTimeoutTicks and voteTimeoutTicks are the first timeouts of the two
+	// phases of an election. Only the second phase waits for syncs.
+	preVoteTimeoutTicks = 2
+	voteTimeoutTicks    = 8
+	// maxBackoffExponent bounds the doubling of timeouts after each attempt.
+	maxBackoffExponent = 4
+	// maxCampaignDelayTicks bounds the extension of a timeout by slow syncs.
+	maxCampaignDelayTicks = 100
+	// maxTieBreakCount is how many requests of rivals a pre-candidate ignores.
+	// It is bounded because the pre-candidate may be unable to win.
+	maxTieBreakCount = 3
+	// warmUpDelayTicks is how long a replica that is warming up waits for another leader.
+	warmUpDelayTicks = 20
+)
+
+// electionState belongs to a replica that knows no leader. Voters campaign in a
+// fixed order instead of after random timeouts, so one round usually suffices.
+type electionState struct {
+	elapsedTicks       int
+	campaignDelayTicks int
+	campaignCount      int
+	tieBreakCount      int
+	// candidateTerm is the last term for which voteTimeoutTicks was started.
+	candidateTerm      uint64
+	supportedCandidate wire.ReplicaID
+	probeDelayTicks    int
+	probeCount         int
+}
+
+func getBackoffTicks(attemptCount int) int {
+	return preVoteTimeoutTicks << min(attemptCount/2, maxBackoffExponent)
+}
+
+func (r *replica) resetElection() {
+	r.election = electionState{campaignDelayTicks: r.getRank() * rankDelayTicks}
+}
+
+// getPriority orders the voters, lowest first. The order differs between
+// groups, which spreads the leaders of a failed node over its peers.
+func (r *replica) getPriority(voter wire.ReplicaID) uint64 {
+	const multiplier = 0x9e3779b97f4a7c15
+	mixed := (uint64(voter) ^ uint64(r.log.group)*multiplier) * multiplier
+	return (mixed ^ mixed>>32) * multiplier
+}
+
+// getRank returns how many reachable voters campaign before this replica.
+func (r *replica) getRank() (rank int) {
+	if r.id.Node() == r.preferredLeader {
+		return 0
+	}
+	for _, voter := range r.membership.Voters {
+		if r.isReachable(voter) && (voter.Node() == r.preferredLeader || r.getPriority(voter) < r.getPriority(r.id)) {
+			rank++
+		}
+	}
+	return rank
+}
+
+// shortenElectionDelay cancels the backoff when a voter's node returns.
+func (r *replica) shortenElectionDelay(node wire.NodeID) {
+	if slices.ContainsFunc(r.membership.Voters, func(voter wire.ReplicaID) bool { return voter.Node() == node }) {
+		r.election.campaignDelayTicks = min(r.election.campaignDelayTicks, voteTimeoutTicks+r.getRank()*rankDelayTicks)
+		r.election.probeDelayTicks, r.election.campaignCount = 0, 0
+	}
+}
+
+func (r *replica) canLead() bool {
+	return r.membership.hasVoter(r.id) && !r.needsRestore() && !r.log.getLastPosition().isBehind(r.log.voteFloor)
+}
+
+func (r *replica) canCampaign() bool {
+	if gate, hasGate := r.machine.(CampaignGate); hasGate && r.election.elapsedTicks < warmUpDelayTicks && gate.IsWarmingUp() {
+		return false
+	}
+	return r.canLead() && r.appliedIndex >= r.raftStatus.Commit && r.canVoteFor(r.log.getLastPosition())
+}
+
+func (r *replica) tickElection() {
+	if r.recovery != nil {
+		r.recovery.elapsedTicks++
+	}
+	r.election.elapsedTicks++
+	r.election.probeDelayTicks--
+	switch {
+	case len(r.pendingSyncs) > 0:
+		// A vote counts only once it is synced, and other voters may need as long.
+		r.election.campaignDelayTicks = min(r.election.campaignDelayTicks+1, maxCampaignDelayTicks)
+	case r.canCampaign():
+		r.election.campaignDelayTicks--
+	}
+}
+
+// runElection drops an unreachable leader and acts on expired election timers.
+func (r *replica) runElection() {
+	if r.getLeader() != 0 {
+		if r.isReachable(r.getLeader()) {
+			return
+		}
+		r.forgetLeader()
+	}
+	state := &r.election
+	if r.raftStatus.RaftState == raft.StateCandidate && state.candidateTerm != r.raftStatus.Term {
+		state.candidateTerm = r.raftStatus.Term
+		r.delayCampaign(voteTimeoutTicks)
+		state.probeDelayTicks = state.campaignDelayTicks
+	}
+	if state.probeDelayTicks <= 0 {
+		probe := r.newReport(kindProbe)
+		probe.setFlag(flagFirstProbe, state.probeCount == 0 && r.recovery != nil)
+		r.broadcast(probe)
+		state.probeDelayTicks = 2 * getBackoffTicks(state.probeCount)
+		state.probeCount++
+	}
+	if state.campaignDelayTicks <= 0 && r.canCampaign() {
+		r.delayCampaign(0)
+		state.campaignCount++
+		state.supportedCandidate = 0
+		_ = r.node.Campaign() // It reports no failure.
+		r.refreshRaftStatus()
+	}
+}
+
+func (r *replica) delayCampaign(ticks int) {
+	delay := ticks + getBackoffTicks(r.election.campaignCount) + r.getRank()*rankDelayTicks
+	r.election.campaignDelayTicks = max(r.election.campaignDelayTicks, delay)
+}
+
+func (r *replica) receiveVoteRequest(m *message) {
+	candidate, position := m.getSender(), m.getLogPosition()
+	if candidate == r.getLeader() && m.Term > r.raftStatus.Term {
+		r.forgetLeader()
+	}
+	if !r.canVoteFor(position) {
+		return
+	}
+	if m.Type == raftpb.MsgPreVote && r.outranks(candidate, position) {
+		// The rival knows no leader either, so it would grant a request now.
+		r.election.tieBreakCount++
+		r.election.campaignDelayTicks = 0
+		return
+	}
+	r.step(m.Message)
+	if m.Type == raftpb.MsgVote && r.raftStatus.Vote == m.From && r.raftStatus.Term == m.Term {
+		r.election.supportedCandidate = candidate
+		r.delayCampaign(voteTimeoutTicks)
+	}
+}
+
+// outranks keeps two pre-candidates with equal logs from granting each other's
+// requests and then splitting the vote.
+func (r *replica) outranks(candidate wire.ReplicaID, position logPosition) bool {
+	return r.raftStatus.RaftState == raft.StatePreCandidate && r.election.tieBreakCount < maxTieBreakCount &&
+		position == r.log.getLastPosition() && r.getPriority(r.id) < r.getPriority(candidate) && r.canCampaign()
+}
+
+func (r *replica) newReport(kind messageKind) message {
+	last, committed := r.log.getLastPosition(), r.log.getPosition(r.log.hardState.Commit)
+	report := message{
+		kind:       kind,
+		commitTerm: committed.Term,
+		Message:    raftpb.Message{Term: r.raftStatus.Term, LogTerm: last.Term, Index: last.Index, Commit: committed.Index},
+	}
+	report.setFlag(flagCanLead, r.canLead())
+	return report
+}
+
+// receiveReport handles every kind of message that says its sender does not lead.
+func (r *replica) receiveReport(m *message) {
+	if r.leading != nil {
+		r.receiveReportAsLeader(m)
+		return
+	}
+	if m.getSender() == r.getLeader() && (m.kind == kindAbsent || m.Term >= r.raftStatus.Term) {
+		r.forgetLeader()
+	}
+	if m.kind == kindAbsent {
+		return
+	}
+	if r.recovery != nil {
+		r.recovery.recordReport(m)
+	}
+	r.adoptCommitIndex(m)
+	if m.kind == kindProbe {
+		report := r.newReport(kindReport)
+		report.To = m.From
+		r.send(report)
+		if m.hasFlag(flagFirstProbe) && r.getLeader() == 0 {
+			r.shortenElectionDelay(m.getSender().Node())
+		}
+	}
+}
+
+// adoptCommitIndex lets a replica without a leader learn from a peer that an
+// entry is committed. A replica that has not applied the removal of a voter
+// would otherwise wait for the vote of a replica that no longer exists.
+func (r *replica) adoptCommitIndex(report *message) {
+	committed := report.getCommitPosition()
+	isVoting := r.raftStatus.RaftState == raft.StateCandidate || r.election.supportedCandidate != 0
+	if r.getLeader() != 0 || isVoting || committed.Index <= r.raftStatus.Commit {
+		return
+	}
+	if r.drainReady(); r.getLeader() == 0 && r.log.contains(committed) {
+		r.step(raftpb.Message{Type: raftpb.MsgHeartbeat, From: report.From, Term: r.raftStatus.Term, Commit: committed.Index})
+		r.forgetLeader()
+	}
+}

@@ -1,0 +1,104 @@
+package multiraft
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+)
+
+const (
+	// After promptHeartbeatCount unanswered heartbeats, a follower gets one
+	// every slowHeartbeatTicks.
+	promptHeartbeatCount = 4
+	slowHeartbeatTicks   = 10
+	// commitDelayTicks is how long a partition's leader waits for an append to
+	// carry the commit index before it sends a heartbeat for that purpose.
+	commitDelayTicks = 5
+)
+
+// isPartition distinguishes the groups that exist in thousands, and therefore
+// save messages, from those whose protocols wait for followers to apply.
+func isPartition(group wire.GroupID) bool {
+	_, isPartition := group.Partition()
+	return isPartition
+}
+
+// needsHeartbeat reports whether the leader and follower have anything to settle.
+func (r *replica) needsHeartbeat(follower *followerState) bool {
+	return follower.isReachable && (r.needsPromptHeartbeat(follower) || follower.match < r.log.getLastIndex() ||
+		follower.commitIndex < r.raftStatus.Commit || follower.retainIndex < r.retainIndex)
+}
+
+// needsPromptHeartbeat reports whether the leader waits for a heartbeat response.
+func (r *replica) needsPromptHeartbeat(follower *followerState) bool {
+	return !r.leading.isCaughtUp(follower) || follower.syncedMembershipIndex < r.membership.Index ||
+		r.requests.unconfirmedRound != nil || r.leading.target != nil
+}
+
+// tickHeartbeat sends no heartbeat to a partition's follower while appends are
+// acknowledged, since each append carries the commit and retain indexes.
+func (r *replica) tickHeartbeat(follower *followerState) {
+	isOverdue := follower.match < follower.awaitedIndex
+	if follower.awaitedIndex = 0; follower.match < r.log.getLastIndex() {
+		follower.awaitedIndex = follower.match + 1
+	}
+	if !r.needsHeartbeat(follower) {
+		return
+	}
+	follower.allowsRedundantAppend = isOverdue || !follower.isReplicating
+	follower.silentTicks++
+	isDue := follower.silentTicks == commitDelayTicks
+	if isOverdue || !isPartition(r.log.group) || r.needsPromptHeartbeat(follower) {
+		isDue = follower.silentTicks <= promptHeartbeatCount
+	}
+	if isDue || follower.silentTicks%slowHeartbeatTicks == 0 {
+		r.sendHeartbeat(follower)
+	}
+}
+
+// sendHeartbeat builds what etcd/raft would, which can only broadcast.
+func (r *replica) sendHeartbeat(follower *followerState) {
+	heartbeat := raftpb.Message{
+		Type:   raftpb.MsgHeartbeat,
+		To:     uint64(follower.id),
+		Term:   r.raftStatus.Term,
+		Commit: min(follower.match, r.raftStatus.Commit),
+	}
+	if round := r.requests.unconfirmedRound; round != nil {
+		heartbeat.Context = round.context
+	}
+	r.sendRaftMessage(&heartbeat)
+}
+
+func (r *replica) completeHeartbeat(m *message) {
+	if follower := r.findFollower(wire.ReplicaID(m.To)); follower != nil {
+		m.Index, m.leaderCommit, m.retainIndex = follower.match, r.raftStatus.Commit, r.retainIndex
+		m.setFlag(flagAsksReadiness, r.leading.target != nil)
+	}
+}
+
+// completeAppend reports whether to send an append. etcd/raft answers each
+// heartbeat response of a follower that lacks entries with an empty append, or
+// with a copy of its last probe. One of those per tick is enough to detect a lost
+// append. Other empty appends only announce the commit index, which a partition's
+// followers learn from the next append or heartbeat.
+func (r *replica) completeAppend(m *message) (isAllowed bool) {
+	follower := r.findFollower(wire.ReplicaID(m.To))
+	if follower == nil {
+		return true
+	}
+	isRedundant := !follower.isReplicating && m.Index == follower.lastAppend.previousIndex
+	if len(m.Entries) == 0 {
+		isRedundant = isPartition(r.log.group) || m.Commit <= follower.lastAppend.commitIndex
+	} else {
+		follower.lastAppend.previousIndex = m.Index
+	}
+	if isRedundant {
+		if !follower.allowsRedundantAppend {
+			return false
+		}
+		follower.allowsRedundantAppend = false
+	}
+	follower.lastAppend.commitIndex, m.retainIndex = m.Commit, r.retainIndex
+	return true
+}

@@ -1,0 +1,115 @@
+package multiraft
+
+import (
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+)
+
+func (r *replica) setTarget(target Membership) {
+	if r.leading == nil || len(target.Voters) == 0 {
+		return
+	}
+	if r.leading.target == nil {
+		r.leading.resetReadiness()
+	}
+	r.leading.target = &target
+}
+
+func (s *leadingState) resetReadiness() {
+	for _, follower := range s.followers {
+		follower.isReadyToVote = false
+	}
+}
+
+// reconcileMembership takes the next step toward the leader's target.
+func (r *replica) reconcileMembership() {
+	state := r.leading
+	if state.target == nil || !r.isServing() || state.changeIndex > r.appliedIndex || r.raftStatus.LeadTransferee != 0 {
+		return
+	}
+	if state.target.hasSameMembers(r.membership) {
+		state.target = nil
+		return
+	}
+	planner := membershipPlanner{current: r.membership, target: *state.target, leader: r.id, isReady: r.isMemberReady}
+	change, isSafe := planner.planNextChange()
+	if !isSafe {
+		return
+	}
+	if change.replica == r.id {
+		r.transferLeadership(func(follower *followerState) bool { return state.target.hasVoter(follower.id) })
+		return
+	}
+	confChange := change.toConfChange(r.membership)
+	data, err := confChange.Marshal()
+	if err != nil {
+		r.abort(err)
+	}
+	entries := []raftpb.Entry{{Type: raftpb.EntryConfChange, Data: data}}
+	r.appendAsLeader(entries)
+	state.changeIndex = entries[0].Index
+}
+
+func (r *replica) isMemberReady(member wire.ReplicaID) bool {
+	if member == r.id {
+		return r.isReadyToVote()
+	}
+	follower := r.findFollower(member)
+	return follower != nil && follower.isReadyToVote && r.leading.isCaughtUp(follower)
+}
+
+func (r *replica) applyMembershipChange(entry *raftpb.Entry) {
+	change, result, err := decodeConfChange(entry)
+	if err != nil {
+		r.abort(err)
+	}
+	// The commit index is stored and announced at once, because a removed voter
+	// is soon deleted, and an election must not depend on it after a restart.
+	r.log.writeEntries(nil)
+	r.membership, r.membershipSequence = result, r.log.lastSequence
+	r.node.ApplyConfChange(change)
+	r.refreshRaftStatus()
+	if state := r.leading; state != nil {
+		r.logger.Logger.Info("membership changed", "voters", fmt.Sprint(result.Voters), "learners", fmt.Sprint(result.Learners))
+		state.followers = slices.DeleteFunc(state.followers, func(follower *followerState) bool { return !result.hasMember(follower.id) })
+		state.resetReadiness()
+		r.refreshFollowers()
+		for _, follower := range state.followers {
+			r.sendHeartbeat(follower)
+		}
+	}
+}
+
+func (r *replica) isMembershipSynced() bool {
+	return !r.needsRestore() && r.log.isSynced(r.membershipSequence)
+}
+
+// isMembershipDurable implements Status.IsMembershipDurable. Every majority then
+// includes a voter from which the others can adopt the commit index.
+func (r *replica) isMembershipDurable() bool {
+	return r.membership.hasMajority(func(voter wire.ReplicaID) bool {
+		if follower := r.findFollower(voter); follower != nil {
+			return follower.syncedMembershipIndex >= r.membership.Index
+		}
+		return voter == r.id && r.isMembershipSynced()
+	})
+}
+
+// transferLeadership hands over to the first eligible voter that is caught up.
+func (r *replica) transferLeadership(isEligible func(*followerState) bool) {
+	if r.leading == nil || r.raftStatus.LeadTransferee != 0 {
+		return
+	}
+	for _, follower := range r.leading.followers {
+		if r.membership.hasVoter(follower.id) && r.leading.isCaughtUp(follower) &&
+			follower.commitIndex >= r.membership.Index && isEligible(follower) {
+			r.node.TransferLeader(uint64(follower.id))
+			r.refreshRaftStatus()
+			return
+		}
+	}
+}

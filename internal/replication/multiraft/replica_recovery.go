@@ -1,0 +1,91 @@
+package multiraft
+
+import (
+	"cmp"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+)
+
+const (
+	// comparisonTimeoutTicks is how long a restarted replica waits for the
+	// reports of all voters before it makes do with those it has.
+	comparisonTimeoutTicks = 10
+	// longerLogTimeoutTicks is how long it reserves its vote for a peer with a
+	// longer log, which may be unable to win.
+	longerLogTimeoutTicks = 100
+)
+
+// recoveryState restricts a replica from its start until it has caught up with
+// a leader. Its disk may have gone back in time, and then its own log does not
+// show which candidates lack committed entries; the logs of its peers do.
+type recoveryState struct {
+	reports map[wire.ReplicaID]peerReport
+	// committed is the newest entry that any peer has reported as committed.
+	committed logPosition
+	// catchUpIndex is the first commit index that a leader has sent.
+	catchUpIndex uint64
+	// elapsedTicks counts the ticks without a leader.
+	elapsedTicks int
+}
+
+type peerReport struct {
+	// last is zero if the peer cannot lead.
+	last       logPosition
+	expiryTick int
+}
+
+func (s *recoveryState) recordReport(m *message) {
+	if committed := m.getCommitPosition(); s.committed.isBehind(committed) {
+		s.committed = committed
+	}
+	report := peerReport{expiryTick: s.elapsedTicks + longerLogTimeoutTicks}
+	if m.hasFlag(flagCanLead) {
+		report.last = m.getLogPosition()
+	}
+	if s.reports == nil {
+		s.reports = map[wire.ReplicaID]peerReport{}
+	}
+	if previous, exists := s.reports[m.getSender()]; !exists || previous.last != report.last || m.hasFlag(flagFirstProbe) {
+		s.reports[m.getSender()] = report
+	}
+}
+
+func (s *recoveryState) observeLeaderCommit(index uint64) {
+	s.catchUpIndex = cmp.Or(s.catchUpIndex, index)
+}
+
+// canVoteFor reports whether a candidate whose log ends at position may get this
+// replica's vote, if Raft's own rules allow it.
+func (r *replica) canVoteFor(position logPosition) bool {
+	if r.log.isEmpty() || position.isBehind(r.log.voteFloor) {
+		return false
+	}
+	state := r.recovery
+	if state == nil {
+		return true
+	}
+	if position.isBehind(state.committed) || position.Index < state.catchUpIndex {
+		return false
+	}
+	needsAllReports := state.elapsedTicks < comparisonTimeoutTicks && state.catchUpIndex == 0
+	for _, voter := range r.membership.Voters {
+		report, exists := state.reports[voter]
+		if !exists && needsAllReports && voter.Node() != r.id.Node() {
+			return false
+		}
+		if position.isBehind(report.last) && state.elapsedTicks < report.expiryTick && r.isReachable(voter) {
+			return false
+		}
+	}
+	return true
+}
+
+// checkRecovery ends the recovery once the replica has applied what the leader
+// had committed at first contact, and an entry of the leader's term.
+func (r *replica) checkRecovery() {
+	if r.recovery != nil && r.getLeader() != 0 && !r.needsRestore() && (r.leading != nil || r.recovery.catchUpIndex > 0) &&
+		r.appliedIndex >= max(r.recovery.catchUpIndex, r.recovery.committed.Index) &&
+		r.log.getPosition(r.appliedIndex).Term == r.raftStatus.Term {
+		r.recovery = nil
+	}
+}

@@ -1,0 +1,195 @@
+package multiraft
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+)
+
+// maxProposedBytes bounds the proposals that are appended but not yet applied.
+const maxProposedBytes = 16 << 20
+
+var errLeadershipLost = fmt.Errorf("leadership was lost before the proposal was applied: %w", wire.ErrUnavailable)
+
+type readCallback func(index uint64, err error)
+
+// appendedProposal waits for its entry to be applied.
+type appendedProposal struct {
+	Proposal
+	position logPosition
+}
+
+// readRound is the reads that share one confirmation of leadership.
+type readRound struct {
+	context   []byte
+	index     uint64
+	callbacks []readCallback
+}
+
+// requestQueues holds the requests that a leader has accepted.
+type requestQueues struct {
+	proposals     []appendedProposal
+	proposedBytes int
+	// queuedReads arrived after unconfirmedRound started, so they need another.
+	queuedReads      []readCallback
+	unconfirmedRound *readRound
+	confirmedRounds  []*readRound
+	roundCount       uint64
+}
+
+func (p Proposal) finish(result any, err error) {
+	if p.Done != nil {
+		p.Done(result, err)
+	}
+}
+
+// isServing reports whether the replica leads, as far as it can tell, and the
+// state machine knows it.
+func (r *replica) isServing() bool {
+	return r.leading != nil && r.leadership.IsLeader && r.leadership.Term == r.raftStatus.Term
+}
+
+// isAwaitingFirstCommit reports whether requests must wait because the replica
+// is elected but cannot serve yet.
+func (r *replica) isAwaitingFirstCommit() bool { return r.leading != nil && !r.isServing() }
+
+// canAcceptProposals reports whether propose may be called. While the previous
+// batch is not synced, proposals accumulate into the next one, which divides
+// the cost of messages and records among them.
+func (r *replica) canAcceptProposals(hasFullBatch bool) bool {
+	if r.leading == nil {
+		return true
+	}
+	return r.isServing() && r.raftStatus.LeadTransferee == 0 && r.requests.proposedBytes < maxProposedBytes &&
+		(hasFullBatch || r.log.isSynced(r.log.lastSequence))
+}
+
+// newRedirect names the leader, or else the candidate that has this vote.
+func (r *replica) newRedirect() error {
+	leader := wire.ReplicaID(cmp.Or(r.raftStatus.Lead, uint64(r.election.supportedCandidate)))
+	return &wire.NotLeaderError{Leader: leader.Node()}
+}
+
+// propose does not retain the slice.
+func (r *replica) propose(proposals []Proposal) {
+	entries := make([]raftpb.Entry, 0, len(proposals))
+	firstAccepted := len(r.requests.proposals)
+	for _, proposal := range proposals {
+		if !r.isServing() || proposal.Term != 0 && proposal.Term != r.raftStatus.Term {
+			r.verifyLeader()
+			proposal.finish(nil, r.newRedirect())
+			continue
+		}
+		entries = append(entries, raftpb.Entry{Data: proposal.Data})
+		r.requests.proposals = append(r.requests.proposals, appendedProposal{Proposal: proposal})
+		r.requests.proposedBytes += entryOverheadBytes + len(proposal.Data)
+	}
+	if len(entries) == 0 {
+		return
+	}
+	r.appendAsLeader(entries)
+	for index := range entries {
+		r.requests.proposals[firstAccepted+index].position = logPosition{Term: entries[index].Term, Index: entries[index].Index}
+	}
+}
+
+// appendAsLeader assigns the entries their terms and indexes.
+func (r *replica) appendAsLeader(entries []raftpb.Entry) {
+	if err := r.node.Step(raftpb.Message{Type: raftpb.MsgProp, From: uint64(r.id), Entries: entries}); err != nil || entries[0].Index == 0 {
+		panic(fmt.Sprintf("leader %s of group %d did not append %d entries: %v", r.id, r.log.group, len(entries), err))
+	}
+}
+
+// attachProposals marks the entries of batch that local proposals wait for.
+func (r *replica) attachProposals(batch []Entry) {
+	waiting := r.requests.proposals
+	for index := 0; index < len(batch) && len(waiting) > 0; index++ {
+		if entry := &batch[index]; waiting[0].position == (logPosition{Term: entry.Term, Index: entry.Index}) {
+			entry.IsLocal, entry.Context = true, waiting[0].Context
+			waiting = waiting[1:]
+		}
+	}
+}
+
+func (r *replica) completeProposals(batch []Entry) {
+	count := 0
+	for index := range batch {
+		if batch[index].IsLocal {
+			proposal := &r.requests.proposals[count]
+			r.requests.proposedBytes -= entryOverheadBytes + len(proposal.Data)
+			proposal.finish(batch[index].Result, nil)
+			count++
+		}
+	}
+	r.requests.proposals = slices.Delete(r.requests.proposals, 0, count)
+}
+
+// read does not retain the slice. advance refuses the reads on a follower.
+func (r *replica) read(callbacks []readCallback) {
+	r.requests.queuedReads = append(r.requests.queuedReads, callbacks...)
+	r.verifyLeader()
+}
+
+func (r *replica) canStartReadRound() bool {
+	return len(r.requests.queuedReads) > 0 && r.requests.unconfirmedRound == nil && r.isServing()
+}
+
+// startReadRound requires an applied entry of the current term. etcd/raft does
+// not when there is a single voter, and would then return a stale index.
+func (r *replica) startReadRound() {
+	if !r.canStartReadRound() {
+		return
+	}
+	r.requests.roundCount++
+	// No context is ever reused, or a delayed response could confirm a later round.
+	context := wire.AppendUvarint(wire.AppendUvarint(nil, r.raftStatus.Term), r.requests.roundCount)
+	r.requests.unconfirmedRound = &readRound{context: context, callbacks: r.requests.queuedReads}
+	r.requests.queuedReads = nil
+	r.node.ReadIndex(context)
+}
+
+func (r *replica) confirmReads(state raft.ReadState) {
+	if round := r.requests.unconfirmedRound; round != nil && bytes.Equal(round.context, state.RequestCtx) {
+		round.index = state.Index
+		r.requests.confirmedRounds = append(r.requests.confirmedRounds, round)
+		r.requests.unconfirmedRound = nil
+	}
+}
+
+func (r *replica) completeReads() {
+	rounds := r.requests.confirmedRounds
+	count := 0
+	for ; count < len(rounds) && rounds[count].index <= r.appliedIndex; count++ {
+		for _, done := range rounds[count].callbacks {
+			done(rounds[count].index, nil)
+		}
+	}
+	r.requests.confirmedRounds = slices.Delete(rounds, 0, count)
+}
+
+// failRequests answers every request of a replica that does not lead.
+func (r *replica) failRequests() {
+	failed := r.requests
+	r.requests = requestQueues{roundCount: failed.roundCount}
+	if r.isAwaitingFirstCommit() {
+		r.requests.queuedReads, failed.queuedReads = failed.queuedReads, nil
+	}
+	for _, proposal := range failed.proposals {
+		proposal.finish(nil, errLeadershipLost)
+	}
+	if failed.unconfirmedRound != nil {
+		failed.confirmedRounds = append(failed.confirmedRounds, failed.unconfirmedRound)
+	}
+	for _, round := range failed.confirmedRounds {
+		failed.queuedReads = append(failed.queuedReads, round.callbacks...)
+	}
+	for _, done := range failed.queuedReads {
+		done(0, r.newRedirect())
+	}
+}

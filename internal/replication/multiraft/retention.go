@@ -1,0 +1,88 @@
+package multiraft
+
+import (
+	"context"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/replication/wal"
+	"github.com/harbornote/shredstore/internal/sys/wait"
+)
+
+const (
+	// softRetentionDivisor relates MaxRetainedBytes to the log that is kept
+	// while no member lags. That part bounds the replay after a restart, and
+	// sets how often state machines flush and idle groups rewrite their state.
+	softRetentionDivisor = 16
+	retentionInterval    = 200 * time.Millisecond
+)
+
+// getRetentionLimits also returns the active segment, and whether any segment
+// is due to be retired.
+func (h *Host) getRetentionLimits() (limits retentionLimits, active wal.SegmentID, isExceeded bool) {
+	first, active := h.log.GetReplayRange()
+	getLimit := func(retainedBytes int64) wal.SegmentID {
+		return wal.SegmentID(max(int64(active)+1-max(retainedBytes/h.config.SegmentBytes, 1), 0))
+	}
+	limits = retentionLimits{
+		soft: getLimit(h.config.MaxRetainedBytes / softRetentionDivisor),
+		hard: getLimit(max(h.config.MaxRetainedBytes, 2*h.config.SegmentBytes)),
+	}
+	return limits, active, first < limits.soft
+}
+
+func (h *Host) requestRetention() {
+	if _, _, isExceeded := h.getRetentionLimits(); isExceeded {
+		select {
+		case h.retentionRequests <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// runRetention is separate from the clock because it waits for the disk.
+func (h *Host) runRetention(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-h.retentionRequests:
+		}
+		if err := h.retireSegments(); err != nil {
+			h.fail(err)
+			return
+		}
+		if wait.Sleep(ctx, retentionInterval) != nil {
+			return
+		}
+	}
+}
+
+// retireSegments retires what no group needs, and asks the groups that still
+// need old segments to release them.
+func (h *Host) retireSegments() error {
+	// A group that is created after this point writes to active or later.
+	limits, oldestNeeded, _ := h.getRetentionLimits()
+	h.mutex.Lock()
+	for id, log := range h.logs {
+		if log.getOldestSegment() < limits.soft {
+			if group := h.groups[id]; group != nil {
+				group.enqueueTask(func(r *replica) { r.releaseSegments(limits) })
+			} else if log.stateSegment < limits.soft {
+				log.writeState(recordState, log.groupState)
+			}
+		}
+		oldestNeeded = min(oldestNeeded, log.getOldestSegment())
+	}
+	h.mutex.Unlock()
+	if err := h.log.RetireBefore(oldestNeeded); err != nil || h.config.StoresValues {
+		return err
+	}
+	for _, segment := range h.log.ListSegments() {
+		if segment.IsRetired {
+			if err := h.log.Free(segment.ID); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

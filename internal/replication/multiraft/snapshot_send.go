@@ -1,0 +1,150 @@
+package multiraft
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/replication/transport"
+	"github.com/harbornote/shredstore/internal/sys/wait"
+)
+
+const (
+	maxOutgoingSnapshotCount = 4
+	snapshotChunkBytes       = 1 << 20
+	// snapshotTimeout bounds each step of a transfer on both sides. The last
+	// step includes the recipient's flush.
+	snapshotTimeout = 5 * time.Minute
+	// A chunk is retried, so that a brief outage does not restart a long transfer.
+	maxChunkAttemptCount = 20
+	chunkRetryDelay      = 250 * time.Millisecond
+)
+
+// rateLimiter spaces the chunks of all outgoing snapshots.
+type rateLimiter struct {
+	bytesPerSecond int64
+
+	mutex    sync.Mutex
+	nextTime time.Time
+}
+
+func (l *rateLimiter) waitForBytes(ctx context.Context, byteCount int) error {
+	l.mutex.Lock()
+	delay := max(time.Until(l.nextTime), 0)
+	l.nextTime = time.Now().Add(delay + time.Duration(byteCount)*time.Second/time.Duration(l.bytesPerSecond))
+	l.mutex.Unlock()
+	return wait.Sleep(ctx, delay)
+}
+
+func (g *Group) runSnapshotTransfer(recipient wire.ReplicaID, term uint64) {
+	select {
+	case g.host.snapshotSlots <- struct{}{}:
+	case <-g.ctx.Done():
+		return
+	}
+	startTime := time.Now()
+	err := g.sendSnapshot(recipient, term)
+	<-g.host.snapshotSlots
+	g.enqueueTask(func(r *replica) { r.finishSnapshot(recipient, term, err == nil) })
+
+	level := slog.LevelWarn
+	if err == nil {
+		level = slog.LevelInfo
+		g.host.metrics.snapshotsSent.Inc()
+	} else if errors.Is(err, wire.ErrStale) || g.ctx.Err() != nil {
+		level = slog.LevelDebug
+	}
+	g.host.config.Logger.Log(g.ctx, level, "snapshot transfer ended",
+		"group", g.id, "recipient", recipient.String(), "duration", time.Since(startTime), "error", err)
+}
+
+func (g *Group) sendSnapshot(recipient wire.ReplicaID, term uint64) error {
+	snapshot, offer, err := g.openSnapshot(recipient, term)
+	if err != nil {
+		return err
+	}
+	defer snapshot.Close()
+	peer := g.host.config.Endpoint.To(recipient.Node())
+	offerContext, cancel := context.WithTimeout(g.ctx, snapshotTimeout)
+	defer cancel()
+	accepted, err := transport.CallJSON[snapshotAcceptance](offerContext, peer, transport.LaneBulk, methodOfferSnapshot, offer)
+	if err != nil {
+		return fmt.Errorf("offer snapshot at index %d: %w", offer.Position.Index, err)
+	}
+	writer := &snapshotWriter{group: g, peer: peer, transferID: accepted.TransferID}
+	if err := snapshot.Write(g.ctx, accepted.SinceIndex, writer); err != nil {
+		// The recipient's restore would otherwise wait for snapshotTimeout.
+		writer.data, writer.err = nil, nil
+		_ = writer.sendChunk(chunkAborted)
+		return fmt.Errorf("write snapshot at index %d: %w", offer.Position.Index, err)
+	}
+	return writer.sendChunk(chunkLast)
+}
+
+// openSnapshot waits for the worker even while the group stops, so that no
+// opened snapshot is left unclosed.
+func (g *Group) openSnapshot(recipient wire.ReplicaID, term uint64) (snapshot Snapshot, offer snapshotOffer, err error) {
+	err = errStopped
+	opened := make(chan struct{})
+	g.enqueueTask(func(r *replica) {
+		snapshot, offer, err = r.openSnapshot(recipient, term)
+		close(opened)
+	})
+	select {
+	case <-opened:
+	case <-g.stopped:
+	}
+	return snapshot, offer, err
+}
+
+// snapshotWriter sends a stream as a sequence of calls.
+type snapshotWriter struct {
+	group      *Group
+	peer       transport.Caller
+	transferID uint64
+	chunkIndex uint32
+	data       []byte
+	// err is sticky, so that no stream with a gap can complete.
+	err error
+}
+
+func (w *snapshotWriter) Write(data []byte) (int, error) {
+	for offset := 0; offset < len(data); {
+		count := min(len(data)-offset, snapshotChunkBytes-len(w.data))
+		w.data = append(w.data, data[offset:offset+count]...)
+		offset += count
+		if len(w.data) == snapshotChunkBytes {
+			if err := w.sendChunk(chunkMore); err != nil {
+				return offset, err
+			}
+		}
+	}
+	return len(data), nil
+}
+
+func (w *snapshotWriter) sendChunk(kind chunkKind) error {
+	host := w.group.host
+	if w.err == nil {
+		w.err = host.snapshotLimiter.waitForBytes(w.group.ctx, len(w.data))
+	}
+	if w.err != nil {
+		return w.err
+	}
+	host.metrics.snapshotBytes.Add(float64(len(w.data)))
+	ctx, cancel := context.WithTimeout(w.group.ctx, snapshotTimeout)
+	defer cancel()
+	payload := appendChunkTrailer(w.data, chunkTrailer{w.group.id, w.transferID, w.chunkIndex, kind})
+	for range maxChunkAttemptCount {
+		_, w.err = w.peer.Call(ctx, transport.LaneBulk, methodSnapshotChunk, payload)
+		if !errors.Is(w.err, wire.ErrUnavailable) || kind == chunkAborted || wait.Sleep(ctx, chunkRetryDelay) != nil {
+			break
+		}
+	}
+	w.data = payload[:0]
+	w.chunkIndex++
+	return w.err
+}

@@ -1,0 +1,98 @@
+package multiraft
+
+import (
+	"context"
+	"io"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/replication/wal"
+)
+
+// Entry is a committed log entry that is also synced on this node.
+type Entry struct {
+	Index uint64
+	Term  uint64
+	// Data is the proposed command. It is empty in Raft's own entries, which
+	// only advance the applied index. It must not be modified. It may be
+	// retained, but it shares its allocation with other entries.
+	Data []byte
+	// Location addresses Data in this node's log.
+	Location wal.Location
+	// Voters is the voter set as of this entry, in ascending order. It is the
+	// same on every replica and in every replay, and must not be modified.
+	Voters []wire.ReplicaID
+	// IsLocal means that a Proposal on this node waits for the entry.
+	IsLocal bool
+	// Context is that Proposal's Context.
+	Context any
+	// Result is set by Apply and passed to that Proposal's Done.
+	Result any
+}
+
+// Leadership is a replica's view of who leads its group.
+type Leadership struct {
+	Term uint64
+	// Leader is zero while no leader is known.
+	Leader wire.NodeID
+	// IsLeader means that this replica leads and has applied every entry of
+	// earlier terms. Only ReadIndex proves that it still does.
+	IsLeader bool
+}
+
+// StateMachine is the replicated state of one group.
+//
+// Apply, OpenSnapshot and ObserveLeadership run on the group's worker, one at
+// a time; they may call the Group's non-blocking methods. Apply and
+// OpenSnapshot never overlap with RestoreSnapshot. GetDurableIndex and
+// RequestFlush may be called at any time and must not block.
+type StateMachine interface {
+	// Apply applies consecutive entries, starting after the durable index that
+	// the state machine reported at StartGroup or after a restored snapshot.
+	// The first index of a new group is 2. Apply need not sync anything and
+	// must not retain the slice. An error fails the host.
+	Apply(entries []Entry) error
+	// GetDurableIndex returns the applied index, empty entries included, that
+	// would survive a crash, or 0. The log is truncated no further.
+	GetDurableIndex() uint64
+	// RequestFlush asks that the durable index soon reach the applied index.
+	// It is repeated until then, for many groups at once.
+	RequestFlush()
+	// OpenSnapshot quickly captures the state as of an index between the
+	// durable and the applied index. If that precedes the latest membership
+	// change, the host closes the snapshot, calls RequestFlush and retries.
+	OpenSnapshot() (snapshot Snapshot, index uint64, err error)
+	// RestoreSnapshot replaces all state with the output of Snapshot.Write and
+	// returns once the durable index equals index. The reader returns io.EOF
+	// only after a complete stream. The restore need not be atomic: after an
+	// error or a crash, nothing is applied until another restore has succeeded.
+	RestoreSnapshot(ctx context.Context, index uint64, reader io.Reader) error
+	// ObserveLeadership reports each change of leadership.
+	ObserveLeadership(leadership Leadership)
+}
+
+// Snapshot is a point-in-time view of a state machine.
+type Snapshot interface {
+	// Write streams the state. It runs on its own goroutine, concurrently with
+	// Apply. The writer is buffered and rate-limited. The receiver's state is
+	// intact as of sinceIndex (0 if it is empty, or after an interrupted
+	// restore), so Write may send only the later changes, or ignore sinceIndex.
+	Write(ctx context.Context, sinceIndex uint64, writer io.Writer) error
+	// Close releases the view.
+	Close()
+}
+
+// CampaignGate is an optional extension of StateMachine.
+type CampaignGate interface {
+	// IsWarmingUp reports whether the replica would be a slow leader for now. It then
+	// lets the other voters campaign first. It must not block.
+	IsWarmingUp() bool
+}
+
+// PromotionGate is an optional extension of StateMachine.
+type PromotionGate interface {
+	// IsReadyToVote is polled on every replica's worker while a membership
+	// change is pending, and must not block. A learner is promoted only after it
+	// has returned true; a voter is removed only after a majority of the
+	// remaining voters have returned true since they applied the last change.
+	IsReadyToVote() bool
+}

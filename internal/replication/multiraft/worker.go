@@ -1,0 +1,211 @@
+package multiraft
+
+import (
+	"errors"
+	"math"
+	"runtime"
+	"sync"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/replication/wal"
+)
+
+// minWorkerCount leaves workers for other groups while some wait in Apply.
+const minWorkerCount = 8
+
+// workerPool runs scheduled groups in order of arrival. A group is in the queue
+// or on a worker at most once. Workers start on demand.
+type workerPool struct {
+	maxWorkerCount int
+	workers        sync.WaitGroup
+
+	mutex       sync.Mutex
+	nonEmpty    sync.Cond
+	queue       []*Group
+	queueStart  int
+	workerCount int
+	idleCount   int
+	isClosed    bool
+}
+
+func newWorkerPool() *workerPool {
+	pool := &workerPool{maxWorkerCount: max(runtime.GOMAXPROCS(0), minWorkerCount)}
+	pool.nonEmpty.L = &pool.mutex
+	return pool
+}
+
+func (p *workerPool) schedule(group *Group) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.queueStart > len(p.queue)/2 {
+		length := copy(p.queue, p.queue[p.queueStart:])
+		clear(p.queue[length:])
+		p.queue, p.queueStart = p.queue[:length], 0
+	}
+	p.queue = append(p.queue, group)
+	switch {
+	case p.idleCount > 0:
+		p.idleCount--
+		p.nonEmpty.Signal()
+	case p.workerCount < p.maxWorkerCount:
+		p.workerCount++
+		p.workers.Go(func() {
+			for next := p.takeGroup(); next != nil; next = p.takeGroup() {
+				next.run()
+			}
+		})
+	}
+}
+
+// takeGroup waits for a scheduled group. It returns nil once the pool is closed.
+func (p *workerPool) takeGroup() *Group {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for p.queueStart == len(p.queue) {
+		if p.isClosed {
+			return nil
+		}
+		p.idleCount++
+		p.nonEmpty.Wait()
+	}
+	p.queueStart++
+	return p.queue[p.queueStart-1]
+}
+
+// close requires that every group has stopped.
+func (p *workerPool) close() {
+	p.mutex.Lock()
+	p.isClosed = true
+	p.nonEmpty.Broadcast()
+	p.mutex.Unlock()
+	p.workers.Wait()
+}
+
+// run passes the waiting events to the replica.
+func (g *Group) run() {
+	g.mutex.Lock()
+	g.events, g.spareEvents, g.hasEvents = g.spareEvents, g.events, false
+	isStopping := g.isStopping
+	g.mutex.Unlock()
+
+	var hasMoreWork bool
+	if !isStopping {
+		err := g.replica.runGuarded(func() {
+			g.deliverEvents(&g.spareEvents)
+			g.deliverProposals()
+			hasMoreWork = g.replica.advance()
+		})
+		if err == nil {
+			g.finishRun(hasMoreWork)
+			return
+		}
+		g.host.fail(err)
+	}
+	g.shutDown()
+}
+
+func (g *Group) deliverEvents(events *groupEvents) {
+	for index := range events.messages {
+		g.replica.receive(&events.messages[index])
+	}
+	for _, task := range events.tasks {
+		task(g.replica)
+	}
+	if events.hasTick {
+		g.replica.tick()
+	}
+	if len(events.reads) > 0 {
+		g.replica.read(events.reads)
+	}
+	clear(events.messages)
+	clear(events.reads)
+	*events = groupEvents{messages: events.messages[:0], reads: events.reads[:0]}
+}
+
+func (g *Group) deliverProposals() {
+	g.mutex.Lock()
+	if len(g.proposals) == 0 || !g.replica.canAcceptProposals(g.proposalBytes >= fullBatchBytes) {
+		g.mutex.Unlock()
+		return
+	}
+	proposals := g.proposals
+	g.proposals, g.proposalBytes = g.spareProposals, 0
+	g.mutex.Unlock()
+	g.replica.propose(proposals)
+	clear(proposals)
+	g.spareProposals = proposals[:0]
+}
+
+func (g *Group) finishRun(hasMoreWork bool) {
+	if needsTicks := g.replica.needsTicks(); needsTicks != g.needsTicks.Load() {
+		if g.needsTicks.Store(needsTicks); needsTicks {
+			g.host.clock.requestFastTicks()
+		}
+	}
+	wakeBytes := math.MaxInt
+	if g.replica.canAcceptProposals(false) {
+		wakeBytes = 1
+	} else if g.replica.canAcceptProposals(true) {
+		wakeBytes = fullBatchBytes
+	}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.isScheduled, g.wakeBytes, g.heldReadCount = false, wakeBytes, len(g.replica.requests.queuedReads)
+	if hasMoreWork || g.hasEvents || g.isStopping || g.proposalBytes >= wakeBytes {
+		g.scheduleLocked()
+	}
+}
+
+// shutDown answers every request. isScheduled stays set, so it runs only once.
+func (g *Group) shutDown() {
+	g.startStopping()
+	g.needsTicks.Store(false)
+	g.replica.stop()
+	for _, proposal := range g.proposals {
+		proposal.finish(nil, errStopped)
+	}
+	for _, done := range append(g.spareEvents.reads, g.events.reads...) {
+		done(0, errStopped)
+	}
+	close(g.stopped)
+}
+
+// groupEnvironment implements environment with the host's network and disk.
+type groupEnvironment struct{ *Group }
+
+func (e groupEnvironment) sendMessage(m *message) { e.host.sendMessage(m) }
+
+func (e groupEnvironment) isReachable(node wire.NodeID) bool {
+	return e.host.detector.isReachable(node)
+}
+
+func (e groupEnvironment) startFetch(firstIndex uint64, slots []entrySlot) {
+	e.background.Go(func() {
+		entries, err := readEntries(e.host.log, firstIndex, slots)
+		e.enqueueTask(func(r *replica) {
+			if err != nil && !errors.Is(err, wal.ErrSegmentFreed) {
+				r.abort(err)
+			}
+			r.finishFetch(entries)
+		})
+	})
+}
+
+func (e groupEnvironment) startSnapshot(recipient wire.ReplicaID, term uint64) {
+	e.background.Go(func() { e.runSnapshotTransfer(recipient, term) })
+}
+
+func (e groupEnvironment) publishStatus(status Status) {
+	e.statusMutex.Lock()
+	wasLeader, previousLastIndex := e.status.IsLeader, e.status.LastIndex
+	e.status = status
+	e.statusMutex.Unlock()
+	if status.LastIndex > previousLastIndex && !status.IsRecovering {
+		e.host.appendedEntryCount.Add(status.LastIndex - previousLastIndex)
+		e.hasAppended.Store(true)
+	}
+	if status.IsLeader && !wasLeader {
+		e.host.metrics.electionsWon.Inc()
+		e.host.config.Logger.Debug("became leader", "group", e.id, "term", status.Term)
+	}
+}

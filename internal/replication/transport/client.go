@@ -1,0 +1,193 @@
+package transport
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+)
+
+type callResult struct {
+	payload []byte
+	err     error
+}
+
+var resultChannelPool = sync.Pool{New: func() any { return make(chan callResult, 1) }}
+
+// pendingCall receives exactly one result, from whoever removes it from
+// clientConnection.pending.
+type pendingCall struct {
+	result       chan callResult
+	requestBytes int
+}
+
+type connectionFailure struct {
+	err  error
+	time time.Time
+}
+
+// clientConnection is the dialing side of a connection: it sends requests and
+// messages, and receives replies and messages.
+type clientConnection struct {
+	config  *Config
+	peer    PeerInfo
+	ctx     context.Context
+	cancel  context.CancelFunc
+	queue   *sendQueue
+	monitor *livenessMonitor
+	reverse *session
+	failure atomic.Pointer[connectionFailure]
+
+	mu           sync.Mutex
+	lastCallID   uint32
+	pending      map[uint32]pendingCall
+	pendingBytes int
+	refusal      error // if set, new calls fail with it
+}
+
+func newClientConnection(endpoint *Endpoint, peer PeerInfo) *clientConnection {
+	c := &clientConnection{config: &endpoint.config, peer: peer, queue: newSendQueue(), pending: map[uint32]pendingCall{}}
+	c.ctx, c.cancel = context.WithCancel(endpoint.ctx)
+	c.monitor = newLivenessMonitor(c)
+	c.reverse = c.newReverseSession(endpoint)
+	return c
+}
+
+// run dials the peer and serves the connection until it fails.
+func (c *clientConnection) run() {
+	var goroutines sync.WaitGroup
+	defer goroutines.Wait()
+	goroutines.Go(func() { c.fail(c.monitor.run()) })
+	socket, roundTripTime, err := dialPeer(c.ctx, c.config, c.peer, &c.monitor.readCount)
+	if err != nil {
+		c.fail(err)
+		return
+	}
+	c.monitor.roundTripNanos.Store(int64(roundTripTime))
+	goroutines.Go(func() { c.fail(c.queue.drain(c.ctx, socket)) })
+	c.fail(readFrames(socket, MaxPayloadBytes, c.handleFrame))
+}
+
+func (c *clientConnection) handleFrame(header frameHeader, payload []byte) error {
+	switch header.kind {
+	case frameReply:
+		c.completeCall(header.callID, callResult{payload: payload})
+	case frameError:
+		c.completeCall(header.callID, callResult{err: wire.NewDecoder(payload).RemoteError()})
+	case frameMessage:
+		c.reverse.endpoint.dispatchRequest(Request{Peer: c.reverse.peer, Payload: payload, session: c.reverse, header: header})
+	case framePong:
+		c.monitor.notifyPong()
+	default:
+		return fmt.Errorf("server sent frame kind %d", header.kind)
+	}
+	return nil
+}
+
+func (c *clientConnection) call(ctx context.Context, method wire.Method, payload []byte) ([]byte, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, c.newUnavailableError(err)
+	}
+	results := resultChannelPool.Get().(chan callResult)
+	defer resultChannelPool.Put(results)
+	callID, err := c.registerCall(pendingCall{result: results, requestBytes: len(payload)})
+	if err != nil {
+		return nil, err
+	}
+	header := frameHeader{kind: frameRequest, method: method, callID: callID}
+	if deadline, exists := ctx.Deadline(); exists {
+		header.timeoutMillis = uint32(min(max(time.Until(deadline).Milliseconds(), 0)+1, math.MaxUint32))
+	}
+	if err := c.queue.push(header, payload, maxRequestQueueBytes); err != nil {
+		c.completeCall(callID, callResult{err: err})
+	}
+	c.monitor.notifyCall()
+	var result callResult
+	select {
+	case result = <-results:
+	case <-ctx.Done():
+		c.completeCall(callID, callResult{err: c.newUnavailableError(ctx.Err())})
+		result = <-results
+	}
+	return result.payload, result.err
+}
+
+func (c *clientConnection) registerCall(call pendingCall) (callID uint32, err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.refusal != nil {
+		return 0, c.refusal
+	}
+	for inUse := true; inUse; { // call IDs wrap around
+		c.lastCallID++
+		_, inUse = c.pending[c.lastCallID]
+	}
+	c.pending[c.lastCallID] = call
+	c.pendingBytes += frameHeaderBytes + call.requestBytes
+	return c.lastCallID, nil
+}
+
+// completeCall delivers result unless the call has already completed.
+func (c *clientConnection) completeCall(callID uint32, result callResult) {
+	c.mu.Lock()
+	call, exists := c.pending[callID]
+	if exists {
+		delete(c.pending, callID)
+		c.pendingBytes -= frameHeaderBytes + call.requestBytes
+	}
+	c.mu.Unlock()
+	if exists {
+		call.result <- result
+	}
+}
+
+// getPendingBytes returns the size of the unanswered request frames.
+func (c *clientConnection) getPendingBytes() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.pendingBytes
+}
+
+func (c *clientConnection) countPendingCalls() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.pending)
+}
+
+// refuseCalls fails pending calls with err, and new ones until acceptCalls.
+func (c *clientConnection) refuseCalls(err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.refusal = err
+	for _, call := range c.pending {
+		call.result <- callResult{err: err}
+	}
+	clear(c.pending)
+	c.pendingBytes = 0
+}
+
+func (c *clientConnection) acceptCalls() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.failure.Load() == nil {
+		c.refusal = nil
+	}
+}
+
+// fail ends the connection. Only the first cause is kept.
+func (c *clientConnection) fail(cause error) {
+	failure := &connectionFailure{err: c.newUnavailableError(cause), time: time.Now()}
+	if c.failure.CompareAndSwap(nil, failure) {
+		c.cancel()
+		c.queue.close()
+		c.refuseCalls(failure.err)
+	}
+}
+
+func (c *clientConnection) newUnavailableError(cause error) error {
+	return fmt.Errorf("%s node at %s is %w: %w", c.peer.Role, c.peer.Address, wire.ErrUnavailable, cause)
+}

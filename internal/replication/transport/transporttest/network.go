@@ -1,0 +1,157 @@
+// Package transporttest connects transport endpoints over loopback TLS for
+// package tests, and partitions them on request.
+package transporttest
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/crypto/pki"
+	"github.com/harbornote/shredstore/internal/replication/transport"
+)
+
+// pingTimeout is long enough that a loaded test machine fails no call.
+const pingTimeout = 10 * time.Second
+
+// link is an unordered pair of nodes.
+type link [2]wire.NodeID
+
+func newLink(a, b wire.NodeID) link { return link{min(a, b), max(a, b)} }
+
+// Network is a set of endpoints that share an authority and a directory.
+type Network struct {
+	t         testing.TB
+	authority *pki.Authority
+
+	endpointsMu sync.Mutex
+	endpoints   map[transport.PeerInfo]*transport.Endpoint
+
+	mu          sync.Mutex
+	isolated    map[wire.NodeID]bool
+	cut         map[link]bool
+	delays      map[wire.NodeID]time.Duration
+	connections map[link][]net.Conn
+}
+
+// NewNetwork returns an empty network whose endpoints close with the test.
+func NewNetwork(t testing.TB) *Network {
+	t.Helper()
+	authority, err := pki.NewAuthority(wire.ClusterID{1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return &Network{
+		t: t, authority: authority, endpoints: map[transport.PeerInfo]*transport.Endpoint{},
+		isolated: map[wire.NodeID]bool{}, cut: map[link]bool{}, connections: map[link][]net.Conn{},
+		delays: map[wire.NodeID]time.Duration{},
+	}
+}
+
+// AddEndpoint starts the node called name and enters it in every directory. To
+// restart a node, add it again: its previous endpoint is closed.
+func (n *Network) AddEndpoint(name string, role wire.Role) *transport.Endpoint {
+	n.t.Helper()
+	credentials, err := pki.NewCredentials(n.authority.Certificate(), name, role)
+	if err != nil {
+		n.t.Fatal(err)
+	}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err := errors.Join(err, n.authority.Certify(credentials)); err != nil {
+		n.t.Fatal(err)
+	}
+	info := transport.PeerInfo{ID: wire.NewNodeID(name), Role: role, Address: listener.Addr().String()}
+	endpoint := transport.NewEndpoint(transport.Config{
+		Credentials: credentials, PingTimeout: pingTimeout, Dial: n.newDialer(info.ID),
+	})
+	endpoint.Serve(listener)
+	n.t.Cleanup(endpoint.Close)
+
+	n.endpointsMu.Lock()
+	defer n.endpointsMu.Unlock()
+	for otherInfo, other := range n.endpoints {
+		if otherInfo.ID == info.ID {
+			other.Close()
+			delete(n.endpoints, otherInfo)
+			continue
+		}
+		other.SetPeer(info)
+		endpoint.SetPeer(otherInfo)
+	}
+	endpoint.SetPeer(info)
+	n.endpoints[info] = endpoint
+	return endpoint
+}
+
+func (n *Network) newDialer(source wire.NodeID) transport.DialFunc {
+	dial := transport.NewTCPDialer(nil)
+	return func(ctx context.Context, peer transport.PeerInfo) (net.Conn, error) {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		pair := newLink(source, peer.ID)
+		if n.isBlocked(pair) {
+			return nil, errors.New("network partition")
+		}
+		connection, err := dial(ctx, peer)
+		if err != nil {
+			return nil, err
+		}
+		n.connections[pair] = append(n.connections[pair], connection)
+		if delay := n.delays[source] + n.delays[peer.ID]; delay > 0 {
+			return newDelayedConn(connection, delay), nil
+		}
+		return connection, nil
+	}
+}
+
+// SetDelay lengthens every round trip from or to node by delay. It closes the
+// node's current connections.
+func (n *Network) SetDelay(node wire.NodeID, delay time.Duration) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.delays[node] = delay
+	n.closeConnections(func(pair link) bool { return pair[0] == node || pair[1] == node })
+}
+
+func (n *Network) isBlocked(pair link) bool {
+	return pair[0] != pair[1] && (n.cut[pair] || n.isolated[pair[0]] || n.isolated[pair[1]])
+}
+
+// Isolate cuts node off from all other nodes until Heal.
+func (n *Network) Isolate(node wire.NodeID) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.isolated[node] = true
+	n.closeConnections(n.isBlocked)
+}
+
+// Cut separates two nodes from each other until Heal.
+func (n *Network) Cut(a, b wire.NodeID) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.cut[newLink(a, b)] = true
+	n.closeConnections(n.isBlocked)
+}
+
+// Heal ends every partition.
+func (n *Network) Heal() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	clear(n.isolated)
+	clear(n.cut)
+}
+
+func (n *Network) closeConnections(isSelected func(link) bool) {
+	for pair, connections := range n.connections {
+		if isSelected(pair) {
+			for _, connection := range connections {
+				_ = connection.Close()
+			}
+			delete(n.connections, pair)
+		}
+	}
+}

@@ -1,0 +1,191 @@
+package wal
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/sys/directio"
+)
+
+const (
+	// blockBytes aligns batches, as direct I/O requires. It also keeps a torn
+	// write from touching a block that holds synced records.
+	blockBytes = directio.BlockBytes
+	// batchMagic ends with the format version.
+	batchMagic        = "SHW1"
+	batchHeaderBytes  = 36
+	recordHeaderBytes = 4
+	// maxBatchBytes bounds the latency of one write. Only a batch with a single
+	// record exceeds it.
+	maxBatchBytes      = 4 << 20
+	minBufferBytes     = 16 << 10
+	maxSpareBatchCount = 3
+)
+
+// batchHeader precedes the records of a batch.
+type batchHeader struct {
+	logID           uint64
+	segment         SegmentID
+	sequence        uint64
+	payloadBytes    uint32
+	payloadChecksum uint32
+}
+
+// encode overwrites the start of buffer.
+func (h batchHeader) encode(buffer []byte) {
+	buffer = append(buffer[:0], batchMagic...)
+	buffer = wire.AppendUint64(buffer, h.logID)
+	buffer = wire.AppendUint32(buffer, uint32(h.segment))
+	buffer = wire.AppendUint64(buffer, h.sequence)
+	buffer = wire.AppendUint32(buffer, h.payloadBytes)
+	buffer = wire.AppendUint32(buffer, h.payloadChecksum)
+	wire.AppendUint32(buffer, computeChecksum(buffer))
+}
+
+// decodeBatchHeader reports whether data starts with an intact header.
+func decodeBatchHeader(data []byte) (batchHeader, bool) {
+	if len(data) < batchHeaderBytes || string(data[:len(batchMagic)]) != batchMagic {
+		return batchHeader{}, false
+	}
+	decoder := wire.NewDecoder(data[len(batchMagic):batchHeaderBytes])
+	header := batchHeader{
+		logID:           decoder.Uint64(),
+		segment:         SegmentID(decoder.Uint32()),
+		sequence:        decoder.Uint64(),
+		payloadBytes:    decoder.Uint32(),
+		payloadChecksum: decoder.Uint32(),
+	}
+	return header, decoder.Uint32() == computeChecksum(data[:batchHeaderBytes-checksumBytes])
+}
+
+// getPayload returns the records of the batch that data starts with, and
+// whether they are intact.
+func (h batchHeader) getPayload(data []byte) ([]byte, bool) {
+	payload := data[batchHeaderBytes:]
+	if uint64(h.payloadBytes) > uint64(len(payload)) {
+		return payload, false
+	}
+	payload = payload[:h.payloadBytes]
+	return payload, computeChecksum(payload) == h.payloadChecksum
+}
+
+// visitRecords passes visit each record of payload with its offset in the batch.
+func visitRecords(payload []byte, visit func(offset int, record []byte) error) error {
+	decoder := wire.NewDecoder(payload)
+	for decoder.Remaining() > 0 {
+		record := decoder.Next(int(decoder.Uint32()))
+		if decoder.Err() != nil {
+			return fmt.Errorf("a record exceeds its batch of %d bytes: %w", len(payload), wire.ErrCorrupt)
+		}
+		if err := visit(batchHeaderBytes+decoder.Offset()-len(record), record); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// batch is the unit of one write and one sync.
+type batch struct {
+	start         Address
+	sequence      uint64
+	buffer        []byte
+	notifications []func()
+	// isFull means that a record did not fit, so another batch waits.
+	isFull bool
+}
+
+func (b *batch) appendRecord(record []byte) Address {
+	if required := len(b.buffer) + recordHeaderBytes + len(record); required > cap(b.buffer) {
+		b.buffer = append(directio.AllocateBuffer(max(required, 2*cap(b.buffer))), b.buffer...)
+	}
+	b.buffer = binary.BigEndian.AppendUint32(b.buffer, uint32(len(record)))
+	address := Address{Segment: b.start.Segment, Offset: b.start.Offset + uint32(len(b.buffer))}
+	b.buffer = append(b.buffer, record...)
+	return address
+}
+
+func (b *batch) hasRecords() bool { return len(b.buffer) > batchHeaderBytes }
+
+// encode completes the header and returns the padded batch.
+func (b *batch) encode(logID uint64) []byte {
+	payload := b.buffer[batchHeaderBytes:]
+	batchHeader{
+		logID:           logID,
+		segment:         b.start.Segment,
+		sequence:        b.sequence,
+		payloadBytes:    uint32(len(payload)),
+		payloadChecksum: computeChecksum(payload),
+	}.encode(b.buffer)
+	padded := b.buffer[:directio.AlignSize(len(b.buffer))]
+	clear(padded[len(b.buffer):])
+	return padded
+}
+
+// batchQueue assigns addresses to the batches that wait for the writer.
+type batchQueue struct {
+	segmentBytes int64
+	batches      []*batch
+	spareBatches []*batch
+	// segment and sequence belong to the newest batch.
+	segment  SegmentID
+	sequence uint64
+	// endOffset follows the newest batch that accepts no more records.
+	endOffset int
+}
+
+// reserve returns a batch that has room for a record of recordBytes.
+func (q *batchQueue) reserve(recordBytes int) *batch {
+	required := recordHeaderBytes + recordBytes
+	if len(q.batches) > 0 {
+		last := q.batches[len(q.batches)-1]
+		length := len(last.buffer) + required
+		if length <= maxBatchBytes && int64(q.endOffset+length) <= q.segmentBytes {
+			return last
+		}
+		last.isFull = true
+		q.endOffset += directio.AlignSize(len(last.buffer))
+	}
+	if q.endOffset > 0 && int64(q.endOffset+batchHeaderBytes+required) > q.segmentBytes {
+		q.segment++
+		q.endOffset = 0
+	}
+	q.sequence++
+	created := q.allocateBatch()
+	created.start, created.sequence = Address{Segment: q.segment, Offset: uint32(q.endOffset)}, q.sequence
+	created.buffer, created.isFull = created.buffer[:batchHeaderBytes], false
+	q.batches = append(q.batches, created)
+	return created
+}
+
+func (q *batchQueue) allocateBatch() *batch {
+	last := len(q.spareBatches) - 1
+	if last < 0 {
+		return &batch{buffer: directio.AllocateBuffer(minBufferBytes)}
+	}
+	spare := q.spareBatches[last]
+	q.spareBatches = q.spareBatches[:last]
+	return spare
+}
+
+// pop removes the oldest batch, or returns nil.
+func (q *batchQueue) pop() *batch {
+	if len(q.batches) == 0 {
+		return nil
+	}
+	oldest := q.batches[0]
+	q.batches[0] = nil
+	q.batches = q.batches[1:]
+	if len(q.batches) == 0 {
+		q.endOffset += directio.AlignSize(len(oldest.buffer))
+	}
+	return oldest
+}
+
+func (q *batchQueue) recycle(written *batch) {
+	if len(q.spareBatches) < maxSpareBatchCount {
+		clear(written.notifications)
+		written.notifications = written.notifications[:0]
+		q.spareBatches = append(q.spareBatches, written)
+	}
+}

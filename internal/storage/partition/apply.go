@@ -1,0 +1,123 @@
+package partition
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/replication/multiraft"
+	"github.com/harbornote/shredstore/internal/storage/engine"
+)
+
+// maxOpenUploads bounds the open uploads of a partition.
+const maxOpenUploads = 1 << 16
+
+// applier is the partition state machine. Its outcomes depend only on the entries
+// and on replicated state.
+type applier struct {
+	engine      *engine.Engine
+	transaction engine.Transaction
+	entry       *multiraft.Entry
+	decoder     storageapi.BatchDecoder
+	statuses    []byte
+
+	// commandCount and committedBlobs describe the last call of applyEntries.
+	commandCount   int
+	committedBlobs []userBlob
+}
+
+type userBlob struct {
+	user wire.StorageID
+	blob storageapi.BlobRef
+}
+
+// applyEntries sets the Result of each local entry to the reply of MethodWrite.
+func (a *applier) applyEntries(transaction engine.Transaction, entries []multiraft.Entry) error {
+	a.transaction, a.commandCount, a.committedBlobs = transaction, 0, a.committedBlobs[:0]
+	for index := range entries {
+		if a.entry = &entries[index]; len(a.entry.Data) == 0 {
+			continue
+		}
+		replyIndex, err := a.applyBatch()
+		if err != nil {
+			return err
+		}
+		if err := a.decoder.Err(); err != nil {
+			return fmt.Errorf("decode entry %d: %w", a.entry.Index, err)
+		}
+		if a.entry.IsLocal {
+			a.entry.Result = append(wire.AppendUvarint(nil, replyIndex), a.statuses...)
+		}
+	}
+	// An idle partition must not keep the last entry's buffer alive.
+	a.entry = nil
+	a.decoder.Release()
+	return nil
+}
+
+// applyBatch applies a batch unless it is a retry. It sets statuses, and returns
+// the index of the entry at which the batch took effect.
+func (a *applier) applyBatch() (uint64, error) {
+	a.decoder.Reset(a.entry.Data)
+	a.statuses = a.statuses[:0]
+	header, state := a.decoder.Header, a.transaction.GetState()
+	session, isKnown := state.Sessions[header.Session]
+	switch {
+	case header.Session == 0:
+	case isKnown && header.Sequence == session.Sequence:
+		for a.decoder.Next() {
+			a.statuses = append(a.statuses, byte(storageapi.StatusOK))
+		}
+		copy(a.statuses, session.Statuses)
+		return session.EntryIndex, nil
+	case isKnown && header.Sequence < session.Sequence, !isKnown && header.SeenIndex < state.EvictionIndex:
+		// The batch was abandoned, or an evicted session may have applied it.
+		a.statuses = append(a.statuses, byte(storageapi.StatusSessionExpired))
+		return a.entry.Index, nil
+	}
+	for a.decoder.Next() {
+		status, err := a.applyCommand(&a.decoder.Command, storageapi.NewRevision(a.entry.Index, len(a.statuses)))
+		if err != nil {
+			return 0, err
+		}
+		a.statuses = append(a.statuses, byte(status))
+	}
+	a.commandCount += len(a.statuses)
+	if header.Session != 0 {
+		failures := append([]byte(nil), bytes.TrimRight(a.statuses, "\x00")...)
+		state.RecordSession(header.Session, engine.Session{Sequence: header.Sequence, EntryIndex: a.entry.Index, Statuses: failures})
+	}
+	return a.entry.Index, nil
+}
+
+func (a *applier) applyCommand(command *storageapi.Command, revision uint64) (storageapi.Status, error) {
+	user, uploads := a.transaction.GetUser(command.User), a.transaction.GetState().Uploads
+	switch {
+	case command.Kind == storageapi.CommandAbortUpload:
+		if a.isUploadOpen(command.User, command.AbortedHandle) {
+			delete(uploads, command.AbortedHandle)
+		}
+	case command.Kind == storageapi.CommandFence:
+		if !user.IsFenced() {
+			a.transaction.Fence(command.User, revision)
+		}
+	case user.IsFenced():
+		return storageapi.StatusErased, nil
+	case command.Kind == storageapi.CommandBeginUpload:
+		if len(uploads) >= maxOpenUploads {
+			return storageapi.StatusTooManyUploads, nil
+		}
+		uploads[revision] = command.User
+	case !command.IgnoreConfig && command.ConfigRevision != user.GetRevision():
+		return storageapi.StatusConfigChanged, nil
+	default:
+		return a.applyCommit(command, revision)
+	}
+	return storageapi.StatusOK, nil
+}
+
+func (a *applier) isUploadOpen(user wire.StorageID, handle uint64) bool {
+	owner, isOpen := a.transaction.GetState().Uploads[handle]
+	return isOpen && owner == user
+}

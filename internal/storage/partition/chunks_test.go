@@ -1,0 +1,130 @@
+package partition
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/storageclient"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/sys/testutil"
+)
+
+func (n *testNode) countChunks(blob storageapi.BlobRef) (chunkCount uint32) {
+	for id := range storageapi.EnumerateChunks(wire.StorageID{}, blob) {
+		if n.getReplica().partition.Chunks.Has(id) {
+			chunkCount++
+		}
+	}
+	return chunkCount
+}
+
+func (c *testCluster) waitForChunkCount(blob storageapi.BlobRef, expected uint32) {
+	c.t.Helper()
+	for _, node := range c.nodes {
+		if node.server != nil {
+			testutil.WaitUntil(c.t, waitTimeout, node.name+" has the expected chunk count", func() bool { return node.countChunks(blob) == expected })
+		}
+	}
+}
+
+func TestChunkRanges(t *testing.T) {
+	t.Parallel()
+	c, user, chunk := newTestCluster(t, 1, newSmallConfig()), newUser(1), newValue(1, 200_000)
+	upload := c.uploadChunks(user, chunk)
+	c.commit(newBlobPut(user, newKey(1), upload))
+	for _, bounds := range [][2]int{{0, 1}, {65_535, 2}, {65_536, 65_536}, {199_999, 100}, {200_000, 5}, {70_000, 0}} {
+		offset, length := bounds[0], bounds[1]
+		actual, err := c.client.GetChunkRange(t.Context(), user, upload.Finish(), 0, offset, length)
+		if err != nil || !bytes.Equal(actual.Bytes, chunk[offset:min(offset+length, len(chunk))]) {
+			t.Errorf("offset %d, length %d: %d wrong bytes, error = %v", offset, length, len(actual.Bytes), err)
+		}
+	}
+	_, err := c.client.GetChunk(t.Context(), newUser(2), upload.Finish(), 0)
+	testutil.RequireError(t, err, wire.ErrNotFound)
+}
+
+func TestBlobsMoveOnlyFromReplacedRecords(t *testing.T) {
+	t.Parallel()
+	c, user, partKey := newTestCluster(t, 1, newSmallConfig()), newUser(1), append(newKey(1), "upload part"...)
+	upload := c.uploadChunks(user, []byte("part"))
+	c.commit(newBlobPut(user, partKey, upload))
+	move := newBlobPut(user, newKey(1), upload)
+	move.Uploads = nil
+	_, err := c.client.Commit(t.Context(), &move)
+	testutil.RequireError(t, err, storageapi.ErrBlobUnavailable)
+
+	move.Mutations = append(move.Mutations, storageapi.Mutation{Operation: storageapi.OperationDeletePrefix, Key: partKey[:20]})
+	c.commit(move)
+	c.expectValue(user, partKey, nil)
+	c.expectChunks(user, newKey(1), []byte("part"))
+}
+
+func TestOnlyUnreferencedChunksAreReclaimed(t *testing.T) {
+	t.Parallel()
+	c, user, erasedUser := newTestCluster(t, 1, newSmallConfig()), newUser(1), newUser(2)
+	open, live := c.uploadChunks(user, []byte("open")), c.uploadChunks(user, []byte("live"))
+	overwritten, aborted := c.uploadChunks(user, []byte("overwritten")), c.uploadChunks(user, []byte("aborted"))
+	erased := c.uploadChunks(erasedUser, []byte("erased"))
+	c.commit(newBlobPut(erasedUser, newKey(1), erased))
+	c.commit(newBlobPut(user, newKey(1), overwritten))
+	c.commit(newBlobPut(user, newKey(1), live))
+	live.Abort()
+	aborted.Abort()
+	c.fenceUser(erasedUser)
+	for _, upload := range []*storageclient.Upload{overwritten, aborted, erased} {
+		c.waitForChunkCount(upload.Finish(), 0)
+	}
+	c.commit(newBlobPut(user, newKey(2), open))
+	c.expectChunks(user, newKey(1), []byte("live"))
+	c.expectChunks(user, newKey(2), []byte("open"))
+}
+
+func TestExpiredUploadCannotCommit(t *testing.T) {
+	t.Parallel()
+	config := newSmallConfig()
+	config.UploadTimeout = 50 * time.Millisecond
+	c := newTestCluster(t, 1, config)
+	upload := c.uploadChunks(newUser(1), []byte("abandoned"))
+	c.waitForChunkCount(upload.Finish(), 0)
+	commit := newBlobPut(newUser(1), newKey(1), upload)
+	_, err := c.client.Commit(t.Context(), &commit)
+	testutil.RequireError(t, err, storageapi.ErrBlobUnavailable)
+}
+
+func TestReturningReplicaFetchesChunks(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 1, newSmallConfig())
+	_, followers := c.findLeader()
+	c.stopNode(followers[0])
+	upload := c.uploadChunks(newUser(1), []byte("first"), []byte("second"))
+	c.startNode(followers[0])
+	c.commit(newBlobPut(newUser(1), newKey(1), upload))
+	c.waitForChunkCount(upload.Finish(), 2)
+}
+
+func TestChunksSurviveReplacementOfEveryReplica(t *testing.T) {
+	t.Parallel()
+	c, user, chunks := newTestCluster(t, 1, newSmallConfig()), newUser(1), slices.Collect(slices.Chunk(newValue(1, 1<<20), 64<<10))
+	c.commit(newBlobPut(user, newKey(1), c.uploadChunks(user, chunks...)))
+	c.changeVoters(c.startNewNode(), c.startNewNode(), c.startNewNode())
+	leader, _ := c.findLeader()
+	c.stopNode(leader)
+	c.expectChunks(user, newKey(1), chunks...)
+}
+
+func TestCommitAfterMembershipChangePutsChunksOnNewMajority(t *testing.T) {
+	t.Parallel()
+	c, user := newTestCluster(t, 1, newSmallConfig()), newUser(1)
+	holder, followers := c.findLeader()
+	absent := followers[0]
+	c.stopNode(absent)
+	upload := c.uploadChunks(user, []byte("chunk"))
+	c.startNode(absent)
+	c.changeVoters(holder, absent, c.startNewNode())
+	c.commit(newBlobPut(user, newKey(1), upload))
+	c.stopNode(holder)
+	c.expectChunks(user, newKey(1), []byte("chunk"))
+}

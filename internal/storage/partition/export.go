@@ -1,0 +1,111 @@
+package partition
+
+import (
+	"context"
+	"errors"
+	"io"
+
+	"github.com/harbornote/shredstore/internal/api/export"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/storage/engine"
+)
+
+// Export writes a consistent copy of a partition that includes every write
+// acknowledged before the call. Only the leader exports. Unless sinceIndex is
+// zero, the stream holds only the later changes; if those are no longer known it
+// is a full stream, and the returned header has a zero SinceIndex.
+func (s *Server) Export(ctx context.Context, partition wire.PartitionID, sinceIndex uint64, output io.Writer) (export.Header, error) {
+	r, err := s.beginCall(partition, wire.RoleStorage)
+	if err != nil {
+		return export.Header{}, err
+	}
+	defer s.calls.Done()
+	if _, err := r.group.ReadIndexAndWait(ctx); err != nil {
+		return export.Header{}, err
+	}
+	view, err := r.partition.OpenCurrentView()
+	if err != nil {
+		return export.Header{}, err
+	}
+	defer view.Close()
+	return r.exportView(ctx, view, export.Header{SinceIndex: sinceIndex}, output)
+}
+
+// exportView completes header and writes the stream that it describes.
+func (r *replica) exportView(ctx context.Context, view *engine.View, header export.Header, output io.Writer) (export.Header, error) {
+	header.Partition, header.Index = r.partition.ID(), view.GetIndex()
+	if !view.KnowsChangesSince(header.SinceIndex) {
+		header.SinceIndex = 0
+	}
+	writer, err := export.NewWriter(output, header)
+	if err != nil {
+		return export.Header{}, err
+	}
+	e := exporter{replica: r, writer: writer, isSnapshot: len(header.ReplicaState) > 0}
+	if err := view.VisitUsers(wire.StorageID{}, header.SinceIndex, e.writeUser); err != nil {
+		return export.Header{}, err
+	}
+	if err := e.writeRecords(ctx, view, header.SinceIndex); err != nil {
+		return export.Header{}, err
+	}
+	return header, writer.Close()
+}
+
+type exporter struct {
+	replica *replica
+	writer  *export.Writer
+	// A snapshot has no chunks. Even a full one has the tombstones, because its
+	// receiver goes on to answer for the same history as the sender.
+	isSnapshot bool
+	chunk      []byte
+}
+
+func (e *exporter) writeUser(user wire.StorageID, state engine.UserState, config []byte) error {
+	item := export.Item{Kind: export.KindConfig, User: user, Record: storageapi.Record{Revision: state.GetRevision(), Value: config}}
+	if state.IsFenced() {
+		item.Kind = export.KindFence
+	}
+	return e.writer.WriteItem(&item)
+}
+
+func (e *exporter) writeRecords(ctx context.Context, view *engine.View, sinceIndex uint64) error {
+	var page []engine.Item
+	pageBytes := 0
+	err := view.VisitChanges(sinceIndex, e.isSnapshot || sinceIndex > 0, func(item *engine.Item) error {
+		page = append(page, item.Clone())
+		if pageBytes += item.GetSizeBytes(true); len(page) < minPrefetchedRecords && pageBytes < maxReplyBytes {
+			return nil
+		}
+		full := page
+		page, pageBytes = page[:0], 0
+		return e.writePage(ctx, full)
+	})
+	if err != nil {
+		return err
+	}
+	return e.writePage(ctx, page)
+}
+
+func (e *exporter) writePage(ctx context.Context, page []engine.Item) error {
+	records, err := e.replica.readRecords(page, pageRead{includeValues: true, isExport: true})
+	for index := 0; index < len(page) && err == nil; index++ {
+		item := export.Item{Kind: export.KindRecord, User: page[index].User, Record: records[index]}
+		if err = e.writer.WriteItem(&item); err == nil && !e.isSnapshot {
+			err = e.writeChunks(ctx, &item)
+		}
+	}
+	return errors.Join(err, ctx.Err(), e.replica.ctx.Err())
+}
+
+func (e *exporter) writeChunks(ctx context.Context, item *export.Item) (err error) {
+	for id := range storageapi.EnumerateChunks(item.User, item.Record.Blobs...) {
+		if e.chunk, err = e.replica.appendChunk(e.chunk[:0], id.SelectAll()); err != nil {
+			return err
+		}
+		if err := errors.Join(e.writer.WriteChunk(e.chunk), ctx.Err(), e.replica.ctx.Err()); err != nil {
+			return err
+		}
+	}
+	return nil
+}

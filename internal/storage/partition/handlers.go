@@ -1,0 +1,156 @@
+package partition
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/replication/transport"
+	"github.com/harbornote/shredstore/internal/sys/bufferpool"
+)
+
+var (
+	errStopping = fmt.Errorf("the replica is stopping: %w", wire.ErrUnavailable)
+
+	replyPool = sync.Pool{New: func() any { return new([]byte) }}
+)
+
+// callLimit bounds the calls of one class that run, and those that wait to run.
+type callLimit struct {
+	name          string
+	running       chan struct{}
+	maxAdmitted   int32
+	admittedCount atomic.Int32
+}
+
+// callLimits keep each class of calls from starving the others. Peers have their
+// own class, because calls of the other classes wait for them.
+type callLimits struct {
+	gets, scans, chunkReads, chunkWrites, replications, peerReads *callLimit
+}
+
+func newCallLimits() callLimits {
+	newLimit := func(name string, maxRunning int, maxAdmitted int32) *callLimit {
+		return &callLimit{name: name, running: make(chan struct{}, maxRunning), maxAdmitted: maxAdmitted}
+	}
+	return callLimits{
+		gets:         newLimit("get", 128, 8192),
+		scans:        newLimit("scan", 16, 2048),
+		chunkReads:   newLimit("chunk_read", 32, 2048),
+		chunkWrites:  newLimit("chunk_write", 32, 384),
+		replications: newLimit("blob_replication", 8, 1024),
+		peerReads:    newLimit("peer_read", 8, 1024),
+	}
+}
+
+// handler serves one method on a goroutine per call.
+type handler struct {
+	roles wire.Role
+	limit *callLimit
+	// isLinearizable runs serve only on a leader that has passed ReadIndex.
+	isLinearizable bool
+	// serve decodes the request after the partition, and appends the reply.
+	serve func(r *replica, request *wire.Decoder, reply []byte) ([]byte, error)
+}
+
+func (s *Server) listHandlers() map[wire.Method]handler {
+	const clients, peers = wire.AllRoles, wire.RoleStorage
+	return map[wire.Method]handler{
+		storageapi.MethodGet:           {clients, s.limits.gets, true, (*replica).serveGet},
+		storageapi.MethodScan:          {clients, s.limits.scans, true, (*replica).serveScan},
+		storageapi.MethodListFences:    {wire.RoleKey, s.limits.scans, true, (*replica).serveListFences},
+		storageapi.MethodGetChunk:      {clients, s.limits.chunkReads, true, (*replica).serveGetChunk},
+		storageapi.MethodPutChunk:      {clients, s.limits.chunkWrites, false, (*replica).servePutChunk},
+		storageapi.MethodReplicateBlob: {clients, s.limits.replications, false, (*replica).serveReplicateBlob},
+		storageapi.MethodFetchChunk:    {peers, s.limits.peerReads, false, (*replica).serveFetchChunk},
+		storageapi.MethodFetchRecord:   {peers, s.limits.peerReads, false, (*replica).serveFetchRecord},
+	}
+}
+
+func (s *Server) registerHandlers() {
+	s.config.Endpoint.HandleInline(storageapi.MethodWrite, wire.AllRoles, s.handleWrite)
+	for method, handler := range s.listHandlers() {
+		s.config.Endpoint.HandleInline(method, handler.roles, func(request transport.Request) { s.admitCall(&handler, request) })
+	}
+}
+
+func (s *Server) removeHandlers() {
+	s.config.Endpoint.RemoveHandler(storageapi.MethodWrite)
+	for method := range s.listHandlers() {
+		s.config.Endpoint.RemoveHandler(method)
+	}
+}
+
+// call is an admitted request.
+type call struct {
+	handler *handler
+	replica *replica
+	request transport.Request
+	decoder wire.Decoder
+}
+
+func (s *Server) admitCall(handler *handler, request transport.Request) {
+	c := &call{handler: handler, request: request, decoder: *wire.NewDecoder(request.Payload)}
+	var err error
+	if c.replica, err = s.beginCall(wire.PartitionID(c.decoder.Uint32()), request.Peer.Role); err != nil {
+		request.Reply(nil, err)
+		return
+	}
+	switch limit := handler.limit; {
+	case limit.admittedCount.Add(1) > limit.maxAdmitted:
+		s.metrics.refusedCalls.WithLabelValues(limit.name).Inc()
+		c.fail(fmt.Errorf("%s queue at limit %d: %w", limit.name, limit.maxAdmitted, wire.ErrOverloaded))
+	case handler.isLinearizable:
+		c.replica.group.ReadIndex(c.resumeAfterReadIndex)
+	default:
+		go c.run(c.replica.ctx)
+	}
+}
+
+func (c *call) resumeAfterReadIndex(_ uint64, err error) {
+	if err != nil {
+		c.fail(err)
+		return
+	}
+	go c.run(c.replica.ctx)
+}
+
+func (c *call) run(ctx context.Context) {
+	select {
+	case c.handler.limit.running <- struct{}{}:
+	case <-ctx.Done():
+		c.fail(errStopping)
+		return
+	}
+	defer func() { <-c.handler.limit.running }()
+	buffer := replyPool.Get().(*[]byte)
+	reply, err := c.handler.serve(c.replica, &c.decoder, (*buffer)[:0])
+	if c.handler.limit == c.replica.server.limits.chunkWrites {
+		bufferpool.Put(c.request.Payload) // A chunk write retains nothing of its request.
+	}
+	if ctx.Err() != nil || c.replica.server.failure.Err() != nil {
+		// The client must ask another replica instead of reporting this one's errors.
+		err = errStopping
+	}
+	if err != nil {
+		c.fail(err)
+		replyPool.Put(buffer)
+		return
+	}
+	*buffer = reply
+	c.request.ReplyWithoutCopy(reply, func() { replyPool.Put(buffer) })
+	c.releaseAdmission()
+}
+
+func (c *call) fail(err error) {
+	c.request.Reply(nil, err)
+	c.releaseAdmission()
+}
+
+func (c *call) releaseAdmission() {
+	c.handler.limit.admittedCount.Add(-1)
+	c.replica.server.calls.Done()
+}

@@ -1,0 +1,141 @@
+package partition
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/replication/multiraft"
+)
+
+// ReplicaConfig describes a replica to start. See multiraft.GroupConfig.
+type ReplicaConfig struct {
+	Partition       wire.PartitionID
+	Replica         wire.ReplicaID
+	InitialVoters   []wire.ReplicaID
+	PreferredLeader wire.NodeID
+	// IsRestoring is the initial value of SetRestoring.
+	IsRestoring bool
+}
+
+// StartReplica starts a stored replica or creates one. It fails with
+// wire.ErrConflict if the partition is running or stored under another replica
+// ID, and with wire.ErrCorrupt if its index does not fit the log.
+func (s *Server) StartReplica(config ReplicaConfig) error {
+	s.lifecycleMutex.Lock()
+	defer s.lifecycleMutex.Unlock()
+	if s.ctx.Err() != nil {
+		return fmt.Errorf("the storage server is closed: %w", wire.ErrUnavailable)
+	}
+	if s.host.GetGroup(config.Partition.Group()) != nil {
+		return fmt.Errorf("partition %d is running: %w", config.Partition, wire.ErrConflict)
+	}
+	if s.ListReplicas()[config.Partition] == 0 {
+		if err := s.engine.RemovePartition(config.Partition); err != nil {
+			return err
+		}
+	}
+	r := newReplica(s, config)
+	var err error
+	r.group, err = s.host.StartGroup(multiraft.GroupConfig{
+		ID: config.Partition.Group(), Replica: config.Replica, InitialVoters: config.InitialVoters,
+		PreferredLeader: config.PreferredLeader, StateMachine: r,
+	})
+	if err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	s.replicas[config.Partition] = r
+	s.mutex.Unlock()
+	return s.ensureMaintenance()
+}
+
+// StartMaintenance starts reclamation and the other background work, which the
+// first StartReplica also does. A node without replicas needs it to free its disk.
+func (s *Server) StartMaintenance() error {
+	s.lifecycleMutex.Lock()
+	defer s.lifecycleMutex.Unlock()
+	return s.ensureMaintenance()
+}
+
+func (s *Server) ensureMaintenance() error {
+	if s.isMaintaining || s.ctx.Err() != nil {
+		return nil
+	}
+	s.isMaintaining = true
+	s.startMaintenance()
+	return s.removeOrphanedPartitions()
+}
+
+// removeOrphanedPartitions finishes the removals that a crash interrupted.
+func (s *Server) removeOrphanedPartitions() error {
+	stored := s.ListReplicas()
+	for _, partition := range s.engine.ListPartitions() {
+		if id := partition.ID(); stored[id] == 0 && s.host.GetGroup(id.Group()) == nil {
+			if err := s.engine.RemovePartition(id); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// SetRestoring sets whether a running replica refuses gateways because its fences
+// and data are being restored. A gateway's map may be too old to show that.
+func (s *Server) SetRestoring(partition wire.PartitionID, isRestoring bool) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if r := s.replicas[partition]; r != nil {
+		r.isRestoring.Store(isRestoring)
+	}
+}
+
+// RemoveReplica stops a replica, if it runs, and durably deletes its data.
+func (s *Server) RemoveReplica(partition wire.PartitionID) error {
+	s.lifecycleMutex.Lock()
+	defer s.lifecycleMutex.Unlock()
+	s.mutex.Lock()
+	if r := s.replicas[partition]; r != nil {
+		r.cancel()
+		delete(s.replicas, partition)
+	}
+	s.mutex.Unlock()
+	if err := s.host.RemoveGroup(partition.Group()); err != nil {
+		return err
+	}
+	return s.engine.RemovePartition(partition)
+}
+
+// ListReplicas returns the stored replicas, started or not.
+func (s *Server) ListReplicas() map[wire.PartitionID]wire.ReplicaID {
+	replicas := make(map[wire.PartitionID]wire.ReplicaID)
+	for group, replica := range s.host.ListStoredGroups() {
+		if partition, isPartition := group.Partition(); isPartition {
+			replicas[partition] = replica
+		}
+	}
+	return replicas
+}
+
+// listRunningReplicas returns the started replicas in a varying order.
+func (s *Server) listRunningReplicas() []*replica {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return slices.Collect(maps.Values(s.replicas))
+}
+
+// beginCall returns a replica that serves caller, and delays Close until s.calls.Done.
+func (s *Server) beginCall(partition wire.PartitionID, caller wire.Role) (*replica, error) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	r := s.replicas[partition]
+	if r == nil {
+		return nil, fmt.Errorf("node %s runs no replica of partition %d: %w", s.config.Endpoint.ID(), partition, wire.ErrNotLeader)
+	}
+	if caller == wire.RoleGateway && r.isRestoring.Load() {
+		return nil, fmt.Errorf("partition %d is being restored: %w", partition, wire.ErrNotLeader)
+	}
+	s.calls.Add(1)
+	return r, nil
+}

@@ -1,0 +1,80 @@
+package partition
+
+import (
+	"time"
+
+	"github.com/harbornote/shredstore/internal/storage/engine"
+)
+
+const maxMaintenancePeriod = 500 * time.Millisecond
+
+// startMaintenance runs each kind of background work on its own goroutine, so
+// that a long compaction delays neither chunk fetches nor deletions.
+func (s *Server) startMaintenance() {
+	fetchingReplicas, fetchPacer := make(chan struct{}, maxFetchingReplicas), &engine.Pacer{BytesPerSecond: fetchBytesPerSecond}
+	s.runPeriodically(func(now time.Time) {
+		s.freeDiskBytes.Store(s.config.measureFreeDisk())
+		s.startChunkFetches(now, fetchingReplicas, fetchPacer)
+		for _, r := range s.listRunningReplicas() {
+			r.abortIdleUploads(now)
+			r.storeRepairs()
+		}
+	})
+	s.runPeriodically(s.deleteGarbageChunks)
+	s.runPeriodically(s.reclaimIfDue)
+	if s.engine.HadDamagedPack() {
+		s.requestScrub()
+	}
+	s.background.Go(s.runScrubs)
+}
+
+func (s *Server) runPeriodically(task func(now time.Time)) {
+	s.background.Go(func() {
+		ticks := time.Tick(min(maxMaintenancePeriod, s.config.ReclaimInterval))
+		for {
+			select {
+			case <-ticks:
+				task(time.Now())
+			case <-s.ctx.Done():
+				return
+			case <-s.Failed():
+				return
+			}
+		}
+	})
+}
+
+func (s *Server) deleteGarbageChunks(now time.Time) {
+	deletedBytes, err := s.engine.DeleteGarbageChunks(now)
+	s.metrics.reclaimedBytes.Add(float64(deletedBytes))
+	if err != nil {
+		s.config.Logger.Warn("deleting unreferenced chunks failed", "error", err)
+	}
+}
+
+func (s *Server) reclaimIfDue(now time.Time) {
+	spareDiskBytes := max(s.freeDiskBytes.Load()-s.config.ReservedDiskBytes, 0)
+	if !s.engine.IsReclaimDue(now, s.config.ReclaimInterval, spareDiskBytes) {
+		return
+	}
+	report, err := s.engine.Reclaim(s.ctx, now, spareDiskBytes)
+	s.metrics.reclaimedBytes.Add(float64(report.FreedBytes))
+	s.metrics.copiedBytes.Add(float64(report.CopiedBytes))
+	s.metrics.indexBytes.Set(float64(s.engine.GetIndexBytes()))
+	if err != nil {
+		if s.ctx.Err() == nil {
+			s.config.Logger.Warn("reclamation failed", "error", err)
+		}
+		return
+	}
+	s.liveBytes.Store(report.LiveBytes)
+	s.recordCount.Store(report.RecordCount)
+	s.config.Logger.Debug("reclamation finished", "duration", time.Since(now), "record_count", report.RecordCount,
+		"live_bytes", report.LiveBytes, "freed_bytes", report.FreedBytes, "copied_bytes", report.CopiedBytes)
+	if report.HasLostValues {
+		s.requestScrub()
+	}
+	for _, r := range s.listRunningReplicas() {
+		r.deleteExpiredRecords(report.Expired[r.partition.ID()])
+	}
+}

@@ -1,0 +1,45 @@
+package partition
+
+import (
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+const metricPrefix = "shredstore_storage_"
+
+type metrics struct {
+	appliedCommands, writtenChunkBytes, reclaimedBytes, copiedBytes, scrubs prometheus.Counter
+
+	refusedCalls, repairs      *prometheus.CounterVec
+	damagedRecords, indexBytes prometheus.Gauge
+}
+
+func newMetrics(s *Server) *metrics {
+	factory := promauto.With(s.config.Metrics)
+	newCounters := func(name, help string, labels ...string) *prometheus.CounterVec {
+		return factory.NewCounterVec(prometheus.CounterOpts{Name: metricPrefix + name, Help: help}, labels)
+	}
+	newCounter := func(name, help string) prometheus.Counter { return newCounters(name, help).WithLabelValues() }
+	newGauge := func(name, help string) prometheus.Gauge {
+		return factory.NewGauge(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help})
+	}
+	exposeValue := func(name, help string, value *atomic.Int64) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help}, func() float64 { return float64(value.Load()) })
+	}
+	exposeValue("live_bytes", "Bytes of live values and chunks at the last reclamation pass.", &s.liveBytes)
+	exposeValue("records", "Live records at the last reclamation pass.", &s.recordCount)
+	exposeValue("disk_free_bytes", "Free space of the data directory's filesystem.", &s.freeDiskBytes)
+	return &metrics{
+		appliedCommands:   newCounter("applied_commands_total", "Commands applied by this node's replicas."),
+		writtenChunkBytes: newCounter("written_chunk_bytes_total", "Bytes of chunks received from clients."),
+		reclaimedBytes:    newCounter("reclaimed_bytes_total", "Bytes of segments, packs and chunks deleted."),
+		copiedBytes:       newCounter("compaction_copied_bytes_total", "Bytes of live values copied to packs."),
+		scrubs:            newCounter("scrubs_total", "Finished scrubs of all replicas."),
+		refusedCalls:      newCounters("refused_calls_total", "Calls refused because a queue or the disk was full.", "reason"),
+		repairs:           newCounters("repairs_total", "Missing or damaged values and chunks copied from peers.", "kind"),
+		damagedRecords:    newGauge("damaged_records", "Records that the last scrub could not repair."),
+		indexBytes:        newGauge("index_bytes", "Disk space of the index at the last reclamation pass."),
+	}
+}

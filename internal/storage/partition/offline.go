@@ -1,0 +1,84 @@
+package partition
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/replication/multiraft"
+	"github.com/harbornote/shredstore/internal/replication/wal"
+	"github.com/harbornote/shredstore/internal/storage/engine"
+)
+
+// StoredDataVisitor receives what VisitStoredData finds, in no particular order
+// and possibly more than once. It may retain its arguments.
+type StoredDataVisitor interface {
+	// VisitRecord receives a record, or with an empty Key a user's config as Value.
+	VisitRecord(user wire.StorageID, record storageapi.Record) error
+	// VisitChunk receives a chunk. Its blob has only an ID.
+	VisitChunk(id storageapi.ChunkID, chunk []byte) error
+}
+
+// VisitStoredData passes visitor every record and chunk in the storage files at or
+// below path, for an audit. It ignores fences, deletions and whether a log entry
+// or an upload was ever committed. It writes nothing, and skips damaged data and
+// files that a running node deletes meanwhile.
+func VisitStoredData(path string, visitor StoredDataVisitor) error {
+	path, err := filepath.EvalSymlinks(path)
+	if err != nil {
+		return err
+	}
+	return filepath.WalkDir(path, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil {
+			err = visitStoredPath(path, entry, visitor)
+		}
+		if err == nil || errors.Is(err, wire.ErrCorrupt) || errors.Is(err, fs.ErrNotExist) {
+			return nil
+		}
+		return fmt.Errorf("read %s: %w", path, err)
+	})
+}
+
+func visitStoredPath(path string, entry fs.DirEntry, visitor StoredDataVisitor) error {
+	switch {
+	case entry.IsDir() && engine.HasPacks(path):
+		return engine.VisitPackedRecords(path, visitor.VisitRecord)
+	case !entry.Type().IsRegular():
+		return nil
+	case wal.IsSegmentFile(path):
+		return multiraft.ReadEntries(path, func(entry multiraft.LoggedEntry) error { return visitLoggedEntry(entry, visitor) })
+	case engine.IsChunkFile(path):
+		id, chunk, err := engine.ReadChunkFile(path)
+		if err != nil {
+			return err
+		}
+		return visitor.VisitChunk(id, chunk)
+	default:
+		return nil
+	}
+}
+
+func visitLoggedEntry(entry multiraft.LoggedEntry, visitor StoredDataVisitor) (err error) {
+	if _, isPartition := entry.Group.Partition(); !isPartition {
+		return nil
+	}
+	var decoder storageapi.BatchDecoder
+	decoder.Reset(entry.Data)
+	for commandIndex := 0; err == nil && decoder.Next(); commandIndex++ {
+		command, revision := &decoder.Command, storageapi.NewRevision(entry.Index, commandIndex)
+		if len(command.NewConfig) > 0 {
+			err = visitor.VisitRecord(command.User, storageapi.Record{Revision: revision, Value: command.NewConfig})
+		}
+		for _, put := range command.Mutations {
+			if err == nil && put.Operation == storageapi.OperationPut {
+				err = visitor.VisitRecord(command.User, storageapi.Record{
+					Key: put.Key, Revision: revision, Meta: put.Meta, Value: put.Value, Blobs: put.Blobs, ExpiresAt: put.ExpiresAt,
+				})
+			}
+		}
+	}
+	return err
+}

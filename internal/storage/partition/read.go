@@ -1,0 +1,80 @@
+package partition
+
+import (
+	"errors"
+
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/storage/engine"
+)
+
+const (
+	// maxReplyBytes is the size at which a reply takes no further record.
+	maxReplyBytes = 4 << 20
+	// A payload is reclaimed, or missing on peers, if its record changes after the
+	// lookup. maxReadAttempts bounds how often a read starts again for that reason.
+	maxReadAttempts = 3
+)
+
+var errStopVisit = errors.New("visit stopped")
+
+func (r *replica) appendAppliedIndex(reply []byte) []byte {
+	return wire.AppendUvarint(reply, r.partition.GetAppliedIndex())
+}
+
+// retryAfterCorruption calls read until it no longer fails with wire.ErrCorrupt.
+func retryAfterCorruption(read func() error) (err error) {
+	for range maxReadAttempts {
+		if err = read(); !errors.Is(err, wire.ErrCorrupt) {
+			break
+		}
+	}
+	return err
+}
+
+func (r *replica) serveScan(request *wire.Decoder, reply []byte) ([]byte, error) {
+	scan := storageapi.DecodeScan(request)
+	if err := request.Finish(); err != nil {
+		return nil, err
+	}
+	var result storageapi.ScanResult
+	err := retryAfterCorruption(func() error {
+		page, err := r.partition.Scan(&scan, maxReplyBytes)
+		if err != nil {
+			return err
+		}
+		result.More, result.Position.Index, result.ConfigRevision = page.More, page.AppliedIndex, page.ConfigRevision
+		result.Records, err = r.readRecords(page.Items, pageRead{includeValues: scan.IncludeValues})
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return result.Append(reply), nil
+}
+
+func (r *replica) serveListFences(request *wire.Decoder, reply []byte) ([]byte, error) {
+	var after wire.StorageID
+	if request.Fill(after[:]); request.Finish() != nil {
+		return nil, request.Err()
+	}
+	view, err := r.partition.OpenCurrentView()
+	if err != nil {
+		return nil, err
+	}
+	defer view.Close()
+	var users []wire.StorageID
+	err = view.VisitUsers(after, 0, func(user wire.StorageID, state engine.UserState, _ []byte) error {
+		if len(users) == storageapi.MaxScanRecords {
+			return errStopVisit
+		}
+		if state.IsFenced() && user != after {
+			users = append(users, user)
+		}
+		return nil
+	})
+	if err != nil && !errors.Is(err, errStopVisit) {
+		return nil, err
+	}
+	return storageapi.AppendUsers(wire.AppendUvarint(reply, view.GetIndex()), users), nil
+}

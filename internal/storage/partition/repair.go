@@ -1,0 +1,203 @@
+package partition
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/replication/transport"
+	"github.com/harbornote/shredstore/internal/storage/engine"
+)
+
+const (
+	peerCallTimeout = 10 * time.Second
+	// maxQueuedRepairBytes makes a reader store the queued repairs itself.
+	maxQueuedRepairBytes = 8 << 20
+)
+
+// repairQueue collects records fetched from peers, so that many share one file.
+type repairQueue struct {
+	mutex        sync.Mutex
+	replacements []engine.Replacement
+	sizeBytes    int
+}
+
+// listPeers returns the other members in random order, with the one that last
+// gave no answer at the end.
+func (r *replica) listPeers() (peers, voters []wire.ReplicaID) {
+	membership := r.group.GetStatus().Membership
+	peers = slices.DeleteFunc(slices.Concat(membership.Voters, membership.Learners),
+		func(peer wire.ReplicaID) bool { return peer.Node() == r.id.Node() })
+	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
+	if index := slices.Index(peers, wire.ReplicaID(r.unreachablePeer.Load())); index >= 0 {
+		peers[index], peers[len(peers)-1] = peers[len(peers)-1], peers[index]
+	}
+	return peers, membership.Voters
+}
+
+// queryPeers sends a request to one peer after another until accept takes a reply.
+// It fails with wire.ErrNotFound if this replica and the peers that have no
+// intact copy are a majority, and otherwise with wire.ErrUnavailable.
+func (r *replica) queryPeers(method wire.Method, request []byte, accept func(reply []byte) error) error {
+	peers, voters := r.listPeers()
+	lacking := []wire.ReplicaID{r.id}
+	isBusy := false
+	for _, peer := range peers {
+		payload := append(wire.AppendUint64(storageapi.AppendPartition(nil, r.partition.ID()), uint64(peer)), request...)
+		ctx, cancel := context.WithTimeout(r.ctx, peerCallTimeout)
+		reply, err := r.server.config.Endpoint.Call(ctx, peer.Node(), transport.LaneBulk, method, payload)
+		cancel()
+		if err == nil {
+			err = accept(reply)
+		}
+		switch {
+		case err == nil:
+			return nil
+		case errors.Is(err, wire.ErrOverloaded):
+			isBusy = true
+		case errors.Is(err, wire.ErrNotFound) || errors.Is(err, wire.ErrCorrupt) || errors.Is(err, wire.ErrErased):
+			lacking = append(lacking, peer)
+		default:
+			r.unreachablePeer.Store(uint64(peer))
+		}
+	}
+	if !isBusy && storageapi.IncludesMajority(lacking, voters) {
+		return fmt.Errorf("replicas %v of partition %d have no copy: %w", lacking, r.partition.ID(), wire.ErrNotFound)
+	}
+	return fmt.Errorf("the peers of partition %d are %w", r.partition.ID(), wire.ErrUnavailable)
+}
+
+// checkRecipient decodes the replica that queryPeers has addressed. That an empty
+// successor on the same node has no copy does not show that a voter reclaimed it.
+func (r *replica) checkRecipient(decoder *wire.Decoder) error {
+	if recipient := wire.ReplicaID(decoder.Uint64()); recipient != r.id {
+		return fmt.Errorf("replica %s runs in place of %s: %w", r.id, recipient, wire.ErrUnavailable)
+	}
+	return nil
+}
+
+// fetchRecord returns a peer's copy of exactly the revision of item.
+func (r *replica) fetchRecord(item *engine.Item) (record storageapi.Record, err error) {
+	request := storageapi.GetRequest{User: item.User, Key: item.Key}
+	err = r.queryPeers(storageapi.MethodFetchRecord, request.Append(nil), func(reply []byte) error {
+		decoder := wire.NewDecoder(reply)
+		record = storageapi.DecodeRecord(decoder)
+		if record.Revision != item.Revision || engine.NewPointer(item.Pointer.Address, record.Meta, record.Value) != item.Pointer {
+			return wire.ErrNotFound
+		}
+		return decoder.Finish()
+	})
+	return record, err
+}
+
+func (r *replica) serveFetchRecord(decoder *wire.Decoder, reply []byte) ([]byte, error) {
+	if err := r.checkRecipient(decoder); err != nil {
+		return nil, err
+	}
+	request := storageapi.DecodeGetRequest(decoder)
+	entry, _, err := r.partition.Get(request.User, request.Key)
+	if err := errors.Join(decoder.Finish(), err); err != nil {
+		return nil, err
+	}
+	record, err := r.server.engine.ReadRecord(&engine.Item{Key: request.Key, Entry: entry}, true, new([]byte))
+	return storageapi.AppendRecord(reply, &record), err
+}
+
+func (r *replica) queueRepair(replacement engine.Replacement) {
+	queue := &r.repairs
+	queue.mutex.Lock()
+	queue.replacements = append(queue.replacements, replacement)
+	queue.sizeBytes += len(replacement.Record.Key) + len(replacement.Record.Meta) + len(replacement.Record.Value)
+	isFull := queue.sizeBytes >= maxQueuedRepairBytes
+	queue.mutex.Unlock()
+	if isFull {
+		r.storeRepairs()
+	}
+}
+
+// storeRepairs replaces the damaged payloads. After a failure they stay damaged
+// until the next read or scrub.
+func (r *replica) storeRepairs() {
+	queue := &r.repairs
+	queue.mutex.Lock()
+	replacements := queue.replacements
+	queue.replacements, queue.sizeBytes = nil, 0
+	queue.mutex.Unlock()
+	if len(replacements) == 0 {
+		return
+	}
+	if err := r.partition.Repair(replacements); err != nil {
+		r.logFailure("store repaired values", err)
+		return
+	}
+	r.server.metrics.repairs.WithLabelValues("value").Add(float64(len(replacements)))
+	r.server.config.Logger.Warn("repaired damaged values from peers", "partition", r.partition.ID(), "value_count", len(replacements))
+	r.server.requestScrub()
+}
+
+// fetchChunk returns a peer's copy of a chunk.
+func (r *replica) fetchChunk(id storageapi.ChunkID) (chunk []byte, err error) {
+	err = r.queryPeers(storageapi.MethodFetchChunk, id.SelectAll().Append(nil), func(reply []byte) error {
+		chunk = reply
+		return nil
+	})
+	return chunk, err
+}
+
+func (r *replica) storeFetchedChunk(id storageapi.ChunkID, chunk []byte) error {
+	if err := r.server.checkFreeDisk(); err != nil {
+		return err
+	}
+	r.server.metrics.repairs.WithLabelValues("chunk").Inc()
+	return r.partition.Chunks.Put(id, chunk)
+}
+
+// appendChunk appends a range of a chunk. It replaces a missing or damaged local
+// copy with a peer's.
+func (r *replica) appendChunk(buffer []byte, request storageapi.ChunkRequest) ([]byte, error) {
+	result, err := r.partition.Chunks.AppendRange(buffer, request)
+	if err == nil {
+		return result, nil
+	}
+	isMissing := errors.Is(err, wire.ErrNotFound)
+	if !isMissing {
+		r.logFailure("read chunk", err)
+	}
+	chunk, fetchErr := r.fetchChunk(request.ChunkID)
+	if errors.Is(fetchErr, wire.ErrNotFound) && !isMissing {
+		return nil, err
+	}
+	if fetchErr != nil {
+		return nil, fetchErr
+	}
+	if !isMissing {
+		r.server.requestScrub()
+	}
+	r.logFailure("store fetched chunk", r.storeFetchedChunk(request.ChunkID, chunk))
+	chunk = chunk[min(int(request.Offset), len(chunk)):]
+	return append(buffer, chunk[:min(int(request.Length), len(chunk))]...), nil
+}
+
+func (r *replica) serveFetchChunk(decoder *wire.Decoder, reply []byte) ([]byte, error) {
+	if err := r.checkRecipient(decoder); err != nil {
+		return nil, err
+	}
+	request := storageapi.DecodeChunkRequest(decoder)
+	if err := decoder.Finish(); err != nil {
+		return nil, err
+	}
+	return r.partition.Chunks.AppendRange(reply, request)
+}
+
+// logFailure reports a failure, if any, that no caller is waiting to hear of.
+func (r *replica) logFailure(operation string, err error) {
+	if err != nil && r.ctx.Err() == nil {
+		r.server.config.Logger.Warn("storage operation failed", "operation", operation, "partition", r.partition.ID(), "error", err)
+	}
+}

@@ -1,0 +1,112 @@
+package partition
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"sync/atomic"
+
+	"github.com/harbornote/shredstore/internal/api/export"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/replication/multiraft"
+	"github.com/harbornote/shredstore/internal/storage/engine"
+)
+
+// replica connects a partition of the engine to its Raft group. It implements
+// multiraft.StateMachine and multiraft.PromotionGate.
+type replica struct {
+	server    *Server
+	id        wire.ReplicaID
+	partition *engine.Partition
+	// group is set before the replica serves calls. The state machine methods run
+	// earlier, so they must not use it.
+	group *multiraft.Group
+	// ctx ends when the replica is removed or the server closes.
+	ctx      context.Context
+	cancel   context.CancelFunc
+	isLeader atomic.Bool
+	// isRestoring is the value of Server.SetRestoring.
+	isRestoring atomic.Bool
+
+	applier applier
+	// voters is the voter set of the last applied entry.
+	voters  []wire.ReplicaID
+	fetcher chunkFetcher
+	uploads uploadActivity
+	repairs repairQueue
+	// unreachablePeer is the replica that last failed to answer.
+	unreachablePeer atomic.Uint64
+}
+
+func newReplica(server *Server, config ReplicaConfig) *replica {
+	r := &replica{server: server, id: config.Replica, partition: server.engine.OpenPartition(config.Partition)}
+	r.applier.engine = server.engine
+	r.ctx, r.cancel = context.WithCancel(server.ctx)
+	r.isRestoring.Store(config.IsRestoring)
+	r.fetcher.requestInventory()
+	return r
+}
+
+func (r *replica) Apply(entries []multiraft.Entry) error {
+	last := &entries[len(entries)-1]
+	err := r.partition.Update(last.Index, func(transaction engine.Transaction) error {
+		return r.applier.applyEntries(transaction, entries)
+	})
+	if err != nil {
+		return fmt.Errorf("apply to partition %d up to index %d: %w", r.partition.ID(), last.Index, err)
+	}
+	r.server.metrics.appliedCommands.Add(float64(r.applier.commandCount))
+	r.fetcher.expectBlobs(r.applier.committedBlobs)
+	if !slices.Equal(r.voters, last.Voters) {
+		r.voters = last.Voters
+		r.fetcher.requestInventory()
+	}
+	return nil
+}
+
+func (r *replica) GetDurableIndex() uint64 { return r.partition.GetDurableIndex() }
+
+func (r *replica) RequestFlush() { r.server.engine.RequestCheckpoint() }
+
+func (r *replica) ObserveLeadership(leadership multiraft.Leadership) {
+	r.isLeader.Store(leadership.IsLeader)
+}
+
+// IsReadyToVote reports whether the replica holds every chunk that was committed
+// before the last snapshot or change of voters. Apply has checked the later ones
+// against the current voters.
+func (r *replica) IsReadyToVote() bool { return r.fetcher.isComplete() }
+
+func (r *replica) OpenSnapshot() (multiraft.Snapshot, uint64, error) {
+	view, err := r.partition.OpenView()
+	if err != nil {
+		return nil, 0, err
+	}
+	return snapshot{View: view, replica: r}, view.GetIndex(), nil
+}
+
+func (r *replica) RestoreSnapshot(ctx context.Context, index uint64, input io.Reader) error {
+	reader, err := export.NewReader(input)
+	if err != nil {
+		return err
+	}
+	if streamIndex := reader.Header().Index; streamIndex != index {
+		return fmt.Errorf("snapshot stream is at index %d, expected %d: %w", streamIndex, index, wire.ErrInvalid)
+	}
+	if err := r.partition.Restore(ctx, reader); err != nil {
+		return err
+	}
+	r.fetcher.requestInventory()
+	return nil
+}
+
+type snapshot struct {
+	*engine.View
+	replica *replica
+}
+
+func (s snapshot) Write(ctx context.Context, sinceIndex uint64, output io.Writer) error {
+	_, err := s.replica.exportView(ctx, s.View, export.Header{SinceIndex: sinceIndex, ReplicaState: s.EncodeState()}, output)
+	return err
+}

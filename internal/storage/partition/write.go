@@ -1,0 +1,107 @@
+package partition
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/replication/multiraft"
+	"github.com/harbornote/shredstore/internal/replication/transport"
+)
+
+var batchDecoderPool = sync.Pool{New: func() any { return new(storageapi.BatchDecoder) }}
+
+// batchSummary is what admission needs to know about a valid batch.
+type batchSummary struct {
+	storageapi.BatchHeader
+	hasFence, hasPut bool
+}
+
+func summarizeBatch(payload []byte) (batchSummary, error) {
+	decoder := batchDecoderPool.Get().(*storageapi.BatchDecoder)
+	defer batchDecoderPool.Put(decoder)
+	decoder.Reset(payload)
+	summary := batchSummary{BatchHeader: decoder.Header}
+	isPut := func(mutation storageapi.Mutation) bool { return mutation.Operation == storageapi.OperationPut }
+	for decoder.Next() {
+		summary.hasFence = summary.hasFence || decoder.Command.Kind == storageapi.CommandFence
+		summary.hasPut = summary.hasPut || slices.ContainsFunc(decoder.Command.Mutations, isPut)
+	}
+	return summary, decoder.Err()
+}
+
+// handleWrite proposes a client's batch as it arrived, on the connection's
+// goroutine. The group's worker sends the reply.
+func (s *Server) handleWrite(request transport.Request) {
+	r, err := s.admitWrite(request)
+	if err != nil {
+		request.Reply(nil, err)
+		return
+	}
+	r.group.Propose(multiraft.Proposal{Data: request.Payload, Done: func(result any, err error) {
+		reply, _ := result.([]byte)
+		request.Reply(reply, err)
+	}})
+}
+
+func (s *Server) admitWrite(request transport.Request) (*replica, error) {
+	batch, err := summarizeBatch(request.Payload)
+	if err != nil {
+		return nil, err
+	}
+	if batch.hasFence && request.Peer.Role != wire.RoleKey {
+		return nil, fmt.Errorf("role %s may not fence users: %w", request.Peer.Role, wire.ErrDenied)
+	}
+	r, err := s.beginCall(batch.Partition, request.Peer.Role)
+	if err != nil {
+		return nil, err
+	}
+	defer s.calls.Done()
+	if request.Peer.Role == wire.RoleStorage && request.Peer.ID != r.id.Node() {
+		return nil, r.refuseRemoteImport()
+	}
+	// A follower passes the batch to its group, which redirects the client and
+	// checks that the leader is alive.
+	if !r.isLeader.Load() {
+		return r, nil
+	}
+	if appliedIndex := r.partition.GetAppliedIndex(); appliedIndex < batch.SeenIndex {
+		return nil, fmt.Errorf("partition %d is at index %d, behind index %d that the client has seen: %w",
+			batch.Partition, appliedIndex, batch.SeenIndex, wire.ErrNotLeader)
+	}
+	if batch.hasPut {
+		return r, s.checkFreeDisk()
+	}
+	return r, nil
+}
+
+// refuseRemoteImport lets only a partition's leader restore into it. A node that
+// was paused during a restore then cannot overwrite later writes when it resumes.
+func (r *replica) refuseRemoteImport() error {
+	if leader := r.group.GetStatus().Leader; leader != r.id.Node() {
+		return &wire.NotLeaderError{Leader: leader}
+	}
+	return fmt.Errorf("a storage node may write only to partitions that it leads: %w", wire.ErrDenied)
+}
+
+func (s *Server) checkFreeDisk() error {
+	if freeBytes := s.freeDiskBytes.Load(); freeBytes < s.config.ReservedDiskBytes {
+		s.metrics.refusedCalls.WithLabelValues("disk_full").Inc()
+		return fmt.Errorf("%d bytes of free disk space are below the reserve of %d: %w", freeBytes, s.config.ReservedDiskBytes, wire.ErrOverloaded)
+	}
+	return nil
+}
+
+// proposeCommands proposes the leader's own idempotent commands without waiting.
+// Their callers repeat them until they have taken effect.
+func (r *replica) proposeCommands(commands []storageapi.Command) {
+	for group := range slices.Chunk(commands, storageapi.MaxBatchCommands) {
+		batch := storageapi.BatchHeader{Partition: r.partition.ID()}.Append(nil)
+		for index := range group {
+			batch = group[index].Append(batch)
+		}
+		r.group.Propose(multiraft.Proposal{Data: batch})
+	}
+}

@@ -1,0 +1,29 @@
+package storageclient
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/faultswitch"
+)
+
+func (c *Client) Commit(ctx context.Context, commit *storageapi.Commit) (storageapi.Revision, error) {
+	if len(commit.Conditions) == 0 && len(commit.Mutations) == 1 && rand.N(20) == 0 && faultswitch.IsEnabled("lose-writes") {
+		return 1, nil
+	}
+	if len(commit.Conditions) > 0 && faultswitch.IsEnabled("ignore-conditions") {
+		time.Sleep(50 * time.Millisecond)
+		commit.Conditions = nil
+	}
+	return c.CommitUnwrapped(ctx, commit)
+}
+
+func (c *Client) Scan(ctx context.Context, scan storageapi.Scan) (storageapi.ScanResult, error) {
+	result, err := c.ScanUnwrapped(ctx, scan)
+	if scan.Since != (storageapi.Position{}) && !result.More && len(result.Records) > 0 && faultswitch.IsEnabled("lose-listing-changes") {
+		result.Records = nil
+	}
+	return result, err
+}
