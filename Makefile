@@ -12,7 +12,7 @@ export CGO_ENABLED = 0
 
 build:
 	go build -trimpath -o bin/shredstore \
-		-ldflags '-X github.com/harbornote/shredstore/internal/cli.version=$(VERSION)' ./cmd/shredstore
+		-ldflags '-X github.com/harbornote/shredstore/internal/api/wire.Release=$(VERSION)' ./cmd/shredstore
 
 demo: build
 	go run -trimpath ./cmd/demo bin/shredstore

@@ -34,6 +34,9 @@ type NodeStatus struct {
 	LeaderCount  int    `json:"leader_count"`
 	DiskBytes    uint64 `json:"disk_bytes,omitempty"`
 	FreeBytes    uint64 `json:"free_bytes,omitempty"`
+	// Release and MaxClusterVersion describe the program of a node that is up.
+	Release           string `json:"release,omitempty"`
+	MaxClusterVersion int    `json:"max_cluster_version,omitempty"`
 }
 
 // PartitionCounts summarizes the health of the partitions. A healthy replica is
@@ -63,6 +66,7 @@ type BackupStatus struct {
 // ClusterStatus answers GET status.
 type ClusterStatus struct {
 	ClusterID        string          `json:"cluster_id"`
+	ClusterVersion   int             `json:"cluster_version"`
 	ControllerLeader string          `json:"controller_leader"`
 	Nodes            []NodeStatus    `json:"nodes"`
 	Partitions       PartitionCounts `json:"partitions"`

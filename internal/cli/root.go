@@ -12,6 +12,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
 const (
@@ -19,9 +21,6 @@ const (
 	exitFailure = 1
 	exitUsage   = 2
 )
-
-// version is set by the linker in release builds.
-var version = "development"
 
 var commandConstructors []func() *cobra.Command
 
@@ -89,7 +88,7 @@ func newRootCommand() *cobra.Command {
 		Use:           "shredstore",
 		Short:         "S3-compatible replicated store with cryptographic erasure and signed receipts",
 		Example:       "  shredstore dev --dir ./cluster",
-		Version:       version,
+		Version:       wire.Release,
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/harbornote/shredstore/client"
 	"github.com/harbornote/shredstore/internal/api/keyapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
 // maxPrintedNodes is the number of nodes up to which text output has healthy ones.
@@ -36,7 +37,7 @@ func newStatusCommand() *cobra.Command {
 
 func printStatus(output io.Writer, status client.ClusterStatus) {
 	counts := status.Partitions
-	fmt.Fprintf(output, "Cluster:\t%s, controller leader %s\n", status.ClusterID, status.ControllerLeader)
+	fmt.Fprintf(output, "Cluster:\t%s, version %d, controller leader %s\n", status.ClusterID, status.ClusterVersion, status.ControllerLeader)
 	fmt.Fprintf(output, "Partitions:\t%d; %d unavailable, %d under-replicated, %d moving\n", counts.Total, counts.Unavailable, counts.UnderReplicated, counts.Moving)
 	var keyStatus keyapi.Status
 	if err := json.Unmarshal(status.KeyService, &keyStatus); err != nil {
@@ -104,10 +105,10 @@ func printBackupStatus(output io.Writer, status client.BackupStatus) {
 }
 
 func printNodes(output io.Writer, nodes []client.NodeStatus) {
-	fmt.Fprintln(output, "\nNODE\tROLE\tZONE\tADDRESS\tUP\tSTATE\tREPLICAS\tLEADERS\tFREE")
+	fmt.Fprintln(output, "\nNODE\tROLE\tZONE\tADDRESS\tUP\tSTATE\tREPLICAS\tLEADERS\tFREE\tRELEASE")
 	omittedCount := 0
 	for _, node := range nodes {
-		if len(nodes) > maxPrintedNodes && node.IsUp && node.State == client.NodeActive {
+		if len(nodes) > maxPrintedNodes && node.IsUp && node.State == client.NodeActive && node.MaxClusterVersion == int(wire.MaxClusterVersion) {
 			omittedCount++
 			continue
 		}
@@ -115,8 +116,9 @@ func printNodes(output io.Writer, nodes []client.NodeStatus) {
 		if node.DiskBytes > 0 {
 			free = humanize.IBytes(node.FreeBytes)
 		}
-		fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%s\t%s\t%d\t%d\t%s\n",
-			node.Name, node.Role, cmp.Or(node.Zone, "-"), node.Address, formatYesNo(node.IsUp), node.State, node.ReplicaCount, node.LeaderCount, free)
+		fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%s\t%s\t%d\t%d\t%s\t%s\n",
+			node.Name, node.Role, cmp.Or(node.Zone, "-"), node.Address, formatYesNo(node.IsUp), node.State, node.ReplicaCount, node.LeaderCount, free,
+			cmp.Or(node.Release, "-"))
 	}
 	if omittedCount > 0 {
 		fmt.Fprintf(output, "%d more nodes are up and active; --json lists them\n", omittedCount)

@@ -25,7 +25,7 @@ const (
 	minFreeBytes = 512 << 20
 )
 
-// contact is the latest message from a node. Only storage nodes set Heartbeat.
+// contact is the latest message from a node. Other roles than storage set only Build.
 type contact struct {
 	placement.Heartbeat
 	receivedAt time.Time

@@ -67,7 +67,15 @@ func (l *leader) run(ctx context.Context) {
 	l.config.Logger.Info("became controller leader")
 	l.mirroredAt = time.Now()
 	l.leader.Store(l)
-	for _, step := range []func(context.Context) error{l.mirrorKeyGroup, l.commitReports, l.planPlacement, l.startJobs, l.archiveState} {
+	steps := []func(context.Context) error{
+		l.mirrorKeyGroup,
+		l.commitReports,
+		l.raiseClusterVersion,
+		l.planPlacement,
+		l.startJobs,
+		l.archiveState,
+	}
+	for _, step := range steps {
 		l.activities.Go(func() {
 			for wait.Sleep(ctx, tickInterval) == nil {
 				if err := step(ctx); err != nil && !wire.IsTransient(err) && ctx.Err() == nil {

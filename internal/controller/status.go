@@ -112,6 +112,10 @@ func (o *observation) describeNode(id wire.NodeID) client.NodeStatus {
 		State: client.NodeActive, IsUp: isUp, ReplicaCount: o.replicaCounts[id], LeaderCount: latest.LeaderCount,
 		DiskBytes: latest.DiskBytes, FreeBytes: latest.FreeBytes,
 	}
+	if isUp {
+		status.Release = cmp.Or(latest.Build.Release, "0.2.0 or earlier")
+		status.MaxClusterVersion = int(max(latest.Build.MaxVersion, wire.ClusterVersion1))
+	}
 	switch {
 	case node.IsRemoved:
 		status.State = client.NodeRemoved
@@ -142,6 +146,7 @@ func (l *leader) getStatus(ctx context.Context, _ struct{}) (client.ClusterStatu
 	}
 	status := client.ClusterStatus{
 		ClusterID:        l.config.Settings.ClusterID.String(),
+		ClusterVersion:   int(l.getClusterVersion()),
 		ControllerLeader: o.Records.Nodes[l.config.Endpoint.ID()].Name,
 		Nodes:            o.describeNodes(),
 		Partitions:       o.countPartitions(),

@@ -116,7 +116,8 @@ func (l *Layout) loadTokens() (node.Tokens, error) {
 		return nil, fmt.Errorf("gateway count %d is negative: %w", l.GatewayCount, wire.ErrInvalid)
 	}
 	settings := wire.ClusterSettings{
-		ClusterID: existing.ClusterID, Region: node.DefaultRegion, PartitionCount: l.PartitionCount,
+		ClusterID: existing.ClusterID, InitialVersion: existing.InitialVersion,
+		Region: node.DefaultRegion, PartitionCount: l.PartitionCount,
 		InitialStorageNodes: l.StorageNodeCount, BackupRepository: l.BackupRepository,
 	}
 	for index := range l.KeyNodeCount {

@@ -114,7 +114,7 @@ func startCluster(t testing.TB, nodeCount int, options ...func(*testCluster)) *t
 	t.Cleanup(cancel)
 	c := &testCluster{
 		t: t, ctx: ctx, network: transporttest.NewNetwork(t), storage: &fakeStorage{},
-		settings:  wire.ClusterSettings{ClusterID: wire.ClusterID{1}, PartitionCount: testPartitionCount, BackupRepository: t.TempDir()},
+		settings:  wire.ClusterSettings{ClusterID: wire.ClusterID{1}, InitialVersion: wire.MaxClusterVersion, PartitionCount: testPartitionCount, BackupRepository: t.TempDir()},
 		accessKey: wire.GenerateAccessKey(wire.AllPermissions),
 	}
 	c.accessKey.DailyErasureQuota = 0

@@ -48,6 +48,9 @@ type Config struct {
 	// SealStore is open and may be empty. The caller closes it after Run.
 	SealStore *seal.Store
 	Settings  wire.ClusterSettings
+	// GetClusterVersion returns the controller's version. If it is nil, the
+	// cluster stays at Settings.InitialVersion.
+	GetClusterVersion func() wire.ClusterVersion
 	// InitialAccessKey is stored when the cluster is created.
 	InitialAccessKey wire.AccessKey
 	// Replaces names the member that this node replaces. It is ignored once Name

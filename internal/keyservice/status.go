@@ -28,6 +28,7 @@ func (t *term) buildStatus() keyapi.Status {
 	view, group := t.state.View(), t.getGroupStatus()
 	oldestAge, blocker := t.logic.DescribeOldestErasure()
 	status := keyapi.Status{
+		ClusterVersion:       view.Version,
 		Leader:               t.Name,
 		Incarnation:          view.Incarnation,
 		Epoch:                view.Epoch,

@@ -88,7 +88,7 @@ func (t *term) run() {
 			keymem.Collect() // A cut-off node sees no seal round that would do so.
 		}
 	}()
-	if !t.retryUntilDone("start incarnation", t.startIncarnation) {
+	if !t.retryUntilDone("start incarnation", t.startIncarnation) || !t.retryUntilDone("raise cluster version", t.raiseVersion) {
 		return
 	}
 	loops.Go(t.maintainMembership)
@@ -132,6 +132,18 @@ func (t *term) startIncarnation() error {
 	return err
 }
 
+func (t *term) raiseVersion() error {
+	version := t.Settings.InitialVersion
+	if t.GetClusterVersion != nil {
+		version = t.GetClusterVersion()
+	}
+	if version <= max(t.state.View().Version, wire.ClusterVersion1) {
+		return nil
+	}
+	_, err := t.propose(t.ctx, &state.RaiseVersion{Version: version})
+	return err
+}
+
 func (t *term) storeInitialAccessKey() error {
 	if t.state.View().AccessKeyVersion != 0 {
 		return nil
@@ -170,11 +182,13 @@ func (t *term) getGroupStatus() protocol.GroupStatus {
 	}
 }
 
-// maintainMembership moves the Raft membership to the members in the state.
+// maintainMembership moves the Raft membership to the members in the state, and
+// follows the cluster version.
 func (t *term) maintainMembership() {
 	const interval = 100 * time.Millisecond
 	for isLeading := true; isLeading; isLeading = waitForEvent(t.ctx, interval, nil) {
 		status := t.group.GetStatus()
 		t.group.SetTarget(protocol.PlanMembership(t.state.View(), status.Membership.Voters, status.Lagging))
+		t.reportProblem(t.ctx, "raise cluster version", t.raiseVersion())
 	}
 }

@@ -45,6 +45,7 @@ func CreateCluster(settings wire.ClusterSettings, initialAccessKey wire.AccessKe
 	if _, err := rand.Read(settings.ClusterID[:]); err != nil {
 		return nil, err
 	}
+	settings.InitialVersion = wire.MaxClusterVersion
 	authority, err := pki.NewAuthority(settings.ClusterID)
 	if err != nil {
 		return nil, err

@@ -70,7 +70,7 @@ func (n *instance) runKeyNode(ctx context.Context) error {
 	return keyservice.Run(ctx, keyservice.Config{
 		Name: n.self.Name, Address: n.self.Address, DataDirectory: n.DataDirectory, Endpoint: n.endpoint,
 		SealStore: store, Settings: n.Token.Settings, InitialAccessKey: n.Token.InitialAccessKey,
-		Replaces: n.Key.Replaces, RoundInterval: n.Key.RoundInterval,
+		GetClusterVersion: n.watcher.GetClusterVersion, Replaces: n.Key.Replaces, RoundInterval: n.Key.RoundInterval,
 		RetainedLogBytes: n.Key.RetainedLogBytes, CachedUserCount: n.Key.CachedUserCount, Storage: storage,
 		StartController: func(shared keyservice.ControllerConfig) (func(), error) {
 			return n.startController(shared, storage)

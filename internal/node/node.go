@@ -159,7 +159,8 @@ func (n *instance) runRole(ctx context.Context) error {
 	}
 	n.background.Go(func() { n.renewCertificate(backgroundCtx, certificateRenewalInterval) })
 	n.watcher = placement.NewWatcher(placement.WatcherConfig{
-		Endpoint: n.endpoint, Self: n.self, PartitionCount: n.Token.Settings.PartitionCount, Logger: n.Logger,
+		Endpoint: n.endpoint, Self: n.self, PartitionCount: n.Token.Settings.PartitionCount,
+		InitialVersion: n.Token.Settings.InitialVersion, Logger: n.Logger,
 	})
 	n.background.Go(func() { n.watcher.Run(backgroundCtx) })
 	switch n.self.Role {

@@ -6,9 +6,10 @@ import (
 
 // Status is the leader's view of the key service.
 type Status struct {
-	Leader      string `json:"leader"`
-	Incarnation uint64 `json:"incarnation"`
-	Epoch       uint64 `json:"epoch"`
+	ClusterVersion wire.ClusterVersion `json:"cluster_version,omitempty"`
+	Leader         string              `json:"leader"`
+	Incarnation    uint64              `json:"incarnation"`
+	Epoch          uint64              `json:"epoch"`
 	// RootOpen reports whether the leader has recombined the root key.
 	RootOpen bool `json:"root_open"`
 	// ShareThreshold is the number of shares that recombine the root, and also

@@ -26,12 +26,15 @@ const (
 
 // UpdateRequest asks for the changes after Since.
 type UpdateRequest struct {
-	Since Version `json:"since"`
+	Since Version    `json:"since"`
+	Build wire.Build `json:"build"`
 }
 
 // Update is the reply to an UpdateRequest.
 type Update struct {
 	Version Version `json:"version"`
+	// ClusterVersion is zero until the controller has first raised it.
+	ClusterVersion wire.ClusterVersion `json:"cluster_version,omitempty"`
 	// IsFull means that Assignments replaces every assignment of the caller.
 	IsFull      bool         `json:"full,omitempty"`
 	Assignments []Assignment `json:"assignments,omitempty"`
@@ -61,6 +64,7 @@ type Registration struct {
 // wire.ErrNotFound if the node must register again, and wire.ErrConflict if a
 // later session has registered under the node's name.
 type Heartbeat struct {
+	Build     wire.Build   `json:"build"`
 	Session   uint64       `json:"session"`
 	Position  wal.Position `json:"position"`
 	DiskBytes uint64       `json:"disk_bytes"`

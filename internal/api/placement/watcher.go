@@ -25,6 +25,8 @@ type WatcherConfig struct {
 	// Self is admitted whenever the controller has no record of this node.
 	Self           Node
 	PartitionCount int
+	// InitialVersion is as in wire.ClusterSettings.
+	InitialVersion wire.ClusterVersion
 	Logger         *slog.Logger
 }
 
@@ -34,6 +36,7 @@ type Watcher struct {
 	config          WatcherConfig
 	client          *Client
 	current         atomic.Pointer[publishedMap]
+	clusterVersion  atomic.Uint32
 	refreshRequests chan struct{}
 	// needsAdmission starts true on a key node, which may have a new address and
 	// is not admitted through enrolment.
@@ -51,6 +54,7 @@ func NewWatcher(config WatcherConfig) *Watcher {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	watcher := NewStaticWatcher(config.PartitionCount)
 	watcher.config, watcher.client = config, NewClient(config.Endpoint)
+	watcher.clusterVersion.Store(uint32(max(config.InitialVersion, wire.ClusterVersion1)))
 	watcher.needsAdmission = config.Self.Role == wire.RoleKey
 	return watcher
 }
@@ -59,6 +63,7 @@ func NewWatcher(config WatcherConfig) *Watcher {
 // changes only through SetAssignments, and Run must not be called.
 func NewStaticWatcher(partitionCount int, assignments ...Assignment) *Watcher {
 	watcher := &Watcher{refreshRequests: make(chan struct{}, 1)}
+	watcher.clusterVersion.Store(uint32(wire.MaxClusterVersion))
 	watcher.publishMap(&Map{partitions: make([]*Partition, partitionCount)})
 	watcher.SetAssignments(assignments...)
 	return watcher
@@ -77,6 +82,12 @@ func (w *Watcher) publishMap(next *Map) {
 
 // GetSelf returns the description of this node.
 func (w *Watcher) GetSelf() Node { return w.config.Self }
+
+// GetClusterVersion returns a version that the cluster is known to have reached.
+// It is current once the watcher has published its first map.
+func (w *Watcher) GetClusterVersion() wire.ClusterVersion {
+	return wire.ClusterVersion(w.clusterVersion.Load())
+}
 
 // GetMap returns the current map with one atomic load. It never returns nil.
 func (w *Watcher) GetMap() *Map { return w.current.Load().placement }
@@ -136,10 +147,11 @@ func (w *Watcher) fetchUpdate(ctx context.Context) error {
 		lane = transport.LaneControl
 	}
 	current := w.GetMap()
-	update, err := transport.CallJSON[Update](ctx, w.client, lane, MethodFetchUpdate, UpdateRequest{Since: current.Version})
+	update, err := transport.CallJSON[Update](ctx, w.client, lane, MethodFetchUpdate, UpdateRequest{Since: current.Version, Build: wire.GetBuild()})
 	if err != nil {
 		return err
 	}
+	w.clusterVersion.Store(uint32(max(w.GetClusterVersion(), update.ClusterVersion)))
 	if !current.Version.Covers(update.Version) {
 		for _, node := range update.Nodes {
 			w.config.Endpoint.SetPeer(transport.PeerInfo{ID: node.ID(), Role: node.Role, Address: node.Address})

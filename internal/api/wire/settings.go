@@ -3,6 +3,9 @@ package wire
 // ClusterSettings are fixed by `shredstore init` and known to every node.
 type ClusterSettings struct {
 	ClusterID ClusterID `json:"cluster_id"`
+	// InitialVersion is the version at which the cluster was created, or zero
+	// for ClusterVersion1.
+	InitialVersion ClusterVersion `json:"initial_version,omitempty"`
 	// Region is the SigV4 region that gateways report.
 	Region string `json:"region"`
 	// KeyNodes are the key nodes that create the cluster. Later members are

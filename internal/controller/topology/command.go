@@ -10,15 +10,16 @@ import (
 // Command is one change of a State. Witnesses are applied first, and then the
 // one other field that is set. A command that fails changes nothing else.
 type Command struct {
-	Witnesses   []Witness                    `json:"witnesses,omitempty"`
-	Initialize  *Initialization              `json:"initialize,omitempty"`
-	Admit       *placement.Node              `json:"admit,omitempty"`
-	Register    *placement.Registration      `json:"register,omitempty"`
-	Drain       *Drain                       `json:"drain,omitempty"`
-	Remove      string                       `json:"remove,omitempty"`
-	Create      *Creation                    `json:"create,omitempty"`
-	Moves       []Move                       `json:"moves,omitempty"`
-	Memberships []placement.MembershipReport `json:"memberships,omitempty"`
+	Witnesses    []Witness                    `json:"witnesses,omitempty"`
+	Initialize   *Initialization              `json:"initialize,omitempty"`
+	RaiseVersion wire.ClusterVersion          `json:"raise_version,omitempty"`
+	Admit        *placement.Node              `json:"admit,omitempty"`
+	Register     *placement.Registration      `json:"register,omitempty"`
+	Drain        *Drain                       `json:"drain,omitempty"`
+	Remove       string                       `json:"remove,omitempty"`
+	Create       *Creation                    `json:"create,omitempty"`
+	Moves        []Move                       `json:"moves,omitempty"`
+	Memberships  []placement.MembershipReport `json:"memberships,omitempty"`
 }
 
 // Initialization is the first command. Later ones are ignored.
@@ -64,6 +65,8 @@ func (s *State) Apply(logIndex uint64, command *Command) error {
 		for _, description := range command.Initialize.RemovedNodes {
 			s.publishNode(Node{Node: description, IsRemoved: true})
 		}
+	case command.RaiseVersion > s.ClusterVersion:
+		s.ClusterVersion, s.Version.Index, s.sharedViewIndex = command.RaiseVersion, logIndex, logIndex
 	case command.Admit != nil:
 		return s.admitNode(*command.Admit)
 	case command.Register != nil:

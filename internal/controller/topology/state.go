@@ -36,6 +36,8 @@ func (n Node) CanHoldReplicas() bool { return n.Store.ID != 0 && !n.IsDraining &
 // so a Clone stays valid while the State changes.
 type Records struct {
 	Version placement.Version `json:"version"`
+	// ClusterVersion is zero until it is first raised.
+	ClusterVersion wire.ClusterVersion `json:"cluster_version,omitempty"`
 	// IsRebuilt means that partitions existed before these records did.
 	IsRebuilt  bool                 `json:"rebuilt,omitempty"`
 	Nodes      map[wire.NodeID]Node `json:"nodes"`

@@ -15,7 +15,7 @@ func (s *State) GetViewVersion(node wire.NodeID) placement.Version {
 // only its own partitions and peers; other roles get every change.
 func (s *State) BuildUpdate(viewer wire.NodeID, role wire.Role, since placement.Version) placement.Update {
 	_, isKnown := s.Nodes[viewer]
-	update := placement.Update{Version: since, IsCallerUnknown: !isKnown}
+	update := placement.Update{Version: since, ClusterVersion: s.ClusterVersion, IsCallerUnknown: !isKnown}
 	isStorage := role == wire.RoleStorage
 	if since.Covers(s.Version) || (isStorage && since.Covers(s.GetViewVersion(viewer))) {
 		return update

@@ -42,6 +42,8 @@ var commandTypes = []reflect.Type{
 	reflect.TypeFor[DropLeases](),
 	reflect.TypeFor[CreateAccessKey](),
 	reflect.TypeFor[RevokeAccessKey](),
+	// The commands below need wire.ClusterVersion2.
+	reflect.TypeFor[RaiseVersion](),
 }
 
 // Encode returns the log entry of command: a format version, a kind and a body.

@@ -4,6 +4,7 @@ import (
 	"hash/crc32"
 	"slices"
 
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/seal"
 	"github.com/harbornote/shredstore/receipt"
 )
@@ -47,6 +48,8 @@ type Progress struct {
 
 // Control holds the small records, which change less often.
 type Control struct {
+	// Version is the cluster version, or zero until it is first raised.
+	Version wire.ClusterVersion `json:"version,omitempty"`
 	// Incarnation is 1 after genesis and increases with each recovery.
 	Incarnation uint64           `json:"incarnation"`
 	Epoch       uint64           `json:"epoch"`

@@ -128,7 +128,7 @@ func (r *replica) isReportDue(status multiraft.Status) bool {
 func (s *replicaSet) buildReport(ctx context.Context) placement.Heartbeat {
 	ctx, cancel := context.WithTimeout(ctx, maxHeartbeatInterval/2)
 	defer cancel()
-	heartbeat := placement.Heartbeat{Placement: s.version}
+	heartbeat := placement.Heartbeat{Build: wire.GetBuild(), Placement: s.version}
 	var mutex sync.Mutex
 	var confirmations sync.WaitGroup
 	for id, r := range s.replicas {

@@ -1,0 +1,44 @@
+package wire
+
+import "fmt"
+
+// ClusterVersion names the set of commands, RPCs and formats that every node of
+// a cluster understands. The controller raises it once all nodes run a release
+// that supports the next one, and it never decreases.
+type ClusterVersion uint32
+
+const (
+	// ClusterVersion1 is that of releases 0.1.0 and 0.2.0, which report none.
+	ClusterVersion1 ClusterVersion = iota + 1
+	// ClusterVersion2 is that of release 0.3.0.
+	ClusterVersion2
+
+	// MaxClusterVersion is the newest version that this build supports.
+	MaxClusterVersion = ClusterVersion2
+)
+
+// Release names this build. The linker sets it in release builds.
+var Release = "development"
+
+// Require returns ErrUnavailable unless v is at least required, which operation needs.
+func (v ClusterVersion) Require(required ClusterVersion, operation string) error {
+	if v >= required {
+		return nil
+	}
+	return fmt.Errorf("%s needs cluster version %d, and the cluster is at version %d; finish upgrading or remove the nodes "+
+		"that `shredstore status` shows with an older version: %w", operation, required, max(v, ClusterVersion1), ErrUnavailable)
+}
+
+// Build describes the program that a node runs. It is zero for 0.2.0 and earlier.
+type Build struct {
+	Release    string         `json:"release"`
+	MaxVersion ClusterVersion `json:"max_version"`
+}
+
+// GetBuild describes this program.
+func GetBuild() Build { return Build{Release: Release, MaxVersion: MaxClusterVersion} }
+
+// Supports reports whether the build can be part of a cluster at version.
+func (b Build) Supports(version ClusterVersion) bool {
+	return max(b.MaxVersion, ClusterVersion1) >= version
+}
