@@ -20,7 +20,7 @@ func newPolicyCommand() *cobra.Command {
 		Use:     "policy",
 		Short:   "Show or change the settings of repair and backups",
 		Long:    "Show the cluster's settings of repair and backups, after changing those that flags name.",
-		Example: "  shredstore policy --repair-delay 10m --backup-retention 840h",
+		Example: "  shredstore policy --repair-delay 10m --backup-retention 35d",
 		Args:    cobra.NoArgs,
 	}
 	flags := command.Flags()
@@ -60,11 +60,11 @@ func collectPolicyChanges(flags *pflag.FlagSet) (changes map[string]int64, usage
 }
 
 func printPolicy(output io.Writer, policy client.Policy) {
-	fmt.Fprintf(output, "repair-delay\t%s\n", formatSeconds(float64(policy.RepairDelaySeconds)))
+	fmt.Fprintf(output, "repair-delay\t%s\n", formatDuration(time.Duration(policy.RepairDelaySeconds)*time.Second))
 	fmt.Fprintf(output, "max-moves-per-node\t%d\n", policy.MaxMovesPerNode)
-	fmt.Fprintf(output, "backup-interval\t%s\n", formatSeconds(float64(policy.BackupIntervalSeconds)))
-	fmt.Fprintf(output, "backup-offset\t%s\n", formatSeconds(float64(policy.BackupOffsetSeconds)))
-	fmt.Fprintf(output, "backup-retention\t%s\n", formatSeconds(float64(policy.BackupRetentionSeconds)))
+	fmt.Fprintf(output, "backup-interval\t%s\n", formatDuration(time.Duration(policy.BackupIntervalSeconds)*time.Second))
+	fmt.Fprintf(output, "backup-offset\t%s\n", formatDuration(time.Duration(policy.BackupOffsetSeconds)*time.Second))
+	fmt.Fprintf(output, "backup-retention\t%s\n", formatDuration(time.Duration(policy.BackupRetentionSeconds)*time.Second))
 	fmt.Fprintf(output, "backup-bytes-per-second\t%d (%s)\n", policy.BackupBytesPerSecond, formatByteCount(policy.BackupBytesPerSecond))
 }
 

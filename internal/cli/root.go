@@ -95,6 +95,7 @@ func newRootCommand() *cobra.Command {
 	for _, newCommand := range commandConstructors {
 		root.AddCommand(newCommand())
 	}
+	enableDayUnit(root)
 	return root
 }
 
