@@ -32,6 +32,8 @@ type command struct {
 // machine is the controller group's state machine. Nothing slow runs under its
 // mutex, because Apply shares a worker with the key service.
 type machine struct {
+	initialPartitionCount int
+
 	mutex        sync.RWMutex
 	appliedIndex uint64
 	topology     *topology.State

@@ -32,7 +32,7 @@ type snapshot struct {
 
 func openMachine(directory string, partitionCount int) (*machine, error) {
 	m := &machine{
-		topology: topology.NewState(partitionCount), policy: defaultPolicy,
+		topology: topology.NewState(partitionCount), initialPartitionCount: partitionCount, policy: defaultPolicy,
 		flushRequests: make(chan struct{}, 1), ledTerms: make(chan *ledTerm, 1),
 	}
 	var err error
@@ -54,12 +54,12 @@ func (m *machine) loadState(encoded []byte) error {
 	if err := repository.DecodeDocument(stateFileName, encoded, &loaded); err != nil {
 		return err
 	}
-	state := topology.RestoreState(loaded.Records)
+	state := topology.RestoreState(loaded.Records, m.initialPartitionCount)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if len(state.Partitions) != len(m.topology.Partitions) {
+	if len(state.Partitions) < m.initialPartitionCount {
 		return fmt.Errorf("the state has %d partitions, but the cluster settings have %d: %w",
-			len(state.Partitions), len(m.topology.Partitions), wire.ErrConflict)
+			len(state.Partitions), m.initialPartitionCount, wire.ErrConflict)
 	}
 	m.appliedIndex, m.topology, m.policy, m.jobs = loaded.AppliedIndex, state, loaded.Policy, loaded.Jobs
 	m.durableIndex.Store(loaded.AppliedIndex)

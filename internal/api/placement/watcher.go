@@ -23,7 +23,8 @@ const (
 type WatcherConfig struct {
 	Endpoint *transport.Endpoint
 	// Self is admitted whenever the controller has no record of this node.
-	Self           Node
+	Self Node
+	// PartitionCount is as in wire.ClusterSettings.
 	PartitionCount int
 	// InitialVersion is as in wire.ClusterSettings.
 	InitialVersion wire.ClusterVersion
@@ -64,7 +65,7 @@ func NewWatcher(config WatcherConfig) *Watcher {
 func NewStaticWatcher(partitionCount int, assignments ...Assignment) *Watcher {
 	watcher := &Watcher{refreshRequests: make(chan struct{}, 1)}
 	watcher.clusterVersion.Store(uint32(wire.MaxClusterVersion))
-	watcher.publishMap(&Map{partitions: make([]*Partition, partitionCount)})
+	watcher.publishMap(&Map{initialPartitionCount: partitionCount})
 	watcher.SetAssignments(assignments...)
 	return watcher
 }

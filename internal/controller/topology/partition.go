@@ -45,7 +45,7 @@ func (p *Partition) findUnusedVersion() uint32 {
 }
 
 func (p *Partition) create(move Move, incarnation, logIndex uint64) {
-	assignment := placement.Assignment{Partition: p.Partition, Version: 1, PreferredLeader: move.Leader}
+	assignment := placement.Assignment{Partition: p.Partition, Descriptor: p.Descriptor, Version: 1, PreferredLeader: move.Leader}
 	if incarnation != 0 {
 		assignment.Incarnation, assignment.Version, assignment.IsRestoring = incarnation, p.findUnusedVersion(), true
 	}

@@ -102,11 +102,11 @@ func NewState(partitionCount int) *State {
 	for index := range records.Partitions {
 		records.Partitions[index] = &Partition{Assignment: placement.Assignment{Partition: wire.PartitionID(index)}}
 	}
-	return RestoreState(records)
+	return RestoreState(records, partitionCount)
 }
 
 // RestoreState returns a state that owns records.
-func RestoreState(records *Records) *State {
+func RestoreState(records *Records, initialPartitionCount int) *State {
 	state := &State{
 		Records:          *records,
 		partitionsByNode: map[wire.NodeID]map[wire.PartitionID]struct{}{},
@@ -115,6 +115,7 @@ func RestoreState(records *Records) *State {
 		sharedViewIndex:  records.Version.Index,
 	}
 	for _, partition := range records.Partitions {
+		partition.SetInitialRange(initialPartitionCount)
 		state.indexPartition(partition, 1)
 	}
 	return state

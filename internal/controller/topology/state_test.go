@@ -170,7 +170,7 @@ func TestRestoredStateEqualsOriginal(t *testing.T) {
 	if encoded, err := json.Marshal(c.Clone()); err != nil || json.Unmarshal(encoded, &records) != nil {
 		t.Fatalf("encode or decode records: %v", err)
 	}
-	restored := RestoreState(&records)
+	restored := RestoreState(&records, len(records.Partitions))
 	if !reflect.DeepEqual(restored.partitionsByNode, c.partitionsByNode) || !reflect.DeepEqual(restored.lostCounts, c.lostCounts) || restored.unplacedCount != 0 {
 		t.Fatal("the indexes of the restored state differ")
 	}

@@ -1,0 +1,124 @@
+// Package placement tells every role where partitions live, and defines the
+// messages that the controller serves.
+package placement
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+)
+
+// Node describes an enrolled node.
+type Node struct {
+	Name    string    `json:"name"`
+	Role    wire.Role `json:"role"`
+	Address string    `json:"address"`
+	// Zone and Host are the failure domains over which replicas are spread.
+	Zone string `json:"zone,omitempty"`
+	Host string `json:"host,omitempty"`
+}
+
+// ID returns the node's ID.
+func (n Node) ID() wire.NodeID { return wire.NewNodeID(n.Name) }
+
+// Descriptor says which users a partition holds. A split keeps the start of the
+// range and moves the upper part to a new partition, so a range only shrinks.
+type Descriptor struct {
+	Range wire.Range `json:"range"`
+	// Generation counts the splits that led to the range. Of two descriptors that
+	// overlap, the one with the higher generation is the newer.
+	Generation uint32 `json:"generation,omitempty"`
+}
+
+// Assignment is the controller's decision about one partition.
+type Assignment struct {
+	Partition wire.PartitionID `json:"id"`
+	// Descriptor may lag behind the group's own by a split that was not reported yet.
+	Descriptor
+	// Incarnation changes when the Raft group is re-created empty. It may also
+	// change when the controller's state is rebuilt. Compare it for equality.
+	Incarnation uint64 `json:"incarnation,omitempty"`
+	// Version grows with each change of Target. A replica's generation is the
+	// version that introduced it.
+	Version uint32 `json:"version"`
+	// Target lists the voters that the group must have, at most one per node. It
+	// is empty while a rebuilt controller waits for the leader's report.
+	Target []wire.ReplicaID `json:"target"`
+	// Outgoing lists the other replicas that keep running until the leader has
+	// reported that Target is reached.
+	Outgoing []wire.ReplicaID `json:"outgoing,omitempty"`
+	// InitialVoters created the group. It is kept while one of them is a member.
+	InitialVoters   []wire.ReplicaID `json:"initial,omitempty"`
+	PreferredLeader wire.NodeID      `json:"leader"`
+	// IsChanging means that the controller awaits the leader's report.
+	IsChanging bool `json:"changing,omitempty"`
+	// IsRestoring means that the group was re-created and must not serve users
+	// until its fences and data have been restored.
+	IsRestoring bool `json:"restoring,omitempty"`
+}
+
+// SetInitialRange gives a partition that never split its range, which records
+// and updates of cluster version 1 omit.
+func (a *Assignment) SetInitialRange(initialPartitionCount int) {
+	if a.Generation == 0 {
+		a.Range = wire.GetInitialRange(a.Partition, initialPartitionCount)
+	}
+}
+
+// FindReplica returns the replica that node must run, or zero.
+func (a *Assignment) FindReplica(node wire.NodeID) wire.ReplicaID {
+	for replica := range a.Replicas() {
+		if replica.Node() == node {
+			return replica
+		}
+	}
+	return 0
+}
+
+// Replicas iterates over Target and then Outgoing.
+func (a *Assignment) Replicas() iter.Seq[wire.ReplicaID] {
+	return func(yield func(wire.ReplicaID) bool) {
+		for _, replicas := range [...][]wire.ReplicaID{a.Target, a.Outgoing} {
+			for _, replica := range replicas {
+				if !yield(replica) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// Partition is an immutable entry of a Map.
+type Partition struct {
+	Assignment
+	// Nodes lists every node that holds a replica, learners and outgoing ones
+	// included, with the preferred leader first. On a gateway it is empty while
+	// IsRestoring is set.
+	Nodes []wire.NodeID
+}
+
+func newPartition(assignment Assignment, viewer wire.Role) *Partition {
+	partition := &Partition{Assignment: assignment}
+	if assignment.IsRestoring && viewer == wire.RoleGateway {
+		return partition
+	}
+	for replica := range assignment.Replicas() {
+		partition.Nodes = append(partition.Nodes, replica.Node())
+	}
+	if index := slices.Index(partition.Nodes, assignment.PreferredLeader); index > 0 {
+		partition.Nodes[0], partition.Nodes[index] = partition.Nodes[index], partition.Nodes[0]
+	}
+	return partition
+}
+
+// Version identifies a state of the placement.
+type Version struct {
+	// Epoch is random, and changes when the controller's state is rebuilt.
+	Epoch uint64 `json:"epoch"`
+	// Index is the controller's log index of the latest change.
+	Index uint64 `json:"index"`
+}
+
+// Covers reports whether v includes every change of other.
+func (v Version) Covers(other Version) bool { return v.Epoch == other.Epoch && v.Index >= other.Index }
