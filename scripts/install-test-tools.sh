@@ -12,9 +12,10 @@ has_programs() {
   done
 }
 
+run_as_root=()
+[ "$(id -u)" = 0 ] || run_as_root=(sudo)
+
 if ! has_programs swtpm spin gcc curl; then
-  run_as_root=()
-  [ "$(id -u)" = 0 ] || run_as_root=(sudo)
   "${run_as_root[@]}" apt-get update
   "${run_as_root[@]}" env DEBIAN_FRONTEND=noninteractive apt-get install -y swtpm spin gcc libc6-dev curl
 fi
@@ -26,4 +27,13 @@ if ! { has_programs aws rclone minio shellcheck python && python -c 'import boto
   fi
   micromamba create --yes --quiet --prefix "$tools_directory" --channel conda-forge \
     awscli boto3 rclone minio-server shellcheck
+fi
+
+# The package is unpacked, because installing Debian 12's would start a Prometheus server.
+if ! has_programs promtool; then
+  "${run_as_root[@]}" apt-get update
+  package_directory=$(mktemp -d)
+  (cd "$package_directory" && { apt-get download promtool || apt-get download prometheus; } && dpkg-deb --extract ./*.deb .)
+  install -D "$package_directory/usr/bin/promtool" "$tools_directory/bin/promtool"
+  rm -r "$package_directory"
 fi

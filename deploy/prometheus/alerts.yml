@@ -33,6 +33,14 @@ groups:
           summary: "The key archive is behind, which delays receipts and backups."
           runbook: "Check that the key leader can write to the backup repository. Its log has the error: usually a mount, credentials or free space."
 
+      - alert: ShredstoreKeyArchiveUnrecoverable
+        expr: max(shredstore_key_archive_recoverable) == 0
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "The current seal stores do not open the key archive, so losing the key nodes' data directories would lose all data."
+          runbook: "Run shredstore status, which shows the archive's error. Check that the real repository is mounted on the key leader, and that a majority of key nodes is up. A cluster without a repository has no archive."
+
       - alert: ShredstoreTPMWear
         expr: rate(shredstore_seal_store_writes_total[1d]) * 365 * 86400 + shredstore_seal_store_writes_total > 100000
         for: 1h
@@ -57,6 +65,14 @@ groups:
           summary: "{{ $value }} partitions have fewer than three healthy replicas."
           runbook: "If shredstore_partitions_moving is above 0, repair is running. Otherwise it has no target: restart the failed node or add one with free space."
 
+      - alert: ShredstoreRecordsDamaged
+        expr: shredstore_storage_damaged_records > 0
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value }} damaged records that no reachable replica can repair."
+          runbook: "Start any storage node that is down, which may hold intact copies. Otherwise restore the affected users from a backup (docs/backups.md), and check the node's disk."
+
       - alert: ShredstoreDiskSpaceLow
         expr: shredstore_cluster_node_disk_free_bytes / shredstore_cluster_node_disk_bytes < 0.15
         for: 10m
@@ -73,6 +89,32 @@ groups:
           summary: "The newest complete backup is over 36 hours old."
           runbook: "Run shredstore backup create, which reports the failing partition or repository error."
 
+      - alert: ShredstoreBackupFailed
+        expr: max by (operation) (shredstore_backup_job_failed) == 1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "The last backup {{ $labels.operation }} job failed."
+          runbook: "Run shredstore backup {{ $labels.operation }}, which reports the failing partition or repository error."
+
+      - alert: ShredstoreBackupDamaged
+        expr: max(shredstore_backup_damaged) == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "A file that backups depend on is damaged or missing."
+          runbook: "Run shredstore status, which names the file, and check the repository's storage. The next backup replaces the file; shredstore backup create starts one now."
+
+      - alert: ShredstoreServerErrorRateHigh
+        expr: >
+          sum by (instance) (rate(shredstore_s3_request_duration_seconds_count{status=~"5..", status!="501"}[5m]))
+          / sum by (instance) (rate(shredstore_s3_request_duration_seconds_count[5m])) > 0.01
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "Gateway {{ $labels.instance }} answers {{ $value | humanizePercentage }} of its requests with a 5xx status."
+          runbook: "503 means overload, a partition without a majority or an expired key lease: run shredstore status. For 500, the gateway's log has the error."
+
       - alert: ShredstoreNodeDown
         expr: shredstore_cluster_node_up == 0
         for: 10m
@@ -88,3 +130,11 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has failed to renew its node certificate."
           runbook: "Its log has the error. Check that it reaches the key nodes and has not been removed."
+
+      - alert: ShredstoreS3CertificateExpiring
+        expr: (shredstore_s3_certificate_expiry_timestamp_seconds > 0) - time() < 14 * 86400
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: "The S3 certificate of {{ $labels.instance }} expires within 14 days."
+          runbook: "Replace the files of --tls-cert and --tls-key. The gateway loads them without a restart."

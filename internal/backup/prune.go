@@ -67,17 +67,7 @@ func (r *jobRun) countExpired(ids []string) int {
 	if keepLast := r.job.Request.KeepLast; keepLast > 0 {
 		return max(0, len(ids)-keepLast)
 	}
-	// Age alone would let one wrong clock, or a long outage, expire every backup
-	// but the newest. So a retention period's number of backups is always kept.
-	minKeptCount := 1
-	if interval := r.policy.BackupIntervalSeconds; interval > 0 {
-		minKeptCount = max(1, int(r.policy.BackupRetentionSeconds/interval))
-	}
-	count := 0
-	for count < len(ids)-minKeptCount && parseID(r.job.ID).Sub(parseID(ids[count])).Seconds() > float64(r.policy.BackupRetentionSeconds) {
-		count++
-	}
-	return count
+	return CountExpired(ids, r.policy, parseID(r.job.ID))
 }
 
 func (r *jobRun) sweepPartition(ctx context.Context, partition wire.PartitionID, keptLayers []string, deletedBytes *atomic.Int64) error {

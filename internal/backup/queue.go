@@ -173,5 +173,15 @@ func (j Job) conflictsWith(other Job) bool {
 	return a == b || a == client.BackupPrune || b == client.BackupPrune
 }
 
+// HasFailed reports whether the last finished job of operation failed. Dry runs do not count.
+func (q *Queue) HasFailed(operation client.BackupOperation) bool {
+	for _, job := range slices.Backward(q.Jobs) {
+		if job.IsFinished && job.Request.Operation == operation && !job.Request.DryRun {
+			return job.Error != ""
+		}
+	}
+	return false
+}
+
 // GetLastBackupTime returns when the newest complete backup started, or zero.
 func (q *Queue) GetLastBackupTime() time.Time { return parseID(q.LastBackupID) }

@@ -192,33 +192,11 @@ func formatRestoreQuestion(request client.BackupRequest) string {
 	if request.Overwrite {
 		question += ", replacing newer objects"
 	}
-	return question + "?"
-}
-
-func newBackupPruneCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:     "prune",
-		Short:   "Delete expired backups and the files that no other backup needs",
-		Long:    "Delete the backups that are older than the retention that `shredstore policy` shows.\nThe newest backups are always kept: as many as the schedule makes in that time, and at least one.",
-		Example: "  shredstore backup prune --dry-run",
-		Args:    cobra.NoArgs,
+	if request.All && !request.LostOnly {
+		question += ", bringing back every object that was deleted since"
 	}
-	request := client.BackupRequest{Operation: client.BackupPrune}
-	command.Flags().IntVar(&request.KeepLast, "keep-last", 0, "keep this many backups instead, regardless of their age")
-	command.Flags().BoolVar(&request.DryRun, "dry-run", false, "count, but delete nothing")
-	return clusterReport[client.BackupJob]{
-		checkUsage: func([]string) error {
-			if command.Flags().Changed("keep-last") && request.KeepLast < 1 {
-				return newUsageError("--keep-last is %d, expected at least 1", request.KeepLast)
-			}
-			return nil
-		},
-		fetch: func(cluster *client.Client, _ []string) (client.BackupJob, error) {
-			return runBackupJob(command, cluster, request)
-		},
-		printText: func(output io.Writer, job client.BackupJob) {
-			printDryRunNotice(output, job)
-			fmt.Fprintf(output, "Deleted %d backups and %s of data\n", len(job.Result.DeletedBackups), formatByteCount(job.Result.DeletedBytes))
-		},
-	}.attachTo(command)
+	if request.DiscardMinority {
+		question += ", and DELETE the surviving replicas of partitions without a majority, which may hold newer data"
+	}
+	return question + "?"
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/backup"
 )
 
 func init() { registerCommand(newPolicyCommand) }
@@ -30,9 +32,13 @@ func newPolicyCommand() *cobra.Command {
 	flags.Duration("backup-offset", 0, "start of scheduled backups after midnight UTC")
 	flags.Duration("backup-retention", 0, "age after which a backup is pruned")
 	flags.Int64("backup-bytes-per-second", 0, "limit of each storage node's repository traffic")
+	isConfirmed := flags.Bool("yes", false, "do not ask for confirmation of a change that makes backups expire sooner")
 	return clusterReport[client.Policy]{
 		fetch: func(cluster *client.Client, _ []string) (client.Policy, error) {
 			changes, err := collectPolicyChanges(flags)
+			if err == nil && !*isConfirmed {
+				err = confirmExpiry(command, cluster, changes)
+			}
 			if err != nil {
 				return client.Policy{}, err
 			}
@@ -59,12 +65,54 @@ func collectPolicyChanges(flags *pflag.FlagSet) (changes map[string]int64, usage
 	return changes, usageErr
 }
 
+// confirmExpiry asks before changes shorten the retention, or expire a backup that
+// is kept now. The next scheduled prune deletes those without a further question.
+func confirmExpiry(command *cobra.Command, cluster *client.Client, changes map[string]int64) error {
+	retention, hasRetention := changes["backup_retention_seconds"]
+	interval, hasInterval := changes["backup_interval_seconds"]
+	if (!hasRetention && !hasInterval) || (hasRetention && retention < 1) || interval < 0 {
+		return nil // The cluster refuses values that are out of range.
+	}
+	current, err := cluster.UpdatePolicy(command.Context(), map[string]int64{})
+	if err != nil {
+		return err
+	}
+	next := current
+	if hasRetention {
+		next.BackupRetentionSeconds = retention
+	}
+	if hasInterval {
+		next.BackupIntervalSeconds = interval
+	}
+	isShorter := next.BackupRetentionSeconds < current.BackupRetentionSeconds
+	if !isShorter && backup.CountAlwaysKept(next) >= backup.CountAlwaysKept(current) {
+		return nil
+	}
+	effect := "an unknown number of backups"
+	if ids, err := listBackupIDs(command, cluster); err == nil {
+		expiredCount := backup.CountExpired(ids, next, time.Now())
+		if !isShorter && expiredCount <= backup.CountExpired(ids, current, time.Now()) {
+			return nil
+		}
+		effect = describeDeletedBackups(ids, expiredCount)
+	} else if errors.Is(err, client.ErrInvalid) {
+		return nil // The cluster has no repository.
+	}
+	return confirmAction(command, fmt.Sprintf("Keep backups for %s (now %s), and at least the newest %d (now %d)? The next prune deletes %s.",
+		formatPolicySeconds(next.BackupRetentionSeconds), formatPolicySeconds(current.BackupRetentionSeconds),
+		backup.CountAlwaysKept(next), backup.CountAlwaysKept(current), effect))
+}
+
+func formatPolicySeconds(seconds int64) string {
+	return formatDuration(time.Duration(seconds) * time.Second)
+}
+
 func printPolicy(output io.Writer, policy client.Policy) {
-	fmt.Fprintf(output, "repair-delay\t%s\n", formatDuration(time.Duration(policy.RepairDelaySeconds)*time.Second))
+	fmt.Fprintf(output, "repair-delay\t%s\n", formatPolicySeconds(policy.RepairDelaySeconds))
 	fmt.Fprintf(output, "max-moves-per-node\t%d\n", policy.MaxMovesPerNode)
-	fmt.Fprintf(output, "backup-interval\t%s\n", formatDuration(time.Duration(policy.BackupIntervalSeconds)*time.Second))
-	fmt.Fprintf(output, "backup-offset\t%s\n", formatDuration(time.Duration(policy.BackupOffsetSeconds)*time.Second))
-	fmt.Fprintf(output, "backup-retention\t%s\n", formatDuration(time.Duration(policy.BackupRetentionSeconds)*time.Second))
+	fmt.Fprintf(output, "backup-interval\t%s\n", formatPolicySeconds(policy.BackupIntervalSeconds))
+	fmt.Fprintf(output, "backup-offset\t%s\n", formatPolicySeconds(policy.BackupOffsetSeconds))
+	fmt.Fprintf(output, "backup-retention\t%s\n", formatPolicySeconds(policy.BackupRetentionSeconds))
 	fmt.Fprintf(output, "backup-bytes-per-second\t%d (%s)\n", policy.BackupBytesPerSecond, formatByteCount(policy.BackupBytesPerSecond))
 }
 

@@ -23,6 +23,8 @@ var (
 	diskGauge            = describeGauge("cluster_node_disk_bytes", "Size of a storage node's filesystem.", "node")
 	diskFreeGauge        = describeGauge("cluster_node_disk_free_bytes", "Free space of a storage node's filesystem.", "node")
 	backupAgeGauge       = describeGauge("backup_age_seconds", "Time since the newest complete backup started, or else since the cluster was created.")
+	backupFailedGauge    = describeGauge("backup_job_failed", "1 if the last job of the operation, create or prune, failed.", "operation")
+	backupDamagedGauge   = describeGauge("backup_damaged", "1 from when a job finds a damaged repository file until the file is replaced.")
 )
 
 // metricsCollector computes the gauges at each scrape.
@@ -31,6 +33,7 @@ type metricsCollector struct{ controller *Controller }
 func (c metricsCollector) Describe(descriptions chan<- *prometheus.Desc) {
 	for _, description := range []*prometheus.Desc{
 		leaderGauge, partitionsGauge, underReplicatedGauge, unavailableGauge, movingGauge, nodeUpGauge, diskGauge, diskFreeGauge, backupAgeGauge,
+		backupFailedGauge, backupDamagedGauge,
 	} {
 		descriptions <- description
 	}
@@ -63,5 +66,9 @@ func (c metricsCollector) Collect(metrics chan<- prometheus.Metric) {
 	}
 	if l.config.Settings.BackupRepository != "" {
 		emit(backupAgeGauge, time.Since(cmp.Or(o.Jobs.GetLastBackupTime(), o.Jobs.CreatedAt)).Seconds())
+		emit(backupDamagedGauge, indicator[o.Jobs.NeedsFullBackup])
+		for _, operation := range []client.BackupOperation{client.BackupCreate, client.BackupPrune} {
+			emit(backupFailedGauge, indicator[o.Jobs.HasFailed(operation)], string(operation))
+		}
 	}
 }

@@ -50,7 +50,7 @@ func TestEachOf35BackupsRestoresLiveUsersOnly(t *testing.T) {
 	for _, index := range random.Perm(backupCount) {
 		restoreExactly(backups[index])
 	}
-	if pruned := d.runJob("prune", "--keep-last", fmt.Sprint(keptCount)); len(pruned.Result.DeletedBackups) != backupCount-keptCount {
+	if pruned := d.runJob("prune", "--yes", "--keep-last", fmt.Sprint(keptCount)); len(pruned.Result.DeletedBackups) != backupCount-keptCount {
 		t.Fatalf("prune result = %+v", pruned.Result)
 	}
 	d.expectFailure("is missing", "restore", backups[0].ID, "--all", "--yes")
@@ -75,7 +75,7 @@ func TestIncrementalBackupWritesOnlyChanges(t *testing.T) {
 		t.Fatalf("the drill printed %q", output)
 	}
 	independent := d.createBackup("--full")
-	if pruned := d.runJob("prune", "--keep-last", "1"); pruned.Result.DeletedBytes < full.Result.WrittenBytes {
+	if pruned := d.runJob("prune", "--yes", "--keep-last", "1"); pruned.Result.DeletedBytes < full.Result.WrittenBytes {
 		t.Fatalf("prune result = %+v", pruned.Result)
 	}
 	d.deleteAllObjects()
@@ -157,7 +157,7 @@ func TestScheduleCreatesAndPrunesBackups(t *testing.T) {
 	t.Parallel()
 	d := startDataset(t, "", 2)
 	first := d.createBackup()
-	d.RunCLI("policy", "--backup-interval", "2s", "--backup-retention", "1s")
+	d.RunCLI("policy", "--backup-interval", "2s", "--backup-retention", "1s", "--yes")
 	harness.WaitUntil(t, "a scheduled backup has replaced the first", func() error {
 		backups, err := d.Client.ListBackups(t.Context())
 		if err == nil && (len(backups) == 0 || backups[0].ID == first.ID) {

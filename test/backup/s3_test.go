@@ -52,7 +52,7 @@ func TestBackupToS3(t *testing.T) {
 	d.putPhotos(d.userIDs[:3])
 	backup := d.createBackup()
 	d.eraseUsers(d.userIDs[1])
-	if pruned := d.runJob("prune", "--keep-last", "1"); pruned.Result.DeletedBytes < 20<<20 {
+	if pruned := d.runJob("prune", "--yes", "--keep-last", "1"); pruned.Result.DeletedBytes < 20<<20 {
 		t.Fatalf("prune result = %+v", pruned.Result)
 	}
 	d.RunCLI("backup", "verify", "--decrypt")

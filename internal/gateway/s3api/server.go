@@ -104,6 +104,8 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 			return errors.Join(err, listener.Close())
 		}
 	}
+	registerGauge(config.Metrics, "certificate_expiry_timestamp_seconds", "Unix time at which the served TLS certificate chain expires; 0 without TLS.",
+		func() int64 { return getCertificateExpiry(serverConfig.TLS) })
 	server := httpserver.New(serverConfig)
 	registerGauge(config.Metrics, "connections", "Open client connections.", func() int64 { return int64(server.CountConnections()) })
 	return server.Serve(ctx, listener)

@@ -1,0 +1,58 @@
+package backup
+
+import (
+	"crypto/x509"
+	"encoding/pem"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/test/harness"
+)
+
+// waitForSample waits until some node exports the line sample.
+func waitForSample(t *testing.T, cluster *harness.Cluster, sample string) {
+	t.Helper()
+	client := http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
+	harness.WaitUntil(t, "a node exports "+sample, func() error {
+		for _, node := range cluster.ListNodes(wire.AllRoles) {
+			response, err := client.Get(node.MetricsURL + "/metrics")
+			harness.RequireNoError(t, err)
+			body, err := io.ReadAll(response.Body)
+			harness.RequireNoError(t, err)
+			if harness.RequireNoError(t, response.Body.Close()); strings.Contains(string(body), "\n"+sample+"\n") {
+				return nil
+			}
+		}
+		return fmt.Errorf("no node exports %s", sample)
+	})
+}
+
+func TestMetricsReportDamagedBackupAndFailedPrune(t *testing.T) {
+	t.Parallel()
+	d := startDataset(t, "", 2)
+	backup := d.createBackup()
+	waitForSample(t, d.Cluster, "shredstore_backup_damaged 0")
+	waitForSample(t, d.Cluster, `shredstore_backup_job_failed{operation="prune"} 0`)
+	harness.RequireNoError(t, os.WriteFile(filepath.Join(d.BackupRepository, "backups", backup.ID+".json"), []byte("{}"), 0o600))
+	d.expectFailure(backup.ID, "verify", backup.ID)
+	d.expectFailure(backup.ID, "prune")
+	waitForSample(t, d.Cluster, "shredstore_backup_damaged 1")
+	waitForSample(t, d.Cluster, `shredstore_backup_job_failed{operation="prune"} 1`)
+}
+
+func TestGatewayExportsCertificateExpiry(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{KeyNodeCount: 3, GatewayCount: 1, HTTPS: true})
+	encoded, err := os.ReadFile(cluster.CertificateFile())
+	harness.RequireNoError(t, err)
+	block, _ := pem.Decode(encoded)
+	certificate, err := x509.ParseCertificate(block.Bytes)
+	harness.RequireNoError(t, err)
+	waitForSample(t, cluster, fmt.Sprintf("shredstore_s3_certificate_expiry_timestamp_seconds %g", float64(certificate.NotAfter.Unix())))
+}
