@@ -101,13 +101,11 @@ func (l *leader) checkNameIsFree(ctx context.Context, node placement.Node) error
 }
 
 func (l *leader) buildUpdate(_ context.Context, peer transport.Peer, request placement.UpdateRequest) (update placement.Update, _ error) {
-	if err := l.checkBuild(request.Build); err != nil {
-		return update, err
-	}
 	if peer.Role != wire.RoleStorage {
 		l.contacts.recordContact(peer.ID, placement.Heartbeat{Build: request.Build}, time.Now())
 	}
 	l.machine.read(func() { update = l.machine.topology.BuildUpdate(peer.ID, peer.Role, request.Since) })
+	update.ClusterVersion = l.getClusterVersion()
 	// The record of a key node that has just moved is out of date, and a watcher
 	// that used it could lose the controller for good.
 	for _, keyNode := range l.config.Endpoint.ListPeers(wire.RoleKey) {
@@ -146,9 +144,6 @@ func (l *leader) receiveHeartbeat(ctx context.Context, peer transport.Peer, hear
 
 // answerHeartbeat also drops the heartbeat's outdated membership reports.
 func (l *leader) answerHeartbeat(id wire.NodeID, heartbeat *placement.Heartbeat) (reply placement.HeartbeatReply, err error) {
-	if err := l.checkBuild(heartbeat.Build); err != nil {
-		return reply, err
-	}
 	l.machine.read(func() {
 		state := l.machine.topology
 		switch node := state.Nodes[id]; {

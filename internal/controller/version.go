@@ -2,7 +2,6 @@ package controller
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
@@ -13,46 +12,44 @@ import (
 
 const versionCheckInterval = 500 * time.Millisecond
 
-func (l *leader) getClusterVersion() (version wire.ClusterVersion) {
+// getClusterVersion also asks the endpoint, because a controller that was rebuilt
+// has lost the version that this node's key replica has from the archive.
+func (l *leader) getClusterVersion() wire.ClusterVersion {
+	return max(l.getCommittedVersion(), l.config.Endpoint.GetClusterVersion())
+}
+
+func (l *leader) getCommittedVersion() (version wire.ClusterVersion) {
 	l.machine.read(func() { version = l.machine.topology.ClusterVersion })
 	return max(version, l.config.Settings.InitialVersion, wire.ClusterVersion1)
 }
 
-// checkBuild refuses a node that could not apply the cluster's commands.
-func (l *leader) checkBuild(build wire.Build) error {
-	if version := l.getClusterVersion(); !build.Supports(version) {
-		return fmt.Errorf("the cluster is at version %d, which this node's release does not support; upgrade the node: %w", version, wire.ErrDenied)
-	}
-	return nil
-}
-
 // raiseClusterVersion commits the newest version once every node supports it.
 func (l *leader) raiseClusterVersion(ctx context.Context) error {
-	if l.getClusterVersion() >= wire.MaxClusterVersion {
-		return nil
-	}
-	if err := wait.Sleep(ctx, versionCheckInterval); err != nil {
-		return err
-	}
-	o, err := l.observeRecent(ctx)
-	if err != nil {
-		return err
-	}
-	version := wire.MaxClusterVersion
-	membership := l.group.GetStatus().Membership
-	if !o.isSupportedByAll(version, slices.Concat(membership.Voters, membership.Learners)) {
-		// A controller that was rebuilt has lost the version that the key service archived.
-		keyStatus, err := l.getKeyStatus(ctx)
-		if version = keyStatus.ClusterVersion; err != nil || version <= l.getClusterVersion() {
+	version := l.getClusterVersion()
+	l.config.Endpoint.RaiseClusterVersion(version)
+	if version < wire.MaxClusterVersion {
+		if err := wait.Sleep(ctx, versionCheckInterval); err != nil {
 			return err
 		}
+		o, err := l.observeRecent(ctx)
+		if err != nil {
+			return err
+		}
+		membership := l.group.GetStatus().Membership
+		if o.isSupportedByAll(wire.MaxClusterVersion, slices.Concat(membership.Voters, membership.Learners)) {
+			version = wire.MaxClusterVersion
+		}
+	}
+	if version <= l.getCommittedVersion() {
+		return nil
 	}
 	l.config.Logger.Info("raising the cluster version", "cluster_version", version)
 	return l.changeTopology(ctx, topology.Command{RaiseVersion: version})
 }
 
 // isSupportedByAll reports whether every node with a disk is up and supports
-// version. Gateways come and go, so only those that are up count.
+// version. Gateways come and go, so only those that are up count. An unplaced
+// partition may be on storage nodes of which a rebuilt controller has no record.
 func (o *observation) isSupportedByAll(version wire.ClusterVersion, keyReplicas []wire.ReplicaID) bool {
 	var required []wire.NodeID
 	for _, replica := range keyReplicas {

@@ -121,9 +121,8 @@ func (l *Layout) loadTokens() (node.Tokens, error) {
 		InitialStorageNodes: l.StorageNodeCount, BackupRepository: l.BackupRepository,
 	}
 	for index := range l.KeyNodeCount {
-		addresses := l.GetAddresses(l, wire.RoleKey, index)
 		settings.KeyNodes = append(settings.KeyNodes, wire.NamedAddress{
-			Name: formatNodeName(wire.RoleKey, index), Address: cmp.Or(addresses.Advertise, addresses.Listen),
+			Name: formatNodeName(wire.RoleKey, index), Address: l.GetPeerAddress(wire.RoleKey, index),
 		})
 	}
 	if isNew {
@@ -175,6 +174,12 @@ func (l *Layout) getTokenDirectory() string { return filepath.Join(l.Directory, 
 
 // TrustFile returns the path of the file that verifies the cluster's receipts.
 func (l *Layout) TrustFile() string { return filepath.Join(l.Directory, "trust.json") }
+
+// GetPeerAddress returns the address at which other nodes reach the node of role with a zero-based index.
+func (l *Layout) GetPeerAddress(role wire.Role, index int) string {
+	addresses := l.GetAddresses(l, role, index)
+	return cmp.Or(addresses.Advertise, addresses.Listen)
+}
 
 func formatNodeName(role wire.Role, index int) string { return fmt.Sprintf("%s-%d", role, index+1) }
 

@@ -132,18 +132,6 @@ func (t *term) startIncarnation() error {
 	return err
 }
 
-func (t *term) raiseVersion() error {
-	version := t.Settings.InitialVersion
-	if t.GetClusterVersion != nil {
-		version = t.GetClusterVersion()
-	}
-	if version <= max(t.state.View().Version, wire.ClusterVersion1) {
-		return nil
-	}
-	_, err := t.propose(t.ctx, &state.RaiseVersion{Version: version})
-	return err
-}
-
 func (t *term) storeInitialAccessKey() error {
 	if t.state.View().AccessKeyVersion != 0 {
 		return nil

@@ -12,6 +12,7 @@ import (
 	"os"
 	"runtime"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
@@ -23,6 +24,7 @@ import (
 	"github.com/harbornote/shredstore/internal/replication/transport"
 	"github.com/harbornote/shredstore/internal/sys/durable"
 	"github.com/harbornote/shredstore/internal/sys/heap"
+	"github.com/harbornote/shredstore/internal/sys/wait"
 )
 
 // Config configures one node. Token selects the role.
@@ -163,6 +165,7 @@ func (n *instance) runRole(ctx context.Context) error {
 		InitialVersion: n.Token.Settings.InitialVersion, Logger: n.Logger,
 	})
 	n.background.Go(func() { n.watcher.Run(backgroundCtx) })
+	n.background.Go(func() { n.followClusterVersion(backgroundCtx) })
 	switch n.self.Role {
 	case wire.RoleKey:
 		n.background.Go(func() { n.announceKeyNode(backgroundCtx) })
@@ -171,6 +174,17 @@ func (n *instance) runRole(ctx context.Context) error {
 		return n.runStorageNode(ctx)
 	default:
 		return n.runGateway(ctx)
+	}
+}
+
+// followClusterVersion makes the endpoint refuse nodes that do not support the cluster version.
+func (n *instance) followClusterVersion(ctx context.Context) {
+	const interval = 100 * time.Millisecond
+	for {
+		n.endpoint.RaiseClusterVersion(n.watcher.GetClusterVersion())
+		if n.endpoint.GetClusterVersion() == wire.MaxClusterVersion || wait.Sleep(ctx, interval) != nil {
+			return
+		}
 	}
 }
 

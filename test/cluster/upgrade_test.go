@@ -1,12 +1,22 @@
 package cluster
 
 import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
 	"os"
+	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+
+	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/test/harness"
 )
@@ -35,29 +45,118 @@ func startCheckedLoad(t *testing.T, cluster *harness.Cluster, executable string)
 	}
 }
 
+func getClusterVersion(t *testing.T, cluster *harness.Cluster) (version wire.ClusterVersion) {
+	harness.WaitUntil(t, "status answers", func() error {
+		status, err := cluster.Client.GetStatus(t.Context())
+		version = max(wire.ClusterVersion(status.ClusterVersion), wire.ClusterVersion1)
+		return err
+	})
+	return version
+}
+
+// waitForCurrentVersion returns once the controller and the key service have the newest version.
+func waitForCurrentVersion(t *testing.T, cluster *harness.Cluster) {
+	harness.WaitUntil(t, "the cluster version is current", func() error {
+		status, err := cluster.Client.GetStatus(t.Context())
+		var keyStatus keyapi.Status
+		if err == nil {
+			err = json.Unmarshal(status.KeyService, &keyStatus)
+		}
+		if err == nil && min(wire.ClusterVersion(status.ClusterVersion), keyStatus.ClusterVersion) != wire.MaxClusterVersion {
+			err = fmt.Errorf("the controller has version %d and the key service %d", status.ClusterVersion, keyStatus.ClusterVersion)
+		}
+		return err
+	})
+}
+
 func TestRollingUpgradeFailsNoRequest(t *testing.T) {
-	previousExecutable := os.Getenv("SHREDSTORE_PREVIOUS_EXECUTABLE")
-	if previousExecutable == "" {
-		t.Skip("SHREDSTORE_PREVIOUS_EXECUTABLE does not name a build to upgrade from")
-	}
 	t.Parallel()
-	cluster := harness.New(t, harness.Options{ExtraArguments: map[wire.Role][]string{wire.RoleGateway: {"--drain-delay", "3s"}}})
-	nodes := cluster.ListNodes(wire.AllRoles)
-	for _, node := range nodes {
-		node.Command[0] = previousExecutable
-	}
-	cluster.StartNodes(nodes...)
-	harness.RequireNoError(t, cluster.WriteClientFiles(t.Context()))
-	defer startCheckedLoad(t, cluster, previousExecutable)()
+	cluster := harness.StartPreviousRelease(t, harness.Options{ExtraArguments: map[wire.Role][]string{wire.RoleGateway: {"--drain-delay", "3s"}}})
+	defer startCheckedLoad(t, cluster, harness.GetPreviousExecutable(t))()
 	defer startCheckedLoad(t, cluster, cluster.Executable)()
 	load := startWorkload(t, cluster)
-	for _, node := range nodes {
+	for _, node := range cluster.ListNodes(wire.AllRoles) {
 		time.Sleep(mixedVersionDuration)
 		load.waitForProgress()
+		if version := getClusterVersion(t, cluster); version != wire.ClusterVersion1 {
+			t.Fatalf("cluster version = %d before the upgrade of %s, expected 1", version, node.Name)
+		}
 		load.stopNodeSafely(node)
-		node.Command[0] = cluster.Executable
+		node.UseCurrentRelease()
 		cluster.StartNodes(node)
 		t.Logf("upgraded %s at %s", node.Name, time.Now().Format(time.TimeOnly))
 	}
+	waitForCurrentVersion(t, cluster)
+	time.Sleep(mixedVersionDuration)
 	load.stopAndAssertNoFailure()
+}
+
+func waitForLog(t *testing.T, node *harness.Node, expected string) {
+	t.Helper()
+	harness.WaitUntil(t, node.Name+" logs "+expected, func() error {
+		if !bytes.Contains(node.ReadLogTail(), []byte(expected)) {
+			return errors.New("not in the log")
+		}
+		return nil
+	})
+}
+
+func TestOldReleaseIsRefusedAfterUpgrade(t *testing.T) {
+	t.Parallel()
+	const refusal = "upgrade the node"
+	cluster := harness.StartPreviousRelease(t, harness.Options{KeyNodeCount: 3})
+	keyNodes, storageNode, pausedGateway := cluster.ListNodes(wire.RoleKey), cluster.GetNode("storage-3"), cluster.GetNode("gateway-2")
+	cluster.GatewayCount = 1
+	cluster.SetAccessKey(cluster.AccessKey.ID, cluster.AccessKey.Secret)
+	cluster.CreateUsers("halina")
+	pausedGateway.Pause()
+	upgraded := slices.DeleteFunc(cluster.ListNodes(wire.AllRoles), func(node *harness.Node) bool { return node == pausedGateway })
+	harness.KillNodes(upgraded)
+	harness.ApplyToNodes(upgraded, (*harness.Node).UseCurrentRelease)
+	cluster.StartNodes(slices.DeleteFunc(upgraded, func(node *harness.Node) bool { return node == storageNode })...)
+	for range 3 {
+		if version := getClusterVersion(t, cluster); version != wire.ClusterVersion1 {
+			t.Fatalf("cluster version = %d while %s is down, expected 1", version, storageNode.Name)
+		}
+		time.Sleep(time.Second)
+	}
+	cluster.StartNodes(storageNode)
+	waitForCurrentVersion(t, cluster)
+
+	// The paused gateway has a valid certificate, but no cached key.
+	pausedGateway.Resume()
+	oldClient := cluster.NewS3Client(1, func(options *s3.Options) { options.Retryer = aws.NopRetryer{} })
+	if err := oldClient.Put(t.Context(), "halina", "note", []byte("text")); err == nil {
+		t.Error("a gateway of the previous release accepted a write")
+	}
+	for _, node := range []*harness.Node{cluster.AddNode(wire.RoleGateway), storageNode, keyNodes[0]} {
+		node.Kill()
+		node.UsePreviousRelease()
+		if node == keyNodes[0] { // The old release could not read the converted files.
+			harness.RequireNoError(t, os.Rename(node.DataDirectory, node.DataDirectory+".upgraded"))
+		}
+		node.Start()
+		waitForLog(t, node, refusal)
+		if node.IsReady(t.Context()) {
+			t.Errorf("%s is ready with the previous release", node.Name)
+		}
+		node.Kill()
+		node.UseCurrentRelease()
+	}
+	harness.RequireNoError(t, errors.Join(os.RemoveAll(keyNodes[0].DataDirectory), os.Rename(keyNodes[0].DataDirectory+".upgraded", keyNodes[0].DataDirectory)))
+	pausedGateway.Kill()
+	cluster.StartNodes(keyNodes[0], storageNode)
+
+	// A rebuilt controller has the version at once, although a storage node is down.
+	cluster.RunCLI("backup", "create")
+	harness.KillNodes(cluster.ListNodes(wire.AllRoles))
+	for _, node := range keyNodes {
+		harness.RequireNoError(t, os.RemoveAll(node.DataDirectory))
+		cluster.RunCLI("key-service", "recover", "--token-file", filepath.Join(cluster.Directory, "tokens", "key.token"),
+			"--data-dir", node.DataDirectory, "--seal-store", "file", "--seal-dir", node.SealDirectory)
+	}
+	cluster.StartNodes(append(keyNodes, cluster.GetNode("storage-1"), cluster.GetNode("storage-2"), cluster.GetNode("gateway-1"))...)
+	if version := getClusterVersion(t, cluster); version != wire.MaxClusterVersion {
+		t.Errorf("cluster version = %d after a recovery, expected %d", version, wire.MaxClusterVersion)
+	}
 }

@@ -25,6 +25,8 @@ type Node struct {
 	t       testing.TB
 	role    wire.Role
 	process atomic.Pointer[devcluster.Process]
+	// currentCommand holds Command while the node uses the previous release.
+	currentCommand []string
 }
 
 // IsRunning reports whether the node has a process, which may be paused.

@@ -67,12 +67,20 @@ func (c *clientConnection) run() {
 		c.fail(err)
 		return
 	}
+	c.reverse.version = getSharedVersion(socket.Conn)
+	if c.reverse.checkVersion() != nil {
+		c.fail(errOutdatedPeer)
+		return
+	}
 	c.monitor.roundTripNanos.Store(int64(roundTripTime))
 	goroutines.Go(func() { c.fail(c.queue.drain(c.ctx, socket)) })
 	c.fail(readFrames(socket, MaxPayloadBytes, c.handleFrame))
 }
 
 func (c *clientConnection) handleFrame(header frameHeader, payload []byte) error {
+	if c.reverse.checkVersion() != nil {
+		return errOutdatedPeer
+	}
 	switch header.kind {
 	case frameReply:
 		c.completeCall(header.callID, callResult{payload: payload})

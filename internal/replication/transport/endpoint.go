@@ -74,6 +74,8 @@ type Endpoint struct {
 	seeds    sync.Map // wire.NodeID to the address passed to AddSeed
 	offers   sync.Map // duplexKey to *atomic.Pointer[session]
 
+	clusterVersion atomic.Uint32
+
 	mu       sync.Mutex // guards denied and sessions, and orders goroutine starts before Close
 	denied   map[wire.NodeID]bool
 	sessions map[*session]struct{}

@@ -13,8 +13,6 @@ const (
 	// MaxPayloadBytes is the size limit of a request, reply or message.
 	MaxPayloadBytes = 32 << 20
 
-	// protocolVersion is negotiated by ALPN and names the frame format.
-	protocolVersion  = "shredstore/1"
 	frameHeaderBytes = 15
 )
 

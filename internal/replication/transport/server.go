@@ -132,6 +132,7 @@ func (e *Endpoint) Serve(listener net.Listener) {
 type session struct {
 	endpoint     *Endpoint
 	peer         Peer
+	version      wire.ClusterVersion
 	ctx          context.Context
 	cancel       context.CancelFunc
 	queue        *sendQueue
@@ -163,6 +164,7 @@ func (s *session) serve(raw net.Conn) error {
 	if s.peer, err = pki.IdentifyPeer(socket.ConnectionState()); err != nil {
 		return err
 	}
+	s.version = getSharedVersion(socket.Conn)
 	if err := s.endpoint.admitSession(s); err != nil {
 		return err
 	}
@@ -208,6 +210,10 @@ func (s *session) handleFrame(header frameHeader, payload []byte) error {
 }
 
 func (e *Endpoint) dispatchRequest(request Request) {
+	if err := request.session.checkVersion(); err != nil {
+		request.Reply(nil, err)
+		return
+	}
 	method := request.header.method
 	value, exists := e.handlers.Load(method)
 	if !exists {

@@ -150,7 +150,7 @@ func performHandshake(ctx context.Context, raw net.Conn, newConn func(net.Conn, 
 	config *tls.Config, readCount *atomic.Uint64,
 ) (*secureSocket, error) {
 	context.AfterFunc(ctx, func() { _ = raw.Close() })
-	config.NextProtos = []string{protocolVersion}
+	config.NextProtos = protocolNames
 	config.DynamicRecordSizingDisabled = true
 	direct := new(rawsocket.Socket)
 	direct.Initialize(raw)

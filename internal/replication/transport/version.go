@@ -1,0 +1,51 @@
+package transport
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+)
+
+var errOutdatedPeer = errors.New("its release does not support the cluster version")
+
+// protocolNames are offered with ALPN, newest first. There is one for each cluster version.
+var protocolNames = func() (names []string) {
+	for version := wire.MaxClusterVersion; version >= wire.ClusterVersion1; version-- {
+		names = append(names, fmt.Sprint("shredstore/", version))
+	}
+	return names
+}()
+
+// getSharedVersion returns the newest cluster version that both ends support.
+func getSharedVersion(socket *tls.Conn) wire.ClusterVersion {
+	index := slices.Index(protocolNames, socket.ConnectionState().NegotiatedProtocol)
+	if index < 0 {
+		return wire.ClusterVersion1
+	}
+	return wire.MaxClusterVersion - wire.ClusterVersion(index)
+}
+
+// RaiseClusterVersion records that the cluster has reached version. From then on
+// the endpoint refuses every request, message and reply of a node whose release
+// does not support it, also on connections that are already open.
+func (e *Endpoint) RaiseClusterVersion(version wire.ClusterVersion) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.clusterVersion.Store(uint32(max(e.GetClusterVersion(), version)))
+}
+
+// GetClusterVersion returns the largest version passed to RaiseClusterVersion.
+func (e *Endpoint) GetClusterVersion() wire.ClusterVersion {
+	return max(wire.ClusterVersion(e.clusterVersion.Load()), wire.ClusterVersion1)
+}
+
+func (s *session) checkVersion() error {
+	if required := s.endpoint.GetClusterVersion(); s.version < required {
+		return fmt.Errorf("the cluster is at version %d, and this node's release supports only version %d; upgrade the node: %w",
+			required, s.version, wire.ErrDenied)
+	}
+	return nil
+}
