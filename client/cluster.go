@@ -28,12 +28,15 @@ type NodeStatus struct {
 	Zone    string    `json:"zone,omitempty"`
 	Host    string    `json:"host,omitempty"`
 	State   NodeState `json:"state"`
-	// IsUp means that the node contacted the controller in the last few seconds.
+	// IsUp means that the node contacted the controller in the last few seconds,
+	// and that its data directory passed a write and a read.
 	IsUp         bool   `json:"up"`
 	ReplicaCount int    `json:"replica_count"`
 	LeaderCount  int    `json:"leader_count"`
 	DiskBytes    uint64 `json:"disk_bytes,omitempty"`
 	FreeBytes    uint64 `json:"free_bytes,omitempty"`
+	// DiskProblem says why a node that is running counts as down.
+	DiskProblem string `json:"disk_problem,omitempty"`
 	// Release and MaxClusterVersion describe the program of a node that is up.
 	Release           string `json:"release,omitempty"`
 	MaxClusterVersion int    `json:"max_cluster_version,omitempty"`

@@ -46,6 +46,9 @@ func printStatus(output io.Writer, status client.ClusterStatus) {
 		printKeyStatus(output, keyStatus)
 	}
 	printBackupStatus(output, status.Backup)
+	for _, node := range status.Nodes {
+		printIfSet(output, "Disk of "+node.Name, node.DiskProblem)
+	}
 	printNodes(output, status.Nodes)
 }
 

@@ -25,10 +25,20 @@ const (
 	minFreeBytes = 512 << 20
 )
 
-// contact is the latest message from a node. Other roles than storage set only Build.
+// contact is the latest message from a node. Other roles than storage set only Build and Disk.
 type contact struct {
 	placement.Heartbeat
+	// receivedAt ignores the messages that reported a disk problem.
 	receivedAt time.Time
+}
+
+func (c contact) isUp(now time.Time) bool {
+	return now.Sub(c.receivedAt) < downTimeout && c.Disk.Problem == ""
+}
+
+// isVerifiedSince reports whether the node's disk completed a write that began after since.
+func (c contact) isVerifiedSince(since time.Time) bool {
+	return c.receivedAt.Add(-c.Disk.Age).After(since)
 }
 
 func (c contact) getWitness(node wire.NodeID) topology.Witness {
@@ -60,7 +70,11 @@ func (t *contactTable) recordContact(node wire.NodeID, heartbeat placement.Heart
 	if now.Sub(t.lastReceivedAt) > contactWindow {
 		t.listeningSince = now
 	}
-	t.contacts[node], t.lastReceivedAt = contact{heartbeat, now}, now
+	latest := contact{heartbeat, now}
+	if heartbeat.Disk.Problem != "" {
+		latest.receivedAt = t.contacts[node].receivedAt
+	}
+	t.contacts[node], t.lastReceivedAt = latest, now
 	for _, report := range heartbeat.Memberships {
 		t.memberships[report.Partition] = report
 	}
@@ -83,7 +97,7 @@ func (t *contactTable) getContact(node wire.NodeID) contact {
 }
 
 func (t *contactTable) isUp(node wire.NodeID) bool {
-	return time.Since(t.getContact(node).receivedAt) < downTimeout
+	return t.getContact(node).isUp(time.Now())
 }
 
 func (t *contactTable) copyContacts() map[wire.NodeID]contact {
@@ -107,7 +121,7 @@ func (t *contactTable) assessHealth(nodes []wire.NodeID, repairDelay time.Durati
 		latest := t.contacts[node]
 		silence := now.Sub(latest.receivedAt)
 		health[node] = topology.Health{
-			IsUp:            silence < downTimeout,
+			IsUp:            latest.isUp(now),
 			IsDead:          min(silence, now.Sub(t.listeningSince)) > max(repairDelay, downTimeout),
 			IsDiskFull:      latest.DiskBytes > 0 && latest.FreeBytes < max(latest.DiskBytes/fullDiskDivisor, minFreeBytes)+latest.ReplicaBytes,
 			IsDiskExhausted: latest.DiskBytes > 0 && latest.FreeBytes < max(latest.DiskBytes/exhaustedDiskDivisor, minFreeBytes),

@@ -102,7 +102,7 @@ func (l *leader) checkNameIsFree(ctx context.Context, node placement.Node) error
 
 func (l *leader) buildUpdate(_ context.Context, peer transport.Peer, request placement.UpdateRequest) (update placement.Update, _ error) {
 	if peer.Role != wire.RoleStorage {
-		l.contacts.recordContact(peer.ID, placement.Heartbeat{Build: request.Build}, time.Now())
+		l.contacts.recordContact(peer.ID, placement.Heartbeat{Build: request.Build, Disk: request.Disk}, time.Now())
 	}
 	l.machine.read(func() { update = l.machine.topology.BuildUpdate(peer.ID, peer.Role, request.Since) })
 	update.ClusterVersion = l.getClusterVersion()

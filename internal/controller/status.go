@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"maps"
 	"slices"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/controller/topology"
+	"github.com/harbornote/shredstore/internal/sys/diskprobe"
 	"github.com/harbornote/shredstore/internal/sys/wait"
 )
 
@@ -22,13 +24,18 @@ type observation struct {
 	// contacts holds the nodes that are up.
 	contacts      map[wire.NodeID]contact
 	replicaCounts map[wire.NodeID]int
+	diskProblems  map[wire.NodeID]string
 }
 
 // observe counts a node as up if it made contact after since.
 func (l *leader) observe(since time.Time) *observation {
 	o := &observation{snapshot: l.machine.takeSnapshot(), contacts: l.contacts.copyContacts(), replicaCounts: map[wire.NodeID]int{}}
+	o.diskProblems = map[wire.NodeID]string{}
 	for id, latest := range o.contacts {
-		if node := o.Records.Nodes[id]; latest.receivedAt.Before(since) || node.IsRemoved || node.Session != latest.Session {
+		if latest.Disk.Problem != "" {
+			o.diskProblems[id] = latest.Disk.Problem
+		}
+		if node := o.Records.Nodes[id]; latest.receivedAt.Before(since) || latest.Disk.Problem != "" || node.IsRemoved || node.Session != latest.Session {
 			delete(o.contacts, id)
 		}
 	}
@@ -64,12 +71,20 @@ func (l *leader) areAllNodesUp() bool {
 	return !slices.ContainsFunc(nodes, func(node wire.NodeID) bool { return !l.contacts.isUp(node) })
 }
 
-// observeFresh counts only the nodes that make contact after the call, so that a
-// node that has just stopped is not relied on.
+// observeFresh counts only the nodes that make contact and write to their disk
+// after the call, so that a node or disk that has just stopped is not relied on.
 func (l *leader) observeFresh(ctx context.Context) (*observation, error) {
 	since := time.Now()
-	err := wait.Sleep(ctx, contactWindow)
-	return l.observe(since), err
+	isUnverified := func(_ wire.NodeID, latest contact) bool { return !latest.isVerifiedSince(since) }
+	for delay := contactWindow; ; delay = contactWindow / 6 {
+		err := wait.Sleep(ctx, delay)
+		o := l.observe(since)
+		contactCount := len(o.contacts)
+		maps.DeleteFunc(o.contacts, isUnverified)
+		if err != nil || len(o.contacts) == contactCount || time.Since(since) > diskprobe.Timeout {
+			return o, err
+		}
+	}
 }
 
 // countHealthyVoters counts the voters that are up, caught up and not on one of
@@ -110,7 +125,7 @@ func (o *observation) describeNode(id wire.NodeID) client.NodeStatus {
 	status := client.NodeStatus{
 		Name: node.Name, Role: node.Role.String(), Address: node.Address, Zone: node.Zone, Host: node.Host,
 		State: client.NodeActive, IsUp: isUp, ReplicaCount: o.replicaCounts[id], LeaderCount: latest.LeaderCount,
-		DiskBytes: latest.DiskBytes, FreeBytes: latest.FreeBytes,
+		DiskBytes: latest.DiskBytes, FreeBytes: latest.FreeBytes, DiskProblem: o.diskProblems[id],
 	}
 	if isUp {
 		status.Release = cmp.Or(latest.Build.Release, "0.2.0 or earlier")

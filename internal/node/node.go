@@ -22,6 +22,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/pki"
 	"github.com/harbornote/shredstore/internal/replication/transport"
+	"github.com/harbornote/shredstore/internal/sys/diskprobe"
 	"github.com/harbornote/shredstore/internal/sys/durable"
 	"github.com/harbornote/shredstore/internal/sys/heap"
 	"github.com/harbornote/shredstore/internal/sys/wait"
@@ -160,16 +161,27 @@ func (n *instance) runRole(ctx context.Context) error {
 		return err
 	}
 	n.background.Go(func() { n.renewCertificate(backgroundCtx, certificateRenewalInterval) })
+	// A key node stops once its files are no longer the ones that a restart would
+	// find. A storage node probes each of its stores instead.
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	var disk *diskprobe.Monitor
+	if n.self.Role == wire.RoleKey {
+		var err error
+		if disk, err = diskprobe.Start(backgroundCtx, n.DataDirectory, stop); err != nil {
+			return err
+		}
+	}
 	n.watcher = placement.NewWatcher(placement.WatcherConfig{
 		Endpoint: n.endpoint, Self: n.self, PartitionCount: n.Token.Settings.PartitionCount,
-		InitialVersion: n.Token.Settings.InitialVersion, Logger: n.Logger,
+		InitialVersion: n.Token.Settings.InitialVersion, Disk: disk, Logger: n.Logger,
 	})
 	n.background.Go(func() { n.watcher.Run(backgroundCtx) })
 	n.background.Go(func() { n.followClusterVersion(backgroundCtx) })
 	switch n.self.Role {
 	case wire.RoleKey:
 		n.background.Go(func() { n.announceKeyNode(backgroundCtx) })
-		return n.runKeyNode(ctx)
+		return cmp.Or(n.runKeyNode(ctx), context.Cause(ctx))
 	case wire.RoleStorage:
 		return n.runStorageNode(ctx)
 	default:

@@ -3,6 +3,7 @@ package placement
 import (
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/replication/wal"
+	"github.com/harbornote/shredstore/internal/sys/diskprobe"
 )
 
 // The RPCs that the controller leader serves. The payloads of those from
@@ -28,6 +29,8 @@ const (
 type UpdateRequest struct {
 	Since Version    `json:"since"`
 	Build wire.Build `json:"build"`
+	// Disk describes a key node's data directory.
+	Disk diskprobe.Health `json:"disk,omitzero"`
 }
 
 // Update is the reply to an UpdateRequest.
@@ -69,6 +72,8 @@ type Heartbeat struct {
 	Position  wal.Position `json:"position"`
 	DiskBytes uint64       `json:"disk_bytes"`
 	FreeBytes uint64       `json:"free_bytes"`
+	// Disk describes the store's directory. A node whose disk has a problem is down.
+	Disk diskprobe.Health `json:"disk,omitzero"`
 	// ReplicaBytes estimates the disk space that one more replica would take.
 	ReplicaBytes uint64 `json:"replica_bytes,omitempty"`
 	// Placement is the version of the map that the rest of the report refers to.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/replication/transport"
+	"github.com/harbornote/shredstore/internal/sys/diskprobe"
 )
 
 const (
@@ -28,7 +29,9 @@ type WatcherConfig struct {
 	PartitionCount int
 	// InitialVersion is as in wire.ClusterSettings.
 	InitialVersion wire.ClusterVersion
-	Logger         *slog.Logger
+	// Disk, if not nil, is reported to the controller.
+	Disk   *diskprobe.Monitor
+	Logger *slog.Logger
 }
 
 // Watcher keeps a node's Map and its endpoint's directory current. The map stays
@@ -148,7 +151,11 @@ func (w *Watcher) fetchUpdate(ctx context.Context) error {
 		lane = transport.LaneControl
 	}
 	current := w.GetMap()
-	update, err := transport.CallJSON[Update](ctx, w.client, lane, MethodFetchUpdate, UpdateRequest{Since: current.Version, Build: wire.GetBuild()})
+	request := UpdateRequest{Since: current.Version, Build: wire.GetBuild()}
+	if w.config.Disk != nil {
+		request.Disk = w.config.Disk.GetHealth()
+	}
+	update, err := transport.CallJSON[Update](ctx, w.client, lane, MethodFetchUpdate, request)
 	if err != nil {
 		return err
 	}

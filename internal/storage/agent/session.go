@@ -12,6 +12,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup"
 	"github.com/harbornote/shredstore/internal/storage/partition"
+	"github.com/harbornote/shredstore/internal/sys/diskprobe"
 	"github.com/harbornote/shredstore/internal/sys/wait"
 )
 
@@ -28,6 +29,7 @@ type session struct {
 	id         uint64
 	server     *partition.Server
 	replicas   *replicaSet
+	disk       *diskprobe.Monitor
 	background sync.WaitGroup
 }
 
@@ -45,12 +47,15 @@ func (a *agent) runSession(ctx context.Context) error {
 	}
 	s := &session{agent: a, id: rand.Uint64() | 1, server: server, replicas: newReplicaSet(server, a.Endpoint.ID())}
 	defer s.close()
-	sessionContext, cancel := context.WithCancel(ctx)
-	defer cancel()
+	sessionContext, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	if s.disk, err = diskprobe.Start(sessionContext, current.directory, cancel); err != nil {
+		return err
+	}
 	go func() {
 		select {
 		case <-server.Failed():
-			cancel()
+			cancel(nil)
 		case <-sessionContext.Done():
 		}
 	}()
@@ -60,7 +65,7 @@ func (a *agent) runSession(ctx context.Context) error {
 	if ctx.Err() != nil {
 		s.replicas.resignLeadership()
 	}
-	return cmp.Or(server.Err(), err)
+	return cmp.Or(server.Err(), context.Cause(sessionContext), err)
 }
 
 func (s *session) close() {
@@ -94,7 +99,7 @@ func (s *session) serve(ctx context.Context, storeID placement.StoreID) error {
 			if err := s.replicas.reconcile(current); err != nil {
 				return err
 			}
-			s.SetReady(true)
+			s.SetReady(s.disk.GetHealth().Problem == "")
 		}
 		if err := wait.Sleep(ctx, interval); err != nil {
 			return err
@@ -119,6 +124,7 @@ func (s *session) sendHeartbeat(ctx context.Context) (placement.Version, error) 
 	heartbeat, usage := s.replicas.buildReport(ctx), s.server.GetUsage()
 	heartbeat.Session, heartbeat.Position = s.id, s.server.Host().GetPosition()
 	heartbeat.DiskBytes, heartbeat.FreeBytes = usage.DiskTotalBytes, usage.DiskFreeBytes
+	heartbeat.Disk = s.disk.GetHealth()
 	const spaceAmplification = 2
 	heartbeat.ReplicaBytes = spaceAmplification * usage.LiveBytes / uint64(max(len(s.replicas.replicas), 1))
 	reply, err := s.controller.SendHeartbeat(ctx, heartbeat)

@@ -1,7 +1,9 @@
 package agent
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -10,6 +12,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/sys/diskprobe"
 	"github.com/harbornote/shredstore/internal/sys/durable"
 )
 
@@ -64,7 +67,17 @@ func openStoreSet(dataDirectory string, cluster wire.ClusterID, node wire.NodeID
 func (s *storeSet) close() { _ = s.root.Close() }
 
 // ensureCurrent returns the current store, creating it durably if there is none.
+// It refuses a data directory that has been unmounted or replaced since the start,
+// because the path now leads to another disk.
 func (s *storeSet) ensureCurrent() (*store, error) {
+	if err := diskprobe.CheckPath(s.root); err != nil {
+		return nil, fmt.Errorf("restore the data directory or restart the node: %w", err)
+	}
+	if s.current != nil {
+		if _, err := os.Stat(s.current.directory); errors.Is(err, fs.ErrNotExist) {
+			s.retireCurrent()
+		}
+	}
 	if s.current == nil {
 		created := &store{id: placement.StoreID(rand.Uint64() | 1)}
 		created.directory = filepath.Join(s.root.Name(), fmt.Sprintf(storeNameFormat, s.lastSequence+1, created.id, s.owner))

@@ -19,7 +19,7 @@ const (
 
 // Enable makes file bypass the page cache. A filesystem that refuses O_DIRECT
 // keeps buffered I/O, which is equally durable.
-func Enable(file vfs.File) {
+func Enable(file interface{ Fd() uintptr }) {
 	if descriptor := file.Fd(); descriptor != vfs.InvalidFd {
 		_, _ = unix.FcntlInt(descriptor, unix.F_SETFL, unix.O_DIRECT)
 	}

@@ -1,0 +1,90 @@
+package membership
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/test/harness"
+)
+
+func waitUntilDown(t *testing.T, cluster *harness.Cluster, node *harness.Node, expectedProblem string) {
+	t.Helper()
+	harness.WaitUntil(t, node.Name+" is down", func() error {
+		status, err := cluster.Client.GetNode(t.Context(), node.Name)
+		if err == nil && (status.IsUp || !strings.Contains(status.DiskProblem, expectedProblem)) {
+			return fmt.Errorf("status = %+v, expected disk problem %q", status, expectedProblem)
+		}
+		return err
+	})
+}
+
+// findPeer returns a storage node that shares a partition with node.
+func findPeer(t *testing.T, cluster *harness.Cluster, node *harness.Node) *harness.Node {
+	t.Helper()
+	for _, peer := range cluster.ListNodes(wire.RoleStorage) {
+		if peer != node && cluster.TryCLI("node", "safe-to-stop", node.Name, peer.Name).ExitCode == 1 {
+			cluster.RunCLI("node", "safe-to-stop", peer.Name)
+			return peer
+		}
+	}
+	t.Fatalf("no node shares a partition with %s", node.Name)
+	return nil
+}
+
+func TestStorageNodeWithFailedDiskIsRebuiltElsewhere(t *testing.T) {
+	faults := []struct {
+		name, expectedProblem string
+		inject                func(*harness.LoopDisk)
+	}{
+		{"hung", "no write to", func(disk *harness.LoopDisk) { disk.Freeze() }},
+		{"read-only", "", (*harness.LoopDisk).Abort},
+		{"unmounted", "", (*harness.LoopDisk).Unmount},
+	}
+	for _, fault := range faults {
+		t.Run(fault.name, func(t *testing.T) {
+			t.Parallel()
+			cluster := harness.New(t, harness.Options{KeyNodeCount: 3, StorageNodeCount: 4, GatewayCount: 1, PartitionCount: partitionCount})
+			node := cluster.GetNode("storage-4")
+			disk := node.MountLoopDisk()
+			cluster.StartNodes(cluster.ListNodes(wire.AllRoles)...)
+			harness.RequireNoError(t, cluster.WriteClientFiles(t.Context()))
+			waitUntilReplicated(t, cluster, nil)
+			peer := findPeer(t, cluster, node)
+			load := startWorkload(t, cluster)
+			fault.inject(disk)
+			expectRefusal(t, cluster, "healthy majority", "node", "safe-to-stop", peer.Name)
+			waitUntilDown(t, cluster, node, fault.expectedProblem)
+			cluster.RunCLI("policy", "--repair-delay", "1s")
+			waitUntilReplicated(t, cluster, map[string]int{node.Name: 0})
+			peer.Kill()
+			load.finish()
+			if stores := node.ListStores(); fault.name == "unmounted" && len(stores) > 0 {
+				t.Fatalf("the node created %v under its mount point", stores)
+			}
+		})
+	}
+}
+
+// Neither role may go on acknowledging writes to files that a restart would not find.
+func TestDeletedDataIsNoticedWhileIdle(t *testing.T) {
+	cluster := startCluster(t, 3)
+	storageNode, keyNode := cluster.GetNode("storage-1"), cluster.GetNode("key-1")
+	deletedStore := storageNode.ListStores()[0]
+	harness.RequireNoError(t, os.Rename(deletedStore, t.TempDir()+"/store"))
+	harness.RequireNoError(t, os.Rename(keyNode.DataDirectory, t.TempDir()+"/data"))
+	harness.WaitUntil(t, "the storage node has a new store and the key node has exited", func() error {
+		if stores := storageNode.ListStores(); len(stores) != 1 || stores[0] == deletedStore {
+			return fmt.Errorf("stores = %v", stores)
+		}
+		if keyNode.IsRunning() {
+			return errors.New("the key node is running")
+		}
+		return nil
+	})
+	waitUntilReplicated(t, cluster, map[string]int{storageNode.Name: partitionCount})
+	expectRefusal(t, cluster, "the key service would have", "node", "safe-to-stop", "key-2")
+}
