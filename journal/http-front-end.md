@@ -27,7 +27,7 @@ One result favors net/http: at equal CPU per request it served 7,300 to 7,400 pl
 | Client disconnect | Not noticed while the backend works; the stall timeout bounds the waste | Cancels the context |
 | Request strings | Alias reused buffers; anything given to the backend is copied | Owned |
 
-fasthttp is the default: it saves about 17 µs of each small write, and each weakness above has a bounded remedy.
+fasthttp was chosen for 0.1.0 and 0.2.0: it saves about 17 µs of each small write, and each weakness above seemed to have a bounded remedy. The last section explains why it was replaced.
 
 ## Timeouts without timers
 
@@ -56,7 +56,7 @@ Commit c4ad16d serves HTTP/1.1 from two allocations per connection, with headers
 
 Three alternating closed-loop runs of the whole cluster, on a very busy host, showed no gain: 96,000, 23,000 and 127,000 writes/s against fasthttp's 113,000, 18,000 and 138,000.
 
-fasthttp stays. A sixth of the gateways' CPU is about a tenth of the cluster's, and that does not pay for maintaining an HTTP parser on the public port.
+fasthttp stayed at the time. A sixth of the gateways' CPU is about a tenth of the cluster's, and that does not pay for maintaining an HTTP parser on the public port.
 
 | Other change | Result | Kept |
 |---|---|---|
@@ -69,3 +69,23 @@ fasthttp stays. A sixth of the gateways' CPU is about a tenth of the cluster's, 
 `TestRollingRestartFailsNoRequest` failed once in a full test run: two requests failed, the first with a broken pipe, about when a gateway began to drain. The gateway closed connections that had been idle for 1 s as soon as the drain began. A load balancer has not noticed by then, and `Connection: close` on the busy connections moves its requests to exactly those idle ones.
 
 Idle connections now stay open until the drain delay has passed. `TestIdleConnectionStaysOpenDuringDrainDelay` fails without that. The rolling restart test is unchanged. It passed 60 times both before and after the fix, so that this race caused its failure is inferred from the error and its time.
+
+## Replacing fasthttp
+
+Three faults of 0.2.0 had their cause inside fasthttp (commit cd69a77 is the last release with it):
+
+| Fault | Remedy with fasthttp |
+|---|---|
+| A PUT without `Content-Length`, or with `Transfer-Encoding: identity`, reached the handler as an empty body and replaced the object. fasthttp drops the `identity` header and sets the length to 0. | Parse `RawHeaders` a second time |
+| `100 Continue` was sent before authentication | Authenticate in `ExpectHandler`, and again in the handler |
+| Names and bodies stayed in its pooled reader, writer, header and URI buffers | None: they are private |
+
+The wrong guess above was that using a library spares us the responsibility for framing. The first remedy is a second parser anyway, and the third fault has no remedy. So the server of commit 261f270 came back, with its framing table and its fuzz test against net/http. It is about 400 lines, and still takes chunked decoding and the character classes from the standard library and `x/net`. It now also refuses both length headers together, closes the connection after a PUT or POST that has neither, and sends `100 Continue` at the first read of the body.
+
+net/http would have fixed the first two faults at 17 µs more per request, and not the third.
+
+## Slow downloads
+
+A client that read 16 to 64 KiB/s was cut off after 4.3 MB. The server counted the bytes that `write` accepted, and Linux wakes a blocked writer only when a third of the send buffer, 4 MiB by then, has drained: 21 s at 64 KiB/s.
+
+The sampler now reads the acknowledged bytes from `TCP_INFO` for a connection that is blocked in a write. That is not enough near 1 KiB/s, because a receiver with a full buffer reopens its window in steps of up to a sixteenth of that buffer. A download therefore also earns credit, up to 25 client timeouts, which is withdrawn when transfers near their limit. `TCP_NOTSENT_LOWAT` would also wake the writer sooner, but adds wake-ups to every fast download, and was not tried.

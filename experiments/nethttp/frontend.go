@@ -56,6 +56,7 @@ func (a adapter) ServeHTTP(writer http.ResponseWriter, source *http.Request) {
 		request.Headers = append(request.Headers, s3api.Field{Name: "transfer-encoding", Value: coding})
 	}
 	var response httpserver.Response
+	defer request.Arena.Reset()
 	a.handler.ServeRequest(source.Context(), &request, &response)
 
 	if response.Stream == nil && source.Method != http.MethodHead {

@@ -1,5 +1,5 @@
 // Command nethttp runs the S3 protocol layer on net/http, the rejected front end,
-// and on fasthttp, and prints the throughput and server CPU time of each. The
+// and on package httpserver, and prints the throughput and server CPU time of each. The
 // backend stores nothing. See journal/http-front-end.md.
 package main
 
@@ -45,9 +45,9 @@ type variant struct {
 }
 
 var variants = []variant{
-	{"fasthttp", "http", false},
+	{"httpserver", "http", false},
 	{"net/http", "http", false},
-	{"fasthttp", "https", false},
+	{"httpserver", "https", false},
 	{"net/http", "https", false},
 	{"net/http", "https", true},
 }
@@ -89,7 +89,7 @@ func (v variant) measureServer() error {
 	if err := errors.Join(loadErr, killErr, waitErr); err != nil {
 		return err
 	}
-	fmt.Printf("%-8s %-5s http2=%-5t %8.0f requests/s %8.1f µs of server CPU each\n", v.frontEnd, v.scheme, v.isHTTP2,
+	fmt.Printf("%-10s %-5s http2=%-5t %8.0f requests/s %8.1f µs of server CPU each\n", v.frontEnd, v.scheme, v.isHTTP2,
 		float64(requestCount)/elapsed.Seconds(), float64((state.UserTime()+state.SystemTime()).Microseconds())/float64(requestCount))
 	return nil
 }

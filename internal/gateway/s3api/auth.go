@@ -79,7 +79,8 @@ func (x *exchange) addQueryHeaders() error {
 	for _, parameter := range x.query {
 		parameter.Name = strings.ToLower(parameter.Name)
 		switch parameter.Name {
-		case "x-amz-algorithm", "x-amz-credential", "x-amz-expires", "x-amz-signature", "x-amz-signedheaders", "x-amz-sdk-checksum-algorithm":
+		case "x-amz-algorithm", "x-amz-credential", "x-amz-expires", "x-amz-signature", "x-amz-signedheaders", "x-amz-sdk-checksum-algorithm",
+			"x-amz-date", "x-amz-content-sha256":
 			continue
 		}
 		if !strings.HasPrefix(parameter.Name, amzPrefix) || parameter == placeholder {

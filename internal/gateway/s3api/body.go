@@ -52,7 +52,7 @@ func (x *exchange) bufferSmallBody() error {
 		return nil
 	}
 	x.body.isPresent = true
-	if length == 0 {
+	if x.body.bytes = x.request.BufferedBody; int64(len(x.body.bytes)) == length {
 		return nil
 	}
 	x.body.allocate(int(length))

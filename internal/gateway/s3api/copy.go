@@ -36,6 +36,9 @@ func (x *exchange) getCopySource() (source copySource, err error) {
 	if err := x.requirePermission(canRead); err != nil {
 		return source, err
 	}
+	if x.request.ContentLength > 0 {
+		return source, ErrInvalidRequest.WithMessage("A request with %s must not have a body.", copySourceHeader)
+	}
 	if source.ref, err = parseCopySource(x.getHeader(copySourceHeader)); err != nil {
 		return source, err
 	}

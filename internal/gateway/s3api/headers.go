@@ -46,6 +46,8 @@ type headerRule struct {
 // headerRules covers the standard headers that change an operation's meaning and
 // the supported x-amz-* headers, other than metadata and checksum values.
 var headerRules = map[string]headerRule{
+	"content-md5":                           {},
+	"content-type":                          {},
 	"x-amz-api-version":                     {},
 	"x-amz-checksum-mode":                   {},
 	"x-amz-content-sha256":                  {},
@@ -81,20 +83,24 @@ var headerRules = map[string]headerRule{
 	"content-range":                         {group: unsupportedHeaders},
 }
 
-func findHeaderRule(name string) headerRule {
+func findHeaderRule(name string) (rule headerRule, isSingleValued bool) {
 	if rule, found := headerRules[name]; found || !strings.HasPrefix(name, amzPrefix) || checksum.FindByHeader(name) != nil {
-		return rule
+		return rule, found
 	}
 	if strings.HasPrefix(name, userMetadataPrefix) {
-		return headerRule{group: metadataHeaders}
+		return headerRule{group: metadataHeaders}, false
 	}
-	return headerRule{group: unsupportedHeaders}
+	return headerRule{group: unsupportedHeaders}, false
 }
 
-// checkHeaders refuses a header that the operation would otherwise ignore.
+// checkHeaders refuses a header that the operation would otherwise ignore, which
+// includes the second occurrence of one in headerRules.
 func (x *exchange) checkHeaders(accepted headerGroup) error {
-	for _, header := range x.request.Headers {
-		rule := findHeaderRule(header.Name)
+	for index, header := range x.request.Headers {
+		rule, isSingleValued := findHeaderRule(header.Name)
+		if isSingleValued && indexField(x.request.Headers[:index], header.Name) >= 0 {
+			return ErrInvalidArgument.WithMessage("The header %s is repeated.", header.Name)
+		}
 		if rule.group&^accepted != 0 {
 			return ErrNotImplemented.WithMessage("The header %q is not supported on %s.", header.Name, x.operationName)
 		}

@@ -97,7 +97,7 @@ func (x *exchange) setPayloadSource(p *payload) error {
 		p.source, p.size, p.verifiedBytes = nil, int64(len(x.body.bytes)), x.body.bytes
 	}
 	switch declared := x.getHeader("x-amz-decoded-content-length"); {
-	case p.size < 0:
+	case p.size < 0, x.request.LacksFraming && x.operationName != adminOperationName:
 		return errMissingLength
 	case p.size > maxPayloadBytes:
 		return errEntityTooLarge

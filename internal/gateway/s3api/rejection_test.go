@@ -66,6 +66,9 @@ var rejections = []struct {
 	{"line break in metadata", call{target: "/user/key?x-amz-meta-a=b%0D%0AX-Injected:1"}, 400, "InvalidArgument"},
 	{"part number out of range", call{target: "/user/key?uploadId=a&partNumber=10001"}, 400, "InvalidArgument"},
 	{"unknown upload", call{target: "/user/key?uploadId=a&partNumber=1"}, 404, "NoSuchUpload"},
+	{"repeated version", call{method: "DELETE", target: "/user/key?versionId=a&versionId=b"}, 400, "InvalidArgument"},
+	{"repeated Content-Type", call{afterSigning: func(r *http.Request) { r.Header["Content-Type"] = []string{"a/b", "c/d"} }}, 400, "InvalidArgument"},
+	{"header that contradicts the query", call{target: "/user/key?x-amz-tagging=a", headers: headers{"x-amz-tagging": "b"}}, 400, "InvalidArgument"},
 	{"empty version", call{method: "DELETE", target: "/user/key?versionId="}, 400, "InvalidArgument"},
 	{"body that is not XML", call{target: "/user?versioning"}, 400, "MalformedXML"},
 
@@ -103,34 +106,6 @@ func (s *testServer) expectNoObjects(t *testing.T) {
 	if count := s.backend.CountObjects(); count != 0 {
 		t.Errorf("object count = %d, expected 0", count)
 	}
-}
-
-func TestInvalidFramingStoresNothing(t *testing.T) {
-	t.Parallel()
-	server := startServer(t)
-	for _, test := range []struct {
-		name, lines, body string
-		status            int
-		code              string
-	}{
-		{"no body byte", "Content-Length: 100\r\n", "", 400, "IncompleteBody"},
-		{"truncated small body", "Content-Length: 100\r\n", "partial", 400, "IncompleteBody"},
-		{"truncated large body", "Content-Length: 1000000\r\n", strings.Repeat("x", 512<<10), 400, "IncompleteBody"},
-		{"unknown length", "Transfer-Encoding: chunked\r\n", "1\r\nx\r\n0\r\n\r\n", 411, "MissingContentLength"},
-		{"over 5 GiB", "Content-Length: 5368709121\r\n", "x", 400, "EntityTooLarge"},
-		{"two lengths", "Content-Length: 1\r\nContent-Length: 2\r\n", "xx", 400, "BadRequest"},
-	} {
-		t.Run(test.name, func(t *testing.T) {
-			conn := server.openConnection(t)
-			conn.sendHead(t, "PUT", "/user/key", test.lines)
-			conn.sendText(t, test.body)
-			if err := conn.CloseWrite(); err != nil {
-				t.Fatal(err)
-			}
-			conn.receiveReply(t).expectStatus(t, test.status, test.code)
-		})
-	}
-	server.expectNoObjects(t)
 }
 
 func TestBackendErrorsMapToStatuses(t *testing.T) {

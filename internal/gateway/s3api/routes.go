@@ -117,12 +117,14 @@ func (x *exchange) selectOperation() (*operation, error) {
 // operation: PUT ?acl must not overwrite an object. S3 ignores parameters that
 // start with "x-", except for x-amz-*, which are checked as headers.
 func (o *operation) checkParameters(query []Field) error {
-	for _, parameter := range query {
-		name := parameter.Name
-		if name != o.subresource && !slices.Contains(o.parameters, name) && !strings.HasPrefix(name, "x-") && !strings.HasPrefix(name, "X-") {
+	for index, parameter := range query {
+		switch name := parameter.Name; {
+		case strings.HasPrefix(name, "x-"), strings.HasPrefix(name, "X-"):
+		case name != o.subresource && !slices.Contains(o.parameters, name):
 			return ErrNotImplemented.WithMessage("The query parameter %q is not supported on this request.", name)
-		}
-		if parameter.Value == "" && (name == "" || name == "versionId") {
+		case indexField(query[:index], name) >= 0:
+			return ErrInvalidArgument.WithMessage("The query parameter %q is repeated.", name)
+		case parameter.Value == "" && (name == "" || name == "versionId"):
 			return ErrInvalidArgument.WithMessage("The query parameter %q is empty.", name)
 		}
 	}

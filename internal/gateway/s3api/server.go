@@ -93,6 +93,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 		Logger:          handler.config.Logger,
 		MaxConnections:  limits.MaxConnections,
 		ClientTimeout:   limits.ClientTimeout,
+		IsBusy:          func() bool { return handler.transfers.countInFlight() >= int64(limits.MaxTransfers)*9/10 },
 		StallTimeout:    limits.StallTimeout,
 		DrainDelay:      config.DrainDelay,
 		ShutdownTimeout: limits.ShutdownTimeout,

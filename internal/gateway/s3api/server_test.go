@@ -19,7 +19,7 @@ import (
 	"github.com/harbornote/shredstore/internal/gateway/sigv4"
 )
 
-const largeLength = "Content-Length: 1000000\r\n"
+const emptyLength, largeLength = "Content-Length: 0\r\n", "Content-Length: 1000000\r\n"
 
 func TestHealthChecksAreUnsigned(t *testing.T) {
 	t.Parallel()
@@ -115,9 +115,9 @@ func TestStalledBackendGives503(t *testing.T) {
 			return ctx.Err()
 		}))
 	conn := server.openConnection(t)
-	conn.sendHead(t, "PUT", "/user/stalled", "")
+	conn.sendHead(t, "PUT", "/user/stalled", emptyLength)
 	conn.receiveReply(t).expectStatus(t, 503, "ServiceUnavailable")
-	conn.sendHead(t, "PUT", "/user/next", "")
+	conn.sendHead(t, "PUT", "/user/next", emptyLength)
 	conn.receiveReply(t).expectStatus(t, 200, "")
 }
 
@@ -224,7 +224,7 @@ func TestIdleConnectionStaysOpenDuringDrainDelay(t *testing.T) {
 	idle := server.openConnection(t)
 	go server.stop()
 	time.Sleep(2 * time.Second) // Twice the idle timeout that applies after the delay.
-	idle.sendHead(t, "PUT", "/user/key", "")
+	idle.sendHead(t, "PUT", "/user/key", emptyLength)
 	idle.receiveReply(t).expectStatus(t, 200, "").expectHeaders(t, headers{"Connection": "close"})
 }
 
@@ -242,7 +242,7 @@ func TestPersistentQueueGets503UntilItDrains(t *testing.T) {
 	queued := make([]rawConnection, 16)
 	for index := range queued {
 		queued[index] = server.openConnection(t)
-		queued[index].sendHead(t, "PUT", "/user/blocked", "")
+		queued[index].sendHead(t, "PUT", "/user/blocked", emptyLength)
 	}
 	probe := call{method: "PUT", target: "/user/key"}
 	for deadline := time.Now().Add(testTimeout); server.sendCall(t, probe).status == 200 && time.Now().Before(deadline); {

@@ -3,6 +3,7 @@ package httpserver
 import (
 	"context"
 	"io"
+	"math"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -11,12 +12,8 @@ import (
 	"github.com/harbornote/shredstore/internal/sys/rawsocket"
 )
 
-const (
-	// minBytesPerSecond is the rate below which a client accumulates lag.
-	minBytesPerSecond = 1024
-	// lingerTimeout bounds the time spent discarding a refused request's body.
-	lingerTimeout = 2 * time.Second
-)
+// lingerTimeout bounds the time spent discarding a refused request's body.
+const lingerTimeout = 2 * time.Second
 
 var expiredDeadline = time.Unix(1, 0)
 
@@ -27,43 +24,34 @@ type connection struct {
 	rawsocket.Socket
 
 	// progress counts bytes transferred and calls of ReportProgress.
-	progress atomic.Int64
-	// isBlocked is set during a Read or Write.
-	isBlocked atomic.Bool
+	progress             atomic.Int64
+	isReading, isWriting atomic.Bool
 	// isInterrupted is set once a deadline has been made to expire.
 	isInterrupted atomic.Bool
-	// hasUnreadBody is used only by the connection's goroutine.
-	hasUnreadBody bool
+
+	// receivedBytes counts the input since the session last zeroed its buffer. Only
+	// the connection's goroutine uses this field and the next.
+	receivedBytes int
+	// staleBytes is how much of its buffer the next Read zeroes first. crypto/tls
+	// decrypts in place, and offers the same memory for the next record.
+	staleBytes int
 
 	mutex sync.Mutex
 	// requestContext is shared by successive requests until it is canceled.
 	requestContext context.Context
 	cancelRequest  context.CancelFunc
 	phase          phase
-}
-
-// phase is the state of one request, or of the idle time between two.
-type phase struct {
-	isActive        bool
-	sampledProgress int64
-	// idleTime is the age of an idle phase.
-	idleTime time.Duration
-	// clientLag is how far the client is behind minBytesPerSecond.
-	clientLag time.Duration
-	// stallTime is how long the handler has made no progress.
-	stallTime time.Duration
-}
-
-// timeouts are the limits for the three durations of a phase.
-type timeouts struct {
-	idle, client, stall time.Duration
+	// acknowledgedBytes is the last reading of the kernel's counter.
+	acknowledgedBytes uint64
 }
 
 func (c *connection) Read(buffer []byte) (int, error) {
-	c.isBlocked.Store(true)
+	clear(buffer[:min(len(buffer), c.staleBytes)])
+	c.isReading.Store(true)
 	count, err := c.Socket.Read(buffer)
 	c.progress.Add(int64(count))
-	c.isBlocked.Store(false)
+	c.isReading.Store(false)
+	c.receivedBytes, c.staleBytes = c.receivedBytes+count, 0
 	return count, err
 }
 
@@ -71,26 +59,33 @@ func (c *connection) Read(buffer []byte) (int, error) {
 // not taken for one that has stopped.
 func (c *connection) Write(buffer []byte) (written int, err error) {
 	const maxStepBytes = 256 << 10
-	c.isBlocked.Store(true)
+	c.isWriting.Store(true)
 	for written < len(buffer) && err == nil {
 		var count int
 		count, err = c.Socket.Write(buffer[written:min(len(buffer), written+maxStepBytes)])
 		c.progress.Add(int64(count))
 		written += count
 	}
-	c.isBlocked.Store(false)
+	c.isWriting.Store(false)
 	return written, err
 }
 
-// Close first discards what the client is still sending. Closing a socket with
-// unread data sends a TCP reset, which would discard the response too.
-func (c *connection) Close() error {
-	if socket, ok := c.Conn.(*net.TCPConn); ok && c.hasUnreadBody {
-		_ = socket.CloseWrite()
-		_ = socket.SetReadDeadline(time.Now().Add(lingerTimeout))
-		_, _ = io.Copy(io.Discard, socket)
+// discardInput ends the output, and reads stream into buffer until the client
+// closes. Closing a socket with unread data sends a TCP reset, which would discard
+// the response too.
+func (c *connection) discardInput(stream io.Reader, buffer []byte) {
+	socket, isTCP := c.Conn.(*net.TCPConn)
+	if !isTCP {
+		return
 	}
-	return c.Conn.Close()
+	c.startPhase(false)
+	_ = socket.CloseWrite()
+	_ = socket.SetReadDeadline(time.Now().Add(lingerTimeout))
+	for err := error(nil); err == nil; {
+		_, err = stream.Read(buffer)
+		c.staleBytes = math.MaxInt
+	}
+	clear(buffer)
 }
 
 func (c *connection) InterruptRead() {
@@ -115,43 +110,10 @@ func (c *connection) startPhase(isActive bool) {
 	c.mutex.Unlock()
 }
 
-// checkTimeouts accounts for one sampling interval and enforces limits.
-func (c *connection) checkTimeouts(interval time.Duration, limits timeouts) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	current := &c.phase
-	progress := c.progress.Load() - current.sampledProgress
-	current.sampledProgress += progress
-	current.clientLag = max(0, current.clientLag-time.Duration(progress)*(time.Second/minBytesPerSecond))
-	if progress > 0 {
-		current.stallTime = 0
-	}
-	switch {
-	case !current.isActive:
-		current.idleTime += interval
-	case c.isBlocked.Load():
-		current.clientLag += interval
-	default:
-		current.stallTime += interval
-	}
-	switch {
-	case current.idleTime > limits.idle:
-		_ = c.Conn.Close()
-	case current.clientLag > limits.client:
-		// Writes fail one interval after reads, which lets an error response out.
-		if c.isInterrupted.Load() {
-			c.InterruptWrite()
-		}
-		c.InterruptRead()
-	case current.stallTime > limits.stall:
-		c.cancelRequest()
-	}
-}
-
 // abortRequest ends the connection and its request at once.
 func (c *connection) abortRequest() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.cancelRequest()
-	_ = c.Conn.Close()
+	_ = c.Close()
 }

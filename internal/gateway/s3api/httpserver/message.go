@@ -1,6 +1,8 @@
 // Package httpserver is the gateway's HTTP/1.1 and HTTPS front end. It owns the
-// connections: their limit, their timeouts and their graceful shutdown. Its
-// Handler interface exposes nothing of the HTTP library underneath.
+// connections: their limit, their timeouts and their graceful shutdown. It refuses
+// ambiguous framing, sends "100 Continue" only when the handler reads the body, and
+// zeroes its buffers after each request. journal/http-front-end.md explains why it
+// uses no HTTP server library.
 package httpserver
 
 import (
@@ -9,6 +11,7 @@ import (
 	"io"
 
 	"github.com/harbornote/shredstore/internal/gateway/sigv4"
+	"github.com/harbornote/shredstore/internal/sys/wipe"
 )
 
 // MaxHeadBytes bounds the request line and the headers together.
@@ -27,7 +30,7 @@ type Handler interface {
 	ServeProtocolError(err error, response *Response)
 }
 
-// Request is an HTTP request. Its strings alias buffers that are overwritten
+// Request is an HTTP request. Its strings alias buffers that are zeroed
 // once the response has been sent.
 type Request struct {
 	Method string
@@ -37,10 +40,18 @@ type Request struct {
 	Headers []sigv4.Field
 	// ContentLength is negative if the body uses chunked transfer coding.
 	ContentLength int64
-	// Body may end with io.EOF before ContentLength bytes. It fails with
+	// LacksFraming reports a PUT or POST with neither Content-Length nor
+	// Transfer-Encoding. Its body is empty, and its connection is closed.
+	LacksFraming bool
+	// Body fails with io.ErrUnexpectedEOF if it is truncated, and with
 	// os.ErrDeadlineExceeded if the client is too slow.
-	Body    io.Reader
-	Control Control
+	Body io.Reader
+	// BufferedBody, unless empty, is the whole content of Body, which arrived with
+	// the head.
+	BufferedBody []byte
+	Control      Control
+	// Arena is reset once the response has been sent.
+	Arena wipe.Arena
 }
 
 // Control acts on a request in flight, from any goroutine.
@@ -58,7 +69,7 @@ type Response struct {
 	Status int
 	// Headers excludes Content-Length. Names are sent in the case given.
 	Headers []sigv4.Field
-	// Body is a reused buffer to append to.
+	// Body is a reused buffer to append to with wipe.Append. It is zeroed once sent.
 	Body []byte
 	// Stream, if set, replaces Body. It is always closed.
 	Stream Stream

@@ -8,12 +8,11 @@ import (
 	"log/slog"
 	"maps"
 	"net"
+	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/valyala/fasthttp"
 )
 
 const (
@@ -22,12 +21,16 @@ const (
 	// reducedTimeout replaces the idle timeout after the drain delay, and also
 	// the client timeout while the connection limit is nearly reached.
 	reducedTimeout = time.Second
+	// downloadCreditFactor times the client timeout is how far ahead of 1 KiB/s a
+	// download may get. By default that covers 500 KiB: a receiver with a full 6 MiB
+	// socket buffer acknowledges nothing until its reader has freed a sixteenth of it.
+	downloadCreditFactor = 25
 	// samplingInterval is the resolution of all timeouts.
 	samplingInterval = 250 * time.Millisecond
 	acceptRetryDelay = 50 * time.Millisecond
 )
 
-// Config configures a Server. Only TLS and DrainDelay are optional.
+// Config configures a Server. Only TLS, IsBusy and DrainDelay are optional.
 type Config struct {
 	Handler Handler
 	TLS     *tls.Config
@@ -38,6 +41,9 @@ type Config struct {
 	// ClientTimeout is how far a client may fall behind 1 KiB/s while the server
 	// waits for it to send a request or receive a response.
 	ClientTimeout time.Duration
+	// IsBusy reports that transfers are near their limit. A download that has
+	// paused for ClientTimeout then ends, however fast it was before.
+	IsBusy func() bool
 	// StallTimeout cancels the context of a handler that makes no progress.
 	StallTimeout time.Duration
 	// DrainDelay is how long connections are still accepted during shutdown.
@@ -48,8 +54,9 @@ type Config struct {
 
 // Server serves one listener.
 type Server struct {
-	config     Config
-	protocol   *fasthttp.Server
+	config Config
+	// date is the value of the Date header.
+	date       atomic.Pointer[string]
 	isDraining atomic.Bool
 	// isPastDrainDelay allows closing idle connections. Until it is set, a load
 	// balancer may be about to send a request on any of them.
@@ -69,9 +76,11 @@ func New(config Config) *Server {
 		slots:       make(chan struct{}, config.MaxConnections),
 		connections: map[*connection]struct{}{},
 	}
-	server.protocol = server.newProtocolServer()
+	server.updateDate()
 	return server
 }
+
+func (s *Server) updateDate() { s.date.Store(new(time.Now().UTC().Format(http.TimeFormat))) }
 
 // CountConnections returns the number of open connections.
 func (s *Server) CountConnections() int {
@@ -134,16 +143,14 @@ func (s *Server) acceptConnections(listener net.Listener, stop <-chan struct{}) 
 }
 
 func (s *Server) startConnection(socket net.Conn) {
-	accepted := new(connection)
-	accepted.Initialize(socket)
-	accepted.startPhase(false)
+	accepted := s.newSession(socket)
 	s.mutex.Lock()
-	s.connections[accepted] = struct{}{}
+	s.connections[&accepted.socket] = struct{}{}
 	s.mutex.Unlock()
 	s.handlers.Go(func() {
-		s.serveConnection(accepted)
+		accepted.serveRequests()
 		s.mutex.Lock()
-		delete(s.connections, accepted)
+		delete(s.connections, &accepted.socket)
 		s.mutex.Unlock()
 		<-s.slots
 	})
@@ -164,12 +171,16 @@ func (s *Server) sampleConnections(stop <-chan struct{}) {
 			return
 		case <-ticker.C:
 		}
+		s.updateDate()
 		connections := s.listConnections()
 		limits := timeouts{idle: idleTimeout, client: s.config.ClientTimeout, stall: s.config.StallTimeout}
 		if len(connections) >= s.config.MaxConnections*9/10 {
 			limits.idle, limits.client = reducedTimeout, min(limits.client, reducedTimeout)
 		} else if s.isPastDrainDelay.Load() {
 			limits.idle = reducedTimeout
+		}
+		if isBusy := s.config.IsBusy; isBusy == nil || !isBusy() {
+			limits.downloadCredit = downloadCreditFactor * limits.client
 		}
 		for _, open := range connections {
 			open.checkTimeouts(samplingInterval, limits)

@@ -1,0 +1,108 @@
+package httpserver
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"strings"
+	"sync"
+
+	"github.com/harbornote/shredstore/internal/sys/wipe"
+)
+
+const (
+	// maxPooledBytes bounds the buffers that are kept for reuse.
+	maxPooledBytes = 512 << 10
+	// maxCopiedBodyBytes is the largest body that shares a write with its head.
+	maxCopiedBodyBytes = 64 << 10
+)
+
+// bufferPool holds empty byte slices.
+type bufferPool struct{ pool sync.Pool }
+
+// bodyBuffers are held for a whole request, and outputBuffers only during a write.
+var bodyBuffers, outputBuffers bufferPool
+
+func (p *bufferPool) takeBuffer() *[]byte {
+	if buffer, isPooled := p.pool.Get().(*[]byte); isPooled {
+		return buffer
+	}
+	return new([]byte)
+}
+
+// returnBuffer zeroes and keeps grown, which was appended to *buffer.
+func (p *bufferPool) returnBuffer(buffer *[]byte, grown []byte) {
+	if clear(grown); cap(grown) <= maxPooledBytes {
+		*buffer = grown[:0]
+		p.pool.Put(buffer)
+	}
+}
+
+// responseOptions is what the server, and not the handler, decides about a response.
+type responseOptions struct {
+	date                     string
+	isHead, closesConnection bool
+}
+
+// writeResponse sends response and closes its stream.
+func writeResponse(client io.Writer, response *Response, options responseOptions) error {
+	body, stream, length := response.Body, response.Stream, int64(len(response.Body))
+	if stream != nil {
+		defer stream.Close()
+	}
+	switch {
+	case response.Status == http.StatusNoContent || response.Status == http.StatusNotModified:
+		body, stream, length = nil, nil, -1
+	case options.isHead:
+		body, stream, length = nil, nil, response.ContentLength
+	case stream != nil:
+		body, length = nil, response.ContentLength
+	}
+	buffer := outputBuffers.takeBuffer()
+	output := appendResponseHead(*buffer, response, length, options)
+	if len(body) <= maxCopiedBodyBytes {
+		output, body = wipe.Append(output, body), nil
+	}
+	_, err := client.Write(output)
+	outputBuffers.returnBuffer(buffer, output)
+	switch {
+	case err != nil:
+	case stream != nil:
+		err = writeStream(client, stream, length)
+	case len(body) > 0:
+		_, err = client.Write(body)
+	}
+	return err
+}
+
+func writeStream(client io.Writer, stream Stream, length int64) error {
+	written, err := stream.WriteTo(client)
+	if written != length {
+		return cmp.Or(err, fmt.Errorf("stream wrote %d bytes, expected %d", written, length))
+	}
+	return err
+}
+
+// appendResponseHead omits Content-Length if length is negative.
+func appendResponseHead(buffer []byte, response *Response, length int64, options responseOptions) []byte {
+	buffer = strconv.AppendInt(append(buffer, "HTTP/1.1 "...), int64(response.Status), 10)
+	buffer = append(append(buffer, ' '), http.StatusText(response.Status)...)
+	buffer = append(append(buffer, lineEnd+"Date: "...), options.date...)
+	if length >= 0 {
+		buffer = strconv.AppendInt(append(buffer, lineEnd+"Content-Length: "...), length, 10)
+	}
+	if options.closesConnection {
+		buffer = append(buffer, lineEnd+"Connection: close"...)
+	}
+	for _, header := range response.Headers {
+		buffer = wipe.Grow(buffer, len(lineEnd+": "+lineEnd+lineEnd)+len(header.Name)+len(header.Value))
+		buffer = append(append(append(buffer, lineEnd...), header.Name...), ": "...)
+		buffer = append(buffer, lineBreakRemover.Replace(header.Value)...)
+	}
+	return append(buffer, lineEnd+lineEnd...)
+}
+
+// lineBreakRemover keeps a value within its header. Handlers refuse such values.
+var lineBreakRemover = strings.NewReplacer("\r", " ", "\n", " ")
