@@ -1,0 +1,30 @@
+package export
+
+import (
+	"context"
+
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+)
+
+// View is a partition as of one instant, from which a backup copies. The chunks
+// of its records are not deleted while it is open.
+type View interface {
+	// GetIndex returns the Raft index as of which the view is consistent.
+	GetIndex() uint64
+	// KnowsChangesSince reports whether the view holds every deletion after index.
+	KnowsChangesSince(index uint64) bool
+	// VisitSizes passes visit the size of each record and deletion of users, in
+	// order, without reading a value. A deletion has zero bytes.
+	VisitSizes(users wire.Range, visit func(user wire.StorageID, revision storageapi.Revision, sizeBytes int)) error
+	// VisitItems passes visit the fences, configs, records and deletions of users
+	// that isSelected accepts, ordered by user and key, until visit fails. A fence
+	// or config has an empty key. The item belongs to visit. If no replica has an
+	// intact copy of a record, isDamaged is set and it lacks Meta and Value.
+	VisitItems(ctx context.Context, users wire.Range, isSelected func(wire.StorageID, storageapi.Revision) bool,
+		visit func(item *Item, isDamaged bool) error) error
+	// AppendChunk appends chunk index of blob to buffer. It is safe for concurrent use.
+	// It fails with wire.ErrCorrupt or wire.ErrNotFound only if no replica has an intact
+	// copy, and may fail with wire.ErrErased if user was fenced after the view was opened.
+	AppendChunk(ctx context.Context, buffer []byte, user wire.StorageID, blob storageapi.BlobRef, index uint32) ([]byte, error)
+}

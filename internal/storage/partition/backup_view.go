@@ -1,0 +1,157 @@
+package partition
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/harbornote/shredstore/internal/api/export"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/storage/engine"
+)
+
+var errEndOfRange = errors.New("the iteration has passed its range")
+
+// UseBackupView calls use with a view of partition that includes every write
+// acknowledged before the call. Only the leader has one.
+func (s *Server) UseBackupView(ctx context.Context, partition wire.PartitionID, use func(export.View) error) error {
+	r, err := s.beginCall(partition, wire.RoleStorage)
+	if err != nil {
+		return err
+	}
+	defer s.calls.Done()
+	if _, err := r.group.ReadIndexAndWait(ctx); err != nil {
+		return err
+	}
+	view, err := r.partition.OpenCurrentView()
+	if err != nil {
+		return err
+	}
+	defer view.Close()
+	return use(&backupView{View: view, replica: r})
+}
+
+// backupView implements export.View.
+type backupView struct {
+	*engine.View
+	replica *replica
+}
+
+// visitRange passes visit the records and tombstones of users.
+func (v *backupView) visitRange(users wire.Range, visit func(*engine.Item) error) error {
+	err := v.VisitChanges(0, true, func(item *engine.Item) error {
+		if users.Contains(item.User) {
+			return visit(item)
+		} else if item.User.Compare(users.Start) > 0 {
+			return errEndOfRange
+		}
+		return nil
+	})
+	if errors.Is(err, errEndOfRange) {
+		return nil
+	}
+	return err
+}
+
+func (v *backupView) VisitSizes(users wire.Range, visit func(wire.StorageID, storageapi.Revision, int)) error {
+	return v.visitRange(users, func(item *engine.Item) error {
+		if item.Deleted {
+			visit(item.User, item.Revision, 0)
+		} else {
+			visit(item.User, item.Revision, item.GetSizeBytes(true))
+		}
+		return nil
+	})
+}
+
+func (v *backupView) VisitItems(ctx context.Context, users wire.Range, isSelected func(wire.StorageID, storageapi.Revision) bool,
+	visit func(*export.Item, bool) error,
+) error {
+	pages := backupPages{replica: v.replica, visit: visit}
+	err := v.VisitUsers(users.Start, 0, func(user wire.StorageID, state engine.UserState, config []byte) error {
+		if users.Contains(user) && isSelected(user, state.GetRevision()) {
+			item := &export.Item{Kind: export.KindConfig, User: user, Record: storageapi.Record{Revision: state.GetRevision(), Value: slices.Clone(config)}}
+			if state.IsFenced() {
+				item.Kind = export.KindFence
+			} else if len(config) == 0 {
+				return nil
+			}
+			pages.userItems = append(pages.userItems, item)
+		}
+		return nil
+	})
+	if err == nil {
+		err = v.visitRange(users, func(item *engine.Item) error {
+			if !isSelected(item.User, item.Revision) {
+				return nil
+			}
+			return pages.addRecord(ctx, item)
+		})
+	}
+	if err == nil {
+		err = pages.flushPage(ctx)
+	}
+	for index := 0; index < len(pages.userItems) && err == nil; index++ {
+		err = visit(pages.userItems[index], false)
+	}
+	return err
+}
+
+func (v *backupView) AppendChunk(ctx context.Context, buffer []byte, user wire.StorageID, blob storageapi.BlobRef, index uint32) ([]byte, error) {
+	if err := errors.Join(ctx.Err(), v.replica.ctx.Err()); err != nil {
+		return nil, err
+	}
+	return v.replica.appendChunk(buffer, storageapi.ChunkID{User: user, Blob: blob, Index: index}.SelectAll())
+}
+
+// backupPages reads records a page at a time, and visits each after the fence or
+// config of its user.
+type backupPages struct {
+	replica *replica
+	visit   func(*export.Item, bool) error
+	// userItems holds the fences and configs that have not been visited yet.
+	userItems []*export.Item
+	page      []engine.Item
+	pageBytes int
+}
+
+func (p *backupPages) addRecord(ctx context.Context, item *engine.Item) error {
+	p.page = append(p.page, item.Clone())
+	if p.pageBytes += item.GetSizeBytes(true); len(p.page) < minPrefetchedRecords && p.pageBytes < maxReplyBytes {
+		return nil
+	}
+	return p.flushPage(ctx)
+}
+
+func (p *backupPages) flushPage(ctx context.Context) error {
+	page := p.page
+	p.page, p.pageBytes = nil, 0
+	records, pageErr := p.replica.readRecords(page, pageRead{includeValues: true, isExport: true})
+	if pageErr != nil && !errors.Is(pageErr, wire.ErrCorrupt) {
+		return pageErr
+	}
+	for index, stored := range page {
+		for ; len(p.userItems) > 0 && p.userItems[0].User.Compare(stored.User) <= 0; p.userItems = p.userItems[1:] {
+			if err := p.visit(p.userItems[0], false); err != nil {
+				return err
+			}
+		}
+		item := &export.Item{Kind: export.KindRecord, User: stored.User, Record: records[index]}
+		var err error
+		if pageErr != nil {
+			item.Record, err = p.replica.readRecord(&stored, true, new([]byte))
+		}
+		isDamaged := errors.Is(err, wire.ErrCorrupt)
+		if isDamaged {
+			item.Record, err = storageapi.Record{Key: stored.Key, Revision: stored.Revision, ExpiresAt: stored.ExpiresAt, Blobs: stored.Blobs}, nil
+		}
+		if err == nil {
+			err = p.visit(item, isDamaged)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return errors.Join(ctx.Err(), p.replica.ctx.Err())
+}
