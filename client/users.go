@@ -23,6 +23,8 @@ const (
 	UserExists  UserState = "exists"
 	// UserErased means that the ID has a tombstone and can never be created.
 	UserErased UserState = "erased"
+	// UserUnknown appears only in the answer to POST user-states.
+	UserUnknown UserState = "unknown"
 )
 
 // UsersRequest is the body of POST users and POST erasures.
@@ -39,6 +41,19 @@ type User struct {
 // UsersResponse answers POST users, in request order.
 type UsersResponse struct {
 	Users []User `json:"users"`
+}
+
+// UserStatus is the current state of one ID.
+type UserStatus struct {
+	User  string    `json:"user"`
+	State UserState `json:"state"`
+	// Existed is false if the ID was never created, whether or not it is erased.
+	Existed bool `json:"existed"`
+}
+
+// UserStatesResponse answers POST user-states, in request order.
+type UserStatesResponse struct {
+	Users []UserStatus `json:"users"`
 }
 
 // ValidateUserID returns an error that wraps ErrInvalid unless userID has 1 to
@@ -78,7 +93,18 @@ func (c *Client) CreateUsers(ctx context.Context, userIDs ...string) ([]User, er
 	})
 }
 
+// GetUserStates returns the states of userIDs in order, and changes nothing.
+func (c *Client) GetUserStates(ctx context.Context, userIDs ...string) ([]UserStatus, error) {
+	return callInBatches(userIDs, MaxBatchUsers, func(batch []string) ([]UserStatus, error) {
+		var response UserStatesResponse
+		err := c.Call(ctx, Request{Method: http.MethodPost, Path: "user-states", Body: UsersRequest{Users: batch}}, &response)
+		return response.Users, err
+	})
+}
+
 func (u User) getUserID() string { return u.User }
+
+func (s UserStatus) getUserID() string { return s.User }
 
 type userResult interface{ getUserID() string }
 

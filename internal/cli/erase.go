@@ -16,6 +16,7 @@ func init() { registerCommand(newEraseCommand) }
 type eraseOptions struct {
 	idFile                                    idFileFlags
 	isDryRun, isConfirmed, shouldWait, isJSON bool
+	includesUnknown                           bool
 }
 
 func newEraseCommand() *cobra.Command {
@@ -26,14 +27,16 @@ func newEraseCommand() *cobra.Command {
 		Long: `Destroy the users' keys, which makes every replica, version and backup of their
 data unreadable. This cannot be undone, and an erased ID can never be created again.
 
-All IDs are validated before the first request. Rerunning the command is safe.`,
+All IDs are validated and checked against the cluster before the first request.
+Rerunning the command is safe.`,
 		Example: `  shredstore erase halina --wait
   shredstore erase --file closed.csv --column user_id --dry-run`,
 		RunE: options.runErase,
 	}
 	options.idFile.register(command)
 	flags := command.Flags()
-	flags.BoolVar(&options.isDryRun, "dry-run", false, "validate and show the IDs without contacting the cluster")
+	flags.BoolVar(&options.isDryRun, "dry-run", false, "check and show the IDs, and change nothing")
+	flags.BoolVar(&options.includesUnknown, "include-unknown", false, "accept IDs that were never a user, and block them for good")
 	flags.BoolVarP(&options.isConfirmed, "yes", "y", false, "do not ask for confirmation")
 	flags.BoolVar(&options.shouldWait, "wait", false, "return only when every receipt has been issued")
 	flags.BoolVar(&options.isJSON, "json", false, "print the result as JSON")
@@ -48,7 +51,7 @@ func (o *eraseOptions) runErase(command *cobra.Command, arguments []string) erro
 	if err != nil {
 		return err
 	}
-	if o.isDryRun {
+	if o.isDryRun && o.includesUnknown {
 		return o.printDryRun(command, userIDs)
 	}
 	cluster, err := newClient()
@@ -56,6 +59,14 @@ func (o *eraseOptions) runErase(command *cobra.Command, arguments []string) erro
 		return err
 	}
 	defer cluster.Close()
+	if !o.includesUnknown {
+		if err := refuseUnknownUsers(command, cluster, userIDs); err != nil {
+			return err
+		}
+	}
+	if o.isDryRun {
+		return o.printDryRun(command, userIDs)
+	}
 	if !o.isConfirmed {
 		if err := confirmAction(command, fmt.Sprintf("Erase %s? This cannot be undone.", summarizeUserIDs(userIDs))); err != nil {
 			return err

@@ -51,11 +51,15 @@ func TestEraseChangesOnlyWhatWasValidatedAndConfirmed(t *testing.T) {
 		{"erase halina halina", "y\n", 0, "halina: erasure pending", 1},
 		{"erase halina --yes --wait --json", "", 0, `"state": "complete"`, 1},
 		{"erase halina --yes --dry-run", "", 0, "Would erase 1 user (halina)", 0},
+		{"erase halina marek --yes", "", 1, "1 user (marek) of the 2 listed never existed", 0},
+		{"erase halina marek --dry-run", "", 1, "never existed", 0},
+		{"erase halina marek --yes --include-unknown", "", 0, "no such user existed", 2},
 		{"erase --file -", "halina\ny\n", 2, "needs --yes", 0},
 		{"erase --file - --yes", longList.String() + "Marek\n", 1, "line 10002", 0},
 		{"erase --file - --yes --wait", longList.String(), 0, "10001 erasures: 10001 complete", 10001},
 	} {
 		gateway := startStubGateway(t)
+		assertCommandResult(t, "user create --file -", longList.String()+"halina\n", 0, "10002 created")
 		assertCommandResult(t, test.commandLine, test.input, test.expectedStatus, test.expectedOutput)
 		if count := len(gateway.ListErasedUsers()); count != test.expectedErasedCount {
 			t.Errorf("%s: erased %d users, expected %d", test.commandLine, count, test.expectedErasedCount)

@@ -19,6 +19,7 @@ var (
 	errErasureNotRequested = fmt.Errorf("erasure of this user was never requested: %w", wire.ErrNotFound)
 
 	userStates = map[keyapi.UserState]client.UserState{
+		keyapi.UserUnknown: client.UserUnknown,
 		keyapi.UserCreated: client.UserCreated,
 		keyapi.UserExists:  client.UserExists,
 		keyapi.UserErased:  client.UserErased,
@@ -34,6 +35,7 @@ func (b *backend) listUserRoutes() []s3api.AdminRoute {
 	const readsReceipts = wire.PermissionErase | wire.PermissionAudit
 	return []s3api.AdminRoute{
 		newAdminRoute(http.MethodPost, "users", wire.PermissionWrite, b.handleCreateUsers),
+		newAdminRoute(http.MethodPost, "user-states", readsReceipts, b.handleGetUserStates),
 		newAdminRoute(http.MethodPost, "erasures", wire.PermissionErase, b.handleRequestErasures),
 		{Method: http.MethodGet, Path: "erasures/{user}", Parameters: []string{"wait"}, Permission: readsReceipts, Handle: b.handleGetErasure},
 		{Method: http.MethodPost, Path: "receipts", Parameters: []string{"wait"}, Permission: readsReceipts, Handle: b.handleGetReceipts},
@@ -54,6 +56,22 @@ func (b *backend) handleCreateUsers(ctx context.Context, request *s3api.AdminReq
 		users[index] = client.User{User: userIDs[index], State: userStates[state]}
 	}
 	return http.StatusOK, client.UsersResponse{Users: users}, nil
+}
+
+func (b *backend) handleGetUserStates(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
+	userIDs, err := decodeUserIDs(request)
+	if err != nil {
+		return 0, nil, err
+	}
+	infos, err := b.keyService.CheckUsers(ctx, userIDs)
+	if err != nil {
+		return 0, nil, err
+	}
+	users := make([]client.UserStatus, len(infos))
+	for index, info := range infos {
+		users[index] = client.UserStatus{User: userIDs[index], State: userStates[info.State], Existed: info.StorageID != wire.StorageID{}}
+	}
+	return http.StatusOK, client.UserStatesResponse{Users: users}, nil
 }
 
 func (b *backend) handleRequestErasures(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {

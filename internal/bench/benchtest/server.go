@@ -35,6 +35,7 @@ type Server struct {
 func NewServer() *Server {
 	s := &Server{routes: http.NewServeMux(), buckets: map[string]map[string][]byte{}, pollCounts: map[string]int{}}
 	s.handleBatch("users", "users", func(userID string) any { return client.User{User: userID, State: s.createUser(userID)} })
+	s.handleBatch("user-states", "users", func(userID string) any { return client.UserStatus{User: userID, Existed: s.buckets[userID] != nil} })
 	s.handleBatch("erasures", "erasures", s.requestErasure)
 	s.handleBatch("receipts", "erasures", s.pollErasure)
 	s.routes.HandleFunc("PUT /{bucket}", func(_ http.ResponseWriter, r *http.Request) { s.createUser(r.PathValue("bucket")) })

@@ -17,15 +17,19 @@ import (
 // MaxInputBytes is the size limit of the decoded input.
 const MaxInputBytes = 1 << 30
 
-const separators = ",;\t|"
+const (
+	separators        = ",;\t|"
+	zipMagic          = "PK\x03\x04"
+	compoundFileMagic = "\xd0\xcf\x11\xe0"
+)
 
 // Options resolves what the input leaves open.
 type Options struct {
 	// Column is the header name of the ID column, or its 1-based number in a
 	// table without a header. It may be empty if there is only one column.
 	Column string
-	// Literal accepts valid IDs that resemble a header, a missing value or a
-	// number reformatted by a spreadsheet.
+	// Literal accepts valid IDs that resemble a header, a missing value, a row
+	// count, a truncated ID or a number reformatted by a spreadsheet.
 	Literal bool
 }
 
@@ -60,6 +64,9 @@ func Read(input io.Reader, options Options) (List, error) {
 	}
 	if len(text) > MaxInputBytes {
 		return List{}, fmt.Errorf("input exceeds %d bytes; split it", MaxInputBytes)
+	}
+	if bytes.HasPrefix(text, []byte(zipMagic)) || bytes.HasPrefix(text, []byte(compoundFileMagic)) {
+		return List{}, errors.New("input is a spreadsheet (.xlsx, .xls, .ods) or an archive; export it as CSV")
 	}
 	if bytes.ContainsRune(text, '\r') {
 		text = bytes.ReplaceAll(bytes.ReplaceAll(text, []byte("\r\n"), []byte("\n")), []byte("\r"), []byte("\n"))

@@ -16,7 +16,8 @@ func TestExportVariantsGiveSameList(t *testing.T) {
 	utf16, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String("halina\r\n007\r\n")
 	for name, test := range map[string]struct{ input, column string }{
 		"plain":               {"halina\n007\n", ""},
-		"BOM and CRLF":        {"\ufeffhalina\r\n007", ""},
+		"BOM and CRLF":        {"\ufeffhalina\r\n007\r\n", ""},
+		"no final line break": {"user_id,note\nhalina,x\n007,y", "user_id"},
 		"CR":                  {"halina\r007\r", ""},
 		"UTF-16":              {utf16, ""},
 		"blank rows":          {"\n halina\u00a0\n \t\n\n007\t\n\n", ""},
@@ -25,7 +26,7 @@ func TestExportVariantsGiveSameList(t *testing.T) {
 		"quotes, empty cells": {"\"halina\";;\n;;\n\"007\";;\n", ""},
 		"title and caption":   {"Closed accounts 2030\n\nUser ID\nhalina\n007\n", ""},
 		"named single column": {"user_id\nhalina\n007\n", "user_id"},
-		"commas":              {"name, User ID\n\"Nowak; H,\nK\", halina\nBond,007\n", "user_id"},
+		"commas":              {"name, User ID\n\"Nowak H\nK\", halina\nBond,007\n", "user_id"},
 		"semicolons":          {"sep=;\nname;user_id\nNowak, H;halina\nBond;007\n", "user_id"},
 		"tabs and title":      {"Export\t\n\t\nname\tuser_id\n\thalina\nBond\t007\n", "user_id"},
 		"concatenated":        {"a|user_id\n1|halina\na|user_id\n2|007\n", "user_id"},
@@ -62,6 +63,19 @@ func TestAmbiguousInputIsRefusedWithItsLine(t *testing.T) {
 		{"name,id,plan\nhalina,free\n", "id", "line 2: found 2 columns"},
 		{"name;id\na,b;halina\nmarek;\n", "id", "line 3: column 2 is empty"},
 		{"id,note\nhalina,\"open\nmarek,x\n", "id", "line 2: extraneous or missing"},
+		{"user_id,closed_at,reason\n4811907,2027-01-02,request\n4812", "user_id", "line 3: found 1 columns, but line 1 has 3"},
+		{"user_id,closed_at\n4811907,2027-01-02\n17\n", "user_id", "line 3: found 1 columns"},
+		{"closed_at,user_id\n2027-01-02,4811907\n2027-01-03,4812", "user_id", "line 3: the file ends in \"4812\" without a line break"},
+		{"annabel\nanna", "", "could be truncated"},
+		{"user_id,note\n4811907,x\n4812001,y\n2,\n", "user_id", `line 4: "2" could be the number of rows`},
+		{"user_id\n4811907\n4812001\n3\n", "user_id", `line 4: "3" could be the number of rows`},
+		{"2\n4811907\n4812001\n", "", `line 1: "2" could be the number of rows`},
+		{"user_id,ticket_id\n4811907,501\nticket_id,user_id\n503,4812001\n", "user_id", "line 3: a second header"},
+		{"user_id,ticket\n4811907,501\nticket,account\n503,4812001\n", "user_id", `line 3: "ticket" could be a repeated header`},
+		{"user_id,note\n11,\"tall\n12,x\n13,y\"\n", "user_id", "line 2: the quotes of column 2 enclose line breaks"},
+		{"note;user_id\n\"a;11\nb\";12\n", "user_id", "line 2: the quotes of column 1"},
+		{"halina\nname,user_id\nx,marek\n", "user_id", `line 1: "halina" precedes the header`},
+		{"PK\x03\x04\x14\x00", "user_id", "export it as CSV"},
 		{"x;a;y,b\n", "2", "give different IDs"},
 	} {
 		list, err := Read(strings.NewReader(test.input), Options{Column: test.column})
@@ -72,7 +86,7 @@ func TestAmbiguousInputIsRefusedWithItsLine(t *testing.T) {
 }
 
 func TestLiteralAcceptsEveryValidID(t *testing.T) {
-	expected := []string{"user_id", "null", "1.0"}
+	expected := []string{"user_id", "null", "1.0", "3"}
 	list, err := Read(strings.NewReader(strings.Join(expected, "\n")), Options{Literal: true})
 	if err != nil || !slices.Equal(list.UserIDs, expected) {
 		t.Errorf("IDs = %q, error = %v", list.UserIDs, err)

@@ -42,8 +42,12 @@ type parser struct {
 	firstLine  int
 	firstWidth int
 
-	seen map[string]struct{}
-	list List
+	// headerNames holds the normalized cells of header.
+	headerNames []string
+
+	seen  map[string]struct{}
+	edges edges
+	list  List
 }
 
 func newParser(separator rune, options Options) *parser {
@@ -65,7 +69,7 @@ func (p *parser) parseText(text []byte) error {
 	for {
 		current, err := p.readRow()
 		if errors.Is(err, io.EOF) {
-			return nil
+			break
 		}
 		if err != nil {
 			return err
@@ -76,6 +80,10 @@ func (p *parser) parseText(text []byte) error {
 			return err
 		}
 	}
+	if p.options.Literal {
+		return nil
+	}
+	return p.edges.checkText(text)
 }
 
 // readRow returns the next row that is neither blank nor a comment.
@@ -90,7 +98,12 @@ func (p *parser) readRow() (row, error) {
 		}
 		current := row{width: len(cells)}
 		current.line, _ = p.reader.FieldPos(0)
-		for index := range cells {
+		for index, cell := range cells {
+			// Two stray quotes enclose a line break and one separator per other column.
+			if strings.Contains(cell, "\n") && strings.Count(cell, string(p.separator)) >= len(cells)-1 {
+				return row{}, newLineError(current.line, "the quotes of column %d enclose line breaks and could hide rows; "+
+					"remove stray quotes, or export the ID column alone", index+1)
+			}
 			if cells[index] = strings.TrimSpace(cells[index]); cells[index] != "" {
 				current.cells = cells[:index+1]
 			}
@@ -126,6 +139,9 @@ func (p *parser) selectColumn() error {
 			if slices.ContainsFunc(current.cells[index+1:], matchesName) {
 				return newLineError(current.line, "more than one column is named %q", name)
 			}
+			for _, cell := range p.header {
+				p.headerNames = append(p.headerNames, normalizeColumnName(cell))
+			}
 			return p.skipTitles(titles)
 		}
 		titles = append(titles, current)
@@ -139,8 +155,10 @@ func (p *parser) selectColumn() error {
 
 func (p *parser) skipTitles(titles []row) error {
 	for _, title := range titles {
-		if cell := title.getCell(p.columnIndex); title.width >= len(p.header) && client.ValidateUserID(cell) == nil {
-			return newLineError(title.line, "%q precedes the header in line %d and could be a title or a user ID; remove or move it", cell, p.firstLine)
+		for _, cell := range []string{title.getCell(p.columnIndex), title.cells[0]} {
+			if client.ValidateUserID(cell) == nil {
+				return newLineError(title.line, "%q precedes the header in line %d and could be a title or a user ID; remove or move it", cell, p.firstLine)
+			}
 		}
 		p.list.SkippedLines = append(p.list.SkippedLines, title.line)
 	}
@@ -166,10 +184,14 @@ func (p *parser) addRow(current row) error {
 	if err := p.checkWidth(current); err != nil {
 		return err
 	}
+	if err := p.checkIsNoHeader(current); err != nil {
+		return err
+	}
 	userID := current.getCell(p.columnIndex)
 	if err := p.checkUserID(userID, current.line); err != nil {
 		return err
 	}
+	p.edges.addRow(listedID{userID, current.line})
 	if _, isDuplicate := p.seen[userID]; isDuplicate {
 		p.list.DuplicateCount++
 		return nil
@@ -180,13 +202,25 @@ func (p *parser) addRow(current row) error {
 	return nil
 }
 
-// checkWidth refuses a row in which a missing or unquoted separator may have
-// shifted another value into the ID column, or an ID out of it.
+// checkIsNoHeader refuses a row that names the ID column in another position, as
+// when exports with different column orders are joined.
+func (p *parser) checkIsNoHeader(current row) error {
+	for index, cell := range current.cells {
+		if p.header != nil && index != p.columnIndex && normalizeColumnName(cell) == p.headerNames[p.columnIndex] {
+			return newLineError(current.line, "a second header has %q in column %d, but line %d has it in column %d; use one file for each table",
+				cell, index+1, p.firstLine, p.columnIndex+1)
+		}
+	}
+	return nil
+}
+
+// checkWidth refuses a row that is truncated, is a footer, or in which a missing
+// or unquoted separator may have shifted the ID column.
 func (p *parser) checkWidth(current row) error {
 	if p.options.Column == "" && len(current.cells) > 1 {
 		return newLineError(current.line, "found %d columns separated by %q; select the ID column with --column, or write one ID per line", len(current.cells), p.separator)
 	}
-	if len(current.cells) > p.firstWidth || p.columnIndex > 0 && current.width != p.firstWidth {
+	if p.options.Column != "" && current.width != p.firstWidth {
 		return newLineError(current.line, "found %d columns, but line %d has %d", current.width, p.firstLine, p.firstWidth)
 	}
 	return nil
@@ -203,7 +237,7 @@ func (p *parser) checkUserID(userID string, line int) error {
 	case p.options.Literal:
 	case line == p.firstLine && resemblesHeader(userID):
 		return newLineError(line, "%q could be a header or a user ID; pass --column %s if it is a header, or --literal if it is an ID", userID, userID)
-	case p.header != nil && strings.EqualFold(userID, p.header[p.columnIndex]):
+	case slices.Contains(p.headerNames, normalizeColumnName(userID)):
 		return newLineError(line, "%q could be a repeated header or a user ID; remove it, or pass --literal if it is an ID", userID)
 	case resemblesExportArtifact(userID):
 		return newLineError(line, "%q could be a total, a missing value or a reformatted number; correct it, or pass --literal if it is an ID", userID)
