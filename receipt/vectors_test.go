@@ -53,6 +53,11 @@ func (s *scenario) replaceMembers(count int) {
 	s.Receipt = s.issuer.EraseUser("jan")
 }
 
+// trustCurrentTPMs makes the current members the initial ones, and requires TPMs.
+func (s *scenario) trustCurrentTPMs() {
+	s.issuer.Trust.Members, s.issuer.Trust.RequireTPM, s.SignerChain = s.issuer.Members, true, nil
+}
+
 var vectorCases = []struct {
 	name, expected string
 	modify         func(*scenario)
@@ -62,8 +67,9 @@ var vectorCases = []struct {
 	{name: "bare-majority", expected: "valid"},
 	{name: "all-signers", expected: "valid", modify: func(s *scenario) { s.Checkpoint = s.issuer.Cosign(s.issuer.Members...) }},
 	{name: "all-members-replaced", expected: "valid", modify: func(s *scenario) { s.replaceMembers(5) }},
-	{name: "tpm-majority", expected: "valid", modify: func(s *scenario) { s.replaceMembers(3); s.issuer.Trust.RequireTPM = true }},
-	{name: "tpm-minority", expected: "no_majority", modify: func(s *scenario) { s.replaceMembers(2); s.issuer.Trust.RequireTPM = true }},
+	{name: "tpm-majority", expected: "valid", modify: func(s *scenario) { s.replaceMembers(3); s.trustCurrentTPMs() }},
+	{name: "tpm-after-file-stores", expected: "no_majority", modify: func(s *scenario) { s.replaceMembers(5); s.issuer.Trust.RequireTPM = true }},
+	{name: "tpm-minority", expected: "no_majority", modify: func(s *scenario) { s.replaceMembers(2); s.trustCurrentTPMs() }},
 	{name: "altered-user", expected: "not_included", modify: func(s *scenario) { s.User = "marek" }},
 	{name: "altered-salt", expected: "not_included", modify: func(s *scenario) { s.Salt[0]++ }},
 	{name: "altered-subject", expected: "not_included", modify: func(s *scenario) {

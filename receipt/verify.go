@@ -22,6 +22,8 @@ type Result struct {
 	Existed      bool      `json:"existed"`
 	RemovalEpoch uint64    `json:"removal_epoch"`
 	RequestedAt  time.Time `json:"requested_at"`
+	// HasOnlyTPMs means that every member so far has had a TPM seal store.
+	HasOnlyTPMs bool `json:"only_tpms"`
 	Attestation
 }
 
@@ -57,7 +59,8 @@ func (v *Verifier) VerifyJSON(data []byte) (Result, error) {
 }
 
 // Verify checks a receipt. The caller must compare Result.User with the user
-// that it expects.
+// that it expects, and check Result.Existed: the receipt of an ID that was never
+// created proves that no data was erased.
 func (v *Verifier) Verify(receipt *Receipt) (Result, error) {
 	if receipt.Version != FormatVersion {
 		return Result{}, fmt.Errorf("%w: receipt has version %d, expected %d", ErrMalformed, receipt.Version, FormatVersion)
@@ -69,8 +72,13 @@ func (v *Verifier) Verify(receipt *Receipt) (Result, error) {
 	if err := verifyInclusion(receipt); err != nil {
 		return Result{}, err
 	}
+	members := slices.Clone(v.trust.Members)
+	for _, link := range receipt.SignerChain {
+		members = append(members, link.Members...)
+	}
 	return Result{
-		User: receipt.User, Cluster: v.trust.Cluster, Existed: receipt.Entry.Existed,
+		HasOnlyTPMs: !slices.ContainsFunc(members, func(member Member) bool { return member.SealStore != StoreTPM }),
+		User:        receipt.User, Cluster: v.trust.Cluster, Existed: receipt.Entry.Existed,
 		RemovalEpoch: receipt.Entry.RemovalEpoch, RequestedAt: receipt.Entry.RequestedAt, Attestation: attestation,
 	}, nil
 }
@@ -188,7 +196,8 @@ func (v *Verifier) verifyLink(link Link, earlierLinks []Link) error {
 		return fmt.Errorf("%w: the checkpoint of size %d names other members or does not follow size %d",
 			ErrSignerChain, link.Checkpoint.Size, previousSize)
 	}
-	_, err := approvers.verifyMajority(link.Checkpoint, false)
+	// The approval destroys the seal keys that open the roots of the earlier members.
+	_, err := approvers.verifyMajority(link.Checkpoint, v.trust.RequireTPM)
 	return err
 }
 

@@ -1,8 +1,10 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -20,7 +22,7 @@ func newAuditCommand() *cobra.Command {
 		Short: "Attempt to recover users from files, offline",
 		Long: "Attempt to recover each user from any mix of data directories, logs, backup repositories and seal\n" +
 			"directories. Tombstones and fences are ignored, so this tests the cryptography alone. It modifies\n" +
-			"nothing and prints no key or plaintext. The exit status is 0 for every verdict.\n\n" +
+			"nothing and prints no key or plaintext. The exit status is 1 if a verdict is inconclusive.\n\n" +
 			"Use it on test and staging clusters only: production seal stores must never be copied or brought together.",
 		Example: "  shredstore audit --user halina --user marek ./cluster ./old-copy ./seal-stores",
 		Args:    cobra.MinimumNArgs(1),
@@ -40,10 +42,15 @@ func newAuditCommand() *cobra.Command {
 				return err
 			}
 			if isJSON {
-				return printJSON(command, report)
+				err = printJSON(command, report)
+			} else {
+				printAuditReport(command.OutOrStdout(), report)
 			}
-			printAuditReport(command.OutOrStdout(), report)
-			return nil
+			isInconclusive := func(user audit.UserReport) bool { return user.Verdict == audit.VerdictInconclusive }
+			if err == nil && slices.ContainsFunc(report.Users, isInconclusive) {
+				err = errors.New("the files do not prove a verdict for every user")
+			}
+			return err
 		},
 	}
 	flags := command.Flags()

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -81,7 +80,7 @@ func newReceiptTrustCommand() *cobra.Command {
 			return printJSON(command, trust)
 		},
 	}
-	command.Flags().BoolVar(&requiresTPM, "require-tpm", false, "make the file accept only receipts that a majority cosigned with TPM seal stores")
+	command.Flags().BoolVar(&requiresTPM, "require-tpm", false, "make the file accept a receipt only if majorities of TPM seal stores cosigned it and every earlier change of members")
 	command.Flags().Bool("json", false, "no effect: the output is always JSON")
 	return command
 }
@@ -131,7 +130,7 @@ func parseDocument[T any](command *cobra.Command, path string, parse func([]byte
 func newReceiptVerifyCommand() *cobra.Command {
 	var trustFile trustFlag
 	var expectedUser string
-	var isJSON bool
+	var isJSON, allowsUnknown bool
 	command := &cobra.Command{
 		Use:   "verify FILE",
 		Short: "Verify a receipt offline",
@@ -151,6 +150,10 @@ func newReceiptVerifyCommand() *cobra.Command {
 			if command.Flags().Changed("user") && result.User != expectedUser {
 				return fmt.Errorf("the receipt is for user %q, expected %q", result.User, expectedUser)
 			}
+			if !result.Existed && !allowsUnknown {
+				return fmt.Errorf("the receipt is authentic, but user %q never existed, so no data was erased; "+
+					"check whether the data is stored under another ID, or pass --allow-unknown", result.User)
+			}
 			if isJSON {
 				return printJSON(command, result)
 			}
@@ -160,6 +163,7 @@ func newReceiptVerifyCommand() *cobra.Command {
 	}
 	trustFile.register(command)
 	command.Flags().StringVar(&expectedUser, "user", "", "fail unless the receipt is for this `ID`")
+	command.Flags().BoolVar(&allowsUnknown, "allow-unknown", false, "accept the receipt of an ID that was never a user")
 	command.Flags().BoolVar(&isJSON, "json", false, "print the result as JSON")
 	return command
 }
@@ -174,7 +178,7 @@ func printVerifiedReceipt(output io.Writer, result receipt.Result) {
 	for _, signer := range result.Signers {
 		fmt.Fprintf(output, "  %s  %s seal store  %s\n", signer.Name, signer.SealStore, signer.SignedAt.Format(time.RFC3339))
 	}
-	if slices.ContainsFunc(result.Signers, func(signer receipt.Cosigner) bool { return signer.SealStore == receipt.StoreFile }) {
-		fmt.Fprintln(output, "Note: flash storage may keep old blocks of a file seal store.")
+	if !result.HasOnlyTPMs {
+		fmt.Fprintln(output, "Note: a current or earlier key node has no TPM. Flash storage may keep old blocks of a file seal store.")
 	}
 }

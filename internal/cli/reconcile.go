@@ -69,8 +69,8 @@ func newReceiptReconcileCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "reconcile {ID... | --file FILE}",
 		Short: "Check an export offline against a list of closed accounts",
-		Long: "Verify the output of `receipt export` and report which listed accounts are complete, late, pending or\n" +
-			"missing. The exit status is 0 only if every account is complete within the deadline.",
+		Long: "Verify the output of `receipt export` and report which listed accounts are complete, late, pending,\n" +
+			"missing or unknown. The exit status is 0 only if every account is complete within the deadline.",
 		Example: "  shredstore receipt reconcile --file closed.txt --export receipts --checkpoint last-audit/checkpoint.txt",
 		RunE:    options.runCommand,
 	}
@@ -80,6 +80,7 @@ func newReceiptReconcileCommand() *cobra.Command {
 	flags.StringVar(&options.config.Directory, "export", defaultExportDirectory, "`DIRECTORY` that 'receipt export' wrote")
 	flags.StringVar(&options.checkpointPath, "checkpoint", "", "fail unless the log extends the checkpoint in `FILE`: an earlier checkpoint.txt or receipt")
 	flags.DurationVar(&options.config.Deadline, "deadline", 24*time.Hour, "longest time from request to receipt that is not late")
+	flags.BoolVar(&options.config.AllowsUnknown, "allow-unknown", false, "accept IDs that were never a user")
 	flags.BoolVar(&options.isJSON, "json", false, "print every account as JSON")
 	flags.BoolVar(&options.isCSV, "csv", false, "print every account as CSV")
 	command.MarkFlagsMutuallyExclusive("json", "csv")
@@ -123,7 +124,7 @@ func (o *reconcileOptions) runCommand(command *cobra.Command, arguments []string
 		return err
 	}
 	if failedCount := len(o.config.UserIDs) - report.Summary.StatusCounts[reconcile.StatusComplete]; failedCount > 0 {
-		return fmt.Errorf("%d of %d accounts are late, pending or missing", failedCount, len(o.config.UserIDs))
+		return fmt.Errorf("%d of %d accounts are late, pending, missing or unknown", failedCount, len(o.config.UserIDs))
 	}
 	return nil
 }

@@ -85,7 +85,11 @@ func hashFiles(t *testing.T, directories []string) map[string][sha256.Size]byte 
 func checkVerdicts(t *testing.T, cluster *harness.Cluster, halina, marek audit.Verdict, paths ...[]string) audit.Report {
 	t.Helper()
 	arguments := []string{"audit", "--json", "--user", "halina", "--user", "marek", "--user", "unknown"}
-	output := cluster.RunCLI(append(arguments, slices.Concat(paths...)...)...)
+	result := cluster.TryCLI(append(arguments, slices.Concat(paths...)...)...)
+	if result.ExitCode != 1 {
+		t.Errorf("audit with an inconclusive verdict: %+v, expected exit status 1", result)
+	}
+	output := result.Stdout
 	var report audit.Report
 	harness.RequireNoError(t, json.Unmarshal([]byte(output), &report))
 	for index, verdict := range []audit.Verdict{halina, marek, audit.VerdictInconclusive} {
@@ -140,6 +144,8 @@ func TestAuditRecoversOnlyLiveUsersAfterReceipt(t *testing.T) {
 	if !maps.Equal(hashFiles(t, everything), hashesBefore) {
 		t.Error("audit modified its input")
 	}
+	// A damaged log could have held another root or wrapping.
+	checkVerdicts(t, cluster, audit.VerdictInconclusive, audit.VerdictRecovered, oldData, data, seals[:3], damageLog(t, data[0]))
 	// One copied seal store completes a majority with the two that were down.
 	checkVerdicts(t, cluster, audit.VerdictRecovered, audit.VerdictRecovered, everything, oldSeals[:1])
 	if result := cluster.TryCLI("audit", "--user", "halina", data[0], data[0]+"-misspelled"); result.ExitCode != 1 {

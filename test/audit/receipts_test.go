@@ -26,8 +26,16 @@ func TestReceiptCommands(t *testing.T) {
 	closed := writeFile("closed.csv", "\ufeffclosed_on;user_id\r\n2027-01-04;halina\r\n\r\n2027-01-05;zofia\r\n2027-01-05;never-created\r\n")
 	cluster.RunCLI("receipt", "export", "--file", closed, "--column", "user_id", "--output", second)
 
+	for _, flag := range []string{"--yes", "--dry-run"} {
+		if result := cluster.TryCLI("erase", "marek", "halina", "never-created", "typo", flag); result.ExitCode != 1 ||
+			!strings.Contains(result.Stderr, "2 users (never-created, typo) of the 4 listed never existed") {
+			t.Errorf("erase %s with unknown IDs = %+v, expected a refusal", flag, result)
+		}
+	}
+
 	issued := cluster.RunCLI("receipt", "get", "halina")
 	valid, altered := writeFile("valid.json", issued), writeFile("altered.json", strings.Replace(issued, "halina", "marek", 1))
+	unknown := writeFile("unknown.json", cluster.RunCLI("receipt", "get", "never-created"))
 	trust := writeFile("trust.json", cluster.RunCLI("receipt", "trust"))
 	tpmTrust := writeFile("tpm.json", cluster.RunCLI("receipt", "trust", "--require-tpm"))
 	for _, testCase := range []struct {
@@ -41,10 +49,13 @@ func TestReceiptCommands(t *testing.T) {
 		{[]string{"verify", first + "/full-receipts.jsonl", "--trust", trust, "--user", "halina"}, 0, "Valid receipt"},
 		{[]string{"verify", valid, "--user", "marek"}, 1, `expected "marek"`},
 		{[]string{"verify", valid, "--trust", tpmTrust}, 1, "TPM"},
+		{[]string{"verify", unknown}, 1, "never existed"},
+		{[]string{"verify", unknown, "--allow-unknown"}, 0, "never been created"},
 		{[]string{"verify", altered}, 1, "is not valid"},
 		{[]string{"export", "halina", "--output", first}, 1, "not empty"},
-		{[]string{"reconcile", "--file", closed, "--column", "user_id", "--export", second, "--checkpoint", valid}, 0, "3 complete"},
-		{[]string{"reconcile", "never-created", "--export", second, "--checkpoint", first + "/checkpoint.txt"}, 0, "never existed"},
+		{[]string{"reconcile", "--file", closed, "--column", "user_id", "--export", second, "--checkpoint", valid}, 1, "unknown  never-created"},
+		{[]string{"reconcile", "--file", closed, "--column", "user_id", "--export", second, "--allow-unknown"}, 0, "3 complete"},
+		{[]string{"reconcile", "never-created", "--export", second, "--checkpoint", first + "/checkpoint.txt"}, 1, "never existed"},
 		{[]string{"reconcile", "halina", "marek", "--export", second, "--csv"}, 1, "marek,missing"},
 		{[]string{"reconcile", "halina", "--export", first, "--checkpoint", second + "/checkpoint.txt"}, 1, "inconsistent"},
 	} {

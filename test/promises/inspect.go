@@ -71,7 +71,7 @@ func (r *report) auditUsers(ctx context.Context, users map[string]*userHistory, 
 	}
 	command.Args, command.Stderr = append(command.Args, paths...), os.Stderr
 	output, err := command.Output()
-	if err != nil {
+	if err != nil && len(output) == 0 { // An inconclusive verdict has exit status 1 and a report.
 		return fmt.Errorf("run %s audit: %w", executable, err)
 	}
 	var audit struct {

@@ -58,6 +58,9 @@ func closeAccount(ctx context.Context, userID string) ([]byte, error) {
 	if result.User != userID {
 		return nil, fmt.Errorf("receipt is for user %q, expected %q", result.User, userID)
 	}
+	if !result.Existed {
+		return nil, fmt.Errorf("user %q never existed, so no data was erased", userID)
+	}
 	return encodedReceipt, nil
 }
 

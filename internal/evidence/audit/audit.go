@@ -18,8 +18,9 @@ type Verdict string
 const (
 	// VerdictRecovered means that the files yield the user's key.
 	VerdictRecovered Verdict = "recovered"
-	// VerdictErased means that the files hold the user's wrapped key and do not
-	// open it, although they yield the key of a live user of the same cluster.
+	// VerdictErased means that the files hold the user's tombstone and wrapped key
+	// and do not open it, although they yield the key of a live user of the same
+	// cluster, and that no input that could open it is damaged or missing.
 	VerdictErased Verdict = "erased"
 	// VerdictInconclusive means that the files show neither.
 	VerdictInconclusive Verdict = "inconclusive"
@@ -70,7 +71,7 @@ func Run(ctx context.Context, sources Sources, userIDs []string) (Report, error)
 	}
 	defer recovery.Destroy()
 	report := Report{
-		SealStoresFound: recovery.sealStoreCount, EpochsFound: len(recovery.findings.SealedRoots), RootsRecovered: len(recovery.Roots),
+		SealStoresFound: len(recovery.storeKeys), EpochsFound: len(recovery.findings.Epochs), RootsRecovered: len(recovery.Roots),
 	}
 	for _, cluster := range recovery.clusters {
 		report.UserKeysRecovered += len(cluster.UserKeys)
@@ -81,8 +82,8 @@ func Run(ctx context.Context, sources Sources, userIDs []string) (Report, error)
 		evidence := recovery.FindUser(userID)
 		report.Users = append(report.Users, recovery.decideVerdict(userID, evidence))
 		tallies[index] = newTally()
-		if evidence.erasedStorageID != (wire.StorageID{}) {
-			visitor.targets[evidence.erasedStorageID] = target{tally: tallies[index]}
+		if evidence.erasure != nil && evidence.erasure.StorageID != (wire.StorageID{}) {
+			visitor.targets[evidence.erasure.StorageID] = target{tally: tallies[index]}
 		}
 		for _, key := range evidence.Keys {
 			userKey := keymem.UserKey{Key: key}
@@ -99,21 +100,4 @@ func Run(ctx context.Context, sources Sources, userIDs []string) (Report, error)
 	}
 	report.DamagedFiles = recovery.inventory.damagedFiles
 	return report, nil
-}
-
-func (r *Recovery) decideVerdict(userID string, evidence Evidence) UserReport {
-	report := UserReport{User: userID, Verdict: VerdictInconclusive, KeyRecovered: len(evidence.Keys) > 0}
-	switch {
-	case report.KeyRecovered:
-		report.Verdict = VerdictRecovered
-	case len(r.Roots) == 0:
-		report.Reason = "no root was recovered; that needs an epoch and a majority of the seal stores that it is encrypted to"
-	case !evidence.hasWrappedKey:
-		report.Reason = "no wrapped key of the user was found; add a key directory or archive from before the erasure"
-	case !evidence.hasLiveUser:
-		report.Reason = "no live user's key was recovered, so the files may be incomplete"
-	default:
-		report.Verdict = VerdictErased
-	}
-	return report
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"slices"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
@@ -16,14 +17,17 @@ import (
 type Recovery struct {
 	Roots []keymem.Key
 
-	inventory      *inventory
-	findings       *offline.Findings
-	sealStoreCount int
-	clusters       []recoveredCluster
+	inventory *inventory
+	findings  *offline.Findings
+	// storeKeys holds the keys of each seal store.
+	storeKeys         [][]seal.KeyInfo
+	hasDamagedKeyFile bool
+	clusters          []recoveredCluster
 }
 
 type recoveredCluster struct {
 	keytree.Recovered
+	coverage
 	// hasLiveUser means that a subject without a tombstone is in UserKeys.
 	hasLiveUser bool
 }
@@ -49,25 +53,33 @@ func RecoverKeys(ctx context.Context, sources Sources) (*Recovery, error) {
 	if err != nil {
 		return nil, err
 	}
-	recovery := &Recovery{inventory: files, findings: findings, sealStoreCount: len(stores)}
+	files.damagedFiles = append(files.damagedFiles, findings.ListDamagedLogs()...)
+	recovery := &Recovery{inventory: files, findings: findings, hasDamagedKeyFile: slices.ContainsFunc(files.damagedFiles, offline.IsIrreplaceable)}
+	for _, store := range stores {
+		recovery.storeKeys = append(recovery.storeKeys, store.ListKeys())
+	}
+	attemptsByCluster := map[wire.ClusterID][]epochAttempt{}
 	rootsByCluster := map[wire.ClusterID][]keymem.Key{}
-	for _, sealed := range findings.SealedRoots {
-		if root, err := stores.openRoot(sealed); err == nil {
+	for _, epoch := range findings.Epochs {
+		cluster := epoch.Root.Cluster
+		root, attempt := stores.openRoot(epoch)
+		attemptsByCluster[cluster] = append(attemptsByCluster[cluster], attempt)
+		if attempt.isRecovered {
 			recovery.Roots = append(recovery.Roots, root)
-			rootsByCluster[sealed.Cluster] = append(rootsByCluster[sealed.Cluster], root)
+			rootsByCluster[cluster] = append(rootsByCluster[cluster], root)
 		}
 	}
 	files.reportProgress("Unwrapping keys under %d roots", len(recovery.Roots))
 	for cluster, roots := range rootsByCluster {
-		recovery.unwrapCluster(cluster, roots)
+		recovery.unwrapCluster(cluster, roots, attemptsByCluster[cluster])
 	}
 	return recovery, nil
 }
 
-func (r *Recovery) unwrapCluster(id wire.ClusterID, roots []keymem.Key) {
-	cluster := recoveredCluster{Recovered: r.findings.Pool.Recover(id, roots)}
+func (r *Recovery) unwrapCluster(id wire.ClusterID, roots []keymem.Key, attempts []epochAttempt) {
+	cluster := recoveredCluster{Recovered: r.findings.Pool.Recover(id, roots), coverage: assessCoverage(attempts)}
 	for subject := range cluster.UserKeys {
-		if _, isErased := r.findings.Tombstones[subject]; !isErased {
+		if r.findings.Erasures[subject] == nil {
 			cluster.hasLiveUser = true
 			break
 		}
@@ -90,21 +102,20 @@ type Evidence struct {
 	// Keys belong to the Recovery.
 	Keys []keymem.Key
 
-	hasWrappedKey, hasLiveUser bool
-	// erasedStorageID is from the tombstone. It serves only to count ciphertext.
-	erasedStorageID wire.StorageID
+	// cluster is nil unless a wrapped key was found, and erasure unless a tombstone was.
+	cluster *recoveredCluster
+	erasure *offline.Erasure
 }
 
 // FindUser looks for userID under every recovered subject key.
 func (r *Recovery) FindUser(userID string) Evidence {
 	var evidence Evidence
-	for _, cluster := range r.clusters {
+	for index, cluster := range r.clusters {
 		for _, subjectKey := range cluster.SubjectKeys {
 			subject, _ := keymem.SubjectKey{Key: subjectKey}.DeriveSubject(userID)
 			if r.findings.Pool.HasWrappedKey(subject) {
 				evidence.Keys = append(evidence.Keys, cluster.UserKeys[subject]...)
-				evidence.hasWrappedKey, evidence.erasedStorageID = true, r.findings.Tombstones[subject]
-				evidence.hasLiveUser = evidence.hasLiveUser || cluster.hasLiveUser
+				evidence.cluster, evidence.erasure = &r.clusters[index], r.findings.Erasures[subject]
 			}
 		}
 	}
@@ -138,13 +149,16 @@ func (s *sealStores) closeAll() {
 	}
 }
 
-func (s *sealStores) openRoot(sealed *seal.SealedRoot) (keymem.Key, error) {
+func (s *sealStores) openRoot(epoch offline.Epoch) (keymem.Key, epochAttempt) {
+	attempt := epochAttempt{Epoch: epoch}
 	var shares []seal.Share
 	for _, store := range *s {
-		if share, err := store.OpenShare(sealed); err == nil {
-			shares = append(shares, share)
+		if share, err := store.OpenShare(epoch.Root); err == nil {
+			shares, attempt.openedMembers = append(shares, share), append(attempt.openedMembers, share.Member)
 		}
 	}
 	defer seal.DestroyShares(shares)
-	return sealed.Combine(shares)
+	root, err := epoch.Root.Combine(shares)
+	attempt.isRecovered = err == nil
+	return root, attempt
 }

@@ -36,7 +36,9 @@ type Config struct {
 	// extend. It may be zero.
 	Earlier receipt.Checkpoint
 	// Deadline is the longest time from request to completion that is not late.
-	Deadline       time.Duration
+	Deadline time.Duration
+	// AllowsUnknown classifies an ID that was never a user like any other.
+	AllowsUnknown  bool
 	ReportProgress Progress
 }
 
@@ -72,7 +74,7 @@ func Reconcile(ctx context.Context, config Config) (*Report, error) {
 	defer logFile.Close()
 	r := &reconciler{
 		Config: config, verifier: receipt.NewVerifier(config.Trust), membersHash: config.Trust.Members.Hash(),
-		report: newReport(config.UserIDs, config.Deadline), log: bufio.NewReader(logFile),
+		report: newReport(config), log: bufio.NewReader(logFile),
 	}
 	err = readLines(ctx, r.Config, signerChainFileName, func(link receipt.Link) error {
 		r.signerChain = append(r.signerChain, link)

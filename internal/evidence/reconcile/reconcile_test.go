@@ -102,7 +102,7 @@ missing  missing
 late     late  requested 2027-01-04T09:30:00.25Z, completed 24h0m2.75s later
 pending  unsigned  requested 2027-01-05T09:30:00.25Z
 pending  requested  requested 2027-01-05T09:30:00.25Z
-5 accounts: 1 complete within 24h0m0s, 1 late, 2 pending, 1 missing
+5 accounts: 1 complete within 24h0m0s, 1 late, 2 pending, 1 missing, 0 unknown
 Whole log: 8 signed entries verified, 5 requests, 3 receipts
 `
 	if text.String() != expected {

@@ -24,6 +24,8 @@ const (
 	StatusPending Status = "pending"
 	// StatusMissing means that the export has no request for the user.
 	StatusMissing Status = "missing"
+	// StatusUnknown means that the requested ID was never a user, so no data was erased.
+	StatusUnknown Status = "unknown"
 )
 
 // Row is the result for one user.
@@ -54,14 +56,17 @@ type erasureState struct {
 
 // Report is the result of Reconcile.
 type Report struct {
-	Summary  Summary
-	deadline time.Duration
-	userIDs  []string
-	erasures []erasureState
+	Summary       Summary
+	deadline      time.Duration
+	allowsUnknown bool
+	userIDs       []string
+	erasures      []erasureState
 }
 
-func newReport(userIDs []string, deadline time.Duration) *Report {
-	return &Report{deadline: deadline, userIDs: userIDs, erasures: make([]erasureState, len(userIDs))}
+func newReport(config Config) *Report {
+	return &Report{
+		deadline: config.Deadline, allowsUnknown: config.AllowsUnknown, userIDs: config.UserIDs, erasures: make([]erasureState, len(config.UserIDs)),
+	}
 }
 
 // ListRows returns the result for each listed user, in the order of the list.
@@ -78,6 +83,9 @@ func (r *Report) ListRows() iter.Seq[Row] {
 					row.Status = StatusLate
 				}
 			}
+			if state.isRequested && !state.existed && !r.allowsUnknown {
+				row.Status = StatusUnknown
+			}
 			if !yield(row) {
 				return
 			}
@@ -86,7 +94,7 @@ func (r *Report) ListRows() iter.Seq[Row] {
 }
 
 func (r *Report) countStatuses() {
-	r.Summary.StatusCounts = map[Status]int{StatusComplete: 0, StatusLate: 0, StatusPending: 0, StatusMissing: 0}
+	r.Summary.StatusCounts = map[Status]int{StatusComplete: 0, StatusLate: 0, StatusPending: 0, StatusMissing: 0, StatusUnknown: 0}
 	for row := range r.ListRows() {
 		r.Summary.StatusCounts[row.Status]++
 		if row.Status != StatusMissing && !row.Existed {
@@ -103,6 +111,8 @@ func (r *Report) WriteText(output io.Writer) error {
 		case StatusComplete:
 		case StatusMissing:
 			fmt.Fprintf(buffered, "missing  %s\n", row.User)
+		case StatusUnknown:
+			fmt.Fprintf(buffered, "unknown  %s  was never a user\n", row.User)
 		case StatusPending:
 			fmt.Fprintf(buffered, "pending  %s  requested %s\n", row.User, formatTime(row.RequestedAt))
 		case StatusLate:
@@ -111,8 +121,8 @@ func (r *Report) WriteText(output io.Writer) error {
 		}
 	}
 	summary, counts := r.Summary, r.Summary.StatusCounts
-	fmt.Fprintf(buffered, "%d accounts: %d complete within %s, %d late, %d pending, %d missing\n",
-		len(r.userIDs), counts[StatusComplete], r.deadline, counts[StatusLate], counts[StatusPending], counts[StatusMissing])
+	fmt.Fprintf(buffered, "%d accounts: %d complete within %s, %d late, %d pending, %d missing, %d unknown\n",
+		len(r.userIDs), counts[StatusComplete], r.deadline, counts[StatusLate], counts[StatusPending], counts[StatusMissing], counts[StatusUnknown])
 	if summary.NeverExistedCount > 0 {
 		fmt.Fprintf(buffered, "%d of the erased IDs had never existed; check that the list uses the application's IDs\n",
 			summary.NeverExistedCount)

@@ -4,8 +4,12 @@
 package offline
 
 import (
+	"cmp"
 	"io"
+	"maps"
 	"os"
+	"path/filepath"
+	"slices"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/keytree"
@@ -21,18 +25,37 @@ import (
 // memory and is not safe for concurrent use.
 type Findings struct {
 	Pool *keytree.Pool
-	// SealedRoots holds each distinct epoch's encrypted shares.
-	SealedRoots []*seal.SealedRoot
-	// Tombstones maps each subject whose erasure was proposed to its storage ID,
-	// which is zero if the user had no key.
-	Tombstones map[wire.Subject]wire.StorageID
+	// Epochs holds each distinct set of encrypted shares.
+	Epochs []Epoch
+	// Erasures holds each subject whose erasure was proposed.
+	Erasures map[wire.Subject]*Erasure
 
 	seenRoots map[string]bool
+	// logDirectories holds the directories of the key service's log segments.
+	logDirectories map[string]bool
+}
+
+// Epoch is a root's encrypted shares and the number of their epoch.
+type Epoch struct {
+	Number uint64
+	Root   *seal.SealedRoot
+}
+
+// Erasure is what the files show of a subject's erasure. A field is zero if
+// they do not show it, and StorageID also if the user had no key.
+type Erasure struct {
+	StorageID wire.StorageID
+	// RemovalEpoch is the last epoch that was proposed to remove the subject.
+	RemovalEpoch uint64
+	// RemovalIndex is the index of the removal in the receipt log.
+	RemovalIndex uint64
 }
 
 // NewFindings returns empty findings.
 func NewFindings() *Findings {
-	return &Findings{Pool: keytree.NewPool(), Tombstones: map[wire.Subject]wire.StorageID{}, seenRoots: map[string]bool{}}
+	return &Findings{
+		Pool: keytree.NewPool(), Erasures: map[wire.Subject]*Erasure{}, seenRoots: map[string]bool{}, logDirectories: map[string]bool{},
+	}
 }
 
 // AddFile adds the contents of a log segment, a table of a key database or a key
@@ -41,8 +64,13 @@ func NewFindings() *Findings {
 func (f *Findings) AddFile(path string) error {
 	switch {
 	case wal.IsSegmentFile(path):
+		directory := filepath.Dir(path)
+		if _, err := os.Stat(filepath.Join(directory, "..", database.DirectoryName)); err == nil {
+			f.logDirectories[directory] = true
+		}
 		return multiraft.ReadEntries(path, func(entry multiraft.LoggedEntry) error {
 			if entry.Group == wire.KeyServiceGroup {
+				f.logDirectories[directory] = true
 				f.AddCommand(entry.Data)
 			}
 			return nil
@@ -52,6 +80,19 @@ func (f *Findings) AddFile(path string) error {
 	default:
 		return f.addArchiveFile(path)
 	}
+}
+
+// ListDamagedLogs returns the log directories of added segments that lack a
+// segment or a synced batch.
+func (f *Findings) ListDamagedLogs() []string {
+	isIntact := func(directory string) bool { return wal.VerifyDirectory(directory) == nil }
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(f.logDirectories)), isIntact)
+}
+
+// IsIrreplaceable reports whether damage to the file at path may hide key
+// material. A table that a crash left unfinished only repeats its node's log.
+func IsIrreplaceable(path string) bool {
+	return !database.IsTableFile(path) || filepath.Ext(path) == database.TableExtension
 }
 
 func hasArchiveMagic(path string) (bool, error) {
@@ -102,7 +143,7 @@ func (f *Findings) AddCommand(data []byte) {
 		f.Pool.AddUpdate(command.Update)
 	case *state.RequestErasures:
 		for _, target := range command.Targets {
-			f.addTombstone(target.Subject, target.StorageID)
+			f.addErasure(target.Subject, Erasure{StorageID: target.StorageID})
 		}
 	}
 }
@@ -112,28 +153,32 @@ func (f *Findings) AddRecord(key, value []byte) {
 	f.Pool.AddRecord(key, value)
 	switch control, erased, tombstone := state.InspectRecord(key, value); {
 	case control != nil && control.SealedRoot != nil:
-		f.addSealedRoot(control.SealedRoot)
+		f.addSealedRoot(control.Epoch, control.SealedRoot)
 	case erased != nil:
-		f.addTombstone(*erased, tombstone.StorageID)
+		f.addErasure(*erased, Erasure{StorageID: tombstone.StorageID, RemovalIndex: tombstone.RemovalIndex})
 	}
 }
 
 func (f *Findings) addEpoch(epoch *state.CommitEpoch) {
 	if epoch.Update != nil && epoch.SealedRoot != nil {
 		f.Pool.AddUpdate(epoch.Update)
-		f.addSealedRoot(epoch.SealedRoot)
+		f.addSealedRoot(epoch.ParentEpoch+1, epoch.SealedRoot)
+		for _, subject := range epoch.Update.Removed {
+			f.addErasure(subject, Erasure{RemovalEpoch: epoch.ParentEpoch + 1})
+		}
 	}
 }
 
-func (f *Findings) addSealedRoot(sealed *seal.SealedRoot) {
+func (f *Findings) addSealedRoot(epoch uint64, sealed *seal.SealedRoot) {
 	if encoded := string(sealed.AppendTo(nil)); !f.seenRoots[encoded] {
 		f.seenRoots[encoded] = true
-		f.SealedRoots = append(f.SealedRoots, sealed)
+		f.Epochs = append(f.Epochs, Epoch{epoch, sealed})
 	}
 }
 
-func (f *Findings) addTombstone(subject wire.Subject, storageID wire.StorageID) {
-	if f.Tombstones[subject] == (wire.StorageID{}) {
-		f.Tombstones[subject] = storageID
+func (f *Findings) addErasure(subject wire.Subject, found Erasure) {
+	if known := f.Erasures[subject]; known != nil {
+		found = Erasure{cmp.Or(known.StorageID, found.StorageID), max(known.RemovalEpoch, found.RemovalEpoch), max(known.RemovalIndex, found.RemovalIndex)}
 	}
+	f.Erasures[subject] = &found
 }

@@ -99,7 +99,11 @@ func loadSegmentSet(filesystem vfs.FS, directory string) (*segmentSet, error) {
 }
 
 func (s *segmentSet) getPath(id SegmentID, suffix string) string {
-	return s.fs.PathJoin(s.directory, fmt.Sprintf("%0*d%s", segmentDigits, id, suffix))
+	return s.fs.PathJoin(s.directory, formatSegmentName(id, suffix))
+}
+
+func formatSegmentName(id SegmentID, suffix string) string {
+	return fmt.Sprintf("%0*d%s", segmentDigits, id, suffix)
 }
 
 func (s *segmentSet) list(firstUnretired SegmentID) []Segment {
