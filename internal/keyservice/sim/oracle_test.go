@@ -121,7 +121,8 @@ func combineRoot(sealed *seal.SealedRoot, stores []*seal.Store) keymem.Key {
 func (o *oracle) checkFixedPoint() {
 	stores := o.openStores(o.detachedDevices...)
 	var roots []keymem.Key
-	for _, sealed := range o.findings.SealedRoots {
+	for _, epoch := range o.findings.Epochs {
+		sealed := epoch.Root
 		roots = append(roots, combineRoot(sealed, stores))
 	}
 	for _, whole := range o.wholeRoots {
