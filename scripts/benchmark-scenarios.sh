@@ -6,6 +6,7 @@
 # of lib/cluster.sh and these:
 #
 #   HEADLINE_RATE     writes per second of the headline (default: 125000)
+#   APP_RATE          requests per second of the app workload (default: 125000)
 #   PEAK_RATE         writes per second that count as peak load (default: 150000)
 #   DURATION_SECONDS  length of each measurement (default: 20)
 #   OUTPUT_DIRECTORY  existing directory that keeps the full reports
@@ -69,6 +70,9 @@ measure_kill() {
 	time_command "catch-up of $node" wait_until_healthy
 }
 
+scenario_app() {
+	measure --workload app --rate "${APP_RATE:-125000}" --warmup 9s --photo-lifetime 60s --max-total-note-bytes 5000000000
+}
 scenario_headline() { measure --rate "${HEADLINE_RATE:-125000}" --duration 60s; }
 scenario_closed_loop() { measure "${closed_loop[@]}"; }
 scenario_overload() { measure --rate $((peak_rate * 2)); }

@@ -4,10 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"math"
 	"net"
 	"net/http"
-	"strconv"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/bench/httpconn"
@@ -38,8 +36,11 @@ func (r *run) finishOperation(op *operation, response httpconn.Response, transpo
 			r.recordWrongAnswer(op.err)
 		}
 	}
-	if op.Kind == report.Write || op.Kind == report.Photo {
+	if op.version != model.Absent {
 		r.objects.EndWrite(op.object, op.version, op.Outcome == report.Succeeded)
+	}
+	if op.Kind == report.Photo && op.Outcome == report.Succeeded {
+		r.photos.addPhoto(op.object)
 	}
 }
 
@@ -58,14 +59,6 @@ func newStatusError(response httpconn.Response) error {
 	return fmt.Errorf("unexpected status %d %.40q", response.StatusCode, code)
 }
 
-// cutElement returns the content of the first XML element called name and the
-// input after it, or nil twice. Generated keys need no unescaping.
-func cutElement(document []byte, name string) (content, rest []byte) {
-	_, rest, _ = bytes.Cut(document, []byte("<"+name+">"))
-	content, rest, _ = bytes.Cut(rest, []byte("</"+name+">"))
-	return content, rest
-}
-
 func (r *run) checkAnswer(op *operation, response httpconn.Response) (report.Outcome, error) {
 	switch status := response.StatusCode; {
 	case op.Kind == report.Signup:
@@ -80,9 +73,11 @@ func (r *run) checkAnswer(op *operation, response httpconn.Response) (report.Out
 		return report.Erased, nil
 	case op.hadReceipt:
 		return report.Failed, fmt.Errorf("status %d after the user's receipt, expected 410", status)
-	case op.Kind == report.Read || op.Kind == report.Range:
+	case op.Kind == report.Read || op.Kind == report.Range || op.Kind == report.PhotoRead:
 		return report.Succeeded, r.checkRead(op, response)
-	case status != http.StatusOK:
+	case op.Kind == report.Delete && status == http.StatusNoContent:
+		return report.Succeeded, nil
+	case status != http.StatusOK || op.Kind == report.Delete:
 		return report.Failed, newStatusError(response)
 	case op.Kind == report.List:
 		return report.Succeeded, r.checkListing(op, response.Body)
@@ -114,40 +109,6 @@ func (r *run) checkRead(op *operation, response httpconn.Response) error {
 	}
 	if !r.objects.EndRead(op.object, op.snapshot, version) {
 		return fmt.Errorf("stale read: version %d was superseded before the read began, at version %d", version, op.snapshot.Latest)
-	}
-	return nil
-}
-
-// checkListing requires ascending keys of known objects with the right sizes, and
-// every required object up to the end of the page.
-func (r *run) checkListing(op *operation, document []byte) error {
-	prefix := r.names.appendKeyPrefix(nil, op.object)
-	objectCount := r.objects.CountObjects(op.object.User, op.object.Class)
-	required, listed := op.requiredIndexes, op.object
-	op.nextIndex = op.object.Index
-	for entry, rest := cutElement(document, "Contents"); entry != nil; entry, rest = cutElement(rest, "Contents") {
-		key, _ := cutElement(entry, "Key")
-		digits, hasPrefix := bytes.CutPrefix(key, prefix)
-		number, err := strconv.ParseUint(string(digits), 10, 32)
-		if listed.Index = uint32(number - indexBase); !hasPrefix || err != nil || listed.Index >= objectCount {
-			return fmt.Errorf("listed key %.80q was never written", key)
-		}
-		if listed.Index < op.nextIndex {
-			return fmt.Errorf("listed key %q is out of order", key)
-		}
-		if size, _ := cutElement(entry, "Size"); string(size) != strconv.Itoa(r.values.GetSize(listed)) {
-			return fmt.Errorf("listed key %q has size %.20q, expected %d", key, size, r.values.GetSize(listed))
-		}
-		if len(required) > 0 && required[0] == listed.Index {
-			required = required[1:]
-		}
-		op.nextIndex = listed.Index + 1
-	}
-	if isTruncated, _ := cutElement(document, "IsTruncated"); string(isTruncated) != "true" || op.nextIndex == op.object.Index {
-		op.nextIndex = math.MaxUint32
-	}
-	if len(required) > 0 && required[0] < op.nextIndex {
-		return fmt.Errorf("listing omits the stored object at index %d", required[0])
 	}
 	return nil
 }

@@ -22,32 +22,11 @@ const (
 )
 
 const (
-	zipfExponent       = 0.99
 	maxUserCount       = 1 << 30
 	maxRate            = 1e8
 	maxUserPrefixBytes = 30
 	maxDuration        = 24 * time.Hour
 )
-
-// Workload describes the requests. Rates are per second, over all shards.
-type Workload struct {
-	UserCount    int
-	Distribution string
-	// MaxUserRate caps the mean rate of one user in an open loop. Zero means no cap.
-	MaxUserRate float64
-	// Sizes are log-uniform between MinBytes and MaxBytes.
-	MinBytes, MaxBytes int
-	// OverwriteFraction is a fraction of the writes, and RangeFraction of the reads.
-	OverwriteFraction, ReadFraction, RangeFraction float64
-	// PreloadCount objects are written for each user first; at least 1 with reads.
-	PreloadCount int
-
-	ErasureRate, PhotoRate, SignupRate, ListRate float64
-	PhotoBytes                                   int
-	// WaveDelay, unless zero, starts the wave that long into the measurement
-	// instead of with the warm-up. WaveDuration, unless zero, limits its length.
-	WaveDelay, WaveDuration time.Duration
-}
 
 // Store is a target that does not speak S3. It must be safe for concurrent use.
 type Store interface {
@@ -104,10 +83,7 @@ type Config struct {
 // NewStandardConfig returns the standard workload, without a target.
 func NewStandardConfig() Config {
 	return Config{
-		Workload: Workload{
-			UserCount: 1_000_000, Distribution: DistributionZipf, MinBytes: 1 << 10, MaxBytes: 1 << 10,
-			OverwriteFraction: 0.8, ErasureRate: 556, PhotoBytes: 2 << 20,
-		},
+		Workload:        NewStandardWorkload(),
 		SearchStartRate: 10_000,
 		Duration:        time.Minute,
 		Warmup:          3 * time.Second,
@@ -125,10 +101,6 @@ func (c *Config) isSearch() bool          { return c.Rate == 0 && c.Concurrency 
 
 // Validate returns the first violated constraint, in terms of the command's flags.
 func (c *Config) Validate() error {
-	isWithin := func(limit float64, values ...float64) bool {
-		return slices.Min(values) >= 0 && slices.Max(values) <= limit
-	}
-	isWholeSeconds := func(d time.Duration) bool { return d > 0 && d <= maxDuration && d%time.Second == 0 }
 	for _, constraint := range []struct {
 		holds   bool
 		message string
@@ -137,11 +109,15 @@ func (c *Config) Validate() error {
 		{c.UserCount >= c.ShardCount && c.UserCount <= maxUserCount, fmt.Sprintf("--users must be between the shard count and %d", maxUserCount)},
 		{slices.Contains([]string{DistributionZipf, DistributionUniform, DistributionHot}, c.Distribution), "--distribution must be zipf, uniform or hot"},
 		{c.Distribution != DistributionHot || c.ShardCount == 1 && c.MaxUserRate == 0, "--distribution hot excludes --shard and --max-user-rate"},
-		{min(c.MinBytes, c.PhotoBytes) >= model.MinValueBytes && c.MinBytes <= c.MaxBytes && max(c.MaxBytes, c.PhotoBytes) <= httpconn.MaxBodyBytes,
+		{isValidSize(c.NoteSizes) && isValidSize(c.PhotoSizes),
 			fmt.Sprintf("sizes must be ascending and between %d and %d bytes", model.MinValueBytes, httpconn.MaxBodyBytes)},
-		{isWithin(1, c.OverwriteFraction, c.ReadFraction, c.RangeFraction), "fractions must be between 0 and 1"},
+		{isWithin(1, c.OverwriteFraction, c.ReadFraction, c.RangeFraction, c.ListFraction, c.DeleteFraction, c.BackgroundFraction), "fractions must be between 0 and 1"},
+		{c.ReadFraction+c.ListFraction+c.DeleteFraction <= 1, "the fractions of reads, listings and deletes must not exceed 1 together"},
+		{c.ZipfExponent >= 0 && c.ZipfExponent < 1 && isWithin(100, c.BurstFraction), "--zipf-exponent must be from 0 to below 1, and --burst-fraction from 0 to 100"},
+		{c.SessionCount == 0 || c.SessionCount >= c.ShardCount && c.SessionDuration > 0, "--sessions must be at least the shard count, and --session-duration positive"},
+		{c.ListingPageSize > 0 && c.ListingPageSize <= 1000, "--page-size must be between 1 and 1000"},
 		{c.RangeFraction == 0 || c.ReadFraction > 0, "--range-fraction needs --read-fraction"},
-		{isWithin(maxRate, c.Rate, c.SearchStartRate, c.MaxUserRate, c.ErasureRate, c.PhotoRate, c.SignupRate, c.ListRate), "rates must be between 0 and 100,000,000"},
+		{isWithin(maxRate, c.Rate, c.SearchStartRate, c.MaxUserRate, c.ErasureRate, c.PhotoRate, c.PhotoReadRate, c.SignupRate, c.ListRate), "rates must be between 0 and 100,000,000"},
 		{min(c.Concurrency, c.MaxConnections, c.PreloadCount, c.ReadBackLimit) >= 0, "counts must not be negative"},
 		{max(c.Concurrency, c.MaxConnections) <= getConnectionLimit(), fmt.Sprintf("the open file limit allows %d connections", getConnectionLimit())},
 		{c.Concurrency == 0 || c.Rate == 0 && c.MaxUserRate == 0, "--concurrency excludes --rate and --max-user-rate"},
@@ -153,7 +129,7 @@ func (c *Config) Validate() error {
 		{c.UserPrefix == "" || client.ValidateUserID(c.UserPrefix) == nil && strings.HasPrefix(c.UserPrefix, "bench") && len(c.UserPrefix) <= maxUserPrefixBytes,
 			fmt.Sprintf("--user-prefix must start with \"bench\" and be a valid user ID of at most %d characters", maxUserPrefixBytes)},
 		{c.targetsShredstore() || c.ErasureRate == 0 && c.SignupRate == 0, "--bucket excludes --erasure-rate and --signup-rate"},
-		{c.Store == nil || c.ListRate == 0 && c.RangeFraction == 0 && !c.FullListing, "a Store supports neither listings nor ranges"},
+		{c.Store == nil || c.ListRate+c.ListFraction+c.DeleteFraction+c.RangeFraction+c.PhotoReadRate == 0 && !c.FullListing, "a Store supports only puts and reads of notes"},
 	} {
 		if !constraint.holds {
 			return errors.New(constraint.message)
@@ -162,29 +138,12 @@ func (c *Config) Validate() error {
 	return nil
 }
 
-// formatDescription lists the parameters that are not zero.
-func (w Workload) formatDescription() string {
-	size := fmt.Sprintf("%d B", w.MaxBytes)
-	if w.MinBytes != w.MaxBytes {
-		size = fmt.Sprintf("%d to %s", w.MinBytes, size)
-	}
-	parts := []string{fmt.Sprintf("%d users", w.UserCount), w.Distribution, size}
-	addPart := func(value float64, unit string) {
-		if value > 0 {
-			parts = append(parts, fmt.Sprintf("%.6g%s", value, unit))
-		}
-	}
-	addPart(w.MaxUserRate, "/s per user at most")
-	if w.ReadFraction < 1 {
-		addPart(100*w.OverwriteFraction, "% overwrites")
-	}
-	addPart(100*w.ReadFraction, "% reads")
-	addPart(100*w.RangeFraction, "% of reads with a range")
-	addPart(w.ErasureRate, " erasures/s")
-	addPart(w.WaveDelay.Seconds(), " s before the wave")
-	addPart(w.WaveDuration.Seconds(), " s of wave")
-	addPart(w.PhotoRate, fmt.Sprintf(" photos/s of %d B", w.PhotoBytes))
-	addPart(w.SignupRate, " sign-ups/s")
-	addPart(w.ListRate, " listings/s")
-	return strings.Join(parts, ", ")
+func isWithin(limit float64, values ...float64) bool {
+	return slices.Min(values) >= 0 && slices.Max(values) <= limit
+}
+
+func isWholeSeconds(d time.Duration) bool { return d > 0 && d <= maxDuration && d%time.Second == 0 }
+
+func isValidSize(sizes model.Sizes) bool {
+	return sizes.MinBytes >= model.MinValueBytes && sizes.MinBytes <= sizes.MaxBytes && sizes.MaxBytes <= httpconn.MaxBodyBytes && isWithin(10, sizes.Sigma)
 }

@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	maxRangeBytes   = 64 << 10
-	listingPageSize = 1000
+	maxRangeBytes = 64 << 10
+	// neverWrittenIndex is beyond the objects of any run.
+	neverWrittenIndex = 1 << 30
 )
 
 // operation is one request with the model state needed to check its answer.
@@ -25,22 +26,26 @@ type operation struct {
 	// hadReceipt is set if the user's receipt arrived before the request began.
 	hadReceipt bool
 
+	// version is Absent unless the operation is a put or deletion of a known object.
 	version      model.Version
 	expectedETag [2 * md5.Size]byte
 
 	snapshot       model.ReadSnapshot
 	offset, length int
 
-	// requiredIndexes must appear in a listing; nextIndex starts its next page.
-	requiredIndexes []uint32
-	nextIndex       uint32
+	listingClock model.Clock
+	// nextIndex starts a listing's next page.
+	nextIndex uint32
+	// listedIndexes and presences are reusable memory.
+	listedIndexes []uint32
+	presences     []model.Presence
 
 	// bucket is what a sign-up creates.
 	bucket string
 }
 
 func (r *run) beginOperation(op *operation, kind report.Kind, object model.Object) {
-	op.Kind, op.object, op.IsOverwrite = kind, object, false
+	op.Kind, op.object, op.IsOverwrite, op.version = kind, object, false, model.Absent
 	op.hadReceipt = r.population.GetState(object.User) == model.ReceiptIssued
 }
 
@@ -52,6 +57,14 @@ func (r *run) beginWrite(op *operation, user uint32, class model.Class, preferNe
 	object, version := r.objects.BeginWrite(user, class, preferNew)
 	r.beginOperation(op, kind, object)
 	op.version, op.IsOverwrite = version, version > 1
+	if class == model.Note && !op.IsOverwrite {
+		r.createdNoteBytes.Add(int64(r.values.GetSize(object)))
+	}
+}
+
+func (r *run) beginDeletion(op *operation, object model.Object) {
+	r.beginOperation(op, report.Delete, object)
+	op.version = r.objects.BeginDeletion(object)
 }
 
 func (r *run) beginRead(op *operation, object model.Object) {
@@ -73,14 +86,14 @@ func (r *run) beginRangeRead(op *operation, object model.Object) {
 // beginListing lists one page of the user's objects of the class, from first.
 func (r *run) beginListing(op *operation, first model.Object) {
 	r.beginOperation(op, report.List, first)
-	op.requiredIndexes = r.objects.ListRequired(first, listingPageSize+1)
+	op.listingClock = r.objects.BeginListing(first.User)
 }
 
 func beginSignup(op *operation, bucket string) {
-	op.Kind, op.bucket, op.hadReceipt = report.Signup, bucket, false
+	op.Kind, op.bucket, op.hadReceipt, op.version = report.Signup, bucket, false, model.Absent
 }
 
-// primaryMix draws the writes, reads and ranges of one worker.
+// primaryMix draws the requests for notes of one worker.
 type primaryMix struct {
 	run        *run
 	sampleRank func() int
@@ -92,17 +105,25 @@ type primaryMix struct {
 func (m *primaryMix) beginOperation(op *operation) {
 	r := m.run
 	user := r.population.SampleUser(m.sampleRank)
-	if rand.Float64() >= r.config.ReadFraction {
-		m.newObjectCredit += 1 - r.config.OverwriteFraction
+	draw := rand.Float64()
+	if draw >= r.config.ReadFraction+r.config.ListFraction+r.config.DeleteFraction {
+		if r.config.MaxTotalNoteBytes == 0 || r.createdNoteBytes.Load() < r.config.MaxTotalNoteBytes/int64(r.config.ShardCount) {
+			m.newObjectCredit += 1 - r.config.OverwriteFraction
+		}
 		if r.beginWrite(op, user, model.Note, m.newObjectCredit >= 1); !op.IsOverwrite {
 			m.newObjectCredit--
 		}
 		return
 	}
 	object := model.Object{User: user, Index: rand.Uint32N(max(r.objects.CountObjects(user, model.Note), 1))}
-	if rand.Float64() < r.config.RangeFraction {
+	switch {
+	case draw < r.config.ListFraction:
+		r.beginListing(op, model.Object{User: user})
+	case draw < r.config.ListFraction+r.config.DeleteFraction:
+		r.beginDeletion(op, object)
+	case rand.Float64() < r.config.RangeFraction:
 		r.beginRangeRead(op, object)
-	} else {
+	default:
 		r.beginRead(op, object)
 	}
 }

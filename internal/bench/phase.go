@@ -1,8 +1,10 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,7 +15,12 @@ import (
 	"github.com/harbornote/shredstore/internal/bench/report"
 )
 
-const monitorInterval = 100 * time.Millisecond
+const (
+	monitorInterval = 100 * time.Millisecond
+	// A burst occupies the end of each burstInterval.
+	burstInterval = 10 * time.Second
+	burstDuration = 500 * time.Millisecond
+)
 
 type phaseConfig struct {
 	// rate is the total of all shards, or zero for a closed loop.
@@ -27,29 +34,22 @@ type phaseConfig struct {
 // phase is a warm-up followed by a measurement at one rate.
 type phase struct {
 	phaseConfig
-	start, end      time.Time
-	shardRate       float64
-	sampleRank      func() int
-	recorder        *report.Recorder
-	connectionCount atomic.Int64
+	start, end    time.Time
+	shardRate     float64
+	burstFraction float64
+	// sampleRank draws the rank of a request's user. sampleActiveRank does the same
+	// for the wave, and returns 0 in place of the most popular users.
+	sampleRank, sampleActiveRank func() int
+	recorder                     *report.Recorder
+	connectionCount              atomic.Int64
 
 	isAborted      bool
 	generatorCores float64
 }
 
 func (r *run) newPhase(config phaseConfig) *phase {
-	p := &phase{phaseConfig: config, shardRate: config.rate, sampleRank: func() int { return 0 }}
-	if r.config.Distribution != DistributionHot {
-		parameters := model.DistributionConfig{UserCount: r.config.UserCount, ShardIndex: r.config.ShardIndex, ShardCount: r.config.ShardCount}
-		if r.config.Distribution == DistributionZipf {
-			parameters.Exponent = zipfExponent
-		}
-		if r.config.MaxUserRate > 0 {
-			parameters.MaxShare = r.config.MaxUserRate / config.rate
-		}
-		distribution := model.NewDistribution(parameters)
-		p.sampleRank, p.shardRate = distribution.SampleRank, config.rate*distribution.Share
-	}
+	p := &phase{phaseConfig: config, burstFraction: r.config.BurstFraction}
+	r.distributeLoad(p)
 	delay := config.warmup
 	if !r.config.StartAt.IsZero() {
 		if delay = time.Until(r.config.StartAt); delay < 0 {
@@ -67,10 +67,50 @@ func (r *run) newPhase(config phaseConfig) *phase {
 // connections leaves no backlog for the measurement.
 func (p *phase) computeRateFraction(instant time.Time) float64 {
 	rampDuration, elapsed := p.warmup*2/3, instant.Sub(p.start)+p.warmup
-	if elapsed >= rampDuration {
-		return 1
+	switch {
+	case elapsed < rampDuration:
+		return float64(elapsed) / float64(rampDuration)
+	case instant.Sub(p.start)%burstInterval >= burstInterval-burstDuration:
+		return 1 + p.burstFraction
 	}
-	return float64(elapsed) / float64(rampDuration)
+	return 1
+}
+
+// distributeLoad sets the phase's share of the rate, and how it draws users.
+func (r *run) distributeLoad(p *phase) {
+	config := &r.config
+	if config.Distribution == DistributionHot {
+		p.sampleRank, p.sampleActiveRank, p.shardRate = func() int { return 0 }, func() int { return 0 }, p.rate
+		return
+	}
+	parameters := model.DistributionConfig{UserCount: cmp.Or(config.SessionCount, config.UserCount), ShardIndex: config.ShardIndex, ShardCount: config.ShardCount}
+	if config.Distribution == DistributionZipf {
+		parameters.Exponent = config.ZipfExponent
+	}
+	if config.MaxUserRate > 0 {
+		parameters.MaxShare = config.MaxUserRate / (p.rate * (1 - config.BackgroundFraction))
+	}
+	distribution := model.NewDistribution(parameters)
+	backgroundShare := config.BackgroundFraction / float64(config.ShardCount)
+	share := backgroundShare + (1-config.BackgroundFraction)*distribution.Share
+	userCount := model.CountShardUsers(config.UserCount, config.ShardIndex, config.ShardCount)
+	getRank := func(popularity int) int { return popularity }
+	if r.sessions != nil {
+		getRank = func(slot int) int { return r.sessions.GetRank(slot, time.Now()) }
+	}
+	p.shardRate = p.rate * share
+	p.sampleRank = func() int {
+		if rand.Float64()*share < backgroundShare {
+			return rand.IntN(userCount)
+		}
+		return getRank(distribution.SampleRank())
+	}
+	p.sampleActiveRank = func() int {
+		if popularity := distribution.SampleRank(); popularity*config.ShardCount >= protectedRankCount {
+			return getRank(popularity)
+		}
+		return 0
+	}
 }
 
 // runPhase returns when every request has finished. Receipts may arrive later.

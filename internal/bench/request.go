@@ -28,6 +28,8 @@ func (r *run) encodeRequest(buffers *requestBuffers, endpoint *httpconn.Endpoint
 		digest := md5.Sum(buffers.body)
 		hex.Encode(op.expectedETag[:], digest[:])
 		request.Method, request.Path, request.PayloadHash = http.MethodPut, r.names.formatObjectPath(op.object), sigv4.HashPayload(buffers.body)
+	case report.Delete:
+		request.Method, request.Path = http.MethodDelete, r.names.formatObjectPath(op.object)
 	case report.Signup:
 		request.Method, request.Path = http.MethodPut, "/"+op.bucket
 	case report.List:
@@ -50,7 +52,7 @@ func (r *run) encodeRequest(buffers *requestBuffers, endpoint *httpconn.Endpoint
 func (r *run) buildListingQuery(first model.Object) []sigv4.Field {
 	query := []sigv4.Field{
 		{Name: "list-type", Value: "2"},
-		{Name: "max-keys", Value: strconv.Itoa(listingPageSize)},
+		{Name: "max-keys", Value: strconv.Itoa(r.config.ListingPageSize)},
 		{Name: "prefix", Value: string(r.names.appendKeyPrefix(nil, first))},
 	}
 	if first.Index > 0 {

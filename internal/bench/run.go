@@ -28,10 +28,14 @@ type run struct {
 	cluster   *client.Client
 	abort     context.CancelCauseFunc
 
-	population  *model.Population
-	objects     *model.Objects
-	values      *model.Values
-	signupCount atomic.Uint32
+	population *model.Population
+	objects    *model.Objects
+	values     *model.Values
+	// sessions is nil without Workload.SessionCount.
+	sessions         *model.Sessions
+	photos           photoQueue
+	signupCount      atomic.Uint32
+	createdNoteBytes atomic.Int64
 
 	// taskConnections serves the requests that are not part of the load.
 	taskConnections chan *connection
@@ -90,7 +94,7 @@ func newRun(config Config) (*run, error) {
 		config:  config,
 		names:   names{bucket: config.Bucket, userPrefix: cmp.Or(config.UserPrefix, "bench-"+runID), runID: runID},
 		objects: model.NewObjects(model.CountShardUsers(config.UserCount, config.ShardIndex, config.ShardCount)),
-		values:  model.NewValues(config.MinBytes, config.MaxBytes, config.PhotoBytes),
+		values:  model.NewValues(config.NoteSizes, config.PhotoSizes),
 		result: report.Report{
 			FormatVersion: report.FormatVersion, Workload: config.formatDescription(),
 			Shards: []int{config.ShardIndex}, ShardCount: config.ShardCount,
@@ -98,7 +102,7 @@ func newRun(config Config) (*run, error) {
 		},
 	}
 	r.names.shardIndex, r.names.shardCount = uint64(config.ShardIndex), uint64(config.ShardCount)
-	r.taskConnections = newTaskConnections(config.MaxBytes)
+	r.taskConnections = newTaskConnections(config.NoteSizes.GetTypicalBytes())
 	if config.Store != nil {
 		return r, nil
 	}

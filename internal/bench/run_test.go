@@ -17,6 +17,7 @@ import (
 
 	"github.com/harbornote/shredstore/client"
 	"github.com/harbornote/shredstore/internal/bench/benchtest"
+	"github.com/harbornote/shredstore/internal/bench/model"
 	"github.com/harbornote/shredstore/internal/bench/report"
 )
 
@@ -51,9 +52,19 @@ func TestCorrectServerPassesEveryVariation(t *testing.T) {
 		"standard": {false, func(*Config) {}, []report.Kind{report.Write, report.Erasure, report.Receipt}},
 		"https":    {true, func(c *Config) { c.ReadFraction = 0.5 }, []report.Kind{report.Write, report.Read}},
 		"all streams": {false, func(c *Config) {
-			c.MinBytes, c.MaxBytes, c.PhotoBytes, c.ReadFraction, c.RangeFraction = 16, 64<<10, 100<<10, 0.5, 0.5
+			c.NoteSizes, c.PhotoSizes = model.Sizes{MinBytes: 16, MaxBytes: 64 << 10}, model.Sizes{MinBytes: 100 << 10, MaxBytes: 100 << 10}
+			c.ReadFraction, c.RangeFraction = 0.5, 0.5
 			c.PhotoRate, c.SignupRate, c.ListRate, c.MaxUserRate = 30, 30, 30, 10
 		}, []report.Kind{report.Write, report.Read, report.Range, report.Photo, report.Signup, report.List}},
+		"app": {false, func(c *Config) {
+			c.Workload, c.Rate, c.Duration = NewAppWorkload(), 1000, 2*time.Second
+			c.UserCount, c.SessionCount, c.SessionDuration, c.ErasureRate, c.PhotoLifetime = 500, 20, time.Second, 20, time.Second
+			c.PhotoRate, c.PhotoSizes.MaxBytes = 20, 1<<20
+		}, []report.Kind{report.Write, report.Read, report.List, report.Delete, report.Photo, report.PhotoRead, report.Signup}},
+		"deletes of a hot user": {false, func(c *Config) {
+			c.Distribution, c.Rate, c.Concurrency, c.PreloadCount, c.OverwriteFraction = DistributionHot, 0, 32, 5, 1
+			c.ReadFraction, c.ListFraction, c.DeleteFraction = 0.3, 0.2, 0.2
+		}, []report.Kind{report.Write, report.Read, report.List, report.Delete}},
 		"hot user in a closed loop": {false, func(c *Config) {
 			c.Distribution, c.Rate, c.Concurrency, c.ReadFraction, c.OverwriteFraction = DistributionHot, 0, 64, 0.5, 1
 		}, []report.Kind{report.Write, report.Read}},
@@ -135,6 +146,18 @@ func discardWrites(keepsFirstVersion bool) http.Handler {
 	})
 }
 
+// discardDeletions acknowledges deletions, but keeps the objects.
+func discardDeletions() http.Handler {
+	store := benchtest.NewServer()
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodDelete {
+			w.WriteHeader(http.StatusNoContent)
+		} else {
+			store.ServeHTTP(w, r)
+		}
+	})
+}
+
 func TestChecksDetectWrongAnswers(t *testing.T) {
 	flipLastBit := func(r *httptest.ResponseRecorder) {
 		if body := r.Body.Bytes(); len(body) > 0 {
@@ -143,27 +166,30 @@ func TestChecksDetectWrongAnswers(t *testing.T) {
 	}
 	withRanges := func(c *Config) { c.ReadFraction, c.RangeFraction, c.ReadBackLimit = 1, 1, 0 }
 	withListing := func(c *Config) { c.PreloadCount, c.FullListing = 2, true }
+	withDeletions := func(c *Config) { c.PreloadCount, c.DeleteFraction, c.ListFraction, c.ErasureRate = 2, 0.5, 0.5, 0 }
 	const firstEntry = `(</IsTruncated>)(<Contents>.*?</Contents>)`
 	for name, test := range map[string]struct {
 		handler         http.Handler
 		configure       func(*Config)
 		expectedMessage string
 	}{
-		"wrong ETag":             {rewriteResponses("PUT", func(r *httptest.ResponseRecorder) { r.Header().Set("ETag", "0") }), nil, "ETag is"},
-		"lost write":             {discardWrites(false), nil, "lost write"},
-		"lost overwrite":         {discardWrites(true), nil, "stale read"},
-		"corrupt body":           {rewriteResponses("GET", flipLastBit), nil, "matches no version"},
-		"corrupt range":          {rewriteResponses("GET", flipLastBit), withRanges, "matches no version"},
-		"truncated body":         {rewriteResponses("GET", func(r *httptest.ResponseRecorder) { r.Body.Truncate(r.Body.Len() / 2) }), nil, "body has 512 bytes"},
-		"410 for a live user":    {rewriteResponses("PUT", replaceStatus(200, 410)), nil, "erasure was not requested"},
-		"read after the receipt": {rewriteResponses("GET", replaceStatus(410, 200)), withListing, "after the user's receipt"},
-		"unexpected status":      {rewriteResponses("PUT", replaceStatus(200, 403)), nil, "unexpected status 403"},
-		"another user's receipt": {rewriteResponses("receipts", replaceInBody(`"receipt":"`, `"receipt":"x`)), nil, "is not for user"},
-		"lost erasure request":   {rewriteResponses("receipts", replaceInBody("pending", "not_requested")), nil, "lost erasure request"},
-		"lost user":              {rewriteResponses("erasures", replaceInBody("true", "false")), nil, "never existed"},
-		"incomplete listing":     {rewriteResponses("list-type", replaceInBody(firstEntry, "$1")), withListing, "listing omits"},
-		"repeated listing entry": {rewriteResponses("list-type", replaceInBody(firstEntry, "$1$2$2")), withListing, "out of order"},
-		"wrong listed size":      {rewriteResponses("list-type", replaceInBody("<Size>", "<Size>1")), withListing, "has size"},
+		"wrong ETag":               {rewriteResponses("PUT", func(r *httptest.ResponseRecorder) { r.Header().Set("ETag", "0") }), nil, "ETag is"},
+		"lost write":               {discardWrites(false), nil, "lost write"},
+		"lost overwrite":           {discardWrites(true), nil, "stale read"},
+		"read after a deletion":    {discardDeletions(), func(c *Config) { c.PreloadCount, c.DeleteFraction, c.ErasureRate = 2, 1, 0 }, "stale read"},
+		"listing after a deletion": {discardDeletions(), withDeletions, "has the deleted object"},
+		"corrupt body":             {rewriteResponses("GET", flipLastBit), nil, "matches no version"},
+		"corrupt range":            {rewriteResponses("GET", flipLastBit), withRanges, "matches no version"},
+		"truncated body":           {rewriteResponses("GET", func(r *httptest.ResponseRecorder) { r.Body.Truncate(r.Body.Len() / 2) }), nil, "body has 512 bytes"},
+		"410 for a live user":      {rewriteResponses("PUT", replaceStatus(200, 410)), nil, "erasure was not requested"},
+		"read after the receipt":   {rewriteResponses("GET", replaceStatus(410, 200)), withListing, "after the user's receipt"},
+		"unexpected status":        {rewriteResponses("PUT", replaceStatus(200, 403)), nil, "unexpected status 403"},
+		"another user's receipt":   {rewriteResponses("receipts", replaceInBody(`"receipt":"`, `"receipt":"x`)), nil, "is not for user"},
+		"lost erasure request":     {rewriteResponses("receipts", replaceInBody("pending", "not_requested")), nil, "lost erasure request"},
+		"lost user":                {rewriteResponses("erasures", replaceInBody("true", "false")), nil, "never existed"},
+		"incomplete listing":       {rewriteResponses("list-type", replaceInBody(firstEntry, "$1")), withListing, "listing omits"},
+		"repeated listing entry":   {rewriteResponses("list-type", replaceInBody(firstEntry, "$1$2$2")), withListing, "out of order"},
+		"wrong listed size":        {rewriteResponses("list-type", replaceInBody("<Size>", "<Size>1")), withListing, "has size"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

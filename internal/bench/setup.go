@@ -27,6 +27,9 @@ func (r *run) prepareTarget(ctx context.Context) error {
 	if r.population = model.NewPopulation(isErased); r.population.CountLiveUsers() == 0 {
 		return errors.New("every user of this --user-prefix has been erased")
 	}
+	if r.config.SessionCount > 0 {
+		r.sessions = model.NewSessions(r.population, r.config.SessionDuration)
+	}
 	if r.config.Bucket != "" {
 		finished, err := r.executeTask(ctx, func(op *operation) { beginSignup(op, r.config.Bucket) })
 		if err = cmp.Or(err, finished.err); err != nil {

@@ -28,7 +28,10 @@ const (
 	// A worker is loaded to about 40% of a core by this many 1 KiB requests per second.
 	ratePerWorker = 16_000
 	// A request of this size costs twice the CPU of an empty one.
-	bytesPerRequestCost            = 8 << 10
+	bytesPerRequestCost = 8 << 10
+	// Checking a typical listing costs as much as transferring this many bytes.
+	bytesPerListing                = 200 << 10
+	maxMultiplexedBytes            = 48 << 10
 	closedLoopConnectionsPerWorker = 32
 	closedLoopProcessorsPerWorker  = 4
 )
@@ -64,7 +67,14 @@ func (r *run) buildStreams(p *phase) []stream {
 			})
 		}
 	}
-	addStream(report.Photo, r.config.PhotoRate, r.config.PhotoBytes, func(op *operation) { r.beginWrite(op, sampleUser(), model.Photo, true) })
+	photoBytes := r.config.PhotoSizes.MaxBytes
+	addStream(report.Photo, r.config.PhotoRate, photoBytes, func(op *operation) { r.beginWrite(op, sampleUser(), model.Photo, true) })
+	addStream(report.PhotoRead, r.config.PhotoReadRate, photoBytes, func(op *operation) { r.beginPhotoRead(op, sampleUser()) })
+	if r.config.PhotoLifetime > 0 {
+		// The excess lets deletions catch up with the uploads' random bursts.
+		const rateFactor = 1.25
+		addStream(report.Delete, rateFactor*r.config.PhotoRate, 1, func(op *operation) { r.beginPhotoDeletion(op, sampleUser()) })
+	}
 	addStream(report.List, r.config.ListRate, 1, func(op *operation) { r.beginListing(op, model.Object{User: sampleUser()}) })
 	addStream(report.Signup, r.config.SignupRate, 1, func(op *operation) { beginSignup(op, r.names.formatSignupID(r.signupCount.Add(1))) })
 	return streams
@@ -77,10 +87,11 @@ func (r *run) computeMaxConnections(rate float64, bodyBytes int) int {
 
 func (r *run) buildPrimaryStreams(p *phase) []stream {
 	config := &r.config
-	connectionCount := cmp.Or(config.Concurrency, config.MaxConnections, r.computeMaxConnections(p.shardRate, config.MaxBytes))
+	typicalBytes := config.NoteSizes.GetTypicalBytes()
+	connectionCount := cmp.Or(config.Concurrency, config.MaxConnections, r.computeMaxConnections(p.shardRate, typicalBytes))
 	newDriver, costFactor := newGoroutineDriver, 1
-	if config.Store == nil && config.MaxBytes <= maxRangeBytes && !slices.ContainsFunc(r.endpoints, func(e httpconn.Endpoint) bool { return e.UsesTLS() }) {
-		newDriver, costFactor = newMultiplexerDriver, 1+(config.MinBytes+config.MaxBytes)/2/bytesPerRequestCost
+	if config.Store == nil && typicalBytes <= maxMultiplexedBytes && !slices.ContainsFunc(r.endpoints, func(e httpconn.Endpoint) bool { return e.UsesTLS() }) {
+		newDriver, costFactor = newMultiplexerDriver, 1+(typicalBytes+int(config.ListFraction*bytesPerListing))/bytesPerRequestCost
 	}
 	workerCount := int(math.Ceil(p.shardRate * float64(costFactor) / ratePerWorker))
 	if config.Concurrency > 0 {

@@ -85,7 +85,7 @@ func (w *wave) pickActiveRank(p *phase) int {
 		return 0
 	}
 	for range maxAttempts {
-		if rank := p.sampleRank(); rank*w.run.config.ShardCount >= protectedRankCount {
+		if rank := p.sampleActiveRank(); rank > 0 {
 			return rank
 		}
 	}

@@ -74,9 +74,10 @@ func (r *run) runWorker(ctx context.Context, p *phase, s stream) {
 
 // advanceSchedule draws the next Poisson arrival. A closed loop is always due.
 func (w *worker) advanceSchedule() {
+	peakFraction := 1 + w.phase.burstFraction
 	for w.stream.rate > 0 {
-		w.nextScheduled = w.nextScheduled.Add(time.Duration(rand.ExpFloat64() / w.stream.rate * float64(time.Second)))
-		if rand.Float64() < w.phase.computeRateFraction(w.nextScheduled) {
+		w.nextScheduled = w.nextScheduled.Add(time.Duration(rand.ExpFloat64() / (w.stream.rate * peakFraction) * float64(time.Second)))
+		if rand.Float64()*peakFraction < w.phase.computeRateFraction(w.nextScheduled) {
 			return
 		}
 	}

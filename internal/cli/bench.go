@@ -2,13 +2,11 @@ package cli
 
 import (
 	"fmt"
-	"math"
 	"os"
 	"strconv"
 	"strings"
 	"time"
 
-	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
@@ -18,10 +16,10 @@ import (
 func init() { registerCommand(newBenchCommand) }
 
 type benchOptions struct {
-	config                 bench.Config
-	size, photoSize, shard string
-	trustPath              string
-	output                 benchOutputFlags
+	config          bench.Config
+	workload, shard string
+	trustPath       string
+	output          benchOutputFlags
 }
 
 func newBenchCommand() *cobra.Command {
@@ -36,6 +34,7 @@ Without --rate or --concurrency, search for the highest rate whose p99 latency
 stays within --latency-limit for the whole --duration. The exit status is 1 if a
 check fails; a missed latency limit is only reported.`,
 		Example: `  shredstore bench
+  shredstore bench --workload app --rate 125000 --duration 10m
   shredstore bench --rate 20000 --duration 10s --read-fraction 0.5 --size 100..64KiB
   SHREDSTORE_ENDPOINTS=http://127.0.0.1:9100 shredstore bench --bucket bench --concurrency 64`,
 		Args: cobra.NoArgs,
@@ -43,7 +42,8 @@ check fails; a missed latency limit is only reported.`,
 	}
 	command.Flags().SortFlags = false
 	options.registerLoadFlags(command.Flags())
-	options.registerWorkloadFlags(command.Flags())
+	command.Flags().StringVar(&options.workload, "workload", "standard", "standard or app; the flags below vary it, and show the defaults of standard")
+	registerWorkloadFlags(command.Flags(), &options.config.Workload)
 	options.registerRunFlags(command.Flags())
 	options.output.register(command)
 	command.AddCommand(newBenchMergeCommand())
@@ -52,7 +52,7 @@ check fails; a missed latency limit is only reported.`,
 
 func (o *benchOptions) registerLoadFlags(flags *pflag.FlagSet) {
 	c := &o.config
-	flags.Float64Var(&c.Rate, "rate", 0, "open loop: writes and reads per second, over all shards")
+	flags.Float64Var(&c.Rate, "rate", 0, "open loop: requests for notes per second, over all shards")
 	flags.IntVar(&c.Concurrency, "concurrency", 0, "closed loop: requests in flight from this process")
 	flags.DurationVar(&c.Duration, "duration", c.Duration, "length of the measurement")
 	flags.DurationVar(&c.Warmup, "warmup", c.Warmup, "load before the measurement")
@@ -61,25 +61,6 @@ func (o *benchOptions) registerLoadFlags(flags *pflag.FlagSet) {
 	flags.Float64Var(&c.SearchStartRate, "search-from", c.SearchStartRate, "first rate of the search")
 	flags.DurationVar(&c.TrialDuration, "trial-duration", c.TrialDuration, "length of each trial of the search")
 	flags.IntVar(&c.MaxConnections, "connections", 0, "connection limit of an open loop (default: rate/4, from 256 to 16384)")
-}
-
-func (o *benchOptions) registerWorkloadFlags(flags *pflag.FlagSet) {
-	w := &o.config.Workload
-	flags.IntVar(&w.UserCount, "users", w.UserCount, "number of users, over all shards")
-	flags.StringVar(&w.Distribution, "distribution", w.Distribution, "zipf (exponent 0.99), uniform, or hot (one user)")
-	flags.Float64Var(&w.MaxUserRate, "max-user-rate", 0, "cap on one user's mean requests per second")
-	flags.StringVar(&o.size, "size", "1KiB", "object `SIZE`, or a log-uniform range MIN..MAX")
-	flags.Float64Var(&w.OverwriteFraction, "overwrite-fraction", w.OverwriteFraction, "fraction of writes that replace an object")
-	flags.Float64Var(&w.ReadFraction, "read-fraction", 0, "fraction of requests that are reads")
-	flags.Float64Var(&w.RangeFraction, "range-fraction", 0, "fraction of reads that ask for a byte range")
-	flags.IntVar(&w.PreloadCount, "preload", 0, "objects to write for each user first (at least 1 with reads)")
-	flags.Float64Var(&w.ErasureRate, "erasure-rate", w.ErasureRate, "erasures per second")
-	flags.DurationVar(&w.WaveDelay, "wave-delay", 0, "start the erasures this long into the measurement")
-	flags.DurationVar(&w.WaveDuration, "wave-duration", 0, "stop the erasures after this long")
-	flags.Float64Var(&w.PhotoRate, "photo-rate", 0, "additional photo uploads per second")
-	flags.StringVar(&o.photoSize, "photo-size", "2MiB", "`SIZE` of a photo")
-	flags.Float64Var(&w.SignupRate, "signup-rate", 0, "additional CreateBucket requests per second")
-	flags.Float64Var(&w.ListRate, "list-rate", 0, "additional listings of one page per second")
 }
 
 func (o *benchOptions) registerRunFlags(flags *pflag.FlagSet) {
@@ -97,10 +78,7 @@ func (o *benchOptions) registerRunFlags(flags *pflag.FlagSet) {
 }
 
 func (o *benchOptions) runBench(command *cobra.Command, _ []string) error {
-	if o.config.Bucket != "" && !command.Flags().Changed("erasure-rate") {
-		o.config.ErasureRate = 0
-	}
-	err := o.completeConfig()
+	err := o.completeConfig(command.Flags())
 	if err != nil {
 		return newUsageError("%w", err)
 	}
@@ -126,18 +104,10 @@ func (o *benchOptions) runBench(command *cobra.Command, _ []string) error {
 }
 
 // completeConfig parses the textual flags into o.config and validates it.
-func (o *benchOptions) completeConfig() error {
+func (o *benchOptions) completeConfig(flags *pflag.FlagSet) (err error) {
 	c := &o.config
-	minSize, maxSize, isRange := strings.Cut(o.size, "..")
-	if !isRange {
-		maxSize = minSize
-	}
-	for destination, text := range map[*int]string{&c.MinBytes: minSize, &c.MaxBytes: maxSize, &c.PhotoBytes: o.photoSize} {
-		byteCount, err := humanize.ParseBytes(text)
-		if err != nil {
-			return fmt.Errorf("size %q is not a number with an optional unit, such as 100 or 64KiB", text)
-		}
-		*destination = int(min(byteCount, math.MaxInt32))
+	if c.Workload, err = buildWorkload(o.workload, c.Bucket != "", flags); err != nil {
+		return err
 	}
 	indexText, countText, _ := strings.Cut(o.shard, "/")
 	var indexErr, countErr error

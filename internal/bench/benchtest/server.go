@@ -41,6 +41,7 @@ func NewServer() *Server {
 	s.routes.HandleFunc("PUT /{bucket}", func(_ http.ResponseWriter, r *http.Request) { s.createUser(r.PathValue("bucket")) })
 	s.handleBucket("GET /{bucket}", listObjects)
 	s.handleBucket("PUT /{bucket}/{key}", putObject)
+	s.handleBucket("DELETE /{bucket}/{key}", deleteObject)
 	s.handleBucket("GET /{bucket}/{key}", getObject)
 	return s
 }
@@ -129,6 +130,11 @@ func putObject(w http.ResponseWriter, r *http.Request, objects map[string][]byte
 	}
 	objects[r.PathValue("key")] = body
 	w.Header().Set("ETag", fmt.Sprintf(`"%x"`, md5.Sum(body)))
+}
+
+func deleteObject(w http.ResponseWriter, r *http.Request, objects map[string][]byte) {
+	delete(objects, r.PathValue("key"))
+	w.WriteHeader(http.StatusNoContent)
 }
 
 func getObject(w http.ResponseWriter, r *http.Request, objects map[string][]byte) {

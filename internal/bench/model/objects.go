@@ -31,7 +31,7 @@ type Object struct {
 
 func (o Object) pack() uint64 { return uint64(o.User)<<32 | uint64(o.Index)<<1 | uint64(o.Class) }
 
-// Version numbers the writes of one object from 1, in the order they began.
+// Version numbers the puts and deletions of one object from 1, in the order they began.
 type Version uint32
 
 const (
@@ -48,16 +48,22 @@ type candidate struct {
 	// latestAtEnd is the newest version begun when this write was acknowledged,
 	// or inFlight. Every higher version follows this write in real time.
 	latestAtEnd Version
+	// isPut is false for Absent and for a deletion.
+	isPut bool
+}
+
+type userState struct {
+	objects [classCount][]objectState
+	clock   Clock
 }
 
 type stripe struct {
-	mu     sync.Mutex
-	latest map[uint64]Version
+	mu sync.Mutex
 	// candidates omits an object whose only candidate is its latest version.
 	candidates map[uint64][]candidate
 	// indeterminate holds writes without an answer, which may apply at any time.
 	indeterminate map[objectVersion]struct{}
-	_             [32]byte // Separates the cache lines of adjacent stripes.
+	_             [40]byte // Separates the cache lines of adjacent stripes.
 }
 
 type objectVersion struct {
@@ -69,17 +75,17 @@ type objectVersion struct {
 // request and an End call must follow the response; delays between them and the
 // network weaken the check but never produce a false violation.
 type Objects struct {
-	// counts[user] is guarded by the user's stripe.
-	counts  [][classCount]uint32
+	// users[user] is guarded by the user's stripe.
+	users   []userState
 	stripes [stripeCount]stripe
 }
 
 // NewObjects returns the model of userCount users without objects.
 func NewObjects(userCount int) *Objects {
-	objects := &Objects{counts: make([][classCount]uint32, userCount)}
+	objects := &Objects{users: make([]userState, userCount)}
 	for index := range objects.stripes {
 		s := &objects.stripes[index]
-		s.latest, s.candidates, s.indeterminate = map[uint64]Version{}, map[uint64][]candidate{}, map[objectVersion]struct{}{}
+		s.candidates, s.indeterminate = map[uint64][]candidate{}, map[objectVersion]struct{}{}
 	}
 	return objects
 }
@@ -95,39 +101,66 @@ func (o *Objects) lockStripe(user uint32) *stripe {
 func (o *Objects) BeginWrite(user uint32, class Class, preferNew bool) (Object, Version) {
 	s := o.lockStripe(user)
 	defer s.mu.Unlock()
-	count := &o.counts[user][class]
-	object := Object{User: user, Class: class, Index: *count}
-	if preferNew || *count == 0 {
-		*count++
+	states := &o.users[user].objects[class]
+	object := Object{User: user, Class: class, Index: uint32(len(*states))}
+	if preferNew || len(*states) == 0 {
+		*states = append(*states, objectState{})
 	} else {
-		object.Index = rand.Uint32N(*count)
+		object.Index = rand.Uint32N(object.Index)
 	}
-	key := object.pack()
-	previous := s.latest[key]
-	s.latest[key] = previous + 1
-	candidates, exists := s.candidates[key]
-	if !exists {
-		candidates = append(make([]candidate, 0, 2), candidate{previous, previous})
-	}
-	s.candidates[key] = append(candidates, candidate{previous + 1, inFlight})
-	return object, previous + 1
+	return object, o.addCandidate(s, object, true)
 }
 
-// EndWrite records that a write was acknowledged, or that its outcome is unknown.
+// BeginDeletion registers a deletion. It returns Absent, which needs no EndWrite, if
+// no write of object has begun.
+func (o *Objects) BeginDeletion(object Object) Version {
+	s := o.lockStripe(object.User)
+	defer s.mu.Unlock()
+	if o.getState(object).latest == Absent {
+		return Absent
+	}
+	return o.addCandidate(s, object, false)
+}
+
+// getState returns a zero state for an object that no write has begun.
+func (o *Objects) getState(object Object) *objectState {
+	if states := o.users[object.User].objects[object.Class]; int(object.Index) < len(states) {
+		return &states[object.Index]
+	}
+	return &objectState{}
+}
+
+func (o *Objects) addCandidate(s *stripe, object Object, isPut bool) Version {
+	key, state := object.pack(), o.getState(object)
+	candidates, exists := s.candidates[key]
+	if !exists {
+		candidates = append(make([]candidate, 0, 2), candidate{state.latest, state.latest, state.isLatestPut})
+	}
+	state.latest, state.isLatestPut = state.latest+1, isPut
+	candidates = append(candidates, candidate{state.latest, inFlight, isPut})
+	s.candidates[key] = candidates
+	o.users[object.User].updatePresence(object, candidates)
+	return state.latest
+}
+
+// EndWrite records that a put or deletion was acknowledged, or that its outcome is unknown.
 func (o *Objects) EndWrite(object Object, version Version, isAcknowledged bool) {
 	s := o.lockStripe(object.User)
 	defer s.mu.Unlock()
-	key := object.pack()
+	key, state := object.pack(), o.getState(object)
 	candidates := s.candidates[key]
-	index := slices.Index(candidates, candidate{version, inFlight})
-	if !isAcknowledged {
-		s.candidates[key] = slices.Delete(candidates, index, index+1)
+	index := slices.IndexFunc(candidates, func(c candidate) bool { return c.version == version })
+	if isAcknowledged {
+		candidates[index].latestAtEnd = state.latest
+		candidates = deleteSuperseded(candidates, version)
+	} else {
+		state.hasIndeterminatePut = state.hasIndeterminatePut || candidates[index].isPut
+		state.hasIndeterminateDeletion = state.hasIndeterminateDeletion || !candidates[index].isPut
+		candidates = slices.Delete(candidates, index, index+1)
 		s.indeterminate[objectVersion{object, version}] = struct{}{}
-		return
 	}
-	latest := s.latest[key]
-	candidates[index].latestAtEnd = latest
-	if candidates = deleteSuperseded(candidates, version); len(candidates) == 1 && version == latest {
+	o.users[object.User].updatePresence(object, candidates)
+	if isAcknowledged && len(candidates) == 1 && version == state.latest {
 		delete(s.candidates, key)
 	} else {
 		s.candidates[key] = candidates
@@ -143,7 +176,7 @@ func deleteSuperseded(candidates []candidate, appliedVersion Version) []candidat
 func (o *Objects) CountObjects(user uint32, class Class) uint32 {
 	s := o.lockStripe(user)
 	defer s.mu.Unlock()
-	return o.counts[user][class]
+	return uint32(len(o.users[user].objects[class]))
 }
 
 // ReadSnapshot holds the versions that were current when a read began.
@@ -151,13 +184,15 @@ type ReadSnapshot struct {
 	// Versions and any version above Latest may be returned.
 	Versions []Version
 	Latest   Version
+	clock    Clock
 }
 
 // BeginRead overwrites snapshot, reusing its memory.
 func (o *Objects) BeginRead(object Object, snapshot *ReadSnapshot) {
 	s := o.lockStripe(object.User)
 	defer s.mu.Unlock()
-	snapshot.Latest, snapshot.Versions = s.latest[object.pack()], snapshot.Versions[:0]
+	snapshot.Latest, snapshot.Versions = o.getState(object).latest, snapshot.Versions[:0]
+	snapshot.clock = o.users[object.User].clock
 	candidates, exists := s.candidates[object.pack()]
 	if !exists {
 		snapshot.Versions = append(snapshot.Versions, snapshot.Latest)
@@ -172,14 +207,18 @@ func (o *Objects) BeginRead(object Object, snapshot *ReadSnapshot) {
 func (o *Objects) EndRead(object Object, snapshot ReadSnapshot, version Version) bool {
 	s := o.lockStripe(object.User)
 	defer s.mu.Unlock()
-	key := object.pack()
-	if !slices.Contains(snapshot.Versions, version) && (version <= snapshot.Latest || version > s.latest[key]) {
+	key, state := object.pack(), o.getState(object)
+	if version == Absent {
+		return state.getPresence(snapshot.clock) != MustBePresent
+	}
+	if !slices.Contains(snapshot.Versions, version) && (version <= snapshot.Latest || version > state.latest) {
 		if _, isIndeterminate := s.indeterminate[objectVersion{object, version}]; !isIndeterminate {
 			return false
 		}
 	}
 	if candidates, exists := s.candidates[key]; exists {
 		s.candidates[key] = deleteSuperseded(candidates, version)
+		o.users[object.User].updatePresence(object, s.candidates[key])
 	}
 	return true
 }
@@ -188,37 +227,22 @@ func (o *Objects) EndRead(object Object, snapshot ReadSnapshot, version Version)
 func (o *Objects) GetLatestVersion(object Object) Version {
 	s := o.lockStripe(object.User)
 	defer s.mu.Unlock()
-	return s.latest[object.pack()]
-}
-
-// ListRequired returns, in order, those of the indexCount indexes from
-// first.Index whose objects a listing that begins now must contain.
-func (o *Objects) ListRequired(first Object, indexCount uint32) []uint32 {
-	s := o.lockStripe(first.User)
-	defer s.mu.Unlock()
-	var indexes []uint32
-	end := min(first.Index+indexCount, o.counts[first.User][first.Class])
-	for object := first; object.Index < end; object.Index++ {
-		if candidates := s.candidates[object.pack()]; len(candidates) == 0 || candidates[0].version != Absent {
-			indexes = append(indexes, object.Index)
-		}
-	}
-	return indexes
+	return o.getState(object).latest
 }
 
 // SampleObjects returns at most limit objects at an even stride, and their
 // count. No write may begin while it or the sequence runs.
 func (o *Objects) SampleObjects(limit int) (iter.Seq[Object], int) {
 	total := 0
-	for _, counts := range o.counts {
-		total += int(counts[Note]) + int(counts[Photo])
+	for _, state := range o.users {
+		total += len(state.objects[Note]) + len(state.objects[Photo])
 	}
 	limit = min(limit, total)
 	return func(yield func(Object) bool) {
 		credit := total - 1
-		for user, counts := range o.counts {
-			for class, count := range counts {
-				for index := range count {
+		for user, state := range o.users {
+			for class, states := range state.objects {
+				for index := range uint32(len(states)) {
 					if credit += limit; credit < total {
 						continue
 					}

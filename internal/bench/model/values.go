@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"hash/maphash"
-	"math"
 )
 
 const (
@@ -18,29 +17,21 @@ const (
 // Values computes the content of every object version, so none is stored. A
 // value is a header followed by a slice of random bytes at a hashed offset.
 type Values struct {
-	seed                       maphash.Seed
-	pool                       []byte
-	minNoteBytes, maxNoteBytes int
-	photoBytes                 int
+	seed  maphash.Seed
+	pool  []byte
+	sizes [classCount]Sizes
 }
 
 // NewValues returns fresh random contents. Sizes are at least MinValueBytes.
-func NewValues(minNoteBytes, maxNoteBytes, photoBytes int) *Values {
-	pool := make([]byte, poolOffsetCount+max(maxNoteBytes, photoBytes))
+func NewValues(noteSizes, photoSizes Sizes) *Values {
+	pool := make([]byte, poolOffsetCount+max(noteSizes.MaxBytes, photoSizes.MaxBytes))
 	rand.Read(pool)
-	return &Values{seed: maphash.MakeSeed(), pool: pool, minNoteBytes: minNoteBytes, maxNoteBytes: maxNoteBytes, photoBytes: photoBytes}
+	return &Values{seed: maphash.MakeSeed(), pool: pool, sizes: [...]Sizes{Note: noteSizes, Photo: photoSizes}}
 }
 
-// GetSize returns the size of all versions of object. Note sizes are log-uniform.
+// GetSize returns the size of all versions of object.
 func (v *Values) GetSize(object Object) int {
-	switch {
-	case object.Class == Photo:
-		return v.photoBytes
-	case v.minNoteBytes == v.maxNoteBytes:
-		return v.minNoteBytes
-	}
-	exponent := float64(v.hashVersion(object, Absent)) / math.MaxUint64
-	return int(float64(v.minNoteBytes) * math.Pow(float64(v.maxNoteBytes)/float64(v.minNoteBytes), exponent))
+	return v.sizes[object.Class].getSize(v.hashVersion(object, Absent))
 }
 
 func (v *Values) hashVersion(object Object, version Version) uint64 {

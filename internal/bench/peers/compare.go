@@ -85,7 +85,7 @@ var workloads = []workload{
 }
 
 func configureLargeObjects(c *bench.Config) {
-	c.MinBytes, c.MaxBytes, c.Concurrency, c.Distribution, c.ErasureRate, c.ReadBackLimit = 2<<20, 2<<20, 32, bench.DistributionUniform, 0, 200
+	c.NoteSizes.MinBytes, c.NoteSizes.MaxBytes, c.Concurrency, c.Distribution, c.ErasureRate, c.ReadBackLimit = 2<<20, 2<<20, 32, bench.DistributionUniform, 0, 200
 	c.Duration = min(c.Duration, maxClosedLoopDuration)
 }
 

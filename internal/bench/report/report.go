@@ -19,7 +19,7 @@ type Report struct {
 	ShardCount int    `json:"shard_count"`
 	// Start is when the measurement began, after the warm-up.
 	Start time.Time `json:"start"`
-	// TargetRate is the scheduled rate of writes, reads and ranges; 0 in a closed loop.
+	// TargetRate is the scheduled rate of the requests for notes, outside bursts; 0 in a closed loop.
 	TargetRate     float64 `json:"target_rate"`
 	LatencyLimitMs float64 `json:"latency_limit_ms"`
 	MeetsLimit     bool    `json:"meets_limit"`

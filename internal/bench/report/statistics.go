@@ -12,12 +12,15 @@ type Kind string
 
 // The kinds of requests.
 const (
-	Write  Kind = "write"
-	Read   Kind = "read"
-	Range  Kind = "range"
-	Photo  Kind = "photo"
-	List   Kind = "list"
-	Signup Kind = "signup"
+	Write Kind = "write"
+	Read  Kind = "read"
+	Range Kind = "range"
+	Photo Kind = "photo"
+	// PhotoRead downloads a whole photo.
+	PhotoRead Kind = "photo-read"
+	Delete    Kind = "delete"
+	List      Kind = "list"
+	Signup    Kind = "signup"
 	// Erasure measures until the request is acknowledged, Receipt until its receipt.
 	Erasure Kind = "erasure"
 	Receipt Kind = "receipt"
@@ -27,7 +30,7 @@ const (
 	RejectionRoundTrip Kind = "rejection-rtt"
 )
 
-var kindOrder = []Kind{Write, Read, Range, Photo, List, Signup, Erasure, Receipt, Rejection, RejectionRoundTrip}
+var kindOrder = []Kind{Write, Read, Range, Delete, Photo, PhotoRead, List, Signup, Erasure, Receipt, Rejection, RejectionRoundTrip}
 
 // isPrimary reports whether the target rate and the latency limit apply to k.
 func (k Kind) isPrimary() bool { return k == Write || k == Read || k == Range }

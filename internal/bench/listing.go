@@ -1,0 +1,71 @@
+package bench
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+	"strconv"
+
+	"github.com/harbornote/shredstore/internal/bench/model"
+)
+
+// checkListing requires ascending keys of known objects with the right sizes. Up to
+// the end of the page, no stored object may be missing and no deleted one listed.
+func (r *run) checkListing(op *operation, document []byte) error {
+	prefix := r.names.appendKeyPrefix(nil, op.object)
+	objectCount := r.objects.CountObjects(op.object.User, op.object.Class)
+	listed, listedIndexes := op.object, op.listedIndexes[:0]
+	op.nextIndex = op.object.Index
+	for key, rest := cutElement(document, "Key"); key != nil; key, rest = cutElement(rest, "Key") {
+		digits, hasPrefix := bytes.CutPrefix(key, prefix)
+		number, err := strconv.ParseUint(string(digits), 10, 32)
+		if listed.Index = uint32(number - indexBase); !hasPrefix || err != nil || listed.Index >= objectCount {
+			return fmt.Errorf("listed key %.80q was never written", key)
+		}
+		if listed.Index < op.nextIndex {
+			return fmt.Errorf("listed key %q is out of order", key)
+		}
+		var size []byte
+		var expectedSize [20]byte
+		if size, rest = cutElement(rest, "Size"); !bytes.Equal(size, strconv.AppendInt(expectedSize[:0], int64(r.values.GetSize(listed)), 10)) {
+			return fmt.Errorf("listed key %q has size %.20q, expected %d", key, size, r.values.GetSize(listed))
+		}
+		listedIndexes, op.nextIndex = append(listedIndexes, listed.Index), listed.Index+1
+	}
+	if !bytes.Contains(document, []byte("<IsTruncated>true<")) || len(listedIndexes) == 0 {
+		op.nextIndex = math.MaxUint32
+	}
+	op.listedIndexes = listedIndexes
+	op.presences = r.objects.AppendPresences(op.presences[:0], op.object, op.nextIndex, op.listingClock)
+	for offset, presence := range op.presences {
+		index := op.object.Index + uint32(offset)
+		isListed := len(listedIndexes) > 0 && listedIndexes[0] == index
+		switch {
+		case isListed && presence == model.MustBeAbsent:
+			return fmt.Errorf("listing has the deleted object at index %d", index)
+		case isListed:
+			listedIndexes = listedIndexes[1:]
+		case presence == model.MustBePresent:
+			return fmt.Errorf("listing omits the stored object at index %d", index)
+		}
+	}
+	return nil
+}
+
+// cutElement returns the content of the first XML element called name and the
+// input after it, or nil twice. Generated keys need no unescaping.
+func cutElement(document []byte, name string) (content, rest []byte) {
+	// '<' is too frequent to search for.
+	for rest = document; rest != nil; {
+		index := bytes.Index(rest, []byte(name+">"))
+		if index < 0 {
+			break
+		}
+		isOpeningTag := index > 0 && rest[index-1] == '<'
+		if rest = rest[index+len(name)+1:]; isOpeningTag {
+			content, rest, _ = bytes.Cut(rest, []byte("<"))
+			return content, rest
+		}
+	}
+	return nil, nil
+}
