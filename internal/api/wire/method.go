@@ -13,4 +13,5 @@ const (
 	ControllerMethodBase
 	BackupMethodBase
 	AgentMethodBase
+	BlobMethodBase
 )
