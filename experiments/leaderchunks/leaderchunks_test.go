@@ -61,7 +61,7 @@ func startCluster(b *testing.B) *storageclient.Client {
 		voters = append(voters, wire.NewReplicaID(wire.NewNodeID(name), 1))
 	}
 	for index, name := range names {
-		server, err := partition.Open(partition.Config{Directory: b.TempDir(), Endpoint: network.AddEndpoint(name, wire.RoleStorage)})
+		server, err := partition.Open(partition.Config{InitialPartitionCount: partitionCount, Directory: b.TempDir(), Endpoint: network.AddEndpoint(name, wire.RoleStorage)})
 		for id := wire.PartitionID(0); id < partitionCount && err == nil; id++ {
 			leader := voters[int(id)%len(voters)].Node()
 			watcher.SetAssignments(placement.Assignment{Partition: id, Target: voters, PreferredLeader: leader})

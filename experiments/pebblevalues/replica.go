@@ -57,6 +57,7 @@ func openReplica(directory, design string, cacheBytes int64) *replica {
 		Directory: directory, FS: vfs.Default, Log: log, Logger: slog.Default(), OnFailure: exitOnError, IndexCacheBytes: cacheBytes,
 	})
 	exitOnError(err)
+	exitOnError(opened.OpenPartition(0).Bootstrap(opened.GetInitialDescriptor(0)))
 	return &replica{log: log, store: &engineStore{engine: opened, partition: opened.OpenPartition(0)}}
 }
 

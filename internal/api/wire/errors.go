@@ -30,12 +30,15 @@ var (
 	ErrStale = errors.New("stale state")
 	// ErrQuota means that the request exceeds a quota. Nothing changed.
 	ErrQuota = errors.New("quota exceeded")
+	// ErrWrongRange means that a split has moved the user to another partition.
+	// Nothing changed.
+	ErrWrongRange = errors.New("the user is outside the partition's range")
 )
 
 // errorClasses is indexed by the encoded error code; append only.
 var errorClasses = []error{
 	nil, ErrNotLeader, ErrUnavailable, ErrOverloaded, ErrNotFound, ErrErased,
-	ErrConflict, ErrInvalid, ErrDenied, ErrCorrupt, ErrStale, ErrQuota,
+	ErrConflict, ErrInvalid, ErrDenied, ErrCorrupt, ErrStale, ErrQuota, ErrWrongRange,
 }
 
 // NotLeaderError redirects a request. It matches ErrNotLeader.

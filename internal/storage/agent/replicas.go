@@ -82,7 +82,7 @@ func (s *replicaSet) applyMap(current *placement.Map) error {
 		if s.replicas[id] == nil {
 			err := s.server.StartReplica(partition.ReplicaConfig{
 				Partition: id, Replica: assigned, InitialVoters: placed.InitialVoters, PreferredLeader: placed.PreferredLeader,
-				IsRestoring: placed.IsRestoring,
+				Descriptor: placed.Descriptor, IsRestoring: placed.IsRestoring,
 			})
 			if err != nil {
 				return fmt.Errorf("start replica %s of partition %d: %w", assigned, id, err)

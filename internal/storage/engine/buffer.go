@@ -110,19 +110,21 @@ func (b *writeBuffer) appendRange(result []keyValue, user wire.StorageID, lower,
 	return result, examinedCount
 }
 
-// writeTo adds the changes to table in key order.
-func (b *writeBuffer) writeTo(table *sstable.Writer) error {
+// sortKey refers to a change. The prefix of its key decides most comparisons
+// without touching the arena.
+type sortKey struct {
+	prefix uint64
+	index  uint32
+}
+
+// sortChanges returns the changes in key order.
+func (b *writeBuffer) sortChanges() []sortKey {
 	if b == nil {
 		return nil
 	}
-	// prefix decides most comparisons without touching the arena.
-	type sortKey struct {
-		prefix uint64
-		index  uint32
-	}
 	order := make([]sortKey, len(b.changes))
 	for index := range uint32(len(order)) {
-		order[index] = sortKey{binary.BigEndian.Uint64(b.getKeyValue(index).key[sectionKeyBytes-1:]), index}
+		order[index] = sortKey{binary.BigEndian.Uint64(b.getKeyValue(index).key), index}
 	}
 	slices.SortFunc(order, func(x, y sortKey) int {
 		if x.prefix != y.prefix {
@@ -130,18 +132,23 @@ func (b *writeBuffer) writeTo(table *sstable.Writer) error {
 		}
 		return bytes.Compare(b.getKeyValue(x.index).key, b.getKeyValue(y.index).key)
 	})
-	for _, next := range order {
-		var err error
-		if pair := b.getKeyValue(next.index); len(pair.value) == 0 {
+	return order
+}
+
+// writeSection adds the leading changes of order that are in section to table, and
+// returns the others.
+func (b *writeBuffer) writeSection(table *sstable.Writer, section section, order []sortKey) (remaining []sortKey, err error) {
+	for ; len(order) > 0 && err == nil; order = order[1:] {
+		switch pair := b.getKeyValue(order[0].index); {
+		case pair.key[0] != byte(section):
+			return order, nil
+		case len(pair.value) == 0:
 			err = table.Delete(pair.key)
-		} else {
+		default:
 			err = table.Set(pair.key, pair.value)
 		}
-		if err != nil {
-			return err
-		}
 	}
-	return nil
+	return order, err
 }
 
 func (b *writeBuffer) pointsAtOrBefore(segment wal.SegmentID) bool {

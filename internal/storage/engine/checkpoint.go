@@ -1,11 +1,15 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
 // stallFactor is the multiple of Config.WriteBufferBytes at which updates wait
@@ -63,8 +67,13 @@ func (e *Engine) limitBufferedBytes() error {
 type frozenPartition struct {
 	partition    *Partition
 	appliedIndex uint64
+	start        wire.StorageID
 	state        []byte
 	changes      *writeBuffer
+}
+
+func newFrozenPartition(partition *Partition, state *State, changes *writeBuffer) frozenPartition {
+	return frozenPartition{partition: partition, appliedIndex: state.AppliedIndex, start: state.Range.Start, state: state.encode(nil), changes: changes}
 }
 
 // Checkpoint makes every update that has returned durable, and visible to views.
@@ -100,13 +109,24 @@ func (e *Engine) Checkpoint() error {
 	return nil
 }
 
-func writeFrozen(table *sstable.Writer, frozen []frozenPartition) error {
+// writeFrozen adds the states and changes of frozen in key order. It reorders frozen.
+func writeFrozen(table *sstable.Writer, frozen []frozenPartition) (err error) {
+	slices.SortFunc(frozen, func(a, b frozenPartition) int { return cmp.Compare(a.partition.id, b.partition.id) })
 	for _, share := range frozen {
-		if err := table.Set(appendSectionKey(nil, share.partition.id, sectionState), share.state); err != nil {
+		if err := table.Set(appendStateKey(nil, share.partition.id), share.state); err != nil {
 			return err
 		}
-		if err := share.changes.writeTo(table); err != nil {
-			return err
+	}
+	slices.SortFunc(frozen, func(a, b frozenPartition) int { return a.start.Compare(b.start) })
+	orders := make([][]sortKey, len(frozen))
+	for index, share := range frozen {
+		orders[index] = share.changes.sortChanges()
+	}
+	for section := firstRangeSection; section < sectionEnd; section++ {
+		for index, share := range frozen {
+			if orders[index], err = share.changes.writeSection(table, section, orders[index]); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
@@ -123,7 +143,7 @@ func (p *Partition) appendFrozen(frozen []frozenPartition) []frozenPartition {
 		p.lastChangeCount = len(p.frozen.changes)
 	}
 	p.discardChanges()
-	return append(frozen, frozenPartition{partition: p, appliedIndex: p.state.AppliedIndex, state: p.state.encode(nil), changes: p.frozen})
+	return append(frozen, newFrozenPartition(p, &p.state, p.frozen))
 }
 
 func (p *Partition) releaseFrozen(durableIndex uint64) {

@@ -67,14 +67,15 @@ func runCrashWorkload(f *fixture) map[uint64][crashKeyCount][]byte {
 	return history
 }
 
-func TestCrashAtEveryFilesystemOperationLeavesAConsistentReplica(t *testing.T) {
-	type crashImage struct {
-		disk *vfs.MemFS
-		log  *memoryLog
-	}
+type crashImage struct {
+	disk *vfs.MemFS
+	log  *memoryLog
+}
+
+// recordCrashImages returns what a power loss before each write of workload would leave.
+func recordCrashImages(t *testing.T, disk *vfs.MemFS, log *memoryLog, workload func(*fixture)) (images []crashImage) {
 	var mutex sync.Mutex
-	var images []crashImage
-	disk, log, random := vfs.NewCrashableMem(), newMemoryLog(), rand.New(rand.NewPCG(1, 0))
+	random := rand.New(rand.NewPCG(1, 0))
 	recordImage := errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
 			mutex.Lock()
@@ -84,8 +85,13 @@ func TestCrashAtEveryFilesystemOperationLeavesAConsistentReplica(t *testing.T) {
 		}
 		return nil
 	})
+	t.Run("workload", func(t *testing.T) { workload(openFixture(t, errorfs.Wrap(disk, recordImage), log)) })
+	return images
+}
+
+func TestCrashAtEveryFilesystemOperationLeavesAConsistentReplica(t *testing.T) {
 	var history map[uint64][crashKeyCount][]byte
-	t.Run("workload", func(t *testing.T) { history = runCrashWorkload(openFixture(t, errorfs.Wrap(disk, recordImage), log)) })
+	images := recordCrashImages(t, vfs.NewCrashableMem(), newMemoryLog(), func(f *fixture) { history = runCrashWorkload(f) })
 	for imageIndex, image := range images {
 		t.Run(strconv.Itoa(imageIndex), func(t *testing.T) {
 			f := openFixture(t, image.disk, image.log)

@@ -12,6 +12,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -66,6 +67,8 @@ type Config struct {
 	FS        vfs.FS
 	Log       Log
 	Logger    *slog.Logger
+	// InitialPartitionCount is the number of partitions that the cluster was created with.
+	InitialPartitionCount int
 	// OnFailure reports that the index is damaged (wire.ErrCorrupt) or cannot be
 	// written. It must not block.
 	OnFailure func(error)
@@ -141,7 +144,10 @@ func Open(config Config) (*Engine, error) {
 	if e.database, err = durable.OpenPebble(e.getPath(indexDirectory), e.options); err != nil {
 		return nil, fmt.Errorf("open index in %s: %w", config.Directory, classifyOpenError(err))
 	}
-	if err := errors.Join(e.removeTemporaryFiles(), e.loadPartitions()); err != nil {
+	if err = errors.Join(e.removeTemporaryFiles(), e.migrateIndex()); err == nil {
+		err = e.loadPartitions()
+	}
+	if err != nil {
 		return nil, errors.Join(classifyOpenError(err), e.database.Close())
 	}
 	if e.values, err = openValueStore(config); err != nil {
@@ -194,15 +200,14 @@ func (e *Engine) removeTemporaryFiles() error {
 }
 
 func (e *Engine) loadPartitions() error {
-	iterator, err := e.database.NewIter(nil)
+	iterator, err := e.database.NewIter(&pebble.IterOptions{LowerBound: []byte{byte(sectionState)}, UpperBound: []byte{byte(sectionState + 1)}})
 	if err != nil {
 		return err
 	}
-	for isValid := iterator.First(); isValid && err == nil; {
-		partition := newPartition(e, decodeKeyPartition(iterator.Key()))
+	for isValid := iterator.First(); isValid && err == nil; isValid = iterator.Next() {
+		partition := newPartition(e, wire.PartitionID(binary.BigEndian.Uint32(iterator.Key()[sectionKeyBytes:])))
 		e.partitions[partition.id] = partition
 		err = partition.load()
-		isValid = iterator.SeekGE(appendSectionKey(nil, partition.id, sectionEnd))
 	}
 	return errors.Join(err, iterator.Close())
 }
@@ -234,8 +239,10 @@ func (e *Engine) RemovePartition(id wire.PartitionID) error {
 	if err := partition.Chunks.destroy(); err != nil {
 		return fmt.Errorf("remove chunks of partition %d: %w", id, err)
 	}
-	if partition.GetDurableIndex() > 0 {
-		err := e.ingestTable(func(table *sstable.Writer) error { return deletePartitionKeys(table, id) })
+	if descriptor, exists := partition.GetDescriptor(); exists && (partition.GetDurableIndex() > 0 || descriptor.Generation > 0) {
+		err := e.ingestTable(func(table *sstable.Writer) error {
+			return errors.Join(table.Delete(appendStateKey(nil, id)), deleteRanges(table, descriptor.Range))
+		})
 		if err != nil {
 			return fmt.Errorf("remove partition %d: %w", id, err)
 		}

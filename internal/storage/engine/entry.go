@@ -10,21 +10,6 @@ import (
 	"github.com/harbornote/shredstore/internal/replication/wal"
 )
 
-// section follows the partition in an index key.
-type section uint8
-
-const (
-	sectionState section = iota
-	sectionUsers
-	sectionRecords
-	sectionEnd
-)
-
-const (
-	sectionKeyBytes = 4 + 1
-	userKeyBytes    = sectionKeyBytes + len(wire.StorageID{})
-)
-
 // The flags of an encoded Entry.
 const (
 	flagDeleted = 1 << iota
@@ -35,26 +20,6 @@ const (
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 func computeChecksum(data []byte) uint32 { return crc32.Checksum(data, castagnoli) }
-
-func appendSectionKey(buffer []byte, partition wire.PartitionID, section section) []byte {
-	return append(wire.AppendUint32(buffer, uint32(partition)), byte(section))
-}
-
-func appendUserKey(buffer []byte, partition wire.PartitionID, user wire.StorageID) []byte {
-	return append(appendSectionKey(buffer, partition, sectionUsers), user[:]...)
-}
-
-func appendRecordKey(buffer []byte, partition wire.PartitionID, user wire.StorageID, key []byte) []byte {
-	return append(append(appendSectionKey(buffer, partition, sectionRecords), user[:]...), key...)
-}
-
-func decodeKeyPartition(indexKey []byte) wire.PartitionID {
-	return wire.PartitionID(binary.BigEndian.Uint32(indexKey))
-}
-
-func decodeKeyUser(indexKey []byte) wire.StorageID {
-	return wire.StorageID(indexKey[sectionKeyBytes:])
-}
 
 // decodeRevision returns the revision with which every index value starts.
 func decodeRevision(value []byte) uint64 {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/replication/wal"
@@ -89,6 +90,8 @@ type fixture struct {
 	log       *memoryLog
 	engine    *Engine
 	partition *Partition
+	// initialPartitionCount of zero gives the partition every user.
+	initialPartitionCount int
 }
 
 func newFixture(t *testing.T) *fixture { return openFixture(t, vfs.NewMem(), newMemoryLog()) }
@@ -108,10 +111,11 @@ func (f *fixture) openEngine() {
 	var err error
 	f.engine, err = Open(Config{
 		Directory: "/", FS: f.fs, Log: f.log, Logger: slog.New(slog.DiscardHandler),
-		OnFailure: func(err error) { f.t.Errorf("engine failed: %v", err) },
+		InitialPartitionCount: f.initialPartitionCount, OnFailure: func(err error) { f.t.Errorf("engine failed: %v", err) },
 	})
 	testutil.RequireNoError(f.t, err)
 	f.partition = f.engine.OpenPartition(7)
+	testutil.RequireNoError(f.t, f.partition.Bootstrap(placement.Descriptor{}))
 }
 
 func (f *fixture) reopenEngine() {

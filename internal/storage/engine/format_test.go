@@ -12,20 +12,21 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
 
 func FuzzIndexAndPackDecoders(f *testing.F) {
-	state := newState()
+	state := newState(placement.Descriptor{Generation: 1})
 	state.Sessions[1], state.Uploads[2] = Session{Statuses: []byte{1}}, wire.StorageID{3}
 	f.Add(state.encode(nil))
 	f.Add((&Entry{Revision: 1, ExpiresAt: 2, Blobs: []storageapi.BlobRef{{Handle: 3}}}).encode(nil))
 	f.Add(encodeUser(nil, 5, []byte("config")))
 	f.Add((&packSummary{tableBytes: packRowBytes, blockAddresses: []Address{1}}).encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
-		_, _ = decodeState(data)
+		_, _ = decodeState(data, placement.Descriptor{})
 		_, _, _ = decodeUser(data)
 		_, _ = decodePackSummary(data)
 		var entry, decoded Entry
@@ -70,6 +71,7 @@ func TestDamagedIndexIsReportedAsCorruption(t *testing.T) {
 			config := Config{Directory: t.TempDir(), FS: vfs.Default, Logger: slog.New(slog.DiscardHandler), OnFailure: func(error) {}}
 			engine, err := Open(config)
 			testutil.RequireNoError(t, err)
+			testutil.RequireNoError(t, engine.OpenPartition(1).Bootstrap(placement.Descriptor{}))
 			testutil.RequireNoError(t, engine.OpenPartition(1).Update(1, func(Transaction) error { return nil }))
 			testutil.RequireNoError(t, engine.Close())
 			paths, err := filepath.Glob(filepath.Join(config.Directory, indexDirectory, test.pattern))

@@ -88,10 +88,6 @@ func (e *Engine) ingestTable(fill func(*sstable.Writer) error) error {
 	return e.database.Ingest(context.Background(), []string{path})
 }
 
-func deletePartitionKeys(table *sstable.Writer, id wire.PartitionID) error {
-	return table.DeleteRange(appendSectionKey(nil, id, sectionState), appendSectionKey(nil, id, sectionEnd))
-}
-
 type indexLogger struct{ logger *slog.Logger }
 
 func (l indexLogger) Infof(format string, arguments ...any) {

@@ -22,7 +22,7 @@ func newEntryCache(config Config) *ringcache.Cache {
 // fenced.
 func (p *Partition) Get(user wire.StorageID, key []byte) (entry Entry, configRevision uint64, err error) {
 	const typicalEntryBytes = 64
-	indexKey := appendRecordKey(make([]byte, 0, userKeyBytes+storageapi.MaxKeyBytes), p.id, user, key)
+	indexKey := appendRecordKey(make([]byte, 0, userKeyBytes+storageapi.MaxKeyBytes), user, key)
 	value, configRevision, err := p.readUserValue(make([]byte, 0, typicalEntryBytes), user, indexKey)
 	if err != nil {
 		return Entry{}, 0, err
@@ -37,7 +37,7 @@ func (p *Partition) GetConfig(user wire.StorageID) (config []byte, revision uint
 	if revision, err = p.GetConfigRevision(user); revision == 0 {
 		return nil, 0, err
 	}
-	value, _, err := p.readUserValue(nil, user, appendUserKey(nil, p.id, user))
+	value, _, err := p.readUserValue(nil, user, appendUserKey(nil, user))
 	if err != nil {
 		return nil, 0, err
 	}

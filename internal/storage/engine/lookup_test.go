@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
 
@@ -33,6 +34,7 @@ func TestCachedEntryFollowsEveryKindOfChange(t *testing.T) {
 		"new replica": func(f *fixture) []byte {
 			testutil.RequireNoError(f.t, f.engine.RemovePartition(f.partition.id))
 			f.partition = f.engine.OpenPartition(f.partition.id)
+			testutil.RequireNoError(t, f.partition.Bootstrap(placement.Descriptor{}))
 			return nil
 		},
 	} {
@@ -59,7 +61,7 @@ func TestEntryThatIsOverwrittenDuringItsReadIsNotCached(t *testing.T) {
 		}
 		return !isLocked
 	})
-	_, err := p.loadValue(appendRecordKey(nil, p.id, crashUser, newKey(0)))
+	_, err := p.loadValue(appendRecordKey(nil, crashUser, newKey(0)))
 	p.mutex.RUnlock()
 	writer.Wait()
 	testutil.RequireNoError(t, err)

@@ -69,15 +69,26 @@ func (m *marking) checkContext(ctx context.Context) error {
 	return ctx.Err()
 }
 
-func (m *marking) markLiveData(ctx context.Context) error {
-	m.segments = make(map[wal.SegmentID]*segmentUsage)
-	m.report.Expired = make(map[wire.PartitionID][]Item)
+// openCurrentViews excludes splits. The views could otherwise show a parent after its
+// split and miss the child, whose values would then count as garbage.
+func (m *marking) openCurrentViews() error {
+	m.engine.ingestMutex.Lock()
+	defer m.engine.ingestMutex.Unlock()
 	for _, partition := range m.engine.ListPartitions() {
 		view, err := partition.OpenView()
 		if err != nil {
 			return err
 		}
 		m.views = append(m.views, view)
+	}
+	return nil
+}
+
+func (m *marking) markLiveData(ctx context.Context) error {
+	m.segments = make(map[wal.SegmentID]*segmentUsage)
+	m.report.Expired = make(map[wire.PartitionID][]Item)
+	if err := m.openCurrentViews(); err != nil {
+		return err
 	}
 	// A view that opens later is no older than the current ones.
 	currentCount := len(m.views)
@@ -207,6 +218,9 @@ func (p *purger) removeEntries(transaction Transaction) error {
 	state := transaction.GetState()
 	state.TombstoneHorizon = max(state.TombstoneHorizon, p.horizon)
 	for _, item := range p.items {
+		if !transaction.Holds(item.User) {
+			continue // The partition has split since the view was opened.
+		}
 		if !transaction.GetUser(item.User).IsFenced() {
 			value, err := transaction.getValue(item.User, item.Key)
 			if err != nil {

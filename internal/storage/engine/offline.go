@@ -75,11 +75,11 @@ func VisitPackedRecords(directory string, visit func(wire.StorageID, storageapi.
 		return err
 	}
 	for isValid := iterator.First(); isValid && err == nil; isValid = iterator.Next() {
-		key := iterator.Key()
-		if section(key[sectionKeyBytes-1]) != sectionRecords {
+		key := convertVersion1Key(bytes.Clone(iterator.Key()))
+		if section(key[0]) != sectionRecords {
 			continue
 		}
-		item := Item{User: decodeKeyUser(key), Key: bytes.Clone(key[userKeyBytes:])}
+		item := Item{User: decodeKeyUser(key), Key: key[userKeyBytes:]}
 		if item.decode(iterator.Value()) != nil || values.findSource(item.Pointer.Address.getSegment()).pack == nil {
 			continue
 		}

@@ -28,7 +28,9 @@ type Partition struct {
 
 	mutex sync.RWMutex
 	state State
-	users map[wire.StorageID]UserState
+	// hasRange is false while the replica waits for its first snapshot.
+	hasRange bool
+	users    map[wire.StorageID]UserState
 	// changeLogs holds the recent changes of large users that are being listed.
 	changeLogs map[wire.StorageID]*changeLog
 	// active shadows frozen, which a checkpoint is writing, and that shadows the
@@ -50,7 +52,7 @@ type Partition struct {
 func newPartition(engine *Engine, id wire.PartitionID) *Partition {
 	return &Partition{
 		Chunks: newChunkStore(engine, id), cacheScope: engine.lastCacheScope.Add(1),
-		engine: engine, id: id, state: newState(), users: make(map[wire.StorageID]UserState),
+		engine: engine, id: id, state: newState(engine.GetInitialDescriptor(id)), users: make(map[wire.StorageID]UserState),
 	}
 }
 
@@ -73,8 +75,9 @@ func (p *Partition) load() error {
 	p.discardChanges()
 	p.changeLogs, p.cacheScope = nil, p.engine.lastCacheScope.Add(1)
 	p.databaseVersion++
-	p.state, p.users = view.state, make(map[wire.StorageID]UserState)
+	p.state, p.hasRange, p.users = view.state, true, make(map[wire.StorageID]UserState)
 	p.state.Sessions, p.state.Uploads = maps.Clone(view.state.Sessions), maps.Clone(view.state.Uploads)
+	maps.DeleteFunc(p.state.Uploads, func(_ uint64, user wire.StorageID) bool { return !p.holds(user) })
 	p.appliedIndex.Store(p.state.AppliedIndex)
 	p.durableIndex.Store(p.state.AppliedIndex)
 	return view.VisitUsers(wire.StorageID{}, 0, func(user wire.StorageID, state UserState, _ []byte) error {
@@ -96,17 +99,25 @@ func (p *Partition) markRemoved() {
 }
 
 // GetConfigRevision returns the revision of user's config. It fails with
-// wire.ErrErased if the user is fenced.
+// wire.ErrErased if the user is fenced. Like every read, it fails with
+// wire.ErrWrongRange if the user is outside the range.
 func (p *Partition) GetConfigRevision(user wire.StorageID) (uint64, error) {
 	p.mutex.RLock()
 	defer p.mutex.RUnlock()
 	return p.checkUser(user)
 }
 
+// holds requires the partition's lock.
+func (p *Partition) holds(user wire.StorageID) bool {
+	return p.hasRange && p.state.Range.Contains(user)
+}
+
 func (p *Partition) checkUser(user wire.StorageID) (configRevision uint64, err error) {
 	switch state := p.users[user]; {
 	case p.isRemoved:
 		return 0, errRemoved
+	case !p.holds(user):
+		return 0, wire.ErrWrongRange
 	case state.IsFenced():
 		return 0, wire.ErrErased
 	default:

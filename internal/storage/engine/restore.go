@@ -13,10 +13,12 @@ import (
 )
 
 // Restore applies a snapshot, full or incremental, atomically and durably. It
-// must not overlap with Update. Chunks are not part of a snapshot.
+// must not overlap with Update. Chunks are not part of a snapshot. If the
+// replica has missed a split, it drops the users that the snapshot no longer holds.
+// It fails with ErrOverlap if another replica holds some of the snapshot's users.
 func (p *Partition) Restore(ctx context.Context, snapshot *export.Reader) error {
 	e, header := p.engine, snapshot.Header()
-	state, err := decodeState(header.ReplicaState)
+	state, err := decodeState(header.ReplicaState, e.GetInitialDescriptor(p.id))
 	if err != nil {
 		return err
 	}
@@ -26,20 +28,26 @@ func (p *Partition) Restore(ctx context.Context, snapshot *export.Reader) error 
 		return fmt.Errorf("snapshot of partition %d from index %d to %d does not fit partition %d at index %d: %w",
 			header.Partition, header.SinceIndex, header.Index, p.id, appliedIndex, wire.ErrInvalid)
 	}
+	previous, hadRange := p.GetDescriptor()
+	var dropped []wire.Range
+	if hadRange {
+		dropped = []wire.Range{previous.Range}
+	}
+	state.Origin = nil
 	payloads := e.values.newImporter()
 	defer payloads.release()
 	path, err := e.writeTable(func(table *sstable.Writer) error {
-		if header.SinceIndex == 0 {
-			if err := deletePartitionKeys(table, p.id); err != nil {
-				return err
-			}
-		} else {
+		if header.SinceIndex != 0 {
+			dropped = previous.Range.ListGaps([]wire.Range{state.Range})
 			state.TombstoneHorizon = max(state.TombstoneHorizon, p.suspendPurging())
 		}
-		if err := table.Set(appendSectionKey(nil, p.id, sectionState), state.encode(nil)); err != nil {
+		if err := errors.Join(deleteRanges(table, dropped...), table.Set(appendStateKey(nil, p.id), state.encode(nil))); err != nil {
 			return err
 		}
 		err := export.VisitItems(snapshot, func(item *export.Item) error {
+			if !state.Range.Contains(item.User) {
+				return fmt.Errorf("the snapshot of range %s holds another user: %w", state.Range, wire.ErrCorrupt)
+			}
 			return errors.Join(ctx.Err(), p.restoreItem(table, payloads, item))
 		})
 		if err != nil {
@@ -52,7 +60,7 @@ func (p *Partition) Restore(ctx context.Context, snapshot *export.Reader) error 
 	if err != nil {
 		return err
 	}
-	return p.installTable(path)
+	return p.installTable(path, state.Range, hadRange)
 }
 
 // suspendPurging fixes the tombstone horizon, and returns it.
@@ -67,39 +75,37 @@ func (p *Partition) restoreItem(table *sstable.Writer, payloads *payloadImporter
 	record := &item.Record
 	switch item.Kind {
 	case export.KindFence:
-		return table.Set(appendUserKey(nil, p.id, item.User), encodeUser(nil, UserState(record.Revision)|userFencedBit, nil))
+		return table.Set(appendUserKey(nil, item.User), encodeUser(nil, UserState(record.Revision)|userFencedBit, nil))
 	case export.KindConfig:
-		return table.Set(appendUserKey(nil, p.id, item.User), encodeUser(nil, UserState(record.Revision), record.Value))
+		return table.Set(appendUserKey(nil, item.User), encodeUser(nil, UserState(record.Revision), record.Value))
 	default:
 		pointer, err := payloads.add(record.Meta, record.Value)
 		if err != nil {
 			return err
 		}
 		entry := Entry{Revision: record.Revision, Deleted: record.Deleted, ExpiresAt: record.ExpiresAt, Pointer: pointer, Blobs: record.Blobs}
-		return table.Set(appendRecordKey(nil, p.id, item.User, record.Key), entry.encode(nil))
+		return table.Set(appendRecordKey(nil, item.User, record.Key), entry.encode(nil))
 	}
 }
 
-func (p *Partition) installTable(path string) error {
+// installTable ingests a snapshot of users. hadRange describes the replica when the
+// table was begun; the split of its parent may have created it since.
+func (p *Partition) installTable(path string, users wire.Range, hadRange bool) error {
 	e := p.engine
 	e.ingestMutex.Lock()
 	defer e.ingestMutex.Unlock()
+	err := p.CheckOverlap(users)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.isRemoved {
-		return errors.Join(errRemoved, e.config.FS.Remove(path))
-	}
-	e.reclaimer.hasChanges.Store(true)
-	err := e.database.Ingest(context.Background(), []string{path})
-	if err == nil {
-		err = p.load()
+		err = errRemoved
+	} else if p.hasRange != hadRange {
+		err = fmt.Errorf("a split created partition %d during its restore: %w", p.id, wire.ErrStale)
 	}
 	if err != nil {
-		p.isRemoved = true
-		p.discardChanges()
-		e.config.OnFailure(fmt.Errorf("install snapshot of partition %d: %w", p.id, err))
+		return errors.Join(err, e.config.FS.Remove(path))
 	}
-	return err
+	return p.reloadOrFail(e.database.Ingest(context.Background(), []string{path}))
 }
 
 // Replacement is an intact copy of a record whose local payload is damaged.
@@ -125,6 +131,9 @@ func (p *Partition) Repair(replacements []Replacement) error {
 	}
 	err := p.modify(func(transaction Transaction) error {
 		for index, replacement := range replacements {
+			if !transaction.Holds(replacement.User) {
+				continue
+			}
 			entry, err := transaction.Get(replacement.User, replacement.Record.Key)
 			if err != nil {
 				return err

@@ -89,10 +89,10 @@ type cursor struct {
 
 // openCursor requires the partition's lock.
 func (p *Partition) openCursor(scan *storageapi.Scan) (*cursor, error) {
-	lower := appendRecordKey(nil, p.id, scan.User, scan.Prefix)
+	lower := appendRecordKey(nil, scan.User, scan.Prefix)
 	upper := slices.Concat(lower, keyUpperBound)
 	if len(scan.After) > 0 && bytes.Compare(scan.After, scan.Prefix) >= 0 {
-		if lower = append(appendRecordKey(lower[:0], p.id, scan.User, scan.After), 0); bytes.Compare(lower, upper) > 0 {
+		if lower = append(appendRecordKey(lower[:0], scan.User, scan.After), 0); bytes.Compare(lower, upper) > 0 {
 			lower = upper
 		}
 	}

@@ -5,13 +5,17 @@ import (
 	"fmt"
 	"math"
 
+	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
 const (
-	// indexFormatVersion covers the keys and values of a partition's index.
-	indexFormatVersion = 1
+	// indexFormatVersion covers the values of a partition's index. A state that
+	// needs nothing of it is encoded as initialFormatVersion, so that releases up to
+	// 0.2.0 can restore its snapshots.
+	indexFormatVersion   = 2
+	initialFormatVersion = 1
 	// MaxSessions bounds the client sessions that a partition remembers.
 	MaxSessions = 2048
 )
@@ -25,8 +29,14 @@ type Session struct {
 }
 
 // State is the part of a replica that is neither a user nor a record. Except for
-// TombstoneHorizon it is the same on every replica at AppliedIndex.
+// TombstoneHorizon and Origin it is the same on every replica at AppliedIndex.
 type State struct {
+	placement.Descriptor
+	// Splits lists the entries that split this partition, oldest first.
+	Splits []EntryID
+	// Origin is nil unless the replica was derived from another one on this node,
+	// and has applied no entry since.
+	Origin       *Origin
 	AppliedIndex uint64
 	// TombstoneHorizon is the index up to which tombstones may have been purged.
 	TombstoneHorizon uint64
@@ -37,8 +47,8 @@ type State struct {
 	Uploads map[uint64]wire.StorageID
 }
 
-func newState() State {
-	return State{Sessions: make(map[uint64]Session), Uploads: make(map[uint64]wire.StorageID)}
+func newState(descriptor placement.Descriptor) State {
+	return State{Descriptor: descriptor, Sessions: make(map[uint64]Session), Uploads: make(map[uint64]wire.StorageID)}
 }
 
 // RecordSession stores a session, evicting the least recently used one if there
@@ -58,7 +68,12 @@ func (s *State) RecordSession(id uint64, session Session) {
 }
 
 func (s *State) encode(buffer []byte) []byte {
-	buffer = append(wire.AppendUvarint(buffer, storageapi.NewRevision(s.AppliedIndex, 0)), indexFormatVersion)
+	buffer = wire.AppendUvarint(buffer, storageapi.NewRevision(s.AppliedIndex, 0))
+	if s.Generation == 0 && s.Origin == nil {
+		buffer = append(buffer, initialFormatVersion)
+	} else {
+		buffer = s.encodeHistory(append(buffer, indexFormatVersion))
+	}
 	buffer = wire.AppendUvarint(wire.AppendUvarint(buffer, s.TombstoneHorizon), s.EvictionIndex)
 	buffer = wire.AppendUvarint(buffer, uint64(len(s.Sessions)))
 	for id, session := range s.Sessions {
@@ -72,15 +87,18 @@ func (s *State) encode(buffer []byte) []byte {
 	return buffer
 }
 
-// decodeState returns the empty state for an empty value.
-func decodeState(value []byte) (State, error) {
-	state := newState()
+// decodeState returns the empty state for an empty value. A state without a
+// descriptor gets initial.
+func decodeState(value []byte, initial placement.Descriptor) (State, error) {
+	state := newState(initial)
 	if len(value) == 0 {
 		return state, nil
 	}
 	decoder := wire.NewDecoder(value)
 	state.AppliedIndex = storageapi.GetEntryIndex(decoder.Uvarint())
-	if version := decoder.Byte(); version != indexFormatVersion {
+	if version := decoder.Byte(); version == indexFormatVersion {
+		state.decodeHistory(decoder)
+	} else if version != initialFormatVersion {
 		return State{}, fmt.Errorf("index format version is %d, expected %d: %w", version, indexFormatVersion, errUnsupportedVersion)
 	}
 	state.TombstoneHorizon, state.EvictionIndex = decoder.Uvarint(), decoder.Uvarint()

@@ -21,7 +21,7 @@ func (p *Partition) Update(appliedIndex uint64, apply func(Transaction) error) e
 			p.isRemoved = true
 			return err
 		}
-		p.state.AppliedIndex = appliedIndex
+		p.state.AppliedIndex, p.state.Origin = appliedIndex, nil
 		p.appliedIndex.Store(appliedIndex)
 		return nil
 	})
@@ -31,7 +31,7 @@ func (p *Partition) Update(appliedIndex uint64, apply func(Transaction) error) e
 func (p *Partition) modify(change func(Transaction) error) error {
 	p.mutex.Lock()
 	err := errRemoved
-	if !p.isRemoved {
+	if !p.isRemoved && p.hasRange {
 		p.isDirty = true
 		sizeBefore := p.active.getSizeBytes()
 		err = change(Transaction{p})
@@ -47,6 +47,10 @@ func (p *Partition) modify(change func(Transaction) error) error {
 // GetState returns the replica's state for modification.
 func (t Transaction) GetState() *State { return &t.partition.state }
 
+// Holds reports whether user is in the partition's range. No other user may be
+// read or changed.
+func (t Transaction) Holds(user wire.StorageID) bool { return t.partition.holds(user) }
+
 // GetUser returns the state of user.
 func (t Transaction) GetUser(user wire.StorageID) UserState { return t.partition.users[user] }
 
@@ -61,7 +65,7 @@ func (t Transaction) Get(user wire.StorageID, key []byte) (Entry, error) {
 
 func (t Transaction) getValue(user wire.StorageID, key []byte) ([]byte, error) {
 	p := t.partition
-	p.keyScratch = appendRecordKey(p.keyScratch[:0], p.id, user, key)
+	p.keyScratch = appendRecordKey(p.keyScratch[:0], user, key)
 	if value, isBuffered := p.getBufferedValue(p.keyScratch); isBuffered {
 		return value, nil
 	}
@@ -105,12 +109,12 @@ func (t Transaction) Fence(user wire.StorageID, revision uint64) {
 
 func (t Transaction) setUser(user wire.StorageID, state UserState, config []byte) {
 	t.partition.users[user] = state
-	t.setValue(appendUserKey(nil, t.partition.id, user), encodeUser(nil, state, config))
+	t.setValue(appendUserKey(nil, user), encodeUser(nil, state, config))
 }
 
 func (t Transaction) setRecordValue(user wire.StorageID, key, value []byte) {
 	p := t.partition
-	p.keyScratch = appendRecordKey(p.keyScratch[:0], p.id, user, key)
+	p.keyScratch = appendRecordKey(p.keyScratch[:0], user, key)
 	t.setValue(p.keyScratch, value)
 	p.logChange(user, p.keyScratch, value)
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
@@ -26,9 +27,9 @@ func (p *Partition) OpenView() (*View, error) {
 	view := &View{partition: p, snapshot: e.database.NewSnapshot(), referenceCount: 1}
 	e.views[view] = struct{}{}
 	e.mutex.Unlock()
-	value, err := readValue(view.snapshot, appendSectionKey(nil, p.id, sectionState))
+	value, err := readValue(view.snapshot, appendStateKey(nil, p.id))
 	if err == nil {
-		view.state, err = decodeState(value)
+		view.state, err = decodeState(value, e.GetInitialDescriptor(p.id))
 	}
 	if err != nil {
 		view.Close()
@@ -80,6 +81,15 @@ func (v *View) Close() {
 // GetIndex returns the view's applied index.
 func (v *View) GetIndex() uint64 { return v.state.AppliedIndex }
 
+// GetDescriptor returns the descriptor as of the view's index.
+func (v *View) GetDescriptor() placement.Descriptor { return v.state.Descriptor }
+
+// GetRange returns the users that the view holds.
+func (v *View) GetRange() wire.Range { return v.state.Range }
+
+// ListSplits returns State.Splits.
+func (v *View) ListSplits() []EntryID { return v.state.Splits }
+
 // KnowsChangesSince reports whether the view holds every deletion after index.
 func (v *View) KnowsChangesSince(index uint64) bool {
 	return index >= v.state.TombstoneHorizon && index <= v.state.AppliedIndex
@@ -88,15 +98,22 @@ func (v *View) KnowsChangesSince(index uint64) bool {
 // EncodeState returns the replica state that Partition.Restore expects.
 func (v *View) EncodeState() []byte { return v.state.encode(nil) }
 
-func (v *View) openIterator(lower []byte, section section) (*pebble.Iterator, error) {
-	return v.snapshot.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: appendSectionKey(nil, v.partition.id, section+1)})
+// openIterator covers the view's keys in section from those of the user first.
+func (v *View) openIterator(first wire.StorageID, section section) (*pebble.Iterator, error) {
+	users := wire.Range{Start: first}
+	if v.state.AppliedIndex == 0 || !v.state.Range.Overlaps(users) {
+		// Whatever the index holds there belongs to other replicas.
+		return v.snapshot.NewIter(&pebble.IterOptions{LowerBound: []byte{byte(sectionEnd)}})
+	}
+	lower, upper := getSectionBounds(section, v.state.Range.Intersect(users))
+	return v.snapshot.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
 }
 
-// visitSection passes visit each key of section from lower that changed after
-// sinceIndex.
-func (v *View) visitSection(lower []byte, section section, sinceIndex uint64, visit func(key, value []byte) error) error {
+// visitSection passes visit each key of section, from those of the user first, that
+// changed after sinceIndex.
+func (v *View) visitSection(first wire.StorageID, section section, sinceIndex uint64, visit func(key, value []byte) error) error {
 	minRevision := getMinRevision(sinceIndex)
-	iterator, err := v.openIterator(lower, section)
+	iterator, err := v.openIterator(first, section)
 	if err != nil {
 		return err
 	}
@@ -111,7 +128,7 @@ func (v *View) visitSection(lower []byte, section section, sinceIndex uint64, vi
 // VisitUsers passes visit, in order from first, each user whose fence or config
 // is newer than sinceIndex. The function must not retain config.
 func (v *View) VisitUsers(first wire.StorageID, sinceIndex uint64, visit func(user wire.StorageID, state UserState, config []byte) error) error {
-	return v.visitSection(appendUserKey(nil, v.partition.id, first), sectionUsers, sinceIndex, func(key, value []byte) error {
+	return v.visitSection(first, sectionUsers, sinceIndex, func(key, value []byte) error {
 		state, config, err := decodeUser(value)
 		if err != nil {
 			return err
@@ -136,15 +153,14 @@ func (v *View) VisitChanges(sinceIndex uint64, includeTombstones bool, visit fun
 
 // visitEntries is VisitChanges with tombstones and fenced users included.
 func (v *View) visitEntries(sinceIndex uint64, visit func(item *Item, isFenced bool) error) error {
-	users, err := v.openIterator(appendSectionKey(nil, v.partition.id, sectionUsers), sectionUsers)
+	users, err := v.openIterator(wire.StorageID{}, sectionUsers)
 	if err != nil {
 		return err
 	}
 	users.First()
 	var item Item
 	var isFenced bool
-	lower := appendSectionKey(nil, v.partition.id, sectionRecords)
-	err = v.visitSection(lower, sectionRecords, sinceIndex, func(key, value []byte) (err error) {
+	err = v.visitSection(wire.StorageID{}, sectionRecords, sinceIndex, func(key, value []byte) (err error) {
 		if user := decodeKeyUser(key); user != item.User || item.Key == nil {
 			item.User = user
 			if isFenced, err = v.seekFence(users, user); err != nil {
@@ -164,7 +180,7 @@ func (v *View) visitEntries(sinceIndex uint64, visit func(item *Item, isFenced b
 func (v *View) seekFence(users *pebble.Iterator, user wire.StorageID) (bool, error) {
 	precedesUser := func() bool { return users.Valid() && bytes.Compare(users.Key()[sectionKeyBytes:], user[:]) < 0 }
 	if precedesUser() && users.Next() && precedesUser() {
-		users.SeekGE(appendUserKey(nil, v.partition.id, user))
+		users.SeekGE(appendUserKey(nil, user))
 	}
 	if !users.Valid() || decodeKeyUser(users.Key()) != user {
 		return false, users.Error()

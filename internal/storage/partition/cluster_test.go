@@ -56,6 +56,7 @@ func newTestCluster(t testing.TB, partitionCount int, template Config) *testClus
 }
 
 func newStoppedCluster(t testing.TB, partitionCount int, template Config) *testCluster {
+	template.InitialPartitionCount = partitionCount
 	c := &testCluster{t: t, network: transporttest.NewNetwork(t), template: template, watcher: placement.NewStaticWatcher(partitionCount)}
 	for range 3 {
 		c.voters = append(c.voters, c.addNode().replica)

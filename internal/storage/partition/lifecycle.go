@@ -5,15 +5,19 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/replication/multiraft"
+	"github.com/harbornote/shredstore/internal/storage/engine"
 )
 
 // ReplicaConfig describes a replica to start. See multiraft.GroupConfig.
 type ReplicaConfig struct {
-	Partition       wire.PartitionID
-	Replica         wire.ReplicaID
-	InitialVoters   []wire.ReplicaID
+	Partition     wire.PartitionID
+	Replica       wire.ReplicaID
+	InitialVoters []wire.ReplicaID
+	// Descriptor is that with which InitialVoters created the group.
+	Descriptor      placement.Descriptor
 	PreferredLeader wire.NodeID
 	// IsRestoring is the initial value of SetRestoring.
 	IsRestoring bool
@@ -37,6 +41,9 @@ func (s *Server) StartReplica(config ReplicaConfig) error {
 		}
 	}
 	r := newReplica(s, config)
+	if err := s.bootstrapRange(r.partition, config); err != nil {
+		return err
+	}
 	var err error
 	r.group, err = s.host.StartGroup(multiraft.GroupConfig{
 		ID: config.Partition.Group(), Replica: config.Replica, InitialVoters: config.InitialVoters,
@@ -49,6 +56,21 @@ func (s *Server) StartReplica(config ReplicaConfig) error {
 	s.replicas[config.Partition] = r
 	s.mutex.Unlock()
 	return s.ensureMaintenance()
+}
+
+// bootstrapRange gives partition its range if it will apply its group's log from the start.
+func (s *Server) bootstrapRange(partition *engine.Partition, config ReplicaConfig) error {
+	switch stored := s.host.DescribeStoredGroup(config.Partition.Group()); {
+	case stored.LastIndex > 0:
+		// Any other descriptor was stored before the log was created.
+		return partition.Bootstrap(s.engine.GetInitialDescriptor(config.Partition))
+	case slices.Contains(config.InitialVoters, config.Replica) && (stored.Replica != config.Replica || stored.Term == 0):
+		if config.Descriptor.Generation == 0 {
+			config.Descriptor = s.engine.GetInitialDescriptor(config.Partition)
+		}
+		return partition.Bootstrap(config.Descriptor)
+	}
+	return nil
 }
 
 // StartMaintenance starts reclamation and the other background work, which the

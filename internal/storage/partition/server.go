@@ -35,6 +35,8 @@ type Config struct {
 	Endpoint  *transport.Endpoint
 	Logger    *slog.Logger
 	Metrics   prometheus.Registerer
+	// InitialPartitionCount is the number of partitions that the cluster was created with.
+	InitialPartitionCount int
 	// FS defaults to the operating system's filesystem.
 	FS vfs.FS
 	// SegmentBytes is the size of a log segment: 64 MiB by default.
@@ -136,7 +138,7 @@ func Open(config Config) (*Server, error) {
 	}
 	s.engine, err = engine.Open(engine.Config{
 		Directory: config.Directory, FS: config.FS, Log: s.host.Log(), Logger: config.Logger, OnFailure: s.fail,
-		IndexCacheBytes: config.IndexCacheBytes, MinReclaimBytes: 2 * config.SegmentBytes,
+		InitialPartitionCount: config.InitialPartitionCount, IndexCacheBytes: config.IndexCacheBytes, MinReclaimBytes: 2 * config.SegmentBytes,
 		CheckpointInterval: min(maxCheckpointInterval, config.ReclaimInterval),
 	})
 	if err != nil {
