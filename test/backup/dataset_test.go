@@ -25,7 +25,10 @@ const (
 	photoBytes     = 1<<20 + 12345
 )
 
-func TestMain(m *testing.M) { harness.Main(m) }
+func TestMain(m *testing.M) {
+	exportS3Credentials()
+	harness.Main(m)
+}
 
 type objectPath struct{ userID, name string }
 

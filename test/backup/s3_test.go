@@ -1,51 +1,85 @@
 package backup
 
 import (
-	"crypto/rand"
-	"net"
-	"os/exec"
+	"bytes"
+	"errors"
+	"fmt"
+	"net/http"
+	"sync"
 	"testing"
+	"time"
 
-	"github.com/minio/minio-go/v7"
-	"github.com/minio/minio-go/v7/pkg/credentials"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/harbornote/shredstore/internal/backup/repository"
 	"github.com/harbornote/shredstore/internal/backup/repository/repositorytest"
 	"github.com/harbornote/shredstore/test/harness"
 )
 
-// startS3Server runs MinIO on loopback, exports its credentials to the processes
-// that the test starts, and returns the URL of a repository in it.
-func startS3Server(t *testing.T) string {
-	executable, err := exec.LookPath("minio")
-	if err != nil {
-		t.Skip("minio is not on PATH; `make test` installs it")
-	}
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+func TestS3RepositoryMeetsContractDespiteResets(t *testing.T) {
+	t.Parallel()
+	proxy := startS3Proxy(t)
+	proxy.injectFaults(injectEvery(3, faultReset))
+	repositorytest.CheckContract(t, proxy.location)
+
+	files, err := repository.Open(proxy.location)
 	harness.RequireNoError(t, err)
-	address, accessKey, secretKey := listener.Addr().String(), "backup-test", rand.Text()
-	harness.RequireNoError(t, listener.Close())
-	server := exec.CommandContext(t.Context(), executable, "server", "--quiet", "--address", address, t.TempDir())
-	server.Env = []string{
-		"HOME=" + t.TempDir(), "MINIO_ROOT_USER=" + accessKey, "MINIO_ROOT_PASSWORD=" + secretKey,
-		"MINIO_UPDATE=off", "MINIO_BROWSER=off", "MINIO_CALLHOME_ENABLE=off",
+	const fileCount = 2100 // three pages
+	proxy.injectFaults(injectEvery(50, faultReset))
+	var writers errgroup.Group
+	writers.SetLimit(16)
+	for index := range fileCount {
+		writers.Go(func() error { return files.Put(t.Context(), fmt.Sprint("many/", index), nil) })
 	}
-	harness.RequireNoError(t, server.Start())
-	t.Cleanup(func() { _ = server.Wait() })
-	s3Client, err := minio.New(address, &minio.Options{Creds: credentials.NewStaticV4(accessKey, secretKey, ""), Region: "us-east-1"})
-	harness.RequireNoError(t, err)
-	harness.WaitUntil(t, "MinIO has the bucket", func() error { return s3Client.MakeBucket(t.Context(), "backups", minio.MakeBucketOptions{}) })
-	t.Setenv(repository.AccessKeyVariable, accessKey)
-	t.Setenv(repository.SecretKeyVariable, secretKey)
-	return "s3://backups/cluster-1?endpoint=http://" + address
+	harness.RequireNoError(t, writers.Wait())
+	proxy.injectFaults(injectEvery(2, faultReset))
+	if listed, err := files.List(t.Context(), "many/"); len(listed) != fileCount {
+		t.Fatalf("List returned %d files and error %v, expected %d files", len(listed), err, fileCount)
+	}
+	proxy.injectFaults(injectEvery(1, faultStorageFull))
+	if err := files.Put(t.Context(), "file", nil); !errors.Is(err, repository.ErrFull) {
+		t.Fatalf("Put error = %v, expected ErrFull", err)
+	}
 }
 
-func TestS3RepositoryMeetsContract(t *testing.T) {
-	repositorytest.CheckContract(t, startS3Server(t))
+func TestS3RepositoryOutlastsStallsAndThrottling(t *testing.T) {
+	t.Parallel()
+	proxy := startS3Proxy(t)
+	files, err := repository.Open(proxy.location)
+	harness.RequireNoError(t, err)
+	content := bytes.Repeat([]byte("content"), 100_000)
+	harness.RequireNoError(t, files.Put(t.Context(), "stalled", content))
+	// The S3 library alone gives up after at most 12 s.
+	throttledUntil := time.Now().Add(13 * time.Second)
+	var stalledMethods sync.Map
+	proxy.injectFaults(func(request *http.Request) s3Fault {
+		if request.URL.Path == "/backups/cluster-1/throttled" {
+			if time.Now().Before(throttledUntil) {
+				return faultSlowDown
+			}
+		} else if _, hasStalled := stalledMethods.LoadOrStore(request.Method+request.URL.Path, true); !hasStalled {
+			return faultStall
+		}
+		return faultNone
+	})
+	var requests errgroup.Group
+	requests.Go(func() error { return files.Put(t.Context(), "throttled", content) })
+	requests.Go(func() error { return files.Put(t.Context(), "stalled", content) })
+	requests.Go(func() error {
+		_, err := files.List(t.Context(), "")
+		return err
+	})
+	if actual, err := files.Get(t.Context(), "stalled"); !bytes.Equal(actual, content) {
+		t.Errorf("Get returned %d other bytes and error %v", len(actual), err)
+	}
+	harness.RequireNoError(t, requests.Wait())
 }
 
-func TestBackupToS3(t *testing.T) {
-	d := startDataset(t, startS3Server(t), 12)
+func TestBackupToS3ThatResetsConnections(t *testing.T) {
+	t.Parallel()
+	proxy := startS3Proxy(t)
+	d := startDataset(t, proxy.location, 12)
+	proxy.injectFaults(injectEvery(20, faultReset))
 	d.putObject(d.userIDs[0], "video", 20<<20)
 	d.createBackup()
 	d.createBackup("--full")

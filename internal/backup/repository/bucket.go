@@ -2,13 +2,17 @@ package repository
 
 import (
 	"bytes"
-	"cmp"
 	"context"
+	"crypto/md5"
+	"encoding/base64"
+	"errors"
 	"fmt"
-	"io"
+	"net/http"
 	"net/url"
 	"os"
+	"slices"
 	"strings"
+	"sync"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
@@ -23,7 +27,23 @@ const (
 	SecretKeyVariable = "SHREDSTORE_BACKUP_SECRET_ACCESS_KEY"
 )
 
-const defaultRegion = "us-east-1"
+const (
+	maxIdleConnectionCount = 256
+	// minResumedFileCount sorted names show that a server lists in order.
+	minResumedFileCount = 100
+	// maxPreallocatedBytes bounds the memory that a response's Content-Length alone can claim.
+	maxPreallocatedBytes = 64 << 20
+)
+
+// getSharedTransport keeps connections alive across the repositories that a process opens.
+var getSharedTransport = sync.OnceValues(func() (*http.Transport, error) {
+	transport, err := minio.DefaultTransport(true)
+	if err == nil {
+		transport.MaxIdleConns, transport.MaxIdleConnsPerHost = maxIdleConnectionCount, maxIdleConnectionCount
+		transport.ResponseHeaderTimeout = 0 // A stallDetector bounds each attempt.
+	}
+	return transport, err
+})
 
 type bucket struct {
 	client *minio.Core
@@ -46,10 +66,18 @@ func openBucket(location string) (Repository, error) {
 	if accessKey == "" || secretKey == "" {
 		return nil, fmt.Errorf("an S3 repository requires %s and %s: %w", AccessKeyVariable, SecretKeyVariable, wire.ErrInvalid)
 	}
+	transport, err := getSharedTransport()
+	if err != nil {
+		return nil, err
+	}
+	// Without a region, the client takes it from an AWS host name or asks the server.
 	client, err := minio.NewCore(endpoint.Host, &minio.Options{
 		Creds:  credentials.NewStaticV4(accessKey, secretKey, ""),
 		Secure: endpoint.Scheme == "https",
-		Region: cmp.Or(parsed.Query().Get("region"), defaultRegion),
+		Region: parsed.Query().Get("region"),
+		// The library's own retries cover neither bodies nor stalls; see retryRequest.
+		MaxRetries: 1,
+		Transport:  transport,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("repository endpoint %s: %w", endpoint.Host, err)
@@ -59,70 +87,102 @@ func openBucket(location string) (Repository, error) {
 }
 
 func (b *bucket) Put(ctx context.Context, name string, content []byte) error {
-	if err := validateName(name); err != nil {
+	digest := md5.Sum(content)
+	return b.accessFile(ctx, name, func(ctx context.Context, detector stallDetector) error {
+		body := &progressReader{Reader: bytes.NewReader(content), detector: detector}
+		_, err := b.client.PutObject(ctx, b.name, b.keyPrefix+name, body, int64(len(content)),
+			base64.StdEncoding.EncodeToString(digest[:]), "", minio.PutObjectOptions{DisableContentSha256: true})
 		return err
-	}
-	options := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true, DisableContentSha256: true}
-	_, err := b.client.Client.PutObject(ctx, b.name, b.keyPrefix+name, bytes.NewReader(content), int64(len(content)), options)
-	return b.classifyError(name, err)
+	})
 }
 
 func (b *bucket) Get(ctx context.Context, name string) ([]byte, error) {
-	content, err := b.readObject(ctx, name, minio.GetObjectOptions{})
-	return content, b.classifyError(name, err)
+	return b.readObject(ctx, name, minio.GetObjectOptions{})
 }
 
 func (b *bucket) GetRange(ctx context.Context, name string, offset int64, length int) ([]byte, error) {
 	var options minio.GetObjectOptions
 	if err := options.SetRange(offset, offset+int64(length)-1); err != nil {
-		return nil, b.classifyError(name, err)
+		return nil, fmt.Errorf("repository file %s: %w: %w", name, err, wire.ErrInvalid)
 	}
 	content, err := b.readObject(ctx, name, options)
-	if minio.ToErrorResponse(err).Code == "InvalidRange" || (err == nil && len(content) != length) {
+	if response, _ := errors.AsType[minio.ErrorResponse](err); response.Code == minio.InvalidRange || (err == nil && len(content) != length) {
 		return nil, newTruncatedFileError(name, offset, length)
 	}
-	return content, b.classifyError(name, err)
+	return content, err
 }
 
 func (b *bucket) readObject(ctx context.Context, name string, options minio.GetObjectOptions) ([]byte, error) {
-	if err := validateName(name); err != nil {
-		return nil, err
-	}
-	body, _, _, err := b.client.GetObject(ctx, b.name, b.keyPrefix+name, options)
-	if err != nil {
-		return nil, err
-	}
-	defer body.Close()
-	return io.ReadAll(body)
+	var content bytes.Buffer
+	err := b.accessFile(ctx, name, func(ctx context.Context, detector stallDetector) error {
+		body, info, _, err := b.client.GetObject(ctx, b.name, b.keyPrefix+name, options)
+		if err != nil {
+			return err
+		}
+		defer body.Close()
+		content.Reset()
+		content.Grow(int(min(max(info.Size, 0), maxPreallocatedBytes)) + bytes.MinRead)
+		_, err = content.ReadFrom(&progressReader{Reader: body, detector: detector})
+		return err
+	})
+	return content.Bytes(), err
 }
 
 func (b *bucket) List(ctx context.Context, prefix string) ([]File, error) {
 	var files []File
 	options := minio.ListObjectsOptions{Prefix: b.keyPrefix + prefix, Recursive: true}
-	for object := range b.client.ListObjectsIter(ctx, b.name, options) {
-		if object.Err != nil {
-			return nil, fmt.Errorf("list %q in bucket %s: %w", prefix, b.name, object.Err)
+	isSorted := true
+	listRemainder := func(ctx context.Context, detector stallDetector) error {
+		for object := range b.client.ListObjectsIter(ctx, b.name, options) {
+			if object.Err != nil {
+				return object.Err
+			}
+			detector.recordProgress()
+			name := strings.TrimPrefix(object.Key, b.keyPrefix)
+			isSorted = isSorted && (len(files) == 0 || files[len(files)-1].Name < name)
+			files = append(files, File{Name: name, SizeBytes: object.Size})
 		}
-		files = append(files, File{Name: strings.TrimPrefix(object.Key, b.keyPrefix), SizeBytes: object.Size})
+		return ctx.Err() // The iterator ends without an error when ctx is canceled.
 	}
-	// The iterator ends without an error when ctx is cancelled.
-	return files, ctx.Err()
+	err := retryRequest(ctx, func(ctx context.Context, detector stallDetector) error {
+		// Only a server that lists in order can continue after the last name.
+		if options.StartAfter = ""; isSorted && len(files) >= minResumedFileCount {
+			options.StartAfter = b.keyPrefix + files[len(files)-1].Name
+		} else {
+			files = nil
+		}
+		return listRemainder(ctx, detector)
+	})
+	if err != nil {
+		return nil, fmt.Errorf("list %q in bucket %s: %w", prefix, b.name, err)
+	}
+	slices.SortFunc(files, func(a, b File) int { return strings.Compare(a.Name, b.Name) })
+	return files, nil
 }
 
 func (b *bucket) Delete(ctx context.Context, name string) error {
+	err := b.accessFile(ctx, name, func(ctx context.Context, _ stallDetector) error {
+		return b.client.RemoveObject(ctx, b.name, b.keyPrefix+name, minio.RemoveObjectOptions{})
+	})
+	if errors.Is(err, wire.ErrNotFound) {
+		return nil
+	}
+	return err
+}
+
+// accessFile runs a request for the file called name, and classifies its error.
+func (b *bucket) accessFile(ctx context.Context, name string, attempt func(context.Context, stallDetector) error) error {
 	if err := validateName(name); err != nil {
 		return err
 	}
-	return b.classifyError(name, b.client.RemoveObject(ctx, b.name, b.keyPrefix+name, minio.RemoveObjectOptions{}))
-}
-
-func (b *bucket) classifyError(name string, err error) error {
-	switch {
+	err := retryRequest(ctx, attempt)
+	switch response := minio.ToErrorResponse(err); {
 	case err == nil:
 		return nil
-	case minio.ToErrorResponse(err).Code == "NoSuchKey":
+	case response.Code == minio.NoSuchKey:
 		return newMissingFileError(name)
-	default:
-		return fmt.Errorf("repository file %s in bucket %s: %w", name, b.name, err)
+	case response.StatusCode == http.StatusInsufficientStorage || strings.HasSuffix(response.Code, "QuotaExceeded"):
+		err = fmt.Errorf("%w: %w", err, ErrFull)
 	}
+	return fmt.Errorf("repository file %s in bucket %s: %w", name, b.name, err)
 }

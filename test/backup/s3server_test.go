@@ -1,0 +1,148 @@
+package backup
+
+import (
+	"crypto/rand"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"os/exec"
+	"sync/atomic"
+	"testing"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+
+	"github.com/harbornote/shredstore/internal/backup/repository"
+	"github.com/harbornote/shredstore/test/harness"
+)
+
+// s3Region is not the default of S3 clients, and no location names it.
+const s3Region = "eu-north-1"
+
+// exportS3Credentials sets the credentials of every S3 server and node that the tests start.
+func exportS3Credentials() {
+	_ = os.Setenv(repository.AccessKeyVariable, "backup-test")
+	_ = os.Setenv(repository.SecretKeyVariable, rand.Text())
+}
+
+// startS3Server runs MinIO on loopback, and returns its address.
+func startS3Server(t *testing.T) string {
+	executable, err := exec.LookPath("minio")
+	if err != nil {
+		t.Skip("minio is not on PATH; `make test` installs it")
+	}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	harness.RequireNoError(t, err)
+	address, accessKey, secretKey := listener.Addr().String(), os.Getenv(repository.AccessKeyVariable), os.Getenv(repository.SecretKeyVariable)
+	harness.RequireNoError(t, listener.Close())
+	server := exec.CommandContext(t.Context(), executable, "server", "--quiet", "--address", address, t.TempDir())
+	server.Env = []string{
+		"HOME=" + t.TempDir(), "MINIO_ROOT_USER=" + accessKey, "MINIO_ROOT_PASSWORD=" + secretKey, "MINIO_SITE_REGION=" + s3Region,
+		"MINIO_UPDATE=off", "MINIO_BROWSER=off", "MINIO_CALLHOME_ENABLE=off",
+	}
+	harness.RequireNoError(t, server.Start())
+	t.Cleanup(func() { _ = server.Wait() })
+	s3Client, err := minio.New(address, &minio.Options{Creds: credentials.NewStaticV4(accessKey, secretKey, ""), Region: s3Region})
+	harness.RequireNoError(t, err)
+	harness.WaitUntil(t, "MinIO has the bucket", func() error { return s3Client.MakeBucket(t.Context(), "backups", minio.MakeBucketOptions{}) })
+	return address
+}
+
+// s3Fault is what an s3Proxy does to a request.
+type s3Fault int
+
+const (
+	faultNone s3Fault = iota
+	// faultReset closes the connection in the middle of the response.
+	faultReset
+	// faultStall sends half of the response, and then nothing.
+	faultStall
+	faultSlowDown
+	faultStorageFull
+)
+
+// s3Proxy forwards requests to a MinIO server, injects faults and counts traffic.
+type s3Proxy struct {
+	// location is the URL of a repository behind the proxy.
+	location    string
+	selectFault atomic.Pointer[func(*http.Request) s3Fault]
+
+	faultCount, getCount, readBytes, writtenBytes atomic.Int64
+}
+
+func startS3Proxy(t *testing.T) *s3Proxy {
+	proxy := &s3Proxy{}
+	proxy.injectFaults(func(*http.Request) s3Fault { return faultNone })
+	forwarder := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: startS3Server(t)})
+	forwarder.Transport = &http.Transport{MaxIdleConnsPerHost: 256}
+	forwarder.ErrorHandler = func(writer http.ResponseWriter, _ *http.Request, _ error) { writer.WriteHeader(http.StatusBadGateway) }
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		proxy.serveRequest(forwarder, writer, request)
+	}))
+	t.Cleanup(func() {
+		server.CloseClientConnections()
+		server.Close()
+	})
+	proxy.location = "s3://backups/cluster-1?endpoint=" + server.URL
+	return proxy
+}
+
+func (p *s3Proxy) injectFaults(selectFault func(*http.Request) s3Fault) {
+	p.selectFault.Store(&selectFault)
+}
+
+func (p *s3Proxy) serveRequest(forwarder http.Handler, writer http.ResponseWriter, request *http.Request) {
+	fault := (*p.selectFault.Load())(request)
+	if fault != faultNone {
+		p.faultCount.Add(1)
+	}
+	if fault == faultSlowDown || fault == faultStorageFull {
+		status, code := http.StatusServiceUnavailable, "SlowDown"
+		if fault == faultStorageFull {
+			status, code = http.StatusInsufficientStorage, "XMinioStorageFull"
+		}
+		_, _ = io.Copy(io.Discard, request.Body)
+		writer.WriteHeader(status)
+		fmt.Fprintf(writer, "<Error><Code>%s</Code><Message>injected</Message></Error>", code)
+		return
+	}
+	response := httptest.NewRecorder()
+	forwarder.ServeHTTP(response, request)
+	body := response.Body.Bytes()
+	if p.writtenBytes.Add(max(request.ContentLength, 0)); request.Method == http.MethodGet {
+		p.getCount.Add(1)
+		p.readBytes.Add(int64(len(body)))
+	}
+	if fault == faultNone || len(body) > 0 {
+		for name, values := range response.Header() {
+			writer.Header()[name] = values
+		}
+		writer.WriteHeader(response.Code)
+		if fault == faultNone {
+			_, _ = writer.Write(body)
+			return
+		}
+		_, _ = writer.Write(body[:len(body)/2])
+		_ = http.NewResponseController(writer).Flush()
+	}
+	if fault == faultStall {
+		<-request.Context().Done()
+	}
+	panic(http.ErrAbortHandler)
+}
+
+// injectEvery returns a selector that gives fault to one request in period.
+func injectEvery(period int64, fault s3Fault) func(*http.Request) s3Fault {
+	var requestCount atomic.Int64
+	return func(*http.Request) s3Fault {
+		if requestCount.Add(1)%period == 0 {
+			return fault
+		}
+		return faultNone
+	}
+}
