@@ -23,6 +23,9 @@ const (
 	MethodGetBackupJob
 	MethodListBackups
 	MethodCheckReleased
+	MethodCancelBackupJob
+	MethodLocateBackup
+	MethodSetBackupRepository
 )
 
 // UpdateRequest asks for the changes after Since.
