@@ -1,4 +1,4 @@
-// Package peers measures Shredstore, etcd, MinIO, Garage and SeaweedFS with the
+// Package peers measures Shredstore, NATS, etcd, MinIO, Garage and SeaweedFS with the
 // same load generator, each as a fresh three-node cluster on loopback. It is not
 // part of the shredstore binary.
 package peers
@@ -48,6 +48,7 @@ const (
 
 var systems = []system{
 	{shredstoreName, false, startShredstore, 130_000, 180_000, ""},
+	{"nats", false, startNATS, 30_000, 60_000, "reads may be stale"},
 	{"etcd", false, startEtcd, 14_000, 33_000, ""},
 	{"minio", true, startMinIO, 200, 13_000, "erasure code 2+1"},
 	{"garage", true, startGarage, 50, 70_000, ""},
@@ -56,7 +57,7 @@ var systems = []system{
 
 type workload struct {
 	name, description string
-	// isS3Only excludes etcd, whose requests are limited to 1.5 MiB.
+	// isS3Only excludes NATS and etcd, whose requests are limited to 1 and 1.5 MiB.
 	isS3Only  bool
 	configure func(*bench.Config, system)
 }
@@ -65,11 +66,10 @@ var workloads = []workload{
 	{"small-writes", "1 KiB writes/s at p99 <= 50 ms (Shredstore during the erasure wave)", false, func(c *bench.Config, s system) {
 		c.SearchStartRate = s.firstWriteRate
 	}},
-	{"peak-writes", "1 KiB writes/s without a latency limit (Shredstore during the erasure wave)", false, func(c *bench.Config, s system) {
-		c.Concurrency, c.Duration = 2048, min(c.Duration, maxClosedLoopDuration)
-		if s.isS3Peer {
-			c.Concurrency = 256 // More requests in flight would approach the timeout.
-		}
+	{"peak-writes", "1 KiB writes/s without a latency limit (Shredstore during the erasure wave)", false, configureClosedLoop},
+	{"peak-creations", "1 KiB writes/s of new keys without a latency limit", false, func(c *bench.Config, s system) {
+		configureClosedLoop(c, s)
+		c.OverwriteFraction = 0
 	}},
 	{"small-reads", "1 KiB reads/s at p99 <= 50 ms", false, func(c *bench.Config, s system) {
 		c.SearchStartRate, c.ReadFraction, c.UserCount, c.ErasureRate = s.firstReadRate, 1, 4000, 0
@@ -82,6 +82,13 @@ var workloads = []workload{
 		configureLargeObjects(c)
 		c.UserCount, c.ReadFraction = 128, 1
 	}},
+}
+
+func configureClosedLoop(c *bench.Config, s system) {
+	c.Concurrency, c.Duration = 2048, min(c.Duration, maxClosedLoopDuration)
+	if s.isS3Peer {
+		c.Concurrency = 256 // More requests in flight would approach the timeout.
+	}
 }
 
 func configureLargeObjects(c *bench.Config) {
