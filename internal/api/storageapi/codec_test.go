@@ -5,6 +5,7 @@ import (
 	"reflect"
 	"testing"
 
+	"github.com/harbornote/shredstore/internal/api/blobapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
@@ -15,9 +16,15 @@ func newFullCommand() Command {
 		Commit: Commit{
 			User: wire.StorageID{1}, ConfigRevision: 2, NewConfig: []byte("config"),
 			Conditions: []Condition{{Key: key, Revision: AnyRevision}, {Key: key[:3], Prefix: true}},
-			Mutations:  []Mutation{{Key: key, Meta: []byte("meta"), Value: []byte("value"), ExpiresAt: 3, Blobs: []BlobRef{{BlobID{4}, 5, 6}}}},
+			Mutations: []Mutation{{Key: key, Meta: []byte("meta"), Value: []byte("value"), ExpiresAt: 3, Blobs: []BlobRef{
+				{ID: BlobID{4}, ChunkCount: 5, Handle: 6},
+				{ID: BlobID{4}, ChunkCount: 5, Upload: blobapi.UploadID{6}, Extents: []blobapi.Extent{{Volume: 7, ChunkCount: 2}, {Volume: 8, ChunkCount: 3}}},
+			}}},
 		},
-		FinishedUploads: []FinishedUpload{{Handle: 6, HolderSets: [][]wire.ReplicaID{{7, 8}, {8, 9}}}},
+		FinishedUploads: []UploadDescription{
+			{Handle: 6, HolderSets: [][]wire.ReplicaID{{7, 8}, {8, 9}}},
+			{ID: blobapi.UploadID{6}, Volumes: []blobapi.VolumeID{7, 8, 9}},
+		},
 	}
 }
 
@@ -37,7 +44,7 @@ func TestBatchRoundTrip(t *testing.T) {
 }
 
 func FuzzBatchDecoder(f *testing.F) {
-	for _, command := range []Command{newFullCommand(), {Kind: CommandFence}, {Kind: CommandAbortUpload, AbortedHandle: 1}} {
+	for _, command := range []Command{newFullCommand(), {Kind: CommandFence}, {Kind: CommandAbortUpload, Argument: 1}} {
 		f.Add(command.Append(BatchHeader{}.Append(nil)))
 	}
 	f.Fuzz(func(t *testing.T, batch []byte) {

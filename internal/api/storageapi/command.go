@@ -33,46 +33,33 @@ func (h BatchHeader) Append(buffer []byte) []byte {
 	return wire.AppendUint64(wire.AppendUint64(wire.AppendUint64(buffer, h.Session), h.Sequence), h.SeenIndex)
 }
 
-// CommandKind is the type of a Command.
-type CommandKind uint8
-
-// The kinds of commands.
-const (
-	CommandCommit CommandKind = iota + 1
-	CommandFence
-	CommandBeginUpload
-	CommandAbortUpload
-)
-
 // Command is one operation of a batch.
 type Command struct {
 	Kind CommandKind
 	// Commit has only User unless Kind is CommandCommit. Its Uploads are not
 	// encoded; FinishedUploads stands for them.
 	Commit
-	FinishedUploads []FinishedUpload
-	// AbortedHandle is the upload of CommandAbortUpload.
-	AbortedHandle uint64
+	FinishedUploads []UploadDescription
+	// Upload and Argument are described with each kind.
+	Upload   UploadDescription
+	Argument uint64
 	// PayloadOffsets is set by decoding: for each mutation, the offset in the
 	// batch of Meta, which Value follows directly.
 	PayloadOffsets []int
 }
 
-// FinishedUpload states where the chunks of an upload were synced.
-type FinishedUpload struct {
-	Handle uint64
-	// HolderSets are the distinct sets of replicas that acknowledged a chunk.
-	HolderSets [][]wire.ReplicaID
-}
-
 // Append encodes the command.
 func (c *Command) Append(buffer []byte) []byte {
 	buffer = append(append(buffer, byte(c.Kind)), c.User[:]...)
-	switch c.Kind {
-	case CommandCommit:
+	switch {
+	case c.Kind == CommandCommit:
 		return c.appendCommit(buffer)
-	case CommandAbortUpload:
-		return wire.AppendUvarint(buffer, c.AbortedHandle)
+	case c.Kind == CommandAbortChunkFiles:
+		return wire.AppendUvarint(buffer, c.Upload.Handle)
+	case c.Kind.hasUpload():
+		return wire.AppendUvarint(c.Upload.append(buffer), c.Argument)
+	case c.Kind.hasArgument():
+		return wire.AppendUvarint(buffer, c.Argument)
 	default:
 		return buffer
 	}
@@ -87,10 +74,7 @@ func (c *Command) appendCommit(buffer []byte) []byte {
 	}
 	buffer = wire.AppendUvarint(buffer, uint64(len(c.FinishedUploads)))
 	for _, upload := range c.FinishedUploads {
-		buffer = wire.AppendUvarint(wire.AppendUvarint(buffer, upload.Handle), uint64(len(upload.HolderSets)))
-		for _, holders := range upload.HolderSets {
-			buffer = appendReplicas(buffer, holders)
-		}
+		buffer = upload.append(buffer)
 	}
 	buffer = wire.AppendUvarint(buffer, uint64(len(c.Mutations)))
 	for index := range c.Mutations {
@@ -165,15 +149,19 @@ func (c *Command) decode(decoder *wire.Decoder) error {
 		PayloadOffsets: c.PayloadOffsets[:0],
 	}
 	decoder.Fill(c.User[:])
-	switch c.Kind {
-	case CommandCommit:
+	switch {
+	case c.Kind == CommandCommit:
 		if c.decodeCommit(decoder); decoder.Err() == nil {
 			_, err := c.Validate()
 			return err
 		}
-	case CommandAbortUpload:
-		c.AbortedHandle = decoder.Uvarint()
-	case CommandFence, CommandBeginUpload:
+	case c.Kind == CommandAbortChunkFiles:
+		c.Upload.Handle = decoder.Uvarint()
+	case c.Kind.hasUpload():
+		c.Upload, c.Argument = decodeUploadDescription(decoder), decoder.Uvarint()
+	case c.Kind.hasArgument():
+		c.Argument = decoder.Uvarint()
+	case c.Kind == CommandFence, c.Kind == CommandBeginChunkFiles:
 	default:
 		return fmt.Errorf("unknown command kind %d: %w", c.Kind, wire.ErrInvalid)
 	}
@@ -187,11 +175,7 @@ func (c *Command) decodeCommit(decoder *wire.Decoder) {
 		c.Conditions = append(c.Conditions, Condition{Key: decoder.Bytes(), Revision: decoder.Uvarint(), Prefix: decoder.Bool()})
 	}
 	for range decoder.Count(minUploadBytes) {
-		upload := FinishedUpload{Handle: decoder.Uvarint()}
-		for range decoder.Count(1) {
-			upload.HolderSets = append(upload.HolderSets, decodeReplicas(decoder))
-		}
-		c.FinishedUploads = append(c.FinishedUploads, upload)
+		c.FinishedUploads = append(c.FinishedUploads, decodeUploadDescription(decoder))
 	}
 	for range decoder.Count(ObjectIDBytes) {
 		mutation := Mutation{
@@ -203,69 +187,4 @@ func (c *Command) decodeCommit(decoder *wire.Decoder) {
 		mutation.Meta, mutation.Value = decoder.Next(metaLength), decoder.Next(valueLength)
 		c.Mutations = append(c.Mutations, mutation)
 	}
-}
-
-// Validate checks the limits, and returns the approximate encoded size.
-func (c *Commit) Validate() (int, error) {
-	const fieldBytes, blobRefBytes = 16, 32
-	size := len(c.User) + fieldBytes + len(c.NewConfig)
-	for _, condition := range c.Conditions {
-		if len(condition.Key) > MaxKeyBytes {
-			return 0, ValidateKey(condition.Key)
-		}
-		size += fieldBytes + len(condition.Key)
-	}
-	for index := range c.Mutations {
-		mutation := &c.Mutations[index]
-		if err := mutation.validate(); err != nil {
-			return 0, err
-		}
-		size += fieldBytes + len(mutation.Key) + len(mutation.Meta) + len(mutation.Value) + blobRefBytes*len(mutation.Blobs)
-	}
-	if len(c.NewConfig) > MaxConfigBytes {
-		return 0, NewLimitError("config size", len(c.NewConfig), MaxConfigBytes)
-	}
-	if size > MaxCommitBytes {
-		return 0, NewLimitError("commit size", size, MaxCommitBytes)
-	}
-	return size, nil
-}
-
-func (m *Mutation) validate() error {
-	switch {
-	case m.Operation > OperationDeletePrefix:
-		return NewLimitError("operation", int(m.Operation), int(OperationDeletePrefix))
-	case len(m.Meta) > MaxMetaBytes:
-		return NewLimitError("meta size", len(m.Meta), MaxMetaBytes)
-	case len(m.Value) > MaxValueBytes:
-		return NewLimitError("value size", len(m.Value), MaxValueBytes)
-	}
-	for _, blob := range m.Blobs {
-		if blob.ChunkCount > MaxChunkCount {
-			return NewLimitError("chunk count", int(blob.ChunkCount), MaxChunkCount)
-		}
-	}
-	return ValidateKey(m.Key)
-}
-
-// NewLimitError reports that the parameter name has a value beyond limit.
-func NewLimitError(name string, value, limit int) error {
-	return fmt.Errorf("%s %d exceeds limit %d: %w", name, value, limit, wire.ErrInvalid)
-}
-
-func appendReplicas(buffer []byte, replicas []wire.ReplicaID) []byte {
-	buffer = wire.AppendUvarint(buffer, uint64(len(replicas)))
-	for _, replica := range replicas {
-		buffer = wire.AppendUint64(buffer, uint64(replica))
-	}
-	return buffer
-}
-
-func decodeReplicas(decoder *wire.Decoder) []wire.ReplicaID {
-	const replicaIDBytes = 8
-	replicas := make([]wire.ReplicaID, decoder.Count(replicaIDBytes))
-	for index := range replicas {
-		replicas[index] = wire.ReplicaID(decoder.Uint64())
-	}
-	return replicas
 }

@@ -1,9 +1,6 @@
 package storageapi
 
 import (
-	"iter"
-	"slices"
-
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
@@ -35,6 +32,20 @@ const (
 	// MethodFetchRecord takes the recipient's replica ID and a GetRequest, and
 	// returns the local record.
 	MethodFetchRecord
+
+	// The leader serves the methods below, which need wire.ClusterVersion2.
+
+	// MethodRetainUploads takes an UploadsRequest. It checks the user's fence, and
+	// postpones the deletion of the uploads by DownloadLease.
+	MethodRetainUploads
+	// MethodFindUnknownUploads takes a volume and an UploadsRequest, and returns
+	// the uploads that the partition does not know to have chunks in that volume.
+	MethodFindUnknownUploads
+	// MethodWriteDeletions is MethodWrite for commits that a full disk must not refuse.
+	MethodWriteDeletions
+	// MethodListDamaged takes the GetRequest to start after, and returns a GetRequest
+	// for each record of which the last scrub found no intact copy.
+	MethodListDamaged
 )
 
 // Status is the outcome of one command or lookup. It is stored with sessions, so
@@ -60,6 +71,8 @@ const (
 	StatusDeferred
 	// StatusFailed means that GetReply.Err is set.
 	StatusFailed
+	// StatusChunkFilesClosed means that new blobs must go to volumes.
+	StatusChunkFilesClosed
 )
 
 // AppendPartition encodes the start of a request.
@@ -123,7 +136,10 @@ func DecodeGetReply(decoder *wire.Decoder) GetReply {
 func (s *Scan) Append(buffer []byte) []byte {
 	buffer = wire.AppendBytes(wire.AppendBytes(append(buffer, s.User[:]...), s.Prefix), s.After)
 	buffer = wire.AppendBool(wire.AppendUvarint(buffer, uint64(max(s.Limit, 0))), s.IncludeValues)
-	return wire.AppendUvarint(buffer, s.Since.Index)
+	if buffer = wire.AppendUvarint(buffer, s.Since.Index); s.IsRetained {
+		return wire.AppendBool(buffer, true)
+	}
+	return buffer
 }
 
 // DecodeScan decodes the request of MethodScan. Limit is 1 to MaxScanRecords.
@@ -134,6 +150,7 @@ func DecodeScan(decoder *wire.Decoder) (scan Scan) {
 		scan.Limit = MaxScanRecords
 	}
 	scan.IncludeValues, scan.Since.Index = decoder.Bool(), decoder.Uvarint()
+	scan.IsRetained = decoder.Remaining() > 0 && decoder.Bool()
 	return scan
 }
 
@@ -156,78 +173,4 @@ func DecodeScanResult(position Position, body []byte) (ScanResult, error) {
 		result.Records[index] = DecodeRecord(decoder)
 	}
 	return result, decoder.Finish()
-}
-
-// ChunkID names one chunk of a user's blob.
-type ChunkID struct {
-	User  wire.StorageID
-	Blob  BlobRef
-	Index uint32
-}
-
-// EnumerateChunks yields every chunk of blobs in order.
-func EnumerateChunks(user wire.StorageID, blobs ...BlobRef) iter.Seq[ChunkID] {
-	return func(yield func(ChunkID) bool) {
-		for _, blob := range blobs {
-			for index := range blob.ChunkCount {
-				if !yield(ChunkID{User: user, Blob: blob, Index: index}) {
-					return
-				}
-			}
-		}
-	}
-}
-
-// SelectAll returns the request for the whole chunk.
-func (id ChunkID) SelectAll() ChunkRequest { return ChunkRequest{ChunkID: id, Length: MaxChunkBytes} }
-
-// ChunkRequest names a chunk and, for a read, at most Length bytes from Offset.
-type ChunkRequest struct {
-	ChunkID
-	Offset, Length uint32
-}
-
-// Append encodes the request.
-func (r ChunkRequest) Append(buffer []byte) []byte {
-	buffer = wire.AppendUint32(appendBlobRef(append(buffer, r.User[:]...), r.Blob), r.Index)
-	return wire.AppendUint32(wire.AppendUint32(buffer, r.Offset), r.Length)
-}
-
-// DecodeChunkRequest decodes the output of ChunkRequest.Append.
-func DecodeChunkRequest(decoder *wire.Decoder) (request ChunkRequest) {
-	decoder.Fill(request.User[:])
-	request.Blob, request.Index = decodeBlobRef(decoder), decoder.Uint32()
-	request.Offset, request.Length = decoder.Uint32(), decoder.Uint32()
-	return request
-}
-
-// Holder is a replica's confirmation that it has synced chunks.
-type Holder struct {
-	Replica wire.ReplicaID
-	// Voters are the group's voters as of the change at MembershipIndex.
-	Voters          []wire.ReplicaID
-	MembershipIndex uint64
-}
-
-// Append encodes the confirmation.
-func (h Holder) Append(buffer []byte) []byte {
-	return wire.AppendUvarint(appendReplicas(wire.AppendUint64(buffer, uint64(h.Replica)), h.Voters), h.MembershipIndex)
-}
-
-// DecodeHolder reads the output of Append.
-func DecodeHolder(payload []byte) (Holder, error) {
-	decoder := wire.NewDecoder(payload)
-	holder := Holder{Replica: wire.ReplicaID(decoder.Uint64()), Voters: decodeReplicas(decoder), MembershipIndex: decoder.Uvarint()}
-	return holder, decoder.Finish()
-}
-
-// IncludesMajority reports whether holders include more than half of voters.
-func IncludesMajority(holders, voters []wire.ReplicaID) bool {
-	holdingVoterCount := 0
-	for _, voter := range voters {
-		if slices.Contains(holders, voter) {
-			holdingVoterCount++
-		}
-	}
-	return 2*holdingVoterCount > len(voters)
 }

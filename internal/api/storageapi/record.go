@@ -3,7 +3,6 @@
 package storageapi
 
 import (
-	"context"
 	"fmt"
 	"math"
 
@@ -25,8 +24,6 @@ const (
 	MaxConfigBytes = 128 << 10
 	// MaxCommitBytes bounds an encoded Commit.
 	MaxCommitBytes = 8 << 20
-	// MaxChunkBytes bounds one chunk of a blob.
-	MaxChunkBytes = 8 << 20
 	// MaxChunkCount bounds BlobRef.ChunkCount.
 	MaxChunkCount = 1 << 20
 	// MaxScanRecords bounds one page of a scan.
@@ -62,19 +59,6 @@ type Record struct {
 	Deleted bool
 }
 
-// BlobID is the caller's random name for a blob. It survives a restore.
-type BlobID [16]byte
-
-// BlobRef refers to a sequence of immutable chunks. Take it from Upload.Finish
-// or Record.Blobs. A blob belongs to exactly one record.
-type BlobRef struct {
-	ID         BlobID
-	ChunkCount uint32
-	// Handle locates the chunks: the revision of the command that began the
-	// upload. A restore changes it, so it must not be stored inside a value.
-	Handle uint64
-}
-
 // UserConfig is a user's bucket configuration. The zero value means none.
 type UserConfig struct {
 	Revision Revision
@@ -99,7 +83,28 @@ const (
 	OperationDelete
 	// OperationDeletePrefix deletes every record whose key starts with Key.
 	OperationDeletePrefix
+
+	// The operations below need wire.ClusterVersion2, and gateways may not use them.
+
+	// OperationRelocate replaces those blobs of the record at Key that are in chunk
+	// files with their copies in Blobs, and changes nothing else but its revision.
+	OperationRelocate
+	// OperationPutRetained restores a retained record of the record at Key.
+	OperationPutRetained
+	// OperationRelocateRetained is OperationRelocate for the retained record at Key.
+	OperationRelocateRetained
+	// OperationDeleteRetained deletes the retained record at Key unless the user is held.
+	OperationDeleteRetained
 )
+
+// RetainedSuffixBytes is the length of what follows the original key in the key of
+// a retained record: one that was overwritten or deleted while its user was held.
+const RetainedSuffixBytes = 8
+
+// GetOriginalKey returns the key that a retained record had before it was replaced.
+func GetOriginalKey(retainedKey []byte) []byte {
+	return retainedKey[:max(len(retainedKey)-RetainedSuffixBytes, 0)]
+}
 
 // Mutation is one change in a Commit.
 type Mutation struct {
@@ -143,15 +148,6 @@ type Commit struct {
 	Uploads []Upload
 }
 
-// Upload is the client's handle of a blob whose chunks it has written.
-type Upload interface {
-	DescribeHolders() FinishedUpload
-	Replicate(ctx context.Context) error
-	Renew(ctx context.Context) error
-	MarkCommitted()
-	Abort()
-}
-
 // ConfigChangedError refuses a Commit whose ConfigRevision is out of date. It
 // matches wire.ErrStale.
 type ConfigChangedError struct {
@@ -187,6 +183,9 @@ type Scan struct {
 	// Since, unless zero, selects only what changed after that position,
 	// deletions included. Its cost follows the number of changes.
 	Since Position
+	// IsRetained selects the user's retained records instead of the current ones.
+	// It needs wire.ClusterVersion2, and excludes Since.
+	IsRetained bool
 }
 
 // ScanResult is one page of a scan: a consistent view as of Position.

@@ -6,48 +6,12 @@ import (
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
-// minBlobRefBytes is the shortest encoding of a BlobRef.
-const minBlobRefBytes = len(BlobID{}) + 2
-
 // ValidateKey returns wire.ErrInvalid unless key has a permitted length.
 func ValidateKey(key []byte) error {
 	if len(key) < ObjectIDBytes || len(key) > MaxKeyBytes {
 		return fmt.Errorf("key length %d is outside %d to %d: %w", len(key), ObjectIDBytes, MaxKeyBytes, wire.ErrInvalid)
 	}
 	return nil
-}
-
-// AppendBlobRefs encodes blobs. The encoding is part of the disk formats.
-func AppendBlobRefs(buffer []byte, blobs []BlobRef) []byte {
-	buffer = wire.AppendUvarint(buffer, uint64(len(blobs)))
-	for _, blob := range blobs {
-		buffer = appendBlobRef(buffer, blob)
-	}
-	return buffer
-}
-
-// DecodeBlobRefs decodes the output of AppendBlobRefs.
-func DecodeBlobRefs(decoder *wire.Decoder) []BlobRef {
-	count := decoder.Count(minBlobRefBytes)
-	if count == 0 {
-		return nil
-	}
-	blobs := make([]BlobRef, count)
-	for index := range blobs {
-		blobs[index] = decodeBlobRef(decoder)
-	}
-	return blobs
-}
-
-func appendBlobRef(buffer []byte, blob BlobRef) []byte {
-	buffer = wire.AppendUvarint(append(buffer, blob.ID[:]...), uint64(blob.ChunkCount))
-	return wire.AppendUvarint(buffer, blob.Handle)
-}
-
-func decodeBlobRef(decoder *wire.Decoder) (blob BlobRef) {
-	decoder.Fill(blob.ID[:])
-	blob.ChunkCount, blob.Handle = uint32(decoder.Uvarint()), decoder.Uvarint()
-	return blob
 }
 
 // AppendRecord encodes record. The encoding is part of the export format.

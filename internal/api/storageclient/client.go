@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/api/blobclient"
 	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/replication/transport"
@@ -25,6 +26,8 @@ type Client struct {
 	placement *placement.Watcher
 	routes    []atomic.Pointer[route]
 	readPacer pacer
+	// volumes is nil on a node that reads and writes no blobs.
+	volumes *blobclient.Client
 	// laggingChunkCount counts the chunks that were acknowledged to the caller
 	// while a replica's write of them is still in flight.
 	laggingChunkCount atomic.Int32

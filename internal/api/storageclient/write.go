@@ -44,6 +44,17 @@ func (p pendingCommand) wait(ctx context.Context) (storageapi.Revision, storagea
 	return storageapi.NewRevision(p.writes.reply.entryIndex, p.index), status, nil
 }
 
+// runCommand returns the revision of a small command once it has been applied.
+func (c *Client) runCommand(ctx context.Context, command *storageapi.Command) (storageapi.Revision, error) {
+	revision, _, err := c.enqueueCommand(command, len(command.User)).wait(ctx)
+	return revision, err
+}
+
+// sendCommand is runCommand in the background, for a command that a timeout makes up for.
+func (c *Client) sendCommand(command *storageapi.Command) {
+	go func() { _, _ = c.runCommand(context.Background(), command) }()
+}
+
 func convertStatus(status storageapi.Status) error {
 	switch status {
 	case storageapi.StatusErased:
@@ -52,6 +63,10 @@ func convertStatus(status storageapi.Status) error {
 		return storageapi.ErrConditionFailed
 	case storageapi.StatusBlobUnavailable:
 		return storageapi.ErrBlobUnavailable
+	case storageapi.StatusChunkFilesClosed:
+		return errChunkFilesClosed
+	case storageapi.StatusNotFound:
+		return wire.ErrNotFound
 	case storageapi.StatusTooManyUploads:
 		return fmt.Errorf("the partition has too many open uploads: %w", wire.ErrOverloaded)
 	default:
@@ -73,7 +88,7 @@ func (c *Client) Commit(ctx context.Context, commit *storageapi.Commit) (storage
 	for attempt := 0; ; attempt++ {
 		command := storageapi.Command{Kind: storageapi.CommandCommit, Commit: *commit}
 		for _, upload := range commit.Uploads {
-			command.FinishedUploads = append(command.FinishedUploads, upload.DescribeHolders())
+			command.FinishedUploads = append(command.FinishedUploads, upload.Describe())
 		}
 		revision, status, err := c.enqueueCommand(&command, sizeBytes).wait(ctx)
 		switch {
@@ -108,9 +123,15 @@ func (c *Client) describeConfigChange(ctx context.Context, user wire.StorageID) 
 // It returns one error per user, nil once a majority has synced that fence. It
 // is idempotent and works on all partitions in parallel. It needs the key role.
 func (c *Client) Fence(ctx context.Context, users []wire.StorageID) []error {
+	return c.runForUsers(ctx, storageapi.Command{Kind: storageapi.CommandFence}, users)
+}
+
+// runForUsers runs command once for each of users, in parallel.
+func (c *Client) runForUsers(ctx context.Context, command storageapi.Command, users []wire.StorageID) []error {
 	pending := make([]pendingCommand, len(users))
 	for index, user := range users {
-		pending[index] = c.enqueueCommand(&storageapi.Command{Kind: storageapi.CommandFence, Commit: storageapi.Commit{User: user}}, len(user))
+		command.User = user
+		pending[index] = c.enqueueCommand(&command, len(user))
 	}
 	errs := make([]error, len(users))
 	for index := range pending {

@@ -14,14 +14,20 @@ import (
 	"github.com/harbornote/shredstore/internal/storage/partition"
 )
 
+// chunkKey identifies the content of a chunk, wherever it is stored.
+type chunkKey struct {
+	blob  storageapi.BlobID
+	index uint32
+}
+
 // tally holds one user's distinct objects and chunks.
 type tally struct {
 	foundObjects, decryptedObjects map[envelope.ObjectID]bool
-	decryptedChunks                map[storageapi.ChunkID]bool
+	decryptedChunks                map[chunkKey]bool
 }
 
 func newTally() *tally {
-	return &tally{map[envelope.ObjectID]bool{}, map[envelope.ObjectID]bool{}, map[storageapi.ChunkID]bool{}}
+	return &tally{map[envelope.ObjectID]bool{}, map[envelope.ObjectID]bool{}, map[chunkKey]bool{}}
 }
 
 // target is a storage ID of an audited user. Its key is zero unless recovered.
@@ -90,7 +96,7 @@ func (d decryptor) VisitChunk(id storageapi.ChunkID, chunk []byte) error {
 	if target := d.targets[id.User]; !target.key.IsZero() {
 		firstSegment := int64(id.Index) * envelope.SegmentsPerChunk
 		if _, err := envelope.OpenSegments(nil, target.key, id.Blob.ID, firstSegment, chunk); err == nil {
-			target.decryptedChunks[id] = true
+			target.decryptedChunks[chunkKey{id.Blob.ID, id.Index}] = true
 		}
 	}
 	return d.ctx.Err()

@@ -94,9 +94,9 @@ func (a *applier) applyBatch() (uint64, error) {
 func (a *applier) applyCommand(command *storageapi.Command, revision uint64) (storageapi.Status, error) {
 	user, uploads := a.transaction.GetUser(command.User), a.transaction.GetState().Uploads
 	switch {
-	case command.Kind == storageapi.CommandAbortUpload:
-		if a.isUploadOpen(command.User, command.AbortedHandle) {
-			delete(uploads, command.AbortedHandle)
+	case command.Kind == storageapi.CommandAbortChunkFiles:
+		if a.isUploadOpen(command.User, command.Upload.Handle) {
+			delete(uploads, command.Upload.Handle)
 		}
 	case command.Kind == storageapi.CommandFence:
 		if !user.IsFenced() {
@@ -104,7 +104,7 @@ func (a *applier) applyCommand(command *storageapi.Command, revision uint64) (st
 		}
 	case user.IsFenced():
 		return storageapi.StatusErased, nil
-	case command.Kind == storageapi.CommandBeginUpload:
+	case command.Kind == storageapi.CommandBeginChunkFiles:
 		if len(uploads) >= maxOpenUploads {
 			return storageapi.StatusTooManyUploads, nil
 		}

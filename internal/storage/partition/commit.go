@@ -71,12 +71,12 @@ func (a *applier) checkUploads(command *storageapi.Command) storageapi.Status {
 
 // classifyBlobs splits the blobs that command writes into those of its uploads
 // and those that it moves from other records.
-func classifyBlobs(command *storageapi.Command) (uploaded []userBlob, moved map[storageapi.BlobRef]struct{}) {
+func classifyBlobs(command *storageapi.Command) (uploaded []userBlob, moved map[uint64]struct{}) {
 	var isUploaded map[uint64]bool
 	for index := range command.Mutations {
 		for _, blob := range command.Mutations[index].Blobs {
 			if isUploaded == nil {
-				isUploaded, moved = make(map[uint64]bool), make(map[storageapi.BlobRef]struct{})
+				isUploaded, moved = make(map[uint64]bool), make(map[uint64]struct{})
 				for _, upload := range command.FinishedUploads {
 					isUploaded[upload.Handle] = true
 				}
@@ -84,7 +84,7 @@ func classifyBlobs(command *storageapi.Command) (uploaded []userBlob, moved map[
 			if isUploaded[blob.Handle] {
 				uploaded = append(uploaded, userBlob{user: command.User, blob: blob})
 			} else {
-				moved[blob] = struct{}{}
+				moved[blob.Handle] = struct{}{}
 			}
 		}
 	}
@@ -93,13 +93,13 @@ func classifyBlobs(command *storageapi.Command) (uploaded []userBlob, moved map[
 
 // checkMovedBlobs reports whether the records that command replaces or deletes
 // own all of moved, which it empties in that case.
-func (a *applier) checkMovedBlobs(command *storageapi.Command, moved map[storageapi.BlobRef]struct{}) (bool, error) {
+func (a *applier) checkMovedBlobs(command *storageapi.Command, moved map[uint64]struct{}) (bool, error) {
 	if len(moved) == 0 {
 		return true, nil
 	}
 	removeOwned := func(item *engine.Item) bool {
 		for _, blob := range item.Blobs {
-			delete(moved, blob)
+			delete(moved, blob.Handle)
 		}
 		return len(moved) > 0
 	}

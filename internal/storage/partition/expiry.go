@@ -36,7 +36,7 @@ func (u *uploadActivity) listAborts(open map[uint64]wire.StorageID, now time.Tim
 		}
 		if u.idleSince[handle] = idleSince; now.Sub(idleSince) >= timeout {
 			aborts = append(aborts, storageapi.Command{
-				Kind: storageapi.CommandAbortUpload, Commit: storageapi.Commit{User: user}, AbortedHandle: handle,
+				Kind: storageapi.CommandAbortChunkFiles, Commit: storageapi.Commit{User: user}, Upload: storageapi.UploadDescription{Handle: handle},
 			})
 		}
 	}

@@ -1,0 +1,153 @@
+package storageclient
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/api/blobapi"
+	"github.com/harbornote/shredstore/internal/api/blobclient"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+)
+
+// renewalInterval is the least time between the renewals that chunks cause.
+const renewalInterval = time.Minute
+
+// volumeWriter implements chunkWriter. It writes to one volume until that accepts
+// no more, and tells the partition of each volume that it tries.
+type volumeWriter struct {
+	client *Client
+	header blobapi.ChunkHeader
+	// opened is closed once openErr is the outcome of CommandOpenUpload. That command
+	// is never repeated, so an upload that was aborted cannot be opened again.
+	opened  chan struct{}
+	openErr error
+
+	mutex   sync.Mutex
+	current blobapi.VolumeID
+	tried   []blobapi.VolumeID
+	// chunkVolumes holds the volume that acknowledged each chunk, or zero.
+	chunkVolumes []blobapi.VolumeID
+	renewedAt    time.Time
+}
+
+func (c *Client) beginVolumeUpload(ctx context.Context, user wire.StorageID, id storageapi.BlobID) (chunkWriter, error) {
+	volume, err := c.volumes.ChooseVolume(ctx)
+	if err != nil {
+		return nil, err
+	}
+	w := &volumeWriter{
+		client: c, header: blobapi.ChunkHeader{ChunkID: blobapi.ChunkID{Upload: blobapi.NewUploadID()}, User: user, Blob: id},
+		opened: make(chan struct{}), current: volume, tried: []blobapi.VolumeID{volume}, renewedAt: time.Now(),
+	}
+	go func() {
+		defer close(w.opened)
+		_, w.openErr = c.runCommand(context.Background(), w.newCommand(storageapi.CommandOpenUpload))
+	}()
+	return w, nil
+}
+
+func (w *volumeWriter) newCommand(kind storageapi.CommandKind) *storageapi.Command {
+	return &storageapi.Command{Kind: kind, Commit: storageapi.Commit{User: w.header.User}, Upload: w.Describe()}
+}
+
+func (w *volumeWriter) waitUntilOpen(ctx context.Context) error {
+	select {
+	case <-w.opened:
+		return w.openErr
+	case <-ctx.Done():
+		return fmt.Errorf("open upload: %w: %w", wire.ErrUnavailable, context.Cause(ctx))
+	}
+}
+
+func (w *volumeWriter) putChunk(ctx context.Context, index uint32, data []byte) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	header := w.header
+	header.Index = index
+	var closed []blobapi.VolumeID
+	for {
+		volume, err := w.selectVolume(ctx, closed)
+		if err == nil {
+			err = w.client.volumes.WriteChunk(ctx, volume, header, data)
+		}
+		switch {
+		case err == nil:
+			w.recordChunk(index, volume)
+			return w.waitUntilOpen(ctx)
+		case errors.Is(err, wire.ErrConflict):
+			return cmp.Or(w.waitUntilOpen(ctx), fmt.Errorf("upload %s expired: %w", header.Upload, wire.ErrUnavailable))
+		case errors.Is(err, blobclient.ErrVolumeClosed) && ctx.Err() == nil:
+			closed = append(closed, volume)
+		default:
+			return err
+		}
+	}
+}
+
+// selectVolume returns the volume for the next write, which is not one of closed.
+func (w *volumeWriter) selectVolume(ctx context.Context, closed []blobapi.VolumeID) (blobapi.VolumeID, error) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	isRenewalDue := time.Since(w.renewedAt) >= renewalInterval
+	if slices.Contains(closed, w.current) {
+		next, err := w.client.volumes.ChooseVolume(ctx, closed...)
+		if err != nil {
+			return 0, err
+		}
+		if w.current = next; !slices.Contains(w.tried, next) {
+			w.tried, isRenewalDue = append(w.tried, next), true
+		}
+	}
+	if isRenewalDue {
+		w.renewedAt = time.Now()
+		go func() { _ = w.Renew(context.Background()) }() // The commit or the abort names every volume again.
+	}
+	return w.current, nil
+}
+
+func (w *volumeWriter) recordChunk(index uint32, volume blobapi.VolumeID) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for len(w.chunkVolumes) <= int(index) {
+		w.chunkVolumes = append(w.chunkVolumes, 0)
+	}
+	w.chunkVolumes[index] = volume
+}
+
+func (w *volumeWriter) Finish() storageapi.BlobRef {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	blob := storageapi.BlobRef{ID: w.header.Blob, ChunkCount: uint32(len(w.chunkVolumes)), Upload: w.header.Upload}
+	for index, volume := range w.chunkVolumes {
+		if index == 0 || volume != w.chunkVolumes[index-1] {
+			blob.Extents = append(blob.Extents, blobapi.Extent{Volume: volume})
+		}
+		blob.Extents[len(blob.Extents)-1].ChunkCount++
+	}
+	return blob
+}
+
+func (w *volumeWriter) Describe() storageapi.UploadDescription {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return storageapi.UploadDescription{ID: w.header.Upload, Volumes: slices.Clip(w.tried)}
+}
+
+func (w *volumeWriter) Renew(ctx context.Context) error {
+	if err := w.waitUntilOpen(ctx); err != nil {
+		return err
+	}
+	_, err := w.client.runCommand(ctx, w.newCommand(storageapi.CommandRenewUpload))
+	return err
+}
+
+// Replicate has nothing to do, because volumes do not follow a partition's voters.
+func (w *volumeWriter) Replicate(context.Context) error { return nil }
+
+func (w *volumeWriter) abort() { w.client.sendCommand(w.newCommand(storageapi.CommandAbortUpload)) }
