@@ -2,6 +2,7 @@ package repository
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -16,9 +17,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/harbornote/shredstore/internal/sys/durable"
+	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
 const (
@@ -30,54 +29,140 @@ const (
 	// writeStepBytes bounds the repository data in the disk's queue, behind which
 	// the syncs of a log on the same disk wait.
 	writeStepBytes = 1 << 20
+	// If the group may write the root, it may also write new files and directories,
+	// whatever the umask, so that hosts with different user IDs can share a repository.
+	sharedModeBit = 0o020
+	groupModeBits = 0o070 | fs.ModeSetgid
 )
 
 type directory struct {
 	root string
+	// One of markers must exist under root, unless there are none.
+	markers []string
 	// writeMutex is held during each write of writeStepBytes.
 	writeMutex sync.Mutex
 }
 
 func newDirectory(root string) *directory { return &directory{root: filepath.Clean(root)} }
 
-func (d *directory) resolvePath(ctx context.Context, name string) (string, error) {
-	return filepath.Join(d.root, filepath.FromSlash(name)), errors.Join(ctx.Err(), validateName(name))
+// openRoot returns the handle through which one call performs all of its I/O, so
+// that a mount that changes after the check of the marker cannot redirect it.
+func (d *directory) openRoot(markers []string) (*os.Root, error) {
+	root, err := os.OpenRoot(d.root)
+	if err == nil && len(markers) > 0 {
+		for _, marker := range markers {
+			if _, err = root.Stat(marker); err == nil {
+				return root, nil
+			}
+		}
+		root.Close()
+	}
+	if errors.Is(err, fs.ErrNotExist) && len(markers) > 0 {
+		return nil, fmt.Errorf("directory %s lacks the file %s: %w", d.root, markers[0], ErrNotMounted)
+	}
+	return root, err
+}
+
+// accessFile calls access with the root, once name and the marker are checked.
+func (d *directory) accessFile(ctx context.Context, name string, access func(*os.Root) error) error {
+	if err := errors.Join(ctx.Err(), validateName(name)); err != nil {
+		return err
+	}
+	root, err := d.openRoot(d.markers)
+	if err == nil {
+		defer root.Close()
+		err = access(root)
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return newMissingFileError(name)
+	}
+	return err
 }
 
 func (d *directory) Put(ctx context.Context, name string, content []byte) error {
-	filePath, err := d.resolvePath(ctx, name)
-	if err != nil {
+	if err := errors.Join(ctx.Err(), validateName(name)); err != nil {
 		return err
 	}
-	if err := d.writeAtomically(filePath, content); err != nil {
-		return fmt.Errorf("write repository file %s: %w", name, err)
-	}
-	// Another process may have created an ancestor without syncing it yet, so
-	// all of them are synced, up to the parent of the root.
-	parent := filePath
-	for range strings.Count(name, "/") + 2 {
-		parent = filepath.Dir(parent)
-		if err := durable.SyncDirectory(vfs.Default, parent); err != nil && !errors.Is(err, fs.ErrPermission) {
-			return fmt.Errorf("sync directory of repository file %s: %w", name, err)
+	markers := d.markers
+	if len(markers) == 0 || name == markers[0] {
+		markers = nil
+		if err := d.createRoot(); err != nil {
+			return fmt.Errorf("create repository directory for file %s: %w", name, err)
 		}
+	}
+	root, err := d.openRoot(markers)
+	if err == nil {
+		defer root.Close()
+		err = d.writeAtomically(root, name, content)
+	}
+	// Another process may have created an ancestor without syncing it yet, so all of them are synced.
+	for parent := name; err == nil && parent != "."; {
+		parent = path.Dir(parent)
+		err = syncDirectory(root.Open(parent))
+	}
+	if err != nil {
+		return fmt.Errorf("write repository file %s: %w", name, err)
 	}
 	return nil
 }
 
-func (d *directory) writeAtomically(filePath string, content []byte) error {
-	if err := os.MkdirAll(filepath.Dir(filePath), 0o750); err != nil {
+func (d *directory) createRoot() error {
+	if err := os.MkdirAll(d.root, 0o750); err != nil {
 		return err
 	}
-	file, err := os.CreateTemp(filepath.Dir(filePath), temporaryPrefix)
+	return syncDirectory(os.Open(filepath.Dir(d.root)))
+}
+
+// syncDirectory takes the results of an Open. It skips a directory that it may not read.
+func syncDirectory(handle *os.File, err error) error {
+	if errors.Is(err, fs.ErrPermission) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return errors.Join(handle.Sync(), handle.Close())
+}
+
+// createDirectories is MkdirAll with a mode that the umask does not reduce.
+func createDirectories(root *os.Root, name string, mode fs.FileMode) error {
+	if _, err := root.Stat(name); !errors.Is(err, fs.ErrNotExist) || name == "." {
+		return err
+	}
+	err := createDirectories(root, path.Dir(name), mode)
+	if err == nil {
+		err = root.Mkdir(name, mode.Perm())
+	}
+	if err == nil && mode&sharedModeBit != 0 {
+		err = root.Chmod(name, mode)
+	}
+	if errors.Is(err, fs.ErrExist) {
+		return nil
+	}
+	return err
+}
+
+func (d *directory) writeAtomically(root *os.Root, name string, content []byte) error {
+	info, err := root.Stat(".")
 	if err != nil {
 		return err
 	}
-	err = d.writeInSteps(file, content)
-	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
-		err = os.Rename(file.Name(), filePath)
+	directoryMode := 0o700 | info.Mode()&groupModeBits
+	if err := createDirectories(root, path.Dir(name), directoryMode); err != nil {
+		return err
+	}
+	temporaryName := path.Join(path.Dir(name), temporaryPrefix+rand.Text())
+	file, err := root.OpenFile(temporaryName, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	if directoryMode&sharedModeBit != 0 {
+		err = file.Chmod(0o660)
+	}
+	if err = errors.Join(err, d.writeInSteps(file, content), file.Sync(), file.Close()); err == nil {
+		err = root.Rename(temporaryName, name)
 	}
 	if err != nil {
-		return errors.Join(err, os.Remove(file.Name()))
+		return errors.Join(err, root.Remove(temporaryName))
 	}
 	return nil
 }
@@ -96,40 +181,38 @@ func (d *directory) writeInSteps(file *os.File, content []byte) (err error) {
 	return err
 }
 
-func (d *directory) Get(ctx context.Context, name string) ([]byte, error) {
-	filePath, err := d.resolvePath(ctx, name)
-	if err != nil {
-		return nil, err
-	}
-	content, err := os.ReadFile(filePath)
-	return content, classifyReadError(name, err)
+func (d *directory) Get(ctx context.Context, name string) (content []byte, err error) {
+	err = d.accessFile(ctx, name, func(root *os.Root) error {
+		content, err = root.ReadFile(name)
+		return err
+	})
+	return content, err
 }
 
 func (d *directory) GetRange(ctx context.Context, name string, offset int64, length int) ([]byte, error) {
-	filePath, err := d.resolvePath(ctx, name)
-	if err != nil {
-		return nil, err
-	}
-	file, err := os.Open(filePath)
-	if err != nil {
-		return nil, classifyReadError(name, err)
-	}
-	defer file.Close()
 	content := make([]byte, length)
-	if _, err = file.ReadAt(content, offset); errors.Is(err, io.EOF) {
-		return nil, newTruncatedFileError(name, offset, length)
-	}
-	return content, classifyReadError(name, err)
-}
-
-func classifyReadError(name string, err error) error {
-	if errors.Is(err, fs.ErrNotExist) {
-		return newMissingFileError(name)
-	}
-	return err
+	err := d.accessFile(ctx, name, func(root *os.Root) error {
+		file, err := root.Open(name)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		if _, err = file.ReadAt(content, offset); errors.Is(err, io.EOF) {
+			return newTruncatedFileError(name, offset, length)
+		}
+		return err
+	})
+	return content, err
 }
 
 func (d *directory) List(ctx context.Context, prefix string) ([]File, error) {
+	root, err := d.openRoot(d.markers)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, fmt.Errorf("list %q: %w", prefix, err)
+	}
+	defer root.Close()
 	var files []File
 	visitEntry := func(name string, entry fs.DirEntry) error {
 		if entry.IsDir() {
@@ -147,7 +230,7 @@ func (d *directory) List(ctx context.Context, prefix string) ([]File, error) {
 		}
 		return err
 	}
-	err := fs.WalkDir(os.DirFS(d.root), path.Dir(prefix), func(name string, entry fs.DirEntry, err error) error {
+	err = fs.WalkDir(root.FS(), path.Dir(prefix), func(name string, entry fs.DirEntry, err error) error {
 		if err == nil {
 			err = visitEntry(name, entry)
 		}
@@ -164,29 +247,27 @@ func (d *directory) List(ctx context.Context, prefix string) ([]File, error) {
 }
 
 func (d *directory) Delete(ctx context.Context, name string) error {
-	filePath, err := d.resolvePath(ctx, name)
-	if err != nil {
+	err := d.accessFile(ctx, name, func(root *os.Root) error {
+		if err := root.Remove(name); err != nil {
+			return err
+		}
+		// Callers order their deletions, such as a manifest before its data.
+		err := syncDirectory(root.Open(path.Dir(name)))
+		if err == nil && strings.Contains(name, "/") {
+			removeIfUnused(root, path.Dir(name))
+		}
 		return err
-	}
-	if err := os.Remove(filePath); errors.Is(err, fs.ErrNotExist) {
+	})
+	if errors.Is(err, wire.ErrNotFound) {
 		return nil
-	} else if err != nil {
-		return err
 	}
-	// Callers order their deletions, such as a manifest before its data.
-	if err := durable.SyncDirectory(vfs.Default, filepath.Dir(filePath)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	if strings.Contains(name, "/") {
-		removeIfUnused(filepath.Dir(filePath))
-	}
-	return nil
+	return err
 }
 
 // removeIfUnused removes a directory that holds at most one abandoned temporary
 // file. A failure only leaves the directory in place.
-func removeIfUnused(directoryPath string) {
-	handle, err := os.Open(directoryPath)
+func removeIfUnused(root *os.Root, name string) {
+	handle, err := root.Open(name)
 	if err != nil {
 		return
 	}
@@ -196,7 +277,7 @@ func removeIfUnused(directoryPath string) {
 		if !strings.HasPrefix(entry.Name(), temporaryPrefix) || time.Since(entry.ModTime()) < abandonedFileAge {
 			return
 		}
-		_ = os.Remove(filepath.Join(directoryPath, entry.Name()))
+		_ = root.Remove(path.Join(name, entry.Name()))
 	}
-	_ = os.Remove(directoryPath)
+	_ = root.Remove(name)
 }
