@@ -11,12 +11,13 @@ import (
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/seal"
 	"github.com/harbornote/shredstore/internal/keyservice"
+	"github.com/harbornote/shredstore/internal/keyservice/archive"
 	"github.com/harbornote/shredstore/internal/node"
 )
 
 func init() {
 	registerCommand(func() *cobra.Command {
-		return newCommandGroup("key-service", "Recover the key service from the key archive", newRecoverCommand())
+		return newCommandGroup("key-service", "Recover the key service, and manage its archive", newRecoverCommand(), newConfirmArchiveCommand())
 	})
 }
 
@@ -25,6 +26,7 @@ type recoverOptions struct {
 	dataDirectory string
 	sealStore     node.KeyOptions
 	isCheck       bool
+	allowsGap     bool
 	isJSON        bool
 }
 
@@ -41,7 +43,7 @@ archive. A majority of the key nodes must succeed; the others rejoin by themselv
 With --check it is a drill that is safe beside a running key node: it rebuilds the
 state in the temporary directory, checks this host's share, and deletes the state.`,
 		Example: `  shredstore key-service recover --check --token-file key.token --seal-store tpm --tpm-device /dev/tpmrm0
-  shredstore key-service recover --token-file key.token --data-dir /var/lib/shredstore \
+  shredstore key-service recover --token-file key.token --data-dir /var/lib/shredstore/key \
     --seal-store file --seal-dir /var/lib/shredstore-seal`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return options.run(command) },
@@ -50,6 +52,7 @@ state in the temporary directory, checks this host's share, and deletes the stat
 	flags.StringVar(&options.tokenFile, "token-file", "", "the key nodes' join token, which names the backup repository")
 	flags.StringVar(&options.dataDirectory, "data-dir", "", "the key node's data directory, which must hold no replica")
 	flags.BoolVar(&options.isCheck, "check", false, "only check that this host could recover")
+	flags.BoolVar(&options.allowsGap, "allow-gap", false, "accept the loss of every change after a missing archive file")
 	flags.BoolVar(&options.isJSON, "json", false, "print JSON")
 	flags.AddFlagSet(newSealStoreFlags(&options.sealStore))
 	return command
@@ -71,11 +74,16 @@ func (o *recoverOptions) run(command *cobra.Command) error {
 		run = o.checkRecovery
 	}
 	progress := newProgressLine(command)
-	recovery, err := run(command, keyservice.RecoveryConfig{Settings: token.Settings, ReportProgress: func(doneBytes, totalBytes int64) {
-		progress.update("Read %d of %d MiB of the key archive", doneBytes>>20, totalBytes>>20)
+	recovery, err := run(command, keyservice.RecoveryConfig{Settings: token.Settings, RestoreOptions: archive.RestoreOptions{
+		AllowsGap: o.allowsGap,
+		ReportProgress: func(doneBytes, totalBytes int64) {
+			progress.update("Read %d of %d MiB of the key archive", doneBytes>>20, totalBytes>>20)
+		},
 	}})
 	progress.clear()
-	if err != nil {
+	if errors.Is(err, archive.ErrGap) {
+		return fmt.Errorf("%w; put the file back, or pass --allow-gap", err)
+	} else if err != nil {
 		return err
 	}
 	if o.isJSON {
@@ -129,6 +137,9 @@ func (o *recoverOptions) printRecovery(command *cobra.Command, recovery keyservi
 		recovery.Epoch, recovery.UserCount, recovery.ReceiptCount, recovery.PendingErasureCount)
 	if recovery.UnusedFile != "" {
 		fmt.Fprintf(output, "Warning: the archive file before %s is missing, so later changes are lost.\n", recovery.UnusedFile)
+	}
+	if recovery.IsUnconfirmed {
+		fmt.Fprintln(output, "Warning: the key service found this repository rolled back. Check that no newer one exists.")
 	}
 	fmt.Fprintf(output, "The seal store of %s opens its share. Recovery needs %d of %s.\n",
 		recovery.Name, recovery.ShareThreshold, strings.Join(recovery.Members, ", "))

@@ -2,12 +2,12 @@ package keyservice
 
 import (
 	"context"
+	"errors"
 	"math"
-	"slices"
 	"sync"
 	"time"
 
-	"github.com/harbornote/shredstore/internal/api/keyapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/keyservice/archive"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 )
@@ -16,24 +16,40 @@ const (
 	// segmentInterval bounds the tail that a recovery loses.
 	segmentInterval = 500 * time.Millisecond
 	// archivePollInterval is how soon a command that someone waits for is archived.
-	archivePollInterval   = 20 * time.Millisecond
-	archiveVerifyInterval = 5 * time.Minute
-	baseBytesPerSecond    = 200 << 20
+	archivePollInterval = 20 * time.Millisecond
+	// tailCheckInterval also separates the state's records of the archived sequence.
+	tailCheckInterval = 2 * time.Second
+	// Listings take at most 1/listingPauseRatio of the time, within these intervals.
+	listingPauseRatio  = 100
+	maxListingInterval = 5 * time.Minute
+	baseBytesPerSecond = 200 << 20
 	// rebaseBytesPerSecond applies to a base that only replaces segments, for which nothing waits.
 	rebaseBytesPerSecond = 32 << 20
+	// archiveScrubBytesPerSecond reads 22 GB a day. A file counts as at least minScrubFileBytes.
+	archiveScrubBytesPerSecond = 256 << 10
+	minScrubFileBytes          = 16 << 10
 )
 
 // archiver writes the key archive during one term.
 type archiver struct {
 	term     *term
 	advanced signal
+	// hadArchive means that an earlier release may have created the archive.
+	hadArchive bool
 
 	mutex sync.Mutex
 	// requestedSequence is the largest sequence that a caller waits for.
 	requestedSequence uint64
 	// currentAt is the last time at which every applied command was archived.
 	currentAt time.Time
+	// checkedAt is the last time at which the repository was seen to have the archive's end.
+	checkedAt time.Time
 	lastError error
+	// isCompared means that an attempt to compare the archive with the state has ended.
+	isCompared bool
+	// The term serves while isServingRequested is set and conflict is empty.
+	isServingRequested bool
+	conflict           string
 }
 
 func (a *archiver) run() {
@@ -44,9 +60,8 @@ func (a *archiver) run() {
 	}
 	a.term.retryUntilDone("write key archive", func() error {
 		err := a.writeArchive()
-		a.mutex.Lock()
-		defer a.mutex.Unlock()
-		a.lastError = err
+		a.term.logic.SetArchivedSequence(0)
+		a.updateStatus(func() { a.lastError, a.isCompared = err, true })
 		return err
 	})
 }
@@ -55,14 +70,19 @@ func (a *archiver) run() {
 func (a *archiver) writeArchive() error {
 	ctx, fail := context.WithCancelCause(a.term.ctx)
 	defer fail(nil)
-	writer, err := a.term.archive.OpenWriter(ctx, a.term.state.View().Incarnation, a.term.machine.unarchived)
-	if err != nil {
+	source := archive.Source{State: a.term.state, Buffer: a.term.machine.unarchived, HasArchive: a.hadArchive}
+	writer, err := a.term.archive.OpenWriter(ctx, source)
+	if errors.Is(err, archive.ErrDiverged) {
+		return errors.Join(err, a.recordConflict(ctx, err))
+	} else if err != nil {
 		return err
 	}
-	var bases sync.WaitGroup
-	bases.Go(func() { fail(a.writeBases(ctx, writer)) })
+	a.updateStatus(func() { a.isCompared = true })
+	var loops sync.WaitGroup
+	loops.Go(func() { fail(a.writeBases(ctx, writer)) })
+	loops.Go(func() { fail(a.checkTail(ctx, writer)) })
 	fail(a.writeSegments(ctx, writer))
-	bases.Wait()
+	loops.Wait()
 	return context.Cause(ctx)
 }
 
@@ -76,47 +96,94 @@ func (a *archiver) writeSegments(ctx context.Context, writer *archive.Writer) er
 		writtenAt = time.Now()
 		for isFull := true; isFull; {
 			var err error
-			if writtenSequence, isFull, err = writer.WriteSegment(ctx); err != nil {
+			if writtenSequence, isFull, err = writer.WriteSegment(ctx); err == nil {
+				err = a.publishProgress(ctx, writer)
+			}
+			if err != nil {
 				return err
 			}
-			a.publishProgress(writer)
 		}
 		if writer.GetArchivedSequence() >= writtenSequence {
-			a.mutex.Lock()
-			a.currentAt, a.lastError = writtenAt, nil
-			a.mutex.Unlock()
+			a.updateStatus(func() { a.currentAt = writtenAt })
 		}
 	}
 	return nil
 }
 
-func (a *archiver) writeBases(ctx context.Context, writer *archive.Writer) error {
+// checkTail measures the archive's health, and records its end in the state.
+func (a *archiver) checkTail(ctx context.Context, writer *archive.Writer) error {
+	// The record alone must not cause another one.
+	var recordSequence uint64
+	for isRunning := true; isRunning; isRunning = waitForEvent(ctx, tailCheckInterval, nil) {
+		startedAt := time.Now()
+		if err := writer.CheckTail(ctx); err != nil {
+			return err
+		}
+		a.updateStatus(func() { a.checkedAt = startedAt })
+		view := a.term.state.View()
+		if sequence := writer.GetArchivedSequence(); view.Archive.Sequence != 0 && sequence > max(view.Archive.Sequence, recordSequence) {
+			if _, err := a.term.propose(ctx, &state.RecordArchive{Sequence: sequence}); err != nil {
+				return err
+			}
+			recordSequence = view.Mark.Sequence + 1
+		}
+	}
+	return nil
+}
+
+// writeBases also verifies the archive while it needs no base.
+func (a *archiver) writeBases(ctx context.Context, writer *archive.Writer) (err error) {
 	pace := func(partBytes int) {
 		bytesPerSecond := baseBytesPerSecond
-		if writer.IsContiguous() {
+		if writer.IsContiguous() && writer.CheckHealth() == nil {
 			bytesPerSecond = rebaseBytesPerSecond
 		}
 		waitForEvent(ctx, time.Duration(partBytes)*time.Second/time.Duration(bytesPerSecond), nil)
 	}
-	var err error
-	for err == nil && ctx.Err() == nil {
-		if !a.advanced.waitUntil(ctx, archiveVerifyInterval, writer.NeedsBase) {
+	nextListingAt := time.Now().Add(tailCheckInterval)
+	for delay := time.Duration(0); err == nil && ctx.Err() == nil; {
+		switch {
+		case a.advanced.waitUntil(ctx, delay, writer.NeedsBase):
+			if err = a.publishProgress(ctx, writer); err == nil {
+				snapshot := a.term.machine.database.OpenSnapshot()
+				err = writer.WriteBase(ctx, snapshot, pace)
+				snapshot.Close()
+			}
+			if err == nil {
+				err = a.publishProgress(ctx, writer)
+			}
+		case time.Now().After(nextListingAt):
+			startedAt := time.Now()
 			err = writer.VerifyListing(ctx)
-			continue
+			nextListingAt = time.Now().Add(min(max(listingPauseRatio*time.Since(startedAt), tailCheckInterval), maxListingInterval))
+		default:
+			var sizeBytes int
+			sizeBytes, err = writer.ScrubNextFile(ctx)
+			delay = time.Duration(max(sizeBytes, minScrubFileBytes)) * time.Second / archiveScrubBytesPerSecond
 		}
-		snapshot := a.term.machine.database.OpenSnapshot()
-		err = writer.WriteBase(ctx, snapshot, pace)
-		snapshot.Close()
-		a.publishProgress(writer)
 	}
 	return err
 }
 
-func (a *archiver) publishProgress(writer *archive.Writer) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	a.term.logic.SetArchivedSequence(writer.GetArchivedSequence())
-	a.advanced.broadcast()
+// publishProgress lets the protocol rely on what writer has archived. The state first
+// learns that the archive exists, so that no later leader creates a second one.
+func (a *archiver) publishProgress(ctx context.Context, writer *archive.Writer) error {
+	view, sequence := a.term.state.View(), writer.GetArchivedSequence()
+	if sequence != 0 && view.Version >= wire.ClusterVersion2 && (view.Archive.Sequence == 0 || view.Archive.Conflict != "") {
+		if _, err := a.term.propose(ctx, &state.RecordArchive{Sequence: sequence}); err != nil {
+			return err
+		}
+	}
+	a.updateStatus(func() {
+		sequence = writer.GetArchivedSequence()
+		a.term.logic.SetArchivedSequence(sequence)
+		a.term.machine.unarchived.Trim(sequence)
+		if a.lastError = writer.CheckHealth(); sequence != 0 {
+			a.conflict = ""
+		}
+	})
+	a.term.reportProblem(ctx, "rely on the key archive", writer.CheckHealth())
+	return nil
 }
 
 // getAwaitedSequence returns the last sequence that a member or a caller waits for.
@@ -135,24 +202,4 @@ func (a *archiver) waitForSequence(ctx context.Context, sequence uint64, timeout
 	a.requestedSequence = max(a.requestedSequence, sequence)
 	a.mutex.Unlock()
 	return a.advanced.waitUntil(ctx, timeout, func() bool { return a.term.logic.GetArchivedSequence() >= sequence })
-}
-
-func (a *archiver) getStatus(view *state.View) keyapi.ArchiveStatus {
-	if a.term.archive == nil {
-		return keyapi.ArchiveStatus{}
-	}
-	archivedSequence := a.term.logic.GetArchivedSequence()
-	holders := slices.DeleteFunc(view.ListParticipants(), func(member *state.Member) bool {
-		return view.IsOutgoing(member) || (member.ShareSequence > archivedSequence && !a.term.logic.Roster.GetHealth(member).HasOlderKey)
-	})
-	status := keyapi.ArchiveStatus{Enabled: true, Recoverable: archivedSequence != 0 && len(holders) >= view.Majority()}
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	if archivedSequence < view.Mark.Sequence {
-		status.LagSeconds = time.Since(a.currentAt).Seconds()
-	}
-	if a.lastError != nil {
-		status.LastError = a.lastError.Error()
-	}
-	return status
 }

@@ -125,7 +125,7 @@ func checkStoreCluster(store *seal.Store, expected wire.ClusterID) error {
 }
 
 func openArchive(settings wire.ClusterSettings) (*archive.Archive, error) {
-	opened, err := repository.Open(settings.BackupRepository)
+	opened, err := repository.OpenCluster(settings.BackupRepository, settings.ClusterID)
 	return &archive.Archive{Repository: opened, Cluster: settings.ClusterID}, err
 }
 

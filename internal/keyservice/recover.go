@@ -17,6 +17,26 @@ import (
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 )
 
+var errNoArchive = fmt.Errorf("the cluster has no backup repository, so it has no key archive: %w", wire.ErrInvalid)
+
+// ConfirmArchive accepts the key archive's repository as this host sees it, even if
+// it is empty or rolled back. It returns nil once the leader has written a new base
+// there. If ctx ends first, the confirmation stays in effect.
+func ConfirmArchive(ctx context.Context, settings wire.ClusterSettings) error {
+	if settings.BackupRepository == "" {
+		return errNoArchive
+	}
+	target, err := openArchive(settings)
+	if err == nil {
+		err = target.Confirm(ctx)
+	}
+	for isPending := true; isPending && err == nil; {
+		waitForEvent(ctx, retryDelay, nil)
+		isPending, err = target.HasConfirmation(ctx)
+	}
+	return err
+}
+
 // RecoveryConfig configures Recover on one key node's host.
 type RecoveryConfig struct {
 	Settings wire.ClusterSettings
@@ -24,8 +44,7 @@ type RecoveryConfig struct {
 	SealStore *seal.Store
 	// DataDirectory must not hold a replica.
 	DataDirectory string
-	// ReportProgress receives the bytes read so far and their total.
-	ReportProgress func(doneBytes, totalBytes int64)
+	archive.RestoreOptions
 }
 
 // Recovery describes the state that the key archive holds.
@@ -42,6 +61,8 @@ type Recovery struct {
 	PendingErasureCount uint64   `json:"pending_erasure_count"`
 	// UnusedFile names the first archive file that follows a missing one.
 	UnusedFile string `json:"unused_file,omitempty"`
+	// IsUnconfirmed means that the key service found the repository rolled back.
+	IsUnconfirmed bool `json:"unconfirmed,omitempty"`
 }
 
 // Recover rebuilds one key node's state from the key archive, and checks that its
@@ -50,7 +71,7 @@ type Recovery struct {
 // error the data directory is as before.
 func Recover(ctx context.Context, config RecoveryConfig) (Recovery, error) {
 	if config.Settings.BackupRepository == "" {
-		return Recovery{}, fmt.Errorf("the cluster has no backup repository, so it has no key archive: %w", wire.ErrInvalid)
+		return Recovery{}, errNoArchive
 	}
 	if err := checkStoreCluster(config.SealStore, config.Settings.ClusterID); err != nil {
 		return Recovery{}, err
@@ -94,6 +115,7 @@ func prepareDirectory(ctx context.Context, config RecoveryConfig, directory stri
 		ReceiptCount:        view.ReceiptCount,
 		PendingErasureCount: view.RequestCount - view.ReceiptCount,
 		UnusedFile:          restored.UnusedFile,
+		IsUnconfirmed:       restored.IsUnconfirmed,
 	}
 	for _, signer := range view.ListSigners() {
 		recovery.Members = append(recovery.Members, signer.Name)
@@ -118,7 +140,7 @@ func restoreDatabase(ctx context.Context, config RecoveryConfig, directory strin
 		return archive.Restored{}, err
 	}
 	defer opened.Close()
-	restored, err := source.Restore(ctx, state.Config{Cluster: source.Cluster, Store: opened}, config.ReportProgress)
+	restored, err := source.Restore(ctx, state.Config{Cluster: source.Cluster, Store: opened}, config.RestoreOptions)
 	if err != nil {
 		return archive.Restored{}, err
 	}

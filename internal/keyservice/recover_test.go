@@ -18,7 +18,7 @@ func (c *testCluster) removeDataDirectories(nodes ...*testNode) {
 
 func (c *testCluster) recoverNode(node *testNode) error {
 	_, err := Recover(c.ctx, RecoveryConfig{
-		Settings: c.settings, SealStore: c.openStore(node), DataDirectory: node.dataDirectory, ReportProgress: func(_, _ int64) {},
+		Settings: c.settings, SealStore: c.openStore(node), DataDirectory: node.dataDirectory,
 	})
 	return err
 }
@@ -98,8 +98,9 @@ func TestReceiptWaitsForTheArchive(t *testing.T) {
 	if status := c.getStatus().Archive; status.LastError == "" || status.LagSeconds == 0 {
 		t.Fatalf("archive status = %+v, expected an error and a lag", status)
 	}
-	// The repository returns empty, so the leader must write a new base.
+	// The repository returns empty, so the leader must write a new base once that is confirmed.
 	testutil.RequireNoError(t, os.Remove(repository))
+	testutil.RequireNoError(t, ConfirmArchive(c.ctx, c.settings))
 	c.waitForReceipt("halina")
 	c.stopNodes(c.nodes...)
 	c.removeDataDirectories(c.nodes[0])

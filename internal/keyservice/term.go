@@ -74,7 +74,7 @@ func (r *replica) newTerm(ctx context.Context, number uint64) *term {
 	})
 	t.pacer = protocol.NewRemovalPacer(systemClock{})
 	t.creations.requests = make(chan *creationRequest, maxQueuedCreationCount)
-	t.archiver.term, t.archiver.currentAt = t, time.Now()
+	t.archiver.initialize(t)
 	return t
 }
 
@@ -99,12 +99,13 @@ func (t *term) run() {
 	if !t.retryUntilDone("store initial access key", t.storeInitialAccessKey) {
 		return
 	}
+	loops.Go(t.archiver.run)
+	if !t.archiver.startServing() {
+		return
+	}
 	t.Logger.Info("leading the key service", "term", t.number, "epoch", t.state.View().Epoch)
-	t.isServing.Store(true)
-	t.terms.changed.broadcast()
 	loops.Go(t.runSequencer)
 	loops.Go(t.runErasures)
-	loops.Go(t.archiver.run)
 	loops.Go(func() { t.retryUntilDone("scan fences", t.scanFences) })
 	<-t.ctx.Done()
 }

@@ -21,6 +21,12 @@ func (c *Cluster) getStatus() (status client.ClusterStatus, keyStatus keyapi.Sta
 	return status, keyStatus, err
 }
 
+// GetKeyStatus returns the key leader's status.
+func (c *Cluster) GetKeyStatus() (keyapi.Status, error) {
+	_, keyStatus, err := c.getStatus()
+	return keyStatus, err
+}
+
 // FindKeyLeader returns the leader of the key service, once it has one.
 func (c *Cluster) FindKeyLeader() *Node {
 	c.t.Helper()

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"strings"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup/repository"
+	"github.com/harbornote/shredstore/internal/crypto/keytree"
 	"github.com/harbornote/shredstore/internal/crypto/keytree/kvtest"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
@@ -25,14 +27,22 @@ type testReplica struct {
 	node wire.NodeID
 }
 
+// mountPoint is a repository that a test can swap.
+type mountPoint struct{ repository.Repository }
+
 func newArchive(t *testing.T) Archive {
-	opened, err := repository.Open(t.TempDir())
+	opened, err := repository.OpenCluster(t.TempDir(), wire.ClusterID{})
 	testutil.RequireNoError(t, err)
-	return Archive{Repository: opened}
+	return Archive{Repository: &mountPoint{opened}}
 }
 
 func newReplica(t *testing.T, archive Archive) *testReplica {
 	r := &testReplica{t: t, archive: archive, store: kvtest.NewStore(t)}
+	// Only a genesis, which needs seal stores, would start the first incarnation otherwise.
+	testutil.RequireNoError(t, r.store.Write([]keytree.Write{
+		{Key: []byte{0xf0}, Value: []byte(`{"incarnation":1}`)},
+		{Key: []byte{0xf1}, Value: make([]byte, binary.Size(state.Progress{}))},
+	}))
 	var err error
 	r.state, err = state.Open(state.Config{Store: r.store})
 	testutil.RequireNoError(t, err)
@@ -41,15 +51,19 @@ func newReplica(t *testing.T, archive Archive) *testReplica {
 
 func (r *testReplica) applyUpTo(sequence uint64) {
 	for next := r.state.View().Mark.Sequence + 1; next <= sequence; next++ {
-		data := state.Encode(&state.RegisterLease{Holder: state.LeaseHolder{Node: r.node, Session: fmt.Sprint(next)}})
-		_, err := r.state.Apply(next, data)
-		testutil.RequireNoError(r.t, err)
-		r.buffer.Append(data, r.state.View().Mark)
+		r.applyCommand(&state.RegisterLease{Holder: state.LeaseHolder{Node: r.node, Session: fmt.Sprint(next)}})
 	}
 }
 
+func (r *testReplica) applyCommand(command state.Command) {
+	data := state.Encode(command)
+	result, err := r.state.Apply(r.state.View().Mark.Sequence+1, data)
+	testutil.RequireNoError(r.t, errors.Join(err, result.Rejection))
+	r.buffer.Append(data, r.state.View().Mark)
+}
+
 func (r *testReplica) openWriter() (err error) {
-	r.writer, err = r.archive.OpenWriter(r.t.Context(), 1, &r.buffer)
+	r.writer, err = r.archive.OpenWriter(r.t.Context(), Source{State: r.state, Buffer: &r.buffer})
 	return err
 }
 
@@ -75,7 +89,7 @@ func startArchive(t *testing.T) *testReplica {
 }
 
 func restoreArchive(t *testing.T, archive Archive) (Restored, error) {
-	return archive.Restore(t.Context(), state.Config{Store: kvtest.NewStore(t)}, func(_, _ int64) {})
+	return archive.Restore(t.Context(), state.Config{Store: kvtest.NewStore(t)}, RestoreOptions{AllowsGap: true})
 }
 
 func requireRestoredSequence(t *testing.T, archive Archive, expected int) Restored {
@@ -101,7 +115,9 @@ func TestDeposedLeaderDoesNotDamageTheArchive(t *testing.T) {
 	}
 	requireRestoredSequence(t, leader.archive, 10)
 	leader.writeBase()
-	deposed.writeBase()
+	if err := deposed.writer.WriteBase(t.Context(), deposed.store, func(int) {}); !errors.Is(err, wire.ErrNotFound) {
+		t.Fatalf("error = %v, expected that the deposed leader misses its last file", err)
+	}
 	requireRestoredSequence(t, leader.archive, 10)
 }
 

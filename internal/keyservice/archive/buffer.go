@@ -25,6 +25,8 @@ type Buffer struct {
 	start     state.Mark
 	commands  []bufferedCommand
 	sizeBytes int
+	// archivedSequence is the largest argument of Trim.
+	archivedSequence uint64
 }
 
 // Reset empties the buffer of a state that is at mark.
@@ -49,9 +51,18 @@ func (b *Buffer) Append(data []byte, end state.Mark) {
 func (b *Buffer) Trim(archivedSequence uint64) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	b.archivedSequence = max(b.archivedSequence, archivedSequence)
 	for len(b.commands) > 0 && b.start.Sequence < archivedSequence {
 		b.dropOldest()
 	}
+}
+
+// GetArchivedSequence returns the largest sequence that any leader has reported as
+// archived since this buffer was created.
+func (b *Buffer) GetArchivedSequence() uint64 {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.archivedSequence
 }
 
 func (b *Buffer) dropOldest() {

@@ -13,6 +13,7 @@ import (
 	"slices"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/backup/repository"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 )
 
@@ -43,7 +44,9 @@ const (
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
-func getClusterPrefix(cluster wire.ClusterID) string { return "keys/" + cluster.String() + "/" }
+func getClusterPrefix(cluster wire.ClusterID) string {
+	return repository.GetKeyArchiveDirectory(cluster) + "/"
+}
 
 // file describes an archive file, as far as its name does.
 type file struct {

@@ -6,26 +6,22 @@ import (
 	"sync"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
-	"github.com/harbornote/shredstore/internal/crypto/keytree"
-	"github.com/harbornote/shredstore/internal/keyservice/state"
-)
-
-// A new base replaces the segments once they exceed one of these limits. The
-// ratio bounds both the size of the archive and the amortized cost of bases.
-const (
-	maxSegmentToBaseRatio = 2
-	minRebaseBytes        = 512 << 20
-	maxSegmentCount       = 50_000
 )
 
 // Writer continues the archive during one leadership term. A deposed leader may
 // keep writing: its files hold committed commands, and it deletes only what its
-// own base replaces. One call of WriteBase may run concurrently with the other
-// methods.
+// own base replaces. WriteSegment, CheckTail and one of the other methods that
+// take a context may run concurrently. After an error, open a new Writer.
 type Writer struct {
 	archive     Archive
 	incarnation uint64
-	buffer      *Buffer
+	source      Source
+
+	// tailMutex is held while the tail is checked or moved.
+	tailMutex sync.Mutex
+	// tail is the last file that was written. Only a repository that has it can
+	// also have every file before it. It is zero in an empty archive.
+	tail file
 
 	mutex sync.Mutex
 	// Segments cover the sequences from runStart to runEnd without a gap.
@@ -36,47 +32,36 @@ type Writer struct {
 	baseBytes        int64
 	segmentBytes     int64
 	segmentCount     int
-}
-
-// OpenWriter finds the end of the archive. It fails with wire.ErrConflict if the
-// archive holds commands that the state behind buffer lacks.
-func (a Archive) OpenWriter(ctx context.Context, incarnation uint64, buffer *Buffer) (*Writer, error) {
-	found, err := a.findChain(ctx)
-	if err != nil {
-		return nil, err
-	}
-	w := &Writer{archive: a, incarnation: incarnation, buffer: buffer}
-	if found.manifest.incarnation < incarnation {
-		return w, nil
-	}
-	mark := buffer.getMark(found.end.Sequence)
-	if found.manifest.incarnation > incarnation || (mark.Sequence <= found.end.Sequence && mark != found.end) {
-		return nil, fmt.Errorf("the key archive ends at %+v of incarnation %d, which is not in this key service's history: %w",
-			found.end, found.manifest.incarnation, wire.ErrConflict)
-	}
-	w.baseSequence, w.baseBytes = found.manifest.end.Sequence, found.baseBytes
-	w.runStart, w.runEnd, w.archivedSequence = w.baseSequence, found.end.Sequence, found.end.Sequence
-	w.segmentBytes, w.segmentCount = found.segmentBytes, len(found.segments)
-	return w, nil
+	// isUnconfirmed and isConfirming mirror the files of those names.
+	isUnconfirmed, isConfirming bool
+	// isDamaged means that a file of the chain fails its checksum.
+	isDamaged bool
+	// unscrubbed are the files that ScrubNextFile has yet to read in this pass.
+	unscrubbed []file
 }
 
 // GetArchivedSequence returns the sequence that a restore is known to reach in
-// this incarnation, or zero.
+// this incarnation, or zero. If CheckHealth fails, it is zero.
 func (w *Writer) GetArchivedSequence() uint64 {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	if w.isUnconfirmed || w.isDamaged {
+		return 0
+	}
 	return w.archivedSequence
 }
 
-// VerifyListing fails with wire.ErrNotFound if archived files have disappeared.
-// It must not run concurrently with WriteBase.
-func (w *Writer) VerifyListing(ctx context.Context) error {
-	expected := w.GetArchivedSequence()
-	found, err := w.archive.findChain(ctx)
-	if err == nil && found.end.Sequence < expected {
-		err = fmt.Errorf("the key archive ends at sequence %d, expected %d: %w", found.end.Sequence, expected, wire.ErrNotFound)
+// CheckHealth returns why nothing may rely on the archive although it can be written.
+func (w *Writer) CheckHealth() error {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	switch {
+	case w.isUnconfirmed:
+		return ErrUnconfirmed
+	case w.isDamaged:
+		return fmt.Errorf("a new base replaces a damaged file of the key archive: %w", wire.ErrCorrupt)
 	}
-	return err
+	return nil
 }
 
 // IsContiguous reports whether the segments continue a base without a gap.
@@ -98,10 +83,13 @@ func (w *Writer) advanceArchivedSequence() {
 // WriteSegment archives the next buffered commands, if there are any. It returns
 // the last written sequence, and whether it stopped at the size limit of a segment.
 func (w *Writer) WriteSegment(ctx context.Context) (sequence uint64, isFull bool, err error) {
-	start, end, body := w.buffer.readSegment(w.runEnd, maxSegmentBytes)
+	start, end, body := w.source.Buffer.readSegment(w.runEnd, maxSegmentBytes)
 	if len(body) > 0 {
 		segment := file{kind: KindSegment, incarnation: w.incarnation, start: start, end: end}
 		if err := w.archive.writeFile(ctx, segment, body); err != nil {
+			return 0, false, err
+		}
+		if err := w.moveTail(ctx, segment); err != nil {
 			return 0, false, err
 		}
 	}
@@ -115,56 +103,4 @@ func (w *Writer) WriteSegment(ctx context.Context) (sequence uint64, isFull bool
 	w.segmentCount += min(len(body), 1)
 	w.advanceArchivedSequence()
 	return end.Sequence, len(body) >= maxSegmentBytes, nil
-}
-
-// NeedsBase reports whether the segments have a gap or exceed their limits.
-func (w *Writer) NeedsBase() bool {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	return !w.isContiguous() || w.segmentCount > maxSegmentCount ||
-		w.segmentBytes > max(minRebaseBytes, maxSegmentToBaseRatio*w.baseBytes)
-}
-
-// WriteBase archives snapshot, which must not change, and then deletes the files
-// that it replaces. It calls pace after each part.
-func (w *Writer) WriteBase(ctx context.Context, snapshot keytree.Store, pace func(partBytes int)) error {
-	view, err := state.ReadView(snapshot)
-	if err != nil {
-		return err
-	}
-	var baseBytes int64
-	part := file{kind: KindBasePart, incarnation: w.incarnation, end: view.Mark}
-	err = state.Export(snapshot, func(chunk []byte) error {
-		err := w.archive.writeFile(ctx, part, chunk)
-		part.partIndex++
-		baseBytes += int64(len(chunk))
-		pace(len(chunk))
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	manifest := file{kind: KindManifest, incarnation: w.incarnation, end: view.Mark, partIndex: part.partIndex}
-	if err := w.archive.writeFile(ctx, manifest, nil); err != nil {
-		return err
-	}
-	w.mutex.Lock()
-	w.baseSequence, w.baseBytes, w.segmentBytes, w.segmentCount = view.Mark.Sequence, baseBytes, 0, 0
-	w.advanceArchivedSequence()
-	w.mutex.Unlock()
-	return w.archive.deleteReplaced(ctx, manifest)
-}
-
-func (a Archive) deleteReplaced(ctx context.Context, manifest file) error {
-	var replaced []file
-	err := a.visitFiles(ctx, func(parsed file, _ int64) {
-		isCovered := parsed.end.Sequence < manifest.end.Sequence || (parsed.kind == KindSegment && parsed.end == manifest.end)
-		if parsed.incarnation < manifest.incarnation || (parsed.incarnation == manifest.incarnation && isCovered) {
-			replaced = append(replaced, parsed)
-		}
-	})
-	for index := 0; index < len(replaced) && err == nil; index++ {
-		err = a.Repository.Delete(ctx, replaced[index].getName(a.Cluster))
-	}
-	return err
 }

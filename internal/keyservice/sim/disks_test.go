@@ -2,15 +2,11 @@ package sim
 
 import (
 	"bytes"
-	"context"
 	"maps"
 	"slices"
-	"strings"
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/harbornote/shredstore/internal/api/wire"
-	"github.com/harbornote/shredstore/internal/backup/repository"
 	"github.com/harbornote/shredstore/internal/crypto/keytree"
 	"github.com/harbornote/shredstore/internal/crypto/seal"
 	"github.com/harbornote/shredstore/internal/crypto/seal/sealtest"
@@ -87,49 +83,4 @@ func (m memoryStore) exportRecords() (exported []byte) {
 		return nil
 	}))
 	return exported
-}
-
-// memoryRepository implements the methods of repository.Repository that the key
-// archive calls.
-type memoryRepository struct {
-	repository.Repository
-	files map[string][]byte
-}
-
-func (m *memoryRepository) Put(_ context.Context, name string, content []byte) error {
-	m.files[name] = content
-	return nil
-}
-
-func (m *memoryRepository) Get(_ context.Context, name string) ([]byte, error) {
-	if m.files[name] == nil {
-		return nil, wire.ErrNotFound
-	}
-	return m.files[name], nil
-}
-
-func (m *memoryRepository) List(_ context.Context, prefix string) (files []repository.File, _ error) {
-	for _, name := range slices.Sorted(maps.Keys(m.files)) {
-		if strings.HasPrefix(name, prefix) {
-			files = append(files, repository.File{Name: name, SizeBytes: int64(len(m.files[name]))})
-		}
-	}
-	return files, nil
-}
-
-// nodeRepository is the repository as one node writes it, with crashes.
-type nodeRepository struct {
-	*memoryRepository
-	writer *node
-}
-
-func (r nodeRepository) Put(ctx context.Context, name string, content []byte) error {
-	r.writer.passCrashPoint()
-	return r.memoryRepository.Put(ctx, name, content)
-}
-
-func (r nodeRepository) Delete(_ context.Context, name string) error {
-	r.writer.passCrashPoint()
-	delete(r.files, name)
-	return nil
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/crypto/seal"
 	"github.com/harbornote/shredstore/internal/crypto/seal/sealtest"
+	"github.com/harbornote/shredstore/internal/keyservice/archive"
 	"github.com/harbornote/shredstore/internal/keyservice/protocol"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 )
@@ -171,7 +172,7 @@ func (n *node) loseSealKeys() {
 // recoverFromArchive loses every data directory and follows keyservice.Recover.
 func (s *simulator) recoverFromArchive() {
 	records := memoryStore{}
-	restored := requireValue(s.archive.Restore(context.Background(), s.newStateConfig(records), func(_, _ int64) {}))
+	restored := requireValue(s.archive.Restore(context.Background(), s.newStateConfig(records), archive.RestoreOptions{AllowsGap: true}))
 	view := restored.State.View()
 	s.traceEvent("recovery from sequence %d", view.Mark.Sequence)
 	s.faults.recoveryCount++

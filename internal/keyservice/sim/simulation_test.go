@@ -79,7 +79,9 @@ func (m faultMix) runScenario(s *simulator) {
 
 func TestPromisesHoldUnderRandomFaults(t *testing.T) { defaultMix.runSeeds(t) }
 
-func (m faultMix) runSeeds(t *testing.T) {
+func (m faultMix) runSeeds(t *testing.T) { runScenarioSeeds(t, m.runScenario) }
+
+func runScenarioSeeds(t *testing.T, scenario func(*simulator)) {
 	firstSeed, seedCount := uint64(0), uint64(15)
 	if seed, err := strconv.ParseUint(os.Getenv(seedVariable), 10, 64); err == nil {
 		firstSeed, seedCount = seed, 1
@@ -88,7 +90,7 @@ func (m faultMix) runSeeds(t *testing.T) {
 		seedCount = 300
 	}
 	for seed := firstSeed; seed < firstSeed+seedCount; seed++ {
-		if err := runSimulation(t, seed, plantedBug{}, m.runScenario); err != nil {
+		if err := runSimulation(t, seed, plantedBug{}, scenario); err != nil {
 			t.Error(err)
 		}
 	}

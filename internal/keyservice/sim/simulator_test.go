@@ -60,6 +60,8 @@ type simulator struct {
 	now       time.Duration
 	isTracing bool
 	bug       plantedBug
+	// recordsArchive makes leaders propose state.RecordArchive.
+	recordsArchive bool
 
 	network    network
 	faults     faultInjector

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"context"
 	"slices"
 	"time"
 
@@ -14,10 +13,7 @@ import (
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 )
 
-const (
-	leaderStepInterval = 50 * time.Millisecond
-	rebaseProbability  = 0.005
-)
+const leaderStepInterval = 50 * time.Millisecond
 
 type pendingRead struct {
 	context string
@@ -196,26 +192,6 @@ func (t *term) runErasures() {
 		}
 		t.logic.Erasures.FinishFence(batch, isCommitted)
 	}
-}
-
-func (t *term) writeArchive() {
-	if t.now < t.faults.archiveDownUntil {
-		return
-	}
-	ctx, target := context.Background(), archive.Archive{Repository: nodeRepository{t.repository, t.node}, Cluster: clusterID}
-	if t.writer == nil {
-		// This fails if a newer leader has already written.
-		if t.writer, t.problem = target.OpenWriter(ctx, t.state.View().Incarnation, &t.unarchived); t.writer == nil {
-			return
-		}
-	}
-	_, _, err := t.writer.WriteSegment(ctx)
-	requireNoError(err)
-	if t.writer.NeedsBase() || t.drawChance(rebaseProbability) {
-		requireNoError(t.writer.WriteBase(ctx, t.records, func(int) {}))
-	}
-	t.logic.SetArchivedSequence(t.writer.GetArchivedSequence())
-	t.unarchived.Trim(t.writer.GetArchivedSequence())
 }
 
 func (t *term) acceptReport(report protocol.Report) (isSuperseded bool) {

@@ -44,6 +44,7 @@ var commandTypes = []reflect.Type{
 	reflect.TypeFor[RevokeAccessKey](),
 	// The commands below need wire.ClusterVersion2.
 	reflect.TypeFor[RaiseVersion](),
+	reflect.TypeFor[RecordArchive](),
 }
 
 // Encode returns the log entry of command: a format version, a kind and a body.

@@ -66,6 +66,7 @@ func (c *Reincarnate) apply(tx *transaction) (any, error) {
 		return nil, fmt.Errorf("incarnation %d cannot follow %d: %w", c.Incarnation, tx.next.Incarnation, wire.ErrStale)
 	}
 	control := tx.editControl()
+	control.Archive.OriginIncarnation, control.Archive.OriginSequence = control.Incarnation, tx.View().Mark.Sequence
 	control.startIncarnation(c.Incarnation)
 	control.NeedsFenceScan = true
 	for _, moved := range c.Addresses {

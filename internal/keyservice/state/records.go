@@ -22,6 +22,8 @@ const (
 	listingPrefix                // Key: chunk index. Value: encrypted user IDs.
 	usagePrefix                  // Key: access key ID. Value: accessKeyUsage.
 
+	checksumPrefix = 0x80 // Key: Mark.Sequence. Value: Mark.Checksum.
+
 	controlPrefix = 0xf0 // Value: Control in JSON.
 	// The progress record sorts last, so an interrupted import lacks it.
 	progressPrefix = 0xf1 // Value: Progress.

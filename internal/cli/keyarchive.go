@@ -1,0 +1,47 @@
+package cli
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/harbornote/shredstore/internal/keyservice"
+	"github.com/harbornote/shredstore/internal/node"
+)
+
+func newConfirmArchiveCommand() *cobra.Command {
+	var tokenFile string
+	var isConfirmed bool
+	command := &cobra.Command{
+		Use:   "confirm-archive --token-file FILE",
+		Short: "Accept a new, emptied or rolled-back repository as the key archive",
+		Long: `The key service relies on no repository that lacks files which it wrote, because the
+cause may be a missing mount. If the old contents are gone for good, run this command
+on a host that sees the right repository. The key leader then writes the whole archive
+again, and erasures continue. The command returns when that is done.`,
+		Example: "  shredstore key-service confirm-archive --token-file key.token",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if tokenFile == "" {
+				return newUsageError("--token-file is required")
+			}
+			token, err := node.ReadTokenFile(tokenFile)
+			if err == nil && !isConfirmed {
+				err = confirmAction(command, fmt.Sprintf("After the next erasure no other copy of the key archive will open. "+
+					"Is %s mounted, and the repository that a recovery would read?", token.Settings.BackupRepository))
+			}
+			if err != nil {
+				return err
+			}
+			fmt.Fprintln(command.ErrOrStderr(), "Waiting for the key leader to write the archive. It must see the same repository as this host.")
+			if err := keyservice.ConfirmArchive(command.Context(), token.Settings); err != nil {
+				return err
+			}
+			fmt.Fprintln(command.OutOrStdout(), "The key archive is complete.")
+			return nil
+		},
+	}
+	command.Flags().StringVar(&tokenFile, "token-file", "", "the key nodes' join token, which names the backup repository")
+	command.Flags().BoolVar(&isConfirmed, "yes", false, "do not ask for confirmation")
+	return command
+}

@@ -1,0 +1,112 @@
+package archive
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/backup/repository"
+	"github.com/harbornote/shredstore/internal/crypto/keytree"
+	"github.com/harbornote/shredstore/internal/keyservice/state"
+)
+
+// A new base replaces the segments once they exceed one of these limits. The
+// ratio bounds both the size of the archive and the amortized cost of bases.
+const (
+	maxSegmentToBaseRatio = 2
+	minRebaseBytes        = 512 << 20
+	maxSegmentCount       = 50_000
+)
+
+// NeedsBase reports whether the chain has a gap or damage, exceeds its limits, or
+// was just confirmed.
+func (w *Writer) NeedsBase() bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return !w.isContiguous() || w.isDamaged || w.isConfirming || w.segmentCount > maxSegmentCount ||
+		w.segmentBytes > max(minRebaseBytes, maxSegmentToBaseRatio*w.baseBytes)
+}
+
+// WriteBase archives snapshot, which must not change, and then deletes the files
+// that it replaces. It calls pace after each part.
+func (w *Writer) WriteBase(ctx context.Context, snapshot keytree.Store, pace func(partBytes int)) error {
+	view, err := state.ReadView(snapshot)
+	if err != nil {
+		return err
+	}
+	var baseBytes int64
+	part := file{kind: KindBasePart, incarnation: w.incarnation, end: view.Mark}
+	err = state.Export(snapshot, func(chunk []byte) error {
+		err := w.archive.writeFile(ctx, part, chunk)
+		part.partIndex++
+		baseBytes += int64(len(chunk))
+		pace(len(chunk))
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	manifest := file{kind: KindManifest, incarnation: w.incarnation, end: view.Mark, partIndex: part.partIndex}
+	found, err := w.completeBase(ctx, manifest)
+	if err != nil {
+		return err
+	}
+	w.mutex.Lock()
+	w.baseSequence, w.baseBytes, w.segmentBytes, w.segmentCount = view.Mark.Sequence, baseBytes, 0, 0
+	w.isUnconfirmed, w.isConfirming, w.isDamaged, w.unscrubbed = found.isUnconfirmed, false, false, nil
+	w.advanceArchivedSequence()
+	w.mutex.Unlock()
+	if found.isUnconfirmed {
+		return nil
+	}
+	for _, replaced := range listReplaced(found.files, manifest, view.Archive) {
+		if err := w.archive.Repository.Delete(ctx, replaced.getName(w.archive.Cluster)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// completeBase writes manifest, and returns a listing in which its base is complete.
+func (w *Writer) completeBase(ctx context.Context, manifest file) (found listing, err error) {
+	// A complete base would hide that the repository was rolled back.
+	if err := w.moveTail(ctx, file{}); err != nil {
+		return found, err
+	}
+	if err := w.archive.writeFile(ctx, manifest, nil); err != nil {
+		return found, err
+	}
+	if found, err = w.archive.listFiles(ctx); err != nil {
+		return found, err
+	}
+	if compareEnds(found.manifest, manifest) < 0 {
+		return found, fmt.Errorf("the base of %s is incomplete: %w", manifest.getName(w.archive.Cluster), wire.ErrNotFound)
+	}
+	if err = w.moveTail(ctx, manifest); err == nil && !found.isUnconfirmed {
+		err = repository.WriteMarker(ctx, w.archive.Repository, w.archive.Cluster)
+	}
+	if err != nil || !w.isConfirming {
+		return found, err
+	}
+	if err := w.archive.Repository.Delete(ctx, w.archive.getUnconfirmedName()); err != nil {
+		return found, err
+	}
+	found.isUnconfirmed = false
+	return found, w.archive.Repository.Delete(ctx, w.archive.getConfirmationName())
+}
+
+// listReplaced returns the files whose every command the base of manifest holds. An
+// earlier incarnation qualifies only if the last recovery used all of it: a file after
+// a gap may hold the only copy of a user's key, and needs the files before it.
+func listReplaced(files []file, manifest file, record state.ArchiveRecord) []file {
+	isOriginReplaced := !slices.ContainsFunc(files, func(stored file) bool {
+		return stored.kind != KindBasePart && stored.incarnation == record.OriginIncarnation && stored.end.Sequence > record.OriginSequence
+	})
+	return slices.DeleteFunc(files, func(stored file) bool {
+		if stored.incarnation != manifest.incarnation {
+			return stored.incarnation != record.OriginIncarnation || !isOriginReplaced
+		}
+		return stored.end.Sequence >= manifest.end.Sequence && (stored.kind != KindSegment || stored.end != manifest.end)
+	})
+}

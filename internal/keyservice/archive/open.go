@@ -1,0 +1,137 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/backup/repository"
+	"github.com/harbornote/shredstore/internal/keyservice/state"
+)
+
+var (
+	// ErrDiverged means that the archive holds commands that a state lacks. Either
+	// the state's leader is deposed, or every key node was rolled back.
+	ErrDiverged = fmt.Errorf("every key node was rolled back, so the key service does not serve; "+
+		"recover from the archive with 'shredstore key-service recover': %w", wire.ErrConflict)
+	// ErrUnconfirmed means that the repository may not be the one that a recovery would read.
+	ErrUnconfirmed = fmt.Errorf("the repository lacked archive files that it once held, so no seal key is destroyed on its account; "+
+		"mount the current one, or accept this one with 'shredstore key-service confirm-archive': %w", wire.ErrUnavailable)
+)
+
+// getUnconfirmedName names the file that a leader leaves in a rolled-back repository.
+// The leader brings that repository up to date, but neither it nor its successors
+// rely on it, because the real one may return.
+func (a Archive) getUnconfirmedName() string { return getClusterPrefix(a.Cluster) + "unconfirmed" }
+
+func (a Archive) getConfirmationName() string { return getClusterPrefix(a.Cluster) + "confirmed" }
+
+// Confirm accepts the repository as this host sees it, even if it is empty or was
+// rolled back. The leader then writes a new base and relies on it.
+func (a Archive) Confirm(ctx context.Context) error {
+	if err := repository.WriteMarker(ctx, a.Repository, a.Cluster); err != nil {
+		return err
+	}
+	return a.Repository.Put(ctx, a.getConfirmationName(), []byte("An administrator has accepted this repository.\n"))
+}
+
+// HasConfirmation reports whether the leader has yet to complete a call of Confirm.
+func (a Archive) HasConfirmation(ctx context.Context) (bool, error) {
+	_, err := a.Repository.Get(ctx, a.getConfirmationName())
+	if errors.Is(err, wire.ErrNotFound) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// Source is the history that a Writer archives.
+type Source struct {
+	State  *state.State
+	Buffer *Buffer
+	// HasArchive means that the archive exists even if State has no record of it, as
+	// in a cluster that an earlier release created.
+	HasArchive bool
+}
+
+// getExpectedSequence returns a sequence that the archive is known to have held. It
+// is zero only if the archive has yet to be created.
+func (s Source) getExpectedSequence() uint64 {
+	record := s.State.View().Archive
+	expected := max(record.Sequence, record.OriginSequence, s.Buffer.GetArchivedSequence())
+	if s.HasArchive {
+		return max(expected, 1)
+	}
+	return expected
+}
+
+// checkAncestry fails with ErrDiverged unless every file ends at a mark of this history.
+func (s Source) checkAncestry(found listing) error {
+	view := s.State.View()
+	for _, stored := range found.files {
+		if stored.incarnation < view.Incarnation || (stored.incarnation == view.Incarnation && stored.end.Sequence < view.Archive.Sequence) {
+			continue
+		}
+		mark, isKnown, err := s.State.GetMark(stored.end.Sequence)
+		if err != nil {
+			return err
+		}
+		if !isKnown {
+			mark = s.Buffer.getMark(stored.end.Sequence)
+		}
+		isForeign := stored.end.Sequence > view.Mark.Sequence || (mark.Sequence == stored.end.Sequence && mark != stored.end)
+		if isForeign || stored.incarnation > view.Incarnation {
+			return fmt.Errorf("the key archive reaches sequence %d of incarnation %d, which is not in this key service's history: %w",
+				found.latest.end.Sequence, found.latest.incarnation, ErrDiverged)
+		}
+	}
+	return nil
+}
+
+// isRolledBack reports whether no complete base or segment of found holds the command
+// at expectedSequence. A later file proves nothing, because a leader may have written
+// it just before it noticed the rollback.
+func isRolledBack(found listing, view *state.View, expectedSequence uint64) bool {
+	needsCurrentIncarnation := view.Archive.OriginSequence != 0 && expectedSequence > view.Archive.OriginSequence
+	return expectedSequence != 0 && !slices.ContainsFunc(found.files, func(stored file) bool {
+		return (stored == found.manifest || stored.kind == KindSegment) && stored.start.Sequence < expectedSequence &&
+			expectedSequence <= stored.end.Sequence && (stored.incarnation == view.Incarnation || !needsCurrentIncarnation)
+	})
+}
+
+// OpenWriter compares the archive with source and finds its end. It creates the
+// archive only for a source that never had one.
+func (a Archive) OpenWriter(ctx context.Context, source Source) (*Writer, error) {
+	view, expectedSequence := source.State.View(), source.getExpectedSequence()
+	found, err := a.listFiles(ctx)
+	if errors.Is(err, repository.ErrNotMounted) && expectedSequence == 0 {
+		err = repository.WriteMarker(ctx, a.Repository, a.Cluster)
+	} else if err == nil && isRolledBack(found, view, expectedSequence) {
+		// A listing is not atomic, and another leader may have replaced the base during it.
+		found, err = a.listFiles(ctx)
+	}
+	if err == nil {
+		err = source.checkAncestry(found)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if isRolledBack(found, view, expectedSequence) && !found.isUnconfirmed {
+		note := fmt.Appendf(nil, "This key archive lacked the change at sequence %d.\n", expectedSequence)
+		if err := a.Repository.Put(ctx, a.getUnconfirmedName(), note); err != nil {
+			return nil, err
+		}
+		found.isUnconfirmed = true
+	}
+	w := &Writer{
+		archive: a, source: source, incarnation: view.Incarnation, tail: found.latest,
+		isUnconfirmed: found.isUnconfirmed, isConfirming: found.hasConfirmation,
+	}
+	if found.manifest.incarnation == view.Incarnation {
+		w.baseSequence, w.baseBytes = found.manifest.end.Sequence, found.baseBytes
+		w.runStart, w.runEnd, w.archivedSequence = w.baseSequence, found.end.Sequence, found.end.Sequence
+		w.segmentBytes, w.segmentCount = found.segmentBytes, len(found.segments)
+	}
+	return w, nil
+}

@@ -1,0 +1,124 @@
+package archive
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"sync"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/keyservice/state"
+)
+
+// maxFetchCount bounds the files that a restore has requested and not yet applied.
+// A file has at most about maxSegmentBytes.
+const maxFetchCount = 32
+
+// ErrGap means that the archive has files that follow a missing one.
+var ErrGap = fmt.Errorf("the key archive has a gap: %w", wire.ErrNotFound)
+
+// RestoreOptions configure Restore.
+type RestoreOptions struct {
+	// AllowsGap accepts the state before a missing file, instead of ErrGap.
+	AllowsGap bool
+	// ReportProgress, if set, receives the bytes read so far and their total.
+	ReportProgress func(doneBytes, totalBytes int64)
+}
+
+// Restored is a state that was read from the archive.
+type Restored struct {
+	// State has the applied index 0, as the start of a new Raft group.
+	State *state.State
+	// UnusedFile names the first file that follows a missing one, if any.
+	UnusedFile string
+	// IsUnconfirmed means that the key service found this repository rolled back.
+	IsUnconfirmed bool
+}
+
+// Restore fills the empty store of config with the newest archived state.
+func (a Archive) Restore(ctx context.Context, config state.Config, options RestoreOptions) (restored Restored, err error) {
+	found, err := a.listFiles(ctx)
+	if err != nil {
+		return Restored{}, err
+	}
+	if found.manifest.kind == 0 {
+		return Restored{}, fmt.Errorf("the repository has no complete base of the key archive under %s: %w", getClusterPrefix(a.Cluster), wire.ErrNotFound)
+	}
+	if unused, hasGap := found.findUnusedFile(); hasGap {
+		if restored.UnusedFile = unused.getName(a.Cluster); !options.AllowsGap {
+			return Restored{}, fmt.Errorf("the archive file before %s is missing, so the changes from sequence %d to %d would be lost: %w",
+				restored.UnusedFile, found.end.Sequence+1, found.latest.end.Sequence, ErrGap)
+		}
+	}
+	var doneBytes int64
+	for fetched := range a.fetchFiles(ctx, found.listChainFiles()) {
+		if err := restored.applyFile(config, fetched, found.manifest.partIndex); err != nil {
+			return Restored{}, err
+		}
+		if doneBytes += int64(len(fetched.body)); options.ReportProgress != nil {
+			options.ReportProgress(doneBytes, found.baseBytes+found.segmentBytes)
+		}
+	}
+	if restored.State == nil {
+		return Restored{}, fmt.Errorf("key archive file %s names no base part: %w", found.manifest.getName(a.Cluster), wire.ErrCorrupt)
+	}
+	restored.IsUnconfirmed = found.isUnconfirmed
+	_, err = restored.State.Apply(0, nil)
+	return restored, err
+}
+
+type fetchedFile struct {
+	file
+	body []byte
+	err  error
+}
+
+// fetchFiles reads files concurrently and yields them in order.
+func (a Archive) fetchFiles(ctx context.Context, files []file) iter.Seq[fetchedFile] {
+	return func(yield func(fetchedFile) bool) {
+		var fetches sync.WaitGroup
+		defer fetches.Wait()
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		var results []chan fetchedFile
+		for ; len(files)+len(results) > 0; results = results[1:] {
+			for ; len(files) > 0 && len(results) < maxFetchCount; files = files[1:] {
+				fetched, result := fetchedFile{file: files[0]}, make(chan fetchedFile, 1)
+				results = append(results, result)
+				fetches.Go(func() {
+					fetched.body, fetched.err = a.readFile(ctx, fetched.file)
+					result <- fetched
+				})
+			}
+			if !yield(<-results[0]) {
+				return
+			}
+		}
+	}
+}
+
+// applyFile opens r.State after the last of the base's partCount parts.
+func (r *Restored) applyFile(config state.Config, fetched fetchedFile, partCount int) (err error) {
+	switch {
+	case fetched.err != nil || fetched.kind == KindManifest:
+		return fetched.err
+	case fetched.kind == KindSegment && r.State != nil:
+		err = replaySegment(r.State, fetched)
+	case fetched.kind == KindBasePart:
+		if err = state.ImportChunk(config.Store, fetched.body); err == nil && fetched.partIndex == partCount-1 {
+			r.State, err = state.Open(config)
+		}
+	}
+	if err == nil && r.State != nil && r.State.View().Mark != fetched.end {
+		err = fmt.Errorf("key archive file %s belongs to another history: %w", fetched.getName(config.Cluster), wire.ErrCorrupt)
+	}
+	return err
+}
+
+func replaySegment(current *state.State, segment fetchedFile) error {
+	commands, err := DecodeSegment(segment.body)
+	for index := current.View().Mark.Sequence - segment.start.Sequence; index < uint64(len(commands)) && err == nil; index++ {
+		_, err = current.Apply(0, commands[index])
+	}
+	return err
+}

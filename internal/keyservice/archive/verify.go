@@ -1,0 +1,77 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+)
+
+var errConfirmed = errors.New("an administrator has confirmed the repository")
+
+// moveTail checks that the repository still has the tail, which shows that written,
+// unless it is zero, went to the repository that has the earlier files.
+func (w *Writer) moveTail(ctx context.Context, written file) error {
+	w.tailMutex.Lock()
+	defer w.tailMutex.Unlock()
+	if w.tail.kind != 0 {
+		if _, err := w.archive.Repository.GetRange(ctx, w.tail.getName(w.archive.Cluster), 0, 1); err != nil && !errors.Is(err, wire.ErrCorrupt) {
+			return fmt.Errorf("read the end of the key archive: %w", err)
+		}
+	}
+	// A base replaces the segment that ends at its mark.
+	if order := compareEnds(written, w.tail); order > 0 || (order == 0 && written.kind == KindManifest) {
+		w.tail = written
+	}
+	return nil
+}
+
+// CheckTail fails if the repository is unavailable or rolled back, or if Confirm was
+// called. It reads two files at most.
+func (w *Writer) CheckTail(ctx context.Context) error {
+	w.mutex.Lock()
+	isConfirming := w.isConfirming
+	w.mutex.Unlock()
+	hasConfirmation, err := w.archive.HasConfirmation(ctx)
+	if err != nil {
+		return err
+	}
+	if hasConfirmation && !isConfirming {
+		return errConfirmed
+	}
+	return w.moveTail(ctx, file{})
+}
+
+// VerifyListing fails with wire.ErrNotFound if archived files have disappeared.
+func (w *Writer) VerifyListing(ctx context.Context) error {
+	expected := w.GetArchivedSequence()
+	found, err := w.archive.listFiles(ctx)
+	if err == nil && expected != 0 && (found.end.Sequence < expected || found.manifest.incarnation < w.incarnation) {
+		err = fmt.Errorf("the key archive ends at sequence %d, expected %d: %w", found.end.Sequence, expected, wire.ErrNotFound)
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if len(w.unscrubbed) == 0 {
+		w.unscrubbed = found.listChainFiles()
+	}
+	return err
+}
+
+// ScrubNextFile checks the content of the next file that VerifyListing found, and
+// returns its size, or zero if none remains. Damage makes NeedsBase true.
+func (w *Writer) ScrubNextFile(ctx context.Context) (sizeBytes int, err error) {
+	w.mutex.Lock()
+	unscrubbed := w.unscrubbed
+	w.mutex.Unlock()
+	if len(unscrubbed) == 0 {
+		return 0, nil
+	}
+	body, err := w.archive.readFile(ctx, unscrubbed[0])
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.unscrubbed = unscrubbed[1:]; errors.Is(err, wire.ErrCorrupt) {
+		w.isDamaged, err = true, nil
+	}
+	return len(body), err
+}

@@ -1,0 +1,100 @@
+package keyservice
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/api/keyapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/keyservice/state"
+)
+
+const (
+	// comparisonTimeout bounds how long a slow repository delays a cold start.
+	comparisonTimeout = 10 * time.Second
+	// maxTailCheckAge is how long a read of the archive's end proves it recoverable.
+	maxTailCheckAge = 10 * time.Second
+)
+
+// initialize must precede the first request that t serves.
+func (a *archiver) initialize(t *term) {
+	view := t.state.View()
+	a.term, a.currentAt = t, time.Now()
+	a.hadArchive = t.Settings.InitialVersion < wire.ClusterVersion2 && view.UserCount+view.RequestCount > 0
+	// A node that has followed a leader with a working archive was not rolled back with all others.
+	if a.isCompared = t.archive == nil || t.machine.unarchived.GetArchivedSequence() != 0; t.archive != nil {
+		a.conflict = view.Archive.Conflict
+	}
+}
+
+// updateStatus calls edit under the mutex, and then applies its effects.
+func (a *archiver) updateStatus(edit func()) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	edit()
+	if isServing := a.isServingRequested && a.conflict == ""; a.term.isServing.Swap(isServing) != isServing {
+		a.term.terms.changed.broadcast()
+	}
+	a.advanced.broadcast()
+}
+
+// startServing lets the term serve, after a cold start only once the state has been
+// compared with the archive or the repository has proved unavailable. It returns false
+// if the term ends first.
+func (a *archiver) startServing() bool {
+	a.advanced.waitUntil(a.term.ctx, comparisonTimeout, func() bool {
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		return a.isCompared
+	})
+	var conflict string
+	a.updateStatus(func() { a.isServingRequested, conflict = true, a.conflict })
+	for !a.advanced.waitUntil(a.term.ctx, problemLogInterval, a.term.isServing.Load) && a.term.ctx.Err() == nil {
+		a.term.reportProblem(a.term.ctx, "serve", errors.New(cmp.Or(a.term.state.View().Archive.Conflict, conflict)))
+	}
+	return a.term.ctx.Err() == nil
+}
+
+// recordConflict stops this and every later leader from serving. A deposed leader
+// also finds commands in the archive that it lacks, so it confirms its leadership first.
+func (a *archiver) recordConflict(ctx context.Context, conflict error) error {
+	if _, err := a.term.group.ReadIndexAndWait(ctx); err != nil || !a.term.isCurrent() {
+		return fmt.Errorf("term %d may have ended: %w", a.term.number, cmp.Or(err, wire.ErrUnavailable))
+	}
+	a.updateStatus(func() { a.conflict = conflict.Error() })
+	if view := a.term.state.View(); view.Version < wire.ClusterVersion2 || view.Archive.Conflict != "" {
+		return nil
+	}
+	_, err := a.term.propose(ctx, &state.RecordArchive{Conflict: conflict.Error()})
+	return err
+}
+
+func (a *archiver) getStatus(view *state.View) keyapi.ArchiveStatus {
+	if a.term.archive == nil {
+		return keyapi.ArchiveStatus{}
+	}
+	archivedSequence := a.term.logic.GetArchivedSequence()
+	holders := slices.DeleteFunc(view.ListParticipants(), func(member *state.Member) bool {
+		health := a.term.logic.Roster.GetHealth(member)
+		return view.IsOutgoing(member) || !health.HasShare || (member.ShareSequence > archivedSequence && !health.HasOlderKey)
+	})
+	status := keyapi.ArchiveStatus{Enabled: true}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if archivedSequence < view.Mark.Sequence {
+		status.LagSeconds = time.Since(a.currentAt).Seconds()
+	}
+	switch age := time.Since(a.checkedAt); {
+	case a.lastError != nil:
+		status.LastError = a.lastError.Error()
+	case age > maxTailCheckAge && time.Since(a.currentAt) > maxTailCheckAge:
+		status.LastError = fmt.Sprintf("the repository has not answered within %s", maxTailCheckAge)
+	default:
+		status.Recoverable = age <= maxTailCheckAge && archivedSequence != 0 && len(holders) >= view.Majority()
+	}
+	return status
+}

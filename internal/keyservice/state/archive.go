@@ -1,0 +1,55 @@
+package state
+
+import (
+	"encoding/binary"
+)
+
+// maxPrunedChecksumCount bounds the work of one RecordArchive.
+const maxPrunedChecksumCount = 1 << 16
+
+// ArchiveRecord is what the key service knows about its key archive.
+type ArchiveRecord struct {
+	// Sequence is a Mark.Sequence that the archive has held, or zero. A repository
+	// that ends before it was rolled back.
+	Sequence uint64 `json:"sequence,omitempty"`
+	// Conflict, if set, describes archived commands that this history lacks.
+	Conflict string `json:"conflict,omitempty"`
+	// OriginIncarnation and OriginSequence name the archived state from which the
+	// last recovery started.
+	OriginIncarnation uint64 `json:"origin_incarnation,omitempty"`
+	OriginSequence    uint64 `json:"origin_sequence,omitempty"`
+}
+
+// RecordArchive raises ArchiveRecord.Sequence and replaces ArchiveRecord.Conflict.
+type RecordArchive struct {
+	Sequence uint64 `json:"sequence,omitempty"`
+	Conflict string `json:"conflict,omitempty"`
+}
+
+func (c *RecordArchive) apply(tx *transaction) (any, error) {
+	record := &tx.editControl().Archive
+	first, end := record.Sequence, min(c.Sequence, tx.View().Mark.Sequence)
+	if first != 0 {
+		end = min(end, first+maxPrunedChecksumCount)
+		for sequence := first; sequence < end; sequence++ {
+			tx.deleteRecord(encodeIndexKey(checksumPrefix, sequence))
+		}
+	}
+	record.Sequence, record.Conflict = max(first, end), c.Conflict
+	return nil, nil
+}
+
+// recordChecksum keeps the mark of each command from ArchiveRecord.Sequence on.
+func (tx *transaction) recordChecksum() {
+	if mark := tx.next.Mark; tx.next.Archive.Sequence != 0 && mark != tx.View().Mark {
+		tx.setRecord(encodeIndexKey(checksumPrefix, mark.Sequence), binary.BigEndian.AppendUint32(nil, mark.Checksum))
+	}
+}
+
+// GetMark returns the mark that this history had at sequence. It is kept from
+// ArchiveRecord.Sequence on, except for the commands before the first RecordArchive.
+func (s *State) GetMark(sequence uint64) (mark Mark, found bool, err error) {
+	mark.Sequence = sequence
+	mark.Checksum, found, err = readFixed[uint32](s.store, encodeIndexKey(checksumPrefix, sequence))
+	return mark, found, err
+}
