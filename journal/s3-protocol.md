@@ -27,3 +27,19 @@ Reporting a bad checksum at `io.EOF` is the usual design, but a backend that cal
 ## XML
 
 `encoding/xml` replaces control characters with U+FFFD, so a listing would name a key that does not exist, and a sync tool would act on it. Responses use a small append-only writer that emits character references, as S3 does. Requests are still parsed by `encoding/xml`.
+
+## Presigned SigV2 URLs
+
+The string to sign joins raw values with line breaks and `&`. A Content-Type that held line breaks could therefore spell a second request, and the real expiry and path were absorbed by a later field. The reported case became a copy; an `x-` parameter could also absorb them, which allowed a write to any object. 0.2.0 had special-cased one absorption, `&versionId=`.
+
+Turning SigV2 off would break default boto3 URLs. Instead the verifier accepts a request only if the string parses back to it: no line break in any field, no repeated field, only known parameters, and none inside another's value. An injected line then shifts the real expiry to a line where only a header or the path may stand. What the verifier cannot see is a signer that was itself given two fields in one value; the compatibility page lists what that still allows.
+
+## Unsigned requests and key lookups
+
+CORS rules are encrypted under the user's key, and a preflight has no signature.
+
+| Option | Outcome |
+|---|---|
+| Verify the preflight of a presigned URL | Impossible in general: it lacks the values of the signed headers, and an SDK in a browser signs no URL. |
+| Allow every preflight, and enforce the rules on the signed request | Rejected: a forbidden origin's write would then be executed, since non-browser clients send `Origin` too. |
+| Answer from cached keys and the cluster default; otherwise 10 lookups a second that bypass the cache | Chosen. A flood can delay preflights only for uncached users who rely on rules of their own. |

@@ -17,6 +17,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/s3apitest"
+	"github.com/harbornote/shredstore/internal/sys/wipe"
 )
 
 const (
@@ -58,7 +59,7 @@ func (nullBackend) PutObject(_ context.Context, input s3api.PutInput) (result s3
 	return result, err
 }
 
-func (nullBackend) GetObject(_ context.Context, ref s3api.ObjectRef) (s3api.ObjectInfo, s3api.Content, error) {
+func (nullBackend) GetObject(_ context.Context, ref s3api.ObjectRef, _ *wipe.Arena) (s3api.ObjectInfo, s3api.Content, error) {
 	size, err := strconv.ParseInt(ref.Key, 10, 64)
 	return s3api.ObjectInfo{Size: size}, s3apitest.Content(objectBytes), err
 }

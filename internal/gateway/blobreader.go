@@ -87,10 +87,15 @@ func (r *blobReader) release() {
 	for _, fetch := range r.fetches {
 		fetch.release()
 	}
-	bufferpool.Put(r.pieceBuffer)
+	r.releasePieceBuffer()
 	r.request.chunkBudget.releaseWindow(r.window)
 	r.request.close()
 	r.request = nil
+}
+
+func (r *blobReader) releasePieceBuffer() {
+	clear(r.pieceBuffer[:cap(r.pieceBuffer)])
+	bufferpool.Put(r.pieceBuffer)
 }
 
 func (r *blobReader) isExhausted() bool {
@@ -144,7 +149,7 @@ func (r *blobReader) decryptPiece() (err error) {
 		return first.err
 	}
 	if pieceBytes := len(first.getSealedPiece()); cap(r.pieceBuffer) < pieceBytes {
-		bufferpool.Put(r.pieceBuffer)
+		r.releasePieceBuffer()
 		r.pieceBuffer = bufferpool.Get(pieceBytes)
 	}
 	if r.unread, err = first.openPiece(r.pieceBuffer[:0]); first.length == 0 {

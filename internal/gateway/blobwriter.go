@@ -80,6 +80,7 @@ func (w *blobWriter) readChunk(body io.Reader, index int64) error {
 	}
 	chunk := buffer[:min(envelope.ChunkBytes, w.blob.Size-index*envelope.ChunkBytes)]
 	if _, err := io.ReadFull(body, chunk); err != nil {
+		clear(chunk)
 		releaseBuffer()
 		return err
 	}
@@ -98,6 +99,7 @@ func (w *blobWriter) storeChunk(index int64, chunk []byte) error {
 		return nil
 	})
 	if err != nil {
+		clear(chunk)
 		return err
 	}
 	upload, err := w.getUpload()

@@ -112,21 +112,24 @@ func (r *userRequest) openConfig(stored storageapi.UserConfig) (*bucketConfig, e
 	if r.config.Settings.Versioning {
 		config.Versioning = s3api.VersioningEnabled
 	}
-	err := r.session.UseKey(func(userKey keymem.UserKey) error {
-		if stored.Revision == 0 {
-			return nil
-		}
-		plaintext, err := envelope.OpenConfig(userKey, stored.Value)
-		if err != nil || json.Unmarshal(plaintext, config) != nil {
-			return fmt.Errorf("open bucket config at revision %d: %w", stored.Revision, wire.ErrCorrupt)
-		}
-		return nil
-	})
-	if err != nil {
+	if err := r.session.UseKey(func(userKey keymem.UserKey) error { return decodeConfig(userKey, stored, config) }); err != nil {
 		return nil, err
 	}
 	r.cachePolicy(newBucketPolicy(stored.Revision, config))
 	return config, nil
+}
+
+// decodeConfig zeroes stored, and leaves config unchanged if the user has none.
+func decodeConfig(userKey keymem.UserKey, stored storageapi.UserConfig, config *bucketConfig) error {
+	if stored.Revision == 0 {
+		return nil
+	}
+	defer clear(stored.Value)
+	plaintext, err := envelope.OpenConfig(userKey, stored.Value)
+	if err != nil || json.Unmarshal(plaintext, config) != nil {
+		return fmt.Errorf("open bucket config at revision %d: %w", stored.Revision, wire.ErrCorrupt)
+	}
+	return nil
 }
 
 // updateConfig atomically applies update. It fails with

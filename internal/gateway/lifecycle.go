@@ -73,7 +73,7 @@ func (r *userRequest) rescheduleExpiries() error {
 			next, err = r.reschedulePage(after)
 			return err
 		})
-		if err != nil {
+		if r.plaintext.Reset(); err != nil {
 			return err
 		}
 		after = next
@@ -113,6 +113,7 @@ func (r *userRequest) rescheduleVersion(rules expiryRules, stored *storageapi.Re
 	if err != nil || key.Kind != envelope.KindNoncurrent {
 		return err
 	}
+	r.plaintext.Adopt(stored.Meta)
 	summary, err := r.openSummary(stored)
 	if err != nil || rules.getVersionExpiry(&summary) == stored.ExpiresAt {
 		return err

@@ -48,6 +48,8 @@ func (r *userRequest) listPage(view listing.View, query s3api.ListQuery) (listin
 	if err != nil {
 		return listing.Page{}, err
 	}
+	// The index may keep these as the start of its window.
+	new(textBlock).moveStrings(&query.Prefix, &query.AfterKey)
 	var index *listing.Index
 	err = r.session.UseKey(func(keymem.UserKey) error {
 		index = r.listings.GetIndex(r.session.StorageID(), view)

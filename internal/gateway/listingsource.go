@@ -10,6 +10,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/crypto/envelope"
 	"github.com/harbornote/shredstore/internal/gateway/listing"
+	"github.com/harbornote/shredstore/internal/sys/wipe"
 )
 
 const (
@@ -91,8 +92,11 @@ func (s *listingSource) openEntries(records []storageapi.Record) ([]*listing.Ent
 	workers.SetLimit(min(maxDecryptionWorkers, (runtime.GOMAXPROCS(0)+1)/2))
 	for start := 0; start < len(records); start += decryptionTaskRecords {
 		workers.Go(func() (err error) {
-			for index := start; index < min(len(records), start+decryptionTaskRecords) && err == nil; index++ {
-				entries[index], err = s.request.openEntry(s.view, &records[index])
+			end := min(len(records), start+decryptionTaskRecords)
+			var texts textBlock
+			for index := start; index < end && err == nil; index++ {
+				texts.remainingEntryCount = end - index
+				entries[index], err = s.request.openEntry(s.view, &records[index], &texts)
 			}
 			return err
 		})
@@ -101,17 +105,18 @@ func (s *listingSource) openEntries(records []storageapi.Record) ([]*listing.Ent
 }
 
 // openEntry returns the entry of stored in view, or nil if it has none.
-func (r *userRequest) openEntry(view listing.View, stored *storageapi.Record) (*listing.Entry, error) {
+func (r *userRequest) openEntry(view listing.View, stored *storageapi.Record, texts *textBlock) (*listing.Entry, error) {
 	key, err := envelope.ParseRecordKey(stored.Key)
 	if err != nil || stored.Deleted || !isKindInView(key.Kind, view) {
 		return nil, err
 	}
+	defer clear(stored.Meta)
 	summary, err := r.openSummary(stored)
 	if err != nil || summary.DeleteMarker && view == listing.ViewObjects {
 		return nil, err
 	}
-	entry := listing.NewEntry(summary, stored.Key)
-	entry.Order, entry.ExpiresAt = key.ID, stored.ExpiresAt
+	entry := &listing.Entry{Summary: summary, Order: key.ID, RecordKey: wipe.AliasString(stored.Key), ExpiresAt: stored.ExpiresAt}
+	texts.moveStrings(&entry.Name, &entry.ETag, &entry.Checksum, &entry.RecordKey)
 	if view == listing.ViewVersions {
 		entry.Order = getVersionOrder(&summary)
 	}

@@ -204,9 +204,10 @@ func getPartKey(upload *record, partNumber int) envelope.RecordKey {
 	return envelope.RecordKey{Object: upload.key.Object, Kind: envelope.KindPart, ID: upload.key.ID, PartNumber: uint16(partNumber)}
 }
 
+// describeUpload omits the fields that are zeroed with the request.
 func describeUpload(upload *record) s3api.UploadInfo {
 	info := describeUploadSummary(upload.key.ID, &upload.Summary)
-	info.Headers, info.Tags = toAPIFields(upload.Headers), toAPIFields(upload.Tags)
+	info.Key = ""
 	return info
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/crypto/envelope"
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
+	"github.com/harbornote/shredstore/internal/sys/wipe"
 )
 
 func (b *backend) PutObject(ctx context.Context, input s3api.PutInput) (s3api.WriteResult, error) {
@@ -46,14 +47,10 @@ func (r *userRequest) readInlineBody(body s3api.Body) ([]byte, error) {
 	return r.payload, err
 }
 
-func (b *backend) HeadObject(ctx context.Context, ref s3api.ObjectRef) (s3api.ObjectInfo, error) {
-	info, _, err := b.GetObject(ctx, ref)
-	return info, err
-}
-
-func (b *backend) GetObject(ctx context.Context, ref s3api.ObjectRef) (s3api.ObjectInfo, s3api.Content, error) {
+func (b *backend) GetObject(ctx context.Context, ref s3api.ObjectRef, arena *wipe.Arena) (s3api.ObjectInfo, s3api.Content, error) {
 	var version record
 	info, err := serveUser(ctx, b, ref.Bucket, func(r *userRequest) (s3api.ObjectInfo, error) {
+		r.plaintext = arena
 		object, err := r.deriveObjectID(ref.Key)
 		if err == nil {
 			version, err = r.findVersion(object, ref.VersionID)

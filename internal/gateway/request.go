@@ -14,6 +14,7 @@ import (
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
 	"github.com/harbornote/shredstore/internal/gateway/keycache"
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
+	"github.com/harbornote/shredstore/internal/sys/wipe"
 )
 
 // fullScanTimeout bounds an operation that scans all records of a user.
@@ -27,6 +28,10 @@ type userRequest struct {
 	transaction transaction
 	// payload is the buffer for an inline body that arrives in several reads.
 	payload []byte
+	// plaintext holds the decrypted records. It is ownPlaintext, which close zeroes,
+	// unless the records must outlive the operation.
+	plaintext    *wipe.Arena
+	ownPlaintext wipe.Arena
 }
 
 var requestPool = sync.Pool{New: func() any { return new(userRequest) }}
@@ -62,14 +67,16 @@ func (b *backend) openRequest(ctx context.Context, bucket string) (*userRequest,
 		}
 		return nil, err
 	}
-	request.backend, request.ctx = b, ctx
+	request.backend, request.ctx, request.plaintext = b, ctx, &request.ownPlaintext
 	return request, nil
 }
 
 func (r *userRequest) close() {
 	r.transaction.abortUpload()
 	r.session.Close()
-	r.ctx = nil
+	r.ownPlaintext.Reset()
+	clear(r.payload)
+	r.ctx, r.plaintext, r.payload = nil, nil, r.payload[:0]
 	requestPool.Put(r)
 }
 
@@ -122,12 +129,14 @@ func (r *userRequest) loadRecord(key envelope.RecordKey) (record, error) {
 	return r.openRecord(&result.Record)
 }
 
-// openRecord decrypts stored in place.
+// openRecord decrypts stored in place. The result is valid until r.plaintext is reset.
 func (r *userRequest) openRecord(stored *storageapi.Record) (record, error) {
 	key, err := envelope.ParseRecordKey(stored.Key)
 	if err != nil {
 		return record{}, err
 	}
+	r.plaintext.Adopt(stored.Meta)
+	r.plaintext.Adopt(stored.Value)
 	opened := record{key: key, revision: stored.Revision, blobRefs: stored.Blobs, expiresAt: stored.ExpiresAt}
 	err = r.session.UseKey(func(userKey keymem.UserKey) (err error) {
 		opened.Record, err = envelope.OpenRecord(userKey, stored.Key, stored.Meta, stored.Value)
@@ -136,7 +145,7 @@ func (r *userRequest) openRecord(stored *storageapi.Record) (record, error) {
 	return opened, err
 }
 
-// openSummary decrypts the Meta of stored in place.
+// openSummary decrypts the Meta of stored in place, which the caller must zero.
 func (r *userRequest) openSummary(stored *storageapi.Record) (summary envelope.Summary, err error) {
 	err = r.session.UseKey(func(userKey keymem.UserKey) error {
 		summary, err = envelope.OpenSummary(userKey, stored.Key, stored.Meta)

@@ -51,6 +51,7 @@ func TestTwoGateways(t *testing.T) {
 		"delete bucket over quota": testDeleteBucketOverQuota,
 		"erasure aborts download":  testErasureAbortsDownload,
 		"erasure aborts upload":    testErasureAbortsUpload,
+		"unsigned requests":        testUnsignedRequestsSpareTheKeyService,
 		"invalid admin input":      testInvalidAdminInput,
 	} {
 		t.Run(name, func(t *testing.T) { test(newBucketTest(t, cluster)) })

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/sys/wipe"
 )
 
 // The flags of an encoded Summary.
@@ -45,6 +46,18 @@ func (s *Summary) getFlags() (flags byte) {
 	return flags
 }
 
+// estimateEncodedBytes is an upper bound for the encodings of Summary and Contents.
+func (r *Record) estimateEncodedBytes() int {
+	const fixedBytes, bytesPerElement = 160, 32
+	total := fixedBytes + len(r.Name) + len(r.ETag) + len(r.Checksum) + len(r.Inline) + bytesPerElement*len(r.Blobs)
+	for _, fields := range [...][]Field{r.Headers, r.Tags} {
+		for _, field := range fields {
+			total += bytesPerElement + len(field.Name) + len(field.Value)
+		}
+	}
+	return total
+}
+
 func (s *Summary) appendEncoding(buffer []byte) []byte {
 	flags := s.getFlags()
 	buffer = wire.AppendString(append(buffer, flags), s.Name)
@@ -69,7 +82,7 @@ func (s *Summary) appendEncoding(buffer []byte) []byte {
 func decodeSummary(encoded []byte) (Summary, error) {
 	decoder := wire.NewDecoder(encoded)
 	flags := decoder.Byte()
-	summary := Summary{Name: decoder.Text(), DeleteMarker: flags&flagDeleteMarker != 0}
+	summary := Summary{Name: wipe.AliasString(decoder.Bytes()), DeleteMarker: flags&flagDeleteMarker != 0}
 	if flags&flagBinaryETag != 0 {
 		summary.ETag = hex.EncodeToString(decoder.Next(md5.Size))
 	} else {
@@ -146,5 +159,5 @@ func decodeFieldText(decoder *wire.Decoder) string {
 	if code < uint64(len(commonStrings)) {
 		return commonStrings[code]
 	}
-	return string(decoder.Next(int(code) - len(commonStrings)))
+	return wipe.AliasString(decoder.Next(int(code) - len(commonStrings)))
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
+	"github.com/harbornote/shredstore/internal/sys/wipe"
 )
 
 // MaxNameBytes bounds an object name.
@@ -29,7 +30,7 @@ type ObjectID [16]byte
 
 // DeriveObjectID returns the ID of the object called name.
 func DeriveObjectID(userKey keymem.UserKey, name string) ObjectID {
-	sum := userKey.Sum(objectIDLabel, []byte(name))
+	sum := userKey.Sum(objectIDLabel, wipe.AliasBytes(name))
 	return ObjectID(sum[:])
 }
 

@@ -3,6 +3,7 @@ package envelope
 import (
 	"crypto/rand"
 	"fmt"
+	"slices"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
@@ -65,6 +66,8 @@ type Record struct {
 // recordKey. It appends the Meta and then the Value to buffer, and also returns
 // the length of the Value.
 func SealRecord(buffer []byte, userKey keymem.UserKey, recordKey []byte, record *Record) (sealed []byte, valueLength int) {
+	// Growing the buffer later would leave a copy of the plaintext behind.
+	buffer = slices.Grow(buffer, headerBytes+record.estimateEncodedBytes()+2*keymem.TagSize)
 	buffer = append(buffer, make([]byte, headerBytes)...)
 	header := buffer[len(buffer)-headerBytes:]
 	header[0] = formatVersion
@@ -81,7 +84,8 @@ func SealRecord(buffer []byte, userKey keymem.UserKey, recordKey []byte, record 
 	return buffer, len(buffer) - start
 }
 
-// OpenSummary decrypts the Meta of a record. It overwrites meta, also on failure.
+// OpenSummary decrypts the Meta of a record. It overwrites meta, also on failure,
+// and the result's Name aliases meta.
 func OpenSummary(userKey keymem.UserKey, recordKey, meta []byte) (Summary, error) {
 	cipher, err := deriveRecordCipher(userKey, recordKey, meta)
 	if err != nil {
@@ -92,7 +96,7 @@ func OpenSummary(userKey keymem.UserKey, recordKey, meta []byte) (Summary, error
 }
 
 // OpenRecord decrypts a record in place: it overwrites meta and value, also on
-// failure, and the result's Inline aliases value.
+// failure, and the result's Name, Headers, Tags and Inline alias them.
 func OpenRecord(userKey keymem.UserKey, recordKey, meta, value []byte) (Record, error) {
 	cipher, err := deriveRecordCipher(userKey, recordKey, meta)
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 	"github.com/RaduBerinde/btreemap"
 
 	"github.com/harbornote/shredstore/internal/crypto/envelope"
+	"github.com/harbornote/shredstore/internal/crypto/keymem"
 )
 
 // Query selects one page.
@@ -55,7 +56,9 @@ func (q Query) getStart() Cursor {
 			return Cursor{q.AfterName, order}
 		}
 	}
-	return Cursor{Name: q.AfterName + "\x00"}
+	var next Cursor
+	keymem.Protect(func() { next.Name = q.AfterName + "\x00" })
+	return next
 }
 
 // endOfNames follows every object name.
@@ -63,10 +66,13 @@ var endOfNames = Cursor{Name: strings.Repeat("\xff", envelope.MaxNameBytes+1)}
 
 // getCursorAfterPrefix returns the first cursor after all names with prefix.
 func getCursorAfterPrefix(prefix string) Cursor {
-	if successor := incrementBytes([]byte(prefix)); successor != nil {
-		return Cursor{Name: string(successor)}
-	}
-	return endOfNames
+	cursor := endOfNames
+	keymem.Protect(func() {
+		if successor := incrementBytes([]byte(prefix)); successor != nil {
+			cursor = Cursor{Name: string(successor)}
+		}
+	})
+	return cursor
 }
 
 // incrementBytes adds one to a big-endian number in place. It returns number

@@ -35,16 +35,6 @@ type Entry struct {
 	ExpiresAt int64
 }
 
-// NewEntry returns an entry whose strings share one allocation, which saves cache
-// misses when it is listed and work for the garbage collector.
-func NewEntry(summary envelope.Summary, recordKey []byte) *Entry {
-	text := summary.Name + summary.ETag + summary.Checksum + string(recordKey)
-	for _, field := range []*string{&summary.Name, &summary.ETag, &summary.Checksum} {
-		*field, text = text[:len(*field)], text[len(*field):]
-	}
-	return &Entry{Summary: summary, RecordKey: text}
-}
-
 func (e *Entry) getCursor() Cursor { return Cursor{e.Name, e.Order} }
 
 func (e *Entry) isExpired(now int64) bool { return e.ExpiresAt != 0 && e.ExpiresAt <= now }

@@ -35,7 +35,7 @@ type AdminRoute struct {
 // EncodedJSON is a response of an AdminRoute that is sent as it is.
 type EncodedJSON []byte
 
-// AdminRequest is an authenticated request for an AdminRoute.
+// AdminRequest is an authenticated request for an AdminRoute, which may retain it.
 type AdminRequest struct {
 	AccessKey *wire.AccessKey
 	// PathValues holds the decoded segment for each name in braces.
@@ -69,7 +69,7 @@ func (r *AdminRoute) matchPath(path string) (values map[string]string, ok bool) 
 	values = map[string]string{}
 	for index, pattern := range patterns {
 		if strings.HasPrefix(pattern, "{") {
-			values[strings.Trim(pattern, "{}")] = segments[index]
+			values[strings.Trim(pattern, "{}")] = strings.Clone(segments[index])
 		} else if pattern != segments[index] {
 			return nil, false
 		}
@@ -113,11 +113,13 @@ func (x *exchange) serveAdmin() error {
 		if !slices.Contains(route.Parameters, parameter.Name) && !strings.HasPrefix(parameter.Name, "X-Amz-") {
 			return ErrInvalidArgument.WithMessage("The query parameter %.64q is not supported on this request.", parameter.Name)
 		}
-		request.Query.Add(parameter.Name, parameter.Value)
+		request.Query.Add(strings.Clone(parameter.Name), strings.Clone(parameter.Value))
 	}
-	if request.Body, err = x.readDocument(); err != nil {
+	body, err := x.readDocument()
+	if err != nil {
 		return err
 	}
+	request.Body = bytes.Clone(body)
 	status, response, err := route.Handle(x.handler.adminContext, request)
 	if err != nil {
 		return err

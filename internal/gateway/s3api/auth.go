@@ -3,6 +3,7 @@ package s3api
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"strings"
 
 	"golang.org/x/net/http/httpguts"
@@ -35,12 +36,23 @@ func (x *exchange) authenticate() (err error) {
 	return x.addQueryHeaders()
 }
 
+// authenticateLegacyURL moves parameters into headers first, because Signature
+// Version 2 signs them as headers.
 func (x *exchange) authenticateLegacyURL() error {
 	accessKey, err := x.findAccessKey(x.legacyAuthorization.AccessKeyID)
 	if err != nil {
 		return err
 	}
-	message := sigv4.Message{Method: x.request.Method, Path: "/" + x.bucket + "/" + x.key, Query: x.query, Headers: x.request.Headers}
+	message := sigv4.Message{Method: x.request.Method, Path: x.request.Arena.Concatenate("/", x.bucket, "/", x.key), Headers: x.request.Headers}
+	for _, parameter := range x.query {
+		header := Field{Name: strings.ToLower(parameter.Name), Value: parameter.Value}
+		switch {
+		case !isHeaderParameter(parameter.Name):
+			message.Query = append(message.Query, parameter)
+		case !slices.Contains(x.request.Headers, header):
+			message.Headers = append(message.Headers, header)
+		}
+	}
 	if err := x.legacyAuthorization.Verify(accessKey.Secret, message, x.receivedAt); err != nil {
 		return err
 	}
@@ -71,11 +83,23 @@ func (x *exchange) findPayloadHash() (string, error) {
 	return sigv4.HashPayload(x.body.bytes), nil
 }
 
-// addQueryHeaders turns x-amz-* parameters into headers. Presigners move such
-// headers into the query, so that the URL is all that a browser needs.
+// isHeaderParameter reports whether a query parameter stands for a header.
+// Presigners move headers into the query, so that the URL is all that a browser needs.
+func isHeaderParameter(name string) bool {
+	switch name = strings.ToLower(name); name {
+	case "cache-control", "content-disposition", "content-encoding", "content-language", "content-md5", "content-type",
+		"if-match", "if-modified-since", "if-none-match", "if-unmodified-since", "range":
+		return true
+	}
+	return strings.HasPrefix(name, amzPrefix)
+}
+
+// addQueryHeaders turns parameters into the headers that they stand for. They
+// replace a standard header, which the signature need not cover.
 func (x *exchange) addQueryHeaders() error {
 	// Some SDKs presign a PUT with the checksum of the empty body that they see.
 	placeholder := Field{Name: "x-amz-checksum-crc32", Value: "AAAAAA=="}
+	sentCount := len(x.request.Headers)
 	for _, parameter := range x.query {
 		parameter.Name = strings.ToLower(parameter.Name)
 		switch parameter.Name {
@@ -83,13 +107,16 @@ func (x *exchange) addQueryHeaders() error {
 			"x-amz-date", "x-amz-content-sha256":
 			continue
 		}
-		if !strings.HasPrefix(parameter.Name, amzPrefix) || parameter == placeholder {
+		if !isHeaderParameter(parameter.Name) || parameter == placeholder {
 			continue
 		}
 		if !httpguts.ValidHeaderFieldName(parameter.Name) || !httpguts.ValidHeaderFieldValue(parameter.Value) {
 			return ErrInvalidArgument.WithMessage("The parameter %q is not valid as a header.", parameter.Name)
 		}
-		if value, found := sigv4.FindField(x.request.Headers, parameter.Name); !found || value != parameter.Value {
+		switch index := indexField(x.request.Headers[:sentCount], parameter.Name); {
+		case index >= 0 && !strings.HasPrefix(parameter.Name, amzPrefix):
+			x.request.Headers[index] = parameter
+		case index < 0 || x.request.Headers[index] != parameter:
 			x.request.Headers = append(x.request.Headers, parameter)
 		}
 	}

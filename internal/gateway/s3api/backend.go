@@ -5,14 +5,15 @@ import (
 	"io"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/sys/wipe"
 )
 
 // Backend stores what the S3 API reads and writes. The server has
 // authenticated, authorized and validated each call, and itself implements
 // conditional reads, ranges, copies, DeleteObjects, ETags and checksums.
 //
-// Methods are called concurrently. A method may retain the strings and slices
-// that it receives, but not ctx or a Body: both are reused by a later request.
+// Methods are called concurrently. A method may retain the name of a bucket, but no
+// other argument: they are zeroed after the request or reused by a later one.
 // ctx has no deadline; it is canceled once the request has transferred no body
 // byte for Limits.StallTimeout.
 //
@@ -48,6 +49,11 @@ type BucketBackend interface {
 	// GetBucketConfig returns the configuration in effect, which includes the
 	// cluster-wide versioning default.
 	GetBucketConfig(ctx context.Context, bucket string) (BucketConfig, error)
+	// PeekBucketConfig is GetBucketConfig for an unauthenticated request. It
+	// answers only if the user's key is cached, and asks the key service nothing.
+	PeekBucketConfig(ctx context.Context, bucket string) (config BucketConfig, isCached bool, err error)
+	// FetchBucketConfig is GetBucketConfig without any use of the key cache.
+	FetchBucketConfig(ctx context.Context, bucket string) (BucketConfig, error)
 	// UpdateBucketConfig atomically applies update, which may be called again
 	// after a conflict. update replaces fields and never modifies a slice.
 	UpdateBucketConfig(ctx context.Context, bucket string, update func(*BucketConfig)) error
@@ -58,18 +64,16 @@ type ObjectBackend interface {
 	// PutObject reads all of input.Body and then commits a new version. It
 	// returns an error of the body unchanged or wrapped, and commits nothing.
 	PutObject(ctx context.Context, input PutInput) (WriteResult, error)
-	// HeadObject describes a version, or returns ErrNoSuchKey or, if
-	// ref.VersionID is set, ErrNoSuchVersion. A delete marker is not an error:
-	// it is returned with DeleteMarker set.
-	HeadObject(ctx context.Context, ref ObjectRef) (ObjectInfo, error)
-	// GetObject is HeadObject plus access to the bytes of that same version.
-	// The Content is nil for a delete marker.
-	GetObject(ctx context.Context, ref ObjectRef) (ObjectInfo, Content, error)
+	// GetObject describes a version and gives access to its bytes, or returns
+	// ErrNoSuchKey or, if ref.VersionID is set, ErrNoSuchVersion. A delete marker
+	// is not an error: it is returned with DeleteMarker set and a nil Content.
+	// The results are valid until the server resets arena.
+	GetObject(ctx context.Context, ref ObjectRef, arena *wipe.Arena) (ObjectInfo, Content, error)
 	// DeleteObject removes a version or adds a delete marker. Without a
 	// condition, a missing key or version is not an error.
 	DeleteObject(ctx context.Context, ref ObjectRef, condition Condition) (WriteResult, error)
 	// SetObjectTags replaces the tags of a version. It returns the errors of
-	// HeadObject, and ErrMethodNotAllowed for a delete marker.
+	// GetObject, and ErrMethodNotAllowed for a delete marker.
 	SetObjectTags(ctx context.Context, ref ObjectRef, tags []Field) (WriteResult, error)
 	// ListObjects lists current versions other than delete markers, in byte
 	// order of their keys.
@@ -85,7 +89,7 @@ type UploadBackend interface {
 	// CreateUpload stores upload, whose UploadID and Initiated it assigns, and
 	// returns the upload ID. Upload and version IDs are URL-safe ASCII.
 	CreateUpload(ctx context.Context, bucket string, upload UploadInfo) (uploadID string, err error)
-	// GetUpload returns what CreateUpload stored.
+	// GetUpload returns what CreateUpload stored, except Key, Headers and Tags.
 	GetUpload(ctx context.Context, ref UploadRef) (UploadInfo, error)
 	// PutPart stores or replaces a part, with body.Digest(). It treats body as
 	// PutObject does.

@@ -41,6 +41,7 @@ func (b *bufferedBody) allocate(sizeBytes int) {
 
 func (b *bufferedBody) release() {
 	if b.pool != nil {
+		clear(b.bytes)
 		b.pool.Put(b.pooled)
 	}
 }
@@ -68,11 +69,15 @@ func (x *exchange) bufferDocument() error {
 	if x.request.ContentLength > maxDocumentBytes {
 		return errDocumentTooLarge
 	}
-	if !x.handler.largeDocuments.tryAcquire() {
+	documents := &x.handler.largeDocuments
+	if x.accessKey == nil {
+		documents = &x.handler.unverifiedDocuments
+	}
+	if !documents.tryAcquire() {
 		return errSlowDown
 	}
-	x.documentSlot = &x.handler.largeDocuments
-	document, err := io.ReadAll(io.LimitReader(x.request.Body, maxDocumentBytes+1))
+	x.documentSlot = documents
+	document, err := x.request.Arena.ReadAll(io.LimitReader(x.request.Body, maxDocumentBytes+1))
 	switch {
 	case err != nil:
 		return classifyReadError(err)
@@ -85,7 +90,7 @@ func (x *exchange) bufferDocument() error {
 	return nil
 }
 
-// readDocument returns a verified copy of an XML or JSON payload.
+// readDocument returns a verified XML or JSON payload, which is zeroed with the request.
 func (x *exchange) readDocument() ([]byte, error) {
 	if err := x.bufferDocument(); err != nil {
 		return nil, err
@@ -94,7 +99,7 @@ func (x *exchange) readDocument() ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return io.ReadAll(verified)
+	return x.request.Arena.ReadAll(verified)
 }
 
 // classifyReadError attributes a failed read of the body to the client.

@@ -13,7 +13,7 @@ func (x *exchange) parseWriteCondition() (Condition, error) {
 	}
 	condition := Condition{
 		IfAbsent: x.headerGroups&ifNoneMatchHeader != 0,
-		IfMatch:  strings.Clone(unquoteETag(x.getHeader("if-match"))),
+		IfMatch:  unquoteETag(x.getHeader("if-match")),
 	}
 	switch {
 	case condition.IfAbsent && unquoteETag(x.getHeader("if-none-match")) != "*":

@@ -9,6 +9,7 @@ import (
 	"github.com/harbornote/shredstore/internal/gateway/s3api/checksum"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/httpserver"
 	"github.com/harbornote/shredstore/internal/gateway/sigv4"
+	"github.com/harbornote/shredstore/internal/sys/wipe"
 )
 
 // copySource is the version that x-amz-copy-source names. A copy reads it and
@@ -19,11 +20,11 @@ type copySource struct {
 	content Content
 }
 
-func parseCopySource(header string) (ObjectRef, error) {
-	parsed, err := parseTarget("/"+header, "", nil)
+func parseCopySource(arena *wipe.Arena, header string) (ObjectRef, error) {
+	parsed, err := parseTarget(arena, arena.Concatenate("/", header), "", nil)
 	if err == nil {
-		ref := ObjectRef{}
-		ref.Bucket, ref.Key, _ = strings.Cut(strings.TrimPrefix(parsed.path[1:], "/"), "/")
+		bucket, key, _ := strings.Cut(strings.TrimPrefix(parsed.path[1:], "/"), "/")
+		ref := ObjectRef{Bucket: strings.Clone(bucket), Key: key}
 		ref.VersionID, _ = sigv4.FindField(parsed.query, "versionId")
 		if ref.Key != "" && (len(parsed.query) == 0 || len(parsed.query) == 1 && ref.VersionID != "") {
 			return ref, validateNames(ref.Bucket, ref.Key)
@@ -36,13 +37,16 @@ func (x *exchange) getCopySource() (source copySource, err error) {
 	if err := x.requirePermission(canRead); err != nil {
 		return source, err
 	}
+	if x.legacyAuthorization != nil {
+		return source, ErrAccessDenied.WithMessage("A URL of Signature Version 2 cannot copy. Presign it with Signature Version 4.")
+	}
 	if x.request.ContentLength > 0 {
 		return source, ErrInvalidRequest.WithMessage("A request with %s must not have a body.", copySourceHeader)
 	}
-	if source.ref, err = parseCopySource(x.getHeader(copySourceHeader)); err != nil {
+	if source.ref, err = parseCopySource(&x.request.Arena, x.getHeader(copySourceHeader)); err != nil {
 		return source, err
 	}
-	source.info, source.content, err = x.backend.GetObject(x.ctx, source.ref)
+	source.info, source.content, err = x.backend.GetObject(x.ctx, source.ref, &x.request.Arena)
 	switch {
 	case err != nil:
 		return source, err

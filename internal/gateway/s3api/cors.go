@@ -18,6 +18,8 @@ const (
 	maxCORSDocumentBytes = 64 << 10
 )
 
+var errKeyNotCached = errors.New("the user's key is not cached")
+
 var corsMethods = []string{http.MethodGet, http.MethodHead, http.MethodPut, http.MethodPost, http.MethodDelete}
 
 func (r *CORSRule) validate() error {
@@ -62,26 +64,59 @@ func matchesAnyPattern(patterns []string, text string) bool {
 	})
 }
 
-// applyCORSRule adds the headers of the first rule that allows the request. It
-// runs before authentication, so it does not reveal whether the user exists.
-func (x *exchange) applyCORSRule(origin, method, headerNames string) error {
+// getCORSRules returns the rules for an authenticated request.
+func (x *exchange) getCORSRules() ([]CORSRule, error) {
+	if !x.handler.requests.tryAcquire() {
+		return nil, errSlowDown
+	}
+	defer x.handler.requests.release()
+	config, err := x.backend.GetBucketConfig(x.ctx, x.bucket)
+	return config.CORS, err
+}
+
+// peekCORSRules returns the rules for an unauthenticated request, or errKeyNotCached.
+func (x *exchange) peekCORSRules() ([]CORSRule, error) {
+	if !x.handler.anonymousReads.tryAcquire() {
+		return nil, errSlowDown
+	}
+	defer x.handler.anonymousReads.release()
+	config, isCached, err := x.backend.PeekBucketConfig(x.ctx, x.bucket)
+	if !isCached {
+		return nil, errKeyNotCached
+	}
+	return config.CORS, err
+}
+
+// findPreflightRules may ask the key service, at a fixed low rate, because a
+// preflight is never signed.
+func (x *exchange) findPreflightRules() ([]CORSRule, error) {
+	rules, err := x.peekCORSRules()
+	switch {
+	case !errors.Is(err, errKeyNotCached):
+		return rules, err
+	case !x.handler.anonymousLookups.Allow():
+		return nil, errSlowDown
+	}
+	config, err := x.backend.FetchBucketConfig(x.ctx, x.bucket)
+	return config.CORS, err
+}
+
+// applyCORSRule adds the headers of the first rule that allows the request. It does
+// not reveal whether the user exists.
+func (x *exchange) applyCORSRule(getRules func() ([]CORSRule, error), origin, method, headerNames string) error {
 	if !IsValidBucketName(x.bucket) {
 		return errOriginForbidden
 	}
-	if !x.handler.requests.tryAcquire() {
-		return errSlowDown
-	}
-	defer x.handler.requests.release()
 	x.response.AddHeader("Vary", "Origin, Access-Control-Request-Headers, Access-Control-Request-Method")
-	config, err := x.backend.GetBucketConfig(x.ctx, x.bucket)
+	rules, err := getRules()
 	if err != nil && !errors.Is(err, ErrNoSuchBucket) && !errors.Is(err, wire.ErrErased) {
 		return err
 	}
-	index := slices.IndexFunc(config.CORS, func(rule CORSRule) bool { return rule.allowsRequest(origin, method, headerNames) })
+	index := slices.IndexFunc(rules, func(rule CORSRule) bool { return rule.allowsRequest(origin, method, headerNames) })
 	if index < 0 {
 		return errOriginForbidden
 	}
-	rule := config.CORS[index]
+	rule := rules[index]
 	if slices.Contains(rule.AllowedOrigins, "*") {
 		origin = "*"
 	} else {
@@ -97,10 +132,10 @@ func (x *exchange) applyCORSRule(origin, method, headerNames string) error {
 	return nil
 }
 
-func (x *exchange) addCORSHeaders() {
+func (x *exchange) addCORSHeaders(getRules func() ([]CORSRule, error)) {
 	if origin := x.getHeader("origin"); origin != "" {
 		// The request proceeds either way: it is the browser that enforces CORS.
-		_ = x.applyCORSRule(origin, x.request.Method, "")
+		_ = x.applyCORSRule(getRules, origin, x.request.Method, "")
 	}
 }
 
@@ -109,7 +144,7 @@ func (x *exchange) servePreflight() error {
 	if origin == "" || method == "" {
 		return errMalformedHTTP.WithMessage("OPTIONS requires the headers Origin and Access-Control-Request-Method.")
 	}
-	return x.applyCORSRule(origin, method, x.getHeader("access-control-request-headers"))
+	return x.applyCORSRule(x.findPreflightRules, origin, method, x.getHeader("access-control-request-headers"))
 }
 
 func (x *exchange) putBucketCORS() error {

@@ -12,6 +12,7 @@ import (
 	"sync"
 
 	"github.com/harbornote/shredstore/internal/gateway/s3api/checksum"
+	"github.com/harbornote/shredstore/internal/sys/wipe"
 )
 
 const (
@@ -27,6 +28,7 @@ type hashCache struct {
 	// algorithm is that of checksum.
 	algorithm *checksum.Algorithm
 	sum       [sha256.Size]byte
+	isUsed    bool
 }
 
 // digester computes the hashes of one payload.
@@ -37,18 +39,28 @@ type digester struct {
 
 // newDigester always computes MD5. algorithm may be nil.
 func (c *hashCache) newDigester(hasSHA256 bool, algorithm *checksum.Algorithm) digester {
-	if c.md5 == nil {
+	if c.wipeStates(); c.md5 == nil {
 		c.md5, c.sha256 = md5.New(), sha256.New()
 	}
-	c.md5.Reset()
-	c.sha256.Reset()
+	c.isUsed = true
 	if algorithm != nil {
 		if algorithm != c.algorithm {
 			c.algorithm, c.checksum = algorithm, algorithm.NewHash()
 		}
-		c.checksum.Reset()
 	}
 	return digester{hashCache: c, hasSHA256: hasSHA256, hasChecksum: algorithm != nil}
+}
+
+// wipeStates resets the hashes, which hold the end of the last payload.
+func (c *hashCache) wipeStates() {
+	if !c.isUsed {
+		return
+	}
+	wipe.Hash(c.md5)
+	wipe.Hash(c.sha256)
+	if c.isUsed = false; c.checksum != nil {
+		wipe.Hash(c.checksum)
+	}
 }
 
 func (d digester) hashBytes(data []byte) {
@@ -133,7 +145,9 @@ func (d Digest) getChecksumType() string {
 	return fullObjectChecksum
 }
 
-func (d Digest) quoteETag() string { return `"` + d.ETag + `"` }
+func (x *exchange) addETagHeader(digest Digest) {
+	x.response.AddHeader("ETag", x.request.Arena.Concatenate(`"`, digest.ETag, `"`))
+}
 
 func unquoteETag(etag string) string { return strings.Trim(strings.TrimSpace(etag), `"`) }
 

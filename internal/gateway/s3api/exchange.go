@@ -2,6 +2,8 @@ package s3api
 
 import (
 	"context"
+	"encoding/binary"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -15,6 +17,7 @@ import (
 	"github.com/harbornote/shredstore/internal/gateway/s3api/httpserver"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/sigv2"
 	"github.com/harbornote/shredstore/internal/gateway/sigv4"
+	"github.com/harbornote/shredstore/internal/sys/wipe"
 )
 
 // exchange is one request and its response. Exchanges are pooled for the sake of
@@ -33,6 +36,7 @@ type requestState struct {
 	response      *httpserver.Response
 	receivedAt    time.Time
 	operationName string
+	requestID     string
 	// headerGroups holds the group of each header that is present.
 	headerGroups headerGroup
 
@@ -55,8 +59,9 @@ func (x *exchange) serveWithRecovery() (err error) {
 			err = fmt.Errorf("panic: %v\n%s", cause, debug.Stack())
 		}
 	}()
-	x.response.Status = http.StatusOK
-	if x.target, err = parseTarget(x.request.Target, x.getHeader("host"), x.handler.config.Domains); err != nil {
+	x.response.Status, x.requestID = http.StatusOK, x.generateRequestID()
+	x.response.AddHeader("x-amz-request-id", x.requestID)
+	if x.target, err = parseTarget(&x.request.Arena, x.request.Target, x.getHeader("host"), x.handler.config.Domains); err != nil {
 		return err
 	}
 	switch {
@@ -72,6 +77,12 @@ func (x *exchange) serveWithRecovery() (err error) {
 		return nil
 	}
 	return x.serveOperation()
+}
+
+func (x *exchange) generateRequestID() string {
+	var random [8]byte
+	binary.BigEndian.PutUint64(random[:], rand.Uint64())
+	return wipe.AliasString(hex.AppendEncode(x.request.Arena.Reserve(hex.EncodedLen(len(random))), random[:]))
 }
 
 // isHealthCheck tells probes from signed requests for the users "healthz" and
@@ -103,10 +114,11 @@ func (x *exchange) serveOperation() error {
 	if x.handler.requests.refuseIfFull() {
 		return errSlowDown
 	}
-	x.addCORSHeaders()
 	if err := x.authenticate(); err != nil {
+		x.addCORSHeaders(x.peekCORSRules)
 		return err
 	}
+	x.addCORSHeaders(x.getCORSRules)
 	if err == nil {
 		err = x.runOperation(selected)
 	}
@@ -164,19 +176,22 @@ func (x *exchange) releaseResources() {
 	x.slot.release()
 	x.documentSlot.release()
 	x.body.release()
+	x.hashes.wipeStates()
+	if x.payload.chunks != nil {
+		x.payload.chunks.Wipe()
+	}
 	x.requestState = requestState{}
 }
 
 func (x *exchange) writeError(err error) {
 	failure := classifyError(err)
-	requestID := strconv.FormatUint(rand.Uint64(), 16)
+	clear(x.response.Body)
 	x.response.Body, x.response.ContentLength = x.response.Body[:0], 0
-	x.response.AddHeader("x-amz-request-id", requestID)
 	if failure == errInternal {
-		x.handler.logFailure(x.operationName, requestID, err)
+		x.handler.logFailure(x.operationName, strings.Clone(x.requestID), err)
 	}
 	if x.operationName != adminOperationName {
-		writeErrorXML(x.response, failure, requestID)
+		writeErrorXML(x.response, failure, x.requestID)
 		return
 	}
 	if failure == errInternal || failure == errUnavailable {
@@ -194,7 +209,6 @@ func writeErrorXML(response *httpserver.Response, failure *Error, requestID stri
 	document.finish()
 }
 
-// getHeader returns a string that aliases the connection's buffer.
 func (x *exchange) getHeader(name string) string {
 	value, _ := sigv4.FindField(x.request.Headers, name)
 	return value

@@ -75,7 +75,11 @@ type call struct {
 	afterSigning func(*http.Request)
 }
 
-func removeSignature(request *http.Request) { request.Header.Del("Authorization") }
+func removeSignature(request *http.Request) {
+	for _, name := range []string{"Authorization", "X-Amz-Date", "X-Amz-Content-Sha256"} {
+		request.Header.Del(name)
+	}
+}
 
 type reply struct {
 	status int

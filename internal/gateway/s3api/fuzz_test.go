@@ -2,12 +2,14 @@ package s3api
 
 import (
 	"encoding/xml"
+	"net/url"
 	"strings"
 	"testing"
 	"unicode/utf8"
 
 	"github.com/harbornote/shredstore/internal/gateway/s3api/httpserver"
 	"github.com/harbornote/shredstore/internal/gateway/sigv4"
+	"github.com/harbornote/shredstore/internal/sys/wipe"
 )
 
 func FuzzParseTarget(f *testing.F) {
@@ -16,13 +18,26 @@ func FuzzParseTarget(f *testing.F) {
 	f.Add("*", ".localhost")
 	f.Fuzz(func(t *testing.T, rawTarget, host string) {
 		domains := []string{"localhost"}
-		parsed, err := parseTarget(rawTarget, host, domains)
+		parsed, err := parseTarget(new(wipe.Arena), rawTarget, host, domains)
 		if err != nil {
 			return
 		}
-		reparsed, err := parseTarget(string(sigv4.AppendEscapedPath(nil, parsed.path)), host, domains)
+		reparsed, err := parseTarget(new(wipe.Arena), string(sigv4.AppendEscapedPath(nil, parsed.path)), host, domains)
 		if err != nil || reparsed.bucket != parsed.bucket || reparsed.key != parsed.key {
 			t.Errorf("the signed form of %q gives %+v, %v, expected %+v", rawTarget, reparsed, err, parsed)
+		}
+	})
+}
+
+func FuzzUnescapeAgreesWithNetURL(f *testing.F) {
+	for _, text := range []string{"a+b%20%C5%bc", "%", "%4", "%+4", "%_4", "%zz", "%ff"} {
+		f.Add(text)
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		actual, err := unescapeText(new(wipe.Arena), text, ' ')
+		expected, expectedErr := url.QueryUnescape(text)
+		if isValid := expectedErr == nil && utf8.ValidString(expected); isValid != (err == nil) || isValid && actual != expected {
+			t.Errorf("unescapeText(%q) = %q, %v, expected %q, %v", text, actual, err, expected, expectedErr)
 		}
 	})
 }

@@ -35,6 +35,11 @@ type Handler struct {
 	adminRequests limiter
 	// largeDocuments bounds the XML and JSON bodies over maxBufferedBytes.
 	largeDocuments limiter
+	// unverifiedDocuments takes its place for a body that is read to verify the
+	// signature, and anonymousReads bounds the storage reads of unsigned requests.
+	unverifiedDocuments, anonymousReads limiter
+	// anonymousLookups bounds the preflights that reach the key service.
+	anonymousLookups *rate.Limiter
 
 	exchanges sync.Pool // of *exchange
 	errorLog  rate.Sometimes
@@ -44,6 +49,7 @@ type Handler struct {
 // server begins to stop.
 func NewHandler(ctx context.Context, config Config) *Handler {
 	const maxAdminRequests, maxLargeDocuments, unthrottledLogCount = 8192, 128, 20
+	const maxUnverifiedDocuments, maxAnonymousReads, anonymousLookupsPerSecond = 32, 256, 10
 	config.Limits = config.Limits.withDefaults()
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.Region = cmp.Or(config.Region, defaultRegion)
@@ -57,17 +63,20 @@ func NewHandler(ctx context.Context, config Config) *Handler {
 	adminContext, cancelAdmin := context.WithCancel(context.WithoutCancel(ctx))
 	context.AfterFunc(ctx, func() { time.AfterFunc(config.DrainDelay+adminShutdownTimeout, cancelAdmin) })
 	handler := &Handler{
-		config:        config,
-		metrics:       newRequestMetrics(config.Metrics),
-		serverContext: ctx,
-		adminContext:  adminContext,
-		exchanges:     sync.Pool{New: func() any { return new(exchange) }},
-		errorLog:      rate.Sometimes{First: unthrottledLogCount, Interval: time.Second},
+		config:           config,
+		metrics:          newRequestMetrics(config.Metrics),
+		serverContext:    ctx,
+		adminContext:     adminContext,
+		exchanges:        sync.Pool{New: func() any { return new(exchange) }},
+		anonymousLookups: rate.NewLimiter(anonymousLookupsPerSecond, anonymousLookupsPerSecond),
+		errorLog:         rate.Sometimes{First: unthrottledLogCount, Interval: time.Second},
 	}
 	handler.requests.start(ctx, int64(config.Limits.MinConcurrency))
 	handler.transfers.limit.Store(int64(config.Limits.MaxTransfers))
 	handler.adminRequests.limit.Store(maxAdminRequests)
 	handler.largeDocuments.limit.Store(maxLargeDocuments)
+	handler.unverifiedDocuments.limit.Store(maxUnverifiedDocuments)
+	handler.anonymousReads.limit.Store(maxAnonymousReads)
 	registerGauge(config.Metrics, "requests_in_flight", "Admitted S3 requests other than transfers.", handler.requests.countInFlight)
 	registerGauge(config.Metrics, "transfers_in_flight", "Streamed uploads, downloads and copies.", handler.transfers.countInFlight)
 	return handler

@@ -5,9 +5,9 @@ import (
 	"context"
 	"encoding/base64"
 	"math"
-	"slices"
 
 	"github.com/harbornote/shredstore/internal/gateway/sigv4"
+	"github.com/harbornote/shredstore/internal/sys/wipe"
 )
 
 const (
@@ -69,7 +69,7 @@ func startPage[Entry listEntry](x *exchange, root, sizeParameter string, query L
 		p.nextKey, p.nextID = p.CommonPrefixes[count-1], ""
 	}
 	p.xmlWriter = x.startXML(root)
-	p.buffer = slices.Grow(p.buffer, len(p.Entries)*typicalEntryBytes)
+	p.buffer = wipe.Grow(p.buffer, len(p.Entries)*typicalEntryBytes)
 	p.addKey("Prefix", query.Prefix)
 	p.addOptionalKey("Delimiter", query.Delimiter)
 	p.addOptionalText("EncodingType", encoding)
@@ -84,6 +84,7 @@ func (p *page[Entry]) addKey(name, key string) {
 		return
 	}
 	p.openElement(name)
+	p.reserveText(key)
 	p.buffer = sigv4.AppendEscapedPath(p.buffer, key)
 	p.closeElement(name)
 }
@@ -120,17 +121,18 @@ func (x *exchange) listObjectsV2() error {
 		return ErrInvalidArgument.WithMessage("The parameter list-type is %q, not 2.", listType)
 	}
 	token, startAfter := x.getParameter("continuation-token"), x.getParameter("start-after")
-	lastKey, err := base64.RawURLEncoding.DecodeString(token)
+	lastKey, err := base64.RawURLEncoding.AppendDecode(x.request.Arena.Reserve(len(token)), wipe.AliasBytes(token))
 	if err != nil {
 		return ErrInvalidArgument.WithMessage("The continuation token is invalid.")
 	}
-	p, err := startPage(x, "ListBucketResult", "max-keys", ListQuery{AfterKey: cmp.Or(string(lastKey), startAfter)}, x.backend.ListObjects)
+	p, err := startPage(x, "ListBucketResult", "max-keys", ListQuery{AfterKey: cmp.Or(wipe.AliasString(lastKey), startAfter)}, x.backend.ListObjects)
 	if err != nil {
 		return err
 	}
 	p.addOptionalKey("StartAfter", startAfter)
 	p.addOptionalText("ContinuationToken", token)
-	p.addOptionalText("NextContinuationToken", base64.RawURLEncoding.EncodeToString([]byte(p.nextKey)))
+	nextToken := x.request.Arena.Reserve(base64.RawURLEncoding.EncodedLen(len(p.nextKey)))
+	p.addOptionalText("NextContinuationToken", wipe.AliasString(base64.RawURLEncoding.AppendEncode(nextToken, wipe.AliasBytes(p.nextKey))))
 	p.addInteger("KeyCount", int64(len(p.Entries)+len(p.CommonPrefixes)))
 	finishObjectPage(p, x.getParameter("fetch-owner") == "true")
 	return nil

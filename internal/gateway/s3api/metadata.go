@@ -23,7 +23,7 @@ func isStoredHeader(name string) bool {
 	return strings.HasPrefix(name, userMetadataPrefix)
 }
 
-// collectStoredHeaders copies the request headers that are kept with an object.
+// collectStoredHeaders returns the request headers that are kept with an object.
 func (x *exchange) collectStoredHeaders() ([]Field, error) {
 	var stored []Field
 	var userBytes, totalBytes int
@@ -43,11 +43,10 @@ func (x *exchange) collectStoredHeaders() ([]Field, error) {
 			return nil, errMetadataTooLarge
 		}
 		if index := indexField(stored, header.Name); index >= 0 {
-			stored[index].Value += "," + header.Value
+			stored[index].Value = x.request.Arena.Concatenate(stored[index].Value, ",", header.Value)
 			continue
 		}
-		name, value, _ := strings.Cut(header.Name+":"+header.Value, ":") // One allocation copies both.
-		stored = append(stored, Field{Name: name, Value: value})
+		stored = append(stored, header)
 	}
 	return stored, nil
 }

@@ -102,7 +102,7 @@ func (x *exchange) uploadPart() error {
 	if err := x.backend.PutPart(x.ctx, x.getUploadRef(), partNumber, body); err != nil {
 		return err
 	}
-	x.response.AddHeader("ETag", body.Digest().quoteETag())
+	x.addETagHeader(body.Digest())
 	if algorithm, value := body.Digest().splitChecksum(); algorithm != nil {
 		x.response.AddHeader(algorithm.Header, value)
 	}

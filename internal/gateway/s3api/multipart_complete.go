@@ -12,6 +12,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/gateway/s3api/checksum"
 	"github.com/harbornote/shredstore/internal/gateway/sigv4"
+	"github.com/harbornote/shredstore/internal/sys/wipe"
 )
 
 // completion is a CompleteMultipartUpload request.
@@ -78,7 +79,8 @@ func (x *exchange) formatLocation() string {
 	if x.handler.config.TLSCertificateFile != "" || x.getHeader("x-forwarded-proto") == "https" {
 		scheme = "https://"
 	}
-	return scheme + x.getHeader("host") + string(sigv4.AppendEscapedPath(nil, x.path))
+	path := sigv4.AppendEscapedPath(x.request.Arena.Reserve(sigv4.MaxEscapedBytes*len(x.path)), x.path)
+	return x.request.Arena.Concatenate(scheme, x.getHeader("host"), wipe.AliasString(path))
 }
 
 // takeObjectChecksum removes the checksum header from the request, because on

@@ -6,13 +6,15 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/harbornote/shredstore/internal/gateway/s3api/httpserver"
 	"github.com/harbornote/shredstore/internal/gateway/sigv4"
+	"github.com/harbornote/shredstore/internal/sys/wipe"
 )
 
 func (x *exchange) headObject() error {
-	info, err := x.backend.HeadObject(x.ctx, x.getObjectRef())
+	info, _, err := x.backend.GetObject(x.ctx, x.getObjectRef(), &x.request.Arena)
 	if err != nil {
 		return err
 	}
@@ -20,7 +22,7 @@ func (x *exchange) headObject() error {
 }
 
 func (x *exchange) getObject() error {
-	info, content, err := x.backend.GetObject(x.ctx, x.getObjectRef())
+	info, content, err := x.backend.GetObject(x.ctx, x.getObjectRef(), &x.request.Arena)
 	if err != nil {
 		return err
 	}
@@ -83,8 +85,12 @@ func (x *exchange) sendNotModified(info *ObjectInfo) {
 }
 
 func (x *exchange) addValidatorHeaders(info *ObjectInfo) {
-	x.response.AddHeader("ETag", info.quoteETag())
-	x.response.AddHeader("Last-Modified", info.LastModified.UTC().Format(http.TimeFormat))
+	x.addETagHeader(info.Digest)
+	x.response.AddHeader("Last-Modified", x.formatHTTPTime(info.LastModified))
+}
+
+func (x *exchange) formatHTTPTime(value time.Time) string {
+	return wipe.AliasString(value.UTC().AppendFormat(x.request.Arena.Reserve(len(http.TimeFormat)), http.TimeFormat))
 }
 
 // sendContent reads a small range into the response, and streams a large one.

@@ -34,7 +34,7 @@ func (x *exchange) putObject() (err error) {
 		return err
 	}
 	x.addWriteHeaders(result)
-	x.response.AddHeader("ETag", input.Body.Digest().quoteETag())
+	x.addETagHeader(input.Body.Digest())
 	x.addChecksumHeaders(input.Body.Digest())
 	return nil
 }

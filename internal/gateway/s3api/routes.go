@@ -115,11 +115,11 @@ func (x *exchange) selectOperation() (*operation, error) {
 
 // checkParameters refuses unknown parameters, since one may name an unsupported
 // operation: PUT ?acl must not overwrite an object. S3 ignores parameters that
-// start with "x-", except for x-amz-*, which are checked as headers.
+// start with "x-". Those that stand for headers are checked as headers.
 func (o *operation) checkParameters(query []Field) error {
 	for index, parameter := range query {
 		switch name := parameter.Name; {
-		case strings.HasPrefix(name, "x-"), strings.HasPrefix(name, "X-"):
+		case strings.HasPrefix(name, "x-"), strings.HasPrefix(name, "X-"), isHeaderParameter(name):
 		case name != o.subresource && !slices.Contains(o.parameters, name):
 			return ErrNotImplemented.WithMessage("The query parameter %q is not supported on this request.", name)
 		case indexField(query[:index], name) >= 0:

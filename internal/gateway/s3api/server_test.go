@@ -17,6 +17,7 @@ import (
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/s3apitest"
 	"github.com/harbornote/shredstore/internal/gateway/sigv4"
+	"github.com/harbornote/shredstore/internal/sys/wipe"
 )
 
 const emptyLength, largeLength = "Content-Length: 0\r\n", "Content-Length: 1000000\r\n"
@@ -155,7 +156,7 @@ type endlessObject struct {
 	isClosed chan struct{}
 }
 
-func (o endlessObject) GetObject(context.Context, s3api.ObjectRef) (s3api.ObjectInfo, s3api.Content, error) {
+func (o endlessObject) GetObject(context.Context, s3api.ObjectRef, *wipe.Arena) (s3api.ObjectInfo, s3api.Content, error) {
 	return s3api.ObjectInfo{Size: 1 << 40}, o, nil
 }
 

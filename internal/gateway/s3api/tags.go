@@ -3,7 +3,6 @@ package s3api
 import (
 	"encoding/xml"
 	"net/http"
-	"strings"
 	"unicode/utf8"
 )
 
@@ -32,7 +31,7 @@ func validateTags(tags []Field, maxCount int) error {
 }
 
 func (x *exchange) parseTaggingHeader() ([]Field, error) {
-	tags, err := parseQuery(strings.Clone(x.getHeader("x-amz-tagging")))
+	tags, err := parseQuery(&x.request.Arena, x.getHeader("x-amz-tagging"))
 	if err != nil {
 		return nil, ErrInvalidArgument.WithMessage("x-amz-tagging is not a percent-encoded UTF-8 query string.")
 	}
@@ -73,7 +72,7 @@ func (x *exchange) writeTagging(tags []Field) {
 }
 
 func (x *exchange) getObjectTags() error {
-	info, err := x.backend.HeadObject(x.ctx, x.getObjectRef())
+	info, _, err := x.backend.GetObject(x.ctx, x.getObjectRef(), &x.request.Arena)
 	if err != nil {
 		return err
 	}

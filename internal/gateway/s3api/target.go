@@ -1,14 +1,19 @@
 package s3api
 
 import (
+	"cmp"
 	"net/url"
+	"strconv"
 	"strings"
 	"unicode/utf8"
+
+	"github.com/harbornote/shredstore/internal/sys/wipe"
 )
 
 const maxKeyBytes = 1024
 
-// target is the decoded URL of a request. Its strings alias no reused buffer.
+// target is the decoded URL of a request. All its strings but bucket are zeroed
+// with the request.
 type target struct {
 	path        string
 	query       []Field
@@ -17,8 +22,8 @@ type target struct {
 	isVirtualHosted bool
 }
 
-// parseTarget decodes rawTarget. domains is sorted longest first.
-func parseTarget(rawTarget, host string, domains []string) (parsed target, err error) {
+// parseTarget decodes rawTarget into arena. domains is sorted longest first.
+func parseTarget(arena *wipe.Arena, rawTarget, host string, domains []string) (parsed target, err error) {
 	if !strings.HasPrefix(rawTarget, "/") {
 		absolute, err := url.Parse(rawTarget)
 		if err != nil || absolute.Host == "" {
@@ -26,11 +31,11 @@ func parseTarget(rawTarget, host string, domains []string) (parsed target, err e
 		}
 		rawTarget = absolute.RequestURI()
 	}
-	rawPath, rawQuery, _ := strings.Cut(strings.Clone(rawTarget), "?")
-	if parsed.path, err = url.PathUnescape(rawPath); err != nil || !utf8.ValidString(parsed.path) {
-		return parsed, errInvalidURI
+	rawPath, rawQuery, _ := strings.Cut(rawTarget, "?")
+	if parsed.path, err = unescapeText(arena, rawPath, '+'); err != nil {
+		return parsed, err
 	}
-	if parsed.query, err = parseQuery(rawQuery); err != nil {
+	if parsed.query, err = parseQuery(arena, rawQuery); err != nil {
 		return parsed, err
 	}
 	if parsed.bucket, parsed.isVirtualHosted = findHostBucket(host, domains); parsed.isVirtualHosted {
@@ -38,26 +43,58 @@ func parseTarget(rawTarget, host string, domains []string) (parsed target, err e
 	} else {
 		parsed.bucket, parsed.key, _ = strings.Cut(parsed.path[1:], "/")
 	}
+	// A key lookup can outlive the request that started it.
+	parsed.bucket = strings.Clone(parsed.bucket)
 	return parsed, nil
 }
 
 // parseQuery keeps the order of the parameters, and unlike url.ParseQuery
 // accepts semicolons in them.
-func parseQuery(rawQuery string) ([]Field, error) {
-	var query []Field
+func parseQuery(arena *wipe.Arena, rawQuery string) ([]Field, error) {
+	if rawQuery == "" {
+		return nil, nil
+	}
+	query := make([]Field, 0, strings.Count(rawQuery, "&")+1)
 	for parameter := range strings.SplitSeq(rawQuery, "&") {
 		if parameter == "" {
 			continue
 		}
 		rawName, rawValue, _ := strings.Cut(parameter, "=")
-		name, nameErr := url.QueryUnescape(rawName)
-		value, valueErr := url.QueryUnescape(rawValue)
-		if nameErr != nil || valueErr != nil || !utf8.ValidString(name) || !utf8.ValidString(value) {
-			return nil, errInvalidURI
+		name, nameErr := unescapeText(arena, rawName, ' ')
+		value, valueErr := unescapeText(arena, rawValue, ' ')
+		if err := cmp.Or(nameErr, valueErr); err != nil {
+			return nil, err
 		}
 		query = append(query, Field{Name: name, Value: value})
 	}
 	return query, nil
+}
+
+// unescapeText decodes percent-encoded UTF-8, in which '+' stands for plusMeaning.
+// Package url would leave a copy of the name on the heap.
+func unescapeText(arena *wipe.Arena, text string, plusMeaning byte) (string, error) {
+	if strings.IndexByte(text, '%') >= 0 || strings.IndexByte(text, '+') >= 0 {
+		decoded := arena.Reserve(len(text))
+		for index := 0; index < len(text); index++ {
+			character := text[index]
+			switch character {
+			case '+':
+				character = plusMeaning
+			case '%':
+				value, err := strconv.ParseUint(text[index+1:min(index+3, len(text))], 16, 8)
+				if index += 2; err != nil || index >= len(text) {
+					return "", errInvalidURI
+				}
+				character = byte(value)
+			}
+			decoded = append(decoded, character)
+		}
+		text = wipe.AliasString(decoded)
+	}
+	if !utf8.ValidString(text) {
+		return "", errInvalidURI
+	}
+	return text, nil
 }
 
 func findHostBucket(host string, domains []string) (bucket string, found bool) {
@@ -69,7 +106,7 @@ func findHostBucket(host string, domains []string) (bucket string, found bool) {
 			break
 		}
 		if bucket, hasDot := strings.CutSuffix(label, "."); hasDomain && hasDot {
-			return strings.Clone(bucket), true
+			return bucket, true
 		}
 	}
 	return "", false

@@ -5,7 +5,9 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/crypto/keymem"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/httpserver"
+	"github.com/harbornote/shredstore/internal/sys/wipe"
 )
 
 const (
@@ -49,7 +51,15 @@ func (w *xmlWriter) addMarkup(pieces ...string) {
 	}
 }
 
+// reserveText makes room for text in its longest escaped form and for the markup up to
+// the next element, so that append never leaves a copy of the document behind.
+func (w *xmlWriter) reserveText(text string) {
+	const maxMarkupBytes = 256
+	w.buffer = wipe.Grow(w.buffer, len("&quot;")*len(text)+maxMarkupBytes)
+}
+
 func (w *xmlWriter) openElement(name string) {
+	w.reserveText("")
 	w.buffer = append(append(append(w.buffer, '<'), name...), '>')
 }
 
@@ -64,6 +74,7 @@ func (w *xmlWriter) addText(name, text string) {
 }
 
 func (w *xmlWriter) addEscaped(text string) {
+	w.reserveText(text)
 	start := 0
 	for index := range len(text) {
 		if reference := xmlReferences[text[index]]; reference != "" {
@@ -156,7 +167,8 @@ func (x *exchange) readXML(document any) error {
 	if err != nil {
 		return err
 	}
-	if err := xml.Unmarshal(body, document); err != nil {
+	// The decoder's copies of names are then zeroed by the next garbage collection.
+	if keymem.Protect(func() { err = xml.Unmarshal(body, document) }); err != nil {
 		return errMalformedXML.WithMessage("The XML is invalid: %q.", err)
 	}
 	return nil

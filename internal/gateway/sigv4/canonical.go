@@ -1,6 +1,6 @@
 // Package sigv4 signs and verifies AWS Signature Version 4 for the service
 // "s3": in headers, in presigned URLs and in aws-chunked payloads. It depends on
-// no HTTP server and on no other package of this module.
+// no HTTP server and on nothing of the gateway.
 package sigv4
 
 import (
@@ -48,6 +48,9 @@ var unreservedBytes = func() (table [256]bool) {
 	return table
 }()
 
+// MaxEscapedBytes is the length of an escaped byte.
+const MaxEscapedBytes = len("%00")
+
 // AppendEscapedPath appends path with every byte percent-encoded except '/' and
 // the unreserved characters of RFC 3986.
 func AppendEscapedPath(buffer []byte, path string) []byte {
@@ -72,23 +75,35 @@ func AppendCanonicalQuery(buffer []byte, query []Field) []byte {
 	if len(query) == 0 {
 		return buffer
 	}
-	escaped := make([]Field, len(query))
-	for index, parameter := range query {
-		escaped[index] = Field{
-			Name:  string(appendEscaped(nil, parameter.Name, false)),
-			Value: string(appendEscaped(nil, parameter.Value, false)),
-		}
-	}
-	slices.SortFunc(escaped, func(left, right Field) int {
-		return cmp.Or(strings.Compare(left.Name, right.Name), strings.Compare(left.Value, right.Value))
+	var storage [16]Field
+	sorted := append(storage[:0], query...)
+	slices.SortFunc(sorted, func(left, right Field) int {
+		return cmp.Or(compareEscaped(left.Name, right.Name), compareEscaped(left.Value, right.Value))
 	})
-	for index, parameter := range escaped {
+	for index, parameter := range sorted {
 		if index > 0 {
 			buffer = append(buffer, '&')
 		}
-		buffer = appendAll(buffer, parameter.Name, "=", parameter.Value)
+		buffer = appendEscaped(append(appendEscaped(buffer, parameter.Name, false), '='), parameter.Value, false)
 	}
 	return buffer
+}
+
+// compareEscaped orders texts as their escaped forms sort: '%' precedes every
+// unreserved character.
+func compareEscaped(left, right string) int {
+	for index := range min(len(left), len(right)) {
+		switch first, second := left[index], right[index]; {
+		case first == second:
+		case unreservedBytes[first] == unreservedBytes[second]:
+			return cmp.Compare(first, second)
+		case unreservedBytes[first]:
+			return 1
+		default:
+			return -1
+		}
+	}
+	return cmp.Compare(len(left), len(right))
 }
 
 // Message is the part of an HTTP request that a signature covers.
@@ -101,6 +116,20 @@ type Message struct {
 	Headers []Field
 	// PayloadHash is the hexadecimal SHA-256 of the body or one of the constants.
 	PayloadHash string
+}
+
+// estimateCanonicalBytes is an upper bound for appendCanonical, unless signedHeaders
+// repeats a name.
+func (m *Message) estimateCanonicalBytes(signedHeaders string) int {
+	const separatorBytes = 8
+	total := len(m.Method) + MaxEscapedBytes*len(m.Path) + 3*len(signedHeaders) + len(m.PayloadHash) + separatorBytes
+	for _, parameter := range m.Query {
+		total += MaxEscapedBytes*(len(parameter.Name)+len(parameter.Value)) + len("&=")
+	}
+	for _, header := range m.Headers {
+		total += len(header.Value) + len(",")
+	}
+	return total
 }
 
 // appendCanonical appends the canonical request. signedHeaders is a list of

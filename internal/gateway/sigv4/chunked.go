@@ -10,6 +10,8 @@ import (
 	"io"
 	"strconv"
 	"strings"
+
+	"github.com/harbornote/shredstore/internal/sys/wipe"
 )
 
 const (
@@ -58,6 +60,16 @@ func NewChunkReader(source io.Reader, mode string, authorization *Authorization)
 		reader.chunkHash = sha256.New()
 	}
 	return reader
+}
+
+// Wipe zeroes the reader's copies of the payload. The reader must not be used afterwards.
+func (r *ChunkReader) Wipe() {
+	r.source.Reset(nil)
+	empty, _ := r.source.Peek(0) // Peeking at no bytes cannot fail.
+	clear(empty[:cap(empty)])
+	if r.chunkHash != nil {
+		wipe.Hash(r.chunkHash)
+	}
 }
 
 // Trailers returns the trailing headers, once Read has returned io.EOF.

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"hash"
+	"slices"
 	"strings"
 	"sync"
 )
@@ -56,8 +57,10 @@ func newSigningKey(secret, scope string) *signingKey {
 // signMessage returns the signature of a request.
 func (k *signingKey) signMessage(message *Message, signedHeaders, timestamp string) signature {
 	state := k.acquireState()
-	state.buffer = message.appendCanonical(state.buffer[:0], signedHeaders)
+	// The canonical request holds object names, so append must not leave a copy of it.
+	state.buffer = message.appendCanonical(slices.Grow(state.buffer[:0], message.estimateCanonicalBytes(signedHeaders)), signedHeaders)
 	digest := sha256.Sum256(state.buffer)
+	clear(state.buffer)
 	return k.finishSignature(state, algorithm, timestamp, digest)
 }
 

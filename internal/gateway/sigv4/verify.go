@@ -12,11 +12,13 @@ import (
 	"time"
 )
 
+// The limits on the age of a signature.
 const (
-	maxClockSkew       = 15 * time.Minute
-	maxPresignedExpiry = 7 * 24 * time.Hour
-	signatureParameter = "X-Amz-Signature"
+	MaxClockSkew       = 15 * time.Minute
+	MaxPresignedExpiry = 7 * 24 * time.Hour
 )
+
+const signatureParameter = "X-Amz-Signature"
 
 // Reasons to refuse a request.
 var (
@@ -86,7 +88,7 @@ func parseHeader(header string, headers []Field, now time.Time) (Authorization, 
 	if err := parsed.setComponents(credential, signatureText); err != nil {
 		return parsed, fmt.Errorf("%w: %w", ErrMalformedHeader, err)
 	}
-	if now.Sub(signedAt).Abs() > maxClockSkew {
+	if now.Sub(signedAt).Abs() > MaxClockSkew {
 		return parsed, ErrClockSkew
 	}
 	return parsed, nil
@@ -126,9 +128,9 @@ func parseQuery(query []Field, now time.Time) (Authorization, error) {
 	seconds, err := strconv.ParseUint(getParameter("X-Amz-Expires"), 10, 32)
 	expiry := time.Duration(seconds) * time.Second
 	switch age := now.Sub(signedAt); {
-	case err != nil || expiry > maxPresignedExpiry:
-		return parsed, fmt.Errorf("%w: X-Amz-Expires must be from 0 to %.0f", ErrMalformedQuery, maxPresignedExpiry.Seconds())
-	case age < -maxClockSkew:
+	case err != nil || expiry > MaxPresignedExpiry:
+		return parsed, fmt.Errorf("%w: X-Amz-Expires must be from 0 to %.0f", ErrMalformedQuery, MaxPresignedExpiry.Seconds())
+	case age < -MaxClockSkew:
 		return parsed, ErrClockSkew
 	case age > expiry:
 		return parsed, ErrExpired

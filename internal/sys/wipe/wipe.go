@@ -3,7 +3,13 @@
 // a string copied from it, would hold user data until its memory is reused.
 package wipe
 
-import "unsafe"
+import (
+	"crypto/sha512"
+	"errors"
+	"hash"
+	"io"
+	"unsafe"
+)
 
 const (
 	minBlockBytes = 256
@@ -29,6 +35,9 @@ func Append[Text []byte | string](buffer []byte, text Text) []byte {
 // AliasString returns buffer as a string without copying it. The string is valid
 // until buffer is modified.
 func AliasString(buffer []byte) string { return unsafe.String(unsafe.SliceData(buffer), len(buffer)) }
+
+// AliasBytes returns the bytes of text without copying them. They must not be modified.
+func AliasBytes(text string) []byte { return unsafe.Slice(unsafe.StringData(text), len(text)) }
 
 // Arena holds buffers that are zeroed together. Its zero value is ready, and it is
 // not safe for concurrent use.
@@ -61,6 +70,20 @@ func (a *Arena) Concatenate(texts ...string) string {
 	return AliasString(buffer)
 }
 
+// ReadAll is io.ReadAll, with a result that is valid until Reset.
+func (a *Arena) ReadAll(source io.Reader) (data []byte, err error) {
+	for err == nil {
+		var count int
+		data = Grow(data, minBlockBytes)
+		count, err = source.Read(data[len(data):cap(data)])
+		data = data[:len(data)+count]
+	}
+	if a.Adopt(data[:cap(data)]); errors.Is(err, io.EOF) {
+		return data, nil
+	}
+	return data, err
+}
+
 // Adopt makes Reset zero buffer too.
 func (a *Arena) Adopt(buffer []byte) {
 	if len(buffer) > 0 {
@@ -79,4 +102,14 @@ func (a *Arena) Reset() {
 	if cap(a.block) > maxKeptBlockBytes {
 		a.block = nil
 	}
+}
+
+var zeros [sha512.BlockSize]byte
+
+// Hash resets state, and overwrites the last partial block of its input, which
+// Reset alone leaves in place.
+func Hash(state hash.Hash) {
+	state.Reset()
+	state.Write(zeros[:state.BlockSize()-1])
+	state.Reset()
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
+	"github.com/harbornote/shredstore/internal/sys/wipe"
 )
 
 // Secret is the secret of every access key.
@@ -89,6 +90,12 @@ func (b *Backend) GetBucketConfig(context.Context, string) (s3api.BucketConfig, 
 	return b.config, nil
 }
 
+// PeekBucketConfig treats every key as cached.
+func (b *Backend) PeekBucketConfig(ctx context.Context, bucket string) (s3api.BucketConfig, bool, error) {
+	config, err := b.GetBucketConfig(ctx, bucket)
+	return config, true, err
+}
+
 // UpdateBucketConfig implements s3api.Backend.
 func (b *Backend) UpdateBucketConfig(_ context.Context, _ string, update func(*s3api.BucketConfig)) error {
 	b.mutex.Lock()
@@ -110,10 +117,17 @@ func (b *Backend) PutObject(_ context.Context, input s3api.PutInput) (s3api.Writ
 	if err != nil {
 		return s3api.WriteResult{}, err
 	}
-	created.info.Key, created.info.Headers, created.info.Tags = input.Key, input.Headers, input.Tags
+	created.info.Key, created.info.Headers, created.info.Tags = strings.Clone(input.Key), cloneFields(input.Headers), cloneFields(input.Tags)
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	return b.commitObject(created, input.Condition)
+}
+
+func cloneFields(fields []s3api.Field) (cloned []s3api.Field) {
+	for _, field := range fields {
+		cloned = append(cloned, s3api.Field{Name: strings.Clone(field.Name), Value: strings.Clone(field.Value)})
+	}
+	return cloned
 }
 
 func (b *Backend) commitObject(created object, condition s3api.Condition) (s3api.WriteResult, error) {
@@ -125,7 +139,7 @@ func (b *Backend) commitObject(created object, condition s3api.Condition) (s3api
 }
 
 // GetObject implements s3api.Backend.
-func (b *Backend) GetObject(_ context.Context, ref s3api.ObjectRef) (s3api.ObjectInfo, s3api.Content, error) {
+func (b *Backend) GetObject(_ context.Context, ref s3api.ObjectRef, _ *wipe.Arena) (s3api.ObjectInfo, s3api.Content, error) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	stored, found := b.objects[ref.Key]
@@ -133,12 +147,6 @@ func (b *Backend) GetObject(_ context.Context, ref s3api.ObjectRef) (s3api.Objec
 		return stored.info, nil, s3api.ErrNoSuchKey
 	}
 	return stored.info, stored.content, nil
-}
-
-// HeadObject implements s3api.Backend.
-func (b *Backend) HeadObject(ctx context.Context, ref s3api.ObjectRef) (s3api.ObjectInfo, error) {
-	info, _, err := b.GetObject(ctx, ref)
-	return info, err
 }
 
 // ListObjects returns all objects on one page.
@@ -155,7 +163,7 @@ func (b *Backend) ListObjects(context.Context, s3api.ListQuery) (listing s3api.L
 func (b *Backend) CreateUpload(_ context.Context, _ string, info s3api.UploadInfo) (string, error) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	info.UploadID = rand.Text()
+	info = s3api.UploadInfo{UploadID: rand.Text(), ChecksumScheme: info.ChecksumScheme}
 	b.uploads[info.UploadID] = upload{info: info, parts: map[int]object{}}
 	return info.UploadID, nil
 }
@@ -197,7 +205,7 @@ func (b *Backend) CompleteUpload(_ context.Context, input s3api.CompleteInput) (
 	if err != nil {
 		return s3api.WriteResult{}, err
 	}
-	created := object{info: s3api.ObjectInfo{Digest: assembly.Digest, Key: input.Key, Size: assembly.Size}}
+	created := object{info: s3api.ObjectInfo{Digest: assembly.Digest, Key: strings.Clone(input.Key), Size: assembly.Size}}
 	for _, part := range assembly.Parts {
 		created.content = append(created.content, open.parts[part.Number].content...)
 		created.info.PartSizes = append(created.info.PartSizes, part.Size)

@@ -1,21 +1,33 @@
-// Package sigv2 verifies presigned object URLs of AWS Signature Version 2, which
-// boto3 generates at its default settings. Signed headers of that version are
-// not supported.
+// Package sigv2 verifies the presigned object URLs and POST policies of AWS
+// Signature Version 2, which boto3 and the JavaScript SDK v2 generate at their
+// default settings. Signed headers of that version are not supported.
+//
+// The string to sign joins unescaped values, so different requests could share a
+// signature. Verify accepts only requests from which that string can be parsed back.
 package sigv2
 
 import (
+	"cmp"
 	"crypto/hmac"
 	"crypto/sha1"
 	"encoding/base64"
 	"fmt"
-	"maps"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
 
+	"golang.org/x/net/http/httpguts"
+
 	"github.com/harbornote/shredstore/internal/gateway/sigv4"
+	"github.com/harbornote/shredstore/internal/sys/wipe"
 )
+
+// subresources are the supported query parameters that a signature covers.
+var subresources = []string{
+	"partNumber", "response-cache-control", "response-content-disposition", "response-content-encoding",
+	"response-content-language", "response-content-type", "response-expires", "tagging", "uploadId", "uploads", "versionId",
+}
 
 // Authorization is the unverified signature of a URL.
 type Authorization struct {
@@ -23,13 +35,13 @@ type Authorization struct {
 	expires, signature string
 }
 
-// ExtractAuthorization separates the signature from the other parameters. It
-// returns nil and query if there is none.
+// ExtractAuthorization removes the signature from query, in place. It returns nil
+// and query if there is none.
 func ExtractAuthorization(query []sigv4.Field) (authorization *Authorization, rest []sigv4.Field) {
 	if _, found := sigv4.FindField(query, "AWSAccessKeyId"); !found {
 		return nil, query
 	}
-	authorization = &Authorization{}
+	authorization, rest = &Authorization{}, query[:0]
 	for _, parameter := range query {
 		switch parameter.Name {
 		case "AWSAccessKeyId":
@@ -38,7 +50,6 @@ func ExtractAuthorization(query []sigv4.Field) (authorization *Authorization, re
 			authorization.expires = parameter.Value
 		case "Signature":
 			authorization.signature = parameter.Value
-		case "content-type", "content-md5": // Copies of signed headers, which must be sent too.
 		default:
 			rest = append(rest, parameter)
 		}
@@ -47,55 +58,100 @@ func ExtractAuthorization(query []sigv4.Field) (authorization *Authorization, re
 }
 
 // Verify returns nil or an error of package sigv4. message.Path starts with the
-// bucket, also for a virtual-hosted URL, and message.Query is the rest from
-// ExtractAuthorization, all of which must be signed.
+// bucket, also for a virtual-hosted URL. message.Query holds only parameters that
+// must be signed, and those that stand for headers are in message.Headers.
 func (a *Authorization) Verify(secret string, message sigv4.Message, now time.Time) error {
-	expires, err := strconv.ParseInt(a.expires, 10, 64)
+	expires, err := strconv.ParseUint(a.expires, 10, 63)
 	if err != nil {
 		return fmt.Errorf("%w: Expires %q is not a Unix time", sigv4.ErrMalformedQuery, a.expires)
 	}
-	if now.Unix() > expires {
+	if err := checkUnambiguous(message); err != nil {
+		return err
+	}
+	text := a.formatStringToSign(message)
+	defer clear(text)
+	if err := VerifyText(secret, text, a.signature); err != nil {
+		return err
+	}
+	switch remainingSeconds := int64(expires) - now.Unix(); {
+	case remainingSeconds < 0:
 		return sigv4.ErrExpired
+	case remainingSeconds > int64((sigv4.MaxPresignedExpiry + sigv4.MaxClockSkew).Seconds()):
+		return fmt.Errorf("%w: Expires is more than 7 days from now", sigv4.ErrMalformedQuery)
 	}
-	for _, parameter := range message.Query {
-		// Values are signed unescaped, so one could absorb the parameter after it.
-		if strings.Contains(parameter.Value, "&versionId=") {
-			return sigv4.ErrSignatureMismatch
-		}
-	}
+	return nil
+}
+
+// VerifyText returns sigv4.ErrSignatureMismatch unless signature is that of text.
+func VerifyText(secret string, text []byte, signature string) error {
 	mac := hmac.New(sha1.New, []byte(secret))
-	mac.Write([]byte(a.formatStringToSign(message)))
-	if !hmac.Equal(base64.StdEncoding.AppendEncode(nil, mac.Sum(nil)), []byte(a.signature)) {
+	mac.Write(text)
+	isValid := hmac.Equal(base64.StdEncoding.AppendEncode(nil, mac.Sum(nil)), []byte(signature))
+	wipe.Hash(mac)
+	if !isValid {
 		return sigv4.ErrSignatureMismatch
 	}
 	return nil
 }
 
-func (a *Authorization) formatStringToSign(message sigv4.Message) string {
-	contentMD5, _ := sigv4.FindField(message.Headers, "content-md5")
-	contentType, _ := sigv4.FindField(message.Headers, "content-type")
-	lines := []string{message.Method, contentMD5, contentType, a.expires}
-
-	amzValues := map[string][]string{}
-	var subresources []string
-	for index, field := range slices.Concat(message.Headers, message.Query) {
-		switch name := strings.ToLower(field.Name); {
-		case strings.HasPrefix(name, "x-amz-"):
-			amzValues[name] = append(amzValues[name], strings.TrimSpace(field.Value))
-		case index < len(message.Headers):
-		case field.Value == "":
-			subresources = append(subresources, field.Name)
-		default:
-			subresources = append(subresources, field.Name+"="+field.Value)
+// checkUnambiguous refuses a request in which one field could contain another: a
+// line break in any field, a repeated field, or a parameter within a parameter.
+func checkUnambiguous(message sigv4.Message) error {
+	for index, header := range message.Headers {
+		if !strings.HasPrefix(header.Name, "x-amz-") && header.Name != "content-md5" && header.Name != "content-type" {
+			continue
+		}
+		_, isRepeated := sigv4.FindField(message.Headers[:index], header.Name)
+		if isRepeated || !httpguts.ValidHeaderFieldName(header.Name) || !httpguts.ValidHeaderFieldValue(header.Value) {
+			return fmt.Errorf("%w: the header %.64q is repeated or invalid", sigv4.ErrSignatureMismatch, header.Name)
 		}
 	}
-	for _, name := range slices.Sorted(maps.Keys(amzValues)) {
-		lines = append(lines, name+":"+strings.Join(amzValues[name], ","))
+	for _, parameter := range message.Query {
+		if !slices.Contains(subresources, parameter.Name) {
+			return fmt.Errorf("%w: Signature Version 2 does not cover the parameter %.64q", sigv4.ErrSignatureMismatch, parameter.Name)
+		}
+		if !httpguts.ValidHeaderFieldValue(parameter.Value) || containsSubresource(parameter.Value) {
+			return fmt.Errorf("%w: the parameter %s contains a line break or another parameter", sigv4.ErrSignatureMismatch, parameter.Name)
+		}
 	}
-	resource := string(sigv4.AppendEscapedPath(nil, message.Path))
-	if len(subresources) > 0 {
-		slices.Sort(subresources)
-		resource += "?" + strings.Join(subresources, "&")
+	return nil
+}
+
+func containsSubresource(value string) bool {
+	_, rest, _ := strings.Cut(value, "&")
+	for piece := range strings.SplitSeq(rest, "&") {
+		if name, _, _ := strings.Cut(piece, "="); slices.Contains(subresources, name) {
+			return true
+		}
 	}
-	return strings.Join(append(lines, resource), "\n")
+	return false
+}
+
+func (a *Authorization) formatStringToSign(message sigv4.Message) (text []byte) {
+	addPieces := func(pieces ...string) {
+		for _, piece := range pieces {
+			text = wipe.Append(text, piece)
+		}
+	}
+	contentMD5, _ := sigv4.FindField(message.Headers, "content-md5")
+	contentType, _ := sigv4.FindField(message.Headers, "content-type")
+	addPieces(message.Method, "\n", contentMD5, "\n", contentType, "\n", a.expires, "\n")
+	for _, header := range sortByName(message.Headers) {
+		if strings.HasPrefix(header.Name, "x-amz-") {
+			addPieces(header.Name, ":", strings.TrimSpace(header.Value), "\n")
+		}
+	}
+	text = sigv4.AppendEscapedPath(wipe.Grow(text, sigv4.MaxEscapedBytes*len(message.Path)), message.Path)
+	separator := "?"
+	for _, parameter := range sortByName(message.Query) {
+		if addPieces(separator, parameter.Name); parameter.Value != "" {
+			addPieces("=", parameter.Value)
+		}
+		separator = "&"
+	}
+	return text
+}
+
+func sortByName(fields []sigv4.Field) []sigv4.Field {
+	return slices.SortedFunc(slices.Values(fields), func(left, right sigv4.Field) int { return cmp.Compare(left.Name, right.Name) })
 }

@@ -1,0 +1,46 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/gateway/s3api"
+)
+
+func (b *backend) PeekBucketConfig(ctx context.Context, bucket string) (_ s3api.BucketConfig, isCached bool, _ error) {
+	request := &userRequest{backend: b, ctx: ctx}
+	if !b.keys.OpenCachedSession(bucket, &request.session) {
+		return s3api.BucketConfig{}, false, nil
+	}
+	defer request.session.Close()
+	config, err := request.loadConfig()
+	if err != nil {
+		return s3api.BucketConfig{}, true, err
+	}
+	return config.BucketConfig, true, request.session.Check()
+}
+
+// FetchBucketConfig looks the key up twice, because no revocation reaches a key
+// outside the cache, so it must not be held while storage answers.
+func (b *backend) FetchBucketConfig(ctx context.Context, bucket string) (s3api.BucketConfig, error) {
+	info, err := b.keyService.LookupKey(ctx, bucket)
+	if errors.Is(err, wire.ErrNotFound) {
+		err = s3api.ErrNoSuchBucket
+	}
+	if err != nil {
+		return s3api.BucketConfig{}, err
+	}
+	info.Key.Destroy()
+	stored, err := b.storage.GetConfig(ctx, info.StorageID)
+	if err != nil || stored.Revision == 0 {
+		return s3api.BucketConfig{}, err
+	}
+	if info, err = b.keyService.LookupKey(ctx, bucket); err != nil {
+		return s3api.BucketConfig{}, err
+	}
+	defer info.Key.Destroy()
+	var config bucketConfig
+	err = decodeConfig(info.Key, stored, &config)
+	return config.BucketConfig, err
+}
