@@ -40,6 +40,9 @@ type NodeStatus struct {
 	// Release and MaxClusterVersion describe the program of a node that is up.
 	Release           string `json:"release,omitempty"`
 	MaxClusterVersion int    `json:"max_cluster_version,omitempty"`
+	// KeyWiping is one of the KeyWiping constants. It is empty for a storage node, which
+	// holds no key, and for a node that is down or runs release 0.2.0.
+	KeyWiping string `json:"key_wiping,omitempty"`
 }
 
 // PartitionCounts summarizes the health of the partitions. A healthy replica is

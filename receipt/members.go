@@ -21,6 +21,8 @@ const (
 	StoreFile StoreType = "file"
 	// StoreTPM uses the non-volatile memory of a TPM 2.0.
 	StoreTPM StoreType = "tpm"
+	// StoreEmulatedTPM is a TPM emulator behind a socket, which keeps its state in files.
+	StoreEmulatedTPM StoreType = "swtpm"
 )
 
 // Member is a key node that cosigns checkpoints.
@@ -64,7 +66,7 @@ func (s MemberSet) Validate() error {
 		switch {
 		case member.Name == "" || strings.ContainsFunc(member.Name, isForbidden):
 			return fmt.Errorf("%w: member name %.80q is not printable ASCII without space and '+'", ErrMalformed, member.Name)
-		case member.SealStore != StoreFile && member.SealStore != StoreTPM:
+		case !slices.Contains([]StoreType{StoreFile, StoreTPM, StoreEmulatedTPM}, member.SealStore):
 			return fmt.Errorf("%w: member %q has the unknown seal store type %.20q", ErrMalformed, member.Name, member.SealStore)
 		case slices.ContainsFunc(s[:index], isSame):
 			return fmt.Errorf("%w: member %q repeats a name or public key", ErrMalformed, member.Name)

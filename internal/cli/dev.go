@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/crypto/keymem"
 	"github.com/harbornote/shredstore/internal/devcluster"
 )
 
@@ -41,6 +42,7 @@ Seal stores are kept outside DIR, so that a copy of DIR cannot undo an erasure.`
 			if options.Executable, err = os.Executable(); err != nil {
 				return err
 			}
+			options.AllowsUnwipedKeys = !keymem.IsWipingActive()
 			options.GetAddresses = devcluster.AssignConsecutivePorts(basePort)
 			options.ExtraArguments = map[wire.Role][]string{wire.RoleGateway: gatewayArguments}
 			ctx := command.Context()

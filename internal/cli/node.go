@@ -15,7 +15,8 @@ const drainPollInterval = 500 * time.Millisecond
 
 func init() {
 	registerCommand(func() *cobra.Command {
-		return newCommandGroup("node", "Manage the cluster's membership", newNodeDrainCommand(), newNodeRemoveCommand(), newNodeSafeToStopCommand())
+		return newCommandGroup("node", "Manage the cluster's membership",
+			newNodeConfirmCommand(), newNodeDrainCommand(), newNodeRemoveCommand(), newNodeSafeToStopCommand())
 	})
 }
 

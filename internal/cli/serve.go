@@ -49,6 +49,7 @@ logs JSON lines to standard error. SIGTERM shuts it down gracefully.`,
 	flags.TextVar(&options.logLevel, "log-level", slog.LevelInfo, "debug, info, warn or error")
 	options.roleFlags = map[wire.Role]*pflag.FlagSet{
 		wire.RoleKey | wire.RoleStorage: newDiskFlags(config),
+		wire.RoleKey | wire.RoleGateway: newWipingFlags(&config.Wiping),
 		wire.RoleKey:                    newKeyNodeFlags(&config.Key),
 		wire.RoleGateway:                newGatewayFlags(&config.Gateway),
 	}
@@ -64,8 +65,16 @@ func newDiskFlags(config *node.Config) *pflag.FlagSet {
 	return flags
 }
 
+func newWipingFlags(options *node.WipingOptions) *pflag.FlagSet {
+	flags := new(pflag.FlagSet)
+	flags.BoolVar(&options.AllowsUnwipedKeys, "allow-unwiped-keys", false, "key, gateway: run a binary that leaves erased keys in memory")
+	flags.BoolVar(&options.AllowsSwap, "allow-swap", false, "key, gateway: run although keys may be swapped to a disk")
+	return flags
+}
+
 func newKeyNodeFlags(options *node.KeyOptions) *pflag.FlagSet {
 	flags := newSealStoreFlags(options)
+	flags.BoolVar(&options.AllowsVolatileStore, "allow-volatile-seal-dir", false, "key: accept a --seal-dir on tmpfs, where a reboot loses all data")
 	flags.StringVar(&options.Replaces, "replaces", "", "key: name of the member that this new node replaces")
 	flags.DurationVar(&options.RoundInterval, "round-interval", 0, "key: time between seal rounds (default: set by the seal stores' type)")
 	flags.IntVar(&options.CachedUserCount, "wrapped-key-cache-users", 0,
@@ -111,6 +120,7 @@ func (o *serveOptions) run(command *cobra.Command) error {
 	if o.config.Token.Role != role {
 		return newUsageError("%s is a token for role %s, not %s", o.tokenFile, o.config.Token.Role, role)
 	}
+	o.config.Key.TokenFile = o.tokenFile
 	o.config.Logger = slog.New(slog.NewJSONHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: o.logLevel}))
 	return node.Run(command.Context(), o.config)
 }

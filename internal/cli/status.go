@@ -45,6 +45,7 @@ func printStatus(output io.Writer, status client.ClusterStatus) {
 	} else {
 		printKeyStatus(output, keyStatus)
 	}
+	printKeyWiping(output, status.Nodes)
 	printBackupStatus(output, status.Backup)
 	for _, node := range status.Nodes {
 		printIfSet(output, "Disk of "+node.Name, node.DiskProblem)
@@ -70,11 +71,12 @@ func printKeyStatus(output io.Writer, status keyapi.Status) {
 			shareCount++
 		}
 	}
-	fmt.Fprintf(output, "Key service:\tleader %s, epoch %d, %d users, key wiping active: %s\n", status.Leader, status.Epoch, status.UserCount, formatYesNo(status.WipingActive))
+	fmt.Fprintf(output, "Key service:\tleader %s, epoch %d, %d users\n", status.Leader, status.Epoch, status.UserCount)
 	fmt.Fprintf(output, "Root shares:\t%d of %d available, %d needed, root open: %s\n", shareCount, len(status.Members), status.ShareThreshold, formatYesNo(status.RootOpen))
 	for _, member := range status.Members {
 		printIfSet(output, "Problem of "+member.Name, member.Problem)
 	}
+	printSealStores(output, status)
 	printIfSet(output, "Replacement", status.Replacement)
 	fmt.Fprintf(output, "Erasures:\t%d pending, %d receipts\n", status.PendingErasureCount, status.ReceiptCount)
 	if status.PendingErasureCount > 0 {

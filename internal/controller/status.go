@@ -129,6 +129,7 @@ func (o *observation) describeNode(id wire.NodeID) client.NodeStatus {
 	}
 	if isUp {
 		status.Release = cmp.Or(latest.Build.Release, "0.2.0 or earlier")
+		status.KeyWiping = latest.Build.KeyWiping
 		status.MaxClusterVersion = int(max(latest.Build.MaxVersion, wire.ClusterVersion1))
 	}
 	switch {

@@ -13,6 +13,7 @@ import (
 	"strconv"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/crypto/keymem"
 	"github.com/harbornote/shredstore/internal/crypto/seal"
 	"github.com/harbornote/shredstore/internal/node"
 )
@@ -30,6 +31,8 @@ type Addresses struct {
 // existing cluster in Directory, or else the default.
 type Options struct {
 	Directory string
+	// AllowsUnwipedKeys is for an Executable that was built without runtimesecret.
+	AllowsUnwipedKeys bool
 	// SealDirectory defaults to a subdirectory of the user's state directory.
 	SealDirectory string
 	// BackupRepository defaults to a subdirectory of Directory.
@@ -217,6 +220,9 @@ func (l *Layout) DescribeNode(role wire.Role, index int) NodeSpec {
 	case wire.RoleKey:
 		spec.SealDirectory = filepath.Join(l.SealDirectory, name)
 		spec.Command = append(spec.Command, "--data-dir", spec.DataDirectory, "--seal-store", "file", "--seal-dir", spec.SealDirectory)
+		if isVolatile, _ := seal.IsVolatile(l.Directory); isVolatile { // A reboot loses such a cluster in any case.
+			spec.Command = append(spec.Command, "--allow-volatile-seal-dir")
+		}
 	case wire.RoleStorage:
 		spec.Command = append(spec.Command, "--data-dir", spec.DataDirectory, "--host", name)
 	default:
@@ -226,6 +232,12 @@ func (l *Layout) DescribeNode(role wire.Role, index int) NodeSpec {
 			spec.S3URL = "https://" + addresses.S3
 			spec.Command = append(spec.Command, "--tls-cert", l.CertificateFile(), "--tls-key", l.getPrivateKeyFile())
 		}
+	}
+	if role != wire.RoleStorage && keymem.IsSwappable() {
+		spec.Command = append(spec.Command, "--allow-swap")
+	}
+	if role != wire.RoleStorage && l.AllowsUnwipedKeys {
+		spec.Command = append(spec.Command, "--allow-unwiped-keys")
 	}
 	spec.Command = append(spec.Command, l.ExtraArguments[role]...)
 	return spec

@@ -22,7 +22,10 @@ func (b *backend) listAdminRoutes() []s3api.AdminRoute {
 		b.listReceiptLogRoutes(),
 		b.listClusterRoutes(),
 		b.listDrillRoutes(),
-		[]s3api.AdminRoute{newAdminRoute(http.MethodGet, "trust", wire.AllPermissions, b.handleGetTrust)},
+		[]s3api.AdminRoute{
+			newAdminRoute(http.MethodGet, "trust", wire.AllPermissions, b.handleGetTrust),
+			newAdminRoute(http.MethodPost, "nodes/confirm", wire.PermissionAdmin, b.handleConfirmNode),
+		},
 	)
 }
 

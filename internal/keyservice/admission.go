@@ -80,14 +80,24 @@ func (n *node) seekAdmission(ctx context.Context, reason error) error {
 
 func (n *node) attemptAdmission(ctx context.Context, directory string) error {
 	self := wire.NamedAddress{Name: n.Name, Address: n.Address}
+	if err := n.SealStore.Verify(); err != nil {
+		return fmt.Errorf("restart the node on its seal store: %w", err)
+	}
 	candidate, err := protocol.NewCandidate(n.Settings.ClusterID, self, n.SealStore, directory)
 	if err != nil {
 		return fmt.Errorf("prepare the seal store: %w", err)
 	}
-	candidate.Replaces = n.Replaces
-	offer := n.record.get().NewOffer(candidate)
-	n.offer.Store(offer)
+	candidate.Replaces, candidate.RecordedKey = n.Replaces, n.record.get().SigningKey
 	statuses := slices.Collect(maps.Values(n.probePeers(ctx, func(wire.NodeID) *protocol.Witness { return nil })))
+	hasLeader := slices.ContainsFunc(statuses, func(status protocol.PeerStatus) bool { return status.HasLeader })
+	offer := n.record.get().NewOffer(candidate)
+	if offer != nil && offer.Origin == (protocol.Origin{}) {
+		offer.Objection = "a key service is running"
+		if !hasLeader {
+			offer.Objection = formatError(n.checkFirstStart(ctx))
+		}
+	}
+	n.offer.Store(offer)
 	if offer != nil {
 		if founding := n.record.get().DecideFounding(offer, statuses); founding != nil {
 			n.Logger.Info("founding the key service group", "incarnation", founding.Incarnation)
@@ -95,23 +105,37 @@ func (n *node) attemptAdmission(ctx context.Context, directory string) error {
 		}
 	}
 	switch {
-	case slices.ContainsFunc(statuses, func(status protocol.PeerStatus) bool { return status.HasLeader }):
+	case hasLeader:
 		return n.joinGroup(ctx, candidate)
+	case offer != nil && offer.Objection != "":
+		return fmt.Errorf("the cluster is not created again, because %s; mount the data directory and the seal store, "+
+			"or run 'shredstore init' for a new cluster", offer.Objection)
 	case offer != nil:
 		return errAwaitingFounders
 	}
 	return errNoQuorum
 }
 
+func formatError(err error) string {
+	if err == nil {
+		return ""
+	}
+	return err.Error()
+}
+
 func (n *node) joinGroup(ctx context.Context, candidate protocol.Candidate) error {
 	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
 	defer cancel()
-	admission, err := transport.CallJSON[protocol.Admission](ctx, n.leader, transport.LaneControl, methodJoin, candidate)
+	method := methodJoin
+	if candidate.StoreIncarnation == 0 {
+		method = methodJoinWithUnusedStore
+	}
+	admission, err := transport.CallJSON[protocol.Admission](ctx, n.leader, transport.LaneControl, method, candidate)
 	if err != nil {
 		return err
 	}
 	if admission.MustResetStore {
-		return n.resetStore(admission.IsRetired && n.record.get().Replica != 0)
+		return n.resetStore(ctx, admission.IsRetired && n.record.get().Replica != 0)
 	}
 	n.Logger.Info("joining the key service group as a learner", "replica", admission.Replica.String())
 	n.addPeers(admission.Peers)
@@ -119,11 +143,14 @@ func (n *node) joinGroup(ctx context.Context, candidate protocol.Candidate) erro
 }
 
 // resetStore returns why the attempt to join has ended.
-func (n *node) resetStore(isRetired bool) error {
+func (n *node) resetStore(ctx context.Context, isRetired bool) error {
 	n.Logger.Warn("destroying the seal store's keys, which the quorum does not need")
+	signingKey := protocol.GetSigningKey(n.SealStore)
 	if err := n.SealStore.Reset(); err != nil {
 		return fmt.Errorf("reset the seal store: %w", err)
 	}
+	_, err := transport.CallJSON[struct{}](ctx, n.leader, transport.LaneControl, methodRecordDestruction, signingKey)
+	n.reportProblem(ctx, "report the reset of the seal store", err)
 	if !isRetired {
 		return errStoreWasReset
 	}

@@ -56,6 +56,9 @@ type Config struct {
 	// Replaces names the member that this node replaces. It is ignored once Name
 	// is a member.
 	Replaces string
+	// CheckFirstStart, if set, returns an error if the cluster may have been created
+	// before, which keeps this node from creating it.
+	CheckFirstStart func() error
 	// RoundInterval overrides the time between seal rounds, which is otherwise
 	// the longest seal.RoundInterval of any member.
 	RoundInterval time.Duration

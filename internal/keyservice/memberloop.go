@@ -21,7 +21,9 @@ var errSuperseded = fmt.Errorf("the leader does not accept this replica with thi
 type reportReply struct {
 	IsSuperseded bool `json:"is_superseded"`
 	// IsServing means that the root is open and the member is a voter.
-	IsServing        bool   `json:"is_serving"`
+	IsServing bool `json:"is_serving"`
+	// MayRelocate is an administrator's permission to call seal.Store.Relocate.
+	MayRelocate      bool   `json:"may_relocate,omitempty"`
 	ArchivedSequence uint64 `json:"archived_sequence"`
 	ReleasedSequence uint64 `json:"released_sequence"`
 }
@@ -91,6 +93,9 @@ func (l *memberLoop) sendReport(ctx context.Context, report protocol.Report) (is
 	l.releasedSequence = max(l.releasedSequence, reply.ReleasedSequence)
 	if l.machine.unarchived != nil {
 		l.machine.unarchived.Trim(reply.ArchivedSequence)
+	}
+	if reply.MayRelocate {
+		l.reportProblem(ctx, "move the seal store", l.SealStore.Relocate())
 	}
 	if reply.IsServing && !l.hasServed {
 		l.hasServed = true

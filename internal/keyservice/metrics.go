@@ -19,9 +19,14 @@ func newMetric[Source any](name, help string, getValue func(Source) float64) met
 var nodeCounters = []metric[*node]{
 	newMetric("seal_store_writes_total", "Slot writes in the lifetime of the seal store.",
 		func(n *node) float64 { return float64(n.SealStore.WriteCount()) }),
+	newMetric("seal_store_repairs_total", "Times that the damaged or deleted seal store was rewritten.",
+		func(n *node) float64 { return float64(n.SealStore.RepairCount()) }),
 	newMetric("key_lookups_total", "User key lookups answered.",
 		func(n *node) float64 { return float64(n.lookupCount.Load()) }),
 }
+
+var storeHealthGauge = newMetric("seal_store_healthy", "1 if the seal store was read back intact in the last 5 seconds.",
+	func(n *node) float64 { return convertToNumber(n.isStoreHealthy()) })
 
 // leaderGauges are reported by the leader only.
 var leaderGauges = []metric[keyapi.Status]{
@@ -37,7 +42,12 @@ var leaderGauges = []metric[keyapi.Status]{
 		func(s keyapi.Status) float64 { return float64(s.PendingErasureCount) }),
 	newMetric("key_oldest_pending_erasure_seconds", "Age of the oldest erasure request without a receipt.",
 		func(s keyapi.Status) float64 { return s.OldestPendingSeconds }),
-	newMetric("key_root_share_margin", "Reachable root shares beyond the threshold.", countSpareShares),
+	newMetric("key_root_share_margin", "Root shares beyond the threshold, in confirmed seal stores that were just read back.", countSpareShares),
+	newMetric("key_unconfirmed_seal_stores", "Members that were replaced automatically and are not confirmed.", countUnconfirmedStores),
+	newMetric("key_nodes_awaiting_confirmation", "Key nodes that lack their seal store and wait for an administrator.",
+		func(s keyapi.Status) float64 { return float64(len(s.WaitingNodes)) }),
+	newMetric("key_abandoned_seal_stores", "Seal stores of former members that are not known to be destroyed.",
+		func(s keyapi.Status) float64 { return float64(len(s.AbandonedStores)) }),
 	newMetric("key_archive_lag_seconds", "Age of the oldest change that the key archive lacks.",
 		func(s keyapi.Status) float64 { return s.Archive.LagSeconds }),
 	newMetric("key_archive_recoverable", "1 if a majority of the current seal stores opens the key archive.",
@@ -59,10 +69,18 @@ func countSpareShares(status keyapi.Status) float64 {
 	return margin
 }
 
+func countUnconfirmedStores(status keyapi.Status) (count float64) {
+	for _, member := range status.Members {
+		count += convertToNumber(member.IsUnconfirmed)
+	}
+	return count
+}
+
 // collector implements prometheus.Collector.
 type collector struct{ node *node }
 
 func (collector) Describe(descriptions chan<- *prometheus.Desc) {
+	descriptions <- storeHealthGauge.description
 	for _, counter := range nodeCounters {
 		descriptions <- counter.description
 	}
@@ -72,6 +90,7 @@ func (collector) Describe(descriptions chan<- *prometheus.Desc) {
 }
 
 func (c collector) Collect(samples chan<- prometheus.Metric) {
+	samples <- prometheus.MustNewConstMetric(storeHealthGauge.description, prometheus.GaugeValue, storeHealthGauge.getValue(c.node))
 	for _, counter := range nodeCounters {
 		samples <- prometheus.MustNewConstMetric(counter.description, prometheus.CounterValue, counter.getValue(c.node))
 	}

@@ -58,8 +58,8 @@ type node struct {
 
 // Run serves the key role until ctx ends. It creates the cluster together with the
 // other initial key nodes, and rejoins by itself after the loss, rollback or
-// corruption of its data directory or seal store. It fails only if either of
-// those belongs to another node or cluster, or cannot be read.
+// corruption of its data directory. It fails only if that or the seal store
+// belongs to another node or cluster, or cannot be read.
 func Run(ctx context.Context, config Config) error {
 	n, err := newNode(config)
 	if err != nil {
@@ -75,6 +75,7 @@ func Run(ctx context.Context, config Config) error {
 	var background sync.WaitGroup
 	defer background.Wait()
 	background.Go(func() { n.saveWitnesses(ctx) })
+	background.Go(func() { n.watchStore(ctx) })
 	for isRunning := true; isRunning; isRunning = waitForEvent(ctx, reopenDelay, nil) {
 		err := n.obtainReplica(ctx)
 		for err == nil {

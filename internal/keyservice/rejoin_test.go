@@ -99,7 +99,7 @@ func (c *testCluster) rollBackAcross(node *testNode, change func()) {
 	copyDirectory(c.t, saved, node.dataDirectory)
 }
 
-func TestDamagedNodeRejoinsWithoutOperator(t *testing.T) {
+func TestDamagedNodeRejoins(t *testing.T) {
 	t.Parallel()
 	for name, damageNode := range nodeFaults {
 		t.Run(name, func(t *testing.T) {
@@ -113,6 +113,7 @@ func TestDamagedNodeRejoinsWithoutOperator(t *testing.T) {
 			c.stopNodes(damaged)
 			damageNode(c, damaged)
 			c.startNodes(damaged)
+			c.confirmAfterSealFault(name, damaged)
 			testutil.WaitUntil(t, testTimeout, "the node has a new replica", func() bool {
 				file, _ := openRecordFile(damaged.dataDirectory, c.settings, damaged.name)
 				return file.get().Replica.Generation() > 0

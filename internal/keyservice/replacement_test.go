@@ -46,6 +46,7 @@ func TestMemberLosesADiskBeforeASuccessorHasCaughtUp(t *testing.T) {
 			c.stopNodes(damaged)
 			nodeFaults[fault](c, damaged)
 			c.startNodes(damaged, incoming)
+			c.confirmAfterSealFault(fault, damaged)
 			testutil.WaitUntil(t, testTimeout, "both nodes are ready", func() bool { return damaged.isReady.Load() && incoming.isReady.Load() })
 			c.waitUntilHealthy(c.nodes[1:]...)
 			c.requireLive("marek", storageID)
@@ -61,6 +62,7 @@ func TestApprovedSuccessorLosesItsSealStore(t *testing.T) {
 	incoming := c.approveSuccessor(c.nodes[0])
 	nodeFaults["empty seal store"](c, incoming)
 	c.startNodes(incoming)
+	c.confirmNode(incoming)
 	c.waitUntilHealthy(c.nodes[1:]...)
 }
 

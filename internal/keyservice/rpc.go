@@ -17,6 +17,10 @@ const (
 	methodReport
 	methodJoin
 	methodConfirmTerm
+	// methodJoinWithUnusedStore is methodJoin. A leader of release 0.2.0 lacks it, and
+	// would replace the member without an administrator's confirmation.
+	methodJoinWithUnusedStore
+	methodRecordDestruction
 )
 
 // termTimeout is how long a call waits for a new leader to open the root.
@@ -98,6 +102,8 @@ func (n *node) registerPeerHandlers() {
 	transport.HandleJSON(n.Endpoint, methodConfirmTerm, wire.RoleKey, n.confirmTerm)
 	transport.HandleJSON(n.Endpoint, methodReport, wire.RoleKey, onLeader(n, withoutRoot, leaderCall.acceptReport))
 	transport.HandleJSON(n.Endpoint, methodJoin, wire.RoleKey, onLeader(n, withoutRoot, leaderCall.admitCandidate))
+	transport.HandleJSON(n.Endpoint, methodJoinWithUnusedStore, wire.RoleKey, onLeader(n, withoutRoot, leaderCall.admitCandidate))
+	handleJSON(n, methodRecordDestruction, wire.RoleKey, leaderCall.recordDestruction)
 }
 
 func (n *node) registerClientHandlers() {
@@ -118,6 +124,7 @@ func (n *node) registerClientHandlers() {
 	handleJSON(n, keyapi.MethodCreateAccessKey, gateways, leaderCall.createAccessKey)
 	handleJSON(n, keyapi.MethodListAccessKeys, gateways, leaderCall.listAccessKeys)
 	handleJSON(n, keyapi.MethodRevokeAccessKey, gateways, leaderCall.revokeAccessKey)
+	handleJSON(n, keyapi.MethodConfirmNode, gateways, leaderCall.confirmNode)
 	handleJSON(n, keyapi.MethodGetTrust, everyRole, leaderCall.getTrust)
 	handleJSON(n, keyapi.MethodGetSalts, gateways, leaderCall.getSalts)
 	handleJSON(n, keyapi.MethodListCheckpoints, gateways, leaderCall.listCheckpoints)

@@ -27,6 +27,7 @@ func (c leaderCall) acceptReport(report protocol.Report) (reportReply, error) {
 	c.archiver.waitForSequence(c.ctx, report.AwaitedSequence, protocol.ReportInterval)
 	return reportReply{
 		IsServing:        group.IsFullVoter(c.state.View(), report.Replica),
+		MayRelocate:      c.logic.Roster.TakeRelocation(report.Replica),
 		ArchivedSequence: c.logic.GetArchivedSequence(),
 		ReleasedSequence: c.logic.GetReleasedSequence(),
 	}, nil

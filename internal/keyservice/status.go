@@ -1,6 +1,7 @@
 package keyservice
 
 import (
+	"encoding/hex"
 	"fmt"
 	"time"
 
@@ -41,6 +42,7 @@ func (t *term) buildStatus() keyapi.Status {
 		OldestPendingBlocker: blocker,
 		GatewayCount:         len(view.Leases),
 		Archive:              t.archiver.getStatus(view),
+		WaitingNodes:         t.logic.Roster.ListWaitingNodes(),
 		WipingActive:         keymem.IsWipingActive(),
 	}
 	if replacement := view.Replacement; replacement != nil {
@@ -50,14 +52,21 @@ func (t *term) buildStatus() keyapi.Status {
 	for _, member := range view.Members {
 		health := t.logic.Roster.GetHealth(&member)
 		status.Members = append(status.Members, keyapi.MemberStatus{
-			Name:          member.Signer.Name,
-			Node:          member.Node,
-			Address:       member.Address,
-			SealStoreType: string(member.Signer.SealStore),
-			Reachable:     health.IsReachable,
-			Voter:         group.IsFullVoter(view, member.Replica),
-			HasShare:      health.HasShare,
-			Problem:       health.Problem,
+			Name:            member.Signer.Name,
+			Node:            member.Node,
+			Address:         member.Address,
+			SealStoreType:   string(member.Signer.SealStore),
+			Reachable:       health.IsReachable,
+			Voter:           group.IsFullVoter(view, member.Replica),
+			HasShare:        health.HasShare,
+			ActualStoreType: string(health.ActualStoreType),
+			IsUnconfirmed:   member.IsUnconfirmed,
+			Problem:         health.Problem,
+		})
+	}
+	for _, signer := range view.ListAbandonedSigners() {
+		status.AbandonedStores = append(status.AbandonedStores, keyapi.AbandonedStore{
+			Name: signer.Name, SealStoreType: string(signer.SealStore), SigningKey: hex.EncodeToString(signer.PublicKey[:]),
 		})
 	}
 	return status

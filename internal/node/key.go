@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/placement"
@@ -22,6 +23,10 @@ type KeyOptions struct {
 	SealStore     string
 	SealDirectory string
 	TPMDevice     string
+	// AllowsVolatileStore permits a SealDirectory on tmpfs.
+	AllowsVolatileStore bool
+	// TokenFile is the path of the node's token.
+	TokenFile string
 	// The remaining fields are as in keyservice.Config.
 	Replaces         string
 	RoundInterval    time.Duration
@@ -41,10 +46,16 @@ func (o *KeyOptions) Validate() error {
 }
 
 // OpenSealStore opens the chosen store. It refuses a file store inside one of
-// copiedDirectories.
+// copiedDirectories or in memory.
 func (o *KeyOptions) OpenSealStore(copiedDirectories ...string) (*seal.Store, error) {
 	if o.TPMDevice != "" {
 		return seal.OpenTPM(o.TPMDevice)
+	}
+	if isVolatile, err := seal.IsVolatile(o.SealDirectory); err != nil {
+		return nil, err
+	} else if isVolatile && !o.AllowsVolatileStore {
+		return nil, fmt.Errorf("seal directory %s is on tmpfs or ramfs, so a reboot of a majority of key nodes would lose all data; "+
+			"mount a disk there or, for a throwaway cluster, pass --allow-volatile-seal-dir: %w", o.SealDirectory, wire.ErrInvalid)
 	}
 	return seal.OpenFile(o.SealDirectory, copiedDirectories...)
 }
@@ -65,6 +76,17 @@ func (n *instance) runKeyNode(ctx context.Context) error {
 			return fmt.Errorf("join the cluster as key node %s: %w", n.self.Name, err)
 		}
 	}
+	evidence, err := newFirstStartEvidence(n.Key.TokenFile, n.Token.Settings.ClusterID.String(), n.Token.AuthorityCertificate)
+	if err != nil {
+		return err
+	}
+	writeMarker := sync.OnceValue(evidence.writeMarker)
+	setReady := func(isReady bool) {
+		if isReady {
+			_ = writeMarker() // The other evidence remains.
+		}
+		n.readiness.Store(isReady)
+	}
 	serveEnrollment(n.endpoint, authority, placement.NewClient(n.endpoint).AdmitNode)
 	storage := storageclient.New(n.endpoint, n.watcher)
 	return keyservice.Run(ctx, keyservice.Config{
@@ -75,7 +97,7 @@ func (n *instance) runKeyNode(ctx context.Context) error {
 		StartController: func(shared keyservice.ControllerConfig) (func(), error) {
 			return n.startController(shared, storage)
 		},
-		Logger: n.Logger, Metrics: n.metrics, SetReady: n.readiness.Store,
+		Logger: n.Logger, Metrics: n.metrics, SetReady: setReady, CheckFirstStart: evidence.checkFirstStart,
 	})
 }
 

@@ -20,6 +20,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/crypto/keymem"
 	"github.com/harbornote/shredstore/internal/crypto/pki"
 	"github.com/harbornote/shredstore/internal/replication/transport"
 	"github.com/harbornote/shredstore/internal/sys/diskprobe"
@@ -47,6 +48,7 @@ type Config struct {
 	// CPUCount limits the threads that run Go code at once. Zero uses every core.
 	CPUCount int
 
+	Wiping  WipingOptions
 	Key     KeyOptions
 	Gateway GatewayOptions
 	Logger  *slog.Logger
@@ -71,6 +73,11 @@ func Run(ctx context.Context, config Config) error {
 	n, err := newInstance(config)
 	if err != nil {
 		return err
+	}
+	if n.self.Role != wire.RoleStorage {
+		if err := config.Wiping.checkProcess(keymem.IsWipingActive(), keymem.IsSwappable()); err != nil {
+			return err
+		}
 	}
 	if config.DataDirectory != "" {
 		lock, err := LockDirectory(config.DataDirectory)
@@ -174,7 +181,7 @@ func (n *instance) runRole(ctx context.Context) error {
 	}
 	n.watcher = placement.NewWatcher(placement.WatcherConfig{
 		Endpoint: n.endpoint, Self: n.self, PartitionCount: n.Token.Settings.PartitionCount,
-		InitialVersion: n.Token.Settings.InitialVersion, Disk: disk, Logger: n.Logger,
+		InitialVersion: n.Token.Settings.InitialVersion, DescribeKeyWiping: n.describeKeyWiping, Disk: disk, Logger: n.Logger,
 	})
 	n.background.Go(func() { n.watcher.Run(backgroundCtx) })
 	n.background.Go(func() { n.followClusterVersion(backgroundCtx) })

@@ -31,10 +31,17 @@ func TestErasureWithTPMSealStores(t *testing.T) {
 	storeObjects(t, cluster.NewS3Client(0), "halina")
 	storeObjects(t, cluster.NewS3Client(0), "marek")
 
-	trust, err := receipt.ParseTrust([]byte(cluster.RunCLI("receipt", "trust", "--require-tpm")))
+	trust, err := receipt.ParseTrust([]byte(cluster.RunCLI("receipt", "trust")))
 	harness.RequireNoError(t, err)
-	_, err = receipt.NewVerifier(trust).VerifyJSON(cluster.EraseUsers("halina")[0])
-	harness.RequireNoError(t, err)
+	issued := cluster.EraseUsers("halina")[0]
+	result, err := receipt.NewVerifier(trust).VerifyJSON(issued)
+	if err != nil || result.Signers[0].SealStore != receipt.StoreEmulatedTPM {
+		t.Fatalf("result = %+v with error %v, expected signers with emulated TPMs", result, err)
+	}
+	trust.RequireTPM = true
+	if _, err := receipt.NewVerifier(trust).VerifyJSON(issued); err == nil {
+		t.Fatal("a trust file that requires TPMs accepts emulators")
+	}
 	harness.KillNodes(nodes)
 	checkVerdicts(t, cluster, audit.VerdictErased, audit.VerdictRecovered, sources, []string{cluster.Directory})
 }

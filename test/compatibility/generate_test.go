@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -70,7 +71,9 @@ func (f *fixture) populateCluster() {
 	// The restart moves state from the logs to the databases, and replaces a member.
 	f.stopNodes((*harness.Node).Stop)
 	harness.RequireNoError(t, os.RemoveAll(f.GetNode("key-5").SealDirectory))
-	f.StartNodes(f.ListNodes(wire.AllRoles)...)
+	f.GetNode("key-5").Start()
+	f.StartNodes(slices.DeleteFunc(f.ListNodes(wire.AllRoles), func(node *harness.Node) bool { return node.Name == "key-5" })...)
+	f.RunCLI("node", "confirm", "key-5")
 	harness.WaitUntil(t, "key-5 is replaced", f.CheckRepaired)
 	f.eraseUser("zofia")
 

@@ -2,6 +2,7 @@ package faults
 
 import (
 	"os"
+	"slices"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -43,6 +44,7 @@ func (i *injector) wipeDisks(includesSealStore bool) {
 		harness.RequireNoError(i.t, os.RemoveAll(node.DataDirectory))
 		if includesSealStore {
 			harness.RequireNoError(i.t, os.RemoveAll(node.SealDirectory))
+			i.recordSealFault(node)
 		}
 	}
 	i.damagedNodes = nil
@@ -68,6 +70,9 @@ func (i *injector) swapMounts() {
 			choices = choices[:1]
 		}
 		directories = append(directories, choices[i.random.IntN(len(choices))]...)
+		if slices.Contains(directories, node.SealDirectory) {
+			i.recordSealFault(node)
+		}
 	}
 	for _, directory := range directories {
 		i.logEvent("  unmounting %s", directory)
@@ -115,6 +120,7 @@ func (i *injector) damageFiles(damage harness.Damage, stop func(*harness.Node)) 
 		locations := harness.DamageFiles(i.t, node.DataDirectory, 1<<random.IntN(4), random, damage)
 		if node.SealDirectory != "" && random.IntN(3) == 0 {
 			locations = append(locations, harness.DamageFiles(i.t, node.SealDirectory, 4, random, damage)...)
+			i.recordSealFault(node)
 		}
 		i.logEvent("  damaged on %s: %v", node.Name, locations)
 		node.Resume()

@@ -27,6 +27,8 @@ type injector struct {
 	// damagedNodes may have damage that no read or scrub has found yet. They count
 	// as lost until their disks are wiped.
 	damagedNodes []*harness.Node
+	// sealFaultNodes may need `node confirm`.
+	sealFaultNodes []*harness.Node
 }
 
 func (i *injector) logEvent(format string, arguments ...any) {
@@ -41,13 +43,15 @@ func (i *injector) injectFault(injected fault) {
 	i.waitForRepair()
 }
 
-// waitForRepair restarts processes that have exited, as systemd would. The cluster
-// must do everything else by itself.
+// waitForRepair restarts processes that have exited, as systemd would, and confirms the
+// nodes whose seal stores the fault touched. The cluster must do everything else by itself.
 func (i *injector) waitForRepair() {
 	harness.WaitUntil(i.t, "the cluster has repaired itself", func() error {
 		harness.ApplyToNodes(i.ListNodes(wire.AllRoles), (*harness.Node).Start)
+		i.confirmSealStores()
 		return i.CheckRepaired()
 	})
+	i.sealFaultNodes = nil
 	i.WaitForProgress()
 }
 

@@ -196,6 +196,8 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	applyToNodes((*harness.Node).Kill, wiped)
 	applyToNodes(c.removeDisk, wiped)
 	harness.RequireNoError(t, os.Rename(wiped[0].SealDirectory, filepath.Join(c.oldDisks, "seal")))
+	c.StartNodes(allNodes...)
+	c.RunCLI("node", "confirm", wiped[0].Name)
 	c.waitForRepair()
 	c.waitForProgress("a minority returns with empty disks, and one node with an empty seal store")
 

@@ -33,6 +33,7 @@ const (
 	MethodGetErasureStates
 	// MethodGetCompressedErasures is MethodGetErasures with a reply from CompressReply.
 	MethodGetCompressedErasures
+	MethodConfirmNode
 
 	// PeerMethodBase is the first method number of RPCs between key nodes.
 	PeerMethodBase = wire.KeyMethodBase + 128

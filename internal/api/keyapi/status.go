@@ -17,7 +17,9 @@ type Status struct {
 	ShareThreshold int            `json:"share_threshold"`
 	Members        []MemberStatus `json:"members"`
 	// Replacement describes a member replacement in progress, if any.
-	Replacement string `json:"replacement,omitempty"`
+	Replacement     string           `json:"replacement,omitempty"`
+	WaitingNodes    []WaitingNode    `json:"waiting_nodes,omitempty"`
+	AbandonedStores []AbandonedStore `json:"abandoned_stores,omitempty"`
 
 	UserCount           uint64 `json:"user_count"`
 	ReceiptCount        uint64 `json:"receipt_count"`
@@ -29,7 +31,8 @@ type Status struct {
 	GatewayCount         int     `json:"gateway_count"`
 
 	Archive ArchiveStatus `json:"archive"`
-	// WipingActive reports whether the leader's binary wipes key copies.
+	// WipingActive reports whether the leader's binary wipes key copies. The
+	// controller's status reports every node.
 	WipingActive bool `json:"wiping_active"`
 }
 
@@ -39,14 +42,40 @@ type MemberStatus struct {
 	Node          wire.NodeID `json:"node"`
 	Address       string      `json:"address"`
 	SealStoreType string      `json:"seal_store_type"`
-	Reachable     bool        `json:"reachable"`
+	// ActualStoreType is set if it differs from SealStoreType, as for an emulator
+	// that release 0.2.0 recorded as a TPM.
+	ActualStoreType string `json:"actual_store_type,omitempty"`
+	Reachable       bool   `json:"reachable"`
 	// Voter is false while the member is a learner.
 	Voter bool `json:"voter"`
-	// HasShare reports whether the member is reachable and holds the seal key of
-	// its share of the current epoch.
+	// HasShare reports whether the member's seal store is confirmed, has just been
+	// read back, and holds the seal key of its share of the current epoch.
 	HasShare bool `json:"has_share"`
+	// IsUnconfirmed means that the member was replaced automatically, and that no
+	// administrator has confirmed its seal store.
+	IsUnconfirmed bool `json:"unconfirmed,omitempty"`
 	// Problem says why a reachable member does not participate, if it does not.
 	Problem string `json:"problem,omitempty"`
+}
+
+// WaitingNode is a key node that lacks its seal store and waits for an administrator.
+type WaitingNode struct {
+	Name   string `json:"name"`
+	Reason string `json:"reason"`
+}
+
+// AbandonedStore is the seal store of a former member that nobody has seen destroyed.
+type AbandonedStore struct {
+	Name          string `json:"name"`
+	SealStoreType string `json:"seal_store_type"`
+	// SigningKey is the public key in hexadecimal.
+	SigningKey string `json:"signing_key"`
+}
+
+// ConfirmRequest is the payload of MethodConfirmNode; see client.ConfirmRequest.
+type ConfirmRequest struct {
+	Name        string `json:"name"`
+	IsDestroyed bool   `json:"is_destroyed,omitempty"`
 }
 
 // ArchiveStatus describes the key archive.

@@ -26,3 +26,9 @@ func (c *Client) WaitUntilArchived(ctx context.Context) error {
 	_, err := transport.CallJSON[struct{}](ctx, c.leader, transport.LaneControl, keyapi.MethodWaitUntilArchived, struct{}{})
 	return err
 }
+
+// ConfirmNode passes an administrator's confirmation of a seal store to the leader.
+func (c *Client) ConfirmNode(ctx context.Context, request keyapi.ConfirmRequest) error {
+	_, err := transport.CallJSON[struct{}](ctx, c.leader, transport.LaneControl, keyapi.MethodConfirmNode, request)
+	return err
+}

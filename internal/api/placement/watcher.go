@@ -30,8 +30,10 @@ type WatcherConfig struct {
 	// InitialVersion is as in wire.ClusterSettings.
 	InitialVersion wire.ClusterVersion
 	// Disk, if not nil, is reported to the controller.
-	Disk   *diskprobe.Monitor
-	Logger *slog.Logger
+	Disk *diskprobe.Monitor
+	// DescribeKeyWiping, if not nil, returns wire.Build.KeyWiping.
+	DescribeKeyWiping func() string
+	Logger            *slog.Logger
 }
 
 // Watcher keeps a node's Map and its endpoint's directory current. The map stays
@@ -152,6 +154,9 @@ func (w *Watcher) fetchUpdate(ctx context.Context) error {
 	}
 	current := w.GetMap()
 	request := UpdateRequest{Since: current.Version, Build: wire.GetBuild()}
+	if w.config.DescribeKeyWiping != nil {
+		request.Build.KeyWiping = w.config.DescribeKeyWiping()
+	}
 	if w.config.Disk != nil {
 		request.Disk = w.config.Disk.GetHealth()
 	}

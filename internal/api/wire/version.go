@@ -33,6 +33,8 @@ func (v ClusterVersion) Require(required ClusterVersion, operation string) error
 type Build struct {
 	Release    string         `json:"release"`
 	MaxVersion ClusterVersion `json:"max_version"`
+	// KeyWiping is as in client.NodeStatus.
+	KeyWiping string `json:"key_wiping,omitempty"`
 }
 
 // GetBuild describes this program.

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -12,7 +11,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
 	"github.com/harbornote/shredstore/internal/sys/durable"
 	"github.com/harbornote/shredstore/receipt"
@@ -29,7 +27,11 @@ const FileBytes = SlotCount * blockBytes
 
 // fileDevice overwrites slots in place. Renaming or truncating the file would
 // leave the old blocks on the disk.
-type fileDevice struct{ *os.File }
+type fileDevice struct {
+	*os.File
+	// fileSystem is that of the file's directory when it was opened.
+	fileSystem fileSystem
+}
 
 func (d fileDevice) ReadSlot(index int, data []byte) error {
 	if _, err := d.ReadAt(data, int64(index)*blockBytes); !errors.Is(err, io.EOF) {
@@ -53,18 +55,27 @@ func OpenFile(directory string, copiedDirectories ...string) (*Store, error) {
 	if err := CheckDirectory(directory, copiedDirectories...); err != nil {
 		return nil, err
 	}
-	file, err := createFile(directory, FileName)
+	device, err := openFileDevice(directory)
 	if err != nil {
 		return nil, err
 	}
-	if err := lockOrClose(file); err != nil {
-		return nil, err
+	return loadStore(&Store{device: device, storeType: receipt.StoreFile, collectGarbage: keymem.Collect})
+}
+
+func openFileDevice(directory string) (device fileDevice, err error) {
+	if device.File, err = createFile(directory, FileName); err != nil {
+		return device, err
 	}
+	if err := lockOrClose(device.File); err != nil {
+		return device, err
+	}
+	device.fileSystem, err = describeFileSystem(directory)
 	// The sync also covers a key that a crashed process wrote but did not sync.
-	if err := errors.Join(preallocateSlots(file), file.Sync(), dropCachedPages(file), durable.SyncDirectory(vfs.Default, directory)); err != nil {
-		return nil, errors.Join(err, file.Close())
+	err = errors.Join(err, preallocateSlots(device.File), device.Sync(), dropCachedPages(device.File), durable.SyncDirectory(vfs.Default, directory))
+	if err != nil {
+		return device, errors.Join(err, device.Close())
 	}
-	return loadStore(&Store{device: fileDevice{file}, storeType: receipt.StoreFile, collectGarbage: keymem.Collect})
+	return device, nil
 }
 
 // OpenFileReadOnly opens the file store in directory without locking or
@@ -79,7 +90,7 @@ func OpenFileCopy(path string) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	return loadStore(&Store{device: fileDevice{file}, storeType: receipt.StoreFile, collectGarbage: keymem.Collect, isReadOnly: true})
+	return loadStore(&Store{device: fileDevice{File: file}, storeType: receipt.StoreFile, collectGarbage: keymem.Collect, isReadOnly: true})
 }
 
 func preallocateSlots(file *os.File) error {
@@ -113,38 +124,4 @@ func lockOrClose(file *os.File) error {
 		err = ErrLocked
 	}
 	return errors.Join(fmt.Errorf("lock %s: %w", file.Name(), err), file.Close())
-}
-
-// CheckDirectory fails with wire.ErrInvalid if directory is, after resolving
-// symbolic links, inside any non-empty element of copiedDirectories.
-func CheckDirectory(directory string, copiedDirectories ...string) error {
-	resolved, err := resolvePath(directory)
-	if err != nil {
-		return err
-	}
-	for _, copied := range copiedDirectories {
-		ancestor, err := resolvePath(copied)
-		if err != nil {
-			return err
-		}
-		if relative, err := filepath.Rel(ancestor, resolved); copied != "" && err == nil && filepath.IsLocal(relative) {
-			return fmt.Errorf("seal directory %s is inside %s, a copy of which would undo erasures: %w",
-				directory, copied, wire.ErrInvalid)
-		}
-	}
-	return nil
-}
-
-// resolvePath resolves the symbolic links in the existing prefix of path.
-func resolvePath(path string) (string, error) {
-	path, err := filepath.Abs(path)
-	if err != nil {
-		return "", err
-	}
-	resolved, err := filepath.EvalSymlinks(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		resolved, err = resolvePath(filepath.Dir(path))
-		resolved = filepath.Join(resolved, filepath.Base(path))
-	}
-	return resolved, err
 }

@@ -61,12 +61,15 @@ func (s *Store) SetIncarnation(incarnation uint64) error {
 }
 
 // Sign returns the Ed25519 signature of message. It fails while the device may
-// hold a key that ListKeys omits, which a failed write can cause.
+// hold a key that ListKeys omits, which a failed write or damage can cause.
 func (s *Store) Sign(message []byte) ([]byte, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if err := s.eraseDirtySlots(); err != nil {
 		return nil, err
+	}
+	if len(listMarkedSlots(s.isDamaged)) > 0 {
+		return nil, errDamaged
 	}
 	current := s.findIdentity()
 	if current == nil {

@@ -61,11 +61,12 @@ func computeChecksum(data []byte) []byte {
 	return sum[:SlotBytes-checksumOffset]
 }
 
-// decodeRecord returns an empty record for a slot that fails its checksum.
+func hasValidChecksum(data []byte) bool {
+	return bytes.Equal(computeChecksum(data), data[checksumOffset:])
+}
+
+// decodeRecord reads a slot that has a valid checksum, and zeroes its secret in data.
 func decodeRecord(data []byte) (record, error) {
-	if !bytes.Equal(computeChecksum(data), data[checksumOffset:]) {
-		return record{}, nil
-	}
 	decoder := wire.NewDecoder(data)
 	if version := decoder.Byte(); version != recordFormatVersion {
 		return record{}, fmt.Errorf("format version is %d, expected %d: %w", version, recordFormatVersion, wire.ErrInvalid)

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -29,6 +30,11 @@ type Device interface {
 	// WriteSlot returns nil once data has durably replaced the slot's content
 	// in place. After an error the slot may hold any mix of old and new bytes.
 	WriteSlot(index int, data []byte) error
+	// Locate returns nil if a restart would open this device, and makes the next
+	// reads reach the medium. Otherwise it opens and returns the device that a restart
+	// would open, if this one was deleted from the same medium or mayChangeMedium is
+	// set, and fails with ErrDetached if not.
+	Locate(mayChangeMedium bool) (Device, error)
 	Close() error
 }
 
@@ -57,52 +63,77 @@ type KeyInfo struct {
 // concurrent use. Every change is durable when its method returns nil, and a
 // failed change may be retried.
 type Store struct {
-	device    Device
 	storeType receipt.StoreType
 	// collectGarbage erases the heap copies of a destroyed key.
 	collectGarbage func()
 
-	mutex      sync.Mutex
-	isReadOnly bool
-	records    [SlotCount]record
+	writeCount, repairCount atomic.Uint64
+	verifiedAt              atomic.Pointer[time.Time]
+
+	mutex  sync.Mutex
+	device Device
+	// formerDevices are replaced devices that are not yet overwritten.
+	formerDevices []Device
+	isReadOnly    bool
+	records       [SlotCount]record
 	// isDirty marks the slots whose last write failed.
-	isDirty    [SlotCount]bool
-	writeCount uint64
+	isDirty [SlotCount]bool
+	// isDamaged marks the slots that HasDamagedSlot reports.
+	isDamaged [SlotCount]bool
 }
 
 // Open returns the store on a simulated device, which it reports as a file
-// store. Like OpenFile and OpenTPM, it overwrites every slot that holds no valid key.
+// store. Like OpenFile and OpenTPM, it corrects single flipped bits, overwrites the
+// empty slots, and leaves damaged slots as they are.
 func Open(device Device) (*Store, error) {
 	return loadStore(&Store{device: device, storeType: receipt.StoreFile, collectGarbage: func() {}})
 }
 
 func loadStore(store *Store) (*Store, error) {
+	var needsWrite [SlotCount]bool
 	for index := range SlotCount {
-		if err := store.readSlot(index); err != nil {
+		var err error
+		if needsWrite[index], err = store.loadSlot(index); err != nil {
 			return nil, errors.Join(fmt.Errorf("read seal store slot %d: %w", index, err), store.Close())
 		}
 	}
-	for index := range SlotCount {
-		if current := &store.records[index]; current.isEmpty() && !store.isReadOnly {
-			if err := store.device.WriteSlot(index, current.encode()); err != nil {
-				return nil, errors.Join(fmt.Errorf("overwrite seal store slot %d: %w", index, err), store.Close())
-			}
+	for _, index := range listMarkedSlots(needsWrite) {
+		if err := writeSlot(store.device, index, &store.records[index]); err != nil {
+			return nil, errors.Join(fmt.Errorf("overwrite seal store slot %d: %w", index, err), store.Close())
 		}
 	}
 	return store, nil
 }
 
-func (s *Store) readSlot(index int) error {
+// loadSlot also asks for the write of an empty slot, whose last write may not be synced.
+func (s *Store) loadSlot(index int) (needsWrite bool, _ error) {
 	data := make([]byte, SlotBytes)
 	defer clear(data)
 	if err := s.device.ReadSlot(index, data); err != nil {
-		return err
+		return false, err
+	}
+	isIntact := hasValidChecksum(data)
+	switch {
+	case isIntact:
+	case !hasSecretBytes(data):
+		return !s.isReadOnly, nil
+	case correctBitFlip(data):
+		s.repairCount.Add(1)
+	default:
+		s.isDamaged[index] = true
+		return false, nil
 	}
 	decoded, err := decodeRecord(data)
 	if err == nil {
 		s.setRecord(index, decoded)
 	}
-	return err
+	return !s.isReadOnly && (!isIntact || decoded.isEmpty()), err
+}
+
+func writeSlot(device Device, index int, content *record) error {
+	data := content.encode()
+	defer clear(data)
+	return device.WriteSlot(index, data)
 }
 
 func (s *Store) setRecord(index int, replacement record) {
@@ -118,18 +149,16 @@ func (s *Store) setRecord(index int, replacement record) {
 	}
 	s.records[index].secret.Destroy()
 	s.records[index] = replacement
-	s.writeCount = max(s.writeCount, replacement.writeCount)
+	s.writeCount.Store(max(s.writeCount.Load(), replacement.writeCount))
 }
 
 // writeRecord takes ownership of the record's secret.
 func (s *Store) writeRecord(index int, replacement record) error {
-	replacement.writeCount = s.writeCount + 1
+	replacement.writeCount = s.writeCount.Load() + 1
 	err := errReadOnly
 	if !s.isReadOnly {
-		data := replacement.encode()
-		err = s.device.WriteSlot(index, data)
-		clear(data)
-		s.isDirty[index] = err != nil
+		err = writeSlot(s.device, index, &replacement)
+		s.isDirty[index], s.isDamaged[index] = err != nil, false
 	}
 	if err != nil {
 		replacement.secret.Destroy()
@@ -159,21 +188,16 @@ func (s *Store) eraseSlots(slots []int) error {
 
 // eraseDirtySlots erases what failed writes left behind: a key whose creation or
 // destruction did not complete.
-func (s *Store) eraseDirtySlots() error {
-	var slots []int
-	for index, isDirty := range s.isDirty {
-		if isDirty {
-			slots = append(slots, index)
-		}
-	}
-	return s.eraseSlots(slots)
-}
+func (s *Store) eraseDirtySlots() error { return s.eraseSlots(listMarkedSlots(s.isDirty)) }
 
-// addRecord writes to an empty one of slots and takes ownership of the secret.
+// addRecord writes to an empty one of slots, a damaged one only if there is no other.
+// It takes ownership of the secret.
 func (s *Store) addRecord(slots []int, added record) (*record, error) {
-	for _, index := range slots {
-		if s.records[index].isEmpty() {
-			return &s.records[index], s.writeRecord(index, added)
+	for _, isDamaged := range []bool{false, true} {
+		for _, index := range slots {
+			if s.records[index].isEmpty() && s.isDamaged[index] == isDamaged {
+				return &s.records[index], s.writeRecord(index, added)
+			}
 		}
 	}
 	added.secret.Destroy()
@@ -185,20 +209,16 @@ func (s *Store) Type() receipt.StoreType { return s.storeType }
 
 // RoundInterval returns the shortest time between seal rounds that a store of
 // storeType sustains. A round makes two writes, so a TPM rated for 100,000
-// writes lasts more than five years.
+// writes lasts more than five years. An emulator stands in for a TPM.
 func RoundInterval(storeType receipt.StoreType) time.Duration {
-	if storeType == receipt.StoreTPM {
+	if storeType != receipt.StoreFile {
 		return time.Hour
 	}
 	return 500 * time.Millisecond
 }
 
 // WriteCount returns the number of slot writes in the store's lifetime.
-func (s *Store) WriteCount() uint64 {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.writeCount
-}
+func (s *Store) WriteCount() uint64 { return s.writeCount.Load() }
 
 // Reset destroys the seal keys, then the signing key, and leaves the store empty.
 func (s *Store) Reset() error {
@@ -208,7 +228,7 @@ func (s *Store) Reset() error {
 	if err := s.eraseDirtySlots(); err != nil {
 		return err
 	}
-	return s.eraseSlots(slices.Concat(s.listOccupied(sealKeySlots), s.listOccupied(identitySlots)))
+	return s.eraseSlots(slices.Concat(listMarkedSlots(s.isDamaged), s.listOccupied(sealKeySlots), s.listOccupied(identitySlots)))
 }
 
 // Close wipes the keys in memory and releases the device.
@@ -218,6 +238,9 @@ func (s *Store) Close() error {
 	s.isReadOnly = true
 	for index := range SlotCount {
 		s.setRecord(index, record{})
+	}
+	for _, former := range s.formerDevices {
+		_ = former.Close() // Verify has reported that it cannot be written.
 	}
 	return s.device.Close()
 }

@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
-	"slices"
 	"testing"
 
 	"github.com/google/go-tpm/tpm2"
@@ -44,7 +43,7 @@ func TestFileStore(t *testing.T) {
 func TestTPMStore(t *testing.T) {
 	emulator := sealtest.StartEmulator(t)
 	runStoreSuite(t, backend{
-		storeType:    receipt.StoreTPM,
+		storeType:    receipt.StoreEmulatedTPM,
 		open:         func() (*seal.Store, error) { return seal.OpenTPM(emulator.SocketPath) },
 		openReadOnly: func() (*seal.Store, error) { return seal.OpenTPMReadOnly(emulator.SocketPath) },
 		restart:      emulator.Restart,
@@ -172,30 +171,6 @@ func TestFailedWriteLosesNoOtherKeyAndHidesNone(t *testing.T) {
 				t.Fatalf("write %d torn at byte %d: Sign succeeded while the device held an unlisted key", skippedWrites, persistedBytes)
 			}
 		}
-	}
-}
-
-func TestOpenOverwritesDamagedSlotInPlace(t *testing.T) {
-	directory := t.TempDir()
-	path := filepath.Join(directory, seal.FileName)
-	store := testutil.RequireValue(seal.OpenFile(directory))
-	created := testutil.RequireValue(os.Stat(path))
-	seed := store.CopySeed(testutil.RequireValue(store.GenerateKey(seal.Checkpoint{})).ID)
-	testutil.RequireError(t, store.Close(), nil)
-	data := testutil.RequireValue(os.ReadFile(path))
-	data[bytes.Index(data, seed)-1]++
-	testutil.RequireError(t, os.WriteFile(path, data, 0o600), nil)
-
-	testutil.RequireError(t, testutil.RequireValue(seal.OpenFileReadOnly(directory)).Close(), nil)
-	if !slices.Equal(testutil.RequireValue(os.ReadFile(path)), data) {
-		t.Fatal("OpenFileReadOnly modified the file")
-	}
-	testutil.RequireError(t, testutil.RequireValue(seal.OpenFile(directory)).Close(), nil)
-	if bytes.Contains(testutil.RequireValue(os.ReadFile(path)), seed) {
-		t.Error("the key of a damaged slot is still in the file")
-	}
-	if current := testutil.RequireValue(os.Stat(path)); !os.SameFile(created, current) || current.Size() != created.Size() {
-		t.Error("the file was replaced or resized")
 	}
 }
 

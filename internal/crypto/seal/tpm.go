@@ -39,6 +39,9 @@ type tpmDevice struct {
 	tpm        transport.TPM
 	lockedFile *os.File
 	sleep      func(time.Duration)
+	isEmulator bool
+	// endorsementKeyName is nil unless an emulator reported it.
+	endorsementKeyName []byte
 }
 
 // OpenTPM locks and opens the store in the TPM 2.0 at path, which is a character
@@ -61,7 +64,15 @@ func openTPMStore(path string, isReadOnly bool) (*Store, error) {
 			return nil, err
 		}
 	}
-	return loadStore(&Store{device: device, storeType: receipt.StoreTPM, collectGarbage: keymem.Collect, isReadOnly: isReadOnly})
+	storeType := receipt.StoreTPM
+	if device.isEmulator {
+		storeType = receipt.StoreEmulatedTPM
+	}
+	if device.isEmulator && !isReadOnly {
+		// Without the name, a repair needs an administrator's confirmation.
+		device.endorsementKeyName, _ = device.readEndorsementKeyName()
+	}
+	return loadStore(&Store{device: device, storeType: storeType, collectGarbage: keymem.Collect, isReadOnly: isReadOnly})
 }
 
 func openTPMDevice(path string) (*tpmDevice, error) {
@@ -69,12 +80,12 @@ func openTPMDevice(path string) (*tpmDevice, error) {
 	if err != nil {
 		return nil, err
 	}
-	device := &tpmDevice{sleep: time.Sleep}
+	device := &tpmDevice{sleep: time.Sleep, isEmulator: info.Mode()&fs.ModeSocket != 0}
 	switch {
 	case info.Mode()&fs.ModeCharDevice != 0:
 		device.lockedFile, err = os.OpenFile(path, os.O_RDWR, 0)
 		device.tpm = transport.FromReadWriter(device.lockedFile)
-	case info.Mode()&fs.ModeSocket != 0:
+	case device.isEmulator:
 		// The transport connects for each command, so it needs no Close.
 		if device.tpm, err = linuxudstpm.Open(path); err == nil {
 			device.lockedFile, err = createFile(filepath.Dir(path), filepath.Base(path)+".lock")

@@ -19,6 +19,9 @@ type Origin struct {
 type Offer struct {
 	Origin    Origin    `json:"origin"`
 	Candidate Candidate `json:"candidate"`
+	// Objection, if set, says why the cluster may exist already. The node then takes
+	// part only in a founding that another node has decided.
+	Objection string `json:"objection,omitempty"`
 }
 
 // Founding is the decision to start a Raft group. Every member is an initial
@@ -67,7 +70,7 @@ func (r *NodeRecord) DecideFounding(own *Offer, statuses []PeerStatus) *Founding
 		}
 	}
 	switch {
-	case latest == nil && !hasLeader:
+	case latest == nil && !hasLeader && own.Objection == "":
 		return r.collectOffers(own, statuses)
 	case latest != nil && latest.canAdmit(own.Candidate):
 		return latest
@@ -86,7 +89,7 @@ func (f *Founding) canAdmit(candidate Candidate) bool {
 func (r *NodeRecord) collectOffers(own *Offer, statuses []PeerStatus) *Founding {
 	candidates := map[wire.NodeID]Candidate{own.Candidate.Member.Node: own.Candidate}
 	for _, status := range statuses {
-		if status.Offer != nil && status.Offer.Origin == own.Origin {
+		if status.Offer != nil && status.Offer.Origin == own.Origin && status.Offer.Objection == "" {
 			candidates[status.Offer.Candidate.Member.Node] = status.Offer.Candidate
 		}
 	}

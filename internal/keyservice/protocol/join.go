@@ -18,6 +18,8 @@ type Candidate struct {
 	KeyIDs []seal.KeyID `json:"key_ids"`
 	// StoreIncarnation is zero if the store has never belonged to a member.
 	StoreIncarnation uint64 `json:"store_incarnation"`
+	// RecordedKey is NodeRecord.SigningKey, which is zero for an empty data directory.
+	RecordedKey receipt.PublicKey `json:"recorded_key"`
 	// Replaces names the member to replace if Member's name is not one.
 	Replaces string `json:"replaces,omitempty"`
 }
@@ -89,6 +91,9 @@ func (r *Roster) DecideJoin(view *state.View, group GroupStatus, candidate Candi
 			SigningKey: member.Signer.PublicKey, Previous: member.Replica, JoinID: offered.JoinID, Address: offered.Address,
 		}, nil
 	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	delete(r.candidates, offered.Signer.Name)
 	return Admission{Replica: member.Replica, Incarnation: view.Incarnation, Peers: ListPeers(view.Control)}, nil, nil
 }
 
@@ -104,8 +109,21 @@ func (r *Roster) decideReplacement(view *state.View, group GroupStatus, candidat
 		return Admission{}, nil, fmt.Errorf("key node %s is not a member, and --replaces %q names none: %w",
 			signer.Name, candidate.Replaces, wire.ErrNotFound)
 	}
-	if namesake != nil && namesake.Signer.PublicKey != signer.PublicKey && r.GetHealth(namesake).HasShare {
+	if namesake != nil && namesake.Signer.PublicKey != signer.PublicKey && r.GetHealth(namesake).HasStoredShare {
 		return Admission{}, nil, fmt.Errorf("key node %s reported another seal store moments ago: %w", signer.Name, wire.ErrConflict)
+	}
+	if signer.SealStore == receipt.StoreEmulatedTPM {
+		if err := view.Version.Require(wire.ClusterVersion2, "a new key node with an emulated TPM"); err != nil {
+			return Admission{}, nil, err
+		}
+	}
+	// An administrator who passes --replaces confirms the new store with it.
+	if namesake != nil {
+		isConfirmed, err := r.awaitConfirmation(candidate, r.checkAutomaticReplacement(view, candidate, outgoing))
+		if err != nil {
+			return Admission{}, nil, err
+		}
+		candidate.Member.IsUnconfirmed = !isConfirmed
 	}
 	if err := r.checkReplaceable(view, group, outgoing); err != nil {
 		return Admission{}, nil, err
@@ -130,12 +148,7 @@ func (r *Roster) checkReplaceable(view *state.View, group GroupStatus, outgoing 
 	if (view.Replacement != nil && !view.IsIncoming(outgoing)) || mustAwaitRemoval(group.Voters) || mustAwaitRemoval(group.ControllerVoters) {
 		return fmt.Errorf("another key node is being replaced: %w", wire.ErrConflict)
 	}
-	shareCount := 0
-	for index := range view.Members {
-		if member := &view.Members[index]; member != outgoing && r.GetHealth(member).HasShare {
-			shareCount++
-		}
-	}
+	shareCount := r.countOtherMembers(view, outgoing, func(health Health) bool { return health.HasStoredShare })
 	if shareCount < view.Majority() {
 		return fmt.Errorf("%d members other than %s are reachable with their shares, expected %d: %w",
 			shareCount, outgoing.Signer.Name, view.Majority(), wire.ErrConflict)

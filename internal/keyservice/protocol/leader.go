@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/seal"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 )
@@ -56,7 +55,7 @@ func NewLeader(config LeaderConfig) *Leader {
 		LeaderLease: newLeaderLease(config.Clock),
 		Leases:      &LeaseTable{clock: config.Clock, leases: map[state.LeaseID]*leaseProgress{}},
 		Erasures:    &ErasureTracker{state: config.State, clock: config.Clock, fences: newFenceQueue(config.PartitionCount)},
-		Roster:      &Roster{clock: config.Clock, reports: map[wire.ReplicaID]receivedReport{}},
+		Roster:      newRoster(config.Clock),
 		config:      config,
 	}
 }

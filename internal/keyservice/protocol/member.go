@@ -3,6 +3,7 @@ package protocol
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/seal"
@@ -15,11 +16,15 @@ type Report struct {
 	Replica    wire.ReplicaID    `json:"replica"`
 	SigningKey receipt.PublicKey `json:"signing_key"`
 	KeyIDs     []seal.KeyID      `json:"key_ids"`
+	StoreType  receipt.StoreType `json:"store_type,omitempty"`
 	// AwaitedSequence, if not zero, is the released sequence at which the member
 	// can continue.
 	AwaitedSequence uint64                `json:"awaited_sequence,omitempty"`
 	Publish         *state.PublishSealKey `json:"publish,omitempty"`
 	Cosign          *state.Cosign         `json:"cosign,omitempty"`
+	// HasStoreFailure means that the last read-back of the seal store failed, so the
+	// keys of KeyIDs may be only in memory.
+	HasStoreFailure bool `json:"has_store_failure,omitempty"`
 	// Problem is the failure that ended the member's step.
 	Problem string `json:"problem,omitempty"`
 }
@@ -35,33 +40,40 @@ func (r *Report) GetCommand() state.Command {
 	return nil
 }
 
-// Member performs one key node's part of seal rounds. Its only state is the seal
-// store, so it resumes from any step after a crash.
+// Member performs one key node's part of seal rounds. Its only durable state is the
+// seal store, so it resumes from any step after a crash.
 type Member struct {
 	Replica wire.ReplicaID
 	Store   *seal.Store
 	Clock   Clock
 	// RecordCheckpoint durably raises NodeRecord.CheckpointSize.
 	RecordCheckpoint func(size uint64) error
+
+	// isVerified is the outcome of the last read-back, which is repeated at verifyAt.
+	isVerified bool
+	verifyAt   time.Duration
+}
+
+// verifyStore reads the seal store back, and repairs it if it can.
+func (m *Member) verifyStore() error {
+	m.verifyAt = m.Clock.GetMonotonicTime() + ReportInterval/2
+	err := m.Store.Verify()
+	if m.isVerified = err == nil; err != nil {
+		return fmt.Errorf("the seal store cannot be read back, so a restart may lose its keys: %w", err)
+	}
+	return nil
 }
 
 // Step advances the seal store as far as view allows. Every entry that view
 // reflects must be committed and synced locally; an outdated view is safe.
 // releasedSequence is the largest Leader.GetReleasedSequence seen by this replica.
 func (m *Member) Step(view *state.View, releasedSequence uint64) Report {
-	identity, _ := m.Store.Identity()
-	report := Report{Replica: m.Replica, SigningKey: GetSigningKey(m.Store)}
-	if self := view.FindParticipant(report.SigningKey); self != nil && view.Incarnation == identity.Incarnation {
-		step := memberStep{Member: m, view: view, self: self, releasedSequence: releasedSequence, report: &report}
-		run := step.rotateKey
-		if view.IsOutgoing(self) {
-			run = step.approveReplacement
-		}
-		if err := run(); err != nil {
-			report.Problem = err.Error()
-		}
+	report := Report{Replica: m.Replica, SigningKey: GetSigningKey(m.Store), StoreType: m.Store.Type()}
+	step := memberStep{Member: m, view: view, self: view.FindParticipant(report.SigningKey), releasedSequence: releasedSequence, report: &report}
+	if err := step.run(); err != nil {
+		report.Problem = err.Error()
 	}
-	report.KeyIDs = listKeyIDs(m.Store)
+	report.KeyIDs, report.HasStoreFailure = listKeyIDs(m.Store), !m.isVerified
 	return report
 }
 
@@ -73,6 +85,21 @@ type memberStep struct {
 	report           *Report
 }
 
+func (s *memberStep) run() error {
+	if !s.isVerified || s.Clock.GetMonotonicTime() >= s.verifyAt {
+		if err := s.verifyStore(); err != nil {
+			return err
+		}
+	}
+	switch identity, _ := s.Store.Identity(); {
+	case s.self == nil || s.view.Incarnation != identity.Incarnation:
+		return nil
+	case s.view.IsOutgoing(s.self):
+		return s.approveReplacement()
+	}
+	return s.rotateKey()
+}
+
 func (s *memberStep) rotateKey() error {
 	keys := s.Store.ListKeys()
 	checkpoint := seal.Checkpoint{Size: s.view.Round.Checkpoint.Size, Hash: s.view.Round.Checkpoint.RootHash}
@@ -80,6 +107,9 @@ func (s *memberStep) rotateKey() error {
 	case publishedIndex < 0 || s.self.HasUnusedSealKey():
 		// Either the view is outdated, or the leader has the next move.
 		return nil
+	case s.Store.HasDamagedSlot():
+		// The key to the current share is intact, so no epoch needs the damaged one.
+		return s.finishChange("erase damaged slot", s.Store.EraseDamagedSlots())
 	case publishedIndex < len(keys)-1:
 		s.report.Publish = &state.PublishSealKey{
 			SigningKey: s.report.SigningKey, Previous: s.self.SealKeyID, SealKey: keys[len(keys)-1].PublicKey,
@@ -99,8 +129,17 @@ func (s *memberStep) generateKey(checkpoint seal.Checkpoint) error {
 	if err := s.RecordCheckpoint(checkpoint.Size); err != nil {
 		return fmt.Errorf("record checkpoint of size %d: %w", checkpoint.Size, err)
 	}
-	if _, err := s.Store.GenerateKey(checkpoint); err != nil {
-		return fmt.Errorf("generate seal key: %w", err)
+	_, err := s.Store.GenerateKey(checkpoint)
+	return s.finishChange("generate seal key", err)
+}
+
+// finishChange takes the next step if the change succeeded and can be read back.
+func (s *memberStep) finishChange(change string, err error) error {
+	if err != nil {
+		return fmt.Errorf("%s: %w", change, err)
+	}
+	if err := s.verifyStore(); err != nil {
+		return err
 	}
 	return s.rotateKey()
 }
@@ -117,15 +156,15 @@ func (s *memberStep) destroyOlderKey(olderID seal.KeyID) error {
 	if !s.awaitRelease(s.self.ShareSequence) {
 		return nil
 	}
+	if err := s.verifyStore(); err != nil {
+		return err
+	}
 	share, err := s.Store.OpenShare(s.view.SealedRoot)
 	if err != nil {
 		return fmt.Errorf("check share of epoch %d: %w", s.view.Epoch, err)
 	}
 	share.Value.Destroy()
-	if err := s.Store.DestroyKey(olderID); err != nil {
-		return fmt.Errorf("destroy seal key: %w", err)
-	}
-	return s.rotateKey()
+	return s.finishChange("destroy seal key", s.Store.DestroyKey(olderID))
 }
 
 // approveReplacement destroys every seal key once an epoch needs none of them.
@@ -133,6 +172,9 @@ func (s *memberStep) approveReplacement() error {
 	incoming := s.view.Members[s.view.Replacement.MemberIndex]
 	if incoming.ShareSequence == 0 || !s.awaitRelease(incoming.ShareSequence) {
 		return nil
+	}
+	if err := s.Store.EraseDamagedSlots(); err != nil {
+		return fmt.Errorf("erase damaged slot: %w", err)
 	}
 	for _, keyID := range listKeyIDs(s.Store) {
 		if err := s.Store.DestroyKey(keyID); err != nil {
@@ -145,6 +187,9 @@ func (s *memberStep) approveReplacement() error {
 func (s *memberStep) cosignCheckpoint() error {
 	if !s.view.AwaitsCosignature(s.self) {
 		return nil
+	}
+	if err := s.verifyStore(); err != nil {
+		return err
 	}
 	// Rounding up keeps the completion time from preceding the request time.
 	cosignature, err := s.view.Round.Checkpoint.Cosign(s.self.Signer, s.Store, s.Clock.GetWallTime().Unix()+1)

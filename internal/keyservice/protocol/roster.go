@@ -7,6 +7,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
+	"github.com/harbornote/shredstore/receipt"
 )
 
 const (
@@ -39,11 +40,14 @@ func (g GroupStatus) IsFullVoter(view *state.View, replica wire.ReplicaID) bool 
 // Health is the leader's view of a member.
 type Health struct {
 	IsReachable bool
-	// HasShare means that the member holds the key to its current share.
-	HasShare bool
+	// HasStoredShare means that the member has just read back the key to its current
+	// share, and HasShare that its seal store is also confirmed.
+	HasStoredShare, HasShare bool
 	// HasOlderKey means that it also holds the key to its previous share.
 	HasOlderKey bool
-	Problem     string
+	// ActualStoreType is set if it differs from the type in the signer chain.
+	ActualStoreType receipt.StoreType
+	Problem         string
 }
 
 type receivedReport struct {
@@ -57,6 +61,16 @@ type Roster struct {
 	clock   Clock
 	mutex   sync.Mutex
 	reports map[wire.ReplicaID]receivedReport
+	// candidates is keyed by name.
+	candidates          map[string]waitingCandidate
+	relocationDeadlines map[wire.ReplicaID]time.Duration
+}
+
+func newRoster(clock Clock) *Roster {
+	return &Roster{
+		clock: clock, reports: map[wire.ReplicaID]receivedReport{},
+		candidates: map[string]waitingCandidate{}, relocationDeadlines: map[wire.ReplicaID]time.Duration{},
+	}
 }
 
 // GetHealth returns what member last reported, if it did so recently.
@@ -68,7 +82,23 @@ func (r *Roster) GetHealth(member *state.Member) Health {
 		return Health{}
 	}
 	shareKeyIndex := slices.Index(report.KeyIDs, member.ShareKeyID)
-	return Health{IsReachable: true, HasShare: shareKeyIndex >= 0, HasOlderKey: shareKeyIndex > 0, Problem: report.Problem}
+	isStored := shareKeyIndex >= 0 && !report.HasStoreFailure
+	if report.StoreType == member.Signer.SealStore {
+		report.StoreType = ""
+	}
+	return Health{
+		IsReachable: true, HasStoredShare: isStored, HasShare: isStored && !member.IsUnconfirmed,
+		HasOlderKey: isStored && shareKeyIndex > 0, ActualStoreType: report.StoreType, Problem: report.Problem,
+	}
+}
+
+func (r *Roster) countOtherMembers(view *state.View, excluded *state.Member, isCounted func(Health) bool) (count int) {
+	for index := range view.Members {
+		if member := &view.Members[index]; member != excluded && isCounted(r.GetHealth(member)) {
+			count++
+		}
+	}
+	return count
 }
 
 // ObserveReport records a report that arrived before the leader confirmed its

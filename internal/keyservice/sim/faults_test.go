@@ -156,12 +156,14 @@ func (n *node) rollBackDataDisk() {
 
 func (n *node) detachSealStore() {
 	n.traceEvent("%s loses its seal store", n.name)
+	n.hadSealFault = true
 	n.crashProcess(0)
 	n.oracle.detachedDevices, n.device = append(n.oracle.detachedDevices, n.device), &sealtest.Device{}
 }
 
 func (n *node) loseSealKeys() {
 	n.traceEvent("%s loses its seal keys", n.name)
+	n.hadSealFault = true
 	n.crashProcess(0)
 	store := requireValue(seal.Open(n.device))
 	for _, key := range store.ListKeys() {

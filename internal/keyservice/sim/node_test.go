@@ -29,6 +29,9 @@ type node struct {
 	// remountDisks is nil unless the node runs on empty mounts.
 	remountDisks func()
 
+	// hadSealFault makes the administrator confirm the node.
+	hadSealFault bool
+
 	// store is nil while the process is down.
 	store     *seal.Store
 	replica   *replica
@@ -117,7 +120,7 @@ func (n *node) runTick() {
 
 func (n *node) describeCandidate() (protocol.Candidate, error) {
 	candidate, err := protocol.NewCandidate(clusterID, wire.NamedAddress{Name: n.name}, n.store, n.joinID)
-	candidate.Replaces = n.replaces
+	candidate.Replaces, candidate.RecordedKey = n.replaces, n.disk.record.SigningKey
 	return candidate, err
 }
 
@@ -141,6 +144,9 @@ func (n *node) probePeers() (statuses []protocol.PeerStatus) {
 func (n *node) seekAdmission() {
 	acceptReply := n.admission.startCall(n.simulator)
 	if acceptReply == nil {
+		return
+	}
+	if n.problem = n.store.Verify(); n.problem != nil {
 		return
 	}
 	candidate, err := n.describeCandidate()
@@ -197,9 +203,13 @@ func (r *replica) runMember() {
 	}
 	r.callLeader(func(t *term) {
 		isSuperseded, releasedSequence := t.acceptReport(report), t.logic.GetReleasedSequence()
+		mayRelocate := t.logic.Roster.TakeRelocation(report.Replica)
 		t.sendToReplica(r.node, func(current *replica) {
 			if current == r && acceptReply(interval) {
 				r.isMemberIdle, r.releasedSequence = true, max(r.releasedSequence, releasedSequence)
+				if mayRelocate {
+					r.runUntilCrash(func() { r.problem = r.store.Relocate() })
+				}
 				if isSuperseded {
 					r.disk.record.Defect = "superseded"
 					r.stopReplica()

@@ -14,8 +14,8 @@ func isLongRun() bool { return os.Getenv("SHREDSTORE_LONG_TESTS") == "1" }
 
 // faultMix gives the mean time between events of each kind. Zero means never.
 type faultMix struct {
-	transientFault, permanentFault, mountSwap, recovery time.Duration
-	deposeProbability                                   float64
+	transientFault, permanentFault, mountSwap, storeDamage, recovery time.Duration
+	deposeProbability                                                float64
 }
 
 var defaultMix = faultMix{transientFault: 2 * time.Second, permanentFault: 3 * time.Second, recovery: time.Minute, deposeProbability: 0.05}
@@ -56,6 +56,9 @@ func (m faultMix) runScenario(s *simulator) {
 		}
 		if s.drawEvent(m.mountSwap) {
 			drawElement(s, s.nodes[:memberCount/2]).swapMounts()
+		}
+		if s.drawEvent(m.storeDamage) {
+			drawElement(s, s.nodes).damageSealStore()
 		}
 		if s.drawEvent(m.recovery) && len(s.oracle.receipted) > 0 {
 			lag := s.drawDuration(maxOutage)

@@ -73,6 +73,8 @@ type simulator struct {
 	storage    storageTier
 	users      []*user
 	oracle     *oracle
+	// isAdministratorAbsent stops confirmNodes.
+	isAdministratorAbsent bool
 }
 
 // runSimulation runs scenario on a cluster that has not started, and returns the
@@ -133,6 +135,7 @@ func (s *simulator) runStep() {
 		g.runTick()
 	}
 	s.retryUserRequests()
+	s.confirmNodes()
 	s.oracle.checkGateways()
 }
 

@@ -118,6 +118,10 @@ func (t *term) runTick() {
 			t.proposeCounted(requireValue(t.disk.record.Founding.BuildFirstCommand(t.state)), &t.treeProposalCount)
 		}
 		return
+	case t.state.View().Version < wire.MaxClusterVersion:
+		if t.treeProposalCount == 0 {
+			t.proposeCounted(&state.RaiseVersion{Version: wire.MaxClusterVersion}, &t.treeProposalCount)
+		}
 	case t.unlocked != nil:
 		t.runSequencer()
 		if isStepDue {

@@ -45,6 +45,8 @@ var commandTypes = []reflect.Type{
 	// The commands below need wire.ClusterVersion2.
 	reflect.TypeFor[RaiseVersion](),
 	reflect.TypeFor[RecordArchive](),
+	reflect.TypeFor[ConfirmMember](),
+	reflect.TypeFor[RecordDestruction](),
 }
 
 // Encode returns the log entry of command: a format version, a kind and a body.

@@ -25,6 +25,9 @@ type Member struct {
 	// and ShareSequence is the Mark.Sequence of the first epoch encrypted to it.
 	ShareKeyID    seal.KeyID `json:"share_key_id"`
 	ShareSequence uint64     `json:"share_sequence"`
+	// IsUnconfirmed means that the member replaced another without an administrator,
+	// so its seal store may be on a wrong mount. It needs wire.ClusterVersion2.
+	IsUnconfirmed bool `json:"is_unconfirmed,omitempty"`
 }
 
 // HasUnusedSealKey reports whether no epoch is encrypted to SealKey yet.
@@ -177,6 +180,9 @@ func (c *ReplaceMember) apply(tx *transaction) (any, error) {
 	control.assignReplica(&control.Members[index])
 	if err := control.validateMembers(); err != nil {
 		return nil, err
+	}
+	if count := control.CountConfirmed(); count < control.Majority() {
+		return nil, fmt.Errorf("%d seal stores would be confirmed, expected %d: %w", count, control.Majority(), wire.ErrConflict)
 	}
 	control.Replacement.Sequence = tx.next.Mark.Sequence
 	control.Round.IsOpen = false

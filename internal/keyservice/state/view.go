@@ -62,6 +62,8 @@ type Control struct {
 	SignerChain    []receipt.Link    `json:"signer_chain,omitempty"`
 	// RetiredKeys are the signing keys of former members.
 	RetiredKeys []receipt.PublicKey `json:"retired_keys,omitempty"`
+	// DestroyedKeys are the signing keys of seal stores that are known to be destroyed.
+	DestroyedKeys []receipt.PublicKey `json:"destroyed_keys,omitempty"`
 	// LastGeneration is the largest replica generation assigned to any node.
 	LastGeneration uint32 `json:"last_generation"`
 
@@ -85,6 +87,7 @@ func (c *Control) clone() *Control {
 	cloned.Members = slices.Clone(c.Members)
 	cloned.SignerChain = slices.Clone(c.SignerChain)
 	cloned.RetiredKeys = slices.Clone(c.RetiredKeys)
+	cloned.DestroyedKeys = slices.Clone(c.DestroyedKeys)
 	cloned.Round.Cosignatures = slices.Clone(c.Round.Cosignatures)
 	cloned.Leases = slices.Clone(c.Leases)
 	cloned.AccessKeys = slices.Clone(c.AccessKeys)

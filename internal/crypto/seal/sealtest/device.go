@@ -20,6 +20,7 @@ type Device struct {
 	// writesUntilFailure counts down; the write that takes it to zero fails.
 	writesUntilFailure int
 	persistedBytes     int
+	isDetached         bool
 }
 
 // FailWrite makes one write fail after skippedWrites successful ones. The failed
@@ -36,6 +37,37 @@ func (d *Device) Clone() *Device {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	return &Device{slots: d.slots}
+}
+
+// Clear zeroes every slot, as the deletion of a file or the clearing of a TPM does.
+func (d *Device) Clear() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	clear(d.slots[:])
+}
+
+// InvertBits inverts the bits of mask in one byte of a slot.
+func (d *Device) InvertBits(index, offset int, mask byte) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.slots[index][offset] ^= mask
+}
+
+// SetDetached sets whether the device is unmounted under the process that has it open.
+func (d *Device) SetDetached(isDetached bool) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.isDetached = isDetached
+}
+
+// Locate implements seal.Device. A change of medium attaches the device again.
+func (d *Device) Locate(mayChangeMedium bool) (seal.Device, error) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.isDetached = d.isDetached && !mayChangeMedium; d.isDetached {
+		return nil, seal.ErrDetached
+	}
+	return nil, nil
 }
 
 // ReadSlot implements seal.Device.

@@ -7,6 +7,9 @@ import (
 	"path/filepath"
 	"testing"
 	"time"
+
+	"github.com/google/go-tpm/tpm2"
+	"github.com/google/go-tpm/tpm2/transport/linuxudstpm"
 )
 
 // Emulator is a swtpm process that lasts until its test ends.
@@ -40,6 +43,29 @@ func StartEmulator(t testing.TB) *Emulator {
 func (e *Emulator) Restart() {
 	e.killProcess()
 	e.startProcess()
+}
+
+// Replace starts another, empty TPM on the same socket.
+func (e *Emulator) Replace() {
+	e.killProcess()
+	states, _ := filepath.Glob(filepath.Join(filepath.Dir(e.SocketPath), "tpm2-*")) // The pattern is well-formed.
+	for _, path := range states {
+		if err := os.Remove(path); err != nil {
+			e.t.Fatal(err)
+		}
+	}
+	e.startProcess()
+}
+
+// Clear runs TPM2_Clear, which deletes the owner's NV indexes.
+func (e *Emulator) Clear() {
+	tpm, err := linuxudstpm.Open(e.SocketPath)
+	if err == nil {
+		_, err = tpm2.Clear{AuthHandle: tpm2.AuthHandle{Handle: tpm2.TPMRHLockout, Auth: tpm2.PasswordAuth(nil)}}.Execute(tpm)
+	}
+	if err != nil {
+		e.t.Fatal(err)
+	}
 }
 
 func (e *Emulator) startProcess() {

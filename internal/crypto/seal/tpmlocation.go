@@ -1,0 +1,43 @@
+package seal
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"github.com/google/go-tpm/tpm2"
+)
+
+// Locate never returns another device: a cleared TPM is repaired in place. An open
+// character device always reaches the same TPM, but a socket may reach another
+// emulator, which the endorsement key reveals.
+func (d *tpmDevice) Locate(mayChangeMedium bool) (Device, error) {
+	if !d.isEmulator {
+		return nil, nil
+	}
+	data := make([]byte, SlotBytes)
+	defer clear(data)
+	if err := d.readIndex(0, data); !errors.Is(err, tpm2.TPMRCHandle) && !errors.Is(err, tpm2.TPMRCNVUninitialized) {
+		return nil, err
+	}
+	name, err := d.readEndorsementKeyName()
+	if !mayChangeMedium && (err != nil || !bytes.Equal(name, d.endorsementKeyName)) {
+		return nil, errors.Join(fmt.Errorf("%w: the socket reaches another TPM", ErrDetached), err)
+	}
+	d.endorsementKeyName = name
+	return nil, nil
+}
+
+// readEndorsementKeyName identifies the TPM. TPM2_Clear keeps the endorsement seed.
+func (d *tpmDevice) readEndorsementKeyName() (name []byte, err error) {
+	err = d.execute(func() error {
+		created, err := tpm2.CreatePrimary{PrimaryHandle: tpm2.TPMRHEndorsement, InPublic: tpm2.New2B(tpm2.ECCEKTemplate)}.Execute(d.tpm)
+		if err != nil {
+			return err
+		}
+		name = created.Name.Buffer
+		_, err = tpm2.FlushContext{FlushHandle: created.ObjectHandle}.Execute(d.tpm)
+		return err
+	})
+	return name, err
+}

@@ -1,0 +1,18 @@
+package gateway
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/keyapi"
+	"github.com/harbornote/shredstore/internal/gateway/s3api"
+)
+
+func (b *backend) handleConfirmNode(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
+	var body client.ConfirmRequest
+	if err := request.DecodeJSON(&body); err != nil {
+		return 0, nil, err
+	}
+	return http.StatusOK, body, b.keyService.ConfirmNode(ctx, keyapi.ConfirmRequest{Name: body.Node, IsDestroyed: body.IsDestroyed})
+}

@@ -1,0 +1,125 @@
+package protocol
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/api/keyapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/keyservice/state"
+)
+
+// candidateTimeout exceeds the time between a candidate's requests.
+const candidateTimeout = 5 * time.Second
+
+// waitingCandidate is a node that would replace the member of its own name.
+type waitingCandidate struct {
+	// joinID changes when the node restarts, possibly on other mounts, which ends a confirmation.
+	joinID      string
+	receivedAt  time.Duration
+	reason      error
+	isConfirmed bool
+}
+
+// checkAutomaticReplacement returns why candidate may replace outgoing, the member
+// of its own name, only with an administrator's confirmation, or nil.
+func (r *Roster) checkAutomaticReplacement(view *state.View, candidate Candidate, outgoing *state.Member) error {
+	if candidate.RecordedKey == outgoing.Signer.PublicKey {
+		return fmt.Errorf("key node %s has its data directory, but its seal store is missing or lacks its key", outgoing.Signer.Name)
+	}
+	if view.Version < wire.ClusterVersion2 {
+		return fmt.Errorf("key node %s lacks its seal store during an upgrade", outgoing.Signer.Name)
+	}
+	count := r.countOtherMembers(view, outgoing, func(health Health) bool { return health.HasShare })
+	if count < view.Majority() && !outgoing.IsUnconfirmed {
+		return fmt.Errorf("key node %s lacks its seal store, and %d other confirmed stores are available, expected %d",
+			outgoing.Signer.Name, count, view.Majority())
+	}
+	return nil
+}
+
+// awaitConfirmation returns an error while obstacle is not nil and no administrator
+// has confirmed candidate.
+func (r *Roster) awaitConfirmation(candidate Candidate, obstacle error) (isConfirmed bool, _ error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	name, joinID := candidate.Member.Signer.Name, candidate.Member.JoinID
+	previous := r.candidates[name]
+	isConfirmed = previous.joinID == joinID && previous.isConfirmed
+	r.candidates[name] = waitingCandidate{joinID: joinID, receivedAt: r.clock.GetMonotonicTime(), reason: obstacle, isConfirmed: isConfirmed}
+	if obstacle == nil || isConfirmed {
+		return isConfirmed, nil
+	}
+	return false, fmt.Errorf("%w; mount the store and restart the node or, if the store is lost for good, "+
+		"run 'shredstore node confirm %s': %w", obstacle, name, wire.ErrDenied)
+}
+
+// ListWaitingNodes returns the nodes that wait for an administrator.
+func (r *Roster) ListWaitingNodes() (nodes []keyapi.WaitingNode) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, name := range slices.Sorted(maps.Keys(r.candidates)) {
+		candidate := r.candidates[name]
+		if candidate.reason != nil && !candidate.isConfirmed && r.clock.GetMonotonicTime()-candidate.receivedAt <= candidateTimeout {
+			nodes = append(nodes, keyapi.WaitingNode{Name: name, Reason: candidate.reason.Error()})
+		}
+	}
+	return nodes
+}
+
+// ConfirmNode accepts the seal store that the node called name reports at or after
+// requestedAt. The caller repeats the call after proposing a returned command, and
+// after wire.ErrUnavailable. A call that returns neither has seen the node's confirmed
+// store hold its share.
+func (r *Roster) ConfirmNode(view *state.View, name string, requestedAt time.Duration) (state.Command, error) {
+	member := view.FindMemberByName(name)
+	if member == nil {
+		return nil, fmt.Errorf("key node %q is not a member: %w", name, wire.ErrNotFound)
+	}
+	health := r.GetHealth(member)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	candidate, isWaiting := r.candidates[name]
+	switch report, hasReported := r.reports[member.Replica]; {
+	case isWaiting && candidate.receivedAt >= requestedAt:
+		candidate.isConfirmed = true
+		r.candidates[name] = candidate
+		return nil, fmt.Errorf("key node %s is confirmed, and its log says what its replacement waits for: %w", name, wire.ErrUnavailable)
+	case !hasReported || report.receivedAt < requestedAt:
+		return nil, fmt.Errorf("key node %s has not contacted the leader; start it: %w", name, wire.ErrUnavailable)
+	case report.HasStoreFailure:
+		r.relocationDeadlines[member.Replica] = r.clock.GetMonotonicTime() + reportTimeout
+		return nil, fmt.Errorf("key node %s is %w: %s", name, wire.ErrUnavailable, report.Problem)
+	case !health.HasStoredShare || view.IsIncoming(member):
+		return nil, fmt.Errorf("key node %s has no approved share yet: %w", name, wire.ErrUnavailable)
+	case member.IsUnconfirmed:
+		return &state.ConfirmMember{SigningKey: member.Signer.PublicKey}, nil
+	}
+	return nil, nil
+}
+
+// TakeRelocation reports whether an administrator has just allowed replica to move
+// its seal store to another medium.
+func (r *Roster) TakeRelocation(replica wire.ReplicaID) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	defer delete(r.relocationDeadlines, replica)
+	return r.clock.GetMonotonicTime() < r.relocationDeadlines[replica]
+}
+
+// BuildDestructionRecord returns the command that records an administrator's statement
+// that the former seal stores of the node called name are destroyed.
+func BuildDestructionRecord(view *state.View, name string) (state.Command, error) {
+	command := &state.RecordDestruction{}
+	for _, signer := range view.ListAbandonedSigners() {
+		if signer.Name == name {
+			command.SigningKeys = append(command.SigningKeys, signer.PublicKey)
+		}
+	}
+	if len(command.SigningKeys) == 0 {
+		return nil, fmt.Errorf("key node %q has no abandoned seal store: %w", name, wire.ErrNotFound)
+	}
+	return command, view.Version.Require(wire.ClusterVersion2, "recording the destruction of a seal store")
+}

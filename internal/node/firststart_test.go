@@ -1,0 +1,27 @@
+package node
+
+import (
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/crypto/pki"
+	"github.com/harbornote/shredstore/internal/sys/testutil"
+)
+
+func TestFirstStartIsRefusedAfterAMarkerOrLongAfterInit(t *testing.T) {
+	certificate := testutil.RequireValue(pki.NewAuthority(wire.ClusterID{1})).Certificate()
+	fresh := testutil.RequireValue(newFirstStartEvidence(filepath.Join(t.TempDir(), "key.token"), "first", certificate))
+	testutil.RequireNoError(t, fresh.checkFirstStart())
+	late, otherCluster := fresh, fresh
+	late.initializedAt, otherCluster.clusterID = time.Now().Add(-maxFirstStartDelay-time.Minute), "second"
+	if late.checkFirstStart() == nil {
+		t.Error("a first start long after init is accepted")
+	}
+	testutil.RequireNoError(t, fresh.writeMarker())
+	if fresh.checkFirstStart() == nil {
+		t.Error("a first start beside the marker is accepted")
+	}
+	testutil.RequireNoError(t, otherCluster.checkFirstStart())
+}

@@ -1,0 +1,174 @@
+package keyservice
+
+import (
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/harbornote/shredstore/internal/api/keyapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/test/harness"
+)
+
+const unmountedSuffix = ".unmounted"
+
+func unmountDirectories(t *testing.T, directories ...string) (remount func()) {
+	for _, directory := range directories {
+		harness.RequireNoError(t, os.Rename(directory, directory+unmountedSuffix))
+	}
+	return func() {
+		for _, directory := range directories {
+			harness.RequireNoError(t, os.RemoveAll(directory))
+			harness.RequireNoError(t, os.Rename(directory+unmountedSuffix, directory))
+		}
+	}
+}
+
+func waitForShareCount(cluster *harness.Cluster, expectedShareCount, expectedWaitingCount int) {
+	cluster.WaitForKeyStatus("the leader counts the expected shares and waiting nodes", func(status keyapi.Status) bool {
+		holders := slices.DeleteFunc(slices.Clone(status.Members), func(member keyapi.MemberStatus) bool { return !member.HasShare })
+		return len(holders) == expectedShareCount && len(status.WaitingNodes) == expectedWaitingCount
+	})
+}
+
+func requireStatusText(t *testing.T, cluster *harness.Cluster, expectedTexts ...string) {
+	t.Helper()
+	output := cluster.RunCLI("status")
+	for _, expected := range expectedTexts {
+		if !strings.Contains(output, expected) {
+			t.Fatalf("status lacks %q:\n%s", expected, output)
+		}
+	}
+}
+
+func requireUnsafeToStop(t *testing.T, cluster *harness.Cluster, node *harness.Node) {
+	t.Helper()
+	if result := cluster.TryCLI("node", "safe-to-stop", node.Name); result.ExitCode != 1 || !strings.Contains(result.Stdout, "2 root shares") {
+		t.Fatalf("safe-to-stop %s = %+v, expected a refusal with 2 root shares", node.Name, result)
+	}
+}
+
+func restartKeyNodes(cluster *harness.Cluster, whileStopped ...func()) {
+	harness.KillNodes(cluster.ListNodes(wire.RoleKey))
+	for _, action := range whileStopped {
+		action()
+	}
+	cluster.StartNodes(cluster.ListNodes(wire.RoleKey)...)
+}
+
+func TestRollingRestartWithoutSealStoresReplacesNobody(t *testing.T) {
+	t.Parallel()
+	cluster := startWithUsers(t, "marek", "halina")
+	keyNodes := cluster.ListNodes(wire.RoleKey)
+	var remounts []func()
+	for index, node := range keyNodes[:3] {
+		if index == 2 {
+			requireStatusText(t, cluster, "3 of 5 available", "shredstore node confirm key-2")
+			requireUnsafeToStop(t, cluster, node)
+			cluster.EraseUsers("halina")
+		}
+		node.Stop()
+		remounts = append(remounts, unmountDirectories(t, node.SealDirectory))
+		node.Start()
+		if waitForLogText(t, node, "check its mount"); index < 2 {
+			waitForShareCount(cluster, 4-index, index+1)
+		}
+	}
+	restartKeyNodes(cluster, remounts...)
+	requireUsers(t, cluster, "marek", "halina")
+	cluster.WaitForKeyStatus("no member was replaced", func(status keyapi.Status) bool { return len(status.AbandonedStores) == 0 })
+}
+
+func TestNodesThatLostBothDisksStayUnconfirmed(t *testing.T) {
+	t.Parallel()
+	cluster := startWithUsers(t, "marek", "halina")
+	keyNodes := cluster.ListNodes(wire.RoleKey)
+	for _, node := range keyNodes[:2] {
+		node.Kill()
+		unmountDirectories(t, node.DataDirectory, node.SealDirectory)
+		cluster.StartNodes(node)
+	}
+	waitForShareCount(cluster, 3, 0)
+	requireStatusText(t, cluster, "key-1 was replaced automatically", "node confirm --destroyed key-2")
+	requireUnsafeToStop(t, cluster, keyNodes[2])
+
+	keyNodes[2].Kill()
+	unmountDirectories(t, keyNodes[2].DataDirectory, keyNodes[2].SealDirectory)
+	keyNodes[2].Start()
+	waitForShareCount(cluster, 2, 1)
+	for _, node := range slices.Backward(keyNodes[:3]) {
+		cluster.RunCLI("node", "confirm", node.Name)
+		cluster.RunCLI("node", "confirm", node.Name, "--destroyed")
+	}
+	harness.WaitUntil(t, "the cluster is repaired", cluster.CheckRepaired)
+	if output := cluster.RunCLI("status"); strings.Contains(output, "node confirm") {
+		t.Fatalf("status still asks for a confirmation:\n%s", output)
+	}
+	harness.KillNodes(keyNodes)
+	cluster.StartNodes(keyNodes[:3]...)
+	cluster.EraseUsers("halina")
+	requireUsers(t, cluster, "marek", "halina")
+}
+
+func TestSealStoresDisappearUnderRunningNodes(t *testing.T) {
+	t.Parallel()
+	cluster := startWithUsers(t, "marek", "halina")
+	keyNodes := cluster.ListNodes(wire.RoleKey)
+	for _, node := range keyNodes {
+		node.DamageSealStore(func() { harness.RequireNoError(t, os.RemoveAll(node.SealDirectory)) })
+	}
+	restartKeyNodes(cluster)
+
+	// A moved store is not copied, until an administrator says so.
+	for _, node := range keyNodes[:2] {
+		unmountDirectories(t, node.SealDirectory)
+	}
+	waitForShareCount(cluster, 3, 0)
+	requireStatusText(t, cluster, "a restart may lose its keys")
+	requireUnsafeToStop(t, cluster, keyNodes[2])
+	for _, node := range keyNodes[:2] {
+		if _, err := os.Stat(node.GetSealFile()); err == nil {
+			t.Fatalf("%s copied its seal store", node.Name)
+		}
+		cluster.RunCLI("node", "confirm", node.Name)
+	}
+	harness.KillNodes(keyNodes)
+	cluster.StartNodes(keyNodes[:3]...)
+	cluster.EraseUsers("halina")
+	requireUsers(t, cluster, "marek", "halina")
+}
+
+func TestEmptyMountsEverywhereCreateNoSecondCluster(t *testing.T) {
+	t.Parallel()
+	cluster := startWithUsers(t, "marek")
+	keyNodes := cluster.ListNodes(wire.RoleKey)
+	harness.KillNodes(keyNodes)
+	remounts := []func(){unmountDirectories(t, cluster.BackupRepository)}
+	for _, node := range keyNodes {
+		remounts = append(remounts, unmountDirectories(t, node.DataDirectory, node.SealDirectory))
+		node.Start()
+	}
+	for _, node := range keyNodes {
+		waitForLogText(t, node, "shows that this cluster has run")
+	}
+	restartKeyNodes(cluster, remounts...)
+	requireUsers(t, cluster, "marek")
+}
+
+func TestSealDirectoryOnTmpfsIsRefused(t *testing.T) {
+	t.Parallel()
+	directory, err := os.MkdirTemp("/dev/shm", "seal")
+	if err != nil {
+		t.Skipf("no tmpfs: %v", err)
+	}
+	defer os.RemoveAll(directory)
+	cluster := harness.New(t, harness.Options{})
+	arguments := slices.DeleteFunc(slices.Clone(cluster.GetNode("key-1").Command[1:]), func(argument string) bool {
+		return argument == "--allow-volatile-seal-dir"
+	})
+	result := cluster.TryCLI(append(arguments, "--seal-dir", directory+"/key-1")...)
+	if entries, _ := os.ReadDir(directory); result.ExitCode == 0 || !strings.Contains(result.Stderr, "tmpfs") || len(entries) > 0 {
+		t.Fatalf("serve = %+v and created %v, expected a refusal", result, entries)
+	}
+}
