@@ -5,9 +5,13 @@ import (
 	"context"
 	"io"
 
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/storageclient"
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/envelope"
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
 	"github.com/harbornote/shredstore/internal/sys/bufferpool"
+	"github.com/harbornote/shredstore/internal/sys/wait"
 )
 
 // blobReader streams a range of a body. It fetches chunks ahead of its consumer,
@@ -42,7 +46,19 @@ func (b *backend) openBlobReader(ctx context.Context, bucket string, cursor blob
 		reader.release()
 		return nil, err
 	}
+	if reader.cursor.remaining > 0 {
+		go retainBlobs(request.ctx, b.storage, request.session.StorageID(), reader.cursor.blobRefs)
+	}
 	return reader, nil
+}
+
+// retainBlobs keeps the chunks of a download that does not fit in its window until ctx
+// ends, however slow the client is, even if the object is replaced.
+func retainBlobs(ctx context.Context, storage *storageclient.Client, user wire.StorageID, blobs []storageapi.BlobRef) {
+	const renewalsPerLease = 5
+	for wait.Sleep(ctx, storageapi.DownloadLease/renewalsPerLease) == nil {
+		_ = storage.RetainBlobs(ctx, user, blobs...) // The next chunk's read reports a lasting failure.
+	}
 }
 
 func (r *blobReader) Read(destination []byte) (int, error) {
@@ -128,10 +144,10 @@ func (r *blobReader) fillWindow() error {
 		chunks = append(chunks, chunk)
 	}
 	// A read that fits in one window has just passed the fence with its record. A
-	// longer one passes it with each chunk, which also makes storage retain the blob.
-	usesCache := !r.hasFetched && r.cursor.remaining == 0
+	// longer one passes it again with each chunk.
+	hasPassedFence := !r.hasFetched && r.cursor.remaining == 0
 	for _, chunk := range chunks {
-		fetch := &chunkFetch{chunkRange: chunk, request: r.request, usesCache: usesCache}
+		fetch := &chunkFetch{chunkRange: chunk, request: r.request, hasPassedFence: hasPassedFence}
 		fetch.start(!r.hasFetched)
 		r.fetches, r.hasFetched = append(r.fetches, fetch), true
 	}

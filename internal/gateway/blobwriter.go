@@ -8,7 +8,6 @@ import (
 	"sync"
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
-	"github.com/harbornote/shredstore/internal/api/storageclient"
 	"github.com/harbornote/shredstore/internal/crypto/envelope"
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
@@ -21,9 +20,8 @@ type blobWriter struct {
 	request *userRequest
 	blob    envelope.Blob
 	// ctx is canceled with the first failure.
-	ctx       context.Context
-	fail      context.CancelCauseFunc
-	getUpload func() (*storageclient.Upload, error)
+	ctx  context.Context
+	fail context.CancelCauseFunc
 	// window holds one element per chunk in memory.
 	window  chan struct{}
 	workers sync.WaitGroup
@@ -56,12 +54,10 @@ func (r *userRequest) uploadBlob(body s3api.Body) ([]envelope.Blob, []storageapi
 func (w *blobWriter) writeBody(body io.Reader) error {
 	w.ctx, w.fail = context.WithCancelCause(w.request.ctx)
 	defer w.fail(nil)
-	w.getUpload = sync.OnceValues(func() (*storageclient.Upload, error) {
-		return w.request.storage.BeginUpload(w.ctx, w.request.session.StorageID(), w.blob.ID)
-	})
-	// A failure to begin reaches the caller through storeChunk.
-	w.workers.Go(func() { w.request.transaction.upload, _ = w.getUpload() })
-
+	var err error
+	if w.request.transaction.upload, err = w.request.storage.BeginUpload(w.ctx, w.request.session.StorageID(), w.blob.ID); err != nil {
+		return err
+	}
 	var readErr error
 	for index := int64(0); index*envelope.ChunkBytes < w.blob.Size && readErr == nil && w.ctx.Err() == nil; index++ {
 		readErr = w.readChunk(body, index)
@@ -102,9 +98,6 @@ func (w *blobWriter) storeChunk(index int64, chunk []byte) error {
 		clear(chunk)
 		return err
 	}
-	upload, err := w.getUpload()
-	if err != nil {
-		return err
-	}
+	upload := w.request.transaction.upload
 	return transferChunk(w.ctx, index == 0, func() error { return upload.PutChunk(w.ctx, uint32(index), chunk) })
 }

@@ -16,15 +16,16 @@ import (
 // stays in the CPU's cache between its decryption and its write to the socket.
 const segmentsPerPiece = 4
 
-var errBlobReclaimed = fmt.Errorf("object was replaced and reclaimed during the read: %w", wire.ErrUnavailable)
+var errBlobReclaimed = fmt.Errorf("a chunk is in no volume, because it is lost or the object was replaced during the read: %w", wire.ErrUnavailable)
 
 // chunkFetch obtains a range of one chunk from the cache or from storage, and
 // decrypts it piece by piece.
 type chunkFetch struct {
 	// chunkRange's skippedBytes and length describe what has yet to be decrypted.
 	chunkRange
-	request   *userRequest
-	usesCache bool
+	request *userRequest
+	// hasPassedFence lets the fetch use the cache, or a volume without the partition.
+	hasPassedFence bool
 
 	// The fields below are valid once pending is done.
 	pending sync.WaitGroup
@@ -44,7 +45,7 @@ func (f *chunkFetch) getKey() chunkcache.Key {
 
 func (f *chunkFetch) start(isFirst bool) {
 	offset := int(f.firstSegment%envelope.SegmentsPerChunk) * envelope.SealedSegmentBytes
-	if f.usesCache {
+	if f.hasPassedFence {
 		if cached := f.request.chunks.Get(f.getKey()); len(cached) >= offset+f.sealedLength {
 			f.sealed.Bytes = cached[offset:][:f.sealedLength]
 			return
@@ -56,8 +57,12 @@ func (f *chunkFetch) start(isFirst bool) {
 
 func (f *chunkFetch) readFromStorage(offset int, isFirst bool) error {
 	r, key := f.request, f.getKey()
+	read := r.storage.GetChunkRange
+	if f.hasPassedFence {
+		read = r.storage.ReadChunkRange
+	}
 	err := transferChunk(r.ctx, isFirst, func() (err error) {
-		f.sealed, err = r.storage.GetChunkRange(r.ctx, key.User, f.blobRef, key.Index, offset, f.sealedLength)
+		f.sealed, err = read(r.ctx, key.User, f.blobRef, key.Index, offset, f.sealedLength)
 		return err
 	})
 	switch {

@@ -38,6 +38,14 @@ const (
 	kindHeader
 	kindChunk
 	kindTrailer
+
+	// The kinds below need wire.ClusterVersion2.
+
+	// KindRetained is a record that was replaced while its user was held.
+	KindRetained
+	// KindUpload and KindHold occur only in snapshots, with their state as Value.
+	KindUpload
+	KindHold
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -61,6 +69,9 @@ type Item struct {
 	User wire.StorageID
 	// Record has only Revision for a fence, and Revision and Value for a config.
 	Record storageapi.Record
+	// IsDamaged means that a snapshot's sender found no intact copy of the record's
+	// payload, which Record.Meta then describes. It needs wire.ClusterVersion2.
+	IsDamaged bool
 }
 
 // Source yields the items of one or more streams in order.
@@ -82,9 +93,9 @@ func (i *Item) CountChunks() uint64 {
 	return chunkCount
 }
 
-// compareItems orders fences and configs by user, then records by user and key.
+// compareItems orders fences and configs by user, then each other kind by user and key.
 func compareItems(a, b *Item) int {
-	if (a.Kind == KindRecord) != (b.Kind == KindRecord) {
+	if max(a.Kind, KindConfig) != max(b.Kind, KindConfig) {
 		return cmp.Compare(a.Kind, b.Kind)
 	}
 	return cmp.Or(bytes.Compare(a.User[:], b.User[:]), bytes.Compare(a.Record.Key, b.Record.Key))
@@ -112,7 +123,10 @@ func decodeHeader(payload []byte) (Header, error) {
 }
 
 func (i *Item) encode(buffer []byte) []byte {
-	return storageapi.AppendRecord(append(buffer, i.User[:]...), &i.Record)
+	if buffer = storageapi.AppendRecord(append(buffer, i.User[:]...), &i.Record); i.IsDamaged {
+		return wire.AppendBool(buffer, true)
+	}
+	return buffer
 }
 
 func decodeItem(kind Kind, payload []byte) (Item, error) {
@@ -120,13 +134,16 @@ func decodeItem(kind Kind, payload []byte) (Item, error) {
 	decoder := wire.NewDecoder(payload)
 	decoder.Fill(item.User[:])
 	item.Record = storageapi.DecodeRecord(decoder)
+	item.IsDamaged = decoder.Remaining() > 0 && decoder.Bool()
 	if err := decoder.Finish(); err != nil {
 		return Item{}, err
 	}
 	switch kind {
-	case KindFence, KindConfig:
+	case KindFence, KindConfig, KindHold:
 		return item, nil
-	case KindRecord:
+	case KindRetained:
+		return item, storageapi.ValidateKey(storageapi.GetOriginalKey(item.Record.Key))
+	case KindRecord, KindUpload:
 		return item, storageapi.ValidateKey(item.Record.Key)
 	default:
 		return Item{}, fmt.Errorf("frame type %d is not an item", kind)

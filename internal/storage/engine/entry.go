@@ -15,7 +15,24 @@ const (
 	flagDeleted = 1 << iota
 	flagExpires
 	flagBlobs
+	flagInline
 )
+
+// EntryKind says what an Entry describes. Each kind has its own keys.
+type EntryKind uint8
+
+// The kinds of entries, in the order of the index.
+const (
+	KindRecord EntryKind = iota
+	// KindRetained is a record that was replaced while its user was held.
+	KindRetained
+	// KindUpload is an Upload.
+	KindUpload
+	// KindHold is a Hold. Its key is empty.
+	KindHold
+)
+
+func (k EntryKind) getSection() section { return sectionRecords + section(k) }
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
@@ -80,10 +97,13 @@ type Entry struct {
 	ExpiresAt int64
 	Pointer   Pointer
 	Blobs     []storageapi.BlobRef
+	// Inline replaces the three fields above in an entry of KindUpload or KindHold.
+	Inline []byte
 }
 
 // Item is an Entry with its key.
 type Item struct {
+	Kind EntryKind
 	User wire.StorageID
 	Key  []byte
 	Entry
@@ -93,6 +113,9 @@ func (e *Entry) encode(buffer []byte) []byte {
 	buffer = wire.AppendUvarint(buffer, e.Revision)
 	if e.Deleted {
 		return append(buffer, flagDeleted)
+	}
+	if len(e.Inline) > 0 {
+		return append(append(buffer, flagInline), e.Inline...)
 	}
 	flagsOffset := len(buffer)
 	buffer = wire.AppendUvarint(append(buffer, 0), uint64(e.Pointer.Address))
@@ -116,6 +139,10 @@ func (e *Entry) decode(value []byte) error {
 	if e.Deleted = flags&flagDeleted != 0; e.Deleted {
 		return finishDecoding(decoder, "tombstone")
 	}
+	if flags&flagInline != 0 {
+		e.Inline = decoder.Next(decoder.Remaining())
+		return finishDecoding(decoder, "inline entry")
+	}
 	e.Pointer = Pointer{
 		Address:    Address(decoder.Uvarint()),
 		MetaLength: uint32(decoder.Uvarint()), ValueLength: uint32(decoder.Uvarint()),
@@ -136,29 +163,4 @@ func finishDecoding(decoder *wire.Decoder, description string) error {
 		return fmt.Errorf("%s: %s: %w", description, err.Error(), wire.ErrCorrupt)
 	}
 	return nil
-}
-
-// UserState is what every operation must know about a user. It is kept in memory
-// for users with a fence or a config.
-type UserState uint64
-
-const userFencedBit UserState = 1 << 63
-
-// IsFenced reports whether the user has been erased.
-func (s UserState) IsFenced() bool { return s&userFencedBit != 0 }
-
-// GetRevision returns the revision of the fence, or else that of the config.
-func (s UserState) GetRevision() uint64 { return uint64(s &^ userFencedBit) }
-
-func encodeUser(buffer []byte, state UserState, config []byte) []byte {
-	return append(wire.AppendBool(wire.AppendUvarint(buffer, state.GetRevision()), state.IsFenced()), config...)
-}
-
-func decodeUser(value []byte) (state UserState, config []byte, err error) {
-	decoder := wire.NewDecoder(value)
-	if state = UserState(decoder.Uvarint()); decoder.Bool() {
-		state |= userFencedBit
-	}
-	config = decoder.Next(decoder.Remaining())
-	return state, config, finishDecoding(decoder, "user state")
 }

@@ -16,7 +16,11 @@ const (
 	// sectionState holds one State for each partition ID.
 	sectionState
 	sectionUsers
+	// Each EntryKind has one of the next four sections.
 	sectionRecords
+	sectionRetained
+	sectionUploads
+	sectionHolds
 	sectionEnd
 
 	firstRangeSection = sectionUsers
@@ -41,7 +45,11 @@ func appendUserKey(buffer []byte, user wire.StorageID) []byte {
 }
 
 func appendRecordKey(buffer []byte, user wire.StorageID, key []byte) []byte {
-	return append(appendSectionKey(buffer, sectionRecords, user), key...)
+	return appendEntryKey(buffer, KindRecord, user, key)
+}
+
+func appendEntryKey(buffer []byte, kind EntryKind, user wire.StorageID, key []byte) []byte {
+	return append(appendSectionKey(buffer, kind.getSection(), user), key...)
 }
 
 func decodeKeyUser(indexKey []byte) wire.StorageID {

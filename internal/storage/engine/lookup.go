@@ -21,8 +21,13 @@ func newEntryCache(config Config) *ringcache.Cache {
 // the revision of the user's config. It fails with wire.ErrErased if the user is
 // fenced.
 func (p *Partition) Get(user wire.StorageID, key []byte) (entry Entry, configRevision uint64, err error) {
+	return p.GetEntry(KindRecord, user, key)
+}
+
+// GetEntry is Get for any kind of entry.
+func (p *Partition) GetEntry(kind EntryKind, user wire.StorageID, key []byte) (entry Entry, configRevision uint64, err error) {
 	const typicalEntryBytes = 64
-	indexKey := appendRecordKey(make([]byte, 0, userKeyBytes+storageapi.MaxKeyBytes), user, key)
+	indexKey := appendEntryKey(make([]byte, 0, userKeyBytes+storageapi.MaxKeyBytes), kind, user, key)
 	value, configRevision, err := p.readUserValue(make([]byte, 0, typicalEntryBytes), user, indexKey)
 	if err != nil {
 		return Entry{}, 0, err

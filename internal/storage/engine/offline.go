@@ -76,10 +76,13 @@ func VisitPackedRecords(directory string, visit func(wire.StorageID, storageapi.
 	}
 	for isValid := iterator.First(); isValid && err == nil; isValid = iterator.Next() {
 		key := convertVersion1Key(bytes.Clone(iterator.Key()))
-		if section(key[0]) != sectionRecords {
+		if section(key[0]) != sectionRecords && section(key[0]) != sectionRetained {
 			continue
 		}
 		item := Item{User: decodeKeyUser(key), Key: key[userKeyBytes:]}
+		if section(key[0]) == sectionRetained {
+			item.Key = storageapi.GetOriginalKey(item.Key)
+		}
 		if item.decode(iterator.Value()) != nil || values.findSource(item.Pointer.Address.getSegment()).pack == nil {
 			continue
 		}

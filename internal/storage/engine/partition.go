@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"sync"
@@ -21,7 +22,7 @@ type Partition struct {
 	id           wire.PartitionID
 	appliedIndex atomic.Uint64
 	durableIndex atomic.Uint64
-	// lastBlobIndex is the index of the last update that wrote a blob reference.
+	// lastBlobIndex is the index of the last update that referred to chunk files.
 	lastBlobIndex atomic.Uint64
 	// isPurgingSuspended is set while an incremental snapshot is restored.
 	isPurgingSuspended atomic.Bool
@@ -77,13 +78,15 @@ func (p *Partition) load() error {
 	p.databaseVersion++
 	p.state, p.hasRange, p.users = view.state, true, make(map[wire.StorageID]UserState)
 	p.state.Sessions, p.state.Uploads = maps.Clone(view.state.Sessions), maps.Clone(view.state.Uploads)
+	p.state.Pins = maps.Clone(view.state.Pins)
 	maps.DeleteFunc(p.state.Uploads, func(_ uint64, user wire.StorageID) bool { return !p.holds(user) })
 	p.appliedIndex.Store(p.state.AppliedIndex)
 	p.durableIndex.Store(p.state.AppliedIndex)
-	return view.VisitUsers(wire.StorageID{}, 0, func(user wire.StorageID, state UserState, _ []byte) error {
+	err = view.VisitUsers(wire.StorageID{}, 0, func(user wire.StorageID, state UserState, _ []byte) error {
 		p.users[user] = state
 		return nil
 	})
+	return errors.Join(err, view.visitHeldUsers(func(user wire.StorageID) { p.users[user] |= userHeldBit }))
 }
 
 func (p *Partition) discardChanges() {
@@ -123,11 +126,4 @@ func (p *Partition) checkUser(user wire.StorageID) (configRevision uint64, err e
 	default:
 		return state.GetRevision(), nil
 	}
-}
-
-// ListUploads returns the user of each open upload, by handle.
-func (p *Partition) ListUploads() map[uint64]wire.StorageID {
-	p.mutex.RLock()
-	defer p.mutex.RUnlock()
-	return maps.Clone(p.state.Uploads)
 }

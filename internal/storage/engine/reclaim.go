@@ -51,8 +51,7 @@ type ReclaimReport struct {
 	FreedBytes, CopiedBytes int64
 	// HasLostValues means that compaction dropped unreadable payloads.
 	HasLostValues bool
-	// Expired holds some of the records whose ExpiresAt has passed.
-	Expired map[wire.PartitionID][]Item
+	Partitions    map[wire.PartitionID]*PartitionReport
 }
 
 // IsReclaimDue reports whether Reclaim should run now. Unless the data is growing
@@ -75,8 +74,8 @@ func (e *Engine) getUrgentGrowthBytes(freeDiskBytes int64) int64 {
 }
 
 // Reclaim scans the index once. It frees or compacts sparse segments and packs,
-// purges the entries of fenced users and old tombstones, and marks unreferenced
-// chunks for DeleteGarbageChunks. It tolerates less garbage on a fuller disk.
+// purges the entries of fenced users and old tombstones, finds dead uploads, and marks
+// unreferenced chunk files for DeleteGarbageChunks. It tolerates less garbage on a fuller disk.
 func (e *Engine) Reclaim(ctx context.Context, now time.Time, freeDiskBytes int64) (ReclaimReport, error) {
 	r := &e.reclaimer
 	r.mutex.Lock()
@@ -110,7 +109,7 @@ func (e *Engine) Reclaim(ctx context.Context, now time.Time, freeDiskBytes int64
 		policy.urgentGrowthBytes = e.getUrgentGrowthBytes(freeDiskBytes)
 		err = errors.Join(marks.compact(ctx, policy.selectVictims(candidates, marks.segments), policy), ctx.Err())
 	}
-	if err != nil || marks.hasOlderViews || policy.growthBytesPerSecond > 0 {
+	if err != nil || marks.hasOlderViews || marks.hasPendingUploads || policy.growthBytesPerSecond > 0 {
 		// Another pass may free more once exports and growth have ended.
 		r.hasChanges.Store(true)
 	}

@@ -17,7 +17,7 @@ func (f *fixture) countEntries() (entryCount int) {
 	view, err := f.partition.OpenView()
 	testutil.RequireNoError(f.t, err)
 	defer view.Close()
-	testutil.RequireNoError(f.t, view.visitEntries(0, func(*Item, bool) error {
+	testutil.RequireNoError(f.t, view.visitEntries(KindRecord, wire.StorageID{}, 0, func(*Item, bool) error {
 		entryCount++
 		return nil
 	}))
@@ -140,29 +140,4 @@ func TestRetiredSegmentSurvivesWhileOnlyTheBufferPointsIntoIt(t *testing.T) {
 	f.put(user, newKey(2), newPayload(2))
 	f.reclaim()
 	f.expectPayload(user, newKey(2), newPayload(2))
-}
-
-func TestDeletedChunkFilesAreReusedOrRemoved(t *testing.T) {
-	f := newFixture(t)
-	chunks := f.partition.Chunks
-	expectFileCount := func(delay time.Duration, expected int) {
-		t.Helper()
-		_, err := f.engine.DeleteGarbageChunks(time.Now().Add(delay))
-		testutil.RequireNoError(t, err)
-		if names, err := f.fs.List(chunks.directory); err != nil || len(names) != expected {
-			t.Fatalf("files = %v, error = %v, expected %d", names, err, expected)
-		}
-	}
-	for index := range uint32(2) {
-		testutil.RequireNoError(t, chunks.Put(storageapi.ChunkID{Index: index}, []byte("a garbage chunk")))
-	}
-	f.reclaim()
-	expectFileCount(time.Hour, 2)
-	id := storageapi.ChunkID{Blob: storageapi.BlobRef{Handle: storageapi.NewRevision(1, 0)}}
-	testutil.RequireNoError(t, chunks.Put(id, []byte("new")))
-	expectFileCount(0, 2)
-	expectFileCount(2*time.Hour, 1)
-	if chunk, err := chunks.AppendRange(nil, id.SelectAll()); err != nil || string(chunk) != "new" {
-		t.Fatalf("chunk = %q, error = %v", chunk, err)
-	}
 }

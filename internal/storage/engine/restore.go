@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/sstable"
 
@@ -79,13 +80,38 @@ func (p *Partition) restoreItem(table *sstable.Writer, payloads *payloadImporter
 	case export.KindConfig:
 		return table.Set(appendUserKey(nil, item.User), encodeUser(nil, UserState(record.Revision), record.Value))
 	default:
-		pointer, err := payloads.add(record.Meta, record.Value)
+		kind, err := EntryKind(slices.Index(ExportKinds[:], item.Kind)), error(nil)
+		entry := Entry{Revision: record.Revision, Deleted: record.Deleted, ExpiresAt: record.ExpiresAt, Blobs: record.Blobs}
+		switch {
+		case kind >= KindUpload:
+			entry.Inline = record.Value
+		case item.IsDamaged:
+			entry.Pointer, err = decodeLostPointer(record.Meta)
+		default:
+			entry.Pointer, err = payloads.add(record.Meta, record.Value)
+		}
 		if err != nil {
 			return err
 		}
-		entry := Entry{Revision: record.Revision, Deleted: record.Deleted, ExpiresAt: record.ExpiresAt, Pointer: pointer, Blobs: record.Blobs}
-		return table.Set(appendRecordKey(nil, item.User, record.Key), entry.encode(nil))
+		return table.Set(appendEntryKey(nil, kind, item.User, record.Key), entry.encode(nil))
 	}
+}
+
+// ExportKinds holds the kind of the snapshot items for each EntryKind.
+var ExportKinds = [...]export.Kind{export.KindRecord, export.KindRetained, export.KindUpload, export.KindHold}
+
+// EncodeLost describes a payload that no replica can read. The snapshot's receiver
+// keeps the lengths and checksums, by which it recognizes a copy that turns up later.
+func (p Pointer) EncodeLost() []byte {
+	buffer := wire.AppendUint32(wire.AppendUint32(nil, p.MetaLength), p.ValueLength)
+	return wire.AppendUint32(wire.AppendUint32(buffer, p.MetaChecksum), p.ValueChecksum)
+}
+
+// decodeLostPointer returns a pointer to address zero, which no file holds.
+func decodeLostPointer(encoded []byte) (Pointer, error) {
+	decoder := wire.NewDecoder(encoded)
+	pointer := Pointer{MetaLength: decoder.Uint32(), ValueLength: decoder.Uint32(), MetaChecksum: decoder.Uint32(), ValueChecksum: decoder.Uint32()}
+	return pointer, finishDecoding(decoder, "damaged record")
 }
 
 // installTable ingests a snapshot of users. hadRange describes the replica when the
@@ -110,6 +136,7 @@ func (p *Partition) installTable(path string, users wire.Range, hadRange bool) e
 
 // Replacement is an intact copy of a record whose local payload is damaged.
 type Replacement struct {
+	Kind   EntryKind
 	User   wire.StorageID
 	Record storageapi.Record
 }
@@ -134,13 +161,13 @@ func (p *Partition) Repair(replacements []Replacement) error {
 			if !transaction.Holds(replacement.User) {
 				continue
 			}
-			entry, err := transaction.Get(replacement.User, replacement.Record.Key)
+			entry, err := transaction.GetEntry(replacement.Kind, replacement.User, replacement.Record.Key)
 			if err != nil {
 				return err
 			}
 			if entry.Revision == replacement.Record.Revision {
 				entry.Pointer = pointers[index]
-				transaction.Put(replacement.User, replacement.Record.Key, &entry)
+				transaction.PutEntry(replacement.Kind, replacement.User, replacement.Record.Key, &entry)
 			}
 		}
 		return nil

@@ -52,7 +52,11 @@ func (p *Partition) Scan(scan *storageapi.Scan, maxBytes int) (Page, error) {
 }
 
 // Clone returns a copy that remains valid after a visit.
-func (i *Item) Clone() Item { return Item{User: i.User, Key: bytes.Clone(i.Key), Entry: i.Entry} }
+func (i *Item) Clone() Item {
+	clone := *i
+	clone.Key, clone.Inline = bytes.Clone(i.Key), bytes.Clone(i.Inline)
+	return clone
+}
 
 // GetSizeBytes approximates the size of the record with or without its value.
 func (e *Entry) GetSizeBytes(includeValue bool) int {
@@ -78,6 +82,7 @@ func (p *Partition) startScan(scan *storageapi.Scan) (Page, *cursor, error) {
 // cursor merges a range of the write buffers with the database, as they were
 // when it was opened.
 type cursor struct {
+	kind        EntryKind
 	user        wire.StorageID
 	minRevision uint64
 	buffered    []keyValue
@@ -89,15 +94,19 @@ type cursor struct {
 
 // openCursor requires the partition's lock.
 func (p *Partition) openCursor(scan *storageapi.Scan) (*cursor, error) {
-	lower := appendRecordKey(nil, scan.User, scan.Prefix)
+	kind := KindRecord
+	if scan.IsRetained {
+		kind = KindRetained
+	}
+	lower := appendEntryKey(nil, kind, scan.User, scan.Prefix)
 	upper := slices.Concat(lower, keyUpperBound)
 	if len(scan.After) > 0 && bytes.Compare(scan.After, scan.Prefix) >= 0 {
-		if lower = append(appendRecordKey(lower[:0], scan.User, scan.After), 0); bytes.Compare(lower, upper) > 0 {
+		if lower = append(appendEntryKey(lower[:0], kind, scan.User, scan.After), 0); bytes.Compare(lower, upper) > 0 {
 			lower = upper
 		}
 	}
-	c := &cursor{user: scan.User, minRevision: getMinRevision(scan.Since.Index)}
-	if log := p.changeLogs[scan.User]; log != nil && scan.Since.Index >= log.startIndex {
+	c := &cursor{kind: kind, user: scan.User, minRevision: getMinRevision(scan.Since.Index)}
+	if log := p.changeLogs[scan.User]; log != nil && kind == KindRecord && scan.Since.Index >= log.startIndex {
 		c.buffered, _ = log.changes.appendRange(nil, scan.User, lower, upper)
 		return c, nil
 	}
@@ -114,7 +123,7 @@ func (p *Partition) openCursor(scan *storageapi.Scan) (*cursor, error) {
 // visitAndClose passes visit each item until it returns false. Tombstones are
 // included only in a scan for changes.
 func (c *cursor) visitAndClose(visit func(*Item) bool) error {
-	item := Item{User: c.user}
+	item := Item{Kind: c.kind, User: c.user}
 	var err error
 	for pair := range c.mergeSources {
 		if len(pair.value) == 0 || decodeRevision(pair.value) < c.minRevision {

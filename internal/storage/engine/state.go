@@ -41,14 +41,16 @@ type State struct {
 	// TombstoneHorizon is the index up to which tombstones may have been purged.
 	TombstoneHorizon uint64
 	// EvictionIndex is the highest EntryIndex of a forgotten session.
-	EvictionIndex uint64
-	Sessions      map[uint64]Session
-	// Uploads maps the handle of each open upload to its user.
+	EvictionIndex  uint64
+	Sessions       map[uint64]Session
+	Pins           map[uint64]Pin
+	ChunkFilePhase ChunkFilePhase
+	// Uploads maps the handle of each open upload to chunk files to its user.
 	Uploads map[uint64]wire.StorageID
 }
 
 func newState(descriptor placement.Descriptor) State {
-	return State{Descriptor: descriptor, Sessions: make(map[uint64]Session), Uploads: make(map[uint64]wire.StorageID)}
+	return State{Descriptor: descriptor, Sessions: make(map[uint64]Session), Pins: make(map[uint64]Pin), Uploads: make(map[uint64]wire.StorageID)}
 }
 
 // RecordSession stores a session, evicting the least recently used one if there
@@ -69,10 +71,10 @@ func (s *State) RecordSession(id uint64, session Session) {
 
 func (s *State) encode(buffer []byte) []byte {
 	buffer = wire.AppendUvarint(buffer, storageapi.NewRevision(s.AppliedIndex, 0))
-	if s.Generation == 0 && s.Origin == nil {
+	if s.Generation == 0 && s.Origin == nil && s.ChunkFilePhase == ChunkFilesOpen && len(s.Pins) == 0 {
 		buffer = append(buffer, initialFormatVersion)
 	} else {
-		buffer = s.encodeHistory(append(buffer, indexFormatVersion))
+		buffer = s.encodeBlobState(s.encodeHistory(append(buffer, indexFormatVersion)))
 	}
 	buffer = wire.AppendUvarint(wire.AppendUvarint(buffer, s.TombstoneHorizon), s.EvictionIndex)
 	buffer = wire.AppendUvarint(buffer, uint64(len(s.Sessions)))
@@ -98,6 +100,7 @@ func decodeState(value []byte, initial placement.Descriptor) (State, error) {
 	state.AppliedIndex = storageapi.GetEntryIndex(decoder.Uvarint())
 	if version := decoder.Byte(); version == indexFormatVersion {
 		state.decodeHistory(decoder)
+		state.decodeBlobState(decoder)
 	} else if version != initialFormatVersion {
 		return State{}, fmt.Errorf("index format version is %d, expected %d: %w", version, indexFormatVersion, errUnsupportedVersion)
 	}
@@ -113,4 +116,20 @@ func decodeState(value []byte, initial placement.Descriptor) (State, error) {
 		state.Uploads[handle] = user
 	}
 	return state, finishDecoding(decoder, "replica state")
+}
+
+func (s *State) encodeBlobState(buffer []byte) []byte {
+	buffer = wire.AppendUvarint(append(buffer, byte(s.ChunkFilePhase)), uint64(len(s.Pins)))
+	for id, pin := range s.Pins {
+		buffer = wire.AppendUvarint(wire.AppendUvarint(wire.AppendUint64(buffer, id), pin.Revision), pin.RenewalRevision)
+	}
+	return buffer
+}
+
+func (s *State) decodeBlobState(decoder *wire.Decoder) {
+	s.ChunkFilePhase = ChunkFilePhase(decoder.Byte())
+	for range decoder.Count(1) {
+		id := decoder.Uint64()
+		s.Pins[id] = Pin{Revision: decoder.Uvarint(), RenewalRevision: decoder.Uvarint()}
+	}
 }

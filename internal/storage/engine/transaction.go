@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"slices"
+
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
@@ -56,16 +58,21 @@ func (t Transaction) GetUser(user wire.StorageID) UserState { return t.partition
 
 // Get returns the entry of a record, with a zero Revision if there is none.
 func (t Transaction) Get(user wire.StorageID, key []byte) (Entry, error) {
-	value, err := t.getValue(user, key)
+	return t.GetEntry(KindRecord, user, key)
+}
+
+// GetEntry is Get for any kind of entry.
+func (t Transaction) GetEntry(kind EntryKind, user wire.StorageID, key []byte) (Entry, error) {
+	value, err := t.getValue(kind, user, key)
 	if err != nil {
 		return Entry{}, err
 	}
 	return decodeLiveEntry(value)
 }
 
-func (t Transaction) getValue(user wire.StorageID, key []byte) ([]byte, error) {
+func (t Transaction) getValue(kind EntryKind, user wire.StorageID, key []byte) ([]byte, error) {
 	p := t.partition
-	p.keyScratch = appendRecordKey(p.keyScratch[:0], user, key)
+	p.keyScratch = appendEntryKey(p.keyScratch[:0], kind, user, key)
 	if value, isBuffered := p.getBufferedValue(p.keyScratch); isBuffered {
 		return value, nil
 	}
@@ -85,10 +92,16 @@ func (t Transaction) VisitPrefix(user wire.StorageID, prefix []byte, visit func(
 
 // Put sets the entry, or tombstone, of a record without reading the index.
 func (t Transaction) Put(user wire.StorageID, key []byte, entry *Entry) {
+	t.PutEntry(KindRecord, user, key, entry)
+}
+
+// PutEntry is Put for any kind of entry. Its pointer must be new, or have been in the
+// index at the start of the update, because reclamation may have freed any other.
+func (t Transaction) PutEntry(kind EntryKind, user wire.StorageID, key []byte, entry *Entry) {
 	p := t.partition
 	p.valueScratch = entry.encode(p.valueScratch[:0])
-	t.setRecordValue(user, key, p.valueScratch)
-	if len(entry.Blobs) > 0 {
+	t.setEntryValue(kind, user, key, p.valueScratch)
+	if slices.ContainsFunc(entry.Blobs, storageapi.BlobRef.IsInChunkFiles) {
 		p.lastBlobIndex.Store(max(p.lastBlobIndex.Load(), storageapi.GetEntryIndex(entry.Revision)))
 	}
 	if segment := entry.Pointer.Address.getSegment(); segment != 0 {
@@ -99,7 +112,7 @@ func (t Transaction) Put(user wire.StorageID, key []byte, entry *Entry) {
 
 // SetConfig replaces the config of user.
 func (t Transaction) SetConfig(user wire.StorageID, revision uint64, config []byte) {
-	t.setUser(user, UserState(revision), config)
+	t.setUser(user, UserState(revision)|t.GetUser(user)&userHeldBit, config)
 }
 
 // Fence marks user as erased for good.
@@ -112,11 +125,12 @@ func (t Transaction) setUser(user wire.StorageID, state UserState, config []byte
 	t.setValue(appendUserKey(nil, user), encodeUser(nil, state, config))
 }
 
-func (t Transaction) setRecordValue(user wire.StorageID, key, value []byte) {
+func (t Transaction) setEntryValue(kind EntryKind, user wire.StorageID, key, value []byte) {
 	p := t.partition
-	p.keyScratch = appendRecordKey(p.keyScratch[:0], user, key)
-	t.setValue(p.keyScratch, value)
-	p.logChange(user, p.keyScratch, value)
+	p.keyScratch = appendEntryKey(p.keyScratch[:0], kind, user, key)
+	if t.setValue(p.keyScratch, value); kind == KindRecord {
+		p.logChange(user, p.keyScratch, value)
+	}
 }
 
 func (t Transaction) setValue(indexKey, value []byte) {

@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"bytes"
 	"errors"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -135,56 +134,4 @@ func (v *View) VisitUsers(first wire.StorageID, sinceIndex uint64, visit func(us
 		}
 		return visit(decodeKeyUser(key), state, config)
 	})
-}
-
-// VisitRecords passes visit, in order, the records of users that are not fenced.
-// The function must not retain the item.
-func (v *View) VisitRecords(visit func(*Item) error) error { return v.VisitChanges(0, false, visit) }
-
-// VisitChanges is VisitRecords for the entries that are newer than sinceIndex.
-func (v *View) VisitChanges(sinceIndex uint64, includeTombstones bool, visit func(*Item) error) error {
-	return v.visitEntries(sinceIndex, func(item *Item, isFenced bool) error {
-		if isFenced || (item.Deleted && !includeTombstones) {
-			return nil
-		}
-		return visit(item)
-	})
-}
-
-// visitEntries is VisitChanges with tombstones and fenced users included.
-func (v *View) visitEntries(sinceIndex uint64, visit func(item *Item, isFenced bool) error) error {
-	users, err := v.openIterator(wire.StorageID{}, sectionUsers)
-	if err != nil {
-		return err
-	}
-	users.First()
-	var item Item
-	var isFenced bool
-	err = v.visitSection(wire.StorageID{}, sectionRecords, sinceIndex, func(key, value []byte) (err error) {
-		if user := decodeKeyUser(key); user != item.User || item.Key == nil {
-			item.User = user
-			if isFenced, err = v.seekFence(users, user); err != nil {
-				return err
-			}
-		}
-		item.Key = key[userKeyBytes:]
-		if err := item.decode(value); err != nil {
-			return err
-		}
-		return visit(&item, isFenced)
-	})
-	return errors.Join(err, users.Close())
-}
-
-// seekFence advances users to user, and reports whether that user is fenced.
-func (v *View) seekFence(users *pebble.Iterator, user wire.StorageID) (bool, error) {
-	precedesUser := func() bool { return users.Valid() && bytes.Compare(users.Key()[sectionKeyBytes:], user[:]) < 0 }
-	if precedesUser() && users.Next() && precedesUser() {
-		users.SeekGE(appendUserKey(nil, user))
-	}
-	if !users.Valid() || decodeKeyUser(users.Key()) != user {
-		return false, users.Error()
-	}
-	state, _, err := decodeUser(users.Value())
-	return state.IsFenced(), err
 }

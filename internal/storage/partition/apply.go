@@ -10,9 +10,6 @@ import (
 	"github.com/harbornote/shredstore/internal/storage/engine"
 )
 
-// maxOpenUploads bounds the open uploads of a partition.
-const maxOpenUploads = 1 << 16
-
 // applier is the partition state machine. Its outcomes depend only on the entries
 // and on replicated state.
 type applier struct {
@@ -22,7 +19,8 @@ type applier struct {
 	decoder     storageapi.BatchDecoder
 	statuses    []byte
 
-	// commandCount and committedBlobs describe the last call of applyEntries.
+	// commandCount and committedBlobs describe the last call of applyEntries. The
+	// blobs are only those in chunk files.
 	commandCount   int
 	committedBlobs []userBlob
 }
@@ -92,32 +90,29 @@ func (a *applier) applyBatch() (uint64, error) {
 }
 
 func (a *applier) applyCommand(command *storageapi.Command, revision uint64) (storageapi.Status, error) {
-	user, uploads := a.transaction.GetUser(command.User), a.transaction.GetState().Uploads
-	switch {
-	case command.Kind == storageapi.CommandAbortChunkFiles:
-		if a.isUploadOpen(command.User, command.Upload.Handle) {
-			delete(uploads, command.Upload.Handle)
+	user := a.transaction.GetUser(command.User)
+	switch command.Kind {
+	case storageapi.CommandCommit:
+		if user.IsFenced() {
+			return storageapi.StatusErased, nil
 		}
-	case command.Kind == storageapi.CommandFence:
+		if !command.IgnoreConfig && command.ConfigRevision != user.GetRevision() {
+			return storageapi.StatusConfigChanged, nil
+		}
+		return a.applyCommit(command, revision)
+	case storageapi.CommandFence:
 		if !user.IsFenced() {
 			a.transaction.Fence(command.User, revision)
 		}
-	case user.IsFenced():
-		return storageapi.StatusErased, nil
-	case command.Kind == storageapi.CommandBeginChunkFiles:
-		if len(uploads) >= maxOpenUploads {
-			return storageapi.StatusTooManyUploads, nil
-		}
-		uploads[revision] = command.User
-	case !command.IgnoreConfig && command.ConfigRevision != user.GetRevision():
-		return storageapi.StatusConfigChanged, nil
+		return storageapi.StatusOK, nil
+	case storageapi.CommandSetHold, storageapi.CommandReleaseHold:
+		return a.applyHold(command, revision)
+	case storageapi.CommandOpenUpload, storageapi.CommandRenewUpload, storageapi.CommandAbortUpload,
+		storageapi.CommandAdoptUpload, storageapi.CommandForgetUpload:
+		return a.applyUploadCommand(command, revision)
+	case storageapi.CommandPinBlobs, storageapi.CommandRenewPin, storageapi.CommandUnpinBlobs:
+		return a.applyPin(command, revision), nil
 	default:
-		return a.applyCommit(command, revision)
+		return a.applyChunkFileCommand(command, revision), nil
 	}
-	return storageapi.StatusOK, nil
-}
-
-func (a *applier) isUploadOpen(user wire.StorageID, handle uint64) bool {
-	owner, isOpen := a.transaction.GetState().Uploads[handle]
-	return isOpen && owner == user
 }

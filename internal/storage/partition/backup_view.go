@@ -21,20 +21,17 @@ func (s *Server) UseBackupView(ctx context.Context, partition wire.PartitionID, 
 		return err
 	}
 	defer s.calls.Done()
-	if _, err := r.group.ReadIndexAndWait(ctx); err != nil {
-		return err
-	}
-	view, err := r.partition.OpenCurrentView()
+	view, err := r.openPinnedView(ctx)
 	if err != nil {
 		return err
 	}
 	defer view.Close()
-	return use(&backupView{View: view, replica: r})
+	return use(&backupView{pinnedView: view, replica: r})
 }
 
 // backupView implements export.View.
 type backupView struct {
-	*engine.View
+	*pinnedView
 	replica *replica
 }
 
@@ -99,10 +96,7 @@ func (v *backupView) VisitItems(ctx context.Context, users wire.Range, isSelecte
 }
 
 func (v *backupView) AppendChunk(ctx context.Context, buffer []byte, user wire.StorageID, blob storageapi.BlobRef, index uint32) ([]byte, error) {
-	if err := errors.Join(ctx.Err(), v.replica.ctx.Err()); err != nil {
-		return nil, err
-	}
-	return v.replica.appendChunk(buffer, storageapi.ChunkID{User: user, Blob: blob, Index: index}.SelectAll())
+	return v.replica.appendPinnedChunk(ctx, v.pinnedView, buffer, storageapi.ChunkID{User: user, Blob: blob, Index: index})
 }
 
 // backupPages reads records a page at a time, and visits each after the fence or
@@ -127,9 +121,9 @@ func (p *backupPages) addRecord(ctx context.Context, item *engine.Item) error {
 func (p *backupPages) flushPage(ctx context.Context) error {
 	page := p.page
 	p.page, p.pageBytes = nil, 0
-	records, pageErr := p.replica.readRecords(page, pageRead{includeValues: true, isExport: true})
-	if pageErr != nil && !errors.Is(pageErr, wire.ErrCorrupt) {
-		return pageErr
+	records, isDamaged, err := p.replica.readExportedRecords(page)
+	if err != nil {
+		return err
 	}
 	for index, stored := range page {
 		for ; len(p.userItems) > 0 && p.userItems[0].User.Compare(stored.User) <= 0; p.userItems = p.userItems[1:] {
@@ -137,19 +131,7 @@ func (p *backupPages) flushPage(ctx context.Context) error {
 				return err
 			}
 		}
-		item := &export.Item{Kind: export.KindRecord, User: stored.User, Record: records[index]}
-		var err error
-		if pageErr != nil {
-			item.Record, err = p.replica.readRecord(&stored, true, new([]byte))
-		}
-		isDamaged := errors.Is(err, wire.ErrCorrupt)
-		if isDamaged {
-			item.Record, err = storageapi.Record{Key: stored.Key, Revision: stored.Revision, ExpiresAt: stored.ExpiresAt, Blobs: stored.Blobs}, nil
-		}
-		if err == nil {
-			err = p.visit(item, isDamaged)
-		}
-		if err != nil {
+		if err := p.visit(&export.Item{Kind: export.KindRecord, User: stored.User, Record: records[index]}, isDamaged[index]); err != nil {
 			return err
 		}
 	}

@@ -1,31 +1,38 @@
 package partition
 
 import (
+	"errors"
+
+	"github.com/harbornote/shredstore/internal/api/blobapi"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/storage/engine"
 )
 
 // applyCommit checks everything before it changes anything. A commit without
-// conditions, moved blobs or prefixes never reads the index.
+// conditions, blobs or prefixes never reads the index, unless its user is held.
 func (a *applier) applyCommit(command *storageapi.Command, revision uint64) (storageapi.Status, error) {
 	for _, condition := range command.Conditions {
 		if isMet, err := a.checkCondition(command.User, condition); !isMet || err != nil {
 			return storageapi.StatusConditionFailed, err
 		}
 	}
-	if status := a.checkUploads(command); status != storageapi.StatusOK {
-		return status, nil
+	if status, err := a.checkUploads(command); status != storageapi.StatusOK {
+		return status, err
 	}
 	uploaded, moved := classifyBlobs(command)
 	if areOwned, err := a.checkMovedBlobs(command, moved); !areOwned || err != nil {
 		return storageapi.StatusBlobUnavailable, err
 	}
 
-	for _, upload := range command.FinishedUploads {
-		delete(a.transaction.GetState().Uploads, upload.Handle)
+	if err := a.closeUploads(command, revision); err != nil {
+		return 0, err
 	}
-	a.committedBlobs = append(a.committedBlobs, uploaded...)
+	for _, blob := range uploaded {
+		if blob.IsInChunkFiles() {
+			a.committedBlobs = append(a.committedBlobs, userBlob{user: command.User, blob: blob})
+		}
+	}
 	if len(command.NewConfig) > 0 {
 		a.transaction.SetConfig(command.User, revision, command.NewConfig)
 	}
@@ -53,38 +60,28 @@ func (a *applier) checkCondition(user wire.StorageID, condition storageapi.Condi
 	return entry.Revision == condition.Revision, err
 }
 
-// checkUploads requires that each upload is open, so no replica has reclaimed its
-// chunks, and that each chunk is on a majority of the voters of this entry.
-func (a *applier) checkUploads(command *storageapi.Command) storageapi.Status {
-	for _, upload := range command.FinishedUploads {
-		if !a.isUploadOpen(command.User, upload.Handle) {
-			return storageapi.StatusBlobUnavailable
-		}
-		for _, holders := range upload.HolderSets {
-			if !storageapi.IncludesMajority(holders, a.entry.Voters) {
-				return storageapi.StatusUnderReplicated
-			}
-		}
-	}
-	return storageapi.StatusOK
+// uploadKey identifies an upload to volumes or to chunk files.
+type uploadKey struct {
+	id     blobapi.UploadID
+	handle uint64
 }
 
 // classifyBlobs splits the blobs that command writes into those of its uploads
 // and those that it moves from other records.
-func classifyBlobs(command *storageapi.Command) (uploaded []userBlob, moved map[uint64]struct{}) {
-	var isUploaded map[uint64]bool
+func classifyBlobs(command *storageapi.Command) (uploaded []storageapi.BlobRef, moved map[uploadKey]storageapi.BlobRef) {
+	var isUploaded map[uploadKey]bool
 	for index := range command.Mutations {
 		for _, blob := range command.Mutations[index].Blobs {
 			if isUploaded == nil {
-				isUploaded, moved = make(map[uint64]bool), make(map[uint64]struct{})
+				isUploaded, moved = make(map[uploadKey]bool), make(map[uploadKey]storageapi.BlobRef)
 				for _, upload := range command.FinishedUploads {
-					isUploaded[upload.Handle] = true
+					isUploaded[uploadKey{upload.ID, upload.Handle}] = true
 				}
 			}
-			if isUploaded[blob.Handle] {
-				uploaded = append(uploaded, userBlob{user: command.User, blob: blob})
+			if key := (uploadKey{blob.Upload, blob.Handle}); isUploaded[key] {
+				uploaded = append(uploaded, blob)
 			} else {
-				moved[blob.Handle] = struct{}{}
+				moved[key] = blob
 			}
 		}
 	}
@@ -93,13 +90,15 @@ func classifyBlobs(command *storageapi.Command) (uploaded []userBlob, moved map[
 
 // checkMovedBlobs reports whether the records that command replaces or deletes
 // own all of moved, which it empties in that case.
-func (a *applier) checkMovedBlobs(command *storageapi.Command, moved map[uint64]struct{}) (bool, error) {
+func (a *applier) checkMovedBlobs(command *storageapi.Command, moved map[uploadKey]storageapi.BlobRef) (bool, error) {
 	if len(moved) == 0 {
 		return true, nil
 	}
 	removeOwned := func(item *engine.Item) bool {
 		for _, blob := range item.Blobs {
-			delete(moved, blob.Handle)
+			if key := (uploadKey{blob.Upload, blob.Handle}); moved[key].Equal(blob) {
+				delete(moved, key)
+			}
 		}
 		return len(moved) > 0
 	}
@@ -107,7 +106,7 @@ func (a *applier) checkMovedBlobs(command *storageapi.Command, moved map[uint64]
 	for index := 0; index < len(command.Mutations) && len(moved) > 0 && err == nil; index++ {
 		if mutation := &command.Mutations[index]; mutation.Operation == storageapi.OperationDeletePrefix {
 			err = a.transaction.VisitPrefix(command.User, mutation.Key, removeOwned)
-		} else {
+		} else if mutation.Operation < storageapi.OperationDeletePrefix {
 			var item engine.Item
 			item.Entry, err = a.transaction.Get(command.User, mutation.Key)
 			removeOwned(&item)
@@ -117,21 +116,52 @@ func (a *applier) checkMovedBlobs(command *storageapi.Command, moved map[uint64]
 }
 
 func (a *applier) applyMutation(command *storageapi.Command, index int, revision uint64) error {
-	mutation := &command.Mutations[index]
-	if mutation.Operation == storageapi.OperationDeletePrefix {
-		return a.transaction.VisitPrefix(command.User, mutation.Key, func(item *engine.Item) bool {
-			a.transaction.Put(item.User, item.Key, &engine.Entry{Revision: revision, Deleted: true})
-			return true
+	user, mutation := command.User, &command.Mutations[index]
+	switch mutation.Operation {
+	case storageapi.OperationDelete:
+		return a.replaceRecord(user, mutation.Key, &engine.Entry{Revision: revision, Deleted: true})
+	case storageapi.OperationDeletePrefix:
+		var deleteErr error
+		err := a.transaction.VisitPrefix(user, mutation.Key, func(item *engine.Item) bool {
+			deleteErr = a.replaceRecord(user, item.Key, &engine.Entry{Revision: revision, Deleted: true})
+			return deleteErr == nil
 		})
+		return errors.Join(err, deleteErr)
+	case storageapi.OperationDeleteRetained:
+		a.deleteRetainedRecord(user, mutation.Key, revision)
+		return nil
+	case storageapi.OperationRelocate:
+		return a.relocateBlobs(engine.KindRecord, user, mutation, revision)
+	case storageapi.OperationRelocateRetained:
+		return a.relocateBlobs(engine.KindRetained, user, mutation, revision)
+	default:
+		return a.applyPut(command, index, revision)
 	}
+}
+
+func (a *applier) applyPut(command *storageapi.Command, index int, revision uint64) error {
+	mutation := &command.Mutations[index]
 	address := engine.NewAddress(a.entry.Location.Segment, a.entry.Location.Offset+uint32(command.PayloadOffsets[index]))
-	a.transaction.Put(command.User, mutation.Key, &engine.Entry{
-		Revision: revision, Deleted: mutation.Operation == storageapi.OperationDelete, ExpiresAt: mutation.ExpiresAt,
-		Pointer: engine.NewPointer(address, mutation.Meta, mutation.Value), Blobs: mutation.Blobs,
-	})
+	entry := engine.Entry{
+		Revision: revision, ExpiresAt: mutation.ExpiresAt, Pointer: engine.NewPointer(address, mutation.Meta, mutation.Value), Blobs: mutation.Blobs,
+	}
+	if mutation.Operation == storageapi.OperationPutRetained {
+		a.transaction.PutEntry(engine.KindRetained, command.User, engine.NewRetainedKey(mutation.Key, entry.Pointer), &entry)
+		return nil
+	}
 	// The log bypasses the page cache, and only the leader is asked for the value.
 	if a.entry.IsLocal {
 		a.engine.CachePayload(address, mutation.Meta, mutation.Value)
 	}
-	return nil
+	return a.replaceRecord(command.User, mutation.Key, &entry)
+}
+
+func (a *applier) replaceRecord(user wire.StorageID, key []byte, entry *engine.Entry) error {
+	if err := a.retainRecord(user, key, entry.Revision); err != nil {
+		return err
+	}
+	if a.transaction.Put(user, key, entry); len(entry.Blobs) == 0 {
+		return nil
+	}
+	return a.assignBlobs(user, key, entry.Blobs, entry.Revision)
 }

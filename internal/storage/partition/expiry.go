@@ -1,68 +1,113 @@
 package partition
 
 import (
+	"cmp"
 	"sync"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
-	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/storage/engine"
 )
 
-// uploadActivity is the leader's record of which uploads are idle. Its clock only
-// decides when an abort is proposed; the log decides whether the commit or the
-// abort wins.
-type uploadActivity struct {
+// idleTracker is the leader's record of which uploads and pins are idle, each by the
+// revision of its last renewal. Its clock only decides when an abort is proposed; the
+// log decides whether the commit or the abort wins.
+type idleTracker struct {
 	mutex     sync.Mutex
 	idleSince map[uint64]time.Time
+	// openUploads are those that the last reclamation pass found, by revision.
+	openUploads map[uint64]engine.UserUpload
 }
 
-func (u *uploadActivity) recordActivity(handle uint64) {
-	u.mutex.Lock()
-	defer u.mutex.Unlock()
-	delete(u.idleSince, handle)
+func (t *idleTracker) recordActivity(revision uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	delete(t.idleSince, revision)
 }
 
-// listAborts returns a command for each open upload that has been idle for timeout.
-func (u *uploadActivity) listAborts(open map[uint64]wire.StorageID, now time.Time, timeout time.Duration) (aborts []storageapi.Command) {
-	u.mutex.Lock()
-	defer u.mutex.Unlock()
-	previous := u.idleSince
-	u.idleSince = make(map[uint64]time.Time, len(open))
-	for handle, user := range open {
-		idleSince, wasIdle := previous[handle]
-		if !wasIdle {
-			idleSince = now
-		}
-		if u.idleSince[handle] = idleSince; now.Sub(idleSince) >= timeout {
-			aborts = append(aborts, storageapi.Command{
-				Kind: storageapi.CommandAbortChunkFiles, Commit: storageapi.Commit{User: user}, Upload: storageapi.UploadDescription{Handle: handle},
-			})
+func (t *idleTracker) setOpenUploads(uploads []engine.UserUpload) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.openUploads = make(map[uint64]engine.UserUpload, len(uploads))
+	for _, upload := range uploads {
+		t.openUploads[upload.Revision] = upload
+	}
+}
+
+// selectDue returns those of aborts, and the aborts of those open uploads, whose
+// revision has been idle for timeout.
+func (t *idleTracker) selectDue(aborts map[uint64]*storageapi.Command, now time.Time, timeout time.Duration) (due []storageapi.Command) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	previous := t.idleSince
+	t.idleSince = make(map[uint64]time.Time, len(previous))
+	isDue := func(revision uint64) bool {
+		t.idleSince[revision] = cmp.Or(previous[revision], now)
+		return now.Sub(t.idleSince[revision]) >= timeout
+	}
+	for revision, abort := range aborts {
+		if isDue(revision) {
+			due = append(due, *abort)
 		}
 	}
-	return aborts
+	for revision, upload := range t.openUploads {
+		if isDue(revision) {
+			due = append(due, newUploadCommand(storageapi.CommandAbortUpload, upload))
+			delete(t.openUploads, revision)
+		}
+	}
+	return due
 }
 
-func (r *replica) abortIdleUploads(now time.Time) {
-	var open map[uint64]wire.StorageID
+// newUploadCommand returns a command that takes effect only if upload has not changed.
+func newUploadCommand(kind storageapi.CommandKind, upload engine.UserUpload) storageapi.Command {
+	return storageapi.Command{
+		Kind: kind, Commit: storageapi.Commit{User: upload.User}, Upload: storageapi.UploadDescription{ID: upload.ID}, Argument: upload.Revision,
+	}
+}
+
+// newPartitionCommand returns a command that concerns no user. Splits keep the start
+// of a partition's range, so that is where the command is addressed.
+func (r *replica) newPartitionCommand(kind storageapi.CommandKind, argument uint64) *storageapi.Command {
+	descriptor, _ := r.partition.GetDescriptor()
+	return &storageapi.Command{Kind: kind, Commit: storageapi.Commit{User: descriptor.Range.Start}, Argument: argument}
+}
+
+// expireIdleState aborts the uploads and removes the pins whose owners have gone.
+func (r *replica) expireIdleState(now time.Time) {
+	aborts := map[uint64]*storageapi.Command{}
 	if r.isLeader.Load() {
-		open = r.partition.ListUploads()
+		for handle, user := range r.partition.ListUploads() {
+			aborts[handle] = &storageapi.Command{
+				Kind: storageapi.CommandAbortChunkFiles, Commit: storageapi.Commit{User: user}, Upload: storageapi.UploadDescription{Handle: handle},
+			}
+		}
+		for id, pin := range r.partition.ListPins() {
+			aborts[pin.RenewalRevision] = r.newPartitionCommand(storageapi.CommandUnpinBlobs, id)
+		}
+	} else {
+		r.idle.setOpenUploads(nil)
 	}
-	r.proposeCommands(r.uploads.listAborts(open, now, r.server.config.UploadTimeout))
+	r.proposeCommands(r.idle.selectDue(aborts, now, r.server.config.UploadTimeout))
 }
 
-// deleteExpiredRecords deletes each of items unless it has changed.
-func (r *replica) deleteExpiredRecords(items []engine.Item) {
-	if !r.isLeader.Load() {
+// acceptReport starts the work that a reclamation pass has found for the leader.
+func (r *replica) acceptReport(report *engine.PartitionReport) {
+	if report == nil || !r.isLeader.Load() {
 		return
 	}
-	deletions := make([]storageapi.Command, len(items))
-	for index, item := range items {
-		deletions[index] = storageapi.Command{Kind: storageapi.CommandCommit, Commit: storageapi.Commit{
-			User: item.User, IgnoreConfig: true,
-			Conditions: []storageapi.Condition{{Key: item.Key, Revision: item.Revision}},
-			Mutations:  []storageapi.Mutation{{Operation: storageapi.OperationDelete, Key: item.Key}},
-		}}
+	r.idle.setOpenUploads(report.OpenUploads)
+	r.deletions.add(report, time.Now())
+	var deletions []storageapi.Command
+	for _, item := range report.Expired {
+		commit := storageapi.Commit{User: item.User, IgnoreConfig: true}
+		if item.Kind == engine.KindRecord {
+			commit.Conditions = []storageapi.Condition{{Key: item.Key, Revision: item.Revision}}
+			commit.Mutations = []storageapi.Mutation{{Operation: storageapi.OperationDelete, Key: item.Key}}
+		} else if commit.Mutations = []storageapi.Mutation{{Operation: storageapi.OperationDeleteRetained, Key: item.Key}}; r.isRestoring.Load() {
+			continue // The user's hold may not have been restored yet.
+		}
+		deletions = append(deletions, storageapi.Command{Kind: storageapi.CommandCommit, Commit: commit})
 	}
 	r.proposeCommands(deletions)
 }

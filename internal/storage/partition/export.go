@@ -3,6 +3,7 @@ package partition
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 
 	"github.com/harbornote/shredstore/internal/api/export"
@@ -21,10 +22,7 @@ func (s *Server) Export(ctx context.Context, partition wire.PartitionID, sinceIn
 		return export.Header{}, err
 	}
 	defer s.calls.Done()
-	if _, err := r.group.ReadIndexAndWait(ctx); err != nil {
-		return export.Header{}, err
-	}
-	view, err := r.partition.OpenCurrentView()
+	view, err := r.openPinnedView(ctx)
 	if err != nil {
 		return export.Header{}, err
 	}
@@ -33,7 +31,7 @@ func (s *Server) Export(ctx context.Context, partition wire.PartitionID, sinceIn
 }
 
 // exportView completes header and writes the stream that it describes.
-func (r *replica) exportView(ctx context.Context, view *engine.View, header export.Header, output io.Writer) (export.Header, error) {
+func (r *replica) exportView(ctx context.Context, view *pinnedView, header export.Header, output io.Writer) (export.Header, error) {
 	header.Partition, header.Index = r.partition.ID(), view.GetIndex()
 	if !view.KnowsChangesSince(header.SinceIndex) {
 		header.SinceIndex = 0
@@ -42,18 +40,25 @@ func (r *replica) exportView(ctx context.Context, view *engine.View, header expo
 	if err != nil {
 		return export.Header{}, err
 	}
-	e := exporter{replica: r, writer: writer, isSnapshot: len(header.ReplicaState) > 0}
+	e := exporter{replica: r, view: view, writer: writer, isSnapshot: len(header.ReplicaState) > 0}
 	if err := view.VisitUsers(wire.StorageID{}, header.SinceIndex, e.writeUser); err != nil {
 		return export.Header{}, err
 	}
-	if err := e.writeRecords(ctx, view, header.SinceIndex); err != nil {
-		return export.Header{}, err
+	lastKind := engine.KindRecord
+	if e.isSnapshot {
+		lastKind = engine.KindHold
+	}
+	for kind := range lastKind + 1 {
+		if err := e.writeEntries(ctx, kind, header.SinceIndex); err != nil {
+			return export.Header{}, err
+		}
 	}
 	return header, writer.Close()
 }
 
 type exporter struct {
 	replica *replica
+	view    *pinnedView
 	writer  *export.Writer
 	// A snapshot has no chunks. Even a full one has the tombstones, because its
 	// receiver goes on to answer for the same history as the sender.
@@ -69,10 +74,14 @@ func (e *exporter) writeUser(user wire.StorageID, state engine.UserState, config
 	return e.writer.WriteItem(&item)
 }
 
-func (e *exporter) writeRecords(ctx context.Context, view *engine.View, sinceIndex uint64) error {
+func (e *exporter) writeEntries(ctx context.Context, kind engine.EntryKind, sinceIndex uint64) error {
 	var page []engine.Item
 	pageBytes := 0
-	err := view.VisitChanges(sinceIndex, e.isSnapshot || sinceIndex > 0, func(item *engine.Item) error {
+	err := e.view.VisitEntries(kind, wire.StorageID{}, sinceIndex, e.isSnapshot || sinceIndex > 0, func(item *engine.Item) error {
+		if kind >= engine.KindUpload {
+			record := storageapi.Record{Key: item.Key, Revision: item.Revision, Deleted: item.Deleted, Value: item.Inline}
+			return e.writer.WriteItem(&export.Item{Kind: engine.ExportKinds[kind], User: item.User, Record: record})
+		}
 		page = append(page, item.Clone())
 		if pageBytes += item.GetSizeBytes(true); len(page) < minPrefetchedRecords && pageBytes < maxReplyBytes {
 			return nil
@@ -87,10 +96,18 @@ func (e *exporter) writeRecords(ctx context.Context, view *engine.View, sinceInd
 	return e.writePage(ctx, page)
 }
 
+// writePage lets a snapshot carry on past a record that no replica can read, which
+// would otherwise keep every other record of the partition from being rebuilt.
 func (e *exporter) writePage(ctx context.Context, page []engine.Item) error {
-	records, err := e.replica.readRecords(page, pageRead{includeValues: true, isExport: true})
+	toleratesDamage := e.isSnapshot && e.view.GetChunkFilePhase() != engine.ChunkFilesOpen
+	records, isDamaged, err := e.replica.readExportedRecords(page)
 	for index := 0; index < len(page) && err == nil; index++ {
-		item := export.Item{Kind: export.KindRecord, User: page[index].User, Record: records[index]}
+		item := export.Item{Kind: engine.ExportKinds[page[index].Kind], User: page[index].User, Record: records[index], IsDamaged: isDamaged[index]}
+		if item.IsDamaged {
+			if item.Record.Meta = page[index].Pointer.EncodeLost(); !toleratesDamage {
+				return fmt.Errorf("no replica has an intact copy of a record at revision %d: %w", item.Record.Revision, wire.ErrCorrupt)
+			}
+		}
 		if err = e.writer.WriteItem(&item); err == nil && !e.isSnapshot {
 			err = e.writeChunks(ctx, &item)
 		}
@@ -100,10 +117,10 @@ func (e *exporter) writePage(ctx context.Context, page []engine.Item) error {
 
 func (e *exporter) writeChunks(ctx context.Context, item *export.Item) (err error) {
 	for id := range storageapi.EnumerateChunks(item.User, item.Record.Blobs...) {
-		if e.chunk, err = e.replica.appendChunk(e.chunk[:0], id.SelectAll()); err != nil {
+		if e.chunk, err = e.replica.appendPinnedChunk(ctx, e.view, e.chunk[:0], id); err != nil {
 			return err
 		}
-		if err := errors.Join(e.writer.WriteChunk(e.chunk), ctx.Err(), e.replica.ctx.Err()); err != nil {
+		if err := e.writer.WriteChunk(e.chunk); err != nil {
 			return err
 		}
 	}

@@ -59,14 +59,16 @@ type handler struct {
 func (s *Server) listHandlers() map[wire.Method]handler {
 	const clients, peers = wire.AllRoles, wire.RoleStorage
 	return map[wire.Method]handler{
-		storageapi.MethodGet:           {clients, s.limits.gets, true, (*replica).serveGet},
-		storageapi.MethodScan:          {clients, s.limits.scans, true, (*replica).serveScan},
-		storageapi.MethodListFences:    {wire.RoleKey, s.limits.scans, true, (*replica).serveListFences},
-		storageapi.MethodGetChunk:      {clients, s.limits.chunkReads, true, (*replica).serveGetChunk},
-		storageapi.MethodPutChunk:      {clients, s.limits.chunkWrites, false, (*replica).servePutChunk},
-		storageapi.MethodReplicateBlob: {clients, s.limits.replications, false, (*replica).serveReplicateBlob},
-		storageapi.MethodFetchChunk:    {peers, s.limits.peerReads, false, (*replica).serveFetchChunk},
-		storageapi.MethodFetchRecord:   {peers, s.limits.peerReads, false, (*replica).serveFetchRecord},
+		storageapi.MethodGet:                {clients, s.limits.gets, true, (*replica).serveGet},
+		storageapi.MethodScan:               {clients, s.limits.scans, true, (*replica).serveScan},
+		storageapi.MethodRetainUploads:      {clients, s.limits.gets, true, (*replica).serveRetainUploads},
+		storageapi.MethodFindUnknownUploads: {wire.RoleKey, s.limits.scans, true, (*replica).serveFindUnknownUploads},
+		storageapi.MethodListFences:         {wire.RoleKey, s.limits.scans, true, (*replica).serveListFences},
+		storageapi.MethodGetChunk:           {clients, s.limits.chunkReads, true, (*replica).serveGetChunk},
+		storageapi.MethodPutChunk:           {clients, s.limits.chunkWrites, false, (*replica).servePutChunk},
+		storageapi.MethodReplicateBlob:      {clients, s.limits.replications, false, (*replica).serveReplicateBlob},
+		storageapi.MethodFetchChunk:         {peers, s.limits.peerReads, false, (*replica).serveFetchChunk},
+		storageapi.MethodFetchRecord:        {peers, s.limits.peerReads, false, (*replica).serveFetchRecord},
 	}
 }
 

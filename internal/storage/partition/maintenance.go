@@ -16,14 +16,16 @@ func (s *Server) startMaintenance() {
 		s.freeDiskBytes.Store(s.config.measureFreeDisk())
 		s.startChunkFetches(now, fetchingReplicas, fetchPacer)
 		for _, r := range s.listRunningReplicas() {
-			r.abortIdleUploads(now)
+			r.expireIdleState(now)
 			r.storeRepairs()
 		}
 	})
 	s.runPeriodically(s.deleteGarbageChunks)
+	s.runPeriodically(s.deleteDeadUploads)
+	s.runPeriodically(newMigrator(s).runRounds)
 	s.runPeriodically(s.reclaimIfDue)
 	if s.engine.HadDamagedPack() {
-		s.requestScrub()
+		s.RequestScrub()
 	}
 	s.background.Go(s.runScrubs)
 }
@@ -52,8 +54,12 @@ func (s *Server) deleteGarbageChunks(now time.Time) {
 	}
 }
 
+func (s *Server) getSpareDiskBytes() int64 {
+	return max(s.freeDiskBytes.Load()-s.config.ReservedDiskBytes, 0)
+}
+
 func (s *Server) reclaimIfDue(now time.Time) {
-	spareDiskBytes := max(s.freeDiskBytes.Load()-s.config.ReservedDiskBytes, 0)
+	spareDiskBytes := s.getSpareDiskBytes()
 	if !s.engine.IsReclaimDue(now, s.config.ReclaimInterval, spareDiskBytes) {
 		return
 	}
@@ -67,14 +73,15 @@ func (s *Server) reclaimIfDue(now time.Time) {
 		}
 		return
 	}
+	s.reclaimPassCount.Add(1)
 	s.liveBytes.Store(report.LiveBytes)
 	s.recordCount.Store(report.RecordCount)
 	s.config.Logger.Debug("reclamation finished", "duration", time.Since(now), "record_count", report.RecordCount,
 		"live_bytes", report.LiveBytes, "freed_bytes", report.FreedBytes, "copied_bytes", report.CopiedBytes)
 	if report.HasLostValues {
-		s.requestScrub()
+		s.RequestScrub()
 	}
 	for _, r := range s.listRunningReplicas() {
-		r.deleteExpiredRecords(report.Expired[r.partition.ID()])
+		r.acceptReport(report.Partitions[r.partition.ID()])
 	}
 }

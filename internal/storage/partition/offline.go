@@ -73,7 +73,7 @@ func visitLoggedEntry(entry multiraft.LoggedEntry, visitor StoredDataVisitor) (e
 			err = visitor.VisitRecord(command.User, storageapi.Record{Revision: revision, Value: command.NewConfig})
 		}
 		for _, put := range command.Mutations {
-			if err == nil && put.Operation == storageapi.OperationPut {
+			if err == nil && (put.Operation == storageapi.OperationPut || put.Operation == storageapi.OperationPutRetained) {
 				err = visitor.VisitRecord(command.User, storageapi.Record{
 					Key: put.Key, Revision: revision, Meta: put.Meta, Value: put.Value, Blobs: put.Blobs, ExpiresAt: put.ExpiresAt,
 				})

@@ -40,7 +40,7 @@ func (r *replica) readRecord(item *engine.Item, includeValue bool, scratch *[]by
 	if fetchErr != nil {
 		return storageapi.Record{}, fetchErr
 	}
-	r.queueRepair(engine.Replacement{User: item.User, Record: record})
+	r.queueRepair(engine.Replacement{Kind: item.Kind, User: item.User, Record: record})
 	if !includeValue {
 		record.Value, record.Blobs = nil, nil
 	}
@@ -85,4 +85,24 @@ func (r *replica) readRecords(items []engine.Item, read pageRead) ([]storageapi.
 		readers.Go(func() error { return readShare(first) })
 	}
 	return records, cmp.Or(readShare(0), readers.Wait())
+}
+
+// readExportedRecords is readRecords that carries on past the items of which no
+// replica has an intact copy. Their records lack Meta and Value.
+func (r *replica) readExportedRecords(items []engine.Item) (records []storageapi.Record, isDamaged []bool, err error) {
+	records, err = r.readRecords(items, pageRead{includeValues: true, isExport: true})
+	isDamaged = make([]bool, len(items))
+	if !errors.Is(err, wire.ErrCorrupt) {
+		return records, isDamaged, err
+	}
+	r.server.RequestScrub()
+	for index, item := range items {
+		records[index], err = r.readRecord(&item, true, new([]byte))
+		if isDamaged[index] = errors.Is(err, wire.ErrCorrupt); isDamaged[index] {
+			records[index] = storageapi.Record{Key: item.Key, Revision: item.Revision, ExpiresAt: item.ExpiresAt, Blobs: item.Blobs}
+		} else if err != nil {
+			return nil, nil, err
+		}
+	}
+	return records, isDamaged, nil
 }

@@ -85,7 +85,11 @@ func (r *replica) checkRecipient(decoder *wire.Decoder) error {
 // fetchRecord returns a peer's copy of exactly the revision of item.
 func (r *replica) fetchRecord(item *engine.Item) (record storageapi.Record, err error) {
 	request := storageapi.GetRequest{User: item.User, Key: item.Key}
-	err = r.queryPeers(storageapi.MethodFetchRecord, request.Append(nil), func(reply []byte) error {
+	payload := request.Append(nil)
+	if item.Kind == engine.KindRetained {
+		payload = wire.AppendBool(payload, true)
+	}
+	err = r.queryPeers(storageapi.MethodFetchRecord, payload, func(reply []byte) error {
 		decoder := wire.NewDecoder(reply)
 		record = storageapi.DecodeRecord(decoder)
 		if record.Revision != item.Revision || engine.NewPointer(item.Pointer.Address, record.Meta, record.Value) != item.Pointer {
@@ -101,7 +105,11 @@ func (r *replica) serveFetchRecord(decoder *wire.Decoder, reply []byte) ([]byte,
 		return nil, err
 	}
 	request := storageapi.DecodeGetRequest(decoder)
-	entry, _, err := r.partition.Get(request.User, request.Key)
+	kind := engine.KindRecord
+	if decoder.Remaining() > 0 && decoder.Bool() {
+		kind = engine.KindRetained
+	}
+	entry, _, err := r.partition.GetEntry(kind, request.User, request.Key)
 	if err := errors.Join(decoder.Finish(), err); err != nil {
 		return nil, err
 	}
@@ -138,61 +146,7 @@ func (r *replica) storeRepairs() {
 	}
 	r.server.metrics.repairs.WithLabelValues("value").Add(float64(len(replacements)))
 	r.server.config.Logger.Warn("repaired damaged values from peers", "partition", r.partition.ID(), "value_count", len(replacements))
-	r.server.requestScrub()
-}
-
-// fetchChunk returns a peer's copy of a chunk.
-func (r *replica) fetchChunk(id storageapi.ChunkID) (chunk []byte, err error) {
-	err = r.queryPeers(storageapi.MethodFetchChunk, id.SelectAll().Append(nil), func(reply []byte) error {
-		chunk = reply
-		return nil
-	})
-	return chunk, err
-}
-
-func (r *replica) storeFetchedChunk(id storageapi.ChunkID, chunk []byte) error {
-	if err := r.server.checkFreeDisk(); err != nil {
-		return err
-	}
-	r.server.metrics.repairs.WithLabelValues("chunk").Inc()
-	return r.partition.Chunks.Put(id, chunk)
-}
-
-// appendChunk appends a range of a chunk. It replaces a missing or damaged local
-// copy with a peer's.
-func (r *replica) appendChunk(buffer []byte, request storageapi.ChunkRequest) ([]byte, error) {
-	result, err := r.partition.Chunks.AppendRange(buffer, request)
-	if err == nil {
-		return result, nil
-	}
-	isMissing := errors.Is(err, wire.ErrNotFound)
-	if !isMissing {
-		r.logFailure("read chunk", err)
-	}
-	chunk, fetchErr := r.fetchChunk(request.ChunkID)
-	if errors.Is(fetchErr, wire.ErrNotFound) && !isMissing {
-		return nil, err
-	}
-	if fetchErr != nil {
-		return nil, fetchErr
-	}
-	if !isMissing {
-		r.server.requestScrub()
-	}
-	r.logFailure("store fetched chunk", r.storeFetchedChunk(request.ChunkID, chunk))
-	chunk = chunk[min(int(request.Offset), len(chunk)):]
-	return append(buffer, chunk[:min(int(request.Length), len(chunk))]...), nil
-}
-
-func (r *replica) serveFetchChunk(decoder *wire.Decoder, reply []byte) ([]byte, error) {
-	if err := r.checkRecipient(decoder); err != nil {
-		return nil, err
-	}
-	request := storageapi.DecodeChunkRequest(decoder)
-	if err := decoder.Finish(); err != nil {
-		return nil, err
-	}
-	return r.partition.Chunks.AppendRange(reply, request)
+	r.server.RequestScrub()
 }
 
 // logFailure reports a failure, if any, that no caller is waiting to hear of.

@@ -31,10 +31,11 @@ type replica struct {
 
 	applier applier
 	// voters is the voter set of the last applied entry.
-	voters  []wire.ReplicaID
-	fetcher chunkFetcher
-	uploads uploadActivity
-	repairs repairQueue
+	voters    []wire.ReplicaID
+	fetcher   chunkFetcher
+	idle      idleTracker
+	deletions deletionQueue
+	repairs   repairQueue
 	// unreachablePeer is the replica that last failed to answer.
 	unreachablePeer atomic.Uint64
 }
@@ -71,6 +72,7 @@ func (r *replica) RequestFlush() { r.server.engine.RequestCheckpoint() }
 
 func (r *replica) ObserveLeadership(leadership multiraft.Leadership) {
 	r.isLeader.Store(leadership.IsLeader)
+	r.deletions.reset()
 }
 
 // IsReadyToVote reports whether the replica holds every chunk that was committed
@@ -107,6 +109,6 @@ type snapshot struct {
 }
 
 func (s snapshot) Write(ctx context.Context, sinceIndex uint64, output io.Writer) error {
-	_, err := s.replica.exportView(ctx, s.View, export.Header{SinceIndex: sinceIndex, ReplicaState: s.EncodeState()}, output)
+	_, err := s.replica.exportView(ctx, &pinnedView{View: s.View}, export.Header{SinceIndex: sinceIndex, ReplicaState: s.EncodeState()}, output)
 	return err
 }

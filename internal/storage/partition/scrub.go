@@ -13,8 +13,8 @@ import (
 // minScrubReadBytes is what the pacer charges for a small random read.
 const minScrubReadBytes = 8 << 10
 
-// requestScrub starts a scrub soon. Damage is rarely confined to one value.
-func (s *Server) requestScrub() {
+// RequestScrub starts a scrub soon. Damage is rarely confined to one value.
+func (s *Server) RequestScrub() {
 	select {
 	case s.scrubRequests <- struct{}{}:
 	default:
@@ -70,7 +70,7 @@ func (s *scrubber) verifyPartition(ctx context.Context) error {
 			return ctx.Err()
 		}
 		// Peers no longer have a record that has been replaced since the view opened.
-		if current, _, _ := r.partition.Get(item.User, item.Key); current.Revision == item.Revision {
+		if current, _, _ := r.partition.GetEntry(item.Kind, item.User, item.Key); current.Revision == item.Revision {
 			s.damagedCount++
 		}
 		return nil
@@ -80,8 +80,11 @@ func (s *scrubber) verifyPartition(ctx context.Context) error {
 func (s *scrubber) verifyRecord(ctx context.Context, item *engine.Item) error {
 	_, damage := s.replica.readRecord(item, true, &s.buffer)
 	for id := range storageapi.EnumerateChunks(item.User, item.Blobs...) {
+		if !id.Blob.IsInChunkFiles() {
+			continue
+		}
 		var err error
-		if s.buffer, err = s.replica.appendChunk(s.buffer[:0], id.SelectAll()); err != nil {
+		if s.buffer, err = s.replica.appendChunkFile(s.buffer[:0], id.SelectAll()); err != nil {
 			damage = err
 		}
 		if err := s.pacer.Wait(ctx, len(s.buffer)); err != nil {

@@ -18,6 +18,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/storageclient"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/replication/multiraft"
 	"github.com/harbornote/shredstore/internal/replication/transport"
@@ -37,6 +39,9 @@ type Config struct {
 	Metrics   prometheus.Registerer
 	// InitialPartitionCount is the number of partitions that the cluster was created with.
 	InitialPartitionCount int
+	// Client reaches the volumes, and the partitions of this node. Without one that has
+	// volumes, the server keeps blobs in chunk files.
+	Client *storageclient.Client
 	// FS defaults to the operating system's filesystem.
 	FS vfs.FS
 	// SegmentBytes is the size of a log segment: 64 MiB by default.
@@ -49,8 +54,10 @@ type Config struct {
 	// ReservedDiskBytes is the free space below which new data is refused, so that
 	// deletions, fences and reclamation still have room: 256 MiB by default.
 	ReservedDiskBytes int64
-	// UploadTimeout aborts an upload without activity: 15 minutes by default.
+	// UploadTimeout ends an upload or a pin without activity: 15 minutes by default.
 	UploadTimeout time.Duration
+	// DownloadLease defaults to storageapi.DownloadLease, which clients assume.
+	DownloadLease time.Duration
 	// ReclaimInterval is the least time between reclamation passes unless the data
 	// is growing fast: 15 seconds by default.
 	ReclaimInterval time.Duration
@@ -67,10 +74,13 @@ func (c *Config) setDefaults() {
 	c.RetainedLogBytes = cmp.Or(c.RetainedLogBytes, min(max(c.measureFreeDisk()/16, 256<<20), 4<<30))
 	c.ReservedDiskBytes = cmp.Or(c.ReservedDiskBytes, 256<<20)
 	c.UploadTimeout = cmp.Or(c.UploadTimeout, 15*time.Minute)
+	c.DownloadLease = cmp.Or(c.DownloadLease, storageapi.DownloadLease)
 	c.ReclaimInterval = cmp.Or(c.ReclaimInterval, 15*time.Second)
 	c.ScrubInterval = cmp.Or(c.ScrubInterval, 24*time.Hour)
 	c.ScrubBytesPerSecond = cmp.Or(c.ScrubBytesPerSecond, 32<<20)
 }
+
+func (c *Config) usesVolumes() bool { return c.Client != nil && c.Client.UsesVolumes() }
 
 // measureFreeDisk treats a filesystem that reports no usage as unlimited.
 func (c *Config) measureFreeDisk() int64 {
@@ -101,10 +111,11 @@ type Server struct {
 	background sync.WaitGroup
 	calls      sync.WaitGroup
 
-	scrubRequests chan struct{}
-	freeDiskBytes atomic.Int64
-	liveBytes     atomic.Int64
-	recordCount   atomic.Int64
+	scrubRequests    chan struct{}
+	freeDiskBytes    atomic.Int64
+	liveBytes        atomic.Int64
+	recordCount      atomic.Int64
+	reclaimPassCount atomic.Uint64
 
 	// exportReadMutex serializes the reads of exports while the disk is congested.
 	exportReadMutex sync.Mutex

@@ -16,17 +16,22 @@ var batchDecoderPool = sync.Pool{New: func() any { return new(storageapi.BatchDe
 // batchSummary is what admission needs to know about a valid batch.
 type batchSummary struct {
 	storageapi.BatchHeader
-	hasFence, hasPut bool
+	permittedRoles wire.Role
+	// hasPut means that the batch takes space, and hasOnlyPins that it changes no user.
+	hasPut, hasOnlyPins bool
 }
 
 func summarizeBatch(payload []byte) (batchSummary, error) {
 	decoder := batchDecoderPool.Get().(*storageapi.BatchDecoder)
 	defer batchDecoderPool.Put(decoder)
 	decoder.Reset(payload)
-	summary := batchSummary{BatchHeader: decoder.Header}
-	isPut := func(mutation storageapi.Mutation) bool { return mutation.Operation == storageapi.OperationPut }
+	summary := batchSummary{BatchHeader: decoder.Header, permittedRoles: wire.AllRoles, hasOnlyPins: true}
+	isPut := func(mutation storageapi.Mutation) bool {
+		return mutation.Operation == storageapi.OperationPut || mutation.Operation == storageapi.OperationPutRetained
+	}
 	for decoder.Next() {
-		summary.hasFence = summary.hasFence || decoder.Command.Kind == storageapi.CommandFence
+		summary.permittedRoles &= decoder.Command.GetPermittedRoles()
+		summary.hasOnlyPins = summary.hasOnlyPins && decoder.Command.Kind.IsPin()
 		summary.hasPut = summary.hasPut || slices.ContainsFunc(decoder.Command.Mutations, isPut)
 	}
 	return summary, decoder.Err()
@@ -51,15 +56,15 @@ func (s *Server) admitWrite(request transport.Request) (*replica, error) {
 	if err != nil {
 		return nil, err
 	}
-	if batch.hasFence && request.Peer.Role != wire.RoleKey {
-		return nil, fmt.Errorf("role %s may not fence users: %w", request.Peer.Role, wire.ErrDenied)
+	if batch.permittedRoles&request.Peer.Role == 0 {
+		return nil, fmt.Errorf("role %s may not send a command of the batch: %w", request.Peer.Role, wire.ErrDenied)
 	}
 	r, err := s.beginCall(batch.Partition, request.Peer.Role)
 	if err != nil {
 		return nil, err
 	}
 	defer s.calls.Done()
-	if request.Peer.Role == wire.RoleStorage && request.Peer.ID != r.id.Node() {
+	if request.Peer.Role == wire.RoleStorage && request.Peer.ID != r.id.Node() && !batch.hasOnlyPins {
 		return nil, r.refuseRemoteImport()
 	}
 	// A follower passes the batch to its group, which redirects the client and

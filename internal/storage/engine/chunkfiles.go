@@ -49,9 +49,6 @@ type ChunkStore struct {
 	garbage map[uint64][]chunkName
 	// retentions postpone the deletion of blobs, by handle.
 	retentions map[uint64]*retention
-	spares     []spareFile
-	// readerCounts holds the reads in progress, whose files must not become spares.
-	readerCounts map[chunkName]int
 }
 
 // chunkName identifies a chunk file within a partition.
@@ -63,7 +60,7 @@ type chunkName struct {
 func newChunkStore(engine *Engine, id wire.PartitionID) *ChunkStore {
 	return &ChunkStore{
 		engine: engine, fs: engine.config.FS, directory: engine.getPath(chunkDirectory, strconv.Itoa(int(id))),
-		retentions: make(map[uint64]*retention), readerCounts: make(map[chunkName]int),
+		retentions: make(map[uint64]*retention),
 	}
 }
 
@@ -105,7 +102,9 @@ func (s *ChunkStore) Put(id storageapi.ChunkID, chunk []byte) error {
 		return err
 	}
 	name, sizeBytes := getChunkName(id), int64(directio.AlignSize(len(header)+len(chunk)))
-	file, temporaryPath, err := s.openTemporaryFile(sizeBytes)
+	// A rename between directories would take a lock of the whole filesystem.
+	temporaryPath := filepath.Join(s.directory, s.engine.newTemporaryName())
+	file, err := s.fs.Create(temporaryPath, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
@@ -171,8 +170,6 @@ func (s *ChunkStore) Has(id storageapi.ChunkID) bool { return s.getFileSize(getC
 // with wire.ErrNotFound or wire.ErrCorrupt.
 func (s *ChunkStore) AppendRange(buffer []byte, request storageapi.ChunkRequest) ([]byte, error) {
 	name := getChunkName(request.ChunkID)
-	s.addReaders(name, 1)
-	defer s.addReaders(name, -1)
 	path := s.getPath(name)
 	file, err := s.fs.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -193,31 +190,4 @@ func (s *ChunkStore) AppendRange(buffer []byte, request storageapi.ChunkRequest)
 		return nil, fmt.Errorf("chunk file %s: %w", path, err)
 	}
 	return buffer, nil
-}
-
-// ListMissingChunks returns the chunks that records refer to and that have no file.
-func (p *Partition) ListMissingChunks() ([]storageapi.ChunkID, error) {
-	view, err := p.openViewIncluding(p.lastBlobIndex.Load())
-	if err != nil {
-		return nil, err
-	}
-	defer view.Close()
-	names, err := p.Chunks.listChunks()
-	if err != nil {
-		return nil, err
-	}
-	isStored := make(map[chunkName]bool, len(names))
-	for _, name := range names {
-		isStored[name] = true
-	}
-	var missing []storageapi.ChunkID
-	err = view.VisitRecords(func(item *Item) error {
-		for id := range storageapi.EnumerateChunks(item.User, item.Blobs...) {
-			if !isStored[getChunkName(id)] {
-				missing = append(missing, id)
-			}
-		}
-		return nil
-	})
-	return missing, err
 }

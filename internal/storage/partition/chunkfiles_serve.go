@@ -26,7 +26,7 @@ func (r *replica) serveGetChunk(decoder *wire.Decoder, reply []byte) ([]byte, er
 		return nil, err
 	}
 	r.partition.Chunks.RetainAfterRead(time.Now(), request.ChunkID)
-	return r.appendChunk(r.appendAppliedIndex(reply), request)
+	return r.appendChunkFile(r.appendAppliedIndex(reply), request)
 }
 
 // servePutChunk does not require the upload to be open, because this replica may
@@ -39,7 +39,7 @@ func (r *replica) servePutChunk(decoder *wire.Decoder, reply []byte) ([]byte, er
 	if err := r.server.checkFreeDisk(); err != nil {
 		return nil, err
 	}
-	r.uploads.recordActivity(request.Blob.Handle)
+	r.idle.recordActivity(request.Blob.Handle)
 	chunk := decoder.Next(decoder.Remaining())
 	if err := r.partition.Chunks.Put(request.ChunkID, chunk); err != nil {
 		return nil, err
@@ -53,7 +53,7 @@ func (r *replica) serveReplicateBlob(decoder *wire.Decoder, reply []byte) ([]byt
 	if err != nil {
 		return nil, err
 	}
-	r.uploads.recordActivity(request.Blob.Handle)
+	r.idle.recordActivity(request.Blob.Handle)
 	lostCount, err := r.copyMissingChunks(slices.Collect(storageapi.EnumerateChunks(request.User, request.Blob)), nil)
 	if lostCount > 0 {
 		return nil, fmt.Errorf("no peer has %d chunks of the blob: %w", lostCount, wire.ErrNotFound)
@@ -64,4 +64,58 @@ func (r *replica) serveReplicateBlob(decoder *wire.Decoder, reply []byte) ([]byt
 func (r *replica) appendHolder(reply []byte) []byte {
 	membership := r.group.GetStatus().Membership
 	return storageapi.Holder{Replica: r.id, Voters: membership.Voters, MembershipIndex: membership.Index}.Append(reply)
+}
+
+// fetchChunk returns a peer's copy of a chunk.
+func (r *replica) fetchChunk(id storageapi.ChunkID) (chunk []byte, err error) {
+	err = r.queryPeers(storageapi.MethodFetchChunk, id.SelectAll().Append(nil), func(reply []byte) error {
+		chunk = reply
+		return nil
+	})
+	return chunk, err
+}
+
+func (r *replica) storeFetchedChunk(id storageapi.ChunkID, chunk []byte) error {
+	if err := r.server.checkFreeDisk(); err != nil {
+		return err
+	}
+	r.server.metrics.repairs.WithLabelValues("chunk").Inc()
+	return r.partition.Chunks.Put(id, chunk)
+}
+
+// appendChunkFile appends a range of a chunk. It replaces a missing or damaged local
+// copy with a peer's.
+func (r *replica) appendChunkFile(buffer []byte, request storageapi.ChunkRequest) ([]byte, error) {
+	result, err := r.partition.Chunks.AppendRange(buffer, request)
+	if err == nil {
+		return result, nil
+	}
+	isMissing := errors.Is(err, wire.ErrNotFound)
+	if !isMissing {
+		r.logFailure("read chunk", err)
+	}
+	chunk, fetchErr := r.fetchChunk(request.ChunkID)
+	if errors.Is(fetchErr, wire.ErrNotFound) && !isMissing {
+		return nil, err
+	}
+	if fetchErr != nil {
+		return nil, fetchErr
+	}
+	if !isMissing {
+		r.server.RequestScrub()
+	}
+	r.logFailure("store fetched chunk", r.storeFetchedChunk(request.ChunkID, chunk))
+	chunk = chunk[min(int(request.Offset), len(chunk)):]
+	return append(buffer, chunk[:min(int(request.Length), len(chunk))]...), nil
+}
+
+func (r *replica) serveFetchChunk(decoder *wire.Decoder, reply []byte) ([]byte, error) {
+	if err := r.checkRecipient(decoder); err != nil {
+		return nil, err
+	}
+	request := storageapi.DecodeChunkRequest(decoder)
+	if err := decoder.Finish(); err != nil {
+		return nil, err
+	}
+	return r.partition.Chunks.AppendRange(reply, request)
 }

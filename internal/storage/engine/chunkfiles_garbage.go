@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"maps"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
@@ -15,10 +16,9 @@ const (
 	// garbageGracePeriod lets a reader that has just fetched a record reach the
 	// record's first chunk, although the record has been replaced since.
 	garbageGracePeriod = 2 * time.Second
-	// A reader retains a blob for readTimePerChunk for each chunk that it has yet
-	// to read, up to maxReadRetention.
-	readTimePerChunk = 5 * time.Second
-	maxReadRetention = 2 * time.Minute
+	// readRetention keeps a blob after each read that is not its last. It is long
+	// because the move to volumes replaces every blob, whoever is downloading it.
+	readRetention = 2 * time.Minute
 )
 
 // retention keeps unreferenced blobs for their readers.
@@ -30,9 +30,13 @@ type retention struct {
 
 // RetainTogether makes a read of any of a record's blobs retain all of them.
 func (s *ChunkStore) RetainTogether(now time.Time, blobs []storageapi.BlobRef) {
+	first := slices.IndexFunc(blobs, storageapi.BlobRef.IsInChunkFiles)
+	if first < 0 {
+		return
+	}
 	s.garbageMutex.Lock()
 	defer s.garbageMutex.Unlock()
-	shared := s.retainUntil(blobs[0].Handle, now.Add(readTimePerChunk))
+	shared := s.retainUntil(blobs[first].Handle, now.Add(storageapi.DownloadLease))
 	shared.isShared = true
 	for _, blob := range blobs {
 		s.retentions[blob.Handle] = shared
@@ -44,12 +48,8 @@ func (s *ChunkStore) RetainTogether(now time.Time, blobs []storageapi.BlobRef) {
 func (s *ChunkStore) RetainAfterRead(now time.Time, id storageapi.ChunkID) {
 	s.garbageMutex.Lock()
 	defer s.garbageMutex.Unlock()
-	duration := time.Duration(int64(id.Blob.ChunkCount)-int64(id.Index)-1) * readTimePerChunk
-	if existing := s.retentions[id.Blob.Handle]; existing != nil && existing.isShared {
-		duration = maxReadRetention
-	}
-	if duration > 0 {
-		s.retainUntil(id.Blob.Handle, now.Add(min(duration, maxReadRetention)))
+	if existing := s.retentions[id.Blob.Handle]; id.Index+1 < id.Blob.ChunkCount || (existing != nil && existing.isShared) {
+		s.retainUntil(id.Blob.Handle, now.Add(readRetention))
 	}
 }
 
@@ -139,13 +139,17 @@ func (s *ChunkStore) deleteGarbage(now time.Time) (deletedBytes int64, err error
 		return 0, nil
 	}
 	s.sweepMutex.Lock()
+	defer s.sweepMutex.Unlock()
 	for _, name := range s.takeDeletableGarbage(now) {
-		sizeBytes, spareErr := s.addSpare(now, name)
-		deletedBytes, err = deletedBytes+sizeBytes, errors.Join(err, spareErr)
+		sizeBytes := s.getFileSize(name)
+		if removeErr := s.fs.Remove(s.getPath(name)); removeErr == nil {
+			deletedBytes += sizeBytes
+		} else if !errors.Is(removeErr, fs.ErrNotExist) {
+			err = errors.Join(err, removeErr)
+		}
 	}
 	s.sizeBytes.Add(-deletedBytes)
-	s.sweepMutex.Unlock()
-	return deletedBytes, errors.Join(err, s.removeExpiredSpares(now))
+	return deletedBytes, err
 }
 
 // destroy durably detaches the directory, and deletes it in the background.

@@ -1,0 +1,60 @@
+package engine
+
+import (
+	"slices"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+)
+
+// Hold is the last change to a user's legal hold.
+type Hold struct {
+	IsHeld bool
+	// Sequence orders the changes.
+	Sequence uint64
+}
+
+// decodeHold returns the zero Hold for an absent entry.
+func decodeHold(entry *Entry) (Hold, error) {
+	if entry.Revision == 0 {
+		return Hold{}, nil
+	}
+	decoder := wire.NewDecoder(entry.Inline)
+	hold := Hold{IsHeld: decoder.Bool(), Sequence: decoder.Uvarint()}
+	return hold, finishDecoding(decoder, "hold")
+}
+
+// SetHold changes the hold of user, unless the last change has a higher sequence.
+func (t Transaction) SetHold(user wire.StorageID, revision uint64, hold Hold) error {
+	entry, err := t.GetEntry(KindHold, user, nil)
+	if err != nil {
+		return err
+	}
+	if last, err := decodeHold(&entry); err != nil || last.Sequence > hold.Sequence || last == hold {
+		return err
+	}
+	t.PutEntry(KindHold, user, nil, &Entry{Revision: revision, Inline: wire.AppendUvarint(wire.AppendBool(nil, hold.IsHeld), hold.Sequence)})
+	if users := t.partition.users; hold.IsHeld {
+		users[user] |= userHeldBit
+	} else if users[user] &^= userHeldBit; users[user] == 0 {
+		delete(users, user)
+	}
+	return nil
+}
+
+// visitHeldUsers passes visit each user that is held and not fenced.
+func (v *View) visitHeldUsers(visit func(wire.StorageID)) error {
+	return v.VisitEntries(KindHold, wire.StorageID{}, 0, false, func(item *Item) error {
+		hold, err := decodeHold(&item.Entry)
+		if hold.IsHeld {
+			visit(item.User)
+		}
+		return err
+	})
+}
+
+// NewRetainedKey returns the key under which the record at key is retained. Each
+// write has another random nonce and thus other checksums, whereas a restore of the
+// same write keeps them, and so does not retain it twice.
+func NewRetainedKey(key []byte, pointer Pointer) []byte {
+	return wire.AppendUint32(wire.AppendUint32(slices.Clip(key), pointer.MetaChecksum), pointer.ValueChecksum)
+}

@@ -1,0 +1,45 @@
+package partition
+
+import (
+	"bytes"
+
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/storage/engine"
+)
+
+func (a *applier) applyHold(command *storageapi.Command, revision uint64) (storageapi.Status, error) {
+	if a.transaction.GetUser(command.User).IsFenced() {
+		return storageapi.StatusErased, nil
+	}
+	hold := engine.Hold{IsHeld: command.Kind == storageapi.CommandSetHold, Sequence: command.Argument}
+	return storageapi.StatusOK, a.transaction.SetHold(command.User, revision, hold)
+}
+
+// retainRecord keeps the record at key, which the caller is about to replace, if its
+// user is held. The payload and the chunks stay where they are, so this takes only
+// one index entry, and works on a full disk.
+func (a *applier) retainRecord(user wire.StorageID, key []byte, revision uint64) error {
+	if !a.transaction.GetUser(user).IsHeld() {
+		return nil
+	}
+	entry, err := a.transaction.Get(user, key)
+	if err != nil || entry.Revision == 0 {
+		return err
+	}
+	entry.Revision = revision
+	a.transaction.PutEntry(engine.KindRetained, user, engine.NewRetainedKey(key, entry.Pointer), &entry)
+	// The tombstone at key may be purged before the hold ends, so it cannot be what
+	// queues the deletion. A blob that this commit has moved has another owner.
+	return a.updateBlobUploads(user, entry.Blobs, revision, func(upload *engine.Upload) {
+		if bytes.Equal(upload.Owner, key) {
+			upload.Phase, upload.Owner = engine.UploadReleased, nil
+		}
+	})
+}
+
+func (a *applier) deleteRetainedRecord(user wire.StorageID, key []byte, revision uint64) {
+	if !a.transaction.GetUser(user).IsHeld() {
+		a.transaction.PutEntry(engine.KindRetained, user, key, &engine.Entry{Revision: revision, Deleted: true})
+	}
+}

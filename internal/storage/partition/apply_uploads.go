@@ -1,0 +1,114 @@
+package partition
+
+import (
+	"github.com/harbornote/shredstore/internal/api/blobapi"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/storage/engine"
+)
+
+// applyUploadCommand changes an upload that no commit has taken, or reports that its
+// chunks are gone. Whatever its outcome, it records the volumes that it names, even
+// for a fenced user, because the chunks there would otherwise never be deleted.
+func (a *applier) applyUploadCommand(command *storageapi.Command, revision uint64) (storageapi.Status, error) {
+	a.closeChunkFiles()
+	upload, err := a.transaction.GetUpload(command.User, command.Upload.ID)
+	if err != nil || (command.Argument != 0 && command.Argument != upload.Revision) {
+		return storageapi.StatusConditionFailed, err
+	}
+	isFenced, isKnown := a.transaction.GetUser(command.User).IsFenced(), upload.Phase != engine.UploadUnknown
+	upload.AddVolumes(command.Upload.Volumes...)
+	switch kind := command.Kind; {
+	case kind == storageapi.CommandForgetUpload:
+		if upload.Volumes = nil; !upload.IsAdopted || isFenced {
+			upload.Phase = engine.UploadUnknown
+		}
+	case kind == storageapi.CommandOpenUpload && !isKnown:
+		upload.Phase = engine.UploadOpen
+	case !isKnown:
+		upload.Phase, upload.IsAdopted = engine.UploadReleased, kind == storageapi.CommandAdoptUpload
+	case kind == storageapi.CommandAbortUpload && upload.Phase == engine.UploadOpen:
+		upload.Phase = engine.UploadReleased
+	}
+	a.transaction.PutUpload(command.User, command.Upload.ID, revision, &upload)
+	switch needsOpenUpload := command.Kind == storageapi.CommandOpenUpload || command.Kind == storageapi.CommandRenewUpload; {
+	case needsOpenUpload && isFenced:
+		return storageapi.StatusErased, nil
+	case needsOpenUpload && upload.Phase != engine.UploadOpen:
+		return storageapi.StatusBlobUnavailable, nil
+	default:
+		return storageapi.StatusOK, nil
+	}
+}
+
+// checkUploads requires that each upload is open, so none of its chunks has been deleted.
+func (a *applier) checkUploads(command *storageapi.Command) (storageapi.Status, error) {
+	for _, finished := range command.FinishedUploads {
+		if finished.Handle != 0 {
+			if status := a.checkChunkFileUpload(command.User, finished); status != storageapi.StatusOK {
+				return status, nil
+			}
+		} else if upload, err := a.transaction.GetUpload(command.User, finished.ID); err != nil || upload.Phase != engine.UploadOpen {
+			return storageapi.StatusBlobUnavailable, err
+		}
+	}
+	return storageapi.StatusOK, nil
+}
+
+func (a *applier) updateUpload(user wire.StorageID, id blobapi.UploadID, revision uint64, change func(*engine.Upload)) error {
+	upload, err := a.transaction.GetUpload(user, id)
+	if err == nil {
+		change(&upload)
+		a.transaction.PutUpload(user, id, revision, &upload)
+	}
+	return err
+}
+
+// closeUploads releases the uploads of a commit. Its mutations then take the ones
+// that they refer to.
+func (a *applier) closeUploads(command *storageapi.Command, revision uint64) error {
+	for _, finished := range command.FinishedUploads {
+		if finished.Handle != 0 {
+			delete(a.transaction.GetState().Uploads, finished.Handle)
+			continue
+		}
+		err := a.updateUpload(command.User, finished.ID, revision, func(upload *engine.Upload) {
+			upload.Phase = engine.UploadReleased
+			upload.AddVolumes(finished.Volumes...)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// updateBlobUploads calls change for the upload of each of blobs that is in volumes.
+func (a *applier) updateBlobUploads(user wire.StorageID, blobs []storageapi.BlobRef, revision uint64, change func(*engine.Upload)) (err error) {
+	for index := 0; index < len(blobs) && err == nil; index++ {
+		if !blobs[index].IsInChunkFiles() {
+			err = a.updateUpload(user, blobs[index].Upload, revision, change)
+		}
+	}
+	return err
+}
+
+// assignBlobs makes the record at key the owner of blobs.
+func (a *applier) assignBlobs(user wire.StorageID, key []byte, blobs []storageapi.BlobRef, revision uint64) error {
+	return a.updateBlobUploads(user, blobs, revision, func(upload *engine.Upload) { upload.Phase, upload.Owner = engine.UploadOwned, key })
+}
+
+func (a *applier) applyPin(command *storageapi.Command, revision uint64) storageapi.Status {
+	pins := a.transaction.GetState().Pins
+	switch pin, exists := pins[command.Argument]; {
+	case command.Kind == storageapi.CommandUnpinBlobs:
+		delete(pins, command.Argument)
+	case exists:
+		pins[command.Argument] = engine.Pin{Revision: pin.Revision, RenewalRevision: revision}
+	case command.Kind == storageapi.CommandRenewPin:
+		return storageapi.StatusNotFound
+	default:
+		pins[command.Argument] = engine.Pin{Revision: revision, RenewalRevision: revision}
+	}
+	return storageapi.StatusOK
+}
