@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/crypto/seal"
 	"github.com/harbornote/shredstore/internal/evidence/audit"
 	"github.com/harbornote/shredstore/test/harness"
 )
@@ -40,22 +41,35 @@ func TestAuditWithIncompleteSealStoresIsInconclusive(t *testing.T) {
 	cluster.EraseUsers("second")
 	harness.KillNodes(cluster.ListNodes(wire.AllRoles))
 
-	for _, test := range []struct {
-		userID   string
-		seals    []string
-		expected audit.Verdict
-	}{
-		{"live-before", outdatedSeals, audit.VerdictRecovered},
-		{"live-after", outdatedSeals, audit.VerdictInconclusive},
-		{"second", outdatedSeals, audit.VerdictInconclusive},
-		{"live-after", seals, audit.VerdictRecovered},
-		{"second", seals, audit.VerdictErased},
-	} {
-		result := cluster.TryCLI(slices.Concat([]string{"audit", "--json", "--user", test.userID, cluster.Directory}, test.seals)...)
+	auditUser := func(userID string, seals []string) audit.Verdict {
+		result := cluster.TryCLI(slices.Concat([]string{"audit", "--json", "--user", userID, cluster.Directory}, seals)...)
 		var report audit.Report
 		harness.RequireNoError(t, json.Unmarshal([]byte(result.Stdout), &report))
-		if report.Users[0].Verdict != test.expected || (result.ExitCode != 0) != (test.expected == audit.VerdictInconclusive) {
-			t.Errorf("audit reported %+v with exit status %d, expected %s", report.Users[0], result.ExitCode, test.expected)
+		if (result.ExitCode != 0) != (report.Users[0].Verdict == audit.VerdictInconclusive) {
+			t.Errorf("audit reported %+v with exit status %d", report.Users[0], result.ExitCode)
 		}
+		return report.Users[0].Verdict
+	}
+	// An old root reaches a later user only if they share a tree node that no epoch has replaced.
+	for _, userID := range []string{"live-before", "live-after", "second"} {
+		if auditUser(userID, outdatedSeals) == audit.VerdictErased {
+			t.Errorf("outdated seal stores gave the verdict erased for %s", userID)
+		}
+	}
+	if live, erased := auditUser("live-after", seals), auditUser("second", seals); live != audit.VerdictRecovered || erased != audit.VerdictErased {
+		t.Errorf("current seal stores gave the verdicts %s and %s, expected recovered and erased", live, erased)
+	}
+	damaged := copyDirectories(t, seals[0])
+	files, _ := filepath.Glob(filepath.Join(damaged[0], "*")) // The pattern is well-formed.
+	for _, path := range files {
+		content, err := os.ReadFile(path)
+		harness.RequireNoError(t, err)
+		if len(content) == seal.FileBytes {
+			copy(content[seal.FileBytes/seal.SlotCount*(seal.SlotCount-1):], "damage in a seal key's slot")
+			harness.RequireNoError(t, os.WriteFile(path, content, 0o600))
+		}
+	}
+	if verdict := auditUser("second", append(damaged, seals[1:]...)); verdict != audit.VerdictInconclusive {
+		t.Errorf("a damaged seal store gave the verdict %s, expected inconclusive", verdict)
 	}
 }

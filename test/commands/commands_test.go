@@ -45,7 +45,7 @@ func TestPurgeCanBeRerun(t *testing.T) {
 	harness.RequireNoError(t, os.WriteFile(path, []byte("\ufeffName;User ID\r\nNowak, H;halina\r\n;\r\nUnknown;olga\r\n"), 0o600))
 	cluster.RunCLI("user", "create", "halina")
 	for range 2 {
-		erasures := runForJSON[client.ErasuresResponse](t, cluster, "erase --column user_id --yes --wait", "--file", path).Erasures
+		erasures := runForJSON[client.ErasuresResponse](t, cluster, "erase --column user_id --yes --wait --include-unknown", "--file", path).Erasures
 		if len(erasures) != 2 || erasures[0] != (client.Erasure{User: "halina", State: client.ErasureComplete, Existed: true}) || erasures[1].Existed {
 			t.Fatalf("erasures = %+v", erasures)
 		}

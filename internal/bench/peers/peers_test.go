@@ -1,6 +1,7 @@
 package peers
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -11,7 +12,7 @@ func TestRatiosExcludeRatesThatMissedLimit(t *testing.T) {
 	var measurements []measurement
 	for index, rate := range []float64{1000, 200, 10, 500, 40} {
 		result := &report.Report{TargetRate: rate, MeetsLimit: rate != 500, Total: report.Interval{report.Write: {PerSecond: rate}}}
-		measurements = append(measurements, measurement{systems[index], result})
+		measurements = append(measurements, measurement{slices.Delete(slices.Clone(systems), 1, 2)[index], result})
 	}
 	var output strings.Builder
 	writeRatios(&output, "writes", measurements)

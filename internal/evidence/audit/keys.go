@@ -3,6 +3,7 @@ package audit
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"slices"
 
@@ -128,11 +129,15 @@ func (s *sealStores) addStore(store *seal.Store, err error) error {
 	if err != nil {
 		return err
 	}
+	// A file of the same size that is no seal store has no valid slot.
+	if _, hasIdentity := store.Identity(); store.HasDamagedSlot() && (hasIdentity || len(store.ListKeys()) > 0) {
+		err = fmt.Errorf("a slot of a seal store fails its checksum: %w", wire.ErrCorrupt)
+	}
 	if len(store.ListKeys()) == 0 {
-		return store.Close()
+		return errors.Join(err, store.Close())
 	}
 	*s = append(*s, store)
-	return nil
+	return err
 }
 
 // addFile recognizes a seal store by its size and checksums, whatever its name.
