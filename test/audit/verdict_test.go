@@ -65,7 +65,7 @@ func TestAuditWithIncompleteSealStoresIsInconclusive(t *testing.T) {
 		content, err := os.ReadFile(path)
 		harness.RequireNoError(t, err)
 		if len(content) == seal.FileBytes {
-			copy(content[seal.FileBytes/seal.SlotCount*(seal.SlotCount-1):], "damage in a seal key's slot")
+			copy(content[seal.FileBytes/seal.SlotCount*(seal.SlotCount-1):], bytes.Repeat([]byte("damage"), seal.SlotBytes))
 			harness.RequireNoError(t, os.WriteFile(path, content, 0o600))
 		}
 	}
