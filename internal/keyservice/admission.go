@@ -12,7 +12,8 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
-	"github.com/harbornote/shredstore/internal/keyservice/protocol"
+	"github.com/harbornote/shredstore/internal/keyservice/erasure"
+	"github.com/harbornote/shredstore/internal/keyservice/membership"
 	"github.com/harbornote/shredstore/internal/replication/transport"
 )
 
@@ -26,9 +27,9 @@ const (
 var (
 	errNoQuorum = errors.New("no key service quorum is reachable to admit this node, so it waits and destroys nothing; " +
 		"if every current data directory is lost, run 'shredstore key-service recover'")
-	errAwaitingFounders = errors.New("the other key nodes have not all started")
-	errRetired          = errors.New("another key node has replaced this one; empty its data directory to use it again")
-	errStoreWasReset    = errors.New("the seal store was reset with the quorum's approval")
+	errAwaitingPeers = errors.New("the other key nodes have not all started")
+	errRetired       = errors.New("another key node has replaced this one; empty its data directory to use it again")
+	errStoreWasReset = errors.New("the seal store was reset with the quorum's approval")
 )
 
 // obtainReplica returns nil once the record names a replica that may run.
@@ -48,7 +49,7 @@ func (n *node) replaceReplica(ctx context.Context, failure error) error {
 	switch {
 	case errors.Is(failure, wire.ErrStale):
 		// Evidence of a rollback may not be found a second time, unlike corruption.
-		err := n.record.update(func(record *protocol.NodeRecord) { record.Defect = failure.Error() })
+		err := n.record.update(func(record *membership.NodeRecord) { record.Defect = failure.Error() })
 		n.reportProblem(ctx, "record the defect", err)
 	case !errors.Is(failure, wire.ErrCorrupt):
 		return failure
@@ -56,7 +57,7 @@ func (n *node) replaceReplica(ctx context.Context, failure error) error {
 	return n.seekAdmission(ctx, failure)
 }
 
-// seekAdmission founds a Raft group or joins the running one. reason is why the
+// seekAdmission bootstraps a Raft group or joins the running one. reason is why the
 // node has no replica. Any earlier replica's directory is kept.
 func (n *node) seekAdmission(ctx context.Context, reason error) error {
 	n.Logger.Info("the key node needs a new replica", "reason", reason)
@@ -83,15 +84,15 @@ func (n *node) attemptAdmission(ctx context.Context, directory string) error {
 	if err := n.SealStore.Verify(); err != nil {
 		return fmt.Errorf("restart the node on its seal store: %w", err)
 	}
-	candidate, err := protocol.NewCandidate(n.Settings.ClusterID, self, n.SealStore, directory)
+	candidate, err := membership.NewCandidate(n.Settings.ClusterID, self, n.SealStore, directory)
 	if err != nil {
 		return fmt.Errorf("prepare the seal store: %w", err)
 	}
 	candidate.Replaces, candidate.RecordedKey = n.Replaces, n.record.get().SigningKey
-	statuses := slices.Collect(maps.Values(n.probePeers(ctx, func(wire.NodeID) *protocol.Witness { return nil })))
-	hasLeader := slices.ContainsFunc(statuses, func(status protocol.PeerStatus) bool { return status.HasLeader })
+	statuses := slices.Collect(maps.Values(n.probePeers(ctx, func(wire.NodeID) *membership.Witness { return nil })))
+	hasLeader := slices.ContainsFunc(statuses, func(status membership.PeerStatus) bool { return status.HasLeader })
 	offer := n.record.get().NewOffer(candidate)
-	if offer != nil && offer.Origin == (protocol.Origin{}) {
+	if offer != nil && offer.Origin == (membership.Origin{}) {
 		offer.Objection = "a key service is running"
 		if !hasLeader {
 			offer.Objection = formatError(n.checkFirstStart(ctx))
@@ -99,9 +100,9 @@ func (n *node) attemptAdmission(ctx context.Context, directory string) error {
 	}
 	n.offer.Store(offer)
 	if offer != nil {
-		if founding := n.record.get().DecideFounding(offer, statuses); founding != nil {
-			n.Logger.Info("founding the key service group", "incarnation", founding.Incarnation)
-			return n.record.update(func(record *protocol.NodeRecord) { record.Found(founding, self.ID(), n.SealStore) })
+		if bootstrap := n.record.get().DecideBootstrap(offer, statuses); bootstrap != nil {
+			n.Logger.Info("bootstrapping the key service group", "incarnation", bootstrap.Incarnation)
+			return n.record.update(func(record *membership.NodeRecord) { record.JoinBootstrap(bootstrap, self.ID(), n.SealStore) })
 		}
 	}
 	switch {
@@ -111,7 +112,7 @@ func (n *node) attemptAdmission(ctx context.Context, directory string) error {
 		return fmt.Errorf("the cluster is not created again, because %s; mount the data directory and the seal store, "+
 			"or run 'shredstore init' for a new cluster", offer.Objection)
 	case offer != nil:
-		return errAwaitingFounders
+		return errAwaitingPeers
 	}
 	return errNoQuorum
 }
@@ -123,14 +124,14 @@ func formatError(err error) string {
 	return err.Error()
 }
 
-func (n *node) joinGroup(ctx context.Context, candidate protocol.Candidate) error {
+func (n *node) joinGroup(ctx context.Context, candidate membership.Candidate) error {
 	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
 	defer cancel()
 	method := methodJoin
 	if candidate.StoreIncarnation == 0 {
 		method = methodJoinWithUnusedStore
 	}
-	admission, err := transport.CallJSON[protocol.Admission](ctx, n.leader, transport.LaneControl, method, candidate)
+	admission, err := transport.CallJSON[membership.Admission](ctx, n.leader, transport.LaneControl, method, candidate)
 	if err != nil {
 		return err
 	}
@@ -139,13 +140,13 @@ func (n *node) joinGroup(ctx context.Context, candidate protocol.Candidate) erro
 	}
 	n.Logger.Info("joining the key service group as a learner", "replica", admission.Replica.String())
 	n.addPeers(admission.Peers)
-	return n.record.update(func(record *protocol.NodeRecord) { record.Admit(admission, candidate.Member.JoinID, n.SealStore) })
+	return n.record.update(func(record *membership.NodeRecord) { record.Admit(admission, candidate.Member.JoinID, n.SealStore) })
 }
 
 // resetStore returns why the attempt to join has ended.
 func (n *node) resetStore(ctx context.Context, isRetired bool) error {
 	n.Logger.Warn("destroying the seal store's keys, which the quorum does not need")
-	signingKey := protocol.GetSigningKey(n.SealStore)
+	signingKey := erasure.GetSigningKey(n.SealStore)
 	if err := n.SealStore.Reset(); err != nil {
 		return fmt.Errorf("reset the seal store: %w", err)
 	}
@@ -154,7 +155,7 @@ func (n *node) resetStore(ctx context.Context, isRetired bool) error {
 	if !isRetired {
 		return errStoreWasReset
 	}
-	return errors.Join(errRetired, n.record.update(func(record *protocol.NodeRecord) { record.IsRetired = true }))
+	return errors.Join(errRetired, n.record.update(func(record *membership.NodeRecord) { record.IsRetired = true }))
 }
 
 // removeOldReplicas deletes the directories of every replica but the current one.

@@ -79,7 +79,7 @@ func (a *archiver) getStatus(view *state.View) keyapi.ArchiveStatus {
 	}
 	archivedSequence := a.term.logic.GetArchivedSequence()
 	holders := slices.DeleteFunc(view.ListParticipants(), func(member *state.Member) bool {
-		health := a.term.logic.Roster.GetHealth(member)
+		health := a.term.logic.Members.GetHealth(member)
 		return view.IsOutgoing(member) || !health.HasShare || (member.ShareSequence > archivedSequence && !health.HasOlderKey)
 	})
 	status := keyapi.ArchiveStatus{Enabled: true}

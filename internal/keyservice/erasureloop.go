@@ -7,7 +7,8 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
-	"github.com/harbornote/shredstore/internal/keyservice/protocol"
+	"github.com/harbornote/shredstore/internal/keyservice/erasure"
+	"github.com/harbornote/shredstore/internal/keyservice/pending"
 )
 
 const (
@@ -16,7 +17,7 @@ const (
 	storageCallTimeout  = 2 * time.Second
 )
 
-// runErasures drives protocol.Leader.
+// runErasures drives erasure.Leader.
 func (t *term) runErasures() {
 	for waitForEvent(t.ctx, erasureStepInterval, nil) {
 		commands, err := t.logic.Step()
@@ -32,14 +33,14 @@ func (t *term) runErasures() {
 				return nil // A rejected command is obsolete.
 			})
 		}
-		if age, blocker := t.logic.DescribeOldestErasure(); age >= protocol.OverdueTimeout {
+		if age, blocker := t.logic.DescribeOldestErasure(); age >= erasure.OverdueTimeout {
 			t.reportProblem(t.ctx, "issue overdue receipt", fmt.Errorf("an erasure request is %s old and waits for %s; "+
 				"fences and the key archive no longer delay it", age.Round(time.Second), blocker))
 		}
 	}
 }
 
-func (t *term) commitFences(batch protocol.FenceBatch) {
+func (t *term) commitFences(batch pending.FenceBatch) {
 	ctx, cancel := context.WithTimeout(t.ctx, storageCallTimeout)
 	defer cancel()
 	err := cmp.Or(t.Storage.Fence(ctx, batch.StorageIDs)...)

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
-	"github.com/harbornote/shredstore/internal/keyservice/protocol"
+	"github.com/harbornote/shredstore/internal/keyservice/leases"
 	"github.com/harbornote/shredstore/internal/replication/transport"
 )
 
@@ -63,7 +63,7 @@ func (t *term) queryVoter(voter wire.ReplicaID) bool {
 	if voter == t.member.Replica {
 		return t.isCurrent()
 	}
-	ctx, cancel := context.WithTimeout(t.ctx, protocol.LeaderLeaseDuration)
+	ctx, cancel := context.WithTimeout(t.ctx, leases.LeaderLeaseDuration)
 	defer cancel()
 	query := termQuery{Voter: voter, Term: t.number}
 	isConfirmed, err := transport.CallJSON[bool](ctx, t.Endpoint.To(voter.Node()), transport.LaneControl, methodConfirmTerm, query)

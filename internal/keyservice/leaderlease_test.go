@@ -7,7 +7,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/keyclient"
 	"github.com/harbornote/shredstore/internal/api/wire"
-	"github.com/harbornote/shredstore/internal/keyservice/protocol"
+	"github.com/harbornote/shredstore/internal/keyservice/leases"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
 
@@ -43,7 +43,7 @@ func TestDeposedLeaderContradictsNoAcknowledgement(t *testing.T) {
 			c.createUser("erased")
 			isolated := c.isolateLeaderWithLease("erased")
 			changeUser(c)
-			ctx, cancel := context.WithTimeout(c.ctx, protocol.LeaderLeaseDuration)
+			ctx, cancel := context.WithTimeout(c.ctx, leases.LeaderLeaseDuration)
 			defer cancel()
 			if _, err := isolated.LookupKey(ctx, userID); !errors.Is(err, wire.ErrUnavailable) {
 				t.Fatalf("lookup on the deposed leader has error %v, expected %v", err, wire.ErrUnavailable)

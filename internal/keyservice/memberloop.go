@@ -8,7 +8,8 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
-	"github.com/harbornote/shredstore/internal/keyservice/protocol"
+	"github.com/harbornote/shredstore/internal/keyservice/erasure"
+	"github.com/harbornote/shredstore/internal/keyservice/membership"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 	"github.com/harbornote/shredstore/internal/replication/transport"
 )
@@ -17,7 +18,7 @@ const reportCallTimeout = 2 * time.Second
 
 var errSuperseded = fmt.Errorf("the leader does not accept this replica with this seal store: %w", wire.ErrStale)
 
-// reportReply is the leader's answer to a protocol.Report.
+// reportReply is the leader's answer to a erasure.Report.
 type reportReply struct {
 	IsSuperseded bool `json:"is_superseded"`
 	// IsServing means that the root is open and the member is a voter.
@@ -54,13 +55,13 @@ func (l *memberLoop) runStep(ctx context.Context) error {
 	if report.Problem != "" {
 		l.reportProblem(ctx, "seal round", errors.New(report.Problem))
 	}
-	if report.GetCommand() != nil || report.AwaitedSequence != 0 || time.Since(l.reportedAt) >= protocol.ReportInterval {
+	if report.GetCommand() != nil || report.AwaitedSequence != 0 || time.Since(l.reportedAt) >= erasure.ReportInterval {
 		if l.sendReport(ctx, report) {
 			return errSuperseded
 		}
 	}
 	if report.AwaitedSequence == 0 || report.AwaitedSequence > l.releasedSequence {
-		waitForEvent(ctx, protocol.ReportInterval-time.Since(l.reportedAt), changed)
+		waitForEvent(ctx, erasure.ReportInterval-time.Since(l.reportedAt), changed)
 	}
 	return nil
 }
@@ -68,11 +69,11 @@ func (l *memberLoop) runStep(ctx context.Context) error {
 // recordPeers follows changes of members, except while the log is replayed. It keeps
 // a replaced node that still votes, because an election after a restart may need it.
 func (l *memberLoop) recordPeers(view *state.View) error {
-	peers, record := protocol.ListPeers(view.Control), l.record.get()
+	peers, record := membership.ListPeers(view.Control), l.record.get()
 	voters := slices.Concat(l.group.GetStatus().Membership.Voters, l.controllerGroup.GetStatus().Membership.Voters)
 	for _, recorded := range record.Peers {
 		if slices.ContainsFunc(voters, func(voter wire.ReplicaID) bool { return voter.Node() == recorded.ID() }) &&
-			protocol.HasDeparted(view, recorded.ID()) {
+			membership.HasDeparted(view, recorded.ID()) {
 			peers = append(peers, recorded)
 		}
 	}
@@ -80,10 +81,10 @@ func (l *memberLoop) recordPeers(view *state.View) error {
 		return nil
 	}
 	l.addPeers(peers)
-	return l.record.update(func(record *protocol.NodeRecord) { record.Peers = peers })
+	return l.record.update(func(record *membership.NodeRecord) { record.Peers = peers })
 }
 
-func (l *memberLoop) sendReport(ctx context.Context, report protocol.Report) (isSuperseded bool) {
+func (l *memberLoop) sendReport(ctx context.Context, report erasure.Report) (isSuperseded bool) {
 	callContext, cancel := context.WithTimeout(ctx, reportCallTimeout)
 	defer cancel()
 	l.reportedAt = time.Now()

@@ -16,7 +16,7 @@ import (
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
 	"github.com/harbornote/shredstore/internal/crypto/seal"
 	"github.com/harbornote/shredstore/internal/keyservice/archive"
-	"github.com/harbornote/shredstore/internal/keyservice/protocol"
+	"github.com/harbornote/shredstore/internal/keyservice/membership"
 	"github.com/harbornote/shredstore/internal/replication/transport"
 )
 
@@ -24,7 +24,7 @@ const (
 	// defaultRetainedLogBytes covers some 5 minutes of a 556/s erasure wave.
 	defaultRetainedLogBytes = 512 << 20
 	minRetainedLogBytes     = 512 << 10
-	// maxRoundInterval lets two rounds follow protocol.OverdueTimeout within 24 hours.
+	// maxRoundInterval lets two rounds follow erasure.OverdueTimeout within 24 hours.
 	maxRoundInterval = 4 * time.Hour
 	// reopenDelay separates attempts to open a replica that keeps failing.
 	reopenDelay = 250 * time.Millisecond
@@ -46,8 +46,8 @@ type node struct {
 
 	// current is nil unless a replica runs.
 	current atomic.Pointer[replica]
-	// offer is set while the node can found a Raft group.
-	offer       atomic.Pointer[protocol.Offer]
+	// offer is set while the node can bootstrap a Raft group.
+	offer       atomic.Pointer[membership.Offer]
 	lookupCount atomic.Uint64
 
 	problemMutex sync.Mutex

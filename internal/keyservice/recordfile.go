@@ -13,7 +13,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup/repository"
-	"github.com/harbornote/shredstore/internal/keyservice/protocol"
+	"github.com/harbornote/shredstore/internal/keyservice/membership"
 )
 
 const (
@@ -23,10 +23,10 @@ const (
 )
 
 type storedRecord struct {
-	Version int                 `json:"version"`
-	Cluster wire.ClusterID      `json:"cluster"`
-	Name    string              `json:"name"`
-	Record  protocol.NodeRecord `json:"record"`
+	Version int                   `json:"version"`
+	Cluster wire.ClusterID        `json:"cluster"`
+	Name    string                `json:"name"`
+	Record  membership.NodeRecord `json:"record"`
 }
 
 type checksummedJSON struct {
@@ -34,7 +34,7 @@ type checksummedJSON struct {
 	Content  json.RawMessage `json:"content"`
 }
 
-// recordFile keeps the protocol.NodeRecord of a data directory. It is safe for
+// recordFile keeps the membership.NodeRecord of a data directory. It is safe for
 // concurrent use.
 type recordFile struct {
 	directory repository.Repository
@@ -42,7 +42,7 @@ type recordFile struct {
 	name      string
 
 	writeMutex sync.Mutex
-	current    atomic.Pointer[protocol.NodeRecord]
+	current    atomic.Pointer[membership.NodeRecord]
 }
 
 func generateDirectoryName() string { return replicaDirectoryPrefix + rand.Text() }
@@ -55,7 +55,7 @@ func openRecordFile(dataDirectory string, settings wire.ClusterSettings, name st
 		return nil, err
 	}
 	file := &recordFile{directory: directory, cluster: settings.ClusterID, name: name}
-	file.current.Store(&protocol.NodeRecord{Directory: generateDirectoryName(), Peers: settings.KeyNodes})
+	file.current.Store(&membership.NodeRecord{Directory: generateDirectoryName(), Peers: settings.KeyNodes})
 	encoded, err := directory.Get(context.Background(), recordFileName)
 	if err != nil {
 		return file, err
@@ -79,10 +79,10 @@ func isRecordAbsent(err error) bool {
 }
 
 // get returns the last durable record, which must not be modified.
-func (f *recordFile) get() *protocol.NodeRecord { return f.current.Load() }
+func (f *recordFile) get() *membership.NodeRecord { return f.current.Load() }
 
 // update returns nil once the record as modified by edit is durable.
-func (f *recordFile) update(edit func(*protocol.NodeRecord)) error {
+func (f *recordFile) update(edit func(*membership.NodeRecord)) error {
 	f.writeMutex.Lock()
 	defer f.writeMutex.Unlock()
 	stored := storedRecord{Version: recordFormatVersion, Cluster: f.cluster, Name: f.name, Record: *f.get()}

@@ -13,7 +13,7 @@ import (
 	"github.com/harbornote/shredstore/internal/crypto/seal"
 	"github.com/harbornote/shredstore/internal/keyservice/archive"
 	"github.com/harbornote/shredstore/internal/keyservice/database"
-	"github.com/harbornote/shredstore/internal/keyservice/protocol"
+	"github.com/harbornote/shredstore/internal/keyservice/membership"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 )
 
@@ -67,7 +67,7 @@ type Recovery struct {
 
 // Recover rebuilds one key node's state from the key archive, and checks that its
 // seal store opens its share of the archived root. Once Run has started on a
-// majority of directories so prepared, they found the next incarnation. After an
+// majority of directories so prepared, they start the next incarnation. After an
 // error the data directory is as before.
 func Recover(ctx context.Context, config RecoveryConfig) (Recovery, error) {
 	if config.Settings.BackupRepository == "" {
@@ -94,7 +94,7 @@ func prepareDirectory(ctx context.Context, config RecoveryConfig, directory stri
 		return Recovery{}, err
 	}
 	view := restored.State.View()
-	member, err := protocol.CheckArchivedShare(view, config.SealStore)
+	member, err := membership.CheckArchivedShare(view, config.SealStore)
 	if err != nil && restored.UnusedFile != "" {
 		err = fmt.Errorf("%w; the archive file before %s is missing", err, restored.UnusedFile)
 	}
@@ -120,8 +120,8 @@ func prepareDirectory(ctx context.Context, config RecoveryConfig, directory stri
 	for _, signer := range view.ListSigners() {
 		recovery.Members = append(recovery.Members, signer.Name)
 	}
-	return recovery, file.update(func(record *protocol.NodeRecord) {
-		*record = protocol.NewRecoveredRecord(view, directory, config.SealStore)
+	return recovery, file.update(func(record *membership.NodeRecord) {
+		*record = membership.NewRecoveredRecord(view, directory, config.SealStore)
 	})
 }
 

@@ -13,7 +13,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/seal/sealtest"
 	"github.com/harbornote/shredstore/internal/keyservice/database"
-	"github.com/harbornote/shredstore/internal/keyservice/protocol"
+	"github.com/harbornote/shredstore/internal/keyservice/membership"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
 
@@ -37,7 +37,7 @@ func damageFiles(t testing.TB, pattern string) {
 	}
 }
 
-func (c *testCluster) readRecord(node *testNode) *protocol.NodeRecord {
+func (c *testCluster) readRecord(node *testNode) *membership.NodeRecord {
 	file, err := openRecordFile(node.dataDirectory, c.settings, node.name)
 	testutil.RequireNoError(c.t, err)
 	return file.get()
@@ -151,7 +151,7 @@ func TestWrongSealMountWithoutQuorumDestroysNothing(t *testing.T) {
 	c.requireLive("marek", storageID)
 }
 
-func TestEmptyDataDirectoriesDoNotFoundANewCluster(t *testing.T) {
+func TestEmptyDataDirectoriesDoNotCreateANewCluster(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
 	c.waitUntilHealthy(c.nodes...)

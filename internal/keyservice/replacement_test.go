@@ -7,7 +7,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
-	"github.com/harbornote/shredstore/internal/keyservice/protocol"
+	"github.com/harbornote/shredstore/internal/keyservice/membership"
 	"github.com/harbornote/shredstore/internal/replication/transport"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
@@ -19,10 +19,10 @@ func (c *testCluster) approveSuccessor(outgoing *testNode) *testNode {
 	store, endpoint := c.openStore(incoming), c.network.AddEndpoint(incoming.name, wire.RoleKey)
 	defer store.Close()
 	defer endpoint.Close()
-	candidate, err := protocol.NewCandidate(c.settings.ClusterID, wire.NamedAddress{Name: incoming.name}, store, generateDirectoryName())
+	candidate, err := membership.NewCandidate(c.settings.ClusterID, wire.NamedAddress{Name: incoming.name}, store, generateDirectoryName())
 	testutil.RequireNoError(c.t, err)
 	candidate.Replaces = outgoing.name
-	_, err = transport.CallJSON[protocol.Admission](c.ctx, transport.NewLeaderClient(endpoint), transport.LaneControl, methodJoin, candidate)
+	_, err = transport.CallJSON[membership.Admission](c.ctx, transport.NewLeaderClient(endpoint), transport.LaneControl, methodJoin, candidate)
 	testutil.RequireNoError(c.t, err)
 	testutil.WaitUntil(c.t, testTimeout, "the replacement is approved", func() bool {
 		status := c.getStatus()

@@ -10,7 +10,8 @@ import (
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/keyservice/archive"
 	"github.com/harbornote/shredstore/internal/keyservice/database"
-	"github.com/harbornote/shredstore/internal/keyservice/protocol"
+	"github.com/harbornote/shredstore/internal/keyservice/erasure"
+	"github.com/harbornote/shredstore/internal/keyservice/membership"
 	"github.com/harbornote/shredstore/internal/replication/multiraft"
 )
 
@@ -29,7 +30,7 @@ type replica struct {
 	group   *multiraft.Group
 	// controllerGroup equals group if the node runs no controller.
 	controllerGroup *multiraft.Group
-	member          protocol.Member
+	member          erasure.Member
 	terms           termSlot
 }
 
@@ -89,10 +90,10 @@ func (n *node) newReplica(opened *database.Database) *replica {
 	r := &replica{
 		node:    n,
 		machine: &machine{cluster: n.Settings.ClusterID, logger: n.Logger, database: opened, flushRequests: make(chan struct{}, 1)},
-		member: protocol.Member{
+		member: erasure.Member{
 			Replica: n.record.get().Replica, Store: n.SealStore, Clock: systemClock{},
 			RecordCheckpoint: func(size uint64) error {
-				return n.record.update(func(record *protocol.NodeRecord) { record.CheckpointSize = max(record.CheckpointSize, size) })
+				return n.record.update(func(record *membership.NodeRecord) { record.CheckpointSize = max(record.CheckpointSize, size) })
 			},
 		},
 	}

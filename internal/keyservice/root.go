@@ -9,7 +9,8 @@ import (
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
 	"github.com/harbornote/shredstore/internal/crypto/seal"
-	"github.com/harbornote/shredstore/internal/keyservice/protocol"
+	"github.com/harbornote/shredstore/internal/keyservice/erasure"
+	"github.com/harbornote/shredstore/internal/keyservice/lookup"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 	"github.com/harbornote/shredstore/internal/replication/transport"
 )
@@ -34,7 +35,7 @@ func (n *node) releaseShare(_ context.Context, peer transport.Peer, request shar
 	}
 	status := r.group.GetStatus()
 	share, err := r.member.ReleaseShare(r.machine.getView(), status.Leader, status.Term,
-		protocol.ShareRequest{Leader: peer.ID, Term: request.Term, Epoch: request.Epoch})
+		erasure.ShareRequest{Leader: peer.ID, Term: request.Term, Epoch: request.Epoch})
 	if err != nil {
 		return shareReply{}, err
 	}
@@ -128,7 +129,7 @@ func (t *term) openRoot() bool {
 		t.terms.unlockMutex.Lock()
 		defer t.terms.unlockMutex.Unlock()
 		if err = t.ctx.Err(); err == nil {
-			t.unlocked, err = protocol.Unlock(t.state, shares)
+			t.unlocked, err = lookup.Unlock(t.state, shares)
 		}
 		return err
 	})

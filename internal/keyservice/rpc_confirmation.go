@@ -6,7 +6,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
-	"github.com/harbornote/shredstore/internal/keyservice/protocol"
+	"github.com/harbornote/shredstore/internal/keyservice/membership"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 	"github.com/harbornote/shredstore/receipt"
 )
@@ -17,7 +17,7 @@ const confirmationTimeout = 4 * time.Second
 
 func (c leaderCall) confirmNode(request keyapi.ConfirmRequest) (struct{}, error) {
 	if request.IsDestroyed {
-		command, err := protocol.BuildDestructionRecord(c.state.View(), request.Name)
+		command, err := membership.BuildDestructionRecord(c.state.View(), request.Name)
 		if err == nil {
 			_, err = c.propose(c.ctx, command)
 		}
@@ -25,7 +25,7 @@ func (c leaderCall) confirmNode(request keyapi.ConfirmRequest) (struct{}, error)
 	}
 	clock := systemClock{}
 	for requestedAt := clock.GetMonotonicTime(); ; {
-		command, err := c.logic.Roster.ConfirmNode(c.state.View(), request.Name, requestedAt)
+		command, err := c.logic.Members.ConfirmNode(c.state.View(), request.Name, requestedAt)
 		if command != nil {
 			_, err = c.propose(c.ctx, command)
 		}

@@ -5,7 +5,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
-	"github.com/harbornote/shredstore/internal/keyservice/protocol"
+	"github.com/harbornote/shredstore/internal/keyservice/leases"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 	"github.com/harbornote/shredstore/receipt"
 )
@@ -44,7 +44,7 @@ func (c leaderCall) acceptErasures(payload []byte) (reply []byte, err error) {
 }
 
 func (c leaderCall) listErased(after keyapi.Position) (keyapi.ErasedPage, error) {
-	return protocol.ReadFeed(c.state, c.state.View(), after)
+	return leases.ReadFeed(c.state, c.state.View(), after)
 }
 
 func (c leaderCall) checkErased(storageIDs keyapi.StorageIDs) ([]bool, error) {

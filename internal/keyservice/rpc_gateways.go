@@ -8,7 +8,8 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
-	"github.com/harbornote/shredstore/internal/keyservice/protocol"
+	"github.com/harbornote/shredstore/internal/keyservice/accesskeys"
+	"github.com/harbornote/shredstore/internal/keyservice/leases"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 )
 
@@ -41,8 +42,13 @@ func (c leaderCall) renewLease(request keyapi.LeaseRequest) (keyapi.LeaseReply, 
 	}
 	wait := min(request.Wait, keyapi.MaxLeaseWait)
 	waitForEvent(c.ctx, min(wait, minFeedInterval), nil)
-	c.machine.requestsChanged.waitUntil(c.ctx, wait-minFeedInterval, func() bool { return protocol.HasLeaseUpdate(c.state.View(), request) })
-	return c.unlocked.BuildLeaseReply(request)
+	c.machine.requestsChanged.waitUntil(c.ctx, wait-minFeedInterval, func() bool { return leases.HasUpdate(c.state.View(), request) })
+	view := c.state.View()
+	reply, err := leases.BuildReply(c.state, view, request)
+	if err == nil && request.AccessKeyVersion != view.AccessKeyVersion {
+		reply.AccessKeys, err = accesskeys.UnwrapAll(c.unlocked.SubjectKey(), view)
+	}
+	return reply, err
 }
 
 func (c leaderCall) releaseLease(request keyapi.LeaseRequest) (_ struct{}, err error) {
@@ -53,7 +59,7 @@ func (c leaderCall) releaseLease(request keyapi.LeaseRequest) (_ struct{}, err e
 }
 
 func (t *term) storeAccessKey(ctx context.Context, key wire.AccessKey) error {
-	command, err := t.unlocked.BuildAccessKey(key, time.Now())
+	command, err := accesskeys.BuildCreation(t.unlocked.SubjectKey(), key, time.Now())
 	if err != nil {
 		return err
 	}

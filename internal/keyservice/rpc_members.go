@@ -4,15 +4,16 @@ import (
 	"fmt"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
-	"github.com/harbornote/shredstore/internal/keyservice/protocol"
+	"github.com/harbornote/shredstore/internal/keyservice/erasure"
+	"github.com/harbornote/shredstore/internal/keyservice/membership"
 )
 
-func (c leaderCall) acceptReport(report protocol.Report) (reportReply, error) {
+func (c leaderCall) acceptReport(report erasure.Report) (reportReply, error) {
 	if report.Replica.Node() != c.peer.ID || (report.Publish != nil && report.Publish.SigningKey != report.SigningKey) {
 		return reportReply{}, fmt.Errorf("node %s reports for another member: %w", c.peer.ID, wire.ErrDenied)
 	}
 	group := c.getGroupStatus()
-	if c.logic.Roster.ObserveReport(c.state.View(), group, report) {
+	if c.logic.Members.ObserveReport(c.state.View(), group, report) {
 		return reportReply{IsSuperseded: true}, nil
 	}
 	if !group.IsRootOpen {
@@ -24,21 +25,21 @@ func (c leaderCall) acceptReport(report protocol.Report) (reportReply, error) {
 			return reportReply{}, err
 		}
 	}
-	c.archiver.waitForSequence(c.ctx, report.AwaitedSequence, protocol.ReportInterval)
+	c.archiver.waitForSequence(c.ctx, report.AwaitedSequence, erasure.ReportInterval)
 	return reportReply{
 		IsServing:        group.IsFullVoter(c.state.View(), report.Replica),
-		MayRelocate:      c.logic.Roster.TakeRelocation(report.Replica),
+		MayRelocate:      c.logic.Members.TakeRelocation(report.Replica),
 		ArchivedSequence: c.logic.GetArchivedSequence(),
 		ReleasedSequence: c.logic.GetReleasedSequence(),
 	}, nil
 }
 
-func (c leaderCall) admitCandidate(candidate protocol.Candidate) (protocol.Admission, error) {
+func (c leaderCall) admitCandidate(candidate membership.Candidate) (membership.Admission, error) {
 	if name := candidate.Member.Signer.Name; wire.NewNodeID(name) != c.peer.ID {
-		return protocol.Admission{}, fmt.Errorf("node %s asks to join as %s: %w", c.peer.ID, name, wire.ErrDenied)
+		return membership.Admission{}, fmt.Errorf("node %s asks to join as %s: %w", c.peer.ID, name, wire.ErrDenied)
 	}
 	for {
-		admission, command, err := c.logic.Roster.DecideJoin(c.state.View(), c.getGroupStatus(), candidate)
+		admission, command, err := c.logic.Members.DecideJoin(c.state.View(), c.getGroupStatus(), candidate)
 		if command == nil {
 			return admission, err
 		}

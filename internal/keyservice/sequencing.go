@@ -8,7 +8,8 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
-	"github.com/harbornote/shredstore/internal/keyservice/protocol"
+	"github.com/harbornote/shredstore/internal/keyservice/erasure"
+	"github.com/harbornote/shredstore/internal/keyservice/pacing"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 	"github.com/harbornote/shredstore/internal/replication/multiraft"
 )
@@ -58,13 +59,15 @@ func (t *term) createUsers(ctx context.Context, userIDs []string) ([]keyapi.User
 // alternate, so neither starves.
 type sequencerLoop struct {
 	*term
-	sequencer *protocol.Sequencer
+	sequencer *erasure.Sequencer
+	schedule  pacing.EpochSchedule
 	// outcomes has one channel for each epoch in flight, oldest first.
 	outcomes []chan error
 }
 
 func (t *term) runSequencer() {
-	loop := sequencerLoop{term: t, sequencer: protocol.NewSequencer(t.unlocked, systemClock{}, t.pacer)}
+	loop := sequencerLoop{term: t, sequencer: erasure.NewSequencer(t.state, t.unlocked.Keyring())}
+	loop.schedule = pacing.EpochSchedule{Pacer: t.pacer, Shape: t.state.Tree().Shape()}
 	for t.ctx.Err() == nil {
 		loop.runStep()
 	}
@@ -82,7 +85,7 @@ func (l *sequencerLoop) runStep() {
 		for len(l.outcomes) > 0 {
 			l.finishEpoch(l.waitForOldestEpoch())
 		}
-		l.commitCreations(l.sequencer, request)
+		l.commitCreations(request)
 	case err := <-oldestOutcome:
 		l.finishEpoch(err)
 	case <-epochDue:
@@ -96,18 +99,22 @@ func (l *sequencerLoop) runStep() {
 func (l *sequencerLoop) proposeDueEpochs() <-chan time.Time {
 	for {
 		view := l.state.View()
-		delay, isNeeded := l.sequencer.GetEpochDelay(view, l.logic.GetReleasedSequence())
-		if !isNeeded {
+		work, isNeeded := l.sequencer.GetWork(view, l.logic.GetReleasedSequence())
+		if !isNeeded || len(l.outcomes) == pacing.MaxInFlightEpochCount {
 			return nil
 		}
-		if delay > 0 {
+		if work.IsBlocked {
+			return time.After(pacing.MinEpochInterval)
+		}
+		if delay := l.schedule.GetDelay(work, view.UserCount); delay > 0 {
 			return time.After(delay)
 		}
-		epoch, err := l.sequencer.BuildEpoch(view)
+		epoch, err := l.sequencer.BuildEpoch(view, l.schedule.GetRemovalLimit(view.UserCount))
 		if err != nil {
 			l.reportProblem(l.ctx, "build epoch", err)
 			return time.After(retryDelay)
 		}
+		l.schedule.RecordEpoch(len(epoch.Update.Removed))
 		l.proposeEpoch(epoch)
 	}
 }
@@ -143,7 +150,7 @@ func (l *sequencerLoop) finishEpoch(err error) {
 }
 
 // commitCreations commits first and the requests queued behind it as one command.
-func (t *term) commitCreations(sequencer *protocol.Sequencer, first *creationRequest) {
+func (t *term) commitCreations(first *creationRequest) {
 	requests, userIDs, subjects := []*creationRequest{first}, first.userIDs, first.subjects
 	for len(userIDs) < creationBatchUserCount && len(t.creations.requests) > 0 {
 		request := <-t.creations.requests
@@ -151,7 +158,7 @@ func (t *term) commitCreations(sequencer *protocol.Sequencer, first *creationReq
 		userIDs, subjects = append(userIDs, request.userIDs...), append(subjects, request.subjects...)
 	}
 	t.creations.userCount.Add(-int64(len(userIDs)))
-	states, err := t.commitCreation(sequencer, userIDs, subjects)
+	states, err := t.commitCreation(userIDs, subjects)
 	for _, request := range requests {
 		if request.err = err; err == nil {
 			request.states, states = states[:len(request.userIDs)], states[len(request.userIDs):]
@@ -160,8 +167,8 @@ func (t *term) commitCreations(sequencer *protocol.Sequencer, first *creationReq
 	}
 }
 
-func (t *term) commitCreation(sequencer *protocol.Sequencer, userIDs []string, subjects []wire.Subject) ([]keyapi.UserState, error) {
-	creation, err := sequencer.BuildCreation(userIDs, subjects)
+func (t *term) commitCreation(userIDs []string, subjects []wire.Subject) ([]keyapi.UserState, error) {
+	creation, err := t.unlocked.BuildCreation(userIDs, subjects, time.Now())
 	var value any
 	if err == nil && creation.Command != nil {
 		value, err = t.propose(t.ctx, creation.Command)

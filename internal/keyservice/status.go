@@ -42,7 +42,7 @@ func (t *term) buildStatus() keyapi.Status {
 		OldestPendingBlocker: blocker,
 		GatewayCount:         len(view.Leases),
 		Archive:              t.archiver.getStatus(view),
-		WaitingNodes:         t.logic.Roster.ListWaitingNodes(),
+		WaitingNodes:         t.logic.Members.ListWaitingNodes(),
 		WipingActive:         keymem.IsWipingActive(),
 	}
 	if replacement := view.Replacement; replacement != nil {
@@ -50,7 +50,7 @@ func (t *term) buildStatus() keyapi.Status {
 			view.Members[replacement.MemberIndex].Signer.Name, replacement.Outgoing.Signer.Name)
 	}
 	for _, member := range view.Members {
-		health := t.logic.Roster.GetHealth(&member)
+		health := t.logic.Members.GetHealth(&member)
 		status.Members = append(status.Members, keyapi.MemberStatus{
 			Name:            member.Signer.Name,
 			Node:            member.Node,

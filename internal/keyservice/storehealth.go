@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/harbornote/shredstore/internal/keyservice/protocol"
+	"github.com/harbornote/shredstore/internal/keyservice/erasure"
 )
 
 // maxStoreReadAge is the age of the last successful read-back at which the seal
@@ -16,7 +16,7 @@ const maxStoreReadAge = 5 * time.Second
 func (n *node) watchStore(ctx context.Context) {
 	var loggedRepairCount uint64
 	for isRunning := true; isRunning; {
-		isRunning = waitForEvent(ctx, protocol.ReportInterval, nil)
+		isRunning = waitForEvent(ctx, erasure.ReportInterval, nil)
 		if !isRunning || n.current.Load() == nil {
 			n.reportProblem(context.WithoutCancel(ctx), "read back the seal store", n.SealStore.Verify())
 		}

@@ -12,7 +12,7 @@ import (
 
 var processStart = keyapi.ReadBootClock()
 
-// systemClock implements protocol.Clock. Its monotonic time includes a suspend,
+// systemClock implements timing.Clock. Its monotonic time includes a suspend,
 // which must end the leader's lease.
 type systemClock struct{}
 

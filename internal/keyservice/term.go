@@ -9,7 +9,11 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
-	"github.com/harbornote/shredstore/internal/keyservice/protocol"
+	"github.com/harbornote/shredstore/internal/keyservice/driver"
+	"github.com/harbornote/shredstore/internal/keyservice/erasure"
+	"github.com/harbornote/shredstore/internal/keyservice/lookup"
+	"github.com/harbornote/shredstore/internal/keyservice/membership"
+	"github.com/harbornote/shredstore/internal/keyservice/pacing"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 	"github.com/harbornote/shredstore/internal/replication/multiraft"
 )
@@ -29,15 +33,15 @@ type term struct {
 	// ctx ends with the leadership.
 	ctx      context.Context
 	state    *state.State
-	logic    *protocol.Leader
+	logic    *driver.Term
 	handlers useGuard
 	// unlocked is set before isServing.
-	unlocked  *protocol.Unlocked
+	unlocked  *lookup.Unlocked
 	isServing atomic.Bool
 
 	creations creationQueue
 	backlog   removalBacklog
-	pacer     *protocol.RemovalPacer
+	pacer     *pacing.RemovalPacer
 	archiver  archiver
 	// receiptSlots holds one element for each call that is building receipts.
 	receiptSlots chan struct{}
@@ -69,10 +73,10 @@ func (r *replica) followLeadership(ctx context.Context) error {
 
 func (r *replica) newTerm(ctx context.Context, number uint64) *term {
 	t := &term{replica: r, number: number, ctx: ctx, state: r.machine.state.Load(), receiptSlots: newReceiptSlots()}
-	t.logic = protocol.NewLeader(protocol.LeaderConfig{
+	t.logic = driver.NewTerm(erasure.LeaderConfig{
 		State: t.state, Clock: systemClock{}, PartitionCount: r.Settings.PartitionCount, RoundInterval: r.RoundInterval,
 	})
-	t.pacer = protocol.NewRemovalPacer(systemClock{})
+	t.pacer = pacing.NewRemovalPacer(systemClock{})
 	t.creations.requests = make(chan *creationRequest, maxQueuedCreationCount)
 	t.archiver.initialize(t)
 	return t
@@ -122,11 +126,11 @@ func (t *term) retryUntilDone(activity string, attempt func() error) bool {
 }
 
 func (t *term) startIncarnation() error {
-	founding := t.record.get().Founding
-	if founding == nil || t.state.View().Incarnation >= founding.Incarnation {
+	bootstrap := t.record.get().Bootstrap
+	if bootstrap == nil || t.state.View().Incarnation >= bootstrap.Incarnation {
 		return nil
 	}
-	command, err := founding.BuildFirstCommand(t.state)
+	command, err := bootstrap.BuildFirstCommand(t.state)
 	if err == nil {
 		_, err = t.propose(t.ctx, command)
 	}
@@ -163,8 +167,8 @@ func (t *term) propose(ctx context.Context, command state.Command) (any, error) 
 	}
 }
 
-func (t *term) getGroupStatus() protocol.GroupStatus {
-	return protocol.GroupStatus{
+func (t *term) getGroupStatus() membership.GroupStatus {
+	return membership.GroupStatus{
 		Voters:           t.group.GetStatus().Membership.Voters,
 		ControllerVoters: t.controllerGroup.GetStatus().Membership.Voters,
 		IsRootOpen:       t.isServing.Load(),
@@ -177,7 +181,7 @@ func (t *term) maintainMembership() {
 	const interval = 100 * time.Millisecond
 	for isLeading := true; isLeading; isLeading = waitForEvent(t.ctx, interval, nil) {
 		status := t.group.GetStatus()
-		t.group.SetTarget(protocol.PlanMembership(t.state.View(), status.Membership.Voters, status.Lagging))
+		t.group.SetTarget(membership.PlanMembership(t.state.View(), status.Membership.Voters, status.Lagging))
 		t.reportProblem(t.ctx, "raise cluster version", t.raiseVersion())
 	}
 }

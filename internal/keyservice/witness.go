@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
-	"github.com/harbornote/shredstore/internal/keyservice/protocol"
+	"github.com/harbornote/shredstore/internal/keyservice/membership"
 	"github.com/harbornote/shredstore/internal/replication/multiraft"
 	"github.com/harbornote/shredstore/internal/replication/transport"
 )
@@ -22,16 +22,16 @@ const (
 // witnessTable holds the furthest position that each peer has reported.
 type witnessTable struct {
 	mutex     sync.Mutex
-	positions map[wire.NodeID]protocol.Witness
+	positions map[wire.NodeID]membership.Witness
 }
 
-func (t *witnessTable) restore(saved map[wire.NodeID]protocol.Witness) {
-	t.positions = map[wire.NodeID]protocol.Witness{}
+func (t *witnessTable) restore(saved map[wire.NodeID]membership.Witness) {
+	t.positions = map[wire.NodeID]membership.Witness{}
 	maps.Copy(t.positions, saved)
 }
 
 // recordPosition returns the position of peer after noting reported, if not nil.
-func (t *witnessTable) recordPosition(peer wire.NodeID, reported *protocol.Witness) protocol.Witness {
+func (t *witnessTable) recordPosition(peer wire.NodeID, reported *membership.Witness) membership.Witness {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if reported != nil && !reported.IsBehind(t.positions[peer]) {
@@ -40,7 +40,7 @@ func (t *witnessTable) recordPosition(peer wire.NodeID, reported *protocol.Witne
 	return t.positions[peer]
 }
 
-func (t *witnessTable) clonePositions() map[wire.NodeID]protocol.Witness {
+func (t *witnessTable) clonePositions() map[wire.NodeID]membership.Witness {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return maps.Clone(t.positions)
@@ -50,21 +50,21 @@ func (n *node) saveWitnesses(ctx context.Context) {
 	for isRunning := true; isRunning; {
 		isRunning = waitForEvent(ctx, witnessSaveInterval, nil)
 		if positions := n.witnesses.clonePositions(); !maps.Equal(positions, n.record.get().Witnessed) {
-			err := n.record.update(func(record *protocol.NodeRecord) { record.Witnessed = positions })
+			err := n.record.update(func(record *membership.NodeRecord) { record.Witnessed = positions })
 			n.reportProblem(ctx, "save witnessed positions", err)
 		}
 	}
 }
 
 // answerProbe works whether or not the node has a replica.
-func (n *node) answerProbe(_ context.Context, peer transport.Peer, reported *protocol.Witness) (protocol.PeerStatus, error) {
-	status := protocol.PeerStatus{
+func (n *node) answerProbe(_ context.Context, peer transport.Peer, reported *membership.Witness) (membership.PeerStatus, error) {
+	status := membership.PeerStatus{
 		Offer:     n.offer.Load(),
-		Founding:  n.record.get().Founding,
+		Bootstrap: n.record.get().Bootstrap,
 		Witnessed: n.witnesses.recordPosition(peer.ID, reported),
 	}
 	if reported != nil {
-		status.Founding = nil // The peer runs a replica already.
+		status.Bootstrap = nil // The peer runs a replica already.
 	}
 	if r := n.current.Load(); r != nil {
 		status.HasLeader = r.group.GetStatus().Leader != 0
@@ -74,19 +74,19 @@ func (n *node) answerProbe(_ context.Context, peer transport.Peer, reported *pro
 
 // probePeers returns the answers of the reachable key nodes. It sends each the
 // position that getWitness returns for it.
-func (n *node) probePeers(ctx context.Context, getWitness func(wire.NodeID) *protocol.Witness) map[wire.NodeID]protocol.PeerStatus {
+func (n *node) probePeers(ctx context.Context, getWitness func(wire.NodeID) *membership.Witness) map[wire.NodeID]membership.PeerStatus {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	var mutex sync.Mutex
 	var calls sync.WaitGroup
-	statuses := map[wire.NodeID]protocol.PeerStatus{}
+	statuses := map[wire.NodeID]membership.PeerStatus{}
 	for _, peer := range n.Endpoint.ListPeers(wire.RoleKey) {
 		if peer.ID == n.Endpoint.ID() {
 			continue
 		}
 		witness := getWitness(peer.ID)
 		calls.Go(func() {
-			status, err := transport.CallJSON[protocol.PeerStatus](ctx, n.Endpoint.To(peer.ID), transport.LaneControl, methodProbe, witness)
+			status, err := transport.CallJSON[membership.PeerStatus](ctx, n.Endpoint.To(peer.ID), transport.LaneControl, methodProbe, witness)
 			mutex.Lock()
 			defer mutex.Unlock()
 			if err == nil {
@@ -110,12 +110,12 @@ type rollbackDetector struct {
 
 func (d *rollbackDetector) exchangePositions(ctx context.Context) error {
 	generation := d.node.record.get().Replica.Generation()
-	opened := protocol.Witness{Generation: generation, Position: d.host.GetPositionAtOpen()}
-	statuses := d.node.probePeers(ctx, func(peer wire.NodeID) *protocol.Witness {
+	opened := membership.Witness{Generation: generation, Position: d.host.GetPositionAtOpen()}
+	statuses := d.node.probePeers(ctx, func(peer wire.NodeID) *membership.Witness {
 		if !d.compared[peer] {
 			return nil
 		}
-		return &protocol.Witness{Generation: generation, Position: d.host.GetPosition()}
+		return &membership.Witness{Generation: generation, Position: d.host.GetPosition()}
 	})
 	for peer, status := range statuses {
 		if !d.compared[peer] && opened.IsBehind(status.Witnessed) {

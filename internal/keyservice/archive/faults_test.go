@@ -146,7 +146,7 @@ func TestFilesAfterAGapAreRefusedAndNeverDeleted(t *testing.T) {
 		testutil.RequireNoError(t, err)
 		recovered.state = restored.State
 		recovered.buffer.Reset(restored.State.View().Mark)
-		recovered.applyCommand(&state.Reincarnate{Incarnation: 2})
+		recovered.applyCommand(&state.StartIncarnation{Incarnation: 2})
 		testutil.RequireNoError(t, recovered.openWriter())
 		recovered.writeSegmentUpTo(20)
 		recovered.writeBase()

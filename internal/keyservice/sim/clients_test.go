@@ -8,6 +8,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/keyservice/leases"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 )
 
@@ -83,7 +84,7 @@ func (t *term) commitCreations() {
 		userIDs = append(userIDs, request.user.id)
 	}
 	subjects := t.unlocked.DeriveSubjects(userIDs)
-	creation := requireValue(t.sequencer.BuildCreation(userIDs, subjects))
+	creation := requireValue(t.unlocked.BuildCreation(userIDs, subjects, t.GetWallTime()))
 	t.treeProposalCount++
 	finish := func(result state.Result) {
 		requireNoError(result.Rejection)
@@ -162,7 +163,7 @@ func (g *gateway) renewLease(acceptReply func(time.Duration) bool) {
 		if err := t.logic.Leases.RenewLease(t.state.View(), g.holder, request); errors.Is(err, wire.ErrNotFound) {
 			t.propose(&state.RegisterLease{Holder: g.holder}, func(state.Result) {})
 		} else if err == nil {
-			reply := requireValue(t.unlocked.BuildLeaseReply(request))
+			reply := requireValue(leases.BuildReply(t.state, t.state.View(), request))
 			t.sendMessage(g.host, func() {
 				if acceptReply(renewalInterval) {
 					g.applyLeaseReply(reply, sentAt)

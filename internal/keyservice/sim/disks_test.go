@@ -10,14 +10,14 @@ import (
 	"github.com/harbornote/shredstore/internal/crypto/keytree"
 	"github.com/harbornote/shredstore/internal/crypto/seal"
 	"github.com/harbornote/shredstore/internal/crypto/seal/sealtest"
-	"github.com/harbornote/shredstore/internal/keyservice/protocol"
+	"github.com/harbornote/shredstore/internal/keyservice/membership"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 )
 
 // dataDisk is the synced content of a data directory. Its slices are never
 // modified in place, so an assignment copies it.
 type dataDisk struct {
-	record    protocol.NodeRecord
+	record    membership.NodeRecord
 	hardState raftpb.HardState
 	// snapshot holds the state as of its last flush, and entries follow it.
 	snapshot raftpb.Snapshot

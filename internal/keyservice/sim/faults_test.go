@@ -8,7 +8,7 @@ import (
 	"github.com/harbornote/shredstore/internal/crypto/seal"
 	"github.com/harbornote/shredstore/internal/crypto/seal/sealtest"
 	"github.com/harbornote/shredstore/internal/keyservice/archive"
-	"github.com/harbornote/shredstore/internal/keyservice/protocol"
+	"github.com/harbornote/shredstore/internal/keyservice/membership"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 )
 
@@ -188,8 +188,8 @@ func (s *simulator) recoverFromArchive() {
 	for _, n := range s.nodes {
 		n.wipeDataDisk()
 		store := requireValue(seal.Open(n.device.Clone()))
-		if _, err := protocol.CheckArchivedShare(view, store); err == nil {
-			n.disk.record, n.disk.snapshot.Data = protocol.NewRecoveredRecord(view, s.generateDirectoryName(), store), records.exportRecords()
+		if _, err := membership.CheckArchivedShare(view, store); err == nil {
+			n.disk.record, n.disk.snapshot.Data = membership.NewRecoveredRecord(view, s.generateDirectoryName(), store), records.exportRecords()
 		}
 	}
 	// The clients repeat the requests of the unarchived tail.

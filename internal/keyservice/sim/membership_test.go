@@ -6,14 +6,14 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
-	"github.com/harbornote/shredstore/internal/keyservice/protocol"
+	"github.com/harbornote/shredstore/internal/keyservice/membership"
 )
 
-// changeMembership takes one step toward protocol.PlanMembership, in the order
+// changeMembership takes one step toward membership.PlanMembership, in the order
 // that multiraft.Group.SetTarget documents.
 func (t *term) changeMembership() {
 	lagging := slices.DeleteFunc(t.listVoters(), func(voter wire.ReplicaID) bool { return !t.isLagging(voter) })
-	voters, learners := protocol.PlanMembership(t.state.View(), t.listVoters(), lagging)
+	voters, learners := membership.PlanMembership(t.state.View(), t.listVoters(), lagging)
 	target, current := slices.Concat(voters, learners), t.listVoters()
 	for _, learner := range t.membership.Learners {
 		current = append(current, wire.ReplicaID(learner))

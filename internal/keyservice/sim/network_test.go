@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// host is a machine with its own clocks. It implements protocol.Clock.
+// host is a machine with its own clocks. It implements timing.Clock.
 type host struct {
 	*simulator
 	wallOffset time.Duration

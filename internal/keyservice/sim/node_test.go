@@ -8,7 +8,8 @@ import (
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/seal"
 	"github.com/harbornote/shredstore/internal/crypto/seal/sealtest"
-	"github.com/harbornote/shredstore/internal/keyservice/protocol"
+	"github.com/harbornote/shredstore/internal/keyservice/erasure"
+	"github.com/harbornote/shredstore/internal/keyservice/membership"
 )
 
 // crashSignal is the panic value that ends a node's process.
@@ -52,7 +53,7 @@ func (s *simulator) addNode() *node {
 func (s *simulator) generateDirectoryName() string { return fmt.Sprint(s.random.Uint64()) }
 
 func (n *node) wipeDataDisk() {
-	n.disk = dataDisk{record: protocol.NodeRecord{Directory: n.generateDirectoryName(), Peers: n.founders}}
+	n.disk = dataDisk{record: membership.NodeRecord{Directory: n.generateDirectoryName(), Peers: n.initialMembers}}
 }
 
 func (n *node) getTerm() *term {
@@ -95,7 +96,7 @@ func (n *node) runUntilCrash(run func()) {
 	run()
 }
 
-func (n *node) updateRecord(edit func(*protocol.NodeRecord)) {
+func (n *node) updateRecord(edit func(*membership.NodeRecord)) {
 	n.passCrashPoint()
 	edit(&n.disk.record)
 }
@@ -118,19 +119,19 @@ func (n *node) runTick() {
 	})
 }
 
-func (n *node) describeCandidate() (protocol.Candidate, error) {
-	candidate, err := protocol.NewCandidate(clusterID, wire.NamedAddress{Name: n.name}, n.store, n.joinID)
+func (n *node) describeCandidate() (membership.Candidate, error) {
+	candidate, err := membership.NewCandidate(clusterID, wire.NamedAddress{Name: n.name}, n.store, n.joinID)
 	candidate.Replaces, candidate.RecordedKey = n.replaces, n.disk.record.SigningKey
 	return candidate, err
 }
 
 // probePeers returns the statuses of the peers that answer.
-func (n *node) probePeers() (statuses []protocol.PeerStatus) {
+func (n *node) probePeers() (statuses []membership.PeerStatus) {
 	for _, peer := range n.nodes {
 		if peer == n || peer.store == nil || peer.isPaused() || !n.canReach(peer.host) || !peer.canReach(n.host) {
 			continue
 		}
-		status := protocol.PeerStatus{Founding: peer.disk.record.Founding}
+		status := membership.PeerStatus{Bootstrap: peer.disk.record.Bootstrap}
 		if peer.replica != nil {
 			status.HasLeader = peer.replica.raft.BasicStatus().Lead != 0
 		} else if len(peer.store.ListKeys()) > 0 {
@@ -154,13 +155,13 @@ func (n *node) seekAdmission() {
 		return
 	}
 	if offer := n.disk.record.NewOffer(candidate); offer != nil {
-		if founding := n.disk.record.DecideFounding(offer, n.probePeers()); founding != nil {
-			n.updateRecord(func(record *protocol.NodeRecord) { record.Found(founding, n.id, n.store) })
+		if bootstrap := n.disk.record.DecideBootstrap(offer, n.probePeers()); bootstrap != nil {
+			n.updateRecord(func(record *membership.NodeRecord) { record.JoinBootstrap(bootstrap, n.id, n.store) })
 			return
 		}
 	}
 	n.callLeader(func(t *term) {
-		t.admitCandidate(candidate, func(admission protocol.Admission, err error) {
+		t.admitCandidate(candidate, func(admission membership.Admission, err error) {
 			t.sendMessage(n.host, func() {
 				if n.problem = err; err == nil && acceptReply(0) {
 					n.runUntilCrash(func() { n.followAdmission(admission) })
@@ -170,14 +171,14 @@ func (n *node) seekAdmission() {
 	})
 }
 
-func (n *node) followAdmission(admission protocol.Admission) {
+func (n *node) followAdmission(admission membership.Admission) {
 	n.traceEvent("%s is admitted as %s, reset %t", n.name, admission.Replica, admission.MustResetStore)
 	switch {
 	case !admission.MustResetStore:
-		n.updateRecord(func(record *protocol.NodeRecord) { record.Admit(admission, n.joinID, n.store) })
+		n.updateRecord(func(record *membership.NodeRecord) { record.Admit(admission, n.joinID, n.store) })
 		n.disk = dataDisk{record: n.disk.record}
 	case n.store.Reset() == nil && admission.IsRetired && n.disk.record.Replica != 0:
-		n.updateRecord(func(record *protocol.NodeRecord) { record.IsRetired = true })
+		n.updateRecord(func(record *membership.NodeRecord) { record.IsRetired = true })
 	}
 }
 
@@ -197,13 +198,13 @@ func (r *replica) runMember() {
 	if report.Problem != "" {
 		r.problem = errors.New(report.Problem)
 	}
-	interval := protocol.ReportInterval
+	interval := erasure.ReportInterval
 	if report.AwaitedSequence != 0 {
 		interval = 5 * tickInterval
 	}
 	r.callLeader(func(t *term) {
 		isSuperseded, releasedSequence := t.acceptReport(report), t.logic.GetReleasedSequence()
-		mayRelocate := t.logic.Roster.TakeRelocation(report.Replica)
+		mayRelocate := t.logic.Members.TakeRelocation(report.Replica)
 		t.sendToReplica(r.node, func(current *replica) {
 			if current == r && acceptReply(interval) {
 				r.isMemberIdle, r.releasedSequence = true, max(r.releasedSequence, releasedSequence)

@@ -12,7 +12,8 @@ import (
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/keytree"
 	"github.com/harbornote/shredstore/internal/keyservice/archive"
-	"github.com/harbornote/shredstore/internal/keyservice/protocol"
+	"github.com/harbornote/shredstore/internal/keyservice/erasure"
+	"github.com/harbornote/shredstore/internal/keyservice/membership"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 )
 
@@ -33,7 +34,7 @@ type replica struct {
 	unarchived archive.Buffer
 	term       *term
 
-	member           protocol.Member
+	member           erasure.Member
 	reports          rpcSlot
 	reportedControl  *state.Control
 	isMemberIdle     bool
@@ -53,8 +54,8 @@ func (n *node) openReplica() *replica {
 		}
 	}
 	r := &replica{node: n, log: raft.NewMemoryStorage()}
-	r.member = protocol.Member{Replica: disk.record.Replica, Store: n.store, Clock: n.host, RecordCheckpoint: func(size uint64) error {
-		n.updateRecord(func(record *protocol.NodeRecord) { record.CheckpointSize = max(record.CheckpointSize, size) })
+	r.member = erasure.Member{Replica: disk.record.Replica, Store: n.store, Clock: n.host, RecordCheckpoint: func(size uint64) error {
+		n.updateRecord(func(record *membership.NodeRecord) { record.CheckpointSize = max(record.CheckpointSize, size) })
 		return nil
 	}}
 	r.loadSnapshot(disk.snapshot)

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harbornote/shredstore/internal/keyservice/protocol"
+	"github.com/harbornote/shredstore/internal/keyservice/erasure"
 )
 
 func (g *gateway) servesUser(u *user) bool {
@@ -103,9 +103,9 @@ func TestOverdueErasureNeedsOnlyTheKeyMajority(t *testing.T) {
 		partition := erased.storageID.Partition(partitionCount)
 		s.storage.downUntil[partition], s.faults.archiveDownUntil = permanentOutage, permanentOutage
 		erased.isErasureRequested = true
-		for hour := time.Hour; hour <= protocol.OverdueTimeout+time.Hour; hour += time.Hour {
+		for hour := time.Hour; hour <= erasure.OverdueTimeout+time.Hour; hour += time.Hour {
 			s.runFor(5 * time.Second)
-			s.oracle.allowsUnfenced = hour >= protocol.OverdueTimeout
+			s.oracle.allowsUnfenced = hour >= erasure.OverdueTimeout
 			for _, n := range s.nodes {
 				n.wallOffset += time.Hour
 			}
@@ -130,7 +130,7 @@ func TestLongKeyOutageSkipsNeitherFenceNorArchive(t *testing.T) {
 		s.runUntil("the request is acknowledged", func() bool { return erased.erasureSequence != 0 })
 		s.crashEveryNode()
 		for _, n := range s.nodes {
-			n.wallOffset += 2 * protocol.OverdueTimeout
+			n.wallOffset += 2 * erasure.OverdueTimeout
 		}
 		s.runFor(15 * time.Second)
 		s.recoverFromArchive()

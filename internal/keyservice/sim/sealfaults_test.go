@@ -6,13 +6,13 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/crypto/seal"
-	"github.com/harbornote/shredstore/internal/keyservice/protocol"
+	"github.com/harbornote/shredstore/internal/keyservice/erasure"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 )
 
 // confirmNodes repeatedly runs `node confirm` for the nodes that had a seal store fault.
 func (s *simulator) confirmNodes() {
-	if s.isAdministratorAbsent || s.now%protocol.ReportInterval != 0 {
+	if s.isAdministratorAbsent || s.now%erasure.ReportInterval != 0 {
 		return
 	}
 	for _, n := range s.nodes {
@@ -20,7 +20,7 @@ func (s *simulator) confirmNodes() {
 			n.device.SetDetached(false) // Without a replica the node needs its mount back.
 		}
 		if leader := s.findLeader(); n.hadSealFault && leader != nil && !leader.isPaused() {
-			command, _ := leader.logic.Roster.ConfirmNode(leader.state.View(), n.name, leader.GetMonotonicTime()-protocol.ReportInterval)
+			command, _ := leader.logic.Members.ConfirmNode(leader.state.View(), n.name, leader.GetMonotonicTime()-erasure.ReportInterval)
 			if command != nil {
 				leader.propose(command, func(state.Result) {})
 			}
@@ -44,7 +44,7 @@ func (n *node) damageSealStore() {
 func (s *simulator) countShares() (count int) {
 	leader := s.findLeader()
 	for _, member := range leader.state.View().Members {
-		if leader.logic.Roster.GetHealth(&member).HasShare {
+		if leader.logic.Members.GetHealth(&member).HasShare {
 			count++
 		}
 	}
@@ -106,7 +106,7 @@ func TestAutomaticReplacementsLeaveAConfirmedMajority(t *testing.T) {
 			s.nodes[index].unmountBothDisks()
 			s.requireShareCount(expectedCount)
 		}
-		if view, waiting := s.oracle.newest, s.findLeader().logic.Roster.ListWaitingNodes(); len(view.RetiredKeys) != 2 || len(waiting) != 1 {
+		if view, waiting := s.oracle.newest, s.findLeader().logic.Members.ListWaitingNodes(); len(view.RetiredKeys) != 2 || len(waiting) != 1 {
 			failSimulation(errBroken, "%d members were replaced and %v wait, expected 2 and 1", len(view.RetiredKeys), waiting)
 		}
 		s.isAdministratorAbsent = false

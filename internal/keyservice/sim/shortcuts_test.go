@@ -8,7 +8,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
 	"github.com/harbornote/shredstore/internal/crypto/seal"
-	"github.com/harbornote/shredstore/internal/keyservice/protocol"
+	"github.com/harbornote/shredstore/internal/keyservice/erasure"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 )
 
@@ -27,8 +27,8 @@ type plantedBug struct {
 
 // cosignWithShareKey destroys the older key and cosigns, whenever the other key
 // was generated.
-func (r *replica) cosignWithShareKey(view *state.View, self *state.Member) protocol.Report {
-	report := protocol.Report{Replica: r.member.Replica, SigningKey: self.Signer.PublicKey, KeyIDs: []seal.KeyID{self.ShareKeyID}}
+func (r *replica) cosignWithShareKey(view *state.View, self *state.Member) erasure.Report {
+	report := erasure.Report{Replica: r.member.Replica, SigningKey: self.Signer.PublicKey, KeyIDs: []seal.KeyID{self.ShareKeyID}}
 	if older := r.store.ListKeys()[0].ID; older != self.ShareKeyID && (self.ShareSequence > r.releasedSequence || r.store.DestroyKey(older) != nil) {
 		return report
 	}
@@ -38,9 +38,9 @@ func (r *replica) cosignWithShareKey(view *state.View, self *state.Member) proto
 	return report
 }
 
-func (b plantedBug) stepMember(r *replica, view *state.View) protocol.Report {
+func (b plantedBug) stepMember(r *replica, view *state.View) erasure.Report {
 	if b.allowsCosignature != nil && view.Round.IsOpen && view.Round.Checkpoint == r.oracle.newest.Round.Checkpoint {
-		self, keys := view.FindParticipant(protocol.GetSigningKey(r.store)), r.store.ListKeys()
+		self, keys := view.FindParticipant(erasure.GetSigningKey(r.store)), r.store.ListKeys()
 		if keys[len(keys)-1].ID == self.ShareKeyID && b.allowsCosignature(self) {
 			return r.cosignWithShareKey(view, self)
 		}
@@ -123,7 +123,7 @@ func plantCosignatureByPublicationOrder() plantedBug {
 		publishesOnlyInRounds: true,
 		observeCommand: func(command state.Command, _ *state.View) {
 			switch command := command.(type) {
-			case *state.OpenRound, *state.Reincarnate:
+			case *state.OpenRound, *state.StartIncarnation:
 				clear(publishedInRound)
 			case *state.PublishSealKey:
 				publishedInRound[command.SealKey.ID()] = true

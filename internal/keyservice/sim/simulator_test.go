@@ -63,16 +63,16 @@ type simulator struct {
 	// recordsArchive makes leaders propose state.RecordArchive.
 	recordsArchive bool
 
-	network    network
-	faults     faultInjector
-	repository *memoryRepository
-	archive    archive.Archive
-	founders   []wire.NamedAddress
-	nodes      []*node
-	gateways   []*gateway
-	storage    storageTier
-	users      []*user
-	oracle     *oracle
+	network        network
+	faults         faultInjector
+	repository     *memoryRepository
+	archive        archive.Archive
+	initialMembers []wire.NamedAddress
+	nodes          []*node
+	gateways       []*gateway
+	storage        storageTier
+	users          []*user
+	oracle         *oracle
 	// isAdministratorAbsent stops confirmNodes.
 	isAdministratorAbsent bool
 }
@@ -87,7 +87,7 @@ func runSimulation(t *testing.T, seed uint64, bug plantedBug, scenario func(*sim
 	s.storage.fenced = map[wire.StorageID]bool{}
 	s.oracle = newOracle(s)
 	for index := range memberCount {
-		s.founders = append(s.founders, wire.NamedAddress{Name: getNodeName(index)})
+		s.initialMembers = append(s.initialMembers, wire.NamedAddress{Name: getNodeName(index)})
 	}
 	for range memberCount {
 		s.addNode()

@@ -9,7 +9,11 @@ import (
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/seal"
 	"github.com/harbornote/shredstore/internal/keyservice/archive"
-	"github.com/harbornote/shredstore/internal/keyservice/protocol"
+	"github.com/harbornote/shredstore/internal/keyservice/driver"
+	"github.com/harbornote/shredstore/internal/keyservice/erasure"
+	"github.com/harbornote/shredstore/internal/keyservice/lookup"
+	"github.com/harbornote/shredstore/internal/keyservice/membership"
+	"github.com/harbornote/shredstore/internal/keyservice/pacing"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 )
 
@@ -25,10 +29,11 @@ type pendingRead struct {
 type term struct {
 	*replica
 	number    uint64
-	logic     *protocol.Leader
+	logic     *driver.Term
 	shares    []seal.Share
-	unlocked  *protocol.Unlocked
-	sequencer *protocol.Sequencer
+	unlocked  *lookup.Unlocked
+	sequencer *erasure.Sequencer
+	schedule  pacing.EpochSchedule
 	writer    *archive.Writer
 
 	reads []*pendingRead
@@ -42,7 +47,7 @@ type term struct {
 func (r *replica) newTerm(number uint64) *term {
 	r.traceEvent("%s leads term %d", r.name, number)
 	r.oracle.checkRootOpens(r.state.View())
-	logic := protocol.NewLeader(protocol.LeaderConfig{State: r.state, Clock: r.host, PartitionCount: partitionCount})
+	logic := driver.NewTerm(erasure.LeaderConfig{State: r.state, Clock: r.host, PartitionCount: partitionCount})
 	return &term{replica: r, number: number, logic: logic}
 }
 
@@ -51,8 +56,8 @@ func (t *term) isCurrent() bool {
 	return status.RaftState == raft.StateLeader && status.Term == t.number
 }
 
-func (t *term) getGroupStatus() protocol.GroupStatus {
-	return protocol.GroupStatus{Voters: t.listVoters(), ControllerVoters: t.listVoters(), IsRootOpen: t.unlocked != nil}
+func (t *term) getGroupStatus() membership.GroupStatus {
+	return membership.GroupStatus{Voters: t.listVoters(), ControllerVoters: t.listVoters(), IsRootOpen: t.unlocked != nil}
 }
 
 func (t *term) useLeaderLease() bool {
@@ -115,7 +120,7 @@ func (t *term) runTick() {
 	switch {
 	case t.state.View().Incarnation < t.disk.record.Incarnation:
 		if t.treeProposalCount == 0 {
-			t.proposeCounted(requireValue(t.disk.record.Founding.BuildFirstCommand(t.state)), &t.treeProposalCount)
+			t.proposeCounted(requireValue(t.disk.record.Bootstrap.BuildFirstCommand(t.state)), &t.treeProposalCount)
 		}
 		return
 	case t.state.View().Version < wire.MaxClusterVersion:
@@ -138,7 +143,7 @@ func (t *term) runTick() {
 
 func (t *term) requestShares() {
 	view := t.state.View()
-	request := protocol.ShareRequest{Leader: t.id, Term: t.number, Epoch: view.Epoch}
+	request := erasure.ShareRequest{Leader: t.id, Term: t.number, Epoch: view.Epoch}
 	for _, sealed := range view.SealedRoot.Shares {
 		t.sendToReplica(t.findNode(sealed.Member), func(holder *replica) {
 			status := holder.raft.BasicStatus()
@@ -146,8 +151,11 @@ func (t *term) requestShares() {
 			holder.sendToReplica(t.node, func(r *replica) {
 				if err == nil && r.term == t && t.unlocked == nil {
 					t.shares = append(slices.DeleteFunc(t.shares, func(held seal.Share) bool { return held.Member == share.Member }), share)
-					t.unlocked, t.problem = protocol.Unlock(t.state, t.shares)
-					t.sequencer = protocol.NewSequencer(t.unlocked, t.host, protocol.NewRemovalPacer(t.host))
+					t.unlocked, t.problem = lookup.Unlock(t.state, t.shares)
+					if t.unlocked != nil {
+						t.sequencer = erasure.NewSequencer(t.state, t.unlocked.Keyring())
+						t.schedule = pacing.EpochSchedule{Pacer: pacing.NewRemovalPacer(t.host), Shape: treeShape}
+					}
 				}
 			})
 		})
@@ -160,9 +168,12 @@ func (t *term) runSequencer() {
 	}
 	view := t.state.View()
 	// An early epoch is always safe. It makes the few erasures of a run fill the pipeline.
-	if delay, isNeeded := t.sequencer.GetEpochDelay(view, t.logic.GetReleasedSequence()); isNeeded &&
-		(delay == 0 || (t.epochProposalCount > 0 && view.Replacement == nil)) {
-		t.proposeEpoch(requireValue(t.sequencer.BuildEpoch(view)))
+	if work, isNeeded := t.sequencer.GetWork(view, t.logic.GetReleasedSequence()); isNeeded && !work.IsBlocked &&
+		t.epochProposalCount < pacing.MaxInFlightEpochCount &&
+		(t.schedule.GetDelay(work, view.UserCount) == 0 || (t.epochProposalCount > 0 && view.Replacement == nil)) {
+		epoch := requireValue(t.sequencer.BuildEpoch(view, t.schedule.GetRemovalLimit(view.UserCount)))
+		t.schedule.RecordEpoch(len(epoch.Update.Removed))
+		t.proposeEpoch(epoch)
 	} else if len(t.creations) > 0 {
 		t.commitCreations()
 	}
@@ -198,16 +209,16 @@ func (t *term) runErasures() {
 	}
 }
 
-func (t *term) acceptReport(report protocol.Report) (isSuperseded bool) {
-	isSuperseded = t.logic.Roster.ObserveReport(t.state.View(), t.getGroupStatus(), report)
+func (t *term) acceptReport(report erasure.Report) (isSuperseded bool) {
+	isSuperseded = t.logic.Members.ObserveReport(t.state.View(), t.getGroupStatus(), report)
 	if command := report.GetCommand(); !isSuperseded && command != nil && t.unlocked != nil {
 		t.propose(command, func(state.Result) {})
 	}
 	return isSuperseded
 }
 
-func (t *term) admitCandidate(candidate protocol.Candidate, reply func(protocol.Admission, error)) {
-	admission, command, err := t.logic.Roster.DecideJoin(t.state.View(), t.getGroupStatus(), candidate)
+func (t *term) admitCandidate(candidate membership.Candidate, reply func(membership.Admission, error)) {
+	admission, command, err := t.logic.Members.DecideJoin(t.state.View(), t.getGroupStatus(), candidate)
 	if command == nil {
 		reply(admission, err)
 		return

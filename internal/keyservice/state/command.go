@@ -26,7 +26,7 @@ type binaryCommand interface {
 // commandTypes is indexed by the encoded kind; append only.
 var commandTypes = []reflect.Type{
 	reflect.TypeFor[Genesis](),
-	reflect.TypeFor[Reincarnate](),
+	reflect.TypeFor[StartIncarnation](),
 	reflect.TypeFor[FinishFenceScan](),
 	reflect.TypeFor[CreateUsers](),
 	reflect.TypeFor[RequestErasures](),

@@ -3,6 +3,7 @@ package state_test
 import (
 	"errors"
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
@@ -11,18 +12,14 @@ import (
 	"github.com/harbornote/shredstore/internal/crypto/keytree/kvtest"
 	"github.com/harbornote/shredstore/internal/crypto/seal"
 	"github.com/harbornote/shredstore/internal/crypto/seal/sealtest"
-	"github.com/harbornote/shredstore/internal/keyservice/protocol"
+	"github.com/harbornote/shredstore/internal/keyservice/erasure"
+	"github.com/harbornote/shredstore/internal/keyservice/lookup"
+	"github.com/harbornote/shredstore/internal/keyservice/membership"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
 
 var startTime = time.Date(2027, time.January, 1, 12, 0, 0, 0, time.UTC)
-
-type stoppedClock struct{}
-
-func (stoppedClock) GetWallTime() time.Time { return startTime }
-
-func (stoppedClock) GetMonotonicTime() time.Duration { return 0 }
 
 // fixture is one replica after genesis, with the root and every seal store.
 type fixture struct {
@@ -30,8 +27,8 @@ type fixture struct {
 	t         testing.TB
 	config    state.Config
 	stores    map[string]*seal.Store
-	unlocked  *protocol.Unlocked
-	sequencer *protocol.Sequencer
+	unlocked  *lookup.Unlocked
+	sequencer *erasure.Sequencer
 }
 
 func newFixture(t testing.TB) *fixture {
@@ -39,11 +36,11 @@ func newFixture(t testing.TB) *fixture {
 	// Two leaves, so that users share them.
 	f.config = state.Config{Store: kvtest.NewStore(t), Tree: keytree.Config{Shape: keytree.Shape{FanoutBits: 1, Depth: 1}}}
 	f.State = testutil.RequireValue(state.Open(f.config))
-	var founding protocol.Founding
+	var bootstrap membership.Bootstrap
 	for _, name := range []string{"a", "b", "c", "d", "e"} {
-		founding.Founders = append(founding.Founders, f.newMember(name))
+		bootstrap.InitialMembers = append(bootstrap.InitialMembers, f.newMember(name))
 	}
-	f.requireAccepted(testutil.RequireValue(founding.BuildFirstCommand(f.State)))
+	f.requireAccepted(testutil.RequireValue(bootstrap.BuildFirstCommand(f.State)))
 	f.reopenState()
 	return f
 }
@@ -54,13 +51,13 @@ func (f *fixture) reopenState() {
 	for _, member := range f.View().Members {
 		shares = append(shares, testutil.RequireValue(f.stores[member.Signer.Name].OpenShare(f.View().SealedRoot)))
 	}
-	f.unlocked = testutil.RequireValue(protocol.Unlock(f.State, shares))
-	f.sequencer = protocol.NewSequencer(f.unlocked, stoppedClock{}, protocol.NewRemovalPacer(stoppedClock{}))
+	f.unlocked = testutil.RequireValue(lookup.Unlock(f.State, shares))
+	f.sequencer = erasure.NewSequencer(f.State, f.unlocked.Keyring())
 }
 
 func (f *fixture) newMember(name string) state.Member {
 	f.stores[name] = testutil.RequireValue(seal.Open(&sealtest.Device{}))
-	return testutil.RequireValue(protocol.NewCandidate(wire.ClusterID{}, wire.NamedAddress{Name: name}, f.stores[name], "")).Member
+	return testutil.RequireValue(membership.NewCandidate(wire.ClusterID{}, wire.NamedAddress{Name: name}, f.stores[name], "")).Member
 }
 
 func (f *fixture) applyCommand(command state.Command) state.Result {
@@ -89,7 +86,7 @@ func (f *fixture) requireRejected(command state.Command, expected error) {
 }
 
 func (f *fixture) buildCreation(userIDs ...string) *state.CreateUsers {
-	return testutil.RequireValue(f.sequencer.BuildCreation(userIDs, f.unlocked.DeriveSubjects(userIDs))).Command
+	return testutil.RequireValue(f.unlocked.BuildCreation(userIDs, f.unlocked.DeriveSubjects(userIDs), startTime)).Command
 }
 
 func (f *fixture) buildErasure(userIDs ...string) *state.RequestErasures {
@@ -99,11 +96,11 @@ func (f *fixture) buildErasure(userIDs ...string) *state.RequestErasures {
 // buildEpoch leaves no epoch in flight, so each one is built on the applied state.
 func (f *fixture) buildEpoch() *state.CommitEpoch {
 	defer f.sequencer.FinishEpoch(false)
-	return testutil.RequireValue(f.sequencer.BuildEpoch(f.View()))
+	return testutil.RequireValue(f.sequencer.BuildEpoch(f.View(), math.MaxUint16))
 }
 
 func (f *fixture) buildCosign(name string) *state.Cosign {
-	member := f.View().FindParticipant(protocol.GetSigningKey(f.stores[name]))
+	member := f.View().FindParticipant(erasure.GetSigningKey(f.stores[name]))
 	cosignature := testutil.RequireValue(f.View().Round.Checkpoint.Cosign(member.Signer, f.stores[name], startTime.Unix()))
 	return &state.Cosign{SigningKey: member.Signer.PublicKey, Cosignature: cosignature}
 }

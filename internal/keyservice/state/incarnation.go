@@ -54,14 +54,14 @@ func (c *Genesis) apply(tx *transaction) (any, error) {
 	return c.Epoch.apply(tx)
 }
 
-// Reincarnate is the first command after a recovery from the key archive.
-type Reincarnate struct {
+// StartIncarnation is the first command after a recovery from the key archive.
+type StartIncarnation struct {
 	Incarnation uint64 `json:"incarnation"`
 	// Addresses are those of the members that took part in the recovery.
 	Addresses []wire.NamedAddress `json:"addresses"`
 }
 
-func (c *Reincarnate) apply(tx *transaction) (any, error) {
+func (c *StartIncarnation) apply(tx *transaction) (any, error) {
 	if tx.next.Incarnation == 0 || c.Incarnation <= tx.next.Incarnation {
 		return nil, fmt.Errorf("incarnation %d cannot follow %d: %w", c.Incarnation, tx.next.Incarnation, wire.ErrStale)
 	}

@@ -12,13 +12,13 @@ import (
 // startEpoch requests the erasure of userID, and leaves its epoch in flight.
 func (f *fixture) startEpoch(userID string) *state.CommitEpoch {
 	f.requireAccepted(f.buildErasure(userID))
-	return testutil.RequireValue(f.sequencer.BuildEpoch(f.View()))
+	return testutil.RequireValue(f.sequencer.BuildEpoch(f.View(), math.MaxUint16))
 }
 
 func (f *fixture) requireEpochNeeded(expected bool) {
 	f.t.Helper()
-	if _, isNeeded := f.sequencer.GetEpochDelay(f.View(), math.MaxUint64); isNeeded != expected {
-		f.t.Fatalf("GetEpochDelay: isNeeded = %t, expected %t", isNeeded, expected)
+	if _, isNeeded := f.sequencer.GetWork(f.View(), math.MaxUint64); isNeeded != expected {
+		f.t.Fatalf("GetWork: isNeeded = %t, expected %t", isNeeded, expected)
 	}
 }
 

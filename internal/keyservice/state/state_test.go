@@ -7,6 +7,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/seal"
+	"github.com/harbornote/shredstore/internal/keyservice/accesskeys"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
@@ -127,7 +128,7 @@ func TestQuotaRestartsOnlyOnALaterDay(t *testing.T) {
 	f := newFixture(t)
 	key := wire.GenerateAccessKey(wire.PermissionErase)
 	key.DailyErasureQuota = 1
-	f.requireAccepted(testutil.RequireValue(f.unlocked.BuildAccessKey(key, startTime)))
+	f.requireAccepted(testutil.RequireValue(accesskeys.BuildCreation(f.unlocked.SubjectKey(), key, startTime)))
 	buildErasure := func(userID string, dayOffset int) state.Command {
 		return testutil.RequireValue(f.unlocked.BuildErasureRequest(key.ID, f.unlocked.DeriveSubjects([]string{userID}), startTime.AddDate(0, 0, dayOffset)))
 	}

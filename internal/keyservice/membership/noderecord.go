@@ -1,4 +1,4 @@
-package protocol
+package membership
 
 import (
 	"errors"
@@ -6,6 +6,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/seal"
+	"github.com/harbornote/shredstore/internal/keyservice/erasure"
 	"github.com/harbornote/shredstore/internal/replication/wal"
 	"github.com/harbornote/shredstore/receipt"
 )
@@ -29,15 +30,15 @@ func (w Witness) IsBehind(recorded Witness) bool {
 type NodeRecord struct {
 	// Directory is the random name of the replica's directory.
 	Directory string `json:"directory"`
-	// Replica is zero until the node has founded or joined the Raft group.
+	// Replica is zero until the node has bootstrapped or joined the Raft group.
 	Replica     wire.ReplicaID    `json:"replica"`
 	Incarnation uint64            `json:"incarnation"`
 	SigningKey  receipt.PublicKey `json:"signing_key"`
 	// Origin is set if Directory was prepared from the key archive.
 	Origin Origin `json:"origin"`
-	// Founding is set if Replica is an initial voter.
-	Founding *Founding           `json:"founding,omitempty"`
-	Peers    []wire.NamedAddress `json:"peers"`
+	// Bootstrap is set if Replica is an initial voter.
+	Bootstrap *Bootstrap          `json:"founding,omitempty"`
+	Peers     []wire.NamedAddress `json:"peers"`
 	// CheckpointSize is at least the checkpoint size of every key in the seal
 	// store, unless this record went back in time.
 	CheckpointSize uint64 `json:"checkpoint_size"`
@@ -63,7 +64,7 @@ func (r *NodeRecord) CheckReplica(store *seal.Store) error {
 		return fmt.Errorf("the data directory holds no replica: %w", wire.ErrNotFound)
 	case r.Defect != "":
 		return errors.New(r.Defect)
-	case r.SigningKey != GetSigningKey(store):
+	case r.SigningKey != erasure.GetSigningKey(store):
 		return fmt.Errorf("the seal store is not the one that this data directory was used with; "+
 			"check its mount, and whether the data directory is a copy: %w", wire.ErrStale)
 	case identity.Incarnation > r.Incarnation:
@@ -83,7 +84,7 @@ func (r *NodeRecord) Admit(admission Admission, directory string, store *seal.St
 		Directory:      directory,
 		Replica:        admission.Replica,
 		Incarnation:    admission.Incarnation,
-		SigningKey:     GetSigningKey(store),
+		SigningKey:     erasure.GetSigningKey(store),
 		Peers:          admission.Peers,
 		CheckpointSize: getCheckpointSize(store),
 		Witnessed:      r.Witnessed,

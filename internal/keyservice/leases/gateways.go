@@ -1,4 +1,6 @@
-package protocol
+// Package leases holds the leader's side of the gateways' leases and their revocation
+// feed, and the lease under which the leader itself releases keys.
+package leases
 
 import (
 	"fmt"
@@ -9,12 +11,13 @@ import (
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
+	"github.com/harbornote/shredstore/internal/keyservice/timing"
 )
 
 const (
-	// LeaseExpiry is when the leader considers a lease over. The margin allows
+	// Expiry is when the leader considers a lease over. The margin allows
 	// for clock rates that differ by 5%.
-	LeaseExpiry = keyapi.LeaseDuration + keyapi.LeaseDuration/20
+	Expiry = keyapi.LeaseDuration + keyapi.LeaseDuration/20
 	// maxFeedPageCount bounds the revocations of one reply.
 	maxFeedPageCount = 1 << 15
 	// maxFeedLagCount is the lag at which a gateway wipes its cache and skips ahead.
@@ -30,15 +33,20 @@ type leaseProgress struct {
 	isExpired        bool
 }
 
-// LeaseTable is what one leader knows about the registered gateways. It is safe
+// Table is what one leader knows about the registered gateways. It is safe
 // for concurrent use.
-type LeaseTable struct {
-	clock  Clock
+type Table struct {
+	clock  timing.Clock
 	mutex  sync.Mutex
 	leases map[state.LeaseID]*leaseProgress
 }
 
-func (t *LeaseTable) getProgress(id state.LeaseID) *leaseProgress {
+// NewTable returns the table of a leader that has just been elected.
+func NewTable(clock timing.Clock) *Table {
+	return &Table{clock: clock, leases: map[state.LeaseID]*leaseProgress{}}
+}
+
+func (t *Table) getProgress(id state.LeaseID) *leaseProgress {
 	if t.leases[id] == nil {
 		t.leases[id] = &leaseProgress{renewedAt: t.clock.GetMonotonicTime()}
 	}
@@ -48,7 +56,7 @@ func (t *LeaseTable) getProgress(id state.LeaseID) *leaseProgress {
 // RenewLease records a request that arrived before the leader confirmed its
 // leadership and read view. It fails with wire.ErrNotFound if the holder must be
 // registered first.
-func (t *LeaseTable) RenewLease(view *state.View, holder state.LeaseHolder, request keyapi.LeaseRequest) error {
+func (t *Table) RenewLease(view *state.View, holder state.LeaseHolder, request keyapi.LeaseRequest) error {
 	if end := view.GetFeedPosition(view.RevocationCount); uint64(request.Confirmed) > end {
 		return fmt.Errorf("gateway confirmed position %d, but the revocation feed ends at %d: %w", request.Confirmed, end, wire.ErrStale)
 	}
@@ -68,21 +76,21 @@ func (t *LeaseTable) RenewLease(view *state.View, holder state.LeaseHolder, requ
 	return nil
 }
 
-// collectLeases returns the feed position that every unexpired lease has
+// CollectLeases returns the feed position that every unexpired lease has
 // confirmed, and the leases that must be dropped.
-func (t *LeaseTable) collectLeases(view *state.View) (confirmed uint64, expired []state.LeaseID) {
+func (t *Table) CollectLeases(view *state.View) (confirmed uint64, expired []state.LeaseID) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	confirmed = math.MaxUint64
 	now := t.clock.GetMonotonicTime()
 	for id, progress := range t.leases {
-		if now-progress.renewedAt > 2*LeaseExpiry {
+		if now-progress.renewedAt > 2*Expiry {
 			delete(t.leases, id)
 		}
 	}
 	for _, lease := range view.Leases {
 		progress := t.getProgress(lease.ID)
-		if progress.isExpired = now-progress.renewedAt > LeaseExpiry; progress.isExpired {
+		if progress.isExpired = now-progress.renewedAt > Expiry; progress.isExpired {
 			expired = append(expired, lease.ID)
 		} else {
 			confirmed = min(confirmed, progress.confirmed)
@@ -92,7 +100,7 @@ func (t *LeaseTable) collectLeases(view *state.View) (confirmed uint64, expired 
 }
 
 // HasAccessKeyVersion reports whether every registered gateway has confirmed version.
-func (t *LeaseTable) HasAccessKeyVersion(view *state.View, version uint64) bool {
+func (t *Table) HasAccessKeyVersion(view *state.View, version uint64) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, lease := range view.Leases {
@@ -121,26 +129,22 @@ func ReadFeed(current *state.State, view *state.View, after keyapi.Position) (ke
 	return keyapi.ErasedPage{StorageIDs: revoked, Next: keyapi.Position(next)}, err
 }
 
-// HasLeaseUpdate reports whether view holds anything that the sender of request lacks.
-func HasLeaseUpdate(view *state.View, request keyapi.LeaseRequest) bool {
+// HasUpdate reports whether view holds anything that the sender of request lacks.
+func HasUpdate(view *state.View, request keyapi.LeaseRequest) bool {
 	return uint64(request.Confirmed) != view.GetFeedPosition(view.RevocationCount) || request.AccessKeyVersion != view.AccessKeyVersion
 }
 
-// BuildLeaseReply answers a request that RenewLease has accepted.
-func (u *Unlocked) BuildLeaseReply(request keyapi.LeaseRequest) (reply keyapi.LeaseReply, err error) {
-	view := u.state.View()
+// BuildReply answers a request that RenewLease has accepted, except for the access keys.
+func BuildReply(current *state.State, view *state.View, request keyapi.LeaseRequest) (reply keyapi.LeaseReply, err error) {
 	end := keyapi.Position(view.GetFeedPosition(view.RevocationCount))
 	reply = keyapi.LeaseReply{Reset: true, Position: end, AccessKeyVersion: view.AccessKeyVersion}
 	if offset, isValid := getFeedOffset(view, request.Confirmed); isValid && view.RevocationCount-offset <= maxFeedLagCount {
-		page, err := ReadFeed(u.state, view, request.Confirmed)
+		page, err := ReadFeed(current, view, request.Confirmed)
 		if err != nil {
 			return reply, err
 		}
 		reply.Reset, reply.Revoked, reply.Position = false, page.StorageIDs, page.Next
 	}
 	reply.Granted = reply.Position == end
-	if request.AccessKeyVersion != view.AccessKeyVersion {
-		reply.AccessKeys, err = u.UnwrapAccessKeys(view)
-	}
-	return reply, err
+	return reply, nil
 }

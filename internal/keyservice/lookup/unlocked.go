@@ -1,8 +1,8 @@
-package protocol
+// Package lookup creates, finds and lists users in a state whose root is open.
+package lookup
 
 import (
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/keyapi"
@@ -11,13 +11,6 @@ import (
 	"github.com/harbornote/shredstore/internal/crypto/keytree"
 	"github.com/harbornote/shredstore/internal/crypto/seal"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
-)
-
-const (
-	accessKeyCipherLabel = "shredstore access key secret v1"
-	accessKeyDigestLabel = "shredstore access key digest v1"
-	// maxAccessKeyFieldBytes bounds the ID, the secret and the description.
-	maxAccessKeyFieldBytes = 256
 )
 
 // Unlocked is a state together with its root. Only the leader has one. It is
@@ -43,6 +36,12 @@ func Unlock(current *state.State, shares []seal.Share) (*Unlocked, error) {
 	subjectKey, err := keyring.CloneSubjectKey()
 	return &Unlocked{state: current, keyring: keyring, subjectKey: subjectKey}, err
 }
+
+// Keyring returns the open key tree.
+func (u *Unlocked) Keyring() *keytree.Keyring { return u.keyring }
+
+// SubjectKey returns the permanent key of the cluster, which u continues to own.
+func (u *Unlocked) SubjectKey() keymem.SubjectKey { return u.subjectKey }
 
 // WipeTreeKeys wipes the root and the node keys. Concurrent and later calls that
 // need them fail with keytree.ErrLocked.
@@ -133,38 +132,4 @@ func (u *Unlocked) FindSubjects(storageIDs map[wire.StorageID]bool) ([]wire.Subj
 		return err
 	})
 	return subjects, err
-}
-
-// BuildAccessKey returns the command that stores key with its secret wrapped.
-func (u *Unlocked) BuildAccessKey(key wire.AccessKey, now time.Time) (*state.CreateAccessKey, error) {
-	if key.ID == "" || key.Secret == "" || key.Permissions == 0 || key.Permissions&^wire.AllPermissions != 0 ||
-		max(len(key.ID), len(key.Secret), len(key.Description)) > maxAccessKeyFieldBytes {
-		return nil, fmt.Errorf("access key needs an ID, a secret, known permissions and fields of at most %d bytes: %w",
-			maxAccessKeyFieldBytes, wire.ErrInvalid)
-	}
-	cipher := u.subjectKey.DeriveCipher(accessKeyCipherLabel)
-	defer cipher.Destroy()
-	nonce, digest := keymem.GenerateNonce(), u.subjectKey.Sum(accessKeyDigestLabel, []byte(key.Secret))
-	wrapped := cipher.Seal(nonce[:], nonce[:], []byte(key.Secret), []byte(key.ID))
-	key.Secret = ""
-	return &state.CreateAccessKey{AccessKey: state.AccessKey{
-		Key: key, WrappedSecret: wrapped, SecretDigest: digest[:], CreatedAtMillis: now.UnixMilli(),
-	}}, nil
-}
-
-// UnwrapAccessKeys returns the access keys of view with their secrets.
-func (u *Unlocked) UnwrapAccessKeys(view *state.View) ([]wire.AccessKey, error) {
-	cipher := u.subjectKey.DeriveCipher(accessKeyCipherLabel)
-	defer cipher.Destroy()
-	keys := make([]wire.AccessKey, len(view.AccessKeys))
-	for index, stored := range view.AccessKeys {
-		nonce, ciphertext := stored.WrappedSecret[:keymem.NonceSize], stored.WrappedSecret[keymem.NonceSize:]
-		secret, err := cipher.Open(nil, nonce, ciphertext, []byte(stored.Key.ID))
-		if err != nil {
-			return nil, fmt.Errorf("unwrap access key %s: %w", stored.Key.ID, err)
-		}
-		keys[index] = stored.Key
-		keys[index].Secret = string(secret)
-	}
-	return keys, nil
 }

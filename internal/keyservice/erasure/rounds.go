@@ -1,4 +1,4 @@
-package protocol
+package erasure
 
 import (
 	"slices"
@@ -7,10 +7,18 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/crypto/seal"
+	"github.com/harbornote/shredstore/internal/keyservice/pending"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
+	"github.com/harbornote/shredstore/internal/keyservice/timing"
 )
 
 const (
+	// OverdueTimeout is the age of an erasure request at which the waits for its
+	// fence and for the key archive end.
+	OverdueTimeout = 12 * time.Hour
+	// minOverdueWait is how long the current leader must itself have waited. A
+	// request also ages during an outage of the key service, or by a clock step.
+	minOverdueWait = 30 * time.Second
 	// lateCosignatureTimeout is the wait for the other members once a majority
 	// has cosigned.
 	lateCosignatureTimeout = 200 * time.Millisecond
@@ -22,8 +30,10 @@ const (
 // LeaderConfig configures a Leader.
 type LeaderConfig struct {
 	State          *state.State
-	Clock          Clock
+	Clock          timing.Clock
 	PartitionCount int
+	// IsReachable reports whether member has recently reported to this leader.
+	IsReachable func(member *state.Member) bool
 	// RoundInterval overrides the longest seal.RoundInterval of any member.
 	RoundInterval time.Duration
 }
@@ -32,10 +42,7 @@ type LeaderConfig struct {
 // from committed state alone. One goroutine at a time may call Step; all other
 // methods are safe concurrently with it.
 type Leader struct {
-	LeaderLease *LeaderLease
-	Leases      *LeaseTable
-	Erasures    *ErasureTracker
-	Roster      *Roster
+	Erasures *Tracker
 
 	config           LeaderConfig
 	archivedSequence atomic.Uint64
@@ -52,11 +59,8 @@ type Leader struct {
 // applied every entry of earlier terms.
 func NewLeader(config LeaderConfig) *Leader {
 	return &Leader{
-		LeaderLease: newLeaderLease(config.Clock),
-		Leases:      &LeaseTable{clock: config.Clock, leases: map[state.LeaseID]*leaseProgress{}},
-		Erasures:    &ErasureTracker{state: config.State, clock: config.Clock, fences: newFenceQueue(config.PartitionCount)},
-		Roster:      newRoster(config.Clock),
-		config:      config,
+		Erasures: &Tracker{state: config.State, clock: config.Clock, fences: pending.NewFenceQueue(config.PartitionCount)},
+		config:   config,
 	}
 }
 
@@ -78,20 +82,12 @@ func (l *Leader) GetReleasedSequence() uint64 {
 	return min(l.GetArchivedSequence(), current)
 }
 
-// Step returns the commands to propose now, once the root is open. Before the
-// next call, the caller must see each of them applied or rejected, repeating
-// proposals if needed.
-func (l *Leader) Step() ([]state.Command, error) {
-	if l.LeaderLease.GetPredecessorDelay() > 0 {
-		return nil, nil
-	}
-	view := l.config.State.View()
+// Step returns the commands to propose now, once the root is open and the leases of
+// earlier leaders are over. confirmed is the feed position that every gateway of view has
+// confirmed. Before the next call, the caller must see each command applied or rejected.
+func (l *Leader) Step(view *state.View, confirmed uint64) ([]state.Command, error) {
 	l.observeArchive(view)
-	confirmed, expired := l.Leases.collectLeases(view)
 	commands, err := l.Erasures.step(view, confirmed)
-	if len(expired) > 0 {
-		commands = append(commands, &state.DropLeases{IDs: expired})
-	}
 	if l.shouldCloseRound(view) {
 		commands = append(commands, &state.CloseRound{Size: view.Round.Checkpoint.Size})
 	}
@@ -118,7 +114,7 @@ func (l *Leader) shouldCloseRound(view *state.View) bool {
 		l.majoritySize, l.majorityAt = view.Round.Checkpoint.Size, now
 	}
 	isAwaited := func(member *state.Member) bool {
-		return view.AwaitsCosignature(member) && l.Roster.GetHealth(member).IsReachable
+		return view.AwaitsCosignature(member) && l.config.IsReachable(member)
 	}
 	return now-l.majorityAt >= lateCosignatureTimeout || !slices.ContainsFunc(view.ListParticipants(), isAwaited)
 }
@@ -131,7 +127,7 @@ func (l *Leader) shouldOpenRound(view *state.View) bool {
 		return true
 	}
 	// A wall clock that went back by more than the interval does not stop rounds.
-	if view.Round.OpenedAtMillis != 0 && getAge(l.config.Clock, view.Round.OpenedAtMillis).Abs() < l.getRoundInterval(view) {
+	if view.Round.OpenedAtMillis != 0 && timing.GetAge(l.config.Clock, view.Round.OpenedAtMillis).Abs() < l.getRoundInterval(view) {
 		return false
 	}
 	age, _ := l.DescribeOldestErasure()
@@ -157,7 +153,7 @@ func (l *Leader) DescribeOldestErasure() (age time.Duration, blocker string) {
 	if unsealedMillis := view.OldestUnsealedMillis(); unsealedMillis != 0 && (oldestMillis == 0 || unsealedMillis < oldestMillis) {
 		oldestMillis, blocker = unsealedMillis, l.describeRoundBlocker(view)
 	}
-	return getAge(l.config.Clock, oldestMillis), blocker
+	return timing.GetAge(l.config.Clock, oldestMillis), blocker
 }
 
 func (l *Leader) describeRoundBlocker(view *state.View) string {

@@ -1,4 +1,6 @@
-package protocol
+// Package membership decides who is a key node: how a cluster starts, whether a starting
+// node may use its data directory and seal store, and when a member is replaced.
+package membership
 
 import (
 	"slices"
@@ -6,15 +8,13 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/keyservice/erasure"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
+	"github.com/harbornote/shredstore/internal/keyservice/timing"
 	"github.com/harbornote/shredstore/receipt"
 )
 
-const (
-	// ReportInterval is the longest time between the reports of a member.
-	ReportInterval = 500 * time.Millisecond
-	reportTimeout  = 4 * ReportInterval
-)
+const reportTimeout = 4 * erasure.ReportInterval
 
 // GroupStatus is what the leader knows beyond its state.
 type GroupStatus struct {
@@ -51,14 +51,14 @@ type Health struct {
 }
 
 type receivedReport struct {
-	Report
+	erasure.Report
 	receivedAt time.Duration
 }
 
-// Roster holds the members' recent reports and decides who may join. It is safe
+// Tracker holds the members' recent reports and decides who may join. It is safe
 // for concurrent use.
-type Roster struct {
-	clock   Clock
+type Tracker struct {
+	clock   timing.Clock
 	mutex   sync.Mutex
 	reports map[wire.ReplicaID]receivedReport
 	// candidates is keyed by name.
@@ -66,19 +66,20 @@ type Roster struct {
 	relocationDeadlines map[wire.ReplicaID]time.Duration
 }
 
-func newRoster(clock Clock) *Roster {
-	return &Roster{
+// NewTracker returns the tracker of a leader that has just been elected.
+func NewTracker(clock timing.Clock) *Tracker {
+	return &Tracker{
 		clock: clock, reports: map[wire.ReplicaID]receivedReport{},
 		candidates: map[string]waitingCandidate{}, relocationDeadlines: map[wire.ReplicaID]time.Duration{},
 	}
 }
 
 // GetHealth returns what member last reported, if it did so recently.
-func (r *Roster) GetHealth(member *state.Member) Health {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	report, found := r.reports[member.Replica]
-	if !found || r.clock.GetMonotonicTime()-report.receivedAt > reportTimeout {
+func (t *Tracker) GetHealth(member *state.Member) Health {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	report, found := t.reports[member.Replica]
+	if !found || t.clock.GetMonotonicTime()-report.receivedAt > reportTimeout {
 		return Health{}
 	}
 	shareKeyIndex := slices.Index(report.KeyIDs, member.ShareKeyID)
@@ -92,9 +93,9 @@ func (r *Roster) GetHealth(member *state.Member) Health {
 	}
 }
 
-func (r *Roster) countOtherMembers(view *state.View, excluded *state.Member, isCounted func(Health) bool) (count int) {
+func (t *Tracker) countOtherMembers(view *state.View, excluded *state.Member, isCounted func(Health) bool) (count int) {
 	for index := range view.Members {
-		if member := &view.Members[index]; member != excluded && isCounted(r.GetHealth(member)) {
+		if member := &view.Members[index]; member != excluded && isCounted(t.GetHealth(member)) {
 			count++
 		}
 	}
@@ -104,7 +105,7 @@ func (r *Roster) countOtherMembers(view *state.View, excluded *state.Member, isC
 // ObserveReport records a report that arrived before the leader confirmed its
 // leadership and read view. It returns true if the sender must stop its replica
 // and ask to join.
-func (r *Roster) ObserveReport(view *state.View, group GroupStatus, report Report) (isSuperseded bool) {
+func (t *Tracker) ObserveReport(view *state.View, group GroupStatus, report erasure.Report) (isSuperseded bool) {
 	member := view.FindParticipant(report.SigningKey)
 	if member == nil {
 		// A replaced member votes until its removal, which may need its vote. If its node
@@ -116,11 +117,11 @@ func (r *Roster) ObserveReport(view *state.View, group GroupStatus, report Repor
 	if member.Replica != report.Replica {
 		return group.IsRootOpen || member.Replica.Generation() > report.Replica.Generation()
 	}
-	r.mutex.Lock()
-	r.reports[report.Replica] = receivedReport{Report: report, receivedAt: r.clock.GetMonotonicTime()}
-	r.mutex.Unlock()
+	t.mutex.Lock()
+	t.reports[report.Replica] = receivedReport{Report: report, receivedAt: t.clock.GetMonotonicTime()}
+	t.mutex.Unlock()
 	lacksKey := !slices.Contains(report.KeyIDs, member.SealKeyID) && !view.IsOutgoing(member)
-	return lacksKey && r.checkReplaceable(view, group, member) == nil
+	return lacksKey && t.checkReplaceable(view, group, member) == nil
 }
 
 // PlanMembership returns the Raft membership to move to from the current voters.

@@ -1,8 +1,7 @@
-package protocol
+package erasure
 
 import (
 	"slices"
-	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
@@ -11,18 +10,21 @@ import (
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 )
 
-const (
-	// epochInterval is the time for which removals accumulate into one batch.
-	epochInterval = 100 * time.Millisecond
-	// minEpochInterval applies to unused seal keys. It lets the members'
-	// publications of one round share an epoch.
-	minEpochInterval = 15 * time.Millisecond
-	// maxEpochBytes is small because lookups wait while an entry is sent and applied.
-	maxEpochBytes = 512 << 10
-	// maxInFlightEpochCount allows 10,000 removals/s among 40 million users if a
-	// commit takes 120 ms. See journal/removal-cost.md.
-	maxInFlightEpochCount = 6
-)
+// Sequencer builds the epochs of one leadership term. Several may be in flight, but the
+// caller creates users only while none is. It is not safe for concurrent use.
+type Sequencer struct {
+	state   *state.State
+	keyring *keytree.Keyring
+	// inFlight holds the epochs that await FinishEpoch, oldest first.
+	inFlight []builtEpoch
+	// hasFailed means that a predecessor of inFlight failed, so all of them will.
+	hasFailed bool
+}
+
+// NewSequencer returns a sequencer for the state that keyring opens.
+func NewSequencer(current *state.State, keyring *keytree.Keyring) *Sequencer {
+	return &Sequencer{state: current, keyring: keyring}
+}
 
 type builtEpoch struct {
 	*state.CommitEpoch
@@ -51,54 +53,42 @@ func (b epochBase) hasUnusedSealKey(member state.Member) bool {
 	return member.HasUnusedSealKey() && !slices.ContainsFunc(b.inFlightShares, usesKey)
 }
 
-func (s *Sequencer) getRemovalLimit(view *state.View) uint64 {
-	_, pacedLimit := s.pacer.getAllowance()
-	return min(pacedLimit, uint64(max(1, maxEpochBytes/s.unlocked.state.Tree().Shape().EstimateRemovalBytes(view.UserCount))))
+// EpochWork is what the next epoch would do.
+type EpochWork struct {
+	RemovalCount uint64
+	// HasUnusedKey means that a member has published a seal key that no epoch uses.
+	HasUnusedKey bool
+	// IsBlocked forbids an epoch until the key archive has advanced.
+	IsBlocked bool
 }
 
-// GetEpochDelay returns the time until the next epoch is due, or false if none is
-// needed or it must wait for FinishEpoch. view must be read after the outcome of
-// every finished command. releasedSequence is Leader.GetReleasedSequence.
-func (s *Sequencer) GetEpochDelay(view *state.View, releasedSequence uint64) (delay time.Duration, isNeeded bool) {
-	base, now := s.getBase(view), s.clock.GetMonotonicTime()
-	removalCount := view.RequestCount - base.removedCount
-	hasUnusedKey := slices.ContainsFunc(view.Members, base.hasUnusedSealKey)
-	if (removalCount == 0 && !hasUnusedKey) || s.hasFailed || len(s.inFlight) == maxInFlightEpochCount {
-		return 0, false
-	}
-	if view.Replacement != nil && view.Replacement.Sequence > releasedSequence {
+// GetWork returns false if no epoch is needed or it must wait for FinishEpoch. view must be
+// read after the outcome of every finished command. releasedSequence is Leader.GetReleasedSequence.
+func (s *Sequencer) GetWork(view *state.View, releasedSequence uint64) (work EpochWork, isNeeded bool) {
+	base := s.getBase(view)
+	work = EpochWork{
+		RemovalCount: view.RequestCount - base.removedCount,
+		HasUnusedKey: slices.ContainsFunc(view.Members, base.hasUnusedSealKey),
 		// A recovery that forgot the incoming member would not count its share.
-		return minEpochInterval, true
+		IsBlocked: view.Replacement != nil && view.Replacement.Sequence > releasedSequence,
 	}
-	if !s.hasWork {
-		s.hasWork, s.dueSince = true, now
-	}
-	interval := epochInterval
-	if removalCount >= s.getRemovalLimit(view) {
-		interval = 0
-	} else if hasUnusedKey {
-		interval = minEpochInterval
-	}
-	nextEpochAt, _ := s.pacer.getAllowance()
-	return max(0, s.dueSince+interval-now, nextEpochAt-now), true
+	return work, (work.RemovalCount > 0 || work.HasUnusedKey) && !s.hasFailed
 }
 
-// BuildEpoch returns an epoch with a fresh root, without the users of the oldest
-// erasure requests. view is the one for which GetEpochDelay returned zero. The
+// BuildEpoch returns an epoch with a fresh root, without the users of at most removalLimit
+// of the oldest erasure requests. view is one for which GetWork found unblocked work. The
 // caller must propose epochs in order, and call FinishEpoch for each.
 //
 // The shares are encrypted to the committed seal keys of view, and the tree
 // descends from that of view. So the root reaches no user whose removal precedes
 // the checkpoint of one of those keys, whichever of the epochs in flight commit.
-func (s *Sequencer) BuildEpoch(view *state.View) (*state.CommitEpoch, error) {
-	s.hasWork = false
+func (s *Sequencer) BuildEpoch(view *state.View, removalLimit uint64) (*state.CommitEpoch, error) {
 	base := s.getBase(view)
-	subjects, err := s.listSubjects(base.removedCount, min(view.RequestCount-base.removedCount, s.getRemovalLimit(view)))
+	subjects, err := s.listSubjects(base.removedCount, min(view.RequestCount-base.removedCount, removalLimit))
 	if err != nil {
 		return nil, err
 	}
-	s.pacer.recordEpoch(len(subjects))
-	root, sealedRoot, err := generateRoot(s.unlocked.state.Cluster(), view.Members)
+	root, sealedRoot, err := GenerateRoot(s.state.Cluster(), view.Members)
 	if err != nil {
 		return nil, err
 	}
@@ -107,7 +97,7 @@ func (s *Sequencer) BuildEpoch(view *state.View) (*state.CommitEpoch, error) {
 	for index, predecessor := range s.inFlight {
 		predecessors[index] = predecessor.Update
 	}
-	update, err := s.unlocked.keyring.BuildRemoval(subjects, root, predecessors...)
+	update, err := s.keyring.BuildRemoval(subjects, root, predecessors...)
 	if err != nil {
 		return nil, err
 	}
@@ -123,7 +113,7 @@ func (s *Sequencer) FinishEpoch(isAccepted bool) {
 }
 
 func (s *Sequencer) listSubjects(firstSequence, count uint64) ([]wire.Subject, error) {
-	erasures, err := s.unlocked.state.ListPending(firstSequence, int(count))
+	erasures, err := s.state.ListPending(firstSequence, int(count))
 	subjects := make([]wire.Subject, len(erasures))
 	for index, erasure := range erasures {
 		subjects[index] = erasure.Subject
@@ -131,8 +121,8 @@ func (s *Sequencer) listSubjects(firstSequence, count uint64) ([]wire.Subject, e
 	return subjects, err
 }
 
-// generateRoot gives every member a share, whether or not it is reachable.
-func generateRoot(cluster wire.ClusterID, members []state.Member) (keymem.Key, *seal.SealedRoot, error) {
+// GenerateRoot gives every member a share, whether or not it is reachable.
+func GenerateRoot(cluster wire.ClusterID, members []state.Member) (keymem.Key, *seal.SealedRoot, error) {
 	recipients := make([]seal.Recipient, len(members))
 	for index, member := range members {
 		recipients[index] = seal.Recipient{Member: member.Node, PublicKey: member.SealKey}

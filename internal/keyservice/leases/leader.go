@@ -1,4 +1,4 @@
-package protocol
+package leases
 
 import (
 	"slices"
@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/keyservice/timing"
 )
 
 const (
@@ -15,8 +16,8 @@ const (
 	// leaderLeaseExpiry is when a new leader considers its predecessors' leases
 	// over. The margin allows for clock rates that differ by 5%.
 	leaderLeaseExpiry = LeaderLeaseDuration + LeaderLeaseDuration/20
-	// leaderLeaseRenewalInterval spaces the renewals while lookups arrive.
-	leaderLeaseRenewalInterval = 50 * time.Millisecond
+	// LeaderRenewalInterval spaces the renewals while lookups arrive.
+	LeaderRenewalInterval = 50 * time.Millisecond
 )
 
 // LeaderLease lets one leader release keys without a round trip to its followers.
@@ -27,7 +28,7 @@ const (
 // do not depend on it: a key from a stale leader carries a stale feed position, from
 // which the gateway checks the revocations. It is safe for concurrent use.
 type LeaderLease struct {
-	clock     Clock
+	clock     timing.Clock
 	electedAt time.Duration
 
 	mutex         sync.Mutex
@@ -36,7 +37,8 @@ type LeaderLease struct {
 	expiries map[wire.ReplicaID]time.Duration
 }
 
-func newLeaderLease(clock Clock) *LeaderLease {
+// NewLeaderLease returns the lease of a leader that has just been elected.
+func NewLeaderLease(clock timing.Clock) *LeaderLease {
 	return &LeaderLease{clock: clock, electedAt: clock.GetMonotonicTime(), expiries: map[wire.ReplicaID]time.Duration{}}
 }
 
@@ -49,7 +51,7 @@ func (l *LeaderLease) StartRenewal() (recordConfirmation func(voter wire.Replica
 	if startedAt < l.nextRenewalAt {
 		return nil
 	}
-	l.nextRenewalAt = startedAt + leaderLeaseRenewalInterval
+	l.nextRenewalAt = startedAt + LeaderRenewalInterval
 	return func(voter wire.ReplicaID) {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()

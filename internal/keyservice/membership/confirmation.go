@@ -1,4 +1,4 @@
-package protocol
+package membership
 
 import (
 	"fmt"
@@ -25,14 +25,14 @@ type waitingCandidate struct {
 
 // checkAutomaticReplacement returns why candidate may replace outgoing, the member
 // of its own name, only with an administrator's confirmation, or nil.
-func (r *Roster) checkAutomaticReplacement(view *state.View, candidate Candidate, outgoing *state.Member) error {
+func (t *Tracker) checkAutomaticReplacement(view *state.View, candidate Candidate, outgoing *state.Member) error {
 	if candidate.RecordedKey == outgoing.Signer.PublicKey {
 		return fmt.Errorf("key node %s has its data directory, but its seal store is missing or lacks its key", outgoing.Signer.Name)
 	}
 	if view.Version < wire.ClusterVersion2 {
 		return fmt.Errorf("key node %s lacks its seal store during an upgrade", outgoing.Signer.Name)
 	}
-	count := r.countOtherMembers(view, outgoing, func(health Health) bool { return health.HasShare })
+	count := t.countOtherMembers(view, outgoing, func(health Health) bool { return health.HasShare })
 	if count < view.Majority() && !outgoing.IsUnconfirmed {
 		return fmt.Errorf("key node %s lacks its seal store, and %d other confirmed stores are available, expected %d",
 			outgoing.Signer.Name, count, view.Majority())
@@ -42,13 +42,13 @@ func (r *Roster) checkAutomaticReplacement(view *state.View, candidate Candidate
 
 // awaitConfirmation returns an error while obstacle is not nil and no administrator
 // has confirmed candidate.
-func (r *Roster) awaitConfirmation(candidate Candidate, obstacle error) (isConfirmed bool, _ error) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
+func (t *Tracker) awaitConfirmation(candidate Candidate, obstacle error) (isConfirmed bool, _ error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	name, joinID := candidate.Member.Signer.Name, candidate.Member.JoinID
-	previous := r.candidates[name]
+	previous := t.candidates[name]
 	isConfirmed = previous.joinID == joinID && previous.isConfirmed
-	r.candidates[name] = waitingCandidate{joinID: joinID, receivedAt: r.clock.GetMonotonicTime(), reason: obstacle, isConfirmed: isConfirmed}
+	t.candidates[name] = waitingCandidate{joinID: joinID, receivedAt: t.clock.GetMonotonicTime(), reason: obstacle, isConfirmed: isConfirmed}
 	if obstacle == nil || isConfirmed {
 		return isConfirmed, nil
 	}
@@ -57,12 +57,12 @@ func (r *Roster) awaitConfirmation(candidate Candidate, obstacle error) (isConfi
 }
 
 // ListWaitingNodes returns the nodes that wait for an administrator.
-func (r *Roster) ListWaitingNodes() (nodes []keyapi.WaitingNode) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	for _, name := range slices.Sorted(maps.Keys(r.candidates)) {
-		candidate := r.candidates[name]
-		if candidate.reason != nil && !candidate.isConfirmed && r.clock.GetMonotonicTime()-candidate.receivedAt <= candidateTimeout {
+func (t *Tracker) ListWaitingNodes() (nodes []keyapi.WaitingNode) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, name := range slices.Sorted(maps.Keys(t.candidates)) {
+		candidate := t.candidates[name]
+		if candidate.reason != nil && !candidate.isConfirmed && t.clock.GetMonotonicTime()-candidate.receivedAt <= candidateTimeout {
 			nodes = append(nodes, keyapi.WaitingNode{Name: name, Reason: candidate.reason.Error()})
 		}
 	}
@@ -73,24 +73,24 @@ func (r *Roster) ListWaitingNodes() (nodes []keyapi.WaitingNode) {
 // requestedAt. The caller repeats the call after proposing a returned command, and
 // after wire.ErrUnavailable. A call that returns neither has seen the node's confirmed
 // store hold its share.
-func (r *Roster) ConfirmNode(view *state.View, name string, requestedAt time.Duration) (state.Command, error) {
+func (t *Tracker) ConfirmNode(view *state.View, name string, requestedAt time.Duration) (state.Command, error) {
 	member := view.FindMemberByName(name)
 	if member == nil {
 		return nil, fmt.Errorf("key node %q is not a member: %w", name, wire.ErrNotFound)
 	}
-	health := r.GetHealth(member)
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	candidate, isWaiting := r.candidates[name]
-	switch report, hasReported := r.reports[member.Replica]; {
+	health := t.GetHealth(member)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	candidate, isWaiting := t.candidates[name]
+	switch report, hasReported := t.reports[member.Replica]; {
 	case isWaiting && candidate.receivedAt >= requestedAt:
 		candidate.isConfirmed = true
-		r.candidates[name] = candidate
+		t.candidates[name] = candidate
 		return nil, fmt.Errorf("key node %s is confirmed, and its log says what its replacement waits for: %w", name, wire.ErrUnavailable)
 	case !hasReported || report.receivedAt < requestedAt:
 		return nil, fmt.Errorf("key node %s has not contacted the leader; start it: %w", name, wire.ErrUnavailable)
 	case report.HasStoreFailure:
-		r.relocationDeadlines[member.Replica] = r.clock.GetMonotonicTime() + reportTimeout
+		t.relocationDeadlines[member.Replica] = t.clock.GetMonotonicTime() + reportTimeout
 		return nil, fmt.Errorf("key node %s is %w: %s", name, wire.ErrUnavailable, report.Problem)
 	case !health.HasStoredShare || view.IsIncoming(member):
 		return nil, fmt.Errorf("key node %s has no approved share yet: %w", name, wire.ErrUnavailable)
@@ -102,11 +102,11 @@ func (r *Roster) ConfirmNode(view *state.View, name string, requestedAt time.Dur
 
 // TakeRelocation reports whether an administrator has just allowed replica to move
 // its seal store to another medium.
-func (r *Roster) TakeRelocation(replica wire.ReplicaID) bool {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	defer delete(r.relocationDeadlines, replica)
-	return r.clock.GetMonotonicTime() < r.relocationDeadlines[replica]
+func (t *Tracker) TakeRelocation(replica wire.ReplicaID) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	defer delete(t.relocationDeadlines, replica)
+	return t.clock.GetMonotonicTime() < t.relocationDeadlines[replica]
 }
 
 // BuildDestructionRecord returns the command that records an administrator's statement

@@ -1,4 +1,4 @@
-package protocol
+package erasure
 
 import (
 	"cmp"
@@ -8,12 +8,13 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/keyservice/leases"
+	"github.com/harbornote/shredstore/internal/keyservice/pending"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
+	"github.com/harbornote/shredstore/internal/keyservice/timing"
 )
 
 const (
-	// maxStepErasureCount bounds the erasures that one step loads or logs.
-	maxStepErasureCount = 8192
 	// maxWaitingErasureCount bounds the loaded erasures that are not yet removed
 	// and revoked. The others stay on disk. It covers a wave of 6,667/s for the
 	// duration of two leases.
@@ -29,11 +30,11 @@ type waitingErasure struct {
 	isFenced bool
 }
 
-// ErasureTracker follows each request until its removal is logged. Its memory and
+// Tracker follows each request until its removal is logged. Its memory and
 // the cost of a step are bounded, whatever the backlog. It is safe for concurrent use.
-type ErasureTracker struct {
+type Tracker struct {
 	state *state.State
-	clock Clock
+	clock timing.Clock
 
 	mutex        sync.Mutex
 	nextSequence uint64
@@ -41,58 +42,42 @@ type ErasureTracker struct {
 	waiting []waitingErasure
 	// ready holds the sequences whose removals can be logged.
 	ready    []uint64
-	fences   fenceQueue
-	unfenced unfencedCursor
-}
-
-// listPendingRange returns at most limit pending erasures from firstSequence up to
-// endSequence, and the sequence at which to continue.
-func listPendingRange(current *state.State, firstSequence, endSequence uint64, limit int) (_ []state.PendingErasure, nextSequence uint64, _ error) {
-	if firstSequence >= endSequence {
-		return nil, firstSequence, nil
-	}
-	erasures, err := current.ListPending(firstSequence, int(min(endSequence-firstSequence, uint64(limit))))
-	if err != nil {
-		return nil, firstSequence, err
-	}
-	erasures = slices.DeleteFunc(erasures, func(erasure state.PendingErasure) bool { return erasure.Sequence >= endSequence })
-	if len(erasures) == limit {
-		endSequence = erasures[limit-1].Sequence + 1
-	}
-	return erasures, endSequence, nil
+	fences   pending.FenceQueue
+	unfenced pending.UnfencedCursor
 }
 
 // step returns the commands that log removals. confirmed is the feed position
 // that every lease of view has confirmed.
-func (t *ErasureTracker) step(view *state.View, confirmed uint64) (commands []state.Command, err error) {
+func (t *Tracker) step(view *state.View, confirmed uint64) (commands []state.Command, err error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	firstWaitingSequence := t.nextSequence
 	if len(t.waiting) > 0 {
 		firstWaitingSequence = t.waiting[0].sequence
 	}
-	overdue, err := t.unfenced.takeOverdue(t.state, t.clock, firstWaitingSequence)
+	overdue, err := t.unfenced.TakeOverdue(t.state,
+		t.clock.GetMonotonicTime()-minOverdueWait, t.clock.GetWallTime().Add(-OverdueTimeout), firstWaitingSequence)
 	if len(overdue) > 0 {
 		commands = append(commands, &state.LogRemovals{Sequences: overdue, IsUnfenced: true})
 	}
 	err = errors.Join(err, t.loadErasures(view))
-	err = errors.Join(err, t.fences.reloadOverflow(t.state, t.nextSequence))
+	err = errors.Join(err, t.fences.ReloadOverflow(t.state, t.nextSequence))
 	t.releaseWaiting(view, confirmed)
-	if count := min(len(t.ready), maxStepErasureCount); count > 0 {
+	if count := min(len(t.ready), pending.MaxPageCount); count > 0 {
 		commands = append(commands, &state.LogRemovals{Sequences: t.ready[:count:count]})
 		t.ready = t.ready[count:]
 	}
 	return commands, err
 }
 
-func (t *ErasureTracker) loadErasures(view *state.View) error {
+func (t *Tracker) loadErasures(view *state.View) error {
 	if t.nextSequence >= view.RequestCount || len(t.waiting)+len(t.ready) >= maxWaitingErasureCount {
 		return nil
 	}
-	loaded, nextSequence, err := listPendingRange(t.state, t.nextSequence, view.RequestCount, maxStepErasureCount)
+	loaded, nextSequence, err := pending.ListRange(t.state, t.nextSequence, view.RequestCount, pending.MaxPageCount)
 	now := t.clock.GetMonotonicTime()
 	for _, erasure := range loaded {
-		t.fences.addErasure(erasure, queueComplete)
+		t.fences.AddErasure(erasure)
 		if erasure.RemovalIndex == 0 || !erasure.Existed() {
 			t.waiting = append(t.waiting, waitingErasure{
 				sequence: erasure.Sequence, revocationCount: erasure.RevocationCount, requestedAtMillis: erasure.RequestedAtMillis,
@@ -101,14 +86,14 @@ func (t *ErasureTracker) loadErasures(view *state.View) error {
 		}
 	}
 	t.nextSequence = nextSequence
-	t.unfenced.recordLoad(nextSequence, now)
+	t.unfenced.RecordLoad(nextSequence, now)
 	return err
 }
 
-func (t *ErasureTracker) releaseWaiting(view *state.View, confirmed uint64) {
+func (t *Tracker) releaseWaiting(view *state.View, confirmed uint64) {
 	for now := t.clock.GetMonotonicTime(); len(t.waiting) > 0; t.waiting = t.waiting[1:] {
 		erasure := t.waiting[0]
-		isRevoked := view.GetFeedPosition(erasure.revocationCount) <= confirmed || now-erasure.loadedAt > LeaseExpiry
+		isRevoked := view.GetFeedPosition(erasure.revocationCount) <= confirmed || now-erasure.loadedAt > leases.Expiry
 		if erasure.sequence >= view.RemovedCount || !isRevoked {
 			return
 		}
@@ -120,22 +105,22 @@ func (t *ErasureTracker) releaseWaiting(view *state.View, confirmed uint64) {
 
 // StartFences returns the batches to send now. The caller must pass each of
 // them to FinishFence.
-func (t *ErasureTracker) StartFences() []FenceBatch {
+func (t *Tracker) StartFences() []pending.FenceBatch {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.fences.startBatches(t.clock.GetMonotonicTime())
+	return t.fences.StartBatches(t.clock.GetMonotonicTime())
 }
 
 // FinishFence records whether every fence of batch has committed. If not, the
 // batch is started again later.
-func (t *ErasureTracker) FinishFence(batch FenceBatch, isCommitted bool) {
+func (t *Tracker) FinishFence(batch pending.FenceBatch, isCommitted bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.fences.finishBatch(batch, isCommitted, t.clock.GetMonotonicTime()); !isCommitted {
+	if t.fences.FinishBatch(batch, isCommitted, t.clock.GetMonotonicTime()); !isCommitted {
 		return
 	}
 	compareSequences := func(erasure waitingErasure, sequence uint64) int { return cmp.Compare(erasure.sequence, sequence) }
-	for _, sequence := range batch.sequences {
+	for _, sequence := range batch.Sequences {
 		if index, isWaiting := slices.BinarySearchFunc(t.waiting, sequence, compareSequences); isWaiting {
 			t.waiting[index].isFenced = true
 		} else {
@@ -146,12 +131,12 @@ func (t *ErasureTracker) FinishFence(batch FenceBatch, isCommitted bool) {
 
 // describeOldest returns the request time of the oldest erasure that is not
 // logged and what it waits for, or zero.
-func (t *ErasureTracker) describeOldest(view *state.View) (requestedAtMillis int64, blocker string) {
+func (t *Tracker) describeOldest(view *state.View) (requestedAtMillis int64, blocker string) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	switch unfenced := t.unfenced.oldest; {
+	switch unfenced := t.unfenced.Oldest; {
 	case unfenced != nil:
-		return unfenced.RequestedAtMillis, fmt.Sprintf("the fence in partition %d", unfenced.StorageID.Partition(len(t.fences.partitions)))
+		return unfenced.RequestedAtMillis, fmt.Sprintf("the fence in partition %d", unfenced.StorageID.Partition(t.fences.PartitionCount()))
 	case len(t.waiting) == 0:
 		return 0, ""
 	case t.waiting[0].sequence >= view.RemovedCount:

@@ -1,10 +1,11 @@
-package protocol
+package membership
 
 import (
 	"slices"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/seal"
+	"github.com/harbornote/shredstore/internal/keyservice/erasure"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 )
 
@@ -15,28 +16,28 @@ type Origin struct {
 	Mark        state.Mark `json:"mark"`
 }
 
-// Offer is a node's readiness to found a Raft group on Origin.
+// Offer is a node's readiness to bootstrap a Raft group on Origin.
 type Offer struct {
 	Origin    Origin    `json:"origin"`
 	Candidate Candidate `json:"candidate"`
 	// Objection, if set, says why the cluster may exist already. The node then takes
-	// part only in a founding that another node has decided.
+	// part only in a bootstrap that another node has decided.
 	Objection string `json:"objection,omitempty"`
 }
 
-// Founding is the decision to start a Raft group. Every member is an initial
-// voter. Founders are those whose offers made the decision.
-type Founding struct {
-	Origin      Origin           `json:"origin"`
-	Incarnation uint64           `json:"incarnation"`
-	Founders    []state.Member   `json:"founders"`
-	Voters      []wire.ReplicaID `json:"voters"`
+// Bootstrap is the decision to start a Raft group. Every member is an initial
+// voter. InitialMembers are those whose offers made the decision.
+type Bootstrap struct {
+	Origin         Origin           `json:"origin"`
+	Incarnation    uint64           `json:"incarnation"`
+	InitialMembers []state.Member   `json:"founders"`
+	Voters         []wire.ReplicaID `json:"voters"`
 }
 
 // PeerStatus is a key node's answer to a probe from another.
 type PeerStatus struct {
-	Offer    *Offer    `json:"offer,omitempty"`
-	Founding *Founding `json:"founding,omitempty"`
+	Offer     *Offer     `json:"offer,omitempty"`
+	Bootstrap *Bootstrap `json:"founding,omitempty"`
 	// Witnessed is the last position that the probing node reported.
 	Witnessed Witness `json:"witnessed"`
 	HasLeader bool    `json:"has_leader"`
@@ -57,15 +58,15 @@ func (r *NodeRecord) NewOffer(candidate Candidate) *Offer {
 	return &Offer{Origin: r.Origin, Candidate: candidate}
 }
 
-// DecideFounding returns the founding in which the node that made own takes
+// DecideBootstrap returns the bootstrap in which the node that made own takes
 // part, or nil. statuses are the answers of its peers. A new cluster needs an
 // offer from every one of r.Peers, and a recovery needs a majority.
-func (r *NodeRecord) DecideFounding(own *Offer, statuses []PeerStatus) *Founding {
-	var latest *Founding
+func (r *NodeRecord) DecideBootstrap(own *Offer, statuses []PeerStatus) *Bootstrap {
+	var latest *Bootstrap
 	hasLeader := false
 	for _, status := range statuses {
 		hasLeader = hasLeader || status.HasLeader
-		if other := status.Founding; other != nil && other.Origin == own.Origin && (latest == nil || other.Incarnation > latest.Incarnation) {
+		if other := status.Bootstrap; other != nil && other.Origin == own.Origin && (latest == nil || other.Incarnation > latest.Incarnation) {
 			latest = other
 		}
 	}
@@ -81,64 +82,64 @@ func (r *NodeRecord) DecideFounding(own *Offer, statuses []PeerStatus) *Founding
 // canAdmit reports whether candidate may run its initial voter. A replica starts
 // only after ClaimStore, so a store of an earlier incarnation proves that no lost
 // data directory has voted under that replica ID.
-func (f *Founding) canAdmit(candidate Candidate) bool {
-	isFounder := slices.ContainsFunc(f.Founders, func(founder state.Member) bool { return founder.Signer == candidate.Member.Signer })
-	return candidate.StoreIncarnation < f.Incarnation && (isFounder || f.Origin != Origin{})
+func (b *Bootstrap) canAdmit(candidate Candidate) bool {
+	isInitialMember := slices.ContainsFunc(b.InitialMembers, func(member state.Member) bool { return member.Signer == candidate.Member.Signer })
+	return candidate.StoreIncarnation < b.Incarnation && (isInitialMember || b.Origin != Origin{})
 }
 
-func (r *NodeRecord) collectOffers(own *Offer, statuses []PeerStatus) *Founding {
+func (r *NodeRecord) collectOffers(own *Offer, statuses []PeerStatus) *Bootstrap {
 	candidates := map[wire.NodeID]Candidate{own.Candidate.Member.Node: own.Candidate}
 	for _, status := range statuses {
 		if status.Offer != nil && status.Offer.Origin == own.Origin && status.Offer.Objection == "" {
 			candidates[status.Offer.Candidate.Member.Node] = status.Offer.Candidate
 		}
 	}
-	founding := &Founding{Origin: own.Origin, Incarnation: own.Origin.Incarnation + 1}
+	bootstrap := &Bootstrap{Origin: own.Origin, Incarnation: own.Origin.Incarnation + 1}
 	for _, peer := range r.Peers {
 		if candidate, found := candidates[peer.ID()]; found {
-			founding.Founders = append(founding.Founders, candidate.Member)
+			bootstrap.InitialMembers = append(bootstrap.InitialMembers, candidate.Member)
 			// An earlier recovery that committed anything claimed a majority of stores.
-			founding.Incarnation = max(founding.Incarnation, candidate.StoreIncarnation+1)
+			bootstrap.Incarnation = max(bootstrap.Incarnation, candidate.StoreIncarnation+1)
 		}
 	}
-	if count := len(founding.Founders); count <= len(r.Peers)/2 || (own.Origin == Origin{} && count < len(r.Peers)) {
+	if count := len(bootstrap.InitialMembers); count <= len(r.Peers)/2 || (own.Origin == Origin{} && count < len(r.Peers)) {
 		return nil
 	}
 	for _, peer := range r.Peers {
-		founding.Voters = append(founding.Voters, wire.NewReplicaID(peer.ID(), state.GetFirstGeneration(founding.Incarnation)))
+		bootstrap.Voters = append(bootstrap.Voters, wire.NewReplicaID(peer.ID(), state.GetFirstGeneration(bootstrap.Incarnation)))
 	}
-	return founding
+	return bootstrap
 }
 
-// Found makes the record that of an initial voter of founding on node.
-func (r *NodeRecord) Found(founding *Founding, node wire.NodeID, store *seal.Store) {
-	replica := wire.NewReplicaID(node, state.GetFirstGeneration(founding.Incarnation))
-	r.Admit(Admission{Replica: replica, Incarnation: founding.Incarnation, Peers: r.Peers}, r.Directory, store)
-	r.Founding = founding
+// JoinBootstrap makes the record that of an initial voter of bootstrap on node.
+func (r *NodeRecord) JoinBootstrap(bootstrap *Bootstrap, node wire.NodeID, store *seal.Store) {
+	replica := wire.NewReplicaID(node, state.GetFirstGeneration(bootstrap.Incarnation))
+	r.Admit(Admission{Replica: replica, Incarnation: bootstrap.Incarnation, Peers: r.Peers}, r.Directory, store)
+	r.Bootstrap = bootstrap
 }
 
 // ListInitialVoters returns the voters that create the Raft group, or nil if the
 // replica joined an existing group.
 func (r *NodeRecord) ListInitialVoters() []wire.ReplicaID {
-	if r.Founding == nil {
+	if r.Bootstrap == nil {
 		return nil
 	}
-	return r.Founding.Voters
+	return r.Bootstrap.Voters
 }
 
 // BuildFirstCommand returns the command that starts the incarnation. A leader
 // proposes it if its state is of an earlier incarnation.
-func (f *Founding) BuildFirstCommand(current *state.State) (state.Command, error) {
-	if f.Origin != (Origin{}) {
-		founders := &state.Control{Members: f.Founders}
-		return &state.Reincarnate{Incarnation: f.Incarnation, Addresses: ListPeers(founders)}, nil
+func (b *Bootstrap) BuildFirstCommand(current *state.State) (state.Command, error) {
+	if b.Origin != (Origin{}) {
+		initialMembers := &state.Control{Members: b.InitialMembers}
+		return &state.StartIncarnation{Incarnation: b.Incarnation, Addresses: ListPeers(initialMembers)}, nil
 	}
-	root, sealedRoot, err := generateRoot(current.Cluster(), f.Founders)
+	root, sealedRoot, err := erasure.GenerateRoot(current.Cluster(), b.InitialMembers)
 	if err != nil {
 		return nil, err
 	}
 	// The leader collects shares as after any election, which proves them usable.
 	defer root.Destroy()
 	epoch := state.CommitEpoch{Update: current.Tree().BuildGenesis(root), SealedRoot: sealedRoot}
-	return &state.Genesis{Members: f.Founders, Epoch: epoch}, nil
+	return &state.Genesis{Members: b.InitialMembers, Epoch: epoch}, nil
 }

@@ -1,9 +1,12 @@
-package protocol
+package pacing
 
 import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"github.com/harbornote/shredstore/internal/keyservice/leases"
+	"github.com/harbornote/shredstore/internal/keyservice/timing/timingtest"
 )
 
 // uplinkModel is a FIFO queue that epochs and lease renewals share. Rates are in
@@ -15,25 +18,25 @@ type uplinkModel struct {
 }
 
 // simulateWave returns the removal rate and the longest queue of the last 50 of 60 seconds.
-func (m uplinkModel) simulateWave(clock *manualClock, pacer *RemovalPacer) (removalRate int, maxQueueDelay time.Duration) {
+func (m uplinkModel) simulateWave(clock *timingtest.Clock, pacer *RemovalPacer) (removalRate int, maxQueueDelay time.Duration) {
 	const warmup, measuredSeconds = 10 * time.Second, 50
 	var queueDelay time.Duration
 	var removedCount, measuredCount int
-	for ; clock.now < warmup+measuredSeconds*time.Second; clock.now += time.Millisecond {
+	for ; clock.Now < warmup+measuredSeconds*time.Second; clock.Now += time.Millisecond {
 		queueDelay = max(queueDelay-time.Millisecond, 0)
-		if clock.now%leaderLeaseRenewalInterval == 0 {
-			pacer.RecordRoundTrip(m.getPathDelay(clock.now) + queueDelay)
+		if clock.Now%leases.LeaderRenewalInterval == 0 {
+			pacer.RecordRoundTrip(m.getPathDelay(clock.Now) + queueDelay)
 		}
-		backlog := int(clock.now.Truncate(epochInterval).Seconds()*float64(m.requestRate)) - removedCount
+		backlog := int(clock.Now.Truncate(epochInterval).Seconds()*float64(m.requestRate)) - removedCount
 		nextEpochAt, removalLimit := pacer.getAllowance()
-		if backlog == 0 || clock.now < nextEpochAt {
+		if backlog == 0 || clock.Now < nextEpochAt {
 			continue
 		}
 		removalCount := min(backlog, int(removalLimit))
 		pacer.recordEpoch(removalCount)
 		removedCount += removalCount
 		queueDelay += time.Duration(removalCount) * time.Second / time.Duration(m.capacity)
-		if clock.now >= warmup {
+		if clock.Now >= warmup {
 			measuredCount, maxQueueDelay = measuredCount+removalCount, max(maxQueueDelay, queueDelay)
 		}
 	}
@@ -43,7 +46,7 @@ func (m uplinkModel) simulateWave(clock *manualClock, pacer *RemovalPacer) (remo
 func getConstantDelay(time.Duration) time.Duration { return time.Millisecond }
 
 func TestPacerBoundsTheQueueAndUsesTheUplink(t *testing.T) {
-	clock, model := &manualClock{}, uplinkModel{capacity: 3200, requestRate: 3600, getPathDelay: getConstantDelay}
+	clock, model := &timingtest.Clock{}, uplinkModel{capacity: 3200, requestRate: 3600, getPathDelay: getConstantDelay}
 	if rate, queueDelay := model.simulateWave(clock, NewRemovalPacer(clock)); rate < 2900 || queueDelay > 60*time.Millisecond {
 		t.Fatalf("rate = %d and queue delay = %s, expected at least 2900 and at most 60ms", rate, queueDelay)
 	}
@@ -56,7 +59,7 @@ func TestPacerSustainsAWaveDespiteOtherDelays(t *testing.T) {
 		"stalls":      func(now time.Duration) bool { return now%(2*time.Second) < 300*time.Millisecond },
 		"longer path": func(now time.Duration) bool { return now > 20*time.Second },
 	} {
-		clock, model := &manualClock{}, uplinkModel{capacity: 100_000, requestRate: 6667}
+		clock, model := &timingtest.Clock{}, uplinkModel{capacity: 100_000, requestRate: 6667}
 		model.getPathDelay = func(now time.Duration) time.Duration {
 			if isDelayed(now) {
 				return 40 * time.Millisecond
@@ -70,15 +73,15 @@ func TestPacerSustainsAWaveDespiteOtherDelays(t *testing.T) {
 }
 
 func TestPacerKeepsTheMinimumRateAndEndsWithoutLookups(t *testing.T) {
-	clock, model := &manualClock{}, uplinkModel{capacity: 100_000, requestRate: 3600}
+	clock, model := &timingtest.Clock{}, uplinkModel{capacity: 100_000, requestRate: 3600}
 	model.getPathDelay = func(now time.Duration) time.Duration { return now % (4 * time.Second) }
 	pacer := NewRemovalPacer(clock)
 	if rate, _ := model.simulateWave(clock, pacer); rate < minRemovalRate*0.95 || rate > minRemovalRate*1.1 {
 		t.Fatalf("rate = %d, expected about %d", rate, minRemovalRate)
 	}
-	clock.now += 2 * sampleTimeout
+	clock.Now += 2 * sampleTimeout
 	pacer.recordEpoch(minPacedRemovalCount)
-	if nextEpochAt, _ := pacer.getAllowance(); nextEpochAt > clock.now+time.Millisecond {
-		t.Fatalf("epoch delay = %s after sampleTimeout, expected at most 1ms", nextEpochAt-clock.now)
+	if nextEpochAt, _ := pacer.getAllowance(); nextEpochAt > clock.Now+time.Millisecond {
+		t.Fatalf("epoch delay = %s after sampleTimeout, expected at most 1ms", nextEpochAt-clock.Now)
 	}
 }

@@ -1,4 +1,4 @@
-package protocol
+package erasure
 
 import (
 	"slices"
@@ -6,22 +6,24 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/keytree/kvtest"
+	"github.com/harbornote/shredstore/internal/keyservice/pending"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
+	"github.com/harbornote/shredstore/internal/keyservice/timing/timingtest"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
 
 const (
 	trackedPartitionCount = 2
-	trackedErasureCount   = 3 * maxStepErasureCount
+	trackedErasureCount   = 3 * pending.MaxPageCount
 	trackedPartitionLimit = 3000
 )
 
 // trackerFixture follows erasures that are all removed and revoked. Those with an even
 // sequence are in partition 0.
 type trackerFixture struct {
-	*ErasureTracker
+	*Tracker
 	t               *testing.T
-	clock           manualClock
+	clock           timingtest.Clock
 	logged, overdue []uint64
 }
 
@@ -35,8 +37,8 @@ func newTrackerFixture(t *testing.T) *trackerFixture {
 		})
 	}
 	testutil.RequireNoError(t, testutil.RequireValue(current.Apply(1, state.Encode(command))).Rejection)
-	f.ErasureTracker = NewLeader(LeaderConfig{State: current, Clock: &f.clock, PartitionCount: trackedPartitionCount}).Erasures
-	f.fences.partitionLimit = trackedPartitionLimit
+	f.Tracker = NewLeader(LeaderConfig{State: current, Clock: &f.clock, PartitionCount: trackedPartitionCount}).Erasures
+	f.fences.SetPartitionLimit(trackedPartitionLimit)
 	return f
 }
 
@@ -51,13 +53,13 @@ func (f *trackerFixture) runSteps(availablePartitions ...wire.PartitionID) {
 				f.logged = append(f.logged, removals.Sequences...)
 			}
 		}
-		if length := len(f.fences.partitions[0].queued.sequences); length > trackedPartitionLimit {
+		if length := f.fences.CountQueued(0); length > trackedPartitionLimit {
 			f.t.Fatalf("partition 0 queues %d fences, expected at most %d", length, trackedPartitionLimit)
 		}
 		for _, batch := range f.StartFences() {
 			f.FinishFence(batch, slices.Contains(availablePartitions, batch.Partition))
 		}
-		f.clock.now += fenceRetryDelay
+		f.clock.Now += pending.FenceRetryDelay
 	}
 }
 
@@ -88,7 +90,7 @@ func TestFencesBeyondTheQueueLimitAreReloaded(t *testing.T) {
 func TestErasuresBeyondTheQueueLimitBecomeOverdue(t *testing.T) {
 	f := newTrackerFixture(t)
 	f.runSteps()
-	f.clock.now += OverdueTimeout
+	f.clock.Now += OverdueTimeout
 	if f.runSteps(); len(f.overdue) != trackedErasureCount || len(f.logged) != 0 {
 		t.Fatalf("%d erasures are overdue and %d fenced, expected %d and 0", len(f.overdue), len(f.logged), trackedErasureCount)
 	}

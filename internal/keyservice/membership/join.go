@@ -1,4 +1,4 @@
-package protocol
+package membership
 
 import (
 	"cmp"
@@ -7,6 +7,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/seal"
+	"github.com/harbornote/shredstore/internal/keyservice/erasure"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 	"github.com/harbornote/shredstore/receipt"
 )
@@ -39,13 +40,13 @@ func NewCandidate(cluster wire.ClusterID, self wire.NamedAddress, store *seal.St
 		}
 	}
 	member := state.Member{
-		Signer: receipt.Member{Name: self.Name, PublicKey: GetSigningKey(store), SealStore: store.Type()},
+		Signer: receipt.Member{Name: self.Name, PublicKey: erasure.GetSigningKey(store), SealStore: store.Type()},
 		Node:   self.ID(), Address: self.Address, JoinID: joinID,
 	}
 	for _, key := range store.ListKeys() {
 		member.SealKey, member.SealKeyID = key.PublicKey, key.ID
 	}
-	return Candidate{Member: member, KeyIDs: listKeyIDs(store), StoreIncarnation: identity.Incarnation}, nil
+	return Candidate{Member: member, KeyIDs: erasure.ListKeyIDs(store), StoreIncarnation: identity.Incarnation}, nil
 }
 
 // Admission is the leader's answer to a Candidate.
@@ -75,7 +76,7 @@ func ListPeers(control *state.Control) []wire.NamedAddress {
 // DecideJoin answers a candidate that arrived before the leader confirmed its
 // leadership and read view. If it returns a command, the caller proposes it and
 // calls DecideJoin again. An error says why the candidate must wait.
-func (r *Roster) DecideJoin(view *state.View, group GroupStatus, candidate Candidate) (Admission, state.Command, error) {
+func (t *Tracker) DecideJoin(view *state.View, group GroupStatus, candidate Candidate) (Admission, state.Command, error) {
 	offered := candidate.Member
 	member := view.FindParticipant(offered.Signer.PublicKey)
 	switch {
@@ -85,31 +86,31 @@ func (r *Roster) DecideJoin(view *state.View, group GroupStatus, candidate Candi
 	case member != nil && member.Signer.Name != offered.Signer.Name:
 		return Admission{}, nil, fmt.Errorf("the seal store belongs to key node %s: %w", member.Signer.Name, wire.ErrConflict)
 	case member == nil || (!slices.Contains(candidate.KeyIDs, member.SealKeyID) && !view.IsOutgoing(member)):
-		return r.decideReplacement(view, group, candidate)
+		return t.decideReplacement(view, group, candidate)
 	case member.JoinID != offered.JoinID:
 		return Admission{}, &state.RejoinMember{
 			SigningKey: member.Signer.PublicKey, Previous: member.Replica, JoinID: offered.JoinID, Address: offered.Address,
 		}, nil
 	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	delete(r.candidates, offered.Signer.Name)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	delete(t.candidates, offered.Signer.Name)
 	return Admission{Replica: member.Replica, Incarnation: view.Incarnation, Peers: ListPeers(view.Control)}, nil, nil
 }
 
-func (r *Roster) decideReplacement(view *state.View, group GroupStatus, candidate Candidate) (Admission, state.Command, error) {
+func (t *Tracker) decideReplacement(view *state.View, group GroupStatus, candidate Candidate) (Admission, state.Command, error) {
 	signer := candidate.Member.Signer
-	namesake := view.FindMemberByName(signer.Name)
+	sameName := view.FindMemberByName(signer.Name)
 	isRetiredKey := slices.Contains(view.RetiredKeys, signer.PublicKey)
-	if isRetiredKey && namesake == nil && group.IsRootOpen {
+	if isRetiredKey && sameName == nil && group.IsRootOpen {
 		return Admission{MustResetStore: true, IsRetired: true}, nil, nil
 	}
-	outgoing := cmp.Or(namesake, view.FindMemberByName(candidate.Replaces))
+	outgoing := cmp.Or(sameName, view.FindMemberByName(candidate.Replaces))
 	if outgoing == nil {
 		return Admission{}, nil, fmt.Errorf("key node %s is not a member, and --replaces %q names none: %w",
 			signer.Name, candidate.Replaces, wire.ErrNotFound)
 	}
-	if namesake != nil && namesake.Signer.PublicKey != signer.PublicKey && r.GetHealth(namesake).HasStoredShare {
+	if sameName != nil && sameName.Signer.PublicKey != signer.PublicKey && t.GetHealth(sameName).HasStoredShare {
 		return Admission{}, nil, fmt.Errorf("key node %s reported another seal store moments ago: %w", signer.Name, wire.ErrConflict)
 	}
 	if signer.SealStore == receipt.StoreEmulatedTPM {
@@ -118,26 +119,26 @@ func (r *Roster) decideReplacement(view *state.View, group GroupStatus, candidat
 		}
 	}
 	// An administrator who passes --replaces confirms the new store with it.
-	if namesake != nil {
-		isConfirmed, err := r.awaitConfirmation(candidate, r.checkAutomaticReplacement(view, candidate, outgoing))
+	if sameName != nil {
+		isConfirmed, err := t.awaitConfirmation(candidate, t.checkAutomaticReplacement(view, candidate, outgoing))
 		if err != nil {
 			return Admission{}, nil, err
 		}
 		candidate.Member.IsUnconfirmed = !isConfirmed
 	}
-	if err := r.checkReplaceable(view, group, outgoing); err != nil {
+	if err := t.checkReplaceable(view, group, outgoing); err != nil {
 		return Admission{}, nil, err
 	}
 	if isRetiredKey || outgoing.Signer.PublicKey == signer.PublicKey || candidate.StoreIncarnation != 0 || len(candidate.KeyIDs) != 1 {
 		return Admission{MustResetStore: true}, nil, nil
 	}
 	return Admission{}, &state.ReplaceMember{
-		Outgoing: outgoing.Signer, Incoming: candidate.Member, RequestedAtMillis: r.clock.GetWallTime().UnixMilli(),
+		Outgoing: outgoing.Signer, Incoming: candidate.Member, RequestedAtMillis: t.clock.GetWallTime().UnixMilli(),
 	}, nil
 }
 
 // checkReplaceable fails unless the cluster can do without the seal store of outgoing.
-func (r *Roster) checkReplaceable(view *state.View, group GroupStatus, outgoing *state.Member) error {
+func (t *Tracker) checkReplaceable(view *state.View, group GroupStatus, outgoing *state.Member) error {
 	if !group.IsRootOpen {
 		return fmt.Errorf("the leader has not opened the root of epoch %d: %w", view.Epoch, wire.ErrConflict)
 	}
@@ -148,7 +149,7 @@ func (r *Roster) checkReplaceable(view *state.View, group GroupStatus, outgoing 
 	if (view.Replacement != nil && !view.IsIncoming(outgoing)) || mustAwaitRemoval(group.Voters) || mustAwaitRemoval(group.ControllerVoters) {
 		return fmt.Errorf("another key node is being replaced: %w", wire.ErrConflict)
 	}
-	shareCount := r.countOtherMembers(view, outgoing, func(health Health) bool { return health.HasStoredShare })
+	shareCount := t.countOtherMembers(view, outgoing, func(health Health) bool { return health.HasStoredShare })
 	if shareCount < view.Majority() {
 		return fmt.Errorf("%d members other than %s are reachable with their shares, expected %d: %w",
 			shareCount, outgoing.Signer.Name, view.Majority(), wire.ErrConflict)

@@ -1,4 +1,4 @@
-package protocol
+package erasure
 
 import (
 	"fmt"
@@ -8,8 +8,12 @@ import (
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/seal"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
+	"github.com/harbornote/shredstore/internal/keyservice/timing"
 	"github.com/harbornote/shredstore/receipt"
 )
+
+// ReportInterval is the longest time between the reports of a member.
+const ReportInterval = 500 * time.Millisecond
 
 // Report is what a member periodically sends to the leader.
 type Report struct {
@@ -45,7 +49,7 @@ func (r *Report) GetCommand() state.Command {
 type Member struct {
 	Replica wire.ReplicaID
 	Store   *seal.Store
-	Clock   Clock
+	Clock   timing.Clock
 	// RecordCheckpoint durably raises NodeRecord.CheckpointSize.
 	RecordCheckpoint func(size uint64) error
 
@@ -73,7 +77,7 @@ func (m *Member) Step(view *state.View, releasedSequence uint64) Report {
 	if err := step.run(); err != nil {
 		report.Problem = err.Error()
 	}
-	report.KeyIDs, report.HasStoreFailure = listKeyIDs(m.Store), !m.isVerified
+	report.KeyIDs, report.HasStoreFailure = ListKeyIDs(m.Store), !m.isVerified
 	return report
 }
 
@@ -176,7 +180,7 @@ func (s *memberStep) approveReplacement() error {
 	if err := s.Store.EraseDamagedSlots(); err != nil {
 		return fmt.Errorf("erase damaged slot: %w", err)
 	}
-	for _, keyID := range listKeyIDs(s.Store) {
+	for _, keyID := range ListKeyIDs(s.Store) {
 		if err := s.Store.DestroyKey(keyID); err != nil {
 			return fmt.Errorf("destroy seal key: %w", err)
 		}
@@ -225,7 +229,8 @@ func GetSigningKey(store *seal.Store) (signingKey receipt.PublicKey) {
 	return signingKey
 }
 
-func listKeyIDs(store *seal.Store) []seal.KeyID {
+// ListKeyIDs returns the IDs of the seal keys of store, oldest first.
+func ListKeyIDs(store *seal.Store) []seal.KeyID {
 	var keyIDs []seal.KeyID
 	for _, key := range store.ListKeys() {
 		keyIDs = append(keyIDs, key.ID)

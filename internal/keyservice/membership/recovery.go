@@ -1,17 +1,18 @@
-package protocol
+package membership
 
 import (
 	"fmt"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/seal"
+	"github.com/harbornote/shredstore/internal/keyservice/erasure"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 )
 
 // CheckArchivedShare returns the member that store belongs to if it opens its
 // share of the archived view, and otherwise says why it does not.
 func CheckArchivedShare(view *state.View, store *seal.Store) (*state.Member, error) {
-	member := view.FindParticipant(GetSigningKey(store))
+	member := view.FindParticipant(erasure.GetSigningKey(store))
 	if member == nil {
 		return nil, fmt.Errorf("the seal store is empty or belongs to no member of archived epoch %d: %w", view.Epoch, wire.ErrStale)
 	}
@@ -34,7 +35,7 @@ func NewRecoveredRecord(view *state.View, directory string, store *seal.Store) N
 	members := &state.Control{Members: view.Members}
 	return NodeRecord{
 		Directory:  directory,
-		SigningKey: GetSigningKey(store),
+		SigningKey: erasure.GetSigningKey(store),
 		Origin:     Origin{Incarnation: view.Incarnation, Mark: view.Mark},
 		Peers:      ListPeers(members),
 	}

@@ -1,4 +1,4 @@
-package protocol
+package pending
 
 import (
 	"math"
@@ -12,7 +12,8 @@ import (
 const (
 	maxFenceBatchUserCount = 1024
 	maxFenceBatchCount     = 4096
-	fenceRetryDelay        = 250 * time.Millisecond
+	// FenceRetryDelay separates the attempts of one partition.
+	FenceRetryDelay = 250 * time.Millisecond
 	// The partitions share maxQueuedFenceCount equally, but each one may queue
 	// minPartitionFenceCount. Further fences stay on disk.
 	maxQueuedFenceCount    = 1 << 19
@@ -23,8 +24,8 @@ const (
 type FenceBatch struct {
 	Partition  wire.PartitionID
 	StorageIDs []wire.StorageID
-	// sequences are those of the users' erasures.
-	sequences []uint64
+	// Sequences are those of the users' erasures.
+	Sequences []uint64
 }
 
 // queueCoverage says which of a partition's unfenced erasures are in its queue.
@@ -47,9 +48,9 @@ type partitionQueue struct {
 	missingSequence uint64
 }
 
-// fenceQueue keeps one bounded queue and one batch in flight per partition, so that
+// FenceQueue keeps one bounded queue and one batch in flight per partition, so that
 // a partition without a majority delays only its own users.
-type fenceQueue struct {
+type FenceQueue struct {
 	partitions []partitionQueue
 	// partitionLimit bounds the length of each queue.
 	partitionLimit int
@@ -63,21 +64,36 @@ type fenceQueue struct {
 	reloadSequence uint64
 }
 
-func newFenceQueue(partitionCount int) fenceQueue {
+// NewFenceQueue returns an empty queue.
+func NewFenceQueue(partitionCount int) FenceQueue {
 	partitions := make([]partitionQueue, partitionCount)
 	for index := range partitions {
 		partitions[index].queued.Partition = wire.PartitionID(index)
 	}
-	return fenceQueue{partitions: partitions, partitionLimit: max(maxQueuedFenceCount/partitionCount, minPartitionFenceCount)}
+	return FenceQueue{partitions: partitions, partitionLimit: max(maxQueuedFenceCount/partitionCount, minPartitionFenceCount)}
 }
 
+// SetPartitionLimit changes the bound on each partition's queue, which must be empty.
+func (q *FenceQueue) SetPartitionLimit(limit int) { q.partitionLimit = limit }
+
+// CountQueued returns the number of fences in the queue of partition.
+func (q *FenceQueue) CountQueued(partition wire.PartitionID) int {
+	return len(q.partitions[partition].queued.Sequences)
+}
+
+// PartitionCount returns the argument of NewFenceQueue.
+func (q *FenceQueue) PartitionCount() int { return len(q.partitions) }
+
+// AddErasure queues the fence of a newly loaded erasure.
+func (q *FenceQueue) AddErasure(erasure state.PendingErasure) { q.addErasure(erasure, queueComplete) }
+
 // addErasure queues the fence of erasure if its partition's queue has the given coverage.
-func (q *fenceQueue) addErasure(erasure state.PendingErasure, coverage queueCoverage) {
+func (q *FenceQueue) addErasure(erasure state.PendingErasure, coverage queueCoverage) {
 	queue := &q.partitions[erasure.StorageID.Partition(len(q.partitions))]
 	if !erasure.Existed() || queue.coverage != coverage || erasure.Sequence < queue.missingSequence {
 		return
 	}
-	switch len(queue.queued.sequences) {
+	switch len(queue.queued.Sequences) {
 	case q.partitionLimit:
 		queue.coverage, queue.missingSequence = queueOverflowed, erasure.Sequence
 		return
@@ -85,12 +101,12 @@ func (q *fenceQueue) addErasure(erasure state.PendingErasure, coverage queueCove
 		q.idle = append(q.idle, queue)
 	}
 	queue.queued.StorageIDs = append(queue.queued.StorageIDs, erasure.StorageID)
-	queue.queued.sequences = append(queue.queued.sequences, erasure.Sequence)
+	queue.queued.Sequences = append(queue.queued.Sequences, erasure.Sequence)
 }
 
-// reloadOverflow continues to read from current the erasures below endSequence that
+// ReloadOverflow continues to read from current the erasures below endSequence that
 // the drained queues lack.
-func (q *fenceQueue) reloadOverflow(current *state.State, endSequence uint64) error {
+func (q *FenceQueue) ReloadOverflow(current *state.State, endSequence uint64) error {
 	if len(q.reloading) == 0 {
 		if len(q.drained) == 0 {
 			return nil
@@ -100,7 +116,7 @@ func (q *fenceQueue) reloadOverflow(current *state.State, endSequence uint64) er
 			queue.coverage, q.reloadSequence = queueReloading, min(q.reloadSequence, queue.missingSequence)
 		}
 	}
-	erasures, nextSequence, err := listPendingRange(current, q.reloadSequence, endSequence, maxStepErasureCount)
+	erasures, nextSequence, err := ListRange(current, q.reloadSequence, endSequence, MaxPageCount)
 	for _, erasure := range erasures {
 		q.addErasure(erasure, queueReloading)
 	}
@@ -115,15 +131,16 @@ func (q *fenceQueue) reloadOverflow(current *state.State, endSequence uint64) er
 	return err
 }
 
-func (q *fenceQueue) startBatches(now time.Duration) []FenceBatch {
+// StartBatches returns the batches to send now.
+func (q *FenceQueue) StartBatches(now time.Duration) []FenceBatch {
 	var batches []FenceBatch
 	q.idle = slices.DeleteFunc(q.idle, func(queue *partitionQueue) bool {
 		if q.inFlightCount >= maxFenceBatchCount || now < queue.retryAt {
 			return false
 		}
 		batch := queue.queued
-		count := min(len(batch.sequences), maxFenceBatchUserCount)
-		batch.StorageIDs, batch.sequences = batch.StorageIDs[:count:count], batch.sequences[:count:count]
+		count := min(len(batch.Sequences), maxFenceBatchUserCount)
+		batch.StorageIDs, batch.Sequences = batch.StorageIDs[:count:count], batch.Sequences[:count:count]
 		batches = append(batches, batch)
 		q.inFlightCount++
 		return true
@@ -131,15 +148,16 @@ func (q *fenceQueue) startBatches(now time.Duration) []FenceBatch {
 	return batches
 }
 
-func (q *fenceQueue) finishBatch(batch FenceBatch, isCommitted bool, now time.Duration) {
+// FinishBatch removes batch from its queue, or delays the next attempt.
+func (q *FenceQueue) FinishBatch(batch FenceBatch, isCommitted bool, now time.Duration) {
 	q.inFlightCount--
 	queue := &q.partitions[batch.Partition]
-	if count := len(batch.sequences); isCommitted {
-		queue.queued.StorageIDs, queue.queued.sequences = queue.queued.StorageIDs[count:], queue.queued.sequences[count:]
+	if count := len(batch.Sequences); isCommitted {
+		queue.queued.StorageIDs, queue.queued.Sequences = queue.queued.StorageIDs[count:], queue.queued.Sequences[count:]
 	} else {
-		queue.retryAt = now + fenceRetryDelay
+		queue.retryAt = now + FenceRetryDelay
 	}
-	if len(queue.queued.sequences) > 0 {
+	if len(queue.queued.Sequences) > 0 {
 		q.idle = append(q.idle, queue)
 	} else if queue.coverage == queueOverflowed {
 		q.drained = append(q.drained, queue)

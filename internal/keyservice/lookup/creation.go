@@ -1,4 +1,4 @@
-package protocol
+package lookup
 
 import (
 	"slices"
@@ -9,27 +9,6 @@ import (
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 )
-
-// Sequencer builds every change to the key tree. Several epochs may be in flight,
-// but a creation is alone: the caller builds one only while no epoch is in flight,
-// and waits for its outcome. It is not safe for concurrent use.
-type Sequencer struct {
-	unlocked *Unlocked
-	clock    Clock
-	pacer    *RemovalPacer
-	// dueSince is when work for the next epoch was first seen, if hasWork.
-	dueSince time.Duration
-	hasWork  bool
-	// inFlight holds the epochs that await FinishEpoch, oldest first.
-	inFlight []builtEpoch
-	// hasFailed means that a predecessor of inFlight failed, so all of them will.
-	hasFailed bool
-}
-
-// NewSequencer returns the sequencer of one leadership term.
-func NewSequencer(unlocked *Unlocked, clock Clock, pacer *RemovalPacer) *Sequencer {
-	return &Sequencer{unlocked: unlocked, clock: clock, pacer: pacer}
-}
 
 // Creation is a batch of users to create.
 type Creation struct {
@@ -43,8 +22,8 @@ type Creation struct {
 }
 
 // BuildCreation generates a key for each of userIDs that is neither live nor
-// erased. subjects are those of userIDs.
-func (s *Sequencer) BuildCreation(userIDs []string, subjects []wire.Subject) (*Creation, error) {
+// erased. subjects are those of userIDs. No other change of the key tree may be in flight.
+func (u *Unlocked) BuildCreation(userIDs []string, subjects []wire.Subject, now time.Time) (*Creation, error) {
 	creation := &Creation{
 		subjects:       subjects,
 		firstIndexes:   make(map[wire.Subject]int, len(subjects)),
@@ -55,7 +34,7 @@ func (s *Sequencer) BuildCreation(userIDs []string, subjects []wire.Subject) (*C
 	}
 	candidates := make([]wire.Subject, 0, len(subjects))
 	for _, subject := range slices.SortedFunc(slices.Values(subjects), state.CompareSubjects) {
-		switch _, isErased, err := s.unlocked.state.GetTombstone(subject); {
+		switch _, isErased, err := u.state.GetTombstone(subject); {
 		case err != nil:
 			return nil, err
 		case isErased:
@@ -64,13 +43,13 @@ func (s *Sequencer) BuildCreation(userIDs []string, subjects []wire.Subject) (*C
 			candidates = append(candidates, subject)
 		}
 	}
-	update, err := s.unlocked.keyring.BuildObservedInsert(candidates, func(subject wire.Subject, key keymem.UserKey) {
+	update, err := u.keyring.BuildObservedInsert(candidates, func(subject wire.Subject, key keymem.UserKey) {
 		index := creation.firstIndexes[subject]
 		creation.listingEntries[index] = encodeListingEntry(subject, key, userIDs[index])
 	})
 	if err == nil && len(update.Users) > 0 {
 		entries := slices.DeleteFunc(slices.Clone(creation.listingEntries), func(entry []byte) bool { return entry == nil })
-		creation.Command = &state.CreateUsers{Update: update, ListingChunks: encodeListingChunks(entries, s.clock.GetWallTime())}
+		creation.Command = &state.CreateUsers{Update: update, ListingChunks: encodeListingChunks(entries, now)}
 	}
 	return creation, err
 }

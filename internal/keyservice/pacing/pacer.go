@@ -1,10 +1,12 @@
-package protocol
+package pacing
 
 import (
 	"math"
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/harbornote/shredstore/internal/keyservice/timing"
 )
 
 const (
@@ -48,7 +50,7 @@ type roundTripSample struct {
 // leader's uplink, in which the replies to lookups would wait. It is safe for
 // concurrent use. See journal/leader-uplink.md.
 type RemovalPacer struct {
-	clock Clock
+	clock timing.Clock
 
 	mutex sync.Mutex
 	// samples is ordered oldest first.
@@ -61,7 +63,7 @@ type RemovalPacer struct {
 }
 
 // NewRemovalPacer returns a pacer that limits nothing until round trips are delayed.
-func NewRemovalPacer(clock Clock) *RemovalPacer {
+func NewRemovalPacer(clock timing.Clock) *RemovalPacer {
 	return &RemovalPacer{clock: clock, removalsPerSecond: maxRemovalRate}
 }
 

@@ -1,0 +1,61 @@
+// Package pacing decides how fast erasures are accepted and removed, so that a wave of
+// them does not delay key lookups. No decision here affects safety.
+package pacing
+
+import (
+	"time"
+
+	"github.com/harbornote/shredstore/internal/crypto/keytree"
+	"github.com/harbornote/shredstore/internal/keyservice/erasure"
+)
+
+const (
+	// epochInterval is the time for which removals accumulate into one batch.
+	epochInterval = 100 * time.Millisecond
+	// MinEpochInterval applies to unused seal keys. It lets the members'
+	// publications of one round share an epoch.
+	MinEpochInterval = 15 * time.Millisecond
+	// maxEpochBytes is small because lookups wait while an entry is sent and applied.
+	maxEpochBytes = 512 << 10
+	// MaxInFlightEpochCount allows 10,000 removals/s among 40 million users if a
+	// commit takes 120 ms. See journal/removal-cost.md.
+	MaxInFlightEpochCount = 6
+)
+
+// EpochSchedule decides when the next epoch is due and how large it may be. It is not
+// safe for concurrent use.
+type EpochSchedule struct {
+	Pacer *RemovalPacer
+	Shape keytree.Shape
+	// dueSince is when work for the next epoch was first seen, if hasWork.
+	dueSince time.Duration
+	hasWork  bool
+}
+
+// GetRemovalLimit returns the most removals of an epoch in a tree of userCount users.
+func (s *EpochSchedule) GetRemovalLimit(userCount uint64) uint64 {
+	_, pacedLimit := s.Pacer.getAllowance()
+	return min(pacedLimit, uint64(max(1, maxEpochBytes/s.Shape.EstimateRemovalBytes(userCount))))
+}
+
+// GetDelay returns the time until an epoch that does work is due.
+func (s *EpochSchedule) GetDelay(work erasure.EpochWork, userCount uint64) time.Duration {
+	now := s.Pacer.clock.GetMonotonicTime()
+	if !s.hasWork {
+		s.hasWork, s.dueSince = true, now
+	}
+	interval := epochInterval
+	if work.RemovalCount >= s.GetRemovalLimit(userCount) {
+		interval = 0
+	} else if work.HasUnusedKey {
+		interval = MinEpochInterval
+	}
+	nextEpochAt, _ := s.Pacer.getAllowance()
+	return max(0, s.dueSince+interval-now, nextEpochAt-now)
+}
+
+// RecordEpoch notes that an epoch with removalCount removals was built.
+func (s *EpochSchedule) RecordEpoch(removalCount int) {
+	s.hasWork = false
+	s.Pacer.recordEpoch(removalCount)
+}
