@@ -48,8 +48,10 @@ type requestState struct {
 
 	// slot and documentSlot are the limiters that have admitted the request.
 	slot, documentSlot *limiter
-	body               bufferedBody
-	payload            payload
+	// transfer replaces slot once the request streams a body.
+	transfer transferSlot
+	body     bufferedBody
+	payload  payload
 }
 
 // serveWithRecovery confines a panic to the request that caused it.
@@ -174,6 +176,7 @@ func (x *exchange) acquireSlot(next *limiter) error {
 
 func (x *exchange) releaseResources() {
 	x.slot.release()
+	x.transfer.release()
 	x.documentSlot.release()
 	x.body.release()
 	x.hashes.wipeStates()

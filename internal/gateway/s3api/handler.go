@@ -31,7 +31,7 @@ type Handler struct {
 	serverContext, adminContext context.Context
 
 	requests      adaptiveLimiter
-	transfers     limiter
+	transfers     transferLimiter
 	adminRequests limiter
 	// largeDocuments bounds the XML and JSON bodies over maxBufferedBytes.
 	largeDocuments limiter
@@ -72,7 +72,7 @@ func NewHandler(ctx context.Context, config Config) *Handler {
 		errorLog:         rate.Sometimes{First: unthrottledLogCount, Interval: time.Second},
 	}
 	handler.requests.start(ctx, int64(config.Limits.MinConcurrency))
-	handler.transfers.limit.Store(int64(config.Limits.MaxTransfers))
+	handler.transfers.limit, handler.transfers.byBucket = int64(config.Limits.MaxTransfers), map[uint64]int64{}
 	handler.adminRequests.limit.Store(maxAdminRequests)
 	handler.largeDocuments.limit.Store(maxLargeDocuments)
 	handler.unverifiedDocuments.limit.Store(maxUnverifiedDocuments)

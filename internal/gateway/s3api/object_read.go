@@ -100,8 +100,8 @@ func (x *exchange) sendContent(content Content, selected byteRange) error {
 		return err
 	}
 	if selected.length > maxBufferedBytes {
-		x.response.Stream = &download{reader: reader, handler: x.handler, control: x.request.Control, slot: x.slot}
-		x.slot = nil
+		x.response.Stream = &download{reader: reader, handler: x.handler, control: x.request.Control, slot: x.transfer}
+		x.transfer = transferSlot{}
 		return nil
 	}
 	defer reader.Close()
@@ -113,7 +113,7 @@ func (x *exchange) sendContent(content Content, selected byteRange) error {
 // openContent admits a large range as a transfer.
 func (x *exchange) openContent(content Content, selected byteRange) (io.ReadCloser, error) {
 	if selected.length > maxBufferedBytes {
-		if err := x.acquireSlot(&x.handler.transfers); err != nil {
+		if err := x.beginTransfer(); err != nil {
 			return nil, err
 		}
 	}
@@ -126,7 +126,7 @@ type download struct {
 	reader  io.ReadCloser
 	handler *Handler
 	control httpserver.Control
-	slot    *limiter
+	slot    transferSlot
 
 	client    io.Writer
 	clientErr error

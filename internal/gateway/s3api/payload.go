@@ -71,7 +71,7 @@ func (x *exchange) openPayload(required *checksum.Algorithm) (*payload, error) {
 	case p.size == 0:
 		return p, p.verify()
 	case !x.body.isPresent:
-		return p, x.acquireSlot(&x.handler.transfers)
+		return p, x.beginTransfer()
 	}
 	return p, nil
 }

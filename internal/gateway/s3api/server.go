@@ -49,7 +49,8 @@ type Limits struct {
 	// MinConcurrency is the number of concurrent requests that is admitted
 	// however slow the backend is. Default 1024.
 	MinConcurrency int
-	// MaxTransfers bounds streamed uploads, downloads and copies. Default 1024.
+	// MaxTransfers bounds streamed uploads, downloads and copies. One bucket gets at most
+	// half of them. Default 1024.
 	MaxTransfers int
 	// ClientTimeout is how far a client may fall behind 1 KiB/s. Default 20 s.
 	ClientTimeout time.Duration
