@@ -14,7 +14,7 @@ users=(--users "$user_count" --user-prefix bench-a)
 
 # measure_lookups SECONDS sends 4,000 lookups per second.
 measure_lookups() {
-	"$keylookups" -token-file "$directory/cluster/tokens/key.token" -users "$user_count" -concurrency 2000 -interval 500ms -duration "$1s"
+	"$keylookups" -token-file "$directory/cluster/tokens/gateway.token" -users "$user_count" -concurrency 2000 -interval 500ms -duration "$1s"
 }
 
 add_filter() { tc filter add dev lo parent 1: protocol ip prio 1 u32 "$@" flowid 1:1; }

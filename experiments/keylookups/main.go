@@ -2,7 +2,7 @@
 // random lookups, as gateways with empty caches send them. The users must exist:
 //
 //	shredstore bench --users 40000000 --user-prefix bench-a --setup-only
-//	keylookups -token-file key.token -users 40000000 -user-prefix bench-a
+//	keylookups -token-file gateway.token -users 40000000 -user-prefix bench-a
 //
 // docs/scale.md has the results.
 package main
@@ -23,13 +23,14 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harbornote/shredstore/internal/api/keyclient"
+	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/pki"
 	"github.com/harbornote/shredstore/internal/replication/transport"
 )
 
 var (
-	tokenPath   = flag.String("token-file", "key.token", "the cluster's key token")
+	tokenPath   = flag.String("token-file", "gateway.token", "the cluster's gateway token")
 	userPrefix  = flag.String("user-prefix", "bench-a", "prefix of the users that bench created")
 	userCount   = flag.Int("users", 1_000_000, "number of users")
 	clientCount = flag.Int("clients", 4, "number of simulated gateways")
@@ -84,24 +85,23 @@ func measureLookups() error {
 	return nil
 }
 
-// newClient connects with a gateway certificate from the token's authority.
+// newClient enrolls as a gateway, which `status` lists afterwards.
 func newClient(token pki.Token) (*keyclient.Client, error) {
-	authority, err := token.Authority()
+	self := placement.Node{Name: fmt.Sprintf("keylookups-%d", rand.Uint32()), Role: wire.RoleGateway, Address: "keylookups.invalid:1"}
+	credentials, err := token.NewCredentials(self.Name)
 	if err != nil {
-		return nil, err
-	}
-	credentials, err := pki.NewCredentials(token.AuthorityCertificate, fmt.Sprintf("keylookups-%d", rand.Uint32()), wire.RoleGateway)
-	if err != nil {
-		return nil, err
-	}
-	if err := authority.Certify(credentials); err != nil {
 		return nil, err
 	}
 	endpoint := transport.NewEndpoint(transport.Config{Credentials: credentials, Logger: slog.Default(), Dial: transport.NewTCPDialer(nil)})
 	for _, keyNode := range token.Settings.KeyNodes {
 		endpoint.AddSeed(transport.PeerInfo{ID: keyNode.ID(), Role: wire.RoleKey, Address: keyNode.Address})
 	}
-	return keyclient.New(endpoint), nil
+	client := keyclient.New(endpoint)
+	if err := client.Enroll(context.Background(), token, self, nil); err != nil {
+		return nil, err
+	}
+	endpoint.Reconnect(wire.AllRoles)
+	return client, nil
 }
 
 func sendLookups(ctx context.Context, client *keyclient.Client, deadline time.Time) (latencies []time.Duration, _ error) {

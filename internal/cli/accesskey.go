@@ -15,7 +15,7 @@ import (
 func init() {
 	registerCommand(func() *cobra.Command {
 		return newCommandGroup("access-key", "Manage access keys",
-			newAccessKeyCreateCommand(), newAccessKeyListCommand(), newAccessKeyRevokeCommand())
+			newAccessKeyCreateCommand(), newAccessKeyListCommand(), newAccessKeyRevokeCommand(), newAccessKeyRecoverCommand())
 	})
 }
 

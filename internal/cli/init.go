@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -53,30 +54,36 @@ func (o *initOptions) run(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	if entries, _ := os.ReadDir(o.directory); len(entries) > 0 { // a write reports any other problem
-		return fmt.Errorf("directory %s is not empty; init never overwrites a cluster's tokens", o.directory)
+	if err := checkTokenDirectory(o.directory); err != nil {
+		return err
 	}
-	accessKey := wire.GenerateAccessKey(wire.PermissionAdmin | wire.PermissionAudit)
-	accessKey.Description = "init"
-	tokens, err := node.CreateCluster(settings, accessKey)
+	accessKey, storedKey := wire.GenerateSplitAccessKey(wire.PermissionAdmin | wire.PermissionAudit)
+	storedKey.Description = "init"
+	tokens, err := node.CreateCluster(settings, storedKey, time.Now().UTC().Add(node.FoundingTokenLifetime).Truncate(time.Second))
 	if err != nil {
 		return classifyInvalidAsUsage(err)
 	}
 	if err := tokens.WriteFiles(o.directory); err != nil {
 		return err
 	}
-	environment := fmt.Sprintf("export AWS_ACCESS_KEY_ID=%s\nexport AWS_SECRET_ACCESS_KEY=%s\nexport AWS_REGION=%s\n",
-		accessKey.ID, accessKey.Secret, settings.Region)
-	if err := node.WritePrivateFile(filepath.Join(o.directory, "admin.env"), []byte(environment)); err != nil {
+	environment := node.FormatAccessKey(accessKey.ID, accessKey.Secret, settings.Region)
+	if err := node.WritePrivateFile(filepath.Join(o.directory, node.AdminFileName), environment); err != nil {
 		return err
 	}
 	fmt.Fprintf(command.OutOrStdout(), `Created cluster %s in %s. Keep these files secret:
-  key.token      for key nodes only; it holds the certificate authority
+  key.token      for key nodes only; start them within 7 days
   storage.token  for storage nodes
   gateway.token  for gateways
   admin.env      an access key with the admin and audit permissions
 Next, run 'shredstore serve' on each host, and save 'shredstore receipt trust'.
 `, tokens[wire.RoleKey].Settings.ClusterID, o.directory)
+	return nil
+}
+
+func checkTokenDirectory(directory string) error {
+	if entries, _ := os.ReadDir(directory); len(entries) > 0 { // a write reports any other problem
+		return fmt.Errorf("directory %s is not empty; a cluster's tokens are never overwritten", directory)
+	}
 	return nil
 }
 

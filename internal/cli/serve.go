@@ -37,7 +37,7 @@ logs JSON lines to standard error. SIGTERM shuts it down gracefully.`,
 	}
 	flags, config := command.Flags(), &options.config
 	flags.StringVar(&options.role, "role", "", "key, storage or gateway")
-	flags.StringVar(&options.tokenFile, "token-file", "", "the role's join token from 'shredstore init'")
+	flags.StringVar(&options.tokenFile, "token-file", "", "the role's join token from 'shredstore init' or 'shredstore token create'")
 	flags.StringVar(&config.Name, "name", "", "permanent name of this node (default: the advertised address)")
 	flags.StringVar(&config.Zone, "zone", "", "failure zone; replicas are spread over zones")
 	flags.StringVar(&config.Host, "host", "", "machine name; replicas are spread over hosts (default: the host name)")
@@ -75,6 +75,9 @@ func newWipingFlags(options *node.WipingOptions) *pflag.FlagSet {
 func newKeyNodeFlags(options *node.KeyOptions) *pflag.FlagSet {
 	flags := newSealStoreFlags(options)
 	flags.BoolVar(&options.AllowsVolatileStore, "allow-volatile-seal-dir", false, "key: accept a --seal-dir on tmpfs, where a reboot loses all data")
+	const devKeyFlag = "dev-access-key-file"
+	flags.StringVar(&options.DevAccessKeyFile, devKeyFlag, "", "key: file with the first access key of 'shredstore dev'")
+	flags.Lookup(devKeyFlag).Hidden = true
 	flags.StringVar(&options.Replaces, "replaces", "", "key: name of the member that this new node replaces")
 	flags.DurationVar(&options.RoundInterval, "round-interval", 0, "key: time between seal rounds (default: set by the seal stores' type)")
 	flags.IntVar(&options.CachedUserCount, "wrapped-key-cache-users", 0,

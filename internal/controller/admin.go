@@ -61,7 +61,11 @@ func (l *leader) removeNode(ctx context.Context, request client.RemoveRequest) (
 	if err != nil {
 		return client.NodeStatus{}, err
 	}
-	return l.changeNode(ctx, node.Name, topology.Command{Remove: node.Name})
+	status, err := l.changeNode(ctx, node.Name, topology.Command{Remove: node.Name})
+	if err != nil {
+		return status, err
+	}
+	return status, l.publishRemovals(ctx, node.ID())
 }
 
 func (l *leader) checkKeyNodeRemoval(ctx context.Context, node topology.Node) error {

@@ -36,6 +36,8 @@ type leader struct {
 	activities  sync.WaitGroup
 	witnessedAt time.Time
 	archive     *archive
+	// publishedRemovalCount is the number of removed nodes that the key service is known to have.
+	publishedRemovalCount int
 	// mirroredAt is when the node's key replica was last current.
 	mirroredAt         time.Time
 	keyLeaderCheckedAt time.Time
@@ -74,6 +76,7 @@ func (l *leader) run(ctx context.Context) {
 		l.planPlacement,
 		l.startJobs,
 		l.archiveState,
+		l.followRemovals,
 	}
 	for _, step := range steps {
 		l.activities.Go(func() {

@@ -11,9 +11,11 @@ import (
 	"path/filepath"
 	"runtime"
 	"strconv"
+	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
+	"github.com/harbornote/shredstore/internal/crypto/pki"
 	"github.com/harbornote/shredstore/internal/crypto/seal"
 	"github.com/harbornote/shredstore/internal/node"
 )
@@ -90,8 +92,10 @@ func Prepare(options Options) (*Layout, error) {
 	if err != nil {
 		return nil, err
 	}
-	layout.AccessKey = tokens[wire.RoleKey].InitialAccessKey
 	if err := layout.resolveSealDirectory(tokens[wire.RoleKey].Settings.ClusterID); err != nil {
+		return nil, err
+	}
+	if err := node.WritePrivateFile(layout.getAccessKeyFile(), node.FormatAccessKey(layout.AccessKey.ID, layout.AccessKey.Secret, node.DefaultRegion)); err != nil {
 		return nil, err
 	}
 	if err := tokens.WriteFiles(layout.getTokenDirectory()); err != nil {
@@ -103,7 +107,7 @@ func Prepare(options Options) (*Layout, error) {
 	return layout, nil
 }
 
-// loadTokens fills in the counts and returns tokens that carry the current
+// loadTokens fills in the counts and the access key, and returns tokens that carry the current
 // addresses and paths, which change when the directory is moved.
 func (l *Layout) loadTokens() (node.Tokens, error) {
 	keyToken, err := node.ReadTokenFile(node.GetTokenPath(l.getTokenDirectory(), wire.RoleKey))
@@ -129,17 +133,37 @@ func (l *Layout) loadTokens() (node.Tokens, error) {
 		})
 	}
 	if isNew {
-		accessKey := wire.GenerateAccessKey(wire.AllPermissions)
-		accessKey.DailyErasureQuota, accessKey.Description = 0, "dev"
-		return node.CreateCluster(settings, accessKey)
+		l.AccessKey = wire.GenerateAccessKey(wire.AllPermissions)
+		return node.CreateCluster(settings, wire.AccessKey{}, time.Time{})
 	}
 	if l.KeyNodeCount != len(existing.KeyNodes) || l.StorageNodeCount != existing.InitialStorageNodes ||
 		l.PartitionCount != existing.PartitionCount {
 		return nil, fmt.Errorf("the cluster in %s has %d key nodes, %d storage nodes and %d partitions, which cannot change: %w",
 			l.Directory, len(existing.KeyNodes), existing.InitialStorageNodes, existing.PartitionCount, wire.ErrInvalid)
 	}
-	keyToken.Settings = settings
-	return node.DeriveTokens(keyToken)
+	return l.reloadTokens(keyToken, settings)
+}
+
+func (l *Layout) reloadTokens(keyToken pki.Token, settings wire.ClusterSettings) (_ node.Tokens, err error) {
+	if l.AccessKey = keyToken.InitialAccessKey; !keyToken.IsLegacy {
+		if l.AccessKey, err = node.ReadAccessKeyFile(l.getAccessKeyFile()); err != nil {
+			return nil, err
+		}
+	}
+	tokens := node.Tokens{}
+	for _, role := range []wire.Role{wire.RoleKey, wire.RoleStorage, wire.RoleGateway} {
+		token, err := node.ReadTokenFile(node.GetTokenPath(l.getTokenDirectory(), role))
+		if err != nil {
+			return nil, err
+		}
+		token.Settings = settings
+		tokens[role] = token
+	}
+	return tokens, nil
+}
+
+func (l *Layout) getAccessKeyFile() string {
+	return filepath.Join(l.getTokenDirectory(), node.AdminFileName)
 }
 
 // resolveSealDirectory records the seal directory, so that a later start finds
@@ -219,7 +243,8 @@ func (l *Layout) DescribeNode(role wire.Role, index int) NodeSpec {
 	switch role {
 	case wire.RoleKey:
 		spec.SealDirectory = filepath.Join(l.SealDirectory, name)
-		spec.Command = append(spec.Command, "--data-dir", spec.DataDirectory, "--seal-store", "file", "--seal-dir", spec.SealDirectory)
+		spec.Command = append(spec.Command, "--data-dir", spec.DataDirectory, "--seal-store", "file", "--seal-dir", spec.SealDirectory,
+			"--dev-access-key-file", l.getAccessKeyFile())
 		if isVolatile, _ := seal.IsVolatile(l.Directory); isVolatile { // A reboot loses such a cluster in any case.
 			spec.Command = append(spec.Command, "--allow-volatile-seal-dir")
 		}

@@ -19,6 +19,7 @@ func (b *backend) listAdminRoutes() []s3api.AdminRoute {
 	return slices.Concat(
 		b.listUserRoutes(),
 		b.listAccessKeyRoutes(),
+		b.listTokenRoutes(),
 		b.listReceiptLogRoutes(),
 		b.listClusterRoutes(),
 		b.listDrillRoutes(),

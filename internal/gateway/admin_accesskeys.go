@@ -50,7 +50,7 @@ func (b *backend) handleListAccessKeys(ctx context.Context, _ *s3api.AdminReques
 }
 
 func (b *backend) handleRevokeAccessKey(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
-	return http.StatusOK, struct{}{}, b.keyService.RevokeAccessKey(ctx, request.PathValues["id"])
+	return http.StatusOK, struct{}{}, b.keyService.RevokeAccessKey(ctx, wire.GetStoredAccessKeyID(request.PathValues["id"]))
 }
 
 func describeAccessKey(key wire.AccessKey) client.AccessKey {

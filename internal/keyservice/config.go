@@ -10,7 +10,9 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/crypto/pki"
 	"github.com/harbornote/shredstore/internal/crypto/seal"
 	"github.com/harbornote/shredstore/internal/replication/multiraft"
 	"github.com/harbornote/shredstore/internal/replication/transport"
@@ -53,6 +55,10 @@ type Config struct {
 	GetClusterVersion func() wire.ClusterVersion
 	// InitialAccessKey is stored when the cluster is created.
 	InitialAccessKey wire.AccessKey
+	// Token is the node's join token. Without one the node issues no certificates.
+	Token pki.Token
+	// AdmitNode records an enrolling node with the controller, or refuses it.
+	AdmitNode func(context.Context, placement.Node) error
 	// Replaces names the member that this node replaces. It is ignored once Name
 	// is a member.
 	Replaces string

@@ -68,6 +68,8 @@ func Run(ctx context.Context, config Config) error {
 	n.addPeers(n.record.get().Peers)
 	n.registerPeerHandlers()
 	n.registerClientHandlers()
+	n.registerCredentialHandlers()
+	n.reportProblem(ctx, "read the recovered members", n.publishRecoveredTrust(ctx))
 	if n.Metrics != nil {
 		n.Metrics.MustRegister(collector{n})
 		defer n.Metrics.Unregister(collector{n})

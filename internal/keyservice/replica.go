@@ -55,7 +55,7 @@ func (n *node) runReplica(ctx context.Context) error {
 		return err
 	}
 	defer r.flushBeforeClose()
-	n.Endpoint.RaiseClusterVersion(r.machine.getView().Version)
+	n.publishTrust(ctx, r.machine.getView())
 	host, err := multiraft.Open(multiraft.Config{
 		Directory: filepath.Join(directory, logDirectoryName), Endpoint: n.Endpoint, Logger: n.Logger, Metrics: n.Metrics,
 		MaxRetainedBytes: n.RetainedLogBytes, SegmentBytes: min(n.RetainedLogBytes/retainedSegmentCount, maxLogSegmentBytes),
@@ -82,7 +82,7 @@ func (n *node) runReplica(ctx context.Context) error {
 		return host.Err()
 	}
 	r.serve(ctx, fail, watchHost, r.machine.runFlushes, r.machine.runScrubs, r.machine.runCacheLoading,
-		r.followLeadership, r.followVersion, r.runMember, detector.reportPositions)
+		r.followLeadership, r.followTrust, r.runMember, detector.reportPositions)
 	return context.Cause(ctx)
 }
 

@@ -33,6 +33,9 @@ func (n *node) releaseShare(_ context.Context, peer transport.Peer, request shar
 	if r == nil {
 		return shareReply{}, n.newUnavailableError()
 	}
+	if err := r.machine.getView().Credentials.CheckNotRemoved(peer.ID); err != nil {
+		return shareReply{}, err
+	}
 	status := r.group.GetStatus()
 	share, err := r.member.ReleaseShare(r.machine.getView(), status.Leader, status.Term,
 		erasure.ShareRequest{Leader: peer.ID, Term: request.Term, Epoch: request.Epoch})

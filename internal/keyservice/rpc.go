@@ -57,6 +57,9 @@ func onLeader[Request, Reply any](
 			return reply, err
 		}
 		defer t.handlers.release()
+		if err := t.state.View().Credentials.CheckNotRemoved(peer.ID); err != nil {
+			return reply, err
+		}
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		defer context.AfterFunc(t.ctx, cancel)()
@@ -97,13 +100,14 @@ func (n *node) acquireTerm(ctx context.Context, requirement termRequirement) (t 
 }
 
 func (n *node) registerPeerHandlers() {
-	transport.HandleJSON(n.Endpoint, methodProbe, wire.RoleKey, n.answerProbe)
+	const withCandidates = wire.RoleKey | wire.RoleCandidate
+	transport.HandleJSON(n.Endpoint, methodProbe, withCandidates, n.answerProbe)
 	transport.HandleJSON(n.Endpoint, methodGetShare, wire.RoleKey, n.releaseShare)
 	transport.HandleJSON(n.Endpoint, methodConfirmTerm, wire.RoleKey, n.confirmTerm)
-	transport.HandleJSON(n.Endpoint, methodReport, wire.RoleKey, onLeader(n, withoutRoot, leaderCall.acceptReport))
-	transport.HandleJSON(n.Endpoint, methodJoin, wire.RoleKey, onLeader(n, withoutRoot, leaderCall.admitCandidate))
-	transport.HandleJSON(n.Endpoint, methodJoinWithUnusedStore, wire.RoleKey, onLeader(n, withoutRoot, leaderCall.admitCandidate))
-	handleJSON(n, methodRecordDestruction, wire.RoleKey, leaderCall.recordDestruction)
+	transport.HandleJSON(n.Endpoint, methodReport, withCandidates, onLeader(n, withoutRoot, leaderCall.acceptReport))
+	transport.HandleJSON(n.Endpoint, methodJoin, withCandidates, onLeader(n, withoutRoot, leaderCall.admitCandidate))
+	transport.HandleJSON(n.Endpoint, methodJoinWithUnusedStore, withCandidates, onLeader(n, withoutRoot, leaderCall.admitCandidate))
+	handleJSON(n, methodRecordDestruction, withCandidates, leaderCall.recordDestruction)
 }
 
 func (n *node) registerClientHandlers() {

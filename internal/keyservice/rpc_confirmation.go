@@ -38,7 +38,7 @@ func (c leaderCall) confirmNode(request keyapi.ConfirmRequest) (struct{}, error)
 
 // recordDestruction accepts a key node's report that it has reset a seal store.
 func (c leaderCall) recordDestruction(signingKey receipt.PublicKey) (_ struct{}, err error) {
-	if c.state.View().Version >= wire.ClusterVersion2 {
+	if err = c.checkCandidate(signingKey); err == nil && c.state.View().Version >= wire.ClusterVersion2 {
 		_, err = c.propose(c.ctx, &state.RecordDestruction{SigningKeys: []receipt.PublicKey{signingKey}})
 	}
 	return struct{}{}, err

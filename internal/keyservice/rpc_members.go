@@ -12,6 +12,9 @@ func (c leaderCall) acceptReport(report erasure.Report) (reportReply, error) {
 	if report.Replica.Node() != c.peer.ID || (report.Publish != nil && report.Publish.SigningKey != report.SigningKey) {
 		return reportReply{}, fmt.Errorf("node %s reports for another member: %w", c.peer.ID, wire.ErrDenied)
 	}
+	if err := c.checkCandidate(report.SigningKey); err != nil {
+		return reportReply{}, err
+	}
 	group := c.getGroupStatus()
 	if c.logic.Members.ObserveReport(c.state.View(), group, report) {
 		return reportReply{IsSuperseded: true}, nil
@@ -37,6 +40,9 @@ func (c leaderCall) acceptReport(report erasure.Report) (reportReply, error) {
 func (c leaderCall) admitCandidate(candidate membership.Candidate) (membership.Admission, error) {
 	if name := candidate.Member.Signer.Name; wire.NewNodeID(name) != c.peer.ID {
 		return membership.Admission{}, fmt.Errorf("node %s asks to join as %s: %w", c.peer.ID, name, wire.ErrDenied)
+	}
+	if err := c.checkCandidate(candidate.Member.Signer.PublicKey); err != nil {
+		return membership.Admission{}, err
 	}
 	for {
 		admission, command, err := c.logic.Members.DecideJoin(c.state.View(), c.getGroupStatus(), candidate)

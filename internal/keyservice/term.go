@@ -45,6 +45,8 @@ type term struct {
 	archiver  archiver
 	// receiptSlots holds one element for each call that is building receipts.
 	receiptSlots chan struct{}
+
+	adminKeyApprovals approvalTable
 }
 
 // followLeadership runs a term for each period in which the replica leads.
@@ -108,6 +110,7 @@ func (t *term) run() {
 		return
 	}
 	t.Logger.Info("leading the key service", "term", t.number, "epoch", t.state.View().Epoch)
+	loops.Go(t.maintainAuthority)
 	loops.Go(t.runSequencer)
 	loops.Go(t.runErasures)
 	loops.Go(func() { t.retryUntilDone("scan fences", t.scanFences) })

@@ -1,9 +1,6 @@
 package keyservice
 
 import (
-	"context"
-	"time"
-
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 )
@@ -20,16 +17,4 @@ func (t *term) raiseVersion() error {
 	}
 	_, err := t.propose(t.ctx, &state.RaiseVersion{Version: version})
 	return err
-}
-
-// followVersion passes the replica's cluster version to the endpoint, which then
-// refuses older nodes without waiting for the controller.
-func (r *replica) followVersion(ctx context.Context) error {
-	for {
-		changed := r.machine.controlChanged.subscribe()
-		r.Endpoint.RaiseClusterVersion(r.machine.getView().Version)
-		if !waitForEvent(ctx, time.Hour, changed) {
-			return nil
-		}
-	}
 }

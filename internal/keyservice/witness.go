@@ -58,6 +58,9 @@ func (n *node) saveWitnesses(ctx context.Context) {
 
 // answerProbe works whether or not the node has a replica.
 func (n *node) answerProbe(_ context.Context, peer transport.Peer, reported *membership.Witness) (membership.PeerStatus, error) {
+	if peer.Role == wire.RoleCandidate {
+		reported = nil // A token must not make the member of that name look rolled back.
+	}
 	status := membership.PeerStatus{
 		Offer:     n.offer.Load(),
 		Bootstrap: n.record.get().Bootstrap,

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -19,6 +20,9 @@ import (
 const (
 	// DefaultRegion is the region that S3 clients assume when none is set.
 	DefaultRegion = "us-east-1"
+
+	// FoundingTokenLifetime is how long the key token from `init` admits key nodes.
+	FoundingTokenLifetime = maxFirstStartDelay
 
 	minNodesPerRole   = 3
 	maxKeyNodes       = 9
@@ -36,9 +40,10 @@ type Tokens map[wire.Role]pki.Token
 // GetDefaultPartitionCount gives each of storageNodeCount nodes 16 replicas.
 func GetDefaultPartitionCount(storageNodeCount int) int { return max(16*storageNodeCount/3, 16) }
 
-// CreateCluster generates the ID, certificate authority and join tokens of a
-// new cluster. It ignores settings.ClusterID.
-func CreateCluster(settings wire.ClusterSettings, initialAccessKey wire.AccessKey) (Tokens, error) {
+// CreateCluster generates the ID and the join tokens of a new cluster. It ignores
+// settings.ClusterID. The key token carries storedAccessKey, and expires at
+// keyTokenExpiry unless that is zero.
+func CreateCluster(settings wire.ClusterSettings, storedAccessKey wire.AccessKey, keyTokenExpiry time.Time) (Tokens, error) {
 	if err := validateSettings(settings); err != nil {
 		return nil, err
 	}
@@ -50,22 +55,17 @@ func CreateCluster(settings wire.ClusterSettings, initialAccessKey wire.AccessKe
 	if err != nil {
 		return nil, err
 	}
-	keyToken := authority.NewToken(wire.RoleKey, settings)
-	keyToken.InitialAccessKey = initialAccessKey
-	return DeriveTokens(keyToken)
-}
-
-// DeriveTokens returns every role's token, given that of the key nodes.
-func DeriveTokens(keyToken pki.Token) (Tokens, error) {
-	authority, err := keyToken.Authority()
-	if err != nil {
-		return nil, err
+	const description = "init"
+	tokens, keyToken := Tokens{}, authority.NewFoundingToken(settings)
+	keyToken.InitialAccessKey, keyToken.InitialTokens = storedAccessKey, []pki.TokenRecord{keyToken.NewRecord(description)}
+	keyToken.InitialTokens[0].ExpiresAt = keyTokenExpiry
+	for _, role := range []wire.Role{wire.RoleStorage, wire.RoleGateway} {
+		token := pki.GenerateToken(role)
+		token.Settings, token.AuthorityCertificate = settings, authority.Certificate()
+		tokens[role], keyToken.InitialTokens = token, append(keyToken.InitialTokens, token.NewRecord(description))
 	}
-	return Tokens{
-		wire.RoleKey:     keyToken,
-		wire.RoleStorage: authority.NewToken(wire.RoleStorage, keyToken.Settings),
-		wire.RoleGateway: authority.NewToken(wire.RoleGateway, keyToken.Settings),
-	}, nil
+	tokens[wire.RoleKey] = keyToken
+	return tokens, nil
 }
 
 func validateSettings(settings wire.ClusterSettings) error {
@@ -113,8 +113,9 @@ func GetTokenPath(directory string, role wire.Role) string {
 
 // WriteFiles writes one private file for each token into directory.
 func (t Tokens) WriteFiles(directory string) error {
-	for role, token := range t {
-		encoded, err := token.Encode()
+	// The key token is last, so that it proves that the others exist.
+	for _, role := range []wire.Role{wire.RoleGateway, wire.RoleStorage, wire.RoleKey} {
+		encoded, err := t[role].Encode()
 		if err != nil {
 			return err
 		}

@@ -2,166 +2,195 @@ package node
 
 import (
 	"context"
-	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/api/keyclient"
 	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/pki"
+	"github.com/harbornote/shredstore/internal/crypto/seal"
 	"github.com/harbornote/shredstore/internal/replication/transport"
 	"github.com/harbornote/shredstore/internal/sys/wait"
 )
 
 const (
-	methodEnroll = wire.NodeMethodBase + iota
-	methodListKeyNodes
+	// certificateRenewalAge leaves many attempts before a certificate expires.
+	certificateRenewalAge = pki.CertificateLifetime / 60
+	// authorityPollInterval is a fifth of the least time between two generations.
+	authorityPollInterval  = 3 * time.Second
+	signingKeyPollInterval = 50 * time.Millisecond
+	enrollTimeout          = 5 * time.Second
+	seedRetryDelay         = time.Second
 )
 
-const (
-	// certificateRenewalInterval leaves many attempts before a certificate expires.
-	certificateRenewalInterval = pki.CertificateLifetime / 60
-	enrollTimeout              = 5 * time.Second
-	seedRetryDelay             = time.Second
-)
-
-type enrollRequest struct {
-	Node      placement.Node    `json:"node"`
-	Secret    []byte            `json:"secret"`
-	PublicKey ed25519.PublicKey `json:"public_key"`
-}
-
-// admitFunc records a node with the controller, or refuses it.
-type admitFunc func(context.Context, placement.Node) error
-
-// serveEnrollment makes a key node issue certificates to holders of join tokens.
-func serveEnrollment(endpoint *transport.Endpoint, authority *pki.Authority, admit admitFunc) {
-	const anyCaller = wire.AllRoles | wire.RoleUnenrolled
-	transport.HandleJSON(endpoint, methodEnroll, anyCaller,
-		func(ctx context.Context, _ transport.Peer, request enrollRequest) ([]byte, error) {
-			if err := authority.CheckJoinSecret(request.Node.Role, request.Secret); err != nil {
-				return nil, err
-			}
-			if err := checkNameIsFree(endpoint, request.Node); err != nil {
-				return nil, err
-			}
-			if err := admit(ctx, request.Node); err != nil {
-				return nil, err
-			}
-			return authority.IssueCertificate(request.Node.Name, request.Node.Role, request.PublicKey)
-		})
-	transport.HandleJSON(endpoint, methodListKeyNodes, anyCaller,
-		func(_ context.Context, peer transport.Peer, request enrollRequest) ([]transport.PeerInfo, error) {
-			if peer.Role == wire.RoleUnenrolled {
-				if err := authority.CheckJoinSecret(request.Node.Role, request.Secret); err != nil {
-					return nil, err
-				}
-			}
-			return endpoint.ListPeers(wire.RoleKey), nil
-		})
-}
-
-// checkNameIsFree refuses a node that has the ID of a key node, whose entry it would
-// overwrite in every directory. The controller knows only the key nodes that have
-// announced themselves since the cluster was created or recovered.
-func checkNameIsFree(endpoint *transport.Endpoint, node placement.Node) error {
+// admitNode records an enrolling node with the controller. It refuses another role
+// under the ID of a key node, whose entry it would overwrite in every directory. The
+// controller knows only the key nodes that have announced themselves since the
+// cluster was created or recovered.
+func (n *instance) admitNode(ctx context.Context, node placement.Node) error {
+	if err := validateNamedAddress(wire.NamedAddress{Name: node.Name, Address: node.Address}); err != nil {
+		return err
+	}
 	hasSameID := func(keyNode transport.PeerInfo) bool { return keyNode.ID == node.ID() }
-	if slices.ContainsFunc(endpoint.ListPeers(wire.RoleKey), hasSameID) {
+	if node.Role != wire.RoleKey && slices.ContainsFunc(n.endpoint.ListPeers(wire.RoleKey), hasSameID) {
 		return fmt.Errorf("the ID of %s node %q belongs to a key node; choose another name: %w", node.Role, node.Name, wire.ErrConflict)
+	}
+	return n.controller.AdmitNode(ctx, node)
+}
+
+// retryUntilAdmitted repeats attempt until it succeeds or is refused.
+func (n *instance) retryUntilAdmitted(ctx context.Context, attempt func(context.Context) error) error {
+	for {
+		trust := n.credentials.GetTrust()
+		err := n.attemptUnderTrust(ctx, trust, attempt)
+		switch {
+		case err == nil:
+			return nil
+		case ctx.Err() != nil:
+			return ctx.Err()
+		case !wire.IsTransient(err) && !errors.Is(err, wire.ErrStale):
+			return fmt.Errorf("join the cluster as %s node %s: %w", n.self.Role, n.self.Name, err)
+		case trust == n.credentials.GetTrust():
+			n.Logger.Warn("waiting for a majority of key nodes to admit this node", "error", err)
+			if !errors.Is(err, wire.ErrUnavailable) {
+				_ = wait.Sleep(ctx, seedRetryDelay)
+			}
+		}
+	}
+}
+
+// attemptUnderTrust ends attempt early if trust is replaced, which may change what to ask for.
+func (n *instance) attemptUnderTrust(ctx context.Context, trust *pki.Trust, attempt func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, enrollTimeout)
+	defer cancel()
+	go func() {
+		select {
+		case <-trust.Replaced():
+			cancel()
+		case <-ctx.Done():
+		}
+	}()
+	return attempt(ctx)
+}
+
+func (n *instance) needsCertificate() bool {
+	status := n.credentials.GetCertificateStatus()
+	return status.Role == wire.RoleUnenrolled || !status.IsCurrent || (status.Role == wire.RoleCandidate && n.credentials.IsMember()) ||
+		time.Until(status.ExpiresAt) < pki.CertificateLifetime-certificateRenewalAge
+}
+
+// maintainCertificate renews the certificate as it ages and as the authority rotates.
+func (n *instance) maintainCertificate(ctx context.Context) {
+	for ctx.Err() == nil {
+		trust := n.credentials.GetTrust()
+		if n.needsCertificate() {
+			err := n.attemptUnderTrust(ctx, trust, n.obtainCertificate)
+			if err != nil && ctx.Err() == nil && trust == n.credentials.GetTrust() {
+				n.Logger.Warn("the node could not obtain a certificate and will try again", "error", err)
+			}
+			if errors.Is(err, wire.ErrUnavailable) { // That attempt has waited already.
+				continue
+			}
+		} else if !n.credentials.IsMember() && n.endpoint.GetClusterVersion() >= wire.ClusterVersion2 {
+			_ = n.fetchAuthorities(ctx) // A handshake tells of a new generation too.
+		}
+		select {
+		case <-ctx.Done():
+		case <-trust.Replaced():
+		case <-n.proofChanges:
+		case <-time.After(authorityPollInterval):
+		}
+	}
+}
+
+// obtainCertificate reconnects if peers have so far known the node under another role.
+func (n *instance) obtainCertificate(ctx context.Context) (err error) {
+	previousRole := n.credentials.GetCertificateStatus().Role
+	switch founder, founderErr := n.Token.Authority(); {
+	case founderErr == nil && n.credentials.GetTrust().GetGeneration() == 0:
+		err = founder.Certify(n.credentials)
+	case n.usesLegacyEnrollment():
+		err = n.enrollWithLegacyToken(ctx)
+	default:
+		err = keyclient.New(n.endpoint).Enroll(ctx, n.Token, n.self, n.identityKey)
+	}
+	if err != nil || n.credentials.GetCertificateStatus().Role == previousRole {
+		return err
+	}
+	if n.credentials.IsMember() {
+		n.endpoint.Reconnect(wire.RoleStorage | wire.RoleGateway)
+	} else {
+		n.endpoint.Reconnect(wire.AllRoles)
 	}
 	return nil
 }
 
-func (n *instance) newEnrollRequest() enrollRequest {
-	request := enrollRequest{Node: n.self, PublicKey: n.credentials.PublicKey()}
-	if n.self.Role != wire.RoleKey { // a key node's secret is the authority's private key
-		request.Secret = n.Token.Secret
+// proveSigningKey makes a key node's handshakes prove the signing key that store
+// now has. After a reset the last proof stays, until there is a new key.
+func (n *instance) proveSigningKey(store *seal.Store) error {
+	identity, isInitialized := store.Identity()
+	if !isInitialized {
+		return nil
 	}
-	return request
-}
-
-// addSeeds enters the token's key nodes in the directory, and in the background
-// those that the join addresses know.
-func (n *instance) addSeeds(ctx context.Context) {
-	for _, keyNode := range n.Token.Settings.KeyNodes {
-		n.endpoint.AddSeed(transport.PeerInfo{ID: keyNode.ID(), Role: wire.RoleKey, Address: keyNode.Address})
-	}
-	n.endpoint.AddSeed(transport.PeerInfo{ID: n.self.ID(), Role: n.self.Role, Address: n.self.Address})
-	for _, address := range n.JoinAddresses {
-		n.background.Go(func() {
-			for attempt := 0; ; attempt++ {
-				err := n.discoverKeyNodes(ctx, address)
-				if err == nil || wait.Sleep(ctx, seedRetryDelay) != nil {
-					return
-				}
-				if attempt == 1 {
-					n.Logger.Warn("no key node answers at the join address; retrying", "address", address, "error", err)
-				}
-			}
-		})
-	}
-}
-
-func (n *instance) discoverKeyNodes(ctx context.Context, address string) error {
-	ctx, cancel := context.WithTimeout(ctx, enrollTimeout)
-	defer cancel()
-	seed, err := n.endpoint.Identify(ctx, wire.RoleKey, address)
-	if err != nil {
-		return err
-	}
-	n.endpoint.AddSeed(seed)
-	keyNodes, err := transport.CallJSON[[]transport.PeerInfo](
-		ctx, n.endpoint.To(seed.ID), transport.LaneControl, methodListKeyNodes, n.newEnrollRequest())
-	for _, keyNode := range keyNodes {
-		if keyNode.ID != seed.ID && keyNode.ID != n.self.ID() {
-			n.endpoint.SetPeer(keyNode)
+	isNew, err := n.credentials.ProveSigningKey(store, identity.SigningKey)
+	if isNew {
+		n.endpoint.Reconnect(wire.RoleKey)
+		select {
+		case n.proofChanges <- struct{}{}:
+		default:
 		}
 	}
 	return err
 }
 
-// waitForCertificate retries until the node has a certificate or is refused.
-func (n *instance) waitForCertificate(ctx context.Context) error {
-	for {
-		err := n.obtainCertificate(ctx)
-		if err == nil {
-			n.endpoint.Reconnect() // open connections are still known as unenrolled
-			return nil
-		}
-		if !wire.IsTransient(err) || ctx.Err() != nil {
-			return fmt.Errorf("join the cluster as %s node %s: %w", n.self.Role, n.self.Name, err)
-		}
-		n.Logger.Warn("waiting for a majority of key nodes to admit this node", "error", err)
-		if errors.Is(err, wire.ErrOverloaded) {
-			_ = wait.Sleep(ctx, seedRetryDelay)
+// startKeyCredentials lets a key node talk to the others without waiting for a
+// quorum. Its tasks run until stop is called.
+func (n *instance) startKeyCredentials(ctx context.Context, store *seal.Store) (stop func(), err error) {
+	// Founders that have not yet applied the first command know only generation 0.
+	if founder, err := n.Token.Authority(); err == nil {
+		if err := founder.Certify(n.credentials); err != nil {
+			return nil, err
 		}
 	}
+	_ = n.proveSigningKey(store) // The key service reports a store that cannot sign.
+	n.endpoint.Reconnect(wire.AllRoles)
+	// A member must start without a quorum, but a replacement needs one anyway.
+	if identity, _ := store.Identity(); n.Key.Replaces != "" && identity.Incarnation == 0 {
+		if err := n.retryUntilAdmitted(ctx, n.reserveName); err != nil {
+			return nil, err
+		}
+	}
+	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	n.background.Go(func() { n.announceKeyNode(ctx) })
+	isStoreReleased := make(chan struct{})
+	n.background.Go(func() { n.maintainCertificate(ctx) })
+	n.background.Go(func() {
+		defer close(isStoreReleased)
+		for wait.Sleep(ctx, signingKeyPollInterval) == nil {
+			_ = n.proveSigningKey(store)
+		}
+	})
+	return func() {
+		cancel()
+		<-isStoreReleased
+	}, nil
 }
 
-func (n *instance) renewCertificate(ctx context.Context, interval time.Duration) {
-	for wait.Sleep(ctx, interval) == nil {
-		if err := n.obtainCertificate(ctx); err != nil && ctx.Err() == nil {
-			n.Logger.Warn("certificate renewal failed", "expiry", n.credentials.Expiry(), "error", err)
-		}
+// reserveName proves that no removed node and no node of another role has this node's name.
+func (n *instance) reserveName(ctx context.Context) error {
+	if n.credentials.GetTrust().GetGeneration() == 0 {
+		return n.controller.AdmitNode(ctx, n.self)
 	}
+	return n.obtainCertificate(ctx)
 }
 
-func (n *instance) obtainCertificate(ctx context.Context) error {
-	if n.self.Role == wire.RoleKey {
-		authority, err := n.Token.Authority()
-		if err != nil {
-			return err
-		}
-		return authority.Certify(n.credentials)
+// announceKeyNode tells the controller this node's address. Other roles do so
+// when they enroll.
+func (n *instance) announceKeyNode(ctx context.Context) {
+	if err := n.controller.AdmitNode(ctx, n.self); err != nil && ctx.Err() == nil {
+		n.Logger.Error("the controller refused this node", "error", err)
 	}
-	ctx, cancel := context.WithTimeout(ctx, enrollTimeout)
-	defer cancel()
-	certificate, err := transport.CallJSON[[]byte](
-		ctx, transport.NewLeaderClient(n.endpoint), transport.LaneControl, methodEnroll, n.newEnrollRequest())
-	if err != nil {
-		return err
-	}
-	return n.credentials.SetCertificate(certificate)
 }

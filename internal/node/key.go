@@ -6,13 +6,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/storageclient"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/controller"
 	"github.com/harbornote/shredstore/internal/crypto/seal"
 	"github.com/harbornote/shredstore/internal/keyservice"
-	"github.com/harbornote/shredstore/internal/sys/wait"
 	"github.com/harbornote/shredstore/receipt"
 )
 
@@ -27,6 +25,8 @@ type KeyOptions struct {
 	AllowsVolatileStore bool
 	// TokenFile is the path of the node's token.
 	TokenFile string
+	// DevAccessKeyFile, if set, holds the first access key of a local cluster.
+	DevAccessKeyFile string
 	// The remaining fields are as in keyservice.Config.
 	Replaces         string
 	RoundInterval    time.Duration
@@ -60,8 +60,16 @@ func (o *KeyOptions) OpenSealStore(copiedDirectories ...string) (*seal.Store, er
 	return seal.OpenFile(o.SealDirectory, copiedDirectories...)
 }
 
+// OpenSealStoreReadOnly opens the chosen store, also beside a running node.
+func (o *KeyOptions) OpenSealStoreReadOnly() (*seal.Store, error) {
+	if o.TPMDevice != "" {
+		return seal.OpenTPMReadOnly(o.TPMDevice)
+	}
+	return seal.OpenFileReadOnly(o.SealDirectory)
+}
+
 func (n *instance) runKeyNode(ctx context.Context) error {
-	authority, err := n.Token.Authority()
+	initialAccessKey, err := n.getInitialAccessKey()
 	if err != nil {
 		return err
 	}
@@ -70,12 +78,11 @@ func (n *instance) runKeyNode(ctx context.Context) error {
 		return err
 	}
 	defer store.Close()
-	// A member must start without a quorum, but a replacement needs one anyway.
-	if identity, _ := store.Identity(); n.Key.Replaces != "" && identity.Incarnation == 0 {
-		if err := n.reserveName(ctx); err != nil {
-			return fmt.Errorf("join the cluster as key node %s: %w", n.self.Name, err)
-		}
+	stopCredentials, err := n.startKeyCredentials(ctx, store)
+	if err != nil {
+		return err
 	}
+	defer stopCredentials()
 	evidence, err := newFirstStartEvidence(n.Key.TokenFile, n.Token.Settings.ClusterID.String(), n.Token.AuthorityCertificate)
 	if err != nil {
 		return err
@@ -87,11 +94,12 @@ func (n *instance) runKeyNode(ctx context.Context) error {
 		}
 		n.readiness.Store(isReady)
 	}
-	serveEnrollment(n.endpoint, authority, placement.NewClient(n.endpoint).AdmitNode)
+	n.serveDiscovery()
+	n.serveLegacyEnrollment()
 	storage := storageclient.New(n.endpoint, n.watcher)
 	return keyservice.Run(ctx, keyservice.Config{
 		Name: n.self.Name, Address: n.self.Address, DataDirectory: n.DataDirectory, Endpoint: n.endpoint,
-		SealStore: store, Settings: n.Token.Settings, InitialAccessKey: n.Token.InitialAccessKey,
+		SealStore: store, Settings: n.Token.Settings, InitialAccessKey: initialAccessKey, Token: n.Token, AdmitNode: n.admitNode,
 		GetClusterVersion: n.watcher.GetClusterVersion, Replaces: n.Key.Replaces, RoundInterval: n.Key.RoundInterval,
 		RetainedLogBytes: n.Key.RetainedLogBytes, CachedUserCount: n.Key.CachedUserCount, Storage: storage,
 		StartController: func(shared keyservice.ControllerConfig) (func(), error) {
@@ -113,28 +121,9 @@ func (n *instance) startController(shared keyservice.ControllerConfig, storage *
 	return replica.Stop, nil
 }
 
-// reserveName waits until the controller admits this node, which proves that no
-// removed node and no node of another role has its name.
-func (n *instance) reserveName(ctx context.Context) error {
-	controllerClient := placement.NewClient(n.endpoint)
-	for {
-		attemptContext, cancel := context.WithTimeout(ctx, enrollTimeout)
-		err := controllerClient.AdmitNode(attemptContext, n.self)
-		cancel()
-		if !wire.IsTransient(err) {
-			return err
-		}
-		if wait.Sleep(ctx, seedRetryDelay) != nil {
-			return ctx.Err()
-		}
-		n.Logger.Warn("waiting for a majority of key nodes to admit this node", "error", err)
+func (n *instance) getInitialAccessKey() (wire.AccessKey, error) {
+	if n.Key.DevAccessKeyFile != "" {
+		return ReadAccessKeyFile(n.Key.DevAccessKeyFile)
 	}
-}
-
-// announceKeyNode tells the controller this node's address. Other roles do so
-// when they enroll.
-func (n *instance) announceKeyNode(ctx context.Context) {
-	if err := placement.NewClient(n.endpoint).AdmitNode(ctx, n.self); err != nil && ctx.Err() == nil {
-		n.Logger.Error("the controller refused this node", "error", err)
-	}
+	return n.Token.InitialAccessKey, nil
 }

@@ -46,7 +46,7 @@ func (n *instance) serveMetrics() (stop func(), err error) {
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "shredstore_certificate_expiry_timestamp_seconds",
 			Help: "Unix time at which the node's certificate expires.",
-		}, func() float64 { return float64(max(n.credentials.Expiry().Unix(), 0)) }))
+		}, func() float64 { return float64(max(n.credentials.GetCertificateStatus().ExpiresAt.Unix(), 0)) }))
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(n.metrics, promhttp.HandlerOpts{}))
 	mux.Handle("GET /readyz", &n.readiness)

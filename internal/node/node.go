@@ -5,6 +5,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -60,6 +61,11 @@ type instance struct {
 	self         placement.Node
 	boundAddress string
 	credentials  *pki.Credentials
+	// identityKey is nil except on a storage node.
+	identityKey ed25519.PrivateKey
+	// proofChanges fires when a key node has proved a new signing key.
+	proofChanges chan struct{}
+	controller   *placement.Client
 	endpoint     *transport.Endpoint
 	watcher      *placement.Watcher
 	metrics      *prometheus.Registry
@@ -104,10 +110,13 @@ func Run(ctx context.Context, config Config) error {
 		return fmt.Errorf("listen for other nodes: %w", err)
 	}
 	n.boundAddress = listener.Addr().String()
+	stopSaving := n.startSavingCredentials()
+	defer stopSaving()
 	n.endpoint = transport.NewEndpoint(transport.Config{
 		Credentials: n.credentials, Logger: n.Logger, Dial: transport.NewTCPDialer(getSourceIP(listener)),
 	})
 	defer n.endpoint.Close()
+	n.controller = placement.NewClient(n.endpoint)
 	n.endpoint.Serve(listener)
 	n.Logger.Info("node started", "address", n.self.Address, "node_id", n.self.ID().String())
 	if err := n.runRole(ctx); ctx.Err() == nil || !errors.Is(err, context.Canceled) {
@@ -140,8 +149,8 @@ func newInstance(config Config) (*instance, error) {
 		return nil, err
 	}
 	config.Logger = config.Logger.With("node", self.Name)
-	credentials, err := pki.NewCredentials(config.Token.AuthorityCertificate, self.Name, self.Role)
-	return &instance{Config: config, self: self, credentials: credentials, metrics: prometheus.NewRegistry()}, err
+	credentials, err := config.Token.NewCredentials(self.Name)
+	return &instance{Config: config, self: self, credentials: credentials, proofChanges: make(chan struct{}, 1), metrics: prometheus.NewRegistry()}, err
 }
 
 // matchInitialKeyNode completes self from the list given to `init`, so that an
@@ -164,10 +173,12 @@ func (n *instance) runRole(ctx context.Context) error {
 	defer n.background.Wait()
 	defer stopBackground()
 	n.addSeeds(backgroundCtx)
-	if err := n.waitForCertificate(ctx); err != nil {
-		return err
+	if n.self.Role != wire.RoleKey { // A key node first needs its seal store.
+		if err := n.retryUntilAdmitted(ctx, n.obtainCertificate); err != nil {
+			return err
+		}
+		n.background.Go(func() { n.maintainCertificate(backgroundCtx) })
 	}
-	n.background.Go(func() { n.renewCertificate(backgroundCtx, certificateRenewalInterval) })
 	// A key node stops once its files are no longer the ones that a restart would
 	// find. A storage node probes each of its stores instead.
 	ctx, stop := context.WithCancelCause(ctx)
@@ -187,7 +198,6 @@ func (n *instance) runRole(ctx context.Context) error {
 	n.background.Go(func() { n.followClusterVersion(backgroundCtx) })
 	switch n.self.Role {
 	case wire.RoleKey:
-		n.background.Go(func() { n.announceKeyNode(backgroundCtx) })
 		return cmp.Or(n.runKeyNode(ctx), context.Cause(ctx))
 	case wire.RoleStorage:
 		return n.runStorageNode(ctx)

@@ -5,7 +5,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"strconv"
 	"strings"
 	"sync"
@@ -13,6 +12,7 @@ import (
 
 	"github.com/harbornote/shredstore/client"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/node"
 )
 
 const (
@@ -20,8 +20,6 @@ const (
 	previousReleaseCommit      = "cd69a77776cd6578b2dcdbb5d6c754f2e60192a7"
 	previousExecutableVariable = "SHREDSTORE_PREVIOUS_EXECUTABLE"
 )
-
-var accessKeyPattern = regexp.MustCompile(`AWS_ACCESS_KEY_ID=(\S+)\s+export AWS_SECRET_ACCESS_KEY=(\S+)`)
 
 var buildPreviousExecutable = sync.OnceValues(func() (string, error) {
 	source, path := filepath.Join(binaryDirectory, "previous-source"), filepath.Join(binaryDirectory, "shredstore-previous")
@@ -60,8 +58,8 @@ func StartPreviousRelease(t testing.TB, options Options) *Cluster {
 	previousExecutable := GetPreviousExecutable(t)
 	c := New(t, options)
 	var keyNodes []string
-	for index, node := range c.ListNodes(wire.RoleKey) {
-		keyNodes = append(keyNodes, node.Name+"="+c.GetPeerAddress(wire.RoleKey, index))
+	for index, keyNode := range c.ListNodes(wire.RoleKey) {
+		keyNodes = append(keyNodes, keyNode.Name+"="+c.GetPeerAddress(wire.RoleKey, index))
 	}
 	tokenDirectory := filepath.Join(c.Directory, "tokens")
 	RequireNoError(t, os.RemoveAll(tokenDirectory))
@@ -70,10 +68,9 @@ func StartPreviousRelease(t testing.TB, options Options) *Cluster {
 		"--backup-repository", c.BackupRepository).CombinedOutput(); err != nil {
 		t.Fatalf("init of the previous release: %v\n%s", err, output)
 	}
-	environment, err := os.ReadFile(filepath.Join(tokenDirectory, "admin.env"))
+	adminKey, err := node.ReadAccessKeyFile(filepath.Join(tokenDirectory, node.AdminFileName))
 	RequireNoError(t, err)
-	match := accessKeyPattern.FindStringSubmatch(string(environment))
-	c.SetAccessKey(match[1], match[2])
+	c.SetAccessKey(adminKey.ID, adminKey.Secret)
 	ApplyToNodes(c.ListNodes(wire.AllRoles), (*Node).UsePreviousRelease)
 	c.StartNodes(c.ListNodes(wire.AllRoles)...)
 	key, err := c.Client.CreateAccessKey(t.Context(), client.CreateAccessKeyRequest{

@@ -10,22 +10,24 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
+	"github.com/harbornote/shredstore/internal/crypto/pki"
 	"github.com/harbornote/shredstore/internal/replication/transport"
 )
 
 // Client calls the key service. It is safe for concurrent use and needs no
 // cleanup.
 type Client struct {
-	leader    *transport.LeaderClient
-	exchange  keymem.Exchange
-	startedAt time.Duration
+	leader      *transport.LeaderClient
+	credentials *pki.Credentials
+	exchange    keymem.Exchange
+	startedAt   time.Duration
 
 	leasedLookups, confirmedLookups *lookupQueue
 }
 
 // New returns a client of the key nodes in the directory of endpoint.
 func New(endpoint *transport.Endpoint) *Client {
-	c := &Client{leader: transport.NewLeaderClient(endpoint), startedAt: keyapi.ReadBootClock()}
+	c := &Client{leader: transport.NewLeaderClient(endpoint), credentials: endpoint.GetCredentials(), startedAt: keyapi.ReadBootClock()}
 	c.leasedLookups = newLookupQueue(c.newLookupSender(keyapi.MethodLookupKeysUnderLease))
 	c.confirmedLookups = newLookupQueue(c.newLookupSender(keyapi.MethodLookupKeys))
 	return c

@@ -12,13 +12,17 @@ const (
 	RoleGateway
 	// RoleUnenrolled is a caller that has no certificate yet.
 	RoleUnenrolled
+	// RoleCandidate is a key node that is not a member. It may only ask to become one.
+	RoleCandidate
 
 	// AllRoles is the mask of every enrolled node.
 	AllRoles = RoleKey | RoleStorage | RoleGateway
+	// AnyCaller is the mask of an RPC that needs no certificate.
+	AnyCaller = AllRoles | RoleUnenrolled | RoleCandidate
 )
 
 var roleNames = map[Role]string{
-	RoleKey: "key", RoleStorage: "storage", RoleGateway: "gateway", RoleUnenrolled: "unenrolled",
+	RoleKey: "key", RoleStorage: "storage", RoleGateway: "gateway", RoleUnenrolled: "unenrolled", RoleCandidate: "candidate",
 }
 
 // ParseRole returns the enrolled role called name.

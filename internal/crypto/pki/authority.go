@@ -1,5 +1,6 @@
 // Package pki issues and checks the certificates with which nodes
 // authenticate each other, and the join tokens that obtain them.
+// docs/credentials.md describes the design.
 package pki
 
 import (
@@ -8,6 +9,7 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"fmt"
+	"math/big"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -20,24 +22,17 @@ const (
 	authorityLifetime = 100 * 365 * 24 * time.Hour
 	// maxClockSkew backdates certificates for peers whose clocks are slow.
 	maxClockSkew = 7 * 24 * time.Hour
-	// serverName is in every node certificate. Peers are told apart by name
-	// and role, not by host name.
-	serverName = "node.shredstore.invalid"
 )
 
-// Identity is what a certificate says about its holder.
-type Identity struct {
-	ID   wire.NodeID
-	Role wire.Role
-}
-
-// Authority is a cluster's certificate authority. Only key nodes hold it.
+// Authority is one generation of a cluster's certificate authority, with its
+// private key. `init` creates generation 0, which founds the cluster. The key
+// leader derives the later ones.
 type Authority struct {
 	certificate *x509.Certificate
 	privateKey  ed25519.PrivateKey
 }
 
-// NewAuthority generates the authority of a new cluster.
+// NewAuthority generates generation 0 of a new cluster.
 func NewAuthority(clusterID wire.ClusterID) (*Authority, error) {
 	publicKey, privateKey, err := ed25519.GenerateKey(nil)
 	if err != nil {
@@ -50,25 +45,45 @@ func NewAuthority(clusterID wire.ClusterID) (*Authority, error) {
 		KeyUsage:              x509.KeyUsageCertSign,
 		IsCA:                  true,
 		BasicConstraintsValid: true,
-		MaxPathLenZero:        true,
 	}
 	encoded, err := x509.CreateCertificate(rand.Reader, template, template, publicKey, privateKey)
 	if err != nil {
 		return nil, fmt.Errorf("create authority certificate: %w", err)
 	}
-	return parseAuthority(encoded, privateKey.Seed())
+	return OpenAuthority(encoded, privateKey.Seed())
 }
 
-func parseAuthority(encodedCertificate, seed []byte) (*Authority, error) {
+// OpenAuthority fails with wire.ErrDenied unless seed is the private key of the
+// DER certificate.
+func OpenAuthority(encodedCertificate, seed []byte) (*Authority, error) {
 	certificate, err := x509.ParseCertificate(encodedCertificate)
 	if err != nil {
 		return nil, fmt.Errorf("parse authority certificate: %w", err)
 	}
-	return &Authority{certificate: certificate, privateKey: ed25519.NewKeyFromSeed(seed)}, nil
+	privateKey := ed25519.NewKeyFromSeed(seed)
+	if !privateKey.Public().(ed25519.PublicKey).Equal(certificate.PublicKey) {
+		return nil, fmt.Errorf("the key is not that of authority %q: %w", certificate.Subject.CommonName, wire.ErrDenied)
+	}
+	return &Authority{certificate: certificate, privateKey: privateKey}, nil
 }
 
 // Certificate returns the authority's DER certificate.
 func (a *Authority) Certificate() []byte { return a.certificate.Raw }
+
+// CertifySuccessor returns the DER certificate of the next generation, whose
+// private key is seed.
+func (a *Authority) CertifySuccessor(generation int, seed []byte) ([]byte, error) {
+	template := &x509.Certificate{
+		SerialNumber:          big.NewInt(int64(generation)),
+		Subject:               pkix.Name{CommonName: fmt.Sprint("Shredstore authority ", generation)},
+		NotBefore:             a.certificate.NotBefore,
+		NotAfter:              a.certificate.NotAfter,
+		KeyUsage:              x509.KeyUsageCertSign,
+		IsCA:                  true,
+		BasicConstraintsValid: true,
+	}
+	return x509.CreateCertificate(rand.Reader, template, a.certificate, ed25519.NewKeyFromSeed(seed).Public(), a.privateKey)
+}
 
 // IssueCertificate returns a DER certificate that binds publicKey to the node
 // called name and to role.
@@ -77,19 +92,22 @@ func (a *Authority) IssueCertificate(name string, role wire.Role, publicKey ed25
 		return nil, fmt.Errorf("public key has %d bytes, expected %d: %w",
 			len(publicKey), ed25519.PublicKeySize, wire.ErrInvalid)
 	}
-	template := &x509.Certificate{
+	encoded, err := x509.CreateCertificate(rand.Reader, newNodeTemplate(name, role), a.certificate, publicKey, a.privateKey)
+	if err != nil {
+		return nil, fmt.Errorf("issue certificate for node %q: %w", name, err)
+	}
+	return encoded, nil
+}
+
+func newNodeTemplate(name string, role wire.Role) *x509.Certificate {
+	return &x509.Certificate{
 		Subject:     pkix.Name{CommonName: name, OrganizationalUnit: []string{role.String()}},
-		DNSNames:    []string{serverName},
+		DNSNames:    []string{version1ServerName},
 		NotBefore:   time.Now().Add(-maxClockSkew),
 		NotAfter:    time.Now().Add(CertificateLifetime),
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 	}
-	encoded, err := x509.CreateCertificate(rand.Reader, template, a.certificate, publicKey, a.privateKey)
-	if err != nil {
-		return nil, fmt.Errorf("issue certificate for node %q: %w", name, err)
-	}
-	return encoded, nil
 }
 
 // Certify issues a certificate for credentials and installs it.
@@ -99,13 +117,4 @@ func (a *Authority) Certify(credentials *Credentials) error {
 		return err
 	}
 	return credentials.SetCertificate(certificate)
-}
-
-func parseIdentity(certificate *x509.Certificate) (Identity, error) {
-	units := certificate.Subject.OrganizationalUnit
-	if len(units) != 1 {
-		return Identity{}, fmt.Errorf("certificate has %d roles, expected 1: %w", len(units), wire.ErrDenied)
-	}
-	role, err := wire.ParseRole(units[0])
-	return Identity{ID: wire.NewNodeID(certificate.Subject.CommonName), Role: role}, err
 }

@@ -1,41 +1,72 @@
 package pki
 
 import (
-	"cmp"
 	"crypto/ed25519"
-	"crypto/tls"
+	"crypto/rand"
 	"crypto/x509"
 	"fmt"
+	"reflect"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/receipt"
 )
 
-// Credentials are one node's private key and current certificate. They exist
-// only in memory, so no data directory or backup contains a private key.
+// Credentials are one node's TLS key and certificates, and what it trusts. The
+// key exists only in memory. They are safe for concurrent use.
 type Credentials struct {
-	name        string
-	identity    Identity
-	roots       *x509.CertPool
-	publicKey   ed25519.PublicKey
-	privateKey  ed25519.PrivateKey
-	certificate atomic.Pointer[tls.Certificate]
+	name       string
+	identity   Identity
+	privateKey ed25519.PrivateKey
+
+	// trustMutex serializes the writers of trust.
+	trustMutex sync.Mutex
+	trust      atomic.Pointer[Trust]
+
+	certificate atomic.Pointer[x509.Certificate]
+	// foundingCertificate is the last certificate from generation 0.
+	foundingCertificate atomic.Pointer[x509.Certificate]
+	proof               atomic.Pointer[memberProof]
 }
 
-// NewCredentials generates a key pair for the node called name. Until
-// SetCertificate, peers see the node as wire.RoleUnenrolled.
+type memberProof struct {
+	encoded    []byte
+	signingKey receipt.PublicKey
+	linkCount  int
+}
+
+// Trust is an immutable snapshot of what a node verifies its peers against.
+type Trust struct {
+	authorities authorities
+	// Membership is zero except on a key node that has had a replica.
+	Membership Membership
+	replaced   chan struct{}
+}
+
+// GetAuthorities returns the known generations of the authority.
+func (t *Trust) GetAuthorities() AuthorityChain { return t.authorities.encode() }
+
+// GetGeneration returns the newest known generation of the authority.
+func (t *Trust) GetGeneration() int { return len(t.authorities) - 1 }
+
+// Replaced returns a channel that is closed once a newer snapshot is current.
+func (t *Trust) Replaced() <-chan struct{} { return t.replaced }
+
+// NewCredentials generates a key pair for the node called name, which trusts
+// generation 0 of an authority. Until SetCertificate or ProveSigningKey, peers see
+// the node as wire.RoleUnenrolled.
 func NewCredentials(authorityCertificate []byte, name string, role wire.Role) (*Credentials, error) {
-	root, err := x509.ParseCertificate(authorityCertificate)
+	trusted, err := authorities(nil).extendEncoded(AuthorityChain{authorityCertificate})
 	if err != nil {
-		return nil, fmt.Errorf("parse authority certificate: %w", err)
+		return nil, err
 	}
-	c := &Credentials{name: name, identity: Identity{ID: wire.NewNodeID(name), Role: role}, roots: x509.NewCertPool()}
-	c.roots.AddCert(root)
-	if c.publicKey, c.privateKey, err = ed25519.GenerateKey(nil); err != nil {
+	c := &Credentials{name: name, identity: Identity{ID: wire.NewNodeID(name), Role: role}}
+	c.trust.Store(&Trust{authorities: trusted, replaced: make(chan struct{})})
+	if _, c.privateKey, err = ed25519.GenerateKey(nil); err != nil {
 		return nil, fmt.Errorf("generate node key: %w", err)
 	}
-	c.certificate.Store(&tls.Certificate{})
 	return c, nil
 }
 
@@ -43,65 +74,121 @@ func NewCredentials(authorityCertificate []byte, name string, role wire.Role) (*
 func (c *Credentials) Identity() Identity { return c.identity }
 
 // PublicKey returns the key that the node's certificate must carry.
-func (c *Credentials) PublicKey() ed25519.PublicKey { return c.publicKey }
+func (c *Credentials) PublicKey() ed25519.PublicKey { return c.privateKey.Public().(ed25519.PublicKey) }
 
-// SetCertificate installs a DER certificate for later handshakes.
+// GetTrust returns the current snapshot.
+func (c *Credentials) GetTrust() *Trust { return c.trust.Load() }
+
+// updateTrust publishes a copy of the snapshot if edit reports a change to it.
+func (c *Credentials) updateTrust(edit func(*Trust) bool) {
+	c.trustMutex.Lock()
+	defer c.trustMutex.Unlock()
+	previous := c.GetTrust()
+	if next := *previous; edit(&next) {
+		next.replaced = make(chan struct{})
+		c.trust.Store(&next)
+		close(previous.replaced)
+	}
+}
+
+func (c *Credentials) adoptAuthorities(extended authorities) {
+	if len(extended) <= len(c.GetTrust().authorities) {
+		return
+	}
+	c.updateTrust(func(trust *Trust) bool {
+		knownCount := len(trust.authorities)
+		trust.authorities = trust.authorities.extend(extended[1:])
+		return len(trust.authorities) > knownCount
+	})
+}
+
+// ExtendAuthorities adopts the generations of chain that continue the known ones.
+// It fails with wire.ErrConflict if chain is another cluster's.
+func (c *Credentials) ExtendAuthorities(chain AuthorityChain) error {
+	if len(chain) == 0 {
+		return nil
+	}
+	extended, err := c.GetTrust().authorities.extendEncoded(chain)
+	c.adoptAuthorities(extended)
+	return err
+}
+
+// SetMembership adopts membership unless it is older than the current one.
+func (c *Credentials) SetMembership(membership Membership) {
+	c.updateTrust(func(trust *Trust) bool {
+		previous := trust.Membership
+		if membership.isBehind(&previous) {
+			return false
+		}
+		trust.Membership, previous.Sequence = membership, membership.Sequence
+		return !reflect.DeepEqual(previous, membership)
+	})
+}
+
+// SetCertificate installs a DER certificate for later handshakes. It fails with
+// wire.ErrStale unless an accepted generation issued it.
 func (c *Credentials) SetCertificate(encoded []byte) error {
 	leaf, err := x509.ParseCertificate(encoded)
 	if err != nil {
 		return fmt.Errorf("parse node certificate: %w", err)
 	}
-	c.certificate.Store(&tls.Certificate{Certificate: [][]byte{encoded}, PrivateKey: c.privateKey, Leaf: leaf})
+	known := c.GetTrust().authorities
+	if leaf.CheckSignatureFrom(known[0]) == nil {
+		c.foundingCertificate.Store(leaf)
+	} else if known.findIssuer(leaf) < 0 {
+		return fmt.Errorf("the certificate is from %q, which this node does not accept: %w", leaf.Issuer.CommonName, wire.ErrStale)
+	}
+	c.certificate.Store(leaf)
 	return nil
 }
 
-// Expiry returns when the current certificate expires, or the zero time.
-func (c *Credentials) Expiry() time.Time {
-	if leaf := c.certificate.Load().Leaf; leaf != nil {
-		return leaf.NotAfter
-	}
-	return time.Time{}
+// CertificateStatus describes a node's own certificate.
+type CertificateStatus struct {
+	// Role is wire.RoleUnenrolled unless the certificate is valid.
+	Role wire.Role
+	// IsCurrent means that the newest known generation issued it.
+	IsCurrent bool
+	ExpiresAt time.Time
 }
 
-// NewServerConfig returns a TLS configuration that accepts the cluster's nodes
-// and callers without a certificate; IdentifyPeer tells them apart.
-func (c *Credentials) NewServerConfig() *tls.Config {
-	return &tls.Config{
-		MinVersion:             tls.VersionTLS13,
-		ClientCAs:              c.roots,
-		ClientAuth:             tls.VerifyClientCertIfGiven,
-		SessionTicketsDisabled: true,
-		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
-			return c.certificate.Load(), nil
-		},
+// GetCertificateStatus checks the node's certificate as a peer would.
+func (c *Credentials) GetCertificateStatus() CertificateStatus {
+	leaf, known := c.certificate.Load(), c.GetTrust().authorities
+	if leaf == nil {
+		return CertificateStatus{Role: wire.RoleUnenrolled}
 	}
+	return CertificateStatus{Role: known.getRole(leaf, time.Now()), IsCurrent: known.findIssuer(leaf) == len(known)-1, ExpiresAt: leaf.NotAfter}
 }
 
-// NewClientConfig returns a TLS configuration that accepts only expected. A
-// zero ID stands for any node of the role.
-func (c *Credentials) NewClientConfig(expected Identity) *tls.Config {
-	return &tls.Config{
-		MinVersion: tls.VersionTLS13,
-		RootCAs:    c.roots,
-		ServerName: serverName,
-		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
-			return c.certificate.Load(), nil
-		},
-		VerifyConnection: func(state tls.ConnectionState) error {
-			actual, err := IdentifyPeer(state)
-			if err == nil && actual != (Identity{ID: cmp.Or(expected.ID, actual.ID), Role: expected.Role}) {
-				err = fmt.Errorf("peer is %s node %s, expected %s node %s",
-					actual.Role, actual.ID, expected.Role, expected.ID)
-			}
-			return err
-		},
+// ProveSigningKey makes later handshakes with key nodes prove that this node has
+// the seal store signer, whose key is signingKey. It reports whether that key is new.
+func (c *Credentials) ProveSigningKey(signer receipt.Signer, signingKey ed25519.PublicKey) (isNew bool, err error) {
+	chain, previous := c.GetTrust().Membership.SignerChain, c.proof.Load()
+	next := &memberProof{signingKey: receipt.PublicKey(signingKey), linkCount: len(chain)}
+	if isNew = previous == nil || previous.signingKey != next.signingKey; !isNew && previous.linkCount == next.linkCount {
+		return false, nil
 	}
+	if next.encoded, err = createProof(storeSigner{signer, signingKey}, c.name, c.PublicKey(), chain); err != nil {
+		return false, err
+	}
+	if c.certificate.Load() == nil { // TLS needs a certificate to carry the key.
+		template := newNodeTemplate(c.name, wire.RoleUnenrolled)
+		encoded, err := x509.CreateCertificate(rand.Reader, template, template, c.PublicKey(), c.privateKey)
+		if err != nil {
+			return false, err
+		}
+		leaf, err := x509.ParseCertificate(encoded)
+		if err != nil {
+			return false, err
+		}
+		c.certificate.CompareAndSwap(nil, leaf)
+	}
+	c.proof.Store(next)
+	return isNew, nil
 }
 
-// IdentifyPeer returns the identity that a completed handshake proved.
-func IdentifyPeer(state tls.ConnectionState) (Identity, error) {
-	if len(state.VerifiedChains) == 0 {
-		return Identity{Role: wire.RoleUnenrolled}, nil
-	}
-	return parseIdentity(state.VerifiedChains[0][0])
+// IsMember reports whether the proven signing key is a member's.
+func (c *Credentials) IsMember() bool {
+	proof := c.proof.Load()
+	return proof != nil && containsMember(c.GetTrust().Membership.Members, c.name, proof.signingKey)
 }

@@ -17,7 +17,7 @@ func newTestAuthority(t *testing.T) *Authority {
 }
 
 func TestParseToken(t *testing.T) {
-	token := newTestAuthority(t).NewToken(wire.RoleStorage, wire.ClusterSettings{PartitionCount: 16})
+	token := newTestAuthority(t).NewFoundingToken(wire.ClusterSettings{PartitionCount: 16})
 	encoded, err := token.Encode()
 	if err != nil {
 		t.Fatal(err)
@@ -34,25 +34,6 @@ func TestParseToken(t *testing.T) {
 			if _, err := ParseToken(text); !errors.Is(err, wire.ErrInvalid) {
 				t.Fatalf("token damaged at byte %d: error = %v, expected ErrInvalid", index, err)
 			}
-		}
-	}
-}
-
-func TestJoinSecretIsBoundToRoleAndCluster(t *testing.T) {
-	authority := newTestAuthority(t)
-	token := authority.NewToken(wire.RoleStorage, wire.ClusterSettings{})
-	if err := authority.CheckJoinSecret(wire.RoleStorage, token.Secret); err != nil {
-		t.Error(err)
-	}
-	_, authorityErr := token.Authority()
-	for name, err := range map[string]error{
-		"gateway role":  authority.CheckJoinSecret(wire.RoleGateway, token.Secret),
-		"key role":      authority.CheckJoinSecret(wire.RoleKey, token.Secret),
-		"other cluster": newTestAuthority(t).CheckJoinSecret(wire.RoleStorage, token.Secret),
-		"authority":     authorityErr,
-	} {
-		if !errors.Is(err, wire.ErrDenied) {
-			t.Errorf("%s: error = %v, expected ErrDenied", name, err)
 		}
 	}
 }

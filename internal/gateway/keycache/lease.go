@@ -78,8 +78,10 @@ func (c *Cache) GetAccessKey(id string) (*wire.AccessKey, error) {
 		return nil, err
 	}
 	if accessKeys := c.lease.accessKeys.Load(); accessKeys != nil {
-		if accessKey, exists := (*accessKeys)[id]; exists {
-			return accessKey, nil
+		if accessKey, exists := (*accessKeys)[wire.GetStoredAccessKeyID(id)]; exists {
+			if completed, isValid := accessKey.Complete(id); isValid {
+				return completed, nil
+			}
 		}
 	}
 	return nil, wire.ErrNotFound

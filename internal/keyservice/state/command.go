@@ -47,6 +47,13 @@ var commandTypes = []reflect.Type{
 	reflect.TypeFor[RecordArchive](),
 	reflect.TypeFor[ConfirmMember](),
 	reflect.TypeFor[RecordDestruction](),
+	reflect.TypeFor[InitializeCredentials](),
+	reflect.TypeFor[ExtendAuthorities](),
+	reflect.TypeFor[CreateToken](),
+	reflect.TypeFor[RevokeToken](),
+	reflect.TypeFor[RetireLegacyTokens](),
+	reflect.TypeFor[EnrollNode](),
+	reflect.TypeFor[RemoveNodes](),
 }
 
 // Encode returns the log entry of command: a format version, a kind and a body.

@@ -76,7 +76,9 @@ type Control struct {
 	AccessKeys       []AccessKey `json:"access_keys,omitempty"`
 	AccessKeyVersion uint64      `json:"access_key_version"`
 
-	Archive ArchiveRecord `json:"archive,omitzero"`
+	Archive     ArchiveRecord `json:"archive,omitzero"`
+	Credentials Credentials   `json:"credentials,omitzero"`
+
 	// NeedsFenceScan means that a recovery may have lost requests whose fences
 	// storage nodes still hold.
 	NeedsFenceScan bool `json:"needs_fence_scan,omitempty"`

@@ -67,6 +67,11 @@ func (c *clientConnection) run() {
 		c.fail(err)
 		return
 	}
+	peer := c.reverse.endpoint.identifyPeer(c.ctx, socket, func() { c.fail(errIdentityChanged) })
+	if err := peer.Require(c.reverse.peer); err != nil {
+		c.fail(err)
+		return
+	}
 	c.reverse.version = getSharedVersion(socket.Conn)
 	if c.reverse.checkVersion() != nil {
 		c.fail(errOutdatedPeer)

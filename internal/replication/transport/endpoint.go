@@ -90,6 +90,7 @@ func NewEndpoint(config Config) *Endpoint {
 	}
 	e := &Endpoint{config: config, denied: map[wire.NodeID]bool{}, sessions: map[*session]struct{}{}}
 	e.ctx, e.cancel = context.WithCancel(context.Background())
+	e.startGoroutine(e.denyRemovedNodes)
 	return e
 }
 
@@ -152,9 +153,9 @@ func (e *Endpoint) Identify(ctx context.Context, role wire.Role, address string)
 	if err != nil {
 		return PeerInfo{}, err
 	}
-	identity, err := pki.IdentifyPeer(socket.ConnectionState())
+	identity := e.config.Credentials.IdentifyPeer(socket.ConnectionState().PeerCertificates, time.Now())
 	info.ID = identity.ID
-	return info, err
+	return info, identity.Require(Peer{Role: role})
 }
 
 // DenyPeer removes a node from the directory, ends its connections and refuses
@@ -174,13 +175,14 @@ func (e *Endpoint) DenyPeer(id wire.NodeID) {
 	}
 }
 
-// Reconnect ends the connections that this node dialed, so that later calls
-// present its current certificate.
-func (e *Endpoint) Reconnect() {
+// Reconnect ends the connections that this node dialed to nodes with one of
+// roles, so that later calls present its current certificate.
+func (e *Endpoint) Reconnect(roles wire.Role) {
 	for id, value := range e.peers.Range {
-		previous := value.(*peerLanes)
-		e.peers.CompareAndSwap(id, previous, &peerLanes{endpoint: e, info: previous.info})
-		previous.close()
+		if previous := value.(*peerLanes); previous.info.Role&roles != 0 {
+			e.peers.CompareAndSwap(id, previous, &peerLanes{endpoint: e, info: previous.info})
+			previous.close()
+		}
 	}
 }
 

@@ -93,7 +93,7 @@ func TestDeniedPeerIsLockedOut(t *testing.T) {
 	assertCallError(t, client, server, nil)
 	server.DenyPeer(client.ID())
 	assertCallError(t, client, server, wire.ErrUnavailable)
-	client.Reconnect()
+	client.Reconnect(wire.AllRoles)
 	assertCallError(t, client, server, wire.ErrUnavailable)
 }
 

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
-	"github.com/harbornote/shredstore/internal/crypto/pki"
 )
 
 const (
@@ -161,9 +160,7 @@ func (s *session) serve(raw net.Conn) error {
 	if err != nil {
 		return err
 	}
-	if s.peer, err = pki.IdentifyPeer(socket.ConnectionState()); err != nil {
-		return err
-	}
+	s.peer = s.endpoint.identifyPeer(s.ctx, socket, s.cancel)
 	s.version = getSharedVersion(socket.Conn)
 	if err := s.endpoint.admitSession(s); err != nil {
 		return err
@@ -222,7 +219,7 @@ func (e *Endpoint) dispatchRequest(request Request) {
 	}
 	handler := value.(registeredHandler)
 	if request.Peer.Role&handler.roles == 0 {
-		request.Reply(nil, fmt.Errorf("role %s may not call method %#x: %w", request.Peer.Role, method, wire.ErrDenied))
+		request.Reply(nil, newRoleError(request.Peer, method))
 		return
 	}
 	handler.handle(request)

@@ -1,0 +1,121 @@
+package pki
+
+import (
+	"cmp"
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/receipt"
+)
+
+// Peers are told apart by name and role, not by host name. The server name says
+// only which certificates the client can use.
+const (
+	// version1ServerName is sent by releases that know only generation 0.
+	version1ServerName = "node.shredstore.invalid"
+	serverName         = "chain.shredstore.invalid"
+	// memberServerName is sent by key nodes, which ask for the proof of a signing key.
+	memberServerName = "member.shredstore.invalid"
+)
+
+// Identity is what a handshake proved about a peer.
+type Identity struct {
+	ID   wire.NodeID
+	Role wire.Role
+	// SigningKey is zero unless the peer proved that it has a seal store.
+	SigningKey receipt.PublicKey
+	// HasOutdatedCertificate means that the peer's certificate does not verify. A
+	// node of the cluster renews it and connects again.
+	HasOutdatedCertificate bool
+}
+
+// listCertificates returns the node's certificate, then the authority from
+// generation 1 on, and last the proof of its signing key.
+func (c *Credentials) listCertificates(includesProof bool) *tls.Certificate {
+	leaf := c.certificate.Load()
+	if leaf == nil {
+		return &tls.Certificate{}
+	}
+	chain := append([][]byte{leaf.Raw}, c.GetTrust().GetAuthorities()[1:]...)
+	if proof := c.proof.Load(); proof != nil && includesProof {
+		chain = append(chain, proof.encoded)
+	}
+	return &tls.Certificate{Certificate: chain, PrivateKey: c.privateKey, Leaf: leaf}
+}
+
+// NewServerConfig returns a TLS configuration that accepts every caller;
+// IdentifyPeer tells them apart.
+func (c *Credentials) NewServerConfig() *tls.Config {
+	return &tls.Config{
+		MinVersion:             tls.VersionTLS13,
+		ClientAuth:             tls.RequestClientCert,
+		SessionTicketsDisabled: true,
+		GetCertificate: func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+			// An old release must complete the handshake to be told why it is refused.
+			if leaf := c.foundingCertificate.Load(); leaf != nil && hello.ServerName == version1ServerName {
+				return &tls.Certificate{Certificate: [][]byte{leaf.Raw}, PrivateKey: c.privateKey, Leaf: leaf}, nil
+			}
+			if c.certificate.Load() == nil {
+				return nil, fmt.Errorf("node %s has no certificate yet", c.name)
+			}
+			return c.listCertificates(hello.ServerName == memberServerName), nil
+		},
+	}
+}
+
+// NewClientConfig returns a TLS configuration that accepts only the ID and role of
+// expected. A zero ID stands for any node of the role.
+func (c *Credentials) NewClientConfig(expected Identity) *tls.Config {
+	config := &tls.Config{
+		MinVersion: tls.VersionTLS13,
+		ServerName: serverName,
+		// VerifyConnection replaces the verification against system roots and a host name.
+		InsecureSkipVerify: true,
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+			return c.listCertificates(expected.Role == wire.RoleKey), nil
+		},
+		VerifyConnection: func(state tls.ConnectionState) error {
+			return c.IdentifyPeer(state.PeerCertificates, time.Now()).Require(expected)
+		},
+	}
+	if c.identity.Role == wire.RoleKey {
+		config.ServerName = memberServerName
+	}
+	return config
+}
+
+// Require fails unless i has the role of expected, and its ID unless that is zero.
+func (i Identity) Require(expected Identity) error {
+	switch {
+	case i.Role == wire.RoleUnenrolled:
+		return fmt.Errorf("peer has no valid certificate of this cluster, expected %s node %s", expected.Role, expected.ID)
+	case i.Role != expected.Role || i.ID != cmp.Or(expected.ID, i.ID):
+		return fmt.Errorf("peer is %s node %s, expected %s node %s", i.Role, i.ID, expected.Role, expected.ID)
+	}
+	return nil
+}
+
+// IdentifyPeer returns the identity of the peer that presented certificates in a
+// handshake at connectedAt. It first adopts any later generation of the authority
+// among them.
+func (c *Credentials) IdentifyPeer(certificates []*x509.Certificate, connectedAt time.Time) Identity {
+	if len(certificates) == 0 {
+		return Identity{Role: wire.RoleUnenrolled}
+	}
+	c.adoptAuthorities(c.GetTrust().authorities.extend(certificates[1:]))
+	trust, leaf, proof := c.GetTrust(), certificates[0], certificates[len(certificates)-1]
+	identity := Identity{ID: wire.NewNodeID(leaf.Subject.CommonName), Role: trust.authorities.getRole(leaf, connectedAt)}
+	if signingKey, isProven := verifyProof(proof, leaf); isProven {
+		identity.SigningKey = signingKey
+		if role := trust.Membership.getRole(proof, signingKey); role == wire.RoleKey || identity.Role == wire.RoleUnenrolled {
+			identity.Role = role
+		}
+	}
+	if identity.Role == wire.RoleUnenrolled {
+		return Identity{Role: wire.RoleUnenrolled, HasOutdatedCertificate: true}
+	}
+	return identity
+}

@@ -1,0 +1,102 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/crypto/pki"
+	"github.com/harbornote/shredstore/internal/gateway/s3api"
+)
+
+const (
+	defaultKeyTokenLifetimeSeconds = 24 * 60 * 60
+	maxTokenLifetimeSeconds        = 100 * 365 * 24 * 60 * 60
+)
+
+func (b *backend) listTokenRoutes() []s3api.AdminRoute {
+	// An older key leader does not know the calls, so they would only time out.
+	newRoute := func(method, path string, handle func(context.Context, *s3api.AdminRequest) (any, error)) s3api.AdminRoute {
+		return newAdminRoute(method, path, wire.PermissionAdmin, func(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
+			if err := b.config.Placement.GetClusterVersion().Require(wire.ClusterVersion2, "managing join tokens"); err != nil {
+				return 0, nil, err
+			}
+			response, err := handle(ctx, request)
+			return http.StatusOK, response, err
+		})
+	}
+	return []s3api.AdminRoute{
+		newRoute(http.MethodPost, "tokens", b.handleCreateToken),
+		newRoute(http.MethodGet, "tokens", func(ctx context.Context, _ *s3api.AdminRequest) (any, error) {
+			records, err := b.keyService.ListTokens(ctx)
+			return client.TokensResponse{Tokens: mapSlice(records, describeToken)}, err
+		}),
+		newRoute(http.MethodDelete, "tokens/{id}", func(ctx context.Context, request *s3api.AdminRequest) (any, error) {
+			return struct{}{}, b.keyService.RevokeToken(ctx, request.PathValues["id"])
+		}),
+		newRoute(http.MethodPost, "tokens/retire-legacy", func(ctx context.Context, _ *s3api.AdminRequest) (any, error) {
+			status, err := b.keyService.RetireLegacyTokens(ctx)
+			return client.AuthorityStatus(status), err
+		}),
+		newRoute(http.MethodGet, "authority", func(ctx context.Context, _ *s3api.AdminRequest) (any, error) {
+			status, err := b.keyService.RotateAuthority(ctx, false)
+			return client.AuthorityStatus(status), err
+		}),
+		newRoute(http.MethodPost, "authority/rotate", func(ctx context.Context, _ *s3api.AdminRequest) (any, error) {
+			status, err := b.keyService.RotateAuthority(ctx, true)
+			return client.AuthorityStatus(status), err
+		}),
+	}
+}
+
+func (b *backend) handleCreateToken(ctx context.Context, request *s3api.AdminRequest) (any, error) {
+	var body client.CreateTokenRequest
+	if err := request.DecodeJSON(&body); err != nil {
+		return nil, err
+	}
+	record, err := buildTokenRecord(body)
+	if err != nil {
+		return nil, err
+	}
+	token, err := b.keyService.CreateToken(ctx, &record)
+	if err != nil {
+		return nil, err
+	}
+	response := describeToken(record)
+	response.Token, err = token.Encode()
+	return response, err
+}
+
+func buildTokenRecord(request client.CreateTokenRequest) (record pki.TokenRecord, err error) {
+	if record.Role, err = wire.ParseRole(request.Role); err != nil {
+		return record, err
+	}
+	var lifetimeSeconds int64
+	if record.Role == wire.RoleKey {
+		lifetimeSeconds, record.MaxUses = defaultKeyTokenLifetimeSeconds, 1
+	}
+	if request.LifetimeSeconds != nil {
+		lifetimeSeconds = *request.LifetimeSeconds
+	}
+	if request.MaxUses != nil {
+		record.MaxUses = *request.MaxUses
+	}
+	if lifetimeSeconds < 0 || lifetimeSeconds > maxTokenLifetimeSeconds || len(request.Description) > maxDescriptionBytes {
+		return record, fmt.Errorf("lifetime of %d s is negative or above 100 years, or the description exceeds %d bytes: %w",
+			lifetimeSeconds, maxDescriptionBytes, wire.ErrInvalid)
+	}
+	if record.Description = request.Description; lifetimeSeconds > 0 {
+		record.ExpiresAt = time.Now().UTC().Add(time.Duration(lifetimeSeconds) * time.Second).Truncate(time.Millisecond)
+	}
+	return record, nil
+}
+
+func describeToken(record pki.TokenRecord) client.JoinToken {
+	return client.JoinToken{
+		ID: record.GetID(), Role: record.Role.String(), Description: record.Description,
+		ExpiresAt: record.ExpiresAt, MaxUses: record.MaxUses, Nodes: record.Nodes, IsLegacy: record.IsLegacy,
+	}
+}

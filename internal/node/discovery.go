@@ -1,0 +1,84 @@
+package node
+
+import (
+	"context"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/crypto/pki"
+	"github.com/harbornote/shredstore/internal/replication/transport"
+	"github.com/harbornote/shredstore/internal/sys/wait"
+)
+
+const (
+	methodEnrollLegacy = wire.NodeMethodBase + iota
+	methodListKeyNodes
+	methodGetAuthorities
+)
+
+// serveDiscovery makes a key node tell any caller what it needs before it can
+// enroll. None of that is secret.
+func (n *instance) serveDiscovery() {
+	transport.HandleJSON(n.endpoint, methodListKeyNodes, wire.AnyCaller,
+		func(context.Context, transport.Peer, struct{}) ([]transport.PeerInfo, error) {
+			return n.endpoint.ListPeers(wire.RoleKey), nil
+		})
+	transport.HandleJSON(n.endpoint, methodGetAuthorities, wire.AnyCaller,
+		func(_ context.Context, _ transport.Peer, knownGeneration int) (chain pki.AuthorityChain, _ error) {
+			if trust := n.credentials.GetTrust(); trust.GetGeneration() > knownGeneration {
+				chain = trust.GetAuthorities()
+			}
+			return chain, nil
+		})
+}
+
+// fetchAuthorities asks a random key node, so that one that is behind delays a rotation only once.
+func (n *instance) fetchAuthorities(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, authorityPollInterval)
+	defer cancel()
+	chain, err := transport.CallJSON[pki.AuthorityChain](ctx, transport.NewLeaderClient(n.endpoint),
+		transport.LaneControl, methodGetAuthorities, n.credentials.GetTrust().GetGeneration())
+	if err != nil {
+		return err
+	}
+	return n.credentials.ExtendAuthorities(chain)
+}
+
+// addSeeds enters the token's key nodes in the directory, and in the background
+// those that the join addresses know.
+func (n *instance) addSeeds(ctx context.Context) {
+	for _, keyNode := range n.Token.Settings.KeyNodes {
+		n.endpoint.AddSeed(transport.PeerInfo{ID: keyNode.ID(), Role: wire.RoleKey, Address: keyNode.Address})
+	}
+	n.endpoint.AddSeed(transport.PeerInfo{ID: n.self.ID(), Role: n.self.Role, Address: n.self.Address})
+	for _, address := range n.JoinAddresses {
+		n.background.Go(func() {
+			for attempt := 0; ; attempt++ {
+				err := n.discoverKeyNodes(ctx, address)
+				if err == nil || wait.Sleep(ctx, seedRetryDelay) != nil {
+					return
+				}
+				if attempt == 1 {
+					n.Logger.Warn("no key node answers at the join address; retrying", "address", address, "error", err)
+				}
+			}
+		})
+	}
+}
+
+func (n *instance) discoverKeyNodes(ctx context.Context, address string) error {
+	ctx, cancel := context.WithTimeout(ctx, enrollTimeout)
+	defer cancel()
+	seed, err := n.endpoint.Identify(ctx, wire.RoleKey, address)
+	if err != nil {
+		return err
+	}
+	n.endpoint.AddSeed(seed)
+	keyNodes, err := transport.CallJSON[[]transport.PeerInfo](
+		ctx, n.endpoint.To(seed.ID), transport.LaneControl, methodListKeyNodes, n.newLegacyRequest())
+	for _, keyNode := range keyNodes {
+		if keyNode.ID != seed.ID && keyNode.ID != n.self.ID() {
+			n.endpoint.SetPeer(keyNode)
+		}
+	}
+	return err
+}

@@ -1,0 +1,106 @@
+package node
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/crypto/pki"
+)
+
+const (
+	credentialsFileName = "credentials"
+	saveRetryDelay      = 5 * time.Second
+)
+
+func (n *instance) getCredentialsPath() string {
+	return filepath.Join(n.DataDirectory, credentialsFileName)
+}
+
+// startSavingCredentials loads the data directory's credentials, if the node has one,
+// and keeps them current until stop is called.
+func (n *instance) startSavingCredentials() (stop func()) {
+	if n.DataDirectory == "" || !n.loadCredentials() {
+		return func() {}
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	var saving sync.WaitGroup
+	loaded := n.credentials.GetTrust()
+	saving.Go(func() { n.followTrust(ctx, loaded) })
+	return func() {
+		cancel()
+		saving.Wait()
+	}
+}
+
+// loadCredentials adopts what the data directory holds, and gives a storage node
+// its identity key. It returns false if the file must be left alone because it may
+// be another node's, which the role then finds and reports.
+func (n *instance) loadCredentials() (isOwnFile bool) {
+	content, err := os.ReadFile(n.getCredentialsPath())
+	var saved pki.Saved
+	if err == nil {
+		saved, err = pki.ParseSaved(string(content))
+	}
+	switch {
+	case errors.Is(err, wire.ErrCorrupt):
+		n.Logger.Warn("the node starts without its damaged credentials file", "path", n.getCredentialsPath())
+	case errors.Is(err, fs.ErrNotExist):
+	case err != nil || saved.Name != n.self.Name || n.credentials.ExtendAuthorities(saved.Authorities) != nil:
+		n.Logger.Warn("the credentials file is unreadable or another node's", "path", n.getCredentialsPath(), "error", err)
+		return false
+	}
+	n.credentials.SetMembership(saved.Membership)
+	if len(saved.IdentitySeed) == ed25519.SeedSize {
+		n.identityKey = ed25519.NewKeyFromSeed(saved.IdentitySeed)
+	} else if n.self.Role == wire.RoleStorage {
+		_, n.identityKey, _ = ed25519.GenerateKey(nil) // The system's random source never fails.
+		if err := n.saveCredentials(n.credentials.GetTrust()); err != nil {
+			n.Logger.Warn("the node will need its join token at the next start", "error", err)
+		}
+	}
+	return true
+}
+
+func (n *instance) saveCredentials(trust *pki.Trust) error {
+	saved := pki.Saved{Name: n.self.Name, Authorities: trust.GetAuthorities(), Membership: trust.Membership}
+	if n.identityKey != nil {
+		saved.IdentitySeed = n.identityKey.Seed()
+	}
+	encoded, err := saved.Encode()
+	if err != nil {
+		return err
+	}
+	return WritePrivateFile(n.getCredentialsPath(), []byte(encoded+"\n"))
+}
+
+// followTrust saves each snapshot after saved, including the last before ctx ends.
+// It never creates the data directory, which may have been unmounted.
+func (n *instance) followTrust(ctx context.Context, saved *pki.Trust) {
+	for changed := saved.Replaced(); ctx.Err() == nil; {
+		select {
+		case <-ctx.Done():
+		case <-changed:
+		case <-time.After(saveRetryDelay):
+		}
+		current := n.credentials.GetTrust()
+		if changed = current.Replaced(); current == saved {
+			continue
+		}
+		_, err := os.Stat(n.DataDirectory)
+		if err == nil {
+			err = n.saveCredentials(current)
+		}
+		if err != nil {
+			n.Logger.Warn("saving the credentials file failed; retrying", "error", err)
+		} else {
+			saved = current
+		}
+	}
+}
