@@ -2,42 +2,46 @@ package backup
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
-// reapplyFences fences every user whose erasure has been requested. The key
-// service itself fences the users of later requests.
 func (r *jobRun) reapplyFences(ctx context.Context) error {
 	r.beginPhase("fence", 0)
+	return ReapplyUserState(ctx, r.Keys, r.Fencer, []wire.Range{{}})
+}
+
+// ReapplyUserState commits to the partitions of ranges everything that the key service
+// requires of them for a user. Every new incarnation of a partition, restored or
+// recovered, passes through here before it serves. The key service itself sends what
+// is requested later.
+func ReapplyUserState(ctx context.Context, keys KeyService, fencer Fencer, ranges []wire.Range) error {
+	isOutside := func(user wire.StorageID) bool {
+		return !slices.ContainsFunc(ranges, func(users wire.Range) bool { return users.Contains(user) })
+	}
 	var position keyapi.Position
 	for {
-		page, err := r.fencePage(ctx, position)
-		if err != nil || len(page.StorageIDs) == 0 {
+		pageContext, cancel := context.WithTimeout(ctx, stallTimeout)
+		page, err := keys.ListErased(pageContext, position)
+		if err == nil {
+			err = repeatForUsers(pageContext, slices.DeleteFunc(slices.Clone(page.StorageIDs), isOutside), fencer.Fence)
+		}
+		if cancel(); err != nil || len(page.StorageIDs) == 0 {
 			return err
 		}
 		position = page.Next
 	}
 }
 
-func (r *jobRun) fencePage(ctx context.Context, after keyapi.Position) (keyapi.ErasedPage, error) {
-	ctx, cancel := context.WithTimeout(ctx, stallTimeout)
-	defer cancel()
-	page, err := r.Keys.ListErased(ctx, after)
-	if err != nil {
-		return page, err
-	}
-	return page, r.fenceUsers(ctx, page.StorageIDs)
-}
-
-// fenceUsers repeats the fences that fail with a transient error until ctx ends.
-// Those sent before this node learns of a re-created partition always do.
-func (r *jobRun) fenceUsers(ctx context.Context, users []wire.StorageID) error {
+// repeatForUsers repeats command for the users for whom it fails with a transient error,
+// until ctx ends. It always does before this node learns of a new incarnation.
+func repeatForUsers(ctx context.Context, users []wire.StorageID, command func(context.Context, []wire.StorageID) []error) error {
 	for ; ; time.Sleep(retryDelay) {
 		var failedUsers []wire.StorageID
-		for index, err := range r.Fencer.Fence(ctx, users) {
+		for index, err := range command(ctx, users) {
 			if wire.IsTransient(err) && ctx.Err() == nil {
 				failedUsers = append(failedUsers, users[index])
 			} else if err != nil {

@@ -20,8 +20,8 @@ func (f scriptedFencer) Fence(_ context.Context, users []wire.StorageID) (errs [
 
 func TestRestoreRepeatsFencesAfterTransientErrors(t *testing.T) {
 	for _, expected := range []error{nil, wire.ErrDenied} {
-		run := &jobRun{Coordinator: &Coordinator{Fencer: scriptedFencer{{1}: {nil}, {2}: {wire.ErrUnavailable, wire.ErrOverloaded, expected}}}}
-		if err := run.fenceUsers(t.Context(), []wire.StorageID{{1}, {2}}); !errors.Is(err, expected) {
+		fencer := scriptedFencer{{1}: {nil}, {2}: {wire.ErrUnavailable, wire.ErrOverloaded, expected}}
+		if err := repeatForUsers(t.Context(), []wire.StorageID{{1}, {2}}, fencer.Fence); !errors.Is(err, expected) {
 			t.Errorf("error = %v, expected %v", err, expected)
 		}
 	}

@@ -57,6 +57,8 @@ func (l *leader) removeNode(ctx context.Context, request client.RemoveRequest) (
 		err = l.checkKeyNodeRemoval(ctx, node)
 	case node.Role == wire.RoleStorage && !request.Force:
 		err = l.checkStorageNodeRemoval(ctx, node)
+	case node.Role == wire.RoleStorage:
+		err = l.checkLastReplicas(ctx, node)
 	}
 	if err != nil {
 		return client.NodeStatus{}, err

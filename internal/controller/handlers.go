@@ -21,6 +21,9 @@ func (c *Controller) registerHandlers() {
 	handleOnLeader(c, placement.MethodRegisterStore, wire.RoleStorage, (*leader).registerStore)
 	handleOnLeader(c, placement.MethodHeartbeat, wire.RoleStorage, (*leader).receiveHeartbeat)
 	handleOnLeader(c, placement.MethodCheckReleased, wire.RoleStorage, (*leader).checkReleased)
+	handleOnLeader(c, placement.MethodReportReplicas, wire.RoleStorage, (*leader).recordReplicas)
+	handleAdminRequest(c, placement.MethodListPartitions, (*leader).listPartitions)
+	handleAdminRequest(c, placement.MethodRecoverPartitions, (*leader).recoverPartitions)
 	handleAdminRequest(c, placement.MethodGetStatus, (*leader).getStatus)
 	handleAdminRequest(c, placement.MethodGetNode, (*leader).getNode)
 	handleAdminRequest(c, placement.MethodDrainNode, (*leader).drainNode)
@@ -91,13 +94,19 @@ func (l *leader) checkNameIsFree(ctx context.Context, node placement.Node) error
 	if current.Role != wire.RoleStorage || current.Address == node.Address {
 		return nil
 	}
-	const probeTimeout = 2 * time.Second
-	probeCtx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	if peer, err := l.config.Endpoint.Identify(probeCtx, wire.RoleStorage, current.Address); err == nil && peer.ID == node.ID() {
+	if l.isRunning(ctx, current) {
 		return fmt.Errorf("storage node %q is running at %s; stop it, or choose another name: %w", node.Name, current.Address, wire.ErrConflict)
 	}
 	return ctx.Err()
+}
+
+// isRunning reports whether the storage node answers at its address now.
+func (l *leader) isRunning(ctx context.Context, node placement.Node) bool {
+	const probeTimeout = 2 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	peer, err := l.config.Endpoint.Identify(ctx, wire.RoleStorage, node.Address)
+	return err == nil && peer.ID == node.ID()
 }
 
 func (l *leader) buildUpdate(_ context.Context, peer transport.Peer, request placement.UpdateRequest) (update placement.Update, _ error) {
@@ -157,7 +166,7 @@ func (l *leader) answerHeartbeat(id wire.NodeID, heartbeat *placement.Heartbeat)
 			reply = placement.HeartbeatReply{Placement: state.GetViewVersion(id), Witnessed: node.Store.Witnessed, IsRejoined: state.IsRejoined(id)}
 		}
 		heartbeat.Memberships = slices.DeleteFunc(heartbeat.Memberships, func(report placement.MembershipReport) bool {
-			return !state.IsReportUseful(report) || state.Partitions[report.Partition].FindReplica(id) == 0
+			return !state.IsReportUseful(report) || state.GetPartition(report.Partition).FindReplica(id) == 0
 		})
 	})
 	return reply, err

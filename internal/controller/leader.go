@@ -74,6 +74,7 @@ func (l *leader) run(ctx context.Context) {
 		l.commitReports,
 		l.raiseClusterVersion,
 		l.planPlacement,
+		l.finishRecoveries,
 		l.startJobs,
 		l.archiveState,
 		l.followRemovals,

@@ -103,7 +103,8 @@ func (o *observation) countHealthyVoters(partition *topology.Partition, excluded
 }
 
 func (o *observation) countPartitions() client.PartitionCounts {
-	counts := client.PartitionCounts{Total: len(o.Records.Partitions)}
+	gapCount := len(o.Records.ListGaps())
+	counts := client.PartitionCounts{Total: len(o.Records.Partitions) + gapCount, UnderReplicated: gapCount, Unavailable: gapCount}
 	for _, partition := range o.Records.Partitions {
 		healthyCount := o.countHealthyVoters(partition)
 		if healthyCount < max(len(partition.Target), 1) {

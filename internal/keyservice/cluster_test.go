@@ -1,7 +1,6 @@
 package keyservice
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -15,6 +14,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/keyclient"
+	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/controller"
 	"github.com/harbornote/shredstore/internal/crypto/seal"
@@ -71,14 +71,15 @@ func (s *fakeStorage) Fence(_ context.Context, users []wire.StorageID) []error {
 	return failures
 }
 
-func (s *fakeStorage) ListFences(_ context.Context, partition wire.PartitionID, after wire.StorageID) ([]wire.StorageID, error) {
+func (s *fakeStorage) ListFences(_ context.Context, users wire.Range) ([]wire.StorageID, []wire.Range, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	compareIDs := func(left, right wire.StorageID) int { return bytes.Compare(left[:], right[:]) }
-	return slices.DeleteFunc(slices.SortedFunc(slices.Values(s.fenced), compareIDs), func(user wire.StorageID) bool {
-		return user.Partition(testPartitionCount) != partition || compareIDs(user, after) <= 0
-	}), nil
+	held := wire.GetInitialRange(users.Start.Partition(testPartitionCount), testPartitionCount).Intersect(users)
+	fenced := slices.DeleteFunc(slices.Clone(s.fenced), func(user wire.StorageID) bool { return !held.Contains(user) })
+	return fenced, users.ListGaps([]wire.Range{held}), nil
 }
+
+func (*fakeStorage) ListPartitions() []*placement.Partition { return nil }
 
 type testNode struct {
 	name          string

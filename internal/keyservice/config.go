@@ -22,8 +22,10 @@ import (
 type Storage interface {
 	// Fence returns one error per user, nil once the fence is durable.
 	Fence(ctx context.Context, users []wire.StorageID) []error
-	// ListFences returns the next fenced users of partition, or none at the end.
-	ListFences(ctx context.Context, partition wire.PartitionID, after wire.StorageID) ([]wire.StorageID, error)
+	// ListFences returns the first fenced users in users, and what is still to be listed.
+	ListFences(ctx context.Context, users wire.Range) (fenced []wire.StorageID, remaining []wire.Range, err error)
+	// ListPartitions returns the known partitions in the order of their ranges.
+	ListPartitions() []*placement.Partition
 }
 
 // ControllerConfig is what the controller replica shares with the key service

@@ -22,6 +22,13 @@ func (t *term) runErasures() {
 	for waitForEvent(t.ctx, erasureStepInterval, nil) {
 		commands, err := t.logic.Step()
 		t.reportProblem(t.ctx, "advance erasures", err)
+		t.logic.Erasures.FollowSplits(func(yield func(wire.PartitionID, wire.StorageID) bool) {
+			for _, partition := range t.Storage.ListPartitions() {
+				if !yield(partition.Partition, partition.Range.Start) {
+					return
+				}
+			}
+		})
 		for _, batch := range t.logic.Erasures.StartFences() {
 			go t.commitFences(batch)
 		}

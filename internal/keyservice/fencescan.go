@@ -17,8 +17,8 @@ type fenceScan struct {
 	mutex sync.Mutex
 	// orphans are the fenced users that have no tombstone.
 	orphans map[wire.StorageID]bool
-	// unread are the partitions that did not answer.
-	unread []wire.PartitionID
+	// unread are the ranges whose partitions did not answer.
+	unread []wire.Range
 }
 
 // scanFences requests the lost erasures again, if the state is a recovered one.
@@ -27,17 +27,13 @@ func (t *term) scanFences() error {
 	if !t.state.View().NeedsFenceScan {
 		return nil
 	}
-	partitions := make([]wire.PartitionID, t.Settings.PartitionCount)
-	for index := range partitions {
-		partitions[index] = wire.PartitionID(index)
-	}
-	for len(partitions) > 0 {
+	for ranges := []wire.Range{{}}; len(ranges) > 0; {
 		scan := fenceScan{term: t, orphans: map[wire.StorageID]bool{}}
-		scan.readPartitions(partitions)
+		scan.readRanges(t.divideRanges(ranges))
 		if err := errors.Join(t.ctx.Err(), scan.eraseOrphans()); err != nil {
 			return err
 		}
-		if partitions = scan.unread; len(partitions) > 0 {
+		if ranges = scan.unread; len(ranges) > 0 {
 			waitForEvent(t.ctx, reopenDelay, nil)
 		}
 	}
@@ -45,48 +41,65 @@ func (t *term) scanFences() error {
 	return err
 }
 
-func (s *fenceScan) readPartitions(partitions []wire.PartitionID) {
+// divideRanges divides ranges at the bounds of the known partitions, so that one without
+// a majority keeps no other from being read.
+func (t *term) divideRanges(ranges []wire.Range) (parts []wire.Range) {
+	partitions := t.Storage.ListPartitions()
+	for _, users := range ranges {
+		var known []wire.Range
+		for _, partition := range partitions {
+			if partition.Range.Overlaps(users) {
+				known = append(known, partition.Range.Intersect(users))
+			}
+		}
+		parts = append(append(parts, known...), users.ListGaps(known)...)
+	}
+	return parts
+}
+
+func (s *fenceScan) readRanges(ranges []wire.Range) {
 	const concurrency = 64
 	var readers sync.WaitGroup
-	for group := range slices.Chunk(partitions, len(partitions)/concurrency+1) {
+	for group := range slices.Chunk(ranges, len(ranges)/concurrency+1) {
 		readers.Go(func() {
-			for _, partition := range group {
-				orphans, err := s.listOrphans(partition)
+			for _, users := range group {
+				orphans, unread, err := s.listOrphans(users)
 				s.reportProblem(s.ctx, "scan fences", err)
-				s.recordPartition(partition, orphans, err == nil)
+				s.recordRange(orphans, unread)
 			}
 		})
 	}
 	readers.Wait()
 }
 
-func (s *fenceScan) recordPartition(partition wire.PartitionID, orphans []wire.StorageID, isComplete bool) {
+func (s *fenceScan) recordRange(orphans []wire.StorageID, unread []wire.Range) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, storageID := range orphans {
 		s.orphans[storageID] = true
 	}
-	if !isComplete {
-		s.unread = append(s.unread, partition)
-	}
+	s.unread = append(s.unread, unread...)
 }
 
-func (s *fenceScan) listOrphans(partition wire.PartitionID) (orphans []wire.StorageID, err error) {
-	for after := (wire.StorageID{}); ; {
+// listOrphans returns, after an error, the part of users that it has not read.
+func (s *fenceScan) listOrphans(users wire.Range) (orphans []wire.StorageID, unread []wire.Range, _ error) {
+	for unread = []wire.Range{users}; len(unread) > 0; {
 		ctx, cancel := context.WithTimeout(s.ctx, storageCallTimeout)
-		fenced, err := s.Storage.ListFences(ctx, partition, after)
+		fenced, remaining, err := s.Storage.ListFences(ctx, unread[0])
 		cancel()
-		if err != nil || len(fenced) == 0 {
-			return orphans, err
+		if err != nil {
+			return orphans, unread, err
 		}
-		for _, after = range fenced {
-			if isErased, err := s.state.IsErased(after); err != nil {
-				return orphans, err
+		for _, user := range fenced {
+			if isErased, err := s.state.IsErased(user); err != nil {
+				return orphans, unread, err
 			} else if !isErased {
-				orphans = append(orphans, after)
+				orphans = append(orphans, user)
 			}
 		}
+		unread = append(remaining, unread[1:]...)
 	}
+	return orphans, nil, nil
 }
 
 func (s *fenceScan) eraseOrphans() error {

@@ -2,10 +2,7 @@ package gateway_test
 
 import (
 	"fmt"
-	"io"
 	"net/http"
-	"regexp"
-	"strconv"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -16,18 +13,6 @@ import (
 )
 
 const appOrigin = "https://app.test"
-
-func (t *bucketTest) readMetric(node *harness.Node, name string) float64 {
-	t.Helper()
-	response, err := http.Get(node.MetricsURL + "/metrics")
-	harness.RequireNoError(t, err)
-	defer response.Body.Close()
-	text, err := io.ReadAll(response.Body)
-	harness.RequireNoError(t, err)
-	value, err := strconv.ParseFloat(string(regexp.MustCompile(`(?m)^` + name + ` (.*)$`).FindSubmatch(text)[1]), 64)
-	harness.RequireNoError(t, err)
-	return value
-}
 
 // sendCrossOrigin sends an unsigned request, and returns its status and allowed origin.
 func (t *bucketTest) sendCrossOrigin(gateway *harness.Node, method, bucket string) (status int, allowedOrigin string) {
@@ -54,14 +39,14 @@ func testUnsignedRequestsSpareTheKeyService(t *bucketTest) {
 	t.cluster.CreateUsers(users...)
 	gateways := t.cluster.ListNodes(wire.RoleGateway)
 	warm, cold := gateways[0], gateways[1]
-	lookupCount, cachedKeyCount := t.readMetric(cold, lookupMetric), t.readMetric(cold, cachedKeyMetric)
+	lookupCount, cachedKeyCount := cold.ReadMetric(lookupMetric), cold.ReadMetric(cachedKeyMetric)
 
 	for _, user := range users {
 		if status, _ := t.sendCrossOrigin(cold, "PUT", user); status != http.StatusForbidden {
 			t.Fatalf("unsigned PUT: status = %d, expected 403", status)
 		}
 	}
-	if added := t.readMetric(cold, lookupMetric) - lookupCount; added != 0 {
+	if added := cold.ReadMetric(lookupMetric) - lookupCount; added != 0 {
 		t.Errorf("%d unsigned writes caused %v key lookups", userCount, added)
 	}
 	for _, gateway := range []*harness.Node{warm, cold} {
@@ -70,14 +55,14 @@ func testUnsignedRequestsSpareTheKeyService(t *bucketTest) {
 		}
 	}
 
-	startedAt, lookupCount := time.Now(), t.readMetric(cold, lookupMetric)
+	startedAt, lookupCount := time.Now(), cold.ReadMetric(lookupMetric)
 	for _, user := range users {
 		t.sendCrossOrigin(cold, "OPTIONS", user)
 	}
-	if added, limit := t.readMetric(cold, lookupMetric)-lookupCount, lookupsPerSecond*(1+time.Since(startedAt).Seconds()); added > limit {
+	if added, limit := cold.ReadMetric(lookupMetric)-lookupCount, lookupsPerSecond*(1+time.Since(startedAt).Seconds()); added > limit {
 		t.Errorf("%d preflights caused %v key lookups, expected at most %.0f", userCount, added, limit)
 	}
-	if current := t.readMetric(cold, cachedKeyMetric); current > cachedKeyCount {
+	if current := cold.ReadMetric(cachedKeyMetric); current > cachedKeyCount {
 		t.Errorf("cached keys = %v after unsigned requests, expected at most %v", current, cachedKeyCount)
 	}
 }

@@ -52,6 +52,7 @@ type workload struct {
 	objects      []*object
 	stopWriters  func()
 	failureCount atomic.Int64
+	writeCount   atomic.Int64
 }
 
 func startWorkload(t *testing.T, cluster *harness.Cluster) *workload {
@@ -87,12 +88,25 @@ func (w *workload) readAndOverwrite(o *object, version uint64) {
 	writeErr := w.s3.Put(context.Background(), o.userID, "object", o.generateBody(version))
 	if writeErr == nil {
 		o.acknowledgedVersion = version
+		w.writeCount.Add(1)
 	} else {
 		o.uncertainVersions = append(o.uncertainVersions, version)
 	}
 	if (readErr != nil || writeErr != nil) && w.failureCount.Add(1) == 1 {
 		w.t.Logf("first failure at %s: read: %v; write: %v", time.Now().Format(time.StampMilli), readErr, writeErr)
 	}
+}
+
+// waitForWrites returns once count more writes have been acknowledged.
+func (w *workload) waitForWrites(count int64) {
+	w.t.Helper()
+	expected := w.writeCount.Load() + count
+	harness.WaitUntil(w.t, "writes are acknowledged", func() error {
+		if actual := w.writeCount.Load(); actual < expected {
+			return fmt.Errorf("%d writes, expected %d", actual, expected)
+		}
+		return nil
+	})
 }
 
 // checkObject fails the test on a wrong answer, and returns an error for no answer.

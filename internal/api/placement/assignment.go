@@ -56,6 +56,28 @@ type Assignment struct {
 	// IsRestoring means that the group was re-created and must not serve users
 	// until its fences and data have been restored.
 	IsRestoring bool `json:"restoring,omitempty"`
+	// Split, unless nil, is a split that the group must apply, or has applied without
+	// the controller knowing yet.
+	Split *Split `json:"split,omitempty"`
+	// RecoveredReplica, unless zero, starts this incarnation from the data of an
+	// earlier one that survives on its node. It implies IsRestoring.
+	RecoveredReplica wire.ReplicaID `json:"recovered,omitempty"`
+}
+
+// Split moves the upper part of a partition's range to a new partition, which
+// starts with the replicas of its parent.
+type Split struct {
+	Child wire.PartitionID `json:"child"`
+	// Range is that of the child.
+	Range wire.Range `json:"range"`
+}
+
+// DescribeChild returns the assignment of the child of a.Split.
+func (a *Assignment) DescribeChild() Assignment {
+	child := *a
+	child.Partition, child.Descriptor = a.Split.Child, Descriptor{Range: a.Split.Range, Generation: a.Generation + 1}
+	child.Split, child.InitialVoters = nil, nil
+	return child
 }
 
 // SetInitialRange gives a partition that never split its range, which records

@@ -23,14 +23,17 @@ type Map struct {
 
 var unknownPartition = &Partition{}
 
-// GetPartitionCount returns the number of partitions that the cluster was created with.
-func (m *Map) GetPartitionCount() int { return m.initialPartitionCount }
+// GetInitialRange returns the range of a partition that never split.
+func (m *Map) GetInitialRange(id wire.PartitionID) wire.Range {
+	return wire.GetInitialRange(id, m.initialPartitionCount)
+}
 
 // IsComplete reports whether the ranges of the map hold every storage ID.
 func (m *Map) IsComplete() bool { return m.isComplete }
 
 // GetPartition returns a partition's entry, which has no Nodes if the map lacks
-// the partition. It never returns nil and does not allocate.
+// the partition. It includes the children of pending splits, which the other
+// methods omit. It never returns nil and does not allocate.
 func (m *Map) GetPartition(id wire.PartitionID) *Partition {
 	if partition := m.partitionsByID[id]; partition != nil {
 		return partition
@@ -50,6 +53,28 @@ func (m *Map) FindPartition(user wire.StorageID) *Partition {
 	return nil
 }
 
+// FindPartitionID returns the partition to ask first for user. If the map lacks the
+// user's range, that is the partition that held the user when the cluster was created.
+func (m *Map) FindPartitionID(user wire.StorageID) wire.PartitionID {
+	if partition := m.FindPartition(user); partition != nil {
+		return partition.Partition
+	}
+	return user.Partition(m.initialPartitionCount)
+}
+
+// FindSuccessor returns the partition to ask for user after another one has answered
+// wire.ErrWrongRange. If there is none, the map is out of date.
+func (m *Map) FindSuccessor(refusing wire.PartitionID, user wire.StorageID) (successor wire.PartitionID, exists bool) {
+	partition := m.FindPartition(user)
+	if partition == nil {
+		return 0, false
+	}
+	if split := partition.Split; split != nil && split.Range.Contains(user) && (refusing == partition.Partition || refusing == split.Child) {
+		return split.Child, refusing != split.Child
+	}
+	return partition.Partition, refusing != partition.Partition
+}
+
 // ListPartitions returns the partitions that the map holds, in the order of their
 // ranges. The caller must not modify the result.
 func (m *Map) ListPartitions() []*Partition { return m.partitions }
@@ -63,7 +88,9 @@ func (m *Map) ListOverlapping(users wire.Range) []*Partition {
 func (m *Map) applyUpdate(update *Update, viewer wire.Role) *Map {
 	next := &Map{Version: update.Version, initialPartitionCount: m.initialPartitionCount, partitionsByID: map[wire.PartitionID]*Partition{}}
 	if !update.IsFull {
-		maps.Copy(next.partitionsByID, m.partitionsByID)
+		for _, partition := range m.partitions {
+			next.partitionsByID[partition.Partition] = partition
+		}
 	}
 	for _, assignment := range update.Assignments {
 		assignment.SetInitialRange(m.initialPartitionCount)
@@ -72,7 +99,9 @@ func (m *Map) applyUpdate(update *Update, viewer wire.Role) *Map {
 	next.partitions = slices.SortedFunc(maps.Values(next.partitionsByID), func(a, b *Partition) int { return a.Range.Start.Compare(b.Range.Start) })
 	ranges := make([]wire.Range, len(next.partitions))
 	for index, partition := range next.partitions {
-		ranges[index] = partition.Range
+		if ranges[index] = partition.Range; partition.Split != nil {
+			next.partitionsByID[partition.Split.Child] = newPartition(partition.DescribeChild(), viewer)
+		}
 		next.startPrefixes = append(next.startPrefixes, binary.BigEndian.Uint64(partition.Range.Start[:]))
 	}
 	next.isComplete = len(wire.Range{}.ListGaps(ranges)) == 0

@@ -26,6 +26,10 @@ const (
 	MethodCancelBackupJob
 	MethodLocateBackup
 	MethodSetBackupRepository
+	MethodReportReplicas
+	MethodListPartitions
+	MethodSplitPartition
+	MethodRecoverPartitions
 )
 
 // UpdateRequest asks for the changes after Since.
@@ -95,6 +99,8 @@ type MembershipReport struct {
 	Partition wire.PartitionID `json:"partition"`
 	Version   uint32           `json:"version"`
 	Voters    []wire.ReplicaID `json:"voters"`
+	// Descriptor is the leader's own.
+	Descriptor Descriptor `json:"descriptor,omitzero"`
 }
 
 // HeartbeatReply is the reply to a Heartbeat.

@@ -14,7 +14,8 @@ const (
 	MethodGet
 	// MethodScan takes a Scan and returns a ScanResult.
 	MethodScan
-	// MethodListFences takes the user to start after and returns users.
+	// MethodListFences takes the user to start after and returns users, and then the
+	// partition's range if it has split.
 	MethodListFences
 	// MethodGetChunk takes a ChunkRequest and returns the bytes.
 	MethodGetChunk
@@ -73,6 +74,8 @@ const (
 	StatusFailed
 	// StatusChunkFilesClosed means that new blobs must go to volumes.
 	StatusChunkFilesClosed
+	// StatusWrongRange means that a split has moved the user to another partition.
+	StatusWrongRange
 )
 
 // AppendPartition encodes the start of a request.

@@ -90,6 +90,6 @@ func (w *chunkFileWriter) Replicate(ctx context.Context) error {
 // readChunkFile asks the leader, which checks the fence and retains the blob.
 func (c *Client) readChunkFile(ctx context.Context, id storageapi.ChunkID, offset, length int) (ChunkRange, error) {
 	request := storageapi.ChunkRequest{ChunkID: id, Offset: uint32(offset), Length: uint32(length)}
-	reply, err := c.getUserRoute(id.User).read(ctx, storageapi.MethodGetChunk, request.Append(nil))
+	reply, err := c.readUser(ctx, id.User, storageapi.MethodGetChunk, request.Append(nil))
 	return ChunkRange{Bytes: reply.body}, err
 }

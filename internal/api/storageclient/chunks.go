@@ -72,6 +72,6 @@ func (c *Client) RetainBlobs(ctx context.Context, user wire.StorageID, blobs ...
 	if len(request.Uploads) == 0 {
 		return nil
 	}
-	_, err := c.getUserRoute(user).read(ctx, storageapi.MethodRetainUploads, request.Append(nil))
+	_, err := c.readUser(ctx, user, storageapi.MethodRetainUploads, request.Append(nil))
 	return err
 }

@@ -2,18 +2,18 @@
 // per user that holds only ciphertext and knows nothing of S3.
 //
 // Every operation is linearizable and fails with wire.ErrErased once the user
-// is fenced. Operations follow leader changes and retry for up to ten seconds or
+// is fenced. Operations follow leader changes and splits, and retry for up to ten seconds or
 // until their context ends, and then fail with wire.ErrUnavailable.
 // wire.ErrOverloaded is returned at once.
 package storageclient
 
 import (
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/blobclient"
 	"github.com/harbornote/shredstore/internal/api/placement"
-	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/replication/transport"
 )
 
@@ -24,7 +24,8 @@ const requestTimeout = 10 * time.Second
 type Client struct {
 	endpoint  *transport.Endpoint
 	placement *placement.Watcher
-	routes    []atomic.Pointer[route]
+	// routes maps a wire.PartitionID to its *route.
+	routes    sync.Map
 	readPacer pacer
 	// volumes is nil on a node that reads and writes no blobs.
 	volumes *blobclient.Client
@@ -35,21 +36,5 @@ type Client struct {
 
 // New returns a client that finds partitions through watcher.
 func New(endpoint *transport.Endpoint, watcher *placement.Watcher) *Client {
-	routes := make([]atomic.Pointer[route], watcher.GetMap().GetPartitionCount())
-	return &Client{endpoint: endpoint, placement: watcher, routes: routes}
-}
-
-// GetPartitionCount returns the cluster's number of partitions.
-func (c *Client) GetPartitionCount() int { return len(c.routes) }
-
-func (c *Client) getUserRoute(user wire.StorageID) *route {
-	return c.getRoute(user.Partition(len(c.routes)))
-}
-
-func (c *Client) getRoute(partition wire.PartitionID) *route {
-	slot := &c.routes[partition]
-	if slot.Load() == nil {
-		slot.CompareAndSwap(nil, newRoute(c, partition))
-	}
-	return slot.Load()
+	return &Client{endpoint: endpoint, placement: watcher}
 }

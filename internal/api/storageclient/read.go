@@ -37,8 +37,8 @@ func (c *Client) GetConfig(ctx context.Context, user wire.StorageID) (storageapi
 func (c *Client) lookUp(ctx context.Context, request storageapi.GetRequest) (*storageapi.GetReply, error) {
 	c.readPacer.pendingCount.Add(1)
 	defer c.readPacer.pendingCount.Add(-1)
-	for {
-		reads, index, err := c.getUserRoute(request.User).reads.enqueue(len(request.Key), request.Append)
+	for r := c.getUserRoute(request.User); ; {
+		reads, index, err := r.reads.enqueue(len(request.Key), request.Append)
 		if err != nil {
 			return nil, err
 		}
@@ -51,6 +51,10 @@ func (c *Client) lookUp(ctx context.Context, request storageapi.GetRequest) (*st
 		case storageapi.StatusFailed:
 			return nil, reply.Err
 		case storageapi.StatusDeferred:
+		case storageapi.StatusWrongRange:
+			if r, err = r.findSuccessor(ctx, request.User); err != nil {
+				return nil, err
+			}
 		default:
 			return nil, convertStatus(reply.Status)
 		}
@@ -83,7 +87,7 @@ func (r *route) read(ctx context.Context, method wire.Method, body []byte) (lead
 // every page of the next pass. wire.ErrStale means that the deletions since that
 // position are no longer known: start again with a zero Since.
 func (c *Client) Scan(ctx context.Context, scan storageapi.Scan) (storageapi.ScanResult, error) {
-	reply, err := c.getUserRoute(scan.User).read(ctx, storageapi.MethodScan, scan.Append(nil))
+	reply, err := c.readUser(ctx, scan.User, storageapi.MethodScan, scan.Append(nil))
 	if err != nil {
 		return storageapi.ScanResult{}, err
 	}
@@ -92,19 +96,4 @@ func (c *Client) Scan(ctx context.Context, scan storageapi.Scan) (storageapi.Sca
 			scan.Since.Incarnation, reply.position.Incarnation, wire.ErrStale)
 	}
 	return storageapi.DecodeScanResult(reply.position, reply.body)
-}
-
-// ListFences returns up to MaxScanRecords fenced users of partition that sort
-// after the given one, in order. An empty result ends the list.
-func (c *Client) ListFences(ctx context.Context, partition wire.PartitionID, after wire.StorageID) ([]wire.StorageID, error) {
-	if int(partition) >= len(c.routes) {
-		return nil, storageapi.NewLimitError("partition", int(partition), len(c.routes)-1)
-	}
-	reply, err := c.getRoute(partition).read(ctx, storageapi.MethodListFences, after[:])
-	if err != nil {
-		return nil, err
-	}
-	decoder := wire.NewDecoder(reply.body)
-	users := storageapi.DecodeUsers(decoder)
-	return users, decoder.Finish()
 }

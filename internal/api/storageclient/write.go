@@ -3,6 +3,7 @@ package storageclient
 import (
 	"context"
 	"fmt"
+	"sync"
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -20,13 +21,15 @@ type writeReply struct {
 
 // pendingCommand is a command in a batch that may not have been sent yet.
 type pendingCommand struct {
+	route  *route
 	writes *batch[writeReply]
 	index  int
 	err    error
 }
 
-func (c *Client) enqueueCommand(command *storageapi.Command, sizeBytes int) (pending pendingCommand) {
-	pending.writes, pending.index, pending.err = c.getUserRoute(command.User).writes.enqueue(sizeBytes, command.Append)
+func (r *route) enqueueCommand(command *storageapi.Command, sizeBytes int) pendingCommand {
+	pending := pendingCommand{route: r}
+	pending.writes, pending.index, pending.err = r.writes.enqueue(sizeBytes, command.Append)
 	return pending
 }
 
@@ -44,9 +47,29 @@ func (p pendingCommand) wait(ctx context.Context) (storageapi.Revision, storagea
 	return storageapi.NewRevision(p.writes.reply.entryIndex, p.index), status, nil
 }
 
+// enqueueAtSuccessor follows a split after p has ended with StatusWrongRange.
+func (p pendingCommand) enqueueAtSuccessor(ctx context.Context, command *storageapi.Command, sizeBytes int) pendingCommand {
+	successor, err := p.route.findSuccessor(ctx, command.User)
+	if err != nil {
+		return pendingCommand{err: err}
+	}
+	return successor.enqueueCommand(command, sizeBytes)
+}
+
+// applyCommand returns the outcome of command in the partition of its user.
+func (c *Client) applyCommand(ctx context.Context, command *storageapi.Command, sizeBytes int) (storageapi.Revision, storageapi.Status, error) {
+	for pending := c.getUserRoute(command.User).enqueueCommand(command, sizeBytes); ; {
+		revision, status, err := pending.wait(ctx)
+		if status != storageapi.StatusWrongRange {
+			return revision, status, err
+		}
+		pending = pending.enqueueAtSuccessor(ctx, command, sizeBytes)
+	}
+}
+
 // runCommand returns the revision of a small command once it has been applied.
 func (c *Client) runCommand(ctx context.Context, command *storageapi.Command) (storageapi.Revision, error) {
-	revision, _, err := c.enqueueCommand(command, len(command.User)).wait(ctx)
+	revision, _, err := c.applyCommand(ctx, command, len(command.User))
 	return revision, err
 }
 
@@ -90,7 +113,7 @@ func (c *Client) Commit(ctx context.Context, commit *storageapi.Commit) (storage
 		for _, upload := range commit.Uploads {
 			command.FinishedUploads = append(command.FinishedUploads, upload.Describe())
 		}
-		revision, status, err := c.enqueueCommand(&command, sizeBytes).wait(ctx)
+		revision, status, err := c.applyCommand(ctx, &command, sizeBytes)
 		switch {
 		case err == nil:
 			for _, upload := range commit.Uploads {
@@ -131,12 +154,25 @@ func (c *Client) runForUsers(ctx context.Context, command storageapi.Command, us
 	pending := make([]pendingCommand, len(users))
 	for index, user := range users {
 		command.User = user
-		pending[index] = c.enqueueCommand(&command, len(user))
+		pending[index] = c.getUserRoute(user).enqueueCommand(&command, len(user))
 	}
 	errs := make([]error, len(users))
+	var moved sync.WaitGroup
 	for index := range pending {
-		_, _, errs[index] = pending[index].wait(ctx)
+		var status storageapi.Status
+		if _, status, errs[index] = pending[index].wait(ctx); status != storageapi.StatusWrongRange {
+			continue
+		}
+		repeated := command
+		repeated.User = users[index]
+		moved.Go(func() {
+			for status == storageapi.StatusWrongRange {
+				pending[index] = pending[index].enqueueAtSuccessor(ctx, &repeated, len(repeated.User))
+				_, status, errs[index] = pending[index].wait(ctx)
+			}
+		})
 	}
+	moved.Wait()
 	return errs
 }
 

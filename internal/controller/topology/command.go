@@ -20,6 +20,13 @@ type Command struct {
 	Create       *Creation                    `json:"create,omitempty"`
 	Moves        []Move                       `json:"moves,omitempty"`
 	Memberships  []placement.MembershipReport `json:"memberships,omitempty"`
+	// The fields below need wire.ClusterVersion2.
+	Splits   []SplitRequest           `json:"splits,omitempty"`
+	Replicas *placement.ReplicaReport `json:"replicas,omitempty"`
+	FillGaps bool                     `json:"fill_gaps,omitempty"`
+	Recover  *Recovery                `json:"recover,omitempty"`
+	// FinishRecovery lets recovered partitions serve users, by RecoveredReplica.
+	FinishRecovery map[wire.PartitionID]wire.ReplicaID `json:"finish_recovery,omitempty"`
 }
 
 // Initialization is the first command. Later ones are ignored.
@@ -77,14 +84,23 @@ func (s *State) Apply(logIndex uint64, command *Command) error {
 		return s.removeNode(command.Remove)
 	case command.Create != nil:
 		s.createPartitions(command.Create)
+	case command.Replicas != nil:
+		return s.recordReplicas(command.Replicas)
+	case command.FillGaps:
+		s.fillGaps()
+	case command.Recover != nil:
+		return s.recoverPartitions(command.Recover)
 	}
+	s.beginSplits(command.Splits)
+	s.finishRecoveries(command.FinishRecovery)
 	for _, move := range command.Moves {
-		if s.Partitions[move.Partition].ModifiedIndex == move.BaseIndex {
+		if s.GetPartition(move.Partition).ModifiedIndex == move.BaseIndex {
 			s.updatePartition(move.Partition, func(partition *Partition) { partition.applyMove(move) })
 		}
 	}
 	for _, report := range command.Memberships {
 		if s.IsReportUseful(report) {
+			s.learnDescriptor(report.Partition, report.Descriptor)
 			s.updatePartition(report.Partition, func(partition *Partition) { s.applyReport(partition, report) })
 		}
 	}
@@ -95,7 +111,7 @@ func (s *State) Apply(logIndex uint64, command *Command) error {
 func (s *State) FinishRestore(logIndex uint64) {
 	s.logIndex = logIndex
 	for _, partition := range s.Partitions {
-		if partition.IsRestoring {
+		if partition.IsRestoring && partition.RecoveredReplica == 0 {
 			s.updatePartition(partition.Partition, func(next *Partition) { next.IsRestoring = false })
 		}
 	}
@@ -135,7 +151,7 @@ func (s *State) drainNode(drain Drain) error {
 	if node.Role != wire.RoleStorage || node.IsRemoved {
 		return fmt.Errorf("node %q is not a current storage node: %w", node.Name, wire.ErrInvalid)
 	}
-	if remaining := s.countUsableNodes() - 1; drain.IsDraining && node.CanHoldReplicas() && remaining < ReplicaCount {
+	if remaining := s.CountUsableNodes() - 1; drain.IsDraining && node.CanHoldReplicas() && remaining < ReplicaCount {
 		return fmt.Errorf("draining %q would leave %d storage nodes for %d replicas; add a node first: %w",
 			node.Name, remaining, ReplicaCount, wire.ErrConflict)
 	}
@@ -160,7 +176,7 @@ func (s *State) createPartitions(creation *Creation) {
 		return
 	}
 	for _, move := range creation.Partitions {
-		if s.Partitions[move.Partition].ModifiedIndex == move.BaseIndex {
+		if s.GetPartition(move.Partition).ModifiedIndex == move.BaseIndex {
 			s.updatePartition(move.Partition, func(partition *Partition) { partition.create(move, creation.Incarnation, s.logIndex) })
 		}
 	}

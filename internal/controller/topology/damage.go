@@ -13,18 +13,25 @@ type Damage struct {
 	// Lost partitions have a majority of their voters on wiped disks or removed
 	// nodes or, in rebuilt records, have not been found on any majority.
 	Lost []*Partition
+	// Gaps are the ranges of lost partitions of which rebuilt records know nothing.
+	Gaps []wire.Range
 	// MayHoldData means that a replica of a lost partition may hold data.
 	MayHoldData bool
 }
 
 // AssessDamage finds the partitions that a restore must wait for or re-create.
 func AssessDamage(records *Records, health map[wire.NodeID]Health) Damage {
-	var damage Damage
+	damage := Damage{Gaps: records.ListGaps()}
 	unplacedCount := 0
 	for _, partition := range records.Partitions {
-		remainingCount, upCount := 0, 0
+		remainingCount, upCount, hasSilentLearner := 0, 0, false
 		for replica := range partition.Replicas() {
-			if records.Nodes[replica.Node()].IsRemoved || (partition.IsPlaced() && !slices.Contains(partition.Voters, replica)) {
+			if records.Nodes[replica.Node()].IsRemoved {
+				continue
+			}
+			if partition.IsPlaced() && !slices.Contains(partition.Voters, replica) {
+				// Only its node can tell whether a learner has data.
+				hasSilentLearner = hasSilentLearner || !health[replica.Node()].IsUp
 				continue
 			}
 			remainingCount++
@@ -37,14 +44,14 @@ func AssessDamage(records *Records, health map[wire.NodeID]Health) Damage {
 		}
 		if !partition.IsPlaced() || remainingCount < partition.GetMajority() {
 			damage.Lost = append(damage.Lost, partition)
-			damage.MayHoldData = damage.MayHoldData || remainingCount > 0
+			damage.MayHoldData = damage.MayHoldData || remainingCount > 0 || hasSilentLearner
 		} else if upCount < partition.GetMajority() {
 			damage.Unreachable = append(damage.Unreachable, partition)
 		}
 	}
 	// If some partitions were found, the others may be on nodes that have not
 	// registered yet. If none was, the storage tier is new.
-	if unplacedCount > 0 && unplacedCount < len(records.Partitions) {
+	if len(damage.Gaps) > 0 || (unplacedCount > 0 && unplacedCount < len(records.Partitions)) {
 		damage.MayHoldData = true
 	}
 	return damage

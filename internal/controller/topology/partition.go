@@ -44,8 +44,18 @@ func (p *Partition) findUnusedVersion() uint32 {
 	return version + generationMargin
 }
 
+// getNextDescriptor returns the descriptor for a new incarnation. It supersedes those
+// of a pending split, which the old incarnation may have applied.
+func (p *Partition) getNextDescriptor() placement.Descriptor {
+	descriptor := p.Descriptor
+	if p.Split != nil {
+		descriptor.Generation += 2
+	}
+	return descriptor
+}
+
 func (p *Partition) create(move Move, incarnation, logIndex uint64) {
-	assignment := placement.Assignment{Partition: p.Partition, Descriptor: p.Descriptor, Version: 1, PreferredLeader: move.Leader}
+	assignment := placement.Assignment{Partition: p.Partition, Descriptor: p.getNextDescriptor(), Version: 1, PreferredLeader: move.Leader}
 	if incarnation != 0 {
 		assignment.Incarnation, assignment.Version, assignment.IsRestoring = incarnation, p.findUnusedVersion(), true
 	}
@@ -87,11 +97,12 @@ func (p *Partition) changeTarget(target []wire.ReplicaID) {
 
 // IsReportUseful reports whether applying report would change its partition.
 func (r *Records) IsReportUseful(report placement.MembershipReport) bool {
-	if int(report.Partition) >= len(r.Partitions) || len(report.Voters) == 0 {
+	partition := r.GetPartition(report.Partition)
+	if partition == nil || len(report.Voters) == 0 {
 		return false
 	}
-	partition := r.Partitions[report.Partition]
-	return partition.IsChanging && partition.Version == report.Version &&
+	// The child of a pending split may have any of the replicas that a report releases.
+	return partition.IsChanging && partition.Split == nil && partition.Version == report.Version &&
 		(!partition.IsPlaced() || slices.Equal(report.Voters, partition.Target))
 }
 

@@ -53,6 +53,8 @@ func (p *planner) repairGroup(g *group) {
 		dead = g.members[index]
 	}
 	switch {
+	case g.record.RecoveredReplica != 0 && g.record.IsChanging && len(g.members) == 1:
+		// The other replicas of the old incarnation must be gone before their nodes join.
 	case len(g.members) > ReplicaCount && dead != nil:
 		p.moveReplica(g, dead, nil)
 	case len(g.members) > ReplicaCount && g.isStable():

@@ -39,9 +39,12 @@ type Records struct {
 	// ClusterVersion is zero until it is first raised.
 	ClusterVersion wire.ClusterVersion `json:"cluster_version,omitempty"`
 	// IsRebuilt means that partitions existed before these records did.
-	IsRebuilt  bool                 `json:"rebuilt,omitempty"`
-	Nodes      map[wire.NodeID]Node `json:"nodes"`
-	Partitions []*Partition         `json:"partitions"`
+	IsRebuilt bool                 `json:"rebuilt,omitempty"`
+	Nodes     map[wire.NodeID]Node `json:"nodes"`
+	// Partitions is sorted by ID, and IDs may be skipped.
+	Partitions []*Partition `json:"partitions"`
+	// NextPartition is above every ID that was given to the child of a split.
+	NextPartition wire.PartitionID `json:"next_partition,omitempty"`
 }
 
 // Clone returns a copy that later changes do not affect.
@@ -70,8 +73,8 @@ func (r *Records) ListRemovedNodes() (removed []placement.Node) {
 	return removed
 }
 
-// countUsableNodes returns the number of nodes that can hold replicas.
-func (r *Records) countUsableNodes() int {
+// CountUsableNodes returns the number of nodes that can hold replicas.
+func (r *Records) CountUsableNodes() int {
 	count := 0
 	for _, node := range r.Nodes {
 		if node.CanHoldReplicas() {
@@ -90,6 +93,8 @@ type State struct {
 	partitionsByNode map[wire.NodeID]map[wire.PartitionID]struct{}
 	lostCounts       map[wire.NodeID]int
 	unplacedCount    int
+	// hasGaps means that the records were rebuilt and lack the child of some split.
+	hasGaps bool
 	// viewIndexes holds the last change to each storage node's partitions or
 	// peers, and sharedViewIndex the last change that concerns every node.
 	viewIndexes     map[wire.NodeID]uint64
@@ -118,6 +123,7 @@ func RestoreState(records *Records, initialPartitionCount int) *State {
 		partition.SetInitialRange(initialPartitionCount)
 		state.indexPartition(partition, 1)
 	}
+	state.hasGaps = len(records.ListGaps()) > 0
 	return state
 }
 
@@ -157,12 +163,13 @@ func (s *State) indexPartition(partition *Partition, delta int) {
 
 // updatePartition replaces a partition's record with a modified copy.
 func (s *State) updatePartition(id wire.PartitionID, modify func(*Partition)) {
-	next := s.Partitions[id].clone()
+	next := s.GetPartition(id).clone()
 	modify(next)
 	next.ModifiedIndex, s.Version.Index = s.logIndex, s.logIndex
-	s.indexPartition(s.Partitions[id], -1)
+	index, _ := s.findPartitionIndex(id)
+	s.indexPartition(s.Partitions[index], -1)
 	s.indexPartition(next, 1)
-	s.Partitions[id] = next
+	s.Partitions[index] = next
 }
 
 // publishNode stores a node whose description or removal watchers must learn.
@@ -173,7 +180,7 @@ func (s *State) publishNode(node Node) {
 		s.sharedViewIndex = s.logIndex
 	}
 	for id := range s.partitionsByNode[node.ID()] {
-		for replica := range s.Partitions[id].Replicas() {
+		for replica := range s.GetPartition(id).Replicas() {
 			s.viewIndexes[replica.Node()] = s.logIndex
 		}
 	}

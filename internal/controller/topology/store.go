@@ -49,7 +49,7 @@ func (s *State) recordWitnesses(witnesses []Witness) {
 
 // IsRejoined reports whether no group can need one of node's earlier stores.
 func (s *State) IsRejoined(node wire.NodeID) bool {
-	return s.unplacedCount == 0 && s.lostCounts[node] == 0
+	return s.unplacedCount == 0 && !s.hasGaps && s.lostCounts[node] == 0
 }
 
 // IsReleased reports whether node has registered before, and no group can need any
@@ -82,11 +82,6 @@ func (s *State) registerStore(registration *placement.Registration) error {
 
 // checkStore returns why the replicas in a registering store must not run.
 func (s *State) checkStore(node Node, registration *placement.Registration) error {
-	for id := range registration.Replicas {
-		if int(id) >= len(s.Partitions) {
-			return fmt.Errorf("the store holds a partition beyond the cluster's %d: %w", len(s.Partitions), wire.ErrConflict)
-		}
-	}
 	for _, store := range append([]Store{node.Store}, node.RetiredStores...) {
 		if store.ID != registration.Store {
 			continue
@@ -119,13 +114,13 @@ func retireStore(node Node, current placement.StoreID) []Store {
 }
 
 // replaceReplicas updates every partition of a node that has changed to a store
-// which holds the given replicas.
+// which holds the given replicas. The node reports those of unknown partitions later.
 func (s *State) replaceReplicas(node wire.NodeID, stored map[wire.PartitionID]wire.ReplicaID) {
 	ids := slices.AppendSeq(slices.Collect(maps.Keys(s.partitionsByNode[node])), maps.Keys(stored))
 	slices.Sort(ids)
 	for _, id := range slices.Compact(ids) {
-		partition, usable := s.Partitions[id], stored[id]
-		if partition.FindReplica(node) == usable {
+		partition, usable := s.GetPartition(id), stored[id]
+		if partition == nil || partition.FindReplica(node) == usable {
 			continue
 		}
 		if partition.IsPlaced() && !slices.Contains(partition.Lost, usable) {

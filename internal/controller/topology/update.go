@@ -48,8 +48,8 @@ func (s *State) BuildUpdate(viewer wire.NodeID, role wire.Role, since placement.
 func (s *State) addOwnPartitions(update *placement.Update, viewer wire.NodeID) {
 	isListed := map[wire.NodeID]bool{}
 	for id := range s.partitionsByNode[viewer] {
-		update.Assignments = append(update.Assignments, s.Partitions[id].Assignment)
-		for replica := range s.Partitions[id].Replicas() {
+		update.Assignments = append(update.Assignments, s.GetPartition(id).Assignment)
+		for replica := range s.GetPartition(id).Replicas() {
 			if peer, exists := s.Nodes[replica.Node()]; exists && !peer.IsRemoved && !isListed[replica.Node()] {
 				isListed[replica.Node()] = true
 				update.Nodes = append(update.Nodes, peer.Node)

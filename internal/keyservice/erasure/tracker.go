@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/keyservice/leases"
 	"github.com/harbornote/shredstore/internal/keyservice/pending"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
@@ -103,6 +105,13 @@ func (t *Tracker) releaseWaiting(view *state.View, confirmed uint64) {
 	}
 }
 
+// FollowSplits is pending.FenceQueue.FollowSplits. Call it before each StartFences.
+func (t *Tracker) FollowSplits(partitions iter.Seq2[wire.PartitionID, wire.StorageID]) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.fences.FollowSplits(partitions)
+}
+
 // StartFences returns the batches to send now. The caller must pass each of
 // them to FinishFence.
 func (t *Tracker) StartFences() []pending.FenceBatch {
@@ -136,7 +145,7 @@ func (t *Tracker) describeOldest(view *state.View) (requestedAtMillis int64, blo
 	defer t.mutex.Unlock()
 	switch unfenced := t.unfenced.Oldest; {
 	case unfenced != nil:
-		return unfenced.RequestedAtMillis, fmt.Sprintf("the fence in partition %d", unfenced.StorageID.Partition(t.fences.PartitionCount()))
+		return unfenced.RequestedAtMillis, fmt.Sprintf("the fence in partition %d", t.fences.FindPartition(unfenced.StorageID))
 	case len(t.waiting) == 0:
 		return 0, ""
 	case t.waiting[0].sequence >= view.RemovedCount:

@@ -1,6 +1,7 @@
 package erasure
 
 import (
+	"maps"
 	"slices"
 	"testing"
 
@@ -96,4 +97,18 @@ func TestErasuresBeyondTheQueueLimitBecomeOverdue(t *testing.T) {
 	}
 	f.runSteps(0)
 	f.requirePartition(f.logged, 0)
+}
+
+func TestUnavailableChildOfASplitDelaysOnlyItsOwnFences(t *testing.T) {
+	const child = 7
+	f := newTrackerFixture(t)
+	f.fences = pending.NewFenceQueue(1)
+	f.fences.SetPartitionLimit(trackedPartitionLimit)
+	f.runSteps()
+	f.FollowSplits(maps.All(map[wire.PartitionID]wire.StorageID{0: {}, child: {0x80}}))
+	f.runSteps(0)
+	f.requirePartition(f.logged, 0)
+	f.logged = nil
+	f.runSteps(child)
+	f.requirePartition(f.logged, 1)
 }

@@ -3,6 +3,7 @@ package pending
 import (
 	"math"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -26,6 +27,8 @@ type FenceBatch struct {
 	StorageIDs []wire.StorageID
 	// Sequences are those of the users' erasures.
 	Sequences []uint64
+	// start is the lowest storage ID of the partition.
+	start wire.StorageID
 }
 
 // queueCoverage says which of a partition's unfenced erasures are in its queue.
@@ -51,7 +54,8 @@ type partitionQueue struct {
 // FenceQueue keeps one bounded queue and one batch in flight per partition, so that
 // a partition without a majority delays only its own users.
 type FenceQueue struct {
-	partitions []partitionQueue
+	// partitions is sorted by range.
+	partitions []*partitionQueue
 	// partitionLimit bounds the length of each queue.
 	partitionLimit int
 	// idle lists, oldest first, the queues that are neither empty nor in flight.
@@ -64,40 +68,56 @@ type FenceQueue struct {
 	reloadSequence uint64
 }
 
-// NewFenceQueue returns an empty queue.
+// NewFenceQueue returns an empty queue for a cluster that was created with partitionCount partitions.
 func NewFenceQueue(partitionCount int) FenceQueue {
-	partitions := make([]partitionQueue, partitionCount)
-	for index := range partitions {
-		partitions[index].queued.Partition = wire.PartitionID(index)
+	partitions := make([]*partitionQueue, partitionCount)
+	for id := range wire.PartitionID(partitionCount) {
+		partitions[id] = &partitionQueue{queued: FenceBatch{Partition: id, start: wire.GetInitialRange(id, partitionCount).Start}}
 	}
-	return FenceQueue{partitions: partitions, partitionLimit: max(maxQueuedFenceCount/partitionCount, minPartitionFenceCount)}
+	return FenceQueue{partitions: partitions, partitionLimit: getPartitionLimit(partitionCount)}
+}
+
+func getPartitionLimit(partitionCount int) int {
+	return max(maxQueuedFenceCount/partitionCount, minPartitionFenceCount)
 }
 
 // SetPartitionLimit changes the bound on each partition's queue, which must be empty.
 func (q *FenceQueue) SetPartitionLimit(limit int) { q.partitionLimit = limit }
 
-// CountQueued returns the number of fences in the queue of partition.
+// CountQueued returns the number of fences in the queue of a partition that
+// the cluster was created with, if none has split.
 func (q *FenceQueue) CountQueued(partition wire.PartitionID) int {
 	return len(q.partitions[partition].queued.Sequences)
 }
 
-// PartitionCount returns the argument of NewFenceQueue.
-func (q *FenceQueue) PartitionCount() int { return len(q.partitions) }
+// FindPartition returns the partition of user, as far as the queue has followed the splits.
+func (q *FenceQueue) FindPartition(user wire.StorageID) wire.PartitionID {
+	return q.findQueue(user).queued.Partition
+}
+
+// findQueueIndex returns the index of the queue whose range holds user.
+func (q *FenceQueue) findQueueIndex(user wire.StorageID) int {
+	return sort.Search(len(q.partitions), func(index int) bool { return q.partitions[index].queued.start.Compare(user) > 0 }) - 1
+}
+
+func (q *FenceQueue) findQueue(user wire.StorageID) *partitionQueue {
+	return q.partitions[q.findQueueIndex(user)]
+}
 
 // AddErasure queues the fence of a newly loaded erasure.
 func (q *FenceQueue) AddErasure(erasure state.PendingErasure) { q.addErasure(erasure, queueComplete) }
 
 // addErasure queues the fence of erasure if its partition's queue has the given coverage.
 func (q *FenceQueue) addErasure(erasure state.PendingErasure, coverage queueCoverage) {
-	queue := &q.partitions[erasure.StorageID.Partition(len(q.partitions))]
+	queue := q.findQueue(erasure.StorageID)
 	if !erasure.Existed() || queue.coverage != coverage || erasure.Sequence < queue.missingSequence {
 		return
 	}
-	switch len(queue.queued.Sequences) {
-	case q.partitionLimit:
+	switch count := len(queue.queued.Sequences); {
+	case count >= q.partitionLimit:
 		queue.coverage, queue.missingSequence = queueOverflowed, erasure.Sequence
 		return
-	case 0:
+	case count == 0:
 		q.idle = append(q.idle, queue)
 	}
 	queue.queued.StorageIDs = append(queue.queued.StorageIDs, erasure.StorageID)
@@ -151,12 +171,17 @@ func (q *FenceQueue) StartBatches(now time.Duration) []FenceBatch {
 // FinishBatch removes batch from its queue, or delays the next attempt.
 func (q *FenceQueue) FinishBatch(batch FenceBatch, isCommitted bool, now time.Duration) {
 	q.inFlightCount--
-	queue := &q.partitions[batch.Partition]
+	queue := q.findQueue(batch.start)
 	if count := len(batch.Sequences); isCommitted {
 		queue.queued.StorageIDs, queue.queued.Sequences = queue.queued.StorageIDs[count:], queue.queued.Sequences[count:]
 	} else {
 		queue.retryAt = now + FenceRetryDelay
 	}
+	q.scheduleQueue(queue)
+}
+
+// scheduleQueue lists a queue that is not in flight as idle or drained, if it is either.
+func (q *FenceQueue) scheduleQueue(queue *partitionQueue) {
 	if len(queue.queued.Sequences) > 0 {
 		q.idle = append(q.idle, queue)
 	} else if queue.coverage == queueOverflowed {

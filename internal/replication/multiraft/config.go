@@ -57,9 +57,19 @@ type GroupConfig struct {
 	// lacks Replica. Without it the replica starts empty and waits for a leader
 	// to add it and send a snapshot.
 	InitialVoters []wire.ReplicaID
+	// Origin, unless nil, creates the log of a replica whose state machine was
+	// derived from another one. It replaces a log of another replica ID, and is
+	// ignored if Replica's own log holds an entry or awaits a snapshot.
+	Origin *Origin
 	// PreferredLeader, if set, campaigns before the other replicas.
 	PreferredLeader wire.NodeID
 	StateMachine    StateMachine
+}
+
+// Origin is the start of a group whose state machines are durable at Index.
+type Origin struct {
+	Term, Index uint64
+	Voters      []wire.ReplicaID
 }
 
 // Proposal is a command to replicate.
@@ -86,6 +96,7 @@ type Status struct {
 	Leadership
 	Replica      wire.ReplicaID
 	Membership   Membership
+	LastTerm     uint64
 	LastIndex    uint64
 	CommitIndex  uint64
 	AppliedIndex uint64

@@ -83,7 +83,7 @@ func (s groupLogSet) finishReplay(store recordStore) error {
 // prepareLog returns the log from which the configured replica starts.
 func (s groupLogSet) prepareLog(config GroupConfig, store recordStore, notifySynced func()) (*groupLog, error) {
 	log := s[config.ID]
-	if log == nil || log.isRemoved && log.replica != config.Replica {
+	if log == nil || (log.isRemoved || config.Origin != nil) && log.replica != config.Replica {
 		log = &groupLog{group: config.ID, store: store, groupState: groupState{replica: config.Replica, isRemoved: true}}
 		s[config.ID] = log
 	}
@@ -94,11 +94,16 @@ func (s groupLogSet) prepareLog(config GroupConfig, store recordStore, notifySyn
 	log.notifySynced, log.lastSequence = notifySynced, 0
 	state := log.groupState
 	state.isRemoved = false
-	isBootstrap := log.hardState.Term == 0 && slices.Contains(config.InitialVoters, config.Replica)
+	origin := config.Origin
+	if origin == nil && log.hardState.Term == 0 && slices.Contains(config.InitialVoters, config.Replica) {
+		origin = &Origin{Term: bootstrapPosition.Term, Index: bootstrapPosition.Index, Voters: config.InitialVoters}
+	}
+	isBootstrap := origin != nil && log.isEmpty() && !log.isRestoring
 	if isBootstrap {
-		log.hardState = raftpb.HardState{Term: bootstrapPosition.Term, Commit: bootstrapPosition.Index}
-		state.base, state.baseMembership = bootstrapPosition, newMembership(config.InitialVoters, nil)
-		state.baseMembership.Index = bootstrapPosition.Index
+		// An empty replica may have voted already.
+		log.hardState.Term, log.hardState.Commit = max(log.hardState.Term, origin.Term), origin.Index
+		state.base, state.baseMembership = logPosition{Term: origin.Term, Index: origin.Index}, newMembership(origin.Voters, nil)
+		state.baseMembership.Index = origin.Index
 	}
 	if isBootstrap || log.isRemoved {
 		log.writeState(recordReset, state)

@@ -258,6 +258,7 @@ func (r *replica) publishStatus() {
 		Leadership:   r.leadership,
 		Replica:      r.id,
 		Membership:   r.membership,
+		LastTerm:     r.log.getLastPosition().Term,
 		LastIndex:    r.log.getLastIndex(),
 		CommitIndex:  r.log.hardState.Commit,
 		AppliedIndex: r.appliedIndex,

@@ -57,7 +57,9 @@ func (s *recoveryState) observeLeaderCommit(index uint64) {
 // canVoteFor reports whether a candidate whose log ends at position may get this
 // replica's vote, if Raft's own rules allow it.
 func (r *replica) canVoteFor(position logPosition) bool {
-	if r.log.isEmpty() || position.isBehind(r.log.voteFloor) {
+	// A voter of a partition is empty if it has missed the split that created the
+	// group. It has acknowledged nothing, and the group may need its vote.
+	if r.log.isEmpty() && !isPartition(r.log.group) || position.isBehind(r.log.voteFloor) {
 		return false
 	}
 	state := r.recovery

@@ -17,6 +17,9 @@ type snapshotOffer struct {
 	Term       uint64         `json:"term"`
 	Position   logPosition    `json:"position"`
 	Membership Membership     `json:"membership"`
+	// Range and Splits come from a RangeSnapshot.
+	Range  *wire.Range   `json:"range,omitempty"`
+	Splits []logPosition `json:"splits,omitempty"`
 }
 
 // requestSnapshot starts a transfer unless one runs or has just failed.
@@ -47,6 +50,12 @@ func (r *replica) openSnapshot(recipient wire.ReplicaID, term uint64) (Snapshot,
 		return nil, offer, fmt.Errorf("snapshot index %d is outside the range %d to %d: %w", index, minIndex, r.appliedIndex, wire.ErrStale)
 	}
 	offer.Position = r.log.getPosition(index)
+	if ranged, hasRange := snapshot.(RangeSnapshot); hasRange {
+		offer.Range = new(ranged.GetRange())
+		for term, index := range ranged.ListSplits() {
+			offer.Splits = append(offer.Splits, logPosition{Term: term, Index: index})
+		}
+	}
 	return snapshot, offer, nil
 }
 
@@ -76,7 +85,14 @@ func (r *replica) finishSnapshot(recipient wire.ReplicaID, term uint64, isInstal
 // majority without this replica has that entry, so the group can elect a leader
 // even if the restore never completes.
 func (r *replica) acceptSnapshot(offer snapshotOffer, done func(sinceIndex uint64, err error)) {
-	r.step(raftpb.Message{Type: raftpb.MsgHeartbeat, From: uint64(offer.Leader), To: uint64(r.id), Term: offer.Term})
+	heartbeat := raftpb.Message{Type: raftpb.MsgHeartbeat, From: uint64(offer.Leader), To: uint64(r.id), Term: offer.Term}
+	r.drainReady()
+	for _, split := range offer.Splits {
+		if r.log.contains(split) {
+			heartbeat.Commit = split.Index
+		}
+	}
+	r.step(heartbeat)
 	r.drainReady()
 	commitIndex := r.raftStatus.Commit
 	isRedundant := !r.log.isRestoring && (offer.Position.Index <= commitIndex || r.log.contains(offer.Position))
@@ -87,6 +103,12 @@ func (r *replica) acceptSnapshot(offer snapshotOffer, done func(sinceIndex uint6
 		done(0, fmt.Errorf("snapshot at index %d from term %d is of no use at commit index %d in term %d: %w",
 			offer.Position.Index, offer.Term, commitIndex, r.raftStatus.Term, wire.ErrStale))
 		return
+	}
+	if gate, hasGate := r.machine.(SnapshotGate); hasGate {
+		if err := gate.CheckSnapshot(offer.Range); err != nil {
+			done(0, err)
+			return
+		}
 	}
 	var sinceIndex uint64
 	if !r.log.isRestoring {

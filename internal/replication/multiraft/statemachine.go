@@ -3,6 +3,7 @@ package multiraft
 import (
 	"context"
 	"io"
+	"iter"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/replication/wal"
@@ -79,6 +80,23 @@ type Snapshot interface {
 	Write(ctx context.Context, sinceIndex uint64, writer io.Writer) error
 	// Close releases the view.
 	Close()
+}
+
+// RangeSnapshot is an optional extension of Snapshot, for a group that splits.
+type RangeSnapshot interface {
+	// GetRange is passed to the recipient's SnapshotGate.
+	GetRange() wire.Range
+	// ListSplits yields the term and index of the group's splits, oldest first. A
+	// recipient applies those that its log holds before it accepts the snapshot, so
+	// every replica that acknowledged a split has the data of its child.
+	ListSplits() iter.Seq2[uint64, uint64]
+}
+
+// SnapshotGate is an optional extension of StateMachine.
+type SnapshotGate interface {
+	// CheckSnapshot returns why the replica cannot take a snapshot of users now, or
+	// nil. users is nil if the sender runs a release without splits.
+	CheckSnapshot(users *wire.Range) error
 }
 
 // CampaignGate is an optional extension of StateMachine.

@@ -1,6 +1,10 @@
 package multiraft
 
-import "github.com/harbornote/shredstore/internal/api/wire"
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+)
 
 // StoredGroup describes what the log holds of a group that does not run.
 type StoredGroup struct {
@@ -10,6 +14,15 @@ type StoredGroup struct {
 	Term      uint64
 	// LastIndex is zero if the replica is removed, or waits for its first snapshot.
 	LastTerm, LastIndex uint64
+}
+
+// HasLog reports whether the log holds the group, or held it under another replica ID
+// than replica before its removal.
+func (h *Host) HasLog(id wire.GroupID, replica wire.ReplicaID) bool {
+	h.mutex.RLock()
+	defer h.mutex.RUnlock()
+	log := h.logs[id]
+	return h.groups[id] != nil || log != nil && (!log.isRemoved || log.replica != replica)
 }
 
 // DescribeStoredGroup requires that the group does not run.
@@ -22,4 +35,62 @@ func (h *Host) DescribeStoredGroup(id wire.GroupID) StoredGroup {
 	}
 	last := log.getLastPosition()
 	return StoredGroup{Replica: log.replica, IsRemoved: log.isRemoved, Term: log.hardState.Term, LastTerm: last.Term, LastIndex: last.Index}
+}
+
+// StopGroup stops a replica, if it runs, and keeps its log.
+func (h *Host) StopGroup(id wire.GroupID) error {
+	group := h.GetGroup(id)
+	if group == nil {
+		return nil
+	}
+	group.startStopping()
+	group.waitUntilStopped()
+	h.mutex.Lock()
+	delete(h.groups, id)
+	h.mutex.Unlock()
+	// The next replica takes everything in its log for durable.
+	return h.log.Sync()
+}
+
+// VisitStoredEntries passes visit, in batches, the entries after appliedIndex in the
+// log of a group that does not run, whether they are committed or not. The state
+// machine that applies them must never run as a member of that group again.
+func (h *Host) VisitStoredEntries(id wire.GroupID, appliedIndex uint64, visit func([]Entry) error) error {
+	for appliedIndex = max(appliedIndex, bootstrapPosition.Index); ; {
+		batch, err := h.readStoredEntries(id, appliedIndex)
+		if err == nil && len(batch) > 0 {
+			err = visit(batch)
+		}
+		if err != nil || len(batch) == 0 {
+			return err
+		}
+		appliedIndex += uint64(len(batch))
+	}
+}
+
+func (h *Host) readStoredEntries(id wire.GroupID, appliedIndex uint64) ([]Entry, error) {
+	h.mutex.RLock()
+	defer h.mutex.RUnlock()
+	log := h.logs[id]
+	if log == nil {
+		return nil, nil
+	}
+	lastIndex := log.getLastIndex()
+	if log.isRestoring {
+		// The state machine may hold a snapshot that the uncommitted entries do not continue.
+		lastIndex = log.hardState.Commit
+	}
+	if appliedIndex < log.base.Index || appliedIndex >= lastIndex {
+		return nil, nil
+	}
+	slots := log.getSlots(appliedIndex+1, lastIndex+1, fetchBytes)
+	entries, err := readEntries(h.log, appliedIndex+1, slots)
+	batch := make([]Entry, len(entries))
+	for offset, entry := range entries {
+		batch[offset] = Entry{Index: entry.Index, Term: entry.Term, Voters: log.getMembership(entry.Index).Voters}
+		if entry.Type == raftpb.EntryNormal && len(entry.Data) > 0 {
+			batch[offset].Data, batch[offset].Location = entry.Data, slots[offset].location
+		}
+	}
+	return batch, err
 }

@@ -28,22 +28,34 @@ type replicaSet struct {
 	version   placement.Version
 	replicas  map[wire.PartitionID]*replica
 	latencies *latencyTable
+	// reported holds what the controller has been told in this session.
+	reported map[wire.PartitionID]placement.StoredReplica
+	// needsMapAgain means that the map of version may not have been applied in full.
+	needsMapAgain bool
 }
 
 func newReplicaSet(server *partition.Server, self wire.NodeID) *replicaSet {
-	return &replicaSet{server: server, self: self, replicas: map[wire.PartitionID]*replica{}, latencies: newLatencyTable(self)}
+	return &replicaSet{
+		server: server, self: self, replicas: map[wire.PartitionID]*replica{}, latencies: newLatencyTable(self),
+		reported: map[wire.PartitionID]placement.StoredReplica{},
+	}
 }
 
 // reconcile applies a map that the controller has just confirmed to be current.
 func (s *replicaSet) reconcile(current *placement.Map) error {
-	if current.Version != s.version {
-		if err := s.applyMap(current); err != nil {
+	if current.Version != s.version || s.needsMapAgain {
+		isComplete, err := s.applyMap(current)
+		if err != nil {
 			return err
 		}
-		s.version = current.Version
+		s.version, s.needsMapAgain = current.Version, !isComplete
 	}
 	now, transferCount := time.Now(), 0
-	for _, r := range s.replicas {
+	for id, r := range s.replicas {
+		if r.group = s.server.GetGroup(id); r.group == nil {
+			clear(s.replicas)
+			return fmt.Errorf("the replica of partition %d has stopped: %w", id, wire.ErrUnavailable)
+		}
 		status := r.group.GetStatus()
 		if !status.IsLeader || !r.isAssignmentUsable(status) {
 			r.leadingSince = time.Time{}
@@ -52,7 +64,9 @@ func (s *replicaSet) reconcile(current *placement.Map) error {
 		if r.leadingSince.IsZero() {
 			r.leadingSince = now
 		}
-		if r.IsChanging || !r.isTargetReached(status) {
+		if r.Split != nil {
+			s.server.ProposeSplit(id, r.Generation, *r.Split)
+		} else if r.IsChanging || !r.isTargetReached(status) {
 			r.group.SetTarget(r.Target, nil)
 		} else if successor := s.selectSuccessor(r, status, now); successor != s.self &&
 			now.Sub(r.leadingSince) >= minLeadershipDuration && transferCount < maxTransfersPerPass {
@@ -62,39 +76,6 @@ func (s *replicaSet) reconcile(current *placement.Map) error {
 		}
 	}
 	return nil
-}
-
-func (s *replicaSet) applyMap(current *placement.Map) error {
-	for id, stored := range s.server.ListReplicas() {
-		if current.GetPartition(id).FindReplica(s.self) != stored {
-			if err := s.server.RemoveReplica(id); err != nil {
-				return fmt.Errorf("remove replica %s of partition %d: %w", stored, id, err)
-			}
-			delete(s.replicas, id)
-		}
-	}
-	var peers []wire.NodeID
-	for _, placed := range current.ListPartitions() {
-		id, assigned := placed.Partition, placed.FindReplica(s.self)
-		if assigned == 0 {
-			continue
-		}
-		if s.replicas[id] == nil {
-			err := s.server.StartReplica(partition.ReplicaConfig{
-				Partition: id, Replica: assigned, InitialVoters: placed.InitialVoters, PreferredLeader: placed.PreferredLeader,
-				Descriptor: placed.Descriptor, IsRestoring: placed.IsRestoring,
-			})
-			if err != nil {
-				return fmt.Errorf("start replica %s of partition %d: %w", assigned, id, err)
-			}
-			s.replicas[id] = &replica{group: s.server.Host().GetGroup(id.Group())}
-		}
-		s.replicas[id].Partition = placed
-		s.server.SetRestoring(id, placed.IsRestoring)
-		peers = append(peers, placed.Nodes...)
-	}
-	s.latencies.setPeers(peers)
-	return s.server.StartMaintenance()
 }
 
 // areAdmitted reports whether a leader has contacted the node's replica of every
@@ -150,6 +131,9 @@ func (s *replicaSet) buildReport(ctx context.Context) placement.Heartbeat {
 				mutex.Lock()
 				defer mutex.Unlock()
 				report := placement.MembershipReport{Partition: id, Version: r.Version, Voters: confirmed.Membership.Voters}
+				if state, _ := s.server.DescribeReplica(id); state.Generation > 0 {
+					report.Descriptor = state.Descriptor
+				}
 				heartbeat.Memberships = append(heartbeat.Memberships, report)
 			}
 		})

@@ -11,9 +11,9 @@ import (
 	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup"
+	"github.com/harbornote/shredstore/internal/replication/transport"
 	"github.com/harbornote/shredstore/internal/storage/partition"
 	"github.com/harbornote/shredstore/internal/sys/diskprobe"
-	"github.com/harbornote/shredstore/internal/sys/wait"
 )
 
 // Heartbeats follow each other quickly after a change of placement, so that its
@@ -92,8 +92,16 @@ func (s *session) serve(ctx context.Context, storeID placement.StoreID) error {
 		Endpoint: s.Endpoint, Settings: s.Settings, Exporter: s.server, Storage: s.storage, Logger: s.Logger,
 	})
 	defer worker.Stop()
+	defer s.Endpoint.RemoveHandler(placement.MethodDescribeReplicas)
+	// Until its replicas run, a node must not answer that it has none.
+	registerHandler := sync.OnceFunc(func() {
+		transport.HandleJSON(s.Endpoint, placement.MethodDescribeReplicas, wire.RoleKey, s.describeReplicas)
+	})
 	interval := minHeartbeatInterval
 	for required := registered; ; interval = min(interval*3/2, maxHeartbeatInterval) {
+		if required, err = s.reportSplits(ctx, required); err != nil {
+			return err
+		}
 		if current := s.waitForMap(ctx, required); current != nil {
 			if current.Version != s.replicas.version {
 				interval = minHeartbeatInterval
@@ -101,15 +109,44 @@ func (s *session) serve(ctx context.Context, storeID placement.StoreID) error {
 			if err := s.replicas.reconcile(current); err != nil {
 				return err
 			}
+			registerHandler()
 			s.SetReady(s.disk.GetHealth().Problem == "")
 		}
-		if err := wait.Sleep(ctx, interval); err != nil {
-			return err
+		select {
+		case <-time.After(interval):
+		case <-s.server.Splits():
+		case <-ctx.Done():
+			return ctx.Err()
 		}
 		if required, err = s.sendHeartbeat(ctx); err != nil {
 			return err
 		}
 	}
+}
+
+// reportSplits returns the version that a map must cover to reflect both required
+// and the splits that this node has applied.
+func (s *session) reportSplits(ctx context.Context, required placement.Version) (placement.Version, error) {
+	unreported := s.replicas.listUnreported()
+	if len(unreported) == 0 {
+		return required, nil
+	}
+	version, err := s.controller.ReportReplicas(ctx, placement.ReplicaReport{Session: s.id, Replicas: unreported})
+	for _, stored := range unreported {
+		s.replicas.reported[stored.Partition] = stored
+	}
+	s.replicas.needsMapAgain = true
+	return version, classifyControllerError(err)
+}
+
+// describeReplicas serves placement.MethodDescribeReplicas.
+func (s *session) describeReplicas(_ context.Context, _ transport.Peer, partitions []wire.PartitionID) (states []placement.ReplicaState, _ error) {
+	for _, id := range partitions {
+		if state, hasData := s.server.DescribeReplica(id); hasData {
+			states = append(states, state)
+		}
+	}
+	return states, nil
 }
 
 // waitForMap returns nil if no map that covers required arrives in time, which

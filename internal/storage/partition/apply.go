@@ -18,6 +18,8 @@ type applier struct {
 	entry       *multiraft.Entry
 	decoder     storageapi.BatchDecoder
 	statuses    []byte
+	// acceptedUsers narrows the partition's range. It is zero except in a recovery.
+	acceptedUsers wire.Range
 
 	// commandCount and committedBlobs describe the last call of applyEntries. The
 	// blobs are only those in chunk files.
@@ -90,6 +92,9 @@ func (a *applier) applyBatch() (uint64, error) {
 }
 
 func (a *applier) applyCommand(command *storageapi.Command, revision uint64) (storageapi.Status, error) {
+	if !a.transaction.Holds(command.User) || !a.acceptedUsers.Contains(command.User) {
+		return storageapi.StatusWrongRange, nil
+	}
 	user := a.transaction.GetUser(command.User)
 	switch command.Kind {
 	case storageapi.CommandCommit:

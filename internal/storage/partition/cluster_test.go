@@ -68,7 +68,7 @@ func newStoppedCluster(t testing.TB, partitionCount int, template Config) *testC
 }
 
 func (c *testCluster) getPartitionCount() wire.PartitionID {
-	return wire.PartitionID(c.watcher.GetMap().GetPartitionCount())
+	return wire.PartitionID(c.template.InitialPartitionCount)
 }
 
 func (c *testCluster) publishReplicas(replicas []wire.ReplicaID) {

@@ -111,6 +111,8 @@ func classifyLookup(result *storageapi.GetReply) storageapi.Status {
 		return storageapi.StatusOK
 	case errors.Is(result.Err, wire.ErrErased):
 		return storageapi.StatusErased
+	case errors.Is(result.Err, wire.ErrWrongRange):
+		return storageapi.StatusWrongRange
 	case errors.Is(result.Err, wire.ErrNotLeader):
 		return storageapi.StatusDeferred
 	default:

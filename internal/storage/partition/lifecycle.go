@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -23,39 +24,76 @@ type ReplicaConfig struct {
 	IsRestoring bool
 }
 
-// StartReplica starts a stored replica or creates one. It fails with
-// wire.ErrConflict if the partition is running or stored under another replica
-// ID, and with wire.ErrCorrupt if its index does not fit the log.
+// StartReplica starts a stored replica or creates one, unless it is running. It fails
+// with wire.ErrConflict if the partition is stored under another replica ID, with
+// wire.ErrCorrupt if its index does not fit the log, and with engine.ErrOverlap if
+// it cannot create its group yet.
 func (s *Server) StartReplica(config ReplicaConfig) error {
 	s.lifecycleMutex.Lock()
 	defer s.lifecycleMutex.Unlock()
 	if s.ctx.Err() != nil {
 		return fmt.Errorf("the storage server is closed: %w", wire.ErrUnavailable)
 	}
-	if s.host.GetGroup(config.Partition.Group()) != nil {
-		return fmt.Errorf("partition %d is running: %w", config.Partition, wire.ErrConflict)
-	}
-	if s.ListReplicas()[config.Partition] == 0 {
-		if err := s.engine.RemovePartition(config.Partition); err != nil {
-			return err
+	if r := s.getReplica(config.Partition); r != nil {
+		if r.id != config.Replica {
+			return fmt.Errorf("partition %d is running as replica %s: %w", config.Partition, r.id, wire.ErrConflict)
 		}
+		return nil
 	}
-	r := newReplica(s, config)
-	if err := s.bootstrapRange(r.partition, config); err != nil {
+	if err := s.ensureMaintenance(); err != nil {
 		return err
 	}
-	var err error
-	r.group, err = s.host.StartGroup(multiraft.GroupConfig{
+	return s.startReplica(config)
+}
+
+// startReplica requires lifecycleMutex.
+func (s *Server) startReplica(config ReplicaConfig) (err error) {
+	r := newReplica(s, config)
+	if err := s.bootstrapRange(r.partition, config); err != nil {
+		r.cancel()
+		return err
+	}
+	group := multiraft.GroupConfig{
 		ID: config.Partition.Group(), Replica: config.Replica, InitialVoters: config.InitialVoters,
 		PreferredLeader: config.PreferredLeader, StateMachine: r,
-	})
-	if err != nil {
+	}
+	if origin := r.partition.GetOrigin(); origin != nil && origin.Replica == config.Replica {
+		group.Origin = &multiraft.Origin{Term: origin.Term, Index: r.partition.GetAppliedIndex(), Voters: origin.Voters}
+	}
+	if r.group, err = s.host.StartGroup(group); err != nil {
+		r.cancel()
 		return err
 	}
 	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	s.replicas[config.Partition] = r
+	return nil
+}
+
+// stopReplica requires lifecycleMutex. It keeps the replica's data.
+func (s *Server) stopReplica(partition wire.PartitionID) error {
+	s.mutex.Lock()
+	if r := s.replicas[partition]; r != nil {
+		r.cancel()
+		delete(s.replicas, partition)
+	}
 	s.mutex.Unlock()
-	return s.ensureMaintenance()
+	return s.host.StopGroup(partition.Group())
+}
+
+// GetGroup returns the group of a replica that StartReplica has started. A split
+// replaces the group of a replica that was empty.
+func (s *Server) GetGroup(partition wire.PartitionID) *multiraft.Group {
+	s.lifecycleMutex.Lock()
+	defer s.lifecycleMutex.Unlock()
+	return s.host.GetGroup(partition.Group())
+}
+
+// getReplica returns a running replica, or nil.
+func (s *Server) getReplica(partition wire.PartitionID) *replica {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.replicas[partition]
 }
 
 // bootstrapRange gives partition its range if it will apply its group's log from the start.
@@ -86,15 +124,16 @@ func (s *Server) ensureMaintenance() error {
 		return nil
 	}
 	s.isMaintaining = true
-	s.startMaintenance()
+	defer s.startMaintenance()
 	return s.removeOrphanedPartitions()
 }
 
-// removeOrphanedPartitions finishes the removals that a crash interrupted.
+// removeOrphanedPartitions finishes the removals that a crash interrupted. It runs
+// before the first replica starts.
 func (s *Server) removeOrphanedPartitions() error {
 	stored := s.ListReplicas()
 	for _, partition := range s.engine.ListPartitions() {
-		if id := partition.ID(); stored[id] == 0 && s.host.GetGroup(id.Group()) == nil {
+		if id := partition.ID(); stored[id] == 0 {
 			if err := s.engine.RemovePartition(id); err != nil {
 				return err
 			}
@@ -106,9 +145,7 @@ func (s *Server) removeOrphanedPartitions() error {
 // SetRestoring sets whether a running replica refuses gateways because its fences
 // and data are being restored. A gateway's map may be too old to show that.
 func (s *Server) SetRestoring(partition wire.PartitionID, isRestoring bool) {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	if r := s.replicas[partition]; r != nil {
+	if r := s.getReplica(partition); r != nil {
 		r.isRestoring.Store(isRestoring)
 	}
 }
@@ -117,21 +154,21 @@ func (s *Server) SetRestoring(partition wire.PartitionID, isRestoring bool) {
 func (s *Server) RemoveReplica(partition wire.PartitionID) error {
 	s.lifecycleMutex.Lock()
 	defer s.lifecycleMutex.Unlock()
-	s.mutex.Lock()
-	if r := s.replicas[partition]; r != nil {
-		r.cancel()
-		delete(s.replicas, partition)
-	}
-	s.mutex.Unlock()
-	if err := s.host.RemoveGroup(partition.Group()); err != nil {
+	if err := errors.Join(s.stopReplica(partition), s.host.RemoveGroup(partition.Group())); err != nil {
 		return err
 	}
 	return s.engine.RemovePartition(partition)
 }
 
-// ListReplicas returns the stored replicas, started or not.
+// ListReplicas returns the stored replicas, started or not, and the children of
+// splits that have no log yet.
 func (s *Server) ListReplicas() map[wire.PartitionID]wire.ReplicaID {
 	replicas := make(map[wire.PartitionID]wire.ReplicaID)
+	for _, partition := range s.engine.ListPartitions() {
+		if origin := partition.GetOrigin(); origin != nil && !s.host.HasLog(partition.ID().Group(), origin.Replica) {
+			replicas[partition.ID()] = origin.Replica
+		}
+	}
 	for group, replica := range s.host.ListStoredGroups() {
 		if partition, isPartition := group.Partition(); isPartition {
 			replicas[partition] = replica

@@ -10,7 +10,7 @@ import (
 const metricPrefix = "shredstore_storage_"
 
 type metrics struct {
-	appliedCommands, writtenChunkBytes, reclaimedBytes, copiedBytes, scrubs, deletedUploads prometheus.Counter
+	appliedCommands, writtenChunkBytes, reclaimedBytes, copiedBytes, scrubs, splits, deletedUploads prometheus.Counter
 
 	refusedCalls, repairs                                             *prometheus.CounterVec
 	damagedRecords, indexBytes, queuedDeletions, unmigratedPartitions prometheus.Gauge
@@ -36,6 +36,7 @@ func newMetrics(s *Server) *metrics {
 		writtenChunkBytes:    newCounter("written_chunk_bytes_total", "Bytes of chunk files received from clients."),
 		reclaimedBytes:       newCounter("reclaimed_bytes_total", "Bytes of segments, packs and chunks deleted."),
 		copiedBytes:          newCounter("compaction_copied_bytes_total", "Bytes of live values copied to packs."),
+		splits:               newCounter("splits_total", "Splits applied by this node's replicas."),
 		scrubs:               newCounter("scrubs_total", "Finished scrubs of all replicas."),
 		refusedCalls:         newCounters("refused_calls_total", "Calls refused because a queue or the disk was full.", "reason"),
 		repairs:              newCounters("repairs_total", "Missing or damaged values and chunks copied from peers.", "kind"),

@@ -76,5 +76,9 @@ func (r *replica) serveListFences(request *wire.Decoder, reply []byte) ([]byte, 
 	if err != nil && !errors.Is(err, errStopVisit) {
 		return nil, err
 	}
-	return storageapi.AppendUsers(wire.AppendUvarint(reply, view.GetIndex()), users), nil
+	reply = storageapi.AppendUsers(wire.AppendUvarint(reply, view.GetIndex()), users)
+	if view.GetDescriptor().Generation > 0 {
+		reply = view.GetRange().Append(reply)
+	}
+	return reply, nil
 }

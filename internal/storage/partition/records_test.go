@@ -83,11 +83,11 @@ func TestFenceRefusesEveryOperation(t *testing.T) {
 		testutil.RequireError(t, err, wire.ErrErased)
 	}
 	c.expectValue(other, newKey(1), []byte("kept"))
-	fences, err := c.keyClient.ListFences(ctx, 0, wire.StorageID{})
+	fences, _, err := c.keyClient.ListFences(ctx, wire.Range{})
 	if err != nil || !slices.Equal(fences, []wire.StorageID{user}) {
 		t.Fatalf("fences = %x, %v, expected %x", fences, err, user)
 	}
-	if fences, err = c.keyClient.ListFences(ctx, 0, user); err != nil || len(fences) > 0 {
+	if fences, _, err = c.keyClient.ListFences(ctx, wire.Range{End: user}); err != nil || len(fences) > 0 {
 		t.Fatalf("fences after the last = %x, %v", fences, err)
 	}
 }

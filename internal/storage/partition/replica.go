@@ -26,6 +26,9 @@ type replica struct {
 	ctx      context.Context
 	cancel   context.CancelFunc
 	isLeader atomic.Bool
+	// leader is the wire.NodeID of the presumed leader.
+	leader           atomic.Uint64
+	isProposingSplit atomic.Bool
 	// isRestoring is the value of Server.SetRestoring.
 	isRestoring atomic.Bool
 
@@ -50,6 +53,26 @@ func newReplica(server *Server, config ReplicaConfig) *replica {
 }
 
 func (r *replica) Apply(entries []multiraft.Entry) error {
+	for len(entries) > 0 {
+		var err error
+		count := slices.IndexFunc(entries, isSplitEntry)
+		switch count {
+		case 0:
+			count, err = 1, r.applySplit(&entries[0])
+		case -1:
+			count, err = len(entries), r.applyBatches(entries)
+		default:
+			err = r.applyBatches(entries[:count])
+		}
+		if err != nil {
+			return err
+		}
+		entries = entries[count:]
+	}
+	return nil
+}
+
+func (r *replica) applyBatches(entries []multiraft.Entry) error {
 	last := &entries[len(entries)-1]
 	err := r.partition.Update(last.Index, func(transaction engine.Transaction) error {
 		return r.applier.applyEntries(transaction, entries)
@@ -73,6 +96,7 @@ func (r *replica) RequestFlush() { r.server.engine.RequestCheckpoint() }
 func (r *replica) ObserveLeadership(leadership multiraft.Leadership) {
 	r.isLeader.Store(leadership.IsLeader)
 	r.deletions.reset()
+	r.leader.Store(uint64(leadership.Leader))
 }
 
 // IsReadyToVote reports whether the replica holds every chunk that was committed

@@ -112,6 +112,7 @@ type Server struct {
 	calls      sync.WaitGroup
 
 	scrubRequests    chan struct{}
+	splitEvents      chan struct{}
 	freeDiskBytes    atomic.Int64
 	liveBytes        atomic.Int64
 	recordCount      atomic.Int64
@@ -135,7 +136,7 @@ func Open(config Config) (*Server, error) {
 	config.setDefaults()
 	s := &Server{
 		config: config, limits: newCallLimits(),
-		scrubRequests: make(chan struct{}, 1), replicas: make(map[wire.PartitionID]*replica),
+		scrubRequests: make(chan struct{}, 1), splitEvents: make(chan struct{}, 1), replicas: make(map[wire.PartitionID]*replica),
 	}
 	s.failure, s.fail = context.WithCancelCause(context.Background())
 	var err error

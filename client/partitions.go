@@ -1,0 +1,72 @@
+package client
+
+import "context"
+
+// The values of PartitionStatus.State.
+const (
+	PartitionHealthy         = "healthy"
+	PartitionUnderReplicated = "under-replicated"
+	PartitionMoving          = "moving"
+	PartitionSplitting       = "splitting"
+	PartitionUnavailable     = "unavailable"
+	// PartitionRestoring and PartitionRecovering serve no user yet.
+	PartitionRestoring  = "restoring"
+	PartitionRecovering = "recovering"
+)
+
+// PartitionStatus describes one partition.
+type PartitionStatus struct {
+	ID uint32 `json:"id"`
+	// Range holds the bounds of the partition's storage IDs in hexadecimal, such as "40-80".
+	Range string `json:"range"`
+	// Generation counts the splits that led to Range.
+	Generation      uint32   `json:"generation"`
+	State           string   `json:"state"`
+	Nodes           []string `json:"nodes"`
+	PreferredLeader string   `json:"preferred_leader"`
+}
+
+// PartitionsResponse lists partitions in the order of their ranges.
+type PartitionsResponse struct {
+	Partitions []PartitionStatus `json:"partitions"`
+}
+
+// Survivor is the replica from which a partition without a majority can continue.
+type Survivor struct {
+	// ID is that of the partition.
+	ID   uint32 `json:"id"`
+	Node string `json:"node"`
+	// LastIndex is the end of the replica's log. Later writes are lost.
+	LastIndex uint64 `json:"last_index"`
+}
+
+// SkippedPartition is a partition without a majority that a recovery cannot help.
+type SkippedPartition struct {
+	ID     uint32 `json:"id"`
+	Reason string `json:"reason"`
+}
+
+// RecoveryPlan describes the partitions that have no majority.
+type RecoveryPlan struct {
+	Survivors []Survivor         `json:"survivors"`
+	Skipped   []SkippedPartition `json:"skipped,omitempty"`
+	// HasUnknownNodes means that some voters are on nodes that have not registered
+	// since the key service was recovered. Those may still have a majority.
+	HasUnknownNodes bool `json:"unknown_nodes,omitempty"`
+}
+
+// RecoveryRequest confirms the Survivors of a RecoveryPlan. Without any it only asks for the plan.
+type RecoveryRequest struct {
+	Survivors []Survivor `json:"survivors"`
+}
+
+// ListPartitions describes every partition.
+func (c *Client) ListPartitions(ctx context.Context) (PartitionsResponse, error) {
+	return getJSON[PartitionsResponse](ctx, c, "partitions")
+}
+
+// RecoverPartitions returns the current plan, and starts it if request confirms it.
+// Each partition then has the state PartitionRecovering until it serves again.
+func (c *Client) RecoverPartitions(ctx context.Context, request RecoveryRequest) (RecoveryPlan, error) {
+	return postJSON[RecoveryPlan](ctx, c, "partitions/recover", request)
+}

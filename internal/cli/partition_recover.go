@@ -1,0 +1,97 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/harbornote/shredstore/client"
+)
+
+func newPartitionRecoverCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "recover",
+		Short: "Continue partitions that lost their majority from a surviving replica",
+		Long: "Continue each partition that has lost its majority for good from its newest surviving replica, and wait until it serves again.\n" +
+			"Writes that only the lost replicas had are gone. First start the lost nodes on empty disks, or remove them and add others.\n" +
+			"The recovery continues if the command is interrupted. The exit status is 1 if a partition remains without a majority.",
+		Example: "  shredstore partition recover --dry-run",
+		Args:    cobra.NoArgs,
+	}
+	isDryRun := command.Flags().Bool("dry-run", false, "only show the surviving replicas")
+	isConfirmed := command.Flags().Bool("yes", false, "do not ask for confirmation")
+	return clusterReport[client.RecoveryPlan]{
+		fetch: func(cluster *client.Client, _ []string) (client.RecoveryPlan, error) {
+			plan, err := cluster.RecoverPartitions(command.Context(), client.RecoveryRequest{})
+			if err != nil || *isDryRun || len(plan.Survivors) == 0 {
+				return plan, err
+			}
+			if !*isConfirmed {
+				if err := confirmAction(command, describeRecoveryRisk(plan)); err != nil {
+					return plan, err
+				}
+			}
+			if plan, err = cluster.RecoverPartitions(command.Context(), client.RecoveryRequest{Survivors: plan.Survivors}); err != nil {
+				return plan, err
+			}
+			return plan, waitForRecovery(command, cluster)
+		},
+		printText: func(output io.Writer, plan client.RecoveryPlan) { printRecoveryPlan(output, plan, *isDryRun) },
+		checkResult: func(plan client.RecoveryPlan) error {
+			if len(plan.Skipped) > 0 {
+				return fmt.Errorf("%d partitions cannot be recovered", len(plan.Skipped))
+			}
+			return nil
+		},
+	}.attachTo(command)
+}
+
+func describeRecoveryRisk(plan client.RecoveryPlan) string {
+	var nodes []string
+	for _, survivor := range plan.Survivors {
+		nodes = append(nodes, survivor.Node)
+	}
+	question := fmt.Sprintf("Recover %d partitions from their replicas on %s? Writes that only the lost replicas had are gone for good, "+
+		"and those replicas are deleted if they return.", len(plan.Survivors), strings.Join(slices.Compact(slices.Sorted(slices.Values(nodes))), ", "))
+	if plan.HasUnknownNodes {
+		question += " Some are on nodes that have not registered since the key service was recovered; start those first if they still exist."
+	}
+	return question
+}
+
+func waitForRecovery(command *cobra.Command, cluster *client.Client) error {
+	progress := newProgressLine(command)
+	defer progress.clear()
+	for {
+		response, err := cluster.ListPartitions(command.Context())
+		if err != nil {
+			return fmt.Errorf("%w; the recovery continues in the cluster, and `shredstore partition list` shows it", err)
+		}
+		remaining := slices.DeleteFunc(response.Partitions, func(partition client.PartitionStatus) bool { return partition.State != client.PartitionRecovering })
+		if len(remaining) == 0 {
+			return nil
+		}
+		progress.update("%d partitions are being copied and fenced", len(remaining))
+		time.Sleep(drainPollInterval)
+	}
+}
+
+func printRecoveryPlan(output io.Writer, plan client.RecoveryPlan, isDryRun bool) {
+	verb := "Recovered"
+	if isDryRun {
+		verb = "Would recover"
+	}
+	for _, survivor := range plan.Survivors {
+		fmt.Fprintf(output, "%s partition %d from %s at log index %d\n", verb, survivor.ID, survivor.Node, survivor.LastIndex)
+	}
+	for _, skipped := range plan.Skipped {
+		fmt.Fprintf(output, "Partition %d cannot be recovered: %s\n", skipped.ID, skipped.Reason)
+	}
+	if len(plan.Survivors)+len(plan.Skipped) == 0 {
+		fmt.Fprintln(output, "Every partition has a majority")
+	}
+}

@@ -1,0 +1,64 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/placement"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/controller/topology"
+	"github.com/harbornote/shredstore/internal/replication/transport"
+)
+
+// recordReplicas returns the version of the map that reflects a node's report.
+func (l *leader) recordReplicas(ctx context.Context, peer transport.Peer, report placement.ReplicaReport) (version placement.Version, _ error) {
+	report.Node = peer.ID
+	if slices.ContainsFunc(report.Replicas, func(stored placement.StoredReplica) bool {
+		return stored.Replica.Node() != peer.ID || stored.Generation == 0
+	}) {
+		return version, fmt.Errorf("node %s reported a replica of another node, or one that never split: %w", peer.ID, wire.ErrInvalid)
+	}
+	err := l.changeTopology(ctx, topology.Command{Replicas: &report})
+	l.machine.read(func() { version = l.machine.topology.GetViewVersion(peer.ID) })
+	return version, err
+}
+
+func (l *leader) listPartitions(ctx context.Context, _ struct{}) (response client.PartitionsResponse, _ error) {
+	o, err := l.observeRecent(ctx)
+	if err != nil {
+		return response, err
+	}
+	for _, partition := range o.Records.ListPartitions() {
+		response.Partitions = append(response.Partitions, o.describePartition(partition))
+	}
+	return response, nil
+}
+
+func (o *observation) describePartition(partition *topology.Partition) client.PartitionStatus {
+	status := client.PartitionStatus{
+		ID: uint32(partition.Partition), Range: partition.Range.String(), Generation: partition.Generation,
+		State: client.PartitionHealthy, PreferredLeader: o.Records.Nodes[partition.PreferredLeader].Name,
+	}
+	for replica := range partition.Replicas() {
+		status.Nodes = append(status.Nodes, cmp.Or(o.Records.Nodes[replica.Node()].Name, replica.Node().String()))
+	}
+	slices.Sort(status.Nodes)
+	switch healthyCount := o.countHealthyVoters(partition); {
+	case partition.RecoveredReplica != 0:
+		status.State = client.PartitionRecovering
+	case partition.IsRestoring:
+		status.State = client.PartitionRestoring
+	case healthyCount < partition.GetMajority():
+		status.State = client.PartitionUnavailable
+	case partition.Split != nil:
+		status.State = client.PartitionSplitting
+	case partition.IsChanging:
+		status.State = client.PartitionMoving
+	case healthyCount < len(partition.Target):
+		status.State = client.PartitionUnderReplicated
+	}
+	return status
+}

@@ -1,0 +1,80 @@
+package controller
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+
+	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/controller/topology"
+	"github.com/harbornote/shredstore/internal/sys/wait"
+)
+
+// RecreateLostPartitions implements backup.Cluster.
+func (l *leader) RecreateLostPartitions(ctx context.Context, request client.BackupRequest) ([]wire.PartitionID, error) {
+	if damage := topology.AssessDamage(l.machine.takeSnapshot().Records, l.assessHealth()); len(damage.Lost)+len(damage.Unreachable)+len(damage.Gaps) == 0 {
+		return nil, nil
+	}
+	// Nodes may be restarting, or about to report that a group has recovered.
+	if err := wait.Sleep(ctx, downTimeout); err != nil {
+		return nil, err
+	}
+	records, health := l.machine.takeSnapshot().Records, l.assessHealth()
+	damage := topology.AssessDamage(records, health)
+	if err := l.checkRecreation(ctx, records, damage, request); err != nil {
+		return nil, err
+	}
+	if len(damage.Gaps) > 0 && !request.DryRun {
+		if err := l.changeTopology(ctx, topology.Command{FillGaps: true}); err != nil {
+			return nil, err
+		}
+		records = l.machine.takeSnapshot().Records
+		damage = topology.AssessDamage(records, health)
+	}
+	if len(damage.Lost) == 0 {
+		return nil, nil
+	}
+	moves := topology.PlanCreation(records, health, damage.Lost, l.getMinReplicaCount())
+	if moves == nil {
+		return nil, fmt.Errorf("re-creating %d lost partitions needs %d storage nodes that are up: %w", len(damage.Lost), l.getMinReplicaCount(), wire.ErrConflict)
+	}
+	ids := make([]wire.PartitionID, len(moves))
+	for index, move := range moves {
+		ids[index] = move.Partition
+	}
+	if request.DryRun {
+		return ids, nil
+	}
+	l.config.Logger.Warn("re-creating lost partitions for a restore", "partition_count", len(ids))
+	return ids, l.changeTopology(ctx, topology.Command{Create: &topology.Creation{Incarnation: rand.Uint64() | 1, Partitions: moves}})
+}
+
+// getMinReplicaCount returns how many replicas a new incarnation needs to serve users.
+func (l *leader) getMinReplicaCount() int {
+	return min(topology.ReplicaCount, l.config.Settings.InitialStorageNodes)
+}
+
+// checkRecreation refuses to replace a partition of which any replica may hold data,
+// unless request says to delete such replicas.
+func (l *leader) checkRecreation(ctx context.Context, records *topology.Records, damage topology.Damage, request client.BackupRequest) error {
+	if len(damage.Unreachable) > 0 {
+		return fmt.Errorf("%d partitions, such as partition %d, need nodes that are down; start those, or run `node remove --force` on the ones that are lost: %w",
+			len(damage.Unreachable), damage.Unreachable[0].Partition, wire.ErrConflict)
+	}
+	if request.DiscardMinority {
+		return nil
+	}
+	if !damage.MayHoldData && l.getClusterVersion() >= wire.ClusterVersion2 {
+		states, err := l.describeReplicas(ctx, records, damage.Lost)
+		if err != nil {
+			return err
+		}
+		damage.MayHoldData = len(states) > 0
+	}
+	if damage.MayHoldData {
+		return fmt.Errorf("%d partitions have no majority, but a replica with newer data than the backup may survive; "+
+			"`partition recover` continues from such replicas, and --discard-minority deletes them: %w", len(damage.Lost)+len(damage.Gaps), wire.ErrConflict)
+	}
+	return nil
+}

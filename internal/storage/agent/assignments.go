@@ -1,0 +1,92 @@
+package agent
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/harbornote/shredstore/internal/api/placement"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/storage/engine"
+	"github.com/harbornote/shredstore/internal/storage/partition"
+)
+
+// applyMap reports whether every assigned replica runs. It requires that current
+// reflects s.reported.
+func (s *replicaSet) applyMap(current *placement.Map) (isComplete bool, err error) {
+	if err := s.recoverReplicas(current); err != nil {
+		return false, err
+	}
+	if isComplete, err = s.removeReplicas(current); err != nil {
+		return false, err
+	}
+	var peers []wire.NodeID
+	previous := s.replicas
+	s.replicas = map[wire.PartitionID]*replica{}
+	for _, placed := range current.ListPartitions() {
+		id, assigned := placed.Partition, placed.FindReplica(s.self)
+		if assigned == 0 {
+			continue
+		}
+		if err := s.server.StartReplica(describeReplica(placed, assigned)); errors.Is(err, engine.ErrOverlap) || (!isComplete && errors.Is(err, wire.ErrConflict)) {
+			isComplete = false
+			continue
+		} else if err != nil {
+			return false, fmt.Errorf("start replica %s of partition %d: %w", assigned, id, err)
+		}
+		s.replicas[id] = cmp.Or(previous[id], &replica{group: s.server.GetGroup(id)})
+		s.replicas[id].Partition = placed
+		s.server.SetRestoring(id, placed.IsRestoring)
+		peers = append(peers, placed.Nodes...)
+	}
+	s.latencies.setPeers(peers)
+	return isComplete, s.server.StartMaintenance()
+}
+
+func describeReplica(placed *placement.Partition, assigned wire.ReplicaID) partition.ReplicaConfig {
+	return partition.ReplicaConfig{
+		Partition: placed.Partition, Replica: assigned, InitialVoters: placed.InitialVoters, PreferredLeader: placed.PreferredLeader,
+		Descriptor: placed.Descriptor, IsRestoring: placed.IsRestoring,
+	}
+}
+
+// recoverReplicas starts with the highest range, which it may take from the replica of
+// a lower one. After an error nothing may be removed.
+func (s *replicaSet) recoverReplicas(current *placement.Map) error {
+	stored := s.server.ListReplicas()
+	for _, placed := range slices.Backward(current.ListPartitions()) {
+		assigned := placed.FindReplica(s.self)
+		if assigned == 0 || assigned != placed.RecoveredReplica || stored[placed.Partition] == assigned {
+			continue
+		}
+		if err := s.server.RecoverReplica(describeReplica(placed, assigned)); err != nil {
+			return fmt.Errorf("recover partition %d: %w", placed.Partition, err)
+		}
+	}
+	return nil
+}
+
+// removeReplicas deletes the replicas that current does not assign, except those that a
+// split has created since the last report. It reports whether none of those is left.
+func (s *replicaSet) removeReplicas(current *placement.Map) (isComplete bool, err error) {
+	stored, unreported := s.server.ListReplicas(), s.listUnreported()
+	isComplete = true
+	for id, replica := range stored {
+		switch {
+		case current.GetPartition(id).FindReplica(s.self) == replica:
+		case slices.ContainsFunc(unreported, func(split placement.StoredReplica) bool { return split.Partition == id }):
+			isComplete = false
+		default:
+			if err := s.server.RemoveReplica(id); err != nil {
+				return false, fmt.Errorf("remove replica %s of partition %d: %w", replica, id, err)
+			}
+		}
+	}
+	return isComplete, nil
+}
+
+// listUnreported returns the replicas that splits have changed since the last report.
+func (s *replicaSet) listUnreported() []placement.StoredReplica {
+	return slices.DeleteFunc(s.server.ListSplitReplicas(), func(stored placement.StoredReplica) bool { return s.reported[stored.Partition] == stored })
+}

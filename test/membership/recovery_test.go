@@ -1,0 +1,86 @@
+package membership
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/test/harness"
+)
+
+func wipeNodes(t *testing.T, cluster *harness.Cluster, names ...string) {
+	for _, name := range names {
+		node := cluster.GetNode(name)
+		node.Kill()
+		harness.RequireNoError(t, os.RemoveAll(node.DataDirectory))
+	}
+}
+
+func TestSurvivorKeepsWritesThatNoBackupHas(t *testing.T) {
+	cluster := startCluster(t, 3)
+	load := startWorkload(t, cluster)
+	var backup struct{ ID string }
+	harness.RequireNoError(t, json.Unmarshal([]byte(cluster.RunCLI("backup", "create", "--json")), &backup))
+	if output := cluster.RunCLI("partition", "recover"); !strings.Contains(output, "Every partition has a majority") {
+		t.Fatalf("a healthy cluster has the plan %q", output)
+	}
+	// From here on every acknowledged write is on storage-1, which may not know that it is committed.
+	returning := cluster.GetNode("storage-3")
+	returning.Kill()
+	oldDisk := filepath.Join(t.TempDir(), "old")
+	harness.CopyDirectory(t, returning.DataDirectory, oldDisk)
+	load.waitForWrites(2 * writerCount * usersPerWriter)
+	wipeNodes(t, cluster, "storage-2", "storage-3")
+	load.stopWriters()
+	expectRefusal(t, cluster, "node remove --force", "partition", "recover", "--yes")
+	cluster.StartNodes(cluster.GetNode("storage-2"), returning)
+
+	expectRefusal(t, cluster, "partition recover", "backup", "restore", backup.ID, "--all", "--yes")
+	expectRefusal(t, cluster, "last replica", "node", "remove", "storage-1", "--force")
+	expectRefusal(t, cluster, "not confirmed", "partition", "recover")
+	if output := cluster.RunCLI("partition", "recover", "--dry-run"); strings.Count(output, "Would recover") != partitionCount {
+		t.Fatalf("the dry run printed %q", output)
+	}
+	cluster.RunCLI("partition", "recover", "--yes")
+	load.finish()
+
+	// The old replicas return, and must neither vote nor answer.
+	returning.Kill()
+	harness.CopyDirectory(t, oldDisk, returning.DataDirectory)
+	cluster.StartNodes(returning)
+	waitUntilReplicated(t, cluster, map[string]int{"storage-3": partitionCount})
+	cluster.GetNode("storage-1").Kill()
+	load.finish()
+}
+
+func TestRecoveryReappliesFencesThatTheSurvivorMissed(t *testing.T) {
+	cluster := startCluster(t, 3)
+	load := startWorkload(t, cluster)
+	load.finish()
+	survivor := cluster.GetNode("storage-1")
+	const erasedCount = 8
+	survivor.Stop()
+	for _, erased := range load.objects[:erasedCount] {
+		cluster.RunCLI("erase", erased.userID, "--yes", "--wait")
+	}
+	load.objects = load.objects[erasedCount:]
+	wipeNodes(t, cluster, "storage-2", "storage-3")
+	cluster.StartNodes(survivor)
+	cluster.RunCLI("node", "remove", "storage-2", "--force")
+	cluster.RunCLI("node", "remove", "storage-3", "--force")
+	expectRefusal(t, cluster, "add nodes first", "partition", "recover", "--yes")
+	cluster.StartNodes(cluster.AddNode(wire.RoleStorage), cluster.AddNode(wire.RoleStorage))
+	cluster.RunCLI("partition", "recover", "--yes")
+	load.finish()
+	// Only a fence lets a node reclaim the records of an erased user.
+	harness.WaitUntil(t, "the records of the erased users are reclaimed", func() error {
+		if count := survivor.ReadMetric("shredstore_storage_records"); count != float64(len(load.objects)) {
+			return fmt.Errorf("storage-1 has %.0f records, expected %d", count, len(load.objects))
+		}
+		return nil
+	})
+}
