@@ -4,6 +4,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
+	"strings"
 )
 
 // LoopDisk is an ext4 filesystem in a sparse file, mounted on a node's data directory.
@@ -11,18 +13,28 @@ type LoopDisk struct{ node *Node }
 
 // MountLoopDisk gives a node that has never run a block device of its own. It
 // skips the test where the process may not mount one.
-func (n *Node) MountLoopDisk() *LoopDisk {
+func (n *Node) MountLoopDisk() *LoopDisk { return n.MountLoopDiskWithSectors(4096) }
+
+// MountLoopDiskWithSectors is MountLoopDisk for a device with sectors of sectorBytes.
+func (n *Node) MountLoopDiskWithSectors(sectorBytes int) *LoopDisk {
 	const imageBytes = 16 << 30
 	n.t.Helper()
-	image := filepath.Join(n.t.TempDir(), "disk.img")
+	runOrSkip := func(name string, arguments ...string) string {
+		output, err := exec.Command(name, arguments...).CombinedOutput()
+		if err != nil {
+			n.t.Skipf("%s %v: %v: %s", name, arguments, err, output)
+		}
+		return strings.TrimSpace(string(output))
+	}
+	image, sectorSize := filepath.Join(n.t.TempDir(), "disk.img"), strconv.Itoa(sectorBytes)
 	RequireNoError(n.t, os.WriteFile(image, nil, 0o600))
 	RequireNoError(n.t, os.Truncate(image, imageBytes))
 	RequireNoError(n.t, os.MkdirAll(n.DataDirectory, 0o700))
-	for _, command := range [][]string{{"mkfs.ext4", "-q", image}, {"mount", "-o", "loop,errors=remount-ro,noinit_itable", image, n.DataDirectory}} {
-		if output, err := exec.Command(command[0], command[1:]...).CombinedOutput(); err != nil {
-			n.t.Skipf("%v: %v: %s", command, err, output)
-		}
-	}
+	device := runOrSkip("losetup", "--find", "--show", "--sector-size", sectorSize, image)
+	// The kernel postpones the detachment of a mounted device until it is unmounted.
+	defer func() { RequireNoError(n.t, exec.Command("losetup", "--detach", device).Run()) }()
+	runOrSkip("mkfs.ext4", "-q", "-F", "-b", sectorSize, device)
+	runOrSkip("mount", "-o", "errors=remount-ro,noinit_itable", device, n.DataDirectory)
 	disk := &LoopDisk{node: n}
 	n.t.Cleanup(func() {
 		if disk.isMounted() {

@@ -88,3 +88,21 @@ func TestDeletedDataIsNoticedWhileIdle(t *testing.T) {
 	waitUntilReplicated(t, cluster, map[string]int{storageNode.Name: partitionCount})
 	expectRefusal(t, cluster, "the key service would have", "node", "safe-to-stop", "key-2")
 }
+
+func TestDisksWithLargeSectors(t *testing.T) {
+	t.Parallel()
+	cluster := harness.New(t, harness.Options{KeyNodeCount: 3, StorageNodeCount: 3, GatewayCount: 1, PartitionCount: partitionCount})
+	nodes := []*harness.Node{cluster.GetNode("storage-1"), cluster.GetNode("storage-2"), cluster.GetNode("key-1"), cluster.GetNode("key-2")}
+	for _, node := range nodes {
+		node.MountLoopDiskWithSectors(16 << 10)
+	}
+	cluster.StartNodes(cluster.ListNodes(wire.AllRoles)...)
+	harness.RequireNoError(t, cluster.WriteClientFiles(t.Context()))
+	load := startWorkload(t, cluster)
+	for _, node := range nodes {
+		node.Kill()
+	}
+	cluster.GetNode("storage-3").Kill()
+	cluster.StartNodes(nodes...)
+	load.finish()
+}

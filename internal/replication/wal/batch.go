@@ -9,8 +9,9 @@ import (
 )
 
 const (
-	// blockBytes aligns batches, as direct I/O requires. It also keeps a torn
-	// write from touching a block that holds synced records.
+	// A batch starts at a multiple of blockBytes, or of the device's sector size if
+	// that is larger. Direct I/O requires it, and it keeps a torn write from touching
+	// a sector that holds synced records. Replay skips the padding of either size.
 	blockBytes = directio.BlockBytes
 	// batchMagic ends with the format version.
 	batchMagic        = "SHW1"
@@ -92,12 +93,16 @@ type batch struct {
 	buffer        []byte
 	notifications []func()
 	// isFull means that a record did not fit, so another batch waits.
-	isFull bool
+	isFull         bool
+	alignmentBytes int
 }
+
+// getPaddedBytes returns the space that the batch takes in its segment.
+func (b *batch) getPaddedBytes() int { return directio.RoundUp(len(b.buffer), b.alignmentBytes) }
 
 func (b *batch) appendRecord(record []byte) Address {
 	if required := len(b.buffer) + recordHeaderBytes + len(record); required > cap(b.buffer) {
-		b.buffer = append(directio.AllocateBuffer(max(required, 2*cap(b.buffer))), b.buffer...)
+		b.buffer = append(directio.AllocateBuffer(directio.RoundUp(max(required, 2*cap(b.buffer)), b.alignmentBytes)), b.buffer...)
 	}
 	b.buffer = binary.BigEndian.AppendUint32(b.buffer, uint32(len(record)))
 	address := Address{Segment: b.start.Segment, Offset: b.start.Offset + uint32(len(b.buffer))}
@@ -117,16 +122,17 @@ func (b *batch) encode(logID uint64) []byte {
 		payloadBytes:    uint32(len(payload)),
 		payloadChecksum: computeChecksum(payload),
 	}.encode(b.buffer)
-	padded := b.buffer[:directio.AlignSize(len(b.buffer))]
+	padded := b.buffer[:b.getPaddedBytes()]
 	clear(padded[len(b.buffer):])
 	return padded
 }
 
 // batchQueue assigns addresses to the batches that wait for the writer.
 type batchQueue struct {
-	segmentBytes int64
-	batches      []*batch
-	spareBatches []*batch
+	segmentBytes   int64
+	alignmentBytes int
+	batches        []*batch
+	spareBatches   []*batch
 	// segment and sequence belong to the newest batch.
 	segment  SegmentID
 	sequence uint64
@@ -144,7 +150,7 @@ func (q *batchQueue) reserve(recordBytes int) *batch {
 			return last
 		}
 		last.isFull = true
-		q.endOffset += directio.AlignSize(len(last.buffer))
+		q.endOffset += last.getPaddedBytes()
 	}
 	if q.endOffset > 0 && int64(q.endOffset+batchHeaderBytes+required) > q.segmentBytes {
 		q.segment++
@@ -161,7 +167,7 @@ func (q *batchQueue) reserve(recordBytes int) *batch {
 func (q *batchQueue) allocateBatch() *batch {
 	last := len(q.spareBatches) - 1
 	if last < 0 {
-		return &batch{buffer: directio.AllocateBuffer(minBufferBytes)}
+		return &batch{buffer: directio.AllocateBuffer(max(minBufferBytes, q.alignmentBytes)), alignmentBytes: q.alignmentBytes}
 	}
 	spare := q.spareBatches[last]
 	q.spareBatches = q.spareBatches[:last]
@@ -177,7 +183,7 @@ func (q *batchQueue) pop() *batch {
 	q.batches[0] = nil
 	q.batches = q.batches[1:]
 	if len(q.batches) == 0 {
-		q.endOffset += directio.AlignSize(len(oldest.buffer))
+		q.endOffset += oldest.getPaddedBytes()
 	}
 	return oldest
 }

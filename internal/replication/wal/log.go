@@ -17,6 +17,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/harbornote/shredstore/internal/sys/directio"
 	"github.com/harbornote/shredstore/internal/sys/durable"
 )
 
@@ -113,6 +114,7 @@ func (l *Log) recoverAndStart() (err error) {
 	if err := writer.switchSegment(l.queue.segment, sequence+1); err != nil {
 		return err
 	}
+	l.queue.alignmentBytes = directio.GetAlignment(writer.file)
 	go writer.run()
 	return nil
 }
@@ -268,7 +270,10 @@ func (l *Log) Free(id SegmentID) error {
 }
 
 // SetRecycleLimit lets freed segments of up to sizeBytes in total wait for reuse, and
-// deletes the excess. A few may wait in any case.
+// deletes the excess. A few may wait in any case, unless sizeBytes is negative.
 func (l *Log) SetRecycleLimit(sizeBytes int64) error {
+	if sizeBytes < 0 {
+		return l.segments.setRecycleLimit(0)
+	}
 	return l.segments.setRecycleLimit(max(int(sizeBytes/l.config.SegmentBytes), minRecycleLimit))
 }

@@ -270,7 +270,7 @@ func TestPositionRevealsOlderCopy(t *testing.T) {
 // FuzzReplaySegment overwrites part of a segment. A replay may fail or end
 // early, but it never returns anything except a prefix of the records.
 func FuzzReplaySegment(f *testing.F) {
-	queue := batchQueue{segmentBytes: testSegmentBytes, segment: 1}
+	queue := batchQueue{alignmentBytes: blockBytes, segmentBytes: testSegmentBytes, segment: 1}
 	records := [][]byte{[]byte("first"), bytes.Repeat([]byte("second"), 1000), []byte("third")}
 	var original []byte
 	for _, record := range records {

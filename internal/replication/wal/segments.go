@@ -147,7 +147,7 @@ func (s *segmentSet) create(id SegmentID, preallocatedBytes int64) (vfs.File, er
 	if err != nil {
 		return nil, err
 	}
-	directio.Enable(file)
+	directio.EnableAligned(file, directio.GetAlignment(file))
 	if preallocatedBytes > 0 {
 		_ = file.Preallocate(0, preallocatedBytes) // A full disk is reported by the write.
 	}

@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/harbornote/shredstore/internal/sys/directio"
 )
 
 // confirmationDelay is how long the log is idle before an empty batch is
@@ -59,7 +57,7 @@ func (w *segmentWriter) writeUntilClosed() error {
 			if err := w.writeBatch(next); err != nil {
 				return err
 			}
-			w.log.config.ObserveSync(directio.AlignSize(len(next.buffer)), time.Since(startTime))
+			w.log.config.ObserveSync(next.getPaddedBytes(), time.Since(startTime))
 			if !next.isFull {
 				time.Sleep(time.Duration(w.log.batchInterval.Load()) - time.Since(startTime))
 			}

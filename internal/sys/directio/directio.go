@@ -9,7 +9,8 @@ import (
 )
 
 const (
-	// BlockBytes is the alignment of the address, length and offset of each transfer.
+	// BlockBytes is the alignment of the address of each transfer, and the least
+	// alignment of its length and offset.
 	BlockBytes = 4096
 	// HugePageBytes is the size of a transparent huge page.
 	HugePageBytes = 2 << 20
@@ -17,18 +18,37 @@ const (
 	minHugeBufferBytes = 128 << 10
 )
 
-// Enable makes file bypass the page cache. A filesystem that refuses O_DIRECT
-// keeps buffered I/O, which is equally durable.
-func Enable(file interface{ Fd() uintptr }) {
+// File is an open file.
+type File interface{ Fd() uintptr }
+
+// GetAlignment returns the alignment that the length and offset of direct transfers
+// need on file. It exceeds BlockBytes on a device with larger sectors.
+func GetAlignment(file File) int {
+	var status unix.Statx_t
+	// A kernel that cannot answer supports no sector above BlockBytes.
 	if descriptor := file.Fd(); descriptor != vfs.InvalidFd {
+		_ = unix.Statx(int(descriptor), "", unix.AT_EMPTY_PATH, unix.STATX_DIOALIGN, &status)
+	}
+	return max(int(status.Dio_offset_align), BlockBytes)
+}
+
+// Enable is EnableAligned for transfers that are aligned to BlockBytes.
+func Enable(file File) { EnableAligned(file, BlockBytes) }
+
+// EnableAligned makes file bypass the page cache. If its device needs more than
+// alignmentBytes, or its filesystem refuses O_DIRECT, it keeps buffered I/O, which
+// is equally durable.
+func EnableAligned(file File, alignmentBytes int) {
+	if descriptor := file.Fd(); descriptor != vfs.InvalidFd && GetAlignment(file) <= alignmentBytes {
 		_, _ = unix.FcntlInt(descriptor, unix.F_SETFL, unix.O_DIRECT)
 	}
 }
 
 // AlignSize rounds sizeBytes up to a multiple of BlockBytes.
-func AlignSize(sizeBytes int) int { return roundUp(sizeBytes, BlockBytes) }
+func AlignSize(sizeBytes int) int { return RoundUp(sizeBytes, BlockBytes) }
 
-func roundUp(value, powerOfTwo int) int { return (value + powerOfTwo - 1) &^ (powerOfTwo - 1) }
+// RoundUp returns the least multiple of powerOfTwo that is at least value.
+func RoundUp(value, powerOfTwo int) int { return (value + powerOfTwo - 1) &^ (powerOfTwo - 1) }
 
 // AllocateBuffer returns an empty, aligned buffer with at least the given capacity.
 // A large one is backed by huge pages where the kernel allows it, because a device
@@ -47,7 +67,7 @@ func AllocateBuffer(capacity int) []byte {
 }
 
 func allocateAligned(length, alignment int) []byte {
-	length = roundUp(length, alignment)
+	length = RoundUp(length, alignment)
 	buffer := make([]byte, length+alignment)
 	start := int(-uintptr(unsafe.Pointer(unsafe.SliceData(buffer)))) & (alignment - 1)
 	return buffer[start : start+length : start+length]

@@ -45,7 +45,7 @@ func Start(ctx context.Context, directory string, onReplaced func(error)) (*Moni
 	if err != nil {
 		return nil, err
 	}
-	m, p := &Monitor{directory: directory}, newProbe(opened)
+	m, p := &Monitor{directory: directory}, &probe{directory: opened}
 	m.latest.Store(&outcome{succeededAt: time.Now(), err: p.check()})
 	go func() {
 		defer p.close()

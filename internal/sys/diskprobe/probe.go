@@ -20,9 +20,6 @@ import (
 // FileName is the file that a probe keeps in its directory. It holds random bytes.
 const FileName = "disk-probe"
 
-// blockBytes is a multiple of every sector size.
-const blockBytes = 16 << 10
-
 // ErrReplaced means that a path no longer leads to the file that was opened there.
 var ErrReplaced = errors.New("was deleted, moved or unmounted")
 
@@ -46,11 +43,6 @@ type probe struct {
 	// file is nil until it has been created.
 	file          *os.File
 	written, read []byte
-}
-
-func newProbe(directory *os.File) *probe {
-	allocateBlock := func() []byte { return directio.AllocateBuffer(blockBytes)[:blockBytes] }
-	return &probe{directory: directory, written: allocateBlock(), read: allocateBlock()}
 }
 
 func (p *probe) close() {
@@ -79,7 +71,9 @@ func (p *probe) writeAndReadBlock() error {
 			return err
 		}
 		p.file = file
-		directio.Enable(file)
+		blockBytes := directio.GetAlignment(file)
+		directio.EnableAligned(file, blockBytes)
+		p.written, p.read = directio.AllocateBuffer(blockBytes)[:blockBytes], directio.AllocateBuffer(blockBytes)[:blockBytes]
 	}
 	if err := CheckPath(p.file); err != nil {
 		return err

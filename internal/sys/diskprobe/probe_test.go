@@ -28,7 +28,7 @@ func TestReplacedDirectoryFailsTheProbe(t *testing.T) {
 	for name, injectFault := range faults {
 		t.Run(name, func(t *testing.T) {
 			directory := t.TempDir()
-			p := newProbe(testutil.RequireValue(os.Open(directory)))
+			p := &probe{directory: testutil.RequireValue(os.Open(directory))}
 			defer p.close()
 			testutil.RequireNoError(t, p.check())
 			testutil.RequireNoError(t, injectFault(directory))
