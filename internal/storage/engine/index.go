@@ -24,7 +24,7 @@ var errUnsupportedVersion = errors.New("written by another release")
 func newIndexOptions(config Config) *pebble.Options {
 	const bloomBitsPerKey, maxCompactions = 10, 3
 	options := &pebble.Options{
-		FS:                 durable.NewPebbleFS(config.FS),
+		FS:                 durable.NewPebbleFS(&reservingFS{FS: config.FS, onFull: config.OnFailure}),
 		Logger:             indexLogger{config.Logger},
 		CacheSize:          config.IndexCacheBytes,
 		FormatMajorVersion: pebble.FormatTableFormatV6,
@@ -99,7 +99,8 @@ func (l indexLogger) Errorf(format string, arguments ...any) {
 }
 
 // Fatalf ends the process. Pebble calls it, with its locks held, when it cannot
-// write its manifest, and can neither continue nor be closed afterwards.
+// write its manifest, and can neither continue nor be closed afterwards. A full
+// disk does not get here; see reservingFS.
 func (l indexLogger) Fatalf(format string, arguments ...any) {
 	l.logger.Error("the index cannot be written, so the node exits", "detail", fmt.Sprintf(format, arguments...))
 	os.Exit(1)

@@ -26,6 +26,10 @@ const (
 	// compacted in any case.
 	idleBytesPerSecond = 8 << 20
 	minUtilization     = 0.25
+	// A file is copied only if 1/minGarbageDivisor of it is garbage. On a disk that is
+	// full, where nothing else can be written, 1/minGarbageDivisorWhenFull suffices.
+	minGarbageDivisor         = 8
+	minGarbageDivisorWhenFull = 100
 )
 
 // compactionPolicy decides which files a pass compacts, and how fast.
@@ -33,11 +37,16 @@ type compactionPolicy struct {
 	freeDiskBytes, growthBytesPerSecond int64
 	// urgentGrowthBytes is the growth that starts the next pass.
 	urgentGrowthBytes int64
+	// isDiskFull means that new data is refused, or will be before the next pass.
+	isDiskFull bool
 }
 
 func (p compactionPolicy) isIdle() bool { return p.growthBytesPerSecond < idleBytesPerSecond }
 
 func (p compactionPolicy) getRecycleLimit() int64 {
+	if p.isDiskFull {
+		return -1
+	}
 	if p.isIdle() {
 		return 0
 	}
@@ -113,8 +122,12 @@ func (p compactionPolicy) selectVictims(candidates []*candidate, usage map[wal.S
 	slices.SortFunc(candidates, func(a, b *candidate) int { return cmp.Compare(a.getUtilization(), b.getUtilization()) })
 	graceBytes := min(graceSeconds*p.growthBytesPerSecond, maxGraceBytes)
 	allowedGarbageBytes := min(int64(maxGarbageRatio*float64(liveBytes))+graceBytes, p.freeDiskBytes/2)
+	garbageDivisor := int64(minGarbageDivisor)
+	if p.isDiskFull {
+		garbageDivisor, allowedGarbageBytes = minGarbageDivisorWhenFull, 0
+	}
 	for _, file := range candidates {
-		isWorthwhile := file.getGarbageBytes() > file.sizeBytes/8 &&
+		isWorthwhile := file.getGarbageBytes() > file.sizeBytes/garbageDivisor &&
 			(garbageBytes > allowedGarbageBytes || (p.isIdle() && file.getUtilization() < minUtilization))
 		if file.liveBytes == 0 || (isWorthwhile && payloadCount < maxCopiedPayloads) {
 			victims = append(victims, file)

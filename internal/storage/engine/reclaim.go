@@ -37,8 +37,9 @@ type reclaimer struct {
 	finishedAt time.Time
 	entryCount int
 	// hasCopied means that the last pass compacted, so the next one probably will.
-	hasCopied  bool
-	nextExpiry int64
+	hasCopied   bool
+	wasDiskFull bool
+	nextExpiry  int64
 }
 
 // ReclaimReport is the result of one pass.
@@ -64,7 +65,8 @@ func (e *Engine) IsReclaimDue(now time.Time, minInterval time.Duration, freeDisk
 	if growthBytes >= e.getUrgentGrowthBytes(freeDiskBytes) {
 		return true
 	}
-	hasWork := growthBytes > 0 || r.hasChanges.Load() || now.Unix() > r.nextExpiry
+	hasBecomeFull := freeDiskBytes < e.config.MinReclaimBytes && !r.wasDiskFull
+	hasWork := growthBytes > 0 || hasBecomeFull || r.hasChanges.Load() || now.Unix() > r.nextExpiry
 	return hasWork && now.Sub(r.finishedAt) >= max(minInterval, time.Duration(r.entryCount)*intervalPerEntry)
 }
 
@@ -87,11 +89,11 @@ func (e *Engine) Reclaim(ctx context.Context, now time.Time, freeDiskBytes int64
 	// views hold all of them.
 	candidates := e.values.listCandidates()
 	growthBytes := sumFileBytes(candidates) - r.fileBytes.Swap(sumFileBytes(candidates))
-	policy := compactionPolicy{freeDiskBytes: freeDiskBytes}
+	policy := compactionPolicy{freeDiskBytes: freeDiskBytes, isDiskFull: freeDiskBytes < e.config.MinReclaimBytes}
 	if !r.startedAt.IsZero() {
 		policy.growthBytesPerSecond = int64(float64(growthBytes) / max(now.Sub(r.startedAt), time.Second).Seconds())
 	}
-	r.startedAt = now
+	r.startedAt, r.wasDiskFull = now, policy.isDiskFull
 	marks := &marking{engine: e, now: now, nextExpiry: math.MaxInt64, hasExtents: r.hasCopied && r.entryCount < maxCopiedPayloads}
 	defer marks.closeViews()
 	var err error

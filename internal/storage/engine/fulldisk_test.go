@@ -1,0 +1,91 @@
+package engine
+
+import (
+	"context"
+	"log/slog"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/harbornote/shredstore/internal/api/placement"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/sys/testutil"
+)
+
+func TestErasingATenthFreesSpaceOnAFullDisk(t *testing.T) {
+	const userCount, recordCount = 10, 2000
+	f := newFixture(t)
+	for number := range recordCount {
+		f.put(wire.StorageID{byte(number % userCount)}, newKey(number), newPayload(number))
+	}
+	storedBytes := f.reclaim().LiveBytes
+	f.update(func(transaction Transaction, revision uint64) { transaction.Fence(wire.StorageID{3}, revision) })
+	if report := f.reclaim(); report.CopiedBytes > 0 {
+		t.Errorf("a disk with free space copied %d bytes to free a tenth", report.CopiedBytes)
+	}
+	if !f.engine.IsReclaimDue(time.Now().Add(time.Hour), time.Second, 0) {
+		t.Fatal("no pass is due once the disk is full")
+	}
+	report, err := f.engine.Reclaim(t.Context(), time.Now(), 0)
+	testutil.RequireNoError(t, err)
+	if gainedBytes := report.FreedBytes - report.CopiedBytes; gainedBytes < storedBytes/(userCount+1) {
+		t.Fatalf("erasing a tenth of %d bytes freed %d", storedBytes, gainedBytes)
+	}
+	f.expectPayload(wire.StorageID{4}, newKey(4), newPayload(4))
+}
+
+// fullManifestFS is a disk on which the manifest can grow only into preallocated space once isFull is set.
+type fullManifestFS struct {
+	vfs.FS
+	isFull atomic.Bool
+}
+
+type fullManifestFile struct {
+	vfs.File
+	fs                           *fullManifestFS
+	writtenBytes, allocatedBytes int64
+}
+
+func (f *fullManifestFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := f.FS.Create(path, category)
+	if strings.Contains(path, "MANIFEST") {
+		file = &fullManifestFile{File: file, fs: f}
+	}
+	return file, err
+}
+
+func (f *fullManifestFile) Preallocate(offset, length int64) error {
+	if f.fs.isFull.Load() {
+		return syscall.ENOSPC
+	}
+	f.allocatedBytes = offset + length
+	return nil
+}
+
+func (f *fullManifestFile) Write(data []byte) (int, error) {
+	if f.writtenBytes += int64(len(data)); f.fs.isFull.Load() && f.writtenBytes > f.allocatedBytes {
+		return 0, syscall.ENOSPC
+	}
+	return f.File.Write(data)
+}
+
+// Pebble ends the process if a write of its manifest fails.
+func TestFullDiskClosesTheIndexInsteadOfEndingTheProcess(t *testing.T) {
+	disk := &fullManifestFS{FS: vfs.NewMem()}
+	failure, fail := context.WithCancelCause(t.Context())
+	e, err := Open(Config{Directory: "/", FS: disk, Log: newMemoryLog(), Logger: slog.New(slog.DiscardHandler), OnFailure: fail})
+	testutil.RequireNoError(t, err)
+	partition := e.OpenPartition(0)
+	testutil.RequireNoError(t, partition.Bootstrap(placement.Descriptor{}))
+	disk.isFull.Store(true)
+	for index := uint64(1); failure.Err() == nil; index++ {
+		testutil.RequireNoError(t, partition.Update(index, func(Transaction) error { return nil }))
+		testutil.RequireNoError(t, e.Checkpoint())
+	}
+	testutil.RequireError(t, context.Cause(failure), syscall.ENOSPC)
+	testutil.RequireNoError(t, e.Close())
+}

@@ -1,0 +1,59 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// manifestReserveBytes holds the edits of every compaction and ingestion that can
+// still finish between the report of a full disk and the closing of the index.
+const manifestReserveBytes = 1 << 20
+
+// reservingFS allocates the disk space of Pebble's manifest ahead of its writes.
+// Pebble survives a full disk everywhere else, but must end the process if it cannot
+// append to the manifest. With the reserve, the store closes and opens again instead.
+type reservingFS struct {
+	vfs.FS
+	onFull func(error)
+}
+
+func (f *reservingFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := f.FS.Create(path, category)
+	if err != nil || !strings.HasPrefix(f.PathBase(path), "MANIFEST-") {
+		return file, err
+	}
+	reserving := &reservingFile{File: file, onFull: f.onFull}
+	if err := reserving.reserve(0); err != nil {
+		return nil, errors.Join(err, file.Close(), f.Remove(path))
+	}
+	return reserving, nil
+}
+
+type reservingFile struct {
+	vfs.File
+	onFull                      func(error)
+	writtenBytes, reservedBytes int64
+}
+
+// reserve makes room for sizeBytes and the reserve. It ignores a filesystem that cannot preallocate.
+func (f *reservingFile) reserve(sizeBytes int) error {
+	if f.writtenBytes += int64(sizeBytes); f.writtenBytes+manifestReserveBytes/2 <= f.reservedBytes {
+		return nil
+	}
+	if err := f.Preallocate(0, f.writtenBytes+manifestReserveBytes); errors.Is(err, syscall.ENOSPC) {
+		return fmt.Errorf("reserve space for the index's manifest: %w", err)
+	}
+	f.reservedBytes = f.writtenBytes + manifestReserveBytes
+	return nil
+}
+
+func (f *reservingFile) Write(data []byte) (int, error) {
+	if err := f.reserve(len(data)); err != nil {
+		f.onFull(err)
+	}
+	return f.File.Write(data)
+}
