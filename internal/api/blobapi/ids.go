@@ -9,6 +9,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"math"
+	"strconv"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
@@ -23,7 +24,7 @@ const (
 // VolumeID names a volume. It is random, never zero and never reused.
 type VolumeID uint64
 
-func (id VolumeID) String() string { return fmt.Sprintf("%016x", uint64(id)) }
+func (id VolumeID) String() string { return strconv.FormatUint(uint64(id), 10) }
 
 // DiskID names one history of a blob directory. It is random and never zero. A
 // directory that went back in time takes a new one.
@@ -66,6 +67,12 @@ type ChunkHeader struct {
 	User wire.StorageID
 	// Blob is the ID to which the chunk's encryption is bound.
 	Blob [16]byte
+}
+
+// StoredUpload is an upload that has chunks in a volume.
+type StoredUpload struct {
+	User   wire.StorageID
+	Upload UploadID
 }
 
 // Extent is a run of consecutive chunks of a blob that lie in one volume.

@@ -5,54 +5,150 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"sync"
+	"time"
 
 	"github.com/harbornote/shredstore/internal/api/blobapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
-	"github.com/harbornote/shredstore/internal/sys/bufferpool"
+	"github.com/harbornote/shredstore/internal/replication/transport"
 )
 
-// ErrVolumeClosed means that a volume is sealed, full or without a majority. The
-// caller should write the chunk to another volume.
-var ErrVolumeClosed = errors.New("volume accepts no writes")
-
-var errNoVolumes = fmt.Errorf("no volume is known: %w", wire.ErrUnavailable)
+const (
+	// requestTimeout bounds each call to a replica.
+	requestTimeout = 10 * time.Second
+	// mapTimeout bounds the wait for a volume that the map lacks.
+	mapTimeout = 5 * time.Second
+	// staleMapTimeout bounds the wait for the generation that a replica already knows.
+	staleMapTimeout = time.Second
+)
 
 // Client is safe for concurrent use.
-type Client struct{}
-
-// ChunkRange is a part of a chunk, in a reusable buffer.
-type ChunkRange struct {
-	Bytes  []byte
-	buffer []byte
+type Client struct {
+	endpoint *transport.Endpoint
+	watcher  *Watcher
+	health   healthTable
 }
 
-// Release offers the buffer for reuse and empties r. Calling it is optional.
-func (r *ChunkRange) Release() {
-	bufferpool.Put(r.buffer)
-	*r = ChunkRange{}
+// New returns a client. The caller runs watcher.
+func New(endpoint *transport.Endpoint, watcher *Watcher) *Client {
+	return &Client{endpoint: endpoint, watcher: watcher}
 }
 
-// ChooseVolume returns an open volume that is not in excluded.
-func (c *Client) ChooseVolume(context.Context, ...blobapi.VolumeID) (blobapi.VolumeID, error) {
-	return 0, errNoVolumes
+// findVolume waits for a volume that was created after the map was fetched.
+func (c *Client) findVolume(ctx context.Context, id blobapi.VolumeID) (blobapi.Volume, error) {
+	current, err := c.watcher.WaitForMap(ctx, mapTimeout, func(candidate *blobapi.Map) bool { return candidate.GetVolume(id).ID != 0 })
+	if err != nil {
+		return blobapi.Volume{}, fmt.Errorf("volume %s is unknown: %w", id, err)
+	}
+	return current.GetVolume(id), nil
 }
 
-// WriteChunk returns nil once a majority of one generation of the volume has synced the chunk.
-func (c *Client) WriteChunk(context.Context, blobapi.VolumeID, blobapi.ChunkHeader, []byte) error {
-	return errNoVolumes
+// runOnCurrentVolume repeats operation with each later generation for as long as it
+// fails with wire.ErrStale, which it never returns.
+func (c *Client) runOnCurrentVolume(ctx context.Context, id blobapi.VolumeID, operation func(blobapi.Volume) error) error {
+	for {
+		volume, err := c.findVolume(ctx, id)
+		if err != nil {
+			return err
+		}
+		if err = operation(volume); !errors.Is(err, wire.ErrStale) {
+			return err
+		}
+		isNewer := func(candidate *blobapi.Map) bool { return candidate.GetVolume(id).Generation != volume.Generation }
+		if _, waitErr := c.watcher.WaitForMap(ctx, staleMapTimeout, isNewer); waitErr != nil {
+			return fmt.Errorf("%s: %w", err.Error(), wire.ErrUnavailable)
+		}
+	}
 }
 
-// ReadChunk returns at most length bytes of a chunk from offset.
-func (c *Client) ReadChunk(_ context.Context, _ blobapi.VolumeID, _ blobapi.ChunkID, _, _ int) (ChunkRange, error) {
-	return ChunkRange{}, errNoVolumes
+// callDisk sends a request to the node of disk, and records the outcome.
+func (c *Client) callDisk(ctx context.Context, disk blobapi.DiskID, lane transport.Lane, method wire.Method, payload []byte) ([]byte, error) {
+	location := c.watcher.GetMap().GetDisk(disk)
+	if location.IsGone {
+		return nil, fmt.Errorf("disk %s was replaced or removed: %w", disk, wire.ErrUnavailable)
+	}
+	callContext, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	reply, err := c.endpoint.Call(callContext, location.Node, lane, method, payload)
+	if err != nil && ctx.Err() == nil && wire.IsTransient(err) {
+		c.health.recordFailure(disk, method)
+	}
+	return reply, err
 }
 
-// FindMissingChunks returns those of chunks that no replica of the volume holds intact.
-func (c *Client) FindMissingChunks(context.Context, blobapi.VolumeID, []blobapi.ChunkID) ([]blobapi.ChunkID, error) {
-	return nil, errNoVolumes
+type diskResult struct {
+	disk  blobapi.DiskID
+	reply []byte
+	err   error
 }
 
-// DeleteUploads returns nil once a majority has synced the deletion of uploads.
-func (c *Client) DeleteUploads(context.Context, blobapi.VolumeID, []blobapi.UploadID) error {
-	return errNoVolumes
+// callQuorum calls every disk of volume. It returns nil once a quorum has succeeded, and
+// the errors once none can. The other calls continue, and the last one calls finish.
+func callQuorum(ctx context.Context, volume blobapi.Volume, call func(context.Context, blobapi.DiskID) error, finish func()) []error {
+	candidates := volume.ListDisks()
+	results := make(chan diskResult, len(candidates))
+	var calls sync.WaitGroup
+	for _, disk := range candidates {
+		calls.Go(func() { results <- diskResult{disk: disk, err: call(context.WithoutCancel(ctx), disk)} })
+	}
+	go func() {
+		calls.Wait()
+		finish()
+	}()
+	var acknowledged []blobapi.DiskID
+	var failures []error
+	for !volume.HasQuorum(acknowledged) {
+		select {
+		case result := <-results:
+			if result.err == nil {
+				acknowledged = append(acknowledged, result.disk)
+				continue
+			}
+			failures = append(failures, result.err)
+			candidates = slices.DeleteFunc(candidates, func(disk blobapi.DiskID) bool { return disk == result.disk })
+			// A replica answers wire.ErrStale only if it knows a later generation, so the others will soon too.
+			if !volume.HasQuorum(candidates) || errors.Is(result.err, wire.ErrStale) {
+				return failures
+			}
+		case <-ctx.Done():
+			return append(failures, ctx.Err())
+		}
+	}
+	return nil
+}
+
+// summarizeFailures returns one error that has the first of classes that any failure
+// has, or else wire.ErrUnavailable.
+func summarizeFailures(volume blobapi.Volume, failures []error, classes ...error) error {
+	joined, class := errors.Join(failures...), wire.ErrUnavailable
+	if index := slices.IndexFunc(classes, func(candidate error) bool { return errors.Is(joined, candidate) }); index >= 0 {
+		class = classes[index]
+	}
+	return fmt.Errorf("volume %s, generation %d: %w: %q", volume.ID, volume.Generation, class, failures)
+}
+
+// DeleteUploads returns nil once a majority has synced the deletion of every chunk of
+// uploads, and refuses later ones. It is idempotent. Only storage nodes may call it.
+func (c *Client) DeleteUploads(ctx context.Context, id blobapi.VolumeID, uploads []blobapi.UploadID) error {
+	for batch := range slices.Chunk(uploads, blobapi.MaxListLength) {
+		list := blobapi.AppendUploadIDs(nil, batch)
+		err := c.runOnCurrentVolume(ctx, id, func(volume blobapi.Volume) error {
+			if volume.State == blobapi.VolumeRetired {
+				return nil
+			}
+			failures := callQuorum(ctx, volume, func(ctx context.Context, disk blobapi.DiskID) error {
+				_, err := c.callDisk(ctx, disk, transport.LaneDefault, blobapi.MethodDeleteUploads, append(volume.GetTarget(disk).Append(nil), list...))
+				return err
+			}, func() {})
+			if failures != nil {
+				return summarizeFailures(volume, failures, wire.ErrDenied, wire.ErrStale)
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -1,0 +1,63 @@
+package blobapi
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/tidwall/btree"
+
+	"github.com/harbornote/shredstore/internal/api/placement"
+)
+
+// Map is an immutable view of every volume and disk. The zero value is empty.
+type Map struct {
+	Version placement.Version
+	// OpenVolumes lists the volumes in state VolumeOpen.
+	OpenVolumes []Volume
+	volumes     btree.Map[VolumeID, Volume]
+	disks       map[DiskID]DiskLocation
+}
+
+// GetVolume returns the zero Volume if the map lacks id.
+func (m *Map) GetVolume(id VolumeID) Volume {
+	volume, _ := m.volumes.Get(id)
+	return volume
+}
+
+// GetDisk returns a location that is gone if the map lacks id.
+func (m *Map) GetDisk(id DiskID) DiskLocation {
+	if disk, exists := m.disks[id]; exists {
+		return disk
+	}
+	return DiskLocation{ID: id, IsGone: true}
+}
+
+// ApplyUpdate returns the map that results from update. It shares unchanged volumes
+// with m. Calls on one map must not be concurrent with each other.
+func (m *Map) ApplyUpdate(update *Update) *Map {
+	if update.Version.Epoch != m.Version.Epoch {
+		m = new(Map)
+	}
+	next := &Map{Version: update.Version, OpenVolumes: m.OpenVolumes, volumes: *m.volumes.Copy(), disks: m.disks}
+	if len(update.Disks) > 0 {
+		next.disks = make(map[DiskID]DiskLocation, len(m.disks)+len(update.Disks))
+		maps.Copy(next.disks, m.disks)
+		for _, disk := range update.Disks {
+			next.disks[disk.ID] = disk
+		}
+	}
+	var opened []Volume
+	closed := map[VolumeID]bool{}
+	for _, volume := range update.Volumes {
+		previous, _ := next.volumes.Set(volume.ID, volume)
+		if previous.State == VolumeOpen && volume.State != VolumeOpen {
+			closed[volume.ID] = true
+		} else if previous.State != VolumeOpen && volume.State == VolumeOpen {
+			opened = append(opened, volume)
+		}
+	}
+	if len(opened)+len(closed) > 0 {
+		next.OpenVolumes = slices.DeleteFunc(slices.Concat(m.OpenVolumes, opened), func(volume Volume) bool { return closed[volume.ID] })
+	}
+	return next
+}

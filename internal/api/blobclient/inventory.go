@@ -1,0 +1,96 @@
+package blobclient
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/harbornote/shredstore/internal/api/blobapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/replication/transport"
+)
+
+// ListUploads returns some of the uploads that follow after in ID order and that one member
+// has not deleted. The list is empty at the end. The member reads one header per upload.
+func (c *Client) ListUploads(ctx context.Context, id blobapi.VolumeID, after blobapi.UploadID) (uploads []blobapi.StoredUpload, err error) {
+	err = c.runOnCurrentVolume(ctx, id, func(volume blobapi.Volume) error {
+		var failures []error
+		for _, disk := range volume.ListMembers() {
+			reply, err := c.callDisk(ctx, disk, transport.LaneDefault, blobapi.MethodListUploads, append(volume.GetTarget(disk).Append(nil), after[:]...))
+			if err != nil {
+				failures = append(failures, err)
+				continue
+			}
+			decoder := wire.NewDecoder(reply)
+			for decoder.Remaining() > 0 {
+				var upload blobapi.StoredUpload
+				decoder.Fill(upload.User[:])
+				decoder.Fill(upload.Upload[:])
+				uploads = append(uploads, upload)
+			}
+			return decoder.Err()
+		}
+		if failures != nil {
+			return summarizeFailures(volume, failures, wire.ErrStale)
+		}
+		return nil
+	})
+	return uploads, err
+}
+
+// FindMissingChunks returns those of chunks that were deleted or that no member holds intact.
+// It reads no data. It fails unless each chunk was found or every member that is not gone answered.
+func (c *Client) FindMissingChunks(ctx context.Context, id blobapi.VolumeID, chunks []blobapi.ChunkID) (missing []blobapi.ChunkID, err error) {
+	for batch := range slices.Chunk(chunks, blobapi.MaxListLength) {
+		err := c.runOnCurrentVolume(ctx, id, func(volume blobapi.Volume) error {
+			states, failures := c.collectChunkStates(ctx, volume, batch)
+			isUnknown := func(state blobapi.ChunkState) bool { return state == blobapi.ChunkAbsent }
+			if failures != nil && slices.ContainsFunc(states, isUnknown) {
+				return summarizeFailures(volume, failures, wire.ErrStale)
+			}
+			for index, state := range states {
+				if state != blobapi.ChunkIntact {
+					missing = append(missing, batch[index])
+				}
+			}
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return missing, nil
+}
+
+// collectChunkStates merges the members' answers: a deletion overrides an intact copy, and a damaged one counts as absent.
+func (c *Client) collectChunkStates(ctx context.Context, volume blobapi.Volume, chunks []blobapi.ChunkID) (states []blobapi.ChunkState, failures []error) {
+	current := c.watcher.GetMap()
+	disks := slices.DeleteFunc(volume.ListMembers(), func(disk blobapi.DiskID) bool { return current.GetDisk(disk).IsGone })
+	results := make(chan diskResult, len(disks))
+	for _, disk := range disks {
+		payload := blobapi.AppendChunkIDs(volume.GetTarget(disk).Append(nil), chunks)
+		go func() {
+			reply, err := c.callDisk(ctx, disk, transport.LaneDefault, blobapi.MethodFindChunks, payload)
+			results <- diskResult{disk: disk, reply: reply, err: err}
+		}()
+	}
+	states = make([]blobapi.ChunkState, len(chunks))
+	var answered blobapi.MemberSet
+	for range disks {
+		result := <-results
+		if result.err != nil || len(result.reply) != len(chunks) {
+			failures = append(failures, cmp.Or(result.err, wire.ErrInvalid))
+			continue
+		}
+		for index, state := range result.reply {
+			if state := blobapi.ChunkState(state); state != blobapi.ChunkDamaged {
+				states[index] = max(states[index], state)
+			}
+		}
+		// These members know every acknowledged deletion, so a hung third need not be awaited.
+		if answered = answered.With(volume.FindSlot(result.disk)); volume.IntersectsEveryMajority(answered) && !slices.Contains(states, blobapi.ChunkAbsent) {
+			break
+		}
+	}
+	return states, failures
+}

@@ -1,0 +1,123 @@
+package volumes
+
+import (
+	"fmt"
+	"maps"
+
+	"github.com/harbornote/shredstore/internal/api/blobapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+)
+
+// maxChangesPerCommand bounds the time that one command takes to apply.
+const maxChangesPerCommand = 1024
+
+// Command is one change of a State. Its fields are applied in order.
+type Command struct {
+	Witnesses WitnessList   `json:"witnesses,omitempty"`
+	Register  *Registration `json:"register,omitempty"`
+	// Changes replace records. Each is dropped unless its Revision is still the current one,
+	// or is zero for a volume that does not exist.
+	Changes []Record `json:"changes,omitempty"`
+	// ForgottenDisks are gone, and no volume refers to them.
+	ForgottenDisks []blobapi.DiskID `json:"forgotten_disks,omitempty"`
+}
+
+// Registration is a disk's request together with its authenticated node.
+type Registration struct {
+	blobapi.DiskRegistration
+	Node wire.NodeID `json:"node"`
+}
+
+// Witness is a sequence that a disk has reported.
+type Witness struct {
+	Disk     blobapi.DiskID
+	Sequence uint64
+}
+
+// WitnessList is encoded by blobapi.MarshalList.
+type WitnessList []Witness
+
+// MarshalJSON implements json.Marshaler.
+func (l WitnessList) MarshalJSON() ([]byte, error) {
+	return blobapi.MarshalList(l, func(witness Witness, buffer []byte) []byte {
+		return wire.AppendUvarint(wire.AppendUint64(buffer, uint64(witness.Disk)), witness.Sequence)
+	})
+}
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (l *WitnessList) UnmarshalJSON(encoded []byte) (err error) {
+	*l, err = blobapi.UnmarshalList(encoded, func(decoder *wire.Decoder) Witness {
+		return Witness{Disk: blobapi.DiskID(decoder.Uint64()), Sequence: decoder.Uvarint()}
+	})
+	return err
+}
+
+// Apply returns the state after the command at logIndex, and the refusal of its registration
+// if there is one. Calls on one state must not be concurrent with each other.
+func (s *State) Apply(logIndex uint64, command *Command) (next *State, refusal error) {
+	next = &State{Index: s.Index, Disks: s.Disks, volumes: *s.volumes.Copy(), revisions: *s.revisions.Copy()}
+	if len(command.Witnesses)+len(command.ForgottenDisks) > 0 || command.Register != nil {
+		next.Disks = make(map[blobapi.DiskID]Disk, len(s.Disks)+1)
+		maps.Copy(next.Disks, s.Disks)
+	}
+	for _, witness := range command.Witnesses {
+		if disk, exists := next.Disks[witness.Disk]; exists && witness.Sequence > disk.Witnessed {
+			disk.Witnessed = witness.Sequence
+			next.Disks[disk.ID] = disk
+		}
+	}
+	if command.Register != nil {
+		refusal = next.registerDisk(logIndex, command.Register)
+	}
+	for position, change := range command.Changes {
+		if current := next.GetRecord(change.ID); (current == nil && change.Revision == 0) || (current != nil && current.Revision == change.Revision) {
+			change.Revision, next.Index = logIndex<<positionBits|uint64(position), logIndex
+			next.setRecord(&change)
+		}
+	}
+	for _, id := range command.ForgottenDisks {
+		delete(next.Disks, id)
+	}
+	return next, refusal
+}
+
+func (s *State) registerDisk(logIndex uint64, request *Registration) error {
+	publish := func(disk Disk) {
+		disk.ModifiedIndex, s.Index = logIndex, logIndex
+		s.Disks[disk.ID] = disk
+	}
+	disk, isKnown := s.Disks[request.ID]
+	switch {
+	case isKnown && disk.Node != request.Node:
+		return fmt.Errorf("disk %s belongs to node %s: %w", disk.ID, disk.Node, wire.ErrConflict)
+	case isKnown && disk.Session == request.Session && !disk.IsRolledBack:
+		return nil
+	case isKnown && (disk.IsRolledBack || request.Sequence < disk.Witnessed):
+		disk.IsRolledBack = true
+		publish(disk)
+		return fmt.Errorf("disk %s is at sequence %d, and was witnessed at %d: %w", disk.ID, request.Sequence, disk.Witnessed, wire.ErrStale)
+	}
+	var displaced []Disk
+	for _, other := range s.Disks {
+		if other.Node != request.Node || other.Directory != request.Directory || other.ID == request.ID || other.IsReplaced || other.IsRolledBack {
+			continue
+		}
+		if !isKnown && request.IsOnRootFilesystem && !other.IsOnRootFilesystem {
+			return fmt.Errorf("%s was on a filesystem of its own, and is now an empty directory on the root filesystem; mount its disk or a new one: %w",
+				request.Directory, wire.ErrConflict)
+		}
+		displaced = append(displaced, other)
+	}
+	for _, other := range displaced {
+		other.IsReplaced = true
+		publish(other)
+	}
+	registered := Disk{
+		ID: request.ID, Node: request.Node, Directory: request.Directory, IsOnRootFilesystem: request.IsOnRootFilesystem,
+		Session: request.Session, Witnessed: request.Sequence, ModifiedIndex: disk.ModifiedIndex,
+	}
+	if s.Disks[request.ID] = registered; !isKnown || disk.IsReplaced {
+		publish(registered)
+	}
+	return nil
+}

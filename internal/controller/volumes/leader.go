@@ -1,0 +1,105 @@
+package volumes
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/api/blobapi"
+	"github.com/harbornote/shredstore/internal/api/placement"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/sys/wait"
+)
+
+const (
+	// planningPauseFactor makes planning use at most a fifth of a core.
+	planningPauseFactor = 4
+	minPlanningPause    = 50 * time.Millisecond
+	maxPlanningPause    = 2 * time.Second
+	// maxDirectoryBytes is the longest path that Linux accepts.
+	maxDirectoryBytes = 4096
+	// MaxDisksPerNode bounds the blob directories of one node.
+	MaxDisksPerNode = 256
+)
+
+// Host is the replicated state machine in which a Leader runs.
+type Host interface {
+	// GetVolumeState returns the applied state, and a version that covers it and the nodes.
+	GetVolumeState() (*State, placement.Version)
+	// DescribeCluster returns a copy of everything that the planner reads.
+	DescribeCluster() *Cluster
+	// ProposeVolumeCommand returns the refusal of command, if any, once it has been applied.
+	ProposeVolumeCommand(ctx context.Context, command *Command) error
+}
+
+// Leader serves the storage nodes and plans for one term. It is safe for concurrent use.
+type Leader struct {
+	host    Host
+	mutex   sync.Mutex
+	tracker *Tracker
+}
+
+// NewLeader returns a leader that has heard from no node.
+func NewLeader(host Host) *Leader {
+	return &Leader{host: host, tracker: NewTracker(rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))}
+}
+
+// BuildUpdate serves blobapi.MethodFetchVolumes.
+func (l *Leader) BuildUpdate(since placement.Version) blobapi.Update {
+	if _, current := l.host.GetVolumeState(); since.Covers(current) {
+		return blobapi.Update{Version: current}
+	}
+	cluster := l.host.DescribeCluster()
+	return cluster.State.BuildUpdate(since, cluster.Version, cluster.Nodes)
+}
+
+// RegisterDisk serves blobapi.MethodRegisterDisk. It always goes through the log, so the
+// version that it returns covers every generation that the node may have seen before.
+func (l *Leader) RegisterDisk(ctx context.Context, node wire.NodeID, request blobapi.DiskRegistration) (placement.Version, error) {
+	if request.ID == 0 || request.Session == 0 || len(request.Directory) > maxDirectoryBytes {
+		return placement.Version{}, fmt.Errorf("a disk needs an ID, a session and a directory of at most %d bytes: %w", maxDirectoryBytes, wire.ErrInvalid)
+	}
+	l.mutex.Lock()
+	witness := l.tracker.GetWitness(request.ID)
+	l.mutex.Unlock()
+	err := l.host.ProposeVolumeCommand(ctx, &Command{Witnesses: WitnessList{witness}, Register: &Registration{DiskRegistration: request, Node: node}})
+	_, version := l.host.GetVolumeState()
+	return version, err
+}
+
+// ReceiveHeartbeat serves blobapi.MethodHeartbeat.
+func (l *Leader) ReceiveHeartbeat(node wire.NodeID, heartbeat *blobapi.Heartbeat) (blobapi.HeartbeatReply, error) {
+	if len(heartbeat.Disks) > MaxDisksPerNode {
+		return blobapi.HeartbeatReply{}, fmt.Errorf("the node has %d blob directories, expected at most %d: %w", len(heartbeat.Disks), MaxDisksPerNode, wire.ErrDenied)
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	state, version := l.host.GetVolumeState()
+	reply := l.tracker.ReceiveHeartbeat(state, node, heartbeat, time.Now())
+	reply.Version = version
+	return reply, nil
+}
+
+// RunPlanner plans once, commits the result and pauses.
+func (l *Leader) RunPlanner(ctx context.Context) error {
+	l.mutex.Lock()
+	startedAt := time.Now()
+	command := l.tracker.Plan(l.host.DescribeCluster(), startedAt)
+	pause := min(max(planningPauseFactor*time.Since(startedAt), minPlanningPause), maxPlanningPause)
+	l.mutex.Unlock()
+	if command != nil {
+		if err := l.host.ProposeVolumeCommand(ctx, command); err != nil {
+			return err
+		}
+	}
+	return wait.Sleep(ctx, pause)
+}
+
+// Assess is Tracker.Assess at the current time.
+func (l *Leader) Assess(since time.Time) *Assessment {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.tracker.Assess(l.host.DescribeCluster(), since, time.Now())
+}

@@ -1,0 +1,88 @@
+package volumes
+
+import (
+	"slices"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/api/blobapi"
+)
+
+// cancelDelay is how long an incoming disk may be down before its move is cancelled.
+const cancelDelay = 10 * time.Second
+
+// advanceSealedVolume records what the replicas have proved. It starts no move.
+func (p *planner) advanceSealedVolume(v *volumeModel) {
+	next := *v.Record
+	for slot, replica := range v.replicas {
+		if v.live.Has(slot) && !v.Complete.Has(slot) && replica.SyncedGeneration == v.Generation && v.coversAcknowledgedChunks(replica.SyncedMembers) {
+			next.Complete = next.Complete.With(slot)
+			next.IsRecovered = next.IsRecovered || !v.IntersectsEveryMajority(replica.SyncedMembers)
+		}
+	}
+	if len(v.Unmerged) > 0 {
+		next.Unmerged = slices.DeleteFunc(slices.Clone(v.Unmerged), func(disk blobapi.DiskID) bool { return p.isMerged(v, disk) })
+	}
+	if v.Incoming != 0 {
+		p.advanceMove(v, &next)
+	} else if v.isEmpty() {
+		next = Record{Volume: blobapi.Volume{ID: v.ID, Generation: v.Generation + 1, State: blobapi.VolumeRetired}, Revision: v.Revision}
+	}
+	// One missing member holds nothing acknowledged that the others lack.
+	if len(next.Unmerged) < 2 {
+		next.Unmerged = nil
+	}
+	if next.Volume != v.Volume || next.Complete != v.Complete || len(next.Unmerged) != len(v.Unmerged) {
+		p.changeVolume(v, next)
+	}
+}
+
+// coversAcknowledgedChunks reports whether sources, listed at a sealed generation, together held every acknowledged chunk.
+func (v *volumeModel) coversAcknowledgedChunks(sources blobapi.MemberSet) bool {
+	return v.IntersectsEveryMajority(sources) || sources&v.Complete != 0
+}
+
+// isEmpty reports whether every chunk of the volume is known to be deleted. Retiring it destroys
+// each replica without a handoff, so this is the one rule that rests on the controller's evidence alone.
+func (v *volumeModel) isEmpty() bool {
+	occupied := v.GetOccupiedSlots()
+	hasChunks := func(replica *holder) bool { return replica.ChunkCount+replica.DamagedCount > 0 || replica.IsLoading }
+	return !v.IsRecovered && v.Complete == occupied && v.live == occupied && !slices.ContainsFunc(v.track.holders, func(replica *holder) bool {
+		// The last report of a stray that is down predates the deletions.
+		return hasChunks(replica) && (v.FindSlot(replica.Disk) >= 0 || slices.Contains(v.strays, replica))
+	})
+}
+
+// isMerged reports whether the members have all that disk held.
+func (p *planner) isMerged(v *volumeModel, disk blobapi.DiskID) bool {
+	if slot := v.FindSlot(disk); slot >= 0 {
+		return v.live.Has(slot) && v.isAgreed && v.live.Count() > 1
+	}
+	return p.getDisk(disk).isLive && !slices.ContainsFunc(v.track.holders, func(replica *holder) bool { return replica.Disk == disk })
+}
+
+// advanceMove makes the incoming replica a member once it holds every acknowledged chunk or, if the
+// members that it could not copy are all dead, as much as there is. It cancels a move that cannot finish.
+func (p *planner) advanceMove(v *volumeModel, next *Record) {
+	disk, replica := p.disks[v.Incoming], v.track.getHolder(v.Incoming)
+	sources := replica.SyncedMembers
+	isComplete, unlisted := v.coversAcknowledgedChunks(sources), v.GetOccupiedSlots()&^sources
+	if disk.isLive && replica.SyncedGeneration == v.Generation && (isComplete || unlisted&^v.getDeadSlots() == 0) {
+		next.Volume, next.Complete = v.FinishMove(), next.Complete&^blobapi.MemberSet(0).With(int(v.IncomingSlot))
+		// A listing omits damaged chunks, of which the outgoing member may have the only copy.
+		next.IsRecovered = next.IsRecovered || !v.IntersectsEveryMajority(sources) || v.getDamagedSlots() != 0
+		if isComplete {
+			next.Complete = next.Complete.With(int(v.IncomingSlot))
+			return
+		}
+		for slot, member := range v.Members {
+			if unlisted.Has(slot) && !slices.Contains(next.Unmerged, member) {
+				next.Unmerged = append(slices.Clone(next.Unmerged), member)
+			}
+		}
+		return
+	}
+	isAbsent := disk.isDead || (disk.isDown && p.now.Sub(disk.track.liveUntil) > cancelDelay)
+	if isAbsent || disk.isFull() || disk.node.IsDraining {
+		next.Incoming, next.IncomingSlot, next.Generation = 0, 0, v.Generation+1
+	}
+}

@@ -1,0 +1,169 @@
+// Package volumes is the controller's replicated record of volumes and blob disks, and
+// the planner that opens, seals, repairs and balances volumes. It tracks no chunks.
+// Except for Leader it is deterministic and performs no I/O.
+package volumes
+
+import (
+	"encoding/json"
+	"maps"
+	"slices"
+
+	"github.com/tidwall/btree"
+
+	"github.com/harbornote/shredstore/internal/api/blobapi"
+	"github.com/harbornote/shredstore/internal/api/placement"
+	"github.com/harbornote/shredstore/internal/api/wire"
+)
+
+const (
+	// A revision is a log index followed by the position of a change within its command.
+	positionBits = 16
+	// maxUpdateVolumes bounds a page of the map, apart from the rest of its last command.
+	maxUpdateVolumes = 8192
+)
+
+// Record is the state of one volume. It is replaced, never modified.
+type Record struct {
+	blobapi.Volume
+	// Complete members have copied every acknowledged chunk since the volume was sealed.
+	Complete blobapi.MemberSet `json:"complete,omitempty"`
+	// IsRecovered means that members were chosen or filled without a majority of the earlier
+	// ones. Another disk may then hold chunks that they lack, so the volume is never retired.
+	IsRecovered bool `json:"recovered,omitempty"`
+	// Unmerged lists the missing members of such a recovery, while they form a majority.
+	Unmerged []blobapi.DiskID `json:"unmerged,omitempty"`
+	// Revision identifies the last change. In a Command it is the one that the planner saw.
+	Revision uint64 `json:"revision,omitempty"`
+}
+
+// Disk is the record of a registered blob disk.
+type Disk struct {
+	ID                 blobapi.DiskID `json:"id"`
+	Node               wire.NodeID    `json:"node"`
+	Directory          string         `json:"directory"`
+	IsOnRootFilesystem bool           `json:"root,omitempty"`
+	Session            uint64         `json:"session"`
+	// Witnessed is the highest sequence that the disk is known to have stored.
+	Witnessed uint64 `json:"witnessed"`
+	// IsReplaced means that another disk has registered in its directory. It may still return.
+	IsReplaced bool `json:"replaced,omitempty"`
+	// IsRolledBack is permanent: the directory continues under another ID.
+	IsRolledBack bool `json:"rolled_back,omitempty"`
+	// ModifiedIndex is the log index of the last change that watchers can see.
+	ModifiedIndex uint64 `json:"modified"`
+}
+
+// Node is what the planner needs to know of a storage node.
+type Node struct {
+	placement.Node
+	IsDraining, IsRemoved bool
+	ModifiedIndex         uint64
+}
+
+func (d Disk) isGone(node Node) bool { return d.IsReplaced || d.IsRolledBack || node.IsRemoved }
+
+// State is immutable. The zero value is empty.
+type State struct {
+	// Index is the log index of the last change that watchers can see.
+	Index     uint64
+	Disks     map[blobapi.DiskID]Disk
+	volumes   btree.Map[blobapi.VolumeID, *Record]
+	revisions btree.Map[uint64, *Record]
+}
+
+// GetRecord returns nil if the volume is unknown.
+func (s *State) GetRecord(id blobapi.VolumeID) *Record {
+	record, _ := s.volumes.Get(id)
+	return record
+}
+
+// ListRecords returns the volumes that are not retired, by ID.
+func (s *State) ListRecords() []*Record {
+	return slices.DeleteFunc(s.volumes.Values(), func(record *Record) bool { return record.State == blobapi.VolumeRetired })
+}
+
+func (s *State) setRecord(record *Record) {
+	if previous, exists := s.volumes.Set(record.ID, record); exists {
+		s.revisions.Delete(previous.Revision)
+	}
+	s.revisions.Set(record.Revision, record)
+}
+
+// BuildUpdate returns the next page of the changes after since. current is the version of s and nodes.
+func (s *State) BuildUpdate(since, current placement.Version, nodes map[wire.NodeID]Node) blobapi.Update {
+	update := blobapi.Update{Version: current}
+	if since.Epoch != current.Epoch {
+		since.Index = 0
+	}
+	var lastIndex uint64
+	s.revisions.Ascend((since.Index+1)<<positionBits, func(revision uint64, record *Record) bool {
+		if update.HasMore = len(update.Volumes) >= maxUpdateVolumes && revision>>positionBits > lastIndex; update.HasMore {
+			update.Version.Index = lastIndex
+			return false
+		}
+		update.Volumes, lastIndex = append(update.Volumes, record.Volume), revision>>positionBits
+		return true
+	})
+	isInPage := func(index uint64) bool { return index > since.Index && index <= update.Version.Index }
+	for _, node := range nodes {
+		if isInPage(node.ModifiedIndex) && !node.IsRemoved {
+			update.Nodes = append(update.Nodes, node.Node)
+		}
+	}
+	for _, disk := range s.Disks {
+		if node := nodes[disk.Node]; isInPage(max(disk.ModifiedIndex, node.ModifiedIndex)) {
+			update.Disks = append(update.Disks, blobapi.DiskLocation{ID: disk.ID, Node: disk.Node, IsGone: disk.isGone(node)})
+		}
+	}
+	return update
+}
+
+// encodedState is the JSON form of a State.
+type encodedState struct {
+	Index   uint64          `json:"index"`
+	Disks   []Disk          `json:"disks"`
+	Volumes json.RawMessage `json:"volumes"`
+}
+
+// MarshalJSON implements json.Marshaler.
+func (s *State) MarshalJSON() ([]byte, error) {
+	volumes, err := blobapi.MarshalList(s.volumes.Values(), func(record *Record, buffer []byte) []byte {
+		buffer = wire.AppendBool(append(wire.AppendUvarint(record.Append(buffer), record.Revision), byte(record.Complete)), record.IsRecovered)
+		buffer = wire.AppendUvarint(buffer, uint64(len(record.Unmerged)))
+		for _, disk := range record.Unmerged {
+			buffer = wire.AppendUint64(buffer, uint64(disk))
+		}
+		return buffer
+	})
+	if err != nil {
+		return nil, err
+	}
+	encoded := encodedState{Index: s.Index, Volumes: volumes}
+	for _, id := range slices.Sorted(maps.Keys(s.Disks)) {
+		encoded.Disks = append(encoded.Disks, s.Disks[id])
+	}
+	return json.Marshal(encoded)
+}
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (s *State) UnmarshalJSON(data []byte) error {
+	var encoded encodedState
+	if err := json.Unmarshal(data, &encoded); err != nil {
+		return err
+	}
+	records, err := blobapi.UnmarshalList(encoded.Volumes, func(decoder *wire.Decoder) *Record {
+		record := &Record{Volume: blobapi.DecodeVolume(decoder), Revision: decoder.Uvarint(), Complete: blobapi.MemberSet(decoder.Byte()), IsRecovered: decoder.Bool()}
+		for range decoder.Count(8) {
+			record.Unmerged = append(record.Unmerged, blobapi.DiskID(decoder.Uint64()))
+		}
+		return record
+	})
+	*s = State{Index: encoded.Index, Disks: make(map[blobapi.DiskID]Disk, len(encoded.Disks))}
+	for _, disk := range encoded.Disks {
+		s.Disks[disk.ID] = disk
+	}
+	for _, record := range records {
+		s.setRecord(record)
+	}
+	return err
+}

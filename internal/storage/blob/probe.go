@@ -1,0 +1,175 @@
+package blob
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/api/blobapi"
+	"github.com/harbornote/shredstore/internal/api/placement"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/replication/transport"
+	"github.com/harbornote/shredstore/internal/sys/wait"
+)
+
+const (
+	// A disk is probed every probeInterval while it is in use, and otherwise every idleProbeInterval.
+	probeInterval     = time.Second
+	idleProbeInterval = 4 * time.Second
+	// stallTimeout is the duration of a probe after which the disk counts as hung.
+	stallTimeout = 3 * time.Second
+	// writeFailureMemory is how long a failed append counts although the probes succeed.
+	writeFailureMemory  = 5 * time.Second
+	registrationTimeout = 2 * time.Second
+)
+
+// Chunks leave 1/reserveDivisor of a filesystem free, within these bounds. The records in a data
+// directory need more, and must be able to commit the deletions that make room.
+const (
+	reserveDivisor        = 50
+	minReserveBytes       = 8 << 20
+	minSharedReserveBytes = 576 << 20
+	maxReserveBytes       = 4 << 30
+)
+
+// registration is the controller's confirmation that the disk did not go back in time.
+type registration struct {
+	id      blobapi.DiskID
+	session uint64
+	version placement.Version
+}
+
+// health holds the outcome of the disk's latest I/O.
+type health struct {
+	mutex sync.Mutex
+	// probeStartedAt is zero between probes.
+	probeStartedAt time.Time
+	probeFailure   error
+	writeFailure   error
+	writeFailedAt  time.Time
+}
+
+// describeProblem returns "" if the disk works.
+func (h *health) describeProblem() string {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	switch {
+	case !h.probeStartedAt.IsZero() && time.Since(h.probeStartedAt) > stallTimeout:
+		return fmt.Sprintf("a write has not finished for %s", time.Since(h.probeStartedAt).Round(time.Second))
+	case h.probeFailure != nil:
+		return h.probeFailure.Error()
+	case h.writeFailure != nil && time.Since(h.writeFailedAt) < writeFailureMemory:
+		return h.writeFailure.Error()
+	}
+	return ""
+}
+
+func (d *disk) recordWriteFailure(err error) {
+	if isDiskFull(err) {
+		d.availableBytes.Store(0)
+		return
+	} else if d.ctx.Err() != nil {
+		return
+	}
+	d.logFailure("append", err)
+	d.health.mutex.Lock()
+	defer d.health.mutex.Unlock()
+	d.health.writeFailure, d.health.writeFailedAt = err, time.Now()
+}
+
+// serve registers and probes the disk, and returns why it must be closed.
+func (d *disk) serve() error {
+	d.startTask(d.loadReplicas)
+	d.startTask(d.runMaintenance)
+	d.startTask(d.runScrubs)
+	session, probedAt := newSession(), time.Now()
+	for d.ctx.Err() == nil {
+		if d.registration.Load() == nil {
+			err := d.register(session)
+			if !wire.IsTransient(err) {
+				session = newSession()
+			}
+			if errors.Is(err, wire.ErrStale) {
+				continue
+			} else if err != nil && !wire.IsTransient(err) {
+				return err
+			}
+		}
+		if d.isProbeDue.Swap(false) || d.hasChanged.Load() || time.Since(probedAt) >= idleProbeInterval {
+			probedAt = time.Now()
+			d.probe()
+		}
+		_ = wait.Sleep(d.ctx, probeInterval)
+	}
+	return context.Cause(d.ctx)
+}
+
+func newSession() uint64 { return rand.Uint64() | 1 }
+
+// register gives a disk that went back in time a new ID, and then fails with wire.ErrStale.
+// Its replicas stay as strays, so that repair copies only what they lack.
+func (d *disk) register(session uint64) error {
+	ctx, cancel := context.WithTimeout(d.ctx, registrationTimeout)
+	defer cancel()
+	current := *d.identity.Load()
+	version, err := transport.CallJSON[placement.Version](ctx, d.store.config.Controller, transport.LaneControl, blobapi.MethodRegisterDisk, blobapi.DiskRegistration{
+		ID: current.id, Session: session, Sequence: current.sequence, Directory: d.directory, IsOnRootFilesystem: d.containsPath("/"),
+	})
+	if errors.Is(err, wire.ErrStale) {
+		d.logger.Warn("the disk went back in time; continuing under a new ID", "error", err)
+		current.id = newDiskID()
+		if err := d.storeIdentity(current); err != nil {
+			return err
+		}
+	}
+	if err != nil {
+		return err
+	}
+	d.registration.Store(&registration{id: current.id, session: session, version: version})
+	d.store.config.Volumes.RequestRefresh()
+	sendSignal(d.store.heartbeatRequests)
+	return nil
+}
+
+// probe measures the disk's health by storing its sequence. The sequence of a disk that is
+// not registered stays, or it could pass the witness that it has fallen behind.
+func (d *disk) probe() {
+	d.health.mutex.Lock()
+	d.health.probeStartedAt = time.Now()
+	d.health.mutex.Unlock()
+	next := *d.identity.Load()
+	next.scrub = *d.scrubCursor.Load()
+	hasChanged := d.registration.Load() != nil && d.hasChanged.Swap(false)
+	if hasChanged {
+		next.sequence++
+	}
+	err := d.storeIdentity(next)
+	if err != nil && hasChanged {
+		d.hasChanged.Store(true)
+	}
+	if err == nil || isDiskFull(err) {
+		err = d.measureSpace()
+	}
+	if err != nil && d.ctx.Err() == nil {
+		d.logFailure("probe", err)
+	}
+	d.health.mutex.Lock()
+	defer d.health.mutex.Unlock()
+	d.health.probeStartedAt, d.health.probeFailure = time.Time{}, err
+}
+
+func (d *disk) measureSpace() error {
+	usage, err := d.filesystem.GetDiskUsage(d.directory)
+	if err != nil {
+		return err
+	}
+	reserveBytes := min(max(usage.TotalBytes/reserveDivisor, minReserveBytes), maxReserveBytes)
+	if d.store.recordsDevice.Load() == d.number && d.number != 0 {
+		reserveBytes = max(reserveBytes, minSharedReserveBytes)
+	}
+	d.availableBytes.Store(int64(usage.AvailBytes) - int64(reserveBytes))
+	return nil
+}

@@ -1,0 +1,96 @@
+package protocol
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/harbornote/shredstore/internal/api/blobapi"
+)
+
+// Checkpoint describes a replica's file up to EndOffset. Deletions are not part of it.
+type Checkpoint struct {
+	EndOffset int64
+	// Entries are sorted by chunk ID.
+	Entries []Entry
+	Garbage []Range
+}
+
+// Restore fills an empty replica, and keeps the slices of checkpoint.
+func (r *Replica) Restore(checkpoint Checkpoint) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.endOffset, r.garbage = checkpoint.EndOffset, checkpoint.Garbage
+	r.index.load(checkpoint.Entries)
+}
+
+// TakeCheckpoint returns a copy of the replica's chunks.
+func (r *Replica) TakeCheckpoint() Checkpoint {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	checkpoint := Checkpoint{EndOffset: r.endOffset, Garbage: slices.Clone(r.garbage), Entries: make([]Entry, 0, r.index.intactCount+r.index.damagedCount)}
+	for _, bucket := range &r.index.buckets {
+		for _, entry := range bucket {
+			if entry.State != blobapi.ChunkDeleted {
+				checkpoint.Entries = append(checkpoint.Entries, entry)
+			}
+		}
+	}
+	return checkpoint
+}
+
+// ListChunksFrom returns the chunks whose records start at or after offset, in the file's order.
+func (r *Replica) ListChunksFrom(offset int64) []Entry {
+	entries := slices.DeleteFunc(r.TakeCheckpoint().Entries, func(entry Entry) bool { return entry.Offset < offset })
+	sortByOffset(entries)
+	return entries
+}
+
+func sortByOffset(entries []Entry) {
+	slices.SortStableFunc(entries, func(a, b Entry) int { return cmp.Compare(a.Offset, b.Offset) })
+}
+
+// ListUploadChunks returns the chunks of upload.
+func (r *Replica) ListUploadChunks(upload blobapi.UploadID) []Entry {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	entries, _ := r.index.listUpload(upload)
+	return slices.DeleteFunc(slices.Clone(entries), func(entry Entry) bool { return entry.State == blobapi.ChunkDeleted })
+}
+
+// GetProgress returns the offset after the last record, and the number of changes to chunks since Restore.
+func (r *Replica) GetProgress() (endOffset, changeCount int64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.endOffset, r.changeCount
+}
+
+// SkipTo makes later records start at or after offset.
+func (r *Replica) SkipTo(offset int64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.endOffset = max(r.endOffset, offset)
+}
+
+// AddGarbage enters ranges that may be freed. They must lie before the end offset.
+func (r *Replica) AddGarbage(ranges ...Range) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.garbage = append(r.garbage, ranges...)
+}
+
+// TakeGarbage returns the ranges that may be freed, sorted and merged, and forgets them.
+func (r *Replica) TakeGarbage() (merged []Range) {
+	r.mutex.Lock()
+	garbage := r.garbage
+	r.garbage = nil
+	r.mutex.Unlock()
+	slices.SortFunc(garbage, func(a, b Range) int { return cmp.Compare(a.Start, b.Start) })
+	for _, next := range garbage {
+		if last := len(merged) - 1; last >= 0 && merged[last].End == next.Start {
+			merged[last].End = next.End
+		} else {
+			merged = append(merged, next)
+		}
+	}
+	return merged
+}

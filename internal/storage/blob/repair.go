@@ -1,0 +1,205 @@
+package blob
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harbornote/shredstore/internal/api/blobapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/replication/transport"
+	"github.com/harbornote/shredstore/internal/storage/blob/protocol"
+	"github.com/harbornote/shredstore/internal/sys/bufferpool"
+	"github.com/harbornote/shredstore/internal/sys/iosched"
+	"github.com/harbornote/shredstore/internal/sys/wait"
+)
+
+const (
+	peerTimeout = 10 * time.Second
+	// copyConcurrency fills one batch while the previous one is being synced.
+	copyConcurrency = 6
+	// inFlightDelay lets the third copy of a recent chunk arrive from its gateway.
+	inFlightDelay = 500 * time.Millisecond
+	// A task is repeated at the same generation only after a delay, which for a handoff doubles each time.
+	minTaskDelay = 500 * time.Millisecond
+	maxTaskDelay = 16 * time.Second
+	// maxConcurrentHandoffs bounds the strays of one disk that are being compared or removed.
+	maxConcurrentHandoffs = 8
+)
+
+// task is a replica's synchronization or handoff. Only the heartbeat's goroutine starts one.
+type task struct {
+	isRunning  atomic.Bool
+	cancel     context.CancelFunc
+	generation uint64
+	// The remaining fields belong to the task while it runs.
+	finishedAt time.Time
+	delay      time.Duration
+	// verifiedOffset follows the records that were read back at this generation.
+	verifiedOffset int64
+}
+
+// startTask runs work unless a task is running or has just run. A later generation cancels that task.
+func (r *replica) startTask(generation uint64, work func(*repairEnvironment)) {
+	t := &r.task
+	if t.isRunning.Load() {
+		if t.generation != generation {
+			t.cancel()
+		}
+		return
+	}
+	if t.generation != generation {
+		t.generation, t.delay, t.verifiedOffset = generation, 0, 0
+	} else if time.Since(t.finishedAt) < t.delay {
+		return
+	}
+	ctx, cancel := context.WithCancel(r.disk.ctx)
+	t.cancel = cancel
+	t.isRunning.Store(true)
+	r.disk.startTask(func() {
+		defer t.isRunning.Store(false)
+		defer cancel()
+		if r.waitUntilLoaded(ctx) == nil {
+			work(&repairEnvironment{replica: r, ctx: ctx})
+		}
+		t.finishedAt = time.Now()
+	})
+}
+
+func (r *replica) startSynchronization(order blobapi.SyncOrder) {
+	r.startTask(order.Generation, func(environment *repairEnvironment) {
+		previous := r.state.GetReport()
+		r.state.Synchronize(order, environment)
+		r.task.delay = minTaskDelay
+		if r.state.GetReport().SyncedGeneration != previous.SyncedGeneration {
+			sendSignal(r.disk.store.heartbeatRequests)
+		}
+	})
+}
+
+// startHandoffs removes the strays whose content the members hold.
+func (d *disk) startHandoffs() {
+	runningCount := 0
+	for _, r := range d.listReplicas() {
+		assignment := r.getAssignment()
+		if !assignment.IsStray() || runningCount == maxConcurrentHandoffs {
+			continue
+		}
+		r.startTask(assignment.Volume.Generation, func(environment *repairEnvironment) {
+			if r.task.delay = min(max(2*r.task.delay, minTaskDelay), maxTaskDelay); !r.state.HandOff(environment) {
+				return
+			}
+			if err := r.removeFiles(); err != nil {
+				d.cancel(fmt.Errorf("remove volume %s: %w", r.volume, err))
+				return
+			}
+			d.forgetReplica(r)
+			d.metrics.removedReplicas.Inc()
+			sendSignal(d.store.heartbeatRequests)
+		})
+		if r.task.isRunning.Load() {
+			runningCount++
+		}
+	}
+}
+
+// repairEnvironment implements protocol.Environment.
+type repairEnvironment struct {
+	*replica
+	ctx context.Context
+	// failedSources holds the disks that did not answer a request for a chunk.
+	failedSources sync.Map
+}
+
+func (e *repairEnvironment) callPeer(target blobapi.Target, method wire.Method, body []byte) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(e.ctx, peerTimeout)
+	defer cancel()
+	config := &e.disk.store.config
+	return config.Endpoint.Call(ctx, config.Volumes.GetMap().GetDisk(target.Disk).Node, transport.LaneBulk, method, append(target.Append(nil), body...))
+}
+
+func (e *repairEnvironment) ListDifferences(targets []blobapi.Target, digests *protocol.Digests) []*protocol.Listing {
+	listings, body := make([]*protocol.Listing, len(targets)), digests.Append(nil)
+	var calls sync.WaitGroup
+	for index, target := range targets {
+		calls.Go(func() {
+			reply, err := e.callPeer(target, blobapi.MethodListDifferences, body)
+			if err == nil {
+				listings[index], err = protocol.DecodeListing(reply)
+			}
+			if err != nil {
+				e.disk.logger.Debug("listing a replica failed", "volume", e.volume.String(), "disk", target.Disk.String(), "error", err)
+			}
+		})
+	}
+	calls.Wait()
+	return listings
+}
+
+func (e *repairEnvironment) StoreDeletions(uploads []blobapi.UploadID) {
+	for batch := range slices.Chunk(uploads, blobapi.MaxListLength) {
+		if e.storeDeletions(batch) != nil {
+			return
+		}
+	}
+}
+
+func (e *repairEnvironment) CopyChunks(chunks []protocol.MissingChunk) {
+	class := iosched.Repair
+	if len(chunks) > 0 && e.getAssignment().Volume.IsWritable() {
+		// A batch that paused for the foreground would delay the uploads behind it.
+		class = iosched.Foreground
+		_ = wait.Sleep(e.ctx, inFlightDelay)
+	}
+	copies, ctx := errgroup.WithContext(e.ctx)
+	copies.SetLimit(copyConcurrency)
+	for index, chunk := range chunks {
+		if ctx.Err() != nil || e.disk.availableBytes.Load() <= 0 {
+			break
+		}
+		if state := e.state.Find(chunk.ID).State; state != blobapi.ChunkIntact && state != blobapi.ChunkDeleted {
+			// Consecutive chunks come from one source, so that its reads stay sequential.
+			const runLength = 4
+			copies.Go(func() error { return e.copyChunk(chunk, index/runLength, class) })
+		}
+	}
+	if err := copies.Wait(); err != nil {
+		e.disk.logger.Debug("storing a copied chunk failed", "error", err)
+	}
+}
+
+// copyChunk fails only if the local disk does.
+func (e *repairEnvironment) copyChunk(chunk protocol.MissingChunk, firstSource int, class iosched.Class) error {
+	for attempt := range chunk.Sources {
+		source := chunk.Sources[(firstSource+attempt)%len(chunk.Sources)]
+		if _, hasFailed := e.failedSources.Load(source.Disk); hasFailed {
+			continue
+		}
+		reply, err := e.callPeer(source, blobapi.MethodCopyChunk, chunk.ID.Append(nil))
+		if errors.Is(err, wire.ErrConflict) {
+			return e.storeDeletions([]blobapi.UploadID{chunk.ID.Upload})
+		} else if wire.IsTransient(err) {
+			e.failedSources.Store(source.Disk, true)
+		}
+		decoder := wire.NewDecoder(reply)
+		if header := blobapi.DecodeChunkHeader(decoder); decoder.Err() == nil && header.ChunkID == chunk.ID && decoder.Remaining() <= blobapi.MaxChunkBytes {
+			defer bufferpool.Put(reply)
+			e.disk.metrics.copiedBytes.Add(float64(decoder.Remaining()))
+			return e.storeChunk(header, reply[decoder.Offset():], class)
+		}
+	}
+	return nil
+}
+
+func (e *repairEnvironment) VerifyChunks() bool {
+	return e.ctx.Err() == nil && e.verifyChunks(e.ctx, iosched.Repair, e.task.verifiedOffset, func(batch protocol.Range) error {
+		e.task.verifiedOffset = batch.End
+		return e.ctx.Err()
+	}) == nil
+}

@@ -1,0 +1,230 @@
+package blob
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/harbornote/shredstore/internal/api/blobapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/storage/blob/protocol"
+	"github.com/harbornote/shredstore/internal/sys/iosched"
+	"github.com/harbornote/shredstore/internal/sys/wait"
+)
+
+const (
+	// loadTimeout bounds the wait for a replica whose index is being rebuilt.
+	loadTimeout    = 2 * time.Second
+	loadRetryDelay = 5 * time.Second
+)
+
+// replica is the files of one volume on one disk. Each operation opens a file by its
+// path, so a file that was deleted or unmounted is noticed.
+type replica struct {
+	disk   *disk
+	volume blobapi.VolumeID
+	// state is empty until loaded is closed.
+	state    *protocol.Replica
+	loadOnce sync.Once
+	loaded   chan struct{}
+	writer   writer
+	// filesMutex orders reclamation, checkpoints and the removal of the files.
+	filesMutex sync.Mutex
+	isRemoved  bool
+	// checkpointOffset and checkpointChangeCount are the progress that the stored index covers.
+	checkpointOffset, checkpointChangeCount int64
+	// isVerificationDue is set once damage was found, which is rarely confined to one chunk.
+	isVerificationDue atomic.Bool
+	task              task
+}
+
+func (d *disk) newReplica(volume blobapi.VolumeID) *replica {
+	r := &replica{disk: d, volume: volume, loaded: make(chan struct{})}
+	r.state = protocol.NewReplica(r.getAssignment)
+	return r
+}
+
+func (r *replica) getAssignment() protocol.Assignment { return r.disk.getAssignment(r.volume) }
+
+func (r *replica) getPath(suffix string) string {
+	return r.disk.filesystem.PathJoin(r.disk.directory, r.volume.String()+suffix)
+}
+
+func (r *replica) isLoaded() bool {
+	select {
+	case <-r.loaded:
+		return true
+	default:
+		return false
+	}
+}
+
+// waitUntilLoaded starts to load the replica if that has not begun.
+func (r *replica) waitUntilLoaded(ctx context.Context) error {
+	if r.isLoaded() {
+		return nil
+	}
+	r.loadOnce.Do(func() { r.disk.startTask(r.loadUntilSuccess) })
+	select {
+	case <-r.loaded:
+		return nil
+	case <-ctx.Done():
+	case <-time.After(loadTimeout):
+	}
+	return fmt.Errorf("volume %s is loading: %w", r.volume, wire.ErrUnavailable)
+}
+
+func (r *replica) loadUntilSuccess() {
+	for err := r.load(); err != nil; err = r.load() {
+		if r.disk.ctx.Err() == nil {
+			r.disk.logger.Error("loading a volume failed", "volume", r.volume.String(), "error", err)
+		}
+		if wait.Sleep(r.disk.ctx, loadRetryDelay) != nil {
+			return
+		}
+	}
+	close(r.loaded)
+}
+
+// load reads the stored index, the records that follow it, and the deletions. It changes
+// the state only after every read has succeeded.
+func (r *replica) load() error {
+	encodedIndex, err := r.readSyncedFile(indexSuffix)
+	if err != nil {
+		return err
+	}
+	checkpoint, err := decodeIndex(r.volume, encodedIndex)
+	if err != nil && encodedIndex != nil {
+		r.disk.logger.Warn("rebuilding a damaged index from its volume", "error", err)
+		r.disk.metrics.rebuiltIndexes.Inc()
+	}
+	deletions, err := r.readSyncedFile(deletionsSuffix)
+	if err != nil {
+		return err
+	}
+	tail, sizeBytes, err := r.scanTail(checkpoint.EndOffset)
+	if err != nil {
+		return err
+	}
+	r.checkpointOffset = checkpoint.EndOffset
+	r.state.Restore(checkpoint)
+	r.markTruncated(sizeBytes, checkpoint.EndOffset)
+	r.state.SkipTo(sizeBytes)
+	for _, entry := range tail {
+		// The last batch may be torn. It was then not acknowledged, and no peer need have its chunks.
+		if entry.State == blobapi.ChunkDamaged && entry.Offset+maxBatchBytes >= sizeBytes {
+			r.state.SkipTo(entry.GetRange().End)
+			r.state.AddGarbage(entry.GetRange())
+		} else {
+			r.state.AddChunk(entry)
+		}
+	}
+	r.writer.deletionsOffset = int64(len(deletions) / deletionBytes * deletionBytes)
+	for record := range slices.Chunk(deletions[:r.writer.deletionsOffset], deletionBytes) {
+		if upload := trimChecksum(record); upload != nil {
+			r.state.AddDeletion(blobapi.UploadID(upload))
+		}
+	}
+	return nil
+}
+
+// openSynced returns nil if the file does not exist. It syncs the file, because a process
+// that was killed may have written it without a sync, and its content will be acknowledged.
+func (r *replica) openSynced(suffix string) (vfs.File, error) {
+	file, err := r.disk.filesystem.Open(r.getPath(suffix))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil || suffix == indexSuffix {
+		return file, err
+	}
+	if err := file.SyncData(); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+func (r *replica) readSyncedFile(suffix string) ([]byte, error) {
+	file, err := r.openSynced(suffix)
+	if file == nil || err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return readWholeFile(file)
+}
+
+// scanTail returns the records from offset, and the size of the file.
+func (r *replica) scanTail(offset int64) (entries []protocol.Entry, sizeBytes int64, err error) {
+	if sizeBytes, err = r.getChunksFileSize(); err != nil || sizeBytes <= offset {
+		return nil, sizeBytes, err
+	}
+	file, err := r.openSynced(chunksSuffix)
+	if file == nil || err != nil {
+		return nil, 0, err
+	}
+	defer file.Close()
+	s := scanner{file: file, volume: r.volume}
+	s.schedule = func(sizeBytes int, read func() error) error {
+		return r.disk.scheduler.Run(r.disk.ctx, iosched.Repair, sizeBytes, read)
+	}
+	s.visit = func(header recordHeader, data []byte) error {
+		state := blobapi.ChunkIntact
+		if data == nil {
+			state = blobapi.ChunkDamaged
+		}
+		entries = append(entries, protocol.NewEntry(header.ChunkID, state, header.location))
+		return nil
+	}
+	err = s.scan(offset, sizeBytes)
+	return entries, sizeBytes, err
+}
+
+// getChunksFileSize returns zero if the file does not exist.
+func (r *replica) getChunksFileSize() (int64, error) {
+	info, err := r.disk.filesystem.Stat(r.getPath(chunksSuffix))
+	if errors.Is(err, fs.ErrNotExist) {
+		return 0, nil
+	} else if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}
+
+// markTruncated marks the chunks as damaged that a file of sizeBytes cannot hold. The size was
+// measured after the records up to endOffset had been added.
+func (r *replica) markTruncated(sizeBytes, endOffset int64) {
+	if sizeBytes >= endOffset {
+		return
+	}
+	for _, entry := range r.state.ListChunksFrom(sizeBytes - maxRecordBytes) {
+		if end := entry.GetRange().End; end > sizeBytes && end <= endOffset {
+			r.markDamaged(entry, fmt.Errorf("the file ends at offset %d", sizeBytes))
+		}
+	}
+}
+
+// markDamaged returns false if entry no longer locates its chunk.
+func (r *replica) markDamaged(entry protocol.Entry, cause error) bool {
+	isCurrent := r.state.SetState(entry, blobapi.ChunkDamaged)
+	if isCurrent && entry.State == blobapi.ChunkIntact {
+		r.disk.metrics.damagedChunks.Inc()
+		if !r.isVerificationDue.Swap(true) {
+			r.disk.logger.Warn("found a damaged chunk", "volume", r.volume.String(), "offset", entry.Offset, "error", cause)
+		}
+		sendSignal(r.disk.store.heartbeatRequests)
+	}
+	return isCurrent
+}
+
+func sendSignal(signals chan<- struct{}) {
+	select {
+	case signals <- struct{}{}:
+	default:
+	}
+}

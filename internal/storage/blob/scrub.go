@@ -1,0 +1,143 @@
+package blob
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/api/blobapi"
+	"github.com/harbornote/shredstore/internal/storage/blob/protocol"
+	"github.com/harbornote/shredstore/internal/sys/bufferpool"
+	"github.com/harbornote/shredstore/internal/sys/iosched"
+	"github.com/harbornote/shredstore/internal/sys/wait"
+)
+
+const (
+	// A pass over a disk takes maxScrubDuration, or less at minScrubBytesPerSecond, and
+	// starts at most once per defaultScrubInterval.
+	maxScrubDuration       = 14 * 24 * time.Hour
+	minScrubBytesPerSecond = 1 << 20
+	defaultScrubInterval   = 24 * time.Hour
+	scrubPollInterval      = 2 * time.Second
+	// verificationBatchBytes bounds one read, unless a single record is larger.
+	verificationBatchBytes = 1 << 20
+	// minScrubReadBytes is what the pace charges for a small read.
+	minScrubReadBytes = 256 << 10
+)
+
+// scrubCursor is the position of a disk's scrub. The probe stores it, so a restart resumes there.
+type scrubCursor struct {
+	// volume is zero between passes.
+	volume blobapi.VolumeID
+	offset int64
+	// passStartedAt is in Unix seconds.
+	passStartedAt int64
+}
+
+func (d *disk) runScrubs() {
+	for d.pauseScrub(scrubPollInterval) == nil {
+		cursor := *d.scrubCursor.Load()
+		if elapsed := time.Since(time.Unix(cursor.passStartedAt, 0)); cursor.volume == 0 && elapsed.Abs() < d.store.config.ScrubInterval {
+			continue
+		} else if cursor.volume == 0 {
+			cursor = scrubCursor{volume: 1, passStartedAt: time.Now().Unix()}
+		}
+		if err := d.scrubFrom(cursor); err == nil {
+			d.scrubCursor.Store(&scrubCursor{passStartedAt: cursor.passStartedAt})
+			d.metrics.scrubs.Inc()
+		} else if d.ctx.Err() == nil {
+			d.logFailure("scrub", err)
+		}
+	}
+}
+
+func (d *disk) scrubFrom(cursor scrubCursor) error {
+	replicas := d.listReplicas()
+	var storedBytes uint64
+	for _, r := range replicas {
+		storedBytes += r.state.GetReport().StoredBytes
+	}
+	bytesPerSecond := max(float64(storedBytes)/maxScrubDuration.Seconds(), minScrubBytesPerSecond)
+	for _, r := range replicas {
+		if r.volume < cursor.volume || r.waitUntilLoaded(d.ctx) != nil {
+			continue // Rebuilding an index verifies the volume too.
+		}
+		if r.volume > cursor.volume {
+			cursor.volume, cursor.offset = r.volume, 0
+		}
+		err := r.verifyChunks(d.ctx, iosched.Scrub, cursor.offset, func(batch protocol.Range) error {
+			cursor.offset = batch.End
+			d.scrubCursor.Store(new(cursor))
+			d.metrics.scrubbedBytes.Add(float64(batch.GetSize()))
+			return d.pauseScrub(time.Duration(float64(max(batch.GetSize(), minScrubReadBytes)) / bytesPerSecond * float64(time.Second)))
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return d.ctx.Err()
+}
+
+// pauseScrub first verifies, without a pace, each replica in which damage was found.
+func (d *disk) pauseScrub(duration time.Duration) error {
+	for _, r := range d.listReplicas() {
+		if r.isVerificationDue.Load() && r.isLoaded() {
+			if err := r.verifyChunks(d.ctx, iosched.Repair, 0, func(protocol.Range) error { return nil }); err == nil {
+				r.isVerificationDue.Store(false)
+			}
+		}
+	}
+	return wait.Sleep(d.ctx, duration)
+}
+
+// verifyChunks reads the chunks from offset from the device, and records the state of each.
+// It passes the range of each read to afterBatch.
+func (r *replica) verifyChunks(ctx context.Context, class iosched.Class, offset int64, afterBatch func(protocol.Range) error) error {
+	for entries := r.state.ListChunksFrom(offset); len(entries) > 0; {
+		start := entries[0].Offset
+		count := slices.IndexFunc(entries, func(entry protocol.Entry) bool { return entry.GetRange().End-start > verificationBatchBytes })
+		if count < 0 {
+			count = len(entries)
+		}
+		batch := entries[:max(count, 1)]
+		location := protocol.Range{Start: start, End: batch[len(batch)-1].GetRange().End}
+		err := r.disk.scheduler.Run(ctx, class, int(location.GetSize()), func() error { return r.verifyBatch(batch, location) })
+		if err != nil {
+			return err
+		}
+		if err := afterBatch(location); err != nil {
+			return err
+		}
+		entries = entries[len(batch):]
+	}
+	return nil
+}
+
+func (r *replica) verifyBatch(entries []protocol.Entry, location protocol.Range) error {
+	buffer := bufferpool.Get(int(location.GetSize()))
+	defer bufferpool.Put(buffer)
+	var content []byte
+	file, err := r.disk.filesystem.Open(r.getPath(chunksSuffix))
+	if err == nil {
+		disableReadahead(file)
+		evictFromCache(file, location)
+		content, err = readAroundErrors(file, buffer, location.Start)
+		evictFromCache(file, location)
+		err = errors.Join(err, file.Close())
+	}
+	if err != nil && !isMediumError(err) {
+		return err
+	}
+	for _, entry := range entries {
+		record := content[min(entry.Offset-location.Start, int64(len(content))):]
+		if _, err := r.verifyRecord(record, entry, 0, blobapi.MaxChunkBytes); err == nil {
+			r.state.SetState(entry, blobapi.ChunkIntact)
+		} else if r.disk.isReplaced() {
+			return errDiskReplaced
+		} else {
+			r.markDamaged(entry, err)
+		}
+	}
+	return nil
+}

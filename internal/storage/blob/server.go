@@ -1,0 +1,195 @@
+package blob
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/api/blobapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/replication/transport"
+	"github.com/harbornote/shredstore/internal/storage/blob/protocol"
+	"github.com/harbornote/shredstore/internal/sys/bufferpool"
+	"github.com/harbornote/shredstore/internal/sys/iosched"
+)
+
+const (
+	// generationTimeout bounds the wait for a generation that the caller already knows.
+	generationTimeout = 2 * time.Second
+	// uploadListingDuration is the time after which a page of uploads ends.
+	uploadListingDuration = time.Second
+)
+
+// handler answers a request whose target has been decoded from body.
+type handler func(ctx context.Context, r *replica, target blobapi.Target, body *wire.Decoder) ([]byte, error)
+
+func (s *Store) registerHandlers() (unregister func()) {
+	const clients = wire.RoleGateway | wire.RoleStorage
+	endpoint := s.config.Endpoint
+	methods := []wire.Method{blobapi.MethodReadChunk, blobapi.MethodCopyChunk}
+	endpoint.HandleInline(blobapi.MethodReadChunk, clients, func(request transport.Request) { go s.serveRead(request, readChunk) })
+	endpoint.HandleInline(blobapi.MethodCopyChunk, wire.RoleStorage, func(request transport.Request) { go s.serveRead(request, copyChunk) })
+	register := func(method wire.Method, roles wire.Role, handle handler) {
+		methods = append(methods, method)
+		endpoint.Handle(method, roles, func(ctx context.Context, _ transport.Peer, payload []byte) ([]byte, error) {
+			defer bufferpool.Put(payload)
+			body := wire.NewDecoder(payload)
+			target := blobapi.DecodeTarget(body)
+			if err := s.waitForGeneration(ctx, target, body.Err()); err != nil {
+				return nil, err
+			}
+			r, err := s.findReplica(ctx, target)
+			if err != nil {
+				return nil, err
+			}
+			return handle(ctx, r, target, body)
+		})
+	}
+	register(blobapi.MethodWriteChunk, clients, writeChunk)
+	register(blobapi.MethodFindChunks, wire.AllRoles, findChunks)
+	register(blobapi.MethodDeleteUploads, wire.RoleStorage, deleteUploads)
+	register(blobapi.MethodListDifferences, wire.RoleStorage, listDifferences)
+	register(blobapi.MethodListUploads, wire.RoleKey|wire.RoleStorage, listUploads)
+	return func() {
+		for _, method := range methods {
+			endpoint.RemoveHandler(method)
+		}
+	}
+}
+
+// waitForGeneration returns decodingErr, or else waits until the map is as recent as the caller's.
+func (s *Store) waitForGeneration(ctx context.Context, target blobapi.Target, decodingErr error) error {
+	if decodingErr != nil {
+		return decodingErr
+	}
+	current, _ := s.config.Volumes.WaitForMap(ctx, generationTimeout, func(candidate *blobapi.Map) bool {
+		return candidate.GetVolume(target.Volume).Generation >= target.Generation
+	})
+	return current.GetVolume(target.Volume).CheckGeneration(target.Generation)
+}
+
+// findReplica returns the loaded replica on the target's disk or, if that is zero, on the node's member.
+func (s *Store) findReplica(ctx context.Context, target blobapi.Target) (*replica, error) {
+	volume := s.config.Volumes.GetMap().GetVolume(target.Volume)
+	for _, d := range s.listDisks() {
+		if id := d.identity.Load().id; id == target.Disk || (target.Disk == 0 && volume.FindSlot(id) >= 0) {
+			r := d.getReplica(target.Volume)
+			return r, r.waitUntilLoaded(ctx)
+		}
+	}
+	return nil, fmt.Errorf("the disk of volume %s is not open on this node: %w", target.Volume, wire.ErrUnavailable)
+}
+
+func writeChunk(_ context.Context, r *replica, target blobapi.Target, body *wire.Decoder) ([]byte, error) {
+	header := blobapi.DecodeChunkHeader(body)
+	data := body.Next(body.Remaining())
+	if body.Err() != nil || len(data) > blobapi.MaxChunkBytes || header.Index > blobapi.MaxChunkIndex {
+		return nil, fmt.Errorf("chunk %d has %d bytes, expected a header and at most %d: %w", header.Index, len(data), blobapi.MaxChunkBytes, wire.ErrInvalid)
+	}
+	return nil, r.state.Write(target, header.ChunkID, func() error { return r.storeChunk(header, data, iosched.Foreground) })
+}
+
+func deleteUploads(_ context.Context, r *replica, target blobapi.Target, body *wire.Decoder) ([]byte, error) {
+	uploads := blobapi.DecodeUploadIDs(body)
+	if body.Finish() != nil || len(uploads) > blobapi.MaxListLength {
+		return nil, fmt.Errorf("expected a list of at most %d uploads: %w", blobapi.MaxListLength, wire.ErrInvalid)
+	}
+	return nil, r.state.Delete(target, uploads, r.storeDeletions)
+}
+
+func findChunks(_ context.Context, r *replica, target blobapi.Target, body *wire.Decoder) (states []byte, err error) {
+	for _, id := range blobapi.DecodeChunkIDs(body) {
+		states = append(states, byte(r.state.Find(id).State))
+	}
+	return states, errors.Join(body.Finish(), r.getAssignment().CheckTarget(target))
+}
+
+func listDifferences(_ context.Context, r *replica, target blobapi.Target, body *wire.Decoder) ([]byte, error) {
+	digests := protocol.DecodeDigests(body)
+	if err := body.Finish(); err != nil {
+		return nil, err
+	}
+	listing, err := r.state.ListDifferences(target, digests)
+	if err != nil {
+		return nil, err
+	}
+	return listing.Append(nil), nil
+}
+
+func listUploads(ctx context.Context, r *replica, _ blobapi.Target, body *wire.Decoder) (reply []byte, err error) {
+	var after blobapi.UploadID
+	body.Fill(after[:])
+	for deadline := time.Now().Add(uploadListingDuration); body.Finish() == nil && (reply == nil || time.Now().Before(deadline)); {
+		entry := r.state.FindNextUpload(after)
+		if entry.State == blobapi.ChunkAbsent {
+			break
+		}
+		after = entry.Upload
+		err := r.disk.scheduler.Run(ctx, iosched.Scrub, recordHeaderBytes, func() error {
+			result, err := r.readChunk(blobapi.ReadRequest{Chunk: entry.ChunkID})
+			if err == nil {
+				reply = append(append(reply, result.header.User[:]...), after[:]...)
+			}
+			return err
+		})
+		if err != nil && !errors.Is(err, wire.ErrConflict) && !errors.Is(err, wire.ErrCorrupt) {
+			return nil, err
+		}
+	}
+	return reply, body.Err()
+}
+
+// serveRead needs no current map to return a chunk, which is immutable. To deny that a chunk
+// exists, the replica must be registered and at the caller's generation.
+func (s *Store) serveRead(request transport.Request, read func(context.Context, *replica, *wire.Decoder) (chunkRange, error)) {
+	ctx, cancel := context.WithTimeout(context.Background(), peerTimeout)
+	defer cancel()
+	body := wire.NewDecoder(request.Payload)
+	target := blobapi.DecodeTarget(body)
+	r, err := s.findReplica(ctx, target)
+	var result chunkRange
+	if err == nil {
+		result, err = read(ctx, r, body)
+	}
+	if errors.Is(err, wire.ErrNotFound) {
+		if refusal := s.waitForGeneration(ctx, target, nil); refusal != nil {
+			err = refusal
+		} else if refusal := r.getAssignment().CheckTarget(target); refusal != nil {
+			err = refusal
+		}
+	}
+	if err != nil {
+		request.Reply(nil, err)
+		return
+	}
+	s.metrics.readBytes.Add(float64(len(result.data)))
+	request.ReplyWithoutCopy(result.data, func() { bufferpool.Put(result.buffer) })
+}
+
+func readChunk(ctx context.Context, r *replica, body *wire.Decoder) (result chunkRange, err error) {
+	request := blobapi.DecodeReadRequest(body)
+	if err := body.Finish(); err != nil {
+		return result, err
+	}
+	err = r.disk.runForegroundRead(ctx, func() (err error) {
+		result, err = r.readChunk(request)
+		return err
+	})
+	return result, err
+}
+
+// copyChunk returns the chunk's header together with its data.
+func copyChunk(ctx context.Context, r *replica, body *wire.Decoder) (result chunkRange, err error) {
+	request := blobapi.ReadRequest{Chunk: blobapi.DecodeChunkID(body), Length: blobapi.MaxChunkBytes}
+	if err := body.Finish(); err != nil {
+		return result, err
+	}
+	err = r.disk.scheduler.Run(ctx, iosched.Repair, int(r.state.Find(request.Chunk).GetRange().GetSize()), func() (err error) {
+		if result, err = r.readChunk(request); err == nil {
+			result.data = result.buffer[chunkHeaderOffset : recordHeaderBytes+len(result.data)]
+		}
+		return err
+	})
+	return result, err
+}

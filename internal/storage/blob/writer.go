@@ -1,0 +1,241 @@
+package blob
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/harbornote/shredstore/internal/api/blobapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/storage/blob/protocol"
+	"github.com/harbornote/shredstore/internal/sys/directio"
+	"github.com/harbornote/shredstore/internal/sys/durable"
+	"github.com/harbornote/shredstore/internal/sys/iosched"
+)
+
+const (
+	// maxBatchBytes bounds the records that share one write and one sync.
+	maxBatchBytes = 4 << 20
+	// maxQueuedBytes bounds the memory of the requests that wait for one disk.
+	maxQueuedBytes = 128 << 20
+	// minRequestBytes is what a request counts for, which bounds the goroutines that wait.
+	minRequestBytes = 16 << 10
+)
+
+var batchBuffers = sync.Pool{New: func() any { return new(directio.AllocateBuffer(maxBatchBytes)) }}
+
+// writer commits a replica's appends in groups. Its goroutine runs while requests wait.
+type writer struct {
+	mutex             sync.Mutex
+	chunks, deletions []*appendRequest
+	isRunning         bool
+	isClosed          bool
+	lastAppendAt      time.Time
+	running           sync.WaitGroup
+
+	// The remaining fields belong to the goroutine.
+	deletionsOffset int64
+}
+
+// appendRequest holds either a chunk or deletions.
+type appendRequest struct {
+	header  blobapi.ChunkHeader
+	data    []byte
+	class   iosched.Class
+	uploads []blobapi.UploadID
+	result  chan error
+}
+
+// storeChunk returns once the chunk is synced and in the index.
+func (r *replica) storeChunk(header blobapi.ChunkHeader, data []byte, class iosched.Class) error {
+	if r.disk.availableBytes.Load() < int64(len(data)) {
+		return fmt.Errorf("blob directory %s is full: %w", r.disk.directory, wire.ErrOverloaded)
+	}
+	return r.submit(&r.writer.chunks, &appendRequest{header: header, data: data, class: class})
+}
+
+// storeDeletions returns once the deletions are synced and in the index.
+func (r *replica) storeDeletions(uploads []blobapi.UploadID) error {
+	return r.submit(&r.writer.deletions, &appendRequest{uploads: uploads})
+}
+
+func (r *replica) submit(queue *[]*appendRequest, request *appendRequest) error {
+	w, sizeBytes := &r.writer, int64(max(len(request.data)+len(request.uploads)*deletionBytes, minRequestBytes))
+	defer r.disk.queuedBytes.Add(-sizeBytes)
+	if r.disk.queuedBytes.Add(sizeBytes) > maxQueuedBytes {
+		return fmt.Errorf("more than %d bytes wait for blob directory %s: %w", maxQueuedBytes, r.disk.directory, wire.ErrOverloaded)
+	}
+	request.result = make(chan error, 1)
+	w.mutex.Lock()
+	if !w.isRunning && !w.isClosed {
+		w.running.Add(1)
+		if w.isRunning = r.disk.startTask(r.runWriter); !w.isRunning {
+			w.running.Done()
+		}
+	}
+	if !w.isRunning || w.isClosed {
+		w.mutex.Unlock()
+		return fmt.Errorf("the replica of volume %s is closed: %w", r.volume, wire.ErrUnavailable)
+	}
+	*queue = append(*queue, request)
+	w.mutex.Unlock()
+	return <-request.result
+}
+
+// close refuses later requests and waits for the earlier ones.
+func (w *writer) close() {
+	w.mutex.Lock()
+	w.isClosed = true
+	w.mutex.Unlock()
+	w.running.Wait()
+}
+
+func (w *writer) isIdleFor(duration time.Duration) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return !w.isRunning && time.Since(w.lastAppendAt) >= duration
+}
+
+func (r *replica) runWriter() {
+	defer r.writer.running.Done()
+	for {
+		chunks, deletions := r.takeRequests()
+		if len(chunks)+len(deletions) == 0 {
+			return
+		}
+		r.commitRequests(deletions, r.appendDeletions)
+		r.commitRequests(chunks, r.appendChunks)
+	}
+}
+
+func (r *replica) takeRequests() (chunks, deletions []*appendRequest) {
+	w := &r.writer
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	count := 0
+	for batchBytes := int64(0); count < len(w.chunks); count++ {
+		if batchBytes += r.disk.getRecordSize(w.chunks[count].data); batchBytes > maxBatchBytes {
+			break
+		}
+		w.lastAppendAt = time.Now()
+	}
+	chunks, deletions = slices.Clone(w.chunks[:count]), w.deletions
+	w.chunks, w.deletions, w.isRunning = slices.Delete(w.chunks, 0, count), nil, count+len(deletions) > 0
+	return chunks, deletions
+}
+
+func (r *replica) commitRequests(requests []*appendRequest, commit func([]*appendRequest) error) {
+	if len(requests) == 0 {
+		return
+	}
+	r.disk.isProbeDue.Store(true)
+	err := commit(requests)
+	if err != nil {
+		r.disk.recordWriteFailure(err)
+		err = fmt.Errorf("append to volume %s in %s: %s: %w", r.volume, r.disk.directory, err.Error(), wire.ErrUnavailable)
+	} else {
+		r.disk.hasChanged.Store(true)
+	}
+	for _, request := range requests {
+		request.result <- err
+	}
+}
+
+// openForWriting creates the file if it is missing, and returns its size.
+func (r *replica) openForWriting(suffix string) (file vfs.File, sizeBytes int64, err error) {
+	if err := r.disk.checkIdentity(); err != nil {
+		return nil, 0, err
+	}
+	if file, err = r.disk.filesystem.OpenReadWrite(r.getPath(suffix), vfs.WriteCategoryUnspecified); err != nil {
+		return nil, 0, err
+	}
+	if sizeBytes, err = getFileSize(file); err == nil && sizeBytes == 0 {
+		err = durable.SyncDirectory(r.disk.filesystem, r.disk.directory)
+	}
+	if err != nil {
+		return nil, 0, errors.Join(err, file.Close())
+	}
+	return file, sizeBytes, nil
+}
+
+func writeAndSync(file vfs.File, content []byte, offset int64) error {
+	if _, err := file.WriteAt(content, offset); err != nil {
+		return err
+	}
+	return file.SyncData()
+}
+
+// appendChunks leaves the end offset unchanged if it fails, so the next batch overwrites this one.
+func (r *replica) appendChunks(requests []*appendRequest) error {
+	file, sizeBytes, err := r.openForWriting(chunksSuffix)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	endOffset, _ := r.state.GetProgress()
+	r.markTruncated(sizeBytes, endOffset)
+	if r.disk.alignmentBytes >= directio.BlockBytes {
+		directio.Enable(file)
+	}
+	pooled := batchBuffers.Get().(*[]byte)
+	defer batchBuffers.Put(pooled)
+	batch, start, class := *pooled, alignUp(endOffset, r.disk.alignmentBytes), iosched.Repair
+	entries := make([]protocol.Entry, len(requests))
+	for index, request := range requests {
+		offset := start + int64(len(batch))
+		location := protocol.Range{Start: offset, End: offset + r.disk.getRecordSize(request.data)}
+		batch, class = batch[:location.End-start], min(class, request.class)
+		encodeRecord(batch[offset-start:], r.volume, offset, request.header, request.data)
+		entries[index] = protocol.NewEntry(request.header.ChunkID, blobapi.ChunkIntact, location)
+	}
+	if err := r.disk.scheduler.Run(r.disk.ctx, class, len(batch), func() error { return writeAndSync(file, batch, start) }); err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		r.state.AddChunk(entry)
+	}
+	r.disk.availableBytes.Add(-int64(len(batch)))
+	r.disk.metrics.writtenBytes.Add(float64(len(batch)))
+	r.disk.metrics.syncs.Inc()
+	return nil
+}
+
+func (r *replica) appendDeletions(requests []*appendRequest) error {
+	var uploads []blobapi.UploadID
+	var records []byte
+	for _, request := range requests {
+		uploads = append(uploads, request.uploads...)
+	}
+	for _, upload := range uploads {
+		records = wire.AppendUint32(append(records, upload[:]...), computeChecksum(upload[:]))
+	}
+	err := r.writeDeletions(records)
+	if isDiskFull(err) {
+		// The deletion is decided, so its chunks may be freed first to make room for its record.
+		if err = r.discardUploads(uploads); err == nil {
+			err = r.writeDeletions(records)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	r.writer.deletionsOffset += int64(len(records))
+	for _, upload := range uploads {
+		r.state.AddDeletion(upload)
+	}
+	r.disk.metrics.deletedUploads.Add(float64(len(uploads)))
+	sendSignal(r.disk.reclaimRequests)
+	return nil
+}
+
+func (r *replica) writeDeletions(records []byte) error {
+	file, _, err := r.openForWriting(deletionsSuffix)
+	if err != nil {
+		return err
+	}
+	return errors.Join(writeAndSync(file, records, r.writer.deletionsOffset), file.Close())
+}

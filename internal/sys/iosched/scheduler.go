@@ -1,0 +1,163 @@
+// Package iosched shares a device between foreground and background I/O. It bounds
+// the bytes in flight, which bounds the time that a log sync waits behind them, and
+// divides the device among classes so that none starves.
+package iosched
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/sys/wait"
+)
+
+// Class is a kind of I/O.
+type Class int
+
+// The classes, most urgent first.
+const (
+	// Foreground is bulk I/O that a client waits for.
+	Foreground Class = iota
+	Repair
+	Reclaim
+	Scrub
+
+	classCount = iota
+)
+
+const (
+	// maxPendingBytes keeps a device busy, and delays a log sync by about 3 ms at 1.5 GB/s.
+	maxPendingBytes = 4 << 20
+	// minOperationBytes is what an operation costs a device however small it is.
+	minOperationBytes = 64 << 10
+	// foregroundMemory is how long background classes yield after foreground I/O.
+	foregroundMemory = 200 * time.Millisecond
+	// maxPause keeps one stalled operation from stopping its class for long.
+	maxPause = time.Second
+)
+
+var policies = [classCount]struct {
+	// weight is the class's share of a saturated device.
+	weight int64
+	// While there is foreground I/O, the class pauses for pauseFactor times the duration of
+	// each of its operations. That duration is the scheduler's measure of the device's load.
+	pauseFactor int
+}{Foreground: {8, 0}, Repair: {4, 1}, Reclaim: {4, 1}, Scrub: {1, 9}}
+
+// Scheduler orders the I/O of one device. The zero value is ready for use.
+type Scheduler struct {
+	foregroundAt atomic.Pointer[time.Time]
+
+	mutex        sync.Mutex
+	pendingBytes int64
+	// virtualTime is the start tag of the operation that was admitted last.
+	virtualTime int64
+	classes     [classCount]classState
+}
+
+type classState struct {
+	waiters []*waiter
+	// virtualTime advances by each admitted operation's bytes divided by the weight.
+	virtualTime int64
+	resumeAt    time.Time
+}
+
+type waiter struct {
+	sizeBytes int64
+	admitted  chan struct{}
+}
+
+var schedulers sync.Map // device number to *Scheduler
+
+// GetScheduler returns the process's scheduler of the device with the given number.
+func GetScheduler(device uint64) *Scheduler {
+	scheduler, _ := schedulers.LoadOrStore(device, new(Scheduler))
+	return scheduler.(*Scheduler)
+}
+
+// RecordForeground tells the scheduler of foreground I/O that is never queued, such
+// as a read or a log sync.
+func (s *Scheduler) RecordForeground() {
+	if last := s.foregroundAt.Load(); last == nil || time.Since(*last) > foregroundMemory/4 {
+		s.foregroundAt.Store(new(time.Now()))
+	}
+}
+
+// Run calls operation, which transfers about sizeBytes, once it is the turn of class.
+// If ctx ends first, it returns ctx.Err() without calling it.
+func (s *Scheduler) Run(ctx context.Context, class Class, sizeBytes int, operation func() error) error {
+	if class == Foreground {
+		s.RecordForeground()
+	}
+	request := &waiter{sizeBytes: min(max(int64(sizeBytes), minOperationBytes), maxPendingBytes), admitted: make(chan struct{})}
+	if err := s.waitForAdmission(ctx, class, request); err != nil {
+		return err
+	}
+	defer s.finishOperation(class, request, time.Now())
+	return operation()
+}
+
+func (s *Scheduler) waitForAdmission(ctx context.Context, class Class, request *waiter) error {
+	state := &s.classes[class]
+	s.mutex.Lock()
+	for pause := time.Until(state.resumeAt); pause > 0; pause = time.Until(state.resumeAt) {
+		s.mutex.Unlock()
+		if err := wait.Sleep(ctx, pause); err != nil {
+			return err
+		}
+		s.mutex.Lock()
+	}
+	// A class earns no credit while it is idle.
+	state.virtualTime, state.waiters = max(state.virtualTime, s.virtualTime), append(state.waiters, request)
+	s.admitWaiters()
+	s.mutex.Unlock()
+	select {
+	case <-request.admitted:
+		return nil
+	case <-ctx.Done():
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if index := slices.Index(state.waiters, request); index >= 0 {
+		state.waiters = slices.Delete(state.waiters, index, index+1)
+	} else {
+		s.pendingBytes -= request.sizeBytes
+	}
+	s.admitWaiters()
+	return ctx.Err()
+}
+
+func (s *Scheduler) finishOperation(class Class, request *waiter, startedAt time.Time) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now := time.Now()
+	if last := s.foregroundAt.Load(); last != nil && now.Sub(*last) < foregroundMemory {
+		s.classes[class].resumeAt = now.Add(min(time.Duration(policies[class].pauseFactor)*now.Sub(startedAt), maxPause))
+	}
+	s.pendingBytes -= request.sizeBytes
+	s.admitWaiters()
+}
+
+// admitWaiters serves the class with the least virtual time for as long as the device has room.
+func (s *Scheduler) admitWaiters() {
+	for {
+		var next *classState
+		var weight int64
+		for class := range s.classes {
+			if state := &s.classes[class]; len(state.waiters) > 0 && (next == nil || state.virtualTime < next.virtualTime) {
+				next, weight = state, policies[class].weight
+			}
+		}
+		// The last operation may exceed the limit, or a large one would wait for an idle device.
+		if next == nil || s.pendingBytes >= maxPendingBytes {
+			return
+		}
+		request := next.waiters[0]
+		next.waiters, s.virtualTime = slices.Delete(next.waiters, 0, 1), next.virtualTime
+		next.virtualTime += request.sizeBytes / weight
+		s.pendingBytes += request.sizeBytes
+		close(request.admitted)
+	}
+}
