@@ -23,6 +23,7 @@ func (b *backend) listAdminRoutes() []s3api.AdminRoute {
 		b.listReceiptLogRoutes(),
 		b.listClusterRoutes(),
 		b.listDrillRoutes(),
+		b.listDamageRoutes(),
 		[]s3api.AdminRoute{
 			newAdminRoute(http.MethodGet, "trust", wire.AllPermissions, b.handleGetTrust),
 			newAdminRoute(http.MethodPost, "nodes/confirm", wire.PermissionAdmin, b.handleConfirmNode),

@@ -68,7 +68,7 @@ func (b *backend) GetObject(ctx context.Context, ref s3api.ObjectRef, arena *wip
 
 func (b *backend) DeleteObject(ctx context.Context, ref s3api.ObjectRef, condition s3api.Condition) (s3api.WriteResult, error) {
 	return b.modifyObject(ctx, ref, func(r *userRequest, object envelope.ObjectID) (record, error) {
-		if ref.VersionID != "" {
+		if r.transaction.commit.IsDeletion = true; ref.VersionID != "" {
 			return r.planVersionDeletion(object, ref.VersionID, condition)
 		}
 		marker := record{key: envelope.RecordKey{Object: object}}

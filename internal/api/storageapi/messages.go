@@ -44,9 +44,8 @@ const (
 	MethodFindUnknownUploads
 	// MethodWriteDeletions is MethodWrite for commits that a full disk must not refuse.
 	MethodWriteDeletions
-	// MethodListDamaged takes the GetRequest to start after, and returns a GetRequest
-	// for each record of which the last scrub found no intact copy.
-	MethodListDamaged
+	// MethodFindDamaged takes a Scan, verifies that page of records, and returns a DamageReport.
+	MethodFindDamaged
 )
 
 // Status is the outcome of one command or lookup. It is stored with sessions, so

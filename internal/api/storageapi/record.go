@@ -146,6 +146,9 @@ type Commit struct {
 	Mutations []Mutation
 	// Uploads are the finished uploads whose blobs Mutations refer to.
 	Uploads []Upload
+	// IsDeletion marks a deletion that has to put records, such as a delete marker, so
+	// that it may use a full disk's reserve. It is not encoded.
+	IsDeletion bool
 }
 
 // ConfigChangedError refuses a Commit whose ConfigRevision is out of date. It

@@ -2,6 +2,7 @@ package storageapi
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
@@ -58,4 +59,16 @@ func (m *Mutation) validate() error {
 // NewLimitError reports that the parameter name has a value beyond limit.
 func NewLimitError(name string, value, limit int) error {
 	return fmt.Errorf("%s %d exceeds limit %d: %w", name, value, limit, wire.ErrInvalid)
+}
+
+// HasPut reports whether the commit stores a payload.
+func (c *Commit) HasPut() bool {
+	return slices.ContainsFunc(c.Mutations, func(mutation Mutation) bool {
+		return mutation.Operation == OperationPut || mutation.Operation == OperationPutRetained
+	})
+}
+
+// FreesSpace reports whether the command is one that a full disk should not refuse.
+func (c *Command) FreesSpace() bool {
+	return c.IsDeletion || c.Kind == CommandAbortUpload || (len(c.Mutations) > 0 && !c.HasPut())
 }

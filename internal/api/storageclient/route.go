@@ -23,6 +23,7 @@ type route struct {
 	client    *Client
 	partition wire.PartitionID
 	writes    pipeline[writeReply]
+	deletions pipeline[writeReply]
 	reads     pipeline[[]storageapi.GetReply]
 
 	mutex  sync.Mutex
@@ -45,6 +46,7 @@ type leaderReply struct {
 func newRoute(client *Client, partition wire.PartitionID) *route {
 	r := &route{client: client, partition: partition}
 	r.writes.limits, r.writes.send = writeLimits, r.sendWrites
+	r.deletions.limits, r.deletions.send = deletionLimits, r.sendDeletions
 	r.reads.limits, r.reads.send, r.reads.pacer = readLimits, r.sendReads, &client.readPacer
 	return r
 }
@@ -84,7 +86,7 @@ func (r *route) callLeader(ctx context.Context, lane transport.Lane, method wire
 			return leaderReply{}, fmt.Errorf("partition %d is %w after %d attempts: %s", r.partition, wire.ErrUnavailable, attempt+1, err.Error())
 		}
 		if current := r.getSeenPosition(); current.Incarnation != seen.Incarnation {
-			if method == storageapi.MethodWrite && seen.Index > 0 {
+			if (method == storageapi.MethodWrite || method == storageapi.MethodWriteDeletions) && seen.Index > 0 {
 				// The batch's session, revisions and handles belong to the old group.
 				return leaderReply{}, fmt.Errorf("partition %d was re-created during the write: %w", r.partition, wire.ErrUnavailable)
 			}

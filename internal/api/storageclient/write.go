@@ -2,6 +2,7 @@ package storageclient
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 
@@ -11,6 +12,9 @@ import (
 )
 
 var writeLimits = pipelineLimits{headerBytes: storageapi.BatchHeaderBytes, maxBatchRequests: storageapi.MaxBatchCommands, maxBatchesInFlight: 4}
+
+// A batch is refused as a whole, so a deletion that was refused is sent again by itself.
+var deletionLimits = pipelineLimits{headerBytes: storageapi.BatchHeaderBytes, maxBatchRequests: 1, maxBatchesInFlight: 16}
 
 // writeReply is the outcome of a batch.
 type writeReply struct {
@@ -60,6 +64,10 @@ func (p pendingCommand) enqueueAtSuccessor(ctx context.Context, command *storage
 func (c *Client) applyCommand(ctx context.Context, command *storageapi.Command, sizeBytes int) (storageapi.Revision, storageapi.Status, error) {
 	for pending := c.getUserRoute(command.User).enqueueCommand(command, sizeBytes); ; {
 		revision, status, err := pending.wait(ctx)
+		if errors.Is(err, wire.ErrOverloaded) && command.FreesSpace() && c.placement.GetClusterVersion() >= wire.ClusterVersion2 {
+			pending.writes, pending.index, pending.err = pending.route.deletions.enqueue(sizeBytes, command.Append)
+			revision, status, err = pending.wait(ctx)
+		}
 		if status != storageapi.StatusWrongRange {
 			return revision, status, err
 		}
@@ -177,11 +185,19 @@ func (c *Client) runForUsers(ctx context.Context, command storageapi.Command, us
 }
 
 func (r *route) sendWrites(ctx context.Context, sender *session, payload []byte, commandCount int) (writeReply, error) {
+	return r.sendBatch(ctx, storageapi.MethodWrite, sender, payload, commandCount)
+}
+
+func (r *route) sendDeletions(ctx context.Context, sender *session, payload []byte, commandCount int) (writeReply, error) {
+	return r.sendBatch(ctx, storageapi.MethodWriteDeletions, sender, payload, commandCount)
+}
+
+func (r *route) sendBatch(ctx context.Context, method wire.Method, sender *session, payload []byte, commandCount int) (writeReply, error) {
 	for {
 		sender.sequence++
 		header := storageapi.BatchHeader{Partition: r.partition, Session: sender.id, Sequence: sender.sequence, SeenIndex: r.getSeenPosition().Index}
 		header.Append(payload[:0])
-		reply, err := r.callLeader(ctx, transport.LaneDefault, storageapi.MethodWrite, payload)
+		reply, err := r.callLeader(ctx, transport.LaneDefault, method, payload)
 		switch {
 		case err != nil:
 			return writeReply{}, err

@@ -36,7 +36,7 @@ func (r *replica) servePutChunk(decoder *wire.Decoder, reply []byte) ([]byte, er
 	if err != nil {
 		return nil, err
 	}
-	if err := r.server.checkFreeDisk(); err != nil {
+	if err := r.server.checkFreeDisk(r.server.config.ReservedDiskBytes); err != nil {
 		return nil, err
 	}
 	r.idle.recordActivity(request.Blob.Handle)
@@ -76,7 +76,7 @@ func (r *replica) fetchChunk(id storageapi.ChunkID) (chunk []byte, err error) {
 }
 
 func (r *replica) storeFetchedChunk(id storageapi.ChunkID, chunk []byte) error {
-	if err := r.server.checkFreeDisk(); err != nil {
+	if err := r.server.checkFreeDisk(r.server.config.ReservedDiskBytes); err != nil {
 		return err
 	}
 	r.server.metrics.repairs.WithLabelValues("chunk").Inc()

@@ -29,7 +29,7 @@ type callLimit struct {
 // callLimits keep each class of calls from starving the others. Peers have their
 // own class, because calls of the other classes wait for them.
 type callLimits struct {
-	gets, scans, chunkReads, chunkWrites, replications, peerReads *callLimit
+	gets, scans, verifications, chunkReads, chunkWrites, replications, peerReads *callLimit
 }
 
 func newCallLimits() callLimits {
@@ -37,12 +37,13 @@ func newCallLimits() callLimits {
 		return &callLimit{name: name, running: make(chan struct{}, maxRunning), maxAdmitted: maxAdmitted}
 	}
 	return callLimits{
-		gets:         newLimit("get", 128, 8192),
-		scans:        newLimit("scan", 16, 2048),
-		chunkReads:   newLimit("chunk_read", 32, 2048),
-		chunkWrites:  newLimit("chunk_write", 32, 384),
-		replications: newLimit("blob_replication", 8, 1024),
-		peerReads:    newLimit("peer_read", 8, 1024),
+		gets:          newLimit("get", 128, 8192),
+		scans:         newLimit("scan", 16, 2048),
+		verifications: newLimit("verification", 8, 64),
+		chunkReads:    newLimit("chunk_read", 32, 2048),
+		chunkWrites:   newLimit("chunk_write", 32, 384),
+		replications:  newLimit("blob_replication", 8, 1024),
+		peerReads:     newLimit("peer_read", 8, 1024),
 	}
 }
 
@@ -63,6 +64,7 @@ func (s *Server) listHandlers() map[wire.Method]handler {
 		storageapi.MethodScan:               {clients, s.limits.scans, true, (*replica).serveScan},
 		storageapi.MethodRetainUploads:      {clients, s.limits.gets, true, (*replica).serveRetainUploads},
 		storageapi.MethodFindUnknownUploads: {wire.RoleKey, s.limits.scans, true, (*replica).serveFindUnknownUploads},
+		storageapi.MethodFindDamaged:        {clients, s.limits.verifications, true, (*replica).serveFindDamaged},
 		storageapi.MethodListFences:         {wire.RoleKey, s.limits.scans, true, (*replica).serveListFences},
 		storageapi.MethodGetChunk:           {clients, s.limits.chunkReads, true, (*replica).serveGetChunk},
 		storageapi.MethodPutChunk:           {clients, s.limits.chunkWrites, false, (*replica).servePutChunk},
@@ -74,6 +76,7 @@ func (s *Server) listHandlers() map[wire.Method]handler {
 
 func (s *Server) registerHandlers() {
 	s.config.Endpoint.HandleInline(storageapi.MethodWrite, wire.AllRoles, s.handleWrite)
+	s.config.Endpoint.HandleInline(storageapi.MethodWriteDeletions, wire.AllRoles, s.handleDeletions)
 	for method, handler := range s.listHandlers() {
 		s.config.Endpoint.HandleInline(method, handler.roles, func(request transport.Request) { s.admitCall(&handler, request) })
 	}
@@ -81,6 +84,7 @@ func (s *Server) registerHandlers() {
 
 func (s *Server) removeHandlers() {
 	s.config.Endpoint.RemoveHandler(storageapi.MethodWrite)
+	s.config.Endpoint.RemoveHandler(storageapi.MethodWriteDeletions)
 	for method := range s.listHandlers() {
 		s.config.Endpoint.RemoveHandler(method)
 	}

@@ -1,17 +1,13 @@
 package partition
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"math/rand/v2"
 	"time"
 
-	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/storage/engine"
 )
-
-// minScrubReadBytes is what the pacer charges for a small random read.
-const minScrubReadBytes = 8 << 10
 
 // RequestScrub starts a scrub soon. Damage is rarely confined to one value.
 func (s *Server) RequestScrub() {
@@ -25,24 +21,27 @@ func (s *Server) runScrubs() {
 	for {
 		select {
 		case <-time.After(rand.N(2 * s.config.ScrubInterval)):
+			s.scrubReplicas(false)
 		case <-s.scrubRequests:
+			s.scrubReplicas(true)
 		case <-s.ctx.Done():
 			return
 		}
-		s.scrubReplicas()
 	}
 }
 
-// scrubReplicas verifies every index block, value and chunk, and repairs from
-// peers. It returns the number of records that it could not repair.
-func (s *Server) scrubReplicas() (damagedCount int) {
+// scrubReplicas verifies every index block, value and chunk file, and repairs from
+// peers. Volumes scrub their own chunks, so it only looks those up, and without
+// hasSuspicion only where it leads. It returns the number of records beyond repair.
+func (s *Server) scrubReplicas(hasSuspicion bool) (damagedCount int) {
 	pacer := &engine.Pacer{BytesPerSecond: s.config.ScrubBytesPerSecond}
 	for _, r := range s.listRunningReplicas() {
-		scrub := scrubber{replica: r, pacer: pacer}
-		r.logFailure("scrub", scrub.verifyPartition(r.ctx))
-		if damagedCount += scrub.damagedCount; scrub.damagedCount > 0 {
-			s.config.Logger.Error("records are damaged and no reachable peer has a copy",
-				"partition", r.partition.ID(), "record_count", scrub.damagedCount)
+		scrub := verifier{replica: r, pacer: pacer, looksUpChunks: hasSuspicion || r.isLeader.Load()}
+		partitionCount, err := scrub.verifyPartition(r.ctx)
+		r.logFailure("scrub", err)
+		if damagedCount += partitionCount; partitionCount > 0 {
+			s.config.Logger.Error("records are damaged and no reachable peer has a copy; `shredstore damage list` names them",
+				"partition", r.partition.ID(), "record_count", partitionCount)
 		}
 	}
 	s.metrics.damagedRecords.Set(float64(damagedCount))
@@ -50,46 +49,26 @@ func (s *Server) scrubReplicas() (damagedCount int) {
 	return damagedCount
 }
 
-type scrubber struct {
-	replica      *replica
-	pacer        *engine.Pacer
-	buffer       []byte
-	damagedCount int
-}
-
-func (s *scrubber) verifyPartition(ctx context.Context) error {
-	r := s.replica
-	view, err := r.partition.OpenCurrentView()
+// verifyPartition carries on past the records that it cannot check, and returns the first such error.
+func (v *verifier) verifyPartition(ctx context.Context) (damagedCount int, firstErr error) {
+	const pageRecords = 1024
+	view, err := v.replica.partition.OpenCurrentView()
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer view.Close()
-	defer r.storeRepairs()
-	return view.VisitRecords(func(item *engine.Item) error {
-		if err := s.verifyRecord(ctx, item); err == nil || ctx.Err() != nil {
-			return ctx.Err()
-		}
-		// Peers no longer have a record that has been replaced since the view opened.
-		if current, _, _ := r.partition.GetEntry(item.Kind, item.User, item.Key); current.Revision == item.Revision {
-			s.damagedCount++
-		}
-		return nil
-	})
-}
-
-func (s *scrubber) verifyRecord(ctx context.Context, item *engine.Item) error {
-	_, damage := s.replica.readRecord(item, true, &s.buffer)
-	for id := range storageapi.EnumerateChunks(item.User, item.Blobs...) {
-		if !id.Blob.IsInChunkFiles() {
-			continue
-		}
-		var err error
-		if s.buffer, err = s.replica.appendChunkFile(s.buffer[:0], id.SelectAll()); err != nil {
-			damage = err
-		}
-		if err := s.pacer.Wait(ctx, len(s.buffer)); err != nil {
-			return err
-		}
+	defer v.replica.storeRepairs()
+	var page []engine.Item
+	verifyPage := func() {
+		damaged, err := v.findDamaged(ctx, page)
+		page, damagedCount, firstErr = page[:0], damagedCount+len(damaged), cmp.Or(firstErr, err)
 	}
-	return errors.Join(damage, s.pacer.Wait(ctx, max(item.Pointer.GetLength(true), minScrubReadBytes)))
+	err = view.VisitRecords(func(item *engine.Item) error {
+		if page = append(page, item.Clone()); len(page) == pageRecords {
+			verifyPage()
+		}
+		return ctx.Err()
+	})
+	verifyPage()
+	return damagedCount, cmp.Or(err, firstErr)
 }

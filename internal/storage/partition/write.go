@@ -26,13 +26,10 @@ func summarizeBatch(payload []byte) (batchSummary, error) {
 	defer batchDecoderPool.Put(decoder)
 	decoder.Reset(payload)
 	summary := batchSummary{BatchHeader: decoder.Header, permittedRoles: wire.AllRoles, hasOnlyPins: true}
-	isPut := func(mutation storageapi.Mutation) bool {
-		return mutation.Operation == storageapi.OperationPut || mutation.Operation == storageapi.OperationPutRetained
-	}
 	for decoder.Next() {
 		summary.permittedRoles &= decoder.Command.GetPermittedRoles()
 		summary.hasOnlyPins = summary.hasOnlyPins && decoder.Command.Kind.IsPin()
-		summary.hasPut = summary.hasPut || slices.ContainsFunc(decoder.Command.Mutations, isPut)
+		summary.hasPut = summary.hasPut || decoder.Command.HasPut()
 	}
 	return summary, decoder.Err()
 }
@@ -40,7 +37,18 @@ func summarizeBatch(payload []byte) (batchSummary, error) {
 // handleWrite proposes a client's batch as it arrived, on the connection's
 // goroutine. The group's worker sends the reply.
 func (s *Server) handleWrite(request transport.Request) {
-	r, err := s.admitWrite(request)
+	s.proposeBatch(request, s.config.ReservedDiskBytes)
+}
+
+// handleDeletions lets delete markers take most of the reserve. The rest is for
+// fences, reclamation and the deletions that store nothing.
+func (s *Server) handleDeletions(request transport.Request) {
+	const remainingReserveDivisor = 2
+	s.proposeBatch(request, s.config.ReservedDiskBytes/remainingReserveDivisor)
+}
+
+func (s *Server) proposeBatch(request transport.Request, reservedBytes int64) {
+	r, err := s.admitWrite(request, reservedBytes)
 	if err != nil {
 		request.Reply(nil, err)
 		return
@@ -51,7 +59,7 @@ func (s *Server) handleWrite(request transport.Request) {
 	}})
 }
 
-func (s *Server) admitWrite(request transport.Request) (*replica, error) {
+func (s *Server) admitWrite(request transport.Request, reservedBytes int64) (*replica, error) {
 	batch, err := summarizeBatch(request.Payload)
 	if err != nil {
 		return nil, err
@@ -77,7 +85,7 @@ func (s *Server) admitWrite(request transport.Request) (*replica, error) {
 			batch.Partition, appliedIndex, batch.SeenIndex, wire.ErrNotLeader)
 	}
 	if batch.hasPut {
-		return r, s.checkFreeDisk()
+		return r, s.checkFreeDisk(reservedBytes)
 	}
 	return r, nil
 }
@@ -91,10 +99,10 @@ func (r *replica) refuseRemoteImport() error {
 	return fmt.Errorf("a storage node may write only to partitions that it leads: %w", wire.ErrDenied)
 }
 
-func (s *Server) checkFreeDisk() error {
-	if freeBytes := s.freeDiskBytes.Load(); freeBytes < s.config.ReservedDiskBytes {
+func (s *Server) checkFreeDisk(reservedBytes int64) error {
+	if freeBytes := s.freeDiskBytes.Load(); freeBytes < reservedBytes {
 		s.metrics.refusedCalls.WithLabelValues("disk_full").Inc()
-		return fmt.Errorf("%d bytes of free disk space are below the reserve of %d: %w", freeBytes, s.config.ReservedDiskBytes, wire.ErrOverloaded)
+		return fmt.Errorf("%d bytes of free disk space are below the reserve of %d: %w", freeBytes, reservedBytes, wire.ErrOverloaded)
 	}
 	return nil
 }

@@ -1,0 +1,84 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"github.com/harbornote/shredstore/client"
+)
+
+func init() {
+	registerCommand(func() *cobra.Command {
+		return newCommandGroup("damage", "Find objects that are damaged on every replica", newDamageListCommand())
+	})
+}
+
+func newDamageListCommand() *cobra.Command {
+	var idFile idFileFlags
+	command := &cobra.Command{
+		Use:   "list [ID... | --file FILE]",
+		Short: "List the objects that cannot be read",
+		Long: "Read every record of the given users, or of all users, and look up every chunk. Damage that a replica\n" +
+			"can repair is repaired and not listed. The command fails if an object is damaged or a user could not be checked.",
+		Example: "  shredstore damage list\n  shredstore damage list halina --json",
+	}
+	idFile.register(command)
+	return clusterReport[client.DamageReport]{
+		fetch: func(cluster *client.Client, arguments []string) (_ client.DamageReport, err error) {
+			var userIDs []string
+			if len(arguments) > 0 || command.Flags().Changed("file") {
+				if userIDs, err = idFile.readWithArguments(command, arguments); err != nil {
+					return client.DamageReport{}, err
+				}
+			}
+			return checkForDamage(command, cluster, userIDs)
+		},
+		printText: printDamageReport,
+		checkResult: func(report client.DamageReport) error {
+			if len(report.Damaged)+len(report.Unchecked) == 0 {
+				return nil
+			}
+			return fmt.Errorf("%d objects are damaged, and %d users could not be checked", len(report.Damaged), len(report.Unchecked))
+		},
+	}.attachTo(command)
+}
+
+// checkForDamage checks all users if userIDs is empty.
+func checkForDamage(command *cobra.Command, cluster *client.Client, userIDs []string) (client.DamageReport, error) {
+	progress := newProgressLine(command)
+	defer progress.clear()
+	report := client.DamageReport{Damaged: []client.DamagedObject{}, Unchecked: []client.UncheckedUser{}}
+	for cursor := ""; ; {
+		batch := userIDs[:min(len(userIDs), client.MaxDamageCheckUsers)]
+		step, err := cluster.CheckForDamage(command.Context(), client.DamageCheckRequest{Users: batch, Cursor: cursor})
+		if err != nil {
+			return report, fmt.Errorf("stopped after %d users, with %d damaged objects: %w", report.CheckedUserCount, len(report.Damaged), err)
+		}
+		report.Add(step)
+		progress.update("Checked %d users, found %d damaged objects", report.CheckedUserCount, len(report.Damaged))
+		if userIDs, cursor = userIDs[len(batch):], step.Cursor; len(userIDs) == 0 && cursor == "" {
+			return report, nil
+		}
+	}
+}
+
+func printDamageReport(output io.Writer, report client.DamageReport) {
+	if len(report.Damaged) > 0 {
+		fmt.Fprintln(output, "USER\tKEY\tVERSION\tHELD COPY\tOBJECT ID")
+	}
+	for _, object := range report.Damaged {
+		key := "unknown"
+		if object.Key != "" {
+			key = strconv.Quote(object.Key)
+		}
+		fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%s\n", object.User, key, cmp.Or(object.VersionID, "-"), formatYesNo(object.IsHeld), object.ObjectID)
+	}
+	for _, user := range report.Unchecked {
+		fmt.Fprintf(output, "%s could not be checked: %s\n", user.User, user.Error)
+	}
+	fmt.Fprintf(output, "Checked %d users: %d damaged objects\n", report.CheckedUserCount, len(report.Damaged))
+}

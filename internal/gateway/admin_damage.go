@@ -1,0 +1,105 @@
+package gateway
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"net/http"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/crypto/envelope"
+	"github.com/harbornote/shredstore/internal/gateway/s3api"
+)
+
+// maxConcurrentDamageChecks bounds the users that one request checks at a time.
+const maxConcurrentDamageChecks = 32
+
+func (b *backend) listDamageRoutes() []s3api.AdminRoute {
+	return []s3api.AdminRoute{{Method: http.MethodPost, Path: "damage-checks", Permission: wire.PermissionAdmin, Handle: b.handleDamageCheck}}
+}
+
+func (b *backend) handleDamageCheck(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
+	var step client.DamageCheckRequest
+	if err := request.DecodeJSON(&step); err != nil {
+		return 0, nil, err
+	}
+	if len(step.Users) > client.MaxDamageCheckUsers {
+		return 0, nil, storageapi.NewLimitError("user count", len(step.Users), client.MaxDamageCheckUsers)
+	}
+	report := client.DamageReport{Damaged: []client.DamagedObject{}, Unchecked: []client.UncheckedUser{}}
+	storageIDs := make([]wire.StorageID, len(step.Users))
+	if len(step.Users) == 0 {
+		listContext, cancel := context.WithTimeout(ctx, adminTimeout)
+		defer cancel()
+		page, err := b.keyService.ListUsers(listContext, step.Cursor, client.MaxDamageCheckUsers)
+		if err != nil {
+			return 0, nil, err
+		}
+		report.Cursor = page.NextCursor
+		for _, user := range page.Users {
+			step.Users, storageIDs = append(step.Users, user.ID), append(storageIDs, user.StorageID)
+		}
+	}
+	results := make([]client.DamageReport, len(step.Users))
+	var checks errgroup.Group
+	checks.SetLimit(maxConcurrentDamageChecks)
+	for index, userID := range step.Users {
+		checks.Go(func() error {
+			// An erased user has no objects.
+			if damaged, err := b.findDamagedObjects(ctx, userID, storageIDs[index]); err == nil || errors.Is(err, wire.ErrErased) {
+				results[index] = client.DamageReport{CheckedUserCount: 1, Damaged: damaged}
+			} else {
+				results[index].Unchecked = []client.UncheckedUser{{User: userID, Error: err.Error()}}
+			}
+			return ctx.Err()
+		})
+	}
+	err := checks.Wait()
+	for _, result := range results {
+		report.Add(result)
+	}
+	return http.StatusOK, report, err
+}
+
+// findDamagedObjects needs the user's key only to name what it finds, or if storageID is zero.
+func (b *backend) findDamagedObjects(ctx context.Context, userID string, storageID wire.StorageID) (objects []client.DamagedObject, err error) {
+	if storageID == (wire.StorageID{}) {
+		storageID, err = serveUser(ctx, b, userID, func(r *userRequest) (wire.StorageID, error) { return r.session.StorageID(), nil })
+	}
+	for _, isRetained := range []bool{false, true} {
+		var records []storageapi.Record
+		if err == nil {
+			records, err = b.storage.FindDamaged(ctx, storageID, isRetained)
+		}
+		if err == nil && len(records) > 0 {
+			err = b.runForUser(ctx, userID, func(r *userRequest) error {
+				for _, stored := range records {
+					objects = append(objects, r.describeDamage(userID, stored, isRetained))
+				}
+				return nil
+			})
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return objects, nil
+}
+
+func (r *userRequest) describeDamage(userID string, stored storageapi.Record, isRetained bool) client.DamagedObject {
+	if isRetained {
+		stored.Key = storageapi.GetOriginalKey(stored.Key)
+	}
+	object := client.DamagedObject{User: userID, ObjectID: hex.EncodeToString(stored.Key[:storageapi.ObjectIDBytes]), IsHeld: isRetained}
+	if summary, err := r.openSummary(&stored); err == nil {
+		if object.Key = strings.Clone(summary.Name); summary.VersionID != (envelope.ID{}) {
+			object.VersionID = formatID(summary.VersionID)
+		}
+	}
+	return object
+}

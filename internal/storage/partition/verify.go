@@ -1,0 +1,132 @@
+package partition
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harbornote/shredstore/internal/api/blobapi"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/storage/engine"
+)
+
+const (
+	// minScrubReadBytes is what the pacer charges for a small random read.
+	minScrubReadBytes    = 8 << 10
+	maxConcurrentLookups = 16
+)
+
+// verifier finds the records that are damaged beyond repair, and repairs the others.
+type verifier struct {
+	replica       *replica
+	pacer         *engine.Pacer
+	looksUpChunks bool
+	buffer        []byte
+}
+
+// findDamaged returns those of items that it has proved damaged, and why it could not check some other.
+func (v *verifier) findDamaged(ctx context.Context, items []engine.Item) (damaged []engine.Item, firstErr error) {
+	var isIncomplete map[blobapi.UploadID]bool
+	if v.looksUpChunks {
+		isIncomplete, firstErr = v.findIncompleteUploads(ctx, items)
+	}
+	for _, item := range items {
+		err := v.readLocalCopies(ctx, &item)
+		if slices.ContainsFunc(item.Blobs, func(blob storageapi.BlobRef) bool { return isIncomplete[blob.Upload] }) {
+			err = wire.ErrNotFound
+		}
+		if ctx.Err() != nil {
+			return damaged, ctx.Err()
+		}
+		if err == nil {
+			continue
+		}
+		// Peers and volumes no longer have a record that has been replaced meanwhile.
+		if current, _, _ := v.replica.partition.GetEntry(item.Kind, item.User, item.Key); current.Revision != item.Revision {
+			continue
+		}
+		if errors.Is(err, wire.ErrCorrupt) || errors.Is(err, wire.ErrNotFound) {
+			damaged = append(damaged, item)
+		} else {
+			firstErr = cmp.Or(firstErr, err)
+		}
+	}
+	return damaged, firstErr
+}
+
+// readLocalCopies reads the payload and the chunk files of item.
+func (v *verifier) readLocalCopies(ctx context.Context, item *engine.Item) error {
+	_, damage := v.replica.readRecord(item, true, &v.buffer)
+	for _, blob := range item.Blobs {
+		for index := uint32(0); blob.IsInChunkFiles() && index < blob.ChunkCount && ctx.Err() == nil; index++ {
+			var err error
+			v.buffer, err = v.replica.appendChunkFile(v.buffer[:0], storageapi.ChunkID{User: item.User, Blob: blob, Index: index}.SelectAll())
+			damage = cmp.Or(damage, err, v.pacer.Wait(ctx, len(v.buffer)))
+		}
+	}
+	return cmp.Or(damage, v.pacer.Wait(ctx, max(item.Pointer.GetLength(true), minScrubReadBytes)))
+}
+
+// findIncompleteUploads returns the uploads of items that have a chunk which no
+// replica of its volume holds intact.
+func (v *verifier) findIncompleteUploads(ctx context.Context, items []engine.Item) (map[blobapi.UploadID]bool, error) {
+	chunksByVolume := map[blobapi.VolumeID][]blobapi.ChunkID{}
+	for _, item := range items {
+		for _, blob := range item.Blobs {
+			next := blobapi.ChunkID{Upload: blob.Upload}
+			for _, extent := range blob.Extents {
+				for range extent.ChunkCount {
+					chunksByVolume[extent.Volume] = append(chunksByVolume[extent.Volume], next)
+					next.Index++
+				}
+			}
+		}
+	}
+	isIncomplete := map[blobapi.UploadID]bool{}
+	var mutex sync.Mutex
+	var lookups errgroup.Group
+	lookups.SetLimit(maxConcurrentLookups)
+	for volume, chunks := range chunksByVolume {
+		lookups.Go(func() error {
+			missing, err := v.replica.server.config.Client.GetVolumes().FindMissingChunks(ctx, volume, chunks)
+			mutex.Lock()
+			defer mutex.Unlock()
+			for _, chunk := range missing {
+				isIncomplete[chunk.Upload] = true
+			}
+			return err
+		})
+	}
+	return isIncomplete, lookups.Wait()
+}
+
+func (r *replica) serveFindDamaged(request *wire.Decoder, reply []byte) ([]byte, error) {
+	scan := storageapi.DecodeScan(request)
+	if err := request.Finish(); err != nil {
+		return nil, err
+	}
+	page, err := r.partition.Scan(&scan, maxReplyBytes)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(r.ctx, peerCallTimeout)
+	defer cancel()
+	damaged, err := (&verifier{replica: r, looksUpChunks: true}).findDamaged(ctx, page.Items)
+	if err != nil {
+		return nil, err
+	}
+	var report storageapi.DamageReport
+	if page.More {
+		report.After = page.Items[len(page.Items)-1].Key
+	}
+	for _, item := range damaged {
+		summary, _ := r.readRecord(&item, false, new([]byte)) // Meta stays empty if it is damaged too.
+		report.Records = append(report.Records, storageapi.Record{Key: item.Key, Revision: item.Revision, Meta: summary.Meta})
+	}
+	return report.Append(wire.AppendUvarint(reply, page.AppliedIndex)), nil
+}
