@@ -2,15 +2,20 @@ package audit
 
 import (
 	"context"
+	"errors"
 	"io"
+	"io/fs"
+	"path/filepath"
 	"slices"
 
+	"github.com/harbornote/shredstore/internal/api/blobapi"
 	"github.com/harbornote/shredstore/internal/api/export"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup"
 	"github.com/harbornote/shredstore/internal/crypto/envelope"
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
+	"github.com/harbornote/shredstore/internal/storage/blob"
 	"github.com/harbornote/shredstore/internal/storage/partition"
 )
 
@@ -45,7 +50,7 @@ type decryptor struct {
 func (d decryptor) visitInventory(files *inventory) error {
 	for _, tree := range files.trees {
 		files.reportProgress("Decrypting data in %s", tree)
-		if err := partition.VisitStoredData(tree, d); err != nil {
+		if err := errors.Join(partition.VisitStoredData(tree, d), d.visitVolumes(tree)); err != nil {
 			return err
 		}
 	}
@@ -54,6 +59,26 @@ func (d decryptor) visitInventory(files *inventory) error {
 			return nil
 		}
 		return d.visitStream(backup.OpenStream(path))
+	})
+}
+
+// visitVolumes reads every chunk in the blob directories at or below tree, deleted or not.
+// Damage there is skipped, because a chunk holds no key.
+func (d decryptor) visitVolumes(tree string) error {
+	tree, err := filepath.EvalSymlinks(tree)
+	if err != nil {
+		return err
+	}
+	return filepath.WalkDir(tree, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.IsDir() && blob.IsDiskDirectory(path) {
+			_, err = blob.ReadChunksOffline(path, func(header blobapi.ChunkHeader, chunk []byte) error {
+				return d.VisitChunk(storageapi.ChunkID{User: header.User, Blob: storageapi.BlobRef{ID: header.Blob}, Index: header.Index}, chunk)
+			})
+		}
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil
+		}
+		return err
 	})
 }
 

@@ -15,8 +15,10 @@ import (
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/storageclient"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/replication/transport"
 	"github.com/harbornote/shredstore/internal/replication/transport/transporttest"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
+	"github.com/harbornote/shredstore/test/blobtest"
 )
 
 const waitTimeout = 40 * time.Second
@@ -32,6 +34,8 @@ type testCluster struct {
 	nodes     []*testNode
 	client    *storageclient.Client
 	keyClient *storageclient.Client
+	// volumes is nil in a cluster that keeps blobs in chunk files.
+	volumes *blobtest.Cluster
 }
 
 type testNode struct {
@@ -44,11 +48,19 @@ type testNode struct {
 
 // newSmallConfig makes truncation, snapshots and reclamation happen early.
 func newSmallConfig() Config {
-	return Config{SegmentBytes: 64 << 10, RetainedLogBytes: 128 << 10, ReclaimInterval: 20 * time.Millisecond}
+	return Config{SegmentBytes: 64 << 10, RetainedLogBytes: 128 << 10, ReclaimInterval: 20 * time.Millisecond, DownloadLease: 50 * time.Millisecond}
 }
 
 func newTestCluster(t testing.TB, partitionCount int, template Config) *testCluster {
-	c := newStoppedCluster(t, partitionCount, template)
+	return newStoppedCluster(t, partitionCount, template).startNodes()
+}
+
+// newChunkFileCluster returns a cluster that stores blobs as one below wire.ClusterVersion2 does.
+func newChunkFileCluster(t testing.TB, template Config) *testCluster {
+	return newStoppedChunkFileCluster(t, 1, template).startNodes()
+}
+
+func (c *testCluster) startNodes() *testCluster {
 	for _, node := range c.nodes {
 		c.startNode(node)
 	}
@@ -56,6 +68,33 @@ func newTestCluster(t testing.TB, partitionCount int, template Config) *testClus
 }
 
 func newStoppedCluster(t testing.TB, partitionCount int, template Config) *testCluster {
+	c := newStoppedChunkFileCluster(t, partitionCount, template)
+	c.addVolumes()
+	return c
+}
+
+// addVolumes takes effect on each node at its next start.
+func (c *testCluster) addVolumes() {
+	c.volumes = blobtest.Start(c.t, c.network)
+	c.client = c.newClient(c.network.AddEndpoint("gateway-with-volumes", wire.RoleGateway))
+	// The tests import with this client, so it must be able to write chunks as well as fences.
+	c.keyClient.SetVolumes(c.volumes.NewClient(c.network.AddEndpoint("importer", wire.RoleStorage)))
+	c.t.Cleanup(func() {
+		for _, node := range c.nodes {
+			c.stopNode(node)
+		}
+	})
+}
+
+func (c *testCluster) newClient(endpoint *transport.Endpoint) *storageclient.Client {
+	client := storageclient.New(endpoint, c.watcher)
+	if c.volumes != nil {
+		client.SetVolumes(c.volumes.NewClient(endpoint))
+	}
+	return client
+}
+
+func newStoppedChunkFileCluster(t testing.TB, partitionCount int, template Config) *testCluster {
 	template.InitialPartitionCount = partitionCount
 	c := &testCluster{t: t, network: transporttest.NewNetwork(t), template: template, watcher: placement.NewStaticWatcher(partitionCount)}
 	for range 3 {
@@ -91,6 +130,7 @@ func (c *testCluster) addNode() *testNode {
 func (c *testCluster) startNode(node *testNode) {
 	c.t.Helper()
 	node.config.Endpoint = c.network.AddEndpoint(node.name, wire.RoleStorage)
+	node.config.Client = c.newClient(node.config.Endpoint)
 	var err error
 	node.server, err = Open(node.config)
 	testutil.RequireNoError(c.t, err)

@@ -85,7 +85,7 @@ func TestDamagedFilesAreRepairedFromPeers(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := newTestCluster(t, 1, newSmallConfig())
+			c := newChunkFileCluster(t, newSmallConfig())
 			commit := newBlobPut(user, key, c.uploadChunks(user, value))
 			commit.Mutations[0].Value = value
 			c.commit(commit)
@@ -140,7 +140,7 @@ func TestDiskUseLevelsOffAndFencedDataDisappears(t *testing.T) {
 
 func TestRemovedReplicaLeavesNoData(t *testing.T) {
 	t.Parallel()
-	c, chunk := newTestCluster(t, 1, newSmallConfig()), newValue(1, 1000)
+	c, chunk := newChunkFileCluster(t, newSmallConfig()), newValue(1, 1000)
 	upload := c.uploadChunks(newUser(1), chunk)
 	c.commit(newBlobPut(newUser(1), newKey(1), upload))
 	c.waitForChunkCount(upload.Finish(), 1)
@@ -168,7 +168,7 @@ func (c valueCollector) VisitChunk(_ storageapi.ChunkID, chunk []byte) error {
 
 func TestOfflineReaderFindsEverythingAndWritesNothing(t *testing.T) {
 	t.Parallel()
-	c, user := newTestCluster(t, 1, newSmallConfig()), newUser(1)
+	c, user := newChunkFileCluster(t, newSmallConfig()), newUser(1)
 	c.commit(newPut(newUser(2), newKey(1), []byte("packed")))
 	c.retireLog()
 	c.commit(newPut(user, newKey(1), []byte("overwritten")))

@@ -77,9 +77,9 @@ func TestFenceRefusesEveryOperation(t *testing.T) {
 	_, getErr := c.client.Get(ctx, user, newKey(1))
 	_, configErr := c.client.GetConfig(ctx, user)
 	_, scanErr := c.client.Scan(ctx, storageapi.Scan{User: user})
-	_, beginErr := c.client.BeginUpload(ctx, user, storageapi.BlobID{})
+	uploadErr := testutil.RequireValue(c.client.BeginUpload(ctx, user, storageapi.BlobID{})).PutChunk(ctx, 0, []byte("chunk"))
 	_, chunkErr := c.client.GetChunk(ctx, user, upload.Finish(), 0)
-	for _, err := range []error{commitErr, getErr, configErr, scanErr, beginErr, chunkErr} {
+	for _, err := range []error{commitErr, getErr, configErr, scanErr, uploadErr, chunkErr} {
 		testutil.RequireError(t, err, wire.ErrErased)
 	}
 	c.expectValue(other, newKey(1), []byte("kept"))
@@ -167,7 +167,7 @@ func TestFullDiskRefusesDataButNotDeletionsOrFences(t *testing.T) {
 	t.Parallel()
 	config := newSmallConfig()
 	config.ReservedDiskBytes = 1 << 62
-	c, put := newTestCluster(t, 1, config), newPut(newUser(1), newKey(1), []byte("value"))
+	c, put := newChunkFileCluster(t, config), newPut(newUser(1), newKey(1), []byte("value"))
 	c.commit(newDelete(newUser(1), newKey(1)))
 	_, err := c.client.Commit(t.Context(), &put)
 	testutil.RequireError(t, err, wire.ErrOverloaded)

@@ -56,7 +56,7 @@ func TestNodeWithoutReplicasReclaimsItsValues(t *testing.T) {
 
 func TestEmptySuccessorDoesNotProveThatChunkWasReclaimed(t *testing.T) {
 	t.Parallel()
-	c, user := newTestCluster(t, 1, newSmallConfig()), newUser(1)
+	c, user := newChunkFileCluster(t, newSmallConfig()), newUser(1)
 	holder, followers := c.findLeader()
 	wiped, lagging := followers[0], followers[1]
 	c.stopNode(lagging)

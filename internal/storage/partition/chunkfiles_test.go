@@ -1,7 +1,6 @@
 package partition
 
 import (
-	"bytes"
 	"slices"
 	"testing"
 	"time"
@@ -30,41 +29,9 @@ func (c *testCluster) waitForChunkCount(blob storageapi.BlobRef, expected uint32
 	}
 }
 
-func TestChunkRanges(t *testing.T) {
-	t.Parallel()
-	c, user, chunk := newTestCluster(t, 1, newSmallConfig()), newUser(1), newValue(1, 200_000)
-	upload := c.uploadChunks(user, chunk)
-	c.commit(newBlobPut(user, newKey(1), upload))
-	for _, bounds := range [][2]int{{0, 1}, {65_535, 2}, {65_536, 65_536}, {199_999, 100}, {200_000, 5}, {70_000, 0}} {
-		offset, length := bounds[0], bounds[1]
-		actual, err := c.client.GetChunkRange(t.Context(), user, upload.Finish(), 0, offset, length)
-		if err != nil || !bytes.Equal(actual.Bytes, chunk[offset:min(offset+length, len(chunk))]) {
-			t.Errorf("offset %d, length %d: %d wrong bytes, error = %v", offset, length, len(actual.Bytes), err)
-		}
-	}
-	_, err := c.client.GetChunk(t.Context(), newUser(2), upload.Finish(), 0)
-	testutil.RequireError(t, err, wire.ErrNotFound)
-}
-
-func TestBlobsMoveOnlyFromReplacedRecords(t *testing.T) {
-	t.Parallel()
-	c, user, partKey := newTestCluster(t, 1, newSmallConfig()), newUser(1), append(newKey(1), "upload part"...)
-	upload := c.uploadChunks(user, []byte("part"))
-	c.commit(newBlobPut(user, partKey, upload))
-	move := newBlobPut(user, newKey(1), upload)
-	move.Uploads = nil
-	_, err := c.client.Commit(t.Context(), &move)
-	testutil.RequireError(t, err, storageapi.ErrBlobUnavailable)
-
-	move.Mutations = append(move.Mutations, storageapi.Mutation{Operation: storageapi.OperationDeletePrefix, Key: partKey[:20]})
-	c.commit(move)
-	c.expectValue(user, partKey, nil)
-	c.expectChunks(user, newKey(1), []byte("part"))
-}
-
 func TestOnlyUnreferencedChunksAreReclaimed(t *testing.T) {
 	t.Parallel()
-	c, user, erasedUser := newTestCluster(t, 1, newSmallConfig()), newUser(1), newUser(2)
+	c, user, erasedUser := newChunkFileCluster(t, newSmallConfig()), newUser(1), newUser(2)
 	open, live := c.uploadChunks(user, []byte("open")), c.uploadChunks(user, []byte("live"))
 	overwritten, aborted := c.uploadChunks(user, []byte("overwritten")), c.uploadChunks(user, []byte("aborted"))
 	erased := c.uploadChunks(erasedUser, []byte("erased"))
@@ -86,7 +53,7 @@ func TestExpiredUploadCannotCommit(t *testing.T) {
 	t.Parallel()
 	config := newSmallConfig()
 	config.UploadTimeout = 50 * time.Millisecond
-	c := newTestCluster(t, 1, config)
+	c := newChunkFileCluster(t, config)
 	upload := c.uploadChunks(newUser(1), []byte("abandoned"))
 	c.waitForChunkCount(upload.Finish(), 0)
 	commit := newBlobPut(newUser(1), newKey(1), upload)
@@ -96,7 +63,7 @@ func TestExpiredUploadCannotCommit(t *testing.T) {
 
 func TestReturningReplicaFetchesChunks(t *testing.T) {
 	t.Parallel()
-	c := newTestCluster(t, 1, newSmallConfig())
+	c := newChunkFileCluster(t, newSmallConfig())
 	_, followers := c.findLeader()
 	c.stopNode(followers[0])
 	upload := c.uploadChunks(newUser(1), []byte("first"), []byte("second"))
@@ -107,7 +74,7 @@ func TestReturningReplicaFetchesChunks(t *testing.T) {
 
 func TestChunksSurviveReplacementOfEveryReplica(t *testing.T) {
 	t.Parallel()
-	c, user, chunks := newTestCluster(t, 1, newSmallConfig()), newUser(1), slices.Collect(slices.Chunk(newValue(1, 1<<20), 64<<10))
+	c, user, chunks := newChunkFileCluster(t, newSmallConfig()), newUser(1), slices.Collect(slices.Chunk(newValue(1, 1<<20), 64<<10))
 	c.commit(newBlobPut(user, newKey(1), c.uploadChunks(user, chunks...)))
 	c.changeVoters(c.startNewNode(), c.startNewNode(), c.startNewNode())
 	leader, _ := c.findLeader()
@@ -117,7 +84,7 @@ func TestChunksSurviveReplacementOfEveryReplica(t *testing.T) {
 
 func TestCommitAfterMembershipChangePutsChunksOnNewMajority(t *testing.T) {
 	t.Parallel()
-	c, user := newTestCluster(t, 1, newSmallConfig()), newUser(1)
+	c, user := newChunkFileCluster(t, newSmallConfig()), newUser(1)
 	holder, followers := c.findLeader()
 	absent := followers[0]
 	c.stopNode(absent)
