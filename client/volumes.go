@@ -27,6 +27,7 @@ type DiskStatus struct {
 	Directory string `json:"directory"`
 	// Problem is empty if the disk works.
 	Problem        string `json:"problem,omitempty"`
+	IsFull         bool   `json:"full,omitempty"`
 	VolumeCount    int    `json:"volume_count"`
 	UsedBytes      uint64 `json:"used_bytes"`
 	AvailableBytes uint64 `json:"available_bytes"`

@@ -110,9 +110,26 @@ func (c *Cluster) WaitUntilRepaired() {
 	c.t.Helper()
 	testutil.WaitUntil(c.t, Timeout, "the volumes are repaired", func() bool {
 		counts := c.Assess().Counts
-		isStarting := func(node *Node) bool { return node.stop != nil && !node.store.IsReady() }
+		isStarting := func(node *Node) bool { return node.stop != nil && !node.IsReady() }
 		return counts.Open > 0 && counts.UnderReplicated+counts.Moving == 0 && !slices.ContainsFunc(c.Nodes, isStarting)
 	})
+}
+
+// WaitUntilWitnessed calls write, and returns once the controller has committed a later sequence of a disk of node.
+func (c *Cluster) WaitUntilWitnessed(node *Node, write func()) {
+	c.t.Helper()
+	sumSequences := func() (sum uint64) {
+		state, _ := c.controller.GetVolumeState()
+		for _, disk := range state.Disks {
+			if disk.Node == node.ID {
+				sum += disk.Witnessed
+			}
+		}
+		return sum
+	}
+	previous := sumSequences()
+	write()
+	testutil.WaitUntil(c.t, Timeout, "the write is witnessed", func() bool { return sumSequences() > previous })
 }
 
 // SealVolumes seals every volume that accepts chunks. Each node refuses chunks for them once it returns.

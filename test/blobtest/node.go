@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -28,7 +29,7 @@ type Node struct {
 	cluster  *Cluster
 	endpoint *transport.Endpoint
 	watcher  *blobclient.Watcher
-	store    *blob.Store
+	isReady  atomic.Bool
 	metrics  *prometheus.Registry
 	// stop is nil unless the node runs.
 	stop func()
@@ -55,7 +56,7 @@ func (n *Node) Start() {
 	c := n.cluster
 	controller := n.endpoint.To(c.controllerID)
 	n.watcher, n.metrics = blobclient.NewWatcher(n.endpoint, controller, nil), prometheus.NewRegistry()
-	config := blob.Config{Directories: n.Directories, Endpoint: n.endpoint, Controller: controller, Volumes: n.watcher, Metrics: n.metrics}
+	config := blob.Config{Directories: n.Directories, Endpoint: n.endpoint, Controller: controller, Volumes: n.watcher, Metrics: n.metrics, SetReady: n.isReady.Store}
 	if c.options.Configure != nil {
 		c.options.Configure(n, &config)
 	}
@@ -68,7 +69,7 @@ func (n *Node) Start() {
 			c.t.Errorf("node %s: %v", n.Name, err)
 		}
 	})
-	n.store, n.stop = store, func() {
+	n.stop = func() {
 		cancel()
 		running.Wait()
 	}
@@ -83,7 +84,7 @@ func (n *Node) Stop() {
 }
 
 // IsReady reports whether the node has registered its disks and loaded their volumes.
-func (n *Node) IsReady() bool { return n.store.IsReady() }
+func (n *Node) IsReady() bool { return n.isReady.Load() }
 
 // Drain has the controller move the node's volumes elsewhere.
 func (n *Node) Drain() {

@@ -41,7 +41,8 @@ func (t *Tracker) Assess(cluster *Cluster, since, now time.Time) *Assessment {
 		for _, report := range node.disks {
 			disk := m.getDisk(report.ID)
 			status := client.DiskStatus{
-				Directory: report.Directory, Problem: report.Problem, VolumeCount: len(disk.volumes), UsedBytes: report.UsedBytes, AvailableBytes: report.AvailableBytes,
+				Directory: report.Directory, Problem: report.Problem, IsFull: disk.isFull(), VolumeCount: len(disk.volumes),
+				UsedBytes: report.UsedBytes, AvailableBytes: report.AvailableBytes,
 			}
 			if !disk.isLive && status.Problem == "" {
 				status.Problem = "no recent report"

@@ -77,7 +77,7 @@ func (r *reporter) sendHeartbeat(ctx context.Context) error {
 	}
 	_, err = r.config.Volumes.WaitForMap(ctx, maxHeartbeatInterval/2, func(current *blobapi.Map) bool { return current.Version.Covers(reply.Version) })
 	if err == nil && isSettled {
-		r.isReady.Store(true)
+		r.config.SetReady(true)
 	}
 	for _, d := range r.listDisks() {
 		d.followReply(&reply)

@@ -104,6 +104,9 @@ func (d *disk) serve() error {
 		}
 		_ = wait.Sleep(d.ctx, probeInterval)
 	}
+	if !errors.Is(context.Cause(d.ctx), errDiskReplaced) {
+		d.probe() // It stores the scrub's position.
+	}
 	return context.Cause(d.ctx)
 }
 

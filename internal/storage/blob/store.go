@@ -41,6 +41,8 @@ type Config struct {
 	Volumes *blobclient.Watcher
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
+	// SetReady is told when the controller has heard of every disk that works, and their volumes are loaded.
+	SetReady func(bool)
 
 	// Tests may set the remaining fields.
 	Filesystem    vfs.FS
@@ -56,7 +58,6 @@ type Store struct {
 	directories       []*directoryState
 	recordsDevice     atomic.Uint64
 	heartbeatRequests chan struct{}
-	isReady           atomic.Bool
 	// mutex keeps two directories from being opened as one disk.
 	mutex sync.Mutex
 }
@@ -76,6 +77,9 @@ func NewStore(config Config) *Store {
 	if config.Filesystem == nil {
 		config.Filesystem = vfs.Default
 	}
+	if config.SetReady == nil {
+		config.SetReady = func(bool) {}
+	}
 	if config.Metrics == nil {
 		config.Metrics = prometheus.NewRegistry()
 	}
@@ -86,9 +90,6 @@ func NewStore(config Config) *Store {
 	s.metrics = newMetrics(s)
 	return s
 }
-
-// IsReady reports whether the controller has heard of every disk that works, and their volumes are loaded.
-func (s *Store) IsReady() bool { return s.isReady.Load() }
 
 // Run serves the disks until ctx ends, and then returns nil. A disk that fails is reported and
 // reopened. Run fails only if the controller refuses the node.
@@ -105,7 +106,7 @@ func (s *Store) Run(ctx context.Context) error {
 		directories.Go(func() { s.serveDirectory(ctx, directory) })
 	}
 	err := s.sendHeartbeats(ctx)
-	s.isReady.Store(false)
+	s.config.SetReady(false)
 	cancel()
 	closed := make(chan struct{})
 	go func() {
