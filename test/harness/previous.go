@@ -5,14 +5,11 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strconv"
 	"strings"
 	"sync"
 	"testing"
 
-	"github.com/harbornote/shredstore/client"
 	"github.com/harbornote/shredstore/internal/api/wire"
-	"github.com/harbornote/shredstore/internal/node"
 )
 
 const (
@@ -57,39 +54,9 @@ func StartPreviousRelease(t testing.TB, options Options) *Cluster {
 	t.Helper()
 	previousExecutable := GetPreviousExecutable(t)
 	c := New(t, options)
-	var keyNodes []string
-	for index, keyNode := range c.ListNodes(wire.RoleKey) {
-		keyNodes = append(keyNodes, keyNode.Name+"="+c.GetPeerAddress(wire.RoleKey, index))
-	}
-	tokenDirectory := filepath.Join(c.Directory, "tokens")
-	RequireNoError(t, os.RemoveAll(tokenDirectory))
-	if output, err := exec.Command(previousExecutable, "init", "--dir", tokenDirectory, "--key-nodes", strings.Join(keyNodes, ","),
-		"--storage-nodes", strconv.Itoa(c.StorageNodeCount), "--partitions", strconv.Itoa(c.PartitionCount),
-		"--backup-repository", c.BackupRepository).CombinedOutput(); err != nil {
-		t.Fatalf("init of the previous release: %v\n%s", err, output)
-	}
-	adminKey, err := node.ReadAccessKeyFile(filepath.Join(tokenDirectory, node.AdminFileName))
-	RequireNoError(t, err)
-	c.SetAccessKey(adminKey.ID, adminKey.Secret)
 	ApplyToNodes(c.ListNodes(wire.AllRoles), (*Node).UsePreviousRelease)
-	c.StartNodes(c.ListNodes(wire.AllRoles)...)
-	key, err := c.Client.CreateAccessKey(t.Context(), client.CreateAccessKeyRequest{
-		Permissions: []string{"read", "write", "erase", "audit", "admin"}, DailyErasureQuota: new(uint64),
-	})
-	RequireNoError(t, err)
-	c.SetAccessKey(key.ID, key.Secret)
-	RequireNoError(t, c.WriteClientFiles(t.Context()))
+	c.StartFromInit(previousExecutable)
 	return c
-}
-
-// SetAccessKey makes Client, and the clients and commands created later, use another key.
-func (c *Cluster) SetAccessKey(id, secret string) {
-	c.t.Helper()
-	c.Client.Close()
-	c.AccessKey = wire.AccessKey{ID: id, Secret: secret}
-	var err error
-	c.Client, err = c.NewClient()
-	RequireNoError(c.t, err)
 }
 
 // UsePreviousRelease makes later starts run the previous release, without the flags that it lacks.

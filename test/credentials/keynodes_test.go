@@ -1,0 +1,151 @@
+package credentials
+
+import (
+	"encoding/json"
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/crypto/pki"
+	"github.com/harbornote/shredstore/internal/crypto/seal"
+	"github.com/harbornote/shredstore/internal/node"
+	"github.com/harbornote/shredstore/internal/sys/testutil"
+	"github.com/harbornote/shredstore/test/harness"
+)
+
+// newMemberCredentials returns credentials that prove the signing key in a key node's seal store.
+func newMemberCredentials(t *testing.T, cluster *harness.Cluster, keyNode *harness.Node) *pki.Credentials {
+	store := testutil.RequireValue(seal.OpenFileReadOnly(keyNode.SealDirectory))
+	defer store.Close()
+	identity, _ := store.Identity()
+	credentials := testutil.RequireValue(readToken(t, cluster, wire.RoleKey).NewCredentials(keyNode.Name))
+	testutil.RequireValue(credentials.ProveSigningKey(store, identity.SigningKey))
+	return credentials
+}
+
+func listApprovalArguments(keyNode *harness.Node, extra ...string) []string {
+	return append([]string{
+		"access-key", "recover", "--name", keyNode.Name, "--token-file", keyNode.GetFlag("--token-file"),
+		"--seal-store", "file", "--seal-dir", keyNode.SealDirectory,
+	}, extra...)
+}
+
+func TestDiskOfRemovedKeyNodeGrantsNothing(t *testing.T) {
+	cluster, _ := startFromInit(t)
+	removed, stale := cluster.GetNode("key-1"), cluster.GetNode("key-2")
+	if !isAccepted(t, cluster, newMemberCredentials(t, cluster, removed)) {
+		t.Fatal("the signing key of a member is not accepted")
+	}
+	removed.Kill()
+	incoming := addNode(cluster, wire.RoleKey, createToken(t, cluster, "key"))
+	incoming.Command = append(incoming.Command, "--replaces", removed.Name)
+	cluster.StartNodes(incoming)
+	cluster.RunCLI("node", "remove", removed.Name)
+	cluster.RunCLI("token", "revoke", "--token-file", removed.GetFlag("--token-file"))
+	members := cluster.ListNodes(wire.RoleKey)[1:]
+	restartNodes(cluster, members...)
+
+	if isAccepted(t, cluster, newMemberCredentials(t, cluster, removed)) {
+		t.Error("the signing key of the removed node is accepted")
+	}
+	if isAccepted(t, cluster, newFoundingCredentials(t, readToken(t, cluster, wire.RoleKey), stale.Name, wire.RoleKey)) {
+		t.Error("a member's name in a certificate from the removed node's token is accepted")
+	}
+	renamed := cluster.AddNode(wire.RoleKey)
+	renamed.Command = append(renamed.Command, "--replaces", stale.Name)
+	requireRefusedStart(t, renamed, "was revoked")
+	requireNote(t, cluster, 0)
+}
+
+// The only majority is a member that missed a replacement and the node that it never saw.
+// They have no root, no certificate and no valid token.
+func TestStaleMemberRecognizesNewMemberBySignerChain(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{GatewayCount: 1, PartitionCount: 2})
+	writeNote(t, cluster)
+	originals := cluster.ListNodes(wire.RoleKey)
+	stale, outgoing := originals[0], originals[1]
+	stale.Stop()
+	incoming := addNode(cluster, wire.RoleKey, createToken(t, cluster, "key"))
+	incoming.Command = append(incoming.Command, "--replaces", outgoing.Name)
+	cluster.StartNodes(incoming)
+	for _, keyNode := range []*harness.Node{stale, incoming} {
+		cluster.RunCLI("token", "revoke", "--token-file", keyNode.GetFlag("--token-file"))
+	}
+	harness.KillNodes(cluster.ListNodes(wire.RoleKey | wire.RoleGateway))
+	stale.Command = append(stale.Command, "--join", incoming.GetFlag("--listen"))
+	cluster.StartNodes(stale, incoming, originals[2], cluster.GetNode("gateway-1"))
+	requireNote(t, cluster, 0)
+}
+
+func TestMajorityOfKeyNodesIssuesAdminKey(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{GatewayCount: 1, PartitionCount: 2})
+	keyNodes := cluster.ListNodes(wire.RoleKey)
+	cluster.RunCLI("token", "revoke", "--token-file", keyNodes[0].GetFlag("--token-file"))
+	var first struct {
+		AccessKeyID string `json:"access_key_id"`
+		Secret      string
+	}
+	harness.RequireNoError(t, json.Unmarshal([]byte(cluster.RunCLI(listApprovalArguments(keyNodes[0], "--json")...)), &first))
+	key := wire.AccessKey{ID: first.AccessKeyID, Secret: first.Secret}
+	requireFailure(t, cluster, "awaits no approval", listApprovalArguments(keyNodes[1], "--approve", key.ID+"X")...)
+	for _, keyNode := range []*harness.Node{keyNodes[0], keyNodes[1], keyNodes[1]} {
+		if cluster.RunCLI(listApprovalArguments(keyNode, "--approve", key.ID)...); isAdminKeyValid(t, cluster, key) {
+			t.Fatalf("the key is valid after the approval of %s, with fewer than 3 key nodes", keyNode.Name)
+		}
+	}
+	empty := t.TempDir()
+	harness.RequireNoError(t, testutil.RequireValue(seal.OpenFile(empty)).Close())
+	requireFailure(t, cluster, "empty", listApprovalArguments(keyNodes[2], "--approve", key.ID, "--seal-dir", empty)...)
+	if output := cluster.RunCLI(listApprovalArguments(keyNodes[4], "--approve", key.ID)...); output != "" {
+		t.Errorf("a later approval printed %q, expected no secret", output)
+	}
+	lostKeyID := cluster.AccessKey.ID
+	cluster.SetAccessKey(key.ID, key.Secret)
+	cluster.RunCLI("access-key", "revoke", lostKeyID)
+}
+
+func TestTokensOfPreviousReleaseAreRetired(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartPreviousRelease(t, harness.Options{KeyNodeCount: 3, GatewayCount: 1, PartitionCount: 2})
+	writeNote(t, cluster)
+	removedEarlier := cluster.AddNode(wire.RoleGateway)
+	removedEarlier.UsePreviousRelease()
+	cluster.StartNodes(removedEarlier)
+	removedEarlier.Stop()
+	cluster.RunCLI("node", "remove", removedEarlier.Name)
+	harness.ApplyToNodes(cluster.ListNodes(wire.AllRoles), (*harness.Node).UseCurrentRelease)
+	nodes := slices.DeleteFunc(cluster.ListNodes(wire.AllRoles), func(other *harness.Node) bool { return other == removedEarlier })
+	restartNodes(cluster, nodes...)
+	tokens, keyToken := requireTokenRoles(t, cluster, "key", "storage", "gateway"), readToken(t, cluster, wire.RoleKey)
+	if !isAdminKeyValid(t, cluster, keyToken.InitialAccessKey) || !isAccepted(t, cluster, newFoundingCredentials(t, keyToken, "gateway-9", wire.RoleGateway)) {
+		t.Fatal("the upgrade alone has ended the old access key or authority")
+	}
+	requireFailure(t, cluster, "retire-legacy", "token", "revoke", tokens[0].ID)
+
+	directory, application := t.TempDir(), cluster.AccessKey
+	cluster.SetAccessKey(keyToken.InitialAccessKey.ID, keyToken.InitialAccessKey.Secret)
+	cluster.RunCLI("token", "retire-legacy", "--dir", directory)
+	cluster.SetAccessKey(application.ID, application.Secret)
+	requireNote(t, cluster, 0)
+	if isAdminKeyValid(t, cluster, keyToken.InitialAccessKey) || isAccepted(t, cluster, newFoundingCredentials(t, keyToken, "gateway-9", wire.RoleGateway)) {
+		t.Error("the access key or the authority in the old key token is still accepted")
+	}
+	if !isAdminKeyValid(t, cluster, testutil.RequireValue(node.ReadAccessKeyFile(directory+"/admin.env"))) {
+		t.Error("the new admin.env is not valid")
+	}
+	gateway := cluster.GetNode("gateway-1")
+	requireRefusedStart(t, gateway, "was revoked")
+	requireRefusedStart(t, cluster.AddNode(wire.RoleStorage), "was revoked")
+	for _, replaced := range []*harness.Node{gateway, removedEarlier} {
+		replaced.SetFlag("--token-file", directory+"/gateway.token")
+	}
+	requireRefusedStart(t, removedEarlier, "removed from the cluster")
+	// The other nodes still have their old token files, and one has lost its data directory.
+	harness.KillNodes(nodes)
+	harness.RequireNoError(t, os.RemoveAll(cluster.GetNode("key-1").DataDirectory))
+	cluster.StartNodes(nodes...)
+	requireNote(t, cluster, 0)
+}
