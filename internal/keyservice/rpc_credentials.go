@@ -42,21 +42,12 @@ func (c leaderCall) enrollNode(request keyapi.EnrollRequest) (reply keyapi.Enrol
 	if err := request.Verify(c.Settings.ClusterID); err != nil {
 		return reply, err
 	}
-	role := request.Node.Role
-	isKnown, err := c.isKnownNode(&request)
+	use, err := c.identifyNode(&request)
 	if err != nil {
 		return reply, err
 	}
-	use := &state.EnrollNode{
-		TokenID: pki.TokenRecord{PublicKey: request.Token.PublicKey}.GetID(), Name: request.Node.Name, Role: role, Time: time.Now().UTC(),
-	}
-	if role == wire.RoleStorage {
-		use.IdentityKey = request.Identity.PublicKey
-	}
-	mustRecord := false
-	if err = credentials.CheckNotRemoved(request.Node.ID()); err == nil && !isKnown {
-		mustRecord, err = use.Check(credentials)
-	}
+	role := request.Node.Role
+	mustRecord, err := use.Check(credentials)
 	// A member tells the controller its address itself, so a token cannot redirect it.
 	if err == nil && (role != wire.RoleKey || membership.HasDeparted(c.state.View(), request.Node.ID())) {
 		err = c.AdmitNode(c.ctx, request.Node)
@@ -67,7 +58,7 @@ func (c leaderCall) enrollNode(request keyapi.EnrollRequest) (reply keyapi.Enrol
 	if err != nil {
 		return reply, err
 	}
-	if role == wire.RoleKey && !isKnown {
+	if role == wire.RoleKey && use.TokenID != "" {
 		role = wire.RoleCandidate
 	}
 	authority, err := c.openAuthority(credentials.Authorities)
@@ -79,19 +70,30 @@ func (c leaderCall) enrollNode(request keyapi.EnrollRequest) (reply keyapi.Enrol
 	return reply, err
 }
 
-// isKnownNode reports whether the node needs no token: a key node has proved a
-// member's signing key, a storage node its identity key, and a gateway its certificate.
-func (c leaderCall) isKnownNode(request *keyapi.EnrollRequest) (bool, error) {
-	switch request.Node.Role {
+// identifyNode returns a command that names the request's token only if the node has
+// proved nothing else: a member's signing key, its identity key, or its certificate.
+func (c leaderCall) identifyNode(request *keyapi.EnrollRequest) (*state.EnrollNode, error) {
+	use := &state.EnrollNode{Name: request.Node.Name, Role: request.Node.Role, Time: time.Now().UTC()}
+	isKnown := c.peer.Role == use.Role && c.peer.ID == request.Node.ID()
+	switch use.Role {
 	case wire.RoleKey:
 		member := c.state.View().FindParticipant(c.peer.SigningKey)
-		return member != nil && member.Signer.Name == request.Node.Name && member.Node == c.peer.ID, nil
+		isKnown = member != nil && member.Signer.Name == use.Name && member.Node == c.peer.ID
 	case wire.RoleStorage:
-		key, err := c.state.GetIdentityKey(request.Node.Name)
-		return len(key) > 0 && key.Equal(request.Identity.PublicKey), err
+		recorded, err := c.state.GetIdentityKey(use.Name)
+		if err != nil || (len(recorded) > 0 && recorded.Equal(request.Identity.PublicKey)) {
+			return use, err
+		}
+		// A certificate suffices for the first key, after an upgrade or a recovery.
+		use.IdentityKey, isKnown = request.Identity.PublicKey, isKnown && len(recorded) == 0
+	case wire.RoleGateway:
 	default:
-		return request.Node.Role == wire.RoleGateway && c.peer.Role == wire.RoleGateway && c.peer.ID == request.Node.ID(), nil
+		return nil, fmt.Errorf("role %s cannot enroll: %w", use.Role, wire.ErrInvalid)
 	}
+	if !isKnown {
+		use.TokenID = pki.TokenRecord{PublicKey: request.Token.PublicKey}.GetID()
+	}
+	return use, nil
 }
 
 func validateToken(token pki.TokenRecord, now time.Time) error {

@@ -11,7 +11,6 @@ import (
 	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/pki"
-	"github.com/harbornote/shredstore/internal/crypto/seal"
 	"github.com/harbornote/shredstore/internal/replication/transport"
 	"github.com/harbornote/shredstore/internal/sys/wait"
 )
@@ -20,10 +19,9 @@ const (
 	// certificateRenewalAge leaves many attempts before a certificate expires.
 	certificateRenewalAge = pki.CertificateLifetime / 60
 	// authorityPollInterval is a fifth of the least time between two generations.
-	authorityPollInterval  = 3 * time.Second
-	signingKeyPollInterval = 50 * time.Millisecond
-	enrollTimeout          = 5 * time.Second
-	seedRetryDelay         = time.Second
+	authorityPollInterval = 3 * time.Second
+	enrollTimeout         = 5 * time.Second
+	seedRetryDelay        = time.Second
 )
 
 // admitNode records an enrolling node with the controller. It refuses another role
@@ -117,80 +115,8 @@ func (n *instance) obtainCertificate(ctx context.Context) (err error) {
 	default:
 		err = keyclient.New(n.endpoint).Enroll(ctx, n.Token, n.self, n.identityKey)
 	}
-	if err != nil || n.credentials.GetCertificateStatus().Role == previousRole {
-		return err
-	}
-	if n.credentials.IsMember() {
-		n.endpoint.Reconnect(wire.RoleStorage | wire.RoleGateway)
-	} else {
+	if err == nil && n.credentials.GetCertificateStatus().Role != previousRole {
 		n.endpoint.Reconnect(wire.AllRoles)
 	}
-	return nil
-}
-
-// proveSigningKey makes a key node's handshakes prove the signing key that store
-// now has. After a reset the last proof stays, until there is a new key.
-func (n *instance) proveSigningKey(store *seal.Store) error {
-	identity, isInitialized := store.Identity()
-	if !isInitialized {
-		return nil
-	}
-	isNew, err := n.credentials.ProveSigningKey(store, identity.SigningKey)
-	if isNew {
-		n.endpoint.Reconnect(wire.RoleKey)
-		select {
-		case n.proofChanges <- struct{}{}:
-		default:
-		}
-	}
 	return err
-}
-
-// startKeyCredentials lets a key node talk to the others without waiting for a
-// quorum. Its tasks run until stop is called.
-func (n *instance) startKeyCredentials(ctx context.Context, store *seal.Store) (stop func(), err error) {
-	// Founders that have not yet applied the first command know only generation 0.
-	if founder, err := n.Token.Authority(); err == nil {
-		if err := founder.Certify(n.credentials); err != nil {
-			return nil, err
-		}
-	}
-	_ = n.proveSigningKey(store) // The key service reports a store that cannot sign.
-	n.endpoint.Reconnect(wire.AllRoles)
-	// A member must start without a quorum, but a replacement needs one anyway.
-	if identity, _ := store.Identity(); n.Key.Replaces != "" && identity.Incarnation == 0 {
-		if err := n.retryUntilAdmitted(ctx, n.reserveName); err != nil {
-			return nil, err
-		}
-	}
-	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
-	n.background.Go(func() { n.announceKeyNode(ctx) })
-	isStoreReleased := make(chan struct{})
-	n.background.Go(func() { n.maintainCertificate(ctx) })
-	n.background.Go(func() {
-		defer close(isStoreReleased)
-		for wait.Sleep(ctx, signingKeyPollInterval) == nil {
-			_ = n.proveSigningKey(store)
-		}
-	})
-	return func() {
-		cancel()
-		<-isStoreReleased
-	}, nil
-}
-
-// reserveName proves that no removed node and no node of another role has this node's name.
-func (n *instance) reserveName(ctx context.Context) error {
-	if n.credentials.GetTrust().GetGeneration() == 0 {
-		return n.controller.AdmitNode(ctx, n.self)
-	}
-	return n.obtainCertificate(ctx)
-}
-
-// announceKeyNode tells the controller this node's address. Other roles do so
-// when they enroll.
-func (n *instance) announceKeyNode(ctx context.Context) {
-	if err := n.controller.AdmitNode(ctx, n.self); err != nil && ctx.Err() == nil {
-		n.Logger.Error("the controller refused this node", "error", err)
-	}
 }

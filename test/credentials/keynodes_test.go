@@ -2,14 +2,19 @@ package credentials
 
 import (
 	"encoding/json"
+	"errors"
+	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 
+	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/pki"
 	"github.com/harbornote/shredstore/internal/crypto/seal"
 	"github.com/harbornote/shredstore/internal/node"
+	"github.com/harbornote/shredstore/internal/replication/transport"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
 	"github.com/harbornote/shredstore/test/harness"
 )
@@ -147,5 +152,37 @@ func TestTokensOfPreviousReleaseAreRetired(t *testing.T) {
 	harness.KillNodes(nodes)
 	harness.RequireNoError(t, os.RemoveAll(cluster.GetNode("key-1").DataDirectory))
 	cluster.StartNodes(nodes...)
+	requireNote(t, cluster, 0)
+}
+
+// The holder of the key token from `init` can issue from generation 0.
+func TestKeyNodeWithEmptyDataDirectoryRefusesGenerationZero(t *testing.T) {
+	cluster, _ := startFromInit(t)
+	wiped := cluster.GetNode("key-1")
+	harness.WaitUntil(t, "the seal store has the anchor", func() error {
+		store, err := seal.OpenFileReadOnly(wiped.SealDirectory)
+		if err != nil {
+			return err
+		}
+		defer store.Close()
+		if store.GetAnchor() == (seal.Anchor{}) {
+			return errors.New("the anchor is zero")
+		}
+		return nil
+	})
+	harness.KillNodes(cluster.ListNodes(wire.AllRoles))
+	harness.RequireNoError(t, os.RemoveAll(wiped.DataDirectory))
+	wiped.Start()
+	endpoint := transport.NewEndpoint(transport.Config{Credentials: newFoundingCredentials(t, readToken(t, cluster, wire.RoleKey), "key-2", wire.RoleKey)})
+	defer endpoint.Close()
+	endpoint.SetPeer(transport.PeerInfo{ID: wire.NewNodeID(wiped.Name), Role: wire.RoleKey, Address: wiped.GetFlag("--listen")})
+	harness.WaitUntil(t, "the node refuses a certificate from generation 0", func() error {
+		_, err := endpoint.Call(t.Context(), wire.NewNodeID(wiped.Name), transport.LaneControl, keyapi.MethodGetStatus, []byte("{}"))
+		if err == nil || !strings.Contains(err.Error(), "needs a current certificate") {
+			return fmt.Errorf("error = %w", err)
+		}
+		return nil
+	})
+	cluster.StartNodes(cluster.ListNodes(wire.AllRoles)...)
 	requireNote(t, cluster, 0)
 }

@@ -41,8 +41,9 @@ type memberProof struct {
 type Trust struct {
 	authorities authorities
 	// Membership is zero except on a key node that has had a replica.
-	Membership Membership
-	replaced   chan struct{}
+	Membership     Membership
+	requiredAnchor Anchor
+	replaced       chan struct{}
 }
 
 // GetAuthorities returns the known generations of the authority.
@@ -98,7 +99,7 @@ func (c *Credentials) adoptAuthorities(extended authorities) {
 	c.updateTrust(func(trust *Trust) bool {
 		knownCount := len(trust.authorities)
 		trust.authorities = trust.authorities.extend(extended[1:])
-		return len(trust.authorities) > knownCount
+		return len(trust.authorities) > knownCount && trust.isAnchored(trust.authorities)
 	})
 }
 

@@ -107,7 +107,10 @@ func (c *Credentials) IdentifyPeer(certificates []*x509.Certificate, connectedAt
 	}
 	c.adoptAuthorities(c.GetTrust().authorities.extend(certificates[1:]))
 	trust, leaf, proof := c.GetTrust(), certificates[0], certificates[len(certificates)-1]
-	identity := Identity{ID: wire.NewNodeID(leaf.Subject.CommonName), Role: trust.authorities.getRole(leaf, connectedAt)}
+	identity := Identity{ID: wire.NewNodeID(leaf.Subject.CommonName), Role: wire.RoleUnenrolled}
+	if trust.isAnchored(trust.authorities) {
+		identity.Role = trust.authorities.getRole(leaf, connectedAt)
+	}
 	if signingKey, isProven := verifyProof(proof, leaf); isProven {
 		identity.SigningKey = signingKey
 		if role := trust.Membership.getRole(proof, signingKey); role == wire.RoleKey || identity.Role == wire.RoleUnenrolled {

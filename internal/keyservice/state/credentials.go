@@ -142,7 +142,7 @@ func (*RetireLegacyTokens) apply(tx *transaction) (any, error) {
 	return (&RevokeAccessKey{ID: credentials.LegacyAccessKeyID}).apply(tx)
 }
 
-// EnrollNode uses a token for a node, and records the node's identity key.
+// EnrollNode uses a token for a node, unless TokenID is empty, and records the node's identity key.
 type EnrollNode struct {
 	TokenID     string            `json:"token_id"`
 	Name        string            `json:"name"`
@@ -153,6 +153,9 @@ type EnrollNode struct {
 
 // Check returns why the command would be rejected, or else whether it would change anything.
 func (c *EnrollNode) Check(credentials *Credentials) (hasEffect bool, err error) {
+	if err := credentials.CheckNotRemoved(wire.NewNodeID(c.Name)); err != nil || c.TokenID == "" {
+		return c.IdentityKey != nil, err
+	}
 	index := credentials.findToken(c.TokenID)
 	if index < 0 {
 		return false, fmt.Errorf("join token %s was revoked or has expired; create one with 'shredstore token create': %w", c.TokenID, wire.ErrDenied)
@@ -169,18 +172,18 @@ func (c *EnrollNode) Check(credentials *Credentials) (hasEffect bool, err error)
 		return false, fmt.Errorf("join token %s has been used by %d of %d nodes; create one with 'shredstore token create': %w",
 			c.TokenID, len(token.Nodes), token.MaxUses, wire.ErrDenied)
 	}
-	return isNewUse || c.IdentityKey != nil, credentials.CheckNotRemoved(wire.NewNodeID(c.Name))
+	return isNewUse || c.IdentityKey != nil, nil
 }
 
 func (c *EnrollNode) apply(tx *transaction) (any, error) {
 	if _, err := c.Check(&tx.next.Credentials); err != nil {
 		return nil, err
 	}
-	index := tx.next.Credentials.findToken(c.TokenID)
-	if token := tx.next.Credentials.Tokens[index]; token.MaxUses > 0 && !slices.Contains(token.Nodes, c.Name) {
-		credentials := &tx.editControl().Credentials
-		credentials.Tokens = slices.Clone(credentials.Tokens)
-		credentials.Tokens[index].Nodes = append(slices.Clip(token.Nodes), c.Name)
+	tokens := tx.next.Credentials.Tokens
+	if index := tx.next.Credentials.findToken(c.TokenID); index >= 0 && tokens[index].MaxUses > 0 && !slices.Contains(tokens[index].Nodes, c.Name) {
+		tokens = slices.Clone(tokens)
+		tokens[index].Nodes = append(slices.Clip(tokens[index].Nodes), c.Name)
+		tx.editControl().Credentials.Tokens = tokens
 	}
 	if c.IdentityKey != nil {
 		tx.setRecord(encodeKey(nodeIdentityPrefix, []byte(c.Name)), c.IdentityKey)

@@ -1,0 +1,139 @@
+package pki
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/x509"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/sys/testutil"
+	"github.com/harbornote/shredstore/receipt"
+)
+
+// newGenerations returns generation 0 and count successors, whose keys depend on branch.
+func newGenerations(founder *Authority, branch byte, count int) (generations []*Authority, chain AuthorityChain) {
+	generations, chain = []*Authority{founder}, AuthorityChain{founder.Certificate()}
+	for generation := 1; generation <= count; generation++ {
+		seed := bytes.Repeat([]byte{branch, byte(generation)}, ed25519.SeedSize/2)
+		chain = append(chain, testutil.RequireValue(generations[generation-1].CertifySuccessor(generation, seed)))
+		generations = append(generations, testutil.RequireValue(OpenAuthority(chain[generation], seed)))
+	}
+	return generations, chain
+}
+
+func newTestCredentials(t *testing.T, name string, role wire.Role, chain AuthorityChain) *Credentials {
+	credentials := testutil.RequireValue(NewCredentials(chain[0], name, role))
+	testutil.RequireNoError(t, credentials.ExtendAuthorities(chain))
+	return credentials
+}
+
+func present(credentials *Credentials) []*x509.Certificate {
+	return testutil.RequireValue(x509.ParseCertificates(bytes.Join(credentials.listCertificates(true).Certificate, nil)))
+}
+
+func requireRole(t *testing.T, description string, verifier *Credentials, presented []*x509.Certificate, now time.Time, expected wire.Role) {
+	t.Helper()
+	if actual := verifier.IdentifyPeer(presented, now).Role; actual != expected {
+		t.Errorf("%s: role = %s, expected %s", description, actual, expected)
+	}
+}
+
+func TestOnlyTheTwoNewestGenerationsAreAccepted(t *testing.T) {
+	founder, now := newTestAuthority(t), time.Now()
+	generations, chain := newGenerations(founder, 1, 3)
+	issue := func(generations []*Authority, chain AuthorityChain, generation int) []*x509.Certificate {
+		credentials := newTestCredentials(t, "storage-1", wire.RoleStorage, chain[:generation+1])
+		testutil.RequireNoError(t, generations[generation].Certify(credentials))
+		return present(credentials)
+	}
+	verifier := newTestCredentials(t, "gateway-1", wire.RoleGateway, chain[:1])
+	requireRole(t, "generation 0 alone", verifier, issue(generations, chain, 0), now, wire.RoleStorage)
+	requireRole(t, "a generation that the handshake introduces", verifier, issue(generations, chain, 3), now, wire.RoleStorage)
+	for generation, expected := range []wire.Role{wire.RoleUnenrolled, wire.RoleUnenrolled, wire.RoleStorage, wire.RoleStorage} {
+		requireRole(t, fmt.Sprint("generation ", generation), verifier, issue(generations, chain, generation), now, expected)
+	}
+	requireRole(t, "an expired certificate", verifier, issue(generations, chain, 3), now.Add(CertificateLifetime+time.Hour), wire.RoleUnenrolled)
+
+	otherGenerations, otherChain := newGenerations(founder, 2, 5)
+	anchored := newTestCredentials(t, "key-1", wire.RoleKey, otherChain)
+	anchored.RequireAnchor(verifier.GetTrust().GetAnchor())
+	for _, credentials := range []*Credentials{verifier, anchored} {
+		for generation := range otherChain {
+			requireRole(t, "another chain from generation 0", credentials, issue(otherGenerations, otherChain, generation), now, wire.RoleUnenrolled)
+		}
+		requireRole(t, "the cluster's chain", credentials, issue(generations, chain, 3), now, wire.RoleStorage)
+	}
+}
+
+type testSigner struct {
+	receipt.Member
+	privateKey ed25519.PrivateKey
+}
+
+func (s testSigner) Sign(message []byte) ([]byte, error) {
+	return ed25519.Sign(s.privateKey, message), nil
+}
+
+func newTestSigner(name string) testSigner {
+	publicKey, privateKey, _ := ed25519.GenerateKey(nil)
+	return testSigner{receipt.Member{Name: name, PublicKey: receipt.PublicKey(publicKey), SealStore: receipt.StoreFile}, privateKey}
+}
+
+func listMembers(signers ...testSigner) (members receipt.MemberSet) {
+	for _, signer := range signers {
+		members = append(members, signer.Member)
+	}
+	return members
+}
+
+func approveMembers(size uint64, members receipt.MemberSet, approvers ...testSigner) receipt.Link {
+	link := receipt.Link{Members: members}
+	link.Checkpoint.Checkpoint = receipt.Checkpoint{Size: size, MembersHash: members.Hash()}
+	for _, approver := range approvers {
+		link.Checkpoint.Cosignatures = append(link.Checkpoint.Cosignatures, testutil.RequireValue(link.Checkpoint.Cosign(approver.Member, approver, 1)))
+	}
+	return link
+}
+
+func TestMembersAreRecognizedBySigningKeys(t *testing.T) {
+	chain, decadeLater := AuthorityChain{newTestAuthority(t).Certificate()}, time.Now().AddDate(10, 0, 0)
+	a, b, c, d, e := newTestSigner("a"), newTestSigner("b"), newTestSigner("c"), newTestSigner("d"), newTestSigner("e")
+	withD, withE := approveMembers(1, listMembers(a, b, d), a, b), approveMembers(2, listMembers(a, b, e), a, b)
+	newMember := func(name string, signer testSigner, links ...receipt.Link) *Credentials {
+		credentials := newTestCredentials(t, name, wire.RoleKey, chain)
+		membership := Membership{Incarnation: 1, Trust: *receipt.NewTrust(receipt.ClusterID{}, listMembers(a, b, c)), SignerChain: links}
+		if membership.Members = membership.Trust.Members; len(links) > 0 {
+			membership.Members, membership.RetiredKeys = links[len(links)-1].Members, []receipt.PublicKey{c.PublicKey}
+		}
+		credentials.SetMembership(membership)
+		testutil.RequireValue(credentials.ProveSigningKey(signer, signer.PublicKey[:]))
+		return credentials
+	}
+	stale, current := newMember("a", a), newMember("a", a, withD, withE)
+	stolenProof := slices.Concat(present(newMember("b", d))[:1], present(newMember("b", b))[1:])
+	for _, test := range []struct {
+		description string
+		verifier    *Credentials
+		presented   []*x509.Certificate
+		expected    wire.Role
+	}{
+		{"a member", stale, present(newMember("b", b)), wire.RoleKey},
+		{"a member's key under another name", stale, present(newMember("c", b)), wire.RoleUnenrolled},
+		{"a member's proof for another TLS key", stale, stolenProof, wire.RoleUnenrolled},
+		{"a new member without its links", stale, present(newMember("e", e)), wire.RoleUnenrolled},
+		{"a new member with its links", stale, present(newMember("e", e, withD, withE)), wire.RoleKey},
+		{"a link that a minority approved", stale, present(newMember("d", d, approveMembers(1, withD.Members, c))), wire.RoleUnenrolled},
+		{"a former member that replays its link", current, present(newMember("d", d, withD, withE, withD)), wire.RoleUnenrolled},
+		{"a retired key", current, present(newMember("c", c)), wire.RoleCandidate},
+	} {
+		requireRole(t, test.description, test.verifier, test.presented, decadeLater, test.expected)
+	}
+	membership := current.GetTrust().Membership
+	membership.RemovedNodes = []wire.NodeID{wire.NewNodeID("c")}
+	current.SetMembership(membership)
+	requireRole(t, "a removed node", current, present(newMember("c", c)), decadeLater, wire.RoleUnenrolled)
+}
