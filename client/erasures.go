@@ -28,16 +28,47 @@ const (
 	ErasurePending ErasureState = "pending"
 	// ErasureComplete means that the receipt has been issued.
 	ErasureComplete ErasureState = "complete"
-	// ErasureNotRequested appears only in the answer to POST receipts.
+	// ErasureNotRequested appears only in answers about several users.
 	ErasureNotRequested ErasureState = "not_requested"
+	// ErasureScheduled means that the erasure starts when it is due, unless it is cancelled.
+	ErasureScheduled ErasureState = "scheduled"
+	// ErasureHeld is ErasureScheduled under a legal hold, whose release it also waits for.
+	ErasureHeld ErasureState = "held"
+	// ErasureCancelled means that every request so far was cancelled.
+	ErasureCancelled ErasureState = "cancelled"
 )
+
+// HasStarted reports whether the erasure can no longer be cancelled or held.
+func (s ErasureState) HasStarted() bool { return s == ErasurePending || s == ErasureComplete }
+
+// AwaitsReceipt reports whether the erasure is requested and has no receipt yet.
+func (s ErasureState) AwaitsReceipt() bool {
+	return s == ErasurePending || s == ErasureScheduled || s == ErasureHeld
+}
+
+// ErasuresRequest is the body of POST erasures.
+type ErasuresRequest struct {
+	Users []string `json:"users"`
+	// NotBefore schedules the erasures. It can bring forward an earlier request for a
+	// user, but not postpone it. The cluster's minimum delay applies in any case.
+	NotBefore time.Time `json:"not_before,omitzero"`
+	// Reference is the caller's text for the event log, such as a ticket number.
+	Reference string `json:"reference,omitempty"`
+}
 
 // Erasure is an accepted erasure request.
 type Erasure struct {
-	User  string       `json:"user"`
+	// User is empty in a listing.
+	User  string       `json:"user,omitempty"`
 	State ErasureState `json:"state"`
 	// Existed is false if the user had never been created.
 	Existed bool `json:"existed"`
+	// Subject names the user in events, listings and the receipt log. It is 32 bytes in hex.
+	Subject string `json:"subject,omitempty"`
+	// DueAt is the earliest start of an erasure that has to wait.
+	DueAt time.Time `json:"due_at,omitzero"`
+	// ReferenceHash identifies the request's reference in the event log, also after the erasure.
+	ReferenceHash string `json:"reference_hash,omitempty"`
 }
 
 // ErasuresResponse answers POST erasures, in request order.
@@ -49,6 +80,8 @@ type ErasuresResponse struct {
 type ErasureStatus struct {
 	User  string       `json:"user"`
 	State ErasureState `json:"state"`
+	// DueAt is set while the erasure is scheduled or held.
+	DueAt time.Time `json:"due_at,omitzero"`
 	// Receipt is the input of package receipt. It is set once State is ErasureComplete.
 	Receipt json.RawMessage `json:"receipt,omitempty"`
 }
@@ -77,10 +110,18 @@ func (s ErasureStatus) getUserID() string { return s.User }
 // The cluster accepts a large purge only as fast as it removes keys. While it answers
 // SlowDown, the call continues beyond Config.RetryTimeout, until ctx ends.
 func (c *Client) RequestErasures(ctx context.Context, userIDs ...string) ([]Erasure, error) {
-	return callInBatches(userIDs, MaxBatchUsers, func(batch []string) ([]Erasure, error) { return c.requestErasureBatch(ctx, batch) })
+	return c.ScheduleErasures(ctx, ErasuresRequest{Users: userIDs})
 }
 
-func (c *Client) requestErasureBatch(ctx context.Context, userIDs []string) ([]Erasure, error) {
+// ScheduleErasures is RequestErasures with a time and a reference. Until an erasure
+// starts, its user stays usable and CancelErasures can drop it.
+func (c *Client) ScheduleErasures(ctx context.Context, request ErasuresRequest) ([]Erasure, error) {
+	return callInBatches(request.Users, MaxBatchUsers, func(batch []string) ([]Erasure, error) {
+		return c.requestErasureBatch(ctx, ErasuresRequest{Users: batch, NotBefore: request.NotBefore, Reference: request.Reference})
+	})
+}
+
+func (c *Client) requestErasureBatch(ctx context.Context, request ErasuresRequest) ([]Erasure, error) {
 	select {
 	case c.erasureSlots <- struct{}{}:
 		defer func() { <-c.erasureSlots }()
@@ -89,7 +130,7 @@ func (c *Client) requestErasureBatch(ctx context.Context, userIDs []string) ([]E
 	}
 	for {
 		var response ErasuresResponse
-		err := c.Call(ctx, Request{Method: http.MethodPost, Path: "erasures", Body: UsersRequest{Users: userIDs}}, &response)
+		err := c.Call(ctx, Request{Method: http.MethodPost, Path: "erasures", Body: request}, &response)
 		if !isOverloaded(err) || waitBackoff(ctx, 0) != nil {
 			return response.Erasures, err
 		}
@@ -119,8 +160,8 @@ func (c *Client) GetErasures(ctx context.Context, request ReceiptsRequest, wait 
 }
 
 // WaitForErasures returns once every erasure in request.Users is complete. It
-// keeps polling through outages until ctx ends. The error wraps ErrNotFound if
-// one of the erasures was never requested.
+// keeps polling through outages, schedules and holds until ctx ends. The error wraps
+// ErrNotFound if one of the erasures was never requested, or was cancelled.
 func (c *Client) WaitForErasures(ctx context.Context, request ReceiptsRequest) ([]ErasureStatus, error) {
 	return callInBatches(request.Users, MaxBatchReceipts, func(batch []string) ([]ErasureStatus, error) {
 		statuses := make([]ErasureStatus, len(batch))
@@ -144,7 +185,7 @@ func (c *Client) pollPendingErasures(ctx context.Context, statuses []ErasureStat
 	request := ReceiptsRequest{StatesOnly: statesOnly}
 	var pending []*ErasureStatus
 	for index := range statuses {
-		if status := &statuses[index]; status.State == ErasurePending {
+		if status := &statuses[index]; status.State.AwaitsReceipt() {
 			request.Users, pending = append(request.Users, status.User), append(pending, status)
 		}
 	}
@@ -182,7 +223,7 @@ func checkComplete(statuses []ErasureStatus) error {
 	for _, status := range statuses {
 		switch status.State {
 		case ErasureComplete:
-		case ErasurePending:
+		case ErasurePending, ErasureScheduled, ErasureHeld:
 			err = ErrUnavailable
 		default:
 			return fmt.Errorf("erasure of user %q has state %q: %w", status.User, status.State, ErrNotFound)

@@ -44,6 +44,7 @@ and admin.env with the first access key. Then run 'shredstore serve' on each hos
 	flags.StringVar(&settings.Region, "region", node.DefaultRegion, "region name that gateways report")
 	flags.StringVar(&settings.BackupRepository, "backup-repository", "",
 		"for backups and the key archive: a directory that all nodes share, s3://BUCKET/PREFIX?endpoint=URL, or none")
+	flags.StringVar(&settings.KeyArchive, "key-archive", "", "for the key archive instead: a location that only key nodes can write")
 	flags.BoolVar(&settings.Versioning, "versioning", false, "start every bucket with versioning enabled")
 	flags.IntVar(&settings.NoncurrentVersionDays, "noncurrent-version-days", 0, "expire noncurrent versions after this many days (default: keep)")
 	return command
@@ -107,5 +108,5 @@ func (o *initOptions) completeSettings() (wire.ClusterSettings, error) {
 		}
 		settings.KeyNodes = append(settings.KeyNodes, wire.NamedAddress{Name: name, Address: address})
 	}
-	return settings, nil
+	return settings, overrideKeyArchive(&settings, settings.KeyArchive)
 }

@@ -1,16 +1,34 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
+	"path/filepath"
+	"strings"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/keyservice"
 	"github.com/harbornote/shredstore/internal/node"
 )
 
+func addKeyArchiveFlag(flags *pflag.FlagSet, location *string) {
+	flags.StringVar(location, "key-archive", "", "key: directory or s3:// URL of the key archive (default: the location that init was given)")
+}
+
+// overrideKeyArchive sets the archive's location, unless location is empty.
+func overrideKeyArchive(settings *wire.ClusterSettings, location string) error {
+	if location != "" && !filepath.IsAbs(location) && !strings.HasPrefix(location, "s3://") {
+		return newUsageError("--key-archive %q is neither an absolute path nor an s3:// URL", location)
+	}
+	settings.KeyArchive = cmp.Or(location, settings.KeyArchive)
+	return nil
+}
+
 func newConfirmArchiveCommand() *cobra.Command {
-	var tokenFile string
+	var tokenFile, location string
 	var isConfirmed bool
 	command := &cobra.Command{
 		Use:   "confirm-archive --token-file FILE",
@@ -26,9 +44,12 @@ again, and erasures continue. The command returns when that is done.`,
 				return newUsageError("--token-file is required")
 			}
 			token, err := node.ReadTokenFile(tokenFile)
+			if err == nil {
+				err = overrideKeyArchive(&token.Settings, location)
+			}
 			if err == nil && !isConfirmed {
 				err = confirmAction(command, fmt.Sprintf("After the next erasure no other copy of the key archive will open. "+
-					"Is %s mounted, and the repository that a recovery would read?", token.Settings.BackupRepository))
+					"Is %s mounted, and the repository that a recovery would read?", token.Settings.GetKeyArchive()))
 			}
 			if err != nil {
 				return err
@@ -42,6 +63,7 @@ again, and erasures continue. The command returns when that is done.`,
 		},
 	}
 	command.Flags().StringVar(&tokenFile, "token-file", "", "the key nodes' join token, which names the backup repository")
+	addKeyArchiveFlag(command.Flags(), &location)
 	command.Flags().BoolVar(&isConfirmed, "yes", false, "do not ask for confirmation")
 	return command
 }

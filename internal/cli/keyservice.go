@@ -23,6 +23,7 @@ func init() {
 
 type recoverOptions struct {
 	tokenFile     string
+	keyArchive    string
 	dataDirectory string
 	sealStore     node.KeyOptions
 	isCheck       bool
@@ -54,6 +55,7 @@ state in the temporary directory, checks this host's share, and deletes the stat
 	flags.BoolVar(&options.isCheck, "check", false, "only check that this host could recover")
 	flags.BoolVar(&options.allowsGap, "allow-gap", false, "accept the loss of every change after a missing archive file")
 	flags.BoolVar(&options.isJSON, "json", false, "print JSON")
+	addKeyArchiveFlag(flags, &options.keyArchive)
 	flags.AddFlagSet(newSealStoreFlags(&options.sealStore))
 	return command
 }
@@ -66,6 +68,9 @@ func (o *recoverOptions) run(command *cobra.Command) error {
 		return classifyInvalidAsUsage(err)
 	}
 	token, err := node.ReadTokenFile(o.tokenFile)
+	if err == nil {
+		err = overrideKeyArchive(&token.Settings, o.keyArchive)
+	}
 	if err != nil {
 		return err
 	}
@@ -137,6 +142,9 @@ func (o *recoverOptions) printRecovery(command *cobra.Command, recovery keyservi
 		recovery.Epoch, recovery.UserCount, recovery.ReceiptCount, recovery.PendingErasureCount)
 	if recovery.UnusedFile != "" {
 		fmt.Fprintf(output, "Warning: the archive file before %s is missing, so later changes are lost.\n", recovery.UnusedFile)
+	}
+	if !recovery.IsAuthenticated {
+		fmt.Fprintln(output, "Warning: this seal store predates signed archives, so it cannot tell who wrote this one.")
 	}
 	if recovery.IsUnconfirmed {
 		fmt.Fprintln(output, "Warning: the key service found this repository rolled back. Check that no newer one exists.")

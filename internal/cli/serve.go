@@ -13,10 +13,11 @@ import (
 func init() { registerCommand(newServeCommand) }
 
 type serveOptions struct {
-	config    node.Config
-	role      string
-	tokenFile string
-	logLevel  slog.Level
+	config     node.Config
+	role       string
+	tokenFile  string
+	keyArchive string
+	logLevel   slog.Level
 	// roleFlags holds the flags that apply only to the roles in a mask.
 	roleFlags map[wire.Role]*pflag.FlagSet
 }
@@ -53,6 +54,7 @@ logs JSON lines to standard error. SIGTERM shuts it down gracefully.`,
 		wire.RoleKey:                    newKeyNodeFlags(&config.Key),
 		wire.RoleGateway:                newGatewayFlags(&config.Gateway),
 	}
+	addKeyArchiveFlag(options.roleFlags[wire.RoleKey], &options.keyArchive)
 	for _, roleFlags := range options.roleFlags {
 		flags.AddFlagSet(roleFlags)
 	}
@@ -124,6 +126,9 @@ func (o *serveOptions) run(command *cobra.Command) error {
 		return newUsageError("%s is a token for role %s, not %s", o.tokenFile, o.config.Token.Role, role)
 	}
 	o.config.Key.TokenFile = o.tokenFile
+	if err := overrideKeyArchive(&o.config.Token.Settings, o.keyArchive); err != nil {
+		return err
+	}
 	o.config.Logger = slog.New(slog.NewJSONHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: o.logLevel}))
 	return node.Run(command.Context(), o.config)
 }

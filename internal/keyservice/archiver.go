@@ -53,7 +53,10 @@ type archiver struct {
 }
 
 func (a *archiver) run() {
-	if a.term.archive == nil {
+	if a.term.archive == nil && a.term.state.View().Archive.Sequence != 0 {
+		a.term.reportProblem(a.term.ctx, "write key archive", errNoLocation)
+		return
+	} else if a.term.archive == nil {
 		a.term.logic.SetArchivedSequence(math.MaxUint64)
 		a.advanced.broadcast()
 		return
@@ -70,11 +73,17 @@ func (a *archiver) run() {
 func (a *archiver) writeArchive() error {
 	ctx, fail := context.WithCancelCause(a.term.ctx)
 	defer fail(nil)
-	source := archive.Source{State: a.term.state, Buffer: a.term.machine.unarchived, HasArchive: a.hadArchive}
+	source := archive.Source{
+		State: a.term.state, Buffer: a.term.machine.unarchived, Store: a.term.SealStore, HasArchive: a.hadArchive,
+		ListVoters: func() []wire.ReplicaID { return a.term.getGroupStatus().Voters },
+	}
 	writer, err := a.term.archive.OpenWriter(ctx, source)
 	if errors.Is(err, archive.ErrDiverged) {
 		return errors.Join(err, a.recordConflict(ctx, err))
 	} else if err != nil {
+		return err
+	}
+	if err := a.markBackupRepository(ctx); err != nil {
 		return err
 	}
 	a.updateStatus(func() { a.isCompared = true })
@@ -169,8 +178,10 @@ func (a *archiver) writeBases(ctx context.Context, writer *archive.Writer) (err 
 // learns that the archive exists, so that no later leader creates a second one.
 func (a *archiver) publishProgress(ctx context.Context, writer *archive.Writer) error {
 	view, sequence := a.term.state.View(), writer.GetArchivedSequence()
-	if sequence != 0 && view.Version >= wire.ClusterVersion2 && (view.Archive.Sequence == 0 || view.Archive.Conflict != "") {
-		if _, err := a.term.propose(ctx, &state.RecordArchive{Sequence: sequence}); err != nil {
+	record := &state.RecordArchive{Sequence: sequence, SignersHash: writer.GetSignersHash()}
+	hasNewSigners := record.SignersHash != view.Archive.SignersHash && record.SignersHash == view.GetApprovedSigners().Hash()
+	if sequence != 0 && view.Version >= wire.ClusterVersion2 && (view.Archive.Sequence == 0 || view.Archive.Conflict != "" || hasNewSigners) {
+		if _, err := a.term.propose(ctx, record); err != nil {
 			return err
 		}
 	}

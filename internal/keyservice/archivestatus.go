@@ -75,6 +75,9 @@ func (a *archiver) recordConflict(ctx context.Context, conflict error) error {
 
 func (a *archiver) getStatus(view *state.View) keyapi.ArchiveStatus {
 	if a.term.archive == nil {
+		if view.Archive.Sequence != 0 {
+			return keyapi.ArchiveStatus{Enabled: true, LastError: errNoLocation.Error()}
+		}
 		return keyapi.ArchiveStatus{}
 	}
 	archivedSequence := a.term.logic.GetArchivedSequence()

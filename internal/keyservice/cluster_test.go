@@ -43,6 +43,7 @@ type fakeStorage struct {
 	mutex       sync.Mutex
 	fenced      []wire.StorageID
 	unavailable []wire.PartitionID
+	holds       map[wire.StorageID]fakeHold
 }
 
 func (s *fakeStorage) setUnavailable(partitions ...wire.PartitionID) {
@@ -89,6 +90,8 @@ type testNode struct {
 	isReady       atomic.Bool
 	// host is set once the node has started a controller.
 	host atomic.Pointer[multiraft.Host]
+	// endpoint is that of the last start.
+	endpoint *transport.Endpoint
 	// stop is nil unless the node runs.
 	stop func()
 }
@@ -173,6 +176,7 @@ func (c *testCluster) startNode(node *testNode, endpoint *transport.Endpoint) {
 			return started.Stop, err
 		}
 	}
+	node.endpoint = endpoint
 	ctx, cancel := context.WithCancel(context.Background())
 	done := make(chan error, 1)
 	go func() { done <- Run(ctx, config) }()

@@ -22,6 +22,8 @@ import (
 type Storage interface {
 	// Fence returns one error per user, nil once the fence is durable.
 	Fence(ctx context.Context, users []wire.StorageID) []error
+	// SetHolds returns one error per user, nil once the change is durable.
+	SetHolds(ctx context.Context, users []wire.StorageID, isHeld bool, sequence uint64) []error
 	// ListFences returns the first fenced users in users, and what is still to be listed.
 	ListFences(ctx context.Context, users wire.Range) (fenced []wire.StorageID, remaining []wire.Range, err error)
 	// ListPartitions returns the known partitions in the order of their ranges.

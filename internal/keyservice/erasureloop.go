@@ -56,22 +56,3 @@ func (t *term) commitFences(batch pending.FenceBatch) {
 		t.reportProblem(t.ctx, "fence users", fmt.Errorf("partition %d: %w", batch.Partition, err))
 	}
 }
-
-// eraseSubjects returns nil once every one of subjects has a committed tombstone.
-func (t *term) eraseSubjects(ctx context.Context, accessKeyID string, subjects []wire.Subject) error {
-	if err := t.waitForPredecessorLeases(ctx); err != nil {
-		return err
-	}
-	for {
-		command, err := t.unlocked.BuildErasureRequest(accessKeyID, subjects, time.Now())
-		if err != nil || len(command.Targets) == 0 {
-			return err
-		}
-		skipped, err := t.proposeErasures(ctx, command)
-		if err != nil {
-			return err
-		}
-		// The first command has charged the access key for the skipped subjects too.
-		accessKeyID, subjects = "", skipped
-	}
-}

@@ -95,6 +95,9 @@ func (l *memberLoop) sendReport(ctx context.Context, report erasure.Report) (isS
 	if l.machine.unarchived != nil {
 		l.machine.unarchived.Trim(reply.ArchivedSequence)
 	}
+	if reply.IsServing && !l.group.GetStatus().IsRecovering {
+		l.reportProblem(ctx, "pin the archive's signers", pinSigners(l.SealStore, l.machine.getView()))
+	}
 	if reply.MayRelocate {
 		l.reportProblem(ctx, "move the seal store", l.SealStore.Relocate())
 	}

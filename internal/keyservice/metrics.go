@@ -21,6 +21,7 @@ var nodeCounters = []metric[*node]{
 		func(n *node) float64 { return float64(n.SealStore.WriteCount()) }),
 	newMetric("seal_store_repairs_total", "Times that the damaged or deleted seal store was rewritten.",
 		func(n *node) float64 { return float64(n.SealStore.RepairCount()) }),
+	newMetric("erasure_requests_total", "Users whose erasure was requested, at once or on a schedule, since the cluster was created.", countErasureRequests),
 	newMetric("key_lookups_total", "User key lookups answered.",
 		func(n *node) float64 { return float64(n.lookupCount.Load()) }),
 }
@@ -42,6 +43,10 @@ var leaderGauges = []metric[keyapi.Status]{
 		func(s keyapi.Status) float64 { return float64(s.PendingErasureCount) }),
 	newMetric("key_oldest_pending_erasure_seconds", "Age of the oldest erasure request without a receipt.",
 		func(s keyapi.Status) float64 { return s.OldestPendingSeconds }),
+	newMetric("key_scheduled_erasures", "Erasures that wait for their time or for the release of a hold.",
+		func(s keyapi.Status) float64 { return float64(s.ScheduledErasureCount) }),
+	newMetric("key_holds", "Users under a legal hold.",
+		func(s keyapi.Status) float64 { return float64(s.HoldCount) }),
 	newMetric("key_root_share_margin", "Root shares beyond the threshold, in confirmed seal stores that were just read back.", countSpareShares),
 	newMetric("key_unconfirmed_seal_stores", "Members that were replaced automatically and are not confirmed.", countUnconfirmedStores),
 	newMetric("key_nodes_awaiting_confirmation", "Key nodes that lack their seal store and wait for an administrator.",
@@ -52,6 +57,15 @@ var leaderGauges = []metric[keyapi.Status]{
 		func(s keyapi.Status) float64 { return s.Archive.LagSeconds }),
 	newMetric("key_archive_recoverable", "1 if a majority of the current seal stores opens the key archive.",
 		func(s keyapi.Status) float64 { return convertToNumber(s.Archive.Recoverable) }),
+}
+
+func countErasureRequests(n *node) float64 {
+	r := n.current.Load()
+	if r == nil {
+		return 0
+	}
+	view := r.machine.getView()
+	return float64(view.RequestCount + view.Schedules.DeferredTotal - view.Schedules.StartedTotal)
 }
 
 func convertToNumber(value bool) float64 {

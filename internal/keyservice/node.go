@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
-	"github.com/harbornote/shredstore/internal/backup/repository"
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
 	"github.com/harbornote/shredstore/internal/crypto/seal"
 	"github.com/harbornote/shredstore/internal/keyservice/archive"
@@ -68,6 +67,7 @@ func Run(ctx context.Context, config Config) error {
 	n.addPeers(n.record.get().Peers)
 	n.registerPeerHandlers()
 	n.registerClientHandlers()
+	n.registerScheduleHandlers()
 	n.registerCredentialHandlers()
 	n.reportProblem(ctx, "read the recovered members", n.publishRecoveredTrust(ctx))
 	if n.Metrics != nil {
@@ -105,7 +105,7 @@ func newNode(config Config) (n *node, err error) {
 	if err := checkStoreCluster(config.SealStore, config.Settings.ClusterID); err != nil {
 		return nil, err
 	}
-	if config.Settings.BackupRepository != "" {
+	if config.Settings.GetKeyArchive() != "" {
 		if n.archive, err = openArchive(config.Settings); err != nil {
 			return nil, err
 		}
@@ -125,11 +125,6 @@ func checkStoreCluster(store *seal.Store, expected wire.ClusterID) error {
 		return fmt.Errorf("the seal store belongs to cluster %s, expected %s: %w", identity.Cluster, expected, wire.ErrInvalid)
 	}
 	return nil
-}
-
-func openArchive(settings wire.ClusterSettings) (*archive.Archive, error) {
-	opened, err := repository.OpenCluster(settings.BackupRepository, settings.ClusterID)
-	return &archive.Archive{Repository: opened, Cluster: settings.ClusterID}, err
 }
 
 // addPeers enters other key nodes in the endpoint's directory.

@@ -17,13 +17,13 @@ import (
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 )
 
-var errNoArchive = fmt.Errorf("the cluster has no backup repository, so it has no key archive: %w", wire.ErrInvalid)
+var errNoArchive = fmt.Errorf("the token names no backup repository, and --key-archive is not given: %w", wire.ErrInvalid)
 
 // ConfirmArchive accepts the key archive's repository as this host sees it, even if
 // it is empty or rolled back. It returns nil once the leader has written a new base
 // there. If ctx ends first, the confirmation stays in effect.
 func ConfirmArchive(ctx context.Context, settings wire.ClusterSettings) error {
-	if settings.BackupRepository == "" {
+	if settings.GetKeyArchive() == "" {
 		return errNoArchive
 	}
 	target, err := openArchive(settings)
@@ -61,6 +61,9 @@ type Recovery struct {
 	PendingErasureCount uint64   `json:"pending_erasure_count"`
 	// UnusedFile names the first archive file that follows a missing one.
 	UnusedFile string `json:"unused_file,omitempty"`
+	// IsAuthenticated is false if the seal store has not yet learned who signs the
+	// archive, as in a cluster of release 0.2.0.
+	IsAuthenticated bool `json:"authenticated"`
 	// IsUnconfirmed means that the key service found the repository rolled back.
 	IsUnconfirmed bool `json:"unconfirmed,omitempty"`
 }
@@ -70,7 +73,7 @@ type Recovery struct {
 // majority of directories so prepared, they start the next incarnation. After an
 // error the data directory is as before.
 func Recover(ctx context.Context, config RecoveryConfig) (Recovery, error) {
-	if config.Settings.BackupRepository == "" {
+	if config.Settings.GetKeyArchive() == "" {
 		return Recovery{}, errNoArchive
 	}
 	if err := checkStoreCluster(config.SealStore, config.Settings.ClusterID); err != nil {
@@ -80,6 +83,7 @@ func Recover(ctx context.Context, config RecoveryConfig) (Recovery, error) {
 		return Recovery{}, fmt.Errorf("%s holds a replica, which may be newer than the key archive; "+
 			"start the node, or move the directory away to recover: %w", config.DataDirectory, wire.ErrConflict)
 	}
+	config.Pin = config.SealStore.GetSignersPin()
 	directory := generateDirectoryName()
 	recovery, err := prepareDirectory(ctx, config, directory)
 	if err != nil {
@@ -115,6 +119,7 @@ func prepareDirectory(ctx context.Context, config RecoveryConfig, directory stri
 		ReceiptCount:        view.ReceiptCount,
 		PendingErasureCount: view.RequestCount - view.ReceiptCount,
 		UnusedFile:          restored.UnusedFile,
+		IsAuthenticated:     config.Pin != seal.SignersPin{},
 		IsUnconfirmed:       restored.IsUnconfirmed,
 	}
 	for _, signer := range view.ListSigners() {

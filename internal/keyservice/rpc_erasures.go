@@ -3,6 +3,7 @@ package keyservice
 import (
 	"fmt"
 
+	"github.com/harbornote/shredstore/client"
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/keyservice/leases"
@@ -14,15 +15,21 @@ func (c leaderCall) describeErasure(subject wire.Subject) (keyapi.Erasure, state
 	view := c.state.View()
 	tombstone, found, err := c.state.GetTombstone(subject)
 	erasure := keyapi.Erasure{State: keyapi.ErasurePending, Existed: tombstone.Existed()}
-	if !found {
-		erasure.State = keyapi.ErasureNotRequested
-	} else if tombstone.HasReceipt(view) {
+	if tombstone.HasReceipt(view) {
 		erasure.State = keyapi.ErasureComplete
+	} else if !found && err == nil {
+		var waiting client.Erasure
+		waiting, err = c.getRequests().DescribeErasure(subject)
+		// An erasure that has started meanwhile counts as pending, since its tombstone was not read.
+		if !waiting.State.HasStarted() {
+			erasure.State, erasure.DueAt = keyapi.ParseErasureState(waiting.State), waiting.DueAt
+		}
+		erasure.Existed = waiting.Existed
 	}
 	return erasure, tombstone, err
 }
 
-// acceptErasures needs no ReadIndex: a tombstone is permanent, and a missing one is proposed.
+// acceptErasures is submitErasures for a gateway that has not seen wire.ClusterVersion2.
 func (c leaderCall) acceptErasures(payload []byte) (reply []byte, err error) {
 	decoder := wire.NewDecoder(payload)
 	accessKeyID := decoder.Text()
@@ -30,15 +37,10 @@ func (c leaderCall) acceptErasures(payload []byte) (reply []byte, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if accessKeyID == "" {
-		return nil, fmt.Errorf("the erasure request names no access key: %w", wire.ErrDenied)
-	}
-	subjects := c.unlocked.DeriveSubjects(userIDs)
-	err = c.eraseSubjects(c.ctx, accessKeyID, subjects)
-	for index := 0; index < len(subjects) && err == nil; index++ {
-		var erasure keyapi.Erasure
-		erasure, _, err = c.describeErasure(subjects[index])
-		reply = erasure.AppendTo(reply)
+	submission := keyapi.ErasureSubmission{UsersChange: keyapi.UsersChange{Actor: keyapi.Actor{AccessKeyID: accessKeyID}, Users: userIDs}}
+	erasures, err := c.getRequests().SubmitErasures(c.ctx, submission)
+	for _, erasure := range erasures {
+		reply = keyapi.Erasure{State: keyapi.ParseErasureState(erasure.State), Existed: erasure.Existed, DueAt: erasure.DueAt}.AppendTo(reply)
 	}
 	return reply, err
 }

@@ -65,7 +65,7 @@ func (c leaderCall) waitForErasures(payload []byte) ([]observedErasure, error) {
 	return mapUntilError(userIDs, func(userID string) (observedErasure, error) { return c.waitForErasure(userID, deadline) })
 }
 
-// waitForErasure returns the erasure of userID once it is not pending, or at deadline.
+// waitForErasure returns the erasure of userID once it awaits no receipt, or at deadline.
 func (c leaderCall) waitForErasure(userID string, deadline time.Time) (observed observedErasure, err error) {
 	subject, salt := c.unlocked.DeriveSubject(userID)
 	observed.userID, observed.salt = userID, salt
@@ -75,7 +75,7 @@ func (c leaderCall) waitForErasure(userID string, deadline time.Time) (observed 
 			return false
 		}
 		observed.Erasure, observed.tombstone, err = c.describeErasure(subject)
-		return observed.State != keyapi.ErasurePending
+		return !observed.State.AwaitsReceipt()
 	})
 	return observed, err
 }

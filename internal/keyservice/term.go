@@ -113,6 +113,8 @@ func (t *term) run() {
 	loops.Go(t.maintainAuthority)
 	loops.Go(t.runSequencer)
 	loops.Go(t.runErasures)
+	loops.Go(t.runSchedules)
+	loops.Go(t.runHoldRetries)
 	loops.Go(func() { t.retryUntilDone("scan fences", t.scanFences) })
 	<-t.ctx.Done()
 }

@@ -73,7 +73,7 @@ func (n *instance) runKeyNode(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	store, err := n.Key.OpenSealStore(n.DataDirectory, n.Token.Settings.BackupRepository)
+	store, err := n.Key.OpenSealStore(n.DataDirectory, n.Token.Settings.BackupRepository, n.Token.Settings.KeyArchive)
 	if err != nil {
 		return err
 	}

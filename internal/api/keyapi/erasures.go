@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harbornote/shredstore/client"
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
@@ -26,17 +27,37 @@ const (
 	ErasureNotRequested ErasureState = iota
 	ErasurePending
 	ErasureComplete
+	// The states below need wire.ClusterVersion2.
+	ErasureScheduled
+	ErasureHeld
+	ErasureCancelled
 )
 
-func (s ErasureState) String() string {
-	return [...]string{"not requested", "pending", "complete"}[s]
+// publicStates is indexed by ErasureState.
+var publicStates = []client.ErasureState{
+	client.ErasureNotRequested, client.ErasurePending, client.ErasureComplete, client.ErasureScheduled, client.ErasureHeld, client.ErasureCancelled,
 }
+
+// ParseErasureState is the inverse of ErasureState.String.
+func ParseErasureState(name client.ErasureState) ErasureState {
+	return ErasureState(max(slices.Index(publicStates, name), 0))
+}
+
+// String returns the client.ErasureState.
+func (s ErasureState) String() string { return string(publicStates[s]) }
+
+// AwaitsReceipt is as for a client.ErasureState.
+func (s ErasureState) AwaitsReceipt() bool { return publicStates[s].AwaitsReceipt() }
+
+func (s ErasureState) hasDueTime() bool { return s == ErasureScheduled || s == ErasureHeld }
 
 // Erasure is the status of one user's erasure.
 type Erasure struct {
 	State ErasureState
 	// Existed reports whether the user had a key.
 	Existed bool
+	// DueAt is set while the erasure is scheduled or held.
+	DueAt time.Time
 	// Receipt is a receipt.Receipt in JSON. Only GetErasures sets it, for a
 	// complete erasure.
 	Receipt json.RawMessage
@@ -44,7 +65,22 @@ type Erasure struct {
 
 // AppendTo appends the encoding of e in an RPC reply.
 func (e Erasure) AppendTo(buffer []byte) []byte {
-	return wire.AppendBytes(wire.AppendBool(append(buffer, byte(e.State)), e.Existed), e.Receipt)
+	if buffer = wire.AppendBool(append(buffer, byte(e.State)), e.Existed); e.State.hasDueTime() {
+		buffer = wire.AppendUvarint(buffer, uint64(e.DueAt.UnixMilli()))
+	}
+	return wire.AppendBytes(buffer, e.Receipt)
+}
+
+// DecodeErasure reads the output of Erasure.AppendTo.
+func DecodeErasure(decoder *wire.Decoder) Erasure {
+	erasure := Erasure{State: ErasureState(decoder.Byte()), Existed: decoder.Bool()}
+	if erasure.State.hasDueTime() {
+		erasure.DueAt = time.UnixMilli(int64(decoder.Uvarint())).UTC()
+	}
+	if encoded := decoder.Bytes(); len(encoded) > 0 {
+		erasure.Receipt = encoded
+	}
+	return erasure
 }
 
 // StorageIDs is a list with a compact text encoding.

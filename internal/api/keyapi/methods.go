@@ -34,6 +34,16 @@ const (
 	// MethodGetCompressedErasures is MethodGetErasures with a reply from CompressReply.
 	MethodGetCompressedErasures
 	MethodConfirmNode
+	MethodComputeTag
+	MethodSubmitErasures
+	MethodCancelErasures
+	MethodChangeHolds
+	MethodGetSchedules
+	MethodListSchedules
+	MethodListHeld
+	MethodUpdateErasurePolicy
+	MethodRecordEvent
+	MethodListEvents
 
 	// PeerMethodBase is the first method number of RPCs between key nodes.
 	PeerMethodBase = wire.KeyMethodBase + 128

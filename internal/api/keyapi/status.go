@@ -24,6 +24,9 @@ type Status struct {
 	UserCount           uint64 `json:"user_count"`
 	ReceiptCount        uint64 `json:"receipt_count"`
 	PendingErasureCount uint64 `json:"pending_erasure_count"`
+	// ScheduledErasureCount counts the erasures that are requested and have not started.
+	ScheduledErasureCount uint64 `json:"scheduled_erasure_count"`
+	HoldCount             uint64 `json:"hold_count"`
 	// OldestPendingSeconds is the age of the oldest erasure without a receipt,
 	// and OldestPendingBlocker says what it waits for.
 	OldestPendingSeconds float64 `json:"oldest_pending_seconds"`

@@ -20,7 +20,7 @@ func (c *Client) RequestErasures(ctx context.Context, accessKeyID string, userID
 }
 
 // GetErasures returns one status per user ID, with the receipts that have been
-// issued. It waits for up to wait while any of the erasures is pending.
+// issued. It waits for up to wait while any of the erasures awaits its receipt.
 func (c *Client) GetErasures(ctx context.Context, userIDs []string, wait time.Duration) ([]keyapi.Erasure, error) {
 	return c.pollErasures(ctx, keyapi.MethodGetCompressedErasures, userIDs, wait)
 }
@@ -41,7 +41,7 @@ func (c *Client) pollErasures(ctx context.Context, method wire.Method, userIDs [
 		if err != nil {
 			return nil, err
 		}
-		isPending := func(erasure keyapi.Erasure) bool { return erasure.State == keyapi.ErasurePending }
+		isPending := func(erasure keyapi.Erasure) bool { return erasure.State.AwaitsReceipt() }
 		if remaining <= keyapi.MaxReceiptWait || !slices.ContainsFunc(statuses, isPending) {
 			erasures = append(erasures, statuses...)
 		}
@@ -60,10 +60,7 @@ func (c *Client) callForErasures(ctx context.Context, lane transport.Lane, metho
 	decoder := wire.NewDecoder(reply)
 	erasures := make([]keyapi.Erasure, len(userIDs))
 	for index := range erasures {
-		erasures[index] = keyapi.Erasure{State: keyapi.ErasureState(decoder.Byte()), Existed: decoder.Bool()}
-		if encoded := decoder.Bytes(); len(encoded) > 0 {
-			erasures[index].Receipt = encoded
-		}
+		erasures[index] = keyapi.DecodeErasure(decoder)
 	}
 	return erasures, decoder.Finish()
 }

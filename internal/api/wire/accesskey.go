@@ -18,11 +18,12 @@ const (
 	PermissionErase
 	PermissionAudit
 	PermissionAdmin
+	PermissionHold
 
-	AllPermissions = PermissionAdmin<<1 - 1
+	AllPermissions = PermissionHold<<1 - 1
 )
 
-var permissionNames = []string{"read", "write", "erase", "audit", "admin"}
+var permissionNames = []string{"read", "write", "erase", "audit", "admin", "hold"}
 
 // ParsePermissions returns the mask of the named permissions.
 func ParsePermissions(names []string) (Permission, error) {

@@ -1,5 +1,7 @@
 package wire
 
+import "cmp"
+
 // ClusterSettings are fixed by `shredstore init` and known to every node.
 type ClusterSettings struct {
 	ClusterID ClusterID `json:"cluster_id"`
@@ -19,12 +21,17 @@ type ClusterSettings struct {
 	// BackupRepository is a directory or an s3:// URL that receives data
 	// backups and the key archive. Empty disables both.
 	BackupRepository string `json:"backup_repository,omitempty"`
+	// KeyArchive, if set, receives the key archive instead. It has the same form.
+	KeyArchive string `json:"key_archive,omitempty"`
 	// Versioning makes every bucket start with versioning enabled.
 	Versioning bool `json:"versioning,omitempty"`
 	// NoncurrentVersionDays is how long noncurrent versions are kept in buckets
 	// that have no lifecycle rule. Zero keeps them.
 	NoncurrentVersionDays int `json:"noncurrent_version_days,omitempty"`
 }
+
+// GetKeyArchive returns the location of the key archive, which is empty if there is none.
+func (s ClusterSettings) GetKeyArchive() string { return cmp.Or(s.KeyArchive, s.BackupRepository) }
 
 // NamedAddress is a node's name and the host:port at which peers reach it.
 type NamedAddress struct {

@@ -52,7 +52,7 @@ type bucket struct {
 	keyPrefix string
 }
 
-func openBucket(location string) (Repository, error) {
+func openBucket(location, accessKeyVariable, secretKeyVariable string) (Repository, error) {
 	errSyntax := fmt.Errorf("repository URL must have the form s3://BUCKET[/PREFIX]?endpoint=http[s]://HOST[:PORT][&region=REGION]: %w", wire.ErrInvalid)
 	parsed, err := url.Parse(location)
 	if err != nil || parsed.Scheme != "s3" || parsed.Host == "" || parsed.User != nil {
@@ -62,9 +62,9 @@ func openBucket(location string) (Repository, error) {
 	if err != nil || endpoint.Host == "" || (endpoint.Scheme != "http" && endpoint.Scheme != "https") {
 		return nil, errSyntax
 	}
-	accessKey, secretKey := os.Getenv(AccessKeyVariable), os.Getenv(SecretKeyVariable)
+	accessKey, secretKey := os.Getenv(accessKeyVariable), os.Getenv(secretKeyVariable)
 	if accessKey == "" || secretKey == "" {
-		return nil, fmt.Errorf("an S3 repository requires %s and %s: %w", AccessKeyVariable, SecretKeyVariable, wire.ErrInvalid)
+		return nil, fmt.Errorf("an S3 repository requires %s and %s: %w", accessKeyVariable, secretKeyVariable, wire.ErrInvalid)
 	}
 	transport, err := getSharedTransport()
 	if err != nil {

@@ -44,7 +44,7 @@ func Open(location string) (Repository, error) {
 	case IsDirectory(location):
 		return newDirectory(location), nil
 	default:
-		return openBucket(location)
+		return openBucket(location, AccessKeyVariable, SecretKeyVariable)
 	}
 }
 

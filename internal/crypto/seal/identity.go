@@ -47,6 +47,11 @@ func (s *Store) Initialize(cluster wire.ClusterID, incarnation uint64) error {
 
 // SetIncarnation atomically moves the store, with its keys, to incarnation.
 func (s *Store) SetIncarnation(incarnation uint64) error {
+	return s.updateIdentity(func(identity *record) { identity.number = incarnation })
+}
+
+// updateIdentity writes a copy of the identity, as modified by edit, to the spare slot.
+func (s *Store) updateIdentity(edit func(*record)) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	current := s.findIdentity()
@@ -57,7 +62,9 @@ func (s *Store) SetIncarnation(incarnation uint64) error {
 	if current == &s.records[spareIndex] {
 		spareIndex = identitySlots[1]
 	}
-	return s.writeRecord(spareIndex, record{number: incarnation, label: current.label, secret: current.secret.Clone()})
+	updated := record{number: current.number, label: current.label, secret: current.secret.Clone()}
+	edit(&updated)
+	return s.writeRecord(spareIndex, updated)
 }
 
 // Sign returns the Ed25519 signature of message. It fails while the device may
@@ -71,6 +78,10 @@ func (s *Store) Sign(message []byte) ([]byte, error) {
 	if len(listMarkedSlots(s.isDamaged)) > 0 {
 		return nil, errDamaged
 	}
+	return s.signMessage(message)
+}
+
+func (s *Store) signMessage(message []byte) ([]byte, error) {
 	current := s.findIdentity()
 	if current == nil {
 		return nil, errNoIdentity

@@ -9,6 +9,7 @@ import (
 	"github.com/harbornote/shredstore/internal/backup/repository"
 	"github.com/harbornote/shredstore/internal/crypto/keytree"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
+	"github.com/harbornote/shredstore/receipt"
 )
 
 // A new base replaces the segments once they exceed one of these limits. The
@@ -19,11 +20,15 @@ const (
 	maxSegmentCount       = 50_000
 )
 
-// NeedsBase reports whether the chain has a gap or damage, exceeds its limits, or
-// was just confirmed.
+// NeedsBase reports whether the chain has a gap or damage, exceeds its limits, was
+// just confirmed, or is not signed by the current members.
 func (w *Writer) NeedsBase() bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	view := w.source.State.View()
+	if expected := w.source.getSignersHash(view); expected != w.signersHash && expected != view.Archive.SignersHash && expected != (receipt.Hash{}) {
+		return true
+	}
 	return !w.isContiguous() || w.isDamaged || w.isConfirming || w.segmentCount > maxSegmentCount ||
 		w.segmentBytes > max(minRebaseBytes, maxSegmentToBaseRatio*w.baseBytes)
 }
@@ -35,10 +40,11 @@ func (w *Writer) WriteBase(ctx context.Context, snapshot keytree.Store, pace fun
 	if err != nil {
 		return err
 	}
+	signersHash := w.source.getSignersHash(view)
 	var baseBytes int64
 	part := file{kind: KindBasePart, incarnation: w.incarnation, end: view.Mark}
 	err = state.Export(snapshot, func(chunk []byte) error {
-		err := w.archive.writeFile(ctx, part, chunk)
+		err := w.writeFile(ctx, part, chunk)
 		part.partIndex++
 		baseBytes += int64(len(chunk))
 		pace(len(chunk))
@@ -55,6 +61,7 @@ func (w *Writer) WriteBase(ctx context.Context, snapshot keytree.Store, pace fun
 	w.mutex.Lock()
 	w.baseSequence, w.baseBytes, w.segmentBytes, w.segmentCount = view.Mark.Sequence, baseBytes, 0, 0
 	w.isUnconfirmed, w.isConfirming, w.isDamaged, w.unscrubbed = found.isUnconfirmed, false, false, nil
+	w.signersHash = signersHash
 	w.advanceArchivedSequence()
 	w.mutex.Unlock()
 	if found.isUnconfirmed {
@@ -74,7 +81,7 @@ func (w *Writer) completeBase(ctx context.Context, manifest file) (found listing
 	if err := w.moveTail(ctx, file{}); err != nil {
 		return found, err
 	}
-	if err := w.archive.writeFile(ctx, manifest, nil); err != nil {
+	if err := w.writeFile(ctx, manifest, nil); err != nil {
 		return found, err
 	}
 	if found, err = w.archive.listFiles(ctx); err != nil {

@@ -1,15 +1,14 @@
 package archive
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup/repository"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
+	"github.com/harbornote/shredstore/receipt"
 )
 
 // Archive is the key archive of one cluster.
@@ -104,26 +103,13 @@ func (c *chain) listChainFiles() []file {
 	return append(files, c.segments...)
 }
 
-// writeFile returns nil once it has read the file back.
-func (a Archive) writeFile(ctx context.Context, described file, body []byte) error {
-	name := described.getName(a.Cluster)
-	content := encodeFile(name, described.kind, body)
-	if err := a.Repository.Put(ctx, name, content); err != nil {
-		return err
-	}
-	stored, err := a.Repository.Get(ctx, name)
-	if err == nil && !bytes.Equal(stored, content) {
-		err = fmt.Errorf("key archive file %s differs from what was just written: %w", name, wire.ErrCorrupt)
-	}
-	return err
-}
-
-func (a Archive) readFile(ctx context.Context, described file) ([]byte, error) {
+// readFile returns the body of a file, and its signer if it has a valid signature.
+func (a Archive) readFile(ctx context.Context, described file) (body []byte, signer receipt.PublicKey, err error) {
 	name := described.getName(a.Cluster)
 	content, err := a.Repository.Get(ctx, name)
 	if err != nil {
-		return nil, err
+		return nil, signer, err
 	}
-	_, body, err := DecodeFile(name, content)
-	return body, err
+	_, body, signature, err := splitFile(name, content)
+	return body, findSigner(name, body, signature), err
 }

@@ -30,9 +30,15 @@ const (
 	KindManifest
 )
 
-// FileMagic starts every archive file and names the format version. It is
-// followed by the kind, the body and a CRC-32C of those and of the file's name.
-const FileMagic = "shredstore key archive 1\n"
+// FileMagic starts every archive file. It is followed by the format version and a
+// newline, the kind, the body, in version 2 a signature, and a CRC-32C of those and of
+// the file's name.
+const FileMagic = "shredstore key archive "
+
+const (
+	unsignedHeader = FileMagic + "1\n"
+	signedHeader   = FileMagic + "2\n"
+)
 
 // File names sort by sequence. Each incarnation has its own directory.
 const (
@@ -91,21 +97,34 @@ func computeChecksum(name string, content []byte) uint32 {
 	return crc32.Update(crc32.Checksum(content, castagnoliTable), castagnoliTable, []byte(path.Base(name)))
 }
 
-func encodeFile(name string, kind FileKind, body []byte) []byte {
-	content := slices.Concat([]byte(FileMagic), []byte{byte(kind)}, body, make([]byte, crc32.Size))
+func encodeFile(name string, kind FileKind, body, signature []byte) []byte {
+	header := signedHeader
+	if len(signature) == 0 {
+		header = unsignedHeader
+	}
+	content := slices.Concat([]byte(header), []byte{byte(kind)}, body, signature, make([]byte, crc32.Size))
 	checked := content[:len(content)-crc32.Size]
 	return wire.AppendUint32(checked, computeChecksum(name, checked))
 }
 
-// DecodeFile checks the content of the archive file called name and returns its
+// DecodeFile checks the checksum of the archive file called name and returns its
 // kind and body.
 func DecodeFile(name string, content []byte) (FileKind, []byte, error) {
-	bodyEnd := len(content) - crc32.Size
-	if bodyEnd <= len(FileMagic) || !bytes.HasPrefix(content, []byte(FileMagic)) ||
-		binary.BigEndian.Uint32(content[bodyEnd:]) != computeChecksum(name, content[:bodyEnd]) {
-		return 0, nil, fmt.Errorf("key archive file %s has a wrong header or checksum: %w", name, wire.ErrCorrupt)
+	kind, body, _, err := splitFile(name, content)
+	return kind, body, err
+}
+
+func splitFile(name string, content []byte) (kind FileKind, body, signature []byte, err error) {
+	checkedEnd := len(content) - crc32.Size
+	bodyEnd, isSigned := checkedEnd, bytes.HasPrefix(content, []byte(signedHeader))
+	if isSigned {
+		bodyEnd -= signatureBytes
 	}
-	return FileKind(content[len(FileMagic)]), content[len(FileMagic)+1 : bodyEnd], nil
+	if bodyEnd <= len(signedHeader) || (!isSigned && !bytes.HasPrefix(content, []byte(unsignedHeader))) ||
+		binary.BigEndian.Uint32(content[checkedEnd:]) != computeChecksum(name, content[:checkedEnd]) {
+		return 0, nil, nil, fmt.Errorf("key archive file %s has a wrong header or checksum: %w", name, wire.ErrCorrupt)
+	}
+	return FileKind(content[len(signedHeader)]), content[len(signedHeader)+1 : bodyEnd], content[bodyEnd:checkedEnd], nil
 }
 
 // DecodeSegment returns the encoded commands in the body of a segment.

@@ -7,7 +7,9 @@ import (
 	"sync"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/crypto/seal"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
+	"github.com/harbornote/shredstore/receipt"
 )
 
 // maxFetchCount bounds the files that a restore has requested and not yet applied.
@@ -21,6 +23,8 @@ var ErrGap = fmt.Errorf("the key archive has a gap: %w", wire.ErrNotFound)
 type RestoreOptions struct {
 	// AllowsGap accepts the state before a missing file, instead of ErrGap.
 	AllowsGap bool
+	// Pin, unless it is zero, names the members that must have signed the archive.
+	Pin seal.SignersPin
 	// ReportProgress, if set, receives the bytes read so far and their total.
 	ReportProgress func(doneBytes, totalBytes int64)
 }
@@ -51,7 +55,9 @@ func (a Archive) Restore(ctx context.Context, config state.Config, options Resto
 		}
 	}
 	var doneBytes int64
+	signedFiles := map[receipt.PublicKey]string{}
 	for fetched := range a.fetchFiles(ctx, found.listChainFiles()) {
+		signedFiles[fetched.signer] = fetched.getName(a.Cluster)
 		if err := restored.applyFile(config, fetched, found.manifest.partIndex); err != nil {
 			return Restored{}, err
 		}
@@ -62,6 +68,11 @@ func (a Archive) Restore(ctx context.Context, config state.Config, options Resto
 	if restored.State == nil {
 		return Restored{}, fmt.Errorf("key archive file %s names no base part: %w", found.manifest.getName(a.Cluster), wire.ErrCorrupt)
 	}
+	if options.Pin != (seal.SignersPin{}) {
+		if err := checkSigners(restored.State, options.Pin, signedFiles); err != nil {
+			return Restored{}, err
+		}
+	}
 	restored.IsUnconfirmed = found.isUnconfirmed
 	_, err = restored.State.Apply(0, nil)
 	return restored, err
@@ -69,8 +80,9 @@ func (a Archive) Restore(ctx context.Context, config state.Config, options Resto
 
 type fetchedFile struct {
 	file
-	body []byte
-	err  error
+	body   []byte
+	signer receipt.PublicKey
+	err    error
 }
 
 // fetchFiles reads files concurrently and yields them in order.
@@ -86,7 +98,7 @@ func (a Archive) fetchFiles(ctx context.Context, files []file) iter.Seq[fetchedF
 				fetched, result := fetchedFile{file: files[0]}, make(chan fetchedFile, 1)
 				results = append(results, result)
 				fetches.Go(func() {
-					fetched.body, fetched.err = a.readFile(ctx, fetched.file)
+					fetched.body, fetched.signer, fetched.err = a.readFile(ctx, fetched.file)
 					result <- fetched
 				})
 			}

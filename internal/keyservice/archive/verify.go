@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/receipt"
 )
 
 var errConfirmed = errors.New("an administrator has confirmed the repository")
@@ -67,7 +69,11 @@ func (w *Writer) ScrubNextFile(ctx context.Context) (sizeBytes int, err error) {
 	if len(unscrubbed) == 0 {
 		return 0, nil
 	}
-	body, err := w.archive.readFile(ctx, unscrubbed[0])
+	body, signer, err := w.archive.readFile(ctx, unscrubbed[0])
+	if view := w.source.State.View(); err == nil && view.Archive.SignersHash != (receipt.Hash{}) &&
+		view.FindParticipant(signer) == nil && !slices.Contains(view.RetiredKeys, signer) {
+		err = ErrUnauthenticated
+	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if w.unscrubbed = unscrubbed[1:]; errors.Is(err, wire.ErrCorrupt) {

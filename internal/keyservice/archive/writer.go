@@ -1,11 +1,13 @@
 package archive
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"sync"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/receipt"
 )
 
 // Writer continues the archive during one leadership term. A deposed leader may
@@ -32,6 +34,8 @@ type Writer struct {
 	baseBytes        int64
 	segmentBytes     int64
 	segmentCount     int
+	// signersHash is that of the member set that signed the last base of this writer.
+	signersHash receipt.Hash
 	// isUnconfirmed and isConfirming mirror the files of those names.
 	isUnconfirmed, isConfirming bool
 	// isDamaged means that a file of the chain fails its checksum.
@@ -86,7 +90,7 @@ func (w *Writer) WriteSegment(ctx context.Context) (sequence uint64, isFull bool
 	start, end, body := w.source.Buffer.readSegment(w.runEnd, maxSegmentBytes)
 	if len(body) > 0 {
 		segment := file{kind: KindSegment, incarnation: w.incarnation, start: start, end: end}
-		if err := w.archive.writeFile(ctx, segment, body); err != nil {
+		if err := w.writeFile(ctx, segment, body); err != nil {
 			return 0, false, err
 		}
 		if err := w.moveTail(ctx, segment); err != nil {
@@ -103,4 +107,30 @@ func (w *Writer) WriteSegment(ctx context.Context) (sequence uint64, isFull bool
 	w.segmentCount += min(len(body), 1)
 	w.advanceArchivedSequence()
 	return end.Sequence, len(body) >= maxSegmentBytes, nil
+}
+
+// GetSignersHash returns the hash of the member set that signed the last base of this
+// writer, or zero. Every later file is signed by that set or a later one.
+func (w *Writer) GetSignersHash() receipt.Hash {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.signersHash
+}
+
+// writeFile returns nil once it has read the file back.
+func (w *Writer) writeFile(ctx context.Context, described file, body []byte) error {
+	name := described.getName(w.archive.Cluster)
+	signature, err := w.source.signFile(name, body)
+	if err != nil {
+		return err
+	}
+	content := encodeFile(name, described.kind, body, signature)
+	if err := w.archive.Repository.Put(ctx, name, content); err != nil {
+		return err
+	}
+	stored, err := w.archive.Repository.Get(ctx, name)
+	if err == nil && !bytes.Equal(stored, content) {
+		err = fmt.Errorf("key archive file %s differs from what was just written: %w", name, wire.ErrCorrupt)
+	}
+	return err
 }

@@ -29,6 +29,8 @@ type Report struct {
 	// HasStoreFailure means that the last read-back of the seal store failed, so the
 	// keys of KeyIDs may be only in memory.
 	HasStoreFailure bool `json:"has_store_failure,omitempty"`
+	// WallTimeMillis is the member's clock, or zero from release 0.2.0.
+	WallTimeMillis int64 `json:"wall_time_millis,omitempty"`
 	// Problem is the failure that ended the member's step.
 	Problem string `json:"problem,omitempty"`
 }
@@ -78,6 +80,7 @@ func (m *Member) Step(view *state.View, releasedSequence uint64) Report {
 		report.Problem = err.Error()
 	}
 	report.KeyIDs, report.HasStoreFailure = ListKeyIDs(m.Store), !m.isVerified
+	report.WallTimeMillis = m.Clock.GetWallTime().UnixMilli()
 	return report
 }
 
@@ -118,7 +121,7 @@ func (s *memberStep) rotateKey() error {
 		s.report.Publish = &state.PublishSealKey{
 			SigningKey: s.report.SigningKey, Previous: s.self.SealKeyID, SealKey: keys[len(keys)-1].PublicKey,
 		}
-		return nil
+		return s.report.Publish.Sign(s.Store)
 	case publishedIndex > 0:
 		return s.destroyOlderKey(keys[0].ID)
 	case keys[0].Checkpoint != checkpoint:

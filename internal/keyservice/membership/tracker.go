@@ -102,6 +102,20 @@ func (t *Tracker) countOtherMembers(view *state.View, excluded *state.Member, is
 	return count
 }
 
+// ListWallTimes returns the current time, in Unix milliseconds, on the clock of each
+// member that has reported recently.
+func (t *Tracker) ListWallTimes(view *state.View) (times []int64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, member := range view.Members {
+		report := t.reports[member.Replica]
+		if age := t.clock.GetMonotonicTime() - report.receivedAt; report.WallTimeMillis != 0 && age <= reportTimeout {
+			times = append(times, report.WallTimeMillis+age.Milliseconds())
+		}
+	}
+	return times
+}
+
 // ObserveReport records a report that arrived before the leader confirmed its
 // leadership and read view. It returns true if the sender must stop its replica
 // and ask to join.

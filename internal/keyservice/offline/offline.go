@@ -143,7 +143,9 @@ func (f *Findings) AddCommand(data []byte) {
 		f.Pool.AddUpdate(command.Update)
 	case *state.RequestErasures:
 		for _, target := range command.Targets {
-			f.addErasure(target.Subject, Erasure{StorageID: target.StorageID})
+			if !target.IsDeferred {
+				f.addErasure(target.Subject, Erasure{StorageID: target.StorageID})
+			}
 		}
 	}
 }

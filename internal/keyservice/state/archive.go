@@ -2,6 +2,8 @@ package state
 
 import (
 	"encoding/binary"
+
+	"github.com/harbornote/shredstore/receipt"
 )
 
 // maxPrunedChecksumCount bounds the work of one RecordArchive.
@@ -12,6 +14,9 @@ type ArchiveRecord struct {
 	// Sequence is a Mark.Sequence that the archive has held, or zero. A repository
 	// that ends before it was rolled back.
 	Sequence uint64 `json:"sequence,omitempty"`
+	// SignersHash, unless it is zero, is that of the oldest member set that may have
+	// signed the files that a recovery reads. Members pin it in their seal stores.
+	SignersHash receipt.Hash `json:"signers_hash,omitzero"`
 	// Conflict, if set, describes archived commands that this history lacks.
 	Conflict string `json:"conflict,omitempty"`
 	// OriginIncarnation and OriginSequence name the archived state from which the
@@ -24,6 +29,16 @@ type ArchiveRecord struct {
 type RecordArchive struct {
 	Sequence uint64 `json:"sequence,omitempty"`
 	Conflict string `json:"conflict,omitempty"`
+	// SignersHash takes effect if it is that of the approved members.
+	SignersHash receipt.Hash `json:"signers_hash,omitzero"`
+}
+
+// GetApprovedSigners returns the last approved member set, which must not be modified.
+func (c *Control) GetApprovedSigners() receipt.MemberSet {
+	if len(c.SignerChain) == 0 {
+		return c.InitialSigners
+	}
+	return c.SignerChain[len(c.SignerChain)-1].Members
 }
 
 func (c *RecordArchive) apply(tx *transaction) (any, error) {
@@ -36,6 +51,9 @@ func (c *RecordArchive) apply(tx *transaction) (any, error) {
 		}
 	}
 	record.Sequence, record.Conflict = max(first, end), c.Conflict
+	if c.SignersHash == tx.next.GetApprovedSigners().Hash() {
+		record.SignersHash = c.SignersHash
+	}
 	return nil, nil
 }
 

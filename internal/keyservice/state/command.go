@@ -54,6 +54,11 @@ var commandTypes = []reflect.Type{
 	reflect.TypeFor[RetireLegacyTokens](),
 	reflect.TypeFor[EnrollNode](),
 	reflect.TypeFor[RemoveNodes](),
+	reflect.TypeFor[CancelErasures](),
+	reflect.TypeFor[ChangeHolds](),
+	reflect.TypeFor[ConfirmHolds](),
+	reflect.TypeFor[UpdateErasurePolicy](),
+	reflect.TypeFor[RecordEvent](),
 }
 
 // Encode returns the log entry of command: a format version, a kind and a body.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/keytree"
+	"github.com/harbornote/shredstore/internal/keyservice/schedule"
 )
 
 // The first byte of a record's key. The key tree owns 1 to 3 and the receipt log
@@ -22,7 +23,7 @@ const (
 	listingPrefix                // Key: chunk index. Value: encrypted user IDs.
 	usagePrefix                  // Key: access key ID. Value: accessKeyUsage.
 
-	checksumPrefix = 0x80 // Key: Mark.Sequence. Value: Mark.Checksum.
+	checksumPrefix = 0x80 // Key: Mark.Sequence. Value: Mark.Checksum. The prefixes of schedules follow.
 
 	controlPrefix = 0xf0 // Value: Control in JSON.
 	// The progress record sorts last, so an interrupted import lacks it.
@@ -69,11 +70,18 @@ func (s *State) scanIndexed(prefix byte, start uint64, limit int, visit func(ind
 	if limit <= 0 {
 		return nil
 	}
-	err := s.store.Scan(encodeIndexKey(prefix, start), []byte{prefix + 1}, func(key, value []byte) error {
-		if err := visit(binary.BigEndian.Uint64(key[1:]), value); err != nil {
+	return s.scanRange(encodeIndexKey(prefix, start), []byte{prefix + 1}, limit, func(key, value []byte) error {
+		return visit(binary.BigEndian.Uint64(key[1:]), value)
+	})
+}
+
+// scanRange visits at most limit records, and at least one, from lower up to upper.
+func (s *State) scanRange(lower, upper []byte, limit int, visit func(key, value []byte) error) error {
+	err := s.store.Scan(lower, upper, func(key, value []byte) error {
+		if err := visit(key, value); err != nil {
 			return err
 		}
-		if limit--; limit == 0 {
+		if limit--; limit <= 0 {
 			return errStopScan
 		}
 		return nil
@@ -90,6 +98,9 @@ func ReadView(store keytree.Store) (*View, error) {
 	progress, found, err := readFixed[Progress](store, []byte{progressPrefix})
 	view := &View{Progress: progress, Control: &Control{}}
 	if err != nil || !found {
+		return view, err
+	}
+	if view.Schedules, _, err = readFixed[schedule.Summary](store, []byte{scheduleSummaryPrefix}); err != nil {
 		return view, err
 	}
 	value, found, err := store.Get(nil, []byte{controlPrefix})

@@ -2,9 +2,12 @@ package state
 
 import (
 	"fmt"
+	"slices"
 
+	"github.com/harbornote/shredstore/client"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/seal"
+	"github.com/harbornote/shredstore/internal/keyservice/events"
 	"github.com/harbornote/shredstore/receipt"
 )
 
@@ -80,6 +83,20 @@ type PublishSealKey struct {
 	// Previous keeps a delayed duplicate from publishing a destroyed key.
 	Previous seal.KeyID     `json:"previous"`
 	SealKey  seal.PublicKey `json:"seal_key"`
+	// Signature is from Sign. It is required from wire.ClusterVersion2 on.
+	Signature []byte `json:"signature,omitempty"`
+}
+
+const publicationPurpose = "seal key publication"
+
+func (c *PublishSealKey) encodeStatement() []byte {
+	return slices.Concat(c.Previous[:], c.SealKey)
+}
+
+// Sign proves that store, and not whoever relays the command, chose the key.
+func (c *PublishSealKey) Sign(store *seal.Store) (err error) {
+	c.Signature, err = store.SignStatement(publicationPurpose, c.encodeStatement())
+	return err
 }
 
 func (c *PublishSealKey) apply(tx *transaction) (any, error) {
@@ -89,6 +106,9 @@ func (c *PublishSealKey) apply(tx *transaction) (any, error) {
 	}
 	if member.HasUnusedSealKey() || member.SealKeyID != c.Previous {
 		return nil, fmt.Errorf("seal key %x of %s has a successor or no share: %w", c.Previous, member.Signer.Name, wire.ErrStale)
+	}
+	if tx.next.Version >= wire.ClusterVersion2 && !seal.VerifyStatement(c.SigningKey, publicationPurpose, c.encodeStatement(), c.Signature) {
+		return nil, fmt.Errorf("the successor of seal key %x is not signed by %s: %w", c.Previous, member.Signer.Name, wire.ErrDenied)
 	}
 	member.SealKey, member.SealKeyID = c.SealKey, c.SealKey.ID()
 	return nil, c.SealKey.Validate()
@@ -114,10 +134,25 @@ func (c *Cosign) apply(tx *transaction) (any, error) {
 		return nil, fmt.Errorf("%w: %w", err, wire.ErrStale)
 	}
 	control.Round.Cosignatures = append(control.Round.Cosignatures, *c)
-	if control.Replacement != nil {
-		control.countApprovals()
+	if replacement := control.Replacement; replacement != nil {
+		if control.countApprovals(); control.Replacement == nil {
+			tx.appendEvents(&events.Batch{
+				Type: client.EventKeyNodeReplaced, AtMillis: getMajorityMillis([]receipt.Cosignature{c.Cosignature}, 1),
+				Details: map[string]string{"node": control.Members[replacement.MemberIndex].Signer.Name, "replaces": replacement.Outgoing.Signer.Name},
+			})
+		}
 	}
 	return nil, nil
+}
+
+// getMajorityMillis returns the time of the cosignature that made a majority.
+func getMajorityMillis(cosignatures []receipt.Cosignature, majority int) int64 {
+	timestamps := make([]int64, len(cosignatures))
+	for index, cosignature := range cosignatures {
+		timestamps[index] = cosignature.UnixSeconds * 1000
+	}
+	slices.Sort(timestamps)
+	return timestamps[majority-1]
 }
 
 func (c *Control) countApprovals() {
@@ -153,6 +188,12 @@ func (c *CloseRound) apply(tx *transaction) (any, error) {
 		return nil, err
 	}
 	tx.setRecord(encodeIndexKey(checkpointPrefix, c.Size), note)
+	if round.LoggedCount > control.ReceiptCount {
+		tx.appendEvents(&events.Batch{
+			Type: client.EventReceiptIssued, AtMillis: getMajorityMillis(signed.Cosignatures, control.Majority()),
+			LogStart: control.SealedSize, LogEnd: c.Size,
+		})
+	}
 	control.SealedSize, control.ReceiptCount = c.Size, round.LoggedCount
 	round.IsOpen, round.OldestRequestMillis, round.Cosignatures = false, 0, nil
 	return nil, nil

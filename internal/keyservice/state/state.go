@@ -143,6 +143,7 @@ func (tx *transaction) appendLogEntry(entry receipt.Entry) uint64 {
 
 func (tx *transaction) commit() error {
 	tx.recordChecksum()
+	tx.recordScheduleSummary()
 	tx.setRecord([]byte{progressPrefix}, encodeFixed(&tx.next.Progress))
 	if tx.next.Control != tx.View().Control {
 		encoded, err := json.Marshal(tx.next.Control)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/seal"
+	"github.com/harbornote/shredstore/internal/keyservice/schedule"
 	"github.com/harbornote/shredstore/receipt"
 )
 
@@ -103,6 +104,7 @@ func (c *Control) clone() *Control {
 type View struct {
 	Progress
 	*Control
+	Schedules schedule.Summary
 }
 
 // OldestUnsealedMillis returns the earliest request time among the erasures

@@ -33,6 +33,7 @@ func NewLeaderClient(endpoint *Endpoint) *LeaderClient { return &LeaderClient{en
 // the request must be idempotent. It then returns wire.ErrUnavailable.
 func (c *LeaderClient) Call(ctx context.Context, lane Lane, method wire.Method, payload []byte) ([]byte, error) {
 	var firstFailure time.Time
+	var lastError error
 	for {
 		node := wire.NodeID(c.leader.Load())
 		reply, err := c.endpoint.Call(ctx, node, lane, method, payload)
@@ -42,13 +43,17 @@ func (c *LeaderClient) Call(ctx context.Context, lane Lane, method wire.Method, 
 		if ctx.Err() == nil {
 			c.leader.CompareAndSwap(uint64(node), uint64(c.chooseNextNode(node, err)))
 		}
+		// A redirection or the end of ctx would hide why the leader refused.
+		if lastError == nil || (ctx.Err() == nil && !errors.Is(err, wire.ErrNotLeader)) {
+			lastError = err
+		}
 		if firstFailure.IsZero() {
 			firstFailure = time.Now()
 		}
 		delay := min(minRetryDelay+time.Since(firstFailure)/retryDelayDivisor, maxRetryDelay)
 		select {
 		case <-ctx.Done():
-			return nil, fmt.Errorf("key node leader is %w (%w); last error: %s", wire.ErrUnavailable, ctx.Err(), err.Error())
+			return nil, fmt.Errorf("key node leader is %w (%w); last error: %s", wire.ErrUnavailable, ctx.Err(), lastError.Error())
 		case <-time.After(delay/2 + rand.N(delay)):
 		}
 	}

@@ -1,0 +1,96 @@
+package keyapi
+
+import (
+	"time"
+
+	"github.com/harbornote/shredstore/client"
+)
+
+// Actor is the caller that an event names.
+type Actor struct {
+	AccessKeyID string `json:"access_key_id,omitempty"`
+	// Source is the caller's network address.
+	Source string `json:"source,omitempty"`
+}
+
+// UsersChange holds the fields that the changes of schedules share.
+type UsersChange struct {
+	Actor     Actor    `json:"actor"`
+	Users     []string `json:"users"`
+	Reference string   `json:"reference,omitempty"`
+}
+
+// ErasureSubmission is the payload of MethodSubmitErasures.
+type ErasureSubmission struct {
+	UsersChange
+	NotBefore time.Time `json:"not_before,omitzero"`
+	// Closure, unless it is zero, numbers the DeleteBucket that has closed the bucket of
+	// the only user. It increases from one DeleteBucket of a user to the next.
+	Closure uint64 `json:"closure,omitempty"`
+}
+
+// Cancellation is the payload of MethodCancelErasures.
+type Cancellation struct {
+	UsersChange
+	// RequesterID and Cursor are AccessKey and Cursor of client.CancellationsRequest.
+	RequesterID string `json:"requester_id,omitempty"`
+	Cursor      string `json:"cursor,omitempty"`
+}
+
+// HoldChange is the payload of MethodChangeHolds.
+type HoldChange struct {
+	UsersChange
+	IsHeld bool `json:"is_held"`
+}
+
+// Schedule is a client.Schedule without a User, with the fields that only nodes need.
+type Schedule struct {
+	client.Schedule
+	// IsClosed means that a DeleteBucket is scheduled. CancelledClosure is the largest
+	// ErasureSubmission.Closure that was cancelled.
+	IsClosed         bool   `json:"is_closed,omitempty"`
+	CancelledClosure uint64 `json:"cancelled_closure,omitempty"`
+}
+
+// ScheduleQuery is the payload of MethodListSchedules.
+type ScheduleQuery struct {
+	Cursor string `json:"cursor,omitempty"`
+	// ListsHolds selects the held users instead of the scheduled erasures.
+	ListsHolds bool `json:"lists_holds,omitempty"`
+}
+
+// SchedulePage is a list of schedules, which may be empty although Cursor is not.
+type SchedulePage struct {
+	Schedules []Schedule `json:"schedules"`
+	Cursor    string     `json:"cursor,omitempty"`
+}
+
+// HeldPage is a page of the users who are or were held.
+type HeldPage struct {
+	Held     StorageIDs `json:"held"`
+	Released StorageIDs `json:"released"`
+	// Sequence is the argument with which to pass both to storageclient.Client.SetHolds.
+	Sequence uint64 `json:"sequence"`
+	// Cursor is empty on the last page.
+	Cursor string `json:"cursor,omitempty"`
+}
+
+// PolicyChange is the payload of MethodUpdateErasurePolicy.
+type PolicyChange struct {
+	Actor Actor `json:"actor"`
+	client.ErasurePolicyRequest
+}
+
+// Event is the payload of MethodRecordEvent. Details must hold no user ID and no secret.
+type Event struct {
+	Type    string            `json:"type"`
+	Actor   Actor             `json:"actor,omitzero"`
+	Details map[string]string `json:"details,omitempty"`
+}
+
+// EventQuery is the payload of MethodListEvents.
+type EventQuery struct {
+	Cursor string `json:"cursor,omitempty"`
+	// Wait is at most MaxReceiptWait.
+	Wait time.Duration `json:"wait,omitempty"`
+}

@@ -1,0 +1,69 @@
+package keyclient
+
+import (
+	"context"
+	"time"
+
+	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/keyapi"
+	"github.com/harbornote/shredstore/internal/replication/transport"
+)
+
+// The calls of this file need wire.ClusterVersion2. A change returns only once the key
+// archive has it, unless it started every erasure at once. After wire.ErrUnavailable it
+// may be in force, and retries are idempotent. Results follow the order of the users.
+
+// SubmitErasures is RequestErasures with a time, a reference and the caller's address.
+func (c *Client) SubmitErasures(ctx context.Context, submission keyapi.ErasureSubmission) ([]client.Erasure, error) {
+	return transport.CallJSON[[]client.Erasure](ctx, c.leader, transport.LaneDefault, keyapi.MethodSubmitErasures, submission)
+}
+
+// CancelErasures drops requests that have not started.
+func (c *Client) CancelErasures(ctx context.Context, cancellation keyapi.Cancellation) (keyapi.SchedulePage, error) {
+	return transport.CallJSON[keyapi.SchedulePage](ctx, c.leader, transport.LaneDefault, keyapi.MethodCancelErasures, cancellation)
+}
+
+// ChangeHolds returns once the users' partitions have committed the change too.
+func (c *Client) ChangeHolds(ctx context.Context, change keyapi.HoldChange) (keyapi.SchedulePage, error) {
+	return transport.CallJSON[keyapi.SchedulePage](ctx, c.leader, transport.LaneDefault, keyapi.MethodChangeHolds, change)
+}
+
+// GetSchedules returns the schedule of each user.
+func (c *Client) GetSchedules(ctx context.Context, userIDs []string) (keyapi.SchedulePage, error) {
+	return transport.CallJSON[keyapi.SchedulePage](ctx, c.leader, transport.LaneDefault, keyapi.MethodGetSchedules, userIDs)
+}
+
+// ListSchedules returns one page of the scheduled erasures or of the holds.
+func (c *Client) ListSchedules(ctx context.Context, query keyapi.ScheduleQuery) (keyapi.SchedulePage, error) {
+	return transport.CallJSON[keyapi.SchedulePage](ctx, c.leader, transport.LaneBulk, keyapi.MethodListSchedules, query)
+}
+
+// ListHeld returns the page of held users after cursor, which is empty for the first.
+// It also works below wire.ClusterVersion2, but not with a leader of release 0.2.0.
+// Only key nodes may call it.
+func (c *Client) ListHeld(ctx context.Context, cursor string) (keyapi.HeldPage, error) {
+	return transport.CallJSON[keyapi.HeldPage](ctx, c.leader, transport.LaneBulk, keyapi.MethodListHeld, cursor)
+}
+
+// UpdateErasurePolicy applies change, which may be empty, and returns the policy.
+func (c *Client) UpdateErasurePolicy(ctx context.Context, change keyapi.PolicyChange) (client.ErasurePolicy, error) {
+	return transport.CallJSON[client.ErasurePolicy](ctx, c.leader, transport.LaneDefault, keyapi.MethodUpdateErasurePolicy, change)
+}
+
+// RecordEvent appends event to the event log. A retry may append it twice. Gateways
+// and key nodes may call it.
+func (c *Client) RecordEvent(ctx context.Context, event keyapi.Event) error {
+	_, err := transport.CallJSON[struct{}](ctx, c.leader, transport.LaneDefault, keyapi.MethodRecordEvent, event)
+	return err
+}
+
+// ListEvents returns the events after cursor, and waits for up to wait if there is none.
+func (c *Client) ListEvents(ctx context.Context, cursor string, wait time.Duration) (client.EventsResponse, error) {
+	for deadline := time.Now().Add(wait); ; {
+		query := keyapi.EventQuery{Cursor: cursor, Wait: min(time.Until(deadline), keyapi.MaxReceiptWait)}
+		page, err := transport.CallJSON[client.EventsResponse](ctx, c.leader, transport.LaneBulk, keyapi.MethodListEvents, query)
+		if err != nil || len(page.Events) > 0 || query.Wait < keyapi.MaxReceiptWait {
+			return page, err
+		}
+	}
+}

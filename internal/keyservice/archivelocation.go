@@ -1,0 +1,42 @@
+package keyservice
+
+import (
+	"context"
+	"errors"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/backup/repository"
+	"github.com/harbornote/shredstore/internal/crypto/seal"
+	"github.com/harbornote/shredstore/internal/keyservice/archive"
+	"github.com/harbornote/shredstore/internal/keyservice/state"
+)
+
+var errNoLocation = errors.New("the cluster has a key archive, but this node was started without --key-archive")
+
+func openArchive(settings wire.ClusterSettings) (*archive.Archive, error) {
+	opened, err := repository.OpenKeyArchive(settings.GetKeyArchive(), settings.ClusterID)
+	return &archive.Archive{Repository: opened, Cluster: settings.ClusterID}, err
+}
+
+// markBackupRepository marks the backup directory of a new cluster whose archive is elsewhere.
+func (a *archiver) markBackupRepository(ctx context.Context) error {
+	settings := a.term.Settings
+	if settings.KeyArchive == "" || settings.BackupRepository == "" || !repository.IsDirectory(settings.BackupRepository) ||
+		a.hadArchive || a.term.state.View().Archive.Sequence != 0 {
+		return nil
+	}
+	files, err := repository.OpenCluster(settings.BackupRepository, settings.ClusterID)
+	if err != nil {
+		return err
+	}
+	return repository.WriteMarker(ctx, files, settings.ClusterID)
+}
+
+// pinSigners makes a recovery with store refuse an archive that the members of view did not sign.
+func pinSigners(store *seal.Store, view *state.View) error {
+	pin := seal.NewSignersPin(view.Archive.SignersHash)
+	if pin == (seal.SignersPin{}) || pin == store.GetSignersPin() {
+		return nil
+	}
+	return store.PinSigners(pin)
+}

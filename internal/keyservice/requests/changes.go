@@ -1,0 +1,172 @@
+package requests
+
+import (
+	"cmp"
+	"context"
+	"encoding/hex"
+	"fmt"
+
+	"github.com/harbornote/shredstore/internal/api/keyapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/keyservice/state"
+)
+
+// buildChange also returns the storage ID of each subject, which is zero without a key.
+func (l *Leader) buildChange(request keyapi.UsersChange, subjects []wire.Subject) (state.ScheduleChange, []wire.StorageID, error) {
+	change := state.ScheduleChange{Actor: request.Actor, AtMillis: l.Host.GetWallTime().UnixMilli(), Targets: make([]state.ScheduleTarget, len(subjects))}
+	storageIDs := make([]wire.StorageID, len(subjects))
+	for index := range subjects {
+		user, err := l.inspectUser(subjects[index], request.Reference)
+		if err != nil {
+			return change, nil, err
+		}
+		storageIDs[index] = user.storageID
+		change.Targets[index] = state.ScheduleTarget{Subject: subjects[index][:], Reference: user.reference}
+		if user.state == keyapi.UserExists {
+			change.Targets[index].StorageID = storageIDs[index][:]
+		}
+	}
+	return change, storageIDs, nil
+}
+
+// describeOutcome reports the records as the command left them, so that the reply says
+// whether the command or the start of an erasure came first.
+func (l *Leader) describeOutcome(change state.ScheduleChange, outcome state.ScheduleOutcome) (page keyapi.SchedulePage, err error) {
+	page.Schedules = make([]keyapi.Schedule, len(outcome.Records))
+	for index := 0; index < len(outcome.Records) && err == nil; index++ {
+		record, target := &outcome.Records[index], &change.Targets[index]
+		described := &page.Schedules[index]
+		*described = describeRecord(record.Subject, &record.Record)
+		described.Existed, described.ReferenceHash = len(target.StorageID) > 0, hex.EncodeToString(target.Reference.Hash)
+		if record.IsStarted {
+			_, err = l.applyTombstone(record.Subject, &described.Erasure)
+		}
+	}
+	return page, err
+}
+
+// CancelErasures answers keyclient.Client.CancelErasures.
+func (l *Leader) CancelErasures(ctx context.Context, cancellation keyapi.Cancellation) (page keyapi.SchedulePage, err error) {
+	if err := cmp.Or(l.requireVersion("a cancellation"), validateChange(cancellation.UsersChange)); err != nil {
+		return page, err
+	}
+	subjects, cursor := l.Unlocked.DeriveSubjects(cancellation.Users), ""
+	if len(subjects) == 0 {
+		cursor, err = visitPage(l.State.ListActiveSchedules, cancellation.Cursor, func(listed *state.SubjectSchedule) {
+			if listed.HasRequest(cancellation.RequesterID) {
+				subjects = append(subjects, listed.Subject)
+			}
+		})
+		if err != nil {
+			return page, err
+		}
+	}
+	change, _, err := l.buildChange(cancellation.UsersChange, subjects)
+	if err != nil {
+		return page, err
+	}
+	value, err := l.Host.Propose(ctx, &state.CancelErasures{ScheduleChange: change, RequesterID: cancellation.RequesterID})
+	if err == nil {
+		err = l.Host.WaitUntilArchived(ctx)
+	}
+	if err != nil {
+		return page, err
+	}
+	page, err = l.describeOutcome(change, value.(state.ScheduleOutcome))
+	page.Cursor = cursor
+	return page, err
+}
+
+// ChangeHolds answers keyclient.Client.ChangeHolds.
+func (l *Leader) ChangeHolds(ctx context.Context, request keyapi.HoldChange) (page keyapi.SchedulePage, err error) {
+	if err := cmp.Or(l.requireVersion("a hold"), validateChange(request.UsersChange)); err != nil {
+		return page, err
+	}
+	change, storageIDs, err := l.buildChange(request.UsersChange, l.Unlocked.DeriveSubjects(request.Users))
+	if err != nil {
+		return page, err
+	}
+	value, err := l.Host.Propose(ctx, &state.ChangeHolds{ScheduleChange: change, IsHeld: request.IsHeld})
+	if err != nil {
+		return page, err
+	}
+	// Partitions also hear of what changed nothing, because a recovery may have lost an
+	// unacknowledged hold that they have.
+	outcome, update := value.(state.ScheduleOutcome), holdUpdate{isHeld: request.IsHeld}
+	for index, record := range outcome.Records {
+		if !record.IsStarted && storageIDs[index] != (wire.StorageID{}) {
+			update.addUser(record.Subject, storageIDs[index])
+		}
+	}
+	// A release frees retained versions, so it must first be safe from a recovery.
+	if !request.IsHeld {
+		err = l.Host.WaitUntilArchived(ctx)
+	}
+	if err == nil {
+		err = l.updatePartitions(ctx, update, outcome.Position)
+	}
+	if err == nil && request.IsHeld {
+		err = l.Host.WaitUntilArchived(ctx)
+	}
+	if err != nil {
+		return page, err
+	}
+	return l.describeOutcome(change, outcome)
+}
+
+// holdUpdate lists users whose partitions must learn whether they are held.
+type holdUpdate struct {
+	isHeld     bool
+	subjects   []wire.Subject
+	storageIDs []wire.StorageID
+}
+
+func (u *holdUpdate) addUser(subject wire.Subject, storageID wire.StorageID) {
+	u.subjects, u.storageIDs = append(u.subjects, subject), append(u.storageIDs, storageID)
+}
+
+// updatePartitions commits update, which holds at position, and records where that succeeded.
+func (l *Leader) updatePartitions(ctx context.Context, update holdUpdate, position uint64) (err error) {
+	if len(update.subjects) == 0 {
+		return nil
+	}
+	confirmation := &state.ConfirmHolds{Position: position}
+	for index, failure := range l.Host.SetHolds(ctx, update.storageIDs, update.isHeld, position) {
+		if failure == nil {
+			confirmation.Subjects = append(confirmation.Subjects, update.subjects[index])
+		} else if err == nil {
+			err = fmt.Errorf("the change of a hold is in force, but a partition is %w: %v", wire.ErrUnavailable, failure) //nolint:errorlint // Only the class above may match.
+		}
+	}
+	if len(confirmation.Subjects) == 0 {
+		return err
+	}
+	_, proposalErr := l.Host.Propose(ctx, confirmation)
+	return cmp.Or(err, proposalErr)
+}
+
+// ConfirmHolds tells partitions of the holds and releases that they may have missed. It
+// leaves changes after maxPosition to the calls that made them.
+func (l *Leader) ConfirmHolds(ctx context.Context, maxPosition uint64) (err error) {
+	for after := (wire.Subject{}); l.State.View().Schedules.UnconfirmedHoldCount > 0; {
+		// Each record that is used below was last changed before view, so it holds at its position.
+		view := l.State.View()
+		listed, listErr := l.State.ListUnconfirmedHolds(after, keyapi.MaxBatchUserCount)
+		if listErr != nil || len(listed) == 0 {
+			return cmp.Or(err, listErr)
+		}
+		archivedPosition := view.GetPosition() - view.Mark.Sequence + min(l.Host.GetArchivedSequence(), view.Mark.Sequence)
+		holds, releases := holdUpdate{isHeld: true}, holdUpdate{}
+		for _, record := range listed {
+			switch after = record.Subject; {
+			case !record.HasUnconfirmedHold() || record.Hold.UnconfirmedPosition > min(maxPosition, view.GetPosition()):
+			case record.IsHeld():
+				holds.addUser(record.Subject, record.Hold.StorageID)
+			case record.Hold.UnconfirmedPosition <= archivedPosition:
+				releases.addUser(record.Subject, record.Hold.StorageID)
+			}
+		}
+		err = cmp.Or(err, l.updatePartitions(ctx, holds, view.GetPosition()), l.updatePartitions(ctx, releases, view.GetPosition()))
+	}
+	return err
+}

@@ -1,0 +1,135 @@
+package requests
+
+import (
+	"encoding/hex"
+
+	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/keyapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/keyservice/schedule"
+	"github.com/harbornote/shredstore/internal/keyservice/state"
+)
+
+// describeRecord describes a user who has no tombstone, except for Existed.
+func describeRecord(subject wire.Subject, record *schedule.Record) keyapi.Schedule {
+	described := keyapi.Schedule{IsClosed: record.IsClosed(), CancelledClosure: record.CancelledClosure, Schedule: client.Schedule{
+		Erasure:     client.Erasure{Subject: hex.EncodeToString(subject[:]), State: client.ErasureNotRequested, DueAt: convertTime(record.GetDueMillis())},
+		CancelledAt: convertTime(record.CancelledAtMillis),
+		IsHeld:      record.IsHeld(), HeldAt: convertTime(record.Hold.SetAtMillis), ReleasedAt: convertTime(record.Hold.ReleasedAtMillis),
+	}}
+	for _, request := range record.Requests {
+		described.Requests = append(described.Requests, client.ScheduledRequest{
+			AccessKey: request.AccessKeyID, RequestedAt: convertTime(request.RequestedAtMillis), DueAt: convertTime(request.DueAtMillis),
+			ClosesBucket: request.Closure != 0,
+		})
+	}
+	switch {
+	case record.IsScheduled() && record.IsHeld():
+		described.State = client.ErasureHeld
+	case record.IsScheduled():
+		described.State = client.ErasureScheduled
+	case record.CancelledAtMillis != 0:
+		described.State = client.ErasureCancelled
+	}
+	return described
+}
+
+// applyTombstone sets the State and Existed of erasure if subject has a tombstone.
+func (l *Leader) applyTombstone(subject wire.Subject, erasure *client.Erasure) (found bool, err error) {
+	view := l.State.View()
+	tombstone, found, err := l.State.GetTombstone(subject)
+	if found {
+		if erasure.State, erasure.Existed = client.ErasurePending, tombstone.Existed(); tombstone.HasReceipt(view) {
+			erasure.State = client.ErasureComplete
+		}
+	}
+	return found, err
+}
+
+// describeSchedule reads the tombstone last, so a concurrent start cannot hide a request.
+func (l *Leader) describeSchedule(subject wire.Subject) (described keyapi.Schedule, err error) {
+	record, err := l.State.GetSchedule(subject)
+	if err != nil {
+		return described, err
+	}
+	described = describeRecord(subject, &record)
+	if described.Existed, err = l.State.Tree().Contains(subject); err == nil {
+		_, err = l.applyTombstone(subject, &described.Erasure)
+	}
+	return described, err
+}
+
+// DescribeErasure returns the state of the erasure of subject, without a User. It has a
+// DueAt only while it waits.
+func (l *Leader) DescribeErasure(subject wire.Subject) (client.Erasure, error) {
+	erasure := client.Erasure{Subject: hex.EncodeToString(subject[:])}
+	if isErased, err := l.applyTombstone(subject, &erasure); isErased || err != nil {
+		return erasure, err
+	}
+	described, err := l.describeSchedule(subject)
+	return described.Erasure, err
+}
+
+// GetSchedules answers keyclient.Client.GetSchedules.
+func (l *Leader) GetSchedules(userIDs []string) (page keyapi.SchedulePage, err error) {
+	if err := keyapi.ValidateUserIDs(userIDs...); err != nil {
+		return page, err
+	}
+	page.Schedules = make([]keyapi.Schedule, len(userIDs))
+	for index, subject := range l.Unlocked.DeriveSubjects(userIDs) {
+		if page.Schedules[index], err = l.describeSchedule(subject); err != nil {
+			break
+		}
+	}
+	return page, err
+}
+
+// recordLister is a method of state.State that lists records.
+type recordLister = func(after wire.Subject, limit int) ([]state.SubjectSchedule, error)
+
+// visitPage visits the next records after cursor, and returns the cursor
+// that follows them, or an empty one at the end.
+func visitPage(listRecords recordLister, cursor string, visit func(*state.SubjectSchedule)) (string, error) {
+	after, err := parseCursor(cursor)
+	if err != nil {
+		return "", err
+	}
+	listed, err := listRecords(after, keyapi.MaxBatchUserCount)
+	for index := range listed {
+		visit(&listed[index])
+	}
+	if len(listed) < keyapi.MaxBatchUserCount {
+		return "", err
+	}
+	return hex.EncodeToString(listed[len(listed)-1].Subject[:]), err
+}
+
+// ListSchedules answers keyclient.Client.ListSchedules.
+func (l *Leader) ListSchedules(query keyapi.ScheduleQuery) (page keyapi.SchedulePage, err error) {
+	var subjects []wire.Subject
+	page.Cursor, err = visitPage(l.State.ListActiveSchedules, query.Cursor, func(listed *state.SubjectSchedule) {
+		if (query.ListsHolds && listed.IsHeld()) || (!query.ListsHolds && listed.IsScheduled()) {
+			subjects, page.Schedules = append(subjects, listed.Subject), append(page.Schedules, describeRecord(listed.Subject, &listed.Record))
+		}
+	})
+	for index := 0; index < len(subjects) && err == nil; index++ {
+		page.Schedules[index].Existed, err = l.State.Tree().Contains(subjects[index])
+	}
+	return page, err
+}
+
+// ListHeld answers keyclient.Client.ListHeld. The position is read first, so any later
+// change overrides the page in a partition.
+func (l *Leader) ListHeld(cursor string) (page keyapi.HeldPage, err error) {
+	page.Sequence = l.State.View().GetPosition()
+	page.Cursor, err = visitPage(l.State.ListEverHeld, cursor, func(listed *state.SubjectSchedule) {
+		switch {
+		case listed.IsStarted:
+		case listed.IsHeld():
+			page.Held = append(page.Held, listed.Hold.StorageID)
+		case !listed.HasUnconfirmedHold(): // ConfirmHolds passes on the other releases once they are archived.
+			page.Released = append(page.Released, listed.Hold.StorageID)
+		}
+	})
+	return page, err
+}

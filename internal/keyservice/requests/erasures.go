@@ -1,0 +1,181 @@
+package requests
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/keyapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/keyservice/schedule"
+	"github.com/harbornote/shredstore/internal/keyservice/state"
+)
+
+// startBatchCount bounds the due erasures of one command.
+const startBatchCount = 4096
+
+// Request describes the erasures of one command, apart from their subjects.
+type Request struct {
+	AccessKeyID string
+	Reference   string
+	state.RequestTerms
+}
+
+// BuildCommand returns the command that requests the erasure of those of subjects that
+// have no tombstone. It needs no proposal if it has no targets.
+func (l *Leader) BuildCommand(request Request, subjects []wire.Subject) (_ *state.RequestErasures, err error) {
+	view := l.State.View()
+	command := &state.RequestErasures{AccessKeyID: request.AccessKeyID, RequestedAtMillis: l.Host.GetWallTime().UnixMilli()}
+	if view.Version >= wire.ClusterVersion2 {
+		command.Terms = &request.RequestTerms
+	}
+	var dueAtMillis int64
+	if request.Origin == state.OriginCaller && view.Schedules.NeedsAgreedTime(request.Timing) {
+		if request.Now, err = l.agreeOnTime(); err == nil {
+			dueAtMillis, err = view.Schedules.GetDueMillis(request.Timing, request.Now)
+		}
+	}
+	for index := 0; index < len(subjects) && err == nil; index++ {
+		var user inspectedUser
+		if user, err = l.inspectUser(subjects[index], request.Reference); err != nil || user.state == keyapi.UserErased {
+			continue
+		}
+		target := state.ErasureTarget{Subject: subjects[index], StorageID: user.storageID, IsDeferred: dueAtMillis != 0, Reference: user.reference}
+		if request.Origin == state.OriginCaller && !target.IsDeferred && view.Schedules.HeldCount > 0 {
+			var record schedule.Record
+			record, err = l.State.GetActiveSchedule(target.Subject)
+			target.IsDeferred = record.IsHeld()
+		}
+		command.Targets = append(command.Targets, target)
+	}
+	return command, err
+}
+
+// RequestErasures returns nil once request has been applied to every one of subjects.
+func (l *Leader) RequestErasures(ctx context.Context, request Request, subjects []wire.Subject) error {
+	if err := l.Host.WaitForPredecessor(ctx); err != nil {
+		return err
+	}
+	for len(subjects) > 0 {
+		command, err := l.BuildCommand(request, subjects)
+		if err != nil || len(command.Targets) == 0 {
+			return err
+		}
+		if !slices.ContainsFunc(command.Targets, func(target state.ErasureTarget) bool { return !target.IsDeferred }) {
+			_, err = l.Host.Propose(ctx, command)
+			return err
+		}
+		skipped, err := l.Host.ProposeErasures(ctx, command)
+		switch {
+		case errors.Is(err, wire.ErrStale) && l.State.View().Schedules.MinimumDelayMillis != 0 && ctx.Err() == nil:
+			continue // A minimum delay was set meanwhile.
+		case err != nil:
+			return err
+		case command.Terms == nil:
+			request.AccessKeyID = "" // The first command has charged it for the skipped subjects too.
+		}
+		subjects = skipped
+	}
+	return nil
+}
+
+// SubmitErasures answers keyclient.Client.SubmitErasures.
+func (l *Leader) SubmitErasures(ctx context.Context, submission keyapi.ErasureSubmission) ([]client.Erasure, error) {
+	request := Request{AccessKeyID: submission.Actor.AccessKeyID, Reference: submission.Reference}
+	request.Source, request.Timing.Closure = submission.Actor.Source, submission.Closure
+	if !submission.NotBefore.IsZero() {
+		request.Timing.NotBeforeMillis = max(submission.NotBefore.UnixMilli(), 1)
+	}
+	err := validateChange(submission.UsersChange)
+	if err == nil && (request.Timing != schedule.Timing{} || request.Reference != "") {
+		err = l.requireVersion("an erasure with a schedule or a reference")
+	}
+	if err != nil {
+		return nil, err
+	}
+	subjects := l.Unlocked.DeriveSubjects(submission.Users)
+	if err := l.RequestErasures(ctx, request, subjects); err != nil {
+		return nil, err
+	}
+	erasures, isWaiting := make([]client.Erasure, len(subjects)), false
+	for index, subject := range subjects {
+		if erasures[index], err = l.DescribeErasure(subject); err != nil {
+			return nil, err
+		}
+		erasures[index].ReferenceHash = hex.EncodeToString(l.hashReference(subject, submission.Reference))
+		isWaiting = isWaiting || !erasures[index].State.HasStarted()
+	}
+	if isWaiting {
+		err = l.Host.WaitUntilArchived(ctx)
+	}
+	return erasures, err
+}
+
+func validateChange(change keyapi.UsersChange) error {
+	switch {
+	case change.Actor.AccessKeyID == "":
+		return fmt.Errorf("the request names no access key: %w", wire.ErrDenied)
+	case len(change.Reference) > client.MaxReferenceBytes:
+		return fmt.Errorf("reference has %d bytes, limit is %d: %w", len(change.Reference), client.MaxReferenceBytes, wire.ErrInvalid)
+	}
+	return keyapi.ValidateUserIDs(change.Users...)
+}
+
+// StartDueErasures starts the erasures that are due and not held, and puts a due
+// reduction of the minimum delay into effect.
+func (l *Leader) StartDueErasures(ctx context.Context) error {
+	for after := (state.StartKey{}); ; {
+		summary := l.State.View().Schedules
+		now, err := l.agreeOnTime()
+		if err != nil {
+			return nil // Members report soon after an election, and status shows those that do not.
+		}
+		if summary.IsReductionDue(now) {
+			if _, err := l.Host.Propose(ctx, &state.UpdateErasurePolicy{Now: now}); err != nil {
+				return err
+			}
+		}
+		if summary.ScheduledCount == 0 {
+			return nil
+		}
+		due, err := l.State.ListDue(after, now.PassedMillis, startBatchCount)
+		if err != nil || len(due) == 0 {
+			return err
+		}
+		subjects := make([]wire.Subject, len(due))
+		for index := range due {
+			subjects[index], after = due[index].Subject, due[index]
+		}
+		if err := l.RequestErasures(ctx, Request{RequestTerms: state.RequestTerms{Origin: state.OriginSchedule, Now: now}}, subjects); err != nil {
+			return err
+		}
+	}
+}
+
+// UpdatePolicy answers keyclient.Client.UpdateErasurePolicy.
+func (l *Leader) UpdatePolicy(ctx context.Context, change keyapi.PolicyChange) (policy client.ErasurePolicy, err error) {
+	if seconds := change.MinimumDelaySeconds; seconds != nil {
+		if *seconds < 0 || *seconds > int64(schedule.MaxMinimumDelay.Seconds()) {
+			return policy, fmt.Errorf("minimum erasure delay of %d s is not between 0 and %.0f days: %w", *seconds, schedule.MaxMinimumDelay.Hours()/24, wire.ErrInvalid)
+		}
+		command := &state.UpdateErasurePolicy{Actor: change.Actor, MinimumDelayMillis: new(*seconds * 1000)}
+		if err = l.requireVersion("a minimum erasure delay"); err == nil {
+			command.Now, err = l.agreeOnTime()
+		}
+		if err == nil {
+			_, err = l.Host.Propose(ctx, command)
+		}
+		if err == nil {
+			err = l.Host.WaitUntilArchived(ctx)
+		}
+	}
+	current := l.State.View().Schedules.Policy
+	policy = client.ErasurePolicy{MinimumDelaySeconds: current.MinimumDelayMillis / 1000, ReductionAt: convertTime(current.ReductionAtMillis)}
+	if current.ReductionAtMillis != 0 {
+		policy.ReducedDelaySeconds = new(current.ReducedDelayMillis / 1000)
+	}
+	return policy, err
+}

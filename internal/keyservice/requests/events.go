@@ -1,0 +1,58 @@
+package requests
+
+import (
+	"context"
+	"encoding/hex"
+	"fmt"
+
+	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/keyapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/keyservice/events"
+	"github.com/harbornote/shredstore/internal/keyservice/state"
+)
+
+const (
+	maxEventPageCount = 10_000
+	maxEventBytes     = 16 << 10
+)
+
+// RecordEvent answers keyclient.Client.RecordEvent.
+func (l *Leader) RecordEvent(ctx context.Context, event keyapi.Event) error {
+	if err := l.requireVersion("the event log"); err != nil {
+		return err
+	}
+	command := &state.RecordEvent{Event: event, AtMillis: l.Host.GetWallTime().UnixMilli()}
+	if sizeBytes := len(state.Encode(command)); event.Type == "" || sizeBytes > maxEventBytes {
+		return fmt.Errorf("event of %d bytes has no type or exceeds %d bytes: %w", sizeBytes, maxEventBytes, wire.ErrInvalid)
+	}
+	_, err := l.Host.Propose(ctx, command)
+	return err
+}
+
+// ListEvents returns the next page of events, which is empty only at the end of the log.
+func (l *Leader) ListEvents(cursor string) (page client.EventsResponse, err error) {
+	after, err := events.ParseCursor(cursor)
+	if err != nil {
+		return page, err
+	}
+	var listed []state.Event
+	for previous := (events.Cursor{Position: ^uint64(0)}); len(listed) == 0 && after != previous && err == nil; {
+		previous = after
+		listed, after, err = l.State.ListEvents(after, maxEventPageCount)
+	}
+	page = client.EventsResponse{Events: make([]client.Event, len(listed)), Cursor: after.String()}
+	for index := 0; index < len(listed) && err == nil; index++ {
+		event, described := listed[index], &page.Events[index]
+		*described = client.Event{
+			Cursor: event.Next.String(), Time: convertTime(event.AtMillis), Type: event.Type,
+			AccessKey: event.Actor.AccessKeyID, Source: event.Actor.Source, Details: event.Details,
+		}
+		if entry := event.Entry; entry != nil {
+			described.Subject, described.DueAt = hex.EncodeToString(entry.Subject[:]), convertTime(entry.DueAtMillis)
+			described.ReferenceHash = hex.EncodeToString(entry.Reference.Hash)
+			described.Reference, err = l.openReference(entry)
+		}
+	}
+	return page, err
+}

@@ -1,0 +1,73 @@
+package keyservice
+
+import (
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/keyapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+)
+
+const (
+	tagLabel = "shredstore authentication tag v1"
+	// eventPollInterval lets the events of a wave accumulate for a caller that waits.
+	eventPollInterval = 50 * time.Millisecond
+)
+
+// registerScheduleHandlers also registers the other RPCs of wire.ClusterVersion2 that need the root.
+func (n *node) registerScheduleHandlers() {
+	const gateways = wire.RoleGateway
+	n.Endpoint.Handle(keyapi.MethodSubmitErasures, gateways, gateCalls(maxErasureCallCount, onLeader(n, withRootUnderLease, leaderCall.submitErasures)))
+	handleJSON(n, keyapi.MethodCancelErasures, gateways, func(c leaderCall, cancellation keyapi.Cancellation) (keyapi.SchedulePage, error) {
+		return c.getRequests().CancelErasures(c.ctx, cancellation)
+	})
+	handleJSON(n, keyapi.MethodChangeHolds, gateways, func(c leaderCall, change keyapi.HoldChange) (keyapi.SchedulePage, error) {
+		return c.getRequests().ChangeHolds(c.ctx, change)
+	})
+	handleJSON(n, keyapi.MethodGetSchedules, gateways, func(c leaderCall, userIDs []string) (keyapi.SchedulePage, error) {
+		return c.getRequests().GetSchedules(userIDs)
+	})
+	handleJSON(n, keyapi.MethodListSchedules, gateways, func(c leaderCall, query keyapi.ScheduleQuery) (keyapi.SchedulePage, error) {
+		return c.getRequests().ListSchedules(query)
+	})
+	handleJSON(n, keyapi.MethodListHeld, wire.RoleKey, func(c leaderCall, cursor string) (keyapi.HeldPage, error) {
+		return c.getRequests().ListHeld(cursor)
+	})
+	handleJSON(n, keyapi.MethodUpdateErasurePolicy, gateways, func(c leaderCall, change keyapi.PolicyChange) (client.ErasurePolicy, error) {
+		return c.getRequests().UpdatePolicy(c.ctx, change)
+	})
+	handleJSON(n, keyapi.MethodRecordEvent, gateways|wire.RoleKey, func(c leaderCall, event keyapi.Event) (struct{}, error) {
+		return struct{}{}, c.getRequests().RecordEvent(c.ctx, event)
+	})
+	handleJSON(n, keyapi.MethodListEvents, gateways, leaderCall.listEvents)
+	handleJSON(n, keyapi.MethodComputeTag, wire.RoleKey, leaderCall.computeTag)
+}
+
+// submitErasures needs no ReadIndex: a tombstone is permanent, and all else is proposed.
+func (c leaderCall) submitErasures(payload []byte) ([]byte, error) {
+	var submission keyapi.ErasureSubmission
+	if err := json.Unmarshal(payload, &submission); err != nil {
+		return nil, fmt.Errorf("decode erasure submission: %w", wire.ErrInvalid)
+	}
+	erasures, err := c.getRequests().SubmitErasures(c.ctx, submission)
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(erasures)
+}
+
+func (c leaderCall) listEvents(query keyapi.EventQuery) (client.EventsResponse, error) {
+	for deadline := time.Now().Add(min(query.Wait, keyapi.MaxReceiptWait)); ; {
+		page, err := c.getRequests().ListEvents(query.Cursor)
+		if err != nil || len(page.Events) > 0 || time.Now().After(deadline) || !waitForEvent(c.ctx, eventPollInterval, nil) {
+			return page, err
+		}
+	}
+}
+
+func (c leaderCall) computeTag(request keyapi.TagRequest) ([sha256.Size]byte, error) {
+	return c.unlocked.SubjectKey().Sum(tagLabel, request.Digest[:], []byte(request.Label)), nil
+}

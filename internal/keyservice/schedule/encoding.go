@@ -1,0 +1,45 @@
+package schedule
+
+import (
+	"fmt"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+)
+
+// minRequestBytes is one byte for each field of a Request.
+const minRequestBytes = 4
+
+// AppendTo appends the stored form of r.
+func (r *Record) AppendTo(buffer []byte) []byte {
+	buffer = wire.AppendUvarint(wire.AppendBool(buffer, r.IsStarted), uint64(len(r.Requests)))
+	for _, request := range r.Requests {
+		buffer = wire.AppendUvarint(wire.AppendString(buffer, request.AccessKeyID), uint64(request.RequestedAtMillis))
+		buffer = wire.AppendUvarint(wire.AppendUvarint(buffer, uint64(request.DueAtMillis)), request.Closure)
+	}
+	buffer = wire.AppendUvarint(wire.AppendUvarint(buffer, uint64(r.CancelledAtMillis)), r.CancelledClosure)
+	if buffer = wire.AppendUvarint(buffer, uint64(r.Hold.SetAtMillis)); r.Hold.SetAtMillis == 0 {
+		return buffer
+	}
+	buffer = wire.AppendUvarint(append(buffer, r.Hold.StorageID[:]...), uint64(r.Hold.ReleasedAtMillis))
+	return wire.AppendUvarint(buffer, r.Hold.UnconfirmedPosition)
+}
+
+// DecodeRecord reads the output of Record.AppendTo.
+func DecodeRecord(encoded []byte) (record Record, err error) {
+	decoder := wire.NewDecoder(encoded)
+	record.IsStarted = decoder.Bool()
+	for range decoder.Count(minRequestBytes) {
+		record.Requests = append(record.Requests, Request{
+			AccessKeyID: decoder.Text(), RequestedAtMillis: int64(decoder.Uvarint()), DueAtMillis: int64(decoder.Uvarint()), Closure: decoder.Uvarint(),
+		})
+	}
+	record.CancelledAtMillis, record.CancelledClosure = int64(decoder.Uvarint()), decoder.Uvarint()
+	if record.Hold.SetAtMillis = int64(decoder.Uvarint()); record.Hold.SetAtMillis != 0 {
+		decoder.Fill(record.Hold.StorageID[:])
+		record.Hold.ReleasedAtMillis, record.Hold.UnconfirmedPosition = int64(decoder.Uvarint()), decoder.Uvarint()
+	}
+	if decoder.Finish() != nil {
+		return Record{}, fmt.Errorf("schedule record of %d bytes is malformed: %w", len(encoded), wire.ErrCorrupt)
+	}
+	return record, nil
+}

@@ -1,0 +1,183 @@
+package state
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/keyapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/keyservice/events"
+	"github.com/harbornote/shredstore/internal/keyservice/schedule"
+)
+
+// ScheduleTarget is a subject whose record a caller changes.
+type ScheduleTarget struct {
+	Subject []byte `json:"s"`
+	// StorageID is needed for a hold. It is empty if the user has no key.
+	StorageID []byte           `json:"i,omitempty"`
+	Reference events.Reference `json:"r,omitzero"`
+}
+
+// ScheduleChange holds the fields that CancelErasures and ChangeHolds share.
+type ScheduleChange struct {
+	Actor    keyapi.Actor     `json:"actor"`
+	AtMillis int64            `json:"at_millis"`
+	Targets  []ScheduleTarget `json:"targets"`
+}
+
+// ScheduleOutcome is the value of a command that changes records.
+type ScheduleOutcome struct {
+	Position uint64
+	// Records has the record of each target just after the command. IsStarted is set
+	// for each one whose erasure started first.
+	Records []SubjectSchedule
+}
+
+// changeRecords calls edit, which reports a change, for each target that has no tombstone.
+func (c *ScheduleChange) changeRecords(tx *transaction, eventType string, edit func(*schedule.Record, ScheduleTarget) bool) (any, error) {
+	outcome := ScheduleOutcome{Position: tx.next.GetPosition(), Records: make([]SubjectSchedule, len(c.Targets))}
+	batch := &events.Batch{Type: eventType, AtMillis: c.AtMillis, Actor: c.Actor}
+	indexes := make(map[wire.Subject]int, len(c.Targets))
+	for index, target := range c.Targets {
+		if len(target.Subject) != len(wire.Subject{}) || (len(target.StorageID) != 0 && len(target.StorageID) != len(wire.StorageID{})) {
+			return nil, fmt.Errorf("target %d is malformed: %w", index, wire.ErrInvalid)
+		}
+		subject := wire.Subject(target.Subject)
+		if earlierIndex, isDuplicate := indexes[subject]; isDuplicate {
+			outcome.Records[index] = outcome.Records[earlierIndex]
+			continue
+		}
+		indexes[subject] = index
+		before, err := tx.GetSchedule(subject)
+		if err == nil && !before.IsActive() {
+			_, before.IsStarted, err = tx.GetTombstone(subject)
+		}
+		if err != nil {
+			return nil, err
+		}
+		after := before
+		if !before.IsStarted && edit(&after, target) {
+			tx.updateSchedule(subject, &before, &after)
+			batch.Entries = append(batch.Entries, events.Entry{Subject: subject, Reference: target.Reference})
+		}
+		outcome.Records[index] = SubjectSchedule{Subject: subject, Record: after}
+	}
+	if len(batch.Entries) > 0 {
+		tx.appendEvents(batch)
+	}
+	return outcome, nil
+}
+
+func (c *Control) hasPermission(accessKeyID string, permission wire.Permission) bool {
+	index := c.findAccessKey(accessKeyID)
+	return index >= 0 && c.AccessKeys[index].Key.Permissions&permission != 0
+}
+
+// CancelErasures drops requests that have not started. Its value is a ScheduleOutcome.
+type CancelErasures struct {
+	ScheduleChange
+	// RequesterID, if set, selects the requests of one access key. Without the admin
+	// permission the actor cancels only its own.
+	RequesterID string `json:"requester_id,omitempty"`
+}
+
+func (c *CancelErasures) apply(tx *transaction) (any, error) {
+	requesterID, actorID := c.RequesterID, c.Actor.AccessKeyID
+	if !tx.next.hasPermission(actorID, wire.PermissionAdmin) {
+		if !tx.next.hasPermission(actorID, wire.PermissionErase) || (requesterID != "" && requesterID != actorID) {
+			return nil, fmt.Errorf("access key %s needs the admin permission, or erase for its own requests: %w", actorID, wire.ErrDenied)
+		}
+		requesterID = actorID
+	}
+	return c.changeRecords(tx, client.EventErasureCancelled, func(record *schedule.Record, _ ScheduleTarget) bool {
+		return record.CancelRequests(requesterID, c.AtMillis)
+	})
+}
+
+// ChangeHolds sets or releases the holds of those targets that have a key. Its value
+// is a ScheduleOutcome.
+type ChangeHolds struct {
+	ScheduleChange
+	IsHeld bool `json:"is_held"`
+}
+
+func (c *ChangeHolds) apply(tx *transaction) (any, error) {
+	if !tx.next.hasPermission(c.Actor.AccessKeyID, wire.PermissionHold) {
+		return nil, fmt.Errorf("access key %s lacks the hold permission: %w", c.Actor.AccessKeyID, wire.ErrDenied)
+	}
+	eventType := client.EventHoldReleased
+	if c.IsHeld {
+		eventType = client.EventHoldSet
+	}
+	return c.changeRecords(tx, eventType, func(record *schedule.Record, target ScheduleTarget) bool {
+		return len(target.StorageID) > 0 && record.ChangeHold(c.IsHeld, wire.StorageID(target.StorageID), c.AtMillis, tx.next.GetPosition())
+	})
+}
+
+// ConfirmHolds records that the partitions of Subjects have their holds as of Position.
+type ConfirmHolds struct {
+	Position uint64
+	Subjects []wire.Subject
+}
+
+func (c *ConfirmHolds) appendTo(buffer []byte) []byte {
+	buffer = wire.AppendUvarint(wire.AppendUvarint(buffer, c.Position), uint64(len(c.Subjects)))
+	for index := range c.Subjects {
+		buffer = append(buffer, c.Subjects[index][:]...)
+	}
+	return buffer
+}
+
+func (c *ConfirmHolds) decodeFrom(decoder *wire.Decoder) error {
+	c.Position = decoder.Uvarint()
+	c.Subjects = make([]wire.Subject, decoder.Count(len(wire.Subject{})))
+	for index := range c.Subjects {
+		decoder.Fill(c.Subjects[index][:])
+	}
+	return decoder.Err()
+}
+
+func (c *ConfirmHolds) apply(tx *transaction) (any, error) {
+	slices.SortFunc(c.Subjects, CompareSubjects)
+	for _, subject := range slices.Compact(c.Subjects) {
+		before, err := tx.GetActiveSchedule(subject)
+		if err != nil {
+			return nil, err
+		}
+		if after := before; before.HasUnconfirmedHold() && before.Hold.UnconfirmedPosition <= c.Position {
+			after.Hold.UnconfirmedPosition = 0
+			tx.updateSchedule(subject, &before, &after)
+		}
+	}
+	return nil, nil
+}
+
+// UpdateErasurePolicy sets the minimum delay or, without one, ends a pending reduction that is due.
+type UpdateErasurePolicy struct {
+	Actor              keyapi.Actor        `json:"actor,omitzero"`
+	Now                schedule.AgreedTime `json:"now"`
+	MinimumDelayMillis *int64              `json:"minimum_delay_millis,omitempty"`
+}
+
+func (c *UpdateErasurePolicy) apply(tx *transaction) (_ any, err error) {
+	policy := &tx.next.Schedules.Policy
+	var isChanged bool
+	if c.MinimumDelayMillis != nil {
+		isChanged, err = policy.SetMinimumDelay(*c.MinimumDelayMillis, c.Now)
+	} else if isChanged = policy.IsReductionDue(c.Now); isChanged {
+		*policy = schedule.Policy{MinimumDelayMillis: policy.ReducedDelayMillis}
+	}
+	if !isChanged {
+		return nil, err
+	}
+	details := map[string]string{"minimum_erasure_delay_seconds": strconv.FormatInt(policy.MinimumDelayMillis/1000, 10)}
+	if policy.ReductionAtMillis != 0 {
+		details["reduced_erasure_delay_seconds"] = strconv.FormatInt(policy.ReducedDelayMillis/1000, 10)
+		details["reduction_at"] = time.UnixMilli(policy.ReductionAtMillis).UTC().Format(time.RFC3339)
+	}
+	tx.appendEvents(&events.Batch{Type: client.EventPolicyChanged, AtMillis: c.Now.PassedMillis, Actor: c.Actor, Details: details})
+	return nil, nil
+}
