@@ -115,6 +115,10 @@ type Policy struct {
 	RepairDelaySeconds int64 `json:"repair_delay_seconds"`
 	// MaxMovesPerNode bounds the replicas that are moving to one node at a time.
 	MaxMovesPerNode int64 `json:"max_moves_per_node"`
+	// A partition splits above PartitionBytes of records or PartitionRequestsPerSecond.
+	// Partitions take more nodes above 64 times the bytes, or the same requests, per node.
+	PartitionBytes             int64 `json:"partition_bytes,omitempty"`
+	PartitionRequestsPerSecond int64 `json:"partition_requests_per_second,omitempty"`
 	// BackupIntervalSeconds is the period of scheduled backups; 0 disables them.
 	BackupIntervalSeconds int64 `json:"backup_interval_seconds"`
 	// BackupOffsetSeconds shifts the schedule from midnight UTC.

@@ -24,6 +24,19 @@ type PartitionStatus struct {
 	State           string   `json:"state"`
 	Nodes           []string `json:"nodes"`
 	PreferredLeader string   `json:"preferred_leader"`
+	// SizeBytes counts records, not blobs. It is nil if the partition is empty and idle, or
+	// has not been measured since its last split.
+	SizeBytes   *int64 `json:"size_bytes,omitempty"`
+	RecordCount int64  `json:"record_count"`
+	// The rates are averages over about 30 seconds.
+	WritesPerSecond float64 `json:"writes_per_second"`
+	ReadsPerSecond  float64 `json:"reads_per_second"`
+}
+
+// SplitRequest names a partition at its current Generation, which makes it idempotent.
+type SplitRequest struct {
+	ID         uint32 `json:"id"`
+	Generation uint32 `json:"generation"`
 }
 
 // PartitionsResponse lists partitions in the order of their ranges.
@@ -63,6 +76,12 @@ type RecoveryRequest struct {
 // ListPartitions describes every partition.
 func (c *Client) ListPartitions(ctx context.Context) (PartitionsResponse, error) {
 	return getJSON[PartitionsResponse](ctx, c, "partitions")
+}
+
+// SplitPartition starts to divide a partition into two halves of about equal size. The
+// split is complete once ListPartitions shows a higher generation.
+func (c *Client) SplitPartition(ctx context.Context, request SplitRequest) (PartitionStatus, error) {
+	return postJSON[PartitionStatus](ctx, c, "partitions/split", request)
 }
 
 // RecoverPartitions returns the current plan, and starts it if request confirms it.

@@ -60,7 +60,7 @@ Seal stores are kept outside DIR, so that a copy of DIR cannot undo an erasure.`
 	flags.IntVar(&options.KeyNodeCount, "key-nodes", 0, "number of key nodes (default 5)")
 	flags.IntVar(&options.StorageNodeCount, "storage-nodes", 0, "number of storage nodes (default 3)")
 	flags.IntVar(&options.GatewayCount, "gateways", 0, "number of gateways (default 2)")
-	flags.IntVar(&options.PartitionCount, "partitions", 0, "number of partitions (default 16 for every 3 storage nodes)")
+	flags.IntVar(&options.PartitionCount, "partitions", 0, "start with this many partitions, spread over all storage nodes (default: automatic)")
 	flags.IntVar(&basePort, "base-port", 9000, "first port; gateways serve S3 from here, and each node takes 2 more")
 	flags.StringArrayVar(&gatewayArguments, "gateway-arg", nil, "argument for the serve command of each gateway, such as --chunk-cache-bytes=1; repeatable")
 	flags.BoolVar(&options.HTTPS, "https", false, "serve S3 over TLS with a self-signed certificate")

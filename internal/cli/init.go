@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -40,7 +39,7 @@ and admin.env with the first access key. Then run 'shredstore serve' on each hos
 	flags.StringVar(&options.directory, "dir", "", "new or empty directory for the tokens")
 	flags.StringSliceVar(&options.keyNodes, "key-nodes", nil, "the key nodes, five in production, each as [NAME=]HOST:PORT")
 	flags.IntVar(&settings.InitialStorageNodes, "storage-nodes", 3, "number of storage nodes to wait for before placing partitions")
-	flags.IntVar(&settings.PartitionCount, "partitions", 0, "number of partitions, which is permanent (default 16 for every 3 storage nodes)")
+	flags.IntVar(&settings.PartitionCount, "partitions", 0, "start with this many partitions, spread over all storage nodes (default: automatic)")
 	flags.StringVar(&settings.Region, "region", node.DefaultRegion, "region name that gateways report")
 	flags.StringVar(&settings.BackupRepository, "backup-repository", "",
 		"for backups and the key archive: a directory that all nodes share, s3://BUCKET/PREFIX?endpoint=URL, or none")
@@ -100,7 +99,7 @@ func (o *initOptions) completeSettings() (wire.ClusterSettings, error) {
 	case !filepath.IsAbs(repository) && !strings.HasPrefix(repository, "s3://"):
 		return settings, newUsageError("--backup-repository %q is neither an absolute path nor an s3:// URL", repository)
 	}
-	settings.PartitionCount = cmp.Or(settings.PartitionCount, node.GetDefaultPartitionCount(settings.InitialStorageNodes))
+	node.ChoosePartitions(&settings)
 	for _, keyNode := range o.keyNodes {
 		name, address, hasName := strings.Cut(strings.TrimSpace(keyNode), "=")
 		if !hasName {

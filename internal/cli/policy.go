@@ -28,6 +28,8 @@ func newPolicyCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.Duration("repair-delay", 0, "how long a storage node may be down before its replicas are rebuilt")
 	flags.Int64("max-moves-per-node", 0, "replicas that may move to one node at a time")
+	flags.Int64("partition-bytes", 0, "bytes of records above which a partition splits")
+	flags.Int64("partition-requests-per-second", 0, "requests above which a partition splits, and which a node should carry at most")
 	flags.Duration("backup-interval", 0, "period of scheduled backups; 0 disables them")
 	flags.Duration("backup-offset", 0, "start of scheduled backups after midnight UTC")
 	flags.Duration("backup-retention", 0, "age after which a backup is pruned")
@@ -110,6 +112,8 @@ func formatPolicySeconds(seconds int64) string {
 func printPolicy(output io.Writer, policy client.Policy) {
 	fmt.Fprintf(output, "repair-delay\t%s\n", formatPolicySeconds(policy.RepairDelaySeconds))
 	fmt.Fprintf(output, "max-moves-per-node\t%d\n", policy.MaxMovesPerNode)
+	fmt.Fprintf(output, "partition-bytes\t%d (%s)\n", policy.PartitionBytes, formatByteCount(policy.PartitionBytes))
+	fmt.Fprintf(output, "partition-requests-per-second\t%d\n", policy.PartitionRequestsPerSecond)
 	fmt.Fprintf(output, "backup-interval\t%s\n", formatPolicySeconds(policy.BackupIntervalSeconds))
 	fmt.Fprintf(output, "backup-offset\t%s\n", formatPolicySeconds(policy.BackupOffsetSeconds))
 	fmt.Fprintf(output, "backup-retention\t%s\n", formatPolicySeconds(policy.BackupRetentionSeconds))

@@ -13,11 +13,17 @@ import (
 )
 
 func (l *leader) updatePolicy(ctx context.Context, changes map[string]int64) (policy client.Policy, err error) {
+	if changes["partition_bytes"] != 0 || changes["partition_requests_per_second"] != 0 {
+		if err := l.getClusterVersion().Require(wire.ClusterVersion2, "a limit on partitions"); err != nil {
+			return policy, err
+		}
+	}
 	// Validating first keeps arbitrary input out of the log.
 	if err = applyPolicyChanges(&policy, changes); err == nil && len(changes) > 0 {
 		_, err = l.propose(ctx, command{PolicyChanges: changes})
 	}
 	l.machine.read(func() { policy = l.machine.policy })
+	addSplitDefaults(&policy)
 	return policy, err
 }
 

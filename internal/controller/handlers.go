@@ -23,6 +23,7 @@ func (c *Controller) registerHandlers() {
 	handleOnLeader(c, placement.MethodCheckReleased, wire.RoleStorage, (*leader).checkReleased)
 	handleOnLeader(c, placement.MethodReportReplicas, wire.RoleStorage, (*leader).recordReplicas)
 	handleAdminRequest(c, placement.MethodListPartitions, (*leader).listPartitions)
+	handleAdminRequest(c, placement.MethodSplitPartition, (*leader).splitPartition)
 	handleAdminRequest(c, placement.MethodRecoverPartitions, (*leader).recoverPartitions)
 	handleAdminRequest(c, placement.MethodGetStatus, (*leader).getStatus)
 	handleAdminRequest(c, placement.MethodGetNode, (*leader).getNode)
@@ -147,6 +148,7 @@ func (l *leader) receiveHeartbeat(ctx context.Context, peer transport.Peer, hear
 		return l.answerHeartbeat(peer.ID, &heartbeat)
 	}
 	slices.Sort(heartbeat.Recovering)
+	l.usage.recordUsage(heartbeat.Usage, time.Now())
 	l.contacts.recordContact(peer.ID, heartbeat, time.Now())
 	return reply, nil
 }

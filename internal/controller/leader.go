@@ -27,6 +27,8 @@ const (
 type leader struct {
 	*Controller
 	contacts *contactTable
+	usage    usageTable
+	splits   splitState
 	// runningJobs maps the ID of each job in progress to its client.BackupProgress.
 	runningJobs sync.Map
 	// lastInheritedJobID is the last job that an earlier leader may have started.
@@ -46,14 +48,17 @@ type leader struct {
 	settledHealth map[wire.NodeID]topology.Health
 }
 
-// planningInput identifies what the planner reads from the replicated state.
+// planningInput identifies what the planner reads, except for the nodes' health.
 type planningInput struct {
 	version         placement.Version
 	maxMovesPerNode int64
+	demand          *topology.Demand
 }
 
 func newLeader(c *Controller) *leader {
-	return &leader{Controller: c, contacts: newContactTable(time.Now())}
+	l := &leader{Controller: c, contacts: newContactTable(time.Now()), splits: splitState{retryAt: map[wire.PartitionID]time.Time{}}}
+	l.splits.demand.Store(&topology.Demand{})
+	return l
 }
 
 // run leads the cluster until ctx ends.
@@ -75,6 +80,7 @@ func (l *leader) run(ctx context.Context) {
 		l.raiseClusterVersion,
 		l.planPlacement,
 		l.finishRecoveries,
+		l.followDemand,
 		l.startJobs,
 		l.archiveState,
 		l.followRemovals,
@@ -97,6 +103,9 @@ func (l *leader) run(ctx context.Context) {
 // cluster waits for its archive, because it would otherwise admit removed nodes.
 func (l *leader) initializeState(ctx context.Context) error {
 	first := command{Command: topology.Command{Initialize: &topology.Initialization{Epoch: rand.Uint64() | 1, IsRebuilt: l.config.IsRecovered}}}
+	if first.Initialize.RecordNodeCount = l.config.Settings.InitialRecordNodes; l.config.IsRecovered && first.Initialize.RecordNodeCount > 0 {
+		first.Initialize.RecordNodeCount = topology.UnknownRecordNodes
+	}
 	if l.config.IsRecovered && l.config.Settings.BackupRepository != "" && l.machine.takeSnapshot().Records.Version.Epoch == 0 {
 		if err := l.addArchivedState(ctx, &first); err != nil {
 			l.config.Logger.Error("reading the archived policy and removed nodes failed; repair or delete a damaged file", "error", err)
@@ -175,7 +184,9 @@ func (l *leader) commitReports(ctx context.Context) error {
 func (l *leader) planPlacement(ctx context.Context) error {
 	startedAt := time.Now()
 	var input planningInput
-	l.machine.read(func() { input = planningInput{l.machine.topology.Version, l.machine.policy.MaxMovesPerNode} })
+	l.machine.read(func() {
+		input = planningInput{l.machine.topology.Version, l.machine.policy.MaxMovesPerNode, l.splits.demand.Load()}
+	})
 	health := l.assessHealth()
 	if input == l.settledInput && maps.Equal(health, l.settledHealth) {
 		return nil
@@ -183,7 +194,7 @@ func (l *leader) planPlacement(ctx context.Context) error {
 	records := l.machine.takeSnapshot().Records
 	var change topology.Command
 	if records.IsRebuilt || records.Partitions[0].IsPlaced() {
-		change.Moves = topology.PlanMoves(records, health, int(input.maxMovesPerNode))
+		change.Moves = topology.PlanMoves(records, health, *input.demand, int(input.maxMovesPerNode))
 	} else if moves := topology.PlanCreation(records, health, records.Partitions, l.config.Settings.InitialStorageNodes); moves != nil {
 		l.config.Logger.Info("placing partitions", "partition_count", len(moves))
 		change.Create = &topology.Creation{Partitions: moves}

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
+	"time"
 
 	"github.com/harbornote/shredstore/client"
 	"github.com/harbornote/shredstore/internal/api/placement"
@@ -31,16 +33,20 @@ func (l *leader) listPartitions(ctx context.Context, _ struct{}) (response clien
 	if err != nil {
 		return response, err
 	}
+	histories := l.usage.listHistories(o.Records, time.Now())
 	for _, partition := range o.Records.ListPartitions() {
-		response.Partitions = append(response.Partitions, o.describePartition(partition))
+		response.Partitions = append(response.Partitions, o.describePartition(partition, histories[partition.Partition]))
 	}
 	return response, nil
 }
 
-func (o *observation) describePartition(partition *topology.Partition) client.PartitionStatus {
+func (o *observation) describePartition(partition *topology.Partition, history usageHistory) client.PartitionStatus {
+	usage := history.getUsage()
 	status := client.PartitionStatus{
 		ID: uint32(partition.Partition), Range: partition.Range.String(), Generation: partition.Generation,
 		State: client.PartitionHealthy, PreferredLeader: o.Records.Nodes[partition.PreferredLeader].Name,
+		SizeBytes: history.latest.SizeBytes, RecordCount: history.latest.RecordCount,
+		WritesPerSecond: math.Round(usage.WritesPerSecond), ReadsPerSecond: math.Round(usage.ReadsPerSecond),
 	}
 	for replica := range partition.Replicas() {
 		status.Nodes = append(status.Nodes, cmp.Or(o.Records.Nodes[replica.Node()].Name, replica.Node().String()))

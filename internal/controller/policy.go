@@ -32,12 +32,14 @@ func applyPolicyChanges(policy *client.Policy, changes map[string]int64) error {
 		value            *int64
 		minimum, maximum int64
 	}{
-		"repair_delay_seconds":     {&next.RepairDelaySeconds, 1, maxPolicySeconds},
-		"max_moves_per_node":       {&next.MaxMovesPerNode, 1, 256},
-		"backup_interval_seconds":  {&next.BackupIntervalSeconds, 0, maxPolicySeconds},
-		"backup_offset_seconds":    {&next.BackupOffsetSeconds, 0, maxPolicySeconds},
-		"backup_retention_seconds": {&next.BackupRetentionSeconds, 1, maxPolicySeconds},
-		"backup_bytes_per_second":  {&next.BackupBytesPerSecond, 1 << 20, 1 << 40},
+		"repair_delay_seconds":          {&next.RepairDelaySeconds, 1, maxPolicySeconds},
+		"max_moves_per_node":            {&next.MaxMovesPerNode, 1, 256},
+		"partition_bytes":               {&next.PartitionBytes, 1 << 20, 1 << 40},
+		"partition_requests_per_second": {&next.PartitionRequestsPerSecond, 10, 1 << 30},
+		"backup_interval_seconds":       {&next.BackupIntervalSeconds, 0, maxPolicySeconds},
+		"backup_offset_seconds":         {&next.BackupOffsetSeconds, 0, maxPolicySeconds},
+		"backup_retention_seconds":      {&next.BackupRetentionSeconds, 1, maxPolicySeconds},
+		"backup_bytes_per_second":       {&next.BackupBytesPerSecond, 1 << 20, 1 << 40},
 	}
 	for name, value := range changes {
 		field, exists := fields[name]

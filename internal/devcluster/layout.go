@@ -118,15 +118,16 @@ func (l *Layout) loadTokens() (node.Tokens, error) {
 	existing := keyToken.Settings
 	l.KeyNodeCount = cmp.Or(l.KeyNodeCount, len(existing.KeyNodes), DefaultKeyNodeCount)
 	l.StorageNodeCount = cmp.Or(l.StorageNodeCount, existing.InitialStorageNodes, DefaultStorageNodeCount)
-	l.PartitionCount = cmp.Or(l.PartitionCount, existing.PartitionCount, node.GetDefaultPartitionCount(l.StorageNodeCount))
 	if l.GatewayCount = cmp.Or(l.GatewayCount, DefaultGatewayCount); l.GatewayCount < 0 {
 		return nil, fmt.Errorf("gateway count %d is negative: %w", l.GatewayCount, wire.ErrInvalid)
 	}
 	settings := wire.ClusterSettings{
 		ClusterID: existing.ClusterID, InitialVersion: existing.InitialVersion,
-		Region: node.DefaultRegion, PartitionCount: l.PartitionCount,
+		Region: node.DefaultRegion, PartitionCount: cmp.Or(l.PartitionCount, existing.PartitionCount), InitialRecordNodes: existing.InitialRecordNodes,
 		InitialStorageNodes: l.StorageNodeCount, BackupRepository: l.BackupRepository,
 	}
+	node.ChoosePartitions(&settings)
+	l.PartitionCount = settings.PartitionCount
 	for index := range l.KeyNodeCount {
 		settings.KeyNodes = append(settings.KeyNodes, wire.NamedAddress{
 			Name: formatNodeName(wire.RoleKey, index), Address: l.GetPeerAddress(wire.RoleKey, index),

@@ -37,8 +37,15 @@ var (
 // Tokens holds a cluster's join token for each role.
 type Tokens map[wire.Role]pki.Token
 
-// GetDefaultPartitionCount gives each of storageNodeCount nodes 16 replicas.
-func GetDefaultPartitionCount(storageNodeCount int) int { return max(16*storageNodeCount/3, 16) }
+// ChoosePartitions sets the partitions of a new cluster, unless settings names their count.
+// Records start on one storage node in 20, and on at least three. Both counts then grow by themselves.
+func ChoosePartitions(settings *wire.ClusterSettings) {
+	const storageNodesPerCopyset, replicaCount, partitionsPerCopyset = 60, 3, 12
+	if settings.PartitionCount == 0 {
+		copysetCount := max(settings.InitialStorageNodes/storageNodesPerCopyset, 1)
+		settings.PartitionCount, settings.InitialRecordNodes = partitionsPerCopyset*copysetCount, replicaCount*copysetCount
+	}
+}
 
 // CreateCluster generates the ID and the join tokens of a new cluster. It ignores
 // settings.ClusterID. The key token carries storedAccessKey, and expires at

@@ -89,6 +89,9 @@ type Heartbeat struct {
 	// Recovering lists the assigned partitions whose local replica has not caught
 	// up with a leader.
 	Recovering []wire.PartitionID `json:"recovering,omitempty"`
+	// Usage describes the partitions that the node leads, except empty and idle ones.
+	Usage    []PartitionUsage `json:"usage,omitempty"`
+	CPUCount int              `json:"cpu_count,omitempty"`
 	// Memberships describes changing partitions that the node leads.
 	Memberships []MembershipReport `json:"memberships,omitempty"`
 }

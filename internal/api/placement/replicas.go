@@ -2,14 +2,47 @@ package placement
 
 import (
 	"context"
+	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/replication/transport"
 )
 
-// MethodDescribeReplicas is served by storage nodes. It takes partition IDs, and
-// returns a ReplicaState for each of them of which the node holds data.
-const MethodDescribeReplicas = wire.AgentMethodBase + 16
+// The RPCs that storage nodes serve for the controller.
+const (
+	// MethodDescribeReplicas takes partition IDs, and returns a ReplicaState for each
+	// of them of which the node holds data.
+	MethodDescribeReplicas = wire.AgentMethodBase + 16 + iota
+	// MethodChooseSplitKey takes a SplitKeyRequest and returns a wire.StorageID. Only
+	// the leader answers. wire.ErrConflict means that the partition cannot split now.
+	MethodChooseSplitKey
+)
+
+// SplitKeyRequest asks for the storage ID that divides a partition most evenly.
+type SplitKeyRequest struct {
+	Partition  wire.PartitionID `json:"partition"`
+	Generation uint32           `json:"generation"`
+	// IsByLoad divides the requests instead of the bytes.
+	IsByLoad bool `json:"by_load,omitempty"`
+	// IsForced accepts the middle of the range if one user has nearly everything.
+	IsForced bool `json:"forced,omitempty"`
+}
+
+// PartitionUsage is what a leader has measured of a partition at Generation.
+type PartitionUsage struct {
+	Partition  wire.PartitionID `json:"id"`
+	Generation uint32           `json:"generation,omitempty"`
+	// SizeBytes counts the records with their index entries, and chunk files, but no
+	// blob in a volume. It is nil until a reclamation pass has seen Generation.
+	SizeBytes   *int64 `json:"bytes,omitempty"`
+	RecordCount int64  `json:"records,omitempty"`
+	// WriteCount and ReadCount are the requests of the last Duration.
+	WriteCount uint64        `json:"writes,omitempty"`
+	ReadCount  uint64        `json:"reads,omitempty"`
+	Duration   time.Duration `json:"duration"`
+	// IsPinned means that a backup is reading the partition.
+	IsPinned bool `json:"pinned,omitempty"`
+}
 
 // StoredReplica is a replica that holds a range.
 type StoredReplica struct {

@@ -13,8 +13,10 @@ type ClusterSettings struct {
 	// KeyNodes are the key nodes that create the cluster. Later members are
 	// known only to the key service.
 	KeyNodes []NamedAddress `json:"key_nodes"`
-	// PartitionCount is the number of storage Raft groups.
+	// PartitionCount is the number of partitions that the cluster was created with.
 	PartitionCount int `json:"partition_count"`
+	// InitialRecordNodes is how many storage nodes hold those partitions, or zero for all.
+	InitialRecordNodes int `json:"initial_record_nodes,omitempty"`
 	// InitialStorageNodes is how many storage nodes must register before the
 	// partitions are first placed.
 	InitialStorageNodes int `json:"initial_storage_nodes"`

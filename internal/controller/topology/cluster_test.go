@@ -2,6 +2,7 @@ package topology
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 
@@ -16,6 +17,7 @@ type testCluster struct {
 	*State
 	t         testing.TB
 	health    map[wire.NodeID]Health
+	demand    Demand
 	nextIndex uint64
 }
 
@@ -84,7 +86,7 @@ func (c *testCluster) reportTargets() {
 func (c *testCluster) runPlanner() (copyCount int) {
 	c.t.Helper()
 	for range 2000 {
-		moves := PlanMoves(&c.Records, c.health, testMovesPerNode)
+		moves := PlanMoves(&c.Records, c.health, c.demand, testMovesPerNode)
 		if len(moves) == 0 {
 			return copyCount
 		}
@@ -102,7 +104,7 @@ func (c *testCluster) runPlanner() (copyCount int) {
 
 func (c *testCluster) buildModel() *model {
 	m := newModel(&c.Records, c.health)
-	m.loadPartitions(&c.Records, c.health)
+	m.loadPartitions(&c.Records, c.health, c.demand)
 	return m
 }
 
@@ -122,15 +124,15 @@ func (c *testCluster) checkPlacement(zoneCount, maxPeerCount int) {
 			c.t.Fatalf("partition %d has target %v in domains %+v", g.record.Partition, g.record.Target, domains)
 		}
 	}
-	q := placementQuality{minReplicas: len(m.groups), minLeaders: len(m.groups)}
+	q := placementQuality{minReplicas: math.MaxInt, minLeaders: math.MaxInt}
 	for _, node := range m.usable {
-		q.minReplicas, q.maxReplicas = min(q.minReplicas, node.replicaCount), max(q.maxReplicas, node.replicaCount)
-		q.minLeaders, q.maxLeaders = min(q.minLeaders, node.leaderCount), max(q.maxLeaders, node.leaderCount)
+		q.minReplicas, q.maxReplicas = min(q.minReplicas, node.replicaWeight), max(q.maxReplicas, node.replicaWeight)
+		q.minLeaders, q.maxLeaders = min(q.minLeaders, node.leaderWeight), max(q.maxLeaders, node.leaderWeight)
 		q.meanPeers, q.maxPeers = q.meanPeers+len(node.peers), max(q.maxPeers, len(node.peers))
 	}
 	q.meanPeers /= len(m.usable)
 	c.t.Logf("%d nodes: %+v", len(m.usable), q)
-	if q.maxReplicas-q.minReplicas > 2*m.tolerance || q.maxLeaders-q.minLeaders > 2*m.tolerance || q.maxPeers > maxPeerCount {
+	if tolerance := max(m.tolerance/meanWeight, 1) * meanWeight; q.maxReplicas-q.minReplicas > 2*tolerance || q.maxLeaders-q.minLeaders > 2*tolerance || q.maxPeers > maxPeerCount {
 		c.t.Errorf("placement %+v exceeds twice the tolerance %d, or %d peers", q, m.tolerance, maxPeerCount)
 	}
 }

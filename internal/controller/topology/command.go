@@ -21,18 +21,20 @@ type Command struct {
 	Moves        []Move                       `json:"moves,omitempty"`
 	Memberships  []placement.MembershipReport `json:"memberships,omitempty"`
 	// The fields below need wire.ClusterVersion2.
-	Splits   []SplitRequest           `json:"splits,omitempty"`
-	Replicas *placement.ReplicaReport `json:"replicas,omitempty"`
-	FillGaps bool                     `json:"fill_gaps,omitempty"`
-	Recover  *Recovery                `json:"recover,omitempty"`
+	Splits          []SplitRequest           `json:"splits,omitempty"`
+	Replicas        *placement.ReplicaReport `json:"replicas,omitempty"`
+	RecordNodeCount int                      `json:"record_node_count,omitempty"`
+	FillGaps        bool                     `json:"fill_gaps,omitempty"`
+	Recover         *Recovery                `json:"recover,omitempty"`
 	// FinishRecovery lets recovered partitions serve users, by RecoveredReplica.
 	FinishRecovery map[wire.PartitionID]wire.ReplicaID `json:"finish_recovery,omitempty"`
 }
 
 // Initialization is the first command. Later ones are ignored.
 type Initialization struct {
-	Epoch     uint64 `json:"epoch"`
-	IsRebuilt bool   `json:"rebuilt"`
+	Epoch           uint64 `json:"epoch"`
+	IsRebuilt       bool   `json:"rebuilt"`
+	RecordNodeCount int    `json:"record_node_count,omitempty"`
 	// RemovedNodes were removed before the state was lost.
 	RemovedNodes []placement.Node `json:"removed_nodes,omitempty"`
 }
@@ -68,7 +70,7 @@ func (s *State) Apply(logIndex uint64, command *Command) error {
 	switch {
 	case command.Initialize != nil && s.Version.Epoch == 0:
 		s.Version = placement.Version{Epoch: command.Initialize.Epoch, Index: logIndex}
-		s.IsRebuilt = command.Initialize.IsRebuilt
+		s.IsRebuilt, s.RecordNodeCount = command.Initialize.IsRebuilt, command.Initialize.RecordNodeCount
 		for _, description := range command.Initialize.RemovedNodes {
 			s.publishNode(Node{Node: description, IsRemoved: true})
 		}
@@ -86,6 +88,8 @@ func (s *State) Apply(logIndex uint64, command *Command) error {
 		s.createPartitions(command.Create)
 	case command.Replicas != nil:
 		return s.recordReplicas(command.Replicas)
+	case command.RecordNodeCount > 0:
+		s.RecordNodeCount, s.Version.Index = command.RecordNodeCount, logIndex
 	case command.FillGaps:
 		s.fillGaps()
 	case command.Recover != nil:

@@ -13,7 +13,7 @@ const copysetsPerNode = 9
 // up. It returns nothing if there are fewer than minNodeCount of them.
 func PlanCreation(records *Records, health map[wire.NodeID]Health, partitions []*Partition, minNodeCount int) []Move {
 	m := newModel(records, health)
-	if len(m.usable) < max(minNodeCount, 1) {
+	if len(m.usable) == 0 || len(m.usable)+len(m.surplus) < minNodeCount {
 		return nil
 	}
 	// Each copyset takes the least loaded nodes, so any prefix of the list is
@@ -24,12 +24,12 @@ func PlanCreation(records *Records, health map[wire.NodeID]Health, partitions []
 		copysets[index] = m.chooseCopyset(tieBreaker)
 	}
 	for _, node := range m.usable {
-		node.leaderCount = 0
+		node.leaderWeight = 0
 	}
 	for index, partition := range partitions {
 		members := copysets[index%len(copysets)]
 		g := &group{record: partition, members: members, leader: findLeastLeading(members)}
-		g.leader.leaderCount++
+		g.leader.leaderWeight++
 		m.recordMove(g)
 	}
 	return m.moves
@@ -40,10 +40,10 @@ func PlanCreation(records *Records, health map[wire.NodeID]Health, partitions []
 func (m *model) chooseCopyset(tieBreaker rand.Source) []*candidate {
 	var members []*candidate
 	for range min(ReplicaCount, len(m.usable)) {
-		members = append(members, m.chooseCandidate(members, func(node *candidate) rank {
-			return rank{node.computeConflictCost(members, nil), node.replicaCount, -node.countNewPeers(members, nil), int(tieBreaker.Uint64())}
+		members = append(members, chooseCandidate(m.usable, members, func(node *candidate) rank {
+			return rank{node.computeConflictCost(members, nil), node.replicaWeight, -node.countNewPeers(members, nil), int(tieBreaker.Uint64())}
 		}))
 	}
-	(&group{members: members, leader: members[0]}).updateCounts(1)
+	(&group{members: members, leader: members[0], weight: 1}).updateCounts(1)
 	return members
 }

@@ -32,10 +32,13 @@ type candidate struct {
 	id         wire.NodeID
 	zone, host string
 	// isUsable means that the node may receive replicas.
-	isUsable      bool
-	isDraining    bool
-	replicaCount  int
-	leaderCount   int
+	isUsable   bool
+	isDraining bool
+	// isSurplus means that the node could hold partitions, but enough others do.
+	isSurplus bool
+	// replicaWeight and leaderWeight sum the weights of the node's groups.
+	replicaWeight int
+	leaderWeight  int
 	incomingCount int
 	outgoingCount int
 	// peers counts the partitions shared with each other node.
@@ -46,9 +49,12 @@ type candidate struct {
 
 // group is a partition in the planner's model.
 type group struct {
-	record    *Partition
-	members   []*candidate
-	leader    *candidate
+	record  *Partition
+	members []*candidate
+	leader  *candidate
+	weight  int
+	// isPinned means that a backup reads the group, which a move would interrupt.
+	isPinned  bool
 	hasQuorum bool
 	isPlanned bool
 }
@@ -58,20 +64,31 @@ type model struct {
 	candidates map[wire.NodeID]*candidate
 	// usable is sorted by ID.
 	usable []*candidate
-	groups []*group
-	// tolerance is the difference in replica counts that is left unbalanced.
+	// surplus takes replicas only for a repair that no usable node has room for.
+	surplus []*candidate
+	groups  []*group
+	// tolerance is the difference in replicaWeight that is left unbalanced.
 	tolerance int
 	moves     []Move
 }
 
 func newModel(records *Records, health map[wire.NodeID]Health) *model {
 	m := &model{candidates: make(map[wire.NodeID]*candidate, len(records.Nodes))}
+	var eligible []*candidate
 	for _, id := range slices.Sorted(maps.Keys(records.Nodes)) {
-		if node := m.getCandidate(id, records, health); node.isUsable {
+		if node := m.getCandidate(id, records, health); records.Nodes[id].CanHoldReplicas() && !node.IsDead {
+			eligible = append(eligible, node)
+		}
+	}
+	markSurplus(records, eligible)
+	for _, node := range eligible {
+		if node.isUsable && node.isSurplus {
+			m.surplus = append(m.surplus, node)
+		} else if node.isUsable {
 			m.usable = append(m.usable, node)
 		}
 	}
-	m.tolerance = max(1, len(records.Partitions)*ReplicaCount/max(len(m.usable), 1)/toleranceDivisor)
+	m.tolerance = len(records.Partitions) * meanWeight * ReplicaCount / max(len(m.usable), 1) / toleranceDivisor
 	return m
 }
 
@@ -93,7 +110,7 @@ func (m *model) getCandidate(id wire.NodeID, records *Records, health map[wire.N
 }
 
 // loadPartitions adds the current placement to the model.
-func (m *model) loadPartitions(records *Records, health map[wire.NodeID]Health) {
+func (m *model) loadPartitions(records *Records, health map[wire.NodeID]Health, demand Demand) {
 	for _, record := range records.Partitions {
 		if !record.IsPlaced() {
 			continue
@@ -105,6 +122,7 @@ func (m *model) loadPartitions(records *Records, health map[wire.NodeID]Health) 
 			}
 		}
 		g := &group{record: record, leader: m.candidates[record.PreferredLeader], hasQuorum: upCount >= record.GetMajority()}
+		g.weight, g.isPinned = demand.getWeight(record, len(records.Partitions)), demand.Pinned[record.Partition]
 		for _, replica := range record.Target {
 			member := m.candidates[replica.Node()]
 			g.members, member.groups = append(g.members, member), append(member.groups, g)
@@ -124,9 +142,9 @@ func (m *model) loadPartitions(records *Records, health map[wire.NodeID]Health) 
 
 // updateCounts adds the group to its members' counts, or with delta -1 removes it.
 func (g *group) updateCounts(delta int) {
-	g.leader.leaderCount += delta
+	g.leader.leaderWeight += delta * g.weight
 	for _, member := range g.members {
-		member.replicaCount += delta
+		member.replicaWeight += delta * g.weight
 		for _, peer := range g.members {
 			if peer == member {
 				continue
@@ -177,7 +195,7 @@ func (m *model) recordMove(g *group) {
 }
 
 func findLeastLeading(members []*candidate) *candidate {
-	return slices.MinFunc(members, func(a, b *candidate) int { return a.leaderCount - b.leaderCount })
+	return slices.MinFunc(members, func(a, b *candidate) int { return a.leaderWeight - b.leaderWeight })
 }
 
 // computeConflictCost measures the failure domains that c shares with the
@@ -215,11 +233,11 @@ type rank [4]int
 
 func (r rank) isBetter(other rank) bool { return slices.Compare(r[:], other[:]) < 0 }
 
-// chooseCandidate returns the best usable node outside members, or nil.
-func (m *model) chooseCandidate(members []*candidate, computeRank func(*candidate) rank) *candidate {
+// chooseCandidate returns the best of nodes outside members, or nil.
+func chooseCandidate(nodes, members []*candidate, computeRank func(*candidate) rank) *candidate {
 	var best *candidate
 	var bestRank rank
-	for _, node := range m.usable {
+	for _, node := range nodes {
 		if slices.Contains(members, node) {
 			continue
 		}

@@ -23,18 +23,22 @@ type planner struct {
 }
 
 // PlanMoves returns the next moves, most urgent first: repair, drain, spreading
-// over failure domains, and balancing of replicas and leaders. No node gets more
+// over failure domains, leaving surplus nodes, and balancing of replicas and leaders
+// by the weights of demand. No node gets more
 // than maxMovesPerNode incoming replicas at a time. Planning again after each
 // result has been carried out ends with no moves.
-func PlanMoves(records *Records, health map[wire.NodeID]Health, maxMovesPerNode int) []Move {
+func PlanMoves(records *Records, health map[wire.NodeID]Health, demand Demand, maxMovesPerNode int) []Move {
 	p := planner{model: newModel(records, health), maxMovesPerNode: maxMovesPerNode}
-	p.loadPartitions(records, health)
+	p.loadPartitions(records, health, demand)
 	p.planEachGroup(p.repairGroup)
 	p.planEachGroup(p.drainGroup)
 	p.planEachGroup(p.relieveExhaustedDisk)
 	available := countDomains(p.usable)
 	p.planEachGroup(func(g *group) { p.spreadGroup(g, available) })
-	p.balanceReplicas()
+	if records.RecordNodeCount != UnknownRecordNodes {
+		p.planEachGroup(p.leaveSurplusNode)
+		p.balanceReplicas()
+	}
 	p.planEachGroup(p.balanceLeader)
 	return p.moves
 }
@@ -107,14 +111,34 @@ func (p *planner) relieveExhaustedDisk(g *group) {
 // chooseReplacement prefers nodes that are peers of the remaining members, which
 // bounds each node's peers, unless they are more loaded than the tolerance.
 func (p *planner) chooseReplacement(g *group, source *candidate) *candidate {
-	return p.chooseCandidate(g.members, func(node *candidate) rank {
+	computeRank := func(node *candidate) rank {
 		fullness := 0
 		if node.IsDiskFull {
 			fullness = 1
 		}
-		load := (ReplicaCount-1)*node.replicaCount + p.tolerance*node.countNewPeers(g.members, source)
+		load := (ReplicaCount-1)*node.replicaWeight + max(p.tolerance, meanWeight)*node.countNewPeers(g.members, source)
 		return rank{fullness, node.computeConflictCost(g.members, source), load, len(node.peers)}
-	})
+	}
+	best := chooseCandidate(p.usable, g.members, computeRank)
+	if best == nil || best.IsDiskFull {
+		if spare := chooseCandidate(p.surplus, g.members, computeRank); spare != nil && !spare.IsDiskFull {
+			return spare
+		}
+	}
+	return best
+}
+
+// leaveSurplusNode moves a replica to the nodes that are chosen to hold partitions.
+func (p *planner) leaveSurplusNode(g *group) {
+	index := slices.IndexFunc(g.members, func(member *candidate) bool { return member.isSurplus })
+	if index < 0 || !g.isStable() || g.isPinned {
+		return
+	}
+	source := g.members[index]
+	if destination := p.chooseReplacement(g, source); destination != nil && !destination.isSurplus && !destination.IsDiskFull &&
+		destination.computeConflictCost(g.members, source) <= source.computeConflictCost(g.members, nil) {
+		p.moveIfIdle(g, source, destination)
+	}
 }
 
 // moveIfIdle waits for a busy destination, since settling for another would add
@@ -164,82 +188,6 @@ func findWorstMember(g *group) *candidate {
 		if difference := a.computeConflictCost(g.members, nil) - b.computeConflictCost(g.members, nil); difference != 0 {
 			return difference
 		}
-		return a.replicaCount - b.replicaCount
+		return a.replicaWeight - b.replicaWeight
 	})
-}
-
-func (p *planner) balanceReplicas() {
-	byLoad := slices.Clone(p.usable)
-	slices.SortStableFunc(byLoad, func(a, b *candidate) int { return a.replicaCount - b.replicaCount })
-	failureCounts := map[string]int{}
-	for _, destination := range byLoad {
-		for !destination.IsDiskFull && destination.incomingCount < p.maxMovesPerNode &&
-			failureCounts[destination.zone] < maxFailuresPerZone && len(p.moves) < maxPlannedMoveCount {
-			choice := p.chooseReplicaFor(destination, byLoad)
-			if choice.group == nil {
-				failureCounts[destination.zone]++
-				break
-			}
-			p.moveReplica(choice.group, choice.source, destination)
-		}
-	}
-}
-
-// replicaChoice is the best replica found so far for destination to take.
-type replicaChoice struct {
-	destination *candidate
-	tolerance   int
-	group       *group
-	source      *candidate
-	rank        rank
-}
-
-// evaluateReplica reports whether the replica of g on source may move.
-func (c *replicaChoice) evaluateReplica(g *group, source *candidate) bool {
-	if source.replicaCount-c.destination.replicaCount <= c.tolerance || !g.isStable() || slices.Contains(g.members, c.destination) ||
-		c.destination.computeConflictCost(g.members, source) > source.computeConflictCost(g.members, nil) {
-		return false
-	}
-	load := c.tolerance*c.destination.countNewPeers(g.members, source) - (ReplicaCount-1)*source.replicaCount
-	if moveRank := (rank{load, int(g.record.Partition), int(source.id)}); c.group == nil || moveRank.isBetter(c.rank) {
-		c.group, c.source, c.rank = g, source, moveRank
-	}
-	return true
-}
-
-// chooseReplicaFor searches the partitions of destination's peers, and of the
-// most loaded nodes.
-func (p *planner) chooseReplicaFor(destination *candidate, byLoad []*candidate) replicaChoice {
-	choice := replicaChoice{destination: destination, tolerance: p.tolerance}
-	for peer := range destination.peers {
-		for _, g := range peer.groups {
-			for _, source := range g.members {
-				choice.evaluateReplica(g, source)
-			}
-		}
-	}
-	sourceCount := 0
-	for _, source := range slices.Backward(byLoad) {
-		isMovable := false
-		for _, g := range source.groups {
-			isMovable = choice.evaluateReplica(g, source) || isMovable
-		}
-		if isMovable {
-			sourceCount++
-		}
-		if source == destination || sourceCount == maxSourceCount {
-			break
-		}
-	}
-	return choice
-}
-
-func (p *planner) balanceLeader(g *group) {
-	leader := findLeastLeading(g.members)
-	if g.isStable() && !leader.isDraining && g.leader.leaderCount-leader.leaderCount > max(1, p.tolerance/ReplicaCount) {
-		g.leader.leaderCount--
-		g.leader = leader
-		leader.leaderCount++
-		p.recordMove(g)
-	}
 }

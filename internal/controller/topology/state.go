@@ -43,6 +43,9 @@ type Records struct {
 	Nodes     map[wire.NodeID]Node `json:"nodes"`
 	// Partitions is sorted by ID, and IDs may be skipped.
 	Partitions []*Partition `json:"partitions"`
+	// RecordNodeCount is how many storage nodes hold partitions, if there are that many.
+	// It may also be AllRecordNodes or UnknownRecordNodes.
+	RecordNodeCount int `json:"record_node_count,omitempty"`
 	// NextPartition is above every ID that was given to the child of a split.
 	NextPartition wire.PartitionID `json:"next_partition,omitempty"`
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"time"
 
@@ -92,6 +93,8 @@ func (s *session) serve(ctx context.Context, storeID placement.StoreID) error {
 		Endpoint: s.Endpoint, Settings: s.Settings, Exporter: s.server, Storage: s.storage, Logger: s.Logger,
 	})
 	defer worker.Stop()
+	transport.HandleJSON(s.Endpoint, placement.MethodChooseSplitKey, wire.RoleKey, s.chooseSplitKey)
+	defer s.Endpoint.RemoveHandler(placement.MethodChooseSplitKey)
 	defer s.Endpoint.RemoveHandler(placement.MethodDescribeReplicas)
 	// Until its replicas run, a node must not answer that it has none.
 	registerHandler := sync.OnceFunc(func() {
@@ -124,31 +127,6 @@ func (s *session) serve(ctx context.Context, storeID placement.StoreID) error {
 	}
 }
 
-// reportSplits returns the version that a map must cover to reflect both required
-// and the splits that this node has applied.
-func (s *session) reportSplits(ctx context.Context, required placement.Version) (placement.Version, error) {
-	unreported := s.replicas.listUnreported()
-	if len(unreported) == 0 {
-		return required, nil
-	}
-	version, err := s.controller.ReportReplicas(ctx, placement.ReplicaReport{Session: s.id, Replicas: unreported})
-	for _, stored := range unreported {
-		s.replicas.reported[stored.Partition] = stored
-	}
-	s.replicas.needsMapAgain = true
-	return version, classifyControllerError(err)
-}
-
-// describeReplicas serves placement.MethodDescribeReplicas.
-func (s *session) describeReplicas(_ context.Context, _ transport.Peer, partitions []wire.PartitionID) (states []placement.ReplicaState, _ error) {
-	for _, id := range partitions {
-		if state, hasData := s.server.DescribeReplica(id); hasData {
-			states = append(states, state)
-		}
-	}
-	return states, nil
-}
-
 // waitForMap returns nil if no map that covers required arrives in time, which
 // it never will if the controller's state has been rebuilt meanwhile.
 func (s *session) waitForMap(ctx context.Context, required placement.Version) *placement.Map {
@@ -162,6 +140,7 @@ func (s *session) waitForMap(ctx context.Context, required placement.Version) *p
 func (s *session) sendHeartbeat(ctx context.Context) (placement.Version, error) {
 	heartbeat, usage := s.replicas.buildReport(ctx), s.server.GetUsage()
 	heartbeat.Session, heartbeat.Position = s.id, s.server.Host().GetPosition()
+	heartbeat.Usage, heartbeat.CPUCount = s.server.TakeUsage(time.Now()), runtime.GOMAXPROCS(0)
 	heartbeat.DiskBytes, heartbeat.FreeBytes = usage.DiskTotalBytes, usage.DiskFreeBytes
 	heartbeat.Disk = s.disk.GetHealth()
 	const spaceAmplification = 2

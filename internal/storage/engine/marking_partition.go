@@ -20,6 +20,9 @@ const maxReportedItems = 16384
 type PartitionReport struct {
 	// Index is the applied index as of which the report holds.
 	Index uint64
+	// Generation is that of the range in which SizeBytes and RecordCount were measured.
+	Generation             uint32
+	SizeBytes, RecordCount int64
 	// Expired holds the records whose ExpiresAt has passed, and the retained records
 	// of users that are not held.
 	Expired []Item
@@ -68,7 +71,7 @@ func getUploadPrefix(id []byte) uint64 { return binary.BigEndian.Uint64(id) }
 
 func (m *marking) markPartition(ctx context.Context, view *View, retainedHandles []uint64) error {
 	p := &partitionMarking{
-		marking: m, view: view, work: PartitionReport{Index: view.GetIndex()}, purge: purger{partition: view.partition},
+		marking: m, view: view, work: PartitionReport{Index: view.GetIndex(), Generation: view.state.Generation}, purge: purger{partition: view.partition},
 		isHeld: map[wire.StorageID]bool{}, referencedUploads: map[uint64]struct{}{}, referencedHandles: map[uint64]struct{}{},
 		replacingRevisions: map[uint64]struct{}{},
 	}
@@ -92,6 +95,7 @@ func (m *marking) markPartition(ctx context.Context, view *View, retainedHandles
 	m.hasPendingUploads = m.hasPendingUploads || p.work.openCount+p.work.deadCount > 0
 	chunkBytes, err := view.partition.Chunks.markGarbage(m.now, view, p.referencedHandles)
 	m.report.LiveBytes += chunkBytes
+	m.report.Partitions[view.partition.id].SizeBytes += chunkBytes
 	return err
 }
 
@@ -114,6 +118,8 @@ func (p *partitionMarking) markRecord(item *Item) {
 	p.liveCount++
 	p.markPayload(item.Pointer)
 	p.report.RecordCount++
+	p.work.RecordCount++
+	p.work.SizeBytes += item.GetStoredBytes()
 	p.report.LiveBytes += int64(item.Pointer.GetLength(true))
 	for index := range item.Blobs {
 		if blob := &item.Blobs[index]; blob.IsInChunkFiles() {

@@ -64,6 +64,12 @@ func (e *Entry) GetSizeBytes(includeValue bool) int {
 	return e.Pointer.GetLength(includeValue) + blobRefBytes*len(e.Blobs)
 }
 
+// GetStoredBytes approximates the disk space of the record and its index entry.
+func (e *Entry) GetStoredBytes() int64 {
+	const indexEntryBytes = 64
+	return int64(indexEntryBytes + e.GetSizeBytes(true))
+}
+
 func (p *Partition) startScan(scan *storageapi.Scan) (Page, *cursor, error) {
 	p.mutex.RLock()
 	defer p.mutex.RUnlock()

@@ -93,6 +93,9 @@ func (r *replica) expireIdleState(now time.Time) {
 
 // acceptReport starts the work that a reclamation pass has found for the leader.
 func (r *replica) acceptReport(report *engine.PartitionReport) {
+	if report != nil {
+		r.usage.size.Store(&measuredSize{generation: report.Generation, sizeBytes: report.SizeBytes, recordCount: report.RecordCount})
+	}
 	if report == nil || !r.isLeader.Load() {
 		return
 	}

@@ -33,6 +33,9 @@ func (r *replica) serveGet(requests *wire.Decoder, reply []byte) ([]byte, error)
 	batch := getBatchPool.Get().(*getBatch)
 	defer getBatchPool.Put(batch)
 	batch.lookups = r.appendLookups(batch.lookups[:0], requests)
+	if count := len(batch.lookups); count > 0 {
+		r.usage.recordBatch(&r.usage.readCount, count, batch.lookups[0].User)
+	}
 	for index := range batch.lookups {
 		result := storageapi.GetReply{Status: storageapi.StatusDeferred}
 		if len(reply) < maxReplyBytes {

@@ -37,6 +37,7 @@ func (r *replica) serveScan(request *wire.Decoder, reply []byte) ([]byte, error)
 	if err := request.Finish(); err != nil {
 		return nil, err
 	}
+	r.usage.recordBatch(&r.usage.readCount, 1, scan.User)
 	var result storageapi.ScanResult
 	err := retryAfterCorruption(func() error {
 		page, err := r.partition.Scan(&scan, maxReplyBytes)

@@ -38,6 +38,7 @@ type replica struct {
 	fetcher   chunkFetcher
 	idle      idleTracker
 	deletions deletionQueue
+	usage     usageMeter
 	repairs   repairQueue
 	// unreachablePeer is the replica that last failed to answer.
 	unreachablePeer atomic.Uint64

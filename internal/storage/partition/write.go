@@ -19,6 +19,8 @@ type batchSummary struct {
 	permittedRoles wire.Role
 	// hasPut means that the batch takes space, and hasOnlyPins that it changes no user.
 	hasPut, hasOnlyPins bool
+	commandCount        int
+	lastUser            wire.StorageID
 }
 
 func summarizeBatch(payload []byte) (batchSummary, error) {
@@ -27,6 +29,7 @@ func summarizeBatch(payload []byte) (batchSummary, error) {
 	decoder.Reset(payload)
 	summary := batchSummary{BatchHeader: decoder.Header, permittedRoles: wire.AllRoles, hasOnlyPins: true}
 	for decoder.Next() {
+		summary.commandCount, summary.lastUser = summary.commandCount+1, decoder.Command.User
 		summary.permittedRoles &= decoder.Command.GetPermittedRoles()
 		summary.hasOnlyPins = summary.hasOnlyPins && decoder.Command.Kind.IsPin()
 		summary.hasPut = summary.hasPut || decoder.Command.HasPut()
@@ -80,6 +83,7 @@ func (s *Server) admitWrite(request transport.Request, reservedBytes int64) (*re
 	if !r.isLeader.Load() {
 		return r, nil
 	}
+	r.usage.recordBatch(&r.usage.writeCount, batch.commandCount, batch.lastUser)
 	if appliedIndex := r.partition.GetAppliedIndex(); appliedIndex < batch.SeenIndex {
 		return nil, fmt.Errorf("partition %d is at index %d, behind index %d that the client has seen: %w",
 			batch.Partition, appliedIndex, batch.SeenIndex, wire.ErrNotLeader)

@@ -1,0 +1,80 @@
+package topology
+
+import "slices"
+
+func (p *planner) balanceReplicas() {
+	byLoad := slices.Clone(p.usable)
+	slices.SortStableFunc(byLoad, func(a, b *candidate) int { return a.replicaWeight - b.replicaWeight })
+	failureCounts := map[string]int{}
+	for _, destination := range byLoad {
+		for !destination.IsDiskFull && destination.incomingCount < p.maxMovesPerNode &&
+			failureCounts[destination.zone] < maxFailuresPerZone && len(p.moves) < maxPlannedMoveCount {
+			choice := p.chooseReplicaFor(destination, byLoad)
+			if choice.group == nil {
+				failureCounts[destination.zone]++
+				break
+			}
+			p.moveReplica(choice.group, choice.source, destination)
+		}
+	}
+}
+
+// replicaChoice is the best replica found so far for destination to take.
+type replicaChoice struct {
+	destination *candidate
+	tolerance   int
+	group       *group
+	source      *candidate
+	rank        rank
+}
+
+// evaluateReplica reports whether the replica of g on source may move.
+func (c *replicaChoice) evaluateReplica(g *group, source *candidate) bool {
+	if source.replicaWeight-c.destination.replicaWeight <= max(c.tolerance, g.weight) || !g.isStable() || g.isPinned ||
+		slices.Contains(g.members, c.destination) ||
+		c.destination.computeConflictCost(g.members, source) > source.computeConflictCost(g.members, nil) {
+		return false
+	}
+	load := max(c.tolerance, meanWeight)*c.destination.countNewPeers(g.members, source) - (ReplicaCount-1)*source.replicaWeight
+	if moveRank := (rank{load, int(g.record.Partition), int(source.id)}); c.group == nil || moveRank.isBetter(c.rank) {
+		c.group, c.source, c.rank = g, source, moveRank
+	}
+	return true
+}
+
+// chooseReplicaFor searches the partitions of destination's peers, and of the
+// most loaded nodes.
+func (p *planner) chooseReplicaFor(destination *candidate, byLoad []*candidate) replicaChoice {
+	choice := replicaChoice{destination: destination, tolerance: p.tolerance}
+	for peer := range destination.peers {
+		for _, g := range peer.groups {
+			for _, source := range g.members {
+				choice.evaluateReplica(g, source)
+			}
+		}
+	}
+	sourceCount := 0
+	for _, source := range slices.Backward(byLoad) {
+		isMovable := false
+		for _, g := range source.groups {
+			isMovable = choice.evaluateReplica(g, source) || isMovable
+		}
+		if isMovable {
+			sourceCount++
+		}
+		if source == destination || sourceCount == maxSourceCount {
+			break
+		}
+	}
+	return choice
+}
+
+func (p *planner) balanceLeader(g *group) {
+	leader := findLeastLeading(g.members)
+	if g.isStable() && !leader.isDraining && g.leader.leaderWeight-leader.leaderWeight > max(g.weight, p.tolerance/ReplicaCount) {
+		g.leader.leaderWeight -= g.weight
+		g.leader = leader
+		leader.leaderWeight += g.weight
+		p.recordMove(g)
+	}
+}

@@ -1,0 +1,155 @@
+package topology
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+)
+
+const (
+	// meanWeight is the weight of an average partition. Weights are coarse, so that
+	// noise in the measurements changes few of them.
+	meanWeight = 16
+	// A node should hold at least minReplicasPerNode, so that moving one changes its
+	// share by less than the planner's tolerance.
+	minReplicasPerNode = 16
+	maxReplicasPerNode = 256
+	// partitionsPerNodeSize relates the bytes of a node to those of a partition.
+	partitionsPerNodeSize = 64
+)
+
+// Usage is what has been measured of one partition.
+type Usage struct {
+	SizeBytes, WritesPerSecond, ReadsPerSecond float64
+	// HasSize is false between a split and the next reclamation pass.
+	HasSize bool
+	// IsLoadSustained means that the rates cover enough time to act on them.
+	IsLoadSustained bool
+	IsPinned        bool
+}
+
+// getNodeLoad returns the requests per second that the partition causes on all its
+// nodes together: each replica applies a write, and only the leader serves a read.
+func (u Usage) getNodeLoad() float64 { return ReplicaCount*u.WritesPerSecond + u.ReadsPerSecond }
+
+// Limits say when a partition splits, and when partitions need more nodes.
+type Limits struct {
+	PartitionBytes, PartitionRequestsPerSecond float64
+	// NodeDiskBytes and NodeRequestsPerSecond are what a node should carry at most.
+	NodeDiskBytes, NodeRequestsPerSecond float64
+}
+
+// Demand is what the partitions ask of the nodes. The zero value weighs each partition
+// by the width of its range.
+type Demand struct {
+	// Weights averages each partition's share of the bytes and of the load.
+	Weights map[wire.PartitionID]int
+	Pinned  map[wire.PartitionID]bool
+	// NodeCount is how many nodes the bytes and the sustained load need.
+	NodeCount int
+	// Splits lists the partitions that should split, heaviest first.
+	Splits []SplitCandidate
+}
+
+// SplitCandidate is a partition that is too large, too busy, or too coarse to balance.
+type SplitCandidate struct {
+	Partition wire.PartitionID
+	IsByLoad  bool
+}
+
+// getWidth returns the fraction of all storage IDs that users holds. Storage IDs are
+// random, so that is also its expected share of the bytes and the load.
+func getWidth(users wire.Range) float64 {
+	return math.Ldexp(float64(binary.BigEndian.Uint64(users.End[:])-1-binary.BigEndian.Uint64(users.Start[:]))+1, -64)
+}
+
+func convertShare(share float64, partitionCount int) int {
+	return max(int(math.Round(share*float64(partitionCount)*meanWeight)), 1)
+}
+
+func (d Demand) getWeight(partition *Partition, partitionCount int) int {
+	if weight, isMeasured := d.Weights[partition.Partition]; isMeasured {
+		return weight
+	}
+	return convertShare(getWidth(partition.Range), partitionCount)
+}
+
+// estimateUsage completes usages, in the order of records.Partitions, by giving the
+// unmeasured partitions the mean bytes and load of a range of their width.
+func estimateUsage(records *Records, usages map[wire.PartitionID]Usage) (sizes, loads []float64) {
+	var sizedWidth, totalBytes, loadedWidth, totalLoad float64
+	for _, partition := range records.Partitions {
+		usage, isMeasured := usages[partition.Partition]
+		if usage.HasSize {
+			sizedWidth, totalBytes = sizedWidth+getWidth(partition.Range), totalBytes+usage.SizeBytes
+		}
+		if isMeasured {
+			loadedWidth, totalLoad = loadedWidth+getWidth(partition.Range), totalLoad+usage.getNodeLoad()
+		}
+	}
+	for _, partition := range records.Partitions {
+		usage, isMeasured := usages[partition.Partition]
+		size, load := usage.SizeBytes, usage.getNodeLoad()
+		// A leader omits a partition that never split while it is empty and idle.
+		if !usage.HasSize && sizedWidth > 0 && (isMeasured || partition.Generation > 0) {
+			size = totalBytes / sizedWidth * getWidth(partition.Range)
+		}
+		if !isMeasured && loadedWidth > 0 && partition.Generation > 0 {
+			load = totalLoad / loadedWidth * getWidth(partition.Range)
+		}
+		sizes, loads = append(sizes, size), append(loads, load)
+	}
+	return sizes, loads
+}
+
+// AssessDemand derives the weights, the node count and the splits from usages.
+func AssessDemand(records *Records, usages map[wire.PartitionID]Usage, limits Limits) Demand {
+	sizes, loads := estimateUsage(records, usages)
+	var totalBytes, totalLoad, sustainedLoad float64
+	for index, partition := range records.Partitions {
+		totalBytes, totalLoad = totalBytes+sizes[index], totalLoad+loads[index]
+		if usages[partition.Partition].IsLoadSustained {
+			sustainedLoad += loads[index]
+		}
+	}
+	partitionCount := len(records.Partitions)
+	nodeBytes := min(partitionsPerNodeSize*limits.PartitionBytes, limits.NodeDiskBytes)
+	// With three zones each holds one replica of everything, so nodes come in threes.
+	copysetCount := math.Ceil(max(totalBytes/nodeBytes, sustainedLoad/ReplicaCount/limits.NodeRequestsPerSecond, float64(partitionCount)/maxReplicasPerNode))
+	demand := Demand{Weights: map[wire.PartitionID]int{}, Pinned: map[wire.PartitionID]bool{}, NodeCount: ReplicaCount * int(copysetCount)}
+	maxWeight := getMaxWeight(records, demand.NodeCount)
+	// Each measurement starts from an assumed amount that is spread evenly, so it counts
+	// only once it is large enough to matter.
+	assumedBytes, assumedLoad := limits.PartitionBytes/4, limits.NodeRequestsPerSecond/2
+	for index, partition := range records.Partitions {
+		id, usage := partition.Partition, usages[partition.Partition]
+		byteShare := (sizes[index] + assumedBytes*getWidth(partition.Range)) / (totalBytes + assumedBytes)
+		loadShare := (loads[index] + assumedLoad*byteShare) / (totalLoad + assumedLoad)
+		if demand.Weights[id] = convertShare((byteShare+loadShare)/2, partitionCount); usage.IsPinned {
+			demand.Pinned[id] = true
+		}
+		switch {
+		case usage.HasSize && usage.SizeBytes > limits.PartitionBytes:
+			demand.Splits = append(demand.Splits, SplitCandidate{Partition: id})
+		case usage.IsLoadSustained && usage.WritesPerSecond+usage.ReadsPerSecond > limits.PartitionRequestsPerSecond:
+			demand.Splits = append(demand.Splits, SplitCandidate{Partition: id, IsByLoad: true})
+		case usage.IsLoadSustained && demand.Weights[id] > maxWeight:
+			demand.Splits = append(demand.Splits, SplitCandidate{Partition: id, IsByLoad: !usage.HasSize || loadShare > 1.5*byteShare})
+		}
+	}
+	slices.SortStableFunc(demand.Splits, func(a, b SplitCandidate) int { return demand.Weights[b.Partition] - demand.Weights[a.Partition] })
+	return demand
+}
+
+// getMaxWeight returns the weight above which a partition is too coarse to balance over
+// the nodes that neededCount and the cluster allow. Three nodes have nothing to balance.
+func getMaxWeight(records *Records, neededCount int) int {
+	nodeCount := min(neededCount, records.CountUsableNodes())
+	if nodeCount <= ReplicaCount {
+		return math.MaxInt
+	}
+	const slack = 1.25
+	return int(math.Ceil(slack * float64(len(records.Partitions)*meanWeight*ReplicaCount) / float64(nodeCount*minReplicasPerNode)))
+}

@@ -1,0 +1,38 @@
+package agent
+
+import (
+	"context"
+
+	"github.com/harbornote/shredstore/internal/api/placement"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/replication/transport"
+)
+
+// reportSplits returns the version that a map must cover to reflect both required
+// and the splits that this node has applied.
+func (s *session) reportSplits(ctx context.Context, required placement.Version) (placement.Version, error) {
+	unreported := s.replicas.listUnreported()
+	if len(unreported) == 0 {
+		return required, nil
+	}
+	version, err := s.controller.ReportReplicas(ctx, placement.ReplicaReport{Session: s.id, Replicas: unreported})
+	for _, stored := range unreported {
+		s.replicas.reported[stored.Partition] = stored
+	}
+	s.replicas.needsMapAgain = true
+	return version, classifyControllerError(err)
+}
+
+// describeReplicas serves placement.MethodDescribeReplicas.
+func (s *session) describeReplicas(_ context.Context, _ transport.Peer, partitions []wire.PartitionID) (states []placement.ReplicaState, _ error) {
+	for _, id := range partitions {
+		if state, hasData := s.server.DescribeReplica(id); hasData {
+			states = append(states, state)
+		}
+	}
+	return states, nil
+}
+
+func (s *session) chooseSplitKey(ctx context.Context, _ transport.Peer, request placement.SplitKeyRequest) (wire.StorageID, error) {
+	return s.server.ChooseSplitKey(ctx, request)
+}

@@ -1,0 +1,80 @@
+package partition
+
+import (
+	"encoding/binary"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/api/placement"
+	"github.com/harbornote/shredstore/internal/api/wire"
+)
+
+// loadSampleCount is the number of recent batches from which a split by load is chosen.
+const loadSampleCount = 256
+
+// usageMeter measures a partition for the controller. It costs a request batch two
+// atomic additions and one store.
+type usageMeter struct {
+	writeCount, readCount atomic.Uint64
+	// samples holds the first 8 bytes of one user of each recent batch.
+	samples     [loadSampleCount]atomic.Uint64
+	sampleCount atomic.Uint64
+	size        atomic.Pointer[measuredSize]
+
+	// The fields below belong to TakeUsage.
+	takenAt         time.Time
+	takenGeneration uint32
+}
+
+type measuredSize struct {
+	generation             uint32
+	sizeBytes, recordCount int64
+}
+
+func (m *usageMeter) recordBatch(counter *atomic.Uint64, requestCount int, user wire.StorageID) {
+	counter.Add(uint64(requestCount))
+	m.samples[(m.sampleCount.Add(1)-1)%loadSampleCount].Store(binary.BigEndian.Uint64(user[:]))
+}
+
+// listSamples returns the sampled users in users, in order, or none if there are too few.
+func (m *usageMeter) listSamples(users wire.Range) (samples []wire.StorageID) {
+	for index := range min(m.sampleCount.Load(), loadSampleCount) {
+		var user wire.StorageID
+		if binary.BigEndian.PutUint64(user[:], m.samples[index].Load()); users.Contains(user) {
+			samples = append(samples, user)
+		}
+	}
+	if len(samples) < loadSampleCount/4 {
+		return nil
+	}
+	slices.SortFunc(samples, wire.StorageID.Compare)
+	return samples
+}
+
+// TakeUsage returns the usage, since the last call, of the partitions that the node has
+// led throughout that time. It omits those that are empty and idle. Calls must not overlap.
+func (s *Server) TakeUsage(now time.Time) (usages []placement.PartitionUsage) {
+	for _, r := range s.listRunningReplicas() {
+		meter := &r.usage
+		if !r.isLeader.Load() {
+			meter.takenAt = time.Time{}
+			continue
+		}
+		descriptor, _ := r.partition.GetDescriptor()
+		usage := placement.PartitionUsage{
+			Partition: r.partition.ID(), Generation: descriptor.Generation, Duration: now.Sub(meter.takenAt),
+			WriteCount: meter.writeCount.Swap(0), ReadCount: meter.readCount.Swap(0), IsPinned: len(r.partition.ListPins()) > 0,
+		}
+		if size := meter.size.Load(); size != nil && size.generation == descriptor.Generation {
+			usage.SizeBytes, usage.RecordCount = &size.sizeBytes, size.recordCount
+		}
+		// The controller would take an empty half of a split for an average one.
+		isUsed := usage.RecordCount > 0 || usage.WriteCount+usage.ReadCount > 0 || usage.IsPinned || usage.Generation > 0
+		if isUsed && !meter.takenAt.IsZero() && meter.takenGeneration == descriptor.Generation {
+			usages = append(usages, usage)
+		}
+		meter.takenAt, meter.takenGeneration = now, descriptor.Generation
+	}
+	return usages
+}
