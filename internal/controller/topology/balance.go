@@ -4,7 +4,7 @@ import "slices"
 
 func (p *planner) balanceReplicas() {
 	byLoad := slices.Clone(p.usable)
-	slices.SortStableFunc(byLoad, func(a, b *candidate) int { return a.replicaWeight - b.replicaWeight })
+	slices.SortStableFunc(byLoad, func(a, b *candidate) int { return a.replicaWeight.getMean() - b.replicaWeight.getMean() })
 	failureCounts := map[string]int{}
 	for _, destination := range byLoad {
 		for !destination.IsDiskFull && destination.incomingCount < p.maxMovesPerNode &&
@@ -28,14 +28,16 @@ type replicaChoice struct {
 	rank        rank
 }
 
-// evaluateReplica reports whether the replica of g on source may move.
+// evaluateReplica reports whether the replica of g on source may move. Every such move
+// lowers the sum of the squares of the nodes' weights, so balancing ends.
 func (c *replicaChoice) evaluateReplica(g *group, source *candidate) bool {
-	if source.replicaWeight-c.destination.replicaWeight <= max(c.tolerance, g.weight) || !g.isStable() || g.isPinned ||
+	excess := source.replicaWeight.add(c.destination.replicaWeight, -1).project(g.weight)
+	if excess <= max(c.tolerance, g.weight.project(g.weight)) || !g.isStable() || g.isPinned ||
 		slices.Contains(g.members, c.destination) ||
 		c.destination.computeConflictCost(g.members, source) > source.computeConflictCost(g.members, nil) {
 		return false
 	}
-	load := max(c.tolerance, meanWeight)*c.destination.countNewPeers(g.members, source) - (ReplicaCount-1)*source.replicaWeight
+	load := max(c.tolerance, meanWeight)*c.destination.countNewPeers(g.members, source) - (ReplicaCount-1)*excess
 	if moveRank := (rank{load, int(g.record.Partition), int(source.id)}); c.group == nil || moveRank.isBetter(c.rank) {
 		c.group, c.source, c.rank = g, source, moveRank
 	}
@@ -71,10 +73,10 @@ func (p *planner) chooseReplicaFor(destination *candidate, byLoad []*candidate) 
 
 func (p *planner) balanceLeader(g *group) {
 	leader := findLeastLeading(g.members)
-	if g.isStable() && !leader.isDraining && g.leader.leaderWeight-leader.leaderWeight > max(g.weight, p.tolerance/ReplicaCount) {
-		g.leader.leaderWeight -= g.weight
+	if g.isStable() && !leader.isDraining && g.leader.leaderWeight-leader.leaderWeight > max(g.weight.Load, p.tolerance/ReplicaCount) {
+		g.leader.leaderWeight -= g.weight.Load
 		g.leader = leader
-		leader.leaderWeight += g.weight
+		leader.leaderWeight += g.weight.Load
 		p.recordMove(g)
 	}
 }

@@ -126,7 +126,7 @@ func (c *testCluster) checkPlacement(zoneCount, maxPeerCount int) {
 	}
 	q := placementQuality{minReplicas: math.MaxInt, minLeaders: math.MaxInt}
 	for _, node := range m.usable {
-		q.minReplicas, q.maxReplicas = min(q.minReplicas, node.replicaWeight), max(q.maxReplicas, node.replicaWeight)
+		q.minReplicas, q.maxReplicas = min(q.minReplicas, node.replicaWeight.Bytes), max(q.maxReplicas, node.replicaWeight.Bytes)
 		q.minLeaders, q.maxLeaders = min(q.minLeaders, node.leaderWeight), max(q.maxLeaders, node.leaderWeight)
 		q.meanPeers, q.maxPeers = q.meanPeers+len(node.peers), max(q.maxPeers, len(node.peers))
 	}

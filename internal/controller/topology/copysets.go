@@ -41,9 +41,9 @@ func (m *model) chooseCopyset(tieBreaker rand.Source) []*candidate {
 	var members []*candidate
 	for range min(ReplicaCount, len(m.usable)) {
 		members = append(members, chooseCandidate(m.usable, members, func(node *candidate) rank {
-			return rank{node.computeConflictCost(members, nil), node.replicaWeight, -node.countNewPeers(members, nil), int(tieBreaker.Uint64())}
+			return rank{node.computeConflictCost(members, nil), node.replicaWeight.getMean(), -node.countNewPeers(members, nil), int(tieBreaker.Uint64())}
 		}))
 	}
-	(&group{members: members, leader: members[0], weight: 1}).updateCounts(1)
+	(&group{members: members, leader: members[0], weight: Weight{Bytes: 1, Load: 1}}).updateCounts(1)
 	return members
 }

@@ -9,9 +9,6 @@ import (
 )
 
 const (
-	// meanWeight is the weight of an average partition. Weights are coarse, so that
-	// noise in the measurements changes few of them.
-	meanWeight = 16
 	// A node should hold at least minReplicasPerNode, so that moving one changes its
 	// share by less than the planner's tolerance.
 	minReplicasPerNode = 16
@@ -44,8 +41,7 @@ type Limits struct {
 // Demand is what the partitions ask of the nodes. The zero value weighs each partition
 // by the width of its range.
 type Demand struct {
-	// Weights averages each partition's share of the bytes and of the load.
-	Weights map[wire.PartitionID]int
+	Weights map[wire.PartitionID]Weight
 	Pinned  map[wire.PartitionID]bool
 	// NodeCount is how many nodes the bytes and the sustained load need.
 	NodeCount int
@@ -65,15 +61,12 @@ func getWidth(users wire.Range) float64 {
 	return math.Ldexp(float64(binary.BigEndian.Uint64(users.End[:])-1-binary.BigEndian.Uint64(users.Start[:]))+1, -64)
 }
 
-func convertShare(share float64, partitionCount int) int {
-	return max(int(math.Round(share*float64(partitionCount)*meanWeight)), 1)
-}
-
-func (d Demand) getWeight(partition *Partition, partitionCount int) int {
+func (d Demand) getWeight(partition *Partition, partitionCount int) Weight {
 	if weight, isMeasured := d.Weights[partition.Partition]; isMeasured {
 		return weight
 	}
-	return convertShare(getWidth(partition.Range), partitionCount)
+	weight := convertShare(getWidth(partition.Range), partitionCount)
+	return Weight{Bytes: weight, Load: weight}
 }
 
 // estimateUsage completes usages, in the order of records.Partitions, by giving the
@@ -118,7 +111,7 @@ func AssessDemand(records *Records, usages map[wire.PartitionID]Usage, limits Li
 	nodeBytes := min(partitionsPerNodeSize*limits.PartitionBytes, limits.NodeDiskBytes)
 	// With three zones each holds one replica of everything, so nodes come in threes.
 	copysetCount := math.Ceil(max(totalBytes/nodeBytes, sustainedLoad/ReplicaCount/limits.NodeRequestsPerSecond, float64(partitionCount)/maxReplicasPerNode))
-	demand := Demand{Weights: map[wire.PartitionID]int{}, Pinned: map[wire.PartitionID]bool{}, NodeCount: ReplicaCount * int(copysetCount)}
+	demand := Demand{Weights: map[wire.PartitionID]Weight{}, Pinned: map[wire.PartitionID]bool{}, NodeCount: ReplicaCount * int(copysetCount)}
 	maxWeight := getMaxWeight(records, demand.NodeCount)
 	// Each measurement starts from an assumed amount that is spread evenly, so it counts
 	// only once it is large enough to matter.
@@ -127,7 +120,8 @@ func AssessDemand(records *Records, usages map[wire.PartitionID]Usage, limits Li
 		id, usage := partition.Partition, usages[partition.Partition]
 		byteShare := (sizes[index] + assumedBytes*getWidth(partition.Range)) / (totalBytes + assumedBytes)
 		loadShare := (loads[index] + assumedLoad*byteShare) / (totalLoad + assumedLoad)
-		if demand.Weights[id] = convertShare((byteShare+loadShare)/2, partitionCount); usage.IsPinned {
+		weight := Weight{Bytes: convertShare(byteShare, partitionCount), Load: convertShare(loadShare, partitionCount)}
+		if demand.Weights[id] = weight; usage.IsPinned {
 			demand.Pinned[id] = true
 		}
 		switch {
@@ -135,11 +129,13 @@ func AssessDemand(records *Records, usages map[wire.PartitionID]Usage, limits Li
 			demand.Splits = append(demand.Splits, SplitCandidate{Partition: id})
 		case usage.IsLoadSustained && usage.WritesPerSecond+usage.ReadsPerSecond > limits.PartitionRequestsPerSecond:
 			demand.Splits = append(demand.Splits, SplitCandidate{Partition: id, IsByLoad: true})
-		case usage.IsLoadSustained && demand.Weights[id] > maxWeight:
-			demand.Splits = append(demand.Splits, SplitCandidate{Partition: id, IsByLoad: !usage.HasSize || loadShare > 1.5*byteShare})
+		case usage.IsLoadSustained && max(weight.Bytes, weight.Load/2) > maxWeight:
+			demand.Splits = append(demand.Splits, SplitCandidate{Partition: id, IsByLoad: !usage.HasSize || weight.Load/2 > weight.Bytes})
 		}
 	}
-	slices.SortStableFunc(demand.Splits, func(a, b SplitCandidate) int { return demand.Weights[b.Partition] - demand.Weights[a.Partition] })
+	slices.SortStableFunc(demand.Splits, func(a, b SplitCandidate) int {
+		return demand.Weights[b.Partition].getMean() - demand.Weights[a.Partition].getMean()
+	})
 	return demand
 }
 

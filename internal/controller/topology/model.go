@@ -36,8 +36,8 @@ type candidate struct {
 	isDraining bool
 	// isSurplus means that the node could hold partitions, but enough others do.
 	isSurplus bool
-	// replicaWeight and leaderWeight sum the weights of the node's groups.
-	replicaWeight int
+	// replicaWeight and leaderWeight sum the weights of the node's groups, and the load of those that it leads.
+	replicaWeight Weight
 	leaderWeight  int
 	incomingCount int
 	outgoingCount int
@@ -52,7 +52,7 @@ type group struct {
 	record  *Partition
 	members []*candidate
 	leader  *candidate
-	weight  int
+	weight  Weight
 	// isPinned means that a backup reads the group, which a move would interrupt.
 	isPinned  bool
 	hasQuorum bool
@@ -142,9 +142,9 @@ func (m *model) loadPartitions(records *Records, health map[wire.NodeID]Health, 
 
 // updateCounts adds the group to its members' counts, or with delta -1 removes it.
 func (g *group) updateCounts(delta int) {
-	g.leader.leaderWeight += delta * g.weight
+	g.leader.leaderWeight += delta * g.weight.Load
 	for _, member := range g.members {
-		member.replicaWeight += delta * g.weight
+		member.replicaWeight = member.replicaWeight.add(g.weight, delta)
 		for _, peer := range g.members {
 			if peer == member {
 				continue

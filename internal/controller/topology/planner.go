@@ -116,7 +116,7 @@ func (p *planner) chooseReplacement(g *group, source *candidate) *candidate {
 		if node.IsDiskFull {
 			fullness = 1
 		}
-		load := (ReplicaCount-1)*node.replicaWeight + max(p.tolerance, meanWeight)*node.countNewPeers(g.members, source)
+		load := (ReplicaCount-1)*node.replicaWeight.project(g.weight) + max(p.tolerance, meanWeight)*node.countNewPeers(g.members, source)
 		return rank{fullness, node.computeConflictCost(g.members, source), load, len(node.peers)}
 	}
 	best := chooseCandidate(p.usable, g.members, computeRank)
@@ -188,6 +188,6 @@ func findWorstMember(g *group) *candidate {
 		if difference := a.computeConflictCost(g.members, nil) - b.computeConflictCost(g.members, nil); difference != 0 {
 			return difference
 		}
-		return a.replicaWeight - b.replicaWeight
+		return a.replicaWeight.getMean() - b.replicaWeight.getMean()
 	})
 }

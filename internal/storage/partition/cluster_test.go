@@ -135,9 +135,14 @@ func (c *testCluster) startNode(node *testNode) {
 	node.server, err = Open(node.config)
 	testutil.RequireNoError(c.t, err)
 	for _, partition := range c.watcher.GetMap().ListPartitions() {
-		testutil.RequireNoError(c.t, node.server.StartReplica(ReplicaConfig{
-			Partition: partition.Partition, Replica: node.replica, InitialVoters: c.voters, PreferredLeader: partition.PreferredLeader,
-		}))
+		config := ReplicaConfig{Partition: partition.Partition, Replica: node.replica, PreferredLeader: partition.PreferredLeader}
+		if partition.Generation == 0 {
+			config.InitialVoters = c.voters
+		}
+		testutil.RequireNoError(c.t, node.server.StartReplica(config))
+		if split := partition.Split; split != nil && node.server.ListReplicas()[split.Child] != 0 {
+			testutil.RequireNoError(c.t, node.server.StartReplica(ReplicaConfig{Partition: split.Child, Replica: node.replica}))
+		}
 	}
 }
 
