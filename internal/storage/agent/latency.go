@@ -8,18 +8,19 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
-	"github.com/harbornote/shredstore/internal/replication/multiraft"
 	"github.com/harbornote/shredstore/internal/replication/transport"
+	"github.com/harbornote/shredstore/internal/storage/partition"
 	"github.com/harbornote/shredstore/internal/sys/wait"
 )
 
-// methodGetLatency returns a storage node's own latency, as uvarint nanoseconds.
+// methodGetLatency returns a storage node's own latency, as uvarint nanoseconds, and
+// since release 0.3.0 a byte that is 1 if its disk is nearly full.
 const methodGetLatency = wire.AgentMethodBase
 
 const (
 	probeInterval = 100 * time.Millisecond
-	// A node sends the next probesPerRound probes only if its log has advanced, so
-	// an idle cluster sends none.
+	// A node sends the next probesPerRound probes only if its log has advanced or a
+	// disk is nearly full, so an idle cluster sends none.
 	probesPerRound = 10
 	// A node's latency is the mean of its latest sampleCount samples without the
 	// outlierCount highest, so that a single pause does not move leadership.
@@ -46,10 +47,12 @@ type latencyTable struct {
 	samples []latencySample
 	peers   []wire.NodeID
 	reports map[wire.NodeID]latencySample
+	// fullDisks says of each peer that has answered whether its disk is nearly full.
+	fullDisks map[wire.NodeID]bool
 }
 
 func newLatencyTable(self wire.NodeID) *latencyTable {
-	return &latencyTable{self: self, reports: map[wire.NodeID]latencySample{}}
+	return &latencyTable{self: self, reports: map[wire.NodeID]latencySample{}, fullDisks: map[wire.NodeID]bool{}}
 }
 
 // getLatency returns zero if the latency of node is unknown.
@@ -60,6 +63,21 @@ func (t *latencyTable) getLatency(node wire.NodeID, now time.Time) time.Duration
 		return report.latency
 	}
 	return 0
+}
+
+// describePeer returns what the probes have shown of node.
+func (t *latencyTable) describePeer(node wire.NodeID, now time.Time) candidate {
+	latency := t.getLatency(node, now)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	isDiskFull, isKnown := t.fullDisks[node]
+	return candidate{node: node, latency: latency, isDiskFull: isDiskFull, hasDiskSpace: isKnown && !isDiskFull && t.reports[node].isCurrent(now)}
+}
+
+func (t *latencyTable) hasFullPeer() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return slices.ContainsFunc(t.peers, func(peer wire.NodeID) bool { return t.fullDisks[peer] })
 }
 
 // recordProbe adds one of this node's samples, and the latency that peer reported.
@@ -107,15 +125,16 @@ func (t *latencyTable) selectPeer(probeNumber int) (peer wire.NodeID, found bool
 }
 
 // measure answers the peers' probes, and probes them in rotation, until ctx ends.
-func (t *latencyTable) measure(ctx context.Context, endpoint *transport.Endpoint, host *multiraft.Host) {
+func (t *latencyTable) measure(ctx context.Context, endpoint *transport.Endpoint, server *partition.Server) {
+	host := server.Host()
 	endpoint.HandleInline(methodGetLatency, wire.RoleStorage, func(request transport.Request) {
-		request.Reply(binary.AppendUvarint(nil, uint64(t.getLatency(t.self, time.Now()))), nil)
+		request.Reply(wire.AppendBool(binary.AppendUvarint(nil, uint64(t.getLatency(t.self, time.Now()))), server.IsDiskNearlyFull()), nil)
 	})
 	defer endpoint.RemoveHandler(methodGetLatency)
 	position := host.GetPosition()
 	for probeNumber := 0; wait.Sleep(ctx, probeInterval) == nil; probeNumber++ {
 		if probeNumber%probesPerRound == 0 {
-			for host.GetPosition() == position {
+			for host.GetPosition() == position && !server.IsDiskNearlyFull() && !t.hasFullPeer() {
 				if wait.Sleep(ctx, probesPerRound*probeInterval) != nil {
 					return
 				}
@@ -134,5 +153,8 @@ func (t *latencyTable) probePeer(ctx context.Context, endpoint *transport.Endpoi
 	reply, err := endpoint.Call(ctx, peer, transport.LaneControl, methodGetLatency, nil)
 	if peerLatency, length := binary.Uvarint(reply); err == nil && length > 0 {
 		t.recordProbe(latencySample{latency: time.Since(sentAt) + syncDuration, takenAt: sentAt}, peer, time.Duration(peerLatency))
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		t.fullDisks[peer] = len(reply) > length && reply[length] == 1
 	}
 }

@@ -29,6 +29,8 @@ const (
 type candidate struct {
 	node    wire.NodeID
 	latency time.Duration
+	// Both are false while the state of the disk is unknown.
+	isDiskFull, hasDiskSpace bool
 }
 
 func (c candidate) isSlowerThan(other candidate, ratio float64) bool {
@@ -37,8 +39,18 @@ func (c candidate) isSlowerThan(other candidate, ratio float64) bool {
 
 // selectLeader returns the node that should lead: the preferred one, unless it is
 // slow. Every request passes the leader, whereas a majority commits without a
-// slow follower.
-func selectLeader(leader candidate, followers []candidate, preferred wire.NodeID) wire.NodeID {
+// slow follower. A leader with a nearly full disk refuses new data, so it hands over
+// if a majority of voterCount has space, and otherwise keeps protecting the reserves.
+func selectLeader(leader candidate, followers []candidate, preferred wire.NodeID, voterCount int) wire.NodeID {
+	followers = slices.DeleteFunc(slices.Clone(followers), func(follower candidate) bool {
+		return follower.isDiskFull || (leader.isDiskFull && !follower.hasDiskSpace)
+	})
+	if leader.isDiskFull {
+		if len(followers) <= voterCount/2 {
+			return leader.node
+		}
+		leader, followers = followers[0], followers[1:]
+	}
 	fastest := leader
 	for _, follower := range followers {
 		if follower.latency > 0 && (fastest.latency == 0 || follower.latency < fastest.latency) {
@@ -60,9 +72,15 @@ func selectLeader(leader candidate, followers []candidate, preferred wire.NodeID
 func (s *replicaSet) selectSuccessor(r *replica, status multiraft.Status, now time.Time) wire.NodeID {
 	var followers []candidate
 	for _, voter := range listSuccessors(status) {
-		followers = append(followers, candidate{voter.Node(), s.latencies.getLatency(voter.Node(), now)})
+		followers = append(followers, s.latencies.describePeer(voter.Node(), now))
 	}
-	return selectLeader(candidate{s.self, s.latencies.getLatency(s.self, now)}, followers, r.PreferredLeader)
+	leader := candidate{node: s.self, latency: s.latencies.getLatency(s.self, now), isDiskFull: s.server.IsDiskNearlyFull()}
+	if leader.isDiskFull && len(followers) > 0 {
+		// Each follower is first for an equal share of the partitions.
+		first := int(r.Partition.Partition) % len(followers)
+		followers = slices.Concat(followers[first:], followers[:first])
+	}
+	return selectLeader(leader, followers, r.PreferredLeader, len(status.Membership.Voters))
 }
 
 // listSuccessors returns the other voters that are caught up with the leader.

@@ -26,11 +26,27 @@ func TestSelectLeader(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			var candidates []candidate
 			for index, latency := range test.latencies {
-				candidates = append(candidates, candidate{wire.NodeID(index + 1), time.Duration(latency) * time.Millisecond})
+				candidates = append(candidates, candidate{node: wire.NodeID(index + 1), latency: time.Duration(latency) * time.Millisecond})
 			}
-			if actual := selectLeader(candidates[0], candidates[1:], test.preferred); actual != test.expected {
+			if actual := selectLeader(candidates[0], candidates[1:], test.preferred, 3); actual != test.expected {
 				t.Errorf("selected node %d, expected %d", actual, test.expected)
 			}
 		})
+	}
+}
+
+func TestSelectLeaderAvoidsFullDisks(t *testing.T) {
+	// Node 1 leads. A disk is full (f), has space (s) or is unknown (u).
+	for _, test := range []struct {
+		disks               string
+		preferred, expected wire.NodeID
+	}{{"fss", 1, 2}, {"fss", 3, 3}, {"fsf", 2, 1}, {"fsu", 1, 1}, {"fs", 1, 1}, {"sfs", 2, 1}, {"sus", 2, 2}} {
+		var candidates []candidate
+		for index, disk := range test.disks {
+			candidates = append(candidates, candidate{node: wire.NodeID(index + 1), isDiskFull: disk == 'f', hasDiskSpace: disk == 's'})
+		}
+		if actual := selectLeader(candidates[0], candidates[1:], test.preferred, 3); actual != test.expected {
+			t.Errorf("%+v: selected node %d", test, actual)
+		}
 	}
 }

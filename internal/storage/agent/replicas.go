@@ -69,7 +69,7 @@ func (s *replicaSet) reconcile(current *placement.Map) error {
 		} else if r.IsChanging || !r.isTargetReached(status) {
 			r.group.SetTarget(r.Target, nil)
 		} else if successor := s.selectSuccessor(r, status, now); successor != s.self &&
-			now.Sub(r.leadingSince) >= minLeadershipDuration && transferCount < maxTransfersPerPass {
+			(now.Sub(r.leadingSince) >= minLeadershipDuration || s.server.IsDiskNearlyFull()) && transferCount < maxTransfersPerPass {
 			r.group.TransferLeadership(successor)
 			r.leadingSince = now
 			transferCount++

@@ -62,7 +62,7 @@ func (a *agent) runSession(ctx context.Context) error {
 		case <-sessionContext.Done():
 		}
 	}()
-	s.background.Go(func() { s.replicas.latencies.measure(sessionContext, a.Endpoint, server.Host()) })
+	s.background.Go(func() { s.replicas.latencies.measure(sessionContext, a.Endpoint, server) })
 	metrics.MustRegister(newLatencyGauge(s.replicas.latencies))
 	err = s.serve(sessionContext, current.id)
 	if ctx.Err() != nil {

@@ -103,6 +103,11 @@ func (r *replica) refuseRemoteImport() error {
 	return fmt.Errorf("a storage node may write only to partitions that it leads: %w", wire.ErrDenied)
 }
 
+// IsDiskNearlyFull reports whether the node refuses new data as a leader, or soon will.
+func (s *Server) IsDiskNearlyFull() bool {
+	return s.freeDiskBytes.Load() < s.config.ReservedDiskBytes+s.config.ReservedDiskBytes/4
+}
+
 func (s *Server) checkFreeDisk(reservedBytes int64) error {
 	if freeBytes := s.freeDiskBytes.Load(); freeBytes < reservedBytes {
 		s.metrics.refusedCalls.WithLabelValues("disk_full").Inc()
