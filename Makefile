@@ -31,6 +31,8 @@ lint: test-tools
 	bin/golangci-lint run ./...
 	cd experiments && ../bin/golangci-lint run ./...
 	$(WITH_TOOLS) shellcheck .ci/run $$(find . -name '*.sh')
+	$(WITH_TOOLS) with-node-tools eslint --config tools/node/eslint.config.cjs .
+	$(WITH_TOOLS) ruff check --no-cache .
 
 release: build
 	mkdir -p $(DIST_DIRECTORY)

@@ -126,6 +126,8 @@ type Policy struct {
 	BackupRetentionSeconds int64 `json:"backup_retention_seconds"`
 	// BackupBytesPerSecond bounds each storage node's repository traffic.
 	BackupBytesPerSecond int64 `json:"backup_bytes_per_second"`
+	// BucketDefaults is changed through SetBucketDefaults.
+	BucketDefaults BucketDefaultsState `json:"bucket_defaults,omitzero"`
 }
 
 func getJSON[Response any](ctx context.Context, c *Client, path string) (Response, error) {

@@ -37,3 +37,38 @@ if ! has_programs promtool; then
   install -D "$package_directory/usr/bin/promtool" "$tools_directory/bin/promtool"
   rm -r "$package_directory"
 fi
+
+if ! has_programs chromium s3fs; then
+  "${run_as_root[@]}" apt-get update
+  "${run_as_root[@]}" env DEBIAN_FRONTEND=noninteractive apt-get install -y --no-install-recommends chromium s3fs
+fi
+
+# install_from_conda PROGRAM PACKAGE adds PACKAGE to the tools unless PROGRAM is on PATH.
+install_from_conda() {
+  has_programs "$1" && return
+  local action=create
+  [ -d "$tools_directory/conda-meta" ] && action=install
+  micromamba "$action" --yes --quiet --prefix "$tools_directory" --channel conda-forge "$2"
+}
+
+install_from_conda npm nodejs
+install_from_conda ruff ruff
+install_from_conda mypy mypy
+
+# tools/node lists the npm packages. `with-node-tools COMMAND` runs a command that can
+# require them and the modules in tools/node, and that has their programs on PATH.
+node_source=$(dirname "$0")/../tools/node
+node_directory=$tools_directory/node
+mkdir -p "$node_directory" "$tools_directory/bin"
+cp "$node_source"/{*.cjs,package.json} "$node_directory"
+if ! cmp --silent "$node_source/package-lock.json" "$node_directory/installed-lock.json"; then
+  cp "$node_source/package-lock.json" "$node_directory"
+  npm ci --prefix "$node_directory" --ignore-scripts --no-audit --no-fund
+  cp "$node_source/package-lock.json" "$node_directory/installed-lock.json"
+fi
+cat >"$tools_directory/bin/with-node-tools" <<'END'
+#!/bin/sh
+directory=$(dirname "$0")/../node
+NODE_PATH=$directory:$directory/node_modules PATH=$directory/node_modules/.bin:$PATH exec "$@"
+END
+chmod +x "$tools_directory/bin/with-node-tools"

@@ -13,7 +13,9 @@ import (
 const maxPrintedUsers = 20
 
 func init() {
-	registerCommand(func() *cobra.Command { return newCommandGroup("user", "Manage users", newUserCreateCommand()) })
+	registerCommand(func() *cobra.Command {
+		return newCommandGroup("user", "Manage users", newUserCreateCommand(), newUserUsageCommand())
+	})
 }
 
 func newUserCreateCommand() *cobra.Command {

@@ -31,6 +31,7 @@ func (c *Controller) registerHandlers() {
 	handleAdminRequest(c, placement.MethodRemoveNode, (*leader).removeNode)
 	handleAdminRequest(c, placement.MethodCheckSafeToStop, (*leader).checkSafeToStop)
 	handleAdminRequest(c, placement.MethodUpdatePolicy, (*leader).updatePolicy)
+	handleAdminRequest(c, placement.MethodSwapBucketDefaults, (*leader).swapBucketDefaults)
 	handleAdminRequest(c, placement.MethodSubmitBackupJob, (*leader).submitJob)
 	handleAdminRequest(c, placement.MethodGetBackupJob, (*leader).waitForJob)
 	handleAdminRequest(c, placement.MethodListBackups, (*leader).listBackups)
@@ -116,6 +117,7 @@ func (l *leader) buildUpdate(_ context.Context, peer transport.Peer, request pla
 	}
 	l.machine.read(func() { update = l.machine.topology.BuildUpdate(peer.ID, peer.Role, request.Since) })
 	update.ClusterVersion = l.getClusterVersion()
+	update.BucketDefaults = l.findChangedBucketDefaults(peer.Role, request.BucketDefaultsRevision)
 	// The record of a key node that has just moved is out of date, and a watcher
 	// that used it could lose the controller for good.
 	for _, keyNode := range l.config.Endpoint.ListPeers(wire.RoleKey) {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/backup"
 	"github.com/harbornote/shredstore/internal/backup/repository"
 	"github.com/harbornote/shredstore/internal/controller/topology"
@@ -27,6 +28,8 @@ type command struct {
 	PolicyChanges  map[string]int64   `json:"policy,omitempty"`
 	SubmitJob      *backup.Submission `json:"submit_job,omitempty"`
 	FinishJob      *backup.Outcome    `json:"finish_job,omitempty"`
+
+	SwapBucketDefaults *placement.BucketDefaultsSwap `json:"swap_bucket_defaults,omitempty"`
 }
 
 // machine is the controller group's state machine. Nothing slow runs under its
@@ -98,6 +101,9 @@ func (m *machine) applyCommand(logIndex uint64, c *command) any {
 	switch {
 	case c.PolicyChanges != nil:
 		return applyPolicyChanges(&m.policy, c.PolicyChanges)
+	case c.SwapBucketDefaults != nil:
+		applyBucketDefaultsSwap(&m.policy.BucketDefaults, c.SwapBucketDefaults)
+		return nil
 	case c.SubmitJob != nil:
 		job, err := m.jobs.Submit(*c.SubmitJob, c.Time)
 		if err != nil {

@@ -24,6 +24,7 @@ func (b *backend) listAdminRoutes() []s3api.AdminRoute {
 		b.listClusterRoutes(),
 		b.listDrillRoutes(),
 		b.listDamageRoutes(),
+		b.listBucketRoutes(),
 		[]s3api.AdminRoute{
 			newAdminRoute(http.MethodGet, "trust", wire.AllPermissions, b.handleGetTrust),
 			newAdminRoute(http.MethodPost, "nodes/confirm", wire.PermissionAdmin, b.handleConfirmNode),

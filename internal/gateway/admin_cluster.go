@@ -20,14 +20,13 @@ type payloadBuilder = func(ctx context.Context, request *s3api.AdminRequest) (an
 
 // listClusterRoutes returns the routes that are forwarded to the controller.
 func (b *backend) listClusterRoutes() []s3api.AdminRoute {
-	controller := placement.NewClient(b.config.Endpoint)
 	forward := func(httpMethod, path string, permission wire.Permission, method wire.Method, buildPayload payloadBuilder) s3api.AdminRoute {
 		return newAdminRoute(httpMethod, path, permission, func(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
 			payload, err := buildPayload(ctx, request)
 			if err != nil {
 				return 0, nil, err
 			}
-			reply, err := transport.CallJSON[json.RawMessage](ctx, controller, transport.LaneBulk, method, payload)
+			reply, err := transport.CallJSON[json.RawMessage](ctx, b.controller, transport.LaneBulk, method, payload)
 			return http.StatusOK, reply, err
 		})
 	}

@@ -18,7 +18,7 @@ func (b *backend) PeekBucketConfig(ctx context.Context, bucket string) (_ s3api.
 	if err != nil {
 		return s3api.BucketConfig{}, true, err
 	}
-	return config.BucketConfig, true, request.session.Check()
+	return b.addDefaults(config.BucketConfig), true, request.session.Check()
 }
 
 // FetchBucketConfig looks the key up twice, because no revocation reaches a key
@@ -34,7 +34,7 @@ func (b *backend) FetchBucketConfig(ctx context.Context, bucket string) (s3api.B
 	info.Key.Destroy()
 	stored, err := b.storage.GetConfig(ctx, info.StorageID)
 	if err != nil || stored.Revision == 0 {
-		return s3api.BucketConfig{}, err
+		return b.addDefaults(s3api.BucketConfig{}), err
 	}
 	if info, err = b.keyService.LookupKey(ctx, bucket); err != nil {
 		return s3api.BucketConfig{}, err
@@ -42,5 +42,5 @@ func (b *backend) FetchBucketConfig(ctx context.Context, bucket string) (s3api.B
 	defer info.Key.Destroy()
 	var config bucketConfig
 	err = decodeConfig(info.Key, stored, &config)
-	return config.BucketConfig, err
+	return b.addDefaults(config.BucketConfig), err
 }

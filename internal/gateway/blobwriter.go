@@ -48,10 +48,10 @@ func (r *userRequest) uploadBlob(body s3api.Body) ([]envelope.Blob, []storageapi
 	if err := writer.writeBody(body); err != nil {
 		return nil, nil, err
 	}
-	return []envelope.Blob{blob}, []storageapi.BlobRef{r.transaction.upload.Finish()}, nil
+	return []envelope.Blob{writer.blob}, []storageapi.BlobRef{r.transaction.upload.Finish()}, nil
 }
 
-func (w *blobWriter) writeBody(body io.Reader) error {
+func (w *blobWriter) writeBody(body s3api.Body) error {
 	w.ctx, w.fail = context.WithCancelCause(w.request.ctx)
 	defer w.fail(nil)
 	var err error
@@ -67,7 +67,7 @@ func (w *blobWriter) writeBody(body io.Reader) error {
 }
 
 // readChunk reads the chunk at index and starts storing it.
-func (w *blobWriter) readChunk(body io.Reader, index int64) error {
+func (w *blobWriter) readChunk(body s3api.Body, index int64) error {
 	w.window <- struct{}{}
 	buffer := bufferpool.Get(envelope.SealedChunkBytes)
 	releaseBuffer := func() {
@@ -75,7 +75,12 @@ func (w *blobWriter) readChunk(body io.Reader, index int64) error {
 		<-w.window
 	}
 	chunk := buffer[:min(envelope.ChunkBytes, w.blob.Size-index*envelope.ChunkBytes)]
-	if _, err := io.ReadFull(body, chunk); err != nil {
+	count, err := io.ReadFull(body, chunk)
+	if size := body.Size(); size < w.blob.Size {
+		// The file of a POST form has ended, and its size is now known.
+		w.blob.Size, chunk, err = size, chunk[:count], nil
+	}
+	if err != nil || count == 0 {
 		clear(chunk)
 		releaseBuffer()
 		return err

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -165,16 +166,19 @@ func (b *backend) GetBucketConfig(ctx context.Context, bucket string) (s3api.Buc
 	if err != nil {
 		return s3api.BucketConfig{}, err
 	}
-	return config.BucketConfig, nil
+	return b.addDefaults(config.BucketConfig), nil
 }
 
 func (b *backend) UpdateBucketConfig(ctx context.Context, bucket string, update func(*s3api.BucketConfig)) error {
-	return b.runForUser(ctx, bucket, func(r *userRequest) error {
-		if err := r.updateConfig(func(config *bucketConfig) { update(&config.BucketConfig) }); err != nil {
-			return err
+	// An older gateway would drop these parts of a rule, and then expire too much.
+	var changed s3api.BucketConfig
+	update(&changed)
+	if slices.ContainsFunc(changed.Lifecycle, func(rule s3api.LifecycleRule) bool { return rule.ExpiresCurrent() || rule.FiltersContent() }) {
+		if err := b.config.Placement.GetClusterVersion().Require(wire.ClusterVersion2, "a lifecycle rule with Expiration, a tag or a size"); err != nil {
+			return &s3api.Error{Status: http.StatusServiceUnavailable, Code: "ServiceUnavailable", Message: err.Error()}
 		}
-		// This runs even if the rules are unchanged, because the request may be
-		// the retry of one that stopped here.
-		return r.rescheduleExpiries()
+	}
+	return b.runForUser(ctx, bucket, func(r *userRequest) error {
+		return r.updateConfig(func(config *bucketConfig) { update(&config.BucketConfig) })
 	})
 }

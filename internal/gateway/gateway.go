@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -75,6 +76,9 @@ type backend struct {
 	chunks      *chunkcache.Cache
 	chunkBudget chunkBudget
 	objectLocks objectLocks
+	controller  *placement.Client
+	defaults    atomic.Pointer[parsedDefaults]
+	rules       ruleCache
 }
 
 // Run serves clients until ctx is canceled. It then finishes the requests in
@@ -92,6 +96,9 @@ func Run(ctx context.Context, config Config) error {
 	defer leaseHolder.Wait()
 	defer endLease()
 	b.waitForFirstLease(ctx)
+	sweepContext, endSweep := context.WithCancel(ctx)
+	defer endSweep()
+	leaseHolder.Go(func() { b.sweepLifecycleDefaults(sweepContext) })
 
 	return s3api.Serve(ctx, config.Listener, s3api.Config{
 		Backend:            b,
@@ -127,6 +134,7 @@ func newBackend(config Config) *backend {
 		listings:    listing.NewCache(cmp.Or(config.ListingCacheBytes, DefaultListingCacheBytes)),
 		chunks:      chunkcache.New(cmp.Or(config.ChunkCacheBytes, DefaultChunkCacheBytes)),
 		objectLocks: newObjectLocks(),
+		controller:  placement.NewClient(config.Endpoint),
 	}
 	b.keys = keycache.New(keycache.Config{
 		KeyService:   b.keyService,

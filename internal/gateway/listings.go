@@ -37,21 +37,24 @@ func listView[Entry any](
 	ctx context.Context, b *backend, view listing.View, query s3api.ListQuery, describe func(*userRequest, *listing.Entry) Entry,
 ) (s3api.Listing[Entry], error) {
 	return serveUser(ctx, b, query.Bucket, func(r *userRequest) (s3api.Listing[Entry], error) {
-		page, err := r.listPage(view, query)
+		afterOrder, err := r.resolveMarker(view, query)
+		if err != nil {
+			return s3api.Listing[Entry]{}, err
+		}
+		page, err := r.listPage(view, listing.Query{
+			Prefix: query.Prefix, Delimiter: query.Delimiter, AfterName: query.AfterKey, AfterOrder: afterOrder, MaxCount: query.MaxCount,
+		})
 		entries := mapSlice(page.Entries, func(entry *listing.Entry) Entry { return describe(r, entry) })
 		return s3api.Listing[Entry]{Entries: entries, CommonPrefixes: page.CommonPrefixes, Truncated: page.Truncated}, err
 	})
 }
 
-func (r *userRequest) listPage(view listing.View, query s3api.ListQuery) (listing.Page, error) {
-	afterOrder, err := r.resolveMarker(view, query)
-	if err != nil {
-		return listing.Page{}, err
-	}
+// listPage sets query.Now.
+func (r *userRequest) listPage(view listing.View, query listing.Query) (listing.Page, error) {
 	// The index may keep these as the start of its window.
-	new(textBlock).moveStrings(&query.Prefix, &query.AfterKey)
+	new(textBlock).moveStrings(&query.Prefix, &query.AfterName)
 	var index *listing.Index
-	err = r.session.UseKey(func(keymem.UserKey) error {
+	err := r.session.UseKey(func(keymem.UserKey) error {
 		index = r.listings.GetIndex(r.session.StorageID(), view)
 		return nil
 	})
@@ -61,10 +64,12 @@ func (r *userRequest) listPage(view listing.View, query s3api.ListQuery) (listin
 	cancel := r.extendTimeout()
 	defer cancel()
 	source := &listingSource{request: r, view: view}
-	return index.List(r.ctx, source.scanBatches, listing.Query{
-		Prefix: query.Prefix, Delimiter: query.Delimiter, AfterName: query.AfterKey, AfterOrder: afterOrder,
-		MaxCount: query.MaxCount, Now: time.Now().Unix(),
-	})
+	query.Now = time.Now().Unix()
+	page, err := index.List(r.ctx, source.scanBatches, query)
+	if view == listing.ViewVersions {
+		addImplicitMarkers(&page, query)
+	}
+	return page, err
 }
 
 // resolveMarker returns the order of the entry that query.AfterID names.

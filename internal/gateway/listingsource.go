@@ -119,6 +119,8 @@ func (r *userRequest) openEntry(view listing.View, stored *storageapi.Record, te
 	texts.moveStrings(&entry.Name, &entry.ETag, &entry.Checksum, &entry.RecordKey)
 	if view == listing.ViewVersions {
 		entry.Order = getVersionOrder(&summary)
+	} else if summary.Expiration != nil && summary.Expiration.KeepsVersion {
+		entry.ExpiresAt = summary.Expiration.At
 	}
 	return entry, nil
 }

@@ -12,24 +12,25 @@ import (
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
 )
 
-func (b *backend) CreateUpload(ctx context.Context, bucket string, info s3api.UploadInfo) (string, error) {
-	return serveUser(ctx, b, bucket, func(r *userRequest) (string, error) {
+func (b *backend) CreateUpload(ctx context.Context, bucket string, info s3api.UploadInfo) (s3api.UploadInfo, error) {
+	return serveUser(ctx, b, bucket, func(r *userRequest) (s3api.UploadInfo, error) {
 		object, err := r.deriveObjectID(info.Key)
 		if err != nil {
-			return "", err
+			return s3api.UploadInfo{}, err
 		}
 		now := time.Now()
 		upload := record{key: envelope.RecordKey{Object: object, Kind: envelope.KindUpload, ID: generateID(uint64(now.UnixMicro()))}}
 		upload.Summary = envelope.Summary{Name: info.Key, Checksum: info.ChecksumScheme, ModifiedMillis: now.UnixMilli()}
 		upload.Headers, upload.Tags = toStoredFields(info.Headers), toStoredFields(info.Tags)
-		return formatID(upload.key.ID), r.transact(object, func(*transaction) error {
+		err = r.transact(object, func(*transaction) error {
 			rules, err := r.loadExpiryRules()
 			if err != nil {
 				return err
 			}
-			upload.expiresAt = rules.getUploadExpiry(info.Key, now)
+			upload.expiresAt = rules.getUploadExpiry(&upload.Record, now)
 			return r.putRecord(&upload)
 		})
+		return describeUpload(&upload), err
 	})
 }
 
@@ -207,7 +208,7 @@ func getPartKey(upload *record, partNumber int) envelope.RecordKey {
 // describeUpload omits the fields that are zeroed with the request.
 func describeUpload(upload *record) s3api.UploadInfo {
 	info := describeUploadSummary(upload.key.ID, &upload.Summary)
-	info.Key = ""
+	info.Key, info.ExpiresAt = "", time.Unix(upload.expiresAt, 0)
 	return info
 }
 

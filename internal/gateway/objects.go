@@ -85,7 +85,7 @@ func (b *backend) DeleteObject(ctx context.Context, ref s3api.ObjectRef, conditi
 
 func (b *backend) SetObjectTags(ctx context.Context, ref s3api.ObjectRef, tags []s3api.Field) (s3api.WriteResult, error) {
 	return b.modifyObject(ctx, ref, func(r *userRequest, object envelope.ObjectID) (record, error) {
-		version, err := r.findVersion(object, ref.VersionID)
+		version, err := r.findVersionToModify(object, ref.VersionID)
 		if err != nil {
 			return version, err
 		}
@@ -94,7 +94,8 @@ func (b *backend) SetObjectTags(ctx context.Context, ref s3api.ObjectRef, tags [
 		}
 		version.Tags = toStoredFields(tags)
 		r.transaction.requireRevision(version.key, version.revision)
-		return version, r.putRecord(&version)
+		err = r.putScheduledRecord(&version, nil)
+		return version, err
 	})
 }
 
@@ -113,8 +114,23 @@ func (b *backend) modifyObject(
 			version, err = plan(r, object)
 			return err
 		})
+		if err == nil && ref.VersionID != "" {
+			r.rescheduleMarker(object)
+		}
 		return r.describeWrite(&version), err
 	})
+}
+
+// rescheduleMarker lets a delete marker expire after a change to the versions below it.
+// A failure only leaves the marker in place, so it does not fail the request.
+func (r *userRequest) rescheduleMarker(object envelope.ObjectID) {
+	rules, err := r.loadExpiryRules()
+	if err != nil || !slices.ContainsFunc(rules.rules, func(rule s3api.LifecycleRule) bool { return rule.ExpiresCurrent() }) {
+		return
+	}
+	if current, err := r.loadRecord(envelope.RecordKey{Object: object}); err == nil && current.DeleteMarker {
+		_ = r.rescheduleRecord(current.key)
+	}
 }
 
 func newSummary(name string, size int64, digest s3api.Digest) envelope.Summary {
@@ -126,6 +142,7 @@ func (r *userRequest) describeWrite(version *record) s3api.WriteResult {
 		VersionID:    r.formatVersionID(version.VersionID),
 		DeleteMarker: version.DeleteMarker,
 		LastModified: time.UnixMilli(version.ModifiedMillis),
+		Expiration:   describeExpiration(version),
 	}
 }
 
@@ -143,6 +160,7 @@ func (r *userRequest) describeSummary(summary *envelope.Summary) s3api.ObjectInf
 func (r *userRequest) describeObject(version *record) s3api.ObjectInfo {
 	info := r.describeSummary(&version.Summary)
 	info.Headers, info.Tags = toAPIFields(version.Headers), toAPIFields(version.Tags)
+	info.Expiration = describeExpiration(version)
 	if version.UploadID != (envelope.ID{}) {
 		info.PartSizes = mapSlice(version.Blobs, func(blob envelope.Blob) int64 { return blob.Size })
 	}

@@ -98,13 +98,17 @@ func (r *userRequest) deriveObjectID(name string) (object envelope.ObjectID, err
 type record struct {
 	envelope.Record
 	key envelope.RecordKey
-	// revision is zero if the record does not exist.
+	// revision is zero if storage has no record at key.
 	revision  storageapi.Revision
 	blobRefs  []storageapi.BlobRef
 	expiresAt int64
+	// isExpired marks a record that storage still has, and that counts as absent.
+	isExpired bool
+	// isImplicit marks the two versions of a current record with an implicit marker.
+	isImplicit bool
 }
 
-func (r *record) exists() bool { return r.revision != 0 }
+func (r *record) exists() bool { return r.revision != 0 && !r.isExpired }
 
 // isExpired reports whether storage nodes may delete a record. They do so with a
 // delay, during which the gateway treats it as absent.
@@ -124,7 +128,7 @@ func (r *userRequest) loadRecord(key envelope.RecordKey) (record, error) {
 		}
 	}
 	if !result.Found || isExpired(&result.Record) {
-		return record{key: key}, nil
+		return record{key: key, revision: result.Record.Revision, isExpired: result.Found}, nil
 	}
 	return r.openRecord(&result.Record)
 }

@@ -1,9 +1,6 @@
 package gateway
 
 import (
-	"crypto/rand"
-	"encoding/binary"
-	"encoding/hex"
 	"errors"
 	"time"
 
@@ -16,59 +13,6 @@ import (
 // a noncurrent record. A commit that moves a version between the two is
 // conditional on the revisions of both.
 
-var errInvalidVersionID = s3api.ErrInvalidArgument.WithMessage("The version ID is not valid.")
-
-// getSortPrefix returns the least ID that starts with rank.
-func getSortPrefix(rank uint64) (id envelope.ID) {
-	binary.BigEndian.PutUint64(id[:], rank)
-	return id
-}
-
-// generateID returns a random ID that sorts by rank.
-func generateID(rank uint64) envelope.ID {
-	id := getSortPrefix(rank)
-	rand.Read(id[8:])
-	return id
-}
-
-// getVersionOrder returns a value that sorts an object's versions newest first.
-// It is the version ID itself, so a listing can resume after a deleted version.
-func getVersionOrder(version *envelope.Summary) envelope.ID {
-	if version.VersionID == (envelope.ID{}) {
-		return getSortPrefix(^version.Sequence)
-	}
-	return version.VersionID
-}
-
-func formatID(id envelope.ID) string { return hex.EncodeToString(id[:]) }
-
-func parseID(text string) (id envelope.ID, isValid bool) {
-	decoded, _ := hex.DecodeString(text) // The comparison below rejects every malformed text.
-	copy(id[:], decoded)
-	return id, formatID(id) == text && id != envelope.ID{}
-}
-
-func (r *userRequest) formatVersionID(id envelope.ID) string {
-	switch {
-	case id != envelope.ID{}:
-		return formatID(id)
-	case r.getPolicy().isVersioned():
-		return s3api.NullVersionID
-	}
-	return ""
-}
-
-func parseVersionID(text string) (envelope.ID, error) {
-	if text == s3api.NullVersionID {
-		return envelope.ID{}, nil
-	}
-	id, isValid := parseID(text)
-	if !isValid {
-		return id, errInvalidVersionID
-	}
-	return id, nil
-}
-
 // findVersion returns the version versionID of object, or its current version if
 // versionID is empty.
 func (r *userRequest) findVersion(object envelope.ObjectID, versionID string) (record, error) {
@@ -80,17 +24,20 @@ func (r *userRequest) findVersion(object envelope.ObjectID, versionID string) (r
 		if !current.exists() {
 			return record{}, s3api.ErrNoSuchKey
 		}
-		return current, nil
+		newest, _ := current.listVersions()
+		return newest, nil
 	}
 	id, err := parseVersionID(versionID)
 	if err != nil {
 		return record{}, err
 	}
 	// The version may move between the two reads. It did not if the current
-	// record is unchanged afterwards.
-	for checkedRevision := storageapi.Revision(0); current.exists() && current.revision != checkedRevision; {
-		if current.VersionID == id {
-			return current, nil
+	// record is unchanged afterwards. Older versions can outlast an expired current one.
+	for checkedRevision := storageapi.AnyRevision; current.revision != checkedRevision; {
+		if newest, older := current.listVersions(); newest.exists() && newest.VersionID == id {
+			return newest, nil
+		} else if older.exists() && older.VersionID == id {
+			return older, nil
 		}
 		noncurrent, err := r.loadRecord(getNoncurrentKey(object, id))
 		if err != nil || noncurrent.exists() {
@@ -102,6 +49,19 @@ func (r *userRequest) findVersion(object envelope.ObjectID, versionID string) (r
 		}
 	}
 	return record{}, s3api.ErrNoSuchVersion
+}
+
+// findVersionToModify is findVersion for a transaction that rewrites or deletes the version.
+func (r *userRequest) findVersionToModify(object envelope.ObjectID, versionID string) (record, error) {
+	version, err := r.findVersion(object, versionID)
+	if version.isImplicit {
+		return record{}, r.storeImplicitMarker(object)
+	}
+	return version, err
+}
+
+func (r *record) checkCondition(condition *s3api.Condition) error {
+	return condition.Check(&s3api.ObjectInfo{Digest: s3api.Digest{ETag: r.ETag}, Size: r.Size, LastModified: time.UnixMilli(r.ModifiedMillis)})
 }
 
 func getNoncurrentKey(object envelope.ObjectID, id envelope.ID) envelope.RecordKey {
@@ -119,8 +79,11 @@ func (r *userRequest) checkCurrentVersion(object envelope.ObjectID, condition s3
 	if err != nil {
 		return record{}, err
 	}
+	if current.Expiration != nil && hasImplicitMarker(&current.Summary, time.Now().Unix()) {
+		return record{}, r.storeImplicitMarker(object)
+	}
 	r.transaction.requireRevision(current.key, current.revision)
-	return current, condition.Check(current.ETag)
+	return current, current.checkCondition(&condition)
 }
 
 // planNewVersion adds to the transaction what makes version the current one. It
@@ -131,9 +94,9 @@ func (r *userRequest) planNewVersion(version *record, condition s3api.Condition)
 		return err
 	}
 	now, policy := time.Now(), r.transaction.policy
-	version.ModifiedMillis, version.VersionID = now.UnixMilli(), envelope.ID{}
+	version.ModifiedMillis, version.VersionID, version.Expiration = now.UnixMilli(), envelope.ID{}, nil
 	if !policy.isVersioned() {
-		return r.putRecord(version)
+		return r.putScheduledRecord(version, nil)
 	}
 	version.Sequence = max(previous.Sequence+1, uint64(now.UnixMicro()))
 	if policy.hasFlag(policyVersioningEnabled) {
@@ -141,34 +104,34 @@ func (r *userRequest) planNewVersion(version *record, condition s3api.Condition)
 	} else {
 		r.transaction.deleteRecord(getNoncurrentKey(version.key.Object, envelope.ID{}))
 	}
-	if previous.exists() && previous.VersionID != version.VersionID {
-		if err := r.planDemotion(&previous, now); err != nil {
-			return err
-		}
+	if !previous.exists() || previous.VersionID == version.VersionID {
+		return r.putScheduledRecord(version, nil)
 	}
-	return r.putRecord(version)
-}
-
-func (r *userRequest) planDemotion(version *record, now time.Time) error {
-	rules, err := r.loadExpiryRules()
-	if err != nil {
+	previous.key, previous.SupersededAt = getNoncurrentKey(previous.key.Object, previous.VersionID), now.Unix()
+	if err := r.putScheduledRecord(&previous, nil); err != nil {
 		return err
 	}
-	version.key, version.SupersededAt = getNoncurrentKey(version.key.Object, version.VersionID), now.Unix()
-	version.expiresAt = rules.getVersionExpiry(&version.Summary)
+	return r.putScheduledRecord(version, &previous)
+}
+
+// putScheduledRecord takes the arguments of scheduleRecord.
+func (r *userRequest) putScheduledRecord(version, demoted *record) error {
+	if err := r.scheduleRecord(version, demoted); err != nil {
+		return err
+	}
 	return r.putRecord(version)
 }
 
 // planVersionDeletion adds to the transaction the removal of one version, which it returns.
 func (r *userRequest) planVersionDeletion(object envelope.ObjectID, versionID string, condition s3api.Condition) (record, error) {
-	version, err := r.findVersion(object, versionID)
+	version, err := r.findVersionToModify(object, versionID)
 	if errors.Is(err, s3api.ErrNoSuchVersion) {
 		version.VersionID, err = parseVersionID(versionID)
 	}
 	if err != nil {
 		return record{}, err
 	}
-	if err := condition.Check(version.ETag); err != nil || !version.exists() {
+	if err := version.checkCondition(&condition); err != nil || !version.exists() {
 		return version, err
 	}
 	r.transaction.requireRevision(version.key, version.revision)
@@ -185,6 +148,14 @@ func (r *userRequest) planVersionDeletion(object envelope.ObjectID, versionID st
 	r.transaction.requireRevision(successor.key, successor.revision)
 	r.transaction.deleteRecord(successor.key)
 	successor.key, successor.SupersededAt, successor.expiresAt = version.key, 0, 0
+	rules, err := r.loadExpiryRules()
+	if err != nil {
+		return record{}, err
+	}
+	// A version that is overdue gets a day, or restoring it would have no effect.
+	if !successor.DeleteMarker {
+		rules.scheduleCurrent(&successor, r.transaction.policy, time.Now().Unix()+secondsPerDay)
+	}
 	return version, r.putRecord(&successor)
 }
 

@@ -52,6 +52,10 @@ func TestTwoGateways(t *testing.T) {
 		"erasure aborts download":  testErasureAbortsDownload,
 		"erasure aborts upload":    testErasureAbortsUpload,
 		"unsigned requests":        testUnsignedRequestsSpareTheKeyService,
+		"expiration":               testExpirationWithoutVersioning,
+		"versioned expiration":     testExpirationWithVersioning,
+		"delete marker expiration": testDeleteMarkerExpiration,
+		"rule change races writes": testRuleChangeRacesWrites,
 		"invalid admin input":      testInvalidAdminInput,
 	} {
 		t.Run(name, func(t *testing.T) { test(newBucketTest(t, cluster)) })

@@ -76,7 +76,18 @@ func testAWSCLI(t *testing.T, f *fixture) {
 }
 
 func testBoto3(t *testing.T, f *fixture) {
-	f.runTool(t, nil, "python3", "testdata/check_boto3.py", f.endpoint, *f.bucket)
+	f.runTool(t, []string{"SHREDSTORE=" + harness.GetExecutable(t)}, "python3", "testdata/check_boto3.py", f.endpoint, *f.bucket)
+}
+
+func testJavaScript(t *testing.T, f *fixture) { f.runNodeScript(t, "testdata/check_javascript.cjs") }
+func testBrowser(t *testing.T, f *fixture)    { f.runNodeScript(t, "testdata/check_browser.cjs") }
+
+func (f *fixture) runNodeScript(t *testing.T, script string) {
+	var environment []string
+	if f.isHTTPS {
+		environment = []string{"NODE_EXTRA_CA_CERTS=" + f.cluster.CertificateFile()}
+	}
+	f.runTool(t, environment, "with-node-tools", "node", "--no-warnings", script, f.endpoint, *f.bucket)
 }
 
 func testRclone(t *testing.T, f *fixture) {

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"github.com/harbornote/shredstore/client"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/replication/wal"
 	"github.com/harbornote/shredstore/internal/sys/diskprobe"
@@ -30,12 +31,15 @@ const (
 	MethodListPartitions
 	MethodSplitPartition
 	MethodRecoverPartitions
+	MethodSwapBucketDefaults
 )
 
 // UpdateRequest asks for the changes after Since.
 type UpdateRequest struct {
 	Since Version    `json:"since"`
 	Build wire.Build `json:"build"`
+	// BucketDefaultsRevision is that of the caller's copy.
+	BucketDefaultsRevision string `json:"bucket_defaults_revision,omitempty"`
 	// Disk describes a key node's data directory.
 	Disk diskprobe.Health `json:"disk,omitzero"`
 }
@@ -53,6 +57,8 @@ type Update struct {
 	RemovedNodes []wire.NodeID `json:"removed_nodes,omitempty"`
 	// IsCallerUnknown means that the controller has no record of the caller.
 	IsCallerUnknown bool `json:"caller_unknown,omitempty"`
+	// BucketDefaults is set if the copy of a calling gateway differs.
+	BucketDefaults *client.BucketDefaultsState `json:"bucket_defaults,omitempty"`
 }
 
 // StoreID is the random name of one generation of a storage node's data.

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/harbornote/shredstore/client"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/replication/transport"
 	"github.com/harbornote/shredstore/internal/sys/diskprobe"
@@ -43,6 +44,7 @@ type Watcher struct {
 	client          *Client
 	current         atomic.Pointer[publishedMap]
 	clusterVersion  atomic.Uint32
+	bucketDefaults  atomic.Pointer[client.BucketDefaultsState]
 	refreshRequests chan struct{}
 	// needsAdmission starts true on a key node, which may have a new address and
 	// is not admitted through enrolment.
@@ -157,6 +159,7 @@ func (w *Watcher) fetchUpdate(ctx context.Context) error {
 	if w.config.DescribeKeyWiping != nil {
 		request.Build.KeyWiping = w.config.DescribeKeyWiping()
 	}
+	request.BucketDefaultsRevision = w.GetBucketDefaults().Revision
 	if w.config.Disk != nil {
 		request.Disk = w.config.Disk.GetHealth()
 	}
@@ -165,6 +168,9 @@ func (w *Watcher) fetchUpdate(ctx context.Context) error {
 		return err
 	}
 	w.clusterVersion.Store(uint32(max(w.GetClusterVersion(), update.ClusterVersion)))
+	if update.BucketDefaults != nil {
+		w.bucketDefaults.Store(update.BucketDefaults)
+	}
 	if !current.Version.Covers(update.Version) {
 		for _, node := range update.Nodes {
 			w.config.Endpoint.SetPeer(transport.PeerInfo{ID: node.ID(), Role: node.Role, Address: node.Address})

@@ -20,6 +20,8 @@ const (
 	flagVersioned
 	// flagBinaryETag means that the ETag is an MD5 digest, stored as 16 bytes.
 	flagBinaryETag
+	// flagExpiration precedes Expiration. It needs wire.ClusterVersion2.
+	flagExpiration
 )
 
 // commonStrings are encoded as their index, which saves about 40 bytes per
@@ -43,6 +45,9 @@ func (s *Summary) getFlags() (flags byte) {
 	if len(s.ETag) == hex.EncodedLen(md5.Size) && strings.TrimLeft(s.ETag, "0123456789abcdef") == "" {
 		flags |= flagBinaryETag
 	}
+	if s.Expiration != nil {
+		flags |= flagExpiration
+	}
 	return flags
 }
 
@@ -50,6 +55,9 @@ func (s *Summary) getFlags() (flags byte) {
 func (r *Record) estimateEncodedBytes() int {
 	const fixedBytes, bytesPerElement = 160, 32
 	total := fixedBytes + len(r.Name) + len(r.ETag) + len(r.Checksum) + len(r.Inline) + bytesPerElement*len(r.Blobs)
+	if r.Expiration != nil {
+		total += bytesPerElement + len(r.Expiration.RuleID)
+	}
 	for _, fields := range [...][]Field{r.Headers, r.Tags} {
 		for _, field := range fields {
 			total += bytesPerElement + len(field.Name) + len(field.Value)
@@ -76,6 +84,10 @@ func (s *Summary) appendEncoding(buffer []byte) []byte {
 	if flags&flagMultipart != 0 {
 		buffer = append(buffer, s.UploadID[:]...)
 	}
+	if flags&flagExpiration != 0 {
+		buffer = wire.AppendString(wire.AppendUvarint(buffer, uint64(s.Expiration.At)), s.Expiration.RuleID)
+		buffer = wire.AppendBool(buffer, s.Expiration.KeepsVersion)
+	}
 	return buffer
 }
 
@@ -98,6 +110,9 @@ func decodeSummary(encoded []byte) (Summary, error) {
 	}
 	if flags&flagMultipart != 0 {
 		decoder.Fill(summary.UploadID[:])
+	}
+	if flags&flagExpiration != 0 {
+		summary.Expiration = &Expiration{At: int64(decoder.Uvarint()), RuleID: decoder.Text(), KeepsVersion: decoder.Bool()}
 	}
 	if decoder.Finish() != nil {
 		return Summary{}, fmt.Errorf("record summary of %d bytes is malformed: %w", len(encoded), wire.ErrCorrupt)

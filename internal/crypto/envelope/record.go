@@ -41,6 +41,17 @@ type Summary struct {
 	// UploadID is the multipart upload that became this version, if any.
 	UploadID     ID
 	DeleteMarker bool
+	// Expiration is nil unless a lifecycle rule expires this current version.
+	Expiration *Expiration
+}
+
+// Expiration is the effect of a lifecycle rule on a current version.
+type Expiration struct {
+	// At is a Unix time in seconds.
+	At     int64
+	RuleID string
+	// KeepsVersion means that the version becomes noncurrent, and is not deleted.
+	KeepsVersion bool
 }
 
 // Contents is the rest of a record. It is stored as the record's Value.

@@ -94,7 +94,7 @@ func (x *exchange) findAdminRoute() (*AdminRoute, map[string]string, error) {
 // serveAdmin answers an admin request. These have a limit of their own, so that
 // neither long polls nor an overload of S3 requests can starve the other kind.
 func (x *exchange) serveAdmin() error {
-	if err := x.authenticate(); err != nil {
+	if err := x.authenticatePermanentKey(); err != nil {
 		return err
 	}
 	route, pathValues, err := x.findAdminRoute()

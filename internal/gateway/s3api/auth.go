@@ -3,14 +3,38 @@ package s3api
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
 	"golang.org/x/net/http/httpguts"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/temporary"
 	"github.com/harbornote/shredstore/internal/gateway/sigv4"
 )
+
+// authenticateOperation refuses temporary credentials for another bucket at once, so
+// that they cause no key lookup for it.
+func (x *exchange) authenticateOperation() error {
+	authenticate := x.authenticate
+	if x.operationName == postObjectOperationName {
+		authenticate = x.authenticateForm
+	}
+	if err := authenticate(); err != nil {
+		return err
+	}
+	return x.checkScope(temporary.LocateBucket, ObjectRef{Bucket: x.bucket})
+}
+
+// authenticatePermanentKey is authenticate for a request that temporary credentials
+// may not make.
+func (x *exchange) authenticatePermanentKey() error {
+	if err := x.authenticate(); err != nil || x.session == nil {
+		return err
+	}
+	return errOutsideScope
+}
 
 // authenticate verifies the signature, and sets x.accessKey and x.payloadHash.
 // The body is verified against the hash later, while it is read.
@@ -21,7 +45,10 @@ func (x *exchange) authenticate() (err error) {
 	if x.authorization, err = sigv4.ParseAuthorization(x.request.Headers, x.query, x.receivedAt); err != nil {
 		return err
 	}
-	accessKey, err := x.findAccessKey(x.authorization.AccessKeyID)
+	if x.authorization.IsForSTS && x.operationName != assumeRoleOperationName {
+		return fmt.Errorf("%w: the credential names the service sts, not s3", sigv4.ErrMalformedHeader)
+	}
+	accessKey, err := x.findAccessKey(x.authorization.AccessKeyID, x.findSessionToken())
 	if err != nil {
 		return err
 	}
@@ -39,7 +66,7 @@ func (x *exchange) authenticate() (err error) {
 // authenticateLegacyURL moves parameters into headers first, because Signature
 // Version 2 signs them as headers.
 func (x *exchange) authenticateLegacyURL() error {
-	accessKey, err := x.findAccessKey(x.legacyAuthorization.AccessKeyID)
+	accessKey, err := x.findAccessKey(x.legacyAuthorization.AccessKeyID, x.findSessionToken())
 	if err != nil {
 		return err
 	}
@@ -60,7 +87,14 @@ func (x *exchange) authenticateLegacyURL() error {
 	return x.addQueryHeaders()
 }
 
-func (x *exchange) findAccessKey(id string) (*wire.AccessKey, error) {
+func (x *exchange) findSessionToken() string {
+	return cmp.Or(x.getHeader(sessionTokenHeader), x.getParameter("X-Amz-Security-Token"), x.getParameter(sessionTokenHeader))
+}
+
+func (x *exchange) findAccessKey(id, sessionToken string) (*wire.AccessKey, error) {
+	if sessionToken != "" {
+		return x.findSessionKey(id, sessionToken)
+	}
 	accessKey, err := x.backend.GetAccessKey(x.ctx, id)
 	if errors.Is(err, wire.ErrNotFound) {
 		return nil, errInvalidAccessKey
@@ -94,6 +128,14 @@ func isHeaderParameter(name string) bool {
 	return strings.HasPrefix(name, amzPrefix)
 }
 
+func isSignatureField(name string) bool {
+	switch name {
+	case "x-amz-algorithm", "x-amz-content-sha256", "x-amz-credential", "x-amz-date", "x-amz-expires", "x-amz-signature", "x-amz-signedheaders", sessionTokenHeader:
+		return true
+	}
+	return false
+}
+
 // addQueryHeaders turns parameters into the headers that they stand for. They
 // replace a standard header, which the signature need not cover.
 func (x *exchange) addQueryHeaders() error {
@@ -102,12 +144,7 @@ func (x *exchange) addQueryHeaders() error {
 	sentCount := len(x.request.Headers)
 	for _, parameter := range x.query {
 		parameter.Name = strings.ToLower(parameter.Name)
-		switch parameter.Name {
-		case "x-amz-algorithm", "x-amz-credential", "x-amz-expires", "x-amz-signature", "x-amz-signedheaders", "x-amz-sdk-checksum-algorithm",
-			"x-amz-date", "x-amz-content-sha256":
-			continue
-		}
-		if !isHeaderParameter(parameter.Name) || parameter == placeholder {
+		if isSignatureField(parameter.Name) || !isHeaderParameter(parameter.Name) || parameter == placeholder || parameter.Name == "x-amz-sdk-checksum-algorithm" {
 			continue
 		}
 		if !httpguts.ValidHeaderFieldName(parameter.Name) || !httpguts.ValidHeaderFieldValue(parameter.Value) {

@@ -47,8 +47,10 @@ type BucketBackend interface {
 	// ListBuckets returns one page of live users.
 	ListBuckets(ctx context.Context, query BucketQuery) (BucketListing, error)
 	// GetBucketConfig returns the configuration in effect, which includes the
-	// cluster-wide versioning default.
+	// cluster-wide defaults.
 	GetBucketConfig(ctx context.Context, bucket string) (BucketConfig, error)
+	// GetBucketDefaults returns the cluster-wide rules from memory.
+	GetBucketDefaults() *BucketDefaults
 	// PeekBucketConfig is GetBucketConfig for an unauthenticated request. It
 	// answers only if the user's key is cached, and asks the key service nothing.
 	PeekBucketConfig(ctx context.Context, bucket string) (config BucketConfig, isCached bool, err error)
@@ -57,6 +59,8 @@ type BucketBackend interface {
 	// UpdateBucketConfig atomically applies update, which may be called again
 	// after a conflict. update replaces fields and never modifies a slice.
 	UpdateBucketConfig(ctx context.Context, bucket string, update func(*BucketConfig)) error
+	// ApplyLifecycle gives the existing versions the expiry times of the current rules.
+	ApplyLifecycle(ctx context.Context, bucket string) error
 }
 
 // ObjectBackend manages objects and their versions.
@@ -86,9 +90,9 @@ type ObjectBackend interface {
 // UploadBackend manages multipart uploads. A method given an UploadRef that
 // does not name an open upload of that key returns ErrNoSuchUpload.
 type UploadBackend interface {
-	// CreateUpload stores upload, whose UploadID and Initiated it assigns, and
-	// returns the upload ID. Upload and version IDs are URL-safe ASCII.
-	CreateUpload(ctx context.Context, bucket string, upload UploadInfo) (uploadID string, err error)
+	// CreateUpload stores upload, whose UploadID and times it assigns, and
+	// returns what GetUpload would. Upload and version IDs are URL-safe ASCII.
+	CreateUpload(ctx context.Context, bucket string, upload UploadInfo) (UploadInfo, error)
 	// GetUpload returns what CreateUpload stored, except Key, Headers and Tags.
 	GetUpload(ctx context.Context, ref UploadRef) (UploadInfo, error)
 	// PutPart stores or replaces a part, with body.Digest(). It treats body as
@@ -116,7 +120,8 @@ type Body interface {
 	// Interrupt fails only the reading of the payload. The client still receives
 	// the error that the backend returns.
 	Interrupter
-	// Size returns the payload's length in bytes.
+	// Size returns the payload's length in bytes. For a POST form of over 64 KiB it
+	// exceeds that length until Read has verified the payload and returned io.EOF.
 	Size() int64
 	// Bytes returns the whole verified payload if it is already in memory, as
 	// most small ones are. It is valid until the backend's method returns.

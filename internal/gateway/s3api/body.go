@@ -49,7 +49,7 @@ func (b *bufferedBody) release() {
 // bufferSmallBody reads the body if it is known not to exceed maxBufferedBytes.
 func (x *exchange) bufferSmallBody() error {
 	length := x.request.ContentLength
-	if x.body.isPresent || length < 0 || length > maxBufferedBytes {
+	if x.body.isPresent || x.form != nil || length < 0 || length > maxBufferedBytes {
 		return nil
 	}
 	x.body.isPresent = true

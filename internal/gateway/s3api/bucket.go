@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/xml"
 	"net/http"
+	"slices"
 	"time"
 )
 
@@ -122,5 +123,15 @@ func (x *exchange) putBucketVersioning() error {
 	case request.Status != VersioningEnabled && request.Status != VersioningSuspended:
 		return errMalformedXML.WithMessage("The versioning status is %q, not Enabled or Suspended.", request.Status)
 	}
-	return x.updateBucketConfig(http.StatusOK, func(config *BucketConfig) { config.Versioning = request.Status })
+	rules := x.backend.GetBucketDefaults().Lifecycle
+	err := x.updateBucketConfig(http.StatusOK, func(config *BucketConfig) {
+		if config.Versioning = request.Status; len(config.Lifecycle) > 0 {
+			rules = config.Lifecycle
+		}
+	})
+	// Versioning decides whether an expiration deletes a version or hides it.
+	if err != nil || !slices.ContainsFunc(rules, func(rule LifecycleRule) bool { return rule.ExpiresCurrent() }) {
+		return err
+	}
+	return x.applyLifecycle()
 }

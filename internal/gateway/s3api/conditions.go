@@ -6,24 +6,76 @@ import (
 	"time"
 )
 
-// parseWriteCondition reads If-Match and If-None-Match.
-func (x *exchange) parseWriteCondition() (Condition, error) {
-	if x.headerGroups&etagConditionHeaders == 0 {
-		return Condition{}, nil
+// Condition is the precondition of a write. The backend must decide it
+// atomically with the write. A zero field requires nothing.
+type Condition struct {
+	// IfMatch and IfNoneMatch are lists of ETags, in which "*" matches any object.
+	IfMatch, IfNoneMatch string
+	// The remaining fields hold for an absent object. Times are in whole seconds.
+	UnmodifiedSince, LastModified time.Time
+	Size                          *int64
+}
+
+// IsZero reports whether the write is unconditional.
+func (c *Condition) IsZero() bool { return *c == Condition{} }
+
+// Check returns the S3 error for a write under c. current has an empty ETag if the
+// object is absent or is a delete marker.
+func (c *Condition) Check(current *ObjectInfo) error {
+	switch lastModified := current.LastModified.Truncate(time.Second); {
+	case current.ETag == "" && c.IfMatch != "":
+		return ErrNoSuchKey
+	case current.ETag == "":
+		return nil
+	case c.IfMatch != "" && !containsETag(c.IfMatch, current.ETag),
+		c.IfNoneMatch != "" && containsETag(strings.ReplaceAll(c.IfNoneMatch, "W/", ""), current.ETag),
+		c.IfMatch == "" && !c.UnmodifiedSince.IsZero() && lastModified.After(c.UnmodifiedSince),
+		!c.LastModified.IsZero() && !lastModified.Equal(c.LastModified),
+		c.Size != nil && *c.Size != current.Size:
+		return ErrPreconditionFailed
 	}
-	condition := Condition{
-		IfAbsent: x.headerGroups&ifNoneMatchHeader != 0,
-		IfMatch:  unquoteETag(x.getHeader("if-match")),
+	return nil
+}
+
+// parseWriteCondition refuses an invalid value, which on a read would be ignored.
+func (x *exchange) parseWriteCondition() (condition Condition, err error) {
+	if !x.hasConditions {
+		return condition, nil
 	}
-	switch {
-	case condition.IfAbsent && unquoteETag(x.getHeader("if-none-match")) != "*":
-		return condition, ErrNotImplemented.WithMessage("If-None-Match supports only * on a write.")
-	case strings.Contains(condition.IfMatch, ","):
-		return condition, ErrNotImplemented.WithMessage("If-Match supports only one ETag on a write.")
-	case condition.IfMatch == "" && x.headerGroups&ifMatchHeader != 0:
-		return condition, ErrInvalidArgument.WithMessage("If-Match is empty.")
+	for _, header := range x.request.Headers {
+		if header.Value == "" && headerRules[header.Name].isCondition {
+			return condition, ErrInvalidArgument.WithMessage("The header %s is empty.", header.Name)
+		}
+		switch header.Name {
+		case "if-match":
+			condition.IfMatch = header.Value
+		case "if-none-match":
+			condition.IfNoneMatch = header.Value
+		case "if-unmodified-since":
+			condition.UnmodifiedSince, err = parseConditionTime(header.Name, header.Value)
+		case "x-amz-if-match-last-modified-time":
+			condition.LastModified, err = parseConditionTime(header.Name, header.Value)
+		case "x-amz-if-match-size":
+			condition.Size = new(int64)
+			*condition.Size, err = x.getIntegerHeader(header.Name, 0)
+		}
+		if err != nil {
+			return condition, err
+		}
 	}
 	return condition, nil
+}
+
+// parseConditionTime returns the zero time for an empty text.
+func parseConditionTime(name, text string) (time.Time, error) {
+	if text == "" {
+		return time.Time{}, nil
+	}
+	value, err := http.ParseTime(text)
+	if err != nil || value.IsZero() {
+		return value, ErrInvalidArgument.WithMessage("%s is %q, not an HTTP date.", name, text)
+	}
+	return value, nil
 }
 
 // evaluateReadConditions applies RFC 9110 section 13.2.2 to the conditional

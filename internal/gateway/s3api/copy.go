@@ -8,6 +8,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/gateway/s3api/checksum"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/httpserver"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/temporary"
 	"github.com/harbornote/shredstore/internal/gateway/sigv4"
 	"github.com/harbornote/shredstore/internal/sys/wipe"
 )
@@ -44,6 +45,9 @@ func (x *exchange) getCopySource() (source copySource, err error) {
 		return source, ErrInvalidRequest.WithMessage("A request with %s must not have a body.", copySourceHeader)
 	}
 	if source.ref, err = parseCopySource(&x.request.Arena, x.getHeader(copySourceHeader)); err != nil {
+		return source, err
+	}
+	if err := x.checkScope(temporary.GetObject, source.ref); err != nil {
 		return source, err
 	}
 	source.info, source.content, err = x.backend.GetObject(x.ctx, source.ref, &x.request.Arena)
@@ -95,10 +99,10 @@ func (x *exchange) copyObject() error {
 	if err != nil {
 		return err
 	}
-	x.addWriteHeaders(result)
+	x.addNewVersionHeaders(result)
 	document := x.startXML("CopyObjectResult")
 	document.addTime("LastModified", result.LastModified)
-	document.addDigest(body.Digest())
+	document.addObjectDigest(body.Digest())
 	document.finish()
 	return nil
 }
@@ -140,6 +144,7 @@ func (x *exchange) copyPart() error {
 	if err := x.backend.PutPart(x.ctx, x.getUploadRef(), partNumber, body); err != nil {
 		return err
 	}
+	x.response.AddHeader(encryptionHeader, encryptionAlgorithm)
 	document := x.startXML("CopyPartResult")
 	document.addTime("LastModified", x.receivedAt)
 	document.addDigest(body.Digest())

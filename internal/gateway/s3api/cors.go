@@ -74,7 +74,8 @@ func (x *exchange) getCORSRules() ([]CORSRule, error) {
 	return config.CORS, err
 }
 
-// peekCORSRules returns the rules for an unauthenticated request, or errKeyNotCached.
+// peekCORSRules returns the rules for an unauthenticated request, or the default
+// rules and errKeyNotCached.
 func (x *exchange) peekCORSRules() ([]CORSRule, error) {
 	if !x.handler.anonymousReads.tryAcquire() {
 		return nil, errSlowDown
@@ -82,17 +83,17 @@ func (x *exchange) peekCORSRules() ([]CORSRule, error) {
 	defer x.handler.anonymousReads.release()
 	config, isCached, err := x.backend.PeekBucketConfig(x.ctx, x.bucket)
 	if !isCached {
-		return nil, errKeyNotCached
+		return x.backend.GetBucketDefaults().CORS, errKeyNotCached
 	}
 	return config.CORS, err
 }
 
 // findPreflightRules may ask the key service, at a fixed low rate, because a
 // preflight is never signed.
-func (x *exchange) findPreflightRules() ([]CORSRule, error) {
+func (x *exchange) findPreflightRules(isAllowedBy func(CORSRule) bool) ([]CORSRule, error) {
 	rules, err := x.peekCORSRules()
 	switch {
-	case !errors.Is(err, errKeyNotCached):
+	case !errors.Is(err, errKeyNotCached), slices.ContainsFunc(rules, isAllowedBy):
 		return rules, err
 	case !x.handler.anonymousLookups.Allow():
 		return nil, errSlowDown
@@ -109,7 +110,9 @@ func (x *exchange) applyCORSRule(getRules func() ([]CORSRule, error), origin, me
 	}
 	x.response.AddHeader("Vary", "Origin, Access-Control-Request-Headers, Access-Control-Request-Method")
 	rules, err := getRules()
-	if err != nil && !errors.Is(err, ErrNoSuchBucket) && !errors.Is(err, wire.ErrErased) {
+	if errors.Is(err, ErrNoSuchBucket) || errors.Is(err, wire.ErrErased) {
+		rules = x.backend.GetBucketDefaults().CORS
+	} else if err != nil && !errors.Is(err, errKeyNotCached) {
 		return err
 	}
 	index := slices.IndexFunc(rules, func(rule CORSRule) bool { return rule.allowsRequest(origin, method, headerNames) })
@@ -144,7 +147,10 @@ func (x *exchange) servePreflight() error {
 	if origin == "" || method == "" {
 		return errMalformedHTTP.WithMessage("OPTIONS requires the headers Origin and Access-Control-Request-Method.")
 	}
-	return x.applyCORSRule(x.findPreflightRules, origin, method, x.getHeader("access-control-request-headers"))
+	headerNames := x.getHeader("access-control-request-headers")
+	return x.applyCORSRule(func() ([]CORSRule, error) {
+		return x.findPreflightRules(func(rule CORSRule) bool { return rule.allowsRequest(origin, method, headerNames) })
+	}, origin, method, headerNames)
 }
 
 func (x *exchange) putBucketCORS() error {

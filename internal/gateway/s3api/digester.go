@@ -3,6 +3,7 @@ package s3api
 import (
 	"crypto/md5"
 	"crypto/sha256"
+	"crypto/sha512"
 	"encoding/base64"
 	"encoding/hex"
 	"errors"
@@ -27,7 +28,7 @@ type hashCache struct {
 	md5, sha256, checksum hash.Hash
 	// algorithm is that of checksum.
 	algorithm *checksum.Algorithm
-	sum       [sha256.Size]byte
+	sum       [sha512.Size]byte
 	isUsed    bool
 }
 

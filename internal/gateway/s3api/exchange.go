@@ -9,13 +9,13 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"runtime/debug"
-	"strconv"
 	"strings"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/httpserver"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/sigv2"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/temporary"
 	"github.com/harbornote/shredstore/internal/gateway/sigv4"
 	"github.com/harbornote/shredstore/internal/sys/wipe"
 )
@@ -37,14 +37,17 @@ type requestState struct {
 	receivedAt    time.Time
 	operationName string
 	requestID     string
-	// headerGroups holds the group of each header that is present.
-	headerGroups headerGroup
+	// hasConditions reports that the request has a conditional header.
+	hasConditions bool
 
 	accessKey     *wire.AccessKey
 	authorization sigv4.Authorization
 	payloadHash   string
 	// legacyAuthorization is set in place of authorization for a SigV2 URL.
 	legacyAuthorization *sigv2.Authorization
+	// session is set for temporary credentials, and form for a browser's POST.
+	session *temporary.Session
+	form    *form
 
 	// slot and documentSlot are the limiters that have admitted the request.
 	slot, documentSlot *limiter
@@ -73,6 +76,9 @@ func (x *exchange) serveWithRecovery() (err error) {
 	case x.request.Method == http.MethodOptions:
 		x.operationName = "Preflight"
 		return x.servePreflight()
+	case x.isSTSRequest():
+		x.operationName = assumeRoleOperationName
+		return x.serveAssumeRole()
 	case x.isHealthCheck():
 		x.operationName = "HealthCheck"
 		x.serveHealthCheck()
@@ -116,7 +122,7 @@ func (x *exchange) serveOperation() error {
 	if x.handler.requests.refuseIfFull() {
 		return errSlowDown
 	}
-	if err := x.authenticate(); err != nil {
+	if err := x.authenticateOperation(); err != nil {
 		x.addCORSHeaders(x.peekCORSRules)
 		return err
 	}
@@ -142,7 +148,10 @@ func (x *exchange) runOperation(selected *operation) error {
 	if err := x.requirePermission(selected.permission); err != nil {
 		return err
 	}
-	if err := x.checkHeaders(selected.headers); err != nil {
+	if err := x.checkOperationScope(selected); err != nil {
+		return err
+	}
+	if err := x.checkHeaders(selected.traits); err != nil {
 		return err
 	}
 	// A small body is read first, so that a slow client occupies no slot.
@@ -193,14 +202,17 @@ func (x *exchange) writeError(err error) {
 	if failure == errInternal {
 		x.handler.logFailure(x.operationName, strings.Clone(x.requestID), err)
 	}
-	if x.operationName != adminOperationName {
+	switch x.operationName {
+	case assumeRoleOperationName:
+		writeSTSError(x.response, failure, x.requestID)
+	case adminOperationName:
+		if failure == errInternal || failure == errUnavailable {
+			failure = failure.WithMessage("%v", err)
+		}
+		_ = x.writeJSON(failure.Status, failure) // Encoding two strings cannot fail.
+	default:
 		writeErrorXML(x.response, failure, x.requestID)
-		return
 	}
-	if failure == errInternal || failure == errUnavailable {
-		failure = failure.WithMessage("%v", err)
-	}
-	_ = x.writeJSON(failure.Status, failure) // Encoding two strings cannot fail.
 }
 
 func writeErrorXML(response *httpserver.Response, failure *Error, requestID string) {
@@ -210,46 +222,4 @@ func writeErrorXML(response *httpserver.Response, failure *Error, requestID stri
 	document.addText("Message", failure.Message)
 	document.addOptionalText("RequestId", requestID)
 	document.finish()
-}
-
-func (x *exchange) getHeader(name string) string {
-	value, _ := sigv4.FindField(x.request.Headers, name)
-	return value
-}
-
-func (x *exchange) getParameter(name string) string {
-	value, _ := sigv4.FindField(x.query, name)
-	return value
-}
-
-func (x *exchange) hasParameter(name string) bool {
-	_, found := sigv4.FindField(x.query, name)
-	return found
-}
-
-// getIntegerParameter returns fallback if the parameter is absent.
-func (x *exchange) getIntegerParameter(name string, fallback, minimum, maximum int) (int, error) {
-	text, found := sigv4.FindField(x.query, name)
-	if !found {
-		return fallback, nil
-	}
-	value, err := strconv.Atoi(text)
-	if err != nil || value < minimum || value > maximum {
-		return 0, ErrInvalidArgument.WithMessage("The parameter %s is %q, not an integer from %d to %d.", name, text, minimum, maximum)
-	}
-	return value, nil
-}
-
-func (x *exchange) getObjectRef() ObjectRef {
-	return ObjectRef{Bucket: x.bucket, Key: x.key, VersionID: x.getParameter("versionId")}
-}
-
-func (x *exchange) getUploadRef() UploadRef {
-	return UploadRef{Bucket: x.bucket, Key: x.key, UploadID: x.getParameter("uploadId")}
-}
-
-func (x *exchange) addOptionalHeader(name, value string) {
-	if value != "" {
-		x.response.AddHeader(name, value)
-	}
 }

@@ -1,6 +1,7 @@
 package s3api
 
 import (
+	"net/http"
 	"slices"
 	"strings"
 
@@ -14,100 +15,121 @@ const (
 	encryptionHeader   = "x-amz-server-side-encryption"
 )
 
-// headerGroup is a mask of sets of request headers that only some operations
-// accept.
-type headerGroup uint16
+// trait is a mask of the properties of an operation that decide what a header means to it.
+type trait uint8
 
 const (
-	metadataHeaders headerGroup = 1 << iota
-	checksumSchemeHeaders
-	ifMatchHeader
-	ifNoneMatchHeader
-	readHeaders
-	copyHeaders
-	copyRangeHeader
-	directiveHeaders
-	objectSizeHeader
-	unsupportedHeaders
+	createsObject trait = 1 << iota
+	createsBucket
+	// copiesObject and copiesPart are selected by x-amz-copy-source.
+	copiesObject
+	copiesPart
+	// checksConditions is a write that evaluates conditions on the current object.
+	checksConditions
+	// isWrite and anyOperation are derived from the method.
+	isWrite
+	anyOperation
 
-	newObjectHeaders     = metadataHeaders | checksumSchemeHeaders
-	etagConditionHeaders = ifMatchHeader | ifNoneMatchHeader
+	copies = copiesObject | copiesPart
 )
 
-// headerRule says where a header is accepted.
+// headerRule says where a header asks for something that Shredstore does not do.
+// Everywhere else it is honored, or ignored as S3 ignores it.
 type headerRule struct {
-	// group is zero if every operation accepts the header.
-	group headerGroup
-	// values, if set, lists the only values accepted: those that request what
-	// Shredstore does in any case.
-	values []string
+	refusedBy trait
+	// allowedValues are the exceptions: they request what Shredstore does in any case.
+	allowedValues []string
+	// isCondition refuses the header on a write that would not evaluate it.
+	isCondition bool
 }
 
-// headerRules covers the standard headers that change an operation's meaning and
-// the supported x-amz-* headers, other than metadata and checksum values.
+// headerRules covers the headers of which a request may have only one.
 var headerRules = map[string]headerRule{
-	"content-md5":                           {},
-	"content-type":                          {},
-	"x-amz-api-version":                     {},
-	"x-amz-checksum-mode":                   {},
-	"x-amz-content-sha256":                  {},
-	"x-amz-date":                            {},
-	"x-amz-decoded-content-length":          {},
-	"x-amz-sdk-checksum-algorithm":          {},
-	"x-amz-te":                              {},
-	"x-amz-trailer":                         {},
-	"x-amz-user-agent":                      {},
-	"x-amz-acl":                             {values: []string{"private", "bucket-owner-full-control", "bucket-owner-read"}},
-	"x-amz-bucket-object-lock-enabled":      {values: []string{"false", "False"}},
-	"x-amz-object-annotation-directive":     {values: []string{"COPY", "EXCLUDE"}},
-	"x-amz-object-ownership":                {values: []string{"BucketOwnerEnforced"}},
-	"x-amz-optional-object-attributes":      {values: []string{"RestoreStatus"}},
-	"x-amz-storage-class":                   {values: []string{storageClass}},
-	encryptionHeader:                        {values: []string{"AES256"}},
-	"x-amz-tagging":                         {group: metadataHeaders},
-	"x-amz-checksum-algorithm":              {group: checksumSchemeHeaders},
-	"x-amz-checksum-type":                   {group: checksumSchemeHeaders},
-	"x-amz-mp-object-size":                  {group: objectSizeHeader},
-	copySourceHeader:                        {group: copyHeaders},
-	"x-amz-copy-source-if-match":            {group: copyHeaders},
-	"x-amz-copy-source-if-none-match":       {group: copyHeaders},
-	"x-amz-copy-source-if-modified-since":   {group: copyHeaders},
-	"x-amz-copy-source-if-unmodified-since": {group: copyHeaders},
-	"x-amz-copy-source-range":               {group: copyRangeHeader},
-	"x-amz-metadata-directive":              {group: directiveHeaders},
-	"x-amz-tagging-directive":               {group: directiveHeaders},
-	"if-match":                              {group: ifMatchHeader},
-	"if-none-match":                         {group: ifNoneMatchHeader},
-	"if-unmodified-since":                   {group: readHeaders},
-	"range":                                 {group: readHeaders},
-	"content-range":                         {group: unsupportedHeaders},
+	"content-md5":                                     {},
+	"content-type":                                    {},
+	"range":                                           {},
+	"x-amz-api-version":                               {},
+	"x-amz-bypass-governance-retention":               {},
+	"x-amz-checksum-algorithm":                        {},
+	"x-amz-checksum-mode":                             {},
+	"x-amz-checksum-type":                             {},
+	"x-amz-content-sha256":                            {},
+	copySourceHeader:                                  {},
+	"x-amz-copy-source-if-match":                      {},
+	"x-amz-copy-source-if-modified-since":             {},
+	"x-amz-copy-source-if-none-match":                 {},
+	"x-amz-copy-source-if-unmodified-since":           {},
+	"x-amz-date":                                      {},
+	"x-amz-decoded-content-length":                    {},
+	"x-amz-if-match-initiated-time":                   {},
+	"x-amz-max-parts":                                 {},
+	"x-amz-metadata-directive":                        {},
+	"x-amz-mfa":                                       {},
+	"x-amz-mp-object-size":                            {},
+	"x-amz-part-number-marker":                        {},
+	"x-amz-request-payer":                             {},
+	"x-amz-sdk-checksum-algorithm":                    {},
+	sessionTokenHeader:                                {},
+	"x-amz-server-side-encryption-bucket-key-enabled": {},
+	"x-amz-tagging":                                   {},
+	"x-amz-tagging-directive":                         {},
+	"x-amz-te":                                        {},
+	"x-amz-trailer":                                   {},
+	"x-amz-transition-default-minimum-object-size":    {},
+	"x-amz-user-agent":                                {},
+
+	"if-match":                          {isCondition: true},
+	"if-none-match":                     {isCondition: true},
+	"if-unmodified-since":               {isCondition: true},
+	"x-amz-if-match-last-modified-time": {isCondition: true},
+	"x-amz-if-match-size":               {isCondition: true},
+
+	"content-range":                      {refusedBy: isWrite},
+	"x-amz-acl":                          {refusedBy: createsObject | createsBucket, allowedValues: []string{"private", "bucket-owner-full-control", "bucket-owner-read"}},
+	"x-amz-bucket-namespace":             {refusedBy: createsBucket, allowedValues: []string{"global"}},
+	"x-amz-bucket-object-lock-enabled":   {refusedBy: createsBucket, allowedValues: []string{"false", "False"}},
+	"x-amz-copy-source-range":            {refusedBy: copiesObject},
+	"x-amz-expected-bucket-owner":        {refusedBy: anyOperation, allowedValues: []string{ownerName}},
+	"x-amz-object-annotation-directive":  {refusedBy: copiesObject, allowedValues: []string{"COPY", "EXCLUDE"}},
+	"x-amz-object-lock-legal-hold":       {refusedBy: createsObject, allowedValues: []string{"OFF"}},
+	"x-amz-object-ownership":             {refusedBy: createsBucket, allowedValues: []string{"BucketOwnerEnforced", "BucketOwnerPreferred"}},
+	"x-amz-optional-object-attributes":   {refusedBy: anyOperation, allowedValues: []string{"RestoreStatus"}},
+	encryptionHeader:                     {refusedBy: createsObject, allowedValues: []string{encryptionAlgorithm}},
+	"x-amz-source-expected-bucket-owner": {refusedBy: copies, allowedValues: []string{ownerName}},
+	"x-amz-storage-class":                {refusedBy: createsObject, allowedValues: []string{storageClass}},
+	"x-amz-website-redirect-location":    {refusedBy: createsObject},
 }
 
+// findHeaderRule refuses an unknown x-amz-* header, which may be a new feature of S3.
 func findHeaderRule(name string) (rule headerRule, isSingleValued bool) {
-	if rule, found := headerRules[name]; found || !strings.HasPrefix(name, amzPrefix) || checksum.FindByHeader(name) != nil {
-		return rule, found
+	switch rule, found := headerRules[name]; {
+	case found:
+		return rule, true
+	case !strings.HasPrefix(name, amzPrefix), strings.HasPrefix(name, userMetadataPrefix), name == objectAttributesHeader, checksum.FindByHeader(name) != nil:
+		return rule, false
+	case strings.HasPrefix(name, "x-amz-grant-"), strings.HasPrefix(name, "x-amz-object-lock-"):
+		return headerRule{refusedBy: createsObject | createsBucket}, false
 	}
-	if strings.HasPrefix(name, userMetadataPrefix) {
-		return headerRule{group: metadataHeaders}, false
-	}
-	return headerRule{group: unsupportedHeaders}, false
+	return headerRule{refusedBy: anyOperation}, false
 }
 
-// checkHeaders refuses a header that the operation would otherwise ignore, which
+// checkHeaders refuses a header whose meaning the operation would drop, which
 // includes the second occurrence of one in headerRules.
-func (x *exchange) checkHeaders(accepted headerGroup) error {
+func (x *exchange) checkHeaders(traits trait) error {
+	if traits |= anyOperation; x.request.Method != http.MethodGet && x.request.Method != http.MethodHead {
+		traits |= isWrite
+	}
 	for index, header := range x.request.Headers {
-		rule, isSingleValued := findHeaderRule(header.Name)
-		if isSingleValued && indexField(x.request.Headers[:index], header.Name) >= 0 {
+		switch rule, isSingleValued := findHeaderRule(header.Name); {
+		case isSingleValued && indexField(x.request.Headers[:index], header.Name) >= 0:
 			return ErrInvalidArgument.WithMessage("The header %s is repeated.", header.Name)
-		}
-		if rule.group&^accepted != 0 {
+		case rule.isCondition && traits&(isWrite|checksConditions) == isWrite, rule.refusedBy&traits != 0 && rule.allowedValues == nil:
 			return ErrNotImplemented.WithMessage("The header %q is not supported on %s.", header.Name, x.operationName)
+		case rule.isCondition:
+			x.hasConditions = true
+		case rule.refusedBy&traits != 0 && header.Value != "" && !slices.Contains(rule.allowedValues, header.Value):
+			return ErrNotImplemented.WithMessage("The header %s supports only %q, not %q.", header.Name, rule.allowedValues, header.Value)
 		}
-		if rule.values != nil && header.Value != "" && !slices.Contains(rule.values, header.Value) {
-			return ErrNotImplemented.WithMessage("The header %s supports only %q, not %q.", header.Name, rule.values, header.Value)
-		}
-		x.headerGroups |= rule.group
 	}
 	return nil
 }

@@ -1,87 +1,41 @@
 package s3api
 
 import (
-	"cmp"
-	"encoding/xml"
 	"net/http"
-	"slices"
+	"time"
 )
-
-const (
-	maxLifecycleRuleCount = 100
-	maxRuleIDBytes        = 255
-	maxLifecycleDays      = 36500
-)
-
-// lifecycleRuleXML is a rule as a client sends it.
-type lifecycleRuleXML struct {
-	ID, Status, Prefix string
-	Filter             struct {
-		Prefix  string
-		Unknown []xmlElement `xml:",any"`
-	}
-	Expiration struct {
-		Days    *int         `xml:"NoncurrentDays"`
-		Unknown []xmlElement `xml:",any"`
-	} `xml:"NoncurrentVersionExpiration"`
-	Abort struct {
-		Days *int `xml:"DaysAfterInitiation"`
-	} `xml:"AbortIncompleteMultipartUpload"`
-	Unknown []xmlElement `xml:",any"`
-}
-
-func (r *lifecycleRuleXML) convertRule() (LifecycleRule, error) {
-	rule := LifecycleRule{
-		ID:              r.ID,
-		Enabled:         r.Status == "Enabled",
-		Prefix:          cmp.Or(r.Filter.Prefix, r.Prefix),
-		NoncurrentDays:  *cmp.Or(r.Expiration.Days, new(0)),
-		AbortUploadDays: *cmp.Or(r.Abort.Days, new(0)),
-	}
-	if err := rejectElements(r.Unknown, r.Filter.Unknown, r.Expiration.Unknown); err != nil {
-		return rule, err
-	}
-	for _, days := range []*int{r.Expiration.Days, r.Abort.Days} {
-		if days != nil && (*days < 1 || *days > maxLifecycleDays) {
-			return rule, ErrInvalidArgument.WithMessage("Rule %q has %d days, not 1 to %d.", r.ID, *days, maxLifecycleDays)
-		}
-	}
-	switch {
-	case !rule.Enabled && r.Status != "Disabled":
-		return rule, errMalformedXML.WithMessage("The status of rule %q is %q, not Enabled or Disabled.", r.ID, r.Status)
-	case r.Prefix != "" && r.Filter.Prefix != "":
-		return rule, errMalformedXML.WithMessage("Rule %q has both a Prefix and a Filter.", r.ID)
-	case len(rule.ID) > maxRuleIDBytes || len(rule.Prefix) > maxKeyBytes:
-		return rule, ErrInvalidArgument.WithMessage("A rule's ID exceeds %d bytes or its prefix exceeds %d.", maxRuleIDBytes, maxKeyBytes)
-	case rule.NoncurrentDays == 0 && rule.AbortUploadDays == 0:
-		return rule, ErrInvalidRequest.WithMessage("Rule %q has no action.", r.ID)
-	}
-	return rule, nil
-}
 
 func (x *exchange) putBucketLifecycle() error {
-	var request struct {
-		XMLName xml.Name           `xml:"LifecycleConfiguration"`
-		Rules   []lifecycleRuleXML `xml:"Rule"`
-	}
-	if err := x.readXML(&request); err != nil {
+	document, err := x.readDocument()
+	if err != nil {
 		return err
 	}
-	if count := len(request.Rules); count == 0 || count > maxLifecycleRuleCount {
-		return errMalformedXML.WithMessage("The configuration has %d rules, not 1 to %d.", count, maxLifecycleRuleCount)
+	rules, err := parseLifecycle(document)
+	if err != nil {
+		return err
 	}
-	var rules []LifecycleRule
-	for _, sent := range request.Rules {
-		rule, err := sent.convertRule()
-		if err != nil {
-			return err
-		}
-		if rule.ID != "" && slices.ContainsFunc(rules, func(other LifecycleRule) bool { return other.ID == rule.ID }) {
-			return ErrInvalidArgument.WithMessage("The rule ID %q is repeated.", rule.ID)
-		}
-		rules = append(rules, rule)
+	return x.replaceLifecycle(http.StatusOK, rules)
+}
+
+func (x *exchange) deleteBucketLifecycle() error {
+	return x.replaceLifecycle(http.StatusNoContent, nil)
+}
+
+// replaceLifecycle applies the rules even if they are unchanged, because the request
+// may be the retry of one that stopped after storing them.
+func (x *exchange) replaceLifecycle(status int, rules []LifecycleRule) error {
+	if err := x.updateBucketConfig(status, func(config *BucketConfig) { config.Lifecycle = rules }); err != nil {
+		return err
 	}
-	return x.updateBucketConfig(http.StatusOK, func(config *BucketConfig) { config.Lifecycle = rules })
+	return x.applyLifecycle()
+}
+
+// applyLifecycle runs as a transfer, since it may take seconds.
+func (x *exchange) applyLifecycle() error {
+	if err := x.beginTransfer(); err != nil {
+		return err
+	}
+	return x.backend.ApplyLifecycle(x.ctx, x.bucket)
 }
 
 func (x *exchange) getBucketLifecycle() error {
@@ -93,23 +47,57 @@ func (x *exchange) getBucketLifecycle() error {
 		return errNoSuchLifecycle
 	}
 	document := x.startXML("LifecycleConfiguration")
-	for _, rule := range config.Lifecycle {
-		status := "Disabled"
-		if rule.Enabled {
-			status = "Enabled"
-		}
-		document.openElement("Rule")
-		document.addOptionalText("ID", rule.ID)
-		document.openElement("Filter")
-		document.addText("Prefix", rule.Prefix)
-		document.closeElement("Filter")
-		document.addText("Status", status)
-		document.addLifecycleAction("NoncurrentVersionExpiration", "NoncurrentDays", rule.NoncurrentDays)
-		document.addLifecycleAction("AbortIncompleteMultipartUpload", "DaysAfterInitiation", rule.AbortUploadDays)
-		document.closeElement("Rule")
+	for index := range config.Lifecycle {
+		document.addLifecycleRule(&config.Lifecycle[index])
 	}
 	document.finish()
 	return nil
+}
+
+func (w *xmlWriter) addLifecycleRule(rule *LifecycleRule) {
+	status := "Disabled"
+	if rule.Enabled {
+		status = "Enabled"
+	}
+	w.openElement("Rule")
+	w.addOptionalText("ID", rule.ID)
+	w.addLifecycleFilter(rule)
+	w.addText("Status", status)
+	w.addLifecycleAction("Expiration", "Days", rule.ExpirationDays)
+	if !rule.ExpirationDate.IsZero() {
+		w.openElement("Expiration")
+		w.addTime("Date", rule.ExpirationDate)
+		w.closeElement("Expiration")
+	}
+	if rule.ExpiresDeleteMarkers != nil {
+		w.openElement("Expiration")
+		w.addBoolean("ExpiredObjectDeleteMarker", *rule.ExpiresDeleteMarkers)
+		w.closeElement("Expiration")
+	}
+	w.addLifecycleAction("NoncurrentVersionExpiration", "NoncurrentDays", rule.NoncurrentDays)
+	w.addLifecycleAction("AbortIncompleteMultipartUpload", "DaysAfterInitiation", rule.AbortUploadDays)
+	w.closeElement("Rule")
+}
+
+func (w *xmlWriter) addLifecycleFilter(rule *LifecycleRule) {
+	predicateCount := len(rule.Tags) + countTrue(rule.Prefix != "", rule.SizeGreaterThan != nil, rule.SizeLessThan != nil)
+	if w.openElement("Filter"); predicateCount > 1 {
+		w.openElement("And")
+	}
+	if rule.Prefix != "" || predicateCount == 0 {
+		w.addText("Prefix", rule.Prefix)
+	}
+	w.addTags(rule.Tags)
+	if rule.SizeGreaterThan != nil {
+		w.addInteger("ObjectSizeGreaterThan", *rule.SizeGreaterThan)
+	}
+	if rule.SizeLessThan != nil {
+		w.addInteger("ObjectSizeLessThan", *rule.SizeLessThan)
+	}
+	if predicateCount > 1 {
+		w.closeElement("And")
+	}
+	w.closeElement("Filter")
 }
 
 func (w *xmlWriter) addLifecycleAction(action, daysName string, days int) {
@@ -120,6 +108,15 @@ func (w *xmlWriter) addLifecycleAction(action, daysName string, days int) {
 	}
 }
 
-func (x *exchange) deleteBucketLifecycle() error {
-	return x.updateBucketConfig(http.StatusNoContent, func(config *BucketConfig) { config.Lifecycle = nil })
+func (x *exchange) addExpirationHeader(expiration Expiration) {
+	if !expiration.Date.IsZero() {
+		ruleID := x.escapePath(expiration.RuleID)
+		x.response.AddHeader("x-amz-expiration", x.request.Arena.Concatenate(`expiry-date="`, x.formatHTTPTime(expiration.Date), `", rule-id="`, ruleID, `"`))
+	}
+}
+
+func (x *exchange) addAbortHeader(expiresAt time.Time) {
+	if !expiresAt.IsZero() {
+		x.response.AddHeader("x-amz-abort-date", x.formatHTTPTime(expiresAt))
+	}
 }

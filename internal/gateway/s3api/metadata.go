@@ -17,7 +17,7 @@ const (
 
 func isStoredHeader(name string) bool {
 	switch name {
-	case "content-type", "cache-control", "content-disposition", "content-encoding", "content-language", "expires", encryptionHeader:
+	case "content-type", "cache-control", "content-disposition", "content-encoding", "content-language", "expires":
 		return true
 	}
 	return strings.HasPrefix(name, userMetadataPrefix)
@@ -94,7 +94,11 @@ func (x *exchange) addStoredHeaders(stored []Field) {
 	if indexField(stored, "content-type") < 0 {
 		x.response.AddHeader("Content-Type", defaultContentType)
 	}
+	x.response.AddHeader(encryptionHeader, encryptionAlgorithm)
 	for _, header := range stored {
+		if header.Name == encryptionHeader {
+			continue // Releases before 0.3.0 stored it.
+		}
 		if !strings.HasPrefix(header.Name, amzPrefix) {
 			header.Name = http.CanonicalHeaderKey(header.Name)
 		}

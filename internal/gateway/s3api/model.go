@@ -49,36 +49,14 @@ type ObjectInfo struct {
 	Headers []Field
 	Tags    []Field
 	// PartSizes holds the size of each part of a multipart object.
-	PartSizes []int64
+	PartSizes  []int64
+	Expiration Expiration
 }
 
-// Condition is the precondition of a write. The backend must decide it
-// atomically with the write.
-type Condition struct {
-	// IfAbsent requires that the key has no current object.
-	IfAbsent bool
-	// IfMatch, unless empty, requires a current object with this ETag, or with
-	// any ETag if it is "*".
-	IfMatch string
-}
-
-// IsZero reports whether the write is unconditional.
-func (c Condition) IsZero() bool { return c == Condition{} }
-
-// Check returns the S3 error for a write under c, given the ETag of the current
-// object. currentETag is empty if there is none or it is a delete marker.
-func (c Condition) Check(currentETag string) error {
-	switch {
-	case c.IfAbsent && currentETag != "":
-		return ErrPreconditionFailed
-	case c.IfMatch == "":
-		return nil
-	case currentETag == "":
-		return ErrNoSuchKey
-	case c.IfMatch != "*" && c.IfMatch != currentETag:
-		return ErrPreconditionFailed
-	}
-	return nil
+// Expiration says when a lifecycle rule expires a current version. It is zero for never.
+type Expiration struct {
+	Date   time.Time
+	RuleID string
 }
 
 // PutInput is the argument of PutObject.
@@ -97,13 +75,15 @@ type WriteResult struct {
 	DeleteMarker bool
 	// LastModified is the time of the version that PutObject created.
 	LastModified time.Time
+	Expiration   Expiration
 }
 
 // UploadInfo describes an open multipart upload.
 type UploadInfo struct {
 	Key, UploadID string
-	Initiated     time.Time
-	Headers, Tags []Field
+	// ExpiresAt is when the upload is aborted. Listings need not set it.
+	Initiated, ExpiresAt time.Time
+	Headers, Tags        []Field
 	// ChecksumScheme is "ALGORITHM:TYPE" or empty. A backend stores it unchanged.
 	ChecksumScheme string
 }
@@ -180,47 +160,4 @@ type BucketInfo struct {
 	Name string
 	// Created may be zero if it is unknown.
 	Created time.Time
-}
-
-// VersioningStatus is the versioning state of a bucket.
-type VersioningStatus string
-
-// The versioning states. A bucket never returns to VersioningOff.
-const (
-	VersioningOff       VersioningStatus = ""
-	VersioningEnabled   VersioningStatus = "Enabled"
-	VersioningSuspended VersioningStatus = "Suspended"
-)
-
-// BucketConfig is the configuration of a bucket. Its JSON form is stable, for
-// storage. The backend acts on Versioning and Lifecycle, and only stores the
-// other fields.
-type BucketConfig struct {
-	Versioning VersioningStatus `json:"versioning,omitempty"`
-	Lifecycle  []LifecycleRule  `json:"lifecycle,omitempty"`
-	CORS       []CORSRule       `json:"cors,omitempty"`
-	Tags       []Field          `json:"tags,omitempty"`
-}
-
-// LifecycleRule expires noncurrent versions and abandoned uploads of the keys
-// that start with Prefix.
-type LifecycleRule struct {
-	ID      string `json:"id,omitempty"`
-	Enabled bool   `json:"enabled"`
-	Prefix  string `json:"prefix,omitempty"`
-	// NoncurrentDays, unless zero, expires a version that long after it was
-	// superseded.
-	NoncurrentDays int `json:"noncurrent_days,omitempty"`
-	// AbortUploadDays, unless zero, aborts an upload that long after it began.
-	AbortUploadDays int `json:"abort_upload_days,omitempty"`
-}
-
-// CORSRule allows cross-origin requests.
-type CORSRule struct {
-	ID             string   `json:"id,omitempty"              xml:"ID,omitempty"`
-	AllowedOrigins []string `json:"allowed_origins"           xml:"AllowedOrigin"`
-	AllowedMethods []string `json:"allowed_methods"           xml:"AllowedMethod"`
-	AllowedHeaders []string `json:"allowed_headers,omitempty" xml:"AllowedHeader"`
-	ExposeHeaders  []string `json:"expose_headers,omitempty"  xml:"ExposeHeader"`
-	MaxAgeSeconds  *int     `json:"max_age_seconds,omitempty" xml:"MaxAgeSeconds"`
 }

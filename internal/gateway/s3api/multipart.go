@@ -60,13 +60,14 @@ func (x *exchange) createUpload() (err error) {
 		x.response.AddHeader("x-amz-checksum-algorithm", algorithm.Name)
 		x.response.AddHeader("x-amz-checksum-type", scheme.checksumType)
 	}
-	uploadID, err := x.backend.CreateUpload(x.ctx, x.bucket, upload)
+	created, err := x.backend.CreateUpload(x.ctx, x.bucket, upload)
 	if err != nil {
 		return err
 	}
-	x.addWriteHeaders(WriteResult{})
+	x.response.AddHeader(encryptionHeader, encryptionAlgorithm)
+	x.addAbortHeader(created.ExpiresAt)
 	document := x.startObjectXML("InitiateMultipartUploadResult")
-	document.addText("UploadId", uploadID)
+	document.addText("UploadId", created.UploadID)
 	document.finish()
 	return nil
 }
@@ -103,6 +104,7 @@ func (x *exchange) uploadPart() error {
 		return err
 	}
 	x.addETagHeader(body.Digest())
+	x.response.AddHeader(encryptionHeader, encryptionAlgorithm)
 	if algorithm, value := body.Digest().splitChecksum(); algorithm != nil {
 		x.response.AddHeader(algorithm.Header, value)
 	}
@@ -110,6 +112,19 @@ func (x *exchange) uploadPart() error {
 }
 
 func (x *exchange) abortUpload() error {
+	const conditionHeader = "x-amz-if-match-initiated-time"
+	initiated, err := parseConditionTime(conditionHeader, x.getHeader(conditionHeader))
+	if err != nil {
+		return err
+	}
+	if !initiated.IsZero() {
+		// The time of an upload never changes, so it need not be checked atomically.
+		if upload, err := x.backend.GetUpload(x.ctx, x.getUploadRef()); err != nil {
+			return err
+		} else if upload.Initiated.Unix() != initiated.Unix() {
+			return ErrPreconditionFailed
+		}
+	}
 	x.response.Status = http.StatusNoContent
 	return x.backend.AbortUpload(x.ctx, x.getUploadRef())
 }
@@ -134,6 +149,7 @@ func (x *exchange) listParts() error {
 	start, _ := findPart(parts, marker+1)
 	page := parts[start:min(len(parts), start+maxCount)]
 
+	x.addAbortHeader(upload.ExpiresAt)
 	document := x.startObjectXML("ListPartsResult")
 	document.addText("UploadId", x.getParameter("uploadId"))
 	document.addUploadDetails(&upload)

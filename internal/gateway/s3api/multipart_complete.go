@@ -11,8 +11,6 @@ import (
 	"strings"
 
 	"github.com/harbornote/shredstore/internal/gateway/s3api/checksum"
-	"github.com/harbornote/shredstore/internal/gateway/sigv4"
-	"github.com/harbornote/shredstore/internal/sys/wipe"
 )
 
 // completion is a CompleteMultipartUpload request.
@@ -63,13 +61,10 @@ func (x *exchange) completeUpload() (err error) {
 	if err != nil {
 		return err
 	}
-	x.addWriteHeaders(result)
+	x.addNewVersionHeaders(result)
 	document := x.startObjectXML("CompleteMultipartUploadResult")
 	document.addText("Location", x.formatLocation())
-	document.addDigest(assembly.Digest)
-	if assembly.Checksum != "" {
-		document.addText("ChecksumType", assembly.getChecksumType())
-	}
+	document.addObjectDigest(assembly.Digest)
 	document.finish()
 	return nil
 }
@@ -79,8 +74,11 @@ func (x *exchange) formatLocation() string {
 	if x.handler.config.TLSCertificateFile != "" || x.getHeader("x-forwarded-proto") == "https" {
 		scheme = "https://"
 	}
-	path := sigv4.AppendEscapedPath(x.request.Arena.Reserve(sigv4.MaxEscapedBytes*len(x.path)), x.path)
-	return x.request.Arena.Concatenate(scheme, x.getHeader("host"), wipe.AliasString(path))
+	bucketPath := "/" + x.bucket + "/"
+	if x.isVirtualHosted {
+		bucketPath = "/"
+	}
+	return x.request.Arena.Concatenate(scheme, x.getHeader("host"), bucketPath, x.escapePath(x.key))
 }
 
 // takeObjectChecksum removes the checksum header from the request, because on

@@ -29,25 +29,35 @@ func (x *exchange) getObject() error {
 	return x.sendObject(&info, content)
 }
 
-// sendObject answers a GET, or a HEAD if content is nil.
-func (x *exchange) sendObject(info *ObjectInfo, content Content) (err error) {
+// checkReadable refuses a delete marker or a failed precondition, and answers with
+// 304 if that is due.
+func (x *exchange) checkReadable(info *ObjectInfo) error {
 	x.addOptionalHeader("x-amz-version-id", info.VersionID)
 	if info.DeleteMarker {
 		x.response.AddHeader("x-amz-delete-marker", "true")
-		if x.hasParameter("versionId") {
-			return ErrMethodNotAllowed
+		if !x.hasParameter("versionId") {
+			return ErrNoSuchKey
 		}
-		return ErrNoSuchKey
-	}
-	if info.Headers, err = x.applyOverrides(info.Headers); err != nil {
-		return err
+		x.response.AddHeader("Allow", http.MethodDelete)
+		x.response.AddHeader("Last-Modified", x.formatHTTPTime(info.LastModified))
+		return ErrMethodNotAllowed
 	}
 	switch x.evaluateReadConditions("", info) {
 	case http.StatusPreconditionFailed:
 		return ErrPreconditionFailed
 	case http.StatusNotModified:
 		x.sendNotModified(info)
-		return nil
+	}
+	return nil
+}
+
+// sendObject answers a GET, or a HEAD if content is nil.
+func (x *exchange) sendObject(info *ObjectInfo, content Content) (err error) {
+	if info.Headers, err = x.applyOverrides(info.Headers); err != nil {
+		return err
+	}
+	if err := x.checkReadable(info); err != nil || x.response.Status == http.StatusNotModified {
+		return err
 	}
 	selected, isPartial, err := x.selectRange(info)
 	if err != nil {
@@ -62,6 +72,7 @@ func (x *exchange) sendObject(info *ObjectInfo, content Content) (err error) {
 	x.addValidatorHeaders(info)
 	x.addStoredHeaders(info.Headers)
 	x.response.AddHeader("Accept-Ranges", "bytes")
+	x.addExpirationHeader(info.Expiration)
 	if len(info.Tags) > 0 {
 		x.response.AddHeader("x-amz-tagging-count", strconv.Itoa(len(info.Tags)))
 	}

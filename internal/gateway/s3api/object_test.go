@@ -99,7 +99,7 @@ func TestRangesAndConditions(t *testing.T) {
 		{headers{"Range": "bytes=9-"}, 416, "", "bytes */9"},
 		{headers{"Range": "bytes=-0"}, 416, "", "bytes */9"},
 		{headers{"Range": "bytes=4-2"}, 200, checkInput, ""},
-		{headers{"Range": "bytes=0-1,3-4"}, 501, "", ""},
+		{headers{"Range": "bytes=0-1,3-4"}, 200, checkInput, ""},
 		{headers{"Range": "bytes=0-0", "If-Range": etag}, 206, "1", "bytes 0-0/9"},
 		{headers{"Range": "bytes=0-0", "If-Range": past}, 200, checkInput, ""},
 		{headers{"If-Match": `"other", ` + etag}, 200, checkInput, ""},
@@ -223,15 +223,23 @@ func TestCORS(t *testing.T) {
 
 func TestLifecycleRefusesUnsupportedRules(t *testing.T) {
 	t.Parallel()
+	const daily, tag = "<Expiration><Days>1</Days></Expiration>", "<Tag><Key>a</Key></Tag>"
 	const expiration = "<NoncurrentVersionExpiration><NoncurrentDays>%d</NoncurrentDays>%s</NoncurrentVersionExpiration>"
 	server := startServer(t)
 	for rule, status := range map[string]int{
 		fmt.Sprintf(expiration, 1, ""): 200,
 		fmt.Sprintf(expiration, 0, ""): 400,
 		"":                             400,
-		"<Expiration><Days>1</Days></Expiration>":                                          501,
-		fmt.Sprintf(expiration, 1, "<NewerNoncurrentVersions>2</NewerNoncurrentVersions>"): 501,
-		fmt.Sprintf(expiration, 1, "") + "<Filter><Tag><Key>a</Key></Tag></Filter>":        501,
+		"<Transition><Days>1</Days></Transition>":                                                             501,
+		"<Expiration><Date>2030-01-01T12:00:00Z</Date></Expiration>":                                          400,
+		"<Expiration><Days>1</Days><ExpiredObjectDeleteMarker>true</ExpiredObjectDeleteMarker></Expiration>":  400,
+		"<Expiration><Days>1</Days><ExpiredObjectDeleteMarker>false</ExpiredObjectDeleteMarker></Expiration>": 200,
+		daily + "<Filter><Prefix>a</Prefix>" + tag + "</Filter>":                                              400,
+		daily + "<Filter>" + tag + tag + "</Filter>":                                                          400,
+		daily + "<Filter><Prefix>a</Prefix></Filter><Filter><Prefix/></Filter>":                               400,
+		daily + "<Filter><And><Prefix>a</Prefix><Suffix>b</Suffix></And></Filter>":                            501,
+		fmt.Sprintf(expiration, 1, "<NewerNoncurrentVersions>2</NewerNoncurrentVersions>"):                    501,
+		fmt.Sprintf(expiration, 1, "") + "<Filter>" + tag + "</Filter>":                                       200,
 	} {
 		body := "<LifecycleConfiguration><Rule><Status>Enabled</Status>" + rule + "</Rule></LifecycleConfiguration>"
 		server.sendCall(t, call{method: "PUT", target: "/user?lifecycle", body: body}).expectStatus(t, status, "")

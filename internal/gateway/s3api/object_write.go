@@ -1,11 +1,15 @@
 package s3api
 
 import (
+	"context"
 	"encoding/xml"
 	"errors"
 	"net/http"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/harbornote/shredstore/internal/gateway/s3api/checksum"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/temporary"
 )
 
 const (
@@ -14,37 +18,48 @@ const (
 	deleteConcurrency = 64
 )
 
-func (x *exchange) putObject() (err error) {
-	input := PutInput{Bucket: x.bucket, Key: x.key}
-	if input.Headers, input.Tags, err = x.collectMetadata(); err != nil {
-		return err
-	}
-	if input.Condition, err = x.parseWriteCondition(); err != nil {
-		return err
-	}
-	algorithm, err := x.findRequestedAlgorithm()
+func (x *exchange) putObject() error {
+	input, algorithm, err := x.prepareWrite()
 	if err != nil {
 		return err
 	}
 	if input.Body, err = x.openPayload(algorithm); err != nil {
 		return err
 	}
+	return x.commitWrite(input)
+}
+
+// prepareWrite returns all of a new object but its Body, and the checksum to compute.
+func (x *exchange) prepareWrite() (input PutInput, algorithm *checksum.Algorithm, err error) {
+	input = PutInput{Bucket: x.bucket, Key: x.key}
+	if input.Headers, input.Tags, err = x.collectMetadata(); err != nil {
+		return input, nil, err
+	}
+	if input.Condition, err = x.parseWriteCondition(); err != nil {
+		return input, nil, err
+	}
+	algorithm, err = x.findRequestedAlgorithm()
+	return input, algorithm, err
+}
+
+func (x *exchange) commitWrite(input PutInput) error {
 	result, err := x.backend.PutObject(x.ctx, input)
 	if err != nil {
 		return err
 	}
-	x.addWriteHeaders(result)
+	x.addNewVersionHeaders(result)
 	x.addETagHeader(input.Body.Digest())
 	x.addChecksumHeaders(input.Body.Digest())
 	return nil
 }
 
-func (x *exchange) addWriteHeaders(result WriteResult) {
-	x.addOptionalHeader("x-amz-version-id", result.VersionID)
-	x.addOptionalHeader(encryptionHeader, x.getHeader(encryptionHeader))
-	if result.DeleteMarker {
-		x.response.AddHeader("x-amz-delete-marker", "true")
+// addNewVersionHeaders omits the ID of a null version, as S3 does for a write.
+func (x *exchange) addNewVersionHeaders(result WriteResult) {
+	if result.VersionID != NullVersionID {
+		x.addOptionalHeader("x-amz-version-id", result.VersionID)
 	}
+	x.response.AddHeader(encryptionHeader, encryptionAlgorithm)
+	x.addExpirationHeader(result.Expiration)
 }
 
 func (x *exchange) deleteObject() error {
@@ -56,7 +71,10 @@ func (x *exchange) deleteObject() error {
 	if err != nil {
 		return err
 	}
-	x.addWriteHeaders(result)
+	x.addOptionalHeader("x-amz-version-id", result.VersionID)
+	if result.DeleteMarker {
+		x.response.AddHeader("x-amz-delete-marker", "true")
+	}
 	x.response.Status = http.StatusNoContent
 	return nil
 }
@@ -66,7 +84,10 @@ type deletion struct {
 	Key       string
 	VersionID string `xml:"VersionId"`
 	ETag      string
-	Unknown   []xmlElement `xml:",any"`
+	Size      *int64
+	// LastModifiedTime is an HTTP date.
+	LastModifiedTime string
+	Unknown          []xmlElement `xml:",any"`
 
 	result  WriteResult
 	failure *Error
@@ -116,10 +137,10 @@ func (x *exchange) runDeletions(entries []*deletion) error {
 	group, ctx := errgroup.WithContext(x.ctx)
 	group.SetLimit(deleteConcurrency)
 	for key, versions := range entriesByKey {
-		group.Go(func() (err error) {
+		group.Go(func() error {
 			for _, entry := range versions {
 				ref := ObjectRef{Bucket: x.bucket, Key: key, VersionID: entry.VersionID}
-				if entry.result, err = x.backend.DeleteObject(ctx, ref, Condition{IfMatch: unquoteETag(entry.ETag)}); err != nil {
+				if err := x.runDeletion(ctx, ref, entry); err != nil {
 					entry.failure = classifyError(err)
 					if entry.failure.Is(ErrNoSuchBucket) || entry.failure.Is(errUserErased) || entry.failure.Status >= http.StatusInternalServerError {
 						return err
@@ -131,6 +152,18 @@ func (x *exchange) runDeletions(entries []*deletion) error {
 		})
 	}
 	return group.Wait()
+}
+
+func (x *exchange) runDeletion(ctx context.Context, ref ObjectRef, entry *deletion) (err error) {
+	if err := x.checkScope(temporary.DeleteObject, ref); err != nil {
+		return err
+	}
+	condition := Condition{IfMatch: entry.ETag, Size: entry.Size}
+	if condition.LastModified, err = parseConditionTime("LastModifiedTime", entry.LastModifiedTime); err != nil {
+		return err
+	}
+	entry.result, err = x.backend.DeleteObject(ctx, ref, condition)
+	return err
 }
 
 func (w *xmlWriter) addDeletion(entry *deletion) {

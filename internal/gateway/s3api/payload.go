@@ -55,14 +55,9 @@ func (x *exchange) openPayload(required *checksum.Algorithm) (*payload, error) {
 	if err := x.setPayloadSource(p); err != nil {
 		return nil, err
 	}
-	if err := x.setPayloadExpectations(p); err != nil {
+	if err := x.startDigest(p, required); err != nil {
 		return nil, err
 	}
-	algorithm := cmp.Or(p.expectedChecksum.algorithm, required)
-	if required != nil && algorithm != required {
-		return nil, ErrInvalidRequest.WithMessage("The upload uses the checksum %s, not %s.", required.Name, algorithm.Name)
-	}
-	p.digester = x.hashes.newDigester(p.expectedSHA256 != "", algorithm)
 	p.remainingBytes = p.size
 	switch {
 	case p.source == nil:
@@ -74,6 +69,18 @@ func (x *exchange) openPayload(required *checksum.Algorithm) (*payload, error) {
 		return p, x.beginTransfer()
 	}
 	return p, nil
+}
+
+func (x *exchange) startDigest(p *payload, required *checksum.Algorithm) error {
+	if err := x.setPayloadExpectations(p); err != nil {
+		return err
+	}
+	algorithm := cmp.Or(p.expectedChecksum.algorithm, required)
+	if required != nil && algorithm != required {
+		return ErrInvalidRequest.WithMessage("The upload uses the checksum %s, not %s.", required.Name, algorithm.Name)
+	}
+	p.digester = x.hashes.newDigester(p.expectedSHA256 != "", algorithm)
+	return nil
 }
 
 func (x *exchange) setPayloadSource(p *payload) error {

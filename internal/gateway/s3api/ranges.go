@@ -68,10 +68,8 @@ func (x *exchange) selectRange(info *ObjectInfo) (selected byteRange, isPartial 
 		}
 		x.response.AddHeader("x-amz-mp-parts-count", strconv.Itoa(len(info.PartSizes)))
 		return selected, selected.length > 0, nil
-	case strings.Contains(header, ","):
-		return whole, false, ErrNotImplemented.WithMessage("A request may have only one range.")
 	}
-	// Like S3, ignore an invalid Range header.
+	// Like S3, ignore a Range header that is invalid or has several ranges.
 	specifier, isValid := parseRangeSpecifier(header)
 	if !isValid || !x.matchesIfRange(info) {
 		return whole, false, nil

@@ -82,8 +82,15 @@ var rejections = []struct {
 	{"object lock", call{headers: headers{"x-amz-object-lock-mode": "COMPLIANCE"}}, 501, "NotImplemented"},
 	{"storage class", call{headers: headers{"x-amz-storage-class": "GLACIER"}}, 501, "NotImplemented"},
 	{"partial write", call{headers: headers{"Content-Range": "bytes 0-3/8"}}, 501, "NotImplemented"},
-	{"ETag in If-None-Match", call{headers: headers{"If-None-Match": `"a"`}}, 501, "NotImplemented"},
-	{"date condition on a write", call{headers: headers{"If-Unmodified-Since": "Sat, 01 Jan 2000 00:00:00 GMT"}}, 501, "NotImplemented"},
+	{"condition on a tag update", call{target: "/user/key?tagging", headers: headers{"If-Match": "*"}}, 501, "NotImplemented"},
+	{"grant", call{headers: headers{"x-amz-grant-read": "id=a"}}, 501, "NotImplemented"},
+	{"append", call{headers: headers{"x-amz-write-offset-bytes": "0"}}, 501, "NotImplemented"},
+	{"customer key", call{method: "GET", headers: headers{"x-amz-server-side-encryption-customer-key": "a"}}, 501, "NotImplemented"},
+	{"other owner", call{headers: headers{"x-amz-expected-bucket-owner": "123456789012"}}, 501, "NotImplemented"},
+	{"invalid date condition", call{headers: headers{"If-Unmodified-Since": "yesterday"}}, 400, "InvalidArgument"},
+	{"empty condition", call{headers: headers{"If-Match": ""}}, 400, "InvalidArgument"},
+	{"empty copy source", call{headers: headers{"x-amz-copy-source": ""}}, 400, ""},
+	{"session token with a permanent key", call{headers: headers{"x-amz-security-token": "a"}}, 400, "InvalidToken"},
 }
 
 func TestRejectedRequestStoresNothing(t *testing.T) {

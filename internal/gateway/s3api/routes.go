@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/temporary"
 )
 
 const adminOperationName = "Admin"
@@ -19,9 +20,10 @@ type operation struct {
 	serve       func(*exchange) error
 	// permission admits an access key that has any permission of the mask.
 	permission wire.Permission
-	// headers and parameters list what the operation accepts beyond what all do.
-	// An operation that accepts copyHeaders is selected by x-amz-copy-source.
-	headers    headerGroup
+	// action is what temporary credentials must allow. Zero refuses them.
+	action temporary.Action
+	traits trait
+	// parameters lists what the operation accepts beyond what all do.
 	parameters []string
 }
 
@@ -47,45 +49,50 @@ func makeListParameters(names ...string) []string {
 // In each table, the first operation that matches is selected.
 var (
 	serviceOperations = []operation{
-		{"ListBuckets", http.MethodGet, "", (*exchange).listBuckets, canRead, 0, []string{"prefix", "continuation-token", "max-buckets", "bucket-region"}},
+		{"ListBuckets", http.MethodGet, "", (*exchange).listBuckets, canRead, 0, 0, []string{"prefix", "continuation-token", "max-buckets", "bucket-region"}},
 	}
 	bucketOperations = []operation{
-		{"ListObjectsV2", http.MethodGet, "list-type", (*exchange).listObjectsV2, canRead, 0, makeListParameters("max-keys", "continuation-token", "start-after", "fetch-owner")},
-		{"ListObjectVersions", http.MethodGet, "versions", (*exchange).listVersions, canRead, 0, makeListParameters("max-keys", "key-marker", "version-id-marker")},
-		{"ListMultipartUploads", http.MethodGet, "uploads", (*exchange).listUploads, canRead, 0, makeListParameters("max-uploads", "key-marker", "upload-id-marker")},
-		{"GetBucketLocation", http.MethodGet, "location", (*exchange).getBucketLocation, wire.AllPermissions, 0, nil},
-		{"GetBucketVersioning", http.MethodGet, "versioning", (*exchange).getBucketVersioning, canRead, 0, nil},
-		{"GetBucketLifecycleConfiguration", http.MethodGet, "lifecycle", (*exchange).getBucketLifecycle, canRead, 0, nil},
-		{"GetBucketCors", http.MethodGet, "cors", (*exchange).getBucketCORS, canRead, 0, nil},
-		{"GetBucketTagging", http.MethodGet, "tagging", (*exchange).getBucketTags, canRead, 0, nil},
-		{"ListObjects", http.MethodGet, "", (*exchange).listObjectsV1, canRead, 0, makeListParameters("max-keys", "marker")},
-		{"HeadBucket", http.MethodHead, "", (*exchange).headBucket, wire.AllPermissions, 0, nil},
-		{"PutBucketVersioning", http.MethodPut, "versioning", (*exchange).putBucketVersioning, canWrite, 0, nil},
-		{"PutBucketLifecycleConfiguration", http.MethodPut, "lifecycle", (*exchange).putBucketLifecycle, canWrite, 0, nil},
-		{"PutBucketCors", http.MethodPut, "cors", (*exchange).putBucketCORS, canWrite, 0, nil},
-		{"PutBucketTagging", http.MethodPut, "tagging", (*exchange).putBucketTags, canWrite, 0, nil},
-		{"CreateBucket", http.MethodPut, "", (*exchange).createBucket, canWrite, 0, nil},
-		{"DeleteObjects", http.MethodPost, "delete", (*exchange).deleteObjects, canWrite, 0, nil},
-		{"DeleteBucketLifecycle", http.MethodDelete, "lifecycle", (*exchange).deleteBucketLifecycle, canWrite, 0, nil},
-		{"DeleteBucketCors", http.MethodDelete, "cors", (*exchange).deleteBucketCORS, canWrite, 0, nil},
-		{"DeleteBucketTagging", http.MethodDelete, "tagging", (*exchange).deleteBucketTags, canWrite, 0, nil},
-		{"DeleteBucket", http.MethodDelete, "", (*exchange).deleteBucket, wire.PermissionErase, 0, nil},
+		{"ListObjectsV2", http.MethodGet, "list-type", (*exchange).listObjectsV2, canRead, temporary.ListBucket, 0, makeListParameters("max-keys", "continuation-token", "start-after", "fetch-owner")},
+		{"ListObjectVersions", http.MethodGet, "versions", (*exchange).listVersions, canRead, temporary.ListBucketVersions, 0, makeListParameters("max-keys", "key-marker", "version-id-marker")},
+		{"ListMultipartUploads", http.MethodGet, "uploads", (*exchange).listUploads, canRead, temporary.ListBucketMultipartUploads, 0, makeListParameters("max-uploads", "key-marker", "upload-id-marker")},
+		{"GetBucketLocation", http.MethodGet, "location", (*exchange).getBucketLocation, wire.AllPermissions, temporary.LocateBucket, 0, nil},
+		{"GetBucketVersioning", http.MethodGet, "versioning", (*exchange).getBucketVersioning, canRead, 0, 0, nil},
+		{"GetBucketLifecycleConfiguration", http.MethodGet, "lifecycle", (*exchange).getBucketLifecycle, canRead, 0, 0, nil},
+		{"GetBucketCors", http.MethodGet, "cors", (*exchange).getBucketCORS, canRead, 0, 0, nil},
+		{"GetBucketTagging", http.MethodGet, "tagging", (*exchange).getBucketTags, canRead, 0, 0, nil},
+		{"GetBucketEncryption", http.MethodGet, "encryption", (*exchange).getBucketEncryption, canRead, 0, 0, nil},
+		{"ListObjects", http.MethodGet, "", (*exchange).listObjectsV1, canRead, temporary.ListBucket, 0, makeListParameters("max-keys", "marker")},
+		{"HeadBucket", http.MethodHead, "", (*exchange).headBucket, wire.AllPermissions, temporary.LocateBucket, 0, nil},
+		{"PutBucketVersioning", http.MethodPut, "versioning", (*exchange).putBucketVersioning, canWrite, 0, 0, nil},
+		{"PutBucketLifecycleConfiguration", http.MethodPut, "lifecycle", (*exchange).putBucketLifecycle, canWrite, 0, 0, nil},
+		{"PutBucketCors", http.MethodPut, "cors", (*exchange).putBucketCORS, canWrite, 0, 0, nil},
+		{"PutBucketTagging", http.MethodPut, "tagging", (*exchange).putBucketTags, canWrite, 0, 0, nil},
+		{"PutBucketEncryption", http.MethodPut, "encryption", (*exchange).putBucketEncryption, canWrite, 0, 0, nil},
+		{"CreateBucket", http.MethodPut, "", (*exchange).createBucket, canWrite, 0, createsBucket, nil},
+		{"DeleteObjects", http.MethodPost, "delete", (*exchange).deleteObjects, canWrite, temporary.LocateBucket, 0, nil},
+		{postObjectOperationName, http.MethodPost, "", (*exchange).postObject, canWrite, temporary.PutObject, createsObject | checksConditions, nil},
+		{"DeleteBucketEncryption", http.MethodDelete, "encryption", (*exchange).deleteBucketEncryption, canWrite, 0, 0, nil},
+		{"DeleteBucketLifecycle", http.MethodDelete, "lifecycle", (*exchange).deleteBucketLifecycle, canWrite, 0, 0, nil},
+		{"DeleteBucketCors", http.MethodDelete, "cors", (*exchange).deleteBucketCORS, canWrite, 0, 0, nil},
+		{"DeleteBucketTagging", http.MethodDelete, "tagging", (*exchange).deleteBucketTags, canWrite, 0, 0, nil},
+		{"DeleteBucket", http.MethodDelete, "", (*exchange).deleteBucket, wire.PermissionErase, 0, 0, nil},
 	}
 	objectOperations = []operation{
-		{"UploadPartCopy", http.MethodPut, "uploadId", (*exchange).copyPart, canWrite, copyHeaders | copyRangeHeader, partParameters},
-		{"UploadPart", http.MethodPut, "uploadId", (*exchange).uploadPart, canWrite, checksumSchemeHeaders, partParameters},
-		{"PutObjectTagging", http.MethodPut, "tagging", (*exchange).putObjectTags, canWrite, 0, versionParameters},
-		{"CopyObject", http.MethodPut, "", (*exchange).copyObject, canWrite, copyHeaders | directiveHeaders | newObjectHeaders | etagConditionHeaders, nil},
-		{"PutObject", http.MethodPut, "", (*exchange).putObject, canWrite, newObjectHeaders | etagConditionHeaders, nil},
-		{"ListParts", http.MethodGet, "uploadId", (*exchange).listParts, canReadOrWrite, 0, []string{"max-parts", "part-number-marker"}},
-		{"GetObjectTagging", http.MethodGet, "tagging", (*exchange).getObjectTags, canRead, 0, versionParameters},
-		{"GetObject", http.MethodGet, "", (*exchange).getObject, canRead, readHeaders | etagConditionHeaders, readParameters},
-		{"HeadObject", http.MethodHead, "", (*exchange).headObject, canRead, readHeaders | etagConditionHeaders, readParameters},
-		{"CreateMultipartUpload", http.MethodPost, "uploads", (*exchange).createUpload, canWrite, newObjectHeaders, nil},
-		{"CompleteMultipartUpload", http.MethodPost, "uploadId", (*exchange).completeUpload, canWrite, etagConditionHeaders | checksumSchemeHeaders | objectSizeHeader, nil},
-		{"AbortMultipartUpload", http.MethodDelete, "uploadId", (*exchange).abortUpload, canWrite, 0, nil},
-		{"DeleteObjectTagging", http.MethodDelete, "tagging", (*exchange).deleteObjectTags, canWrite, 0, versionParameters},
-		{"DeleteObject", http.MethodDelete, "", (*exchange).deleteObject, canWrite, ifMatchHeader, versionParameters},
+		{"UploadPartCopy", http.MethodPut, "uploadId", (*exchange).copyPart, canWrite, temporary.PutObject, copiesPart, partParameters},
+		{"UploadPart", http.MethodPut, "uploadId", (*exchange).uploadPart, canWrite, temporary.PutObject, 0, partParameters},
+		{"PutObjectTagging", http.MethodPut, "tagging", (*exchange).putObjectTags, canWrite, temporary.PutObjectTagging, 0, versionParameters},
+		{"CopyObject", http.MethodPut, "", (*exchange).copyObject, canWrite, temporary.PutObject, copiesObject | createsObject | checksConditions, nil},
+		{"PutObject", http.MethodPut, "", (*exchange).putObject, canWrite, temporary.PutObject, createsObject | checksConditions, nil},
+		{"ListParts", http.MethodGet, "uploadId", (*exchange).listParts, canReadOrWrite, temporary.ListMultipartUploadParts, 0, []string{"max-parts", "part-number-marker"}},
+		{"GetObjectTagging", http.MethodGet, "tagging", (*exchange).getObjectTags, canRead, temporary.GetObjectTagging, 0, versionParameters},
+		{"GetObjectAttributes", http.MethodGet, "attributes", (*exchange).getObjectAttributes, canRead, temporary.GetObject, 0, versionParameters},
+		{"GetObject", http.MethodGet, "", (*exchange).getObject, canRead, temporary.GetObject, 0, readParameters},
+		{"HeadObject", http.MethodHead, "", (*exchange).headObject, canRead, temporary.GetObject, 0, readParameters},
+		{"CreateMultipartUpload", http.MethodPost, "uploads", (*exchange).createUpload, canWrite, temporary.PutObject, createsObject, nil},
+		{"CompleteMultipartUpload", http.MethodPost, "uploadId", (*exchange).completeUpload, canWrite, temporary.PutObject, checksConditions, nil},
+		{"AbortMultipartUpload", http.MethodDelete, "uploadId", (*exchange).abortUpload, canWrite, temporary.AbortMultipartUpload, 0, nil},
+		{"DeleteObjectTagging", http.MethodDelete, "tagging", (*exchange).deleteObjectTags, canWrite, temporary.DeleteObjectTagging, 0, versionParameters},
+		{"DeleteObject", http.MethodDelete, "", (*exchange).deleteObject, canWrite, temporary.DeleteObject, checksConditions, versionParameters},
 	}
 )
 
@@ -100,12 +107,12 @@ func (x *exchange) selectOperation() (*operation, error) {
 			table = bucketOperations
 		}
 	}
-	isCopy := x.getHeader(copySourceHeader) != "" || slices.ContainsFunc(x.query, func(parameter Field) bool {
+	isCopy := indexField(x.request.Headers, copySourceHeader) >= 0 || slices.ContainsFunc(x.query, func(parameter Field) bool {
 		return strings.EqualFold(parameter.Name, copySourceHeader)
 	})
 	for index := range table {
 		candidate := &table[index]
-		if candidate.method == x.request.Method && (isCopy || candidate.headers&copyHeaders == 0) &&
+		if candidate.method == x.request.Method && (isCopy || candidate.traits&copies == 0) &&
 			(candidate.subresource == "" || x.hasParameter(candidate.subresource)) {
 			return candidate, candidate.checkParameters(x.query)
 		}

@@ -3,6 +3,8 @@ package s3api
 import (
 	"encoding/xml"
 	"net/http"
+	"slices"
+	"strings"
 	"unicode/utf8"
 )
 
@@ -38,37 +40,56 @@ func (x *exchange) parseTaggingHeader() ([]Field, error) {
 	return tags, validateTags(tags, maxObjectTagCount)
 }
 
-func (x *exchange) readTagging(maxCount int) ([]Field, error) {
-	var request struct {
-		XMLName xml.Name `xml:"Tagging"`
-		TagSet  *struct {
-			Tags []struct{ Key, Value string } `xml:"Tag"`
-		}
-	}
-	if err := x.readXML(&request); err != nil {
-		return nil, err
-	}
-	if request.TagSet == nil {
-		return nil, errMalformedXML
-	}
-	var tags []Field
-	for _, tag := range request.TagSet.Tags {
+// tagInput is a tag as XML and JSON documents spell it.
+type tagInput struct{ Key, Value string }
+
+func convertTags(inputs []tagInput, maxCount int) (tags []Field, _ error) {
+	for _, tag := range inputs {
 		tags = append(tags, Field{Name: tag.Key, Value: tag.Value})
 	}
 	return tags, validateTags(tags, maxCount)
 }
 
+func (x *exchange) readTagging(maxCount int) ([]Field, error) {
+	document, err := x.readDocument()
+	if err != nil {
+		return nil, err
+	}
+	return parseTagging(document, maxCount)
+}
+
+func parseTagging(document []byte, maxCount int) ([]Field, error) {
+	var request struct {
+		XMLName xml.Name `xml:"Tagging"`
+		TagSet  *struct {
+			Tags []tagInput `xml:"Tag"`
+		}
+	}
+	if err := decodeXML(document, &request); err != nil {
+		return nil, err
+	}
+	if request.TagSet == nil {
+		return nil, errMalformedXML
+	}
+	return convertTags(request.TagSet.Tags, maxCount)
+}
+
+// writeTagging sorts the tags by key, as S3 does.
 func (x *exchange) writeTagging(tags []Field) {
 	document := x.startXML("Tagging")
 	document.openElement("TagSet")
-	for _, tag := range tags {
-		document.openElement("Tag")
-		document.addText("Key", tag.Name)
-		document.addText("Value", tag.Value)
-		document.closeElement("Tag")
-	}
+	document.addTags(slices.SortedFunc(slices.Values(tags), func(left, right Field) int { return strings.Compare(left.Name, right.Name) }))
 	document.closeElement("TagSet")
 	document.finish()
+}
+
+func (w *xmlWriter) addTags(tags []Field) {
+	for _, tag := range tags {
+		w.openElement("Tag")
+		w.addText("Key", tag.Name)
+		w.addText("Value", tag.Value)
+		w.closeElement("Tag")
+	}
 }
 
 func (x *exchange) getObjectTags() error {
@@ -99,7 +120,7 @@ func (x *exchange) deleteObjectTags() error {
 
 func (x *exchange) setObjectTags(tags []Field) error {
 	result, err := x.backend.SetObjectTags(x.ctx, x.getObjectRef(), tags)
-	x.addWriteHeaders(result)
+	x.addOptionalHeader("x-amz-version-id", result.VersionID)
 	return err
 }
 

@@ -145,6 +145,13 @@ func (w *xmlWriter) addDigest(digest Digest) {
 	}
 }
 
+// addObjectDigest also adds the type of any checksum.
+func (w *xmlWriter) addObjectDigest(digest Digest) {
+	if w.addDigest(digest); digest.Checksum != "" {
+		w.addText("ChecksumType", digest.getChecksumType())
+	}
+}
+
 // xmlElement captures an element for which a request type has no field.
 type xmlElement struct {
 	XMLName xml.Name
@@ -167,6 +174,10 @@ func (x *exchange) readXML(document any) error {
 	if err != nil {
 		return err
 	}
+	return decodeXML(body, document)
+}
+
+func decodeXML(body []byte, document any) (err error) {
 	// The decoder's copies of names are then zeroed by the next garbage collection.
 	if keymem.Protect(func() { err = xml.Unmarshal(body, document) }); err != nil {
 		return errMalformedXML.WithMessage("The XML is invalid: %q.", err)

@@ -43,15 +43,24 @@ type signingState struct {
 
 // newSigningKey derives the key for scope, "DATE/REGION/s3/aws4_request".
 func newSigningKey(secret, scope string) *signingKey {
-	material := []byte("AWS4" + secret)
-	for element := range strings.SplitSeq(scope, "/") {
-		mac := hmac.New(sha256.New, material)
-		mac.Write([]byte(element))
-		material = mac.Sum(nil)
-	}
+	material := deriveKeyMaterial(secret, scope)
 	key := &signingKey{scope: strings.Clone(scope)}
 	key.states.New = func() any { return &signingState{mac: hmac.New(sha256.New, material)} }
 	return key
+}
+
+func deriveKeyMaterial(secret, scope string) []byte {
+	material := []byte("AWS4" + secret)
+	for element := range strings.SplitSeq(scope, "/") {
+		material = computeHMAC(material, element)
+	}
+	return material
+}
+
+func computeHMAC(key []byte, text string) []byte {
+	mac := hmac.New(sha256.New, key)
+	mac.Write([]byte(text))
+	return mac.Sum(nil)
 }
 
 // signMessage returns the signature of a request.

@@ -39,6 +39,8 @@ type Authorization struct {
 	AccessKeyID string
 	// Presigned reports that the signature is in the query.
 	Presigned bool
+	// IsForSTS reports that the signature names the service "sts" and not "s3".
+	IsForSTS bool
 
 	scope, signedHeaders, timestamp string
 	signature                       signature
@@ -142,9 +144,12 @@ func parseQuery(query []Field, now time.Time) (Authorization, error) {
 func (a *Authorization) setComponents(credential, signatureText string) error {
 	a.AccessKeyID, a.scope, _ = strings.Cut(credential, "/")
 	dateAndRegion, hasSuffix := strings.CutSuffix(a.scope, scopeSuffix)
+	if !hasSuffix {
+		dateAndRegion, a.IsForSTS = strings.CutSuffix(a.scope, "/sts/aws4_request")
+	}
 	date, region, hasRegion := strings.Cut(dateAndRegion, "/")
 	switch {
-	case a.AccessKeyID == "" || !hasSuffix || !hasRegion || strings.Contains(region, "/"):
+	case a.AccessKeyID == "" || !hasSuffix && !a.IsForSTS || !hasRegion || strings.Contains(region, "/"):
 		return fmt.Errorf("credential %q is not of the form KEY/DATE/REGION%s", credential, scopeSuffix)
 	case date != a.timestamp[:dateLength]:
 		return fmt.Errorf("credential date %q is not the date of the request time %s", date, a.timestamp)
@@ -179,6 +184,7 @@ func (v *Verifier) Verify(authorization *Authorization, secret string, message M
 		message.Query = slices.DeleteFunc(slices.Clone(message.Query), func(parameter Field) bool {
 			return parameter.Name == signatureParameter
 		})
+		message.Headers = addSignedParameters(message.Headers, message.Query, authorization.signedHeaders)
 	}
 	cacheHash := maphash.String(cacheSeed, authorization.AccessKeyID) ^ maphash.String(cacheSeed, authorization.scope)
 	slot := &v.keys[cacheHash%uint64(len(v.keys))]
@@ -195,6 +201,20 @@ func (v *Verifier) Verify(authorization *Authorization, secret string, message M
 	}
 	authorization.key = entry.key
 	return nil
+}
+
+// addSignedParameters lets a parameter stand in for a signed header that was not sent.
+// The JavaScript SDK v2 signs a value as both.
+func addSignedParameters(headers, query []Field, signedHeaders string) []Field {
+	headers = slices.Clip(headers)
+	for _, parameter := range query {
+		if name := strings.ToLower(parameter.Name); containsName(signedHeaders, name) {
+			if _, isSent := FindField(headers, name); !isSent {
+				headers = append(headers, Field{name, parameter.Value})
+			}
+		}
+	}
+	return headers
 }
 
 func checkCoverage(headers []Field, signedHeaders string) error {

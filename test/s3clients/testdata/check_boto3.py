@@ -1,9 +1,13 @@
 """Exercise boto3 at its default settings. Usage: check_boto3.py ENDPOINT BUCKET"""
 
+import datetime
 import io
+import json
 import os
 import ssl
+import subprocess
 import sys
+import time
 import unittest
 import urllib.error
 import urllib.request
@@ -29,6 +33,16 @@ def send_request(url, method="GET", body=None, headers=None):
 
 def presign_url(operation, expiry_seconds=3600, **parameters):
     return client.generate_presigned_url(operation, {"Bucket": BUCKET, "Key": KEY, **parameters}, expiry_seconds)
+
+
+def post_form(form, content):
+    fields = "".join(f'--b\r\nContent-Disposition: form-data; name="{name}"\r\n\r\n{value}\r\n' for name, value in form["fields"].items())
+    body = f'{fields}--b\r\nContent-Disposition: form-data; name="file"; filename="a.jpg"\r\n\r\n{content}\r\n--b--\r\n'
+    return send_request(form["url"], "POST", body.encode(), {"Content-Type": "multipart/form-data; boundary=b"})[0]
+
+
+def run_shredstore(*arguments):
+    return json.loads(subprocess.check_output([os.environ["SHREDSTORE"], *arguments, "--json"]))
 
 
 class Boto3Test(unittest.TestCase):
@@ -94,11 +108,83 @@ class Boto3Test(unittest.TestCase):
             "NoncurrentVersionExpiration": {"NoncurrentDays": 30},
             "AbortIncompleteMultipartUpload": {"DaysAfterInitiation": 2},
         }
-        client.put_bucket_lifecycle_configuration(Bucket=BUCKET, LifecycleConfiguration={"Rules": [rule]})
-        self.assertEqual(client.get_bucket_lifecycle_configuration(Bucket=BUCKET)["Rules"], [rule])
+        tag, date = {"Key": "state", "Value": "trash"}, datetime.datetime(2999, 1, 1, tzinfo=datetime.UTC)
+        rules = [
+            rule,
+            {"Status": "Enabled", "Filter": {"Tag": tag}, "Expiration": {"Days": 30}},
+            {"Status": "Disabled", "Filter": {"And": {"Prefix": "a", "Tags": [tag], "ObjectSizeLessThan": 9}}, "Expiration": {"Date": date}},
+            {"Status": "Enabled", "Filter": {"Prefix": ""}, "Expiration": {"ExpiredObjectDeleteMarker": True}},
+        ]
+        client.put_bucket_lifecycle_configuration(Bucket=BUCKET, LifecycleConfiguration={"Rules": rules})
+        self.assertEqual(client.get_bucket_lifecycle_configuration(Bucket=BUCKET)["Rules"], rules)
         client.delete_bucket_lifecycle(Bucket=BUCKET)
         with self.assertRaisesRegex(client.exceptions.ClientError, "NoSuchLifecycleConfiguration"):
             client.get_bucket_lifecycle_configuration(Bucket=BUCKET)
+
+    def test_object_attributes(self):
+        client.upload_fileobj(io.BytesIO(bytes(17 << 20)), BUCKET, "parts")
+        attributes = client.get_object_attributes(
+            Bucket=BUCKET, Key="parts", ObjectAttributes=["ObjectParts", "ObjectSize"], PartNumberMarker=1, MaxParts=1
+        )
+        parts = attributes["ObjectParts"]
+        self.assertEqual(
+            (attributes["ObjectSize"], parts["TotalPartsCount"], parts["IsTruncated"], parts["Parts"]),
+            (17 << 20, 3, True, [{"PartNumber": 2, "Size": 8 << 20}]),
+        )
+        self.assertNotIn("ETag", attributes)
+
+    def test_default_encryption(self):
+        rule = {"ApplyServerSideEncryptionByDefault": {"SSEAlgorithm": "AES256"}, "BucketKeyEnabled": False}
+        client.put_bucket_encryption(Bucket=BUCKET, ServerSideEncryptionConfiguration={"Rules": [rule]})
+        client.delete_bucket_encryption(Bucket=BUCKET)
+        self.assertEqual(client.get_bucket_encryption(Bucket=BUCKET)["ServerSideEncryptionConfiguration"]["Rules"], [rule])
+        rule["ApplyServerSideEncryptionByDefault"]["SSEAlgorithm"] = "aws:kms"
+        with self.assertRaisesRegex(client.exceptions.ClientError, "NotImplemented"):
+            client.put_bucket_encryption(Bucket=BUCKET, ServerSideEncryptionConfiguration={"Rules": [rule]})
+
+    def test_presigned_post(self):
+        tagging = "<Tagging><TagSet><Tag><Key>a</Key><Value>b</Value></Tag></TagSet></Tagging>"
+        form = client.generate_presigned_post(BUCKET, "posted/${filename}", {"tagging": tagging}, [{"tagging": tagging}])
+        self.assertEqual(post_form(form, "photo"), 204)
+        stored = client.get_object(Bucket=BUCKET, Key="posted/a.jpg")
+        self.assertEqual((stored["Body"].read(), stored["TagCount"]), (b"photo", 1))
+
+    def test_temporary_credentials(self):
+        parent = run_shredstore("access-key", "create", "--permissions", "read,write")
+        sts = boto3.Session(parent["id"], parent["secret"]).client("sts", "us-east-1", endpoint_url=ENDPOINT)
+        statements = [
+            {"Effect": "Allow", "Action": ["s3:GetObject", "s3:PutObject", "s3:DeleteObject"], "Resource": f"arn:aws:s3:::{BUCKET}/phone/*"},
+            {"Effect": "Allow", "Action": "s3:ListBucket", "Resource": f"arn:aws:s3:::{BUCKET}"},
+        ]
+        request = {"RoleArn": "arn:aws:iam::123456789012:role/app", "RoleSessionName": "phone", "Policy": json.dumps({"Statement": statements})}
+        for _ in range(100):  # The new key reaches the gateway with its next lease.
+            try:
+                issued = sts.assume_role(**request)["Credentials"]
+                break
+            except sts.exceptions.ClientError:
+                time.sleep(0.3)
+        self.assertRaises(sts.exceptions.MalformedPolicyDocumentException, sts.assume_role, **{**request, "Policy": "{}"})
+        scoped = boto3.Session(issued["AccessKeyId"], issued["SecretAccessKey"], issued["SessionToken"]).client("s3", endpoint_url=ENDPOINT)
+        client.put_object(Bucket=BUCKET, Key="private")
+        scoped.upload_fileobj(io.BytesIO(bytes(9 << 20)), BUCKET, "phone/video")
+        self.assertEqual(post_form(scoped.generate_presigned_post(BUCKET, "phone/photo"), "photo"), 204)
+        self.assertEqual(scoped.list_objects_v2(Bucket=BUCKET, Prefix="phone/")["KeyCount"], 2)
+        batch = scoped.delete_objects(Bucket=BUCKET, Delete={"Objects": [{"Key": "phone/video"}, {"Key": "private"}]})
+        self.assertEqual([batch["Deleted"][0]["Key"], batch["Errors"][0]["Key"]], ["phone/video", "private"])
+        for operation, parameters in (
+            (scoped.list_objects_v2, {}),
+            (scoped.get_object, {"Key": "private"}),
+            (scoped.delete_object, {"Key": "phone/photo", "VersionId": "null"}),
+        ):
+            self.assertRaisesRegex(client.exceptions.ClientError, "AccessDenied", operation, Bucket=BUCKET, **parameters)
+
+        url = scoped.generate_presigned_url("get_object", {"Bucket": BUCKET, "Key": "phone/photo"})
+        self.assertEqual(send_request(url)[2], b"photo")
+        run_shredstore("access-key", "revoke", parent["id"])
+        deadline = time.monotonic() + 60
+        while send_request(url)[0] != 403:
+            self.assertLess(time.monotonic(), deadline, "the credentials outlive their parent key")
+            time.sleep(0.1)
 
     def test_bucket_tags(self):
         tags = [{"Key": "plan", "Value": "free"}]

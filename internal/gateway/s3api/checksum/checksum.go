@@ -3,8 +3,10 @@
 package checksum
 
 import (
+	"crypto/md5"
 	"crypto/sha1"
 	"crypto/sha256"
+	"crypto/sha512"
 	"encoding/base64"
 	"encoding/binary"
 	"hash"
@@ -38,6 +40,8 @@ var Algorithms = []*Algorithm{
 	{"CRC64NVME", "x-amz-checksum-crc64nvme", func() hash.Hash { return crc64nvme.New() }, crc64nvme.Size, nvmePolynomial},
 	{"SHA1", "x-amz-checksum-sha1", sha1.New, sha1.Size, 0},
 	{"SHA256", "x-amz-checksum-sha256", sha256.New, sha256.Size, 0},
+	{"SHA512", "x-amz-checksum-sha512", sha512.New, sha512.Size, 0},
+	{"MD5", "x-amz-checksum-md5", md5.New, md5.Size, 0},
 }
 
 // FindByName returns the algorithm with that name in any case, or nil.

@@ -90,6 +90,12 @@ func (b *Backend) GetBucketConfig(context.Context, string) (s3api.BucketConfig, 
 	return b.config, nil
 }
 
+// GetBucketDefaults implements s3api.Backend.
+func (*Backend) GetBucketDefaults() *s3api.BucketDefaults { return new(s3api.BucketDefaults) }
+
+// ApplyLifecycle implements s3api.Backend.
+func (*Backend) ApplyLifecycle(context.Context, string) error { return nil }
+
 // PeekBucketConfig treats every key as cached.
 func (b *Backend) PeekBucketConfig(ctx context.Context, bucket string) (s3api.BucketConfig, bool, error) {
 	config, err := b.GetBucketConfig(ctx, bucket)
@@ -104,10 +110,12 @@ func (b *Backend) UpdateBucketConfig(_ context.Context, _ string, update func(*s
 	return nil
 }
 
-// readObject reads exactly Size bytes, which is all that a Body requires.
 func readObject(body s3api.Body) (object, error) {
 	content := make(Content, body.Size())
-	_, err := io.ReadFull(body, content)
+	count, err := io.ReadFull(body, content)
+	if count > 0 && int64(count) == body.Size() {
+		content, err = content[:count], nil
+	}
 	return object{s3api.ObjectInfo{Digest: body.Digest(), Size: body.Size(), LastModified: time.Now()}, content}, err
 }
 
@@ -131,7 +139,7 @@ func cloneFields(fields []s3api.Field) (cloned []s3api.Field) {
 }
 
 func (b *Backend) commitObject(created object, condition s3api.Condition) (s3api.WriteResult, error) {
-	if err := condition.Check(b.objects[created.info.Key].info.ETag); err != nil {
+	if err := condition.Check(new(b.objects[created.info.Key].info)); err != nil {
 		return s3api.WriteResult{}, err
 	}
 	b.objects[created.info.Key] = created
@@ -160,12 +168,12 @@ func (b *Backend) ListObjects(context.Context, s3api.ListQuery) (listing s3api.L
 }
 
 // CreateUpload implements s3api.Backend.
-func (b *Backend) CreateUpload(_ context.Context, _ string, info s3api.UploadInfo) (string, error) {
+func (b *Backend) CreateUpload(_ context.Context, _ string, info s3api.UploadInfo) (s3api.UploadInfo, error) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	info = s3api.UploadInfo{UploadID: rand.Text(), ChecksumScheme: info.ChecksumScheme}
 	b.uploads[info.UploadID] = upload{info: info, parts: map[int]object{}}
-	return info.UploadID, nil
+	return info, nil
 }
 
 // GetUpload implements s3api.Backend.

@@ -1,0 +1,39 @@
+package controller
+
+import (
+	"context"
+
+	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/placement"
+	"github.com/harbornote/shredstore/internal/api/wire"
+)
+
+// swapBucketDefaults stores what a gateway has validated, and does not interpret it.
+func (l *leader) swapBucketDefaults(ctx context.Context, swap placement.BucketDefaultsSwap) (state client.BucketDefaultsState, err error) {
+	l.machine.read(func() { state = l.machine.policy.BucketDefaults })
+	if swap.Next.Revision == "" || swap.ExpectedRevision != state.Revision {
+		return state, nil
+	}
+	if err := l.getClusterVersion().Require(wire.ClusterVersion2, "setting bucket defaults"); err != nil {
+		return state, err
+	}
+	_, err = l.propose(ctx, command{SwapBucketDefaults: &swap})
+	l.machine.read(func() { state = l.machine.policy.BucketDefaults })
+	return state, err
+}
+
+func applyBucketDefaultsSwap(state *client.BucketDefaultsState, swap *placement.BucketDefaultsSwap) {
+	if state.Revision == swap.ExpectedRevision {
+		*state = swap.Next
+	}
+}
+
+// findChangedBucketDefaults returns nil unless a gateway's copy is out of date.
+func (l *leader) findChangedBucketDefaults(role wire.Role, knownRevision string) (changed *client.BucketDefaultsState) {
+	l.machine.read(func() {
+		if state := l.machine.policy.BucketDefaults; role == wire.RoleGateway && state.Revision != knownRevision {
+			changed = &state
+		}
+	})
+	return changed
+}

@@ -1,0 +1,116 @@
+package gateway
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"net/http"
+	"reflect"
+	"time"
+
+	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/keyapi"
+	"github.com/harbornote/shredstore/internal/api/placement"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/gateway/s3api"
+	"github.com/harbornote/shredstore/internal/replication/transport"
+)
+
+// defaultsPropagationTime bounds how long a gateway writes under old defaults. One that
+// cannot reach the key nodes to hear of the change loses its lease.
+const defaultsPropagationTime = keyapi.LeaseDuration + 10*time.Second
+
+// parsedDefaults caches the rules of one state of the watcher.
+type parsedDefaults struct {
+	source *client.BucketDefaultsState
+	s3api.BucketDefaults
+}
+
+func (b *backend) GetBucketDefaults() *s3api.BucketDefaults {
+	source, cached := b.config.Placement.GetBucketDefaults(), b.defaults.Load()
+	if cached == nil || cached.source != source {
+		cached = &parsedDefaults{source: source, BucketDefaults: b.parseStoredDefaults(source)}
+		b.defaults.Store(cached)
+	}
+	return &cached.BucketDefaults
+}
+
+func (b *backend) parseStoredDefaults(state *client.BucketDefaultsState) s3api.BucketDefaults {
+	defaults, err := s3api.ParseBucketDefaults(describeDefaults(state).Document)
+	if err != nil {
+		b.config.Logger.Error("ignoring bucket defaults that this release cannot parse", "error", err)
+		return s3api.BucketDefaults{}
+	}
+	return defaults
+}
+
+// addDefaults returns the configuration in effect for a bucket that has stored config.
+func (b *backend) addDefaults(config s3api.BucketConfig) s3api.BucketConfig {
+	defaults := b.GetBucketDefaults()
+	if len(config.CORS) == 0 {
+		config.CORS = defaults.CORS
+	}
+	if len(config.Lifecycle) == 0 {
+		config.Lifecycle = defaults.Lifecycle
+	}
+	return config
+}
+
+func describeDefaults(state *client.BucketDefaultsState) client.BucketDefaults {
+	return client.BucketDefaults{Document: json.RawMessage(cmp.Or(state.Document, "{}")), IsApplying: state.Sweep != client.LifecycleSweep{}}
+}
+
+func (b *backend) callDefaultsSwap(ctx context.Context, swap placement.BucketDefaultsSwap) (client.BucketDefaultsState, error) {
+	return transport.CallJSON[client.BucketDefaultsState](ctx, b.controller, transport.LaneBulk, placement.MethodSwapBucketDefaults, swap)
+}
+
+// swapDefaults stores next unless the state has changed since next.Revision. It returns
+// the state afterwards.
+func (b *backend) swapDefaults(ctx context.Context, next client.BucketDefaultsState) (_ client.BucketDefaultsState, isSwapped bool, _ error) {
+	swap := placement.BucketDefaultsSwap{ExpectedRevision: next.Revision, Next: next}
+	swap.Next.Revision = rand.Text()
+	state, err := b.callDefaultsSwap(ctx, swap)
+	b.config.Placement.RequestRefresh()
+	return state, err == nil && state.Revision == swap.Next.Revision, err
+}
+
+func (b *backend) listBucketRoutes() []s3api.AdminRoute {
+	return []s3api.AdminRoute{
+		newAdminRoute(http.MethodGet, "bucket-defaults", wire.PermissionAdmin|wire.PermissionAudit, b.handleGetDefaults),
+		newAdminRoute(http.MethodPost, "bucket-defaults", wire.PermissionAdmin, b.handleSetDefaults),
+		{Method: http.MethodGet, Path: "usage/{user}", Permission: wire.PermissionRead, Handle: b.handleGetUsage},
+	}
+}
+
+func (b *backend) handleGetDefaults(ctx context.Context, _ *s3api.AdminRequest) (int, any, error) {
+	if b.config.Placement.GetClusterVersion() < wire.ClusterVersion2 {
+		return http.StatusOK, describeDefaults(new(client.BucketDefaultsState)), nil
+	}
+	state, err := b.callDefaultsSwap(ctx, placement.BucketDefaultsSwap{})
+	return http.StatusOK, describeDefaults(&state), err
+}
+
+func (b *backend) handleSetDefaults(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
+	var members map[string]json.RawMessage
+	if err := request.DecodeJSON(&members); err != nil || members == nil {
+		return 0, nil, cmp.Or(err, error(s3api.ErrInvalidArgument.WithMessage("The body is not a JSON object.")))
+	}
+	document := bytes.TrimPrefix(request.Body, []byte("\uFEFF"))
+	defaults, err := s3api.ParseBucketDefaults(document)
+	if err := cmp.Or(err, b.config.Placement.GetClusterVersion().Require(wire.ClusterVersion2, "setting bucket defaults")); err != nil {
+		return 0, nil, err
+	}
+	state, err := b.callDefaultsSwap(ctx, placement.BucketDefaultsSwap{})
+	for isSwapped := false; err == nil && !isSwapped; {
+		if !reflect.DeepEqual(b.parseStoredDefaults(&state).Lifecycle, defaults.Lifecycle) {
+			state.Sweep = client.LifecycleSweep{RestartAt: time.Now().Add(defaultsPropagationTime).Unix()}
+		} else if state.Sweep.ClaimedUntil != 0 {
+			state.Sweep.ClaimedUntil = time.Now().Unix() // The new revision ends the claim.
+		}
+		state.Document = string(document)
+		state, isSwapped, err = b.swapDefaults(ctx, state)
+	}
+	return http.StatusOK, describeDefaults(&state), err
+}

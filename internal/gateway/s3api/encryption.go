@@ -1,0 +1,59 @@
+package s3api
+
+import (
+	"encoding/xml"
+	"net/http"
+	"slices"
+)
+
+// encryptionAlgorithm is the only default encryption. It always applies, so these
+// operations store nothing.
+const encryptionAlgorithm = "AES256"
+
+func (x *exchange) getBucketEncryption() error {
+	if err := x.backend.HeadBucket(x.ctx, x.bucket); err != nil {
+		return err
+	}
+	document := x.startXML("ServerSideEncryptionConfiguration")
+	document.openElement("Rule")
+	document.openElement("ApplyServerSideEncryptionByDefault")
+	document.addText("SSEAlgorithm", encryptionAlgorithm)
+	document.closeElement("ApplyServerSideEncryptionByDefault")
+	document.addBoolean("BucketKeyEnabled", false)
+	document.closeElement("Rule")
+	document.finish()
+	return nil
+}
+
+func (x *exchange) putBucketEncryption() error {
+	var request struct {
+		XMLName xml.Name `xml:"ServerSideEncryptionConfiguration"`
+		Rules   []struct {
+			Default *struct{ SSEAlgorithm, KMSMasterKeyID string } `xml:"ApplyServerSideEncryptionByDefault"`
+			// BucketKeyEnabled has a meaning only for KMS.
+			BucketKeyEnabled bool
+			BlockedTypes     []string     `xml:"BlockedEncryptionTypes>EncryptionType"`
+			Unknown          []xmlElement `xml:",any"`
+		} `xml:"Rule"`
+	}
+	if err := x.readXML(&request); err != nil {
+		return err
+	}
+	if len(request.Rules) != 1 {
+		return errMalformedXML.WithMessage("The configuration has %d rules, not 1.", len(request.Rules))
+	}
+	switch rule := request.Rules[0]; {
+	case len(rule.Unknown) > 0:
+		return rejectElements(rule.Unknown)
+	case rule.Default != nil && (rule.Default.SSEAlgorithm != encryptionAlgorithm || rule.Default.KMSMasterKeyID != ""):
+		return ErrNotImplemented.WithMessage("The only supported SSEAlgorithm is %s, without a KMS key.", encryptionAlgorithm)
+	case slices.ContainsFunc(rule.BlockedTypes, func(blocked string) bool { return blocked != "SSE-C" }):
+		return ErrNotImplemented.WithMessage("SSE-C is always blocked.")
+	}
+	return x.backend.HeadBucket(x.ctx, x.bucket)
+}
+
+func (x *exchange) deleteBucketEncryption() error {
+	x.response.Status = http.StatusNoContent
+	return x.backend.HeadBucket(x.ctx, x.bucket)
+}

@@ -1,0 +1,165 @@
+package s3api
+
+import (
+	"cmp"
+	"encoding/xml"
+	"slices"
+	"time"
+)
+
+const (
+	maxLifecycleRuleCount = 100
+	maxRuleIDBytes        = 255
+	maxLifecycleDays      = 36500
+)
+
+// lifecycleRuleInput is a rule in the XML of S3, or in the JSON of the AWS CLI.
+type lifecycleRuleInput struct {
+	ID, Status, Prefix string
+	Filter             struct {
+		predicatesInput
+		Tag     *tagInput
+		And     *conjunctionInput
+		Unknown []xmlElement `xml:",any" json:"-"`
+	}
+	Expiration struct {
+		Days                      *int
+		Date                      *time.Time
+		ExpiredObjectDeleteMarker *bool
+		Unknown                   []xmlElement `xml:",any" json:"-"`
+	}
+	NoncurrentVersionExpiration struct {
+		NoncurrentDays *int
+		Unknown        []xmlElement `xml:",any" json:"-"`
+	}
+	AbortIncompleteMultipartUpload struct{ DaysAfterInitiation *int }
+	Unknown                        []xmlElement `xml:",any" json:"-"`
+}
+
+type predicatesInput struct {
+	Prefix                                    string
+	ObjectSizeGreaterThan, ObjectSizeLessThan *int64
+}
+
+type conjunctionInput struct {
+	predicatesInput
+	Tags    []tagInput   `xml:"Tag"`
+	Unknown []xmlElement `xml:",any" json:"-"`
+}
+
+func countTrue(conditions ...bool) (count int) {
+	for _, condition := range conditions {
+		if condition {
+			count++
+		}
+	}
+	return count
+}
+
+func parseLifecycle(document []byte) ([]LifecycleRule, error) {
+	var request struct {
+		XMLName xml.Name             `xml:"LifecycleConfiguration"`
+		Rules   []lifecycleRuleInput `xml:"Rule"`
+	}
+	// encoding/xml keeps the last of repeated elements, and a lost predicate would
+	// expire more than the rule selects.
+	var repeated struct {
+		Rules []struct {
+			Prefix, Expiration []struct{}
+			Filter             []struct {
+				Prefix, Tag []struct{}
+				And         []struct{ Prefix []struct{} }
+			}
+		} `xml:"Rule"`
+	}
+	if err := cmp.Or(decodeXML(document, &request), decodeXML(document, &repeated)); err != nil {
+		return nil, err
+	}
+	for index, rule := range repeated.Rules {
+		maxCount := max(len(rule.Prefix), len(rule.Expiration), len(rule.Filter))
+		for _, filter := range rule.Filter {
+			maxCount = max(maxCount, len(filter.Prefix), len(filter.Tag), len(filter.And))
+			for _, conjunction := range filter.And {
+				maxCount = max(maxCount, len(conjunction.Prefix))
+			}
+		}
+		if maxCount > 1 {
+			return nil, errMalformedXML.WithMessage("Rule %d repeats an element. Several tags belong in one And.", index+1)
+		}
+	}
+	return convertLifecycle(request.Rules)
+}
+
+func convertLifecycle(inputs []lifecycleRuleInput) (rules []LifecycleRule, _ error) {
+	if count := len(inputs); count == 0 || count > maxLifecycleRuleCount {
+		return nil, errMalformedXML.WithMessage("The configuration has %d rules, not 1 to %d.", count, maxLifecycleRuleCount)
+	}
+	for _, input := range inputs {
+		rule := LifecycleRule{ID: input.ID, Enabled: input.Status == "Enabled"}
+		if err := cmp.Or(input.convertFilter(&rule), input.convertActions(&rule)); err != nil {
+			return nil, err
+		}
+		switch {
+		case !rule.Enabled && input.Status != "Disabled":
+			return nil, errMalformedXML.WithMessage("The status of rule %q is %q, not Enabled or Disabled.", rule.ID, input.Status)
+		case len(rule.ID) > maxRuleIDBytes || len(rule.Prefix) > maxKeyBytes:
+			return nil, ErrInvalidArgument.WithMessage("A rule's ID exceeds %d bytes or its prefix exceeds %d.", maxRuleIDBytes, maxKeyBytes)
+		case rule.ID != "" && slices.ContainsFunc(rules, func(other LifecycleRule) bool { return other.ID == rule.ID }):
+			return nil, ErrInvalidArgument.WithMessage("The rule ID %q is repeated.", rule.ID)
+		}
+		rules = append(rules, rule)
+	}
+	return rules, nil
+}
+
+func (r *lifecycleRuleInput) convertFilter(rule *LifecycleRule) error {
+	filter := &r.Filter
+	all := cmp.Or(filter.And, &conjunctionInput{predicatesInput: filter.predicatesInput})
+	if filter.Tag != nil {
+		all.Tags = []tagInput{*filter.Tag}
+	}
+	if err := rejectElements(r.Unknown, filter.Unknown, all.Unknown); err != nil {
+		return err
+	}
+	if countTrue(r.Prefix != "", filter.Prefix != "", filter.Tag != nil, filter.And != nil, filter.ObjectSizeGreaterThan != nil, filter.ObjectSizeLessThan != nil) > 1 {
+		return errMalformedXML.WithMessage("Rule %q has several predicates, which belong in Filter.And.", r.ID)
+	}
+	rule.Prefix, rule.SizeGreaterThan, rule.SizeLessThan = cmp.Or(all.Prefix, r.Prefix), all.ObjectSizeGreaterThan, all.ObjectSizeLessThan
+	lower, upper := *cmp.Or(rule.SizeGreaterThan, new(int64(0))), rule.SizeLessThan
+	if lower < 0 || upper != nil && *upper <= lower {
+		return ErrInvalidArgument.WithMessage("Rule %q has a negative size, or an ObjectSizeLessThan that does not exceed its ObjectSizeGreaterThan.", r.ID)
+	}
+	var err error
+	rule.Tags, err = convertTags(all.Tags, maxObjectTagCount)
+	return err
+}
+
+func (r *lifecycleRuleInput) convertActions(rule *LifecycleRule) error {
+	current, noncurrentDays, abortDays := &r.Expiration, r.NoncurrentVersionExpiration.NoncurrentDays, r.AbortIncompleteMultipartUpload.DaysAfterInitiation
+	if err := rejectElements(current.Unknown, r.NoncurrentVersionExpiration.Unknown); err != nil {
+		return err
+	}
+	for _, days := range []*int{current.Days, noncurrentDays, abortDays} {
+		if days != nil && (*days < 1 || *days > maxLifecycleDays) {
+			return ErrInvalidArgument.WithMessage("Rule %q has %d days, not 1 to %d.", r.ID, *days, maxLifecycleDays)
+		}
+	}
+	rule.ExpirationDays, rule.ExpirationDate = *cmp.Or(current.Days, new(0)), cmp.Or(current.Date, new(time.Time)).UTC()
+	rule.NoncurrentDays, rule.AbortUploadDays = *cmp.Or(noncurrentDays, new(0)), *cmp.Or(abortDays, new(0))
+	hasPeriod := current.Days != nil || current.Date != nil
+	// Some tools send an explicit false beside Days.
+	if marker := current.ExpiredObjectDeleteMarker; marker != nil && (*marker || !hasPeriod) {
+		rule.ExpiresDeleteMarkers = marker
+	}
+	switch expirationCount := countTrue(current.Days != nil, current.Date != nil, rule.ExpiresDeleteMarkers != nil); {
+	case expirationCount > 1:
+		return errMalformedXML.WithMessage("The Expiration of rule %q has more than one of Days, Date and ExpiredObjectDeleteMarker.", r.ID)
+	case current.Date != nil && (rule.ExpirationDate.Unix() <= 0 || !rule.ExpirationDate.Truncate(24*time.Hour).Equal(rule.ExpirationDate)):
+		return ErrInvalidArgument.WithMessage("The Date of rule %q is not a midnight UTC after 1970-01-01.", r.ID)
+	case rule.FiltersContent() && (abortDays != nil || rule.ExpiresDeleteMarkers != nil):
+		return ErrInvalidRequest.WithMessage("Rule %q filters by tag or size, which uploads and delete markers do not have.", r.ID)
+	case expirationCount == 0 && noncurrentDays == nil && abortDays == nil:
+		return ErrInvalidRequest.WithMessage("Rule %q has no action.", r.ID)
+	}
+	return nil
+}

@@ -1,0 +1,52 @@
+package gateway
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/gateway/listing"
+	"github.com/harbornote/shredstore/internal/gateway/s3api"
+)
+
+// usagePageEntryCount makes the totals of a smaller user a snapshot of one moment.
+const usagePageEntryCount = 1 << 20
+
+// handleGetUsage sums the listing index, so writes maintain no counter. After the first
+// request for a user, storage sends only the records that have changed.
+func (b *backend) handleGetUsage(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
+	usage := client.Usage{User: request.PathValues["user"]}
+	if err := client.ValidateUserID(usage.User); err != nil {
+		return 0, nil, s3api.ErrInvalidArgument.WithMessage("%v", err)
+	}
+	ctx, cancel := context.WithTimeout(ctx, adminTimeout)
+	defer cancel()
+	err := b.runForUser(ctx, usage.User, func(r *userRequest) error {
+		query := listing.Query{MaxCount: usagePageEntryCount}
+		for {
+			page, err := r.listPage(listing.ViewVersions, query)
+			for _, entry := range page.Entries {
+				addToUsage(&usage, entry)
+			}
+			if err != nil || !page.Truncated {
+				return err
+			}
+			last := page.Entries[len(page.Entries)-1]
+			query.AfterName, query.AfterOrder = last.Name, &last.Order
+		}
+	})
+	return http.StatusOK, usage, err
+}
+
+func addToUsage(usage *client.Usage, entry *listing.Entry) {
+	switch {
+	case entry.DeleteMarker:
+		usage.DeleteMarkers++
+	case entry.SupersededAt == 0:
+		usage.Objects++
+		usage.Bytes += entry.Size
+	default:
+		usage.NoncurrentVersions++
+		usage.NoncurrentBytes += entry.Size
+	}
+}

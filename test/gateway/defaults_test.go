@@ -1,0 +1,93 @@
+package gateway_test
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/test/harness"
+)
+
+const defaultsDocument = "\ufeff" + `{
+	"CORSRules": [{"AllowedOrigins": ["` + appOrigin + `"], "AllowedMethods": ["PUT"]}],
+	"Rules": [{"ID": "default", "Status": "Enabled", "Filter": {"And": {"Prefix": "trash/", "ObjectSizeLessThan": 10}}, "Expiration": {"Days": 30}}]
+}` + "\r\n"
+
+func writeDocument(t *testing.T, document string) string {
+	path := filepath.Join(t.TempDir(), "defaults.json")
+	harness.RequireNoError(t, os.WriteFile(path, []byte(document), 0o600))
+	return path
+}
+
+func (t *bucketTest) waitForExpiration(key, ruleID string) {
+	t.Helper()
+	harness.WaitUntil(t, "the expiration of "+key+" follows the defaults", func() error {
+		if actual := t.getExpiration(key); (actual == "") != (ruleID == "") || !strings.Contains(actual, ruleID) {
+			return fmt.Errorf("expiration = %q, expected the rule %q", actual, ruleID)
+		}
+		return nil
+	})
+}
+
+func TestBucketDefaults(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{KeyNodeCount: 3})
+	plain, custom := newBucketTest(t, cluster), newBucketTest(t, cluster)
+	custom.setRules(newPrefixRule("other/", &types.LifecycleExpiration{Days: new(int32(1))}))
+	plain.putBody("trash/old", nil)
+	custom.putBody("trash/old", nil)
+	for document, arguments := range map[string][]string{
+		defaultsDocument: nil,
+		`{"Rules": [{"Status": "Enabled", "Filter": {"Prefx": "trash/"}, "Expiration": {"Days": 1}}]}`: {"--yes"},
+		`{"CORSRules": [{"AllowedOrigins": ["*"]}]}`:                                                   {"--yes"},
+	} {
+		if result := cluster.TryCLI(append([]string{"bucket-defaults", "set", writeDocument(t, document)}, arguments...)...); result.ExitCode != 1 {
+			t.Fatalf("setting %s with %q = %+v, expected a refusal", document, arguments, result)
+		}
+	}
+	plain.requireTexts("defaults after the refusals", strings.Fields(cluster.RunCLI("bucket-defaults", "show")), "{}")
+
+	cluster.RunCLI("bucket-defaults", "set", "--yes", writeDocument(t, defaultsDocument))
+	plain.waitForExpiration("trash/old", "default")
+	custom.requireTexts("expiration under the bucket's own rules", []string{custom.getExpiration("trash/old")}, "")
+	custom.deleteRules()
+	custom.waitForExpiration("trash/old", "default")
+
+	// The defaults must survive the restart of every node that holds them.
+	restarted := cluster.ListNodes(wire.RoleKey | wire.RoleGateway)
+	harness.KillNodes(restarted)
+	cluster.StartNodes(restarted...)
+	gateway := cluster.ListNodes(wire.RoleGateway)[1]
+	harness.WaitUntil(t, "the gateway writes", func() error { return plain.gateways[1].Put(t.Context(), *plain.bucket, "trash/new", nil) })
+	if plain.getExpiration("trash/new") == "" {
+		t.Error("the first write after a restart does not expire")
+	}
+	rules, err := plain.gateways[1].GetBucketCors(t.Context(), &s3.GetBucketCorsInput{Bucket: plain.bucket})
+	if err != nil || rules.CORSRules[0].AllowedOrigins[0] != appOrigin {
+		t.Errorf("CORS rules in effect = %+v, %v", rules, err)
+	}
+	for index := range 100 {
+		if status, origin := plain.sendCrossOrigin(gateway, "OPTIONS", fmt.Sprint("uncached-", index)); status != http.StatusOK || origin != appOrigin {
+			t.Fatalf("preflight %d = %d for origin %q, expected 200 for %s", index, status, origin, appOrigin)
+		}
+	}
+
+	cluster.RunCLI("bucket-defaults", "set", writeDocument(t, "{}"))
+	plain.waitForExpiration("trash/old", "")
+	plain.waitForExpiration("trash/new", "")
+	harness.WaitUntil(t, "the sweep has ended", func() error {
+		defaults, err := cluster.Client.GetBucketDefaults(t.Context())
+		if defaults.IsApplying {
+			return errors.New("the rules are still being applied")
+		}
+		return err
+	})
+}
