@@ -29,8 +29,12 @@ type BackupRequest struct {
 	// DryRun makes a restore or prune count without changing anything.
 	DryRun bool `json:"dry_run,omitempty"`
 
-	// Full makes a new backup share no file with earlier ones.
+	// Full makes a new backup write every record again, and read back every blob that
+	// it shares with earlier ones.
 	Full bool `json:"full,omitempty"`
+	// Rolling makes a verify check the next part of all backups, within
+	// Policy.BackupVerifyBytes, instead of BackupID.
+	Rolling bool `json:"rolling,omitempty"`
 
 	// A restore needs either All or User. A job never reports User back.
 	All  bool   `json:"all,omitempty"`
@@ -60,13 +64,26 @@ type BackupResult struct {
 	DeletedBackups  []string `json:"deleted_backups,omitempty"`
 	// RecreatedPartitions counts the lost partitions that a restore replaced.
 	RecreatedPartitions int `json:"recreated_partitions"`
+	// DamagedObjects counts the objects that a backup left out because no replica had an
+	// intact copy, or that a restore left out because the backup has none.
+	DamagedObjects uint64 `json:"damaged_objects,omitempty"`
+	// DamagedFiles names the first damaged or missing files that the job found.
+	DamagedFiles []string `json:"damaged_files,omitempty"`
+	// IncompleteRanges holds the first ranges of storage IDs whose users a restore could
+	// not restore completely.
+	IncompleteRanges []string `json:"incomplete_ranges,omitempty"`
 }
 
 // BackupProgress is how far a running job has advanced in its current phase.
 type BackupProgress struct {
-	Phase           string `json:"phase"`
-	DonePartitions  int    `json:"done_partitions"`
-	TotalPartitions int    `json:"total_partitions"`
+	Phase string `json:"phase"`
+	// DonePartitions and TotalPartitions count the tasks since the job last started.
+	DonePartitions  int `json:"done_partitions"`
+	TotalPartitions int `json:"total_partitions"`
+	// Percent is the share of the phase's users that are done.
+	Percent int `json:"percent"`
+	// TransferredBytes is the phase's traffic to and from the repository.
+	TransferredBytes int64 `json:"transferred_bytes"`
 }
 
 // BackupJob answers POST backup-jobs and GET backup-jobs/ID.
@@ -85,10 +102,14 @@ type BackupJob struct {
 type Backup struct {
 	ID        string    `json:"id"`
 	StartedAt time.Time `json:"started_at"`
-	// TotalBytes is what a restore reads, and WrittenBytes the part of it that
-	// this backup added to the repository.
+	// TotalBytes is the size of the backup's records and blobs, and WrittenBytes what
+	// it added to the repository.
 	TotalBytes   int64 `json:"total_bytes"`
 	WrittenBytes int64 `json:"written_bytes"`
+	// DamagedObjects were left out, because no replica had an intact copy.
+	DamagedObjects uint64 `json:"damaged_objects,omitempty"`
+	// IsAuthenticated is false for the backups of releases up to 0.2.0.
+	IsAuthenticated bool `json:"authenticated"`
 	// Error is set if the backup's manifest is damaged.
 	Error string `json:"error,omitempty"`
 }
@@ -124,6 +145,32 @@ func (c *Client) RunBackupJob(ctx context.Context, request BackupRequest, observ
 		err = errors.New(job.Error)
 	}
 	return job, err
+}
+
+// CancelBackupJob ends the job with id, and returns it once none of its tasks can change
+// anything. A job that has finished before stays as it is.
+func (c *Client) CancelBackupJob(ctx context.Context, id string) (job BackupJob, err error) {
+	for err == nil && !job.IsFinished {
+		// The server holds the request for up to a second while the job ends.
+		job, err = postJSON[BackupJob](ctx, c, "backup-cancellations", BackupCancellation{JobID: id})
+	}
+	return job, err
+}
+
+// BackupCancellation is the body of POST backup-cancellations.
+type BackupCancellation struct {
+	JobID string `json:"job_id"`
+}
+
+// BackupRepositoryRequest is the body of POST backup-repository.
+type BackupRepositoryRequest struct {
+	Location string `json:"location"`
+}
+
+// SetBackupRepository makes later jobs use the repository at location, which must be
+// empty or a copy of the cluster's. It copies nothing, and does not move the key archive.
+func (c *Client) SetBackupRepository(ctx context.Context, location string) (Policy, error) {
+	return postJSON[Policy](ctx, c, "backup-repository", BackupRepositoryRequest{Location: location})
 }
 
 // DrillRequest is the body of POST backup-drills.

@@ -126,6 +126,11 @@ type Policy struct {
 	BackupRetentionSeconds int64 `json:"backup_retention_seconds"`
 	// BackupBytesPerSecond bounds each storage node's repository traffic.
 	BackupBytesPerSecond int64 `json:"backup_bytes_per_second"`
+	// BackupVerifyBytes is about how much a rolling verification reads. Zero selects a
+	// thirtieth of the newest backup, and at least 64 GiB.
+	BackupVerifyBytes int64 `json:"backup_verify_bytes,omitempty"`
+	// BackupRepository is empty unless SetBackupRepository has replaced the one of `init`.
+	BackupRepository string `json:"backup_repository,omitempty"`
 	// BucketDefaults is changed through SetBucketDefaults.
 	BucketDefaults BucketDefaultsState `json:"bucket_defaults,omitzero"`
 }

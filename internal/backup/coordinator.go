@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -9,7 +10,7 @@ import (
 	"github.com/harbornote/shredstore/client"
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
-	"github.com/harbornote/shredstore/internal/backup/repository"
+	"github.com/harbornote/shredstore/internal/backup/layers"
 	"github.com/harbornote/shredstore/internal/replication/transport"
 )
 
@@ -17,8 +18,26 @@ import (
 // job fails.
 const stallTimeout = 2 * time.Minute
 
+// ErrCanceled is the cause with which an administrator's request ends a job's context.
+var ErrCanceled = errors.New("canceled by an administrator")
+
+// Lineage identifies the history within which a partition's log indexes compare.
+type Lineage = layers.Lineage
+
+// Partition is a partition and the users that the controller last knew it to hold.
+type Partition struct {
+	ID    wire.PartitionID
+	Range wire.Range
+	// IsEmpty means that a restore has re-created the partition and not yet filled it.
+	IsEmpty bool
+	Lineage Lineage
+}
+
 // Cluster is what a Coordinator needs from the controller.
 type Cluster interface {
+	GetClusterVersion() wire.ClusterVersion
+	// ListOverlapping returns the partitions that hold users.
+	ListOverlapping(users wire.Range) []Partition
 	// ListTaskNodes returns the storage nodes that are up and hold partition, the
 	// preferred leader first. If there are none, it returns another node that is up.
 	ListTaskNodes(partition wire.PartitionID) []wire.NodeID
@@ -28,6 +47,8 @@ type Cluster interface {
 	// for good with empty ones, unless request is a dry run, and returns them in
 	// order. They serve no user until a restore of all users has succeeded.
 	RecreateLostPartitions(ctx context.Context, request client.BackupRequest) ([]wire.PartitionID, error)
+	// SaveJobState commits the Job.State from which another leader resumes.
+	SaveJobState(ctx context.Context, state JobState) error
 }
 
 // KeyService is the part of keyclient.Client that a Coordinator uses.
@@ -43,9 +64,8 @@ type Fencer interface {
 
 // Coordinator runs jobs on a key node.
 type Coordinator struct {
+	*Store
 	Endpoint *transport.Endpoint
-	Settings wire.ClusterSettings
-	Files    repository.Repository
 	Cluster  Cluster
 	Keys     KeyService
 	Fencer   Fencer
@@ -57,111 +77,55 @@ type jobRun struct {
 	job            Job
 	policy         client.Policy
 	reportProgress func(client.BackupProgress)
+	// outcome receives what is known only when the job ends.
+	outcome Outcome
 
 	mutex    sync.Mutex
+	state    JobState
 	progress client.BackupProgress
-	result   client.BackupResult
+	// phaseRanges are the users of the current phase.
+	phaseRanges []wire.Range
+	// failedRanges could not be read at all, and failure is the first reason.
+	failedRanges []wire.Range
+	failure      error
 }
 
 // RunJob runs job to its end. After an interruption it may be called again, on
 // any key node, and then resumes the job.
-func (c *Coordinator) RunJob(ctx context.Context, job Job, policy client.Policy, reportProgress func(client.BackupProgress)) (client.BackupResult, error) {
-	run := &jobRun{Coordinator: c, job: job, policy: policy, reportProgress: reportProgress}
+func (c *Coordinator) RunJob(ctx context.Context, job Job, policy client.Policy, reportProgress func(client.BackupProgress)) Outcome {
+	run := &jobRun{Coordinator: c, job: job, policy: policy, reportProgress: reportProgress, state: JobState{JobID: job.ID}}
+	if job.State != nil {
+		run.state = *job.State
+	}
 	var err error
 	switch job.Request.Operation {
 	case client.BackupCreate:
 		err = run.createBackup(ctx)
 	case client.BackupVerify:
-		_, err = run.verifyBackup(ctx)
+		err = run.verifyBackups(ctx)
 	case client.BackupRestore:
 		err = run.restoreBackup(ctx)
 	case client.BackupPrune:
 		err = run.pruneBackups(ctx)
 	}
-	return run.result, err
-}
-
-func (r *jobRun) createBackup(ctx context.Context) error {
-	tasks := r.newTasks(TaskExport, r.Settings.PartitionCount)
-	for _, task := range tasks {
-		var err error
-		if task.Lineage, err = r.Cluster.GetLineage(task.Partition); err != nil {
-			return err
-		}
-		if !r.job.Request.Full {
-			task.PreviousCreateID = r.job.PreviousCreateID
-		}
+	outcome := run.outcome
+	outcome.JobID, outcome.Result, outcome.Damage = job.ID, run.state.Result, run.state.Damage
+	if err != nil && errors.Is(context.Cause(ctx), ErrCanceled) {
+		err = ErrCanceled
 	}
-	results, err := r.runTasks(ctx, tasks)
 	if err != nil {
-		return err
+		outcome.Error = err.Error()
 	}
-	if err := r.checkLineages(tasks); err != nil {
-		return err
+	if isFormat1 := c.Cluster.GetClusterVersion() < wire.ClusterVersion2; errors.Is(err, wire.ErrCorrupt) {
+		outcome.NeedsFullBackup, outcome.ReportsDamage = isFormat1, !isFormat1
 	}
-	archiveContext, cancel := context.WithTimeout(ctx, stallTimeout)
-	defer cancel()
-	if err := r.Keys.WaitUntilArchived(archiveContext); err != nil {
-		return fmt.Errorf("the key archive does not hold the keys of the backup's users: %w", err)
-	}
-	manifest := Manifest{ID: r.job.ID, ClusterID: r.Settings.ClusterID, WrittenBytes: r.result.WrittenBytes}
-	for _, result := range results {
-		manifest.Layers = append(manifest.Layers, result.Layer)
-		manifest.TotalBytes += result.ChainBytes
-	}
-	return writeManifest(ctx, r.Files, manifest)
+	return outcome
 }
 
-// checkLineages fails if a restore has re-created a partition since its task was
-// planned. The task may then have exported the new group before it was filled.
-func (r *jobRun) checkLineages(tasks []*Task) error {
-	for _, task := range tasks {
-		if lineage, err := r.Cluster.GetLineage(task.Partition); err != nil || lineage != task.Lineage {
-			return fmt.Errorf("a restore re-created partition %d during the backup: %w", task.Partition, wire.ErrConflict)
-		}
+// getDamageError returns an error if the job has found a damaged file.
+func (r *jobRun) getDamageError() error {
+	if names := r.state.Result.DamagedFiles; len(names) > 0 {
+		return errors.Join(r.failure, fmt.Errorf("damaged or missing files: %v: %w", names, wire.ErrCorrupt))
 	}
-	return nil
-}
-
-// verifyBackup checks every file that the job's users depend on.
-func (r *jobRun) verifyBackup(ctx context.Context) (*Manifest, error) {
-	manifest, err := ReadManifest(ctx, r.Files, r.Settings.ClusterID, r.job.Request.BackupID)
-	if err != nil {
-		return nil, err
-	}
-	tasks := r.newTasks(TaskVerify, len(manifest.Layers))
-	for _, task := range tasks {
-		task.Layers = []string{manifest.Layers[task.Partition]}
-	}
-	_, err = r.runTasks(ctx, tasks)
-	return manifest, err
-}
-
-// newTasks returns a task for each of partitionCount partitions, or only for that
-// of the job's user.
-func (r *jobRun) newTasks(kind TaskKind, partitionCount int) []*Task {
-	var tasks []*Task
-	for partition := range wire.PartitionID(partitionCount) {
-		if r.job.User == (wire.StorageID{}) || r.job.User.Partition(partitionCount) == partition {
-			tasks = append(tasks, &Task{JobID: r.job.ID, Kind: kind, Partition: partition, BytesPerSecond: r.policy.BackupBytesPerSecond})
-		}
-	}
-	return tasks
-}
-
-func (r *jobRun) beginPhase(phase string, partitionCount int) {
-	r.progress = client.BackupProgress{Phase: phase, TotalPartitions: partitionCount}
-	r.reportProgress(r.progress)
-}
-
-func (r *jobRun) recordTask(result TaskResult) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.result.WrittenBytes += result.WrittenBytes
-	r.result.VerifiedBytes += result.VerifiedBytes
-	r.result.RestoredObjects += result.RestoredObjects
-	r.result.ExistingObjects += result.ExistingObjects
-	r.result.ErasedObjects += result.ErasedObjects
-	r.progress.DonePartitions++
-	r.reportProgress(r.progress)
+	return r.failure
 }

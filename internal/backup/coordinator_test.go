@@ -2,60 +2,174 @@ package backup
 
 import (
 	"context"
+	"crypto/hmac"
+	"crypto/sha256"
 	"errors"
 	"io"
 	"log/slog"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/harbornote/shredstore/client"
 	"github.com/harbornote/shredstore/internal/api/export"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/backup/repository"
 	"github.com/harbornote/shredstore/internal/replication/transport/transporttest"
+	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
 
-// recreatedCluster has one partition, which a restore re-creates empty just before
-// it is exported.
-type recreatedCluster struct {
+const secondsPerDay = 24 * 3600
+
+// testCluster is a coordinator and a worker of one empty partition.
+type testCluster struct {
 	Cluster
 	KeyService
-	partition   *testPartition
+	export.View
+	t           *testing.T
+	coordinator *Coordinator
 	node        wire.NodeID
+	now         time.Time
+	version     atomic.Uint32
 	incarnation atomic.Uint64
+	// duringExport runs in each task that copies the partition.
+	duringExport func()
 }
 
-func (c *recreatedCluster) ListTaskNodes(wire.PartitionID) []wire.NodeID {
-	return []wire.NodeID{c.node}
+func startTestCluster(t *testing.T, version wire.ClusterVersion) *testCluster {
+	network, settings := transporttest.NewNetwork(t), wire.ClusterSettings{PartitionCount: 1}
+	storageEndpoint := network.AddEndpoint("storage", wire.RoleStorage)
+	c := &testCluster{t: t, node: storageEndpoint.ID(), now: time.Now().UTC(), duringExport: func() {}}
+	c.version.Store(uint32(version))
+	t.Cleanup(StartWorker(WorkerConfig{Endpoint: storageEndpoint, Settings: settings, Exporter: c, Logger: slog.New(slog.DiscardHandler)}).Stop)
+	c.coordinator = &Coordinator{Store: c.createStore(settings), Endpoint: network.AddEndpoint("key", wire.RoleKey), Cluster: c, Keys: c}
+	return c
 }
 
-func (c *recreatedCluster) GetLineage(wire.PartitionID) (Lineage, error) {
+func (c *testCluster) createStore(settings wire.ClusterSettings) *Store {
+	store, err := OpenStore(c.t.TempDir(), settings, c)
+	testutil.RequireNoError(c.t, err)
+	testutil.RequireNoError(c.t, repository.WriteMarker(c.t.Context(), store.Files, settings.ClusterID))
+	return store
+}
+
+func (c *testCluster) GetClusterVersion() wire.ClusterVersion {
+	return wire.ClusterVersion(c.version.Load())
+}
+func (c *testCluster) ListOverlapping(wire.Range) []Partition       { return []Partition{{}} }
+func (c *testCluster) ListTaskNodes(wire.PartitionID) []wire.NodeID { return []wire.NodeID{c.node} }
+func (c *testCluster) SaveJobState(context.Context, JobState) error { return nil }
+func (c *testCluster) WaitUntilArchived(context.Context) error      { return nil }
+func (c *testCluster) GetRange() wire.Range                         { return wire.Range{} }
+func (c *testCluster) GetIndex() uint64                             { return 1 }
+func (c *testCluster) KnowsChangesSince(index uint64) bool          { return index <= 1 }
+
+func (c *testCluster) VisitSizes(wire.Range, func(wire.StorageID, storageapi.Revision, int)) error {
+	return nil
+}
+
+func (c *testCluster) VisitItems(context.Context, wire.Range, func(wire.StorageID, storageapi.Revision) bool, func(*export.Item, bool) error) error {
+	return nil
+}
+
+func (c *testCluster) GetLineage(wire.PartitionID) (Lineage, error) {
 	return Lineage{Incarnation: c.incarnation.Load()}, nil
 }
 
-func (c *recreatedCluster) WaitUntilArchived(context.Context) error { return nil }
+func (c *testCluster) UseBackupView(_ context.Context, _ wire.PartitionID, use func(export.View) error) error {
+	c.duringExport()
+	return use(c)
+}
 
-func (c *recreatedCluster) Export(ctx context.Context, id wire.PartitionID, sinceIndex uint64, output io.Writer) (export.Header, error) {
-	c.incarnation.Add(1)
-	return c.partition.Export(ctx, id, sinceIndex, output)
+func (c *testCluster) Export(_ context.Context, _ wire.PartitionID, _ uint64, output io.Writer) (export.Header, error) {
+	c.duringExport()
+	writer, err := export.NewWriter(output, export.Header{Index: 1})
+	return export.Header{Index: 1}, errors.Join(err, writer.Close())
+}
+
+func (c *testCluster) ComputeTag(_ context.Context, label string, message []byte) ([sha256.Size]byte, error) {
+	mac := hmac.New(sha256.New, []byte(label))
+	mac.Write(message)
+	return [sha256.Size]byte(mac.Sum(nil)), nil
+}
+
+func (c *testCluster) VerifyTag(ctx context.Context, label string, message []byte, tag [sha256.Size]byte) error {
+	if expected, _ := c.ComputeTag(ctx, label, message); tag != expected {
+		return wire.ErrCorrupt
+	}
+	return nil
+}
+
+// runJob runs a job that is submitted elapsed after the previous one.
+func (c *testCluster) runJob(elapsed time.Duration, job Job) Outcome {
+	c.now = c.now.Add(elapsed)
+	job.ID = c.now.Format(idLayout)
+	policy := client.Policy{BackupBytesPerSecond: 1 << 30, BackupIntervalSeconds: secondsPerDay, BackupRetentionSeconds: 3 * secondsPerDay}
+	return c.coordinator.RunJob(c.t.Context(), job, policy, func(client.BackupProgress) {})
+}
+
+func newJob(operation client.BackupOperation) Job {
+	return Job{BackupJob: client.BackupJob{Request: client.BackupRequest{Operation: operation}}}
+}
+
+func (c *testCluster) createBackups(count int) (lastID string) {
+	c.t.Helper()
+	for range count {
+		outcome := c.runJob(24*time.Hour, newJob(client.BackupCreate))
+		c.expectError(outcome, "")
+		lastID = outcome.JobID
+	}
+	return lastID
+}
+
+func (c *testCluster) expectError(outcome Outcome, message string) {
+	c.t.Helper()
+	if !strings.Contains(outcome.Error, message) || (message == "" && outcome.Error != "") {
+		c.t.Fatalf("error = %q, expected %q", outcome.Error, message)
+	}
+}
+
+func (c *testCluster) listBackups(expectedCount int) []client.Backup {
+	c.t.Helper()
+	backups, err := c.coordinator.ListBackups(c.t.Context())
+	if err != nil || len(backups) != expectedCount {
+		c.t.Fatalf("backups = %+v, error = %v, expected %d backups", backups, err, expectedCount)
+	}
+	return backups
 }
 
 func TestBackupOfPartitionThatWasRecreatedMeanwhileFails(t *testing.T) {
-	p, network := newTestPartition(t, 10), transporttest.NewNetwork(t)
-	settings := wire.ClusterSettings{PartitionCount: 1, BackupRepository: p.directory}
-	storageEndpoint := network.AddEndpoint("storage", wire.RoleStorage)
-	cluster := &recreatedCluster{partition: p, node: storageEndpoint.ID()}
-	worker := StartWorker(WorkerConfig{Endpoint: storageEndpoint, Settings: settings, Exporter: cluster, Logger: slog.New(slog.DiscardHandler)})
-	defer worker.Stop()
-	coordinator := Coordinator{Endpoint: network.AddEndpoint("key", wire.RoleKey), Settings: settings, Files: p.files, Cluster: cluster, Keys: cluster}
-
-	job := Job{BackupJob: client.BackupJob{ID: p.generateJobID(0), Request: client.BackupRequest{Operation: client.BackupCreate}}}
-	_, err := coordinator.RunJob(t.Context(), job, client.Policy{BackupBytesPerSecond: 1 << 30}, func(client.BackupProgress) {})
-	if !errors.Is(err, wire.ErrConflict) {
-		t.Errorf("error = %v, expected %v", err, wire.ErrConflict)
+	for _, version := range []wire.ClusterVersion{wire.ClusterVersion1, wire.ClusterVersion2} {
+		c := startTestCluster(t, version)
+		c.duringExport = func() { c.incarnation.Add(1) }
+		c.expectError(c.runJob(0, newJob(client.BackupCreate)), "re-created partition 0")
+		c.listBackups(0)
 	}
-	if ids, err := listBackupIDs(t.Context(), p.files); len(ids) != 0 || err != nil {
-		t.Errorf("backups = %v, error = %v, expected none", ids, err)
+}
+
+func TestBackupFailsIfRepositoryIsNotShared(t *testing.T) {
+	for _, version := range []wire.ClusterVersion{wire.ClusterVersion1, wire.ClusterVersion2} {
+		c := startTestCluster(t, version)
+		c.coordinator.Location = c.createStore(c.coordinator.Settings).Location
+		c.expectError(c.runJob(0, newJob(client.BackupCreate)), "must share the repository")
+		c.listBackups(0)
+	}
+}
+
+func TestBackupDuringWhichTheVersionRisesHasFormat2(t *testing.T) {
+	c := startTestCluster(t, wire.ClusterVersion1)
+	c.createBackups(1)
+	c.duringExport = func() { c.version.Store(uint32(wire.ClusterVersion2)) }
+	c.createBackups(1)
+	if backups := c.listBackups(2); backups[0].IsAuthenticated || backups[0].Error != "" || !backups[1].IsAuthenticated {
+		t.Fatalf("backups = %+v, expected one of each format", backups)
+	}
+	c.createBackups(3)
+	c.expectError(c.runJob(time.Hour, newJob(client.BackupPrune)), "")
+	if files, err := c.coordinator.Files.List(t.Context(), "data/"); len(files) > 0 || err != nil {
+		t.Fatalf("files of format 1 = %v, error = %v, expected none after its last backup expired", files, err)
 	}
 }
 

@@ -11,49 +11,51 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/replication/transport"
+	"github.com/harbornote/shredstore/internal/sys/wait"
 )
 
 const (
-	tasksPerNode = 4
-	retryDelay   = 100 * time.Millisecond
+	retryDelay = 100 * time.Millisecond
 	// maxFailureCount bounds the attempts at a task that fails with an error of
 	// no transient class, such as an I/O error of the repository.
 	maxFailureCount = 3
+	// idleTimeout ends a task whose requests to the repository hang. It exceeds the
+	// time for which the S3 client waits out throttling.
+	idleTimeout = 20 * time.Minute
 	// TaskExpiry is how long after its last poll a task has certainly been
 	// canceled on a running node.
 	TaskExpiry = taskLease + 2*time.Second
 )
 
-// runTasks runs tasksPerNode tasks at a time on each storage node, and returns
-// the results in order. The first failure cancels the rest.
-func (r *jobRun) runTasks(ctx context.Context, tasks []*Task) ([]TaskResult, error) {
-	r.beginPhase(string(tasks[0].Kind), len(tasks))
-	indexesByNode := map[wire.NodeID][]int{}
-	for index, task := range tasks {
+// dispatchTasks calls run for tasksPerNode tasks at a time on each storage node. The
+// first failure cancels the rest.
+func (r *jobRun) dispatchTasks(ctx context.Context, tasks []*Task, tasksPerNode int, run func(context.Context, *Task) error) error {
+	r.updateState(func() { r.progress.TotalPartitions = r.progress.DonePartitions + len(tasks) })
+	tasksByNode := map[wire.NodeID][]*Task{}
+	for _, task := range tasks {
 		node := r.chooseNextNode(task.Partition, 0)
-		indexesByNode[node] = append(indexesByNode[node], index)
+		tasksByNode[node] = append(tasksByNode[node], task)
 	}
-	results := make([]TaskResult, len(tasks))
 	runners, ctx := errgroup.WithContext(ctx)
-	for _, indexes := range indexesByNode {
-		pending := make(chan int, len(indexes))
-		for _, index := range indexes {
-			pending <- index
+	for _, nodeTasks := range tasksByNode {
+		pending := make(chan *Task, len(nodeTasks))
+		for _, task := range nodeTasks {
+			pending <- task
 		}
 		close(pending)
 		for range tasksPerNode {
-			runners.Go(func() (err error) {
-				for index := range pending {
-					if results[index], err = r.runTask(ctx, tasks[index]); err != nil {
-						return fmt.Errorf("%s partition %d: %w", tasks[index].Kind, tasks[index].Partition, err)
+			runners.Go(func() error {
+				for task := range pending {
+					if err := run(ctx, task); err != nil {
+						return fmt.Errorf("%s range %s through partition %d: %w", r.state.Phase, task.Range, task.Partition, err)
 					}
-					r.recordTask(results[index])
+					r.updateState(func() { r.progress.DonePartitions++ })
 				}
 				return nil
 			})
 		}
 	}
-	return results, runners.Wait()
+	return runners.Wait()
 }
 
 // chooseNextNode returns the node of partition that follows previous, or zero.
@@ -84,16 +86,28 @@ func (b *retryBudget) allowRetry(err error, startedAt, now time.Time) bool {
 	return b.failureCount < maxFailureCount
 }
 
-func (r *jobRun) runTask(ctx context.Context, task *Task) (TaskResult, error) {
+// runTask runs task until an attempt succeeds. With followsSplits it first reduces the
+// task to the users that its partition still holds, and fails with wire.ErrStale if
+// the first of them has moved.
+func (r *jobRun) runTask(ctx context.Context, task *Task, followsSplits bool) (TaskResult, error) {
+	task.JobID, task.Repository, task.BytesPerSecond = r.job.ID, r.Location, r.policy.BackupBytesPerSecond
 	node := r.chooseNextNode(task.Partition, 0)
 	var budget retryBudget
 	for {
+		if followsSplits {
+			holders := r.Cluster.ListOverlapping(task.Range)
+			index := slices.IndexFunc(holders, func(holder Partition) bool { return holder.ID == task.Partition })
+			if index < 0 || !holders[index].Range.Contains(task.Range.Start) {
+				return TaskResult{}, wire.ErrStale
+			}
+			task.Range = task.Range.Intersect(holders[index].Range)
+		}
 		startedAt := time.Now()
 		result, err := r.pollTask(ctx, node, task)
-		if err == nil || ctx.Err() != nil || errors.Is(err, wire.ErrCorrupt) || !budget.allowRetry(err, startedAt, time.Now()) {
+		isFinal := errors.Is(err, wire.ErrCorrupt) || errors.Is(err, wire.ErrQuota) || errors.Is(err, wire.ErrStale)
+		if err == nil || isFinal || !budget.allowRetry(err, startedAt, time.Now()) || wait.Sleep(ctx, retryDelay) != nil {
 			return result, err
 		}
-		time.Sleep(retryDelay)
 		node = r.chooseNextNode(task.Partition, node)
 	}
 }
@@ -102,21 +116,24 @@ func (r *jobRun) runTask(ctx context.Context, task *Task) (TaskResult, error) {
 // waits for the lease to expire: an import that outlived its job could overwrite
 // later writes.
 func (r *jobRun) pollTask(ctx context.Context, node wire.NodeID, task *Task) (TaskResult, error) {
-	for {
+	var previous TaskResult
+	for activeAt := time.Now(); ; {
 		result, err := transport.CallJSON[TaskResult](ctx, r.Endpoint.To(node), transport.LaneControl, methodRunTask, task)
-		if err == nil && result.IsRunning {
-			continue
+		// A node of release 0.2.0 reports no requests.
+		if err == nil && (result.RequestCount != previous.RequestCount || r.Cluster.GetClusterVersion() < wire.ClusterVersion2) {
+			activeAt = time.Now()
 		}
-		if errors.Is(err, wire.ErrUnavailable) && task.Kind == TaskImport && !task.DryRun {
-			waitForTaskExpiry(ctx)
+		if err == nil {
+			r.updateState(func() { r.progress.TransferredBytes += max(0, result.TransferredBytes-previous.TransferredBytes) })
+			if previous = result; result.IsRunning && time.Since(activeAt) < idleTimeout {
+				continue
+			} else if result.IsRunning {
+				err = fmt.Errorf("node %s has completed no request to the repository for %s: %w", node, idleTimeout, wire.ErrUnavailable)
+			}
+		}
+		if errors.Is(err, wire.ErrUnavailable) && task.writesToCluster() {
+			_ = wait.Sleep(ctx, TaskExpiry)
 		}
 		return result, err
-	}
-}
-
-func waitForTaskExpiry(ctx context.Context) {
-	select {
-	case <-time.After(TaskExpiry):
-	case <-ctx.Done():
 	}
 }

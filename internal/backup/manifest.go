@@ -1,46 +1,83 @@
 // Package backup writes, verifies, restores and prunes data backups, which hold
 // only ciphertext.
 //
-// A backup is a manifest that names one layer per partition. A layer is an export
-// stream, split into parts, plus an index file; it is either full or holds the
-// changes since its parent. docs/backups.md specifies the files. A Coordinator on
-// the controller leader runs each job by giving tasks to the Worker of each
-// storage node.
+// A backup is a manifest and the files that it names, which package layers handles or,
+// for backups of cluster version 1, package chains. A Coordinator on the controller
+// leader runs each job by giving tasks to the Worker of each storage node.
 package backup
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/json"
 	"errors"
 	"fmt"
-	"strings"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
-	"github.com/harbornote/shredstore/client"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/backup/layers"
 	"github.com/harbornote/shredstore/internal/backup/repository"
 )
 
 const (
 	// idLayout formats a job's submission time as its ID. IDs sort by time.
-	idLayout       = "20060102T150405.000Z"
-	manifestPrefix = "backups/"
-	documentSuffix = ".json"
-	// repositoryConcurrency bounds the coordinator's own requests to the repository.
-	repositoryConcurrency = 16
+	idLayout         = "20060102T150405.000Z"
+	manifestPrefix   = "backups/"
+	documentSuffix   = ".json"
+	checkpointName   = "checkpoint.json"
+	manifestTagLabel = "backup manifest"
 )
 
 var errForeignBackup = fmt.Errorf("each cluster needs its own repository: %w", wire.ErrCorrupt)
 
-// Manifest describes a complete backup. It is written last.
+// Manifest describes a complete backup, which it is written after, or the checkpoint
+// of an unfinished one.
 type Manifest struct {
 	ID           string         `json:"id"`
 	ClusterID    wire.ClusterID `json:"cluster_id"`
 	TotalBytes   int64          `json:"total_bytes"`
 	WrittenBytes int64          `json:"written_bytes"`
-	// Layers holds the name of the newest layer of each partition.
-	Layers []string `json:"layers"`
+	// LostObjects counts the records of which no replica had an intact copy.
+	LostObjects uint64 `json:"lost_objects,omitempty"`
+	// Entries are sorted. Those of a complete backup cover every storage ID.
+	Entries []layers.Entry `json:"entries,omitempty"`
+	// IsCheckpoint means that only the users of Done have been copied. The other
+	// entries are those of the previous backup.
+	IsCheckpoint bool         `json:"checkpoint,omitempty"`
+	Done         []wire.Range `json:"done,omitempty"`
+	// Format1IDs lists the backups of format 1 that existed before this one.
+	Format1IDs []string `json:"format_1_ids,omitempty"`
+
+	// Layers is set only in format 1. It holds the newest layer of each partition.
+	Layers []string `json:"layers,omitempty"`
+}
+
+// IsFormat1 reports whether package chains reads the backup.
+func (m *Manifest) IsFormat1() bool { return len(m.Layers) > 0 }
+
+// ListRanges returns the range of each entry or layer.
+func (m *Manifest) ListRanges() (ranges []wire.Range) {
+	for partition := range m.Layers {
+		ranges = append(ranges, wire.GetInitialRange(wire.PartitionID(partition), len(m.Layers)))
+	}
+	for _, entry := range m.Entries {
+		ranges = append(ranges, entry.Range)
+	}
+	return ranges
+}
+
+// taggedManifest is the content of a manifest file of format 2.
+type taggedManifest struct {
+	Manifest json.RawMessage `json:"manifest"`
+	// Tag authenticates the bytes of Manifest.
+	Tag layers.Digest `json:"tag"`
+}
+
+// Tagger authenticates messages with a secret that only the key service has.
+type Tagger interface {
+	ComputeTag(ctx context.Context, label string, message []byte) ([sha256.Size]byte, error)
+	// VerifyTag fails with wire.ErrCorrupt if tag does not match.
+	VerifyTag(ctx context.Context, label string, message []byte, tag [sha256.Size]byte) error
 }
 
 // parseID returns the time in a job or backup ID, or zero if id is malformed.
@@ -51,87 +88,47 @@ func parseID(id string) time.Time {
 
 func formatManifestName(id string) string { return manifestPrefix + id + documentSuffix }
 
-func writeDocument(ctx context.Context, files repository.Repository, name string, value any) error {
-	encoded, err := repository.EncodeDocument(value)
-	if err != nil {
-		return err
+func (s *Store) encodeManifest(ctx context.Context, manifest *Manifest) ([]byte, error) {
+	if manifest.IsFormat1() {
+		return repository.EncodeDocument(manifest)
 	}
-	return files.Put(ctx, name, encoded)
-}
-
-func readDocument(ctx context.Context, files repository.Repository, name string, value any) error {
-	encoded, err := files.Get(ctx, name)
-	if err != nil {
-		return err
-	}
-	return repository.DecodeDocument(name, encoded, value)
-}
-
-// writeManifest completes a backup, unless this node cannot read one of its layers.
-// A storage node that lacks the repository's mount writes them to its own disk.
-func writeManifest(ctx context.Context, files repository.Repository, manifest Manifest) error {
-	reads, readContext := errgroup.WithContext(ctx)
-	reads.SetLimit(repositoryConcurrency)
-	for _, name := range manifest.Layers {
-		reads.Go(func() error {
-			_, err := readLayer(readContext, files, name)
-			return err
-		})
-	}
-	if err := reads.Wait(); err != nil {
-		return fmt.Errorf("read back a storage node's layer (all key and storage nodes must share the repository): %w", err)
-	}
-	return writeDocument(ctx, files, formatManifestName(manifest.ID), manifest)
-}
-
-// ReadManifest returns the manifest of backup id, which must be of cluster.
-func ReadManifest(ctx context.Context, files repository.Repository, cluster wire.ClusterID, id string) (*Manifest, error) {
-	if parseID(id).IsZero() {
-		return nil, fmt.Errorf("backup ID %q does not have the form %s: %w", id, idLayout, wire.ErrInvalid)
-	}
-	name, manifest := formatManifestName(id), &Manifest{}
-	if err := readDocument(ctx, files, name, manifest); err != nil {
-		return nil, fmt.Errorf("backup %s: %w", id, err)
-	}
-	if manifest.ID != id || manifest.ClusterID != cluster {
-		return nil, fmt.Errorf("file %s describes backup %s of cluster %s, but this is cluster %s: %w",
-			name, manifest.ID, manifest.ClusterID, cluster, errForeignBackup)
-	}
-	return manifest, nil
-}
-
-func listBackupIDs(ctx context.Context, files repository.Repository) ([]string, error) {
-	listed, err := files.List(ctx, manifestPrefix)
-	var ids []string
-	for _, file := range listed {
-		id, isDocument := strings.CutSuffix(strings.TrimPrefix(file.Name, manifestPrefix), documentSuffix)
-		if isDocument && !parseID(id).IsZero() {
-			ids = append(ids, id)
-		}
-	}
-	return ids, err
-}
-
-// ListBackups describes the complete backups in files, oldest first.
-func ListBackups(ctx context.Context, files repository.Repository, cluster wire.ClusterID) ([]client.Backup, error) {
-	ids, err := listBackupIDs(ctx, files)
+	encoded, err := json.Marshal(manifest)
 	if err != nil {
 		return nil, err
 	}
-	backups := make([]client.Backup, 0, len(ids))
-	for _, id := range ids {
-		backup := client.Backup{ID: id, StartedAt: parseID(id)}
-		switch manifest, err := ReadManifest(ctx, files, cluster, id); {
-		case err == nil:
-			backup.TotalBytes, backup.WrittenBytes = manifest.TotalBytes, manifest.WrittenBytes
-		case errors.Is(err, wire.ErrCorrupt):
-			backup.Error = err.Error()
-		case errors.Is(err, wire.ErrNotFound): // pruned since the listing
-			continue
-		default:
-			return nil, err
-		}
-		backups = append(backups, backup)
+	tag, err := s.Tagger.ComputeTag(ctx, manifestTagLabel, encoded)
+	if err != nil {
+		return nil, fmt.Errorf("authenticate the manifest of backup %s: %w", manifest.ID, err)
 	}
-	return backups, nil
+	return repository.EncodeDocument(taggedManifest{Manifest: encoded, Tag: tag})
+}
+
+// decodeManifest returns a manifest of this cluster that is authentic or of format 1.
+func (s *Store) decodeManifest(ctx context.Context, name string, encoded []byte) (*Manifest, error) {
+	var tagged taggedManifest
+	manifest := &Manifest{}
+	if err := repository.DecodeDocument(name, encoded, &tagged); err != nil {
+		return nil, err
+	}
+	isTagged := tagged.Manifest != nil
+	var err error
+	if isTagged {
+		err = json.Unmarshal(tagged.Manifest, manifest)
+	} else {
+		err = repository.DecodeDocument(name, encoded, manifest)
+	}
+	switch {
+	case err != nil || isTagged == manifest.IsFormat1() || (!isTagged && len(manifest.Entries) > 0):
+		return nil, fmt.Errorf("file %s is not a manifest: %w", name, wire.ErrCorrupt)
+	case manifest.ClusterID != s.Settings.ClusterID:
+		return nil, fmt.Errorf("file %s is of cluster %s, but this is cluster %s: %w", name, manifest.ClusterID, s.Settings.ClusterID, errForeignBackup)
+	case !isTagged:
+		return manifest, nil
+	}
+	if err := s.Tagger.VerifyTag(ctx, manifestTagLabel, tagged.Manifest, tagged.Tag); errors.Is(err, wire.ErrCorrupt) {
+		return nil, fmt.Errorf("file %s was not written by this cluster, or was altered: %w", name, wire.ErrCorrupt)
+	} else if err != nil {
+		return nil, fmt.Errorf("authenticate file %s: %s: %w", name, err.Error(), wire.ErrUnavailable)
+	}
+	return manifest, nil
 }

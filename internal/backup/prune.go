@@ -5,120 +5,100 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
 
-	"golang.org/x/sync/errgroup"
-
-	"github.com/harbornote/shredstore/client"
 	"github.com/harbornote/shredstore/internal/api/wire"
-	"github.com/harbornote/shredstore/internal/backup/repository"
+	"github.com/harbornote/shredstore/internal/backup/layers"
 )
 
-// pruneBackups deletes the expired manifests, and then every file that no
-// remaining backup needs. The newest backup never expires.
+// pruneBackups deletes the expired manifests, and then every file that no remaining
+// backup or checkpoint needs. It writes nothing, so it works in a full repository.
 //
-// It ignores whatever later jobs wrote, and keeps the layers on which they could
-// build, so it is harmless even if it continues on a deposed controller leader.
+// A later backup reuses files only through the manifests and the checkpoint that are
+// kept here, and writes new ones under its own ID. So a prune is harmless even if it
+// continues on a deposed leader or a paused node.
 func (r *jobRun) pruneBackups(ctx context.Context) error {
-	ids, err := listBackupIDs(ctx, r.Files)
+	backups, err := r.readAllBackups(ctx)
 	if err != nil {
 		return err
 	}
-	ids = slices.DeleteFunc(ids, func(id string) bool { return id > r.job.ID })
-	expiredCount := r.countExpired(ids)
-	keptLayers := make([][]string, r.Settings.PartitionCount)
-	for index, id := range slices.Backward(ids) {
-		manifest, err := ReadManifest(ctx, r.Files, r.Settings.ClusterID, id)
-		switch {
-		case errors.Is(err, errForeignBackup):
-			return fmt.Errorf("nothing was pruned: %w", err)
-		case index < expiredCount:
-			continue
-		case err != nil:
-			return fmt.Errorf("nothing was pruned, because the files of a kept backup are unknown: %w", err)
-		}
-		keptLayers = append(keptLayers, make([][]string, max(0, len(manifest.Layers)-len(keptLayers)))...)
-		for partition, name := range manifest.Layers {
-			keptLayers[partition] = append(keptLayers[partition], name)
-		}
+	expiredCount := r.countExpired(backups)
+	kept := backups[expiredCount:]
+	checkpoint, err := r.readCheckpoint(ctx, findNewestManifest(backups))
+	if err == nil {
+		err = r.checkEvidence(backups, kept)
 	}
-	for _, id := range ids[:expiredCount] {
-		if err := r.deleteFile(ctx, formatManifestName(id)); err != nil {
+	if err != nil {
+		return fmt.Errorf("nothing was pruned: %w", err)
+	}
+	for _, stored := range backups[:expiredCount] {
+		if err := r.deleteManifest(ctx, stored.id); err != nil {
 			return err
 		}
 	}
-	var deletedBytes atomic.Int64
-	r.beginPhase("prune", len(keptLayers))
-	var sweeps errgroup.Group
-	sweeps.SetLimit(repositoryConcurrency)
-	for partition, names := range keptLayers {
-		sweeps.Go(func() error {
-			defer r.recordTask(TaskResult{})
-			return r.sweepPartition(ctx, wire.PartitionID(partition), names, &deletedBytes)
-		})
+	var manifests []*Manifest
+	for _, stored := range slices.Backward(kept) {
+		if !stored.IsFormat1() {
+			manifests = append(manifests, stored.Manifest)
+		}
 	}
-	err = sweeps.Wait()
-	r.result = client.BackupResult{DeletedBackups: ids[:expiredCount], DeletedBytes: deletedBytes.Load()}
-	return err
+	if checkpoint != nil {
+		manifests = slices.Insert(manifests, 0, checkpoint)
+	}
+	if len(manifests) > 0 {
+		tasks := newInspections(TaskPruneFiles, manifests, countPrefixDigits(manifests), []wire.Range{{}})
+		for _, task := range tasks {
+			task.DryRun = r.job.Request.DryRun
+		}
+		err = r.runWhileSaving(ctx, r.saveState, func() error { return r.runRepositoryPhase(ctx, phasePrune, tasks) })
+	}
+	return errors.Join(err, r.failure, r.pruneChains(ctx, kept))
 }
 
-// countExpired returns how many of the sorted ids must be deleted.
-func (r *jobRun) countExpired(ids []string) int {
+// countExpired returns how many of the oldest backups must be deleted.
+func (r *jobRun) countExpired(backups []storedBackup) int {
+	var ids []string
+	for _, stored := range backups {
+		if stored.id < r.job.ID {
+			ids = append(ids, stored.id)
+		}
+	}
 	if keepLast := r.job.Request.KeepLast; keepLast > 0 {
 		return max(0, len(ids)-keepLast)
 	}
 	return CountExpired(ids, r.policy, parseID(r.job.ID))
 }
 
-func (r *jobRun) sweepPartition(ctx context.Context, partition wire.PartitionID, keptLayers []string, deletedBytes *atomic.Int64) error {
-	listed, err := r.Files.List(ctx, formatPartitionPrefix(partition))
-	if err != nil {
-		return err
-	}
-	listed = slices.DeleteFunc(listed, func(file repository.File) bool {
-		jobID := getJobID(file.Name)
-		return parseID(jobID).IsZero() || jobID > r.job.ID
-	})
-	isKept := map[string]bool{}
-	for _, name := range keptLayers {
-		if err := r.markChain(ctx, name, isKept); err != nil {
-			return err
+// checkEvidence fails unless the repository shows what must be kept.
+func (r *jobRun) checkEvidence(backups, kept []storedBackup) error {
+	for _, stored := range backups {
+		if errors.Is(stored.err, errForeignBackup) {
+			return stored.err
 		}
 	}
-	if newest := findNewestLayer(listed); newest != "" {
-		if err := r.markChain(ctx, newest, isKept); err != nil {
-			return err
+	for _, stored := range kept {
+		if stored.err != nil {
+			return fmt.Errorf("the files of a kept backup are unknown; repair or delete its manifest: %w", stored.err)
 		}
 	}
-	// In reverse order, an index file goes before its parts and its ancestors.
-	for _, file := range slices.Backward(listed) {
-		if !isKept[getLayerName(file.Name)] {
-			if err := r.deleteFile(ctx, file.Name); err != nil {
+	if id := r.job.LastBackupID; id != "" && !slices.ContainsFunc(backups, func(stored storedBackup) bool { return stored.id == id }) {
+		return fmt.Errorf("the repository lacks the newest backup, %s, so it may be an old copy; create a backup first: %w", id, wire.ErrCorrupt)
+	}
+	if r.job.Request.KeepLast > 0 && len(kept) < len(backups) && len(r.job.Damage) > 0 {
+		return fmt.Errorf("the backups that would remain may depend on damaged files, such as %q; create a backup first: %w", r.job.Damage[0].File, wire.ErrConflict)
+	}
+	return nil
+}
+
+func (r *jobRun) deleteManifest(ctx context.Context, id string) error {
+	if !r.job.Request.DryRun {
+		for _, name := range []string{formatManifestName(id), formatManifestName(id) + layers.DuplicateSuffix} {
+			if err := r.Files.Delete(ctx, name); err != nil {
 				return err
 			}
-			deletedBytes.Add(file.SizeBytes)
 		}
 	}
-	return nil
-}
-
-func (r *jobRun) markChain(ctx context.Context, name string, isKept map[string]bool) error {
-	if isKept[name] {
-		return nil
-	}
-	newest, err := readLayer(ctx, r.Files, name)
-	if err != nil {
-		return err
-	}
-	for _, keptName := range append(newest.Ancestors, name) {
-		isKept[keptName] = true
+	if deleted := r.state.Result.DeletedBackups; !slices.Contains(deleted, id) {
+		r.state.Result.DeletedBackups = append(slices.Clone(deleted), id)
 	}
 	return nil
-}
-
-func (r *jobRun) deleteFile(ctx context.Context, name string) error {
-	if r.job.Request.DryRun {
-		return nil
-	}
-	return r.Files.Delete(ctx, name)
 }

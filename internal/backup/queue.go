@@ -7,20 +7,13 @@ import (
 
 	"github.com/harbornote/shredstore/client"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/backup/layers"
 )
 
 const (
 	maxUnfinishedJobCount = 64
 	maxRecordedJobCount   = 256
-	maxRequestIDBytes     = 64
 )
-
-// Submission asks for a job. It holds no user ID.
-type Submission struct {
-	Request client.BackupRequest `json:"request"`
-	// User is the user to restore, unless Request.All is set.
-	User wire.StorageID `json:"user,omitzero"`
-}
 
 // Job is the durable record of a submission.
 type Job struct {
@@ -28,6 +21,15 @@ type Job struct {
 	User wire.StorageID `json:"user,omitzero"`
 	// PreviousCreateID is the last create job before this one.
 	PreviousCreateID string `json:"previous_create_id,omitempty"`
+	// IsRepair means that Damage was not empty when a create job was submitted.
+	IsRepair bool `json:"repair,omitempty"`
+	// Damage is that of the queue when a create job was submitted, or another job
+	// started. It and State are dropped when the job finishes.
+	Damage layers.DamageList `json:"damage,omitempty"`
+	State  *JobState         `json:"state,omitempty"`
+	// These are those of the queue when the job started.
+	LastBackupID string `json:"-"`
+	VerifyCursor int    `json:"-"`
 }
 
 // Outcome ends a job.
@@ -35,8 +37,18 @@ type Outcome struct {
 	JobID  string              `json:"job_id"`
 	Error  string              `json:"error,omitempty"`
 	Result client.BackupResult `json:"result"`
-	// FoundDamage means that the job failed on a corrupt file of the repository.
-	FoundDamage bool `json:"found_damage,omitempty"`
+	// NeedsFullBackup means that the job found a damaged file at cluster version 1.
+	NeedsFullBackup bool `json:"found_damage,omitempty"`
+
+	// The other fields need cluster version 2. ReportsDamage means that Error does.
+	ReportsDamage bool `json:"reports_damage,omitempty"`
+	// Damage lists the files that the next backup must replace.
+	Damage layers.DamageList `json:"damage,omitempty"`
+	// IsRestoreComplete means that a restore has imported everything that is intact.
+	IsRestoreComplete bool `json:"restore_complete,omitempty"`
+	// RequiresWaiting makes the outcome void unless the job still waits for another.
+	RequiresWaiting bool `json:"requires_waiting,omitempty"`
+	VerifyCursor    *int `json:"verify_cursor,omitempty"`
 }
 
 // Queue is the replicated list of jobs. It is deterministic and performs no I/O.
@@ -49,39 +61,14 @@ type Queue struct {
 	// later attempt, or of a later job that found damage.
 	LastBackupID string `json:"last_backup_id,omitempty"`
 	LastError    string `json:"last_error,omitempty"`
-	// NeedsFullBackup is set from when a verify or restore finds damage until a full
-	// backup completes. An incremental backup could depend on the damaged file.
+	// NeedsFullBackup is set from when a verify or restore finds damage at cluster
+	// version 1 until a full backup completes.
 	NeedsFullBackup bool `json:"needs_full_backup,omitempty"`
-}
-
-// Validate returns why the submission is malformed, or nil.
-func (s *Submission) Validate() error {
-	request := s.Request
-	needsBackup := request.Operation == client.BackupVerify || request.Operation == client.BackupRestore
-	var problem string
-	switch {
-	case request.RequestID == "" || len(request.RequestID) > maxRequestIDBytes:
-		problem = fmt.Sprintf("request_id must have 1 to %d bytes", maxRequestIDBytes)
-	case !needsBackup && request.Operation != client.BackupCreate && request.Operation != client.BackupPrune:
-		problem = "operation must be create, verify, restore or prune"
-	case needsBackup && parseID(request.BackupID).IsZero():
-		problem = fmt.Sprintf("backup ID %.64q does not have the form %s", request.BackupID, idLayout)
-	case !needsBackup && request.BackupID != "":
-		problem = "only verify and restore take backup_id"
-	case request.Operation == client.BackupRestore && request.All == (s.User != wire.StorageID{}):
-		problem = "a restore needs either all or user"
-	case request.LostOnly && !request.All:
-		problem = "lost_only needs all"
-	case request.User != "":
-		problem = "only a restore takes user"
-	case request.DryRun && request.Operation == client.BackupCreate:
-		problem = "create does not take dry_run"
-	case request.KeepLast < 0:
-		problem = fmt.Sprintf("keep_last is %d, expected at least 0", request.KeepLast)
-	default:
-		return nil
-	}
-	return fmt.Errorf("%s: %w", problem, wire.ErrInvalid)
+	// Damage lists the files that jobs found damaged, until a backup has replaced them.
+	Damage layers.DamageList `json:"damage,omitempty"`
+	// VerifyCursor is the first four digits of the storage ID at which the next rolling
+	// verification starts.
+	VerifyCursor int `json:"verify_cursor,omitempty"`
 }
 
 // Submit appends a job, or returns the recorded one with the same request ID.
@@ -100,6 +87,7 @@ func (q *Queue) Submit(submission Submission, now time.Time) (Job, error) {
 	if job.Request.Operation == client.BackupCreate {
 		q.LastCreateID = job.ID
 		job.Request.Full = job.Request.Full || q.NeedsFullBackup
+		job.Damage, job.IsRepair = q.Damage, len(q.Damage) > 0
 	}
 	q.Jobs = append(slices.Clone(q.Jobs), job)
 	if len(q.Jobs) > maxRecordedJobCount {
@@ -129,20 +117,49 @@ func (q *Queue) findFirstJob(isMatch func(Job) bool) *Job {
 func (q *Queue) Finish(outcome Outcome) *Job {
 	q.Jobs = slices.Clone(q.Jobs)
 	job := q.FindJob(outcome.JobID)
-	if job == nil || job.IsFinished {
+	if job == nil || job.IsFinished || (outcome.RequiresWaiting && !q.IsWaiting(job.ID)) {
 		return nil
 	}
-	job.IsFinished, job.Error, job.Result = true, outcome.Error, outcome.Result
-	if job.Request.Operation == client.BackupCreate {
+	repaired := job.Damage
+	job.IsFinished, job.Error, job.Result, job.Damage, job.State = true, outcome.Error, outcome.Result, nil, nil
+	switch operation := job.Request.Operation; {
+	case operation == client.BackupCreate:
 		if q.LastError = job.Error; job.Error == "" {
 			q.LastBackupID = job.ID
 			q.NeedsFullBackup = q.NeedsFullBackup && !job.Request.Full
+			q.Damage = slices.DeleteFunc(slices.Clone(q.Damage), func(damage layers.Damage) bool { return slices.Contains(repaired, damage) })
 		}
-	} else if outcome.FoundDamage {
+	case outcome.NeedsFullBackup:
 		// A prune reports a damaged old backup until that expires, and no new one helps.
-		q.NeedsFullBackup, q.LastError = q.NeedsFullBackup || job.Request.Operation != client.BackupPrune, job.Error
+		q.NeedsFullBackup, q.LastError = q.NeedsFullBackup || operation != client.BackupPrune, job.Error
+	case outcome.ReportsDamage:
+		q.LastError = job.Error
+	}
+	if q.Damage = q.Damage.Add(outcome.Damage...); len(outcome.Damage) > 0 && job.Error == "" {
+		q.LastError = fmt.Sprintf("damaged or missing files: %v", outcome.Result.DamagedFiles)
+	}
+	if outcome.VerifyCursor != nil {
+		q.VerifyCursor = *outcome.VerifyCursor
 	}
 	return job
+}
+
+// SaveState records the progress of a job that has not finished.
+func (q *Queue) SaveState(state JobState) {
+	q.Jobs = slices.Clone(q.Jobs)
+	if job := q.FindJob(state.JobID); job != nil && !job.IsFinished {
+		job.State = &state
+	}
+}
+
+// ForgetRepository drops what the queue knows of a repository that is being replaced.
+func (q *Queue) ForgetRepository() error {
+	if unfinished := q.ListUnfinished(); len(unfinished) > 0 {
+		return fmt.Errorf("%s job %s uses the repository; wait for it, or run `shredstore backup cancel`: %w",
+			unfinished[0].Request.Operation, unfinished[0].ID, wire.ErrConflict)
+	}
+	q.LastBackupID, q.LastError = "", ""
+	return nil
 }
 
 // ListUnfinished returns the running and waiting jobs in order.
@@ -162,10 +179,19 @@ func (q *Queue) ListRunnable() []Job {
 	unfinished := q.ListUnfinished()
 	for index, job := range unfinished {
 		if !slices.ContainsFunc(unfinished[:index], job.conflictsWith) {
+			if job.LastBackupID, job.VerifyCursor = q.LastBackupID, q.VerifyCursor; job.Request.Operation != client.BackupCreate {
+				job.Damage = q.Damage
+			}
 			runnable = append(runnable, job)
 		}
 	}
 	return runnable
+}
+
+// IsWaiting reports whether job id has not started because of an earlier one.
+func (q *Queue) IsWaiting(id string) bool {
+	hasID := func(job Job) bool { return job.ID == id }
+	return slices.ContainsFunc(q.ListUnfinished(), hasID) && !slices.ContainsFunc(q.ListRunnable(), hasID)
 }
 
 func (j Job) conflictsWith(other Job) bool {
@@ -173,15 +199,20 @@ func (j Job) conflictsWith(other Job) bool {
 	return a == b || a == client.BackupPrune || b == client.BackupPrune
 }
 
-// HasFailed reports whether the last finished job of operation failed. Dry runs do not count.
-func (q *Queue) HasFailed(operation client.BackupOperation) bool {
+// GetLastFinished returns the last job of operation that has finished and was not
+// canceled, or the zero job. It ignores dry runs, and verifications that are not rolling.
+func (q *Queue) GetLastFinished(operation client.BackupOperation) Job {
 	for _, job := range slices.Backward(q.Jobs) {
-		if job.IsFinished && job.Request.Operation == operation && !job.Request.DryRun {
-			return job.Error != ""
+		if request := job.Request; job.IsFinished && request.Operation == operation && !request.DryRun &&
+			request.Rolling == (operation == client.BackupVerify) && job.Error != ErrCanceled.Error() {
+			return job
 		}
 	}
-	return false
+	return Job{}
 }
+
+// HasDamage reports whether the newest backup may depend on a damaged file.
+func (q *Queue) HasDamage() bool { return q.NeedsFullBackup || len(q.Damage) > 0 }
 
 // GetLastBackupTime returns when the newest complete backup started, or zero.
 func (q *Queue) GetLastBackupTime() time.Time { return parseID(q.LastBackupID) }

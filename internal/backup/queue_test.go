@@ -3,12 +3,12 @@ package backup
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/harbornote/shredstore/client"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/backup/layers"
 )
 
 // runSchedule returns the jobs that the default schedule starts from noon of day 1
@@ -17,15 +17,15 @@ func runSchedule(t *testing.T, endDay int, getOutcome func(Job, time.Time) Outco
 	now := time.Date(2027, 1, 1, 12, 0, 0, 0, time.UTC)
 	queue, policy := Queue{CreatedAt: now}, client.Policy{BackupIntervalSeconds: 24 * 3600, BackupOffsetSeconds: 2 * 3600}
 	for ; now.Day() < endDay; now = now.Add(time.Minute) {
-		if due := queue.FindDueJob(policy, now); due != nil {
+		if due := queue.FindDueJob(policy, wire.ClusterVersion2, now); due != nil {
 			job, err := queue.Submit(*due, now)
 			if err != nil || due.Validate() != nil {
 				t.Fatal(err, due.Validate())
 			}
 			outcome, name := getOutcome(job, now), string(job.Request.Operation)
 			outcome.JobID = job.ID
-			if queue.Finish(outcome); job.Request.Full {
-				name = "full"
+			if queue.Finish(outcome); job.IsRepair {
+				name = "repair"
 			}
 			history = append(history, name+now.Format(" 2 15:04"))
 		}
@@ -33,58 +33,55 @@ func runSchedule(t *testing.T, endDay int, getOutcome func(Job, time.Time) Outco
 	return history
 }
 
-func TestScheduleRunsNightlyAndRetriesHourly(t *testing.T) {
-	history := runSchedule(t, 4, func(_ Job, now time.Time) Outcome {
-		if now.Day() == 3 && now.Hour() == 2 {
-			return Outcome{Error: "failed"}
-		}
-		return Outcome{}
-	})
-	expected := []string{
-		"create 1 13:00", "prune 1 13:01", "verify 1 13:02", "create 2 02:00", "prune 2 02:01", "create 3 02:00", "create 3 03:00", "prune 3 03:01",
-	}
-	if !slices.Equal(history, expected) {
-		t.Fatalf("history = %q, expected %q", history, expected)
-	}
-}
-
-func TestScheduleVerifiesWeeklyAndReplacesDamagedBackup(t *testing.T) {
-	history := runSchedule(t, 24, func(job Job, now time.Time) Outcome {
-		if job.Request.Operation == client.BackupVerify && now.Day() == 15 && now.Hour() == 2 {
-			return Outcome{Error: "damaged", FoundDamage: true}
-		}
-		return Outcome{}
-	})
-	expectVerifiesAndFullBackups(t, history,
-		"verify 1 13:02", "verify 8 02:02", "verify 15 02:02", "full 15 03:00", "verify 15 03:02", "verify 22 02:02")
-}
-
-func expectVerifiesAndFullBackups(t *testing.T, history []string, expected ...string) {
+func expectHistory(t *testing.T, history []string, expected ...string) {
 	t.Helper()
-	history = slices.DeleteFunc(history, func(job string) bool { return strings.HasPrefix(job, "create") || strings.HasPrefix(job, "prune") })
 	if !slices.Equal(history, expected) {
 		t.Fatalf("history = %q, expected %q", history, expected)
 	}
 }
 
-// failWithDamage makes every job of operation find damage.
-func failWithDamage(operation client.BackupOperation) func(Job, time.Time) Outcome {
-	return func(job Job, _ time.Time) Outcome {
-		if job.Request.Operation == operation {
-			return Outcome{Error: "damaged", FoundDamage: true}
+// A backup that fails because the repository is full must not prevent the prune.
+func TestScheduleRetriesHourlyAndPrunesAfterFailure(t *testing.T) {
+	history := runSchedule(t, 3, func(job Job, now time.Time) Outcome {
+		if job.Request.Operation == client.BackupCreate && now.Day() == 2 && now.Hour() == 2 {
+			return Outcome{Error: "full"}
 		}
 		return Outcome{}
+	})
+	expectHistory(t, history,
+		"create 1 13:00", "prune 1 13:01", "verify 1 13:02", "create 2 02:00", "prune 2 02:01", "create 2 03:00", "prune 2 03:01", "verify 2 03:02")
+}
+
+func TestCanceledScheduledBackupWaitsForTheNextInterval(t *testing.T) {
+	history := runSchedule(t, 4, func(_ Job, now time.Time) Outcome {
+		if now.Day() < 3 {
+			return Outcome{Error: ErrCanceled.Error()}
+		}
+		return Outcome{}
+	})
+	expectHistory(t, history, "create 1 13:00", "create 2 02:00", "create 3 02:00", "prune 3 02:01", "verify 3 02:02")
+}
+
+func TestRepeatedDamageCausesOneEarlyBackupPerInterval(t *testing.T) {
+	history := runSchedule(t, 3, func(job Job, _ time.Time) Outcome {
+		if job.Request.Operation == client.BackupVerify {
+			return Outcome{Error: "damaged", ReportsDamage: true, Damage: layers.DamageList{{File: "file"}}}
+		}
+		return Outcome{}
+	})
+	expectHistory(t, history, "create 1 13:00", "prune 1 13:01", "verify 1 13:02", "repair 1 14:00", "prune 1 14:01", "verify 1 14:02",
+		"repair 2 02:00", "prune 2 02:01", "verify 2 02:02")
+}
+
+func TestBackupClearsOnlyTheDamageThatItKnew(t *testing.T) {
+	known, later := layers.DamageList{{File: "known"}}, layers.DamageList{{File: "later"}}
+	queue := Queue{Damage: known}
+	create, _ := queue.Submit(Submission{Request: client.BackupRequest{Operation: client.BackupCreate, RequestID: "create"}}, time.Now())
+	verify, _ := queue.Submit(Submission{Request: client.BackupRequest{Operation: client.BackupVerify, RequestID: "verify"}}, time.Now())
+	queue.Finish(Outcome{JobID: verify.ID, Damage: later})
+	if queue.Finish(Outcome{JobID: create.ID}); !slices.Equal(queue.Damage, later) {
+		t.Fatalf("damage = %v, expected %v", queue.Damage, later)
 	}
-}
-
-func TestRepeatedDamageCausesOneFullBackupPerInterval(t *testing.T) {
-	expectVerifiesAndFullBackups(t, runSchedule(t, 3, failWithDamage(client.BackupVerify)),
-		"verify 1 13:02", "full 1 14:00", "verify 1 14:02", "full 2 02:00", "verify 2 02:02")
-}
-
-// Every prune fails until the backup with a damaged manifest has expired.
-func TestDamagedOldManifestCausesVerifiesInsteadOfFullBackups(t *testing.T) {
-	expectVerifiesAndFullBackups(t, runSchedule(t, 3, failWithDamage(client.BackupPrune)), "verify 1 13:02", "verify 2 02:02")
 }
 
 func TestLongVerifyDelaysNoRestore(t *testing.T) {
@@ -92,7 +89,7 @@ func TestLongVerifyDelaysNoRestore(t *testing.T) {
 	policy := client.Policy{BackupIntervalSeconds: 24 * 3600}
 	now := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
 	for ; now.Day() < 4; now = now.Add(time.Minute) {
-		if due := queue.FindDueJob(policy, now); due != nil {
+		if due := queue.FindDueJob(policy, wire.ClusterVersion2, now); due != nil {
 			if _, err := queue.Submit(*due, now); err != nil {
 				t.Fatal(err)
 			}
@@ -135,19 +132,6 @@ func TestQueueOrdersConflictingJobs(t *testing.T) {
 				t.Fatalf("job %s follows job %s", job.ID, previousID)
 			}
 			previousID = queue.Finish(Outcome{JobID: job.ID}).ID
-		}
-	}
-}
-
-func TestOverlappingLayersCoverEveryUser(t *testing.T) {
-	layers := []string{"0", "1", "2", "3", "4", "5", "6"}
-	for partitionCount := 1; partitionCount < 20; partitionCount++ {
-		for prefix := range 1 << 12 {
-			user := wire.StorageID{byte(prefix >> 4), byte(prefix << 4)}
-			selected := selectOverlappingLayers(layers, int(user.Partition(partitionCount)), partitionCount)
-			if !slices.Contains(selected, layers[user.Partition(len(layers))]) {
-				t.Fatalf("%d partitions: layers %v lack user %x", partitionCount, selected, user)
-			}
 		}
 	}
 }

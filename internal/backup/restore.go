@@ -2,15 +2,21 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/backup/layers"
+	"github.com/harbornote/shredstore/internal/sys/wait"
 )
 
 func (r *jobRun) restoreBackup(ctx context.Context) error {
 	request := r.job.Request
-	manifest, err := r.verifyBackup(ctx)
+	stored, err := r.findBackup(ctx, request.BackupID)
+	if err == nil && request.DiscardMinority && request.All {
+		err = r.verifyReplacement(ctx, stored.Manifest)
+	}
 	if err != nil {
 		return fmt.Errorf("nothing was restored: %w", err)
 	}
@@ -19,41 +25,101 @@ func (r *jobRun) restoreBackup(ctx context.Context) error {
 		if lost, err = r.Cluster.RecreateLostPartitions(ctx, request); err != nil {
 			return err
 		}
-		r.result.RecreatedPartitions = len(lost)
 	}
+	ranges := r.selectRestoredRanges(lost)
+	r.addDamage(stored.damage, nil)
 	if request.All && !request.DryRun {
 		if err := r.reapplyFences(ctx); err != nil {
 			return fmt.Errorf("reapply fences: %w", err)
 		}
 	}
-	tasks := r.newImportTasks(manifest, lost)
-	if len(tasks) == 0 {
-		return nil
+	if err := r.runWhileSaving(ctx, r.saveState, func() error { return r.importUsers(ctx, stored.Manifest, ranges, lost) }); err != nil {
+		if !request.DryRun {
+			waitForImports(ctx)
+		}
+		return err
 	}
-	if _, err = r.runTasks(ctx, tasks); err != nil && !request.DryRun {
-		waitForTaskExpiry(ctx)
+	// Where only some objects are damaged, a re-created partition serves all others.
+	r.outcome.IsRestoreComplete = r.failure == nil
+	if result := r.state.Result; r.failure != nil || len(result.IncompleteRanges) > 0 {
+		return errors.Join(fmt.Errorf("restored %d objects, but the backup is damaged for the storage IDs in %v: %w",
+			result.RestoredObjects, append(formatRanges(r.failedRanges), result.IncompleteRanges...), wire.ErrCorrupt), r.getDamageError())
+	}
+	return nil
+}
+
+func formatRanges(ranges []wire.Range) (texts []string) {
+	for _, users := range joinRanges(ranges...) {
+		texts = appendBounded(texts, users.String())
+	}
+	return texts
+}
+
+// waitForImports returns once no task of a failed or canceled restore can write any more.
+func waitForImports(ctx context.Context) {
+	if errors.Is(context.Cause(ctx), ErrCanceled) {
+		ctx = context.WithoutCancel(ctx)
+	}
+	_ = wait.Sleep(ctx, TaskExpiry)
+}
+
+// verifyReplacement reads back the part of the backup that would replace surviving replicas.
+func (r *jobRun) verifyReplacement(ctx context.Context, manifest *Manifest) error {
+	dryRun := r.job.Request
+	dryRun.DryRun = true
+	lost, err := r.Cluster.RecreateLostPartitions(ctx, dryRun)
+	var intact []wire.Range
+	for _, partition := range r.Cluster.ListOverlapping(wire.Range{}) {
+		if !slices.Contains(lost, partition.ID) {
+			intact = append(intact, partition.Range)
+		}
+	}
+	if replaced := (wire.Range{}).ListGaps(intact); err == nil && len(replaced) > 0 {
+		return errors.Join(r.verifyRanges(ctx, manifest, replaced), r.getDamageError())
 	}
 	return err
 }
 
-func (r *jobRun) newImportTasks(manifest *Manifest, lost []wire.PartitionID) (tasks []*Task) {
-	request := r.job.Request
-	for _, task := range r.newTasks(TaskImport, r.Settings.PartitionCount) {
-		_, isLost := slices.BinarySearch(lost, task.Partition)
-		// A partition that an earlier attempt re-created has no lineage yet.
-		if _, err := r.Cluster.GetLineage(task.Partition); request.LostOnly && !isLost && err == nil {
-			continue
+// selectRestoredRanges returns the users to restore. It forgets the progress of an
+// earlier attempt if a partition has been re-created since.
+func (r *jobRun) selectRestoredRanges(lost []wire.PartitionID) (ranges []wire.Range) {
+	var known []wire.Range
+	var lineages []Lineage
+	var incarnations uint64
+	recreatedCount := 0
+	for _, partition := range r.Cluster.ListOverlapping(wire.Range{}) {
+		if known = append(known, partition.Range); partition.IsEmpty || slices.Contains(lost, partition.ID) {
+			ranges, recreatedCount = append(ranges, partition.Range), recreatedCount+1
 		}
-		task.Layers = selectOverlappingLayers(manifest.Layers, int(task.Partition), r.Settings.PartitionCount)
-		task.User, task.Overwrite, task.DryRun = r.job.User, request.Overwrite, request.DryRun
-		task.IsLost = isLost && request.DryRun
-		tasks = append(tasks, task)
+		if !slices.Contains(lineages, partition.Lineage) {
+			lineages, incarnations = append(lineages, partition.Lineage), incarnations+partition.Lineage.Incarnation+partition.Lineage.Epoch
+		}
 	}
-	return tasks
+	if r.state.Incarnations != incarnations || r.state.Phase != phaseImport {
+		r.state = JobState{JobID: r.job.ID, Incarnations: incarnations}
+	}
+	if !r.job.Request.All {
+		return []wire.Range{layers.GetUserRange(r.job.User, r.job.User)}
+	}
+	if r.state.Result.RecreatedPartitions = recreatedCount; r.job.Request.LostOnly {
+		return ranges
+	} else if r.job.Request.DryRun {
+		return known // A rebuilt controller learns of the others only in a real run.
+	}
+	return []wire.Range{{}}
 }
 
-// selectOverlappingLayers returns the layers whose ranges of storage IDs overlap
-// that of partition, which is one of partitionCount.
-func selectOverlappingLayers(layers []string, partition, partitionCount int) []string {
-	return layers[partition*len(layers)/partitionCount : ((partition+1)*len(layers)+partitionCount-1)/partitionCount]
+func (r *jobRun) importUsers(ctx context.Context, manifest *Manifest, ranges []wire.Range, lost []wire.PartitionID) error {
+	request := r.job.Request
+	return r.runPartitionPhase(ctx, partitionPhase{name: phaseImport, ranges: ranges, completeTask: func(task *Task, _ *TaskResult) error {
+		task.Overwrite, task.DryRun, task.IsLost = request.Overwrite, request.DryRun, request.DryRun && slices.Contains(lost, task.Partition)
+		if manifest.IsFormat1() {
+			task.Kind, task.Layers, task.User = TaskImportChain, manifest.selectLayers(task.Range), r.job.User
+			return nil
+		}
+		// A task has one entry, so that a failure affects no other.
+		task.Kind, task.Entries = TaskRestore, layers.ClipEntries(manifest.Entries, task.Range)[:1]
+		task.Range = task.Entries[0].Range
+		return nil
+	}})
 }

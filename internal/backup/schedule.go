@@ -6,34 +6,32 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
-const (
-	// scheduleRetryInterval separates the attempts at one scheduled backup. It is
-	// also the age below which a cluster gets no scheduled backup.
-	scheduleRetryInterval = time.Hour
-	// intervalsPerVerify is the period of scheduled verifications, in backup intervals.
-	// All kept backups of a partition may depend on one file, which only they reread.
-	intervalsPerVerify = 7
-)
+// scheduleRetryInterval separates the attempts at one scheduled backup. It is also the
+// age below which a cluster gets no scheduled backup.
+const scheduleRetryInterval = time.Hour
 
 // FindDueJob returns the job that the schedule requires at now, or nil: a backup in
 // each interval and after a report of damage, and then the jobs that follow it.
-func (q *Queue) FindDueJob(policy client.Policy, now time.Time) *Submission {
+func (q *Queue) FindDueJob(policy client.Policy, version wire.ClusterVersion, now time.Time) *Submission {
 	interval, offset := time.Duration(policy.BackupIntervalSeconds)*time.Second, time.Duration(policy.BackupOffsetSeconds)*time.Second
 	last := q.FindJob(q.LastCreateID)
 	if interval == 0 || (last != nil && !last.IsFinished) {
 		return nil
 	}
-	lastIntervalStart := q.GetLastBackupTime().Add(-offset).Truncate(interval).Add(offset)
-	needsEarlyBackup := q.NeedsFullBackup
-	if last != nil && last.Error == "" && last.Request.RequestID == newScheduledJob(client.BackupCreate, last.PreviousCreateID).Request.RequestID {
-		if due := q.findFollowUpJob(lastIntervalStart.Add(-(intervalsPerVerify - 1) * interval)); due != nil {
+	lastStartedAt, needsEarlyBackup := q.GetLastBackupTime(), q.HasDamage()
+	if last != nil && last.Request.RequestID == newScheduledJob(client.BackupCreate, last.PreviousCreateID).Request.RequestID {
+		if last.Error == ErrCanceled.Error() {
+			lastStartedAt, needsEarlyBackup = parseID(last.ID), false
+		} else if due := q.findFollowUpJob(last.Error == "" && version >= wire.ClusterVersion2); due != nil {
 			return due
 		}
-		// A repository that damages every backup must not get a full one each hour.
-		needsEarlyBackup = needsEarlyBackup && !last.Request.Full
+		// A repository that damages every backup must not get a new one each hour.
+		needsEarlyBackup = needsEarlyBackup && (last.Error != "" || (!last.Request.Full && !last.IsRepair))
 	}
+	lastIntervalStart := lastStartedAt.Add(-offset).Truncate(interval).Add(offset)
 	isDue, retryInterval := needsEarlyBackup || !now.Before(lastIntervalStart.Add(interval)), min(interval/2, scheduleRetryInterval)
 	if !isDue || now.Sub(parseID(q.LastCreateID)) < retryInterval || now.Sub(q.CreatedAt) < retryInterval {
 		return nil
@@ -41,22 +39,19 @@ func (q *Queue) FindDueJob(policy client.Policy, now time.Time) *Submission {
 	return newScheduledJob(client.BackupCreate, q.LastCreateID)
 }
 
-// findFollowUpJob returns the next job after the last backup, or nil: a prune, and then
-// a verify if the prune failed or no backup from periodStart or later has passed one.
-func (q *Queue) findFollowUpJob(periodStart time.Time) *Submission {
+// findFollowUpJob returns the next job after the last backup, or nil: a prune, which also
+// follows a failure because the repository may be full, and then a rolling verification.
+func (q *Queue) findFollowUpJob(includesVerify bool) *Submission {
 	// A prune that waited for a verify would block all later backups and restores.
 	if slices.ContainsFunc(q.Jobs, func(job Job) bool { return job.Request.Operation == client.BackupVerify && !job.IsFinished }) {
 		return nil
 	}
 	prune, verify := newScheduledJob(client.BackupPrune, q.LastCreateID), newScheduledJob(client.BackupVerify, q.LastCreateID)
-	verify.Request.BackupID = q.LastCreateID
-	isRecentlyVerified := slices.ContainsFunc(q.Jobs, func(job Job) bool {
-		return job.Request.Operation == client.BackupVerify && job.Error == "" && !parseID(job.Request.BackupID).Before(periodStart)
-	})
-	switch pruneJob := q.findRequest(prune.Request.RequestID); {
-	case pruneJob == nil:
+	verify.Request.Rolling = true
+	switch {
+	case q.findRequest(prune.Request.RequestID) == nil:
 		return prune
-	case q.findRequest(verify.Request.RequestID) == nil && (pruneJob.Error != "" || !isRecentlyVerified):
+	case includesVerify && q.findRequest(verify.Request.RequestID) == nil:
 		return verify
 	default:
 		return nil

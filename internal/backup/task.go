@@ -5,42 +5,58 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/harbornote/shredstore/internal/api/export"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/backup/layers"
 	"github.com/harbornote/shredstore/internal/backup/repository"
 )
 
-// minChainLimit is the fewest layers after which a chain is restarted. The limit
-// varies by partition up to twice that, so that full layers spread over many nights.
-const minChainLimit = 48
-
-// TaskKind is the operation of a Task, and the name of its phase.
+// TaskKind is the operation of a Task.
 type TaskKind string
 
-// The kinds of tasks.
+// The kinds of tasks. The first three are those of format 1, which release 0.2.0 runs too.
 const (
-	TaskExport TaskKind = "export"
-	TaskVerify TaskKind = "verify"
-	TaskImport TaskKind = "import"
+	TaskExportChain TaskKind = "export"
+	TaskVerifyChain TaskKind = "verify"
+	TaskImportChain TaskKind = "import"
+
+	TaskCopy        TaskKind = "copy"
+	TaskRestore     TaskKind = "restore"
+	TaskCheckFiles  TaskKind = "check files"
+	TaskVerifyFiles TaskKind = "verify files"
+	TaskPruneFiles  TaskKind = "prune files"
 )
 
-// Task is one partition's share of a job. Running it again is harmless.
+// Task is one node's share of a job. Running it again is harmless.
 type Task struct {
-	JobID          string           `json:"job_id"`
-	Kind           TaskKind         `json:"kind"`
-	Partition      wire.PartitionID `json:"partition"`
-	BytesPerSecond int64            `json:"bytes_per_second"`
+	JobID string   `json:"job_id"`
+	Kind  TaskKind `json:"kind"`
+	// Partition selects the node, which for a copy or restore must lead it.
+	Partition wire.PartitionID `json:"partition"`
+	Range     wire.Range       `json:"range,omitzero"`
+	// Repository defaults to that of the cluster's settings.
+	Repository     string `json:"repository,omitempty"`
+	BytesPerSecond int64  `json:"bytes_per_second"`
+	// TimeLimit ends a copy or restore early, so that its progress can be recorded.
+	TimeLimit time.Duration `json:"time_limit,omitempty"`
 
-	// An export may extend a layer of Lineage from a job up to PreviousCreateID.
-	Lineage          Lineage `json:"lineage,omitzero"`
-	PreviousCreateID string  `json:"previous_create_id,omitempty"`
+	// These are as in layers.Request.
+	Lineage          Lineage           `json:"lineage,omitzero"`
+	PreviousCreateID string            `json:"previous_create_id,omitempty"`
+	Preceding        *layers.Entry     `json:"preceding,omitempty"`
+	Damage           layers.DamageList `json:"damage,omitempty"`
+	IsFull           bool              `json:"full,omitempty"`
 
-	// Layers holds the newest layer of each partition to verify or import from.
+	// Entries are the parents of a copy, or the source of a restore.
+	Entries    []layers.Entry     `json:"entries,omitempty"`
+	Inspection *layers.Inspection `json:"inspection,omitempty"`
+	// Layers holds the newest layer of each chain to verify or import from.
 	Layers []string `json:"layers,omitempty"`
 
-	// An import restores User or, if that is zero, every user of Partition.
+	// User, unless zero, limits the import of a chain to that user.
 	User      wire.StorageID `json:"user,omitzero"`
 	Overwrite bool           `json:"overwrite,omitempty"`
 	DryRun    bool           `json:"dry_run,omitempty"`
@@ -48,124 +64,99 @@ type Task struct {
 	IsLost bool `json:"lost,omitempty"`
 }
 
+func (t *Task) writesToCluster() bool {
+	return (t.Kind == TaskRestore || t.Kind == TaskImportChain) && !t.DryRun
+}
+
 // TaskResult is the result of a Task.
 type TaskResult struct {
 	// IsRunning means that the task must be polled again.
 	IsRunning bool `json:"running,omitempty"`
-	// Layer is the newest layer after an export, and ChainBytes its size with its
-	// ancestors.
-	Layer         string `json:"layer,omitempty"`
-	ChainBytes    int64  `json:"chain_bytes,omitempty"`
-	WrittenBytes  int64  `json:"written_bytes,omitempty"`
-	VerifiedBytes int64  `json:"verified_bytes,omitempty"`
+	// TransferredBytes and RequestCount measure the task's use of the repository so far.
+	TransferredBytes int64 `json:"transferred_bytes,omitempty"`
+	RequestCount     int64 `json:"request_count,omitempty"`
+
+	// Covered, if set, is the first part of Task.Range. The rest needs another task.
+	Covered *wire.Range `json:"covered,omitempty"`
+	// Entry is the result of a copy.
+	Entry layers.Entry `json:"entry,omitzero"`
+	// Layer is the newest layer of a chain, and ChainBytes its size with its ancestors.
+	Layer      string `json:"layer,omitempty"`
+	ChainBytes int64  `json:"chain_bytes,omitempty"`
+
+	WrittenBytes  int64 `json:"written_bytes,omitempty"`
+	VerifiedBytes int64 `json:"verified_bytes,omitempty"`
+	DeletedBytes  int64 `json:"deleted_bytes,omitempty"`
 	export.ImportSummary
+	DamagedObjects   uint64       `json:"damaged_objects,omitempty"`
+	IncompleteRanges []wire.Range `json:"incomplete_ranges,omitempty"`
+	// Damage and OlderDamage are as in layers.InspectionResult.
+	Damage      layers.DamageList `json:"damage,omitempty"`
+	OlderDamage layers.DamageList `json:"older_damage,omitempty"`
 }
 
 func (w *Worker) executeTask(ctx context.Context, files repository.Repository, task Task) (TaskResult, error) {
-	if task.Kind == TaskExport {
-		return w.exportPartition(ctx, files, task)
-	}
-	var result TaskResult
-	for _, name := range task.Layers {
-		var summary export.ImportSummary
-		var verifiedBytes int64
-		var err error
-		switch task.Kind {
-		case TaskVerify:
-			verifiedBytes, err = verifyChain(ctx, files, name)
-		case TaskImport:
-			summary, err = w.importChain(ctx, files, name, task)
-		default:
-			err = fmt.Errorf("task kind %q: %w", task.Kind, wire.ErrInvalid)
-		}
-		if err != nil {
-			return TaskResult{}, err
-		}
-		result.VerifiedBytes += verifiedBytes
-		result.RestoredObjects += summary.RestoredObjects
-		result.ExistingObjects += summary.ExistingObjects
-		result.ErasedObjects += summary.ErasedObjects
-	}
-	return result, nil
-}
-
-func (w *Worker) exportPartition(ctx context.Context, files repository.Repository, task Task) (TaskResult, error) {
-	layers, err := findExtensibleChain(ctx, files, task)
-	if errors.Is(err, wire.ErrCorrupt) || errors.Is(err, wire.ErrNotFound) {
-		w.config.Logger.Warn("an earlier backup is damaged; writing a full layer", "partition", task.Partition, "error", err)
-	} else if err != nil {
-		return TaskResult{}, err
-	}
-	if layers == nil || getJobID(layers.getNewest().Name) != task.JobID {
-		if layers, err = w.extendChain(ctx, files, layers, task); err != nil {
-			return TaskResult{}, err
-		}
-	}
-	result := TaskResult{Layer: layers.getNewest().Name, ChainBytes: layers.sumBytes()}
-	if getJobID(result.Layer) == task.JobID {
-		result.WrittenBytes = layers.getNewest().SizeBytes
-	}
-	return result, nil
-}
-
-// findExtensibleChain returns the partition's newest chain, or nil if the export
-// must be full. The chain's job need not have completed, so a backup that follows
-// an interrupted one resumes its work.
-func findExtensibleChain(ctx context.Context, files repository.Repository, task Task) (chain, error) {
-	listed, err := files.List(ctx, formatPartitionPrefix(task.Partition))
-	name := findNewestLayer(listed)
-	if err != nil || name == "" {
-		return nil, err
-	}
-	layers, err := readChain(ctx, files, name)
-	if err == nil {
-		err = layers.checkPartSizes(listed)
-	}
-	if err != nil || layers.getNewest().Lineage != task.Lineage {
-		return nil, err
-	}
-	// Restarting when the changes outweigh the full layer keeps the total that is
-	// written, and what a restore reads, within a small multiple of the changes.
-	isTooLong := len(layers) >= minChainLimit+int(task.Partition)%minChainLimit || layers.sumBytes() > 2*layers[0].SizeBytes+blockBytes
-	if jobID := getJobID(name); jobID != task.JobID && (jobID > task.PreviousCreateID || isTooLong) {
-		return nil, nil
-	}
-	return layers, nil
-}
-
-func (w *Worker) extendChain(ctx context.Context, files repository.Repository, layers chain, task Task) (chain, error) {
-	var sinceIndex uint64
-	if layers != nil {
-		sinceIndex = layers.getNewest().LogIndex
-	}
-	next := &layer{Name: generateLayerName(task.Partition, task.JobID), Lineage: task.Lineage}
-	writer := &layerWriter{ctx: ctx, files: files, layer: next}
-	header, err := w.config.Exporter.Export(ctx, task.Partition, sinceIndex, writer)
+	var inspected layers.InspectionResult
+	var err error
 	switch {
-	case err != nil:
-		return nil, err
-	case header.SinceIndex == 0:
-		layers = nil
-	case header.Index == sinceIndex:
-		return layers, nil
+	case task.Kind == TaskCopy:
+		return w.copyUsers(ctx, files, task)
+	case task.Kind == TaskRestore:
+		return w.restoreUsers(ctx, files, task)
+	case task.Inspection == nil:
+		return w.executeChainTask(ctx, files, task)
+	case task.Kind == TaskCheckFiles:
+		inspected, err = task.Inspection.Check(ctx, files)
+	case task.Kind == TaskVerifyFiles:
+		inspected, err = task.Inspection.Verify(ctx, files)
+	case task.Kind == TaskPruneFiles:
+		inspected, err = task.Inspection.Prune(ctx, files, newEarlierJobFilter(task.JobID), task.DryRun)
+	default:
+		err = fmt.Errorf("task kind %q: %w", task.Kind, wire.ErrInvalid)
 	}
-	next.LogIndex = header.Index
-	for _, ancestor := range layers {
-		next.Ancestors = append(next.Ancestors, ancestor.Name)
-	}
-	return append(layers, next), writer.finishLayer()
+	return TaskResult{
+		VerifiedBytes: inspected.VerifiedBytes, DeletedBytes: inspected.DeletedBytes, Damage: inspected.Damage, OlderDamage: inspected.OlderDamage,
+	}, err
 }
 
-func (w *Worker) importChain(ctx context.Context, files repository.Repository, name string, task Task) (export.ImportSummary, error) {
-	contents, err := OpenPartition(ctx, files, name)
-	if err != nil {
-		return export.ImportSummary{}, err
+// newEarlierJobFilter returns a function that accepts the IDs of the jobs before jobID.
+func newEarlierJobFilter(jobID string) func(string) bool {
+	return func(otherID string) bool { return otherID < jobID && !parseID(otherID).IsZero() }
+}
+
+func (w *Worker) copyUsers(ctx context.Context, files repository.Repository, task Task) (result TaskResult, _ error) {
+	request := layers.Request{
+		JobID: task.JobID, StartedAt: parseID(task.JobID), Range: task.Range, Lineage: task.Lineage, Parents: task.Entries,
+		PreviousCreateID: task.PreviousCreateID, Preceding: task.Preceding, Damage: task.Damage, IsFull: task.IsFull, TimeLimit: task.TimeLimit,
 	}
-	source := &filteredSource{Source: contents, isIncluded: func(item *export.Item) bool {
-		// Only key nodes may fence; the coordinator has done so.
-		return item.Kind != export.KindFence && item.User.Partition(w.config.Settings.PartitionCount) == task.Partition &&
-			(task.User == wire.StorageID{} || item.User == task.User)
-	}}
+	err := w.config.Exporter.UseBackupView(ctx, task.Partition, func(view export.View) error {
+		written, err := layers.Write(ctx, files, view, request)
+		result = TaskResult{
+			Covered: &wire.Range{Start: task.Range.Start, End: written.Entry.Range.End}, Entry: written.Entry,
+			WrittenBytes: written.WrittenBytes, DamagedObjects: uint64(written.LostRecordCount), Damage: written.Damage,
+		}
+		return err
+	})
+	return result, err
+}
+
+// restoreUsers restores from the first entry that holds users of the task.
+func (w *Worker) restoreUsers(ctx context.Context, files repository.Repository, task Task) (TaskResult, error) {
+	entries := layers.ClipEntries(task.Entries, task.Range)
+	if len(entries) == 0 || entries[0].Range.Start != task.Range.Start {
+		return TaskResult{}, fmt.Errorf("no entry holds the start of range %s: %w", task.Range, wire.ErrInvalid)
+	}
+	reader := layers.NewReader(files)
+	restored, err := reader.Restore(ctx, entries[0], task.TimeLimit, func(ctx context.Context, source export.Source) (export.ImportSummary, error) {
+		return w.importItems(ctx, source, task)
+	})
+	return TaskResult{
+		Covered: &restored.Range, ImportSummary: restored.ImportSummary,
+		DamagedObjects: restored.DamagedObjects, IncompleteRanges: restored.IncompleteRanges, Damage: reader.ListDamage(),
+	}, err
+}
+
+func (w *Worker) importItems(ctx context.Context, source export.Source, task Task) (export.ImportSummary, error) {
 	if task.IsLost {
 		return countObjects(source)
 	}
@@ -190,17 +181,4 @@ func countObjects(source export.Source) (export.ImportSummary, error) {
 		return nil
 	})
 	return summary, err
-}
-
-type filteredSource struct {
-	export.Source
-	isIncluded func(*export.Item) bool
-}
-
-func (s *filteredSource) Next() (export.Item, error) {
-	for {
-		if item, err := s.Source.Next(); err != nil || s.isIncluded(&item) {
-			return item, err
-		}
-	}
 }

@@ -2,38 +2,64 @@ package backup
 
 import (
 	"context"
+	"fmt"
+	"sync/atomic"
 
 	"golang.org/x/time/rate"
 
 	"github.com/harbornote/shredstore/internal/backup/repository"
 )
 
-// throttledRepository limits the rate at which parts are written and read.
-type throttledRepository struct {
+const limiterBurstBytes = 1 << 20
+
+// taskRepository limits the rate at which a task writes and reads, and counts its traffic.
+type taskRepository struct {
 	repository.Repository
-	// limiter has a burst of blockBytes.
-	limiter *rate.Limiter
+	limiter                        *rate.Limiter
+	transferredBytes, requestCount atomic.Int64
 }
 
-func (r throttledRepository) waitForBytes(ctx context.Context, length int) error {
-	for ; length > 0; length -= blockBytes {
-		if err := r.limiter.WaitN(ctx, min(length, blockBytes)); err != nil {
+func (r *taskRepository) waitForBytes(ctx context.Context, length int) error {
+	r.requestCount.Add(1)
+	for ; length > 0; length -= limiterBurstBytes {
+		if err := r.limiter.WaitN(ctx, min(length, limiterBurstBytes)); err != nil {
 			return err
 		}
+		r.transferredBytes.Add(int64(min(length, limiterBurstBytes)))
 	}
 	return nil
 }
 
-func (r throttledRepository) Put(ctx context.Context, name string, content []byte) error {
-	if err := r.waitForBytes(ctx, len(content)); err != nil {
-		return err
+func (r *taskRepository) Put(ctx context.Context, name string, content []byte) error {
+	err := r.waitForBytes(ctx, len(content))
+	if err == nil {
+		err = repository.CheckReserve(r.Repository, len(content))
 	}
-	return r.Repository.Put(ctx, name, content)
+	if err == nil {
+		err = r.Repository.Put(ctx, name, content)
+	}
+	if repository.IsFull(err) {
+		return fmt.Errorf("%w; free space with `shredstore backup prune`: %w", err, repository.ErrFull)
+	}
+	return err
 }
 
-func (r throttledRepository) GetRange(ctx context.Context, name string, offset int64, length int) ([]byte, error) {
+func (r *taskRepository) Get(ctx context.Context, name string) ([]byte, error) {
+	content, err := r.Repository.Get(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	return content, r.waitForBytes(ctx, len(content))
+}
+
+func (r *taskRepository) GetRange(ctx context.Context, name string, offset int64, length int) ([]byte, error) {
 	if err := r.waitForBytes(ctx, length); err != nil {
 		return nil, err
 	}
 	return r.Repository.GetRange(ctx, name, offset, length)
+}
+
+func (r *taskRepository) Delete(ctx context.Context, name string) error {
+	r.requestCount.Add(1)
+	return r.Repository.Delete(ctx, name)
 }

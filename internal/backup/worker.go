@@ -1,9 +1,9 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"fmt"
-	"io"
 	"log/slog"
 	"sync"
 	"time"
@@ -13,6 +13,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/export"
 	"github.com/harbornote/shredstore/internal/api/storageclient"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/backup/chains"
 	"github.com/harbornote/shredstore/internal/backup/repository"
 	"github.com/harbornote/shredstore/internal/replication/transport"
 )
@@ -28,9 +29,10 @@ const (
 	maxTaskCount = 16
 )
 
-// Exporter writes the changes of a partition that the local node leads.
+// Exporter reads the partitions that the local node leads.
 type Exporter interface {
-	Export(ctx context.Context, partition wire.PartitionID, sinceIndex uint64, output io.Writer) (export.Header, error)
+	chains.Exporter
+	UseBackupView(ctx context.Context, partition wire.PartitionID, use func(export.View) error) error
 }
 
 // WorkerConfig configures a Worker.
@@ -44,12 +46,13 @@ type WorkerConfig struct {
 
 // Worker runs tasks on a storage node.
 type Worker struct {
-	config         WorkerConfig
-	openRepository func() (repository.Repository, error)
-	limiter        *rate.Limiter
-	goroutines     sync.WaitGroup
+	config     WorkerConfig
+	limiter    *rate.Limiter
+	goroutines sync.WaitGroup
 
-	mutex        sync.Mutex
+	mutex sync.Mutex
+	// repositories holds the opened repositories by location.
+	repositories map[string]repository.Repository
 	tasks        map[taskKey]*taskRun
 	runningCount int
 	isStopped    bool
@@ -59,22 +62,24 @@ type taskKey struct {
 	jobID     string
 	kind      TaskKind
 	partition wire.PartitionID
+	users     wire.Range
 }
 
 type taskRun struct {
 	cancel context.CancelFunc
 	lease  *time.Timer
 	done   chan struct{}
+	files  *taskRepository
 	result TaskResult
 	err    error
 }
 
 // StartWorker serves tasks from key nodes until Stop.
 func StartWorker(config WorkerConfig) *Worker {
-	worker := &Worker{config: config, limiter: rate.NewLimiter(rate.Inf, blockBytes), tasks: map[taskKey]*taskRun{}}
-	worker.openRepository = sync.OnceValues(func() (repository.Repository, error) {
-		return repository.Open(config.Settings.BackupRepository)
-	})
+	worker := &Worker{
+		config: config, limiter: rate.NewLimiter(rate.Inf, limiterBurstBytes),
+		repositories: map[string]repository.Repository{}, tasks: map[taskKey]*taskRun{},
+	}
 	transport.HandleJSON(config.Endpoint, methodRunTask, wire.RoleKey, worker.handleTask)
 	return worker
 }
@@ -92,27 +97,24 @@ func (w *Worker) Stop() {
 }
 
 func (w *Worker) handleTask(_ context.Context, _ transport.Peer, task Task) (TaskResult, error) {
-	key := taskKey{task.JobID, task.Kind, task.Partition}
+	key := taskKey{task.JobID, task.Kind, task.Partition, task.Range}
 	run, err := w.startOrRenewTask(key, task)
 	if err != nil {
 		return TaskResult{}, err
 	}
+	result := TaskResult{IsRunning: true}
 	select {
 	case <-run.done:
-		if run.err != nil {
+		if result, err = run.result, run.err; err != nil {
 			w.discardTask(key, run)
 		}
-		return run.result, run.err
 	case <-time.After(taskPollTimeout):
-		return TaskResult{IsRunning: true}, nil
 	}
+	result.TransferredBytes, result.RequestCount = run.files.transferredBytes.Load(), run.files.requestCount.Load()
+	return result, err
 }
 
 func (w *Worker) startOrRenewTask(key taskKey, task Task) (*taskRun, error) {
-	files, err := w.openRepository()
-	if err != nil {
-		return nil, err
-	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if run := w.tasks[key]; run != nil {
@@ -122,15 +124,23 @@ func (w *Worker) startOrRenewTask(key taskKey, task Task) (*taskRun, error) {
 	if w.isStopped || w.runningCount >= maxTaskCount {
 		return nil, fmt.Errorf("backup worker is stopping or at its limit of %d tasks: %w", maxTaskCount, wire.ErrOverloaded)
 	}
+	location := cmp.Or(task.Repository, w.config.Settings.BackupRepository)
+	if w.repositories[location] == nil {
+		files, err := repository.OpenCluster(location, w.config.Settings.ClusterID)
+		if err != nil {
+			return nil, err
+		}
+		w.repositories[location] = files
+	}
 	w.limiter.SetLimit(rate.Limit(task.BytesPerSecond))
 	ctx, cancel := context.WithCancel(context.Background())
-	run := &taskRun{cancel: cancel, done: make(chan struct{})}
+	run := &taskRun{cancel: cancel, done: make(chan struct{}), files: &taskRepository{Repository: w.repositories[location], limiter: w.limiter}}
 	run.lease = time.AfterFunc(taskLease, func() { w.discardTask(key, run) })
 	w.tasks[key] = run
 	w.runningCount++
 	w.goroutines.Go(func() {
 		defer close(run.done)
-		run.result, run.err = w.executeTask(ctx, throttledRepository{files, w.limiter}, task)
+		run.result, run.err = w.executeTask(ctx, run.files, task)
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
 		w.runningCount--

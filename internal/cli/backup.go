@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -14,14 +15,18 @@ import (
 func init() {
 	registerCommand(func() *cobra.Command {
 		return newCommandGroup("backup", "Create, verify, restore and prune data backups",
-			newBackupCreateCommand(), newBackupListCommand(), newBackupVerifyCommand(), newBackupRestoreCommand(), newBackupPruneCommand())
+			newBackupCreateCommand(), newBackupListCommand(), newBackupVerifyCommand(), newBackupRestoreCommand(), newBackupPruneCommand(),
+			newBackupCancelCommand())
 	})
 }
 
 func describeBackupJob(job client.BackupJob) string {
 	progress := job.Progress
-	return fmt.Sprintf("%s %s: %s, %d of %d partitions",
-		job.Request.Operation, job.ID, cmp.Or(progress.Phase, "waiting"), progress.DonePartitions, progress.TotalPartitions)
+	if progress.Phase == "" {
+		return fmt.Sprintf("%s %s: waiting", job.Request.Operation, job.ID)
+	}
+	return fmt.Sprintf("%s %s: %s, %d%% of users done, %s transferred",
+		job.Request.Operation, job.ID, progress.Phase, progress.Percent, formatByteCount(progress.TransferredBytes))
 }
 
 func runBackupJob(command *cobra.Command, cluster *client.Client, request client.BackupRequest) (client.BackupJob, error) {
@@ -29,7 +34,15 @@ func runBackupJob(command *cobra.Command, cluster *client.Client, request client
 	defer progress.clear()
 	job, err := cluster.RunBackupJob(command.Context(), request, func(job client.BackupJob) { progress.update("%s", describeBackupJob(job)) })
 	if err != nil && job.ID != "" && !job.IsFinished {
-		err = fmt.Errorf("%w; job %s continues in the cluster, and `shredstore status` shows it", err, job.ID)
+		err = fmt.Errorf("%w; job %s continues in the cluster; `shredstore status` shows it, and `shredstore backup cancel` ends it", err, job.ID)
+	}
+	if files := job.Result.DamagedFiles; err == nil && len(files) > 0 {
+		progress.clear()
+		fmt.Fprintf(command.ErrOrStderr(), "Warning: the repository had damaged or missing files: %s\n", strings.Join(files, ", "))
+	}
+	if count := job.Result.DamagedObjects; err == nil && count > 0 {
+		progress.clear()
+		fmt.Fprintf(command.ErrOrStderr(), "Warning: %d objects were left out, because no replica has an intact copy\n", count)
 	}
 	return job, err
 }
@@ -48,7 +61,7 @@ func newBackupCreateCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 	}
 	request := client.BackupRequest{Operation: client.BackupCreate}
-	command.Flags().BoolVar(&request.Full, "full", false, "copy everything, sharing no file with earlier backups")
+	command.Flags().BoolVar(&request.Full, "full", false, "write every record again, and read back every blob that earlier backups hold")
 	return clusterReport[client.BackupJob]{
 		fetch: func(cluster *client.Client, _ []string) (client.BackupJob, error) {
 			return runBackupJob(command, cluster, request)
@@ -70,10 +83,23 @@ func newBackupListCommand() *cobra.Command {
 			fmt.Fprintln(output, "ID\tSTARTED\tTOTAL\tWRITTEN\tSTATE")
 			for _, backup := range response.Backups {
 				fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%s\n", backup.ID, humanize.Time(backup.StartedAt),
-					formatByteCount(backup.TotalBytes), formatByteCount(backup.WrittenBytes), cmp.Or(backup.Error, "complete"))
+					formatByteCount(backup.TotalBytes), formatByteCount(backup.WrittenBytes), describeBackupState(backup))
 			}
 		},
 	}.attachTo(command)
+}
+
+func describeBackupState(backup client.Backup) string {
+	switch {
+	case backup.Error != "":
+		return backup.Error
+	case backup.DamagedObjects > 0:
+		return fmt.Sprintf("complete, without %d damaged objects", backup.DamagedObjects)
+	case !backup.IsAuthenticated:
+		return "complete, not authenticated"
+	default:
+		return "complete"
+	}
 }
 
 // backupVerification is the result of `backup verify`.
@@ -92,8 +118,19 @@ func newBackupVerifyCommand() *cobra.Command {
 	}
 	isDrill := command.Flags().Bool("decrypt", false, "also decrypt every object with the current keys: a read-only restore drill")
 	partitionLimit := command.Flags().Uint32("partitions", 0, "with --decrypt, decrypt only this many partitions, which are a random sample of users")
+	isRolling := command.Flags().Bool("rolling", false, "check the next part of all backups, within the policy's --backup-verify-bytes, as the schedule does")
 	return clusterReport[backupVerification]{
+		checkUsage: func(arguments []string) error {
+			if *isRolling && (*isDrill || len(arguments) > 0) {
+				return newUsageError("--rolling takes neither an ID nor --decrypt")
+			}
+			return nil
+		},
 		fetch: func(cluster *client.Client, arguments []string) (verification backupVerification, err error) {
+			if *isRolling {
+				job, err := runBackupJob(command, cluster, client.BackupRequest{Operation: client.BackupVerify, Rolling: true})
+				return backupVerification{VerifiedBytes: job.Result.VerifiedBytes}, err
+			}
 			if verification.ID, err = selectBackup(command, cluster, arguments); err != nil {
 				return verification, err
 			}
@@ -104,6 +141,10 @@ func newBackupVerifyCommand() *cobra.Command {
 			return verification, err
 		},
 		printText: func(output io.Writer, verification backupVerification) {
+			if *isRolling {
+				fmt.Fprintf(output, "The next part of the backups is intact: %s checked\n", formatByteCount(verification.VerifiedBytes))
+				return
+			}
 			fmt.Fprintf(output, "Backup %s is intact: %s checked\n", verification.ID, formatByteCount(verification.VerifiedBytes))
 			if counts := verification.DrillCounts; counts != nil {
 				fmt.Fprintf(output, "Decrypted %d records (%s) of %d users; %d erased users have no key\n",
@@ -141,62 +182,4 @@ func runDrill(command *cobra.Command, cluster *client.Client, step client.DrillR
 		}
 		step.FirstPartition, step.MaxPartitions = response.NextPartition, max(0, limit-response.NextPartition)
 	}
-}
-
-func newBackupRestoreCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:   "restore ID {--all | --user ID}",
-		Short: "Restore missing objects from a backup",
-		Long: "Restore the objects of a backup that are missing now. Objects that the backup lacks are kept, and erased\n" +
-			"users stay erased. The backup is verified first: a damaged one changes nothing.",
-		Example: "  shredstore backup restore 20270108T020000.000Z --user marek --yes",
-		Args:    cobra.ExactArgs(1),
-	}
-	request, flags := client.BackupRequest{Operation: client.BackupRestore}, command.Flags()
-	flags.BoolVar(&request.All, "all", false, "restore every user, and re-create partitions whose replicas are all lost")
-	userIDs := flags.StringArray("user", nil, "restore one user")
-	flags.BoolVar(&request.Overwrite, "overwrite", false, "also replace objects that exist, losing their newer contents")
-	flags.BoolVar(&request.DryRun, "dry-run", false, "verify and count, but change nothing")
-	flags.BoolVar(&request.LostOnly, "lost-only", false, "with --all, restore only the lost partitions, and leave the others as they are")
-	flags.BoolVar(&request.DiscardMinority, "discard-minority", false, "with --all, also re-create partitions of which only a minority of replicas survives, deleting those")
-	isConfirmed := flags.Bool("yes", false, "do not ask for confirmation")
-	return clusterReport[client.BackupJob]{
-		checkUsage: func([]string) error {
-			if request.All == (len(*userIDs) > 0) || len(*userIDs) > 1 {
-				return newUsageError("give either --all or one --user")
-			}
-			return nil
-		},
-		fetch: func(cluster *client.Client, arguments []string) (client.BackupJob, error) {
-			request.BackupID, request.User = arguments[0], cmp.Or(*userIDs...)
-			if !*isConfirmed && !request.DryRun {
-				if err := confirmAction(command, formatRestoreQuestion(request)); err != nil {
-					return client.BackupJob{}, err
-				}
-			}
-			return runBackupJob(command, cluster, request)
-		},
-		printText: func(output io.Writer, job client.BackupJob) {
-			printDryRunNotice(output, job)
-			fmt.Fprintf(output, "Restored %d objects; skipped %d that exist and %d of erased users\n",
-				job.Result.RestoredObjects, job.Result.ExistingObjects, job.Result.ErasedObjects)
-			if job.Result.RecreatedPartitions > 0 {
-				fmt.Fprintf(output, "Re-created %d lost partitions\n", job.Result.RecreatedPartitions)
-			}
-		},
-	}.attachTo(command)
-}
-
-func formatRestoreQuestion(request client.BackupRequest) string {
-	question := fmt.Sprintf("Restore %s from backup %s", cmp.Or(request.User, "all users"), request.BackupID)
-	if request.Overwrite {
-		question += ", replacing newer objects"
-	}
-	if request.All && !request.LostOnly {
-		question += ", bringing back every object that was deleted since"
-	}
-	if request.DiscardMinority {
-		question += ", and DELETE the surviving replicas of partitions without a majority, which may hold newer data"
-	}
-	return question + "?"
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -34,12 +35,17 @@ func newPolicyCommand() *cobra.Command {
 	flags.Duration("backup-offset", 0, "start of scheduled backups after midnight UTC")
 	flags.Duration("backup-retention", 0, "age after which a backup is pruned")
 	flags.Int64("backup-bytes-per-second", 0, "limit of each storage node's repository traffic")
-	isConfirmed := flags.Bool("yes", false, "do not ask for confirmation of a change that makes backups expire sooner")
+	flags.Int64("backup-verify-bytes", 0, "about how much is verified after each scheduled backup; 0 selects a thirtieth of a backup, and at least 64 GiB")
+	location := flags.String("backup-repository", "", "directory or s3:// URL for later data backups; it must be empty, or a copy of the current repository")
+	isConfirmed := flags.Bool("yes", false, "do not ask for confirmation of a change that expires backups sooner, or leaves them behind")
 	return clusterReport[client.Policy]{
 		fetch: func(cluster *client.Client, _ []string) (client.Policy, error) {
 			changes, err := collectPolicyChanges(flags)
 			if err == nil && !*isConfirmed {
 				err = confirmExpiry(command, cluster, changes)
+			}
+			if err == nil && flags.Changed("backup-repository") {
+				err = moveRepository(command, cluster, *location, *isConfirmed)
 			}
 			if err != nil {
 				return client.Policy{}, err
@@ -105,6 +111,19 @@ func confirmExpiry(command *cobra.Command, cluster *client.Client, changes map[s
 		backup.CountAlwaysKept(next), backup.CountAlwaysKept(current), effect))
 }
 
+func moveRepository(command *cobra.Command, cluster *client.Client, location string, isConfirmed bool) error {
+	if !isConfirmed {
+		if ids, err := listBackupIDs(command, cluster); len(ids) > 0 || (err != nil && !errors.Is(err, client.ErrInvalid)) {
+			question := "Send later backups to " + location + "? Unless the current repository has been copied there, its backups are no longer listed or pruned."
+			if err := confirmAction(command, question); err != nil {
+				return err
+			}
+		}
+	}
+	_, err := cluster.SetBackupRepository(command.Context(), location)
+	return err
+}
+
 func formatPolicySeconds(seconds int64) string {
 	return formatDuration(time.Duration(seconds) * time.Second)
 }
@@ -118,6 +137,12 @@ func printPolicy(output io.Writer, policy client.Policy) {
 	fmt.Fprintf(output, "backup-offset\t%s\n", formatPolicySeconds(policy.BackupOffsetSeconds))
 	fmt.Fprintf(output, "backup-retention\t%s\n", formatPolicySeconds(policy.BackupRetentionSeconds))
 	fmt.Fprintf(output, "backup-bytes-per-second\t%d (%s)\n", policy.BackupBytesPerSecond, formatByteCount(policy.BackupBytesPerSecond))
+	verifyBytes := "automatic"
+	if policy.BackupVerifyBytes > 0 {
+		verifyBytes = formatByteCount(policy.BackupVerifyBytes)
+	}
+	fmt.Fprintf(output, "backup-verify-bytes\t%d (%s)\n", policy.BackupVerifyBytes, verifyBytes)
+	fmt.Fprintf(output, "backup-repository\t%s\n", cmp.Or(policy.BackupRepository, "as given to init"))
 }
 
 func formatByteCount(byteCount int64) string { return humanize.IBytes(uint64(byteCount)) }

@@ -18,6 +18,11 @@ func (l *leader) updatePolicy(ctx context.Context, changes map[string]int64) (po
 			return policy, err
 		}
 	}
+	if _, isSet := changes["backup_verify_bytes"]; isSet {
+		if err := l.getClusterVersion().Require(wire.ClusterVersion2, "a budget for verification"); err != nil {
+			return policy, err
+		}
+	}
 	// Validating first keeps arbitrary input out of the log.
 	if err = applyPolicyChanges(&policy, changes); err == nil && len(changes) > 0 {
 		_, err = l.propose(ctx, command{PolicyChanges: changes})

@@ -35,7 +35,7 @@ type archive struct {
 }
 
 func openArchive(settings wire.ClusterSettings) (*archive, error) {
-	files, err := repository.Open(settings.BackupRepository)
+	files, err := repository.OpenCluster(settings.BackupRepository, settings.ClusterID)
 	if err != nil {
 		return nil, err
 	}

@@ -82,6 +82,7 @@ func Start(config Config) (*Controller, error) {
 	c.goroutines.Go(func() { c.machine.runFlusher(ctx, config.Logger) })
 	c.goroutines.Go(func() { c.followLeadership(ctx) })
 	c.registerHandlers()
+	c.registerBackupHandlers()
 	return c, nil
 }
 

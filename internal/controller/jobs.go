@@ -4,12 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/harbornote/shredstore/client"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup"
-	"github.com/harbornote/shredstore/internal/backup/repository"
 	"github.com/harbornote/shredstore/internal/sys/wait"
 )
 
@@ -18,18 +18,20 @@ const (
 	jobPollInterval = 10 * time.Millisecond
 )
 
-func (l *leader) listBackups(ctx context.Context, _ struct{}) (client.BackupsResponse, error) {
-	files, err := repository.Open(l.config.Settings.BackupRepository)
-	if err != nil {
-		return client.BackupsResponse{}, err
-	}
-	backups, err := backup.ListBackups(ctx, files, l.config.Settings.ClusterID)
-	return client.BackupsResponse{Backups: backups}, err
+// runningJob is a job that this leader runs.
+type runningJob struct {
+	cancel   context.CancelCauseFunc
+	progress atomic.Pointer[client.BackupProgress]
 }
 
 func (l *leader) submitJob(ctx context.Context, submission backup.Submission) (client.BackupJob, error) {
 	if err := submission.Validate(); err != nil {
 		return client.BackupJob{}, err
+	}
+	if submission.Request.Rolling {
+		if err := l.getClusterVersion().Require(wire.ClusterVersion2, "a rolling verification"); err != nil {
+			return client.BackupJob{}, err
+		}
 	}
 	result, err := l.propose(ctx, command{SubmitJob: &submission})
 	job, _ := result.(backup.Job)
@@ -51,9 +53,32 @@ func (l *leader) waitForJob(ctx context.Context, id string) (client.BackupJob, e
 }
 
 func (l *leader) describeJob(job backup.Job) client.BackupJob {
-	progress, _ := l.runningJobs.Load(job.ID)
-	job.Progress, _ = progress.(client.BackupProgress)
+	if running, isRunning := l.runningJobs.Load(job.ID); isRunning && !job.IsFinished {
+		if progress := running.(*runningJob).progress.Load(); progress != nil {
+			job.Progress = *progress
+		}
+	}
 	return job.BackupJob
+}
+
+// cancelJob is waitForJob after it has told the job to end. The request is not durable,
+// so the caller repeats it until the job has finished.
+func (l *leader) cancelJob(ctx context.Context, request client.BackupCancellation) (client.BackupJob, error) {
+	var isWaiting bool
+	l.machine.read(func() { isWaiting = l.machine.jobs.IsWaiting(request.JobID) })
+	if running, isRunning := l.runningJobs.Load(request.JobID); isRunning {
+		running.(*runningJob).cancel(backup.ErrCanceled)
+	} else if isWaiting {
+		// The job may become runnable first, and must then end as a running one does.
+		outcome := backup.Outcome{JobID: request.JobID, Error: backup.ErrCanceled.Error(), RequiresWaiting: true}
+		if err := l.getClusterVersion().Require(wire.ClusterVersion2, "the cancellation of a waiting job"); err != nil {
+			return client.BackupJob{}, err
+		}
+		if _, err := l.propose(ctx, command{FinishJob: &outcome}); err != nil {
+			return client.BackupJob{}, err
+		}
+	}
+	return l.waitForJob(ctx, request.JobID)
 }
 
 // startJobs starts the runnable jobs and submits the scheduled ones.
@@ -62,52 +87,80 @@ func (l *leader) startJobs(ctx context.Context) error {
 		return nil
 	}
 	var due *backup.Submission
+	version := l.getClusterVersion()
 	// A job leaves runningJobs only after its outcome has been applied, so under
 	// the machine's lock a finished job cannot be started again.
 	l.machine.read(func() {
 		policy := l.machine.policy
 		for _, job := range l.machine.jobs.ListRunnable() {
-			if _, isRunning := l.runningJobs.LoadOrStore(job.ID, nil); !isRunning {
-				l.activities.Go(func() { l.completeJob(ctx, job, policy) })
+			if _, isRunning := l.runningJobs.Load(job.ID); !isRunning {
+				jobContext, cancel := context.WithCancelCause(ctx)
+				running := &runningJob{cancel: cancel}
+				l.runningJobs.Store(job.ID, running)
+				l.activities.Go(func() { l.commitOutcome(ctx, job, l.runJob(jobContext, job, policy, running)) })
 			}
 		}
-		due = l.machine.jobs.FindDueJob(policy, time.Now())
+		if l.getRepositoryLocation(policy) != "" {
+			due = l.machine.jobs.FindDueJob(policy, version, time.Now())
+		}
 	})
-	if due == nil || l.config.Settings.BackupRepository == "" {
+	if due == nil {
 		return nil
 	}
 	_, err := l.submitJob(ctx, *due)
 	return err
 }
 
-// completeJob runs job and commits its outcome. If ctx ends first, the next
-// leader resumes the job.
-func (l *leader) completeJob(ctx context.Context, job backup.Job, policy client.Policy) {
+// commitOutcome finishes job. If ctx ends first, the next leader resumes the job.
+func (l *leader) commitOutcome(ctx context.Context, job backup.Job, outcome backup.Outcome) {
 	defer l.runningJobs.Delete(job.ID)
-	result, err := l.runJob(ctx, job, policy)
-	outcome := backup.Outcome{JobID: job.ID, Result: result, FoundDamage: errors.Is(err, wire.ErrCorrupt)}
-	if err != nil {
-		outcome.Error = err.Error()
-	}
 	for ; ctx.Err() == nil; time.Sleep(tickInterval) {
 		if _, err := l.propose(ctx, command{FinishJob: &outcome}); err == nil {
-			l.config.Logger.Info("backup job finished", "job", job.ID, "operation", job.Request.Operation, "error", outcome.Error)
+			l.config.Logger.Info("backup job finished", "job", job.ID, "operation", job.Request.Operation, "error", outcome.Error,
+				"damaged_files", outcome.Result.DamagedFiles, "damaged_object_count", outcome.Result.DamagedObjects)
 			return
 		}
 	}
 }
 
-func (l *leader) runJob(ctx context.Context, job backup.Job, policy client.Policy) (client.BackupResult, error) {
-	files, err := repository.Open(l.config.Settings.BackupRepository)
+func (l *leader) runJob(ctx context.Context, job backup.Job, policy client.Policy, running *runningJob) backup.Outcome {
+	defer running.cancel(nil)
+	store, err := l.openStore(policy)
 	if err == nil && job.Request.Operation == client.BackupRestore && job.ID <= l.lastInheritedJobID {
-		// The previous leader's imports must end before this restore can.
-		err = wait.Sleep(ctx, time.Until(l.contacts.createdAt.Add(backup.TaskExpiry)))
+		// The previous leader's imports must end before this restore can, even if it is canceled.
+		expiry := l.contacts.createdAt.Add(backup.TaskExpiry)
+		if err = wait.Sleep(ctx, time.Until(expiry)); errors.Is(context.Cause(ctx), backup.ErrCanceled) {
+			time.Sleep(time.Until(expiry))
+			err = backup.ErrCanceled
+		}
 	}
 	if err != nil {
-		return client.BackupResult{}, err
+		return backup.Outcome{JobID: job.ID, Error: err.Error()}
 	}
-	coordinator := backup.Coordinator{
-		Endpoint: l.config.Endpoint, Settings: l.config.Settings, Files: files, Cluster: l, Keys: l.keys, Fencer: l.config.Storage,
-	}
-	return coordinator.RunJob(ctx, job, policy, func(progress client.BackupProgress) { l.runningJobs.Store(job.ID, progress) })
+	coordinator := backup.Coordinator{Store: store, Endpoint: l.config.Endpoint, Cluster: l, Keys: l.keys, Fencer: l.config.Storage}
+	return coordinator.RunJob(ctx, job, policy, func(progress client.BackupProgress) { running.progress.Store(&progress) })
+}
+
+// GetClusterVersion implements backup.Cluster.
+func (l *leader) GetClusterVersion() wire.ClusterVersion { return l.getClusterVersion() }
+
+// SaveJobState implements backup.Cluster.
+func (l *leader) SaveJobState(ctx context.Context, state backup.JobState) error {
+	_, err := l.propose(ctx, command{SaveJobState: &state})
+	return err
+}
+
+// ListOverlapping implements backup.Cluster.
+func (l *leader) ListOverlapping(users wire.Range) (partitions []backup.Partition) {
+	l.machine.read(func() {
+		for _, partition := range l.machine.topology.Partitions {
+			if partition.Range.Overlaps(users) {
+				partitions = append(partitions, backup.Partition{
+					ID: partition.Partition, Range: partition.Range, IsEmpty: partition.IsRestoring && partition.RecoveredReplica == 0,
+					Lineage: backup.Lineage{Epoch: l.machine.topology.Version.Epoch, Incarnation: partition.Incarnation},
+				})
+			}
+		}
+	})
+	return partitions
 }

@@ -28,6 +28,9 @@ type command struct {
 	PolicyChanges  map[string]int64   `json:"policy,omitempty"`
 	SubmitJob      *backup.Submission `json:"submit_job,omitempty"`
 	FinishJob      *backup.Outcome    `json:"finish_job,omitempty"`
+	// SaveJobState and SetRepository need wire.ClusterVersion2.
+	SaveJobState  *backup.JobState `json:"save_job_state,omitempty"`
+	SetRepository string           `json:"set_repository,omitempty"`
 
 	SwapBucketDefaults *placement.BucketDefaultsSwap `json:"swap_bucket_defaults,omitempty"`
 }
@@ -110,9 +113,18 @@ func (m *machine) applyCommand(logIndex uint64, c *command) any {
 			return err
 		}
 		return job
+	case c.SaveJobState != nil:
+		m.jobs.SaveState(*c.SaveJobState)
+		return nil
+	case c.SetRepository != "":
+		err := m.jobs.ForgetRepository()
+		if err == nil {
+			m.policy.BackupRepository = c.SetRepository
+		}
+		return err
 	case c.FinishJob != nil:
 		job := m.jobs.Finish(*c.FinishJob)
-		if job != nil && job.Error == "" && job.Request.Operation == client.BackupRestore && job.Request.All && !job.Request.DryRun {
+		if job != nil && (job.Error == "" || c.FinishJob.IsRestoreComplete) && job.Request.Operation == client.BackupRestore && job.Request.All && !job.Request.DryRun {
 			m.topology.FinishRestore(logIndex)
 		}
 		return nil

@@ -14,17 +14,18 @@ func describeGauge(name, help string, labels ...string) *prometheus.Desc {
 }
 
 var (
-	leaderGauge          = describeGauge("controller_leader", "1 on the controller leader, which alone exports the cluster's gauges.")
-	partitionsGauge      = describeGauge("partitions", "Partitions in the cluster.")
-	underReplicatedGauge = describeGauge("partitions_under_replicated", "Partitions with fewer healthy replicas than their target.")
-	unavailableGauge     = describeGauge("partitions_unavailable", "Partitions without a healthy majority.")
-	movingGauge          = describeGauge("partitions_moving", "Partitions with a membership change in progress.")
-	nodeUpGauge          = describeGauge("cluster_node_up", "1 if the node contacted the controller recently.", "node", "role")
-	diskGauge            = describeGauge("cluster_node_disk_bytes", "Size of a storage node's filesystem.", "node")
-	diskFreeGauge        = describeGauge("cluster_node_disk_free_bytes", "Free space of a storage node's filesystem.", "node")
-	backupAgeGauge       = describeGauge("backup_age_seconds", "Time since the newest complete backup started, or else since the cluster was created.")
-	backupFailedGauge    = describeGauge("backup_job_failed", "1 if the last job of the operation, create or prune, failed.", "operation")
-	backupDamagedGauge   = describeGauge("backup_damaged", "1 from when a job finds a damaged repository file until the file is replaced.")
+	leaderGauge           = describeGauge("controller_leader", "1 on the controller leader, which alone exports the cluster's gauges.")
+	partitionsGauge       = describeGauge("partitions", "Partitions in the cluster.")
+	underReplicatedGauge  = describeGauge("partitions_under_replicated", "Partitions with fewer healthy replicas than their target.")
+	unavailableGauge      = describeGauge("partitions_unavailable", "Partitions without a healthy majority.")
+	movingGauge           = describeGauge("partitions_moving", "Partitions with a membership change in progress.")
+	nodeUpGauge           = describeGauge("cluster_node_up", "1 if the node contacted the controller recently.", "node", "role")
+	diskGauge             = describeGauge("cluster_node_disk_bytes", "Size of a storage node's filesystem.", "node")
+	diskFreeGauge         = describeGauge("cluster_node_disk_free_bytes", "Free space of a storage node's filesystem.", "node")
+	backupAgeGauge        = describeGauge("backup_age_seconds", "Time since the newest complete backup started, or else since the cluster was created.")
+	backupFailedGauge     = describeGauge("backup_job_failed", "1 if the last job of the operation, create, prune or rolling verify, failed.", "operation")
+	backupIncompleteGauge = describeGauge("backup_omitted_objects", "Objects that the last backup left out, because no replica had an intact copy.")
+	backupDamagedGauge    = describeGauge("backup_damaged", "1 from when a job finds a damaged repository file until the file is replaced.")
 )
 
 // metricsCollector computes the gauges at each scrape.
@@ -33,7 +34,7 @@ type metricsCollector struct{ controller *Controller }
 func (c metricsCollector) Describe(descriptions chan<- *prometheus.Desc) {
 	for _, description := range []*prometheus.Desc{
 		leaderGauge, partitionsGauge, underReplicatedGauge, unavailableGauge, movingGauge, nodeUpGauge, diskGauge, diskFreeGauge, backupAgeGauge,
-		backupFailedGauge, backupDamagedGauge,
+		backupFailedGauge, backupDamagedGauge, backupIncompleteGauge,
 	} {
 		descriptions <- description
 	}
@@ -64,11 +65,12 @@ func (c metricsCollector) Collect(metrics chan<- prometheus.Metric) {
 			emit(diskFreeGauge, float64(node.FreeBytes), node.Name)
 		}
 	}
-	if l.config.Settings.BackupRepository != "" {
+	if l.getRepositoryLocation(o.Policy) != "" {
 		emit(backupAgeGauge, time.Since(cmp.Or(o.Jobs.GetLastBackupTime(), o.Jobs.CreatedAt)).Seconds())
-		emit(backupDamagedGauge, indicator[o.Jobs.NeedsFullBackup])
-		for _, operation := range []client.BackupOperation{client.BackupCreate, client.BackupPrune} {
-			emit(backupFailedGauge, indicator[o.Jobs.HasFailed(operation)], string(operation))
+		emit(backupIncompleteGauge, float64(o.Jobs.GetLastFinished(client.BackupCreate).Result.DamagedObjects))
+		emit(backupDamagedGauge, indicator[o.Jobs.HasDamage()])
+		for _, operation := range []client.BackupOperation{client.BackupCreate, client.BackupPrune, client.BackupVerify} {
+			emit(backupFailedGauge, indicator[o.Jobs.GetLastFinished(operation).Error != ""], string(operation))
 		}
 	}
 }

@@ -40,6 +40,7 @@ func applyPolicyChanges(policy *client.Policy, changes map[string]int64) error {
 		"backup_offset_seconds":         {&next.BackupOffsetSeconds, 0, maxPolicySeconds},
 		"backup_retention_seconds":      {&next.BackupRetentionSeconds, 1, maxPolicySeconds},
 		"backup_bytes_per_second":       {&next.BackupBytesPerSecond, 1 << 20, 1 << 40},
+		"backup_verify_bytes":           {&next.BackupVerifyBytes, 0, 1 << 60},
 	}
 	for name, value := range changes {
 		field, exists := fields[name]

@@ -168,7 +168,7 @@ func (l *leader) getStatus(ctx context.Context, _ struct{}) (client.ClusterStatu
 		Nodes:            o.describeNodes(),
 		Partitions:       o.countPartitions(),
 		Backup: client.BackupStatus{
-			IsEnabled: l.config.Settings.BackupRepository != "",
+			IsEnabled: l.getRepositoryLocation(o.Policy) != "",
 			LastID:    o.Jobs.LastBackupID, LastStartedAt: o.Jobs.GetLastBackupTime(), LastError: o.Jobs.LastError,
 		},
 	}

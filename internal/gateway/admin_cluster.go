@@ -48,6 +48,8 @@ func (b *backend) listClusterRoutes() []s3api.AdminRoute {
 		forward(http.MethodGet, "backups", adminOrAudit, placement.MethodListBackups, ignoreBody),
 		forward(http.MethodPost, "backup-jobs", admin, placement.MethodSubmitBackupJob, b.buildSubmission),
 		forward(http.MethodGet, "backup-jobs/{id}", admin, placement.MethodGetBackupJob, getPathID),
+		forward(http.MethodPost, "backup-cancellations", admin, placement.MethodCancelBackupJob, decodeBody[client.BackupCancellation]),
+		forward(http.MethodPost, "backup-repository", admin, placement.MethodSetBackupRepository, decodeBody[client.BackupRepositoryRequest]),
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/harbornote/shredstore/client"
 	"github.com/harbornote/shredstore/internal/api/export"
 	"github.com/harbornote/shredstore/internal/api/keyapi"
+	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup"
@@ -19,6 +20,7 @@ import (
 	"github.com/harbornote/shredstore/internal/crypto/envelope"
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
+	"github.com/harbornote/shredstore/internal/replication/transport"
 )
 
 const (
@@ -38,20 +40,22 @@ func (b *backend) handleDrillStep(ctx context.Context, request *s3api.AdminReque
 	if err := request.DecodeJSON(&step); err != nil {
 		return 0, nil, err
 	}
-	files, err := repository.Open(b.config.Settings.BackupRepository)
+	// Only a key node can authenticate a manifest.
+	located, err := transport.CallJSON[backup.Located](ctx, placement.NewClient(b.config.Endpoint), transport.LaneBulk, placement.MethodLocateBackup, step.BackupID)
 	if err != nil {
 		return 0, nil, err
 	}
-	manifest, err := backup.ReadManifest(ctx, files, b.config.Settings.ClusterID, step.BackupID)
+	files, err := repository.OpenCluster(located.Repository, b.config.Settings.ClusterID)
 	if err != nil {
 		return 0, nil, err
 	}
+	ranges := located.Manifest.ListRanges()
 	status, err := b.keyService.GetStatus(ctx)
 	if err != nil {
 		return 0, nil, err
 	}
-	response := client.DrillResponse{PartitionCount: len(manifest.Layers)}
-	userIDs, err := b.selectDrillUsers(ctx, step, status.UserCount, &response)
+	response := client.DrillResponse{PartitionCount: len(ranges)}
+	userIDs, err := b.selectDrillUsers(ctx, step, ranges, status.UserCount, &response)
 	if err != nil {
 		return 0, nil, err
 	}
@@ -61,7 +65,7 @@ func (b *backend) handleDrillStep(ctx context.Context, request *s3api.AdminReque
 	for index := range drills {
 		drills[index] = partitionDrill{backend: b, userIDs: userIDs, isRecovered: status.Incarnation > 1}
 		group.Go(func() error {
-			return drills[index].decryptPartition(ctx, files, manifest.Layers[step.FirstPartition+index])
+			return drills[index].decryptPartition(ctx, files, located.Manifest, step.FirstPartition+index)
 		})
 	}
 	err = group.Wait()
@@ -74,7 +78,7 @@ func (b *backend) handleDrillStep(ctx context.Context, request *s3api.AdminReque
 // selectDrillUsers sets response.NextPartition, and returns the live users of the
 // partitions of the step.
 func (b *backend) selectDrillUsers(
-	ctx context.Context, step client.DrillRequest, userCount uint64, response *client.DrillResponse,
+	ctx context.Context, step client.DrillRequest, ranges []wire.Range, userCount uint64, response *client.DrillResponse,
 ) (map[wire.StorageID]string, error) {
 	if step.FirstPartition < 0 || step.FirstPartition >= response.PartitionCount {
 		return nil, fmt.Errorf("first_partition is %d, but the backup has %d partitions: %w", step.FirstPartition, response.PartitionCount, wire.ErrInvalid)
@@ -84,11 +88,11 @@ func (b *backend) selectDrillUsers(
 		stepLength = min(stepLength, step.MaxPartitions)
 	}
 	response.NextPartition = min(step.FirstPartition+stepLength, response.PartitionCount)
-	userIDs := map[wire.StorageID]string{}
+	users, userIDs := wire.Range{Start: ranges[step.FirstPartition].Start, End: ranges[response.NextPartition-1].End}, map[wire.StorageID]string{}
 	for cursor := ""; ; {
 		page, err := b.keyService.ListUsers(ctx, cursor, keyapi.MaxBatchUserCount)
 		for _, user := range page.Users {
-			if partition := int(user.StorageID.Partition(response.PartitionCount)); partition >= step.FirstPartition && partition < response.NextPartition {
+			if users.Contains(user.StorageID) {
 				userIDs[user.StorageID] = user.ID
 			}
 		}
@@ -111,13 +115,12 @@ type partitionDrill struct {
 	isRecovered bool
 }
 
-func (d *partitionDrill) decryptPartition(ctx context.Context, files repository.Repository, layerName string) error {
-	source, err := backup.OpenPartition(ctx, files, layerName)
+func (d *partitionDrill) decryptPartition(ctx context.Context, files repository.Repository, manifest *backup.Manifest, index int) error {
+	err := manifest.VisitRecords(ctx, files, index, func(item *export.Item, readChunk func() ([]byte, error)) error {
+		return d.decryptItem(ctx, readChunk, item)
+	})
 	if err != nil {
-		return err
-	}
-	if err := export.VisitItems(source, func(item *export.Item) error { return d.decryptItem(ctx, source, item) }); err != nil {
-		return fmt.Errorf("decrypt layer %s: %w", layerName, err)
+		return fmt.Errorf("decrypt partition %d of the backup: %w", index, err)
 	}
 	for batch := range slices.Chunk(d.keylessUsers, keyapi.MaxBatchUserCount) {
 		areErased, err := d.backend.keyService.CheckErased(ctx, batch)
@@ -131,17 +134,14 @@ func (d *partitionDrill) decryptPartition(ctx context.Context, files repository.
 			case d.isRecovered:
 				d.counts.LostUsers++
 			default:
-				return fmt.Errorf("layer %s holds a user who has no key and was not erased: %w", layerName, wire.ErrCorrupt)
+				return fmt.Errorf("partition %d of the backup holds a user who has no key and was not erased: %w", index, wire.ErrCorrupt)
 			}
 		}
 	}
 	return nil
 }
 
-func (d *partitionDrill) decryptItem(ctx context.Context, source export.Source, item *export.Item) error {
-	if item.Kind != export.KindRecord {
-		return nil
-	}
+func (d *partitionDrill) decryptItem(ctx context.Context, readChunk func() ([]byte, error), item *export.Item) error {
 	userID, isLive := d.userIDs[item.User]
 	if item.User != d.previousUser && isLive {
 		d.counts.DecryptedUsers++
@@ -151,14 +151,14 @@ func (d *partitionDrill) decryptItem(ctx context.Context, source export.Source, 
 	if d.previousUser = item.User; !isLive {
 		return nil
 	}
-	err := d.backend.runForUser(ctx, userID, func(r *userRequest) error { return d.decryptRecord(r, source, &item.Record) })
+	err := d.backend.runForUser(ctx, userID, func(r *userRequest) error { return d.decryptRecord(r, readChunk, &item.Record) })
 	if errors.Is(err, wire.ErrErased) {
 		return nil
 	}
 	return err
 }
 
-func (d *partitionDrill) decryptRecord(r *userRequest, source export.Source, stored *storageapi.Record) error {
+func (d *partitionDrill) decryptRecord(r *userRequest, readChunk func() ([]byte, error), stored *storageapi.Record) error {
 	opened, err := r.openRecord(stored)
 	if err != nil {
 		return err
@@ -171,7 +171,7 @@ func (d *partitionDrill) decryptRecord(r *userRequest, source export.Source, sto
 	}
 	for _, blob := range stored.Blobs {
 		for chunkIndex := range int64(blob.ChunkCount) {
-			chunk, err := source.ReadChunk()
+			chunk, err := readChunk()
 			if err != nil {
 				return err
 			}

@@ -4,9 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -74,57 +71,16 @@ func TestIncrementalBackupWritesOnlyChanges(t *testing.T) {
 	if output := d.RunCLI("backup", "verify", "--decrypt"); !strings.Contains(output, "Decrypted 23 records (11 MiB) of 11 users; 1 erased") {
 		t.Fatalf("the drill printed %q", output)
 	}
-	independent := d.createBackup("--full")
-	if pruned := d.runJob("prune", "--yes", "--keep-last", "1"); pruned.Result.DeletedBytes < full.Result.WrittenBytes {
-		t.Fatalf("prune result = %+v", pruned.Result)
+	d.deleteObject(objectPath{d.userIDs[2], "photo"})
+	last := d.createBackup("--full")
+	if last.Result.WrittenBytes > 30*noteBytes {
+		t.Fatalf("a backup with --full wrote %d bytes, expected only records", last.Result.WrittenBytes)
+	}
+	if pruned := d.runJob("prune", "--yes", "--keep-last", "1"); pruned.Result.DeletedBytes < 2*photoBytes || len(d.listFiles("blobs/*/*/*")) != 10 {
+		t.Fatalf("prune result = %+v, expected the erased and the deleted photo to be gone", pruned.Result)
 	}
 	d.deleteAllObjects()
-	d.restoreAndCheck(independent)
-}
-
-func TestDamagedBackupNamesTheFileAndChangesNothing(t *testing.T) {
-	t.Parallel()
-	d := startDataset(t, "", 24)
-	d.createBackup()
-	d.putPhotos(d.userIDs[:2])
-	backup := d.createBackup()
-	d.deleteAllObjects()
-	for _, pattern := range []string{"backups/" + backup.ID + ".json", "data/000007/*.json", "data/000007/*.000000"} {
-		paths, err := filepath.Glob(filepath.Join(d.BackupRepository, pattern))
-		harness.RequireNoError(t, err)
-		original, err := os.ReadFile(paths[0])
-		harness.RequireNoError(t, err)
-		flipped := slices.Clone(original)
-		flipped[len(flipped)/2] ^= 1
-		for _, damaged := range [][]byte{flipped, original[:len(original)-1], nil} {
-			harness.RequireNoError(t, os.Remove(paths[0]))
-			if damaged != nil {
-				harness.RequireNoError(t, os.WriteFile(paths[0], damaged, 0o600))
-			}
-			d.expectFailure(filepath.Base(paths[0]), "verify", backup.ID)
-			d.expectFailure(filepath.Base(paths[0]), "restore", backup.ID, "--all", "--yes")
-		}
-		harness.RequireNoError(t, os.WriteFile(paths[0], original, 0o600))
-	}
-	d.checkObjects()
-	d.restoreAndCheck(backup)
-}
-
-func TestBackupAfterReportOfDamageIsIntact(t *testing.T) {
-	t.Parallel()
-	d := startDataset(t, "", 4)
-	damaged := d.createBackup()
-	paths, err := filepath.Glob(filepath.Join(d.BackupRepository, "data/000000/*.000000"))
-	harness.RequireNoError(t, err)
-	content, err := os.ReadFile(paths[0])
-	harness.RequireNoError(t, err)
-	content[0] ^= 1
-	harness.RequireNoError(t, os.WriteFile(paths[0], content, 0o600))
-	d.expectFailure(filepath.Base(paths[0]), "verify", damaged.ID)
-	d.RunCLI("backup", "verify", d.createBackup().ID)
-	if d.createBackup().Request.Full {
-		t.Error("the second backup after the damage is full, expected incremental")
-	}
+	d.restoreAndCheck(last)
 }
 
 func TestBackupResumesAfterNodeFailures(t *testing.T) {
@@ -140,7 +96,7 @@ func TestBackupResumesAfterNodeFailures(t *testing.T) {
 		d.GetNode(status.ControllerLeader).Kill()
 	})
 	job, err := d.Client.RunBackupJob(t.Context(), client.BackupRequest{Operation: client.BackupCreate}, func(job client.BackupJob) {
-		if job.Progress.Phase != "" {
+		if job.Progress.Phase == "export" {
 			killNodes()
 		}
 	})

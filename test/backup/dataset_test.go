@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -27,7 +28,7 @@ const (
 
 func TestMain(m *testing.M) {
 	exportS3Credentials()
-	harness.Main(m)
+	harness.MainWithMounts(m)
 }
 
 type objectPath struct{ userID, name string }
@@ -161,6 +162,13 @@ func (d *dataset) expectFailure(message string, arguments ...string) {
 	if result := d.TryCLI(append([]string{"backup"}, arguments...)...); result.ExitCode != 1 || !strings.Contains(result.Stderr, message) {
 		d.t.Fatalf("backup %v = %+v, expected exit code 1 and %q", arguments, result, message)
 	}
+}
+
+// listFiles returns the paths of the repository's files that match pattern.
+func (d *dataset) listFiles(pattern string) []string {
+	paths, err := filepath.Glob(filepath.Join(d.BackupRepository, pattern))
+	harness.RequireNoError(d.t, err)
+	return paths
 }
 
 // wipeStorageNodes restarts the first nodeCount storage nodes with empty disks.

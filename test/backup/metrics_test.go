@@ -7,7 +7,6 @@ import (
 	"io"
 	"net/http"
 	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 
@@ -39,10 +38,12 @@ func TestMetricsReportDamagedBackupAndFailedPrune(t *testing.T) {
 	backup := d.createBackup()
 	waitForSample(t, d.Cluster, "shredstore_backup_damaged 0")
 	waitForSample(t, d.Cluster, `shredstore_backup_job_failed{operation="prune"} 0`)
-	harness.RequireNoError(t, os.WriteFile(filepath.Join(d.BackupRepository, "backups", backup.ID+".json"), []byte("{}"), 0o600))
+	manifestPaths := d.listFiles("backups/*")
+	harness.RequireNoError(t, harness.FlipBit(manifestPaths[0], 100, 0))
 	d.expectFailure(backup.ID, "verify", backup.ID)
-	d.expectFailure(backup.ID, "prune")
 	waitForSample(t, d.Cluster, "shredstore_backup_damaged 1")
+	harness.RequireNoError(t, harness.FlipBit(manifestPaths[1], 100, 0))
+	d.expectFailure(backup.ID, "prune")
 	waitForSample(t, d.Cluster, `shredstore_backup_job_failed{operation="prune"} 1`)
 }
 

@@ -82,6 +82,7 @@ func TestBackupToS3ThatResetsConnections(t *testing.T) {
 	proxy.injectFaults(injectEvery(20, faultReset))
 	d.putObject(d.userIDs[0], "video", 20<<20)
 	d.createBackup()
+	d.putObject(d.userIDs[0], "video", 20<<20)
 	d.createBackup("--full")
 	d.putPhotos(d.userIDs[:3])
 	backup := d.createBackup()

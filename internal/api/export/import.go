@@ -50,6 +50,14 @@ type ImportSummary struct {
 	Fences        uint64 `json:"fences"`
 }
 
+// Add adds other to s.
+func (s *ImportSummary) Add(other ImportSummary) {
+	s.RestoredObjects += other.RestoredObjects
+	s.ExistingObjects += other.ExistingObjects
+	s.ErasedObjects += other.ErasedObjects
+	s.Fences += other.Fences
+}
+
 // Import restores source, a full stream or the result of Merge, through Raft.
 // The cluster may have any partition count. Fences are committed before any
 // record, and a fence always wins. Each object is restored atomically unless its

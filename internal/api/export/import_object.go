@@ -86,6 +86,10 @@ func (im *importer) addRecord(ctx context.Context, record *storageapi.Record) er
 			return err
 		}
 	}
+	// A current version that a lifecycle rule expired would otherwise be deleted again at once.
+	if len(record.Key) == storageapi.ObjectIDBytes {
+		record.ExpiresAt = 0
+	}
 	object.commit.Mutations = append(object.commit.Mutations, storageapi.Mutation{
 		Key: record.Key, Meta: record.Meta, Value: record.Value, Blobs: record.Blobs, ExpiresAt: record.ExpiresAt,
 	})

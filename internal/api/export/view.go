@@ -10,6 +10,8 @@ import (
 // View is a partition as of one instant, from which a backup copies. The chunks
 // of its records are not deleted while it is open.
 type View interface {
+	// GetRange returns the storage IDs that the partition holds.
+	GetRange() wire.Range
 	// GetIndex returns the Raft index as of which the view is consistent.
 	GetIndex() uint64
 	// KnowsChangesSince reports whether the view holds every deletion after index.

@@ -3,6 +3,9 @@ package repository
 import (
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
 
 	"golang.org/x/sys/unix"
 
@@ -37,4 +40,22 @@ func CheckReserve(files Repository, sizeBytes int) error {
 // IsFull reports whether err means that the repository is out of space or quota.
 func IsFull(err error) bool {
 	return errors.Is(err, wire.ErrQuota) || errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT)
+}
+
+// CheckEmptyDirectory fails unless directoryPath is absolute, and is an empty directory
+// or mount point, or does not exist.
+func CheckEmptyDirectory(directoryPath string) error {
+	if !filepath.IsAbs(directoryPath) {
+		return fmt.Errorf("directory %q is not an absolute path: %w", directoryPath, wire.ErrInvalid)
+	}
+	entries, err := os.ReadDir(directoryPath)
+	for _, entry := range entries {
+		if entry.Name() != "lost+found" {
+			return fmt.Errorf("directory %s holds %q, expected it to be empty or a copy of this cluster's repository: %w", directoryPath, entry.Name(), wire.ErrInvalid)
+		}
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
 }

@@ -12,7 +12,8 @@ import (
 	"github.com/harbornote/shredstore/internal/api/export"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
-	"github.com/harbornote/shredstore/internal/backup"
+	"github.com/harbornote/shredstore/internal/backup/chains"
+	"github.com/harbornote/shredstore/internal/backup/layers"
 	"github.com/harbornote/shredstore/internal/crypto/envelope"
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
 	"github.com/harbornote/shredstore/internal/storage/blob"
@@ -55,10 +56,10 @@ func (d decryptor) visitInventory(files *inventory) error {
 		}
 	}
 	return files.visitFiles(d.ctx, "Decrypting backups", func(path string) error {
-		if !backup.IsFirstPart(path) {
-			return nil
+		if !chains.IsFirstPart(path) {
+			return layers.VisitFile(path, d)
 		}
-		return d.visitStream(backup.OpenStream(path))
+		return d.visitStream(chains.OpenStream(path))
 	})
 }
 

@@ -1,4 +1,4 @@
-package backup
+package chains
 
 import (
 	"context"
@@ -16,6 +16,9 @@ const (
 	blockBytes = 1 << 20
 	partBytes  = 16 * blockBytes
 )
+
+// readBytes is the size of a read. It divides partBytes.
+const readBytes = 4 * blockBytes
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
@@ -68,7 +71,11 @@ func (w *layerWriter) finishLayer() error {
 	if err := w.flushPart(); err != nil {
 		return err
 	}
-	return writeDocument(w.ctx, w.files, w.layer.Name+documentSuffix, w.layer)
+	encoded, err := repository.EncodeDocument(w.layer)
+	if err != nil {
+		return err
+	}
+	return w.files.Put(w.ctx, w.layer.Name+documentSuffix, encoded)
 }
 
 // blockReader concatenates the results of readAt, which ends them with io.EOF.
@@ -99,10 +106,16 @@ func newLayerReader(ctx context.Context, files repository.Repository, l *layer) 
 			return nil, io.EOF
 		}
 		name := formatPartName(l.Name, offset)
-		block, err := files.GetRange(ctx, name, offset%partBytes, int(min(blockBytes, l.SizeBytes-offset)))
-		if err == nil && crc32.Checksum(block, castagnoli) != l.Checksums[offset/blockBytes] {
-			err = fmt.Errorf("file %s fails its checksum at offset %d: %w", name, offset%partBytes, wire.ErrCorrupt)
+		blocks, err := files.GetRange(ctx, name, offset%partBytes, int(min(readBytes, l.SizeBytes-offset)))
+		if err != nil {
+			return nil, err
 		}
-		return block, err
+		for block := range slices.Chunk(blocks, blockBytes) {
+			if crc32.Checksum(block, castagnoli) != l.Checksums[offset/blockBytes] {
+				return nil, fmt.Errorf("file %s fails its checksum at offset %d: %w", name, offset%partBytes, wire.ErrCorrupt)
+			}
+			offset += blockBytes
+		}
+		return blocks, nil
 	}}
 }

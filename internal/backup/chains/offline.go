@@ -1,4 +1,4 @@
-package backup
+package chains
 
 import (
 	"errors"
@@ -6,13 +6,16 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 )
+
+var layerNamePattern = regexp.MustCompile(`^\d{8}T\d{6}\.\d{3}Z-[0-9a-f]{16}$`)
 
 // IsFirstPart reports whether the file at filePath starts the export stream of a
 // layer in a directory repository.
 func IsFirstPart(filePath string) bool {
 	name := filepath.Base(filePath)
-	return name == formatPartName(getLayerName(name), 0) && !parseID(getJobID(name)).IsZero()
+	return name == formatPartName(getLayerName(name), 0) && layerNamePattern.MatchString(getLayerName(name))
 }
 
 // OpenStream returns the export stream that starts in the file at firstPartPath.

@@ -1,4 +1,10 @@
-package backup
+// Package chains reads and writes repository format 1, that of releases 0.1.0 and
+// 0.2.0. It is written only until every node of a cluster has been upgraded.
+//
+// A backup names one layer per partition. A layer is an export stream with the chunks
+// of its blobs, split into parts, plus an index file. It is either full or holds the
+// changes since its parent.
+package chains
 
 import (
 	"context"
@@ -10,22 +16,20 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/export"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/backup/layers"
 	"github.com/harbornote/shredstore/internal/backup/repository"
 )
 
-const dataPrefix = "data/"
-
-// Lineage identifies the history within which a partition's log indexes compare.
-type Lineage struct {
-	Epoch       uint64 `json:"epoch"`
-	Incarnation uint64 `json:"incarnation"`
-}
+const (
+	dataPrefix     = "data/"
+	documentSuffix = ".json"
+)
 
 // layer is the content of an index file, which is written after its parts.
 type layer struct {
 	// Name is the common prefix of the names of the layer's files.
-	Name    string  `json:"name"`
-	Lineage Lineage `json:"lineage"`
+	Name    string         `json:"name"`
+	Lineage layers.Lineage `json:"lineage"`
 	// LogIndex is the Raft index as of which the layer is consistent.
 	LogIndex uint64 `json:"log_index"`
 	// Ancestors lists the layers that precede this one, the full layer first.
@@ -69,13 +73,23 @@ func findNewestLayer(listed []repository.File) string {
 
 func readLayer(ctx context.Context, files repository.Repository, name string) (*layer, error) {
 	index := &layer{}
-	if err := readDocument(ctx, files, name+documentSuffix, index); err != nil {
+	encoded, err := files.Get(ctx, name+documentSuffix)
+	if err == nil {
+		err = repository.DecodeDocument(name+documentSuffix, encoded, index)
+	}
+	if err != nil {
 		return nil, err
 	}
 	if index.Name != name || int64(len(index.Checksums)) != (index.SizeBytes+blockBytes-1)/blockBytes {
 		return nil, fmt.Errorf("file %s is not the index of its layer: %w", name+documentSuffix, wire.ErrCorrupt)
 	}
 	return index, nil
+}
+
+// CheckLayer fails unless the index of the layer called name is readable.
+func CheckLayer(ctx context.Context, files repository.Repository, name string) error {
+	_, err := readLayer(ctx, files, name)
+	return err
 }
 
 func readChain(ctx context.Context, files repository.Repository, name string) (chain, error) {
@@ -123,9 +137,9 @@ func (c chain) checkPartSizes(listed []repository.File) error {
 	return nil
 }
 
-// verifyChain checks every byte that the layer called name depends on, and
+// Verify checks every byte that the layer called name depends on, and
 // returns their number.
-func verifyChain(ctx context.Context, files repository.Repository, name string) (int64, error) {
+func Verify(ctx context.Context, files repository.Repository, name string) (int64, error) {
 	layers, err := readChain(ctx, files, name)
 	if err != nil {
 		return 0, err
@@ -145,9 +159,9 @@ func verifyChain(ctx context.Context, files repository.Repository, name string) 
 	return layers.sumBytes(), nil
 }
 
-// OpenPartition returns the contents of a partition as of the layer called name,
+// Open returns the contents of a partition as of the layer called name,
 // an element of Manifest.Layers. Errors from damage name the file.
-func OpenPartition(ctx context.Context, files repository.Repository, name string) (export.Source, error) {
+func Open(ctx context.Context, files repository.Repository, name string) (export.Source, error) {
 	layers, err := readChain(ctx, files, name)
 	if err != nil {
 		return nil, err

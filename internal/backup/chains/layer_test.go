@@ -1,15 +1,13 @@
-package backup
+package chains
 
 import (
 	"context"
 	"io"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
-	"github.com/harbornote/shredstore/client"
 	"github.com/harbornote/shredstore/internal/api/export"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -19,13 +17,13 @@ import (
 // testPartition is a partition whose record at log index i has key i, and a
 // repository with its nightly backups.
 type testPartition struct {
-	t          *testing.T
-	directory  string
-	files      repository.Repository
-	logIndex   uint64
-	valueBytes int
-	now        time.Time
-	lastTask   Task
+	t           *testing.T
+	directory   string
+	files       repository.Repository
+	logIndex    uint64
+	valueBytes  int
+	now         time.Time
+	lastRequest Request
 }
 
 func newTestPartition(t *testing.T, valueBytes int) *testPartition {
@@ -56,51 +54,49 @@ func (p *testPartition) Export(_ context.Context, _ wire.PartitionID, sinceIndex
 
 func (p *testPartition) generateJobID(elapsed time.Duration) string {
 	p.now = p.now.Add(elapsed)
-	return p.now.Format(idLayout)
+	return p.now.Format("20060102T150405.000Z")
 }
 
 // exportChanges adds recordCount records and exports them a day after the last job.
-func (p *testPartition) exportChanges(recordCount uint64) TaskResult {
+func (p *testPartition) exportChanges(recordCount uint64) Result {
 	p.logIndex += recordCount
-	p.lastTask.PreviousCreateID, p.lastTask.JobID = p.lastTask.JobID, p.generateJobID(24*time.Hour)
-	worker := &Worker{config: WorkerConfig{Exporter: p, Logger: slog.New(slog.DiscardHandler)}}
-	result, err := worker.exportPartition(p.t.Context(), p.files, p.lastTask)
+	p.lastRequest.PreviousCreateID, p.lastRequest.JobID = p.lastRequest.JobID, p.generateJobID(24*time.Hour)
+	result, err := Write(p.t.Context(), p.files, p, p.lastRequest)
 	p.requireNoError(err)
 	return result
 }
 
 func (p *testPartition) checkLayer(name string, expectedCount uint64) {
 	p.t.Helper()
-	source, err := OpenPartition(p.t.Context(), p.files, name)
+	source, err := Open(p.t.Context(), p.files, name)
 	p.requireNoError(err)
-	if summary, err := countObjects(source); err != nil || summary.RestoredObjects != expectedCount {
-		p.t.Fatalf("layer %s has %d records, expected %d: %v", name, summary.RestoredObjects, expectedCount, err)
+	if count, err := countItems(source); err != nil || count != expectedCount {
+		p.t.Fatalf("layer %s has %d records, expected %d: %v", name, count, expectedCount, err)
 	}
+}
+
+func countItems(source export.Source) (count uint64, err error) {
+	err = export.VisitItems(source, func(*export.Item) error {
+		count++
+		return nil
+	})
+	return count, err
 }
 
 func TestNightlyPruningNeverBreaksKeptBackup(t *testing.T) {
 	const retentionDays = 35
 	p := newTestPartition(t, 10)
 	recordCounts := map[string]uint64{}
+	var kept []string
 	var deletedBytes int64
-	for night := range minChainLimit + retentionDays + 1 {
-		manifest := Manifest{Layers: []string{p.exportChanges(1).Layer}}
-		manifest.ID = p.lastTask.JobID
-		p.requireNoError(writeDocument(t.Context(), p.files, formatManifestName(manifest.ID), manifest))
-		recordCounts[manifest.ID] = p.logIndex
-		prune := Job{BackupJob: client.BackupJob{ID: p.generateJobID(time.Second), Request: client.BackupRequest{Operation: client.BackupPrune}}}
-		coordinator := Coordinator{Files: p.files}
-		result, err := coordinator.RunJob(t.Context(), prune, client.Policy{BackupRetentionSeconds: retentionDays * 24 * 3600}, func(client.BackupProgress) {})
+	for range minChainLimit + retentionDays + 1 {
+		name := p.exportChanges(1).Layer
+		recordCounts[name], kept = p.logIndex, append(kept[max(0, len(kept)-retentionDays+1):], name)
+		sizeBytes, err := Pruning{KeptLayers: kept, IsEligible: func(string) bool { return true }}.Prune(t.Context(), p.files)
 		p.requireNoError(err)
-		deletedBytes += result.DeletedBytes
-		ids, err := listBackupIDs(t.Context(), p.files)
-		if err != nil || len(ids) != min(night+1, retentionDays) {
-			t.Fatalf("night %d: %d backups are kept: %v", night, len(ids), err)
-		}
-		for _, id := range []string{ids[0], ids[len(ids)/2], manifest.ID} {
-			kept, err := ReadManifest(t.Context(), p.files, wire.ClusterID{}, id)
-			p.requireNoError(err)
-			p.checkLayer(kept.Layers[0], recordCounts[id])
+		deletedBytes += sizeBytes
+		for _, name := range []string{kept[0], kept[len(kept)/2], name} {
+			p.checkLayer(name, recordCounts[name])
 		}
 	}
 	if deletedBytes == 0 {
@@ -109,12 +105,12 @@ func TestNightlyPruningNeverBreaksKeptBackup(t *testing.T) {
 }
 
 func TestExportBuildsOnlyOnTrustworthyLayers(t *testing.T) {
-	for name, disturb := range map[string]func(*testPartition, TaskResult){
-		"missing part": func(p *testPartition, first TaskResult) {
+	for name, disturb := range map[string]func(*testPartition, Result){
+		"missing part": func(p *testPartition, first Result) {
 			p.requireNoError(os.Remove(filepath.Join(p.directory, formatPartName(first.Layer, 0))))
 		},
-		"re-created partition": func(p *testPartition, _ TaskResult) { p.lastTask.Lineage.Incarnation++ },
-		"rolled-back cluster":  func(p *testPartition, first TaskResult) { p.lastTask.JobID = getJobID(first.Layer) },
+		"re-created partition": func(p *testPartition, _ Result) { p.lastRequest.Lineage.Incarnation++ },
+		"rolled-back cluster":  func(p *testPartition, first Result) { p.lastRequest.JobID = getJobID(first.Layer) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			p := newTestPartition(t, 1000)
@@ -141,7 +137,7 @@ func TestOfflineStreamSpansParts(t *testing.T) {
 	}
 	reader, err := export.NewReader(OpenStream(paths[0]))
 	p.requireNoError(err)
-	if summary, err := countObjects(reader); err != nil || summary.RestoredObjects != 20 {
-		t.Fatalf("read %d records, expected 20: %v", summary.RestoredObjects, err)
+	if count, err := countItems(reader); err != nil || count != 20 {
+		t.Fatalf("read %d records, expected 20: %v", count, err)
 	}
 }

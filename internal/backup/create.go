@@ -1,0 +1,189 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/backup/layers"
+)
+
+// lastCheckpointTimeout bounds the wait for the checkpoint of a job that has failed.
+const lastCheckpointTimeout = 10 * time.Second
+
+func (r *jobRun) createBackup(ctx context.Context) error {
+	if r.Cluster.GetClusterVersion() < wire.ClusterVersion2 {
+		manifest, err := r.createChains(ctx)
+		// From version 2 on a partition may split, and its layer then lacks users.
+		if r.Cluster.GetClusterVersion() < wire.ClusterVersion2 {
+			if err != nil {
+				return err
+			}
+			return r.completeBackup(ctx, manifest)
+		}
+		r.state = JobState{JobID: r.job.ID}
+	}
+	c := &creation{jobRun: r, damage: r.job.Damage}
+	if err := c.loadBase(ctx); err != nil || c.isComplete {
+		return errors.Join(err, c.repairDuplicates(ctx))
+	}
+	if err := c.checkBase(ctx); err != nil {
+		return err
+	}
+	err := r.runWhileSaving(ctx, c.saveCheckpoint, func() error { return c.copyUsers(ctx) })
+	if err == nil {
+		err = r.completeBackup(ctx, c.buildManifest(false))
+	}
+	if err == nil {
+		_ = r.Files.Delete(ctx, checkpointName) // A checkpoint that remains is ignored.
+	} else if ctx.Err() == nil || errors.Is(context.Cause(ctx), ErrCanceled) {
+		saveContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), lastCheckpointTimeout)
+		defer cancel()
+		_ = c.saveCheckpoint(saveContext) // The next backup otherwise continues from an earlier one.
+	}
+	return err
+}
+
+func (r *jobRun) completeBackup(ctx context.Context, manifest *Manifest) error {
+	keyContext, cancel := context.WithTimeout(ctx, stallTimeout)
+	defer cancel()
+	if err := r.Keys.WaitUntilArchived(keyContext); err != nil {
+		return fmt.Errorf("the key archive does not hold the keys of the backup's users: %w", err)
+	}
+	manifest.WrittenBytes = r.state.Result.WrittenBytes
+	return r.writeManifest(ctx, manifest)
+}
+
+// checkLineage fails if a restore has re-created the partition of task since the task
+// was planned. The task may then have copied the new group before it was filled.
+func (r *jobRun) checkLineage(task *Task) error {
+	if lineage, err := r.Cluster.GetLineage(task.Partition); err != nil || lineage != task.Lineage {
+		return fmt.Errorf("a restore re-created partition %d during the backup: %w", task.Partition, wire.ErrConflict)
+	}
+	return nil
+}
+
+func newReadBackError(err error) error {
+	return fmt.Errorf("read back what a storage node wrote (all key and storage nodes must share the repository): %s: %w", err.Error(), wire.ErrConflict)
+}
+
+// creation writes a backup of format 2.
+type creation struct {
+	*jobRun
+	// base is the newest manifest or checkpoint. It has no entries in a new repository.
+	base       *Manifest
+	format1IDs []string
+	// isComplete means that an earlier attempt has written the manifest.
+	isComplete bool
+	// damage lists the files that this backup replaces.
+	damage layers.DamageList
+	// entries holds the results so far by the start of their range. The mutex guards it.
+	entries map[wire.StorageID]layers.Entry
+}
+
+func (c *creation) loadBase(ctx context.Context) error {
+	backups, err := c.readAllBackups(ctx)
+	if err != nil {
+		return err
+	}
+	for _, stored := range backups {
+		if c.damage = c.damage.Add(stored.damage...); stored.err == nil && stored.IsFormat1() {
+			c.format1IDs = append(c.format1IDs, stored.id)
+		}
+		if stored.id == c.job.ID && stored.err == nil {
+			c.isComplete, c.state.Result = true, client.BackupResult{WrittenBytes: stored.WrittenBytes, DamagedObjects: stored.LostObjects}
+		}
+	}
+	newest := findNewestManifest(backups)
+	if c.base, err = c.readCheckpoint(ctx, newest); c.base == nil {
+		c.base = newest
+	}
+	if c.base == nil {
+		c.base = &Manifest{}
+	}
+	return err
+}
+
+// checkBase finds the missing files of the base, so that the new backup depends on none.
+// It then continues from the checkpoint, if that is this job's.
+func (c *creation) checkBase(ctx context.Context) error {
+	if manifests := []*Manifest{c.base}; len(c.base.Entries) > 0 {
+		tasks := newInspections(TaskCheckFiles, manifests, countPrefixDigits(manifests), []wire.Range{{}})
+		if err := errors.Join(c.runRepositoryPhase(ctx, phaseCheck, tasks), c.failure); err != nil {
+			return err
+		}
+	}
+	found, foundNames := c.state.Damage, c.state.Result.DamagedFiles
+	c.damage, c.entries, c.state = c.damage.Add(found...), map[wire.StorageID]layers.Entry{}, JobState{JobID: c.job.ID, Phase: phaseExport}
+	if c.state.Result.DamagedFiles = foundNames; c.base.ID == c.job.ID && len(found) == 0 {
+		c.state.Done, c.state.Result = c.base.Done, client.BackupResult{WrittenBytes: c.base.WrittenBytes, DamagedObjects: c.base.LostObjects}
+		for _, entry := range layers.ClipEntries(c.base.Entries, c.base.Done...) {
+			c.entries[entry.Range.Start] = entry
+		}
+	}
+	return c.repairDuplicates(ctx)
+}
+
+func (c *creation) repairDuplicates(ctx context.Context) error {
+	for _, damage := range c.damage {
+		if damage.IsDuplicated() {
+			if err := layers.RepairDuplicate(ctx, c.Files, damage.File); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (c *creation) copyUsers(ctx context.Context) error {
+	return c.runPartitionPhase(ctx, partitionPhase{
+		name: phaseExport, ranges: []wire.Range{{}},
+		completeTask: func(task *Task, preceding *TaskResult) (err error) {
+			task.Kind, task.PreviousCreateID, task.IsFull = TaskCopy, c.job.PreviousCreateID, c.job.Request.Full
+			task.Entries, task.Damage = layers.ClipEntries(c.base.Entries, task.Range), c.damage.Select(task.Range)
+			if preceding != nil {
+				task.Preceding = &preceding.Entry
+			}
+			task.Lineage, err = c.Cluster.GetLineage(task.Partition)
+			return err
+		},
+		checkResult: func(task *Task, result *TaskResult) error {
+			if _, err := layers.NewReader(c.Files).ReadIndex(ctx, result.Entry); err != nil {
+				return newReadBackError(err)
+			}
+			return c.checkLineage(task)
+		},
+		recordResult: func(_ *Task, result *TaskResult) { c.entries[result.Entry.Range.Start] = result.Entry },
+	})
+}
+
+// buildManifest describes the users that are done, and in a checkpoint all others as in the base.
+func (c *creation) buildManifest(isCheckpoint bool) *Manifest {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	manifest := &Manifest{
+		ID: c.job.ID, ClusterID: c.Settings.ClusterID, WrittenBytes: c.state.Result.WrittenBytes, LostObjects: c.state.Result.DamagedObjects,
+		Format1IDs: c.format1IDs,
+	}
+	if isCheckpoint {
+		manifest.IsCheckpoint, manifest.Done = true, c.state.Done
+		manifest.Entries = layers.ClipEntries(c.base.Entries, wire.Range{}.ListGaps(c.state.Done)...)
+	}
+	for _, entry := range c.entries {
+		manifest.Entries = append(manifest.Entries, entry)
+		manifest.TotalBytes += entry.SizeBytes
+	}
+	slices.SortFunc(manifest.Entries, func(a, b layers.Entry) int { return a.Range.Start.Compare(b.Range.Start) })
+	return manifest
+}
+
+func (c *creation) saveCheckpoint(ctx context.Context) error {
+	if checkpoint := c.buildManifest(true); len(checkpoint.Done) > 0 {
+		return c.writeManifest(ctx, checkpoint)
+	}
+	return nil
+}

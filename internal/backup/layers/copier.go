@@ -1,0 +1,139 @@
+package layers
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/harbornote/shredstore/internal/api/export"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/backup/repository"
+)
+
+// A task transfers files of up to maxTransferChunkCount chunks at a time. A file counts
+// as at least minTransferWeight chunks, which bounds the number of requests.
+const (
+	maxTransferChunkCount = 64
+	minTransferWeight     = 2
+)
+
+func getTransferWeight(chunkCount int) int64 {
+	return int64(min(max(chunkCount, minTransferWeight), maxTransferChunkCount))
+}
+
+// queuedItem is an item whose blobs are being copied.
+type queuedItem struct {
+	item
+	// isWritten is false for an unchanged item, whose blobs are only inspected.
+	isWritten bool
+	// hidesCatalogItems means that an older catalog has the key or, for a fence, the user.
+	hidesCatalogItems bool
+	copies            sync.WaitGroup
+
+	// mutex guards these and isLost while copies run.
+	mutex sync.Mutex
+	// isErased means that the item is lost because its user was fenced meanwhile.
+	isErased bool
+	err      error
+}
+
+func (q *queuedItem) waitForCopies() error {
+	q.copies.Wait()
+	return q.err
+}
+
+// sourceError is a failure to read from the cluster, as opposed to the repository.
+type sourceError struct{ error }
+
+func (e sourceError) Unwrap() error { return e.error }
+
+func (q *queuedItem) recordError(err error) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if _, isFromSource := errors.AsType[sourceError](err); isFromSource && (IsDamage(err) || errors.Is(err, wire.ErrErased)) {
+		q.isLost, q.isErased = true, q.isErased || errors.Is(err, wire.ErrErased)
+	} else if q.err == nil {
+		q.err = err
+	}
+}
+
+// blobCopier copies the blobs that the repository lacks.
+type blobCopier struct {
+	files        repository.Repository
+	view         export.View
+	request      *Request
+	transfers    *semaphore.Weighted
+	goroutines   sync.WaitGroup
+	writtenBytes atomic.Int64
+}
+
+func newBlobCopier(files repository.Repository, view export.View, request *Request) *blobCopier {
+	return &blobCopier{files: files, view: view, request: request, transfers: semaphore.NewWeighted(maxTransferChunkCount)}
+}
+
+// startCopies sets queued.blobs, whose parts are complete once waitForCopies returns.
+func (c *blobCopier) startCopies(ctx context.Context, queued *queuedItem, stored map[storageapi.BlobID]blobCopy) error {
+	queued.blobs = make([]blobCopy, len(queued.Record.Blobs))
+	for index, source := range queued.Record.Blobs {
+		blob, isStored := stored[source.ID]
+		if isStored = isStored && blob.chunkCount == source.ChunkCount; !isStored {
+			blob = blobCopy{id: source.ID, chunkCount: source.ChunkCount, jobID: c.request.JobID, parts: make([]blobPart, countParts(source.ChunkCount))}
+		}
+		queued.blobs[index] = blob
+		// The parents lack an unchanged blob only where their files are damaged.
+		queued.isWritten = queued.isWritten || !isStored
+		for partIndex := range blob.parts {
+			if isStored && !c.isSuspect(queued.User, &blob, partIndex) {
+				continue
+			}
+			weight := getTransferWeight(blob.countPartChunks(partIndex))
+			if err := c.transfers.Acquire(ctx, weight); err != nil {
+				return err
+			}
+			queued.copies.Add(1)
+			c.goroutines.Go(func() {
+				defer c.transfers.Release(weight)
+				defer queued.copies.Done()
+				queued.recordError(c.copyPart(ctx, queued.User, source, &blob, partIndex, isStored))
+			})
+		}
+	}
+	return nil
+}
+
+func (c *blobCopier) isSuspect(user wire.StorageID, blob *blobCopy, partIndex int) bool {
+	return c.request.IsFull || (len(c.request.Damage) > 0 && c.request.Damage.includes(blob.formatPartName(user, partIndex), GetUserRange(user, user)))
+}
+
+// copyPart writes a file of blob unless it is intact. A new blob's file exists if an
+// earlier attempt of this job was interrupted.
+func (c *blobCopier) copyPart(ctx context.Context, user wire.StorageID, source storageapi.BlobRef, blob *blobCopy, partIndex int, isStored bool) error {
+	name, part := blob.formatPartName(user, partIndex), &blob.parts[partIndex]
+	existing, err := c.files.Get(ctx, name)
+	if err != nil && !IsDamage(err) {
+		return err
+	}
+	if isStored && sha256.Sum256(existing) == part.digest {
+		return nil
+	}
+	content, err := buildPart(ctx, c.view, user, source, partIndex)
+	if err != nil {
+		return sourceError{err}
+	}
+	copied := blobPart{sizeBytes: int64(len(content)), digest: sha256.Sum256(content)}
+	if !isStored {
+		*part = copied
+	} else if copied != *part {
+		return sourceError{newChecksumError(name)}
+	}
+	if c.writtenBytes.Add(copied.sizeBytes); bytes.Equal(existing, content) {
+		return nil
+	}
+	return c.files.Put(ctx, name, content)
+}

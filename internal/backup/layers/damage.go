@@ -1,0 +1,132 @@
+package layers
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/backup/repository"
+)
+
+const (
+	// DuplicateSuffix ends the name of the second copy of a manifest or index.
+	DuplicateSuffix = ".copy"
+	// maxDamageCount bounds the files that a DamageList names.
+	maxDamageCount = 1000
+)
+
+// Damage is a file that is missing or fails its checksum.
+type Damage struct {
+	// File is empty if any file of the users of Range may be damaged.
+	File  string     `json:"file,omitempty"`
+	Range wire.Range `json:"range"`
+}
+
+// IsDuplicated reports whether the file is a copy of a manifest or an index.
+func (d Damage) IsDuplicated() bool {
+	return strings.HasSuffix(strings.TrimSuffix(d.File, DuplicateSuffix), indexSuffix)
+}
+
+// DamageList is a set of damaged files of bounded size.
+type DamageList []Damage
+
+// Add returns the list with damage. Beyond maxDamageCount files, one element without
+// a file name covers the ranges of all others. It does not modify l.
+func (l DamageList) Add(damage ...Damage) DamageList {
+	l = slices.Clone(l)
+	for _, added := range damage {
+		switch {
+		case slices.Contains(l, added):
+		case len(l) <= maxDamageCount:
+			l = append(l, added)
+		default:
+			last := l[maxDamageCount].Range
+			if added.Range.Start.Compare(last.Start) < 0 {
+				last.Start = added.Range.Start
+			}
+			if last.HasEnd() && (!added.Range.HasEnd() || added.Range.End.Compare(last.End) > 0) {
+				last.End = added.Range.End
+			}
+			l[maxDamageCount] = Damage{Range: last}
+		}
+	}
+	return l
+}
+
+// Select returns the damage that concerns users.
+func (l DamageList) Select(users wire.Range) DamageList {
+	return slices.DeleteFunc(slices.Clone(l), func(damage Damage) bool { return !damage.Range.Overlaps(users) })
+}
+
+// includes reports whether the file called name, which holds users, may be damaged.
+func (l DamageList) includes(name string, users wire.Range) bool {
+	return slices.ContainsFunc(l, func(damage Damage) bool {
+		return damage.File == name || (damage.File == "" && damage.Range.Overlaps(users))
+	})
+}
+
+func newChecksumError(name string) error {
+	return fmt.Errorf("file %s is missing or fails its checksum: %w", name, wire.ErrCorrupt)
+}
+
+// IsDamage reports whether a read failed because of the file, and not of the path to it.
+func IsDamage(err error) bool {
+	return errors.Is(err, wire.ErrCorrupt) || errors.Is(err, wire.ErrNotFound)
+}
+
+// WriteDuplicated stores content under two names, because the loss of a manifest or an
+// index would make many intact files useless.
+func WriteDuplicated(ctx context.Context, files repository.Repository, name string, content []byte) error {
+	if err := files.Put(ctx, name+DuplicateSuffix, content); err != nil {
+		return err
+	}
+	return files.Put(ctx, name, content)
+}
+
+// ReadDuplicated passes accept the copies that WriteDuplicated stored, until it returns
+// nil or, with readsBoth, all of them. It succeeds if one copy is accepted, and also
+// returns the names of the copies that it found damaged.
+func ReadDuplicated(ctx context.Context, files repository.Repository, name string, readsBoth bool,
+	accept func(name string, content []byte) error,
+) (damagedNames []string, _ error) {
+	var errs []error
+	for _, copyName := range []string{name, name + DuplicateSuffix} {
+		content, err := files.Get(ctx, copyName)
+		if err == nil {
+			err = accept(copyName, content)
+		}
+		if IsDamage(err) {
+			damagedNames, errs = append(damagedNames, copyName), append(errs, err)
+		} else if err != nil || !readsBoth {
+			return damagedNames, err
+		}
+	}
+	if len(errs) < 2 {
+		return damagedNames, nil
+	}
+	if errors.Is(errs[0], wire.ErrNotFound) && !errors.Is(errs[1], wire.ErrNotFound) {
+		return damagedNames, errs[1]
+	}
+	return damagedNames, errs[0]
+}
+
+// RepairDuplicate replaces the file called name with its other copy, if that is intact.
+func RepairDuplicate(ctx context.Context, files repository.Repository, name string) error {
+	otherName, isDuplicate := strings.CutSuffix(name, DuplicateSuffix)
+	if !isDuplicate {
+		otherName += DuplicateSuffix
+	}
+	content, err := files.Get(ctx, otherName)
+	if err == nil {
+		err = repository.DecodeDocument(otherName, content, &struct{}{})
+	}
+	if err == nil {
+		return files.Put(ctx, name, content)
+	} else if IsDamage(err) {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,194 @@
+// Package layers reads and writes the files of repository format 2, which
+// docs/backups.md specifies.
+//
+// An Entry of a manifest names the Index of a range of users. The index lists layers
+// of changes, each a sorted sequence of Segment files. A record names the files of
+// its blobs, which every later backup shares. Each reference includes the SHA-256 of
+// what it names, so an authentic manifest authenticates the whole backup.
+//
+// A file is never modified, and its name includes the job that wrote it. A backup
+// finds the files that it reuses only through an earlier manifest.
+package layers
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/backup/repository"
+)
+
+// Lineage identifies the history within which a partition's log indexes compare.
+type Lineage struct {
+	Epoch       uint64 `json:"epoch"`
+	Incarnation uint64 `json:"incarnation"`
+}
+
+// Entry is the part of a backup that holds the users of Range.
+type Entry struct {
+	// Range may be smaller than that of the index.
+	Range wire.Range `json:"range"`
+	// Extent also covers the users after which the index and its segments are named.
+	Extent wire.Range `json:"extent"`
+	Index  string     `json:"index"`
+	Digest Digest     `json:"digest"`
+	// SizeBytes counts the live records and blobs.
+	SizeBytes int64 `json:"size_bytes"`
+	BlobCount int64 `json:"blob_count"`
+	// IsClipped means that the sizes are those of a larger range.
+	IsClipped bool `json:"clipped,omitempty"`
+}
+
+// Index lists the segments that hold the users of Range.
+type Index struct {
+	Range wire.Range `json:"range"`
+	// JobID is the newest job that contributed.
+	JobID   string  `json:"job_id"`
+	Lineage Lineage `json:"lineage"`
+	// LogIndex is a Raft index up to which the layers hold every change.
+	LogIndex uint64 `json:"log_index"`
+	// CompactedAt is when the oldest segment was written, or earlier.
+	CompactedAt time.Time `json:"compacted_at"`
+	// Layers are ordered oldest first. An item replaces older ones with its key.
+	Layers []Layer `json:"layers"`
+	// LargeUsers holds the bytes that the layers store of each user who had at least
+	// minLargeUserBytes in one of them.
+	LargeUsers []UserSize `json:"large_users,omitempty"`
+	// IncompleteUsers have an object of which no replica had an intact copy.
+	IncompleteUsers []Position `json:"incomplete_users,omitempty"`
+}
+
+// UserSize is a number of bytes of the user at Position.
+type UserSize struct {
+	Position  Position `json:"position"`
+	SizeBytes int64    `json:"size_bytes"`
+}
+
+// Layer is the changes between two backups.
+type Layer struct {
+	Records []Segment `json:"records,omitempty"`
+	// Catalog repeats the changes to records with blobs, without Meta and Value. It
+	// tells which blobs a backup needs, at a small part of the cost of its records.
+	Catalog []Segment `json:"catalog,omitempty"`
+}
+
+// Segment refers to a file of sorted items.
+type Segment struct {
+	Name string `json:"name"`
+	// Range selects the users whose items in the file are valid.
+	Range     wire.Range `json:"range"`
+	First     Position   `json:"first"`
+	Last      Position   `json:"last"`
+	SizeBytes int64      `json:"size_bytes"`
+	// The block table takes up the last TableBytes of the file.
+	TableBytes  int    `json:"table_bytes"`
+	TableDigest Digest `json:"table_digest"`
+}
+
+// ClipEntries returns the parts of entries that lie in one of the sorted ranges.
+func ClipEntries(entries []Entry, ranges ...wire.Range) (clipped []Entry) {
+	for _, entry := range entries {
+		for _, users := range ranges {
+			if part := entry; entry.Range.Overlaps(users) {
+				part.Range, part.IsClipped = entry.Range.Intersect(users), entry.IsClipped || !users.Covers(entry.Range)
+				clipped = append(clipped, part)
+			}
+		}
+	}
+	return clipped
+}
+
+func clipSegments(segments []Segment, ranges ...wire.Range) (clipped []Segment) {
+	for _, segment := range segments {
+		for _, users := range ranges {
+			if part := segment; segment.Range.Overlaps(users) {
+				part.Range = segment.Range.Intersect(users)
+				clipped = append(clipped, part)
+			}
+		}
+	}
+	return clipped
+}
+
+func containsUser(ranges []wire.Range, user wire.StorageID) bool {
+	return slices.ContainsFunc(ranges, func(users wire.Range) bool { return users.Contains(user) })
+}
+
+// clip returns the index without the users outside the sorted ranges.
+func (x Index) clip(ranges ...wire.Range) Index {
+	layers := x.Layers
+	x.Layers = nil
+	for _, layer := range layers {
+		x.addLayer(Layer{Records: clipSegments(layer.Records, ranges...), Catalog: clipSegments(layer.Catalog, ranges...)})
+	}
+	x.LargeUsers = slices.DeleteFunc(slices.Clone(x.LargeUsers), func(size UserSize) bool { return !containsUser(ranges, size.Position.User) })
+	x.IncompleteUsers = slices.DeleteFunc(slices.Clone(x.IncompleteUsers), func(at Position) bool { return !containsUser(ranges, at.User) })
+	return x
+}
+
+func (x *Index) addLayer(layer Layer) {
+	if len(layer.Records)+len(layer.Catalog) > 0 {
+		x.Layers = append(x.Layers, layer)
+	}
+}
+
+// appendContents adds the contents of next, whose users follow those of x. No user is
+// in both, so layers of the same depth can be joined.
+func (x *Index) appendContents(next Index) {
+	x.Layers = append(x.Layers, make([]Layer, max(0, len(next.Layers)-len(x.Layers)))...)
+	for depth, layer := range next.Layers {
+		x.Layers[depth].Records = append(x.Layers[depth].Records, layer.Records...)
+		x.Layers[depth].Catalog = append(x.Layers[depth].Catalog, layer.Catalog...)
+	}
+	x.LargeUsers = append(x.LargeUsers, next.LargeUsers...)
+	x.IncompleteUsers = append(x.IncompleteUsers, next.IncompleteUsers...)
+}
+
+func (x *Index) listSegments() (segments []Segment) {
+	for _, layer := range x.Layers {
+		segments = append(append(segments, layer.Records...), layer.Catalog...)
+	}
+	return segments
+}
+
+// ReadIndex returns the index of entry, clipped to the entry's range. The error
+// wraps wire.ErrCorrupt if both of its copies are damaged.
+func (r *Reader) ReadIndex(ctx context.Context, entry Entry) (index Index, err error) {
+	damagedNames, err := ReadDuplicated(ctx, r.files, entry.Index, false, func(name string, encoded []byte) error {
+		if sha256.Sum256(encoded) != entry.Digest {
+			return newChecksumError(name)
+		}
+		// The digest makes the document's own checksum redundant, and that triples the cost.
+		return json.Unmarshal(encoded, &struct {
+			Content *Index `json:"content"`
+		}{&index})
+	})
+	for _, name := range damagedNames {
+		r.recordDamage(Damage{File: name, Range: entry.Range})
+	}
+	if errors.Is(err, wire.ErrNotFound) {
+		err = newChecksumError(entry.Index)
+	}
+	index.Range = entry.Range
+	return index.clip(entry.Range), err
+}
+
+// writeIndex stores index and returns its entry, without sizes.
+func writeIndex(ctx context.Context, files repository.Repository, index Index) (Entry, error) {
+	encoded, err := repository.EncodeDocument(index)
+	if err != nil {
+		return Entry{}, err
+	}
+	entry := Entry{Range: index.Range, Extent: index.Range, Digest: sha256.Sum256(encoded)}
+	entry.Index = generateRecordFileName(index.Range.Start, index.JobID, indexSuffix)
+	for _, segment := range index.listSegments() {
+		if segment.First.User.Compare(entry.Extent.Start) < 0 {
+			entry.Extent.Start = segment.First.User
+		}
+	}
+	return entry, WriteDuplicated(ctx, files, entry.Index, encoded)
+}

@@ -1,0 +1,130 @@
+package layers
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/backup/repository"
+)
+
+// maxConcurrentDeletionCount bounds the requests of one prune task.
+const maxConcurrentDeletionCount = 16
+
+// Inspection concerns the files that are named after the users of Prefix.
+type Inspection struct {
+	Prefix Prefix `json:"prefix"`
+	// Backups holds, newest first, the entries of each backup whose Extent overlaps Prefix.
+	Backups [][]Entry `json:"backups"`
+}
+
+// InspectionResult is the result of Check, Verify or Prune.
+type InspectionResult struct {
+	// Damage concerns the first of the backups, and OlderDamage only later ones.
+	Damage, OlderDamage         DamageList
+	VerifiedBytes, DeletedBytes int64
+}
+
+func (n Inspection) listFiles(ctx context.Context, files repository.Repository) ([]repository.File, error) {
+	blobs, blobErr := files.List(ctx, blobDirectory+n.Prefix.formatPath())
+	records, recordErr := files.List(ctx, recordDirectory+n.Prefix.formatPath())
+	return append(blobs, records...), errors.Join(blobErr, recordErr)
+}
+
+// Check finds the files that are missing or have the wrong size. It reads only
+// indexes and catalogs.
+func (n Inspection) Check(ctx context.Context, files repository.Repository) (InspectionResult, error) {
+	v, err := n.takeInventory(ctx, files)
+	if err != nil {
+		return InspectionResult{}, err
+	}
+	listed, err := n.listFiles(ctx, files)
+	if err != nil {
+		return InspectionResult{}, err
+	}
+	for _, file := range listed {
+		if needed := v.needed[file.Name]; needed != nil && (needed.sizeBytes == file.SizeBytes || needed.sizeBytes == 0) {
+			delete(v.needed, file.Name)
+		}
+	}
+	for name := range v.needed {
+		v.recordDamage(name)
+	}
+	return v.result, nil
+}
+
+// Verify compares every needed file with its digest.
+func (n Inspection) Verify(ctx context.Context, files repository.Repository) (InspectionResult, error) {
+	v, err := n.takeInventory(ctx, files)
+	if err != nil {
+		return InspectionResult{}, err
+	}
+	reads, readContext := errgroup.WithContext(ctx)
+	var resultMutex sync.Mutex
+	transfers := semaphore.NewWeighted(maxTransferChunkCount)
+	for name, file := range v.needed {
+		weight := getTransferWeight(int(file.sizeBytes / typicalChunkBytes))
+		if transfers.Acquire(readContext, weight) != nil {
+			break
+		}
+		reads.Go(func() error {
+			defer transfers.Release(weight)
+			isIntact, err := file.verifyContent(readContext, files, name)
+			resultMutex.Lock()
+			defer resultMutex.Unlock()
+			if v.result.VerifiedBytes += file.sizeBytes; !isIntact && err == nil {
+				v.recordDamage(name)
+			}
+			return err
+		})
+	}
+	err = errors.Join(reads.Wait(), ctx.Err())
+	return v.result, err
+}
+
+func (f *neededFile) verifyContent(ctx context.Context, files repository.Repository, name string) (isIntact bool, _ error) {
+	if len(f.references) > 0 {
+		reader, whole := NewReader(files), f.references[0]
+		whole.Range = wire.Range{}
+		_, err := reader.readSegment(ctx, whole)
+		return len(reader.ListDamage()) == 0, err
+	}
+	content, err := files.Get(ctx, name)
+	if IsDamage(err) {
+		return false, nil
+	}
+	return sha256.Sum256(content) == f.digest, err
+}
+
+// Prune deletes the files for which isEligible holds and that no backup needs. Where
+// damage hides what a backup needs, it deletes nothing.
+func (n Inspection) Prune(ctx context.Context, files repository.Repository, isEligible func(jobID string) bool, isDryRun bool) (InspectionResult, error) {
+	v, err := n.takeInventory(ctx, files)
+	if err != nil {
+		return InspectionResult{}, err
+	}
+	listed, err := n.listFiles(ctx, files)
+	if err != nil {
+		return InspectionResult{}, err
+	}
+	var deletedBytes atomic.Int64
+	deletions, ctx := errgroup.WithContext(ctx)
+	deletions.SetLimit(maxConcurrentDeletionCount)
+	for _, file := range listed {
+		parsed, isValid := parseFileName(file.Name)
+		if !isValid || v.needed[file.Name] != nil || !isEligible(parsed.jobID) || containsUser(v.unknown, parsed.user) {
+			continue
+		}
+		if deletedBytes.Add(file.SizeBytes); !isDryRun {
+			deletions.Go(func() error { return files.Delete(ctx, file.Name) })
+		}
+	}
+	v.result.DeletedBytes = deletedBytes.Load()
+	return v.result, deletions.Wait()
+}

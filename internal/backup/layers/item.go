@@ -1,0 +1,122 @@
+package layers
+
+import (
+	"fmt"
+
+	"github.com/harbornote/shredstore/internal/api/export"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+)
+
+// The item types of the format.
+const (
+	typeFence byte = iota + 1
+	typeConfig
+	typeRecord
+	typeDeletion
+	typeLostRecord
+
+	minBlobBytes = len(storageapi.BlobID{}) + 2
+)
+
+// item is a fence, config, record or deletion. Record.Blobs is not stored.
+type item struct {
+	export.Item
+	blobs []blobCopy
+	// isLost marks a record of which no replica had an intact copy.
+	isLost bool
+}
+
+func (i *item) getPosition() Position {
+	position := Position{User: i.User}
+	copy(position.Object[:], i.Record.Key)
+	return position
+}
+
+// stripPayload returns the item of a catalog that corresponds to i.
+func (i *item) stripPayload() *item {
+	record := storageapi.Record{Key: i.Record.Key, Deleted: i.Kind == export.KindRecord && len(i.blobs) == 0}
+	return &item{Item: export.Item{Kind: i.Kind, User: i.User, Record: record}, blobs: i.blobs}
+}
+
+// convertForImport returns the item with blob references that name no chunk yet.
+func (i *item) convertForImport() export.Item {
+	converted := i.Item
+	converted.Record.Blobs = nil
+	for _, blob := range i.blobs {
+		converted.Record.Blobs = append(converted.Record.Blobs, storageapi.BlobRef{ID: blob.id, ChunkCount: blob.chunkCount})
+	}
+	return converted
+}
+
+func (i *item) getType() byte {
+	switch {
+	case i.Kind == export.KindFence:
+		return typeFence
+	case i.Kind == export.KindConfig:
+		return typeConfig
+	case i.Record.Deleted:
+		return typeDeletion
+	case i.isLost:
+		return typeLostRecord
+	default:
+		return typeRecord
+	}
+}
+
+func (i *item) appendTo(buffer []byte) []byte {
+	record := &i.Record
+	buffer = wire.AppendBytes(append(append(buffer, i.getType()), i.User[:]...), record.Key)
+	buffer = wire.AppendUvarint(wire.AppendUvarint(buffer, record.Revision), uint64(record.ExpiresAt))
+	buffer = wire.AppendBytes(wire.AppendBytes(buffer, record.Meta), record.Value)
+	buffer = wire.AppendUvarint(buffer, uint64(len(i.blobs)))
+	for _, blob := range i.blobs {
+		buffer = wire.AppendString(wire.AppendUvarint(append(buffer, blob.id[:]...), uint64(blob.chunkCount)), blob.jobID)
+		for _, part := range blob.parts {
+			buffer = append(wire.AppendUvarint(buffer, uint64(part.sizeBytes)), part.digest[:]...)
+		}
+	}
+	return buffer
+}
+
+// decodeBlock returns the items of a block, which alias it.
+func decodeBlock(block []byte) (items []*item, _ error) {
+	for decoder := wire.NewDecoder(block); decoder.Remaining() > 0; {
+		decoded, err := decodeItem(decoder)
+		if err != nil {
+			return items, fmt.Errorf("item at offset %d: %s: %w", decoder.Offset(), err.Error(), wire.ErrCorrupt)
+		}
+		items = append(items, decoded)
+	}
+	return items, nil
+}
+
+func decodeItem(decoder *wire.Decoder) (*item, error) {
+	itemType, decoded := decoder.Byte(), &item{Item: export.Item{Kind: export.KindRecord}}
+	decoder.Fill(decoded.User[:])
+	decoded.Record = storageapi.Record{
+		Key: decoder.Bytes(), Revision: decoder.Uvarint(), ExpiresAt: int64(decoder.Uvarint()), Meta: decoder.Bytes(), Value: decoder.Bytes(),
+	}
+	decoded.blobs = make([]blobCopy, decoder.Count(minBlobBytes))
+	for index := range decoded.blobs {
+		blob := &decoded.blobs[index]
+		decoder.Fill(blob.id[:])
+		blob.chunkCount, blob.jobID = uint32(min(decoder.Uvarint(), storageapi.MaxChunkCount)), decoder.Text()
+		for len(blob.parts) < countParts(blob.chunkCount) && decoder.Err() == nil {
+			part := blobPart{sizeBytes: int64(decoder.Uvarint())}
+			decoder.Fill(part.digest[:])
+			blob.parts = append(blob.parts, part)
+		}
+	}
+	switch itemType {
+	case typeFence:
+		decoded.Kind = export.KindFence
+	case typeConfig:
+		decoded.Kind = export.KindConfig
+	case typeRecord, typeDeletion, typeLostRecord:
+		decoded.Record.Deleted, decoded.isLost = itemType == typeDeletion, itemType == typeLostRecord
+	default:
+		return nil, fmt.Errorf("unknown type %d", itemType)
+	}
+	return decoded, decoder.Err()
+}

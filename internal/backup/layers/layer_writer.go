@@ -1,0 +1,202 @@
+package layers
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"iter"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harbornote/shredstore/internal/api/export"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+)
+
+// maxQueuedItemCount bounds how far blob copies run ahead of the segments.
+const maxQueuedItemCount = 1024
+
+var errTimeLimit = errors.New("the time limit has passed")
+
+// layerWriter writes the layer of a plan. One goroutine reads items from the view and
+// starts the copies of their blobs; another waits for those and writes the items in order.
+type layerWriter struct {
+	reader  *Reader
+	view    export.View
+	request *Request
+	plan    *plan
+	copier  *blobCopier
+	queue   chan *queuedItem
+
+	// The reading goroutine owns these.
+	deadline    time.Time
+	user        *userState
+	readCatalog func() (element, error, bool)
+	// catalogHead is the first catalog item after those of user.
+	catalogHead *item
+
+	// The writing goroutine owns these.
+	records, catalog segmentWriter
+	userBytes        map[wire.StorageID]int64
+	incompleteUsers  []Position
+	lostRecordCount  int
+}
+
+// userState is what the parents hold of one user.
+type userState struct {
+	id wire.StorageID
+	// catalogKeys holds the keys of the records that have blobs.
+	catalogKeys map[string]bool
+	blobs       map[storageapi.BlobID]blobCopy
+	isRewritten bool
+}
+
+func newLayerWriter(reader *Reader, view export.View, request *Request, p *plan) *layerWriter {
+	return &layerWriter{
+		reader: reader, view: view, request: request, plan: p, copier: newBlobCopier(reader.files, view, request),
+		queue: make(chan *queuedItem, maxQueuedItemCount), userBytes: map[wire.StorageID]int64{},
+		records: segmentWriter{files: reader.files, jobID: request.JobID, suffix: recordsSuffix},
+		catalog: segmentWriter{files: reader.files, jobID: request.JobID, suffix: catalogSuffix},
+	}
+}
+
+// writeLayer returns the users that it has covered.
+func (w *layerWriter) writeLayer(ctx context.Context) (wire.Range, error) {
+	covered := w.plan.users
+	w.deadline = time.Now().Add(w.request.TimeLimit)
+	stages, ctx := errgroup.WithContext(ctx)
+	stages.Go(func() error { return w.writeQueuedItems(ctx) })
+	stages.Go(func() error {
+		defer close(w.queue)
+		var stop func()
+		w.readCatalog, stop = iter.Pull2(w.reader.mergeCatalog(ctx, w.plan.base, covered))
+		defer stop()
+		err := w.view.VisitItems(ctx, w.plan.users, w.newSelector(), func(next *export.Item, isDamaged bool) error {
+			if w.user != nil && next.User != w.user.id && w.request.TimeLimit > 0 && time.Now().After(w.deadline) {
+				covered.End = next.User
+				return errTimeLimit
+			}
+			return w.queueItem(ctx, next, isDamaged)
+		})
+		if errors.Is(err, errTimeLimit) {
+			return nil
+		}
+		return err
+	})
+	err := stages.Wait()
+	w.copier.goroutines.Wait()
+	return covered, err
+}
+
+func (w *layerWriter) newSelector() func(wire.StorageID, storageapi.Revision) bool {
+	var lastUser *wire.StorageID
+	var isWhollySelected bool
+	return func(user wire.StorageID, revision storageapi.Revision) bool {
+		if lastUser == nil || *lastUser != user {
+			lastUser, isWhollySelected = new(user), containsUser(w.plan.rewritten, user) || containsUser(w.plan.inspected, user)
+		}
+		return isWhollySelected || w.plan.isChanged(revision)
+	}
+}
+
+// selectUser loads the catalog items of user, who must not precede the previous one.
+func (w *layerWriter) selectUser(user wire.StorageID) error {
+	if w.user != nil && w.user.id == user {
+		return nil
+	}
+	w.user = &userState{id: user, catalogKeys: map[string]bool{}, blobs: map[storageapi.BlobID]blobCopy{}, isRewritten: containsUser(w.plan.rewritten, user)}
+	for w.catalogHead == nil || w.catalogHead.User.Compare(user) <= 0 {
+		if head := w.catalogHead; head != nil && head.User == user {
+			w.user.catalogKeys[string(head.Record.Key)] = true
+			for _, blob := range head.blobs {
+				w.user.blobs[blob.id] = blob
+			}
+		}
+		next, err, hasNext := w.readCatalog()
+		if w.catalogHead = next.item; err != nil || !hasNext {
+			return err
+		}
+	}
+	return nil
+}
+
+func (w *layerWriter) queueItem(ctx context.Context, source *export.Item, isDamaged bool) error {
+	if err := w.selectUser(source.User); err != nil {
+		return err
+	}
+	if w.user.isRewritten && (source.Record.Deleted || source.Kind == export.KindFence) {
+		return nil
+	}
+	queued := &queuedItem{item: item{Item: *source}, isWritten: w.user.isRewritten || w.plan.isChanged(source.Record.Revision)}
+	queued.hidesCatalogItems = !w.user.isRewritten &&
+		(w.user.catalogKeys[string(source.Record.Key)] || (source.Kind == export.KindFence && len(w.user.catalogKeys) > 0))
+	if isDamaged && queued.isWritten {
+		if err := w.recoverRecord(ctx, &queued.item); err != nil {
+			return err
+		}
+	}
+	if !queued.isLost {
+		if err := w.copier.startCopies(ctx, queued, w.user.blobs); err != nil {
+			return err
+		}
+	}
+	select {
+	case w.queue <- queued:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// recoverRecord takes the payload of a record that is damaged on every replica from
+// the parents, if they hold its revision. Otherwise it marks the record as lost.
+func (w *layerWriter) recoverRecord(ctx context.Context, damaged *item) error {
+	damaged.isLost = true
+	if !containsUser(w.plan.extensible, damaged.User) {
+		return nil
+	}
+	for next, err := range w.reader.mergeRecords(ctx, w.plan.base, GetUserRange(damaged.User, damaged.User)) {
+		if err != nil {
+			return err
+		}
+		if stored := next.item; stored != nil && bytes.Equal(stored.Record.Key, damaged.Record.Key) && stored.Record.Revision == damaged.Record.Revision {
+			damaged.Record.Meta, damaged.Record.Value, damaged.isLost = stored.Record.Meta, stored.Record.Value, stored.isLost
+		}
+	}
+	return nil
+}
+
+func (w *layerWriter) writeQueuedItems(ctx context.Context) error {
+	for queued := range w.queue {
+		if err := queued.waitForCopies(); err != nil {
+			return err
+		}
+		if queued.isWritten || queued.isLost {
+			if err := w.writeItem(ctx, queued); err != nil {
+				return err
+			}
+		}
+	}
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	return errors.Join(w.records.flushSegment(ctx), w.catalog.flushSegment(ctx))
+}
+
+func (w *layerWriter) writeItem(ctx context.Context, queued *queuedItem) error {
+	if queued.isLost && !queued.isErased {
+		w.lostRecordCount++
+		if count := len(w.incompleteUsers); count == 0 || w.incompleteUsers[count-1].User != queued.User {
+			w.incompleteUsers = append(w.incompleteUsers, Position{User: queued.User})
+		}
+	}
+	if queued.isLost {
+		queued.blobs, queued.Record = nil, storageapi.Record{Key: queued.Record.Key, Revision: queued.Record.Revision, Deleted: queued.isErased}
+	}
+	sizeBytes, err := w.records.addItem(ctx, &queued.item)
+	if w.userBytes[queued.User] += int64(sizeBytes); err == nil && (len(queued.blobs) > 0 || queued.hidesCatalogItems) {
+		_, err = w.catalog.addItem(ctx, queued.stripPayload())
+	}
+	return err
+}

@@ -1,0 +1,81 @@
+package layers
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"slices"
+
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+)
+
+// Position names an object of a user. A fence or config has the zero Object.
+type Position struct {
+	User   wire.StorageID
+	Object [storageapi.ObjectIDBytes]byte
+}
+
+func (p Position) compare(other Position) int {
+	return cmp.Or(p.User.Compare(other.User), bytes.Compare(p.Object[:], other.Object[:]))
+}
+
+func (p Position) appendTo(buffer []byte) []byte {
+	return append(append(buffer, p.User[:]...), p.Object[:]...)
+}
+
+func decodePosition(decoder *wire.Decoder) (p Position) {
+	decoder.Fill(p.User[:])
+	decoder.Fill(p.Object[:])
+	return p
+}
+
+// MarshalText returns the user and the object in hexadecimal.
+func (p Position) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, p.appendTo(nil)), nil }
+
+// UnmarshalText decodes the output of MarshalText.
+func (p *Position) UnmarshalText(text []byte) error {
+	decoded, err := hex.AppendDecode(nil, text)
+	decoder := wire.NewDecoder(decoded)
+	*p = decodePosition(decoder)
+	return cmp.Or(err, decoder.Finish())
+}
+
+// GetUserRange returns the range from first up to and including last.
+func GetUserRange(first, last wire.StorageID) wire.Range {
+	for index := range slices.Backward(last[:]) {
+		if last[index]++; last[index] != 0 {
+			break
+		}
+	}
+	return wire.Range{Start: first, End: last}
+}
+
+// getLastPosition returns the highest position of users.
+func getLastPosition(users wire.Range) Position {
+	last := Position{User: users.End, Object: [storageapi.ObjectIDBytes]byte(bytes.Repeat([]byte{0xff}, storageapi.ObjectIDBytes))}
+	for index := range slices.Backward(last.User[:]) {
+		if last.User[index]--; last.User[index] != 0xff {
+			break
+		}
+	}
+	return last
+}
+
+// Digest is a SHA-256 hash.
+type Digest [sha256.Size]byte
+
+// MarshalText returns the digest in hexadecimal.
+func (d Digest) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, d[:]), nil }
+
+// UnmarshalText decodes the output of MarshalText.
+func (d *Digest) UnmarshalText(text []byte) error {
+	decoded, err := hex.AppendDecode(nil, text)
+	if err != nil || len(decoded) != len(d) {
+		return fmt.Errorf("digest %.80q is not %d hexadecimal bytes: %w", text, len(d), wire.ErrInvalid)
+	}
+	*d = Digest(decoded)
+	return nil
+}

@@ -1,0 +1,180 @@
+package layers
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"iter"
+	"sync"
+
+	"github.com/harbornote/shredstore/internal/api/export"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/backup/repository"
+)
+
+// Reader reads backups. It reads past damaged files, and records them.
+type Reader struct {
+	files repository.Repository
+	// cache, unless nil, keeps the segments that were read since rotateCache was last
+	// called, and previousCache those of the period before.
+	cache, previousCache map[Segment][]element
+
+	mutex  sync.Mutex
+	damage DamageList
+}
+
+// NewReader returns a reader of files.
+func NewReader(files repository.Repository) *Reader { return &Reader{files: files} }
+
+// ListDamage returns the damaged files that the reader has found.
+func (r *Reader) ListDamage() DamageList {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.damage
+}
+
+func (r *Reader) recordDamage(damage Damage) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.damage = r.damage.Add(damage)
+}
+
+func (r *Reader) rotateCache() { r.cache, r.previousCache = map[Segment][]element{}, r.cache }
+
+func (r *Reader) loadSegment(ctx context.Context, segment Segment) (elements []element, err error) {
+	elements, isCached := r.cache[segment]
+	if !isCached {
+		elements, isCached = r.previousCache[segment]
+	}
+	if !isCached {
+		elements, err = r.readSegment(ctx, segment)
+	}
+	if r.cache != nil && err == nil {
+		r.cache[segment] = elements
+	}
+	return elements, err
+}
+
+// cursor is the unread part of a layer.
+type cursor struct {
+	elements []element
+	segments []Segment
+}
+
+// compareElements puts a damaged span before the items at its position.
+func compareElements(a, b *element) int {
+	if order := a.position.compare(b.position); order != 0 {
+		return order
+	} else if a.item == nil {
+		return -1
+	} else if b.item == nil {
+		return 1
+	}
+	return bytes.Compare(a.item.Record.Key, b.item.Record.Key)
+}
+
+// takeSmallest consumes every version of the smallest element, and returns the newest.
+// It returns nil at the end.
+func (r *Reader) takeSmallest(ctx context.Context, cursors []cursor) (smallest *element, err error) {
+	for index := range cursors {
+		c := &cursors[index]
+		for ; len(c.elements) == 0 && len(c.segments) > 0; c.segments = c.segments[1:] {
+			if c.elements, err = r.loadSegment(ctx, c.segments[0]); err != nil {
+				return nil, err
+			}
+		}
+		if len(c.elements) > 0 && (smallest == nil || compareElements(&c.elements[0], smallest) <= 0) {
+			smallest = &c.elements[0]
+		}
+	}
+	for index := range cursors {
+		if c := &cursors[index]; len(c.elements) > 0 && (&c.elements[0] == smallest || compareElements(&c.elements[0], smallest) == 0) {
+			c.elements = c.elements[1:]
+		}
+	}
+	return smallest, nil
+}
+
+// mergeLayers yields the configs, records and damaged spans of users in order. It
+// omits every version of an item in a damaged span, because that may hide a newer one.
+func (r *Reader) mergeLayers(ctx context.Context, layers []Layer, users wire.Range, getSegments func(Layer) []Segment) iter.Seq2[element, error] {
+	return func(yield func(element, error) bool) {
+		cursors := make([]cursor, len(layers))
+		for depth, layer := range layers {
+			cursors[depth].segments = clipSegments(getSegments(layer), users)
+		}
+		// Nothing is yielded up to and including skippedUntil.
+		var skippedUntil *Position
+		skipUntil := func(last Position) {
+			if skippedUntil == nil || skippedUntil.compare(last) < 0 {
+				skippedUntil = &last
+			}
+		}
+		for {
+			next, err := r.takeSmallest(ctx, cursors)
+			switch {
+			case err != nil:
+				yield(element{}, err)
+				return
+			case next == nil:
+				return
+			case next.item == nil:
+				skipUntil(next.lastPosition)
+			case next.item.Kind == export.KindFence:
+				skipUntil(getLastPosition(GetUserRange(next.item.User, next.item.User)))
+				continue
+			case next.item.Record.Deleted || (skippedUntil != nil && next.position.compare(*skippedUntil) <= 0):
+				continue
+			}
+			if !yield(*next, nil) {
+				return
+			}
+		}
+	}
+}
+
+func (r *Reader) mergeRecords(ctx context.Context, index Index, users wire.Range) iter.Seq2[element, error] {
+	return r.mergeLayers(ctx, index.Layers, users, func(layer Layer) []Segment { return layer.Records })
+}
+
+// mergeCatalog yields the records of users that have blobs. Where the catalog is
+// damaged it reads the records themselves, and may then repeat some.
+func (r *Reader) mergeCatalog(ctx context.Context, index Index, users wire.Range) iter.Seq2[element, error] {
+	return func(yield func(element, error) bool) {
+		for next, err := range r.mergeLayers(ctx, index.Layers, users, func(layer Layer) []Segment { return layer.Catalog }) {
+			if next.isRecovered = true; !yield(next, err) {
+				return
+			}
+			if next.item != nil || err != nil {
+				continue
+			}
+			for record, err := range r.mergeRecords(ctx, index, next.getUsers()) {
+				isInSpan := record.position.compare(next.position) >= 0 && record.position.compare(next.lastPosition) <= 0
+				if (record.item == nil || (isInSpan && len(record.item.blobs) > 0)) && !yield(record, err) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// VisitRecords passes visit each record of entry, and a function that returns its next
+// chunk or io.EOF. It fails at the first damaged file that it needs.
+func (r *Reader) VisitRecords(ctx context.Context, entry Entry, visit func(item *export.Item, readChunk func() ([]byte, error)) error) error {
+	index, err := r.ReadIndex(ctx, entry)
+	if err != nil {
+		return err
+	}
+	for next, err := range r.mergeRecords(ctx, index, entry.Range) {
+		if err == nil && next.item == nil {
+			err = fmt.Errorf("files %v are damaged: %w", r.ListDamage(), wire.ErrCorrupt)
+		} else if err == nil && next.item.Kind == export.KindRecord && !next.item.isLost {
+			converted, chunks := next.item.convertForImport(), r.newChunkReader(ctx, next.item)
+			err = visit(&converted, chunks.ReadChunk)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,241 @@
+package layers
+
+import (
+	"context"
+	"errors"
+	"io"
+	"iter"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/harbornote/shredstore/internal/api/export"
+	"github.com/harbornote/shredstore/internal/api/wire"
+)
+
+// maxBufferedObjectBytes is the size beyond which an object's records are streamed.
+const maxBufferedObjectBytes = 1 << 20
+
+// ImportFunc restores the items of source, as export.Import does.
+type ImportFunc func(ctx context.Context, source export.Source) (export.ImportSummary, error)
+
+// RestoreResult describes a restore of the users of Range.
+type RestoreResult struct {
+	export.ImportSummary
+	Range wire.Range
+	// DamagedObjects were not restored, because a blob is damaged or the backup found no
+	// intact replica. The objects in damaged segments cannot be counted.
+	DamagedObjects uint64
+	// IncompleteRanges hold the users who may lack an object.
+	IncompleteRanges []wire.Range
+}
+
+// Restore imports the objects of entry, except those that damaged files hold. Unless
+// timeLimit is zero, it stops after the user who is being restored then.
+func (r *Reader) Restore(ctx context.Context, entry Entry, timeLimit time.Duration, importItems ImportFunc) (RestoreResult, error) {
+	index, err := r.ReadIndex(ctx, entry)
+	if err != nil {
+		return RestoreResult{}, err
+	}
+	imports, ctx := errgroup.WithContext(ctx)
+	s := &restorer{
+		reader: r, ctx: ctx, importItems: importItems, imports: imports, transfers: semaphore.NewWeighted(maxTransferChunkCount),
+		result: RestoreResult{Range: entry.Range},
+	}
+	if timeLimit > 0 {
+		s.deadline = time.Now().Add(timeLimit)
+	}
+	imports.Go(func() error {
+		var stop func()
+		s.readElement, stop = iter.Pull2(r.mergeRecords(ctx, index, entry.Range))
+		defer stop()
+		if err := s.advanceHead(); err != nil {
+			return err
+		}
+		summary, err := importItems(ctx, s)
+		s.addSummary(summary)
+		return err
+	})
+	err = imports.Wait()
+	return s.result, err
+}
+
+// restorer is the export.Source of the small objects without blobs. It gives each
+// other object an import of its own, so that their files are fetched concurrently.
+type restorer struct {
+	reader      *Reader
+	ctx         context.Context
+	importItems ImportFunc
+	imports     *errgroup.Group
+	transfers   *semaphore.Weighted
+	deadline    time.Time
+
+	readElement func() (element, error, bool)
+	// head is the next element, or nil at the end.
+	head *element
+	// ready holds the items that Next returns next.
+	ready []*item
+
+	mutex  sync.Mutex
+	result RestoreResult
+}
+
+func (s *restorer) advanceHead() error {
+	next, err, hasNext := s.readElement()
+	previous := s.head
+	if s.head = &next; !hasNext || err != nil {
+		s.head = nil
+	} else if previous != nil && previous.position.User != next.position.User && !s.deadline.IsZero() && time.Now().After(s.deadline) {
+		s.head, s.result.Range.End = nil, next.position.User
+	}
+	return err
+}
+
+func (s *restorer) addSummary(summary export.ImportSummary) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.result.Add(summary)
+}
+
+func (s *restorer) recordIncomplete(users wire.Range, objectCount uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.result.DamagedObjects += objectCount
+	if count := len(s.result.IncompleteRanges); count < maxDamageCount && (count == 0 || s.result.IncompleteRanges[count-1] != users) {
+		s.result.IncompleteRanges = append(s.result.IncompleteRanges, users)
+	}
+}
+
+func (s *restorer) ReadChunk() ([]byte, error) { return nil, io.EOF }
+
+func (s *restorer) Next() (export.Item, error) {
+	for len(s.ready) == 0 {
+		var err error
+		switch {
+		case s.head == nil:
+			err = io.EOF
+		case s.head.item == nil:
+			s.recordIncomplete(s.head.getUsers(), 0)
+			err = s.advanceHead()
+		default:
+			err = s.dispatchObject()
+		}
+		if err != nil {
+			return export.Item{}, err
+		}
+	}
+	next := s.ready[0]
+	s.ready = s.ready[1:]
+	return next.Item, nil
+}
+
+// takeItem returns the next item of the object at position, or nil. It fails with
+// wire.ErrCorrupt if the object is incomplete.
+func (s *restorer) takeItem(position Position) (*item, error) {
+	if s.head == nil || s.head.position != position {
+		return nil, nil
+	} else if s.head.item == nil || s.head.item.isLost {
+		return nil, errIncompleteObject
+	}
+	next := s.head.item
+	return next, s.advanceHead()
+}
+
+var errIncompleteObject = errors.Join(errors.New("the backup lacks a record of the object"), wire.ErrCorrupt)
+
+func (s *restorer) dispatchObject() error {
+	object := &objectSource{restorer: s, position: s.head.position}
+	sizeBytes, chunkCount := 0, 0
+	var err error
+	for sizeBytes < maxBufferedObjectBytes && err == nil {
+		var next *item
+		if next, err = s.takeItem(object.position); next == nil {
+			break
+		}
+		object.items, sizeBytes = append(object.items, next), sizeBytes+len(next.Record.Meta)+len(next.Record.Value)+itemOverheadBytes
+		for _, blob := range next.blobs {
+			chunkCount = max(chunkCount, blob.countPartChunks(0))
+		}
+	}
+	switch {
+	case err != nil:
+		err = s.handleObjectError(object.position, err)
+	case sizeBytes >= maxBufferedObjectBytes:
+		object.isStreamed = true
+		err = s.importObject(object)
+	case chunkCount == 0:
+		s.ready = object.items
+	default:
+		weight := getTransferWeight(chunkCount)
+		if err = s.transfers.Acquire(s.ctx, weight); err == nil {
+			s.imports.Go(func() error {
+				defer s.transfers.Release(weight)
+				return s.importObject(object)
+			})
+		}
+	}
+	for err == nil && s.head != nil && s.head.item != nil && s.head.position == object.position {
+		err = s.advanceHead()
+	}
+	return err
+}
+
+func (s *restorer) importObject(object *objectSource) error {
+	summary, err := s.importItems(s.ctx, object)
+	if s.addSummary(summary); object.damage != nil {
+		err = object.damage
+	} else if IsDamage(err) {
+		return err // The cluster failed, not the backup.
+	}
+	return s.handleObjectError(object.position, err)
+}
+
+func (s *restorer) handleObjectError(position Position, err error) error {
+	if !errors.Is(err, wire.ErrCorrupt) {
+		return err
+	}
+	s.recordIncomplete(GetUserRange(position.User, position.User), 1)
+	return nil
+}
+
+// objectSource is the export.Source of one object.
+type objectSource struct {
+	restorer *restorer
+	position Position
+	items    []*item
+	// isStreamed means that more items may follow at the restorer's head.
+	isStreamed bool
+	chunks     chunkReader
+	damage     error
+}
+
+func (o *objectSource) recordError(err error) error {
+	if errors.Is(err, wire.ErrCorrupt) {
+		o.damage = err
+	}
+	return err
+}
+
+func (o *objectSource) Next() (export.Item, error) {
+	var next *item
+	if len(o.items) > 0 {
+		next, o.items = o.items[0], o.items[1:]
+	} else if o.isStreamed {
+		var err error
+		if next, err = o.restorer.takeItem(o.position); err != nil {
+			return export.Item{}, o.recordError(err)
+		}
+	}
+	if next == nil {
+		return export.Item{}, io.EOF
+	}
+	o.chunks = o.restorer.reader.newChunkReader(o.restorer.ctx, next)
+	return next.convertForImport(), nil
+}
+
+func (o *objectSource) ReadChunk() ([]byte, error) {
+	chunk, err := o.chunks.ReadChunk()
+	return chunk, o.recordError(err)
+}

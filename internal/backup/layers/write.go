@@ -1,0 +1,141 @@
+package layers
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/api/export"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/backup/repository"
+)
+
+// Request asks for a backup of users from the start of Range.
+type Request struct {
+	JobID     string     `json:"-"`
+	StartedAt time.Time  `json:"-"`
+	Range     wire.Range `json:"-"`
+	Lineage   Lineage    `json:"lineage"`
+	// Parents are the sorted entries of the previous backup. Their blobs are reused, and
+	// their layers are extended if they are of Lineage and of a job up to PreviousCreateID.
+	Parents          []Entry `json:"parents,omitempty"`
+	PreviousCreateID string  `json:"previous_create_id,omitempty"`
+	// Preceding, if set, is the result for the users just before Range. The new entry includes it.
+	Preceding *Entry `json:"preceding,omitempty"`
+	// Damage lists the files to replace.
+	Damage DamageList `json:"damage,omitempty"`
+	// IsFull rewrites every record, and compares every blob with its digest.
+	IsFull bool `json:"full,omitempty"`
+	// TimeLimit, unless zero, ends the backup after the user who is being copied then.
+	TimeLimit time.Duration `json:"-"`
+}
+
+// Result describes a backup of the users from the start of Request.Range.
+type Result struct {
+	// Entry.Range ends where the next request must start.
+	Entry        Entry
+	WrittenBytes int64
+	// LostRecordCount counts the records of which no replica had an intact copy.
+	LostRecordCount int
+	// Damage lists the files that were found damaged and are still needed.
+	Damage DamageList
+}
+
+// Write backs up the users of request that view holds. It fails with wire.ErrStale if
+// view does not hold the first.
+func Write(ctx context.Context, files repository.Repository, view export.View, request Request) (Result, error) {
+	if !view.GetRange().Contains(request.Range.Start) {
+		return Result{}, fmt.Errorf("the partition has range %s, which lacks the start of %s: %w", view.GetRange(), request.Range, wire.ErrStale)
+	}
+	reader := NewReader(files)
+	p, err := reader.planLayer(ctx, view, &request)
+	if err != nil {
+		return Result{}, err
+	}
+	w := newLayerWriter(reader, view, &request, p)
+	covered, err := w.writeLayer(ctx)
+	if err != nil {
+		return Result{}, err
+	}
+	result := Result{WrittenBytes: w.records.writtenBytes + w.catalog.writtenBytes + w.copier.writtenBytes.Load(), LostRecordCount: w.lostRecordCount}
+	index, parents := w.buildIndex(covered), request.Parents
+	if len(w.records.segments)+len(p.rewritten) == 0 && request.Preceding == nil && len(parents) == 1 &&
+		parents[0].Range == covered && !parents[0].IsClipped && len(reader.ListDamage()) == 0 {
+		result.Entry = parents[0]
+		return result, nil
+	}
+	// Reading the catalog back gives the sizes, and finds damage in the layers below it.
+	checker := NewReader(files)
+	sizes, err := checker.sumBlobs(ctx, index)
+	for user, sizeBytes := range p.liveBytes {
+		if covered.Contains(user) {
+			sizes.SizeBytes += sizeBytes
+		}
+	}
+	if preceding := request.Preceding; err == nil && preceding != nil {
+		sizes.SizeBytes, sizes.BlobCount = sizes.SizeBytes+preceding.SizeBytes, sizes.BlobCount+preceding.BlobCount
+		index, err = checker.prependEntry(ctx, *preceding, index)
+	}
+	if err != nil {
+		return Result{}, err
+	}
+	result.Entry, err = writeIndex(ctx, files, index)
+	result.Entry.SizeBytes, result.Entry.BlobCount, result.Damage = sizes.SizeBytes, sizes.BlobCount, checker.ListDamage()
+	return result, err
+}
+
+// buildIndex returns the index of the users that the layer covers.
+func (w *layerWriter) buildIndex(covered wire.Range) Index {
+	kept := covered.ListGaps(w.plan.rewritten)
+	index := w.plan.base.clip(kept...)
+	index.Range, index.JobID, index.Lineage, index.LogIndex = covered, w.request.JobID, w.request.Lineage, w.view.GetIndex()
+	if len(kept) == 0 {
+		index.CompactedAt = w.request.StartedAt
+	}
+	index.addLayer(Layer{Records: w.records.segments, Catalog: w.catalog.segments})
+	index.IncompleteUsers = append(index.IncompleteUsers, w.incompleteUsers...)
+	for position := range index.LargeUsers {
+		size := &index.LargeUsers[position]
+		size.SizeBytes += w.userBytes[size.Position.User]
+		delete(w.userBytes, size.Position.User)
+	}
+	for user, sizeBytes := range w.userBytes {
+		if sizeBytes >= minLargeUserBytes {
+			index.LargeUsers = append(index.LargeUsers, UserSize{Position: Position{User: user}, SizeBytes: sizeBytes})
+		}
+	}
+	slices.SortFunc(index.LargeUsers, func(a, b UserSize) int { return a.Position.compare(b.Position) })
+	return index
+}
+
+// sumBlobs returns an entry that has only the size and count of the blobs of index.
+func (r *Reader) sumBlobs(ctx context.Context, index Index) (sizes Entry, _ error) {
+	for next, err := range r.mergeCatalog(ctx, index, index.Range) {
+		if err != nil {
+			return sizes, err
+		} else if next.item == nil {
+			continue
+		}
+		for _, blob := range next.item.blobs {
+			sizes.BlobCount++
+			for _, part := range blob.parts {
+				sizes.SizeBytes += part.sizeBytes
+			}
+		}
+	}
+	return sizes, nil
+}
+
+// prependEntry returns one index for the users of preceding and of next.
+func (r *Reader) prependEntry(ctx context.Context, preceding Entry, next Index) (Index, error) {
+	joined, err := r.ReadIndex(ctx, preceding)
+	if err == nil && (preceding.Range.End != next.Range.Start || joined.Lineage != next.Lineage) {
+		err = errors.Join(fmt.Errorf("range %s does not continue range %s in its lineage", next.Range, preceding.Range), wire.ErrInvalid)
+	}
+	joined.appendContents(next)
+	joined.mergeBounds(next)
+	joined.Range.End, joined.JobID = next.Range.End, next.JobID
+	return joined, err
+}

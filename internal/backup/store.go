@@ -1,0 +1,208 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/backup/layers"
+	"github.com/harbornote/shredstore/internal/backup/repository"
+)
+
+// Store reads and writes the manifests of a repository. It works only on a key node.
+type Store struct {
+	// Location is that of Files.
+	Location string
+	Files    repository.Repository
+	Settings wire.ClusterSettings
+	Tagger   Tagger
+}
+
+// OpenStore returns the store at location, without performing I/O.
+func OpenStore(location string, settings wire.ClusterSettings, tagger Tagger) (*Store, error) {
+	files, err := repository.OpenCluster(location, settings.ClusterID)
+	return &Store{Location: location, Files: files, Settings: settings, Tagger: tagger}, err
+}
+
+// storedBackup is a manifest, or the reason why it cannot be used.
+type storedBackup struct {
+	id string
+	*Manifest
+	// err wraps wire.ErrCorrupt, or wire.ErrNotFound if the backup does not exist.
+	err error
+	// damage names a damaged copy of a manifest that has an intact one.
+	damage layers.DamageList
+}
+
+// listIDs returns the sorted IDs for which either copy of a manifest exists.
+func (s *Store) listIDs(ctx context.Context) ([]string, error) {
+	listed, err := s.Files.List(ctx, manifestPrefix)
+	var ids []string
+	for _, file := range listed {
+		name := strings.TrimSuffix(strings.TrimPrefix(file.Name, manifestPrefix), layers.DuplicateSuffix)
+		if id, isDocument := strings.CutSuffix(name, documentSuffix); isDocument && !parseID(id).IsZero() {
+			ids = append(ids, id)
+		}
+	}
+	return slices.Compact(ids), err
+}
+
+// readBackup fails only if the repository or the key service does.
+func (s *Store) readBackup(ctx context.Context, id string) (storedBackup, error) {
+	stored := storedBackup{id: id}
+	damagedNames, err := layers.ReadDuplicated(ctx, s.Files, formatManifestName(id), true, func(name string, encoded []byte) error {
+		manifest, err := s.decodeManifest(ctx, name, encoded)
+		if err == nil && (manifest.ID != id || manifest.IsCheckpoint || (manifest.IsFormat1() && name != formatManifestName(id))) {
+			err = fmt.Errorf("file %s is not the manifest of backup %s: %w", name, id, wire.ErrCorrupt)
+		}
+		if err == nil && (stored.Manifest == nil || stored.IsFormat1()) {
+			stored.Manifest = manifest
+		}
+		return err
+	})
+	if layers.IsDamage(err) {
+		stored.err, err = fmt.Errorf("backup %s: %w", id, err), nil
+	} else if err == nil && !stored.IsFormat1() {
+		for _, name := range damagedNames {
+			stored.damage = stored.damage.Add(layers.Damage{File: name})
+		}
+	}
+	return stored, err
+}
+
+// readAllBackups returns the backups, oldest first. Format 1 has no authentication, so
+// it refuses the backups of that format that an authentic manifest shows to be planted.
+func (s *Store) readAllBackups(ctx context.Context) ([]storedBackup, error) {
+	ids, err := s.listIDs(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var backups []storedBackup
+	for _, id := range ids {
+		stored, err := s.readBackup(ctx, id)
+		if err != nil {
+			return nil, err
+		} else if !errors.Is(stored.err, wire.ErrNotFound) { // pruned since the listing
+			backups = append(backups, stored)
+		}
+	}
+	newest := findNewestManifest(backups)
+	for index, stored := range backups {
+		if stored.err == nil && stored.IsFormat1() &&
+			(s.Settings.InitialVersion >= wire.ClusterVersion2 || (newest != nil && !slices.Contains(newest.Format1IDs, stored.id))) {
+			backups[index] = storedBackup{id: stored.id, err: fmt.Errorf(
+				"file %s is not authenticated, and is not a backup from before the upgrade to cluster version 2: %w", formatManifestName(stored.id), wire.ErrCorrupt)}
+		}
+	}
+	return backups, nil
+}
+
+// findNewestManifest returns the newest usable manifest of format 2, or nil.
+func findNewestManifest(backups []storedBackup) *Manifest {
+	for _, stored := range slices.Backward(backups) {
+		if stored.err == nil && !stored.IsFormat1() {
+			return stored.Manifest
+		}
+	}
+	return nil
+}
+
+func (s *Store) findBackup(ctx context.Context, id string) (storedBackup, error) {
+	if parseID(id).IsZero() {
+		return storedBackup{}, fmt.Errorf("backup ID %.64q does not have the form %s: %w", id, idLayout, wire.ErrInvalid)
+	}
+	stored, err := s.readBackup(ctx, id)
+	if err == nil && stored.err == nil && stored.IsFormat1() {
+		var backups []storedBackup
+		backups, err = s.readAllBackups(ctx)
+		if index := slices.IndexFunc(backups, func(other storedBackup) bool { return other.id == id }); index >= 0 {
+			stored = backups[index]
+		}
+	}
+	return stored, errors.Join(err, stored.err)
+}
+
+// Located is a manifest that a key node has authenticated, and its repository.
+type Located struct {
+	Repository string    `json:"repository"`
+	Manifest   *Manifest `json:"manifest"`
+}
+
+// LocateBackup returns the manifest of backup id.
+func (s *Store) LocateBackup(ctx context.Context, id string) (Located, error) {
+	stored, err := s.findBackup(ctx, id)
+	return Located{Repository: s.Location, Manifest: stored.Manifest}, err
+}
+
+// ListBackups describes the complete backups, oldest first.
+func (s *Store) ListBackups(ctx context.Context) ([]client.Backup, error) {
+	backups, err := s.readAllBackups(ctx)
+	descriptions := make([]client.Backup, len(backups))
+	for index, stored := range backups {
+		description := client.Backup{ID: stored.id, StartedAt: parseID(stored.id)}
+		if stored.err != nil {
+			description.Error = stored.err.Error()
+		} else {
+			description.TotalBytes, description.WrittenBytes = stored.TotalBytes, stored.WrittenBytes
+			description.DamagedObjects, description.IsAuthenticated = stored.LostObjects, !stored.IsFormat1()
+		}
+		descriptions[index] = description
+	}
+	return descriptions, err
+}
+
+func (s *Store) writeManifest(ctx context.Context, manifest *Manifest) error {
+	encoded, err := s.encodeManifest(ctx, manifest)
+	switch {
+	case err != nil:
+		return err
+	case manifest.IsCheckpoint:
+		return s.Files.Put(ctx, checkpointName, encoded)
+	case manifest.IsFormat1():
+		return s.Files.Put(ctx, formatManifestName(manifest.ID), encoded)
+	default:
+		return layers.WriteDuplicated(ctx, s.Files, formatManifestName(manifest.ID), encoded)
+	}
+}
+
+// readCheckpoint returns nil unless there is an intact checkpoint of a job after newest,
+// which may be nil.
+func (s *Store) readCheckpoint(ctx context.Context, newest *Manifest) (checkpoint *Manifest, _ error) {
+	encoded, err := s.Files.Get(ctx, checkpointName)
+	if err == nil {
+		checkpoint, err = s.decodeManifest(ctx, checkpointName, encoded)
+	}
+	if layers.IsDamage(err) || (err == nil && (!checkpoint.IsCheckpoint || checkpoint.IsFormat1() || (newest != nil && checkpoint.ID <= newest.ID))) {
+		return nil, nil
+	}
+	return checkpoint, err
+}
+
+// AdoptRepository prepares location to receive the backups of a cluster. It refuses a
+// place that holds anything but that cluster's files, and checks that it is writable.
+func AdoptRepository(ctx context.Context, location string, settings wire.ClusterSettings, tagger Tagger) error {
+	store, err := OpenStore(location, settings, tagger)
+	if err != nil {
+		return err
+	}
+	backups, err := store.readAllBackups(ctx)
+	if errors.Is(err, repository.ErrNotMounted) {
+		err = repository.CheckEmptyDirectory(location)
+	}
+	for _, stored := range backups {
+		if errors.Is(stored.err, errForeignBackup) {
+			err = stored.err
+		}
+	}
+	if err == nil {
+		err = repository.WriteMarker(ctx, store.Files, settings.ClusterID)
+	}
+	if err != nil {
+		return fmt.Errorf("the repository cannot be used: %s: %w", err.Error(), wire.ErrInvalid)
+	}
+	return nil
+}

@@ -1,0 +1,89 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/backup/layers"
+)
+
+// Without a budget in the policy, a rolling verification reads 1/defaultVerifyRunCount
+// of the newest backup, and at least minDefaultVerifyBytes.
+const (
+	defaultVerifyRunCount = 30
+	minDefaultVerifyBytes = 64 << 30
+)
+
+func (r *jobRun) verifyBackups(ctx context.Context) error {
+	err := r.runWhileSaving(ctx, r.saveState, func() error {
+		if r.job.Request.Rolling {
+			return r.verifyNextRange(ctx)
+		}
+		stored, err := r.findBackup(ctx, r.job.Request.BackupID)
+		if err != nil {
+			return err
+		}
+		r.updateState(func() { r.addDamage(stored.damage, nil) })
+		return r.verifyRanges(ctx, stored.Manifest, []wire.Range{{}})
+	})
+	return errors.Join(err, r.getDamageError())
+}
+
+// verifyRanges checks the files of manifest that hold the users of ranges.
+func (r *jobRun) verifyRanges(ctx context.Context, manifest *Manifest, ranges []wire.Range) error {
+	if manifest.IsFormat1() {
+		return r.verifyChains(ctx, manifest, ranges)
+	}
+	selected := *manifest
+	selected.Entries = layers.ClipEntries(manifest.Entries, joinRanges(ranges...)...)
+	var extents []wire.Range
+	for _, entry := range selected.Entries {
+		extents = append(extents, entry.Extent)
+	}
+	manifests := []*Manifest{&selected}
+	return r.runRepositoryPhase(ctx, phaseVerify, newInspections(TaskVerifyFiles, manifests, countPrefixDigits(manifests), joinRanges(extents...)))
+}
+
+// verifyNextRange checks the files of every backup of format 2 for as many users after
+// the job's cursor as the budget allows. Storage IDs are uniform, so their share of the
+// IDs estimates their share of the bytes.
+func (r *jobRun) verifyNextRange(ctx context.Context) error {
+	backups, err := r.readAllBackups(ctx)
+	if err != nil {
+		return err
+	}
+	var manifests []*Manifest
+	for _, stored := range slices.Backward(backups) {
+		r.updateState(func() { r.addDamage(stored.damage, nil) })
+		if err = errors.Join(err, stored.err); stored.err == nil && !stored.IsFormat1() {
+			manifests = append(manifests, stored.Manifest)
+		}
+	}
+	if len(manifests) == 0 {
+		return err
+	}
+	totalBytes, budgetBytes := max(manifests[0].TotalBytes, 1), r.policy.BackupVerifyBytes
+	if budgetBytes == 0 {
+		budgetBytes = max(totalBytes/defaultVerifyRunCount, minDefaultVerifyBytes)
+	}
+	fraction, digitCount := min(float64(budgetBytes)/float64(totalBytes), 1), countPrefixDigits(manifests)
+	const minTaskCount = 16
+	for digitCount < layers.MaxPrefixDigits && fraction*float64(countPrefixes(digitCount)) < minTaskCount {
+		digitCount++
+	}
+	prefixCount, cursorsPerPrefix := countPrefixes(digitCount), countPrefixes(layers.MaxPrefixDigits-digitCount)
+	first := r.job.VerifyCursor / cursorsPerPrefix
+	end := first + max(1, int(math.Floor(fraction*float64(prefixCount))))
+	var ranges []wire.Range
+	for value := first; value < end; value++ {
+		ranges = append(ranges, layers.Prefix{Value: value % prefixCount, DigitCount: digitCount}.GetRange())
+	}
+	if err := r.runRepositoryPhase(ctx, phaseVerify, newInspections(TaskVerifyFiles, manifests, digitCount, joinRanges(ranges...))); err != nil {
+		return err
+	}
+	r.outcome.VerifyCursor = new(end % prefixCount * cursorsPerPrefix)
+	return err
+}

@@ -1,0 +1,69 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/harbornote/shredstore/client"
+)
+
+func newBackupRestoreCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "restore ID {--all | --user ID}",
+		Short: "Restore missing objects from a backup",
+		Long: "Restore the objects of a backup that are missing now. Objects that the backup lacks are kept, and erased\n" +
+			"users stay erased. The objects that a damaged file holds are left out, and the command then fails.",
+		Example: "  shredstore backup restore 20270108T020000.000Z --user marek --yes",
+		Args:    cobra.ExactArgs(1),
+	}
+	request, flags := client.BackupRequest{Operation: client.BackupRestore}, command.Flags()
+	flags.BoolVar(&request.All, "all", false, "restore every user, and re-create partitions whose replicas are all lost")
+	userIDs := flags.StringArray("user", nil, "restore one user")
+	flags.BoolVar(&request.Overwrite, "overwrite", false, "also replace objects that exist, losing their newer contents")
+	flags.BoolVar(&request.DryRun, "dry-run", false, "count, but change nothing")
+	flags.BoolVar(&request.LostOnly, "lost-only", false, "with --all, restore only the lost partitions, and leave the others as they are")
+	flags.BoolVar(&request.DiscardMinority, "discard-minority", false, "with --all, also re-create partitions of which only a minority of replicas survives, deleting those")
+	isConfirmed := flags.Bool("yes", false, "do not ask for confirmation")
+	return clusterReport[client.BackupJob]{
+		checkUsage: func([]string) error {
+			if request.All == (len(*userIDs) > 0) || len(*userIDs) > 1 {
+				return newUsageError("give either --all or one --user")
+			}
+			return nil
+		},
+		fetch: func(cluster *client.Client, arguments []string) (client.BackupJob, error) {
+			request.BackupID, request.User = arguments[0], cmp.Or(*userIDs...)
+			if !*isConfirmed && !request.DryRun {
+				if err := confirmAction(command, formatRestoreQuestion(request)); err != nil {
+					return client.BackupJob{}, err
+				}
+			}
+			return runBackupJob(command, cluster, request)
+		},
+		printText: func(output io.Writer, job client.BackupJob) {
+			printDryRunNotice(output, job)
+			fmt.Fprintf(output, "Restored %d objects; skipped %d that exist and %d of erased users\n",
+				job.Result.RestoredObjects, job.Result.ExistingObjects, job.Result.ErasedObjects)
+			if job.Result.RecreatedPartitions > 0 {
+				fmt.Fprintf(output, "Re-created %d lost partitions\n", job.Result.RecreatedPartitions)
+			}
+		},
+	}.attachTo(command)
+}
+
+func formatRestoreQuestion(request client.BackupRequest) string {
+	question := fmt.Sprintf("Restore %s from backup %s", cmp.Or(request.User, "all users"), request.BackupID)
+	if request.Overwrite {
+		question += ", replacing newer objects"
+	}
+	if request.All && !request.LostOnly {
+		question += ", bringing back every object that was deleted since"
+	}
+	if request.DiscardMinority {
+		question += ", and DELETE the surviving replicas of partitions without a majority, which may hold newer data"
+	}
+	return question + "?"
+}

@@ -1,0 +1,64 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/placement"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/backup"
+)
+
+const maxLocationBytes = 1024
+
+func (c *Controller) registerBackupHandlers() {
+	handleAdminRequest(c, placement.MethodCancelBackupJob, (*leader).cancelJob)
+	handleAdminRequest(c, placement.MethodLocateBackup, (*leader).locateBackup)
+	handleAdminRequest(c, placement.MethodSetBackupRepository, (*leader).setRepository)
+}
+
+func (l *leader) getPolicy() (policy client.Policy) {
+	l.machine.read(func() { policy = l.machine.policy })
+	return policy
+}
+
+// getRepositoryLocation returns where data backups go, or "".
+func (l *leader) getRepositoryLocation(policy client.Policy) string {
+	return cmp.Or(policy.BackupRepository, l.config.Settings.BackupRepository)
+}
+
+func (l *leader) openStore(policy client.Policy) (*backup.Store, error) {
+	return backup.OpenStore(l.getRepositoryLocation(policy), l.config.Settings, l.keys)
+}
+
+func (l *leader) listBackups(ctx context.Context, _ struct{}) (response client.BackupsResponse, _ error) {
+	store, err := l.openStore(l.getPolicy())
+	if err == nil {
+		response.Backups, err = store.ListBackups(ctx)
+	}
+	return response, err
+}
+
+func (l *leader) locateBackup(ctx context.Context, id string) (backup.Located, error) {
+	store, err := l.openStore(l.getPolicy())
+	if err != nil {
+		return backup.Located{}, err
+	}
+	return store.LocateBackup(ctx, id)
+}
+
+func (l *leader) setRepository(ctx context.Context, request client.BackupRepositoryRequest) (client.Policy, error) {
+	err := l.getClusterVersion().Require(wire.ClusterVersion2, "a change of the backup repository")
+	if length := len(request.Location); length == 0 || length > maxLocationBytes {
+		err = fmt.Errorf("location has %d bytes, expected 1 to %d: %w", length, maxLocationBytes, wire.ErrInvalid)
+	}
+	if err == nil {
+		err = backup.AdoptRepository(ctx, request.Location, l.config.Settings, l.keys)
+	}
+	if err == nil && request.Location != l.getRepositoryLocation(l.getPolicy()) {
+		_, err = l.propose(ctx, command{SetRepository: request.Location})
+	}
+	return l.getPolicy(), err
+}

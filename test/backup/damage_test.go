@@ -1,0 +1,131 @@
+package backup
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/harbornote/shredstore/internal/backup/repository"
+	"github.com/harbornote/shredstore/test/harness"
+)
+
+func TestDamagedFileIsNamedAndTheNextBackupReplacesIt(t *testing.T) {
+	t.Parallel()
+	d := startDataset(t, "", 24)
+	d.putPhotos(d.userIDs[:4])
+	backup := d.createBackup()
+	for _, pattern := range []string{"backups/*.json", "records/*/*/*.json", "records/*/*/*.catalog", "records/*/*/*.records", "blobs/*/*/*"} {
+		for _, damage := range []func([]byte) []byte{
+			func(content []byte) []byte { content[len(content)/2] ^= 1; return content },
+			func(content []byte) []byte { return content[:len(content)-1] },
+			func([]byte) []byte { return nil },
+		} {
+			path := d.listFiles(pattern)[0]
+			content, err := os.ReadFile(path)
+			harness.RequireNoError(t, err)
+			harness.RequireNoError(t, os.Remove(path))
+			if content = damage(content); content != nil {
+				harness.RequireNoError(t, os.WriteFile(path, content, 0o600))
+			}
+			d.expectFailure(filepath.Base(path), "verify", backup.ID)
+			backup = d.createBackup()
+			limitBytes := int64(20 * noteBytes)
+			if strings.HasPrefix(pattern, "blobs") {
+				limitBytes += photoBytes
+			}
+			if backup.Result.WrittenBytes > limitBytes {
+				t.Fatalf("replacing %s wrote %d bytes, expected at most %d", path, backup.Result.WrittenBytes, limitBytes)
+			}
+			d.runJob("prune", "--keep-last", "1", "--yes")
+			d.RunCLI("backup", "verify", "--rolling")
+		}
+	}
+	d.deleteAllObjects()
+	d.restoreAndCheck(backup)
+}
+
+func TestBackupReplacesMissingFileWithoutVerification(t *testing.T) {
+	t.Parallel()
+	d := startDataset(t, "", 4)
+	d.putPhotos(d.userIDs)
+	first := d.createBackup()
+	harness.RequireNoError(t, os.Remove(d.listFiles("blobs/*/*/*")[0]))
+	if result := d.createBackup().Result; len(result.DamagedFiles) != 1 || result.WrittenBytes > photoBytes+noteBytes {
+		t.Fatalf("result = %+v, expected one replaced photo", result)
+	}
+	d.RunCLI("backup", "verify", first.ID, "--decrypt")
+}
+
+func TestRestoreOfLostPartitionsOmitsOnlyTheDamagedPhoto(t *testing.T) {
+	t.Parallel()
+	d := startDataset(t, "", 24)
+	d.putPhotos(d.userIDs[:1])
+	damagedPath := filepath.Base(d.createBackupAndListBlobs()[0])
+	d.putPhotos(d.userIDs[1:4])
+	backup := d.createBackup()
+	harness.RequireNoError(t, harness.FlipBit(d.listFiles("blobs/*/*/" + damagedPath)[0], 100, 0))
+	d.wipeStorageNodes(3)
+	d.expectFailure(damagedPath, "restore", backup.ID, "--all", "--lost-only", "--yes")
+	delete(d.expected, objectPath{d.userIDs[0], "photo"})
+	d.checkObjects()
+	d.runJob("restore", backup.ID, "--user", d.userIDs[1], "--overwrite", "--yes")
+}
+
+func (d *dataset) createBackupAndListBlobs() []string {
+	d.createBackup()
+	return d.listFiles("blobs/*/*/*")
+}
+
+func TestSurvivingReplicaIsNotDiscardedForDamagedBackup(t *testing.T) {
+	t.Parallel()
+	d := startDataset(t, "", 8)
+	backup := d.createBackup()
+	harness.RequireNoError(t, harness.FlipBit(d.listFiles("records/*/*/*.records")[0], 100, 0))
+	d.wipeStorageNodes(2)
+	d.expectFailure("nothing was restored", "restore", backup.ID, "--all", "--discard-minority", "--yes")
+}
+
+// The checksum of a manifest's file is public, so the test recomputes it as a writer could.
+func TestAlteredManifestIsRefused(t *testing.T) {
+	t.Parallel()
+	d := startDataset(t, "", 2)
+	backup := d.createBackup()
+	for _, path := range d.listFiles("backups/*") {
+		encoded, err := os.ReadFile(path)
+		harness.RequireNoError(t, err)
+		var content json.RawMessage
+		harness.RequireNoError(t, repository.DecodeDocument(path, encoded, &content))
+		encoded, err = repository.EncodeDocument(json.RawMessage(bytes.Replace(content, []byte(`"total_bytes":`), []byte(`"total_bytes":1`), 1)))
+		harness.RequireNoError(t, err)
+		harness.RequireNoError(t, os.WriteFile(path, encoded, 0o600))
+	}
+	d.expectFailure("was altered", "restore", backup.ID, "--all", "--yes")
+	d.expectFailure("was altered", "verify", backup.ID)
+}
+
+func TestRollingVerificationKeepsToItsBudgetAndReachesEveryFile(t *testing.T) {
+	t.Parallel()
+	const runCount = 4
+	d := startDataset(t, "", 200)
+	totalBytes := d.createBackup().Result.WrittenBytes
+	backups, err := d.Client.ListBackups(t.Context())
+	harness.RequireNoError(t, err)
+	d.RunCLI("policy", "--backup-verify-bytes", fmt.Sprint(backups[0].TotalBytes/runCount+1))
+	var verifiedBytes []int64
+	var sumBytes int64
+	for range runCount {
+		var verification struct {
+			VerifiedBytes int64 `json:"verified_bytes"`
+		}
+		harness.RequireNoError(t, json.Unmarshal([]byte(d.RunCLI("backup", "verify", "--rolling", "--json")), &verification))
+		verifiedBytes, sumBytes = append(verifiedBytes, verification.VerifiedBytes), sumBytes+verification.VerifiedBytes
+	}
+	if sumBytes != totalBytes || slices.Max(verifiedBytes) > totalBytes/2 {
+		t.Fatalf("the runs verified %v bytes, expected similar parts of %d", verifiedBytes, totalBytes)
+	}
+}

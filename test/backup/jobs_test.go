@@ -1,0 +1,114 @@
+package backup
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/test/harness"
+)
+
+// startSlowDataset returns a cluster whose jobs take several seconds.
+func startSlowDataset(t *testing.T) *dataset {
+	d := startDataset(t, "", 32)
+	d.putPhotos(d.userIDs)
+	return d
+}
+
+func (d *dataset) limitRate(bytesPerSecond int) {
+	d.RunCLI("policy", "--backup-bytes-per-second", fmt.Sprint(bytesPerSecond))
+}
+
+// runAndInterrupt runs a job, and calls interrupt once when the phase is partly done.
+func (d *dataset) runAndInterrupt(request client.BackupRequest, phase string, interrupt func(client.BackupJob)) (client.BackupJob, error) {
+	d.t.Helper()
+	d.limitRate(1 << 20)
+	isInterrupted := false
+	job, err := d.Client.RunBackupJob(d.t.Context(), request, func(job client.BackupJob) {
+		if progress := job.Progress; !isInterrupted && progress.Phase == phase && progress.Percent > 0 && progress.TransferredBytes > photoBytes {
+			isInterrupted = true
+			interrupt(job)
+		}
+	})
+	if !isInterrupted {
+		d.t.Fatalf("job %+v ended with error %v before it had shown progress", job, err)
+	}
+	d.limitRate(1 << 30)
+	return job, err
+}
+
+func TestCanceledBackupIsContinuedByTheNext(t *testing.T) {
+	t.Parallel()
+	d := startSlowDataset(t)
+	canceled, err := d.runAndInterrupt(client.BackupRequest{Operation: client.BackupCreate}, "export", func(running client.BackupJob) {
+		var prune sync.WaitGroup
+		prune.Go(func() { d.expectFailure("canceled", "prune") })
+		harness.WaitUntil(t, "the prune waits", func() error {
+			status, err := d.Client.GetStatus(t.Context())
+			if len(status.Backup.Jobs) != 2 {
+				return errors.Join(err, errors.New("the status lacks the prune"))
+			}
+			d.RunCLI("backup", "cancel", status.Backup.Jobs[1].ID)
+			return nil
+		})
+		prune.Wait()
+		if output := d.RunCLI("backup", "cancel"); !strings.Contains(output, running.ID+" has ended: canceled") {
+			t.Errorf("cancel printed %q", output)
+		}
+	})
+	if err == nil || canceled.Result.WrittenBytes == 0 || strings.Contains(d.RunCLI("backup", "list"), canceled.ID) {
+		t.Fatalf("job = %+v, error = %v, expected a canceled job that has made progress", canceled, err)
+	}
+	d.runJob("prune") // It must spare what the next backup reuses.
+	next := d.createBackup()
+	if sumBytes := canceled.Result.WrittenBytes + next.Result.WrittenBytes; sumBytes > 33*photoBytes || len(next.Result.DamagedFiles) > 0 {
+		t.Fatalf("the canceled job wrote %d bytes, and the next %+v", canceled.Result.WrittenBytes, next.Result)
+	}
+	d.deleteAllObjects()
+	d.restoreAndCheck(next)
+}
+
+func TestCanceledRestoreWritesNothingAfterwards(t *testing.T) {
+	t.Parallel()
+	d := startSlowDataset(t)
+	backup := d.createBackup()
+	request := client.BackupRequest{Operation: client.BackupRestore, BackupID: backup.ID, All: true, Overwrite: true}
+	if _, err := d.runAndInterrupt(request, "import", func(job client.BackupJob) { d.RunCLI("backup", "cancel", job.ID) }); err == nil {
+		t.Fatal("the canceled restore succeeded")
+	}
+	for path := range backup.contents {
+		d.putObject(path.userID, path.name, noteBytes)
+	}
+	d.runJob("verify", backup.ID)
+	d.checkObjects()
+}
+
+func TestEveryJobResumesOnTheNextControllerLeader(t *testing.T) {
+	t.Parallel()
+	d := startSlowDataset(t)
+	restartLeader := func(client.BackupJob) {
+		status, err := d.Client.GetStatus(t.Context())
+		harness.RequireNoError(t, err)
+		leader := d.GetNode(status.ControllerLeader)
+		leader.Kill()
+		d.StartNodes(leader)
+	}
+	created, err := d.runAndInterrupt(client.BackupRequest{Operation: client.BackupCreate}, "export", restartLeader)
+	if harness.RequireNoError(t, err); len(d.listFiles("blobs/*/*/*")) != len(d.userIDs) {
+		t.Fatalf("the repository has %d blob files, expected one for each of %d photos", len(d.listFiles("blobs/*/*/*")), len(d.userIDs))
+	}
+	verified, err := d.runAndInterrupt(client.BackupRequest{Operation: client.BackupVerify, BackupID: created.ID}, "verify", restartLeader)
+	if harness.RequireNoError(t, err); verified.Result.VerifiedBytes != created.Result.WrittenBytes {
+		t.Fatalf("%d bytes were verified, expected %d", verified.Result.VerifiedBytes, created.Result.WrittenBytes)
+	}
+	saved := maps.Clone(d.expected)
+	d.deleteAllObjects()
+	_, err = d.runAndInterrupt(client.BackupRequest{Operation: client.BackupRestore, BackupID: created.ID, All: true}, "import", restartLeader)
+	harness.RequireNoError(t, err)
+	d.expectRestored(saved)
+	d.checkObjects()
+}

@@ -1,0 +1,83 @@
+package backup
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/harbornote/shredstore/test/harness"
+)
+
+func TestRepositoryCanBeMoved(t *testing.T) {
+	t.Parallel()
+	d := startDataset(t, "", 4)
+	d.putPhotos(d.userIDs)
+	first := d.createBackup()
+	copied, occupied, empty := filepath.Join(t.TempDir(), "copy"), t.TempDir(), filepath.Join(t.TempDir(), "new")
+	harness.RequireNoError(t, os.WriteFile(filepath.Join(occupied, "file"), nil, 0o600))
+	for message, arguments := range map[string][]string{
+		"not confirmed": {empty}, "expected it to be empty": {occupied, "--yes"}, "not an absolute path": {"relative", "--yes"},
+	} {
+		if result := d.TryCLI(append([]string{"policy", "--backup-repository"}, arguments...)...); result.ExitCode != 1 || !strings.Contains(result.Stderr, message) {
+			t.Fatalf("policy --backup-repository %v = %+v, expected exit code 1 and %q", arguments, result, message)
+		}
+	}
+
+	// A copy that lacks a file is completed, and otherwise continued.
+	harness.RequireNoError(t, os.MkdirAll(copied, 0o700))
+	for _, path := range d.listFiles("*") {
+		if name := filepath.Base(path); strings.HasPrefix(name, "cluster-") {
+			harness.RequireNoError(t, os.Link(path, filepath.Join(copied, name)))
+		} else if name == "backups" || name == "blobs" || name == "records" {
+			harness.RequireNoError(t, os.CopyFS(filepath.Join(copied, name), os.DirFS(path)))
+		}
+	}
+	d.BackupRepository = copied
+	harness.RequireNoError(t, os.Remove(d.listFiles("blobs/*/*/*")[0]))
+	d.RunCLI("policy", "--backup-repository", copied, "--yes")
+	if writtenBytes := d.createBackup().Result.WrittenBytes; writtenBytes < photoBytes || writtenBytes >= 2*photoBytes {
+		t.Fatalf("the backup to a copy wrote %d bytes, expected one photo", writtenBytes)
+	}
+	d.RunCLI("backup", "verify", first.ID, "--decrypt")
+
+	d.RunCLI("policy", "--backup-repository", empty, "--yes")
+	last := d.createBackup()
+	d.runJob("prune")
+	d.expectFailure("is missing", "verify", first.ID)
+	d.eraseUsers(d.userIDs[0])
+	d.wipeStorageNodes(3)
+	d.restoreAndCheck(last)
+}
+
+func TestFullRepositoryIsPrunedAndBlocksNoReceipt(t *testing.T) {
+	t.Parallel()
+	const capacityBytes = 24 << 20
+	location := t.TempDir()
+	if !harness.HasMountNamespace() {
+		t.Skip("the test process has no private mount namespace")
+	}
+	if err := unix.Mount("tmpfs", location, "tmpfs", 0, fmt.Sprint("size=", capacityBytes)); errors.Is(err, fs.ErrPermission) {
+		t.Skipf("mount tmpfs: %v", err)
+	} else {
+		harness.RequireNoError(t, err)
+	}
+	t.Cleanup(func() { harness.RequireNoError(t, unix.Unmount(location, unix.MNT_DETACH)) })
+	d := startDataset(t, location, 8)
+	for range 2 {
+		d.putPhotos(d.userIDs)
+		d.createBackup()
+	}
+	d.putPhotos(d.userIDs)
+	d.expectFailure("the repository is full", "create")
+	d.eraseUsers(d.userIDs[0])
+	d.runJob("prune", "--keep-last", "1", "--yes")
+	last := d.createBackup()
+	d.deleteAllObjects()
+	d.restoreAndCheck(last)
+}
