@@ -31,6 +31,8 @@ type chunkFetch struct {
 	pending sync.WaitGroup
 	sealed  storageclient.ChunkRange
 	err     error
+	// isCached means that sealed belongs to the cache, so it must not be reused.
+	isCached bool
 	// isCacheable means that sealed is a whole chunk that the cache lacked.
 	isCacheable bool
 	// openedBytes is the length of the prefix of sealed that has been decrypted.
@@ -47,7 +49,7 @@ func (f *chunkFetch) start(isFirst bool) {
 	offset := int(f.firstSegment%envelope.SegmentsPerChunk) * envelope.SealedSegmentBytes
 	if f.hasPassedFence {
 		if cached := f.request.chunks.Get(f.getKey()); len(cached) >= offset+f.sealedLength {
-			f.sealed.Bytes = cached[offset:][:f.sealedLength]
+			f.sealed.Bytes, f.isCached = cached[offset:][:f.sealedLength], true
 			return
 		}
 		f.isCacheable = f.isWholeChunk
@@ -98,6 +100,9 @@ func (f *chunkFetch) openPiece(buffer []byte) ([]byte, error) {
 func (f *chunkFetch) release() {
 	if f.pending.Wait(); f.isCacheable && f.length == 0 {
 		f.request.chunks.Offer(f.getKey(), f.sealed.Bytes)
+	}
+	if f.isCached {
+		f.sealed.Bytes = nil
 	}
 	f.sealed.Release()
 }
