@@ -9,6 +9,7 @@ import (
 	"github.com/harbornote/shredstore/client"
 	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/backup/repository"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
 
@@ -17,6 +18,7 @@ func TestArchiveRepairsOutdatedAndDamagedFiles(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, settings := t.Context(), wire.ClusterSettings{BackupRepository: t.TempDir()}
 		current, deposed := testutil.RequireValue(openArchive(settings)), testutil.RequireValue(openArchive(settings))
+		testutil.RequireNoError(t, repository.WriteMarker(ctx, current.files, settings.ClusterID))
 		policy, removedNodes := client.Policy{BackupRetentionSeconds: 2}, []placement.Node{{Name: "storage-1", Role: wire.RoleStorage}}
 		testutil.RequireNoError(t, current.saveChanges(ctx, policy, removedNodes))
 		for _, file := range testutil.RequireValue(current.files.List(ctx, current.prefix)) {
