@@ -71,7 +71,7 @@ func openFileDevice(directory string) (device fileDevice, err error) {
 	}
 	device.fileSystem, err = describeFileSystem(directory)
 	// The sync also covers a key that a crashed process wrote but did not sync.
-	err = errors.Join(err, preallocateSlots(device.File), device.Sync(), dropCachedPages(device.File), durable.SyncDirectory(vfs.Default, directory))
+	err = errors.Join(err, preallocateSlots(device.File), device.Sync(), durable.DropCachedPages(device.File), durable.SyncDirectory(vfs.Default, directory))
 	if err != nil {
 		return device, errors.Join(err, device.Close())
 	}
@@ -99,12 +99,6 @@ func preallocateSlots(file *os.File) error {
 		_, err = file.Write(make([]byte, FileBytes-size))
 	}
 	return err
-}
-
-// dropCachedPages makes later reads come from the disk. After a failed sync, the
-// page cache keeps a key that the disk lacks, and no later sync writes it.
-func dropCachedPages(file *os.File) error {
-	return unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED)
 }
 
 // createFile opens a file for writing and keeps any existing content.

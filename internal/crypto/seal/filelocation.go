@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/sys/durable"
 )
 
 // Locate replaces only a file that has no name left. A file that was moved or whose
@@ -20,7 +21,7 @@ func (d fileDevice) Locate(mayChangeMedium bool) (Device, error) {
 		return nil, os.NewSyscallError("fstat", err)
 	}
 	if unix.Stat(d.Name(), &named) == nil && named.Dev == opened.Dev && named.Ino == opened.Ino {
-		return nil, errors.Join(preallocateSlots(d.File), dropCachedPages(d.File))
+		return nil, errors.Join(preallocateSlots(d.File), durable.DropCachedPages(d.File))
 	}
 	directory := filepath.Dir(d.Name())
 	current, err := describeFileSystem(directory)

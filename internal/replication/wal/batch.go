@@ -10,7 +10,7 @@ import (
 
 const (
 	// A batch starts at a multiple of blockBytes, or of the device's sector size if
-	// that is larger. Direct I/O requires it, and it keeps a torn write from touching
+	// that is larger. That keeps a torn write from touching
 	// a sector that holds synced records. Replay skips the padding of either size.
 	blockBytes = directio.BlockBytes
 	// batchMagic ends with the format version.
@@ -101,9 +101,6 @@ type batch struct {
 func (b *batch) getPaddedBytes() int { return directio.RoundUp(len(b.buffer), b.alignmentBytes) }
 
 func (b *batch) appendRecord(record []byte) Address {
-	if required := len(b.buffer) + recordHeaderBytes + len(record); required > cap(b.buffer) {
-		b.buffer = append(directio.AllocateBuffer(directio.RoundUp(max(required, 2*cap(b.buffer)), b.alignmentBytes)), b.buffer...)
-	}
 	b.buffer = binary.BigEndian.AppendUint32(b.buffer, uint32(len(record)))
 	address := Address{Segment: b.start.Segment, Offset: b.start.Offset + uint32(len(b.buffer))}
 	b.buffer = append(b.buffer, record...)
@@ -122,9 +119,7 @@ func (b *batch) encode(logID uint64) []byte {
 		payloadBytes:    uint32(len(payload)),
 		payloadChecksum: computeChecksum(payload),
 	}.encode(b.buffer)
-	padded := b.buffer[:b.getPaddedBytes()]
-	clear(padded[len(b.buffer):])
-	return padded
+	return append(b.buffer, make([]byte, b.getPaddedBytes()-len(b.buffer))...)
 }
 
 // batchQueue assigns addresses to the batches that wait for the writer.
@@ -167,7 +162,7 @@ func (q *batchQueue) reserve(recordBytes int) *batch {
 func (q *batchQueue) allocateBatch() *batch {
 	last := len(q.spareBatches) - 1
 	if last < 0 {
-		return &batch{buffer: directio.AllocateBuffer(max(minBufferBytes, q.alignmentBytes)), alignmentBytes: q.alignmentBytes}
+		return &batch{buffer: make([]byte, 0, minBufferBytes), alignmentBytes: q.alignmentBytes}
 	}
 	spare := q.spareBatches[last]
 	q.spareBatches = q.spareBatches[:last]

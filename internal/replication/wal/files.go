@@ -8,6 +8,8 @@ import (
 	"slices"
 	"syscall"
 
+	"github.com/harbornote/shredstore/internal/sys/durable"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -21,7 +23,7 @@ func syncFile(filesystem vfs.FS, path string) error {
 	return errors.Join(file.SyncData(), file.Close())
 }
 
-// readFile returns the content of path, reusing buffer.
+// readFile returns the content of path on the device, reusing buffer.
 func readFile(filesystem vfs.FS, path string, buffer []byte) (data []byte, err error) {
 	file, err := filesystem.Open(path)
 	if err != nil {
@@ -29,7 +31,7 @@ func readFile(filesystem vfs.FS, path string, buffer []byte) (data []byte, err e
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
 	info, err := file.Stat()
-	if err != nil {
+	if err := errors.Join(err, durable.DropCachedPages(file)); err != nil {
 		return nil, err
 	}
 	data = slices.Grow(buffer[:0], int(info.Size()))[:info.Size()]

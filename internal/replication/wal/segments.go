@@ -12,7 +12,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/harbornote/shredstore/internal/sys/directio"
 	"github.com/harbornote/shredstore/internal/sys/durable"
 )
 
@@ -147,7 +146,6 @@ func (s *segmentSet) create(id SegmentID, preallocatedBytes int64) (vfs.File, er
 	if err != nil {
 		return nil, err
 	}
-	directio.EnableAligned(file, directio.GetAlignment(file))
 	if preallocatedBytes > 0 {
 		_ = file.Preallocate(0, preallocatedBytes) // A full disk is reported by the write.
 	}
@@ -248,7 +246,7 @@ func (s *segmentSet) openReader(id SegmentID, file *segmentFile) error {
 	if file.reader != nil || file.readErr != nil {
 		return file.readErr
 	}
-	// Readahead is off: it would race with direct writes to the active segment.
+	// Readahead is off, because neighbouring values belong to other users.
 	reader, err := s.fs.Open(s.getPath(id, segmentSuffix), vfs.RandomReadsOption)
 	if err == nil {
 		file.reader = reader

@@ -136,12 +136,9 @@ func (s *ChunkStore) createDirectory() error {
 func (s *ChunkStore) writeFile(file vfs.File, header, chunk []byte) error {
 	weight := min(int64(len(chunk)), maxChunkBytesInFlight)
 	_ = s.engine.chunkWrites.Acquire(context.Background(), weight) // Only its context can fail it.
-	writer := newDirectWriter(file)
+	writer := newFileWriter(file)
 	writer.write(header)
 	writer.write(chunk)
-	writer.pad(0)
-	writer.flush()
-	writer.releaseBuffer()
 	s.engine.chunkWrites.Release(weight)
 	return writer.finish()
 }

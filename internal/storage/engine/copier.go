@@ -13,7 +13,6 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/replication/wal"
-	"github.com/harbornote/shredstore/internal/sys/directio"
 )
 
 const (
@@ -87,8 +86,6 @@ func (c *extentCopier) copyExtents(ctx context.Context, segment wal.SegmentID, e
 		return err
 	}
 	defer file.Close()
-	// The file is about to be deleted, so caching it would only evict other data.
-	directio.Enable(file)
 	c.pacer.updateRate(time.Now())
 	for runs := splitIntoRuns(extents); len(runs) > 0; {
 		count, sizeBefore := min(c.adaptReadCount(), len(runs)), c.writer.output.size
@@ -139,8 +136,8 @@ func (c *extentCopier) adaptReadCount() int {
 	return c.readCount
 }
 
-// directRead is the aligned read of one run.
-type directRead struct {
+// runRead is the read of one run.
+type runRead struct {
 	offset, length int
 	// data holds what was read, which is less than length after a failure.
 	data []byte
@@ -148,21 +145,16 @@ type directRead struct {
 
 // copyRuns reads runs in parallel.
 func (c *extentCopier) copyRuns(file vfs.File, runs []extentRun) error {
-	reads, totalBytes := make([]directRead, len(runs)), 0
+	reads, totalBytes := make([]runRead, len(runs)), 0
 	for index, run := range runs {
 		offset, length := run.getBounds()
-		paddingBytes := offset % directio.BlockBytes
-		reads[index] = directRead{offset: offset - paddingBytes, length: directio.AlignSize(paddingBytes + length)}
-		totalBytes += reads[index].length
+		reads[index], totalBytes = runRead{offset: offset, length: length}, totalBytes+length
 	}
-	if cap(c.buffer) < totalBytes {
-		c.buffer = directio.AllocateBuffer(totalBytes)
-	}
+	c.buffer = slices.Grow(c.buffer[:0], totalBytes)
 	readInParallel(file, reads, c.buffer[:totalBytes])
 	for index, run := range runs {
-		offset, length := run.getBounds()
-		if read := reads[index]; read.offset+len(read.data) >= offset+length {
-			c.addRun(run, read.data[offset-read.offset:])
+		if read := reads[index]; len(read.data) == read.length {
+			c.addRun(run, read.data)
 		} else if err := c.salvageRuns(run); err != nil {
 			return err
 		}
@@ -170,7 +162,7 @@ func (c *extentCopier) copyRuns(file vfs.File, runs []extentRun) error {
 	return nil
 }
 
-func readInParallel(file vfs.File, reads []directRead, buffer []byte) {
+func readInParallel(file vfs.File, reads []runRead, buffer []byte) {
 	var readers sync.WaitGroup
 	for index := range reads {
 		read := &reads[index]

@@ -72,8 +72,8 @@ type Config struct {
 	// OnFailure reports that the index is damaged (wire.ErrCorrupt) or cannot be
 	// written. It must not block.
 	OnFailure func(error)
-	// IndexCacheBytes bounds the cache of index blocks. The cache of payloads has the
-	// same size, and that of index entries a quarter of it.
+	// IndexCacheBytes bounds the cache of index blocks. The cache of index entries has a
+	// quarter of that size. Values are cached by the kernel.
 	IndexCacheBytes int64
 	// WriteBufferBytes of buffered index changes trigger a checkpoint.
 	WriteBufferBytes int64
@@ -99,7 +99,6 @@ type Engine struct {
 	// partition's lock orders the changes to its part.
 	entryCache     *ringcache.Cache
 	lastCacheScope atomic.Uint64
-	payloadCache   *ringcache.Cache
 
 	bufferedBytes      atomic.Int64
 	lastCheckpointAt   atomic.Pointer[time.Time]
@@ -111,8 +110,7 @@ type Engine struct {
 	ingestMutex   sync.Mutex
 	checkpointErr error
 
-	reclaimer          reclaimer
-	lastAppliedSegment atomic.Uint32
+	reclaimer reclaimer
 
 	mutex      sync.Mutex
 	partitions map[wire.PartitionID]*Partition
@@ -130,7 +128,6 @@ func Open(config Config) (*Engine, error) {
 		options:            newIndexOptions(config),
 		chunkWrites:        semaphore.NewWeighted(maxChunkBytesInFlight),
 		entryCache:         newEntryCache(config),
-		payloadCache:       newPayloadCache(config),
 		runID:              rand.Text(),
 		checkpointRequests: make(chan struct{}, 1),
 		partitions:         make(map[wire.PartitionID]*Partition),

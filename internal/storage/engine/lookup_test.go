@@ -68,14 +68,3 @@ func TestEntryThatIsOverwrittenDuringItsReadIsNotCached(t *testing.T) {
 	testutil.RequireNoError(t, f.engine.Checkpoint())
 	f.expectPayload(crashUser, newKey(0), newPayload(2))
 }
-
-func TestCachedPayloadIsServedOnlyIfItMatchesItsPointer(t *testing.T) {
-	f, address, meta := newFixture(t), NewAddress(1, 0), []byte("meta")
-	item := &Item{Entry: Entry{Pointer: NewPointer(address, meta, []byte("value"))}}
-	for value, expected := range map[string]bool{"value": true, "other": false, "": false} {
-		f.engine.CachePayload(address, meta, []byte(value))
-		if record, isCached := f.engine.ReadCachedRecord(item, new([]byte)); isCached != expected || isCached && string(record.Value) != value {
-			t.Errorf("cached value %q: isCached = %t with value %q, expected %t", value, isCached, record.Value, expected)
-		}
-	}
-}

@@ -177,7 +177,7 @@ func (l *packLocator) findOffset(p *pack, address Address) (int64, error) {
 type packWriter struct {
 	number  uint32
 	path    string
-	output  *directWriter
+	output  *fileWriter
 	table   []byte
 	summary packSummary
 }

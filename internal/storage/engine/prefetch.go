@@ -1,8 +1,13 @@
 package engine
 
 import (
+	"errors"
 	"hash/maphash"
 	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/harbornote/shredstore/internal/sys/durable"
 
 	"github.com/harbornote/shredstore/internal/replication/wal"
 	"github.com/harbornote/shredstore/internal/sys/bufferpool"
@@ -41,8 +46,6 @@ func (b *prefetchedBlocks) add(source segmentSource, blockIndex int64) bool {
 // use, and nil does nothing.
 type Prefetcher struct {
 	values *valueStore
-	// The log may still write to activeSegment and later ones, past the page cache.
-	activeSegment wal.SegmentID
 }
 
 // NewPrefetcher returns nil if the node has too much data to benefit.
@@ -50,20 +53,7 @@ func (e *Engine) NewPrefetcher() *Prefetcher {
 	if e.reclaimer.fileBytes.Load() > maxPrefetchedBytes {
 		return nil
 	}
-	activeSegment := wal.SegmentID(e.lastAppliedSegment.Load())
-	for _, segment := range e.config.Log.ListSegments() {
-		if segment.IsRetired {
-			activeSegment = max(activeSegment, segment.ID+1)
-		}
-	}
-	return &Prefetcher{values: e.values, activeSegment: activeSegment}
-}
-
-// observeSegment notes that the log has finished writing the earlier segments.
-func (e *Engine) observeSegment(segment wal.SegmentID) {
-	if segment < importedSegmentBit && uint32(segment) > e.lastAppliedSegment.Load() {
-		e.lastAppliedSegment.Store(uint32(segment))
-	}
+	return &Prefetcher{values: e.values}
 }
 
 // Prefetch loads the block at which a payload starts. The read of the payload
@@ -73,13 +63,48 @@ func (p *Prefetcher) Prefetch(pointer Pointer) {
 		return
 	}
 	source := p.values.findSource(pointer.Address.getSegment())
-	if source.pack == nil && source.segment >= p.activeSegment {
-		return
-	}
 	offset, err := source.locatePayload(pointer.Address)
 	if blockIndex := offset / prefetchBlockBytes; err == nil && p.values.prefetched.add(source, blockIndex) {
 		buffer := bufferpool.Get(prefetchBlockBytes)
 		_ = source.readAt(blockIndex*prefetchBlockBytes, buffer)
 		bufferpool.Put(buffer)
+	}
+}
+
+// StartRead asks the kernel to load a payload that is not in memory, and does not
+// wait for it, so that one goroutine can keep several disk reads in flight.
+// ReadRecord reports any error.
+func (e *Engine) StartRead(pointer Pointer) {
+	length := pointer.GetLength(true)
+	if length == 0 {
+		return
+	}
+	source := e.values.findSource(pointer.Address.getSegment())
+	offset, err := source.locatePayload(pointer.Address)
+	switch {
+	case err != nil:
+	case source.pack == nil:
+		source.log.StartRead(source.segment, offset, length)
+	default:
+		source.pack.startRead(offset, length)
+	}
+}
+
+// DropCachedValues makes the next read of each value come from the disk.
+func (e *Engine) DropCachedValues() {
+	for _, segment := range e.config.Log.ListSegments() {
+		dropCachedFile(e.config.Log.OpenSegment(segment.ID))
+	}
+	for _, file := range e.values.listCandidates() {
+		if file.pack != nil {
+			dropCachedFile(e.config.FS.Open(file.pack.path))
+		}
+	}
+}
+
+// dropCachedFile ignores errors. The file was reclaimed, or a read will report them.
+func dropCachedFile(file vfs.File, err error) {
+	if err == nil {
+		_ = errors.Join(durable.DropCachedPages(file), file.Close())
 	}
 }

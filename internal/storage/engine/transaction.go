@@ -106,7 +106,6 @@ func (t Transaction) PutEntry(kind EntryKind, user wire.StorageID, key []byte, e
 	}
 	if segment := entry.Pointer.Address.getSegment(); segment != 0 {
 		p.active.oldestSegment = min(p.active.oldestSegment, segment)
-		p.engine.observeSegment(segment)
 	}
 }
 

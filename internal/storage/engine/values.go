@@ -192,7 +192,7 @@ func (s *valueStore) createPack() (*packWriter, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &packWriter{number: number, path: path, output: newDirectWriter(file)}, nil
+	return &packWriter{number: number, path: path, output: newFileWriter(file)}, nil
 }
 
 func (s *valueStore) discardPack(writer *packWriter) error {

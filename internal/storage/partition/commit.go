@@ -149,10 +149,6 @@ func (a *applier) applyPut(command *storageapi.Command, index int, revision uint
 		a.transaction.PutEntry(engine.KindRetained, command.User, engine.NewRetainedKey(mutation.Key, entry.Pointer), &entry)
 		return nil
 	}
-	// The log bypasses the page cache, and only the leader is asked for the value.
-	if a.entry.IsLocal {
-		a.engine.CachePayload(address, mutation.Meta, mutation.Value)
-	}
 	return a.replaceRecord(command.User, mutation.Key, &entry)
 }
 

@@ -97,13 +97,7 @@ func (r *replica) readFoundRecord(found *lookup, scratch *[]byte) (record storag
 	if found.err != nil {
 		return record, found.err
 	}
-	if cached, isCached := r.server.engine.ReadCachedRecord(&found.Item, scratch); isCached {
-		return cached, nil
-	}
-	if record, err = r.readRecord(&found.Item, true, scratch); err == nil {
-		r.server.engine.CachePayload(found.Pointer.Address, record.Meta, record.Value)
-	}
-	return record, err
+	return r.readRecord(&found.Item, true, scratch)
 }
 
 func classifyLookup(result *storageapi.GetReply) storageapi.Status {

@@ -34,6 +34,7 @@ func (s *Server) runScrubs() {
 // peers. Volumes scrub their own chunks, so it only looks those up, and without
 // hasSuspicion only where it leads. It returns the number of records beyond repair.
 func (s *Server) scrubReplicas(hasSuspicion bool) (damagedCount int) {
+	s.engine.DropCachedValues()
 	pacer := &engine.Pacer{BytesPerSecond: s.config.ScrubBytesPerSecond}
 	for _, r := range s.listRunningReplicas() {
 		scrub := verifier{replica: r, pacer: pacer, looksUpChunks: hasSuspicion || r.isLeader.Load()}

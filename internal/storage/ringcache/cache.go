@@ -84,14 +84,6 @@ func (c *Cache) AppendValue(buffer []byte, key Key) ([]byte, bool) {
 	return append(buffer, value...), exists
 }
 
-// Contains reports whether key has a value.
-func (c *Cache) Contains(key Key) bool {
-	slot := c.lockSlot(key)
-	defer slot.mutex.Unlock()
-	_, exists := slot.findValue(key)
-	return exists
-}
-
 // Set makes the concatenation of parts the value of key.
 func (c *Cache) Set(key Key, parts ...[]byte) {
 	slot := c.lockSlot(key)

@@ -44,17 +44,22 @@ func TestCacheNeverReturnsReplacedOrForeignValue(t *testing.T) {
 
 func TestOnlySetAddsKeys(t *testing.T) {
 	cache := New(shardCount*blockBytes, 64)
-	if cache.Replace(newKey(1), []byte("value")); cache.Contains(newKey(1)) {
+	if cache.Replace(newKey(1), []byte("value")); isCached(cache, newKey(1)) {
 		t.Fatal("Replace added a key")
 	}
-	if cache.Set(newKey(1)); !cache.Contains(newKey(1)) {
+	if cache.Set(newKey(1)); !isCached(cache, newKey(1)) {
 		t.Fatal("Set did not add a key with an empty value")
 	}
 }
 
 func TestCacheSmallerThanItsBlocksStaysEmpty(t *testing.T) {
 	cache := New(1024, 64)
-	if cache.Set(newKey(1), []byte("value")); cache.Contains(newKey(1)) {
+	if cache.Set(newKey(1), []byte("value")); isCached(cache, newKey(1)) {
 		t.Fatal("a cache of 1024 bytes holds a key")
 	}
+}
+
+func isCached(cache *Cache, key Key) bool {
+	_, exists := cache.AppendValue(nil, key)
+	return exists
 }
