@@ -25,8 +25,8 @@ type Client struct {
 	endpoint  *transport.Endpoint
 	placement *placement.Watcher
 	// routes maps a wire.PartitionID to its *route.
-	routes    sync.Map
-	readPacer pacer
+	routes sync.Map
+	pacer  pacer
 	// volumes is nil on a node that reads and writes no blobs.
 	volumes *blobclient.Client
 	// laggingChunkCount counts the chunks that were acknowledged to the caller

@@ -11,13 +11,13 @@ const (
 	minPacedRequests = 128
 	// delayPerRequest is well below the CPU time that a gateway spends on a request, so
 	// the delay is a small part of the latency that the load causes in any case.
-	delayPerRequest = 4 * time.Microsecond
-	maxPacingDelay  = 2 * time.Millisecond
+	delayPerRequest = 8 * time.Microsecond
+	maxPacingDelay  = 4 * time.Millisecond
 )
 
 // pacer makes the pipelines of a busy client send at the same moments. Their batches
-// are then larger, and they and their ReadIndex messages share system calls. See
-// journal/read-path.md.
+// are then larger, and they and their Raft messages share system calls. See
+// journal/read-path.md and journal/app-workload.md.
 type pacer struct {
 	// pendingCount is the number of requests that are queued or in flight.
 	pendingCount atomic.Int32

@@ -8,7 +8,7 @@ import (
 )
 
 func TestPacingDelayFollowsLoad(t *testing.T) {
-	for pendingCount, expected := range map[int32]time.Duration{1: 0, minPacedRequests - 1: 0, 250: time.Millisecond, 100_000: maxPacingDelay} {
+	for pendingCount, expected := range map[int32]time.Duration{1: 0, minPacedRequests - 1: 0, 250: 2 * time.Millisecond, 100_000: maxPacingDelay} {
 		synctest.Test(t, func(t *testing.T) {
 			var p pacer
 			p.pendingCount.Store(pendingCount)

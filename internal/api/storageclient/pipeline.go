@@ -55,7 +55,7 @@ type batch[Reply any] struct {
 type pipeline[Reply any] struct {
 	limits pipelineLimits
 	send   func(ctx context.Context, sender *session, payload []byte, requestCount int) (Reply, error)
-	// pacer, unless nil, delays the batches that are not full.
+	// pacer delays the batches that are not full.
 	pacer *pacer
 
 	mutex        sync.Mutex
@@ -124,7 +124,7 @@ func (p *pipeline[Reply]) sendBatches(sender *session) {
 func (p *pipeline[Reply]) takeBatch(sender *session) *batch[Reply] {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.pacer != nil && len(p.queue) == 1 {
+	if len(p.queue) == 1 {
 		p.mutex.Unlock()
 		p.pacer.waitForNextSend()
 		p.mutex.Lock()

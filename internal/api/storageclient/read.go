@@ -35,8 +35,8 @@ func (c *Client) GetConfig(ctx context.Context, user wire.StorageID) (storageapi
 
 // lookUp returns a reply with StatusOK or StatusNotFound.
 func (c *Client) lookUp(ctx context.Context, request storageapi.GetRequest) (*storageapi.GetReply, error) {
-	c.readPacer.pendingCount.Add(1)
-	defer c.readPacer.pendingCount.Add(-1)
+	c.pacer.pendingCount.Add(1)
+	defer c.pacer.pendingCount.Add(-1)
 	for r := c.getUserRoute(request.User); ; {
 		reads, index, err := r.reads.enqueue(len(request.Key), request.Append)
 		if err != nil {
@@ -87,6 +87,7 @@ func (r *route) read(ctx context.Context, method wire.Method, body []byte) (lead
 // every page of the next pass. wire.ErrStale means that the deletions since that
 // position are no longer known: start again with a zero Since.
 func (c *Client) Scan(ctx context.Context, scan storageapi.Scan) (storageapi.ScanResult, error) {
+	c.pacer.waitForNextSend()
 	reply, err := c.readUser(ctx, scan.User, storageapi.MethodScan, scan.Append(nil))
 	if err != nil {
 		return storageapi.ScanResult{}, err

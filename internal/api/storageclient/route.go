@@ -45,9 +45,9 @@ type leaderReply struct {
 
 func newRoute(client *Client, partition wire.PartitionID) *route {
 	r := &route{client: client, partition: partition}
-	r.writes.limits, r.writes.send = writeLimits, r.sendWrites
+	r.writes.limits, r.writes.send, r.writes.pacer = writeLimits, r.sendWrites, &client.pacer
 	r.deletions.limits, r.deletions.send = deletionLimits, r.sendDeletions
-	r.reads.limits, r.reads.send, r.reads.pacer = readLimits, r.sendReads, &client.readPacer
+	r.reads.limits, r.reads.send, r.reads.pacer = readLimits, r.sendReads, &client.pacer
 	return r
 }
 

@@ -115,6 +115,8 @@ func (c *Client) Commit(ctx context.Context, commit *storageapi.Commit) (storage
 	if err != nil {
 		return 0, err
 	}
+	c.pacer.pendingCount.Add(1)
+	defer c.pacer.pendingCount.Add(-1)
 	const maxReplicationAttempts = 5
 	for attempt := 0; ; attempt++ {
 		command := storageapi.Command{Kind: storageapi.CommandCommit, Commit: *commit}
