@@ -95,19 +95,22 @@ func (b *writeBuffer) set(key, value []byte) {
 	b.lastByUser[userHash] = uint32(len(b.changes))
 }
 
-// appendRange appends the changes of user from lower up to upper, unsorted, and
-// returns how many changes it examined.
-func (b *writeBuffer) appendRange(result []keyValue, user wire.StorageID, lower, upper []byte) (_ []keyValue, examinedCount int) {
+// appendRange appends, unsorted, the changes from lower up to upper that concern
+// reader's user and are recent enough for it.
+func (b *writeBuffer) appendRange(result []keyValue, reader *cursor, lower, upper []byte) []keyValue {
 	if b == nil {
-		return result, 0
+		return result
 	}
-	for next := b.lastByUser[hashUser(user)]; next != 0; next = b.changes[next-1].previousOfUser {
-		examinedCount++
-		if pair := b.getKeyValue(next - 1); bytes.Compare(pair.key, lower) >= 0 && bytes.Compare(pair.key, upper) < 0 {
+	for next := b.lastByUser[hashUser(reader.user)]; next != 0; next = b.changes[next-1].previousOfUser {
+		pair := b.getKeyValue(next - 1)
+		if bytes.Compare(pair.key, lower) < 0 || bytes.Compare(pair.key, upper) >= 0 {
+			continue
+		}
+		if len(pair.value) == 0 || decodeRevision(pair.value) >= reader.minRevision {
 			result = append(result, pair)
 		}
 	}
-	return result, examinedCount
+	return result
 }
 
 // sortKey refers to a change. The prefix of its key decides most comparisons

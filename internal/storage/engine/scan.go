@@ -113,14 +113,17 @@ func (p *Partition) openCursor(scan *storageapi.Scan) (*cursor, error) {
 	}
 	c := &cursor{kind: kind, user: scan.User, minRevision: getMinRevision(scan.Since.Index)}
 	if log := p.changeLogs[scan.User]; log != nil && kind == KindRecord && scan.Since.Index >= log.startIndex {
-		c.buffered, _ = log.changes.appendRange(nil, scan.User, lower, upper)
+		c.buffered = log.changes.appendRange(nil, c, lower, upper)
 		return c, nil
 	}
-	buffered, activeCount := p.active.appendRange(nil, scan.User, lower, upper)
-	if activeCount > maxBufferedChangesPerScan {
+	buffered := p.active.appendRange(nil, c, lower, upper)
+	if len(buffered) > maxBufferedChangesPerScan {
 		p.engine.startCheckpoint()
 	}
-	c.buffered, _ = p.frozen.appendRange(buffered, scan.User, lower, upper)
+	c.buffered = p.frozen.appendRange(buffered, c, lower, upper)
+	if scan.Since.Index != 0 && scan.Since.Index >= p.durableIndex.Load() {
+		return c, nil // The buffers hold every change after the last checkpoint.
+	}
 	var err error
 	c.iterator, err = p.engine.database.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
 	return c, err

@@ -28,7 +28,7 @@ import (
 
 const (
 	logDirectory          = "log"
-	maxCheckpointInterval = 1500 * time.Millisecond
+	maxCheckpointInterval = 5 * time.Second
 )
 
 // Config configures a Server. Only Directory and Endpoint are required.
