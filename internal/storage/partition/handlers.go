@@ -125,6 +125,7 @@ func (c *call) resumeAfterReadIndex(_ uint64, err error) {
 }
 
 func (c *call) run(ctx context.Context) {
+	growStack(0)
 	select {
 	case c.handler.limit.running <- struct{}{}:
 	case <-ctx.Done():
@@ -149,6 +150,16 @@ func (c *call) run(ctx context.Context) {
 	*buffer = reply
 	c.request.ReplyWithoutCopy(reply, func() { replyPool.Put(buffer) })
 	c.releaseAdmission()
+}
+
+// growStack gives a new goroutine the stack that an index lookup needs, while there
+// are few frames to copy. Growing it step by step took 5% of a node's CPU time.
+//
+//go:noinline
+func growStack(index int) byte {
+	var frame [12 << 10]byte
+	frame[index] = 1
+	return frame[index/2]
 }
 
 func (c *call) fail(err error) {
