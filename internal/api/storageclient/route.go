@@ -46,7 +46,7 @@ type leaderReply struct {
 func newRoute(client *Client, partition wire.PartitionID) *route {
 	r := &route{client: client, partition: partition}
 	r.writes.limits, r.writes.send, r.writes.pacer = writeLimits, r.sendWrites, &client.pacer
-	r.deletions.limits, r.deletions.send = deletionLimits, r.sendDeletions
+	r.deletions.limits, r.deletions.send, r.deletions.pacer = deletionLimits, r.sendDeletions, &client.pacer
 	r.reads.limits, r.reads.send, r.reads.pacer = readLimits, r.sendReads, &client.pacer
 	return r
 }
