@@ -201,7 +201,7 @@ func testRuleChangeRacesWrites(t *bucketTest) {
 		<-written
 	}
 	t.setRules(newPrefixRule("", &types.LifecycleExpiration{Date: new(time.Date(2999, 1, 1, 0, 0, 0, 0, time.UTC))}))
-	for range written { //nolint:revive // The loop waits for the writer.
+	for range written { // The loop waits for the writer.
 	}
 	for _, key := range t.listKeys() {
 		if expiration := t.getExpiration(key); !strings.Contains(expiration, "2999") {
