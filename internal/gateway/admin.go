@@ -24,6 +24,7 @@ func (b *backend) listAdminRoutes() []s3api.AdminRoute {
 		b.listClusterRoutes(),
 		b.listDrillRoutes(),
 		b.listDamageRoutes(),
+		b.listHeldVersionRoutes(),
 		b.listBucketRoutes(),
 		[]s3api.AdminRoute{
 			newAdminRoute(http.MethodGet, "trust", wire.AllPermissions, b.handleGetTrust),

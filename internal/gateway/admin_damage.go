@@ -92,9 +92,8 @@ func (b *backend) findDamagedObjects(ctx context.Context, userID string, storage
 }
 
 func (r *userRequest) describeDamage(userID string, stored storageapi.Record, isRetained bool) client.DamagedObject {
-	if isRetained {
-		stored.Key = storageapi.GetOriginalKey(stored.Key)
-	}
+	defer clear(stored.Meta)
+	stored.Key = storageapi.GetOriginalKey(stored.Key)
 	object := client.DamagedObject{User: userID, ObjectID: hex.EncodeToString(stored.Key[:storageapi.ObjectIDBytes]), IsHeld: isRetained}
 	if summary, err := r.openSummary(&stored); err == nil {
 		if object.Key = strings.Clone(summary.Name); summary.VersionID != (envelope.ID{}) {

@@ -135,6 +135,7 @@ func (r *userRequest) loadRecord(key envelope.RecordKey) (record, error) {
 
 // openRecord decrypts stored in place. The result is valid until r.plaintext is reset.
 func (r *userRequest) openRecord(stored *storageapi.Record) (record, error) {
+	stored.Key = storageapi.GetOriginalKey(stored.Key)
 	key, err := envelope.ParseRecordKey(stored.Key)
 	if err != nil {
 		return record{}, err

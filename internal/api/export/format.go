@@ -41,7 +41,8 @@ const (
 
 	// The kinds below need wire.ClusterVersion2.
 
-	// KindRetained is a record that was replaced while its user was held.
+	// KindRetained is a snapshot's record that was replaced while its user was held. A
+	// backup has it as KindRecord, with a key for which storageapi.IsRetainedKey is true.
 	KindRetained
 	// KindUpload and KindHold occur only in snapshots, with their state as Value.
 	KindUpload

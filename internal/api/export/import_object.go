@@ -19,7 +19,9 @@ type importedObject struct {
 	commit      storageapi.Commit
 	commitBytes int
 	isChecked   bool
-	renewedAt   time.Time
+	// isRetained means that the object is one record that a hold has kept.
+	isRetained bool
+	renewedAt  time.Time
 	// stored is set while the object exists with the records read so far.
 	stored *storedRecords
 	// refusal is wire.ErrConflict or wire.ErrErased once the object is skipped.
@@ -68,7 +70,8 @@ func (im *importer) addRecord(ctx context.Context, record *storageapi.Record) er
 	}
 	recordBytes := len(record.Meta) + len(record.Value) + encodingOverheadBytes*(2+len(record.Blobs))
 	isCommitFull := object.commitBytes+recordBytes > storageapi.MaxCommitBytes
-	if (isCommitFull || len(record.Blobs) > 0) && !object.isChecked {
+	object.isRetained = storageapi.IsRetainedKey(record.Key)
+	if (isCommitFull || len(record.Blobs) > 0 || object.isRetained) && !object.isChecked {
 		if err := im.checkObject(ctx, object); err != nil {
 			return err
 		}
@@ -90,9 +93,11 @@ func (im *importer) addRecord(ctx context.Context, record *storageapi.Record) er
 	if len(record.Key) == storageapi.ObjectIDBytes {
 		record.ExpiresAt = 0
 	}
-	object.commit.Mutations = append(object.commit.Mutations, storageapi.Mutation{
-		Key: record.Key, Meta: record.Meta, Value: record.Value, Blobs: record.Blobs, ExpiresAt: record.ExpiresAt,
-	})
+	put := storageapi.Mutation{Key: storageapi.GetOriginalKey(record.Key), Meta: record.Meta, Value: record.Value, Blobs: record.Blobs, ExpiresAt: record.ExpiresAt}
+	if object.isRetained {
+		put.Operation = storageapi.OperationPutRetained
+	}
+	object.commit.Mutations = append(object.commit.Mutations, put)
 	return nil
 }
 
@@ -100,7 +105,7 @@ func (im *importer) addRecord(ctx context.Context, record *storageapi.Record) er
 // object.stored if that depends on records that have not been read yet.
 func (im *importer) checkObject(ctx context.Context, object *importedObject) error {
 	object.isChecked = true
-	stored := &storedRecords{client: im.client, scan: storageapi.Scan{User: object.commit.User, Prefix: object.id}}
+	stored := &storedRecords{client: im.client, scan: storageapi.Scan{User: object.commit.User, Prefix: object.id, IsRetained: object.isRetained}}
 	if err := stored.fetchPage(ctx); err != nil || stored.isExhausted() || im.options.Overwrite {
 		return err
 	}
@@ -142,7 +147,7 @@ func (im *importer) renewUploads(ctx context.Context) error {
 	return renewals.Wait()
 }
 
-// uploadBlob copies the chunks of blob from the source and updates its handle.
+// uploadBlob copies the chunks of blob from the source and updates the reference.
 func (im *importer) uploadBlob(ctx context.Context, blob *storageapi.BlobRef) error {
 	commit := &im.object.commit
 	var upload *storageclient.Upload

@@ -97,15 +97,6 @@ const (
 	OperationDeleteRetained
 )
 
-// RetainedSuffixBytes is the length of what follows the original key in the key of
-// a retained record: one that was overwritten or deleted while its user was held.
-const RetainedSuffixBytes = 8
-
-// GetOriginalKey returns the key that a retained record had before it was replaced.
-func GetOriginalKey(retainedKey []byte) []byte {
-	return retainedKey[:max(len(retainedKey)-RetainedSuffixBytes, 0)]
-}
-
 // Mutation is one change in a Commit.
 type Mutation struct {
 	Operation Operation

@@ -106,6 +106,7 @@ func (d decryptor) visitStream(input io.Reader) error {
 
 func (d decryptor) VisitRecord(user wire.StorageID, record storageapi.Record) error {
 	// Fences and bucket configurations have no record key.
+	record.Key = storageapi.GetOriginalKey(record.Key)
 	recordKey, err := envelope.ParseRecordKey(record.Key)
 	if target, isAudited := d.targets[user]; isAudited && err == nil && !record.Deleted {
 		target.foundObjects[recordKey.Object] = true

@@ -1,8 +1,6 @@
 package engine
 
 import (
-	"slices"
-
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
@@ -50,11 +48,4 @@ func (v *View) visitHeldUsers(visit func(wire.StorageID)) error {
 		}
 		return err
 	})
-}
-
-// NewRetainedKey returns the key under which the record at key is retained. Each
-// write has another random nonce and thus other checksums, whereas a restore of the
-// same write keeps them, and so does not retain it twice.
-func NewRetainedKey(key []byte, pointer Pointer) []byte {
-	return wire.AppendUint32(wire.AppendUint32(slices.Clip(key), pointer.MetaChecksum), pointer.ValueChecksum)
 }

@@ -80,9 +80,6 @@ func VisitPackedRecords(directory string, visit func(wire.StorageID, storageapi.
 			continue
 		}
 		item := Item{User: decodeKeyUser(key), Key: key[userKeyBytes:]}
-		if section(key[0]) == sectionRetained {
-			item.Key = storageapi.GetOriginalKey(item.Key)
-		}
 		if item.decode(iterator.Value()) != nil || values.findSource(item.Pointer.Address.getSegment()).pack == nil {
 			continue
 		}

@@ -28,7 +28,7 @@ func (a *applier) retainRecord(user wire.StorageID, key []byte, revision uint64)
 		return err
 	}
 	entry.Revision = revision
-	a.transaction.PutEntry(engine.KindRetained, user, engine.NewRetainedKey(key, entry.Pointer), &entry)
+	a.transaction.PutEntry(engine.KindRetained, user, newRetainedKey(key, &entry), &entry)
 	// The tombstone at key may be purged before the hold ends, so it cannot be what
 	// queues the deletion. A blob that this commit has moved has another owner.
 	return a.updateBlobUploads(user, entry.Blobs, revision, func(upload *engine.Upload) {
@@ -42,4 +42,8 @@ func (a *applier) deleteRetainedRecord(user wire.StorageID, key []byte, revision
 	if !a.transaction.GetUser(user).IsHeld() {
 		a.transaction.PutEntry(engine.KindRetained, user, key, &engine.Entry{Revision: revision, Deleted: true})
 	}
+}
+
+func newRetainedKey(key []byte, entry *engine.Entry) []byte {
+	return storageapi.NewRetainedKey(key, entry.Pointer.MetaChecksum, entry.Pointer.ValueChecksum)
 }

@@ -1,8 +1,10 @@
 package partition
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"iter"
 	"slices"
 
 	"github.com/harbornote/shredstore/internal/api/export"
@@ -10,8 +12,6 @@ import (
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/storage/engine"
 )
-
-var errEndOfRange = errors.New("the iteration has passed its range")
 
 // UseBackupView calls use with a view of partition that includes every write
 // acknowledged before the call. Only the leader has one.
@@ -35,19 +35,46 @@ type backupView struct {
 	replica *replica
 }
 
-// visitRange passes visit the records and tombstones of users.
-func (v *backupView) visitRange(users wire.Range, visit func(*engine.Item) error) error {
-	err := v.VisitChanges(0, true, func(item *engine.Item) error {
-		if users.Contains(item.User) {
-			return visit(item)
-		} else if item.User.Compare(users.Start) > 0 {
-			return errEndOfRange
+// listEntries yields the entries and tombstones of kind for users, and ends with an error or nothing.
+func (v *backupView) listEntries(kind engine.EntryKind, users wire.Range) iter.Seq2[*engine.Item, error] {
+	return func(yield func(*engine.Item, error) bool) {
+		err := v.VisitEntries(kind, users.Start, 0, true, func(item *engine.Item) error {
+			if !users.Contains(item.User) || !yield(item, nil) {
+				return errStopVisit
+			}
+			return nil
+		})
+		if err != nil && !errors.Is(err, errStopVisit) {
+			yield(nil, err)
 		}
-		return nil
-	})
-	if errors.Is(err, errEndOfRange) {
-		return nil
 	}
+}
+
+// visitRange passes visit the records and tombstones of users. A user's retained records
+// follow the others, as their keys do.
+func (v *backupView) visitRange(users wire.Range, visit func(*engine.Item) error) error {
+	nextRetained, stop := iter.Pull2(v.listEntries(engine.KindRetained, users))
+	defer stop()
+	retained, err, _ := nextRetained()
+	visitRetainedBefore := func(record *engine.Item) {
+		for err == nil && retained != nil && (record == nil || retained.User.Compare(record.User) < 0) {
+			if err = visit(retained); err == nil {
+				retained, err, _ = nextRetained()
+			}
+		}
+	}
+	for record, listErr := range v.listEntries(engine.KindRecord, users) {
+		if err = cmp.Or(err, listErr); err == nil {
+			visitRetainedBefore(record)
+		}
+		if err != nil {
+			return err
+		}
+		if err = visit(record); err != nil {
+			return err
+		}
+	}
+	visitRetainedBefore(nil)
 	return err
 }
 

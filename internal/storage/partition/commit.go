@@ -146,7 +146,7 @@ func (a *applier) applyPut(command *storageapi.Command, index int, revision uint
 		Revision: revision, ExpiresAt: mutation.ExpiresAt, Pointer: engine.NewPointer(address, mutation.Meta, mutation.Value), Blobs: mutation.Blobs,
 	}
 	if mutation.Operation == storageapi.OperationPutRetained {
-		a.transaction.PutEntry(engine.KindRetained, command.User, engine.NewRetainedKey(mutation.Key, entry.Pointer), &entry)
+		a.transaction.PutEntry(engine.KindRetained, command.User, newRetainedKey(mutation.Key, &entry), &entry)
 		return nil
 	}
 	return a.replaceRecord(command.User, mutation.Key, &entry)

@@ -1,8 +1,11 @@
 package partition
 
 import (
+	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -10,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/harbornote/shredstore/internal/api/export"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/storage/engine"
@@ -86,7 +90,7 @@ func TestGatewayCannotEndOrBypassAHold(t *testing.T) {
 	c, user := newTestCluster(t, 1, newSmallConfig()), newUser(1)
 	c.setHold(user, true, 1)
 	testutil.RequireError(t, c.client.SetHolds(t.Context(), []wire.StorageID{user}, false, 2)[0], wire.ErrDenied)
-	deletion := newDelete(user, append(newKey(1), make([]byte, storageapi.RetainedSuffixBytes)...))
+	deletion := newDelete(user, storageapi.NewRetainedKey(newKey(1), 0, 0))
 	deletion.Mutations[0].Operation = storageapi.OperationDeleteRetained
 	_, err := c.client.Commit(t.Context(), &deletion)
 	testutil.RequireError(t, err, wire.ErrDenied)
@@ -142,4 +146,66 @@ func TestFullDiskAdmitsDeletionsAndKeepsHeldRecords(t *testing.T) {
 	}
 	testutil.RequireNoError(t, requests.Wait())
 	c.expectRetained(user, values...)
+}
+
+// itemSource is an export.Source of the items of a backup view.
+type itemSource struct {
+	items  []export.Item
+	chunks [][]byte
+}
+
+func (s *itemSource) Next() (next export.Item, _ error) {
+	if len(s.items) == 0 {
+		return next, io.EOF
+	}
+	next, s.items = s.items[0], s.items[1:]
+	next.Record.Blobs = slices.Clone(next.Record.Blobs)
+	return next, nil
+}
+
+func (s *itemSource) ReadChunk() (next []byte, _ error) {
+	next, s.chunks = s.chunks[0], s.chunks[1:]
+	return next, nil
+}
+
+func TestBackupCarriesRetainedRecords(t *testing.T) {
+	t.Parallel()
+	c, users := newTestCluster(t, 1, newSmallConfig()), []wire.StorageID{{1}, {2}, {3}}
+	for _, user := range users {
+		c.setHold(user, true, 1)
+		c.commit(newBlobPut(user, newKey(1), c.uploadChunks(user, []byte("photo"))))
+		c.commit(newPut(user, newKey(1), []byte("note")))
+		c.commit(newPut(user, newKey(1), []byte("current")))
+	}
+	var backup itemSource
+	leader, _ := c.findLeader()
+	testutil.RequireNoError(t, leader.server.UseBackupView(t.Context(), 0, func(view export.View) error {
+		return view.VisitItems(t.Context(), wire.Range{}, func(wire.StorageID, storageapi.Revision) bool { return true }, func(item *export.Item, _ bool) error {
+			for id := range storageapi.EnumerateChunks(item.User, item.Record.Blobs...) {
+				backup.chunks = append(backup.chunks, testutil.RequireValue(view.AppendChunk(t.Context(), nil, id.User, id.Blob, id.Index)))
+			}
+			backup.items = append(backup.items, *item)
+			return nil
+		})
+	}))
+	if !slices.IsSortedFunc(backup.items, func(a, b export.Item) int {
+		return cmp.Or(a.User.Compare(b.User), bytes.Compare(a.Record.Key, b.Record.Key))
+	}) {
+		t.Fatalf("items = %+v, expected them in order", backup.items)
+	}
+
+	restored := newTestCluster(t, 1, newSmallConfig())
+	for _, user := range users {
+		restored.setHold(user, true, 1)
+	}
+	for _, expected := range []export.ImportSummary{{RestoredObjects: 9}, {ExistingObjects: 9}} {
+		if summary, err := export.Import(t.Context(), restored.keyClient, new(backup), export.ImportOptions{}); err != nil || summary != expected {
+			t.Fatalf("summary = %+v, error = %v, expected %+v", summary, err, expected)
+		}
+	}
+	restored.waitForDeletionRound()
+	for _, user := range users {
+		restored.expectValue(user, newKey(1), []byte("current"))
+		restored.expectRetained(user, "manifest+photo", "note")
+	}
 }

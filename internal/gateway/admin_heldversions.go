@@ -1,0 +1,133 @@
+package gateway
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/crypto/envelope"
+	"github.com/harbornote/shredstore/internal/gateway/s3api"
+)
+
+const (
+	heldVersionsPerPage = 256
+	// maxHeldContentBytes is the content of one response.
+	maxHeldContentBytes = 4 * envelope.ChunkBytes
+)
+
+var errNoHeldVersion = fmt.Errorf("the user has no held version with this ID: %w", wire.ErrNotFound)
+
+func (b *backend) listHeldVersionRoutes() []s3api.AdminRoute {
+	return []s3api.AdminRoute{
+		newAdminRoute(http.MethodGet, "held-versions/{user}", wire.PermissionHold, b.serveHeldVersions((*userRequest).listHeldVersions), "after"),
+		newAdminRoute(http.MethodGet, "held-versions/{user}/{id}", wire.PermissionHold, b.serveHeldVersions((*userRequest).readHeldVersion), "offset"),
+	}
+}
+
+// serveHeldVersions requires the read permission as well, because the hold permission
+// alone must not reveal a user's objects.
+func (b *backend) serveHeldVersions(serve func(*userRequest, *s3api.AdminRequest) (any, error)) adminHandler {
+	return func(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
+		if request.AccessKey.Permissions&wire.PermissionRead == 0 {
+			return 0, nil, fmt.Errorf("held versions need both the hold and the read permission: %w", wire.ErrDenied)
+		}
+		// The response is encoded here, because the request's plaintext is zeroed when it ends.
+		response, err := serveUser(ctx, b, request.PathValues["user"], func(r *userRequest) (s3api.EncodedJSON, error) {
+			response, err := serve(r, request)
+			if err != nil {
+				return nil, err
+			}
+			return json.Marshal(response)
+		})
+		return http.StatusOK, response, err
+	}
+}
+
+func (r *userRequest) listHeldVersions(request *s3api.AdminRequest) (any, error) {
+	after, err := hex.DecodeString(request.Query.Get("after"))
+	if err != nil {
+		return nil, s3api.ErrInvalidArgument.WithMessage("The after parameter is not hexadecimal.")
+	}
+	page, err := r.storage.Scan(r.ctx, storageapi.Scan{User: r.session.StorageID(), After: after, Limit: heldVersionsPerPage, IncludeValues: true, IsRetained: true})
+	if err != nil {
+		return nil, err
+	}
+	response := client.HeldVersionsResponse{Versions: []client.HeldVersion{}}
+	for index := range page.Records {
+		id := hex.EncodeToString(page.Records[index].Key)
+		if page.More {
+			response.After = id
+		}
+		version, err := r.openRecord(&page.Records[index])
+		if err != nil {
+			return nil, err
+		}
+		// A delete marker has no content, and the parts of an upload are no object yet.
+		if kind := version.key.Kind; !version.DeleteMarker && (kind == envelope.KindCurrent || kind == envelope.KindNoncurrent) {
+			response.Versions = append(response.Versions, describeHeldVersion(id, &version))
+		}
+	}
+	return response, nil
+}
+
+func describeHeldVersion(id string, version *record) client.HeldVersion {
+	convertFields := func(fields []envelope.Field) map[string]string {
+		converted := make(map[string]string, len(fields))
+		for _, field := range fields {
+			converted[field.Name] = field.Value
+		}
+		return converted
+	}
+	held := client.HeldVersion{
+		ID: id, Key: version.Name, SizeBytes: version.Size, ETag: version.ETag, LastModified: time.UnixMilli(version.ModifiedMillis).UTC(),
+		Headers: convertFields(version.Headers), Tags: convertFields(version.Tags),
+	}
+	if version.VersionID != (envelope.ID{}) {
+		held.VersionID = formatID(version.VersionID)
+	}
+	return held
+}
+
+func (r *userRequest) readHeldVersion(request *s3api.AdminRequest) (any, error) {
+	offset, err := strconv.ParseInt(cmp.Or(request.Query.Get("offset"), "0"), 10, 64)
+	if err != nil || offset < 0 {
+		return nil, s3api.ErrInvalidArgument.WithMessage("The offset parameter is not a number of bytes.")
+	}
+	key, err := hex.DecodeString(request.PathValues["id"])
+	if err != nil || !storageapi.IsRetainedKey(key) {
+		return nil, errNoHeldVersion
+	}
+	page, err := r.storage.Scan(r.ctx, storageapi.Scan{User: r.session.StorageID(), Prefix: key, Limit: 1, IncludeValues: true, IsRetained: true})
+	if err != nil {
+		return nil, err
+	}
+	if len(page.Records) == 0 || !bytes.Equal(page.Records[0].Key, key) {
+		return nil, errNoHeldVersion
+	}
+	version, err := r.openRecord(&page.Records[0])
+	if err != nil || offset >= version.Size {
+		return client.HeldContentResponse{}, err
+	}
+	if len(version.Blobs) == 0 {
+		return client.HeldContentResponse{Content: version.Inline[offset:]}, nil
+	}
+	content := make([]byte, min(version.Size-offset, maxHeldContentBytes))
+	r.plaintext.Adopt(content)
+	reader, err := r.openBlobReader(r.ctx, request.PathValues["user"], blobCursor{blobs: version.Blobs, blobRefs: version.blobRefs, offset: offset, remaining: int64(len(content))})
+	if err != nil {
+		return nil, err
+	}
+	defer reader.Close()
+	_, err = io.ReadFull(reader, content)
+	return client.HeldContentResponse{Content: content}, err
+}
