@@ -39,7 +39,7 @@ type session struct {
 type batch[Reply any] struct {
 	payload      *[]byte
 	requestCount int
-	deadline     time.Time
+	createdAt    time.Time
 
 	// doneOrSlow is closed after done, or earlier by slowTimer.
 	done, doneOrSlow chan struct{}
@@ -63,6 +63,8 @@ type pipeline[Reply any] struct {
 	queuedBytes  int
 	idleSessions []*session
 	senderCount  int
+	// waitingSince is the creation time of the oldest batch known to be unanswered.
+	waitingSince time.Time
 }
 
 // enqueue adds the request that encode appends, of about sizeBytes, and returns
@@ -72,6 +74,9 @@ func (p *pipeline[Reply]) enqueue(sizeBytes int, encode func([]byte) []byte) (*b
 	defer p.mutex.Unlock()
 	if p.queuedBytes >= maxQueuedBytes {
 		return nil, 0, fmt.Errorf("partition queue at limit of %d bytes: %w", maxQueuedBytes, wire.ErrOverloaded)
+	}
+	if err := p.refuseIfStalled(); err != nil {
+		return nil, 0, err
 	}
 	open := p.getOpenBatch(sizeBytes)
 	p.queuedBytes -= len(*open.payload)
@@ -91,6 +96,9 @@ func (p *pipeline[Reply]) getOpenBatch(sizeBytes int) *batch[Reply] {
 	open := newBatch[Reply]()
 	*open.payload = append((*open.payload)[:0], make([]byte, p.limits.headerBytes)...)
 	p.queue = append(p.queue, open)
+	if p.waitingSince.IsZero() {
+		p.waitingSince = open.createdAt
+	}
 	p.queuedBytes += p.limits.headerBytes
 	if p.senderCount < p.limits.maxBatchesInFlight {
 		p.senderCount++
@@ -111,9 +119,10 @@ func (p *pipeline[Reply]) takeSession() *session {
 
 func (p *pipeline[Reply]) sendBatches(sender *session) {
 	for next := p.takeBatch(sender); next != nil; next = p.takeBatch(sender) {
-		ctx, cancel := context.WithDeadline(context.Background(), next.deadline)
+		ctx, cancel := context.WithDeadline(context.Background(), next.createdAt.Add(requestTimeout))
 		next.reply, next.err = p.send(ctx, sender, *next.payload, next.requestCount)
 		cancel()
+		p.observeOutcome(next.err)
 		next.finish()
 		payloadPool.Put(next.payload)
 	}
@@ -143,7 +152,7 @@ func (p *pipeline[Reply]) takeBatch(sender *session) *batch[Reply] {
 
 func newBatch[Reply any]() *batch[Reply] {
 	b := &batch[Reply]{
-		payload: payloadPool.Get().(*[]byte), deadline: time.Now().Add(requestTimeout),
+		payload: payloadPool.Get().(*[]byte), createdAt: time.Now(),
 		done: make(chan struct{}), doneOrSlow: make(chan struct{}),
 	}
 	b.slowTimer = time.AfterFunc(cancellationDelay, func() {

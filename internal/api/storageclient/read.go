@@ -77,6 +77,9 @@ func (r *route) sendReads(ctx context.Context, _ *session, payload []byte, reque
 
 // read sends a request that is not batched and may have a large reply.
 func (r *route) read(ctx context.Context, method wire.Method, body []byte) (leaderReply, error) {
+	if err := r.reads.checkStall(); err != nil {
+		return leaderReply{}, err
+	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	return r.callLeader(ctx, transport.LaneBulk, method, append(storageapi.AppendPartition(nil, r.partition), body...))
