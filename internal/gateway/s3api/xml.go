@@ -24,6 +24,9 @@ type xmlWriter struct {
 	response *httpserver.Response
 	buffer   []byte
 	root     string
+	// formattedDate is the last date written, formattedDay days after 1970.
+	formattedDate string
+	formattedDay  int64
 }
 
 func startXML(response *httpserver.Response, root, namespace string) *xmlWriter {
@@ -117,8 +120,16 @@ func (w *xmlWriter) addBoolean(name string, value bool) { w.addText(name, strcon
 // the Last-Modified header.
 func (w *xmlWriter) addTime(name string, value time.Time) {
 	w.openElement(name)
-	w.buffer = value.UTC().AppendFormat(w.buffer, time.RFC3339)
-	w.buffer = append(w.buffer[:len(w.buffer)-len("Z")], ".000Z"...)
+	// Formatting every field was a third of the cost of a listed object's XML.
+	const secondsPerDay = 24 * 60 * 60
+	seconds := value.Unix()
+	if day := seconds / secondsPerDay; day != w.formattedDay || w.formattedDate == "" {
+		w.formattedDay, w.formattedDate = day, value.UTC().Format("2006-01-02T")
+	}
+	w.buffer = append(w.buffer, w.formattedDate...)
+	hour, minute, second := value.UTC().Clock()
+	w.buffer = append(w.buffer, byte('0'+hour/10), byte('0'+hour%10), ':', byte('0'+minute/10), byte('0'+minute%10), ':',
+		byte('0'+second/10), byte('0'+second%10), '.', '0', '0', '0', 'Z')
 	w.closeElement(name)
 }
 
