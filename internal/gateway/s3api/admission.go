@@ -60,6 +60,7 @@ const (
 // capacity is.
 type adaptiveLimiter struct {
 	limiter
+	byBucket bucketCounts
 	minLimit int64
 	// unloadedCount and unloadedNanoseconds sum, for the next sample, the requests
 	// that were admitted while at most minLimit were in flight.

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"runtime/debug"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -51,6 +52,8 @@ type requestState struct {
 
 	// slot and documentSlot are the limiters that have admitted the request.
 	slot, documentSlot *limiter
+	// bucketCount, unless nil, includes the request.
+	bucketCount *atomic.Int32
 	// transfer replaces slot once the request streams a body.
 	transfer transferSlot
 	body     bufferedBody
@@ -119,7 +122,7 @@ func (x *exchange) serveOperation() error {
 	if err == nil {
 		x.operationName = selected.name
 	}
-	if x.handler.requests.refuseIfFull() {
+	if x.handler.requests.refuseIfFull(x.bucket) {
 		return errSlowDown
 	}
 	if err := x.authenticateOperation(); err != nil {
@@ -162,6 +165,8 @@ func (x *exchange) runOperation(selected *operation) error {
 	if err := x.acquireSlot(&requests.limiter); err != nil {
 		return err
 	}
+	x.bucketCount = requests.byBucket.getCount(x.bucket)
+	x.bucketCount.Add(1)
 	if !requests.hasShortQueue() {
 		return selected.serve(x)
 	}
@@ -178,13 +183,13 @@ func (x *exchange) acquireSlot(next *limiter) error {
 	if !next.tryAcquire() {
 		return errSlowDown
 	}
-	x.slot.release()
+	x.releaseSlot()
 	x.slot = next
 	return nil
 }
 
 func (x *exchange) releaseResources() {
-	x.slot.release()
+	x.releaseSlot()
 	x.transfer.release()
 	x.documentSlot.release()
 	x.body.release()

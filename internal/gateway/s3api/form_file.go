@@ -31,8 +31,7 @@ func (x *exchange) openFormFile(required *checksum.Algorithm) (Body, error) {
 	}
 	// A slow client must not occupy the slot of a small request.
 	slot := x.slot
-	x.slot.release()
-	x.slot = nil
+	x.releaseSlot()
 	content, err := x.request.Arena.ReadAll(file)
 	if err != nil {
 		return nil, err

@@ -19,14 +19,6 @@ func (l *limiter) tryAcquire() bool {
 	return false
 }
 
-// refuseIfFull is a cheap preliminary to tryAcquire.
-func (l *limiter) refuseIfFull() (isRefused bool) {
-	if isRefused = l.countInFlight() >= l.limit.Load(); isRefused {
-		l.refusalCount.Add(1)
-	}
-	return isRefused
-}
-
 // release does nothing on a nil limiter.
 func (l *limiter) release() {
 	if l != nil {

@@ -66,7 +66,6 @@ func (x *exchange) beginTransfer() error {
 	if x.transfer, isAcquired = x.handler.transfers.tryAcquire(x.bucket); !isAcquired {
 		return errSlowDown
 	}
-	x.slot.release()
-	x.slot = nil
+	x.releaseSlot()
 	return nil
 }
