@@ -73,7 +73,8 @@ func newPartitionSplitCommand() *cobra.Command {
 
 // splitPartition returns the two halves.
 func splitPartition(ctx context.Context, cluster *client.Client, id uint32) (client.PartitionsResponse, error) {
-	const pollInterval = 100 * time.Millisecond
+	const pollInterval, maxSettlingCount = 100 * time.Millisecond, 30
+	settlingCount := 0
 	var request *client.SplitRequest
 	for ; ; time.Sleep(pollInterval) {
 		response, err := cluster.ListPartitions(ctx)
@@ -91,7 +92,11 @@ func splitPartition(ctx context.Context, cluster *client.Client, id uint32) (cli
 				return response, err
 			}
 		case parent.Generation > request.Generation:
-			return client.PartitionsResponse{Partitions: response.Partitions[index:min(index+2, len(response.Partitions))]}, nil
+			halves := response.Partitions[index:min(index+2, len(response.Partitions))]
+			// The child needs a moment to elect its leader.
+			if settlingCount++; halves[len(halves)-1].State == client.PartitionHealthy || settlingCount > maxSettlingCount {
+				return client.PartitionsResponse{Partitions: halves}, nil
+			}
 		case parent.State != client.PartitionSplitting:
 			return response, fmt.Errorf("partition %d became %s before it split; the split follows once its group has a majority again", id, parent.State)
 		}

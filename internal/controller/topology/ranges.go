@@ -80,7 +80,7 @@ func (s *State) allocatePartitionID() wire.PartitionID {
 }
 
 func (s *State) addPartition(partition *Partition) {
-	partition.CreatedIndex, partition.ModifiedIndex, s.Version.Index = s.logIndex, s.logIndex, s.logIndex
+	partition.ModifiedIndex, s.Version.Index = s.logIndex, s.logIndex
 	index, _ := s.findPartitionIndex(partition.Partition)
 	s.Partitions = slices.Insert(s.Partitions, index, partition)
 	s.indexPartition(partition, 1)

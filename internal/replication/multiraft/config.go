@@ -61,6 +61,9 @@ type GroupConfig struct {
 	// derived from another one. It replaces a log of another replica ID, and is
 	// ignored if Replica's own log holds an entry or awaits a snapshot.
 	Origin *Origin
+	// IsFirstStart means that the replica is known never to have held an entry, so it
+	// compares logs with only a majority before it votes.
+	IsFirstStart bool
 	// PreferredLeader, if set, campaigns before the other replicas.
 	PreferredLeader wire.NodeID
 	StateMachine    StateMachine

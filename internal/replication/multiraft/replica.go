@@ -84,7 +84,7 @@ func newReplica(config GroupConfig, log *groupLog, environment environment, logg
 		logger:          logger,
 		log:             log,
 		appliedIndex:    log.hardState.Commit,
-		recovery:        &recoveryState{},
+		recovery:        &recoveryState{isFirstStart: config.IsFirstStart},
 	}
 	if !r.needsRestore() {
 		r.appliedIndex = max(r.machine.GetDurableIndex(), bootstrapPosition.Index)

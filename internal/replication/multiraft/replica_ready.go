@@ -137,7 +137,7 @@ func (r *replica) applyEntries(entries []raftpb.Entry) {
 	batch := r.applyBatch[:0]
 	for index := range entries {
 		entry := &entries[index]
-		applied := Entry{Index: entry.Index, Term: entry.Term}
+		applied := Entry{Index: entry.Index, Term: entry.Term, IsCatchingUp: r.recovery != nil}
 		if entry.Type == raftpb.EntryConfChange {
 			r.applyMembershipChange(entry)
 		} else if len(entry.Data) > 0 {

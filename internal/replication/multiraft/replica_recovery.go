@@ -26,6 +26,7 @@ type recoveryState struct {
 	catchUpIndex uint64
 	// elapsedTicks counts the ticks without a leader.
 	elapsedTicks int
+	isFirstStart bool
 }
 
 type peerReport struct {
@@ -70,6 +71,12 @@ func (r *replica) canVoteFor(position logPosition) bool {
 		return false
 	}
 	needsAllReports := state.elapsedTicks < comparisonTimeoutTicks && state.catchUpIndex == 0
+	if needsAllReports && state.isFirstStart {
+		needsAllReports = !r.membership.hasMajority(func(voter wire.ReplicaID) bool {
+			_, exists := state.reports[voter]
+			return exists || voter == r.id
+		})
+	}
 	for _, voter := range r.membership.Voters {
 		report, exists := state.reports[voter]
 		if !exists && needsAllReports && voter.Node() != r.id.Node() {

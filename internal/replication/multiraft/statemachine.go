@@ -22,6 +22,9 @@ type Entry struct {
 	// Voters is the voter set as of this entry, in ascending order. It is the
 	// same on every replica and in every replay, and must not be modified.
 	Voters []wire.ReplicaID
+	// IsCatchingUp means that the replica has not caught up with a leader since it
+	// started, so a rolled-back disk may be applying the entry for the second time.
+	IsCatchingUp bool
 	// IsLocal means that a Proposal on this node waits for the entry.
 	IsLocal bool
 	// Context is that Proposal's Context.

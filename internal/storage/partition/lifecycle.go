@@ -21,7 +21,8 @@ type ReplicaConfig struct {
 	Descriptor      placement.Descriptor
 	PreferredLeader wire.NodeID
 	// IsRestoring is the initial value of SetRestoring.
-	IsRestoring bool
+	IsRestoring  bool
+	isFirstStart bool
 }
 
 // StartReplica starts a stored replica or creates one, unless it is running. It fails
@@ -55,7 +56,7 @@ func (s *Server) startReplica(config ReplicaConfig) (err error) {
 	}
 	group := multiraft.GroupConfig{
 		ID: config.Partition.Group(), Replica: config.Replica, InitialVoters: config.InitialVoters,
-		PreferredLeader: config.PreferredLeader, StateMachine: r,
+		PreferredLeader: config.PreferredLeader, StateMachine: r, IsFirstStart: config.isFirstStart,
 	}
 	if origin := r.partition.GetOrigin(); origin != nil && origin.Replica == config.Replica {
 		group.Origin = &multiraft.Origin{Term: origin.Term, Index: r.partition.GetAppliedIndex(), Voters: origin.Voters}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/placement"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/replication/multiraft"
 	"github.com/harbornote/shredstore/internal/storage/engine"
@@ -53,6 +54,9 @@ func (s *Server) ProposeSplit(partition wire.PartitionID, generation uint32, spl
 	if descriptor, _ := r.partition.GetDescriptor(); entry.appliesTo(descriptor) && !r.isProposingSplit.Swap(true) {
 		r.group.Propose(multiraft.Proposal{Data: entry.encode(), Done: func(any, error) {
 			r.isProposingSplit.Store(false)
+			// Followers learn from the next entry that the split is committed, and the
+			// child has no majority until then.
+			r.group.Propose(multiraft.Proposal{Data: storageapi.BatchHeader{Partition: partition}.Append(nil)})
 		}})
 	}
 }
@@ -78,7 +82,7 @@ func (r *replica) applySplit(entry *multiraft.Entry) error {
 	s.config.Logger.Info("split a partition", "partition", r.partition.ID(), "child", split.child, "duration", time.Since(startedAt))
 	s.metrics.splits.Inc()
 	// Stopping this replica waits for Apply while it holds lifecycleMutex.
-	go s.startChild(ReplicaConfig{Partition: split.child, Replica: r.id, PreferredLeader: wire.NodeID(r.leader.Load())})
+	go s.startChild(ReplicaConfig{Partition: split.child, Replica: r.id, PreferredLeader: wire.NodeID(r.leader.Load()), isFirstStart: !entry.IsCatchingUp})
 	return nil
 }
 
