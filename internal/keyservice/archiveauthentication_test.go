@@ -36,7 +36,10 @@ func (c *testCluster) newStateConfig() state.Config {
 // signer may be nil.
 func (c *testCluster) appendToArchive(command state.Command, signer *seal.Store, writesBase bool) state.Result {
 	config, target := c.newStateConfig(), testutil.RequireValue(openArchive(c.settings))
-	source := archive.Source{State: testutil.RequireValue(target.Restore(c.ctx, config, archive.RestoreOptions{})).State, Buffer: &archive.Buffer{}, Store: signer}
+	source := archive.Source{State: testutil.RequireValue(target.Restore(c.ctx, config, archive.RestoreOptions{})).State, Buffer: &archive.Buffer{}}
+	if signer != nil {
+		source.Sign = archive.NewFileSigner(signer)
+	}
 	source.ListVoters = func() []wire.ReplicaID { return nil }
 	source.Buffer.Reset(source.State.View().Mark)
 	writer := testutil.RequireValue(target.OpenWriter(c.ctx, source))

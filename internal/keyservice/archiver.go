@@ -58,7 +58,7 @@ func (a *archiver) run() {
 		return
 	} else if a.term.archive == nil {
 		a.term.logic.SetArchivedSequence(math.MaxUint64)
-		a.advanced.broadcast()
+		a.advanced.Broadcast()
 		return
 	}
 	a.term.retryUntilDone("write key archive", func() error {
@@ -74,8 +74,8 @@ func (a *archiver) writeArchive() error {
 	ctx, fail := context.WithCancelCause(a.term.ctx)
 	defer fail(nil)
 	source := archive.Source{
-		State: a.term.state, Buffer: a.term.machine.unarchived, Store: a.term.SealStore, HasArchive: a.hadArchive,
-		ListVoters: func() []wire.ReplicaID { return a.term.getGroupStatus().Voters },
+		State: a.term.state, Buffer: a.term.machine.unarchived, Sign: a.term.signArchiveFile, HasArchive: a.hadArchive,
+		ListVoters: func() []wire.ReplicaID { return a.term.logic.GetGroupStatus().Voters },
 	}
 	writer, err := a.term.archive.OpenWriter(ctx, source)
 	if errors.Is(err, archive.ErrDiverged) {

@@ -36,10 +36,8 @@ func (a *archiver) updateStatus(edit func()) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	edit()
-	if isServing := a.isServingRequested && a.conflict == ""; a.term.isServing.Swap(isServing) != isServing {
-		a.term.terms.changed.broadcast()
-	}
-	a.advanced.broadcast()
+	a.term.logic.SetServing(a.isServingRequested && a.conflict == "")
+	a.advanced.Broadcast()
 }
 
 // startServing lets the term serve, after a cold start only once the state has been
@@ -53,7 +51,7 @@ func (a *archiver) startServing() bool {
 	})
 	var conflict string
 	a.updateStatus(func() { a.isServingRequested, conflict = true, a.conflict })
-	for !a.advanced.waitUntil(a.term.ctx, problemLogInterval, a.term.isServing.Load) && a.term.ctx.Err() == nil {
+	for !a.advanced.waitUntil(a.term.ctx, problemLogInterval, a.term.logic.IsServing) && a.term.ctx.Err() == nil {
 		a.term.reportProblem(a.term.ctx, "serve", errors.New(cmp.Or(a.term.state.View().Archive.Conflict, conflict)))
 	}
 	return a.term.ctx.Err() == nil
@@ -62,8 +60,8 @@ func (a *archiver) startServing() bool {
 // recordConflict stops this and every later leader from serving. A deposed leader
 // also finds commands in the archive that it lacks, so it confirms its leadership first.
 func (a *archiver) recordConflict(ctx context.Context, conflict error) error {
-	if _, err := a.term.group.ReadIndexAndWait(ctx); err != nil || !a.term.isCurrent() {
-		return fmt.Errorf("term %d may have ended: %w", a.term.number, cmp.Or(err, wire.ErrUnavailable))
+	if _, err := a.term.group.ReadIndexAndWait(ctx); err != nil || !a.term.logic.IsCurrent() {
+		return fmt.Errorf("term %d may have ended: %w", a.term.logic.Number, cmp.Or(err, wire.ErrUnavailable))
 	}
 	a.updateStatus(func() { a.conflict = conflict.Error() })
 	if view := a.term.state.View(); view.Version < wire.ClusterVersion2 || view.Archive.Conflict != "" {

@@ -161,8 +161,9 @@ func (c *testCluster) startNodes(nodes ...*testNode) {
 
 // startNode leaves Config.Address empty, because the network maintains addresses.
 func (c *testCluster) startNode(node *testNode, endpoint *transport.Endpoint) {
+	store := c.openStore(node)
 	config := Config{
-		Name: node.name, DataDirectory: node.dataDirectory, Endpoint: endpoint, SealStore: c.openStore(node),
+		Name: node.name, DataDirectory: node.dataDirectory, Endpoint: endpoint,
 		Settings: c.settings, InitialAccessKey: c.accessKey, Replaces: node.replaces, Storage: c.storage,
 		Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", node.name), SetReady: node.isReady.Store,
 	}
@@ -179,12 +180,12 @@ func (c *testCluster) startNode(node *testNode, endpoint *transport.Endpoint) {
 	node.endpoint = endpoint
 	ctx, cancel := context.WithCancel(context.Background())
 	done := make(chan error, 1)
-	go func() { done <- Run(ctx, config) }()
+	go func() { done <- Run(ctx, config, store) }()
 	node.stop = func() {
 		cancel()
 		testutil.RequireNoError(c.t, <-done)
 		endpoint.Close()
-		testutil.RequireNoError(c.t, config.SealStore.Close())
+		testutil.RequireNoError(c.t, store.Close())
 	}
 }
 

@@ -13,7 +13,6 @@ import (
 	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/pki"
-	"github.com/harbornote/shredstore/internal/crypto/seal"
 	"github.com/harbornote/shredstore/internal/replication/multiraft"
 	"github.com/harbornote/shredstore/internal/replication/transport"
 )
@@ -51,9 +50,7 @@ type Config struct {
 	// Endpoint must know this node and at least one other key node. Run adds the
 	// other members.
 	Endpoint *transport.Endpoint
-	// SealStore is open and may be empty. The caller closes it after Run.
-	SealStore *seal.Store
-	Settings  wire.ClusterSettings
+	Settings wire.ClusterSettings
 	// GetClusterVersion returns the controller's version. If it is nil, the
 	// cluster stays at Settings.InitialVersion.
 	GetClusterVersion func() wire.ClusterVersion

@@ -39,8 +39,7 @@ type machine struct {
 	durableIndex  atomic.Uint64
 	flushRequests chan struct{}
 
-	leadership        atomic.Pointer[multiraft.Leadership]
-	leadershipChanged signal
+	observeLeadership func(term uint64, isLeader bool)
 	controlChanged    signal
 	// requestsChanged covers erasure requests and access keys.
 	requestsChanged signal
@@ -67,7 +66,7 @@ func (m *machine) loadState(ctx context.Context) error {
 	}
 	m.state.Store(loaded)
 	m.durableIndex.Store(view.AppliedIndex)
-	m.controlChanged.broadcast()
+	m.controlChanged.Broadcast()
 	return nil
 }
 
@@ -87,20 +86,19 @@ func (m *machine) Apply(entries []multiraft.Entry) error {
 	}
 	after := current.View()
 	if after.Control != before.Control {
-		m.controlChanged.broadcast()
+		m.controlChanged.Broadcast()
 	}
 	if after.RequestCount != before.RequestCount || after.AccessKeyVersion != before.AccessKeyVersion {
-		m.requestsChanged.broadcast()
+		m.requestsChanged.Broadcast()
 	}
 	if after.SealedSize != before.SealedSize {
-		m.receiptsIssued.broadcast()
+		m.receiptsIssued.Broadcast()
 	}
 	return nil
 }
 
 func (m *machine) ObserveLeadership(leadership multiraft.Leadership) {
-	m.leadership.Store(&leadership)
-	m.leadershipChanged.broadcast()
+	m.observeLeadership(leadership.Term, leadership.IsLeader)
 }
 
 // IsWarmingUp implements multiraft.CampaignGate.
@@ -112,7 +110,7 @@ func (m *machine) IsWarmingUp() bool {
 // after an election do not wait for the disk.
 func (m *machine) runCacheLoading(ctx context.Context) error {
 	for ctx.Err() == nil {
-		changed := m.controlChanged.subscribe()
+		changed := m.controlChanged.Subscribe()
 		if current := m.state.Load(); current != m.loadedState.Load() {
 			if err := current.LoadCaches(ctx); err != nil {
 				return err

@@ -16,18 +16,18 @@ func newMetric[Source any](name, help string, getValue func(Source) float64) met
 }
 
 // nodeCounters are reported by every key node.
-var nodeCounters = []metric[*node]{
+var nodeCounters = []metric[*storeOwner]{
 	newMetric("seal_store_writes_total", "Slot writes in the lifetime of the seal store.",
-		func(n *node) float64 { return float64(n.SealStore.WriteCount()) }),
+		func(o *storeOwner) float64 { return float64(o.store.WriteCount()) }),
 	newMetric("seal_store_repairs_total", "Times that the damaged or deleted seal store was rewritten.",
-		func(n *node) float64 { return float64(n.SealStore.RepairCount()) }),
+		func(o *storeOwner) float64 { return float64(o.store.RepairCount()) }),
 	newMetric("erasure_requests_total", "Users whose erasure was requested, at once or on a schedule, since the cluster was created.", countErasureRequests),
 	newMetric("key_lookups_total", "User key lookups answered.",
-		func(n *node) float64 { return float64(n.lookupCount.Load()) }),
+		func(o *storeOwner) float64 { return float64(o.lookupCount.Load()) }),
 }
 
 var storeHealthGauge = newMetric("seal_store_healthy", "1 if the seal store was read back intact in the last 5 seconds.",
-	func(n *node) float64 { return convertToNumber(n.isStoreHealthy()) })
+	func(o *storeOwner) float64 { return convertToNumber(o.isStoreHealthy()) })
 
 // leaderGauges are reported by the leader only.
 var leaderGauges = []metric[keyapi.Status]{
@@ -59,8 +59,8 @@ var leaderGauges = []metric[keyapi.Status]{
 		func(s keyapi.Status) float64 { return convertToNumber(s.Archive.Recoverable) }),
 }
 
-func countErasureRequests(n *node) float64 {
-	r := n.current.Load()
+func countErasureRequests(o *storeOwner) float64 {
+	r := o.current.Load()
 	if r == nil {
 		return 0
 	}
@@ -91,7 +91,7 @@ func countUnconfirmedStores(status keyapi.Status) (count float64) {
 }
 
 // collector implements prometheus.Collector.
-type collector struct{ node *node }
+type collector struct{ owner *storeOwner }
 
 func (collector) Describe(descriptions chan<- *prometheus.Desc) {
 	descriptions <- storeHealthGauge.description
@@ -104,16 +104,16 @@ func (collector) Describe(descriptions chan<- *prometheus.Desc) {
 }
 
 func (c collector) Collect(samples chan<- prometheus.Metric) {
-	samples <- prometheus.MustNewConstMetric(storeHealthGauge.description, prometheus.GaugeValue, storeHealthGauge.getValue(c.node))
+	samples <- prometheus.MustNewConstMetric(storeHealthGauge.description, prometheus.GaugeValue, storeHealthGauge.getValue(c.owner))
 	for _, counter := range nodeCounters {
-		samples <- prometheus.MustNewConstMetric(counter.description, prometheus.CounterValue, counter.getValue(c.node))
+		samples <- prometheus.MustNewConstMetric(counter.description, prometheus.CounterValue, counter.getValue(c.owner))
 	}
-	r := c.node.current.Load()
+	r := c.owner.current.Load()
 	if r == nil {
 		return
 	}
-	if t := r.terms.current.Load(); t != nil {
-		status := t.buildStatus()
+	if t := r.logic.GetTerm(); t != nil {
+		status := t.Services.(*term).buildStatus()
 		for _, gauge := range leaderGauges {
 			samples <- prometheus.MustNewConstMetric(gauge.description, prometheus.GaugeValue, gauge.getValue(status))
 		}

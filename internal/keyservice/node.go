@@ -15,7 +15,7 @@ import (
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
 	"github.com/harbornote/shredstore/internal/crypto/seal"
 	"github.com/harbornote/shredstore/internal/keyservice/archive"
-	"github.com/harbornote/shredstore/internal/keyservice/membership"
+	"github.com/harbornote/shredstore/internal/keyservice/driver"
 	"github.com/harbornote/shredstore/internal/replication/transport"
 )
 
@@ -25,7 +25,7 @@ const (
 	minRetainedLogBytes     = 512 << 10
 	// maxRoundInterval lets two rounds follow erasure.OverdueTimeout within 24 hours.
 	maxRoundInterval = 4 * time.Hour
-	// reopenDelay separates attempts to open a replica that keeps failing.
+	// reopenDelay separates attempts that keep failing.
 	reopenDelay = 250 * time.Millisecond
 	// retryDelay separates attempts to reach peers.
 	retryDelay = 50 * time.Millisecond
@@ -41,12 +41,11 @@ type node struct {
 	leader    *transport.LeaderClient
 	exchange  keymem.Exchange
 	// archive is nil if the cluster has no backup repository.
-	archive *archive.Archive
+	archive         *archive.Archive
+	signArchiveFile archive.FileSigner
 
 	// current is nil unless a replica runs.
-	current atomic.Pointer[replica]
-	// offer is set while the node can bootstrap a Raft group.
-	offer       atomic.Pointer[membership.Offer]
+	current     atomic.Pointer[replica]
 	lookupCount atomic.Uint64
 
 	problemMutex sync.Mutex
@@ -59,32 +58,32 @@ type node struct {
 // other initial key nodes, and rejoins by itself after the loss, rollback or
 // corruption of its data directory. It fails only if that or the seal store
 // belongs to another node or cluster, or cannot be read.
-func Run(ctx context.Context, config Config) error {
+//
+// store is open and may be empty. The caller closes it after Run.
+func Run(ctx context.Context, config Config, store *seal.Store) error {
+	if err := checkStoreCluster(store, config.Settings.ClusterID); err != nil {
+		return err
+	}
 	n, err := newNode(config)
 	if err != nil {
 		return err
 	}
-	n.addPeers(n.record.get().Peers)
-	n.registerPeerHandlers()
+	n.addPeers(n.record.Get().Peers)
+	owner := newStoreOwner(n, store)
+	n.registerPeerHandlers(owner)
 	n.registerClientHandlers()
 	n.registerScheduleHandlers()
 	n.registerCredentialHandlers()
 	n.reportProblem(ctx, "read the recovered members", n.publishRecoveredTrust(ctx))
 	if n.Metrics != nil {
-		n.Metrics.MustRegister(collector{n})
-		defer n.Metrics.Unregister(collector{n})
+		n.Metrics.MustRegister(collector{owner})
+		defer n.Metrics.Unregister(collector{owner})
 	}
 	var background sync.WaitGroup
 	defer background.Wait()
 	background.Go(func() { n.saveWitnesses(ctx) })
-	background.Go(func() { n.watchStore(ctx) })
-	for isRunning := true; isRunning; isRunning = waitForEvent(ctx, reopenDelay, nil) {
-		err := n.obtainReplica(ctx)
-		for err == nil {
-			err = n.replaceReplica(ctx, n.runReplica(ctx))
-		}
-		n.reportProblem(ctx, "run replica", err)
-	}
+	background.Go(func() { owner.watchStore(ctx) })
+	owner.logic.Run(ctx, owner.runReplica)
 	return nil
 }
 
@@ -102,9 +101,6 @@ func newNode(config Config) (n *node, err error) {
 		config.SetReady = func(bool) {}
 	}
 	n = &node{Config: config, leader: transport.NewLeaderClient(config.Endpoint), problemLogTimes: map[string]time.Time{}}
-	if err := checkStoreCluster(config.SealStore, config.Settings.ClusterID); err != nil {
-		return nil, err
-	}
 	if config.Settings.GetKeyArchive() != "" {
 		if n.archive, err = openArchive(config.Settings); err != nil {
 			return nil, err
@@ -116,8 +112,12 @@ func newNode(config Config) (n *node, err error) {
 	if errors.Is(err, wire.ErrCorrupt) {
 		n.Logger.Warn("the key node starts without its damaged record", "error", err)
 	}
-	n.witnesses.restore(n.record.get().Witnessed)
+	n.witnesses.restore(n.record.Get().Witnessed)
 	return n, nil
+}
+
+func (n *node) getEnvironment() driver.Environment {
+	return driver.Environment{Scheduler: systemScheduler{}, Network: network{n}, Record: n.record, Logger: n.Logger, ReportProblem: n.reportProblem}
 }
 
 func checkStoreCluster(store *seal.Store, expected wire.ClusterID) error {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/keyservice/pacing"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
 
@@ -42,7 +43,7 @@ func (c *testCluster) requireCreationsRefused(userIDs []string) {
 }
 
 func TestPurgeBeyondTheBacklogLimitSurvivesASnapshotOnEveryNode(t *testing.T) {
-	c, purgedIDs := startCluster(t, 3), generateUserIDs(0, maxUnremovedCount+keyapi.MaxBatchUserCount)
+	c, purgedIDs := startCluster(t, 3), generateUserIDs(0, pacing.MaxUnremovedCount+keyapi.MaxBatchUserCount)
 	testutil.RequireValue(c.client.CreateUsers(c.ctx, purgedIDs[:keyapi.MaxBatchUserCount]))
 	liveStorageID := c.createUser("live")
 	waitUntilAccepted := c.startPurge(purgedIDs)

@@ -34,8 +34,7 @@ type checksummedJSON struct {
 	Content  json.RawMessage `json:"content"`
 }
 
-// recordFile keeps the membership.NodeRecord of a data directory. It is safe for
-// concurrent use.
+// recordFile implements driver.RecordFile. It is safe for concurrent use.
 type recordFile struct {
 	directory repository.Repository
 	cluster   wire.ClusterID
@@ -78,14 +77,12 @@ func isRecordAbsent(err error) bool {
 	return errors.Is(err, wire.ErrNotFound) || errors.Is(err, wire.ErrCorrupt)
 }
 
-// get returns the last durable record, which must not be modified.
-func (f *recordFile) get() *membership.NodeRecord { return f.current.Load() }
+func (f *recordFile) Get() *membership.NodeRecord { return f.current.Load() }
 
-// update returns nil once the record as modified by edit is durable.
-func (f *recordFile) update(edit func(*membership.NodeRecord)) error {
+func (f *recordFile) Update(edit func(*membership.NodeRecord)) error {
 	f.writeMutex.Lock()
 	defer f.writeMutex.Unlock()
-	stored := storedRecord{Version: recordFormatVersion, Cluster: f.cluster, Name: f.name, Record: *f.get()}
+	stored := storedRecord{Version: recordFormatVersion, Cluster: f.cluster, Name: f.name, Record: *f.Get()}
 	stored.Record.Witnessed = maps.Clone(stored.Record.Witnessed)
 	edit(&stored.Record)
 	content, err := json.Marshal(stored)

@@ -125,7 +125,7 @@ func prepareDirectory(ctx context.Context, config RecoveryConfig, directory stri
 	for _, signer := range view.ListSigners() {
 		recovery.Members = append(recovery.Members, signer.Name)
 	}
-	return recovery, file.update(func(record *membership.NodeRecord) {
+	return recovery, file.Update(func(record *membership.NodeRecord) {
 		*record = membership.NewRecoveredRecord(view, directory, config.SealStore)
 	})
 }

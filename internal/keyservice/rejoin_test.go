@@ -40,7 +40,7 @@ func damageFiles(t testing.TB, pattern string) {
 func (c *testCluster) readRecord(node *testNode) *membership.NodeRecord {
 	file, err := openRecordFile(node.dataDirectory, c.settings, node.name)
 	testutil.RequireNoError(c.t, err)
-	return file.get()
+	return file.Get()
 }
 
 // waitForRefusal waits until calls fail with a message that contains expected.
@@ -116,7 +116,7 @@ func TestDamagedNodeRejoins(t *testing.T) {
 			c.confirmAfterSealFault(name, damaged)
 			testutil.WaitUntil(t, testTimeout, "the node has a new replica", func() bool {
 				file, _ := openRecordFile(damaged.dataDirectory, c.settings, damaged.name)
-				return file.get().Replica.Generation() > 0
+				return file.Get().Replica.Generation() > 0
 			})
 			c.waitUntilHealthy(c.nodes...)
 

@@ -10,8 +10,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/keyservice/archive"
 	"github.com/harbornote/shredstore/internal/keyservice/database"
-	"github.com/harbornote/shredstore/internal/keyservice/erasure"
-	"github.com/harbornote/shredstore/internal/keyservice/membership"
+	"github.com/harbornote/shredstore/internal/keyservice/driver"
 	"github.com/harbornote/shredstore/internal/replication/multiraft"
 )
 
@@ -30,18 +29,15 @@ type replica struct {
 	group   *multiraft.Group
 	// controllerGroup equals group if the node runs no controller.
 	controllerGroup *multiraft.Group
-	member          erasure.Member
-	terms           termSlot
+	logic           *driver.Replica
 }
 
 // runReplica runs the replica that the record names, and returns why it stopped.
-func (n *node) runReplica(ctx context.Context) error {
+func (o *storeOwner) runReplica(ctx context.Context) error {
+	n := o.node
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	record := n.record.get()
-	if err := record.ClaimStore(n.SealStore); err != nil {
-		return err
-	}
+	record := n.record.Get()
 	directory := filepath.Join(n.DataDirectory, record.Directory)
 	opened, err := database.Open(database.Config{
 		ParentDirectory: directory, CachedUserCount: n.CachedUserCount, Logger: n.Logger, OnCorruption: fail,
@@ -81,8 +77,9 @@ func (n *node) runReplica(ctx context.Context) error {
 		}
 		return host.Err()
 	}
+	runMember := func(ctx context.Context) error { return o.runMember(ctx, r) }
 	r.serve(ctx, fail, watchHost, r.machine.runFlushes, r.machine.runScrubs, r.machine.runCacheLoading,
-		r.followLeadership, r.followTrust, r.runMember, detector.reportPositions)
+		r.logic.FollowLeadership, r.followTrust, runMember, detector.reportPositions)
 	return context.Cause(ctx)
 }
 
@@ -90,13 +87,14 @@ func (n *node) newReplica(opened *database.Database) *replica {
 	r := &replica{
 		node:    n,
 		machine: &machine{cluster: n.Settings.ClusterID, logger: n.Logger, database: opened, flushRequests: make(chan struct{}, 1)},
-		member: erasure.Member{
-			Replica: n.record.get().Replica, Store: n.SealStore, Clock: systemClock{},
-			RecordCheckpoint: func(size uint64) error {
-				return n.record.update(func(record *membership.NodeRecord) { record.CheckpointSize = max(record.CheckpointSize, size) })
-			},
-		},
 	}
+	r.logic = &driver.Replica{
+		Environment: n.getEnvironment(), Group: raftGroup{r},
+		ControlChanged: &r.machine.controlChanged.Signal, RequestsChanged: &r.machine.requestsChanged.Signal,
+		PartitionCount: n.Settings.PartitionCount, RoundInterval: n.RoundInterval,
+		GetClusterVersion: r.followClusterVersion, PrepareTerm: r.prepareTerm,
+	}
+	r.machine.observeLeadership = r.logic.ObserveLeadership
 	if n.archive != nil {
 		r.machine.unarchived = &archive.Buffer{}
 	}
@@ -104,7 +102,7 @@ func (n *node) newReplica(opened *database.Database) *replica {
 }
 
 func (r *replica) startGroups(host *multiraft.Host, directory string) (stopController func(), err error) {
-	record := r.record.get()
+	record := r.record.Get()
 	r.group, err = host.StartGroup(multiraft.GroupConfig{
 		ID: wire.KeyServiceGroup, Replica: record.Replica, InitialVoters: record.ListInitialVoters(), StateMachine: r.machine,
 	})

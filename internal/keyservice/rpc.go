@@ -2,11 +2,11 @@ package keyservice
 
 import (
 	"context"
-	"fmt"
-	"time"
+	"errors"
 
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/keyservice/driver"
 	"github.com/harbornote/shredstore/internal/replication/transport"
 )
 
@@ -23,22 +23,10 @@ const (
 	methodRecordDestruction
 )
 
-// termTimeout is how long a call waits for a new leader to open the root.
-const termTimeout = 500 * time.Millisecond
+// What a handler needs from the term.
+const withoutRoot, withRoot, withRootUnderLease = driver.WithoutRoot, driver.WithRoot, driver.WithRootUnderLease
 
-// termRequirement is what a handler needs from the term.
-type termRequirement uint8
-
-const (
-	// withoutRoot confirms the leadership with ReadIndex.
-	withoutRoot termRequirement = iota
-	// withRoot also waits until term.unlocked is set.
-	withRoot
-	// withRootUnderLease is withRoot, but a valid leader lease replaces ReadIndex.
-	withRootUnderLease
-)
-
-// leaderCall is an RPC whose term has met its termRequirement.
+// leaderCall is an RPC whose term has met its driver.Requirement.
 type leaderCall struct {
 	*term
 	// ctx ends with the call or with the term.
@@ -46,63 +34,43 @@ type leaderCall struct {
 	peer transport.Peer
 }
 
-// onLeader adapts handle to the transport. A follower too passes the call to
-// ReadIndex, which makes it check that its leader is alive.
+// onLeader adapts handle to the transport.
 func onLeader[Request, Reply any](
-	n *node, requirement termRequirement, handle func(leaderCall, Request) (Reply, error),
+	n *node, requirement driver.Requirement, handle func(leaderCall, Request) (Reply, error),
 ) func(context.Context, transport.Peer, Request) (Reply, error) {
 	return func(ctx context.Context, peer transport.Peer, request Request) (reply Reply, err error) {
-		t, err := n.acquireTerm(ctx, requirement)
+		r := n.current.Load()
+		if r == nil {
+			return reply, n.newUnavailableError()
+		}
+		err = r.logic.Serve(ctx, requirement, func(ctx context.Context, t *driver.Term) (err error) {
+			if err = t.State.View().Credentials.CheckNotRemoved(peer.ID); err == nil {
+				reply, err = handle(leaderCall{term: t.Services.(*term), ctx: ctx, peer: peer}, request)
+			}
+			return err
+		})
+		if errors.Is(err, driver.ErrNotServing) {
+			err = n.newUnavailableError()
+		}
 		if err != nil {
-			return reply, err
+			return *new(Reply), err
 		}
-		defer t.handlers.release()
-		if err := t.state.View().Credentials.CheckNotRemoved(peer.ID); err != nil {
-			return reply, err
-		}
-		ctx, cancel := context.WithCancel(ctx)
-		defer cancel()
-		defer context.AfterFunc(t.ctx, cancel)()
-		reply, err = handle(leaderCall{term: t, ctx: ctx, peer: peer}, request)
-		if !t.isCurrent() {
-			// A snapshot may have replaced the state while handle read it.
-			return *new(Reply), fmt.Errorf("term %d ended: %w", t.number, wire.ErrUnavailable)
-		}
-		return reply, err
+		return reply, nil
 	}
 }
 
-func (t *term) isCurrent() bool {
-	leadership := t.machine.leadership.Load()
-	return t.ctx.Err() == nil && leadership.IsLeader && leadership.Term == t.number
-}
-
-// acquireTerm confirms the leadership. The caller must release term.handlers.
-func (n *node) acquireTerm(ctx context.Context, requirement termRequirement) (t *term, err error) {
+func (n *node) confirmTerm(_ context.Context, peer transport.Peer, query termQuery) (bool, error) {
 	r := n.current.Load()
 	if r == nil {
-		return nil, n.newUnavailableError()
+		return false, n.newUnavailableError()
 	}
-	if t = r.terms.current.Load(); requirement == withRootUnderLease && t != nil && t.useLeaderLease() && t.isServing.Load() && t.handlers.acquire() {
-		return t, nil
-	}
-	if _, err := r.group.ReadIndexAndWait(ctx); err != nil {
-		return nil, err
-	}
-	isUsable := func() bool {
-		t = r.terms.current.Load()
-		return t != nil && (t.isServing.Load() || (requirement == withoutRoot && t.state.View().Incarnation == n.record.get().Incarnation))
-	}
-	if (!isUsable() && !r.terms.changed.waitUntil(ctx, termTimeout, isUsable)) || !t.handlers.acquire() {
-		return nil, n.newUnavailableError()
-	}
-	return t, nil
+	return r.logic.ConfirmTerm(query.Voter, peer.ID, query.Term), nil
 }
 
-func (n *node) registerPeerHandlers() {
+func (n *node) registerPeerHandlers(owner *storeOwner) {
 	const withCandidates = wire.RoleKey | wire.RoleCandidate
-	transport.HandleJSON(n.Endpoint, methodProbe, withCandidates, n.answerProbe)
-	transport.HandleJSON(n.Endpoint, methodGetShare, wire.RoleKey, n.releaseShare)
+	transport.HandleJSON(n.Endpoint, methodProbe, withCandidates, owner.answerProbe)
+	transport.HandleJSON(n.Endpoint, methodGetShare, wire.RoleKey, owner.releaseShare)
 	transport.HandleJSON(n.Endpoint, methodConfirmTerm, wire.RoleKey, n.confirmTerm)
 	transport.HandleJSON(n.Endpoint, methodReport, withCandidates, onLeader(n, withoutRoot, leaderCall.acceptReport))
 	transport.HandleJSON(n.Endpoint, methodJoin, withCandidates, onLeader(n, withoutRoot, leaderCall.admitCandidate))
@@ -116,7 +84,6 @@ func (n *node) registerClientHandlers() {
 	n.Endpoint.Handle(keyapi.MethodLookupKeysUnderLease, gateways, onLeader(n, withRootUnderLease, leaderCall.lookupKeys))
 	n.Endpoint.Handle(keyapi.MethodCreateUsers, gateways, onLeader(n, withRoot, leaderCall.acceptCreations))
 	n.Endpoint.Handle(keyapi.MethodRequestErasures, gateways, gateCalls(maxErasureCallCount, onLeader(n, withRootUnderLease, leaderCall.acceptErasures)))
-	n.Endpoint.Handle(keyapi.MethodGetErasures, gateways, gateCalls(maxReceiptCallCount, onLeader(n, withRoot, leaderCall.getErasures)))
 	n.Endpoint.Handle(keyapi.MethodGetCompressedErasures, gateways, gateCalls(maxReceiptCallCount, onLeader(n, withRoot, leaderCall.getCompressedErasures)))
 	n.Endpoint.Handle(keyapi.MethodGetErasureStates, gateways, gateCalls(maxReceiptCallCount, onLeader(n, withRoot, leaderCall.getErasureStates)))
 	handleJSON(n, keyapi.MethodCheckUsers, gateways|wire.RoleKey, leaderCall.checkUsers)

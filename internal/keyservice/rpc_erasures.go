@@ -19,7 +19,7 @@ func (c leaderCall) describeErasure(subject wire.Subject) (keyapi.Erasure, state
 		erasure.State = keyapi.ErasureComplete
 	} else if !found && err == nil {
 		var waiting client.Erasure
-		waiting, err = c.getRequests().DescribeErasure(subject)
+		waiting, err = c.logic.Requests.DescribeErasure(subject)
 		// An erasure that has started meanwhile counts as pending, since its tombstone was not read.
 		if !waiting.State.HasStarted() {
 			erasure.State, erasure.DueAt = keyapi.ParseErasureState(waiting.State), waiting.DueAt
@@ -38,7 +38,7 @@ func (c leaderCall) acceptErasures(payload []byte) (reply []byte, err error) {
 		return nil, err
 	}
 	submission := keyapi.ErasureSubmission{UsersChange: keyapi.UsersChange{Actor: keyapi.Actor{AccessKeyID: accessKeyID}, Users: userIDs}}
-	erasures, err := c.getRequests().SubmitErasures(c.ctx, submission)
+	erasures, err := c.logic.Requests.SubmitErasures(c.ctx, submission)
 	for _, erasure := range erasures {
 		reply = keyapi.Erasure{State: keyapi.ParseErasureState(erasure.State), Existed: erasure.Existed, DueAt: erasure.DueAt}.AppendTo(reply)
 	}

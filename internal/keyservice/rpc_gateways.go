@@ -2,20 +2,16 @@ package keyservice
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/keyservice/accesskeys"
-	"github.com/harbornote/shredstore/internal/keyservice/leases"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 )
 
 const (
-	// minFeedInterval bounds each gateway's request rate during an erasure wave.
-	minFeedInterval = 25 * time.Millisecond
 	// accessKeyTimeout bounds the wait for gateways to learn of an access key change.
 	accessKeyTimeout      = 2 * time.Second
 	accessKeyPollInterval = 5 * time.Millisecond
@@ -30,25 +26,7 @@ func (c leaderCall) renewLease(request keyapi.LeaseRequest) (keyapi.LeaseReply, 
 	if len(request.Session) > maxSessionBytes {
 		return keyapi.LeaseReply{}, fmt.Errorf("session of %d bytes exceeds %d: %w", len(request.Session), maxSessionBytes, wire.ErrInvalid)
 	}
-	holder := c.getLeaseHolder(request)
-	err := c.logic.Leases.RenewLease(c.state.View(), holder, request)
-	if errors.Is(err, wire.ErrNotFound) {
-		if _, err = c.propose(c.ctx, &state.RegisterLease{Holder: holder}); err == nil {
-			err = c.logic.Leases.RenewLease(c.state.View(), holder, request)
-		}
-	}
-	if err != nil {
-		return keyapi.LeaseReply{}, err
-	}
-	wait := min(request.Wait, keyapi.MaxLeaseWait)
-	waitForEvent(c.ctx, min(wait, minFeedInterval), nil)
-	c.machine.requestsChanged.waitUntil(c.ctx, wait-minFeedInterval, func() bool { return leases.HasUpdate(c.state.View(), request) })
-	view := c.state.View()
-	reply, err := leases.BuildReply(c.state, view, request)
-	if err == nil && request.AccessKeyVersion != view.AccessKeyVersion {
-		reply.AccessKeys, err = accesskeys.UnwrapAll(c.unlocked.SubjectKey(), view)
-	}
-	return reply, err
+	return c.logic.RenewLease(c.ctx, c.getLeaseHolder(request), request)
 }
 
 func (c leaderCall) releaseLease(request keyapi.LeaseRequest) (_ struct{}, err error) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/keyservice/driver"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 	"github.com/harbornote/shredstore/receipt"
 )
@@ -39,20 +40,15 @@ func (c leaderCall) getErasureStates(payload []byte) ([]byte, error) {
 	return encodeErasures(erasures), err
 }
 
-func (c leaderCall) getErasures(payload []byte) ([]byte, error) {
+func (c leaderCall) getCompressedErasures(payload []byte) ([]byte, error) {
 	erasures, err := c.waitForErasures(payload)
 	if err == nil {
 		err = c.attachReceipts(erasures)
 	}
-	return encodeErasures(erasures), err
-}
-
-func (c leaderCall) getCompressedErasures(payload []byte) ([]byte, error) {
-	reply, err := c.getErasures(payload)
 	if err != nil {
 		return nil, err
 	}
-	return keyapi.CompressReply(reply), nil
+	return keyapi.CompressReply(encodeErasures(erasures)), nil
 }
 
 func (c leaderCall) waitForErasures(payload []byte) ([]observedErasure, error) {
@@ -86,7 +82,7 @@ func (c leaderCall) attachReceipts(erasures []observedErasure) error {
 	case c.receiptSlots <- struct{}{}:
 		defer func() { <-c.receiptSlots }()
 	case <-c.ctx.Done():
-		return newCanceledError(c.ctx)
+		return driver.NewCanceledError(c.ctx)
 	}
 	builder := c.state.NewReceiptBuilder()
 	for index := range erasures {

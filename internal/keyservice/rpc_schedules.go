@@ -22,25 +22,25 @@ func (n *node) registerScheduleHandlers() {
 	const gateways = wire.RoleGateway
 	n.Endpoint.Handle(keyapi.MethodSubmitErasures, gateways, gateCalls(maxErasureCallCount, onLeader(n, withRootUnderLease, leaderCall.submitErasures)))
 	handleJSON(n, keyapi.MethodCancelErasures, gateways, func(c leaderCall, cancellation keyapi.Cancellation) (keyapi.SchedulePage, error) {
-		return c.getRequests().CancelErasures(c.ctx, cancellation)
+		return c.logic.Requests.CancelErasures(c.ctx, cancellation)
 	})
 	handleJSON(n, keyapi.MethodChangeHolds, gateways, func(c leaderCall, change keyapi.HoldChange) (keyapi.SchedulePage, error) {
-		return c.getRequests().ChangeHolds(c.ctx, change)
+		return c.logic.Requests.ChangeHolds(c.ctx, change)
 	})
 	handleJSON(n, keyapi.MethodGetSchedules, gateways, func(c leaderCall, userIDs []string) (keyapi.SchedulePage, error) {
-		return c.getRequests().GetSchedules(userIDs)
+		return c.logic.Requests.GetSchedules(userIDs)
 	})
 	handleJSON(n, keyapi.MethodListSchedules, gateways, func(c leaderCall, query keyapi.ScheduleQuery) (keyapi.SchedulePage, error) {
-		return c.getRequests().ListSchedules(query)
+		return c.logic.Requests.ListSchedules(query)
 	})
 	handleJSON(n, keyapi.MethodListHeld, wire.RoleKey, func(c leaderCall, cursor string) (keyapi.HeldPage, error) {
-		return c.getRequests().ListHeld(cursor)
+		return c.logic.Requests.ListHeld(cursor)
 	})
 	handleJSON(n, keyapi.MethodUpdateErasurePolicy, gateways, func(c leaderCall, change keyapi.PolicyChange) (client.ErasurePolicy, error) {
-		return c.getRequests().UpdatePolicy(c.ctx, change)
+		return c.logic.Requests.UpdatePolicy(c.ctx, change)
 	})
 	handleJSON(n, keyapi.MethodRecordEvent, gateways|wire.RoleKey, func(c leaderCall, event keyapi.Event) (struct{}, error) {
-		return struct{}{}, c.getRequests().RecordEvent(c.ctx, event)
+		return struct{}{}, c.logic.Requests.RecordEvent(c.ctx, event)
 	})
 	handleJSON(n, keyapi.MethodListEvents, gateways, leaderCall.listEvents)
 	handleJSON(n, keyapi.MethodComputeTag, wire.RoleKey, leaderCall.computeTag)
@@ -52,7 +52,7 @@ func (c leaderCall) submitErasures(payload []byte) ([]byte, error) {
 	if err := json.Unmarshal(payload, &submission); err != nil {
 		return nil, fmt.Errorf("decode erasure submission: %w", wire.ErrInvalid)
 	}
-	erasures, err := c.getRequests().SubmitErasures(c.ctx, submission)
+	erasures, err := c.logic.Requests.SubmitErasures(c.ctx, submission)
 	if err != nil {
 		return nil, err
 	}
@@ -61,7 +61,7 @@ func (c leaderCall) submitErasures(payload []byte) ([]byte, error) {
 
 func (c leaderCall) listEvents(query keyapi.EventQuery) (client.EventsResponse, error) {
 	for deadline := time.Now().Add(min(query.Wait, keyapi.MaxReceiptWait)); ; {
-		page, err := c.getRequests().ListEvents(query.Cursor)
+		page, err := c.logic.Requests.ListEvents(query.Cursor)
 		if err != nil || len(page.Events) > 0 || time.Now().After(deadline) || !waitForEvent(c.ctx, eventPollInterval, nil) {
 			return page, err
 		}

@@ -68,7 +68,7 @@ func (c leaderCall) acceptCreations(payload []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	states, err := c.createUsers(c.ctx, userIDs)
+	states, err := c.logic.CreateUsers(c.ctx, userIDs)
 	reply := make([]byte, len(states))
 	for index, userState := range states {
 		reply[index] = byte(userState)

@@ -39,13 +39,13 @@ func startBenchmarkNode(b *testing.B) benchmarkNode {
 	network := transporttest.NewNetwork(b)
 	config := Config{
 		Name: "key-1", DataDirectory: filepath.Join(directory, "data"), Endpoint: network.AddEndpoint("key-1", wire.RoleKey),
-		SealStore: store, Storage: &fakeStorage{}, Logger: slog.New(slog.DiscardHandler),
+		Storage: &fakeStorage{}, Logger: slog.New(slog.DiscardHandler),
 		Settings:         wire.ClusterSettings{PartitionCount: testPartitionCount, KeyNodes: []wire.NamedAddress{{Name: "key-1"}}},
 		InitialAccessKey: wire.AccessKey{ID: benchmarkAccessKeyID, Secret: "secret", Permissions: wire.AllPermissions},
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	done, startedAt := make(chan error), time.Now()
-	go func() { done <- Run(ctx, config) }()
+	go func() { done <- Run(ctx, config, store) }()
 	b.Cleanup(func() {
 		cancel()
 		testutil.RequireNoError(b, cmp.Or(<-done, store.Close()))

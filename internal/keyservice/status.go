@@ -26,7 +26,7 @@ func (c leaderCall) waitUntilArchived(struct{}) (struct{}, error) {
 
 // buildStatus reads only memory.
 func (t *term) buildStatus() keyapi.Status {
-	view, group := t.state.View(), t.getGroupStatus()
+	view, group := t.state.View(), t.logic.GetGroupStatus()
 	oldestAge, blocker := t.logic.DescribeOldestErasure()
 	status := keyapi.Status{
 		ClusterVersion:        view.Version,

@@ -20,7 +20,7 @@ const trustInterval = time.Second
 // followTrust keeps the endpoint current with the replica's state.
 func (r *replica) followTrust(ctx context.Context) error {
 	for {
-		changed := r.machine.controlChanged.subscribe()
+		changed := r.machine.controlChanged.Subscribe()
 		r.publishTrust(ctx, r.machine.getView())
 		if !waitForEvent(ctx, trustInterval, changed) {
 			return nil
@@ -40,7 +40,7 @@ func (n *node) publishTrust(ctx context.Context, view *state.View) {
 	credentials.SetMembership(pki.Membership{
 		Incarnation: view.Incarnation, Sequence: view.Mark.Sequence,
 		Trust:       *receipt.NewTrust(receipt.ClusterID(n.Settings.ClusterID), view.InitialSigners),
-		SignerChain: view.SignerChain, Members: listTrustedMembers(view, n.record.get().Peers),
+		SignerChain: view.SignerChain, Members: listTrustedMembers(view, n.record.Get().Peers),
 		RetiredKeys: view.RetiredKeys, RemovedNodes: view.Credentials.RemovedNodes,
 	})
 	if view.Credentials.Authorities.GetGeneration() > credentials.GetTrust().GetGeneration() {
@@ -73,7 +73,7 @@ func listTrustedMembers(view *state.View, peers []wire.NamedAddress) (members re
 // publishRecoveredTrust lets the nodes of a recovery recognize each other before
 // they have a replica, from the state that Recover wrote.
 func (n *node) publishRecoveredTrust(ctx context.Context) error {
-	record := n.record.get()
+	record := n.record.Get()
 	if record.Replica != 0 || record.Origin == (membership.Origin{}) {
 		return nil
 	}

@@ -1,20 +1,13 @@
 package keyservice
 
-import (
-	"github.com/harbornote/shredstore/internal/api/wire"
-	"github.com/harbornote/shredstore/internal/keyservice/state"
-)
+import "github.com/harbornote/shredstore/internal/api/wire"
 
-// raiseVersion commits the controller's cluster version if it is newer.
-func (t *term) raiseVersion() error {
-	version := t.Settings.InitialVersion
-	if t.GetClusterVersion != nil {
-		version = t.GetClusterVersion()
+// followClusterVersion returns the controller's cluster version, and passes it to the endpoint.
+func (r *replica) followClusterVersion() wire.ClusterVersion {
+	version := r.Settings.InitialVersion
+	if r.GetClusterVersion != nil {
+		version = r.GetClusterVersion()
 	}
-	t.Endpoint.RaiseClusterVersion(max(version, t.state.View().Version))
-	if version <= max(t.state.View().Version, wire.ClusterVersion1) {
-		return nil
-	}
-	_, err := t.propose(t.ctx, &state.RaiseVersion{Version: version})
-	return err
+	r.Endpoint.RaiseClusterVersion(max(version, r.machine.getView().Version))
+	return version
 }

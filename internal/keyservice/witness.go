@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/keyservice/driver"
 	"github.com/harbornote/shredstore/internal/keyservice/membership"
 	"github.com/harbornote/shredstore/internal/replication/multiraft"
 	"github.com/harbornote/shredstore/internal/replication/transport"
@@ -49,28 +50,25 @@ func (t *witnessTable) clonePositions() map[wire.NodeID]membership.Witness {
 func (n *node) saveWitnesses(ctx context.Context) {
 	for isRunning := true; isRunning; {
 		isRunning = waitForEvent(ctx, witnessSaveInterval, nil)
-		if positions := n.witnesses.clonePositions(); !maps.Equal(positions, n.record.get().Witnessed) {
-			err := n.record.update(func(record *membership.NodeRecord) { record.Witnessed = positions })
+		if positions := n.witnesses.clonePositions(); !maps.Equal(positions, n.record.Get().Witnessed) {
+			err := n.record.Update(func(record *membership.NodeRecord) { record.Witnessed = positions })
 			n.reportProblem(ctx, "save witnessed positions", err)
 		}
 	}
 }
 
 // answerProbe works whether or not the node has a replica.
-func (n *node) answerProbe(_ context.Context, peer transport.Peer, reported *membership.Witness) (membership.PeerStatus, error) {
+func (o *storeOwner) answerProbe(_ context.Context, peer transport.Peer, reported *membership.Witness) (membership.PeerStatus, error) {
 	if peer.Role == wire.RoleCandidate {
 		reported = nil // A token must not make the member of that name look rolled back.
 	}
-	status := membership.PeerStatus{
-		Offer:     n.offer.Load(),
-		Bootstrap: n.record.get().Bootstrap,
-		Witnessed: n.witnesses.recordPosition(peer.ID, reported),
+	var running *driver.Replica
+	if r := o.current.Load(); r != nil {
+		running = r.logic
 	}
-	if reported != nil {
+	status := o.logic.DescribeSelf(running)
+	if status.Witnessed = o.witnesses.recordPosition(peer.ID, reported); reported != nil {
 		status.Bootstrap = nil // The peer runs a replica already.
-	}
-	if r := n.current.Load(); r != nil {
-		status.HasLeader = r.group.GetStatus().Leader != 0
 	}
 	return status, nil
 }
@@ -112,7 +110,7 @@ type rollbackDetector struct {
 }
 
 func (d *rollbackDetector) exchangePositions(ctx context.Context) error {
-	generation := d.node.record.get().Replica.Generation()
+	generation := d.node.record.Get().Replica.Generation()
 	opened := membership.Witness{Generation: generation, Position: d.host.GetPositionAtOpen()}
 	statuses := d.node.probePeers(ctx, func(peer wire.NodeID) *membership.Witness {
 		if !d.compared[peer] {
@@ -135,11 +133,11 @@ func (d *rollbackDetector) exchangePositions(ctx context.Context) error {
 // node. A leader also suffices, because the recorded peers may be outdated.
 func (d *rollbackDetector) waitForWitnesses(ctx context.Context) error {
 	for startedAt := time.Now(); ; {
-		expectedCount := (len(d.node.record.get().Peers) - 1) / 2
+		expectedCount := (len(d.node.record.Get().Peers) - 1) / 2
 		if err := d.exchangePositions(ctx); err != nil || d.hasSeenLeader || len(d.compared) >= expectedCount {
 			return err
 		}
-		if time.Since(startedAt) > admissionGracePeriod {
+		if time.Since(startedAt) > probeTimeout {
 			d.node.reportProblem(ctx, "compare with witnesses",
 				fmt.Errorf("%d other key nodes are reachable, expected %d", len(d.compared), expectedCount))
 		}

@@ -99,14 +99,14 @@ func (n *instance) runKeyNode(ctx context.Context) error {
 	storage := storageclient.New(n.endpoint, n.watcher)
 	return keyservice.Run(ctx, keyservice.Config{
 		Name: n.self.Name, Address: n.self.Address, DataDirectory: n.DataDirectory, Endpoint: n.endpoint,
-		SealStore: store, Settings: n.Token.Settings, InitialAccessKey: initialAccessKey, Token: n.Token, AdmitNode: n.admitNode,
+		Settings: n.Token.Settings, InitialAccessKey: initialAccessKey, Token: n.Token, AdmitNode: n.admitNode,
 		GetClusterVersion: n.watcher.GetClusterVersion, Replaces: n.Key.Replaces, RoundInterval: n.Key.RoundInterval,
 		RetainedLogBytes: n.Key.RetainedLogBytes, CachedUserCount: n.Key.CachedUserCount, Storage: storage,
 		StartController: func(shared keyservice.ControllerConfig) (func(), error) {
 			return n.startController(shared, storage)
 		},
 		Logger: n.Logger, Metrics: n.metrics, SetReady: setReady, CheckFirstStart: evidence.checkFirstStart,
-	})
+	}, store)
 }
 
 func (n *instance) startController(shared keyservice.ControllerConfig, storage *storageclient.Client) (stop func(), err error) {

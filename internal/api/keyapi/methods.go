@@ -13,7 +13,7 @@ const (
 	MethodCheckUsers
 	MethodListUsers
 	MethodRequestErasures
-	MethodGetErasures
+	_ // Release 0.1.0 fetched uncompressed receipts with this number.
 	MethodListErased
 	MethodCheckErased
 	MethodRenewLease
@@ -31,7 +31,7 @@ const (
 	// answer UserUnknown can be stale.
 	MethodLookupKeysUnderLease
 	MethodGetErasureStates
-	// MethodGetCompressedErasures is MethodGetErasures with a reply from CompressReply.
+	// MethodGetCompressedErasures is MethodGetErasureStates with the receipts, and a reply from CompressReply.
 	MethodGetCompressedErasures
 	MethodConfirmNode
 	MethodComputeTag

@@ -8,7 +8,6 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup/repository"
-	"github.com/harbornote/shredstore/internal/crypto/seal"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 )
 
@@ -51,9 +50,9 @@ func (a Archive) HasConfirmation(ctx context.Context) (bool, error) {
 type Source struct {
 	State  *state.State
 	Buffer *Buffer
-	// Store, if set, signs the files.
-	Store *seal.Store
-	// ListVoters returns those of the Raft group. It is needed with Store.
+	// Sign, if set, signs the files.
+	Sign FileSigner
+	// ListVoters returns those of the Raft group. It is needed with Sign.
 	ListVoters func() []wire.ReplicaID
 	// HasArchive means that the archive exists even if State has no record of it, as
 	// in a cluster that an earlier release created.

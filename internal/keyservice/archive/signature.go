@@ -27,15 +27,25 @@ func encodeStatement(name string, body []byte) []byte {
 	return append(digest[:], name...)
 }
 
+// FileSigner returns the signing key and signature of an archive file, and signs nothing else.
+type FileSigner func(name string, body []byte) ([]byte, error)
+
+// NewFileSigner signs with the signing key of store.
+func NewFileSigner(store *seal.Store) FileSigner {
+	return func(name string, body []byte) ([]byte, error) {
+		identity, _ := store.Identity()
+		signature, err := store.SignStatement(signaturePurpose, encodeStatement(name, body))
+		return slices.Concat(identity.SigningKey, signature), err
+	}
+}
+
 // signFile returns what follows body in the file called name. It is empty until every
 // node can read it.
 func (s Source) signFile(name string, body []byte) ([]byte, error) {
-	if s.Store == nil || s.State.View().Version < wire.ClusterVersion2 {
+	if s.Sign == nil || s.State.View().Version < wire.ClusterVersion2 {
 		return nil, nil
 	}
-	identity, _ := s.Store.Identity()
-	signature, err := s.Store.SignStatement(signaturePurpose, encodeStatement(name, body))
-	return slices.Concat(identity.SigningKey, signature), err
+	return s.Sign(name, body)
 }
 
 // getSignersHash returns the hash of the member set that signs a base of view and every
@@ -44,7 +54,7 @@ func (s Source) getSignersHash(view *state.View) receipt.Hash {
 	isReplaced := func(voter wire.ReplicaID) bool {
 		return !slices.ContainsFunc(view.ListParticipants(), func(member *state.Member) bool { return member.Replica == voter })
 	}
-	if s.Store == nil || view.Version < wire.ClusterVersion2 || slices.ContainsFunc(s.ListVoters(), isReplaced) {
+	if s.Sign == nil || view.Version < wire.ClusterVersion2 || slices.ContainsFunc(s.ListVoters(), isReplaced) {
 		return receipt.Hash{}
 	}
 	return view.GetApprovedSigners().Hash()

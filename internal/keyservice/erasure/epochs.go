@@ -56,6 +56,8 @@ func (b epochBase) hasUnusedSealKey(member state.Member) bool {
 // EpochWork is what the next epoch would do.
 type EpochWork struct {
 	RemovalCount uint64
+	// InFlightCount is the number of epochs that the next one would build on.
+	InFlightCount int
 	// HasUnusedKey means that a member has published a seal key that no epoch uses.
 	HasUnusedKey bool
 	// IsBlocked forbids an epoch until the key archive has advanced.
@@ -67,8 +69,9 @@ type EpochWork struct {
 func (s *Sequencer) GetWork(view *state.View, releasedSequence uint64) (work EpochWork, isNeeded bool) {
 	base := s.getBase(view)
 	work = EpochWork{
-		RemovalCount: view.RequestCount - base.removedCount,
-		HasUnusedKey: slices.ContainsFunc(view.Members, base.hasUnusedSealKey),
+		RemovalCount:  view.RequestCount - base.removedCount,
+		InFlightCount: len(s.inFlight),
+		HasUnusedKey:  slices.ContainsFunc(view.Members, base.hasUnusedSealKey),
 		// A recovery that forgot the incoming member would not count its share.
 		IsBlocked: view.Replacement != nil && view.Replacement.Sequence > releasedSequence,
 	}

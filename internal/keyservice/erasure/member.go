@@ -214,15 +214,15 @@ type ShareRequest struct {
 	Epoch  uint64      `json:"epoch"`
 }
 
-// ReleaseShare returns the member's share, which the caller must destroy, if
+// ReleaseShare returns the share of store, which the caller must destroy, if
 // request names the latest epoch of view and the leader and term that this
 // member's replica follows.
-func (m *Member) ReleaseShare(view *state.View, leader wire.NodeID, term uint64, request ShareRequest) (seal.Share, error) {
+func ReleaseShare(store *seal.Store, view *state.View, leader wire.NodeID, term uint64, request ShareRequest) (seal.Share, error) {
 	expected := ShareRequest{Leader: leader, Term: term, Epoch: view.Epoch}
 	if request != expected || view.SealedRoot == nil {
 		return seal.Share{}, fmt.Errorf("share request %+v, expected %+v: %w", request, expected, wire.ErrStale)
 	}
-	return m.Store.OpenShare(view.SealedRoot)
+	return store.OpenShare(view.SealedRoot)
 }
 
 // GetSigningKey returns the public signing key of store, or zero if it is empty.

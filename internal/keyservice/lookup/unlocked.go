@@ -3,7 +3,6 @@ package lookup
 
 import (
 	"errors"
-	"time"
 
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -102,22 +101,6 @@ func (u *Unlocked) DescribeUser(subject wire.Subject) (keyapi.UserInfo, error) {
 	}
 	tombstone, _, err := u.state.GetTombstone(subject)
 	return keyapi.UserInfo{State: userState, StorageID: tombstone.StorageID}, err
-}
-
-// BuildErasureRequest returns the command that erases those of subjects that
-// have no tombstone. It needs no proposal if it has no targets.
-func (u *Unlocked) BuildErasureRequest(accessKeyID string, subjects []wire.Subject, now time.Time) (*state.RequestErasures, error) {
-	command := &state.RequestErasures{AccessKeyID: accessKeyID, RequestedAtMillis: now.UnixMilli()}
-	for _, subject := range subjects {
-		info, err := u.DescribeUser(subject)
-		if err != nil {
-			return nil, err
-		}
-		if info.State != keyapi.UserErased {
-			command.Targets = append(command.Targets, state.ErasureTarget{Subject: subject, StorageID: info.StorageID})
-		}
-	}
-	return command, nil
 }
 
 // FindSubjects returns the live users among storageIDs. It unwraps every user

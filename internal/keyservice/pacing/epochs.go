@@ -7,40 +7,49 @@ import (
 
 	"github.com/harbornote/shredstore/internal/crypto/keytree"
 	"github.com/harbornote/shredstore/internal/keyservice/erasure"
+	"github.com/harbornote/shredstore/internal/keyservice/timing"
 )
 
 const (
 	// epochInterval is the time for which removals accumulate into one batch.
 	epochInterval = 100 * time.Millisecond
-	// MinEpochInterval applies to unused seal keys. It lets the members'
+	// minEpochInterval applies to unused seal keys. It lets the members'
 	// publications of one round share an epoch.
-	MinEpochInterval = 15 * time.Millisecond
+	minEpochInterval = 15 * time.Millisecond
 	// maxEpochBytes is small because lookups wait while an entry is sent and applied.
 	maxEpochBytes = 512 << 10
-	// MaxInFlightEpochCount allows 10,000 removals/s among 40 million users if a
+	// maxInFlightEpochCount allows 10,000 removals/s among 40 million users if a
 	// commit takes 120 ms. See journal/removal-cost.md.
-	MaxInFlightEpochCount = 6
+	maxInFlightEpochCount = 6
 )
 
 // EpochSchedule decides when the next epoch is due and how large it may be. It is not
 // safe for concurrent use.
 type EpochSchedule struct {
-	Pacer *RemovalPacer
-	Shape keytree.Shape
+	*RemovalPacer
+	shape keytree.Shape
 	// dueSince is when work for the next epoch was first seen, if hasWork.
 	dueSince time.Duration
 	hasWork  bool
 }
 
+// NewEpochSchedule returns the schedule of one leadership term.
+func NewEpochSchedule(clock timing.Clock, shape keytree.Shape) *EpochSchedule {
+	return &EpochSchedule{RemovalPacer: NewRemovalPacer(clock), shape: shape}
+}
+
 // GetRemovalLimit returns the most removals of an epoch in a tree of userCount users.
 func (s *EpochSchedule) GetRemovalLimit(userCount uint64) uint64 {
-	_, pacedLimit := s.Pacer.getAllowance()
-	return min(pacedLimit, uint64(max(1, maxEpochBytes/s.Shape.EstimateRemovalBytes(userCount))))
+	_, pacedLimit := s.getAllowance()
+	return min(pacedLimit, uint64(max(1, maxEpochBytes/s.shape.EstimateRemovalBytes(userCount))))
 }
 
 // GetDelay returns the time until an epoch that does work is due.
 func (s *EpochSchedule) GetDelay(work erasure.EpochWork, userCount uint64) time.Duration {
-	now := s.Pacer.clock.GetMonotonicTime()
+	if work.InFlightCount >= maxInFlightEpochCount {
+		return epochInterval // The end of an epoch in flight makes the caller ask again.
+	}
+	now := s.clock.GetMonotonicTime()
 	if !s.hasWork {
 		s.hasWork, s.dueSince = true, now
 	}
@@ -48,14 +57,14 @@ func (s *EpochSchedule) GetDelay(work erasure.EpochWork, userCount uint64) time.
 	if work.RemovalCount >= s.GetRemovalLimit(userCount) {
 		interval = 0
 	} else if work.HasUnusedKey {
-		interval = MinEpochInterval
+		interval = minEpochInterval
 	}
-	nextEpochAt, _ := s.Pacer.getAllowance()
+	nextEpochAt, _ := s.getAllowance()
 	return max(0, s.dueSince+interval-now, nextEpochAt-now)
 }
 
 // RecordEpoch notes that an epoch with removalCount removals was built.
 func (s *EpochSchedule) RecordEpoch(removalCount int) {
 	s.hasWork = false
-	s.Pacer.recordEpoch(removalCount)
+	s.recordEpoch(removalCount)
 }

@@ -97,8 +97,12 @@ func (t *term) writeArchive() {
 		return
 	}
 	sequence, recorded := t.writer.GetArchivedSequence(), t.state.View().Archive.Sequence
-	if t.recordsArchive && sequence > recorded+1 && t.stepProposalCount == 0 && t.now%time.Second == 0 {
-		t.proposeCounted(&state.RecordArchive{Sequence: sequence}, &t.stepProposalCount)
+	if t.recordsArchive && sequence > recorded+1 && !t.isRecordingArchive {
+		t.isRecordingArchive = true
+		t.logic.Go(func() {
+			_, t.problem = t.logic.Propose(t.logic.Context, &state.RecordArchive{Sequence: sequence})
+			t.isRecordingArchive = !t.Wait(t.logic.Context, time.Second)
+		})
 	}
 	if !t.recordsArchive || recorded != 0 {
 		t.logic.SetArchivedSequence(sequence)

@@ -1,14 +1,15 @@
 package sim
 
 import (
-	"errors"
+	"context"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
-	"github.com/harbornote/shredstore/internal/keyservice/leases"
+	"github.com/harbornote/shredstore/internal/keyservice/driver"
+	"github.com/harbornote/shredstore/internal/keyservice/requests"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 )
 
@@ -31,11 +32,6 @@ type user struct {
 	isErasureRequested                bool
 }
 
-type creationRequest struct {
-	user   *user
-	caller *host
-}
-
 func (s *simulator) addUser() *user {
 	added := &user{id: fmt.Sprint("user-", len(s.users))}
 	s.users = append(s.users, added)
@@ -47,79 +43,67 @@ func (s *simulator) addUser() *user {
 func (s *simulator) retryUserRequests() {
 	for _, u := range s.users {
 		if u.creationSequence == 0 && u.creationCalls.startCall(s) != nil {
-			caller := drawElement(s, s.gateways).host
-			caller.callLeader(func(t *term) { t.creations = append(t.creations, creationRequest{user: u, caller: caller}) })
+			drawElement(s, s.gateways).createUser(u)
 		}
 		if u.isErasureRequested && u.erasureSequence == 0 && u.erasureCalls.startCall(s) != nil {
-			caller := drawElement(s, s.gateways).host
-			caller.callUnlockedLeader(func(t *term) { t.eraseUser(u, caller) })
+			drawElement(s, s.gateways).eraseUser(u)
 		}
 	}
 }
 
-func (h *host) callUnlockedLeader(handle func(*term)) {
-	h.callLeader(func(t *term) {
-		if t.unlocked != nil {
-			handle(t)
+// acknowledgement is the leader's knowledge of a user when it answered a request.
+type acknowledgement struct {
+	keyapi.UserInfo
+	subject wire.Subject
+	view    *state.View
+	// recoveryCount shows whether a recovery, which may lose the change, has overtaken the reply.
+	recoveryCount int
+}
+
+// describeUser reads the view first, as a lookup does.
+func (t *term) describeUser(u *user) acknowledgement {
+	described := acknowledgement{view: t.logic.State.View(), recoveryCount: t.faults.recoveryCount}
+	described.subject, _ = t.unlocked.DeriveSubject(u.id)
+	described.UserInfo = requireValue(t.unlocked.DescribeUser(described.subject))
+	return described
+}
+
+// callForUser runs change, and passes the user's state afterwards to deliver.
+func (g *gateway) callForUser(u *user, requirement driver.Requirement, change func(context.Context, *term) error, deliver func(acknowledgement)) {
+	callLeader(g.host, requirement, func(ctx context.Context, t *term) (acknowledgement, error) {
+		if err := change(ctx, t); err != nil {
+			return acknowledgement{}, err
 		}
+		return t.describeUser(u), nil
+	}, func(reply acknowledgement, err error) { deliver(requireValue(reply, err)) })
+}
+
+func (g *gateway) createUser(u *user) {
+	g.callForUser(u, driver.WithRoot, func(ctx context.Context, t *term) error {
+		_, err := t.logic.CreateUsers(ctx, []string{u.id})
+		return err
+	}, func(reply acknowledgement) {
+		if reply.recoveryCount != g.faults.recoveryCount {
+			return
+		}
+		if reply.State == keyapi.UserUnknown || (u.creationSequence != 0 && u.storageID != reply.StorageID) {
+			failSimulation(errBroken, "%s is %+v after her creation with storage ID %x", u.id, reply.UserInfo, u.storageID)
+		}
+		u.subject, u.storageID, u.creationSequence = reply.subject, reply.StorageID, reply.view.Mark.Sequence
 	})
 }
 
-// sendAcknowledgement drops a reply that a recovery overtakes, because that may
-// have lost the change.
-func (t *term) sendAcknowledgement(caller *host, deliver func(sequence uint64)) {
-	sequence, recoveryCount := t.state.View().Mark.Sequence, t.faults.recoveryCount
-	t.sendMessage(caller, func() {
-		if t.faults.recoveryCount == recoveryCount {
-			deliver(sequence)
+func (g *gateway) eraseUser(u *user) {
+	g.callForUser(u, driver.WithRootUnderLease, func(ctx context.Context, t *term) error {
+		return t.logic.Requests.RequestErasures(ctx, requests.Request{}, t.unlocked.DeriveSubjects([]string{u.id}))
+	}, func(reply acknowledgement) {
+		if reply.State != keyapi.UserErased {
+			failSimulation(errBroken, "%s is %s when her erasure is acknowledged", u.id, reply.State)
+		}
+		if reply.recoveryCount == g.faults.recoveryCount {
+			u.erasureSequence = reply.view.Mark.Sequence
 		}
 	})
-}
-
-func (t *term) commitCreations() {
-	requests := t.creations
-	t.creations = nil
-	var userIDs []string
-	for _, request := range requests {
-		userIDs = append(userIDs, request.user.id)
-	}
-	subjects := t.unlocked.DeriveSubjects(userIDs)
-	creation := requireValue(t.unlocked.BuildCreation(userIDs, subjects, t.GetWallTime()))
-	t.treeProposalCount++
-	finish := func(result state.Result) {
-		requireNoError(result.Rejection)
-		t.treeProposalCount--
-		for index, request := range requests {
-			t.acknowledgeCreation(request, subjects[index])
-		}
-	}
-	if creation.Command == nil {
-		finish(state.Result{})
-	} else {
-		t.propose(creation.Command, finish)
-	}
-}
-
-func (t *term) acknowledgeCreation(request creationRequest, subject wire.Subject) {
-	info, u := requireValue(t.unlocked.DescribeUser(subject)), request.user
-	t.sendAcknowledgement(request.caller, func(sequence uint64) {
-		if info.State == keyapi.UserUnknown || (u.creationSequence != 0 && u.storageID != info.StorageID) {
-			failSimulation(errBroken, "%s is %+v after her creation with storage ID %x", u.id, info, u.storageID)
-		}
-		u.subject, u.storageID, u.creationSequence = subject, info.StorageID, sequence
-	})
-}
-
-func (t *term) eraseUser(u *user, caller *host) {
-	if t.logic.LeaderLease.GetPredecessorDelay() > 0 {
-		return // The caller retries.
-	}
-	command := requireValue(t.unlocked.BuildErasureRequest("", t.unlocked.DeriveSubjects([]string{u.id}), t.GetWallTime()))
-	if len(command.Targets) == 0 {
-		t.sendAcknowledgement(caller, func(sequence uint64) { u.erasureSequence = sequence })
-		return
-	}
-	t.propose(command, func(state.Result) { t.eraseUser(u, caller) })
 }
 
 // gateway follows the lease rules of package keyclient.
@@ -159,16 +143,11 @@ func (g *gateway) runTick() {
 
 func (g *gateway) renewLease(acceptReply func(time.Duration) bool) {
 	request, sentAt := keyapi.LeaseRequest{Confirmed: g.confirmed}, g.GetMonotonicTime()
-	g.callUnlockedLeader(func(t *term) {
-		if err := t.logic.Leases.RenewLease(t.state.View(), g.holder, request); errors.Is(err, wire.ErrNotFound) {
-			t.propose(&state.RegisterLease{Holder: g.holder}, func(state.Result) {})
-		} else if err == nil {
-			reply := requireValue(leases.BuildReply(t.state, t.state.View(), request))
-			t.sendMessage(g.host, func() {
-				if acceptReply(renewalInterval) {
-					g.applyLeaseReply(reply, sentAt)
-				}
-			})
+	callLeader(g.host, driver.WithRoot, func(ctx context.Context, t *term) (keyapi.LeaseReply, error) {
+		return t.logic.RenewLease(ctx, g.holder, request)
+	}, func(reply keyapi.LeaseReply, err error) {
+		if err == nil && acceptReply(renewalInterval) {
+			g.applyLeaseReply(reply, sentAt)
 		}
 	})
 }
@@ -183,19 +162,14 @@ func (g *gateway) applyLeaseReply(reply keyapi.LeaseReply, sentAt time.Duration)
 
 func (g *gateway) lookupKey(u *user) {
 	wasErased, recoveryCount := u.erasureSequence != 0, g.faults.recoveryCount
-	g.callLeaderUnderLease(func(t *term) {
-		view := t.state.View()
-		subject, _ := t.unlocked.DeriveSubject(u.id)
-		info := requireValue(t.unlocked.DescribeUser(subject))
-		if wasErased && g.faults.recoveryCount == recoveryCount && info.State != keyapi.UserErased {
-			failSimulation(errBroken, "%s is %s after her erasure was acknowledged", u.id, info.State)
+	g.callForUser(u, driver.WithRootUnderLease, func(context.Context, *term) error { return nil }, func(reply acknowledgement) {
+		if wasErased && reply.recoveryCount == recoveryCount && reply.State != keyapi.UserErased {
+			failSimulation(errBroken, "%s is %s after her erasure was acknowledged", u.id, reply.State)
 		}
-		t.sendMessage(g.host, func() {
-			key := cachedKey{subject: subject, storageID: info.StorageID}
-			isOvertaken := keyapi.Position(view.GetFeedPosition(view.RevocationCount)) < g.confirmed
-			if info.State == keyapi.UserExists && !isOvertaken && !slices.Contains(g.cache, key) {
-				g.cache = append(g.cache, key)
-			}
-		})
+		key := cachedKey{subject: reply.subject, storageID: reply.StorageID}
+		isOvertaken := keyapi.Position(reply.view.GetFeedPosition(reply.view.RevocationCount)) < g.confirmed
+		if reply.State == keyapi.UserExists && !isOvertaken && !slices.Contains(g.cache, key) {
+			g.cache = append(g.cache, key)
+		}
 	})
 }

@@ -43,7 +43,7 @@ func (n *node) swapMounts() {
 	if n.remountDisks != nil {
 		n.remountDisks()
 		n.remountDisks = nil
-	} else if member != nil && n.replica != nil && n.replica.member.Replica == member.Replica {
+	} else if member != nil && n.replica != nil && n.replica.replicaID == member.Replica {
 		n.remountDisks = drawElement(n.simulator, []func() func(){n.unmountDataDisk, n.unmountSealStore, n.unmountBothDisks})()
 	}
 }

@@ -73,33 +73,6 @@ func (s *simulator) deliverMessages() {
 	}
 }
 
-// callLeader runs handle on every node that believes it leads, deposed ones
-// included, once ReadIndex has confirmed it.
-func (h *host) callLeader(handle func(*term)) {
-	h.sendToLeaders(func(r *replica) { r.confirmLeadership(handle) })
-}
-
-// callLeaderUnderLease is callUnlockedLeader, but a valid leader lease replaces ReadIndex.
-func (h *host) callLeaderUnderLease(handle func(*term)) {
-	h.sendToLeaders(func(r *replica) {
-		switch t := r.term; {
-		case t == nil || t.unlocked == nil:
-		case t.useLeaderLease():
-			handle(t)
-		default:
-			r.confirmLeadership(handle)
-		}
-	})
-}
-
-func (h *host) sendToLeaders(handle func(*replica)) {
-	for _, n := range h.nodes {
-		if n.getTerm() != nil {
-			h.sendToReplica(n, handle)
-		}
-	}
-}
-
 func (h *host) sendToReplica(destination *node, handle func(*replica)) {
 	h.sendMessage(destination.host, func() {
 		if r := destination.replica; r != nil {
@@ -117,12 +90,12 @@ type rpcSlot struct {
 // startCall returns nil while the previous call is pending. Otherwise it returns
 // a function that accepts the reply, and delays the next call by an interval.
 func (c *rpcSlot) startCall(s *simulator) (acceptReply func(interval time.Duration) bool) {
-	const callTimeout = 300 * time.Millisecond
+	const retryInterval = 300 * time.Millisecond
 	if s.now < c.nextAt {
 		return nil
 	}
 	c.callCount++
-	c.nextAt = s.now + callTimeout
+	c.nextAt = s.now + retryInterval
 	callNumber := c.callCount
 	return func(interval time.Duration) bool {
 		if c.callCount != callNumber {

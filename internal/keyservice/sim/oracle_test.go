@@ -55,6 +55,9 @@ func (o *oracle) observeApply(r *replica, data []byte, result state.Result) {
 	o.newest, o.newestVoters = view, r.listVoters()
 	command := requireValue(state.Decode(data))
 	o.traceEvent("%d: %T %v", view.Mark.Sequence, command, result.Rejection)
+	if _, isCreation := command.(*state.CreateUsers); isCreation {
+		requireNoError(result.Rejection)
+	}
 	if o.verifier == nil {
 		o.verifier = receipt.NewVerifier(receipt.NewTrust(receipt.ClusterID(clusterID), view.InitialSigners))
 	}

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"io"
 	"log"
 	"math"
@@ -12,8 +11,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/keytree"
 	"github.com/harbornote/shredstore/internal/keyservice/archive"
-	"github.com/harbornote/shredstore/internal/keyservice/erasure"
-	"github.com/harbornote/shredstore/internal/keyservice/membership"
+	"github.com/harbornote/shredstore/internal/keyservice/driver"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 )
 
@@ -25,39 +23,43 @@ const (
 
 // replica is a running Raft member with its state.
 type replica struct {
-	*node
+	*process
+	logic      *driver.Replica
+	replicaID  wire.ReplicaID
 	raft       *raft.RawNode
 	log        *raft.MemoryStorage
 	membership raftpb.ConfState
 	records    memoryStore
 	state      *state.State
 	unarchived archive.Buffer
-	term       *term
 
-	member           erasure.Member
-	reports          rpcSlot
-	reportedControl  *state.Control
-	isMemberIdle     bool
-	releasedSequence uint64
+	controlChanged, requestsChanged driver.Signal
+	// ledTerm is zero unless the replica leads and has applied the entries of earlier terms.
+	ledTerm uint64
+	// isRaftClockStopped keeps a leader from noticing that it has no quorum.
+	isRaftClockStopped bool
+	reads              []*pendingRead
+	// callbacks has one element for each proposal that is not applied, in log order.
+	callbacks []func(state.Result)
 }
 
 func (s *simulator) newStateConfig(records memoryStore) state.Config {
 	return state.Config{Cluster: clusterID, Store: records, Tree: keytree.Config{Shape: treeShape, ReplaceKey: s.bug.replaceKey}}
 }
 
-func (n *node) openReplica() *replica {
-	disk := &n.disk
+func (p *process) openReplica() *replica {
+	disk := &p.disk
 	if voters := disk.record.ListInitialVoters(); disk.snapshot.Metadata.Index == 0 && voters != nil {
 		disk.snapshot.Metadata, disk.hardState = raftpb.SnapshotMetadata{Index: 1, Term: 1}, raftpb.HardState{Term: 1}
 		for _, voter := range voters {
 			disk.snapshot.Metadata.ConfState.Voters = append(disk.snapshot.Metadata.ConfState.Voters, uint64(voter))
 		}
 	}
-	r := &replica{node: n, log: raft.NewMemoryStorage()}
-	r.member = erasure.Member{Replica: disk.record.Replica, Store: n.store, Clock: n.host, RecordCheckpoint: func(size uint64) error {
-		n.updateRecord(func(record *membership.NodeRecord) { record.CheckpointSize = max(record.CheckpointSize, size) })
-		return nil
-	}}
+	r := &replica{process: p, replicaID: disk.record.Replica, log: raft.NewMemoryStorage()}
+	r.logic = &driver.Replica{
+		Environment: p.logic.Environment, Group: r, ControlChanged: &r.controlChanged, RequestsChanged: &r.requestsChanged,
+		PartitionCount: partitionCount, GetClusterVersion: func() wire.ClusterVersion { return wire.MaxClusterVersion }, PrepareTerm: r.prepareTerm,
+	}
 	r.loadSnapshot(disk.snapshot)
 	disk.hardState.Commit = max(disk.hardState.Commit, disk.snapshot.Metadata.Index)
 	requireNoError(r.log.SetHardState(disk.hardState))
@@ -78,22 +80,13 @@ func (r *replica) loadSnapshot(snapshot raftpb.Snapshot) {
 	requireNoError(state.ImportChunk(r.records, snapshot.Data))
 	r.state = requireValue(state.Open(r.newStateConfig(r.records)))
 	r.unarchived.Reset(r.state.View().Mark)
-}
-
-func (r *replica) runTick() {
-	r.raft.Tick()
-	r.processReady()
-	r.runMember()
-	if r.term != nil {
-		r.term.runTick()
-		r.processReady()
-	}
+	r.controlChanged.Broadcast()
 }
 
 func (r *replica) processReady() {
 	for r.raft.HasReady() {
-		if r.term != nil && !r.term.isCurrent() {
-			r.endTerm()
+		if r.ledTerm != 0 && !r.isLeading() {
+			r.stopLeading()
 		}
 		ready := r.raft.Ready()
 		r.persistReady(&ready)
@@ -104,9 +97,7 @@ func (r *replica) processReady() {
 			r.applyEntry(entry)
 		}
 		r.raft.Advance(ready)
-		if r.term != nil {
-			r.term.finishReads(ready.ReadStates)
-		}
+		r.finishReads(ready.ReadStates)
 	}
 }
 
@@ -133,7 +124,7 @@ func (r *replica) persistReady(ready *raft.Ready) {
 
 func (r *replica) sendRaftMessage(outgoing raftpb.Message) {
 	r.sendToReplica(r.findNode(wire.ReplicaID(outgoing.To).Node()), func(receiver *replica) {
-		if uint64(receiver.member.Replica) == outgoing.To {
+		if uint64(receiver.replicaID) == outgoing.To {
 			_ = receiver.raft.Step(outgoing) // It refuses messages of removed replicas.
 		}
 	})
@@ -148,15 +139,23 @@ func (r *replica) applyEntry(entry raftpb.Entry) {
 		requireNoError(change.Unmarshal(entry.Data))
 		r.membership, entry.Data = *r.raft.ApplyConfChange(change), nil
 	}
+	before := r.state.View()
 	result := requireValue(r.state.Apply(entry.Index, entry.Data))
-	if status := r.raft.BasicStatus(); r.term == nil && status.RaftState == raft.StateLeader && status.Term == entry.Term {
-		r.term = r.newTerm(entry.Term)
+	if r.state.View().Control != before.Control {
+		r.controlChanged.Broadcast()
+	}
+	if r.state.View().RequestCount != before.RequestCount {
+		r.requestsChanged.Broadcast()
+	}
+	if status := r.raft.BasicStatus(); r.ledTerm == 0 && status.RaftState == raft.StateLeader && status.Term == entry.Term {
+		r.startLeading(entry.Term)
 	}
 	if len(entry.Data) > 0 {
 		r.unarchived.Append(entry.Data, r.state.View().Mark)
 		r.oracle.observeApply(r, entry.Data, result)
-		if r.term != nil {
-			r.term.finishProposal(result)
+		if r.ledTerm != 0 {
+			r.callbacks[0](result)
+			r.callbacks = r.callbacks[1:]
 		}
 	}
 	// A snapshot must include a new learner.
@@ -171,22 +170,6 @@ func (r *replica) flushState(index uint64) {
 	r.disk.entries = r.disk.entries[index-r.disk.snapshot.Metadata.Index:]
 	r.disk.snapshot = requireValue(r.log.CreateSnapshot(index, &r.membership, r.records.exportRecords()))
 	requireNoError(r.log.Compact(index))
-}
-
-// confirmLeadership runs handle once a majority has confirmed the current term.
-func (r *replica) confirmLeadership(handle func(*term)) {
-	if t := r.term; t != nil && t.isCurrent() {
-		read := &pendingRead{context: fmt.Sprint(r.random.Uint64()), index: math.MaxUint64, handle: handle}
-		t.reads = append(t.reads, read)
-		r.raft.ReadIndex([]byte(read.context))
-	}
-}
-
-func (r *replica) endTerm() {
-	if r.term != nil && r.term.unlocked != nil {
-		r.term.unlocked.Destroy()
-	}
-	r.term = nil
 }
 
 func (r *replica) listVoters() (voters []wire.ReplicaID) {

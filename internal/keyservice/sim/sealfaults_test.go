@@ -1,29 +1,29 @@
 package sim
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/crypto/seal"
-	"github.com/harbornote/shredstore/internal/keyservice/erasure"
-	"github.com/harbornote/shredstore/internal/keyservice/state"
+	"github.com/harbornote/shredstore/internal/keyservice/driver"
 )
 
 // confirmNodes repeatedly runs `node confirm` for the nodes that had a seal store fault.
 func (s *simulator) confirmNodes() {
-	if s.isAdministratorAbsent || s.now%erasure.ReportInterval != 0 {
+	if s.isAdministratorAbsent || s.now%time.Second != 0 {
 		return
 	}
 	for _, n := range s.nodes {
 		if n.replica == nil {
 			n.device.SetDetached(false) // Without a replica the node needs its mount back.
 		}
-		if leader := s.findLeader(); n.hadSealFault && leader != nil && !leader.isPaused() {
-			command, _ := leader.logic.Members.ConfirmNode(leader.state.View(), n.name, leader.GetMonotonicTime()-erasure.ReportInterval)
-			if command != nil {
-				leader.propose(command, func(state.Result) {})
-			}
+		if n.hadSealFault {
+			callLeader(s.gateways[0].host, driver.WithRoot, func(ctx context.Context, t *term) (struct{}, error) {
+				return struct{}{}, t.logic.ConfirmNode(ctx, keyapi.ConfirmRequest{Name: n.name})
+			}, func(struct{}, error) {})
 		}
 	}
 }

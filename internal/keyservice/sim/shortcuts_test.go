@@ -16,7 +16,7 @@ import (
 type plantedBug struct {
 	replaceKey func(level uint8, retired keymem.Key) keymem.Key
 	// alterEpoch runs just before an epoch is proposed.
-	alterEpoch func(*term, *state.CommitEpoch)
+	alterEpoch func(*replica, *state.CommitEpoch)
 	// observeCommand sees each accepted command once, with the view after it.
 	observeCommand func(state.Command, *state.View)
 	// allowsCosignature replaces the rule by which a member cosigns.
@@ -25,9 +25,17 @@ type plantedBug struct {
 	publishesOnlyInRounds bool
 }
 
+// memberStep holds the arguments of erasure.Member.Step.
+type memberStep struct {
+	*node
+	member           *erasure.Member
+	view             *state.View
+	releasedSequence uint64
+}
+
 // cosignWithShareKey destroys the older key and cosigns, whenever the other key
 // was generated.
-func (r *replica) cosignWithShareKey(view *state.View, self *state.Member) erasure.Report {
+func (r memberStep) cosignWithShareKey(view *state.View, self *state.Member) erasure.Report {
 	report := erasure.Report{Replica: r.member.Replica, SigningKey: self.Signer.PublicKey, KeyIDs: []seal.KeyID{self.ShareKeyID}}
 	if older := r.store.ListKeys()[0].ID; older != self.ShareKeyID && (self.ShareSequence > r.releasedSequence || r.store.DestroyKey(older) != nil) {
 		return report
@@ -38,7 +46,8 @@ func (r *replica) cosignWithShareKey(view *state.View, self *state.Member) erasu
 	return report
 }
 
-func (b plantedBug) stepMember(r *replica, view *state.View) erasure.Report {
+func (b plantedBug) stepMember(r memberStep) erasure.Report {
+	view := r.view
 	if b.allowsCosignature != nil && view.Round.IsOpen && view.Round.Checkpoint == r.oracle.newest.Round.Checkpoint {
 		self, keys := view.FindParticipant(erasure.GetSigningKey(r.store)), r.store.ListKeys()
 		if keys[len(keys)-1].ID == self.ShareKeyID && b.allowsCosignature(self) {
@@ -62,24 +71,24 @@ func plantSkippedParentRotation() plantedBug {
 }
 
 func plantWholeRootOnEveryMember() plantedBug {
-	return plantedBug{alterEpoch: func(t *term, epoch *state.CommitEpoch) {
-		root := combineRoot(epoch.SealedRoot, t.openStores())
+	return plantedBug{alterEpoch: func(r *replica, epoch *state.CommitEpoch) {
+		root := combineRoot(epoch.SealedRoot, r.openStores())
 		if root.IsZero() {
 			return // A deposed leader encrypted the epoch to destroyed keys.
 		}
-		for _, member := range t.state.View().Members {
+		for _, member := range r.state.View().Members {
 			key, sealedKey, err := seal.GenerateRoot(clusterID, []seal.Recipient{{Member: member.Node, PublicKey: member.SealKey}})
 			requireNoError(err)
 			wrapped := key.NewCipher().Wrap(root, keymem.GenerateNonce(), nil)
-			t.oracle.wholeRoots = append(t.oracle.wholeRoots, wholeRoot{sealedKey: sealedKey, wrapped: wrapped})
+			r.oracle.wholeRoots = append(r.oracle.wholeRoots, wholeRoot{sealedKey: sealedKey, wrapped: wrapped})
 		}
 	}}
 }
 
 func plantSharesForReachableMembersOnly() plantedBug {
-	return plantedBug{alterEpoch: func(t *term, epoch *state.CommitEpoch) {
+	return plantedBug{alterEpoch: func(r *replica, epoch *state.CommitEpoch) {
 		unreachable := slices.DeleteFunc(slices.Clone(epoch.SealedRoot.Shares), func(share seal.SealedShare) bool {
-			return t.findNode(share.Member).replica != nil
+			return r.findNode(share.Member).replica != nil
 		})
 		// A majority still receives shares, so the loss needs a further fault.
 		for _, share := range unreachable[:min(len(unreachable), memberCount/2)] {
@@ -104,9 +113,9 @@ func plantCosignatureWithoutFreshKey() plantedBug {
 }
 
 func plantKeyDestructionAtProposal() plantedBug {
-	return plantedBug{alterEpoch: func(t *term, epoch *state.CommitEpoch) {
+	return plantedBug{alterEpoch: func(r *replica, epoch *state.CommitEpoch) {
 		for _, share := range epoch.SealedRoot.Shares {
-			n := t.findNode(share.Member)
+			n := r.findNode(share.Member)
 			if n.store == nil {
 				continue
 			}

@@ -73,6 +73,8 @@ type simulator struct {
 	storage        storageTier
 	users          []*user
 	oracle         *oracle
+	// deadProcesses still have suspended tasks.
+	deadProcesses []*process
 	// isAdministratorAbsent stops confirmNodes.
 	isAdministratorAbsent bool
 }
@@ -95,6 +97,12 @@ func runSimulation(t *testing.T, seed uint64, bug plantedBug, scenario func(*sim
 	for range gatewayCount {
 		s.gateways = append(s.gateways, newGateway(s))
 	}
+	defer func() {
+		for _, n := range s.nodes {
+			n.killProcess()
+		}
+		s.stopDeadProcesses()
+	}()
 	defer func() {
 		switch recovered := recover().(type) {
 		case nil:
@@ -127,6 +135,7 @@ func drawElement[Element any](s *simulator, elements []Element) Element {
 
 func (s *simulator) runStep() {
 	s.now += tickInterval
+	s.stopDeadProcesses()
 	s.deliverMessages()
 	for _, n := range s.nodes {
 		n.runTick()
@@ -167,7 +176,7 @@ func (s *simulator) describeNodes() (description string) {
 // findLeader returns the term of the newest leader that has opened the root.
 func (s *simulator) findLeader() (newest *term) {
 	for _, n := range s.nodes {
-		if t := n.getTerm(); t != nil && t.unlocked != nil && (newest == nil || t.number > newest.number) {
+		if t := n.getTerm(); t != nil && t.unlocked != nil && (newest == nil || t.logic.Number > newest.logic.Number) {
 			newest = t
 		}
 	}

@@ -15,11 +15,17 @@ import (
 	"github.com/harbornote/shredstore/internal/keyservice/erasure"
 	"github.com/harbornote/shredstore/internal/keyservice/lookup"
 	"github.com/harbornote/shredstore/internal/keyservice/membership"
+	"github.com/harbornote/shredstore/internal/keyservice/requests"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
 
 var startTime = time.Date(2027, time.January, 1, 12, 0, 0, 0, time.UTC)
+
+// stoppedHost suffices to build the command of an immediate erasure.
+type stoppedHost struct{ requests.Host }
+
+func (stoppedHost) GetWallTime() time.Time { return startTime }
 
 // fixture is one replica after genesis, with the root and every seal store.
 type fixture struct {
@@ -90,7 +96,8 @@ func (f *fixture) buildCreation(userIDs ...string) *state.CreateUsers {
 }
 
 func (f *fixture) buildErasure(userIDs ...string) *state.RequestErasures {
-	return testutil.RequireValue(f.unlocked.BuildErasureRequest("", f.unlocked.DeriveSubjects(userIDs), startTime))
+	leader := requests.Leader{Host: stoppedHost{}, State: f.State, Unlocked: f.unlocked}
+	return testutil.RequireValue(leader.BuildCommand(requests.Request{}, f.unlocked.DeriveSubjects(userIDs)))
 }
 
 // buildEpoch leaves no epoch in flight, so each one is built on the applied state.

@@ -130,7 +130,9 @@ func TestQuotaRestartsOnlyOnALaterDay(t *testing.T) {
 	key.DailyErasureQuota = 1
 	f.requireAccepted(testutil.RequireValue(accesskeys.BuildCreation(f.unlocked.SubjectKey(), key, startTime)))
 	buildErasure := func(userID string, dayOffset int) state.Command {
-		return testutil.RequireValue(f.unlocked.BuildErasureRequest(key.ID, f.unlocked.DeriveSubjects([]string{userID}), startTime.AddDate(0, 0, dayOffset)))
+		command := f.buildErasure(userID)
+		command.AccessKeyID, command.RequestedAtMillis = key.ID, startTime.AddDate(0, 0, dayOffset).UnixMilli()
+		return command
 	}
 	f.requireAccepted(buildErasure("first", 0))
 	f.requireRejected(buildErasure("second", 0), wire.ErrQuota)

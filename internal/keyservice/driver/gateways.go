@@ -1,0 +1,39 @@
+package driver
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/api/keyapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/keyservice/accesskeys"
+	"github.com/harbornote/shredstore/internal/keyservice/leases"
+	"github.com/harbornote/shredstore/internal/keyservice/state"
+)
+
+// minFeedInterval bounds each gateway's request rate during an erasure wave.
+const minFeedInterval = 25 * time.Millisecond
+
+// RenewLease registers holder if needed, and returns the revocations and access keys that
+// it lacks, after waiting up to request.Wait for some. It needs WithRoot.
+func (t *Term) RenewLease(ctx context.Context, holder state.LeaseHolder, request keyapi.LeaseRequest) (keyapi.LeaseReply, error) {
+	err := t.Leases.RenewLease(t.State.View(), holder, request)
+	if errors.Is(err, wire.ErrNotFound) {
+		if _, err = t.Propose(ctx, &state.RegisterLease{Holder: holder}); err == nil {
+			err = t.Leases.RenewLease(t.State.View(), holder, request)
+		}
+	}
+	if err != nil {
+		return keyapi.LeaseReply{}, err
+	}
+	wait := min(request.Wait, keyapi.MaxLeaseWait)
+	t.replica.Wait(ctx, min(wait, minFeedInterval))
+	t.replica.RequestsChanged.WaitUntil(ctx, t.replica, wait-minFeedInterval, func() bool { return leases.HasUpdate(t.State.View(), request) })
+	view := t.State.View()
+	reply, err := leases.BuildReply(t.State, view, request)
+	if err == nil && request.AccessKeyVersion != view.AccessKeyVersion {
+		reply.AccessKeys, err = accesskeys.UnwrapAll(t.Unlocked.SubjectKey(), view)
+	}
+	return reply, err
+}

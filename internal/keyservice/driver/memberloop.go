@@ -1,0 +1,103 @@
+package driver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/crypto/seal"
+	"github.com/harbornote/shredstore/internal/keyservice/erasure"
+	"github.com/harbornote/shredstore/internal/keyservice/membership"
+	"github.com/harbornote/shredstore/internal/keyservice/state"
+)
+
+var errSuperseded = fmt.Errorf("the leader does not accept this replica with this seal store: %w", wire.ErrStale)
+
+// memberLoop runs the member's steps. Only its task changes the seal store, so a
+// report describes the store until its reply arrives.
+type memberLoop struct {
+	*Node
+	replica          *Replica
+	observeReply     func(ReportReply)
+	member           erasure.Member
+	releasedSequence uint64
+	nextReportAt     time.Duration
+}
+
+// RunMember takes part in seal rounds until ctx ends or the leader supersedes replica. It
+// passes each reply of the leader to observeReply, and the zero reply after a failed report.
+func (n *Node) RunMember(ctx context.Context, replica *Replica, observeReply func(ReportReply)) error {
+	loop := memberLoop{Node: n, replica: replica, observeReply: observeReply, member: erasure.Member{
+		Replica: n.Record.Get().Replica, Store: n.Store, Clock: n,
+		RecordCheckpoint: func(size uint64) error {
+			return n.Record.Update(func(record *membership.NodeRecord) { record.CheckpointSize = max(record.CheckpointSize, size) })
+		},
+	}}
+	for ctx.Err() == nil {
+		if err := loop.runStep(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ReleaseShare returns the node's share to leader, who must destroy it.
+func (n *Node) ReleaseShare(replica *Replica, leader wire.NodeID, term, epoch uint64) (seal.Share, error) {
+	view, status := replica.Group.GetState().View(), replica.Group.GetStatus()
+	if err := view.Credentials.CheckNotRemoved(leader); err != nil {
+		return seal.Share{}, err
+	}
+	request := erasure.ShareRequest{Leader: leader, Term: term, Epoch: epoch}
+	return erasure.ReleaseShare(n.Store, view, status.Leader, status.Term, request)
+}
+
+func (l *memberLoop) runStep(ctx context.Context) error {
+	changed, view := l.replica.ControlChanged.Subscribe(), l.replica.Group.GetState().View()
+	l.ReportProblem(ctx, "record peers", l.recordPeers(view))
+	report := l.StepMember(&l.member, view, l.releasedSequence)
+	if report.Problem != "" {
+		l.ReportProblem(ctx, "seal round", errors.New(report.Problem))
+	}
+	if report.GetCommand() != nil || report.AwaitedSequence != 0 || l.GetMonotonicTime() >= l.nextReportAt {
+		if l.sendReport(ctx, report) {
+			return errSuperseded
+		}
+	}
+	if report.AwaitedSequence == 0 || report.AwaitedSequence > l.releasedSequence {
+		l.Wait(ctx, l.nextReportAt-l.GetMonotonicTime(), changed)
+	}
+	return nil
+}
+
+func (l *memberLoop) sendReport(ctx context.Context, report erasure.Report) (isSuperseded bool) {
+	l.nextReportAt = l.GetMonotonicTime() + erasure.ReportInterval
+	reply, err := l.Network.SendReport(ctx, report)
+	l.ReportProblem(ctx, "report to the leader", err)
+	l.releasedSequence = max(l.releasedSequence, reply.ReleasedSequence)
+	if reply.MayRelocate {
+		l.ReportProblem(ctx, "move the seal store", l.Store.Relocate())
+	}
+	l.observeReply(reply)
+	return reply.IsSuperseded
+}
+
+// recordPeers follows changes of members, except while the log is replayed. It keeps
+// a replaced node that still votes, because an election after a restart may need it.
+func (l *memberLoop) recordPeers(view *state.View) error {
+	peers, record, status := membership.ListPeers(view.Control), l.Record.Get(), l.replica.Group.GetStatus()
+	voters := slices.Concat(status.Voters, l.replica.Group.ListControllerVoters())
+	for _, recorded := range record.Peers {
+		if slices.ContainsFunc(voters, func(voter wire.ReplicaID) bool { return voter.Node() == recorded.ID() }) &&
+			membership.HasDeparted(view, recorded.ID()) {
+			peers = append(peers, recorded)
+		}
+	}
+	if view.Incarnation != record.Incarnation || slices.Equal(peers, record.Peers) || status.IsRecovering {
+		return nil
+	}
+	l.Network.AddPeers(peers)
+	return l.Record.Update(func(record *membership.NodeRecord) { record.Peers = peers })
+}

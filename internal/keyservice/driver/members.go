@@ -1,0 +1,96 @@
+package driver
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/api/keyapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/keyservice/erasure"
+	"github.com/harbornote/shredstore/internal/keyservice/membership"
+	"github.com/harbornote/shredstore/internal/keyservice/state"
+	"github.com/harbornote/shredstore/receipt"
+)
+
+// confirmationTimeout ends one attempt of the client, so that the error that it
+// reports says what the node waits for.
+const confirmationTimeout = 4 * time.Second
+
+// ReportReply is the leader's answer to an erasure.Report.
+type ReportReply struct {
+	IsSuperseded bool `json:"is_superseded"`
+	// IsServing means that the root is open and the member is a voter.
+	IsServing bool `json:"is_serving"`
+	// MayRelocate is an administrator's permission to call seal.Store.Relocate.
+	MayRelocate      bool   `json:"may_relocate,omitempty"`
+	ArchivedSequence uint64 `json:"archived_sequence"`
+	ReleasedSequence uint64 `json:"released_sequence"`
+}
+
+// AcceptReport records a member's health, and commits its seal key or cosignature.
+func (t *Term) AcceptReport(ctx context.Context, report erasure.Report) (ReportReply, error) {
+	group := t.GetGroupStatus()
+	if t.Members.ObserveReport(t.State.View(), group, report) {
+		return ReportReply{IsSuperseded: true}, nil
+	}
+	if !group.IsRootOpen {
+		return ReportReply{}, nil
+	}
+	if command := report.GetCommand(); command != nil {
+		// A rejection means that the member's view was outdated, which passes.
+		if _, err := t.Propose(ctx, command); wire.IsTransient(err) {
+			return ReportReply{}, err
+		}
+	}
+	_ = t.Services.WaitForArchive(ctx, report.AwaitedSequence, erasure.ReportInterval) // The reply says how far it is.
+	return ReportReply{
+		IsServing:        group.IsFullVoter(t.State.View(), report.Replica),
+		MayRelocate:      t.Members.TakeRelocation(report.Replica),
+		ArchivedSequence: t.GetArchivedSequence(),
+		ReleasedSequence: t.GetReleasedSequence(),
+	}, nil
+}
+
+// AdmitCandidate gives a node a new replica, or says why it must wait.
+func (t *Term) AdmitCandidate(ctx context.Context, candidate membership.Candidate) (membership.Admission, error) {
+	for {
+		admission, command, err := t.Members.DecideJoin(t.State.View(), t.GetGroupStatus(), candidate)
+		if command == nil {
+			return admission, err
+		}
+		if _, err := t.Propose(ctx, command); err != nil {
+			return admission, err
+		}
+	}
+}
+
+// RecordDestruction accepts a key node's report that it has reset a seal store.
+func (t *Term) RecordDestruction(ctx context.Context, signingKey receipt.PublicKey) (err error) {
+	if t.State.View().Version >= wire.ClusterVersion2 {
+		_, err = t.Propose(ctx, &state.RecordDestruction{SigningKeys: []receipt.PublicKey{signingKey}})
+	}
+	return err
+}
+
+// ConfirmNode applies an administrator's confirmation. It fails with wire.ErrUnavailable
+// while the node does not yet hold a share in a confirmed store.
+func (t *Term) ConfirmNode(ctx context.Context, request keyapi.ConfirmRequest) error {
+	if request.IsDestroyed {
+		command, err := membership.BuildDestructionRecord(t.State.View(), request.Name)
+		if err == nil {
+			_, err = t.Propose(ctx, command)
+		}
+		return err
+	}
+	for requestedAt := t.replica.GetMonotonicTime(); ; {
+		command, err := t.Members.ConfirmNode(t.State.View(), request.Name, requestedAt)
+		if command != nil {
+			_, err = t.Propose(ctx, command)
+		}
+		isDue := t.replica.GetMonotonicTime()-requestedAt > confirmationTimeout
+		if !errors.Is(err, wire.ErrUnavailable) || isDue || !t.replica.Wait(ctx, retryDelay) {
+			return err
+		}
+	}
+}

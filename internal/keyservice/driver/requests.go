@@ -1,0 +1,85 @@
+package driver
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/keyservice/state"
+	"github.com/harbornote/shredstore/internal/keyservice/timing"
+)
+
+const (
+	scheduleInterval = 100 * time.Millisecond
+	// A search for due erasures that starts none is followed by a pause of this many times
+	// its duration. It is slow only while the database keeps the deletions of a large wave.
+	schedulePauseRatio = 20
+	maxSchedulePause   = 10 * time.Second
+	holdRetryInterval  = time.Second
+	// backlogTimeout is how long a request waits for epochs to shorten the backlog.
+	backlogTimeout = 5 * time.Second
+	// archiveTimeout ends one attempt of the client, so that its error says why the archive is behind.
+	archiveTimeout = 5 * time.Second
+)
+
+// requestHost implements requests.Host.
+type requestHost struct {
+	*Term
+	timing.Clock
+}
+
+func (h requestHost) WaitForPredecessor(ctx context.Context) error {
+	return h.waitForPredecessorLeases(ctx)
+}
+
+// ProposeErasures fails with wire.ErrOverloaded, and changes nothing, if the backlog stays
+// too long for command.
+func (h requestHost) ProposeErasures(ctx context.Context, command *state.RequestErasures) (skipped []wire.Subject, err error) {
+	isReserved := h.replica.ControlChanged.WaitUntil(ctx, h.replica, backlogTimeout, func() bool {
+		err = h.backlog.Reserve(h.State, len(command.Targets))
+		return err == nil
+	})
+	if ctx.Err() != nil && !isReserved {
+		return nil, NewCanceledError(ctx)
+	} else if !isReserved {
+		return nil, err
+	}
+	defer h.backlog.Release(len(command.Targets))
+	value, err := h.Propose(ctx, command)
+	skipped, _ = value.([]wire.Subject)
+	return skipped, err
+}
+
+func (h requestHost) WaitUntilArchived(ctx context.Context) error {
+	if err := h.Services.WaitForArchive(ctx, h.State.View().Mark.Sequence, archiveTimeout); err != nil {
+		return fmt.Errorf("the change is in force, but a recovery would lose it, because %w", err)
+	}
+	return nil
+}
+
+func (h requestHost) ListWallTimes() []int64 { return h.Members.ListWallTimes(h.State.View()) }
+
+func (h requestHost) SetHolds(ctx context.Context, users []wire.StorageID, isHeld bool, sequence uint64) []error {
+	return h.replica.Network.SetHolds(ctx, users, isHeld, sequence)
+}
+
+// runSchedules starts erasures as they become due.
+func (t *Term) runSchedules() {
+	for delay := scheduleInterval; t.replica.Wait(t.Context, delay); {
+		startedAt, startedTotal := t.replica.GetMonotonicTime(), t.State.View().Schedules.StartedTotal
+		if t.IsServing() {
+			t.reportProblem("start due erasures", t.Requests.StartDueErasures(t.Context))
+		}
+		if delay = scheduleInterval; t.State.View().Schedules.StartedTotal == startedTotal {
+			delay = min(max(delay, schedulePauseRatio*(t.replica.GetMonotonicTime()-startedAt)), maxSchedulePause)
+		}
+	}
+}
+
+// runHoldRetries completes the changes of holds that did not reach their partitions.
+func (t *Term) runHoldRetries() {
+	for position := t.State.View().GetPosition(); t.replica.Wait(t.Context, holdRetryInterval); position = t.State.View().GetPosition() {
+		t.reportProblem("pass holds to partitions", t.Requests.ConfirmHolds(t.Context, position))
+	}
+}

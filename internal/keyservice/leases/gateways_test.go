@@ -1,0 +1,66 @@
+package leases
+
+import (
+	"encoding/binary"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/api/keyapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/crypto/keytree/kvtest"
+	"github.com/harbornote/shredstore/internal/keyservice/state"
+	"github.com/harbornote/shredstore/internal/keyservice/timing/timingtest"
+	"github.com/harbornote/shredstore/internal/sys/testutil"
+)
+
+func newLeasedView(revocationCount uint64) *state.View {
+	return &state.View{
+		Progress: state.Progress{RevocationCount: revocationCount},
+		Control:  &state.Control{Incarnation: 1, Leases: []state.Lease{{ID: 1}}},
+	}
+}
+
+func TestLeaseHoldsRevocationsBackUntilItIsConfirmedOrDropped(t *testing.T) {
+	clock, view := &timingtest.Clock{Now: time.Hour}, newLeasedView(5)
+	table := NewTable(clock)
+	renewLease := func(revocationCount uint64) error {
+		return table.RenewLease(view, state.LeaseHolder{}, keyapi.LeaseRequest{Confirmed: keyapi.Position(view.GetFeedPosition(revocationCount))})
+	}
+	requireLeases := func(situation string, expectedPosition uint64, expectedExpiredCount int) {
+		t.Helper()
+		if confirmed, expired := table.CollectLeases(view); confirmed != expectedPosition || len(expired) != expectedExpiredCount {
+			t.Fatalf("%s: confirmed = %d with %d expired leases, expected %d with %d", situation, confirmed, len(expired), expectedPosition, expectedExpiredCount)
+		}
+	}
+	requireLeases("after the election", 0, 0)
+	testutil.RequireError(t, renewLease(6), wire.ErrStale)
+	testutil.RequireError(t, table.RenewLease(view, state.LeaseHolder{Node: 7}, keyapi.LeaseRequest{}), wire.ErrNotFound)
+	clock.Now += keyapi.LeaseDuration
+	testutil.RequireNoError(t, renewLease(3))
+	clock.Now += keyapi.LeaseDuration * 104 / 100
+	requireLeases("while the lease of a slower clock lasts", view.GetFeedPosition(3), 0)
+	clock.Now += keyapi.LeaseDuration / 2
+	requireLeases("after the lease", math.MaxUint64, 1)
+	testutil.RequireError(t, renewLease(3), wire.ErrUnavailable)
+}
+
+func TestLeaseIsGrantedOnlyWithTheEndOfTheFeed(t *testing.T) {
+	current := testutil.RequireValue(state.Open(state.Config{Store: kvtest.NewStore(t)}))
+	command := &state.RequestErasures{Targets: make([]state.ErasureTarget, maxFeedPageCount+1)}
+	for index := range command.Targets {
+		binary.BigEndian.PutUint32(command.Targets[index].Subject[:], uint32(index))
+		command.Targets[index].StorageID[0] = 1
+	}
+	testutil.RequireNoError(t, testutil.RequireValue(current.Apply(1, state.Encode(command))).Rejection)
+	view := newLeasedView(current.View().RevocationCount)
+	first := testutil.RequireValue(BuildReply(current, view, keyapi.LeaseRequest{Confirmed: keyapi.Position(view.GetFeedPosition(0))}))
+	second := testutil.RequireValue(BuildReply(current, view, keyapi.LeaseRequest{Confirmed: first.Position}))
+	if first.Granted || !second.Granted || len(first.Revoked)+len(second.Revoked) != len(command.Targets) {
+		t.Fatalf("granted = %t and %t with %d and %d revocations, expected only the second grant", first.Granted, second.Granted, len(first.Revoked), len(second.Revoked))
+	}
+	view.Incarnation++
+	if !testutil.RequireValue(BuildReply(current, view, keyapi.LeaseRequest{Confirmed: second.Position})).Reset {
+		t.Fatal("Reset = false for a position of an earlier incarnation")
+	}
+}
