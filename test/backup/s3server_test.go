@@ -4,25 +4,17 @@ import (
 	"crypto/rand"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
 	"os"
-	"os/exec"
 	"sync/atomic"
 	"testing"
-
-	"github.com/minio/minio-go/v7"
-	"github.com/minio/minio-go/v7/pkg/credentials"
 
 	"github.com/harbornote/shredstore/internal/backup/repository"
 	"github.com/harbornote/shredstore/test/harness"
 )
-
-// s3Region is not the default of S3 clients, and no location names it.
-const s3Region = "eu-north-1"
 
 // exportS3Credentials sets the credentials of every S3 server and node that the tests start.
 func exportS3Credentials() {
@@ -32,25 +24,7 @@ func exportS3Credentials() {
 
 // startS3Server runs MinIO on loopback, and returns its address.
 func startS3Server(t *testing.T) string {
-	executable, err := exec.LookPath("minio")
-	if err != nil {
-		t.Skip("minio is not on PATH; `make test` installs it")
-	}
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	harness.RequireNoError(t, err)
-	address, accessKey, secretKey := listener.Addr().String(), os.Getenv(repository.AccessKeyVariable), os.Getenv(repository.SecretKeyVariable)
-	harness.RequireNoError(t, listener.Close())
-	server := exec.CommandContext(t.Context(), executable, "server", "--quiet", "--address", address, t.TempDir())
-	server.Env = []string{
-		"HOME=" + t.TempDir(), "MINIO_ROOT_USER=" + accessKey, "MINIO_ROOT_PASSWORD=" + secretKey, "MINIO_SITE_REGION=" + s3Region,
-		"MINIO_UPDATE=off", "MINIO_BROWSER=off", "MINIO_CALLHOME_ENABLE=off",
-	}
-	harness.RequireNoError(t, server.Start())
-	t.Cleanup(func() { _ = server.Wait() })
-	s3Client, err := minio.New(address, &minio.Options{Creds: credentials.NewStaticV4(accessKey, secretKey, ""), Region: s3Region})
-	harness.RequireNoError(t, err)
-	harness.WaitUntil(t, "MinIO has the bucket", func() error { return s3Client.MakeBucket(t.Context(), "backups", minio.MakeBucketOptions{}) })
-	return address
+	return harness.StartMinIO(t, os.Getenv(repository.AccessKeyVariable), os.Getenv(repository.SecretKeyVariable), "backups")
 }
 
 // s3Fault is what an s3Proxy does to a request.

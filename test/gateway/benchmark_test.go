@@ -49,6 +49,8 @@ func BenchmarkOperations(b *testing.B) {
 		{"parts", []int{1, 10_000}, timeUploadOperations},
 		{"versions", []int{10, 2000}, timeVersionOperations},
 		{"objects", []int{10, 50_000, 500_000}, timeListings},
+		{"expiring", []int{10, 100_000}, timeLifecycle},
+		{"form-bytes", []int{1 << 10, 2 << 20, 128 << 20}, timeDirectAccess},
 	} {
 		for _, value := range benchmark.values {
 			b.Run(fmt.Sprintf("%s=%d", benchmark.parameter, value), func(b *testing.B) { benchmark.run(b, newBucketTest(b, cluster), value) })

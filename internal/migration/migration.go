@@ -1,0 +1,216 @@
+// Package migration splits one S3 bucket whose keys have the form PREFIX/ID/NAME into
+// Shredstore users. It keeps no state: a repeated run compares both sides and continues.
+package migration
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/gateway/sigv4"
+)
+
+const (
+	userBatchSize = 1000
+	// maxConsecutiveFailureCount ends a run whose source or cluster is down.
+	maxConsecutiveFailureCount = 100
+)
+
+// Mode says what a run may change.
+type Mode int
+
+// The modes.
+const (
+	// ModeCopy adds missing objects, and reports an existing one whose content differs.
+	ModeCopy Mode = iota
+	// ModeSync also compares metadata and tags, replaces what differs, and deletes the
+	// objects that a user of the source no longer has there.
+	ModeSync
+	// ModeCheck reports what ModeSync would change.
+	ModeCheck
+)
+
+// Config configures Run.
+type Config struct {
+	// Source has the form s3://BUCKET[/PREFIX]?endpoint=URL[&region=REGION].
+	Source                                                 string
+	SourceAccessKeyID, SourceSecretKey, SourceSessionToken string
+	Cluster                                                client.Config
+	// UserIDs maps the names after the prefix to user IDs. If it is nil, they are the IDs.
+	UserIDs         map[string]string
+	SkipsUnassigned bool
+	Mode            Mode
+	Concurrency     int
+	// ReportProblem and ReportProgress are called by one goroutine at a time.
+	ReportProblem  func(sourceKey string, problem error)
+	ReportProgress func(Result)
+}
+
+// Result counts what a run has done.
+type Result struct {
+	Users int64 `json:"users"`
+	// ErasedUsers were skipped, because their data must not come back.
+	ErasedUsers      int64 `json:"erased_users"`
+	UnassignedNames  int64 `json:"unassigned_names"`
+	CopiedObjects    int64 `json:"copied_objects"`
+	CopiedBytes      int64 `json:"copied_bytes"`
+	UnchangedObjects int64 `json:"unchanged_objects"`
+	DeletedObjects   int64 `json:"deleted_objects"`
+	// Problems counts the calls of Config.ReportProblem.
+	Problems int64 `json:"problems"`
+}
+
+var (
+	errDiffers = errors.New("the user's object differs from the source")
+	errMissing = errors.New("the user does not have this object")
+	errExtra   = errors.New("the user has this object, and the source does not")
+)
+
+type migration struct {
+	config  Config
+	source  location
+	target  *service
+	cluster *client.Client
+	// transfers runs the tasks of single objects, for all users.
+	transfers               errgroup.Group
+	stop                    context.CancelCauseFunc
+	consecutiveFailureCount atomic.Int64
+
+	mutex  sync.Mutex
+	result Result
+}
+
+// Run migrates every user of the source. A problem with one object or user does not
+// end it, and is only counted in the result.
+func Run(ctx context.Context, config Config) (_ Result, err error) {
+	m := &migration{config: config}
+	if err := m.connect(); err != nil {
+		return Result{}, err
+	}
+	defer m.cluster.Close()
+	ctx, m.stop = context.WithCancelCause(ctx)
+	defer m.stop(nil)
+	users, err := m.findUsers(ctx)
+	if err != nil {
+		return m.result, err
+	}
+	var listings errgroup.Group
+	listings.SetLimit(max(1, config.Concurrency/4))
+	m.transfers.SetLimit(config.Concurrency)
+	for batch := range slices.Chunk(users, userBatchSize) {
+		if err = cmp.Or(context.Cause(ctx), m.createUsers(ctx, batch)); err != nil {
+			break
+		}
+		for _, user := range batch {
+			listings.Go(func() error {
+				m.recordOutcome(ctx, user.prefix, m.migrateUser(ctx, user))
+				return nil
+			})
+		}
+	}
+	err = errors.Join(err, listings.Wait(), m.transfers.Wait())
+	return m.result, cmp.Or(context.Cause(ctx), err)
+}
+
+func (m *migration) connect() error {
+	parsed, err := url.Parse(m.config.Source)
+	if err != nil || parsed.Scheme != "s3" || parsed.Host == "" || !parsed.Query().Has("endpoint") {
+		return errors.New("the source does not have the form s3://BUCKET[/PREFIX]?endpoint=http[s]://HOST[:PORT][&region=REGION]")
+	}
+	cluster := m.config.Cluster
+	source := &service{
+		signer:       sigv4.NewSigner(m.config.SourceAccessKeyID, m.config.SourceSecretKey, cmp.Or(parsed.Query().Get("region"), client.DefaultRegion)),
+		sessionToken: m.config.SourceSessionToken, client: newHTTPClient(nil, m.config.Concurrency),
+	}
+	if source.endpoints, err = (client.Config{Endpoints: parsed.Query()["endpoint"]}).ParseEndpoints(); err != nil {
+		return err
+	}
+	m.source = location{source, parsed.Host, strings.TrimPrefix(strings.Trim(parsed.Path, "/")+"/", "/")}
+	m.target = &service{signer: sigv4.NewSigner(cluster.AccessKeyID, cluster.SecretAccessKey, cluster.Region), client: newHTTPClient(cluster.TLS, m.config.Concurrency)}
+	if m.target.endpoints, err = cluster.ParseEndpoints(); err != nil {
+		return err
+	}
+	m.cluster, err = client.New(cluster)
+	return err
+}
+
+// createUsers leaves an erased user erased.
+func (m *migration) createUsers(ctx context.Context, users []sourceUser) error {
+	if m.config.Mode == ModeCheck {
+		return nil
+	}
+	userIDs := make([]string, len(users))
+	for index, user := range users {
+		userIDs[index] = user.id
+	}
+	_, err := m.cluster.CreateUsers(ctx, userIDs...)
+	return err
+}
+
+func (m *migration) updateResult(update func(*Result)) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	update(&m.result)
+	m.config.ReportProgress(m.result)
+}
+
+func (m *migration) recordOutcome(ctx context.Context, sourceKey string, err error) {
+	// The user may have been erased during the run.
+	if err == nil || hasStatus(err, http.StatusGone) || ctx.Err() != nil {
+		m.consecutiveFailureCount.Store(0)
+		return
+	}
+	m.updateResult(func(result *Result) {
+		result.Problems++
+		m.config.ReportProblem(sourceKey, err)
+	})
+	isDifference := errors.Is(err, errDiffers) || errors.Is(err, errMissing) || errors.Is(err, errExtra)
+	if !isDifference && m.consecutiveFailureCount.Add(1) == maxConsecutiveFailureCount {
+		m.stop(fmt.Errorf("stopped after %d failures in a row (rerunning is safe): %w", maxConsecutiveFailureCount, err))
+	}
+}
+
+// migrateUser starts a task for each of the user's objects. It holds the user's listing
+// in memory, so that it does not rely on the order of the source's.
+func (m *migration) migrateUser(ctx context.Context, user sourceUser) error {
+	stored := map[string]listedObject{}
+	_, err := location{service: m.target, bucket: user.id}.listObjects(ctx, "", func(object listedObject) { stored[object.Key] = object })
+	if hasStatus(err, http.StatusGone) {
+		m.updateResult(func(result *Result) { result.ErasedUsers++ })
+	}
+	if err != nil && (m.config.Mode != ModeCheck || !hasStatus(err, http.StatusNotFound)) {
+		return err
+	}
+	m.updateResult(func(result *Result) { result.Users++ })
+	startTask := func(name string, run func(source, target location) error) {
+		source := location{m.source.service, m.source.bucket, user.prefix + name}
+		m.transfers.Go(func() error {
+			m.recordOutcome(ctx, source.key, run(source, location{m.target, user.id, name}))
+			return nil
+		})
+	}
+	_, err = location{m.source.service, m.source.bucket, user.prefix}.listObjects(ctx, "", func(original listedObject) {
+		name := strings.TrimPrefix(original.Key, user.prefix)
+		copied := stored[name]
+		if delete(stored, name); !isDirectoryMarker(original, user.prefix) {
+			startTask(name, func(source, target location) error { return m.migrateObject(ctx, source, target, original, copied) })
+		}
+	})
+	if err != nil || m.config.Mode == ModeCopy {
+		return err
+	}
+	for name := range stored {
+		startTask(name, func(source, target location) error { return m.deleteExtraObject(ctx, source, target) })
+	}
+	return nil
+}

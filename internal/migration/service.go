@@ -1,0 +1,189 @@
+package migration
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"encoding/xml"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"net/http"
+	"net/url"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/gateway/sigv4"
+	"github.com/harbornote/shredstore/internal/sys/wait"
+)
+
+const (
+	maxAttemptCount = 8
+	firstRetryDelay = 250 * time.Millisecond
+	// An attempt may take minAttemptTimeout, plus its bytes at minBytesPerSecond.
+	minAttemptTimeout = 2 * time.Minute
+	minBytesPerSecond = 64 << 10
+	maxDocumentBytes  = 16 << 20
+	abortTimeout      = 5 * time.Second
+)
+
+// service is an S3 endpoint, addressed in path style. It passes headers through
+// unchanged and accepts any bucket name, neither of which minio-go does.
+type service struct {
+	endpoints    []url.URL
+	signer       *sigv4.Signer
+	sessionToken string
+	client       *http.Client
+}
+
+func newHTTPClient(tlsConfig *tls.Config, concurrency int) *http.Client {
+	return &http.Client{
+		// Decompression would change an object that is stored with a Content-Encoding.
+		Transport:     &http.Transport{Proxy: http.ProxyFromEnvironment, TLSClientConfig: tlsConfig, DisableCompression: true, MaxIdleConnsPerHost: 2 * concurrency},
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}
+}
+
+// location is an object, or with an empty key a bucket.
+type location struct {
+	*service
+	bucket, key string
+}
+
+type request struct {
+	method    string
+	query     url.Values
+	header    http.Header
+	body      io.Reader
+	bodyBytes int64
+}
+
+// statusError is a response other than 2xx.
+type statusError struct {
+	status        int
+	Code, Message string
+}
+
+func (e *statusError) Error() string {
+	return fmt.Sprintf("status %d %s: %s", e.status, e.Code, e.Message)
+}
+
+func hasStatus(err error, status int) bool {
+	failure, isStatus := errors.AsType[*statusError](err)
+	return isStatus && failure.status == status
+}
+
+// sendRequest makes one attempt. The caller closes the body of the response.
+func (l location) sendRequest(ctx context.Context, sent request) (*http.Response, error) {
+	target := l.endpoints[rand.IntN(len(l.endpoints))]
+	target.Path = "/" + l.bucket + "/" + l.key
+	target.RawPath = string(sigv4.AppendEscapedPath(nil, target.Path))
+	var query []sigv4.Field
+	for name := range sent.query {
+		query = append(query, sigv4.Field{Name: name, Value: sent.query.Get(name)})
+	}
+	target.RawQuery = string(sigv4.AppendCanonicalQuery(nil, query))
+	outgoing, err := http.NewRequestWithContext(ctx, sent.method, target.String(), nil)
+	if err != nil {
+		return nil, err
+	}
+	if sent.bodyBytes > 0 {
+		outgoing.Body, outgoing.ContentLength = io.NopCloser(sent.body), sent.bodyBytes
+	}
+	if maps.Copy(outgoing.Header, sent.header); l.sessionToken != "" {
+		outgoing.Header.Set("X-Amz-Security-Token", l.sessionToken)
+	}
+	l.signer.SignHTTP(outgoing, sigv4.UnsignedPayload, time.Now())
+	response, err := l.client.Do(outgoing)
+	if err != nil || response.StatusCode/100 == 2 {
+		return response, err
+	}
+	defer response.Body.Close()
+	failure := &statusError{status: response.StatusCode}
+	_ = xml.NewDecoder(io.LimitReader(response.Body, maxDocumentBytes)).Decode(failure) // The status suffices.
+	return nil, fmt.Errorf("%s at %s: %w", sent.method, target.Host, failure)
+}
+
+// call makes one attempt, and decodes the response into document unless that is nil.
+func (l location) call(ctx context.Context, sent request, document any) (http.Header, error) {
+	response, err := l.sendRequest(ctx, sent)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(io.LimitReader(response.Body, maxDocumentBytes))
+	if err == nil && document != nil {
+		err = xml.Unmarshal(body, document)
+	}
+	return response.Header, err
+}
+
+// retryAttempts repeats attempt, which transfers up to sizeBytes, after a failure of the
+// network or a server. Each attempt must be safe after an unknown outcome of the last.
+func retryAttempts(ctx context.Context, sizeBytes int64, attempt func(context.Context) error) error {
+	for attemptIndex := 0; ; attemptIndex++ {
+		attemptContext, cancel := context.WithTimeout(ctx, minAttemptTimeout+time.Duration(sizeBytes/minBytesPerSecond)*time.Second)
+		err := attempt(attemptContext)
+		cancel()
+		failure, isStatus := errors.AsType[*statusError](err)
+		isPermanent := isStatus && failure.status < http.StatusInternalServerError && failure.status != http.StatusTooManyRequests &&
+			failure.Code != "RequestTimeout" && failure.Code != "BadDigest" || hasStatus(err, http.StatusNotImplemented)
+		if err == nil || isPermanent || attemptIndex+1 == maxAttemptCount || wait.Sleep(ctx, rand.N(firstRetryDelay<<attemptIndex)) != nil {
+			return err
+		}
+	}
+}
+
+// listedObject is an entry of a listing.
+type listedObject struct {
+	Key, ETag string
+	Size      int64
+}
+
+// listObjects calls visit for each object whose key starts with l.key. With a delimiter it
+// also returns the common prefixes.
+func (l location) listObjects(ctx context.Context, delimiter string, visit func(listedObject)) (prefixes []string, _ error) {
+	query := url.Values{"list-type": {"2"}, "prefix": {l.key}, "encoding-type": {"url"}}
+	if delimiter != "" {
+		query.Set("delimiter", delimiter)
+	}
+	type listing struct {
+		XMLName                             xml.Name `xml:"ListBucketResult"`
+		EncodingType, NextContinuationToken string
+		IsTruncated                         bool
+		Contents                            []listedObject
+		Prefixes                            []string `xml:"CommonPrefixes>Prefix"`
+	}
+	for {
+		var page listing
+		err := retryAttempts(ctx, 0, func(ctx context.Context) error {
+			page = listing{}
+			_, err := location{service: l.service, bucket: l.bucket}.call(ctx, request{method: http.MethodGet, query: query}, &page)
+			return err
+		})
+		decodeKey := func(key string) string {
+			if page.EncodingType != "url" {
+				return key
+			}
+			decoded, decodeErr := url.QueryUnescape(key)
+			err = cmp.Or(err, decodeErr)
+			return decoded
+		}
+		for _, prefix := range page.Prefixes {
+			prefixes = append(prefixes, decodeKey(prefix))
+		}
+		for _, object := range page.Contents {
+			if object.Key = decodeKey(object.Key); err == nil {
+				visit(object)
+			}
+		}
+		if err != nil || !page.IsTruncated {
+			return prefixes, err
+		}
+		if page.NextContinuationToken == "" {
+			return nil, errors.New("a truncated listing has no continuation token; the server must support ListObjectsV2")
+		}
+		query.Set("continuation-token", page.NextContinuationToken)
+	}
+}
