@@ -1,0 +1,54 @@
+# Revocable node credentials
+
+## Problem
+
+In 0.2.0 `key.token` held a 100-year authority key and the first admin key, the other tokens were derived from it, and the list of
+removed nodes was only in memory. A removed key node's token read and erased every user, and a removed gateway's token enrolled under a new name.
+The fix had to keep four things working with no operator: a cold start after any outage, a wiped data directory, autoscaled gateways and a recovery from the archive.
+
+## Who issues certificates
+
+| Option | Why not, or why |
+|---|---|
+| No authority: a replicated list of public keys | A gateway has a new key at each start, and every storage node would have to learn it before the first request. |
+| Each key node issues with its signing key, and everyone follows the signer chain | A removed key node's disk plus the old part of the chain is a valid issuer to any storage node that missed the replacement. Such a node then obeys a false controller. One member's word cannot prove that it is current. |
+| A random authority key, wrapped under the root | A recovery can lose the last rotation, after which storage nodes trust a key that nobody has. It needs a two-phase rotation that waits for the archive, and then a new cluster cannot start while its repository is down. |
+| **Keys derived from the subject key and a generation number** | Chosen. Only a majority of seal stores yields them, and a recovered leader derives whatever generation its peers present. The cost: a rotation does not lock out someone who read a leader's memory. Such a reader has every user key anyway. |
+
+Key nodes cannot use that authority among themselves, because they must talk before the root is open. They sign their TLS key with the seal store's key.
+
+Trust spreads in the TLS handshake: the generations and the end of the signer chain travel as extra certificates. We first planned an RPC
+that fetches them after a failed handshake, which needs an unverified connection and fails a request each time.
+
+"Accept the two newest generations" replaced a list of states (next, current, retiring). It is monotonic and needs no signed revocation: a rotation is two steps,
+a new cluster takes both at once, and an upgraded one takes the second when its old tokens are retired.
+
+## The first access key
+
+SigV4 is symmetric, so the secret in `admin.env` must reach the cluster, and `init` can talk to the cluster only through the tokens.
+
+- Shares of the secret in the three tokens: one host that runs all three roles has the key.
+- A hash in the token, and the client sends the secret at first use: other SigV4 clients would not, and the CLI would send a secret to whichever endpoint refused it.
+- **A salt in the token and the rest in the key's ID.** Chosen: no new state or call, and every client works. The ID becomes sensitive for as long as a copy of `key.token` exists.
+
+`dev` passes its key in a file of its own, so that the key that tests and examples use has an ordinary ID.
+
+## What cannot be fixed
+
+When the cluster is created it knows nothing that a holder of `key.token` does not, and a gateway with an unchanging token file has no memory. So that
+holder can always start another chain from generation 0 for a node with a token from `init`. What we could do is make this useless against the real cluster:
+the token signs and is never sent, a node on another chain cannot connect to real nodes, and a certificate from generation 0 is refused even when it is offered.
+Without that last rule a false key node could give a gateway its own access keys and then let it join the real cluster. A key node with a wiped data directory has a share to lose, so
+it keeps a hash of generation 1 in the 16 spare bytes of its seal store's identity. Tokens from `token create` carry the chain.
+
+## Mistakes that the tests found
+
+- A member did not reconnect to other key nodes after it got its certificate, since they knew its signing key. One with a wiped data directory does not, and treated the
+  connection as unenrolled until its 60 s timeout. The test passed, in 68 s instead of 6.
+- Retiring the old tokens within 3 s of the version's rise locked out every storage node, because none had registered its identity key yet. A valid certificate now registers the first one.
+- Verifying only the new links of a presented signer chain, from the verifier's own member set, would accept an old link again if the same majority signed it. The whole chain is verified.
+
+## The cluster version
+
+The first version checked a node's release in two controller calls. An old gateway could still get a lease and an old key node could vote. The version is now
+negotiated with ALPN and checked once, in the transport.
