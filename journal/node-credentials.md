@@ -39,12 +39,14 @@ When the cluster is created it knows nothing that a holder of `key.token` does n
 holder can always start another chain from generation 0 for a node with a token from `init`. What we could do is make this useless against the real cluster:
 the token signs and is never sent, a node on another chain cannot connect to real nodes, and a certificate from generation 0 is refused even when it is offered.
 Without that last rule a false key node could give a gateway its own access keys and then let it join the real cluster. A key node with a wiped data directory has a share to lose, so
-it keeps a hash of generation 1 in the 16 spare bytes of its seal store's identity. Tokens from `token create` carry the chain.
+it trusts only the member set that its seal store has pinned for the key archive, until one of those members has shown it the chain. Tokens from `token create` carry the chain.
 
 ## Mistakes that the tests found
 
 - A member did not reconnect to other key nodes after it got its certificate, since they knew its signing key. One with a wiped data directory does not, and treated the
   connection as unenrolled until its 60 s timeout. The test passed, in 68 s instead of 6.
+- A hash of generation 1 in the seal store first protected wiped key nodes. The key archive took the same 16 spare bytes for its pin of the member set, and no restarted key node got
+  a certificate. That pin now serves both, and is better: a wiped node needs no peer with an open root.
 - Retiring the old tokens within 3 s of the version's rise locked out every storage node, because none had registered its identity key yet. A valid certificate now registers the first one.
 - Verifying only the new links of a presented signer chain, from the verifier's own member set, would accept an old link again if the same majority signed it. The whole chain is verified.
 

@@ -26,7 +26,7 @@ func ApproveAdminKey(ctx context.Context, config Config, store *seal.Store, key 
 	if n.credentials, err = config.Token.NewCredentials(config.Name); err != nil {
 		return approval, err
 	}
-	n.credentials.RequireAnchor(store.GetAnchor())
+	n.requirePinnedMembers(store)
 	if _, err := n.credentials.ProveSigningKey(store, identity.SigningKey); err != nil {
 		return approval, err
 	}

@@ -29,10 +29,14 @@ func (n *instance) proveSigningKey(store *seal.Store) error {
 	return err
 }
 
+func (n *instance) requirePinnedMembers(store *seal.Store) {
+	n.credentials.RequirePinnedMembers(store.GetSignersPin(), max(n.Token.Authorities.GetGeneration(), 0))
+}
+
 // startKeyCredentials lets a key node talk to the others without waiting for a
 // quorum. Its tasks run until stop is called.
 func (n *instance) startKeyCredentials(ctx context.Context, store *seal.Store) (stop func(), err error) {
-	n.credentials.RequireAnchor(store.GetAnchor())
+	n.requirePinnedMembers(store)
 	// Founders that have not yet applied the first command know only generation 0.
 	if founder, err := n.Token.Authority(); err == nil {
 		if err := founder.Certify(n.credentials); err != nil {
@@ -53,17 +57,8 @@ func (n *instance) startKeyCredentials(ctx context.Context, store *seal.Store) (
 	n.background.Go(func() { n.maintainCertificate(ctx) })
 	n.background.Go(func() {
 		defer close(isStoreReleased)
-		for hasTriedAnchor := false; wait.Sleep(ctx, signingKeyPollInterval) == nil; {
+		for wait.Sleep(ctx, signingKeyPollInterval) == nil {
 			_ = n.proveSigningKey(store)
-			// One attempt for each membership, since a TPM bears only so many writes.
-			anchor := n.credentials.GetTrust().GetAnchor()
-			isDue := n.credentials.IsMember() && anchor != seal.Anchor{} && store.GetAnchor() == seal.Anchor{}
-			if isDue && !hasTriedAnchor {
-				if err := store.SetAnchor(anchor); err != nil {
-					n.Logger.Warn("recording the authority in the seal store failed", "error", err)
-				}
-			}
-			hasTriedAnchor = isDue
 		}
 	})
 	return func() {

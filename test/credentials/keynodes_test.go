@@ -159,14 +159,14 @@ func TestTokensOfPreviousReleaseAreRetired(t *testing.T) {
 func TestKeyNodeWithEmptyDataDirectoryRefusesGenerationZero(t *testing.T) {
 	cluster, _ := startFromInit(t)
 	wiped := cluster.GetNode("key-1")
-	harness.WaitUntil(t, "the seal store has the anchor", func() error {
+	harness.WaitUntil(t, "the seal store has pinned the members", func() error {
 		store, err := seal.OpenFileReadOnly(wiped.SealDirectory)
 		if err != nil {
 			return err
 		}
 		defer store.Close()
-		if store.GetAnchor() == (seal.Anchor{}) {
-			return errors.New("the anchor is zero")
+		if store.GetSignersPin() == (seal.SignersPin{}) {
+			return errors.New("the pin is zero")
 		}
 		return nil
 	})

@@ -34,16 +34,19 @@ type Credentials struct {
 type memberProof struct {
 	encoded    []byte
 	signingKey receipt.PublicKey
-	linkCount  int
+	// setCount is the number of member sets that the node knew.
+	setCount int
 }
 
 // Trust is an immutable snapshot of what a node verifies its peers against.
 type Trust struct {
 	authorities authorities
 	// Membership is zero except on a key node that has had a replica.
-	Membership     Membership
-	requiredAnchor Anchor
-	replaced       chan struct{}
+	Membership Membership
+	// pin is as in RequirePinnedMembers.
+	pin                [16]byte
+	hasMetPinnedMember bool
+	replaced           chan struct{}
 }
 
 // GetAuthorities returns the known generations of the authority.
@@ -99,7 +102,7 @@ func (c *Credentials) adoptAuthorities(extended authorities) {
 	c.updateTrust(func(trust *Trust) bool {
 		knownCount := len(trust.authorities)
 		trust.authorities = trust.authorities.extend(extended[1:])
-		return len(trust.authorities) > knownCount && trust.isAnchored(trust.authorities)
+		return len(trust.authorities) > knownCount
 	})
 }
 
@@ -164,12 +167,12 @@ func (c *Credentials) GetCertificateStatus() CertificateStatus {
 // ProveSigningKey makes later handshakes with key nodes prove that this node has
 // the seal store signer, whose key is signingKey. It reports whether that key is new.
 func (c *Credentials) ProveSigningKey(signer receipt.Signer, signingKey ed25519.PublicKey) (isNew bool, err error) {
-	chain, previous := c.GetTrust().Membership.SignerChain, c.proof.Load()
-	next := &memberProof{signingKey: receipt.PublicKey(signingKey), linkCount: len(chain)}
-	if isNew = previous == nil || previous.signingKey != next.signingKey; !isNew && previous.linkCount == next.linkCount {
+	membership, previous := &c.GetTrust().Membership, c.proof.Load()
+	next := &memberProof{signingKey: receipt.PublicKey(signingKey), setCount: min(len(membership.Trust.Members), 1) + len(membership.SignerChain)}
+	if isNew = previous == nil || previous.signingKey != next.signingKey; !isNew && previous.setCount == next.setCount {
 		return false, nil
 	}
-	if next.encoded, err = createProof(storeSigner{signer, signingKey}, c.name, c.PublicKey(), chain); err != nil {
+	if next.encoded, err = createProof(storeSigner{signer, signingKey}, c.name, c.PublicKey(), membership); err != nil {
 		return false, err
 	}
 	if c.certificate.Load() == nil { // TLS needs a certificate to carry the key.

@@ -78,7 +78,7 @@ func (c *Credentials) NewClientConfig(expected Identity) *tls.Config {
 			return c.listCertificates(expected.Role == wire.RoleKey), nil
 		},
 		VerifyConnection: func(state tls.ConnectionState) error {
-			return c.IdentifyPeer(state.PeerCertificates, time.Now()).Require(expected)
+			return c.identifyPeer(state.PeerCertificates, time.Now(), false).Require(expected)
 		},
 	}
 	if c.identity.Role == wire.RoleKey {
@@ -99,20 +99,32 @@ func (i Identity) Require(expected Identity) error {
 }
 
 // IdentifyPeer returns the identity of the peer that presented certificates in a
-// handshake at connectedAt. It first adopts any later generation of the authority
-// among them.
+// handshake that completed at connectedAt. It first adopts any later generation of the
+// authority among them.
 func (c *Credentials) IdentifyPeer(certificates []*x509.Certificate, connectedAt time.Time) Identity {
+	return c.identifyPeer(certificates, connectedAt, true)
+}
+
+// identifyPeer may run before the peer has proved that it has the key of its certificate.
+func (c *Credentials) identifyPeer(certificates []*x509.Certificate, connectedAt time.Time, isComplete bool) Identity {
 	if len(certificates) == 0 {
 		return Identity{Role: wire.RoleUnenrolled}
 	}
-	c.adoptAuthorities(c.GetTrust().authorities.extend(certificates[1:]))
 	trust, leaf, proof := c.GetTrust(), certificates[0], certificates[len(certificates)-1]
-	identity := Identity{ID: wire.NewNodeID(leaf.Subject.CommonName), Role: wire.RoleUnenrolled}
-	if trust.isAnchored(trust.authorities) {
+	signingKey, isProven := verifyProof(proof, leaf)
+	isPinned := isProven && trust.isPinnedMember(proof, signingKey)
+	if !trust.awaitsPinnedMember() {
+		c.adoptAuthorities(trust.authorities.extend(certificates[1:]))
+	} else if isPinned && isComplete {
+		c.adoptFromPinnedMember(certificates[1:])
+	}
+	identity := Identity{ID: wire.NewNodeID(leaf.Subject.CommonName), Role: wire.RoleUnenrolled, SigningKey: signingKey}
+	if trust = c.GetTrust(); !trust.awaitsPinnedMember() {
 		identity.Role = trust.authorities.getRole(leaf, connectedAt)
 	}
-	if signingKey, isProven := verifyProof(proof, leaf); isProven {
-		identity.SigningKey = signingKey
+	if isPinned {
+		identity.Role = wire.RoleKey
+	} else if isProven {
 		if role := trust.Membership.getRole(proof, signingKey); role == wire.RoleKey || identity.Role == wire.RoleUnenrolled {
 			identity.Role = role
 		}

@@ -59,13 +59,8 @@ func TestOnlyTheTwoNewestGenerationsAreAccepted(t *testing.T) {
 	requireRole(t, "an expired certificate", verifier, issue(generations, chain, 3), now.Add(CertificateLifetime+time.Hour), wire.RoleUnenrolled)
 
 	otherGenerations, otherChain := newGenerations(founder, 2, 5)
-	anchored := newTestCredentials(t, "key-1", wire.RoleKey, otherChain)
-	anchored.RequireAnchor(verifier.GetTrust().GetAnchor())
-	for _, credentials := range []*Credentials{verifier, anchored} {
-		for generation := range otherChain {
-			requireRole(t, "another chain from generation 0", credentials, issue(otherGenerations, otherChain, generation), now, wire.RoleUnenrolled)
-		}
-		requireRole(t, "the cluster's chain", credentials, issue(generations, chain, 3), now, wire.RoleStorage)
+	for generation := range otherChain {
+		requireRole(t, "another chain from generation 0", verifier, issue(otherGenerations, otherChain, generation), now, wire.RoleUnenrolled)
 	}
 }
 
@@ -136,4 +131,29 @@ func TestMembersAreRecognizedBySigningKeys(t *testing.T) {
 	membership.RemovedNodes = []wire.NodeID{wire.NewNodeID("c")}
 	current.SetMembership(membership)
 	requireRole(t, "a removed node", current, present(newMember("c", c)), decadeLater, wire.RoleUnenrolled)
+}
+
+func TestNodeWithoutMembershipLearnsTheAuthorityFromAPinnedMember(t *testing.T) {
+	founder, now := newTestAuthority(t), time.Now()
+	generations, chain := newGenerations(founder, 1, 2)
+	otherGenerations, otherChain := newGenerations(founder, 2, 3)
+	a, b, c, removed := newTestSigner("a"), newTestSigner("b"), newTestSigner("c"), newTestSigner("removed")
+	link := approveMembers(1, listMembers(a, b, c), a, b)
+	newPeer := func(signer testSigner, issuer *Authority, chain AuthorityChain) []*x509.Certificate {
+		credentials := newTestCredentials(t, signer.Name, wire.RoleKey, chain)
+		credentials.SetMembership(Membership{
+			Incarnation: 1, Trust: *receipt.NewTrust(receipt.ClusterID{}, listMembers(a, b, removed)), SignerChain: []receipt.Link{link},
+		})
+		testutil.RequireNoError(t, issuer.Certify(credentials))
+		testutil.RequireValue(credentials.ProveSigningKey(signer, signer.PublicKey[:]))
+		return present(credentials)
+	}
+	wiped, hash := newTestCredentials(t, "a", wire.RoleKey, otherChain), link.Members.Hash()
+	wiped.RequirePinnedMembers([16]byte(hash[:]), 0)
+	requireRole(t, "generation 0", wiped, newPeer(removed, founder, chain[:1]), now, wire.RoleUnenrolled)
+	requireRole(t, "another chain", wiped, newPeer(removed, otherGenerations[3], otherChain), now, wire.RoleUnenrolled)
+	wiped.identifyPeer(newPeer(b, founder, otherChain), now, false) // Anybody can send a member's certificates.
+	requireRole(t, "a member without a current certificate", wiped, newPeer(b, founder, chain), now, wire.RoleKey)
+	requireRole(t, "another chain afterwards", wiped, newPeer(removed, otherGenerations[3], otherChain), now, wire.RoleUnenrolled)
+	requireRole(t, "the cluster's chain afterwards", wiped, newPeer(newTestSigner("d"), generations[2], chain), now, wire.RoleKey)
 }

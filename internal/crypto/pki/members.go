@@ -45,8 +45,18 @@ func (m *Membership) isBehind(other *Membership) bool {
 
 // chainSuffix is the end of a signer chain.
 type chainSuffix struct {
-	Offset int            `json:"offset"`
-	Links  []receipt.Link `json:"links"`
+	InitialMembers receipt.MemberSet `json:"initial_members"`
+	Offset         int               `json:"offset"`
+	Links          []receipt.Link    `json:"links"`
+}
+
+// decodeChainSuffix returns zero unless proof has a well-formed suffix.
+func decodeChainSuffix(proof *x509.Certificate) (suffix chainSuffix) {
+	index := slices.IndexFunc(proof.Extensions, func(extension pkix.Extension) bool { return extension.Id.Equal(signerChainOID) })
+	if index < 0 || json.Unmarshal(proof.Extensions[index].Value, &suffix) != nil {
+		return chainSuffix{}
+	}
+	return suffix
 }
 
 func containsMember(members receipt.MemberSet, name string, signingKey receipt.PublicKey) bool {
@@ -68,13 +78,9 @@ func (m *Membership) getRole(proof *x509.Certificate, signingKey receipt.PublicK
 // findLaterMembers returns the members after the links in proof that m lacks, if
 // those continue its signer chain.
 func (m *Membership) findLaterMembers(proof *x509.Certificate) receipt.MemberSet {
-	index := slices.IndexFunc(proof.Extensions, func(extension pkix.Extension) bool { return extension.Id.Equal(signerChainOID) })
-	var suffix chainSuffix
-	if index < 0 || m.Incarnation == 0 || json.Unmarshal(proof.Extensions[index].Value, &suffix) != nil {
-		return nil
-	}
+	suffix := decodeChainSuffix(proof)
 	knownCount := len(m.SignerChain) - suffix.Offset
-	if knownCount < 0 || knownCount >= len(suffix.Links) {
+	if m.Incarnation == 0 || knownCount < 0 || knownCount >= len(suffix.Links) {
 		return nil
 	}
 	members, _ := receipt.NewVerifier(&m.Trust).VerifyChain(slices.Concat(m.SignerChain, suffix.Links[knownCount:]))
@@ -96,9 +102,9 @@ func (s storeSigner) Sign(_ io.Reader, message []byte, _ crypto.SignerOpts) ([]b
 
 // createProof returns a self-signed certificate of a seal store's signing key. It
 // says that the node called name holds the TLS key publicKey, and does not expire.
-func createProof(signer storeSigner, name string, publicKey ed25519.PublicKey, chain []receipt.Link) ([]byte, error) {
-	offset := max(len(chain)-maxPresentedLinkCount, 0)
-	encoded, err := json.Marshal(chainSuffix{Offset: offset, Links: chain[offset:]})
+func createProof(signer storeSigner, name string, publicKey ed25519.PublicKey, membership *Membership) ([]byte, error) {
+	offset := max(len(membership.SignerChain)-maxPresentedLinkCount, 0)
+	encoded, err := json.Marshal(chainSuffix{InitialMembers: membership.Trust.Members, Offset: offset, Links: membership.SignerChain[offset:]})
 	if err != nil {
 		return nil, err
 	}
