@@ -40,7 +40,8 @@ type PartitionUsage struct {
 	WriteCount uint64        `json:"writes,omitempty"`
 	ReadCount  uint64        `json:"reads,omitempty"`
 	Duration   time.Duration `json:"duration"`
-	// IsPinned means that a backup is reading the partition.
+	// IsPinned means that a backup is reading the partition, or that its chunk files
+	// are moving to volumes.
 	IsPinned bool `json:"pinned,omitempty"`
 }
 

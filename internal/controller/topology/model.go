@@ -53,7 +53,7 @@ type group struct {
 	members []*candidate
 	leader  *candidate
 	weight  Weight
-	// isPinned means that a backup reads the group, which a move would interrupt.
+	// isPinned means that a move would interrupt a backup or a migration.
 	isPinned  bool
 	hasQuorum bool
 	isPlanned bool

@@ -29,7 +29,7 @@ func (s *replicaSet) applyMap(current *placement.Map) (isComplete bool, err erro
 		if assigned == 0 {
 			continue
 		}
-		if err := s.server.StartReplica(describeReplica(placed, assigned)); errors.Is(err, engine.ErrOverlap) || (!isComplete && errors.Is(err, wire.ErrConflict)) {
+		if err := s.server.StartReplica(describeReplica(placed, assigned)); errors.Is(err, engine.ErrOverlap) || errors.Is(err, wire.ErrConflict) {
 			isComplete = false
 			continue
 		} else if err != nil {

@@ -8,19 +8,20 @@ import (
 	"github.com/harbornote/shredstore/internal/replication/transport"
 )
 
-// reportSplits returns the version that a map must cover to reflect both required
-// and the splits that this node has applied.
-func (s *session) reportSplits(ctx context.Context, required placement.Version) (placement.Version, error) {
+// reportSplits tells the controller of the splits that this node has applied, and
+// raises minVersion to a version that reflects them.
+func (s *session) reportSplits(ctx context.Context) error {
 	unreported := s.replicas.listUnreported()
 	if len(unreported) == 0 {
-		return required, nil
+		return nil
 	}
-	version, err := s.controller.ReportReplicas(ctx, placement.ReplicaReport{Session: s.id, Replicas: unreported})
+	var err error
+	s.minVersion, err = s.controller.ReportReplicas(ctx, placement.ReplicaReport{Session: s.id, Replicas: unreported})
 	for _, stored := range unreported {
 		s.replicas.reported[stored.Partition] = stored
 	}
 	s.replicas.needsMapAgain = true
-	return version, classifyControllerError(err)
+	return classifyControllerError(err)
 }
 
 // describeReplicas serves placement.MethodDescribeReplicas.

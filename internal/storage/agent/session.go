@@ -32,6 +32,9 @@ type session struct {
 	replicas   *replicaSet
 	disk       *diskprobe.Monitor
 	background sync.WaitGroup
+	// minVersion reflects the registration and every report. The reply to a heartbeat
+	// may be older, if it comes from a deposed controller leader.
+	minVersion placement.Version
 }
 
 // runSession returns why the current store had to be closed.
@@ -100,9 +103,10 @@ func (s *session) serve(ctx context.Context, storeID placement.StoreID) error {
 	registerHandler := sync.OnceFunc(func() {
 		transport.HandleJSON(s.Endpoint, placement.MethodDescribeReplicas, wire.RoleKey, s.describeReplicas)
 	})
+	s.minVersion = registered
 	interval := minHeartbeatInterval
 	for required := registered; ; interval = min(interval*3/2, maxHeartbeatInterval) {
-		if required, err = s.reportSplits(ctx, required); err != nil {
+		if err := s.reportSplits(ctx); err != nil {
 			return err
 		}
 		if current := s.waitForMap(ctx, required); current != nil {
@@ -132,7 +136,9 @@ func (s *session) serve(ctx context.Context, storeID placement.StoreID) error {
 func (s *session) waitForMap(ctx context.Context, required placement.Version) *placement.Map {
 	ctx, cancel := context.WithTimeout(ctx, maxHeartbeatInterval)
 	defer cancel()
-	current, _ := s.Placement.WaitForMap(ctx, func(candidate *placement.Map) bool { return candidate.Version.Covers(required) })
+	current, _ := s.Placement.WaitForMap(ctx, func(candidate *placement.Map) bool {
+		return candidate.Version.Covers(required) && candidate.Version.Covers(s.minVersion)
+	})
 	return current
 }
 

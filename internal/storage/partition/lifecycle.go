@@ -107,7 +107,10 @@ func (s *Server) bootstrapRange(partition *engine.Partition, config ReplicaConfi
 		if config.Descriptor.Generation == 0 {
 			config.Descriptor = s.engine.GetInitialDescriptor(config.Partition)
 		}
-		return partition.Bootstrap(config.Descriptor)
+		if err := partition.Bootstrap(config.Descriptor); err != nil || partition.GetAppliedIndex() == 0 {
+			return err
+		}
+		return fmt.Errorf("a late split has just created partition %d in an earlier incarnation: %w", config.Partition, wire.ErrConflict)
 	}
 	return nil
 }

@@ -22,6 +22,9 @@ func (s *Server) DescribeReplica(partition wire.PartitionID) (state placement.Re
 		return state, false
 	}
 	descriptor, hasData := r.partition.GetDescriptor()
+	if origin := r.partition.GetOrigin(); origin != nil && origin.Replica != r.id {
+		return state, false // A late split has left the data of this replica's predecessor.
+	}
 	status := r.group.GetStatus()
 	return placement.ReplicaState{
 		StoredReplica: placement.StoredReplica{Partition: partition, Replica: r.id, Descriptor: descriptor},
@@ -64,7 +67,13 @@ func (s *Server) rebaseSurvivor(partition *engine.Partition, config ReplicaConfi
 		return fmt.Errorf("no replica on this node holds range %s: %w", config.Descriptor.Range, wire.ErrNotFound)
 	}
 	source := partitions[index]
-	if err := errors.Join(s.stopReplica(source.ID()), s.applyStoredEntries(source)); err != nil {
+	if err := s.stopReplica(source.ID()); err != nil {
+		return err
+	}
+	if err := s.applyStoredEntries(source); errors.Is(err, wire.ErrCorrupt) {
+		// The caller would give up the whole store.
+		s.config.Logger.Error("the end of the survivor's log is damaged, and its writes are lost", "partition", source.ID(), "error", err)
+	} else if err != nil {
 		return err
 	}
 	last := engine.EntryID{Term: s.host.DescribeStoredGroup(source.ID().Group()).Term, Index: source.GetAppliedIndex()}

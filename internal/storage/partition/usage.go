@@ -8,6 +8,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/storage/engine"
 )
 
 // loadSampleCount is the number of recent batches from which a split by load is chosen.
@@ -64,13 +65,16 @@ func (s *Server) TakeUsage(now time.Time) (usages []placement.PartitionUsage) {
 		descriptor, _ := r.partition.GetDescriptor()
 		usage := placement.PartitionUsage{
 			Partition: r.partition.ID(), Generation: descriptor.Generation, Duration: now.Sub(meter.takenAt),
-			WriteCount: meter.writeCount.Swap(0), ReadCount: meter.readCount.Swap(0), IsPinned: len(r.partition.ListPins()) > 0,
+			WriteCount: meter.writeCount.Swap(0), ReadCount: meter.readCount.Swap(0),
 		}
 		if size := meter.size.Load(); size != nil && size.generation == descriptor.Generation {
 			usage.SizeBytes, usage.RecordCount = &size.sizeBytes, size.recordCount
 		}
 		// The controller would take an empty half of a split for an average one.
-		isUsed := usage.RecordCount > 0 || usage.WriteCount+usage.ReadCount > 0 || usage.IsPinned || usage.Generation > 0
+		isUsed := usage.RecordCount > 0 || usage.WriteCount+usage.ReadCount > 0 || usage.Generation > 0
+		// Only a partition that is always reported can take the flag back.
+		usage.IsPinned = (usage.RecordCount > 0 || usage.Generation > 0) &&
+			(len(r.partition.ListPins()) > 0 || r.partition.GetChunkFilePhase() == engine.ChunkFilesClosed)
 		if isUsed && !meter.takenAt.IsZero() && meter.takenGeneration == descriptor.Generation {
 			usages = append(usages, usage)
 		}

@@ -1,0 +1,63 @@
+# Splitting partitions
+
+## Problem
+
+The partition count was fixed by `init`. The documented 16 left 6 of 54 nodes empty, and a count that suits 600 nodes costs a small cluster its batching.
+With blobs in volumes a partition holds only records, so it can be small and split often.
+
+## Index keys
+
+| Option | For | Against |
+|---|---|---|
+| Keep the partition ID in the key, and copy half at a split | No migration | A split rewrites half an index, and stalls or needs a second mechanism |
+| A local key space ID that a child shares with its parent, and a snapshot replaces | No migration, and snapshots never overlap | Stale copies of a range can coexist on a node, and each reader must know which is whose |
+| **A section byte, then the storage ID** | A split writes two state records; one owner for each user on a node | A migration, and a snapshot waits while a lagging parent holds its range |
+
+The section byte comes first because a start loads every fence and config. With the storage ID in front, that would read all records.
+
+## Making the split durable
+
+The first plan split the write buffers in memory and started the child at once. Its log could then be durable while its data was not, and three separate cases
+(a snapshot of the parent, its removal, a commit index that was never synced) each needed a repair. Writing both halves in one ingestion before the child has a log
+removed all three. It takes 2 to 4 ms on the Raft worker at 20,000 writes/s, plus any checkpoint that is running.
+
+## What would have lost data
+
+Each of these was found on paper, before the tests that now cover most of them.
+
+- Reclamation listed the partitions and then opened their views. A split in between hid the child, whose values were then garbage. Views are now opened under the ingestion lock.
+- An empty replica did not vote. With one replica lost and one that had skipped the split by a snapshot, the child had no majority after a single failure.
+- A replica could acknowledge the split, fall behind, and skip it by a snapshot too, which left the child on one disk. An offer now lists the splits, and the recipient applies those in its log.
+- A lagging replica can create a child that a rebuilt controller has never heard of, and the node deleted whatever its map lacked. It now deletes only what it has reported.
+- Clearing the outgoing replicas during a pending split could release a voter of the child. Membership reports wait for the split, so the child's record can be a plain copy.
+
+Letting the controller withdraw a split needed a second replicated decision in the partition. Choosing the key first makes every pending split possible, so none is ever withdrawn.
+
+The child gets a copy of the sessions, but no request uses it: a retry goes to the parent, which remembers every status of the batch.
+
+## The stall
+
+Slowest write around a split, 64 writers, in one process on a busy machine, where the slowest write without a split was 7 to 16 ms:
+
+| Variant | Median of ten splits |
+|---|---|
+| The child is also started empty on every node the moment that one has split | 33 to 220 ms |
+| The controller's instruction follows 50 ms later, as it does in a cluster | 26 to 28 ms |
+
+An empty child makes its leader try a snapshot and back off, which explains the first row. Two smaller changes were not timed by themselves. The leader appends an empty
+entry after the split, because followers otherwise learn of the commit up to 250 ms later. And a child that starts for the first time compares logs with a majority instead of waiting up to 500 ms for all.
+
+Eight splits during 15 s at 20,000 writes/s on a real cluster gave a p99 of 20.1 ms and a maximum of 74 ms, against 21.4 and 61 ms without splits (one run each).
+
+## Balancing
+
+Replica counts no longer say anything once ranges differ. In a simulated growth from 3 to 102 nodes, the worst node was this far from the mean:
+
+| Weight | Bytes | Load |
+|---|---|---|
+| One number, the mean of the shares of bytes and load | 14 to 20% | 14 to 24% |
+| **Both numbers; a move must lower the sum of squares, with bytes counting double** | 8 to 9% | 7 to 10% |
+
+With one number, a node with many cold bytes looks like one with a few hot partitions, and nothing exchanges them.
+
+The set of nodes shrinks only after a day at half its need. Anything quicker would move every record twice a day.
