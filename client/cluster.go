@@ -37,6 +37,9 @@ type NodeStatus struct {
 	FreeBytes    uint64 `json:"free_bytes,omitempty"`
 	// DiskProblem says why a node that is running counts as down.
 	DiskProblem string `json:"disk_problem,omitempty"`
+	// VolumeCount is the number of replicas of volumes on BlobDisks.
+	VolumeCount int          `json:"volume_count,omitempty"`
+	BlobDisks   []DiskStatus `json:"blob_disks,omitempty"`
 	// Release and MaxClusterVersion describe the program of a node that is up.
 	Release           string `json:"release,omitempty"`
 	MaxClusterVersion int    `json:"max_cluster_version,omitempty"`
@@ -76,6 +79,7 @@ type ClusterStatus struct {
 	ControllerLeader string          `json:"controller_leader"`
 	Nodes            []NodeStatus    `json:"nodes"`
 	Partitions       PartitionCounts `json:"partitions"`
+	Volumes          VolumeCounts    `json:"volumes"`
 	Backup           BackupStatus    `json:"backup"`
 	// KeyService holds the key epoch, the members, the pending erasures and the
 	// state of the key archive. If it is absent, KeyServiceError says why.

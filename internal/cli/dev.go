@@ -59,6 +59,7 @@ Seal stores are kept outside DIR, so that a copy of DIR cannot undo an erasure.`
 	flags.StringVar(&options.SealDirectory, "seal-dir", "", "directory for the seal stores (default: under ~/.local/state/shredstore)")
 	flags.IntVar(&options.KeyNodeCount, "key-nodes", 0, "number of key nodes (default 5)")
 	flags.IntVar(&options.StorageNodeCount, "storage-nodes", 0, "number of storage nodes (default 3)")
+	flags.IntVar(&options.DiskCount, "disks", 0, "number of blob directories of each storage node (default 1)")
 	flags.IntVar(&options.GatewayCount, "gateways", 0, "number of gateways (default 2)")
 	flags.IntVar(&options.PartitionCount, "partitions", 0, "start with this many partitions, spread over all storage nodes (default: automatic)")
 	flags.IntVar(&basePort, "base-port", 9000, "first port; gateways serve S3 from here, and each node takes 2 more")

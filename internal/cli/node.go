@@ -21,7 +21,7 @@ func init() {
 }
 
 func printNodeState(output io.Writer, node client.NodeStatus) {
-	fmt.Fprintf(output, "%s: %s, %d replicas\n", node.Name, node.State, node.ReplicaCount)
+	fmt.Fprintf(output, "%s: %s, %d replicas\n", node.Name, node.State, node.ReplicaCount+node.VolumeCount)
 }
 
 func newNodeDrainCommand() *cobra.Command {
@@ -40,7 +40,7 @@ func newNodeDrainCommand() *cobra.Command {
 			progress := newProgressLine(command)
 			defer progress.clear()
 			for err == nil && node.State == client.NodeDraining && !*isNoWait {
-				progress.update("%d replicas left on %s", node.ReplicaCount, node.Name)
+				progress.update("%d replicas left on %s", node.ReplicaCount+node.VolumeCount, node.Name)
 				time.Sleep(drainPollInterval)
 				node, err = cluster.GetNode(command.Context(), node.Name)
 			}

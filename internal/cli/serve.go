@@ -50,6 +50,7 @@ logs JSON lines to standard error. SIGTERM shuts it down gracefully.`,
 	flags.TextVar(&options.logLevel, "log-level", slog.LevelInfo, "debug, info, warn or error")
 	options.roleFlags = map[wire.Role]*pflag.FlagSet{
 		wire.RoleKey | wire.RoleStorage: newDiskFlags(config),
+		wire.RoleStorage:                newStorageFlags(&config.Storage),
 		wire.RoleKey | wire.RoleGateway: newWipingFlags(&config.Wiping),
 		wire.RoleKey:                    newKeyNodeFlags(&config.Key),
 		wire.RoleGateway:                newGatewayFlags(&config.Gateway),
@@ -153,5 +154,5 @@ func (o *serveOptions) validate(role wire.Role) (err error) {
 	case role == wire.RoleKey:
 		return o.config.Key.Validate()
 	}
-	return nil
+	return o.config.Storage.Validate()
 }

@@ -23,7 +23,7 @@ func init() { registerCommand(newStatusCommand) }
 func newStatusCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "status",
-		Short:   "Show nodes, partitions, pending erasures and backups",
+		Short:   "Show nodes, partitions, volumes, pending erasures and backups",
 		Example: "  shredstore status --json",
 		Args:    cobra.NoArgs,
 	}
@@ -39,6 +39,7 @@ func printStatus(output io.Writer, status client.ClusterStatus) {
 	counts := status.Partitions
 	fmt.Fprintf(output, "Cluster:\t%s, version %d, controller leader %s\n", status.ClusterID, status.ClusterVersion, status.ControllerLeader)
 	fmt.Fprintf(output, "Partitions:\t%d; %d unavailable, %d under-replicated, %d moving\n", counts.Total, counts.Unavailable, counts.UnderReplicated, counts.Moving)
+	printVolumeStatus(output, status)
 	var keyStatus keyapi.Status
 	if err := json.Unmarshal(status.KeyService, &keyStatus); err != nil {
 		fmt.Fprintf(output, "Key service:\tunknown: %s\n", cmp.Or(status.KeyServiceError, err.Error()))
@@ -110,7 +111,7 @@ func printBackupStatus(output io.Writer, status client.BackupStatus) {
 }
 
 func printNodes(output io.Writer, nodes []client.NodeStatus) {
-	fmt.Fprintln(output, "\nNODE\tROLE\tZONE\tADDRESS\tUP\tSTATE\tREPLICAS\tLEADERS\tFREE\tRELEASE")
+	fmt.Fprintln(output, "\nNODE\tROLE\tZONE\tADDRESS\tUP\tSTATE\tREPLICAS\tLEADERS\tVOLUMES\tBLOBS\tFREE\tRELEASE")
 	omittedCount := 0
 	for _, node := range nodes {
 		if len(nodes) > maxPrintedNodes && node.IsUp && node.State == client.NodeActive && node.MaxClusterVersion == int(wire.MaxClusterVersion) {
@@ -121,9 +122,9 @@ func printNodes(output io.Writer, nodes []client.NodeStatus) {
 		if node.DiskBytes > 0 {
 			free = humanize.IBytes(node.FreeBytes)
 		}
-		fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%s\t%s\t%d\t%d\t%s\t%s\n",
-			node.Name, node.Role, cmp.Or(node.Zone, "-"), node.Address, formatYesNo(node.IsUp), node.State, node.ReplicaCount, node.LeaderCount, free,
-			cmp.Or(node.Release, "-"))
+		fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%s\t%s\t%d\t%d\t%d\t%s\t%s\t%s\n",
+			node.Name, node.Role, cmp.Or(node.Zone, "-"), node.Address, formatYesNo(node.IsUp), node.State, node.ReplicaCount, node.LeaderCount,
+			node.VolumeCount, formatBlobBytes(node), free, cmp.Or(node.Release, "-"))
 	}
 	if omittedCount > 0 {
 		fmt.Fprintf(output, "%d more nodes are up and active; --json lists them\n", omittedCount)

@@ -96,10 +96,11 @@ func (l *leader) checkStorageNodeRemoval(ctx context.Context, node topology.Node
 	if err != nil {
 		return err
 	}
-	if status := o.describeNode(node.ID()); status.IsUp && status.ReplicaCount > 0 {
-		return fmt.Errorf("node %q is up and holds %d replicas; drain it first, or use --force: %w", node.Name, status.ReplicaCount, wire.ErrConflict)
+	if status := o.describeNode(node.ID()); status.IsUp && status.ReplicaCount+status.VolumeCount > 0 {
+		return fmt.Errorf("node %q is up and holds %d replicas; drain it first, or use --force: %w", node.Name, status.ReplicaCount+status.VolumeCount, wire.ErrConflict)
 	}
-	if reason := o.checkPartitionQuorums([]wire.NodeID{node.ID()}); reason != "" {
+	leaving := []wire.NodeID{node.ID()}
+	if reason := cmp.Or(o.checkPartitionQuorums(leaving), o.assessVolumes().CheckSafeToStop(leaving)); reason != "" {
 		return fmt.Errorf("without node %q, %s; use --force only if its disk is lost for good: %w", node.Name, reason, wire.ErrConflict)
 	}
 	return nil
@@ -116,7 +117,7 @@ func (l *leader) checkSafeToStop(ctx context.Context, request client.SafeToStopR
 		stopping, roles = append(stopping, node.ID()), roles|node.Role
 	}
 	o, err := l.observeFresh(ctx)
-	reasons := []string{o.checkPartitionQuorums(stopping)}
+	reasons := []string{o.checkPartitionQuorums(stopping), o.assessVolumes().CheckSafeToStop(stopping)}
 	if roles&wire.RoleKey != 0 {
 		reasons = append(reasons, l.checkKeyQuorum(ctx, o, stopping), l.checkControllerQuorum(o, stopping))
 	}

@@ -16,6 +16,7 @@ import (
 const maxDescriptionBytes = 1024
 
 func (c *Controller) registerHandlers() {
+	c.registerVolumeHandlers()
 	handleOnLeader(c, placement.MethodAdmitNode, wire.AllRoles, (*leader).admitNode)
 	handleOnLeader(c, placement.MethodFetchUpdate, wire.AllRoles, (*leader).buildUpdate)
 	handleOnLeader(c, placement.MethodRegisterStore, wire.RoleStorage, (*leader).registerStore)

@@ -11,6 +11,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/controller/topology"
+	"github.com/harbornote/shredstore/internal/controller/volumes"
 	"github.com/harbornote/shredstore/internal/sys/wait"
 )
 
@@ -27,6 +28,7 @@ const (
 type leader struct {
 	*Controller
 	contacts *contactTable
+	volumes  *volumes.Leader
 	usage    usageTable
 	splits   splitState
 	// runningJobs maps the ID of each job in progress to its client.BackupProgress.
@@ -58,6 +60,7 @@ type planningInput struct {
 func newLeader(c *Controller) *leader {
 	l := &leader{Controller: c, contacts: newContactTable(time.Now()), splits: splitState{retryAt: map[wire.PartitionID]time.Time{}}}
 	l.splits.demand.Store(&topology.Demand{})
+	l.volumes = volumes.NewLeader(l)
 	return l
 }
 
@@ -79,6 +82,7 @@ func (l *leader) run(ctx context.Context) {
 		l.commitReports,
 		l.raiseClusterVersion,
 		l.planPlacement,
+		l.volumes.RunPlanner,
 		l.finishRecoveries,
 		l.followDemand,
 		l.startJobs,
@@ -195,7 +199,7 @@ func (l *leader) planPlacement(ctx context.Context) error {
 	var change topology.Command
 	if records.IsRebuilt || records.Partitions[0].IsPlaced() {
 		change.Moves = topology.PlanMoves(records, health, *input.demand, int(input.maxMovesPerNode))
-	} else if moves := topology.PlanCreation(records, health, records.Partitions, l.config.Settings.InitialStorageNodes); moves != nil {
+	} else if moves := topology.PlanCreation(records, health, records.Partitions, l.countInitialRecordNodes(health)); moves != nil {
 		l.config.Logger.Info("placing partitions", "partition_count", len(moves))
 		change.Create = &topology.Creation{Partitions: moves}
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/harbornote/shredstore/internal/backup"
 	"github.com/harbornote/shredstore/internal/backup/repository"
 	"github.com/harbornote/shredstore/internal/controller/topology"
+	"github.com/harbornote/shredstore/internal/controller/volumes"
 	"github.com/harbornote/shredstore/internal/replication/multiraft"
 )
 
@@ -23,6 +24,8 @@ type command struct {
 	Version int       `json:"version"`
 	Time    time.Time `json:"time"`
 	topology.Command
+	// Volumes needs wire.ClusterVersion2.
+	Volumes *volumes.Command `json:"volumes,omitempty"`
 	// ArchivedPolicy may accompany Initialize.
 	ArchivedPolicy *client.Policy     `json:"archived_policy,omitempty"`
 	PolicyChanges  map[string]int64   `json:"policy,omitempty"`
@@ -43,6 +46,7 @@ type machine struct {
 	mutex        sync.RWMutex
 	appliedIndex uint64
 	topology     *topology.State
+	volumes      *volumes.State
 	policy       client.Policy
 	jobs         backup.Queue
 
@@ -102,6 +106,8 @@ func (m *machine) applyCommand(logIndex uint64, c *command) any {
 		}
 	}
 	switch {
+	case c.Volumes != nil:
+		return m.applyVolumeCommand(logIndex, c.Volumes)
 	case c.PolicyChanges != nil:
 		return applyPolicyChanges(&m.policy, c.PolicyChanges)
 	case c.SwapBucketDefaults != nil:

@@ -38,6 +38,9 @@ func (c metricsCollector) Describe(descriptions chan<- *prometheus.Desc) {
 	} {
 		descriptions <- description
 	}
+	for _, description := range volumeGauges {
+		descriptions <- description
+	}
 }
 
 func (c metricsCollector) Collect(metrics chan<- prometheus.Metric) {
@@ -51,6 +54,7 @@ func (c metricsCollector) Collect(metrics chan<- prometheus.Metric) {
 		return
 	}
 	o := l.observe(time.Now().Add(-downTimeout))
+	o.emitVolumeGauges(emit)
 	counts := o.countPartitions()
 	emit(partitionsGauge, float64(counts.Total))
 	emit(underReplicatedGauge, float64(counts.UnderReplicated))

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"github.com/harbornote/shredstore/internal/backup"
 	"github.com/harbornote/shredstore/internal/backup/repository"
 	"github.com/harbornote/shredstore/internal/controller/topology"
+	"github.com/harbornote/shredstore/internal/controller/volumes"
 	"github.com/harbornote/shredstore/internal/replication/multiraft"
 )
 
@@ -26,6 +28,7 @@ const (
 type snapshot struct {
 	AppliedIndex uint64            `json:"applied_index"`
 	Records      *topology.Records `json:"topology"`
+	Volumes      *volumes.State    `json:"volumes,omitempty"`
 	Policy       client.Policy     `json:"policy"`
 	Jobs         backup.Queue      `json:"jobs"`
 }
@@ -33,7 +36,7 @@ type snapshot struct {
 func openMachine(directory string, partitionCount int) (*machine, error) {
 	m := &machine{
 		topology: topology.NewState(partitionCount), initialPartitionCount: partitionCount, policy: defaultPolicy,
-		flushRequests: make(chan struct{}, 1), ledTerms: make(chan *ledTerm, 1),
+		volumes: new(volumes.State), flushRequests: make(chan struct{}, 1), ledTerms: make(chan *ledTerm, 1),
 	}
 	var err error
 	if m.files, err = repository.Open(directory); err != nil {
@@ -62,6 +65,7 @@ func (m *machine) loadState(encoded []byte) error {
 			len(state.Partitions), m.initialPartitionCount, wire.ErrConflict)
 	}
 	m.appliedIndex, m.topology, m.policy, m.jobs = loaded.AppliedIndex, state, loaded.Policy, loaded.Jobs
+	m.volumes = cmp.Or(loaded.Volumes, new(volumes.State))
 	m.durableIndex.Store(loaded.AppliedIndex)
 	return nil
 }
@@ -69,7 +73,7 @@ func (m *machine) loadState(encoded []byte) error {
 func (m *machine) takeSnapshot() *snapshot {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
-	return &snapshot{AppliedIndex: m.appliedIndex, Records: m.topology.Clone(), Policy: m.policy, Jobs: m.jobs}
+	return &snapshot{AppliedIndex: m.appliedIndex, Records: m.topology.Clone(), Volumes: m.volumes, Policy: m.policy, Jobs: m.jobs}
 }
 
 // GetDurableIndex implements multiraft.StateMachine.

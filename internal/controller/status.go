@@ -12,6 +12,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/controller/topology"
+	"github.com/harbornote/shredstore/internal/controller/volumes"
 	"github.com/harbornote/shredstore/internal/sys/diskprobe"
 	"github.com/harbornote/shredstore/internal/sys/wait"
 )
@@ -25,12 +26,15 @@ type observation struct {
 	contacts      map[wire.NodeID]contact
 	replicaCounts map[wire.NodeID]int
 	diskProblems  map[wire.NodeID]string
+	since         time.Time
+	volumeLeader  *volumes.Leader
+	assessment    *volumes.Assessment
 }
 
 // observe counts a node as up if it made contact after since.
 func (l *leader) observe(since time.Time) *observation {
 	o := &observation{snapshot: l.machine.takeSnapshot(), contacts: l.contacts.copyContacts(), replicaCounts: map[wire.NodeID]int{}}
-	o.diskProblems = map[wire.NodeID]string{}
+	o.diskProblems, o.since, o.volumeLeader = map[wire.NodeID]string{}, since, l.volumes
 	for id, latest := range o.contacts {
 		if latest.Disk.Problem != "" {
 			o.diskProblems[id] = latest.Disk.Problem
@@ -127,6 +131,7 @@ func (o *observation) describeNode(id wire.NodeID) client.NodeStatus {
 		Name: node.Name, Role: node.Role.String(), Address: node.Address, Zone: node.Zone, Host: node.Host,
 		State: client.NodeActive, IsUp: isUp, ReplicaCount: o.replicaCounts[id], LeaderCount: latest.LeaderCount,
 		DiskBytes: latest.DiskBytes, FreeBytes: latest.FreeBytes, DiskProblem: o.diskProblems[id],
+		VolumeCount: o.assessVolumes().ReplicaCounts[id], BlobDisks: o.assessVolumes().Disks[id],
 	}
 	if isUp {
 		status.Release = cmp.Or(latest.Build.Release, "0.2.0 or earlier")
@@ -136,7 +141,7 @@ func (o *observation) describeNode(id wire.NodeID) client.NodeStatus {
 	switch {
 	case node.IsRemoved:
 		status.State = client.NodeRemoved
-	case node.IsDraining && status.ReplicaCount == 0:
+	case node.IsDraining && status.ReplicaCount+status.VolumeCount == 0:
 		status.State = client.NodeDrained
 	case node.IsDraining:
 		status.State = client.NodeDraining
@@ -167,6 +172,7 @@ func (l *leader) getStatus(ctx context.Context, _ struct{}) (client.ClusterStatu
 		ControllerLeader: o.Records.Nodes[l.config.Endpoint.ID()].Name,
 		Nodes:            o.describeNodes(),
 		Partitions:       o.countPartitions(),
+		Volumes:          o.assessVolumes().Counts,
 		Backup: client.BackupStatus{
 			IsEnabled: l.getRepositoryLocation(o.Policy) != "",
 			LastID:    o.Jobs.LastBackupID, LastStartedAt: o.Jobs.GetLastBackupTime(), LastError: o.Jobs.LastError,

@@ -43,6 +43,8 @@ type Options struct {
 	Executable string
 
 	KeyNodeCount, StorageNodeCount, GatewayCount, PartitionCount int
+	// DiskCount is the number of blob directories of each storage node.
+	DiskCount int
 	// HTTPS makes gateways serve TLS with a self-signed certificate.
 	HTTPS bool
 	// GetAddresses assigns the addresses of the node of role with a zero-based index.
@@ -62,15 +64,16 @@ const (
 
 // NodeSpec is one node's entry in cluster.json.
 type NodeSpec struct {
-	Name          string   `json:"name"`
-	Role          string   `json:"role"`
-	PID           int      `json:"pid"`
-	DataDirectory string   `json:"data_dir"`
-	SealDirectory string   `json:"seal_dir"`
-	Command       []string `json:"command"`
-	LogFile       string   `json:"log_file"`
-	MetricsURL    string   `json:"metrics_url"`
-	S3URL         string   `json:"s3_url,omitempty"`
+	Name            string   `json:"name"`
+	Role            string   `json:"role"`
+	PID             int      `json:"pid"`
+	DataDirectory   string   `json:"data_dir"`
+	SealDirectory   string   `json:"seal_dir"`
+	BlobDirectories []string `json:"blob_dirs,omitempty"`
+	Command         []string `json:"command"`
+	LogFile         string   `json:"log_file"`
+	MetricsURL      string   `json:"metrics_url"`
+	S3URL           string   `json:"s3_url,omitempty"`
 }
 
 // Layout is a cluster directory that is ready for its nodes to start. Its
@@ -88,6 +91,9 @@ func Prepare(options Options) (*Layout, error) {
 		return nil, err
 	}
 	layout.BackupRepository = cmp.Or(options.BackupRepository, filepath.Join(layout.Directory, "backups"))
+	if options.DiskCount < 0 || options.DiskCount > maxDiskCount {
+		return nil, fmt.Errorf("disk count %d is not between 1 and %d: %w", options.DiskCount, maxDiskCount, wire.ErrInvalid)
+	}
 	tokens, err := layout.loadTokens()
 	if err != nil {
 		return nil, err
@@ -251,6 +257,7 @@ func (l *Layout) DescribeNode(role wire.Role, index int) NodeSpec {
 		}
 	case wire.RoleStorage:
 		spec.Command = append(spec.Command, "--data-dir", spec.DataDirectory, "--host", name)
+		l.addBlobDirectories(&spec)
 	default:
 		spec.S3URL = "http://" + addresses.S3
 		spec.Command = append(spec.Command, "--s3-listen", addresses.S3)

@@ -19,6 +19,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sys/unix"
 
+	"github.com/harbornote/shredstore/internal/api/blobclient"
 	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
@@ -51,6 +52,7 @@ type Config struct {
 
 	Wiping  WipingOptions
 	Key     KeyOptions
+	Storage StorageOptions
 	Gateway GatewayOptions
 	Logger  *slog.Logger
 }
@@ -64,12 +66,14 @@ type instance struct {
 	// identityKey is nil except on a storage node.
 	identityKey ed25519.PrivateKey
 	// proofChanges fires when a key node has proved a new signing key.
-	proofChanges chan struct{}
-	controller   *placement.Client
-	endpoint     *transport.Endpoint
-	watcher      *placement.Watcher
-	metrics      *prometheus.Registry
-	readiness    readiness
+	proofChanges  chan struct{}
+	controller    *placement.Client
+	endpoint      *transport.Endpoint
+	watcher       *placement.Watcher
+	volumeWatcher *blobclient.Watcher
+	blobs         *blobclient.Client
+	metrics       *prometheus.Registry
+	readiness     readiness
 	// background holds the tasks that end with the node's context.
 	background sync.WaitGroup
 }
@@ -196,6 +200,7 @@ func (n *instance) runRole(ctx context.Context) error {
 	})
 	n.background.Go(func() { n.watcher.Run(backgroundCtx) })
 	n.background.Go(func() { n.followClusterVersion(backgroundCtx) })
+	n.startVolumeWatcher(backgroundCtx)
 	switch n.self.Role {
 	case wire.RoleKey:
 		return cmp.Or(n.runKeyNode(ctx), context.Cause(ctx))

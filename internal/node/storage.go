@@ -2,13 +2,38 @@ package node
 
 import (
 	"context"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/harbornote/shredstore/internal/storage/agent"
 )
 
+// runStorageNode returns once either the records or the blobs have stopped, and the other after it.
 func (n *instance) runStorageNode(ctx context.Context) error {
+	parts, ctx := errgroup.WithContext(ctx)
+	var mutex sync.Mutex
+	areRecordsReady, areBlobsReady := n.Storage.IsBlobsOnly, false
+	newSetter := func(isPartReady *bool) func(bool) {
+		return func(isReady bool) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			*isPartReady = isReady
+			n.readiness.Store(areRecordsReady && areBlobsReady)
+		}
+	}
+	parts.Go(func() error { return n.runBlobStore(ctx, newSetter(&areBlobsReady)) })
+	if n.Storage.IsBlobsOnly {
+		n.refreshPlacement(ctx)
+	} else {
+		parts.Go(func() error { return n.runRecordStore(ctx, newSetter(&areRecordsReady)) })
+	}
+	return parts.Wait()
+}
+
+func (n *instance) runRecordStore(ctx context.Context, setReady func(bool)) error {
 	return agent.Run(ctx, agent.Config{
 		DataDirectory: n.DataDirectory, Endpoint: n.endpoint, Placement: n.watcher, Settings: n.Token.Settings,
-		Logger: n.Logger, Metrics: n.metrics, SetReady: n.readiness.Store,
+		Logger: n.Logger, Metrics: n.metrics, SetReady: setReady,
 	})
 }

@@ -51,6 +51,8 @@ var hostOctets = map[wire.Role]struct{ first, last int }{
 // and 2 gateways.
 type Options struct {
 	KeyNodeCount, StorageNodeCount, GatewayCount, PartitionCount int
+	// DiskCount is the number of blob directories of each storage node.
+	DiskCount int
 	// HTTPS makes the gateways serve TLS; see Layout.CertificateFile.
 	HTTPS bool
 	// BackupRepository defaults to a directory inside the cluster's.
@@ -98,7 +100,7 @@ func New(t testing.TB, options Options) *Cluster {
 	var err error
 	c.Layout, err = devcluster.Prepare(devcluster.Options{
 		Directory: filepath.Join(directory, "cluster"), SealDirectory: filepath.Join(directory, "seal"),
-		Executable: GetExecutable(t), GetAddresses: c.getAddresses, HTTPS: options.HTTPS,
+		Executable: GetExecutable(t), GetAddresses: c.getAddresses, HTTPS: options.HTTPS, DiskCount: options.DiskCount,
 		KeyNodeCount: options.KeyNodeCount, StorageNodeCount: options.StorageNodeCount,
 		GatewayCount: options.GatewayCount, PartitionCount: options.PartitionCount,
 		BackupRepository: options.BackupRepository, ExtraArguments: options.ExtraArguments,

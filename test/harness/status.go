@@ -38,7 +38,7 @@ func (c *Cluster) FindKeyLeader() *Node {
 	return c.GetNode(keyStatus.Leader)
 }
 
-// CheckRepaired returns nil if every node is ready, every partition is fully
+// CheckRepaired returns nil if every node is ready, every partition and volume is fully
 // replicated, and every key node votes and holds a share of the root.
 func (c *Cluster) CheckRepaired() error {
 	for _, node := range c.ListNodes(wire.AllRoles) {
@@ -52,6 +52,8 @@ func (c *Cluster) CheckRepaired() error {
 		return err
 	case status.Partitions != client.PartitionCounts{Total: status.Partitions.Total}:
 		return fmt.Errorf("partitions = %+v", status.Partitions)
+	case status.Volumes.UnderReplicated+status.Volumes.Moving > 0:
+		return fmt.Errorf("volumes = %+v", status.Volumes)
 	case keyStatus.Replacement != "" || !keyStatus.RootOpen:
 		return fmt.Errorf("key service = %+v", keyStatus)
 	}

@@ -1,0 +1,105 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/api/blobclient"
+	"github.com/harbornote/shredstore/internal/api/placement"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/storage/blob"
+	"github.com/harbornote/shredstore/internal/sys/wait"
+)
+
+const (
+	// DefaultBlobDirectory is the blob directory within the data directory of a node that names none.
+	DefaultBlobDirectory = "blobs"
+	// placementRefreshInterval is how often a node without partitions asks for the key nodes' addresses.
+	placementRefreshInterval = 2 * time.Second
+)
+
+// StorageOptions configure the storage role.
+type StorageOptions struct {
+	// BlobDirectories holds one directory for each disk.
+	BlobDirectories []string
+	// IsBlobsOnly means that the node holds no partition.
+	IsBlobsOnly bool
+}
+
+// Validate makes the directories absolute, and refuses one that is empty or repeated.
+func (o *StorageOptions) Validate() (err error) {
+	for index, directory := range o.BlobDirectories {
+		if o.BlobDirectories[index], err = filepath.Abs(directory); err != nil {
+			return err
+		}
+		if directory == "" || slices.Contains(o.BlobDirectories[:index], o.BlobDirectories[index]) {
+			return fmt.Errorf("--blob-dir %q is empty or given twice: %w", directory, wire.ErrInvalid)
+		}
+	}
+	return nil
+}
+
+// startVolumeWatcher keeps the map of volumes current until ctx ends.
+func (n *instance) startVolumeWatcher(ctx context.Context) {
+	n.volumeWatcher = blobclient.NewWatcher(n.endpoint, placement.NewClient(n.endpoint), n.Logger)
+	n.blobs = blobclient.New(n.endpoint, n.volumeWatcher)
+	n.background.Go(func() {
+		if n.waitForVolumeSupport(ctx) == nil {
+			n.volumeWatcher.Run(ctx)
+		}
+	})
+}
+
+func (n *instance) supportsVolumes() bool {
+	return n.watcher.GetClusterVersion() >= wire.ClusterVersion2
+}
+
+func (n *instance) waitForVolumeSupport(ctx context.Context) error {
+	const pollInterval = 100 * time.Millisecond
+	for !n.supportsVolumes() && ctx.Err() == nil {
+		_ = wait.Sleep(ctx, pollInterval)
+	}
+	return ctx.Err()
+}
+
+// listBlobDirectories adds the default directory if none is named, or if it holds a disk: the
+// volumes of a node that started without --blob-dir must not vanish when it is given disks.
+func (n *instance) listBlobDirectories() ([]string, error) {
+	directories := n.Storage.BlobDirectories
+	defaultDirectory, err := filepath.Abs(filepath.Join(n.DataDirectory, DefaultBlobDirectory))
+	if !slices.Contains(directories, defaultDirectory) && (len(directories) == 0 || blob.IsDiskDirectory(defaultDirectory)) {
+		directories = append(slices.Clone(directories), defaultDirectory)
+	}
+	return directories, err
+}
+
+// runBlobStore serves the node's blob disks until ctx ends, and calls setReady once they are open.
+func (n *instance) runBlobStore(ctx context.Context, setReady func(bool)) error {
+	directories, err := n.listBlobDirectories()
+	if err != nil {
+		return err
+	}
+	config := blob.Config{
+		Directories: directories, Cluster: n.Token.Settings.ClusterID, Endpoint: n.endpoint, Controller: placement.NewClient(n.endpoint),
+		Volumes: n.volumeWatcher, Logger: n.Logger, Metrics: n.metrics, SetReady: setReady,
+	}
+	if !n.Storage.IsBlobsOnly {
+		// A node without partitions reports at once, because the cluster version waits for every storage node.
+		config.RecordsDirectory = n.DataDirectory
+		setReady(!n.supportsVolumes())
+		if n.waitForVolumeSupport(ctx) != nil {
+			return nil
+		}
+	}
+	return blob.NewStore(config).Run(ctx)
+}
+
+// refreshPlacement does for a node without partitions what the replies to its heartbeats would.
+func (n *instance) refreshPlacement(ctx context.Context) {
+	for wait.Sleep(ctx, placementRefreshInterval) == nil {
+		n.watcher.RequestRefresh()
+	}
+}
