@@ -6,6 +6,8 @@ import (
 	"encoding/base64"
 	"math"
 
+	"github.com/harbornote/shredstore/internal/gateway/s3api/httpserver"
+
 	"github.com/harbornote/shredstore/internal/gateway/sigv4"
 	"github.com/harbornote/shredstore/internal/sys/wipe"
 )
@@ -69,7 +71,7 @@ func startPage[Entry listEntry](x *exchange, root, sizeParameter string, query L
 		p.nextKey, p.nextID = p.CommonPrefixes[count-1], ""
 	}
 	p.xmlWriter = x.startXML(root)
-	p.buffer = wipe.Grow(p.buffer, len(p.Entries)*typicalEntryBytes)
+	p.buffer = httpserver.GrowBody(p.buffer, len(p.Entries)*typicalEntryBytes)
 	p.addKey("Prefix", query.Prefix)
 	p.addOptionalKey("Delimiter", query.Delimiter)
 	p.addOptionalText("EncodingType", encoding)

@@ -4,11 +4,11 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"slices"
 	"strconv"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/gateway/s3api/httpserver"
+
 	"github.com/harbornote/shredstore/internal/gateway/sigv4"
 	"github.com/harbornote/shredstore/internal/sys/wipe"
 )
@@ -116,7 +116,7 @@ func (x *exchange) sendContent(content Content, selected byteRange) error {
 		return nil
 	}
 	defer reader.Close()
-	x.response.Body = slices.Grow(x.response.Body, int(selected.length))[:selected.length]
+	x.response.Body = httpserver.GrowBody(x.response.Body, int(selected.length))[:selected.length]
 	_, err = io.ReadFull(reader, x.response.Body)
 	return err
 }

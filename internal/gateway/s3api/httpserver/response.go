@@ -9,6 +9,8 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/harbornote/shredstore/internal/sys/bufferpool"
+
 	"github.com/harbornote/shredstore/internal/sys/wipe"
 )
 
@@ -20,10 +22,32 @@ const (
 )
 
 // bufferPool holds empty byte slices.
-type bufferPool struct{ pool sync.Pool }
+type bufferPool struct {
+	pool         sync.Pool
+	maxKeptBytes int
+}
 
 // bodyBuffers are held for a whole request, and outputBuffers only during a write.
-var bodyBuffers, outputBuffers bufferPool
+// Thousands of requests wait at once, so their buffers must stay small.
+var (
+	bodyBuffers   = bufferPool{maxKeptBytes: smallBodyBytes}
+	outputBuffers = bufferPool{maxKeptBytes: maxPooledBytes}
+)
+
+// smallBodyBytes is the size above which a body takes a buffer from package bufferpool.
+const smallBodyBytes = 16 << 10
+
+// GrowBody is wipe.Grow for a slice that becomes Response.Body.
+func GrowBody(body []byte, extraBytes int) []byte {
+	requiredBytes := len(body) + extraBytes
+	if requiredBytes <= max(cap(body), smallBodyBytes) {
+		return wipe.Grow(body, extraBytes)
+	}
+	// Few sizes keep the pools short.
+	grown := append(bufferpool.Get((requiredBytes/maxCopiedBodyBytes + 1) * maxCopiedBodyBytes)[:0], body...)
+	clear(body)
+	return grown
+}
 
 func (p *bufferPool) takeBuffer() *[]byte {
 	if buffer, isPooled := p.pool.Get().(*[]byte); isPooled {
@@ -34,10 +58,12 @@ func (p *bufferPool) takeBuffer() *[]byte {
 
 // returnBuffer zeroes and keeps grown, which was appended to *buffer.
 func (p *bufferPool) returnBuffer(buffer *[]byte, grown []byte) {
-	if clear(grown); cap(grown) <= maxPooledBytes {
+	if clear(grown); cap(grown) <= p.maxKeptBytes {
 		*buffer = grown[:0]
-		p.pool.Put(buffer)
+	} else {
+		bufferpool.Put(grown)
 	}
+	p.pool.Put(buffer)
 }
 
 // responseOptions is what the server, and not the handler, decides about a response.
