@@ -44,6 +44,7 @@ func listView[Entry any](
 		page, err := r.listPage(view, listing.Query{
 			Prefix: query.Prefix, Delimiter: query.Delimiter, AfterName: query.AfterKey, AfterOrder: afterOrder, MaxCount: query.MaxCount,
 		})
+		defer page.Release()
 		entries := mapSlice(page.Entries, func(entry *listing.Entry) Entry { return describe(r, entry) })
 		return s3api.Listing[Entry]{Entries: entries, CommonPrefixes: page.CommonPrefixes, Truncated: page.Truncated}, err
 	})
@@ -51,8 +52,6 @@ func listView[Entry any](
 
 // listPage sets query.Now.
 func (r *userRequest) listPage(view listing.View, query listing.Query) (listing.Page, error) {
-	// The index may keep these as the start of its window.
-	new(textBlock).moveStrings(&query.Prefix, &query.AfterName)
 	var index *listing.Index
 	err := r.session.UseKey(func(keymem.UserKey) error {
 		index = r.listings.GetIndex(r.session.StorageID(), view)

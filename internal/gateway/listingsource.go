@@ -30,40 +30,42 @@ func (s *listingSource) scanBatches(since storageapi.Position) iter.Seq2[listing
 	return func(yield func(listing.Batch, error) bool) {
 		scan := storageapi.Scan{User: s.request.session.StorageID(), Since: since}
 		first, err := s.scanFirstBatch(&scan)
-		if !yield(first, err) || err != nil || !first.More {
+		if !first.yieldAndWipe(yield, err) || err != nil || !first.More {
 			return
 		}
 		ctx, cancel := context.WithCancel(s.request.ctx)
 		defer cancel()
-		batches := make(chan listing.Batch)
+		batches := make(chan openedBatch)
 		go func() {
 			err = scanKeyRanges(ctx, s.request.storage, scan, func(records []storageapi.Record) error {
 				batch, err := s.openBatch(records)
 				if err == nil {
 					batches <- batch
+				} else {
+					batch.yieldAndWipe(nil, err)
 				}
 				return err
 			})
 			close(batches)
 		}()
 		// The loop outlasts the scanners, which use the request.
-		isConsumed := true
 		for batch := range batches {
-			if isConsumed = isConsumed && yield(batch, nil); !isConsumed {
+			if !batch.yieldAndWipe(yield, nil) {
+				yield = nil
 				cancel()
 			}
 		}
-		if isConsumed && err != nil {
+		if yield != nil && err != nil {
 			yield(listing.Batch{}, err)
 		}
 	}
 }
 
 // scanFirstBatch returns the first page of scan, and advances scan.After.
-func (s *listingSource) scanFirstBatch(scan *storageapi.Scan) (listing.Batch, error) {
+func (s *listingSource) scanFirstBatch(scan *storageapi.Scan) (openedBatch, error) {
 	page, err := s.request.storage.Scan(s.request.ctx, *scan)
 	if err != nil {
-		return listing.Batch{}, err
+		return openedBatch{}, err
 	}
 	if page.More {
 		scan.After = page.Records[len(page.Records)-1].Key
@@ -73,11 +75,28 @@ func (s *listingSource) scanFirstBatch(scan *storageapi.Scan) (listing.Batch, er
 	return batch, err
 }
 
-func (s *listingSource) openBatch(records []storageapi.Record) (batch listing.Batch, err error) {
+// openedBatch is a batch whose entries alias the decrypted records.
+type openedBatch struct {
+	listing.Batch
+	records []storageapi.Record
+}
+
+// yieldAndWipe passes the batch to yield unless that is nil.
+func (b openedBatch) yieldAndWipe(yield func(listing.Batch, error) bool, err error) bool {
+	defer func() {
+		for index := range b.records {
+			clear(b.records[index].Meta)
+		}
+	}()
+	return yield != nil && yield(b.Batch, err)
+}
+
+func (s *listingSource) openBatch(records []storageapi.Record) (openedBatch, error) {
+	batch := openedBatch{records: records}
 	entries, err := s.openEntries(records)
 	for index, entry := range entries {
 		if entry == nil {
-			batch.RemovedKeys = append(batch.RemovedKeys, string(records[index].Key))
+			batch.RemovedKeys = append(batch.RemovedKeys, wipe.AliasString(records[index].Key))
 		} else {
 			batch.Entries = append(batch.Entries, entry)
 		}
@@ -88,35 +107,34 @@ func (s *listingSource) openBatch(records []storageapi.Record) (batch listing.Ba
 // openEntries returns the result of openEntry for each of records.
 func (s *listingSource) openEntries(records []storageapi.Record) ([]*listing.Entry, error) {
 	entries := make([]*listing.Entry, len(records))
+	openShare := func(start int) (err error) {
+		for index := start; index < min(len(records), start+decryptionTaskRecords) && err == nil; index++ {
+			entries[index], err = s.request.openEntry(s.view, &records[index])
+		}
+		return err
+	}
+	if len(records) <= decryptionTaskRecords {
+		return entries, openShare(0)
+	}
 	var workers errgroup.Group
 	workers.SetLimit(min(maxDecryptionWorkers, (runtime.GOMAXPROCS(0)+1)/2))
 	for start := 0; start < len(records); start += decryptionTaskRecords {
-		workers.Go(func() (err error) {
-			end := min(len(records), start+decryptionTaskRecords)
-			var texts textBlock
-			for index := start; index < end && err == nil; index++ {
-				texts.remainingEntryCount = end - index
-				entries[index], err = s.request.openEntry(s.view, &records[index], &texts)
-			}
-			return err
-		})
+		workers.Go(func() error { return openShare(start) })
 	}
 	return entries, workers.Wait()
 }
 
 // openEntry returns the entry of stored in view, or nil if it has none.
-func (r *userRequest) openEntry(view listing.View, stored *storageapi.Record, texts *textBlock) (*listing.Entry, error) {
+func (r *userRequest) openEntry(view listing.View, stored *storageapi.Record) (*listing.Entry, error) {
 	key, err := envelope.ParseRecordKey(stored.Key)
 	if err != nil || stored.Deleted || !isKindInView(key.Kind, view) {
 		return nil, err
 	}
-	defer clear(stored.Meta)
 	summary, err := r.openSummary(stored)
 	if err != nil || summary.DeleteMarker && view == listing.ViewObjects {
 		return nil, err
 	}
 	entry := &listing.Entry{Summary: summary, Order: key.ID, RecordKey: wipe.AliasString(stored.Key), ExpiresAt: stored.ExpiresAt}
-	texts.moveStrings(&entry.Name, &entry.ETag, &entry.Checksum, &entry.RecordKey)
 	if view == listing.ViewVersions {
 		entry.Order = getVersionOrder(&summary)
 	} else if summary.Expiration != nil && summary.Expiration.KeepsVersion {

@@ -2,6 +2,7 @@ package envelope
 
 import (
 	"crypto/md5"
+	"encoding/binary"
 	"encoding/hex"
 	"fmt"
 	"slices"
@@ -32,7 +33,7 @@ var commonStrings = []string{
 	"cache-control", "content-disposition", "content-encoding", "content-language", "expires",
 }
 
-func (s *Summary) getFlags() (flags byte) {
+func (s *Summary) getOptionFlags() (flags byte) {
 	if s.DeleteMarker {
 		flags |= flagDeleteMarker
 	}
@@ -41,9 +42,6 @@ func (s *Summary) getFlags() (flags byte) {
 	}
 	if s.VersionID != (ID{}) || s.Sequence != 0 || s.SupersededAt != 0 {
 		flags |= flagVersioned
-	}
-	if len(s.ETag) == hex.EncodedLen(md5.Size) && strings.TrimLeft(s.ETag, "0123456789abcdef") == "" {
-		flags |= flagBinaryETag
 	}
 	if s.Expiration != nil {
 		flags |= flagExpiration
@@ -66,11 +64,36 @@ func (r *Record) estimateEncodedBytes() int {
 	return total
 }
 
+// GetMaxEncodedBytes bounds the length of the summary's encodings.
+func (s *Summary) GetMaxEncodedBytes() int {
+	const fixedBytes, bytesPerOption = 1 + 3*2 + 2*binary.MaxVarintLen64, 80
+	total := fixedBytes + len(s.Name) + len(s.ETag) + len(s.Checksum)
+	if s.getOptionFlags()&^flagDeleteMarker != 0 {
+		total += bytesPerOption
+	}
+	if s.Expiration != nil {
+		total += len(s.Expiration.RuleID)
+	}
+	return total
+}
+
+// AppendUncompressed appends an encoding that Decode reads without allocating an ETag.
+func (s *Summary) AppendUncompressed(buffer []byte) []byte {
+	return s.appendWithFlags(buffer, s.getOptionFlags())
+}
+
 func (s *Summary) appendEncoding(buffer []byte) []byte {
-	flags := s.getFlags()
+	flags := s.getOptionFlags()
+	if len(s.ETag) == hex.EncodedLen(md5.Size) && strings.TrimLeft(s.ETag, "0123456789abcdef") == "" {
+		flags |= flagBinaryETag
+	}
+	return s.appendWithFlags(buffer, flags)
+}
+
+func (s *Summary) appendWithFlags(buffer []byte, flags byte) []byte {
 	buffer = wire.AppendString(append(buffer, flags), s.Name)
 	if flags&flagBinaryETag != 0 {
-		buffer, _ = hex.AppendDecode(buffer, []byte(s.ETag)) // getFlags has validated the digits.
+		buffer, _ = hex.AppendDecode(buffer, []byte(s.ETag)) // appendEncoding has validated the digits.
 	} else {
 		buffer = wire.AppendString(buffer, s.ETag)
 	}
@@ -91,33 +114,42 @@ func (s *Summary) appendEncoding(buffer []byte) []byte {
 	return buffer
 }
 
-func decodeSummary(encoded []byte) (Summary, error) {
+func decodeSummary(encoded []byte) (summary Summary, err error) {
+	// A caller may keep these after it has zeroed encoded.
+	err = summary.decode(encoded, func(text []byte) string { return string(text) })
+	return summary, err
+}
+
+// Decode reads the output of AppendUncompressed. The strings alias encoded.
+func (s *Summary) Decode(encoded []byte) error { return s.decode(encoded, wipe.AliasString) }
+
+func (s *Summary) decode(encoded []byte, convertDigest func([]byte) string) error {
 	decoder := wire.NewDecoder(encoded)
 	flags := decoder.Byte()
-	summary := Summary{Name: wipe.AliasString(decoder.Bytes()), DeleteMarker: flags&flagDeleteMarker != 0}
+	*s = Summary{Name: wipe.AliasString(decoder.Bytes()), DeleteMarker: flags&flagDeleteMarker != 0}
 	if flags&flagBinaryETag != 0 {
-		summary.ETag = hex.EncodeToString(decoder.Next(md5.Size))
+		s.ETag = hex.EncodeToString(decoder.Next(md5.Size))
 	} else {
-		summary.ETag = decoder.Text()
+		s.ETag = convertDigest(decoder.Bytes())
 	}
-	summary.Checksum = decoder.Text()
-	summary.Size = int64(decoder.Uvarint())
-	summary.ModifiedMillis = int64(decoder.Uvarint())
+	s.Checksum = convertDigest(decoder.Bytes())
+	s.Size = int64(decoder.Uvarint())
+	s.ModifiedMillis = int64(decoder.Uvarint())
 	if flags&flagVersioned != 0 {
-		decoder.Fill(summary.VersionID[:])
-		summary.Sequence = decoder.Uvarint()
-		summary.SupersededAt = int64(decoder.Uvarint())
+		decoder.Fill(s.VersionID[:])
+		s.Sequence = decoder.Uvarint()
+		s.SupersededAt = int64(decoder.Uvarint())
 	}
 	if flags&flagMultipart != 0 {
-		decoder.Fill(summary.UploadID[:])
+		decoder.Fill(s.UploadID[:])
 	}
 	if flags&flagExpiration != 0 {
-		summary.Expiration = &Expiration{At: int64(decoder.Uvarint()), RuleID: decoder.Text(), KeepsVersion: decoder.Bool()}
+		s.Expiration = &Expiration{At: int64(decoder.Uvarint()), RuleID: decoder.Text(), KeepsVersion: decoder.Bool()}
 	}
 	if decoder.Finish() != nil {
-		return Summary{}, fmt.Errorf("record summary of %d bytes is malformed: %w", len(encoded), wire.ErrCorrupt)
+		return fmt.Errorf("record summary of %d bytes is malformed: %w", len(encoded), wire.ErrCorrupt)
 	}
-	return summary, nil
+	return nil
 }
 
 func (c *Contents) appendEncoding(buffer []byte) []byte {

@@ -18,6 +18,9 @@ import (
 // that is in use stays in memory even after it has been evicted.
 const maxConcurrentBuilds = 4
 
+// maxIndexCount bounds the objects that each garbage collection must mark.
+const maxIndexCount = 32 << 10
+
 // View selects the records of a user that an index holds.
 type View uint8
 
@@ -117,7 +120,7 @@ func (c *Cache) chargeLocked(index *Index, entryBytes int) {
 	const emptyIndexBytes = 1024
 	c.usedBytes += emptyIndexBytes + entryBytes - index.chargedBytes
 	index.chargedBytes = emptyIndexBytes + entryBytes
-	for c.usedBytes > c.capacityBytes {
+	for c.usedBytes > c.capacityBytes || len(c.indexes) > maxIndexCount {
 		oldest, _ := c.recency.Back().Value.(*Index)
 		c.removeLocked(oldest)
 	}

@@ -24,7 +24,7 @@ type Batch struct {
 
 // Source yields the pages of a scan, with the argument and errors of
 // storageclient.Client.Scan. The pages after the first may come in any order, but
-// none is read before the first.
+// none is read before the first. A page need be valid only until the next is requested.
 type Source func(since storageapi.Position) iter.Seq2[Batch, error]
 
 // Index is a sorted copy of one view of a user.
@@ -110,7 +110,7 @@ func (x *Index) scanOnce(ctx context.Context, source Source, query Query) (isSin
 			return false, err
 		}
 		target.applyBatch(batch, query)
-		x.cache.chargeIndex(x, target.usedBytes)
+		x.cache.chargeIndex(x, target.getUsedBytes())
 		if first != nil {
 			continue
 		}

@@ -1,9 +1,9 @@
 package listing
 
 import (
+	"slices"
 	"strings"
-
-	"github.com/RaduBerinde/btreemap"
+	"sync"
 
 	"github.com/harbornote/shredstore/internal/crypto/envelope"
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
@@ -28,6 +28,33 @@ type Page struct {
 	CommonPrefixes []string
 	// Truncated reports that more may follow. Such a page is never empty.
 	Truncated bool
+
+	memory *pageMemory
+}
+
+// pageMemory backs Page.Entries.
+type pageMemory struct {
+	entries  []Entry
+	pointers []*Entry
+}
+
+var pageMemoryPool = sync.Pool{New: func() any { return new(pageMemory) }}
+
+func (p *Page) addEntry() *Entry {
+	p.memory.entries = p.memory.entries[:len(p.memory.entries)+1]
+	p.Entries = append(p.Entries, &p.memory.entries[len(p.memory.entries)-1])
+	p.memory.pointers = p.Entries
+	return p.Entries[len(p.Entries)-1]
+}
+
+// Release lets another page reuse the entries. Their strings stay valid. Calling it
+// is optional.
+func (p *Page) Release() {
+	if p.memory != nil {
+		clear(p.memory.entries) // They would keep an erased user's arena reachable.
+		pageMemoryPool.Put(p.memory)
+		*p = Page{}
+	}
 }
 
 func (p *Page) getCount() int { return len(p.Entries) + len(p.CommonPrefixes) }
@@ -89,7 +116,10 @@ func incrementBytes(number []byte) []byte {
 // collectPage answers query. If the window ends before the query's prefix
 // does, the page is truncated there, and may be empty.
 func (w *window) collectPage(query Query) Page {
-	var page Page
+	page := Page{memory: pageMemoryPool.Get().(*pageMemory)}
+	// Growing entries later would invalidate the pointers to them.
+	page.memory.entries = slices.Grow(page.memory.entries[:0], min(query.MaxCount, len(w.byName)))
+	page.Entries = page.memory.pointers[:0]
 	for next := new(query.getStart()); next != nil; {
 		next = w.collectRun(query, *next, &page)
 	}
@@ -102,23 +132,23 @@ func (w *window) collectPage(query Query) Page {
 // collectRun adds entries to page up to the first common prefix, and returns the
 // cursor after that prefix, or nil if the page is complete.
 func (w *window) collectRun(query Query, start Cursor, page *Page) *Cursor {
-	pivot := &Entry{Summary: envelope.Summary{Name: start.Name}, Order: start.Order}
-	for entry := range w.sorted.Ascend(btreemap.GE(pivot), btreemap.Max[*Entry]()) {
-		if !strings.HasPrefix(entry.Name, query.Prefix) {
+	for _, at := range w.byName[w.findCursor(start):] {
+		name := w.arena.getName(at)
+		if !strings.HasPrefix(name, query.Prefix) {
 			break
 		}
-		if entry.isExpired(query.Now) {
+		if isExpired(w.arena.getExpiresAt(at), query.Now) {
 			continue
 		}
 		if page.getCount() == query.MaxCount {
 			page.Truncated = true
 			break
 		}
-		if commonPrefix, exists := query.getCommonPrefix(entry.Name); exists {
+		if commonPrefix, exists := query.getCommonPrefix(name); exists {
 			page.CommonPrefixes = append(page.CommonPrefixes, commonPrefix)
 			return new(getCursorAfterPrefix(commonPrefix))
 		}
-		page.Entries = append(page.Entries, entry)
+		w.arena.decodeEntry(at, page.addEntry())
 	}
 	return nil
 }

@@ -2,41 +2,73 @@ package listing
 
 import (
 	"slices"
-	"strings"
 	"sync"
 )
 
 const (
-	// maxSortDepth is how often sortByName divides its keys between two goroutines.
+	// maxSortDepth is how often sortAddresses divides its input between two goroutines.
 	maxSortDepth = 3
-	// minDividedKeys is the key count below which one goroutine is fast enough.
-	minDividedKeys  = 16 << 10
+	// minDividedCount is the address count below which one goroutine is fast enough.
+	minDividedCount = 16 << 10
 	pivotSampleSize = 255
 )
 
-// sortKey repeats the name of entry, which saves a cache miss per comparison.
-type sortKey struct {
-	name  string
-	entry *Entry
-}
+// ordering compares two entries. Only an entry and its replacement are equal.
+type ordering func(left, right address) int
 
-// sortByName sorts keys on up to 2^depth goroutines. They share the work evenly if
-// the keys are in random order, as those of a scan are.
-func sortByName(keys []sortKey, depth int) {
-	if depth == 0 || len(keys) < minDividedKeys {
-		slices.SortFunc(keys, func(left, right sortKey) int { return strings.Compare(left.name, right.name) })
+// sortAddresses sorts on up to 2^depth goroutines.
+func sortAddresses(addresses []address, compare ordering, depth int) {
+	if depth == 0 || len(addresses) < minDividedCount {
+		slices.SortFunc(addresses, compare)
 		return
 	}
-	sortByName(keys[:pivotSampleSize], 0)
-	pivot, lesserCount := keys[pivotSampleSize/2].name, 0
-	for index, key := range keys {
-		if key.name < pivot {
-			keys[index], keys[lesserCount] = keys[lesserCount], key
+	sample := make([]address, pivotSampleSize)
+	for index := range sample {
+		sample[index] = addresses[index*(len(addresses)/pivotSampleSize)]
+	}
+	slices.SortFunc(sample, compare)
+	pivot, lesserCount := sample[pivotSampleSize/2], 0
+	for index, at := range addresses {
+		if compare(at, pivot) < 0 {
+			addresses[index], addresses[lesserCount] = addresses[lesserCount], at
 			lesserCount++
 		}
 	}
 	var lesser sync.WaitGroup
-	lesser.Go(func() { sortByName(keys[:lesserCount], depth-1) })
-	sortByName(keys[lesserCount:], depth-1)
+	lesser.Go(func() { sortAddresses(addresses[:lesserCount], compare, depth-1) })
+	sortAddresses(addresses[lesserCount:], compare, depth-1)
 	lesser.Wait()
+}
+
+// deleteAddresses removes members of sorted, which it finds by binary search so that
+// it reads few entries. It sorts removed.
+func deleteAddresses(sorted, removed []address, compare ordering) []address {
+	sortAddresses(removed, compare, maxSortDepth)
+	kept, rest := sorted[:0], sorted
+	for _, at := range removed {
+		index, _ := slices.BinarySearchFunc(rest, at, compare)
+		kept, rest = keepPrefix(kept, rest, index), rest[index+1:]
+	}
+	return keepPrefix(kept, rest, len(rest))
+}
+
+// keepPrefix appends rest[:count] to kept, without a copy if they are adjacent.
+func keepPrefix(kept, rest []address, count int) []address {
+	if cap(kept)-len(kept) == cap(rest) {
+		return kept[:len(kept)+count]
+	}
+	return append(kept, rest[:count]...)
+}
+
+// insertAddresses merges added into sorted, from the end. It sorts added.
+func insertAddresses(sorted, added []address, compare ordering) []address {
+	sortAddresses(added, compare, maxSortDepth)
+	unmovedCount := len(sorted)
+	sorted = append(sorted, added...)
+	for addedIndex, at := range slices.Backward(added) {
+		index, _ := slices.BinarySearchFunc(sorted[:unmovedCount], at, compare)
+		copy(sorted[index+addedIndex+1:], sorted[index:unmovedCount])
+		sorted[index+addedIndex], unmovedCount = at, index
+	}
+	return sorted
 }

@@ -1,24 +1,31 @@
 package listing
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
-	"strconv"
 	"testing"
 )
 
-func TestSortByNameMatchesSequentialSort(t *testing.T) {
-	for _, distinctNameCount := range []int{1, 3, 1 << 30} {
-		random := rand.New(rand.NewPCG(1, 0))
-		keys, expected := make([]sortKey, 5*minDividedKeys), make([]string, 5*minDividedKeys)
-		for index := range keys {
-			expected[index] = strconv.Itoa(random.IntN(distinctNameCount))
-			keys[index].name = expected[index]
+func TestInsertionsAndDeletionsKeepTheOrder(t *testing.T) {
+	for _, count := range []int{0, 1, 100, 5 * minDividedCount} {
+		var sorted, removed, expected []address
+		var batches [3][]address
+		for _, value := range rand.Perm(count) {
+			index := rand.IntN(len(batches))
+			batches[index] = append(batches[index], address(value))
+			if value%3 == 0 {
+				removed = append(removed, address(value))
+			} else {
+				expected = append(expected, address(value))
+			}
+		}
+		for _, added := range batches {
+			sorted = insertAddresses(sorted, added, cmp.Compare)
 		}
 		slices.Sort(expected)
-		sortByName(keys, maxSortDepth)
-		if !slices.EqualFunc(keys, expected, func(key sortKey, name string) bool { return key.name == name }) {
-			t.Errorf("distinctNameCount=%d: the keys are not sorted", distinctNameCount)
+		if sorted = deleteAddresses(sorted, removed, cmp.Compare); !slices.Equal(sorted, expected) {
+			t.Errorf("count %d: the %d remaining addresses differ from the %d expected", count, len(sorted), len(expected))
 		}
 	}
 }

@@ -2,11 +2,10 @@ package listing
 
 import (
 	"bytes"
-	"cmp"
+	"slices"
 	"strings"
-	"sync"
 
-	"github.com/RaduBerinde/btreemap"
+	"github.com/harbornote/shredstore/internal/sys/wipe"
 
 	"github.com/harbornote/shredstore/internal/crypto/envelope"
 )
@@ -25,7 +24,12 @@ func (c Cursor) compare(other Cursor) int {
 	return bytes.Compare(c.Order[:], other.Order[:])
 }
 
-// Entry is one listed record. It is immutable once a Source has returned it.
+// clone copies the name to memory that is zeroed once it is unreachable.
+func (c Cursor) clone() Cursor {
+	return Cursor{wipe.AliasString(append(allocateArena(len(c.Name)), c.Name...)), c.Order}
+}
+
+// Entry is one listed record.
 type Entry struct {
 	envelope.Summary
 	// Order sorts the entries of one name.
@@ -37,21 +41,7 @@ type Entry struct {
 
 func (e *Entry) getCursor() Cursor { return Cursor{e.Name, e.Order} }
 
-func (e *Entry) isExpired(now int64) bool { return e.ExpiresAt != 0 && e.ExpiresAt <= now }
-
-func (e *Entry) estimateBytes() int {
-	const structAndIndexBytes = 240
-	return structAndIndexBytes + len(e.Name) + len(e.RecordKey) + len(e.ETag) + len(e.Checksum)
-}
-
-// compareEntries breaks ties by record key, because a version that moves between
-// two records is briefly in both while a scan is being applied.
-func compareEntries(left, right *Entry) int {
-	if order := strings.Compare(left.Name, right.Name); order != 0 {
-		return order
-	}
-	return cmp.Or(bytes.Compare(left.Order[:], right.Order[:]), strings.Compare(left.RecordKey, right.RecordKey))
-}
+func isExpired(expiresAt, now int64) bool { return expiresAt != 0 && expiresAt <= now }
 
 // window holds every entry in a range of cursors, which narrows as necessary to
 // keep the entries within capacityBytes.
@@ -60,22 +50,25 @@ type window struct {
 	// end is exclusive. Nil means unbounded.
 	end *Cursor
 
-	sorted      *btreemap.BTreeMap[*Entry, struct{}]
-	byRecordKey map[string]*Entry
-	// unsorted holds the entries of the scan in progress that sorted and byRecordKey
-	// lack. A scan returns each record at most once.
-	unsorted []sortKey
-
-	usedBytes, capacityBytes int
+	arena arena
+	// byName and byRecordKey hold the same entries, in their orders.
+	byName, byRecordKey []address
+	// added and removed are the changes of the scan in progress that those lack. A
+	// scan returns each record at most once.
+	added, removed []address
+	// liveBytes is the part of arena that is neither removed nor replaced.
+	liveBytes     int
+	capacityBytes int
 }
 
 func newWindow(capacityBytes int) *window {
-	const treeDegree = 32
-	return &window{
-		sorted:        btreemap.New[*Entry, struct{}](treeDegree, compareEntries),
-		capacityBytes: capacityBytes,
-	}
+	// An arena of that many bytes and its spare room still fit an address.
+	const maxCapacityBytes = 2 << 30
+	return &window{capacityBytes: min(capacityBytes, maxCapacityBytes)}
 }
+
+// getUsedBytes includes the arena's spare room, and about 8 bytes of addresses per entry.
+func (w *window) getUsedBytes() int { return w.liveBytes + w.liveBytes/2 }
 
 func (w *window) covers(cursor Cursor) bool {
 	return cursor.compare(w.start) >= 0 && (w.end == nil || cursor.compare(*w.end) < 0)
@@ -89,67 +82,99 @@ func (w *window) applyBatch(batch Batch, query Query) {
 	}
 	for _, entry := range batch.Entries {
 		w.removeRecord(entry.RecordKey)
-		if w.covers(entry.getCursor()) && !entry.isExpired(query.Now) {
-			w.unsorted = append(w.unsorted, sortKey{entry.Name, entry})
-			w.usedBytes += entry.estimateBytes()
-		}
 	}
-	if w.usedBytes > w.capacityBytes {
+	for index, entry := range batch.Entries {
+		if !w.covers(entry.getCursor()) || isExpired(entry.ExpiresAt, query.Now) {
+			continue
+		}
+		if entryBytes := entry.getMaxEncodedBytes(); cap(w.arena)-len(w.arena) < entryBytes {
+			w.replaceArena(entryBytes * (len(batch.Entries) - index))
+		}
+		at := len(w.arena)
+		w.arena, w.added = w.arena.appendEntry(entry), append(w.added, address(at))
+		w.liveBytes += len(w.arena) - at
+	}
+	if w.getUsedBytes() > w.capacityBytes {
 		w.narrow(query.getStart())
 	}
+	if cap(w.arena) > 2*w.getUsedBytes()+minReplacedBytes {
+		w.replaceArena(0)
+	}
 }
 
-// sortEntries moves the unsorted entries into the tree. Inserting them in order
-// is several times faster than in the random order of a scan.
-func (w *window) sortEntries() {
-	if len(w.unsorted) == 0 {
-		return
-	}
-	sortByName(w.unsorted, maxSortDepth)
-	var mapping sync.WaitGroup
-	mapping.Go(w.mapUnsortedEntries)
-	for _, key := range w.unsorted {
-		w.sorted.ReplaceOrInsert(key.entry, struct{}{})
-	}
-	mapping.Wait()
-	w.unsorted = nil
-}
-
-func (w *window) mapUnsortedEntries() {
-	if w.byRecordKey == nil {
-		w.byRecordKey = make(map[string]*Entry, len(w.unsorted))
-	}
-	for _, key := range w.unsorted {
-		w.byRecordKey[key.entry.RecordKey] = key.entry
-	}
-}
+// minReplacedBytes is the garbage that even the smallest arena may keep.
+const minReplacedBytes = 1 << 10
 
 func (w *window) removeRecord(recordKey string) {
-	if entry, exists := w.byRecordKey[recordKey]; exists {
-		w.sorted.Delete(entry)
-		delete(w.byRecordKey, recordKey)
-		w.usedBytes -= entry.estimateBytes()
+	index, exists := slices.BinarySearchFunc(w.byRecordKey, recordKey, func(at address, recordKey string) int {
+		return strings.Compare(w.arena.getRecordKey(at), recordKey)
+	})
+	if exists {
+		w.removed = append(w.removed, w.byRecordKey[index])
+		w.liveBytes -= len(w.arena.getEncoded(w.byRecordKey[index]))
 	}
+}
+
+func (w *window) deleteRemoved() {
+	w.byName = deleteAddresses(w.byName, w.removed, w.arena.compareByName)
+	w.byRecordKey = deleteAddresses(w.byRecordKey, w.removed, w.arena.compareByRecordKey)
+	w.removed = nil
+}
+
+// sortEntries applies the changes of a scan to byName and byRecordKey.
+func (w *window) sortEntries() {
+	w.deleteRemoved()
+	w.byRecordKey = insertAddresses(w.byRecordKey, w.added, w.arena.compareByRecordKey)
+	w.byName = insertAddresses(w.byName, w.added, w.arena.compareByName)
+	w.added = nil
+}
+
+// replaceArena drops the garbage, and makes room for at least extraBytes. The entries
+// of a page become adjacent.
+func (w *window) replaceArena(extraBytes int) {
+	w.deleteRemoved()
+	replacement := allocateArena(w.liveBytes + max(extraBytes, w.liveBytes*2/5))
+	for _, addresses := range [...][]address{w.byName, w.added} {
+		for index, at := range addresses {
+			replacement = w.arena.moveEntry(at, replacement)
+			addresses[index] = w.arena.getForward(at)
+		}
+	}
+	for index, at := range w.byRecordKey {
+		w.byRecordKey[index] = w.arena.getForward(at)
+	}
+	w.arena = replacement
+}
+
+// findCursor returns the index in byName of the first entry at or after cursor.
+func (w *window) findCursor(cursor Cursor) int {
+	index, _ := slices.BinarySearchFunc(w.byName, cursor, func(at address, cursor Cursor) int { return w.arena.getCursor(at).compare(cursor) })
+	return index
 }
 
 // narrow drops the entries before needed, then the last entries until the rest fit.
 func (w *window) narrow(needed Cursor) {
 	w.sortEntries()
-	w.start = needed
-	for {
-		first, _, exists := w.sorted.Min()
-		if !exists || w.covers(first.getCursor()) {
-			break
-		}
-		w.removeRecord(first.RecordKey)
+	w.start = needed.clone()
+	dropEntry := func(at address) {
+		w.removed = append(w.removed, at)
+		w.liveBytes -= len(w.arena.getEncoded(at))
 	}
-	for w.sorted.Len() > 0 {
-		last, _, _ := w.sorted.Max()
-		cursor := last.getCursor()
-		if cursor == needed || w.usedBytes <= w.capacityBytes && w.covers(cursor) {
+	first := w.findCursor(needed)
+	for _, at := range w.byName[:first] {
+		dropEntry(at)
+	}
+	end := w.end
+	for _, at := range slices.Backward(w.byName[first:]) {
+		cursor := w.arena.getCursor(at)
+		if cursor == needed || w.getUsedBytes() <= w.capacityBytes && w.covers(cursor) {
 			break
 		}
 		w.end = &cursor
-		w.removeRecord(last.RecordKey)
+		dropEntry(at)
 	}
+	if w.end != end {
+		w.end = new(w.end.clone())
+	}
+	w.deleteRemoved()
 }
