@@ -89,7 +89,7 @@ func (a arena) getEncoded(at address) []byte {
 // decodeEntry sets entry, whose strings alias the arena.
 func (a arena) decodeEntry(at address, entry *Entry) {
 	name, recordKey := a.getName(at), a.getRecordKey(at)
-	if err := entry.Summary.Decode(a.getEncoded(at)[entryHeaderBytes+len(name)+len(recordKey):]); err != nil {
+	if err := entry.Decode(a.getEncoded(at)[entryHeaderBytes+len(name)+len(recordKey):]); err != nil {
 		panic(err)
 	}
 	entry.Name, entry.RecordKey, entry.Order, entry.ExpiresAt = name, recordKey, envelope.ID(a.getOrder(at)), a.getExpiresAt(at)

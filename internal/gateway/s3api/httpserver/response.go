@@ -44,7 +44,8 @@ func GrowBody(body []byte, extraBytes int) []byte {
 		return wipe.Grow(body, extraBytes)
 	}
 	// Few sizes keep the pools short.
-	grown := append(bufferpool.Get((requiredBytes/maxCopiedBodyBytes + 1) * maxCopiedBodyBytes)[:0], body...)
+	grown := bufferpool.Get((requiredBytes/maxCopiedBodyBytes + 1) * maxCopiedBodyBytes)[:len(body)]
+	copy(grown, body)
 	clear(body)
 	return grown
 }
