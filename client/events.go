@@ -19,16 +19,18 @@ const (
 	EventHoldSet          = "hold_set"
 	EventHoldReleased     = "hold_released"
 
-	EventAccessKeyCreated = "access_key_created"
-	EventAccessKeyRevoked = "access_key_revoked"
-	EventTokenCreated     = "token_created"
-	EventTokenRevoked     = "token_revoked"
-	EventNodeEnrolled     = "node_enrolled"
-	EventNodeDrained      = "node_drained"
-	EventNodeRemoved      = "node_removed"
-	EventNodeConfirmed    = "node_confirmed"
-	EventKeyNodeReplaced  = "key_node_replaced"
-	EventPolicyChanged    = "policy_changed"
+	EventAccessKeyCreated    = "access_key_created"
+	EventAccessKeyRevoked    = "access_key_revoked"
+	EventTokenCreated        = "token_created"
+	EventTokenRevoked        = "token_revoked"
+	EventLegacyTokensRetired = "legacy_tokens_retired"
+	EventAuthorityRotated    = "authority_rotated"
+	EventNodeEnrolled        = "node_enrolled"
+	EventNodeDrained         = "node_drained"
+	EventNodeRemoved         = "node_removed"
+	EventNodeConfirmed       = "node_confirmed"
+	EventKeyNodeReplaced     = "key_node_replaced"
+	EventPolicyChanged       = "policy_changed"
 )
 
 // Event is one entry of the event log.

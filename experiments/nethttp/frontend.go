@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"net/http"
+	"net/netip"
 	"strconv"
 	"strings"
 	"time"
@@ -44,7 +45,7 @@ func (a adapter) ServeHTTP(writer http.ResponseWriter, source *http.Request) {
 		Headers:       append(make([]s3api.Field, 0, len(source.Header)+2), s3api.Field{Name: "host", Value: source.Host}),
 		ContentLength: source.ContentLength,
 		Body:          source.Body,
-		Control:       control{writer},
+		Control:       control{writer, source.RemoteAddr},
 	}
 	for name, values := range source.Header {
 		for _, value := range values {
@@ -78,7 +79,8 @@ func (a adapter) ServeHTTP(writer http.ResponseWriter, source *http.Request) {
 }
 
 type control struct {
-	writer http.ResponseWriter
+	writer        http.ResponseWriter
+	remoteAddress string
 }
 
 func (c control) InterruptRead() {
@@ -88,3 +90,7 @@ func (c control) InterruptWrite() {
 	_ = http.NewResponseController(c.writer).SetWriteDeadline(time.Now())
 }
 func (control) ReportProgress() {}
+func (c control) RemoteAddr() net.Addr {
+	address, _ := netip.ParseAddrPort(c.remoteAddress) // The server listens on TCP.
+	return net.TCPAddrFromAddrPort(address)
+}

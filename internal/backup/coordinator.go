@@ -55,11 +55,13 @@ type Cluster interface {
 type KeyService interface {
 	WaitUntilArchived(ctx context.Context) error
 	ListErased(ctx context.Context, after keyapi.Position) (keyapi.ErasedPage, error)
+	ListHeld(ctx context.Context, cursor string) (keyapi.HeldPage, error)
 }
 
 // Fencer is the part of storageclient.Client that a Coordinator uses.
 type Fencer interface {
 	Fence(ctx context.Context, users []wire.StorageID) []error
+	SetHolds(ctx context.Context, users []wire.StorageID, isHeld bool, sequence uint64) []error
 }
 
 // Coordinator runs jobs on a key node.

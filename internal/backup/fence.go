@@ -22,6 +22,9 @@ func ReapplyUserState(ctx context.Context, keys KeyService, fencer Fencer, range
 	isOutside := func(user wire.StorageID) bool {
 		return !slices.ContainsFunc(ranges, func(users wire.Range) bool { return users.Contains(user) })
 	}
+	if err := reapplyHolds(ctx, keys, fencer, isOutside); err != nil {
+		return err
+	}
 	var position keyapi.Position
 	for {
 		pageContext, cancel := context.WithTimeout(ctx, stallTimeout)
@@ -33,6 +36,25 @@ func ReapplyUserState(ctx context.Context, keys KeyService, fencer Fencer, range
 			return err
 		}
 		position = page.Next
+	}
+}
+
+// reapplyHolds also repeats releases, which a surviving replica may have missed.
+func reapplyHolds(ctx context.Context, keys KeyService, fencer Fencer, isOutside func(wire.StorageID) bool) error {
+	for cursor := ""; ; {
+		pageContext, cancel := context.WithTimeout(ctx, stallTimeout)
+		page, err := keys.ListHeld(pageContext, cursor)
+		for isHeld, users := range map[bool][]wire.StorageID{true: page.Held, false: page.Released} {
+			if users = slices.DeleteFunc(users, isOutside); err == nil && len(users) > 0 {
+				err = repeatForUsers(pageContext, users, func(ctx context.Context, users []wire.StorageID) []error {
+					return fencer.SetHolds(ctx, users, isHeld, page.Sequence)
+				})
+			}
+		}
+		cancel()
+		if cursor = page.Cursor; err != nil || cursor == "" {
+			return err
+		}
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -16,6 +17,8 @@ func init() { registerCommand(newEraseCommand) }
 type eraseOptions struct {
 	idFile                                    idFileFlags
 	isDryRun, isConfirmed, shouldWait, isJSON bool
+	delay                                     time.Duration
+	reference                                 string
 	includesUnknown                           bool
 }
 
@@ -27,14 +30,21 @@ func newEraseCommand() *cobra.Command {
 		Long: `Destroy the users' keys, which makes every replica, version and backup of their
 data unreadable. This cannot be undone, and an erased ID can never be created again.
 
+With --after, or under the cluster's minimum delay or a legal hold, the users stay usable
+until their erasure starts, and 'shredstore erasure cancel' can drop it. A later request
+can bring an erasure forward, but not postpone it.
+
 All IDs are validated and checked against the cluster before the first request.
 Rerunning the command is safe.`,
 		Example: `  shredstore erase halina --wait
+  shredstore erase halina --after 30d --reference TICKET-4711
   shredstore erase --file closed.csv --column user_id --dry-run`,
 		RunE: options.runErase,
 	}
 	options.idFile.register(command)
 	flags := command.Flags()
+	flags.DurationVar(&options.delay, "after", 0, "start the erasures after this `DURATION`, such as 30d")
+	addReferenceFlag(command, &options.reference)
 	flags.BoolVar(&options.isDryRun, "dry-run", false, "check and show the IDs, and change nothing")
 	flags.BoolVar(&options.includesUnknown, "include-unknown", false, "accept IDs that were never a user, and block them for good")
 	flags.BoolVarP(&options.isConfirmed, "yes", "y", false, "do not ask for confirmation")
@@ -46,6 +56,9 @@ Rerunning the command is safe.`,
 func (o *eraseOptions) runErase(command *cobra.Command, arguments []string) error {
 	if o.idFile.isStandardInput() && !o.isConfirmed && !o.isDryRun {
 		return newUsageError("--file - consumes standard input, so it needs --yes or --dry-run")
+	}
+	if o.delay < 0 || len(o.reference) > client.MaxReferenceBytes {
+		return newUsageError("--after is negative, or --reference exceeds %d bytes", client.MaxReferenceBytes)
 	}
 	userIDs, err := o.idFile.readWithArguments(command, arguments)
 	if err != nil {
@@ -68,11 +81,19 @@ func (o *eraseOptions) runErase(command *cobra.Command, arguments []string) erro
 		return o.printDryRun(command, userIDs)
 	}
 	if !o.isConfirmed {
-		if err := confirmAction(command, fmt.Sprintf("Erase %s? This cannot be undone.", summarizeUserIDs(userIDs))); err != nil {
+		question := fmt.Sprintf("Erase %s? This cannot be undone.", summarizeUserIDs(userIDs))
+		if o.delay > 0 {
+			question = fmt.Sprintf("Erase %s%s? Until then it can be cancelled.", summarizeUserIDs(userIDs), o.describeDelay())
+		}
+		if err := confirmAction(command, question); err != nil {
 			return err
 		}
 	}
-	erasures, err := requestErasures(command, cluster, userIDs)
+	request := client.ErasuresRequest{Users: userIDs, Reference: o.reference}
+	if o.delay > 0 {
+		request.NotBefore = time.Now().Add(o.delay)
+	}
+	erasures, err := requestErasures(command, cluster, request)
 	if err != nil {
 		return err
 	}
@@ -92,8 +113,15 @@ func (o *eraseOptions) printDryRun(command *cobra.Command, userIDs []string) err
 	if o.isJSON {
 		return printJSON(command, map[string]any{"dry_run": true, "users": userIDs})
 	}
-	fmt.Fprintf(command.OutOrStdout(), "Would erase %s. Nothing was changed.\n", summarizeUserIDs(userIDs))
+	fmt.Fprintf(command.OutOrStdout(), "Would erase %s%s. Nothing was changed.\n", summarizeUserIDs(userIDs), o.describeDelay())
 	return nil
+}
+
+func (o *eraseOptions) describeDelay() string {
+	if o.delay == 0 {
+		return ""
+	}
+	return " in " + formatDuration(o.delay)
 }
 
 // summarizeUserIDs returns the count and the IDs, or the first and last of many.
@@ -109,12 +137,12 @@ func summarizeUserIDs(userIDs []string) string {
 	return fmt.Sprintf("%d users (%s)", len(userIDs), strings.Join(shown, ", "))
 }
 
-func requestErasures(command *cobra.Command, cluster *client.Client, userIDs []string) ([]client.Erasure, error) {
-	progress := newProgressLine(command)
+func requestErasures(command *cobra.Command, cluster *client.Client, request client.ErasuresRequest) ([]client.Erasure, error) {
+	progress, userIDs := newProgressLine(command), request.Users
 	defer progress.clear()
 	erasures := make([]client.Erasure, 0, len(userIDs))
-	for batch := range slices.Chunk(userIDs, client.MaxBatchUsers) {
-		accepted, err := cluster.RequestErasures(command.Context(), batch...)
+	for request.Users = range slices.Chunk(userIDs, client.MaxBatchUsers) {
+		accepted, err := cluster.ScheduleErasures(command.Context(), request)
 		if err != nil {
 			return nil, fmt.Errorf("stopped after %d of %d erasure requests (rerunning is safe): %w", len(erasures), len(userIDs), err)
 		}
@@ -126,6 +154,9 @@ func requestErasures(command *cobra.Command, cluster *client.Client, userIDs []s
 
 // waitForErasures returns once it has set the state of all erasures to complete.
 func waitForErasures(command *cobra.Command, cluster *client.Client, erasures []client.Erasure) error {
+	if slices.ContainsFunc(erasures, func(erasure client.Erasure) bool { return !erasure.State.HasStarted() }) {
+		fmt.Fprintln(command.ErrOrStderr(), "Waiting for erasures that are scheduled or held. An interruption does not cancel them.")
+	}
 	progress := newProgressLine(command)
 	defer progress.clear()
 	completeCount := 0
@@ -149,22 +180,32 @@ func waitForErasures(command *cobra.Command, cluster *client.Client, erasures []
 }
 
 func printErasures(output io.Writer, erasures []client.Erasure) {
-	pendingCount, unknownCount := 0, 0
+	stateCounts, unknownCount := map[client.ErasureState]int{}, 0
+	var lastDueAt time.Time
 	for _, erasure := range erasures {
 		note := ""
+		if !erasure.State.HasStarted() && !erasure.DueAt.IsZero() {
+			if note = ", due " + formatTime(erasure.DueAt); erasure.DueAt.After(lastDueAt) {
+				lastDueAt = erasure.DueAt
+			}
+		}
 		if !erasure.Existed {
-			unknownCount++
-			note = " (no such user existed; the ID can no longer be created)"
+			if unknownCount++; erasure.State.HasStarted() {
+				note += " (no such user existed; the ID can no longer be created)"
+			} else {
+				note += " (no such user exists)"
+			}
 		}
-		if erasure.State != client.ErasureComplete {
-			pendingCount++
-		}
-		if len(erasures) <= maxPrintedUsers {
+		if stateCounts[erasure.State]++; len(erasures) <= maxPrintedUsers {
 			fmt.Fprintf(output, "%s: erasure %s%s\n", erasure.User, erasure.State, note)
 		}
 	}
-	if len(erasures) > maxPrintedUsers {
-		fmt.Fprintf(output, "%d erasures: %d complete, %d pending; %d of the users never existed\n",
-			len(erasures), len(erasures)-pendingCount, pendingCount, unknownCount)
+	if len(erasures) <= maxPrintedUsers {
+		return
 	}
+	fmt.Fprintf(output, "%d erasures: %d complete, %d pending", len(erasures), stateCounts[client.ErasureComplete], stateCounts[client.ErasurePending])
+	if !lastDueAt.IsZero() {
+		fmt.Fprintf(output, ", %d scheduled, %d held, all due by %s", stateCounts[client.ErasureScheduled], stateCounts[client.ErasureHeld], formatTime(lastDueAt))
+	}
+	fmt.Fprintf(output, "; %d of the users never existed\n", unknownCount)
 }

@@ -21,8 +21,8 @@ func init() { registerCommand(newPolicyCommand) }
 func newPolicyCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "policy",
-		Short:   "Show or change the settings of repair and backups",
-		Long:    "Show the cluster's settings of repair and backups, after changing those that flags name.",
+		Short:   "Show or change the settings of repair, backups and erasures",
+		Long:    "Show the cluster's settings of repair, backups and erasures, after changing those that flags name.",
 		Example: "  shredstore policy --repair-delay 10m --backup-retention 35d",
 		Args:    cobra.NoArgs,
 	}
@@ -36,10 +36,11 @@ func newPolicyCommand() *cobra.Command {
 	flags.Duration("backup-retention", 0, "age after which a backup is pruned")
 	flags.Int64("backup-bytes-per-second", 0, "limit of each storage node's repository traffic")
 	flags.Int64("backup-verify-bytes", 0, "about how much is verified after each scheduled backup; 0 selects a thirtieth of a backup, and at least 64 GiB")
+	flags.Duration("minimum-erasure-delay", 0, "least time from any request to its erasure; a reduction takes effect after the old delay")
 	location := flags.String("backup-repository", "", "directory or s3:// URL for later data backups; it must be empty, or a copy of the current repository")
-	isConfirmed := flags.Bool("yes", false, "do not ask for confirmation of a change that expires backups sooner, or leaves them behind")
-	return clusterReport[client.Policy]{
-		fetch: func(cluster *client.Client, _ []string) (client.Policy, error) {
+	isConfirmed := flags.Bool("yes", false, "do not ask for confirmation of a change that expires backups sooner, leaves them behind, or delays erasures by over 7 days")
+	return clusterReport[clusterPolicy]{
+		fetch: func(cluster *client.Client, _ []string) (clusterPolicy, error) {
 			changes, err := collectPolicyChanges(flags)
 			if err == nil && !*isConfirmed {
 				err = confirmExpiry(command, cluster, changes)
@@ -48,11 +49,11 @@ func newPolicyCommand() *cobra.Command {
 				err = moveRepository(command, cluster, *location, *isConfirmed)
 			}
 			if err != nil {
-				return client.Policy{}, err
+				return clusterPolicy{}, err
 			}
-			return cluster.UpdatePolicy(command.Context(), changes)
+			return updatePolicies(command, cluster, changes, *isConfirmed)
 		},
-		printText: printPolicy,
+		printText: printPolicies,
 	}.attachTo(command)
 }
 

@@ -42,7 +42,9 @@ func newReceiptGetCommand() *cobra.Command {
 			if err != nil {
 				return fmt.Errorf("get the erasure of %q: %w", userID, err)
 			}
-			if status.State != client.ErasureComplete {
+			if !status.State.HasStarted() {
+				return fmt.Errorf("the erasure of %q is %s, so it has no receipt; see `shredstore erasure list %s`", userID, status.State, userID)
+			} else if status.State != client.ErasureComplete {
 				return fmt.Errorf("the erasure of %q is still pending after %s; `shredstore status` shows what blocks it", userID, wait)
 			}
 			return printJSON(command, status.Receipt)

@@ -80,6 +80,9 @@ func printKeyStatus(output io.Writer, status keyapi.Status) {
 	printSealStores(output, status)
 	printIfSet(output, "Replacement", status.Replacement)
 	fmt.Fprintf(output, "Erasures:\t%d pending, %d receipts\n", status.PendingErasureCount, status.ReceiptCount)
+	if status.ScheduledErasureCount+status.HoldCount > 0 {
+		fmt.Fprintf(output, "Schedules:\t%d erasures waiting, %d users held\n", status.ScheduledErasureCount, status.HoldCount)
+	}
 	if status.PendingErasureCount > 0 {
 		fmt.Fprintf(output, "Oldest pending:\t%s old; blocked by: %s\n", formatSeconds(status.OldestPendingSeconds), status.OldestPendingBlocker)
 	}

@@ -16,8 +16,9 @@ const adminTimeout = 15 * time.Second
 type adminHandler = func(ctx context.Context, request *s3api.AdminRequest) (status int, response any, err error)
 
 func (b *backend) listAdminRoutes() []s3api.AdminRoute {
-	return slices.Concat(
+	return b.addEventRecording(slices.Concat(
 		b.listUserRoutes(),
+		b.listScheduleRoutes(),
 		b.listAccessKeyRoutes(),
 		b.listTokenRoutes(),
 		b.listReceiptLogRoutes(),
@@ -30,7 +31,7 @@ func (b *backend) listAdminRoutes() []s3api.AdminRoute {
 			newAdminRoute(http.MethodGet, "trust", wire.AllPermissions, b.handleGetTrust),
 			newAdminRoute(http.MethodPost, "nodes/confirm", wire.PermissionAdmin, b.handleConfirmNode),
 		},
-	)
+	))
 }
 
 // newAdminRoute returns a route whose handler runs under adminTimeout.

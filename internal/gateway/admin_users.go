@@ -24,11 +24,6 @@ var (
 		keyapi.UserExists:  client.UserExists,
 		keyapi.UserErased:  client.UserErased,
 	}
-	erasureStates = map[keyapi.ErasureState]client.ErasureState{
-		keyapi.ErasureNotRequested: client.ErasureNotRequested,
-		keyapi.ErasurePending:      client.ErasurePending,
-		keyapi.ErasureComplete:     client.ErasureComplete,
-	}
 )
 
 func (b *backend) listUserRoutes() []s3api.AdminRoute {
@@ -75,28 +70,47 @@ func (b *backend) handleGetUserStates(ctx context.Context, request *s3api.AdminR
 }
 
 func (b *backend) handleRequestErasures(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
-	userIDs, err := decodeUserIDs(request)
-	if err != nil {
+	var body client.ErasuresRequest
+	if err := request.DecodeJSON(&body); err != nil {
 		return 0, nil, err
 	}
-	accepted, err := b.requestErasures(ctx, request.AccessKey, userIDs)
-	if err != nil {
+	if err := validateUserIDs(body.Users, client.MaxBatchUsers); err != nil {
 		return 0, nil, err
 	}
-	erasures := make([]client.Erasure, len(accepted))
-	for index, erasure := range accepted {
-		erasures[index] = client.Erasure{User: userIDs[index], State: erasureStates[erasure.State], Existed: erasure.Existed}
-	}
-	return http.StatusAccepted, client.ErasuresResponse{Erasures: erasures}, nil
+	change := keyapi.UsersChange{Actor: getActor(request), Users: body.Users, Reference: body.Reference}
+	erasures, err := b.submitErasures(ctx, keyapi.ErasureSubmission{UsersChange: change, NotBefore: body.NotBefore})
+	return http.StatusAccepted, client.ErasuresResponse{Erasures: erasures}, err
 }
 
-// requestErasures returns once the requests are durable and this gateway refuses the users.
-func (b *backend) requestErasures(ctx context.Context, accessKey *wire.AccessKey, userIDs []string) ([]keyapi.Erasure, error) {
-	erasures, err := b.keyService.RequestErasures(ctx, accessKey.ID, userIDs)
-	if err == nil {
-		b.keys.EvictErased(userIDs)
+// submitErasures returns once the requests are durable, and this gateway refuses the
+// users whose erasure has started.
+func (b *backend) submitErasures(ctx context.Context, submission keyapi.ErasureSubmission) (erasures []client.Erasure, err error) {
+	if b.hasSchedules() {
+		erasures, err = b.keyService.SubmitErasures(ctx, submission)
+	} else {
+		erasures, err = b.submitErasuresToVersion1(ctx, submission)
 	}
+	var started []string
+	for index := range erasures {
+		if erasures[index].User = submission.Users[index]; erasures[index].State.HasStarted() {
+			started = append(started, erasures[index].User)
+		}
+	}
+	b.keys.EvictErased(started)
 	return erasures, err
+}
+
+func (b *backend) submitErasuresToVersion1(ctx context.Context, submission keyapi.ErasureSubmission) ([]client.Erasure, error) {
+	if !submission.NotBefore.IsZero() || submission.Reference != "" {
+		return nil, wire.ClusterVersion1.Require(wire.ClusterVersion2, "an erasure with a schedule or a reference")
+	}
+	erasures, err := b.keyService.RequestErasures(ctx, submission.Actor.AccessKeyID, submission.Users)
+	if err != nil {
+		return nil, err
+	}
+	return mapSlice(erasures, func(erasure keyapi.Erasure) client.Erasure {
+		return client.Erasure{State: client.ErasureState(erasure.State.String()), Existed: erasure.Existed, DueAt: erasure.DueAt}
+	}), nil
 }
 
 func (b *backend) handleGetErasure(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
@@ -129,6 +143,9 @@ func encodeReceiptsResponse(statuses []client.ErasureStatus) s3api.EncodedJSON {
 			encoded = append(encoded, ',')
 		}
 		encoded = append(encoded, `{"user":"`+status.User+`","state":"`+string(status.State)+`"`...)
+		if !status.DueAt.IsZero() {
+			encoded = append(encoded, `,"due_at":"`+status.DueAt.Format(time.RFC3339Nano)+`"`...)
+		}
 		if len(status.Receipt) > 0 {
 			encoded = append(append(encoded, `,"receipt":`...), status.Receipt...)
 		}
@@ -157,7 +174,7 @@ func (b *backend) getErasureStatuses(ctx context.Context, request *s3api.AdminRe
 	}
 	statuses := make([]client.ErasureStatus, len(erasures))
 	for index, erasure := range erasures {
-		statuses[index] = client.ErasureStatus{User: query.Users[index], State: erasureStates[erasure.State], Receipt: erasure.Receipt}
+		statuses[index] = client.ErasureStatus{User: query.Users[index], State: client.ErasureState(erasure.State.String()), DueAt: erasure.DueAt, Receipt: erasure.Receipt}
 	}
 	return statuses, nil
 }

@@ -15,17 +15,10 @@ import (
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
 )
 
-var errBucketClosed = &s3api.Error{
-	Status: http.StatusServiceUnavailable, Code: "ServiceUnavailable",
-	Message: "The bucket is being deleted. If this persists, repeat the DeleteBucket request.",
-}
-
 // bucketConfig is the plaintext of a user's config record.
 type bucketConfig struct {
 	s3api.BucketConfig
-	// PendingDeletionCount is the number of DeleteBucket requests that found the
-	// bucket empty and may erase its user. While there is one, writes are refused.
-	PendingDeletionCount int `json:"pending_deletion_count,omitempty"`
+	bucketClosures
 }
 
 // bucketPolicy is the part of a bucketConfig that every write needs. It is cached
@@ -57,7 +50,7 @@ func newBucketPolicy(revision storageapi.Revision, config *bucketConfig) bucketP
 	if len(config.Lifecycle) > 0 {
 		policy.flags |= policyHasLifecycle
 	}
-	if config.PendingDeletionCount > 0 {
+	if config.isClosed() {
 		policy.flags |= policyClosed
 	}
 	return policy
@@ -86,16 +79,8 @@ func (r *userRequest) cachePolicy(policy bucketPolicy) {
 
 // getWritePolicy is getPolicy for a bucket that must accept writes.
 func (r *userRequest) getWritePolicy() (bucketPolicy, error) {
-	if r.getPolicy().hasFlag(policyClosed) {
-		config, err := r.loadConfig()
-		if err != nil {
-			return bucketPolicy{}, err
-		}
-		if config.PendingDeletionCount > 0 {
-			return bucketPolicy{}, errBucketClosed
-		}
-	}
-	return r.getPolicy(), nil
+	err := r.checkWritable()
+	return r.getPolicy(), err
 }
 
 // loadConfig reads the user's configuration and caches its policy.
@@ -162,7 +147,7 @@ func (r *userRequest) updateConfig(update func(*bucketConfig), conditions ...sto
 }
 
 func (b *backend) GetBucketConfig(ctx context.Context, bucket string) (s3api.BucketConfig, error) {
-	config, err := serveUser(ctx, b, bucket, (*userRequest).loadConfig)
+	config, err := serveUser(ctx, b, bucket, (*userRequest).loadOpenConfig)
 	if err != nil {
 		return s3api.BucketConfig{}, err
 	}
@@ -179,6 +164,9 @@ func (b *backend) UpdateBucketConfig(ctx context.Context, bucket string, update 
 		}
 	}
 	return b.runForUser(ctx, bucket, func(r *userRequest) error {
+		if _, err := r.loadOpenConfig(); err != nil {
+			return err
+		}
 		return r.updateConfig(func(config *bucketConfig) { update(&config.BucketConfig) })
 	})
 }

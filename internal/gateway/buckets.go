@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"strings"
 
 	"github.com/harbornote/shredstore/internal/api/keyapi"
@@ -16,6 +17,12 @@ func (b *backend) CreateBucket(ctx context.Context, bucket string) error {
 	states, err := b.keyService.CreateUsers(ctx, []string{bucket})
 	if err == nil && states[0] == keyapi.UserErased {
 		return wire.ErrErased
+	} else if err != nil || states[0] == keyapi.UserCreated {
+		return err
+	}
+	deleted, err := b.findDeletedBuckets(ctx, []string{bucket})
+	if deleted[bucket] {
+		return errBucketDeleted
 	}
 	return err
 }
@@ -23,33 +30,6 @@ func (b *backend) CreateBucket(ctx context.Context, bucket string) error {
 func (b *backend) HeadBucket(ctx context.Context, bucket string) error {
 	// Reading the configuration takes the request through the user's fence.
 	_, err := b.GetBucketConfig(ctx, bucket)
-	return err
-}
-
-// DeleteBucket closes the bucket to writes in the commit that finds it empty, so
-// that no write is acknowledged and then erased with it.
-func (b *backend) DeleteBucket(ctx context.Context, bucket string, accessKey *wire.AccessKey) error {
-	if err := b.runForUser(ctx, bucket, (*userRequest).closeEmptyBucket); err != nil {
-		return err
-	}
-	_, err := b.requestErasures(ctx, accessKey, []string{bucket})
-	if !errors.Is(err, wire.ErrQuota) && !errors.Is(err, wire.ErrDenied) {
-		return err // The erasure may have been accepted, so the bucket stays closed.
-	}
-	reopenErr := b.runForUser(ctx, bucket, func(r *userRequest) error {
-		return r.updateConfig(func(config *bucketConfig) { config.PendingDeletionCount-- })
-	})
-	return cmp.Or(reopenErr, err)
-}
-
-func (r *userRequest) closeEmptyBucket() error {
-	if err := r.deleteExpiredRecords(); err != nil {
-		return err
-	}
-	err := r.updateConfig(func(config *bucketConfig) { config.PendingDeletionCount++ }, storageapi.Condition{Prefix: true})
-	if errors.Is(err, storageapi.ErrConditionFailed) {
-		return s3api.ErrBucketNotEmpty
-	}
 	return err
 }
 
@@ -87,5 +67,7 @@ func (b *backend) ListBuckets(ctx context.Context, query s3api.BucketQuery) (s3a
 			result.Buckets = append(result.Buckets, s3api.BucketInfo{Name: user.ID, Created: user.CreatedAt})
 		}
 	}
-	return result, b.keys.CheckLease()
+	deleted, err := b.findDeletedBuckets(ctx, mapSlice(result.Buckets, func(bucket s3api.BucketInfo) string { return bucket.Name }))
+	result.Buckets = slices.DeleteFunc(result.Buckets, func(bucket s3api.BucketInfo) bool { return deleted[bucket.Name] })
+	return result, cmp.Or(err, b.keys.CheckLease())
 }

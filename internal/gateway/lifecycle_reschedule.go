@@ -10,6 +10,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/storageclient"
 	"github.com/harbornote/shredstore/internal/crypto/envelope"
+	"github.com/harbornote/shredstore/internal/gateway/s3api"
 )
 
 // rescheduleConcurrency lets the rewrites of one bucket share reads and group commits.
@@ -75,7 +76,7 @@ func (b *backend) rescheduleBucket(ctx context.Context, bucket string) error {
 
 // ignoreClosedBucket relies on a closed bucket being empty.
 func ignoreClosedBucket(err error) error {
-	if errors.Is(err, errBucketClosed) {
+	if errors.Is(err, errBucketClosing) || errors.Is(err, s3api.ErrNoSuchBucket) {
 		return nil
 	}
 	return err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"iter"
 	"runtime"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -64,6 +65,9 @@ func (s *listingSource) scanBatches(since storageapi.Position) iter.Seq2[listing
 // scanFirstBatch returns the first page of scan, and advances scan.After.
 func (s *listingSource) scanFirstBatch(scan *storageapi.Scan) (openedBatch, error) {
 	page, err := s.request.storage.Scan(s.request.ctx, *scan)
+	if err == nil && !slices.ContainsFunc(page.Records, func(stored storageapi.Record) bool { return !stored.Deleted }) {
+		err = s.request.checkExists(page.ConfigRevision) // A deleted bucket is empty.
+	}
 	if err != nil {
 		return openedBatch{}, err
 	}

@@ -24,6 +24,7 @@ const fullScanTimeout = 10 * time.Minute
 type userRequest struct {
 	*backend
 	ctx         context.Context
+	bucket      string
 	session     keycache.Session
 	transaction transaction
 	// payload is the buffer for an inline body that arrives in several reads.
@@ -68,6 +69,7 @@ func (b *backend) openRequest(ctx context.Context, bucket string) (*userRequest,
 		return nil, err
 	}
 	request.backend, request.ctx, request.plaintext = b, ctx, &request.ownPlaintext
+	request.bucket = bucket
 	return request, nil
 }
 
@@ -77,6 +79,7 @@ func (r *userRequest) close() {
 	r.ownPlaintext.Reset()
 	clear(r.payload)
 	r.ctx, r.plaintext, r.payload = nil, nil, r.payload[:0]
+	r.bucket = ""
 	requestPool.Put(r)
 }
 
@@ -122,10 +125,8 @@ func (r *userRequest) loadRecord(key envelope.RecordKey) (record, error) {
 	if err != nil {
 		return record{}, err
 	}
-	if result.ConfigRevision != r.getPolicy().configRevision {
-		if _, err := r.loadConfig(); err != nil {
-			return record{}, err
-		}
+	if err := r.checkExists(result.ConfigRevision); err != nil {
+		return record{}, err
 	}
 	if !result.Found || isExpired(&result.Record) {
 		return record{key: key, revision: result.Record.Revision, isExpired: result.Found}, nil

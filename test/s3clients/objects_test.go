@@ -42,7 +42,16 @@ func testBuckets(t *testing.T, f *fixture) {
 	checkCall(f.client.DeleteBucket(ctx, &s3.DeleteBucketInput{Bucket: f.bucket})).expectCode(t, "BucketNotEmpty")
 	checkCall(f.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: f.bucket, Key: new("note")})).requireSuccess(t)
 	checkCall(f.client.DeleteBucket(ctx, &s3.DeleteBucketInput{Bucket: f.bucket})).requireSuccess(t)
-	f.cluster.WaitForReceipts(*f.bucket)
+	f.finishBucketDeletion(t, *f.bucket)
+}
+
+// finishBucketDeletion requires that the erasure of bucket is scheduled, and brings it forward.
+func (f *fixture) finishBucketDeletion(t *testing.T, bucket string) {
+	t.Helper()
+	if status, err := f.cluster.Client.GetErasure(t.Context(), bucket, 0); err != nil || status.State != "scheduled" {
+		t.Fatalf("erasure = %+v, %v, expected a scheduled one", status, err)
+	}
+	f.cluster.EraseUsers(bucket)
 }
 
 func testObjects(t *testing.T, f *fixture) {

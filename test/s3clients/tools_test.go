@@ -71,7 +71,8 @@ func testAWSCLI(t *testing.T, f *fixture) {
 	link := runS3("presign", copied+"/"+specialKey)
 	expectEqual(t, "presigned download", computeETag(f.sendRequest(t, "GET", link, nil, http.StatusOK)), hashes[specialKey])
 	runS3("rb", "--force", copied)
-	f.cluster.WaitForReceipts(*f.bucket + "-copy")
+	f.sendRequest(t, "GET", link, nil, http.StatusNotFound)
+	f.finishBucketDeletion(t, *f.bucket+"-copy")
 	f.sendRequest(t, "GET", link, nil, http.StatusGone)
 }
 
@@ -115,5 +116,5 @@ func testRclone(t *testing.T, f *fixture) {
 		t.Errorf("rclone lsd = %s, expected it to list %s", buckets, *f.bucket)
 	}
 	runRclone("purge", remote)
-	f.cluster.WaitForReceipts(*f.bucket)
+	f.finishBucketDeletion(t, *f.bucket)
 }

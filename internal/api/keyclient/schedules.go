@@ -6,6 +6,7 @@ import (
 
 	"github.com/harbornote/shredstore/client"
 	"github.com/harbornote/shredstore/internal/api/keyapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/replication/transport"
 )
 
@@ -39,9 +40,11 @@ func (c *Client) ListSchedules(ctx context.Context, query keyapi.ScheduleQuery) 
 }
 
 // ListHeld returns the page of held users after cursor, which is empty for the first.
-// It also works below wire.ClusterVersion2, but not with a leader of release 0.2.0.
-// Only key nodes may call it.
+// Below wire.ClusterVersion2 there are none. Only key nodes may call it.
 func (c *Client) ListHeld(ctx context.Context, cursor string) (keyapi.HeldPage, error) {
+	if status, err := c.GetStatus(ctx); err != nil || status.ClusterVersion < wire.ClusterVersion2 {
+		return keyapi.HeldPage{}, err
+	}
 	return transport.CallJSON[keyapi.HeldPage](ctx, c.leader, transport.LaneBulk, keyapi.MethodListHeld, cursor)
 }
 

@@ -38,6 +38,8 @@ type EncodedJSON []byte
 // AdminRequest is an authenticated request for an AdminRoute, which may retain it.
 type AdminRequest struct {
 	AccessKey *wire.AccessKey
+	// Source is the client's network address.
+	Source string
 	// PathValues holds the decoded segment for each name in braces.
 	PathValues map[string]string
 	Query      url.Values
@@ -107,7 +109,7 @@ func (x *exchange) serveAdmin() error {
 	if err := x.acquireSlot(&x.handler.adminRequests); err != nil {
 		return err
 	}
-	request := &AdminRequest{AccessKey: x.accessKey, PathValues: pathValues, Query: url.Values{}}
+	request := &AdminRequest{AccessKey: x.accessKey, Source: x.describeSource(), PathValues: pathValues, Query: url.Values{}}
 	for _, parameter := range x.query {
 		// X-Amz-* parameters carry the signature of a presigned URL.
 		if !slices.Contains(route.Parameters, parameter.Name) && !strings.HasPrefix(parameter.Name, "X-Amz-") {

@@ -45,7 +45,7 @@ func (x *exchange) headBucket() error {
 
 func (x *exchange) deleteBucket() error {
 	x.response.Status = http.StatusNoContent
-	return x.backend.DeleteBucket(x.ctx, x.bucket, x.accessKey)
+	return x.backend.DeleteBucket(x.ctx, x.bucket, x.accessKey, x.describeSource())
 }
 
 func (x *exchange) getBucketLocation() error {

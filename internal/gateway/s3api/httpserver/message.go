@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net"
 
 	"github.com/harbornote/shredstore/internal/gateway/sigv4"
 	"github.com/harbornote/shredstore/internal/sys/wipe"
@@ -62,6 +63,8 @@ type Control interface {
 	InterruptWrite()
 	// ReportProgress restarts the stall timeout of the request's context.
 	ReportProgress()
+	// RemoteAddr is as for a net.Conn.
+	RemoteAddr() net.Addr
 }
 
 // Response is an HTTP response.

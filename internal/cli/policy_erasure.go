@@ -1,0 +1,63 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+
+	"github.com/spf13/cobra"
+
+	"github.com/harbornote/shredstore/client"
+)
+
+const minimumDelayField = "minimum_erasure_delay_seconds"
+
+// clusterPolicy joins the settings that the controller and the key service hold.
+type clusterPolicy struct {
+	client.Policy
+	client.ErasurePolicy
+}
+
+// updatePolicies applies changes, whose names are the JSON names of a clusterPolicy.
+func updatePolicies(command *cobra.Command, cluster *client.Client, changes map[string]int64, isConfirmed bool) (policy clusterPolicy, err error) {
+	var request client.ErasurePolicyRequest
+	if seconds, isChanged := changes[minimumDelayField]; isChanged {
+		request.MinimumDelaySeconds = &seconds
+		delete(changes, minimumDelayField)
+		if err := confirmLongDelay(command, cluster, seconds, isConfirmed); err != nil {
+			return policy, err
+		}
+	}
+	if policy.Policy, err = cluster.UpdatePolicy(command.Context(), changes); err != nil {
+		return policy, err
+	}
+	policy.ErasurePolicy, err = cluster.UpdateErasurePolicy(command.Context(), request)
+	if refusal, isRefusal := errors.AsType[*client.Error](err); isRefusal && refusal.StatusCode == http.StatusNotImplemented && request.MinimumDelaySeconds == nil {
+		return policy, nil // A gateway of release 0.2.0 has no minimum delay.
+	}
+	return policy, err
+}
+
+// confirmLongDelay asks before a raise that could make erasures miss a legal deadline,
+// because undoing it takes as long as the new delay.
+func confirmLongDelay(command *cobra.Command, cluster *client.Client, seconds int64, isConfirmed bool) error {
+	const maxUnconfirmedSeconds = 7 * 24 * 60 * 60
+	if isConfirmed || seconds <= maxUnconfirmedSeconds {
+		return nil
+	}
+	current, err := cluster.UpdateErasurePolicy(command.Context(), client.ErasurePolicyRequest{})
+	if err != nil || seconds <= current.MinimumDelaySeconds {
+		return err
+	}
+	return confirmAction(command, fmt.Sprintf("Delay every erasure by at least %s? A later reduction takes that long too.", formatPolicySeconds(seconds)))
+}
+
+func printPolicies(output io.Writer, policy clusterPolicy) {
+	printPolicy(output, policy.Policy)
+	fmt.Fprintf(output, "minimum-erasure-delay\t%s", formatPolicySeconds(policy.MinimumDelaySeconds))
+	if policy.ReducedDelaySeconds != nil {
+		fmt.Fprintf(output, " (%s from %s)", formatPolicySeconds(*policy.ReducedDelaySeconds), formatTime(policy.ReductionAt))
+	}
+	fmt.Fprintln(output)
+}

@@ -1,0 +1,111 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+
+	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/keyapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/gateway/s3api"
+)
+
+// readsSchedules admits every key that can change a schedule or must audit one.
+const readsSchedules = wire.PermissionErase | wire.PermissionAudit | wire.PermissionAdmin | wire.PermissionHold
+
+// scheduleHandler also returns the user IDs of the page, if the request named any.
+type scheduleHandler = func(context.Context, *s3api.AdminRequest) (page keyapi.SchedulePage, userIDs []string, err error)
+
+func (b *backend) listScheduleRoutes() []s3api.AdminRoute {
+	newRoute := func(method, path string, permission wire.Permission, handle scheduleHandler, parameters ...string) s3api.AdminRoute {
+		return newAdminRoute(method, path, permission, func(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
+			if err := b.getClusterVersion().Require(wire.ClusterVersion2, path); err != nil {
+				return 0, nil, err
+			}
+			page, userIDs, err := handle(ctx, request)
+			response := client.SchedulesResponse{Users: make([]client.Schedule, len(page.Schedules)), Cursor: page.Cursor}
+			for index := range page.Schedules {
+				if response.Users[index] = page.Schedules[index].Schedule; len(userIDs) > 0 {
+					response.Users[index].User = userIDs[index]
+				}
+			}
+			return http.StatusOK, response, err
+		}, parameters...)
+	}
+	return []s3api.AdminRoute{
+		newRoute(http.MethodPost, "schedules", readsSchedules, b.handleGetSchedules),
+		newRoute(http.MethodGet, "schedules", readsSchedules, b.newScheduleLister(false), "after"),
+		newRoute(http.MethodGet, "holds", readsSchedules, b.newScheduleLister(true), "after"),
+		newRoute(http.MethodPost, "holds", wire.PermissionHold, b.newHoldChanger(true)),
+		newRoute(http.MethodPost, "hold-releases", wire.PermissionHold, b.newHoldChanger(false)),
+		newRoute(http.MethodPost, "erasure-cancellations", wire.PermissionErase|wire.PermissionAdmin, b.handleCancelErasures),
+		newAdminRoute(http.MethodPost, "erasure-policy", wire.PermissionAdmin, b.handleUpdateErasurePolicy),
+		{Method: http.MethodGet, Path: "events", Parameters: []string{"after", "wait"}, Permission: wire.PermissionAudit, Handle: b.handleListEvents},
+	}
+}
+
+func getActor(request *s3api.AdminRequest) keyapi.Actor {
+	return keyapi.Actor{AccessKeyID: request.AccessKey.ID, Source: request.Source}
+}
+
+func (b *backend) handleGetSchedules(ctx context.Context, request *s3api.AdminRequest) (page keyapi.SchedulePage, userIDs []string, err error) {
+	if userIDs, err = decodeUserIDs(request); err == nil {
+		page, err = b.keyService.GetSchedules(ctx, userIDs)
+	}
+	return page, userIDs, err
+}
+
+func (b *backend) newScheduleLister(listsHolds bool) scheduleHandler {
+	return func(ctx context.Context, request *s3api.AdminRequest) (keyapi.SchedulePage, []string, error) {
+		page, err := b.keyService.ListSchedules(ctx, keyapi.ScheduleQuery{Cursor: request.Query.Get("after"), ListsHolds: listsHolds})
+		return page, nil, err
+	}
+}
+
+func (b *backend) newHoldChanger(isHeld bool) scheduleHandler {
+	return func(ctx context.Context, request *s3api.AdminRequest) (page keyapi.SchedulePage, _ []string, err error) {
+		var body client.HoldsRequest
+		if err = request.DecodeJSON(&body); err == nil {
+			err = validateUserIDs(body.Users, client.MaxBatchUsers)
+		}
+		if err == nil {
+			change := keyapi.UsersChange{Actor: getActor(request), Users: body.Users, Reference: body.Reference}
+			page, err = b.keyService.ChangeHolds(ctx, keyapi.HoldChange{UsersChange: change, IsHeld: isHeld})
+		}
+		return page, body.Users, err
+	}
+}
+
+func (b *backend) handleCancelErasures(ctx context.Context, request *s3api.AdminRequest) (page keyapi.SchedulePage, _ []string, err error) {
+	var body client.CancellationsRequest
+	if err = request.DecodeJSON(&body); err != nil {
+		return page, nil, err
+	}
+	// An empty list is a mistake, and not a request to cancel for all users.
+	if body.Users != nil || body.AccessKey == "" {
+		if err = validateUserIDs(body.Users, client.MaxBatchUsers); err == nil && body.Cursor != "" {
+			err = fmt.Errorf("cursor applies only to a request without users: %w", wire.ErrInvalid)
+		}
+	}
+	if err == nil {
+		change := keyapi.UsersChange{Actor: getActor(request), Users: body.Users, Reference: body.Reference}
+		page, err = b.keyService.CancelErasures(ctx, keyapi.Cancellation{UsersChange: change, RequesterID: body.AccessKey, Cursor: body.Cursor})
+	}
+	return page, body.Users, err
+}
+
+func (b *backend) handleUpdateErasurePolicy(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
+	change := keyapi.PolicyChange{Actor: getActor(request)}
+	if err := request.DecodeJSON(&change.ErasurePolicyRequest); err != nil {
+		return 0, nil, err
+	}
+	if err := b.getClusterVersion().Require(wire.ClusterVersion2, "a minimum erasure delay"); err != nil {
+		if change.MinimumDelaySeconds == nil {
+			return http.StatusOK, client.ErasurePolicy{}, nil
+		}
+		return 0, nil, err
+	}
+	policy, err := b.keyService.UpdateErasurePolicy(ctx, change)
+	return http.StatusOK, policy, err
+}

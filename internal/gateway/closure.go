@@ -1,0 +1,177 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/api/keyapi"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/gateway/s3api"
+)
+
+// A DeleteBucket has two steps:
+//  1. The commit that finds the bucket empty adds a numbered closure to its config. From
+//     then on writes are refused, so none is acknowledged and then erased with the bucket.
+//  2. The key service schedules the erasure with that number.
+//
+// A request that finds a closure asks the key service what became of it. The bucket does
+// not exist while one is scheduled. A cancellation also refuses a late step 2 of every
+// lower number, so the request can then remove those closures.
+
+var (
+	errBucketClosing = &s3api.Error{
+		Status: http.StatusServiceUnavailable, Code: "ServiceUnavailable",
+		Message: "The bucket is being deleted. If this persists, repeat the DeleteBucket request.",
+	}
+	errBucketDeleted = &s3api.Error{
+		Status: http.StatusConflict, Code: "BucketAlreadyExists",
+		Message: "The bucket was deleted and its user's erasure is scheduled. 'shredstore erasure cancel' reopens it.",
+	}
+)
+
+// bucketClosures is the part of a bucketConfig that DeleteBucket changes.
+type bucketClosures struct {
+	// PendingDeletionCount counts the closures below wire.ClusterVersion2, which erase at once.
+	PendingDeletionCount int `json:"pending_deletion_count,omitempty"`
+	// Closures ascend, and LastClosure is the largest that was ever added.
+	Closures    []uint64 `json:"closures,omitempty"`
+	LastClosure uint64   `json:"last_closure,omitempty"`
+}
+
+func (c *bucketClosures) isClosed() bool { return c.PendingDeletionCount > 0 || len(c.Closures) > 0 }
+
+// hasSchedules reports whether the key service is known to have schedules, holds and events.
+func (b *backend) hasSchedules() bool { return b.getClusterVersion() >= wire.ClusterVersion2 }
+
+func (b *backend) getClusterVersion() wire.ClusterVersion {
+	return max(b.config.Placement.GetClusterVersion(), b.config.Settings.InitialVersion)
+}
+
+// checkWritable returns nil if the bucket is open, or if it reopens it. It performs no I/O
+// unless the cached policy has a closure.
+func (r *userRequest) checkWritable() error {
+	if !r.getPolicy().hasFlag(policyClosed) {
+		return nil
+	}
+	config, err := r.loadConfig()
+	if err == nil && len(config.Closures) > 0 {
+		err = r.removeCancelledClosures(config.Closures[0])
+	}
+	if err == nil && r.getPolicy().hasFlag(policyClosed) {
+		return errBucketClosing
+	}
+	return err
+}
+
+// removeCancelledClosures fails if the erasure of a closure is scheduled or has started.
+func (r *userRequest) removeCancelledClosures(firstClosure uint64) error {
+	page, err := r.keyService.GetSchedules(r.ctx, []string{r.bucket})
+	if err != nil {
+		return err
+	}
+	switch current := page.Schedules[0]; {
+	case current.State.HasStarted():
+		return wire.ErrErased
+	case current.IsClosed:
+		return s3api.ErrNoSuchBucket
+	case current.CancelledClosure < firstClosure:
+		return nil
+	default:
+		return r.updateConfig(func(config *bucketConfig) {
+			config.Closures = slices.DeleteFunc(config.Closures, func(closure uint64) bool { return closure <= current.CancelledClosure })
+		})
+	}
+}
+
+// checkExists is checkWritable for a read that saw the config at configRevision. A bucket
+// exists until its DeleteBucket has taken the second step.
+func (r *userRequest) checkExists(configRevision storageapi.Revision) (err error) {
+	if configRevision != r.getPolicy().configRevision {
+		_, err = r.loadConfig()
+	}
+	if err == nil {
+		err = r.checkWritable()
+	}
+	if errors.Is(err, errBucketClosing) {
+		return nil
+	}
+	return err
+}
+
+// loadOpenConfig is loadConfig for a bucket that must exist.
+func (r *userRequest) loadOpenConfig() (*bucketConfig, error) {
+	config, err := r.loadConfig()
+	if err != nil {
+		return nil, err
+	}
+	return config, r.checkExists(r.getPolicy().configRevision)
+}
+
+func (b *backend) DeleteBucket(ctx context.Context, bucket string, accessKey *wire.AccessKey, source string) error {
+	closure, err := serveUser(ctx, b, bucket, (*userRequest).closeEmptyBucket)
+	if err != nil {
+		return err
+	}
+	actor := keyapi.Actor{AccessKeyID: accessKey.ID, Source: source}
+	_, err = b.submitErasures(ctx, keyapi.ErasureSubmission{UsersChange: keyapi.UsersChange{Actor: actor, Users: []string{bucket}}, Closure: closure})
+	if !errors.Is(err, wire.ErrQuota) && !errors.Is(err, wire.ErrDenied) {
+		return err // The erasure may have been accepted, so the bucket stays closed.
+	}
+	reopenErr := b.runForUser(ctx, bucket, func(r *userRequest) error {
+		return r.updateConfig(func(config *bucketConfig) {
+			if config.Closures = slices.DeleteFunc(config.Closures, func(other uint64) bool { return other == closure }); closure == 0 {
+				config.PendingDeletionCount = max(config.PendingDeletionCount-1, 0)
+			}
+		})
+	})
+	return cmp.Or(reopenErr, err)
+}
+
+// closeEmptyBucket returns the number of the closure, which is zero below wire.ClusterVersion2.
+func (r *userRequest) closeEmptyBucket() (closure uint64, err error) {
+	if _, err := r.loadOpenConfig(); err != nil {
+		return 0, err
+	}
+	if err := r.deleteExpiredRecords(); err != nil {
+		return 0, err
+	}
+	// The reads above needed the placement, which came with the cluster version.
+	err = r.updateConfig(func(config *bucketConfig) {
+		if !r.hasSchedules() {
+			config.PendingDeletionCount++
+			return
+		}
+		// The clock keeps the numbers ascending if a restore brings back an older config.
+		closure = max(config.LastClosure+1, uint64(time.Now().UnixMicro()))
+		config.bucketClosures = bucketClosures{Closures: append(config.Closures, closure), LastClosure: closure}
+	}, storageapi.Condition{Prefix: true})
+	if errors.Is(err, storageapi.ErrConditionFailed) {
+		return 0, s3api.ErrBucketNotEmpty
+	}
+	return closure, err
+}
+
+// findDeletedBuckets returns those of buckets whose DeleteBucket is scheduled.
+func (b *backend) findDeletedBuckets(ctx context.Context, buckets []string) (deleted map[string]bool, err error) {
+	if !b.hasSchedules() {
+		return deleted, nil
+	}
+	deleted = map[string]bool{}
+	for batch := range slices.Chunk(buckets, keyapi.MaxBatchUserCount) {
+		page, err := b.keyService.GetSchedules(ctx, batch)
+		if err != nil {
+			return nil, err
+		}
+		for index := range page.Schedules {
+			if page.Schedules[index].IsClosed {
+				deleted[batch[index]] = true
+			}
+		}
+	}
+	return deleted, nil
+}
