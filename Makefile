@@ -33,6 +33,7 @@ lint: test-tools
 	$(WITH_TOOLS) shellcheck .ci/run $$(find . -name '*.sh')
 	$(WITH_TOOLS) with-node-tools eslint --config tools/node/eslint.config.cjs .
 	$(WITH_TOOLS) ruff check --no-cache .
+	$(WITH_TOOLS) mypy --strict --ignore-missing-imports --cache-dir /dev/null client/examples
 
 release: build
 	mkdir -p $(DIST_DIRECTORY)

@@ -88,7 +88,9 @@ func BenchmarkDefaultRules(b *testing.B) {
 				users[index] = fmt.Sprint("user-", index)
 			}
 			t.cluster.CreateUsers(users...)
-			t.runConcurrently(10*userCount, func(index int) error { return t.gateways[index%2].Put(b.Context(), users[index/10], fmt.Sprint(index%10), nil) })
+			t.runConcurrently(10*userCount, func(index int) error {
+				return t.gateways[index%2].Put(b.Context(), users[index/10], fmt.Sprint(index%10), nil)
+			})
 			timeOperation(b, "pass", 1, func() {
 				t.requireSuccess(t.cluster.Client.SetBucketDefaults(b.Context(), []byte(`{"Rules": [{"Status": "Enabled", "Prefix": "0", "Expiration": {"Days": 30}}]}`)))
 				harness.WaitUntil(b, "the first pass has ended", func() error {

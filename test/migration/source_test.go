@@ -63,7 +63,7 @@ func (f *fixture) insertProxy() {
 	proxy.Transport = &http.Transport{DisableCompression: true}
 	proxy.ErrorHandler = func(writer http.ResponseWriter, _ *http.Request, _ error) { writer.WriteHeader(http.StatusBadGateway) }
 	proxy.ModifyResponse = func(response *http.Response) error {
-		if alter := f.alterResponse.Load(); alter != nil {
+		if alter := f.alterResponse.Load(); alter != nil { //nolint:bodyclose // This is a function, not a response.
 			(*alter)(response)
 		}
 		return nil

@@ -77,7 +77,11 @@ func testAWSCLI(t *testing.T, f *fixture) {
 }
 
 func testBoto3(t *testing.T, f *fixture) {
-	f.runTool(t, []string{"SHREDSTORE=" + harness.GetExecutable(t)}, "python3", "testdata/check_boto3.py", f.endpoint, *f.bucket)
+	f.runPython(t, nil, "testdata/check_boto3.py", f.endpoint, *f.bucket)
+}
+
+func (f *fixture) runPython(t *testing.T, environment []string, arguments ...string) {
+	f.runTool(t, append(environment, "SHREDSTORE="+harness.GetExecutable(t), "PYTHONDONTWRITEBYTECODE=1"), "python3", arguments...)
 }
 
 func testJavaScript(t *testing.T, f *fixture) { f.runNodeScript(t, "testdata/check_javascript.cjs") }

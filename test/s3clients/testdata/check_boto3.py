@@ -4,45 +4,20 @@ import datetime
 import io
 import json
 import os
-import ssl
-import subprocess
 import sys
 import time
 import unittest
-import urllib.error
-import urllib.request
 
 import boto3
+from helpers import post_form, run_shredstore, send_request
 
 ENDPOINT, BUCKET = sys.argv[1:]
 KEY = 'notes/żółw 100%+<a>&"b"~.txt'
 client = boto3.client("s3", endpoint_url=ENDPOINT)
 
 
-def send_request(url, method="GET", body=None, headers=None):
-    """Return the status, headers and body of a request that has no credentials."""
-    context = ssl.create_default_context(cafile=os.environ.get("AWS_CA_BUNDLE"))
-    request = urllib.request.Request(url, body, headers or {}, method=method)
-    try:
-        response = urllib.request.urlopen(request, context=context)
-    except urllib.error.HTTPError as error:
-        response = error
-    with response:
-        return response.status, response.headers, response.read()
-
-
 def presign_url(operation, expiry_seconds=3600, **parameters):
     return client.generate_presigned_url(operation, {"Bucket": BUCKET, "Key": KEY, **parameters}, expiry_seconds)
-
-
-def post_form(form, content):
-    fields = "".join(f'--b\r\nContent-Disposition: form-data; name="{name}"\r\n\r\n{value}\r\n' for name, value in form["fields"].items())
-    body = f'{fields}--b\r\nContent-Disposition: form-data; name="file"; filename="a.jpg"\r\n\r\n{content}\r\n--b--\r\n'
-    return send_request(form["url"], "POST", body.encode(), {"Content-Type": "multipart/form-data; boundary=b"})[0]
-
-
-def run_shredstore(*arguments):
-    return json.loads(subprocess.check_output([os.environ["SHREDSTORE"], *arguments, "--json"]))
 
 
 class Boto3Test(unittest.TestCase):

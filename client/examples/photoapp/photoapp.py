@@ -1,0 +1,128 @@
+"""The storage layer of a photo app. docs/app-guide.md explains each method.
+
+It reads AWS_ENDPOINT_URL, AWS_REGION and the access key from the environment.
+"""
+
+import json
+import os
+import shutil
+import sqlite3
+import ssl
+import urllib.request
+import uuid
+import zipfile
+from typing import IO, Any
+
+import boto3
+from botocore.auth import S3SigV4Auth
+from botocore.awsrequest import AWSRequest
+from botocore.config import Config
+
+MAX_PHOTO_BYTES = 25 << 20
+LINK_SECONDS = 300
+SCHEMA = """
+CREATE TABLE IF NOT EXISTS accounts (email TEXT PRIMARY KEY, user_id TEXT NOT NULL UNIQUE);
+CREATE TABLE IF NOT EXISTS shares (token TEXT PRIMARY KEY, user_id TEXT NOT NULL, photo_id TEXT NOT NULL);
+CREATE TABLE IF NOT EXISTS closures (user_id TEXT PRIMARY KEY, receipt TEXT);
+"""
+
+
+class PhotoApp:
+    """Keeps the accounts in database, and everything that they upload in Shredstore."""
+
+    def __init__(self, database: sqlite3.Connection) -> None:
+        self.database = database
+        self.database.executescript(SCHEMA)
+        self.endpoint = os.environ["AWS_ENDPOINT_URL"]
+        self.session = boto3.Session(region_name=os.environ["AWS_REGION"])
+        config = Config(signature_version="s3v4", s3={"addressing_style": "path"})
+        self.s3 = self.session.client("s3", endpoint_url=self.endpoint, config=config)
+        self.sts = self.session.client("sts", endpoint_url=self.endpoint)
+
+    def sign_up(self, email: str) -> str:
+        """Return the account's user ID, which is random and new for each new account."""
+        with self.database:
+            self.database.execute("INSERT OR IGNORE INTO accounts VALUES (?, ?)", (email.lower(), f"u-{uuid.uuid4().hex}"))
+        (user_id,) = self.database.execute("SELECT user_id FROM accounts WHERE email = ?", (email.lower(),)).fetchone()
+        self.s3.create_bucket(Bucket=user_id)
+        return str(user_id)
+
+    def create_upload_form(self, user_id: str) -> tuple[str, Any]:
+        """Return a new photo's ID, and the URL and fields with which a browser uploads it."""
+        photo_id = uuid.uuid4().hex
+        fields = {"Content-Type": "image/jpeg"}
+        conditions = [fields, ["content-length-range", 1, MAX_PHOTO_BYTES]]
+        return photo_id, self.s3.generate_presigned_post(user_id, f"photos/{photo_id}", dict(fields), conditions, LINK_SECONDS)
+
+    def create_phone_credentials(self, user_id: str) -> Any:
+        """Return credentials that reach only this user's notes, for an hour."""
+        return self.sts.assume_role(RoleArn=f"arn:aws:s3:::{user_id}/notes/", RoleSessionName="phone")["Credentials"]
+
+    def move_to_trash(self, user_id: str, photo_id: str) -> None:
+        """Move a photo below trash/, where a lifecycle rule expires it."""
+        source = {"Bucket": user_id, "Key": f"photos/{photo_id}"}
+        self.s3.copy_object(Bucket=user_id, Key=f"trash/{photo_id}", CopySource=source)
+        self.s3.delete_object(**source)
+
+    def share_photo(self, user_id: str, photo_id: str) -> str:
+        """Return a token that refers to the owner's photo. A copy would outlive the owner."""
+        token = uuid.uuid4().hex
+        with self.database:
+            self.database.execute("INSERT INTO shares VALUES (?, ?, ?)", (token, user_id, photo_id))
+        return token
+
+    def open_share(self, token: str) -> str | None:
+        """Return a short-lived URL to redirect the viewer to, or None if the share has ended."""
+        share = self.database.execute("SELECT user_id, photo_id FROM shares WHERE token = ?", (token,)).fetchone()
+        if share is None:
+            return None
+        parameters = {"Bucket": share[0], "Key": f"photos/{share[1]}", "ResponseCacheControl": "no-store"}
+        return str(self.s3.generate_presigned_url("get_object", parameters, LINK_SECONDS))
+
+    def export_user(self, user_id: str, output: IO[bytes]) -> None:
+        """Write a ZIP file of every version, with an index of their names, metadata and tags."""
+        index: list[dict[str, Any]] = []
+        with zipfile.ZipFile(output, "w") as archive:
+            for page in self.s3.get_paginator("list_object_versions").paginate(Bucket=user_id):
+                for version in page.get("Versions", []):
+                    reference = {"Bucket": user_id, "Key": version["Key"], "VersionId": version["VersionId"]}
+                    stored = self.s3.get_object(**reference)
+                    # A key is the user's text, and may contain "../", so it is not a file name.
+                    file_name = f"objects/{len(index)}"
+                    with archive.open(file_name, "w", force_zip64=True) as member:
+                        shutil.copyfileobj(stored["Body"], member)
+                    index.append({
+                        "file": file_name, "key": version["Key"], "is_latest": version["IsLatest"],
+                        "modified": version["LastModified"].isoformat(), "content_type": stored["ContentType"],
+                        "metadata": stored["Metadata"], "tags": self.s3.get_object_tagging(**reference)["TagSet"],
+                    })
+            archive.writestr("index.json", json.dumps(index, indent=2))
+
+    def close_account(self, user_id: str) -> None:
+        """Record the closure in the transaction that removes the account, so that no crash loses it."""
+        with self.database:
+            self.database.execute("INSERT OR IGNORE INTO closures VALUES (?, NULL)", (user_id,))
+            self.database.execute("DELETE FROM shares WHERE user_id = ?", (user_id,))
+            self.database.execute("DELETE FROM accounts WHERE user_id = ?", (user_id,))
+
+    def process_closures(self) -> None:
+        """Erase the closed accounts and store their receipts. Run it regularly; it is idempotent."""
+        for (user_id,) in self.database.execute("SELECT user_id FROM closures WHERE receipt IS NULL").fetchall():
+            self.call_shredstore("POST", "erasures", {"users": [user_id]})
+            status = self.call_shredstore("GET", f"erasures/{user_id}?wait=30s")
+            if status["state"] == "complete":
+                with self.database:
+                    self.database.execute("UPDATE closures SET receipt = ? WHERE user_id = ?", (json.dumps(status["receipt"]), user_id))
+
+    def get_used_bytes(self, user_id: str) -> int:
+        """Return the size of the user's current objects, for a quota."""
+        return int(self.call_shredstore("GET", f"usage/{user_id}")["bytes"])
+
+    def call_shredstore(self, method: str, path: str, document: object = None) -> Any:
+        """Send a signed request to the API beside S3, and return its JSON response."""
+        body = None if document is None else json.dumps(document).encode()
+        request = AWSRequest(method, f"{self.endpoint}/_shredstore/v1/{path}", {"Content-Type": "application/json"}, body)
+        S3SigV4Auth(self.session.get_credentials(), "s3", self.session.region_name).add_auth(request)
+        context = ssl.create_default_context(cafile=os.environ.get("AWS_CA_BUNDLE"))
+        with urllib.request.urlopen(urllib.request.Request(request.url, body, dict(request.headers), method=method), context=context) as response:
+            return json.load(response)

@@ -1,0 +1,61 @@
+"""Take two accounts through the example in client/examples/photoapp, which must be on PYTHONPATH."""
+
+import io
+import json
+import sqlite3
+import tempfile
+import unittest
+import zipfile
+
+import boto3
+from helpers import post_form, run_shredstore, send_request
+from photoapp import PhotoApp
+
+
+class PhotoAppTest(unittest.TestCase):
+    def test_account_from_sign_up_to_return(self):
+        app = PhotoApp(sqlite3.connect(":memory:"))
+        halina, marek = app.sign_up("Halina@example.test"), app.sign_up("marek@example.test")
+        self.assertEqual(app.sign_up("halina@example.test"), halina)
+
+        (shared_id, shared_form), (trashed_id, trashed_form) = app.create_upload_form(halina), app.create_upload_form(halina)
+        self.assertEqual([post_form(shared_form, "photo"), post_form(trashed_form, ""), post_form(trashed_form, "blurred")], [204, 400, 204])
+        preflight = {"Origin": "https://app.example.com", "Access-Control-Request-Method": "POST"}
+        self.assertEqual(send_request(shared_form["url"], "OPTIONS", None, preflight)[0], 200)
+        app.move_to_trash(halina, trashed_id)
+        self.assertIn('rule-id="trash"', app.s3.head_object(Bucket=halina, Key=f"trash/{trashed_id}")["Expiration"])
+
+        issued = app.create_phone_credentials(halina)
+        phone = boto3.Session(issued["AccessKeyId"], issued["SecretAccessKey"], issued["SessionToken"]).client("s3")
+        phone.put_object(Bucket=halina, Key="notes/../a", Body=b"note", Tagging="pinned=yes")
+        self.assertRaisesRegex(phone.exceptions.ClientError, "AccessDenied", phone.put_object, Bucket=marek, Key="notes/a")
+        self.assertEqual(app.get_used_bytes(halina), len("photo" + "blurred" + "note"))
+        self.assertEqual(run_shredstore("user", "usage", halina)["objects"], 3)
+
+        token = app.share_photo(halina, shared_id)
+        link = app.open_share(token)
+        self.assertEqual(send_request(link)[2], b"photo")
+
+        exported = io.BytesIO()
+        app.export_user(halina, exported)
+        with zipfile.ZipFile(exported) as archive:
+            contents = [(entry["key"], archive.read(entry["file"]), len(entry["tags"])) for entry in json.loads(archive.read("index.json"))]
+        self.assertEqual(contents, [("notes/../a", b"note", 1), (f"photos/{shared_id}", b"photo", 0), (f"trash/{trashed_id}", b"blurred", 0)])
+
+        app.close_account(halina)
+        for _ in range(4):  # Each call waits up to 30 s for a missing receipt.
+            app.process_closures()
+        with tempfile.NamedTemporaryFile("w") as receipt:
+            receipt.write(app.database.execute("SELECT receipt FROM closures").fetchone()[0])
+            receipt.flush()
+            run_shredstore("receipt", "verify", receipt.name, "--user", halina)
+        self.assertEqual((app.open_share(token), send_request(link)[0], post_form(shared_form, "photo")), (None, 410, 410))
+        self.assertRaisesRegex(phone.exceptions.ClientError, "UserErased", phone.get_object, Bucket=halina, Key="notes/../a")
+
+        returned = app.sign_up("halina@example.test")
+        self.assertNotEqual(returned, halina)
+        self.assertEqual(app.get_used_bytes(returned), 0)
+
+
+if __name__ == "__main__":
+    unittest.main()
