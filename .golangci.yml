@@ -8,6 +8,7 @@ linters:
     - depguard
     - durationcheck
     - errorlint
+    - forbidigo
     - funlen
     - gocognit
     - gocritic
@@ -20,6 +21,11 @@ linters:
   settings:
     errcheck:
       exclude-functions: [fmt.Fprint, fmt.Fprintf, fmt.Fprintln]
+    forbidigo:
+      analyze-types: true
+      forbid:
+        - { pattern: '^time\.(Now|Since|Until|Sleep|After|AfterFunc|Tick|NewTimer|NewTicker)$', msg: use timing.Clock or driver.Scheduler }
+        - { pattern: '^context\.With(Timeout|Deadline)', msg: timeouts belong to the implementations of driver's interfaces }
     funlen:
       lines: 70
       statements: -1
@@ -49,6 +55,13 @@ linters:
             - { pkg: github.com/harbornote/shredstore/internal/controller, desc: roles never import each other }
             - { pkg: github.com/harbornote/shredstore/internal/storage$, desc: roles never import each other }
             - { pkg: github.com/harbornote/shredstore/internal/storage/, desc: roles never import each other }
+        key-service-logic:
+          files: ["**/internal/keyservice/{accesskeys,driver,erasure,leases,lookup,membership,pacing,pending,requests,schedule,events,state}/**", "!$test"]
+          deny:
+            - { pkg: os, desc: the simulation runs this package without I/O }
+            - { pkg: net, desc: the simulation runs this package without I/O }
+            - { pkg: github.com/harbornote/shredstore/internal/replication/transport, desc: use driver.Network }
+            - { pkg: github.com/harbornote/shredstore/internal/replication/multiraft, desc: use driver.Group }
         controller:
           files: ["**/internal/controller/**", "!$test"]
           deny:
@@ -72,7 +85,9 @@ linters:
   exclusions:
     presets: [std-error-handling]
     rules:
-      - { path: _test\.go, linters: [funlen] }
+      - { path: _test\.go, linters: [funlen, forbidigo] }
+      - path-except: internal/keyservice/(accesskeys|driver|erasure|leases|lookup|membership|pacing|pending|requests|schedule|events|state)/
+        linters: [forbidigo]
 
 formatters:
   enable: [gofmt]

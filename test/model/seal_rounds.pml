@@ -1,6 +1,6 @@
 /*
  * Seal rounds and key node replacement, as implemented by
- * internal/keyservice/{state,protocol}. Comments name the corresponding Go code.
+ * internal/keyservice/{state,erasure,membership}. Comments name the corresponding Go code.
  *
  * One user is erased. Raft is abstracted to one committed state. A member has no
  * state but its seal store, so crashes and pauses are arbitrary delays between
@@ -149,7 +149,7 @@ inline applyCosign(n) {
 	fi
 }
 
-/* ReplaceMember.apply. The health checks of Roster only remove behaviors, so they are omitted. */
+/* ReplaceMember.apply. The health checks of membership.Tracker only remove behaviors, so they are omitted. */
 inline replaceMember(n) {
 	wasSuperseded = (outgoing != 0);
 	outgoing = (wasSuperseded -> outgoing : BIT(n));

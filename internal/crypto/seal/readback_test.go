@@ -191,3 +191,28 @@ func TestVerifyRepairsAClearedTPMButNotAnotherOne(t *testing.T) {
 	testutil.RequireNoError(t, store.Relocate())
 	requireSameKeys(t, testutil.RequireValue(seal.OpenTPMReadOnly(emulator.SocketPath)), store)
 }
+
+// forgetfulDevice acknowledges writes and drops them.
+type forgetfulDevice struct{ *sealtest.Device }
+
+func (forgetfulDevice) WriteSlot(int, []byte) error { return nil }
+
+func TestVerifyFailsIfARepairCannotBeReadBack(t *testing.T) {
+	store := testutil.RequireValue(seal.Open(forgetfulDevice{&sealtest.Device{}}))
+	if fillStore(t, store); store.Verify() == nil {
+		t.Fatal("Verify succeeds on a device that keeps nothing")
+	}
+}
+
+func TestDeletedFileIsNotRewrittenFromMemoryOntoADisk(t *testing.T) {
+	directory, err := os.MkdirTemp("/dev/shm", "seal")
+	if err != nil || testutil.RequireValue(seal.IsVolatile(t.TempDir())) {
+		t.Skipf("no second file system: %v", err)
+	}
+	defer os.RemoveAll(directory)
+	store := testutil.RequireValue(seal.OpenFile(directory))
+	defer store.Close()
+	fillStore(t, store)
+	testutil.RequireNoError(t, errors.Join(os.RemoveAll(directory), os.Symlink(t.TempDir(), directory)))
+	testutil.RequireError(t, store.Verify(), seal.ErrDetached)
+}

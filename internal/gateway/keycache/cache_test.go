@@ -237,3 +237,14 @@ func TestRequestsRaceRevocationsAndEvictions(t *testing.T) {
 		f.expectKeyCount(0)
 	})
 }
+
+func TestFeedResetEndsSessionsAndWipesKeys(t *testing.T) {
+	runWithCache(t, testCapacity, func(f *fixture) {
+		session := f.openSession("halina", nil)
+		f.updateState(func(s *serviceState) { s.resetsFeed = true })
+		f.eraseUser("halina")
+		synctest.Wait()
+		f.expectError("Check", session.Check(), ErrNoLease)
+		f.expectKeyCount(0)
+	})
+}

@@ -45,7 +45,7 @@ func (s *simulator) watchAnswers(t *term, requirement driver.Requirement, event 
 		})
 	}
 	s.runUntil(event, func() bool { call(); return isDone() })
-	s.runFor(time.Second)
+	s.runFor(maxOutage + time.Second)
 }
 
 func TestDeposedLeaderReleasesNoKeyAfterAnAcknowledgedErasure(t *testing.T) {

@@ -36,6 +36,8 @@ type node struct {
 
 	// hadSealFault makes the administrator confirm the node.
 	hadSealFault bool
+	// sendsWrongShares stands for a fault in the node's memory.
+	sendsWrongShares bool
 
 	// store and process are nil while the node is down.
 	store   *seal.Store

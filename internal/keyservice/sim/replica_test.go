@@ -58,7 +58,7 @@ func (p *process) openReplica() *replica {
 	r := &replica{process: p, replicaID: disk.record.Replica, log: raft.NewMemoryStorage()}
 	r.logic = &driver.Replica{
 		Environment: p.logic.Environment, Group: r, ControlChanged: &r.controlChanged, RequestsChanged: &r.requestsChanged,
-		PartitionCount: partitionCount, GetClusterVersion: func() wire.ClusterVersion { return wire.MaxClusterVersion }, PrepareTerm: r.prepareTerm,
+		PartitionCount: partitionCount, GetClusterVersion: func() wire.ClusterVersion { return p.clusterVersion }, PrepareTerm: r.prepareTerm,
 	}
 	r.loadSnapshot(disk.snapshot)
 	disk.hardState.Commit = max(disk.hardState.Commit, disk.snapshot.Metadata.Index)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/crypto/keymem"
 	"github.com/harbornote/shredstore/internal/crypto/seal"
 	"github.com/harbornote/shredstore/internal/keyservice/driver"
 	"github.com/harbornote/shredstore/internal/keyservice/erasure"
@@ -95,6 +96,9 @@ func (p *process) ProbePeers(context.Context) (statuses []membership.PeerStatus)
 
 func (p *process) FetchShare(ctx context.Context, member wire.NodeID, term, epoch uint64) (seal.Share, error) {
 	share, err := callPeer(ctx, p, member, func(r *replica) (seal.Share, error) { return r.process.logic.ReleaseShare(r.logic, p.id, term, epoch) })
+	if err == nil && p.findNode(member).sendsWrongShares {
+		share.Value = keymem.GenerateKey()
+	}
 	if err == nil {
 		p.fetchedShares = append(p.fetchedShares, share.Value)
 	}

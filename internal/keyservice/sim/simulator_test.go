@@ -73,6 +73,7 @@ type simulator struct {
 	storage        storageTier
 	users          []*user
 	oracle         *oracle
+	clusterVersion wire.ClusterVersion
 	// deadProcesses still have suspended tasks.
 	deadProcesses []*process
 	// isAdministratorAbsent stops confirmNodes.
@@ -84,6 +85,7 @@ type simulator struct {
 func runSimulation(t *testing.T, seed uint64, bug plantedBug, scenario func(*simulator)) (err error) {
 	cryptotest.SetGlobalRandom(t, seed)
 	s := &simulator{t: t, random: rand.New(rand.NewPCG(seed, 0)), bug: bug, isTracing: os.Getenv(seedVariable) != "" && !isLongRun()}
+	s.clusterVersion = wire.MaxClusterVersion
 	s.repository = &memoryRepository{files: map[string][]byte{}}
 	s.archive = archive.Archive{Repository: s.repository, Cluster: clusterID}
 	s.storage.fenced = map[wire.StorageID]bool{}

@@ -1,0 +1,41 @@
+package erasure
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/sys/testutil"
+)
+
+func TestRemovalIsNotLoggedBeforeItsEpoch(t *testing.T) {
+	f := newTrackerFixture(t)
+	for range 3 {
+		if commands := testutil.RequireValue(f.step(f.state.View(), math.MaxUint64)); len(commands) > 0 {
+			t.Fatalf("commands = %T before any epoch, expected none", commands[0])
+		}
+		for _, batch := range f.StartFences() {
+			f.FinishFence(batch, true)
+		}
+	}
+}
+
+func TestNewLeaderTriesTheFenceOfAnOverdueErasureFirst(t *testing.T) {
+	f := newTrackerFixture(t)
+	f.clock.Now += OverdueTimeout
+	if f.runSteps(); len(f.overdue) > 0 {
+		t.Fatalf("%d erasures skipped their fences within %s of the election", len(f.overdue), minOverdueWait)
+	}
+}
+
+func TestStalledArchiveIsPassedOverOnlyForAnOverdueErasure(t *testing.T) {
+	f := newTrackerFixture(t)
+	leader, view := NewLeader(LeaderConfig{State: f.state, Clock: &f.clock, PartitionCount: trackedPartitionCount}), f.state.View()
+	testutil.RequireValue(leader.Step(view, 0))
+	for _, expected := range []uint64{0, view.Mark.Sequence} {
+		f.clock.Now += OverdueTimeout - time.Minute
+		if testutil.RequireValue(leader.Step(view, 0)); leader.GetReleasedSequence() != expected {
+			t.Fatalf("released sequence = %d after %s, expected %d", leader.GetReleasedSequence(), f.clock.Now, expected)
+		}
+	}
+}
