@@ -35,7 +35,8 @@ Use each mechanism where it is cheap:
   would let a use after `Destroy` encrypt under zeros or under another user's key; a handle panics.
 - `crypto/tls` decrypts into a buffer that callers cannot wipe, so keys and shares are wrapped inside RPCs.
   A wrapping key sent with the request would pass through the same buffers, and a long-lived one would
-  open the leftovers. Hence X25519 sessions of 250 ms.
+  open the leftovers. Hence X25519 sessions of 250 ms. They use CIRCL's X25519, which works in place in the arena and allocates nothing.
+  `crypto/ecdh` copies the private key to the heap, which the first version zeroed through `reflect` on a private field.
 
 `test/keywipe` scans `/proc/PID/mem` for each 16-byte half of the keys, their HMAC pads and the expanded
 seal keys. It passed 60 erasures under load, half of them after an election.

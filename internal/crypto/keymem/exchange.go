@@ -1,12 +1,13 @@
 package keymem
 
 import (
-	"crypto/ecdh"
+	"errors"
 	"fmt"
-	"reflect"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/cloudflare/circl/dh/x25519" //nolint:staticcheck // Deprecated as not post-quantum. Sessions run inside TLS, and 0.2.0 speaks X25519.
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
@@ -62,23 +63,8 @@ func (e *Exchange) retireSession() {
 func newSession() *Session {
 	session := &Session{privateKey: GenerateKey(), sharedKeys: map[SessionPublicKey]Key{}}
 	session.referenceCount.Store(1)
-	session.exposePrivateKey(func(privateKey *ecdh.PrivateKey) {
-		session.publicKey = SessionPublicKey(privateKey.PublicKey().Bytes())
-	})
+	session.privateKey.Expose(func(material []byte) { x25519.KeyGen((*x25519.Key)(&session.publicKey), (*x25519.Key)(material)) })
 	return session
-}
-
-func (s *Session) exposePrivateKey(use func(*ecdh.PrivateKey)) {
-	s.privateKey.Expose(func(material []byte) {
-		privateKey, err := ecdh.X25519().NewPrivateKey(material)
-		if err != nil {
-			panic(fmt.Sprintf("create X25519 private key: %v", err))
-		}
-		use(privateKey)
-		// An idle gateway may not collect garbage for minutes, so the copy
-		// that crypto/ecdh made is zeroed now.
-		clear(reflect.ValueOf(privateKey).Elem().FieldByName("privateKey").Bytes())
-	})
 }
 
 // PublicKey returns the value that the peer passes to NewCipher.
@@ -100,17 +86,23 @@ func (s *Session) getSharedKey(peer SessionPublicKey) (Key, error) {
 	if sharedKey, exists := s.sharedKeys[peer]; exists {
 		return sharedKey, nil
 	}
-	publicKey, err := ecdh.X25519().NewPublicKey(peer[:])
-	if err != nil {
-		return Key{}, err
+	sharedKey, isValid := computeSharedKey(s.privateKey, peer)
+	if !isValid {
+		sharedKey.Destroy()
+		return Key{}, errors.New("it is a point of low order")
 	}
-	var sharedSecret []byte
-	s.exposePrivateKey(func(privateKey *ecdh.PrivateKey) { sharedSecret, err = privateKey.ECDH(publicKey) })
-	if err != nil {
-		return Key{}, err
-	}
-	s.sharedKeys[peer] = ImportKey(sharedSecret)
-	return s.sharedKeys[peer], nil
+	s.sharedKeys[peer] = sharedKey
+	return sharedKey, nil
+}
+
+// computeSharedKey leaves no secret on the heap. Package crypto/ecdh would, and an idle
+// gateway may not collect garbage for minutes.
+func computeSharedKey(privateKey Key, peer SessionPublicKey) (_ Key, isValid bool) {
+	sharedKey, shared := allocateKey()
+	privateKey.Expose(func(material []byte) {
+		isValid = x25519.Shared((*x25519.Key)(shared), (*x25519.Key)(material), (*x25519.Key)(&peer))
+	})
+	return sharedKey, isValid
 }
 
 // Release ends one Acquire. The last release of a retired session wipes it.
