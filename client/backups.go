@@ -36,9 +36,11 @@ type BackupRequest struct {
 	// Policy.BackupVerifyBytes, instead of BackupID.
 	Rolling bool `json:"rolling,omitempty"`
 
-	// A restore needs either All or User. A job never reports User back.
+	// A restore needs one of All, User and Ranges. A job never reports User back.
 	All  bool   `json:"all,omitempty"`
 	User string `json:"user,omitempty"`
+	// Ranges are ranges of storage IDs, as in BackupResult.IncompleteRanges.
+	Ranges []string `json:"ranges,omitempty"`
 	// Overwrite makes a restore replace objects that exist.
 	Overwrite bool `json:"overwrite,omitempty"`
 	// DiscardMinority lets a restore of all users re-create partitions that lost
@@ -69,8 +71,8 @@ type BackupResult struct {
 	DamagedObjects uint64 `json:"damaged_objects,omitempty"`
 	// DamagedFiles names the first damaged or missing files that the job found.
 	DamagedFiles []string `json:"damaged_files,omitempty"`
-	// IncompleteRanges holds the first ranges of storage IDs whose users a restore could
-	// not restore completely.
+	// IncompleteRanges covers the storage IDs of the users whom a restore could not
+	// restore completely.
 	IncompleteRanges []string `json:"incomplete_ranges,omitempty"`
 }
 

@@ -9,6 +9,16 @@ groups:
           summary: "An erasure has waited over 3 hours for its receipt, which is due in 24."
           runbook: "Run shredstore status, which names what blocks the oldest erasure. Restore that key majority, partition or backup repository. The request is durable and completes by itself."
 
+      - alert: ShredstoreErasureRateUnusual
+        expr: >
+          min(increase(shredstore_erasure_requests_total[1h]))
+          > clamp_min(10 * (min(increase(shredstore_erasure_requests_total[7d] offset 1h)) or vector(0)) / (7 * 24), 1000)
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "Erasure was requested for {{ $value | humanize }} users in an hour, over ten times the usual rate."
+          runbook: "Run shredstore events to see which access key asked. If that is a mistake, revoke the key and run shredstore erasure cancel --access-key KEY before the erasures are due."
+
       - alert: ShredstoreRootShareMarginLow
         expr: max(shredstore_key_root_share_margin) < 1
         for: 1m
@@ -16,6 +26,46 @@ groups:
         annotations:
           summary: "One more lost seal store would make all data unreadable."
           runbook: "Stop all maintenance on key nodes. Restart those that shredstore status shows down, and replace one whose seal store is gone (docs/key-service.md)."
+
+      - alert: ShredstoreSealStoreUnhealthy
+        expr: shredstore_seal_store_healthy == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} cannot read its seal store back."
+          runbook: "Do not restart the node: its keys may be only in memory. Restore the store's mount or TPM (docs/seal-stores.md)."
+
+      - alert: ShredstoreSealStoreRepaired
+        expr: increase(shredstore_seal_store_repairs_total[1h]) > 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "The seal store of {{ $labels.instance }} was damaged or deleted, and has been rewritten."
+          runbook: "Find what changed the store, and check its device (docs/seal-stores.md)."
+
+      - alert: ShredstoreKeyNodeAwaitsConfirmation
+        expr: max(shredstore_key_nodes_awaiting_confirmation) > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "A key node has started without its seal store."
+          runbook: "Mount the store and restart the node. If the store is lost for good, run shredstore node confirm NAME."
+
+      - alert: ShredstoreSealStoreUnconfirmed
+        expr: max(shredstore_key_unconfirmed_seal_stores) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "A key node was replaced automatically, and its seal store is not confirmed."
+          runbook: "Check the node's mounts, then run shredstore node confirm NAME."
+
+      - alert: ShredstoreSealStoreAbandoned
+        expr: max(shredstore_key_abandoned_seal_stores) > 0
+        for: 1d
+        labels: { severity: warning }
+        annotations:
+          summary: "The seal store of a former key node is not known to be destroyed."
+          runbook: "Destroy it, then run shredstore node confirm --destroyed NAME."
 
       - alert: ShredstoreKeyServiceUnavailable
         expr: absent(shredstore_key_root_open == 1)
@@ -71,7 +121,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} has {{ $value }} damaged records that no reachable replica can repair."
-          runbook: "Start any storage node that is down, which may hold intact copies. Otherwise restore the affected users from a backup (docs/backups.md), and check the node's disk."
+          runbook: "Start any storage node that is down, which may hold intact copies. Otherwise run shredstore damage list, restore those users from a backup (docs/backups.md), and check the node's disk."
 
       - alert: ShredstoreDiskSpaceLow
         expr: shredstore_cluster_node_disk_free_bytes / shredstore_cluster_node_disk_bytes < 0.15
@@ -95,7 +145,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The last backup {{ $labels.operation }} job failed."
-          runbook: "Run shredstore backup {{ $labels.operation }}, which reports the failing partition or repository error."
+          runbook: "Run shredstore backup {{ $labels.operation }} (verify with --rolling), which reports the failing partition, file or repository error."
 
       - alert: ShredstoreBackupDamaged
         expr: max(shredstore_backup_damaged) == 1
@@ -104,6 +154,14 @@ groups:
         annotations:
           summary: "A file that backups depend on is damaged or missing."
           runbook: "Run shredstore status, which names the file, and check the repository's storage. The next backup replaces the file; shredstore backup create starts one now."
+
+      - alert: ShredstoreBackupOmitsObjects
+        expr: max(shredstore_backup_omitted_objects) > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "The last backup left out {{ $value }} objects, of which no replica has an intact copy."
+          runbook: "Run shredstore damage list. Restore those users from an earlier backup before it expires."
 
       - alert: ShredstoreServerErrorRateHigh
         expr: >

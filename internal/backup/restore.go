@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup/layers"
@@ -41,18 +42,12 @@ func (r *jobRun) restoreBackup(ctx context.Context) error {
 	}
 	// Where only some objects are damaged, a re-created partition serves all others.
 	r.outcome.IsRestoreComplete = r.failure == nil
-	if result := r.state.Result; r.failure != nil || len(result.IncompleteRanges) > 0 {
-		return errors.Join(fmt.Errorf("restored %d objects, but the backup is damaged for the storage IDs in %v: %w",
-			result.RestoredObjects, append(formatRanges(r.failedRanges), result.IncompleteRanges...), wire.ErrCorrupt), r.getDamageError())
+	result := &r.state.Result
+	if result.IncompleteRanges = appendRanges(result.IncompleteRanges, r.failedRanges); len(result.IncompleteRanges) > 0 {
+		return errors.Join(fmt.Errorf("restored %d objects, but the backup is damaged for some users; an earlier one may help with --range %s: %w",
+			result.RestoredObjects, strings.Join(result.IncompleteRanges, ","), wire.ErrCorrupt), r.getDamageError())
 	}
 	return nil
-}
-
-func formatRanges(ranges []wire.Range) (texts []string) {
-	for _, users := range joinRanges(ranges...) {
-		texts = appendBounded(texts, users.String())
-	}
-	return texts
 }
 
 // waitForImports returns once no task of a failed or canceled restore can write any more.
@@ -98,7 +93,9 @@ func (r *jobRun) selectRestoredRanges(lost []wire.PartitionID) (ranges []wire.Ra
 	if r.state.Incarnations != incarnations || r.state.Phase != phaseImport {
 		r.state = JobState{JobID: r.job.ID, Incarnations: incarnations}
 	}
-	if !r.job.Request.All {
+	if requested, _ := parseRanges(r.job.Request.Ranges); len(requested) > 0 {
+		return requested
+	} else if !r.job.Request.All {
 		return []wire.Range{layers.GetUserRange(r.job.User, r.job.User)}
 	}
 	if r.state.Result.RecreatedPartitions = recreatedCount; r.job.Request.LostOnly {

@@ -108,9 +108,7 @@ func (r *jobRun) addResult(covered wire.Range, result *TaskResult) {
 	total.ExistingObjects += result.ExistingObjects
 	total.ErasedObjects += result.ErasedObjects
 	total.DamagedObjects += result.DamagedObjects
-	for _, users := range result.IncompleteRanges {
-		total.IncompleteRanges = appendBounded(total.IncompleteRanges, users.String())
-	}
+	total.IncompleteRanges = appendRanges(total.IncompleteRanges, result.IncompleteRanges)
 	r.addDamage(result.Damage, result.OlderDamage)
 	r.updatePercent()
 }

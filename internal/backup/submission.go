@@ -1,7 +1,9 @@
 package backup
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/harbornote/shredstore/client"
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -20,6 +22,7 @@ type Submission struct {
 func (s *Submission) Validate() error {
 	request := s.Request
 	needsBackup := (request.Operation == client.BackupVerify && !request.Rolling) || request.Operation == client.BackupRestore
+	_, rangeErr := parseRanges(request.Ranges)
 	var problem string
 	switch {
 	case request.RequestID == "" || len(request.RequestID) > maxRequestIDBytes:
@@ -32,8 +35,10 @@ func (s *Submission) Validate() error {
 		problem = fmt.Sprintf("backup ID %.64q does not have the form %s", request.BackupID, idLayout)
 	case !needsBackup && request.BackupID != "":
 		problem = "only a restore, and a verify that is not rolling, take backup_id"
-	case request.Operation == client.BackupRestore && request.All == (s.User != wire.StorageID{}):
-		problem = "a restore needs either all or user"
+	case rangeErr != nil || len(request.Ranges) > maxReportedCount:
+		problem = fmt.Sprintf("ranges must be at most %d pairs of hexadecimal bounds, such as 40-80", maxReportedCount)
+	case request.Operation == client.BackupRestore && s.countSelectors() != 1:
+		problem = "a restore needs one of all, user and ranges"
 	case request.LostOnly && !request.All:
 		problem = "lost_only needs all"
 	case request.User != "":
@@ -46,4 +51,40 @@ func (s *Submission) Validate() error {
 		return nil
 	}
 	return fmt.Errorf("%s: %w", problem, wire.ErrInvalid)
+}
+func (s *Submission) countSelectors() (count int) {
+	for _, isSet := range []bool{s.Request.All, s.User != wire.StorageID{}, len(s.Request.Ranges) > 0} {
+		if isSet {
+			count++
+		}
+	}
+	return count
+}
+
+func parseRanges(texts []string) ([]wire.Range, error) {
+	ranges := make([]wire.Range, len(texts))
+	for index, text := range texts {
+		if err := ranges[index].UnmarshalText([]byte(text)); err != nil {
+			return nil, err
+		}
+	}
+	return ranges, nil
+}
+
+// appendRanges adds to the texts of ranges. It keeps their number within maxReportedCount
+// by joining the closest ones, so the result always covers every user.
+func appendRanges(texts []string, added []wire.Range) []string {
+	if len(added) == 0 {
+		return texts
+	}
+	ranges, _ := parseRanges(texts) // They are results of this function.
+	gaps := wire.Range{}.ListGaps(append(ranges, added...))
+	slices.SortFunc(gaps, func(a, b wire.Range) int {
+		return cmp.Compare(sumFractions([]wire.Range{b}), sumFractions([]wire.Range{a}))
+	})
+	texts = nil
+	for _, users := range (wire.Range{}).ListGaps(gaps[:min(len(gaps), maxReportedCount-1)]) {
+		texts = append(texts, users.String())
+	}
+	return texts
 }

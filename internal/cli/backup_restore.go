@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -12,7 +13,7 @@ import (
 
 func newBackupRestoreCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "restore ID {--all | --user ID}",
+		Use:   "restore ID {--all | --user ID | --range RANGE,...}",
 		Short: "Restore missing objects from a backup",
 		Long: "Restore the objects of a backup that are missing now. Objects that the backup lacks are kept, and erased\n" +
 			"users stay erased. The objects that a damaged file holds are left out, and the command then fails.",
@@ -22,6 +23,7 @@ func newBackupRestoreCommand() *cobra.Command {
 	request, flags := client.BackupRequest{Operation: client.BackupRestore}, command.Flags()
 	flags.BoolVar(&request.All, "all", false, "restore every user, and re-create partitions whose replicas are all lost")
 	userIDs := flags.StringArray("user", nil, "restore one user")
+	flags.StringSliceVar(&request.Ranges, "range", nil, "restore the ranges of storage IDs that the restore of a damaged backup has named")
 	flags.BoolVar(&request.Overwrite, "overwrite", false, "also replace objects that exist, losing their newer contents")
 	flags.BoolVar(&request.DryRun, "dry-run", false, "count, but change nothing")
 	flags.BoolVar(&request.LostOnly, "lost-only", false, "with --all, restore only the lost partitions, and leave the others as they are")
@@ -29,8 +31,8 @@ func newBackupRestoreCommand() *cobra.Command {
 	isConfirmed := flags.Bool("yes", false, "do not ask for confirmation")
 	return clusterReport[client.BackupJob]{
 		checkUsage: func([]string) error {
-			if request.All == (len(*userIDs) > 0) || len(*userIDs) > 1 {
-				return newUsageError("give either --all or one --user")
+			if selectorCount := len(*userIDs) + min(len(request.Ranges), 1); selectorCount > 1 || request.All == (selectorCount == 1) {
+				return newUsageError("give --all, one --user, or --range")
 			}
 			return nil
 		},
@@ -55,7 +57,7 @@ func newBackupRestoreCommand() *cobra.Command {
 }
 
 func formatRestoreQuestion(request client.BackupRequest) string {
-	question := fmt.Sprintf("Restore %s from backup %s", cmp.Or(request.User, "all users"), request.BackupID)
+	question := fmt.Sprintf("Restore %s from backup %s", cmp.Or(request.User, strings.Join(request.Ranges, ","), "all users"), request.BackupID)
 	if request.Overwrite {
 		question += ", replacing newer objects"
 	}

@@ -28,8 +28,8 @@ func (l *leader) submitJob(ctx context.Context, submission backup.Submission) (c
 	if err := submission.Validate(); err != nil {
 		return client.BackupJob{}, err
 	}
-	if submission.Request.Rolling {
-		if err := l.getClusterVersion().Require(wire.ClusterVersion2, "a rolling verification"); err != nil {
+	if submission.Request.Rolling || len(submission.Request.Ranges) > 0 {
+		if err := l.getClusterVersion().Require(wire.ClusterVersion2, "a job with rolling or ranges"); err != nil {
 			return client.BackupJob{}, err
 		}
 	}

@@ -15,15 +15,24 @@ import (
 const (
 	rulesPath = "../../deploy/prometheus/alerts.yml"
 	// sampleCount samples, one a minute, outlast the longest `for` of a rule.
-	sampleCount    = 90
+	sampleCount    = 1500
 	requestsSeries = `shredstore_s3_request_duration_seconds_count{instance="gateway-1",status="%d"}`
 )
 
-// series maps a selector to its first value and its increase per sample, as "A+B".
+// series maps a selector to its first value and its increase per sample, as "A+B". Earlier
+// samples may precede that, as in "A+BxCOUNT C+D".
 type series map[string]string
 
 // healthySeries must fire no alert.
 var healthySeries = series{
+	`shredstore_erasure_requests_total{instance="key-1"}`:                        "0+15",
+	`shredstore_erasure_requests_total{instance="restarted"}`:                    "0+0x1470 1000000+15",
+	`shredstore_seal_store_healthy`:                                              "1+0",
+	`shredstore_seal_store_repairs_total`:                                        "1+0",
+	`shredstore_key_nodes_awaiting_confirmation`:                                 "0+0",
+	`shredstore_key_unconfirmed_seal_stores`:                                     "0+0",
+	`shredstore_key_abandoned_seal_stores`:                                       "0+0",
+	`shredstore_backup_omitted_objects`:                                          "0+0",
 	`shredstore_key_oldest_pending_erasure_seconds`:                              "3600+0",
 	`shredstore_key_root_share_margin`:                                           "1+0",
 	`shredstore_key_root_open`:                                                   "1+0",
@@ -36,11 +45,11 @@ var healthySeries = series{
 	`shredstore_cluster_node_disk_bytes`:                                         "100+0",
 	`shredstore_cluster_node_disk_free_bytes`:                                    "20+0",
 	`shredstore_cluster_node_up`:                                                 "1+0",
-	`shredstore_backup_age_seconds`:                                              "86400+60",
+	`shredstore_backup_age_seconds`:                                              "0+60",
 	`shredstore_backup_damaged`:                                                  "0+0",
 	`shredstore_backup_job_failed{operation="prune"}`:                            "0+0",
-	`shredstore_certificate_expiry_timestamp_seconds`:                            "2500000+0",
-	`shredstore_s3_certificate_expiry_timestamp_seconds{instance="gateway-1"}`:   "1300000+0",
+	`shredstore_certificate_expiry_timestamp_seconds`:                            "2600000+0",
+	`shredstore_s3_certificate_expiry_timestamp_seconds{instance="gateway-1"}`:   "1400000+0",
 	`shredstore_s3_certificate_expiry_timestamp_seconds{instance="without-tls"}`: "0+0",
 	fmt.Sprintf(requestsSeries, 200):                                             "0+1000",
 	fmt.Sprintf(requestsSeries, 501):                                             "0+500",
@@ -49,6 +58,13 @@ var healthySeries = series{
 
 // faultsByAlert holds, for each alert, the changes to healthySeries that fire it alone.
 var faultsByAlert = map[string]series{
+	"ShredstoreErasureRateUnusual":        {`shredstore_erasure_requests_total{instance="key-1"}`: "0+15x1470 22050+1000"},
+	"ShredstoreSealStoreUnhealthy":        {`shredstore_seal_store_healthy`: "0+0"},
+	"ShredstoreSealStoreRepaired":         {`shredstore_seal_store_repairs_total`: "1+0x1470 2+0"},
+	"ShredstoreKeyNodeAwaitsConfirmation": {`shredstore_key_nodes_awaiting_confirmation`: "1+0"},
+	"ShredstoreSealStoreUnconfirmed":      {`shredstore_key_unconfirmed_seal_stores`: "1+0"},
+	"ShredstoreSealStoreAbandoned":        {`shredstore_key_abandoned_seal_stores`: "1+0"},
+	"ShredstoreBackupOmitsObjects":        {`shredstore_backup_omitted_objects`: "1+0"},
 	"ShredstoreErasurePending":            {`shredstore_key_oldest_pending_erasure_seconds`: "10000+60"},
 	"ShredstoreRootShareMarginLow":        {`shredstore_key_root_share_margin`: "0+0"},
 	"ShredstoreKeyServiceUnavailable":     {`shredstore_key_root_open`: "0+0"},
@@ -108,7 +124,7 @@ func TestEachAlertFiresOnItsFaultOnly(t *testing.T) {
 	}
 	absolutePath, err := filepath.Abs(rulesPath)
 	requireNoError(t, err)
-	encoded, err := json.Marshal(object{"rule_files": []string{absolutePath}, "tests": tests}) // JSON is YAML.
+	encoded, err := json.Marshal(object{"rule_files": []string{absolutePath}, "evaluation_interval": "5m", "tests": tests}) // JSON is YAML.
 	requireNoError(t, err)
 	testPath := filepath.Join(t.TempDir(), "tests.yml")
 	requireNoError(t, os.WriteFile(testPath, encoded, 0o600))

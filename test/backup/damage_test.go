@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -128,4 +129,24 @@ func TestRollingVerificationKeepsToItsBudgetAndReachesEveryFile(t *testing.T) {
 	if sumBytes != totalBytes || slices.Max(verifiedBytes) > totalBytes/2 {
 		t.Fatalf("the runs verified %v bytes, expected similar parts of %d", verifiedBytes, totalBytes)
 	}
+}
+
+func TestEarlierBackupFillsTheRangesThatDamageLeftOut(t *testing.T) {
+	t.Parallel()
+	d := startDataset(t, "", 24)
+	earlier := d.createBackup()
+	later := d.createBackup("--full")
+	harness.RequireNoError(t, harness.FlipBit(d.listFiles("records/*/*/*" + later.ID + "*.records")[0], 100, 0))
+	d.deleteAllObjects()
+	failed := d.TryCLI("backup", "restore", later.ID, "--all", "--yes")
+	ranges := regexp.MustCompile(`--range ([0-9a-f,-]+)`).FindStringSubmatch(failed.Stderr)
+	if failed.ExitCode != 1 || ranges == nil {
+		t.Fatalf("restore = %+v, expected exit code 1 and ranges", failed)
+	}
+	if result := d.runJob("restore", earlier.ID, "--range", ranges[1], "--yes").Result; result.RestoredObjects == 0 || result.ExistingObjects > 0 {
+		t.Fatalf("result = %+v, expected only the objects that were left out", result)
+	}
+	d.expectRestored(earlier.contents)
+	d.checkObjects()
+	d.expectFailure("hexadecimal bounds", "restore", earlier.ID, "--range", "80-40", "--yes")
 }

@@ -56,7 +56,10 @@ type savedBackup struct {
 }
 
 func startDataset(t *testing.T, repository string, userCount int) *dataset {
-	cluster := harness.Start(t, harness.Options{KeyNodeCount: 3, GatewayCount: 1, PartitionCount: partitionCount, BackupRepository: repository})
+	return newDataset(t, harness.Start(t, harness.Options{KeyNodeCount: 3, GatewayCount: 1, PartitionCount: partitionCount, BackupRepository: repository}), userCount)
+}
+
+func newDataset(t *testing.T, cluster *harness.Cluster, userCount int) *dataset {
 	d := &dataset{
 		Cluster: cluster, t: t, s3: cluster.NewS3Client(0), random: rand.NewChaCha8([32]byte{}),
 		isErased: map[string]bool{}, expected: contents{}, everWritten: map[objectPath]bool{},

@@ -43,14 +43,7 @@ func (l DamageList) Add(damage ...Damage) DamageList {
 		case len(l) <= maxDamageCount:
 			l = append(l, added)
 		default:
-			last := l[maxDamageCount].Range
-			if added.Range.Start.Compare(last.Start) < 0 {
-				last.Start = added.Range.Start
-			}
-			if last.HasEnd() && (!added.Range.HasEnd() || added.Range.End.Compare(last.End) > 0) {
-				last.End = added.Range.End
-			}
-			l[maxDamageCount] = Damage{Range: last}
+			l[maxDamageCount] = Damage{Range: coverRanges(l[maxDamageCount].Range, added.Range)}
 		}
 	}
 	return l

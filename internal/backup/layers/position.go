@@ -53,6 +53,17 @@ func GetUserRange(first, last wire.StorageID) wire.Range {
 	return wire.Range{Start: first, End: last}
 }
 
+// coverRanges returns the smallest range that covers a and b.
+func coverRanges(a, b wire.Range) wire.Range {
+	if b.Start.Compare(a.Start) < 0 {
+		a.Start = b.Start
+	}
+	if a.HasEnd() && (!b.HasEnd() || b.End.Compare(a.End) > 0) {
+		a.End = b.End
+	}
+	return a
+}
+
 // getLastPosition returns the highest position of users.
 func getLastPosition(users wire.Range) Position {
 	last := Position{User: users.End, Object: [storageapi.ObjectIDBytes]byte(bytes.Repeat([]byte{0xff}, storageapi.ObjectIDBytes))}

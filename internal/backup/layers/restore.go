@@ -103,7 +103,9 @@ func (s *restorer) recordIncomplete(users wire.Range, objectCount uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.result.DamagedObjects += objectCount
-	if count := len(s.result.IncompleteRanges); count < maxDamageCount && (count == 0 || s.result.IncompleteRanges[count-1] != users) {
+	if count := len(s.result.IncompleteRanges); count == maxDamageCount {
+		s.result.IncompleteRanges[count-1] = coverRanges(s.result.IncompleteRanges[count-1], users)
+	} else if count == 0 || s.result.IncompleteRanges[count-1] != users {
 		s.result.IncompleteRanges = append(s.result.IncompleteRanges, users)
 	}
 }
