@@ -131,7 +131,7 @@ type Policy struct {
 	// BackupBytesPerSecond bounds each storage node's repository traffic.
 	BackupBytesPerSecond int64 `json:"backup_bytes_per_second"`
 	// BackupVerifyBytes is about how much a rolling verification reads. Zero selects a
-	// thirtieth of the newest backup, and at least 64 GiB.
+	// thirtieth of the repository, and at least 64 GiB.
 	BackupVerifyBytes int64 `json:"backup_verify_bytes,omitempty"`
 	// BackupRepository is empty unless SetBackupRepository has replaced the one of `init`.
 	BackupRepository string `json:"backup_repository,omitempty"`

@@ -49,6 +49,9 @@ func (r *jobRun) createBackup(ctx context.Context) error {
 }
 
 func (r *jobRun) completeBackup(ctx context.Context, manifest *Manifest) error {
+	if gaps := (wire.Range{}).ListGaps(manifest.ListRanges()); len(gaps) > 0 || slices.Contains(manifest.Layers, "") {
+		return fmt.Errorf("the backup lacks a layer, or the storage IDs in %v: %w", gaps, wire.ErrConflict)
+	}
 	keyContext, cancel := context.WithTimeout(ctx, stallTimeout)
 	defer cancel()
 	if err := r.Keys.WaitUntilArchived(keyContext); err != nil {

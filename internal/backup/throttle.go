@@ -59,6 +59,12 @@ func (r *taskRepository) GetRange(ctx context.Context, name string, offset int64
 	return r.Repository.GetRange(ctx, name, offset, length)
 }
 
+// ListWithAbandoned implements repository.AbandonedLister.
+func (r *taskRepository) ListWithAbandoned(ctx context.Context, prefix string) ([]repository.File, error) {
+	r.requestCount.Add(1)
+	return repository.ListWithAbandoned(ctx, r.Repository, prefix)
+}
+
 func (r *taskRepository) Delete(ctx context.Context, name string) error {
 	r.requestCount.Add(1)
 	return r.Repository.Delete(ctx, name)

@@ -11,7 +11,7 @@ import (
 )
 
 // Without a budget in the policy, a rolling verification reads 1/defaultVerifyRunCount
-// of the newest backup, and at least minDefaultVerifyBytes.
+// of the repository, and at least minDefaultVerifyBytes.
 const (
 	defaultVerifyRunCount = 30
 	minDefaultVerifyBytes = 64 << 30
@@ -65,7 +65,10 @@ func (r *jobRun) verifyNextRange(ctx context.Context) error {
 	if len(manifests) == 0 {
 		return err
 	}
-	totalBytes, budgetBytes := max(manifests[0].TotalBytes, 1), r.policy.BackupVerifyBytes
+	totalBytes, budgetBytes := max(manifests[len(manifests)-1].TotalBytes, 1), r.policy.BackupVerifyBytes
+	for _, manifest := range manifests[:len(manifests)-1] {
+		totalBytes += manifest.WrittenBytes
+	}
 	if budgetBytes == 0 {
 		budgetBytes = max(totalBytes/defaultVerifyRunCount, minDefaultVerifyBytes)
 	}

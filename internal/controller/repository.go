@@ -55,10 +55,21 @@ func (l *leader) setRepository(ctx context.Context, request client.BackupReposit
 		err = fmt.Errorf("location has %d bytes, expected 1 to %d: %w", length, maxLocationBytes, wire.ErrInvalid)
 	}
 	if err == nil {
+		err = l.checkArchiveExists(ctx)
+	}
+	if err == nil {
 		err = backup.AdoptRepository(ctx, request.Location, l.config.Settings, l.keys)
 	}
 	if err == nil && request.Location != l.getRepositoryLocation(l.getPolicy()) {
 		_, err = l.propose(ctx, command{SetRepository: request.Location})
 	}
 	return l.getPolicy(), err
+}
+
+func (l *leader) checkArchiveExists(ctx context.Context) error {
+	status, err := l.getKeyStatus(ctx)
+	if err == nil && !status.Archive.Enabled {
+		return fmt.Errorf("a backup is unreadable without its keys, and the cluster has no key archive; first restart each key node with --key-archive, and run `key-service confirm-archive`: %w", wire.ErrConflict)
+	}
+	return err
 }

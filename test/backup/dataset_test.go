@@ -39,7 +39,7 @@ type contents map[objectPath][]byte
 // dataset changes a cluster's objects and tracks what it must hold.
 type dataset struct {
 	*harness.Cluster
-	t        *testing.T
+	t        testing.TB
 	s3       harness.S3Client
 	random   *rand.ChaCha8
 	userIDs  []string
@@ -59,7 +59,7 @@ func startDataset(t *testing.T, repository string, userCount int) *dataset {
 	return newDataset(t, harness.Start(t, harness.Options{KeyNodeCount: 3, GatewayCount: 1, PartitionCount: partitionCount, BackupRepository: repository}), userCount)
 }
 
-func newDataset(t *testing.T, cluster *harness.Cluster, userCount int) *dataset {
+func newDataset(t testing.TB, cluster *harness.Cluster, userCount int) *dataset {
 	d := &dataset{
 		Cluster: cluster, t: t, s3: cluster.NewS3Client(0), random: rand.NewChaCha8([32]byte{}),
 		isErased: map[string]bool{}, expected: contents{}, everWritten: map[objectPath]bool{},

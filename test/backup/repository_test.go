@@ -8,9 +8,11 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/test/harness"
 )
 
@@ -80,4 +82,43 @@ func TestFullRepositoryIsPrunedAndBlocksNoReceipt(t *testing.T) {
 	last := d.createBackup()
 	d.deleteAllObjects()
 	d.restoreAndCheck(last)
+}
+
+func TestPruneDeletesAbandonedTemporaryFiles(t *testing.T) {
+	t.Parallel()
+	d := startDataset(t, "", 1)
+	d.putPhotos(d.userIDs)
+	d.createBackup()
+	directory := filepath.Dir(d.listFiles("blobs/*/*/*")[0])
+	for name, age := range map[string]time.Duration{".tmp-abandoned": 2 * time.Hour, ".tmp-current": 0} {
+		harness.RequireNoError(t, os.WriteFile(filepath.Join(directory, name), []byte("ciphertext"), 0o600))
+		harness.RequireNoError(t, os.Chtimes(filepath.Join(directory, name), time.Time{}, time.Now().Add(-age)))
+	}
+	if d.runJob("prune"); len(d.listFiles("blobs/*/*/.tmp-abandoned")) != 0 || len(d.listFiles("blobs/*/*/*")) != 2 {
+		t.Fatalf("files = %v, expected the blob and the current temporary file", d.listFiles("blobs/*/*/*"))
+	}
+}
+
+func TestRepositoryCanBeAddedLater(t *testing.T) {
+	t.Parallel()
+	location := filepath.Join(t.TempDir(), "repository")
+	cluster := harness.New(t, harness.Options{KeyNodeCount: 3, GatewayCount: 1, PartitionCount: partitionCount})
+	cluster.BackupRepository = "none"
+	cluster.StartFromInit(harness.GetExecutable(t))
+	d := newDataset(t, cluster, 4)
+	d.expectFailure("no backup repository", "create")
+	if result := d.TryCLI("policy", "--backup-repository", location); result.ExitCode != 1 || !strings.Contains(result.Stderr, "--key-archive") {
+		t.Fatalf("policy = %+v, expected a refusal that names --key-archive", result)
+	}
+	keyNodes := d.ListNodes(wire.RoleKey)
+	for _, node := range keyNodes {
+		node.Stop()
+		node.Command = append(node.Command, "--key-archive", location)
+		d.StartNodes(node)
+	}
+	d.RunCLI("key-service", "confirm-archive", "--token-file", keyNodes[0].GetFlag("--token-file"), "--key-archive", location, "--yes")
+	d.RunCLI("policy", "--backup-repository", location)
+	backup := d.createBackup()
+	d.deleteAllObjects()
+	d.restoreAndCheck(backup)
 }

@@ -23,7 +23,7 @@ func exportS3Credentials() {
 }
 
 // startS3Server runs MinIO on loopback, and returns its address.
-func startS3Server(t *testing.T) string {
+func startS3Server(t testing.TB) string {
 	return harness.StartMinIO(t, os.Getenv(repository.AccessKeyVariable), os.Getenv(repository.SecretKeyVariable), "backups")
 }
 
@@ -49,7 +49,7 @@ type s3Proxy struct {
 	faultCount, getCount, readBytes, writtenBytes atomic.Int64
 }
 
-func startS3Proxy(t *testing.T) *s3Proxy {
+func startS3Proxy(t testing.TB) *s3Proxy {
 	proxy := &s3Proxy{}
 	proxy.injectFaults(func(*http.Request) s3Fault { return faultNone })
 	forwarder := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: startS3Server(t)})

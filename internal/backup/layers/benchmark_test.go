@@ -18,16 +18,17 @@ import (
 )
 
 var (
-	benchmarkUserCount  = flag.Int("users", 8000, "users in the partition of BenchmarkPartitionAtTrueCounts")
+	benchmarkUserCount  = flag.Int("users", 2000, "users in the partition of BenchmarkPartitionAtTrueCounts")
+	benchmarkNoteBytes  = flag.Int("note-bytes", 1500, "size of a note in BenchmarkPartitionAtTrueCounts")
 	benchmarkNightCount = flag.Int("nights", 36, "backups in BenchmarkPartitionAtTrueCounts")
 )
 
 // Each user has Harbornote's numbers of objects. Each night replaces 1% of the photos
-// and overwrites 5% of the notes. Notes have their true size, and chunks are small.
+// and overwrites 5% of the notes. Chunks are small.
 const (
 	notesPerUser, photosPerUser = 100, 25
 	notePeriod, photoPeriod     = 20, 100
-	noteBytes, metaBytes        = 1500, 150
+	metaBytes                   = 150
 	smallChunkBytes             = 500
 )
 
@@ -62,7 +63,7 @@ func (v generatedView) visitObjects(users wire.Range, visit func(user wire.Stora
 
 func getValueBytes(object int) int {
 	if object < notesPerUser {
-		return noteBytes
+		return *benchmarkNoteBytes
 	}
 	return 0
 }
@@ -75,7 +76,7 @@ func (v generatedView) VisitSizes(users wire.Range, visit func(wire.StorageID, s
 }
 
 func (v generatedView) VisitItems(_ context.Context, users wire.Range, isSelected func(wire.StorageID, storageapi.Revision) bool, visit func(*export.Item, bool) error) error {
-	payload := make([]byte, noteBytes)
+	payload := make([]byte, max(*benchmarkNoteBytes, metaBytes))
 	return v.visitObjects(users, func(user wire.StorageID, object, night int) error {
 		record := storageapi.Record{Revision: storageapi.NewRevision(uint64(night)+1, 0), Meta: payload[:metaBytes], Value: payload[:getValueBytes(object)]}
 		if !isSelected(user, record.Revision) {

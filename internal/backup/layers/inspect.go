@@ -32,8 +32,8 @@ type InspectionResult struct {
 }
 
 func (n Inspection) listFiles(ctx context.Context, files repository.Repository) ([]repository.File, error) {
-	blobs, blobErr := files.List(ctx, blobDirectory+n.Prefix.formatPath())
-	records, recordErr := files.List(ctx, recordDirectory+n.Prefix.formatPath())
+	blobs, blobErr := repository.ListWithAbandoned(ctx, files, blobDirectory+n.Prefix.formatPath())
+	records, recordErr := repository.ListWithAbandoned(ctx, files, recordDirectory+n.Prefix.formatPath())
 	return append(blobs, records...), errors.Join(blobErr, recordErr)
 }
 
@@ -118,7 +118,8 @@ func (n Inspection) Prune(ctx context.Context, files repository.Repository, isEl
 	deletions.SetLimit(maxConcurrentDeletionCount)
 	for _, file := range listed {
 		parsed, isValid := parseFileName(file.Name)
-		if !isValid || v.needed[file.Name] != nil || !isEligible(parsed.jobID) || containsUser(v.unknown, parsed.user) {
+		isUnneeded := isValid && v.needed[file.Name] == nil && isEligible(parsed.jobID) && !containsUser(v.unknown, parsed.user)
+		if !isUnneeded && !repository.IsTemporary(file.Name) {
 			continue
 		}
 		if deletedBytes.Add(file.SizeBytes); !isDryRun {

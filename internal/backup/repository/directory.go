@@ -206,6 +206,15 @@ func (d *directory) GetRange(ctx context.Context, name string, offset int64, len
 }
 
 func (d *directory) List(ctx context.Context, prefix string) ([]File, error) {
+	return d.listFiles(ctx, prefix, false)
+}
+
+// ListWithAbandoned implements AbandonedLister.
+func (d *directory) ListWithAbandoned(ctx context.Context, prefix string) ([]File, error) {
+	return d.listFiles(ctx, prefix, true)
+}
+
+func (d *directory) listFiles(ctx context.Context, prefix string, includesAbandoned bool) ([]File, error) {
 	root, err := d.openRoot(d.markers)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
@@ -221,11 +230,11 @@ func (d *directory) List(ctx context.Context, prefix string) ([]File, error) {
 			}
 			return ctx.Err()
 		}
-		if !strings.HasPrefix(name, prefix) || strings.HasPrefix(entry.Name(), temporaryPrefix) {
+		if !strings.HasPrefix(name, prefix) || (IsTemporary(name) && !includesAbandoned) {
 			return nil
 		}
 		info, err := entry.Info()
-		if err == nil {
+		if err == nil && (!IsTemporary(name) || time.Since(info.ModTime()) >= abandonedFileAge) {
 			files = append(files, File{Name: name, SizeBytes: info.Size()})
 		}
 		return err
