@@ -58,6 +58,11 @@ func (r *userRequest) listHeldVersions(request *s3api.AdminRequest) (any, error)
 	if err != nil {
 		return nil, s3api.ErrInvalidArgument.WithMessage("The after parameter is not hexadecimal.")
 	}
+	if len(after) == 0 {
+		if err := r.reclaimExpiredRecords(); err != nil {
+			return nil, err
+		}
+	}
 	page, err := r.storage.Scan(r.ctx, storageapi.Scan{User: r.session.StorageID(), After: after, Limit: heldVersionsPerPage, IncludeValues: true, IsRetained: true})
 	if err != nil {
 		return nil, err

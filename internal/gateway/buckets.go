@@ -42,16 +42,50 @@ func (r *userRequest) deleteExpiredRecords() error {
 		if err != nil || len(page.Records) == 0 {
 			return err
 		}
-		commit := storageapi.Commit{User: r.session.StorageID(), IgnoreConfig: true}
-		for _, stored := range page.Records {
-			if !isExpired(&stored) {
-				return s3api.ErrBucketNotEmpty
-			}
-			commit.Conditions = append(commit.Conditions, storageapi.Condition{Key: stored.Key, Revision: stored.Revision})
-			commit.Mutations = append(commit.Mutations, storageapi.Mutation{Operation: storageapi.OperationDelete, Key: stored.Key})
+		if slices.ContainsFunc(page.Records, func(stored storageapi.Record) bool { return !isExpired(&stored) }) {
+			return s3api.ErrBucketNotEmpty
 		}
-		if _, err := r.storage.Commit(r.ctx, &commit); err != nil && !errors.Is(err, wire.ErrConflict) {
+		if err := r.deleteUnchangedRecords(page.Records); err != nil && !errors.Is(err, wire.ErrConflict) {
 			return err
+		}
+	}
+}
+
+// deleteUnchangedRecords fails with wire.ErrConflict if one of records has changed.
+func (r *userRequest) deleteUnchangedRecords(records []storageapi.Record) error {
+	commit := storageapi.Commit{User: r.session.StorageID(), IgnoreConfig: true}
+	for _, stored := range records {
+		commit.Conditions = append(commit.Conditions, storageapi.Condition{Key: stored.Key, Revision: stored.Revision})
+		commit.Mutations = append(commit.Mutations, storageapi.Mutation{Operation: storageapi.OperationDelete, Key: stored.Key})
+	}
+	_, err := r.storage.Commit(r.ctx, &commit)
+	return err
+}
+
+// reclaimExpiredRecords deletes the expired records now, and not when storage comes to
+// them. Until then a held user's are neither visible nor among the held versions.
+func (r *userRequest) reclaimExpiredRecords() error {
+	const batchRecordCount = 256
+	for {
+		var expired []storageapi.Record
+		for stored, err := range r.scanRecords(storageapi.Scan{}) {
+			if err != nil {
+				return err
+			}
+			if isExpired(stored) {
+				expired = append(expired, storageapi.Record{Key: slices.Clone(stored.Key), Revision: stored.Revision})
+			}
+		}
+		hasConflict := false
+		for batch := range slices.Chunk(expired, batchRecordCount) {
+			if err := r.deleteUnchangedRecords(batch); errors.Is(err, wire.ErrConflict) {
+				hasConflict = true
+			} else if err != nil {
+				return err
+			}
+		}
+		if !hasConflict {
+			return nil
 		}
 	}
 }

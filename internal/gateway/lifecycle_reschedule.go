@@ -10,7 +10,6 @@ import (
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/storageclient"
 	"github.com/harbornote/shredstore/internal/crypto/envelope"
-	"github.com/harbornote/shredstore/internal/gateway/s3api"
 )
 
 // rescheduleConcurrency lets the rewrites of one bucket share reads and group commits.
@@ -66,20 +65,12 @@ func (b *backend) rescheduleBucket(ctx context.Context, bucket string) error {
 		})
 	})
 	if err := errors.Join(rewrites.Wait(), scanErr); err != nil {
-		return ignoreClosedBucket(err)
+		return err
 	}
 	for _, key := range markerKeys {
 		startRewrite(key)
 	}
-	return ignoreClosedBucket(rewrites.Wait())
-}
-
-// ignoreClosedBucket relies on a closed bucket being empty.
-func ignoreClosedBucket(err error) error {
-	if errors.Is(err, errBucketClosing) || errors.Is(err, s3api.ErrNoSuchBucket) {
-		return nil
-	}
-	return err
+	return rewrites.Wait()
 }
 
 func (r *userRequest) visitOutdatedRecords(visit func(key envelope.RecordKey, isCurrentMarker bool)) error {

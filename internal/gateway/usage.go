@@ -10,7 +10,7 @@ import (
 )
 
 // usagePageEntryCount makes the totals of a smaller user a snapshot of one moment.
-const usagePageEntryCount = 1 << 20
+const usagePageEntryCount = 1 << 17
 
 // handleGetUsage sums the listing index, so writes maintain no counter. After the first
 // request for a user, storage sends only the records that have changed.
@@ -29,10 +29,12 @@ func (b *backend) handleGetUsage(ctx context.Context, request *s3api.AdminReques
 				addToUsage(&usage, entry)
 			}
 			if err != nil || !page.Truncated {
+				page.Release()
 				return err
 			}
 			last := page.Entries[len(page.Entries)-1]
-			query.AfterName, query.AfterOrder = last.Name, &last.Order
+			query.AfterName, query.AfterOrder = last.Name, new(last.Order)
+			page.Release()
 		}
 	})
 	return http.StatusOK, usage, err

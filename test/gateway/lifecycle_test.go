@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"bytes"
+	"encoding/json"
 	"fmt"
 	"slices"
 	"strings"
@@ -209,4 +210,36 @@ func testRuleChangeRacesWrites(t *bucketTest) {
 		}
 		t.requireBody(0, s3.GetObjectInput{Key: &key}, []byte(key))
 	}
+}
+
+func testHoldKeepsExpiredObject(t *bucketTest) {
+	photo := generateBody(200_000)
+	t.putBody("trash/photo", photo)
+	t.requireSuccess(t.cluster.Client.SetHolds(t.Context(), client.HoldsRequest{Users: []string{*t.bucket}}))
+	t.setRules(newPrefixRule("trash/", expiresNow))
+	t.requireTexts("keys", t.listKeys())
+	var heldKeys []string
+	for version, err := range t.cluster.Client.ListHeldVersions(t.Context(), *t.bucket) {
+		harness.RequireNoError(t, err)
+		var content bytes.Buffer
+		if err := t.cluster.Client.WriteHeldVersion(t.Context(), *t.bucket, version, &content); err != nil || !bytes.Equal(content.Bytes(), photo) {
+			t.Fatalf("held version of %s: %d other bytes, error = %v", version.Key, content.Len(), err)
+		}
+		heldKeys = append(heldKeys, version.Key)
+	}
+	// The rewrite that set the expiry is an overwrite, so it has left a held version too.
+	t.requireTexts("held versions", heldKeys, "trash/photo", "trash/photo")
+}
+
+// A restore must not bring back the expiry of a rule that has been removed since.
+func testRestoreClearsExpiration(t *bucketTest) {
+	t.setRules(newPrefixRule("", &types.LifecycleExpiration{Days: new(int32(1))}))
+	t.putBody("note", []byte("note"))
+	var backup struct{ ID string }
+	harness.RequireNoError(t, json.Unmarshal([]byte(t.cluster.RunCLI("backup", "create", "--json")), &backup))
+	t.deleteRules()
+	t.deleteVersion("note", nil)
+	t.cluster.RunCLI("backup", "restore", backup.ID, "--user", *t.bucket, "--yes")
+	t.requireBody(0, s3.GetObjectInput{Key: new("note")}, []byte("note"))
+	t.requireTexts("expiration", []string{t.getExpiration("note")}, "")
 }
