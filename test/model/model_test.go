@@ -1,5 +1,5 @@
-// Package model_test checks the Spin model of seal rounds and key node
-// replacement exhaustively, and checks that the model detects planted bugs.
+// Package model_test checks the Spin models of seal rounds, key node replacement and
+// scheduled erasure exhaustively, and checks that the models detect planted bugs.
 package model_test
 
 import (
@@ -17,7 +17,10 @@ import (
 )
 
 //go:embed seal_rounds.pml
-var model []byte
+var sealRoundModel []byte
+
+//go:embed schedule_races.pml
+var scheduleModel []byte
 
 // Patterns in the verifier's output.
 const (
@@ -39,9 +42,6 @@ type modelCase struct {
 }
 
 func TestSealRoundModel(t *testing.T) {
-	if _, err := exec.LookPath("spin"); err != nil {
-		t.Skip("spin is not installed; `make test` installs it")
-	}
 	for _, c := range []modelCase{
 		{memberCount: 3, replacementCount: 2, expected: noViolation},
 		{memberCount: 3, replacementCount: 1, checksLiveness: true, expected: noViolation},
@@ -66,17 +66,40 @@ func TestSealRoundModel(t *testing.T) {
 			if c.isLong && !harness.IsLongRun() {
 				t.Skip("SHREDSTORE_LONG_TESTS is not set")
 			}
-			t.Parallel()
-			output := c.runVerifier(t)
-			if !regexp.MustCompile(c.expected).MatchString(output) || (c.bug == "" && incompleteSearch.MatchString(output)) {
-				t.Fatalf("expected %q from a complete search:\n%s", c.expected, output)
-			}
-			t.Log(regexp.MustCompile(`\S+ states, stored`).FindString(output))
+			c.checkModel(t, sealRoundModel)
 		})
 	}
 }
 
-func (c modelCase) runVerifier(t *testing.T) (output string) {
+func TestScheduleModel(t *testing.T) {
+	const protectedUserErased = `assertion violated .*isCancelAcknowledged.*isHoldAcknowledged`
+	for bug, expected := range map[string]string{
+		"":                              noViolation,
+		"START_WITHOUT_RECHECK":         protectedUserErased + `|assertion violated .*isTooLate.*isFenced`,
+		"ACKNOWLEDGE_BEFORE_ARCHIVE":    protectedUserErased,
+		"ACKNOWLEDGE_DURING_FENCE_SCAN": `assertion violated .*isTooLate.*isFenced`,
+		"ONE_CLOCK_DECIDES":             `assertion violated \(dueClockCount`,
+		"RELEASE_BEFORE_ARCHIVE":        `assertion violated .*droppedPosition`,
+		"UNORDERED_PARTITION":           `assertion violated \(isPartitionHeld`,
+		"HOLD_DROPS_REQUEST":            `assertion violated .*committed.isStarted\|\|isCancelAcknowledged`,
+	} {
+		t.Run(cmp.Or(bug, "correct"), func(t *testing.T) { modelCase{bug: bug, expected: expected}.checkModel(t, scheduleModel) })
+	}
+}
+
+func (c modelCase) checkModel(t *testing.T, model []byte) {
+	if _, err := exec.LookPath("spin"); err != nil {
+		t.Skip("spin is not installed; `make test` installs it")
+	}
+	t.Parallel()
+	output := c.runVerifier(t, model)
+	if !regexp.MustCompile(c.expected).MatchString(output) || (c.bug == "" && incompleteSearch.MatchString(output)) {
+		t.Fatalf("expected %q from a complete search:\n%s", c.expected, output)
+	}
+	t.Log(regexp.MustCompile(`\S+ states, stored`).FindString(output))
+}
+
+func (c modelCase) runVerifier(t *testing.T, model []byte) (output string) {
 	directory := t.TempDir()
 	harness.RequireNoError(t, os.WriteFile(filepath.Join(directory, "model.pml"), model, 0o600))
 	definitions := fmt.Sprintf("-DMEMBER_COUNT=%d -DREPLACEMENT_COUNT=%d -DIS_PIPELINED=%t -DBUG_%s",

@@ -32,6 +32,10 @@ func (l *Leader) buildChange(request keyapi.UsersChange, subjects []wire.Subject
 // describeOutcome reports the records as the command left them, so that the reply says
 // whether the command or the start of an erasure came first.
 func (l *Leader) describeOutcome(change state.ScheduleChange, outcome state.ScheduleOutcome) (page keyapi.SchedulePage, err error) {
+	if outcome.IsProvisional {
+		return page, fmt.Errorf("the change is in force, but its outcome is %w until every partition has reported "+
+			"the erasures that started before the recovery", wire.ErrUnavailable)
+	}
 	page.Schedules = make([]keyapi.Schedule, len(outcome.Records))
 	for index := 0; index < len(outcome.Records) && err == nil; index++ {
 		record, target := &outcome.Records[index], &change.Targets[index]

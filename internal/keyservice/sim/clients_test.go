@@ -17,6 +17,7 @@ const renewalInterval = 200 * time.Millisecond
 
 type storageTier struct {
 	fenced    map[wire.StorageID]bool
+	holds     map[wire.StorageID]partitionHold
 	downUntil [partitionCount]time.Duration
 }
 

@@ -143,11 +143,13 @@ func (p *process) CommitFences(_ context.Context, batch pending.FenceBatch) erro
 	return nil
 }
 
-func (p *process) SetHolds(_ context.Context, users []wire.StorageID, _ bool, _ uint64) []error {
+func (p *process) SetHolds(_ context.Context, users []wire.StorageID, isHeld bool, sequence uint64) []error {
 	failures := make([]error, len(users))
 	for index, user := range users {
 		if p.now < p.storage.downUntil[user.Partition(partitionCount)] {
 			failures[index] = wire.ErrUnavailable
+		} else {
+			p.storage.commitHold(user, partitionHold{isHeld: isHeld, sequence: sequence})
 		}
 	}
 	return failures

@@ -31,6 +31,9 @@ type ScheduleChange struct {
 // ScheduleOutcome is the value of a command that changes records.
 type ScheduleOutcome struct {
 	Position uint64
+	// IsProvisional means that a recovery may have lost the start of an erasure, which
+	// the fence scan would then repeat in spite of the command.
+	IsProvisional bool
 	// Records has the record of each target just after the command. IsStarted is set
 	// for each one whose erasure started first.
 	Records []SubjectSchedule
@@ -38,7 +41,7 @@ type ScheduleOutcome struct {
 
 // changeRecords calls edit, which reports a change, for each target that has no tombstone.
 func (c *ScheduleChange) changeRecords(tx *transaction, eventType string, edit func(*schedule.Record, ScheduleTarget) bool) (any, error) {
-	outcome := ScheduleOutcome{Position: tx.next.GetPosition(), Records: make([]SubjectSchedule, len(c.Targets))}
+	outcome := ScheduleOutcome{Position: tx.next.GetPosition(), IsProvisional: tx.next.NeedsFenceScan, Records: make([]SubjectSchedule, len(c.Targets))}
 	batch := &events.Batch{Type: eventType, AtMillis: c.AtMillis, Actor: c.Actor}
 	indexes := make(map[wire.Subject]int, len(c.Targets))
 	for index, target := range c.Targets {

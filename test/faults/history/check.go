@@ -34,6 +34,8 @@ const (
 	RuleErasureDurable Rule = "an accepted erasure request is never lost and gets a receipt"
 	RuleReceiptValid   Rule = "every receipt verifies"
 	RuleReceiptStable  Rule = "a receipt never changes"
+	RuleNotEarly       Rule = "a scheduled erasure does not start before it is due"
+	RuleRaceOutcome    Rule = "a cancellation or hold prevents the erasure, or says that it was too late"
 )
 
 // Violation is a broken rule with the operations that show it.
@@ -68,6 +70,7 @@ func Check(operations []*Operation, verifyReceipt ReceiptVerifier) []Violation {
 	operations = slices.SortedFunc(slices.Values(operations), func(a, b *Operation) int { return cmp.Compare(a.End, b.End) })
 	for _, ofUser := range groupOperations(operations, func(operation *Operation) string { return operation.User }) {
 		c.checkUser(ofUser)
+		c.checkRace(ofUser)
 		ofObjects := slices.DeleteFunc(ofUser, func(operation *Operation) bool { return !constrainsObjects(operation) })
 		for _, ofPrefix := range groupOperations(ofObjects, (*Operation).getPrefix) {
 			c.checkLinearizable(ofPrefix)

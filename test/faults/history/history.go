@@ -25,10 +25,14 @@ const (
 	ListVersions Kind = "list-versions"
 	// Prepare is a request that changes no object and has no reason to fail, such
 	// as the upload of a part.
-	Prepare        Kind = "prepare"
-	CreateUser     Kind = "create-user"
-	RequestErasure Kind = "request-erasure"
-	GetErasure     Kind = "get-erasure"
+	Prepare         Kind = "prepare"
+	CreateUser      Kind = "create-user"
+	RequestErasure  Kind = "request-erasure"
+	GetErasure      Kind = "get-erasure"
+	ScheduleErasure Kind = "schedule-erasure"
+	CancelErasure   Kind = "cancel-erasure"
+	SetHold         Kind = "set-hold"
+	ReleaseHold     Kind = "release-hold"
 )
 
 // Status classifies a reply.
@@ -66,6 +70,8 @@ type Request struct {
 	Tag      string `json:"tag,omitempty"`
 	IfMatch  string `json:"if_match,omitempty"`
 	IfAbsent bool   `json:"if_absent,omitempty"`
+	// NotBefore is when a ScheduleErasure is due, on the scale of Operation.Start.
+	NotBefore time.Duration `json:"not_before,omitempty"`
 }
 
 // IsWrite reports whether the request changes an object.
@@ -95,6 +101,9 @@ type Reply struct {
 	Entries []Entry `json:"entries,omitempty"`
 	// Existed answers RequestErasure.
 	Existed bool `json:"existed,omitempty"`
+	// State, which is that of the erasure, and IsHeld answer the requests about schedules and holds.
+	State  string `json:"state,omitempty"`
+	IsHeld bool   `json:"held,omitempty"`
 	// Receipt answers GetErasure. It is empty while the erasure is pending.
 	Receipt string `json:"receipt,omitempty"`
 	Error   string `json:"error,omitempty"`

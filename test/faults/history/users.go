@@ -18,7 +18,7 @@ type lifecycle struct {
 func findLifecycle(operations []*Operation) lifecycle {
 	user := lifecycle{requestedAt: never}
 	for _, operation := range operations {
-		if operation.Kind == RequestErasure && operation.Reply.Status != NotSent {
+		if (operation.Kind == RequestErasure || operation.Kind == ScheduleErasure) && operation.Reply.Status != NotSent {
 			user.requestedAt = min(user.requestedAt, operation.Start)
 		}
 		if operation.Reply.Receipt != "" {
@@ -30,7 +30,7 @@ func findLifecycle(operations []*Operation) lifecycle {
 		case operation.Reply.Status != OK:
 		case operation.Kind == CreateUser:
 			user.creation = cmp.Or(user.creation, operation)
-		case isErasureCall(operation):
+		case isErasureCall(operation) || operation.Reply.HasStarted():
 			user.acceptance = cmp.Or(user.acceptance, operation)
 		}
 	}
@@ -53,6 +53,10 @@ func (c *checker) checkUser(operations []*Operation) {
 		case !operation.Reply.IsAnswered():
 		case operation.Reply.Status == Invalid:
 			c.addViolation(RuleValidReply, operation.Reply.Error, operation)
+		case isScheduleCall(operation):
+			if operation.Reply.Status != OK {
+				c.addViolation(RuleValidReply, "expected status ok", operation)
+			}
 		case isErasureCall(operation):
 			c.checkErasureCall(user, operation)
 		default:
