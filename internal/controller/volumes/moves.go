@@ -103,9 +103,10 @@ func (p *planner) findBetterPlacement(v *volumeModel) (slot int, destination *di
 	return 0, nil
 }
 
-// startMove returns false if a disk already has its limit of moves. A source serves half of each.
+// startMove returns false if a disk already has its limit of moves, of which a source serves half of each,
+// or if the destination is busy with a volume in greater danger.
 func (p *planner) startMove(v *volumeModel, slot int, destination *diskModel, maxMoveCount int) bool {
-	if destination.incomingCount >= maxMoveCount || v.areSourcesBusy(maxMoveCount) {
+	if destination.incomingCount >= maxMoveCount || v.areSourcesBusy(maxMoveCount) || (destination.hasUrgentMove && !v.isEndangered()) {
 		return false
 	}
 	next := *v.Record

@@ -9,8 +9,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/harbornote/shredstore/internal/sys/wait"
 )
 
 // Class is a kind of I/O.
@@ -41,10 +39,10 @@ const (
 var policies = [classCount]struct {
 	// weight is the class's share of a saturated device.
 	weight int64
-	// While there is foreground I/O, the class pauses for pauseFactor times the duration of
-	// each of its operations. That duration is the scheduler's measure of the device's load.
+	// While there is foreground I/O, the class runs one operation at a time, and then pauses for
+	// pauseFactor times its duration. That duration is the scheduler's measure of the device's load.
 	pauseFactor int
-}{Foreground: {8, 0}, Repair: {4, 1}, Reclaim: {4, 1}, Scrub: {1, 9}}
+}{Foreground: {8, 0}, Repair: {4, 1}, Reclaim: {8, 1}, Scrub: {1, 9}}
 
 // Scheduler orders the I/O of one device. The zero value is ready for use.
 type Scheduler struct {
@@ -60,8 +58,9 @@ type Scheduler struct {
 type classState struct {
 	waiters []*waiter
 	// virtualTime advances by each admitted operation's bytes divided by the weight.
-	virtualTime int64
-	resumeAt    time.Time
+	virtualTime  int64
+	runningCount int
+	isPaused     bool
 }
 
 type waiter struct {
@@ -102,15 +101,7 @@ func (s *Scheduler) Run(ctx context.Context, class Class, sizeBytes int, operati
 func (s *Scheduler) waitForAdmission(ctx context.Context, class Class, request *waiter) error {
 	state := &s.classes[class]
 	s.mutex.Lock()
-	for pause := time.Until(state.resumeAt); pause > 0; pause = time.Until(state.resumeAt) {
-		s.mutex.Unlock()
-		if err := wait.Sleep(ctx, pause); err != nil {
-			return err
-		}
-		s.mutex.Lock()
-	}
-	// A class earns no credit while it is idle.
-	state.virtualTime, state.waiters = max(state.virtualTime, s.virtualTime), append(state.waiters, request)
+	state.waiters = append(state.waiters, request)
 	s.admitWaiters()
 	s.mutex.Unlock()
 	select {
@@ -123,7 +114,7 @@ func (s *Scheduler) waitForAdmission(ctx context.Context, class Class, request *
 	if index := slices.Index(state.waiters, request); index >= 0 {
 		state.waiters = slices.Delete(state.waiters, index, index+1)
 	} else {
-		s.pendingBytes -= request.sizeBytes
+		s.pendingBytes, state.runningCount = s.pendingBytes-request.sizeBytes, state.runningCount-1
 	}
 	s.admitWaiters()
 	return ctx.Err()
@@ -132,12 +123,23 @@ func (s *Scheduler) waitForAdmission(ctx context.Context, class Class, request *
 func (s *Scheduler) finishOperation(class Class, request *waiter, startedAt time.Time) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	now := time.Now()
-	if last := s.foregroundAt.Load(); last != nil && now.Sub(*last) < foregroundMemory {
-		s.classes[class].resumeAt = now.Add(min(time.Duration(policies[class].pauseFactor)*now.Sub(startedAt), maxPause))
+	state := &s.classes[class]
+	s.pendingBytes, state.runningCount = s.pendingBytes-request.sizeBytes, state.runningCount-1
+	if class != Foreground && !state.isPaused && s.hasForeground() {
+		state.isPaused = true
+		time.AfterFunc(min(time.Duration(policies[class].pauseFactor)*time.Since(startedAt), maxPause), func() {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			state.isPaused = false
+			s.admitWaiters()
+		})
 	}
-	s.pendingBytes -= request.sizeBytes
 	s.admitWaiters()
+}
+
+func (s *Scheduler) hasForeground() bool {
+	last := s.foregroundAt.Load()
+	return last != nil && time.Since(*last) < foregroundMemory
 }
 
 // admitWaiters serves the class with the least virtual time for as long as the device has room.
@@ -146,7 +148,12 @@ func (s *Scheduler) admitWaiters() {
 		var next *classState
 		var weight int64
 		for class := range s.classes {
-			if state := &s.classes[class]; len(state.waiters) > 0 && (next == nil || state.virtualTime < next.virtualTime) {
+			state := &s.classes[class]
+			if len(state.waiters) == 0 || state.isPaused || (Class(class) != Foreground && state.runningCount > 0 && s.hasForeground()) {
+				continue
+			}
+			// A class earns no credit while it is idle or paused.
+			if state.virtualTime = max(state.virtualTime, s.virtualTime); next == nil || state.virtualTime < next.virtualTime {
 				next, weight = state, policies[class].weight
 			}
 		}
@@ -157,7 +164,7 @@ func (s *Scheduler) admitWaiters() {
 		request := next.waiters[0]
 		next.waiters, s.virtualTime = slices.Delete(next.waiters, 0, 1), next.virtualTime
 		next.virtualTime += request.sizeBytes / weight
-		s.pendingBytes += request.sizeBytes
+		s.pendingBytes, next.runningCount = s.pendingBytes+request.sizeBytes, next.runningCount+1
 		close(request.admitted)
 	}
 }

@@ -173,7 +173,7 @@ func (w *world) describeUnconverged() string {
 	for _, u := range w.uploads {
 		intactCount := w.countCopies(u, blobapi.ChunkIntact)
 		switch record := w.cluster.State.GetRecord(u.volume); {
-		case u.isDeleted && intactCount > 0 && !(record == nil || record.IsRecovered || u.isDamaged):
+		case u.isDeleted && intactCount > 0 && record != nil && !record.IsRecovered && !u.isDamaged:
 			return "deleted upload " + u.id.String() + " takes space"
 		case !u.isLive() || (u.isDamaged && intactCount == 0):
 		case intactCount != blobapi.ReplicaCount || record == nil:
