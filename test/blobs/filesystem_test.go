@@ -3,6 +3,7 @@ package blobs
 import (
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -35,6 +36,19 @@ func (d *faultyDisks) hang(directory string) (resume func()) {
 		return nil
 	})
 	return sync.OnceFunc(func() { close(resumed) })
+}
+
+// throttle serves the reads and writes of chunks in directory one at a time, each in duration.
+func (d *faultyDisks) throttle(directory string, duration time.Duration) {
+	var device sync.Mutex
+	d.faults.Store(directory, func(operation errorfs.Op) error {
+		if isTransfer := operation.Kind == errorfs.OpFileReadAt || operation.Kind == errorfs.OpFileWriteAt; isTransfer && strings.HasSuffix(operation.Path, ".chunks") {
+			device.Lock()
+			defer device.Unlock()
+			time.Sleep(duration)
+		}
+		return nil
+	})
 }
 
 // fail makes every operation on directory return err.

@@ -8,8 +8,11 @@ import (
 	"strings"
 )
 
-// LoopDisk is an ext4 filesystem in a sparse file, mounted on a node's data directory.
-type LoopDisk struct{ node *Node }
+// LoopDisk is an ext4 filesystem in a sparse file, mounted on a directory of a node.
+type LoopDisk struct {
+	node      *Node
+	directory string
+}
 
 // MountLoopDisk gives a node that has never run a block device of its own. It
 // skips the test where the process may not mount one.
@@ -17,7 +20,12 @@ func (n *Node) MountLoopDisk() *LoopDisk { return n.MountLoopDiskWithSectors(409
 
 // MountLoopDiskWithSectors is MountLoopDisk for a device with sectors of sectorBytes.
 func (n *Node) MountLoopDiskWithSectors(sectorBytes int) *LoopDisk {
-	const imageBytes = 16 << 30
+	n.t.Helper()
+	return n.MountLoopDiskAt(n.DataDirectory, sectorBytes, 16<<30)
+}
+
+// MountLoopDiskAt is MountLoopDiskWithSectors for any directory and size.
+func (n *Node) MountLoopDiskAt(directory string, sectorBytes int, imageBytes int64) *LoopDisk {
 	n.t.Helper()
 	runOrSkip := func(name string, arguments ...string) string {
 		output, err := exec.Command(name, arguments...).CombinedOutput()
@@ -29,16 +37,16 @@ func (n *Node) MountLoopDiskWithSectors(sectorBytes int) *LoopDisk {
 	image, sectorSize := filepath.Join(n.t.TempDir(), "disk.img"), strconv.Itoa(sectorBytes)
 	RequireNoError(n.t, os.WriteFile(image, nil, 0o600))
 	RequireNoError(n.t, os.Truncate(image, imageBytes))
-	RequireNoError(n.t, os.MkdirAll(n.DataDirectory, 0o700))
+	RequireNoError(n.t, os.MkdirAll(directory, 0o700))
 	device := runOrSkip("losetup", "--find", "--show", "--sector-size", sectorSize, image)
 	// The kernel postpones the detachment of a mounted device until it is unmounted.
 	defer func() { RequireNoError(n.t, exec.Command("losetup", "--detach", device).Run()) }()
 	runOrSkip("mkfs.ext4", "-q", "-F", "-b", sectorSize, device)
-	runOrSkip("mount", "-o", "errors=remount-ro,noinit_itable", device, n.DataDirectory)
-	disk := &LoopDisk{node: n}
+	runOrSkip("mount", "-o", "errors=remount-ro,noinit_itable", device, directory)
+	disk := &LoopDisk{node: n, directory: directory}
 	n.t.Cleanup(func() {
 		if disk.isMounted() {
-			_ = exec.Command("fsfreeze", "--unfreeze", n.DataDirectory).Run() // It fails unless the disk is frozen.
+			_ = exec.Command("fsfreeze", "--unfreeze", directory).Run() // It fails unless the disk is frozen.
 			n.Kill()
 			disk.Unmount()
 		}
@@ -47,16 +55,16 @@ func (n *Node) MountLoopDiskWithSectors(sectorBytes int) *LoopDisk {
 }
 
 func (d *LoopDisk) isMounted() bool {
-	return exec.Command("mountpoint", "-q", d.node.DataDirectory).Run() == nil
+	return exec.Command("mountpoint", "-q", d.directory).Run() == nil
 }
 
 // run refuses to act on the filesystem that holds the mount point.
 func (d *LoopDisk) run(name string, arguments ...string) {
 	d.node.t.Helper()
 	if !d.isMounted() {
-		d.node.t.Fatalf("%s is not mounted", d.node.DataDirectory)
+		d.node.t.Fatalf("%s is not mounted", d.directory)
 	}
-	if output, err := exec.Command(name, append(arguments, d.node.DataDirectory)...).CombinedOutput(); err != nil {
+	if output, err := exec.Command(name, append(arguments, d.directory)...).CombinedOutput(); err != nil {
 		d.node.t.Fatalf("%s %v: %v: %s", name, arguments, err, output)
 	}
 }

@@ -2,7 +2,9 @@ package volumes
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -22,9 +24,11 @@ type testCluster struct {
 	now      time.Time
 	logIndex uint64
 	nodes    []*testNode
+	disks    map[blobapi.DiskID]*testDisk
 	sizes    map[blobapi.VolumeID]uint64
 	// copyBytesPerSecond is what each disk copies. copiedBytes is the sum over all disks.
 	copyBytesPerSecond, copiedBytes uint64
+	storedBytes                     uint64
 	planningTime                    time.Duration
 }
 
@@ -37,15 +41,17 @@ type testNode struct {
 }
 
 type testDisk struct {
-	id       blobapi.DiskID
-	isFailed bool
-	replicas map[blobapi.VolumeID]blobapi.ReplicaReport
+	id        blobapi.DiskID
+	node      *testNode
+	usedBytes uint64
+	replicas  map[blobapi.VolumeID]blobapi.ReplicaReport
 	// partialBytes holds the progress of each copy.
 	partialBytes map[blobapi.VolumeID]uint64
 }
 
 func newTestCluster(t testing.TB, nodeCount, disksPerNode int) *testCluster {
 	c := &testCluster{t: t, tracker: NewTracker(rand.New(rand.NewPCG(1, 2))), now: time.Unix(1e9, 0), sizes: map[blobapi.VolumeID]uint64{}, copyBytesPerSecond: 1 << 40}
+	c.disks = map[blobapi.DiskID]*testDisk{}
 	c.Cluster = Cluster{
 		State: new(State), Version: placement.Version{Epoch: 1}, Nodes: map[wire.NodeID]Node{},
 		InitialNodeCount: nodeCount, RepairDelay: time.Minute, MaxMovesPerDisk: 4, ListeningSince: c.now,
@@ -56,6 +62,15 @@ func newTestCluster(t testing.TB, nodeCount, disksPerNode int) *testCluster {
 
 func (c *testCluster) apply(command *Command) (refusal error) {
 	c.logIndex++
+	for _, change := range command.Changes {
+		if previous := c.State.GetRecord(change.ID); previous != nil {
+			for _, id := range previous.ListDisks() {
+				if disk := c.disks[id]; !change.IsAssignedTo(id) && !disk.node.isDown {
+					disk.setReplica(blobapi.ReplicaReport{Volume: change.ID, IsRemoved: true})
+				}
+			}
+		}
+	}
 	c.State, refusal = c.State.Apply(c.logIndex, command)
 	c.Version.Index = c.logIndex
 	return refusal
@@ -67,7 +82,7 @@ func (c *testCluster) addNodes(count, disksPerNode int) {
 		c.Nodes[n.id] = Node{Node: placement.Node{Zone: fmt.Sprint(len(c.nodes) % 3), Host: n.id.String()}, ModifiedIndex: c.logIndex + 1}
 		for index := range disksPerNode {
 			disk := &testDisk{id: blobapi.DiskID(c.tracker.random.Uint64()), replicas: map[blobapi.VolumeID]blobapi.ReplicaReport{}, partialBytes: map[blobapi.VolumeID]uint64{}}
-			n.disks = append(n.disks, disk)
+			n.disks, disk.node, c.disks[disk.id] = append(n.disks, disk), n, disk
 			request := blobapi.DiskRegistration{ID: disk.id, Session: 1, Directory: fmt.Sprint("/disk", index)}
 			testutil.RequireNoError(c.t, c.apply(&Command{Register: &Registration{DiskRegistration: request, Node: n.id}}))
 		}
@@ -75,28 +90,22 @@ func (c *testCluster) addNodes(count, disksPerNode int) {
 	}
 }
 
-func (n *testNode) setReplica(disk *testDisk, report blobapi.ReplicaReport) {
-	report.Disk = disk.id
-	if n.changes, disk.replicas[report.Volume] = append(n.changes, report), report; report.IsRemoved {
-		delete(disk.replicas, report.Volume)
+func (d *testDisk) setReplica(report blobapi.ReplicaReport) {
+	report.Disk, d.usedBytes = d.id, d.usedBytes+report.StoredBytes-d.replicas[report.Volume].StoredBytes
+	if d.node.changes, d.replicas[report.Volume] = append(d.node.changes, report), report; report.IsRemoved {
+		delete(d.replicas, report.Volume)
 	}
 }
 
-// fill writes one whole volume's bytes to each open volume, until the cluster holds totalBytes.
+// fill writes one whole volume's bytes to each open volume, until it has added totalBytes.
 func (c *testCluster) fill(totalBytes uint64) {
-	holders := map[blobapi.DiskID]func(blobapi.ReplicaReport){}
-	for _, n := range c.nodes {
-		for _, disk := range n.disks {
-			holders[disk.id] = func(report blobapi.ReplicaReport) { n.setReplica(disk, report) }
-		}
-	}
-	for storedBytes := uint64(0); storedBytes < totalBytes; c.step() {
-		volumeBytes := uint64((&planner{model: c.tracker.buildModel(&c.Cluster, time.Time{}, c.now)}).computeVolumeBytes())
+	for totalBytes += c.storedBytes; c.storedBytes < totalBytes; c.step() {
+		volumeBytes := uint64(c.computeVolumeBytes(int64(c.storedBytes)))
 		for _, record := range c.State.ListRecords() {
-			if addedBytes := min(volumeBytes*5/4, maxVolumeBytes) - c.sizes[record.ID]; record.State == blobapi.VolumeOpen && storedBytes < totalBytes {
-				c.sizes[record.ID], storedBytes = c.sizes[record.ID]+addedBytes, storedBytes+addedBytes
+			if addedBytes := min(volumeBytes*5/4, maxVolumeBytes) - c.sizes[record.ID]; record.State == blobapi.VolumeOpen && c.storedBytes < totalBytes {
+				c.sizes[record.ID], c.storedBytes = c.sizes[record.ID]+addedBytes, c.storedBytes+addedBytes
 				for _, member := range record.Members {
-					holders[member](c.describeReplica(record.ID))
+					c.disks[member].setReplica(c.describeReplica(record.ID))
 				}
 			}
 		}
@@ -139,18 +148,10 @@ func (c *testCluster) sendHeartbeat(n *testNode) {
 	n.sequence++
 	heartbeat := &blobapi.Heartbeat{Stream: n.stream, Sequence: n.sequence}
 	for _, disk := range n.disks {
-		report := blobapi.DiskReport{ID: disk.id, Session: 1}
-		for id, replica := range disk.replicas {
-			if report.UsedBytes += replica.StoredBytes; !c.State.GetRecord(id).IsAssignedTo(disk.id) {
-				n.setReplica(disk, blobapi.ReplicaReport{Volume: id, IsRemoved: true})
-			} else if n.sequence == 1 {
-				n.changes = append(n.changes, replica)
-			}
+		heartbeat.Disks = append(heartbeat.Disks, blobapi.DiskReport{ID: disk.id, Session: 1, UsedBytes: disk.usedBytes, AvailableBytes: testDiskBytes - min(disk.usedBytes, testDiskBytes)})
+		if n.sequence == 1 {
+			n.changes = slices.AppendSeq(n.changes, maps.Values(disk.replicas))
 		}
-		if report.AvailableBytes = testDiskBytes - min(report.UsedBytes, testDiskBytes); disk.isFailed {
-			report.Problem = "failed"
-		}
-		heartbeat.Disks = append(heartbeat.Disks, report)
 	}
 	heartbeat.Replicas, n.changes = n.changes, nil
 	reply := c.tracker.ReceiveHeartbeat(c.State, n.id, heartbeat, c.now)
@@ -161,7 +162,7 @@ func (c *testCluster) sendHeartbeat(n *testNode) {
 	for _, disk := range n.disks {
 		budgetBytes := c.copyBytesPerSecond
 		for _, order := range reply.Orders {
-			if order.Disk != disk.id || disk.isFailed {
+			if order.Disk != disk.id {
 				continue
 			}
 			missingBytes := c.sizes[order.Volume] - disk.replicas[order.Volume].StoredBytes - disk.partialBytes[order.Volume]
@@ -170,7 +171,7 @@ func (c *testCluster) sendHeartbeat(n *testNode) {
 			if stepBytes == missingBytes {
 				report := c.describeReplica(order.Volume)
 				report.SyncCount, report.SyncedGeneration, report.SyncedMembers = disk.replicas[order.Volume].SyncCount+1, order.Generation, 7
-				n.setReplica(disk, report)
+				disk.setReplica(report)
 				delete(disk.partialBytes, order.Volume)
 			}
 		}
@@ -179,9 +180,7 @@ func (c *testCluster) sendHeartbeat(n *testNode) {
 
 func (n *testNode) getStoredBytes() (storedBytes uint64) {
 	for _, disk := range n.disks {
-		for _, replica := range disk.replicas {
-			storedBytes += replica.StoredBytes
-		}
+		storedBytes += disk.usedBytes
 	}
 	return storedBytes
 }

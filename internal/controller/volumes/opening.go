@@ -14,7 +14,7 @@ import (
 const (
 	minVolumeBytes    = 64 << 20
 	maxVolumeBytes    = 16 << 30
-	volumesPerDisk    = 16
+	volumesPerDisk    = 64
 	volumesPerCluster = 16384
 	maxVolumeChunks   = 256 << 10
 )
@@ -27,13 +27,9 @@ const (
 	minOpenVolumeCount = 2
 )
 
-func (p *planner) computeVolumeBytes() int64 {
-	var totalBytes int64
-	for _, v := range p.volumes {
-		totalBytes += v.bytes
-	}
-	meanDiskBytes := totalBytes * blobapi.ReplicaCount / int64(max(len(p.sortedDisks), 1))
-	return min(max(meanDiskBytes/volumesPerDisk, totalBytes/volumesPerCluster, int64(cmp.Or(p.MinVolumeBytes, minVolumeBytes))), maxVolumeBytes)
+func (c *Cluster) computeVolumeBytes(totalBytes int64) int64 {
+	meanDiskBytes := totalBytes * blobapi.ReplicaCount / int64(max(len(c.State.Disks), 1))
+	return min(max(meanDiskBytes/volumesPerDisk, totalBytes/volumesPerCluster, int64(cmp.Or(c.MinVolumeBytes, minVolumeBytes))), maxVolumeBytes)
 }
 
 // planOpenVolumes keeps one volume open for each writable disk, so that each disk is in about three.

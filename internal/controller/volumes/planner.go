@@ -45,7 +45,11 @@ func (t *Tracker) Plan(cluster *Cluster, now time.Time) *Command {
 		}
 	}
 	t.random.Shuffle(len(p.writable), func(a, b int) { p.writable[a], p.writable[b] = p.writable[b], p.writable[a] })
-	p.writableNodeCount, p.volumeBytes = len(writableNodes), p.computeVolumeBytes()
+	var totalBytes int64
+	for _, v := range p.volumes {
+		totalBytes += v.bytes
+	}
+	p.writableNodeCount, p.volumeBytes = len(writableNodes), p.computeVolumeBytes(totalBytes)
 	p.planOpenVolumes()
 	for _, v := range p.volumes {
 		if v.State == blobapi.VolumeSealed {

@@ -14,10 +14,10 @@ import (
 
 func TestGrowthFromThreeToAHundredNodesBalancesBytes(t *testing.T) {
 	c := newTestCluster(t, 3, 4)
-	c.fill(200 << 30)
+	c.fill(20 << 30)
 	for _, count := range []int{9, 28, 60} {
 		c.addNodes(count, 4)
-		c.fill(uint64(count) * 60 << 30)
+		c.fill(uint64(count) * 6 << 30)
 		c.runUntilIdle()
 		c.requireThreeZones()
 		if imbalance := c.measureImbalance(); imbalance > 0.1 {
@@ -29,10 +29,10 @@ func TestGrowthFromThreeToAHundredNodesBalancesBytes(t *testing.T) {
 
 func TestRepairIsFasterOnMoreNodes(t *testing.T) {
 	measureRepair := func(nodeCount int) int {
-		c := newTestCluster(t, nodeCount, 4)
-		c.fill(uint64(nodeCount) * 100 << 30)
+		c := newTestCluster(t, nodeCount, 2)
+		c.fill(uint64(nodeCount) * 3 << 30)
 		c.runUntilIdle()
-		c.copyBytesPerSecond, c.RepairDelay, c.nodes[0].isDown = 50<<20, time.Second, true
+		c.copyBytesPerSecond, c.RepairDelay, c.nodes[0].isDown = 2<<20, time.Second, true
 		seconds := 0
 		for ; seconds < 6 || c.tracker.Assess(&c.Cluster, time.Time{}, c.now).Counts.UnderReplicated > 0; seconds++ {
 			c.step()
@@ -126,7 +126,7 @@ func TestPagesDeltasAndSnapshotsReproduceTheState(t *testing.T) {
 	c := newTestCluster(t, 60, 12)
 	c.fill(200 << 30)
 	earlier, _ := c.fetchMap(new(blobapi.Map))
-	c.fill(4 << 40)
+	c.fill(600 << 30)
 	c.nodes[0].isDown, c.RepairDelay, c.copyBytesPerSecond = true, time.Second, 1
 	for range 12 {
 		c.step()
@@ -158,7 +158,8 @@ func TestPagesDeltasAndSnapshotsReproduceTheState(t *testing.T) {
 func BenchmarkTwoPetabytes(b *testing.B) {
 	c := newTestCluster(b, 600, 12)
 	c.fill(2e15)
-	c.runUntilIdle()
+	b.Logf("filled at %v", c.now)
+	b.Logf("idle after %d s, pass %v", c.runUntilIdle(), c.planningTime)
 	_, mapBytes := c.fetchMap(new(blobapi.Map))
 	b.ReportMetric(float64(len(c.State.ListRecords())), "volumes")
 	b.ReportMetric(float64(mapBytes)/1e6, "map-MB")

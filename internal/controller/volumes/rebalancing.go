@@ -11,7 +11,7 @@ const (
 func (p *planner) planRebalancing() {
 	maxMoveCount := max(p.MaxMovesPerDisk/2, 1)
 	isStable := func(v *volumeModel) bool {
-		return v.isMovable() && v.current == v.GetOccupiedSlots() && v.Complete == v.current && len(v.strays) == 0
+		return v.isMovable() && v.current.Count() >= p.replicaCount && v.Complete == v.current && len(v.strays) == 0
 	}
 	p.searchBudget = maxFailedSearches
 	for offset, start := 0, p.tracker.random.IntN(len(p.volumes)+1); offset < len(p.volumes) && p.searchBudget > 0; offset++ {

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/harbornote/shredstore/internal/sys/iosched"
 )
 
 // confirmationDelay is how long the log is idle before an empty batch is
@@ -47,12 +49,14 @@ func (w *segmentWriter) run() {
 func (w *segmentWriter) writeUntilClosed() error {
 	idleTimer := time.NewTimer(confirmationDelay)
 	defer idleTimer.Stop()
+	scheduler := iosched.FindScheduler(w.log.config.Directory)
 	var written *batch
 	for isIdle := false; ; {
 		next, isClosed := w.takeBatch(written, isIdle)
 		written, isIdle = next, false
 		switch {
 		case next != nil:
+			scheduler.RecordForeground()
 			startTime := time.Now()
 			if err := w.writeBatch(next); err != nil {
 				return err

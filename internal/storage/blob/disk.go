@@ -65,7 +65,7 @@ func (s *Store) openDisk(ctx context.Context, directory string) (*disk, error) {
 	d := &disk{
 		store: s, filesystem: s.config.Filesystem, directory: directory, logger: s.config.Logger.With("directory", directory), metrics: s.metrics,
 		readSlots: make(chan struct{}, maxConcurrentReads), reclaimRequests: make(chan struct{}, 1), failureLog: rate.Sometimes{Interval: time.Minute},
-		replicas: map[blobapi.VolumeID]*replica{}, scheduler: new(iosched.Scheduler),
+		replicas: map[blobapi.VolumeID]*replica{},
 	}
 	err := durable.CreateDirectory(d.filesystem, directory)
 	if err == nil {
@@ -86,9 +86,8 @@ func (d *disk) loadDirectory() (err error) {
 	if d.deviceInfo, err = describeDevice(d.filesystem, d.directory); err != nil {
 		return err
 	}
-	d.alignmentBytes = cmp.Or(d.store.config.AlignmentBytes, d.alignmentBytes)
-	if d.number != 0 {
-		d.scheduler = iosched.GetScheduler(d.number)
+	if d.scheduler = new(iosched.Scheduler); d.store.config.Filesystem == vfs.Default {
+		d.scheduler = iosched.FindScheduler(d.directory)
 	}
 	found, err := d.readIdentity()
 	if err != nil {

@@ -44,11 +44,9 @@ type Config struct {
 	// SetReady is told when the controller has heard of every disk that works, and their volumes are loaded.
 	SetReady func(bool)
 
-	// Tests may set the remaining fields.
+	// Tests may set the remaining fields. Each directory of another Filesystem counts as a device of its own.
 	Filesystem    vfs.FS
 	ScrubInterval time.Duration
-	// AlignmentBytes overrides the filesystem's block size. It is a multiple of protocol.SizeUnitBytes.
-	AlignmentBytes int64
 }
 
 // Store is the blob disks of one node.

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -70,9 +71,14 @@ type waiter struct {
 
 var schedulers sync.Map // device number to *Scheduler
 
-// GetScheduler returns the process's scheduler of the device with the given number.
-func GetScheduler(device uint64) *Scheduler {
-	scheduler, _ := schedulers.LoadOrStore(device, new(Scheduler))
+// FindScheduler returns the process's scheduler of the device that holds path, or a
+// scheduler of its own if the operating system does not know path.
+func FindScheduler(path string) *Scheduler {
+	var status syscall.Stat_t
+	if syscall.Stat(path, &status) != nil {
+		return new(Scheduler)
+	}
+	scheduler, _ := schedulers.LoadOrStore(status.Dev, new(Scheduler))
 	return scheduler.(*Scheduler)
 }
 
