@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"slices"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/pki"
@@ -81,4 +82,21 @@ func (n *instance) discoverKeyNodes(ctx context.Context, address string) error {
 		}
 	}
 	return err
+}
+
+// discoverReplacements adds the key nodes that the token does not name, until the node has
+// heard from the controller. Otherwise it could not follow a redirection to such a leader.
+func (n *instance) discoverReplacements(ctx context.Context, hasPlacement func() bool) {
+	for wait.Sleep(ctx, seedRetryDelay) == nil && !hasPlacement() {
+		callContext, cancel := context.WithTimeout(ctx, enrollTimeout)
+		keyNodes, _ := transport.CallJSON[[]transport.PeerInfo]( // The caller that waits reports a failure.
+			callContext, transport.NewLeaderClient(n.endpoint), transport.LaneControl, methodListKeyNodes, n.newLegacyRequest())
+		cancel()
+		known := n.endpoint.ListPeers(wire.AllRoles)
+		for _, keyNode := range keyNodes {
+			if !slices.ContainsFunc(known, func(peer transport.PeerInfo) bool { return peer.ID == keyNode.ID }) {
+				n.endpoint.SetPeer(keyNode)
+			}
+		}
+	}
 }

@@ -13,6 +13,7 @@ import (
 	"os"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -177,6 +178,10 @@ func (n *instance) runRole(ctx context.Context) error {
 	defer n.background.Wait()
 	defer stopBackground()
 	n.addSeeds(backgroundCtx)
+	var isWatching atomic.Bool
+	n.background.Go(func() {
+		n.discoverReplacements(backgroundCtx, func() bool { return isWatching.Load() && n.watcher.GetMap().Version != placement.Version{} })
+	})
 	if n.self.Role != wire.RoleKey { // A key node first needs its seal store.
 		if err := n.retryUntilAdmitted(ctx, n.obtainCertificate); err != nil {
 			return err
@@ -198,6 +203,7 @@ func (n *instance) runRole(ctx context.Context) error {
 		Endpoint: n.endpoint, Self: n.self, PartitionCount: n.Token.Settings.PartitionCount,
 		InitialVersion: n.Token.Settings.InitialVersion, DescribeKeyWiping: n.describeKeyWiping, Disk: disk, Logger: n.Logger,
 	})
+	isWatching.Store(true)
 	n.background.Go(func() { n.watcher.Run(backgroundCtx) })
 	n.background.Go(func() { n.followClusterVersion(backgroundCtx) })
 	n.startVolumeWatcher(backgroundCtx)

@@ -79,7 +79,6 @@ func TestStaleMemberRecognizesNewMemberBySignerChain(t *testing.T) {
 		cluster.RunCLI("token", "revoke", "--token-file", keyNode.GetFlag("--token-file"))
 	}
 	harness.KillNodes(cluster.ListNodes(wire.RoleKey | wire.RoleGateway))
-	stale.Command = append(stale.Command, "--join", incoming.GetFlag("--listen"))
 	cluster.StartNodes(stale, incoming, originals[2], cluster.GetNode("gateway-1"))
 	requireNote(t, cluster, 0)
 }
