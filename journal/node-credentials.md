@@ -23,6 +23,9 @@ that fetches them after a failed handshake, which needs an unverified connection
 "Accept the two newest generations" replaced a list of states (next, current, retiring). It is monotonic and needs no signed revocation: a rotation is two steps,
 a new cluster takes both at once, and an upgraded one takes the second when its old tokens are retired.
 
+A new node's first handshake, both ends on one busy machine (`go test -bench FirstHandshake ./internal/crypto/pki`, one run of 100), took 2.5 ms at generation 0, 3.6 ms at
+generation 2 and 95 ms at the limit of 256, where it verifies the whole chain.
+
 ## The first access key
 
 SigV4 is symmetric, so the secret in `admin.env` must reach the cluster, and `init` can talk to the cluster only through the tokens.
@@ -41,13 +44,14 @@ the token signs and is never sent, a node on another chain cannot connect to rea
 Without that last rule a false key node could give a gateway its own access keys and then let it join the real cluster. A key node with a wiped data directory has a share to lose, so
 it trusts only the member set that its seal store has pinned for the key archive, until one of those members has shown it the chain. Tokens from `token create` carry the chain.
 
-## Mistakes that the tests found
+## Mistakes
 
 - A member did not reconnect to other key nodes after it got its certificate, since they knew its signing key. One with a wiped data directory does not, and treated the
   connection as unenrolled until its 60 s timeout. The test passed, in 68 s instead of 6.
 - A hash of generation 1 in the seal store first protected wiped key nodes. The key archive took the same 16 spare bytes for its pin of the member set, and no restarted key node got
   a certificate. That pin now serves both, and is better: a wiped node needs no peer with an open root.
 - Retiring the old tokens within 3 s of the version's rise locked out every storage node, because none had registered its identity key yet. A valid certificate now registers the first one.
+- Revoking the only gateway token, followed by a power cut, left no gateway and so no way to create a token. (Found by reading.) The key nodes' majority can therefore also issue a gateway token.
 - Verifying only the new links of a presented signer chain, from the verifier's own member set, would accept an old link again if the same majority signed it. The whole chain is verified.
 
 ## The cluster version

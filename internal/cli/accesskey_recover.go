@@ -2,20 +2,23 @@ package cli
 
 import (
 	"fmt"
+	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/crypto/pki"
 	"github.com/harbornote/shredstore/internal/node"
 )
 
 type adminRecoveryOptions struct {
-	config      node.Config
-	tokenFile   string
-	accessKeyID string
-	isJSON      bool
+	config           node.Config
+	tokenFile        string
+	accessKeyID      string
+	gatewayTokenFile string
+	isJSON           bool
 }
 
 func newAccessKeyRecoverCommand() *cobra.Command {
@@ -37,6 +40,7 @@ have approved it with --approve. The others never see its secret. The nodes keep
 	flags.StringVar(&options.tokenFile, "token-file", "", "the key node's token, which may have expired; it names the cluster")
 	flags.StringSliceVar(&options.config.JoinAddresses, "join", nil, "addresses of key nodes, besides those in the token")
 	flags.StringVar(&options.accessKeyID, "approve", "", "approve the key that another host has printed")
+	flags.StringVar(&options.gatewayTokenFile, "gateway-token-out", "", "on the first host: also write a token that admits one gateway to this new `FILE`")
 	flags.BoolVar(&options.isJSON, "json", false, "print JSON")
 	flags.AddFlagSet(newSealStoreFlags(&options.config.Key))
 	return command
@@ -45,6 +49,9 @@ have approved it with --approve. The others never see its secret. The nodes keep
 func (o *adminRecoveryOptions) run(command *cobra.Command) (err error) {
 	if o.config.Name == "" || o.tokenFile == "" || (command.Flags().Changed("approve") && o.accessKeyID == "") {
 		return newUsageError("--name and --token-file are required, and --approve needs an access key ID")
+	}
+	if _, err := os.Lstat(o.gatewayTokenFile); o.gatewayTokenFile != "" && (err == nil || o.accessKeyID != "") {
+		return newUsageError("--gateway-token-out must name a new file, and does not go with --approve")
 	}
 	if err := o.config.Key.Validate(); err != nil {
 		return classifyInvalidAsUsage(err)
@@ -57,15 +64,26 @@ func (o *adminRecoveryOptions) run(command *cobra.Command) (err error) {
 		return err
 	}
 	defer store.Close()
-	key := wire.AccessKey{ID: o.accessKeyID}
-	if key.ID == "" {
+	key, gatewayToken := keyapi.AdminKeyRequest{AccessKeyID: o.accessKeyID}, pki.GenerateToken(wire.RoleGateway)
+	if key.AccessKeyID == "" {
 		key.Secret = wire.GenerateAccessKey(0).Secret
-		key.ID = wire.DeriveAccessKeyID(keyapi.RecoveredKeyPrefix, key.Secret)
+		key.AccessKeyID = wire.DeriveAccessKeyID(keyapi.RecoveredKeyPrefix, key.Secret)
 	}
-	approval, err := node.ApproveAdminKey(command.Context(), o.config, store, key)
+	if o.gatewayTokenFile != "" {
+		key.GatewayToken = gatewayToken.NewRecord("").PublicKey
+	}
+	approval, authorities, err := node.ApproveAdminKey(command.Context(), o.config, store, key)
+	if err == nil && o.gatewayTokenFile != "" {
+		gatewayToken.Settings, gatewayToken.AuthorityCertificate, gatewayToken.Authorities = o.config.Token.Settings, authorities[0], authorities
+		err = node.WriteTokenFile(o.gatewayTokenFile, gatewayToken)
+	}
 	if err != nil {
 		return err
 	}
+	return o.printApproval(command, key, approval)
+}
+
+func (o *adminRecoveryOptions) printApproval(command *cobra.Command, key keyapi.AdminKeyRequest, approval keyapi.AdminKeyApproval) (err error) {
 	if o.isJSON {
 		return printJSON(command, struct {
 			keyapi.AdminKeyApproval
@@ -74,12 +92,12 @@ func (o *adminRecoveryOptions) run(command *cobra.Command) (err error) {
 	}
 	nextStep := "It is valid now."
 	if !approval.IsActive {
-		nextStep = "On another key node's host, run this command with --approve " + key.ID
+		nextStep = "On another key node's host, run this command with --approve " + key.AccessKeyID
 	}
 	fmt.Fprintf(command.ErrOrStderr(), "Access key %s has %d of %d approvals (%s). %s\n",
-		key.ID, len(approval.Approvers), approval.RequiredCount, strings.Join(approval.Approvers, ", "), nextStep)
+		key.AccessKeyID, len(approval.Approvers), approval.RequiredCount, strings.Join(approval.Approvers, ", "), nextStep)
 	if key.Secret != "" {
-		_, err = command.OutOrStdout().Write(node.FormatAccessKey(key.ID, key.Secret, o.config.Token.Settings.Region))
+		_, err = command.OutOrStdout().Write(node.FormatAccessKey(key.AccessKeyID, key.Secret, o.config.Token.Settings.Region))
 	}
 	return err
 }

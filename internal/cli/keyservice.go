@@ -9,7 +9,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
-	"github.com/harbornote/shredstore/internal/crypto/seal"
 	"github.com/harbornote/shredstore/internal/keyservice"
 	"github.com/harbornote/shredstore/internal/keyservice/archive"
 	"github.com/harbornote/shredstore/internal/node"
@@ -124,12 +123,7 @@ func (o *recoverOptions) checkRecovery(command *cobra.Command, config keyservice
 }
 
 func (o *recoverOptions) recoverWithSealStore(command *cobra.Command, config keyservice.RecoveryConfig) (_ keyservice.Recovery, err error) {
-	if o.sealStore.TPMDevice != "" {
-		config.SealStore, err = seal.OpenTPMReadOnly(o.sealStore.TPMDevice)
-	} else {
-		config.SealStore, err = seal.OpenFileReadOnly(o.sealStore.SealDirectory)
-	}
-	if err != nil {
+	if config.SealStore, err = o.sealStore.OpenSealStoreReadOnly(); err != nil {
 		return keyservice.Recovery{}, err
 	}
 	defer config.SealStore.Close()

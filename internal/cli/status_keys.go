@@ -23,8 +23,11 @@ func printKeyWiping(output io.Writer, nodes []client.NodeStatus) {
 	fmt.Fprintf(output, "Key wiping:\t%s\n", cmp.Or(strings.Join(exceptions, ", "), "active on every key node and gateway that is up"))
 }
 
-// printSealStores lists the seal stores that need an administrator.
+// printSealStores lists the tokens and seal stores that need an administrator.
 func printSealStores(output io.Writer, status keyapi.Status) {
+	if status.HasLegacyTokens {
+		fmt.Fprintln(output, "Old tokens:\tthe key token from before release 0.3.0 grants everything; run 'shredstore token retire-legacy'")
+	}
 	for _, member := range status.Members {
 		if member.ActualStoreType != "" {
 			fmt.Fprintf(output, "Wrong store type:\treceipts name a %s store for %s, which uses %s; replace that key node\n",

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -127,7 +128,14 @@ A gateway needs a valid token at each start.`,
 				}
 				arguments = []string{token.NewRecord("").GetID()}
 			}
-			return map[string]string{"revoked": arguments[0]}, cluster.RevokeToken(command.Context(), arguments[0])
+			if err := cluster.RevokeToken(command.Context(), arguments[0]); err != nil {
+				return nil, err
+			}
+			remaining, err := cluster.ListTokens(command.Context())
+			if err == nil && !slices.ContainsFunc(remaining, func(token client.JoinToken) bool { return token.Role == wire.RoleGateway.String() }) {
+				fmt.Fprintln(command.ErrOrStderr(), "No gateway can start now. Run 'shredstore token create --role gateway' while one is still up.")
+			}
+			return map[string]string{"revoked": arguments[0]}, nil
 		},
 		printText: func(output io.Writer, result map[string]string) { fmt.Fprintln(output, "Revoked", result["revoked"]) },
 	}.attachTo(command)

@@ -47,12 +47,12 @@ func (c leaderCall) enrollNode(request keyapi.EnrollRequest) (reply keyapi.Enrol
 		return reply, err
 	}
 	role := request.Node.Role
-	mustRecord, err := use.Check(credentials)
+	err = use.Check(credentials)
 	// A member tells the controller its address itself, so a token cannot redirect it.
 	if err == nil && (role != wire.RoleKey || membership.HasDeparted(c.state.View(), request.Node.ID())) {
 		err = c.AdmitNode(c.ctx, request.Node)
 	}
-	if err == nil && mustRecord {
+	if err == nil && use.HasEffect() {
 		_, err = c.propose(c.ctx, use)
 	}
 	if err != nil {

@@ -32,6 +32,7 @@ func (t *term) buildStatus() keyapi.Status {
 		ClusterVersion:        view.Version,
 		Leader:                t.Name,
 		Incarnation:           view.Incarnation,
+		HasLegacyTokens:       view.Credentials.HasLegacyTokens(),
 		Epoch:                 view.Epoch,
 		RootOpen:              group.IsRootOpen,
 		ShareThreshold:        view.Majority(),

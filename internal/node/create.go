@@ -122,18 +122,23 @@ func GetTokenPath(directory string, role wire.Role) string {
 func (t Tokens) WriteFiles(directory string) error {
 	// The key token is last, so that it proves that the others exist.
 	for _, role := range []wire.Role{wire.RoleGateway, wire.RoleStorage, wire.RoleKey} {
-		encoded, err := t[role].Encode()
-		if err != nil {
-			return err
-		}
-		if err := WritePrivateFile(GetTokenPath(directory, role), []byte(encoded+"\n")); err != nil {
+		if err := WriteTokenFile(GetTokenPath(directory, role), t[role]); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// ReadTokenFile reads a file that Tokens.WriteFiles wrote.
+// WriteTokenFile writes token to a private file.
+func WriteTokenFile(path string, token pki.Token) error {
+	encoded, err := token.Encode()
+	if err != nil {
+		return err
+	}
+	return WritePrivateFile(path, []byte(encoded+"\n"))
+}
+
+// ReadTokenFile reads a file that WriteTokenFile wrote.
 func ReadTokenFile(path string) (pki.Token, error) {
 	encoded, err := os.ReadFile(path)
 	if err != nil {

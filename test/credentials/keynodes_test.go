@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -88,11 +89,15 @@ func TestMajorityOfKeyNodesIssuesAdminKey(t *testing.T) {
 	cluster := harness.Start(t, harness.Options{GatewayCount: 1, PartitionCount: 2})
 	keyNodes := cluster.ListNodes(wire.RoleKey)
 	cluster.RunCLI("token", "revoke", "--token-file", keyNodes[0].GetFlag("--token-file"))
+	gateway, tokenFile := cluster.GetNode("gateway-1"), t.TempDir()+"/gateway.token"
+	if result := cluster.TryCLI("token", "revoke", "--token-file", gateway.GetFlag("--token-file")); !strings.Contains(result.Stderr, "No gateway can start") {
+		t.Errorf("revocation of the last gateway token = %+v, expected a warning", result)
+	}
 	var first struct {
 		AccessKeyID string `json:"access_key_id"`
 		Secret      string
 	}
-	harness.RequireNoError(t, json.Unmarshal([]byte(cluster.RunCLI(listApprovalArguments(keyNodes[0], "--json")...)), &first))
+	harness.RequireNoError(t, json.Unmarshal([]byte(cluster.RunCLI(listApprovalArguments(keyNodes[0], "--json", "--gateway-token-out", tokenFile)...)), &first))
 	key := wire.AccessKey{ID: first.AccessKeyID, Secret: first.Secret}
 	requireFailure(t, cluster, "awaits no approval", listApprovalArguments(keyNodes[1], "--approve", key.ID+"X")...)
 	for _, keyNode := range []*harness.Node{keyNodes[0], keyNodes[1], keyNodes[1]} {
@@ -100,15 +105,24 @@ func TestMajorityOfKeyNodesIssuesAdminKey(t *testing.T) {
 			t.Fatalf("the key is valid after the approval of %s, with fewer than 3 key nodes", keyNode.Name)
 		}
 	}
+	gateway.SetFlag("--token-file", tokenFile)
+	requireRefusedStart(t, gateway, "shredstore token create")
 	empty := t.TempDir()
 	harness.RequireNoError(t, testutil.RequireValue(seal.OpenFile(empty)).Close())
 	requireFailure(t, cluster, "empty", listApprovalArguments(keyNodes[2], "--approve", key.ID, "--seal-dir", empty)...)
 	if output := cluster.RunCLI(listApprovalArguments(keyNodes[4], "--approve", key.ID)...); output != "" {
 		t.Errorf("a later approval printed %q, expected no secret", output)
 	}
+	cluster.StartNodes(gateway)
 	lostKeyID := cluster.AccessKey.ID
 	cluster.SetAccessKey(key.ID, key.Secret)
 	cluster.RunCLI("access-key", "revoke", lostKeyID)
+	output, tokenID := cluster.RunCLI("events"), testutil.RequireValue(node.ReadTokenFile(tokenFile)).NewRecord("").GetID()
+	for _, pattern := range []string{"access_key_created.*key-1,key-2,key-5", "node_enrolled.*gateway-1.*" + tokenID, "token_revoked"} {
+		if !regexp.MustCompile(pattern).MatchString(output) {
+			t.Errorf("events lack %q:\n%s", pattern, output)
+		}
+	}
 }
 
 func TestTokensOfPreviousReleaseAreRetired(t *testing.T) {
@@ -126,6 +140,9 @@ func TestTokensOfPreviousReleaseAreRetired(t *testing.T) {
 	tokens, keyToken := requireTokenRoles(t, cluster, "key", "storage", "gateway"), readToken(t, cluster, wire.RoleKey)
 	if !isAdminKeyValid(t, cluster, keyToken.InitialAccessKey) || !isAccepted(t, cluster, newFoundingCredentials(t, keyToken, "gateway-9", wire.RoleGateway)) {
 		t.Fatal("the upgrade alone has ended the old access key or authority")
+	}
+	if output := cluster.RunCLI("status"); !strings.Contains(output, "retire-legacy") {
+		t.Errorf("status does not name the retirement:\n%s", output)
 	}
 	requireFailure(t, cluster, "retire-legacy", "token", "revoke", tokens[0].ID)
 

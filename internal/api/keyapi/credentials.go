@@ -26,7 +26,7 @@ const (
 	MethodRotateAuthority
 	// MethodRemoveNodes takes node IDs.
 	MethodRemoveNodes
-	// MethodApproveAdminKey takes a wire.AccessKey and returns an AdminKeyApproval.
+	// MethodApproveAdminKey takes an AdminKeyRequest and returns an AdminKeyApproval.
 	MethodApproveAdminKey
 )
 
@@ -94,6 +94,15 @@ type AuthorityStatus struct {
 // RecoveredKeyPrefix starts the ID of an access key that key nodes approved. The rest
 // is from wire.DeriveAccessKeyID, so that to approve an ID is to approve one secret.
 const RecoveredKeyPrefix = "SR"
+
+// AdminKeyRequest approves an admin key. Only the first approval has more than the ID.
+type AdminKeyRequest struct {
+	AccessKeyID string `json:"access_key_id"`
+	Secret      string `json:"secret,omitempty"`
+	// GatewayToken, if set, is the public key of a token that admits one gateway for a
+	// day. Without a gateway, no admin key can create a token.
+	GatewayToken ed25519.PublicKey `json:"gateway_token,omitempty"`
+}
 
 // AdminKeyApproval says how far the approval of a new admin key has come.
 type AdminKeyApproval struct {

@@ -20,6 +20,8 @@ type Status struct {
 	Replacement     string           `json:"replacement,omitempty"`
 	WaitingNodes    []WaitingNode    `json:"waiting_nodes,omitempty"`
 	AbandonedStores []AbandonedStore `json:"abandoned_stores,omitempty"`
+	// HasLegacyTokens means that the key token of release 0.2.0 is still valid.
+	HasLegacyTokens bool `json:"has_legacy_tokens,omitempty"`
 
 	UserCount           uint64 `json:"user_count"`
 	ReceiptCount        uint64 `json:"receipt_count"`

@@ -71,6 +71,6 @@ func (c *Client) RemoveNodes(ctx context.Context, nodes []wire.NodeID) error {
 }
 
 // ApproveAdminKey approves key with the seal store that the caller's endpoint has proved.
-func (c *Client) ApproveAdminKey(ctx context.Context, key wire.AccessKey) (keyapi.AdminKeyApproval, error) {
+func (c *Client) ApproveAdminKey(ctx context.Context, key keyapi.AdminKeyRequest) (keyapi.AdminKeyApproval, error) {
 	return transport.CallJSON[keyapi.AdminKeyApproval](ctx, c.leader, transport.LaneControl, keyapi.MethodApproveAdminKey, key)
 }

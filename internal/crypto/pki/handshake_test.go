@@ -3,8 +3,10 @@ package pki
 import (
 	"bytes"
 	"crypto/ed25519"
+	"crypto/tls"
 	"crypto/x509"
 	"fmt"
+	"net"
 	"slices"
 	"testing"
 	"time"
@@ -156,4 +158,32 @@ func TestNodeWithoutMembershipLearnsTheAuthorityFromAPinnedMember(t *testing.T) 
 	requireRole(t, "a member without a current certificate", wiped, newPeer(b, founder, chain), now, wire.RoleKey)
 	requireRole(t, "another chain afterwards", wiped, newPeer(removed, otherGenerations[3], otherChain), now, wire.RoleUnenrolled)
 	requireRole(t, "the cluster's chain afterwards", wiped, newPeer(newTestSigner("d"), generations[2], chain), now, wire.RoleKey)
+}
+
+// newHandshake returns a function that connects a new node to one at generation.
+func newHandshake(t testing.TB, generation int) func() {
+	founder := testutil.RequireValue(NewAuthority(wire.ClusterID{}))
+	generations, chain := newGenerations(founder, 1, generation)
+	server := testutil.RequireValue(Token{Role: wire.RoleKey, AuthorityCertificate: chain[0], Authorities: chain}.NewCredentials("key-1"))
+	testutil.RequireNoError(t, generations[generation].Certify(server))
+	return func() {
+		client := testutil.RequireValue(NewCredentials(chain[0], "gateway-1", wire.RoleGateway))
+		serverEnd, clientEnd := net.Pipe()
+		defer clientEnd.Close()
+		go func() { _ = tls.Server(serverEnd, server.NewServerConfig()).Handshake() }() // The client reports a failure.
+		testutil.RequireNoError(t, tls.Client(clientEnd, client.NewClientConfig(server.Identity())).Handshake())
+	}
+}
+
+func TestLongestChainFitsInAHandshake(t *testing.T) { newHandshake(t, MaxGeneration)() }
+
+func BenchmarkFirstHandshake(b *testing.B) {
+	for _, generation := range []int{0, 2, MaxGeneration} {
+		b.Run(fmt.Sprint("generation-", generation), func(b *testing.B) {
+			connect := newHandshake(b, generation)
+			for b.Loop() {
+				connect()
+			}
+		})
+	}
 }

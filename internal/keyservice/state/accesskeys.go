@@ -3,7 +3,9 @@ package state
 import (
 	"fmt"
 	"slices"
+	"strings"
 
+	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
@@ -85,6 +87,8 @@ func (c *CreateAccessKey) apply(tx *transaction) (any, error) {
 		return nil, err
 	case wasUsed:
 		return nil, fmt.Errorf("access key ID %s was already used: %w", c.Key.ID, wire.ErrConflict)
+	case tx.next.Version >= wire.ClusterVersion2 && strings.HasPrefix(c.Key.ID, keyapi.RecoveredKeyPrefix):
+		// An admin must not be able to block its own replacement by reaching the limit.
 	case len(tx.next.AccessKeys) >= maxAccessKeyCount:
 		return nil, fmt.Errorf("access key count at limit %d: %w", maxAccessKeyCount, wire.ErrQuota)
 	}

@@ -6,8 +6,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harbornote/shredstore/client"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/pki"
+	"github.com/harbornote/shredstore/internal/keyservice/events"
 )
 
 const (
@@ -40,6 +42,11 @@ func (c *Credentials) CheckNotRemoved(node wire.NodeID) error {
 		return fmt.Errorf("node %s was removed from the cluster; join under another name: %w", node, wire.ErrDenied)
 	}
 	return nil
+}
+
+// HasLegacyTokens reports whether RetireLegacyTokens is still due.
+func (c *Credentials) HasLegacyTokens() bool {
+	return slices.ContainsFunc(c.Tokens, func(token pki.TokenRecord) bool { return token.IsLegacy })
 }
 
 func (c *Credentials) findToken(id string) int {
@@ -88,6 +95,8 @@ func (c *ExtendAuthorities) apply(tx *transaction) (any, error) {
 type CreateToken struct {
 	Token pki.TokenRecord `json:"token"`
 	Time  time.Time       `json:"time"`
+	// IsApproved marks a token from a majority of key nodes, which may exceed the limit.
+	IsApproved bool `json:"is_approved,omitempty"`
 }
 
 func (c *CreateToken) apply(tx *transaction) (any, error) {
@@ -97,7 +106,7 @@ func (c *CreateToken) apply(tx *transaction) (any, error) {
 	}
 	credentials := &tx.editControl().Credentials
 	credentials.Tokens = slices.DeleteFunc(slices.Clone(credentials.Tokens), func(token pki.TokenRecord) bool { return token.IsExpired(c.Time) })
-	if len(credentials.Tokens) >= maxTokenCount {
+	if len(credentials.Tokens) >= maxTokenCount && !c.IsApproved {
 		return nil, fmt.Errorf("join token count at limit %d; revoke some: %w", maxTokenCount, wire.ErrQuota)
 	}
 	credentials.Tokens = append(credentials.Tokens, c.Token)
@@ -151,32 +160,35 @@ type EnrollNode struct {
 	Time        time.Time         `json:"time"`
 }
 
-// Check returns why the command would be rejected, or else whether it would change anything.
-func (c *EnrollNode) Check(credentials *Credentials) (hasEffect bool, err error) {
+// HasEffect is false for a renewal.
+func (c *EnrollNode) HasEffect() bool { return c.TokenID != "" || c.IdentityKey != nil }
+
+// Check returns why the command would be rejected, or nil.
+func (c *EnrollNode) Check(credentials *Credentials) error {
 	if err := credentials.CheckNotRemoved(wire.NewNodeID(c.Name)); err != nil || c.TokenID == "" {
-		return c.IdentityKey != nil, err
+		return err
 	}
 	index := credentials.findToken(c.TokenID)
 	if index < 0 {
-		return false, fmt.Errorf("join token %s was revoked or has expired; create one with 'shredstore token create': %w", c.TokenID, wire.ErrDenied)
+		return fmt.Errorf("join token %s was revoked or has expired; create one with 'shredstore token create': %w", c.TokenID, wire.ErrDenied)
 	}
 	token := credentials.Tokens[index]
 	isNewUse := token.MaxUses > 0 && !slices.Contains(token.Nodes, c.Name)
 	switch {
 	case token.Role != c.Role:
-		return false, fmt.Errorf("join token %s is for role %s, not %s: %w", c.TokenID, token.Role, c.Role, wire.ErrDenied)
+		return fmt.Errorf("join token %s is for role %s, not %s: %w", c.TokenID, token.Role, c.Role, wire.ErrDenied)
 	case token.IsExpired(c.Time):
-		return false, fmt.Errorf("join token %s expired at %s; create one with 'shredstore token create': %w",
+		return fmt.Errorf("join token %s expired at %s; create one with 'shredstore token create': %w",
 			c.TokenID, token.ExpiresAt.Format(time.RFC3339), wire.ErrDenied)
 	case isNewUse && len(token.Nodes) >= token.MaxUses:
-		return false, fmt.Errorf("join token %s has been used by %d of %d nodes; create one with 'shredstore token create': %w",
+		return fmt.Errorf("join token %s has been used by %d of %d nodes; create one with 'shredstore token create': %w",
 			c.TokenID, len(token.Nodes), token.MaxUses, wire.ErrDenied)
 	}
-	return isNewUse || c.IdentityKey != nil, nil
+	return nil
 }
 
 func (c *EnrollNode) apply(tx *transaction) (any, error) {
-	if _, err := c.Check(&tx.next.Credentials); err != nil {
+	if err := c.Check(&tx.next.Credentials); err != nil {
 		return nil, err
 	}
 	tokens := tx.next.Credentials.Tokens
@@ -188,6 +200,9 @@ func (c *EnrollNode) apply(tx *transaction) (any, error) {
 	if c.IdentityKey != nil {
 		tx.setRecord(encodeKey(nodeIdentityPrefix, []byte(c.Name)), c.IdentityKey)
 	}
+	tx.appendEvents(&events.Batch{
+		Type: client.EventNodeEnrolled, AtMillis: c.Time.UnixMilli(), Details: map[string]string{"node": c.Name, "role": c.Role.String(), "token": c.TokenID},
+	})
 	return nil, nil
 }
 
