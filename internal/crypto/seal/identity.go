@@ -21,8 +21,8 @@ func (s *Store) findIdentity() *record {
 
 // Identity returns the store's identity, or false before Initialize.
 func (s *Store) Identity() (Identity, bool) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	s.recordMutex.RLock()
+	defer s.recordMutex.RUnlock()
 	current := s.findIdentity()
 	if current == nil {
 		return Identity{}, false

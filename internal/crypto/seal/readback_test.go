@@ -7,7 +7,9 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/harbornote/shredstore/internal/crypto/seal"
 	"github.com/harbornote/shredstore/internal/crypto/seal/sealtest"
@@ -215,4 +217,35 @@ func TestDeletedFileIsNotRewrittenFromMemoryOntoADisk(t *testing.T) {
 	fillStore(t, store)
 	testutil.RequireNoError(t, errors.Join(os.RemoveAll(directory), os.Symlink(t.TempDir(), directory)))
 	testutil.RequireError(t, store.Verify(), seal.ErrDetached)
+}
+
+// hangingDevice blocks each write that is announced on entered until released is closed.
+type hangingDevice struct {
+	*sealtest.Device
+	entered, released chan struct{}
+}
+
+func (d *hangingDevice) WriteSlot(index int, data []byte) error {
+	if d.entered != nil {
+		close(d.entered)
+		<-d.released
+	}
+	return d.Device.WriteSlot(index, data)
+}
+
+func TestHungMediumDelaysNoShareOrStatement(t *testing.T) {
+	device := &hangingDevice{Device: &sealtest.Device{}, released: make(chan struct{})}
+	store := testutil.RequireValue(seal.Open(device))
+	fillStore(t, store)
+	device.entered = make(chan struct{})
+	go store.GenerateKey(seal.Checkpoint{}) //nolint:errcheck // The test ends before the write.
+	defer close(device.released)
+	<-device.entered
+	var isDone atomic.Bool
+	go func() {
+		_, sealed, err := seal.GenerateRoot(testCluster, []seal.Recipient{{Member: 1, PublicKey: store.ListKeys()[0].PublicKey}})
+		_, hasIdentity := store.Identity()
+		isDone.Store(hasIdentity && errors.Join(err, getError(store.OpenShare(sealed)), getError(store.SignStatement("test", nil))) == nil)
+	}()
+	testutil.WaitUntil(t, time.Minute, "the store has answered from memory", isDone.Load)
 }

@@ -56,8 +56,8 @@ func (r *record) describeKey() KeyInfo {
 
 // ListKeys returns the seal keys, oldest first.
 func (s *Store) ListKeys() []KeyInfo {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	s.recordMutex.RLock()
+	defer s.recordMutex.RUnlock()
 	var keys []KeyInfo
 	for _, index := range s.listOccupied(sealKeySlots) {
 		keys = append(keys, s.records[index].describeKey())
@@ -103,8 +103,8 @@ func (s *Store) DestroyKey(id KeyID) error {
 // keys and checks it against its digest. The caller must destroy the value. It
 // fails with wire.ErrNotFound if the store has none of the keys.
 func (s *Store) OpenShare(sealed *SealedRoot) (Share, error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	s.recordMutex.RLock()
+	defer s.recordMutex.RUnlock()
 	for _, share := range sealed.Shares {
 		if index, found := s.findKey(share.KeyID); found {
 			return sealed.decryptShare(share, s.records[index].secret)

@@ -16,8 +16,8 @@ func NewSignersPin(hash receipt.Hash) SignersPin { return SignersPin(hash[:]) }
 
 // GetSignersPin returns the last argument of PinSigners, or zero.
 func (s *Store) GetSignersPin() SignersPin {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	s.recordMutex.RLock()
+	defer s.recordMutex.RUnlock()
 	if current := s.findIdentity(); current != nil {
 		return SignersPin(current.label[len(wire.ClusterID{}):])
 	}
@@ -33,8 +33,8 @@ func (s *Store) PinSigners(pin SignersPin) error {
 // SignStatement returns the Ed25519 signature of statement for purpose. Unlike a
 // cosignature it vouches for no seal key, so it works while the device fails.
 func (s *Store) SignStatement(purpose string, statement []byte) ([]byte, error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	s.recordMutex.RLock()
+	defer s.recordMutex.RUnlock()
 	return s.signMessage(encodeStatement(purpose, statement))
 }
 

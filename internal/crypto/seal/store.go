@@ -70,8 +70,11 @@ type Store struct {
 	writeCount, repairCount atomic.Uint64
 	verifiedAt              atomic.Pointer[time.Time]
 
-	mutex  sync.Mutex
-	device Device
+	// mutex is held during I/O. A change of records also needs recordMutex, which alone
+	// suffices to read them, so a medium that hangs delays no share or statement.
+	mutex       sync.Mutex
+	recordMutex sync.RWMutex
+	device      Device
 	// formerDevices are replaced devices that are not yet overwritten.
 	formerDevices []Device
 	isReadOnly    bool
@@ -147,6 +150,8 @@ func (s *Store) setRecord(index int, replacement record) {
 	default:
 		replacement.publicKey = derivePublicKey(replacement.secret)
 	}
+	s.recordMutex.Lock()
+	defer s.recordMutex.Unlock()
 	s.records[index].secret.Destroy()
 	s.records[index] = replacement
 	s.writeCount.Store(max(s.writeCount.Load(), replacement.writeCount))
