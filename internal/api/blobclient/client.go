@@ -142,6 +142,7 @@ func (c *Client) DeleteUploads(ctx context.Context, id blobapi.VolumeID, uploads
 				return err
 			}, func() {})
 			if failures != nil {
+				c.watcher.RequestRefresh()
 				return summarizeFailures(volume, failures, wire.ErrDenied, wire.ErrStale)
 			}
 			return nil

@@ -143,9 +143,9 @@ func (p *planner) relearnVolumes() {
 		}
 		holders := p.pruneHolders(track, blobapi.Volume{})
 		slices.SortStableFunc(holders, func(a, b *holder) int { return cmp.Compare(b.ChunkCount, a.ChunkCount) })
-		// A large random generation matches none that a node may remember from the lost state.
-		const generationBits = 40
-		record := Record{Volume: blobapi.Volume{ID: id, Generation: 1<<generationBits | p.tracker.random.Uint64N(1<<generationBits), State: blobapi.VolumeSealed}, IsRecovered: true}
+		// The generation must match none that a node remembers from the lost state. If the
+		// clock also makes it the greatest, an outdated client is told to fetch the map at once.
+		record := Record{Volume: blobapi.Volume{ID: id, Generation: uint64(p.now.UnixNano()), State: blobapi.VolumeSealed}, IsRecovered: true}
 		var nodes []wire.NodeID
 		for _, replica := range holders {
 			if node := p.disks[replica.Disk].Node; len(nodes) < blobapi.ReplicaCount && !slices.Contains(nodes, node) {
