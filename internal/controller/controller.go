@@ -14,6 +14,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/harbornote/shredstore/internal/api/blobapi"
 	"github.com/harbornote/shredstore/internal/api/keyclient"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup"
@@ -39,8 +40,10 @@ type Config struct {
 	Settings    wire.ClusterSettings
 	// Storage reapplies fences during a restore.
 	Storage backup.Fencer
-	Logger  *slog.Logger
-	Metrics prometheus.Registerer
+	// SweepVolume is storageclient.Client.SweepVolume.
+	SweepVolume func(ctx context.Context, volume blobapi.VolumeID, gracePeriod time.Duration) (reportedCount int, _ error)
+	Logger      *slog.Logger
+	Metrics     prometheus.Registerer
 }
 
 // Controller is a running replica of the controller group.

@@ -85,6 +85,7 @@ func (l *leader) run(ctx context.Context) {
 		l.volumes.RunPlanner,
 		l.finishRecoveries,
 		l.followDemand,
+		l.sweepVolumes,
 		l.startJobs,
 		l.archiveState,
 		l.followRemovals,

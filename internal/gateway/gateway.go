@@ -14,6 +14,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/harbornote/shredstore/internal/api/blobclient"
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/keyclient"
 	"github.com/harbornote/shredstore/internal/api/placement"
@@ -38,6 +39,7 @@ const (
 type Config struct {
 	Endpoint  *transport.Endpoint
 	Placement *placement.Watcher
+	Volumes   *blobclient.Client
 	Settings  wire.ClusterSettings
 	// PeerAddress is the address that Endpoint has bound. It must stay bound until
 	// Run returns; see keyapi.NewSession.
@@ -136,6 +138,7 @@ func newBackend(config Config) *backend {
 		objectLocks: newObjectLocks(),
 		controller:  placement.NewClient(config.Endpoint),
 	}
+	b.storage.SetVolumes(config.Volumes)
 	b.keys = keycache.New(keycache.Config{
 		KeyService:   b.keyService,
 		LeaseSession: keyapi.NewSession(config.PeerAddress),

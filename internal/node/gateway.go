@@ -46,6 +46,7 @@ func (n *instance) runGateway(ctx context.Context) error {
 	}
 	config := n.Gateway.Config
 	config.Endpoint, config.Placement, config.Settings = n.endpoint, n.watcher, n.Token.Settings
+	config.Volumes = n.blobs
 	config.PeerAddress, config.Listener = n.boundAddress, listener
 	config.Logger, config.Metrics, config.SetReady = n.Logger, n.metrics, n.readiness.Store
 	return gateway.Run(ctx, config)

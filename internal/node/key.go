@@ -97,6 +97,7 @@ func (n *instance) runKeyNode(ctx context.Context) error {
 	n.serveDiscovery()
 	n.serveLegacyEnrollment()
 	storage := storageclient.New(n.endpoint, n.watcher)
+	storage.SetVolumes(n.blobs)
 	return keyservice.Run(ctx, keyservice.Config{
 		Name: n.self.Name, Address: n.self.Address, DataDirectory: n.DataDirectory, Endpoint: n.endpoint,
 		Settings: n.Token.Settings, InitialAccessKey: initialAccessKey, Token: n.Token, AdmitNode: n.admitNode,
@@ -113,7 +114,7 @@ func (n *instance) startController(shared keyservice.ControllerConfig, storage *
 	replica, err := controller.Start(controller.Config{
 		Host: shared.Host, Replica: shared.Replica, InitialVoters: shared.InitialVoters,
 		Directory: shared.Directory, IsRecovered: shared.IsRecovered,
-		Endpoint: n.endpoint, Settings: n.Token.Settings, Storage: storage, Logger: n.Logger, Metrics: n.metrics,
+		Endpoint: n.endpoint, Settings: n.Token.Settings, Storage: storage, SweepVolume: storage.SweepVolume, Logger: n.Logger, Metrics: n.metrics,
 	})
 	if err != nil {
 		return nil, err

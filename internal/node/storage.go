@@ -33,7 +33,7 @@ func (n *instance) runStorageNode(ctx context.Context) error {
 
 func (n *instance) runRecordStore(ctx context.Context, setReady func(bool)) error {
 	return agent.Run(ctx, agent.Config{
-		DataDirectory: n.DataDirectory, Endpoint: n.endpoint, Placement: n.watcher, Settings: n.Token.Settings,
+		DataDirectory: n.DataDirectory, Endpoint: n.endpoint, Placement: n.watcher, Volumes: n.blobs, Settings: n.Token.Settings,
 		Logger: n.Logger, Metrics: n.metrics, SetReady: setReady,
 	})
 }

@@ -3,6 +3,7 @@ package compatibility
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"maps"
 	"os"
@@ -18,7 +19,14 @@ import (
 	"github.com/harbornote/shredstore/test/harness"
 )
 
-func TestReleasedClustersResume(t *testing.T) { checkEachFixture(t, checkResumedCluster) }
+func TestReleasedClustersResume(t *testing.T) {
+	checkEachFixture(t, func(f *fixture) {
+		if len(f.listChunkFiles()) == 0 {
+			f.t.Fatal("the fixture has no chunk file")
+		}
+		checkResumedCluster(f)
+	})
+}
 
 func TestReleasedRepositoriesRestore(t *testing.T) { checkEachFixture(t, checkRestoredCluster) }
 
@@ -53,6 +61,22 @@ func checkEvidence(f *fixture) {
 func checkResumedCluster(f *fixture) {
 	f.StartNodes(f.ListNodes(wire.AllRoles)...)
 	f.checkContents()
+	harness.WaitUntil(f.t, "the blobs have moved to volumes", func() error {
+		if paths := f.listChunkFiles(); len(paths) > 0 {
+			return fmt.Errorf("chunk files = %v", paths)
+		}
+		return nil
+	})
+	for _, o := range f.expected.Objects {
+		if o.User != f.expected.Upload.Object.User { // checkContents has erased that user.
+			f.checkObject(o)
+		}
+	}
+}
+
+func (f *fixture) listChunkFiles() []string {
+	paths, _ := filepath.Glob(filepath.Join(filepath.Dir(f.GetNode("storage-1").DataDirectory), "*", "store-*", "chunks", "*", "*.chunk"))
+	return paths
 }
 
 // checkRestoredCluster uses only the repository and the seal stores.

@@ -8,8 +8,8 @@ import (
 	"github.com/harbornote/shredstore/test/harness"
 )
 
-// The returning replica applies the record of a photo, but cannot fetch its chunk
-// yet, as if it had a long backlog.
+// The returning replica applies the record of a photo, but its volume cannot fetch the
+// chunk yet, as if it had a long backlog.
 func TestReplicaThatLacksChunksIsNotReportedAsHealthy(t *testing.T) {
 	const userID, photoBytes, catchUpTime = "marek", 200 << 10, 5 * time.Second
 	r := startRun(t, 3, instrumentNode(t))

@@ -90,3 +90,6 @@ func (c *Client) WriteChunk(ctx context.Context, id blobapi.VolumeID, header blo
 	}
 	return fmt.Errorf("%w: %w", ErrVolumeClosed, err)
 }
+
+// HasOpenVolume reports whether ChooseVolume would return at once.
+func (c *Client) HasOpenVolume() bool { return len(c.watcher.GetMap().OpenVolumes) > 0 }

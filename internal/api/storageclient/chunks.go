@@ -20,9 +20,11 @@ func (c *Client) SetVolumes(volumes *blobclient.Client) { c.volumes = volumes }
 // GetVolumes returns the argument of SetVolumes, or nil.
 func (c *Client) GetVolumes() *blobclient.Client { return c.volumes }
 
-// UsesVolumes reports whether new blobs go to volumes.
+// UsesVolumes reports whether new blobs go to volumes. An upgraded cluster keeps to chunk
+// files while no volume is open, as in the first seconds at the new version.
 func (c *Client) UsesVolumes() bool {
-	return c.volumes != nil && c.placement.GetClusterVersion() >= wire.ClusterVersion2
+	return c.volumes != nil && c.placement.GetClusterVersion() >= wire.ClusterVersion2 &&
+		(c.volumes.HasOpenVolume() || !c.placement.WasUpgraded(wire.ClusterVersion2))
 }
 
 // GetChunk returns chunk index of blob, after passing the user's fence. It fails with

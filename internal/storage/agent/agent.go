@@ -14,6 +14,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/harbornote/shredstore/internal/api/blobclient"
 	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/storageclient"
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -32,6 +33,7 @@ type Config struct {
 	Endpoint      *transport.Endpoint
 	// Placement must be run by the caller.
 	Placement *placement.Watcher
+	Volumes   *blobclient.Client
 	Settings  wire.ClusterSettings
 	Logger    *slog.Logger
 	Metrics   prometheus.Registerer
@@ -68,6 +70,7 @@ func Run(ctx context.Context, config Config) error {
 		Config: config, stores: stores,
 		controller: placement.NewClient(config.Endpoint), storage: storageclient.New(config.Endpoint, config.Placement),
 	}
+	a.storage.SetVolumes(config.Volumes)
 	for restartDelay := minRestartDelay; ; restartDelay = min(2*restartDelay, maxRestartDelay) {
 		startedAt := time.Now()
 		err := a.runSession(ctx)

@@ -46,7 +46,8 @@ func (a *agent) runSession(ctx context.Context) error {
 	metrics := newScopedRegisterer(a.Metrics)
 	defer metrics.unregisterAll()
 	server, err := partition.Open(partition.Config{
-		Directory: current.directory, Endpoint: a.Endpoint, Logger: a.Logger, Metrics: metrics, InitialPartitionCount: a.Settings.PartitionCount,
+		Directory: current.directory, Endpoint: a.Endpoint, Client: a.storage, Logger: a.Logger, Metrics: metrics,
+		InitialPartitionCount: a.Settings.PartitionCount,
 	})
 	if err != nil {
 		return err

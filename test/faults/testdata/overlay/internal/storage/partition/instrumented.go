@@ -3,8 +3,6 @@ package partition
 import (
 	"time"
 
-	"github.com/harbornote/shredstore/internal/api/storageapi"
-	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/faultswitch"
 )
 
@@ -14,11 +12,4 @@ func (c *Config) setDefaults() {
 		c.ReclaimInterval, c.ScrubInterval = 200*time.Millisecond, 5*time.Second
 	}
 	c.setDefaultsUnwrapped()
-}
-
-func (r *replica) fetchChunk(id storageapi.ChunkID) ([]byte, error) {
-	if faultswitch.IsEnabled("stall-chunk-fetches") {
-		return nil, wire.ErrUnavailable
-	}
-	return r.fetchChunkUnwrapped(id)
 }

@@ -1,0 +1,73 @@
+package manifests
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/test/harness"
+)
+
+func measureFreeBytes(t *testing.T, node *harness.Node) int64 {
+	var usage unix.Statfs_t
+	harness.RequireNoError(t, unix.Statfs(node.DataDirectory, &usage))
+	return int64(usage.Bavail) * usage.Bsize
+}
+
+func TestErasureFreesFullDisksAndVersionedDeleteWorks(t *testing.T) {
+	const userCount, notesPerUser, noteBytes = 10, 500, 60 << 10
+	f := newFixture(t)
+	nodes := f.ListNodes(wire.RoleStorage)
+	for _, node := range nodes {
+		node.MountMemoryDisk()
+	}
+	var userIDs []string
+	for index := range userCount {
+		userIDs = append(userIDs, fmt.Sprint("user-", index))
+	}
+	f.start(append(userIDs, "versioned")...)
+	note := generateBody("note", noteBytes)
+	_, err := f.s3.PutBucketVersioning(t.Context(), &s3.PutBucketVersioningInput{
+		Bucket: aws.String("versioned"), VersioningConfiguration: &types.VersioningConfiguration{Status: types.BucketVersioningStatusEnabled},
+	})
+	harness.RequireNoError(t, err)
+	f.put("versioned", "note", note)
+	for number := range notesPerUser {
+		var writers errgroup.Group
+		for _, userID := range userIDs {
+			writers.Go(func() error { return f.s3.Put(t.Context(), userID, fmt.Sprint(number), note) })
+		}
+		harness.RequireNoError(t, writers.Wait())
+	}
+	const freeBytes = 200 << 20 // Nodes refuse data below 256 MiB.
+	for _, node := range nodes {
+		node.FillDisk(freeBytes)
+	}
+	singleAttempt := f.NewS3Client(0, func(options *s3.Options) { options.RetryMaxAttempts = 1 })
+	harness.WaitUntil(t, "writes are refused", func() error {
+		if err := singleAttempt.Put(t.Context(), "versioned", "refused", []byte("text")); harness.GetErrorCode(err) != "SlowDown" {
+			return errors.Join(errors.New("a write was not refused"), err)
+		}
+		return nil
+	})
+	f.deleteObject("versioned", "note")
+
+	f.EraseUsers(userIDs[3])
+	for _, node := range nodes {
+		// The newest notes are in the part of the log that Raft still needs.
+		harness.WaitUntil(t, node.Name+" has freed a third of the erased bytes", func() error {
+			if gainedBytes := measureFreeBytes(t, node) - freeBytes; gainedBytes < notesPerUser*noteBytes/3 {
+				return fmt.Errorf("it has freed %d bytes", gainedBytes)
+			}
+			return nil
+		})
+	}
+	f.expectObject(userIDs[4], "0", note)
+}
