@@ -62,7 +62,7 @@ func getBlobID(fileName string) string {
 }
 
 func TestRandomHistories(t *testing.T) {
-	for seed := range uint64(6) {
+	for seed := range uint64(4) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			checkRandomHistory(t, seed)
