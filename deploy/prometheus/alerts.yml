@@ -115,6 +115,46 @@ groups:
           summary: "{{ $value }} partitions have fewer than three healthy replicas."
           runbook: "If shredstore_partitions_moving is above 0, repair is running. Otherwise it has no target: restart the failed node or add one with free space."
 
+      - alert: ShredstoreVolumesUnavailable
+        expr: max(shredstore_volumes_unavailable) > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} volumes have no majority, so some large objects may be unreadable."
+          runbook: "Bring back the nodes and disks that shredstore status shows down. Do not wipe or remove any of them (docs/blobs.md)."
+
+      - alert: ShredstoreVolumesLost
+        expr: max(shredstore_volumes_lost + shredstore_volumes_incomplete) > max(shredstore_volumes_lost offset 1d + shredstore_volumes_incomplete offset 1d or vector(0))
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "Volumes lost a majority of their disks within the last day, so large objects may be missing."
+          runbook: "Put back any of the old disks that still works: its chunks are merged by themselves. Otherwise restore the affected objects from a backup (docs/backups.md)."
+
+      - alert: ShredstoreVolumesUnderReplicated
+        expr: max(shredstore_volumes_under_replicated) > 0
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} volumes have fewer than three current replicas."
+          runbook: "If shredstore_volumes_moving is above 0, repair is running. Otherwise it has no target, or shredstore status shows chunks that are damaged on every replica (docs/blobs.md)."
+
+      - alert: ShredstoreBlobDiskDown
+        expr: shredstore_blob_disk_up == 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "Blob directory {{ $labels.directory }} of {{ $labels.instance }} is out of service."
+          runbook: "shredstore status gives the reason. Its volumes are copied elsewhere by themselves. Mount the disk again, or an empty one in its place; the node needs no restart."
+
+      - alert: ShredstoreBlobSpaceLow
+        expr: sum(shredstore_blob_disk_available_bytes) / sum(shredstore_blob_disk_available_bytes + shredstore_blob_disk_used_bytes) < 0.15
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "The blob disks have less than 15% of their space left."
+          runbook: "Add disks or nodes to every zone. Full disks refuse large objects, and leave repair no room."
+
       - alert: ShredstoreRecordsDamaged
         expr: shredstore_storage_damaged_records > 0
         for: 5m
