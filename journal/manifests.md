@@ -57,3 +57,6 @@ and it checks that the pin still exists before it believes that a chunk is missi
 Rewriting each record through an ordinary commit would have needed no new operation, but a held user would then retain every old record with its chunk files,
 and a full disk would refuse it. Keeping the revision would have hidden the change from incremental snapshots. So the relocation is an operation that changes
 the references and the revision and keeps the payload where it is.
+
+With 1,000 MiB of photos and room for a third of them, and every storage node killed repeatedly, the move took 116 s (one run on a busy machine). The limit
+there is the eighth of the free space that a node may move between two reclamation passes.

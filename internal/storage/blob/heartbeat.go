@@ -134,7 +134,7 @@ func (r *replica) getReport(disk blobapi.DiskID) blobapi.ReplicaReport {
 
 // describe returns the directory's report without UsedBytes, and its disk if it is open.
 func (s *directoryState) describe() (blobapi.DiskReport, *disk) {
-	report, d := blobapi.DiskReport{Directory: s.path, Problem: "the disk is being opened"}, s.disk.Load()
+	report, d := blobapi.DiskReport{Directory: s.name, Problem: "the disk is being opened"}, s.disk.Load()
 	if failure := s.failure.Load(); failure != nil {
 		report.Problem = (*failure).Error()
 	}

@@ -119,7 +119,7 @@ func (d *disk) register(session uint64) error {
 	defer cancel()
 	current := *d.identity.Load()
 	version, err := transport.CallJSON[placement.Version](ctx, d.store.config.Controller, transport.LaneControl, blobapi.MethodRegisterDisk, blobapi.DiskRegistration{
-		ID: current.id, Session: session, Sequence: current.sequence, Directory: d.directory, IsOnRootFilesystem: d.containsPath("/"),
+		ID: current.id, Session: session, Sequence: current.sequence, Directory: d.store.config.getReportedName(d.directory), IsOnRootFilesystem: d.containsPath("/"),
 	})
 	if errors.Is(err, wire.ErrStale) {
 		d.logger.Warn("the disk went back in time; continuing under a new ID", "error", err)

@@ -8,6 +8,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -49,6 +51,16 @@ type Config struct {
 	ScrubInterval time.Duration
 }
 
+// getReportedName names a directory inside RecordsDirectory relative to that, so that it
+// keeps its name when the data directory moves.
+func (c *Config) getReportedName(directory string) string {
+	records, err := filepath.Abs(c.RecordsDirectory)
+	if relative, isInside := strings.CutPrefix(directory, records+string(filepath.Separator)); isInside && err == nil && c.RecordsDirectory != "" {
+		return relative
+	}
+	return directory
+}
+
 // Store is the blob disks of one node.
 type Store struct {
 	config            Config
@@ -62,7 +74,8 @@ type Store struct {
 
 // directoryState is a configured directory, whose disk may come and go.
 type directoryState struct {
-	path string
+	// name is what the controller is told of path.
+	path, name string
 	// disk is nil unless the directory is open. failure then says why.
 	disk    atomic.Pointer[disk]
 	failure atomic.Pointer[error]
@@ -83,7 +96,7 @@ func NewStore(config Config) *Store {
 	}
 	s := &Store{config: config, heartbeatRequests: make(chan struct{}, 1)}
 	for _, path := range config.Directories {
-		s.directories = append(s.directories, &directoryState{path: path})
+		s.directories = append(s.directories, &directoryState{path: path, name: config.getReportedName(path)})
 	}
 	s.metrics = newMetrics(s)
 	return s
