@@ -97,7 +97,7 @@ func TestDeletedAndTruncatedFilesAreRepairedWithoutAnyRead(t *testing.T) {
 
 func TestScrubResumesAfterARestart(t *testing.T) {
 	t.Parallel()
-	const chunkCount, chunkBytes = 24, 256 << 10
+	const chunkCount, chunkBytes = 16, 256 << 10
 	var isScrubDue atomic.Bool
 	f := newFixture(t, blobtest.Options{NodeCount: 1, Configure: func(_ *blobtest.Node, config *blob.Config) {
 		if isScrubDue.Load() {

@@ -17,7 +17,7 @@ const (
 	// A pass over a disk takes maxScrubDuration, or less at minScrubBytesPerSecond, and
 	// starts at most once per defaultScrubInterval.
 	maxScrubDuration       = 14 * 24 * time.Hour
-	minScrubBytesPerSecond = 1 << 20
+	minScrubBytesPerSecond = 512 << 10
 	defaultScrubInterval   = 24 * time.Hour
 	scrubPollInterval      = 2 * time.Second
 	// verificationBatchBytes bounds one read, unless a single record is larger.
@@ -131,12 +131,13 @@ func (r *replica) verifyBatch(entries []protocol.Entry, location protocol.Range)
 	}
 	for _, entry := range entries {
 		record := content[min(entry.Offset-location.Start, int64(len(content))):]
-		if _, err := r.verifyRecord(record, entry, 0, blobapi.MaxChunkBytes); err == nil {
-			r.state.SetState(entry, blobapi.ChunkIntact)
-		} else if r.disk.isReplaced() {
-			return errDiskReplaced
-		} else {
+		if _, err := r.verifyRecord(record, entry, 0, blobapi.MaxChunkBytes); err != nil {
+			if r.disk.isReplaced() {
+				return errDiskReplaced
+			}
 			r.markDamaged(entry, err)
+		} else if entry.State != blobapi.ChunkIntact {
+			r.state.SetState(entry, blobapi.ChunkIntact)
 		}
 	}
 	return nil

@@ -46,7 +46,7 @@ func (r *Replica) ListChunksFrom(offset int64) []Entry {
 }
 
 func sortByOffset(entries []Entry) {
-	slices.SortStableFunc(entries, func(a, b Entry) int { return cmp.Compare(a.Offset, b.Offset) })
+	slices.SortFunc(entries, func(a, b Entry) int { return cmp.Compare(a.Offset, b.Offset) })
 }
 
 // ListUploadChunks returns the chunks of upload.
