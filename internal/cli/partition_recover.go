@@ -91,6 +91,9 @@ func printRecoveryPlan(output io.Writer, plan client.RecoveryPlan, isDryRun bool
 	for _, skipped := range plan.Skipped {
 		fmt.Fprintf(output, "Partition %d cannot be recovered: %s\n", skipped.ID, skipped.Reason)
 	}
+	if len(plan.Survivors) > 0 && !isDryRun {
+		fmt.Fprintln(output, "Run `shredstore damage list` to find objects whose chunks are gone, and restore those from a backup")
+	}
 	if len(plan.Survivors)+len(plan.Skipped) == 0 {
 		fmt.Fprintln(output, "Every partition has a majority")
 	}

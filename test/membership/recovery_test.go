@@ -1,7 +1,9 @@
 package membership
 
 import (
+	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -83,4 +85,41 @@ func TestRecoveryReappliesFencesThatTheSurvivorMissed(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestChunksThatOnlyAStaleSurvivorNeedsAreReportedAndRestored(t *testing.T) {
+	cluster := startCluster(t, 3)
+	cluster.CreateUsers("marek")
+	s3, oldPhoto := cluster.NewS3Client(0), bytes.Repeat([]byte("old"), 100_000)
+	harness.RequireNoError(t, s3.Put(t.Context(), "marek", "photo", oldPhoto))
+	var backup struct{ ID string }
+	harness.RequireNoError(t, json.Unmarshal([]byte(cluster.RunCLI("backup", "create", "--json")), &backup))
+	survivor, lost := cluster.GetNode("storage-1"), cluster.ListNodes(wire.RoleStorage)[1:]
+	waitUntilReplicated(t, cluster, nil)
+	survivor.Stop()
+	harness.RequireNoError(t, s3.Put(t.Context(), "marek", "photo", []byte("note")))
+	harness.WaitUntil(t, "the chunks of the old photo are deleted", func() error {
+		const series = "shredstore_storage_deleted_uploads_total"
+		if lost[0].ReadMetric(series)+lost[1].ReadMetric(series) == 0 {
+			return errors.New("no upload was deleted")
+		}
+		return nil
+	})
+	// Only the records are lost, so the volumes know of the deletion.
+	for _, node := range lost {
+		node.Kill()
+		for _, store := range node.ListStores() {
+			harness.RequireNoError(t, os.RemoveAll(store))
+		}
+	}
+	cluster.StartNodes(cluster.ListNodes(wire.RoleStorage)...)
+	if output := cluster.RunCLI("partition", "recover", "--yes"); !strings.Contains(output, "damage list") {
+		t.Errorf("the recovery printed %q", output)
+	}
+	expectRefusal(t, cluster, "1 objects are damaged", "damage", "list")
+	cluster.RunCLI("backup", "restore", backup.ID, "--user", "marek", "--overwrite", "--yes")
+	if photo, err := s3.Get(t.Context(), "marek", "photo"); err != nil || !bytes.Equal(photo, oldPhoto) {
+		t.Fatalf("the restored photo has %d bytes, error = %v", len(photo), err)
+	}
+	cluster.RunCLI("damage", "list")
 }
