@@ -49,7 +49,16 @@ func TestSplitsFailNoRequestAndKeepBackupsRestorable(t *testing.T) {
 	cluster.StartNodes(cluster.ListNodes(wire.RoleStorage)...)
 	cluster.RunCLI("backup", "restore", backup.ID, "--all", "--yes")
 	load.finish()
-	cluster.SplitPartition(0)
+	var restore sync.WaitGroup
+	restore.Go(func() {
+		if result := cluster.TryCLI("backup", "restore", backup.ID, "--all", "--overwrite", "--yes"); result.ExitCode != 0 {
+			t.Errorf("a restore during splits failed: %s", result.Stderr)
+		}
+	})
+	for _, partition := range cluster.ListPartitions()[:4] {
+		cluster.SplitPartition(partition.ID)
+	}
+	restore.Wait()
 	load.finish()
 }
 
