@@ -30,3 +30,11 @@ by 12 s for every 2 million erasures (calculated). A third cursor finds the over
 The end of a round wakes every waiting call at once, so receipts are now built on at most a quarter of the cores. Polls for states had
 built receipts too, which the gateway dropped, and a batch with one pending user fetched all its other receipts again every 10 s. These
 three changes were not timed separately.
+
+## Starvation of a large batch
+
+Admitting whatever fitted under the limit was a mistake. Batches of 1,000 refilled each gap before it grew to 10,000, so the large batch
+never fitted, and they kept the backlog at its limit, so the receipt of a single erasure waited for 65,536 removals: 26 s.
+
+Requests are now admitted in order, and whatever their size, once fewer than 4,096 erasures await their epoch. A single erasure still
+passes them, and waits for at most about 14,000 removals. Only 1,024 may pass each waiting request, or they would starve it in turn.

@@ -36,8 +36,16 @@ func (h requestHost) WaitForPredecessor(ctx context.Context) error {
 // ProposeErasures fails with wire.ErrOverloaded, and changes nothing, if the backlog stays
 // too long for command.
 func (h requestHost) ProposeErasures(ctx context.Context, command *state.RequestErasures) (skipped []wire.Subject, err error) {
+	reservation := h.backlog.Enqueue(len(command.Targets))
+	// Waiting requests look again after each epoch, and a refused command causes none.
+	defer func() {
+		if reservation.Release(); err != nil || len(skipped) > 0 {
+			h.replica.ControlChanged.Broadcast()
+		}
+	}()
 	isReserved := h.replica.ControlChanged.WaitUntil(ctx, h.replica, backlogTimeout, func() bool {
-		err = h.backlog.Reserve(h.State, len(command.Targets))
+		view := h.State.View()
+		err = reservation.TryAdmit(int(view.RequestCount - view.RemovedCount))
 		return err == nil
 	})
 	if ctx.Err() != nil && !isReserved {
@@ -45,7 +53,6 @@ func (h requestHost) ProposeErasures(ctx context.Context, command *state.Request
 	} else if !isReserved {
 		return nil, err
 	}
-	defer h.backlog.Release(len(command.Targets))
 	value, err := h.Propose(ctx, command)
 	skipped, _ = value.([]wire.Subject)
 	return skipped, err

@@ -2,50 +2,87 @@ package pacing
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
-	"github.com/harbornote/shredstore/internal/keyservice/state"
 )
 
 const (
+	// A request of any size is admitted while fewer than lowBacklogCount erasures await
+	// their epoch. That keeps epochs full, and the receipt of a later request near.
+	lowBacklogCount = 4096
+	// maxPassingCount requests for one user may pass each request that waits.
+	maxPassingCount = 1024
 	// MaxUnremovedCount bounds the accepted erasures that await their epoch, each of
 	// which every key node holds in memory.
 	MaxUnremovedCount = 1 << 16
-	// singleErasureHeadroom is how far requests for one user may exceed that bound.
-	singleErasureHeadroom = 4096
 )
 
-// RemovalBacklog paces erasure requests to the rate of removals. It counts no
-// erasure that waits for a fence, a gateway or a seal round, so none of those can
-// keep a request from being accepted.
+// RemovalBacklog paces erasure requests to the rate of removals, in their order of
+// arrival. It counts no erasure that waits for a fence, a gateway or a seal round, so
+// none of those can keep a request from being accepted.
 type RemovalBacklog struct {
-	mutex sync.Mutex
+	mutex   sync.Mutex
+	waiting []*Reservation
 	// reservedCount counts the erasures that are admitted and being proposed.
 	reservedCount int
 }
 
-// Reserve admits erasureCount erasures, or fails with wire.ErrOverloaded. A small request may
-// pass a large one, and batches never exclude a single erasure.
-func (b *RemovalBacklog) Reserve(current *state.State, erasureCount int) error {
+// Reservation is a request's position in the queue, and then its share of the backlog.
+type Reservation struct {
+	backlog      *RemovalBacklog
+	erasureCount int
+	passedCount  int
+	isAdmitted   bool
+}
+
+// Enqueue returns a reservation that the caller must release.
+func (b *RemovalBacklog) Enqueue(erasureCount int) *Reservation {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	view := current.View()
-	limit := MaxUnremovedCount - b.reservedCount
-	if erasureCount == 1 {
-		// The limit on concurrent calls bounds the single erasures that are being proposed.
-		limit = MaxUnremovedCount + singleErasureHeadroom
+	reservation := &Reservation{backlog: b, erasureCount: erasureCount}
+	b.waiting = append(b.waiting, reservation)
+	return reservation
+}
+
+// TryAdmit fails with wire.ErrOverloaded while the request must wait behind
+// unremovedCount accepted erasures or an earlier request.
+func (r *Reservation) TryAdmit(unremovedCount int) error {
+	b := r.backlog
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	first, backlogCount := b.waiting[0], unremovedCount+b.reservedCount
+	// The earlier requests that fit are about to be admitted too.
+	queuedCount := backlogCount
+	for index := 0; queuedCount < lowBacklogCount && b.waiting[index] != r; index++ {
+		queuedCount += b.waiting[index].erasureCount
 	}
-	if int(view.RequestCount-view.RemovedCount)+erasureCount > limit {
-		return fmt.Errorf("%d more erasures exceed the limit of %d that await their removal: %w", erasureCount, MaxUnremovedCount, wire.ErrOverloaded)
+	switch {
+	case queuedCount < lowBacklogCount:
+	case r.erasureCount == 1 && first.passedCount < maxPassingCount && backlogCount < MaxUnremovedCount:
+		first.passedCount++
+	default:
+		return fmt.Errorf("%d erasures await their removal, and %d requests their admission: %w", backlogCount, len(b.waiting), wire.ErrOverloaded)
 	}
-	b.reservedCount += erasureCount
+	r.leaveQueue()
+	r.isAdmitted, b.reservedCount = true, b.reservedCount+r.erasureCount
 	return nil
 }
 
-// Release ends a reservation once its proposal has an outcome.
-func (b *RemovalBacklog) Release(erasureCount int) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	b.reservedCount -= erasureCount
+func (r *Reservation) leaveQueue() {
+	if index := slices.Index(r.backlog.waiting, r); index >= 0 {
+		r.backlog.waiting = slices.Delete(r.backlog.waiting, index, index+1)
+	}
+}
+
+// Release ends the reservation once its proposal has an outcome, or its caller gives up.
+func (r *Reservation) Release() {
+	r.backlog.mutex.Lock()
+	defer r.backlog.mutex.Unlock()
+	if r.isAdmitted {
+		r.backlog.reservedCount -= r.erasureCount
+	} else {
+		r.leaveQueue()
+	}
 }

@@ -1,41 +1,54 @@
 package pacing
 
-import (
-	"encoding/binary"
-	"testing"
+import "testing"
 
-	"github.com/harbornote/shredstore/internal/crypto/keytree/kvtest"
-	"github.com/harbornote/shredstore/internal/keyservice/state"
-	"github.com/harbornote/shredstore/internal/sys/testutil"
-)
-
-func TestBacklogCountsAcceptedAndReservedErasures(t *testing.T) {
-	current := testutil.RequireValue(state.Open(state.Config{Store: kvtest.NewStore(t)}))
-	testutil.RequireValue(current.Apply(1, state.Encode(&state.RequestErasures{Targets: make([]state.ErasureTarget, 1)})))
+// countRemovalsUntilAdmission removes 100 erasures per step, while a competitor sends
+// requests of competingCount erasures whenever it may.
+func countRemovalsUntilAdmission(t *testing.T, erasureCount, competingCount int) (removedCount int) {
 	var backlog RemovalBacklog
-	if backlog.Reserve(current, MaxUnremovedCount-2) != nil || backlog.Reserve(current, 2) == nil || backlog.Reserve(current, 1) != nil {
-		t.Fatalf("expected that reservations succeed only up to %d beside one accepted erasure", MaxUnremovedCount-1)
+	unremovedCount := lowBacklogCount
+	competitor, waiting := backlog.Enqueue(competingCount), backlog.Enqueue(erasureCount)
+	for ; removedCount < 100*MaxUnremovedCount; removedCount, unremovedCount = removedCount+100, unremovedCount-100 {
+		for competitor.TryAdmit(unremovedCount) == nil {
+			competitor.Release()
+			competitor, unremovedCount = backlog.Enqueue(competingCount), unremovedCount+competingCount
+		}
+		if waiting.TryAdmit(unremovedCount) == nil {
+			return removedCount
+		}
 	}
-	if backlog.Release(2); backlog.Reserve(current, 2) != nil {
-		t.Fatal("a released reservation still counts")
+	t.Fatalf("requests of %d starve one of %d", competingCount, erasureCount)
+	return 0
+}
+
+func TestSmallRequestsDoNotStarveALargeOne(t *testing.T) {
+	for _, competingCount := range []int{1, 20, 1000} {
+		if count := countRemovalsUntilAdmission(t, 10_000, competingCount); count > 2*max(competingCount, maxPassingCount) {
+			t.Errorf("beside requests of %d, a large one waited for %d removals", competingCount, count)
+		}
 	}
 }
 
-func TestBatchesLeaveCapacityForSingleErasures(t *testing.T) {
-	current := testutil.RequireValue(state.Open(state.Config{Store: kvtest.NewStore(t)}))
-	targets := make([]state.ErasureTarget, MaxUnremovedCount+singleErasureHeadroom)
-	for index := range targets {
-		binary.BigEndian.PutUint32(targets[index].Subject[:], uint32(index))
+func TestSingleErasurePassesBatches(t *testing.T) {
+	if count := countRemovalsUntilAdmission(t, 1, 10_000); count != 0 {
+		t.Errorf("a single erasure waited for %d removals, expected none", count)
 	}
 	var backlog RemovalBacklog
-	// A batch that is applied but not yet answered counts twice.
-	testutil.RequireNoError(t, backlog.Reserve(current, MaxUnremovedCount))
-	testutil.RequireValue(current.Apply(1, state.Encode(&state.RequestErasures{Targets: targets[:MaxUnremovedCount]})))
-	if backlog.Reserve(current, 1) != nil {
-		t.Fatal("a single erasure was refused because of batches")
+	if backlog.Enqueue(1).TryAdmit(MaxUnremovedCount) == nil {
+		t.Errorf("a single erasure was admitted beside %d others", MaxUnremovedCount)
 	}
-	testutil.RequireValue(current.Apply(2, state.Encode(&state.RequestErasures{Targets: targets[MaxUnremovedCount:]})))
-	if backlog.Reserve(current, 1) == nil {
-		t.Fatalf("a single erasure was admitted beside %d others", len(targets))
+}
+
+func TestBacklogCountsReservationsUntilTheirRelease(t *testing.T) {
+	var backlog RemovalBacklog
+	admitted, abandoned, last := backlog.Enqueue(lowBacklogCount), backlog.Enqueue(lowBacklogCount), backlog.Enqueue(2)
+	if admitted.TryAdmit(0) != nil || last.TryAdmit(0) == nil {
+		t.Fatal("expected that only the first request is admitted")
+	}
+	if admitted.Release(); last.TryAdmit(0) == nil {
+		t.Fatal("a request passed an earlier one")
+	}
+	if abandoned.Release(); last.TryAdmit(0) != nil {
+		t.Fatal("a released reservation still counts")
 	}
 }
