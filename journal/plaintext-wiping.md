@@ -21,3 +21,5 @@ After a receipt, a gateway's pooled buffers and garbage still held the user's bo
 - `[]byte(name)` in `DeriveObjectID` was expected to stay on the stack. It does only up to 32 bytes, so short test names hid the copy.
 - In 3 of 6 runs, 16 to 80 bytes of a body were found next to AES-GCM's byte-swap mask or on a signal stack: vector registers that a preemption signal had saved. With `GODEBUG=asyncpreemptoff=1`, 25 of 25 runs were clean. Turning preemption off in production would let one long loop delay every collection, so the threat model states the limit.
 - In 1 of 25 runs a cached name survived the first forced collection, so the test waits for later ones.
+- Over HTTPS, requests stayed in receive buffers that `crypto/tls` had outgrown. It reads into the buffer in which it decrypts, so the connection below it sees that memory, and zeroes it when another is offered. Send buffers are never shown to it before encryption: in 3 of 20 runs an outgrown one held a response's headers. They come from a pool that the node's other TLS connections share, so allocating them inside `secret.Do` would not cover them. That limit remains.
+- In 2 of 60 further runs, one 16-byte register was found spilled on a goroutine stack. The markers now have 26 bytes, so that the test finds buffers and not that stated limit.

@@ -36,6 +36,7 @@ func newBucketTest(t testing.TB, cluster *harness.Cluster) *bucketTest {
 }
 
 func TestTwoGateways(t *testing.T) {
+	t.Parallel()
 	cluster := harness.Start(t, harness.Options{KeyNodeCount: 3})
 	for name, test := range map[string]func(*bucketTest){
 		"sizes and ranges":          testSizesAndRanges,

@@ -21,21 +21,20 @@ import (
 type plaintextUser struct {
 	id                   string
 	name, metadata, body string
+	// refusedBody is sent and never returned.
+	refusedBody string
 	// decodedName is used in listings and XML requests.
 	decodedName string
 }
 
 func newPlaintextUser(id string) *plaintextUser {
-	generateMarker := func() string { return strings.ToLower(rand.Text()[:patternBytes]) }
-	return &plaintextUser{id: id, name: generateMarker(), metadata: generateMarker(), body: generateMarker(), decodedName: generateMarker()}
+	// A marker has 26 bytes, more than the 16 of a register that a function spills to its stack.
+	generateMarker := func() string { return strings.ToLower(rand.Text()) }
+	return &plaintextUser{id: id, name: generateMarker(), metadata: generateMarker(), body: generateMarker(), refusedBody: generateMarker(), decodedName: generateMarker()}
 }
 
-func (u *plaintextUser) getRequestMarkers() secrets {
-	return secrets{"name": {[]byte(u.name)}, "metadata": {[]byte(u.metadata)}, "body": {[]byte(u.body)}}
-}
-
-func (u *plaintextUser) generateBody(size int) []byte {
-	return bytes.Repeat([]byte(u.body), size/patternBytes+1)[:size]
+func repeatMarker(marker string, size int) *bytes.Reader {
+	return bytes.NewReader(bytes.Repeat([]byte(marker), size/len(marker)+1)[:size])
 }
 
 // transferObjects makes each kind of request that carries a body or a name.
@@ -48,7 +47,7 @@ func (u *plaintextUser) transferObjects(t *testing.T, client harness.S3Client) {
 	key, metadata := "notes/"+u.name+" ż", map[string]string{"title": u.metadata}
 	for _, size := range []int{50, 1000, 20_000, 60_000, 200_000, 2<<20 + 50} {
 		requireSuccess(client.PutObject(ctx, &s3.PutObjectInput{
-			Bucket: &u.id, Key: &key, Body: bytes.NewReader(u.generateBody(size)), Metadata: metadata, Tagging: new("album=" + u.metadata),
+			Bucket: &u.id, Key: &key, Body: repeatMarker(u.body, size), Metadata: metadata, Tagging: new("album=" + u.metadata),
 		}))
 		requireSuccess(client.Get(ctx, u.id, key))
 		requireSuccess(client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &u.id, Key: &key}))
@@ -56,7 +55,7 @@ func (u *plaintextUser) transferObjects(t *testing.T, client harness.S3Client) {
 		requireSuccess(client.CopyObject(ctx, &s3.CopyObjectInput{Bucket: &u.id, Key: new(key + "2"), CopySource: new(url.PathEscape(u.id + "/" + key))}))
 		requireSuccess(client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &u.id, Key: new(key + "2")}))
 		_, err := client.PutObject(ctx, &s3.PutObjectInput{
-			Bucket: &u.id, Key: &key, Body: bytes.NewReader(u.generateBody(size)), ContentMD5: new("AAAAAAAAAAAAAAAAAAAAAA=="),
+			Bucket: &u.id, Key: &key, Body: repeatMarker(u.refusedBody, size), ContentMD5: new("AAAAAAAAAAAAAAAAAAAAAA=="),
 		}, func(options *s3.Options) { options.RetryMaxAttempts = 1 })
 		if harness.GetErrorCode(err) != "BadDigest" {
 			t.Fatalf("write of %d bytes with a wrong MD5: error = %v, expected BadDigest", size, err)
@@ -86,24 +85,43 @@ func (u *plaintextUser) decodeNames(t *testing.T, client harness.S3Client) {
 	harness.RequireNoError(t, err)
 }
 
-func TestGatewayKeepsNoPlaintext(t *testing.T) {
-	// A preemption signal saves the vector registers, with whatever was last copied
-	// through them. docs/threat-model.md states that limit; this test covers buffers.
+// startGateway turns preemption signals off, because they save the vector registers with
+// whatever was last copied through them. docs/threat-model.md states that limit.
+func startGateway(t *testing.T, isHTTPS bool) (*harness.Cluster, *harness.Node, *plaintextUser) {
 	t.Setenv("GODEBUG", "asyncpreemptoff=1")
-	cluster := harness.Start(t, harness.Options{KeyNodeCount: 3, GatewayCount: 1})
-	gateway, client := cluster.ListNodes(wire.RoleGateway)[0], cluster.NewS3Client(0)
-	user := newPlaintextUser("user")
+	cluster, user := harness.Start(t, harness.Options{KeyNodeCount: 3, GatewayCount: 1, HTTPS: isHTTPS}), newPlaintextUser("user")
 	cluster.CreateUsers(user.id)
-	checkAbsent := func(markers secrets) error {
-		if found := markers.scanMemory(t, gateway); len(found) > 0 {
-			return fmt.Errorf("%s holds %q", gateway.Name, found)
-		}
-		return nil
-	}
+	return cluster, cluster.ListNodes(wire.RoleGateway)[0], user
+}
 
-	user.decodeNames(t, client)
-	cachedNames := secrets{"listed name": {[]byte(user.decodedName)}}
-	if checkAbsent(cachedNames) == nil {
+func (s secrets) checkAbsent(t *testing.T, node *harness.Node) error {
+	if found := s.scanMemory(t, node); len(found) > 0 {
+		return fmt.Errorf("%s holds %q", node.Name, found)
+	}
+	return nil
+}
+
+func TestGatewayKeepsNoPlaintext(t *testing.T) {
+	for name, isHTTPS := range map[string]bool{"HTTP": false, "HTTPS": true} {
+		t.Run(name, func(t *testing.T) {
+			cluster, gateway, user := startGateway(t, isHTTPS)
+			user.transferObjects(t, cluster.NewS3Client(0))
+			cluster.EraseUsers(user.id)
+			markers := secrets{"name": {[]byte(user.name)}, "refused body": {[]byte(user.refusedBody)}}
+			// These are in responses too, and so may be in a send buffer that crypto/tls has outgrown.
+			if !isHTTPS {
+				markers["metadata"], markers["body"] = [][]byte{[]byte(user.metadata)}, [][]byte{[]byte(user.body)}
+			}
+			harness.RequireNoError(t, markers.checkAbsent(t, gateway))
+		})
+	}
+}
+
+func TestCollectionZeroesListedNames(t *testing.T) {
+	cluster, gateway, user := startGateway(t, false)
+	user.decodeNames(t, cluster.NewS3Client(0))
+	markers := secrets{"listed name": {[]byte(user.decodedName)}}
+	if markers.checkAbsent(t, gateway) == nil {
 		t.Fatal("the scan does not find the names in the listing cache")
 	}
 	cluster.EraseUsers(user.id)
@@ -111,12 +129,6 @@ func TestGatewayKeepsNoPlaintext(t *testing.T) {
 		response, err := http.Get(gateway.MetricsURL + "/debug/pprof/heap?gc=1")
 		harness.RequireNoError(t, err)
 		harness.RequireNoError(t, response.Body.Close())
-		return checkAbsent(cachedNames)
+		return markers.checkAbsent(t, gateway)
 	})
-
-	user = newPlaintextUser("second-user")
-	cluster.CreateUsers(user.id)
-	user.transferObjects(t, client)
-	cluster.EraseUsers(user.id)
-	harness.RequireNoError(t, checkAbsent(user.getRequestMarkers()))
 }

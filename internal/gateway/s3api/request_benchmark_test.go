@@ -32,8 +32,10 @@ func BenchmarkSmallRequest(b *testing.B) {
 			for b.Loop() {
 				_, err := conn.Write(message)
 				length := 0
-				for count := 0; err == nil && !bytes.HasSuffix(response[:length], responseEnd); length += count {
+				for err == nil && !bytes.HasSuffix(response[:length], responseEnd) {
+					var count int
 					count, err = conn.Read(response[length:])
+					length += count
 				}
 				if err != nil || !bytes.HasPrefix(response, []byte("HTTP/1.1 200")) {
 					b.Fatalf("response = %q, %v", response[:length], err)

@@ -118,8 +118,8 @@ type Message struct {
 	PayloadHash string
 }
 
-// estimateCanonicalBytes is an upper bound for appendCanonical, unless signedHeaders
-// repeats a name.
+// estimateCanonicalBytes is an upper bound for appendCanonical, if signedHeaders
+// repeats no name.
 func (m *Message) estimateCanonicalBytes(signedHeaders string) int {
 	const separatorBytes = 8
 	total := len(m.Method) + MaxEscapedBytes*len(m.Path) + 3*len(signedHeaders) + len(m.PayloadHash) + separatorBytes

@@ -221,6 +221,13 @@ func checkCoverage(headers []Field, signedHeaders string) error {
 	if !containsName(signedHeaders, "host") {
 		return fmt.Errorf("%w: host", ErrUnsignedHeader)
 	}
+	// Each repetition would copy the header's value into the canonical request again.
+	for rest := signedHeaders; rest != ""; {
+		var name string
+		if name, rest, _ = strings.Cut(rest, ";"); containsName(rest, name) {
+			return fmt.Errorf("%w: the signed header %.64q is repeated", ErrMalformedHeader, name)
+		}
+	}
 	for _, header := range headers {
 		// The string to sign always includes the payload hash and the time.
 		isExempt := header.Name == "x-amz-content-sha256" || header.Name == "x-amz-date"

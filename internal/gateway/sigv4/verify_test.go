@@ -81,6 +81,7 @@ func TestVerify(t *testing.T) {
 		{"service changed to STS", replaceInHeader("/s3/", "/sts/"), 0, ErrSignatureMismatch},
 		{"other scope date", replaceInHeader("20130524", "20130523"), 0, ErrMalformedHeader},
 		{"other algorithm", replaceInHeader("HMAC", "ECDSA-P256"), 0, ErrUnsupportedAlgorithm},
+		{"repeated signed header", replaceInHeader("host;", "host;host;"), 0, ErrMalformedHeader},
 		{"unsigned host", replaceInHeader("host;", ""), 0, ErrUnsignedHeader},
 		{"short signature", replaceInHeader("db41", ""), 0, ErrSignatureMismatch},
 		{"long signature", replaceInHeader("db41", "db4100"), 0, ErrSignatureMismatch},

@@ -2,8 +2,6 @@ package httpserver
 
 import (
 	"context"
-	"io"
-	"math"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -30,11 +28,8 @@ type connection struct {
 	isInterrupted atomic.Bool
 
 	// receivedBytes counts the input since the session last zeroed its buffer. Only
-	// the connection's goroutine uses this field and the next.
+	// the connection's goroutine uses it.
 	receivedBytes int
-	// staleBytes is how much of its buffer the next Read zeroes first. crypto/tls
-	// decrypts in place, and offers the same memory for the next record.
-	staleBytes int
 
 	mutex sync.Mutex
 	// requestContext is shared by successive requests until it is canceled.
@@ -46,12 +41,11 @@ type connection struct {
 }
 
 func (c *connection) Read(buffer []byte) (int, error) {
-	clear(buffer[:min(len(buffer), c.staleBytes)])
 	c.isReading.Store(true)
 	count, err := c.Socket.Read(buffer)
 	c.progress.Add(int64(count))
 	c.isReading.Store(false)
-	c.receivedBytes, c.staleBytes = c.receivedBytes+count, 0
+	c.receivedBytes += count
 	return count, err
 }
 
@@ -70,10 +64,10 @@ func (c *connection) Write(buffer []byte) (written int, err error) {
 	return written, err
 }
 
-// discardInput ends the output, and reads stream into buffer until the client
+// discardInput ends the output, and reads into buffer until the client
 // closes. Closing a socket with unread data sends a TCP reset, which would discard
 // the response too.
-func (c *connection) discardInput(stream io.Reader, buffer []byte) {
+func (c *connection) discardInput(buffer []byte) {
 	socket, isTCP := c.Conn.(*net.TCPConn)
 	if !isTCP {
 		return
@@ -82,8 +76,7 @@ func (c *connection) discardInput(stream io.Reader, buffer []byte) {
 	_ = socket.CloseWrite()
 	_ = socket.SetReadDeadline(time.Now().Add(lingerTimeout))
 	for err := error(nil); err == nil; {
-		_, err = stream.Read(buffer)
-		c.staleBytes = math.MaxInt
+		_, err = socket.Read(buffer)
 	}
 	clear(buffer)
 }

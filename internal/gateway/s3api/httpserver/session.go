@@ -26,8 +26,9 @@ type session struct {
 	server *Server
 	socket connection
 	// stream is socket, or the TLS connection above it.
-	stream io.ReadWriter
-	reader bufio.Reader
+	stream   io.ReadWriter
+	tlsInput tlsInput
+	reader   bufio.Reader
 	// readBuffer is the memory of reader.
 	readBuffer []byte
 	head       []byte
@@ -45,7 +46,8 @@ func (s *Server) newSession(socket net.Conn) *session {
 	created.socket.Initialize(socket)
 	created.socket.startPhase(false)
 	if created.stream = &created.socket; s.config.TLS != nil {
-		created.stream = tls.Server(&created.socket, s.config.TLS)
+		created.tlsInput.connection = &created.socket
+		created.stream = tls.Server(&created.tlsInput, s.config.TLS)
 	}
 	created.reader = *bufio.NewReaderSize(created.stream, readBufferBytes)
 	empty, _ := created.reader.Peek(0) // Peeking at no bytes cannot fail.
@@ -61,6 +63,7 @@ func (s *session) serveRequests() {
 	var stackPadding [stackPaddingBytes]byte
 	defer runtime.KeepAlive(&stackPadding)
 	defer s.socket.Close()
+	defer func() { clear(s.tlsInput.memory) }()
 	for {
 		if _, err := s.reader.Peek(1); err != nil {
 			return
@@ -79,7 +82,7 @@ func (s *session) serveRequests() {
 	if secure, isSecure := s.stream.(*tls.Conn); isSecure && !s.socket.isInterrupted.Load() {
 		_ = secure.CloseWrite() // The client may already have left.
 	}
-	s.socket.discardInput(s.stream, s.readBuffer)
+	s.socket.discardInput(s.readBuffer)
 }
 
 func (s *session) wipeInput() {
@@ -87,7 +90,7 @@ func (s *session) wipeInput() {
 	clear(s.readBuffer[:min(receivedBytes, readBufferBytes)])
 	if s.socket.receivedBytes = 0; s.server.config.TLS != nil {
 		clear(s.readBuffer) // A TLS record may have been received during an earlier request.
-		s.socket.staleBytes += receivedBytes
+		s.tlsInput.staleBytes += receivedBytes
 	}
 }
 
