@@ -99,6 +99,9 @@ func (w *Worker) executeTask(ctx context.Context, files repository.Repository, t
 	var inspected layers.InspectionResult
 	var err error
 	switch {
+	case task.writesToCluster() && !w.config.Exporter.IsLeader(task.Partition):
+		// The leader would refuse the commits, but only after their blobs were read and uploaded.
+		err = fmt.Errorf("only the leader of partition %d may import: %w", task.Partition, wire.ErrNotLeader)
 	case task.Kind == TaskCopy:
 		return w.copyUsers(ctx, files, task)
 	case task.Kind == TaskRestore:

@@ -32,6 +32,7 @@ const (
 // Exporter reads the partitions that the local node leads.
 type Exporter interface {
 	chains.Exporter
+	IsLeader(partition wire.PartitionID) bool
 	UseBackupView(ctx context.Context, partition wire.PartitionID, use func(export.View) error) error
 }
 

@@ -29,6 +29,12 @@ func (s *Server) UseBackupView(ctx context.Context, partition wire.PartitionID, 
 	return use(&backupView{pinnedView: view, replica: r})
 }
 
+// IsLeader reports whether this node believes that it leads partition.
+func (s *Server) IsLeader(partition wire.PartitionID) bool {
+	group := s.GetGroup(partition)
+	return group != nil && group.GetStatus().IsLeader
+}
+
 // backupView implements export.View.
 type backupView struct {
 	*pinnedView
