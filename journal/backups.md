@@ -1,5 +1,7 @@
 # Data backups: chains per partition
 
+This is the format of releases 0.1.0 and 0.2.0. [backup-format-2.md](backup-format-2.md) says what replaced it.
+
 **Problem.** An incremental backup must cost what changed, pruning must never break a kept backup, and any node may fail during a job.
 
 - **Chains of export streams, not content-addressed chunks.** Ciphertext never repeats, and scattered 1 KiB overwrites would change most chunks of a
