@@ -108,6 +108,9 @@ func (l *leader) archiveState(ctx context.Context) (err error) {
 	if err == nil {
 		err = l.archive.saveChanges(ctx, policy, removedNodes)
 	}
+	if errors.Is(err, repository.ErrNotMounted) && time.Since(l.contacts.createdAt) < archiveRetryDelay {
+		return nil // The key leader of a new cluster is about to mark the repository.
+	}
 	if err != nil && ctx.Err() == nil {
 		l.config.Logger.Warn("archiving the policy and the removed nodes failed; retrying", "error", err)
 		return wait.Sleep(ctx, archiveRetryDelay)

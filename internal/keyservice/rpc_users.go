@@ -1,8 +1,6 @@
 package keyservice
 
 import (
-	"slices"
-
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
@@ -44,13 +42,9 @@ type lookupResult struct {
 
 // wrapUserKeys reads in subject order, in which the database is faster.
 func (c leaderCall) wrapUserKeys(userIDs []string, cipher *keymem.Cipher) ([]lookupResult, error) {
-	subjects, order := c.unlocked.DeriveSubjects(userIDs), make([]int, len(userIDs))
-	for index := range order {
-		order[index] = index
-	}
-	slices.SortFunc(order, func(left, right int) int { return state.CompareSubjects(subjects[left], subjects[right]) })
+	subjects := c.unlocked.DeriveSubjects(userIDs)
 	results := make([]lookupResult, len(userIDs))
-	for _, index := range order {
+	for _, index := range state.OrderBySubject(subjects) {
 		key, userState, err := c.unlocked.LookupUser(subjects[index])
 		if err != nil {
 			return nil, err

@@ -15,7 +15,7 @@ import (
 func (l *Leader) buildChange(request keyapi.UsersChange, subjects []wire.Subject) (state.ScheduleChange, []wire.StorageID, error) {
 	change := state.ScheduleChange{Actor: request.Actor, AtMillis: l.Host.GetWallTime().UnixMilli(), Targets: make([]state.ScheduleTarget, len(subjects))}
 	storageIDs := make([]wire.StorageID, len(subjects))
-	for index := range subjects {
+	for _, index := range state.OrderBySubject(subjects) {
 		user, err := l.inspectUser(subjects[index], request.Reference)
 		if err != nil {
 			return change, nil, err

@@ -76,8 +76,9 @@ func (l *Leader) GetSchedules(userIDs []string) (page keyapi.SchedulePage, err e
 		return page, err
 	}
 	page.Schedules = make([]keyapi.Schedule, len(userIDs))
-	for index, subject := range l.Unlocked.DeriveSubjects(userIDs) {
-		if page.Schedules[index], err = l.describeSchedule(subject); err != nil {
+	subjects := l.Unlocked.DeriveSubjects(userIDs)
+	for _, index := range state.OrderBySubject(subjects) {
+		if page.Schedules[index], err = l.describeSchedule(subjects[index]); err != nil {
 			break
 		}
 	}

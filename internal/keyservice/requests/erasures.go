@@ -38,6 +38,10 @@ func (l *Leader) BuildCommand(request Request, subjects []wire.Subject) (_ *stat
 			dueAtMillis, err = view.Schedules.GetDueMillis(request.Timing, request.Now)
 		}
 	}
+	if dueAtMillis != 0 {
+		// Only immediate erasures have an order that callers rely on: that of their receipts.
+		subjects = slices.SortedFunc(slices.Values(subjects), state.CompareSubjects)
+	}
 	for index := 0; index < len(subjects) && err == nil; index++ {
 		var user inspectedUser
 		if user, err = l.inspectUser(subjects[index], request.Reference); err != nil || user.state == keyapi.UserErased {
@@ -101,7 +105,8 @@ func (l *Leader) SubmitErasures(ctx context.Context, submission keyapi.ErasureSu
 		return nil, err
 	}
 	erasures, isWaiting := make([]client.Erasure, len(subjects)), false
-	for index, subject := range subjects {
+	for _, index := range state.OrderBySubject(subjects) {
+		subject := subjects[index]
 		if erasures[index], err = l.DescribeErasure(subject); err != nil {
 			return nil, err
 		}

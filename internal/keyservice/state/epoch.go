@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -71,6 +72,17 @@ func (c *Control) installShares(sealed *seal.SealedRoot, sequence uint64) error 
 
 // CompareSubjects orders subjects as their records are stored.
 func CompareSubjects(left, right wire.Subject) int { return bytes.Compare(left[:], right[:]) }
+
+// OrderBySubject returns the indexes of subjects in the order of CompareSubjects, in
+// which the database reads and writes them faster.
+func OrderBySubject(subjects []wire.Subject) []int {
+	order := make([]int, len(subjects))
+	for index := range order {
+		order[index] = index
+	}
+	slices.SortFunc(order, func(left, right int) int { return cmp.Or(CompareSubjects(subjects[left], subjects[right]), left-right) })
+	return order
+}
 
 // markRemoved requires the sorted subjects to be those of the next requests.
 func (tx *transaction) markRemoved(subjects []wire.Subject) error {

@@ -173,7 +173,7 @@ func (p *requestPlan) addTarget(tx *transaction, target *ErasureTarget) error {
 	case err != nil:
 		return err
 	case p.Origin == OriginCaller && (p.request.DueAtMillis != 0 || record.IsHeld() || target.IsDeferred):
-		return p.deferTarget(tx, target)
+		return p.deferTarget(tx, target, record)
 	case p.Origin == OriginSchedule && (startMillis == 0 || startMillis > p.Now.PassedMillis):
 		return nil // A cancellation or a hold came first.
 	case hasKey && target.StorageID == wire.StorageID{}:
@@ -195,8 +195,11 @@ func (p *requestPlan) addTarget(tx *transaction, target *ErasureTarget) error {
 	return nil
 }
 
-func (p *requestPlan) deferTarget(tx *transaction, target *ErasureTarget) error {
-	record, err := tx.GetSchedule(target.Subject)
+// deferTarget takes the target's active record, which may be empty.
+func (p *requestPlan) deferTarget(tx *transaction, target *ErasureTarget, record schedule.Record) (err error) {
+	if !record.IsActive() {
+		record, _, err = tx.readSchedule(inactiveSchedulePrefix, target.Subject)
+	}
 	if closure := p.request.Closure; err == nil && closure != 0 && closure <= record.CancelledClosure {
 		err = fmt.Errorf("the deletion of the bucket was cancelled meanwhile: %w", wire.ErrConflict)
 	}

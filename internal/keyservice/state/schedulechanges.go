@@ -43,17 +43,20 @@ type ScheduleOutcome struct {
 func (c *ScheduleChange) changeRecords(tx *transaction, eventType string, edit func(*schedule.Record, ScheduleTarget) bool) (any, error) {
 	outcome := ScheduleOutcome{Position: tx.next.GetPosition(), IsProvisional: tx.next.NeedsFenceScan, Records: make([]SubjectSchedule, len(c.Targets))}
 	batch := &events.Batch{Type: eventType, AtMillis: c.AtMillis, Actor: c.Actor}
-	indexes := make(map[wire.Subject]int, len(c.Targets))
+	subjects := make([]wire.Subject, len(c.Targets))
 	for index, target := range c.Targets {
 		if len(target.Subject) != len(wire.Subject{}) || (len(target.StorageID) != 0 && len(target.StorageID) != len(wire.StorageID{})) {
 			return nil, fmt.Errorf("target %d is malformed: %w", index, wire.ErrInvalid)
 		}
-		subject := wire.Subject(target.Subject)
-		if earlierIndex, isDuplicate := indexes[subject]; isDuplicate {
-			outcome.Records[index] = outcome.Records[earlierIndex]
+		subjects[index] = wire.Subject(target.Subject)
+	}
+	order := OrderBySubject(subjects)
+	for rank, index := range order {
+		subject, target := subjects[index], c.Targets[index]
+		if rank > 0 && subject == subjects[order[rank-1]] {
+			outcome.Records[index] = outcome.Records[order[rank-1]]
 			continue
 		}
-		indexes[subject] = index
 		before, err := tx.GetSchedule(subject)
 		if err == nil && !before.IsActive() {
 			_, before.IsStarted, err = tx.GetTombstone(subject)
