@@ -142,7 +142,7 @@ func startCluster(t testing.TB, nodeCount int, options ...func(*testCluster)) *t
 
 func (c *testCluster) addNode() *testNode {
 	name := fmt.Sprintf("key-%d", len(c.nodes)+1)
-	added := &testNode{name: name, dataDirectory: filepath.Join(filepath.Dir(c.settings.BackupRepository), name), device: &sealtest.Device{}}
+	added := &testNode{name: name, dataDirectory: filepath.Join(c.t.TempDir(), name), device: &sealtest.Device{}}
 	c.nodes = append(c.nodes, added)
 	return added
 }

@@ -2,7 +2,6 @@ package schedules
 
 import (
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -30,7 +29,7 @@ func (f *fixture) isListed(bucket string) bool {
 func TestDeletedBucketIsAbsentUntilItsErasureIsCancelled(t *testing.T) {
 	f := startWithUsers(t, "halina")
 	ctx, bucket, key := t.Context(), new("halina"), new(noteName)
-	backupID := strings.Split(f.RunCLI("backup", "create", "--json"), `"`)[3]
+	backupID := f.createBackup()
 	other := f.gateways[1]
 	requests := []func() error{
 		func() error { return getError(other.ListObjectsV2(ctx, &s3.ListObjectsV2Input{Bucket: bucket})) },

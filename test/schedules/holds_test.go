@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/test/harness"
 )
 
@@ -19,19 +20,46 @@ func TestHoldKeepsObjectsThroughTheDeletionOfTheBucket(t *testing.T) {
 	f.expectCLI("erase halina --yes", 0, "erasure held")
 	f.expectNote("halina", "NoSuchBucket")
 
-	directory := filepath.Join(t.TempDir(), "held")
-	f.RunCLI("hold", "export", "halina", "--output", directory)
+	f.expectKeptVersions("halina", []byte("halina"), photo)
+	f.RunCLI("hold", "release", "halina", "--yes")
+	f.WaitForReceipts("halina")
+	f.expectCLI("hold export halina --output "+filepath.Join(t.TempDir(), "held"), 1, "erased")
+}
+
+// expectKeptVersions requires that 'hold export' saves each of contents.
+func (f *fixture) expectKeptVersions(userID string, contents ...[]byte) {
+	f.t.Helper()
+	directory := filepath.Join(f.t.TempDir(), "held")
+	f.RunCLI("hold", "export", userID, "--output", directory)
 	paths, err := filepath.Glob(filepath.Join(directory, "*"))
-	harness.RequireNoError(t, err)
-	for _, expected := range [][]byte{[]byte("halina"), photo} {
+	harness.RequireNoError(f.t, err)
+	for _, expected := range contents {
 		if !slices.ContainsFunc(paths, func(path string) bool {
 			content, _ := os.ReadFile(path)
 			return bytes.Equal(content, expected)
 		}) {
-			t.Errorf("none of %v holds the version of %d bytes", paths, len(expected))
+			f.t.Errorf("none of %v holds the version of %d bytes", paths, len(expected))
 		}
 	}
-	f.RunCLI("hold", "release", "halina", "--yes")
-	f.WaitForReceipts("halina")
-	f.expectCLI("hold export halina --output "+directory+"-erased", 1, "erased")
+}
+
+func TestHoldsAndKeptVersionsSurviveTheLossOfEveryStorageNode(t *testing.T) {
+	f := startWithUsers(t, "halina", "marek")
+	photo := bytes.Repeat([]byte("photo"), 500_000)
+	f.RunCLI("hold", "set", "halina")
+	for _, body := range [][]byte{photo, []byte("current")} {
+		harness.RequireNoError(t, f.gateways[0].Put(t.Context(), "halina", noteName, body))
+	}
+	backupID := f.createBackup()
+	f.RunCLI("hold", "set", "marek") // The backup does not have this hold.
+	storageNodes := f.ListNodes(wire.RoleStorage)
+	for _, node := range storageNodes {
+		node.Kill()
+		harness.RequireNoError(t, os.RemoveAll(node.DataDirectory))
+	}
+	f.StartNodes(storageNodes...)
+	f.RunCLI("backup", "restore", backupID, "--all", "--yes")
+	harness.RequireNoError(t, f.gateways[0].Put(t.Context(), "marek", noteName, nil))
+	f.expectKeptVersions("halina", []byte("halina"), photo)
+	f.expectKeptVersions("marek", []byte("marek"))
 }

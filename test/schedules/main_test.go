@@ -82,3 +82,9 @@ func (f *fixture) listEvents(arguments ...string) (events []client.Event) {
 	}
 	return events
 }
+
+func (f *fixture) createBackup() string {
+	var backup struct{ ID string }
+	harness.RequireNoError(f.t, json.Unmarshal([]byte(f.RunCLI("backup", "create", "--json")), &backup))
+	return backup.ID
+}

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"math"
 	"sync"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -47,8 +48,12 @@ func (b *Buffer) Append(data []byte, end state.Mark) {
 	}
 }
 
-// Trim drops the commands up to archivedSequence.
+// Trim drops the commands up to archivedSequence. It ignores math.MaxUint64, which a
+// leader reports that has not yet been given an archive.
 func (b *Buffer) Trim(archivedSequence uint64) {
+	if archivedSequence == math.MaxUint64 {
+		return
+	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.archivedSequence = max(b.archivedSequence, archivedSequence)
