@@ -20,6 +20,14 @@ with a panic, so the driver must not wait in a deferred call. Go's `select` choo
 All existing scenarios passed on the shared driver without a change to it, as did 300 seeds of each of the three random fault mixes. The simulation still has its own
 short loop around the archive writer, and does not run the witness comparison, the fence scan or multiraft's membership changes.
 
+The benchmarks of `internal/keyservice` on 4 threads, three alternating runs on a heavily loaded machine, show no cost beyond their noise:
+
+| Users/s | Before | After |
+|---|---|---|
+| Lookups | 271,000 to 294,000 | 261,000 to 322,000 |
+| Erasures to receipt | 13,900 to 16,400 | 14,600 to 15,500 |
+| Creations | 83,000 to 91,000 | 83,000 to 91,000 |
+
 ## Mutation tests
 
 A build for each mutant would cost seconds each. One build with a switch around every listed check runs all of them in 13 s on a busy 32-core machine (63 s of CPU).
