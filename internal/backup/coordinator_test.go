@@ -35,13 +35,14 @@ type testCluster struct {
 	version     atomic.Uint32
 	incarnation atomic.Uint64
 	// duringExport runs in each task that copies the partition.
-	duringExport func()
+	duringExport atomic.Pointer[func()]
 }
 
 func startTestCluster(t *testing.T, version wire.ClusterVersion) *testCluster {
 	network, settings := transporttest.NewNetwork(t), wire.ClusterSettings{PartitionCount: 1}
 	storageEndpoint := network.AddEndpoint("storage", wire.RoleStorage)
-	c := &testCluster{t: t, node: storageEndpoint.ID(), now: time.Now().UTC(), duringExport: func() {}}
+	c := &testCluster{t: t, node: storageEndpoint.ID(), now: time.Now().UTC()}
+	c.duringExport.Store(new(func() {}))
 	c.version.Store(uint32(version))
 	t.Cleanup(StartWorker(WorkerConfig{Endpoint: storageEndpoint, Settings: settings, Exporter: c, Logger: slog.New(slog.DiscardHandler)}).Stop)
 	c.coordinator = &Coordinator{Store: c.createStore(settings), Endpoint: network.AddEndpoint("key", wire.RoleKey), Cluster: c, Keys: c}
@@ -80,12 +81,12 @@ func (c *testCluster) GetLineage(wire.PartitionID) (Lineage, error) {
 }
 
 func (c *testCluster) UseBackupView(_ context.Context, _ wire.PartitionID, use func(export.View) error) error {
-	c.duringExport()
+	(*c.duringExport.Load())()
 	return use(c)
 }
 
 func (c *testCluster) Export(_ context.Context, _ wire.PartitionID, _ uint64, output io.Writer) (export.Header, error) {
-	c.duringExport()
+	(*c.duringExport.Load())()
 	writer, err := export.NewWriter(output, export.Header{Index: 1})
 	return export.Header{Index: 1}, errors.Join(err, writer.Close())
 }
@@ -144,7 +145,7 @@ func (c *testCluster) listBackups(expectedCount int) []client.Backup {
 func TestBackupOfPartitionThatWasRecreatedMeanwhileFails(t *testing.T) {
 	for _, version := range []wire.ClusterVersion{wire.ClusterVersion1, wire.ClusterVersion2} {
 		c := startTestCluster(t, version)
-		c.duringExport = func() { c.incarnation.Add(1) }
+		c.duringExport.Store(new(func() { c.incarnation.Add(1) }))
 		c.expectError(c.runJob(0, newJob(client.BackupCreate)), "re-created partition 0")
 		c.listBackups(0)
 	}
@@ -162,7 +163,7 @@ func TestBackupFailsIfRepositoryIsNotShared(t *testing.T) {
 func TestBackupDuringWhichTheVersionRisesHasFormat2(t *testing.T) {
 	c := startTestCluster(t, wire.ClusterVersion1)
 	c.createBackups(1)
-	c.duringExport = func() { c.version.Store(uint32(wire.ClusterVersion2)) }
+	c.duringExport.Store(new(func() { c.version.Store(uint32(wire.ClusterVersion2)) }))
 	c.createBackups(1)
 	if backups := c.listBackups(2); backups[0].IsAuthenticated || backups[0].Error != "" || !backups[1].IsAuthenticated {
 		t.Fatalf("backups = %+v, expected one of each format", backups)

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 
@@ -33,13 +34,13 @@ func (r *taskRepository) waitForBytes(ctx context.Context, length int) error {
 func (r *taskRepository) Put(ctx context.Context, name string, content []byte) error {
 	err := r.waitForBytes(ctx, len(content))
 	if err == nil {
-		err = repository.CheckReserve(r.Repository, len(content))
+		err = repository.PutOutsideReserve(ctx, r.Repository, name, content)
 	}
-	if err == nil {
-		err = r.Repository.Put(ctx, name, content)
+	if repository.IsFull(err) && !errors.Is(err, repository.ErrFull) {
+		err = fmt.Errorf("%w: %w", err, repository.ErrFull)
 	}
 	if repository.IsFull(err) {
-		return fmt.Errorf("%w; free space with `shredstore backup prune`: %w", err, repository.ErrFull)
+		return fmt.Errorf("%w; free space with `shredstore backup prune`", err)
 	}
 	return err
 }

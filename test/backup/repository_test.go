@@ -7,12 +7,14 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/backup/repository"
 	"github.com/harbornote/shredstore/test/harness"
 )
 
@@ -59,17 +61,7 @@ func TestRepositoryCanBeMoved(t *testing.T) {
 
 func TestFullRepositoryIsPrunedAndBlocksNoReceipt(t *testing.T) {
 	t.Parallel()
-	const capacityBytes = 24 << 20
-	location := t.TempDir()
-	if !harness.HasMountNamespace() {
-		t.Skip("the test process has no private mount namespace")
-	}
-	if err := unix.Mount("tmpfs", location, "tmpfs", 0, fmt.Sprint("size=", capacityBytes)); errors.Is(err, fs.ErrPermission) {
-		t.Skipf("mount tmpfs: %v", err)
-	} else {
-		harness.RequireNoError(t, err)
-	}
-	t.Cleanup(func() { harness.RequireNoError(t, unix.Unmount(location, unix.MNT_DETACH)) })
+	location := mountRepository(t, "size=24m")
 	d := startDataset(t, location, 8)
 	for range 2 {
 		d.putPhotos(d.userIDs)
@@ -121,4 +113,40 @@ func TestRepositoryCanBeAddedLater(t *testing.T) {
 	backup := d.createBackup()
 	d.deleteAllObjects()
 	d.restoreAndCheck(backup)
+}
+
+// mountRepository returns a new tmpfs with options.
+func mountRepository(t *testing.T, options string) string {
+	location := t.TempDir()
+	if !harness.HasMountNamespace() {
+		t.Skip("the test process has no private mount namespace")
+	}
+	if err := unix.Mount("tmpfs", location, "tmpfs", 0, options); errors.Is(err, fs.ErrPermission) {
+		t.Skipf("mount tmpfs: %v", err)
+	} else {
+		harness.RequireNoError(t, err)
+	}
+	t.Cleanup(func() { harness.RequireNoError(t, unix.Unmount(location, unix.MNT_DETACH)) })
+	return location
+}
+
+func TestConcurrentWritersLeaveTheReserve(t *testing.T) {
+	t.Parallel()
+	for options, fileBytes := range map[string]int{"size=16m": 1 << 20, "size=1g,nr_inodes=64": 1} {
+		location := mountRepository(t, options)
+		files, err := repository.Open(location)
+		harness.RequireNoError(t, err)
+		var writers sync.WaitGroup
+		for index := range 100 {
+			writers.Go(func() {
+				if err := repository.PutOutsideReserve(t.Context(), files, fmt.Sprint(index), make([]byte, fileBytes)); err != nil && !repository.IsFull(err) {
+					t.Error(err)
+				}
+			})
+		}
+		writers.Wait()
+		for index := range 2 {
+			harness.RequireNoError(t, files.Put(t.Context(), fmt.Sprint("archive-", index), make([]byte, fileBytes)))
+		}
+	}
 }

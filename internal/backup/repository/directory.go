@@ -10,7 +10,6 @@ import (
 	"os"
 	"path"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -80,6 +79,11 @@ func (d *directory) accessFile(ctx context.Context, name string, access func(*os
 }
 
 func (d *directory) Put(ctx context.Context, name string, content []byte) error {
+	return d.putFile(ctx, name, content, func() error { return nil })
+}
+
+// putFile discards the written content if checkWritten fails.
+func (d *directory) putFile(ctx context.Context, name string, content []byte, checkWritten func() error) error {
 	if err := errors.Join(ctx.Err(), validateName(name)); err != nil {
 		return err
 	}
@@ -93,7 +97,7 @@ func (d *directory) Put(ctx context.Context, name string, content []byte) error 
 	root, err := d.openRoot(markers)
 	if err == nil {
 		defer root.Close()
-		err = d.writeAtomically(root, name, content)
+		err = d.writeAtomically(root, name, content, checkWritten)
 	}
 	// Another process may have created an ancestor without syncing it yet, so all of them are synced.
 	for parent := name; err == nil && parent != "."; {
@@ -141,7 +145,7 @@ func createDirectories(root *os.Root, name string, mode fs.FileMode) error {
 	return err
 }
 
-func (d *directory) writeAtomically(root *os.Root, name string, content []byte) error {
+func (d *directory) writeAtomically(root *os.Root, name string, content []byte, checkWritten func() error) error {
 	info, err := root.Stat(".")
 	if err != nil {
 		return err
@@ -158,7 +162,7 @@ func (d *directory) writeAtomically(root *os.Root, name string, content []byte) 
 	if directoryMode&sharedModeBit != 0 {
 		err = file.Chmod(0o660)
 	}
-	if err = errors.Join(err, d.writeInSteps(file, content), file.Sync(), file.Close()); err == nil {
+	if err = errors.Join(err, d.writeInSteps(file, content), file.Sync(), file.Close(), checkWritten()); err == nil {
 		err = root.Rename(temporaryName, name)
 	}
 	if err != nil {
@@ -203,56 +207,6 @@ func (d *directory) GetRange(ctx context.Context, name string, offset int64, len
 		return err
 	})
 	return content, err
-}
-
-func (d *directory) List(ctx context.Context, prefix string) ([]File, error) {
-	return d.listFiles(ctx, prefix, false)
-}
-
-// ListWithAbandoned implements AbandonedLister.
-func (d *directory) ListWithAbandoned(ctx context.Context, prefix string) ([]File, error) {
-	return d.listFiles(ctx, prefix, true)
-}
-
-func (d *directory) listFiles(ctx context.Context, prefix string, includesAbandoned bool) ([]File, error) {
-	root, err := d.openRoot(d.markers)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	} else if err != nil {
-		return nil, fmt.Errorf("list %q: %w", prefix, err)
-	}
-	defer root.Close()
-	var files []File
-	visitEntry := func(name string, entry fs.DirEntry) error {
-		if entry.IsDir() {
-			if name != "." && !strings.HasPrefix(name, prefix) && !strings.HasPrefix(prefix, name+"/") {
-				return fs.SkipDir
-			}
-			return ctx.Err()
-		}
-		if !strings.HasPrefix(name, prefix) || (IsTemporary(name) && !includesAbandoned) {
-			return nil
-		}
-		info, err := entry.Info()
-		if err == nil && (!IsTemporary(name) || time.Since(info.ModTime()) >= abandonedFileAge) {
-			files = append(files, File{Name: name, SizeBytes: info.Size()})
-		}
-		return err
-	}
-	err = fs.WalkDir(root.FS(), path.Dir(prefix), func(name string, entry fs.DirEntry, err error) error {
-		if err == nil {
-			err = visitEntry(name, entry)
-		}
-		if errors.Is(err, fs.ErrNotExist) {
-			return nil
-		}
-		return err
-	})
-	if err != nil {
-		return nil, fmt.Errorf("list %q in repository %s: %w", prefix, d.root, err)
-	}
-	slices.SortFunc(files, func(a, b File) int { return strings.Compare(a.Name, b.Name) })
-	return files, nil
 }
 
 func (d *directory) Delete(ctx context.Context, name string) error {

@@ -1,6 +1,7 @@
 package repository
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -12,27 +13,42 @@ import (
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
-// A directory's reserve is 1/reserveDivisor of its filesystem, up to maxReserveBytes.
+// A directory's reserve is 1/reserveDivisor of its filesystem, up to these limits.
 const (
-	reserveDivisor  = 8
-	maxReserveBytes = 1 << 30
+	reserveDivisor       = 8
+	maxReserveBytes      = 1 << 30
+	maxReserveInodeCount = 100_000
 )
 
 // ErrFull means that the repository has no space for a file.
 var ErrFull = fmt.Errorf("the repository is full: %w", wire.ErrQuota)
 
-// CheckReserve fails with ErrFull if writing sizeBytes to files would use the space
-// that data backups leave to the key archive, on which receipts depend. A bucket
-// does not report its free space, so it always passes.
-func CheckReserve(files Repository, sizeBytes int) error {
+// PutOutsideReserve is files.Put, but fails with ErrFull if the file would use the space or
+// the inodes that data backups leave to the key archive, on which receipts depend. A bucket
+// does not report its free space, so it has no reserve.
+func PutOutsideReserve(ctx context.Context, files Repository, name string, content []byte) error {
 	local, isDirectory := files.(*directory)
+	if !isDirectory {
+		return files.Put(ctx, name, content)
+	}
+	if err := local.checkReserve(len(content)); err != nil {
+		return err
+	}
+	// Concurrent writers may all have passed the first check.
+	return local.putFile(ctx, name, content, func() error { return local.checkReserve(0) })
+}
+
+func (d *directory) checkReserve(addedBytes int) error {
 	var usage unix.Statfs_t
-	if !isDirectory || unix.Statfs(local.root, &usage) != nil || usage.Blocks == 0 {
+	if unix.Statfs(d.root, &usage) != nil || usage.Blocks == 0 {
 		return nil // The write itself reports a directory that is missing.
 	}
 	freeBytes := int64(usage.Bavail) * usage.Bsize
-	if reserveBytes := min(int64(usage.Blocks)*usage.Bsize/reserveDivisor, maxReserveBytes); freeBytes-int64(sizeBytes) < reserveBytes {
-		return fmt.Errorf("%s has %d bytes free, of which %d are reserved for the key archive: %w", local.root, freeBytes, reserveBytes, ErrFull)
+	if reserveBytes := min(int64(usage.Blocks)*usage.Bsize/reserveDivisor, maxReserveBytes); freeBytes-int64(addedBytes) < reserveBytes {
+		return fmt.Errorf("%s has %d bytes free, and %d are reserved for the key archive: %w", d.root, freeBytes, reserveBytes, ErrFull)
+	}
+	if reserveCount := min(usage.Files/reserveDivisor, maxReserveInodeCount); usage.Ffree < reserveCount {
+		return fmt.Errorf("%s has %d inodes free, and %d are reserved for the key archive: %w", d.root, usage.Ffree, reserveCount, ErrFull)
 	}
 	return nil
 }
