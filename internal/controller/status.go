@@ -26,15 +26,16 @@ type observation struct {
 	contacts      map[wire.NodeID]contact
 	replicaCounts map[wire.NodeID]int
 	diskProblems  map[wire.NodeID]string
-	since         time.Time
-	volumeLeader  *volumes.Leader
-	assessment    *volumes.Assessment
+	// freshSince is zero unless the observation comes from observeFresh.
+	freshSince   time.Time
+	volumeLeader *volumes.Leader
+	assessment   *volumes.Assessment
 }
 
 // observe counts a node as up if it made contact after since.
 func (l *leader) observe(since time.Time) *observation {
 	o := &observation{snapshot: l.machine.takeSnapshot(), contacts: l.contacts.copyContacts(), replicaCounts: map[wire.NodeID]int{}}
-	o.diskProblems, o.since, o.volumeLeader = map[wire.NodeID]string{}, since, l.volumes
+	o.diskProblems, o.volumeLeader = map[wire.NodeID]string{}, l.volumes
 	for id, latest := range o.contacts {
 		if latest.Disk.Problem != "" {
 			o.diskProblems[id] = latest.Disk.Problem
@@ -83,6 +84,7 @@ func (l *leader) observeFresh(ctx context.Context) (*observation, error) {
 	for delay := contactWindow; ; delay = contactWindow / 6 {
 		err := wait.Sleep(ctx, delay)
 		o := l.observe(since)
+		o.freshSince = since
 		contactCount := len(o.contacts)
 		maps.DeleteFunc(o.contacts, isUnverified)
 		if err != nil || len(o.contacts) == contactCount || time.Since(since) > diskprobe.Timeout {

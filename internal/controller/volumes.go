@@ -111,11 +111,12 @@ func (l *leader) countInitialRecordNodes(health map[wire.NodeID]topology.Health)
 	return count
 }
 
-// assessVolumes relies on the same nodes as the rest of the observation. It takes time in
-// proportion to the number of volumes, so it runs only when something needs it.
+// assessVolumes takes time in proportion to the number of volumes, so it runs only when something needs it.
 func (o *observation) assessVolumes() *volumes.Assessment {
-	if o.assessment == nil {
-		o.assessment = o.volumeLeader.Assess(o.since)
+	if o.assessment == nil && o.freshSince.IsZero() {
+		o.assessment = o.volumeLeader.GetRecentAssessment()
+	} else if o.assessment == nil {
+		o.assessment = o.volumeLeader.Assess(o.freshSince)
 	}
 	return o.assessment
 }

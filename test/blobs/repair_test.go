@@ -249,3 +249,14 @@ func TestGrowthBalancesBytesAndDrainEmptiesANode(t *testing.T) {
 	}
 	f.requireReadable(chunks)
 }
+
+func TestCopyThatAGatewayCouldNotDeliverIsMade(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, blobtest.Options{})
+	f.network.Cut(wire.NewNodeID("client"), f.Nodes[0].ID)
+	chunks := f.writeChunks(10, testChunkBytes)
+	startedAt := time.Now()
+	f.waitForCopies(f.Directories(), chunks)
+	t.Logf("the third copies took %v", time.Since(startedAt))
+	f.requireCopiedChunks(len(chunks))
+}

@@ -18,6 +18,9 @@ const (
 	planningPauseFactor = 4
 	minPlanningPause    = 50 * time.Millisecond
 	maxPlanningPause    = 2 * time.Second
+	// An assessment of minCachedVolumeCount or more volumes is reused for cacheFactor times its duration.
+	minCachedVolumeCount = 10_000
+	cacheFactor          = 10
 	// maxDirectoryBytes is the longest path that Linux accepts.
 	maxDirectoryBytes = 4096
 	// MaxDisksPerNode bounds the blob directories of one node.
@@ -39,6 +42,9 @@ type Leader struct {
 	host    Host
 	mutex   sync.Mutex
 	tracker *Tracker
+	// cached is reused until cachedUntil.
+	cached      *Assessment
+	cachedUntil time.Time
 }
 
 // NewLeader returns a leader that has heard from no node.
@@ -102,4 +108,19 @@ func (l *Leader) Assess(since time.Time) *Assessment {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return l.tracker.Assess(l.host.DescribeCluster(), since, time.Now())
+}
+
+// GetRecentAssessment may be a few seconds old in a large cluster, where polling for the status
+// would otherwise keep heartbeats waiting. A decision needs Assess.
+func (l *Leader) GetRecentAssessment() *Assessment {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if startedAt := time.Now(); startedAt.After(l.cachedUntil) {
+		assessment := l.tracker.Assess(l.host.DescribeCluster(), time.Time{}, startedAt)
+		duration := time.Since(startedAt)
+		if l.cached = assessment; assessment.Counts.Total >= minCachedVolumeCount {
+			l.cachedUntil = startedAt.Add(cacheFactor * duration)
+		}
+	}
+	return l.cached
 }

@@ -154,12 +154,11 @@ func TestPagesDeltasAndSnapshotsReproduceTheState(t *testing.T) {
 	}
 }
 
-// BenchmarkTwoPetabytes runs the planner on modelled nodes. Run it with -benchtime 1x.
+// BenchmarkTwoPetabytes runs the planner on modelled nodes. Run it with -benchtime 1x -timeout 30m.
 func BenchmarkTwoPetabytes(b *testing.B) {
 	c := newTestCluster(b, 600, 12)
 	c.fill(2e15)
-	b.Logf("filled at %v", c.now)
-	b.Logf("idle after %d s, pass %v", c.runUntilIdle(), c.planningTime)
+	c.runUntilIdle()
 	_, mapBytes := c.fetchMap(new(blobapi.Map))
 	b.ReportMetric(float64(len(c.State.ListRecords())), "volumes")
 	b.ReportMetric(float64(mapBytes)/1e6, "map-MB")

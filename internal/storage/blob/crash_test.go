@@ -82,7 +82,12 @@ func (h *history) runWorkload(d *disk, first int) {
 	remove(0)
 	_ = r.storeIndex() // It lists the deleted chunks as garbage.
 	_ = r.reclaimGarbage()
-	write(4, 5, 2) // The second copy of chunk 2 supersedes the one in the index.
+	// The second copy of a damaged chunk supersedes the one that the stored index calls intact.
+	damaged, _ := getTestChunk(first + 2)
+	if entry := r.state.Find(damaged.ChunkID); entry.State == blobapi.ChunkIntact {
+		r.state.SetState(entry, blobapi.ChunkDamaged)
+	}
+	write(4, 5, 2)
 	_ = r.reclaimGarbage()
 	remove(3)
 	write(6) // It races its deletion.

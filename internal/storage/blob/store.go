@@ -132,9 +132,18 @@ func (s *Store) Run(ctx context.Context) error {
 }
 
 func (s *Store) serveDirectory(ctx context.Context, directory *directoryState) {
+	filesystem, wasOpened := s.config.Filesystem, false
 	for delay := minReopenDelay; ctx.Err() == nil; delay = min(2*delay, maxReopenDelay) {
-		d, err := s.openDisk(ctx, directory.path)
+		var d *disk
+		var err error
+		// A parent that has vanished, such as the data directory, must be able to come back.
+		if wasOpened {
+			_, err = filesystem.Stat(filesystem.PathDir(directory.path))
+		}
 		if err == nil {
+			d, err = s.openDisk(ctx, directory.path)
+		}
+		if wasOpened = wasOpened || err == nil; err == nil {
 			if err = s.publishDisk(directory, d); err == nil {
 				err = d.serve()
 			}
