@@ -89,3 +89,14 @@ net/http would have fixed the first two faults at 17 µs more per request, and n
 A client that read 16 to 64 KiB/s was cut off after 4.3 MB. The server counted the bytes that `write` accepted, and Linux wakes a blocked writer only when a third of the send buffer, 4 MiB by then, has drained: 21 s at 64 KiB/s.
 
 The sampler now reads the acknowledged bytes from `TCP_INFO` for a connection that is blocked in a write. That is not enough near 1 KiB/s, because a receiver with a full buffer reopens its window in steps of up to a sixteenth of that buffer. A download therefore also earns credit, up to 25 client timeouts, which is withdrawn when transfers near their limit. `TCP_NOTSENT_LOWAT` would also wake the writer sooner, but adds wake-ups to every fast download, and was not tried.
+
+## Cost of the changes in 0.3.0
+
+`BenchmarkSmallRequest` on one core, client included, in three alternating runs on a heavily loaded machine. The new figures include the zeroing of buffers and the request ID.
+
+| 1 KiB | 0.2.0 | 0.3.0 |
+|---|---|---|
+| PUT | 23 to 26 µs, 6 allocations | 22 to 26 µs, 3 allocations |
+| GET | 19 to 22 µs, 6 allocations | 18 to 23 µs, 4 allocations |
+
+With one connection and warm caches the times do not differ beyond the noise. The earlier gain came from thousands of connections with cold caches, and was not measured again.

@@ -25,7 +25,8 @@ With versioning, an expiration adds a marker. A marker stored in advance would d
 |---|---|
 | A mutation that changes only the expiry | Not built. It would avoid copying values, but the time of an implicit marker is in the encrypted summary, and the entry's value pointer would race the engine's copier. |
 | Answer at once and rewrite in the background | Rejected for a bucket: after a crash, a removed rule would still delete objects, and the pending work cannot be recorded by user ID. The defaults can work this way, because their cursor names no user. |
-| Scan summaries, and rewrite the changed records 512 at a time, each in its own transaction | Chosen: 4.1 to 4.9 s for 100,000 versions on an overloaded machine, and 0.56 s if none changes. |
+| Scan summaries, and rewrite the changed records 512 at a time, each in its own transaction | 4.4 and 6.0 s for 100,000 versions on an overloaded machine; 2.0 and 2.3 s for a tag rule that changes none. Kept for records that are far apart. |
+| The same, but read and commit 128 consecutive records together where a quarter of them change | Chosen: 2.5, 3.3 and 2.9 s, alternating with the runs above; 0.9 to 1.0 s for the tag rule. The scan alone takes 0.6 to 0.7 s, and the time still grows with the bytes of inline bodies. |
 
 ## Traps found on the way
 
@@ -36,4 +37,4 @@ With versioning, an expiration adds a marker. A marker stored in advance would d
 
 ## Usage
 
-A counter in the partition needs the old size for each overwrite, which is an index read on the main write path, and storage does not know plaintext sizes or delete markers. Summing the gateway's listing index costs writes nothing and is exact: 0.5 s for the first request about 100,000 versions, and 22 ms for later ones. Its cost does grow with the user's size.
+A counter in the partition needs the old size for each overwrite, which is an index read on the main write path, and storage does not know plaintext sizes or delete markers. Summing the gateway's listing index costs writes nothing and is exact: 0.5 to 0.6 s for the first request about 100,000 versions, and 22 to 49 ms for later ones. Its cost does grow with the user's size.

@@ -165,7 +165,7 @@ func (r *userRequest) scheduleRecord(version, demoted *record) error {
 	if err != nil {
 		return err
 	}
-	if version.key.Kind != envelope.KindCurrent || !version.DeleteMarker {
+	if !version.isCurrentMarker() {
 		rules.scheduleVersion(version, r.transaction.policy, time.Now().Unix())
 		return nil
 	}
