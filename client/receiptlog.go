@@ -24,6 +24,16 @@ type CheckpointsResponse struct {
 	SignerChain []receipt.Link             `json:"signer_chain"`
 }
 
+// Publication answers GET receipt-log/publication?old=SIZE.
+type Publication struct {
+	// LogKey is the C2SP verifier key of the log.
+	LogKey string `json:"log_key"`
+	// Checkpoint is the newest that a majority has cosigned, with the log's signature, or nil.
+	Checkpoint *receipt.SignedCheckpoint `json:"checkpoint,omitempty"`
+	// Proof shows that Checkpoint extends the log of the requested size.
+	Proof []receipt.Hash `json:"proof,omitempty"`
+}
+
 // UserSalt links a user to entries of the receipt log; see receipt.ComputeSubject.
 type UserSalt struct {
 	User string       `json:"user"`
@@ -49,6 +59,15 @@ func (c *Client) ListCheckpoints(ctx context.Context, afterSize uint64) (Checkpo
 	var response CheckpointsResponse
 	query := url.Values{"after": {strconv.FormatUint(afterSize, 10)}}
 	err := c.Call(ctx, Request{Method: http.MethodGet, Path: "receipt-log/checkpoints", Query: query}, &response)
+	return response, err
+}
+
+// GetPublication returns what a witness that has seen oldSize entries needs. It fails
+// with ErrConflict if the signed log is shorter.
+func (c *Client) GetPublication(ctx context.Context, oldSize uint64) (Publication, error) {
+	var response Publication
+	query := url.Values{"old": {strconv.FormatUint(oldSize, 10)}}
+	err := c.Call(ctx, Request{Method: http.MethodGet, Path: "receipt-log/publication", Query: query}, &response)
 	return response, err
 }
 

@@ -7,14 +7,18 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"unicode"
 )
 
 const (
-	originPrefix     = "shredstore/"
-	membersPrefix    = "members "
-	signaturePrefix  = "— "
-	bodyLineCount    = 4
-	cosignatureBytes = 4 + 8 + ed25519.SignatureSize
+	originPrefix    = "shredstore/"
+	membersPrefix   = "members "
+	signaturePrefix = "— "
+	// maxSignatureCount leaves room for witnesses beside the largest member set.
+	maxSignatureCount = 2 * MaxMemberCount
+	keyIDBytes        = 4
+	bodyLineCount     = 4
+	cosignatureBytes  = keyIDBytes + 8 + ed25519.SignatureSize
 )
 
 // Checkpoint is a state of a cluster's receipt log.
@@ -81,7 +85,21 @@ func (c Checkpoint) VerifyCosignature(member Member, cosignature Cosignature) er
 // signed note.
 type SignedCheckpoint struct {
 	Checkpoint
+	// Cosignatures may include those of witnesses and other unknown signers.
 	Cosignatures []Cosignature
+	// OtherSignatures are the lines that do not have the form of a cosignature.
+	OtherSignatures []NoteSignature
+}
+
+// NoteSignature is a signature line of any type.
+type NoteSignature struct {
+	Name string
+	// Bytes are the key ID and the signature.
+	Bytes []byte
+}
+
+func (n NoteSignature) appendLine(text []byte) []byte {
+	return append(base64.StdEncoding.AppendEncode(append(text, signaturePrefix+n.Name+" "...), n.Bytes), '\n')
 }
 
 func (s SignedCheckpoint) String() string {
@@ -89,8 +107,10 @@ func (s SignedCheckpoint) String() string {
 	for _, cosignature := range s.Cosignatures {
 		encoded := binary.BigEndian.AppendUint32(make([]byte, 0, cosignatureBytes), cosignature.KeyID)
 		encoded = append(binary.BigEndian.AppendUint64(encoded, uint64(cosignature.UnixSeconds)), cosignature.Signature[:]...)
-		text = append(text, signaturePrefix+cosignature.Name+" "...)
-		text = append(base64.StdEncoding.AppendEncode(text, encoded), '\n')
+		text = NoteSignature{cosignature.Name, encoded}.appendLine(text)
+	}
+	for _, signature := range s.OtherSignatures {
+		text = signature.appendLine(text)
 	}
 	return string(text)
 }
@@ -98,10 +118,11 @@ func (s SignedCheckpoint) String() string {
 // MarshalText returns the signed note.
 func (s SignedCheckpoint) MarshalText() ([]byte, error) { return []byte(s.String()), nil }
 
-// UnmarshalText accepts exactly the output of MarshalText. It verifies no signature.
+// UnmarshalText accepts the output of MarshalText, with its signature lines in any
+// order. It verifies no signature.
 func (s *SignedCheckpoint) UnmarshalText(text []byte) error {
 	const minLineCount = bodyLineCount + 2 // The separator, and the end of the text.
-	lines := strings.SplitN(string(text), "\n", minLineCount+MaxMemberCount)
+	lines := strings.SplitN(string(text), "\n", minLineCount+maxSignatureCount)
 	if len(lines) >= minLineCount {
 		// A field that fails to decode also fails the comparison below.
 		var parsed SignedCheckpoint
@@ -109,10 +130,14 @@ func (s *SignedCheckpoint) UnmarshalText(text []byte) error {
 		parsed.Size, _ = strconv.ParseUint(lines[1], 10, 64)
 		fillFromBase64(parsed.RootHash[:], lines[2])
 		fillFromBase64(parsed.MembersHash[:], strings.TrimPrefix(lines[3], membersPrefix))
+		canonical := append(parsed.appendBody(nil), '\n')
 		for _, line := range lines[bodyLineCount+1 : len(lines)-1] {
-			parsed.Cosignatures = append(parsed.Cosignatures, parseCosignature(line))
+			if signature, isValid := parseSignature(line); isValid {
+				canonical = signature.appendLine(canonical)
+				parsed.addSignature(signature)
+			}
 		}
-		if parsed.String() == string(text) {
+		if string(canonical) == string(text) {
 			*s = parsed
 			return nil
 		}
@@ -120,16 +145,26 @@ func (s *SignedCheckpoint) UnmarshalText(text []byte) error {
 	return fmt.Errorf("%w: %.60q is not a signed checkpoint in canonical form", ErrMalformed, text)
 }
 
-func parseCosignature(line string) Cosignature {
+func parseSignature(line string) (_ NoteSignature, isValid bool) {
 	name, encoded, _ := strings.Cut(strings.TrimPrefix(line, signaturePrefix), " ")
-	var decoded [cosignatureBytes]byte
-	fillFromBase64(decoded[:], encoded)
-	return Cosignature{
-		Name:        name,
-		KeyID:       binary.BigEndian.Uint32(decoded[:]),
-		UnixSeconds: int64(binary.BigEndian.Uint64(decoded[4:])),
-		Signature:   [ed25519.SignatureSize]byte(decoded[12:]),
+	decoded, _ := base64.StdEncoding.DecodeString(encoded) // The caller compares the encodings.
+	isForbidden := func(character rune) bool {
+		return unicode.IsSpace(character) || unicode.IsControl(character) || character == '+'
 	}
+	return NoteSignature{name, decoded}, name != "" && !strings.ContainsFunc(name, isForbidden) && len(decoded) > keyIDBytes
+}
+
+func (s *SignedCheckpoint) addSignature(signature NoteSignature) {
+	if len(signature.Bytes) != cosignatureBytes {
+		s.OtherSignatures = append(s.OtherSignatures, signature)
+		return
+	}
+	s.Cosignatures = append(s.Cosignatures, Cosignature{
+		Name:        signature.Name,
+		KeyID:       binary.BigEndian.Uint32(signature.Bytes),
+		UnixSeconds: int64(binary.BigEndian.Uint64(signature.Bytes[keyIDBytes:])),
+		Signature:   [ed25519.SignatureSize]byte(signature.Bytes[keyIDBytes+8:]),
+	})
 }
 
 func fillFromBase64(destination []byte, text string) {

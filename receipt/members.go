@@ -2,7 +2,6 @@ package receipt
 
 import (
 	"crypto/sha256"
-	"encoding/binary"
 	"fmt"
 	"slices"
 	"strings"
@@ -35,8 +34,7 @@ type Member struct {
 
 // KeyID returns the C2SP signed note key ID of the member's cosignature key.
 func (m Member) KeyID() uint32 {
-	sum := sha256.Sum256(append([]byte(m.Name+"\n\x04"), m.PublicKey[:]...))
-	return binary.BigEndian.Uint32(sum[:])
+	return computeKeyID(m.Name, typeCosignatureV1, m.PublicKey)
 }
 
 // MemberSet is the key nodes of a cluster at one time. Its order is significant.
@@ -91,15 +89,20 @@ type Attestation struct {
 	MemberCount int        `json:"member_count"`
 }
 
-// verifyMajority requires every cosignature to be valid and from a distinct
-// member. With requireTPM, only members with a TPM count toward the majority.
+// verifyMajority requires every cosignature with a member's name or key ID to be valid
+// and distinct, and ignores those of other signers. With requireTPM, only members with a TPM count toward the majority.
 func (s MemberSet) verifyMajority(signed SignedCheckpoint, requireTPM bool) (Attestation, error) {
 	attestation := Attestation{MemberCount: len(s)}
 	hasSigned := make([]bool, len(s))
 	for _, cosignature := range signed.Cosignatures {
-		index := slices.IndexFunc(s, func(member Member) bool { return member.Name == cosignature.Name })
-		if index < 0 || hasSigned[index] {
-			return Attestation{}, fmt.Errorf("%w: signer %.80q is repeated or is not a member", ErrSignature, cosignature.Name)
+		index := slices.IndexFunc(s, func(member Member) bool {
+			return member.Name == cosignature.Name || member.KeyID() == cosignature.KeyID
+		})
+		if index < 0 {
+			continue
+		}
+		if hasSigned[index] {
+			return Attestation{}, fmt.Errorf("%w: signer %.80q is repeated", ErrSignature, cosignature.Name)
 		}
 		if err := signed.VerifyCosignature(s[index], cosignature); err != nil {
 			return Attestation{}, err

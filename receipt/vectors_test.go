@@ -2,6 +2,7 @@ package receipt_test
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"encoding/json"
 	"errors"
 	"flag"
@@ -70,6 +71,14 @@ var vectorCases = []struct {
 	{name: "tpm-majority", expected: "valid", modify: func(s *scenario) { s.replaceMembers(3); s.trustCurrentTPMs() }},
 	{name: "tpm-after-file-stores", expected: "no_majority", modify: func(s *scenario) { s.replaceMembers(5); s.issuer.Trust.RequireTPM = true }},
 	{name: "tpm-minority", expected: "no_majority", modify: func(s *scenario) { s.replaceMembers(2); s.trustCurrentTPMs() }},
+	{name: "witness-and-log-signatures", expected: "valid", modify: func(s *scenario) {
+		witness := s.issuer.NewMember("witness.example", receipt.StoreFile)
+		s.Checkpoint = s.issuer.Cosign(s.issuer.Members[0], witness, s.issuer.Members[1], s.issuer.Members[2])
+		s.Checkpoint.AddLogSignature(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))
+	}},
+	{name: "witness-in-place-of-member", expected: "no_majority", modify: func(s *scenario) {
+		s.Checkpoint = s.issuer.Cosign(s.issuer.Members[0], s.issuer.Members[1], s.issuer.NewMember("witness.example", receipt.StoreFile))
+	}},
 	{name: "altered-user", expected: "not_included", modify: func(s *scenario) { s.User = "marek" }},
 	{name: "altered-salt", expected: "not_included", modify: func(s *scenario) { s.Salt[0]++ }},
 	{name: "altered-subject", expected: "not_included", modify: func(s *scenario) {
@@ -94,7 +103,7 @@ var vectorCases = []struct {
 		s.Checkpoint = s.otherIssuer.CosignCheckpoint(s.Checkpoint.Checkpoint, s.otherIssuer.Members...)
 	}},
 	{name: "receipt-of-another-cluster", expected: "wrong_cluster", modify: func(s *scenario) { s.Receipt = s.otherIssuer.EraseUser("halina") }},
-	{name: "outgoing-member-attests", expected: "signature", modify: func(s *scenario) {
+	{name: "outgoing-member-attests", expected: "no_majority", modify: func(s *scenario) {
 		s.replaceMembers(1)
 		s.Checkpoint = s.issuer.Cosign(s.issuer.Trust.Members[:3]...)
 	}},
@@ -102,7 +111,7 @@ var vectorCases = []struct {
 		s.replaceMembers(1)
 		s.Checkpoint, s.SignerChain = s.issuer.Cosign(s.issuer.Trust.Members[:3]...), nil
 	}},
-	{name: "chain-skips-link", expected: "signature", modify: func(s *scenario) { s.replaceMembers(2); s.SignerChain = s.SignerChain[1:] }},
+	{name: "chain-skips-link", expected: "no_majority", modify: func(s *scenario) { s.replaceMembers(2); s.SignerChain = s.SignerChain[1:] }},
 	{name: "chain-link-minority", expected: "no_majority", modify: func(s *scenario) {
 		s.replaceMembers(1)
 		s.SignerChain[0].Checkpoint.Cosignatures = s.SignerChain[0].Checkpoint.Cosignatures[:2]

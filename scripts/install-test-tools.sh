@@ -43,6 +43,10 @@ if ! has_programs chromium s3fs; then
   "${run_as_root[@]}" env DEBIAN_FRONTEND=noninteractive apt-get install -y --no-install-recommends chromium s3fs
 fi
 
+if ! has_programs litewitness witnessctl; then
+  GOBIN=$tools_directory/bin go install filippo.io/torchwood/cmd/{litewitness,witnessctl}@v0.6.1
+fi
+
 # install_from_conda PROGRAM PACKAGE adds PACKAGE to the tools unless PROGRAM is on PATH.
 install_from_conda() {
   has_programs "$1" && return

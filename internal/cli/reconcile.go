@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/harbornote/shredstore/receipt"
+
 	"github.com/spf13/cobra"
 
 	"github.com/harbornote/shredstore/internal/evidence/reconcile"
@@ -61,6 +63,7 @@ type reconcileOptions struct {
 	idFile         idFileFlags
 	trustFile      trustFlag
 	checkpointPath string
+	witnessKeys    []string
 	isJSON, isCSV  bool
 }
 
@@ -79,6 +82,7 @@ func newReceiptReconcileCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&options.config.Directory, "export", defaultExportDirectory, "`DIRECTORY` that 'receipt export' wrote")
 	flags.StringVar(&options.checkpointPath, "checkpoint", "", "fail unless the log extends the checkpoint in `FILE`: an earlier checkpoint.txt or receipt")
+	flags.StringArrayVar(&options.witnessKeys, "witness", nil, "fail unless the witness with this verifier `KEY` cosigned --checkpoint; repeatable")
 	flags.DurationVar(&options.config.Deadline, "deadline", 24*time.Hour, "longest time from request to receipt that is not late")
 	flags.BoolVar(&options.config.AllowsUnknown, "allow-unknown", false, "accept IDs that were never a user")
 	flags.BoolVar(&options.isJSON, "json", false, "print every account as JSON")
@@ -98,7 +102,11 @@ func (o *reconcileOptions) loadInputs(command *cobra.Command, arguments []string
 		return err
 	}
 	if command.Flags().Changed("checkpoint") {
-		o.config.Earlier, err = parseDocument(command, o.checkpointPath, reconcile.ParseCheckpoint)
+		o.config.Earlier, err = parseDocument(command, o.checkpointPath, func(data []byte) (receipt.Checkpoint, error) {
+			return reconcile.ParseCheckpoint(data, o.witnessKeys...)
+		})
+	} else if len(o.witnessKeys) > 0 {
+		return newUsageError("--witness needs --checkpoint")
 	}
 	return err
 }

@@ -16,6 +16,7 @@ func (b *backend) listReceiptLogRoutes() []s3api.AdminRoute {
 	return []s3api.AdminRoute{
 		newAdminRoute(http.MethodGet, "receipt-log/entries", wire.PermissionAudit, b.handleReadLogEntries, "start"),
 		newAdminRoute(http.MethodGet, "receipt-log/checkpoints", wire.PermissionAudit, b.handleListCheckpoints, "after"),
+		newAdminRoute(http.MethodGet, "receipt-log/publication", wire.PermissionAudit, b.handleGetPublication, "old"),
 		newAdminRoute(http.MethodPost, "receipt-log/salts", wire.PermissionAudit, b.handleGetSalts),
 	}
 }
@@ -46,6 +47,15 @@ func (b *backend) handleListCheckpoints(ctx context.Context, request *s3api.Admi
 	}
 	page, err := b.keyService.ListCheckpoints(ctx, afterSize)
 	return http.StatusOK, client.CheckpointsResponse(page), err
+}
+
+func (b *backend) handleGetPublication(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
+	oldSize, err := parseLogIndex(request, "old")
+	if err != nil {
+		return 0, nil, err
+	}
+	publication, err := b.keyService.GetPublication(ctx, oldSize)
+	return http.StatusOK, client.Publication(publication), err
 }
 
 func (b *backend) handleGetSalts(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {

@@ -99,6 +99,7 @@ func (n *node) registerClientHandlers() {
 	handleJSON(n, keyapi.MethodGetTrust, everyRole, leaderCall.getTrust)
 	handleJSON(n, keyapi.MethodGetSalts, gateways, leaderCall.getSalts)
 	handleJSON(n, keyapi.MethodListCheckpoints, gateways, leaderCall.listCheckpoints)
+	handleJSON(n, keyapi.MethodGetPublication, gateways, leaderCall.getPublication)
 	handleJSON(n, keyapi.MethodReadLog, gateways, leaderCall.readLog)
 	handleJSON(n, keyapi.MethodWaitUntilArchived, everyRole, leaderCall.waitUntilArchived)
 	transport.HandleJSON(n.Endpoint, keyapi.MethodGetStatus, everyRole, onLeader(n, withoutRoot, leaderCall.getStatus))

@@ -148,9 +148,13 @@ func (t *trustFile) verifyCheckpoint(note string, members, signers []member, min
 	var times []int64
 	remainingSigners := slices.Clone(signers)
 	for line := range strings.Lines(signatureLines) {
-		index := slices.IndexFunc(remainingSigners, func(m member) bool { return strings.HasPrefix(line, "— "+m.Name+" ") })
+		isAuthor := func(m member) bool { return strings.HasPrefix(line, "— "+m.Name+" ") }
+		if !slices.ContainsFunc(signers, isAuthor) {
+			continue // A witness counts for nothing here.
+		}
+		index := slices.IndexFunc(remainingSigners, isAuthor)
 		if index < 0 {
-			return checkpoint{}, fmt.Errorf("cosignature %q is repeated or from outside the member set", line)
+			return checkpoint{}, fmt.Errorf("cosignature %q is repeated", line)
 		}
 		signedAt, err := remainingSigners[index].verifyCosignature(body, line[strings.LastIndex(line, " ")+1:])
 		if err != nil {

@@ -31,3 +31,13 @@ type CheckpointPage struct {
 	// SignerChain is the whole chain, which covers every one of Checkpoints.
 	SignerChain []receipt.Link `json:"signer_chain"`
 }
+
+// Publication is what a witness needs to cosign the log.
+type Publication struct {
+	// LogKey is the C2SP verifier key of the log.
+	LogKey string `json:"log_key"`
+	// Checkpoint is the newest that a majority has cosigned, with the log's signature, or nil.
+	Checkpoint *receipt.SignedCheckpoint `json:"checkpoint,omitempty"`
+	// Proof shows that Checkpoint extends the log of the requested size.
+	Proof []receipt.Hash `json:"proof,omitempty"`
+}

@@ -44,6 +44,7 @@ const (
 	MethodUpdateErasurePolicy
 	MethodRecordEvent
 	MethodListEvents
+	MethodGetPublication
 
 	// PeerMethodBase is the first method number of RPCs between key nodes.
 	PeerMethodBase = wire.KeyMethodBase + 128

@@ -23,3 +23,8 @@ func (c *Client) ReadLog(ctx context.Context, start, count uint64) (keyapi.LogPa
 func (c *Client) ListCheckpoints(ctx context.Context, afterSize uint64) (keyapi.CheckpointPage, error) {
 	return transport.CallJSON[keyapi.CheckpointPage](ctx, c.leader, transport.LaneBulk, keyapi.MethodListCheckpoints, afterSize)
 }
+
+// GetPublication returns what a witness that has seen oldSize entries needs.
+func (c *Client) GetPublication(ctx context.Context, oldSize uint64) (keyapi.Publication, error) {
+	return transport.CallJSON[keyapi.Publication](ctx, c.leader, transport.LaneBulk, keyapi.MethodGetPublication, oldSize)
+}

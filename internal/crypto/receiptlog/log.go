@@ -94,11 +94,27 @@ func (l *Log) Prove(index, size uint64) ([]receipt.Hash, error) {
 	if err != nil {
 		return nil, fmt.Errorf("prove entry %d in receipt log of size %d: %w", index, size, err)
 	}
+	return convertHashes(hashes), nil
+}
+
+// ProveConsistency returns the proof that the log of size extends that of oldSize.
+func (l *Log) ProveConsistency(oldSize, size uint64) ([]receipt.Hash, error) {
+	if oldSize == 0 {
+		return nil, nil
+	}
+	hashes, err := tlog.ProveTree(int64(size), int64(oldSize), tlog.HashReaderFunc(l.readHashes))
+	if err != nil {
+		return nil, fmt.Errorf("prove that the receipt log of size %d extends size %d: %w", size, oldSize, err)
+	}
+	return convertHashes(hashes), nil
+}
+
+func convertHashes(hashes []tlog.Hash) []receipt.Hash {
 	proof := make([]receipt.Hash, len(hashes))
 	for position, hash := range hashes {
 		proof[position] = receipt.Hash(hash)
 	}
-	return proof, nil
+	return proof
 }
 
 // ReadEntry returns the entry at index, which must be readable from the store.

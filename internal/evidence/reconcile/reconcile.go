@@ -229,18 +229,35 @@ func (r *reconciler) recordEntry(entry receipt.Entry) {
 }
 
 // ParseCheckpoint returns the checkpoint in a saved checkpoint file or receipt.
-func ParseCheckpoint(data []byte) (receipt.Checkpoint, error) {
+// Each of the witnesses with witnessKeys must have cosigned it.
+func ParseCheckpoint(data []byte, witnessKeys ...string) (receipt.Checkpoint, error) {
+	signed, err := parseSignedCheckpoint(data, len(witnessKeys) > 0)
+	for _, key := range witnessKeys {
+		var witness receipt.Witness
+		if err == nil {
+			witness, err = receipt.ParseWitness(key)
+		}
+		if err == nil {
+			_, err = signed.VerifyWitness(witness)
+		}
+	}
+	return signed.Checkpoint, err
+}
+
+func parseSignedCheckpoint(data []byte, needsSignatures bool) (signed receipt.SignedCheckpoint, err error) {
 	data = bytes.TrimPrefix(data, []byte("\ufeff"))
 	if json.Valid(data) {
 		parsed, err := receipt.Parse(data)
 		if err != nil {
-			return receipt.Checkpoint{}, err
+			return signed, err
 		}
-		return parsed.Checkpoint.Checkpoint, nil
+		return parsed.Checkpoint, nil
 	}
-	// The auditor already trusts the file, so its cosignatures are not needed.
-	body, _, _ := bytes.Cut(bytes.TrimSpace(bytes.ReplaceAll(data, []byte("\r\n"), []byte("\n"))), []byte("\n\n"))
-	var signed receipt.SignedCheckpoint
-	err := signed.UnmarshalText(append(body, "\n\n"...))
-	return signed.Checkpoint, err
+	text := append(bytes.TrimSpace(bytes.ReplaceAll(data, []byte("\r\n"), []byte("\n"))), '\n')
+	if !needsSignatures { // The auditor already trusts the file.
+		body, _, _ := bytes.Cut(text, []byte("\n\n"))
+		text = append(bytes.TrimSpace(body), "\n\n"...)
+	}
+	err = signed.UnmarshalText(text)
+	return signed, err
 }

@@ -23,6 +23,17 @@ func (s *State) ListCheckpoints(afterSize uint64, limit int) ([]receipt.SignedCh
 	return checkpoints, err
 }
 
+// ProveCheckpoint returns the cosigned checkpoint of size, and the proof that it extends
+// the log of oldSize.
+func (s *State) ProveCheckpoint(oldSize, size uint64) (*receipt.SignedCheckpoint, []receipt.Hash, error) {
+	builder := s.NewReceiptBuilder()
+	if err := builder.loadCheckpoint(size - 1); err != nil {
+		return nil, nil, err
+	}
+	proof, err := s.log.ProveConsistency(oldSize, builder.checkpoint.Size)
+	return &builder.checkpoint, proof, err
+}
+
 // ReadLog returns count receipt log entries from index start. They must be
 // below View.LogSize.
 func (s *State) ReadLog(start uint64, count int) ([]receipt.Entry, error) {

@@ -1,0 +1,35 @@
+package keyservice
+
+import (
+	"crypto/ed25519"
+	"fmt"
+
+	"github.com/harbornote/shredstore/internal/api/keyapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/receipt"
+)
+
+// logKeyLabel derives the log's signing key from the subject key, so it survives
+// every replacement and recovery.
+const logKeyLabel = "shredstore log signing key v1"
+
+// getPublication returns what a witness that knows the log at oldSize needs.
+func (c leaderCall) getPublication(oldSize uint64) (publication keyapi.Publication, err error) {
+	if size := c.state.View().SealedSize; oldSize > size {
+		return publication, fmt.Errorf("a witness has seen %d entries, but the signed log has %d: %w", oldSize, size, wire.ErrConflict)
+	} else if size > 0 {
+		if publication.Checkpoint, publication.Proof, err = c.state.ProveCheckpoint(oldSize, size); err != nil {
+			return publication, err
+		}
+	}
+	seed := c.unlocked.SubjectKey().Derive(logKeyLabel)
+	defer seed.Destroy()
+	seed.Expose(func(material []byte) {
+		privateKey := ed25519.NewKeyFromSeed(material)
+		publication.LogKey = receipt.FormatLogKey(receipt.ClusterID(c.state.Cluster()), receipt.PublicKey(privateKey[ed25519.SeedSize:]))
+		if publication.Checkpoint != nil {
+			publication.Checkpoint.AddLogSignature(privateKey)
+		}
+	})
+	return publication, nil
+}
