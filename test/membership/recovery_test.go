@@ -9,7 +9,9 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/harbornote/shredstore/client"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/test/harness"
 )
@@ -76,8 +78,21 @@ func TestRecoveryReappliesFencesThatTheSurvivorMissed(t *testing.T) {
 	cluster.RunCLI("node", "remove", "storage-3", "--force")
 	expectRefusal(t, cluster, "add nodes first", "partition", "recover", "--yes")
 	cluster.StartNodes(cluster.AddNode(wire.RoleStorage), cluster.AddNode(wire.RoleStorage))
-	cluster.RunCLI("partition", "recover", "--yes")
+	plan, err := cluster.Client.RecoverPartitions(t.Context(), client.RecoveryRequest{})
+	harness.RequireNoError(t, err)
+	_, err = cluster.Client.RecoverPartitions(t.Context(), client.RecoveryRequest{Survivors: plan.Survivors})
+	harness.RequireNoError(t, err)
+	// The survivor crashes between the first partition and the last.
+	for deadline := time.Now().Add(harness.Timeout); !bytes.Contains(survivor.ReadLogTail(), []byte("recovering a partition")) && time.Now().Before(deadline); {
+		time.Sleep(time.Millisecond)
+	}
+	survivor.Kill()
+	cluster.StartNodes(survivor)
 	load.finish()
+	photo := load.objects[0]
+	harness.WaitUntil(t, "a photo can be written", func() error {
+		return load.s3.Put(t.Context(), photo.userID, "object", photo.generateBody(photo.acknowledgedVersion))
+	})
 	// Only a fence lets a node reclaim the records of an erased user.
 	harness.WaitUntil(t, "the records of the erased users are reclaimed", func() error {
 		if count := survivor.ReadMetric("shredstore_storage_records"); count != float64(len(load.objects)) {
