@@ -23,9 +23,10 @@ removed all three. It takes 2 to 4 ms on the Raft worker at 20,000 writes/s, plu
 
 ## What would have lost data
 
-Each of these was found on paper, before the tests that now cover most of them.
+All but one of these were found on paper. Tests fail without the vote and without the splits in the offer; the first item has no test.
 
 - Reclamation listed the partitions and then opened their views. A split in between hid the child, whose values were then garbage. Views are now opened under the ingestion lock.
+- A view was registered before its range was read, so reclamation could take it for empty. This one was found by the race detector.
 - An empty replica did not vote. With one replica lost and one that had skipped the split by a snapshot, the child had no majority after a single failure.
 - A replica could acknowledge the split, fall behind, and skip it by a snapshot too, which left the child on one disk. An offer now lists the splits, and the recipient applies those in its log.
 - A lagging replica can create a child that a rebuilt controller has never heard of, and the node deleted whatever its map lacked. It now deletes only what it has reported.
@@ -48,6 +49,17 @@ An empty child makes its leader try a snapshot and back off, which explains the 
 entry after the split, because followers otherwise learn of the commit up to 250 ms later. And a child that starts for the first time compares logs with a majority instead of waiting up to 500 ms for all.
 
 Eight splits during 15 s at 20,000 writes/s on a real cluster gave a p99 of 20.1 ms and a maximum of 74 ms, against 21.4 and 61 ms without splits (one run each).
+
+## The cost for small writes
+
+CPU time of `BenchmarkNoteWrites` (400,000 writes, client and three replicas in one process), three alternating runs of each commit and its parent on a busy machine.
+The ranges overlap each time, and a write still makes two allocations.
+
+| Change | Before | After |
+|---|---|---|
+| Index keys by storage ID | 15.0 to 15.5 s | 14.8 to 15.5 s |
+| Routing by range, and the range check at apply | 15.0 to 15.7 s | 15.4 to 16.9 s |
+| Counting requests | 14.9 to 17.3 s | 15.8 to 17.0 s |
 
 ## Balancing
 

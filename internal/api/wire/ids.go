@@ -70,7 +70,7 @@ func (id GroupID) Partition() (PartitionID, bool) {
 	return PartitionID(id - firstPartitionGroup), true
 }
 
-// PartitionID is the zero-based index of a range of storage IDs.
+// PartitionID names a partition. It is never reused, and says nothing about the order of ranges.
 type PartitionID uint32
 
 // Group returns the Raft group that replicates the partition.
@@ -79,7 +79,7 @@ func (id PartitionID) Group() GroupID { return firstPartitionGroup + GroupID(id)
 // StorageID names a user on storage nodes. It is derived from the user key.
 type StorageID [16]byte
 
-// Partition returns which of partitionCount equal ranges contains id.
+// Partition returns the partition that held id when a cluster of partitionCount was created.
 func (id StorageID) Partition(partitionCount int) PartitionID {
 	index, _ := bits.Mul64(binary.BigEndian.Uint64(id[:]), uint64(partitionCount))
 	return PartitionID(index)

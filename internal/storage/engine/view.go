@@ -2,6 +2,7 @@ package engine
 
 import (
 	"errors"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -14,7 +15,9 @@ import (
 type View struct {
 	partition *Partition
 	snapshot  *pebble.Snapshot
-	state     State
+	// state is set before loaded is done. Reclamation can find the view earlier.
+	state  State
+	loaded sync.WaitGroup
 	// referenceCount is guarded by the engine's mutex.
 	referenceCount int
 }
@@ -24,6 +27,8 @@ func (p *Partition) OpenView() (*View, error) {
 	e := p.engine
 	e.mutex.Lock()
 	view := &View{partition: p, snapshot: e.database.NewSnapshot(), referenceCount: 1}
+	view.loaded.Add(1)
+	defer view.loaded.Done()
 	e.views[view] = struct{}{}
 	e.mutex.Unlock()
 	value, err := readValue(view.snapshot, appendStateKey(nil, p.id))
@@ -57,11 +62,14 @@ func (p *Partition) openViewIncluding(appliedIndex uint64) (*View, error) {
 // retainViews returns every open view. The caller closes each.
 func (e *Engine) retainViews() []*View {
 	e.mutex.Lock()
-	defer e.mutex.Unlock()
 	views := make([]*View, 0, len(e.views))
 	for view := range e.views {
 		view.referenceCount++
 		views = append(views, view)
+	}
+	e.mutex.Unlock()
+	for _, view := range views {
+		view.loaded.Wait()
 	}
 	return views
 }

@@ -61,6 +61,20 @@ func (c *testCluster) cutPower(node *testNode) {
 	c.stopNode(node)
 }
 
+// truncateLogs writes until no running node replays any present segment. Unlike retireLog,
+// it does not wait for the live values in them to be copied.
+func (c *testCluster) truncateLogs() {
+	for _, node := range c.nodes {
+		if node.server != nil {
+			_, active := node.server.Host().Log().GetReplayRange()
+			c.writeUntil("the log is truncated", func() bool {
+				first, _ := node.server.Host().Log().GetReplayRange()
+				return first > active
+			})
+		}
+	}
+}
+
 // splitDuringFault splits a random partition, and injects one fault at a random moment of that.
 func (c *testCluster) splitDuringFault(random *rand.Rand, child wire.PartitionID) {
 	partitions := c.watcher.GetMap().ListPartitions()
@@ -80,7 +94,7 @@ func (c *testCluster) splitDuringFault(random *rand.Rand, child wire.PartitionID
 	}
 	c.finishSplit(pending)
 	if random.IntN(2) == 0 && victim.server == nil {
-		c.retireLog() // The victim then needs snapshots, of which the child's overlaps its old range.
+		c.truncateLogs() // The victim then needs snapshots, of which the child's overlaps its old range.
 	}
 	if c.network.Heal(); victim.server == nil {
 		c.startNode(victim)
