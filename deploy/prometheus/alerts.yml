@@ -189,10 +189,10 @@ groups:
 
       - alert: ShredstoreBackupDamaged
         expr: max(shredstore_backup_damaged) == 1
-        for: 1m
+        for: 5m
         labels: { severity: critical }
         annotations:
-          summary: "A file that backups depend on is damaged or missing."
+          summary: "A file that backups depend on is damaged or missing, or the repository cannot be read."
           runbook: "Run shredstore status, which names the file, and check the repository's storage. The next backup replaces the file; shredstore backup create starts one now."
 
       - alert: ShredstoreBackupOmitsObjects

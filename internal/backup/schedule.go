@@ -14,14 +14,14 @@ import (
 const scheduleRetryInterval = time.Hour
 
 // FindDueJob returns the job that the schedule requires at now, or nil: a backup in
-// each interval and after a report of damage, and then the jobs that follow it.
-func (q *Queue) FindDueJob(policy client.Policy, version wire.ClusterVersion, now time.Time) *Submission {
+// each interval and after a report of damage or loss, and then the jobs that follow it.
+func (q *Queue) FindDueJob(policy client.Policy, version wire.ClusterVersion, isLastBackupMissing bool, now time.Time) *Submission {
 	interval, offset := time.Duration(policy.BackupIntervalSeconds)*time.Second, time.Duration(policy.BackupOffsetSeconds)*time.Second
 	last := q.FindJob(q.LastCreateID)
 	if interval == 0 || (last != nil && !last.IsFinished) {
 		return nil
 	}
-	lastStartedAt, needsEarlyBackup := q.GetLastBackupTime(), q.HasDamage()
+	lastStartedAt, needsEarlyBackup := q.GetLastBackupTime(), q.HasDamage() || isLastBackupMissing
 	if last != nil && last.Request.RequestID == newScheduledJob(client.BackupCreate, last.PreviousCreateID).Request.RequestID {
 		if last.Error == ErrCanceled.Error() {
 			lastStartedAt, needsEarlyBackup = parseID(last.ID), false

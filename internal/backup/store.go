@@ -51,6 +51,15 @@ func (s *Store) listIDs(ctx context.Context) ([]string, error) {
 	return slices.Compact(ids), err
 }
 
+// CheckBackupExists fails with wire.ErrNotFound if backup id has no manifest.
+func (s *Store) CheckBackupExists(ctx context.Context, id string) error {
+	listed, err := s.Files.List(ctx, formatManifestName(id))
+	if err == nil && len(listed) == 0 {
+		err = fmt.Errorf("the repository lacks backup %s, so it may be an old copy: %w", id, wire.ErrNotFound)
+	}
+	return err
+}
+
 // readBackup fails only if the repository or the key service does.
 func (s *Store) readBackup(ctx context.Context, id string) (storedBackup, error) {
 	stored := storedBackup{id: id}

@@ -101,7 +101,7 @@ func (l *leader) startJobs(ctx context.Context) error {
 			}
 		}
 		if l.getRepositoryLocation(policy) != "" {
-			due = l.machine.jobs.FindDueJob(policy, version, time.Now())
+			due = l.machine.jobs.FindDueJob(policy, version, l.isLastBackupMissing(&l.machine.jobs), time.Now())
 		}
 	})
 	if due == nil {

@@ -33,6 +33,7 @@ type leader struct {
 	splits   splitState
 	// runningJobs maps the ID of each job in progress to its client.BackupProgress.
 	runningJobs sync.Map
+	probe       repositoryProbe
 	// lastInheritedJobID is the last job that an earlier leader may have started.
 	lastInheritedJobID string
 	// adminMutex keeps two removals from both relying on the other's node.
@@ -87,6 +88,7 @@ func (l *leader) run(ctx context.Context) {
 		l.followDemand,
 		l.sweepVolumes,
 		l.startJobs,
+		l.probeRepository,
 		l.archiveState,
 		l.followRemovals,
 	}

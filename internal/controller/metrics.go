@@ -25,7 +25,7 @@ var (
 	backupAgeGauge        = describeGauge("backup_age_seconds", "Time since the newest complete backup started, or else since the cluster was created.")
 	backupFailedGauge     = describeGauge("backup_job_failed", "1 if the last job of the operation, create, prune or rolling verify, failed.", "operation")
 	backupIncompleteGauge = describeGauge("backup_omitted_objects", "Objects that the last backup left out, because no replica had an intact copy.")
-	backupDamagedGauge    = describeGauge("backup_damaged", "1 from when a job finds a damaged repository file until the file is replaced.")
+	backupDamagedGauge    = describeGauge("backup_damaged", "1 from when a job finds a damaged repository file until it is replaced, and while the last backup cannot be found.")
 )
 
 // metricsCollector computes the gauges at each scrape.
@@ -72,7 +72,7 @@ func (c metricsCollector) Collect(metrics chan<- prometheus.Metric) {
 	if l.getRepositoryLocation(o.Policy) != "" {
 		emit(backupAgeGauge, time.Since(cmp.Or(o.Jobs.GetLastBackupTime(), o.Jobs.CreatedAt)).Seconds())
 		emit(backupIncompleteGauge, float64(o.Jobs.GetLastFinished(client.BackupCreate).Result.DamagedObjects))
-		emit(backupDamagedGauge, indicator[o.Jobs.HasDamage()])
+		emit(backupDamagedGauge, indicator[o.Jobs.HasDamage() || l.getProbeError(&o.Jobs) != nil])
 		for _, operation := range []client.BackupOperation{client.BackupCreate, client.BackupPrune, client.BackupVerify} {
 			emit(backupFailedGauge, indicator[o.Jobs.GetLastFinished(operation).Error != ""], string(operation))
 		}

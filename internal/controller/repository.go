@@ -3,12 +3,14 @@ package controller
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/harbornote/shredstore/client"
 	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup"
+	"github.com/harbornote/shredstore/internal/backup/repository"
 )
 
 const maxLocationBytes = 1024
@@ -38,7 +40,7 @@ func (l *leader) listBackups(ctx context.Context, _ struct{}) (response client.B
 	if err == nil {
 		response.Backups, err = store.ListBackups(ctx)
 	}
-	return response, err
+	return response, preventRetry(err)
 }
 
 func (l *leader) locateBackup(ctx context.Context, id string) (backup.Located, error) {
@@ -46,7 +48,16 @@ func (l *leader) locateBackup(ctx context.Context, id string) (backup.Located, e
 	if err != nil {
 		return backup.Located{}, err
 	}
-	return store.LocateBackup(ctx, id)
+	located, err := store.LocateBackup(ctx, id)
+	return located, preventRetry(err)
+}
+
+// preventRetry keeps a gateway from taking a missing mount for the failure of this node.
+func preventRetry(err error) error {
+	if errors.Is(err, repository.ErrNotMounted) {
+		return fmt.Errorf("%s: %w", err.Error(), wire.ErrConflict)
+	}
+	return err
 }
 
 func (l *leader) setRepository(ctx context.Context, request client.BackupRepositoryRequest) (client.Policy, error) {

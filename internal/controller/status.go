@@ -177,7 +177,7 @@ func (l *leader) getStatus(ctx context.Context, _ struct{}) (client.ClusterStatu
 		Volumes:          o.assessVolumes().Counts,
 		Backup: client.BackupStatus{
 			IsEnabled: l.getRepositoryLocation(o.Policy) != "",
-			LastID:    o.Jobs.LastBackupID, LastStartedAt: o.Jobs.GetLastBackupTime(), LastError: o.Jobs.LastError,
+			LastID:    o.Jobs.LastBackupID, LastStartedAt: o.Jobs.GetLastBackupTime(), LastError: l.describeBackupError(&o.Jobs),
 		},
 	}
 	for _, job := range o.Jobs.ListUnfinished() {

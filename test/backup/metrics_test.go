@@ -57,3 +57,28 @@ func TestGatewayExportsCertificateExpiry(t *testing.T) {
 	harness.RequireNoError(t, err)
 	waitForSample(t, cluster, fmt.Sprintf("shredstore_s3_certificate_expiry_timestamp_seconds %g", float64(certificate.NotAfter.Unix())))
 }
+
+func TestStatusNoticesThatTheLastBackupIsGone(t *testing.T) {
+	t.Parallel()
+	d := startDataset(t, "", 2)
+	d.createBackup()
+	waitForStatus := func(expected string) {
+		harness.WaitUntil(t, "the backup error is "+expected, func() error {
+			status, err := d.Client.GetStatus(t.Context())
+			if actual := status.Backup.LastError; err == nil && (!strings.Contains(actual, expected) || (actual == "") != (expected == "")) {
+				err = fmt.Errorf("the error is %q", actual)
+			}
+			return err
+		})
+	}
+	harness.RequireNoError(t, os.RemoveAll(d.listFiles("backups")[0]))
+	waitForStatus("lacks backup")
+	waitForSample(t, d.Cluster, "shredstore_backup_damaged 1")
+	d.createBackup()
+	waitForStatus("")
+	harness.RequireNoError(t, os.Rename(d.BackupRepository, d.BackupRepository+".unmounted"))
+	waitForStatus("not mounted")
+	if result := d.TryCLI("backup", "list"); !strings.Contains(result.Stderr, "not mounted") || strings.Contains(result.Stderr, "leader is unavailable") {
+		t.Fatalf("backup list = %+v, expected only the cause", result)
+	}
+}
