@@ -80,4 +80,12 @@ A gateway without spare CPU now refuses even less of the excess, which waits in 
 
 ## Limits
 
-The gateway sees only requests that have been sent: a client with fewer connections than the limit queues in its own pool and gets no 503. The limit covers all partitions together, so requests for a slow one can occupy most of it.
+The gateway sees only requests that have been sent: a client with fewer connections than the limit queues in its own pool and gets no 503.
+
+## One partition or one user
+
+The limit covers all partitions together. With a tenth of the requests going to partitions without a majority, those requests held most slots, and 8 to 41% of the others got 503.
+
+A limiter for each partition was not built: it needs the bucket's partition, and so a key lookup, before admission. Instead the storage client fails unsent batches of a
+partition that has not answered for 2 s, while 512 requests are pending. A failover takes under 1 s, so it still fails no request. A bucket gets a slot only while it holds
+fewer than remain free, which leaves half of the slots to the others.

@@ -46,7 +46,7 @@ func TestPurgeCanBeRerun(t *testing.T) {
 	cluster.RunCLI("user", "create", "halina")
 	for range 2 {
 		erasures := runForJSON[client.ErasuresResponse](t, cluster, "erase --column user_id --yes --wait --include-unknown", "--file", path).Erasures
-		if len(erasures) != 2 || erasures[0] != (client.Erasure{User: "halina", State: client.ErasureComplete, Existed: true}) || erasures[1].Existed {
+		if len(erasures) != 2 || erasures[0].User != "halina" || erasures[0].State != client.ErasureComplete || !erasures[0].Existed || erasures[1].Existed {
 			t.Fatalf("erasures = %+v", erasures)
 		}
 	}

@@ -1,0 +1,52 @@
+# Mixed traffic on one machine
+
+## Problem
+
+Version 0.2.0 held 125,000 identical writes per second for a minute, but only 23,000 writes/s of mixed traffic. Its storage nodes read 170 to 280 MB/s
+although the data fitted in memory, and a mixed request cost 340 µs of CPU against 110 for a write or a read alone.
+
+## Roofline
+
+The target of 60,000 writes/s is 125,000 requests/s, and 187,500 during a burst. Notes average 1.7 KiB.
+
+| Resource | Cost | Limit |
+|---|---|---|
+| CPU of 0.2.0 at 90,000 requests/s | 11 cores in gateways, 6.5 in storage nodes, 2 in key nodes and 4.7 in the generator: 270 µs per request | 119,000 requests/s, so bursts fit up to 79,000 |
+| Disk | 411 MB/s written at 49,000 writes/s, photos included | 60,000 writes/s on a disk that has slowed to 0.5 GB/s |
+
+A mixed request is dear because batches are small. Writes, reads and scans each have a pipeline per partition, so at a given rate each batch
+holds a fraction of what it holds under one kind of request, and every batch pays for its own system calls and Raft messages.
+
+## Options
+
+Single runs of 25 s at 100,000 requests/s. The host's noise exceeded several of the differences, so only the disk reads and the CPU figures are firm.
+
+| Change | Write p99 | Disk reads | Storage CPU |
+|---|---|---|---|
+| Log and packs through the page cache | Overloaded (busy host) | 10 MB/s | |
+| Writes and scans sent at the same moments as reads | 253 ms | 230 MB/s | |
+| Both | 27 ms | | 6.6 cores |
+| Also: scans for recent changes answered from the write buffers; a checkpoint every 5 s; stacks grown once | 37 ms | | 6.4 cores |
+| Also: no payload cache, since the page cache now holds the same bytes | 278 ms (busy host) | | 5.9 cores |
+| Also: 6 partitions in place of 12. Not kept | | | 5.8 cores |
+
+The changes of the fourth row were not timed apart. Stack growth was 5% of a profile.
+
+The listing index held a pointer-rich B-tree for each of about 20,000 active users. A gateway's collections then marked for 100 to 227 ms, which
+is the whole latency budget. Its entries now lie in byte slices without pointers. The saving of a third of the memory per entry, which the commit
+message gives, is computed and not measured.
+
+## Failures and wrong guesses
+
+- [Direct I/O](direct-io.md) was chosen for a write-only workload. With reads and reclamation it makes the disk serve what memory already holds.
+  The page cache has a price: after a failed sync it may hold bytes that the disk lacks, so replay and scrubs drop it first.
+- Fewer partitions were expected to make batches much larger. They saved a tenth of a core.
+- A run of 35 s held 61,159 writes/s at a p99 of 45 ms on a faster machine. On the reference machine, 150 s at 48,970 writes/s had a p99 of 215 ms and
+  11,751 refusals: the bursts exceed the CPU.
+- One sweep of rates was discarded, because other guests took half of the host.
+- About 6.5 cores stay idle at saturation. The cause is not known.
+
+## Not built
+
+Live bytes per segment, separate segments for often-overwritten values, and summaries stored together. The page cache removed the reads that
+they were meant to remove, but only while the data fits in memory.
