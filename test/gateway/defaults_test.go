@@ -12,6 +12,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
+	"github.com/harbornote/shredstore/client"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/test/harness"
 )
@@ -87,6 +88,42 @@ func TestBucketDefaults(t *testing.T) {
 		defaults, err := cluster.Client.GetBucketDefaults(t.Context())
 		if defaults.IsApplying {
 			return errors.New("the rules are still being applied")
+		}
+		return err
+	})
+}
+
+func TestAnotherGatewayContinuesSweep(t *testing.T) {
+	if !harness.IsLongRun() {
+		t.Skip("the claim of the killed gateway lasts a minute; set SHREDSTORE_LONG_TESTS=1")
+	}
+	test := newBucketTest(t, harness.Start(t, harness.Options{KeyNodeCount: 3}))
+	ctx, cluster, users := t.Context(), test.cluster, make([]string, 10_000)
+	for index := range users {
+		users[index] = fmt.Sprint("user-", index)
+	}
+	cluster.CreateUsers(users...)
+	test.runConcurrently(len(users), func(index int) error { return test.gateways[0].Put(ctx, users[index], "trash/note", nil) })
+	waitForSweep := func(condition string, isReached func(client.LifecycleSweep) bool) {
+		harness.WaitUntil(t, condition, func() error {
+			policy, err := cluster.Client.UpdatePolicy(ctx, map[string]int64{})
+			if sweep := policy.BucketDefaults.Sweep; err == nil && !isReached(sweep) {
+				return fmt.Errorf("sweep = %+v", sweep)
+			}
+			return err
+		})
+	}
+	gateways := cluster.ListNodes(wire.RoleGateway)
+	gateways[1].Stop()
+	cluster.RunCLI("bucket-defaults", "set", "--yes", writeDocument(t, defaultsDocument))
+	waitForSweep("the sweep is claimed", func(sweep client.LifecycleSweep) bool { return sweep.ClaimedUntil > sweep.RestartAt })
+	gateways[0].Kill()
+	gateways[1].Start()
+	waitForSweep("the sweep has ended", func(sweep client.LifecycleSweep) bool { return sweep == client.LifecycleSweep{} })
+	test.runConcurrently(len(users), func(index int) error {
+		output, err := test.gateways[1].HeadObject(ctx, &s3.HeadObjectInput{Bucket: &users[index], Key: new("trash/note")})
+		if err == nil && output.Expiration == nil {
+			return fmt.Errorf("the object of %s does not expire", users[index])
 		}
 		return err
 	})
