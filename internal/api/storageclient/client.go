@@ -29,6 +29,8 @@ type Client struct {
 	pacer  pacer
 	// volumes is nil on a node that reads and writes no blobs.
 	volumes *blobclient.Client
+	// abortCount counts the aborts of uploads that are in progress.
+	abortCount atomic.Int32
 	// laggingChunkCount counts the chunks that were acknowledged to the caller
 	// while a replica's write of them is still in flight.
 	laggingChunkCount atomic.Int32

@@ -15,8 +15,14 @@ import (
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
-// renewalInterval is the least time between the renewals that chunks cause.
-const renewalInterval = time.Minute
+const (
+	// renewalInterval is the least time between the renewals that chunks cause.
+	renewalInterval = time.Minute
+	// At most maxRetriedAborts at a time are repeated, each for abortTimeout.
+	maxRetriedAborts = 16384
+	abortTimeout     = time.Hour
+	abortRetryDelay  = time.Second
+)
 
 // volumeWriter implements chunkWriter. It writes to one volume until that accepts
 // no more, and tells the partition of each volume that it tries.
@@ -150,4 +156,17 @@ func (w *volumeWriter) Renew(ctx context.Context) error {
 // Replicate has nothing to do, because volumes do not follow a partition's voters.
 func (w *volumeWriter) Replicate(context.Context) error { return nil }
 
-func (w *volumeWriter) abort() { w.client.sendCommand(w.newCommand(storageapi.CommandAbortUpload)) }
+// abort keeps trying while the partition is unavailable. It may never have heard of the
+// upload, whose chunks would then stay until the next sweep.
+func (w *volumeWriter) abort() {
+	go func() {
+		mayRetry := w.client.abortCount.Add(1) <= maxRetriedAborts
+		defer w.client.abortCount.Add(-1)
+		for deadline := time.Now().Add(abortTimeout); ; time.Sleep(abortRetryDelay) {
+			_, err := w.client.runCommand(context.Background(), w.newCommand(storageapi.CommandAbortUpload))
+			if !wire.IsTransient(err) || !mayRetry || time.Now().After(deadline) {
+				return
+			}
+		}
+	}()
+}

@@ -173,3 +173,16 @@ func TestSweepDeletesOnlyChunksThatNoPartitionKnows(t *testing.T) {
 	c.expectChunks(user, newKey(1), []byte("committed"))
 	c.expectChunks(user, newKey(2), []byte("open"))
 }
+
+func TestUploadToUnavailablePartitionIsDeletedOnceItReturns(t *testing.T) {
+	t.Parallel()
+	c := newStoppedCluster(t, 1, newSmallConfig())
+	upload := testutil.RequireValue(c.client.BeginUpload(t.Context(), newUser(1), storageapi.BlobID{1}))
+	testutil.RequireError(t, upload.PutChunk(t.Context(), 0, []byte("chunk")), wire.ErrUnavailable)
+	c.waitForVolumeChunks(1)
+	upload.Abort()
+	// This request was queued after the abort, so that has failed once too.
+	_, err := c.client.Commit(t.Context(), new(newDelete(newUser(1), newKey(1))))
+	testutil.RequireError(t, err, wire.ErrUnavailable)
+	c.startNodes().waitForVolumeChunks(0)
+}
