@@ -1,9 +1,13 @@
 package manifests
 
 import (
+	"bytes"
+	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -69,5 +73,25 @@ func TestErasureFreesFullDisksAndVersionedDeleteWorks(t *testing.T) {
 			return nil
 		})
 	}
+	f.expectObject(userIDs[4], "0", note)
+
+	// Something else takes the reserve too, while deletions keep the index changing.
+	var restores []func()
+	for _, node := range nodes {
+		restores = append(restores, node.FillDisk(0))
+	}
+	harness.WaitUntil(t, "a store has met the full disk", func() error {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, _ = singleAttempt.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &userIDs[5], Key: aws.String("0")})
+		if !slices.ContainsFunc(nodes, func(node *harness.Node) bool { return bytes.Contains(node.ReadLogTail(), []byte("reopening")) }) {
+			return errors.New("no store has closed")
+		}
+		return nil
+	})
+	for _, restore := range restores {
+		restore()
+	}
+	harness.WaitUntil(t, "every node has recovered in the same process", f.CheckRepaired)
 	f.expectObject(userIDs[4], "0", note)
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
@@ -105,4 +106,31 @@ func TestDisksWithLargeSectors(t *testing.T) {
 	cluster.GetNode("storage-3").Kill()
 	cluster.StartNodes(nodes...)
 	load.finish()
+}
+
+func TestKeyLeaderWithHungDiskIsDown(t *testing.T) {
+	t.Parallel()
+	cluster := harness.New(t, harness.Options{KeyNodeCount: 3, StorageNodeCount: 3, GatewayCount: 1, PartitionCount: partitionCount})
+	keyNodes, disks := cluster.ListNodes(wire.RoleKey), map[*harness.Node]*harness.LoopDisk{}
+	for _, node := range keyNodes {
+		disks[node] = node.MountLoopDisk()
+	}
+	cluster.StartNodes(cluster.ListNodes(wire.AllRoles)...)
+	harness.RequireNoError(t, cluster.WriteClientFiles(t.Context()))
+	status, err := cluster.Client.GetStatus(t.Context())
+	harness.RequireNoError(t, err)
+	hung := cluster.GetNode(status.ControllerLeader)
+	other := keyNodes[(slices.Index(keyNodes, hung)+1)%len(keyNodes)]
+	thaw := disks[hung].Freeze()
+	expectRefusal(t, cluster, "the controller would have", "node", "safe-to-stop", other.Name)
+	waitUntilDown(t, cluster, hung, "no write to")
+	cluster.CreateUsers("halina")
+	cluster.EraseUsers("halina")
+	thaw()
+	harness.WaitUntil(t, "the node is healthy again", func() error {
+		if result := cluster.TryCLI("node", "safe-to-stop", other.Name); result.ExitCode != 0 {
+			return fmt.Errorf("safe-to-stop = %+v", result)
+		}
+		return nil
+	})
 }

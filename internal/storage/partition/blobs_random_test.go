@@ -65,9 +65,10 @@ func (w *blobWorker) runStep(ctx context.Context) {
 			return
 		}
 		defer upload.Abort()
-		if choice == 5 { // The abort races the commit.
+		switch choice {
+		case 5: // The abort races the commit.
 			go upload.Abort()
-		} else if choice == 6 { // The timeout races the commit.
+		case 6: // The timeout races the commit.
 			time.Sleep(time.Duration(w.random.Float64() * 2 * float64(c.template.UploadTimeout)))
 		}
 		commit.Uploads, commit.Mutations[0].Blobs = []storageapi.Upload{upload}, []storageapi.BlobRef{upload.Finish()}
