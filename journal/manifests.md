@@ -6,7 +6,7 @@ Up to 0.2.0 a chunk lay on the voters of its partition, and each replica found i
 lie in volumes on other nodes, a partition has to say what to delete, and nothing local can find a leak. A mistake in one direction loses a photo
 on all three replicas at once; in the other it keeps an erased user's bytes for good.
 
-The last commit in which chunk files were the only path is `c684073`. `cd69a77` (0.2.0) has it with its tuning: the reuse of deleted files, removed
+The last commit in which clusters stored every blob in chunk files is `4b99ae1`. `cd69a77` (0.2.0) has it with its tuning: the reuse of deleted files, removed
 since, is described in [chunk-writes.md](chunk-writes.md). What remains is in the files named `chunkfiles*`, because a rolling upgrade must still
 write and read that format, and a migration must read it.
 
@@ -60,3 +60,14 @@ the references and the revision and keeps the payload where it is.
 
 With 1,000 MiB of photos and room for a third of them, and every storage node killed repeatedly, the move took 116 s (one run on a busy machine). The limit
 there is the eighth of the free space that a node may move between two reclamation passes.
+
+## Speed against 0.2.0
+
+Three alternating runs of a local cluster with one gateway, 2 MiB objects, 16 clients and no chunk cache, at a load average of 70 to 110 from other work:
+
+| | 0.2.0 | Volumes |
+|---|---|---|
+| Uploads/s | 172, 106, 51 | 146, 106, 67 |
+| Reads/s | 1,299, 1,222, 727 | 968, 1,315, 1,274 |
+
+The runs differ more than the versions do, so this shows only that there is no gross loss. The round trips saved do not show on one machine.
