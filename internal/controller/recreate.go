@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
+	"time"
 
 	"github.com/harbornote/shredstore/client"
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -13,11 +15,7 @@ import (
 
 // RecreateLostPartitions implements backup.Cluster.
 func (l *leader) RecreateLostPartitions(ctx context.Context, request client.BackupRequest) ([]wire.PartitionID, error) {
-	if damage := topology.AssessDamage(l.machine.takeSnapshot().Records, l.assessHealth()); len(damage.Lost)+len(damage.Unreachable)+len(damage.Gaps) == 0 {
-		return nil, nil
-	}
-	// Nodes may be restarting, or about to report that a group has recovered.
-	if err := wait.Sleep(ctx, downTimeout); err != nil {
+	if isIntact, err := l.waitForMajorities(ctx); isIntact || err != nil {
 		return nil, err
 	}
 	records, health := l.machine.takeSnapshot().Records, l.assessHealth()
@@ -48,6 +46,25 @@ func (l *leader) RecreateLostPartitions(ctx context.Context, request client.Back
 	}
 	l.config.Logger.Warn("re-creating lost partitions for a restore", "partition_count", len(ids))
 	return ids, l.changeTopology(ctx, topology.Command{Create: &topology.Creation{Incarnation: rand.Uint64() | 1, Partitions: moves}})
+}
+
+// waitForMajorities reports whether heartbeats that arrive after the call show a majority
+// of every partition. Earlier ones may be from disks that have been lost since. It waits
+// for downTimeout, because nodes may be restarting, and then the silent ones count as down.
+func (l *leader) waitForMajorities(ctx context.Context) (bool, error) {
+	for since := time.Now(); time.Since(since) < downTimeout; {
+		if err := wait.Sleep(ctx, 2*tickInterval); err != nil {
+			return false, err
+		}
+		o := l.observe(since)
+		lacksMajority := func(partition *topology.Partition) bool {
+			return o.countHealthyVoters(partition) < partition.GetMajority()
+		}
+		if !slices.ContainsFunc(o.Records.Partitions, lacksMajority) && len(o.Records.ListGaps()) == 0 {
+			return true, nil
+		}
+	}
+	return false, nil
 }
 
 // getMinReplicaCount returns how many replicas a new incarnation needs to serve users.

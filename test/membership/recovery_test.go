@@ -138,3 +138,15 @@ func TestChunksThatOnlyAStaleSurvivorNeedsAreReportedAndRestored(t *testing.T) {
 	}
 	cluster.RunCLI("damage", "list")
 }
+
+// The last heartbeats of the lost nodes are less than a second old when the restore begins.
+func TestRestoreDoesNotRelyOnNodesThatWereJustLost(t *testing.T) {
+	cluster := startCluster(t, 3)
+	var backup struct{ ID string }
+	harness.RequireNoError(t, json.Unmarshal([]byte(cluster.RunCLI("backup", "create", "--json")), &backup))
+	wipeNodes(t, cluster, "storage-1", "storage-2", "storage-3")
+	expectRefusal(t, cluster, "nodes that are down", "backup", "restore", backup.ID, "--all", "--yes")
+	cluster.StartNodes(cluster.ListNodes(wire.RoleStorage)...)
+	cluster.RunCLI("backup", "restore", backup.ID, "--all", "--yes")
+	waitUntilReplicated(t, cluster, nil)
+}
