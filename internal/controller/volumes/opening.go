@@ -22,8 +22,8 @@ const (
 const (
 	// sealDelay lets gateways learn that a volume is paused, and finish their uploads to it.
 	sealDelay = 3 * time.Second
-	// degradedDelay lets the nodes of a starting cluster register before a volume is opened without one.
-	degradedDelay      = 2 * time.Second
+	// missingNodeDelay is how long a new volume waits for another node to register.
+	missingNodeDelay   = 2 * time.Second
 	minOpenVolumeCount = 2
 )
 
@@ -63,14 +63,25 @@ func (p *planner) planOpenVolumes() {
 		v.countOpen(1)
 		missingCount--
 	}
-	if p.writableNodeCount >= p.replicaCount || p.writableNodeCount == 0 {
-		p.tracker.degradedSince = time.Time{}
-	} else if p.tracker.degradedSince = cmp.Or(p.tracker.degradedSince, p.now); p.now.Sub(p.tracker.degradedSince) < degradedDelay {
+	if p.isWaitingForNodes() {
 		return
 	}
 	for missingCount > 0 && p.canOpenVolume() && p.openVolume() {
 		missingCount--
 	}
+}
+
+// isWaitingForNodes postpones new volumes while nodes are missing and their number has just changed. The
+// first nodes of a starting cluster may share a zone, and their volumes would have to move.
+func (p *planner) isWaitingForNodes() bool {
+	if p.writableNodeCount != p.tracker.writableNodeCount {
+		p.tracker.writableNodeCount, p.tracker.nodesChangedAt = p.writableNodeCount, p.now
+	}
+	expectedCount := p.replicaCount
+	if len(p.volumes) == 0 {
+		expectedCount = max(expectedCount, p.InitialNodeCount)
+	}
+	return p.writableNodeCount < expectedCount && p.now.Sub(p.tracker.nodesChangedAt) < missingNodeDelay
 }
 
 func (v *volumeModel) countOpen(delta int) {

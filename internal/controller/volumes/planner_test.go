@@ -174,3 +174,19 @@ func BenchmarkTwoPetabytes(b *testing.B) {
 	b.ReportMetric(float64(c.copiedBytes)/1e12, "copied-TB")
 	b.ReportMetric(float64(seconds)/60, "repair-minutes")
 }
+
+func TestFirstVolumesWaitForTheNodesThatAreStarting(t *testing.T) {
+	c := newTestCluster(t, 6, 1)
+	for _, n := range c.nodes {
+		n.isDown = true
+	}
+	// The first four nodes to report lie in two zones.
+	for _, index := range []int{0, 3, 1, 4, 2, 5} {
+		c.nodes[index].isDown = false
+		c.step()
+	}
+	if count := len(c.State.ListRecords()); count != len(c.nodes) {
+		t.Errorf("%d volumes, expected one for each disk", count)
+	}
+	c.requireThreeZones()
+}

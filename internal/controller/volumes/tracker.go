@@ -21,8 +21,9 @@ type Tracker struct {
 	// orders holds the result of the last plan.
 	orders      map[wire.NodeID][]blobapi.SyncOrder
 	witnessedAt time.Time
-	// degradedSince is when the writable nodes became too few for a full volume, or zero.
-	degradedSince time.Time
+	// writableNodeCount has not changed since nodesChangedAt.
+	writableNodeCount int
+	nodesChangedAt    time.Time
 }
 
 type nodeTrack struct {
