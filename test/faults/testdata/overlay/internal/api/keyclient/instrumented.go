@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harbornote/shredstore/client"
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/faultswitch"
@@ -30,11 +31,11 @@ func (c *Client) RenewLease(ctx context.Context, request keyapi.LeaseRequest) (k
 	return reply, err
 }
 
-func (c *Client) RequestErasures(ctx context.Context, accessKeyID string, userIDs []string) ([]keyapi.Erasure, error) {
+func (c *Client) SubmitErasures(ctx context.Context, submission keyapi.ErasureSubmission) ([]client.Erasure, error) {
 	if faultswitch.IsEnabled("lose-erasure-requests") {
-		return slices.Repeat([]keyapi.Erasure{{State: keyapi.ErasurePending, Existed: true}}, len(userIDs)), nil
+		return slices.Repeat([]client.Erasure{{State: client.ErasurePending, Existed: true}}, len(submission.Users)), nil
 	}
-	return c.RequestErasuresUnwrapped(ctx, accessKeyID, userIDs)
+	return c.SubmitErasuresUnwrapped(ctx, submission)
 }
 
 func (c *Client) GetErasures(ctx context.Context, userIDs []string, wait time.Duration) ([]keyapi.Erasure, error) {
