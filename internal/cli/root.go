@@ -96,6 +96,7 @@ func newRootCommand() *cobra.Command {
 		root.AddCommand(newCommand())
 	}
 	enableDayUnit(root)
+	guardFlags(root, false)
 	return root
 }
 

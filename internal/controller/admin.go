@@ -70,6 +70,8 @@ func (l *leader) removeNode(ctx context.Context, request client.RemoveRequest) (
 		err = l.checkStorageNodeRemoval(ctx, node)
 	case node.Role == wire.RoleStorage:
 		err = l.checkLastReplicas(ctx, node)
+	case !request.Force:
+		err = l.checkGatewayRemoval(ctx, node)
 	}
 	if err != nil {
 		return client.NodeStatus{}, err
@@ -89,6 +91,18 @@ func (l *leader) checkKeyNodeRemoval(ctx context.Context, node topology.Node) er
 		return fmt.Errorf("key node %q is still a member; replace it first: %w", node.Name, wire.ErrConflict)
 	}
 	return err
+}
+
+// checkGatewayRemoval keeps the last gateway, which also serves the commands that add another.
+func (l *leader) checkGatewayRemoval(ctx context.Context, node topology.Node) error {
+	o, err := l.observeRecent(ctx)
+	if err != nil {
+		return err
+	}
+	if reason := o.checkGateways([]wire.NodeID{node.ID()}); reason != "" {
+		return fmt.Errorf("without node %q, %s; start another first, or use --force: %w", node.Name, reason, wire.ErrConflict)
+	}
+	return nil
 }
 
 func (l *leader) checkStorageNodeRemoval(ctx context.Context, node topology.Node) error {

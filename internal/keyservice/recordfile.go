@@ -63,11 +63,11 @@ func openRecordFile(dataDirectory string, settings wire.ClusterSettings, name st
 	var stored storedRecord
 	if json.Unmarshal(encoded, &envelope) != nil || crc32.ChecksumIEEE(envelope.Content) != envelope.Checksum ||
 		json.Unmarshal(envelope.Content, &stored) != nil {
-		return file, fmt.Errorf("%s in %s has a wrong checksum: %w", recordFileName, dataDirectory, wire.ErrCorrupt)
+		return file, fmt.Errorf("%s in the data directory has a wrong checksum: %w", recordFileName, wire.ErrCorrupt)
 	}
 	if stored.Version != recordFormatVersion || stored.Cluster != file.cluster || stored.Name != name {
-		return nil, fmt.Errorf("%s belongs to key node %s of cluster %s in format version %d, expected %s, %s and %d: %w",
-			dataDirectory, stored.Name, stored.Cluster, stored.Version, name, file.cluster, recordFormatVersion, wire.ErrInvalid)
+		return nil, fmt.Errorf("the data directory belongs to key node %s of cluster %s in format version %d, expected %s, %s and %d: %w",
+			stored.Name, stored.Cluster, stored.Version, name, file.cluster, recordFormatVersion, wire.ErrInvalid)
 	}
 	file.current.Store(&stored.Record)
 	return file, nil

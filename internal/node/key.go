@@ -99,7 +99,7 @@ func (n *instance) runKeyNode(ctx context.Context) error {
 	storage := storageclient.New(n.endpoint, n.watcher)
 	storage.SetVolumes(n.blobs)
 	return keyservice.Run(ctx, keyservice.Config{
-		Name: n.self.Name, Address: n.self.Address, DataDirectory: n.DataDirectory, Endpoint: n.endpoint,
+		Name: n.self.Name, Address: n.self.Address, DataDirectory: n.pinnedDataDirectory, Endpoint: n.endpoint,
 		Settings: n.Token.Settings, InitialAccessKey: initialAccessKey, Token: n.Token, AdmitNode: n.admitNode,
 		GetClusterVersion: n.watcher.GetClusterVersion, Replaces: n.Key.Replaces, RoundInterval: n.Key.RoundInterval,
 		RetainedLogBytes: n.Key.RetainedLogBytes, CachedUserCount: n.Key.CachedUserCount, Storage: storage,

@@ -63,7 +63,9 @@ type instance struct {
 	Config
 	self         placement.Node
 	boundAddress string
-	credentials  *pki.Credentials
+	// pinnedDataDirectory leads to DataDirectory as it was at the start. It is empty on a gateway.
+	pinnedDataDirectory string
+	credentials         *pki.Credentials
 	// identityKey is nil except on a storage node.
 	identityKey ed25519.PrivateKey
 	// proofChanges fires when a key node has proved a new signing key.
@@ -96,6 +98,7 @@ func Run(ctx context.Context, config Config) error {
 			return err
 		}
 		defer lock.Close()
+		n.pinnedDataDirectory = durable.GetPinnedPath(lock)
 	}
 	if err := disableCoreDumps(); err != nil {
 		n.Logger.Warn("a core dump of this process could contain keys and plaintext", "error", err)
@@ -115,7 +118,10 @@ func Run(ctx context.Context, config Config) error {
 		return fmt.Errorf("listen for other nodes: %w", err)
 	}
 	n.boundAddress = listener.Addr().String()
-	stopSaving := n.startSavingCredentials()
+	stopSaving, err := n.startSavingCredentials()
+	if err != nil {
+		return errors.Join(err, listener.Close())
+	}
 	defer stopSaving()
 	n.endpoint = transport.NewEndpoint(transport.Config{
 		Credentials: n.credentials, Logger: n.Logger, Dial: transport.NewTCPDialer(getSourceIP(listener)),

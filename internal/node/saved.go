@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -20,14 +21,17 @@ const (
 )
 
 func (n *instance) getCredentialsPath() string {
-	return filepath.Join(n.DataDirectory, credentialsFileName)
+	return filepath.Join(n.pinnedDataDirectory, credentialsFileName)
 }
 
 // startSavingCredentials loads the data directory's credentials, if the node has one,
 // and keeps them current until stop is called.
-func (n *instance) startSavingCredentials() (stop func()) {
-	if n.DataDirectory == "" || !n.loadCredentials() {
-		return func() {}
+func (n *instance) startSavingCredentials() (stop func(), _ error) {
+	if n.DataDirectory == "" {
+		return func() {}, nil
+	}
+	if isOwnFile, err := n.loadCredentials(); !isOwnFile {
+		return func() {}, err
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	var saving sync.WaitGroup
@@ -36,13 +40,14 @@ func (n *instance) startSavingCredentials() (stop func()) {
 	return func() {
 		cancel()
 		saving.Wait()
-	}
+	}, nil
 }
 
 // loadCredentials adopts what the data directory holds, and gives a storage node
-// its identity key. It returns false if the file must be left alone because it may
-// be another node's, which the role then finds and reports.
-func (n *instance) loadCredentials() (isOwnFile bool) {
+// its identity key. It fails if they name another node, whose role may keep no file that
+// this role would notice. It returns false alone if the file may be another cluster's,
+// which the role then finds and reports.
+func (n *instance) loadCredentials() (isOwnFile bool, _ error) {
 	content, err := os.ReadFile(n.getCredentialsPath())
 	var saved pki.Saved
 	if err == nil {
@@ -50,11 +55,13 @@ func (n *instance) loadCredentials() (isOwnFile bool) {
 	}
 	switch {
 	case errors.Is(err, wire.ErrCorrupt):
-		n.Logger.Warn("the node starts without its damaged credentials file", "path", n.getCredentialsPath())
+		n.Logger.Warn("the node starts without its damaged credentials file", "directory", n.DataDirectory)
 	case errors.Is(err, fs.ErrNotExist):
-	case err != nil || saved.Name != n.self.Name || n.credentials.ExtendAuthorities(saved.Authorities) != nil:
-		n.Logger.Warn("the credentials file is unreadable or another node's", "path", n.getCredentialsPath(), "error", err)
-		return false
+	case err == nil && saved.Name != n.self.Name:
+		return false, fmt.Errorf("data directory %s belongs to node %s, expected %s; check its mount: %w", n.DataDirectory, saved.Name, n.self.Name, wire.ErrConflict)
+	case err != nil || n.credentials.ExtendAuthorities(saved.Authorities) != nil:
+		n.Logger.Warn("the credentials file is unreadable or another cluster's", "directory", n.DataDirectory, "error", err)
+		return false, nil
 	}
 	n.credentials.SetMembership(saved.Membership)
 	if len(saved.IdentitySeed) == ed25519.SeedSize {
@@ -65,7 +72,7 @@ func (n *instance) loadCredentials() (isOwnFile bool) {
 			n.Logger.Warn("the node will need its join token at the next start", "error", err)
 		}
 	}
-	return true
+	return true, nil
 }
 
 func (n *instance) saveCredentials(trust *pki.Trust) error {
@@ -81,7 +88,6 @@ func (n *instance) saveCredentials(trust *pki.Trust) error {
 }
 
 // followTrust saves each snapshot after saved, including the last before ctx ends.
-// It never creates the data directory, which may have been unmounted.
 func (n *instance) followTrust(ctx context.Context, saved *pki.Trust) {
 	for changed := saved.Replaced(); ctx.Err() == nil; {
 		select {
@@ -93,11 +99,7 @@ func (n *instance) followTrust(ctx context.Context, saved *pki.Trust) {
 		if changed = current.Replaced(); current == saved {
 			continue
 		}
-		_, err := os.Stat(n.DataDirectory)
-		if err == nil {
-			err = n.saveCredentials(current)
-		}
-		if err != nil {
+		if err := n.saveCredentials(current); err != nil {
 			n.Logger.Warn("saving the credentials file failed; retrying", "error", err)
 		} else {
 			saved = current

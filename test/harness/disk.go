@@ -1,9 +1,7 @@
 package harness
 
 import (
-	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"os/exec"
 	"syscall"
@@ -40,15 +38,7 @@ func MainWithMounts(m *testing.M) {
 // FillDisk. It skips the test where the kernel forbids private mounts.
 func (n *Node) MountMemoryDisk() {
 	n.t.Helper()
-	if os.Getenv(namespaceVariable) == "" {
-		n.t.Skip("the test process has no private mount namespace")
-	}
-	RequireNoError(n.t, os.MkdirAll(n.DataDirectory, 0o700))
-	err := unix.Mount("tmpfs", n.DataDirectory, "tmpfs", 0, memoryDiskOptions)
-	if errors.Is(err, fs.ErrPermission) {
-		n.t.Skipf("mount tmpfs: %v", err)
-	}
-	RequireNoError(n.t, err)
+	mountTmpfs(n.t, n.DataDirectory)
 	n.t.Cleanup(func() {
 		n.Kill()
 		RequireNoError(n.t, unix.Unmount(n.DataDirectory, unix.MNT_DETACH))

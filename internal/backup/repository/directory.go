@@ -114,7 +114,7 @@ func (d *directory) createRoot() error {
 	if err := os.MkdirAll(d.root, 0o750); err != nil {
 		return err
 	}
-	return syncDirectory(os.Open(filepath.Dir(d.root)))
+	return syncDirectory(os.Open(d.root + "/..")) // The root may be a symbolic link.
 }
 
 // syncDirectory takes the results of an Open. It skips a directory that it may not read.

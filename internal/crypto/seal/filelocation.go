@@ -21,6 +21,10 @@ func (d fileDevice) Locate(mayChangeMedium bool) (Device, error) {
 		return nil, os.NewSyscallError("fstat", err)
 	}
 	if unix.Stat(d.Name(), &named) == nil && named.Dev == opened.Dev && named.Ino == opened.Ino {
+		// A restart fails on a file system that has become read-only, although reads succeed.
+		if err := unix.Access(d.Name(), unix.W_OK); err != nil {
+			return nil, &fs.PathError{Op: "write", Path: d.Name(), Err: err}
+		}
 		return nil, errors.Join(preallocateSlots(d.File), durable.DropCachedPages(d.File))
 	}
 	directory := filepath.Dir(d.Name())

@@ -113,7 +113,7 @@ func (a *agent) deleteReleasedStores(ctx context.Context) {
 }
 
 func (a *agent) deleteStore(retired *store) {
-	a.Logger.Info("deleted a retired store", "directory", retired.directory, "error", os.RemoveAll(retired.directory))
+	a.Logger.Info("deleted a retired store", "directory", retired.directory, "error", os.RemoveAll(a.stores.getPinnedPath(retired)))
 }
 
 // classifyControllerError marks the answers that a retry cannot change.

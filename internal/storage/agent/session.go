@@ -46,7 +46,7 @@ func (a *agent) runSession(ctx context.Context) error {
 	metrics := newScopedRegisterer(a.Metrics)
 	defer metrics.unregisterAll()
 	server, err := partition.Open(partition.Config{
-		Directory: current.directory, Endpoint: a.Endpoint, Client: a.storage, Logger: a.Logger, Metrics: metrics,
+		Directory: a.stores.getPinnedPath(current), Endpoint: a.Endpoint, Client: a.storage, Logger: a.Logger, Metrics: metrics,
 		InitialPartitionCount: a.Settings.PartitionCount,
 	})
 	if err != nil {
@@ -57,6 +57,10 @@ func (a *agent) runSession(ctx context.Context) error {
 	sessionContext, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	if s.disk, err = diskprobe.Start(sessionContext, current.directory, cancel); err != nil {
+		return err
+	}
+	// A mount while the store was being opened would make the probe measure another disk.
+	if err := diskprobe.CheckPath(a.stores.root); err != nil {
 		return err
 	}
 	go func() {

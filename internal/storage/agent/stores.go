@@ -64,6 +64,11 @@ func openStoreSet(dataDirectory string, cluster wire.ClusterID, node wire.NodeID
 	return set, err
 }
 
+// getPinnedPath returns the path by which to change a store, whatever is mounted later.
+func (s *storeSet) getPinnedPath(of *store) string {
+	return filepath.Join(durable.GetPinnedPath(s.root), filepath.Base(of.directory))
+}
+
 func (s *storeSet) close() { _ = s.root.Close() }
 
 // ensureCurrent returns the current store, creating it durably if there is none.
@@ -81,7 +86,7 @@ func (s *storeSet) ensureCurrent() (*store, error) {
 	if s.current == nil {
 		created := &store{id: placement.StoreID(rand.Uint64() | 1)}
 		created.directory = filepath.Join(s.root.Name(), fmt.Sprintf(storeNameFormat, s.lastSequence+1, created.id, s.owner))
-		if err := os.Mkdir(created.directory, 0o700); err != nil {
+		if err := os.Mkdir(s.getPinnedPath(created), 0o700); err != nil {
 			return nil, err
 		}
 		s.current = created
