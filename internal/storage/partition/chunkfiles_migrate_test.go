@@ -95,7 +95,11 @@ func TestMigrationSurvivesPowerLossesWithoutLeakingChunks(t *testing.T) {
 			return node.getReplica().partition.GetChunkFilePhase() == engine.ChunkFilesMigrated && len(names) == 0
 		})
 	}
-	c.waitForVolumeChunks(2 * blobCount)
+	// A node that loses power between a chunk and the opening of its upload leaves that chunk to the controller's sweep.
+	testutil.WaitUntil(t, waitTimeout, "the volumes hold each chunk once", func() bool {
+		c.sweepVolumes(t.Context())
+		return c.volumes.CountChunks() == 2*blobCount
+	})
 	for number := range blobCount {
 		c.expectChunks(user, newKey(number), newValue(number, 3000), newValue(-number, 100))
 	}
