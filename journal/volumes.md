@@ -55,6 +55,13 @@ Its first version paused a background class only for callers that had not queued
 Writers spend about half of their turn in `fdatasync`, so syncing outside the scheduler looked like a gain. None could be measured, and it loosens the bound on what a log sync waits behind, so it was not kept.
 `BenchmarkChunkWrites`, whose three stores share one scheduler, reached 52 to 103% of a third of the disk's rate in five runs. It needs a quiet machine.
 
+**A queue limit of 128 MiB for each disk was too low.** With 256 uploads in flight it refused copies, which repair then made, and chunks went to a second volume. Three alternating runs of 2 s:
+
+| Limit for a node's one disk | 2 MiB writes/s | Share of the written bytes that repair copied | Requests refused |
+|---|---|---|---|
+| 128 MiB | 91; 37; 106 | 13%; 8%; 19% | 6; 199; 0 |
+| 768 MiB | 116; 129; 179 | 2%; 1%; 0.5% | None |
+
 ## Idle cost
 
 A node with 10 million tiny chunks first used 7.2% of a core, nearly all in the scrub: a stable sort of each volume's entries, and an index lookup for each intact chunk. Without those two, and with the

@@ -20,8 +20,10 @@ import (
 const (
 	// maxBatchBytes bounds the records that share one write and one sync.
 	maxBatchBytes = 4 << 20
-	// maxQueuedBytes bounds the memory of the requests that wait for one disk.
-	maxQueuedBytes = 128 << 20
+	// The requests that wait for a disk may take its share of maxNodeQueuedBytes, or minDiskQueuedBytes. A
+	// refused copy must be made later by repair, so the limit is for a disk that hangs, not for a busy one.
+	maxNodeQueuedBytes = 768 << 20
+	minDiskQueuedBytes = 128 << 20
 	// minRequestBytes is what a request counts for, which bounds the goroutines that wait.
 	minRequestBytes = 16 << 10
 )
@@ -66,7 +68,7 @@ func (r *replica) storeDeletions(uploads []blobapi.UploadID) error {
 func (r *replica) submit(queue *[]*appendRequest, request *appendRequest) error {
 	w, sizeBytes := &r.writer, int64(max(len(request.data)+len(request.uploads)*deletionBytes, minRequestBytes))
 	defer r.disk.queuedBytes.Add(-sizeBytes)
-	if r.disk.queuedBytes.Add(sizeBytes) > maxQueuedBytes {
+	if maxQueuedBytes := int64(max(maxNodeQueuedBytes/max(len(r.disk.store.directories), 1), minDiskQueuedBytes)); r.disk.queuedBytes.Add(sizeBytes) > maxQueuedBytes {
 		return fmt.Errorf("more than %d bytes wait for blob directory %s: %w", maxQueuedBytes, r.disk.directory, wire.ErrOverloaded)
 	}
 	request.result = make(chan error, 1)
