@@ -8,7 +8,7 @@ ARCHIVE ?= shredstore-$(VERSION)-linux-$(shell go env GOARCH)
 export GOEXPERIMENT = runtimesecret
 export CGO_ENABLED = 0
 
-.PHONY: build demo test-tools test lint release
+.PHONY: build demo test-tools test lint receipt-page release
 
 build:
 	go build -trimpath -o bin/shredstore \
@@ -32,11 +32,16 @@ lint: test-tools
 	cd experiments && ../bin/golangci-lint run ./...
 	$(WITH_TOOLS) shellcheck .ci/run $$(find . -name '*.sh')
 	$(WITH_TOOLS) with-node-tools eslint --config tools/node/eslint.config.cjs .
+	$(WITH_TOOLS) with-node-tools tsc --noEmit --checkJs --strict --target es2022 web/verify/page.js web/verify/globals.d.ts
 	$(WITH_TOOLS) ruff check --no-cache .
 	$(WITH_TOOLS) mypy --strict --ignore-missing-imports --cache-dir /dev/null client/examples
 
-release: build
+receipt-page:
+	mkdir -p bin
+	go run ./web/verify bin/verify.html
+
+release: build receipt-page
 	mkdir -p $(DIST_DIRECTORY)
-	tar -czf $(DIST_DIRECTORY)/$(ARCHIVE).tar.gz --transform 's,^,$(ARCHIVE)/,' \
-		bin/shredstore README.md CHANGELOG.md docs deploy
+	tar -czf $(DIST_DIRECTORY)/$(ARCHIVE).tar.gz --transform 's,^bin/verify.html,verify.html,;s,^,$(ARCHIVE)/,' \
+		bin/shredstore bin/verify.html README.md CHANGELOG.md docs deploy
 	cd $(DIST_DIRECTORY) && sha256sum $(ARCHIVE).tar.gz > $(ARCHIVE).tar.gz.sha256

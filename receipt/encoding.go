@@ -6,6 +6,9 @@ import (
 	"encoding/json"
 	"fmt"
 	"reflect"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 )
 
 // MaxDocumentBytes bounds the size of a receipt or trust file.
@@ -49,15 +52,28 @@ func decodeHex(destination, text []byte) error {
 	return fmt.Errorf("%w: %.80q is not %d lowercase hexadecimal digits", ErrMalformed, text, 2*len(destination))
 }
 
-// decodeDocument accepts any member order, white space, string escaping and a
-// leading byte order mark. Unlike encoding/json, it rejects missing, unknown,
+// DecodeText returns the UTF-8 text of a saved file, without a byte order mark.
+// The file is UTF-8, or UTF-16 with a byte order mark as Windows PowerShell writes it.
+func DecodeText(data []byte) ([]byte, error) {
+	if len(data) > MaxDocumentBytes {
+		return nil, fmt.Errorf("%w: document exceeds the limit of %d bytes", ErrMalformed, MaxDocumentBytes)
+	}
+	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), data)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
+	}
+	return text, nil
+}
+
+// decodeDocument accepts any member order, white space and string escaping, in
+// the encodings of DecodeText. Unlike encoding/json, it rejects missing, unknown,
 // repeated and differently cased members, so that every JSON parser sees the
 // values that were verified.
 func decodeDocument(data []byte, document any) error {
-	if len(data) > MaxDocumentBytes {
-		return fmt.Errorf("%w: document exceeds the limit of %d bytes", ErrMalformed, MaxDocumentBytes)
+	data, err := DecodeText(data)
+	if err != nil {
+		return err
 	}
-	data = bytes.TrimPrefix(data, []byte("\ufeff"))
 	var actual, expected map[string]any
 	if err := json.Unmarshal(data, &actual); err != nil {
 		return fmt.Errorf("%w: %w", ErrMalformed, err)
