@@ -31,12 +31,17 @@ type Options struct {
 	// Literal accepts valid IDs that resemble a header, a missing value, a row
 	// count, a truncated ID or a number reformatted by a spreadsheet.
 	Literal bool
+	// Dates selects and describes a column of closure dates. It may be zero.
+	Dates DateOptions
 }
 
 // List is a validated input.
 type List struct {
 	// UserIDs are distinct, valid and in input order. There is at least one.
 	UserIDs []string
+	// ClosedAtMillis has the closure time of each ID, if Options.Dates names a column.
+	// A date without a time of day stands for the last millisecond of that day.
+	ClosedAtMillis []int64
 	// DuplicateCount is the number of rows that repeated an earlier ID.
 	DuplicateCount int
 	// SkippedLines are the numbers of the title, header and comment lines.
@@ -88,7 +93,8 @@ func parseWithEachSeparator(text []byte, options Options) (List, error) {
 			if score := candidate.getMatchScore(); score > bestScore {
 				bestErr, bestScore = err, score
 			}
-		case accepted != nil && !slices.Equal(accepted.list.UserIDs, candidate.list.UserIDs):
+		case accepted != nil && (!slices.Equal(accepted.list.UserIDs, candidate.list.UserIDs) ||
+			!slices.Equal(accepted.list.ClosedAtMillis, candidate.list.ClosedAtMillis)):
 			return List{}, newLineError(accepted.firstLine, "separators %q and %q give different IDs; export the file with one separator", accepted.separator, separator)
 		default:
 			accepted = candidate

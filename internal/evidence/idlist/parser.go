@@ -45,18 +45,20 @@ type parser struct {
 	// headerNames holds the normalized cells of header.
 	headerNames []string
 
-	seen  map[string]struct{}
-	edges edges
-	list  List
+	// indexes holds the index of each ID in list.
+	indexes map[string]int32
+	dates   dateColumn
+	edges   edges
+	list    List
 }
 
 func newParser(separator rune, options Options) *parser {
-	return &parser{separator: separator, options: options, seen: map[string]struct{}{}}
+	return &parser{separator: separator, options: options, indexes: map[string]int32{}}
 }
 
 // getMatchScore ranks failed parses: the true separator splits the first row
 // and accepts the most rows.
-func (p *parser) getMatchScore() int { return p.firstWidth + len(p.list.UserIDs) }
+func (p *parser) getMatchScore() int { return p.firstWidth + p.edges.rowCount }
 
 func (p *parser) parseText(text []byte) error {
 	p.reader = csv.NewReader(bytes.NewReader(text))
@@ -80,8 +82,8 @@ func (p *parser) parseText(text []byte) error {
 			return err
 		}
 	}
-	if p.options.Literal {
-		return nil
+	if err := p.checkLastDate(text); err != nil || p.options.Literal {
+		return err
 	}
 	return p.edges.checkText(text)
 }
@@ -192,12 +194,19 @@ func (p *parser) addRow(current row) error {
 		return err
 	}
 	p.edges.addRow(listedID{userID, current.line})
-	if _, isDuplicate := p.seen[userID]; isDuplicate {
+	index, isDuplicate := p.indexes[userID]
+	if !isDuplicate {
+		index = int32(len(p.list.UserIDs))
+	}
+	if err := p.addDate(current, int(index)); err != nil {
+		return err
+	}
+	if isDuplicate {
 		p.list.DuplicateCount++
 		return nil
 	}
 	userID = strings.Clone(userID) // Releases the other cells of the row.
-	p.seen[userID] = struct{}{}
+	p.indexes[userID] = index
 	p.list.UserIDs = append(p.list.UserIDs, userID)
 	return nil
 }
