@@ -1,4 +1,4 @@
-VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo development)
+VERSION ?= $(shell git describe --tags --match "v*" --always --dirty 2>/dev/null || echo development)
 TOOLS_DIRECTORY ?= $(or $(XDG_CACHE_HOME),$(HOME)/.cache)/shredstore/tools
 WITH_TOOLS = PATH='$(TOOLS_DIRECTORY)/bin':"$$PATH"
 DIST_DIRECTORY ?= dist

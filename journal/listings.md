@@ -50,3 +50,11 @@ summary. Keeping summaries in the index would remove both, but about double the 
 Later pages are limited by the client: aws-sdk-go-v2 spent 18 of a page's 23 ms parsing XML. Encoding a page went from 0.69 to 0.74 ms to 0.24 to 0.28 ms (`BenchmarkEncodeObjectPage`,
 three alternated runs), and an ETag's quotation marks are no longer escaped. All pages of 500,000 objects then took 8.2 s with the SDK and 5.1 s with `bench`, one run each.
 Omitting the two checksum elements would save the SDK more, but S3 sends them.
+
+## An index without pointers
+
+An entry took about 300 bytes in a B-tree, so 2 million objects exceeded half of the default cache. Concurrent listings of different prefixes then each rebuilt the window, and took 58 s.
+Entries now lie encoded in one byte slice, with two sorted slices of offsets, [mainly for the garbage collector](app-workload.md), and such a user fits.
+
+One run on a busy machine, with 2 million objects and 16 concurrent listings of 10 keys: 5.8 s on a gateway without the index (9.3 s for the very first scan), and 1 to 7 ms afterwards.
+A user who still does not fit has the old problem.
