@@ -3,16 +3,23 @@ TOOLS_DIRECTORY ?= $(or $(XDG_CACHE_HOME),$(HOME)/.cache)/shredstore/tools
 WITH_TOOLS = PATH='$(TOOLS_DIRECTORY)/bin':"$$PATH"
 DIST_DIRECTORY ?= dist
 ARCHIVE ?= shredstore-$(VERSION)-linux-$(shell go env GOARCH)
+# These platforms get only the commands that verify evidence offline.
+OFFLINE_PLATFORMS = darwin-amd64 darwin-arm64 windows-amd64
+GO_BUILD = go build -trimpath -ldflags '-X github.com/harbornote/shredstore/internal/api/wire.Release=$(VERSION)'
 
 # runtime/secret erases the key copies that the standard library makes.
 export GOEXPERIMENT = runtimesecret
 export CGO_ENABLED = 0
 
-.PHONY: build demo test-tools test lint receipt-page release
+.PHONY: build build-offline demo test-tools test lint receipt-page release
 
 build:
-	go build -trimpath -o bin/shredstore \
-		-ldflags '-X github.com/harbornote/shredstore/internal/api/wire.Release=$(VERSION)' ./cmd/shredstore
+	$(GO_BUILD) -o bin/shredstore ./cmd/shredstore
+
+build-offline:
+	for platform in $(OFFLINE_PLATFORMS); do \
+		GOOS=$${platform%-*} GOARCH=$${platform#*-} $(GO_BUILD) -o bin/$$platform/ ./cmd/shredstore || exit; \
+	done
 
 demo: build
 	go run -trimpath ./cmd/demo bin/shredstore
@@ -23,7 +30,7 @@ test-tools:
 test: test-tools
 	$(WITH_TOOLS) scripts/test.sh
 
-lint: test-tools
+lint: test-tools build-offline
 	go build ./...
 	go vet ./...
 	go -C experiments vet ./...
@@ -40,8 +47,14 @@ receipt-page:
 	mkdir -p bin
 	go run ./web/verify bin/verify.html
 
-release: build receipt-page
+release: build build-offline receipt-page
 	mkdir -p $(DIST_DIRECTORY)
 	tar -czf $(DIST_DIRECTORY)/$(ARCHIVE).tar.gz --transform 's,^bin/verify.html,verify.html,;s,^,$(ARCHIVE)/,' \
 		bin/shredstore bin/verify.html README.md CHANGELOG.md docs deploy
 	cd $(DIST_DIRECTORY) && sha256sum $(ARCHIVE).tar.gz > $(ARCHIVE).tar.gz.sha256
+	for platform in $(OFFLINE_PLATFORMS); do \
+		archive=shredstore-$(VERSION)-$$platform; \
+		tar -czf $(DIST_DIRECTORY)/$$archive.tar.gz --transform "s,^bin/\($$platform/\)\?,,;s,^,$$archive/," \
+			bin/$$platform/* bin/verify.html docs && \
+		(cd $(DIST_DIRECTORY) && sha256sum $$archive.tar.gz > $$archive.tar.gz.sha256) || exit; \
+	done

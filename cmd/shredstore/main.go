@@ -5,9 +5,9 @@ package main
 import (
 	"os"
 
-	"github.com/harbornote/shredstore/internal/cli"
+	"github.com/harbornote/shredstore/internal/cli/console"
 )
 
 func main() {
-	os.Exit(cli.Main())
+	os.Exit(console.Main(newRootCommand()))
 }

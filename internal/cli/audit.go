@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/harbornote/shredstore/internal/cli/console"
 	"github.com/harbornote/shredstore/internal/evidence/audit"
 )
 
@@ -30,14 +31,14 @@ func newAuditCommand() *cobra.Command {
 			if len(userArguments) == 0 {
 				return newUsageError("expected at least one --user")
 			}
-			userIDs, err := new(idFileFlags).readWithArguments(command, userArguments)
+			userIDs, err := new(console.IDFileFlags).ReadWithArguments(command, userArguments)
 			if err != nil {
 				return err
 			}
-			progress := newProgressLine(command)
-			sources.Paths, sources.ReportProgress = paths, progress.update
+			progress := console.NewProgressLine(command)
+			sources.Paths, sources.ReportProgress = paths, progress.Update
 			report, err := audit.Run(command.Context(), sources, userIDs)
-			progress.clear()
+			progress.Clear()
 			if err != nil {
 				return err
 			}

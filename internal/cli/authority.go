@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/cli/console"
 	"github.com/harbornote/shredstore/internal/sys/wait"
 )
 
@@ -44,10 +45,10 @@ the command is interrupted.`,
 }
 
 func waitForRotation(command *cobra.Command, cluster *client.Client, status client.AuthorityStatus) (_ client.AuthorityStatus, err error) {
-	progress := newProgressLine(command)
-	defer progress.clear()
+	progress := console.NewProgressLine(command)
+	defer progress.Clear()
 	for err == nil && status.Generation < status.TargetGeneration {
-		progress.update("Rotating the authority: generation %d of %d", status.Generation, status.TargetGeneration)
+		progress.Update("Rotating the authority: generation %d of %d", status.Generation, status.TargetGeneration)
 		if err = wait.Sleep(command.Context(), rotationPollInterval); err == nil {
 			status, err = cluster.GetAuthority(command.Context())
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/cli/console"
 )
 
 func init() {
@@ -30,18 +31,18 @@ func describeBackupJob(job client.BackupJob) string {
 }
 
 func runBackupJob(command *cobra.Command, cluster *client.Client, request client.BackupRequest) (client.BackupJob, error) {
-	progress := newProgressLine(command)
-	defer progress.clear()
-	job, err := cluster.RunBackupJob(command.Context(), request, func(job client.BackupJob) { progress.update("%s", describeBackupJob(job)) })
+	progress := console.NewProgressLine(command)
+	defer progress.Clear()
+	job, err := cluster.RunBackupJob(command.Context(), request, func(job client.BackupJob) { progress.Update("%s", describeBackupJob(job)) })
 	if err != nil && job.ID != "" && !job.IsFinished {
 		err = fmt.Errorf("%w; job %s continues in the cluster; `shredstore status` shows it, and `shredstore backup cancel` ends it", err, job.ID)
 	}
 	if files := job.Result.DamagedFiles; err == nil && len(files) > 0 {
-		progress.clear()
+		progress.Clear()
 		fmt.Fprintf(command.ErrOrStderr(), "Warning: the repository had damaged or missing files: %s\n", strings.Join(files, ", "))
 	}
 	if count := job.Result.DamagedObjects; err == nil && count > 0 {
-		progress.clear()
+		progress.Clear()
 		fmt.Fprintf(command.ErrOrStderr(), "Warning: %d objects were left out, because no replica has an intact copy\n", count)
 	}
 	return job, err
@@ -170,11 +171,11 @@ func selectBackup(command *cobra.Command, cluster *client.Client, arguments []st
 }
 
 func runDrill(command *cobra.Command, cluster *client.Client, step client.DrillRequest) (*client.DrillCounts, error) {
-	progress := newProgressLine(command)
-	defer progress.clear()
+	progress := console.NewProgressLine(command)
+	defer progress.Clear()
 	total := &client.DrillCounts{}
 	for limit := step.MaxPartitions; ; {
-		progress.update("Decrypting; %d partitions done", step.FirstPartition)
+		progress.Update("Decrypting; %d partitions done", step.FirstPartition)
 		response, err := cluster.RunDrillStep(command.Context(), step)
 		total.Add(response.DrillCounts)
 		if err != nil || response.NextPartition == response.PartitionCount || response.NextPartition == limit {

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/harbornote/shredstore/internal/bench"
+	"github.com/harbornote/shredstore/internal/cli/console"
 )
 
 func init() { registerCommand(newBenchCommand) }
@@ -93,10 +94,10 @@ func (o *benchOptions) runBench(command *cobra.Command, _ []string) error {
 			return err
 		}
 	}
-	progress := newProgressLine(command)
-	o.config.ReportProgress = progress.update
+	progress := console.NewProgressLine(command)
+	o.config.ReportProgress = progress.Update
 	result, err := bench.Run(command.Context(), o.config)
-	progress.clear()
+	progress.Clear()
 	if err != nil {
 		return err
 	}

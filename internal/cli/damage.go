@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/cli/console"
 )
 
 func init() {
@@ -18,7 +19,7 @@ func init() {
 }
 
 func newDamageListCommand() *cobra.Command {
-	var idFile idFileFlags
+	var idFile console.IDFileFlags
 	command := &cobra.Command{
 		Use:   "list [ID... | --file FILE]",
 		Short: "List the objects that cannot be read",
@@ -26,12 +27,12 @@ func newDamageListCommand() *cobra.Command {
 			"can repair is repaired and not listed. The command fails if an object is damaged or a user could not be checked.",
 		Example: "  shredstore damage list\n  shredstore damage list halina --json",
 	}
-	idFile.register(command)
+	idFile.Register(command)
 	return clusterReport[client.DamageReport]{
 		fetch: func(cluster *client.Client, arguments []string) (_ client.DamageReport, err error) {
 			var userIDs []string
 			if len(arguments) > 0 || command.Flags().Changed("file") {
-				if userIDs, err = idFile.readWithArguments(command, arguments); err != nil {
+				if userIDs, err = idFile.ReadWithArguments(command, arguments); err != nil {
 					return client.DamageReport{}, err
 				}
 			}
@@ -49,8 +50,8 @@ func newDamageListCommand() *cobra.Command {
 
 // checkForDamage checks all users if userIDs is empty.
 func checkForDamage(command *cobra.Command, cluster *client.Client, userIDs []string) (client.DamageReport, error) {
-	progress := newProgressLine(command)
-	defer progress.clear()
+	progress := console.NewProgressLine(command)
+	defer progress.Clear()
 	report := client.DamageReport{Damaged: []client.DamagedObject{}, Unchecked: []client.UncheckedUser{}}
 	for cursor := ""; ; {
 		batch := userIDs[:min(len(userIDs), client.MaxDamageCheckUsers)]
@@ -59,7 +60,7 @@ func checkForDamage(command *cobra.Command, cluster *client.Client, userIDs []st
 			return report, fmt.Errorf("stopped after %d users, with %d damaged objects: %w", report.CheckedUserCount, len(report.Damaged), err)
 		}
 		report.Add(step)
-		progress.update("Checked %d users, found %d damaged objects", report.CheckedUserCount, len(report.Damaged))
+		progress.Update("Checked %d users, found %d damaged objects", report.CheckedUserCount, len(report.Damaged))
 		if userIDs, cursor = userIDs[len(batch):], step.Cursor; len(userIDs) == 0 && cursor == "" {
 			return report, nil
 		}

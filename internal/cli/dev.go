@@ -71,7 +71,7 @@ Seal stores are kept outside DIR, so that a copy of DIR cannot undo an erasure.`
 // classifyInvalidAsUsage is for commands whose only input is the command line.
 func classifyInvalidAsUsage(err error) error {
 	if errors.Is(err, wire.ErrInvalid) {
-		return usageError{err}
+		return newUsageError("%w", err)
 	}
 	return err
 }

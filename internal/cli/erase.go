@@ -10,12 +10,13 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/cli/console"
 )
 
 func init() { registerCommand(newEraseCommand) }
 
 type eraseOptions struct {
-	idFile                                    idFileFlags
+	idFile                                    console.IDFileFlags
 	isDryRun, isConfirmed, shouldWait, isJSON bool
 	delay                                     time.Duration
 	reference                                 string
@@ -41,7 +42,7 @@ Rerunning the command is safe.`,
   shredstore erase --file closed.csv --column user_id --dry-run`,
 		RunE: options.runErase,
 	}
-	options.idFile.register(command)
+	options.idFile.Register(command)
 	flags := command.Flags()
 	flags.DurationVar(&options.delay, "after", 0, "start the erasures after this `DURATION`, such as 30d")
 	addReferenceFlag(command, &options.reference)
@@ -54,13 +55,13 @@ Rerunning the command is safe.`,
 }
 
 func (o *eraseOptions) runErase(command *cobra.Command, arguments []string) error {
-	if o.idFile.isStandardInput() && !o.isConfirmed && !o.isDryRun {
+	if o.idFile.IsStandardInput() && !o.isConfirmed && !o.isDryRun {
 		return newUsageError("--file - consumes standard input, so it needs --yes or --dry-run")
 	}
 	if o.delay < 0 || len(o.reference) > client.MaxReferenceBytes {
 		return newUsageError("--after is negative, or --reference exceeds %d bytes", client.MaxReferenceBytes)
 	}
-	userIDs, err := o.idFile.readWithArguments(command, arguments)
+	userIDs, err := o.idFile.ReadWithArguments(command, arguments)
 	if err != nil {
 		return err
 	}
@@ -121,7 +122,7 @@ func (o *eraseOptions) describeDelay() string {
 	if o.delay == 0 {
 		return ""
 	}
-	return " in " + formatDuration(o.delay)
+	return " in " + console.FormatDuration(o.delay)
 }
 
 // summarizeUserIDs returns the count and the IDs, or the first and last of many.
@@ -138,8 +139,8 @@ func summarizeUserIDs(userIDs []string) string {
 }
 
 func requestErasures(command *cobra.Command, cluster *client.Client, request client.ErasuresRequest) ([]client.Erasure, error) {
-	progress, userIDs := newProgressLine(command), request.Users
-	defer progress.clear()
+	progress, userIDs := console.NewProgressLine(command), request.Users
+	defer progress.Clear()
 	erasures := make([]client.Erasure, 0, len(userIDs))
 	for request.Users = range slices.Chunk(userIDs, client.MaxBatchUsers) {
 		accepted, err := cluster.ScheduleErasures(command.Context(), request)
@@ -147,7 +148,7 @@ func requestErasures(command *cobra.Command, cluster *client.Client, request cli
 			return nil, fmt.Errorf("stopped after %d of %d erasure requests (rerunning is safe): %w", len(erasures), len(userIDs), err)
 		}
 		erasures = append(erasures, accepted...)
-		progress.update("Requested %d of %d erasures", len(erasures), len(userIDs))
+		progress.Update("Requested %d of %d erasures", len(erasures), len(userIDs))
 	}
 	return erasures, nil
 }
@@ -157,11 +158,11 @@ func waitForErasures(command *cobra.Command, cluster *client.Client, erasures []
 	if slices.ContainsFunc(erasures, func(erasure client.Erasure) bool { return !erasure.State.HasStarted() }) {
 		fmt.Fprintln(command.ErrOrStderr(), "Waiting for erasures that are scheduled or held. An interruption does not cancel them.")
 	}
-	progress := newProgressLine(command)
-	defer progress.clear()
+	progress := console.NewProgressLine(command)
+	defer progress.Clear()
 	completeCount := 0
 	for batch := range slices.Chunk(erasures, client.MaxBatchReceipts) {
-		progress.update("Issued %d of %d receipts", completeCount, len(erasures))
+		progress.Update("Issued %d of %d receipts", completeCount, len(erasures))
 		request := client.ReceiptsRequest{StatesOnly: true}
 		for _, erasure := range batch {
 			if erasure.State != client.ErasureComplete {

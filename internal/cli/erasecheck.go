@@ -7,13 +7,14 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/cli/console"
 )
 
 // refuseUnknownUsers fails if any of userIDs was never a user. Such a list is
 // likely to hold other IDs than the cluster's, some of which match by accident.
 func refuseUnknownUsers(command *cobra.Command, cluster *client.Client, userIDs []string) error {
-	progress := newProgressLine(command)
-	defer progress.clear()
+	progress := console.NewProgressLine(command)
+	defer progress.Clear()
 	var unknownIDs []string
 	checkedCount := 0
 	for batch := range slices.Chunk(userIDs, client.MaxBatchUsers) {
@@ -27,7 +28,7 @@ func refuseUnknownUsers(command *cobra.Command, cluster *client.Client, userIDs 
 			}
 		}
 		checkedCount += len(batch)
-		progress.update("Checked %d of %d IDs", checkedCount, len(userIDs))
+		progress.Update("Checked %d of %d IDs", checkedCount, len(userIDs))
 	}
 	if len(unknownIDs) > 0 {
 		return fmt.Errorf("%s of the %d listed never existed, so this may be the wrong file or column. Nothing was changed. "+

@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/cli/console"
 )
 
 func init() {
@@ -43,11 +44,11 @@ It fails for each user whose erasure has started, is still requested, or never w
 
 func (o *cancelOptions) run(command *cobra.Command, arguments []string) (err error) {
 	var userIDs []string
-	cancelsAll := o.accessKeyID != "" && len(arguments) == 0 && o.idFile == idFileFlags{}
+	cancelsAll := o.accessKeyID != "" && len(arguments) == 0 && o.idFile == console.IDFileFlags{}
 	if command.Flags().Changed("access-key") && o.accessKeyID == "" {
 		return newUsageError("--access-key is empty")
 	} else if !cancelsAll {
-		if userIDs, err = o.idFile.readWithArguments(command, arguments); err != nil {
+		if userIDs, err = o.idFile.ReadWithArguments(command, arguments); err != nil {
 			return err
 		}
 	}

@@ -56,10 +56,10 @@ users was never held.`,
 }
 
 func (o *holdOptions) run(command *cobra.Command, arguments []string) error {
-	if !o.isHeld && o.idFile.isStandardInput() && !o.isConfirmed {
+	if !o.isHeld && o.idFile.IsStandardInput() && !o.isConfirmed {
 		return newUsageError("--file - consumes standard input, so it needs --yes")
 	}
-	userIDs, err := o.idFile.readWithArguments(command, arguments)
+	userIDs, err := o.idFile.ReadWithArguments(command, arguments)
 	if err != nil {
 		return err
 	}

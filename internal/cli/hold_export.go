@@ -17,6 +17,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/cli/console"
 )
 
 // heldIndexName lists the exported versions, one JSON object to a line.
@@ -74,8 +75,8 @@ func exportHeldVersions(command *cobra.Command, cluster *client.Client, userID, 
 	if err := os.Mkdir(directory, 0o700); err != nil {
 		return result, err
 	}
-	progress := newProgressLine(command)
-	defer progress.clear()
+	progress := console.NewProgressLine(command)
+	defer progress.Clear()
 	var index bytes.Buffer
 	for number, version := range versions {
 		// A key may be no valid file name, so the index maps one to the other.
@@ -92,7 +93,7 @@ func exportHeldVersions(command *cobra.Command, cluster *client.Client, userID, 
 			client.HeldVersion
 		}{fileName, version})
 		result.VersionCount, result.SizeBytes = result.VersionCount+1, result.SizeBytes+version.SizeBytes
-		progress.update("Saved %d of %d versions", result.VersionCount, len(versions))
+		progress.Update("Saved %d of %d versions", result.VersionCount, len(versions))
 	}
 	return result, os.WriteFile(filepath.Join(directory, heldIndexName), index.Bytes(), 0o600)
 }

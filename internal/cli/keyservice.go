@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/cli/console"
 	"github.com/harbornote/shredstore/internal/keyservice"
 	"github.com/harbornote/shredstore/internal/keyservice/archive"
 	"github.com/harbornote/shredstore/internal/node"
@@ -77,14 +78,14 @@ func (o *recoverOptions) run(command *cobra.Command) error {
 	if o.isCheck {
 		run = o.checkRecovery
 	}
-	progress := newProgressLine(command)
+	progress := console.NewProgressLine(command)
 	recovery, err := run(command, keyservice.RecoveryConfig{Settings: token.Settings, RestoreOptions: archive.RestoreOptions{
 		AllowsGap: o.allowsGap,
 		ReportProgress: func(doneBytes, totalBytes int64) {
-			progress.update("Read %d of %d MiB of the key archive", doneBytes>>20, totalBytes>>20)
+			progress.Update("Read %d of %d MiB of the key archive", doneBytes>>20, totalBytes>>20)
 		},
 	}})
-	progress.clear()
+	progress.Clear()
 	if errors.Is(err, archive.ErrGap) {
 		return fmt.Errorf("%w; put the file back, or pass --allow-gap", err)
 	} else if err != nil {

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/cli/console"
 	"github.com/harbornote/shredstore/internal/migration"
 )
 
@@ -91,13 +92,13 @@ func (o *migrateOptions) runMigration(command *cobra.Command, source string) (re
 			return result, err
 		}
 	}
-	progress := newProgressLine(command)
-	defer progress.clear()
+	progress := console.NewProgressLine(command)
+	defer progress.Clear()
 	o.ReportProgress = func(current migration.Result) {
-		progress.update("%d users: %d objects copied, %d unchanged", current.Users, current.CopiedObjects, current.UnchangedObjects)
+		progress.Update("%d users: %d objects copied, %d unchanged", current.Users, current.CopiedObjects, current.UnchangedObjects)
 	}
 	o.ReportProblem = func(sourceKey string, problem error) {
-		progress.clear()
+		progress.Clear()
 		fmt.Fprintf(command.ErrOrStderr(), "%q: %v\n", sourceKey, problem)
 	}
 	return migration.Run(command.Context(), o.Config)

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/cli/console"
 )
 
 const drainPollInterval = 500 * time.Millisecond
@@ -37,10 +38,10 @@ func newNodeDrainCommand() *cobra.Command {
 	return clusterReport[client.NodeStatus]{
 		fetch: func(cluster *client.Client, arguments []string) (client.NodeStatus, error) {
 			node, err := cluster.DrainNode(command.Context(), client.DrainRequest{Node: arguments[0], Cancel: *isCancel})
-			progress := newProgressLine(command)
-			defer progress.clear()
+			progress := console.NewProgressLine(command)
+			defer progress.Clear()
 			for err == nil && node.State == client.NodeDraining && !*isNoWait {
-				progress.update("%d replicas left on %s", node.ReplicaCount+node.VolumeCount, node.Name)
+				progress.Update("%d replicas left on %s", node.ReplicaCount+node.VolumeCount, node.Name)
 				time.Sleep(drainPollInterval)
 				node, err = cluster.GetNode(command.Context(), node.Name)
 			}

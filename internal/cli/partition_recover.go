@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/cli/console"
 )
 
 func newPartitionRecoverCommand() *cobra.Command {
@@ -64,8 +65,8 @@ func describeRecoveryRisk(plan client.RecoveryPlan) string {
 }
 
 func waitForRecovery(command *cobra.Command, cluster *client.Client) error {
-	progress := newProgressLine(command)
-	defer progress.clear()
+	progress := console.NewProgressLine(command)
+	defer progress.Clear()
 	for {
 		response, err := cluster.ListPartitions(command.Context())
 		if err != nil {
@@ -75,7 +76,7 @@ func waitForRecovery(command *cobra.Command, cluster *client.Client) error {
 		if len(remaining) == 0 {
 			return nil
 		}
-		progress.update("%d partitions are being copied and fenced", len(remaining))
+		progress.Update("%d partitions are being copied and fenced", len(remaining))
 		time.Sleep(drainPollInterval)
 	}
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/harbornote/shredstore/client"
 	"github.com/harbornote/shredstore/internal/backup"
+	"github.com/harbornote/shredstore/internal/cli/console"
 )
 
 func init() { registerCommand(newPolicyCommand) }
@@ -126,7 +127,7 @@ func moveRepository(command *cobra.Command, cluster *client.Client, location str
 }
 
 func formatPolicySeconds(seconds int64) string {
-	return formatDuration(time.Duration(seconds) * time.Second)
+	return console.FormatDuration(time.Duration(seconds) * time.Second)
 }
 
 func printPolicy(output io.Writer, policy client.Policy) {

@@ -4,22 +4,11 @@ package cli
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"io"
-	"os"
-	"os/signal"
-	"syscall"
 
 	"github.com/spf13/cobra"
 
-	"github.com/harbornote/shredstore/internal/api/wire"
-)
-
-const (
-	exitSuccess = 0
-	exitFailure = 1
-	exitUsage   = 2
+	"github.com/harbornote/shredstore/internal/cli/console"
 )
 
 var commandConstructors []func() *cobra.Command
@@ -29,86 +18,25 @@ func registerCommand(newCommand func() *cobra.Command) {
 	commandConstructors = append(commandConstructors, newCommand)
 }
 
-// usageError is a mistake in the command line that RunE detected.
-type usageError struct{ error }
+// Nearly every command calls these.
+var (
+	newCommandGroup = console.NewCommandGroup
+	newUsageError   = console.NewUsageError
+	printJSON       = console.PrintJSON
+)
 
-// newUsageError returns an error that makes the process exit with status 2.
-func newUsageError(format string, arguments ...any) error {
-	return usageError{fmt.Errorf(format, arguments...)}
-}
-
-// newCommandGroup returns a command that only holds subcommands.
-func newCommandGroup(name, summary string, subcommands ...*cobra.Command) *cobra.Command {
-	group := &cobra.Command{
-		Use:     name,
-		Short:   summary,
-		Example: subcommands[0].Example,
-		Args:    cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			return newUsageError("%s needs a subcommand", command.CommandPath())
-		},
+// NewRootCommand returns the shredstore command with every registered command.
+func NewRootCommand() *cobra.Command {
+	var commands []*cobra.Command
+	for _, newCommand := range commandConstructors {
+		commands = append(commands, newCommand())
 	}
-	group.AddCommand(subcommands...)
-	return group
-}
-
-// Main runs the process's command line and returns its exit status. The first
-// SIGINT or SIGTERM cancels the command's context; a second ends the process.
-func Main() int {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	defer stop()
-	context.AfterFunc(ctx, stop)
-	return Run(ctx, os.Args[1:], os.Stdin, os.Stdout, os.Stderr)
+	root := console.NewRootCommand(commands...)
+	root.Example = "  shredstore dev --dir ./cluster"
+	return root
 }
 
 // Run executes one command line and returns its exit status.
 func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
-	root := newRootCommand()
-	root.SetArgs(arguments)
-	root.SetIn(stdin)
-	root.SetOut(stdout)
-	root.SetErr(stderr)
-	// Cobra does not classify its errors; those before RunE are usage errors.
-	hasStarted := false
-	observeStart(root, &hasStarted)
-	command, err := root.ExecuteContextC(ctx)
-	if err == nil {
-		return exitSuccess
-	}
-	fmt.Fprintln(stderr, "shredstore:", err)
-	if _, isUsage := errors.AsType[usageError](err); isUsage || !hasStarted {
-		fmt.Fprintf(stderr, "Run '%s --help' for usage.\n", command.CommandPath())
-		return exitUsage
-	}
-	return exitFailure
-}
-
-func newRootCommand() *cobra.Command {
-	root := &cobra.Command{
-		Use:           "shredstore",
-		Short:         "S3-compatible replicated store with cryptographic erasure and signed receipts",
-		Example:       "  shredstore dev --dir ./cluster",
-		Version:       wire.Release,
-		SilenceErrors: true,
-		SilenceUsage:  true,
-	}
-	for _, newCommand := range commandConstructors {
-		root.AddCommand(newCommand())
-	}
-	enableDayUnit(root)
-	guardFlags(root, false)
-	return root
-}
-
-// observeStart sets hasStarted when the RunE of command or a descendant begins.
-func observeStart(command *cobra.Command, hasStarted *bool) {
-	if run := command.RunE; run != nil {
-		command.RunE = func(command *cobra.Command, arguments []string) error {
-			*hasStarted = true
-			return run(command, arguments)
-		}
-	}
-	for _, subcommand := range command.Commands() {
-		observeStart(subcommand, hasStarted)
-	}
+	return console.Run(ctx, NewRootCommand(), arguments, stdin, stdout, stderr)
 }

@@ -13,11 +13,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/cli/console"
 )
 
 // scheduleOptions are the flags that the commands on schedules and holds share.
 type scheduleOptions struct {
-	idFile    idFileFlags
+	idFile    console.IDFileFlags
 	reference string
 	isJSON    bool
 }
@@ -26,7 +27,7 @@ type scheduleOptions struct {
 type scheduleVisitor = func([]client.Schedule) error
 
 func (o *scheduleOptions) register(command *cobra.Command, takesReference bool) {
-	o.idFile.register(command)
+	o.idFile.Register(command)
 	command.Flags().BoolVar(&o.isJSON, "json", false, "print the result as JSON")
 	if takesReference {
 		addReferenceFlag(command, &o.reference)
@@ -39,19 +40,19 @@ func addReferenceFlag(command *cobra.Command, reference *string) {
 
 // visitBatches calls fetch for each batch of userIDs, and passes the results to visit.
 func visitBatches(command *cobra.Command, userIDs []string, fetch func(batch []string) ([]client.Schedule, error), visit scheduleVisitor) error {
-	progress, doneCount := newProgressLine(command), 0
-	defer progress.clear()
+	progress, doneCount := console.NewProgressLine(command), 0
+	defer progress.Clear()
 	for batch := range slices.Chunk(userIDs, client.MaxBatchUsers) {
 		schedules, err := fetch(batch)
 		if err != nil {
 			return fmt.Errorf("stopped after %d of %d users (rerunning is safe): %w", doneCount, len(userIDs), err)
 		}
-		progress.clear()
+		progress.Clear()
 		if err := visit(schedules); err != nil {
 			return err
 		}
 		doneCount += len(batch)
-		progress.update("Finished %d of %d users", doneCount, len(userIDs))
+		progress.Update("Finished %d of %d users", doneCount, len(userIDs))
 	}
 	return nil
 }
@@ -122,9 +123,9 @@ func newScheduleListCommand(command *cobra.Command, listAll func(*client.Client,
 	command.Long += "\nThe cluster keeps no user IDs here, so without IDs it names each user by subject, the\nhash that 'erase --json' prints."
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		var userIDs []string
-		listsAll := len(arguments) == 0 && options.idFile == idFileFlags{}
+		listsAll := len(arguments) == 0 && options.idFile == console.IDFileFlags{}
 		if !listsAll {
-			if userIDs, err = options.idFile.readWithArguments(command, arguments); err != nil {
+			if userIDs, err = options.idFile.ReadWithArguments(command, arguments); err != nil {
 				return err
 			}
 		}

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/spf13/cobra"
+
+	"github.com/harbornote/shredstore/internal/cli/console"
 )
 
 func TestInitAndServeRefuseUnsafeOptions(t *testing.T) {
@@ -18,17 +20,17 @@ func TestInitAndServeRefuseUnsafeOptions(t *testing.T) {
 		exitCode    int
 		message     string
 	}{
-		{initCommand + " --dir DIR/tokens", exitUsage, "key node count 2"},
-		{initCommand + ",127.0.0.1:2 --dir DIR/tokens", exitUsage, "repeats"},
-		{initCommand + ",127.0.0.1:3 --dir DIR/tokens", exitSuccess, "Created cluster"},
-		{initCommand + ",127.0.0.1:3 --dir DIR/tokens", exitFailure, "not empty"},
-		{keyCommand, exitUsage, "--seal-store"},
-		{keyCommand + " --seal-store file --seal-dir DIR/data/seal", exitFailure, "inside"},
-		{keyCommand + " --s3-listen 127.0.0.1:0", exitUsage, "does not apply"},
-		{"serve --role gateway --token-file DIR/tokens/gateway.token --s3-listen :0", exitUsage, "--behind-tls-proxy"},
-		{"serve --role gateway --token-file DIR/tokens/storage.token", exitUsage, "token for role storage"},
-		{"dev --dir DIR/dev --seal-dir DIR/dev/seal", exitUsage, "inside"},
-		{"dev --dir DIR/dev --storage-nodes 2", exitUsage, "3 replicas"},
+		{initCommand + " --dir DIR/tokens", console.ExitUsage, "key node count 2"},
+		{initCommand + ",127.0.0.1:2 --dir DIR/tokens", console.ExitUsage, "repeats"},
+		{initCommand + ",127.0.0.1:3 --dir DIR/tokens", console.ExitSuccess, "Created cluster"},
+		{initCommand + ",127.0.0.1:3 --dir DIR/tokens", console.ExitFailure, "not empty"},
+		{keyCommand, console.ExitUsage, "--seal-store"},
+		{keyCommand + " --seal-store file --seal-dir DIR/data/seal", console.ExitFailure, "inside"},
+		{keyCommand + " --s3-listen 127.0.0.1:0", console.ExitUsage, "does not apply"},
+		{"serve --role gateway --token-file DIR/tokens/gateway.token --s3-listen :0", console.ExitUsage, "--behind-tls-proxy"},
+		{"serve --role gateway --token-file DIR/tokens/storage.token", console.ExitUsage, "token for role storage"},
+		{"dev --dir DIR/dev --seal-dir DIR/dev/seal", console.ExitUsage, "inside"},
+		{"dev --dir DIR/dev --storage-nodes 2", console.ExitUsage, "3 replicas"},
 	} {
 		arguments := strings.Fields(step.commandLine)
 		for index, argument := range arguments {
@@ -54,5 +56,5 @@ func TestEveryCommandHasAnExample(t *testing.T) {
 			checkCommand(subcommand)
 		}
 	}
-	checkCommand(newRootCommand())
+	checkCommand(NewRootCommand())
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/cli/console"
 )
 
 // maxPrintedUsers is the number of users up to which text output names each.
@@ -19,7 +20,7 @@ func init() {
 }
 
 func newUserCreateCommand() *cobra.Command {
-	var idFile idFileFlags
+	var idFile console.IDFileFlags
 	var isJSON bool
 	command := &cobra.Command{
 		Use:     "create {ID... | --file FILE}",
@@ -27,7 +28,7 @@ func newUserCreateCommand() *cobra.Command {
 		Long:    "Create users, each with a key and a bucket. An existing user is left unchanged.\nAn erased ID cannot be reused and makes the command fail.",
 		Example: "  shredstore user create halina marek",
 		RunE: func(command *cobra.Command, arguments []string) error {
-			userIDs, err := idFile.readWithArguments(command, arguments)
+			userIDs, err := idFile.ReadWithArguments(command, arguments)
 			if err != nil {
 				return err
 			}
@@ -38,7 +39,7 @@ func newUserCreateCommand() *cobra.Command {
 			return reportCreatedUsers(command, users, isJSON)
 		},
 	}
-	idFile.register(command)
+	idFile.Register(command)
 	command.Flags().BoolVar(&isJSON, "json", false, "print the result as JSON")
 	return command
 }
@@ -49,8 +50,8 @@ func createUsers(command *cobra.Command, userIDs []string) ([]client.User, error
 		return nil, err
 	}
 	defer cluster.Close()
-	progress := newProgressLine(command)
-	defer progress.clear()
+	progress := console.NewProgressLine(command)
+	defer progress.Clear()
 	users := make([]client.User, 0, len(userIDs))
 	for batch := range slices.Chunk(userIDs, client.MaxBatchUsers) {
 		created, err := cluster.CreateUsers(command.Context(), batch...)
@@ -58,7 +59,7 @@ func createUsers(command *cobra.Command, userIDs []string) ([]client.User, error
 			return nil, fmt.Errorf("stopped after %d of %d users (rerunning is safe): %w", len(users), len(userIDs), err)
 		}
 		users = append(users, created...)
-		progress.update("Created %d of %d users", len(users), len(userIDs))
+		progress.Update("Created %d of %d users", len(users), len(userIDs))
 	}
 	return users, nil
 }

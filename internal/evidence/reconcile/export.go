@@ -27,6 +27,7 @@ import (
 const (
 	receiptsFileName     = "receipts.jsonl"
 	fullReceiptsFileName = "full-receipts.jsonl"
+	schedulesFileName    = "schedules.jsonl"
 	logFileName          = "log.bin"
 	checkpointsFileName  = "checkpoints.jsonl"
 	signerChainFileName  = "signer-chain.jsonl"
@@ -38,11 +39,13 @@ const (
 type Source interface {
 	GetSalts(ctx context.Context, userIDs []string) ([]client.UserSalt, error)
 	GetErasures(ctx context.Context, request client.ReceiptsRequest, wait time.Duration) ([]client.ErasureStatus, error)
+	GetSchedules(ctx context.Context, userIDs ...string) ([]client.Schedule, error)
 	ListCheckpoints(ctx context.Context, afterSize uint64) (client.CheckpointsResponse, error)
 	ReadLogEntries(ctx context.Context, start uint64) (client.LogEntriesResponse, error)
 }
 
 // Progress receives a description of the work done so far, as for fmt.Printf.
+// It must be safe for concurrent use.
 type Progress func(format string, arguments ...any)
 
 // ExportConfig holds the parameters of Export.
@@ -62,6 +65,8 @@ type ExportSummary struct {
 	ErasureCount    int    `json:"erasures"`
 	CheckpointCount int    `json:"checkpoints"`
 	LogSize         uint64 `json:"log_size"`
+	// Warning says why the unsigned schedules are absent. The signed evidence is complete.
+	Warning string `json:"warning,omitempty"`
 }
 
 type exporter struct {
@@ -88,6 +93,7 @@ func Export(ctx context.Context, config ExportConfig) (ExportSummary, error) {
 		name  string
 		write func(context.Context, io.Writer) error
 	}{
+		{schedulesFileName, e.writeSchedules},
 		{fullReceiptsFileName, e.writeFullReceipts},
 		{receiptsFileName, e.writeSalts},
 		{checkpointsFileName, e.writeCheckpoints},
@@ -98,7 +104,12 @@ func Export(ctx context.Context, config ExportConfig) (ExportSummary, error) {
 		if file.name == fullReceiptsFileName && !config.IncludesFullReceipts {
 			continue
 		}
-		if err := writeFile(ctx, filepath.Join(temporary, file.name), file.write); err != nil {
+		path := filepath.Join(temporary, file.name)
+		err := writeFile(ctx, path, file.write)
+		if errors.Is(err, errSchedulesUnavailable) {
+			e.summary.Warning, err = err.Error(), os.Remove(path)
+		}
+		if err != nil {
 			return ExportSummary{}, fmt.Errorf("export %s: %w", file.name, err)
 		}
 	}

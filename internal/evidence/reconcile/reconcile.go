@@ -3,6 +3,7 @@ package reconcile
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -32,10 +33,12 @@ type Config struct {
 	Trust     *receipt.Trust
 	// UserIDs are the distinct closed accounts.
 	UserIDs []string
+	// ClosedAtMillis is nil, or has the closure time of each of UserIDs.
+	ClosedAtMillis []int64
 	// Earlier is a checkpoint that the auditor saved, which the signed log must
 	// extend. It may be zero.
 	Earlier receipt.Checkpoint
-	// Deadline is the longest time from request to completion that is not late.
+	// Deadline is the longest time from closure or request to completion that is not late.
 	Deadline time.Duration
 	// AllowsUnknown classifies an ID that was never a user like any other.
 	AllowsUnknown  bool
@@ -83,7 +86,7 @@ func Reconcile(ctx context.Context, config Config) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := r.loadSubjects(ctx); err != nil {
+	if err := r.loadUserFiles(ctx); err != nil {
 		return nil, err
 	}
 	if err := r.verifyLog(ctx); err != nil {
@@ -116,16 +119,24 @@ func readLines[T any](ctx context.Context, config Config, fileName string, visit
 	return nil
 }
 
-// loadSubjects needs no trust in the salts: a wrong salt matches no log entry.
-func (r *reconciler) loadSubjects(ctx context.Context) error {
-	unmatched := make(map[string]int32, len(r.UserIDs))
+func (r *reconciler) loadUserFiles(ctx context.Context) error {
+	userIndexes := make(map[string]int32, len(r.UserIDs))
 	for index, userID := range r.UserIDs {
-		unmatched[userID] = int32(index)
+		userIndexes[userID] = int32(index)
 	}
+	statementsErr := make(chan error)
+	go func() { statementsErr <- r.loadStatements(ctx, userIndexes) }()
+	err := r.loadSubjects(ctx, userIndexes)
+	return cmp.Or(err, <-statementsErr)
+}
+
+// loadSubjects needs no trust in the salts: a wrong salt matches no log entry.
+func (r *reconciler) loadSubjects(ctx context.Context, userIndexes map[string]int32) error {
+	hasSalt := make([]bool, len(r.UserIDs))
 	r.subjects = make([]listedSubject, 0, len(r.UserIDs))
 	err := readLines(ctx, r.Config, receiptsFileName, func(line client.UserSalt) error {
-		if index, isListed := unmatched[line.User]; isListed {
-			delete(unmatched, line.User)
+		if index, isListed := userIndexes[line.User]; isListed && !hasSalt[index] {
+			hasSalt[index] = true
 			r.subjects = append(r.subjects, listedSubject{receipt.ComputeSubject(line.Salt, line.User), index})
 		}
 		return nil
@@ -226,38 +237,4 @@ func (r *reconciler) recordEntry(entry receipt.Entry) {
 	if entry.Kind == receipt.KindRemoval && !state.isComplete {
 		r.unsignedUsers = append(r.unsignedUsers, userIndex)
 	}
-}
-
-// ParseCheckpoint returns the checkpoint in a saved checkpoint file or receipt.
-// Each of the witnesses with witnessKeys must have cosigned it.
-func ParseCheckpoint(data []byte, witnessKeys ...string) (receipt.Checkpoint, error) {
-	signed, err := parseSignedCheckpoint(data, len(witnessKeys) > 0)
-	for _, key := range witnessKeys {
-		var witness receipt.Witness
-		if err == nil {
-			witness, err = receipt.ParseWitness(key)
-		}
-		if err == nil {
-			_, err = signed.VerifyWitness(witness)
-		}
-	}
-	return signed.Checkpoint, err
-}
-
-func parseSignedCheckpoint(data []byte, needsSignatures bool) (signed receipt.SignedCheckpoint, err error) {
-	data = bytes.TrimPrefix(data, []byte("\ufeff"))
-	if json.Valid(data) {
-		parsed, err := receipt.Parse(data)
-		if err != nil {
-			return signed, err
-		}
-		return parsed.Checkpoint, nil
-	}
-	text := append(bytes.TrimSpace(bytes.ReplaceAll(data, []byte("\r\n"), []byte("\n"))), '\n')
-	if !needsSignatures { // The auditor already trusts the file.
-		body, _, _ := bytes.Cut(text, []byte("\n\n"))
-		text = append(bytes.TrimSpace(body), "\n\n"...)
-	}
-	err = signed.UnmarshalText(text)
-	return signed, err
 }

@@ -36,6 +36,21 @@ func (issuerSource) GetErasures(context.Context, client.ReceiptsRequest, time.Du
 	return nil, client.ErrUnavailable
 }
 
+// GetSchedules states a hold for the user "held", and a 30-day schedule for IDs that start with "scheduled".
+func (s issuerSource) GetSchedules(_ context.Context, userIDs ...string) (schedules []client.Schedule, _ error) {
+	december := time.Date(2026, 12, 5, 9, 30, 0, 0, time.UTC)
+	for _, userID := range userIDs {
+		schedule := client.Schedule{Erasure: client.Erasure{User: userID}}
+		if userID == "held" {
+			schedule.IsHeld, schedule.HeldAt, schedule.ReleasedAt = true, december, december.Add(-day)
+		} else if strings.HasPrefix(userID, "scheduled") {
+			schedule.Requests = []client.ScheduledRequest{{DueAt: december.Add(40 * day)}, {RequestedAt: december, DueAt: december.Add(30 * day)}}
+		}
+		schedules = append(schedules, schedule)
+	}
+	return schedules, nil
+}
+
 func (s issuerSource) ListCheckpoints(_ context.Context, afterSize uint64) (client.CheckpointsResponse, error) {
 	page := client.CheckpointsResponse{SignerChain: s.SignerChain}
 	for _, checkpoint := range s.Checkpoints {
@@ -92,18 +107,19 @@ func TestReportClassifiesUsersInEveryFormat(t *testing.T) {
 	if err := errors.Join(report.WriteCSV(&text), report.WriteText(&text), report.WriteJSON(&jsonText)); err != nil {
 		t.Fatal(err)
 	}
-	const expected = `user,status,existed,requested_at,completed_at
-missing,missing,,,
-late,late,true,2027-01-04T09:30:00.25Z,2027-01-05T09:30:03Z
-complete,complete,true,2027-01-04T09:30:00.25Z,2027-01-04T09:30:03Z
-unsigned,pending,true,2027-01-05T09:30:00.25Z,
-requested,pending,true,2027-01-05T09:30:00.25Z,
+	const expected = `user,status,existed,requested_at,completed_at,closed_at,unsigned_statement
+missing,missing,,,,,
+late,late,true,2027-01-04T09:30:00.25Z,2027-01-05T09:30:03Z,,
+complete,complete,true,2027-01-04T09:30:00.25Z,2027-01-04T09:30:03Z,,
+unsigned,pending,true,2027-01-05T09:30:00.25Z,,,
+requested,pending,true,2027-01-05T09:30:00.25Z,,,
 missing  missing
 late     late  requested 2027-01-04T09:30:00.25Z, completed 24h0m2.75s later
 pending  unsigned  requested 2027-01-05T09:30:00.25Z
 pending  requested  requested 2027-01-05T09:30:00.25Z
 5 accounts: 1 complete within 24h0m0s, 1 late, 2 pending, 1 missing, 0 unknown
 Whole log: 8 signed entries verified, 5 requests, 3 receipts
+Trust file fingerprint: d2e3 5922 74fb 7e1a f4ce 53cd 8b07 e56f 1bb9 6555 6ace 0f2e 2248 e8c6 9191 ad1b
 `
 	if text.String() != expected {
 		t.Errorf("CSV and text output:\n%s\nexpected:\n%s", &text, expected)
@@ -170,6 +186,7 @@ func TestFailedExportLeavesNoFiles(t *testing.T) {
 	parent := t.TempDir()
 	_, err := Export(t.Context(), ExportConfig{
 		Source: issuerSource{}, UserIDs: []string{"halina"}, Directory: filepath.Join(parent, "export"), IncludesFullReceipts: true,
+		ReportProgress: ignoreProgress,
 	})
 	if remaining, _ := os.ReadDir(parent); !errors.Is(err, client.ErrUnavailable) || len(remaining) > 0 {
 		t.Fatalf("error = %v, remaining files = %v", err, remaining)

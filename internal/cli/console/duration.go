@@ -1,4 +1,4 @@
-package cli
+package console
 
 import (
 	"fmt"
@@ -35,8 +35,8 @@ func parseDuration(text string) (time.Duration, error) {
 	return daysAsHours*hoursPerDay + duration, nil
 }
 
-// formatDuration is the inverse of parseDuration. It uses days for whole days.
-func formatDuration(duration time.Duration) string {
+// FormatDuration is the inverse of parseDuration. It uses days for whole days.
+func FormatDuration(duration time.Duration) string {
 	if duration > dayDuration && duration%dayDuration == 0 {
 		return fmt.Sprintf("%dd", duration/dayDuration)
 	}

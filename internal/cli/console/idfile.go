@@ -1,4 +1,4 @@
-package cli
+package console
 
 import (
 	"fmt"
@@ -11,36 +11,40 @@ import (
 	"github.com/harbornote/shredstore/internal/evidence/idlist"
 )
 
-// idFileFlags are the flags of a command that reads a list of user IDs.
-type idFileFlags struct {
+// IDFileFlags are the flags of a command that reads a list of user IDs.
+type IDFileFlags struct {
 	path    string
 	options idlist.Options
 }
 
-func (f *idFileFlags) register(command *cobra.Command) {
+// Register adds the flags to command.
+func (f *IDFileFlags) Register(command *cobra.Command) {
 	flags := command.Flags()
 	flags.StringVar(&f.path, "file", "", "read user IDs from `FILE`: one per line, or CSV with --column; - is standard input")
 	flags.StringVar(&f.options.Column, "column", "", "header `NAME` of the ID column, or its number (from 1) if the file has no header")
 	flags.BoolVar(&f.options.Literal, "literal", false, "accept IDs that resemble a header (user_id), a missing value (null), a row count, a truncated ID or a reformatted number (12.0)")
 }
 
-func (f *idFileFlags) isStandardInput() bool { return f.path == "-" }
+// IsStandardInput reports whether the list is read from standard input.
+func (f *IDFileFlags) IsStandardInput() bool { return f.path == "-" }
 
 // read validates the whole file and returns its distinct user IDs in order. It
 // reports skipped lines and duplicates on standard error.
-func (f *idFileFlags) read(command *cobra.Command) ([]string, error) {
+func (f *IDFileFlags) read(command *cobra.Command, dates idlist.DateOptions) (idlist.List, error) {
 	input, name := command.InOrStdin(), "standard input"
-	if !f.isStandardInput() {
+	if !f.IsStandardInput() {
 		file, err := os.Open(f.path)
 		if err != nil {
-			return nil, err
+			return idlist.List{}, err
 		}
 		defer file.Close()
 		input, name = file, f.path
 	}
-	list, err := idlist.Read(input, f.options)
+	options := f.options
+	options.Dates = dates
+	list, err := idlist.Read(input, options)
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", name, err)
+		return list, fmt.Errorf("%s: %w", name, err)
 	}
 	if count := len(list.SkippedLines); count > 0 {
 		const maxListedLines = 10
@@ -50,29 +54,34 @@ func (f *idFileFlags) read(command *cobra.Command) ([]string, error) {
 	if list.DuplicateCount > 0 {
 		fmt.Fprintf(command.ErrOrStderr(), "Skipped duplicate IDs: %d\n", list.DuplicateCount)
 	}
-	return list.UserIDs, nil
+	return list, nil
 }
 
-// readWithArguments returns the distinct user IDs of either arguments or the file.
-func (f *idFileFlags) readWithArguments(command *cobra.Command, arguments []string) ([]string, error) {
+// ReadWithArguments returns the distinct user IDs of either arguments or the file.
+func (f *IDFileFlags) ReadWithArguments(command *cobra.Command, arguments []string) ([]string, error) {
+	list, err := f.ReadList(command, arguments, idlist.DateOptions{})
+	return list.UserIDs, err
+}
+
+// ReadList is ReadWithArguments that also reads a column of dates from the file.
+func (f *IDFileFlags) ReadList(command *cobra.Command, arguments []string, dates idlist.DateOptions) (list idlist.List, _ error) {
 	switch {
 	case (f.path == "") == (len(arguments) == 0):
-		return nil, newUsageError("expected either user IDs or --file")
+		return list, NewUsageError("expected either user IDs or --file")
 	case f.path != "":
-		return f.read(command)
+		return f.read(command, dates)
 	case f.options != idlist.Options{}:
-		return nil, newUsageError("--column and --literal need --file")
+		return list, NewUsageError("--column and --literal need --file")
 	}
-	var userIDs []string
 	isListed := map[string]bool{}
 	for _, argument := range arguments {
 		if err := client.ValidateUserID(argument); err != nil {
-			return nil, newUsageError("%.80q: %w", argument, err)
+			return list, NewUsageError("%.80q: %w", argument, err)
 		}
 		if !isListed[argument] {
 			isListed[argument] = true
-			userIDs = append(userIDs, argument)
+			list.UserIDs = append(list.UserIDs, argument)
 		}
 	}
-	return userIDs, nil
+	return list, nil
 }

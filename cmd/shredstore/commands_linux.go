@@ -1,0 +1,5 @@
+package main
+
+import "github.com/harbornote/shredstore/internal/cli"
+
+var newRootCommand = cli.NewRootCommand

@@ -1,0 +1,106 @@
+// Package console holds what all commands share: exit statuses, flag syntax, ID files
+// and terminal output. It builds for every operating system.
+package console
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+)
+
+// The exit statuses of a command.
+const (
+	ExitSuccess = 0
+	ExitFailure = 1
+	ExitUsage   = 2
+)
+
+// usageError is a mistake in the command line that RunE detected.
+type usageError struct{ error }
+
+// NewUsageError returns an error that makes the process exit with status 2.
+func NewUsageError(format string, arguments ...any) error {
+	return usageError{fmt.Errorf(format, arguments...)}
+}
+
+// NewCommandGroup returns a command that only holds subcommands.
+func NewCommandGroup(name, summary string, subcommands ...*cobra.Command) *cobra.Command {
+	group := &cobra.Command{
+		Use:     name,
+		Short:   summary,
+		Example: subcommands[0].Example,
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return NewUsageError("%s needs a subcommand", command.CommandPath())
+		},
+	}
+	group.AddCommand(subcommands...)
+	return group
+}
+
+// Main runs the process's command line and returns its exit status. The first
+// SIGINT or SIGTERM cancels the command's context; a second ends the process.
+func Main(root *cobra.Command) int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	context.AfterFunc(ctx, stop)
+	return Run(ctx, root, os.Args[1:], os.Stdin, os.Stdout, os.Stderr)
+}
+
+// Run executes one command line and returns its exit status.
+func Run(ctx context.Context, root *cobra.Command, arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
+	root.SetArgs(arguments)
+	root.SetIn(stdin)
+	root.SetOut(stdout)
+	root.SetErr(stderr)
+	// Cobra does not classify its errors; those before RunE are usage errors.
+	hasStarted := false
+	observeStart(root, &hasStarted)
+	command, err := root.ExecuteContextC(ctx)
+	if err == nil {
+		return ExitSuccess
+	}
+	fmt.Fprintln(stderr, "shredstore:", err)
+	if _, isUsage := errors.AsType[usageError](err); isUsage || !hasStarted {
+		fmt.Fprintf(stderr, "Run '%s --help' for usage.\n", command.CommandPath())
+		return ExitUsage
+	}
+	return ExitFailure
+}
+
+// NewRootCommand returns the shredstore command with the given top-level commands.
+func NewRootCommand(commands ...*cobra.Command) *cobra.Command {
+	root := &cobra.Command{
+		Use:           "shredstore",
+		Short:         "S3-compatible replicated store with cryptographic erasure and signed receipts",
+		Example:       commands[0].Example,
+		Version:       wire.Release,
+		SilenceErrors: true,
+		SilenceUsage:  true,
+	}
+	root.AddCommand(commands...)
+	enableDayUnit(root)
+	guardFlags(root, false)
+	return root
+}
+
+// observeStart sets hasStarted when the RunE of command or a descendant begins.
+func observeStart(command *cobra.Command, hasStarted *bool) {
+	if run := command.RunE; run != nil {
+		command.RunE = func(command *cobra.Command, arguments []string) error {
+			*hasStarted = true
+			return run(command, arguments)
+		}
+	}
+	for _, subcommand := range command.Commands() {
+		observeStart(subcommand, hasStarted)
+	}
+}

@@ -1,0 +1,164 @@
+package reconcile
+
+import (
+	"cmp"
+	_ "embed"
+	"fmt"
+	"html/template"
+	"io"
+	"slices"
+	"sort"
+	"strings"
+	"time"
+)
+
+// maxHTMLRowCount bounds the rows of each table, so that the report of a large list opens quickly.
+const maxHTMLRowCount = 500
+
+const day = 24 * time.Hour
+
+//go:embed report.html
+var htmlTemplateText string
+
+var htmlTemplate = template.Must(template.New("report").Funcs(template.FuncMap{
+	"formatTime": formatSecond, "formatDuration": formatDuration,
+	"describe": func(statement Statement) string { return statement.describe(formatSecond) },
+}).Parse(htmlTemplateText))
+
+// htmlTable holds the most overdue accounts of one status.
+type htmlTable struct {
+	Status   Status
+	Meaning  string
+	RowCount int
+	Rows     []Row
+}
+
+// histogramBin counts the receipts with a time to receipt in one interval.
+type histogramBin struct {
+	Label        string
+	Count        int
+	WidthPercent float64
+	// IsFirstLate marks the bin that begins at the deadline.
+	IsLate, IsFirstLate bool
+}
+
+type htmlPage struct {
+	Config
+	Summary
+	Notes                         []string
+	CompleteCount, ExceptionCount int
+	Tables                        []htmlTable
+	Bins                          []histogramBin
+	Median, Percentile99, Maximum time.Duration
+}
+
+// rankedRow orders the rows of a table: the lowest rank is the most overdue.
+type rankedRow struct {
+	rank      int64
+	userIndex int
+}
+
+// WriteHTML writes a page without scripts or external resources: the exceptions,
+// a histogram of the time to receipt, and the source of each fact.
+func (r *Report) WriteHTML(output io.Writer) error {
+	page := htmlPage{Config: r.config, Summary: r.Summary, Notes: r.listNotes(), CompleteCount: r.Summary.StatusCounts[StatusComplete]}
+	page.ExceptionCount = len(r.erasures) - page.CompleteCount
+	var durations []time.Duration
+	exceptions := map[Status][]rankedRow{}
+	for index := range r.erasures {
+		row := r.getRow(index)
+		rank := row.getDeadlineStart().UnixMilli()
+		if row.Status == StatusComplete || row.Status == StatusLate {
+			durations, rank = append(durations, row.GetTimeToReceipt()), -row.GetTimeToReceipt().Milliseconds()
+		}
+		if row.Status != StatusComplete {
+			exceptions[row.Status] = append(exceptions[row.Status], rankedRow{rank, index})
+		}
+	}
+	page.Tables = r.buildTables(exceptions)
+	if slices.Sort(durations); len(durations) > 0 {
+		getPercentile := func(percent int) time.Duration { return durations[(len(durations)*percent-1)/100] }
+		page.Median, page.Percentile99, page.Maximum = getPercentile(50), getPercentile(99), getPercentile(100)
+		page.Bins = buildHistogram(durations, r.config.Deadline)
+	}
+	return htmlTemplate.Execute(output, page)
+}
+
+func (r *Report) buildTables(exceptions map[Status][]rankedRow) (tables []htmlTable) {
+	for _, table := range []htmlTable{
+		{Status: StatusMissing, Meaning: "The export has no evidence that the erasure of these accounts has started."},
+		{Status: StatusUnknown, Meaning: "These IDs were never a user, so nothing was erased. The data may be stored under another ID."},
+		{Status: StatusPending, Meaning: "The erasure has started, and has no receipt yet."},
+		{Status: StatusLate, Meaning: "These accounts are erased, but the receipt was issued after the deadline."},
+	} {
+		ranked := exceptions[table.Status]
+		slices.SortFunc(ranked, func(left, right rankedRow) int {
+			return cmp.Or(cmp.Compare(left.rank, right.rank), cmp.Compare(left.userIndex, right.userIndex))
+		})
+		for _, row := range ranked[:min(len(ranked), maxHTMLRowCount)] {
+			table.Rows = append(table.Rows, r.getRow(row.userIndex))
+		}
+		if table.RowCount = len(ranked); table.RowCount > 0 {
+			tables = append(tables, table)
+		}
+	}
+	return tables
+}
+
+// buildHistogram bins sorted durations on a roughly logarithmic scale with a boundary
+// at deadline. It omits the empty bins at both ends, except one on each side of deadline.
+func buildHistogram(durations []time.Duration, deadline time.Duration) (bins []histogramBin) {
+	limits := []time.Duration{
+		deadline, time.Second, 10 * time.Second, time.Minute, 10 * time.Minute, time.Hour, 6 * time.Hour,
+		day, 3 * day, 7 * day, 14 * day, 30 * day, 90 * day, 365 * day,
+	}
+	slices.Sort(limits)
+	limits = slices.Compact(limits)
+	binnedCount, maxCount := 0, 0
+	for index := range len(limits) + 1 {
+		bin := histogramBin{Count: len(durations) - binnedCount, IsLate: index > 0 && limits[index-1] >= deadline, IsFirstLate: index > 0 && limits[index-1] == deadline}
+		if index == len(limits) {
+			bin.Label = "over " + formatDuration(limits[index-1])
+		} else {
+			bin.Count = sort.Search(len(durations), func(position int) bool { return durations[position] > limits[index] }) - binnedCount
+			if bin.Label = "up to " + formatDuration(limits[index]); index > 0 {
+				bin.Label = formatDuration(limits[index-1]) + " to " + formatDuration(limits[index])
+			}
+		}
+		if binnedCount += bin.Count; binnedCount > 0 || limits[index] >= deadline {
+			bins, maxCount = append(bins, bin), max(maxCount, bin.Count)
+		}
+		if bin.IsLate && binnedCount == len(durations) {
+			break
+		}
+	}
+	for index := range bins {
+		if bins[index].Count > 0 { // A single receipt stays visible among millions.
+			bins[index].WidthPercent = max(100*float64(bins[index].Count)/float64(maxCount), 0.5)
+		}
+	}
+	return bins
+}
+
+func formatSecond(instant time.Time) string {
+	if instant.IsZero() {
+		return ""
+	}
+	return instant.Format(time.DateTime)
+}
+
+// formatDuration rounds up to a second, so that a late receipt never reads as the deadline.
+func formatDuration(duration time.Duration) string {
+	var parts []string
+	duration = max(duration, 0) + time.Second - 1
+	for _, unit := range []struct {
+		name   string
+		length time.Duration
+	}{{"d", day}, {"h", time.Hour}, {"min", time.Minute}, {"s", time.Second}} {
+		if count := int64(duration / unit.length); count > 0 {
+			parts = append(parts, fmt.Sprintf("%d %s", count, unit.name))
+		}
+		duration %= unit.length
+	}
+	return cmp.Or(strings.Join(parts, " "), "0 s")
+}

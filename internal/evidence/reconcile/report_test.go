@@ -1,0 +1,110 @@
+package reconcile
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/crypto/receiptlog/receipttest"
+)
+
+func requireSubstringsInOrder(t *testing.T, text string, expectedParts ...string) {
+	t.Helper()
+	remainder := text
+	for _, expected := range expectedParts {
+		var found bool
+		if _, remainder, found = strings.Cut(remainder, expected); !found {
+			t.Fatalf("%q is missing or out of order in:\n%.8000s", expected, text)
+		}
+	}
+}
+
+func TestDeadlineCountsFromClosure(t *testing.T) {
+	issuer := receipttest.NewIssuer(t, "cluster")
+	start := issuer.Now.Truncate(time.Second)
+	issuer.EraseUser("on-deadline")
+	issuer.EraseUser("scheduled")
+	slowRequest := issuer.AppendRequest("future-date")
+	issuer.Now = issuer.Now.Add(2 * day)
+	issuer.AppendRemoval(slowRequest)
+	issuer.CompleteRound()
+	config := exportUsers(t, issuerSource{issuer, 2}, []string{"on-deadline", "future-date", "scheduled", "held", "<b>"})
+	for _, offset := range []time.Duration{3*time.Second - day, 5 * day, -30 * day, -day, -2 * day} {
+		config.ClosedAtMillis = append(config.ClosedAtMillis, start.Add(offset).UnixMilli())
+	}
+	report, err := Reconcile(t.Context(), config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var text, page strings.Builder
+	if err := errors.Join(report.WriteText(&text), report.WriteHTML(&page)); err != nil {
+		t.Fatal(err)
+	}
+	requireSubstringsInOrder(t, text.String(), "late     future-date", "late     scheduled  closed 2026-12-05T09:30:00Z",
+		"720h0m3s after the closure  (operator's statement, not signed: scheduled 2026-12-05T09:30:00Z to start 2027-01-04T09:30:00Z)",
+		"missing  held", "not signed: under a legal hold since 2026-12-05T09:30:00Z)",
+		"1 complete within 24h0m0s, 2 late, 0 pending, 2 missing", "1 erasures started more than two days before")
+	requireSubstringsInOrder(t, page.String(), "Exceptions: 4 of 5", "not signed", "<td>&lt;b&gt;</td>", "<td>held</td>", "legal hold since",
+		"<td>scheduled</td>", "<td>30 d 3 s</td>", "<td>future-date</td>", "Median 2 d 3 s", "After the deadline of 1 d", config.Trust.ComputeFingerprint())
+}
+
+func TestHTMLTablesAreBounded(t *testing.T) {
+	issuer := receipttest.NewIssuer(t, "cluster")
+	issuer.EraseUser("unlisted")
+	var userIDs []string
+	for index := range 2 * maxHTMLRowCount {
+		userIDs = append(userIDs, fmt.Sprint("user-", index))
+	}
+	report, err := Reconcile(t.Context(), exportUsers(t, issuerSource{issuer, 2}, userIDs))
+	var page strings.Builder
+	if err != nil || report.WriteHTML(&page) != nil || strings.Count(page.String(), "<td>user-") != maxHTMLRowCount {
+		t.Fatalf("error = %v, or the page does not have %d rows", err, maxHTMLRowCount)
+	}
+	requireSubstringsInOrder(t, page.String(), "1000 missing", "lists all", "No listed account has a receipt")
+}
+
+func TestHistogramSplitsAtDeadline(t *testing.T) {
+	for _, test := range []struct {
+		durations []time.Duration
+		deadline  time.Duration
+		expected  []string
+	}{
+		{[]time.Duration{2 * day, 2*day + 1}, 2 * day, []string{"1 d to 2 d: 1 false", "2 d to 3 d: 1 true"}},
+		{[]time.Duration{0, time.Second}, time.Second, []string{"up to 1 s: 2 false", "1 s to 10 s: 0 true"}},
+		{[]time.Duration{500 * day}, 400 * day, []string{"365 d to 400 d: 0 false", "over 400 d: 1 true"}},
+	} {
+		var actual []string
+		for _, bin := range buildHistogram(test.durations, test.deadline) {
+			actual = append(actual, fmt.Sprintf("%s: %d %t", bin.Label, bin.Count, bin.IsLate))
+		}
+		if !slices.Equal(actual, test.expected) {
+			t.Errorf("durations %v: bins = %q, expected %q", test.durations, actual, test.expected)
+		}
+	}
+}
+
+type sourceWithoutSchedules struct{ issuerSource }
+
+func (sourceWithoutSchedules) GetSchedules(context.Context, ...string) ([]client.Schedule, error) {
+	return nil, client.ErrUnavailable
+}
+
+func TestExportWithoutSchedulesReconciles(t *testing.T) {
+	issuer := receipttest.NewIssuer(t, "cluster")
+	issuer.EraseUser("halina")
+	config := Config{Directory: t.TempDir(), Trust: issuer.Trust, UserIDs: []string{"halina"}, Deadline: day, ReportProgress: ignoreProgress}
+	summary, err := Export(t.Context(), ExportConfig{
+		Source: sourceWithoutSchedules{issuerSource{issuer, 2}}, UserIDs: config.UserIDs, Directory: config.Directory, ReportProgress: ignoreProgress,
+	})
+	if err != nil || summary.Warning == "" {
+		t.Fatalf("summary = %+v, error = %v, expected a warning", summary, err)
+	}
+	if report, err := Reconcile(t.Context(), config); err != nil || report.Summary.HasSchedules || report.Summary.StatusCounts[StatusComplete] != 1 {
+		t.Fatalf("report = %+v, error = %v", report, err)
+	}
+}
