@@ -45,9 +45,9 @@ func TestHostsWithAnOldCopyOfTheRepositoryDamageNoBackup(t *testing.T) {
 			for index := range 12 { // Some are in a partition that the affected node leads.
 				f.addUsers(fmt.Sprint("user-", index))
 			}
-			creation := f.TryCLI("backup", "create")
-			pruning := f.TryCLI("backup", "prune", "--keep-last", "1", "--yes")
-			t.Logf("create = %+v, prune = %+v", creation, pruning)
+			// Either may fail.
+			f.TryCLI("backup", "create")
+			f.TryCLI("backup", "prune", "--keep-last", "1", "--yes")
 			repair()
 
 			backups, err := f.Client.ListBackups(t.Context())

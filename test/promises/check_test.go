@@ -116,6 +116,7 @@ func TestVerifierAgreesWithPublishedVectors(t *testing.T) {
 			Expected string
 		}](path)
 		harness.RequireNoError(t, err)
+		vector.Trust.allowsWitnesses = true
 		var receipt receiptDocument
 		_ = json.Unmarshal(vector.Receipt, &receipt) // verifyReceipt reports the error
 		isValid := vector.Expected == "valid" && receipt.Entry.Existed

@@ -36,6 +36,8 @@ type member struct {
 type trustFile struct {
 	Cluster string   `json:"cluster"`
 	Members []member `json:"members"`
+	// allowsWitnesses accepts the signature lines that a holder may add. A cluster issues none.
+	allowsWitnesses bool
 }
 
 type receiptDocument struct {
@@ -149,12 +151,12 @@ func (t *trustFile) verifyCheckpoint(note string, members, signers []member, min
 	remainingSigners := slices.Clone(signers)
 	for line := range strings.Lines(signatureLines) {
 		isAuthor := func(m member) bool { return strings.HasPrefix(line, "— "+m.Name+" ") }
-		if !slices.ContainsFunc(signers, isAuthor) {
-			continue // A witness counts for nothing here.
+		if t.allowsWitnesses && !slices.ContainsFunc(signers, isAuthor) {
+			continue
 		}
 		index := slices.IndexFunc(remainingSigners, isAuthor)
 		if index < 0 {
-			return checkpoint{}, fmt.Errorf("cosignature %q is repeated", line)
+			return checkpoint{}, fmt.Errorf("cosignature %q is repeated or from outside the member set", line)
 		}
 		signedAt, err := remainingSigners[index].verifyCosignature(body, line[strings.LastIndex(line, " ")+1:])
 		if err != nil {

@@ -21,6 +21,10 @@ const rebaseProbability = 0.005
 // mount point.
 type memoryRepository struct {
 	files map[string][]byte
+	// lastArchiver is the term that accessed the files last.
+	lastArchiver *term
+	// wasSwapped is set once a wrong repository has been mounted.
+	wasSwapped bool
 }
 
 func (m *memoryRepository) Put(_ context.Context, name string, content []byte) error {
@@ -85,9 +89,12 @@ func (t *term) writeArchive() {
 	if t.now < t.faults.archiveDownUntil {
 		return
 	}
+	// Only another leader or a wrong mount may make an open writer fail.
+	isOpen := t.writer != nil
+	t.hasSharedArchive, t.repository.lastArchiver = isOpen && (t.hasSharedArchive || t.repository.lastArchiver != t), t
 	if t.problem = t.advanceArchive(); t.problem != nil {
-		// A newer leader has written, or the repository is not the real one.
-		if !slices.ContainsFunc([]error{archive.ErrDiverged, repository.ErrNotMounted, wire.ErrNotFound}, func(class error) bool {
+		mayFail := t.writer == nil || t.hasSharedArchive || t.repository.wasSwapped
+		if !mayFail || !slices.ContainsFunc([]error{archive.ErrDiverged, repository.ErrNotMounted, wire.ErrNotFound}, func(class error) bool {
 			return errors.Is(t.problem, class)
 		}) {
 			requireNoError(t.problem)
@@ -131,7 +138,7 @@ func (t *term) advanceArchive() (err error) {
 func (s *simulator) runOnWrongRepository(files map[string][]byte, afterStep func()) {
 	s.traceEvent("a repository of %d files is mounted", len(files))
 	realFiles := s.repository.files
-	s.repository.files = files
+	s.repository.files, s.repository.wasSwapped = files, true
 	s.runWorkload(s.drawDuration(2*maxOutage), afterStep)
 	s.repository.files = realFiles
 	s.traceEvent("the real repository is mounted")

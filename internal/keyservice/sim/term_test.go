@@ -21,6 +21,8 @@ type term struct {
 	// unlocked is set once the term serves.
 	unlocked *lookup.Unlocked
 	writer   *archive.Writer
+	// hasSharedArchive means that another term has accessed the archive since writer was opened.
+	hasSharedArchive bool
 	// isRecordingArchive is set while a state.RecordArchive is not applied.
 	isRecordingArchive bool
 	isFinished         bool
