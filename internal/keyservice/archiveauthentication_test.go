@@ -3,6 +3,7 @@ package keyservice
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/harbornote/shredstore/internal/api/keyclient"
@@ -12,6 +13,7 @@ import (
 	"github.com/harbornote/shredstore/internal/keyservice/archive"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
+	"github.com/harbornote/shredstore/receipt"
 )
 
 // waitForPins waits until the seal stores of nodes expect the archive to be signed by exactly nodes.
@@ -20,7 +22,9 @@ func (c *testCluster) waitForPins(nodes ...*testNode) {
 		restored, err := testutil.RequireValue(openArchive(c.settings)).Restore(c.ctx, c.newStateConfig(), archive.RestoreOptions{})
 		for index := 0; index < len(nodes) && err == nil; index++ {
 			store, view := testutil.RequireValue(seal.Open(nodes[index].device.Clone())), restored.State.View()
-			if store.GetSignersPin() != seal.NewSignersPin(view.GetApprovedSigners().Hash()) || view.FindMemberByName(nodes[index].name) == nil {
+			signers := view.GetApprovedSigners()
+			isSigner := slices.ContainsFunc(signers, func(member receipt.Member) bool { return member.Name == nodes[index].name })
+			if !isSigner || len(signers) != len(nodes) || store.GetSignersPin() != seal.NewSignersPin(signers.Hash()) {
 				return false
 			}
 		}
