@@ -32,6 +32,7 @@ func checkRecord(history *record, trust *trustFile) *report {
 		}
 		r.checkAgainstAcknowledgement(user)
 		r.checkPurge(user)
+		r.checkPrevention(user, computeDigest(getCommonBody(history.Marker)), history.RestoredAt)
 		r.countRepeatedDownloads(user, formatObjectName(history.Marker, photoIndex))
 		r.checkObjects(userID, user, history.RestoredAt)
 		r.checkReceipts(userID, user, trust)

@@ -113,6 +113,10 @@ func (c *client) buildRequest(ctx context.Context, e *exchange, body []byte) (*h
 		method, target, body = http.MethodPost, erasuresPath, fmt.Appendf(nil, `{"users": [%q]}`, e.User)
 	case operationPoll:
 		target = erasuresPath + "/" + e.User + "?wait=1s"
+	case operationSchedule, operationCancel, operationHold, operationGetSchedule:
+		method, target, body = http.MethodPost, scheduleTargets[e.Operation], buildScheduleBody(e)
+	case operationListHeldVersions:
+		target = "/_shredstore/v1/held-versions/" + e.User
 	}
 	if e.PurgeSize > 0 {
 		method, target = http.MethodPost, purgeTargets[e.Operation]
@@ -152,6 +156,8 @@ func (c *client) parseReply(e *exchange, header http.Header, reply []byte) error
 	switch {
 	case e.PurgeSize > 0:
 		return c.parsePurgeReply(e, reply)
+	case e.isScheduleRequest():
+		return parseScheduleReply(e, reply)
 	case e.Operation == operationErase || e.Operation == operationPoll:
 		return parseErasure(e, reply)
 	case !e.isSuccess():

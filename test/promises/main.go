@@ -4,7 +4,7 @@
 // It shares no code with the product or its other tests: it has its own request
 // signer, receipt verifier and consistency check, and imports only the standard
 // library. Credentials come from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, and
-// need the permissions read, write and erase, and no erasure quota.
+// need the permissions read, write, erase and hold, and no erasure quota.
 package main
 
 import (

@@ -20,6 +20,12 @@ const (
 	operationList   operation = "list"
 	operationErase  operation = "erase"
 	operationPoll   operation = "poll"
+
+	operationSchedule         operation = "schedule"
+	operationCancel           operation = "cancel"
+	operationHold             operation = "hold"
+	operationGetSchedule      operation = "get-schedule"
+	operationListHeldVersions operation = "list-held-versions"
 )
 
 // exchange is one request and its reply.
@@ -47,6 +53,7 @@ type exchange struct {
 	// their state in the reply.
 	PurgeSize int            `json:"purge_size,omitempty"`
 	States    map[string]int `json:"states,omitempty"`
+	Schedule  *scheduleReply `json:"schedule,omitempty"`
 }
 
 // isDefinite reports whether the outcome of the request is known.
@@ -57,7 +64,11 @@ func (e *exchange) isDefinite() bool {
 func (e *exchange) isSuccess() bool { return e.Error == "" && e.Status/100 == 2 }
 
 func (e *exchange) isS3Request() bool {
-	return e.Operation != operationErase && e.Operation != operationPoll && e.PurgeSize == 0
+	return e.Operation != operationErase && e.Operation != operationPoll && e.PurgeSize == 0 && !e.isScheduleRequest()
+}
+
+func (e *exchange) isScheduleRequest() bool {
+	return scheduleTargets[e.Operation] != "" || e.Operation == operationListHeldVersions
 }
 
 // record holds every exchange of a run.
@@ -126,6 +137,8 @@ type userHistory struct {
 	exchanges                                    []*exchange
 	erasureSentAt, erasureAckedAt, receiptSeenAt int64
 	purgeSize                                    int
+	// prevention is the acknowledged cancellation or hold of a scheduled erasure, if any.
+	prevention *exchange
 }
 
 func (r *record) groupByUser() map[string]*userHistory {
@@ -148,6 +161,9 @@ func (r *record) groupByUser() map[string]*userHistory {
 		if e.Receipt != nil {
 			user.receiptSeenAt = min(user.receiptSeenAt, e.End)
 		}
+	}
+	for _, user := range users {
+		user.applySchedule()
 	}
 	return users
 }

@@ -82,6 +82,7 @@ func (w *workload) run(ctx context.Context, stop <-chan struct{}) error {
 		// A gateway that returns from a fault is first asked for the users whose keys
 		// it had cached when the fault began.
 		startLoop(requestInterval, newListFollower(&w.usersWithReceipt, func(u *user) { w.probeErasedUser(loadContext, c, u.id) }))
+		startLoop(waveInterval, func() { w.scheduleErasure(loadContext, c) })
 		startLoop(photoInterval, func() { w.sendPhotoRequests(loadContext, c) })
 		startLoop(waveInterval, func() { purgeQueue = w.advancePurge(loadContext, c, purgeQueue, &loops) })
 		startLoop(waveInterval, func() {
@@ -235,6 +236,9 @@ func (w *workload) reread(ctx context.Context, isRestored bool) error {
 				w.probeErasedUser(ctx, c, userID)
 			})
 			continue
+		}
+		if history.prevention != nil {
+			startTask(func(c *client) { probePrevention(ctx, c, history.prevention) })
 		}
 		if history.purgeSize > 0 {
 			startTask(func(c *client) { c.withPurgeSize(history.purgeSize).retryRequest(ctx, operationCreate, userID, "") })
