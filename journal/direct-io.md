@@ -34,3 +34,5 @@ deletion. They were not built. `directio.AllocateBuffer` asks for huge pages for
 Four chunks now occupy the disk as long as two did, and `photos` kept a small-write p99 of 15 ms (one run). Creating
 files ahead was dropped: it saves a directory write that only ext4 without a journal makes. The pooled request buffers
 were not timed by themselves.
+
+Since 0.3.0 the log and packs go [through the page cache](app-workload.md) again. Volumes still use direct I/O.
