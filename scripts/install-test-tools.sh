@@ -43,6 +43,14 @@ if ! has_programs chromium s3fs; then
   "${run_as_root[@]}" env DEBIAN_FRONTEND=noninteractive apt-get install -y --no-install-recommends chromium s3fs
 fi
 
+# Debian installs it in /usr/sbin, which only root has on PATH. Its default configuration has no listener.
+if ! has_programs haproxy; then
+  "${run_as_root[@]}" apt-get update
+  "${run_as_root[@]}" env DEBIAN_FRONTEND=noninteractive apt-get install -y --no-install-recommends haproxy
+  mkdir -p "$tools_directory/bin"
+  ln -sf /usr/sbin/haproxy "$tools_directory/bin/haproxy"
+fi
+
 if ! has_programs litewitness witnessctl; then
   GOBIN=$tools_directory/bin go install filippo.io/torchwood/cmd/{litewitness,witnessctl}@v0.6.1
 fi
