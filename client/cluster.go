@@ -135,6 +135,8 @@ type Policy struct {
 	BackupVerifyBytes int64 `json:"backup_verify_bytes,omitempty"`
 	// BackupRepository is empty unless SetBackupRepository has replaced the one of `init`.
 	BackupRepository string `json:"backup_repository,omitempty"`
+	// PreferredZone is empty unless SetPreferredZone has named one.
+	PreferredZone string `json:"preferred_zone,omitempty"`
 	// BucketDefaults is changed through SetBucketDefaults.
 	BucketDefaults BucketDefaultsState `json:"bucket_defaults,omitzero"`
 }

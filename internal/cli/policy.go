@@ -39,12 +39,16 @@ func newPolicyCommand() *cobra.Command {
 	flags.Int64("backup-verify-bytes", 0, "about how much is verified after each scheduled backup; 0 selects a thirtieth of the repository, and at least 64 GiB")
 	flags.Duration("minimum-erasure-delay", 0, "least time from any request to its erasure; a reduction takes effect after the old delay")
 	location := flags.String("backup-repository", "", "directory or s3:// URL for later data backups; it must be empty, or a copy of the current repository")
+	preferredZone := flags.String("preferred-zone", "", "zone that leads the partitions and the key service while it is up; \"\" removes the preference")
 	isConfirmed := flags.Bool("yes", false, "do not ask for confirmation of a change that expires backups sooner, leaves them behind, or delays erasures by over 7 days")
 	return clusterReport[clusterPolicy]{
 		fetch: func(cluster *client.Client, _ []string) (clusterPolicy, error) {
 			changes, err := collectPolicyChanges(flags)
 			if err == nil && !*isConfirmed {
 				err = confirmExpiry(command, cluster, changes)
+			}
+			if err == nil && flags.Changed("preferred-zone") {
+				_, err = cluster.SetPreferredZone(command.Context(), *preferredZone)
 			}
 			if err == nil && flags.Changed("backup-repository") {
 				err = moveRepository(command, cluster, *location, *isConfirmed)
@@ -135,6 +139,7 @@ func printPolicy(output io.Writer, policy client.Policy) {
 	fmt.Fprintf(output, "max-moves-per-node\t%d\n", policy.MaxMovesPerNode)
 	fmt.Fprintf(output, "partition-bytes\t%d (%s)\n", policy.PartitionBytes, formatByteCount(policy.PartitionBytes))
 	fmt.Fprintf(output, "partition-requests-per-second\t%d\n", policy.PartitionRequestsPerSecond)
+	fmt.Fprintf(output, "preferred-zone\t%s\n", cmp.Or(policy.PreferredZone, "none"))
 	fmt.Fprintf(output, "backup-interval\t%s\n", formatPolicySeconds(policy.BackupIntervalSeconds))
 	fmt.Fprintf(output, "backup-offset\t%s\n", formatPolicySeconds(policy.BackupOffsetSeconds))
 	fmt.Fprintf(output, "backup-retention\t%s\n", formatPolicySeconds(policy.BackupRetentionSeconds))

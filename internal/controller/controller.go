@@ -84,6 +84,7 @@ func Start(config Config) (*Controller, error) {
 	c.cancel = cancel
 	c.goroutines.Go(func() { c.machine.runFlusher(ctx, config.Logger) })
 	c.goroutines.Go(func() { c.followLeadership(ctx) })
+	c.goroutines.Go(func() { c.moveKeyLeaderToPreferredZone(ctx) })
 	c.registerHandlers()
 	c.registerBackupHandlers()
 	return c, nil

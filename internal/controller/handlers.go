@@ -32,6 +32,7 @@ func (c *Controller) registerHandlers() {
 	handleAdminRequest(c, placement.MethodRemoveNode, (*leader).removeNode)
 	handleAdminRequest(c, placement.MethodCheckSafeToStop, (*leader).checkSafeToStop)
 	handleAdminRequest(c, placement.MethodUpdatePolicy, (*leader).updatePolicy)
+	handleAdminRequest(c, placement.MethodSetPreferredZone, (*leader).setPreferredZone)
 	handleAdminRequest(c, placement.MethodSwapBucketDefaults, (*leader).swapBucketDefaults)
 	handleAdminRequest(c, placement.MethodSubmitBackupJob, (*leader).submitJob)
 	handleAdminRequest(c, placement.MethodGetBackupJob, (*leader).waitForJob)

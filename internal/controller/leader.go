@@ -56,6 +56,7 @@ type planningInput struct {
 	version         placement.Version
 	maxMovesPerNode int64
 	demand          *topology.Demand
+	preferredZone   string
 }
 
 func newLeader(c *Controller) *leader {
@@ -192,7 +193,7 @@ func (l *leader) planPlacement(ctx context.Context) error {
 	startedAt := time.Now()
 	var input planningInput
 	l.machine.read(func() {
-		input = planningInput{l.machine.topology.Version, l.machine.policy.MaxMovesPerNode, l.splits.demand.Load()}
+		input = planningInput{l.machine.topology.Version, l.machine.policy.MaxMovesPerNode, l.splits.demand.Load(), l.machine.policy.PreferredZone}
 	})
 	health := l.assessHealth()
 	if input == l.settledInput && maps.Equal(health, l.settledHealth) {
@@ -201,7 +202,9 @@ func (l *leader) planPlacement(ctx context.Context) error {
 	records := l.machine.takeSnapshot().Records
 	var change topology.Command
 	if records.IsRebuilt || records.Partitions[0].IsPlaced() {
-		change.Moves = topology.PlanMoves(records, health, *input.demand, int(input.maxMovesPerNode))
+		demand := *input.demand
+		demand.PreferredZone = input.preferredZone
+		change.Moves = topology.PlanMoves(records, health, demand, int(input.maxMovesPerNode))
 	} else if moves := topology.PlanCreation(records, health, records.Partitions, l.countInitialRecordNodes(health)); moves != nil {
 		l.config.Logger.Info("placing partitions", "partition_count", len(moves))
 		change.Create = &topology.Creation{Partitions: moves}

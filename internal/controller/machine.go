@@ -36,6 +36,8 @@ type command struct {
 	SetRepository string           `json:"set_repository,omitempty"`
 
 	SwapBucketDefaults *placement.BucketDefaultsSwap `json:"swap_bucket_defaults,omitempty"`
+	// SetPreferredZone needs wire.ClusterVersion2.
+	SetPreferredZone *string `json:"set_preferred_zone,omitempty"`
 }
 
 // machine is the controller group's state machine. Nothing slow runs under its
@@ -112,6 +114,9 @@ func (m *machine) applyCommand(logIndex uint64, c *command) any {
 		return applyPolicyChanges(&m.policy, c.PolicyChanges)
 	case c.SwapBucketDefaults != nil:
 		applyBucketDefaultsSwap(&m.policy.BucketDefaults, c.SwapBucketDefaults)
+		return nil
+	case c.SetPreferredZone != nil:
+		m.policy.PreferredZone = *c.SetPreferredZone
 		return nil
 	case c.SubmitJob != nil:
 		job, err := m.jobs.Submit(*c.SubmitJob, c.Time)

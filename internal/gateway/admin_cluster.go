@@ -49,6 +49,7 @@ func (b *backend) listClusterRoutes() []s3api.AdminRoute {
 		forward(http.MethodPost, "backup-jobs", admin, placement.MethodSubmitBackupJob, b.buildSubmission),
 		forward(http.MethodGet, "backup-jobs/{id}", admin, placement.MethodGetBackupJob, getPathID),
 		forward(http.MethodPost, "backup-cancellations", admin, placement.MethodCancelBackupJob, decodeBody[client.BackupCancellation]),
+		forward(http.MethodPost, "preferred-zone", admin, placement.MethodSetPreferredZone, decodeBody[client.PreferredZoneRequest]),
 		forward(http.MethodPost, "backup-repository", admin, placement.MethodSetBackupRepository, decodeBody[client.BackupRepositoryRequest]),
 	}
 }

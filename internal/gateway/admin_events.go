@@ -36,6 +36,7 @@ var recordedRoutes = map[string]recordedRoute{
 	"POST nodes/drain":          {eventType: client.EventNodeDrained, copiesRequest: true},
 	"POST nodes/remove":         {eventType: client.EventNodeRemoved, copiesRequest: true},
 	"POST nodes/confirm":        {eventType: client.EventNodeConfirmed, copiesRequest: true},
+	"POST preferred-zone":       {eventType: client.EventPolicyChanged, copiesRequest: true},
 	"POST policy":               {eventType: client.EventPolicyChanged, copiesRequest: true},
 }
 

@@ -61,6 +61,8 @@ type Options struct {
 	ExtraArguments map[wire.Role][]string
 	// Partitionable routes traffic between nodes through Cluster.Network.
 	Partitionable bool
+	// ZoneRoundTrip delays the traffic between nodes of different zones. It needs Partitionable.
+	ZoneRoundTrip time.Duration
 }
 
 // Cluster is a running cluster. Its nodes are named key-1, storage-1,
@@ -94,7 +96,7 @@ func New(t testing.TB, options Options) *Cluster {
 	acquireClusterSlot(t)
 	c := &Cluster{t: t, ipPrefix: reserveIPPrefix(t)}
 	if options.Partitionable {
-		c.Network = newNetwork(t)
+		c.Network = newNetwork(t, options.ZoneRoundTrip)
 	}
 	directory := t.TempDir()
 	var err error

@@ -4,6 +4,7 @@ import (
 	"net"
 	"sync"
 	"testing"
+	"time"
 )
 
 const proxyBufferBytes = 32 << 10
@@ -14,15 +15,17 @@ type direction struct{ source, destination string }
 // Network proxies every connection between nodes. Bytes in a blocked direction
 // are held, without any error, and delivered late when the block ends.
 type Network struct {
-	t testing.TB
+	t             testing.TB
+	zoneRoundTrip time.Duration
+	zones         sync.Map // IP to zone
 
 	mu      sync.Mutex
 	changed *sync.Cond
 	blocked map[direction]bool
 }
 
-func newNetwork(t testing.TB) *Network {
-	n := &Network{t: t, blocked: map[direction]bool{}}
+func newNetwork(t testing.TB, zoneRoundTrip time.Duration) *Network {
+	n := &Network{t: t, zoneRoundTrip: zoneRoundTrip, blocked: map[direction]bool{}}
 	n.changed = sync.NewCond(&n.mu)
 	t.Cleanup(n.Heal)
 	return n
@@ -54,6 +57,7 @@ func (n *Network) Heal() {
 }
 
 func (n *Network) addNode(node *Node) {
+	n.zones.Store(node.IP, node.GetZone())
 	listener, err := net.Listen("tcp", net.JoinHostPort(node.IP, proxyPort))
 	RequireNoError(n.t, err)
 	n.t.Cleanup(func() { _ = listener.Close() })
@@ -80,6 +84,7 @@ func (n *Network) proxyConnection(caller net.Conn, calleeIP string) {
 }
 
 func (n *Network) copyBytes(way direction, source, destination net.Conn) {
+	destination = n.addZoneDelay(way, destination)
 	defer destination.Close()
 	buffer := make([]byte, proxyBufferBytes)
 	for {

@@ -32,6 +32,7 @@ const (
 	MethodSplitPartition
 	MethodRecoverPartitions
 	MethodSwapBucketDefaults
+	MethodSetPreferredZone
 )
 
 // UpdateRequest asks for the changes after Since.

@@ -71,9 +71,18 @@ func (p *planner) chooseReplicaFor(destination *candidate, byLoad []*candidate) 
 	return choice
 }
 
-func (p *planner) balanceLeader(g *group) {
-	leader := findLeastLeading(g.members)
-	if g.isStable() && !leader.isDraining && g.leader.leaderWeight-leader.leaderWeight > max(g.weight.Load, p.tolerance/ReplicaCount) {
+// balanceLeader chooses among the members in preferredZone, or among all if it has none.
+func (p *planner) balanceLeader(g *group, preferredZone string) {
+	eligible := g.members
+	if preferredZone != "" {
+		isIneligible := func(member *candidate) bool { return member.zone != preferredZone || member.isDraining }
+		if inZone := slices.DeleteFunc(slices.Clone(g.members), isIneligible); len(inZone) > 0 {
+			eligible = inZone
+		}
+	}
+	leader := findLeastLeading(eligible)
+	isUnbalanced := g.leader.leaderWeight-leader.leaderWeight > max(g.weight.Load, p.tolerance/ReplicaCount)
+	if g.isStable() && !leader.isDraining && (isUnbalanced || !slices.Contains(eligible, g.leader)) {
 		g.leader.leaderWeight -= g.weight.Load
 		g.leader = leader
 		leader.leaderWeight += g.weight.Load

@@ -47,6 +47,8 @@ type Demand struct {
 	NodeCount int
 	// Splits lists the partitions that should split, heaviest first.
 	Splits []SplitCandidate
+	// PreferredZone, unless empty, is where the partitions' leaders should be.
+	PreferredZone string
 }
 
 // SplitCandidate is a partition that is too large, too busy, or too coarse to balance.

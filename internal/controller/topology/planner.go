@@ -39,7 +39,7 @@ func PlanMoves(records *Records, health map[wire.NodeID]Health, demand Demand, m
 		p.planEachGroup(p.leaveSurplusNode)
 		p.balanceReplicas()
 	}
-	p.planEachGroup(p.balanceLeader)
+	p.planEachGroup(func(g *group) { p.balanceLeader(g, demand.PreferredZone) })
 	return p.moves
 }
 
