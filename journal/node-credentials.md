@@ -58,3 +58,17 @@ it trusts only the member set that its seal store has pinned for the key archive
 
 The first version checked a node's release in two controller calls. An old gateway could still get a lease and an old key node could vote. The version is now
 negotiated with ALPN and checked once, in the transport.
+
+## Certificates that outlived their source
+
+A table of every credential against every RPC and route (`test/credentials`) found no wrong role or permission. It found two
+certificates that lasted 30 days although the credential behind them had ended:
+
+- A candidate's certificate outlived its key token. After `token revoke` it still replaced a member. The certificate now names
+  the token, and the leader checks that token at each request to join. A shorter certificate would not have covered a revocation.
+- A member's certificate outlived a replacement under the same name, which `node remove` cannot lock out. It kept the Raft and share RPCs.
+  The certificate now names the signing key, and key nodes treat it as a candidate's without a token once another member has the name.
+
+The first version of the second fix applied to every retired key. It was narrowed, because a member that is replaced under another name
+votes until its removal, and a peer that lost its data directory meanwhile knows it only by its certificate. A rotation at each
+replacement would also cover storage nodes, but a cluster has only 127 rotations.

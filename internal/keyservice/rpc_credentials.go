@@ -58,15 +58,19 @@ func (c leaderCall) enrollNode(request keyapi.EnrollRequest) (reply keyapi.Enrol
 	if err != nil {
 		return reply, err
 	}
-	if role == wire.RoleKey && use.TokenID != "" {
-		role = wire.RoleCandidate
-	}
 	authority, err := c.openAuthority(credentials.Authorities)
 	if err != nil {
 		return reply, err
 	}
 	reply.Authorities = credentials.Authorities
-	reply.Certificate, err = authority.IssueCertificate(request.Node.Name, role, request.PublicKey)
+	switch {
+	case role != wire.RoleKey:
+		reply.Certificate, err = authority.IssueCertificate(use.Name, role, request.PublicKey)
+	case use.TokenID != "":
+		reply.Certificate, err = authority.IssueCandidateCertificate(use.Name, use.TokenID, request.PublicKey)
+	default:
+		reply.Certificate, err = authority.IssueMemberCertificate(use.Name, c.peer.SigningKey, request.PublicKey)
+	}
 	return reply, err
 }
 
@@ -171,4 +175,18 @@ func (c leaderCall) checkCandidate(signingKey receipt.PublicKey) error {
 		return fmt.Errorf("node %s has not proved signing key %x: %w", c.peer.ID, signingKey, wire.ErrUnavailable)
 	}
 	return nil
+}
+
+// checkCandidateToken fails unless a candidate with a new seal store has a token that is
+// still valid. Its certificate outlasts the token.
+func (c leaderCall) checkCandidateToken(signer receipt.Member) error {
+	view := c.state.View()
+	if c.peer.Role != wire.RoleCandidate || view.FindParticipant(signer.PublicKey) != nil || slices.Contains(view.RetiredKeys, signer.PublicKey) {
+		return nil
+	}
+	if c.peer.TokenID == "" {
+		return fmt.Errorf("key node %s was replaced, and needs a join token to become a member again: %w", signer.Name, wire.ErrDenied)
+	}
+	use := state.EnrollNode{TokenID: c.peer.TokenID, Name: signer.Name, Role: wire.RoleKey, Time: time.Now()}
+	return use.Check(&view.Credentials)
 }

@@ -28,6 +28,9 @@ func (c leaderCall) admitCandidate(candidate membership.Candidate) (membership.A
 	if err := c.checkCandidate(candidate.Member.Signer.PublicKey); err != nil {
 		return membership.Admission{}, err
 	}
+	if err := c.checkCandidateToken(candidate.Member.Signer); err != nil {
+		return membership.Admission{}, err
+	}
 	return c.logic.AdmitCandidate(c.ctx, candidate)
 }
 

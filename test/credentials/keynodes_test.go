@@ -107,9 +107,10 @@ func TestMajorityOfKeyNodesIssuesAdminKey(t *testing.T) {
 	}
 	gateway.SetFlag("--token-file", tokenFile)
 	requireRefusedStart(t, gateway, "shredstore token create")
-	empty := t.TempDir()
-	harness.RequireNoError(t, testutil.RequireValue(seal.OpenFile(empty)).Close())
-	requireFailure(t, cluster, "empty", listApprovalArguments(keyNodes[2], "--approve", key.ID, "--seal-dir", empty)...)
+	empty := &harness.Node{NodeSpec: keyNodes[2].NodeSpec}
+	empty.SealDirectory = t.TempDir()
+	harness.RequireNoError(t, testutil.RequireValue(seal.OpenFile(empty.SealDirectory)).Close())
+	requireFailure(t, cluster, "empty", listApprovalArguments(empty, "--approve", key.ID)...)
 	if output := cluster.RunCLI(listApprovalArguments(keyNodes[4], "--approve", key.ID)...); output != "" {
 		t.Errorf("a later approval printed %q, expected no secret", output)
 	}

@@ -8,11 +8,13 @@ import (
 	"crypto/rand"
 	"crypto/x509"
 	"crypto/x509/pkix"
+	"encoding/hex"
 	"fmt"
 	"math/big"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/receipt"
 )
 
 const (
@@ -88,11 +90,30 @@ func (a *Authority) CertifySuccessor(generation int, seed []byte) ([]byte, error
 // IssueCertificate returns a DER certificate that binds publicKey to the node
 // called name and to role.
 func (a *Authority) IssueCertificate(name string, role wire.Role, publicKey ed25519.PublicKey) ([]byte, error) {
+	return a.issueWithSerialNumber(name, role, publicKey, "")
+}
+
+// IssueCandidateCertificate is IssueCertificate for a key node that is not a member.
+// Peers learn tokenID as Identity.TokenID.
+func (a *Authority) IssueCandidateCertificate(name, tokenID string, publicKey ed25519.PublicKey) ([]byte, error) {
+	return a.issueWithSerialNumber(name, wire.RoleCandidate, publicKey, tokenID)
+}
+
+// IssueMemberCertificate is IssueCertificate for the member that has signingKey. Once another
+// member has that name, key nodes accept the certificate only for wire.RoleCandidate.
+func (a *Authority) IssueMemberCertificate(name string, signingKey receipt.PublicKey, publicKey ed25519.PublicKey) ([]byte, error) {
+	return a.issueWithSerialNumber(name, wire.RoleKey, publicKey, hex.EncodeToString(signingKey[:]))
+}
+
+// issueWithSerialNumber sets the serial number of the subject, not that of the certificate.
+func (a *Authority) issueWithSerialNumber(name string, role wire.Role, publicKey ed25519.PublicKey, serialNumber string) ([]byte, error) {
 	if len(publicKey) != ed25519.PublicKeySize {
 		return nil, fmt.Errorf("public key has %d bytes, expected %d: %w",
 			len(publicKey), ed25519.PublicKeySize, wire.ErrInvalid)
 	}
-	encoded, err := x509.CreateCertificate(rand.Reader, newNodeTemplate(name, role), a.certificate, publicKey, a.privateKey)
+	template := newNodeTemplate(name, role)
+	template.Subject.SerialNumber = serialNumber
+	encoded, err := x509.CreateCertificate(rand.Reader, template, a.certificate, publicKey, a.privateKey)
 	if err != nil {
 		return nil, fmt.Errorf("issue certificate for node %q: %w", name, err)
 	}

@@ -55,6 +55,15 @@ func (t *Trust) GetAuthorities() AuthorityChain { return t.authorities.encode() 
 // GetGeneration returns the newest known generation of the authority.
 func (t *Trust) GetGeneration() int { return len(t.authorities) - 1 }
 
+// getRole returns the role that leaf alone grants at now, or wire.RoleUnenrolled.
+func (t *Trust) getRole(leaf *x509.Certificate, now time.Time) wire.Role {
+	role := t.authorities.getRole(leaf, now)
+	if role == wire.RoleKey && t.Membership.wasIssuedToReplacedMember(leaf) {
+		return wire.RoleCandidate
+	}
+	return role
+}
+
 // Replaced returns a channel that is closed once a newer snapshot is current.
 func (t *Trust) Replaced() <-chan struct{} { return t.replaced }
 
@@ -157,11 +166,12 @@ type CertificateStatus struct {
 
 // GetCertificateStatus checks the node's certificate as a peer would.
 func (c *Credentials) GetCertificateStatus() CertificateStatus {
-	leaf, known := c.certificate.Load(), c.GetTrust().authorities
+	leaf, trust := c.certificate.Load(), c.GetTrust()
 	if leaf == nil {
 		return CertificateStatus{Role: wire.RoleUnenrolled}
 	}
-	return CertificateStatus{Role: known.getRole(leaf, time.Now()), IsCurrent: known.findIssuer(leaf) == len(known)-1, ExpiresAt: leaf.NotAfter}
+	isCurrent := trust.authorities.findIssuer(leaf) == trust.GetGeneration()
+	return CertificateStatus{Role: trust.getRole(leaf, time.Now()), IsCurrent: isCurrent, ExpiresAt: leaf.NotAfter}
 }
 
 // ProveSigningKey makes later handshakes with key nodes prove that this node has

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -27,6 +28,8 @@ type Identity struct {
 	Role wire.Role
 	// SigningKey is zero unless the peer proved that it has a seal store.
 	SigningKey receipt.PublicKey
+	// TokenID names the join token with which a candidate obtained its certificate.
+	TokenID string
 	// HasOutdatedCertificate means that the peer's certificate does not verify. A
 	// node of the cluster renews it and connects again.
 	HasOutdatedCertificate bool
@@ -120,7 +123,10 @@ func (c *Credentials) identifyPeer(certificates []*x509.Certificate, connectedAt
 	}
 	identity := Identity{ID: wire.NewNodeID(leaf.Subject.CommonName), Role: wire.RoleUnenrolled, SigningKey: signingKey}
 	if trust = c.GetTrust(); !trust.awaitsPinnedMember() {
-		identity.Role = trust.authorities.getRole(leaf, connectedAt)
+		identity.Role = trust.getRole(leaf, connectedAt)
+	}
+	if identity.Role == wire.RoleCandidate && slices.Equal(leaf.Subject.OrganizationalUnit, []string{identity.Role.String()}) {
+		identity.TokenID = leaf.Subject.SerialNumber
 	}
 	if isPinned {
 		identity.Role = wire.RoleKey

@@ -8,6 +8,7 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/asn1"
+	"encoding/hex"
 	"encoding/json"
 	"io"
 	"slices"
@@ -73,6 +74,17 @@ func (m *Membership) getRole(proof *x509.Certificate, signingKey receipt.PublicK
 		return wire.RoleCandidate
 	}
 	return wire.RoleUnenrolled
+}
+
+// wasIssuedToReplacedMember reports whether leaf is from Authority.IssueMemberCertificate
+// for a member whose name another now has. RemovedNodes cannot hold that name. A member that
+// was replaced under another name keeps its role until its removal, since it may still vote.
+func (m *Membership) wasIssuedToReplacedMember(leaf *x509.Certificate) bool {
+	name := leaf.Subject.CommonName
+	isNameInUse := slices.ContainsFunc(m.Members, func(member receipt.Member) bool { return member.Name == name })
+	return isNameInUse && slices.ContainsFunc(m.RetiredKeys, func(signingKey receipt.PublicKey) bool {
+		return hex.EncodeToString(signingKey[:]) == leaf.Subject.SerialNumber && !containsMember(m.Members, name, signingKey)
+	})
 }
 
 // findLaterMembers returns the members after the links in proof that m lacks, if

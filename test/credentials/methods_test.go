@@ -1,0 +1,112 @@
+package credentials
+
+import (
+	"github.com/harbornote/shredstore/internal/api/blobapi"
+	"github.com/harbornote/shredstore/internal/api/keyapi"
+	"github.com/harbornote/shredstore/internal/api/placement"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+)
+
+// methodGroup is one row of the RPC table in docs/threat-model.md.
+type methodGroup struct {
+	name string
+	// server is the role that serves methods, and callers are the roles that may call them.
+	server, callers wire.Role
+	methods         []wire.Method
+}
+
+// The methods whose constants are not exported.
+const (
+	methodEnrollLegacy = wire.NodeMethodBase + iota
+	methodListKeyNodes
+	methodGetAuthorities
+)
+
+const (
+	methodRaftMessage = wire.RaftMethodBase + iota
+	methodRaftPing
+	methodRaftPong
+	methodOfferSnapshot
+	methodSnapshotChunk
+)
+
+const (
+	methodProbe = keyapi.PeerMethodBase + iota
+	methodGetShare
+	methodReport
+	methodJoin
+	methodConfirmTerm
+	methodJoinWithUnusedStore
+	methodRecordDestruction
+)
+
+const (
+	methodRunBackupTask = wire.BackupMethodBase
+	methodGetLatency    = wire.AgentMethodBase
+)
+
+var (
+	// oneWayMethods send no reply to a caller that they admit.
+	oneWayMethods = []wire.Method{methodRaftMessage, methodRaftPing, methodRaftPong}
+	raftMethods   = []wire.Method{methodRaftMessage, methodRaftPing, methodRaftPong, methodOfferSnapshot, methodSnapshotChunk}
+)
+
+// methodGroups lists every RPC. A gateway serves none.
+var methodGroups = []methodGroup{
+	{"discovery and enrollment", wire.RoleKey, wire.AnyCaller, []wire.Method{
+		methodListKeyNodes, methodGetAuthorities, methodEnrollLegacy, keyapi.MethodEnroll,
+	}},
+	{"joining the key service", wire.RoleKey, wire.RoleKey | wire.RoleCandidate, []wire.Method{
+		methodProbe, methodReport, methodJoin, methodJoinWithUnusedStore, methodRecordDestruction,
+	}},
+	{"Raft of key nodes", wire.RoleKey, wire.RoleKey, raftMethods},
+	{"shares, removals, approvals and backup tags", wire.RoleKey, wire.RoleKey, []wire.Method{
+		methodGetShare, methodConfirmTerm, keyapi.MethodRemoveNodes, keyapi.MethodApproveAdminKey, keyapi.MethodListHeld, keyapi.MethodComputeTag,
+	}},
+	{"user keys and leases", wire.RoleKey, wire.RoleGateway, []wire.Method{
+		keyapi.MethodLookupKeys, keyapi.MethodLookupKeysUnderLease, keyapi.MethodRenewLease, keyapi.MethodReleaseLease,
+	}},
+	{"users, erasures, receipts and events", wire.RoleKey, wire.RoleGateway, []wire.Method{
+		keyapi.MethodCreateUsers, keyapi.MethodListUsers, keyapi.MethodRequestErasures, keyapi.MethodSubmitErasures,
+		keyapi.MethodCancelErasures, keyapi.MethodGetErasureStates, keyapi.MethodGetCompressedErasures, keyapi.MethodChangeHolds,
+		keyapi.MethodGetSchedules, keyapi.MethodListSchedules, keyapi.MethodUpdateErasurePolicy, keyapi.MethodGetSalts,
+		keyapi.MethodListCheckpoints, keyapi.MethodReadLog, keyapi.MethodGetPublication, keyapi.MethodListEvents,
+	}},
+	{"access keys and tokens", wire.RoleKey, wire.RoleGateway, []wire.Method{
+		keyapi.MethodCreateAccessKey, keyapi.MethodListAccessKeys, keyapi.MethodRevokeAccessKey, keyapi.MethodCreateToken,
+		keyapi.MethodListTokens, keyapi.MethodRevokeToken, keyapi.MethodRetireLegacyTokens, keyapi.MethodRotateAuthority,
+	}},
+	{"administration", wire.RoleKey, wire.RoleGateway, []wire.Method{
+		keyapi.MethodConfirmNode, placement.MethodGetStatus, placement.MethodGetNode, placement.MethodDrainNode, placement.MethodRemoveNode,
+		placement.MethodCheckSafeToStop, placement.MethodUpdatePolicy, placement.MethodSubmitBackupJob, placement.MethodGetBackupJob,
+		placement.MethodListBackups, placement.MethodCancelBackupJob, placement.MethodLocateBackup, placement.MethodSetBackupRepository,
+		placement.MethodListPartitions, placement.MethodSplitPartition, placement.MethodRecoverPartitions, placement.MethodSwapBucketDefaults,
+	}},
+	{"user states and new events", wire.RoleKey, wire.RoleKey | wire.RoleGateway, []wire.Method{
+		keyapi.MethodCheckUsers, keyapi.MethodRecordEvent,
+	}},
+	{"placement, status and erased storage IDs", wire.RoleKey, wire.AllRoles, []wire.Method{
+		placement.MethodAdmitNode, placement.MethodFetchUpdate, blobapi.MethodFetchVolumes, keyapi.MethodGetStatus, keyapi.MethodGetTrust,
+		keyapi.MethodListErased, keyapi.MethodCheckErased, keyapi.MethodWaitUntilArchived,
+	}},
+	{"registration and heartbeats", wire.RoleKey, wire.RoleStorage, []wire.Method{
+		placement.MethodRegisterStore, placement.MethodHeartbeat, placement.MethodCheckReleased, placement.MethodReportReplicas,
+		blobapi.MethodRegisterDisk, blobapi.MethodHeartbeat,
+	}},
+
+	{"records", wire.RoleStorage, wire.AllRoles, []wire.Method{
+		storageapi.MethodWrite, storageapi.MethodWriteDeletions, storageapi.MethodGet, storageapi.MethodScan, storageapi.MethodFindDamaged,
+		storageapi.MethodRetainUploads, storageapi.MethodGetChunk, storageapi.MethodPutChunk, storageapi.MethodReplicateBlob, blobapi.MethodFindChunks,
+	}},
+	{"chunks in volumes", wire.RoleStorage, wire.RoleGateway | wire.RoleStorage, []wire.Method{blobapi.MethodWriteChunk, blobapi.MethodReadChunk}},
+	{"Raft of partitions", wire.RoleStorage, wire.RoleStorage, raftMethods},
+	{"repair", wire.RoleStorage, wire.RoleStorage, []wire.Method{
+		storageapi.MethodFetchChunk, storageapi.MethodFetchRecord, blobapi.MethodCopyChunk, blobapi.MethodDeleteUploads,
+		blobapi.MethodListDifferences, methodGetLatency,
+	}},
+	{"uploads in a volume", wire.RoleStorage, wire.RoleKey | wire.RoleStorage, []wire.Method{blobapi.MethodListUploads}},
+	{"controller tasks", wire.RoleStorage, wire.RoleKey, []wire.Method{
+		storageapi.MethodListFences, storageapi.MethodFindUnknownUploads, placement.MethodDescribeReplicas, placement.MethodChooseSplitKey, methodRunBackupTask,
+	}},
+}
