@@ -109,8 +109,11 @@ func (s scenario) run(f *fixture) {
 	detected := time.After(detectionDelay)
 	s.sendRequests(f)
 	<-detected
-	if s.faultCount == 1 || s.mount.isShared {
+	if s.faultCount == 1 || (s.mount != keyData && (s.mount != sealStore || !s.isAtStart)) { // Otherwise no key node answers.
 		f.checkStatus(s.mount)
+	}
+	// Without any blob disk, `status` reports the volumes as lost, and a stop endangers nothing more.
+	if s.faultCount == 1 || (s.mount == sealStore && !s.isAtStart) || s.mount == storageData {
 		f.checkSafeToStop(s.mount, nodes[0])
 	}
 	f.checkAudit()
@@ -151,9 +154,12 @@ func (s scenario) sendRequests(f *fixture) {
 	}
 }
 
-// checkStatus tests what `status` claims about the archive and the last backup.
+// checkStatus tests what `status` claims about the data, the archive and the last backup.
 func (f *fixture) checkStatus(m *mount) {
 	status := f.TryCLI("status").Stdout
+	if strings.Count(status, " 0 unavailable") == 2 && !strings.Contains(status, " lost") {
+		f.requireObjects()
+	}
 	if strings.Contains(status, "recoverable: yes") {
 		if err := f.runDrill(); err != nil {
 			f.t.Errorf("status calls the archive recoverable, but the drill fails: %v", err)
@@ -171,8 +177,7 @@ func (f *fixture) checkStatus(m *mount) {
 // the affected node, which must then also survive a restart on the mounts that it has.
 func (f *fixture) checkSafeToStop(m *mount, affected *harness.Node) {
 	healthy := f.ListNodes(m.roles)[nodeCount-1]
-	result := f.TryCLI("node", "safe-to-stop", healthy.Name)
-	if result.ExitCode != 0 || m.isShared {
+	if f.TryCLI("node", "safe-to-stop", healthy.Name).ExitCode != 0 {
 		return
 	}
 	harness.KillNodes([]*harness.Node{healthy, affected})
