@@ -82,6 +82,7 @@ var methodGroups = []methodGroup{
 		placement.MethodCheckSafeToStop, placement.MethodUpdatePolicy, placement.MethodSubmitBackupJob, placement.MethodGetBackupJob,
 		placement.MethodListBackups, placement.MethodCancelBackupJob, placement.MethodLocateBackup, placement.MethodSetBackupRepository,
 		placement.MethodListPartitions, placement.MethodSplitPartition, placement.MethodRecoverPartitions, placement.MethodSwapBucketDefaults,
+		placement.MethodSetPreferredZone,
 	}},
 	{"user states and new events", wire.RoleKey, wire.RoleKey | wire.RoleGateway, []wire.Method{
 		keyapi.MethodCheckUsers, keyapi.MethodRecordEvent,
