@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"encoding/json"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -45,7 +47,13 @@ func newReceiptGetCommand() *cobra.Command {
 			} else if status.State != client.ErasureComplete {
 				return fmt.Errorf("the erasure of %q is still pending after %s; `shredstore status` shows what blocks it", userID, wait)
 			}
-			return printJSON(command, status.Receipt)
+			// Windows PowerShell decodes redirected output in a legacy code page, which
+			// would corrupt the only character of a receipt that is not ASCII.
+			encoded, err := json.MarshalIndent(status.Receipt, "", "  ")
+			if err == nil {
+				_, err = fmt.Fprintln(command.OutOrStdout(), strings.ReplaceAll(string(encoded), "\u2014", `\u2014`))
+			}
+			return err
 		},
 	}
 	command.Flags().DurationVar(&wait, "wait", 10*time.Second, "how long to wait if the erasure is pending")

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/text/encoding/charmap"
 	"golang.org/x/text/encoding/unicode"
 
 	"github.com/harbornote/shredstore/internal/cli/console"
@@ -48,6 +49,10 @@ func TestOfflineCommandsReadUTF16AndClosureDates(t *testing.T) {
 		t.Fatalf("receipt trust printed no fingerprint: %+v", trustResult)
 	}
 
+	// PowerShell reads a program's output in the console's code page.
+	issued, err := charmap.CodePage437.NewDecoder().String(cluster.RunCLI("receipt", "get", "halina"))
+	harness.RequireNoError(t, err)
+
 	reconcile := func(arguments ...string) []string {
 		return append([]string{"reconcile", "--file", closed, "--column", "user_id", "--export", export, "--date-column", "closed"}, arguments...)
 	}
@@ -56,7 +61,7 @@ func TestOfflineCommandsReadUTF16AndClosureDates(t *testing.T) {
 		expectedStatus  int
 		expectedPattern string
 	}{
-		{[]string{"verify", saveAsUTF16("halina.json", cluster.RunCLI("receipt", "get", "halina"))}, 0, "(?s)Valid receipt.*" + fingerprint},
+		{[]string{"verify", saveAsUTF16("halina.json", issued)}, 0, "(?s)Valid receipt.*" + fingerprint},
 		{reconcile(), 1, "line 3: .*pass --date-order"},
 		{reconcile("--date-order", "ymd"), 2, "expected dmy or mdy"},
 		{reconcile("--time-zone", "Warsaw"), 2, "Europe/Warsaw"},

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"strings"
 	"time"
 
@@ -14,6 +15,8 @@ import (
 	"github.com/harbornote/shredstore/internal/evidence/reconcile"
 	"github.com/harbornote/shredstore/receipt"
 )
+
+const gcPercent = 30
 
 // reconcileOptions holds the flags of `receipt reconcile`.
 type reconcileOptions struct {
@@ -86,6 +89,8 @@ func (o *reconcileOptions) loadInputs(command *cobra.Command, arguments []string
 }
 
 func (o *reconcileOptions) runCommand(command *cobra.Command, arguments []string) error {
+	// The heap is a few large tables, which the default would let garbage double.
+	defer debug.SetGCPercent(debug.SetGCPercent(gcPercent))
 	if err := o.loadInputs(command, arguments); err != nil {
 		return err
 	}

@@ -2,7 +2,6 @@ package reconcile
 
 import (
 	"bufio"
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -11,7 +10,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"slices"
 	"sort"
 	"time"
 
@@ -45,18 +43,12 @@ type Config struct {
 	ReportProgress Progress
 }
 
-type listedSubject struct {
-	subject   receipt.Hash
-	userIndex int32
-}
-
 type reconciler struct {
 	Config
 	verifier    *receipt.Verifier
 	signerChain []receipt.Link
-	// subjects is sorted by subject.
-	subjects []listedSubject
-	report   *Report
+	subjects    subjectTable
+	report      *Report
 
 	log         *bufio.Reader
 	frontier    receiptlog.Frontier
@@ -132,21 +124,13 @@ func (r *reconciler) loadUserFiles(ctx context.Context) error {
 
 // loadSubjects needs no trust in the salts: a wrong salt matches no log entry.
 func (r *reconciler) loadSubjects(ctx context.Context, userIndexes map[string]int32) error {
-	hasSalt := make([]bool, len(r.UserIDs))
-	r.subjects = make([]listedSubject, 0, len(r.UserIDs))
-	err := readLines(ctx, r.Config, receiptsFileName, func(line client.UserSalt) error {
-		if index, isListed := userIndexes[line.User]; isListed && !hasSalt[index] {
-			hasSalt[index] = true
-			r.subjects = append(r.subjects, listedSubject{receipt.ComputeSubject(line.Salt, line.User), index})
+	r.subjects = newSubjectTable(len(r.UserIDs))
+	return readLines(ctx, r.Config, receiptsFileName, func(line client.UserSalt) error {
+		if index, isListed := userIndexes[line.User]; isListed {
+			r.subjects.addSubject(index, receipt.ComputeSubject(line.Salt, line.User))
 		}
 		return nil
 	})
-	slices.SortFunc(r.subjects, compareSubjects)
-	return err
-}
-
-func compareSubjects(left, right listedSubject) int {
-	return bytes.Compare(left.subject[:], right.subject[:])
 }
 
 func (r *reconciler) verifyLog(ctx context.Context) error {
@@ -225,11 +209,10 @@ func (r *reconciler) recordEntry(entry receipt.Entry) {
 	case receipt.KindRemoval:
 		r.unsignedRemovalCount++
 	}
-	position, isListed := slices.BinarySearchFunc(r.subjects, listedSubject{subject: entry.Subject}, compareSubjects)
+	userIndex, isListed := r.subjects.findUser(entry.Subject)
 	if !isListed {
 		return
 	}
-	userIndex := r.subjects[position].userIndex
 	state := &r.report.erasures[userIndex]
 	if !state.isRequested {
 		state.isRequested, state.requestedAtMillis, state.existed = true, entry.RequestedAtMillis, entry.Existed
