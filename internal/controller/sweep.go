@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/api/blobapi"
 	"github.com/harbornote/shredstore/internal/sys/wait"
 )
 
@@ -16,23 +17,32 @@ const (
 	sweepGracePeriod = time.Minute
 )
 
-// sweepVolumes has the partitions delete the chunks that dead gateways have left. The
-// order is random, so that frequent changes of leader do not starve some volumes.
 func (l *leader) sweepVolumes(ctx context.Context) error {
-	for delay := firstSweepDelay; wait.Sleep(ctx, delay) == nil; delay = sweepPause {
+	runSweeps(ctx, &l.config, func() (volumes []blobapi.VolumeID) {
 		state, _ := l.GetVolumeState()
-		records := state.ListRecords()
+		for _, record := range state.ListRecords() {
+			volumes = append(volumes, record.ID)
+		}
+		return volumes
+	})
+	return nil
+}
+
+// runSweeps has the partitions delete the chunks that dead gateways have left, until ctx
+// ends. The order is random, so that frequent changes of leader do not starve some volumes.
+func runSweeps(ctx context.Context, config *Config, listVolumes func() []blobapi.VolumeID) {
+	for delay := firstSweepDelay; wait.Sleep(ctx, delay) == nil; delay = sweepPause {
+		volumes := listVolumes()
 		strayCount, failureCount := 0, 0
-		for _, index := range rand.Perm(len(records)) {
-			reportedCount, err := l.config.SweepVolume(ctx, records[index].ID, sweepGracePeriod)
+		for _, index := range rand.Perm(len(volumes)) {
+			reportedCount, err := config.SweepVolume(ctx, volumes[index], sweepGracePeriod)
 			if strayCount += reportedCount; ctx.Err() != nil {
-				return nil
+				return
 			} else if err != nil {
 				failureCount++
-				l.config.Logger.Debug("sweeping a volume failed", "volume", records[index].ID.String(), "error", err)
+				config.Logger.Debug("sweeping a volume failed", "volume", volumes[index].String(), "error", err)
 			}
 		}
-		l.config.Logger.Info("swept the volumes", "volume_count", len(records), "stray_upload_count", strayCount, "failed_volume_count", failureCount)
+		config.Logger.Info("swept the volumes", "volume_count", len(volumes), "stray_upload_count", strayCount, "failed_volume_count", failureCount)
 	}
-	return nil
 }
