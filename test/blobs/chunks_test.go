@@ -21,7 +21,7 @@ func TestEveryRangeOfAChunkReadsBack(t *testing.T) {
 		bounds := []int{0, 1, 65535, 65536, 65552, 200_000, max(length-1, 0), length, blobapi.MaxChunkBytes}
 		for _, offset := range bounds {
 			for _, rangeLength := range bounds {
-				result, err := f.client.ReadChunk(t.Context(), c.volume, c.ChunkID, offset, rangeLength)
+				result, err := f.client.ReadChunk(t.Context(), c.volume, c.getHeader().User, c.ChunkID, offset, rangeLength)
 				if expected := data[min(offset, length):min(offset+rangeLength, length)]; err != nil || !bytes.Equal(result.Bytes, expected) {
 					t.Fatalf("length %d, range %d+%d: %d bytes, error %v; expected %d bytes", length, offset, rangeLength, len(result.Bytes), err, len(expected))
 				}

@@ -78,7 +78,7 @@ func (f *fixture) writeChunks(count, length int) (chunks []chunk) {
 }
 
 func (f *fixture) readChunk(c chunk) ([]byte, error) {
-	result, err := f.client.ReadChunk(f.t.Context(), c.volume, c.ChunkID, 0, blobapi.MaxChunkBytes)
+	result, err := f.client.ReadChunk(f.t.Context(), c.volume, c.getHeader().User, c.ChunkID, 0, blobapi.MaxChunkBytes)
 	return result.Bytes, err
 }
 

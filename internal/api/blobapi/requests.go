@@ -84,20 +84,24 @@ func DecodeChunkHeader(decoder *wire.Decoder) (header ChunkHeader) {
 	return header
 }
 
-// ReadRequest selects at most Length bytes of a chunk from Offset.
+// ReadRequest selects at most Length bytes of a chunk from Offset. The chunk of
+// another user than User counts as absent.
 type ReadRequest struct {
+	User           wire.StorageID
 	Chunk          ChunkID
 	Offset, Length uint32
 }
 
 // Append appends the encoded request.
 func (r ReadRequest) Append(buffer []byte) []byte {
-	return wire.AppendUint32(wire.AppendUint32(r.Chunk.Append(buffer), r.Offset), r.Length)
+	return wire.AppendUint32(wire.AppendUint32(r.Chunk.Append(append(buffer, r.User[:]...)), r.Offset), r.Length)
 }
 
 // DecodeReadRequest decodes the output of ReadRequest.Append.
 func DecodeReadRequest(decoder *wire.Decoder) ReadRequest {
-	return ReadRequest{Chunk: DecodeChunkID(decoder), Offset: decoder.Uint32(), Length: decoder.Uint32()}
+	var user wire.StorageID
+	decoder.Fill(user[:])
+	return ReadRequest{User: user, Chunk: DecodeChunkID(decoder), Offset: decoder.Uint32(), Length: decoder.Uint32()}
 }
 
 // AppendChunkIDs appends the encoded list.

@@ -37,11 +37,11 @@ func (r *ChunkRange) Release() {
 // ReadChunk returns at most length bytes of a chunk from offset, verified by the replica
 // that read them. It fails with wire.ErrNotFound if the chunk was deleted or every member
 // lacks it, and with wire.ErrCorrupt if the members have only damaged copies.
-func (c *Client) ReadChunk(ctx context.Context, id blobapi.VolumeID, chunk blobapi.ChunkID, offset, length int) (result ChunkRange, err error) {
+func (c *Client) ReadChunk(ctx context.Context, id blobapi.VolumeID, user wire.StorageID, chunk blobapi.ChunkID, offset, length int) (result ChunkRange, err error) {
 	if offset < 0 || offset > blobapi.MaxChunkBytes || length < 0 {
 		return result, fmt.Errorf("offset %d, length %d: %w", offset, length, wire.ErrInvalid)
 	}
-	request := blobapi.ReadRequest{Chunk: chunk, Offset: uint32(offset), Length: uint32(min(length, blobapi.MaxChunkBytes))}
+	request := blobapi.ReadRequest{User: user, Chunk: chunk, Offset: uint32(offset), Length: uint32(min(length, blobapi.MaxChunkBytes))}
 	err = c.runOnCurrentVolume(ctx, id, func(volume blobapi.Volume) (err error) {
 		result.Bytes, err = c.readFromAnyReplica(ctx, volume, request)
 		return err

@@ -59,7 +59,7 @@ func (c *Client) ReadChunkRange(ctx context.Context, user wire.StorageID, blob s
 	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	return c.volumes.ReadChunk(ctx, blobapi.FindVolume(blob.Extents, index), blobapi.ChunkID{Upload: blob.Upload, Index: index}, offset, length)
+	return c.volumes.ReadChunk(ctx, blobapi.FindVolume(blob.Extents, index), user, blobapi.ChunkID{Upload: blob.Upload, Index: index}, offset, length)
 }
 
 // RetainBlobs keeps those of blobs that are in volumes for storageapi.DownloadLease,

@@ -176,6 +176,10 @@ func readChunk(ctx context.Context, r *replica, body *wire.Decoder) (result chun
 		result, err = r.readChunk(request)
 		return err
 	})
+	if err == nil && result.header.User != request.User {
+		bufferpool.Put(result.buffer)
+		return chunkRange{}, fmt.Errorf("chunk %s belongs to another user: %w", request.Chunk, wire.ErrNotFound)
+	}
 	return result, err
 }
 

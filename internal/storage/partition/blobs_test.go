@@ -23,7 +23,13 @@ func (c *testCluster) waitForVolumeChunks(expectedCount int) {
 // call, and thus every earlier one that it was free to delete.
 func (c *testCluster) waitForDeletionRound() {
 	c.t.Helper()
-	upload := c.uploadChunks(newUser(-2), []byte("marker"))
+	c.waitForDeletionRoundOf(newUser(-2))
+}
+
+// waitForDeletionRoundOf is waitForDeletionRound in the partition of user.
+func (c *testCluster) waitForDeletionRoundOf(user wire.StorageID) {
+	c.t.Helper()
+	upload := c.uploadChunks(user, []byte("marker"))
 	upload.Abort()
 	c.waitUntilDeleted(upload.Finish())
 }
@@ -48,7 +54,12 @@ func (n *testNode) countEntries(kind engine.EntryKind) (entryCount int) {
 
 func TestChunkRanges(t *testing.T) {
 	t.Parallel()
-	c, user, chunk := newTestCluster(t, 1, newSmallConfig()), newUser(1), newValue(1, 200_000)
+	t.Run("volumes", func(t *testing.T) { checkChunkRanges(t, newTestCluster(t, 1, newSmallConfig())) })
+	t.Run("chunk files", func(t *testing.T) { checkChunkRanges(t, newChunkFileCluster(t, newSmallConfig())) })
+}
+
+func checkChunkRanges(t *testing.T, c *testCluster) {
+	user, chunk := newUser(1), newValue(1, 200_000)
 	upload := c.uploadChunks(user, chunk)
 	c.commit(newBlobPut(user, newKey(1), upload))
 	for _, bounds := range [][2]int{{0, 1}, {65_535, 2}, {65_536, 65_536}, {199_999, 100}, {200_000, 5}, {70_000, 0}} {
@@ -58,8 +69,10 @@ func TestChunkRanges(t *testing.T) {
 			t.Errorf("offset %d, length %d: %d wrong bytes, error = %v", offset, length, len(actual.Bytes), err)
 		}
 	}
+	_, err := c.client.GetChunk(t.Context(), newUser(2), upload.Finish(), 0)
+	testutil.RequireError(t, err, wire.ErrNotFound)
 	c.fenceUser(user)
-	_, err := c.client.GetChunk(t.Context(), user, upload.Finish(), 0)
+	_, err = c.client.GetChunk(t.Context(), user, upload.Finish(), 0)
 	testutil.RequireError(t, err, wire.ErrErased)
 }
 

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/storageclient"
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -94,4 +96,34 @@ func TestCommitAfterMembershipChangePutsChunksOnNewMajority(t *testing.T) {
 	c.commit(newBlobPut(user, newKey(1), upload))
 	c.stopNode(holder)
 	c.expectChunks(user, newKey(1), []byte("chunk"))
+}
+
+func TestReplicaThatCannotFetchChunkFilesReportsThemAsMissing(t *testing.T) {
+	t.Parallel()
+	const reservedBytes = 1 << 20
+	config, disk := newSmallConfig(), &sizedFS{FS: vfs.Default}
+	config.ReservedDiskBytes = reservedBytes
+	c := newChunkFileCluster(t, config)
+	_, followers := c.findLeader()
+	lagging := followers[0]
+	c.stopNode(lagging)
+	upload := c.uploadChunks(newUser(1), []byte("photo"))
+	c.commit(newBlobPut(newUser(1), newKey(1), upload))
+	disk.freeBytes.Store(reservedBytes - 1)
+	lagging.config.FS = disk
+	c.startNode(lagging)
+	testutil.WaitUntil(t, waitTimeout, "the replica reports missing chunks", func() bool { return lagging.server.IsMissingChunks(0) })
+	disk.freeBytes.Store(1 << 30)
+	testutil.WaitUntil(t, waitTimeout, "the replica reports no missing chunks", func() bool { return !lagging.server.IsMissingChunks(0) })
+	if lagging.countChunks(upload.Finish()) != 1 {
+		t.Fatal("the replica reports no missing chunks, and lacks one")
+	}
+}
+
+func TestFenceRefusesUploadToChunkFiles(t *testing.T) {
+	t.Parallel()
+	c := newChunkFileCluster(t, newSmallConfig())
+	c.fenceUser(newUser(1))
+	_, err := c.client.BeginUpload(t.Context(), newUser(1), storageapi.BlobID{})
+	testutil.RequireError(t, err, wire.ErrErased)
 }
