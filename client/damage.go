@@ -59,3 +59,20 @@ func (c *Client) CheckForDamage(ctx context.Context, request DamageCheckRequest)
 	err = c.Call(ctx, Request{Method: http.MethodPost, Path: "damage-checks", Body: request, Wait: damageCheckWait}, &report)
 	return report, err
 }
+
+// DamageDeletion is the body and the response of POST damage-deletions.
+type DamageDeletion struct {
+	User string `json:"user"`
+	// ObjectID is that of a DamagedObject.
+	ObjectID string `json:"object_id"`
+	// RecordCount is set in the response, to the number of deleted records.
+	RecordCount int `json:"record_count,omitempty"`
+}
+
+// DeleteDamagedRecords deletes the damaged versions, uploads and parts of one object, and
+// keeps its intact ones. It needs the admin permission.
+func (c *Client) DeleteDamagedRecords(ctx context.Context, userID, objectID string) (deletion DamageDeletion, err error) {
+	request := Request{Method: http.MethodPost, Path: "damage-deletions", Body: DamageDeletion{User: userID, ObjectID: objectID}, Wait: damageCheckWait}
+	err = c.Call(ctx, request, &deletion)
+	return deletion, err
+}

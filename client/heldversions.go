@@ -23,6 +23,8 @@ type HeldVersion struct {
 	LastModified time.Time         `json:"last_modified"`
 	Headers      map[string]string `json:"headers,omitempty"`
 	Tags         map[string]string `json:"tags,omitempty"`
+	// IsDamaged means that no replica has an intact copy. Only ID is set then.
+	IsDamaged bool `json:"damaged,omitempty"`
 }
 
 // HeldVersionsResponse is the response of GET held-versions/USER. A page may be empty.
@@ -62,6 +64,9 @@ func (c *Client) ListHeldVersions(ctx context.Context, userID string) iter.Seq2[
 
 // WriteHeldVersion writes the content of a version from ListHeldVersions to output.
 func (c *Client) WriteHeldVersion(ctx context.Context, userID string, version HeldVersion, output io.Writer) error {
+	if version.IsDamaged {
+		return fmt.Errorf("held version %s is damaged on every replica", version.ID)
+	}
 	for offset := int64(0); offset < version.SizeBytes; {
 		var part HeldContentResponse
 		query := url.Values{"offset": {strconv.FormatInt(offset, 10)}}

@@ -14,7 +14,7 @@ import (
 
 func init() {
 	registerCommand(func() *cobra.Command {
-		return newCommandGroup("damage", "Find objects that are damaged on every replica", newDamageListCommand())
+		return newCommandGroup("damage", "Find and delete objects that are damaged on every replica", newDamageListCommand(), newDamageDeleteCommand())
 	})
 }
 

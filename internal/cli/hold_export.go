@@ -81,6 +81,10 @@ func exportHeldVersions(command *cobra.Command, cluster *client.Client, userID, 
 	for number, version := range versions {
 		// A key may be no valid file name, so the index maps one to the other.
 		fileName := fmt.Sprintf("%08d", number+1)
+		if version.IsDamaged {
+			result.Failures = append(result.Failures, fmt.Sprintf("held version %s is damaged on every replica; see `shredstore damage list`", version.ID))
+			continue
+		}
 		if err := saveHeldVersion(command.Context(), cluster, userID, version, filepath.Join(directory, fileName)); err != nil {
 			if command.Context().Err() != nil || errors.Is(err, syscall.ENOSPC) {
 				return result, err

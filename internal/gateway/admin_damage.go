@@ -4,7 +4,9 @@ import (
 	"context"
 	"encoding/hex"
 	"errors"
+	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
@@ -20,7 +22,41 @@ import (
 const maxConcurrentDamageChecks = 32
 
 func (b *backend) listDamageRoutes() []s3api.AdminRoute {
-	return []s3api.AdminRoute{{Method: http.MethodPost, Path: "damage-checks", Permission: wire.PermissionAdmin, Handle: b.handleDamageCheck}}
+	return []s3api.AdminRoute{
+		{Method: http.MethodPost, Path: "damage-checks", Permission: wire.PermissionAdmin, Handle: b.handleDamageCheck},
+		{Method: http.MethodPost, Path: "damage-deletions", Permission: wire.PermissionAdmin, Handle: b.handleDamageDeletion},
+	}
+}
+
+// handleDamageDeletion needs no name, and decrypts nothing, so it also deletes the
+// records that no S3 request can.
+func (b *backend) handleDamageDeletion(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
+	var deletion client.DamageDeletion
+	if err := request.DecodeJSON(&deletion); err != nil {
+		return 0, nil, err
+	}
+	objectID, err := hex.DecodeString(deletion.ObjectID)
+	if err != nil || len(objectID) != storageapi.ObjectIDBytes {
+		return 0, nil, fmt.Errorf("object_id %q is not %d hexadecimal digits: %w", deletion.ObjectID, 2*storageapi.ObjectIDBytes, wire.ErrInvalid)
+	}
+	if err := validateUserIDs([]string{deletion.User}, 1); err != nil {
+		return 0, nil, err
+	}
+	deletion.RecordCount, err = serveUser(ctx, b, deletion.User, func(r *userRequest) (int, error) {
+		records, err := r.storage.FindDamaged(r.ctx, storageapi.Scan{User: r.session.StorageID(), Prefix: objectID})
+		if err != nil {
+			return 0, err
+		} else if len(records) == 0 {
+			return 0, fmt.Errorf("object %s has no damaged record, apart from any held copy: %w", deletion.ObjectID, wire.ErrNotFound)
+		}
+		for batch := range slices.Chunk(records, maxDeletedRecordsPerCommit) {
+			if err := r.deleteUnchangedRecords(batch); err != nil {
+				return 0, err
+			}
+		}
+		return len(records), nil
+	})
+	return http.StatusOK, deletion, err
 }
 
 func (b *backend) handleDamageCheck(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
@@ -74,7 +110,7 @@ func (b *backend) findDamagedObjects(ctx context.Context, userID string, storage
 	for _, isRetained := range []bool{false, true} {
 		var records []storageapi.Record
 		if err == nil {
-			records, err = b.storage.FindDamaged(ctx, storageID, isRetained)
+			records, err = b.storage.FindDamaged(ctx, storageapi.Scan{User: storageID, IsRetained: isRetained})
 		}
 		if err == nil && len(records) > 0 {
 			err = b.runForUser(ctx, userID, func(r *userRequest) error {

@@ -63,7 +63,9 @@ func (r *userRequest) listHeldVersions(request *s3api.AdminRequest) (any, error)
 			return nil, err
 		}
 	}
-	page, err := r.storage.Scan(r.ctx, storageapi.Scan{User: r.session.StorageID(), After: after, Limit: heldVersionsPerPage, IncludeValues: true, IsRetained: true})
+	page, err := r.storage.Scan(r.ctx, storageapi.Scan{
+		User: r.session.StorageID(), After: after, Limit: heldVersionsPerPage, IncludeValues: true, IsRetained: true, ToleratesDamage: true,
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -72,6 +74,10 @@ func (r *userRequest) listHeldVersions(request *s3api.AdminRequest) (any, error)
 		id := hex.EncodeToString(page.Records[index].Key)
 		if page.More {
 			response.After = id
+		}
+		if len(page.Records[index].Meta) == 0 {
+			response.Versions = append(response.Versions, client.HeldVersion{ID: id, IsDamaged: true})
+			continue
 		}
 		version, err := r.openRecord(&page.Records[index])
 		if err != nil {

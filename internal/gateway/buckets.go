@@ -51,6 +51,8 @@ func (r *userRequest) deleteExpiredRecords() error {
 	}
 }
 
+const maxDeletedRecordsPerCommit = 256
+
 // deleteUnchangedRecords fails with wire.ErrConflict if one of records has changed.
 func (r *userRequest) deleteUnchangedRecords(records []storageapi.Record) error {
 	commit := storageapi.Commit{User: r.session.StorageID(), IgnoreConfig: true}
@@ -65,10 +67,9 @@ func (r *userRequest) deleteUnchangedRecords(records []storageapi.Record) error 
 // reclaimExpiredRecords deletes the expired records now, and not when storage comes to
 // them. Until then a held user's are neither visible nor among the held versions.
 func (r *userRequest) reclaimExpiredRecords() error {
-	const batchRecordCount = 256
 	for {
 		var expired []storageapi.Record
-		for stored, err := range r.scanRecords(storageapi.Scan{}) {
+		for stored, err := range r.scanRecords(storageapi.Scan{ToleratesDamage: true}) {
 			if err != nil {
 				return err
 			}
@@ -77,7 +78,7 @@ func (r *userRequest) reclaimExpiredRecords() error {
 			}
 		}
 		hasConflict := false
-		for batch := range slices.Chunk(expired, batchRecordCount) {
+		for batch := range slices.Chunk(expired, maxDeletedRecordsPerCommit) {
 			if err := r.deleteUnchangedRecords(batch); errors.Is(err, wire.ErrConflict) {
 				hasConflict = true
 			} else if err != nil {

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/harbornote/shredstore/client"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/test/harness"
 )
@@ -20,6 +21,11 @@ func (f *fixture) exportHeldVersions(userID string) map[string][][]byte {
 	f.t.Helper()
 	directory := filepath.Join(f.t.TempDir(), "held")
 	f.RunCLI("hold", "export", userID, "--output", directory)
+	return f.readExportedVersions(directory)
+}
+
+func (f *fixture) readExportedVersions(directory string) map[string][][]byte {
+	f.t.Helper()
 	index, err := os.ReadFile(filepath.Join(directory, "versions.jsonl"))
 	harness.RequireNoError(f.t, err)
 	contents := map[string][][]byte{}
@@ -70,10 +76,63 @@ func TestHeldVersionsSurviveTheLossOfEveryStorageNode(t *testing.T) {
 	}
 
 	f.RunCLI("hold", "release", "halina", "--yes")
-	harness.WaitUntil(t, "the held versions are deleted", func() error {
-		for version, err := range f.Client.ListHeldVersions(t.Context(), "halina") {
+	f.waitUntilNoVersionIsHeld("halina")
+}
+
+func (f *fixture) waitUntilNoVersionIsHeld(userID string) {
+	f.t.Helper()
+	harness.WaitUntil(f.t, "the held versions are deleted", func() error {
+		for version, err := range f.Client.ListHeldVersions(f.t.Context(), userID) {
 			return errors.Join(fmt.Errorf("version of %q", version.Key), err)
 		}
 		return nil
 	})
+}
+
+func TestRecoveryReappliesTheHoldsAndReleasesThatTheSurvivorMissed(t *testing.T) {
+	users := []string{"held-before", "held-meanwhile", "released-meanwhile"}
+	f, photo := newFixture(t).start(users...), generateBody("photo", 200<<10)
+	f.RunCLI("hold", "set", "held-before", "released-meanwhile")
+	for _, user := range users {
+		f.put(user, "photo", photo)
+	}
+	f.put("held-before", "photo", []byte("note"))
+	f.put("released-meanwhile", "photo", []byte("note"))
+	f.waitForChunks(len(users))
+	nodes := f.ListNodes(wire.RoleStorage)
+	// Each of the partitions' next entries needs the survivor, which thus has all earlier ones.
+	nodes[1].Stop()
+	f.RunCLI("hold", "set", "held-before", "released-meanwhile")
+	harness.WaitUntil(t, "a write succeeds", func() error { return f.s3.Put(t.Context(), "held-meanwhile", "note", nil) })
+	f.StartNodes(nodes[1])
+	harness.WaitUntil(t, "the cluster is repaired", f.CheckRepaired)
+	nodes[0].Stop()
+	f.RunCLI("hold", "set", "held-meanwhile")
+	f.RunCLI("hold", "release", "released-meanwhile", "--yes")
+	for _, node := range nodes[1:] {
+		node.Kill()
+		for _, store := range node.ListStores() {
+			harness.RequireNoError(t, os.RemoveAll(store))
+		}
+	}
+	f.StartNodes(nodes...)
+	harness.WaitUntil(t, "the controller finds a survivor of each partition", func() error {
+		plan, err := f.Client.RecoverPartitions(t.Context(), client.RecoveryRequest{})
+		if err == nil && len(plan.Survivors) != partitionCount {
+			err = fmt.Errorf("plan = %+v", plan)
+		}
+		return err
+	})
+	f.RunCLI("partition", "recover", "--yes")
+
+	for _, user := range users {
+		harness.WaitUntil(t, user+" is served", func() error { _, err := f.s3.Get(t.Context(), user, "photo"); return err })
+		f.deleteObject(user, "photo")
+	}
+	f.waitUntilNoVersionIsHeld("released-meanwhile")
+	for user, expected := range map[string][][]byte{"held-before": {photo, []byte("note")}, "held-meanwhile": {photo}} {
+		if actual := f.exportHeldVersions(user); !reflect.DeepEqual(actual, map[string][][]byte{"photo": expected}) {
+			t.Errorf("held versions of %s = %.20q, expected %.20q", user, actual, expected)
+		}
+	}
 }

@@ -20,6 +20,8 @@ import (
 	"github.com/harbornote/shredstore/test/harness"
 )
 
+const partitionCount = 2
+
 func TestMain(m *testing.M) { harness.MainWithMounts(m) }
 
 type fixture struct {
@@ -30,7 +32,7 @@ type fixture struct {
 
 func newFixture(t *testing.T) *fixture {
 	t.Parallel()
-	return &fixture{t: t, Cluster: harness.New(t, harness.Options{KeyNodeCount: 3, StorageNodeCount: 3, GatewayCount: 1, PartitionCount: 2})}
+	return &fixture{t: t, Cluster: harness.New(t, harness.Options{KeyNodeCount: 3, StorageNodeCount: 3, GatewayCount: 1, PartitionCount: partitionCount})}
 }
 
 func (f *fixture) start(userIDs ...string) *fixture {

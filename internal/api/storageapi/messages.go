@@ -138,8 +138,8 @@ func DecodeGetReply(decoder *wire.Decoder) GetReply {
 func (s *Scan) Append(buffer []byte) []byte {
 	buffer = wire.AppendBytes(wire.AppendBytes(append(buffer, s.User[:]...), s.Prefix), s.After)
 	buffer = wire.AppendBool(wire.AppendUvarint(buffer, uint64(max(s.Limit, 0))), s.IncludeValues)
-	if buffer = wire.AppendUvarint(buffer, s.Since.Index); s.IsRetained {
-		return wire.AppendBool(buffer, true)
+	if buffer = wire.AppendUvarint(buffer, s.Since.Index); s.IsRetained || s.ToleratesDamage {
+		return wire.AppendBool(wire.AppendBool(buffer, s.IsRetained), s.ToleratesDamage)
 	}
 	return buffer
 }
@@ -152,7 +152,9 @@ func DecodeScan(decoder *wire.Decoder) (scan Scan) {
 		scan.Limit = MaxScanRecords
 	}
 	scan.IncludeValues, scan.Since.Index = decoder.Bool(), decoder.Uvarint()
-	scan.IsRetained = decoder.Remaining() > 0 && decoder.Bool()
+	if decoder.Remaining() > 0 {
+		scan.IsRetained, scan.ToleratesDamage = decoder.Bool(), decoder.Bool()
+	}
 	return scan
 }
 

@@ -180,6 +180,9 @@ type Scan struct {
 	// IsRetained selects the user's retained records instead of the current ones.
 	// It needs wire.ClusterVersion2, and excludes Since.
 	IsRetained bool
+	// ToleratesDamage returns a record of which no replica has an intact copy without
+	// Meta and Value, instead of failing. It needs wire.ClusterVersion2.
+	ToleratesDamage bool
 }
 
 // ScanResult is one page of a scan: a consistent view as of Position.

@@ -7,17 +7,17 @@ import (
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
-// FindDamaged reads every record of user, or every retained one, looks up their chunks,
+// FindDamaged reads every record that scan selects, looks up their chunks,
 // and returns those that are damaged beyond repair. It needs wire.ClusterVersion2.
-func (c *Client) FindDamaged(ctx context.Context, user wire.StorageID, isRetained bool) (damaged []storageapi.Record, _ error) {
+func (c *Client) FindDamaged(ctx context.Context, scan storageapi.Scan) (damaged []storageapi.Record, _ error) {
 	if err := c.placement.GetClusterVersion().Require(wire.ClusterVersion2, "the search for damage"); err != nil {
 		return nil, err
 	}
 	const pageRecords = 256
-	for scan := (storageapi.Scan{User: user, Limit: pageRecords, IncludeValues: true, IsRetained: isRetained}); ; {
+	for scan.Limit, scan.IncludeValues = pageRecords, true; ; {
 		var reply leaderReply
 		err := RetryOverload(ctx, func() (err error) {
-			reply, err = c.readUser(ctx, user, storageapi.MethodFindDamaged, scan.Append(nil))
+			reply, err = c.readUser(ctx, scan.User, storageapi.MethodFindDamaged, scan.Append(nil))
 			return err
 		})
 		if err != nil {

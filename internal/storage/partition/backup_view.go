@@ -154,7 +154,7 @@ func (p *backupPages) addRecord(ctx context.Context, item *engine.Item) error {
 func (p *backupPages) flushPage(ctx context.Context) error {
 	page := p.page
 	p.page, p.pageBytes = nil, 0
-	records, isDamaged, err := p.replica.readExportedRecords(page)
+	records, isDamaged, err := p.replica.readPastDamage(page, pageRead{includeValues: true, isExport: true})
 	if err != nil {
 		return err
 	}

@@ -121,7 +121,7 @@ func TestMigrationCarriesOnPastALostChunkFile(t *testing.T) {
 		c.startNode(node)
 	}
 	c.waitForVolumeChunks(1)
-	if damaged := testutil.RequireValue(c.client.FindDamaged(t.Context(), user, false)); len(damaged) != 1 || !bytes.Equal(damaged[0].Key, newKey(1)) {
+	if damaged := testutil.RequireValue(c.client.FindDamaged(t.Context(), storageapi.Scan{User: user})); len(damaged) != 1 || !bytes.Equal(damaged[0].Key, newKey(1)) {
 		t.Fatalf("damaged records = %+v, expected record 1", damaged)
 	}
 	c.commit(newDelete(user, newKey(1)))

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/harbornote/shredstore/internal/api/blobapi"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
@@ -31,7 +32,7 @@ func TestDamageOnEveryReplicaBlocksNoRebuildAndIsListed(t *testing.T) {
 	c.expectChunks(user, newKey(3), []byte("intact"))
 	_, err := c.client.Get(t.Context(), user, newKey(1))
 	testutil.RequireError(t, err, wire.ErrCorrupt)
-	damaged := testutil.RequireValue(c.client.FindDamaged(t.Context(), user, false))
+	damaged := testutil.RequireValue(c.client.FindDamaged(t.Context(), storageapi.Scan{User: user}))
 	if len(damaged) != 2 || !bytes.Equal(damaged[0].Key, newKey(1)) || !bytes.Equal(damaged[1].Key, newKey(2)) || len(damaged[1].Meta) == 0 {
 		t.Fatalf("damaged records = %+v, expected records 1 and 2", damaged)
 	}
@@ -42,7 +43,7 @@ func TestDamageOnEveryReplicaBlocksNoRebuildAndIsListed(t *testing.T) {
 
 	c.commit(newPut(user, newKey(1), value))
 	c.commit(newDelete(user, newKey(2)))
-	if damaged := testutil.RequireValue(c.client.FindDamaged(t.Context(), user, false)); len(damaged) > 0 {
+	if damaged := testutil.RequireValue(c.client.FindDamaged(t.Context(), storageapi.Scan{User: user})); len(damaged) > 0 {
 		t.Fatalf("damaged records = %+v after they were replaced", damaged)
 	}
 	c.waitForVolumeChunks(1)

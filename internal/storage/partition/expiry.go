@@ -101,14 +101,17 @@ func (r *replica) acceptReport(report *engine.PartitionReport) {
 	}
 	r.idle.setOpenUploads(report.OpenUploads)
 	r.deletions.add(report, time.Now())
+	if r.isRestoring.Load() {
+		return // The holds of the users may not have been reapplied yet.
+	}
 	var deletions []storageapi.Command
 	for _, item := range report.Expired {
 		commit := storageapi.Commit{User: item.User, IgnoreConfig: true}
 		if item.Kind == engine.KindRecord {
 			commit.Conditions = []storageapi.Condition{{Key: item.Key, Revision: item.Revision}}
 			commit.Mutations = []storageapi.Mutation{{Operation: storageapi.OperationDelete, Key: item.Key}}
-		} else if commit.Mutations = []storageapi.Mutation{{Operation: storageapi.OperationDeleteRetained, Key: item.Key}}; r.isRestoring.Load() {
-			continue // The user's hold may not have been restored yet.
+		} else {
+			commit.Mutations = []storageapi.Mutation{{Operation: storageapi.OperationDeleteRetained, Key: item.Key}}
 		}
 		deletions = append(deletions, storageapi.Command{Kind: storageapi.CommandCommit, Commit: commit})
 	}

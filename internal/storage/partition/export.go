@@ -100,7 +100,7 @@ func (e *exporter) writeEntries(ctx context.Context, kind engine.EntryKind, sinc
 // would otherwise keep every other record of the partition from being rebuilt.
 func (e *exporter) writePage(ctx context.Context, page []engine.Item) error {
 	toleratesDamage := e.isSnapshot && e.view.GetChunkFilePhase() != engine.ChunkFilesOpen
-	records, isDamaged, err := e.replica.readExportedRecords(page)
+	records, isDamaged, err := e.replica.readPastDamage(page, pageRead{includeValues: true, isExport: true})
 	for index := 0; index < len(page) && err == nil; index++ {
 		item := export.Item{Kind: engine.ExportKinds[page[index].Kind], User: page[index].User, Record: records[index], IsDamaged: isDamaged[index]}
 		if item.IsDamaged {

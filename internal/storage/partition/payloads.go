@@ -87,17 +87,17 @@ func (r *replica) readRecords(items []engine.Item, read pageRead) ([]storageapi.
 	return records, cmp.Or(readShare(0), readers.Wait())
 }
 
-// readExportedRecords is readRecords that carries on past the items of which no
-// replica has an intact copy. Their records lack Meta and Value.
-func (r *replica) readExportedRecords(items []engine.Item) (records []storageapi.Record, isDamaged []bool, err error) {
-	records, err = r.readRecords(items, pageRead{includeValues: true, isExport: true})
+// readPastDamage is readRecords that carries on past the items of which no replica has
+// an intact copy. Their records lack Meta and Value.
+func (r *replica) readPastDamage(items []engine.Item, read pageRead) (records []storageapi.Record, isDamaged []bool, err error) {
+	records, err = r.readRecords(items, read)
 	isDamaged = make([]bool, len(items))
 	if !errors.Is(err, wire.ErrCorrupt) {
 		return records, isDamaged, err
 	}
 	r.server.RequestScrub()
 	for index, item := range items {
-		records[index], err = r.readRecord(&item, true, new([]byte))
+		records[index], err = r.readRecord(&item, read.includeValues, new([]byte))
 		if isDamaged[index] = errors.Is(err, wire.ErrCorrupt); isDamaged[index] {
 			records[index] = storageapi.Record{Key: item.Key, Revision: item.Revision, ExpiresAt: item.ExpiresAt, Blobs: item.Blobs}
 		} else if err != nil {

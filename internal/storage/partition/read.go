@@ -2,6 +2,7 @@ package partition
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -45,13 +46,35 @@ func (r *replica) serveScan(request *wire.Decoder, reply []byte) ([]byte, error)
 			return err
 		}
 		result.More, result.Position.Index, result.ConfigRevision = page.More, page.AppliedIndex, page.ConfigRevision
-		result.Records, err = r.readRecords(page.Items, pageRead{includeValues: scan.IncludeValues})
+		result.Records, err = r.readScannedRecords(&scan, page.Items)
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
 	return result.Append(reply), nil
+}
+
+// readScannedRecords fails with wire.ErrCorrupt if an item cannot be read because it has
+// been replaced, even if scan tolerates damage.
+func (r *replica) readScannedRecords(scan *storageapi.Scan, items []engine.Item) ([]storageapi.Record, error) {
+	read := pageRead{includeValues: scan.IncludeValues}
+	if !scan.ToleratesDamage {
+		return r.readRecords(items, read)
+	}
+	records, isDamaged, err := r.readPastDamage(items, read)
+	for index := range isDamaged {
+		if isDamaged[index] && r.isReplaced(&items[index]) {
+			return nil, fmt.Errorf("the record at revision %d was replaced during the scan: %w", items[index].Revision, wire.ErrCorrupt)
+		}
+	}
+	return records, err
+}
+
+// isReplaced reports whether the partition no longer has the revision of item.
+func (r *replica) isReplaced(item *engine.Item) bool {
+	current, _, _ := r.partition.GetEntry(item.Kind, item.User, item.Key)
+	return current.Revision != item.Revision
 }
 
 func (r *replica) serveListFences(request *wire.Decoder, reply []byte) ([]byte, error) {

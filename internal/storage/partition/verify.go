@@ -47,7 +47,7 @@ func (v *verifier) findDamaged(ctx context.Context, items []engine.Item) (damage
 			continue
 		}
 		// Peers and volumes no longer have a record that has been replaced meanwhile.
-		if current, _, _ := v.replica.partition.GetEntry(item.Kind, item.User, item.Key); current.Revision != item.Revision {
+		if v.replica.isReplaced(&item) {
 			continue
 		}
 		if errors.Is(err, wire.ErrCorrupt) || errors.Is(err, wire.ErrNotFound) {
