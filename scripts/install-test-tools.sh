@@ -29,6 +29,19 @@ if ! { has_programs aws rclone minio shellcheck python && python -c 'import boto
     awscli boto3 rclone minio-server shellcheck
 fi
 
+# install_from_conda PROGRAM PACKAGE adds PACKAGE to the tools unless PROGRAM is on PATH.
+# It precedes the other tools, because micromamba cannot create an environment among their files.
+install_from_conda() {
+  has_programs "$1" && return
+  local action=create
+  [ -d "$tools_directory/conda-meta" ] && action=install
+  micromamba "$action" --yes --quiet --prefix "$tools_directory" --channel conda-forge "$2"
+}
+
+install_from_conda npm nodejs
+install_from_conda ruff ruff
+install_from_conda mypy mypy
+
 # The package is unpacked, because installing Debian 12's would start a Prometheus server.
 if ! has_programs promtool; then
   "${run_as_root[@]}" apt-get update
@@ -54,18 +67,6 @@ fi
 if ! has_programs litewitness witnessctl; then
   GOBIN=$tools_directory/bin go install filippo.io/torchwood/cmd/{litewitness,witnessctl}@v0.6.1
 fi
-
-# install_from_conda PROGRAM PACKAGE adds PACKAGE to the tools unless PROGRAM is on PATH.
-install_from_conda() {
-  has_programs "$1" && return
-  local action=create
-  [ -d "$tools_directory/conda-meta" ] && action=install
-  micromamba "$action" --yes --quiet --prefix "$tools_directory" --channel conda-forge "$2"
-}
-
-install_from_conda npm nodejs
-install_from_conda ruff ruff
-install_from_conda mypy mypy
 
 # tools/node lists the npm packages. `with-node-tools COMMAND` runs a command that can
 # require them and the modules in tools/node, and that has their programs on PATH.
