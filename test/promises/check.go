@@ -35,6 +35,7 @@ func checkRecord(history *record, trust *trustFile) *report {
 		r.checkPrevention(user, computeDigest(getCommonBody(history.Marker)), history.RestoredAt)
 		r.countRepeatedDownloads(user, formatObjectName(history.Marker, photoIndex))
 		r.checkObjects(userID, user, history.RestoredAt)
+		r.checkFinalReads(user)
 		r.checkReceipts(userID, user, trust)
 	}
 	r.requireEvidence(promiseDurability, evidenceReads)
@@ -163,6 +164,25 @@ func (r *report) checkObject(name string, object *register, reads []*exchange, r
 		}
 	}
 	return object.checkZones()
+}
+
+// checkFinalReads reports the objects of a live user that got 503 until the final read
+// timed out, which is how a lost chunk appears to a client.
+func (r *report) checkFinalReads(user *userHistory) {
+	if user.erasureSentAt != never {
+		return
+	}
+	lastReplies := map[string]*exchange{}
+	for _, e := range user.exchanges {
+		if e.Operation == operationGet && e.Status != 0 {
+			lastReplies[e.Object] = e
+		}
+	}
+	for _, e := range lastReplies {
+		if e.Status == http.StatusServiceUnavailable {
+			r.addViolation(promiseDurability, "%s: no later read of the object succeeded", e)
+		}
+	}
 }
 
 func (r *report) checkReceipts(userID string, user *userHistory, trust *trustFile) {

@@ -38,7 +38,7 @@ func TestObjectHistories(t *testing.T) {
 		return &exchange{Operation: operationList, Object: "prefix/", Start: 30, End: 31, Status: 200, Listing: listing}
 	}
 	unknownPut, deletion := newExchange(operationPut, "b", 10, 11, 503), newExchange(operationDelete, "", 10, 11, 204)
-	notFound := newExchange(operationGet, "", 20, 21, 404)
+	notFound, unavailable := newExchange(operationGet, "", 20, 21, 404), newExchange(operationGet, "", 20, 21, 503)
 	for _, test := range []struct {
 		name      string
 		isValid   bool
@@ -48,6 +48,8 @@ func TestObjectHistories(t *testing.T) {
 		{"concurrent writes", true, []*exchange{newPut("b", 10, 15), newPut("c", 12, 17), newGet("b", 20)}},
 		{"late effect of an unknown write", true, []*exchange{unknownPut, newPut("c", 12, 13), newGet("c", 20), newGet("b", 30)}},
 		{"delete", true, []*exchange{deletion, notFound, newList(nil)}},
+		{"temporary 503", true, []*exchange{unavailable, newGet("a", 30)}},
+		{"unreadable object", false, []*exchange{newGet("a", 10), unavailable}},
 		{"lost object", false, []*exchange{notFound}},
 		{"lost overwrite", false, []*exchange{newPut("b", 10, 11), newGet("a", 20)}},
 		{"lost delete", false, []*exchange{deletion, newGet("a", 20)}},
@@ -59,8 +61,9 @@ func TestObjectHistories(t *testing.T) {
 		{"stale listing", false, []*exchange{newPut("b", 10, 11), newList(map[string]string{name: "a"})}},
 		{"unknown name in a listing", false, []*exchange{newList(map[string]string{name: "a", "prefix/other": "a"})}},
 	} {
-		result := newReport()
-		result.checkObjects("user", &userHistory{exchanges: append(test.exchanges, newPut("a", 1, 2))}, 0)
+		result, user := newReport(), &userHistory{exchanges: append(test.exchanges, newPut("a", 1, 2)), erasureSentAt: never}
+		result.checkObjects("user", user, 0)
+		result.checkFinalReads(user)
 		if isValid := result.getError() == nil; isValid != test.isValid {
 			t.Errorf("%s: valid = %t, expected %t\n%s", test.name, isValid, test.isValid, result)
 		}

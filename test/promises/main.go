@@ -51,6 +51,7 @@ func main() {
 	flags.StringVar(&o.executable, "shredstore", "shredstore", "the binary that runs the audit")
 	flags.DurationVar(&o.duration, "duration", time.Minute, "length of the load")
 	flags.IntVar(&o.workload.clientsPerEndpoint, "clients", 4, "concurrent clients of each gateway")
+	flags.IntVar(&o.workload.uploadersPerEndpoint, "uploaders", 0, "further clients of each gateway that only add photos, at up to 6 MiB/s each")
 	flags.IntVar(&o.workload.purgeSize, "purge-size", 20, "users that each gateway creates and erases in one batch, 1 to 1000")
 	flags.DurationVar(&o.workload.finishTimeout, "finish-timeout", 10*time.Minute, "limit for the last receipts and reads")
 	flags.BoolVar(&o.isRestored, "restored", false, "a backup was restored, so deleted objects may exist again")

@@ -21,12 +21,13 @@ const (
 )
 
 type workloadConfig struct {
-	credentials        credentials
-	endpoints          []string
-	trust              *trustFile
-	clientsPerEndpoint int
-	purgeSize          int
-	finishTimeout      time.Duration
+	credentials          credentials
+	endpoints            []string
+	trust                *trustFile
+	clientsPerEndpoint   int
+	uploadersPerEndpoint int
+	purgeSize            int
+	finishTimeout        time.Duration
 }
 
 // workload binds each of its goroutines to one gateway, so that a gateway that
@@ -71,6 +72,9 @@ func (w *workload) run(ctx context.Context, stop <-chan struct{}) error {
 	for _, c := range w.clients {
 		for range w.clientsPerEndpoint {
 			startLoop(requestInterval, func() { w.sendRandomRequest(loadContext, c) })
+		}
+		for range w.uploadersPerEndpoint {
+			startLoop(requestInterval, func() { w.uploadPhoto(loadContext, c) })
 		}
 		var wave, purgeQueue []*user
 		startLoop(waveInterval, func() { wave = w.advanceWave(loadContext, c, wave) })
@@ -195,6 +199,15 @@ func (w *workload) sendPhotoRequests(ctx context.Context, c *client) {
 	}
 	for range downloadCount {
 		c.sendRequest(ctx, operationGet, u.id, name, nil)
+	}
+}
+
+// uploadPhoto writes a small blob that is not overwritten, erased or downloaded before the
+// final read, so that neither a later write nor a chunk cache can hide its loss.
+func (w *workload) uploadPhoto(ctx context.Context, c *client) {
+	const minBytes = 65 << 10
+	if u := w.permanentUsers.chooseItem(permanentUserCount); u != nil {
+		c.sendRequest(ctx, operationPut, u.id, formatObjectName(w.history.Marker, u.nameCount.Add(1)), generateText(w.history.Marker, minBytes))
 	}
 }
 
