@@ -67,5 +67,9 @@ func formatRestoreQuestion(request client.BackupRequest) string {
 	if request.DiscardMinority {
 		question += ", and DELETE the surviving replicas of partitions without a majority, which may hold newer data"
 	}
+	if request.All {
+		question = "Partitions of which no node has a replica are re-created, and the newer data on their old disks is then lost. " +
+			"If those disks are only unmounted, mount them instead.\n" + question
+	}
 	return question + "?"
 }
