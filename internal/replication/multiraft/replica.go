@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"fmt"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -27,6 +28,8 @@ type environment interface {
 	// isReachable is the failure detector's verdict. Each change leads to a
 	// call of observePeerChange.
 	isReachable(node wire.NodeID) bool
+	// getUptime is monotonic. It spaces read rounds, and no answer depends on it.
+	getUptime() time.Duration
 	// startFetch runs readEntries in the background and then calls finishFetch.
 	startFetch(firstIndex uint64, slots []entrySlot)
 	// startSnapshot leads to a call of openSnapshot, a transfer, and a call of

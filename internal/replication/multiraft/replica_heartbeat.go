@@ -32,7 +32,7 @@ func (r *replica) needsHeartbeat(follower *followerState) bool {
 // needsPromptHeartbeat reports whether the leader waits for a heartbeat response.
 func (r *replica) needsPromptHeartbeat(follower *followerState) bool {
 	return !r.leading.isCaughtUp(follower) || follower.syncedMembershipIndex < r.membership.Index ||
-		r.requests.unconfirmedRound != nil || r.leading.target != nil
+		len(r.requests.unconfirmedRounds) > 0 || r.leading.target != nil
 }
 
 // tickHeartbeat sends no heartbeat to a partition's follower while appends are
@@ -64,8 +64,8 @@ func (r *replica) sendHeartbeat(follower *followerState) {
 		Term:   r.raftStatus.Term,
 		Commit: min(follower.match, r.raftStatus.Commit),
 	}
-	if round := r.requests.unconfirmedRound; round != nil {
-		heartbeat.Context = round.context
+	if rounds := r.requests.unconfirmedRounds; len(rounds) > 0 {
+		heartbeat.Context = rounds[len(rounds)-1].context
 	}
 	r.sendRaftMessage(&heartbeat)
 }

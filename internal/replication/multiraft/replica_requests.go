@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -14,6 +15,14 @@ import (
 
 // maxProposedBytes bounds the proposals that are appended but not yet applied.
 const maxProposedBytes = 16 << 20
+
+// A read round may start before earlier ones are confirmed, so that a read between
+// distant nodes waits for one round trip, not up to two. Rounds between nearby nodes end
+// within readRoundSpacing and never overlap. See journal/round-trips.md.
+const (
+	readRoundSpacing         = 4 * time.Millisecond
+	maxUnconfirmedRoundCount = 16
+)
 
 var errLeadershipLost = fmt.Errorf("leadership was lost before the proposal was applied: %w", wire.ErrUnavailable)
 
@@ -30,17 +39,18 @@ type readRound struct {
 	context   []byte
 	index     uint64
 	callbacks []readCallback
+	startedAt time.Duration
 }
 
 // requestQueues holds the requests that a leader has accepted.
 type requestQueues struct {
 	proposals     []appendedProposal
 	proposedBytes int
-	// queuedReads arrived after unconfirmedRound started, so they need another.
-	queuedReads      []readCallback
-	unconfirmedRound *readRound
-	confirmedRounds  []*readRound
-	roundCount       uint64
+	// queuedReads arrived after the last round started, so they need another.
+	queuedReads       []readCallback
+	unconfirmedRounds []*readRound
+	confirmedRounds   []*readRound
+	roundCount        uint64
 }
 
 func (p Proposal) finish(result any, err error) {
@@ -137,7 +147,12 @@ func (r *replica) read(callbacks []readCallback) {
 }
 
 func (r *replica) canStartReadRound() bool {
-	return len(r.requests.queuedReads) > 0 && r.requests.unconfirmedRound == nil && r.isServing()
+	if len(r.requests.queuedReads) == 0 || !r.isServing() {
+		return false
+	}
+	rounds := r.requests.unconfirmedRounds
+	return len(rounds) == 0 ||
+		len(rounds) < maxUnconfirmedRoundCount && r.environment.getUptime()-rounds[len(rounds)-1].startedAt >= readRoundSpacing
 }
 
 // startReadRound requires an applied entry of the current term. etcd/raft does
@@ -149,17 +164,22 @@ func (r *replica) startReadRound() {
 	r.requests.roundCount++
 	// No context is ever reused, or a delayed response could confirm a later round.
 	context := wire.AppendUvarint(wire.AppendUvarint(nil, r.raftStatus.Term), r.requests.roundCount)
-	r.requests.unconfirmedRound = &readRound{context: context, callbacks: r.requests.queuedReads}
+	round := &readRound{context: context, callbacks: r.requests.queuedReads, startedAt: r.environment.getUptime()}
+	r.requests.unconfirmedRounds = append(r.requests.unconfirmedRounds, round)
 	r.requests.queuedReads = nil
 	r.node.ReadIndex(context)
 }
 
+// confirmReads confirms the round that state names and all that started before it.
+// etcd/raft reports those too, unless the leader has become the only voter meanwhile.
 func (r *replica) confirmReads(state raft.ReadState) {
-	if round := r.requests.unconfirmedRound; round != nil && bytes.Equal(round.context, state.RequestCtx) {
+	rounds := r.requests.unconfirmedRounds
+	count := 1 + slices.IndexFunc(rounds, func(round *readRound) bool { return bytes.Equal(round.context, state.RequestCtx) })
+	for _, round := range rounds[:count] {
 		round.index = state.Index
 		r.requests.confirmedRounds = append(r.requests.confirmedRounds, round)
-		r.requests.unconfirmedRound = nil
 	}
+	r.requests.unconfirmedRounds = slices.Delete(rounds, 0, count)
 }
 
 func (r *replica) completeReads() {
@@ -183,10 +203,7 @@ func (r *replica) failRequests() {
 	for _, proposal := range failed.proposals {
 		proposal.finish(nil, errLeadershipLost)
 	}
-	if failed.unconfirmedRound != nil {
-		failed.confirmedRounds = append(failed.confirmedRounds, failed.unconfirmedRound)
-	}
-	for _, round := range failed.confirmedRounds {
+	for _, round := range slices.Concat(failed.confirmedRounds, failed.unconfirmedRounds) {
 		failed.queuedReads = append(failed.queuedReads, round.callbacks...)
 	}
 	for _, done := range failed.queuedReads {

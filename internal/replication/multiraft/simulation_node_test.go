@@ -243,6 +243,8 @@ func (n *simulatedNode) sendMessage(m *message) {
 
 func (n *simulatedNode) isReachable(node wire.NodeID) bool { return !n.isSuspected[node] }
 
+func (n *simulatedNode) getUptime() time.Duration { return n.simulation.now }
+
 func (n *simulatedNode) startFetch(firstIndex uint64, slots []entrySlot) {
 	n.deliverAfter(n.simulation.drawDelay(), func(r *replica) {
 		entries, err := readEntries(n.store, firstIndex, slots)

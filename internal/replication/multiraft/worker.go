@@ -5,6 +5,7 @@ import (
 	"math"
 	"runtime"
 	"sync"
+	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/replication/wal"
@@ -178,6 +179,10 @@ func (e groupEnvironment) sendMessage(m *message) { e.host.sendMessage(m) }
 func (e groupEnvironment) isReachable(node wire.NodeID) bool {
 	return e.host.detector.isReachable(node)
 }
+
+var processStartTime = time.Now()
+
+func (groupEnvironment) getUptime() time.Duration { return time.Since(processStartTime) }
 
 func (e groupEnvironment) startFetch(firstIndex uint64, slots []entrySlot) {
 	e.background.Go(func() {
