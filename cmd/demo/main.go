@@ -179,7 +179,7 @@ func (d *demo) readObjects(ctx context.Context) error {
 func (d *demo) runJSONCommand(ctx context.Context, result any, arguments ...string) error {
 	var output bytes.Buffer
 	if err := d.runCommand(ctx, &output, slices.Concat(arguments, []string{"--json"})...); err != nil {
-		return err
+		return fmt.Errorf("%w; standard output: %s", err, output.Bytes())
 	}
 	return json.Unmarshal(output.Bytes(), result)
 }

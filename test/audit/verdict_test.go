@@ -11,6 +11,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/seal"
 	"github.com/harbornote/shredstore/internal/evidence/audit"
+	"github.com/harbornote/shredstore/internal/keyservice/archive"
 	"github.com/harbornote/shredstore/test/harness"
 )
 
@@ -58,6 +59,16 @@ func TestAuditWithIncompleteSealStoresIsInconclusive(t *testing.T) {
 	}
 	if live, erased := auditUser("live-after", seals), auditUser("second", seals); live != audit.VerdictRecovered || erased != audit.VerdictErased {
 		t.Errorf("current seal stores gave the verdicts %s and %s, expected recovered and erased", live, erased)
+	}
+	// A running or killed key leader leaves an archive file that it has not renamed yet.
+	unfinished := t.TempDir()
+	harness.RequireNoError(t, os.WriteFile(filepath.Join(unfinished, ".tmp-SEGMENT"), []byte(archive.FileMagic), 0o600))
+	if verdict := auditUser("second", append([]string{unfinished}, seals...)); verdict != audit.VerdictErased {
+		t.Errorf("an unfinished archive file gave the verdict %s, expected erased", verdict)
+	}
+	harness.RequireNoError(t, os.Rename(filepath.Join(unfinished, ".tmp-SEGMENT"), filepath.Join(unfinished, "segment")))
+	if verdict := auditUser("second", append([]string{unfinished}, seals...)); verdict != audit.VerdictInconclusive {
+		t.Errorf("a truncated archive file gave the verdict %s, expected inconclusive", verdict)
 	}
 	damaged := copyDirectories(t, seals[0])
 	files, _ := filepath.Glob(filepath.Join(damaged[0], "*")) // The pattern is well-formed.

@@ -12,6 +12,7 @@ import (
 	"slices"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/backup/repository"
 	"github.com/harbornote/shredstore/internal/crypto/keytree"
 	"github.com/harbornote/shredstore/internal/crypto/seal"
 	"github.com/harbornote/shredstore/internal/keyservice/archive"
@@ -90,8 +91,11 @@ func (f *Findings) ListDamagedLogs() []string {
 }
 
 // IsIrreplaceable reports whether damage to the file at path may hide key
-// material. A table that a crash left unfinished only repeats its node's log.
+// material. An unfinished table or archive file only repeats its node's log or tables.
 func IsIrreplaceable(path string) bool {
+	if repository.IsTemporary(path) {
+		return false
+	}
 	return !database.IsTableFile(path) || filepath.Ext(path) == database.TableExtension
 }
 
