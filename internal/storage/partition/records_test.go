@@ -87,9 +87,15 @@ func TestFenceRefusesEveryOperation(t *testing.T) {
 	if err != nil || !slices.Equal(fences, []wire.StorageID{user}) {
 		t.Fatalf("fences = %x, %v, expected %x", fences, err, user)
 	}
-	if fences, _, err = c.keyClient.ListFences(ctx, wire.Range{End: user}); err != nil || len(fences) > 0 {
-		t.Fatalf("fences after the last = %x, %v", fences, err)
+	successor := user
+	successor[len(successor)-1]++
+	for _, others := range []wire.Range{{End: user}, {Start: successor}} {
+		if fences, _, err = c.keyClient.ListFences(ctx, others); err != nil || len(fences) > 0 {
+			t.Fatalf("fences in range %s = %x, %v, expected none", others, fences, err)
+		}
 	}
+	// The refused upload sent its chunk before it learned of the fence.
+	c.waitForVolumeChunks(0)
 }
 
 func (c *testCluster) scanAll(scan storageapi.Scan) (records []storageapi.Record, first storageapi.Position) {
