@@ -1,8 +1,8 @@
 package keyservice
 
 import (
-	"encoding/json"
 	"runtime"
+	"sync"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/keyapi"
@@ -28,27 +28,34 @@ type observedErasure struct {
 	tombstone state.Tombstone
 }
 
-func encodeErasures(erasures []observedErasure) (reply []byte) {
+func (c leaderCall) getErasureStates(payload []byte) (reply []byte, err error) {
+	erasures, err := c.waitForErasures(payload)
 	for index := range erasures {
 		reply = erasures[index].AppendTo(reply)
 	}
-	return reply
+	return reply, err
 }
 
-func (c leaderCall) getErasureStates(payload []byte) ([]byte, error) {
-	erasures, err := c.waitForErasures(payload)
-	return encodeErasures(erasures), err
-}
+// replyBuffers hold replies before their compression.
+var replyBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 func (c leaderCall) getCompressedErasures(payload []byte) ([]byte, error) {
 	erasures, err := c.waitForErasures(payload)
-	if err == nil {
-		err = c.attachReceipts(erasures)
-	}
 	if err != nil {
 		return nil, err
 	}
-	return keyapi.CompressReply(encodeErasures(erasures)), nil
+	select {
+	case c.receiptSlots <- struct{}{}:
+		defer func() { <-c.receiptSlots }()
+	case <-c.ctx.Done():
+		return nil, driver.NewCanceledError(c.ctx)
+	}
+	reply := replyBuffers.Get().(*[]byte)
+	defer replyBuffers.Put(reply)
+	if *reply, err = c.appendWithReceipts((*reply)[:0], erasures); err != nil {
+		return nil, err
+	}
+	return keyapi.CompressReply(*reply), nil
 }
 
 func (c leaderCall) waitForErasures(payload []byte) ([]observedErasure, error) {
@@ -76,27 +83,21 @@ func (c leaderCall) waitForErasure(userID string, deadline time.Time) (observed 
 	return observed, err
 }
 
-// attachReceipts sets the receipt of each complete erasure.
-func (c leaderCall) attachReceipts(erasures []observedErasure) error {
-	select {
-	case c.receiptSlots <- struct{}{}:
-		defer func() { <-c.receiptSlots }()
-	case <-c.ctx.Done():
-		return driver.NewCanceledError(c.ctx)
-	}
+// appendWithReceipts encodes erasures, each complete one with its receipt.
+func (c leaderCall) appendWithReceipts(reply []byte, erasures []observedErasure) ([]byte, error) {
 	builder := c.state.NewReceiptBuilder()
-	for index := range erasures {
-		erasure := &erasures[index]
-		if erasure.State != keyapi.ErasureComplete {
-			continue
+	var encoder state.ReceiptEncoder
+	for _, erasure := range erasures {
+		if erasure.State == keyapi.ErasureComplete {
+			built, err := builder.BuildReceipt(erasure.userID, erasure.salt, erasure.tombstone)
+			if err == nil {
+				erasure.Receipt, err = encoder.EncodeReceipt(built)
+			}
+			if err != nil {
+				return nil, err
+			}
 		}
-		built, err := builder.BuildReceipt(erasure.userID, erasure.salt, erasure.tombstone)
-		if err == nil {
-			erasure.Receipt, err = json.Marshal(built)
-		}
-		if err != nil {
-			return err
-		}
+		reply = erasure.AppendTo(reply)
 	}
-	return nil
+	return reply, nil
 }
