@@ -16,14 +16,17 @@ const (
 	// A record starts with the lengths of its key and value, 4 bytes each.
 	recordHeaderBytes = 8
 	deletedLength     = 1<<32 - 1
-	// noLocation marks an entry that precedes all others with its first 12 key bytes.
+	// noLocation marks an entry that precedes all others with the same high and low.
 	noLocation = 1<<32 - 1
+	// inlineKeyBytes is the length of the longest key that an entry holds in full.
+	inlineKeyBytes = 11
 )
 
 // bufferEntry has no pointer, so the garbage collector does not scan the index.
 type bufferEntry struct {
-	// high and low are the first 12 bytes of the key, padded with zeros. They decide
-	// nearly every comparison without a read of the record.
+	// high and low are the first inlineKeyBytes of the key, padded with zeros, and one
+	// byte for its length, at most inlineKeyBytes+1. They decide nearly every comparison
+	// without a read of the record.
 	high uint64
 	low  uint32
 	// location is a chunk index and an offset in that chunk.
@@ -31,8 +34,9 @@ type bufferEntry struct {
 }
 
 func newBufferEntry(key []byte, location uint32) bufferEntry {
-	var padded [12]byte
+	var padded [inlineKeyBytes + 1]byte
 	copy(padded[:], key)
+	padded[inlineKeyBytes] = byte(min(len(key), inlineKeyBytes+1))
 	return bufferEntry{high: binary.BigEndian.Uint64(padded[:]), low: binary.BigEndian.Uint32(padded[8:]), location: location}
 }
 
@@ -43,8 +47,9 @@ type writeBuffer struct {
 	chunks    [][]byte
 	sizeBytes int
 	index     *btree.BTreeG[bufferEntry]
-	// lastPath speeds up the insertion of consecutive keys.
-	lastPath btree.PathHint
+	// lastPaths speed up the insertion of consecutive keys. There is one for each first
+	// key byte, because a command alternates between kinds of record.
+	lastPaths [256]btree.PathHint
 	// stored is closed once the writes are durable in Pebble.
 	stored chan struct{}
 }
@@ -63,6 +68,8 @@ func (b *writeBuffer) isBefore(left, right bufferEntry) bool {
 		return left.low < right.low
 	case left.location == noLocation || right.location == noLocation:
 		return right.location != noLocation
+	case byte(left.low) <= inlineKeyBytes:
+		return false // The keys are equal.
 	}
 	return bytes.Compare(b.readRecord(left.location).Key, b.readRecord(right.location).Key) < 0
 }
@@ -96,7 +103,8 @@ func (b *writeBuffer) addRecord(write keytree.Write) (location uint32) {
 
 // setWrite copies write, which replaces any earlier one of its key.
 func (b *writeBuffer) setWrite(write keytree.Write) {
-	b.index.SetHint(newBufferEntry(write.Key, b.addRecord(write)), &b.lastPath)
+	entry := newBufferEntry(write.Key, b.addRecord(write))
+	b.index.SetHint(entry, &b.lastPaths[entry.high>>56])
 }
 
 // findWrite returns the last write of key.
