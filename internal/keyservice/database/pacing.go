@@ -1,6 +1,8 @@
 package database
 
 import (
+	"bufio"
+	"errors"
 	"path/filepath"
 	"time"
 
@@ -33,8 +35,30 @@ func (f *pacedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File,
 	if err != nil || (filepath.Ext(name) != TableExtension && filepath.Ext(name) != pendingExtension) {
 		return file, err
 	}
-	return &pacedFile{File: file, isAllowed: f.isAllowed}, nil
+	paced := &pacedFile{File: file, isAllowed: f.isAllowed}
+	return &bufferedFile{File: paced, buffer: bufio.NewWriterSize(paced, pacingStepBytes)}, nil
 }
+
+// bufferedFile combines sequential writes. Pebble makes one system call for each 4 KiB.
+type bufferedFile struct {
+	vfs.File
+	buffer *bufio.Writer
+}
+
+func (f *bufferedFile) Write(data []byte) (int, error) { return f.buffer.Write(data) }
+
+func (f *bufferedFile) Sync() error { return errors.Join(f.buffer.Flush(), f.File.Sync()) }
+
+func (f *bufferedFile) SyncData() error { return errors.Join(f.buffer.Flush(), f.File.SyncData()) }
+
+func (f *bufferedFile) SyncTo(length int64) (isFullSync bool, err error) {
+	if err := f.buffer.Flush(); err != nil {
+		return false, err
+	}
+	return f.File.SyncTo(length)
+}
+
+func (f *bufferedFile) Close() error { return errors.Join(f.buffer.Flush(), f.File.Close()) }
 
 type pacedFile struct {
 	vfs.File
