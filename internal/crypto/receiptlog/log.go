@@ -17,7 +17,7 @@ const (
 	// recordPrefix precedes an entry's index in a key. The value is the entry,
 	// then the hash of each subtree above it that ends at that entry.
 	recordPrefix = 4
-	// cachedHashCount covers the proofs of the last 65,536 entries in 5 MiB.
+	// cachedHashCount covers the proofs of the last 65,536 entries in 6 MiB.
 	cachedHashCount = 1 << 17
 )
 
@@ -39,12 +39,14 @@ type Log struct {
 
 	cacheMutex sync.Mutex
 	// cache is direct-mapped by stored hash index. Hashes never change.
-	cache map[int64]cachedHash
+	// It grows to cachedHashCount slots.
+	cache []cachedHash
 }
 
 type cachedHash struct {
 	storedIndex int64
 	hash        tlog.Hash
+	isSet       bool
 }
 
 func encodeKey(index uint64) []byte { return wire.AppendUint64([]byte{recordPrefix}, index) }
@@ -52,7 +54,7 @@ func encodeKey(index uint64) []byte { return wire.AppendUint64([]byte{recordPref
 // Open returns the log of the first size entries in store. The caller persists
 // Size together with the records.
 func Open(store Store, size uint64) (*Log, error) {
-	log := &Log{store: store, frontier: Frontier{size: size}, cache: map[int64]cachedHash{}}
+	log := &Log{store: store, frontier: Frontier{size: size}}
 	for end := size; end != 0; end &= end - 1 {
 		level := bits.TrailingZeros64(end)
 		hash, err := log.loadHash(level, end-1)
@@ -188,12 +190,20 @@ func (l *Log) loadHash(level int, lastIndex uint64) (tlog.Hash, error) {
 func (l *Log) findCachedHash(storedIndex int64) (tlog.Hash, bool) {
 	l.cacheMutex.Lock()
 	defer l.cacheMutex.Unlock()
-	cached, exists := l.cache[storedIndex%cachedHashCount]
-	return cached.hash, exists && cached.storedIndex == storedIndex
+	slot := int(storedIndex % cachedHashCount)
+	if slot >= len(l.cache) {
+		return tlog.Hash{}, false
+	}
+	cached := &l.cache[slot]
+	return cached.hash, cached.isSet && cached.storedIndex == storedIndex
 }
 
 func (l *Log) cacheHash(storedIndex int64, hash tlog.Hash) {
 	l.cacheMutex.Lock()
 	defer l.cacheMutex.Unlock()
-	l.cache[storedIndex%cachedHashCount] = cachedHash{storedIndex: storedIndex, hash: hash}
+	slot := int(storedIndex % cachedHashCount)
+	if slot >= len(l.cache) {
+		l.cache = append(l.cache, make([]cachedHash, slot+1-len(l.cache))...)
+	}
+	l.cache[slot] = cachedHash{storedIndex: storedIndex, hash: hash, isSet: true}
 }
