@@ -83,9 +83,14 @@ func (b *builder) buildChildren(parent subtree, childCount int, build func(b *bu
 	}
 	for _, child := range builders {
 		b.users = append(b.users, child.users...)
-		for level, nodes := range child.levels {
-			b.levels[level] = append(b.levels[level], nodes...)
+	}
+	parts := make([][]NodeEntry, 1+len(builders))
+	for level := range b.levels {
+		parts[0] = b.levels[level]
+		for index, child := range builders {
+			parts[1+index] = child.levels[level]
 		}
+		b.levels[level] = slices.Concat(parts...)
 	}
 	return nil
 }

@@ -142,7 +142,9 @@ func (t *Tree) encodeWrites(update *Update) ([]Write, error) {
 }
 
 func (t *Tree) appendPageWrites(writes []Write, update *Update) (_ []Write, err error) {
-	const bufferBytes = 32 << 10 // It exceeds the largest page.
+	// A buffer holds at least one full page.
+	fanout := 1 << update.Shape.FanoutBits
+	bufferBytes := min(32<<10, max(len(update.Nodes), fanout)*(pageKeyBytes+pageEntryBytes))
 	var buffer []byte
 	var merged []NodeEntry
 	for parent, children := range groupByPosition(update.Nodes, update.locateParent) {

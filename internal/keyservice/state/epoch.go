@@ -90,6 +90,7 @@ func (tx *transaction) markRemoved(subjects []wire.Subject) error {
 	if err != nil {
 		return err
 	}
+	tx.reserveRecords(len(erasures))
 	expected := make([]wire.Subject, len(erasures))
 	for index, erasure := range erasures {
 		expected[index] = erasure.Subject

@@ -18,6 +18,9 @@ func (tx *transaction) inspectSubject(subject wire.Subject) (hasKey, isErased bo
 	return false, isErased, err
 }
 
+// acceptedRecordCount is the most records that acceptErasure writes.
+const acceptedRecordCount = 5
+
 func (tx *transaction) acceptErasure(target ErasureTarget, requestedAtMillis int64) {
 	erasure := PendingErasure{
 		Sequence:          tx.next.RequestCount,
@@ -77,6 +80,8 @@ func (c *LogRemovals) decodeFrom(decoder *wire.Decoder) error {
 }
 
 func (c *LogRemovals) apply(tx *transaction) (any, error) {
+	const loggedRecordCount = 3
+	tx.reserveRecords(loggedRecordCount * len(c.Sequences))
 	slices.Sort(c.Sequences)
 	for _, sequence := range slices.Compact(c.Sequences) {
 		if sequence >= tx.next.RemovedCount {

@@ -129,6 +129,7 @@ func (c *RequestErasures) apply(tx *transaction) (any, error) {
 	if plan.Origin != OriginCaller {
 		batch.Type = client.EventErasureStarted
 	}
+	tx.reserveRecords(acceptedRecordCount * len(plan.erasures))
 	for index, erasure := range plan.erasures {
 		if erasure.after != nil {
 			tx.updateSchedule(erasure.Subject, erasure.before, erasure.after)

@@ -123,6 +123,12 @@ func (tx *transaction) setRecord(key, value []byte) {
 	tx.writes = append(tx.writes, keytree.Write{Key: key, Value: value})
 }
 
+// reserveRecords preallocates count writes, and those that commit adds.
+func (tx *transaction) reserveRecords(count int) {
+	const commitRecordCount = 8
+	tx.writes = slices.Grow(tx.writes, count+commitRecordCount)
+}
+
 func (tx *transaction) deleteRecord(key []byte) { tx.setRecord(key, nil) }
 
 // editControl returns a copy of the control record that the command may modify.
