@@ -1,6 +1,7 @@
 package database
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math/rand/v2"
 	"slices"
@@ -9,6 +10,29 @@ import (
 	"github.com/harbornote/shredstore/internal/crypto/keytree"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
+
+// Zero bytes make keys of different lengths equal after padding.
+func TestBufferOrdersKeysAroundTheInlineLength(t *testing.T) {
+	var keys [][]byte
+	for length := 1; length <= inlineKeyBytes+3; length++ {
+		for _, lastByte := range []byte{0, 1, 0xff} {
+			keys = append(keys, append(make([]byte, length-1), lastByte))
+		}
+	}
+	slices.SortFunc(keys, bytes.Compare)
+	buffer := newWriteBuffer()
+	for version := range byte(2) {
+		for _, index := range rand.Perm(len(keys)) {
+			buffer.setWrite(keytree.Write{Key: keys[index], Value: []byte{version}})
+		}
+	}
+	for index, lower := range keys {
+		hasKeyAndLastValue := func(write keytree.Write, key []byte) bool { return bytes.Equal(write.Key, key) && write.Value[0] == 1 }
+		if listed := slices.Collect(buffer.listWrites(lower, nil)); !slices.EqualFunc(listed, keys[index:], hasKeyAndLastValue) {
+			t.Fatalf("the writes from key %x are %x, expected the last ones of %x", lower, listed, keys[index:])
+		}
+	}
+}
 
 // BenchmarkWritePages writes what epochs of 200 removals do to the six lowest levels
 // of the key tree. An operation is one removal.
