@@ -56,6 +56,9 @@ func newOptions(filesystem vfs.FS, logger *slog.Logger, onCorruption func(error)
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	// Uniform lookups would otherwise trigger compactions of every table.
 	options.Experimental.ReadSamplingMultiplier = -1
+	// In a sparse tree, a wave's tables of users are mostly deletions, and each flush would
+	// trigger a compaction. Scans of users are served from memory, so they skip no deletions.
+	options.Experimental.TombstoneDenseCompactionThreshold = -1
 	// Without a write-ahead log, a table that waited behind a memtable would not be durable.
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	options.EnsureDefaults()
