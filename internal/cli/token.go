@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
@@ -160,6 +161,14 @@ Running nodes continue. Give each gateway its new token before its next start.`,
 			return checkTokenDirectory(*directory)
 		},
 		fetch: func(cluster *client.Client, _ []string) (status client.AuthorityStatus, err error) {
+			tokens, err := cluster.ListTokens(command.Context())
+			if err != nil {
+				return status, err
+			}
+			if !slices.ContainsFunc(tokens, func(token client.JoinToken) bool { return token.IsLegacy }) {
+				return status, errors.New("the cluster has no token of release 0.2.0 or earlier, so nothing was changed; " +
+					"replace other tokens with 'shredstore token create' and 'shredstore token revoke'")
+			}
 			replacement, err := writeReplacementFiles(command, cluster, *directory)
 			if err != nil {
 				return status, err

@@ -32,6 +32,8 @@ func TestTokensFromInitHoldNoAccessKeyOrLastingAuthority(t *testing.T) {
 	if lifetime := time.Until(tokens[0].ExpiresAt); lifetime < 6*24*time.Hour || lifetime > 7*24*time.Hour || !tokens[2].ExpiresAt.IsZero() {
 		t.Errorf("tokens = %+v, expected that only the key token expires, in 7 days", tokens)
 	}
+	requireFailure(t, cluster, "no token of release 0.2.0", "token", "retire-legacy", "--dir", t.TempDir())
+	requireTokenRoles(t, cluster, "key", "storage", "gateway")
 	cluster.RunCLI("access-key", "revoke", adminKey.ID)
 	if isAdminKeyValid(t, cluster, adminKey) {
 		t.Error("the first access key is valid after its revocation")
