@@ -50,7 +50,7 @@ receipt-page:
 release: build build-offline receipt-page
 	mkdir -p $(DIST_DIRECTORY)
 	tar -czf $(DIST_DIRECTORY)/$(ARCHIVE).tar.gz --transform 's,^bin/verify.html,verify.html,;s,^,$(ARCHIVE)/,' \
-		bin/shredstore bin/verify.html README.md CHANGELOG.md docs deploy
+		bin/shredstore bin/verify.html README.md CHANGELOG.md docs deploy client/examples
 	cd $(DIST_DIRECTORY) && sha256sum $(ARCHIVE).tar.gz > $(ARCHIVE).tar.gz.sha256
 	for platform in $(OFFLINE_PLATFORMS); do \
 		archive=shredstore-$(VERSION)-$$platform; \

@@ -31,6 +31,7 @@ func (l *Layout) ListEnvironment() []string {
 		"AWS_ACCESS_KEY_ID=" + l.AccessKey.ID,
 		"AWS_SECRET_ACCESS_KEY=" + l.AccessKey.Secret,
 		"AWS_REGION=" + node.DefaultRegion,
+		"AWS_DEFAULT_REGION=" + node.DefaultRegion, // boto3 and the AWS CLI v1 ignore AWS_REGION.
 		"AWS_ENDPOINT_URL=" + endpoints[0],
 		"SHREDSTORE_ENDPOINTS=" + strings.Join(endpoints, ","),
 		"SHREDSTORE_TRUST=" + l.TrustFile(),

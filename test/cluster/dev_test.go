@@ -79,6 +79,8 @@ func runMainJob(t *testing.T, executable string) {
 	first.runScript(`
 		head -c 3000000 /dev/urandom > photo.jpg
 		for user in halina marek; do aws s3 mb s3://$user; aws s3 cp photo.jpg s3://$user/; done
+		test "$AWS_DEFAULT_REGION" = "$AWS_REGION"
+		aws sts assume-role --role-arn arn:aws:s3:::halina/notes/ --role-session-name phone
 		shredstore erase halina --yes --wait
 		shredstore receipt get halina > receipt.json`)
 	first.stop()
@@ -98,6 +100,7 @@ func TestReleaseArchiveRunsTheMainJob(t *testing.T) {
 	runProgram(t, "../..", "make", "release", "DIST_DIRECTORY="+directory, "ARCHIVE=release")
 	runProgram(t, directory, "sha256sum", "--check", "release.tar.gz.sha256")
 	runProgram(t, directory, "tar", "-xzf", "release.tar.gz")
+	runProgram(t, directory, "ls", "release/client/examples/photoapp/photoapp.py", "release/client/examples/photoapp/defaults.json")
 	runMainJob(t, filepath.Join(directory, "release", "bin", "shredstore"))
 }
 
