@@ -52,3 +52,18 @@ out of the old layers and written again), users whose layers outgrow them, and r
 - A reserve file that is deleted when the repository fills up would also protect the key archive in a bucket with a quota. It was not built: a directory reports its free space,
   and the archive can have a bucket of its own.
 - Backups of the first format cannot be authenticated afterwards without reading them all. Each new manifest lists the ones that existed, so none can be planted, but those can be altered until they expire.
+
+## Against the format of 0.2.0
+
+The method is in [capacity](../docs/capacity.md#measured-at-true-sizes). Each figure is the worst of five runs, or of three for 0.2.0.
+
+| Job | 0.3.0 | 0.2.0 |
+|---|---|---|
+| First backup | Writes 641 MB in 2.7 s | 641 MB in 2.7 s |
+| Backup after 21.5 MB of changes | Writes 21.6 MB in 0.35 s | 21.6 MB in 0.21 s |
+| Backup without a change | Reads 0.3 MB in 0.46 s | 0.03 MB in 0.08 s |
+| Backup after a restore with `--overwrite` | Writes 11.8 MB | 641 MB |
+| Backup after one file was found damaged | Writes 2.1 MB, which is that file | 641 MB |
+| Verification | Reads 642 MB in 0.9 s | 663 MB in 1.7 s |
+| Restore of one user, who has 6.4 MB | Reads 6.9 MB in 0.18 s | 402 MB in 2.8 s |
+| Restore of all users | Reads 646 MB in 3.6 s | 1,325 MB in 6.2 s |
