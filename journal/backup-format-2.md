@@ -2,7 +2,7 @@
 
 **Problem.** The [first format](backups.md) put photos inside each partition's stream. Calculated for 2 PB, its periodic full copies added 29 TB to each night's 20, restoring one
 user read 334 GB, and a deleted photo stayed for up to 128 days. One bad byte refused a whole restore and made the next backup full. [docs/capacity.md](../docs/capacity.md#backups)
-has the measurements of both formats.
+has the measurements, and the last section here compares both formats.
 
 ## Packs or one file per blob
 
