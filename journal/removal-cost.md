@@ -106,7 +106,68 @@ store uses `fdatasync`. None was timed by itself: the machine's noise exceeded a
 At 556/s the wave adds about 0.5 cores to the five key nodes. In one run at 90,000 writes/s, the p99 of each second was 10 to 20 ms during
 the wave and 11 to 26 ms outside it. In another, five seconds in and just after the wave had 22 to 68 ms. The cause was not found.
 
+## A second profile of a purge
+
+In 0.2.0 a purge of 6,667/s at 70% of peak load had receipts of 16 s and sign-ups of 160 to 200 ms. All five key nodes were profiled under
+
+```sh
+shredstore bench --users 1000000 --rate 7000 --erasure-rate 6667 --signup-rate 100 --duration 20s
+```
+
+on a fresh `dev` cluster, just after it created the users. The machine was shared, with a load average of 20 to 400, so **the measures are
+CPU time and bytes per erasure, summed over the key nodes**, lookups included. The purge was not run at 70% of peak.
+
+Each change was alternated three times with its predecessor. The total varies by 20% between runs, so the first four rows are the
+changed function's time in the profiles, divided by the receipts of that time.
+
+| Change | Measure, per erasure | Before | After |
+|---|---|---|---|
+| Encode a checkpoint once for consecutive receipts, into a reused reply | µs in the call for receipts | 29; 39; 26 | 19; 19; 18 |
+| Compare short keys in the index alone; a path hint for each kind of record | µs in buffer insertion | 54; 56; 47 | 48; 49; 46 |
+| Write tables in steps of 256 KiB, not 4 KiB | µs in table writes | 14; 6; 21 | 5; 9; 7 |
+| A slice for the receipt log's hash cache, not a map | µs in the cache | 9; 13; 9 | 1; 2; 2 |
+| Preallocate a command's writes and a rotation's entries | KB allocated | 140; 126; 128 | 127; 121; 120 |
+| No tombstone-density compactions | µs in all | 476; 407; 444 | 368; 416; 353 |
+| | bytes that a follower writes | 4,820; 5,050; 4,590 | 3,550; 3,160; 2,810 |
+
+The 6 µs of the third row is a profile without a compaction. The preallocation saved no CPU time that could be measured.
+
+The last change came from an anomaly: all followers wrote the same number of bytes, although each draws its own compaction threshold.
+Pebble's event log showed a `tombstone-density` compaction of the whole database on all five nodes within a second. With 0.24 users per
+leaf, most of what a wave writes to a table of users is deletions. **Its rows overstate the gain**: the ordinary compaction, after 8 to 12
+flushes, fell outside those runs. With 3 million users the trigger did not fire in the one run that logged compactions.
+
+| All six changes | Before | After |
+|---|---|---|
+| 1 million users, µs; from the runs above, so not alternated with each other | 511; 530; 469 | 368; 416; 353 |
+| 3 million users, alternated, µs | 664; 706; 760 | 592; 667; 629 |
+| The same, KB written to files and sockets | 52; 47; 46 | 49; 53; 49 |
+| The same, receipt p99, s | 1.0; 0.9; 0.9 | 0.8; 1.5; 0.9 |
+| The same, sign-up p99, ms | 79; 47; 45 | 41; 208; 38 |
+| 3 million users, both builds at once and profiled, µs | 794; 806; 743 | 730; 717; 741 |
+
+So with 3 million users the gain is about a tenth of the CPU time, and **no bytes**. Those runs include an archive base and the
+compaction of the users' creation.
+
+**Failures and wrong guesses.**
+
+- Events, schedules and the JSON of `SubmitErasures` were suspected of costing 6%. That JSON, the description of each erasure and the
+  encoding of events are together 0.4% of the profiles, and were left alone.
+- `write_bytes` in `/proc/PID/io` showed 22 KB per erasure on a follower, three times what it passed to `write`. Linux charges a whole
+  folio of the page cache each time a synced file is modified again. On a loop device, 200 synced overwrites of 4 KiB were charged
+  419 MB, and the device received 0.8 MB. The bytes above are `wchar`.
+- Ending a burst of epochs once its oldest had committed, if a creation waited, should have shortened sign-ups during a backlog. At
+  25,000 offered erasures/s their p99 was 229 and 108 ms, against 186 and 111 without it. It was dropped.
+- At load averages above 130, builds before and after these changes fell behind in most runs, to as few as 2,500 erasures/s, with receipts of
+  up to 29 s and a median sign-up of up to 200 ms. The pacer was the suspect, since busy cores delay its round trips. Without it, two runs
+  fell behind too, to 4,800 and 6,000/s, beside paced ones at 5,300 to 5,900.
+
 ## What remains
 
-At 6,667/s the leader spends about 0.5 cores on building, a third of it on the allocations of cipher set-up, 0.26 on applying and 0.2 on receipts.
-A follower's cost is spread over the write buffer, the check and the receipt log.
+With 3 million users, compactions are 28% of the key nodes' CPU time in those runs, applying 19%, building epochs 8%, flushes 5%, the archive base 4% and
+receipts 3%. A flush adds 0.5 MB to each range of users, whose compaction then rewrites all of its 40 MB. A higher threshold would save some of
+that, but slow the lookups after a restart, and was not tried.
+
+A creation waits for all epochs in flight, and no epoch is built until it commits. With steady sign-ups and slow commits, that probably
+bounds both the removal rate and the sign-ups' latency; this is inferred from the code. The remedy would be to build creations on the
+epochs in flight.
