@@ -169,5 +169,8 @@ func (l *Leader) describeRoundBlocker(view *state.View) string {
 			names = append(names, member.Signer.Name)
 		}
 	}
+	if len(names) == 0 {
+		return "the end of the seal round"
+	}
 	return "cosignatures of " + strings.Join(names, ", ")
 }

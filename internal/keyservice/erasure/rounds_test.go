@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/keyservice/state"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
 
@@ -37,5 +38,18 @@ func TestStalledArchiveIsPassedOverOnlyForAnOverdueErasure(t *testing.T) {
 		if testutil.RequireValue(leader.Step(view, 0)); leader.GetReleasedSequence() != expected {
 			t.Fatalf("released sequence = %d after %s, expected %d", leader.GetReleasedSequence(), f.clock.Now, expected)
 		}
+	}
+}
+
+func TestFullyCosignedRoundNamesItsBlocker(t *testing.T) {
+	f := newTrackerFixture(t)
+	leader, view := NewLeader(LeaderConfig{State: f.state, Clock: &f.clock, PartitionCount: trackedPartitionCount}), *f.state.View()
+	leader.archivedSequence.Store(math.MaxUint64)
+	view.Round.IsOpen = true
+	for _, member := range view.Members {
+		view.Round.Cosignatures = append(view.Round.Cosignatures, state.Cosign{SigningKey: member.Signer.PublicKey})
+	}
+	if blocker, expected := leader.describeRoundBlocker(&view), "the end of the seal round"; blocker != expected {
+		t.Fatalf("blocker = %q, expected %q", blocker, expected)
 	}
 }
