@@ -157,6 +157,60 @@ like I, and found no violation.
 The manifests of every key and storage node record compactions. `audit` listed one damaged file, the unfinished output of a compaction
 in a copy of a paused key node; later copies held the complete table. D and E were not repeated, and J had no full disk, the fault that the scheduler is for.
 
+## Runs of 0.3.0
+
+This release moved the log and packs to the page cache and photos to blob volumes, and added splits, schedules and holds. The load gained:
+
+- **Scheduled erasures,** due after 3 s. A third are cancelled and a third held. Such a user counts as live, so any 410 is a violation, and the
+  final read requires the state and the version that was overwritten during the hold.
+- **`--uploaders`,** which add photos that nothing overwrites or caches before the final read. All runs but K had them.
+- **A rule for lost chunks.** They appear as 503 without end, which was reported only as a timeout and as missing receipts. M and N had the rule.
+
+Each run used a new cluster of 11 virtual servers of 2 cores in 3 zones: 5 key nodes, 4 storage nodes with two blob directories each, and
+2 gateways, started by `deploy/scripts`. Backups and the key archive went to an S3 repository that had no faults. A power loss killed a server's
+processes and dropped its unsynced writes. `partition split` ran every few seconds. All runs together took 15.5 core-hours.
+
+| Run | Commit | Power losses | Other faults and load |
+|---|---|---|---|
+| K, 200 s | 2796d02 | 7 of one node, 4 of a zone, 4 of all key nodes | 3 partitions, 4 pauses, 9 backups |
+| L, 265 s | d29d8bc | 6 of all storage nodes, 6 of all key nodes, 3 of all nodes, 1 of two zones while the third was cut off | Some within a second of a start, a few seconds after a kill, or on disks limited to 300 or 400 operations a second; twice only two zones returned for 20 s |
+| M, 235 s | 1a5590a | 3 of one node, 1 of two zones, 9 of all storage nodes, 1 of all key nodes, 2 of both | A partition, a pause, and a repair delay of 4 s, so that replicas moved. `bench` added 122,684 writes of 8 to 60 KiB, so that segments were recycled and packs written; its own checks passed. |
+| N, 170 s | dc53503 | 5 of all key and storage nodes during the cluster's first start; then 8 of one node, 7 of all storage nodes, 8 of all key nodes | 8 pauses, a drain, 7 backups |
+
+None found a violation, and each cluster became healthy with no other action than restarting its processes. L, M and N passed a `reread`, that of M after a
+restart of the gateways and that of N after one more power loss of all nodes. `damage list` found nothing after M and N.
+
+| Promise | Evidence | K | L | M | N |
+|---|---|---|---|---|---|
+| | Requests recorded | 272,335 | 212,555 | 263,997 | 185,598 |
+| | Splits acknowledged | 47 | 36 | 39 | 37 |
+| P1 | Acknowledged writes | 75,188 | 51,164 | 70,875 | 56,156 |
+| | Object reads, all linearizable | 251,006 | 143,349 | 216,126 | 167,872 |
+| | Versions that a hold kept | 319 | 176 | 323 | 185 |
+| P2 | Reads refused with 410 | 31,295 | 19,370 | 29,073 | 20,911 |
+| | Keys that `audit` recovered, equal to the live users | 1,912 | 1,603 | not run | 1,639 |
+| | Verdicts `erased`; the others were `inconclusive` | 2,439 of 2,925 | 843 of 2,144 | not run | 1,811 of 2,086 |
+| P3 | Writes that raced an erasure | 11,989 | 10,061 | 11,462 | 7,086 |
+| P4 | Purged users with a valid receipt | 123,300 | 93,100 | 124,000 | 89,500 |
+| | Acknowledged cancellations, all still in force | 332 | 165 | 298 | 193 |
+| | Acknowledged holds, all still in force | 319 | 177 | 324 | 185 |
+| P5 | Files without user data | 739 | 595 | not run | 641 |
+
+L acknowledged no write for 11 s after one restart of all nodes, although the gateway had its key lease within 2 s. The checker's clients were all waiting on connections to
+the gateways' previous processes, and those requests failed 15 s after they were sent, which is Go's TCP keep-alive period.
+
+Three private builds showed whether a missing sync is noticed:
+
+| Planted bug | Result |
+|---|---|
+| The log does not sync its batches | The check fails. Every key node and every node with partitions was behind its witnessed position, and the cluster served nothing after the key nodes' power loss. |
+| A volume's appends are buffered and not synced | The check fails. After one power loss, acknowledged photos got 503 until the final read timed out; its 48 clients were stuck on them. |
+| A volume's appends are direct and not synced | **Not noticed** in 6 power losses of all storage nodes, 3 of them with uploaders. |
+
+The last bug escapes because these power losses keep direct writes. Probably other syncs on the same filesystem also committed the files' sizes. The runs therefore
+say nothing about that sync on a disk with a volatile cache; only the simulated power losses of `internal/storage/blob` address it. They also had no torn
+blocks, no blob directory on a filesystem of its own, no TPM or systemd, no restore, no hold release and no power loss of the repository.
+
 ## Findings
 
 | Found by | Fault | Fix | Test |
@@ -175,6 +229,7 @@ in a copy of a paused key node; later copies held the complete table. D and E we
 | A caveat | Only the systemd unit disabled core dumps. | Each node does. | `TestNodesDisableCoreDumps` |
 | Reading | A negative `--upload-expiry` would expire every upload at once. | It is a usage error. | `TestGatewayRefusesNegativeLimits` |
 | Reading, for 0.2.0 | `audit` silently skipped the `.flush` tables that a crash leaves in a key database. G's files had 20. | It reads them, and lists an incomplete one as damaged. | `TestAuditReadsTablesOfInterruptedFlush` |
+| `status` during M | It showed `blocked by: cosignatures of` and no name once every member had cosigned. | It names the end of the seal round. | `TestFullyCosignedRoundNamesItsBlocker` |
 
 ## Left as it is
 
