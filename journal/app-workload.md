@@ -36,12 +36,17 @@ The listing index held a pointer-rich B-tree for each of about 20,000 active use
 is the whole latency budget. Its entries now lie in byte slices without pointers. The saving of a third of the memory per entry, which the commit
 message gives, is computed and not measured.
 
+## Result
+
+[Ten minutes](../docs/performance.md#the-app-workload) held 61,370 writes/s on a Xeon (2a3f0d7, one run), and 36,800 on the EPYC on which the figures above were taken (ec60eae, three runs).
+The EPYC needed 320 µs of CPU per request at that rate, and the Xeon 170. The EPYC's disk use was still rising by up to 1 GiB a minute at 27 GiB.
+
 ## Failures and wrong guesses
 
 - [Direct I/O](direct-io.md) was chosen for a write-only workload. With reads and reclamation it makes the disk serve what memory already holds.
   The page cache has a price: after a failed sync it may hold bytes that the disk lacks, so replay and scrubs drop it first.
 - Fewer partitions were expected to make batches much larger. They saved a tenth of a core.
-- A run of 35 s held 61,159 writes/s at a p99 of 45 ms on a faster machine. On the reference machine, 150 s at 48,970 writes/s had a p99 of 215 ms and
+- A run of 35 s held 61,159 writes/s at a p99 of 45 ms on the Xeon. On the EPYC, 150 s at 48,970 writes/s had a p99 of 215 ms and
   11,751 refusals: the bursts exceed the CPU.
 - One sweep of rates was discarded, because other guests took half of the host.
 - About 6.5 cores stay idle at saturation. The cause is not known.
