@@ -44,7 +44,7 @@ query_status() { "$binary" status --json | jq -er "$1"; }
 
 wait_until_healthy() {
 	local deadline=$((SECONDS + 180))
-	until query_status '(.nodes | all(.up)) and .partitions.under_replicated + .partitions.moving == 0
+	until query_status '(.nodes | all(.up)) and .partitions.under_replicated + .partitions.moving + .volumes.under_replicated + .volumes.moving == 0
 		and (.key_service.members | all(.reachable and .has_share))' >/dev/null; do
 		((SECONDS < deadline)) || return 1
 		sleep 0.5
