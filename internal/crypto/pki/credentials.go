@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/x509"
+	"encoding/hex"
 	"fmt"
 	"reflect"
 	"sync"
@@ -168,6 +169,12 @@ type CertificateStatus struct {
 func (c *Credentials) GetCertificateStatus() CertificateStatus {
 	leaf, trust := c.certificate.Load(), c.GetTrust()
 	if leaf == nil {
+		return CertificateStatus{Role: wire.RoleUnenrolled}
+	}
+	// A member's certificate is for one seal store. Peers may know before this node does that
+	// the previous store was retired, and then demand a certificate that names a token.
+	if proof := c.proof.Load(); proof != nil && leaf.Subject.SerialNumber != "" && trust.authorities.getRole(leaf, time.Now()) == wire.RoleKey &&
+		leaf.Subject.SerialNumber != hex.EncodeToString(proof.signingKey[:]) {
 		return CertificateStatus{Role: wire.RoleUnenrolled}
 	}
 	isCurrent := trust.authorities.findIssuer(leaf) == trust.GetGeneration()
