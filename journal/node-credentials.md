@@ -72,3 +72,9 @@ certificates that lasted 30 days although the credential behind them had ended:
 The first version of the second fix applied to every retired key. It was narrowed, because a member that is replaced under another name
 votes until its removal, and a peer that lost its data directory meanwhile knows it only by its certificate. A rotation at each
 replacement would also cover storage nodes, but a cluster has only 127 rotations.
+
+## A replaced node that never returned
+
+Binding certificates to seal stores broke one case, which `TestLostDisks` found in one run (seed 581220993). A node was replaced while it ran on empty mounts, and then got its
+original disks back. It obtained a member's certificate just before the old store was retired, reset that store, and was refused for lack of a token, which it never
+presented because its own stale state still accepted the certificate. A node now renews a certificate that names another signing key than its store's.

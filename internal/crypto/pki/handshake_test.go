@@ -135,6 +135,20 @@ func TestMembersAreRecognizedBySigningKeys(t *testing.T) {
 	requireRole(t, "a removed node", current, present(newMember("c", c)), decadeLater, wire.RoleUnenrolled)
 }
 
+// Without a renewal, a replaced node that had reset its seal store was refused for good.
+func TestMemberCertificateNeedsRenewalWithNewSealStore(t *testing.T) {
+	generations, chain := newGenerations(newTestAuthority(t), 1, 1)
+	credentials, original := newTestCredentials(t, "a", wire.RoleKey, chain), newTestSigner("a")
+	certificate := testutil.RequireValue(generations[1].IssueMemberCertificate("a", original.PublicKey, credentials.PublicKey()))
+	testutil.RequireNoError(t, credentials.SetCertificate(certificate))
+	for index, signer := range []testSigner{original, newTestSigner("a")} {
+		testutil.RequireValue(credentials.ProveSigningKey(signer, signer.PublicKey[:]))
+		if actual, expected := credentials.GetCertificateStatus().Role, []wire.Role{wire.RoleKey, wire.RoleUnenrolled}[index]; actual != expected {
+			t.Errorf("role with seal store %d = %s, expected %s", index, actual, expected)
+		}
+	}
+}
+
 func TestNodeWithoutMembershipLearnsTheAuthorityFromAPinnedMember(t *testing.T) {
 	founder, now := newTestAuthority(t), time.Now()
 	generations, chain := newGenerations(founder, 1, 2)
