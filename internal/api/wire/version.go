@@ -12,9 +12,11 @@ const (
 	ClusterVersion1 ClusterVersion = iota + 1
 	// ClusterVersion2 is that of release 0.3.0.
 	ClusterVersion2
+	// ClusterVersion3 is that of release 0.4.0.
+	ClusterVersion3
 
 	// MaxClusterVersion is the newest version that this build supports.
-	MaxClusterVersion = ClusterVersion2
+	MaxClusterVersion = ClusterVersion3
 )
 
 // Release names this build. The linker sets it in release builds.
