@@ -104,6 +104,9 @@ func (r *run) checkRead(op *operation, response httpconn.Response) error {
 		return fmt.Errorf("body has %d bytes, expected %d", len(response.Body), op.length)
 	}
 	version, found := r.values.FindVersion(op.object, r.objects.GetLatestVersion(op.object), op.offset, response.Body)
+	if !found && r.isReused(op.object) && r.values.IsFromEarlierRun(op.object, response.Body) {
+		version, found = model.Inherited, true
+	}
 	if !found {
 		return errors.New("body matches no version that was written")
 	}

@@ -71,6 +71,10 @@ type Config struct {
 	SkipsUserCreation bool
 	// SetupOnly ends the run after user creation and preload.
 	SetupOnly bool
+	// ReusesObjects uses the notes that a SetupOnly run with the same users and sizes preloaded.
+	ReusesObjects bool
+	// RoutesByUser sends each user's requests to one endpoint, as deploy/haproxy does.
+	RoutesByUser bool
 	// ReadBackLimit bounds the number of objects read after the load.
 	ReadBackLimit int
 	// FullListing times a listing of the most popular user after the load.
@@ -126,6 +130,8 @@ func (c *Config) Validate() error {
 		{c.Warmup >= 0 && c.LatencyLimit > 0 && c.Timeout > c.LatencyLimit && c.VerifyTimeout > 0, "durations must be positive, and --timeout must exceed --latency-limit"},
 		{min(c.WaveDelay, c.WaveDuration) >= 0 && (!c.isSearch() || c.WaveDelay+c.WaveDuration == 0), "--wave-delay and --wave-duration must be positive, and need --rate or --concurrency"},
 		{!c.SkipsUserCreation || c.UserPrefix != "", "--skip-user-creation needs --user-prefix"},
+		{!c.ReusesObjects || c.UserPrefix != "" && !c.SetupOnly, "--reuse-objects needs --user-prefix, and excludes --setup-only"},
+		{!c.RoutesByUser || c.Concurrency == 0, "--route-by-user excludes --concurrency"},
 		{c.UserPrefix == "" || client.ValidateUserID(c.UserPrefix) == nil && strings.HasPrefix(c.UserPrefix, "bench") && len(c.UserPrefix) <= maxUserPrefixBytes,
 			fmt.Sprintf("--user-prefix must start with \"bench\" and be a valid user ID of at most %d characters", maxUserPrefixBytes)},
 		{c.targetsShredstore() || c.ErasureRate == 0 && c.SignupRate == 0, "--bucket excludes --erasure-rate and --signup-rate"},

@@ -31,8 +31,17 @@ func (p *idlePool) takeConnection() int {
 			p.lastEndpoint = endpoint
 		}
 	}
-	stack := p.endpointStacks[p.lastEndpoint]
-	p.endpointStacks[p.lastEndpoint] = stack[:len(stack)-1]
+	return p.takeEndpointConnection(p.lastEndpoint)
+}
+
+func (p *idlePool) hasEndpointConnection(endpoint int) bool {
+	return len(p.endpointStacks[endpoint]) > 0
+}
+
+// takeEndpointConnection removes the newest connection of an endpoint that has one.
+func (p *idlePool) takeEndpointConnection(endpoint int) int {
+	stack := p.endpointStacks[endpoint]
+	p.endpointStacks[endpoint] = stack[:len(stack)-1]
 	p.count--
 	return stack[len(stack)-1]
 }

@@ -17,9 +17,16 @@ func (r *run) checkListing(op *operation, document []byte) error {
 	listed, listedIndexes := op.object, op.listedIndexes[:0]
 	op.nextIndex = op.object.Index
 	for key, rest := cutElement(document, "Key"); key != nil; key, rest = cutElement(rest, "Key") {
-		digits, hasPrefix := bytes.CutPrefix(key, prefix)
-		number, err := strconv.ParseUint(string(digits), 10, 32)
-		if listed.Index = uint32(number - indexBase); !hasPrefix || err != nil || listed.Index >= objectCount {
+		name, hasPrefix := bytes.CutPrefix(key, prefix)
+		digitCount := min(len(name), indexDigitCount)
+		number, err := strconv.ParseUint(string(name[:digitCount]), 10, 32)
+		listed.Index = uint32(number - indexBase)
+		suffix, expectedSuffix := name[digitCount:], r.names.getKeySuffix(listed)
+		isWellFormed := hasPrefix && err == nil && len(suffix) == len(expectedSuffix)
+		if isWellFormed && string(suffix) != expectedSuffix {
+			continue // Another run on the data set created it.
+		}
+		if !isWellFormed || listed.Index >= objectCount {
 			return fmt.Errorf("listed key %.80q was never written", key)
 		}
 		if listed.Index < op.nextIndex {

@@ -50,14 +50,18 @@ func (r *run) beginOperation(op *operation, kind report.Kind, object model.Objec
 }
 
 func (r *run) beginWrite(op *operation, user uint32, class model.Class, preferNew bool) {
+	object, version := r.objects.BeginWrite(user, class, preferNew)
+	r.beginPut(op, object, version)
+}
+
+func (r *run) beginPut(op *operation, object model.Object, version model.Version) {
 	kind := report.Write
-	if class == model.Photo {
+	if object.Class == model.Photo {
 		kind = report.Photo
 	}
-	object, version := r.objects.BeginWrite(user, class, preferNew)
 	r.beginOperation(op, kind, object)
 	op.version, op.IsOverwrite = version, version > 1
-	if class == model.Note && !op.IsOverwrite {
+	if object.Class == model.Note && !op.IsOverwrite {
 		r.createdNoteBytes.Add(int64(r.values.GetSize(object)))
 	}
 }
@@ -74,10 +78,11 @@ func (r *run) beginRead(op *operation, object model.Object) {
 }
 
 // beginRangeRead selects a random range that is long enough to identify a version.
+// Only the header identifies a version of an earlier run.
 func (r *run) beginRangeRead(op *operation, object model.Object) {
 	r.beginRead(op, object)
 	op.Kind = report.Range
-	if op.offset = rand.IntN(op.length - model.MinValueBytes + 1); op.offset < model.MinValueBytes {
+	if op.offset = rand.IntN(op.length - model.MinValueBytes + 1); op.offset < model.MinValueBytes || r.isReused(object) {
 		op.offset = 0
 	}
 	op.length = model.MinValueBytes + rand.IntN(min(op.length-op.offset, maxRangeBytes)-model.MinValueBytes+1)
@@ -120,6 +125,10 @@ func (m *primaryMix) beginOperation(op *operation) {
 	case draw < r.config.ListFraction:
 		r.beginListing(op, model.Object{User: user})
 	case draw < r.config.ListFraction+r.config.DeleteFraction:
+		if r.isReused(object) {
+			ownCount := r.objects.CountObjects(user, model.Note) - r.names.sharedNoteCount
+			object.Index = r.names.sharedNoteCount + rand.Uint32N(max(ownCount, 1))
+		}
 		r.beginDeletion(op, object)
 	case rand.Float64() < r.config.RangeFraction:
 		r.beginRangeRead(op, object)

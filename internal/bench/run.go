@@ -90,11 +90,18 @@ func newRun(config Config) (*run, error) {
 		config.ReportProgress = func(string, ...any) {}
 	}
 	runID := strings.ToLower(rand.Text()[:6])
+	userPrefix, dataSet := cmp.Or(config.UserPrefix, "bench-"+runID), runID
+	if config.SetupOnly || config.ReusesObjects {
+		dataSet = sharedDataSet
+	}
 	r := &run{
 		config:  config,
-		names:   names{bucket: config.Bucket, userPrefix: cmp.Or(config.UserPrefix, "bench-"+runID), runID: runID},
+		names:   names{bucket: config.Bucket, userPrefix: userPrefix, dataSet: dataSet, runID: runID},
 		objects: model.NewObjects(model.CountShardUsers(config.UserCount, config.ShardIndex, config.ShardCount)),
-		values:  model.NewValues(config.NoteSizes, config.PhotoSizes),
+		values: model.NewValues(model.ValuesConfig{
+			DataSet: userPrefix + "/" + dataSet, NoteSizes: config.NoteSizes, PhotoSizes: config.PhotoSizes,
+			ShardIndex: config.ShardIndex, ShardCount: config.ShardCount,
+		}),
 		result: report.Report{
 			FormatVersion: report.FormatVersion, Workload: config.formatDescription(),
 			Shards: []int{config.ShardIndex}, ShardCount: config.ShardCount,

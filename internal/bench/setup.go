@@ -67,6 +67,14 @@ func (r *run) createUsers(ctx context.Context, isErased []bool) error {
 
 // preloadObjects writes the initial objects of every user that receives requests.
 func (r *run) preloadObjects(ctx context.Context, userCount int) error {
+	firstUser, endUser, liveCount := uint32(0), uint32(userCount), r.population.CountLiveUsers()
+	if r.config.Distribution == DistributionHot {
+		firstUser = r.getMostPopularUser()
+		endUser, liveCount = firstUser+1, 1
+	}
+	if r.config.ReusesObjects {
+		return r.reuseObjects(firstUser, endUser)
+	}
 	perUserCount := r.config.PreloadCount
 	if r.config.ReadFraction > 0 {
 		perUserCount = max(perUserCount, 1)
@@ -74,21 +82,17 @@ func (r *run) preloadObjects(ctx context.Context, userCount int) error {
 	if perUserCount == 0 {
 		return nil
 	}
-	firstUser, endUser, liveCount := uint32(0), uint32(userCount), r.population.CountLiveUsers()
-	if r.config.Distribution == DistributionHot {
-		firstUser = r.getMostPopularUser()
-		endUser, liveCount = firstUser+1, 1
-	}
+	r.names.sharedNoteCount = uint32(perUserCount)
 	objects := func(yield func(model.Object) bool) {
-		for range perUserCount {
+		for index := range uint32(perUserCount) {
 			for user := firstUser; user < endUser; user++ {
-				if r.population.GetState(user) == model.Live && !yield(model.Object{User: user}) {
+				if r.population.GetState(user) == model.Live && !yield(model.Object{User: user, Index: index}) {
 					return
 				}
 			}
 		}
 	}
 	return r.runStep(ctx, "preload", objects, liveCount*perUserCount, func(op *operation, object model.Object) {
-		r.beginWrite(op, object.User, model.Note, true)
+		r.beginPut(op, object, r.objects.BeginPut(object))
 	})
 }

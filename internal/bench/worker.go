@@ -40,6 +40,7 @@ type worker struct {
 	idle      idlePool
 
 	nextScheduled time.Time
+	nextOperation operation
 	startCount    int
 	samples       []report.Sample
 	lastFlush     time.Time
@@ -96,10 +97,12 @@ func (w *worker) startDueOperations(now time.Time) {
 		if w.nextScheduled.After(now) || !w.nextScheduled.Before(w.phase.end) || !w.hasFreeConnection() {
 			return
 		}
-		index := w.acquireConnection()
-		op := &w.connections[index].op
+		op := &w.nextOperation
 		op.Scheduled, op.Sent, op.deadline = w.nextScheduled, now, now.Add(w.run.config.Timeout)
 		w.stream.beginOperation(op)
+		index := w.acquireConnection(op)
+		// The swap keeps the reusable memory of both operations.
+		w.connections[index].op, *op = *op, w.connections[index].op
 		w.driver.startOperation(index)
 		w.advanceSchedule()
 	}
@@ -117,13 +120,28 @@ func (w *worker) dropExpiredOperations(now time.Time) {
 	}
 }
 
-func (w *worker) acquireConnection() int {
+// acquireConnection returns an idle or new connection for op. At the connection limit, an
+// operation whose endpoint has no idle connection goes to another endpoint.
+func (w *worker) acquireConnection(op *operation) int {
 	w.startCount++
 	needsSpare := w.usedCount < w.stream.warmConnections && w.startCount%warmConnectionStride == 0
+	if w.run.config.RoutesByUser && op.Kind != report.Signup {
+		endpoint := int(w.run.names.getUserNumber(op.object.User)) % len(w.idle.endpointStacks)
+		if w.idle.hasEndpointConnection(endpoint) && !needsSpare {
+			return w.idle.takeEndpointConnection(endpoint)
+		}
+		if w.usedCount < len(w.connections) {
+			return w.addConnection(endpoint)
+		}
+	}
 	if w.idle.count > 0 && !needsSpare {
 		return w.idle.takeConnection()
 	}
-	w.connections[w.usedCount].endpointNumber = w.run.config.ShardIndex + int(w.phase.connectionCount.Add(1))
+	return w.addConnection(w.run.config.ShardIndex + int(w.phase.connectionCount.Add(1)))
+}
+
+func (w *worker) addConnection(endpointNumber int) int {
+	w.connections[w.usedCount].endpointNumber = endpointNumber
 	w.usedCount++
 	return w.usedCount - 1
 }

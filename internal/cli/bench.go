@@ -73,6 +73,8 @@ func (o *benchOptions) registerRunFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&c.VerifyTimeout, "verify-timeout", c.VerifyTimeout, "timeout for the last receipts and for each read-back")
 	flags.StringVar(&c.UserPrefix, "user-prefix", "", "reuse, and erase, the users `PREFIX`-0, PREFIX-1, ...; it must start with \"bench\"")
 	flags.BoolVar(&c.SetupOnly, "setup-only", false, "stop after user creation and preload")
+	flags.BoolVar(&c.ReusesObjects, "reuse-objects", false, "also use the objects of an earlier --preload N --setup-only run with the same --user-prefix, --users and --size")
+	flags.BoolVar(&c.RoutesByUser, "route-by-user", false, "send each user's requests to one endpoint, as a load balancer that hashes buckets does")
 	flags.BoolVar(&c.SkipsUserCreation, "skip-user-creation", false, "assume that all users of --user-prefix exist and that none was erased")
 	flags.StringVar(&o.shard, "shard", "0/1", "generate share `I/N` of the users and rates, I from 0")
 	flags.TimeVar(&c.StartAt, "start-at", time.Time{}, []string{time.RFC3339}, "RFC 3339 `TIME` at which the measurement begins")

@@ -99,7 +99,7 @@ func TestSampleObjectsReturnsItsCount(t *testing.T) {
 }
 
 func TestValuesIdentifyObjectAndVersion(t *testing.T) {
-	values, object := NewValues(Sizes{MinBytes: 100, MaxBytes: 64 << 10}, Sizes{}), Object{User: 3, Index: 9}
+	values, object := NewValues(ValuesConfig{NoteSizes: Sizes{MinBytes: 100, MaxBytes: 64 << 10}, ShardCount: 1}), Object{User: 3, Index: 9}
 	value := values.AppendValue(nil, object, 5)
 	for _, offset := range []int{0, MinValueBytes, 50} {
 		if version, found := values.FindVersion(object, 8, offset, value[offset:]); !found || version != 5 {

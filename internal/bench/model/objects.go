@@ -37,6 +37,8 @@ type Version uint32
 const (
 	// Absent is the version of an object before its first write.
 	Absent Version = 0
+	// Inherited stands for whatever an earlier run left in an object of AddStoredNotes.
+	Inherited Version = 1
 
 	inFlight    Version = math.MaxUint32
 	stripeCount         = 256
@@ -109,6 +111,23 @@ func (o *Objects) BeginWrite(user uint32, class Class, preferNew bool) (Object, 
 		object.Index = rand.Uint32N(object.Index)
 	}
 	return object, o.addCandidate(s, object, true)
+}
+
+// BeginPut registers a write to object.
+func (o *Objects) BeginPut(object Object) Version {
+	s := o.lockStripe(object.User)
+	defer s.mu.Unlock()
+	states := &o.users[object.User].objects[object.Class]
+	for len(*states) <= int(object.Index) {
+		*states = append(*states, objectState{})
+	}
+	return o.addCandidate(s, object, true)
+}
+
+// AddStoredNotes gives a user without notes noteCount of them, at version Inherited.
+func (o *Objects) AddStoredNotes(user uint32, noteCount int) {
+	defer o.lockStripe(user).mu.Unlock()
+	o.users[user].objects[Note] = slices.Repeat([]objectState{{latest: Inherited, presence: MustBePresent, isLatestPut: true}}, noteCount)
 }
 
 // BeginDeletion registers a deletion. It returns Absent, which needs no EndWrite, if

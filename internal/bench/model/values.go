@@ -2,9 +2,11 @@ package model
 
 import (
 	"bytes"
-	"crypto/rand"
+	"crypto/sha256"
 	"encoding/binary"
-	"hash/maphash"
+	"math/rand/v2"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 const (
@@ -14,56 +16,95 @@ const (
 	poolOffsetCount = 16 << 20
 )
 
+// ValuesConfig holds the parameters of NewValues.
+type ValuesConfig struct {
+	// DataSet names the contents. Runs with the same DataSet and sizes can check each other's values.
+	DataSet string
+	// Sizes are at least MinValueBytes.
+	NoteSizes, PhotoSizes  Sizes
+	ShardIndex, ShardCount int
+}
+
 // Values computes the content of every object version, so none is stored. A
 // value is a header followed by a slice of random bytes at a hashed offset.
 type Values struct {
-	seed  maphash.Seed
-	pool  []byte
-	sizes [classCount]Sizes
+	config ValuesConfig
+	seed   uint64
+	// runNonce tells this run's versions from those of other runs on the data set.
+	runNonce uint32
+	pool     []byte
 }
 
-// NewValues returns fresh random contents. Sizes are at least MinValueBytes.
-func NewValues(noteSizes, photoSizes Sizes) *Values {
-	pool := make([]byte, poolOffsetCount+max(noteSizes.MaxBytes, photoSizes.MaxBytes))
-	rand.Read(pool)
-	return &Values{seed: maphash.MakeSeed(), pool: pool, sizes: [...]Sizes{Note: noteSizes, Photo: photoSizes}}
+// NewValues returns the contents of one run.
+func NewValues(config ValuesConfig) *Values {
+	random := rand.NewChaCha8(sha256.Sum256([]byte(config.DataSet)))
+	pool := make([]byte, poolOffsetCount+max(config.NoteSizes.MaxBytes, config.PhotoSizes.MaxBytes))
+	_, _ = random.Read(pool) // It never fails.
+	return &Values{config: config, seed: random.Uint64(), runNonce: rand.Uint32(), pool: pool}
 }
 
 // GetSize returns the size of all versions of object.
 func (v *Values) GetSize(object Object) int {
-	return v.sizes[object.Class].getSize(v.hashVersion(object, Absent))
+	if object.Class == Photo {
+		return v.config.PhotoSizes.getSize(v.hashObject(object, 0))
+	}
+	return v.config.NoteSizes.getSize(v.hashObject(object, 0))
 }
 
-func (v *Values) hashVersion(object Object, version Version) uint64 {
-	return maphash.Comparable(v.seed, [2]uint64{object.pack(), uint64(version)})
+// hashObject does not depend on the shard count. A tag is zero, or a run's nonce and a version.
+func (v *Values) hashObject(object Object, tag uint64) uint64 {
+	object.User = object.User*uint32(v.config.ShardCount) + uint32(v.config.ShardIndex)
+	var input [24]byte
+	binary.LittleEndian.PutUint64(input[:], v.seed)
+	binary.LittleEndian.PutUint64(input[8:], object.pack())
+	binary.LittleEndian.PutUint64(input[16:], tag)
+	return xxhash.Sum64(input[:])
 }
 
-func (v *Values) getParts(object Object, version Version) (header [MinValueBytes]byte, tail []byte) {
-	hash := v.hashVersion(object, version)
+func (v *Values) getTag(version Version) uint64 { return uint64(v.runNonce)<<32 | uint64(version) }
+
+func (v *Values) getParts(object Object, tag uint64) (header [MinValueBytes]byte, tail []byte) {
+	hash := v.hashObject(object, tag)
 	binary.LittleEndian.PutUint64(header[:], hash)
-	binary.LittleEndian.PutUint64(header[8:], v.hashVersion(object, Absent)^uint64(version))
+	binary.LittleEndian.PutUint64(header[8:], v.hashObject(object, 0)^tag)
 	return header, v.pool[hash%poolOffsetCount:][:v.GetSize(object)-MinValueBytes]
 }
 
 // AppendValue appends the content of the version.
 func (v *Values) AppendValue(buffer []byte, object Object, version Version) []byte {
-	header, tail := v.getParts(object, version)
+	header, tail := v.getParts(object, v.getTag(version))
 	return append(append(buffer, header[:]...), tail...)
 }
 
-// FindVersion returns the version up to latest whose content at offset is data.
+// parseTag returns the tag in the header of data, and whether data begins that tag's value.
+func (v *Values) parseTag(object Object, data []byte) (uint64, bool) {
+	if len(data) < MinValueBytes {
+		return 0, false
+	}
+	tag := binary.LittleEndian.Uint64(data[8:]) ^ v.hashObject(object, 0)
+	header, tail := v.getParts(object, tag)
+	return tag, bytes.HasPrefix(data, header[:]) && bytes.HasPrefix(tail, data[MinValueBytes:])
+}
+
+// IsFromEarlierRun reports whether data begins a value that another run on the data set wrote to object.
+func (v *Values) IsFromEarlierRun(object Object, data []byte) bool {
+	tag, isValid := v.parseTag(object, data)
+	return isValid && uint32(tag>>32) != v.runNonce
+}
+
+// FindVersion returns this run's version up to latest whose content at offset is data.
 // The offset is 0 or at least MinValueBytes. The caller checks len(data).
 func (v *Values) FindVersion(object Object, latest Version, offset int, data []byte) (Version, bool) {
 	if len(data) < MinValueBytes {
 		return Absent, false
 	}
 	if offset == 0 {
-		version := Version(binary.LittleEndian.Uint64(data[8:]) ^ v.hashVersion(object, Absent))
-		header, tail := v.getParts(object, version)
-		return version, version != Absent && version <= latest && bytes.HasPrefix(data, header[:]) && bytes.HasPrefix(tail, data[MinValueBytes:])
+		tag, isValid := v.parseTag(object, data)
+		version := Version(tag)
+		return version, isValid && tag == v.getTag(version) && version != Absent && version <= latest
 	}
 	for version := latest; version != Absent; version-- {
-		if _, tail := v.getParts(object, version); bytes.HasPrefix(tail[offset-MinValueBytes:], data) {
+		if _, tail := v.getParts(object, v.getTag(version)); bytes.HasPrefix(tail[offset-MinValueBytes:], data) {
 			return version, true
 		}
 	}
