@@ -41,7 +41,7 @@ func TestInvalidAndUnauthorizedRequestsChangeNothing(t *testing.T) {
 	c := chunks[0]
 	testutil.RequireError(t, f.client.WriteChunk(t.Context(), c.volume, c.getHeader(), make([]byte, blobapi.MaxChunkBytes+1)), wire.ErrInvalid)
 	endpoint := f.network.AddEndpoint("gateway", wire.RoleGateway)
-	testutil.RequireError(t, f.NewClient(endpoint).DeleteUploads(t.Context(), c.volume, []blobapi.UploadID{c.Upload}), wire.ErrDenied)
+	testutil.RequireError(t, f.NewClient(endpoint).DeleteUploads(t.Context(), c.volume, blobapi.NewDeletions(c.Upload)), wire.ErrDenied)
 	// The index of a deletion's entry must not be writable as a chunk.
 	header := blobapi.ChunkHeader{ChunkID: blobapi.ChunkID{Upload: c.Upload, Index: blobapi.MaxChunkIndex + 1}}
 	target := blobapi.Target{Volume: c.volume, Generation: 1}.Append(nil)

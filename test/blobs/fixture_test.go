@@ -98,7 +98,7 @@ func (f *fixture) deleteChunks(chunks []chunk) {
 		uploads[c.volume] = append(uploads[c.volume], c.Upload)
 	}
 	for volume, list := range uploads {
-		testutil.RequireNoError(f.t, f.client.DeleteUploads(f.t.Context(), volume, list))
+		testutil.RequireNoError(f.t, f.client.DeleteUploads(f.t.Context(), volume, blobapi.NewDeletions(list...)))
 	}
 }
 

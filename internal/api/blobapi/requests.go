@@ -13,12 +13,14 @@ const (
 	MethodCopyChunk
 	// MethodFindChunks takes a list of ChunkIDs, and returns a ChunkState byte for each.
 	MethodFindChunks
-	// MethodDeleteUploads takes a list of UploadIDs.
+	// MethodDeleteUploads takes the output of AppendDeletions.
 	MethodDeleteUploads
 	// MethodListDifferences takes the digests of the caller's replica, and lists the entries of the buckets that differ.
 	MethodListDifferences
 	// MethodListUploads takes an UploadID, and returns the user and the ID of some uploads that follow it.
 	MethodListUploads
+	// MethodAdoptUpload takes an AdoptionRequest. It needs wire.ClusterVersion3.
+	MethodAdoptUpload
 )
 
 // MaxListLength bounds the list of MethodFindChunks and MethodDeleteUploads.

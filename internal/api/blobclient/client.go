@@ -77,6 +77,12 @@ func (c *Client) callDisk(ctx context.Context, disk blobapi.DiskID, lane transpo
 	return reply, err
 }
 
+// omitGoneDisks removes from disks those that were replaced, or whose node was removed.
+func (c *Client) omitGoneDisks(disks []blobapi.DiskID) []blobapi.DiskID {
+	current := c.watcher.GetMap()
+	return slices.DeleteFunc(disks, func(disk blobapi.DiskID) bool { return current.GetDisk(disk).IsGone })
+}
+
 type diskResult struct {
 	disk  blobapi.DiskID
 	reply []byte
@@ -126,30 +132,4 @@ func summarizeFailures(volume blobapi.Volume, failures []error, classes ...error
 		class = classes[index]
 	}
 	return fmt.Errorf("volume %s, generation %d: %w: %q", volume.ID, volume.Generation, class, failures)
-}
-
-// DeleteUploads returns nil once a majority has synced the deletion of every chunk of
-// uploads, and refuses later ones. It is idempotent. Only storage nodes may call it.
-func (c *Client) DeleteUploads(ctx context.Context, id blobapi.VolumeID, uploads []blobapi.UploadID) error {
-	for batch := range slices.Chunk(uploads, blobapi.MaxListLength) {
-		list := blobapi.AppendUploadIDs(nil, batch)
-		err := c.runOnCurrentVolume(ctx, id, func(volume blobapi.Volume) error {
-			if volume.State == blobapi.VolumeRetired {
-				return nil
-			}
-			failures := callQuorum(ctx, volume, func(ctx context.Context, disk blobapi.DiskID) error {
-				_, err := c.callDisk(ctx, disk, transport.LaneDefault, blobapi.MethodDeleteUploads, append(volume.GetTarget(disk).Append(nil), list...))
-				return err
-			}, func() {})
-			if failures != nil {
-				c.watcher.RequestRefresh()
-				return summarizeFailures(volume, failures, wire.ErrDenied, wire.ErrStale)
-			}
-			return nil
-		})
-		if err != nil {
-			return err
-		}
-	}
-	return nil
 }

@@ -38,7 +38,7 @@ func (c *Client) ListUploads(ctx context.Context, id blobapi.VolumeID, after blo
 	return uploads, err
 }
 
-// FindMissingChunks returns those of chunks that were deleted or that no member holds intact.
+// FindMissingChunks returns those of chunks that a majority has deleted or that no member holds intact.
 // It reads no data. It fails unless each chunk was found or every member that is not gone answered.
 func (c *Client) FindMissingChunks(ctx context.Context, id blobapi.VolumeID, chunks []blobapi.ChunkID) (missing []blobapi.ChunkID, err error) {
 	for batch := range slices.Chunk(chunks, blobapi.MaxListLength) {
@@ -62,10 +62,10 @@ func (c *Client) FindMissingChunks(ctx context.Context, id blobapi.VolumeID, chu
 	return missing, nil
 }
 
-// collectChunkStates merges the members' answers: a deletion overrides an intact copy, and a damaged one counts as absent.
+// collectChunkStates merges the members' answers. A damaged copy counts as absent, and so does
+// a deletion on a minority, which an adoption may have superseded.
 func (c *Client) collectChunkStates(ctx context.Context, volume blobapi.Volume, chunks []blobapi.ChunkID) (states []blobapi.ChunkState, failures []error) {
-	current := c.watcher.GetMap()
-	disks := slices.DeleteFunc(volume.ListMembers(), func(disk blobapi.DiskID) bool { return current.GetDisk(disk).IsGone })
+	disks := c.omitGoneDisks(volume.ListMembers())
 	results := make(chan diskResult, len(disks))
 	for _, disk := range disks {
 		payload := blobapi.AppendChunkIDs(volume.GetTarget(disk).Append(nil), chunks)
@@ -75,20 +75,30 @@ func (c *Client) collectChunkStates(ctx context.Context, volume blobapi.Volume, 
 		}()
 	}
 	states = make([]blobapi.ChunkState, len(chunks))
-	var answered blobapi.MemberSet
+	answerCount, deletedCounts := 0, make([]int, len(chunks))
 	for range disks {
 		result := <-results
 		if result.err != nil || len(result.reply) != len(chunks) {
 			failures = append(failures, cmp.Or(result.err, wire.ErrInvalid))
 			continue
 		}
+		answerCount++
+		pendingCount, isConclusive := len(disks)-answerCount, true
 		for index, state := range result.reply {
-			if state := blobapi.ChunkState(state); state != blobapi.ChunkDamaged {
-				states[index] = max(states[index], state)
+			if blobapi.ChunkState(state) == blobapi.ChunkDeleted {
+				deletedCounts[index]++
 			}
+			if deletedCounts[index] >= volume.GetMajority() {
+				states[index] = blobapi.ChunkDeleted
+				continue
+			}
+			if blobapi.ChunkState(state) == blobapi.ChunkIntact {
+				states[index] = blobapi.ChunkIntact
+			}
+			isConclusive = isConclusive && states[index] == blobapi.ChunkIntact && deletedCounts[index]+pendingCount < volume.GetMajority()
 		}
-		// These members know every acknowledged deletion, so a hung third need not be awaited.
-		if answered = answered.With(volume.FindSlot(result.disk)); volume.IntersectsEveryMajority(answered) && !slices.Contains(states, blobapi.ChunkAbsent) {
+		// A hung member need not be awaited if its answer would change nothing.
+		if isConclusive {
 			break
 		}
 	}

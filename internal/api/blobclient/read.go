@@ -35,8 +35,8 @@ func (r *ChunkRange) Release() {
 }
 
 // ReadChunk returns at most length bytes of a chunk from offset, verified by the replica
-// that read them. It fails with wire.ErrNotFound if the chunk was deleted or every member
-// lacks it, and with wire.ErrCorrupt if the members have only damaged copies.
+// that read them. It fails with wire.ErrNotFound if a majority has deleted the chunk or every
+// member lacks it or is gone, and with wire.ErrCorrupt if the members have only damaged copies.
 func (c *Client) ReadChunk(ctx context.Context, id blobapi.VolumeID, user wire.StorageID, chunk blobapi.ChunkID, offset, length int) (result ChunkRange, err error) {
 	if offset < 0 || offset > blobapi.MaxChunkBytes || length < 0 {
 		return result, fmt.Errorf("offset %d, length %d: %w", offset, length, wire.ErrInvalid)
@@ -55,6 +55,7 @@ func (c *Client) readFromAnyReplica(ctx context.Context, volume blobapi.Volume, 
 	hedge := time.NewTimer(hedgeDelay)
 	defer hedge.Stop()
 	var failures []error
+	deletedCount := 0
 	for startedCount := 0; len(failures) < len(disks); {
 		if startedCount < len(disks) {
 			disk := disks[startedCount]
@@ -67,11 +68,16 @@ func (c *Client) readFromAnyReplica(ctx context.Context, volume blobapi.Volume, 
 		case result := <-results:
 			if result.err == nil {
 				return result.reply, nil
-			} else if errors.Is(result.err, wire.ErrConflict) {
-				return nil, fmt.Errorf("chunk %s was deleted from volume %s: %w", request.Chunk, volume.ID, wire.ErrNotFound)
 			}
-			if result.disk == volume.Incoming {
-				result.err = wire.ErrNotFound // The members alone decide whether the chunk exists.
+			switch {
+			case result.disk == volume.Incoming || c.watcher.GetMap().GetDisk(result.disk).IsGone:
+				result.err = wire.ErrNotFound // The remaining members alone decide whether the chunk exists.
+			case errors.Is(result.err, wire.ErrConflict):
+				// A minority may not know yet that an adoption has superseded the deletion.
+				result.err = fmt.Errorf("chunk %s was deleted from volume %s: %w", request.Chunk, volume.ID, wire.ErrNotFound)
+				if deletedCount++; deletedCount >= volume.GetMajority() {
+					return nil, result.err
+				}
 			}
 			failures = append(failures, result.err)
 		case <-hedge.C:

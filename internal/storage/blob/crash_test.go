@@ -76,7 +76,7 @@ func (h *history) runWorkload(d *disk, first int) {
 	remove := func(number int) {
 		number += first / 2
 		h.deletionRequested[number] = true
-		h.deleted[number] = r.storeDeletions([]blobapi.UploadID{{byte(number)}}) == nil
+		h.deleted[number] = r.storeDecisions(blobapi.NewDeletions(blobapi.UploadID{byte(number)})) == nil
 	}
 	write(0, 1, 2, 3)
 	remove(0)
@@ -99,7 +99,7 @@ func (h *history) runWorkload(d *disk, first int) {
 	write(8)
 	other := d.replicas[removedVolume]
 	header, data := getTestChunk(0)
-	_ = errors.Join(other.storeChunk(header, data, iosched.Repair), other.storeDeletions([]blobapi.UploadID{{9}}), other.storeIndex(), other.removeFiles())
+	_ = errors.Join(other.storeChunk(header, data, iosched.Repair), other.storeDecisions(blobapi.NewDeletions(blobapi.UploadID{9})), other.storeIndex(), other.removeFiles())
 }
 
 // check also adds what the disk now holds to the history, since it would acknowledge that too.

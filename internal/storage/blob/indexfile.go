@@ -12,8 +12,6 @@ const (
 	indexMagic      = "SHREDVI\x01"
 	indexEntryBytes = 16 + 4 + 1 + 8 + 4
 	rangeBytes      = 16
-	// deletionBytes is the size of a record in a deletions file: an upload ID and its checksum.
-	deletionBytes = len(blobapi.UploadID{}) + checksumBytes
 )
 
 func encodeIndex(volume blobapi.VolumeID, checkpoint protocol.Checkpoint) []byte {

@@ -142,9 +142,9 @@ func (e *repairEnvironment) ListDifferences(targets []blobapi.Target, digests *p
 	return listings
 }
 
-func (e *repairEnvironment) StoreDeletions(uploads []blobapi.UploadID) {
-	for batch := range slices.Chunk(uploads, blobapi.MaxListLength) {
-		if e.storeDeletions(batch) != nil {
+func (e *repairEnvironment) StoreDecisions(decisions []blobapi.Decision) {
+	for batch := range slices.Chunk(decisions, blobapi.MaxListLength) {
+		if e.storeDecisions(batch) != nil {
 			return
 		}
 	}
@@ -183,7 +183,8 @@ func (e *repairEnvironment) copyChunk(chunk protocol.MissingChunk, firstSource i
 		}
 		reply, err := e.callPeer(source, blobapi.MethodCopyChunk, chunk.ID.Append(nil))
 		if errors.Is(err, wire.ErrConflict) {
-			return e.storeDeletions([]blobapi.UploadID{chunk.ID.Upload})
+			// The stamp is not known, and the next synchronization copies it.
+			return e.storeDecisions(blobapi.NewDeletions(chunk.ID.Upload))
 		} else if wire.IsTransient(err) {
 			e.failedSources.Store(source.Disk, true)
 		}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -126,12 +125,7 @@ func (r *replica) load() error {
 			r.state.AddChunk(entry)
 		}
 	}
-	r.writer.deletionsOffset = int64(len(deletions) / deletionBytes * deletionBytes)
-	for record := range slices.Chunk(deletions[:r.writer.deletionsOffset], deletionBytes) {
-		if upload := trimChecksum(record); upload != nil {
-			r.state.AddDeletion(blobapi.UploadID(upload))
-		}
-	}
+	r.loadDecisions(deletions)
 	return nil
 }
 

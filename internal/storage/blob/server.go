@@ -49,6 +49,7 @@ func (s *Store) registerHandlers() (unregister func()) {
 	register(blobapi.MethodWriteChunk, clients, writeChunk)
 	register(blobapi.MethodFindChunks, wire.AllRoles, findChunks)
 	register(blobapi.MethodDeleteUploads, wire.RoleStorage, deleteUploads)
+	register(blobapi.MethodAdoptUpload, wire.RoleStorage, adoptUpload)
 	register(blobapi.MethodListDifferences, wire.RoleStorage, listDifferences)
 	register(blobapi.MethodListUploads, wire.RoleKey|wire.RoleStorage, listUploads)
 	return func() {
@@ -88,14 +89,6 @@ func writeChunk(_ context.Context, r *replica, target blobapi.Target, body *wire
 		return nil, fmt.Errorf("chunk %d has %d bytes, expected a header and at most %d: %w", header.Index, len(data), blobapi.MaxChunkBytes, wire.ErrInvalid)
 	}
 	return nil, r.state.Write(target, header.ChunkID, func() error { return r.storeChunk(header, data, iosched.Foreground) })
-}
-
-func deleteUploads(_ context.Context, r *replica, target blobapi.Target, body *wire.Decoder) ([]byte, error) {
-	uploads := blobapi.DecodeUploadIDs(body)
-	if body.Finish() != nil || len(uploads) > blobapi.MaxListLength {
-		return nil, fmt.Errorf("expected a list of at most %d uploads: %w", blobapi.MaxListLength, wire.ErrInvalid)
-	}
-	return nil, r.state.Delete(target, uploads, r.storeDeletions)
 }
 
 func findChunks(_ context.Context, r *replica, target blobapi.Target, body *wire.Decoder) (states []byte, err error) {

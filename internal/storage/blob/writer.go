@@ -33,7 +33,7 @@ var batchBuffers = sync.Pool{New: func() any { return new(directio.AllocateBuffe
 // writer commits a replica's appends in groups. Its goroutine runs while requests wait.
 type writer struct {
 	mutex             sync.Mutex
-	chunks, deletions []*appendRequest
+	chunks, decisions []*appendRequest
 	isRunning         bool
 	isClosed          bool
 	lastAppendAt      time.Time
@@ -43,13 +43,13 @@ type writer struct {
 	deletionsOffset int64
 }
 
-// appendRequest holds either a chunk or deletions.
+// appendRequest holds either a chunk or decisions.
 type appendRequest struct {
-	header  blobapi.ChunkHeader
-	data    []byte
-	class   iosched.Class
-	uploads []blobapi.UploadID
-	result  chan error
+	header    blobapi.ChunkHeader
+	data      []byte
+	class     iosched.Class
+	decisions []blobapi.Decision
+	result    chan error
 }
 
 // storeChunk returns once the chunk is synced and in the index.
@@ -60,13 +60,8 @@ func (r *replica) storeChunk(header blobapi.ChunkHeader, data []byte, class iosc
 	return r.submit(&r.writer.chunks, &appendRequest{header: header, data: data, class: class})
 }
 
-// storeDeletions returns once the deletions are synced and in the index.
-func (r *replica) storeDeletions(uploads []blobapi.UploadID) error {
-	return r.submit(&r.writer.deletions, &appendRequest{uploads: uploads})
-}
-
 func (r *replica) submit(queue *[]*appendRequest, request *appendRequest) error {
-	w, sizeBytes := &r.writer, int64(max(len(request.data)+len(request.uploads)*deletionBytes, minRequestBytes))
+	w, sizeBytes := &r.writer, int64(max(len(request.data)+len(request.decisions)*blobapi.DecisionBytes, minRequestBytes))
 	defer r.disk.queuedBytes.Add(-sizeBytes)
 	if maxQueuedBytes := int64(max(maxNodeQueuedBytes/max(len(r.disk.store.directories), 1), minDiskQueuedBytes)); r.disk.queuedBytes.Add(sizeBytes) > maxQueuedBytes {
 		return fmt.Errorf("more than %d bytes wait for blob directory %s: %w", maxQueuedBytes, r.disk.directory, wire.ErrOverloaded)
@@ -105,16 +100,16 @@ func (w *writer) isIdleFor(duration time.Duration) bool {
 func (r *replica) runWriter() {
 	defer r.writer.running.Done()
 	for {
-		chunks, deletions := r.takeRequests()
-		if len(chunks)+len(deletions) == 0 {
+		chunks, decisions := r.takeRequests()
+		if len(chunks)+len(decisions) == 0 {
 			return
 		}
-		r.commitRequests(deletions, r.appendDeletions)
+		r.commitRequests(decisions, r.appendDecisions)
 		r.commitRequests(chunks, r.appendChunks)
 	}
 }
 
-func (r *replica) takeRequests() (chunks, deletions []*appendRequest) {
+func (r *replica) takeRequests() (chunks, decisions []*appendRequest) {
 	w := &r.writer
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
@@ -125,9 +120,9 @@ func (r *replica) takeRequests() (chunks, deletions []*appendRequest) {
 		}
 		w.lastAppendAt = time.Now()
 	}
-	chunks, deletions = slices.Clone(w.chunks[:count]), w.deletions
-	w.chunks, w.deletions, w.isRunning = slices.Delete(w.chunks, 0, count), nil, count+len(deletions) > 0
-	return chunks, deletions
+	chunks, decisions = slices.Clone(w.chunks[:count]), w.decisions
+	w.chunks, w.decisions, w.isRunning = slices.Delete(w.chunks, 0, count), nil, count+len(decisions) > 0
+	return chunks, decisions
 }
 
 func (r *replica) commitRequests(requests []*appendRequest, commit func([]*appendRequest) error) {
@@ -204,40 +199,4 @@ func (r *replica) appendChunks(requests []*appendRequest) error {
 	r.disk.metrics.writtenBytes.Add(float64(len(batch)))
 	r.disk.metrics.syncs.Inc()
 	return nil
-}
-
-func (r *replica) appendDeletions(requests []*appendRequest) error {
-	var uploads []blobapi.UploadID
-	var records []byte
-	for _, request := range requests {
-		uploads = append(uploads, request.uploads...)
-	}
-	for _, upload := range uploads {
-		records = wire.AppendUint32(append(records, upload[:]...), computeChecksum(upload[:]))
-	}
-	err := r.writeDeletions(records)
-	if isDiskFull(err) {
-		// The deletion is decided, so its chunks may be freed first to make room for its record.
-		if err = r.discardUploads(uploads); err == nil {
-			err = r.writeDeletions(records)
-		}
-	}
-	if err != nil {
-		return err
-	}
-	r.writer.deletionsOffset += int64(len(records))
-	for _, upload := range uploads {
-		r.state.AddDeletion(upload)
-	}
-	r.disk.metrics.deletedUploads.Add(float64(len(uploads)))
-	sendSignal(r.disk.reclaimRequests)
-	return nil
-}
-
-func (r *replica) writeDeletions(records []byte) error {
-	file, _, err := r.openForWriting(deletionsSuffix)
-	if err != nil {
-		return err
-	}
-	return errors.Join(writeAndSync(file, records, r.writer.deletionsOffset), file.Close())
 }

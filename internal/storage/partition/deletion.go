@@ -117,13 +117,13 @@ func (r *replica) takeDueDeletions(now time.Time) []engine.UserUpload {
 // deleteDeadUploads deletes chunks from their volumes, and then has each partition
 // forget the uploads that are gone from all of theirs.
 func (s *Server) deleteDeadUploads(now time.Time) {
-	due, byVolume, queuedCount := map[*replica][]engine.UserUpload{}, map[blobapi.VolumeID][]blobapi.UploadID{}, 0
+	due, byVolume, queuedCount := map[*replica][]engine.UserUpload{}, map[blobapi.VolumeID][]blobapi.Decision{}, 0
 	for _, r := range s.listRunningReplicas() {
 		queuedCount += r.deletions.getLength()
 		for _, upload := range r.takeDueDeletions(now) {
 			due[r] = append(due[r], upload)
 			for _, volume := range upload.Volumes {
-				byVolume[volume] = append(byVolume[volume], upload.ID)
+				byVolume[volume] = append(byVolume[volume], blobapi.Decision{Upload: upload.ID})
 			}
 		}
 	}
@@ -141,13 +141,13 @@ func (s *Server) deleteDeadUploads(now time.Time) {
 	}
 }
 
-func (s *Server) deleteFromVolumes(byVolume map[blobapi.VolumeID][]blobapi.UploadID) (hasFailed map[blobapi.VolumeID]bool) {
+func (s *Server) deleteFromVolumes(byVolume map[blobapi.VolumeID][]blobapi.Decision) (hasFailed map[blobapi.VolumeID]bool) {
 	hasFailed = map[blobapi.VolumeID]bool{}
 	var mutex sync.Mutex
 	var calls errgroup.Group
 	calls.SetLimit(maxConcurrentDeletions)
-	for volume, uploads := range byVolume {
-		for batch := range slices.Chunk(uploads, maxUploadsPerDeletion) {
+	for volume, deletions := range byVolume {
+		for batch := range slices.Chunk(deletions, maxUploadsPerDeletion) {
 			calls.Go(func() error {
 				ctx, cancel := context.WithTimeout(s.ctx, deletionTimeout)
 				defer cancel()

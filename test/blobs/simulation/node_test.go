@@ -19,14 +19,19 @@ type medium struct {
 	sequence uint64
 	// files maps an upload, which has one chunk, to its state. ChunkDamaged is not known to the node until it reads the chunk.
 	files map[blobapi.VolumeID]map[blobapi.UploadID]blobapi.ChunkState
+	// decisions holds the latest decision about each upload of files that has one.
+	decisions map[blobapi.UploadID]blobapi.Decision
 }
 
 func (w *world) newMedium() *medium {
-	return &medium{id: blobapi.DiskID(w.random.Uint64() | 1), files: map[blobapi.VolumeID]map[blobapi.UploadID]blobapi.ChunkState{}}
+	return &medium{
+		id: blobapi.DiskID(w.random.Uint64() | 1), files: map[blobapi.VolumeID]map[blobapi.UploadID]blobapi.ChunkState{},
+		decisions: map[blobapi.UploadID]blobapi.Decision{},
+	}
 }
 
 func (m *medium) clone() *medium {
-	copied := &medium{id: m.id, sequence: m.sequence, files: maps.Clone(m.files)}
+	copied := &medium{id: m.id, sequence: m.sequence, files: maps.Clone(m.files), decisions: maps.Clone(m.decisions)}
 	for volume, file := range m.files {
 		copied.files[volume] = maps.Clone(file)
 	}
@@ -106,16 +111,18 @@ func (p *process) getReplica(volume blobapi.VolumeID) *protocol.Replica {
 
 func (p *process) enter(volume blobapi.VolumeID, upload blobapi.UploadID, state blobapi.ChunkState) {
 	replica := p.replicas[volume]
-	if state == blobapi.ChunkDeleted {
-		replica.AddDeletion(upload)
+	if decision, exists := p.medium.decisions[upload]; exists {
+		replica.AddDecision(decision)
+	}
+	if state == blobapi.ChunkDeleted || state == blobapi.ChunkAbsent {
 		return
 	}
 	offset, _ := replica.GetProgress()
 	replica.AddChunk(protocol.NewEntry(blobapi.ChunkID{Upload: upload}, blobapi.ChunkIntact, protocol.Range{Start: offset, End: offset + chunkBytes}))
 }
 
-// store takes as long as a sync may, and then makes the change durable and visible.
-func (p *process) store(t *task, volume blobapi.VolumeID, replica *protocol.Replica, uploads []blobapi.UploadID, state blobapi.ChunkState) error {
+// store takes as long as a sync may, and then has change modify the volume's file.
+func (p *process) store(t *task, volume blobapi.VolumeID, replica *protocol.Replica, change func(map[blobapi.UploadID]blobapi.ChunkState)) error {
 	t.sleep(max(t.drawDelay(), t.drawDelay(), t.drawDelay()))
 	if p.replicas[volume] != replica {
 		return wire.ErrUnavailable
@@ -123,14 +130,33 @@ func (p *process) store(t *task, volume blobapi.VolumeID, replica *protocol.Repl
 	if p.medium.files[volume] == nil {
 		p.medium.files[volume] = map[blobapi.UploadID]blobapi.ChunkState{}
 	}
-	for _, upload := range uploads {
-		if p.medium.files[volume][upload] != blobapi.ChunkDeleted {
-			p.medium.files[volume][upload] = state
-		}
-		p.enter(volume, upload, state)
-	}
+	change(p.medium.files[volume])
 	p.medium.sequence++
 	return nil
+}
+
+func (p *process) storeChunk(t *task, volume blobapi.VolumeID, replica *protocol.Replica, upload blobapi.UploadID) error {
+	return p.store(t, volume, replica, func(file map[blobapi.UploadID]blobapi.ChunkState) {
+		if file[upload] != blobapi.ChunkDeleted {
+			file[upload] = blobapi.ChunkIntact
+		}
+		p.enter(volume, upload, blobapi.ChunkIntact)
+	})
+}
+
+func (p *process) storeDecisions(t *task, volume blobapi.VolumeID, replica *protocol.Replica, decisions []blobapi.Decision) error {
+	return p.store(t, volume, replica, func(file map[blobapi.UploadID]blobapi.ChunkState) {
+		for _, decision := range replica.SelectEffective(decisions) {
+			if !decision.IsAdoption {
+				file[decision.Upload] = blobapi.ChunkDeleted
+			} else if state, exists := file[decision.Upload]; state == blobapi.ChunkDeleted || !exists {
+				file[decision.Upload] = blobapi.ChunkAbsent
+				t.statistics["adoptions copied without their chunk"]++
+			}
+			p.medium.decisions[decision.Upload] = decision
+			replica.AddDecision(decision)
+		}
+	})
 }
 
 // readChunk returns the chunk's state, and records damage as a read does.
@@ -259,6 +285,9 @@ func (e *environment) handOff() {
 	if e.replica.HandOff(e) {
 		e.task.sleep(e.task.drawDelay())
 		destroyed := e.medium.files[e.volume]
+		for upload := range destroyed {
+			delete(e.medium.decisions, upload)
+		}
 		delete(e.medium.files, e.volume)
 		delete(e.replicas, e.volume)
 		e.task.checkDestruction(e.volume, destroyed)
@@ -279,9 +308,9 @@ func (e *environment) ListDifferences(targets []blobapi.Target, digests *protoco
 	return listings
 }
 
-func (e *environment) StoreDeletions(uploads []blobapi.UploadID) {
-	if len(uploads) > 0 && !e.task.drawFault(0.1) {
-		_ = e.store(e.task, e.volume, e.replica, uploads, blobapi.ChunkDeleted)
+func (e *environment) StoreDecisions(decisions []blobapi.Decision) {
+	if len(decisions) > 0 && !e.task.drawFault(0.1) {
+		_ = e.storeDecisions(e.task, e.volume, e.replica, decisions)
 	}
 }
 
@@ -293,8 +322,12 @@ func (e *environment) CopyChunks(chunks []protocol.MissingChunk) {
 					reply(peer.readChunk(source.Volume, chunk.ID.Upload))
 				}
 			})
-			if state == blobapi.ChunkIntact || state == blobapi.ChunkDeleted {
-				_ = e.store(e.task, e.volume, e.replica, []blobapi.UploadID{chunk.ID.Upload}, state)
+			if state == blobapi.ChunkIntact {
+				_ = e.storeChunk(e.task, e.volume, e.replica, chunk.ID.Upload)
+				break
+			}
+			if state == blobapi.ChunkDeleted {
+				_ = e.storeDecisions(e.task, e.volume, e.replica, blobapi.NewDeletions(chunk.ID.Upload))
 				break
 			}
 		}

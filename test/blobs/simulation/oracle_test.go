@@ -71,11 +71,11 @@ func (w *world) sendToQuorum(volume blobapi.Volume, u *upload, state blobapi.Chu
 	for _, disk := range volume.ListDisks() {
 		serve := func(p *process, t *task) error {
 			replica := p.getReplica(volume.ID)
-			store := func(uploads []blobapi.UploadID) error { return p.store(t, volume.ID, replica, uploads, state) }
 			if state == blobapi.ChunkDeleted {
-				return replica.Delete(volume.GetTarget(disk), []blobapi.UploadID{u.id}, store)
+				store := func(decisions []blobapi.Decision) error { return p.storeDecisions(t, volume.ID, replica, decisions) }
+				return replica.Delete(volume.GetTarget(disk), blobapi.NewDeletions(u.id), store)
 			}
-			return replica.Write(volume.GetTarget(disk), blobapi.ChunkID{Upload: u.id}, func() error { return store([]blobapi.UploadID{u.id}) })
+			return replica.Write(volume.GetTarget(disk), blobapi.ChunkID{Upload: u.id}, func() error { return p.storeChunk(t, volume.ID, replica, u.id) })
 		}
 		acknowledge := func() {
 			if acknowledged = append(acknowledged, disk); volume.HasQuorum(acknowledged) && !*isAcknowledged {

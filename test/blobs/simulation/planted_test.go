@@ -21,7 +21,7 @@ const (
 var plantedBugs = []struct{ name, path, original, replacement string }{
 	{"write is not checked again after its sync", protocolDirectory + "replica.go",
 		"\treturn r.checkWrite(target, id)\n}", "\treturn nil\n}"},
-	{"deletion is not checked again after its sync", protocolDirectory + "replica.go",
+	{"deletion is not checked again after its sync", protocolDirectory + "decisions.go",
 		"\t_, err := r.checkAssigned(target)\n\treturn err", "\treturn nil"},
 	{"listing ignores the generation", protocolDirectory + "listing.go",
 		"r.getAssignment().CheckTarget(target); err != nil", "r.getAssignment().CheckTarget(target); err != nil && r.getAssignment().Disk == 0"},

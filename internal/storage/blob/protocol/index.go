@@ -42,12 +42,14 @@ type Range struct{ Start, End int64 }
 // GetSize returns the length in bytes.
 func (r Range) GetSize() int64 { return r.End - r.Start }
 
-// Digests holds, for each bucket, the sum of the hashes of its intact chunks and deletions.
+// Digests holds, for each bucket, the sum of the hashes of its intact chunks and decisions.
 type Digests [BucketCount]uint64
 
 // index is a sorted set of entries. A deleted upload has no entry but its deletion.
 type index struct {
 	buckets [BucketCount][]Entry
+	// stamped holds, sorted and by bucket, each upload's latest decision unless its stamp is zero.
+	stamped map[byte][]blobapi.Decision
 	digests Digests
 	// The totals are signed because account adds and subtracts.
 	digest                                uint64
@@ -93,16 +95,26 @@ func (x *index) set(entry Entry) {
 
 // deleteUpload replaces the entries of upload with its deletion, and returns the ranges of its chunks.
 func (x *index) deleteUpload(upload blobapi.UploadID) (freed []Range) {
+	freed = x.removeEntries(upload, func(Entry) bool { return true })
+	x.set(Entry{ChunkID: blobapi.ChunkID{Upload: upload, Index: deletionIndex}, State: blobapi.ChunkDeleted})
+	return freed
+}
+
+// removeEntries removes the entries of upload that isRemoved selects, and returns the ranges of their chunks.
+func (x *index) removeEntries(upload blobapi.UploadID, isRemoved func(Entry) bool) (freed []Range) {
 	entries, start := x.listUpload(upload)
+	kept := entries[:0]
 	for _, entry := range entries {
+		if !isRemoved(entry) {
+			kept = append(kept, entry)
+			continue
+		}
 		x.account(entry, -1)
 		if entry.State != blobapi.ChunkDeleted {
 			freed = append(freed, entry.GetRange())
 		}
 	}
-	deletion := Entry{ChunkID: blobapi.ChunkID{Upload: upload, Index: deletionIndex}, State: blobapi.ChunkDeleted}
-	x.buckets[upload[0]] = slices.Replace(x.buckets[upload[0]], start, start+len(entries), deletion)
-	x.account(deletion, 1)
+	x.buckets[upload[0]] = slices.Delete(x.buckets[upload[0]], start+len(kept), start+len(entries))
 	return freed
 }
 
@@ -134,8 +146,12 @@ func (x *index) account(entry Entry, sign int64) {
 }
 
 // hashChunkID is part of the protocol: every node must compute the same value.
-func hashChunkID(id blobapi.ChunkID) (hash uint64) {
-	for _, word := range [...]uint64{binary.BigEndian.Uint64(id.Upload[:]), binary.BigEndian.Uint64(id.Upload[8:]), uint64(id.Index)} {
+func hashChunkID(id blobapi.ChunkID) uint64 {
+	return hashWords(binary.BigEndian.Uint64(id.Upload[:]), binary.BigEndian.Uint64(id.Upload[8:]), uint64(id.Index))
+}
+
+func hashWords(words ...uint64) (hash uint64) {
+	for _, word := range words {
 		// The steps of SplitMix64.
 		hash = (hash ^ word) + 0x9e3779b97f4a7c15
 		hash = (hash ^ hash>>30) * 0xbf58476d1ce4e5b9

@@ -13,6 +13,8 @@ type Listing struct {
 	// Chunks are intact, and in the order of the replica's file.
 	Chunks    []blobapi.ChunkID
 	Deletions []blobapi.UploadID
+	// Decisions are the adoptions, and those of Deletions whose stamp is not zero.
+	Decisions []blobapi.Decision
 }
 
 // ListDifferences answers only at the caller's generation. The replica then acknowledges
@@ -40,6 +42,7 @@ func (r *Replica) collectDifferences(target blobapi.Target, digests *Digests) (l
 		if listing.IsListed[bucket] = digest != r.index.digests[bucket]; !listing.IsListed[bucket] {
 			continue
 		}
+		listing.Decisions = append(listing.Decisions, r.index.stamped[byte(bucket)]...)
 		for _, entry := range r.index.buckets[bucket] {
 			switch entry.State {
 			case blobapi.ChunkIntact:
@@ -74,7 +77,8 @@ func (l *Listing) Append(buffer []byte) []byte {
 	for _, isListed := range l.IsListed {
 		buffer = wire.AppendBool(buffer, isListed)
 	}
-	return blobapi.AppendUploadIDs(blobapi.AppendChunkIDs(buffer, l.Chunks), l.Deletions)
+	buffer = blobapi.AppendUploadIDs(blobapi.AppendChunkIDs(buffer, l.Chunks), l.Deletions)
+	return blobapi.AppendDecisions(buffer, l.Decisions)
 }
 
 // DecodeListing decodes the output of Listing.Append.
@@ -84,6 +88,7 @@ func DecodeListing(encoded []byte) (*Listing, error) {
 		listing.IsListed[bucket] = decoder.Bool()
 	}
 	listing.Chunks, listing.Deletions = blobapi.DecodeChunkIDs(decoder), blobapi.DecodeUploadIDs(decoder)
+	listing.Decisions = blobapi.DecodeDecisions(decoder)
 	if err := decoder.Finish(); err != nil {
 		return nil, err
 	}

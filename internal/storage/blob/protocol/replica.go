@@ -2,8 +2,9 @@
 // copies and destroys chunks. It is deterministic and performs no I/O, and the
 // simulator in test/blobs runs the same code as a node.
 //
-// The content of a replica is a set of chunks and a set of deleted uploads. Both only
-// grow, and a deletion overrides its chunks, so two replicas merge by union.
+// The content of a replica is a set of chunks and the latest decision about each upload.
+// A deletion overrides its chunks, and an adoption overrides earlier deletions. Two
+// replicas merge by taking the later decisions, and the union of the remaining chunks.
 package protocol
 
 import (
@@ -83,29 +84,6 @@ func (r *Replica) checkWrite(target blobapi.Target, id blobapi.ChunkID) error {
 	return err
 }
 
-// Delete is like Write for deletions; store syncs them and passes each to AddDeletion.
-func (r *Replica) Delete(target blobapi.Target, uploads []blobapi.UploadID, store func([]blobapi.UploadID) error) error {
-	if _, err := r.checkAssigned(target); err != nil {
-		return err
-	}
-	if remaining := r.omitDeleted(uploads); len(remaining) > 0 {
-		if err := store(remaining); err != nil {
-			return err
-		}
-	}
-	_, err := r.checkAssigned(target)
-	return err
-}
-
-func (r *Replica) omitDeleted(uploads []blobapi.UploadID) (remaining []blobapi.UploadID) {
-	for _, upload := range uploads {
-		if r.Find(blobapi.ChunkID{Upload: upload}).State != blobapi.ChunkDeleted {
-			remaining = append(remaining, upload)
-		}
-	}
-	return remaining
-}
-
 func (r *Replica) checkAssigned(target blobapi.Target) (blobapi.Volume, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -158,14 +136,6 @@ func (r *Replica) AddChunk(entry Entry) {
 		r.garbage = append(r.garbage, existing.GetRange())
 		r.index.set(entry)
 	}
-}
-
-// AddDeletion enters a synced deletion.
-func (r *Replica) AddDeletion(upload blobapi.UploadID) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	freed := r.index.deleteUpload(upload)
-	r.garbage, r.changeCount = append(r.garbage, freed...), r.changeCount+int64(len(freed))
 }
 
 // SetState records whether a read found entry intact or damaged. It returns false if entry

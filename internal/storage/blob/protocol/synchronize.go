@@ -11,8 +11,8 @@ import (
 type Environment interface {
 	// ListDifferences asks each target, and returns nil for those that did not answer.
 	ListDifferences(targets []blobapi.Target, digests *Digests) []*Listing
-	// StoreDeletions syncs deletions and passes each to AddDeletion.
-	StoreDeletions(uploads []blobapi.UploadID)
+	// StoreDecisions syncs decisions and passes each to AddDecision.
+	StoreDecisions(decisions []blobapi.Decision)
 	// CopyChunks fetches chunks, syncs them and passes each to AddChunk.
 	CopyChunks(chunks []MissingChunk)
 	// VerifyChunks reads the replica back from its disk, and passes any damage to SetState.
@@ -26,7 +26,7 @@ type MissingChunk struct {
 	Sources []blobapi.Target
 }
 
-// Synchronize copies the deletions and chunks that the replica lacks from every member and
+// Synchronize copies the decisions and chunks that the replica lacks from every member and
 // stray that answers. It never infers a deletion. The report then names the members whose
 // whole content the replica has, and the controller decides whether those suffice.
 func (r *Replica) Synchronize(order blobapi.SyncOrder, environment Environment) {
@@ -42,11 +42,7 @@ func (r *Replica) Synchronize(order blobapi.SyncOrder, environment Environment) 
 	}
 	digests, damageCount := r.getDigests()
 	listings := environment.ListDifferences(sources, digests)
-	for _, listing := range listings {
-		if listing != nil {
-			environment.StoreDeletions(r.omitDeleted(listing.Deletions))
-		}
-	}
+	environment.StoreDecisions(r.SelectEffective(listDecisions(listings...)))
 	environment.CopyChunks(r.findMissingChunks(sources, listings))
 	// An incoming replica replaces another, which is then destroyed.
 	if order.Disk == volume.Incoming && !environment.VerifyChunks() {
@@ -81,7 +77,7 @@ func (r *Replica) lacksChunk(id blobapi.ChunkID) bool {
 }
 
 func (r *Replica) containsListing(listing *Listing) bool {
-	return !slices.ContainsFunc(listing.Chunks, r.lacksChunk) && len(r.omitDeleted(listing.Deletions)) == 0
+	return !slices.ContainsFunc(listing.Chunks, r.lacksChunk) && !slices.ContainsFunc(listDecisions(listing), r.lacksDecision)
 }
 
 func (r *Replica) findMissingChunks(sources []blobapi.Target, listings []*Listing) (missing []MissingChunk) {
@@ -139,7 +135,7 @@ func (r *Replica) dropIfContained(assignment Assignment, digests *Digests, listi
 	return r.isDropped
 }
 
-// isContainedIn reports whether the listing's replica has each intact chunk or its deletion, and each deletion.
+// isContainedIn reports whether the listing's replica has each intact chunk or its deletion, and each decision.
 func (r *Replica) isContainedIn(listing *Listing) bool {
 	listed := make(map[blobapi.ChunkID]bool, len(listing.Chunks)+len(listing.Deletions))
 	for _, id := range listing.Chunks {
@@ -156,5 +152,5 @@ func (r *Replica) isContainedIn(listing *Listing) bool {
 			return false
 		}
 	}
-	return true
+	return !r.index.hasUnlistedDecision(listing)
 }
