@@ -60,6 +60,14 @@ type PartitionCounts struct {
 	Moving int `json:"moving"`
 }
 
+// SlowMove is a partition whose move began more than ten seconds ago.
+type SlowMove struct {
+	Partition       uint32 `json:"partition"`
+	DurationSeconds int64  `json:"duration_seconds"`
+	// Reason says what the move waits for.
+	Reason string `json:"reason"`
+}
+
 // BackupStatus describes the data backups.
 type BackupStatus struct {
 	IsEnabled bool `json:"enabled"`
@@ -79,6 +87,7 @@ type ClusterStatus struct {
 	ControllerLeader string          `json:"controller_leader"`
 	Nodes            []NodeStatus    `json:"nodes"`
 	Partitions       PartitionCounts `json:"partitions"`
+	SlowMoves        []SlowMove      `json:"slow_moves,omitempty"`
 	Volumes          VolumeCounts    `json:"volumes"`
 	Backup           BackupStatus    `json:"backup"`
 	// KeyService holds the key epoch, the members, the pending erasures and the

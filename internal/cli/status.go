@@ -40,6 +40,7 @@ func printStatus(output io.Writer, status client.ClusterStatus) {
 	version := max(status.ClusterVersion, 1) // A gateway of release 0.2.0 reports none.
 	fmt.Fprintf(output, "Cluster:\t%s, version %d, controller leader %s\n", status.ClusterID, version, status.ControllerLeader)
 	fmt.Fprintf(output, "Partitions:\t%d; %d unavailable, %d under-replicated, %d moving\n", counts.Total, counts.Unavailable, counts.UnderReplicated, counts.Moving)
+	printSlowMoves(output, status.SlowMoves)
 	printVolumeStatus(output, status)
 	var keyStatus keyapi.Status
 	if err := json.Unmarshal(status.KeyService, &keyStatus); err != nil {
@@ -132,5 +133,15 @@ func printNodes(output io.Writer, nodes []client.NodeStatus) {
 	}
 	if omittedCount > 0 {
 		fmt.Fprintf(output, "%d more nodes are up and active; --json lists them\n", omittedCount)
+	}
+}
+
+func printSlowMoves(output io.Writer, moves []client.SlowMove) {
+	const maxLineCount = 10
+	for _, move := range moves[:min(len(moves), maxLineCount)] {
+		fmt.Fprintf(output, "Partition %d:\tmoving for %s: %s\n", move.Partition, time.Duration(move.DurationSeconds)*time.Second, move.Reason)
+	}
+	if len(moves) > maxLineCount {
+		fmt.Fprintf(output, "Other slow moves:\t%d; --json lists all\n", len(moves)-maxLineCount)
 	}
 }

@@ -174,6 +174,7 @@ func (l *leader) getStatus(ctx context.Context, _ struct{}) (client.ClusterStatu
 		ControllerLeader: o.Records.Nodes[l.config.Endpoint.ID()].Name,
 		Nodes:            o.describeNodes(),
 		Partitions:       o.countPartitions(),
+		SlowMoves:        o.listSlowMoves(),
 		Volumes:          o.assessVolumes().Counts,
 		Backup: client.BackupStatus{
 			IsEnabled: l.getRepositoryLocation(o.Policy) != "",

@@ -101,8 +101,8 @@ func (m *machine) ObserveLeadership(leadership multiraft.Leadership) {
 	m.observeLeadership(leadership.Term, leadership.IsLeader)
 }
 
-// IsWarmingUp implements multiraft.CampaignGate.
-func (m *machine) IsWarmingUp() bool {
+// ShouldDeferCampaign implements multiraft.CampaignGate.
+func (m *machine) ShouldDeferCampaign() bool {
 	return m.database.IsLoading() || m.loadedState.Load() != m.state.Load()
 }
 

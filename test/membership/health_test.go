@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/harbornote/shredstore/client"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/test/harness"
 )
@@ -68,6 +69,49 @@ func TestStorageNodeWithFailedDiskIsRebuiltElsewhere(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Without writes, no sync times out, so the node goes on leading. The first finished move
+// blocks its agent, which deletes that replica. The later moves must not depend on it.
+func TestMovesFinishWhileTheLeadersAgentIsBlocked(t *testing.T) {
+	t.Parallel()
+	cluster := harness.New(t, harness.Options{KeyNodeCount: 3, StorageNodeCount: 4, GatewayCount: 1, PartitionCount: 8})
+	node := cluster.GetNode("storage-4")
+	disk := node.MountLoopDisk()
+	cluster.StartNodes(cluster.ListNodes(wire.AllRoles)...)
+	harness.RequireNoError(t, cluster.WriteClientFiles(t.Context()))
+	waitUntilReplicated(t, cluster, nil)
+	harness.WaitUntil(t, node.Name+" leads two partitions", func() error {
+		status, err := cluster.Client.GetNode(t.Context(), node.Name)
+		if err == nil && status.LeaderCount < 2 {
+			return fmt.Errorf("it leads %d partitions", status.LeaderCount)
+		}
+		return err
+	})
+	disk.Freeze()
+	cluster.RunCLI("policy", "--repair-delay", "1s", "--max-moves-per-node", "1")
+	waitUntilReplicated(t, cluster, map[string]int{node.Name: 0})
+}
+
+func TestStatusExplainsStalledMove(t *testing.T) {
+	t.Parallel()
+	cluster := harness.New(t, harness.Options{KeyNodeCount: 3, StorageNodeCount: 4, GatewayCount: 1, PartitionCount: 4})
+	disk := cluster.GetNode("storage-4").MountLoopDisk()
+	cluster.StartNodes(cluster.ListNodes(wire.AllRoles)...)
+	harness.RequireNoError(t, cluster.WriteClientFiles(t.Context()))
+	waitUntilReplicated(t, cluster, nil)
+	// The move begins before the disk probe's timeout marks its destination as down.
+	thaw := disk.Freeze()
+	_, err := cluster.Client.DrainNode(t.Context(), client.DrainRequest{Node: "storage-1"})
+	harness.RequireNoError(t, err)
+	harness.WaitUntil(t, "status names the cause", func() error {
+		if output := cluster.TryCLI("status").Stdout; !strings.Contains(output, "the replica on storage-4 is down") {
+			return fmt.Errorf("status = %s", output)
+		}
+		return nil
+	})
+	thaw()
+	waitUntilReplicated(t, cluster, map[string]int{"storage-1": 0})
 }
 
 // Neither role may go on acknowledging writes to files that a restart would not find.

@@ -1,6 +1,8 @@
 package placement
 
 import (
+	"time"
+
 	"github.com/harbornote/shredstore/client"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/replication/wal"
@@ -101,6 +103,21 @@ type Heartbeat struct {
 	CPUCount int              `json:"cpu_count,omitempty"`
 	// Memberships describes changing partitions that the node leads.
 	Memberships []MembershipReport `json:"memberships,omitempty"`
+	// SlowMoves describes the node's partitions that have been changing for some time.
+	SlowMoves []MoveReport `json:"slow_moves,omitempty"`
+}
+
+// MoveReport is one replica's view of a membership change that began Duration ago.
+type MoveReport struct {
+	Partition wire.PartitionID `json:"partition"`
+	Duration  time.Duration    `json:"duration"`
+	Term      uint64           `json:"term"`
+	// Leader is zero if the replica knows none.
+	Leader   wire.NodeID      `json:"leader,omitempty"`
+	Voters   []wire.ReplicaID `json:"voters,omitempty"`
+	Learners []wire.ReplicaID `json:"learners,omitempty"`
+	// Lagging lists, in the leader's report, the members that are not caught up.
+	Lagging []wire.ReplicaID `json:"lagging,omitempty"`
 }
 
 // MembershipReport is a leader's confirmed statement that Voters are the

@@ -35,6 +35,13 @@ var (
 	ErrWrongRange = errors.New("the user is outside the partition's range")
 )
 
+// ErrDiskFull means that no disk that could take the data has space. It matches
+// ErrOverloaded, as which release 0.3.0 decodes it.
+var ErrDiskFull error = &remoteError{message: "the disk is full", class: ErrOverloaded}
+
+// diskFullDetail marks an encoded ErrOverloaded as ErrDiskFull.
+const diskFullDetail = 1
+
 // errorClasses is indexed by the encoded error code; append only.
 var errorClasses = []error{
 	nil, ErrNotLeader, ErrUnavailable, ErrOverloaded, ErrNotFound, ErrErased,
@@ -92,13 +99,17 @@ func AppendError(buffer []byte, err error) []byte {
 			break
 		}
 	}
-	buffer = AppendUvarint(append(buffer, code), uint64(GetLeaderHint(err)))
+	detail := uint64(GetLeaderHint(err))
+	if errors.Is(errorClasses[code], ErrOverloaded) && errors.Is(err, ErrDiskFull) {
+		detail = diskFullDetail
+	}
+	buffer = AppendUvarint(append(buffer, code), detail)
 	return AppendString(buffer, err.Error())
 }
 
 // RemoteError decodes the output of AppendError.
 func (d *Decoder) RemoteError() error {
-	code, leader, message := int(d.Byte()), NodeID(d.Uvarint()), d.Text()
+	code, detail, message := int(d.Byte()), d.Uvarint(), d.Text()
 	if d.err != nil {
 		return d.err
 	}
@@ -107,7 +118,9 @@ func (d *Decoder) RemoteError() error {
 		decoded.class = errorClasses[code]
 	}
 	if errors.Is(decoded.class, ErrNotLeader) {
-		decoded.class = &NotLeaderError{Leader: leader}
+		decoded.class = &NotLeaderError{Leader: NodeID(detail)}
+	} else if errors.Is(decoded.class, ErrOverloaded) && detail == diskFullDetail {
+		decoded.class = ErrDiskFull
 	}
 	return decoded
 }

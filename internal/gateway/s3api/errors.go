@@ -92,6 +92,7 @@ var errorMappings = []struct {
 	keepsText bool
 }{
 	{wire.ErrErased, errUserErased, false},
+	{wire.ErrDiskFull, errSlowDown.WithMessage("The disks that would store this data are full. Delete data or add storage."), false},
 	{wire.ErrOverloaded, errSlowDown, false},
 	{wire.ErrUnavailable, errUnavailable, false},
 	{wire.ErrNotLeader, errUnavailable, false},

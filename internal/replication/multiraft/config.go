@@ -3,6 +3,7 @@ package multiraft
 import (
 	"cmp"
 	"log/slog"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
@@ -113,4 +114,11 @@ type Status struct {
 	// synced the commit of Membership. Until then an election may still need the
 	// votes of former members, so those must not be deleted.
 	IsMembershipDurable bool
+}
+
+// ListSuccessors returns, on the leader, the other voters that are caught up.
+func (s Status) ListSuccessors() []wire.ReplicaID {
+	return slices.DeleteFunc(slices.Clone(s.Membership.Voters), func(voter wire.ReplicaID) bool {
+		return voter == s.Replica || slices.Contains(s.Lagging, voter)
+	})
 }

@@ -143,6 +143,11 @@ func (g *Group) SetTarget(voters, learners []wire.ReplicaID) {
 	g.enqueueTask(func(r *replica) { r.setTarget(target) })
 }
 
+// RequestTakeover makes a following voter replace a leader that does not carry out a
+// pending membership change. A leader that has a recent target keeps leading, one
+// without hands over, and one whose replica does not answer loses this follower's support.
+func (g *Group) RequestTakeover() { g.enqueueTask((*replica).requestTakeover) }
+
 // GetStatus returns the replica's status without waiting for its worker.
 func (g *Group) GetStatus() Status {
 	g.statusMutex.Lock()

@@ -35,7 +35,7 @@ type historyMachine struct {
 	restoreCount int
 }
 
-func (m *historyMachine) IsWarmingUp() bool { return m.isWarmingUp.Load() }
+func (m *historyMachine) ShouldDeferCampaign() bool { return m.isWarmingUp.Load() }
 
 func toIndex(entryCount int) uint64 { return bootstrapPosition.Index + uint64(entryCount) }
 

@@ -47,6 +47,9 @@ const (
 	// flagMembershipSynced, on a heartbeat response, says that the membership as of
 	// the sender's applied index would survive a crash.
 	flagMembershipSynced
+
+	// flagRequestsTakeover, on a probe, implements Group.RequestTakeover.
+	flagRequestsTakeover = flagAsksReadiness
 )
 
 // message is what two replicas of one group exchange.

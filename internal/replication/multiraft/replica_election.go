@@ -23,8 +23,8 @@ const (
 	// maxTieBreakCount is how many requests of rivals a pre-candidate ignores.
 	// It is bounded because the pre-candidate may be unable to win.
 	maxTieBreakCount = 3
-	// warmUpDelayTicks is how long a replica that is warming up waits for another leader.
-	warmUpDelayTicks = 20
+	// deferredCampaignTicks is how long a replica that defers its campaign waits for another leader.
+	deferredCampaignTicks = 20
 )
 
 // electionState belongs to a replica that knows no leader. Voters campaign in a
@@ -83,7 +83,7 @@ func (r *replica) canLead() bool {
 }
 
 func (r *replica) canCampaign() bool {
-	if gate, hasGate := r.machine.(CampaignGate); hasGate && r.election.elapsedTicks < warmUpDelayTicks && gate.IsWarmingUp() {
+	if gate, hasGate := r.machine.(CampaignGate); hasGate && r.election.elapsedTicks < deferredCampaignTicks && gate.ShouldDeferCampaign() {
 		return false
 	}
 	return r.canLead() && r.appliedIndex >= r.raftStatus.Commit && r.canVoteFor(r.log.getLastPosition())

@@ -24,6 +24,8 @@ const (
 	// syncTimeoutTicks is how long the leader's own sync may take before it
 	// hands over to a follower whose disk works.
 	syncTimeoutTicks = 20
+	// targetLifetimeTicks is how long after setTarget the leader refuses a takeover.
+	targetLifetimeTicks = 100
 )
 
 // leadingState belongs to one term of leadership.
@@ -41,6 +43,8 @@ type leadingState struct {
 	oldestSyncTicks    int
 	// target is nil unless the membership is being changed.
 	target *Membership
+	// targetTickCount is tickCount as of the last call of setTarget.
+	targetTickCount int
 	// changeIndex is the index of the last membership change proposed.
 	changeIndex uint64
 }
@@ -190,6 +194,10 @@ func (r *replica) receiveReportAsLeader(m *message) {
 	case follower == nil:
 	case m.kind == kindAbsent:
 		follower.isConfirmed = false
+	case m.kind == kindProbe && m.hasFlag(flagRequestsTakeover):
+		if m.Term == r.raftStatus.Term && !r.leading.hasRecentTarget() {
+			r.transferLeadership(func(candidate *followerState) bool { return candidate == follower })
+		}
 	case m.kind == kindProbe && (!m.hasFlag(flagPeriodicProbe) || m.Term != r.raftStatus.Term):
 		r.sendHeartbeat(follower)
 	}

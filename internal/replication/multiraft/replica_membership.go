@@ -16,7 +16,19 @@ func (r *replica) setTarget(target Membership) {
 	if r.leading.target == nil {
 		r.leading.resetReadiness()
 	}
-	r.leading.target = &target
+	r.leading.target, r.leading.targetTickCount = &target, r.leading.tickCount
+}
+
+func (r *replica) requestTakeover() {
+	if r.leading == nil && r.getLeader() != 0 && r.canLead() {
+		r.verifyLeader()
+		r.probeLeader(flagRequestsTakeover)
+	}
+}
+
+// hasRecentTarget reports whether the caller of setTarget still drives a change.
+func (s *leadingState) hasRecentTarget() bool {
+	return s.target != nil && s.tickCount-s.targetTickCount < targetLifetimeTicks
 }
 
 func (s *leadingState) resetReadiness() {

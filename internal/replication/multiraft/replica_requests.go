@@ -76,8 +76,9 @@ func (r *replica) canAcceptProposals(hasFullBatch bool) bool {
 	if r.leading == nil {
 		return true
 	}
-	return r.isServing() && r.raftStatus.LeadTransferee == 0 && r.requests.proposedBytes < maxProposedBytes &&
-		(hasFullBatch || r.log.isSynced(r.log.lastSequence))
+	// Only pendingSyncs has a timeout, so no other record may delay proposals on a hung disk.
+	isSyncing := len(r.pendingSyncs) > 0 && !r.log.isSynced(r.log.lastSequence)
+	return r.isServing() && r.raftStatus.LeadTransferee == 0 && r.requests.proposedBytes < maxProposedBytes && (hasFullBatch || !isSyncing)
 }
 
 // newRedirect names the leader, or else the candidate that has this vote.

@@ -146,6 +146,43 @@ func TestLeaderWithStalledDiskHandsOver(t *testing.T) {
 	})
 }
 
+func TestLeaderWithStalledStateRecordHandsOver(t *testing.T) {
+	runSeeds(t, 5, func(t *testing.T, seed uint64) {
+		s := newSimulation(t, seed, 3, 3)
+		leader, _ := s.findLeader()
+		leader.store.requestSync = func() {}
+		leader.replica.log.writeState(recordState, leader.replica.log.groupState)
+		for deadline := s.now + 2*syncTimeoutTicks*tickInterval; leader.replica.leading != nil; s.runFor(tickInterval) {
+			leader.deliver(func(r *replica) {
+				if r.canAcceptProposals(false) {
+					r.propose([]Proposal{{Data: []byte("command")}})
+				}
+			})
+			if s.now > deadline {
+				s.fail("the replica on the stalled disk still leads")
+			}
+		}
+	})
+}
+
+func TestTakeoverSucceedsOnlyWithoutRecentTarget(t *testing.T) {
+	runSeeds(t, 10, func(t *testing.T, seed uint64) {
+		s := newSimulation(t, seed, 3, 4)
+		leader, followers := s.findLeader()
+		// The fourth node runs no replica, so the change never ends.
+		target := newMembership([]wire.ReplicaID{followers[0].id, followers[1].id, s.nodes[3].id}, nil)
+		leader.deliver(func(r *replica) { r.setTarget(target) })
+		s.runFor(time.Second)
+		followers[0].deliver((*replica).requestTakeover)
+		s.runFor(targetLifetimeTicks * tickInterval)
+		if !leader.replica.isServing() {
+			s.fail("a leader with a recent target handed over")
+		}
+		followers[0].deliver((*replica).requestTakeover)
+		s.runUntil("the follower leads", time.Second, followers[0].replica.isServing)
+	})
+}
+
 func TestElectionDoesNotNeedRemovedVoter(t *testing.T) {
 	runSeeds(t, 10, func(t *testing.T, seed uint64) {
 		s := newSimulation(t, seed, 4, 4)

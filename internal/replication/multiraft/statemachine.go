@@ -104,9 +104,9 @@ type SnapshotGate interface {
 
 // CampaignGate is an optional extension of StateMachine.
 type CampaignGate interface {
-	// IsWarmingUp reports whether the replica would be a slow leader for now. It then
+	// ShouldDeferCampaign reports whether the replica would be a poor leader for now. It then
 	// lets the other voters campaign first. It must not block.
-	IsWarmingUp() bool
+	ShouldDeferCampaign() bool
 }
 
 // PromotionGate is an optional extension of StateMachine.

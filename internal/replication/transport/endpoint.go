@@ -21,6 +21,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/pki"
+	"github.com/harbornote/shredstore/internal/replication/peerhealth"
 )
 
 // Lane selects one of the connections to a peer, so that bulk transfers do not
@@ -75,6 +76,7 @@ type Endpoint struct {
 	offers   sync.Map // duplexKey to *atomic.Pointer[session]
 
 	clusterVersion atomic.Uint32
+	health         peerhealth.Table
 
 	mu       sync.Mutex // guards denied and sessions, and orders goroutine starts before Close
 	denied   map[wire.NodeID]bool
@@ -99,6 +101,9 @@ func (e *Endpoint) ID() wire.NodeID { return e.config.Credentials.Identity().ID 
 
 // Role returns this node's role.
 func (e *Endpoint) Role() wire.Role { return e.config.Credentials.Identity().Role }
+
+// GetHealth returns this process's knowledge of the health of node.
+func (e *Endpoint) GetHealth(node wire.NodeID) *peerhealth.Peer { return e.health.GetPeer(node) }
 
 // Close ends every connection and waits for the connections' goroutines. It
 // cancels the contexts of running handlers but does not wait for them.

@@ -40,7 +40,7 @@ func (s *replicaSet) applyMap(current *placement.Map) (isComplete bool, err erro
 		s.server.SetRestoring(id, placed.IsRestoring)
 		peers = append(peers, placed.Nodes...)
 	}
-	s.latencies.setPeers(peers)
+	s.prober.setPeers(peers)
 	return isComplete, s.server.StartMaintenance()
 }
 

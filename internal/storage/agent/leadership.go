@@ -7,6 +7,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/replication/multiraft"
+	"github.com/harbornote/shredstore/internal/replication/peerhealth"
 )
 
 const (
@@ -25,35 +26,27 @@ const (
 	latencyMargin  = 2 * time.Millisecond
 )
 
-// candidate is a voter that is caught up. Its latency is zero if unknown.
+// candidate is a voter that is caught up.
 type candidate struct {
-	node    wire.NodeID
-	latency time.Duration
-	// Both are false while the state of the disk is unknown.
-	isDiskFull, hasDiskSpace bool
+	node wire.NodeID
+	peerhealth.Report
 }
 
 func (c candidate) isSlowerThan(other candidate, ratio float64) bool {
-	return c.latency > time.Duration(float64(other.latency)*ratio)+latencyMargin
+	return c.Latency > time.Duration(float64(other.Latency)*ratio)+latencyMargin
 }
 
-// selectLeader returns the node that should lead: the preferred one, unless it is
-// slow. Every request passes the leader, whereas a majority commits without a
-// slow follower. A leader with a nearly full disk refuses new data, so it hands over
-// if a majority of voterCount has space, and otherwise keeps protecting the reserves.
-func selectLeader(leader candidate, followers []candidate, preferred wire.NodeID, voterCount int) wire.NodeID {
-	followers = slices.DeleteFunc(slices.Clone(followers), func(follower candidate) bool {
-		return follower.isDiskFull || (leader.isDiskFull && !follower.hasDiskSpace)
-	})
-	if leader.isDiskFull {
-		if len(followers) <= voterCount/2 {
-			return leader.node
-		}
-		leader, followers = followers[0], followers[1:]
+// selectLeader returns the node that should lead: the preferred one, unless it is slow
+// or has a worse disk than the leader. Every request passes the leader, whereas a
+// majority commits without a slow follower.
+func selectLeader(leader candidate, followers []candidate, preferred wire.NodeID) wire.NodeID {
+	if leader.Disk == peerhealth.DiskUnusable {
+		return leader.node // No majority has space, so the leader protects the reserves.
 	}
+	followers = slices.DeleteFunc(slices.Clone(followers), func(follower candidate) bool { return leader.Disk.IsBetterThan(follower.Disk) })
 	fastest := leader
 	for _, follower := range followers {
-		if follower.latency > 0 && (fastest.latency == 0 || follower.latency < fastest.latency) {
+		if follower.Latency > 0 && (fastest.Latency == 0 || follower.Latency < fastest.Latency) {
 			fastest = follower
 		}
 	}
@@ -68,26 +61,19 @@ func selectLeader(leader candidate, followers []candidate, preferred wire.NodeID
 	return leader.node
 }
 
-// selectSuccessor applies selectLeader to a group that this node leads.
-func (s *replicaSet) selectSuccessor(r *replica, status multiraft.Status, now time.Time) wire.NodeID {
+// selectSuccessor returns the node that should lead a group that this node leads now.
+func (s *replicaSet) selectSuccessor(r *replica, status multiraft.Status, own peerhealth.Report, now time.Time) wire.NodeID {
+	if successor := s.server.FindVoterWithBetterDisk(r.Partition.Partition, status, own.Disk); successor != 0 {
+		return successor
+	}
+	if r.Split != nil || r.IsChanging || !r.isTargetReached(status) || now.Sub(r.leadingSince) < minLeadershipDuration {
+		return s.self
+	}
 	var followers []candidate
-	for _, voter := range listSuccessors(status) {
-		followers = append(followers, s.latencies.describePeer(voter.Node(), now))
+	for _, voter := range status.ListSuccessors() {
+		followers = append(followers, candidate{voter.Node(), s.prober.endpoint.GetHealth(voter.Node()).GetReport(now)})
 	}
-	leader := candidate{node: s.self, latency: s.latencies.getLatency(s.self, now), isDiskFull: s.server.IsDiskNearlyFull()}
-	if leader.isDiskFull && len(followers) > 0 {
-		// Each follower is first for an equal share of the partitions.
-		first := int(r.Partition.Partition) % len(followers)
-		followers = slices.Concat(followers[first:], followers[:first])
-	}
-	return selectLeader(leader, followers, r.PreferredLeader, len(status.Membership.Voters))
-}
-
-// listSuccessors returns the other voters that are caught up with the leader.
-func listSuccessors(status multiraft.Status) []wire.ReplicaID {
-	return slices.DeleteFunc(slices.Clone(status.Membership.Voters), func(voter wire.ReplicaID) bool {
-		return voter == status.Replica || slices.Contains(status.Lagging, voter)
-	})
+	return selectLeader(candidate{s.self, own}, followers, r.PreferredLeader)
 }
 
 // resignLeadership hands over the groups that this node leads, so that stopping
@@ -98,7 +84,7 @@ func (s *replicaSet) resignLeadership() {
 	for id, r := range s.replicas {
 		transfers.Go(func() {
 			for status := r.group.GetStatus(); status.IsLeader && time.Now().Before(deadline); status = r.group.GetStatus() {
-				successors := listSuccessors(status)
+				successors := status.ListSuccessors()
 				if len(successors) == 0 {
 					return
 				}

@@ -1,10 +1,12 @@
 package agent
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/replication/peerhealth"
 )
 
 func TestSelectLeader(t *testing.T) {
@@ -26,9 +28,9 @@ func TestSelectLeader(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			var candidates []candidate
 			for index, latency := range test.latencies {
-				candidates = append(candidates, candidate{node: wire.NodeID(index + 1), latency: time.Duration(latency) * time.Millisecond})
+				candidates = append(candidates, candidate{wire.NodeID(index + 1), peerhealth.Report{Latency: time.Duration(latency) * time.Millisecond}})
 			}
-			if actual := selectLeader(candidates[0], candidates[1:], test.preferred, 3); actual != test.expected {
+			if actual := selectLeader(candidates[0], candidates[1:], test.preferred); actual != test.expected {
 				t.Errorf("selected node %d, expected %d", actual, test.expected)
 			}
 		})
@@ -36,16 +38,16 @@ func TestSelectLeader(t *testing.T) {
 }
 
 func TestSelectLeaderAvoidsFullDisks(t *testing.T) {
-	// Node 1 leads. A disk is full (f), has space (s) or is unknown (u).
+	// Node 1 leads. A disk is full (f), low (l), has space (s) or is unknown (u).
 	for _, test := range []struct {
 		disks               string
 		preferred, expected wire.NodeID
-	}{{"fss", 1, 2}, {"fss", 3, 3}, {"fsf", 2, 1}, {"fsu", 1, 1}, {"fs", 1, 1}, {"sfs", 2, 1}, {"sus", 2, 2}} {
+	}{{"sls", 2, 1}, {"lll", 2, 2}, {"fsf", 2, 1}, {"fsu", 1, 1}, {"fs", 1, 1}, {"sfs", 2, 1}, {"sus", 2, 2}} {
 		var candidates []candidate
 		for index, disk := range test.disks {
-			candidates = append(candidates, candidate{node: wire.NodeID(index + 1), isDiskFull: disk == 'f', hasDiskSpace: disk == 's'})
+			candidates = append(candidates, candidate{wire.NodeID(index + 1), peerhealth.Report{Disk: peerhealth.DiskState(strings.IndexRune("uslf", disk))}})
 		}
-		if actual := selectLeader(candidates[0], candidates[1:], test.preferred, 3); actual != test.expected {
+		if actual := selectLeader(candidates[0], candidates[1:], test.preferred); actual != test.expected {
 			t.Errorf("%+v: selected node %d", test, actual)
 		}
 	}

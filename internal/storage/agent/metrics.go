@@ -7,11 +7,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 )
 
-func newLatencyGauge(latencies *latencyTable) prometheus.Collector {
+func newLatencyGauge(p *prober) prometheus.Collector {
 	return prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "shredstore_storage_latency_seconds",
 		Help: "Mean time of a round trip to this node's peers plus a log sync; 0 without recent writes.",
-	}, func() float64 { return latencies.getLatency(latencies.self, time.Now()).Seconds() })
+	}, func() float64 { return p.getLatency(time.Now()).Seconds() })
 }
 
 // scopedRegisterer remembers the collectors of one session, so that the next

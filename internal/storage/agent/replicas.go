@@ -19,15 +19,16 @@ type replica struct {
 	group *multiraft.Group
 	// leadingSince is zero unless the replica led its group at the last pass.
 	leadingSince time.Time
+	move         moveTimer
 }
 
 // replicaSet makes the replicas of one server match the placement.
 type replicaSet struct {
-	server    *partition.Server
-	self      wire.NodeID
-	version   placement.Version
-	replicas  map[wire.PartitionID]*replica
-	latencies *latencyTable
+	server   *partition.Server
+	self     wire.NodeID
+	version  placement.Version
+	replicas map[wire.PartitionID]*replica
+	prober   *prober
 	// reported holds what the controller has been told in this session.
 	reported map[wire.PartitionID]placement.StoredReplica
 	// needsMapAgain means that the map of version may not have been applied in full.
@@ -36,7 +37,7 @@ type replicaSet struct {
 
 func newReplicaSet(server *partition.Server, self wire.NodeID) *replicaSet {
 	return &replicaSet{
-		server: server, self: self, replicas: map[wire.PartitionID]*replica{}, latencies: newLatencyTable(self),
+		server: server, self: self, replicas: map[wire.PartitionID]*replica{},
 		reported: map[wire.PartitionID]placement.StoredReplica{},
 	}
 }
@@ -50,13 +51,14 @@ func (s *replicaSet) reconcile(current *placement.Map) error {
 		}
 		s.version, s.needsMapAgain = current.Version, !isComplete
 	}
-	now, transferCount := time.Now(), 0
+	now, own, transferCount := time.Now(), s.prober.buildReport(), 0
 	for id, r := range s.replicas {
 		if r.group = s.server.GetGroup(id); r.group == nil {
 			clear(s.replicas)
 			return fmt.Errorf("the replica of partition %d has stopped: %w", id, wire.ErrUnavailable)
 		}
 		status := r.group.GetStatus()
+		r.superviseMove(status, own.Disk, now)
 		if !status.IsLeader || !r.isAssignmentUsable(status) {
 			r.leadingSince = time.Time{}
 			continue
@@ -68,8 +70,8 @@ func (s *replicaSet) reconcile(current *placement.Map) error {
 			s.server.ProposeSplit(id, r.Generation, *r.Split)
 		} else if r.IsChanging || !r.isTargetReached(status) {
 			r.group.SetTarget(r.Target, nil)
-		} else if successor := s.selectSuccessor(r, status, now); successor != s.self &&
-			(now.Sub(r.leadingSince) >= minLeadershipDuration || s.server.IsDiskNearlyFull()) && transferCount < maxTransfersPerPass {
+		}
+		if successor := s.selectSuccessor(r, status, own, now); successor != s.self && transferCount < maxTransfersPerPass {
 			r.group.TransferLeadership(successor)
 			r.leadingSince = now
 			transferCount++
@@ -119,6 +121,9 @@ func (s *replicaSet) buildReport(ctx context.Context) placement.Heartbeat {
 		}
 		if status.IsRecovering || s.server.IsMissingChunks(id) {
 			heartbeat.Recovering = append(heartbeat.Recovering, id)
+		}
+		if duration := r.move.getDuration(time.Now()); duration >= slowMoveDuration {
+			heartbeat.SlowMoves = append(heartbeat.SlowMoves, describeMove(id, status, duration))
 		}
 		if !r.isReportDue(status) {
 			continue

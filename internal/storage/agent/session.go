@@ -70,8 +70,9 @@ func (a *agent) runSession(ctx context.Context) error {
 		case <-sessionContext.Done():
 		}
 	}()
-	s.background.Go(func() { s.replicas.latencies.measure(sessionContext, a.Endpoint, server) })
-	metrics.MustRegister(newLatencyGauge(s.replicas.latencies))
+	s.replicas.prober = &prober{endpoint: a.Endpoint, server: server, disk: s.disk}
+	s.background.Go(func() { s.replicas.prober.run(sessionContext) })
+	metrics.MustRegister(newLatencyGauge(s.replicas.prober))
 	err = s.serve(sessionContext, current.id)
 	if ctx.Err() != nil {
 		s.replicas.resignLeadership()

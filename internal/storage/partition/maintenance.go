@@ -13,7 +13,7 @@ const maxMaintenancePeriod = 500 * time.Millisecond
 func (s *Server) startMaintenance() {
 	fetchingReplicas, fetchPacer := make(chan struct{}, maxFetchingReplicas), &engine.Pacer{BytesPerSecond: fetchBytesPerSecond}
 	s.runPeriodically(func(now time.Time) {
-		s.freeDiskBytes.Store(s.config.measureFreeDisk())
+		s.recordFreeDisk(s.config.measureFreeDisk())
 		s.startChunkFetches(now, fetchingReplicas, fetchPacer)
 		for _, r := range s.listRunningReplicas() {
 			r.expireIdleState(now)

@@ -114,6 +114,7 @@ type Server struct {
 	scrubRequests    chan struct{}
 	splitEvents      chan struct{}
 	freeDiskBytes    atomic.Int64
+	diskState        atomic.Uint32 // a peerhealth.DiskState
 	liveBytes        atomic.Int64
 	recordCount      atomic.Int64
 	reclaimPassCount atomic.Uint64
@@ -158,7 +159,7 @@ func Open(config Config) (*Server, error) {
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.metrics = newMetrics(s)
-	s.freeDiskBytes.Store(config.measureFreeDisk())
+	s.recordFreeDisk(config.measureFreeDisk())
 	s.background.Go(s.watchHost)
 	s.registerHandlers()
 	return s, nil

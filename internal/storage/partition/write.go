@@ -89,7 +89,7 @@ func (s *Server) admitWrite(request transport.Request, reservedBytes int64) (*re
 			batch.Partition, appliedIndex, batch.SeenIndex, wire.ErrNotLeader)
 	}
 	if batch.hasPut {
-		return r, s.checkFreeDisk(reservedBytes)
+		return r, r.checkLeaderDisk(reservedBytes)
 	}
 	return r, nil
 }
@@ -101,19 +101,6 @@ func (r *replica) refuseRemoteImport() error {
 		return &wire.NotLeaderError{Leader: leader}
 	}
 	return fmt.Errorf("a storage node may write only to partitions that it leads: %w", wire.ErrDenied)
-}
-
-// IsDiskNearlyFull reports whether the node refuses new data as a leader, or soon will.
-func (s *Server) IsDiskNearlyFull() bool {
-	return s.freeDiskBytes.Load() < s.config.ReservedDiskBytes+s.config.ReservedDiskBytes/4
-}
-
-func (s *Server) checkFreeDisk(reservedBytes int64) error {
-	if freeBytes := s.freeDiskBytes.Load(); freeBytes < reservedBytes {
-		s.metrics.refusedCalls.WithLabelValues("disk_full").Inc()
-		return fmt.Errorf("%d bytes of free disk space are below the reserve of %d: %w", freeBytes, reservedBytes, wire.ErrOverloaded)
-	}
-	return nil
 }
 
 // proposeCommands proposes the leader's own idempotent commands without waiting.
