@@ -27,10 +27,15 @@ type StorageOptions struct {
 	BlobDirectories []string
 	// IsBlobsOnly means that the node holds no partition.
 	IsBlobsOnly bool
+	// IsRecordsOnly means that the node has no blob disk.
+	IsRecordsOnly bool
 }
 
 // Validate makes the directories absolute, and refuses one that is empty or repeated.
 func (o *StorageOptions) Validate() (err error) {
+	if o.IsRecordsOnly && (o.IsBlobsOnly || len(o.BlobDirectories) > 0) {
+		return fmt.Errorf("--records-only excludes --blobs-only and --blob-dir: %w", wire.ErrInvalid)
+	}
 	for index, directory := range o.BlobDirectories {
 		if o.BlobDirectories[index], err = filepath.Abs(directory); err != nil {
 			return err
@@ -70,18 +75,23 @@ func (n *instance) waitForVolumeSupport(ctx context.Context) error {
 func (n *instance) listBlobDirectories() ([]string, error) {
 	directories := n.Storage.BlobDirectories
 	defaultDirectory, err := filepath.Abs(filepath.Join(n.DataDirectory, DefaultBlobDirectory))
-	if !slices.Contains(directories, defaultDirectory) && (len(directories) == 0 || blob.IsDiskDirectory(defaultDirectory)) {
+	if err != nil || slices.Contains(directories, defaultDirectory) {
+		return directories, err
+	}
+	hasDefaultDisk := blob.IsDiskDirectory(defaultDirectory)
+	if hasDefaultDisk && n.Storage.IsRecordsOnly {
+		return nil, fmt.Errorf("%s is a blob disk; start the node without --records-only, or retire the disk by moving the directory away: %w",
+			defaultDirectory, wire.ErrConflict)
+	}
+	if hasDefaultDisk || (len(directories) == 0 && !n.Storage.IsRecordsOnly) {
 		directories = append(slices.Clone(directories), defaultDirectory)
 	}
-	return directories, err
+	return directories, nil
 }
 
 // runBlobStore serves the node's blob disks until ctx ends, and calls setReady once they are open.
-func (n *instance) runBlobStore(ctx context.Context, setReady func(bool)) error {
-	directories, err := n.listBlobDirectories()
-	if err != nil {
-		return err
-	}
+// It also runs without directories, because the replies to its heartbeats keep the map of volumes current.
+func (n *instance) runBlobStore(ctx context.Context, directories []string, setReady func(bool)) error {
 	config := blob.Config{
 		Directories: directories, Cluster: n.Token.Settings.ClusterID, Endpoint: n.endpoint, Controller: placement.NewClient(n.endpoint),
 		Volumes: n.volumeWatcher, Logger: n.Logger, Metrics: n.metrics, SetReady: setReady,

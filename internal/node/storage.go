@@ -11,6 +11,10 @@ import (
 
 // runStorageNode returns once either the records or the blobs have stopped, and the other after it.
 func (n *instance) runStorageNode(ctx context.Context) error {
+	directories, err := n.listBlobDirectories()
+	if err != nil {
+		return err
+	}
 	parts, ctx := errgroup.WithContext(ctx)
 	var mutex sync.Mutex
 	areRecordsReady, areBlobsReady := n.Storage.IsBlobsOnly, false
@@ -22,7 +26,7 @@ func (n *instance) runStorageNode(ctx context.Context) error {
 			n.readiness.Store(areRecordsReady && areBlobsReady)
 		}
 	}
-	parts.Go(func() error { return n.runBlobStore(ctx, newSetter(&areBlobsReady)) })
+	parts.Go(func() error { return n.runBlobStore(ctx, directories, newSetter(&areBlobsReady)) })
 	if n.Storage.IsBlobsOnly {
 		n.refreshPlacement(ctx)
 	} else {

@@ -47,8 +47,42 @@ func TestBlobsOnlyNodeHoldsVolumesAndNoPartition(t *testing.T) {
 	other.Stop()
 	other.Command = append(other.Command, "--blobs-only")
 	other.Start()
-	harness.WaitUntil(t, "a node with partitions is refused as blobs-only", func() error {
-		if log := string(other.ReadLogTail()); other.IsRunning() || !strings.Contains(log, "has held partitions") {
+	waitForRefusal(t, other, "has held partitions")
+}
+
+func TestRecordsOnlyNodesHoldPartitionsAndNoVolume(t *testing.T) {
+	t.Parallel()
+	a := startAlbum(t, harness.Options{StorageNodeCount: 6}, func(cluster *harness.Cluster) {
+		for index, node := range cluster.ListNodes(wire.RoleStorage) {
+			node.Command = append(node.Command, []string{"--records-only", "--blobs-only"}[index/3])
+		}
+	})
+	nodes := a.ListNodes(wire.RoleStorage)
+	blobDirectories := a.listDirectories(nodes[3:]...)
+	a.storePhotos(6)
+	a.waitForThreeCopies(blobDirectories)
+	a.requireReadable()
+	harness.WaitUntil(t, "the cluster is repaired", a.CheckRepaired)
+	status := waitForStatus(t, a.Cluster, "status answers", func(client.ClusterStatus) bool { return true })
+	for _, node := range nodes[:3] {
+		found := findNode(status, node.Name)
+		if !found.IsUp || found.ReplicaCount == 0 || len(found.BlobDisks)+len(listFiles(node.BlobDirectories, "*")) > 0 {
+			t.Errorf("node = %+v, expected one that is up with partitions and no blob disk", found)
+		}
+	}
+	a.RunCLI("node", "safe-to-stop", nodes[0].Name)
+
+	converted := nodes[3]
+	converted.Stop()
+	converted.Command[len(converted.Command)-1] = "--records-only"
+	converted.Start()
+	waitForRefusal(t, converted, "is a blob disk")
+}
+
+func waitForRefusal(t *testing.T, node *harness.Node, expectedMessage string) {
+	t.Helper()
+	harness.WaitUntil(t, node.Name+" exits with "+expectedMessage, func() error {
+		if log := string(node.ReadLogTail()); node.IsRunning() || !strings.Contains(log, expectedMessage) {
 			return fmt.Errorf("log: %s", log)
 		}
 		return nil
