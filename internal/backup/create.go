@@ -78,8 +78,8 @@ func newReadBackError(err error) error {
 type creation struct {
 	*jobRun
 	// base is the newest manifest or checkpoint. It has no entries in a new repository.
-	base       *Manifest
-	format1IDs []string
+	base                   *Manifest
+	earlierIDs, format1IDs []string
 	// isComplete means that an earlier attempt has written the manifest.
 	isComplete bool
 	// damage lists the files that this backup replaces.
@@ -89,11 +89,12 @@ type creation struct {
 }
 
 func (c *creation) loadBase(ctx context.Context) error {
-	backups, err := c.readAllBackups(ctx)
+	backups, err := c.readAllBackups(ctx, c.job.CreateIDs...)
 	if err != nil {
 		return err
 	}
 	for _, stored := range backups {
+		c.earlierIDs = append(c.earlierIDs, stored.id)
 		if c.damage = c.damage.Add(stored.damage...); stored.err == nil && stored.IsFormat1() {
 			c.format1IDs = append(c.format1IDs, stored.id)
 		}
@@ -170,7 +171,7 @@ func (c *creation) buildManifest(isCheckpoint bool) *Manifest {
 	defer c.mutex.Unlock()
 	manifest := &Manifest{
 		ID: c.job.ID, ClusterID: c.Settings.ClusterID, WrittenBytes: c.state.Result.WrittenBytes, LostObjects: c.state.Result.DamagedObjects,
-		Format1IDs: c.format1IDs,
+		EarlierIDs: c.earlierIDs, Format1IDs: c.format1IDs,
 	}
 	if isCheckpoint {
 		manifest.IsCheckpoint, manifest.Done = true, c.state.Done

@@ -45,6 +45,8 @@ type Manifest struct {
 	// entries are those of the previous backup.
 	IsCheckpoint bool         `json:"checkpoint,omitempty"`
 	Done         []wire.Range `json:"done,omitempty"`
+	// EarlierIDs lists the backups that existed before this one, because a listing may omit some.
+	EarlierIDs []string `json:"earlier_ids,omitempty"`
 	// Format1IDs lists the backups of format 1 that existed before this one.
 	Format1IDs []string `json:"format_1_ids,omitempty"`
 

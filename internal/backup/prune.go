@@ -8,6 +8,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup/layers"
+	"github.com/harbornote/shredstore/internal/backup/repository"
 )
 
 // pruneBackups deletes the expired manifests, and then every file that no remaining
@@ -17,7 +18,7 @@ import (
 // kept here, and writes new ones under its own ID. So a prune is harmless even if it
 // continues on a deposed leader or a paused node.
 func (r *jobRun) pruneBackups(ctx context.Context) error {
-	backups, err := r.readAllBackups(ctx)
+	backups, err := r.readAllBackups(ctx, r.job.CreateIDs...)
 	if err != nil {
 		return err
 	}
@@ -46,12 +47,19 @@ func (r *jobRun) pruneBackups(ctx context.Context) error {
 	}
 	if len(manifests) > 0 {
 		tasks := newInspections(TaskPruneFiles, manifests, countPrefixDigits(manifests), []wire.Range{{}})
+		knownIDs := make([]string, len(backups))
+		for index, stored := range backups {
+			knownIDs[index] = stored.id
+		}
 		for _, task := range tasks {
-			task.DryRun = r.job.Request.DryRun
+			task.DryRun, task.KnownBackupIDs = r.job.Request.DryRun, knownIDs
 		}
 		err = r.runWhileSaving(ctx, r.saveState, func() error { return r.runRepositoryPhase(ctx, phasePrune, tasks) })
 	}
-	return errors.Join(err, r.failure, r.pruneChains(ctx, kept))
+	if err != nil {
+		return errors.Join(err, r.failure)
+	}
+	return errors.Join(r.failure, r.pruneChains(ctx, kept))
 }
 
 // countExpired returns how many of the oldest backups must be deleted.
@@ -101,4 +109,23 @@ func (r *jobRun) deleteManifest(ctx context.Context, id string) error {
 		r.state.Result.DeletedBackups = append(slices.Clone(deleted), id)
 	}
 	return nil
+}
+
+// newPruneFilter returns a function that says whether task may delete the unneeded files of a
+// job. It fails if that job has a manifest which the coordinator did not find.
+func newPruneFilter(ctx context.Context, files repository.Repository, task Task) func(jobID string) (bool, error) {
+	isEarlier, store := newEarlierJobFilter(task.JobID), &Store{Files: files}
+	return func(jobID string) (bool, error) {
+		if !isEarlier(jobID) || task.KnownBackupIDs == nil || slices.Contains(task.KnownBackupIDs, jobID) {
+			return isEarlier(jobID), nil
+		}
+		switch err := store.CheckBackupExists(ctx, jobID); {
+		case err == nil:
+			return false, fmt.Errorf("backup %s exists, but the listing omitted its manifest; prune again later: %w", jobID, wire.ErrConflict)
+		case errors.Is(err, wire.ErrNotFound):
+			return true, nil
+		default:
+			return false, err
+		}
+	}
 }

@@ -30,6 +30,8 @@ type Job struct {
 	// These are those of the queue when the job started.
 	LastBackupID string `json:"-"`
 	VerifyCursor int    `json:"-"`
+	// CreateIDs are the create jobs that the queue had recorded then.
+	CreateIDs []string `json:"-"`
 }
 
 // Outcome ends a job.
@@ -182,10 +184,20 @@ func (q *Queue) ListRunnable() []Job {
 			if job.LastBackupID, job.VerifyCursor = q.LastBackupID, q.VerifyCursor; job.Request.Operation != client.BackupCreate {
 				job.Damage = q.Damage
 			}
+			job.CreateIDs = q.listCreateIDs()
 			runnable = append(runnable, job)
 		}
 	}
 	return runnable
+}
+
+func (q *Queue) listCreateIDs() (ids []string) {
+	for index := range q.Jobs {
+		if q.Jobs[index].Request.Operation == client.BackupCreate {
+			ids = append(ids, q.Jobs[index].ID)
+		}
+	}
+	return ids
 }
 
 // IsWaiting reports whether job id has not started because of an earlier one.

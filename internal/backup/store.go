@@ -53,8 +53,8 @@ func (s *Store) listIDs(ctx context.Context) ([]string, error) {
 
 // CheckBackupExists fails with wire.ErrNotFound if backup id has no manifest.
 func (s *Store) CheckBackupExists(ctx context.Context, id string) error {
-	listed, err := s.Files.List(ctx, formatManifestName(id))
-	if err == nil && len(listed) == 0 {
+	_, err := layers.ReadDuplicated(ctx, s.Files, formatManifestName(id), false, func(string, []byte) error { return nil })
+	if errors.Is(err, wire.ErrNotFound) {
 		err = fmt.Errorf("the repository lacks backup %s, so it may be an old copy: %w", id, wire.ErrNotFound)
 	}
 	return err
@@ -83,23 +83,42 @@ func (s *Store) readBackup(ctx context.Context, id string) (storedBackup, error)
 	return stored, err
 }
 
-// readAllBackups returns the backups, oldest first. Format 1 has no authentication, so
-// it refuses the backups of that format that an authentic manifest shows to be planted.
-func (s *Store) readAllBackups(ctx context.Context) ([]storedBackup, error) {
+// addBackups reads those of ids that backups lacks, and returns all that exist, oldest first.
+func (s *Store) addBackups(ctx context.Context, backups []storedBackup, ids []string) ([]storedBackup, error) {
+	for _, id := range ids {
+		if slices.ContainsFunc(backups, func(stored storedBackup) bool { return stored.id == id }) {
+			continue
+		}
+		stored, err := s.readBackup(ctx, id)
+		if err != nil {
+			return nil, err
+		}
+		if !errors.Is(stored.err, wire.ErrNotFound) {
+			backups = append(backups, stored)
+		}
+	}
+	slices.SortFunc(backups, func(a, b storedBackup) int { return strings.Compare(a.id, b.id) })
+	return backups, nil
+}
+
+// readAllBackups returns the backups, oldest first. A listing does not prove that one is
+// absent, so it also requests those of knownIDs, and those that the newest manifest names.
+//
+// Format 1 has no authentication, so it refuses the backups of that format that an
+// authentic manifest shows to be planted.
+func (s *Store) readAllBackups(ctx context.Context, knownIDs ...string) ([]storedBackup, error) {
 	ids, err := s.listIDs(ctx)
 	if err != nil {
 		return nil, err
 	}
-	var backups []storedBackup
-	for _, id := range ids {
-		stored, err := s.readBackup(ctx, id)
-		if err != nil {
-			return nil, err
-		} else if !errors.Is(stored.err, wire.ErrNotFound) { // pruned since the listing
-			backups = append(backups, stored)
-		}
-	}
+	backups, err := s.addBackups(ctx, nil, append(ids, knownIDs...))
 	newest := findNewestManifest(backups)
+	if newest != nil {
+		backups, err = s.addBackups(ctx, backups, slices.Concat(newest.EarlierIDs, newest.Format1IDs))
+	}
+	if err != nil {
+		return nil, err
+	}
 	for index, stored := range backups {
 		if stored.err == nil && stored.IsFormat1() &&
 			(s.Settings.InitialVersion >= wire.ClusterVersion2 || (newest != nil && !slices.Contains(newest.Format1IDs, stored.id))) {

@@ -53,6 +53,8 @@ type Task struct {
 	// Entries are the parents of a copy, or the source of a restore.
 	Entries    []layers.Entry     `json:"entries,omitempty"`
 	Inspection *layers.Inspection `json:"inspection,omitempty"`
+	// KnownBackupIDs are the backups that a prune has read. It is nil from release 0.3.0.
+	KnownBackupIDs []string `json:"known_backup_ids,omitzero"`
 	// Layers holds the newest layer of each chain to verify or import from.
 	Layers []string `json:"layers,omitempty"`
 
@@ -113,7 +115,7 @@ func (w *Worker) executeTask(ctx context.Context, files repository.Repository, t
 	case task.Kind == TaskVerifyFiles:
 		inspected, err = task.Inspection.Verify(ctx, files)
 	case task.Kind == TaskPruneFiles:
-		inspected, err = task.Inspection.Prune(ctx, files, newEarlierJobFilter(task.JobID), task.DryRun)
+		inspected, err = task.Inspection.Prune(ctx, files, newPruneFilter(ctx, files, task), task.DryRun)
 	default:
 		err = fmt.Errorf("task kind %q: %w", task.Kind, wire.ErrInvalid)
 	}

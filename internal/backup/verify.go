@@ -51,7 +51,7 @@ func (r *jobRun) verifyRanges(ctx context.Context, manifest *Manifest, ranges []
 // the job's cursor as the budget allows. Storage IDs are uniform, so their share of the
 // IDs estimates their share of the bytes.
 func (r *jobRun) verifyNextRange(ctx context.Context) error {
-	backups, err := r.readAllBackups(ctx)
+	backups, err := r.readAllBackups(ctx, r.job.CreateIDs...)
 	if err != nil {
 		return err
 	}

@@ -172,7 +172,7 @@ func BenchmarkPartitionAtTrueCounts(b *testing.B) {
 	kept := backups[:min(len(backups), keptCount)]
 	files.measureStep("prune", func() {
 		inspect(kept, func(n Inspection) (InspectionResult, error) {
-			return n.Prune(ctx, files, func(string) bool { return true }, false)
+			return n.Prune(ctx, files, func(string) (bool, error) { return true, nil }, false)
 		})
 	})
 	files.measureStep("verify all backups", func() {

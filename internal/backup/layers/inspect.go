@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"sync"
-	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -49,11 +48,26 @@ func (n Inspection) Check(ctx context.Context, files repository.Repository) (Ins
 		return InspectionResult{}, err
 	}
 	for _, file := range listed {
-		if needed := v.needed[file.Name]; needed != nil && (needed.sizeBytes == file.SizeBytes || needed.sizeBytes == 0) {
+		if needed := v.needed[file.Name]; needed != nil {
+			if needed.sizeBytes != file.SizeBytes && needed.sizeBytes != 0 {
+				v.recordDamage(file.Name)
+			}
 			delete(v.needed, file.Name)
 		}
 	}
-	for name := range v.needed {
+	damagedCount := 0
+	for name, file := range v.needed {
+		// A listing may omit a file. Beyond maxDamageCount files, a DamageList only marks ranges as suspect.
+		if damagedCount <= maxDamageCount {
+			_, err := files.GetRange(ctx, name, max(file.sizeBytes-1, 0), 1)
+			if err != nil && !IsDamage(err) {
+				return InspectionResult{}, err
+			}
+			if err == nil {
+				continue
+			}
+		}
+		damagedCount++
 		v.recordDamage(name)
 	}
 	return v.result, nil
@@ -103,8 +117,8 @@ func (f *neededFile) verifyContent(ctx context.Context, files repository.Reposit
 }
 
 // Prune deletes the files for which isEligible holds and that no backup needs. Where
-// damage hides what a backup needs, it deletes nothing.
-func (n Inspection) Prune(ctx context.Context, files repository.Repository, isEligible func(jobID string) bool, isDryRun bool) (InspectionResult, error) {
+// damage hides what a backup needs, or if isEligible fails, it deletes nothing.
+func (n Inspection) Prune(ctx context.Context, files repository.Repository, isEligible func(jobID string) (bool, error), isDryRun bool) (InspectionResult, error) {
 	v, err := n.takeInventory(ctx, files)
 	if err != nil {
 		return InspectionResult{}, err
@@ -113,19 +127,27 @@ func (n Inspection) Prune(ctx context.Context, files repository.Repository, isEl
 	if err != nil {
 		return InspectionResult{}, err
 	}
-	var deletedBytes atomic.Int64
-	deletions, ctx := errgroup.WithContext(ctx)
-	deletions.SetLimit(maxConcurrentDeletionCount)
+	var unneeded []repository.File
+	eligibleJobs := map[string]bool{}
 	for _, file := range listed {
 		parsed, isValid := parseFileName(file.Name)
-		isUnneeded := isValid && v.needed[file.Name] == nil && isEligible(parsed.jobID) && !containsUser(v.unknown, parsed.user)
-		if !isUnneeded && !repository.IsTemporary(file.Name) {
-			continue
+		isUnneeded := isValid && v.needed[file.Name] == nil && !containsUser(v.unknown, parsed.user)
+		if _, isKnown := eligibleJobs[parsed.jobID]; isUnneeded && !isKnown {
+			if eligibleJobs[parsed.jobID], err = isEligible(parsed.jobID); err != nil {
+				return InspectionResult{}, err
+			}
 		}
-		if deletedBytes.Add(file.SizeBytes); !isDryRun {
+		if (isUnneeded && eligibleJobs[parsed.jobID]) || repository.IsTemporary(file.Name) {
+			unneeded = append(unneeded, file)
+		}
+	}
+	deletions, ctx := errgroup.WithContext(ctx)
+	deletions.SetLimit(maxConcurrentDeletionCount)
+	for _, file := range unneeded {
+		v.result.DeletedBytes += file.SizeBytes
+		if !isDryRun {
 			deletions.Go(func() error { return files.Delete(ctx, file.Name) })
 		}
 	}
-	v.result.DeletedBytes = deletedBytes.Load()
 	return v.result, deletions.Wait()
 }

@@ -326,7 +326,7 @@ func (m *model) inspectBackups(backups []modelBackup, inspect func(Inspection, c
 func (m *model) pruneBackups(keptCount int) {
 	m.backups = m.backups[max(0, len(m.backups)-keptCount):]
 	m.inspectBackups(m.backups, func(inspection Inspection, ctx context.Context, files repository.Repository) (InspectionResult, error) {
-		return inspection.Prune(ctx, files, func(string) bool { return true }, false)
+		return inspection.Prune(ctx, files, func(string) (bool, error) { return true, nil }, false)
 	})
 }
 

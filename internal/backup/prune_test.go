@@ -1,0 +1,41 @@
+package backup
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/backup/repository"
+	"github.com/harbornote/shredstore/internal/sys/testutil"
+)
+
+// omittingRepository leaves the files whose names contain omitted out of its listings.
+type omittingRepository struct {
+	repository.Repository
+	omitted string
+}
+
+func (r omittingRepository) List(ctx context.Context, prefix string) ([]repository.File, error) {
+	files, err := r.Repository.List(ctx, prefix)
+	return slices.DeleteFunc(files, func(file repository.File) bool { return strings.Contains(file.Name, r.omitted) }), err
+}
+
+func TestPruneKeepsBackupThatListingOmits(t *testing.T) {
+	for omittedIndex, expectedError := range []string{"", "", "the listing omitted"} {
+		c := startTestCluster(t, wire.ClusterVersion3)
+		ids := []string{c.createBackups(3), c.createBackups(1), c.createBackups(1)}
+		c.coordinator.Files = omittingRepository{c.coordinator.Files, ids[omittedIndex]}
+		outcome := c.runJob(time.Hour, newJob(client.BackupPrune))
+		for _, id := range ids {
+			verification := newJob(client.BackupVerify)
+			verification.Request.BackupID = id
+			c.expectError(c.runJob(time.Second, verification), "")
+			testutil.RequireNoError(t, c.coordinator.CheckBackupExists(t.Context(), id))
+		}
+		c.expectError(outcome, expectedError)
+	}
+}
