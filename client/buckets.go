@@ -34,7 +34,7 @@ type BucketDefaults struct {
 	// Document is a JSON object with the optional members "CORSRules" and "Rules", each as
 	// the AWS CLI takes it for one bucket.
 	Document json.RawMessage `json:"document"`
-	// IsApplying reports that existing objects may still expire by earlier rules.
+	// IsApplying reports that the rules have not reached every existing object yet.
 	IsApplying bool `json:"applying"`
 }
 
@@ -53,6 +53,12 @@ type BucketDefaultsState struct {
 	// Revision is random, and new with each change of any field.
 	Revision string `json:"revision,omitempty"`
 	Document string `json:"document,omitempty"`
+	// RuleHistory lists the generations of the lifecycle rules, separated by spaces.
+	RuleHistory string `json:"rule_history,omitempty"`
+	// RestoreSweepAt, unless zero, is when a sweep is due for restored objects, and
+	// LastRestoreSweepAt is that time for the latest restore. Both are Unix times in seconds.
+	RestoreSweepAt     int64 `json:"restore_sweep_at,omitempty"`
+	LastRestoreSweepAt int64 `json:"last_restore_sweep_at,omitempty"`
 	// Sweep is zero once the lifecycle rules have been applied to every user.
 	Sweep LifecycleSweep `json:"sweep,omitzero"`
 }

@@ -109,6 +109,7 @@ func (r *jobRun) selectRestoredRanges(lost []wire.PartitionID) (ranges []wire.Ra
 func (r *jobRun) importUsers(ctx context.Context, manifest *Manifest, ranges []wire.Range, lost []wire.PartitionID) error {
 	request := r.job.Request
 	return r.runPartitionPhase(ctx, partitionPhase{name: phaseImport, ranges: ranges, completeTask: func(task *Task, _ *TaskResult) error {
+		task.BackupTime = parseID(manifest.ID)
 		task.Overwrite, task.DryRun, task.IsLost = request.Overwrite, request.DryRun, request.DryRun && slices.Contains(lost, task.Partition)
 		if manifest.IsFormat1() {
 			task.Kind, task.Layers, task.User = TaskImportChain, manifest.selectLayers(task.Range), r.job.User

@@ -58,6 +58,8 @@ type Task struct {
 	// Layers holds the newest layer of each chain to verify or import from.
 	Layers []string `json:"layers,omitempty"`
 
+	// BackupTime is when the backup to restore began.
+	BackupTime time.Time `json:"backup_time,omitzero"`
 	// User, unless zero, limits the import of a chain to that user.
 	User      wire.StorageID `json:"user,omitzero"`
 	Overwrite bool           `json:"overwrite,omitempty"`
@@ -165,7 +167,7 @@ func (w *Worker) importItems(ctx context.Context, source export.Source, task Tas
 	if task.IsLost {
 		return countObjects(source)
 	}
-	summary, err := export.Import(ctx, w.config.Storage, source, export.ImportOptions{Overwrite: task.Overwrite, DryRun: task.DryRun})
+	summary, err := export.Import(ctx, w.config.Storage, source, export.ImportOptions{Overwrite: task.Overwrite, DryRun: task.DryRun, BackupTime: task.BackupTime})
 	// A leader accepts no commits from other storage nodes. That stops an import
 	// on a node that was paused while another node finished the task.
 	if errors.Is(err, wire.ErrDenied) {

@@ -120,6 +120,7 @@ func (l *leader) buildUpdate(_ context.Context, peer transport.Peer, request pla
 	l.machine.read(func() { update = l.machine.topology.BuildUpdate(peer.ID, peer.Role, request.Since) })
 	update.ClusterVersion = l.getClusterVersion()
 	update.BucketDefaults = l.findChangedBucketDefaults(peer.Role, request.BucketDefaultsRevision)
+	l.machine.read(func() { update.DefaultRuleHistory = l.machine.policy.BucketDefaults.RuleHistory })
 	// The record of a key node that has just moved is out of date, and a watcher
 	// that used it could lose the controller for good.
 	for _, keyNode := range l.config.Endpoint.ListPeers(wire.RoleKey) {

@@ -78,5 +78,8 @@ func (b *backend) buildSubmission(ctx context.Context, request *s3api.AdminReque
 		}
 		submission.Request.User, submission.User = "", users[0].StorageID
 	}
-	return submission, submission.Validate()
+	if err := submission.Validate(); err != nil || submission.Request.Operation != client.BackupRestore || submission.Request.DryRun {
+		return submission, err
+	}
+	return submission, b.scheduleRestoreSweep(ctx)
 }

@@ -138,3 +138,15 @@ func (r *userRequest) describeDamage(userID string, stored storageapi.Record, is
 	}
 	return object
 }
+
+const maxDeletedRecordsPerCommit = 256
+
+// deleteUnchangedRecords fails with wire.ErrConflict if one of records has changed.
+func (r *userRequest) deleteUnchangedRecords(records []storageapi.Record) error {
+	commit := storageapi.Commit{User: r.session.StorageID(), IgnoreConfig: true}
+	for index := range records {
+		addConditionalMutation(&commit, storageapi.OperationDelete, &records[index])
+	}
+	_, err := r.storage.Commit(r.ctx, &commit)
+	return err
+}

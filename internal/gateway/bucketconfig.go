@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"reflect"
 	"slices"
+	"time"
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -19,6 +21,9 @@ import (
 type bucketConfig struct {
 	s3api.BucketConfig
 	bucketClosures
+	// ruleHistory is stored beside the ciphertext, and policy is derived when the config is opened.
+	ruleHistory storageapi.RuleHistory
+	policy      bucketPolicy
 }
 
 // bucketPolicy is the part of a bucketConfig that every write needs. It is cached
@@ -33,6 +38,7 @@ type bucketPolicy struct {
 const (
 	policyVersioningEnabled = 1 << iota
 	policyVersioningSuspended
+	// policyHasLifecycle means that the config has lifecycle rules or a history of them.
 	policyHasLifecycle
 	policyClosed
 
@@ -47,7 +53,7 @@ func newBucketPolicy(revision storageapi.Revision, config *bucketConfig) bucketP
 	case s3api.VersioningSuspended:
 		policy.flags = policyVersioningSuspended
 	}
-	if len(config.Lifecycle) > 0 {
+	if len(config.Lifecycle) > 0 || len(config.ruleHistory) > 0 {
 		policy.flags |= policyHasLifecycle
 	}
 	if config.isClosed() {
@@ -101,7 +107,8 @@ func (r *userRequest) openConfig(stored storageapi.UserConfig) (*bucketConfig, e
 	if err := r.session.UseKey(func(userKey keymem.UserKey) error { return decodeConfig(userKey, stored, config) }); err != nil {
 		return nil, err
 	}
-	r.cachePolicy(newBucketPolicy(stored.Revision, config))
+	config.policy = newBucketPolicy(stored.Revision, config)
+	r.cachePolicy(config.policy)
 	return config, nil
 }
 
@@ -111,8 +118,10 @@ func decodeConfig(userKey keymem.UserKey, stored storageapi.UserConfig, config *
 		return nil
 	}
 	defer clear(stored.Value)
-	plaintext, err := envelope.OpenConfig(userKey, stored.Value)
-	if err != nil || json.Unmarshal(plaintext, config) != nil {
+	history, ciphertext, splitErr := storageapi.SplitConfig(stored.Value)
+	config.ruleHistory = history
+	plaintext, err := envelope.OpenConfig(userKey, ciphertext)
+	if splitErr != nil || err != nil || json.Unmarshal(plaintext, config) != nil {
 		return fmt.Errorf("open bucket config at revision %d: %w", stored.Revision, wire.ErrCorrupt)
 	}
 	return nil
@@ -127,10 +136,10 @@ func (r *userRequest) updateConfig(update func(*bucketConfig), conditions ...sto
 			return err
 		}
 		update(config)
-		commit := storageapi.Commit{User: r.session.StorageID(), ConfigRevision: r.getPolicy().configRevision, Conditions: conditions}
+		commit := storageapi.Commit{User: r.session.StorageID(), ConfigRevision: config.policy.configRevision, Conditions: conditions}
 		err = r.session.UseKey(func(userKey keymem.UserKey) error {
 			plaintext, err := json.Marshal(config)
-			commit.NewConfig = envelope.SealConfig(userKey, plaintext)
+			commit.NewConfig = storageapi.JoinConfig(config.ruleHistory, envelope.SealConfig(userKey, plaintext))
 			return err
 		})
 		if err != nil {
@@ -167,6 +176,20 @@ func (b *backend) UpdateBucketConfig(ctx context.Context, bucket string, update 
 		if _, err := r.loadOpenConfig(); err != nil {
 			return err
 		}
-		return r.updateConfig(func(config *bucketConfig) { update(&config.BucketConfig) })
+		return r.updateConfig(func(config *bucketConfig) {
+			previous := config.BucketConfig
+			update(&config.BucketConfig)
+			hasHistory := len(config.ruleHistory) > 0 || b.storage.StoresRuleGenerations()
+			if hasHistory && b.changesExpiry(previous, config.BucketConfig) {
+				config.ruleHistory = config.ruleHistory.AddGeneration(time.Now())
+			}
+		})
 	})
+}
+
+// changesExpiry reports whether a change of a config supersedes the stored expiry times.
+// Versioning decides whether an expiration deletes a version or adds a delete marker.
+func (b *backend) changesExpiry(previous, next s3api.BucketConfig) bool {
+	expiresCurrent := slices.ContainsFunc(b.addDefaults(next).Lifecycle, func(rule s3api.LifecycleRule) bool { return rule.ExpiresCurrent() })
+	return !reflect.DeepEqual(previous.Lifecycle, next.Lifecycle) || expiresCurrent && previous.Versioning != next.Versioning
 }

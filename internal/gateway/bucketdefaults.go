@@ -13,6 +13,7 @@ import (
 	"github.com/harbornote/shredstore/client"
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/placement"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
 	"github.com/harbornote/shredstore/internal/replication/transport"
@@ -26,24 +27,30 @@ const defaultsPropagationTime = keyapi.LeaseDuration + 10*time.Second
 type parsedDefaults struct {
 	source *client.BucketDefaultsState
 	s3api.BucketDefaults
+	history storageapi.RuleHistory
 }
 
 func (b *backend) GetBucketDefaults() *s3api.BucketDefaults {
-	source, cached := b.config.Placement.GetBucketDefaults(), b.defaults.Load()
-	if cached == nil || cached.source != source {
-		cached = &parsedDefaults{source: source, BucketDefaults: b.parseStoredDefaults(source)}
-		b.defaults.Store(cached)
-	}
-	return &cached.BucketDefaults
+	return &b.getParsedDefaults().BucketDefaults
 }
 
-func (b *backend) parseStoredDefaults(state *client.BucketDefaultsState) s3api.BucketDefaults {
-	defaults, err := s3api.ParseBucketDefaults(describeDefaults(state).Document)
-	if err != nil {
-		b.config.Logger.Error("ignoring bucket defaults that this release cannot parse", "error", err)
-		return s3api.BucketDefaults{}
+func (b *backend) getParsedDefaults() *parsedDefaults {
+	source, cached := b.config.Placement.GetBucketDefaults(), b.defaults.Load()
+	if cached == nil || cached.source != source {
+		cached = b.parseStoredDefaults(source)
+		b.defaults.Store(cached)
 	}
-	return defaults
+	return cached
+}
+
+func (b *backend) parseStoredDefaults(state *client.BucketDefaultsState) *parsedDefaults {
+	history, historyErr := storageapi.ParseRuleHistory(state.RuleHistory)
+	defaults, err := s3api.ParseBucketDefaults(describeDefaults(state).Document)
+	if err := cmp.Or(historyErr, err); err != nil {
+		b.config.Logger.Error("ignoring bucket defaults that this release cannot parse", "error", err)
+		defaults = s3api.BucketDefaults{}
+	}
+	return &parsedDefaults{source: state, BucketDefaults: defaults, history: history}
 }
 
 // addDefaults returns the configuration in effect for a bucket that has stored config.
@@ -104,10 +111,13 @@ func (b *backend) handleSetDefaults(ctx context.Context, request *s3api.AdminReq
 	}
 	state, err := b.callDefaultsSwap(ctx, placement.BucketDefaultsSwap{})
 	for isSwapped := false; err == nil && !isSwapped; {
-		if !reflect.DeepEqual(b.parseStoredDefaults(&state).Lifecycle, defaults.Lifecycle) {
+		if previous := b.parseStoredDefaults(&state); !reflect.DeepEqual(previous.Lifecycle, defaults.Lifecycle) {
+			if len(previous.history) > 0 || b.storage.StoresRuleGenerations() {
+				state.RuleHistory = previous.history.AddGeneration(time.Now()).String()
+			}
 			state.Sweep = client.LifecycleSweep{RestartAt: time.Now().Add(defaultsPropagationTime).Unix()}
-		} else if state.Sweep.ClaimedUntil != 0 {
-			state.Sweep.ClaimedUntil = time.Now().Unix() // The new revision ends the claim.
+		} else {
+			endSweepClaim(&state.Sweep)
 		}
 		state.Document = string(document)
 		state, isSwapped, err = b.swapDefaults(ctx, state)

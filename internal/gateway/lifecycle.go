@@ -3,198 +3,213 @@ package gateway
 import (
 	"cmp"
 	"encoding/binary"
-	"slices"
-	"strings"
 	"sync/atomic"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/envelope"
+	"github.com/harbornote/shredstore/internal/crypto/keymem"
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
 )
 
-const (
-	secondsPerDay = 24 * 60 * 60
-	// maxCachedRuleCount bounds the memory of one slot of the rule cache.
-	maxCachedRuleCount = 8
-)
+// The current rules of a bucket decide expiry:
+//  1. A write stores the times that the rules give, and the generation of those rules.
+//  2. After a change of the rules, a read evaluates again each time that had not passed before it.
+//  3. Storage nodes do not act on such a time until rescheduleBucket has stored that result.
 
-// expiryRules decides when records expire. Storage nodes do the deleting.
-type expiryRules struct {
-	rules    []s3api.LifecycleRule
-	defaults *Config
-}
+// maxCachedRuleCount bounds the memory of one slot of the rule cache.
+const maxCachedRuleCount = 8
 
-// ruleCache spares the writes to a bucket with rules of its own a read of its config.
+// ruleCache spares the requests for a bucket with rules of its own a read of its config.
 // It is direct-mapped.
-type ruleCache [1 << 16]atomic.Pointer[cachedRules]
+type ruleCache [1 << 16]atomic.Pointer[bucketRules]
 
-type cachedRules struct {
-	user           wire.StorageID
-	configRevision storageapi.Revision
-	rules          []s3api.LifecycleRule
+type bucketRules struct {
+	user    wire.StorageID
+	policy  bucketPolicy
+	rules   []s3api.LifecycleRule
+	history storageapi.RuleHistory
 }
 
-// loadExpiryRules returns the rules for the request's transaction. If they are
-// newer than its policy, storage refuses the commit.
+// loadExpiryRules returns rules at least as new as the cached policy. If they are newer than
+// the policy of the request's transaction, storage refuses the commit.
 func (r *userRequest) loadExpiryRules() (expiryRules, error) {
-	policy, user := r.transaction.policy, r.session.StorageID()
-	if !policy.hasFlag(policyHasLifecycle) {
-		return expiryRules{r.GetBucketDefaults().Lifecycle, &r.config}, nil
+	defaults := r.getParsedDefaults()
+	rules := expiryRules{rules: defaults.Lifecycle, source: storageapi.SourceDefaultRules, policy: r.getPolicy(), defaults: &r.config}
+	rules.histories.Defaults = defaults.history
+	if !rules.policy.hasFlag(policyHasLifecycle) {
+		return rules, nil
 	}
+	user := r.session.StorageID()
 	slot := &r.rules[binary.BigEndian.Uint16(user[:])]
-	if cached := slot.Load(); cached != nil && cached.user == user && cached.configRevision == policy.configRevision {
-		return expiryRules{cached.rules, &r.config}, nil
+	own := slot.Load()
+	if own == nil || own.user != user || own.policy != rules.policy {
+		config, err := r.loadConfig()
+		if err != nil {
+			return expiryRules{}, err
+		}
+		own = &bucketRules{user, config.policy, config.Lifecycle, config.ruleHistory}
+		if len(own.rules) <= maxCachedRuleCount {
+			slot.Store(own)
+		}
 	}
-	config, err := r.loadConfig()
+	rules.policy, rules.histories.Bucket = own.policy, own.history
+	if len(own.rules) > 0 {
+		rules.rules, rules.source = own.rules, storageapi.SourceBucketRules
+	}
+	return rules, nil
+}
+
+// loadRulesAsOf is loadExpiryRules for a read that saw the config at configRevision.
+func (r *userRequest) loadRulesAsOf(configRevision storageapi.Revision) (expiryRules, error) {
+	if configRevision != r.getPolicy().configRevision {
+		if _, err := r.loadConfig(); err != nil {
+			return expiryRules{}, err
+		}
+	}
+	return r.loadExpiryRules()
+}
+
+// resolveRecord replaces the stored expiry of a record with the one in effect. The cached
+// policy must be as new as the record.
+func (r *userRequest) resolveRecord(stored *record) error {
+	if stored.expiry == (storageapi.Expiry{}) {
+		return nil
+	}
+	rules, err := r.loadExpiryRules()
 	if err != nil {
-		return expiryRules{}, err
+		return err
 	}
-	if len(config.Lifecycle) <= maxCachedRuleCount {
-		slot.Store(&cachedRules{user, r.getPolicy().configRevision, config.Lifecycle})
-	}
-	return expiryRules{config.Lifecycle, &r.config}, nil
+	now := time.Now().Unix()
+	rules.resolveExpiry(stored, now)
+	stored.isExpired = storageapi.HasPassed(stored.expiry.At, now)
+	_, stored.ruleID = rules.getCurrentExpiry(&stored.Record)
+	return nil
 }
 
-// matchesSummary checks all of an enabled rule's filter but its tags.
-func matchesSummary(rule *s3api.LifecycleRule, version *envelope.Summary) bool {
-	return rule.Enabled && strings.HasPrefix(version.Name, rule.Prefix) &&
-		(rule.SizeGreaterThan == nil || version.Size > *rule.SizeGreaterThan) &&
-		(rule.SizeLessThan == nil || version.Size < *rule.SizeLessThan)
+// openScannedRecord is openRecord for a record without its value. It decrypts the Meta of
+// stored in place, which the caller must zero. It is safe for concurrent use.
+func (r *userRequest) openScannedRecord(stored *storageapi.Record) (opened record, err error) {
+	opened.revision = stored.Revision
+	if opened.key, err = envelope.ParseRecordKey(stored.Key); err == nil {
+		opened.Summary, err = r.openSummary(stored)
+	}
+	opened.setStoredExpiry(stored.Expiry)
+	return opened, err
 }
 
-// findEarliest returns the least time other than zero that getTime gives for a rule that
-// selects version, and that rule's ID.
-func (e expiryRules) findEarliest(version *envelope.Record, getTime func(*s3api.LifecycleRule) int64) (earliest int64, ruleID string) {
-	lacksTag := func(tag s3api.Field) bool { return !slices.Contains(version.Tags, envelope.Field(tag)) }
-	for index := range e.rules {
-		rule := &e.rules[index]
-		if !matchesSummary(rule, &version.Summary) || version.DeleteMarker && rule.FiltersContent() || slices.ContainsFunc(rule.Tags, lacksTag) {
-			continue
+// resolveScannedRecord is openScannedRecord followed by resolveRecord. It reads the tags
+// of the record only if a rule needs them.
+func (r *userRequest) resolveScannedRecord(rules expiryRules, stored *storageapi.Record) (record, error) {
+	opened, err := r.openScannedRecord(stored)
+	if err != nil || opened.expiry == (storageapi.Expiry{}) {
+		return opened, err
+	}
+	now := time.Now().Unix()
+	if rules.isSuperseded(&opened.expiry, now) && rules.dependsOnTags(&opened.Summary) {
+		current, err := r.storage.Get(r.ctx, r.session.StorageID(), stored.Key)
+		defer clear(current.Record.Meta)
+		defer clear(current.Record.Value)
+		if err == nil && len(current.Record.Value) > 0 {
+			err = r.session.UseKey(func(userKey keymem.UserKey) error {
+				complete, err := envelope.OpenRecord(userKey, stored.Key, current.Record.Meta, current.Record.Value)
+				opened.Tags = complete.Tags
+				return err
+			})
 		}
-		if candidate := getTime(rule); candidate != 0 && (earliest == 0 || candidate < earliest) {
-			earliest, ruleID = candidate, rule.ID
+		if err != nil {
+			return record{}, err
 		}
 	}
-	return earliest, ruleID
+	rules.resolveExpiry(&opened, now)
+	opened.Tags, opened.isExpired = nil, storageapi.HasPassed(opened.expiry.At, now)
+	return opened, nil
 }
 
-// dependsOnTags reports whether the expiry of version cannot be told from its summary.
-func (e expiryRules) dependsOnTags(version *envelope.Summary) bool {
-	return !version.DeleteMarker && slices.ContainsFunc(e.rules, func(rule s3api.LifecycleRule) bool {
-		return len(rule.Tags) > 0 && matchesSummary(&rule, version)
-	})
-}
-
-// addDays returns zero, which means never, if days is zero.
-func addDays(start int64, days int) int64 {
-	if days == 0 {
-		return 0
+// setStoredExpiry sets the expiry of a record that was just decrypted. Below
+// wire.ClusterVersion3 the time of an implicit marker is in the summary.
+func (r *record) setStoredExpiry(stored storageapi.Expiry) {
+	if legacy := r.Expiration; legacy != nil && legacy.KeepsVersion && stored.Source == storageapi.SourceUnknown {
+		stored.MarkerAt, stored.ValueAt = legacy.At, stored.At
 	}
-	return start + int64(days)*secondsPerDay
+	r.expiry, r.storedExpiry = stored, stored
+	r.hasSummaryExpiration, r.Expiration = r.Expiration != nil, nil
 }
 
-// getVersionExpiry returns the Unix time at which a version that became noncurrent at
-// supersededAt expires, or zero for never.
-func (e expiryRules) getVersionExpiry(version *envelope.Record, supersededAt int64) int64 {
-	expiry, _ := e.findEarliest(version, func(rule *s3api.LifecycleRule) int64 { return addDays(supersededAt, rule.NoncurrentDays) })
-	return cmp.Or(expiry, addDays(supersededAt, e.defaults.Settings.NoncurrentVersionDays))
-}
-
-// getUploadExpiry returns the Unix time at which an upload expires.
-func (e expiryRules) getUploadExpiry(upload *envelope.Record, initiated time.Time) int64 {
-	expiry, _ := e.findEarliest(upload, func(rule *s3api.LifecycleRule) int64 { return addDays(initiated.Unix(), rule.AbortUploadDays) })
-	return cmp.Or(expiry, initiated.Add(e.defaults.UploadExpiry).Unix())
-}
-
-// getAgeExpiry counts ExpirationDays from the first midnight UTC after version was written.
-func getAgeExpiry(rule *s3api.LifecycleRule, version *envelope.Summary) int64 {
-	writtenAt := time.UnixMilli(version.ModifiedMillis).Unix()
-	return addDays(writtenAt-writtenAt%secondsPerDay+secondsPerDay, rule.ExpirationDays)
-}
-
-// getMarkerExpiry returns when a current delete marker expires once it has no older
-// version, or zero for never.
-func (e expiryRules) getMarkerExpiry(marker *envelope.Record) int64 {
-	expiry, _ := e.findEarliest(marker, func(rule *s3api.LifecycleRule) int64 {
-		if rule.ExpiresDeleteMarkers != nil && *rule.ExpiresDeleteMarkers {
-			return time.UnixMilli(marker.ModifiedMillis).Unix()
-		}
-		return getAgeExpiry(rule, &marker.Summary)
-	})
-	return expiry
-}
-
-// scheduleCurrent sets the expiry of a current version other than a delete marker, to no
-// earlier than notBefore.
-func (e expiryRules) scheduleCurrent(version *record, policy bucketPolicy, notBefore int64) {
-	expiry, ruleID := e.findEarliest(&version.Record, func(rule *s3api.LifecycleRule) int64 {
-		if !rule.ExpirationDate.IsZero() {
-			return rule.ExpirationDate.Unix()
-		}
-		return getAgeExpiry(rule, &version.Summary)
-	})
-	if version.Expiration, version.expiresAt = nil, 0; expiry == 0 {
-		return
-	}
-	// With versioning suspended, the delete marker would replace a null version.
-	keepsVersion := policy.hasFlag(policyVersioningEnabled) || version.VersionID != envelope.ID{}
-	version.Expiration = &envelope.Expiration{At: max(expiry, notBefore), RuleID: ruleID, KeepsVersion: keepsVersion}
-	if version.expiresAt = version.Expiration.At; keepsVersion {
-		version.expiresAt = e.getVersionExpiry(&version.Record, version.Expiration.At)
-	}
-}
-
-// scheduleVersion sets the expiry of a version other than a current delete marker.
-func (e expiryRules) scheduleVersion(version *record, policy bucketPolicy, now int64) {
-	switch {
-	case version.key.Kind == envelope.KindNoncurrent:
-		version.Expiration, version.expiresAt = nil, e.getVersionExpiry(&version.Record, version.SupersededAt)
-	case hasImplicitMarker(&version.Summary, now):
-		version.expiresAt = e.getVersionExpiry(&version.Record, version.Expiration.At)
+// convertExpiryForStorage returns what a put of the record stores outside and inside its summary.
+func (r *record) convertExpiryForStorage(storesGenerations bool) (storageapi.Expiry, *envelope.Expiration) {
+	switch expiry := r.expiry; {
+	case !expiry.HasTimes() && expiry.NotBefore == 0:
+		return storageapi.Expiry{}, nil
+	case storesGenerations:
+		return expiry, nil
+	case expiry.MarkerAt == 0:
+		return storageapi.Expiry{At: expiry.At}, r.describeLegacyExpiration(expiry.At, false)
 	default:
-		e.scheduleCurrent(version, policy, now)
+		return storageapi.Expiry{At: expiry.ValueAt}, r.describeLegacyExpiration(expiry.MarkerAt, expiry.ValueAt != expiry.MarkerAt)
 	}
+}
+
+func (r *record) describeLegacyExpiration(expiresAt int64, keepsVersion bool) *envelope.Expiration {
+	if r.key.Kind != envelope.KindCurrent || r.DeleteMarker {
+		return nil
+	}
+	return &envelope.Expiration{At: expiresAt, RuleID: r.ruleID, KeepsVersion: keepsVersion}
 }
 
 // scheduleRecord sets the expiry of a version that the request's transaction will write.
-// For a current delete marker, demoted is the version that it replaces, if any.
+// For a current version, demoted is the one that it replaces, if any.
 func (r *userRequest) scheduleRecord(version, demoted *record) error {
 	rules, err := r.loadExpiryRules()
 	if err != nil {
 		return err
 	}
-	if !version.isCurrentMarker() {
-		rules.scheduleVersion(version, r.transaction.policy, time.Now().Unix())
+	rules.evaluateVersion(version, 0, time.Now().Unix())
+	if version.expiry.HasTimes() {
+		_, version.ruleID = rules.getCurrentExpiry(&version.Record)
+	}
+	return r.scheduleMarker(rules, version, demoted)
+}
+
+// scheduleMarker sets the Expiry.At of a record that is or becomes a current delete marker. The
+// marker stays for as long as any older version does, which would otherwise be the newest.
+func (r *userRequest) scheduleMarker(rules expiryRules, version, demoted *record) error {
+	if !version.hasMarker() {
 		return nil
 	}
-	if version.expiresAt = rules.getMarkerExpiry(&version.Record); version.expiresAt == 0 {
+	expiry := &version.expiry
+	expiry.At = rules.getEarliestMarkerExpiry(version)
+	if demoted != nil && expiry.At != 0 {
+		expiry.At = postponeTime(demoted.expiry.At, expiry.At)
+	}
+	if expiry.At == 0 {
 		return nil
-	}
-	// The marker stays for as long as any older version does.
-	outlast := func(expiresAt int64) {
-		if version.expiresAt = max(version.expiresAt, expiresAt); expiresAt == 0 {
-			version.expiresAt = 0
-		}
-	}
-	if demoted != nil {
-		outlast(demoted.expiresAt)
 	}
 	for stored, err := range r.scanRecords(storageapi.Scan{Prefix: getNoncurrentKey(version.key.Object, envelope.ID{}).AppendPrefix(nil)}) {
-		if err != nil || version.expiresAt == 0 {
+		if err != nil {
 			return err
 		}
-		outlast(stored.ExpiresAt)
+		olderExpiresAt := stored.Expiry.At
+		if rules.isSuperseded(&stored.Expiry, time.Now().Unix()) {
+			older, err := r.resolveScannedRecord(rules, stored)
+			clear(stored.Meta)
+			if err != nil {
+				return err
+			}
+			olderExpiresAt = older.expiry.At
+		}
+		if expiry.At = postponeTime(olderExpiresAt, expiry.At); expiry.At == 0 {
+			break
+		}
 	}
 	return nil
 }
 
-// describeExpiration takes the time of a deletion from storage, where a restore clears it.
 func describeExpiration(version *record) s3api.Expiration {
-	expiration := version.Expiration
-	if expiration == nil || version.SupersededAt != 0 || !expiration.KeepsVersion && version.expiresAt == 0 {
+	expiresAt := cmp.Or(version.expiry.MarkerAt, version.expiry.At)
+	if expiresAt == 0 || version.key.Kind != envelope.KindCurrent || version.DeleteMarker {
 		return s3api.Expiration{}
 	}
-	return s3api.Expiration{Date: time.Unix(expiration.At, 0), RuleID: expiration.RuleID}
+	return s3api.Expiration{Date: time.Unix(expiresAt, 0), RuleID: version.ruleID}
 }

@@ -1,41 +1,26 @@
 package gateway
 
 import (
-	"bytes"
+	"cmp"
 	"context"
-	"sync"
+	"errors"
+	"slices"
 	"time"
 
-	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/storageclient"
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/envelope"
 )
 
 const (
-	// maxRescheduledRecordCount bounds the records in flight for one bucket.
-	maxRescheduledRecordCount = 1024
-	// runRecordCount consecutive records are read with one scan and rewritten in few
-	// commits, if at least minDenseRunCount of them are outdated.
-	runRecordCount, minDenseRunCount = 128, 32
-	maxRunCommitBytes                = 1 << 20
+	// maxConcurrentReschedules bounds the commits in flight for one bucket.
+	maxConcurrentReschedules = 256
+	// maxExpiryChangesPerCommit bounds a commit for versions whose summaries decide their expiry.
+	maxExpiryChangesPerCommit = 128
 )
-
-// schedule is all that lifecycle rules decide about a record.
-type schedule struct {
-	expiration envelope.Expiration
-	expiresAt  int64
-}
-
-func (r *record) getSchedule() schedule {
-	if r.Expiration == nil {
-		return schedule{expiresAt: r.expiresAt}
-	}
-	return schedule{*r.Expiration, r.expiresAt}
-}
-
-func (r *record) isCurrentMarker() bool { return r.key.Kind == envelope.KindCurrent && r.DeleteMarker }
 
 // ApplyLifecycle continues if the client has gone, since the rules are stored already.
 func (b *backend) ApplyLifecycle(_ context.Context, bucket string) error {
@@ -44,187 +29,171 @@ func (b *backend) ApplyLifecycle(_ context.Context, bucket string) error {
 	return b.rescheduleBucket(ctx, bucket)
 }
 
-// recordRun is a range of record keys, and the outdated versions in it.
-type recordRun struct {
-	after, last  []byte
-	recordCount  int
-	outdatedKeys []envelope.RecordKey
-}
-
-// rescheduler rewrites the records of one bucket concurrently.
+// rescheduler stores the expiry of one bucket's records concurrently. It works on a closed
+// bucket too, which may be opened again.
 type rescheduler struct {
 	backend *backend
 	bucket  string
-	// ctx is canceled with the first failure.
 	ctx     context.Context
-	fail    context.CancelCauseFunc
-	slots   *semaphore.Weighted
-	workers sync.WaitGroup
+	workers errgroup.Group
+	// markerKeys are the records that are or become current delete markers.
+	markerKeys []envelope.RecordKey
 }
 
-// rescheduleBucket applies the rules in effect to the versions that have not expired.
-//  1. It scans the summaries, and rewrites each version whose expiry may have changed.
-//  2. It does the same for current delete markers, which must outlast older versions.
+// rescheduleBucket stores the times that the rules in effect give, and their generation.
+//  1. It scans the summaries, and changes each record whose expiry is out of date.
+//  2. It does the same for current delete markers, which stay as long as older versions do.
 func (b *backend) rescheduleBucket(ctx context.Context, bucket string) error {
-	s := &rescheduler{backend: b, bucket: bucket, slots: semaphore.NewWeighted(maxRescheduledRecordCount)}
-	s.ctx, s.fail = context.WithCancelCause(ctx)
-	defer s.fail(nil)
-	markerKeys, err := serveUser(s.ctx, b, bucket, func(r *userRequest) ([]envelope.RecordKey, error) { return r.visitOutdatedRuns(s.startRun) })
-	if err != nil {
-		s.fail(err)
+	s := &rescheduler{backend: b, bucket: bucket, ctx: ctx}
+	s.workers.SetLimit(maxConcurrentReschedules)
+	if err := cmp.Or(b.runForUser(ctx, bucket, s.scanBucket), s.workers.Wait()); err != nil {
+		return err
 	}
-	s.workers.Wait()
-	s.startRecords(markerKeys)
-	s.workers.Wait()
-	return context.Cause(s.ctx)
+	for _, key := range s.markerKeys {
+		s.startRecord(key)
+	}
+	return s.workers.Wait()
 }
 
-func (s *rescheduler) startRun(run recordRun) {
-	if len(run.outdatedKeys) < minDenseRunCount {
-		s.startRecords(run.outdatedKeys)
-		return
-	}
-	s.startRewrite(runRecordCount, func(r *userRequest) error { return r.rescheduleRange(run.after, run.last) })
-}
-
-func (s *rescheduler) startRecords(keys []envelope.RecordKey) {
-	// A single record has a request and a commit of its own, so it counts as several.
-	const weight = 4
-	for _, key := range keys {
-		s.startRewrite(weight, func(r *userRequest) error { return r.rescheduleRecord(key) })
-	}
-}
-
-func (s *rescheduler) startRewrite(recordCount int64, rewrite func(*userRequest) error) {
-	if s.slots.Acquire(s.ctx, recordCount) != nil {
-		return
-	}
-	s.workers.Go(func() {
-		defer s.slots.Release(recordCount)
-		if err := storageclient.RetryOverload(s.ctx, func() error { return s.backend.runForUser(s.ctx, s.bucket, rewrite) }); err != nil {
-			s.fail(err)
+func (s *rescheduler) scanBucket(r *userRequest) error {
+	for scan := (storageapi.Scan{User: r.session.StorageID()}); ; {
+		page, err := r.storage.Scan(r.ctx, scan)
+		if err == nil {
+			err = s.reschedulePage(r, &page)
 		}
-	})
-}
-
-// parseVersionKey reports whether stored is a version that has not expired.
-func parseVersionKey(stored *storageapi.Record) (key envelope.RecordKey, isLiveVersion bool, err error) {
-	key, err = envelope.ParseRecordKey(stored.Key)
-	return key, err == nil && (key.Kind == envelope.KindCurrent || key.Kind == envelope.KindNoncurrent) && !isExpired(stored), err
-}
-
-// visitOutdatedRuns divides the user's records into runs. It leaves current delete markers
-// out of them, and returns those that may be outdated.
-func (r *userRequest) visitOutdatedRuns(visit func(recordRun)) (markerKeys []envelope.RecordKey, _ error) {
-	config, err := r.loadConfig()
-	if err != nil {
-		return nil, err
+		for index := range page.Records {
+			clear(page.Records[index].Meta)
+		}
+		if err != nil || !page.More {
+			return err
+		}
+		scan.After = page.Records[len(page.Records)-1].Key
 	}
-	rules, policy := expiryRules{r.addDefaults(config.BucketConfig).Lifecycle, &r.config}, r.getPolicy()
-	var run recordRun
-	for stored, err := range r.scanRecords(storageapi.Scan{}) {
+}
+
+func (s *rescheduler) reschedulePage(r *userRequest, page *storageapi.ScanResult) error {
+	rules, err := r.loadRulesAsOf(page.ConfigRevision)
+	if err != nil {
+		return err
+	}
+	var changed []record
+	for index := range page.Records {
+		version, err := r.openScannedRecord(&page.Records[index])
 		if err != nil {
-			return nil, err
+			return err
 		}
-		if run.recordCount == runRecordCount {
-			visit(run)
-			run = recordRun{after: run.last}
+		needsTags := version.isVersion() && rules.dependsOnTags(&version.Summary)
+		switch {
+		case !rules.updateExpiry(&version, time.Now().Unix()):
+		case version.hasMarker() && (rules.getEarliestMarkerExpiry(&version) != 0 || version.storedExpiry.At != 0),
+			needsTags && version.key.Kind == envelope.KindCurrent:
+			s.markerKeys = append(s.markerKeys, version.key)
+		case !needsTags && !rules.needsRewrite(&version):
+		case needsTags || !r.storage.StoresRuleGenerations():
+			s.startRecord(version.key)
+		default:
+			version.Record = envelope.Record{}
+			changed = append(changed, version)
 		}
-		run.last, run.recordCount = append(run.last[:0], stored.Key...), run.recordCount+1
-		key, isLiveVersion, err := parseVersionKey(stored)
-		version := record{key: key, expiresAt: stored.ExpiresAt}
-		if isLiveVersion {
-			version.Summary, err = r.openSummary(stored)
-		}
-		switch previous := version.getSchedule(); {
-		case err != nil:
-			return nil, err
-		case !isLiveVersion:
-		case !version.isCurrentMarker():
-			rules.scheduleVersion(&version, policy, time.Now().Unix())
-			if version.getSchedule() != previous || rules.dependsOnTags(&version.Summary) {
-				run.outdatedKeys = append(run.outdatedKeys, key)
-			}
-		case stored.ExpiresAt != 0 || rules.getMarkerExpiry(&version.Record) != 0:
-			markerKeys = append(markerKeys, key)
-		}
-		clear(stored.Meta)
 	}
-	visit(run)
-	return markerKeys, nil
-}
-
-// rescheduleRange rewrites the outdated versions whose keys follow after, up to last,
-// except current delete markers.
-func (r *userRequest) rescheduleRange(after, last []byte) error {
-	for bytes.Compare(after, last) < 0 {
-		var next []byte
-		err := r.transact(envelope.ObjectID{}, func(t *transaction) (err error) {
-			next, err = r.planRangeRewrites(t, after, last)
-			return err
-		})
-		if r.plaintext.Reset(); err != nil {
-			return err
-		}
-		after = next
+	for versions := range slices.Chunk(changed, maxExpiryChangesPerCommit) {
+		s.startWorker(func(r *userRequest) error { return r.rescheduleVersions(rules, versions) })
 	}
 	return nil
 }
 
-// planRangeRewrites returns the key up to which it has covered the range.
-func (r *userRequest) planRangeRewrites(t *transaction, after, last []byte) (covered []byte, _ error) {
-	page, err := r.storage.Scan(r.ctx, storageapi.Scan{User: r.session.StorageID(), After: after, Limit: runRecordCount, IncludeValues: true})
-	if err != nil {
-		return nil, err
-	}
-	if err := r.checkExists(page.ConfigRevision); err != nil {
-		return nil, err
-	}
-	t.begin(r.session.StorageID(), r.getPolicy()) // As in rescheduleRecord.
-	for index := range page.Records {
-		stored := &page.Records[index]
-		if bytes.Compare(stored.Key, last) > 0 {
-			return last, nil
-		} else if len(t.buffer) >= maxRunCommitBytes {
-			return covered, nil
-		}
-		covered = stored.Key
-		if _, isLiveVersion, _ := parseVersionKey(stored); !isLiveVersion {
-			continue
-		}
-		version, err := r.openRecord(stored)
-		if err == nil && !version.isCurrentMarker() {
-			err = r.planRewrite(&version)
-		}
-		if err != nil {
-			return nil, err
-		}
-	}
-	if !page.More {
-		return last, nil
-	}
-	return covered, nil
+func (s *rescheduler) startRecord(key envelope.RecordKey) {
+	s.startWorker(func(r *userRequest) error { return r.rescheduleRecord(key) })
 }
 
-// planRewrite adds version to the transaction if the rules give it another expiry.
-func (r *userRequest) planRewrite(version *record) error {
-	previous := version.getSchedule()
-	if err := r.scheduleRecord(version, nil); err != nil || version.getSchedule() == previous {
-		return err
-	}
-	r.transaction.requireRevision(version.key, version.revision)
-	return r.putRecord(version)
+func (s *rescheduler) startWorker(work func(*userRequest) error) {
+	s.workers.Go(func() error {
+		return storageclient.RetryOverload(s.ctx, func() error { return s.backend.runForUser(s.ctx, s.bucket, work) })
+	})
 }
 
-// rescheduleRecord rewrites the record at key if the rules give it another expiry.
+// updateExpiry gives a stored record the expiry that it should have, except for the Expiry.At
+// of a current delete marker. It returns false if the record has expired for good.
+func (e expiryRules) updateExpiry(stored *record, now int64) bool {
+	if storageapi.HasPassed(stored.expiry.At, min(now, e.histories.GetSupersededAt(&stored.expiry, now))) {
+		return false
+	}
+	e.resolveExpiry(stored, now)
+	// No generation says by which rules such a version was last evaluated.
+	if stored.isVersion() && stored.expiry.Source == storageapi.SourceUnknown {
+		e.evaluateVersion(stored, now, now)
+	}
+	return true
+}
+
+// needsRewrite reports whether the stored expiry of version must be replaced. A superseded one
+// without times may stay, unless each listing would have to read the tags to evaluate it.
+func (e expiryRules) needsRewrite(version *record) bool {
+	stored, updated := &version.storedExpiry, &version.expiry
+	if stored.At != updated.At || stored.MarkerAt != updated.MarkerAt || stored.ValueAt != updated.ValueAt {
+		return true
+	}
+	return e.isSuperseded(stored, time.Now().Unix()) && (stored.HasTimes() || e.dependsOnTags(&version.Summary))
+}
+
+// rescheduleVersions stores the expiry of versions in one commit or, if one has changed, singly.
+func (r *userRequest) rescheduleVersions(rules expiryRules, versions []record) error {
+	isStored, err := r.commitExpiries(rules, versions...)
+	for index := 0; index < len(versions) && !isStored && err == nil; index++ {
+		err = r.rescheduleRecord(versions[index].key)
+	}
+	return err
+}
+
+// rescheduleRecord reads the record at key, and replaces its expiry if that is out of date.
 func (r *userRequest) rescheduleRecord(key envelope.RecordKey) error {
-	return r.transact(key.Object, func(t *transaction) error {
-		version, err := r.loadRecord(key)
-		if err != nil || !version.exists() {
+	for {
+		result, err := r.storage.Get(r.ctx, r.session.StorageID(), key.Append(nil))
+		if err != nil || !result.Found {
 			return err
 		}
-		// The read may have found a newer config, and no commit may follow to notice that.
-		t.begin(r.session.StorageID(), r.getPolicy())
-		return r.planRewrite(&version)
-	})
+		rules, err := r.loadRulesAsOf(result.ConfigRevision)
+		if err != nil {
+			return err
+		}
+		version, err := r.openRecord(&result.Record)
+		if err != nil || !rules.updateExpiry(&version, time.Now().Unix()) {
+			return err
+		}
+		if err := r.scheduleMarker(rules, &version, nil); err != nil || !rules.needsRewrite(&version) {
+			return err
+		}
+		_, version.ruleID = rules.getCurrentExpiry(&version.Record)
+		if isStored, err := r.commitExpiries(rules, version); isStored || err != nil {
+			return err
+		}
+	}
+}
+
+// commitExpiries stores the expiry of versions, unless one of them or the config has changed.
+// Below wire.ClusterVersion3 that rewrites the records, which must then be complete.
+func (r *userRequest) commitExpiries(rules expiryRules, versions ...record) (isStored bool, _ error) {
+	t := &r.transaction
+	t.begin(r.session.StorageID(), rules.policy)
+	for index := range versions {
+		version := &versions[index]
+		t.requireRevision(version.key, version.revision)
+		if !r.storage.StoresRuleGenerations() {
+			if err := r.putRecord(version); err != nil {
+				return false, err
+			}
+			continue
+		}
+		// An expiry with a source overrides the Expiration in a summary, even without times.
+		expiry := version.expiry
+		if !version.hasSummaryExpiration {
+			expiry, _ = version.convertExpiryForStorage(true)
+		}
+		t.addMutation(storageapi.Mutation{Operation: storageapi.OperationSetExpiry, Key: t.encodeKey(version.key), Expiry: expiry})
+	}
+	_, err := r.storage.Commit(r.ctx, &t.commit)
+	if _, isConfigChange := errors.AsType[*storageapi.ConfigChangedError](err); isConfigChange || errors.Is(err, wire.ErrConflict) {
+		return false, nil
+	}
+	return err == nil, err
 }

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -8,6 +9,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/export"
+	"github.com/harbornote/shredstore/internal/api/placement"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
 	"github.com/harbornote/shredstore/internal/sys/wait"
@@ -22,12 +26,13 @@ const (
 	sweepConcurrency   = 64
 )
 
-// sweepLifecycleDefaults applies changed default rules to the existing objects of all
-// users. One gateway at a time does so, and records its progress in the controller.
+// sweepLifecycleDefaults reschedules the objects of all users after a change of the default rules
+// or a restore. One gateway at a time does so, and records its progress in the controller.
 func (b *backend) sweepLifecycleDefaults(ctx context.Context) {
 	for wait.Sleep(ctx, sweepPollInterval) == nil {
 		state := *b.config.Placement.GetBucketDefaults()
-		if state.Sweep == (client.LifecycleSweep{}) || time.Now().Unix() < state.Sweep.ClaimedUntil {
+		isIdle := state.Sweep == client.LifecycleSweep{}
+		if now := time.Now().Unix(); isIdle && !takeRestoreSweep(&state, now) || now < state.Sweep.ClaimedUntil {
 			continue
 		}
 		if err := b.runSweepPass(ctx, state); err != nil && ctx.Err() == nil {
@@ -35,6 +40,41 @@ func (b *backend) sweepLifecycleDefaults(ctx context.Context) {
 			_ = wait.Sleep(ctx, sweepRetryDelay) // The loop's condition sees a cancellation.
 		}
 	}
+}
+
+// scheduleRestoreSweep makes a sweep due when the objects of a restore that begins now may first
+// expire. Reads do not wait for it, but storage nodes do. Restores within that time share two sweeps.
+func (b *backend) scheduleRestoreSweep(ctx context.Context) error {
+	if !b.storage.StoresRuleGenerations() {
+		return nil
+	}
+	state, err := b.callDefaultsSwap(ctx, placement.BucketDefaultsSwap{})
+	for isSwapped := false; err == nil && !isSwapped; {
+		state.LastRestoreSweepAt = time.Now().Add(export.RestoreGracePeriod).Unix()
+		state.RestoreSweepAt = cmp.Or(state.RestoreSweepAt, state.LastRestoreSweepAt)
+		endSweepClaim(&state.Sweep)
+		state, isSwapped, err = b.swapDefaults(ctx, state)
+	}
+	return err
+}
+
+// endSweepClaim lets any gateway continue, because a new revision stops the one that has the claim.
+func endSweepClaim(sweep *client.LifecycleSweep) {
+	if sweep.ClaimedUntil != 0 {
+		sweep.ClaimedUntil = time.Now().Unix()
+	}
+}
+
+// takeRestoreSweep reports whether a sweep for restored objects is due, and then removes it from state.
+func takeRestoreSweep(state *client.BucketDefaultsState, now int64) bool {
+	if !storageapi.HasPassed(state.RestoreSweepAt, now) {
+		return false
+	}
+	if state.LastRestoreSweepAt <= now {
+		state.LastRestoreSweepAt = 0
+	}
+	state.RestoreSweepAt = state.LastRestoreSweepAt
+	return true
 }
 
 // runSweepPass claims the sweep, and continues it to the last user or until the defaults change.
@@ -95,8 +135,8 @@ func (b *backend) sweepPage(ctx context.Context, sweep *client.LifecycleSweep) (
 func (b *backend) sweepUser(ctx context.Context, userID string) error {
 	probeContext, cancel := context.WithTimeout(ctx, sweepRetryDelay)
 	defer cancel()
-	config, err := serveUser(probeContext, b, userID, (*userRequest).loadConfig)
-	if err == nil && len(config.Lifecycle) == 0 {
+	_, err := serveUser(probeContext, b, userID, (*userRequest).loadConfig)
+	if err == nil {
 		scanContext, cancel := context.WithTimeout(ctx, fullScanTimeout)
 		defer cancel()
 		err = b.rescheduleBucket(scanContext, userID)

@@ -64,10 +64,13 @@ func (r *userRequest) listPage(view listing.View, query listing.Query) (listing.
 	defer cancel()
 	source := &listingSource{request: r, view: view}
 	query.Now = time.Now().Unix()
-	page, err := index.List(r.ctx, source.scanBatches, query)
-	if view == listing.ViewVersions {
-		addImplicitMarkers(&page, query)
+	if view != listing.ViewVersions {
+		return index.List(r.ctx, source.scanBatches, query)
 	}
+	extended := query
+	extended.MaxCount++
+	page, err := index.List(r.ctx, source.scanBatches, extended)
+	addImplicitMarkers(&page, query)
 	return page, err
 }
 

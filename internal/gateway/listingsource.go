@@ -4,7 +4,6 @@ import (
 	"context"
 	"iter"
 	"runtime"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -24,6 +23,8 @@ const (
 type listingSource struct {
 	request *userRequest
 	view    listing.View
+	// rules are those of the scan in progress.
+	rules expiryRules
 }
 
 // scanBatches is a listing.Source.
@@ -65,8 +66,11 @@ func (s *listingSource) scanBatches(since storageapi.Position) iter.Seq2[listing
 // scanFirstBatch returns the first page of scan, and advances scan.After.
 func (s *listingSource) scanFirstBatch(scan *storageapi.Scan) (openedBatch, error) {
 	page, err := s.request.storage.Scan(s.request.ctx, *scan)
-	if err == nil && !slices.ContainsFunc(page.Records, func(stored storageapi.Record) bool { return !stored.Deleted }) {
-		err = s.request.checkExists(page.ConfigRevision) // A deleted bucket is empty.
+	if err == nil {
+		err = s.request.checkExists(page.ConfigRevision)
+	}
+	if err == nil {
+		s.rules, err = s.request.loadExpiryRules()
 	}
 	if err != nil {
 		return openedBatch{}, err
@@ -76,6 +80,7 @@ func (s *listingSource) scanFirstBatch(scan *storageapi.Scan) (openedBatch, erro
 	}
 	batch, err := s.openBatch(page.Records)
 	batch.More, batch.Position = page.More, page.Position
+	batch.RuleGenerations[0], batch.RuleGenerations[1] = s.rules.getGenerations()
 	return batch, err
 }
 
@@ -113,7 +118,7 @@ func (s *listingSource) openEntries(records []storageapi.Record) ([]*listing.Ent
 	entries := make([]*listing.Entry, len(records))
 	openShare := func(start int) (err error) {
 		for index := start; index < min(len(records), start+decryptionTaskRecords) && err == nil; index++ {
-			entries[index], err = s.request.openEntry(s.view, &records[index])
+			entries[index], err = s.openEntry(&records[index])
 		}
 		return err
 	}
@@ -128,21 +133,21 @@ func (s *listingSource) openEntries(records []storageapi.Record) ([]*listing.Ent
 	return entries, workers.Wait()
 }
 
-// openEntry returns the entry of stored in view, or nil if it has none.
-func (r *userRequest) openEntry(view listing.View, stored *storageapi.Record) (*listing.Entry, error) {
+// openEntry returns the entry of stored in the view, or nil if it has none.
+func (s *listingSource) openEntry(stored *storageapi.Record) (*listing.Entry, error) {
 	key, err := envelope.ParseRecordKey(stored.Key)
-	if err != nil || stored.Deleted || !isKindInView(key.Kind, view) {
+	if err != nil || stored.Deleted || !isKindInView(key.Kind, s.view) {
 		return nil, err
 	}
-	summary, err := r.openSummary(stored)
-	if err != nil || summary.DeleteMarker && view == listing.ViewObjects {
+	opened, err := s.request.resolveScannedRecord(s.rules, stored)
+	if err != nil || opened.DeleteMarker && s.view == listing.ViewObjects {
 		return nil, err
 	}
-	entry := &listing.Entry{Summary: summary, Order: key.ID, RecordKey: wipe.AliasString(stored.Key), ExpiresAt: stored.ExpiresAt}
-	if view == listing.ViewVersions {
-		entry.Order = getVersionOrder(&summary)
-	} else if summary.Expiration != nil && summary.Expiration.KeepsVersion {
-		entry.ExpiresAt = summary.Expiration.At
+	entry := &listing.Entry{Summary: opened.Summary, Order: key.ID, RecordKey: wipe.AliasString(stored.Key), ExpiresAt: opened.expiry.At}
+	if s.view == listing.ViewVersions {
+		entry.Order, entry.MarkerAt, entry.ValueExpiresAt = getVersionOrder(&opened.Summary), opened.expiry.MarkerAt, opened.expiry.ValueAt
+	} else if opened.expiry.MarkerAt != 0 {
+		entry.ExpiresAt = opened.expiry.MarkerAt
 	}
 	return entry, nil
 }

@@ -27,7 +27,7 @@ func (b *backend) CreateUpload(ctx context.Context, bucket string, info s3api.Up
 			if err != nil {
 				return err
 			}
-			upload.expiresAt = rules.getUploadExpiry(&upload.Record, now)
+			upload.expiry = storageapi.Expiry{At: rules.getUploadExpiry(&upload.Record, now), Source: storageapi.SourceFixed}
 			return r.putRecord(&upload)
 		})
 		return describeUpload(&upload), err
@@ -47,7 +47,7 @@ func (b *backend) PutPart(ctx context.Context, ref s3api.UploadRef, partNumber i
 		if err != nil {
 			return err
 		}
-		part := record{key: getPartKey(&upload, partNumber), expiresAt: upload.expiresAt}
+		part := record{key: getPartKey(&upload, partNumber), expiry: upload.expiry}
 		if part.Blobs, part.blobRefs, err = r.uploadBlob(body); err != nil {
 			return err
 		}
@@ -208,7 +208,7 @@ func getPartKey(upload *record, partNumber int) envelope.RecordKey {
 // describeUpload omits the fields that are zeroed with the request.
 func describeUpload(upload *record) s3api.UploadInfo {
 	info := describeUploadSummary(upload.key.ID, &upload.Summary)
-	info.Key, info.ExpiresAt = "", time.Unix(upload.expiresAt, 0)
+	info.Key, info.ExpiresAt = "", time.Unix(upload.expiry.At, 0)
 	return info
 }
 

@@ -128,9 +128,7 @@ func (r *userRequest) rescheduleMarker(object envelope.ObjectID) {
 	if err != nil || !slices.ContainsFunc(rules.rules, func(rule s3api.LifecycleRule) bool { return rule.ExpiresCurrent() }) {
 		return
 	}
-	if current, err := r.loadRecord(envelope.RecordKey{Object: object}); err == nil && current.DeleteMarker {
-		_ = r.rescheduleRecord(current.key)
-	}
+	_ = r.rescheduleRecord(envelope.RecordKey{Object: object})
 }
 
 func newSummary(name string, size int64, digest s3api.Digest) envelope.Summary {

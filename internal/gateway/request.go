@@ -102,9 +102,14 @@ type record struct {
 	envelope.Record
 	key envelope.RecordKey
 	// revision is zero if storage has no record at key.
-	revision  storageapi.Revision
-	blobRefs  []storageapi.BlobRef
-	expiresAt int64
+	revision storageapi.Revision
+	blobRefs []storageapi.BlobRef
+	// expiry is the one in effect once the record has been resolved or scheduled, and ruleID
+	// then names the rule that expires a current version.
+	expiry, storedExpiry storageapi.Expiry
+	ruleID               string
+	// hasSummaryExpiration marks a record whose stored summary has an Expiration.
+	hasSummaryExpiration bool
 	// isExpired marks a record that storage still has, and that counts as absent.
 	isExpired bool
 	// isImplicit marks the two versions of a current record with an implicit marker.
@@ -113,10 +118,8 @@ type record struct {
 
 func (r *record) exists() bool { return r.revision != 0 && !r.isExpired }
 
-// isExpired reports whether storage nodes may delete a record. They do so with a
-// delay, during which the gateway treats it as absent.
-func isExpired(stored *storageapi.Record) bool {
-	return stored.ExpiresAt != 0 && stored.ExpiresAt <= time.Now().Unix()
+func (r *record) isVersion() bool {
+	return r.key.Kind == envelope.KindCurrent || r.key.Kind == envelope.KindNoncurrent
 }
 
 // loadRecord reads and decrypts the record at key, which need not exist.
@@ -128,10 +131,22 @@ func (r *userRequest) loadRecord(key envelope.RecordKey) (record, error) {
 	if err := r.checkExists(result.ConfigRevision); err != nil {
 		return record{}, err
 	}
-	if !result.Found || isExpired(&result.Record) {
-		return record{key: key, revision: result.Record.Revision, isExpired: result.Found}, nil
+	if !result.Found {
+		return record{key: key}, nil
 	}
-	return r.openRecord(&result.Record)
+	return r.openLiveRecord(&result.Record)
+}
+
+// openLiveRecord is openRecord with the expiry in effect. An expired record has no content.
+func (r *userRequest) openLiveRecord(stored *storageapi.Record) (record, error) {
+	opened, err := r.openRecord(stored)
+	if err == nil {
+		err = r.resolveRecord(&opened)
+	}
+	if opened.isExpired {
+		return record{key: opened.key, revision: opened.revision, isExpired: true}, err
+	}
+	return opened, err
 }
 
 // openRecord decrypts stored in place. The result is valid until r.plaintext is reset.
@@ -143,11 +158,15 @@ func (r *userRequest) openRecord(stored *storageapi.Record) (record, error) {
 	}
 	r.plaintext.Adopt(stored.Meta)
 	r.plaintext.Adopt(stored.Value)
-	opened := record{key: key, revision: stored.Revision, blobRefs: stored.Blobs, expiresAt: stored.ExpiresAt}
+	if stored.Expiry.HasNoValue {
+		return r.openScannedRecord(stored)
+	}
+	opened := record{key: key, revision: stored.Revision, blobRefs: stored.Blobs}
 	err = r.session.UseKey(func(userKey keymem.UserKey) (err error) {
 		opened.Record, err = envelope.OpenRecord(userKey, stored.Key, stored.Meta, stored.Value)
 		return err
 	})
+	opened.setStoredExpiry(stored.Expiry)
 	return opened, err
 }
 

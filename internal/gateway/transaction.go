@@ -70,13 +70,15 @@ func (t *transaction) deleteRecord(key envelope.RecordKey) {
 // putRecord encrypts written and adds it to the request's transaction.
 func (r *userRequest) putRecord(written *record) error {
 	t := &r.transaction
+	var expiry storageapi.Expiry
+	expiry, written.Expiration = written.convertExpiryForStorage(r.storage.StoresRuleGenerations())
 	return r.session.UseKey(func(userKey keymem.UserKey) error {
 		key := t.encodeKey(written.key)
 		sealed, valueLength := envelope.SealRecord(t.buffer, userKey, key, &written.Record)
 		valueStart := len(sealed) - valueLength
 		t.addMutation(storageapi.Mutation{
 			Key: key, Meta: sealed[len(t.buffer):valueStart], Value: sealed[valueStart:],
-			Blobs: written.blobRefs, ExpiresAt: written.expiresAt,
+			Blobs: written.blobRefs, Expiry: expiry,
 		})
 		t.buffer = sealed
 		return nil

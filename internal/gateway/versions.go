@@ -79,7 +79,7 @@ func (r *userRequest) checkCurrentVersion(object envelope.ObjectID, condition s3
 	if err != nil {
 		return record{}, err
 	}
-	if current.Expiration != nil && hasImplicitMarker(&current.Summary, time.Now().Unix()) {
+	if current.hasImplicitMarker() {
 		return record{}, r.storeImplicitMarker(object)
 	}
 	r.transaction.requireRevision(current.key, current.revision)
@@ -94,7 +94,7 @@ func (r *userRequest) planNewVersion(version *record, condition s3api.Condition)
 		return err
 	}
 	now, policy := time.Now(), r.transaction.policy
-	version.ModifiedMillis, version.VersionID, version.Expiration = now.UnixMilli(), envelope.ID{}, nil
+	version.ModifiedMillis, version.VersionID = now.UnixMilli(), envelope.ID{}
 	if !policy.isVersioned() {
 		return r.putScheduledRecord(version, nil)
 	}
@@ -147,15 +147,13 @@ func (r *userRequest) planVersionDeletion(object envelope.ObjectID, versionID st
 	}
 	r.transaction.requireRevision(successor.key, successor.revision)
 	r.transaction.deleteRecord(successor.key)
-	successor.key, successor.SupersededAt, successor.expiresAt = version.key, 0, 0
+	successor.key, successor.SupersededAt = version.key, 0
 	rules, err := r.loadExpiryRules()
 	if err != nil {
 		return record{}, err
 	}
 	// A version that is overdue gets a day, or restoring it would have no effect.
-	if !successor.DeleteMarker {
-		rules.scheduleCurrent(&successor, r.transaction.policy, time.Now().Unix()+secondsPerDay)
-	}
+	rules.evaluateVersion(&successor, 0, time.Now().Unix()+secondsPerDay)
 	return version, r.putRecord(&successor)
 }
 
@@ -168,12 +166,12 @@ func (r *userRequest) findNewestNoncurrent(object envelope.ObjectID) (newest rec
 		if err != nil {
 			return record{}, err
 		}
-		if isExpired(stored) {
-			continue
-		}
-		candidate, err := r.openRecord(stored)
+		candidate, err := r.openLiveRecord(stored)
 		if err != nil {
 			return record{}, err
+		}
+		if candidate.isExpired {
+			continue
 		}
 		if candidate.Sequence >= newest.Sequence {
 			newest = candidate

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
@@ -40,7 +41,7 @@ func (t *bucketTest) waitForExpiration(key, ruleID string) {
 
 func TestBucketDefaults(t *testing.T) {
 	t.Parallel()
-	cluster := harness.Start(t, harness.Options{KeyNodeCount: 3})
+	cluster := harness.Start(t, harness.Options{KeyNodeCount: 3, Partitionable: true})
 	plain, custom := newBucketTest(t, cluster), newBucketTest(t, cluster)
 	custom.setRules(newPrefixRule("other/", &types.LifecycleExpiration{Days: new(int32(1))}))
 	plain.putBody("trash/old", nil)
@@ -81,7 +82,8 @@ func TestBucketDefaults(t *testing.T) {
 		}
 	}
 
-	cluster.RunCLI("bucket-defaults", "set", writeDocument(t, "{}"))
+	plain.writeUnderRemovedDefault("overdue/note")
+	plain.requireBody(0, s3.GetObjectInput{Key: new("overdue/note")}, nil)
 	plain.waitForExpiration("trash/old", "")
 	plain.waitForExpiration("trash/new", "")
 	harness.WaitUntil(t, "the sweep has ended", func() error {
@@ -91,6 +93,28 @@ func TestBucketDefaults(t *testing.T) {
 		}
 		return err
 	})
+	// Storage nodes have looked for expired records before the sweep came to this one.
+	plain.requireTexts("keys", plain.listKeys(), "overdue/note", "trash/new", "trash/old")
+}
+
+// writeUnderRemovedDefault removes all defaults, and stores key with a time from a removed rule
+// that passes after the removal. The first pass of the sweep does not see it.
+func (t *bucketTest) writeUnderRemovedDefault(key string) {
+	const overdueRule = `{"Status": "Enabled", "Filter": {"Prefix": "overdue/"}, "Expiration": {"Date": "2020-01-01T00:00:00Z"}}`
+	t.requireSuccess(t.cluster.Client.SetBucketDefaults(t.Context(), []byte(`{"Rules": [`+overdueRule+`]}`)))
+	harness.WaitUntil(t, "the gateway has the rule", func() error {
+		if t.putBody("overdue/expired", nil).Expiration == nil {
+			return errors.New("a write does not expire")
+		}
+		return nil
+	})
+	t.cluster.Network.Partition(t.cluster.ListNodes(wire.RoleGateway)[1:], t.cluster.ListNodes(wire.RoleKey))
+	defer t.cluster.Network.Heal()
+	t.requireSuccess(t.cluster.Client.SetBucketDefaults(t.Context(), []byte("{}")))
+	time.Sleep(2 * time.Second)
+	if t.putBody(key, nil).Expiration == nil {
+		t.Fatal("the gateway that is cut off did not write under the removed rule")
+	}
 }
 
 func TestAnotherGatewayContinuesSweep(t *testing.T) {

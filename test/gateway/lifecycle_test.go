@@ -180,3 +180,31 @@ func testDeleteMarkerExpiration(t *bucketTest) {
 	t.deleteVersion("covered", versionID)
 	t.requireTexts("versions", t.listVersions(t.gateways[0]))
 }
+
+func testExpirationWithVersioningSuspended(t *bucketTest) {
+	t.setVersioning(t.gateways[0], types.BucketVersioningStatusEnabled)
+	olderID := *t.putBody("note", []byte("old")).VersionId
+	t.setVersioning(t.gateways[0], types.BucketVersioningStatusSuspended)
+	t.putBody("note", generateBody(200_000))
+	t.requireSuccess(t.cluster.Client.SetHolds(t.Context(), client.HoldsRequest{Users: []string{*t.bucket}}))
+	t.setRules(newPrefixRule("", expiresNow))
+	expected := []string{formatVersion("note", "null", true, 0), formatVersion("note", olderID, false, 3)}
+	t.requireTexts("versions", t.listVersions(t.gateways[1]), expected...)
+
+	// Listing the held versions drops the expired value, as storage would later.
+	var heldSizes []int64
+	for version, err := range t.cluster.Client.ListHeldVersions(t.Context(), *t.bucket) {
+		harness.RequireNoError(t, err)
+		heldSizes = append(heldSizes, version.SizeBytes)
+	}
+	if !slices.Equal(heldSizes, []int64{200_000}) {
+		t.Fatalf("sizes of the held versions = %v, expected only the expired one", heldSizes)
+	}
+	t.deleteRules()
+	t.requireTexts("versions without rules", t.listVersions(t.gateways[1]), expected...)
+
+	t.setVersioning(t.gateways[0], types.BucketVersioningStatusEnabled)
+	t.deleteVersion("note", t.putBody("note", nil).VersionId)
+	_, err := t.gateways[0].Get(t.Context(), *t.bucket, "note")
+	t.requireErrorCode(err, "NoSuchKey")
+}

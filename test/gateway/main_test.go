@@ -59,6 +59,9 @@ func TestTwoGateways(t *testing.T) {
 		"rule change races writes":    testRuleChangeRacesWrites,
 		"hold keeps expired object":   testHoldKeepsExpiredObject,
 		"restore clears expiration":   testRestoreClearsExpiration,
+		"restore keeps settings":      testRestoreKeepsSettings,
+		"restore after wrong rule":    testRestoreAfterWrongRule,
+		"suspended expiration":        testExpirationWithVersioningSuspended,
 		"rule change of many objects": testRuleChangeOfManyObjects,
 		"invalid admin input":         testInvalidAdminInput,
 	} {

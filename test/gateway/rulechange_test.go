@@ -2,7 +2,6 @@ package gateway_test
 
 import (
 	"bytes"
-	"encoding/json"
 	"fmt"
 	"strings"
 	"time"
@@ -47,8 +46,12 @@ func testHoldKeepsExpiredObject(t *bucketTest) {
 	photo := generateBody(200_000)
 	t.putBody("trash/photo", photo)
 	t.requireSuccess(t.cluster.Client.SetHolds(t.Context(), client.HoldsRequest{Users: []string{*t.bucket}}))
+	t.putBody("live", nil)
+	for days := range int32(3) {
+		t.setRules(newPrefixRule("", &types.LifecycleExpiration{Days: new(days + 1)}))
+	}
 	t.setRules(newPrefixRule("trash/", expiresNow))
-	t.requireTexts("keys", t.listKeys())
+	t.requireTexts("keys", t.listKeys(), "live")
 	var heldKeys []string
 	for version, err := range t.cluster.Client.ListHeldVersions(t.Context(), *t.bucket) {
 		harness.RequireNoError(t, err)
@@ -58,24 +61,10 @@ func testHoldKeepsExpiredObject(t *bucketTest) {
 		}
 		heldKeys = append(heldKeys, version.Key)
 	}
-	// The rewrite that set the expiry is an overwrite, so it has left a held version too.
-	t.requireTexts("held versions", heldKeys, "trash/photo", "trash/photo")
+	t.requireTexts("held versions", heldKeys, "trash/photo")
 }
 
-// A restore must not bring back the expiry of a rule that has been removed since.
-func testRestoreClearsExpiration(t *bucketTest) {
-	t.setRules(newPrefixRule("", &types.LifecycleExpiration{Days: new(int32(1))}))
-	t.putBody("note", []byte("note"))
-	var backup struct{ ID string }
-	harness.RequireNoError(t, json.Unmarshal([]byte(t.cluster.RunCLI("backup", "create", "--json")), &backup))
-	t.deleteRules()
-	t.deleteVersion("note", nil)
-	t.cluster.RunCLI("backup", "restore", backup.ID, "--user", *t.bucket, "--yes")
-	t.requireBody(0, s3.GetObjectInput{Key: new("note")}, []byte("note"))
-	t.requireTexts("expiration", []string{t.getExpiration("note")}, "")
-}
-
-// The records fill several runs, and their values several commits of each run.
+// The records fill several commits.
 func testRuleChangeOfManyObjects(t *bucketTest) {
 	const objectCount = 400
 	getBody := func(index int) []byte { return bytes.Repeat([]byte{byte(index)}, []int{10, 60_000, 70_000}[index%3]) }

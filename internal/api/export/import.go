@@ -31,8 +31,12 @@ const (
 type ImportOptions struct {
 	// IncludeUser selects the users to restore. Nil selects all.
 	IncludeUser func(wire.StorageID) bool
-	// Overwrite replaces existing objects and configs instead of skipping them.
+	// Overwrite replaces existing objects instead of skipping them. An existing config stays.
 	Overwrite bool
+	// BackupTime is when the source was copied, or earlier. What had expired by then stays expired.
+	BackupTime time.Time
+	// StartTime is when the restore began: the time of the call by default.
+	StartTime time.Time
 	// DryRun counts without writing.
 	DryRun bool
 	// RenewalInterval is how often an object's finished uploads are renewed while
@@ -65,6 +69,7 @@ func (s *ImportSummary) Add(other ImportSummary) {
 // then completes such an object.
 func Import(ctx context.Context, client *storageclient.Client, source Source, options ImportOptions) (ImportSummary, error) {
 	options.RenewalInterval = cmp.Or(options.RenewalInterval, defaultRenewalInterval)
+	options.StartTime = cmp.Or(options.StartTime, time.Now())
 	commits, ctx := errgroup.WithContext(ctx)
 	commits.SetLimit(maxConcurrentCommits)
 	im := &importer{client: client, source: source, options: options, commits: commits}
@@ -88,6 +93,8 @@ type importer struct {
 	commits *errgroup.Group
 	fences  []wire.StorageID
 	object  *importedObject
+	// ruleHistory is the last one that was needed.
+	ruleHistory *userRuleHistory
 
 	mutex   sync.Mutex
 	summary ImportSummary
@@ -105,7 +112,7 @@ func (im *importer) importItem(ctx context.Context, item *Item) error {
 		return im.commitFences(ctx)
 	case KindConfig:
 		im.commits.Go(func() error { return im.commitConfig(ctx, item) })
-		return nil
+		return im.rememberRuleHistory(item)
 	default:
 		if err := im.commitFences(ctx); err != nil {
 			return err
@@ -132,11 +139,12 @@ func (im *importer) commitFences(ctx context.Context) error {
 	return nil
 }
 
+// commitConfig restores a config only if the user has none, because it was lost.
 func (im *importer) commitConfig(ctx context.Context, item *Item) error {
 	if im.options.DryRun {
 		return nil
 	}
-	commit := &storageapi.Commit{User: item.User, IgnoreConfig: im.options.Overwrite, NewConfig: item.Record.Value}
+	commit := &storageapi.Commit{User: item.User, NewConfig: item.Record.Value}
 	err := im.commit(ctx, commit)
 	if _, exists := errors.AsType[*storageapi.ConfigChangedError](err); exists || errors.Is(err, wire.ErrErased) {
 		return nil

@@ -19,6 +19,8 @@ type importedObject struct {
 	commit      storageapi.Commit
 	commitBytes int
 	isChecked   bool
+	// hasRecords is false while every record had expired before the backup.
+	hasRecords bool
 	// isRetained means that the object is one record that a hold has kept.
 	isRetained bool
 	renewedAt  time.Time
@@ -65,7 +67,14 @@ func (im *importer) selectObject(ctx context.Context, item *Item) error {
 
 func (im *importer) addRecord(ctx context.Context, record *storageapi.Record) error {
 	object := im.object
-	if object.refusal != nil || im.options.DryRun {
+	if object.refusal != nil {
+		return nil
+	}
+	if wasExpired, err := im.restoreExpiry(ctx, object.commit.User, record); wasExpired || err != nil {
+		return err
+	}
+	object.hasRecords = true
+	if im.options.DryRun {
 		return nil
 	}
 	recordBytes := len(record.Meta) + len(record.Value) + encodingOverheadBytes*(2+len(record.Blobs))
@@ -89,11 +98,7 @@ func (im *importer) addRecord(ctx context.Context, record *storageapi.Record) er
 			return err
 		}
 	}
-	// A current version that a lifecycle rule expired would otherwise be deleted again at once.
-	if len(record.Key) == storageapi.ObjectIDBytes {
-		record.ExpiresAt = 0
-	}
-	put := storageapi.Mutation{Key: storageapi.GetOriginalKey(record.Key), Meta: record.Meta, Value: record.Value, Blobs: record.Blobs, ExpiresAt: record.ExpiresAt}
+	put := storageapi.Mutation{Key: storageapi.GetOriginalKey(record.Key), Meta: record.Meta, Value: record.Value, Blobs: record.Blobs, Expiry: record.Expiry}
 	if object.isRetained {
 		put.Operation = storageapi.OperationPutRetained
 	}
@@ -108,6 +113,11 @@ func (im *importer) checkObject(ctx context.Context, object *importedObject) err
 	stored := &storedRecords{client: im.client, scan: storageapi.Scan{User: object.commit.User, Prefix: object.id, IsRetained: object.isRetained}}
 	if err := stored.fetchPage(ctx); err != nil || stored.isExhausted() || im.options.Overwrite {
 		return err
+	}
+	if !object.isRetained && stored.page.Records[0].Expiry.At != 0 {
+		if isExpired, err := im.deleteExpiredObject(ctx, object); isExpired || err != nil {
+			return err
+		}
 	}
 	object.stored = stored
 	for _, mutation := range object.commit.Mutations {
@@ -181,6 +191,9 @@ func (im *importer) finishObject(ctx context.Context) error {
 		return nil
 	}
 	im.object = nil
+	if !object.hasRecords && object.refusal == nil {
+		return nil
+	}
 	if object.commitBytes > maxConcurrentCommitBytes {
 		return im.commitObject(ctx, object)
 	}
@@ -197,7 +210,7 @@ func (im *importer) commitObject(ctx context.Context, object *importedObject) er
 	if err == nil && object.stored != nil {
 		err = storageapi.ErrConditionFailed
 	} else if err == nil && !im.options.DryRun {
-		err = im.commit(ctx, &object.commit)
+		err = im.commitOverExpired(ctx, object)
 	}
 	im.mutex.Lock()
 	defer im.mutex.Unlock()

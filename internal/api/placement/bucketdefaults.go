@@ -1,6 +1,14 @@
 package placement
 
-import "github.com/harbornote/shredstore/client"
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/sys/wait"
+)
 
 // BucketDefaultsSwap replaces the bucket defaults if their revision is ExpectedRevision.
 // The reply is the state afterwards. An empty Next.Revision only reads it.
@@ -18,4 +26,24 @@ func (w *Watcher) GetBucketDefaults() *client.BucketDefaultsState {
 		return state
 	}
 	return &noBucketDefaults
+}
+
+type fetchedRuleHistory struct {
+	text        string
+	requestedAt time.Time
+}
+
+// WaitForDefaultRuleHistory returns client.BucketDefaultsState.RuleHistory as the controller
+// reported it after since.
+func (w *Watcher) WaitForDefaultRuleHistory(ctx context.Context, since time.Time) (string, error) {
+	for w.client != nil {
+		if history := w.ruleHistory.Load(); history != nil && !history.requestedAt.Before(since) {
+			return history.text, nil
+		}
+		w.RequestRefresh()
+		if wait.Sleep(ctx, minFetchInterval/5) != nil {
+			return "", fmt.Errorf("the controller has not reported the default lifecycle rules: %w", wire.ErrUnavailable)
+		}
+	}
+	return "", nil // A static watcher has no defaults.
 }

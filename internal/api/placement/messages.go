@@ -62,6 +62,8 @@ type Update struct {
 	IsCallerUnknown bool `json:"caller_unknown,omitempty"`
 	// BucketDefaults is set if the copy of a calling gateway differs.
 	BucketDefaults *client.BucketDefaultsState `json:"bucket_defaults,omitempty"`
+	// DefaultRuleHistory is that of the bucket defaults.
+	DefaultRuleHistory string `json:"default_rule_history,omitempty"`
 }
 
 // StoreID is the random name of one generation of a storage node's data.

@@ -45,6 +45,7 @@ type Watcher struct {
 	current         atomic.Pointer[publishedMap]
 	clusterVersion  atomic.Uint32
 	bucketDefaults  atomic.Pointer[client.BucketDefaultsState]
+	ruleHistory     atomic.Pointer[fetchedRuleHistory]
 	refreshRequests chan struct{}
 	// needsAdmission starts true on a key node, which may have a new address and
 	// is not admitted through enrolment.
@@ -168,11 +169,13 @@ func (w *Watcher) fetchUpdate(ctx context.Context) error {
 	if w.config.Disk != nil {
 		request.Disk = w.config.Disk.GetHealth()
 	}
+	requestedAt := time.Now()
 	update, err := transport.CallJSON[Update](ctx, w.client, lane, MethodFetchUpdate, request)
 	if err != nil {
 		return err
 	}
 	w.clusterVersion.Store(uint32(max(w.GetClusterVersion(), update.ClusterVersion)))
+	w.ruleHistory.Store(&fetchedRuleHistory{text: update.DefaultRuleHistory, requestedAt: requestedAt})
 	if update.BucketDefaults != nil {
 		w.bucketDefaults.Store(update.BucketDefaults)
 	}

@@ -85,7 +85,7 @@ func (c *Command) appendCommit(buffer []byte) []byte {
 
 func appendMutation(buffer []byte, mutation *Mutation) []byte {
 	buffer = wire.AppendBytes(append(buffer, byte(mutation.Operation)), mutation.Key)
-	buffer = AppendBlobRefs(wire.AppendUvarint(buffer, uint64(mutation.ExpiresAt)), mutation.Blobs)
+	buffer = AppendBlobRefs(mutation.Expiry.Append(buffer), mutation.Blobs)
 	buffer = wire.AppendUvarint(wire.AppendUvarint(buffer, uint64(len(mutation.Meta))), uint64(len(mutation.Value)))
 	return append(append(buffer, mutation.Meta...), mutation.Value...)
 }
@@ -180,7 +180,7 @@ func (c *Command) decodeCommit(decoder *wire.Decoder) {
 	for range decoder.Count(ObjectIDBytes) {
 		mutation := Mutation{
 			Operation: Operation(decoder.Byte()), Key: decoder.Bytes(),
-			ExpiresAt: int64(decoder.Uvarint()), Blobs: DecodeBlobRefs(decoder),
+			Expiry: DecodeExpiry(decoder), Blobs: DecodeBlobRefs(decoder),
 		}
 		metaLength, valueLength := decoder.Count(1), decoder.Count(1)
 		c.PayloadOffsets = append(c.PayloadOffsets, decoder.Offset())

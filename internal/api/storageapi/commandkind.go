@@ -59,7 +59,7 @@ func (k CommandKind) getPermittedRoles() wire.Role {
 // GetPermittedRoles returns who may send the command.
 func (c *Command) GetPermittedRoles() wire.Role {
 	for index := range c.Mutations {
-		if c.Mutations[index].Operation > OperationDeletePrefix {
+		if operation := c.Mutations[index].Operation; operation >= OperationRelocate && operation <= OperationDeleteRetained {
 			return wire.RoleStorage | wire.RoleKey
 		}
 	}

@@ -51,10 +51,8 @@ type Record struct {
 	Meta  []byte
 	Value []byte
 	// Blobs are the large values that the record owns, in the order written.
-	Blobs []BlobRef
-	// ExpiresAt is the Unix time in seconds after which storage nodes delete the
-	// record, possibly hours late. Zero means never.
-	ExpiresAt int64
+	Blobs  []BlobRef
+	Expiry Expiry
 	// Deleted marks a deletion in a scan or export of changes.
 	Deleted bool
 }
@@ -95,6 +93,15 @@ const (
 	OperationRelocateRetained
 	// OperationDeleteRetained deletes the retained record at Key unless the user is held.
 	OperationDeleteRetained
+
+	// The operations below need wire.ClusterVersion3. They ignore an absent record.
+
+	// OperationSetExpiry changes only the Expiry and the revision of the record at Key, so a
+	// hold retains nothing.
+	OperationSetExpiry
+	// OperationDropValue removes the Value and the Blobs of the record at Key, and sets
+	// its Expiry.HasNoValue.
+	OperationDropValue
 )
 
 // Mutation is one change in a Commit.
@@ -103,7 +110,7 @@ type Mutation struct {
 	Key       []byte
 	Meta      []byte
 	Value     []byte
-	ExpiresAt int64
+	Expiry    Expiry
 	// Blobs must each come from one of Commit.Uploads, or from a record that the
 	// same commit replaces or deletes.
 	Blobs []BlobRef

@@ -17,7 +17,7 @@ func ValidateKey(key []byte) error {
 // AppendRecord encodes record. The encoding is part of the export format.
 func AppendRecord(buffer []byte, record *Record) []byte {
 	buffer = wire.AppendUvarint(wire.AppendBytes(buffer, record.Key), record.Revision)
-	buffer = wire.AppendUvarint(wire.AppendBool(buffer, record.Deleted), uint64(record.ExpiresAt))
+	buffer = record.Expiry.Append(wire.AppendBool(buffer, record.Deleted))
 	buffer = AppendBlobRefs(buffer, record.Blobs)
 	return wire.AppendBytes(wire.AppendBytes(buffer, record.Meta), record.Value)
 }
@@ -25,13 +25,13 @@ func AppendRecord(buffer []byte, record *Record) []byte {
 // DecodeRecord decodes the output of AppendRecord, aliasing the input.
 func DecodeRecord(decoder *wire.Decoder) Record {
 	return Record{
-		Key:       decoder.Bytes(),
-		Revision:  decoder.Uvarint(),
-		Deleted:   decoder.Bool(),
-		ExpiresAt: int64(decoder.Uvarint()),
-		Blobs:     DecodeBlobRefs(decoder),
-		Meta:      decoder.Bytes(),
-		Value:     decoder.Bytes(),
+		Key:      decoder.Bytes(),
+		Revision: decoder.Uvarint(),
+		Deleted:  decoder.Bool(),
+		Expiry:   DecodeExpiry(decoder),
+		Blobs:    DecodeBlobRefs(decoder),
+		Meta:     decoder.Bytes(),
+		Value:    decoder.Bytes(),
 	}
 }
 

@@ -38,8 +38,8 @@ func (c *Commit) Validate() (int, error) {
 
 func (m *Mutation) validate() error {
 	switch {
-	case m.Operation > OperationDeleteRetained:
-		return NewLimitError("operation", int(m.Operation), int(OperationDeleteRetained))
+	case m.Operation > OperationDropValue:
+		return NewLimitError("operation", int(m.Operation), int(OperationDropValue))
 	case len(m.Meta) > MaxMetaBytes:
 		return NewLimitError("meta size", len(m.Meta), MaxMetaBytes)
 	case len(m.Value) > MaxValueBytes:
@@ -50,7 +50,7 @@ func (m *Mutation) validate() error {
 			return err
 		}
 	}
-	if m.Operation >= OperationRelocateRetained {
+	if m.Operation == OperationRelocateRetained || m.Operation == OperationDeleteRetained {
 		return ValidateKey(GetOriginalKey(m.Key))
 	}
 	return ValidateKey(m.Key)

@@ -67,7 +67,7 @@ func (i *item) getType() byte {
 func (i *item) appendTo(buffer []byte) []byte {
 	record := &i.Record
 	buffer = wire.AppendBytes(append(append(buffer, i.getType()), i.User[:]...), record.Key)
-	buffer = wire.AppendUvarint(wire.AppendUvarint(buffer, record.Revision), uint64(record.ExpiresAt))
+	buffer = record.Expiry.Append(wire.AppendUvarint(buffer, record.Revision))
 	buffer = wire.AppendBytes(wire.AppendBytes(buffer, record.Meta), record.Value)
 	buffer = wire.AppendUvarint(buffer, uint64(len(i.blobs)))
 	for _, blob := range i.blobs {
@@ -95,7 +95,7 @@ func decodeItem(decoder *wire.Decoder) (*item, error) {
 	itemType, decoded := decoder.Byte(), &item{Item: export.Item{Kind: export.KindRecord}}
 	decoder.Fill(decoded.User[:])
 	decoded.Record = storageapi.Record{
-		Key: decoder.Bytes(), Revision: decoder.Uvarint(), ExpiresAt: int64(decoder.Uvarint()), Meta: decoder.Bytes(), Value: decoder.Bytes(),
+		Key: decoder.Bytes(), Revision: decoder.Uvarint(), Expiry: storageapi.DecodeExpiry(decoder), Meta: decoder.Bytes(), Value: decoder.Bytes(),
 	}
 	decoded.blobs = make([]blobCopy, decoder.Count(minBlobBytes))
 	for index := range decoded.blobs {

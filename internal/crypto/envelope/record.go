@@ -41,7 +41,8 @@ type Summary struct {
 	// UploadID is the multipart upload that became this version, if any.
 	UploadID     ID
 	DeleteMarker bool
-	// Expiration is nil unless a lifecycle rule expires this current version.
+	// Expiration is written only below wire.ClusterVersion3, for a current version that a
+	// lifecycle rule expires. Later the record's storageapi.Expiry alone has the times.
 	Expiration *Expiration
 }
 

@@ -6,13 +6,14 @@ import (
 	"encoding/binary"
 	"strings"
 
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/envelope"
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
 	"github.com/harbornote/shredstore/internal/sys/wipe"
 )
 
-// The offsets of an encoded entry's fields. The name, the record key and the rest of
-// the summary follow the header.
+// The offsets of an encoded entry's fields. The name, the record key, the times of an
+// implicit marker and the rest of the summary follow the header.
 const (
 	// forwardOffset holds the entry's new address while its arena is replaced.
 	forwardOffset       = 0
@@ -38,7 +39,11 @@ func allocateArena(capacityBytes int) (allocated arena) {
 
 // getMaxEncodedBytes bounds what appendEntry adds.
 func (e *Entry) getMaxEncodedBytes() int {
-	return entryHeaderBytes + len(e.RecordKey) + e.GetMaxEncodedBytes()
+	markerBytes := 2
+	if e.MarkerAt != 0 {
+		markerBytes *= binary.MaxVarintLen64
+	}
+	return entryHeaderBytes + len(e.RecordKey) + markerBytes + e.GetMaxEncodedBytes()
 }
 
 // appendEntry requires room for getMaxEncodedBytes, because append would leave a copy
@@ -48,6 +53,7 @@ func (a arena) appendEntry(entry *Entry) arena {
 	unnamed.Name = ""
 	a = append(append(a[:start+entryHeaderBytes], entry.Name...), entry.RecordKey...)
 	summaryStart := len(a)
+	a = binary.AppendUvarint(binary.AppendUvarint(a, uint64(entry.MarkerAt)), uint64(entry.ValueExpiresAt))
 	a = unnamed.AppendUncompressed(a)
 	header := a[start:]
 	binary.LittleEndian.PutUint16(header[nameLengthOffset:], uint16(len(entry.Name)))
@@ -89,7 +95,9 @@ func (a arena) getEncoded(at address) []byte {
 // decodeEntry sets entry, whose strings alias the arena.
 func (a arena) decodeEntry(at address, entry *Entry) {
 	name, recordKey := a.getName(at), a.getRecordKey(at)
-	if err := entry.Decode(a.getEncoded(at)[entryHeaderBytes+len(name)+len(recordKey):]); err != nil {
+	decoder := wire.NewDecoder(a.getEncoded(at)[entryHeaderBytes+len(name)+len(recordKey):])
+	entry.MarkerAt, entry.ValueExpiresAt = int64(decoder.Uvarint()), int64(decoder.Uvarint())
+	if err := entry.Decode(decoder.Next(decoder.Remaining())); err != nil {
 		panic(err)
 	}
 	entry.Name, entry.RecordKey, entry.Order, entry.ExpiresAt = name, recordKey, envelope.ID(a.getOrder(at)), a.getExpiresAt(at)

@@ -20,6 +20,9 @@ type Batch struct {
 	// More, on the first page, reports that the scan has further pages.
 	More     bool
 	Position storageapi.Position
+	// RuleGenerations, on the first page, names the lifecycle rules that gave the entries their
+	// times. An index is built again when it changes.
+	RuleGenerations [2]int64
 }
 
 // Source yields the pages of a scan, with the argument and errors of
@@ -44,6 +47,8 @@ type Index struct {
 	window *window
 	// position is a point up to which window holds every change.
 	position storageapi.Position
+	// ruleGenerations are those of the entries of window.
+	ruleGenerations [2]int64
 	// snapshotPass is the scan that left window a consistent snapshot, or zero.
 	snapshotPass uint64
 }
@@ -109,6 +114,9 @@ func (x *Index) scanOnce(ctx context.Context, source Source, query Query) (isSin
 		if err != nil {
 			return false, err
 		}
+		if first == nil && x.window != nil && batch.RuleGenerations != x.ruleGenerations {
+			return false, wire.ErrStale
+		}
 		target.applyBatch(batch, query)
 		x.cache.chargeIndex(x, target.getUsedBytes())
 		if first != nil {
@@ -121,6 +129,6 @@ func (x *Index) scanOnce(ctx context.Context, source Source, query Query) (isSin
 			releaseBuild = x.cache.builds.release
 		}
 	}
-	x.window, x.position = target, first.Position
+	x.window, x.position, x.ruleGenerations = target, first.Position, first.RuleGenerations
 	return !first.More, nil
 }

@@ -37,6 +37,8 @@ type Entry struct {
 	RecordKey string
 	// ExpiresAt, unless zero, is the Unix time from which the entry is hidden.
 	ExpiresAt int64
+	// MarkerAt and ValueExpiresAt are the MarkerAt and ValueAt of a storageapi.Expiry.
+	MarkerAt, ValueExpiresAt int64
 }
 
 func (e *Entry) getCursor() Cursor { return Cursor{e.Name, e.Order} }

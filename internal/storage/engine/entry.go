@@ -93,10 +93,10 @@ func (p Pointer) GetLength(includeValue bool) int {
 type Entry struct {
 	Revision uint64
 	// Deleted marks a tombstone, which tells scans and exports of a deletion.
-	Deleted   bool
-	ExpiresAt int64
-	Pointer   Pointer
-	Blobs     []storageapi.BlobRef
+	Deleted bool
+	Expiry  storageapi.Expiry
+	Pointer Pointer
+	Blobs   []storageapi.BlobRef
 	// Inline replaces the three fields above in an entry of KindUpload or KindHold.
 	Inline []byte
 }
@@ -121,9 +121,9 @@ func (e *Entry) encode(buffer []byte) []byte {
 	buffer = wire.AppendUvarint(append(buffer, 0), uint64(e.Pointer.Address))
 	buffer = wire.AppendUvarint(wire.AppendUvarint(buffer, uint64(e.Pointer.MetaLength)), uint64(e.Pointer.ValueLength))
 	buffer = wire.AppendUint32(wire.AppendUint32(buffer, e.Pointer.MetaChecksum), e.Pointer.ValueChecksum)
-	if e.ExpiresAt != 0 {
+	if e.Expiry != (storageapi.Expiry{}) {
 		buffer[flagsOffset] |= flagExpires
-		buffer = wire.AppendUvarint(buffer, uint64(e.ExpiresAt))
+		buffer = e.Expiry.Append(buffer)
 	}
 	if len(e.Blobs) > 0 {
 		buffer[flagsOffset] |= flagBlobs
@@ -149,7 +149,7 @@ func (e *Entry) decode(value []byte) error {
 		MetaChecksum: decoder.Uint32(), ValueChecksum: decoder.Uint32(),
 	}
 	if flags&flagExpires != 0 {
-		e.ExpiresAt = int64(decoder.Uvarint())
+		e.Expiry = storageapi.DecodeExpiry(decoder)
 	}
 	if flags&flagBlobs != 0 {
 		e.Blobs = storageapi.DecodeBlobRefs(decoder)

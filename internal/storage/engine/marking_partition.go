@@ -129,8 +129,8 @@ func (p *partitionMarking) markRecord(item *Item) {
 		}
 	}
 	isExpired := item.Kind == KindRetained && !p.isHeld[item.User]
-	if item.Kind == KindRecord && item.ExpiresAt != 0 {
-		p.nextExpiry, isExpired = min(p.nextExpiry, item.ExpiresAt), item.ExpiresAt < p.now.Unix()
+	if dueTime := item.Expiry.GetDueTime(); item.Kind == KindRecord && dueTime != 0 {
+		p.nextExpiry, isExpired = min(p.nextExpiry, dueTime), dueTime < p.now.Unix()
 	} else if isExpired {
 		p.nextExpiry = 0
 	}

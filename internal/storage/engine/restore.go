@@ -81,7 +81,7 @@ func (p *Partition) restoreItem(table *sstable.Writer, payloads *payloadImporter
 		return table.Set(appendUserKey(nil, item.User), encodeUser(nil, UserState(record.Revision), record.Value))
 	default:
 		kind, err := EntryKind(slices.Index(ExportKinds[:], item.Kind)), error(nil)
-		entry := Entry{Revision: record.Revision, Deleted: record.Deleted, ExpiresAt: record.ExpiresAt, Blobs: record.Blobs}
+		entry := Entry{Revision: record.Revision, Deleted: record.Deleted, Expiry: record.Expiry, Blobs: record.Blobs}
 		switch {
 		case kind >= KindUpload:
 			entry.Inline = record.Value

@@ -24,7 +24,7 @@ func (a *applier) retainRecord(user wire.StorageID, key []byte, revision uint64)
 		return nil
 	}
 	entry, err := a.transaction.Get(user, key)
-	if err != nil || entry.Revision == 0 {
+	if err != nil || entry.Revision == 0 || entry.Expiry.HasNoValue {
 		return err
 	}
 	entry.Revision = revision

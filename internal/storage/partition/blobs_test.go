@@ -104,7 +104,7 @@ func TestOnlyDeadUploadsAreDeleted(t *testing.T) {
 	c.commit(newBlobPut(user, newKey(3), c.uploadChunks(user, []byte("deleted"))))
 	c.commit(newDelete(user, newKey(3)))
 	expiring := newBlobPut(user, newKey(4), c.uploadChunks(user, []byte("expired")))
-	expiring.Mutations[0].ExpiresAt = 1
+	expiring.Mutations[0].Expiry.At = 1
 	c.commit(expiring)
 	unused := newPut(user, newKey(5), []byte("value"))
 	unused.Uploads = []storageapi.Upload{c.uploadChunks(user, []byte("committed without a record"))}

@@ -134,6 +134,8 @@ func (a *applier) applyMutation(command *storageapi.Command, index int, revision
 		return a.relocateBlobs(engine.KindRecord, user, mutation, revision)
 	case storageapi.OperationRelocateRetained:
 		return a.relocateBlobs(engine.KindRetained, user, mutation, revision)
+	case storageapi.OperationSetExpiry, storageapi.OperationDropValue:
+		return a.applyExpiryChange(user, mutation, revision)
 	default:
 		return a.applyPut(command, index, revision)
 	}
@@ -143,7 +145,7 @@ func (a *applier) applyPut(command *storageapi.Command, index int, revision uint
 	mutation := &command.Mutations[index]
 	address := engine.NewAddress(a.entry.Location.Segment, a.entry.Location.Offset+uint32(command.PayloadOffsets[index]))
 	entry := engine.Entry{
-		Revision: revision, ExpiresAt: mutation.ExpiresAt, Pointer: engine.NewPointer(address, mutation.Meta, mutation.Value), Blobs: mutation.Blobs,
+		Revision: revision, Expiry: mutation.Expiry, Pointer: engine.NewPointer(address, mutation.Meta, mutation.Value), Blobs: mutation.Blobs,
 	}
 	if mutation.Operation == storageapi.OperationPutRetained {
 		a.transaction.PutEntry(engine.KindRetained, command.User, newRetainedKey(mutation.Key, &entry), &entry)

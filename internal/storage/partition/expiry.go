@@ -92,7 +92,7 @@ func (r *replica) expireIdleState(now time.Time) {
 }
 
 // acceptReport starts the work that a reclamation pass has found for the leader.
-func (r *replica) acceptReport(report *engine.PartitionReport) {
+func (r *replica) acceptReport(report *engine.PartitionReport, startedAt time.Time) {
 	if report != nil {
 		r.usage.size.Store(&measuredSize{generation: report.Generation, sizeBytes: report.SizeBytes, recordCount: report.RecordCount})
 	}
@@ -104,16 +104,5 @@ func (r *replica) acceptReport(report *engine.PartitionReport) {
 	if r.isRestoring.Load() {
 		return // The holds of the users may not have been reapplied yet.
 	}
-	var deletions []storageapi.Command
-	for _, item := range report.Expired {
-		commit := storageapi.Commit{User: item.User, IgnoreConfig: true}
-		if item.Kind == engine.KindRecord {
-			commit.Conditions = []storageapi.Condition{{Key: item.Key, Revision: item.Revision}}
-			commit.Mutations = []storageapi.Mutation{{Operation: storageapi.OperationDelete, Key: item.Key}}
-		} else {
-			commit.Mutations = []storageapi.Mutation{{Operation: storageapi.OperationDeleteRetained, Key: item.Key}}
-		}
-		deletions = append(deletions, storageapi.Command{Kind: storageapi.CommandCommit, Commit: commit})
-	}
-	r.proposeCommands(deletions)
+	r.logFailure("delete expired records", r.deleteExpired(report.Expired, startedAt))
 }

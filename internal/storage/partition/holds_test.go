@@ -62,7 +62,7 @@ func TestHoldRetainsReplacedRecordsUntilItsRelease(t *testing.T) {
 	move.Uploads, move.Mutations = nil, append(newDelete(user, newKey(5)).Mutations, move.Mutations...)
 	c.commit(move)
 	expiring := newPut(user, newKey(4), []byte("expired"))
-	expiring.Mutations[0].ExpiresAt = 1
+	expiring.Mutations[0].Expiry.At = 1
 	c.commit(expiring)
 	testutil.WaitUntil(t, waitTimeout, "the record expires", func() bool { return !testutil.RequireValue(c.client.Get(t.Context(), user, newKey(4))).Found })
 	c.commit(newPut(other, newKey(1), []byte("not held")))

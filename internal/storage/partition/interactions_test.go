@@ -28,7 +28,7 @@ func TestRecordDoesNotExpireBeforeItsHoldIsReapplied(t *testing.T) {
 	c, user := newTestCluster(t, 1, newSmallConfig()), newUser(1)
 	c.setRestoring(true)
 	expired := newPut(user, newKey(1), []byte("expired"))
-	expired.Mutations[0].ExpiresAt = 1
+	expired.Mutations[0].Expiry.At = 1
 	testutil.RequireValue(c.keyClient.Commit(t.Context(), &expired))
 	// The leader acts on a pass before it begins the next, and the first may be older than the record.
 	leader, _ := c.findLeader()

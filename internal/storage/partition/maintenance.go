@@ -82,6 +82,6 @@ func (s *Server) reclaimIfDue(now time.Time) {
 		s.RequestScrub()
 	}
 	for _, r := range s.listRunningReplicas() {
-		r.acceptReport(report.Partitions[r.partition.ID()])
+		r.acceptReport(report.Partitions[r.partition.ID()], now)
 	}
 }

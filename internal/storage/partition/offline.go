@@ -75,7 +75,7 @@ func visitLoggedEntry(entry multiraft.LoggedEntry, visitor StoredDataVisitor) (e
 		for _, put := range command.Mutations {
 			if err == nil && (put.Operation == storageapi.OperationPut || put.Operation == storageapi.OperationPutRetained) {
 				err = visitor.VisitRecord(command.User, storageapi.Record{
-					Key: put.Key, Revision: revision, Meta: put.Meta, Value: put.Value, Blobs: put.Blobs, ExpiresAt: put.ExpiresAt,
+					Key: put.Key, Revision: revision, Meta: put.Meta, Value: put.Value, Blobs: put.Blobs, Expiry: put.Expiry,
 				})
 			}
 		}

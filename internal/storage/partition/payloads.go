@@ -99,7 +99,7 @@ func (r *replica) readPastDamage(items []engine.Item, read pageRead) (records []
 	for index, item := range items {
 		records[index], err = r.readRecord(&item, read.includeValues, new([]byte))
 		if isDamaged[index] = errors.Is(err, wire.ErrCorrupt); isDamaged[index] {
-			records[index] = storageapi.Record{Key: item.Key, Revision: item.Revision, ExpiresAt: item.ExpiresAt, Blobs: item.Blobs}
+			records[index] = storageapi.Record{Key: item.Key, Revision: item.Revision, Expiry: item.Expiry, Blobs: item.Blobs}
 		} else if err != nil {
 			return nil, nil, err
 		}

@@ -159,7 +159,7 @@ func TestExpiredRecordsAreDeleted(t *testing.T) {
 	c, user := newTestCluster(t, 1, newSmallConfig()), newUser(1)
 	for number, lifetime := range []time.Duration{time.Hour, time.Second} {
 		commit := newPut(user, newKey(number), []byte("value"))
-		commit.Mutations[0].ExpiresAt = time.Now().Add(lifetime).Unix()
+		commit.Mutations[0].Expiry.At = time.Now().Add(lifetime).Unix()
 		c.commit(commit)
 	}
 	testutil.WaitUntil(t, waitTimeout, "the record has expired", func() bool {

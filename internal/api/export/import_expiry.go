@@ -1,0 +1,138 @@
+package export
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/storageclient"
+	"github.com/harbornote/shredstore/internal/api/wire"
+)
+
+// RestoreGracePeriod is how long no lifecycle rule expires a restored version. It leaves
+// time to correct the rule that made the restore necessary.
+const RestoreGracePeriod = 7 * 24 * time.Hour
+
+// userRuleHistory is the history of one bucket's lifecycle rules.
+type userRuleHistory struct {
+	user    wire.StorageID
+	history storageapi.RuleHistory
+}
+
+// rememberRuleHistory keeps the history in a config of the source for the records that follow.
+func (im *importer) rememberRuleHistory(config *Item) error {
+	history, _, err := storageapi.SplitConfig(config.Record.Value)
+	im.ruleHistory = &userRuleHistory{config.User, history}
+	return err
+}
+
+// fetchRuleHistories takes the bucket's history from known if that is of user, and otherwise
+// from the cluster.
+func (im *importer) fetchRuleHistories(ctx context.Context, user wire.StorageID, known *userRuleHistory) (histories storageapi.RuleHistories, err error) {
+	if histories.Defaults, err = im.client.FetchDefaultRuleHistory(ctx, im.options.StartTime); err != nil {
+		return histories, err
+	}
+	if known != nil && known.user == user {
+		histories.Bucket = known.history
+		return histories, nil
+	}
+	err = storageclient.RetryOverload(ctx, func() error {
+		config, err := im.client.GetConfig(ctx, user)
+		if err == nil {
+			histories.Bucket, _, err = storageapi.SplitConfig(config.Value)
+		}
+		return err
+	})
+	return histories, err
+}
+
+// restoreExpiry keeps the times of record that had passed when the backup was taken, and
+// leaves the others to the current rules. It reports whether the record had ceased to exist.
+func (im *importer) restoreExpiry(ctx context.Context, user wire.StorageID, record *storageapi.Record) (wasExpired bool, _ error) {
+	expiry, now := &record.Expiry, time.Now()
+	if storageapi.IsRetainedKey(record.Key) {
+		return false, nil
+	}
+	// Zero would not override the generations.
+	supersededAt := max(im.options.BackupTime.Unix(), 1)
+	if storageapi.HasPassed(expiry.At, supersededAt) || storageapi.HasPassed(expiry.MarkerAt, supersededAt) {
+		histories, err := im.fetchRuleHistories(ctx, user, im.ruleHistory)
+		if err != nil {
+			return false, err
+		}
+		im.ruleHistory = &userRuleHistory{user, histories.Bucket}
+		supersededAt = max(min(supersededAt, histories.GetSupersededAt(expiry, now.Unix())), 1)
+	}
+	switch {
+	case storageapi.HasPassed(expiry.At, supersededAt):
+		return true, nil
+	case expiry.Source == storageapi.SourceFixed:
+	case im.client.StoresRuleGenerations():
+		expiry.ClearTimesAfter(supersededAt)
+		expiry.BucketGeneration, expiry.DefaultsGeneration = 0, 0
+		expiry.SupersededAt, expiry.NotBefore = supersededAt, now.Add(RestoreGracePeriod).Unix()
+	case len(record.Key) == storageapi.ObjectIDBytes:
+		expiry.At = 0
+	case expiry.At != 0:
+		expiry.At = max(expiry.At, now.Add(RestoreGracePeriod).Unix())
+	}
+	return false, nil
+}
+
+// deleteExpiredObject reports whether all records that the cluster has of object have expired,
+// and then deletes them, so that the object no longer counts as existing.
+func (im *importer) deleteExpiredObject(ctx context.Context, object *importedObject) (isExpired bool, _ error) {
+	var page storageapi.ScanResult
+	err := storageclient.RetryOverload(ctx, func() (err error) {
+		page, err = im.client.Scan(ctx, storageapi.Scan{User: object.commit.User, Prefix: object.id})
+		return err
+	})
+	if err != nil || page.More {
+		return false, err
+	}
+	now := time.Now().Unix()
+	for index := range page.Records {
+		if !storageapi.HasPassed(page.Records[index].Expiry.At, now) {
+			return false, nil
+		}
+	}
+	histories, err := im.fetchRuleHistories(ctx, object.commit.User, nil)
+	if err != nil {
+		return false, err
+	}
+	for index := range page.Records {
+		expiry := &page.Records[index].Expiry
+		if expiry.At > histories.GetSupersededAt(expiry, now) {
+			return false, nil
+		}
+	}
+	if im.options.DryRun {
+		return true, nil
+	}
+	for _, stored := range page.Records {
+		deletion := storageapi.Commit{
+			User: object.commit.User, IgnoreConfig: true,
+			Conditions: []storageapi.Condition{{Key: stored.Key, Revision: stored.Revision}},
+			Mutations:  []storageapi.Mutation{{Operation: storageapi.OperationDelete, Key: stored.Key}},
+		}
+		// Storage may have deleted the record meanwhile. The object's own commit notices a write.
+		if err := im.commit(ctx, &deletion); err != nil && !errors.Is(err, storageapi.ErrConditionFailed) {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// commitOverExpired commits object, also if the cluster still has expired records of it.
+func (im *importer) commitOverExpired(ctx context.Context, object *importedObject) error {
+	refusal := im.commit(ctx, &object.commit)
+	if !errors.Is(refusal, storageapi.ErrConditionFailed) || object.isChecked {
+		return refusal
+	}
+	if isExpired, err := im.deleteExpiredObject(ctx, object); !isExpired {
+		return cmp.Or(err, refusal)
+	}
+	return im.commit(ctx, &object.commit)
+}

@@ -1,0 +1,77 @@
+package gateway
+
+import (
+	"errors"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/gateway/s3api"
+)
+
+// deleteExpiredRecords removes the records that no listing shows, or returns
+// ErrBucketNotEmpty at the first other record.
+func (r *userRequest) deleteExpiredRecords() error {
+	return r.freeExpiredRecords(storageapi.Scan{}, s3api.ErrBucketNotEmpty)
+}
+
+// reclaimExpiredRecords deletes the expired versions now, and not when storage comes to
+// them. Until then a held user's are neither visible nor among the held versions.
+func (r *userRequest) reclaimExpiredRecords() error {
+	return r.freeExpiredRecords(storageapi.Scan{ToleratesDamage: true}, nil)
+}
+
+// freeExpiredRecords stops with remainingErr, unless that is nil, at a record that remains.
+func (r *userRequest) freeExpiredRecords(scan storageapi.Scan, remainingErr error) error {
+	scan.User, scan.Limit = r.session.StorageID(), maxDeletedRecordsPerCommit
+	for {
+		page, err := r.storage.Scan(r.ctx, scan)
+		if err == nil {
+			err = r.freeExpiredPage(&page, remainingErr)
+		}
+		switch {
+		case errors.Is(err, wire.ErrConflict):
+		case err != nil || !page.More:
+			return err
+		default:
+			scan.After = page.Records[len(page.Records)-1].Key
+		}
+	}
+}
+
+// freeExpiredPage fails with wire.ErrConflict if an expired record of page has changed.
+func (r *userRequest) freeExpiredPage(page *storageapi.ScanResult, remainingErr error) error {
+	rules, err := r.loadRulesAsOf(page.ConfigRevision)
+	if err != nil {
+		return err
+	}
+	commit := storageapi.Commit{User: r.session.StorageID(), IgnoreConfig: true}
+	for index := range page.Records {
+		stored, now := &page.Records[index], time.Now().Unix()
+		operation, isDue := rules.histories.FindDueOperation(&stored.Expiry, now)
+		if isDamaged := len(stored.Meta) == 0; !isDamaged && rules.isSuperseded(&stored.Expiry, now) {
+			resolved, err := r.resolveScannedRecord(rules, stored)
+			clear(stored.Meta)
+			if err != nil {
+				return err
+			}
+			operation, isDue = resolved.expiry.FindDueOperation(now)
+		}
+		if remainingErr != nil && operation != storageapi.OperationDelete {
+			return remainingErr
+		}
+		if isDue {
+			addConditionalMutation(&commit, operation, stored)
+		}
+	}
+	if len(commit.Mutations) > 0 {
+		_, err = r.storage.Commit(r.ctx, &commit)
+	}
+	return err
+}
+
+// addConditionalMutation makes commit apply operation to stored, and fail if that has changed.
+func addConditionalMutation(commit *storageapi.Commit, operation storageapi.Operation, stored *storageapi.Record) {
+	commit.Conditions = append(commit.Conditions, storageapi.Condition{Key: stored.Key, Revision: stored.Revision})
+	commit.Mutations = append(commit.Mutations, storageapi.Mutation{Operation: operation, Key: stored.Key})
+}

@@ -1,0 +1,70 @@
+package partition
+
+import (
+	"errors"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/storage/engine"
+)
+
+// applyExpiryChange applies storageapi.OperationSetExpiry and storageapi.OperationDropValue.
+func (a *applier) applyExpiryChange(user wire.StorageID, mutation *storageapi.Mutation, revision uint64) error {
+	entry, err := a.transaction.Get(user, mutation.Key)
+	if err != nil || entry.Revision == 0 {
+		return err
+	}
+	entry.Revision = revision
+	if mutation.Operation == storageapi.OperationSetExpiry {
+		hasNoValue := entry.Expiry.HasNoValue
+		entry.Expiry = mutation.Expiry
+		entry.Expiry.HasNoValue = hasNoValue
+		a.transaction.Put(user, mutation.Key, &entry)
+		return nil
+	}
+	entry.Pointer.ValueLength, entry.Pointer.ValueChecksum = 0, 0
+	entry.Blobs, entry.Expiry.HasNoValue = nil, true
+	return a.replaceRecord(user, mutation.Key, &entry)
+}
+
+// deleteExpired proposes to free those of items whose time had passed at now, and did so
+// before their rules were superseded. The others wait until a gateway has evaluated them again.
+func (r *replica) deleteExpired(items []engine.Item, now time.Time) (err error) {
+	var histories storageapi.RuleHistories
+	if client := r.server.config.Client; client != nil && len(items) > 0 {
+		if histories.Defaults, err = client.FetchDefaultRuleHistory(r.ctx, now); err != nil {
+			return err
+		}
+	}
+	var commands []storageapi.Command
+	for index := range items {
+		commit, err := r.planExpiry(&items[index], histories, now.Unix())
+		if err != nil && !errors.Is(err, wire.ErrErased) && !errors.Is(err, wire.ErrWrongRange) {
+			return err
+		}
+		if len(commit.Mutations) > 0 {
+			commands = append(commands, storageapi.Command{Kind: storageapi.CommandCommit, Commit: commit})
+		}
+	}
+	r.proposeCommands(commands)
+	return nil
+}
+
+// planExpiry returns a commit without mutations if item must stay.
+func (r *replica) planExpiry(item *engine.Item, histories storageapi.RuleHistories, now int64) (storageapi.Commit, error) {
+	commit := storageapi.Commit{User: item.User, IgnoreConfig: true}
+	if item.Kind == engine.KindRetained {
+		commit.Mutations = []storageapi.Mutation{{Operation: storageapi.OperationDeleteRetained, Key: item.Key}}
+		return commit, nil
+	}
+	config, _, err := r.partition.GetConfig(item.User)
+	if err == nil {
+		histories.Bucket, _, err = storageapi.SplitConfig(config)
+	}
+	if operation, isDue := histories.FindDueOperation(&item.Expiry, now); isDue && err == nil {
+		commit.Conditions = []storageapi.Condition{{Key: item.Key, Revision: item.Revision}}
+		commit.Mutations = []storageapi.Mutation{{Operation: operation, Key: item.Key}}
+	}
+	return commit, err
+}
