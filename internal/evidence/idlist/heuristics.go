@@ -16,6 +16,8 @@ var (
 	headerPattern   = regexp.MustCompile(`(?i)^((` + headerWords + `)[ ._:-]*)+$|[ ._-]ids?$`)
 	titlePattern    = regexp.MustCompile(`(?i)\b(users|accounts|customers|members|ids|export|exported|report|list)\b`)
 	artifactPattern = regexp.MustCompile(`^(total|null|none|nan|undefined|[0-9]+\.0+|[0-9]\.[0-9]+e[0-9]+)$`)
+	// splitNumberPattern matches a prefix such as 481,190,700, 48,11,907 or 4,81E+08.
+	splitNumberPattern = regexp.MustCompile(`^([1-9][0-9]{0,2}((,[0-9]{2,3})*,[0-9]{3}(\.0+)?|,[0-9]+[eE]\+?[0-9]+))(,|$)`)
 )
 
 var wordSeparatorReplacer = strings.NewReplacer(" ", "_", "-", "_")
@@ -41,3 +43,16 @@ func isCaption(cell string) bool {
 // resemblesExportArtifact reports whether userID is what an export writes for a
 // total row, a missing value, or a numeric ID that it converted to floating point.
 func resemblesExportArtifact(userID string) bool { return artifactPattern.MatchString(userID) }
+
+// resemblesSplitNumber reports whether cells[index] and adjacent cells form one number if
+// they are joined with commas.
+func resemblesSplitNumber(cells []string, index int) bool {
+	const maxGroupCount = 10
+	for start := max(index-maxGroupCount, 0); start <= index && start < len(cells)-1; start++ {
+		match := splitNumberPattern.FindStringSubmatch(strings.Join(cells[start:min(index+maxGroupCount, len(cells))], ","))
+		if match != nil && start+strings.Count(match[1], ",") >= index {
+			return true
+		}
+	}
+	return false
+}

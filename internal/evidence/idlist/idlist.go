@@ -28,7 +28,7 @@ type Options struct {
 	// Column is the header name of the ID column, or its 1-based number in a
 	// table without a header. It may be empty if there is only one column.
 	Column string
-	// Literal accepts valid IDs that resemble a header, a missing value, a row
+	// Literal accepts valid IDs that resemble a missing value, a row
 	// count, a truncated ID or a number reformatted by a spreadsheet.
 	Literal bool
 	// Dates selects and describes a column of closure dates. It may be zero.

@@ -30,6 +30,8 @@ func TestExportVariantsGiveSameList(t *testing.T) {
 		"semicolons":          {"sep=;\nname;user_id\nNowak, H;halina\nBond;007\n", "user_id"},
 		"tabs and title":      {"Export\t\n\t\nname\tuser_id\n\thalina\nBond\t007\n", "user_id"},
 		"concatenated":        {"a|user_id\n1|halina\na|user_id\n2|007\n", "user_id"},
+		"numeric columns":     {"halina,100\n007,200\n", "1"},
+		"separator line":      {"sep=;\n1;halina\n2;007\n", "2"},
 		"numbered column":     {"1,halina\n2,007\n", "2"},
 	} {
 		list, err := Read(strings.NewReader(test.input), Options{Column: test.column})
@@ -75,6 +77,11 @@ func TestAmbiguousInputIsRefusedWithItsLine(t *testing.T) {
 		{"user_id,note\n11,\"tall\n12,x\n13,y\"\n", "user_id", "line 2: the quotes of column 2 enclose line breaks"},
 		{"note;user_id\n\"a;11\nb\";12\n", "user_id", "line 2: the quotes of column 1"},
 		{"halina\nname,user_id\nx,marek\n", "user_id", `line 1: "halina" precedes the header`},
+		{"481,190,700\n481,195,500\n", "", "could be one number"},
+		{"481,190,700\n481,195,500\n", "1", `line 1: "481,190,700" could be one number`},
+		{"481,190,700\n481,195,500\n", "3", "could be one number"},
+		{"User ID\n48,11,907,2027-01-02\n48,12,001,2027-01-03\n", "1", "line 2"},
+		{"4,81E+08\n5,12E+08\n", "1", "could be one number"},
 		{"PK\x03\x04\x14\x00", "user_id", "export it as CSV"},
 		{"x;a;y,b\n", "2", "give different IDs"},
 	} {
@@ -85,11 +92,21 @@ func TestAmbiguousInputIsRefusedWithItsLine(t *testing.T) {
 	}
 }
 
-func TestLiteralAcceptsEveryValidID(t *testing.T) {
-	expected := []string{"user_id", "null", "1.0", "3"}
+func TestLiteralAcceptsExportArtifacts(t *testing.T) {
+	expected := []string{"null", "user_id", "1.0", "3"}
 	list, err := Read(strings.NewReader(strings.Join(expected, "\n")), Options{Literal: true})
 	if err != nil || !slices.Equal(list.UserIDs, expected) {
 		t.Errorf("IDs = %q, error = %v", list.UserIDs, err)
+	}
+}
+
+func TestLiteralAcceptsNeitherHeadersNorDigitGroups(t *testing.T) {
+	for input, column := range map[string]string{
+		"user_id\nnull\n": "", "name,id\nx,null\n": "2", "user_id\nnull\nuser_id\nhalina\n": "user_id", "481,190\n481,195\n": "1",
+	} {
+		if list, err := Read(strings.NewReader(input), Options{Column: column, Literal: true}); err == nil {
+			t.Errorf("%q: IDs = %q, expected an error", input, list.UserIDs)
+		}
 	}
 }
 

@@ -45,6 +45,11 @@ type parser struct {
 	// headerNames holds the normalized cells of header.
 	headerNames []string
 
+	// firstSplitNumber is the first row whose ID may be part of a number with commas.
+	// hasDistinctColumns means that another row shows the commas to be separators.
+	firstSplitNumber   row
+	hasDistinctColumns bool
+
 	// indexes holds the index of each ID in list.
 	indexes map[string]int32
 	dates   dateColumn
@@ -82,6 +87,9 @@ func (p *parser) parseText(text []byte) error {
 			return err
 		}
 	}
+	if p.firstSplitNumber.line != 0 && !p.hasDistinctColumns {
+		return newSplitNumberError(p.firstSplitNumber)
+	}
 	if err := p.checkLastDate(text); err != nil || p.options.Literal {
 		return err
 	}
@@ -110,7 +118,8 @@ func (p *parser) readRow() (row, error) {
 				current.cells = cells[:index+1]
 			}
 		}
-		if len(current.cells) == 1 && strings.HasPrefix(cells[0]+" ", "# ") {
+		isComment := strings.HasPrefix(cells[0]+" ", "# ") || current.line == 1 && strings.HasPrefix(cells[0], "sep=")
+		if len(current.cells) == 1 && isComment {
 			p.list.SkippedLines = append(p.list.SkippedLines, current.line)
 		} else if len(current.cells) > 0 {
 			return current, nil
@@ -193,6 +202,11 @@ func (p *parser) addRow(current row) error {
 	if err := p.checkUserID(userID, current.line); err != nil {
 		return err
 	}
+	if !p.maySplitNumber(current) {
+		p.hasDistinctColumns = p.hasDistinctColumns || len(current.cells) > 1
+	} else if p.firstSplitNumber.line == 0 {
+		p.firstSplitNumber = current
+	}
 	p.edges.addRow(listedID{userID, current.line})
 	index, isDuplicate := p.indexes[userID]
 	if !isDuplicate {
@@ -227,12 +241,26 @@ func (p *parser) checkIsNoHeader(current row) error {
 // or unquoted separator may have shifted the ID column.
 func (p *parser) checkWidth(current row) error {
 	if p.options.Column == "" && len(current.cells) > 1 {
+		if p.maySplitNumber(current) {
+			return newSplitNumberError(current)
+		}
 		return newLineError(current.line, "found %d columns separated by %q; select the ID column with --column, or write one ID per line", len(current.cells), p.separator)
 	}
 	if p.options.Column != "" && current.width != p.firstWidth {
 		return newLineError(current.line, "found %d columns, but line %d has %d", current.width, p.firstLine, p.firstWidth)
 	}
 	return nil
+}
+
+// maySplitNumber reports whether the ID cell of current may be part of one number with
+// thousands separators or a decimal comma. A header rules that out by fixing the column count.
+func (p *parser) maySplitNumber(current row) bool {
+	return p.separator == ',' && p.header == nil && resemblesSplitNumber(current.cells, p.columnIndex)
+}
+
+func newSplitNumberError(current row) error {
+	return newLineError(current.line, "%.80q could be one number with commas or several columns; "+
+		"export the IDs as plain digits, or add a header line that names every column", strings.Join(current.cells, ","))
 }
 
 func (p *parser) checkUserID(userID string, line int) error {
@@ -243,12 +271,11 @@ func (p *parser) checkUserID(userID string, line int) error {
 		return newLineError(line, "%.80q: %v", userID, err)
 	}
 	switch {
-	case p.options.Literal:
 	case line == p.firstLine && resemblesHeader(userID):
-		return newLineError(line, "%q could be a header or a user ID; pass --column %s if it is a header, or --literal if it is an ID", userID, userID)
+		return newLineError(line, "%q could be a header or a user ID; pass --column %s if it is a header, or add a header above it and name that", userID, userID)
 	case slices.Contains(p.headerNames, normalizeColumnName(userID)):
-		return newLineError(line, "%q could be a repeated header or a user ID; remove it, or pass --literal if it is an ID", userID)
-	case resemblesExportArtifact(userID):
+		return newLineError(line, "%q could be a repeated header or a user ID; remove it, and pass it as an argument if it is an ID", userID)
+	case !p.options.Literal && resemblesExportArtifact(userID):
 		return newLineError(line, "%q could be a total, a missing value or a reformatted number; correct it, or pass --literal if it is an ID", userID)
 	}
 	return nil
