@@ -64,6 +64,14 @@ func (x *exchange) checkScope(action temporary.Action, ref ObjectRef) error {
 	return nil
 }
 
+// checkNewTags refuses temporary credentials that may not set the tags of a new object.
+func (x *exchange) checkNewTags(tags []Field) error {
+	if len(tags) > 0 && x.checkScope(temporary.PutObjectTagging, ObjectRef{Bucket: x.bucket, Key: x.key}) != nil {
+		return ErrAccessDenied.WithMessage("An object with tags needs s3:PutObjectTagging, which the temporary credentials lack.")
+	}
+	return nil
+}
+
 // checkOperationScope leaves copy sources and the entries of DeleteObjects to their operations.
 func (x *exchange) checkOperationScope(selected *operation) error {
 	if x.session == nil {

@@ -104,3 +104,37 @@ func TestInvalidAssumeRole(t *testing.T) {
 	}
 	server.sendCall(t, call{method: "POST", target: "/", body: valid, signer: newSigner("admin.erase")}).expectStatus(t, 403, "AccessDenied")
 }
+
+func TestTagsNeedTheirOwnActions(t *testing.T) {
+	t.Parallel()
+	server := startServer(t)
+	tagged := headers{"x-amz-tagging": "a=b"}
+	server.putObject(t, "/user/tagged", "", tagged)
+	server.putObject(t, "/user/plain", "", nil)
+	for actions, expected := range map[temporary.Action]struct {
+		writeStatus, copyStatus int
+		tagCount                string
+	}{
+		0:                          {403, 403, ""},
+		temporary.PutObjectTagging: {200, 403, ""},
+		temporary.GetObjectTagging: {403, 403, "1"},
+		temporary.GetObjectTagging | temporary.PutObjectTagging: {200, 200, "1"},
+	} {
+		scope := temporary.Scope{Bucket: "user", Actions: temporary.GetObject | temporary.PutObject | actions}
+		issued, token, err := temporary.NewSession(s3apitest.AccessKeyID, scope, time.Now().Add(time.Hour))
+		if err != nil {
+			t.Fatal(err)
+		}
+		session := testSession{issued.AccessKeyID, temporary.DeriveSecret(s3apitest.Secret, token), token}
+		sendCall := func(method, target string, extra headers) reply {
+			return server.sendCall(t, session.signCall(method, target, "", extra))
+		}
+		sendCall("PUT", "/user/new", headers{"x-amz-copy-source": "user/plain"}).expectStatus(t, 200, "")
+		sendCall("PUT", "/user/new", tagged).expectStatus(t, expected.writeStatus, "")
+		sendCall("POST", "/user/new?uploads", tagged).expectStatus(t, expected.writeStatus, "")
+		sendCall("PUT", "/user/new", headers{"x-amz-copy-source": "user/tagged", "x-amz-tagging-directive": "REPLACE", "x-amz-tagging": "c=d"}).
+			expectStatus(t, expected.writeStatus, "")
+		sendCall("PUT", "/user/new", headers{"x-amz-copy-source": "user/tagged"}).expectStatus(t, expected.copyStatus, "")
+		sendCall("GET", "/user/tagged", nil).expectHeaders(t, headers{"x-amz-tagging-count": expected.tagCount})
+	}
+}

@@ -2,6 +2,7 @@ package s3api
 
 import (
 	"cmp"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"golang.org/x/net/http/httpguts"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/checksum"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/temporary"
 	"github.com/harbornote/shredstore/internal/gateway/sigv4"
 )
@@ -136,15 +138,20 @@ func isSignatureField(name string) bool {
 	return false
 }
 
+// isChecksumPlaceholder reports whether parameter is the checksum of an empty body, with
+// which some SDKs presign a PUT because they do not see the real body.
+func isChecksumPlaceholder(parameter Field) bool {
+	algorithm := checksum.FindByHeader(parameter.Name)
+	return algorithm != nil && parameter.Value == base64.StdEncoding.EncodeToString(algorithm.NewHash().Sum(nil))
+}
+
 // addQueryHeaders turns parameters into the headers that they stand for. They
 // replace a standard header, which the signature need not cover.
 func (x *exchange) addQueryHeaders() error {
-	// Some SDKs presign a PUT with the checksum of the empty body that they see.
-	placeholder := Field{Name: "x-amz-checksum-crc32", Value: "AAAAAA=="}
 	sentCount := len(x.request.Headers)
 	for _, parameter := range x.query {
 		parameter.Name = strings.ToLower(parameter.Name)
-		if isSignatureField(parameter.Name) || !isHeaderParameter(parameter.Name) || parameter == placeholder || parameter.Name == "x-amz-sdk-checksum-algorithm" {
+		if isSignatureField(parameter.Name) || !isHeaderParameter(parameter.Name) || isChecksumPlaceholder(parameter) || parameter.Name == "x-amz-sdk-checksum-algorithm" {
 			continue
 		}
 		if !httpguts.ValidHeaderFieldName(parameter.Name) || !httpguts.ValidHeaderFieldValue(parameter.Value) {

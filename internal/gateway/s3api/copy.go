@@ -74,7 +74,7 @@ func (x *exchange) copyObject() error {
 	if input.Headers, err = x.applyDirective("x-amz-metadata-directive", source.info.Headers, x.collectStoredHeaders); err != nil {
 		return err
 	}
-	if input.Tags, err = x.applyDirective("x-amz-tagging-directive", source.info.Tags, x.parseTaggingHeader); err != nil {
+	if input.Tags, err = x.selectCopyTags(&source); err != nil {
 		return err
 	}
 	if input.Condition, err = x.parseWriteCondition(); err != nil {
@@ -105,6 +105,16 @@ func (x *exchange) copyObject() error {
 	document.addObjectDigest(body.Digest())
 	document.finish()
 	return nil
+}
+
+// selectCopyTags returns the tags of the copy, if the credentials may read and write them.
+func (x *exchange) selectCopyTags(source *copySource) ([]Field, error) {
+	const directiveHeader = "x-amz-tagging-directive"
+	tags, err := x.applyDirective(directiveHeader, source.info.Tags, x.parseTaggingHeader)
+	if err == nil && len(tags) > 0 && x.getHeader(directiveHeader) != "REPLACE" {
+		err = x.checkScope(temporary.GetObjectTagging, source.ref)
+	}
+	return tags, cmp.Or(err, x.checkNewTags(tags))
 }
 
 // applyDirective chooses between the source's fields and those of the request.

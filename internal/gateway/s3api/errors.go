@@ -46,6 +46,7 @@ var (
 	ErrNoSuchVersion      = &Error{http.StatusNotFound, "NoSuchVersion", "The version does not exist."}
 	ErrNotImplemented     = &Error{http.StatusNotImplemented, "NotImplemented", "The operation is not supported."}
 	ErrPreconditionFailed = &Error{http.StatusPreconditionFailed, "PreconditionFailed", "A precondition does not hold."}
+	ErrUserSuspended      = &Error{http.StatusForbidden, "UserSuspended", "The user is suspended."}
 )
 
 var (

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"io"
-	"mime"
+	"math"
 	"mime/multipart"
 	"net/http"
 	"net/url"
@@ -37,10 +37,11 @@ var (
 // form is a browser's POST upload, read up to the start of its file.
 type form struct {
 	// fields has names in lower case.
-	fields []Field
-	policy *formpolicy.Policy
-	source io.LimitedReader
-	file   *multipart.Part
+	fields   []Field
+	policy   *formpolicy.Policy
+	source   io.LimitedReader
+	file     *multipart.Part
+	fileName string
 }
 
 func (f *form) getField(name string) string {
@@ -60,11 +61,11 @@ func (f *form) classifyFormError(err error) error {
 }
 
 func (x *exchange) readForm() (*form, error) {
-	mediaType, parameters, _ := mime.ParseMediaType(x.getHeader("content-type"))
+	mediaType, parameters := parseFormHeader(x.getHeader("content-type"))
 	switch {
 	case mediaType != "multipart/form-data":
 		return nil, ErrPreconditionFailed.WithMessage("A POST to a bucket must have the Content-Type multipart/form-data.")
-	case x.request.ContentLength < 0 || x.request.LacksFraming:
+	case x.request.LacksFraming:
 		return nil, errMissingLength
 	}
 	f := &form{source: io.LimitedReader{R: x.request.Body, N: maxFormFieldBytes}}
@@ -78,9 +79,11 @@ func (x *exchange) readForm() (*form, error) {
 		} else if err != nil {
 			return nil, f.classifyFormError(err)
 		}
-		name := strings.ToLower(part.FormName())
+		_, disposition := parseFormHeader(part.Header.Get("Content-Disposition"))
+		name := strings.ToLower(disposition["name"])
 		if name == "file" {
-			f.file, f.source.N = part, x.request.ContentLength+1
+			f.file, f.fileName = part, findFileName(disposition)
+			f.source.N = math.MaxInt64 // formFile enforces the limits from here on.
 			return f, nil
 		}
 		value, err := io.ReadAll(part)
@@ -117,10 +120,8 @@ func (x *exchange) authenticateForm() (err error) {
 		return ErrAccessDenied.WithMessage("The form field bucket is not the bucket of the URL.")
 	}
 	f.fields = slices.DeleteFunc(f.fields, func(field Field) bool { return field.Name == "bucket" })
-	// FileName drops a directory with slashes, but some browsers send backslashes.
-	fileName := f.file.FileName()[strings.LastIndexByte(f.file.FileName(), '\\')+1:]
 	for index := range f.fields {
-		if f.fields[index].Value, err = expandFileName(f.fields[index].Value, fileName); err != nil {
+		if f.fields[index].Value, err = expandFileName(f.fields[index].Value, f.fileName); err != nil {
 			return err
 		}
 	}
@@ -188,7 +189,7 @@ func (x *exchange) postObject() error {
 	if document := x.form.getField("tagging"); err == nil && document != "" {
 		input.Tags, err = parseTagging([]byte(document), maxObjectTagCount)
 	}
-	if err != nil {
+	if err := cmp.Or(err, x.checkNewTags(input.Tags)); err != nil {
 		return err
 	}
 	if input.Body, err = x.openFormFile(algorithm); err != nil {

@@ -8,11 +8,15 @@ import (
 )
 
 // formFile is the Body of a form. A form does not declare the size of its file, so
-// Size is the length of the whole request until the file has ended.
+// Size is larger than the file until the file has ended.
 type formFile struct {
 	*payload
 	form          *form
 	receivedBytes int64
+	// minBytes is the smallest size of the file that the length of the request allows.
+	minBytes int64
+	// readAhead is content that Read has hashed already, and returns again.
+	readAhead []byte
 }
 
 func (x *exchange) openFormFile(required *checksum.Algorithm) (Body, error) {
@@ -21,20 +25,26 @@ func (x *exchange) openFormFile(required *checksum.Algorithm) (Body, error) {
 	if err := x.startDigest(p, required); err != nil {
 		return nil, err
 	}
-	file := &formFile{payload: p, form: x.form}
-	minFileBytes := p.size - 2*maxFormFieldBytes
-	if err := file.checkMaxSize(minFileBytes); err != nil {
+	file := &formFile{payload: p, form: x.form, minBytes: p.size - 2*maxFormFieldBytes}
+	if p.size < 0 { // The request is chunked.
+		p.size = maxPayloadBytes + 1
+	}
+	if err := file.checkMaxSize(file.minBytes); err != nil {
 		return nil, err
 	}
-	if minFileBytes > maxBufferedBytes {
+	if file.minBytes > maxBufferedBytes {
 		return file, x.beginTransfer()
 	}
 	// A slow client must not occupy the slot of a small request.
 	slot := x.slot
 	x.releaseSlot()
-	content, err := x.request.Arena.ReadAll(file)
+	content, err := x.request.Arena.ReadAll(io.LimitReader(file, maxBufferedBytes+1))
 	if err != nil {
 		return nil, err
+	}
+	if len(content) > maxBufferedBytes {
+		file.readAhead = content
+		return file, x.beginTransfer()
 	}
 	p.source, p.verifiedBytes, p.remainingBytes, p.err = nil, content, p.size, nil
 	return p, x.acquireSlot(slot)
@@ -48,6 +58,11 @@ func (f *formFile) checkMaxSize(sizeBytes int64) error {
 }
 
 func (f *formFile) Read(buffer []byte) (int, error) {
+	if len(f.readAhead) > 0 {
+		count := copy(buffer, f.readAhead)
+		f.readAhead = f.readAhead[count:]
+		return count, nil
+	}
 	if f.err != nil {
 		return 0, f.err
 	}
@@ -70,12 +85,13 @@ func (f *formFile) Read(buffer []byte) (int, error) {
 
 // finishFile returns io.EOF if the file is valid and the whole request has arrived.
 func (f *formFile) finishFile() error {
-	if f.size-f.receivedBytes > 2*maxFormFieldBytes {
-		return errFormTooLarge
-	}
 	// Like S3, ignore the fields after the file.
+	f.form.source.N = 2 * maxFormFieldBytes
 	if _, err := io.Copy(io.Discard, &f.form.source); err != nil {
 		return classifyReadError(err)
+	}
+	if f.form.source.N == 0 || f.receivedBytes < f.minBytes {
+		return errFormTooLarge
 	}
 	if f.receivedBytes < f.form.policy.MinBytes {
 		return errEntityTooSmall.WithMessage("The file is smaller than the policy's minimum of %d bytes.", f.form.policy.MinBytes)

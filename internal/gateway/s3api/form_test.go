@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/gateway/s3api/s3apitest"
+	"github.com/harbornote/shredstore/internal/gateway/sigv4"
 )
 
 const formEnd = "--boundary--\r\n"
@@ -107,4 +108,50 @@ func TestRefusedFormStoresNothing(t *testing.T) {
 		server.postForm(t, "/other", valid+formatFields("bucket", "user")+end).expectStatus(t, 403, "AccessDenied")
 	}
 	server.expectNoObjects(t)
+}
+
+func TestFormEncodingsOfMobileFrameworks(t *testing.T) {
+	t.Parallel()
+	server := startServer(t)
+	for name, test := range map[string]struct{ boundary, parameters, fileDisposition, expectedName string }{
+		"unquoted boundary with a slash": {"a/b.c", "boundary=a/b.c", `name="file"; filename="a.png"`, "a.png"},
+		"repeated charset":               {"b(=)", "charset=utf-8; boundary=b(=); charset=UTF-8", `name="file"; filename="b.png"`, "b.png"},
+		"unquoted values":                {"b", `boundary="b"`, `name=file; filename=c (1).png`, "c (1).png"},
+		"partly encoded filename*":       {"b", "boundary=b", `name="file"; filename="_(1).png"; filename*=utf-8''%C5%BC(1).png`, "ż(1).png"},
+		"unescaped quotes":               {"b", "boundary=b", `name="file"; filename="d "1".png"`, `d "1".png`},
+		"escaped quotes and a semicolon": {"b", "boundary=b", `filename="e\"; name=x.png";Name="file";`, `e"; name=x.png`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			body := signPolicy(time.Hour, "") + formatFields("key", "a/${filename}") + formatPart(test.fileDisposition, name) + formEnd
+			server.sendCall(t, call{
+				method: "POST", target: "/user", body: strings.ReplaceAll(body, "--boundary", "--"+test.boundary),
+				headers: headers{"Content-Type": "multipart/form-data; " + test.parameters}, afterSigning: removeSignature,
+			}).expectStatus(t, 204, "")
+			target := sigv4.AppendEscapedPath(nil, "/user/a/"+test.expectedName)
+			server.sendCall(t, call{method: "GET", target: string(target)}).expectBody(t, name)
+		})
+	}
+}
+
+func TestChunkedForm(t *testing.T) {
+	t.Parallel()
+	server := startServer(t)
+	postChunked := func(maxBytes int, content, suffix string) reply {
+		body := signPolicy(time.Hour, fmt.Sprintf(`, ["content-length-range", 0, %d]`, maxBytes)) + formatFields("key", "a/b", "file", content) + suffix
+		return server.sendCall(t, call{
+			method: "POST", target: "/user", body: body, headers: headers{"Content-Type": "multipart/form-data; boundary=boundary"},
+			afterSigning: func(request *http.Request) {
+				removeSignature(request)
+				request.ContentLength = -1
+			},
+		})
+	}
+	for _, size := range []int{0, 65 << 10, 65<<10 + 1, 65<<10 + 2, 200_000} {
+		content := strings.Repeat("x", size)
+		postChunked(size, content, formEnd).expectStatus(t, 204, "")
+		postChunked(size, content+"y", formEnd).expectStatus(t, 400, "EntityTooLarge")
+		postChunked(size+100, content+"y", "").expectStatus(t, 400, "IncompleteBody")
+		postChunked(size+1, content+"y", formatFields("submit", strings.Repeat("x", 60<<10))+formEnd).expectStatus(t, 400, "MaxPostPreDataLengthExceededError")
+		server.sendCall(t, call{method: "GET", target: "/user/a/b"}).expectBody(t, content)
+	}
 }

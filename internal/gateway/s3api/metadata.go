@@ -1,6 +1,7 @@
 package s3api
 
 import (
+	"cmp"
 	"net/http"
 	"slices"
 	"strings"
@@ -56,7 +57,7 @@ func (x *exchange) collectMetadata() (headers, tags []Field, err error) {
 	if headers, err = x.collectStoredHeaders(); err == nil {
 		tags, err = x.parseTaggingHeader()
 	}
-	return headers, tags, err
+	return headers, tags, cmp.Or(err, x.checkNewTags(tags))
 }
 
 func indexField(fields []Field, name string) int {

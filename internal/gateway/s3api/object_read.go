@@ -9,6 +9,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/gateway/s3api/httpserver"
 
+	"github.com/harbornote/shredstore/internal/gateway/s3api/temporary"
 	"github.com/harbornote/shredstore/internal/gateway/sigv4"
 	"github.com/harbornote/shredstore/internal/sys/wipe"
 )
@@ -73,7 +74,7 @@ func (x *exchange) sendObject(info *ObjectInfo, content Content) (err error) {
 	x.addStoredHeaders(info.Headers)
 	x.response.AddHeader("Accept-Ranges", "bytes")
 	x.addExpirationHeader(info.Expiration)
-	if len(info.Tags) > 0 {
+	if len(info.Tags) > 0 && x.checkScope(temporary.GetObjectTagging, x.getObjectRef()) == nil {
 		x.response.AddHeader("x-amz-tagging-count", strconv.Itoa(len(info.Tags)))
 	}
 	if isPartial {

@@ -142,7 +142,8 @@ func (x *exchange) runDeletions(entries []*deletion) error {
 				ref := ObjectRef{Bucket: x.bucket, Key: key, VersionID: entry.VersionID}
 				if err := x.runDeletion(ctx, ref, entry); err != nil {
 					entry.failure = classifyError(err)
-					if entry.failure.Is(ErrNoSuchBucket) || entry.failure.Is(errUserErased) || entry.failure.Status >= http.StatusInternalServerError {
+					concernsBucket := entry.failure.Is(ErrNoSuchBucket) || entry.failure.Is(errUserErased) || entry.failure.Is(ErrUserSuspended)
+					if concernsBucket || entry.failure.Status >= http.StatusInternalServerError {
 						return err
 					}
 				}

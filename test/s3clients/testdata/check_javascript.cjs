@@ -119,6 +119,28 @@ test("v3 presigned URLs", () =>
     (url, headers) => [{ ...selectSignedHeaders(url, headers), ...selectHeaders(headers, (name) => !name.startsWith("x-amz-")) }],
   ));
 
+test("v3 presigned uploads with each checksum algorithm", async () => {
+  for (const ChecksumAlgorithm of ["CRC32", "CRC32C", "SHA1", "SHA256"]) {
+    const url = await getSignedUrl(client, new s3.PutObjectCommand({ Bucket, Key, ChecksumAlgorithm }));
+    await expectStatus(fetch(url, { method: "PUT", body }), 200);
+  }
+  const url = await getSignedUrl(client, new s3.PutObjectCommand({ Bucket, Key, ChecksumSHA256: randomBytes(32).toString("base64") }));
+  await expectStatus(fetch(url, { method: "PUT", body }), 400);
+});
+
+test("v3 forms without Content-Length", async () => {
+  for (const size of [10, (65 << 10) + 1, 2 << 20, 3_000_000]) {
+    const content = randomBytes(size);
+    const { url, fields } = await createPresignedPost(client, { Bucket, Key });
+    const form = new FormData();
+    for (const [name, value] of Object.entries({ ...fields, file: new Blob([content]) })) form.append(name, value);
+    const encoded = new Response(form);
+    await expectStatus(fetch(url, { method: "POST", headers: encoded.headers, body: encoded.body, duplex: "half" }), 204);
+    const { Body } = await client.send(new s3.GetObjectCommand({ Bucket, Key }));
+    assert(content.equals(await Body.transformToByteArray()));
+  }
+});
+
 test("v3 forms with temporary credentials", async () => {
   const { Credentials } = await new STSClient({ endpoint }).send(new AssumeRoleCommand({ RoleArn: `arn:aws:s3:::${Bucket}/uploads/`, RoleSessionName: "test" }));
   const credentials = { accessKeyId: Credentials.AccessKeyId, secretAccessKey: Credentials.SecretAccessKey, sessionToken: Credentials.SessionToken };

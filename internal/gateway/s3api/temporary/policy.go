@@ -143,10 +143,23 @@ func (s *statement) findActions(prefix string) (actions Action, _ error) {
 		return 0, err
 	case listPatterns != nil && !slices.ContainsFunc(listPatterns, coversPrefix):
 		return 0, fmt.Errorf("the s3:prefix condition %q does not cover the prefix %q of the objects", listPatterns, prefix)
-	case listPatterns != nil, !slices.ContainsFunc(s.Resource, func(arn string) bool { return strings.Contains(arn, "/") }):
-		return actions & listActions, nil
+	case listPatterns != nil:
+		actions &= listActions
 	}
-	return actions, nil
+	return actions & s.findApplicableActions(), nil
+}
+
+// findApplicableActions returns the actions that IAM evaluates against the statement's
+// resources: listings against a bucket's ARN, and all others against an object's.
+func (s *statement) findApplicableActions() (actions Action) {
+	for _, arn := range s.Resource {
+		if strings.Contains(arn, "/") {
+			actions |= objectActions
+		} else {
+			actions |= listActions
+		}
+	}
+	return actions
 }
 
 // Intersect returns what both scopes allow, and false if that is nothing.

@@ -16,11 +16,12 @@ func TestPolicyGivesScope(t *testing.T) {
 		formatPolicy(`"Action": "s3:*", "Resource": ["ARN:u", "ARN:u/*"]`):               {Bucket: "u", Actions: allActions},
 		formatPolicy(`"Action": "s3:*", "Resource": "ARN:u"`):                            {Bucket: "u", Actions: listActions},
 		formatPolicy(`"Action": ["s3:putobject"], "Resource": "ARN:u/a"`):                {Bucket: "u", Prefix: "a", IsSingleKey: true, Actions: PutObject},
+		formatPolicy(`"Action": "s3:*", "Resource": "ARN:u/*"`):                          {Bucket: "u", Actions: objectActions},
 		formatPolicy(listBucket, readPhotos):                                             {Bucket: "u", Prefix: "photos/", Actions: GetObject | ListBucket},
 		formatPolicy(readPhotos, `"Action": "s3:PutObject", "Resource": "ARN:u"`):        {Bucket: "u", Prefix: "photos/", Actions: GetObject},
 		formatPolicy(listBucket + `, "Condition": {"StringLike": {"s3:prefix": "a/*"}}`): {Bucket: "u", Prefix: "a/", Actions: ListBucket},
 		formatPolicy(readPhotos, `"Action": "s3:*", "Resource": "ARN:u/photos/*", "Condition": {"StringLike": {"s3:prefix": "photos/*"}}`): {
-			Bucket: "u", Prefix: "photos/", Actions: GetObject | listActions,
+			Bucket: "u", Prefix: "photos/", Actions: GetObject,
 		},
 	} {
 		if actual, err := ParsePolicy(policy); err != nil || actual != expected {
@@ -39,6 +40,7 @@ func TestPolicyThatScopeCannotExpressIsRefused(t *testing.T) {
 		formatPolicy(`"Action": "s3:*", "Resource": "ARN:u/*.jpg"`),
 		formatPolicy(`"Action": "s3:*", "Resource": "ARN:u/${aws:userid}/*"`),
 		formatPolicy(`"Action": "s3:*"`),
+		formatPolicy(`"Action": "s3:ListBucket", "Resource": "ARN:u/*"`),
 		formatPolicy(`"Action": "s3:PutBucketCors", "Resource": "ARN:u"`),
 		formatPolicy(readAll, `"Action": "s3:PutObject", "Resource": "ARN:u/uploads/*"`),
 		formatPolicy(readAll, `"Action": "s3:ListBucket", "Resource": "ARN:other"`),
