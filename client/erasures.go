@@ -52,6 +52,9 @@ type ErasuresRequest struct {
 	// NotBefore schedules the erasures. It can bring forward an earlier request for a
 	// user, but not postpone it. The cluster's minimum delay applies in any case.
 	NotBefore time.Time `json:"not_before,omitzero"`
+	// Suspend makes every S3 request for the users fail with UserSuspended while their erasures
+	// wait. The objects stay, and a cancellation ends the suspension.
+	Suspend bool `json:"suspend,omitempty"`
 	// Reference is the caller's text for the event log, such as a ticket number.
 	Reference string `json:"reference,omitempty"`
 }
@@ -67,6 +70,8 @@ type Erasure struct {
 	Subject string `json:"subject,omitempty"`
 	// DueAt is the earliest start of an erasure that has to wait.
 	DueAt time.Time `json:"due_at,omitzero"`
+	// IsSuspended means that a waiting request has suspended the user.
+	IsSuspended bool `json:"suspended,omitempty"`
 	// ReferenceHash identifies the request's reference in the event log, also after the erasure.
 	ReferenceHash string `json:"reference_hash,omitempty"`
 }
@@ -114,10 +119,11 @@ func (c *Client) RequestErasures(ctx context.Context, userIDs ...string) ([]Eras
 }
 
 // ScheduleErasures is RequestErasures with a time and a reference. Until an erasure
-// starts, its user stays usable and CancelErasures can drop it.
+// starts, CancelErasures can drop it, and its user stays usable unless request.Suspend is set.
 func (c *Client) ScheduleErasures(ctx context.Context, request ErasuresRequest) ([]Erasure, error) {
 	return callInBatches(request.Users, MaxBatchUsers, func(batch []string) ([]Erasure, error) {
-		return c.requestErasureBatch(ctx, ErasuresRequest{Users: batch, NotBefore: request.NotBefore, Reference: request.Reference})
+		request.Users = batch
+		return c.requestErasureBatch(ctx, request)
 	})
 }
 

@@ -12,7 +12,7 @@ import (
 )
 
 // HeldVersion is a version of an object that was overwritten, deleted or expired while
-// its user was under a legal hold.
+// its user was under a legal hold, or any version of a suspended user.
 type HeldVersion struct {
 	// ID names the held copy. It consists of hexadecimal digits.
 	ID           string            `json:"id"`
@@ -23,7 +23,9 @@ type HeldVersion struct {
 	LastModified time.Time         `json:"last_modified"`
 	Headers      map[string]string `json:"headers,omitempty"`
 	Tags         map[string]string `json:"tags,omitempty"`
-	// IsDamaged means that no replica has an intact copy. Only ID is set then.
+	// IsLive marks a version that S3 clients would see if the user were not suspended.
+	IsLive bool `json:"live,omitempty"`
+	// IsDamaged means that no replica has an intact copy. Only ID and IsLive are set then.
 	IsDamaged bool `json:"damaged,omitempty"`
 }
 

@@ -17,6 +17,8 @@ type ScheduledRequest struct {
 	DueAt       time.Time `json:"due_at"`
 	// ClosesBucket marks the request of a DeleteBucket.
 	ClosesBucket bool `json:"closes_bucket,omitempty"`
+	// Suspends marks a request with ErasuresRequest.Suspend.
+	Suspends bool `json:"suspends,omitempty"`
 }
 
 // Schedule is what precedes, or preceded, the erasure of one user. Its State is
@@ -30,6 +32,16 @@ type Schedule struct {
 	// HeldAt and ReleasedAt describe the latest hold.
 	HeldAt     time.Time `json:"held_at,omitzero"`
 	ReleasedAt time.Time `json:"released_at,omitzero"`
+	// CancelledRequests are the requests that a cancellation dropped. Only its own reply has them,
+	// and not that of a retry. CancelledOtherKeys means that one of them was not the caller's.
+	CancelledRequests  []ScheduledRequest `json:"cancelled_requests,omitempty"`
+	CancelledOtherKeys bool               `json:"cancelled_other_keys,omitempty"`
+}
+
+// AddCancelledRequest records that the access key callerID has cancelled request.
+func (s *Schedule) AddCancelledRequest(request ScheduledRequest, callerID string) {
+	s.CancelledRequests = append(s.CancelledRequests, request)
+	s.CancelledOtherKeys = s.CancelledOtherKeys || request.AccessKey != callerID
 }
 
 // SchedulesResponse answers the requests of this file.

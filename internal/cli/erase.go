@@ -20,7 +20,7 @@ type eraseOptions struct {
 	isDryRun, isConfirmed, shouldWait, isJSON bool
 	delay                                     time.Duration
 	reference                                 string
-	includesUnknown                           bool
+	includesUnknown, suspends                 bool
 }
 
 func newEraseCommand() *cobra.Command {
@@ -33,18 +33,20 @@ data unreadable. This cannot be undone, and an erased ID can never be created ag
 
 With --after, or under the cluster's minimum delay or a legal hold, the users stay usable
 until their erasure starts, and 'shredstore erasure cancel' can drop it. A later request
-can bring an erasure forward, but not postpone it.
+can bring an erasure forward, but not postpone it. With --suspend, every S3 request for
+the users is refused while they wait; their objects stay.
 
 All IDs are validated and checked against the cluster before the first request.
 Rerunning the command is safe.`,
 		Example: `  shredstore erase halina --wait
-  shredstore erase halina --after 30d --reference TICKET-4711
+  shredstore erase halina --after 30d --suspend --reference TICKET-4711
   shredstore erase --file closed.csv --column user_id --dry-run`,
 		RunE: options.runErase,
 	}
 	options.idFile.Register(command)
 	flags := command.Flags()
 	flags.DurationVar(&options.delay, "after", 0, "start the erasures after this `DURATION`, such as 30d")
+	flags.BoolVar(&options.suspends, "suspend", false, "refuse every S3 request for the users until their erasure starts or is cancelled")
 	addReferenceFlag(command, &options.reference)
 	flags.BoolVar(&options.isDryRun, "dry-run", false, "check and show the IDs, and change nothing")
 	flags.BoolVar(&options.includesUnknown, "include-unknown", false, "accept IDs that were never a user, and block them for good")
@@ -90,7 +92,7 @@ func (o *eraseOptions) runErase(command *cobra.Command, arguments []string) erro
 			return err
 		}
 	}
-	request := client.ErasuresRequest{Users: userIDs, Reference: o.reference}
+	request := client.ErasuresRequest{Users: userIDs, Reference: o.reference, Suspend: o.suspends}
 	if o.delay > 0 {
 		request.NotBefore = time.Now().Add(o.delay)
 	}
@@ -121,6 +123,9 @@ func (o *eraseOptions) printDryRun(command *cobra.Command, userIDs []string) err
 func (o *eraseOptions) describeDelay() string {
 	if o.delay == 0 {
 		return ""
+	}
+	if o.suspends {
+		return " in " + console.FormatDuration(o.delay) + ", and suspend access now"
 	}
 	return " in " + console.FormatDuration(o.delay)
 }
@@ -181,7 +186,7 @@ func waitForErasures(command *cobra.Command, cluster *client.Client, erasures []
 }
 
 func printErasures(output io.Writer, erasures []client.Erasure) {
-	stateCounts, unknownCount := map[client.ErasureState]int{}, 0
+	stateCounts, unknownCount, suspendedCount := map[client.ErasureState]int{}, 0, 0
 	var lastDueAt time.Time
 	for _, erasure := range erasures {
 		note := ""
@@ -190,11 +195,15 @@ func printErasures(output io.Writer, erasures []client.Erasure) {
 				lastDueAt = erasure.DueAt
 			}
 		}
+		if erasure.IsSuspended {
+			note += ", suspended"
+			suspendedCount++
+		}
 		if !erasure.Existed {
 			if unknownCount++; erasure.State.HasStarted() {
 				note += " (no such user existed; the ID can no longer be created)"
 			} else {
-				note += " (no such user exists)"
+				note += " (no such user exists; the ID cannot be created meanwhile)"
 			}
 		}
 		if stateCounts[erasure.State]++; len(erasures) <= maxPrintedUsers {
@@ -207,6 +216,9 @@ func printErasures(output io.Writer, erasures []client.Erasure) {
 	fmt.Fprintf(output, "%d erasures: %d complete, %d pending", len(erasures), stateCounts[client.ErasureComplete], stateCounts[client.ErasurePending])
 	if !lastDueAt.IsZero() {
 		fmt.Fprintf(output, ", %d scheduled, %d held, all due by %s", stateCounts[client.ErasureScheduled], stateCounts[client.ErasureHeld], formatTime(lastDueAt))
+	}
+	if suspendedCount > 0 {
+		fmt.Fprintf(output, ", %d suspended", suspendedCount)
 	}
 	fmt.Fprintf(output, "; %d of the users never existed\n", unknownCount)
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/cli/console"
 )
 
@@ -22,7 +23,10 @@ func init() {
 
 type cancelOptions struct {
 	scheduleOptions
-	accessKeyID string
+	accessKeyID           string
+	isDryRun, isConfirmed bool
+	// callerID is the command's own access key, as the cluster names it.
+	callerID string
 }
 
 func newErasureCancelCommand() *cobra.Command {
@@ -30,15 +34,20 @@ func newErasureCancelCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "cancel {ID... | --file FILE | --access-key KEY}",
 		Short: "Cancel erasures that have not started",
-		Long: `Cancel the users' erasure requests, and reopen buckets that DeleteBucket closed. With
-the admin permission it cancels every request, and with erase only the caller's own.
+		Long: `Cancel the users' erasure requests, end their suspensions, and reopen buckets that
+DeleteBucket closed. With the erase permission it cancels only the caller's own requests.
+With admin it cancels those of every key, and asks first if another key has one.
+--access-key selects the requests of one key, such as the key that sent a wrong file.
 It fails for each user whose erasure has started, is still requested, or never was.`,
 		Example: `  shredstore erasure cancel halina
+  shredstore erasure cancel --file wrong.csv --column user_id --dry-run
   shredstore erasure cancel --access-key SKJ5V2N7QW4XK3M6PB2C`,
 		RunE: options.run,
 	}
 	options.register(command, true)
 	command.Flags().StringVar(&options.accessKeyID, "access-key", "", "cancel only the requests of this `KEY`; without IDs, for all users")
+	command.Flags().BoolVar(&options.isDryRun, "dry-run", false, "show the requests that would be cancelled, and change nothing")
+	command.Flags().BoolVarP(&options.isConfirmed, "yes", "y", false, "cancel the requests of other keys without confirmation")
 	return command
 }
 
@@ -52,18 +61,36 @@ func (o *cancelOptions) run(command *cobra.Command, arguments []string) (err err
 			return err
 		}
 	}
-	cluster, err := newClient()
+	config, err := loadClientConfig()
+	if err != nil {
+		return err
+	}
+	o.callerID = wire.GetStoredAccessKeyID(config.AccessKeyID)
+	cluster, err := client.New(config)
 	if err != nil {
 		return err
 	}
 	defer cluster.Close()
+	if o.isDryRun {
+		return o.printDryRun(command, cluster, userIDs)
+	}
+	requesterID := o.accessKeyID
+	if requesterID == "" && !o.isConfirmed {
+		if requesterID, err = o.confirmOtherKeys(command, cluster, userIDs); err != nil {
+			return err
+		}
+	}
+	otherKeys := requestCounts{}
+	defer otherKeys.printCounts(command.ErrOrStderr(), "Cancelled")
 	report := &changeReport{hasSucceeded: o.isCancelled}
 	err = o.printChange(command, report, !cancelsAll && len(userIDs) <= maxPrintedUsers, func(visit scheduleVisitor) error {
 		if cancelsAll {
 			return cluster.CancelErasuresOfKey(command.Context(), o.accessKeyID, o.reference, visit)
 		}
 		return visitBatches(command, userIDs, func(batch []string) ([]client.Schedule, error) {
-			return cluster.CancelErasures(command.Context(), client.CancellationsRequest{Users: batch, AccessKey: o.accessKeyID, Reference: o.reference})
+			schedules, err := cluster.CancelErasures(command.Context(), client.CancellationsRequest{Users: batch, AccessKey: requesterID, Reference: o.reference})
+			otherKeys.addOtherKeys(schedules, o.callerID)
+			return schedules, err
 		}, visit)
 	})
 	if err == nil && cancelsAll && report.totalCount == 0 {

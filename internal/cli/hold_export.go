@@ -36,7 +36,8 @@ func newHoldExportCommand() *cobra.Command {
 		Short: "Save the versions that were overwritten, deleted or expired during a user's hold",
 		Long: "Save each version that a hold has kept to a file in a new directory. " + heldIndexName + " there gives the key, time,\n" +
 			"headers and tags of each file. The files are plaintext, and no erasure reaches them. The user's current objects\n" +
-			"are not included: copy them with any S3 client. It needs the hold and the read permission.",
+			"are included only while the user is suspended; otherwise copy them with any S3 client.\n" +
+			"It needs the hold and the read permission.",
 		Example: "  shredstore hold export halina --output halina-held",
 		Args:    cobra.ExactArgs(1),
 	}

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -100,6 +101,12 @@ func printSchedule(output io.Writer, schedule *client.Schedule) {
 			facts = append(facts, fact)
 		}
 	}
+	if schedule.IsSuspended {
+		facts = append(facts, "suspended")
+	}
+	if schedule.CancelledOtherKeys {
+		facts = append(facts, "dropped "+describeCancelledRequests(schedule))
+	}
 	if schedule.IsHeld {
 		facts = append(facts, "held since "+formatTime(schedule.HeldAt))
 	} else if !schedule.ReleasedAt.IsZero() {
@@ -108,11 +115,11 @@ func printSchedule(output io.Writer, schedule *client.Schedule) {
 	if !schedule.Existed {
 		facts = append(facts, "no such user")
 	}
-	name := schedule.User
-	if name == "" {
-		name = "subject " + schedule.Subject
-	}
-	fmt.Fprintf(output, "%s: %s\n", name, strings.Join(facts, "; "))
+	fmt.Fprintf(output, "%s: %s\n", describeUser(schedule), strings.Join(facts, "; "))
+}
+
+func describeUser(schedule *client.Schedule) string {
+	return cmp.Or(schedule.User, "subject "+schedule.Subject)
 }
 
 // newScheduleListCommand returns a command that shows the named users, or else what listAll visits.

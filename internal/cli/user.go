@@ -82,7 +82,7 @@ func reportCreatedUsers(command *cobra.Command, users []client.User, isJSON bool
 			countByState[client.UserCreated], countByState[client.UserExists], countByState[client.UserErased])
 	}
 	if index := slices.IndexFunc(users, func(user client.User) bool { return user.State == client.UserErased }); index >= 0 {
-		return fmt.Errorf("erased IDs cannot be reused: %q (%d in all)", users[index].User, countByState[client.UserErased])
+		return fmt.Errorf("IDs that are erased, or scheduled for erasure, cannot be reused: %q (%d in all)", users[index].User, countByState[client.UserErased])
 	}
 	return nil
 }

@@ -16,7 +16,7 @@ const adminTimeout = 15 * time.Second
 type adminHandler = func(ctx context.Context, request *s3api.AdminRequest) (status int, response any, err error)
 
 func (b *backend) listAdminRoutes() []s3api.AdminRoute {
-	return b.addEventRecording(slices.Concat(
+	routes := b.addEventRecording(slices.Concat(
 		b.listUserRoutes(),
 		b.listScheduleRoutes(),
 		b.listAccessKeyRoutes(),
@@ -32,6 +32,12 @@ func (b *backend) listAdminRoutes() []s3api.AdminRoute {
 			newAdminRoute(http.MethodPost, "nodes/confirm", wire.PermissionAdmin, b.handleConfirmNode),
 		},
 	))
+	for index, route := range routes {
+		routes[index].Handle = func(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
+			return route.Handle(exemptFromRestrictions(ctx), request)
+		}
+	}
+	return routes
 }
 
 // newAdminRoute returns a route whose handler runs under adminTimeout.

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/envelope"
@@ -23,9 +24,15 @@ const (
 	heldVersionsPerPage = 256
 	// maxHeldContentBytes is the content of one response.
 	maxHeldContentBytes = 4 * envelope.ChunkBytes
+	// firstLiveCursor precedes every record key. The live versions of a suspended user follow
+	// the retained ones.
+	firstLiveCursor = "00"
 )
 
-var errNoHeldVersion = fmt.Errorf("the user has no held version with this ID: %w", wire.ErrNotFound)
+var (
+	errNoHeldVersion = fmt.Errorf("the user has no held version with this ID: %w", wire.ErrNotFound)
+	errNotSuspended  = fmt.Errorf("the after parameter names a live version, and the user is not suspended: %w", wire.ErrInvalid)
+)
 
 func (b *backend) listHeldVersionRoutes() []s3api.AdminRoute {
 	return []s3api.AdminRoute{
@@ -63,20 +70,28 @@ func (r *userRequest) listHeldVersions(request *s3api.AdminRequest) (any, error)
 			return nil, err
 		}
 	}
+	state, err := r.getUserState()
+	isLive := len(after) > 0 && !storageapi.IsRetainedKey(after)
+	if err != nil || isLive && state != keyapi.UserSuspended {
+		return nil, cmp.Or(err, errNotSuspended)
+	}
 	page, err := r.storage.Scan(r.ctx, storageapi.Scan{
-		User: r.session.StorageID(), After: after, Limit: heldVersionsPerPage, IncludeValues: true, IsRetained: true, ToleratesDamage: true,
+		User: r.session.StorageID(), After: after, Limit: heldVersionsPerPage, IncludeValues: true, IsRetained: !isLive, ToleratesDamage: true,
 	})
 	if err != nil {
 		return nil, err
 	}
 	response := client.HeldVersionsResponse{Versions: []client.HeldVersion{}}
+	if !page.More && !isLive && state == keyapi.UserSuspended {
+		response.After = firstLiveCursor
+	}
 	for index := range page.Records {
 		id := hex.EncodeToString(page.Records[index].Key)
 		if page.More {
 			response.After = id
 		}
 		if len(page.Records[index].Meta) == 0 {
-			response.Versions = append(response.Versions, client.HeldVersion{ID: id, IsDamaged: true})
+			response.Versions = append(response.Versions, client.HeldVersion{ID: id, IsLive: isLive, IsDamaged: true})
 			continue
 		}
 		version, err := r.openRecord(&page.Records[index])
@@ -85,13 +100,13 @@ func (r *userRequest) listHeldVersions(request *s3api.AdminRequest) (any, error)
 		}
 		// A delete marker has no content, and the parts of an upload are no object yet.
 		if kind := version.key.Kind; !version.DeleteMarker && (kind == envelope.KindCurrent || kind == envelope.KindNoncurrent) {
-			response.Versions = append(response.Versions, describeHeldVersion(id, &version))
+			response.Versions = append(response.Versions, describeHeldVersion(id, isLive, &version))
 		}
 	}
 	return response, nil
 }
 
-func describeHeldVersion(id string, version *record) client.HeldVersion {
+func describeHeldVersion(id string, isLive bool, version *record) client.HeldVersion {
 	convertFields := func(fields []envelope.Field) map[string]string {
 		converted := make(map[string]string, len(fields))
 		for _, field := range fields {
@@ -101,7 +116,7 @@ func describeHeldVersion(id string, version *record) client.HeldVersion {
 	}
 	held := client.HeldVersion{
 		ID: id, Key: version.Name, SizeBytes: version.Size, ETag: version.ETag, LastModified: time.UnixMilli(version.ModifiedMillis).UTC(),
-		Headers: convertFields(version.Headers), Tags: convertFields(version.Tags),
+		Headers: convertFields(version.Headers), Tags: convertFields(version.Tags), IsLive: isLive,
 	}
 	if version.VersionID != (envelope.ID{}) {
 		held.VersionID = formatID(version.VersionID)
@@ -115,15 +130,22 @@ func (r *userRequest) readHeldVersion(request *s3api.AdminRequest) (any, error) 
 		return nil, s3api.ErrInvalidArgument.WithMessage("The offset parameter is not a number of bytes.")
 	}
 	key, err := hex.DecodeString(request.PathValues["id"])
-	if err != nil || !storageapi.IsRetainedKey(key) {
+	if err != nil {
 		return nil, errNoHeldVersion
 	}
-	page, err := r.storage.Scan(r.ctx, storageapi.Scan{User: r.session.StorageID(), Prefix: key, Limit: 1, IncludeValues: true, IsRetained: true})
+	isLive := !storageapi.IsRetainedKey(key)
+	page, err := r.storage.Scan(r.ctx, storageapi.Scan{User: r.session.StorageID(), Prefix: key, Limit: 1, IncludeValues: true, IsRetained: !isLive})
 	if err != nil {
 		return nil, err
 	}
 	if len(page.Records) == 0 || !bytes.Equal(page.Records[0].Key, key) {
 		return nil, errNoHeldVersion
+	}
+	if isLive {
+		// After a cancellation the version could be replaced between two requests.
+		if state, err := r.getUserState(); err != nil || state != keyapi.UserSuspended {
+			return nil, cmp.Or(err, errNoHeldVersion)
+		}
 	}
 	version, err := r.openRecord(&page.Records[0])
 	if err != nil || offset >= version.Size {

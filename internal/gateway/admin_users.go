@@ -77,8 +77,12 @@ func (b *backend) handleRequestErasures(ctx context.Context, request *s3api.Admi
 	if err := validateUserIDs(body.Users, client.MaxBatchUsers); err != nil {
 		return 0, nil, err
 	}
+	// An older key node would ignore the field.
+	if err := b.getClusterVersion().Require(wire.ClusterVersion3, "a suspension"); err != nil && body.Suspend {
+		return 0, nil, err
+	}
 	change := keyapi.UsersChange{Actor: getActor(request), Users: body.Users, Reference: body.Reference}
-	erasures, err := b.submitErasures(ctx, keyapi.ErasureSubmission{UsersChange: change, NotBefore: body.NotBefore})
+	erasures, err := b.submitErasures(ctx, keyapi.ErasureSubmission{UsersChange: change, NotBefore: body.NotBefore, Suspends: body.Suspend})
 	return http.StatusAccepted, client.ErasuresResponse{Erasures: erasures}, err
 }
 

@@ -18,11 +18,15 @@ func (b *backend) CreateBucket(ctx context.Context, bucket string) error {
 	} else if err != nil || states[0] == keyapi.UserCreated {
 		return err
 	}
-	deleted, err := b.findDeletedBuckets(ctx, []string{bucket})
-	if deleted[bucket] {
+	restrictions, err := b.findRestrictions(ctx, []string{bucket})
+	switch restrictions[bucket] {
+	case keyapi.UserSuspended:
+		return s3api.ErrUserSuspended
+	case keyapi.UserClosed:
 		return errBucketDeleted
+	default:
+		return err
 	}
-	return err
 }
 
 func (b *backend) HeadBucket(ctx context.Context, bucket string) error {
@@ -42,7 +46,7 @@ func (b *backend) ListBuckets(ctx context.Context, query s3api.BucketQuery) (s3a
 			result.Buckets = append(result.Buckets, s3api.BucketInfo{Name: user.ID, Created: user.CreatedAt})
 		}
 	}
-	deleted, err := b.findDeletedBuckets(ctx, mapSlice(result.Buckets, func(bucket s3api.BucketInfo) string { return bucket.Name }))
-	result.Buckets = slices.DeleteFunc(result.Buckets, func(bucket s3api.BucketInfo) bool { return deleted[bucket.Name] })
+	restrictions, err := b.findRestrictions(ctx, mapSlice(result.Buckets, func(bucket s3api.BucketInfo) string { return bucket.Name }))
+	result.Buckets = slices.DeleteFunc(result.Buckets, func(bucket s3api.BucketInfo) bool { return restrictions[bucket.Name].IsRestricted() })
 	return result, cmp.Or(err, b.keys.CheckLease())
 }

@@ -21,7 +21,8 @@ import (
 //
 // A request that finds a closure asks the key service what became of it. The bucket does
 // not exist while one is scheduled. A cancellation also refuses a late step 2 of every
-// lower number, so the request can then remove those closures.
+// lower number, so the request can then remove those closures. After step 2 the user is
+// also restricted (restriction.go), which keeps the bucket closed if its config is lost.
 
 var (
 	errBucketClosing = &s3api.Error{
@@ -156,22 +157,24 @@ func (r *userRequest) closeEmptyBucket() (closure uint64, err error) {
 	return closure, err
 }
 
-// findDeletedBuckets returns those of buckets whose DeleteBucket is scheduled.
-func (b *backend) findDeletedBuckets(ctx context.Context, buckets []string) (deleted map[string]bool, err error) {
+// findRestrictions returns the state of each of buckets that is closed or suspended.
+func (b *backend) findRestrictions(ctx context.Context, buckets []string) (states map[string]keyapi.UserState, err error) {
 	if !b.hasSchedules() {
-		return deleted, nil
+		return states, nil
 	}
-	deleted = map[string]bool{}
+	states = map[string]keyapi.UserState{}
 	for batch := range slices.Chunk(buckets, keyapi.MaxBatchUserCount) {
 		page, err := b.keyService.GetSchedules(ctx, batch)
 		if err != nil {
 			return nil, err
 		}
 		for index := range page.Schedules {
-			if page.Schedules[index].IsClosed {
-				deleted[batch[index]] = true
+			if page.Schedules[index].IsSuspended {
+				states[batch[index]] = keyapi.UserSuspended
+			} else if page.Schedules[index].IsClosed {
+				states[batch[index]] = keyapi.UserClosed
 			}
 		}
 	}
-	return deleted, nil
+	return states, nil
 }

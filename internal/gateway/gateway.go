@@ -98,7 +98,7 @@ func Run(ctx context.Context, config Config) error {
 	defer leaseHolder.Wait()
 	defer endLease()
 	b.waitForFirstLease(ctx)
-	sweepContext, endSweep := context.WithCancel(ctx)
+	sweepContext, endSweep := context.WithCancel(exemptFromRestrictions(ctx))
 	defer endSweep()
 	leaseHolder.Go(func() { b.sweepLifecycleDefaults(sweepContext) })
 

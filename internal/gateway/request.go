@@ -70,6 +70,10 @@ func (b *backend) openRequest(ctx context.Context, bucket string) (*userRequest,
 	}
 	request.backend, request.ctx, request.plaintext = b, ctx, &request.ownPlaintext
 	request.bucket = bucket
+	if err := request.checkRestriction(); err != nil {
+		request.close()
+		return nil, err
+	}
 	return request, nil
 }
 

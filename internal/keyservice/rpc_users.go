@@ -27,7 +27,7 @@ func (c leaderCall) lookupKeys(payload []byte) ([]byte, error) {
 	reply = wire.AppendUint64(reply, view.GetFeedPosition(view.RevocationCount))
 	results, err := c.wrapUserKeys(userIDs, cipher)
 	for index := range results {
-		if reply = append(reply, byte(results[index].userState)); results[index].userState == keyapi.UserExists {
+		if reply = append(reply, byte(results[index].userState)); results[index].userState.HasKey() {
 			reply = append(reply, results[index].wrapped[:]...)
 		}
 	}
@@ -52,9 +52,27 @@ func (c leaderCall) wrapUserKeys(userIDs []string, cipher *keymem.Cipher) ([]loo
 		if results[index].userState = userState; userState == keyapi.UserExists {
 			results[index].wrapped = cipher.Wrap(key.Key, keymem.GenerateNonce(), []byte(userIDs[index]))
 			key.Destroy()
+			if results[index].userState, err = c.getLiveUserState(subjects[index]); err != nil {
+				return nil, err
+			}
 		}
 	}
 	return results, nil
+}
+
+// getLiveUserState returns the state of a user whose key the caller has just found.
+func (c leaderCall) getLiveUserState(subject wire.Subject) (keyapi.UserState, error) {
+	record, err := c.state.GetActiveSchedule(subject)
+	// An erasure that started after the key was read has deactivated the record. The user
+	// then counts as suspended, so that the gateway asks again.
+	_, hasStarted := c.state.FindUnremoved(subject)
+	switch {
+	case record.IsSuspended() || hasStarted:
+		return keyapi.UserSuspended, err
+	case record.IsClosed():
+		return keyapi.UserClosed, err
+	}
+	return keyapi.UserExists, err
 }
 
 func (c leaderCall) acceptCreations(payload []byte) ([]byte, error) {

@@ -43,6 +43,32 @@ func TestRecoveryAfterEveryKeyDataDirectoryIsLost(t *testing.T) {
 	requireUsers(t, cluster, "marek", "halina", "zofia")
 }
 
+func TestRecoveryKeepsSuspension(t *testing.T) {
+	t.Parallel()
+	cluster := startWithUsers(t, "marek", "halina")
+	cluster.RunCLI("erase", "halina", "--after", "30d", "--suspend", "--yes")
+	keyNodes := cluster.ListNodes(wire.RoleKey)
+	for _, node := range keyNodes {
+		node.Kill()
+	}
+	for _, node := range keyNodes {
+		harness.RequireNoError(t, os.RemoveAll(node.DataDirectory))
+		cluster.RunCLI(listRecoverArguments(node)...)
+	}
+	cluster.StartNodes(keyNodes...)
+	harness.WaitUntil(t, "the suspended user is refused", func() error {
+		err := cluster.NewS3Client(0).Put(t.Context(), "halina", "new", nil)
+		if err == nil {
+			t.Fatal("the suspended user was served")
+		} else if harness.GetErrorCode(err) == "UserSuspended" {
+			return nil
+		}
+		return err
+	})
+	cluster.RunCLI("erasure", "cancel", "halina")
+	requireUsers(t, cluster, "halina")
+}
+
 func TestRecoveryKeepsPolicyAndRemovedNodes(t *testing.T) {
 	t.Parallel()
 	cluster := startWithUsers(t, "marek", "halina")

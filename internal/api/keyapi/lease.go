@@ -19,9 +19,9 @@ const (
 	MaxLeaseWait = 5 * time.Second
 )
 
-// Position is an offset in the revocation feed. Each erased user who had a key
-// advances it by one. It never decreases, and a recovery from the key archive
-// advances it past every earlier value. Zero precedes every valid position.
+// Position is an offset in the revocation feed. Each erased user who had a key, each
+// closure and each suspension advances it by one. It never decreases, and a recovery from the
+// key archive advances it past every earlier value. Zero precedes every valid position.
 type Position uint64
 
 // Session distinguishes the processes that have run under one node name.
@@ -57,15 +57,17 @@ type LeaseRequest struct {
 	Wait time.Duration `json:"wait"`
 }
 
-// LeaseReply carries the revocation feed. Apply Reset and Revoked first, extend
+// LeaseReply carries the revocation feed. Apply Reset, Revoked and Restricted first, extend
 // the lease only then, and send the next request at once.
 type LeaseReply struct {
 	// Reset means that the feed skips to Position: wipe every cached key and
 	// discard every key whose KeyInfo.Position is lower.
 	Reset bool `json:"reset"`
-	// Revoked are the erased users after LeaseRequest.Confirmed. Revoked[i] has
-	// the position Confirmed+1+i.
+	// Revoked are the erased users after LeaseRequest.Confirmed.
 	Revoked StorageIDs `json:"revoked"`
+	// Restricted are the users who were closed or suspended in the same part of the feed.
+	// Their keys must be looked up again.
+	Restricted StorageIDs `json:"restricted,omitempty"`
 	// Position is the next request's Confirmed.
 	Position Position `json:"position"`
 	// Granted means that Position reaches the leader's read index, so the lease

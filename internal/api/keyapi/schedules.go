@@ -27,6 +27,8 @@ type ErasureSubmission struct {
 	// Closure, unless it is zero, numbers the DeleteBucket that has closed the bucket of
 	// the only user. It increases from one DeleteBucket of a user to the next.
 	Closure uint64 `json:"closure,omitempty"`
+	// Suspends needs wire.ClusterVersion3.
+	Suspends bool `json:"suspends,omitempty"`
 }
 
 // Cancellation is the payload of MethodCancelErasures.

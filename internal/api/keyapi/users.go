@@ -27,10 +27,20 @@ const (
 	UserExists
 	// UserErased means that erasure has been requested. It is permanent.
 	UserErased
+	// UserClosed and UserSuspended replace UserExists in the reply to a key lookup while a
+	// DeleteBucket or a suspension is scheduled. Release 0.3.0 reads both as UserExists.
+	UserClosed
+	UserSuspended
 )
 
+// IsRestricted reports whether the user has a key, and must not be served over S3.
+func (s UserState) IsRestricted() bool { return s == UserClosed || s == UserSuspended }
+
+// HasKey reports whether a key follows s in the reply to a key lookup.
+func (s UserState) HasKey() bool { return s == UserExists || s.IsRestricted() }
+
 func (s UserState) String() string {
-	return [...]string{"unknown", "created", "exists", "erased"}[s]
+	return [...]string{"unknown", "created", "exists", "erased", "closed", "suspended"}[s]
 }
 
 // UserInfo describes a user without the key.

@@ -15,6 +15,8 @@ type KeyInfo struct {
 	// Key belongs to the caller, who must destroy it.
 	Key       keymem.UserKey
 	StorageID wire.StorageID
+	// State is keyapi.UserExists, keyapi.UserClosed or keyapi.UserSuspended.
+	State keyapi.UserState
 	// Position is the end of the revocation feed when the key was read: only a
 	// revocation after Position can name this user. Discard the key if one may
 	// already have been applied.
@@ -39,13 +41,21 @@ func (c *Client) LookupKey(ctx context.Context, userID string) (KeyInfo, error) 
 	return info, err
 }
 
+// LookupState returns the KeyInfo.State of userID from a confirmed leader, so that it reflects
+// every acknowledged cancellation. It fails and is batched like LookupKey.
+func (c *Client) LookupState(ctx context.Context, userID string) (keyapi.UserState, error) {
+	info, err := c.confirmedLookups.lookupKey(ctx, userID)
+	info.Key.Destroy()
+	return info.State, err
+}
+
 func (c *Client) newLookupSender(method wire.Method) func(context.Context, []*lookup) error {
 	return func(ctx context.Context, batch []*lookup) error { return c.sendLookupBatch(ctx, method, batch) }
 }
 
 // sendLookupBatch sends the session's public key and the user IDs. The reply
 // holds the leader's public key, the Position and, for each user, a UserState
-// that is followed by the wrapped key if it is UserExists.
+// that is followed by the wrapped key if the user has one.
 func (c *Client) sendLookupBatch(ctx context.Context, method wire.Method, batch []*lookup) error {
 	session := c.exchange.Acquire()
 	defer session.Release()
@@ -67,14 +77,14 @@ func (c *Client) sendLookupBatch(ctx context.Context, method wire.Method, batch 
 	}
 	defer cipher.Destroy()
 	for _, request := range batch {
-		key, err := decodeKey(decoder, cipher, request.userID)
-		request.deliverResult(KeyInfo{Key: keymem.UserKey{Key: key}, Position: position}, err)
+		state := keyapi.UserState(decoder.Byte())
+		key, err := decodeKey(decoder, cipher, state, request.userID)
+		request.deliverResult(KeyInfo{Key: keymem.UserKey{Key: key}, State: state, Position: position}, err)
 	}
 	return nil
 }
 
-func decodeKey(decoder *wire.Decoder, cipher *keymem.Cipher, userID string) (keymem.Key, error) {
-	state := keyapi.UserState(decoder.Byte())
+func decodeKey(decoder *wire.Decoder, cipher *keymem.Cipher, state keyapi.UserState, userID string) (keymem.Key, error) {
 	switch {
 	case decoder.Err() != nil:
 		return keymem.Key{}, decoder.Err()

@@ -25,6 +25,10 @@ const shardCount = 64
 // ErrNoLease means that the gateway may not use cached keys or credentials.
 var ErrNoLease = fmt.Errorf("gateway has no valid key lease: %w", wire.ErrUnavailable)
 
+// errRestricted ends the sessions of a user who is closed or suspended. It is transient,
+// because their writes may have committed, and the request may have been cancelled since.
+var errRestricted = fmt.Errorf("user was closed or suspended during the request: %w", wire.ErrUnavailable)
+
 // KeyService is the part of *keyclient.Client that a Cache uses.
 type KeyService interface {
 	LookupKey(ctx context.Context, userID string) (keyclient.KeyInfo, error)
@@ -120,16 +124,16 @@ func (c *Cache) loadKey(ctx context.Context, user hashedUserID, session *Session
 func (c *Cache) admitKey(user hashedUserID, info keyclient.KeyInfo, session *Session) (admitted bool, err error) {
 	session.shard.mutex.Lock()
 	defer session.shard.mutex.Unlock()
-	revoked, known := c.revocations.findSince(info.Position, info.StorageID)
+	revoked, isCurrent := c.revocations.findSince(info.Position, info.StorageID)
 	switch {
 	case revoked || session.err != nil:
 		info.Key.Destroy()
 		return false, wire.ErrErased
-	case !known || !c.hasLease():
+	case !isCurrent || !c.hasLease():
 		info.Key.Destroy()
 		return false, nil
 	}
-	err = session.shard.insertLocked(user, info.Key, info.StorageID, session)
+	err = session.shard.insertLocked(user, info, session)
 	return err == nil, err
 }
 
@@ -158,9 +162,12 @@ func (c *Cache) hashUserID(userID string) hashedUserID {
 
 func (c *Cache) getShard(user hashedUserID) *shard { return &c.shards[user.hash%shardCount] }
 
-func (c *Cache) revokeUsers(users []wire.StorageID) {
+func (c *Cache) revokeUsers(users []wire.StorageID, cause error) {
+	if len(users) == 0 {
+		return
+	}
 	for index := range c.shards {
-		c.shards[index].revokeStorageIDs(users)
+		c.shards[index].revokeStorageIDs(users, cause)
 	}
 	c.config.Plaintext.DropUsers(users)
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/keyapi"
+	"github.com/harbornote/shredstore/internal/api/keyclient"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
 )
@@ -107,6 +108,22 @@ func TestLocalErasureRequestOvertakesKeyReply(t *testing.T) {
 		time.AfterFunc(time.Millisecond, func() { f.cache.EvictErased([]string{"halina"}) })
 		f.openSession("halina", wire.ErrErased)
 		f.expectKeyCount(0)
+	})
+}
+
+func TestKeyReplyOvertakenByRestrictionIsDiscarded(t *testing.T) {
+	runWithCache(t, testCapacity, func(f *fixture) {
+		const restrictedAt = 5
+		storageID := getStorageID("halina")
+		f.cache.applyFeed(keyapi.LeaseReply{Restricted: keyapi.StorageIDs{storageID}, Position: restrictedAt})
+		for _, position := range []keyapi.Position{restrictedAt - 1, restrictedAt} {
+			user := f.cache.hashUserID("halina")
+			info := keyclient.KeyInfo{Key: newUserKey("halina"), StorageID: storageID, Position: position}
+			isAdmitted, err := f.cache.admitKey(user, info, &Session{cache: f.cache, shard: f.cache.getShard(user)})
+			if err != nil || isAdmitted != (position == restrictedAt) {
+				f.t.Errorf("lookup at position %d: admitted = %t, error = %v", position, isAdmitted, err)
+			}
+		}
 	})
 }
 

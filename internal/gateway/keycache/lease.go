@@ -136,9 +136,10 @@ func (c *Cache) applyFeed(reply keyapi.LeaseReply) {
 	case reply.Reset:
 		c.revocations.reset(reply.Position)
 		c.wipeAll()
-	case len(reply.Revoked) > 0:
-		c.revocations.addUsers(reply.Revoked, reply.Position)
-		c.revokeUsers(reply.Revoked)
+	case len(reply.Revoked)+len(reply.Restricted) > 0:
+		c.revocations.addUsers(reply.Revoked, reply.Restricted, reply.Position)
+		c.revokeUsers(reply.Revoked, wire.ErrErased)
+		c.revokeUsers(reply.Restricted, errRestricted)
 	}
 }
 

@@ -21,10 +21,12 @@ type revocationLog struct {
 type generation struct {
 	start keyapi.Position
 	users map[wire.StorageID]bool
+	// restrictedAt holds a position at or after each user's last closure or suspension.
+	restrictedAt map[wire.StorageID]keyapi.Position
 }
 
 func newGeneration(start keyapi.Position) generation {
-	return generation{start: start, users: map[wire.StorageID]bool{}}
+	return generation{start: start, users: map[wire.StorageID]bool{}, restrictedAt: map[wire.StorageID]keyapi.Position{}}
 }
 
 // reset records that the revocations up to position are unknown.
@@ -35,21 +37,25 @@ func (l *revocationLog) reset(position keyapi.Position) {
 }
 
 // addUsers records the part of the feed that ends at position.
-func (l *revocationLog) addUsers(users []wire.StorageID, position keyapi.Position) {
+func (l *revocationLog) addUsers(erased, restricted []wire.StorageID, position keyapi.Position) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	for _, user := range users {
+	for _, user := range erased {
 		l.current.users[user] = true
 	}
-	if len(l.current.users) >= generationRevocationCount {
+	for _, user := range restricted {
+		l.current.restrictedAt[user] = position
+	}
+	if len(l.current.users)+len(l.current.restrictedAt) >= generationRevocationCount {
 		l.previous, l.current = l.current, newGeneration(position)
 	}
 }
 
-// findSince reports whether user is in the log, and whether the log holds every
-// applied revocation after position.
-func (l *revocationLog) findSince(position keyapi.Position, user wire.StorageID) (revoked, known bool) {
+// findSince reports whether the log has the erasure of user, and whether a lookup at position
+// is current: the log holds every applied entry after position, and none restricts user.
+func (l *revocationLog) findSince(position keyapi.Position, user wire.StorageID) (revoked, isCurrent bool) {
 	l.mutex.RLock()
 	defer l.mutex.RUnlock()
-	return l.current.users[user] || l.previous.users[user], position >= l.previous.start
+	minPosition := max(l.previous.start, l.previous.restrictedAt[user], l.current.restrictedAt[user])
+	return l.current.users[user] || l.previous.users[user], position >= minPosition
 }

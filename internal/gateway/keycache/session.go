@@ -19,12 +19,13 @@ type Interrupter interface {
 // Session is one request's access to a user key. It ends early when the key is
 // revoked or the lease is lost. UseKey and Check may run concurrently.
 type Session struct {
-	cache     *Cache
-	shard     *shard
-	slotIndex uint32
-	key       keymem.UserKey
-	storageID wire.StorageID
-	hint      uint64
+	cache        *Cache
+	shard        *shard
+	slotIndex    uint32
+	key          keymem.UserKey
+	storageID    wire.StorageID
+	hint         uint64
+	isRestricted bool
 
 	// previous and next link the shard's open sessions, under the shard's lock.
 	previous, next *Session
@@ -90,6 +91,21 @@ func (s *Session) SetHint(hint uint64) {
 	defer s.shard.mutex.Unlock()
 	if s.err == nil {
 		s.shard.slots[s.slotIndex].hint = hint
+	}
+}
+
+// IsRestricted reports whether the user was closed or suspended when the key was looked up.
+// The feed does not report a cancellation, so only the key service knows if that still holds.
+func (s *Session) IsRestricted() bool { return s.isRestricted }
+
+// ClearRestriction records an answer of the key service that was requested during the session.
+// A later restriction ends the session and evicts the key, so it cannot be cleared by mistake.
+func (s *Session) ClearRestriction() {
+	s.isRestricted = false
+	s.shard.mutex.Lock()
+	defer s.shard.mutex.Unlock()
+	if s.err == nil {
+		s.shard.slots[s.slotIndex].isRestricted = false
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/harbornote/shredstore/internal/api/keyapi"
+	"github.com/harbornote/shredstore/internal/api/keyclient"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
 )
@@ -25,6 +26,7 @@ type slot struct {
 	sessionCount uint32
 	// referenced is the second-chance bit of the CLOCK eviction policy.
 	referenced   bool
+	isRestricted bool
 	userIDLength uint8
 	userID       [keyapi.MaxUserIDBytes]byte
 }
@@ -85,8 +87,9 @@ func (s *shard) finishLoad(session *Session) {
 	delete(s.loadingUserIDs, session)
 }
 
-// insertLocked takes ownership of key and attaches session to the slot of user.
-func (s *shard) insertLocked(user hashedUserID, key keymem.UserKey, storageID wire.StorageID, session *Session) error {
+// insertLocked takes ownership of info.Key and attaches session to the slot of user.
+func (s *shard) insertLocked(user hashedUserID, info keyclient.KeyInfo, session *Session) error {
+	key, storageID := info.Key, info.StorageID
 	if index, exists := s.byUserHash[user.hash]; exists {
 		if s.slots[index].storageID == storageID {
 			key.Destroy()
@@ -102,6 +105,7 @@ func (s *shard) insertLocked(user hashedUserID, key keymem.UserKey, storageID wi
 	}
 	inserted := &s.slots[index]
 	inserted.key, inserted.storageID, inserted.userHash = key, storageID, user.hash
+	inserted.isRestricted = info.State.IsRestricted()
 	inserted.userIDLength = uint8(copy(inserted.userID[:], user.id))
 	s.byUserHash[user.hash], s.byStorageID[storageID] = index, index
 	s.attachLocked(index, session)
@@ -166,12 +170,12 @@ func (s *shard) revokeUser(user hashedUserID) {
 	}
 }
 
-func (s *shard) revokeStorageIDs(users []wire.StorageID) {
+func (s *shard) revokeStorageIDs(users []wire.StorageID, cause error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, user := range users {
 		if index, exists := s.byStorageID[user]; exists {
-			s.removeLocked(index, wire.ErrErased)
+			s.removeLocked(index, cause)
 		}
 	}
 }
@@ -195,6 +199,7 @@ func (s *shard) attachLocked(index uint32, session *Session) {
 	cached := &s.slots[index]
 	cached.sessionCount++
 	session.key, session.storageID, session.hint = cached.key, cached.storageID, cached.hint
+	session.isRestricted = cached.isRestricted
 	session.slotIndex, session.next = index, s.sessions
 	if s.sessions != nil {
 		s.sessions.previous = session

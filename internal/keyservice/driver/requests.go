@@ -21,6 +21,9 @@ const (
 	backlogTimeout = 5 * time.Second
 	// archiveTimeout ends one attempt of the client, so that its error says why the archive is behind.
 	archiveTimeout = 5 * time.Second
+	// gatewayTimeout ends one attempt of a client that waits for an unresponsive gateway's lease.
+	gatewayTimeout      = 5 * time.Second
+	gatewayPollInterval = 5 * time.Millisecond
 )
 
 // requestHost implements requests.Host.
@@ -61,6 +64,21 @@ func (h requestHost) ProposeErasures(ctx context.Context, command *state.Request
 func (h requestHost) WaitUntilArchived(ctx context.Context) error {
 	if err := h.Services.WaitForArchive(ctx, h.State.View().Mark.Sequence, archiveTimeout); err != nil {
 		return fmt.Errorf("the change is in force, but a recovery would lose it, because %w", err)
+	}
+	return nil
+}
+
+// WaitForGateways reports a timeout as wire.ErrOverloaded, which clients retry for longer
+// than a lease lasts.
+func (h requestHost) WaitForGateways(ctx context.Context, position uint64) error {
+	deadline := h.replica.GetMonotonicTime() + gatewayTimeout
+	for !h.Leases.IsFeedApplied(h.State.View(), position) {
+		if h.replica.GetMonotonicTime() > deadline {
+			return fmt.Errorf("a gateway has not confirmed feed position %d, and its lease has not expired: %w", position, wire.ErrOverloaded)
+		}
+		if !h.replica.Wait(ctx, gatewayPollInterval) {
+			return NewCanceledError(ctx)
+		}
 	}
 	return nil
 }

@@ -4,7 +4,9 @@ package leases
 
 import (
 	"fmt"
+	"maps"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -39,11 +41,13 @@ type Table struct {
 	clock  timing.Clock
 	mutex  sync.Mutex
 	leases map[state.LeaseID]*leaseProgress
+	// awaitedSince holds the time of the first IsFeedApplied call for each recent position.
+	awaitedSince map[uint64]time.Duration
 }
 
 // NewTable returns the table of a leader that has just been elected.
 func NewTable(clock timing.Clock) *Table {
-	return &Table{clock: clock, leases: map[state.LeaseID]*leaseProgress{}}
+	return &Table{clock: clock, leases: map[state.LeaseID]*leaseProgress{}, awaitedSince: map[uint64]time.Duration{}}
 }
 
 func (t *Table) getProgress(id state.LeaseID) *leaseProgress {
@@ -88,6 +92,7 @@ func (t *Table) CollectLeases(view *state.View) (confirmed uint64, expired []sta
 			delete(t.leases, id)
 		}
 	}
+	maps.DeleteFunc(t.awaitedSince, func(_ uint64, since time.Duration) bool { return now-since > 2*Expiry })
 	for _, lease := range view.Leases {
 		progress := t.getProgress(lease.ID)
 		if progress.isExpired = now-progress.renewedAt > Expiry; progress.isExpired {
@@ -97,6 +102,22 @@ func (t *Table) CollectLeases(view *state.View) (confirmed uint64, expired []sta
 		}
 	}
 	return confirmed, expired
+}
+
+// IsFeedApplied reports whether every gateway that can still serve requests has applied the
+// feed up to position, which must be committed. A gateway that never confirms position has
+// applied it or lost its lease after Expiry, because each later grant carries it.
+func (t *Table) IsFeedApplied(view *state.View, position uint64) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if !slices.ContainsFunc(view.Leases, func(lease state.Lease) bool { return t.getProgress(lease.ID).confirmed < position }) {
+		return true
+	}
+	now := t.clock.GetMonotonicTime()
+	if _, isAwaited := t.awaitedSince[position]; !isAwaited {
+		t.awaitedSince[position] = now
+	}
+	return now-t.awaitedSince[position] > Expiry
 }
 
 // HasAccessKeyVersion reports whether every registered gateway has confirmed version.
@@ -120,13 +141,25 @@ func getFeedOffset(view *state.View, position keyapi.Position) (uint64, bool) {
 	return uint64(position) - view.GetFeedPosition(0), true
 }
 
-// ReadFeed returns the revocations of view after a position. A position of
-// another incarnation restarts the feed.
+// readFeedPage returns one page of the feed of view after its first offset entries.
+func readFeedPage(current *state.State, view *state.View, offset uint64) (page keyapi.LeaseReply, err error) {
+	entryCount := min(view.RevocationCount-offset, maxFeedPageCount)
+	page.Revoked, page.Restricted, err = current.ListRevocations(offset, int(entryCount))
+	page.Position = keyapi.Position(view.GetFeedPosition(offset + uint64(len(page.Revoked)+len(page.Restricted))))
+	return page, err
+}
+
+// ReadFeed returns the next erased users of view after a position, and none only at the
+// end of the feed. A position of another incarnation restarts the feed.
 func ReadFeed(current *state.State, view *state.View, after keyapi.Position) (keyapi.ErasedPage, error) {
-	offset, _ := getFeedOffset(view, after)
-	revoked, err := current.ListRevocations(offset, int(min(view.RevocationCount-offset, maxFeedPageCount)))
-	next := view.GetFeedPosition(offset + uint64(len(revoked)))
-	return keyapi.ErasedPage{StorageIDs: revoked, Next: keyapi.Position(next)}, err
+	for {
+		offset, _ := getFeedOffset(view, after)
+		page, err := readFeedPage(current, view, offset)
+		if err != nil || len(page.Revoked) > 0 || len(page.Restricted) == 0 {
+			return keyapi.ErasedPage{StorageIDs: page.Revoked, Next: page.Position}, err
+		}
+		after = page.Position
+	}
 }
 
 // HasUpdate reports whether view holds anything that the sender of request lacks.
@@ -139,11 +172,11 @@ func BuildReply(current *state.State, view *state.View, request keyapi.LeaseRequ
 	end := keyapi.Position(view.GetFeedPosition(view.RevocationCount))
 	reply = keyapi.LeaseReply{Reset: true, Position: end, AccessKeyVersion: view.AccessKeyVersion}
 	if offset, isValid := getFeedOffset(view, request.Confirmed); isValid && view.RevocationCount-offset <= maxFeedLagCount {
-		page, err := ReadFeed(current, view, request.Confirmed)
+		page, err := readFeedPage(current, view, offset)
 		if err != nil {
 			return reply, err
 		}
-		reply.Reset, reply.Revoked, reply.Position = false, page.StorageIDs, page.Next
+		reply.Reset, reply.Revoked, reply.Restricted, reply.Position = false, page.Revoked, page.Restricted, page.Position
 	}
 	reply.Granted = reply.Position == end
 	return reply, nil

@@ -64,3 +64,32 @@ func TestLeaseIsGrantedOnlyWithTheEndOfTheFeed(t *testing.T) {
 		t.Fatal("Reset = false for a position of an earlier incarnation")
 	}
 }
+
+func TestSuspendedUsersAreNotListedAsErased(t *testing.T) {
+	current := testutil.RequireValue(state.Open(state.Config{Store: kvtest.NewStore(t)}))
+	targets := make([]state.ErasureTarget, maxFeedPageCount+1)
+	for index := range targets {
+		binary.BigEndian.PutUint32(targets[index].Subject[:], uint32(index))
+		targets[index].StorageID[0], targets[index].IsDeferred = 1, true
+	}
+	erasedID := wire.StorageID{2}
+	targets[0].StorageID, targets[0].IsDeferred = erasedID, false
+	command := &state.RequestErasures{Targets: targets, RequestedAtMillis: 1, Terms: &state.RequestTerms{Suspends: true}}
+	for index := range uint64(2) { // The retry must not extend the feed.
+		testutil.RequireNoError(t, testutil.RequireValue(current.Apply(index+1, state.Encode(command))).Rejection)
+	}
+	page := testutil.RequireValue(ReadFeed(current, current.View(), 0))
+	if len(page.StorageIDs) != 1 || page.StorageIDs[0] != erasedID || current.View().RevocationCount != uint64(len(targets)) {
+		t.Fatalf("%d erased users in a feed of %d entries, expected 1 in %d", len(page.StorageIDs), current.View().RevocationCount, len(targets))
+	}
+}
+
+func TestFeedCountsAsAppliedOnceAnUnconfirmedLeaseHasEnded(t *testing.T) {
+	clock, view := &timingtest.Clock{}, newLeasedView(1)
+	table := NewTable(clock)
+	for _, clock.Now = range []time.Duration{0, keyapi.LeaseDuration, Expiry + 1} {
+		if actual := table.IsFeedApplied(view, view.GetFeedPosition(1)); actual != (clock.Now > Expiry) {
+			t.Errorf("IsFeedApplied = %t after %s", actual, clock.Now)
+		}
+	}
+}

@@ -42,6 +42,11 @@ func (l *Leader) describeOutcome(change state.ScheduleChange, outcome state.Sche
 		described := &page.Schedules[index]
 		*described = describeRecord(record.Subject, &record.Record)
 		described.Existed, described.ReferenceHash = len(target.StorageID) > 0, hex.EncodeToString(target.Reference.Hash)
+		for _, request := range outcome.PreviousRequests[record.Subject] {
+			if !record.HasRequest(request.AccessKeyID) {
+				described.AddCancelledRequest(describeRequest(request), change.Actor.AccessKeyID)
+			}
+		}
 		if record.IsStarted {
 			_, err = l.applyTombstone(record.Subject, &described.Erasure)
 		}

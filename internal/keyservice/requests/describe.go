@@ -17,11 +17,9 @@ func describeRecord(subject wire.Subject, record *schedule.Record) keyapi.Schedu
 		CancelledAt: convertTime(record.CancelledAtMillis),
 		IsHeld:      record.IsHeld(), HeldAt: convertTime(record.Hold.SetAtMillis), ReleasedAt: convertTime(record.Hold.ReleasedAtMillis),
 	}}
+	described.IsSuspended = record.IsSuspended()
 	for _, request := range record.Requests {
-		described.Requests = append(described.Requests, client.ScheduledRequest{
-			AccessKey: request.AccessKeyID, RequestedAt: convertTime(request.RequestedAtMillis), DueAt: convertTime(request.DueAtMillis),
-			ClosesBucket: request.Closure != 0,
-		})
+		described.Requests = append(described.Requests, describeRequest(request))
 	}
 	switch {
 	case record.IsScheduled() && record.IsHeld():
@@ -32,6 +30,13 @@ func describeRecord(subject wire.Subject, record *schedule.Record) keyapi.Schedu
 		described.State = client.ErasureCancelled
 	}
 	return described
+}
+
+func describeRequest(request schedule.Request) client.ScheduledRequest {
+	return client.ScheduledRequest{
+		AccessKey: request.AccessKeyID, RequestedAt: convertTime(request.RequestedAtMillis), DueAt: convertTime(request.DueAtMillis),
+		ClosesBucket: request.Closure != 0, Suspends: request.SuspensionPosition != 0,
+	}
 }
 
 // applyTombstone sets the State and Existed of erasure if subject has a tombstone.

@@ -69,8 +69,12 @@ func (l *Leader) RequestErasures(ctx context.Context, request Request, subjects 
 			return err
 		}
 		if !slices.ContainsFunc(command.Targets, func(target state.ErasureTarget) bool { return !target.IsDeferred }) {
-			_, err = l.Host.Propose(ctx, command)
-			return err
+			value, err := l.Host.Propose(ctx, command)
+			if err != nil {
+				return err
+			}
+			subjects, _ = value.([]wire.Subject)
+			continue
 		}
 		skipped, err := l.Host.ProposeErasures(ctx, command)
 		switch {
@@ -97,6 +101,9 @@ func (l *Leader) SubmitErasures(ctx context.Context, submission keyapi.ErasureSu
 	if err == nil && (request.Timing != schedule.Timing{} || request.Reference != "") {
 		err = l.requireVersion("an erasure with a schedule or a reference")
 	}
+	if request.Suspends = submission.Suspends; err == nil && request.Suspends {
+		err = l.State.View().Version.Require(wire.ClusterVersion3, "a suspension")
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -116,7 +123,23 @@ func (l *Leader) SubmitErasures(ctx context.Context, submission keyapi.ErasureSu
 	if isWaiting {
 		err = l.Host.WaitUntilArchived(ctx)
 	}
+	if err == nil && isWaiting && request.Suspends {
+		err = l.waitForSuspensions(ctx, subjects)
+	}
 	return erasures, err
+}
+
+// waitForSuspensions returns nil once no gateway serves those of subjects that are suspended.
+func (l *Leader) waitForSuspensions(ctx context.Context, subjects []wire.Subject) error {
+	var position uint64
+	for _, index := range state.OrderBySubject(subjects) {
+		record, err := l.State.GetSchedule(subjects[index])
+		if err != nil {
+			return err
+		}
+		position = max(position, record.GetSuspensionPosition())
+	}
+	return l.Host.WaitForGateways(ctx, position)
 }
 
 func validateChange(change keyapi.UsersChange) error {

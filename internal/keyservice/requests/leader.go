@@ -31,6 +31,9 @@ type Host interface {
 	// WaitUntilArchived fails with wire.ErrUnavailable unless the key archive soon has
 	// every applied command.
 	WaitUntilArchived(ctx context.Context) error
+	// WaitForGateways fails with wire.ErrOverloaded unless every gateway soon has applied the
+	// revocation feed up to position, or has lost its lease.
+	WaitForGateways(ctx context.Context, position uint64) error
 	// ListWallTimes returns the current time of each member that has reported recently.
 	ListWallTimes() []int64
 	// SetHolds is storageclient.Client.SetHolds with a timeout.

@@ -17,11 +17,17 @@ func (r *Record) AppendTo(buffer []byte) []byte {
 		buffer = wire.AppendUvarint(wire.AppendUvarint(buffer, uint64(request.DueAtMillis)), request.Closure)
 	}
 	buffer = wire.AppendUvarint(wire.AppendUvarint(buffer, uint64(r.CancelledAtMillis)), r.CancelledClosure)
-	if buffer = wire.AppendUvarint(buffer, uint64(r.Hold.SetAtMillis)); r.Hold.SetAtMillis == 0 {
-		return buffer
+	if buffer = wire.AppendUvarint(buffer, uint64(r.Hold.SetAtMillis)); r.Hold.SetAtMillis != 0 {
+		buffer = wire.AppendUvarint(append(buffer, r.Hold.StorageID[:]...), uint64(r.Hold.ReleasedAtMillis))
+		buffer = wire.AppendUvarint(buffer, r.Hold.UnconfirmedPosition)
 	}
-	buffer = wire.AppendUvarint(append(buffer, r.Hold.StorageID[:]...), uint64(r.Hold.ReleasedAtMillis))
-	return wire.AppendUvarint(buffer, r.Hold.UnconfirmedPosition)
+	// A record without a suspension keeps the encoding of wire.ClusterVersion2.
+	if r.GetSuspensionPosition() != 0 {
+		for _, request := range r.Requests {
+			buffer = wire.AppendUvarint(buffer, request.SuspensionPosition)
+		}
+	}
+	return buffer
 }
 
 // DecodeRecord reads the output of Record.AppendTo.
@@ -37,6 +43,11 @@ func DecodeRecord(encoded []byte) (record Record, err error) {
 	if record.Hold.SetAtMillis = int64(decoder.Uvarint()); record.Hold.SetAtMillis != 0 {
 		decoder.Fill(record.Hold.StorageID[:])
 		record.Hold.ReleasedAtMillis, record.Hold.UnconfirmedPosition = int64(decoder.Uvarint()), decoder.Uvarint()
+	}
+	if decoder.Remaining() > 0 {
+		for index := range record.Requests {
+			record.Requests[index].SuspensionPosition = decoder.Uvarint()
+		}
 	}
 	if decoder.Finish() != nil {
 		return Record{}, fmt.Errorf("schedule record of %d bytes is malformed: %w", len(encoded), wire.ErrCorrupt)

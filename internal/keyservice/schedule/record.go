@@ -5,6 +5,7 @@
 package schedule
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -17,6 +18,9 @@ type Request struct {
 	DueAtMillis       int64
 	// Closure, unless it is zero, numbers the DeleteBucket that closed the user's bucket.
 	Closure uint64
+	// SuspensionPosition, unless it is zero, marks a request that suspends the user. A gateway
+	// that has applied the revocation feed up to this position no longer serves the user.
+	SuspensionPosition uint64
 }
 
 // Hold is a user's latest legal hold.
@@ -53,6 +57,17 @@ func (r *Record) IsClosed() bool {
 	return r.IsScheduled() && slices.ContainsFunc(r.Requests, func(request Request) bool { return request.Closure != 0 })
 }
 
+// IsSuspended reports whether a waiting request has suspended the user.
+func (r *Record) IsSuspended() bool { return r.IsScheduled() && r.GetSuspensionPosition() != 0 }
+
+// GetSuspensionPosition returns the largest SuspensionPosition of any request.
+func (r *Record) GetSuspensionPosition() (position uint64) {
+	for _, request := range r.Requests {
+		position = max(position, request.SuspensionPosition)
+	}
+	return position
+}
+
 // HasUnconfirmedHold reports whether the user's partition may lack the last change of the hold.
 func (r *Record) HasUnconfirmedHold() bool { return !r.IsStarted && r.Hold.UnconfirmedPosition != 0 }
 
@@ -84,7 +99,8 @@ func (r *Record) findRequest(accessKeyID string) int {
 	return slices.IndexFunc(r.Requests, func(request Request) bool { return request.AccessKeyID == accessKeyID })
 }
 
-// AddRequest reports whether added changed the record. It never postpones an erasure.
+// AddRequest reports whether added changed the record. It never postpones an erasure
+// or ends a suspension.
 func (r *Record) AddRequest(added Request) bool {
 	index := r.findRequest(added.AccessKeyID)
 	if index < 0 {
@@ -93,6 +109,7 @@ func (r *Record) AddRequest(added Request) bool {
 	}
 	merged := r.Requests[index]
 	merged.DueAtMillis, merged.Closure = min(merged.DueAtMillis, added.DueAtMillis), max(merged.Closure, added.Closure)
+	merged.SuspensionPosition = cmp.Or(merged.SuspensionPosition, added.SuspensionPosition)
 	if merged == r.Requests[index] {
 		return false
 	}

@@ -17,7 +17,7 @@ import (
 const (
 	tombstonePrefix  = 16 + iota // Key: subject. Value: Tombstone.
 	pendingPrefix                // Key: request sequence. Value: PendingErasure.
-	revocationPrefix             // Key: feed offset. Value: storage ID.
+	revocationPrefix             // Key: feed offset. Value: storage ID, and optionally restrictionMarker.
 	erasedPrefix                 // Key: storage ID. Value: empty.
 	checkpointPrefix             // Key: log size. Value: signed note.
 	listingPrefix                // Key: chunk index. Value: encrypted user IDs.

@@ -42,6 +42,8 @@ type RequestTerms struct {
 	Timing schedule.Timing
 	// Now may be zero unless the origin is a schedule or the policy needs it.
 	Now schedule.AgreedTime
+	// Suspends suspends the users whose erasure has to wait. It needs wire.ClusterVersion3.
+	Suspends bool
 }
 
 // RequestErasures writes a tombstone for each target that has none, or schedules that.
@@ -72,6 +74,9 @@ func (c *RequestErasures) appendTo(buffer []byte) []byte {
 	for _, target := range c.Targets {
 		buffer = target.Reference.AppendTo(wire.AppendBool(buffer, target.IsDeferred))
 	}
+	if c.Terms.Suspends {
+		buffer = wire.AppendBool(buffer, true)
+	}
 	return buffer
 }
 
@@ -93,6 +98,7 @@ func (c *RequestErasures) decodeFrom(decoder *wire.Decoder) error {
 	for index := range c.Targets {
 		c.Targets[index].IsDeferred, c.Targets[index].Reference = decoder.Bool(), events.DecodeReference(decoder)
 	}
+	c.Terms.Suspends = decoder.Remaining() > 0 && decoder.Bool()
 	return decoder.Err()
 }
 
@@ -112,6 +118,8 @@ type requestPlan struct {
 	erasures     []plannedErasure
 	skipped      []wire.Subject
 	chargedCount int
+	// restricted are the users whose bucket the command closes, or whom it suspends.
+	restricted []wire.StorageID
 }
 
 func (c *RequestErasures) apply(tx *transaction) (any, error) {
@@ -130,6 +138,10 @@ func (c *RequestErasures) apply(tx *transaction) (any, error) {
 		batch.Type = client.EventErasureStarted
 	}
 	tx.reserveRecords(acceptedRecordCount * len(plan.erasures))
+	// The plan has assigned feed positions to these, so they precede the erased users.
+	for _, storageID := range plan.restricted {
+		tx.appendRestriction(storageID)
+	}
 	for index, erasure := range plan.erasures {
 		if erasure.after != nil {
 			tx.updateSchedule(erasure.Subject, erasure.before, erasure.after)
@@ -169,15 +181,19 @@ func (p *requestPlan) addTarget(tx *transaction, target *ErasureTarget) error {
 	if isErased || err != nil {
 		return err
 	}
+	isStorageIDMissing := hasKey && target.StorageID == wire.StorageID{}
 	record, err := tx.GetActiveSchedule(target.Subject)
 	switch startMillis := record.GetStartMillis(); {
 	case err != nil:
 		return err
+	case p.Suspends && isStorageIDMissing:
+		p.skipped = append(p.skipped, target.Subject)
+		return nil
 	case p.Origin == OriginCaller && (p.request.DueAtMillis != 0 || record.IsHeld() || target.IsDeferred):
 		return p.deferTarget(tx, target, record)
 	case p.Origin == OriginSchedule && (startMillis == 0 || startMillis > p.Now.PassedMillis):
 		return nil // A cancellation or a hold came first.
-	case hasKey && target.StorageID == wire.StorageID{}:
+	case isStorageIDMissing:
 		p.skipped = append(p.skipped, target.Subject)
 		return nil
 	}
@@ -206,7 +222,16 @@ func (p *requestPlan) deferTarget(tx *transaction, target *ErasureTarget, record
 	}
 	request, changed := p.request, record
 	request.DueAtMillis = cmp.Or(request.DueAtMillis, request.RequestedAtMillis)
+	restricted := p.restricted
+	restrictsAccess := p.Suspends || request.Closure != 0 && tx.next.Version >= wire.ClusterVersion3
+	if restrictsAccess && target.StorageID != (wire.StorageID{}) {
+		restricted = append(restricted, target.StorageID)
+	}
+	if p.Suspends {
+		request.SuspensionPosition = tx.next.GetFeedPosition(tx.next.RevocationCount + uint64(len(restricted)))
+	}
 	if err == nil && changed.AddRequest(request) {
+		p.restricted = restricted
 		p.addErasure(plannedErasure{ErasureTarget: target, before: &record, after: &changed, dueAtMillis: request.DueAtMillis}, &record)
 	}
 	return err

@@ -37,11 +37,14 @@ type ScheduleOutcome struct {
 	// Records has the record of each target just after the command. IsStarted is set
 	// for each one whose erasure started first.
 	Records []SubjectSchedule
+	// PreviousRequests has the requests of each changed record just before the command.
+	PreviousRequests map[wire.Subject][]schedule.Request
 }
 
 // changeRecords calls edit, which reports a change, for each target that has no tombstone.
 func (c *ScheduleChange) changeRecords(tx *transaction, eventType string, edit func(*schedule.Record, ScheduleTarget) bool) (any, error) {
 	outcome := ScheduleOutcome{Position: tx.next.GetPosition(), IsProvisional: tx.next.NeedsFenceScan, Records: make([]SubjectSchedule, len(c.Targets))}
+	outcome.PreviousRequests = map[wire.Subject][]schedule.Request{}
 	batch := &events.Batch{Type: eventType, AtMillis: c.AtMillis, Actor: c.Actor}
 	subjects := make([]wire.Subject, len(c.Targets))
 	for index, target := range c.Targets {
@@ -67,6 +70,7 @@ func (c *ScheduleChange) changeRecords(tx *transaction, eventType string, edit f
 		after := before
 		if !before.IsStarted && edit(&after, target) {
 			tx.updateSchedule(subject, &before, &after)
+			outcome.PreviousRequests[subject] = before.Requests
 			batch.Entries = append(batch.Entries, events.Entry{Subject: subject, Reference: target.Reference})
 		}
 		outcome.Records[index] = SubjectSchedule{Subject: subject, Record: after}

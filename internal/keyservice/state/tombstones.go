@@ -100,14 +100,27 @@ func (c *Control) GetFeedPosition(revocationCount uint64) uint64 {
 	return c.getCounterBase() + 1 + revocationCount
 }
 
-// ListRevocations returns at most limit revoked users after the first offset.
-func (s *State) ListRevocations(offset uint64, limit int) ([]wire.StorageID, error) {
-	var storageIDs []wire.StorageID
-	err := s.scanIndexed(revocationPrefix, offset, limit, func(_ uint64, value []byte) error {
-		storageIDs = append(storageIDs, wire.StorageID(value))
+// restrictionMarker follows the storage ID in a feed entry whose user is not erased.
+const restrictionMarker = 1
+
+// appendRestriction makes every gateway look up the key of storageID again.
+func (tx *transaction) appendRestriction(storageID wire.StorageID) {
+	tx.setRecord(encodeIndexKey(revocationPrefix, tx.next.RevocationCount), append(storageID[:], restrictionMarker))
+	tx.next.RevocationCount++
+}
+
+// ListRevocations returns at most limit entries of the feed after the first offset: the
+// users who were erased, and those who were closed or suspended.
+func (s *State) ListRevocations(offset uint64, limit int) (erased, restricted []wire.StorageID, err error) {
+	err = s.scanIndexed(revocationPrefix, offset, limit, func(_ uint64, value []byte) error {
+		if storageID := wire.StorageID(value); len(value) == len(storageID) {
+			erased = append(erased, storageID)
+		} else {
+			restricted = append(restricted, storageID)
+		}
 		return nil
 	})
-	return storageIDs, err
+	return erased, restricted, err
 }
 
 // IsErased reports whether storageID belongs to an erased user.

@@ -8,7 +8,7 @@ import (
 )
 
 // CreateUsers inserts user keys. Its value is the []wire.Subject that it left
-// out because they were erased after the leader built the update.
+// out because their erasure is scheduled, or started after the leader built the update.
 type CreateUsers struct {
 	Update *keytree.Update
 	// ListingChunks hold the encrypted IDs of the users. They are stored as they are.
@@ -39,10 +39,10 @@ func (c *CreateUsers) apply(tx *transaction) (_ any, err error) {
 	var erased []wire.Subject
 	remaining := c.Update.Users[:0]
 	for _, user := range c.Update.Users {
-		switch _, isErased, err := tx.GetTombstone(user.Subject); {
+		switch isBlocked, err := tx.isCreationBlocked(user.Subject); {
 		case err != nil:
 			return nil, err
-		case isErased:
+		case isBlocked:
 			erased = append(erased, user.Subject)
 		default:
 			remaining = append(remaining, user)
@@ -58,6 +58,15 @@ func (c *CreateUsers) apply(tx *transaction) (_ any, err error) {
 		tx.next.ListingChunkCount++
 	}
 	return erased, nil
+}
+
+// isCreationBlocked reports whether the erasure of subject has started or is scheduled.
+func (tx *transaction) isCreationBlocked(subject wire.Subject) (bool, error) {
+	if _, isErased, err := tx.GetTombstone(subject); isErased || err != nil || tx.next.Version < wire.ClusterVersion3 {
+		return isErased, err
+	}
+	record, err := tx.GetActiveSchedule(subject)
+	return record.IsScheduled(), err
 }
 
 // GetListingChunk returns a chunk whose index is below View.ListingChunkCount.
