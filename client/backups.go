@@ -4,7 +4,9 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"net/http"
+	"strings"
 	"time"
 )
 
@@ -74,6 +76,38 @@ type BackupResult struct {
 	// IncompleteRanges covers the storage IDs of the users whom a restore could not
 	// restore completely.
 	IncompleteRanges []string `json:"incomplete_ranges,omitempty"`
+	// RepairedVersions counts the existing versions whose lost, damaged or unavailable chunks
+	// a restore replaced, and UnrepairedVersions those for which the backup has no copy.
+	RepairedVersions   uint64 `json:"repaired_versions,omitempty"`
+	UnrepairedVersions uint64 `json:"unrepaired_versions,omitempty"`
+	// Partial is set if the job wrote a partial backup, or restored users whom one could not copy.
+	Partial *PartialBackup `json:"partial,omitempty"`
+}
+
+// PartialBackup describes the data that was unavailable during a backup. The backup has the
+// previous copy of that data instead, if there is one.
+type PartialBackup struct {
+	// UnavailableRanges covers the storage IDs of the partitions that could not be read.
+	UnavailableRanges []string `json:"unavailable_ranges,omitempty"`
+	// UnavailableObjects counts the other objects, of which a chunk could not be read.
+	UnavailableObjects int64 `json:"unavailable_objects,omitempty"`
+	// OldestCopyAt is when the oldest of the previous copies was made, or zero if there is none.
+	OldestCopyAt time.Time `json:"oldest_copy_at,omitzero"`
+}
+
+func (p *PartialBackup) String() string {
+	var parts []string
+	if len(p.UnavailableRanges) > 0 {
+		parts = append(parts, "the users in "+strings.Join(p.UnavailableRanges, ","))
+	}
+	if p.UnavailableObjects > 0 {
+		parts = append(parts, fmt.Sprintf("%d objects", p.UnavailableObjects))
+	}
+	description := strings.Join(parts, " and ") + " were unavailable, and "
+	if p.OldestCopyAt.IsZero() {
+		return description + "have no earlier copy"
+	}
+	return description + "their copies date from " + p.OldestCopyAt.Format(time.RFC3339) + " or later"
 }
 
 // BackupProgress is how far a running job has advanced in its current phase.
@@ -100,7 +134,7 @@ type BackupJob struct {
 	Result BackupResult `json:"result"`
 }
 
-// Backup describes a complete backup.
+// Backup describes a finished backup.
 type Backup struct {
 	ID        string    `json:"id"`
 	StartedAt time.Time `json:"started_at"`
@@ -110,6 +144,8 @@ type Backup struct {
 	WrittenBytes int64 `json:"written_bytes"`
 	// DamagedObjects were left out, because no replica had an intact copy.
 	DamagedObjects uint64 `json:"damaged_objects,omitempty"`
+	// Partial is nil if the backup is complete.
+	Partial *PartialBackup `json:"partial,omitempty"`
 	// IsAuthenticated is false for the backups of releases up to 0.2.0.
 	IsAuthenticated bool `json:"authenticated"`
 	// Error is set if the backup's manifest is damaged.
@@ -121,7 +157,7 @@ type BackupsResponse struct {
 	Backups []Backup `json:"backups"`
 }
 
-// ListBackups returns the complete backups, oldest first.
+// ListBackups returns the finished backups, oldest first.
 func (c *Client) ListBackups(ctx context.Context) ([]Backup, error) {
 	response, err := getJSON[BackupsResponse](ctx, c, "backups")
 	return response.Backups, err

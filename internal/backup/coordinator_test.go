@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -36,12 +37,15 @@ type testCluster struct {
 	incarnation atomic.Uint64
 	// duringExport runs in each task that copies the partition.
 	duringExport atomic.Pointer[func()]
+	// partitions defaults to one. Those in isUnavailable have no data to back up.
+	partitions    []Partition
+	isUnavailable map[wire.PartitionID]bool
 }
 
 func startTestCluster(t *testing.T, version wire.ClusterVersion) *testCluster {
 	network, settings := transporttest.NewNetwork(t), wire.ClusterSettings{PartitionCount: 1}
 	storageEndpoint := network.AddEndpoint("storage", wire.RoleStorage)
-	c := &testCluster{t: t, node: storageEndpoint.ID(), now: time.Now().UTC()}
+	c := &testCluster{t: t, node: storageEndpoint.ID(), now: time.Now().UTC(), partitions: []Partition{{}}}
 	c.duringExport.Store(new(func() {}))
 	c.version.Store(uint32(version))
 	t.Cleanup(StartWorker(WorkerConfig{Endpoint: storageEndpoint, Settings: settings, Exporter: c, Logger: slog.New(slog.DiscardHandler)}).Stop)
@@ -59,7 +63,6 @@ func (c *testCluster) createStore(settings wire.ClusterSettings) *Store {
 func (c *testCluster) GetClusterVersion() wire.ClusterVersion {
 	return wire.ClusterVersion(c.version.Load())
 }
-func (c *testCluster) ListOverlapping(wire.Range) []Partition       { return []Partition{{}} }
 func (c *testCluster) ListTaskNodes(wire.PartitionID) []wire.NodeID { return []wire.NodeID{c.node} }
 func (c *testCluster) SaveJobState(context.Context, JobState) error { return nil }
 func (c *testCluster) WaitUntilArchived(context.Context) error      { return nil }
@@ -76,7 +79,14 @@ func (c *testCluster) VisitItems(context.Context, wire.Range, func(wire.StorageI
 	return nil
 }
 
-func (c *testCluster) GetLineage(wire.PartitionID) (Lineage, error) {
+func (c *testCluster) ListOverlapping(users wire.Range) []Partition {
+	return slices.DeleteFunc(slices.Clone(c.partitions), func(partition Partition) bool { return !partition.Range.Overlaps(users) })
+}
+
+func (c *testCluster) GetLineage(partition wire.PartitionID) (Lineage, error) {
+	if c.isUnavailable[partition] {
+		return Lineage{}, wire.ErrConflict
+	}
 	return Lineage{Incarnation: c.incarnation.Load()}, nil
 }
 

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,20 +28,29 @@ func (r *jobRun) createBackup(ctx context.Context) error {
 		}
 		r.state = JobState{JobID: r.job.ID}
 	}
-	c := &creation{jobRun: r, damage: r.job.Damage}
-	if err := c.loadBase(ctx); err != nil || c.isComplete {
-		return errors.Join(err, c.repairDuplicates(ctx))
+	c := &creation{jobRun: r, damage: r.job.Damage, isVersion3: r.Cluster.GetClusterVersion() >= wire.ClusterVersion3}
+	if err := c.loadBase(ctx); err != nil {
+		return err
+	}
+	if c.written != nil {
+		return errors.Join(c.repairDuplicates(ctx), c.reportPartial(c.written))
 	}
 	if err := c.checkBase(ctx); err != nil {
 		return err
 	}
 	err := r.runWhileSaving(ctx, c.saveCheckpoint, func() error { return c.copyUsers(ctx) })
+	manifest := c.buildManifest(false)
+	if err == nil && c.failure != nil {
+		err = c.carryOver(ctx, manifest)
+	}
 	if err == nil {
-		err = r.completeBackup(ctx, c.buildManifest(false))
+		err = r.completeBackup(ctx, manifest)
 	}
 	if err == nil {
 		_ = r.Files.Delete(ctx, checkpointName) // A checkpoint that remains is ignored.
-	} else if ctx.Err() == nil || errors.Is(context.Cause(ctx), ErrCanceled) {
+		return c.reportPartial(manifest)
+	}
+	if ctx.Err() == nil || errors.Is(context.Cause(ctx), ErrCanceled) {
 		saveContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), lastCheckpointTimeout)
 		defer cancel()
 		_ = c.saveCheckpoint(saveContext) // The next backup otherwise continues from an earlier one.
@@ -80,12 +90,18 @@ type creation struct {
 	// base is the newest manifest or checkpoint. It has no entries in a new repository.
 	base                   *Manifest
 	earlierIDs, format1IDs []string
-	// isComplete means that an earlier attempt has written the manifest.
-	isComplete bool
+	// baseCopyID is a backup that is no newer than the data of base, apart from carried data.
+	baseCopyID string
+	// written is the manifest, if an earlier attempt has written it.
+	written *Manifest
+	// isVersion3 means that the backup may use the formats of wire.ClusterVersion3.
+	isVersion3 bool
 	// damage lists the files that this backup replaces.
 	damage layers.DamageList
 	// entries holds the results so far by the start of their range. The mutex guards it.
 	entries map[wire.StorageID]layers.Entry
+	// hasUnavailableObjects means that a task has given up on a blob. The mutex guards it.
+	hasUnavailableObjects bool
 }
 
 func (c *creation) loadBase(ctx context.Context) error {
@@ -99,7 +115,7 @@ func (c *creation) loadBase(ctx context.Context) error {
 			c.format1IDs = append(c.format1IDs, stored.id)
 		}
 		if stored.id == c.job.ID && stored.err == nil {
-			c.isComplete, c.state.Result = true, client.BackupResult{WrittenBytes: stored.WrittenBytes, DamagedObjects: stored.LostObjects}
+			c.written, c.state.Result = stored.Manifest, client.BackupResult{WrittenBytes: stored.WrittenBytes, DamagedObjects: stored.LostObjects}
 		}
 	}
 	newest := findNewestManifest(backups)
@@ -109,6 +125,7 @@ func (c *creation) loadBase(ctx context.Context) error {
 	if c.base == nil {
 		c.base = &Manifest{}
 	}
+	c.baseCopyID = cmp.Or(newest, c.base).ID
 	return err
 }
 
@@ -152,16 +169,26 @@ func (c *creation) copyUsers(ctx context.Context) error {
 			if preceding != nil {
 				task.Preceding = &preceding.Entry
 			}
-			task.Lineage, err = c.Cluster.GetLineage(task.Partition)
-			return err
+			task.OutageTimeout = c.getOutageTimeout()
+			if task.Lineage, err = c.Cluster.GetLineage(task.Partition); err != nil {
+				return fmt.Errorf("%s: %w", err.Error(), wire.ErrUnavailable)
+			}
+			return nil
 		},
+		handleError: func(task *Task, err error) error { return c.skipUnavailable(ctx, task, err) },
 		checkResult: func(task *Task, result *TaskResult) error {
 			if _, err := layers.NewReader(c.Files).ReadIndex(ctx, result.Entry); err != nil {
 				return newReadBackError(err)
 			}
 			return c.checkLineage(task)
 		},
-		recordResult: func(_ *Task, result *TaskResult) { c.entries[result.Entry.Range.Start] = result.Entry },
+		recordResult: func(_ *Task, result *TaskResult) {
+			if result.Entry.UnavailableObjects > 0 {
+				c.hasUnavailableObjects = true
+				result.Entry.CarriedFrom = c.findOldestCopy(layers.ClipEntries(c.base.Entries, result.Entry.Range)...)
+			}
+			c.entries[result.Entry.Range.Start] = result.Entry
+		},
 	})
 }
 
@@ -181,7 +208,7 @@ func (c *creation) buildManifest(isCheckpoint bool) *Manifest {
 		manifest.Entries = append(manifest.Entries, entry)
 		manifest.TotalBytes += entry.SizeBytes
 	}
-	slices.SortFunc(manifest.Entries, func(a, b layers.Entry) int { return a.Range.Start.Compare(b.Range.Start) })
+	manifest.sortEntries()
 	return manifest
 }
 

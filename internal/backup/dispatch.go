@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -69,6 +70,8 @@ func (r *jobRun) chooseNextNode(partition wire.PartitionID, previous wire.NodeID
 
 // retryBudget bounds the attempts at one task.
 type retryBudget struct {
+	// outageTimeout defaults to stallTimeout.
+	outageTimeout time.Duration
 	// deadline ends the tolerance for the current outage.
 	deadline     time.Time
 	failureCount int
@@ -81,7 +84,7 @@ func (b *retryBudget) allowRetry(err error, startedAt, now time.Time) bool {
 		b.failureCount++
 	}
 	if b.deadline.IsZero() || now.Sub(startedAt) > stallTimeout {
-		b.deadline = now.Add(stallTimeout)
+		b.deadline = now.Add(cmp.Or(b.outageTimeout, stallTimeout))
 	}
 	return b.failureCount < maxFailureCount
 }
@@ -92,7 +95,7 @@ func (b *retryBudget) allowRetry(err error, startedAt, now time.Time) bool {
 func (r *jobRun) runTask(ctx context.Context, task *Task, followsSplits bool) (TaskResult, error) {
 	task.JobID, task.Repository, task.BytesPerSecond = r.job.ID, r.Location, r.policy.BackupBytesPerSecond
 	node := r.chooseNextNode(task.Partition, 0)
-	var budget retryBudget
+	budget := retryBudget{outageTimeout: task.OutageTimeout}
 	for {
 		if followsSplits {
 			holders := r.Cluster.ListOverlapping(task.Range)

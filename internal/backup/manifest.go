@@ -12,6 +12,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -30,7 +31,7 @@ const (
 
 var errForeignBackup = fmt.Errorf("each cluster needs its own repository: %w", wire.ErrCorrupt)
 
-// Manifest describes a complete backup, which it is written after, or the checkpoint
+// Manifest describes a finished backup, which it is written after, or the checkpoint
 // of an unfinished one.
 type Manifest struct {
 	ID           string         `json:"id"`
@@ -39,7 +40,7 @@ type Manifest struct {
 	WrittenBytes int64          `json:"written_bytes"`
 	// LostObjects counts the records of which no replica had an intact copy.
 	LostObjects uint64 `json:"lost_objects,omitempty"`
-	// Entries are sorted. Those of a complete backup cover every storage ID.
+	// Entries are sorted. Those of a finished backup cover every storage ID.
 	Entries []layers.Entry `json:"entries,omitempty"`
 	// IsCheckpoint means that only the users of Done have been copied. The other
 	// entries are those of the previous backup.
@@ -133,4 +134,8 @@ func (s *Store) decodeManifest(ctx context.Context, name string, encoded []byte)
 		return nil, fmt.Errorf("authenticate file %s: %s: %w", name, err.Error(), wire.ErrUnavailable)
 	}
 	return manifest, nil
+}
+
+func (m *Manifest) sortEntries() {
+	slices.SortFunc(m.Entries, func(a, b layers.Entry) int { return a.Range.Start.Compare(b.Range.Start) })
 }

@@ -34,12 +34,18 @@ type partitionPhase struct {
 	// checkResult and recordResult are optional. The latter runs under the mutex.
 	checkResult  func(task *Task, result *TaskResult) error
 	recordResult func(task *Task, result *TaskResult)
+	// handleError returns nil if it has called addFailedRange for a task that failed, so that
+	// the others continue. It defaults to recordFailure.
+	handleError func(task *Task, err error) error
 }
 
 // runPartitionPhase runs tasks until they have covered the phase's users. A partition
 // that splits meanwhile leaves users for another round.
 func (r *jobRun) runPartitionPhase(ctx context.Context, phase partitionPhase) error {
 	r.beginRangePhase(phase.name, phase.ranges)
+	if phase.handleError == nil {
+		phase.handleError = r.recordFailure
+	}
 	var previous []wire.Range
 	for deadline := time.Now().Add(stallTimeout); ; {
 		var remaining []wire.Range
@@ -51,7 +57,13 @@ func (r *jobRun) runPartitionPhase(ctx context.Context, phase partitionPhase) er
 		} else if err := wait.Sleep(ctx, retryDelay); err != nil {
 			return err
 		} else if time.Now().After(deadline) {
-			return fmt.Errorf("%s: no partition holds range %s: %w", phase.name, remaining[0], wire.ErrUnavailable)
+			for _, users := range remaining {
+				err := fmt.Errorf("%s: no partition holds range %s: %w", phase.name, users, wire.ErrUnavailable)
+				if err := phase.handleError(&Task{Range: users}, err); err != nil {
+					return err
+				}
+			}
+			return nil
 		}
 		var tasks []*Task
 		for _, users := range remaining {
@@ -72,13 +84,13 @@ func (r *jobRun) runSteps(ctx context.Context, phase *partitionPhase, whole *Tas
 	for users, timeLimit := whole.Range, minTimeLimit; ; timeLimit = min(timeLimitFactor*timeLimit, maxTimeLimit) {
 		task := &Task{Partition: whole.Partition, Range: users, TimeLimit: timeLimit}
 		if err := phase.completeTask(task, preceding); err != nil {
-			return err
+			return phase.handleError(task, err)
 		}
 		result, err := r.runTask(ctx, task, true)
 		if errors.Is(err, wire.ErrStale) {
 			return nil
 		} else if err != nil {
-			return r.recordFailure(task, err)
+			return phase.handleError(task, err)
 		}
 		if phase.checkResult != nil {
 			if err := phase.checkResult(task, &result); err != nil {
@@ -104,15 +116,20 @@ func (r *jobRun) runSteps(ctx context.Context, phase *partitionPhase, whole *Tas
 // recordFailure lets the other tasks of a job that reads a backup continue after one
 // has found its part unreadable. It returns any other error.
 func (r *jobRun) recordFailure(task *Task, err error) error {
-	if !errors.Is(err, wire.ErrCorrupt) || task.Kind == TaskCopy || task.Kind == TaskExportChain {
+	if !errors.Is(err, wire.ErrCorrupt) || task.Kind == TaskExportChain {
 		return err
 	}
+	r.addFailedRange(task.Range, err)
+	return nil
+}
+
+func (r *jobRun) addFailedRange(users wire.Range, cause error) {
 	r.updateState(func() {
-		if r.failedRanges = append(r.failedRanges, task.Range); r.failure == nil {
-			r.failure = fmt.Errorf("range %s: %w", task.Range, err)
+		r.failedRanges = append(r.failedRanges, users)
+		if r.failure == nil {
+			r.failure = fmt.Errorf("range %s: %w", users, cause)
 		}
 	})
-	return nil
 }
 
 // runRepositoryPhase runs tasks that need only the repository, and so any storage node.

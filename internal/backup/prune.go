@@ -22,8 +22,7 @@ func (r *jobRun) pruneBackups(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	expiredCount := r.countExpired(backups)
-	kept := backups[expiredCount:]
+	expired, kept := r.selectExpired(backups)
 	checkpoint, err := r.readCheckpoint(ctx, findNewestManifest(backups))
 	if err == nil {
 		err = r.checkEvidence(backups, kept)
@@ -31,7 +30,7 @@ func (r *jobRun) pruneBackups(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("nothing was pruned: %w", err)
 	}
-	for _, stored := range backups[:expiredCount] {
+	for _, stored := range expired {
 		if err := r.deleteManifest(ctx, stored.id); err != nil {
 			return err
 		}
@@ -62,7 +61,25 @@ func (r *jobRun) pruneBackups(ctx context.Context) error {
 	return errors.Join(r.failure, r.pruneChains(ctx, kept))
 }
 
-// countExpired returns how many of the oldest backups must be deleted.
+// selectExpired splits backups. It keeps the newest complete one at any age, even if later ones are partial.
+func (r *jobRun) selectExpired(backups []storedBackup) (expired, kept []storedBackup) {
+	expiredCount, lastCompleteIndex := r.countExpired(backups), -1
+	for index, stored := range backups {
+		if stored.err == nil && stored.describePartial(wire.Range{}) == nil {
+			lastCompleteIndex = index
+		}
+	}
+	for index, stored := range backups {
+		if index < expiredCount && index != lastCompleteIndex {
+			expired = append(expired, stored)
+		} else {
+			kept = append(kept, stored)
+		}
+	}
+	return expired, kept
+}
+
+// countExpired returns how many of the oldest backups are beyond the retention.
 func (r *jobRun) countExpired(backups []storedBackup) int {
 	var ids []string
 	for _, stored := range backups {

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -34,20 +35,33 @@ func (r *jobRun) restoreBackup(ctx context.Context) error {
 			return fmt.Errorf("reapply fences: %w", err)
 		}
 	}
-	if err := r.runWhileSaving(ctx, r.saveState, func() error { return r.importUsers(ctx, stored.Manifest, ranges, lost) }); err != nil {
+	result := &r.state.Result
+	result.Partial = stored.describePartial(ranges...)
+	err = r.runWhileSaving(ctx, r.saveState, func() error {
+		if r.state.Phase != phaseRepair {
+			if err := r.importUsers(ctx, stored.Manifest, ranges, lost); err != nil {
+				return err
+			}
+			r.updateState(func() {
+				result.IncompleteRanges = appendRanges(result.IncompleteRanges, r.failedRanges)
+				r.state.IsImportComplete = r.failure == nil
+			})
+		}
+		// Where only some objects are damaged, a re-created partition serves all others.
+		r.outcome.IsRestoreComplete = r.state.IsImportComplete
+		return r.repairBlobs(ctx, stored.Manifest, r.selectRepairedRanges(ranges, lost))
+	})
+	if err != nil {
 		if !request.DryRun {
 			waitForImports(ctx)
 		}
 		return err
 	}
-	// Where only some objects are damaged, a re-created partition serves all others.
-	r.outcome.IsRestoreComplete = r.failure == nil
-	result := &r.state.Result
-	if result.IncompleteRanges = appendRanges(result.IncompleteRanges, r.failedRanges); len(result.IncompleteRanges) > 0 {
+	if len(result.IncompleteRanges) > 0 {
 		return errors.Join(fmt.Errorf("restored %d objects, but the backup is damaged for some users; an earlier one may help with --range %s: %w",
-			result.RestoredObjects, strings.Join(result.IncompleteRanges, ","), wire.ErrCorrupt), r.getDamageError())
+			result.RestoredObjects, strings.Join(result.IncompleteRanges, ","), wire.ErrCorrupt), cmp.Or(r.getRepairError(), r.getDamageError()))
 	}
-	return nil
+	return r.getRepairError()
 }
 
 // waitForImports returns once no task of a failed or canceled restore can write any more.
@@ -90,7 +104,7 @@ func (r *jobRun) selectRestoredRanges(lost []wire.PartitionID) (ranges []wire.Ra
 			lineages, incarnations = append(lineages, partition.Lineage), incarnations+partition.Lineage.Incarnation+partition.Lineage.Epoch
 		}
 	}
-	if r.state.Incarnations != incarnations || r.state.Phase != phaseImport {
+	if r.state.Incarnations != incarnations || (r.state.Phase != phaseImport && r.state.Phase != phaseRepair) {
 		r.state = JobState{JobID: r.job.ID, Incarnations: incarnations}
 	}
 	if requested, _ := parseRanges(r.job.Request.Ranges); len(requested) > 0 {

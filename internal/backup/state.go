@@ -27,6 +27,7 @@ const (
 	phaseExport = "export"
 	phaseVerify = "verify"
 	phaseImport = "import"
+	phaseRepair = "repair"
 	phasePrune  = "prune"
 )
 
@@ -39,6 +40,8 @@ type JobState struct {
 	// Incarnations identifies the partitions into which a restore has imported Done.
 	Incarnations uint64              `json:"incarnations,omitempty"`
 	Result       client.BackupResult `json:"result"`
+	// IsImportComplete means that a restore in phaseRepair has imported everything that is intact.
+	IsImportComplete bool `json:"import_complete,omitempty"`
 	// Damage lists the files that the next backup must replace.
 	Damage layers.DamageList `json:"damage,omitempty"`
 }
@@ -108,6 +111,8 @@ func (r *jobRun) addResult(covered wire.Range, result *TaskResult) {
 	total.ExistingObjects += result.ExistingObjects
 	total.ErasedObjects += result.ErasedObjects
 	total.DamagedObjects += result.DamagedObjects
+	total.RepairedVersions += result.RepairedVersions
+	total.UnrepairedVersions += result.UnrepairedVersions
 	total.IncompleteRanges = appendRanges(total.IncompleteRanges, result.IncompleteRanges)
 	r.addDamage(result.Damage, result.OlderDamage)
 	r.updatePercent()

@@ -166,7 +166,7 @@ func (s *Store) LocateBackup(ctx context.Context, id string) (Located, error) {
 	return Located{Repository: s.Location, Manifest: stored.Manifest}, err
 }
 
-// ListBackups describes the complete backups, oldest first.
+// ListBackups describes the finished backups, oldest first.
 func (s *Store) ListBackups(ctx context.Context) ([]client.Backup, error) {
 	backups, err := s.readAllBackups(ctx)
 	descriptions := make([]client.Backup, len(backups))
@@ -177,6 +177,7 @@ func (s *Store) ListBackups(ctx context.Context) ([]client.Backup, error) {
 		} else {
 			description.TotalBytes, description.WrittenBytes = stored.TotalBytes, stored.WrittenBytes
 			description.DamagedObjects, description.IsAuthenticated = stored.LostObjects, !stored.IsFormat1()
+			description.Partial = stored.describePartial(wire.Range{})
 		}
 		descriptions[index] = description
 	}

@@ -28,6 +28,8 @@ const (
 	TaskCheckFiles  TaskKind = "check files"
 	TaskVerifyFiles TaskKind = "verify files"
 	TaskPruneFiles  TaskKind = "prune files"
+	// TaskRepair needs wire.ClusterVersion3.
+	TaskRepair TaskKind = "repair"
 )
 
 // Task is one node's share of a job. Running it again is harmless.
@@ -49,6 +51,7 @@ type Task struct {
 	Preceding        *layers.Entry     `json:"preceding,omitempty"`
 	Damage           layers.DamageList `json:"damage,omitempty"`
 	IsFull           bool              `json:"full,omitempty"`
+	OutageTimeout    time.Duration     `json:"outage_timeout,omitempty"`
 
 	// Entries are the parents of a copy, or the source of a restore.
 	Entries    []layers.Entry     `json:"entries,omitempty"`
@@ -69,7 +72,7 @@ type Task struct {
 }
 
 func (t *Task) writesToCluster() bool {
-	return (t.Kind == TaskRestore || t.Kind == TaskImportChain) && !t.DryRun
+	return (t.Kind == TaskRestore || t.Kind == TaskImportChain || t.Kind == TaskRepair) && !t.DryRun
 }
 
 // TaskResult is the result of a Task.
@@ -94,6 +97,9 @@ type TaskResult struct {
 	export.ImportSummary
 	DamagedObjects   uint64       `json:"damaged_objects,omitempty"`
 	IncompleteRanges []wire.Range `json:"incomplete_ranges,omitempty"`
+	// These are as in client.BackupResult.
+	RepairedVersions   uint64 `json:"repaired_versions,omitempty"`
+	UnrepairedVersions uint64 `json:"unrepaired_versions,omitempty"`
 	// Damage and OlderDamage are as in layers.InspectionResult.
 	Damage      layers.DamageList `json:"damage,omitempty"`
 	OlderDamage layers.DamageList `json:"older_damage,omitempty"`
@@ -110,6 +116,8 @@ func (w *Worker) executeTask(ctx context.Context, files repository.Repository, t
 		return w.copyUsers(ctx, files, task)
 	case task.Kind == TaskRestore:
 		return w.restoreUsers(ctx, files, task)
+	case task.Kind == TaskRepair:
+		return w.repairUsers(ctx, files, task)
 	case task.Inspection == nil:
 		return w.executeChainTask(ctx, files, task)
 	case task.Kind == TaskCheckFiles:
@@ -135,6 +143,7 @@ func (w *Worker) copyUsers(ctx context.Context, files repository.Repository, tas
 	request := layers.Request{
 		JobID: task.JobID, StartedAt: parseID(task.JobID), Range: task.Range, Lineage: task.Lineage, Parents: task.Entries,
 		PreviousCreateID: task.PreviousCreateID, Preceding: task.Preceding, Damage: task.Damage, IsFull: task.IsFull, TimeLimit: task.TimeLimit,
+		OutageTimeout: task.OutageTimeout,
 	}
 	err := w.config.Exporter.UseBackupView(ctx, task.Partition, func(view export.View) error {
 		written, err := layers.Write(ctx, files, view, request)

@@ -41,6 +41,10 @@ func runBackupJob(command *cobra.Command, cluster *client.Client, request client
 		progress.Clear()
 		fmt.Fprintf(command.ErrOrStderr(), "Warning: the repository had damaged or missing files: %s\n", strings.Join(files, ", "))
 	}
+	if partial := job.Result.Partial; partial != nil && request.Operation == client.BackupRestore {
+		progress.Clear()
+		fmt.Fprintf(command.ErrOrStderr(), "Warning: backup %s is partial: %s\n", request.BackupID, partial)
+	}
 	if count := job.Result.DamagedObjects; err == nil && count > 0 {
 		progress.Clear()
 		fmt.Fprintf(command.ErrOrStderr(), "Warning: %d objects were left out, because no replica has an intact copy\n", count)
@@ -74,7 +78,7 @@ func newBackupCreateCommand() *cobra.Command {
 }
 
 func newBackupListCommand() *cobra.Command {
-	command := &cobra.Command{Use: "list", Short: "List the complete backups, oldest first", Example: "  shredstore backup list", Args: cobra.NoArgs}
+	command := &cobra.Command{Use: "list", Short: "List the backups, oldest first", Example: "  shredstore backup list", Args: cobra.NoArgs}
 	return clusterReport[client.BackupsResponse]{
 		fetch: func(cluster *client.Client, _ []string) (client.BackupsResponse, error) {
 			backups, err := cluster.ListBackups(command.Context())
@@ -94,6 +98,8 @@ func describeBackupState(backup client.Backup) string {
 	switch {
 	case backup.Error != "":
 		return backup.Error
+	case backup.Partial != nil:
+		return "partial: " + backup.Partial.String()
 	case backup.DamagedObjects > 0:
 		return fmt.Sprintf("complete, without %d damaged objects", backup.DamagedObjects)
 	case !backup.IsAuthenticated:

@@ -49,6 +49,9 @@ func newBackupRestoreCommand() *cobra.Command {
 			printDryRunNotice(output, job)
 			fmt.Fprintf(output, "Restored %d objects; skipped %d that exist and %d of erased users\n",
 				job.Result.RestoredObjects, job.Result.ExistingObjects, job.Result.ErasedObjects)
+			if job.Result.RepairedVersions > 0 {
+				fmt.Fprintf(output, "Repaired the chunks of %d existing versions\n", job.Result.RepairedVersions)
+			}
 			if job.Result.RecreatedPartitions > 0 {
 				fmt.Fprintf(output, "Re-created %d lost partitions\n", job.Result.RecreatedPartitions)
 			}

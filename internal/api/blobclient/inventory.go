@@ -39,27 +39,27 @@ func (c *Client) ListUploads(ctx context.Context, id blobapi.VolumeID, after blo
 }
 
 // FindMissingChunks returns those of chunks that a majority has deleted or that no member holds intact.
-// It reads no data. It fails unless each chunk was found or every member that is not gone answered.
-func (c *Client) FindMissingChunks(ctx context.Context, id blobapi.VolumeID, chunks []blobapi.ChunkID) (missing []blobapi.ChunkID, err error) {
+// It reads no data. It fails unless each chunk was found or every member that is not gone answered,
+// and then still returns the chunks that were not found.
+func (c *Client) FindMissingChunks(ctx context.Context, id blobapi.VolumeID, chunks []blobapi.ChunkID) (missing []blobapi.ChunkID, firstErr error) {
 	for batch := range slices.Chunk(chunks, blobapi.MaxListLength) {
+		states := make([]blobapi.ChunkState, len(batch))
 		err := c.runOnCurrentVolume(ctx, id, func(volume blobapi.Volume) error {
-			states, failures := c.collectChunkStates(ctx, volume, batch)
-			isUnknown := func(state blobapi.ChunkState) bool { return state == blobapi.ChunkAbsent }
-			if failures != nil && slices.ContainsFunc(states, isUnknown) {
+			var failures []error
+			states, failures = c.collectChunkStates(ctx, volume, batch)
+			if failures != nil && slices.Contains(states, blobapi.ChunkAbsent) {
 				return summarizeFailures(volume, failures, wire.ErrStale)
-			}
-			for index, state := range states {
-				if state != blobapi.ChunkIntact {
-					missing = append(missing, batch[index])
-				}
 			}
 			return nil
 		})
-		if err != nil {
-			return nil, err
+		firstErr = cmp.Or(firstErr, err)
+		for index, state := range states {
+			if state != blobapi.ChunkIntact {
+				missing = append(missing, batch[index])
+			}
 		}
 	}
-	return missing, nil
+	return missing, firstErr
 }
 
 // collectChunkStates merges the members' answers. A damaged copy counts as absent, and so does

@@ -2,10 +2,14 @@ package export
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
+
+// ErrChunkUnavailable means that the replicas which may have a chunk do not answer.
+var ErrChunkUnavailable = fmt.Errorf("a chunk is %w", wire.ErrUnavailable)
 
 // View is a partition as of one instant, from which a backup copies. The chunks
 // of its records are not deleted while it is open.
@@ -25,8 +29,12 @@ type View interface {
 	// intact copy of a record, isDamaged is set and it lacks Meta and Value.
 	VisitItems(ctx context.Context, users wire.Range, isSelected func(wire.StorageID, storageapi.Revision) bool,
 		visit func(item *Item, isDamaged bool) error) error
+	// VisitBlobRecords passes visit the records of users that have blobs, in order, until
+	// visit fails. They lack Meta and Value, and belong to visit.
+	VisitBlobRecords(users wire.Range, visit func(*Item) error) error
 	// AppendChunk appends chunk index of blob to buffer. It is safe for concurrent use.
 	// It fails with wire.ErrCorrupt or wire.ErrNotFound only if no replica has an intact
 	// copy, and may fail with wire.ErrErased if user was fenced after the view was opened.
+	// It fails with ErrChunkUnavailable if other chunks may still be readable.
 	AppendChunk(ctx context.Context, buffer []byte, user wire.StorageID, blob storageapi.BlobRef, index uint32) ([]byte, error)
 }

@@ -85,7 +85,8 @@ const (
 	// The operations below need wire.ClusterVersion2, and gateways may not use them.
 
 	// OperationRelocate replaces those blobs of the record at Key that are in chunk
-	// files with their copies in Blobs, and changes nothing else but its revision.
+	// files with their copies in Blobs, and changes nothing else but its revision. From
+	// wire.ClusterVersion3 on, it also replaces the blob whose upload ID is Value.
 	OperationRelocate
 	// OperationPutRetained restores a retained record of the record at Key.
 	OperationPutRetained

@@ -3,6 +3,7 @@ package layers
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"flag"
 	"fmt"
 	"io"
@@ -38,6 +39,10 @@ type generatedView struct{ night int }
 func getGeneratedUser(index int) (user wire.StorageID) {
 	binary.BigEndian.PutUint64(user[:], uint64(index)*((1<<64-1)/uint64(*benchmarkUserCount)))
 	return user
+}
+
+func (generatedView) VisitBlobRecords(wire.Range, func(*export.Item) error) error {
+	return errors.ErrUnsupported
 }
 
 func (generatedView) GetRange() wire.Range          { return wire.Range{} }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -40,7 +41,9 @@ type queuedItem struct {
 	mutex sync.Mutex
 	// isErased means that the item is lost because its user was fenced meanwhile.
 	isErased bool
-	err      error
+	// isUnavailable means that a chunk could not be read, although it may not be lost.
+	isUnavailable bool
+	err           error
 }
 
 func (q *queuedItem) waitForCopies() error {
@@ -56,9 +59,13 @@ func (e sourceError) Unwrap() error { return e.error }
 func (q *queuedItem) recordError(err error) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if _, isFromSource := errors.AsType[sourceError](err); isFromSource && (IsDamage(err) || errors.Is(err, wire.ErrErased)) {
+	_, isFromSource := errors.AsType[sourceError](err)
+	switch {
+	case errors.Is(err, errOutageTimeout):
+		q.isUnavailable = true
+	case isFromSource && (IsDamage(err) || errors.Is(err, wire.ErrErased)):
 		q.isLost, q.isErased = true, q.isErased || errors.Is(err, wire.ErrErased)
-	} else if q.err == nil {
+	case q.err == nil:
 		q.err = err
 	}
 }
@@ -71,6 +78,8 @@ type blobCopier struct {
 	transfers    *semaphore.Weighted
 	goroutines   sync.WaitGroup
 	writtenBytes atomic.Int64
+	// outageDeadline is set when a chunk is first unavailable.
+	outageDeadline atomic.Pointer[time.Time]
 }
 
 func newBlobCopier(files repository.Repository, view export.View, request *Request) *blobCopier {
@@ -122,7 +131,7 @@ func (c *blobCopier) copyPart(ctx context.Context, user wire.StorageID, source s
 	if isStored && sha256.Sum256(existing) == part.digest {
 		return nil
 	}
-	content, err := buildPart(ctx, c.view, user, source, partIndex)
+	content, err := c.buildPartDespiteOutage(ctx, user, source, partIndex)
 	if err != nil {
 		return sourceError{err}
 	}

@@ -41,6 +41,12 @@ type Entry struct {
 	BlobCount int64 `json:"blob_count"`
 	// IsClipped means that the sizes are those of a larger range.
 	IsClipped bool `json:"clipped,omitempty"`
+	// IsUnavailable means that the users could not be read. Otherwise UnavailableObjects counts
+	// their objects that could not. The entry has the previous copies of those instead.
+	IsUnavailable      bool  `json:"unavailable,omitempty"`
+	UnavailableObjects int64 `json:"unavailable_objects,omitempty"`
+	// CarriedFrom is a backup that is no newer than those copies. It is empty if there are none.
+	CarriedFrom string `json:"carried_from,omitempty"`
 }
 
 // Index lists the segments that hold the users of Range.
@@ -58,7 +64,7 @@ type Index struct {
 	// LargeUsers holds the bytes that the layers store of each user who had at least
 	// minLargeUserBytes in one of them.
 	LargeUsers []UserSize `json:"large_users,omitempty"`
-	// IncompleteUsers have an object of which no replica had an intact copy.
+	// IncompleteUsers have an object that was unavailable, or of which no replica had an intact copy.
 	IncompleteUsers []Position `json:"incomplete_users,omitempty"`
 }
 

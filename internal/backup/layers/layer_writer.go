@@ -2,9 +2,9 @@ package layers
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
-	"iter"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -30,17 +30,19 @@ type layerWriter struct {
 	queue   chan *queuedItem
 
 	// The reading goroutine owns these.
-	deadline    time.Time
-	user        *userState
-	readCatalog func() (element, error, bool)
-	// catalogHead is the first catalog item after those of user.
-	catalogHead *item
+	deadline      time.Time
+	user          *userState
+	storedCatalog *itemCursor
 
 	// The writing goroutine owns these.
 	records, catalog segmentWriter
 	userBytes        map[wire.StorageID]int64
 	incompleteUsers  []Position
 	lostRecordCount  int
+	unavailableCount int64
+	object           pendingObject
+	// previous reads the records of the parents.
+	previous *itemCursor
 }
 
 // userState is what the parents hold of one user.
@@ -69,9 +71,8 @@ func (w *layerWriter) writeLayer(ctx context.Context) (wire.Range, error) {
 	stages.Go(func() error { return w.writeQueuedItems(ctx) })
 	stages.Go(func() error {
 		defer close(w.queue)
-		var stop func()
-		w.readCatalog, stop = iter.Pull2(w.reader.mergeCatalog(ctx, w.plan.base, covered))
-		defer stop()
+		w.storedCatalog = newItemCursor(w.reader.mergeCatalog(ctx, w.plan.base, covered))
+		defer w.storedCatalog.close()
 		err := w.view.VisitItems(ctx, w.plan.users, w.newSelector(), func(next *export.Item, isDamaged bool) error {
 			if w.user != nil && next.User != w.user.id && w.request.TimeLimit > 0 && time.Now().After(w.deadline) {
 				covered.End = next.User
@@ -106,19 +107,13 @@ func (w *layerWriter) selectUser(user wire.StorageID) error {
 		return nil
 	}
 	w.user = &userState{id: user, catalogKeys: map[string]bool{}, blobs: map[storageapi.BlobID]blobCopy{}, isRewritten: containsUser(w.plan.rewritten, user)}
-	for w.catalogHead == nil || w.catalogHead.User.Compare(user) <= 0 {
-		if head := w.catalogHead; head != nil && head.User == user {
-			w.user.catalogKeys[string(head.Record.Key)] = true
-			for _, blob := range head.blobs {
-				w.user.blobs[blob.id] = blob
-			}
+	return w.storedCatalog.visitUser(user, func(stored *item) error {
+		w.user.catalogKeys[string(stored.Record.Key)] = true
+		for _, blob := range stored.blobs {
+			w.user.blobs[blob.id] = blob
 		}
-		next, err, hasNext := w.readCatalog()
-		if w.catalogHead = next.item; err != nil || !hasNext {
-			return err
-		}
-	}
-	return nil
+		return nil
+	})
 }
 
 func (w *layerWriter) queueItem(ctx context.Context, source *export.Item, isDamaged bool) error {
@@ -168,17 +163,17 @@ func (w *layerWriter) recoverRecord(ctx context.Context, damaged *item) error {
 }
 
 func (w *layerWriter) writeQueuedItems(ctx context.Context) error {
+	w.previous = newItemCursor(w.reader.mergeRecords(ctx, w.plan.base.clip(wire.Range{}.ListGaps(wire.Range{}.ListGaps(w.plan.rewritten))...), w.plan.users))
+	defer w.previous.close()
 	for queued := range w.queue {
 		if err := queued.waitForCopies(); err != nil {
 			return err
 		}
-		if queued.isWritten || queued.isLost {
-			if err := w.writeItem(ctx, queued); err != nil {
-				return err
-			}
+		if err := w.addToObject(ctx, queued); err != nil {
+			return err
 		}
 	}
-	if err := ctx.Err(); err != nil {
+	if err := cmp.Or(ctx.Err(), w.finishObject(ctx)); err != nil {
 		return err
 	}
 	return errors.Join(w.records.flushSegment(ctx), w.catalog.flushSegment(ctx))
@@ -187,9 +182,7 @@ func (w *layerWriter) writeQueuedItems(ctx context.Context) error {
 func (w *layerWriter) writeItem(ctx context.Context, queued *queuedItem) error {
 	if queued.isLost && !queued.isErased {
 		w.lostRecordCount++
-		if count := len(w.incompleteUsers); count == 0 || w.incompleteUsers[count-1].User != queued.User {
-			w.incompleteUsers = append(w.incompleteUsers, Position{User: queued.User})
-		}
+		w.markIncomplete(queued.User)
 	}
 	if queued.isLost {
 		queued.blobs, queued.Record = nil, storageapi.Record{Key: queued.Record.Key, Revision: queued.Record.Revision, Deleted: queued.isErased}

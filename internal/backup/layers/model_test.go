@@ -99,6 +99,8 @@ type model struct {
 	// No replica has these records and blobs.
 	damagedRecords map[recordName]bool
 	damagedBlobs   map[storageapi.BlobID]bool
+	// The replicas of unavailableBlobs do not answer.
+	unavailableBlobs map[storageapi.BlobID]bool
 
 	now     time.Time
 	lastID  string
@@ -232,7 +234,14 @@ func (v modelView) VisitItems(_ context.Context, users wire.Range, isSelected fu
 	return nil
 }
 
+func (v modelView) VisitBlobRecords(wire.Range, func(*export.Item) error) error {
+	return errors.ErrUnsupported
+}
+
 func (v modelView) AppendChunk(_ context.Context, buffer []byte, _ wire.StorageID, blob storageapi.BlobRef, index uint32) ([]byte, error) {
+	if v.unavailableBlobs[blob.ID] {
+		return nil, export.ErrChunkUnavailable
+	}
 	if v.damagedBlobs[blob.ID] {
 		return nil, wire.ErrCorrupt
 	}

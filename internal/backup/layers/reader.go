@@ -161,7 +161,7 @@ func (r *Reader) mergeCatalog(ctx context.Context, index Index, users wire.Range
 // VisitRecords passes visit each record of entry, and a function that returns its next
 // chunk or io.EOF. It fails at the first damaged file that it needs.
 func (r *Reader) VisitRecords(ctx context.Context, entry Entry, visit func(item *export.Item, readChunk func() ([]byte, error)) error) error {
-	index, err := r.ReadIndex(ctx, entry)
+	index, err := r.readRestorableIndex(ctx, entry)
 	if err != nil {
 		return err
 	}
@@ -177,4 +177,39 @@ func (r *Reader) VisitRecords(ctx context.Context, entry Entry, visit func(item 
 		}
 	}
 	return nil
+}
+
+// itemCursor visits parts of a sorted sequence in ascending order. It reads nothing before the first visit.
+type itemCursor struct {
+	readElement func() (element, error, bool)
+	close       func()
+	// head, unless nil, is the first item after the last visit.
+	head *item
+}
+
+func newItemCursor(elements iter.Seq2[element, error]) *itemCursor {
+	c := &itemCursor{}
+	c.readElement, c.close = iter.Pull2(elements)
+	return c
+}
+
+// visitSpan visits the items from first up to and including last, and skips damaged spans.
+func (c *itemCursor) visitSpan(first, last Position, visit func(*item) error) error {
+	for c.head == nil || c.head.getPosition().compare(last) <= 0 {
+		if c.head != nil && c.head.getPosition().compare(first) >= 0 {
+			if err := visit(c.head); err != nil {
+				return err
+			}
+		}
+		next, err, hasNext := c.readElement()
+		c.head = next.item
+		if err != nil || !hasNext {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *itemCursor) visitUser(user wire.StorageID, visit func(*item) error) error {
+	return c.visitSpan(Position{User: user}, getLastPosition(GetUserRange(user, user)), visit)
 }

@@ -30,6 +30,9 @@ type Request struct {
 	IsFull bool `json:"full,omitempty"`
 	// TimeLimit, unless zero, ends the backup after the user who is being copied then.
 	TimeLimit time.Duration `json:"-"`
+	// OutageTimeout is how long to wait for unavailable chunks. Their objects then keep their
+	// copies in Parents. If it is zero, such a chunk fails the request.
+	OutageTimeout time.Duration `json:"-"`
 }
 
 // Result describes a backup of the users from the start of Request.Range.
@@ -61,8 +64,8 @@ func Write(ctx context.Context, files repository.Repository, view export.View, r
 	}
 	result := Result{WrittenBytes: w.records.writtenBytes + w.catalog.writtenBytes + w.copier.writtenBytes.Load(), LostRecordCount: w.lostRecordCount}
 	index, parents := w.buildIndex(covered), request.Parents
-	if len(w.records.segments)+len(p.rewritten) == 0 && request.Preceding == nil && len(parents) == 1 &&
-		parents[0].Range == covered && !parents[0].IsClipped && len(reader.ListDamage()) == 0 {
+	if len(w.records.segments)+len(p.rewritten)+len(w.incompleteUsers) == 0 && request.Preceding == nil && len(parents) == 1 &&
+		parents[0].Range == covered && !parents[0].IsClipped && !parents[0].IsPartial() && len(reader.ListDamage()) == 0 {
 		result.Entry = parents[0]
 		return result, nil
 	}
@@ -76,6 +79,7 @@ func Write(ctx context.Context, files repository.Repository, view export.View, r
 	}
 	if preceding := request.Preceding; err == nil && preceding != nil {
 		sizes.SizeBytes, sizes.BlobCount = sizes.SizeBytes+preceding.SizeBytes, sizes.BlobCount+preceding.BlobCount
+		w.unavailableCount += preceding.UnavailableObjects
 		index, err = checker.prependEntry(ctx, *preceding, index)
 	}
 	if err != nil {
@@ -83,6 +87,7 @@ func Write(ctx context.Context, files repository.Repository, view export.View, r
 	}
 	result.Entry, err = writeIndex(ctx, files, index)
 	result.Entry.SizeBytes, result.Entry.BlobCount, result.Damage = sizes.SizeBytes, sizes.BlobCount, checker.ListDamage()
+	result.Entry.UnavailableObjects = w.unavailableCount
 	return result, err
 }
 

@@ -128,6 +128,17 @@ func (v *backupView) VisitItems(ctx context.Context, users wire.Range, isSelecte
 	return err
 }
 
+func (v *backupView) VisitBlobRecords(users wire.Range, visit func(*export.Item) error) error {
+	return v.visitRange(users, func(item *engine.Item) error {
+		if len(item.Blobs) == 0 {
+			return nil
+		}
+		stored := item.Clone()
+		record := storageapi.Record{Key: stored.Key, Revision: stored.Revision, Blobs: stored.Blobs}
+		return visit(&export.Item{Kind: export.KindRecord, User: stored.User, Record: record})
+	})
+}
+
 func (v *backupView) AppendChunk(ctx context.Context, buffer []byte, user wire.StorageID, blob storageapi.BlobRef, index uint32) ([]byte, error) {
 	return v.replica.appendPinnedChunk(ctx, v.pinnedView, buffer, storageapi.ChunkID{User: user, Blob: blob, Index: index})
 }

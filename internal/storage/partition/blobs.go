@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/blobapi"
+	"github.com/harbornote/shredstore/internal/api/export"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/storageclient"
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -114,6 +115,9 @@ func (r *replica) appendPinnedChunk(ctx context.Context, view *pinnedView, buffe
 		return nil, err
 	}
 	buffer, err := r.appendChunk(ctx, buffer, id)
+	if errors.Is(err, wire.ErrUnavailable) && ctx.Err() == nil && r.ctx.Err() == nil {
+		return nil, fmt.Errorf("%w: %s", export.ErrChunkUnavailable, err.Error())
+	}
 	if errors.Is(err, wire.ErrNotFound) && !id.Blob.IsInChunkFiles() {
 		err = cmp.Or(view.pin.Renew(ctx, id.User), err)
 	}

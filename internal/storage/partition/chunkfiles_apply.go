@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
@@ -70,7 +71,8 @@ func (a *applier) relocateBlobs(kind engine.EntryKind, user wire.StorageID, muta
 	var taken []storageapi.BlobRef
 	for _, copied := range mutation.Blobs {
 		index := slices.IndexFunc(entry.Blobs, func(blob storageapi.BlobRef) bool {
-			return blob.IsInChunkFiles() && blob.ID == copied.ID && blob.ChunkCount == copied.ChunkCount
+			isSelected := blob.IsInChunkFiles() || bytes.Equal(blob.Upload[:], mutation.Value)
+			return isSelected && blob.ID == copied.ID && blob.ChunkCount == copied.ChunkCount
 		})
 		if index >= 0 {
 			entry.Blobs[index], taken = copied, append(taken, copied)

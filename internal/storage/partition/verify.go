@@ -5,9 +5,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/harbornote/shredstore/internal/api/blobapi"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
@@ -15,11 +12,8 @@ import (
 	"github.com/harbornote/shredstore/internal/storage/engine"
 )
 
-const (
-	// minScrubReadBytes is what the pacer charges for a small random read.
-	minScrubReadBytes    = 8 << 10
-	maxConcurrentLookups = 16
-)
+// minScrubReadBytes is what the pacer charges for a small random read.
+const minScrubReadBytes = 8 << 10
 
 // verifier finds the records that are damaged beyond repair, and repairs the others.
 type verifier struct {
@@ -75,34 +69,18 @@ func (v *verifier) readLocalCopies(ctx context.Context, item *engine.Item) error
 // findIncompleteUploads returns the uploads of items that have a chunk which no
 // replica of its volume holds intact.
 func (v *verifier) findIncompleteUploads(ctx context.Context, items []engine.Item) (map[blobapi.UploadID]bool, error) {
-	chunksByVolume := map[blobapi.VolumeID][]blobapi.ChunkID{}
+	var blobs []storageapi.BlobRef
 	for _, item := range items {
-		for _, blob := range item.Blobs {
-			next := blobapi.ChunkID{Upload: blob.Upload}
-			for _, extent := range blob.Extents {
-				for range extent.ChunkCount {
-					chunksByVolume[extent.Volume] = append(chunksByVolume[extent.Volume], next)
-					next.Index++
-				}
-			}
+		blobs = append(blobs, item.Blobs...)
+	}
+	unreadable, err := v.replica.server.config.Client.FindUnreadableChunks(ctx, blobs)
+	isIncomplete := map[blobapi.UploadID]bool{}
+	for chunk, cause := range unreadable {
+		if errors.Is(cause, wire.ErrNotFound) {
+			isIncomplete[chunk.Upload] = true
 		}
 	}
-	isIncomplete := map[blobapi.UploadID]bool{}
-	var mutex sync.Mutex
-	var lookups errgroup.Group
-	lookups.SetLimit(maxConcurrentLookups)
-	for volume, chunks := range chunksByVolume {
-		lookups.Go(func() error {
-			missing, err := v.replica.server.config.Client.GetVolumes().FindMissingChunks(ctx, volume, chunks)
-			mutex.Lock()
-			defer mutex.Unlock()
-			for _, chunk := range missing {
-				isIncomplete[chunk.Upload] = true
-			}
-			return err
-		})
-	}
-	return isIncomplete, lookups.Wait()
+	return isIncomplete, err
 }
 
 func (r *replica) serveFindDamaged(request *wire.Decoder, reply []byte) ([]byte, error) {

@@ -1,0 +1,91 @@
+package storageclient
+
+import (
+	"cmp"
+	"context"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harbornote/shredstore/internal/api/blobapi"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+)
+
+// FindUnreadableChunks returns the chunks of blobs that no replica reports as intact, and ignores
+// chunk files. A chunk maps to wire.ErrNotFound if it is lost or damaged. Otherwise it maps to
+// the transient error of its volume, the first of which is also returned.
+func (c *Client) FindUnreadableChunks(ctx context.Context, blobs []storageapi.BlobRef) (map[blobapi.ChunkID]error, error) {
+	chunksByVolume := map[blobapi.VolumeID][]blobapi.ChunkID{}
+	for _, blob := range blobs {
+		next := blobapi.ChunkID{Upload: blob.Upload}
+		for _, extent := range blob.Extents {
+			for range extent.ChunkCount {
+				chunksByVolume[extent.Volume] = append(chunksByVolume[extent.Volume], next)
+				next.Index++
+			}
+		}
+	}
+	unreadable := map[blobapi.ChunkID]error{}
+	var mutex sync.Mutex
+	var lookups errgroup.Group
+	lookups.SetLimit(maxConcurrentLookups)
+	for volume, chunks := range chunksByVolume {
+		lookups.Go(func() error {
+			missing, err := c.volumes.FindMissingChunks(ctx, volume, chunks)
+			mutex.Lock()
+			defer mutex.Unlock()
+			for _, chunk := range missing {
+				unreadable[chunk] = cmp.Or(err, wire.ErrNotFound)
+			}
+			return err
+		})
+	}
+	return unreadable, lookups.Wait()
+}
+
+// CopyBlob writes the chunks that readChunk returns for blob, in order, as a new upload. It
+// yields to clients. The caller must commit or abort the upload.
+func (c *Client) CopyBlob(ctx context.Context, user wire.StorageID, blob storageapi.BlobRef, readChunk func(index uint32) ([]byte, error)) (upload *Upload, _ error) {
+	err := RetryOverload(ctx, func() (err error) {
+		upload, err = c.BeginUpload(ctx, user, blob.ID)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	for index := range blob.ChunkCount {
+		chunk, err := readChunk(index)
+		if err == nil {
+			err = RetryOverload(ctx, func() error { return upload.PutChunk(ctx, index, chunk) })
+		}
+		if err != nil {
+			upload.Abort()
+			return nil, err
+		}
+	}
+	return upload, nil
+}
+
+// ReplaceBlob makes record refer to a copy of one of its blobs, and updates record.Revision. It fails
+// with storageapi.ErrConditionFailed if the record has changed. It needs wire.ClusterVersion3.
+func (c *Client) ReplaceBlob(ctx context.Context, user wire.StorageID, record *storageapi.Record, blob storageapi.BlobRef,
+	readChunk func(index uint32) ([]byte, error),
+) error {
+	upload, err := c.CopyBlob(ctx, user, blob, readChunk)
+	if err != nil {
+		return err
+	}
+	defer upload.Abort()
+	commit := storageapi.Commit{User: user, IgnoreConfig: true, Uploads: []storageapi.Upload{upload}}
+	operation := storageapi.OperationRelocateRetained
+	if !storageapi.IsRetainedKey(record.Key) {
+		operation = storageapi.OperationRelocate
+		commit.Conditions = []storageapi.Condition{{Key: record.Key, Revision: record.Revision}}
+	}
+	commit.Mutations = []storageapi.Mutation{{Operation: operation, Key: record.Key, Value: blob.Upload[:], Blobs: []storageapi.BlobRef{upload.Finish()}}}
+	return RetryOverload(ctx, func() (err error) {
+		record.Revision, err = c.Commit(ctx, &commit)
+		return err
+	})
+}

@@ -1,0 +1,78 @@
+package layers
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+)
+
+// BlobFinder locates blobs in a backup. It reads the catalog of its entry at most once, and
+// nothing before the first call of FindBlob.
+type BlobFinder struct {
+	reader  *Reader
+	entry   Entry
+	catalog *itemCursor
+	user    wire.StorageID
+	blobs   map[storageapi.BlobID]blobCopy
+}
+
+// NewBlobFinder returns a finder for the users of entry, which the caller must close.
+func (r *Reader) NewBlobFinder(entry Entry) *BlobFinder { return &BlobFinder{reader: r, entry: entry} }
+
+// Close releases the catalog.
+func (f *BlobFinder) Close() {
+	if f.catalog != nil {
+		f.catalog.close()
+	}
+}
+
+// FindBlob returns a function that reads a chunk of the backup's copy of blob. That fetches
+// only the file which holds the chunk, and keeps it until it needs another. Both fail with an
+// error for which IsDamage is true if the backup has no intact copy. Users must not descend.
+func (f *BlobFinder) FindBlob(ctx context.Context, user wire.StorageID, blob storageapi.BlobRef) (func(index uint32) ([]byte, error), error) {
+	if err := f.selectUser(ctx, user); err != nil {
+		return nil, err
+	}
+	stored, exists := f.blobs[blob.ID]
+	if !exists || stored.chunkCount != blob.ChunkCount {
+		return nil, fmt.Errorf("the backup lacks blob %x: %w", blob.ID, wire.ErrNotFound)
+	}
+	var content []byte
+	contentIndex := -1
+	return func(index uint32) (chunk []byte, err error) {
+		if partIndex := int(index / chunksPerPart); partIndex != contentIndex {
+			if content, err = f.reader.readPart(ctx, user, &stored, partIndex); err != nil {
+				return nil, err
+			}
+			contentIndex = partIndex
+		}
+		unread := content
+		for range index%chunksPerPart + 1 {
+			if chunk, unread, err = cutFrame(unread); err != nil {
+				return nil, err
+			}
+		}
+		return chunk, nil
+	}, nil
+}
+
+func (f *BlobFinder) selectUser(ctx context.Context, user wire.StorageID) error {
+	if f.catalog == nil {
+		index, err := f.reader.readRestorableIndex(ctx, f.entry)
+		if err != nil {
+			return err
+		}
+		f.catalog = newItemCursor(f.reader.mergeCatalog(ctx, index, wire.Range{Start: user, End: f.entry.Range.End}))
+	} else if f.user == user {
+		return nil
+	}
+	f.user, f.blobs = user, map[storageapi.BlobID]blobCopy{}
+	return f.catalog.visitUser(user, func(stored *item) error {
+		for _, blob := range stored.blobs {
+			f.blobs[blob.id] = blob
+		}
+		return nil
+	})
+}

@@ -1,0 +1,243 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harbornote/shredstore/internal/api/blobapi"
+	"github.com/harbornote/shredstore/internal/api/export"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/storageclient"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/backup/layers"
+	"github.com/harbornote/shredstore/internal/backup/repository"
+	"github.com/harbornote/shredstore/internal/sys/wait"
+)
+
+const (
+	// A repair looks up the chunks of this many records at a time.
+	repairBatchRecordCount = 16384
+	// maxConcurrentRepairs bounds the memory of a task: each repair holds one file of a blob.
+	maxConcurrentRepairs = 8
+	// maxRepairPassCount bounds the passes over users whose records change during their repair.
+	maxRepairPassCount = 5
+)
+
+var errRepairTimeLimit = errors.New("the time limit of the task has passed")
+
+// repairBlobs replaces the blobs of existing versions in ranges that have an unreadable chunk
+// with their copies in the backup.
+func (r *jobRun) repairBlobs(ctx context.Context, manifest *Manifest, ranges []wire.Range) error {
+	if r.Cluster.GetClusterVersion() < wire.ClusterVersion3 {
+		return nil
+	}
+	return r.runPartitionPhase(ctx, partitionPhase{name: phaseRepair, ranges: ranges, completeTask: func(task *Task, _ *TaskResult) error {
+		task.Kind, task.DryRun = TaskRepair, r.job.Request.DryRun
+		// A backup of format 1 has no catalog, so its tasks only count.
+		if entries := layers.ClipEntries(manifest.Entries, task.Range); len(entries) > 0 {
+			task.Entries, task.Range = entries[:1], entries[0].Range
+		}
+		return nil
+	}})
+}
+
+// selectRepairedRanges returns the users whose blobs to repair after the import of imported.
+// It omits the partitions in lost, whose blobs that import has just verified or written.
+func (r *jobRun) selectRepairedRanges(imported []wire.Range, lost []wire.PartitionID) (ranges []wire.Range) {
+	if !r.job.Request.All {
+		return imported
+	}
+	for _, partition := range r.Cluster.ListOverlapping(wire.Range{}) {
+		if !slices.Contains(lost, partition.ID) {
+			ranges = append(ranges, partition.Range)
+		}
+	}
+	return ranges
+}
+
+// getRepairError fails if a version still has an unreadable chunk after repairBlobs.
+func (r *jobRun) getRepairError() error {
+	result := &r.state.Result
+	if result.UnrepairedVersions == 0 {
+		return nil
+	}
+	return errors.Join(fmt.Errorf("repaired %d versions, but %d still have lost, damaged or unavailable chunks of which this backup has no intact copy; "+
+		"bring their disks back, try another backup, or see `shredstore damage list`", result.RepairedVersions, result.UnrepairedVersions), r.getDamageError())
+}
+
+// repairUsers runs a TaskRepair. A write can move a version to another record while its blob is
+// being copied. Another pass then finds it there.
+func (w *Worker) repairUsers(ctx context.Context, files repository.Repository, task Task) (TaskResult, error) {
+	reader := layers.NewReader(files)
+	result := TaskResult{Covered: &task.Range}
+	for range maxRepairPassCount {
+		pass := &repairPass{storage: w.config.Storage, task: &task}
+		err := w.config.Exporter.UseBackupView(ctx, task.Partition, func(view export.View) error {
+			if len(task.Entries) > 0 {
+				pass.finder = reader.NewBlobFinder(task.Entries[0])
+				defer pass.finder.Close()
+			}
+			return pass.repairView(ctx, view)
+		})
+		result.RepairedVersions += pass.repairedCount.Load()
+		if err != nil || !pass.hasConflict.Load() {
+			result.UnrepairedVersions, result.Damage = pass.unrepairedCount.Load(), reader.ListDamage()
+			return result, err
+		}
+	}
+	return result, fmt.Errorf("records changed during each of %d attempts to repair their blobs: %w", maxRepairPassCount, wire.ErrUnavailable)
+}
+
+// repairPass repairs the records of one view.
+type repairPass struct {
+	storage *storageclient.Client
+	task    *Task
+	// finder is nil for a backup of format 1.
+	finder *layers.BlobFinder
+	// outageDeadline is set when a volume first fails to answer.
+	outageDeadline time.Time
+
+	repairedCount, unrepairedCount atomic.Uint64
+	hasConflict                    atomic.Bool
+}
+
+// blobRepair is a blob with an unreadable chunk, and its copy in the backup.
+type blobRepair struct {
+	storageapi.BlobRef
+	readCopy func(index uint32) ([]byte, error)
+}
+
+// repairView reduces the range of the task to the users that it has covered.
+func (p *repairPass) repairView(ctx context.Context, view export.View) error {
+	users := &p.task.Range
+	if !view.GetRange().Contains(users.Start) {
+		return fmt.Errorf("the partition has range %s, which lacks the start of %s: %w", view.GetRange(), users, wire.ErrStale)
+	}
+	*users = users.Intersect(view.GetRange())
+	deadline := time.Now().Add(p.task.TimeLimit)
+	var batch []*export.Item
+	var previous *export.Item
+	err := view.VisitBlobRecords(*users, func(item *export.Item) error {
+		if previous != nil && item.User != previous.User && time.Now().After(deadline) {
+			users.End = item.User
+			return errRepairTimeLimit
+		}
+		batch, previous = append(batch, item), item
+		if len(batch) < repairBatchRecordCount {
+			return nil
+		}
+		defer func() { batch = nil }()
+		return p.repairBatch(ctx, batch)
+	})
+	if err != nil && !errors.Is(err, errRepairTimeLimit) {
+		return err
+	}
+	return p.repairBatch(ctx, batch)
+}
+
+// findUnreadable waits briefly for volumes that do not answer. Replacing their chunks afterwards
+// destroys nothing, because the old chunks are deleted only once the same bytes are stored again.
+func (p *repairPass) findUnreadable(ctx context.Context, items []*export.Item) (map[blobapi.ChunkID]error, error) {
+	var blobs []storageapi.BlobRef
+	for _, item := range items {
+		blobs = append(blobs, item.Record.Blobs...)
+	}
+	for {
+		unreadable, err := p.storage.FindUnreadableChunks(ctx, blobs)
+		if err != nil && p.outageDeadline.IsZero() {
+			p.outageDeadline = time.Now().Add(repeatedOutageTimeout)
+		}
+		if err == nil || time.Now().After(p.outageDeadline) || wait.Sleep(ctx, time.Second) != nil {
+			return unreadable, ctx.Err()
+		}
+	}
+}
+
+func (p *repairPass) repairBatch(ctx context.Context, items []*export.Item) error {
+	unreadable, err := p.findUnreadable(ctx, items)
+	if err != nil || len(unreadable) == 0 {
+		return err
+	}
+	isIncomplete := map[blobapi.UploadID]bool{}
+	for chunk := range unreadable {
+		isIncomplete[chunk.Upload] = true
+	}
+	copies, copyContext := errgroup.WithContext(ctx)
+	copies.SetLimit(maxConcurrentRepairs)
+	for index := 0; index < len(items) && copyContext.Err() == nil; index++ {
+		item := items[index]
+		repairs, err := p.findCopies(ctx, item, isIncomplete)
+		if len(repairs) == 0 && err == nil {
+			continue
+		}
+		// The blobs that the backup has are repaired even if it lacks another of the record.
+		copies.Go(func() error {
+			return p.recordOutcome(cmp.Or(p.replaceBlobs(copyContext, item, repairs, unreadable), err))
+		})
+	}
+	return cmp.Or(copies.Wait(), ctx.Err())
+}
+
+func (p *repairPass) findCopies(ctx context.Context, item *export.Item, isIncomplete map[blobapi.UploadID]bool) (repairs []blobRepair, damage error) {
+	for _, blob := range item.Record.Blobs {
+		if !isIncomplete[blob.Upload] {
+			continue
+		}
+		if p.finder == nil {
+			return nil, wire.ErrNotFound
+		}
+		switch readCopy, err := p.finder.FindBlob(ctx, item.User, blob); {
+		case err == nil:
+			repairs = append(repairs, blobRepair{BlobRef: blob, readCopy: readCopy})
+		case layers.IsDamage(err):
+			damage = err
+		default:
+			return nil, err
+		}
+	}
+	return repairs, damage
+}
+
+// recordOutcome counts the repair of one record, and returns err if that must end the task.
+func (p *repairPass) recordOutcome(err error) error {
+	switch {
+	case err == nil:
+		p.repairedCount.Add(1)
+	case errors.Is(err, wire.ErrErased):
+	case errors.Is(err, storageapi.ErrConditionFailed):
+		p.hasConflict.Store(true)
+	case layers.IsDamage(err):
+		p.unrepairedCount.Add(1)
+	default:
+		return err
+	}
+	return nil
+}
+
+func (p *repairPass) replaceBlobs(ctx context.Context, item *export.Item, repairs []blobRepair, unreadable map[blobapi.ChunkID]error) error {
+	if p.task.DryRun {
+		return nil
+	}
+	for _, repair := range repairs {
+		err := p.storage.ReplaceBlob(ctx, item.User, &item.Record, repair.BlobRef, func(index uint32) ([]byte, error) {
+			// A large blob spans volumes, and its other chunks cost no read of the repository.
+			if unreadable[blobapi.ChunkID{Upload: repair.Upload, Index: index}] == nil {
+				if chunk, err := p.storage.ReadChunkRange(ctx, item.User, repair.BlobRef, index, 0, blobapi.MaxChunkBytes); err == nil {
+					return chunk.Bytes, nil
+				}
+			}
+			return repair.readCopy(index)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
