@@ -59,6 +59,7 @@ func (h *history) open(filesystem vfs.FS) (*disk, error) {
 			d.close()
 			return nil, err
 		}
+		close(d.replicas[volume].loaded)
 	}
 	return d, nil
 }

@@ -66,31 +66,30 @@ func getFileSize(file vfs.File) (int64, error) {
 	return info.Size(), nil
 }
 
-// readWholeFile returns zeros in place of sectors that cannot be read.
-func readWholeFile(file vfs.File) ([]byte, error) {
-	sizeBytes, err := getFileSize(file)
-	if err != nil {
-		return nil, err
-	}
-	return readAroundErrors(file, make([]byte, sizeBytes), 0)
-}
-
-// readAroundErrors is like readAvailable, but returns zeros in place of sectors that cannot be read.
-func readAroundErrors(file vfs.File, buffer []byte, offset int64) ([]byte, error) {
+// readAroundErrors is like readAvailable, but leaves zeros in place of the sectors that cannot be read, and
+// returns their ranges. The caller must not take those zeros for the file's content.
+func readAroundErrors(file vfs.File, buffer []byte, offset int64) (content []byte, unreadable []protocol.Range, err error) {
 	const sectorBytes = 4096
-	content, err := readAvailable(file, buffer, offset)
+	content, err = readAvailable(file, buffer, offset)
 	if !isMediumError(err) {
-		return content, err
+		return content, nil, err
 	}
 	clear(buffer)
-	for start := 0; start < len(buffer); {
-		end := min(len(buffer), int(alignUp(offset+int64(start)+1, sectorBytes)-offset))
-		if _, err := readAvailable(file, buffer[start:end], offset+int64(start)); err != nil && !isMediumError(err) {
-			return nil, err
+	end := offset + int64(len(buffer))
+	for sector := (protocol.Range{Start: offset}); sector.Start < end; sector.Start = sector.End {
+		sector.End = min(alignUp(sector.Start+1, sectorBytes), end)
+		_, err := readAvailable(file, buffer[sector.Start-offset:sector.End-offset], sector.Start)
+		switch last := len(unreadable) - 1; {
+		case err == nil:
+		case !isMediumError(err):
+			return nil, nil, err
+		case last >= 0 && unreadable[last].End == sector.Start:
+			unreadable[last].End = sector.End
+		default:
+			unreadable = append(unreadable, sector)
 		}
-		start = end
 	}
-	return buffer, nil
+	return buffer, unreadable, nil
 }
 
 // evictFromCache makes the next read of location come from the device.

@@ -126,7 +126,9 @@ func (r *reporter) addReports(heartbeat *blobapi.Heartbeat) (isSettled bool) {
 func (r *replica) getReport(disk blobapi.DiskID) blobapi.ReplicaReport {
 	report := blobapi.ReplicaReport{IsLoading: true}
 	if r.isLoaded() {
+		gapCount := len(r.readErrors.getGaps())
 		report = r.state.GetReport()
+		report.DamagedCount += uint64(gapCount)
 	}
 	report.Volume, report.Disk = r.volume, disk
 	return report

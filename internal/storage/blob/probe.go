@@ -48,6 +48,7 @@ type health struct {
 	// probeStartedAt is zero between probes.
 	probeStartedAt time.Time
 	probeFailure   error
+	probeFailedAt  time.Time
 	writeFailure   error
 	writeFailedAt  time.Time
 }
@@ -65,6 +66,13 @@ func (h *health) describeProblem() string {
 		return h.writeFailure.Error()
 	}
 	return ""
+}
+
+// getWorkingTime returns the time since a probe last failed.
+func (h *health) getWorkingTime(now time.Time) time.Duration {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return now.Sub(h.probeFailedAt)
 }
 
 func (d *disk) recordWriteFailure(err error) {
@@ -162,6 +170,9 @@ func (d *disk) probe() {
 	d.health.mutex.Lock()
 	defer d.health.mutex.Unlock()
 	d.health.probeStartedAt, d.health.probeFailure = time.Time{}, err
+	if err != nil {
+		d.health.probeFailedAt = time.Now()
+	}
 }
 
 func (d *disk) measureSpace() error {

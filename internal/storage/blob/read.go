@@ -1,9 +1,11 @@
 package blob
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -30,10 +32,11 @@ type chunkRange struct {
 // is absent, and with wire.ErrCorrupt if it is damaged, which it records for repair.
 func (r *replica) readChunk(request blobapi.ReadRequest) (chunkRange, error) {
 	for {
+		incompleteErr := r.checkIndexComplete()
 		entry := r.state.Find(request.Chunk)
 		switch entry.State {
 		case blobapi.ChunkAbsent:
-			return chunkRange{}, fmt.Errorf("chunk %s of volume %s: %w", request.Chunk, r.volume, wire.ErrNotFound)
+			return chunkRange{}, cmp.Or(incompleteErr, fmt.Errorf("chunk %s of volume %s: %w", request.Chunk, r.volume, wire.ErrNotFound))
 		case blobapi.ChunkDeleted:
 			return chunkRange{}, fmt.Errorf("upload %s was deleted: %w", request.Chunk.Upload, wire.ErrConflict)
 		}
@@ -41,8 +44,7 @@ func (r *replica) readChunk(request blobapi.ReadRequest) (chunkRange, error) {
 		if err == nil {
 			return result, nil
 		}
-		// An unmounted disk has lost nothing.
-		if isDamage := errors.Is(err, wire.ErrCorrupt) || isMediumError(err); !isDamage || r.disk.isReplaced() {
+		if isDamage := errors.Is(err, wire.ErrCorrupt) || isMediumError(err); !isDamage || r.isGone() {
 			return chunkRange{}, fmt.Errorf("read volume %s: %s: %w", r.volume, err.Error(), wire.ErrUnavailable)
 		}
 		if r.markDamaged(entry, err) {
@@ -51,8 +53,16 @@ func (r *replica) readChunk(request blobapi.ReadRequest) (chunkRange, error) {
 	}
 }
 
-func (r *replica) readEntry(entry protocol.Entry, offset, length int) (chunkRange, error) {
+func (r *replica) openChunksFile() (vfs.File, error) {
 	file, err := r.disk.filesystem.Open(r.getPath(chunksSuffix))
+	if isMediumError(err) && !errors.Is(err, fs.ErrNotExist) {
+		r.readErrors.recordFailure()
+	}
+	return file, err
+}
+
+func (r *replica) readEntry(entry protocol.Entry, offset, length int) (chunkRange, error) {
+	file, err := r.openChunksFile()
 	if err != nil {
 		return chunkRange{}, err
 	}
@@ -60,7 +70,10 @@ func (r *replica) readEntry(entry protocol.Entry, offset, length int) (chunkRang
 	result, err := r.readRecord(file, entry, offset, length)
 	if errors.Is(err, wire.ErrCorrupt) {
 		evictFromCache(file, entry.GetRange()) // Only what the device returns is evidence of damage.
-		return r.readRecord(file, entry, offset, length)
+		result, err = r.readRecord(file, entry, offset, length)
+	}
+	if isMediumError(err) {
+		r.readErrors.recordFailure()
 	}
 	return result, err
 }

@@ -56,7 +56,7 @@ func (d *disk) runMaintenance() {
 }
 
 func (r *replica) maintain(isPeriodic, isSizeCheckDue bool) error {
-	if r.isRemoved {
+	if r.isRemoved.Load() {
 		return nil
 	}
 	if err := r.reclaimGarbage(); err != nil || !isPeriodic {
@@ -139,7 +139,8 @@ func (r *replica) discardUploads(uploads []blobapi.UploadID) error {
 func (r *replica) isCheckpointDue() bool {
 	endOffset, changeCount := r.state.GetProgress()
 	unindexedBytes, changeCount := endOffset-r.checkpointOffset, changeCount-r.checkpointChangeCount
-	if unindexedBytes == 0 && changeCount == 0 {
+	// A start does not scan what the index covers, so it would never find the records behind an unreadable sector.
+	if (unindexedBytes == 0 && changeCount == 0) || r.checkIndexComplete() != nil {
 		return false
 	}
 	report := r.state.GetReport()
@@ -175,7 +176,7 @@ func (r *replica) removeFiles() error {
 	r.writer.close()
 	r.filesMutex.Lock()
 	defer r.filesMutex.Unlock()
-	r.isRemoved = true
+	r.isRemoved.Store(true)
 	if err := r.disk.checkIdentity(); err != nil {
 		return err
 	}

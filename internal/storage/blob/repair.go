@@ -88,7 +88,8 @@ func (d *disk) startHandoffs() {
 	runningCount := 0
 	for _, r := range d.listReplicas() {
 		assignment := r.getAssignment()
-		if !assignment.IsStray() || runningCount == maxConcurrentHandoffs {
+		// Sectors that failed to read may hold the only copy of a chunk.
+		if !assignment.IsStray() || r.readErrors.isPending() || runningCount == maxConcurrentHandoffs {
 			continue
 		}
 		r.startTask(assignment.Volume.Generation, func(environment *repairEnvironment) {

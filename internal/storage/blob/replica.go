@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -22,6 +24,9 @@ const (
 	// loadTimeout bounds the wait for a replica whose index is being rebuilt.
 	loadTimeout    = 2 * time.Second
 	loadRetryDelay = 5 * time.Second
+	// After maxDeletionsReadCount failed reads of a deletions file, a replica loads without the unreadable
+	// records. It copies them from the other members, and the next start reads the file again.
+	maxDeletionsReadCount = 12
 )
 
 // replica is the files of one volume on one disk. Each operation opens a file by its
@@ -36,12 +41,14 @@ type replica struct {
 	writer   writer
 	// filesMutex orders reclamation, checkpoints and the removal of the files.
 	filesMutex sync.Mutex
-	isRemoved  bool
+	isRemoved  atomic.Bool
 	// checkpointOffset and checkpointChangeCount are the progress that the stored index covers.
 	checkpointOffset, checkpointChangeCount int64
 	// isVerificationDue is set once damage was found, which is rarely confined to one chunk.
-	isVerificationDue atomic.Bool
-	task              task
+	isVerificationDue  atomic.Bool
+	task               task
+	readErrors         readErrors
+	deletionsReadCount int
 }
 
 func (d *disk) newReplica(volume blobapi.VolumeID) *replica {
@@ -95,7 +102,7 @@ func (r *replica) loadUntilSuccess() {
 // load reads the stored index, the records that follow it, and the deletions. It changes
 // the state only after every read has succeeded.
 func (r *replica) load() error {
-	encodedIndex, err := r.readSyncedFile(indexSuffix)
+	encodedIndex, _, err := r.readSyncedFile(indexSuffix) // An unreadable index fails its checksum.
 	if err != nil {
 		return err
 	}
@@ -104,13 +111,22 @@ func (r *replica) load() error {
 		r.disk.logger.Warn("rebuilding a damaged index from its volume", "error", err)
 		r.disk.metrics.rebuiltIndexes.Inc()
 	}
-	deletions, err := r.readSyncedFile(deletionsSuffix)
+	deletions, err := r.readDeletionsFile()
 	if err != nil {
 		return err
 	}
-	tail, sizeBytes, err := r.scanTail(checkpoint.EndOffset)
+	sizeBytes, err := r.getChunksFileSize()
 	if err != nil {
 		return err
+	}
+	unindexed := protocol.Range{Start: checkpoint.EndOffset, End: sizeBytes}
+	tail, unreadable, err := r.scanRange(unindexed)
+	if err != nil {
+		return err
+	}
+	r.readErrors.setGaps(findGaps(unindexed, tail, unreadable))
+	if slices.ContainsFunc(checkpoint.Entries, func(entry protocol.Entry) bool { return entry.State == blobapi.ChunkDamaged }) {
+		r.readErrors.recordFailure() // The index does not say whether a read error was the cause.
 	}
 	r.checkpointOffset = checkpoint.EndOffset
 	r.state.Restore(checkpoint)
@@ -118,7 +134,7 @@ func (r *replica) load() error {
 	r.state.SkipTo(sizeBytes)
 	for _, entry := range tail {
 		// The last batch may be torn. It was then not acknowledged, and no peer need have its chunks.
-		if entry.State == blobapi.ChunkDamaged && entry.Offset+maxBatchBytes >= sizeBytes {
+		if entry.State == blobapi.ChunkDamaged && entry.Offset+maxBatchBytes >= sizeBytes && !overlapsAny(entry.GetRange(), unreadable) {
 			r.state.SkipTo(entry.GetRange().End)
 			r.state.AddGarbage(entry.GetRange())
 		} else {
@@ -144,23 +160,38 @@ func (r *replica) openSynced(suffix string) (vfs.File, error) {
 	return file, nil
 }
 
-func (r *replica) readSyncedFile(suffix string) ([]byte, error) {
+func (r *replica) readSyncedFile(suffix string) (content []byte, unreadable []protocol.Range, err error) {
 	file, err := r.openSynced(suffix)
 	if file == nil || err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	defer file.Close()
-	return readWholeFile(file)
+	sizeBytes, err := getFileSize(file)
+	if err != nil {
+		return nil, nil, err
+	}
+	return readAroundErrors(file, make([]byte, sizeBytes), 0)
 }
 
-// scanTail returns the records from offset, and the size of the file.
-func (r *replica) scanTail(offset int64) (entries []protocol.Entry, sizeBytes int64, err error) {
-	if sizeBytes, err = r.getChunksFileSize(); err != nil || sizeBytes <= offset {
-		return nil, sizeBytes, err
+func (r *replica) readDeletionsFile() ([]byte, error) {
+	content, unreadable, err := r.readSyncedFile(deletionsSuffix)
+	if len(unreadable) > 0 && r.deletionsReadCount < maxDeletionsReadCount {
+		if r.disk.health.describeProblem() == "" {
+			r.deletionsReadCount++
+		}
+		return nil, fmt.Errorf("read %s at offset %d: %w", r.getPath(deletionsSuffix), unreadable[0].Start, syscall.EIO)
+	}
+	return content, err
+}
+
+// scanRange returns the records in location, and the ranges that could not be read.
+func (r *replica) scanRange(location protocol.Range) (entries []protocol.Entry, unreadable []protocol.Range, err error) {
+	if location.GetSize() <= 0 {
+		return nil, nil, nil
 	}
 	file, err := r.openSynced(chunksSuffix)
 	if file == nil || err != nil {
-		return nil, 0, err
+		return nil, nil, err
 	}
 	defer file.Close()
 	s := scanner{file: file, volume: r.volume}
@@ -175,8 +206,12 @@ func (r *replica) scanTail(offset int64) (entries []protocol.Entry, sizeBytes in
 		entries = append(entries, protocol.NewEntry(header.ChunkID, state, header.location))
 		return nil
 	}
-	err = s.scan(offset, sizeBytes)
-	return entries, sizeBytes, err
+	err = s.scan(location.Start, location.End)
+	if len(s.unreadable) > 0 {
+		r.disk.logger.Warn("sectors of a volume cannot be read", "volume", r.volume.String(), "offset", s.unreadable[0].Start)
+		r.readErrors.recordFailure()
+	}
+	return entries, s.unreadable, err
 }
 
 // getChunksFileSize returns zero if the file does not exist.
@@ -202,6 +237,9 @@ func (r *replica) markTruncated(sizeBytes, endOffset int64) {
 		}
 	}
 }
+
+// isGone reports whether the files were handed off or unmounted, so that a failed read is no sign of damage.
+func (r *replica) isGone() bool { return r.isRemoved.Load() || r.disk.isReplaced() }
 
 // markDamaged returns false if entry no longer locates its chunk.
 func (r *replica) markDamaged(entry protocol.Entry, cause error) bool {

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/harbornote/shredstore/internal/api/blobapi"
+	"github.com/harbornote/shredstore/internal/storage/blob/protocol"
 )
 
 // scanWindowBytes holds at least one whole record.
@@ -26,6 +27,8 @@ type scanner struct {
 	visit func(header recordHeader, data []byte) error
 	// hasSkippedData is set once bytes other than zeros were found outside any record.
 	hasSkippedData bool
+	// unreadable lists the ranges that the device failed to return.
+	unreadable []protocol.Range
 }
 
 // scan visits the records from offset to sizeBytes in order.
@@ -36,7 +39,9 @@ func (s *scanner) scan(offset, sizeBytes int64) error {
 		window := buffer[:min(int64(len(buffer)), max(sizeBytes-offset, 0))]
 		isLast := offset+int64(len(window)) >= sizeBytes
 		err := s.schedule(len(window), func() (err error) {
-			window, err = readAroundErrors(s.file, window, offset)
+			var unreadable []protocol.Range
+			window, unreadable, err = readAroundErrors(s.file, window, offset)
+			s.unreadable = append(s.unreadable, unreadable...)
 			return err
 		})
 		if err != nil {
@@ -85,15 +90,15 @@ func (s *scanner) scanWindow(window []byte, limit int, offset int64) (position i
 	return position, nil
 }
 
-// IsDiskDirectory reports whether directory is a blob directory.
+// IsDiskDirectory reports whether directory is a blob directory, or may be one because it cannot be listed.
 func IsDiskDirectory(directory string) bool {
-	entries, _ := os.ReadDir(directory)
+	entries, err := os.ReadDir(directory)
 	for _, entry := range entries {
 		if entry.Name() == identityFileName || parseFileName(entry.Name()) != 0 {
 			return true
 		}
 	}
-	return false
+	return err != nil && !errors.Is(err, fs.ErrNotExist)
 }
 
 // ReadChunksOffline passes every intact chunk in a blob directory to visit, which must not retain
@@ -126,7 +131,7 @@ func ReadChunksOffline(directory string, visit func(header blobapi.ChunkHeader, 
 		if err := errors.Join(err, s.scan(0, sizeBytes), s.file.Close()); err != nil {
 			return damagedCount, err
 		}
-		if s.hasSkippedData {
+		if s.hasSkippedData || len(s.unreadable) > 0 {
 			damagedCount++
 		}
 	}

@@ -82,7 +82,13 @@ func (d *disk) scrubFrom(cursor scrubCursor) error {
 // pauseScrub first verifies, without a pace, each replica in which damage was found.
 func (d *disk) pauseScrub(duration time.Duration) error {
 	for _, r := range d.listReplicas() {
-		if r.isVerificationDue.Load() && r.isLoaded() {
+		if !r.isLoaded() {
+			continue
+		}
+		if err := r.rereadFailedSectors(time.Now()); err != nil && d.ctx.Err() == nil {
+			d.logFailure("reread", err)
+		}
+		if r.isVerificationDue.Load() {
 			if err := r.verifyChunks(d.ctx, iosched.Repair, 0, func(protocol.Range) error { return nil }); err == nil {
 				r.isVerificationDue.Store(false)
 			}
@@ -94,7 +100,12 @@ func (d *disk) pauseScrub(duration time.Duration) error {
 // verifyChunks reads the chunks from offset from the device, and records the state of each.
 // It passes the range of each read to afterBatch.
 func (r *replica) verifyChunks(ctx context.Context, class iosched.Class, offset int64, afterBatch func(protocol.Range) error) error {
-	for entries := r.state.ListChunksFrom(offset); len(entries) > 0; {
+	return r.verifyEntries(ctx, class, r.state.ListChunksFrom(offset), afterBatch)
+}
+
+// verifyEntries is verifyChunks for entries, which are sorted by offset. It ends early if the replica is removed.
+func (r *replica) verifyEntries(ctx context.Context, class iosched.Class, entries []protocol.Entry, afterBatch func(protocol.Range) error) error {
+	for len(entries) > 0 && !r.isRemoved.Load() {
 		start := entries[0].Offset
 		count := slices.IndexFunc(entries, func(entry protocol.Entry) bool { return entry.GetRange().End-start > verificationBatchBytes })
 		if count < 0 {
@@ -118,11 +129,15 @@ func (r *replica) verifyBatch(entries []protocol.Entry, location protocol.Range)
 	buffer := bufferpool.Get(int(location.GetSize()))
 	defer bufferpool.Put(buffer)
 	var content []byte
-	file, err := r.disk.filesystem.Open(r.getPath(chunksSuffix))
+	file, err := r.openChunksFile()
 	if err == nil {
 		disableReadahead(file)
 		evictFromCache(file, location)
-		content, err = readAroundErrors(file, buffer, location.Start)
+		var unreadable []protocol.Range
+		content, unreadable, err = readAroundErrors(file, buffer, location.Start)
+		if len(unreadable) > 0 {
+			r.readErrors.recordFailure()
+		}
 		evictFromCache(file, location)
 		err = errors.Join(err, file.Close())
 	}
@@ -132,8 +147,8 @@ func (r *replica) verifyBatch(entries []protocol.Entry, location protocol.Range)
 	for _, entry := range entries {
 		record := content[min(entry.Offset-location.Start, int64(len(content))):]
 		if _, err := r.verifyRecord(record, entry, 0, blobapi.MaxChunkBytes); err != nil {
-			if r.disk.isReplaced() {
-				return errDiskReplaced
+			if r.isGone() {
+				return context.Cause(r.disk.ctx)
 			}
 			r.markDamaged(entry, err)
 		} else if entry.State != blobapi.ChunkIntact {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/blobapi"
@@ -92,8 +93,12 @@ func writeChunk(_ context.Context, r *replica, target blobapi.Target, body *wire
 }
 
 func findChunks(_ context.Context, r *replica, target blobapi.Target, body *wire.Decoder) (states []byte, err error) {
+	incompleteErr := r.checkIndexComplete()
 	for _, id := range blobapi.DecodeChunkIDs(body) {
 		states = append(states, byte(r.state.Find(id).State))
+	}
+	if incompleteErr != nil && slices.Contains(states, byte(blobapi.ChunkAbsent)) {
+		return nil, incompleteErr
 	}
 	return states, errors.Join(body.Finish(), r.getAssignment().CheckTarget(target))
 }

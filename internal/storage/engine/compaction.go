@@ -26,7 +26,7 @@ func (m *marking) compact(ctx context.Context, victims []*candidate, policy comp
 		return nil
 	}
 	err := m.collectExtents(ctx, victims)
-	copier := &extentCopier{store: m.engine.values, pacer: policy.newPacer(m.engine.config.Log, victims)}
+	copier := &extentCopier{store: m.engine.values, pacer: policy.newPacer(m.engine.config.Log, victims), unreadable: m.engine.values.unreadable}
 	for len(victims) > 0 && err == nil {
 		// Small groups return space early, and keep packs near maxPackBytes.
 		const maxGroupFileBytes = 4 * maxPackBytes
@@ -37,6 +37,8 @@ func (m *marking) compact(ctx context.Context, victims []*candidate, policy comp
 		}
 		if err = m.writePack(ctx, victims[:groupSize], copier); err == nil {
 			err = m.deleteFiles(victims[:groupSize])
+		} else {
+			err = m.postponeUnreadable(copier, err)
 		}
 		victims = victims[groupSize:]
 	}
@@ -113,6 +115,9 @@ func (m *marking) deleteFiles(files []*candidate) (err error) {
 		}
 		if err != nil {
 			return err
+		}
+		for _, segment := range file.segments {
+			delete(m.engine.values.unreadable, segment)
 		}
 		m.report.FreedBytes += file.sizeBytes
 	}

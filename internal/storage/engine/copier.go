@@ -11,7 +11,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/replication/wal"
 )
 
@@ -63,14 +62,15 @@ func countNearbyExtents(extents []extent) int {
 // extentCopier copies payloads to a pack. It verifies nothing: the checksums are
 // in the index, so damage is carried along until a read or scrub repairs it.
 type extentCopier struct {
-	store     *valueStore
-	pacer     *compactionPacer
-	writer    *packWriter
-	source    segmentSource
-	locator   packLocator
-	buffer    []byte
-	readCount int
-	lostCount int
+	store      *valueStore
+	pacer      *compactionPacer
+	writer     *packWriter
+	source     segmentSource
+	locator    packLocator
+	buffer     []byte
+	readCount  int
+	lostCount  int
+	unreadable unreadableSegments
 }
 
 func (c *extentCopier) copyExtents(ctx context.Context, segment wal.SegmentID, extents []extent) error {
@@ -106,7 +106,7 @@ func (c *extentCopier) locateExtents(extents []extent) ([]extent, error) {
 	located := extents[:0]
 	for _, next := range slices.Compact(extents) {
 		offset, err := c.source.findOffset(&c.locator, next.address)
-		if errors.Is(err, wire.ErrCorrupt) {
+		if c.isLoss(err) {
 			c.lostCount++
 			continue
 		}
@@ -190,7 +190,7 @@ func (c *extentCopier) salvageRuns(runs ...extentRun) error {
 		switch err := c.source.readAt(int64(offset), data); {
 		case err == nil:
 			c.addRun(run, data)
-		case !errors.Is(err, wire.ErrCorrupt):
+		case !c.isLoss(err):
 			return err
 		case len(run) == 1:
 			c.lostCount++

@@ -63,8 +63,11 @@ func readFullAt(file io.ReaderAt, offset int64, buffer []byte) error {
 	if readSize == len(buffer) {
 		return nil
 	}
-	if errors.Is(err, io.EOF) || errors.Is(err, unix.EIO) {
-		return fmt.Errorf("read %d of %d bytes at offset %d: %s: %w", readSize, len(buffer), offset, err.Error(), wire.ErrCorrupt)
+	if errors.Is(err, io.EOF) {
+		return fmt.Errorf("the file ends after %d of %d bytes at offset %d: %w", readSize, len(buffer), offset, wire.ErrCorrupt)
+	}
+	if errors.Is(err, unix.EIO) {
+		return fmt.Errorf("read %d of %d bytes at offset %d: %w: %w", readSize, len(buffer), offset, err, wire.ErrCorrupt)
 	}
 	return err
 }

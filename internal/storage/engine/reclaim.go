@@ -50,7 +50,7 @@ type ReclaimReport struct {
 	// FreedBytes counts the segments and packs deleted, and CopiedBytes the live
 	// payloads that were copied out of them.
 	FreedBytes, CopiedBytes int64
-	// HasLostValues means that compaction dropped unreadable payloads.
+	// HasLostValues means that compaction found unreadable payloads.
 	HasLostValues bool
 	Partitions    map[wire.PartitionID]*PartitionReport
 }
@@ -109,7 +109,7 @@ func (e *Engine) Reclaim(ctx context.Context, now time.Time, freeDiskBytes int64
 	if err == nil {
 		r.liveBytes, r.nextExpiry = marks.report.LiveBytes, marks.nextExpiry
 		policy.urgentGrowthBytes = e.getUrgentGrowthBytes(freeDiskBytes)
-		err = errors.Join(marks.compact(ctx, policy.selectVictims(candidates, marks.segments), policy), ctx.Err())
+		err = errors.Join(marks.compact(ctx, policy.selectVictims(e.values.unreadable.omitPostponed(candidates, now), marks.segments), policy), ctx.Err())
 	}
 	if err != nil || marks.hasOlderViews || marks.hasPendingUploads || policy.growthBytesPerSecond > 0 {
 		// Another pass may free more once exports and growth have ended.

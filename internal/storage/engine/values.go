@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -29,6 +30,9 @@ var locatorPool = sync.Pool{New: func() any { return new(packLocator) }}
 // valueStore finds each payload in the log or in the pack that replaced its
 // segment.
 type valueStore struct {
+	// unreadable belongs to reclamation.
+	unreadable unreadableSegments
+
 	fs        vfs.FS
 	log       Log
 	directory string
@@ -48,6 +52,7 @@ func openValueStore(config Config) (*valueStore, error) {
 		prefetched: new(prefetchedBlocks),
 		packs:      make(map[*pack]struct{}), packsBySegment: make(map[wal.SegmentID]*pack),
 	}
+	s.unreadable = make(unreadableSegments)
 	names, err := s.fs.List(s.directory)
 	if err != nil {
 		return nil, err
@@ -64,7 +69,8 @@ func openValueStore(config Config) (*valueStore, error) {
 		opened, err := openPack(s.fs, path)
 		if errors.Is(err, wire.ErrCorrupt) {
 			config.Logger.Error("pack is damaged, so its values need repair from peers", "error", err)
-			opened, s.hadDamagedPack = &pack{path: path}, true
+			// A pack that the device failed to read is kept from reclamation, and the next start reads it again.
+			opened, s.hadDamagedPack = &pack{path: path, isPending: errors.Is(err, syscall.EIO)}, true
 		} else if err != nil {
 			return nil, errors.Join(err, s.close())
 		}

@@ -5,9 +5,14 @@ package durable
 import (
 	"errors"
 	"io/fs"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
+
+// ReadErrorTimeout is how long a sector must stay unreadable before its content counts as
+// lost. A device also returns EIO while its link or controller is reset.
+const ReadErrorTimeout = time.Hour
 
 // CreateDirectory creates directory and its missing ancestors, which only the
 // owner can enter.
