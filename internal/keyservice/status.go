@@ -52,8 +52,12 @@ func (t *term) buildStatus() keyapi.Status {
 		status.Replacement = fmt.Sprintf("%s replaces %s once a majority approves",
 			view.Members[replacement.MemberIndex].Signer.Name, replacement.Outgoing.Signer.Name)
 	}
+	abandoned := view.ListAbandonedSigners()
 	for _, member := range view.Members {
 		health := t.logic.Members.GetHealth(&member)
+		if health.HasFormerCopy {
+			abandoned = append(abandoned, member.Signer)
+		}
 		status.Members = append(status.Members, keyapi.MemberStatus{
 			Name:            member.Signer.Name,
 			Node:            member.Node,
@@ -67,7 +71,7 @@ func (t *term) buildStatus() keyapi.Status {
 			Problem:         health.Problem,
 		})
 	}
-	for _, signer := range view.ListAbandonedSigners() {
+	for _, signer := range abandoned {
 		status.AbandonedStores = append(status.AbandonedStores, keyapi.AbandonedStore{
 			Name: signer.Name, SealStoreType: string(signer.SealStore), SigningKey: hex.EncodeToString(signer.PublicKey[:]),
 		})

@@ -6,8 +6,11 @@ import (
 	"strings"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/sys/testutil"
 	"github.com/harbornote/shredstore/test/harness"
 )
 
@@ -158,6 +161,61 @@ func TestSealStoresDisappearUnderRunningNodes(t *testing.T) {
 	cluster.StartNodes(keyNodes[:3]...)
 	cluster.EraseUsers("halina")
 	requireUsers(t, cluster, "marek", "halina")
+}
+
+// makeImmutable makes writes to the file at path fail, also through open descriptors.
+func makeImmutable(t *testing.T, path string) (undo func()) {
+	const immutableFlag = 0x10 // FS_IMMUTABLE_FL
+	file := testutil.RequireValue(os.OpenFile(path, os.O_RDWR|os.O_APPEND, 0))
+	flags, err := unix.IoctlGetInt(int(file.Fd()), unix.FS_IOC_GETFLAGS)
+	if err == nil {
+		err = unix.IoctlSetPointerInt(int(file.Fd()), unix.FS_IOC_SETFLAGS, flags|immutableFlag)
+	}
+	if err != nil {
+		t.Skipf("set the immutable flag of %s: %v", path, err)
+	}
+	undo = func() {
+		harness.RequireNoError(t, unix.IoctlSetPointerInt(int(file.Fd()), unix.FS_IOC_SETFLAGS, flags))
+	}
+	t.Cleanup(undo)
+	if _, err := file.Write([]byte{0}); err == nil {
+		t.Skipf("the file system of %s accepts writes to an immutable file", path)
+	}
+	return undo
+}
+
+func TestFormerSealMediumBlocksReceiptsUntilItIsDestroyed(t *testing.T) {
+	t.Parallel()
+	cluster := startWithUsers(t, "marek", "halina")
+	moved := cluster.ListNodes(wire.RoleKey)[:3]
+	var remount, makeWritable func()
+	for _, node := range moved {
+		makeWritable = makeImmutable(t, node.GetSealFile())
+		remount = unmountDirectories(t, node.SealDirectory)
+	}
+	waitForShareCount(cluster, 2, 0)
+	for _, node := range moved {
+		if result := cluster.TryCLI("node", "confirm", node.Name); result.ExitCode != 1 || !strings.Contains(result.Stderr, "still holds keys") {
+			t.Fatalf("node confirm %s = %+v, expected a failure that names the former medium", node.Name, result)
+		}
+	}
+	// The first node loses its data directory, and the last restarts on its former medium.
+	restartKeyNodes(cluster, func() { harness.RequireNoError(t, os.RemoveAll(moved[0].DataDirectory)) }, makeWritable, remount)
+	cluster.RunCLI("erase", "--yes", "halina")
+	cluster.WaitForKeyStatus("the receipt waits for the three former media", func(status keyapi.Status) bool {
+		if status.ReceiptCount > 0 {
+			t.Fatal("a receipt was issued, although three former media hold seal keys")
+		}
+		return status.OldestPendingSeconds > 3 && len(status.AbandonedStores) == len(moved)
+	})
+	requireStatusText(t, cluster, "node confirm --destroyed "+moved[0].Name)
+	for _, node := range moved {
+		cluster.RunCLI("node", "confirm", "--destroyed", node.Name)
+	}
+	restartKeyNodes(cluster)
+	cluster.WaitForReceipts("halina")
+	waitForShareCount(cluster, 5, 0)
+	cluster.WaitForKeyStatus("no store is abandoned", func(status keyapi.Status) bool { return len(status.AbandonedStores) == 0 })
 }
 
 func TestEmptyMountsEverywhereCreateNoSecondCluster(t *testing.T) {

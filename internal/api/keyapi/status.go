@@ -69,7 +69,8 @@ type WaitingNode struct {
 	Reason string `json:"reason"`
 }
 
-// AbandonedStore is the seal store of a former member that nobody has seen destroyed.
+// AbandonedStore is the seal store of a former member, or the former medium of a member's
+// store, that nobody has seen destroyed.
 type AbandonedStore struct {
 	Name          string `json:"name"`
 	SealStoreType string `json:"seal_store_type"`

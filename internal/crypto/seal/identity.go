@@ -50,10 +50,14 @@ func (s *Store) SetIncarnation(incarnation uint64) error {
 	return s.updateIdentity(func(identity *record) { identity.number = incarnation })
 }
 
-// updateIdentity writes a copy of the identity, as modified by edit, to the spare slot.
 func (s *Store) updateIdentity(edit func(*record)) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	return s.writeIdentity(edit)
+}
+
+// writeIdentity writes a copy of the identity, as modified by edit, to the spare slot.
+func (s *Store) writeIdentity(edit func(*record)) error {
 	current := s.findIdentity()
 	if current == nil {
 		return errNoIdentity
@@ -62,7 +66,7 @@ func (s *Store) updateIdentity(edit func(*record)) error {
 	if current == &s.records[spareIndex] {
 		spareIndex = identitySlots[1]
 	}
-	updated := record{number: current.number, label: current.label, secret: current.secret.Clone()}
+	updated := record{number: current.number, label: current.label, hasFormerCopy: current.hasFormerCopy, secret: current.secret.Clone()}
 	edit(&updated)
 	return s.writeRecord(spareIndex, updated)
 }

@@ -19,7 +19,8 @@ var ErrDetached = errors.New("the seal store is no longer at its location")
 func (s *Store) Verify() error { return s.verifyDevice(false) }
 
 // Relocate is Verify with an administrator's permission to move the store to the
-// medium that is now at its location.
+// medium that is now at its location. HasFormerCopy then reports whether the former
+// medium still holds the keys.
 func (s *Store) Relocate() error { return s.verifyDevice(true) }
 
 // RepairCount returns how often Verify and Relocate have rewritten the store, and
@@ -37,7 +38,10 @@ func (s *Store) verifyDevice(mayChangeMedium bool) error {
 		return errReadOnly
 	}
 	replacement, err := s.device.Locate(mayChangeMedium)
-	if err != nil {
+	if errors.Is(err, errMediumChanged) {
+		s.hasUnreachableCopy = true
+		s.markIdentityAsCopied()
+	} else if err != nil {
 		return err
 	}
 	if replacement != nil {
@@ -45,6 +49,7 @@ func (s *Store) verifyDevice(mayChangeMedium bool) error {
 			return errors.Join(err, replacement.Close())
 		}
 		s.formerDevices, s.device = append(s.formerDevices, s.device), replacement
+		s.markIdentityAsCopied()
 	}
 	if err := s.repairSlots(); err != nil {
 		return err
@@ -106,17 +111,4 @@ func (s *Store) repairSlots() error {
 		return fmt.Errorf("seal store slots %v differ from what was just written to them", outdated)
 	}
 	return err
-}
-
-func (s *Store) eraseFormerDevices() error {
-	for ; len(s.formerDevices) > 0; s.formerDevices = s.formerDevices[1:] {
-		for index := range SlotCount {
-			if err := writeSlot(s.formerDevices[0], index, &record{}); err != nil {
-				return fmt.Errorf("the seal store was rewritten, but its former file still holds keys; "+
-					"destroy that medium, then restart the node: %w", err)
-			}
-		}
-		_ = s.formerDevices[0].Close() // Its writes are synced.
-	}
-	return nil
 }

@@ -191,7 +191,41 @@ func TestVerifyRepairsAClearedTPMButNotAnotherOne(t *testing.T) {
 		t.Fatalf("the other TPM holds %d keys and RepairCount = %d, expected 0 and 1", len(keys), store.RepairCount())
 	}
 	testutil.RequireNoError(t, store.Relocate())
-	requireSameKeys(t, testutil.RequireValue(seal.OpenTPMReadOnly(emulator.SocketPath)), store)
+	reopened := testutil.RequireValue(seal.OpenTPMReadOnly(emulator.SocketPath))
+	requireSameKeys(t, reopened, store)
+	if !reopened.HasFormerCopy() {
+		t.Error("HasFormerCopy = false, although the first TPM was not overwritten")
+	}
+}
+
+// movableDevice is replaced by successor once that is set.
+type movableDevice struct {
+	*sealtest.Device
+	successor seal.Device
+}
+
+func (d *movableDevice) Locate(bool) (seal.Device, error) { return d.successor, nil }
+
+func TestRestartAfterAnyWriteOfARelocationKeepsTheFormerCopyFlag(t *testing.T) {
+	for skippedWrites := range 2 * seal.SlotCount {
+		former, successor := &movableDevice{Device: &sealtest.Device{}}, &sealtest.Device{}
+		store := testutil.RequireValue(seal.Open(former))
+		fillStore(t, store)
+		former.successor = successor
+		failing := []*sealtest.Device{successor, former.Device}[skippedWrites/seal.SlotCount]
+		failing.FailWrite(skippedWrites%seal.SlotCount, 0)
+		_ = store.Relocate() // Only a failed write to successor is an error.
+
+		restarted := testutil.RequireValue(seal.Open(successor.Clone()))
+		testutil.RequireNoError(t, restarted.Verify())
+		if len(restarted.ListKeys()) > 0 && !restarted.HasFormerCopy() {
+			t.Errorf("write %d failed: HasFormerCopy = false after a restart", skippedWrites)
+		}
+		testutil.RequireNoError(t, store.Verify())
+		if testutil.RequireValue(seal.Open(successor)).HasFormerCopy() || len(testutil.RequireValue(seal.Open(former)).ListKeys()) > 0 {
+			t.Errorf("write %d failed: a later Verify left the flag set or the former device's keys", skippedWrites)
+		}
+	}
 }
 
 // forgetfulDevice acknowledges writes and drops them.

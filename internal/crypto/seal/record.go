@@ -23,6 +23,9 @@ var (
 
 const (
 	recordFormatVersion = 1
+	// copiedFormatVersion has the same layout, and means hasFormerCopy. An earlier
+	// release, which would cosign with such a store, refuses to open it.
+	copiedFormatVersion = 2
 	secretOffset        = 1 + 1 + 8 + 8 + 32
 	checksumOffset      = secretOffset + keymem.KeySize
 )
@@ -35,6 +38,8 @@ type record struct {
 	// the checkpoint size and hash of a seal key.
 	number uint64
 	label  [32]byte
+	// hasFormerCopy, in an identity, is the result of Store.HasFormerCopy.
+	hasFormerCopy bool
 	// secret is the private key's seed. It is zero in an empty slot.
 	secret keymem.Key
 	// publicKey is derived from secret and is not stored.
@@ -46,6 +51,9 @@ func (r *record) isEmpty() bool { return r.secret.IsZero() }
 // encode returns the slot's bytes, which the caller must clear.
 func (r *record) encode() []byte {
 	data := wire.AppendBool(append(make([]byte, 0, SlotBytes), recordFormatVersion), !r.isEmpty())
+	if r.hasFormerCopy {
+		data[0] = copiedFormatVersion
+	}
 	data = wire.AppendUint64(wire.AppendUint64(data, r.writeCount), r.number)
 	data = append(data, r.label[:]...)[:SlotBytes]
 	if !r.isEmpty() {
@@ -68,11 +76,12 @@ func hasValidChecksum(data []byte) bool {
 // decodeRecord reads a slot that has a valid checksum, and zeroes its secret in data.
 func decodeRecord(data []byte) (record, error) {
 	decoder := wire.NewDecoder(data)
-	if version := decoder.Byte(); version != recordFormatVersion {
-		return record{}, fmt.Errorf("format version is %d, expected %d: %w", version, recordFormatVersion, wire.ErrInvalid)
+	version := decoder.Byte()
+	if version != recordFormatVersion && version != copiedFormatVersion {
+		return record{}, fmt.Errorf("format version is %d, expected %d or %d: %w", version, recordFormatVersion, copiedFormatVersion, wire.ErrInvalid)
 	}
 	hasSecret := decoder.Bool()
-	decoded := record{writeCount: decoder.Uint64(), number: decoder.Uint64()}
+	decoded := record{writeCount: decoder.Uint64(), number: decoder.Uint64(), hasFormerCopy: version == copiedFormatVersion}
 	decoder.Fill(decoded.label[:])
 	if hasSecret {
 		decoded.secret = keymem.ImportKey(decoder.Next(keymem.KeySize))

@@ -33,7 +33,8 @@ type Device interface {
 	// Locate returns nil if a restart would open this device, and makes the next
 	// reads reach the medium. Otherwise it opens and returns the device that a restart
 	// would open, if this one was deleted from the same medium or mayChangeMedium is
-	// set, and fails with ErrDetached if not.
+	// set, and fails with ErrDetached if not. With mayChangeMedium it returns
+	// errMediumChanged if this device now reaches another medium.
 	Locate(mayChangeMedium bool) (Device, error)
 	Close() error
 }
@@ -77,8 +78,10 @@ type Store struct {
 	device      Device
 	// formerDevices are replaced devices that are not yet overwritten.
 	formerDevices []Device
-	isReadOnly    bool
-	records       [SlotCount]record
+	// hasUnreachableCopy means that a former copy is not among formerDevices.
+	hasUnreachableCopy bool
+	isReadOnly         bool
+	records            [SlotCount]record
 	// isDirty marks the slots whose last write failed.
 	isDirty [SlotCount]bool
 	// isDamaged marks the slots that HasDamagedSlot reports.
@@ -105,6 +108,7 @@ func loadStore(store *Store) (*Store, error) {
 			return nil, errors.Join(fmt.Errorf("overwrite seal store slot %d: %w", index, err), store.Close())
 		}
 	}
+	store.hasUnreachableCopy = store.HasFormerCopy()
 	return store, nil
 }
 
@@ -244,8 +248,6 @@ func (s *Store) Close() error {
 	for index := range SlotCount {
 		s.setRecord(index, record{})
 	}
-	for _, former := range s.formerDevices {
-		_ = former.Close() // Verify has reported that it cannot be written.
-	}
+	s.closeFormerDevices()
 	return s.device.Close()
 }

@@ -21,11 +21,14 @@ func (d *tpmDevice) Locate(mayChangeMedium bool) (Device, error) {
 		return nil, err
 	}
 	name, err := d.readEndorsementKeyName()
-	if !mayChangeMedium && (err != nil || !bytes.Equal(name, d.endorsementKeyName)) {
+	if err == nil && bytes.Equal(name, d.endorsementKeyName) {
+		return nil, nil
+	}
+	if !mayChangeMedium {
 		return nil, errors.Join(fmt.Errorf("%w: the socket reaches another TPM", ErrDetached), err)
 	}
 	d.endorsementKeyName = name
-	return nil, nil
+	return nil, errMediumChanged
 }
 
 // readEndorsementKeyName identifies the TPM. TPM2_Clear keeps the endorsement seed.

@@ -3,6 +3,7 @@ package driver
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/keyapi"
@@ -22,8 +23,7 @@ type ReportReply struct {
 	IsSuperseded bool `json:"is_superseded"`
 	// IsServing means that the root is open and the member is a voter.
 	IsServing bool `json:"is_serving"`
-	// MayRelocate is an administrator's permission to call seal.Store.Relocate.
-	MayRelocate      bool   `json:"may_relocate,omitempty"`
+	membership.StoreApproval
 	ArchivedSequence uint64 `json:"archived_sequence"`
 	ReleasedSequence uint64 `json:"released_sequence"`
 }
@@ -46,7 +46,7 @@ func (t *Term) AcceptReport(ctx context.Context, report erasure.Report) (ReportR
 	_ = t.Services.WaitForArchive(ctx, report.AwaitedSequence, erasure.ReportInterval) // The reply says how far it is.
 	return ReportReply{
 		IsServing:        group.IsFullVoter(t.State.View(), report.Replica),
-		MayRelocate:      t.Members.TakeRelocation(report.Replica),
+		StoreApproval:    t.Members.TakeApproval(report.Replica),
 		ArchivedSequence: t.GetArchivedSequence(),
 		ReleasedSequence: t.GetReleasedSequence(),
 	}, nil
@@ -77,11 +77,7 @@ func (t *Term) RecordDestruction(ctx context.Context, signingKey receipt.PublicK
 // while the node does not yet hold a share in a confirmed store.
 func (t *Term) ConfirmNode(ctx context.Context, request keyapi.ConfirmRequest) error {
 	if request.IsDestroyed {
-		command, err := membership.BuildDestructionRecord(t.State.View(), request.Name)
-		if err == nil {
-			_, err = t.Propose(ctx, command)
-		}
-		return err
+		return t.confirmDestruction(ctx, request.Name)
 	}
 	for requestedAt := t.replica.GetMonotonicTime(); ; {
 		command, err := t.Members.ConfirmNode(t.State.View(), request.Name, requestedAt)
@@ -93,4 +89,22 @@ func (t *Term) ConfirmNode(ctx context.Context, request keyapi.ConfirmRequest) e
 			return err
 		}
 	}
+}
+
+// confirmDestruction covers the former media of the seal store of the member called name,
+// and the stores of former members with that name.
+func (t *Term) confirmDestruction(ctx context.Context, name string) error {
+	hadFormerCopy := false
+	for requestedAt := t.replica.GetMonotonicTime(); t.Members.ApproveCopyDestruction(t.State.View(), name); hadFormerCopy = true {
+		if t.replica.GetMonotonicTime()-requestedAt > confirmationTimeout || !t.replica.Wait(ctx, retryDelay) {
+			return fmt.Errorf("key node %s has not recorded the destruction in its seal store: %w", name, wire.ErrUnavailable)
+		}
+	}
+	command, err := membership.BuildDestructionRecord(t.State.View(), name)
+	if err == nil {
+		_, err = t.Propose(ctx, command)
+	} else if hadFormerCopy && errors.Is(err, wire.ErrNotFound) {
+		return nil
+	}
+	return err
 }

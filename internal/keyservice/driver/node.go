@@ -170,6 +170,7 @@ func (n *Node) joinGroup(ctx context.Context, candidate membership.Candidate) er
 func (n *Node) resetStore(ctx context.Context, isRetired bool) error {
 	n.Logger.Warn("destroying the seal store's keys, which the quorum does not need")
 	signingKey := erasure.GetSigningKey(n.Store)
+	hasCopy := n.Store.HasFormerCopy() || n.Record.Get().HasStoreCopy
 	if err := n.Store.Reset(); err != nil {
 		return fmt.Errorf("reset the seal store: %w", err)
 	}
@@ -177,6 +178,8 @@ func (n *Node) resetStore(ctx context.Context, isRetired bool) error {
 	if isRetired {
 		outcome = errors.Join(errRetired, n.Record.Update(func(record *membership.NodeRecord) { record.IsRetired = true }))
 	}
-	n.ReportProblem(ctx, "report the reset of the seal store", n.Network.ReportDestruction(ctx, signingKey))
+	if !hasCopy { // A copy holds the signing key, so the store stays listed as abandoned.
+		n.ReportProblem(ctx, "report the reset of the seal store", n.Network.ReportDestruction(ctx, signingKey))
+	}
 	return outcome
 }

@@ -1,6 +1,7 @@
 package erasure
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -14,6 +15,9 @@ import (
 
 // ReportInterval is the longest time between the reports of a member.
 const ReportInterval = 500 * time.Millisecond
+
+const formerCopyProblem = "the former medium of its seal store still holds keys, so the node cosigns nothing; " +
+	"destroy that medium, then run 'shredstore node confirm --destroyed'"
 
 // Report is what a member periodically sends to the leader.
 type Report struct {
@@ -29,6 +33,8 @@ type Report struct {
 	// HasStoreFailure means that the last read-back of the seal store failed, so the
 	// keys of KeyIDs may be only in memory.
 	HasStoreFailure bool `json:"has_store_failure,omitempty"`
+	// HasFormerCopy is the result of seal.Store.HasFormerCopy.
+	HasFormerCopy bool `json:"has_former_copy,omitempty"`
 	// WallTimeMillis is the member's clock, or zero from release 0.2.0.
 	WallTimeMillis int64 `json:"wall_time_millis,omitempty"`
 	// Problem is the failure that ended the member's step.
@@ -78,6 +84,9 @@ func (m *Member) Step(view *state.View, releasedSequence uint64) Report {
 	step := memberStep{Member: m, view: view, self: view.FindParticipant(report.SigningKey), releasedSequence: releasedSequence, report: &report}
 	if err := step.run(); err != nil {
 		report.Problem = err.Error()
+	}
+	if report.HasFormerCopy = m.Store.HasFormerCopy(); report.HasFormerCopy {
+		report.Problem = cmp.Or(report.Problem, formerCopyProblem)
 	}
 	report.KeyIDs, report.HasStoreFailure = ListKeyIDs(m.Store), !m.isVerified
 	report.WallTimeMillis = m.Clock.GetWallTime().UnixMilli()
@@ -195,7 +204,7 @@ func (s *memberStep) cosignCheckpoint() error {
 	if !s.view.AwaitsCosignature(s.self) {
 		return nil
 	}
-	if err := s.verifyStore(); err != nil {
+	if err := s.verifyStore(); err != nil || s.Store.HasFormerCopy() {
 		return err
 	}
 	// Rounding up keeps the completion time from preceding the request time.

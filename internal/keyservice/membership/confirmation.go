@@ -90,23 +90,57 @@ func (t *Tracker) ConfirmNode(view *state.View, name string, requestedAt time.Du
 	case !hasReported || report.receivedAt < requestedAt:
 		return nil, fmt.Errorf("key node %s has not contacted the leader; start it: %w", name, wire.ErrUnavailable)
 	case report.HasStoreFailure:
-		t.relocationDeadlines[member.Replica] = t.clock.GetMonotonicTime() + reportTimeout
+		t.addApproval(member.Replica, StoreApproval{MayRelocate: true})
 		return nil, fmt.Errorf("key node %s is %w: %s", name, wire.ErrUnavailable, report.Problem)
 	case !health.HasStoredShare || view.IsIncoming(member):
 		return nil, fmt.Errorf("key node %s has no approved share yet: %w", name, wire.ErrUnavailable)
 	case member.IsUnconfirmed:
 		return &state.ConfirmMember{SigningKey: member.Signer.PublicKey}, nil
+	case report.HasFormerCopy:
+		return nil, fmt.Errorf("key node %s holds its share, but %s: %w", name, report.Problem, wire.ErrConflict)
 	}
 	return nil, nil
 }
 
-// TakeRelocation reports whether an administrator has just allowed replica to move
-// its seal store to another medium.
-func (t *Tracker) TakeRelocation(replica wire.ReplicaID) bool {
+// StoreApproval is an administrator's statement about a member's seal store.
+type StoreApproval struct {
+	// MayRelocate permits a call of seal.Store.Relocate.
+	MayRelocate bool `json:"may_relocate,omitempty"`
+	// IsCopyDestroyed permits a call of seal.Store.RecordCopyDestruction.
+	IsCopyDestroyed bool `json:"is_copy_destroyed,omitempty"`
+}
+
+type pendingApproval struct {
+	StoreApproval
+	deadline time.Duration
+}
+
+func (t *Tracker) addApproval(replica wire.ReplicaID, approval StoreApproval) {
+	t.approvals[replica] = pendingApproval{StoreApproval: approval, deadline: t.clock.GetMonotonicTime() + reportTimeout}
+}
+
+// TakeApproval returns, once, what an administrator has just approved for replica.
+func (t *Tracker) TakeApproval(replica wire.ReplicaID) StoreApproval {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	defer delete(t.relocationDeadlines, replica)
-	return t.clock.GetMonotonicTime() < t.relocationDeadlines[replica]
+	defer delete(t.approvals, replica)
+	if pending := t.approvals[replica]; t.clock.GetMonotonicTime() < pending.deadline {
+		return pending.StoreApproval
+	}
+	return StoreApproval{}
+}
+
+// ApproveCopyDestruction passes on the statement that the former medium of a member's seal
+// store is destroyed. It returns false if the member called name last reported none.
+func (t *Tracker) ApproveCopyDestruction(view *state.View, name string) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	member := view.FindMemberByName(name)
+	if member == nil || !t.reports[member.Replica].HasFormerCopy {
+		return false
+	}
+	t.addApproval(member.Replica, StoreApproval{IsCopyDestroyed: true})
+	return true
 }
 
 // BuildDestructionRecord returns the command that records an administrator's statement

@@ -149,7 +149,7 @@ func TestConfirmationNeedsAReportAfterTheRequest(t *testing.T) {
 	f.clock.Now++
 	command, err := f.ConfirmNode(f.view, "a", f.clock.Now)
 	testutil.RequireError(t, err, wire.ErrUnavailable)
-	if f.reportShares(1, 2, 3, 4); command != nil || f.describeDecision() != "unconfirmed" || f.TakeRelocation(f.view.Members[0].Replica) {
+	if f.reportShares(1, 2, 3, 4); command != nil || f.describeDecision() != "unconfirmed" || f.TakeApproval(f.view.Members[0].Replica).MayRelocate {
 		t.Fatal("a store that was reported before the request is confirmed")
 	}
 }

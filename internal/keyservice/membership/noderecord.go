@@ -46,6 +46,9 @@ type NodeRecord struct {
 	Witnessed map[wire.NodeID]Witness `json:"witnessed,omitempty"`
 	// Defect, once set, says why Replica must never run again.
 	Defect string `json:"defect,omitempty"`
+	// HasStoreCopy means that the seal store may exist on two media. Only the newer one
+	// records that, and a restart may find the older one.
+	HasStoreCopy bool `json:"has_store_copy,omitempty"`
 	// IsRetired means that another node has replaced this one.
 	IsRetired bool `json:"is_retired,omitempty"`
 }
@@ -88,6 +91,7 @@ func (r *NodeRecord) Admit(admission Admission, directory string, store *seal.St
 		Peers:          admission.Peers,
 		CheckpointSize: getCheckpointSize(store),
 		Witnessed:      r.Witnessed,
+		HasStoreCopy:   r.HasStoreCopy && r.SigningKey == erasure.GetSigningKey(store),
 	}
 }
 

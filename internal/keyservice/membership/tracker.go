@@ -45,6 +45,8 @@ type Health struct {
 	HasStoredShare, HasShare bool
 	// HasOlderKey means that it also holds the key to its previous share.
 	HasOlderKey bool
+	// HasFormerCopy is as in erasure.Report.
+	HasFormerCopy bool
 	// ActualStoreType is set if it differs from the type in the signer chain.
 	ActualStoreType receipt.StoreType
 	Problem         string
@@ -62,15 +64,15 @@ type Tracker struct {
 	mutex   sync.Mutex
 	reports map[wire.ReplicaID]receivedReport
 	// candidates is keyed by name.
-	candidates          map[string]waitingCandidate
-	relocationDeadlines map[wire.ReplicaID]time.Duration
+	candidates map[string]waitingCandidate
+	approvals  map[wire.ReplicaID]pendingApproval
 }
 
 // NewTracker returns the tracker of a leader that has just been elected.
 func NewTracker(clock timing.Clock) *Tracker {
 	return &Tracker{
 		clock: clock, reports: map[wire.ReplicaID]receivedReport{},
-		candidates: map[string]waitingCandidate{}, relocationDeadlines: map[wire.ReplicaID]time.Duration{},
+		candidates: map[string]waitingCandidate{}, approvals: map[wire.ReplicaID]pendingApproval{},
 	}
 }
 
@@ -90,6 +92,7 @@ func (t *Tracker) GetHealth(member *state.Member) Health {
 	return Health{
 		IsReachable: true, HasStoredShare: isStored, HasShare: isStored && !member.IsUnconfirmed,
 		HasOlderKey: isStored && shareKeyIndex > 0, ActualStoreType: report.StoreType, Problem: report.Problem,
+		HasFormerCopy: report.HasFormerCopy,
 	}
 }
 
