@@ -31,6 +31,17 @@ const (
 	EventNodeConfirmed       = "node_confirmed"
 	EventKeyNodeReplaced     = "key_node_replaced"
 	EventPolicyChanged       = "policy_changed"
+
+	EventBucketDefaultsChanged = "bucket_defaults_changed"
+	EventRestoreRequested      = "restore_requested"
+	EventRestoreFinished       = "restore_finished"
+	EventPruneRequested        = "prune_requested"
+	// EventPruneFinished also follows a scheduled prune.
+	EventPruneFinished       = "prune_finished"
+	EventBackupJobCancelled  = "backup_job_cancelled"
+	EventDamageDeleted       = "damage_deleted"
+	EventPartitionsRecovered = "partitions_recovered"
+	EventKeyServiceRecovered = "key_service_recovered"
 )
 
 // Event is one entry of the event log.

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/harbornote/shredstore/client"
@@ -15,20 +14,18 @@ import (
 	"github.com/harbornote/shredstore/internal/backup"
 	"github.com/harbornote/shredstore/internal/backup/layers"
 	"github.com/harbornote/shredstore/internal/backup/repository"
-	"github.com/harbornote/shredstore/internal/sys/wait"
 )
 
 const (
 	policyFileName    = "policy.json"
 	removedNodePrefix = "removed/"
-	archiveRetryDelay = 10 * time.Second
 	// archiveVerifyInterval bounds how long a damaged file, or the late write of a
 	// deposed leader, stays in the repository.
 	archiveVerifyInterval = time.Minute
 )
 
-// archive keeps in the backup repository the state that storage nodes cannot report
-// to a rebuilt controller: the policy, and one file for each removed node.
+// archive keeps the recoveryState in the initial backup repository, as clusters below
+// wire.ClusterVersion3 do: the policy, and one file for each removed node.
 type archive struct {
 	files  repository.Repository
 	prefix string
@@ -55,7 +52,7 @@ func openArchive(settings wire.ClusterSettings, tagger backup.Tagger) (*archive,
 	if err != nil {
 		return nil, err
 	}
-	return &archive{files: files, tagger: tagger, prefix: "controller/" + settings.ClusterID.String() + "/"}, nil
+	return &archive{files: files, tagger: tagger, prefix: repository.GetControllerDirectory(settings.ClusterID)}, nil
 }
 
 // updateDocument writes value unless the file holds it already.
@@ -129,49 +126,4 @@ func (a *archive) loadState(ctx context.Context) (policy *client.Policy, removed
 		err = errors.Join(err, a.getDocument(ctx, file.Name, &removedNodes[index]))
 	}
 	return policy, removedNodes, err
-}
-
-// archiveState saves the changes since its last call.
-func (l *leader) archiveState(ctx context.Context) (err error) {
-	if l.config.Settings.BackupRepository == "" {
-		return nil
-	}
-	var policy client.Policy
-	var removedNodes []placement.Node
-	l.machine.read(func() { policy, removedNodes = l.machine.policy, l.machine.topology.ListRemovedNodes() })
-	if l.archive == nil {
-		l.archive, err = openArchive(l.config.Settings, l.keys)
-	}
-	if err == nil {
-		err = l.archive.saveChanges(ctx, l.getClusterVersion(), policy, removedNodes)
-	}
-	if errors.Is(err, repository.ErrNotMounted) && time.Since(l.contacts.createdAt) < archiveRetryDelay {
-		return nil // The key leader of a new cluster is about to mark the repository.
-	}
-	if err != nil && ctx.Err() == nil {
-		l.config.Logger.Warn("archiving the policy and the removed nodes failed; retrying", "error", err)
-		return wait.Sleep(ctx, archiveRetryDelay)
-	}
-	return nil
-}
-
-// addArchivedState completes the first command of a recovered cluster.
-func (l *leader) addArchivedState(ctx context.Context, first *command) error {
-	source, err := openArchive(l.config.Settings, l.keys)
-	if err != nil {
-		return err
-	}
-	status, err := l.keys.GetStatus(ctx)
-	if err != nil {
-		return err
-	}
-	source.version = status.ClusterVersion
-	policy, removedNodes, err := source.loadState(ctx)
-	// The key archive may predate the removal of a key node that the recovery relies on.
-	voters := l.group.GetStatus().Membership.Voters
-	first.ArchivedPolicy = policy
-	first.Initialize.RemovedNodes = slices.DeleteFunc(removedNodes, func(node placement.Node) bool {
-		return slices.ContainsFunc(voters, func(voter wire.ReplicaID) bool { return voter.Node() == node.ID() })
-	})
-	return err
 }

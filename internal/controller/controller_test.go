@@ -110,6 +110,7 @@ func (c *testCluster) startControllers(isRecovered bool) {
 			if err != nil {
 				return err
 			}
+			serveEmptyKeyArchive(endpoint)
 			controller, err := Start(Config{
 				Host: host, Replica: voters[index], InitialVoters: voters, Directory: filepath.Join(c.directory, name),
 				IsRecovered: isRecovered, Endpoint: endpoint, Settings: c.settings, Metrics: metrics,

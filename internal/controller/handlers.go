@@ -61,7 +61,11 @@ func handleAdminRequest[Input, Output any](c *Controller, method wire.Method, ha
 		if _, err := c.group.ReadIndexAndWait(ctx); err != nil {
 			return output, err
 		}
-		return handle(l, ctx, input)
+		output, err = handle(l, ctx, input)
+		if err == nil && slices.Contains(recoveryStateMethods, method) {
+			err = l.saveRecoveryState(ctx)
+		}
+		return output, err
 	})
 }
 

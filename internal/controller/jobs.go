@@ -114,6 +114,7 @@ func (l *leader) startJobs(ctx context.Context) error {
 // commitOutcome finishes job. If ctx ends first, the next leader resumes the job.
 func (l *leader) commitOutcome(ctx context.Context, job backup.Job, outcome backup.Outcome) {
 	defer l.runningJobs.Delete(job.ID)
+	l.recordOutcomeEvent(ctx, job, outcome)
 	for ; ctx.Err() == nil; time.Sleep(tickInterval) {
 		if _, err := l.propose(ctx, command{FinishJob: &outcome}); err == nil {
 			l.config.Logger.Info("backup job finished", "job", job.ID, "operation", job.Request.Operation, "error", outcome.Error,

@@ -41,6 +41,9 @@ type leader struct {
 	activities  sync.WaitGroup
 	witnessedAt time.Time
 	archive     *archive
+	// recoveryStateLock guards savedRecoveryState, which the key service is known to have.
+	recoveryStateLock  chan struct{}
+	savedRecoveryState recoveryState
 	// publishedRemovalCount is the number of removed nodes that the key service is known to have.
 	publishedRemovalCount int
 	// mirroredAt is when the node's key replica was last current.
@@ -61,6 +64,7 @@ type planningInput struct {
 
 func newLeader(c *Controller) *leader {
 	l := &leader{Controller: c, contacts: newContactTable(time.Now()), splits: splitState{retryAt: map[wire.PartitionID]time.Time{}}}
+	l.recoveryStateLock = make(chan struct{}, 1)
 	l.splits.demand.Store(&topology.Demand{})
 	l.volumes = volumes.NewLeader(l)
 	return l
@@ -90,7 +94,7 @@ func (l *leader) run(ctx context.Context) {
 		l.sweepVolumes,
 		l.startJobs,
 		l.probeRepository,
-		l.archiveState,
+		l.followRecoveryState,
 		l.followRemovals,
 	}
 	for _, step := range steps {
@@ -114,8 +118,8 @@ func (l *leader) initializeState(ctx context.Context) error {
 	if first.Initialize.RecordNodeCount = l.config.Settings.InitialRecordNodes; l.config.IsRecovered && first.Initialize.RecordNodeCount > 0 {
 		first.Initialize.RecordNodeCount = topology.UnknownRecordNodes
 	}
-	if l.config.IsRecovered && l.config.Settings.BackupRepository != "" && l.machine.takeSnapshot().Records.Version.Epoch == 0 {
-		if err := l.addArchivedState(ctx, &first); err != nil {
+	if l.config.IsRecovered && l.machine.takeSnapshot().Records.Version.Epoch == 0 {
+		if err := l.addRecoveryState(ctx, &first); err != nil {
 			l.config.Logger.Error("reading the archived policy and removed nodes failed; repair or delete a damaged file", "error", err)
 			_ = wait.Sleep(ctx, archiveRetryDelay)
 			return err

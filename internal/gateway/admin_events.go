@@ -2,15 +2,19 @@ package gateway
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"net/http"
 	"slices"
+	"strings"
 
 	"github.com/harbornote/shredstore/client"
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/backup"
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
 )
 
@@ -22,6 +26,8 @@ type recordedRoute struct {
 	copiesRequest bool
 	// responseFields name the fields of the response that become details.
 	responseFields []string
+	// describe, if set, replaces the other fields. It returns no type if nothing changed.
+	describe func(request *s3api.AdminRequest, response any) (keyapi.Event, error)
 }
 
 // recordedRoutes lists the changes that the key service does not log by itself. No
@@ -37,6 +43,12 @@ var recordedRoutes = map[string]recordedRoute{
 	"POST nodes/remove":         {eventType: client.EventNodeRemoved, copiesRequest: true},
 	"POST nodes/confirm":        {eventType: client.EventNodeConfirmed, copiesRequest: true},
 	"POST preferred-zone":       {eventType: client.EventPolicyChanged, copiesRequest: true},
+	"POST backup-repository":    {eventType: client.EventPolicyChanged, copiesRequest: true},
+	"POST damage-deletions":     {eventType: client.EventDamageDeleted},
+	"POST bucket-defaults":      {describe: describeDefaultsChange},
+	"POST backup-jobs":          {describe: describeJobSubmission},
+	"POST backup-cancellations": {describe: describeJobCancellation},
+	"POST partitions/recover":   {describe: describePartitionRecovery},
 	"POST policy":               {eventType: client.EventPolicyChanged, copiesRequest: true},
 }
 
@@ -51,16 +63,17 @@ func (b *backend) addEventRecording(routes []s3api.AdminRoute) []s3api.AdminRout
 		routes[index].Handle = func(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
 			status, response, err := route.Handle(ctx, request)
 			if err != nil || !b.hasSchedules() {
-				return status, response, err
+				return status, response, exposeReason(err)
 			}
-			details, err := recorded.collectDetails(request, response)
-			if err == nil && (len(details) > 0 || !recorded.copiesRequest) {
+			event, err := recorded.buildEvent(request, response)
+			if err == nil && event.Type != "" {
 				ctx, cancel := context.WithTimeout(ctx, adminTimeout)
 				defer cancel()
-				err = b.keyService.RecordEvent(ctx, keyapi.Event{Type: recorded.eventType, Actor: getActor(request), Details: details})
+				event.Actor = getActor(request)
+				err = b.keyService.RecordEvent(ctx, event)
 			}
 			if err != nil {
-				return 0, nil, fmt.Errorf("the change is in force, but its event was not logged: %w", err)
+				return 0, nil, exposeReason(fmt.Errorf("log the event of the completed request: %w", err))
 			}
 			return status, response, nil
 		}
@@ -68,14 +81,76 @@ func (b *backend) addEventRecording(routes []s3api.AdminRoute) []s3api.AdminRout
 	return routes
 }
 
+// exposeReason keeps the text of a wire.ErrOverloaded, which says that the key archive lacks
+// the change. The client would otherwise get the generic text of SlowDown.
+func exposeReason(err error) error {
+	if errors.Is(err, wire.ErrOverloaded) {
+		return fmt.Errorf("%s%w", strings.TrimSuffix(err.Error(), wire.ErrOverloaded.Error()), wire.ErrUnavailable)
+	}
+	return err
+}
+
+func (r recordedRoute) buildEvent(request *s3api.AdminRequest, response any) (keyapi.Event, error) {
+	if r.describe != nil {
+		return r.describe(request, response)
+	}
+	details, err := r.collectDetails(request, response)
+	if len(details) == 0 && r.copiesRequest {
+		return keyapi.Event{}, err
+	}
+	return keyapi.Event{Type: r.eventType, Details: details}, err
+}
+
+// describeDefaultsChange logs a digest, because the document can exceed the size of an event.
+func describeDefaultsChange(request *s3api.AdminRequest, _ any) (keyapi.Event, error) {
+	details := map[string]string{"sha256": fmt.Sprintf("%x", sha256.Sum256(request.Body))}
+	return keyapi.Event{Type: client.EventBucketDefaultsChanged, Details: details}, nil
+}
+
+func decodeResponse[Response any](response any) (decoded Response, _ error) {
+	if encoded, err := json.Marshal(response); err != nil || json.Unmarshal(encoded, &decoded) != nil {
+		return decoded, fmt.Errorf("the response of type %T is no %T: %w", response, decoded, wire.ErrInvalid)
+	}
+	return decoded, nil
+}
+
+func describeJobSubmission(_ *s3api.AdminRequest, response any) (keyapi.Event, error) {
+	job, err := decodeResponse[client.BackupJob](response)
+	return backup.NewSubmissionEvent(job), err
+}
+
+// describeJobCancellation skips the requests that a client repeats while the job runs.
+func describeJobCancellation(_ *s3api.AdminRequest, response any) (keyapi.Event, error) {
+	job, err := decodeResponse[client.BackupJob](response)
+	if !strings.Contains(job.Error, backup.ErrCanceled.Error()) {
+		return keyapi.Event{}, err
+	}
+	return keyapi.Event{Type: client.EventBackupJobCancelled, Details: map[string]string{"job": job.ID}}, err
+}
+
+// describePartitionRecovery skips a request without survivors, which only asks for the plan.
+func describePartitionRecovery(request *s3api.AdminRequest, _ any) (keyapi.Event, error) {
+	const maxListedCount = 1000
+	var body client.RecoveryRequest
+	if err := request.DecodeJSON(&body); err != nil || len(body.Survivors) == 0 {
+		return keyapi.Event{}, err
+	}
+	partitions := mapSlice(body.Survivors, func(survivor client.Survivor) string { return fmt.Sprint(survivor.ID) })
+	return keyapi.Event{Type: client.EventPartitionsRecovered, Details: map[string]string{
+		"partition_count": fmt.Sprint(len(partitions)), "partitions": strings.Join(partitions[:min(len(partitions), maxListedCount)], ","),
+	}}, nil
+}
+
 func (r recordedRoute) collectDetails(request *s3api.AdminRequest, response any) (map[string]string, error) {
 	var fields map[string]json.RawMessage
+	var err error
 	if r.copiesRequest {
-		if err := request.DecodeJSON(&fields); err != nil {
-			return nil, err
-		}
-	} else if encoded, err := json.Marshal(response); err != nil || json.Unmarshal(encoded, &fields) != nil {
-		return nil, fmt.Errorf("the response of type %T is no JSON object: %w", response, wire.ErrInvalid)
+		err = request.DecodeJSON(&fields)
+	} else {
+		fields, err = decodeResponse[map[string]json.RawMessage](response)
+	}
+	if err != nil {
+		return nil, err
 	}
 	details := maps.Clone(request.PathValues)
 	for name, value := range fields {

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/backup/repository"
 	"github.com/harbornote/shredstore/internal/crypto/seal"
 	"github.com/harbornote/shredstore/internal/keyservice/archive"
 	"github.com/harbornote/shredstore/internal/keyservice/database"
@@ -146,8 +147,28 @@ func restoreDatabase(ctx context.Context, config RecoveryConfig, directory strin
 	}
 	defer opened.Close()
 	restored, err := source.Restore(ctx, state.Config{Cluster: source.Cluster, Store: opened}, config.RestoreOptions)
+	if err == nil {
+		err = checkControllerState(ctx, config.Settings, restored.State)
+	}
 	if err != nil {
 		return archive.Restored{}, err
 	}
 	return restored, opened.Flush(ctx)
+}
+
+// checkControllerState fails if the recovered controller would wait for the initial
+// backup repository, which holds its state below wire.ClusterVersion3.
+func checkControllerState(ctx context.Context, settings wire.ClusterSettings, restored *state.State) error {
+	saved, err := restored.GetControllerState()
+	if err != nil || saved.Document != nil || settings.BackupRepository == "" {
+		return err
+	}
+	files, err := repository.OpenCluster(settings.BackupRepository, settings.ClusterID)
+	if err == nil {
+		_, err = files.List(ctx, repository.GetControllerDirectory(settings.ClusterID))
+	}
+	if err != nil {
+		return fmt.Errorf("the key archive precedes release 0.4.0, so the recovery also needs the backup repository that was given to init: %w", err)
+	}
+	return nil
 }

@@ -76,6 +76,8 @@ func (n *node) registerPeerHandlers(owner *storeOwner) {
 	transport.HandleJSON(n.Endpoint, methodJoin, withCandidates, onLeader(n, withoutRoot, leaderCall.admitCandidate))
 	transport.HandleJSON(n.Endpoint, methodJoinWithUnusedStore, withCandidates, onLeader(n, withoutRoot, leaderCall.admitCandidate))
 	handleJSON(n, methodRecordDestruction, withCandidates, leaderCall.recordDestruction)
+	handleJSON(n, keyapi.MethodSaveControllerState, wire.RoleKey, leaderCall.saveControllerState)
+	handleJSON(n, keyapi.MethodGetControllerState, wire.RoleKey, leaderCall.getControllerState)
 }
 
 func (n *node) registerClientHandlers() {

@@ -17,8 +17,6 @@ import (
 const (
 	maxKeyTokenLifetime = 7 * 24 * time.Hour
 	maxTokenUses        = 1000
-	// revocationArchiveTimeout bounds the wait until the key archive holds a revocation.
-	revocationArchiveTimeout = 10 * time.Second
 )
 
 func (n *node) registerCredentialHandlers() {
@@ -48,12 +46,18 @@ func (c leaderCall) enrollNode(request keyapi.EnrollRequest) (reply keyapi.Enrol
 	}
 	role := request.Node.Role
 	err = use.Check(credentials)
+	if err == nil {
+		err = c.checkTokenUseIsFree(use)
+	}
 	// A member tells the controller its address itself, so a token cannot redirect it.
 	if err == nil && (role != wire.RoleKey || membership.HasDeparted(c.state.View(), request.Node.ID())) {
 		err = c.AdmitNode(c.ctx, request.Node)
 	}
 	if err == nil && use.HasEffect() {
 		_, err = c.propose(c.ctx, use)
+	}
+	if err == nil && use.TokenID != "" {
+		err = c.waitUntilTokenUseIsArchived(request.Node.ID())
 	}
 	if err != nil {
 		return reply, err
@@ -62,6 +66,7 @@ func (c leaderCall) enrollNode(request keyapi.EnrollRequest) (reply keyapi.Enrol
 	if err != nil {
 		return reply, err
 	}
+	authority.SetRevokedKeys(c.listRevokedKeys())
 	reply.Authorities = credentials.Authorities
 	switch {
 	case role != wire.RoleKey:
@@ -78,6 +83,7 @@ func (c leaderCall) enrollNode(request keyapi.EnrollRequest) (reply keyapi.Enrol
 // proved nothing else: a member's signing key, its identity key, or its certificate.
 func (c leaderCall) identifyNode(request *keyapi.EnrollRequest) (*state.EnrollNode, error) {
 	use := &state.EnrollNode{Name: request.Node.Name, Role: request.Node.Role, Time: time.Now().UTC()}
+	use.Process = state.NodeProcess{Address: request.Node.Address, CertificateKey: request.PublicKey}
 	isKnown := c.peer.Role == use.Role && c.peer.ID == request.Node.ID()
 	switch use.Role {
 	case wire.RoleKey:
@@ -91,6 +97,7 @@ func (c leaderCall) identifyNode(request *keyapi.EnrollRequest) (*state.EnrollNo
 		// A certificate suffices for the first key, after an upgrade or a recovery.
 		use.IdentityKey, isKnown = request.Identity.PublicKey, isKnown && len(recorded) == 0
 	case wire.RoleGateway:
+		isKnown = isKnown && c.checkCallerHasTokenUse() == nil
 	default:
 		return nil, fmt.Errorf("role %s cannot enroll: %w", use.Role, wire.ErrInvalid)
 	}
@@ -149,9 +156,8 @@ func (c leaderCall) commitRevocation(command state.Command) error {
 	if err == nil {
 		_, err = c.propose(c.ctx, command)
 	}
-	if err == nil && !c.archiver.waitForSequence(c.ctx, c.state.View().Mark.Sequence, revocationArchiveTimeout) {
-		// Unlike wire.ErrUnavailable, this class is not retried, so the caller gets the reason.
-		return fmt.Errorf("the change is in force, but the key archive does not hold it yet; repeat it: %w", wire.ErrOverloaded)
+	if err == nil {
+		err = c.waitUntilChangeIsArchived()
 	}
 	return err
 }

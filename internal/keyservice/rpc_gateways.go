@@ -26,6 +26,9 @@ func (c leaderCall) renewLease(request keyapi.LeaseRequest) (keyapi.LeaseReply, 
 	if len(request.Session) > maxSessionBytes {
 		return keyapi.LeaseReply{}, fmt.Errorf("session of %d bytes exceeds %d: %w", len(request.Session), maxSessionBytes, wire.ErrInvalid)
 	}
+	if err := c.checkCallerHasTokenUse(); err != nil {
+		return keyapi.LeaseReply{}, err
+	}
 	return c.logic.RenewLease(c.ctx, c.getLeaseHolder(request), request)
 }
 

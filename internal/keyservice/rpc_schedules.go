@@ -39,9 +39,7 @@ func (n *node) registerScheduleHandlers() {
 	handleJSON(n, keyapi.MethodUpdateErasurePolicy, gateways, func(c leaderCall, change keyapi.PolicyChange) (client.ErasurePolicy, error) {
 		return c.logic.Requests.UpdatePolicy(c.ctx, change)
 	})
-	handleJSON(n, keyapi.MethodRecordEvent, gateways|wire.RoleKey, func(c leaderCall, event keyapi.Event) (struct{}, error) {
-		return struct{}{}, c.logic.Requests.RecordEvent(c.ctx, event)
-	})
+	handleJSON(n, keyapi.MethodRecordEvent, gateways|wire.RoleKey, leaderCall.recordEvent)
 	handleJSON(n, keyapi.MethodListEvents, gateways, leaderCall.listEvents)
 	handleJSON(n, keyapi.MethodComputeTag, wire.RoleKey, leaderCall.computeTag)
 }

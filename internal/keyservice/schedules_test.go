@@ -102,7 +102,8 @@ func TestAcknowledgedSchedulesHoldsAndEventsSurviveARecovery(t *testing.T) {
 	}
 	testutil.WaitUntil(t, testTimeout, "the held request starts", func() bool { return c.getSchedule("halina").State.HasStarted() })
 	all, later := testutil.RequireValue(c.client.ListEvents(c.ctx, "", 0)), testutil.RequireValue(c.client.ListEvents(c.ctx, before.Cursor, 0))
-	if len(before.Events) != 5 || len(all.Events) < 7 || later.Events[0].Type != client.EventHoldReleased || all.Events[5].Cursor != later.Events[0].Cursor {
-		t.Errorf("events = %+v, and after the recovery %+v, expected 5 before the release", all, later)
+	if len(before.Events) != 5 || len(all.Events) < 8 || later.Events[0].Type != client.EventKeyServiceRecovered ||
+		later.Events[1].Type != client.EventHoldReleased || all.Events[5].Cursor != later.Events[0].Cursor {
+		t.Errorf("events = %+v, and after the recovery %+v, expected 5 before the recovery and the release", all, later)
 	}
 }

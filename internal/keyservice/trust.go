@@ -35,12 +35,16 @@ func (n *node) publishTrust(ctx context.Context, view *state.View) {
 	if view.Incarnation == 0 {
 		return
 	}
+	var peers []wire.NodeID
+	for _, peer := range n.record.Get().Peers {
+		peers = append(peers, peer.ID())
+	}
 	credentials := n.Endpoint.GetCredentials()
 	// The members come first, since they may so far be known only by generation 0.
 	credentials.SetMembership(pki.Membership{
 		Incarnation: view.Incarnation, Sequence: view.Mark.Sequence,
 		Trust:       *receipt.NewTrust(receipt.ClusterID(n.Settings.ClusterID), view.InitialSigners),
-		SignerChain: view.SignerChain, Members: listTrustedMembers(view, n.record.Get().Peers),
+		SignerChain: view.SignerChain, Members: listTrustedMembers(view, peers),
 		RetiredKeys: view.RetiredKeys, RemovedNodes: view.Credentials.RemovedNodes,
 	})
 	if view.Credentials.Authorities.GetGeneration() > credentials.GetTrust().GetGeneration() {
@@ -50,12 +54,12 @@ func (n *node) publishTrust(ctx context.Context, view *state.View) {
 
 // listTrustedMembers returns the participants, and the last signer of each of
 // peers that has departed, which is listed only while it votes.
-func listTrustedMembers(view *state.View, peers []wire.NamedAddress) (members receipt.MemberSet) {
+func listTrustedMembers(view *state.View, peers []wire.NodeID) (members receipt.MemberSet) {
 	for _, member := range view.ListParticipants() {
 		members = append(members, member.Signer)
 	}
 	for _, peer := range peers {
-		if !membership.HasDeparted(view, peer.ID()) {
+		if !membership.HasDeparted(view, peer) {
 			continue
 		}
 		signers := slices.Clone(view.InitialSigners)
@@ -63,11 +67,22 @@ func listTrustedMembers(view *state.View, peers []wire.NamedAddress) (members re
 			signers = append(signers, link.Members...)
 		}
 		slices.Reverse(signers)
-		if index := slices.IndexFunc(signers, func(signer receipt.Member) bool { return signer.Name == peer.Name }); index >= 0 {
+		if index := slices.IndexFunc(signers, func(signer receipt.Member) bool { return wire.NewNodeID(signer.Name) == peer }); index >= 0 {
 			members = append(members, signers[index])
 		}
 	}
 	return members
+}
+
+// listRevokedKeys returns the signing keys of the former members that vote in neither group.
+func (t *term) listRevokedKeys() []receipt.PublicKey {
+	view, group := t.state.View(), t.logic.GetGroupStatus()
+	var voters []wire.NodeID
+	for _, voter := range slices.Concat(group.Voters, group.ControllerVoters) {
+		voters = append(voters, voter.Node())
+	}
+	current := pki.Membership{Members: listTrustedMembers(view, voters), RetiredKeys: view.RetiredKeys}
+	return current.ListRevokedKeys()
 }
 
 // publishRecoveredTrust lets the nodes of a recovery recognize each other before

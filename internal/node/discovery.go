@@ -14,6 +14,8 @@ const (
 	methodEnrollLegacy = wire.NodeMethodBase + iota
 	methodListKeyNodes
 	methodGetAuthorities
+	// methodCountRevokedKeys needs wire.ClusterVersion3.
+	methodCountRevokedKeys
 )
 
 // serveDiscovery makes a key node tell any caller what it needs before it can
@@ -30,6 +32,26 @@ func (n *instance) serveDiscovery() {
 			}
 			return chain, nil
 		})
+	transport.HandleJSON(n.endpoint, methodCountRevokedKeys, wire.AnyCaller,
+		func(context.Context, transport.Peer, struct{}) (int, error) {
+			return len(n.credentials.GetTrust().Membership.ListRevokedKeys()), nil
+		})
+}
+
+// lacksRevokedKeys reports whether a new certificate would list more replaced key nodes. A
+// node of another role asks a random key node, as fetchAuthorities does.
+func (n *instance) lacksRevokedKeys(ctx context.Context) bool {
+	if n.endpoint.GetClusterVersion() < wire.ClusterVersion3 {
+		return false
+	}
+	revokedCount := len(n.credentials.GetTrust().Membership.ListRevokedKeys())
+	if n.self.Role != wire.RoleKey {
+		ctx, cancel := context.WithTimeout(ctx, authorityPollInterval)
+		defer cancel()
+		revokedCount, _ = transport.CallJSON[int]( // The next poll repeats a failed call.
+			ctx, transport.NewLeaderClient(n.endpoint), transport.LaneControl, methodCountRevokedKeys, struct{}{})
+	}
+	return revokedCount > n.credentials.GetTrust().CountRevokedKeys()
 }
 
 // fetchAuthorities asks a random key node, so that one that is behind delays a rotation only once.

@@ -80,11 +80,11 @@ func (n *instance) needsCertificate() bool {
 		time.Until(status.ExpiresAt) < pki.CertificateLifetime-certificateRenewalAge
 }
 
-// maintainCertificate renews the certificate as it ages and as the authority rotates.
+// maintainCertificate renews the certificate as it ages, as the authority rotates and as key nodes are replaced.
 func (n *instance) maintainCertificate(ctx context.Context) {
 	for ctx.Err() == nil {
 		trust := n.credentials.GetTrust()
-		if n.needsCertificate() {
+		if n.needsCertificate() || n.lacksRevokedKeys(ctx) {
 			err := n.attemptUnderTrust(ctx, trust, n.obtainCertificate)
 			if err != nil && ctx.Err() == nil && trust == n.credentials.GetTrust() {
 				n.Logger.Warn("the node could not obtain a certificate and will try again", "error", err)

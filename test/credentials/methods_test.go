@@ -21,6 +21,7 @@ const (
 	methodEnrollLegacy = wire.NodeMethodBase + iota
 	methodListKeyNodes
 	methodGetAuthorities
+	methodCountRevokedKeys
 )
 
 const (
@@ -55,7 +56,7 @@ var (
 // methodGroups lists every RPC. A gateway serves none.
 var methodGroups = []methodGroup{
 	{"discovery and enrollment", wire.RoleKey, wire.AnyCaller, []wire.Method{
-		methodListKeyNodes, methodGetAuthorities, methodEnrollLegacy, keyapi.MethodEnroll,
+		methodListKeyNodes, methodGetAuthorities, methodCountRevokedKeys, methodEnrollLegacy, keyapi.MethodEnroll,
 	}},
 	{"joining the key service", wire.RoleKey, wire.RoleKey | wire.RoleCandidate, []wire.Method{
 		methodProbe, methodReport, methodJoin, methodJoinWithUnusedStore, methodRecordDestruction,
@@ -63,6 +64,7 @@ var methodGroups = []methodGroup{
 	{"Raft of key nodes", wire.RoleKey, wire.RoleKey, raftMethods},
 	{"shares, removals, approvals and backup tags", wire.RoleKey, wire.RoleKey, []wire.Method{
 		methodGetShare, methodConfirmTerm, keyapi.MethodRemoveNodes, keyapi.MethodApproveAdminKey, keyapi.MethodListHeld, keyapi.MethodComputeTag,
+		keyapi.MethodSaveControllerState, keyapi.MethodGetControllerState,
 	}},
 	{"user keys and leases", wire.RoleKey, wire.RoleGateway, []wire.Method{
 		keyapi.MethodLookupKeys, keyapi.MethodLookupKeysUnderLease, keyapi.MethodRenewLease, keyapi.MethodReleaseLease,

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 
@@ -80,14 +79,7 @@ func TestRecoveryKeepsPolicyAndRemovedNodes(t *testing.T) {
 	const repairDelaySeconds = 123456789
 	expected, err := cluster.Client.UpdatePolicy(t.Context(), map[string]int64{"repair_delay_seconds": repairDelaySeconds})
 	harness.RequireNoError(t, err)
-	harness.WaitUntil(t, "the policy is archived", func() error {
-		paths, _ := filepath.Glob(filepath.Join(cluster.BackupRepository, "controller", "*", "policy.json"))
-		if content, _ := os.ReadFile(strings.Join(paths, "")); !bytes.Contains(content, fmt.Append(nil, repairDelaySeconds)) {
-			return fmt.Errorf("%v holds %q", paths, content)
-		}
-		return nil
-	})
-	stopNodes(cluster, wire.RoleKey)
+	harness.KillNodes(cluster.ListNodes(wire.RoleKey))
 	for _, node := range cluster.ListNodes(wire.RoleKey) {
 		harness.RequireNoError(t, os.RemoveAll(node.DataDirectory))
 		cluster.RunCLI(listRecoverArguments(node)...)

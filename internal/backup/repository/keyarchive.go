@@ -19,3 +19,9 @@ func OpenKeyArchive(location string, cluster wire.ClusterID) (Repository, error)
 	}
 	return openBucket(location, ArchiveAccessKeyVariable, ArchiveSecretKeyVariable)
 }
+
+// GetControllerDirectory returns the prefix under which a cluster below
+// wire.ClusterVersion3 keeps its policy and its removed nodes.
+func GetControllerDirectory(cluster wire.ClusterID) string {
+	return "controller/" + cluster.String() + "/"
+}

@@ -32,6 +32,7 @@ const (
 type Authority struct {
 	certificate *x509.Certificate
 	privateKey  ed25519.PrivateKey
+	revokedKeys []receipt.PublicKey
 }
 
 // NewAuthority generates generation 0 of a new cluster.
@@ -113,6 +114,7 @@ func (a *Authority) issueWithSerialNumber(name string, role wire.Role, publicKey
 	}
 	template := newNodeTemplate(name, role)
 	template.Subject.SerialNumber = serialNumber
+	template.ExtraExtensions = encodeRevokedKeys(a.revokedKeys)
 	encoded, err := x509.CreateCertificate(rand.Reader, template, a.certificate, publicKey, a.privateKey)
 	if err != nil {
 		return nil, fmt.Errorf("issue certificate for node %q: %w", name, err)

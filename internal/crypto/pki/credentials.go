@@ -7,6 +7,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"reflect"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -44,6 +45,8 @@ type Trust struct {
 	authorities authorities
 	// Membership is zero except on a key node that has had a replica.
 	Membership Membership
+	// revokedSerialNumbers are the subject serial numbers of revoked members' certificates.
+	revokedSerialNumbers []string
 	// pin is as in RequirePinnedMembers.
 	pin                [16]byte
 	hasMetPinnedMember bool
@@ -59,7 +62,8 @@ func (t *Trust) GetGeneration() int { return len(t.authorities) - 1 }
 // getRole returns the role that leaf alone grants at now, or wire.RoleUnenrolled.
 func (t *Trust) getRole(leaf *x509.Certificate, now time.Time) wire.Role {
 	role := t.authorities.getRole(leaf, now)
-	if role == wire.RoleKey && t.Membership.wasIssuedToReplacedMember(leaf) {
+	isRevoked := slices.Contains(t.revokedSerialNumbers, leaf.Subject.SerialNumber)
+	if role == wire.RoleKey && (isRevoked || t.Membership.wasIssuedToReplacedMember(leaf)) {
 		return wire.RoleCandidate
 	}
 	return role
@@ -152,6 +156,7 @@ func (c *Credentials) SetCertificate(encoded []byte) error {
 	} else if known.findIssuer(leaf) < 0 {
 		return fmt.Errorf("the certificate is from %q, which this node does not accept: %w", leaf.Issuer.CommonName, wire.ErrStale)
 	}
+	c.adoptRevokedKeys(leaf)
 	c.certificate.Store(leaf)
 	return nil
 }

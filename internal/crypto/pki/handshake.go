@@ -2,6 +2,7 @@ package pki
 
 import (
 	"cmp"
+	"crypto/ed25519"
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
@@ -26,6 +27,8 @@ const (
 type Identity struct {
 	ID   wire.NodeID
 	Role wire.Role
+	// CertificateKey is the peer's TLS key, which identifies its process.
+	CertificateKey [ed25519.PublicKeySize]byte
 	// SigningKey is zero unless the peer proved that it has a seal store.
 	SigningKey receipt.PublicKey
 	// TokenID names the join token with which a candidate obtained its certificate.
@@ -138,5 +141,7 @@ func (c *Credentials) identifyPeer(certificates []*x509.Certificate, connectedAt
 	if identity.Role == wire.RoleUnenrolled {
 		return Identity{Role: wire.RoleUnenrolled, HasOutdatedCertificate: true}
 	}
+	certificateKey, _ := leaf.PublicKey.(ed25519.PublicKey)
+	copy(identity.CertificateKey[:], certificateKey)
 	return identity
 }

@@ -53,8 +53,7 @@ type chainSuffix struct {
 
 // decodeChainSuffix returns zero unless proof has a well-formed suffix.
 func decodeChainSuffix(proof *x509.Certificate) (suffix chainSuffix) {
-	index := slices.IndexFunc(proof.Extensions, func(extension pkix.Extension) bool { return extension.Id.Equal(signerChainOID) })
-	if index < 0 || json.Unmarshal(proof.Extensions[index].Value, &suffix) != nil {
+	if json.Unmarshal(findExtension(proof, signerChainOID), &suffix) != nil {
 		return chainSuffix{}
 	}
 	return suffix
@@ -78,7 +77,7 @@ func (m *Membership) getRole(proof *x509.Certificate, signingKey receipt.PublicK
 
 // wasIssuedToReplacedMember reports whether leaf is from Authority.IssueMemberCertificate
 // for a member whose name another now has. RemovedNodes cannot hold that name. A member that
-// was replaced under another name keeps its role until its removal, since it may still vote.
+// was replaced under another name may still vote, so only the authority revokes its certificate.
 func (m *Membership) wasIssuedToReplacedMember(leaf *x509.Certificate) bool {
 	name := leaf.Subject.CommonName
 	isNameInUse := slices.ContainsFunc(m.Members, func(member receipt.Member) bool { return member.Name == name })

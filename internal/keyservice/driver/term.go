@@ -153,7 +153,7 @@ func (t *Term) startIncarnation() error {
 	if bootstrap == nil || t.State.View().Incarnation >= bootstrap.Incarnation {
 		return nil
 	}
-	command, err := bootstrap.BuildFirstCommand(t.State)
+	command, err := bootstrap.BuildFirstCommand(t.State, t.replica.GetWallTime())
 	if err == nil {
 		_, err = t.Propose(t.Context, command)
 	}

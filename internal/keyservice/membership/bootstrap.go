@@ -2,6 +2,7 @@ package membership
 
 import (
 	"slices"
+	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/seal"
@@ -129,10 +130,10 @@ func (r *NodeRecord) ListInitialVoters() []wire.ReplicaID {
 
 // BuildFirstCommand returns the command that starts the incarnation. A leader
 // proposes it if its state is of an earlier incarnation.
-func (b *Bootstrap) BuildFirstCommand(current *state.State) (state.Command, error) {
+func (b *Bootstrap) BuildFirstCommand(current *state.State, now time.Time) (state.Command, error) {
 	if b.Origin != (Origin{}) {
 		initialMembers := &state.Control{Members: b.InitialMembers}
-		return &state.StartIncarnation{Incarnation: b.Incarnation, Addresses: ListPeers(initialMembers)}, nil
+		return &state.StartIncarnation{Incarnation: b.Incarnation, Addresses: ListPeers(initialMembers), AtMillis: now.UnixMilli()}, nil
 	}
 	root, sealedRoot, err := erasure.GenerateRoot(current.Cluster(), b.InitialMembers)
 	if err != nil {

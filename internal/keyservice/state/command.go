@@ -59,6 +59,8 @@ var commandTypes = []reflect.Type{
 	reflect.TypeFor[ConfirmHolds](),
 	reflect.TypeFor[UpdateErasurePolicy](),
 	reflect.TypeFor[RecordEvent](),
+	// The commands below need wire.ClusterVersion3.
+	reflect.TypeFor[SaveControllerState](),
 }
 
 // Encode returns the log entry of command: a format version, a kind and a body.

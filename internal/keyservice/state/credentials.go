@@ -158,6 +158,8 @@ type EnrollNode struct {
 	Role        wire.Role         `json:"role"`
 	IdentityKey ed25519.PublicKey `json:"identity_key,omitempty"`
 	Time        time.Time         `json:"time"`
+	// Process has an effect from wire.ClusterVersion3 on.
+	Process NodeProcess `json:"process,omitzero"`
 }
 
 // HasEffect is false for a renewal.
@@ -189,6 +191,9 @@ func (c *EnrollNode) Check(credentials *Credentials) error {
 
 func (c *EnrollNode) apply(tx *transaction) (any, error) {
 	if err := c.Check(&tx.next.Credentials); err != nil {
+		return nil, err
+	}
+	if err := tx.recordTokenUse(c); err != nil {
 		return nil, err
 	}
 	tokens := tx.next.Credentials.Tokens

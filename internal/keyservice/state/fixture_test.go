@@ -46,7 +46,7 @@ func newFixture(t testing.TB) *fixture {
 	for _, name := range []string{"a", "b", "c", "d", "e"} {
 		bootstrap.InitialMembers = append(bootstrap.InitialMembers, f.newMember(name))
 	}
-	f.requireAccepted(testutil.RequireValue(bootstrap.BuildFirstCommand(f.State)))
+	f.requireAccepted(testutil.RequireValue(bootstrap.BuildFirstCommand(f.State, time.Time{})))
 	f.reopenState()
 	return f
 }

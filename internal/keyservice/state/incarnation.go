@@ -3,7 +3,9 @@ package state
 import (
 	"fmt"
 
+	"github.com/harbornote/shredstore/client"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/keyservice/events"
 )
 
 // A recovery loses the unarchived tail of the history. Each incarnation starts
@@ -59,6 +61,7 @@ type StartIncarnation struct {
 	Incarnation uint64 `json:"incarnation"`
 	// Addresses are those of the members that took part in the recovery.
 	Addresses []wire.NamedAddress `json:"addresses"`
+	AtMillis  int64               `json:"at_millis,omitempty"`
 }
 
 func (c *StartIncarnation) apply(tx *transaction) (any, error) {
@@ -76,6 +79,11 @@ func (c *StartIncarnation) apply(tx *transaction) (any, error) {
 	}
 	// This lease has no holder. It stands for the registrations in the lost tail.
 	control.Leases = append(control.Leases, Lease{ID: LeaseID(tx.next.Mark.Sequence)})
+	if control.Version >= wire.ClusterVersion3 {
+		tx.appendEvents(&events.Batch{
+			Type: client.EventKeyServiceRecovered, AtMillis: c.AtMillis, Details: map[string]string{"incarnation": fmt.Sprint(c.Incarnation)},
+		})
+	}
 	return nil, nil
 }
 

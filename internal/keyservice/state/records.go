@@ -61,6 +61,23 @@ func readFixed[Record any](store keytree.Store, key []byte) (record Record, foun
 	return record, true, nil
 }
 
+func readJSON[Record any](store keytree.Store, key []byte) (record Record, found bool, err error) {
+	value, found, err := store.Get(nil, key)
+	if found && json.Unmarshal(value, &record) != nil {
+		return record, false, newCorruptRecordError(fmt.Sprintf("%T", record), value)
+	}
+	return record, found, err
+}
+
+func (tx *transaction) setJSON(key []byte, record any) error {
+	encoded, err := json.Marshal(record)
+	if err != nil {
+		return fmt.Errorf("encode record of type %T: %w", record, err)
+	}
+	tx.setRecord(key, encoded)
+	return nil
+}
+
 func newCorruptRecordError(name string, value []byte) error {
 	return fmt.Errorf("%s record of %d bytes is malformed: %w", name, len(value), wire.ErrCorrupt)
 }

@@ -4,7 +4,6 @@
 package state
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -152,11 +151,9 @@ func (tx *transaction) commit() error {
 	tx.recordScheduleSummary()
 	tx.setRecord([]byte{progressPrefix}, encodeFixed(&tx.next.Progress))
 	if tx.next.Control != tx.View().Control {
-		encoded, err := json.Marshal(tx.next.Control)
-		if err != nil {
-			return fmt.Errorf("encode control record: %w", err)
+		if err := tx.setJSON([]byte{controlPrefix}, tx.next.Control); err != nil {
+			return err
 		}
-		tx.setRecord([]byte{controlPrefix}, encoded)
 	}
 	var err error
 	if tx.treeChange == nil {

@@ -40,7 +40,7 @@ func (n *testNode) deliverMessage(t *testing.T, recipient *testNode) {
 	recipient.HandleInline(1, n.Role(), func(request Request) { senders <- request.Peer })
 	n.SetPeer(recipient.info)
 	testutil.RequireNoError(t, n.Send(recipient.ID(), LaneDefault, 1, nil))
-	if actual, expected := <-senders, (Peer{ID: n.ID(), Role: n.Role()}); actual != expected {
+	if actual, expected := <-senders, (Peer{ID: n.ID(), Role: n.Role()}); actual.ID != expected.ID || actual.Role != expected.Role {
 		t.Fatalf("sender = %v, expected %v", actual, expected)
 	}
 }

@@ -1,0 +1,23 @@
+package keyapi
+
+import (
+	"encoding/json"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+)
+
+// The RPCs with which the controller keeps state in the key archive. They need wire.ClusterVersion3.
+const (
+	// MethodSaveControllerState takes a ControllerState.
+	MethodSaveControllerState = wire.KeyMethodBase + 112 + iota
+	// MethodGetControllerState returns the ControllerState, which is zero if none was saved.
+	MethodGetControllerState
+)
+
+// ControllerState is what a recovered controller cannot learn from the storage nodes.
+type ControllerState struct {
+	// LogIndex is the controller's applied index. It orders the states of one incarnation.
+	LogIndex uint64 `json:"log_index"`
+	// Document is opaque to the key service.
+	Document json.RawMessage `json:"document,omitempty"`
+}

@@ -1,0 +1,61 @@
+package backup
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/keyapi"
+)
+
+// maxEventDetailBytes keeps an event below the key service's limit.
+const maxEventDetailBytes = 1024
+
+// jobEventTypes lists the operations that change objects or delete backups.
+var jobEventTypes = map[client.BackupOperation]struct{ requested, finished string }{
+	client.BackupRestore: {client.EventRestoreRequested, client.EventRestoreFinished},
+	client.BackupPrune:   {client.EventPruneRequested, client.EventPruneFinished},
+}
+
+// NewSubmissionEvent returns the event of job's submission, which has no type if job needs none.
+// It names no user and no object.
+func NewSubmissionEvent(job client.BackupJob) keyapi.Event {
+	request := job.Request
+	if request.DryRun {
+		return keyapi.Event{}
+	}
+	details := map[string]string{"job": job.ID}
+	if request.Operation == client.BackupRestore {
+		details["backup"], details["all"] = request.BackupID, fmt.Sprint(request.All)
+		details["overwrite"], details["lost_only"] = fmt.Sprint(request.Overwrite), fmt.Sprint(request.LostOnly)
+	} else {
+		details["keep_last"] = fmt.Sprint(request.KeepLast)
+	}
+	return newEvent(jobEventTypes[request.Operation].requested, details)
+}
+
+// NewOutcomeEvent is NewSubmissionEvent for the end of the job that request started.
+func NewOutcomeEvent(request client.BackupRequest, outcome Outcome) keyapi.Event {
+	if request.DryRun {
+		return keyapi.Event{}
+	}
+	details := map[string]string{"job": outcome.JobID}
+	if outcome.Error != "" {
+		details["error"] = outcome.Error
+	}
+	if request.Operation == client.BackupRestore {
+		details["restored_objects"] = fmt.Sprint(outcome.Result.RestoredObjects)
+	} else {
+		details["deleted_backups"] = strings.Join(outcome.Result.DeletedBackups, ",")
+	}
+	return newEvent(jobEventTypes[request.Operation].finished, details)
+}
+
+func newEvent(eventType string, details map[string]string) keyapi.Event {
+	for name, value := range details {
+		if len(value) > maxEventDetailBytes {
+			details[name] = strings.ToValidUTF8(value[:maxEventDetailBytes], "") + "..."
+		}
+	}
+	return keyapi.Event{Type: eventType, Details: details}
+}

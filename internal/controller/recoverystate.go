@@ -1,0 +1,147 @@
+package controller
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/keyapi"
+	"github.com/harbornote/shredstore/internal/api/placement"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/backup/repository"
+	"github.com/harbornote/shredstore/internal/sys/wait"
+)
+
+const archiveRetryDelay = 10 * time.Second
+
+// recoveryStateMethods can change the recoveryState. They reply only once the key service has it,
+// so the event of the change, which waits for the key archive, follows it in the key log.
+var recoveryStateMethods = []wire.Method{
+	placement.MethodUpdatePolicy, placement.MethodSetPreferredZone, placement.MethodSwapBucketDefaults,
+	placement.MethodSetBackupRepository, placement.MethodRemoveNode,
+}
+
+// recoveryState is the state that storage nodes cannot report to a rebuilt controller. The key
+// service stores it, so it moves with the key archive and a recovery reads nothing else.
+type recoveryState struct {
+	// Policy is nil if none was saved.
+	Policy       *client.Policy   `json:"policy"`
+	RemovedNodes []placement.Node `json:"removed_nodes,omitempty"`
+}
+
+// isEqual compares the removed nodes by their count, since removals are permanent.
+func (s *recoveryState) isEqual(other *recoveryState) bool {
+	return reflect.DeepEqual(s.Policy, other.Policy) && len(s.RemovedNodes) == len(other.RemovedNodes)
+}
+
+// indexedRecoveryState is the recoveryState after the entry at logIndex.
+type indexedRecoveryState struct {
+	recoveryState
+	logIndex uint64
+}
+
+func (l *leader) getRecoveryState() (current *indexedRecoveryState) {
+	l.machine.read(func() {
+		current = &indexedRecoveryState{
+			recoveryState: recoveryState{Policy: new(l.machine.policy), RemovedNodes: l.machine.topology.ListRemovedNodes()},
+			logIndex:      l.machine.appliedIndex,
+		}
+	})
+	return current
+}
+
+// saveRecoveryState returns nil once the key service has committed the current recoveryState.
+// Below wire.ClusterVersion3 it does nothing.
+func (l *leader) saveRecoveryState(ctx context.Context) error {
+	if l.getClusterVersion() < wire.ClusterVersion3 {
+		return nil
+	}
+	select {
+	case l.recoveryStateLock <- struct{}{}:
+		defer func() { <-l.recoveryStateLock }()
+	case <-ctx.Done():
+		return fmt.Errorf("%w: %w", wire.ErrUnavailable, ctx.Err())
+	}
+	current := l.getRecoveryState()
+	if current.isEqual(&l.savedRecoveryState) {
+		return nil
+	}
+	document, err := json.Marshal(current.recoveryState)
+	if err != nil {
+		return err
+	}
+	l.savedRecoveryState = recoveryState{} // A call that fails may still take effect.
+	if err := l.keys.SaveControllerState(ctx, keyapi.ControllerState{LogIndex: current.logIndex, Document: document}); err != nil {
+		return fmt.Errorf("pass the policy and the removed nodes to the key service: %w", err)
+	}
+	l.savedRecoveryState = current.recoveryState
+	return nil
+}
+
+// followRecoveryState saves the changes since its last call.
+func (l *leader) followRecoveryState(ctx context.Context) (err error) {
+	version := l.getClusterVersion()
+	if version >= wire.ClusterVersion3 {
+		return l.saveRecoveryState(ctx)
+	}
+	if l.config.Settings.BackupRepository == "" {
+		return nil
+	}
+	if l.archive == nil {
+		l.archive, err = openArchive(l.config.Settings, l.keys)
+	}
+	if err == nil {
+		current := l.getRecoveryState()
+		err = l.archive.saveChanges(ctx, version, *current.Policy, current.RemovedNodes)
+	}
+	if errors.Is(err, repository.ErrNotMounted) && time.Since(l.contacts.createdAt) < archiveRetryDelay {
+		return nil // The key leader of a new cluster is about to mark the repository.
+	}
+	if err != nil && ctx.Err() == nil {
+		l.config.Logger.Warn("archiving the policy and the removed nodes failed; retrying", "error", err)
+		return wait.Sleep(ctx, archiveRetryDelay)
+	}
+	return nil
+}
+
+func (l *leader) loadRecoveryState(ctx context.Context) (loaded recoveryState, _ error) {
+	if l.getClusterVersion() >= wire.ClusterVersion3 {
+		saved, err := l.keys.GetControllerState(ctx)
+		if saved.Document != nil {
+			err = json.Unmarshal(saved.Document, &loaded)
+		}
+		if err != nil || saved.Document != nil {
+			return loaded, err
+		}
+	}
+	if l.config.Settings.BackupRepository == "" {
+		return loaded, nil
+	}
+	status, err := l.keys.GetStatus(ctx)
+	if err != nil {
+		return loaded, err
+	}
+	source, err := openArchive(l.config.Settings, l.keys)
+	if err == nil {
+		source.version = status.ClusterVersion
+		loaded.Policy, loaded.RemovedNodes, err = source.loadState(ctx)
+	}
+	return loaded, err
+}
+
+// addRecoveryState completes the first command of a recovered cluster.
+func (l *leader) addRecoveryState(ctx context.Context, first *command) error {
+	loaded, err := l.loadRecoveryState(ctx)
+	// The key archive may predate the removal of a key node that the recovery relies on.
+	voters := l.group.GetStatus().Membership.Voters
+	first.ArchivedPolicy = loaded.Policy
+	first.Initialize.RemovedNodes = slices.DeleteFunc(loaded.RemovedNodes, func(node placement.Node) bool {
+		return slices.ContainsFunc(voters, func(voter wire.ReplicaID) bool { return voter.Node() == node.ID() })
+	})
+	return err
+}
