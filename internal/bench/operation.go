@@ -125,14 +125,23 @@ func (m *primaryMix) beginOperation(op *operation) {
 	case draw < r.config.ListFraction:
 		r.beginListing(op, model.Object{User: user})
 	case draw < r.config.ListFraction+r.config.DeleteFraction:
-		if r.isReused(object) {
-			ownCount := r.objects.CountObjects(user, model.Note) - r.names.sharedNoteCount
-			object.Index = r.names.sharedNoteCount + rand.Uint32N(max(ownCount, 1))
-		}
-		r.beginDeletion(op, object)
+		r.beginDeletion(op, r.pickNoteToDelete(user))
 	case rand.Float64() < r.config.RangeFraction:
 		r.beginRangeRead(op, object)
 	default:
 		r.beginRead(op, object)
 	}
+}
+
+// pickNoteToDelete returns a note that this run created. Without one it returns a note that
+// is never written, because the model cannot order a deletion before an object's first write.
+func (r *run) pickNoteToDelete(user uint32) model.Object {
+	firstIndex, endIndex := uint32(0), r.objects.CountObjects(user, model.Note)
+	if r.config.ReusesObjects {
+		firstIndex = r.names.sharedNoteCount
+	}
+	if endIndex <= firstIndex {
+		return model.Object{User: user, Index: neverWrittenIndex}
+	}
+	return model.Object{User: user, Index: firstIndex + rand.Uint32N(endIndex-firstIndex)}
 }

@@ -88,3 +88,15 @@ func TestRoutingSendsEachUserToOneEndpoint(t *testing.T) {
 		}
 	}
 }
+
+func TestDeletionNeverNamesTheNextNoteToBeCreated(t *testing.T) {
+	for _, sharedCount := range []int{0, 3} {
+		r := &run{config: Config{ReusesObjects: true}, names: names{sharedNoteCount: uint32(sharedCount)}, objects: model.NewObjects(1)}
+		r.objects.AddStoredNotes(0, sharedCount)
+		deleted := r.pickNoteToDelete(0)
+		created, _ := r.objects.BeginWrite(0, model.Note, true)
+		if deleted.Index <= created.Index || r.pickNoteToDelete(0) != created {
+			t.Errorf("deletions named %v before and %v after the creation of %v", deleted, r.pickNoteToDelete(0), created)
+		}
+	}
+}
