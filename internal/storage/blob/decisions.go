@@ -17,7 +17,7 @@ import (
 // offset. It takes exactly three times the space, so that reading can resume after damage.
 const (
 	deletionBytes = len(blobapi.UploadID{}) + checksumBytes
-	stampedMagic  = "SHREDVD\x01\x00\x00\x00\x00\x00\x00\x00"
+	stampedMagic  = "SHREDVA\x01\x00\x00\x00\x00\x00\x00\x00"
 	stampedBytes  = len(stampedMagic) + blobapi.DecisionBytes + 8 + checksumBytes
 )
 

@@ -14,8 +14,23 @@ type upload struct {
 	isWritten, isDeletionRequested, isDeleted bool
 	// isDamaged means that a fault has destroyed a copy, so the chunk may be on a minority for a while.
 	isDamaged bool
-	// hasLostCopy means that a disk with a copy was wiped or rolled back.
+	// hasLostCopy means that a disk with a copy was wiped or rolled back, or may have obeyed lostDeletion.
 	hasLostCopy bool
+	// decision is the partition's latest, and lostDeletion that of the incarnation before the last adoption.
+	decision, lostDeletion blobapi.Decision
+}
+
+func (u *upload) requestDeletion() blobapi.Decision {
+	u.isDeletionRequested, u.decision = true, blobapi.Decision{Upload: u.id, Stamp: u.decision.Stamp}
+	return u.decision
+}
+
+// getState returns the upload's state on m. A chunk that a late deletion can still remove counts as absent.
+func (u *upload) getState(m *medium) blobapi.ChunkState {
+	if u.decision.IsAdoption && m.decisions[u.id] != u.decision {
+		return blobapi.ChunkAbsent
+	}
+	return m.files[u.volume][u.id]
 }
 
 func (u *upload) isLive() bool { return u.isWritten && !u.isDeletionRequested }
@@ -50,56 +65,78 @@ func (w *world) runClient(t *task) {
 		pending := slices.DeleteFunc(slices.Clone(w.uploads), func(u *upload) bool { return u.isDeleted || (w.isCalm && !u.isDeletionRequested) })
 		if len(pending) > 0 && (w.isCalm || w.random.IntN(5) < 2) {
 			u := pending[w.random.IntN(len(pending))]
-			u.isDeletionRequested = true
-			w.sendToQuorum(current.GetVolume(u.volume), u, blobapi.ChunkDeleted, &u.isDeleted)
+			w.deleteUpload(current.GetVolume(u.volume), u)
 		} else if len(current.OpenVolumes) > 0 && !w.isCalm {
 			volume := current.OpenVolumes[w.random.IntN(len(current.OpenVolumes))]
 			// Few buckets make uploads share them.
 			u := &upload{id: blobapi.UploadID{byte(w.random.IntN(3)), byte(len(w.uploads)), byte(len(w.uploads) >> 8)}, volume: volume.ID}
 			w.uploads = append(w.uploads, u)
-			w.sendToQuorum(volume, u, blobapi.ChunkIntact, &u.isWritten)
+			w.writeUpload(volume, u)
 		}
 	}
 }
 
-// sendToQuorum sets isAcknowledged whenever a quorum has answered, however late.
-func (w *world) sendToQuorum(volume blobapi.Volume, u *upload, state blobapi.ChunkState, isAcknowledged *bool) {
-	if volume.State == blobapi.VolumeRetired {
+func (w *world) recordAcknowledgement(u *upload, isAcknowledged *bool) {
+	if !*isAcknowledged {
 		*isAcknowledged = true
+		w.statistics["acknowledgements"]++
+		w.checkUpload(u)
 	}
+}
+
+func (w *world) writeUpload(volume blobapi.Volume, u *upload) {
+	write := func(p *process, t *task, target blobapi.Target) error {
+		replica := p.getReplica(volume.ID)
+		return replica.Write(target, blobapi.ChunkID{Upload: u.id}, func() error { return p.storeChunk(t, volume.ID, replica, u.id) })
+	}
+	w.sendToQuorum(volume, write, func() { w.recordAcknowledgement(u, &u.isWritten) })
+}
+
+func (w *world) deleteUpload(volume blobapi.Volume, u *upload) {
+	deletion := u.requestDeletion()
+	if volume.State == blobapi.VolumeRetired {
+		u.isDeleted = true
+	}
+	w.sendToQuorum(volume, newDecisionHandler(deletion), func() {
+		if u.decision == deletion {
+			w.recordAcknowledgement(u, &u.isDeleted)
+		}
+	})
+}
+
+// requestHandler runs on the node of target, and returns nil to acknowledge.
+type requestHandler func(p *process, t *task, target blobapi.Target) error
+
+// sendToQuorum calls acknowledge once a quorum has answered, however late.
+func (w *world) sendToQuorum(volume blobapi.Volume, handle requestHandler, acknowledge func()) {
 	var acknowledged []blobapi.DiskID
 	for _, disk := range volume.ListDisks() {
-		serve := func(p *process, t *task) error {
-			replica := p.getReplica(volume.ID)
-			if state == blobapi.ChunkDeleted {
-				store := func(decisions []blobapi.Decision) error { return p.storeDecisions(t, volume.ID, replica, decisions) }
-				return replica.Delete(volume.GetTarget(disk), blobapi.NewDeletions(u.id), store)
-			}
-			return replica.Write(volume.GetTarget(disk), blobapi.ChunkID{Upload: u.id}, func() error { return p.storeChunk(t, volume.ID, replica, u.id) })
-		}
-		acknowledge := func() {
-			if acknowledged = append(acknowledged, disk); volume.HasQuorum(acknowledged) && !*isAcknowledged {
-				*isAcknowledged = true
-				w.statistics["acknowledgements"]++
-				w.checkUpload(u)
-			}
-		}
-		w.send(func() {
-			if p := w.findProcess(disk); p != nil {
-				w.spawn(p.isAlive, func(t *task) {
-					if serve(p, t) == nil {
-						w.send(acknowledge)
-					}
-				})
+		w.sendToDisk(volume, disk, handle, func() {
+			hadQuorum := volume.HasQuorum(acknowledged)
+			acknowledged = append(acknowledged, disk)
+			if !hadQuorum && volume.HasQuorum(acknowledged) {
+				acknowledge()
 			}
 		})
 	}
 }
 
+func (w *world) sendToDisk(volume blobapi.Volume, disk blobapi.DiskID, handle requestHandler, acknowledge func()) {
+	w.send(func() {
+		if p := w.findProcess(disk); p != nil {
+			w.spawn(p.isAlive, func(t *task) {
+				if handle(p, t, volume.GetTarget(disk)) == nil {
+					w.send(acknowledge)
+				}
+			})
+		}
+	})
+}
+
 func (w *world) getStoredState(disk blobapi.DiskID, u *upload) blobapi.ChunkState {
 	for _, n := range w.nodes {
 		if n.medium.id == disk {
-			return n.medium.files[u.volume][u.id]
+			return u.getState(n.medium)
 		}
 	}
 	return blobapi.ChunkAbsent
@@ -108,7 +145,7 @@ func (w *world) getStoredState(disk blobapi.DiskID, u *upload) blobapi.ChunkStat
 // countCopies counts the disks on which the upload is in state.
 func (w *world) countCopies(u *upload, state blobapi.ChunkState) (count int) {
 	for _, n := range w.nodes {
-		if n.medium.files[u.volume][u.id] == state {
+		if u.getState(n.medium) == state {
 			count++
 		}
 	}
@@ -146,7 +183,7 @@ func (w *world) checkUpload(u *upload) {
 	for slot, member := range record.Members {
 		if member != 0 && (w.lostDisks[member] || w.getStoredState(member, u) == expected) {
 			holderCount++
-		} else if u.isLive() && record.Complete.Has(slot) {
+		} else if u.isLive() && !u.decision.IsAdoption && record.Complete.Has(slot) {
 			failf("at %v, member %d of %+v is called complete, but lacks upload %s", w.now, slot, *record, u.id)
 		}
 	}

@@ -17,8 +17,10 @@ const (
 	plannerDirectory  = "internal/controller/volumes/"
 )
 
-// plantedBugs each remove one rule from the code that nodes run.
-var plantedBugs = []struct{ name, path, original, replacement string }{
+// plantedBug removes one rule from the code that nodes run.
+type plantedBug struct{ name, path, original, replacement string }
+
+var plantedBugs = []plantedBug{
 	{"write is not checked again after its sync", protocolDirectory + "replica.go",
 		"\treturn r.checkWrite(target, id)\n}", "\treturn nil\n}"},
 	{"deletion is not checked again after its sync", protocolDirectory + "decisions.go",
@@ -45,9 +47,24 @@ var plantedBugs = []struct{ name, path, original, replacement string }{
 		"current != nil && current.Revision == change.Revision", "current != nil"},
 }
 
+var plantedAdoptionBugs = []plantedBug{
+	{"late deletion overrides an adoption", protocolDirectory + "decisions.go",
+		"return decision.Supersedes(x.stamped[decision.Upload[0]][position])",
+		"known := x.stamped[decision.Upload[0]][position]\nreturn decision.Supersedes(known) || (known.IsAdoption && !decision.IsAdoption)"},
+	{"adoption does not verify its chunks", protocolDirectory + "decisions.go",
+		"r.checkIntact(chunks, verify)", "r.checkIntact(nil, verify)"},
+	{"repair does not copy adoptions", protocolDirectory + "decisions.go",
+		"decisions, listing.Decisions, ", "decisions, "},
+}
+
 func TestPlantedBugsAreCaught(t *testing.T) {
+	checkPlantedBugs(t, "^TestSimulation$", plantedBugs)
+	checkPlantedBugs(t, "^TestSimulationWithRestores$", plantedAdoptionBugs)
+}
+
+func checkPlantedBugs(t *testing.T, testPattern string, bugs []plantedBug) {
 	root := testutil.RequireValue(filepath.Abs("../../.."))
-	for _, bug := range plantedBugs {
+	for _, bug := range bugs {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
 			path, directory := filepath.Join(root, bug.path), t.TempDir()
@@ -59,7 +76,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			testutil.RequireNoError(t, os.WriteFile(changedPath, []byte(strings.Replace(source, bug.original, bug.replacement, 1)), 0o600))
 			overlay := testutil.RequireValue(json.Marshal(map[string]any{"Replace": map[string]string{path: changedPath}}))
 			testutil.RequireNoError(t, os.WriteFile(overlayPath, overlay, 0o600))
-			output, _ := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlayPath, "-run", "^TestSimulation$", "-seeds", "600").CombinedOutput()
+			output, _ := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlayPath, "-run", testPattern, "-seeds", "600").CombinedOutput()
 			_, description, isCaught := strings.Cut(string(output), violationPrefix)
 			if !isCaught {
 				t.Fatalf("the simulation found no violation:\n%s", output)

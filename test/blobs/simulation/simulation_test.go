@@ -67,15 +67,15 @@ func (w *world) rebuildController(snapshots map[*node]*medium) {
 func (w *world) replaceMedium(n *node, replacement *medium) {
 	var affected []*upload
 	for _, u := range w.uploads {
-		if n.medium.files[u.volume][u.id] != blobapi.ChunkIntact || replacement.files[u.volume][u.id] == blobapi.ChunkIntact {
+		if u.getState(n.medium) != blobapi.ChunkIntact || u.getState(replacement) == blobapi.ChunkIntact {
 			continue
-		} else if w.countCopies(u, blobapi.ChunkIntact) < 2 && !u.isDeletionRequested {
+		} else if w.countCopies(u, blobapi.ChunkIntact) < 2 && (!u.isDeletionRequested || u.decision.IsAdoption) {
 			return
 		}
 		affected = append(affected, u)
 	}
 	// A stray that has been told of three copies is about to go, and is then no copy any more.
-	if slices.ContainsFunc(affected, func(u *upload) bool { return u.isLive() && w.countAssignedCopies(u, n) == 0 }) {
+	if slices.ContainsFunc(affected, func(u *upload) bool { return (u.isLive() || u.decision.IsAdoption) && w.countAssignedCopies(u, n) == 0 }) {
 		return
 	}
 	for _, u := range affected {
@@ -109,7 +109,7 @@ func (w *world) damageChunk(n *node) {
 }
 
 // simulate checks safety throughout, and that the volumes converge once the faults have ended.
-func simulate(seed uint64) (statistics map[string]int, failure violation) {
+func simulate(seed uint64, extend func(*world)) (statistics map[string]int, failure violation) {
 	w := newWorld(seed)
 	defer func() {
 		var isViolation bool
@@ -121,6 +121,7 @@ func simulate(seed uint64) (statistics map[string]int, failure violation) {
 			stop()
 		}
 	}()
+	extend(w)
 	snapshots := map[*node]*medium{}
 	w.repeat(time.Second+w.drawDuration(6*time.Second), func() {
 		if !w.isCalm {
@@ -150,6 +151,11 @@ func simulate(seed uint64) (statistics map[string]int, failure violation) {
 }
 
 func TestSimulation(t *testing.T) {
+	simulateSeeds(t, func(*world) {}, "acknowledgements", "moves", "forced moves", "cancelled moves", "handoffs", "retired", "relearned", "rollbacks noticed")
+}
+
+// simulateSeeds requires that some seed counts each of expectedEvents.
+func simulateSeeds(t *testing.T, extend func(*world), expectedEvents ...string) {
 	const workerCount = 4
 	var mutex sync.Mutex
 	var workers sync.WaitGroup
@@ -157,7 +163,7 @@ func TestSimulation(t *testing.T) {
 	for worker := range uint64(workerCount) {
 		workers.Go(func() {
 			for seed := *firstSeed + worker; seed < *firstSeed+*seedCount && !t.Failed(); seed += workerCount {
-				statistics, failure := simulate(seed)
+				statistics, failure := simulate(seed, extend)
 				if failure != "" {
 					t.Errorf("%s -first-seed %d -seeds 1: %s", violationPrefix, seed, failure)
 				}
@@ -171,7 +177,7 @@ func TestSimulation(t *testing.T) {
 	}
 	workers.Wait()
 	t.Log(totals)
-	for _, name := range []string{"acknowledgements", "moves", "forced moves", "cancelled moves", "handoffs", "retired", "relearned", "rollbacks noticed"} {
+	for _, name := range expectedEvents {
 		if totals[name] == 0 && *seedCount >= 100 && !t.Failed() {
 			t.Errorf("no seed had any %s", name)
 		}
@@ -180,8 +186,8 @@ func TestSimulation(t *testing.T) {
 
 func TestSeedDeterminesTheRun(t *testing.T) {
 	for seed := range uint64(4) {
-		first, _ := simulate(seed)
-		if second, _ := simulate(seed); !maps.Equal(first, second) {
+		first, _ := simulate(seed, (*world).addRestores)
+		if second, _ := simulate(seed, (*world).addRestores); !maps.Equal(first, second) {
 			t.Errorf("seed %d gave %v and then %v", seed, first, second)
 		}
 	}

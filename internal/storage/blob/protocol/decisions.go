@@ -161,12 +161,8 @@ func listDecisions(listings ...*Listing) (decisions []blobapi.Decision) {
 	return decisions
 }
 
-// hasUnlistedDecision reports whether the listing's replica lacks a stamped decision of the index.
-func (x *index) hasUnlistedDecision(listing *Listing) bool {
-	listed := make(map[blobapi.UploadID]blobapi.Decision, len(listing.Decisions))
-	for _, decision := range listing.Decisions {
-		listed[decision.Upload] = decision
-	}
+// hasLaterDecision reports whether a stamped decision of the index supersedes listed, those of listing.
+func (x *index) hasLaterDecision(listing *Listing, listed map[blobapi.UploadID]blobapi.Decision) bool {
 	isUnlisted := func(decision blobapi.Decision) bool { return decision.Supersedes(listed[decision.Upload]) }
 	for bucket, decisions := range x.stamped {
 		if listing.IsListed[bucket] && slices.ContainsFunc(decisions, isUnlisted) {

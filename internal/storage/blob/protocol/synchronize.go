@@ -144,7 +144,14 @@ func (r *Replica) isContainedIn(listing *Listing) bool {
 	for _, upload := range listing.Deletions {
 		listed[blobapi.ChunkID{Upload: upload, Index: deletionIndex}] = true
 	}
+	stamped := make(map[blobapi.UploadID]blobapi.Decision, len(listing.Decisions))
+	for _, decision := range listing.Decisions {
+		stamped[decision.Upload] = decision
+	}
 	isUnlisted := func(entry Entry) bool {
+		if _, isStamped := stamped[entry.Upload]; isStamped && entry.State == blobapi.ChunkDeleted {
+			return false // hasLaterDecision compares the stamps.
+		}
 		return entry.State != blobapi.ChunkDamaged && !listed[entry.ChunkID] && !listed[blobapi.ChunkID{Upload: entry.Upload, Index: deletionIndex}]
 	}
 	for bucket, isListed := range listing.IsListed {
@@ -152,5 +159,5 @@ func (r *Replica) isContainedIn(listing *Listing) bool {
 			return false
 		}
 	}
-	return !r.index.hasUnlistedDecision(listing)
+	return !r.index.hasLaterDecision(listing, stamped)
 }
