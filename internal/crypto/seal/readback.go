@@ -16,12 +16,13 @@ var ErrDetached = errors.New("the seal store is no longer at its location")
 // Verify reads the store back from its medium, and returns nil if a restart would
 // find every key. It rewrites from memory what was damaged or deleted, but only on
 // the same file system or TPM; otherwise it fails with ErrDetached.
-func (s *Store) Verify() error { return s.verifyDevice(false) }
+func (s *Store) Verify() error { return s.verifyDevice(nil) }
 
 // Relocate is Verify with an administrator's permission to move the store to the
 // medium that is now at its location. HasFormerCopy then reports whether the former
-// medium still holds the keys.
-func (s *Store) Relocate() error { return s.verifyDevice(true) }
+// medium still holds the keys. It calls prepareCopy before it writes to another medium,
+// and stops at an error.
+func (s *Store) Relocate(prepareCopy func() error) error { return s.verifyDevice(prepareCopy) }
 
 // RepairCount returns how often Verify and Relocate have rewritten the store, and
 // Open has corrected it.
@@ -31,25 +32,14 @@ func (s *Store) RepairCount() uint64 { return s.repairCount.Load() }
 // for the medium.
 func (s *Store) VerifiedAt() time.Time { return *cmp.Or(s.verifiedAt.Load(), &time.Time{}) }
 
-func (s *Store) verifyDevice(mayChangeMedium bool) error {
+func (s *Store) verifyDevice(prepareCopy func() error) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.isReadOnly {
 		return errReadOnly
 	}
-	replacement, err := s.device.Locate(mayChangeMedium)
-	if errors.Is(err, errMediumChanged) {
-		s.hasUnreachableCopy = true
-		s.markIdentityAsCopied()
-	} else if err != nil {
+	if err := s.locateDevice(prepareCopy); err != nil {
 		return err
-	}
-	if replacement != nil {
-		if _, err := s.listOutdatedSlots(replacement); err != nil {
-			return errors.Join(err, replacement.Close())
-		}
-		s.formerDevices, s.device = append(s.formerDevices, s.device), replacement
-		s.markIdentityAsCopied()
 	}
 	if err := s.repairSlots(); err != nil {
 		return err
@@ -58,6 +48,28 @@ func (s *Store) verifyDevice(mayChangeMedium bool) error {
 		return err
 	}
 	s.verifiedAt.Store(new(time.Now()))
+	return nil
+}
+
+// locateDevice changes the medium only if prepareCopy is set.
+func (s *Store) locateDevice(prepareCopy func() error) error {
+	replacement, err := s.device.Locate(prepareCopy != nil)
+	if errors.Is(err, errMediumChanged) {
+		s.hasUnreachableCopy = true
+		s.markIdentityAsCopied()
+		return prepareCopy()
+	}
+	if replacement == nil {
+		return err
+	}
+	if _, err = s.listOutdatedSlots(replacement); err == nil && prepareCopy != nil {
+		err = prepareCopy()
+	}
+	if err != nil {
+		return errors.Join(err, replacement.Close())
+	}
+	s.formerDevices, s.device = append(s.formerDevices, s.device), replacement
+	s.markIdentityAsCopied()
 	return nil
 }
 

@@ -116,7 +116,7 @@ func TestMovedFileIsCopiedOnlyByRelocate(t *testing.T) {
 	testutil.RequireNoError(t, os.Rename(path, movedPath))
 	testutil.RequireError(t, store.Verify(), seal.ErrDetached)
 	testutil.RequireError(t, getError(os.Stat(path)), os.ErrNotExist)
-	testutil.RequireNoError(t, errors.Join(os.Rename(movedPath, path), store.Verify(), os.Rename(path, movedPath), store.Relocate(), store.Verify()))
+	testutil.RequireNoError(t, errors.Join(os.Rename(movedPath, path), store.Verify(), os.Rename(path, movedPath), store.Relocate(allowCopy), store.Verify()))
 	requireSameKeys(t, testutil.RequireValue(seal.OpenFileCopy(path)), store)
 	if bytes.Contains(testutil.RequireValue(os.ReadFile(movedPath)), seed) {
 		t.Error("the moved file still holds the seal key")
@@ -136,7 +136,7 @@ func TestDeletedFileIsNotRewrittenOnAnotherFileSystem(t *testing.T) {
 		t.Error("IsVolatile = false for a path on tmpfs")
 	}
 	if !testutil.RequireValue(seal.IsVolatile(t.TempDir())) {
-		testutil.RequireError(t, store.Relocate(), seal.ErrDetached)
+		testutil.RequireError(t, store.Relocate(allowCopy), seal.ErrDetached)
 	}
 	testutil.RequireError(t, getError(os.Stat(path)), os.ErrNotExist)
 }
@@ -154,7 +154,7 @@ func TestRepairSparesAnotherStore(t *testing.T) {
 			expected := testutil.RequireValue(os.ReadFile(otherPath))
 			testutil.RequireNoError(t, errors.Join(other.Close(), replaceFile(otherPath, path)))
 			testutil.RequireError(t, store.Verify(), seal.ErrDetached)
-			testutil.RequireError(t, store.Relocate(), seal.ErrDetached)
+			testutil.RequireError(t, store.Relocate(allowCopy), seal.ErrDetached)
 			if !bytes.Equal(testutil.RequireValue(os.ReadFile(path)), expected) {
 				t.Error("the other store was modified")
 			}
@@ -190,7 +190,7 @@ func TestVerifyRepairsAClearedTPMButNotAnotherOne(t *testing.T) {
 	if keys := testutil.RequireValue(seal.OpenTPMReadOnly(emulator.SocketPath)).ListKeys(); len(keys) > 0 || store.RepairCount() != 1 {
 		t.Fatalf("the other TPM holds %d keys and RepairCount = %d, expected 0 and 1", len(keys), store.RepairCount())
 	}
-	testutil.RequireNoError(t, store.Relocate())
+	testutil.RequireNoError(t, store.Relocate(allowCopy))
 	reopened := testutil.RequireValue(seal.OpenTPMReadOnly(emulator.SocketPath))
 	requireSameKeys(t, reopened, store)
 	if !reopened.HasFormerCopy() {
@@ -214,7 +214,7 @@ func TestRestartAfterAnyWriteOfARelocationKeepsTheFormerCopyFlag(t *testing.T) {
 		former.successor = successor
 		failing := []*sealtest.Device{successor, former.Device}[skippedWrites/seal.SlotCount]
 		failing.FailWrite(skippedWrites%seal.SlotCount, 0)
-		_ = store.Relocate() // Only a failed write to successor is an error.
+		_ = store.Relocate(allowCopy) // Only a failed write to successor is an error.
 
 		restarted := testutil.RequireValue(seal.Open(successor.Clone()))
 		testutil.RequireNoError(t, restarted.Verify())
@@ -283,3 +283,5 @@ func TestHungMediumDelaysNoShareOrStatement(t *testing.T) {
 	}()
 	testutil.WaitUntil(t, time.Minute, "the store has answered from memory", isDone.Load)
 }
+
+func allowCopy() error { return nil }

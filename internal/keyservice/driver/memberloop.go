@@ -36,11 +36,6 @@ func (n *Node) RunMember(ctx context.Context, replica *Replica, observeReply fun
 			return n.Record.Update(func(record *membership.NodeRecord) { record.CheckpointSize = max(record.CheckpointSize, size) })
 		},
 	}}
-	if n.Record.Get().HasStoreCopy {
-		if err := n.Store.RecordFormerCopy(); err != nil {
-			return fmt.Errorf("record the copy of the seal store: %w", err)
-		}
-	}
 	for ctx.Err() == nil {
 		if err := loop.runStep(ctx); err != nil {
 			return err
@@ -83,30 +78,17 @@ func (l *memberLoop) sendReport(ctx context.Context, report erasure.Report) (isS
 	l.ReportProblem(ctx, "report to the leader", err)
 	l.releasedSequence = max(l.releasedSequence, reply.ReleasedSequence)
 	if reply.MayRelocate {
-		l.ReportProblem(ctx, "move the seal store", l.relocateStore())
+		l.ReportProblem(ctx, "move the seal store", l.Store.Relocate(l.recordStoreCopy))
 	}
 	if reply.IsCopyDestroyed {
 		l.ReportProblem(ctx, "record the destruction of the former seal store", l.Store.RecordCopyDestruction())
-	}
-	if !l.Store.HasFormerCopy() {
-		l.ReportProblem(ctx, "record that the seal store has no copy", l.recordStoreCopy(false))
 	}
 	l.observeReply(reply)
 	return reply.IsSuperseded
 }
 
-func (l *memberLoop) relocateStore() error {
-	if err := l.recordStoreCopy(true); err != nil {
-		return err
-	}
-	return l.Store.Relocate()
-}
-
-func (l *memberLoop) recordStoreCopy(hasStoreCopy bool) error {
-	if l.Record.Get().HasStoreCopy == hasStoreCopy {
-		return nil
-	}
-	return l.Record.Update(func(record *membership.NodeRecord) { record.HasStoreCopy = hasStoreCopy })
+func (l *memberLoop) recordStoreCopy() error {
+	return l.Record.Update(func(record *membership.NodeRecord) { record.CopiedWriteCount = l.Store.WriteCount() })
 }
 
 // recordPeers follows changes of members, except while the log is replayed. It keeps

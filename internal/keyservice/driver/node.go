@@ -67,6 +67,9 @@ func (n *Node) obtainReplica(ctx context.Context) error {
 	if n.Record.Get().IsRetired {
 		return errRetired
 	}
+	if err := n.Record.Get().MarkCopiedStore(n.Store); err != nil {
+		return fmt.Errorf("record the copy of the seal store: %w", err)
+	}
 	if reason := n.Record.Get().CheckReplica(n.Store); reason != nil {
 		return n.seekAdmission(ctx, reason)
 	}
@@ -170,7 +173,7 @@ func (n *Node) joinGroup(ctx context.Context, candidate membership.Candidate) er
 func (n *Node) resetStore(ctx context.Context, isRetired bool) error {
 	n.Logger.Warn("destroying the seal store's keys, which the quorum does not need")
 	signingKey := erasure.GetSigningKey(n.Store)
-	hasCopy := n.Store.HasFormerCopy() || n.Record.Get().HasStoreCopy
+	hasCopy := n.Store.HasFormerCopy()
 	if err := n.Store.Reset(); err != nil {
 		return fmt.Errorf("reset the seal store: %w", err)
 	}

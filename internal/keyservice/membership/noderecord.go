@@ -46,9 +46,9 @@ type NodeRecord struct {
 	Witnessed map[wire.NodeID]Witness `json:"witnessed,omitempty"`
 	// Defect, once set, says why Replica must never run again.
 	Defect string `json:"defect,omitempty"`
-	// HasStoreCopy means that the seal store may exist on two media. Only the newer one
-	// records that, and a restart may find the older one.
-	HasStoreCopy bool `json:"has_store_copy,omitempty"`
+	// CopiedWriteCount is the seal store's write count when it was last copied to another
+	// medium. Only the copy records that, and a restart may find the original.
+	CopiedWriteCount uint64 `json:"copied_write_count,omitempty"`
 	// IsRetired means that another node has replaced this one.
 	IsRetired bool `json:"is_retired,omitempty"`
 }
@@ -83,16 +83,28 @@ func (r *NodeRecord) CheckReplica(store *seal.Store) error {
 
 // Admit points the record at a new, empty replica in directory.
 func (r *NodeRecord) Admit(admission Admission, directory string, store *seal.Store) {
-	*r = NodeRecord{
-		Directory:      directory,
-		Replica:        admission.Replica,
-		Incarnation:    admission.Incarnation,
-		SigningKey:     erasure.GetSigningKey(store),
-		Peers:          admission.Peers,
-		CheckpointSize: getCheckpointSize(store),
-		Witnessed:      r.Witnessed,
-		HasStoreCopy:   r.HasStoreCopy && r.SigningKey == erasure.GetSigningKey(store),
+	if r.SigningKey != erasure.GetSigningKey(store) {
+		r.CopiedWriteCount = 0
 	}
+	*r = NodeRecord{
+		Directory:        directory,
+		Replica:          admission.Replica,
+		Incarnation:      admission.Incarnation,
+		SigningKey:       erasure.GetSigningKey(store),
+		Peers:            admission.Peers,
+		CheckpointSize:   getCheckpointSize(store),
+		Witnessed:        r.Witnessed,
+		CopiedWriteCount: r.CopiedWriteCount,
+	}
+}
+
+// MarkCopiedStore sets HasFormerCopy on store if it has not been written since it was
+// copied. The copy has that flag already, and clears it with a write.
+func (r *NodeRecord) MarkCopiedStore(store *seal.Store) error {
+	if r.CopiedWriteCount == 0 || r.SigningKey != erasure.GetSigningKey(store) || store.WriteCount() > r.CopiedWriteCount {
+		return nil
+	}
+	return store.RecordFormerCopy()
 }
 
 // ClaimStore moves store to the record's incarnation, which locks out every data
