@@ -1,0 +1,49 @@
+package blobs
+
+import (
+	"testing"
+
+	"github.com/harbornote/shredstore/internal/api/blobapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/sys/testutil"
+	"github.com/harbornote/shredstore/test/blobtest"
+)
+
+func TestAdoptionOverridesOnlyEarlierDeletions(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, blobtest.Options{})
+	chunks := f.writeChunks(2, 100<<10)
+	f.waitForCopies(f.Directories(), chunks)
+	stamp := blobapi.NewStamp(4, 10)
+	adopt := func(volume blobapi.VolumeID, header blobapi.ChunkHeader) error {
+		return f.client.AdoptUpload(t.Context(), volume, blobapi.AdoptionRequest{First: header, ChunkCount: 1, Stamp: stamp})
+	}
+	f.deleteChunks(chunks[1:])
+	testutil.RequireError(t, adopt(chunks[1].volume, chunks[1].getHeader()), wire.ErrNotFound)
+	c, kept := chunks[0], chunks[:1]
+	foreign := c.getHeader()
+	foreign.User[0]++
+	testutil.RequireError(t, adopt(c.volume, foreign), wire.ErrNotFound)
+
+	// A deletion reaches one replica before the next adoption, and the others after it.
+	deletions := []blobapi.Decision{{Upload: c.Upload, Stamp: stamp}}
+	payload := blobapi.AppendDeletions(blobapi.Target{Volume: c.volume, Generation: 1}.Append(nil), deletions)
+	_, err := f.network.AddEndpoint("lost", wire.RoleStorage).Call(t.Context(), f.Nodes[0].ID, 0, blobapi.MethodDeleteUploads, payload)
+	testutil.RequireNoError(t, err)
+	stamp = blobapi.NewStamp(6, 1)
+	testutil.RequireNoError(t, adopt(c.volume, c.getHeader()))
+	testutil.RequireNoError(t, f.client.DeleteUploads(t.Context(), c.volume, deletions))
+	f.deleteChunks(kept)
+	for range 10 {
+		f.requireReadable(kept)
+	}
+	if missing, err := f.client.FindMissingChunks(t.Context(), c.volume, []blobapi.ChunkID{c.ChunkID}); len(missing) > 0 || err != nil {
+		t.Fatalf("missing = %v, error = %v, expected neither", missing, err)
+	}
+	f.waitUntil("the third replica copies the chunk again", func() bool { return f.sumMetric("copied_bytes_total") > 0 })
+	f.waitForCopies(f.Directories(), kept)
+
+	deletions[0].Stamp = stamp
+	testutil.RequireNoError(t, f.client.DeleteUploads(t.Context(), c.volume, deletions))
+	f.waitForCopies(f.Directories(), nil)
+}
