@@ -76,6 +76,11 @@ type BackupResult struct {
 	// IncompleteRanges covers the storage IDs of the users whom a restore could not
 	// restore completely.
 	IncompleteRanges []string `json:"incomplete_ranges,omitempty"`
+	// DivergedUsers counts the users whom a restore of lost partitions left as they were,
+	// because they have written since another backup restored them. DivergedRanges has a
+	// range of storage IDs for each of the first 20.
+	DivergedUsers  uint64   `json:"diverged_users,omitempty"`
+	DivergedRanges []string `json:"diverged_ranges,omitempty"`
 	// RepairedVersions counts the existing versions whose lost, damaged or unavailable chunks
 	// a restore replaced, and UnrepairedVersions those for which the backup has no copy.
 	RepairedVersions   uint64 `json:"repaired_versions,omitempty"`

@@ -30,7 +30,9 @@ type Partition struct {
 	Range wire.Range
 	// IsEmpty means that a restore has re-created the partition and not yet filled it.
 	IsEmpty bool
-	Lineage Lineage
+	// IsFilling means that the partition itself records which of its users are restored.
+	IsFilling bool
+	Lineage   Lineage
 }
 
 // Cluster is what a Coordinator needs from the controller.
@@ -87,6 +89,8 @@ type jobRun struct {
 	progress client.BackupProgress
 	// phaseRanges are the users of the current phase.
 	phaseRanges []wire.Range
+	// filledFractions holds the TaskResult.DoneFraction of each unfinished fill.
+	filledFractions map[wire.PartitionID]float64
 	// failedRanges could not be read at all, and failure is the first reason.
 	failedRanges []wire.Range
 	failure      error
@@ -96,6 +100,7 @@ type jobRun struct {
 // any key node, and then resumes the job.
 func (c *Coordinator) RunJob(ctx context.Context, job Job, policy client.Policy, reportProgress func(client.BackupProgress)) Outcome {
 	run := &jobRun{Coordinator: c, job: job, policy: policy, reportProgress: reportProgress, state: JobState{JobID: job.ID}}
+	run.filledFractions = map[wire.PartitionID]float64{}
 	if job.State != nil {
 		run.state = *job.State
 	}

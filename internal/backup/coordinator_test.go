@@ -28,6 +28,7 @@ const secondsPerDay = 24 * 3600
 type testCluster struct {
 	Cluster
 	KeyService
+	Exporter
 	export.View
 	t           *testing.T
 	coordinator *Coordinator

@@ -123,11 +123,17 @@ func (r *jobRun) pollTask(ctx context.Context, node wire.NodeID, task *Task) (Ta
 	for activeAt := time.Now(); ; {
 		result, err := transport.CallJSON[TaskResult](ctx, r.Endpoint.To(node), transport.LaneControl, methodRunTask, task)
 		// A node of release 0.2.0 reports no requests.
-		if err == nil && (result.RequestCount != previous.RequestCount || r.Cluster.GetClusterVersion() < wire.ClusterVersion2) {
+		if err == nil && (result.IsQueued || result.RequestCount != previous.RequestCount || r.Cluster.GetClusterVersion() < wire.ClusterVersion2) {
 			activeAt = time.Now()
 		}
 		if err == nil {
-			r.updateState(func() { r.progress.TransferredBytes += max(0, result.TransferredBytes-previous.TransferredBytes) })
+			r.updateState(func() {
+				r.progress.TransferredBytes += max(0, result.TransferredBytes-previous.TransferredBytes)
+				if result.DoneFraction != nil {
+					r.filledFractions[task.Partition] = *result.DoneFraction
+					r.updatePercent()
+				}
+			})
 			if previous = result; result.IsRunning && time.Since(activeAt) < idleTimeout {
 				continue
 			} else if result.IsRunning {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup/layers"
@@ -29,6 +30,12 @@ func (r *jobRun) restoreBackup(ctx context.Context) error {
 		}
 	}
 	ranges := r.selectRestoredRanges(lost)
+	for _, partition := range r.listFilling(ranges) {
+		if lost = append(lost, partition.ID); !request.All {
+			return fmt.Errorf("the restore of partition %d is unfinished; finish it with --all --lost-only, which restores first whoever sends a request: %w",
+				partition.ID, wire.ErrConflict)
+		}
+	}
 	r.addDamage(stored.damage, nil)
 	if request.All && !request.DryRun {
 		if err := r.reapplyFences(ctx); err != nil {
@@ -59,9 +66,9 @@ func (r *jobRun) restoreBackup(ctx context.Context) error {
 	}
 	if len(result.IncompleteRanges) > 0 {
 		return errors.Join(fmt.Errorf("restored %d objects, but the backup is damaged for some users; an earlier one may help with --range %s: %w",
-			result.RestoredObjects, strings.Join(result.IncompleteRanges, ","), wire.ErrCorrupt), cmp.Or(r.getRepairError(), r.getDamageError()))
+			result.RestoredObjects, strings.Join(result.IncompleteRanges, ","), wire.ErrCorrupt), cmp.Or(r.getRepairError(), r.getDamageError()), r.getDivergenceError())
 	}
-	return r.getRepairError()
+	return errors.Join(r.getRepairError(), r.getDivergenceError())
 }
 
 // waitForImports returns once no task of a failed or canceled restore can write any more.
@@ -112,7 +119,7 @@ func (r *jobRun) selectRestoredRanges(lost []wire.PartitionID) (ranges []wire.Ra
 	} else if !r.job.Request.All {
 		return []wire.Range{layers.GetUserRange(r.job.User, r.job.User)}
 	}
-	if r.state.Result.RecreatedPartitions = recreatedCount; r.job.Request.LostOnly {
+	if r.state.Result.RecreatedPartitions = max(r.state.Result.RecreatedPartitions, recreatedCount); r.job.Request.LostOnly {
 		return ranges
 	} else if r.job.Request.DryRun {
 		return known // A rebuilt controller learns of the others only in a real run.
@@ -120,10 +127,22 @@ func (r *jobRun) selectRestoredRanges(lost []wire.PartitionID) (ranges []wire.Ra
 	return []wire.Range{{}}
 }
 
+// getCopyTime returns when the backup's oldest copy of any of users was made.
+func (m *Manifest) getCopyTime(users wire.Range) time.Time {
+	oldestID := m.ID
+	for _, entry := range layers.ClipEntries(m.Entries, users) {
+		oldestID = min(oldestID, cmp.Or(entry.CarriedFrom, m.ID))
+	}
+	return parseID(oldestID)
+}
+
 func (r *jobRun) importUsers(ctx context.Context, manifest *Manifest, ranges []wire.Range, lost []wire.PartitionID) error {
+	if err := r.fillPartitions(ctx, manifest, ranges); err != nil {
+		return err
+	}
 	request := r.job.Request
 	return r.runPartitionPhase(ctx, partitionPhase{name: phaseImport, ranges: ranges, completeTask: func(task *Task, _ *TaskResult) error {
-		task.BackupTime = parseID(manifest.ID)
+		task.BackupTime = manifest.getCopyTime(task.Range)
 		task.Overwrite, task.DryRun, task.IsLost = request.Overwrite, request.DryRun, request.DryRun && slices.Contains(lost, task.Partition)
 		if manifest.IsFormat1() {
 			task.Kind, task.Layers, task.User = TaskImportChain, manifest.selectLayers(task.Range), r.job.User

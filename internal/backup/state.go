@@ -96,7 +96,11 @@ func (r *jobRun) listRemaining() []wire.Range {
 
 func (r *jobRun) updatePercent() {
 	if total := sumFractions(r.phaseRanges); total > 0 {
-		r.progress.Percent = int(math.Round(100 * (1 - sumFractions(r.listRemaining())/total)))
+		remaining := sumFractions(r.listRemaining())
+		for _, fraction := range r.filledFractions {
+			remaining -= fraction
+		}
+		r.progress.Percent = int(math.Round(100 * (1 - remaining/total)))
 	}
 }
 
@@ -113,6 +117,10 @@ func (r *jobRun) addResult(covered wire.Range, result *TaskResult) {
 	total.DamagedObjects += result.DamagedObjects
 	total.RepairedVersions += result.RepairedVersions
 	total.UnrepairedVersions += result.UnrepairedVersions
+	total.DivergedUsers += result.DivergedUserCount
+	for _, users := range result.DivergedRanges {
+		total.DivergedRanges = appendBounded(total.DivergedRanges, users)
+	}
 	total.IncompleteRanges = appendRanges(total.IncompleteRanges, result.IncompleteRanges)
 	r.addDamage(result.Damage, result.OlderDamage)
 	r.updatePercent()

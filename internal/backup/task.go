@@ -28,8 +28,10 @@ const (
 	TaskCheckFiles  TaskKind = "check files"
 	TaskVerifyFiles TaskKind = "verify files"
 	TaskPruneFiles  TaskKind = "prune files"
-	// TaskRepair needs wire.ClusterVersion3.
-	TaskRepair TaskKind = "repair"
+	// The kinds below need wire.ClusterVersion3.
+	TaskFill       TaskKind = "fill"
+	TaskFinishFill TaskKind = "finish fill"
+	TaskRepair     TaskKind = "repair"
 )
 
 // Task is one node's share of a job. Running it again is harmless.
@@ -69,7 +71,16 @@ type Task struct {
 	DryRun    bool           `json:"dry_run,omitempty"`
 	// IsLost makes a dry run assume an empty partition.
 	IsLost bool `json:"lost,omitempty"`
+	// BackupID is the backup of a fill.
+	BackupID string `json:"backup_id,omitempty"`
+
+	// The worker sets these for its imports, as in export.ImportOptions.
+	fillRevision storageapi.Revision
+	includeUser  func(wire.StorageID) bool
+	startedAt    time.Time
 }
+
+func (t *Task) isFill() bool { return t.Kind == TaskFill || t.Kind == TaskFinishFill }
 
 func (t *Task) writesToCluster() bool {
 	return (t.Kind == TaskRestore || t.Kind == TaskImportChain || t.Kind == TaskRepair) && !t.DryRun
@@ -79,6 +90,10 @@ func (t *Task) writesToCluster() bool {
 type TaskResult struct {
 	// IsRunning means that the task must be polled again.
 	IsRunning bool `json:"running,omitempty"`
+	// IsQueued means that a running fill waits for those of other partitions.
+	IsQueued bool `json:"queued,omitempty"`
+	// DoneFraction is the part of all storage IDs that a running fill has completed.
+	DoneFraction *float64 `json:"done_fraction,omitempty"`
 	// TransferredBytes and RequestCount measure the task's use of the repository so far.
 	TransferredBytes int64 `json:"transferred_bytes,omitempty"`
 	RequestCount     int64 `json:"request_count,omitempty"`
@@ -98,20 +113,25 @@ type TaskResult struct {
 	DamagedObjects   uint64       `json:"damaged_objects,omitempty"`
 	IncompleteRanges []wire.Range `json:"incomplete_ranges,omitempty"`
 	// These are as in client.BackupResult.
-	RepairedVersions   uint64 `json:"repaired_versions,omitempty"`
-	UnrepairedVersions uint64 `json:"unrepaired_versions,omitempty"`
+	RepairedVersions   uint64   `json:"repaired_versions,omitempty"`
+	UnrepairedVersions uint64   `json:"unrepaired_versions,omitempty"`
+	DivergedUserCount  uint64   `json:"diverged_users,omitempty"`
+	DivergedRanges     []string `json:"diverged_ranges,omitempty"`
 	// Damage and OlderDamage are as in layers.InspectionResult.
 	Damage      layers.DamageList `json:"damage,omitempty"`
 	OlderDamage layers.DamageList `json:"older_damage,omitempty"`
 }
 
-func (w *Worker) executeTask(ctx context.Context, files repository.Repository, task Task) (TaskResult, error) {
+func (w *Worker) executeTask(ctx context.Context, files *taskRepository, task Task) (TaskResult, error) {
+	task.startedAt = time.Now()
 	var inspected layers.InspectionResult
 	var err error
 	switch {
-	case task.writesToCluster() && !w.config.Exporter.IsLeader(task.Partition):
+	case (task.writesToCluster() || task.isFill()) && !w.config.Exporter.IsLeader(task.Partition):
 		// The leader would refuse the commits, but only after their blobs were read and uploaded.
 		err = fmt.Errorf("only the leader of partition %d may import: %w", task.Partition, wire.ErrNotLeader)
+	case task.isFill():
+		return w.fillPartition(ctx, files, task)
 	case task.Kind == TaskCopy:
 		return w.copyUsers(ctx, files, task)
 	case task.Kind == TaskRestore:
@@ -163,20 +183,31 @@ func (w *Worker) restoreUsers(ctx context.Context, files repository.Repository, 
 		return TaskResult{}, fmt.Errorf("no entry holds the start of range %s: %w", task.Range, wire.ErrInvalid)
 	}
 	reader := layers.NewReader(files)
-	restored, err := reader.Restore(ctx, entries[0], task.TimeLimit, func(ctx context.Context, source export.Source) (export.ImportSummary, error) {
-		return w.importItems(ctx, source, task)
-	})
+	restored, err := reader.Restore(ctx, entries[0], task.TimeLimit, w.newImporter(task))
+	return describeRestore(restored, reader), err
+}
+
+func describeRestore(restored layers.RestoreResult, reader *layers.Reader) TaskResult {
 	return TaskResult{
 		Covered: &restored.Range, ImportSummary: restored.ImportSummary,
 		DamagedObjects: restored.DamagedObjects, IncompleteRanges: restored.IncompleteRanges, Damage: reader.ListDamage(),
-	}, err
+	}
+}
+
+func (w *Worker) newImporter(task Task) layers.ImportFunc {
+	return func(ctx context.Context, source export.Source) (export.ImportSummary, error) {
+		return w.importItems(ctx, source, task)
+	}
 }
 
 func (w *Worker) importItems(ctx context.Context, source export.Source, task Task) (export.ImportSummary, error) {
 	if task.IsLost {
 		return countObjects(source)
 	}
-	summary, err := export.Import(ctx, w.config.Storage, source, export.ImportOptions{Overwrite: task.Overwrite, DryRun: task.DryRun, BackupTime: task.BackupTime})
+	summary, err := export.Import(ctx, w.config.Storage, source, export.ImportOptions{
+		Overwrite: task.Overwrite, DryRun: task.DryRun, BackupTime: task.BackupTime,
+		FillRevision: task.fillRevision, IncludeUser: task.includeUser, StartTime: task.startedAt,
+	})
 	// A leader accepts no commits from other storage nodes. That stops an import
 	// on a node that was paused while another node finished the task.
 	if errors.Is(err, wire.ErrDenied) {

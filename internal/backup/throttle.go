@@ -5,10 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
-
-	"golang.org/x/time/rate"
+	"time"
 
 	"github.com/harbornote/shredstore/internal/backup/repository"
+	"golang.org/x/time/rate"
 )
 
 const limiterBurstBytes = 1 << 20
@@ -16,15 +16,39 @@ const limiterBurstBytes = 1 << 20
 // taskRepository limits the rate at which a task writes and reads, and counts its traffic.
 type taskRepository struct {
 	repository.Repository
-	limiter                        *rate.Limiter
+	*taskProgress
+	limiter *rate.Limiter
+	// priorityLimiter serves the reads for which a user waits. They take their bytes from
+	// limiter too, without waiting for it, so the others yield.
+	priorityLimiter *rate.Limiter
+	hasPriority     bool
+}
+
+// taskProgress is what a running task reports, as in TaskResult.
+type taskProgress struct {
 	transferredBytes, requestCount atomic.Int64
+	isQueued                       atomic.Bool
+	doneFraction                   atomic.Pointer[float64]
+}
+
+func (r *taskRepository) withPriority() *taskRepository {
+	prioritized := *r
+	prioritized.hasPriority = true
+	return &prioritized
 }
 
 func (r *taskRepository) waitForBytes(ctx context.Context, length int) error {
 	r.requestCount.Add(1)
+	limiter := r.limiter
+	if r.hasPriority {
+		limiter = r.priorityLimiter
+	}
 	for ; length > 0; length -= limiterBurstBytes {
-		if err := r.limiter.WaitN(ctx, min(length, limiterBurstBytes)); err != nil {
+		if err := limiter.WaitN(ctx, min(length, limiterBurstBytes)); err != nil {
 			return err
+		}
+		if r.hasPriority {
+			r.limiter.ReserveN(time.Now(), min(length, limiterBurstBytes))
 		}
 		r.transferredBytes.Add(int64(min(length, limiterBurstBytes)))
 	}

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/harbornote/shredstore/internal/api/export"
@@ -34,6 +35,7 @@ type Exporter interface {
 	chains.Exporter
 	IsLeader(partition wire.PartitionID) bool
 	UseBackupView(ctx context.Context, partition wire.PartitionID, use func(export.View) error) error
+	UseRestoreTarget(ctx context.Context, partition wire.PartitionID, use func(context.Context, export.Target) error) error
 }
 
 // WorkerConfig configures a Worker.
@@ -47,9 +49,10 @@ type WorkerConfig struct {
 
 // Worker runs tasks on a storage node.
 type Worker struct {
-	config     WorkerConfig
-	limiter    *rate.Limiter
-	goroutines sync.WaitGroup
+	config                         WorkerConfig
+	limiter, priorityLimiter       *rate.Limiter
+	sweepSlots, requestedUserSlots *semaphore.Weighted
+	goroutines                     sync.WaitGroup
 
 	mutex sync.Mutex
 	// repositories holds the opened repositories by location.
@@ -78,7 +81,8 @@ type taskRun struct {
 // StartWorker serves tasks from key nodes until Stop.
 func StartWorker(config WorkerConfig) *Worker {
 	worker := &Worker{
-		config: config, limiter: rate.NewLimiter(rate.Inf, limiterBurstBytes),
+		config: config, limiter: rate.NewLimiter(rate.Inf, limiterBurstBytes), priorityLimiter: rate.NewLimiter(rate.Inf, limiterBurstBytes),
+		sweepSlots: semaphore.NewWeighted(partitionTasksPerNode), requestedUserSlots: semaphore.NewWeighted(maxRequestedUserCount),
 		repositories: map[string]repository.Repository{}, tasks: map[taskKey]*taskRun{},
 	}
 	transport.HandleJSON(config.Endpoint, methodRunTask, wire.RoleKey, worker.handleTask)
@@ -110,6 +114,7 @@ func (w *Worker) handleTask(_ context.Context, _ transport.Peer, task Task) (Tas
 			w.discardTask(key, run)
 		}
 	case <-time.After(taskPollTimeout):
+		result.IsQueued, result.DoneFraction = run.files.isQueued.Load(), run.files.doneFraction.Load()
 	}
 	result.TransferredBytes, result.RequestCount = run.files.transferredBytes.Load(), run.files.requestCount.Load()
 	return result, err
@@ -122,10 +127,35 @@ func (w *Worker) startOrRenewTask(key taskKey, task Task) (*taskRun, error) {
 		run.lease.Reset(taskLease)
 		return run, nil
 	}
-	if w.isStopped || w.runningCount >= maxTaskCount {
+	weight := 1
+	if task.isFill() {
+		weight = 0 // Each partition has at most one, and the worker's slots bound their work.
+	}
+	if w.isStopped || w.runningCount+weight > maxTaskCount {
 		return nil, fmt.Errorf("backup worker is stopping or at its limit of %d tasks: %w", maxTaskCount, wire.ErrOverloaded)
 	}
-	location := cmp.Or(task.Repository, w.config.Settings.BackupRepository)
+	files, err := w.openRepository(task.Repository, task.BytesPerSecond)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	run := &taskRun{cancel: cancel, done: make(chan struct{}), files: files}
+	run.lease = time.AfterFunc(taskLease, func() { w.discardTask(key, run) })
+	w.tasks[key] = run
+	w.runningCount += weight
+	w.goroutines.Go(func() {
+		defer close(run.done)
+		run.result, run.err = w.executeTask(ctx, run.files, task)
+		w.mutex.Lock()
+		defer w.mutex.Unlock()
+		w.runningCount -= weight
+	})
+	return run, nil
+}
+
+// openRepository also sets the node's rate limit. The caller holds the mutex.
+func (w *Worker) openRepository(location string, bytesPerSecond int64) (*taskRepository, error) {
+	location = cmp.Or(location, w.config.Settings.BackupRepository)
 	if w.repositories[location] == nil {
 		files, err := repository.OpenCluster(location, w.config.Settings.ClusterID)
 		if err != nil {
@@ -133,20 +163,9 @@ func (w *Worker) startOrRenewTask(key taskKey, task Task) (*taskRun, error) {
 		}
 		w.repositories[location] = files
 	}
-	w.limiter.SetLimit(rate.Limit(task.BytesPerSecond))
-	ctx, cancel := context.WithCancel(context.Background())
-	run := &taskRun{cancel: cancel, done: make(chan struct{}), files: &taskRepository{Repository: w.repositories[location], limiter: w.limiter}}
-	run.lease = time.AfterFunc(taskLease, func() { w.discardTask(key, run) })
-	w.tasks[key] = run
-	w.runningCount++
-	w.goroutines.Go(func() {
-		defer close(run.done)
-		run.result, run.err = w.executeTask(ctx, run.files, task)
-		w.mutex.Lock()
-		defer w.mutex.Unlock()
-		w.runningCount--
-	})
-	return run, nil
+	w.limiter.SetLimit(rate.Limit(bytesPerSecond))
+	w.priorityLimiter.SetLimit(rate.Limit(bytesPerSecond))
+	return &taskRepository{Repository: w.repositories[location], taskProgress: &taskProgress{}, limiter: w.limiter, priorityLimiter: w.priorityLimiter}, nil
 }
 
 func (w *Worker) discardTask(key taskKey, run *taskRun) {

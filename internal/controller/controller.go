@@ -36,8 +36,10 @@ type Config struct {
 	// IsRecovered means that the key service was rebuilt from its archive. The
 	// placement is then learned from the storage nodes and never created anew.
 	IsRecovered bool
-	Endpoint    *transport.Endpoint
-	Settings    wire.ClusterSettings
+	// KeyIncarnation grows with each such rebuild.
+	KeyIncarnation uint64
+	Endpoint       *transport.Endpoint
+	Settings       wire.ClusterSettings
 	// Storage reapplies fences during a restore.
 	Storage backup.Fencer
 	// SweepVolume is storageclient.Client.SweepVolume.

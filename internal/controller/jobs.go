@@ -157,7 +157,8 @@ func (l *leader) ListOverlapping(users wire.Range) (partitions []backup.Partitio
 		for _, partition := range l.machine.topology.Partitions {
 			if partition.Range.Overlaps(users) {
 				partitions = append(partitions, backup.Partition{
-					ID: partition.Partition, Range: partition.Range, IsEmpty: partition.IsRestoring && partition.RecoveredReplica == 0,
+					ID: partition.Partition, Range: partition.Range, IsFilling: partition.IsFilling,
+					IsEmpty: partition.IsFilling || (partition.IsRestoring && partition.RecoveredReplica == 0),
 					Lineage: backup.Lineage{Epoch: l.machine.topology.Version.Epoch, Incarnation: partition.Incarnation},
 				})
 			}

@@ -55,7 +55,7 @@ func (o *observation) describePartition(partition *topology.Partition, history u
 	switch healthyCount := o.countHealthyVoters(partition); {
 	case partition.RecoveredReplica != 0:
 		status.State = client.PartitionRecovering
-	case partition.IsRestoring:
+	case partition.IsIncomplete():
 		status.State = client.PartitionRestoring
 	case healthyCount < partition.GetMajority():
 		status.State = client.PartitionUnavailable

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -108,7 +107,7 @@ func (l *leader) recoverPartitions(ctx context.Context, request client.RecoveryR
 			l.getMinReplicaCount(), records.CountUsableNodes(), wire.ErrConflict)
 	}
 	l.config.Logger.Warn("recovering partitions from surviving replicas", "partition_count", len(plan.Survivors))
-	recovery.Incarnation = rand.Uint64() | 1
+	recovery.Incarnation = l.allocateIncarnation()
 	return plan, l.changeTopology(ctx, topology.Command{Recover: &recovery})
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/controller/topology"
 	"github.com/harbornote/shredstore/internal/sys/wait"
@@ -45,7 +46,16 @@ func (l *leader) RecreateLostPartitions(ctx context.Context, request client.Back
 		return ids, nil
 	}
 	l.config.Logger.Warn("re-creating lost partitions for a restore", "partition_count", len(ids))
-	return ids, l.changeTopology(ctx, topology.Command{Create: &topology.Creation{Incarnation: rand.Uint64() | 1, Partitions: moves}})
+	return ids, l.changeTopology(ctx, topology.Command{Create: &topology.Creation{Incarnation: l.allocateIncarnation(), Partitions: moves}})
+}
+
+// allocateIncarnation returns the incarnation of the partitions that are re-created or recovered next.
+func (l *leader) allocateIncarnation() (incarnation uint64) {
+	if l.getClusterVersion() < wire.ClusterVersion3 {
+		return rand.Uint64() | 1
+	}
+	l.machine.read(func() { incarnation = placement.NewIncarnation(l.config.KeyIncarnation, l.machine.appliedIndex) })
+	return incarnation
 }
 
 // waitForMajorities reports whether heartbeats that arrive after the call show a majority

@@ -36,7 +36,7 @@ func (l *leader) GetLineage(id wire.PartitionID) (lineage backup.Lineage, err er
 	l.machine.read(func() {
 		partition := l.machine.topology.GetPartition(id)
 		lineage = backup.Lineage{Epoch: l.machine.topology.Version.Epoch, Incarnation: partition.Incarnation}
-		if !partition.IsPlaced() || partition.IsRestoring {
+		if !partition.IsPlaced() || partition.IsIncomplete() {
 			err = fmt.Errorf("partition %d is not placed, or awaits a restore: %w", id, wire.ErrConflict)
 		}
 	})

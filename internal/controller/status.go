@@ -116,7 +116,7 @@ func (o *observation) countPartitions() client.PartitionCounts {
 		if healthyCount < max(len(partition.Target), 1) {
 			counts.UnderReplicated++
 		}
-		if healthyCount < partition.GetMajority() || partition.IsRestoring {
+		if healthyCount < partition.GetMajority() || partition.IsIncomplete() {
 			counts.Unavailable++
 		}
 		if partition.IsChanging {

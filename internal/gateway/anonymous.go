@@ -33,7 +33,7 @@ func (b *backend) FetchBucketConfig(ctx context.Context, bucket string) (s3api.B
 	}
 	info.Key.Destroy()
 	stored, err := b.storage.GetConfig(ctx, info.StorageID)
-	if err != nil || stored.Revision == 0 {
+	if err != nil || len(stored.Value) == 0 {
 		return b.addDefaults(s3api.BucketConfig{}), err
 	}
 	if info, err = b.keyService.LookupKey(ctx, bucket); err != nil {

@@ -114,7 +114,7 @@ func (r *userRequest) openConfig(stored storageapi.UserConfig) (*bucketConfig, e
 
 // decodeConfig zeroes stored, and leaves config unchanged if the user has none.
 func decodeConfig(userKey keymem.UserKey, stored storageapi.UserConfig, config *bucketConfig) error {
-	if stored.Revision == 0 {
+	if len(stored.Value) == 0 {
 		return nil
 	}
 	defer clear(stored.Value)

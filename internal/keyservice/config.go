@@ -39,6 +39,8 @@ type ControllerConfig struct {
 	Directory string
 	// IsRecovered means that the cluster was rebuilt from the key archive.
 	IsRecovered bool
+	// Incarnation grows with each such rebuild.
+	Incarnation uint64
 }
 
 // Config configures a key node.

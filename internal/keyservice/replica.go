@@ -115,6 +115,7 @@ func (r *replica) startGroups(host *multiraft.Host, directory string) (stopContr
 		InitialVoters: record.ListInitialVoters(),
 		Directory:     filepath.Join(directory, controllerDirectoryName),
 		IsRecovered:   record.Incarnation > 1,
+		Incarnation:   record.Incarnation,
 	})
 }
 

@@ -113,7 +113,7 @@ func (n *instance) runKeyNode(ctx context.Context) error {
 func (n *instance) startController(shared keyservice.ControllerConfig, storage *storageclient.Client) (stop func(), err error) {
 	replica, err := controller.Start(controller.Config{
 		Host: shared.Host, Replica: shared.Replica, InitialVoters: shared.InitialVoters,
-		Directory: shared.Directory, IsRecovered: shared.IsRecovered,
+		Directory: shared.Directory, IsRecovered: shared.IsRecovered, KeyIncarnation: shared.Incarnation,
 		Endpoint: n.endpoint, Settings: n.Token.Settings, Storage: storage, SweepVolume: storage.SweepVolume, Logger: n.Logger, Metrics: n.metrics,
 	})
 	if err != nil {

@@ -85,6 +85,12 @@ type Source interface {
 	ReadChunk() ([]byte, error)
 }
 
+// ObjectSource is a Source of one object, which lacks the item of its user's config.
+type ObjectSource interface {
+	// GetUserConfig returns the value of that item, or nil if there is none.
+	GetUserConfig() []byte
+}
+
 // CountChunks returns the number of chunks that follow the item.
 func (i *Item) CountChunks() uint64 {
 	var chunkCount uint64

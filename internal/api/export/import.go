@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -39,6 +40,8 @@ type ImportOptions struct {
 	StartTime time.Time
 	// DryRun counts without writing.
 	DryRun bool
+	// FillRevision, unless zero, writes only for the users whom that storageapi.Fill awaits.
+	FillRevision storageapi.Revision
 	// RenewalInterval is how often an object's finished uploads are renewed while
 	// its later blobs are copied: 3 minutes by default.
 	RenewalInterval time.Duration
@@ -153,6 +156,10 @@ func (im *importer) commitConfig(ctx context.Context, item *Item) error {
 }
 
 func (im *importer) commit(ctx context.Context, commit *storageapi.Commit) error {
+	if im.options.FillRevision != 0 {
+		commit = new(*commit)
+		commit.Conditions = append(slices.Clip(commit.Conditions), storageapi.NewFillCondition(im.options.FillRevision))
+	}
 	return storageclient.RetryOverload(ctx, func() error {
 		_, err := im.client.Commit(ctx, commit)
 		return err

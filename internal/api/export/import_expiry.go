@@ -38,6 +38,13 @@ func (im *importer) fetchRuleHistories(ctx context.Context, user wire.StorageID,
 		histories.Bucket = known.history
 		return histories, nil
 	}
+	if im.options.FillRevision != 0 {
+		// The cluster has lost the config, and gets that of the source.
+		if object, isObject := im.source.(ObjectSource); isObject {
+			histories.Bucket, _, err = storageapi.SplitConfig(object.GetUserConfig())
+		}
+		return histories, err
+	}
 	err = storageclient.RetryOverload(ctx, func() error {
 		config, err := im.client.GetConfig(ctx, user)
 		if err == nil {
@@ -86,7 +93,7 @@ func (im *importer) restoreExpiry(ctx context.Context, user wire.StorageID, reco
 func (im *importer) deleteExpiredObject(ctx context.Context, object *importedObject) (isExpired bool, _ error) {
 	var page storageapi.ScanResult
 	err := storageclient.RetryOverload(ctx, func() (err error) {
-		page, err = im.client.Scan(ctx, storageapi.Scan{User: object.commit.User, Prefix: object.id})
+		page, err = im.client.Scan(ctx, storageapi.Scan{User: object.commit.User, Prefix: object.id, IsForRestore: im.options.FillRevision != 0})
 		return err
 	})
 	if err != nil || page.More {

@@ -111,6 +111,7 @@ func (im *importer) addRecord(ctx context.Context, record *storageapi.Record) er
 func (im *importer) checkObject(ctx context.Context, object *importedObject) error {
 	object.isChecked = true
 	stored := &storedRecords{client: im.client, scan: storageapi.Scan{User: object.commit.User, Prefix: object.id, IsRetained: object.isRetained}}
+	stored.scan.IsForRestore = im.options.FillRevision != 0
 	if err := stored.fetchPage(ctx); err != nil || stored.isExhausted() || im.options.Overwrite {
 		return err
 	}

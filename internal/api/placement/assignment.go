@@ -36,8 +36,8 @@ type Assignment struct {
 	Partition wire.PartitionID `json:"id"`
 	// Descriptor may lag behind the group's own by a split that was not reported yet.
 	Descriptor
-	// Incarnation changes when the Raft group is re-created empty. It may also
-	// change when the controller's state is rebuilt. Compare it for equality.
+	// Incarnation changes when the Raft group is re-created or recovered; see
+	// GetIncarnationOrder. A rebuilt controller has zero until the leader has reported.
 	Incarnation uint64 `json:"incarnation,omitempty"`
 	// Version grows with each change of Target. A replica's generation is the
 	// version that introduced it.
@@ -56,6 +56,9 @@ type Assignment struct {
 	// IsRestoring means that the group was re-created and must not serve users
 	// until its fences and data have been restored.
 	IsRestoring bool `json:"restoring,omitempty"`
+	// IsFilling means that the group was re-created at wire.ClusterVersion3 or later, and
+	// serves only the users that a restore has completed.
+	IsFilling bool `json:"filling,omitempty"`
 	// Split, unless nil, is a split that the group must apply, or has applied without
 	// the controller knowing yet.
 	Split *Split `json:"split,omitempty"`

@@ -130,6 +130,8 @@ type MembershipReport struct {
 	Voters    []wire.ReplicaID `json:"voters"`
 	// Descriptor is the leader's own.
 	Descriptor Descriptor `json:"descriptor,omitzero"`
+	// Group is the leader's own too. A report without Voters states only that.
+	Group GroupState `json:"group,omitzero"`
 }
 
 // HeartbeatReply is the reply to a Heartbeat.

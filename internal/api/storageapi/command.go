@@ -43,6 +43,7 @@ type Command struct {
 	// Upload and Argument are described with each kind.
 	Upload   UploadDescription
 	Argument uint64
+	Fill     *Fill
 	// PayloadOffsets is set by decoding: for each mutation, the offset in the
 	// batch of Meta, which Value follows directly.
 	PayloadOffsets []int
@@ -54,6 +55,8 @@ func (c *Command) Append(buffer []byte) []byte {
 	switch {
 	case c.Kind == CommandCommit:
 		return c.appendCommit(buffer)
+	case c.Kind.IsFill():
+		return c.Fill.Append(buffer)
 	case c.Kind == CommandAbortChunkFiles:
 		return wire.AppendUvarint(buffer, c.Upload.Handle)
 	case c.Kind.hasUpload():
@@ -155,6 +158,8 @@ func (c *Command) decode(decoder *wire.Decoder) error {
 			_, err := c.Validate()
 			return err
 		}
+	case c.Kind.IsFill():
+		c.Fill = new(DecodeFill(decoder))
 	case c.Kind == CommandAbortChunkFiles:
 		c.Upload.Handle = decoder.Uvarint()
 	case c.Kind.hasUpload():

@@ -47,6 +47,8 @@ const (
 // getPermittedRoles returns who may send a command of the kind.
 func (k CommandKind) getPermittedRoles() wire.Role {
 	switch k {
+	case CommandBeginFill, CommandResetUser, CommandMarkFilled, CommandFinishFill:
+		return 0 // The leader proposes these itself.
 	case CommandFence, CommandSetHold, CommandReleaseHold, CommandAdoptUpload:
 		return wire.RoleKey
 	case CommandForgetUpload, CommandPinBlobs, CommandRenewPin, CommandUnpinBlobs, CommandCloseChunkFiles, CommandFinishMigration:

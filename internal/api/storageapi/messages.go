@@ -75,6 +75,8 @@ const (
 	StatusChunkFilesClosed
 	// StatusWrongRange means that a split has moved the user to another partition.
 	StatusWrongRange
+	// StatusAwaitingRestore stands for ErrAwaitingRestore.
+	StatusAwaitingRestore
 )
 
 // AppendPartition encodes the start of a request.
@@ -138,8 +140,11 @@ func DecodeGetReply(decoder *wire.Decoder) GetReply {
 func (s *Scan) Append(buffer []byte) []byte {
 	buffer = wire.AppendBytes(wire.AppendBytes(append(buffer, s.User[:]...), s.Prefix), s.After)
 	buffer = wire.AppendBool(wire.AppendUvarint(buffer, uint64(max(s.Limit, 0))), s.IncludeValues)
-	if buffer = wire.AppendUvarint(buffer, s.Since.Index); s.IsRetained || s.ToleratesDamage {
-		return wire.AppendBool(wire.AppendBool(buffer, s.IsRetained), s.ToleratesDamage)
+	if buffer = wire.AppendUvarint(buffer, s.Since.Index); s.IsRetained || s.ToleratesDamage || s.IsForRestore {
+		buffer = wire.AppendBool(wire.AppendBool(buffer, s.IsRetained), s.ToleratesDamage)
+	}
+	if s.IsForRestore {
+		buffer = wire.AppendBool(buffer, true)
 	}
 	return buffer
 }
@@ -155,6 +160,7 @@ func DecodeScan(decoder *wire.Decoder) (scan Scan) {
 	if decoder.Remaining() > 0 {
 		scan.IsRetained, scan.ToleratesDamage = decoder.Bool(), decoder.Bool()
 	}
+	scan.IsForRestore = decoder.Remaining() > 0 && decoder.Bool()
 	return scan
 }
 

@@ -96,6 +96,8 @@ func convertStatus(status storageapi.Status) error {
 		return storageapi.ErrBlobUnavailable
 	case storageapi.StatusChunkFilesClosed:
 		return errChunkFilesClosed
+	case storageapi.StatusAwaitingRestore:
+		return storageapi.ErrAwaitingRestore
 	case storageapi.StatusNotFound:
 		return wire.ErrNotFound
 	case storageapi.StatusTooManyUploads:

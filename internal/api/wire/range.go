@@ -113,3 +113,6 @@ func (r *Range) UnmarshalText(text []byte) error {
 	*r = decoded
 	return nil
 }
+
+// JoinRanges returns the fewest sorted ranges that hold the IDs of ranges.
+func JoinRanges(ranges ...Range) []Range { return Range{}.ListGaps(Range{}.ListGaps(ranges)) }

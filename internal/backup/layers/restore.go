@@ -39,27 +39,35 @@ func (r *Reader) Restore(ctx context.Context, entry Entry, timeLimit time.Durati
 	if err != nil {
 		return RestoreResult{}, err
 	}
-	imports, ctx := errgroup.WithContext(ctx)
+	readElement, stop := iter.Pull2(r.mergeRecords(ctx, index, entry.Range))
+	defer stop()
 	s := &restorer{
-		reader: r, ctx: ctx, importItems: importItems, imports: imports, transfers: semaphore.NewWeighted(maxTransferChunkCount),
+		reader: r, importItems: importItems, transfers: semaphore.NewWeighted(maxTransferChunkCount), readElement: readElement,
 		result: RestoreResult{Range: entry.Range},
 	}
 	if timeLimit > 0 {
 		s.deadline = time.Now().Add(timeLimit)
 	}
-	imports.Go(func() error {
-		var stop func()
-		s.readElement, stop = iter.Pull2(r.mergeRecords(ctx, index, entry.Range))
-		defer stop()
-		if err := s.advanceHead(); err != nil {
+	err = s.importAll(ctx)
+	return s.result, err
+}
+
+// importAll starts at head, or else at the next element.
+func (s *restorer) importAll(ctx context.Context) error {
+	s.imports, s.ctx = errgroup.WithContext(ctx)
+	s.imports.Go(func() error {
+		err := ctx.Err()
+		if err == nil && s.head == nil {
+			err = s.advanceHead()
+		}
+		if err != nil {
 			return err
 		}
-		summary, err := importItems(ctx, s)
+		summary, err := s.importItems(s.ctx, s)
 		s.addSummary(summary)
 		return err
 	})
-	err = imports.Wait()
-	return s.result, err
+	return s.imports.Wait()
 }
 
 // restorer is the export.Source of the small objects without blobs. It gives each
@@ -75,6 +83,10 @@ type restorer struct {
 	readElement func() (element, error, bool)
 	// head is the next element, or nil at the end.
 	head *element
+	// nextUser, unless nil, ends the restorer after one user, and receives the element that follows.
+	nextUser chan *element
+	// config is the last config that was read.
+	config export.Item
 	// ready holds the items that Next returns next.
 	ready []*item
 
@@ -87,6 +99,9 @@ func (s *restorer) advanceHead() error {
 	previous := s.head
 	if s.head = &next; !hasNext || err != nil {
 		s.head = nil
+	} else if s.nextUser != nil && previous != nil && previous.position.User != next.position.User {
+		s.head, s.result.Range.End = nil, next.position.User
+		s.nextUser <- &next
 	} else if previous != nil && previous.position.User != next.position.User && !s.deadline.IsZero() && time.Now().After(s.deadline) {
 		s.head, s.result.Range.End = nil, next.position.User
 	}
@@ -149,6 +164,11 @@ var errIncompleteObject = errors.Join(errors.New("the backup lacks a record of t
 
 func (s *restorer) dispatchObject() error {
 	object := &objectSource{restorer: s, position: s.head.position}
+	if s.head.item.Kind == export.KindConfig {
+		s.config = s.head.item.Item
+	} else if s.config.User == object.position.User {
+		object.userConfig = s.config.Record.Value
+	}
 	sizeBytes, chunkCount := 0, 0
 	var err error
 	for sizeBytes < maxBufferedObjectBytes && err == nil {
@@ -204,14 +224,18 @@ func (s *restorer) handleObjectError(position Position, err error) error {
 
 // objectSource is the export.Source of one object.
 type objectSource struct {
-	restorer *restorer
-	position Position
-	items    []*item
+	restorer   *restorer
+	position   Position
+	items      []*item
+	userConfig []byte
 	// isStreamed means that more items may follow at the restorer's head.
 	isStreamed bool
 	chunks     chunkReader
 	damage     error
 }
+
+// GetUserConfig implements export.ObjectSource.
+func (o *objectSource) GetUserConfig() []byte { return o.userConfig }
 
 func (o *objectSource) recordError(err error) error {
 	if errors.Is(err, wire.ErrCorrupt) {

@@ -57,8 +57,7 @@ type Move struct {
 
 // Creation starts an empty Raft group for each of Partitions.
 type Creation struct {
-	// Incarnation is zero in a new cluster, and random when a restore replaces
-	// lost groups.
+	// Incarnation is zero unless a restore replaces lost groups.
 	Incarnation uint64 `json:"incarnation,omitempty"`
 	Partitions  []Move `json:"partitions"`
 }
@@ -103,7 +102,12 @@ func (s *State) Apply(logIndex uint64, command *Command) error {
 		}
 	}
 	for _, report := range command.Memberships {
-		if s.IsReportUseful(report) {
+		if s.isGroupStateUseful(report) {
+			s.updatePartition(report.Partition, func(partition *Partition) {
+				partition.Incarnation, partition.IsFilling = report.Group.IncarnationOrder, report.Group.IsFilling
+			})
+		}
+		if s.isMembershipUseful(report) {
 			s.learnDescriptor(report.Partition, report.Descriptor)
 			s.updatePartition(report.Partition, func(partition *Partition) { s.applyReport(partition, report) })
 		}
@@ -111,7 +115,7 @@ func (s *State) Apply(logIndex uint64, command *Command) error {
 	return nil
 }
 
-// FinishRestore lets the partitions that a restore re-created serve users.
+// FinishRestore lets the partitions that a restore re-created below wire.ClusterVersion3 serve users.
 func (s *State) FinishRestore(logIndex uint64) {
 	s.logIndex = logIndex
 	for _, partition := range s.Partitions {

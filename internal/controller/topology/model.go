@@ -159,7 +159,7 @@ func (g *group) updateCounts(delta int) {
 // isStable reports whether the group can move without adding to a risk.
 func (g *group) isStable() bool {
 	isDown := func(member *candidate) bool { return !member.IsUp }
-	return !g.isPlanned && !g.record.IsChanging && !g.record.IsRestoring && g.record.Split == nil && !slices.ContainsFunc(g.members, isDown)
+	return !g.isPlanned && !g.record.IsChanging && !g.record.IsIncomplete() && g.record.Split == nil && !slices.ContainsFunc(g.members, isDown)
 }
 
 // listMembersExcept returns the group's members without excluded.

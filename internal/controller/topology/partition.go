@@ -57,7 +57,9 @@ func (p *Partition) getNextDescriptor() placement.Descriptor {
 func (p *Partition) create(move Move, incarnation, logIndex uint64) {
 	assignment := placement.Assignment{Partition: p.Partition, Descriptor: p.getNextDescriptor(), Version: 1, PreferredLeader: move.Leader}
 	if incarnation != 0 {
-		assignment.Incarnation, assignment.Version, assignment.IsRestoring = incarnation, p.findUnusedVersion(), true
+		assignment.Incarnation, assignment.Version = incarnation, p.findUnusedVersion()
+		assignment.IsFilling = assignment.GetIncarnationOrder() != 0
+		assignment.IsRestoring = !assignment.IsFilling
 	}
 	for _, node := range move.Nodes {
 		assignment.Target = append(assignment.Target, wire.NewReplicaID(node, assignment.Version))
@@ -97,6 +99,23 @@ func (p *Partition) changeTarget(target []wire.ReplicaID) {
 
 // IsReportUseful reports whether applying report would change its partition.
 func (r *Records) IsReportUseful(report placement.MembershipReport) bool {
+	return r.isMembershipUseful(report) || r.isGroupStateUseful(report)
+}
+
+// isGroupStateUseful accepts the state of a rebuilt record only together with the voters,
+// because groups of two incarnations may report.
+func (r *Records) isGroupStateUseful(report placement.MembershipReport) bool {
+	partition := r.GetPartition(report.Partition)
+	if partition == nil || report.Group.IncarnationOrder == 0 || report.Group == partition.GetGroupState() {
+		return false
+	}
+	if !partition.IsPlaced() {
+		return r.isMembershipUseful(report)
+	}
+	return report.Group.IncarnationOrder == partition.Incarnation
+}
+
+func (r *Records) isMembershipUseful(report placement.MembershipReport) bool {
 	partition := r.GetPartition(report.Partition)
 	if partition == nil || len(report.Voters) == 0 {
 		return false

@@ -67,7 +67,7 @@ func (r *Records) CountPendingSplits() (count int) {
 
 // CanSplit reports whether a split of the partition may begin.
 func (p *Partition) CanSplit() bool {
-	return p.IsPlaced() && !p.IsChanging && !p.IsRestoring && p.Split == nil
+	return p.IsPlaced() && !p.IsChanging && !p.IsIncomplete() && p.Split == nil
 }
 
 func (s *State) allocatePartitionID() wire.PartitionID {

@@ -47,7 +47,7 @@ func (s *replicaSet) applyMap(current *placement.Map) (isComplete bool, err erro
 func describeReplica(placed *placement.Partition, assigned wire.ReplicaID) partition.ReplicaConfig {
 	return partition.ReplicaConfig{
 		Partition: placed.Partition, Replica: assigned, InitialVoters: placed.InitialVoters, PreferredLeader: placed.PreferredLeader,
-		Descriptor: placed.Descriptor, IsRestoring: placed.IsRestoring,
+		Descriptor: placed.Descriptor, IncarnationOrder: placed.GetIncarnationOrder(), IsRestoring: placed.IsRestoring,
 	}
 }
 

@@ -125,22 +125,25 @@ func (s *replicaSet) buildReport(ctx context.Context) placement.Heartbeat {
 		if duration := r.move.getDuration(time.Now()); duration >= slowMoveDuration {
 			heartbeat.SlowMoves = append(heartbeat.SlowMoves, describeMove(id, status, duration))
 		}
-		if !r.isReportDue(status) {
+		if !r.isReportDue(status) && (!status.IsLeader || s.server.GetGroupState(id) == r.GetGroupState()) {
 			continue
 		}
 		// Outgoing replicas are deleted on this report, so a deposed leader must
 		// not make it.
 		confirmations.Go(func() {
-			_, err := r.group.ReadIndexAndWait(ctx)
-			if confirmed := r.group.GetStatus(); err == nil && r.isReportDue(confirmed) {
-				mutex.Lock()
-				defer mutex.Unlock()
-				report := placement.MembershipReport{Partition: id, Version: r.Version, Voters: confirmed.Membership.Voters}
-				if state, _ := s.server.DescribeReplica(id); state.Generation > 0 {
-					report.Descriptor = state.Descriptor
-				}
-				heartbeat.Memberships = append(heartbeat.Memberships, report)
+			if _, err := r.group.ReadIndexAndWait(ctx); err != nil {
+				return
 			}
+			report := placement.MembershipReport{Partition: id, Version: r.Version, Group: s.server.GetGroupState(id)}
+			if confirmed := r.group.GetStatus(); r.isReportDue(confirmed) {
+				report.Voters = confirmed.Membership.Voters
+			}
+			if state, _ := s.server.DescribeReplica(id); state.Generation > 0 {
+				report.Descriptor = state.Descriptor
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			heartbeat.Memberships = append(heartbeat.Memberships, report)
 		})
 	}
 	confirmations.Wait()

@@ -28,7 +28,7 @@ const (
 	KindRetained
 	// KindUpload is an Upload.
 	KindUpload
-	// KindHold is a Hold. Its key is empty.
+	// KindHold is a Hold under the empty key, and the entry at firstWriteKey.
 	KindHold
 )
 

@@ -42,6 +42,9 @@ func (t Transaction) SetHold(user wire.StorageID, revision uint64, hold Hold) er
 // visitHeldUsers passes visit each user that is held and not fenced.
 func (v *View) visitHeldUsers(visit func(wire.StorageID)) error {
 	return v.VisitEntries(KindHold, wire.StorageID{}, 0, false, func(item *Item) error {
+		if len(item.Key) > 0 {
+			return nil
+		}
 		hold, err := decodeHold(&item.Entry)
 		if hold.IsHeld {
 			visit(item.User)

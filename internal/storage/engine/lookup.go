@@ -56,6 +56,9 @@ func (p *Partition) GetConfig(user wire.StorageID) (config []byte, revision uint
 func (p *Partition) readUserValue(scratch []byte, user wire.StorageID, indexKey []byte) (value []byte, configRevision uint64, err error) {
 	p.mutex.RLock()
 	defer p.mutex.RUnlock()
+	if err := p.checkRestored(user); err != nil {
+		return nil, 0, err
+	}
 	value, isInMemory := p.getBufferedValue(indexKey)
 	if !isInMemory {
 		value, isInMemory = p.engine.entryCache.AppendValue(scratch, p.getCacheKey(indexKey))

@@ -15,6 +15,9 @@ var errRemoved = fmt.Errorf("the replica was removed: %w", wire.ErrNotLeader)
 // Partition is the local state of one replica. Its reads see every update that
 // has returned; it is the caller's job to make them linearizable.
 type Partition struct {
+	requestedUsers     chan wire.StorageID
+	requestedUsersOnce sync.Once
+
 	// Chunks holds the chunks of the partition's blobs.
 	Chunks *ChunkStore
 
@@ -124,6 +127,6 @@ func (p *Partition) checkUser(user wire.StorageID) (configRevision uint64, err e
 	case state.IsFenced():
 		return 0, wire.ErrErased
 	default:
-		return state.GetRevision(), nil
+		return state.GetRevision(), p.checkRestored(user)
 	}
 }

@@ -54,6 +54,12 @@ func (p *Partition) CheckOverlap(users wire.Range) error {
 // Bootstrap gives a replica whose log starts with the creation of its group the
 // descriptor of that time, unless the replica has one.
 func (p *Partition) Bootstrap(descriptor placement.Descriptor) error {
+	return p.BootstrapIncarnation(descriptor, 0)
+}
+
+// BootstrapIncarnation is Bootstrap for any incarnation. One other than zero replaces a
+// lost group, and so awaits all its users from its first entry on.
+func (p *Partition) BootstrapIncarnation(descriptor placement.Descriptor, incarnation uint64) error {
 	if _, exists := p.GetDescriptor(); exists {
 		return nil
 	}
@@ -69,7 +75,8 @@ func (p *Partition) Bootstrap(descriptor placement.Descriptor) error {
 		return nil
 	}
 	p.state.Descriptor, p.hasRange = descriptor, true
-	if descriptor.Generation == 0 {
+	p.state.Incarnation, p.state.Fill.IsActive = incarnation, incarnation != 0
+	if descriptor.Generation == 0 && incarnation == 0 {
 		return nil // A restart derives the same descriptor from the partition ID.
 	}
 	return e.ingestTable(func(table *sstable.Writer) error { return table.Set(appendStateKey(nil, p.id), p.state.encode(nil)) })
@@ -115,7 +122,7 @@ func (p *Partition) Split(split Split) error {
 // that the old group can have reached, and drops the users outside descriptor.
 // Revisions, sessions and positions of the old group's lost entries then match
 // nothing. It must not overlap with Update.
-func (p *Partition) Rebase(descriptor placement.Descriptor, index uint64, origin Origin) error {
+func (p *Partition) Rebase(descriptor placement.Descriptor, incarnation, index uint64, origin Origin) error {
 	e := p.engine
 	if err := e.Checkpoint(); err != nil {
 		return err
@@ -129,6 +136,9 @@ func (p *Partition) Rebase(descriptor placement.Descriptor, index uint64, origin
 			p.id, p.state.Range, p.state.AppliedIndex, descriptor.Range, index, wire.ErrConflict)
 	}
 	next := p.state
+	if incarnation > next.Incarnation {
+		next.beginIncarnation(incarnation, index)
+	}
 	next.Descriptor, next.Splits, next.Origin, next.Sessions = descriptor, nil, &origin, nil
 	next.AppliedIndex, next.TombstoneHorizon, next.EvictionIndex = index, index, index
 	return p.replaceStates(func(table *sstable.Writer) error {

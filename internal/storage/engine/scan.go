@@ -74,7 +74,7 @@ func (p *Partition) startScan(scan *storageapi.Scan) (Page, *cursor, error) {
 	p.mutex.RLock()
 	defer p.mutex.RUnlock()
 	configRevision, err := p.checkUser(scan.User)
-	if err != nil {
+	if isPermitted := scan.IsForRestore && errors.Is(err, storageapi.ErrAwaitingRestore); err != nil && !isPermitted {
 		return Page{}, nil, err
 	}
 	if since := scan.Since.Index; since != 0 && (since < p.state.TombstoneHorizon || since > p.state.AppliedIndex) {

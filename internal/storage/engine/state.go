@@ -16,6 +16,8 @@ const (
 	// 0.2.0 can restore its snapshots.
 	indexFormatVersion   = 2
 	initialFormatVersion = 1
+	// incarnationFormatVersion adds Incarnation and Fill, unless the former is zero.
+	incarnationFormatVersion = 3
 	// MaxSessions bounds the client sessions that a partition remembers.
 	MaxSessions = 2048
 )
@@ -32,6 +34,9 @@ type Session struct {
 // TombstoneHorizon and Origin it is the same on every replica at AppliedIndex.
 type State struct {
 	placement.Descriptor
+	// Incarnation is the placement.GetIncarnationOrder of the replica's group.
+	Incarnation uint64
+	Fill        storageapi.Fill
 	// Splits lists the entries that split this partition, oldest first.
 	Splits []EntryID
 	// Origin is nil unless the replica was derived from another one on this node,
@@ -71,7 +76,10 @@ func (s *State) RecordSession(id uint64, session Session) {
 
 func (s *State) encode(buffer []byte) []byte {
 	buffer = wire.AppendUvarint(buffer, storageapi.NewRevision(s.AppliedIndex, 0))
-	if s.Generation == 0 && s.Origin == nil && s.ChunkFilePhase == ChunkFilesOpen && len(s.Pins) == 0 {
+	if s.Incarnation != 0 {
+		buffer = s.encodeBlobState(s.encodeHistory(append(buffer, incarnationFormatVersion)))
+		buffer = s.Fill.Append(wire.AppendUvarint(buffer, s.Incarnation))
+	} else if s.Generation == 0 && s.Origin == nil && s.ChunkFilePhase == ChunkFilesOpen && len(s.Pins) == 0 {
 		buffer = append(buffer, initialFormatVersion)
 	} else {
 		buffer = s.encodeBlobState(s.encodeHistory(append(buffer, indexFormatVersion)))
@@ -98,11 +106,14 @@ func decodeState(value []byte, initial placement.Descriptor) (State, error) {
 	}
 	decoder := wire.NewDecoder(value)
 	state.AppliedIndex = storageapi.GetEntryIndex(decoder.Uvarint())
-	if version := decoder.Byte(); version == indexFormatVersion {
+	if version := decoder.Byte(); version == indexFormatVersion || version == incarnationFormatVersion {
 		state.decodeHistory(decoder)
 		state.decodeBlobState(decoder)
+		if version == incarnationFormatVersion {
+			state.Incarnation, state.Fill = decoder.Uvarint(), storageapi.DecodeFill(decoder)
+		}
 	} else if version != initialFormatVersion {
-		return State{}, fmt.Errorf("index format version is %d, expected %d: %w", version, indexFormatVersion, errUnsupportedVersion)
+		return State{}, fmt.Errorf("index format version is %d, expected at most %d: %w", version, incarnationFormatVersion, errUnsupportedVersion)
 	}
 	state.TombstoneHorizon, state.EvictionIndex = decoder.Uvarint(), decoder.Uvarint()
 	for range decoder.Count(1) {

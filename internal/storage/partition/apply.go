@@ -101,10 +101,9 @@ func (a *applier) applyCommand(command *storageapi.Command, revision uint64) (st
 		if user.IsFenced() {
 			return storageapi.StatusErased, nil
 		}
-		if !command.IgnoreConfig && command.ConfigRevision != user.GetRevision() {
-			return storageapi.StatusConfigChanged, nil
-		}
-		return a.applyCommit(command, revision)
+		return a.applyUserCommit(command, user.GetRevision(), revision)
+	case storageapi.CommandBeginFill, storageapi.CommandResetUser, storageapi.CommandMarkFilled, storageapi.CommandFinishFill:
+		return a.applyFillCommand(command, revision)
 	case storageapi.CommandFence:
 		if !user.IsFenced() {
 			a.transaction.Fence(command.User, revision)

@@ -33,7 +33,7 @@ func (r *replica) serveFindUnknownUploads(decoder *wire.Decoder, reply []byte) (
 	if err := decoder.Finish(); err != nil {
 		return nil, err
 	}
-	if r.isRestoring.Load() {
+	if r.isIncomplete() {
 		return nil, fmt.Errorf("partition %d is being restored: %w", r.partition.ID(), wire.ErrConflict)
 	}
 	unknown := storageapi.UploadsRequest{User: request.User}
@@ -74,6 +74,9 @@ type pinnedView struct {
 func (r *replica) openPinnedView(ctx context.Context) (_ *pinnedView, err error) {
 	if _, err := r.group.ReadIndexAndWait(ctx); err != nil {
 		return nil, err
+	}
+	if r.partition.GetGroupState().IsFilling {
+		return nil, fmt.Errorf("partition %d awaits a restore: %w", r.partition.ID(), wire.ErrConflict)
 	}
 	v := &pinnedView{}
 	if config := &r.server.config; config.usesVolumes() || r.partition.GetChunkFilePhase() != engine.ChunkFilesOpen {

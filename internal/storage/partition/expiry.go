@@ -101,7 +101,7 @@ func (r *replica) acceptReport(report *engine.PartitionReport, startedAt time.Ti
 	}
 	r.idle.setOpenUploads(report.OpenUploads)
 	r.deletions.add(report, time.Now())
-	if r.isRestoring.Load() {
+	if r.isIncomplete() {
 		return // The holds of the users may not have been reapplied yet.
 	}
 	r.logFailure("delete expired records", r.deleteExpired(report.Expired, startedAt))

@@ -20,6 +20,8 @@ type ReplicaConfig struct {
 	// Descriptor is that with which InitialVoters created the group.
 	Descriptor      placement.Descriptor
 	PreferredLeader wire.NodeID
+	// IncarnationOrder is that of the group, if the replica creates it.
+	IncarnationOrder uint64
 	// IsRestoring is the initial value of SetRestoring.
 	IsRestoring  bool
 	isFirstStart bool
@@ -107,7 +109,7 @@ func (s *Server) bootstrapRange(partition *engine.Partition, config ReplicaConfi
 		if config.Descriptor.Generation == 0 {
 			config.Descriptor = s.engine.GetInitialDescriptor(config.Partition)
 		}
-		if err := partition.Bootstrap(config.Descriptor); err != nil || partition.GetAppliedIndex() == 0 {
+		if err := partition.BootstrapIncarnation(config.Descriptor, config.IncarnationOrder); err != nil || partition.GetAppliedIndex() == 0 {
 			return err
 		}
 		return fmt.Errorf("a late split has just created partition %d in an earlier incarnation: %w", config.Partition, wire.ErrConflict)

@@ -86,7 +86,7 @@ func (s *Server) rebaseSurvivor(partition *engine.Partition, config ReplicaConfi
 	}
 	origin := engine.Origin{Term: last.Term + 1, Replica: config.Replica, Voters: []wire.ReplicaID{config.Replica}}
 	s.config.Logger.Warn("recovering a partition from this node's replica", "partition", partition.ID(), "last_index", last.Index)
-	return partition.Rebase(config.Descriptor, last.Index+recoveryIndexGap, origin)
+	return partition.Rebase(config.Descriptor, config.IncarnationOrder, last.Index+recoveryIndexGap, origin)
 }
 
 // applyStoredEntries applies the whole log of a stopped replica. An entry that the

@@ -1,0 +1,39 @@
+package placement
+
+// controllerIndexBits is the part of an incarnation below the key service's incarnation.
+const controllerIndexBits = 44
+
+// NewIncarnation returns the incarnation of the partitions that are re-created or
+// recovered at logIndex of the controller. A recovery of the key service restarts that
+// log and raises keyIncarnation, so the result exceeds every earlier one. It needs
+// wire.ClusterVersion3.
+func NewIncarnation(keyIncarnation, logIndex uint64) uint64 {
+	return keyIncarnation<<controllerIndexBits | logIndex<<1
+}
+
+// GetIncarnationOrder returns a number that is higher for a later incarnation. Below
+// wire.ClusterVersion3 incarnations are random and odd. Those all count as the first.
+func GetIncarnationOrder(incarnation uint64) uint64 {
+	if incarnation%2 == 1 {
+		return 0
+	}
+	return incarnation
+}
+
+// GetIncarnationOrder returns the order of a.Incarnation, which the group also stores.
+func (a *Assignment) GetIncarnationOrder() uint64 { return GetIncarnationOrder(a.Incarnation) }
+
+// IsIncomplete reports whether a restore or a recovery of the partition is unfinished.
+func (a *Assignment) IsIncomplete() bool { return a.IsRestoring || a.IsFilling }
+
+// GroupState is the part of an Assignment that the partition's group owns. The
+// controller's copy follows the reports of the leader.
+type GroupState struct {
+	IncarnationOrder uint64 `json:"incarnation"`
+	IsFilling        bool   `json:"filling,omitempty"`
+}
+
+// GetGroupState returns the controller's copy of the group's state.
+func (a *Assignment) GetGroupState() GroupState {
+	return GroupState{IncarnationOrder: a.GetIncarnationOrder(), IsFilling: a.IsFilling}
+}

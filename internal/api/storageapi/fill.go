@@ -1,0 +1,110 @@
+package storageapi
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+)
+
+// ErrAwaitingRestore means that a re-created partition has not been filled with the
+// user yet. Nothing changed, and the running restore takes that user next.
+var ErrAwaitingRestore = fmt.Errorf("the user has not been restored yet: %w", wire.ErrOverloaded)
+
+// The commands with which a leader fills its partition. Each takes the fields of
+// Command.Fill that it names, and needs wire.ClusterVersion3. All but the first fail
+// with StatusConditionFailed unless Revision is that of the partition's active fill.
+const (
+	// CommandBeginFill selects BackupID and Sources. If the partition was being filled
+	// from another backup, no user is done any more.
+	CommandBeginFill CommandKind = iota + 32
+	// CommandResetUser deletes what earlier backups have left of User. StatusDeferred
+	// means that it must be repeated.
+	CommandResetUser
+	// CommandMarkFilled adds Done to the users that are done, and replaces Report.
+	CommandMarkFilled
+	// CommandFinishFill ends the fill, if every user is done.
+	CommandFinishFill
+)
+
+// IsFill reports whether the command has a Fill.
+func (k CommandKind) IsFill() bool { return k >= CommandBeginFill && k <= CommandFinishFill }
+
+// Fill says how the current incarnation of a partition got its first contents: from a
+// backup, or from a surviving replica. It is part of the partition's replicated state,
+// and its slices are never modified in place.
+type Fill struct {
+	// IsActive is set from the re-creation of the partition until CommandFinishFill.
+	IsActive bool
+	// BackupID is empty, and Revision zero, before the first CommandBeginFill.
+	BackupID string
+	Revision Revision
+	// HasLeftovers means that the partition may hold records of another backup.
+	HasLeftovers bool
+	// Done holds the users that an active fill has completed, in order.
+	Done []wire.Range
+	// Report is the result of the restore for Done. The partition does not interpret it.
+	Report []byte
+	// Sources describe the histories from which the contents were copied.
+	Sources []FillSource
+	// The contents were copied after StartRevision, and before EndRevision.
+	StartRevision, EndRevision Revision
+}
+
+// FillSource says that the users of Range were copied as of Position.
+type FillSource struct {
+	Range wire.Range
+	// Position.Incarnation is a result of placement.GetIncarnationOrder.
+	Position Position
+}
+
+// IsAwaited reports whether user must not be served yet.
+func (f *Fill) IsAwaited(user wire.StorageID) bool {
+	if !f.IsActive {
+		return false
+	}
+	index, isStart := slices.BinarySearchFunc(f.Done, user, func(done wire.Range, user wire.StorageID) int { return done.Start.Compare(user) })
+	return !isStart && (index == 0 || !f.Done[index-1].Contains(user))
+}
+
+// NewFillCondition returns the condition that the commit's user is awaited by the fill at
+// fillRevision. It must be the last of Commit.Conditions.
+func NewFillCondition(fillRevision Revision) Condition { return Condition{Revision: fillRevision} }
+
+// IsFill reports whether the condition is a result of NewFillCondition.
+func (c Condition) IsFill() bool { return len(c.Key) == 0 && !c.Prefix && c.Revision != 0 }
+
+// Append encodes the fill. The encoding is part of the disk formats.
+func (f *Fill) Append(buffer []byte) []byte {
+	buffer = wire.AppendUvarint(wire.AppendString(wire.AppendBool(buffer, f.IsActive), f.BackupID), f.Revision)
+	buffer = wire.AppendBytes(wire.AppendBool(buffer, f.HasLeftovers), f.Report)
+	buffer = wire.AppendUvarint(wire.AppendUvarint(buffer, f.StartRevision), f.EndRevision)
+	buffer = wire.AppendUvarint(buffer, uint64(len(f.Done)))
+	for _, done := range f.Done {
+		buffer = done.Append(buffer)
+	}
+	buffer = wire.AppendUvarint(buffer, uint64(len(f.Sources)))
+	for _, source := range f.Sources {
+		buffer = wire.AppendUvarint(wire.AppendUvarint(source.Range.Append(buffer), source.Position.Incarnation), source.Position.Index)
+	}
+	return buffer
+}
+
+// DecodeFill decodes the output of Fill.Append, without aliasing the input.
+func DecodeFill(decoder *wire.Decoder) Fill {
+	const rangeBytes = 2 * len(wire.StorageID{})
+	fill := Fill{
+		IsActive: decoder.Bool(), BackupID: decoder.Text(), Revision: decoder.Uvarint(),
+		HasLeftovers: decoder.Bool(), Report: bytes.Clone(decoder.Bytes()),
+		StartRevision: decoder.Uvarint(), EndRevision: decoder.Uvarint(),
+	}
+	for range decoder.Count(rangeBytes) {
+		fill.Done = append(fill.Done, decoder.Range())
+	}
+	for range decoder.Count(rangeBytes) {
+		source := FillSource{Range: decoder.Range(), Position: Position{Incarnation: decoder.Uvarint(), Index: decoder.Uvarint()}}
+		fill.Sources = append(fill.Sources, source)
+	}
+	return fill
+}

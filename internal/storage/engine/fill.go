@@ -1,0 +1,106 @@
+package engine
+
+import (
+	"bytes"
+
+	"github.com/harbornote/shredstore/internal/api/placement"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+)
+
+// firstWriteKey is the key of the entry of KindHold that records a user's first write
+// during a fill. The entry's Inline is the ID of the backup that the user came from.
+var firstWriteKey = []byte{'w'}
+
+// GetFill returns State.Fill.
+func (p *Partition) GetFill() storageapi.Fill {
+	p.mutex.RLock()
+	defer p.mutex.RUnlock()
+	return p.state.Fill
+}
+
+// GetGroupState returns what the controller must know of the replica's state.
+func (p *Partition) GetGroupState() placement.GroupState {
+	p.mutex.RLock()
+	defer p.mutex.RUnlock()
+	return placement.GroupState{IncarnationOrder: p.state.Incarnation, IsFilling: p.state.Fill.IsActive}
+}
+
+// RequestedUsers receives the users that were refused with storageapi.ErrAwaitingRestore.
+func (p *Partition) RequestedUsers() chan wire.StorageID {
+	const maxRequestedUserCount = 1024
+	p.requestedUsersOnce.Do(func() { p.requestedUsers = make(chan wire.StorageID, maxRequestedUserCount) })
+	return p.requestedUsers
+}
+
+// checkRestored requires the partition's lock. A fenced user needs no restore.
+func (p *Partition) checkRestored(user wire.StorageID) error {
+	if !p.state.Fill.IsAwaited(user) || !p.holds(user) || p.users[user].IsFenced() {
+		return nil
+	}
+	select {
+	case p.RequestedUsers() <- user:
+	default: // The client repeats its request.
+	}
+	return storageapi.ErrAwaitingRestore
+}
+
+// CheckRestored fails with storageapi.ErrAwaitingRestore unless user may be served.
+func (t Transaction) CheckRestored(user wire.StorageID) error { return t.partition.checkRestored(user) }
+
+// HasWritten reports whether user has changed anything during the partition's fill.
+func (t Transaction) HasWritten(user wire.StorageID) (bool, error) {
+	entry, err := t.GetEntry(KindHold, user, firstWriteKey)
+	return entry.Revision != 0, err
+}
+
+// RecordWrite notes a change by a user whom the active fill has completed.
+func (t Transaction) RecordWrite(user wire.StorageID, revision uint64) error {
+	hasWritten, err := t.HasWritten(user)
+	if err == nil && !hasWritten {
+		t.PutEntry(KindHold, user, firstWriteKey, &Entry{Revision: revision, Inline: []byte(t.GetState().Fill.BackupID)})
+	}
+	return err
+}
+
+// ListEntries returns the first records of user up to limit, or with isRetained the first retained records.
+func (t Transaction) ListEntries(user wire.StorageID, isRetained bool, limit int, isSelected func(*Item) bool) (items []Item, _ error) {
+	cursor, err := t.partition.openCursor(&storageapi.Scan{User: user, IsRetained: isRetained})
+	if err != nil {
+		return nil, err
+	}
+	err = cursor.visitAndClose(func(item *Item) bool {
+		if isSelected(item) {
+			items = append(items, item.Clone())
+		}
+		return len(items) < limit
+	})
+	return items, err
+}
+
+// GetFill returns State.Fill.
+func (v *View) GetFill() storageapi.Fill { return v.state.Fill }
+
+// GetIncarnation returns State.Incarnation.
+func (v *View) GetIncarnation() uint64 { return v.state.Incarnation }
+
+// VisitFirstWrites passes visit each user who changed something during the partition's
+// fill, with the revision of the first change and the backup that the user came from.
+func (v *View) VisitFirstWrites(visit func(user wire.StorageID, revision uint64, backupID string)) error {
+	return v.VisitEntries(KindHold, wire.StorageID{}, 0, false, func(item *Item) error {
+		if bytes.Equal(item.Key, firstWriteKey) && item.Revision > v.state.Fill.StartRevision {
+			visit(item.User, item.Revision, string(item.Inline))
+		}
+		return nil
+	})
+}
+
+// beginIncarnation makes the state that of a new incarnation, which continues at index.
+func (s *State) beginIncarnation(incarnation, index uint64) {
+	if !s.Fill.IsActive {
+		source := storageapi.FillSource{Range: s.Range, Position: storageapi.Position{Incarnation: s.Incarnation, Index: s.AppliedIndex}}
+		revision := storageapi.NewRevision(index, 0)
+		s.Fill = storageapi.Fill{Sources: []storageapi.FillSource{source}, StartRevision: revision, EndRevision: revision}
+	}
+	s.Incarnation = incarnation
+}

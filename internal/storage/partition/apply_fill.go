@@ -1,0 +1,109 @@
+package partition
+
+import (
+	"slices"
+
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/storage/engine"
+)
+
+// maxResetRecordCount bounds the records, and the retained records, that one
+// storageapi.CommandResetUser deletes.
+const maxResetRecordCount = 4096
+
+// admitCommit lets only the fill write for a user who is awaited, and then no longer.
+func (a *applier) admitCommit(command *storageapi.Command) (isFill bool, _ storageapi.Status) {
+	if count := len(command.Conditions); count > 0 && command.Conditions[count-1].IsFill() {
+		fill, condition := &a.transaction.GetState().Fill, command.Conditions[count-1]
+		command.Conditions = command.Conditions[:count-1]
+		if condition.Revision != fill.Revision || !fill.IsAwaited(command.User) {
+			return true, storageapi.StatusConditionFailed
+		}
+		return true, storageapi.StatusOK
+	}
+	if a.transaction.CheckRestored(command.User) != nil {
+		return false, storageapi.StatusAwaitingRestore
+	}
+	return false, storageapi.StatusOK
+}
+
+// applyUserCommit applies the commit of a user who is not fenced.
+func (a *applier) applyUserCommit(command *storageapi.Command, configRevision, revision uint64) (storageapi.Status, error) {
+	isFill, status := a.admitCommit(command)
+	if status != storageapi.StatusOK {
+		return status, nil
+	}
+	if !isFill && !command.IgnoreConfig && command.ConfigRevision != configRevision {
+		return storageapi.StatusConfigChanged, nil
+	}
+	status, err := a.applyCommit(command, revision)
+	if err == nil && status == storageapi.StatusOK && !isFill && a.transaction.GetState().Fill.IsActive && changesContents(command) {
+		err = a.transaction.RecordWrite(command.User, revision)
+	}
+	return status, err
+}
+
+// changesContents is false for the commits of background work, such as a new expiry time.
+func changesContents(command *storageapi.Command) bool {
+	return len(command.NewConfig) > 0 || slices.ContainsFunc(command.Mutations, func(mutation storageapi.Mutation) bool {
+		return mutation.Operation <= storageapi.OperationDeletePrefix
+	})
+}
+
+func (a *applier) applyFillCommand(command *storageapi.Command, revision uint64) (storageapi.Status, error) {
+	state, change := a.transaction.GetState(), command.Fill
+	fill := &state.Fill
+	switch {
+	case !fill.IsActive:
+		return storageapi.StatusConditionFailed, nil
+	case command.Kind == storageapi.CommandBeginFill:
+		if fill.BackupID != change.BackupID {
+			*fill = storageapi.Fill{IsActive: true, BackupID: change.BackupID, Revision: revision, HasLeftovers: fill.BackupID != ""}
+		}
+		fill.Sources = change.Sources
+	case change.Revision != fill.Revision:
+		return storageapi.StatusConditionFailed, nil
+	case command.Kind == storageapi.CommandResetUser:
+		return a.resetUser(command.User, revision)
+	case command.Kind == storageapi.CommandMarkFilled:
+		fill.Done, fill.Report = wire.JoinRanges(slices.Concat(fill.Done, change.Done)...), change.Report
+	case len(state.Range.ListGaps(fill.Done)) > 0:
+		return storageapi.StatusConditionFailed, nil
+	default:
+		fill.IsActive, fill.Done, fill.Report, fill.EndRevision = false, nil, nil, revision
+	}
+	return storageapi.StatusOK, nil
+}
+
+// resetUser deletes what other backups have left of an awaited user who has never
+// written. That is all still in those backups, so not even a hold retains it.
+func (a *applier) resetUser(user wire.StorageID, revision uint64) (storageapi.Status, error) {
+	fill, userState := &a.transaction.GetState().Fill, a.transaction.GetUser(user)
+	hasWritten, err := a.transaction.HasWritten(user)
+	if err != nil || hasWritten || userState.IsFenced() || !fill.IsAwaited(user) {
+		return storageapi.StatusOK, err
+	}
+	if configRevision := userState.GetRevision(); configRevision != 0 && configRevision < fill.Revision {
+		a.transaction.SetConfig(user, revision, nil)
+	}
+	status := storageapi.StatusOK
+	for _, isRetained := range []bool{false, true} {
+		items, err := a.transaction.ListEntries(user, isRetained, maxResetRecordCount, func(item *engine.Item) bool { return item.Revision < fill.Revision })
+		for index := 0; index < len(items) && err == nil; index++ {
+			err = a.deleteLeftover(&items[index], revision)
+		}
+		if err != nil {
+			return 0, err
+		}
+		if len(items) == maxResetRecordCount {
+			status = storageapi.StatusDeferred
+		}
+	}
+	return status, nil
+}
+
+func (a *applier) deleteLeftover(item *engine.Item, revision uint64) error {
+	a.transaction.PutEntry(item.Kind, item.User, item.Key, &engine.Entry{Revision: revision, Deleted: true})
+	return nil
+}

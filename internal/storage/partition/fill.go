@@ -1,0 +1,103 @@
+package partition
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/harbornote/shredstore/internal/api/export"
+	"github.com/harbornote/shredstore/internal/api/placement"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/storageclient"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/storage/engine"
+)
+
+// getIncarnationOrder returns the order of the incarnation to which the replica belongs.
+func (r *replica) getIncarnationOrder() uint64 { return r.partition.GetGroupState().IncarnationOrder }
+
+// isIncomplete reports whether the replica may still lack records, fences or holds.
+func (r *replica) isIncomplete() bool {
+	return r.isRestoring.Load() || r.partition.GetGroupState().IsFilling
+}
+
+// GetGroupState returns the state of a running replica.
+func (s *Server) GetGroupState(partition wire.PartitionID) (state placement.GroupState) {
+	if r := s.getReplica(partition); r != nil {
+		state = r.partition.GetGroupState()
+	}
+	return state
+}
+
+// UseRestoreTarget calls use with a partition that this node leads. The context of use
+// also ends when the replica stops.
+func (s *Server) UseRestoreTarget(ctx context.Context, partition wire.PartitionID, use func(context.Context, export.Target) error) error {
+	r, err := s.beginCall(partition, wire.RoleStorage)
+	if err != nil {
+		return err
+	}
+	defer s.calls.Done()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(r.ctx, cancel)()
+	return use(ctx, restoreTarget{r})
+}
+
+// restoreTarget implements export.Target.
+type restoreTarget struct{ *replica }
+
+func (t restoreTarget) RequestedUsers() <-chan wire.StorageID { return t.partition.RequestedUsers() }
+
+func (t restoreTarget) GetFill(ctx context.Context) (storageapi.Fill, error) {
+	_, err := t.group.ReadIndexAndWait(ctx)
+	return t.partition.GetFill(), err
+}
+
+func (t restoreTarget) ChangeFill(ctx context.Context, kind storageapi.CommandKind, user wire.StorageID, change storageapi.Fill) error {
+	command := storageapi.Command{Kind: kind, Commit: storageapi.Commit{User: user}, Fill: &change}
+	for {
+		var result any
+		err := storageclient.RetryOverload(ctx, func() (err error) {
+			result, err = t.group.ProposeAndWait(ctx, command.Append(storageapi.BatchHeader{Partition: t.partition.ID()}.Append(nil)))
+			return err
+		})
+		reply, _ := result.([]byte)
+		if err != nil || len(reply) == 0 {
+			return cmp.Or(err, wire.ErrUnavailable)
+		}
+		if status := storageapi.Status(reply[len(reply)-1]); status == storageapi.StatusOK {
+			return nil
+		} else if status != storageapi.StatusDeferred {
+			return fmt.Errorf("partition %d refused command %d of its restore with status %d: %w", t.partition.ID(), kind, status, wire.ErrConflict)
+		}
+	}
+}
+
+func (t restoreTarget) ListLeftovers() (leftovers export.Leftovers, _ error) {
+	view, err := t.partition.OpenCurrentView()
+	if err != nil {
+		return leftovers, err
+	}
+	defer view.Close()
+	leftovers.Writers = map[wire.StorageID]string{}
+	fillRevision, isLeft := view.GetFill().Revision, map[wire.StorageID]bool{}
+	addUser := func(user wire.StorageID, revision uint64) error {
+		if revision < fillRevision {
+			isLeft[user] = true
+		}
+		return nil
+	}
+	addItem := func(item *engine.Item) error { return addUser(item.User, item.Revision) }
+	err = errors.Join(
+		view.VisitFirstWrites(func(user wire.StorageID, _ uint64, backupID string) { leftovers.Writers[user] = backupID }),
+		view.VisitUsers(wire.StorageID{}, 0, func(user wire.StorageID, state engine.UserState, _ []byte) error {
+			return addUser(user, state.GetRevision())
+		}),
+		view.VisitRecords(addItem),
+	)
+	leftovers.Users = slices.Collect(maps.Keys(isLeft))
+	return leftovers, err
+}
