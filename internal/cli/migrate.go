@@ -23,6 +23,7 @@ func init() { registerCommand(newMigrateCommand) }
 
 type migrateOptions struct {
 	migration.Config
+	idFile                       console.IDFileFlags
 	mapPath                      string
 	isSync, isCheck, isConfirmed bool
 }
@@ -34,11 +35,14 @@ func newMigrateCommand() *cobra.Command {
 		Long: "Copy each object PREFIX/ID/NAME of an S3 bucket to the object NAME of the user ID, with its metadata and tags.\n" +
 			"SOURCE is s3://BUCKET[/PREFIX]?endpoint=URL[&region=REGION], and is only read. Its credentials are in\n" +
 			sourceAccessKeyVariable + " and " + sourceSecretKeyVariable + ".\n" +
-			"Run the command again to resume. Without --sync it never replaces or deletes an object.",
-		Example: "  shredstore migrate 's3://app-data/users?endpoint=https://s3.example.com'",
-		Args:    cobra.ExactArgs(1),
+			"Run the command again to resume. Without --sync it never replaces or deletes an object.\n" +
+			"With --file it visits only the listed users, so several processes can share the work.",
+		Example: "  shredstore migrate 's3://app-data/users?endpoint=https://s3.example.com'\n" +
+			"  shredstore migrate 's3://app-data/users?endpoint=https://s3.example.com' --sync --file batch-17.txt",
+		Args: cobra.ExactArgs(1),
 	}
 	var options migrateOptions
+	options.idFile.Register(command)
 	flags := command.Flags()
 	flags.StringVar(&options.mapPath, "map", "", "CSV `FILE` with the header source,user that assigns a user ID to each name after the prefix")
 	flags.BoolVar(&options.SkipsUnassigned, "skip-unassigned", false, "leave out the names that give no user ID")
@@ -50,6 +54,12 @@ func newMigrateCommand() *cobra.Command {
 		checkUsage: func([]string) error {
 			if options.isSync && options.isCheck {
 				return newUsageError("--sync and --check exclude each other")
+			}
+			if options.isSync && !options.isConfirmed && options.idFile.IsStandardInput() {
+				return newUsageError("--file - consumes standard input, so --sync needs --yes")
+			}
+			if command.Flags().Changed("file") && options.idFile == (console.IDFileFlags{}) {
+				return newUsageError("--file is empty")
 			}
 			if options.Concurrency < 1 || options.Concurrency > maxMigrationConcurrency {
 				return newUsageError("--concurrency is %d, expected 1 to %d", options.Concurrency, maxMigrationConcurrency)
@@ -82,13 +92,22 @@ func (o *migrateOptions) runMigration(command *cobra.Command, source string) (re
 			return result, fmt.Errorf("--map %s: %w", o.mapPath, err)
 		}
 	}
+	if o.idFile != (console.IDFileFlags{}) {
+		if o.SelectedUserIDs, err = o.idFile.ReadWithArguments(command, nil); err != nil {
+			return result, err
+		}
+	}
 	if o.isCheck {
 		o.Mode = migration.ModeCheck
 	} else if o.isSync {
 		o.Mode = migration.ModeSync
 	}
 	if o.isSync && !o.isConfirmed {
-		if err := confirmAction(command, "Replace or delete everything that the source's users have written to this cluster and that differs from the source?"); err != nil {
+		users := "the source's users"
+		if o.SelectedUserIDs != nil {
+			users = summarizeUserIDs(o.SelectedUserIDs)
+		}
+		if err := confirmAction(command, "Replace or delete everything that "+users+" wrote to this cluster and that differs from the source?"); err != nil {
 			return result, err
 		}
 	}
@@ -116,8 +135,10 @@ func readUserMap(path string) (map[string]string, error) {
 func printMigration(output io.Writer, result migration.Result) {
 	fmt.Fprintf(output, "users\t%d\n", result.Users)
 	fmt.Fprintf(output, "erased users, skipped\t%d\n", result.ErasedUsers)
+	fmt.Fprintf(output, "users not from this source, skipped\t%d\n", result.OtherUsers)
 	fmt.Fprintf(output, "unassigned names, skipped\t%d\n", result.UnassignedNames)
 	fmt.Fprintf(output, "copied objects\t%d (%s)\n", result.CopiedObjects, formatByteCount(result.CopiedBytes))
+	fmt.Fprintf(output, "copied without a matching ETag\t%d\n", result.CopiedWithoutETag)
 	fmt.Fprintf(output, "unchanged objects\t%d\n", result.UnchangedObjects)
 	fmt.Fprintf(output, "deleted objects\t%d\n", result.DeletedObjects)
 	fmt.Fprintf(output, "problems\t%d\n", result.Problems)

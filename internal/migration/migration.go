@@ -1,5 +1,6 @@
 // Package migration splits one S3 bucket whose keys have the form PREFIX/ID/NAME into
-// Shredstore users. It keeps no state: a repeated run compares both sides and continues.
+// Shredstore users. Apart from a tag on each bucket it keeps no state: a repeated run
+// compares both sides and continues.
 package migration
 
 import (
@@ -47,7 +48,9 @@ type Config struct {
 	SourceAccessKeyID, SourceSecretKey, SourceSessionToken string
 	Cluster                                                client.Config
 	// UserIDs maps the names after the prefix to user IDs. If it is nil, they are the IDs.
-	UserIDs         map[string]string
+	UserIDs map[string]string
+	// SelectedUserIDs, unless it is nil, restricts the run to these distinct users.
+	SelectedUserIDs []string
 	SkipsUnassigned bool
 	Mode            Mode
 	Concurrency     int
@@ -60,20 +63,25 @@ type Config struct {
 type Result struct {
 	Users int64 `json:"users"`
 	// ErasedUsers were skipped, because their data must not come back.
-	ErasedUsers      int64 `json:"erased_users"`
-	UnassignedNames  int64 `json:"unassigned_names"`
-	CopiedObjects    int64 `json:"copied_objects"`
-	CopiedBytes      int64 `json:"copied_bytes"`
-	UnchangedObjects int64 `json:"unchanged_objects"`
-	DeletedObjects   int64 `json:"deleted_objects"`
+	ErasedUsers int64 `json:"erased_users"`
+	// OtherUsers are users of the cluster who have no objects in the source, and did not come from it.
+	OtherUsers      int64 `json:"other_users"`
+	UnassignedNames int64 `json:"unassigned_names"`
+	CopiedObjects   int64 `json:"copied_objects"`
+	CopiedBytes     int64 `json:"copied_bytes"`
+	// CopiedWithoutETag are those of CopiedObjects that were checked against a second read.
+	CopiedWithoutETag int64 `json:"copied_without_etag"`
+	UnchangedObjects  int64 `json:"unchanged_objects"`
+	DeletedObjects    int64 `json:"deleted_objects"`
 	// Problems counts the calls of Config.ReportProblem.
 	Problems int64 `json:"problems"`
 }
 
 var (
-	errDiffers = errors.New("the user's object differs from the source")
-	errMissing = errors.New("the user does not have this object")
-	errExtra   = errors.New("the user has this object, and the source does not")
+	errDiffers    = errors.New("the user's object differs from the source")
+	errMissing    = errors.New("the user does not have this object")
+	errExtra      = errors.New("the user has this object, and the source does not")
+	errIncomplete = errors.New("the user has the content, but the source withholds some of the object's tags or metadata")
 )
 
 type migration struct {
@@ -174,7 +182,8 @@ func (m *migration) recordOutcome(ctx context.Context, sourceKey string, err err
 		result.Problems++
 		m.config.ReportProblem(sourceKey, err)
 	})
-	isDifference := errors.Is(err, errDiffers) || errors.Is(err, errMissing) || errors.Is(err, errExtra)
+	isDifference := errors.Is(err, errDiffers) || errors.Is(err, errMissing) || errors.Is(err, errExtra) ||
+		errors.Is(err, errIncomplete) || errors.Is(err, errOtherOrigin) || errors.Is(err, errSelectedEarlier)
 	if !isDifference && m.consecutiveFailureCount.Add(1) == maxConsecutiveFailureCount {
 		m.stop(fmt.Errorf("stopped after %d failures in a row (rerunning is safe): %w", maxConsecutiveFailureCount, err))
 	}
@@ -191,7 +200,14 @@ func (m *migration) migrateUser(ctx context.Context, user sourceUser) error {
 	if err != nil && (m.config.Mode != ModeCheck || !hasStatus(err, http.StatusNotFound)) {
 		return err
 	}
+	previousOrigin, err := m.readOrigin(ctx, user)
+	if err != nil {
+		return err
+	}
 	m.updateResult(func(result *Result) { result.Users++ })
+	// The tag precedes the first object, and a source without objects for the user sets none.
+	recordOrigin := sync.OnceValue(func() error { return m.recordOrigin(ctx, user, previousOrigin) })
+	hasSourceObjects := false
 	startTask := func(name string, run func(source, target location) error) {
 		source := location{m.source.service, m.source.bucket, user.prefix + name}
 		m.transfers.Go(func() error {
@@ -202,12 +218,23 @@ func (m *migration) migrateUser(ctx context.Context, user sourceUser) error {
 	_, err = location{m.source.service, m.source.bucket, user.prefix}.listObjects(ctx, "", func(original listedObject) {
 		name := strings.TrimPrefix(original.Key, user.prefix)
 		copied := stored[name]
-		if delete(stored, name); !isDirectoryMarker(original, user.prefix) {
+		delete(stored, name)
+		hasSourceObjects = true
+		if recordOrigin() == nil && !isDirectoryMarker(original, user.prefix) {
 			startTask(name, func(source, target location) error { return m.migrateObject(ctx, source, target, original, copied) })
 		}
 	})
-	if err != nil || m.config.Mode == ModeCopy {
+	isFromSource := hasSourceObjects || previousOrigin.isThisSource
+	if err == nil && isFromSource {
+		err = recordOrigin()
+	}
+	switch {
+	case err != nil || m.config.Mode == ModeCopy || len(stored) == 0:
 		return err
+	case !isFromSource:
+		return errOtherOrigin
+	case !hasSourceObjects && previousOrigin.wasSelected && m.config.SelectedUserIDs == nil:
+		return errSelectedEarlier
 	}
 	for name := range stored {
 		startTask(name, func(source, target location) error { return m.deleteExtraObject(ctx, source, target) })

@@ -20,20 +20,52 @@ import (
 	"strings"
 )
 
+const maxTaggingBytes = 1 << 20
+
 var (
 	storedHeaderNames = []string{"Cache-Control", "Content-Disposition", "Content-Encoding", "Content-Language", "Content-Type", "Expires"}
 
 	errSourceChanged = errors.New("the source object changed during the copy")
+	// errUnverifiable means that the source lacks a feature that copyObject needs.
+	errUnverifiable = errors.New("the source sends no Content-Length, or no single parts")
+	errETagMismatch = errors.New("the content that was read does not have the source's ETag")
 )
 
 // description is what an object has besides its content.
 type description struct {
-	etag      string
+	etag string
+	// sizeBytes is -1 if the server did not send it.
 	sizeBytes int64
 	// header has the stored headers, and the tags as X-Amz-Tagging.
 	header http.Header
 	// hasMD5 reports that etag is made of the MD5 of the content or of its parts.
 	hasMD5 bool
+	// isIncomplete reports that the object may have tags or metadata that header lacks.
+	isIncomplete bool
+}
+
+func (d description) checkComplete() error {
+	if d.isIncomplete {
+		return errIncomplete
+	}
+	return nil
+}
+
+// readTags returns no tags if the server ignores the subresource and sends the object.
+func (l location) readTags(ctx context.Context) (document tagging, _ error) {
+	response, err := l.sendRequest(ctx, request{method: http.MethodGet, query: url.Values{"tagging": {""}}})
+	if err != nil {
+		return document, err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(io.LimitReader(response.Body, maxTaggingBytes))
+	if err != nil {
+		return document, err
+	}
+	if err = xml.Unmarshal(body, &document); err != nil && response.Header.Get("ETag") != "" {
+		return tagging{}, nil
+	}
+	return document, err
 }
 
 // describeResponse completes the response to a GET or HEAD with the object's tags. It
@@ -41,11 +73,9 @@ type description struct {
 func (l location) describeResponse(ctx context.Context, received http.Header) (described description, err error) {
 	described = description{etag: received.Get("ETag"), header: http.Header{"Content-Type": {"binary/octet-stream"}}}
 	described.hasMD5 = !strings.HasPrefix(received.Get("X-Amz-Server-Side-Encryption"), "aws:kms")
-	if described.sizeBytes, err = strconv.ParseInt(received.Get("Content-Length"), 10, 64); err != nil {
+	described.isIncomplete = received.Get("X-Amz-Missing-Meta") != ""
+	if described.sizeBytes, err = strconv.ParseInt(cmp.Or(received.Get("Content-Length"), "-1"), 10, 64); err != nil {
 		return described, fmt.Errorf("read Content-Length: %w", err)
-	}
-	if count := received.Get("X-Amz-Missing-Meta"); count != "" {
-		return described, &statusError{http.StatusNotImplemented, "MissingMetadata", "the source cannot send " + count + " metadata entries as headers"}
 	}
 	for name, values := range received {
 		value := strings.Join(values, ",")
@@ -56,15 +86,17 @@ func (l location) describeResponse(ctx context.Context, received http.Header) (d
 			described.header.Set(name, value)
 		}
 	}
-	var tagging struct {
-		XMLName xml.Name                      `xml:"Tagging"`
-		Tags    []struct{ Key, Value string } `xml:"TagSet>Tag"`
-	}
-	if _, err := l.call(ctx, request{method: http.MethodGet, query: url.Values{"tagging": {""}}}, &tagging); err != nil {
+	document, err := l.readTags(ctx)
+	switch {
+	case hasStatus(err, http.StatusForbidden):
+		described.isIncomplete = true
+	case isUnsupported(err) || hasStatus(err, http.StatusNotFound):
+		described.isIncomplete = described.isIncomplete || cmp.Or(received.Get("X-Amz-Tagging-Count"), "0") != "0"
+	case err != nil:
 		return described, fmt.Errorf("read tags: %w", err)
 	}
 	tags := url.Values{}
-	for _, tag := range tagging.Tags {
+	for _, tag := range document.Tags {
 		tags.Set(tag.Key, tag.Value)
 	}
 	if len(tags) > 0 {
@@ -73,8 +105,20 @@ func (l location) describeResponse(ctx context.Context, received http.Header) (d
 	return described, nil
 }
 
+// readHeader makes one attempt at a HEAD, or at a GET if the server refuses that.
+func (l location) readHeader(ctx context.Context) (http.Header, error) {
+	if received, err := l.call(ctx, request{method: http.MethodHead}, nil); !isUnsupported(err) {
+		return received, err
+	}
+	response, err := l.sendRequest(ctx, request{method: http.MethodGet})
+	if err != nil {
+		return nil, err
+	}
+	return response.Header, response.Body.Close()
+}
+
 func (l location) describeObject(ctx context.Context) (description, error) {
-	received, err := l.call(ctx, request{method: http.MethodHead}, nil)
+	received, err := l.readHeader(ctx)
 	if err != nil {
 		return description{}, err
 	}
@@ -92,20 +136,27 @@ func (l location) hashContent(ctx context.Context) ([]byte, error) {
 	return hash.Sum(nil), err
 }
 
-// compareObjects compares metadata, tags and content. It reads the content only if the
-// ETags differ, as they do for a source that is encrypted with KMS.
-func compareObjects(ctx context.Context, source, target location) (areEqual bool, _ error) {
+// compareObjects returns errDiffers unless metadata, tags and content are equal. It reads the
+// content only if the ETags differ, as they do for a source that is encrypted with KMS.
+func compareObjects(ctx context.Context, source, target location) error {
 	original, sourceErr := source.describeObject(ctx)
 	copied, targetErr := target.describeObject(ctx)
-	if err := cmp.Or(sourceErr, targetErr); err != nil || original.sizeBytes != copied.sizeBytes || !maps.EqualFunc(original.header, copied.header, slices.Equal) {
-		return false, err
+	hasOtherSize := original.sizeBytes >= 0 && original.sizeBytes != copied.sizeBytes
+	if original.isIncomplete {
+		// What the source withholds now is no reason to replace a copy that has it.
+		maps.DeleteFunc(copied.header, func(name string, _ []string) bool { return original.header[name] == nil })
 	}
-	if original.etag == copied.etag {
-		return true, nil
+	if err := cmp.Or(sourceErr, targetErr); err != nil || hasOtherSize || !maps.EqualFunc(original.header, copied.header, slices.Equal) {
+		return cmp.Or(err, errDiffers)
 	}
-	sourceHash, sourceErr := source.hashContent(ctx)
-	targetHash, targetErr := target.hashContent(ctx)
-	return bytes.Equal(sourceHash, targetHash), cmp.Or(sourceErr, targetErr)
+	if original.etag != copied.etag {
+		sourceHash, sourceErr := source.hashContent(ctx)
+		targetHash, targetErr := target.hashContent(ctx)
+		if err := cmp.Or(sourceErr, targetErr); err != nil || !bytes.Equal(sourceHash, targetHash) {
+			return cmp.Or(err, errDiffers)
+		}
+	}
+	return original.checkComplete()
 }
 
 // copyObject commits the copy only if it has the source's ETag, where that is an MD5.
@@ -130,13 +181,16 @@ func copyObject(ctx context.Context, source, target location, listedETag string,
 	}
 	maps.Copy(original.header, condition)
 	_, err = target.relayBody(ctx, response, request{header: original.header})
-	return err
+	if hasCode(err, "BadDigest") {
+		return errETagMismatch
+	}
+	return cmp.Or(err, original.checkComplete())
 }
 
 // relayBody writes the body of response, and checks that the target has hashed the same bytes.
 func (l location) relayBody(ctx context.Context, response *http.Response, write request) (sum []byte, _ error) {
 	if response.ContentLength < 0 {
-		return nil, errors.New("the source sent no Content-Length")
+		return nil, errUnverifiable
 	}
 	hash := md5.New()
 	write.method, write.body, write.bodyBytes = http.MethodPut, io.TeeReader(response.Body, hash), response.ContentLength
@@ -150,16 +204,23 @@ func (l location) relayBody(ctx context.Context, response *http.Response, write 
 	return sum, nil
 }
 
-// copyParts keeps the boundaries of the source's parts, and with them its ETag.
-func copyParts(ctx context.Context, source, target location, partCount int, condition http.Header) (err error) {
-	original, err := source.describeObject(ctx)
-	if err != nil {
-		return err
-	}
+// multipartWrite describes one multipart upload.
+type multipartWrite struct {
+	header, condition http.Header
+	sizeBytes         int64
+	partCount         int
+	// expectedETag may be empty.
+	expectedETag string
+	// writePart uploads the part at index with query, and returns its MD5.
+	writePart func(index int, query url.Values) ([]byte, error)
+}
+
+// writeParts completes the upload, or aborts it.
+func (l location) writeParts(ctx context.Context, write multipartWrite) (err error) {
 	var created struct {
 		UploadID string `xml:"UploadId"`
 	}
-	if _, err := target.call(ctx, request{method: http.MethodPost, query: url.Values{"uploads": {""}}, header: original.header}, &created); err != nil {
+	if _, err := l.call(ctx, request{method: http.MethodPost, query: url.Values{"uploads": {""}}, header: write.header}, &created); err != nil {
 		return err
 	}
 	upload := url.Values{"uploadId": {created.UploadID}}
@@ -167,36 +228,58 @@ func copyParts(ctx context.Context, source, target location, partCount int, cond
 		if err != nil {
 			abortContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), abortTimeout)
 			defer cancel()
-			_, _ = target.call(abortContext, request{method: http.MethodDelete, query: upload}, nil) // The upload expires in any case.
+			_, _ = l.call(abortContext, request{method: http.MethodDelete, query: upload}, nil) // The upload expires in any case.
 		}
 	}()
 	var sums []byte
 	completion := bytes.NewBufferString("<CompleteMultipartUpload>")
-	for number := 1; number <= partCount; number++ {
-		sum, err := copyPart(ctx, source, target, original.etag, url.Values{"uploadId": upload["uploadId"], "partNumber": {strconv.Itoa(number)}})
+	for index := range write.partCount {
+		sum, err := write.writePart(index, url.Values{"uploadId": upload["uploadId"], "partNumber": {strconv.Itoa(index + 1)}})
 		if err != nil {
-			return fmt.Errorf("part %d: %w", number, err)
+			return fmt.Errorf("part %d: %w", index+1, err)
 		}
 		sums = append(sums, sum...)
-		fmt.Fprintf(completion, "<Part><PartNumber>%d</PartNumber><ETag>%x</ETag></Part>", number, sum)
+		fmt.Fprintf(completion, "<Part><PartNumber>%d</PartNumber><ETag>%x</ETag></Part>", index+1, sum)
 	}
-	if etag := fmt.Sprintf(`"%x-%d"`, md5.Sum(sums), partCount); original.hasMD5 && etag != original.etag {
-		return fmt.Errorf("the parts that were read have the ETag %s, and the source reports %s", etag, original.etag)
+	if etag := fmt.Sprintf(`"%x-%d"`, md5.Sum(sums), write.partCount); write.expectedETag != "" && etag != write.expectedETag {
+		return errETagMismatch
 	}
 	completion.WriteString("</CompleteMultipartUpload>")
-	header := http.Header{"X-Amz-Mp-Object-Size": {strconv.FormatInt(original.sizeBytes, 10)}}
-	maps.Copy(header, condition)
-	_, err = target.call(ctx, request{method: http.MethodPost, query: upload, header: header, body: completion, bodyBytes: int64(completion.Len())}, nil)
+	header := http.Header{"X-Amz-Mp-Object-Size": {strconv.FormatInt(write.sizeBytes, 10)}}
+	maps.Copy(header, write.condition)
+	_, err = l.call(ctx, request{method: http.MethodPost, query: upload, header: header, body: completion, bodyBytes: int64(completion.Len())}, nil)
 	return err
 }
 
-func copyPart(ctx context.Context, source, target location, etag string, part url.Values) (sum []byte, _ error) {
-	response, err := source.sendRequest(ctx, request{method: http.MethodGet, query: url.Values{"partNumber": part["partNumber"]}, header: http.Header{"If-Match": {etag}}})
-	if hasStatus(err, http.StatusPreconditionFailed) {
-		return nil, errSourceChanged
-	} else if err != nil {
-		return nil, err
+// copyParts keeps the boundaries of the source's parts, and with them its ETag.
+func copyParts(ctx context.Context, source, target location, partCount int, condition http.Header) error {
+	original, err := source.describeObject(ctx)
+	if err != nil || original.sizeBytes < 0 || partCount < 1 {
+		return cmp.Or(err, errUnverifiable)
 	}
-	defer response.Body.Close()
-	return target.relayBody(ctx, response, request{query: part})
+	write := multipartWrite{header: original.header, condition: condition, sizeBytes: original.sizeBytes, partCount: partCount}
+	if original.hasMD5 {
+		write.expectedETag = original.etag
+	}
+	write.writePart = func(_ int, query url.Values) ([]byte, error) {
+		read := request{method: http.MethodGet, query: url.Values{"partNumber": query["partNumber"]}, header: http.Header{"If-Match": {original.etag}}}
+		response, err := source.sendRequest(ctx, read)
+		switch {
+		case hasStatus(err, http.StatusPreconditionFailed):
+			return nil, errSourceChanged
+		case isUnsupported(err) || hasStatus(err, http.StatusRequestedRangeNotSatisfiable):
+			return nil, errUnverifiable
+		case err != nil:
+			return nil, err
+		}
+		defer response.Body.Close()
+		if partCount > 1 && response.ContentLength == original.sizeBytes {
+			return nil, errUnverifiable // The server has ignored partNumber.
+		}
+		return target.relayBody(ctx, response, request{query: query})
+	}
+	if err = target.writeParts(ctx, write); hasCode(err, "EntityTooSmall") {
+		return errUnverifiable // The source allows smaller parts than S3.
+	}
+	return cmp.Or(err, original.checkComplete())
 }

@@ -1,7 +1,6 @@
 package migration
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/xml"
@@ -12,6 +11,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/url"
+	"strings"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/gateway/sigv4"
@@ -74,10 +74,21 @@ func hasStatus(err error, status int) bool {
 	return isStatus && failure.status == status
 }
 
+func hasCode(err error, code string) bool {
+	failure, isStatus := errors.AsType[*statusError](err)
+	return isStatus && failure.Code == code
+}
+
+// isUnsupported reports whether err is how a server refuses an optional part of S3.
+func isUnsupported(err error) bool {
+	isBadRequest := hasStatus(err, http.StatusBadRequest) && !hasCode(err, "RequestTimeout") && !hasCode(err, "ExpiredToken")
+	return isBadRequest || hasStatus(err, http.StatusNotImplemented) || hasStatus(err, http.StatusMethodNotAllowed)
+}
+
 // sendRequest makes one attempt. The caller closes the body of the response.
 func (l location) sendRequest(ctx context.Context, sent request) (*http.Response, error) {
 	target := l.endpoints[rand.IntN(len(l.endpoints))]
-	target.Path = "/" + l.bucket + "/" + l.key
+	target.Path = "/" + strings.TrimPrefix(l.bucket+"/"+l.key, "/")
 	target.RawPath = string(sigv4.AppendEscapedPath(nil, target.Path))
 	var query []sigv4.Field
 	for name := range sent.query {
@@ -129,61 +140,9 @@ func retryAttempts(ctx context.Context, sizeBytes int64, attempt func(context.Co
 		failure, isStatus := errors.AsType[*statusError](err)
 		isPermanent := isStatus && failure.status < http.StatusInternalServerError && failure.status != http.StatusTooManyRequests &&
 			failure.Code != "RequestTimeout" && failure.Code != "BadDigest" || hasStatus(err, http.StatusNotImplemented)
-		if err == nil || isPermanent || attemptIndex+1 == maxAttemptCount || wait.Sleep(ctx, rand.N(firstRetryDelay<<attemptIndex)) != nil {
+		isResult := err == nil || errors.Is(err, errDiffers) || errors.Is(err, errIncomplete)
+		if isResult || isPermanent || attemptIndex+1 == maxAttemptCount || wait.Sleep(ctx, rand.N(firstRetryDelay<<attemptIndex)) != nil {
 			return err
 		}
-	}
-}
-
-// listedObject is an entry of a listing.
-type listedObject struct {
-	Key, ETag string
-	Size      int64
-}
-
-// listObjects calls visit for each object whose key starts with l.key. With a delimiter it
-// also returns the common prefixes.
-func (l location) listObjects(ctx context.Context, delimiter string, visit func(listedObject)) (prefixes []string, _ error) {
-	query := url.Values{"list-type": {"2"}, "prefix": {l.key}, "encoding-type": {"url"}}
-	if delimiter != "" {
-		query.Set("delimiter", delimiter)
-	}
-	type listing struct {
-		XMLName                             xml.Name `xml:"ListBucketResult"`
-		EncodingType, NextContinuationToken string
-		IsTruncated                         bool
-		Contents                            []listedObject
-		Prefixes                            []string `xml:"CommonPrefixes>Prefix"`
-	}
-	for {
-		var page listing
-		err := retryAttempts(ctx, 0, func(ctx context.Context) error {
-			page = listing{}
-			_, err := location{service: l.service, bucket: l.bucket}.call(ctx, request{method: http.MethodGet, query: query}, &page)
-			return err
-		})
-		decodeKey := func(key string) string {
-			if page.EncodingType != "url" {
-				return key
-			}
-			decoded, decodeErr := url.QueryUnescape(key)
-			err = cmp.Or(err, decodeErr)
-			return decoded
-		}
-		for _, prefix := range page.Prefixes {
-			prefixes = append(prefixes, decodeKey(prefix))
-		}
-		for _, object := range page.Contents {
-			if object.Key = decodeKey(object.Key); err == nil {
-				visit(object)
-			}
-		}
-		if err != nil || !page.IsTruncated {
-			return prefixes, err
-		}
-		if page.NextContinuationToken == "" {
-			return nil, errors.New("a truncated listing has no continuation token; the server must support ListObjectsV2")
-		}
-		query.Set("continuation-token", page.NextContinuationToken)
 	}
 }

@@ -11,38 +11,33 @@ func (m *migration) migrateObject(ctx context.Context, source, target location, 
 	if target.key == "" {
 		return errors.New("the object has content, and its name would be empty")
 	}
-	isEqual := m.config.Mode == ModeCopy && copied.ETag == original.ETag && copied.Size == original.Size
-	compare := func(ctx context.Context) (err error) {
-		isEqual, err = compareObjects(ctx, source, target)
-		return err
+	compare := func() error {
+		return retryAttempts(ctx, 2*original.Size, func(ctx context.Context) error { return compareObjects(ctx, source, target) })
 	}
-	if copied.Key != "" && !isEqual {
-		if err := retryAttempts(ctx, 2*original.Size, compare); err != nil {
-			return err
-		}
+	var difference error
+	if copied.Key == "" {
+		difference = errMissing
+	} else if m.config.Mode != ModeCopy || copied.ETag != original.ETag || copied.Size != original.Size {
+		difference = compare()
 	}
-	switch {
-	case isEqual:
+	if difference == nil {
 		m.updateResult(func(result *Result) { result.UnchangedObjects++ })
-		return nil
-	case copied.Key != "" && m.config.Mode != ModeSync:
-		return errDiffers
-	case m.config.Mode == ModeCheck:
-		return errMissing
+	}
+	addsObject := errors.Is(difference, errMissing) && m.config.Mode != ModeCheck
+	replacesObject := errors.Is(difference, errDiffers) && m.config.Mode == ModeSync
+	if !addsObject && !replacesObject {
+		return difference
 	}
 	// The condition protects an object that the app has written since the listing.
 	condition := http.Header{"If-None-Match": {"*"}}
 	if m.config.Mode == ModeSync {
 		condition = nil
 	}
-	err := retryAttempts(ctx, original.Size, func(ctx context.Context) error { return copyObject(ctx, source, target, original.ETag, condition) })
+	err := m.transferObject(ctx, source, target, original, condition)
 	if hasStatus(err, http.StatusPreconditionFailed) {
-		// It may also be the result of an attempt whose response was lost.
-		if err = retryAttempts(ctx, 2*original.Size, compare); err == nil && !isEqual {
-			err = errDiffers
-		}
+		err = compare() // It may also be the result of an attempt whose response was lost.
 	}
-	if err == nil {
+	if err == nil || errors.Is(err, errIncomplete) {
 		m.updateResult(func(result *Result) {
 			result.CopiedObjects, result.CopiedBytes = result.CopiedObjects+1, result.CopiedBytes+original.Size
 		})
@@ -50,22 +45,46 @@ func (m *migration) migrateObject(ctx context.Context, source, target location, 
 	return err
 }
 
+// transferObject checks the copy against the source's ETag if it can, and else against a second
+// read. One mismatch may be a corrupt read, and a second suggests an ETag that is no MD5.
+func (m *migration) transferObject(ctx context.Context, source, target location, original listedObject, condition http.Header) error {
+	const maxMismatchCount = 2
+	mismatchCount, isVerifiable := 0, true
+	return retryAttempts(ctx, 2*original.Size, func(ctx context.Context) error {
+		if isVerifiable {
+			err := copyObject(ctx, source, target, original.ETag, condition)
+			if errors.Is(err, errETagMismatch) {
+				mismatchCount++
+			}
+			if isVerifiable = !errors.Is(err, errUnverifiable) && mismatchCount < maxMismatchCount; isVerifiable {
+				return err
+			}
+		}
+		err := copyWithPlainReads(ctx, source, target, plainPartBytes, condition)
+		if err == nil || errors.Is(err, errIncomplete) {
+			m.updateResult(func(result *Result) { result.CopiedWithoutETag++ })
+		}
+		return err
+	})
+}
+
 // deleteExtraObject deletes only what the source confirms to be absent, since a listing
 // that leaves an object out does not prove that.
 func (m *migration) deleteExtraObject(ctx context.Context, source, target location) error {
-	callObject := func(object location, method string) error {
-		return retryAttempts(ctx, 0, func(ctx context.Context) error {
-			_, err := object.call(ctx, request{method: method}, nil)
-			return err
-		})
-	}
-	if err := callObject(source, http.MethodHead); !hasStatus(err, http.StatusNotFound) {
+	err := retryAttempts(ctx, 0, func(ctx context.Context) error {
+		_, err := source.readHeader(ctx)
+		return err
+	})
+	if !hasStatus(err, http.StatusNotFound) {
 		return err
 	}
 	if m.config.Mode == ModeCheck {
 		return errExtra
 	}
-	err := callObject(target, http.MethodDelete)
+	err = retryAttempts(ctx, 0, func(ctx context.Context) error {
+		_, err := target.call(ctx, request{method: http.MethodDelete}, nil)
+		return err
+	})
 	if err == nil {
 		m.updateResult(func(result *Result) { result.DeletedObjects++ })
 	}

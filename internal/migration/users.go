@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/url"
 	"slices"
 	"strings"
 
@@ -58,18 +59,74 @@ func ReadUserMap(input io.Reader) (map[string]string, error) {
 	}
 }
 
-// findUsers lists the source's users, and refuses the migration before its first write
-// if two of them would share a key or if objects would be left out.
-func (m *migration) findUsers(ctx context.Context) (users []sourceUser, _ error) {
-	var unassigned []string
+func compareUserIDs(left, right sourceUser) int { return strings.Compare(left.id, right.id) }
+
+// newSourceFinder returns a function that lists the prefixes of the source that map to a user ID.
+func (m *migration) newSourceFinder() func(userID string) []sourceUser {
+	if m.config.UserIDs == nil {
+		return func(userID string) []sourceUser { return []sourceUser{{m.source.key + userID + "/", userID}} }
+	}
+	sources := make(map[string][]sourceUser, len(m.config.UserIDs))
+	for name, userID := range m.config.UserIDs {
+		sources[userID] = append(sources[userID], sourceUser{m.source.key + name + "/", userID})
+	}
+	return func(userID string) []sourceUser { return sources[userID] }
+}
+
+// findUsers returns the users of the run, and refuses it before its first write if two
+// prefixes would share a user or if objects would be left out.
+func (m *migration) findUsers(ctx context.Context) ([]sourceUser, error) {
+	listUsers := m.listSourceUsers
+	if m.config.SelectedUserIDs != nil {
+		listUsers = m.listSelectedUsers
+	}
+	users, unassigned, err := listUsers(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("list the source: %w", err)
+	}
+	slices.SortFunc(users, compareUserIDs)
+	for index := 1; index < len(users); index++ {
+		if previous := users[index-1]; previous.id == users[index].id {
+			return nil, fmt.Errorf("%q and %q are both mapped to the user %q, so erasing either would erase both", previous.prefix, users[index].prefix, previous.id)
+		}
+	}
+	switch m.result.UnassignedNames = int64(len(unassigned)); {
+	case len(unassigned) > 0 && !m.config.SkipsUnassigned && m.config.SelectedUserIDs != nil:
+		return nil, fmt.Errorf("--map has no row for %d of the listed users, such as %q; nothing was copied", len(unassigned), unassigned[0])
+	case len(unassigned) > 0 && !m.config.SkipsUnassigned:
+		return nil, fmt.Errorf("%d names in the source give no valid user ID, such as %q; nothing was copied. Assign them with --map, or pass --skip-unassigned",
+			len(unassigned), unassigned[:min(len(unassigned), 3)])
+	case len(users) == 0:
+		return nil, fmt.Errorf("the source has no keys of the form %sID/NAME", m.source.key)
+	case m.config.SelectedUserIDs != nil || m.config.Mode == ModeCopy:
+		return users, nil
+	}
+	emptied, err := m.findEmptiedUsers(ctx, users)
+	return append(users, emptied...), err
+}
+
+// listSelectedUsers returns no user if the whole source is empty, as with a mistyped prefix.
+func (m *migration) listSelectedUsers(ctx context.Context) (users []sourceUser, unassigned []string, _ error) {
+	page, err := m.source.listPage(ctx, url.Values{"list-type": {"2"}, "prefix": {m.source.key}, "encoding-type": {"url"}, "max-keys": {"1"}})
+	if err != nil || len(page.Contents) == 0 && !page.IsTruncated {
+		return nil, nil, err
+	}
+	findSources := m.newSourceFinder()
+	for _, userID := range m.config.SelectedUserIDs {
+		sources := findSources(userID)
+		if users = append(users, sources...); len(sources) == 0 {
+			unassigned = append(unassigned, userID)
+		}
+	}
+	return users, unassigned, nil
+}
+
+func (m *migration) listSourceUsers(ctx context.Context) (users []sourceUser, unassigned []string, _ error) {
 	prefixes, err := m.source.listObjects(ctx, "/", func(object listedObject) {
 		if !isDirectoryMarker(object, m.source.key) {
 			unassigned = append(unassigned, object.Key)
 		}
 	})
-	if err != nil {
-		return nil, fmt.Errorf("list the source: %w", err)
-	}
 	for _, prefix := range prefixes {
 		userID := strings.TrimSuffix(strings.TrimPrefix(prefix, m.source.key), "/")
 		if m.config.UserIDs != nil {
@@ -81,20 +138,7 @@ func (m *migration) findUsers(ctx context.Context) (users []sourceUser, _ error)
 			unassigned = append(unassigned, prefix)
 		}
 	}
-	slices.SortFunc(users, func(left, right sourceUser) int { return strings.Compare(left.id, right.id) })
-	for index := 1; index < len(users); index++ {
-		if previous := users[index-1]; previous.id == users[index].id {
-			return nil, fmt.Errorf("%q and %q are both mapped to the user %q, so erasing either would erase both", previous.prefix, users[index].prefix, previous.id)
-		}
-	}
-	switch m.result.UnassignedNames = int64(len(unassigned)); {
-	case len(unassigned) > 0 && !m.config.SkipsUnassigned:
-		return nil, fmt.Errorf("%d names in the source give no valid user ID, such as %q; nothing was copied. Assign them with --map, or pass --skip-unassigned",
-			len(unassigned), unassigned[:min(len(unassigned), 3)])
-	case len(users) == 0:
-		return nil, fmt.Errorf("the source has no keys of the form %sID/NAME", m.source.key)
-	}
-	return users, nil
+	return users, unassigned, err
 }
 
 // isDirectoryMarker reports an empty object that some tools store for a prefix.

@@ -1,0 +1,121 @@
+package migration
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/xml"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// A user who has deleted every object leaves no trace in the source. A bucket tag tells such a
+// user from one who never was there, whose objects a run must not delete.
+const (
+	originTagKey = "shredstore-migration-source"
+	// selectedSuffix follows the tag's value once a run has named the user in a list.
+	selectedSuffix = "-listed"
+)
+
+var (
+	errOtherOrigin     = errors.New("the user has objects, the source has none, and no run has copied this prefix to the user; nothing was deleted")
+	errSelectedEarlier = errors.New("the user has objects and the source has none, but a run with --file may have switched the user " +
+		"to this cluster; only --sync --file deletes them")
+)
+
+type tag struct{ Key, Value string }
+
+type tagging struct {
+	XMLName xml.Name `xml:"Tagging"`
+	Tags    []tag    `xml:"TagSet>Tag"`
+}
+
+// origin is what the tags of a user's bucket say about earlier runs.
+type origin struct {
+	isThisSource, wasSelected bool
+	otherTags                 []tag
+}
+
+// hashSourcePrefix omits the endpoint, because a source may be reached through several.
+func (m *migration) hashSourcePrefix(user sourceUser) string {
+	return fmt.Sprintf("%.16x", sha256.Sum256([]byte(m.source.bucket+"/"+user.prefix)))
+}
+
+func (m *migration) readOrigin(ctx context.Context, user sourceUser) (found origin, _ error) {
+	var document tagging
+	err := retryAttempts(ctx, 0, func(ctx context.Context) (err error) {
+		document, err = location{service: m.target, bucket: user.id}.readTags(ctx)
+		return err
+	})
+	if err != nil && !hasStatus(err, http.StatusNotFound) {
+		return found, err
+	}
+	for _, current := range document.Tags {
+		if hash, hasSuffix := strings.CutSuffix(current.Value, selectedSuffix); current.Key != originTagKey {
+			found.otherTags = append(found.otherTags, current)
+		} else if hash == m.hashSourcePrefix(user) {
+			found.isThisSource, found.wasSelected = true, hasSuffix
+		}
+	}
+	return found, nil
+}
+
+func (m *migration) recordOrigin(ctx context.Context, user sourceUser, previous origin) error {
+	isSelected := m.config.SelectedUserIDs != nil
+	if m.config.Mode == ModeCheck || previous.wasSelected || previous.isThisSource && !isSelected {
+		return nil
+	}
+	added := tag{originTagKey, m.hashSourcePrefix(user)}
+	if isSelected {
+		added.Value += selectedSuffix
+	}
+	body, err := xml.Marshal(tagging{Tags: append(slices.Clip(previous.otherTags), added)})
+	if err != nil {
+		return err
+	}
+	return retryAttempts(ctx, 0, func(ctx context.Context) error {
+		write := request{method: http.MethodPut, query: url.Values{"tagging": {""}}, body: bytes.NewReader(body), bodyBytes: int64(len(body))}
+		_, err := location{service: m.target, bucket: user.id}.call(ctx, write, nil)
+		return err
+	})
+}
+
+// findEmptiedUsers returns the users of the cluster who came from the source, and are not among
+// sourceUsers, which is sorted by ID.
+func (m *migration) findEmptiedUsers(ctx context.Context, sourceUsers []sourceUser) (emptied []sourceUser, _ error) {
+	var mutex sync.Mutex
+	lookups, ctx := errgroup.WithContext(ctx)
+	lookups.SetLimit(m.config.Concurrency)
+	findSources := m.newSourceFinder()
+	err := m.target.listBuckets(ctx, func(userID string) {
+		if _, isInSource := slices.BinarySearchFunc(sourceUsers, sourceUser{id: userID}, compareUserIDs); isInSource {
+			return
+		}
+		lookups.Go(func() error {
+			for _, user := range findSources(userID) {
+				found, err := m.readOrigin(ctx, user)
+				if err != nil && !hasStatus(err, http.StatusGone) {
+					return err
+				} else if found.isThisSource {
+					mutex.Lock()
+					emptied = append(emptied, user)
+					mutex.Unlock()
+					return nil
+				}
+			}
+			m.updateResult(func(result *Result) { result.OtherUsers++ })
+			return nil
+		})
+	})
+	if err := errors.Join(lookups.Wait(), err); err != nil {
+		return nil, fmt.Errorf("list the cluster's users: %w", err)
+	}
+	return emptied, nil
+}

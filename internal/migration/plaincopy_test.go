@@ -1,0 +1,40 @@
+package migration
+
+import (
+	"crypto/md5"
+	"encoding/base64"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"slices"
+	"testing"
+
+	"github.com/harbornote/shredstore/internal/gateway/sigv4"
+)
+
+func TestPlainCopySplitsLargeObjects(t *testing.T) {
+	for content, expected := range map[string][]string{"": {":"}, "abcd": {":abcd"}, "abcdefgh": {"1:abcd", "2:efgh"}, "abcde": {"1:abcd", "2:e"}} {
+		var writes []string
+		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, received *http.Request) {
+			switch body, _ := io.ReadAll(received.Body); received.Method {
+			case http.MethodGet:
+				writer.Header().Set("ETag", `"opaque"`)
+				_, _ = io.WriteString(writer, content)
+			case http.MethodPost:
+				_, _ = io.WriteString(writer, "<Result><UploadId>1</UploadId></Result>")
+			case http.MethodPut:
+				if sum := md5.Sum(body); received.Header.Get("Content-MD5") == base64.StdEncoding.EncodeToString(sum[:]) {
+					writes = append(writes, received.URL.Query().Get("partNumber")+":"+string(body))
+				}
+			}
+		}))
+		endpoint := url.URL{Scheme: "http", Host: server.Listener.Addr().String()}
+		object := location{&service{endpoints: []url.URL{endpoint}, signer: sigv4.NewSigner("id", "secret", "region"), client: server.Client()}, "bucket", "key"}
+		err := copyWithPlainReads(t.Context(), object, object, 4, nil)
+		server.Close()
+		if err != nil || !slices.Equal(writes, expected) {
+			t.Errorf("%q: writes = %q, error = %v, expected %q", content, writes, err, expected)
+		}
+	}
+}

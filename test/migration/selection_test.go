@@ -1,0 +1,78 @@
+package migration_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+
+	"github.com/harbornote/shredstore/internal/migration"
+	"github.com/harbornote/shredstore/test/harness"
+)
+
+func (f *fixture) deleteSource(key string) {
+	_, err := f.source.DeleteObject(f.Context(), &s3.DeleteObjectInput{Bucket: new(sourceBucket), Key: new("users/" + key)})
+	harness.RequireNoError(f, err)
+}
+
+func (f *fixture) expectNote(userID, expectedCode string) {
+	f.Helper()
+	if _, err := f.target.Get(f.Context(), userID, "note"); harness.GetErrorCode(err) != expectedCode {
+		f.Fatalf("note of %s: error = %v, expected the code %q", userID, err, expectedCode)
+	}
+}
+
+// startWithNotes gives a note to three users of the source, and to the user "native" of the cluster.
+func startWithNotes(t *testing.T) *fixture {
+	t.Parallel()
+	f := startFixture(t)
+	for _, name := range []string{"halina", "marek", "olga"} {
+		harness.RequireNoError(t, f.putSource(name+"/note", generateBytes(10)))
+	}
+	f.cluster.CreateUsers("native")
+	harness.RequireNoError(t, f.target.Put(t.Context(), "native", "note", nil))
+	return f
+}
+
+func TestUserWhoDeletedEverything(t *testing.T) {
+	f := startWithNotes(t)
+	f.expectMigration(migration.Result{Users: 3, CopiedObjects: 3})
+	f.deleteSource("marek/note")
+	f.expectRefusal("users/marek/note", "--check")
+	f.cluster.RunCLI(f.listArguments("--sync", "--yes")...)
+	f.expectNote("marek", "NoSuchKey")
+	f.expectNote("native", "")
+	f.cluster.RunCLI(f.listArguments("--check")...)
+}
+
+func TestListedUsersSwitchInBatches(t *testing.T) {
+	f := startWithNotes(t)
+	writeList := func(content string) string {
+		path := filepath.Join(t.TempDir(), "batch.txt")
+		harness.RequireNoError(t, os.WriteFile(path, []byte(content), 0o600))
+		return "--file=" + path
+	}
+	batch := writeList("halina\nmarek\nempty\n")
+	f.expectMigration(migration.Result{Users: 3, CopiedObjects: 2}, batch)
+	f.expectNote("olga", "NoSuchBucket")
+	f.expectNote("empty", "NoSuchKey")
+	f.expectMigration(migration.Result{Users: 3, UnchangedObjects: 2}, batch, "--check")
+	f.expectRefusal("has no row for 2", batch, "--map", f.writeMap("halina,halina\n"))
+	f.expectMigration(migration.Result{Users: 1, CopiedObjects: 1}, writeList("u-1\n"), "--map", f.writeMap("olga,u-1\nmarek,u-2\n"))
+	f.expectCopy("olga", "u-1", "note")
+
+	// Neither a wrong list nor a run without one empties a user who may be live on the cluster.
+	f.deleteSource("marek/note")
+	for range 2 {
+		f.expectRefusal("nothing was deleted", writeList("native\n"), "--sync", "--yes")
+		f.expectRefusal("only --sync --file", "--sync", "--yes")
+	}
+	for _, userID := range []string{"native", "marek", "u-1"} {
+		f.expectNote(userID, "")
+	}
+	f.expectMigration(migration.Result{Users: 3, UnchangedObjects: 1, DeletedObjects: 1}, batch, "--sync", "--yes")
+	f.deleteSource("halina/note")
+	f.deleteSource("olga/note")
+	f.expectRefusal("has no keys", batch, "--sync", "--yes")
+}
