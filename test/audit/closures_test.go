@@ -84,4 +84,9 @@ func TestOfflineCommandsReadUTF16AndClosureDates(t *testing.T) {
 	if page, err := os.ReadFile(reportPath); err != nil || !bytes.Contains(page, []byte("Exceptions: 4 of 5")) {
 		t.Errorf("error = %v, HTML report:\n%s", err, page)
 	}
+	harness.RequireNoError(t, os.RemoveAll(export))
+	failed := cluster.TryCLI("receipt", "reconcile", "halina", "--export", export, "--html", reportPath)
+	if page, _ := os.ReadFile(reportPath); failed.ExitCode != 1 || !bytes.Contains(page, []byte("failed, so nothing is verified")) {
+		t.Errorf("after %+v the HTML report is:\n%s", failed, page)
+	}
 }

@@ -54,7 +54,7 @@ func TestReceiptCommands(t *testing.T) {
 		{[]string{"verify", altered}, 1, "is not valid"},
 		{[]string{"export", "halina", "--output", first}, 1, "not empty"},
 		{[]string{"reconcile", "--file", closed, "--column", "user_id", "--export", second, "--checkpoint", valid}, 1, "unknown  never-created"},
-		{[]string{"reconcile", "--file", closed, "--column", "user_id", "--export", second, "--allow-unknown"}, 0, "3 complete"},
+		{[]string{"reconcile", "--file", closed, "--column", "user_id", "--export", second, "--allow-unknown"}, 0, "0 missing, 1 unknown"},
 		{[]string{"reconcile", "never-created", "--export", second, "--checkpoint", first + "/checkpoint.txt"}, 1, "never existed"},
 		{[]string{"reconcile", "halina", "marek", "--export", second, "--csv"}, 1, "marek,missing"},
 		{[]string{"reconcile", "halina", "--export", first, "--checkpoint", second + "/checkpoint.txt"}, 1, "inconsistent"},

@@ -1,6 +1,7 @@
 package console
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"slices"
@@ -27,6 +28,18 @@ func (f *IDFileFlags) Register(command *cobra.Command) {
 
 // IsStandardInput reports whether the list is read from standard input.
 func (f *IDFileFlags) IsStandardInput() bool { return f.path == "-" }
+
+// DescribeSource names the origin of the list for a report.
+func (f *IDFileFlags) DescribeSource() string {
+	name := cmp.Or(f.path, "command-line arguments")
+	if f.IsStandardInput() {
+		name = "standard input"
+	}
+	if f.options.Column != "" {
+		name += ", column " + f.options.Column
+	}
+	return name
+}
 
 // read validates the whole file and returns its distinct user IDs in order. It
 // reports skipped lines and duplicates on standard error.

@@ -2,7 +2,9 @@ package offline
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"runtime/debug"
@@ -62,10 +64,6 @@ func (o *reconcileOptions) loadInputs(command *cobra.Command, arguments []string
 	if o.config.Deadline <= 0 {
 		return console.NewUsageError("--deadline is %s, expected a positive duration", o.config.Deadline)
 	}
-	// The suffix keeps a slip from overwriting the list or the trust file.
-	if suffix := strings.ToLower(filepath.Ext(o.htmlPath)); command.Flags().Changed("html") && suffix != ".html" && suffix != ".htm" {
-		return console.NewUsageError("--html is %q, expected a file name that ends in .html", o.htmlPath)
-	}
 	dateOptions, err := o.dates.parseOptions(command)
 	if err != nil {
 		return err
@@ -88,27 +86,51 @@ func (o *reconcileOptions) loadInputs(command *cobra.Command, arguments []string
 	return err
 }
 
+func (o *reconcileOptions) buildReport(command *cobra.Command, arguments []string) (*reconcile.Report, error) {
+	if err := o.loadInputs(command, arguments); err != nil {
+		return nil, err
+	}
+	progress := console.NewProgressLine(command)
+	defer progress.Clear()
+	o.config.ListName, o.config.ReportProgress = o.idFile.DescribeSource(), progress.Update
+	return reconcile.Reconcile(command.Context(), o.config)
+}
+
+// buildHTMLReport truncates the file first, so that no failure or interruption leaves the
+// verdict of an earlier run in it.
+func (o *reconcileOptions) buildHTMLReport(command *cobra.Command, arguments []string) (*reconcile.Report, error) {
+	// The suffix keeps a slip from overwriting the list or the trust file.
+	if suffix := strings.ToLower(filepath.Ext(o.htmlPath)); suffix != ".html" && suffix != ".htm" {
+		return nil, console.NewUsageError("--html is %q, expected a file name that ends in .html", o.htmlPath)
+	}
+	err := os.Truncate(o.htmlPath, 0)
+	hadReport := err == nil
+	if !hadReport && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	var page bytes.Buffer
+	report, err := o.buildReport(command, arguments)
+	switch {
+	case err == nil:
+		err = report.WriteHTML(&page)
+	case hadReport:
+		err = errors.Join(err, reconcile.WriteFailureHTML(&page, err))
+	default:
+		return nil, err
+	}
+	return report, errors.Join(err, os.WriteFile(o.htmlPath, page.Bytes(), 0o600))
+}
+
 func (o *reconcileOptions) runCommand(command *cobra.Command, arguments []string) error {
 	// The heap is a few large tables, which the default would let garbage double.
 	defer debug.SetGCPercent(debug.SetGCPercent(gcPercent))
-	if err := o.loadInputs(command, arguments); err != nil {
-		return err
+	buildReport := o.buildReport
+	if command.Flags().Changed("html") {
+		buildReport = o.buildHTMLReport
 	}
-	progress := console.NewProgressLine(command)
-	o.config.ReportProgress = progress.Update
-	report, err := reconcile.Reconcile(command.Context(), o.config)
-	progress.Clear()
+	report, err := buildReport(command, arguments)
 	if err != nil {
 		return err
-	}
-	if o.htmlPath != "" {
-		var page bytes.Buffer
-		if err := report.WriteHTML(&page); err != nil {
-			return err
-		}
-		if err := os.WriteFile(o.htmlPath, page.Bytes(), 0o600); err != nil {
-			return err
-		}
 	}
 	writeReport := report.WriteText
 	if o.isJSON {
@@ -119,7 +141,7 @@ func (o *reconcileOptions) runCommand(command *cobra.Command, arguments []string
 	if err := writeReport(command.OutOrStdout()); err != nil {
 		return err
 	}
-	if failedCount := len(o.config.UserIDs) - report.Summary.StatusCounts[reconcile.StatusComplete]; failedCount > 0 {
+	if failedCount := report.Summary.ExceptionCount; failedCount > 0 {
 		return fmt.Errorf("%d of %d accounts are late, pending, missing or unknown", failedCount, len(o.config.UserIDs))
 	}
 	return nil

@@ -10,17 +10,23 @@ import (
 	"time"
 )
 
-// WriteText writes the users that are not complete, then the summary.
+// WriteText writes the users that are not complete, the unexplained first, then the summary.
 func (r *Report) WriteText(output io.Writer) error {
 	buffered := bufio.NewWriter(output)
-	for row := range r.ListRows() {
-		if row.Status != StatusComplete {
-			writeTextRow(buffered, row)
+	for _, isExplained := range []bool{false, true} {
+		for row := range r.ListRows() {
+			if row.Status != StatusComplete && isExplained == (r.explainRow(row) != ExplanationNone) {
+				writeTextRow(buffered, row)
+			}
 		}
 	}
 	summary, counts := r.Summary, r.Summary.StatusCounts
 	fmt.Fprintf(buffered, "%d accounts: %d complete within %s, %d late, %d pending, %d missing, %d unknown\n",
 		len(r.config.UserIDs), counts[StatusComplete], r.config.Deadline, counts[StatusLate], counts[StatusPending], counts[StatusMissing], counts[StatusUnknown])
+	if missing := summary.MissingCounts; missing[ExplanationNone] < counts[StatusMissing] {
+		fmt.Fprintf(buffered, "Missing accounts: %d unexplained; by the operator's statement %d cancelled, %d held, %d scheduled\n",
+			missing[ExplanationNone], missing[ExplanationCancelled], missing[ExplanationHeld], missing[ExplanationScheduled])
+	}
 	for _, note := range r.listNotes() {
 		fmt.Fprintln(buffered, note)
 	}
@@ -63,7 +69,7 @@ func (r *Report) listNotes() (notes []string) {
 		notes = append(notes, fmt.Sprintf("%d erasures started more than two days before the listed closure; check the dates", count))
 	}
 	if count := r.Summary.NeverExistedCount; count > 0 {
-		notes = append(notes, fmt.Sprintf("%d of the erased IDs had never existed; check that the list uses the application's IDs", count))
+		notes = append(notes, fmt.Sprintf("%d of the listed IDs never existed, so nothing was erased for them; check that the list uses the application's IDs", count))
 	}
 	return notes
 }

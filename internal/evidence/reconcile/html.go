@@ -25,12 +25,18 @@ var htmlTemplate = template.Must(template.New("report").Funcs(template.FuncMap{
 	"describe": func(statement Statement) string { return statement.describe(formatSecond) },
 }).Parse(htmlTemplateText))
 
-// htmlTable holds the most overdue accounts of one status.
+// rowGroup selects the accounts of one table.
+type rowGroup struct {
+	Status      Status
+	Explanation Explanation
+}
+
+// htmlTable holds the most overdue accounts of one group.
 type htmlTable struct {
-	Status   Status
-	Meaning  string
-	RowCount int
-	Rows     []Row
+	rowGroup
+	Title, Meaning string
+	RowCount       int
+	Rows           []Row
 }
 
 // histogramBin counts the receipts with a time to receipt in one interval.
@@ -46,7 +52,7 @@ type htmlPage struct {
 	Config
 	Summary
 	Notes                         []string
-	CompleteCount, ExceptionCount int
+	CompleteCount                 int
 	Tables                        []htmlTable
 	Bins                          []histogramBin
 	Median, Percentile99, Maximum time.Duration
@@ -62,9 +68,8 @@ type rankedRow struct {
 // a histogram of the time to receipt, and the source of each fact.
 func (r *Report) WriteHTML(output io.Writer) error {
 	page := htmlPage{Config: r.config, Summary: r.Summary, Notes: r.listNotes(), CompleteCount: r.Summary.StatusCounts[StatusComplete]}
-	page.ExceptionCount = len(r.erasures) - page.CompleteCount
 	var durations []time.Duration
-	exceptions := map[Status][]rankedRow{}
+	exceptions := map[rowGroup][]rankedRow{}
 	for index := range r.erasures {
 		row := r.getRow(index)
 		rank := row.getDeadlineStart().UnixMilli()
@@ -72,7 +77,8 @@ func (r *Report) WriteHTML(output io.Writer) error {
 			durations, rank = append(durations, row.GetTimeToReceipt()), -row.GetTimeToReceipt().Milliseconds()
 		}
 		if row.Status != StatusComplete {
-			exceptions[row.Status] = append(exceptions[row.Status], rankedRow{rank, index})
+			group := rowGroup{row.Status, r.explainRow(row)}
+			exceptions[group] = append(exceptions[group], rankedRow{rank, index})
 		}
 	}
 	page.Tables = r.buildTables(exceptions)
@@ -84,14 +90,35 @@ func (r *Report) WriteHTML(output io.Writer) error {
 	return htmlTemplate.Execute(output, page)
 }
 
-func (r *Report) buildTables(exceptions map[Status][]rankedRow) (tables []htmlTable) {
-	for _, table := range []htmlTable{
-		{Status: StatusMissing, Meaning: "The export has no evidence that the erasure of these accounts has started."},
-		{Status: StatusUnknown, Meaning: "These IDs were never a user, so nothing was erased. The data may be stored under another ID."},
-		{Status: StatusPending, Meaning: "The erasure has started, and has no receipt yet."},
-		{Status: StatusLate, Meaning: "These accounts are erased, but the receipt was issued after the deadline."},
-	} {
-		ranked := exceptions[table.Status]
+// WriteFailureHTML writes the page that replaces a report which could not be produced.
+func WriteFailureHTML(output io.Writer, failure error) error {
+	return htmlTemplate.ExecuteTemplate(output, "failure", map[string]any{"CreatedAt": time.Now().UTC(), "Reason": failure.Error()})
+}
+
+// listTables returns the empty tables, those without an explanation first.
+func (r *Report) listTables() []htmlTable {
+	newTable := func(status Status, explanation Explanation, title, meaning string) htmlTable {
+		return htmlTable{rowGroup: rowGroup{status, explanation}, Title: title, Meaning: meaning}
+	}
+	unknownTitle := "unknown"
+	if r.config.AllowsUnknown {
+		unknownTitle = "unknown (accepted)"
+	}
+	return []htmlTable{
+		newTable(StatusMissing, ExplanationNone, "missing (unexplained)", "The export has no evidence that the erasure of these accounts has started, and no waiting or cancelled request explains that."),
+		newTable(StatusUnknown, ExplanationNone, unknownTitle, "These IDs were never a user, so nothing was erased. The data may be stored under another ID."),
+		newTable(StatusPending, ExplanationNone, "pending", "The erasure has started, and has no receipt yet."),
+		newTable(StatusLate, ExplanationNone, "late (unexplained)", "These accounts are erased, but the receipt was issued after the deadline."),
+		newTable(StatusMissing, ExplanationCancelled, "missing (cancelled)", "These accounts are not erased, and will not be. The operator states that every request was cancelled."),
+		newTable(StatusMissing, ExplanationHeld, "missing (held)", "These accounts are not erased. The operator states that the erasure waits for the release of a legal hold."),
+		newTable(StatusMissing, ExplanationScheduled, "missing (scheduled)", "These accounts are not erased. The operator states that the erasure is scheduled."),
+		newTable(StatusLate, ExplanationDelayed, "late (after a schedule or hold)", "These accounts are erased, but the receipt was issued after the deadline. The operator states that they had to wait."),
+	}
+}
+
+func (r *Report) buildTables(exceptions map[rowGroup][]rankedRow) (tables []htmlTable) {
+	for _, table := range r.listTables() {
+		ranked := exceptions[table.rowGroup]
 		slices.SortFunc(ranked, func(left, right rankedRow) int {
 			return cmp.Or(cmp.Compare(left.rank, right.rank), cmp.Compare(left.userIndex, right.userIndex))
 		})

@@ -31,6 +31,8 @@ type Config struct {
 	Trust     *receipt.Trust
 	// UserIDs are the distinct closed accounts.
 	UserIDs []string
+	// ListName says where UserIDs came from.
+	ListName string
 	// ClosedAtMillis is nil, or has the closure time of each of UserIDs.
 	ClosedAtMillis []int64
 	// Earlier is a checkpoint that the auditor saved, which the signed log must
@@ -38,7 +40,7 @@ type Config struct {
 	Earlier receipt.Checkpoint
 	// Deadline is the longest time from closure or request to completion that is not late.
 	Deadline time.Duration
-	// AllowsUnknown classifies an ID that was never a user like any other.
+	// AllowsUnknown means that the receipt of an ID that was never a user is no exception.
 	AllowsUnknown  bool
 	ReportProgress Progress
 }
@@ -171,7 +173,7 @@ func (r *reconciler) verifyCheckpoint(signed receipt.SignedCheckpoint) error {
 		r.report.erasures[index].completedAtMillis = attestation.CompletedAt.UnixMilli()
 	}
 	r.report.Summary.LogReceiptCount += r.unsignedRemovalCount
-	r.report.Summary.SignedLogSize = signed.Size
+	r.report.Summary.SignedLogSize, r.report.Summary.CheckpointAt = signed.Size, attestation.CompletedAt.UTC()
 	r.unsignedUsers, r.unsignedRemovalCount = r.unsignedUsers[:0], 0
 	return nil
 }

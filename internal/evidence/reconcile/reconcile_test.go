@@ -36,14 +36,19 @@ func (issuerSource) GetErasures(context.Context, client.ReceiptsRequest, time.Du
 	return nil, client.ErrUnavailable
 }
 
-// GetSchedules states a hold for the user "held", and a 30-day schedule for IDs that start with "scheduled".
+// GetSchedules states a hold, a cancellation and a 30-day schedule for IDs that contain "held",
+// "cancelled" and "scheduled".
 func (s issuerSource) GetSchedules(_ context.Context, userIDs ...string) (schedules []client.Schedule, _ error) {
 	december := time.Date(2026, 12, 5, 9, 30, 0, 0, time.UTC)
 	for _, userID := range userIDs {
 		schedule := client.Schedule{Erasure: client.Erasure{User: userID}}
-		if userID == "held" {
+		if strings.Contains(userID, "held") {
 			schedule.IsHeld, schedule.HeldAt, schedule.ReleasedAt = true, december, december.Add(-day)
-		} else if strings.HasPrefix(userID, "scheduled") {
+		}
+		if strings.Contains(userID, "cancelled") {
+			schedule.CancelledAt = december
+		}
+		if strings.Contains(userID, "scheduled") {
 			schedule.Requests = []client.ScheduledRequest{{DueAt: december.Add(40 * day)}, {RequestedAt: december, DueAt: december.Add(30 * day)}}
 		}
 		schedules = append(schedules, schedule)

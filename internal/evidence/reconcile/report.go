@@ -53,6 +53,13 @@ func (r Row) GetTimeToReceipt() time.Duration { return r.CompletedAt.Sub(r.getDe
 // Summary counts the listed users by status, and the entries of the whole log.
 type Summary struct {
 	StatusCounts map[Status]int `json:"statuses"`
+	// MissingCounts divides the users with StatusMissing by the operator's statements.
+	MissingCounts map[Explanation]int `json:"missing_by_statement"`
+	// ExceptionCount is the number of users who make the audit fail.
+	ExceptionCount int       `json:"exceptions"`
+	CreatedAt      time.Time `json:"created_at"`
+	// CheckpointAt is the signed time of the export's last checkpoint.
+	CheckpointAt time.Time `json:"checkpoint_at,omitzero"`
 	// NeverExistedCount is the number of requested IDs that had no key, which
 	// suggests that the list and the application spell IDs differently.
 	NeverExistedCount int    `json:"never_existed"`
@@ -84,7 +91,7 @@ type Report struct {
 
 func newReport(config Config) *Report {
 	return &Report{
-		Summary: Summary{UsesClosureDates: config.ClosedAtMillis != nil, TrustFingerprint: config.Trust.ComputeFingerprint()},
+		Summary: Summary{CreatedAt: time.Now().UTC(), UsesClosureDates: config.ClosedAtMillis != nil, TrustFingerprint: config.Trust.ComputeFingerprint()},
 		config:  config, erasures: make([]erasureState, len(config.UserIDs)),
 	}
 }
@@ -118,20 +125,40 @@ func (r *Report) getRow(index int) Row {
 			row.Status = StatusLate
 		}
 	}
-	if state.isRequested && !state.existed && !r.config.AllowsUnknown {
+	// AllowsUnknown must not accept an entry that nobody has signed.
+	if state.isRequested && !state.existed && (state.isComplete || !r.config.AllowsUnknown) {
 		row.Status = StatusUnknown
 	}
 	return row
 }
 
+func (r *Report) isException(status Status) bool {
+	return status != StatusComplete && (status != StatusUnknown || !r.config.AllowsUnknown)
+}
+
+func (r *Report) explainRow(row Row) Explanation {
+	switch {
+	case row.Status == StatusMissing:
+		return row.Statement.explainMissing(r.Summary.CheckpointAt.Add(-r.config.Deadline))
+	case row.Status == StatusLate && row.Statement != Statement{}:
+		return ExplanationDelayed
+	}
+	return ExplanationNone
+}
+
 func (r *Report) countStatuses() {
+	r.Summary.MissingCounts = map[Explanation]int{ExplanationNone: 0, ExplanationCancelled: 0, ExplanationHeld: 0, ExplanationScheduled: 0}
 	r.Summary.StatusCounts = map[Status]int{StatusComplete: 0, StatusLate: 0, StatusPending: 0, StatusMissing: 0, StatusUnknown: 0}
 	for row := range r.ListRows() {
 		r.Summary.StatusCounts[row.Status]++
 		if row.Statement != (Statement{}) {
 			r.Summary.StatementCount++
 		}
+		if r.isException(row.Status) {
+			r.Summary.ExceptionCount++
+		}
 		if row.Status == StatusMissing {
+			r.Summary.MissingCounts[r.explainRow(row)]++
 			continue
 		}
 		if !row.Existed {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os/exec"
 	"slices"
 	"strings"
 	"testing"
@@ -45,12 +46,12 @@ func TestDeadlineCountsFromClosure(t *testing.T) {
 	if err := errors.Join(report.WriteText(&text), report.WriteHTML(&page)); err != nil {
 		t.Fatal(err)
 	}
-	requireSubstringsInOrder(t, text.String(), "late     future-date", "late     scheduled  closed 2026-12-05T09:30:00Z",
+	requireSubstringsInOrder(t, text.String(), "late     future-date", "missing  held", "not signed: under a legal hold since 2026-12-05T09:30:00Z)",
+		"late     scheduled  closed 2026-12-05T09:30:00Z",
 		"720h0m3s after the closure  (operator's statement, not signed: scheduled 2026-12-05T09:30:00Z to start 2027-01-04T09:30:00Z)",
-		"missing  held", "not signed: under a legal hold since 2026-12-05T09:30:00Z)",
 		"1 complete within 24h0m0s, 2 late, 0 pending, 2 missing", "1 erasures started more than two days before")
 	requireSubstringsInOrder(t, page.String(), "Exceptions: 4 of 5", "not signed", "<td>&lt;b&gt;</td>", "<td>held</td>", "legal hold since",
-		"<td>scheduled</td>", "<td>30 d 3 s</td>", "<td>future-date</td>", "Median 2 d 3 s", "After the deadline of 1 d", config.Trust.ComputeFingerprint())
+		"<td>future-date</td>", "<td>scheduled</td>", "<td>30 d 3 s</td>", "Median 2 d 3 s", "After the deadline of 1 d", config.Trust.ComputeFingerprint())
 }
 
 func TestHTMLTablesAreBounded(t *testing.T) {
@@ -66,6 +67,76 @@ func TestHTMLTablesAreBounded(t *testing.T) {
 		t.Fatalf("error = %v, or the page does not have %d rows", err, maxHTMLRowCount)
 	}
 	requireSubstringsInOrder(t, page.String(), "1000 missing", "lists all", "No listed account has a receipt")
+}
+
+func TestUnexplainedAccountsComeFirst(t *testing.T) {
+	issuer := receipttest.NewIssuer(t, "cluster")
+	issuer.EraseUser("unlisted")
+	var userIDs []string
+	for _, group := range []struct {
+		name  string
+		count int
+	}{{"scheduled", 560}, {"scheduled-held", 20}, {"cancelled", 10}, {"held", 1}, {"forgotten", 29}} {
+		for index := range group.count {
+			userIDs = append(userIDs, fmt.Sprint(group.name, index))
+		}
+	}
+	config := exportUsers(t, issuerSource{issuer, 2}, userIDs)
+	config.ListName = "closed<1>.csv"
+	report, text, page := writeReports(t, config)
+	requireSubstringsInOrder(t, text, "forgotten28", "scheduled0", "30 unexplained; by the operator's statement 10 cancelled, 20 held, 560 scheduled")
+	requireSubstringsInOrder(t, page, formatSecond(report.Summary.CreatedAt), "2027-01-04 09:30:03 UTC", "closed&lt;1&gt;.csv", "Exceptions: 620 of 620",
+		"30 missing (unexplained)", "<td>forgotten28<", "10 missing (cancelled)", "20 missing (held)", "560 missing (scheduled)")
+
+	issuer.Now = issuer.Now.Add(2 * day)
+	issuer.EraseUser("later")
+	_, text, _ = writeReports(t, exportUsers(t, issuerSource{issuer, 2}, userIDs))
+	requireSubstringsInOrder(t, text, "590 unexplained", "20 held, 0 scheduled")
+}
+
+func writeReports(t *testing.T, config Config) (_ *Report, text, page string) {
+	t.Helper()
+	report, err := Reconcile(t.Context(), config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var textOutput, pageOutput strings.Builder
+	if err := errors.Join(report.WriteText(&textOutput), report.WriteHTML(&pageOutput)); err != nil {
+		t.Fatal(err)
+	}
+	return report, textOutput.String(), pageOutput.String()
+}
+
+func TestAllowedUnknownIDIsNotComplete(t *testing.T) {
+	report := newReport(Config{Trust: receipttest.NewIssuer(t, "cluster").Trust, UserIDs: []string{"signed", "unsigned"}, Deadline: day, AllowsUnknown: true})
+	report.erasures = []erasureState{{isRequested: true, isComplete: true}, {isRequested: true}}
+	report.countStatuses()
+	if counts := report.Summary.StatusCounts; counts[StatusUnknown] != 1 || counts[StatusPending] != 1 || report.Summary.ExceptionCount != 1 {
+		t.Fatalf("summary = %+v, expected an accepted unknown ID and a pending one", report.Summary)
+	}
+}
+
+func TestReportFitsScreenAndPaper(t *testing.T) {
+	issuer := receipttest.NewIssuer(t, "cluster")
+	var userIDs []string
+	var closedAtMillis []int64
+	for _, name := range []string{"erased", "erasedscheduledheld", "scheduled", "scheduledheld", "cancelled", "forgotten"} {
+		for index, length := range []int{24, 32, 36, 48, client.MaxUserIDBytes} {
+			userID := name + strings.Repeat("0", length-len(name))
+			if strings.HasPrefix(name, "erased") {
+				issuer.EraseUser(userID)
+			}
+			userIDs, closedAtMillis = append(userIDs, userID), append(closedAtMillis, issuer.Now.Add(-time.Duration(index)*10_000*time.Minute).UnixMilli())
+		}
+	}
+	config := exportUsers(t, issuerSource{issuer, 2}, userIDs)
+	config.ClosedAtMillis, config.ListName = closedAtMillis, "closed.csv"
+	_, _, page := writeReports(t, config)
+	check := exec.CommandContext(t.Context(), "with-node-tools", "node", "testdata/check_report.cjs")
+	check.Stdin = strings.NewReader(page)
+	if output, err := check.CombinedOutput(); err != nil {
+		t.Fatalf("check_report.cjs: %v\n%s", err, output)
+	}
 }
 
 func TestHistogramSplitsAtDeadline(t *testing.T) {

@@ -29,6 +29,34 @@ type Statement struct {
 	ReleasedAt time.Time `json:"released_at,omitzero"`
 }
 
+// Explanation is the reason that a Statement gives for a missing or late erasure.
+type Explanation string
+
+// The explanations. ExplanationDelayed is that of a late erasure, and the next three are
+// those of a missing one.
+const (
+	ExplanationNone      Explanation = "unexplained"
+	ExplanationDelayed   Explanation = "delayed"
+	ExplanationCancelled Explanation = "cancelled"
+	ExplanationHeld      Explanation = "held"
+	ExplanationScheduled Explanation = "scheduled"
+)
+
+// explainMissing returns why the erasure has not started. A hold explains nothing without a
+// request, and neither does a request that was due before overdueAt.
+func (s Statement) explainMissing(overdueAt time.Time) Explanation {
+	isRequested, isHeld := !s.DueAt.IsZero(), !s.HeldAt.IsZero() && s.ReleasedAt.IsZero()
+	switch {
+	case isRequested && isHeld:
+		return ExplanationHeld
+	case isRequested && (s.DueAt.After(overdueAt) || s.ReleasedAt.After(overdueAt)):
+		return ExplanationScheduled
+	case !isRequested && !s.CancelledAt.IsZero():
+		return ExplanationCancelled
+	}
+	return ExplanationNone
+}
+
 // statementLine is a line of schedulesFileName.
 type statementLine struct {
 	User string `json:"user"`
