@@ -6,6 +6,8 @@
  * @typedef {{user: string, existed: boolean, requested_at: string, completed_at: string,
  *   only_tpms: boolean, signers: Signer[], member_count: number}} Result
  * @typedef {{failure?: keyof typeof FAILURE_TEXTS, detail?: string, fingerprint?: string, result?: Result}} Outcome
+ * @typedef {{name: string, bytes: Uint8Array}} LoadedFile
+ * @typedef {{receipt?: LoadedFile, trust?: LoadedFile}} FileSelection
  */
 
 const FAILURE_TEXTS = {
@@ -16,6 +18,7 @@ const FAILURE_TEXTS = {
   malformed_trust: ["This file is not a readable trust file", "It is another kind of file, or it is incomplete or was edited. Download the trust file again."],
   trust_as_receipt: ["That is a trust file, not a receipt", "Choose it in step 2, and your receipt in step 1."],
   receipt_as_trust: ["That is a receipt, not a trust file", "Choose it in step 1, and the service's trust file in step 2."],
+  too_many_files: ["That is more than two files", "Nothing was verified. Drop one receipt and the service's trust file."],
   internal: ["The check could not run", "Nothing was verified. Choose the files again, or try a current web browser."],
 };
 
@@ -24,11 +27,6 @@ const SEAL_STORE_TEXTS = { tpm: "security chip (TPM)", file: "ordinary file", sw
 /** @param {string} id @returns {HTMLElement} */
 function getElement(id) {
   return /** @type {HTMLElement} */ (document.getElementById(id));
-}
-
-/** @param {string} kind @returns {HTMLInputElement} */
-function getInput(kind) {
-  return /** @type {HTMLInputElement} */ (getElement(`${kind}-input`));
 }
 
 /** @param {string} id @param {string} text */
@@ -45,10 +43,9 @@ async function loadVerifier() {
   getElement("startup").hidden = true;
 }
 
-/** Reads at most one byte more than the verifier accepts. @param {string} kind */
-async function readInput(kind) {
-  const file = getInput(kind).files?.[0];
-  return file && new Uint8Array(await file.slice(0, shredstore.maxDocumentBytes + 1).arrayBuffer());
+/** Reads at most one byte more than the verifier accepts. @param {File} file @returns {Promise<LoadedFile>} */
+async function loadFile(file) {
+  return { name: file.name, bytes: new Uint8Array(await file.slice(0, shredstore.maxDocumentBytes + 1).arrayBuffer()) };
 }
 
 /** @param {string} className @param {string} headline @param {string} explanation @param {string} [detail] */
@@ -56,6 +53,7 @@ function showVerdict(className, headline, explanation, detail = "") {
   setText("headline", headline);
   setText("explanation", explanation);
   setText("detail", detail);
+  getElement("account").hidden = true;
   getElement("technical").hidden = !detail;
   Object.assign(getElement("verdict"), { className: `verdict ${className}`, hidden: false });
 }
@@ -69,11 +67,12 @@ function formatTime(timestamp) {
 function showResult(result) {
   if (result.existed) {
     showVerdict("valid", "Valid receipt: the account's data was erased",
-      `The erasure was completed on ${formatTime(result.completed_at)}. Check the fingerprint and the account ID below.`);
+      `The erasure was completed on ${formatTime(result.completed_at)}. Check that this ID is yours, and compare the fingerprint below.`);
   } else {
-    showVerdict("warning", "Genuine receipt, but nothing was erased", "There never was an account with the ID on this receipt.");
+    showVerdict("warning", "Genuine receipt, but nothing was erased", "There never was an account with this ID.");
   }
   setText("user", result.user);
+  getElement("account").hidden = false;
   setText("requested-at", formatTime(result.requested_at));
   setText("completed-at", formatTime(result.completed_at));
   setText("signer-count", `${result.signers.length} of ${result.member_count}`);
@@ -85,25 +84,28 @@ function showResult(result) {
   getElement("result").hidden = false;
 }
 
-/** @returns {Promise<Outcome>} the outcome for the chosen files; it is empty without a trust file */
-async function checkFiles() {
-  await verifierLoaded;
-  const [trustFile, receiptFile] = await Promise.all([readInput("trust"), readInput("receipt")]);
-  if (!trustFile) return {};
+const FILE_KINDS = /** @type {const} */ (["receipt", "trust"]);
+
+/** @param {FileSelection} files @returns {Outcome} an outcome that is empty without a trust file */
+function checkFiles({ trust, receipt }) {
+  if (!trust) return {};
   return {
-    ...JSON.parse(shredstore.inspectTrust(trustFile)),
-    ...(receiptFile && JSON.parse(shredstore.verifyReceipt(trustFile, receiptFile))),
+    ...JSON.parse(shredstore.inspectTrust(trust.bytes)),
+    ...(receipt && JSON.parse(shredstore.verifyReceipt(trust.bytes, receipt.bytes))),
   };
 }
 
-let updateCount = 0;
+/** Tells the trust file from the receipt by content. @param {LoadedFile[]} files @returns {FileSelection} */
+function assignFiles([first, second]) {
+  /** @type {Outcome[]} */
+  const [firstOutcome, secondOutcome] = [first, second].map((file) => JSON.parse(shredstore.inspectTrust(file.bytes)));
+  const isTrustFirst = firstOutcome.fingerprint || secondOutcome.failure === "receipt_as_trust";
+  return isTrustFirst ? { trust: first, receipt: second } : { trust: second, receipt: first };
+}
 
-async function updatePage() {
-  const updateNumber = ++updateCount;
-  for (const id of ["verdict", "trust", "result"]) getElement(id).hidden = true;
-  /** @type {Outcome} */
-  const outcome = await checkFiles().catch((error) => ({ failure: "internal", detail: String(error) }));
-  if (updateNumber !== updateCount) return; // Another file was chosen meanwhile.
+/** @param {Outcome} outcome */
+function showOutcome(outcome) {
+  for (const kind of FILE_KINDS) setText(`${kind}-name`, selection[kind]?.name ?? "No file chosen");
   setText("fingerprint", outcome.fingerprint ?? "");
   getElement("trust").hidden = !outcome.fingerprint;
   if (outcome.failure) {
@@ -118,15 +120,68 @@ async function updatePage() {
   getElement("verdict").scrollIntoView({ block: "nearest" });
 }
 
+/** @type {FileSelection} */
+let selection = {};
+let updateCount = 0;
+let lastUpdate = Promise.resolve();
 const verifierLoaded = loadVerifier();
-document.addEventListener("change", updatePage);
+
+/**
+ * Hides the verdict, runs changeSelection after all earlier changes, and shows the new outcome.
+ * @param {() => Promise<Outcome | void>} changeSelection returns an outcome if it refuses the change
+ */
+function updatePage(changeSelection) {
+  const updateNumber = ++updateCount;
+  for (const id of ["verdict", "trust", "result"]) getElement(id).hidden = true;
+  lastUpdate = lastUpdate.then(async () => {
+    /** @type {Outcome} */
+    let outcome;
+    try {
+      history.replaceState(null, "");
+      await verifierLoaded;
+      outcome = (await changeSelection()) ?? checkFiles(selection);
+      history.replaceState(selection, "");
+    } catch (error) {
+      selection = {};
+      outcome = { failure: "internal", detail: String(error) };
+    }
+    if (updateNumber === updateCount) showOutcome(outcome);
+  });
+}
+
+/** @param {File[]} files @param {keyof FileSelection} kind the kind of a single file */
+function selectFiles(files, kind) {
+  if (files.length === 0) return;
+  updatePage(async () => {
+    if (files.length > FILE_KINDS.length) {
+      selection = {};
+      return { failure: "too_many_files" };
+    }
+    const loaded = await Promise.all(files.map(loadFile));
+    selection = loaded.length === 1 ? { ...selection, [kind]: loaded[0] } : assignFiles(loaded);
+  });
+}
+
+for (const kind of FILE_KINDS) {
+  const input = /** @type {HTMLInputElement} */ (getElement(`${kind}-input`));
+  input.addEventListener("change", () => {
+    selectFiles(Array.from(input.files ?? []), kind);
+    // A browser fires no change event for the path that is selected already, whatever it now contains.
+    input.value = "";
+  });
+}
 document.addEventListener("dragover", (event) => event.preventDefault());
-// A file that is dropped anywhere but on the trust file's zone is the receipt.
+// A single file that is dropped anywhere but on the trust file's zone is the receipt.
 document.addEventListener("drop", (event) => {
   event.preventDefault();
-  if (!event.dataTransfer?.files.length) return;
-  const selection = new DataTransfer();
-  selection.items.add(event.dataTransfer.files[0]);
-  getInput(getElement("trust-zone").contains(/** @type {Node} */ (event.target)) ? "trust" : "receipt").files = selection.files;
-  updatePage();
+  const isTrustZone = getElement("trust-zone").contains(/** @type {Node} */ (event.target));
+  selectFiles(Array.from(event.dataTransfer?.files ?? []), isTrustZone ? "trust" : "receipt");
 });
+// Back checks the same bytes again. A reload starts afresh, because the files may have changed.
+const [navigationEntry] = /** @type {PerformanceNavigationTiming[]} */ (performance.getEntriesByType("navigation"));
+if (navigationEntry?.type === "back_forward" && history.state) {
+  selection = history.state;
+  updatePage(async () => {});
+} else {
+  history.replaceState(null, "");
+}

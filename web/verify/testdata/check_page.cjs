@@ -54,9 +54,46 @@ async function checkDevice(browser, deviceName, supplyFile) {
   assert.deepEqual(problems, []);
 }
 
+// The DevTools protocol passes real paths, so the browser treats the files as it treats a user's.
+async function checkFileHandling(browser) {
+  const page = await browser.newPage(devices.desktop);
+  const session = await page.context().newCDPSession(page);
+  const findPath = (name, kind) => path.join(directory, cases.find(({ Name }) => Name === name)[kind]);
+  const [trustPath, receiptPath] = [findPath("valid", "Trust"), path.join(directory, "saved.json")];
+  const choosePath = async (kind, file) => {
+    const { result } = await session.send("Runtime.evaluate", { expression: `document.getElementById("${kind}-input")` });
+    await session.send("DOM.setFileInputFiles", { objectId: result.objectId, files: [file] });
+  };
+  const dropPaths = async (files) => {
+    await page.evaluate(() => scrollTo(0, 0));
+    for (const type of ["dragEnter", "dragOver", "drop"]) {
+      await session.send("Input.dispatchDragEvent", { type, x: 640, y: 40, data: { items: [], files, dragOperationsMask: 1 } });
+    }
+  };
+  const waitForVerdict = (hasText) => page.locator("#verdict", { hasText }).waitFor();
+  await page.goto(pathToFileURL(path.join(directory, "verify.html")).href);
+  await page.waitForSelector("#startup", { state: "hidden", timeout: 300_000 });
+  await choosePath("trust", trustPath);
+  for (const [name, verdict] of [["valid", /Valid receipt/], ["altered", /not valid/], ["valid", /Valid receipt.*halina/s]]) {
+    fs.copyFileSync(findPath(name, "Receipt"), receiptPath);
+    await choosePath("receipt", receiptPath);
+    await waitForVerdict(verdict);
+  }
+  await page.goto(pathToFileURL(trustPath).href);
+  await page.goBack();
+  await waitForVerdict(/Valid receipt/);
+  for (const paths of [[trustPath, receiptPath], [receiptPath, trustPath]]) {
+    await dropPaths([...paths, findPath("altered", "Receipt")]);
+    await waitForVerdict(/more than two files/);
+    await dropPaths(paths);
+    await waitForVerdict(/Valid receipt/);
+  }
+}
+
 (async () => {
   const browser = await launchBrowser();
   try {
+    await checkFileHandling(browser);
     await checkDevice(browser, "phone", chooseFile);
     await checkDevice(browser, "desktop", dropFile);
   } finally {
