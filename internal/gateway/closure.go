@@ -11,6 +11,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/crypto/envelope"
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
 )
 
@@ -141,6 +142,9 @@ func (r *userRequest) closeEmptyBucket() (closure uint64, err error) {
 	if err := r.deleteExpiredRecords(); err != nil {
 		return 0, err
 	}
+	if err := r.abortAllUploads(); err != nil {
+		return 0, err
+	}
 	// The reads above needed the placement, which came with the cluster version.
 	err = r.updateConfig(func(config *bucketConfig) {
 		if !r.hasSchedules() {
@@ -155,6 +159,29 @@ func (r *userRequest) closeEmptyBucket() (closure uint64, err error) {
 		return 0, s3api.ErrBucketNotEmpty
 	}
 	return closure, err
+}
+
+// isUploadRecord reports whether stored is an open multipart upload or one of its parts.
+func isUploadRecord(stored *storageapi.Record) bool {
+	key, err := envelope.ParseRecordKey(stored.Key)
+	return err == nil && (key.Kind == envelope.KindUpload || key.Kind == envelope.KindPart)
+}
+
+// abortAllUploads empties a bucket that has no versions. It returns ErrBucketNotEmpty if one
+// has been written meanwhile.
+func (r *userRequest) abortAllUploads() error {
+	for {
+		page, err := r.storage.Scan(r.ctx, storageapi.Scan{User: r.session.StorageID(), Limit: maxDeletedRecordsPerCommit})
+		if err != nil || len(page.Records) == 0 {
+			return err
+		}
+		if slices.ContainsFunc(page.Records, func(stored storageapi.Record) bool { return !isUploadRecord(&stored) }) {
+			return s3api.ErrBucketNotEmpty
+		}
+		if err := r.deleteUnchangedRecords(page.Records); err != nil && !errors.Is(err, wire.ErrConflict) {
+			return err
+		}
+	}
 }
 
 // findRestrictions returns the state of each of buckets that is closed or suspended.

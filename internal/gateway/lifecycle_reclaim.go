@@ -10,7 +10,7 @@ import (
 )
 
 // deleteExpiredRecords removes the records that no listing shows, or returns
-// ErrBucketNotEmpty at the first other record.
+// ErrBucketNotEmpty at the first other record that belongs to no multipart upload.
 func (r *userRequest) deleteExpiredRecords() error {
 	return r.freeExpiredRecords(storageapi.Scan{}, s3api.ErrBucketNotEmpty)
 }
@@ -21,7 +21,7 @@ func (r *userRequest) reclaimExpiredRecords() error {
 	return r.freeExpiredRecords(storageapi.Scan{ToleratesDamage: true}, nil)
 }
 
-// freeExpiredRecords stops with remainingErr, unless that is nil, at a record that remains.
+// freeExpiredRecords stops with remainingErr, unless that is nil, at a version that remains.
 func (r *userRequest) freeExpiredRecords(scan storageapi.Scan, remainingErr error) error {
 	scan.User, scan.Limit = r.session.StorageID(), maxDeletedRecordsPerCommit
 	for {
@@ -57,7 +57,7 @@ func (r *userRequest) freeExpiredPage(page *storageapi.ScanResult, remainingErr 
 			}
 			operation, isDue = resolved.expiry.FindDueOperation(now)
 		}
-		if remainingErr != nil && operation != storageapi.OperationDelete {
+		if remainingErr != nil && operation != storageapi.OperationDelete && !isUploadRecord(stored) {
 			return remainingErr
 		}
 		if isDue {

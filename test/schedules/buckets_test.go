@@ -2,6 +2,7 @@ package schedules
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -81,4 +82,19 @@ func TestDeletedBucketIsAbsentUntilItsErasureIsCancelled(t *testing.T) {
 	if dueAt := f.getSchedule(*bucket).DueAt; time.Until(dueAt) < 47*time.Hour {
 		t.Fatalf("due at %s, expected the minimum delay of 2 days", dueAt)
 	}
+}
+
+func TestOpenUploadDoesNotBlockDeleteBucket(t *testing.T) {
+	f := startWithUsers(t, "halina")
+	ctx, bucket, key, gateway := t.Context(), new("halina"), new("video"), f.gateways[0]
+	upload, err := gateway.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{Bucket: bucket, Key: key})
+	harness.RequireNoError(t, err)
+	if err := getError(gateway.DeleteBucket(ctx, &s3.DeleteBucketInput{Bucket: bucket})); harness.GetErrorCode(err) != "BucketNotEmpty" {
+		t.Fatalf("DeleteBucket error = %v, expected BucketNotEmpty", err)
+	}
+	// The refused request has left the upload open.
+	part := &s3.UploadPartInput{Bucket: bucket, Key: key, UploadId: upload.UploadId, PartNumber: new(int32(1)), Body: strings.NewReader("part")}
+	harness.RequireNoError(t, getError(gateway.UploadPart(ctx, part)))
+	f.removeBucket(*bucket)
+	f.expectNote(*bucket, "NoSuchBucket")
 }

@@ -80,6 +80,10 @@ func (w *xmlWriter) addLifecycleRule(rule *LifecycleRule) {
 }
 
 func (w *xmlWriter) addLifecycleFilter(rule *LifecycleRule) {
+	if rule.HasLegacyPrefix {
+		w.addText("Prefix", rule.Prefix)
+		return
+	}
 	predicateCount := len(rule.Tags) + countTrue(rule.Prefix != "", rule.SizeGreaterThan != nil, rule.SizeLessThan != nil)
 	if w.openElement("Filter"); predicateCount > 1 {
 		w.openElement("And")

@@ -15,8 +15,9 @@ const (
 
 // lifecycleRuleInput is a rule in the XML of S3, or in the JSON of the AWS CLI.
 type lifecycleRuleInput struct {
-	ID, Status, Prefix string
-	Filter             struct {
+	ID, Status string
+	Prefix     *string
+	Filter     struct {
 		predicatesInput
 		Tag     *tagInput
 		And     *conjunctionInput
@@ -121,10 +122,13 @@ func (r *lifecycleRuleInput) convertFilter(rule *LifecycleRule) error {
 	if err := rejectElements(r.Unknown, filter.Unknown, all.Unknown); err != nil {
 		return err
 	}
-	if countTrue(r.Prefix != "", filter.Prefix != "", filter.Tag != nil, filter.And != nil, filter.ObjectSizeGreaterThan != nil, filter.ObjectSizeLessThan != nil) > 1 {
+	legacyPrefix := *cmp.Or(r.Prefix, new(""))
+	filterCount := countTrue(filter.Prefix != "", filter.Tag != nil, filter.And != nil, filter.ObjectSizeGreaterThan != nil, filter.ObjectSizeLessThan != nil)
+	rule.HasLegacyPrefix = r.Prefix != nil && filterCount == 0
+	if filterCount+countTrue(legacyPrefix != "") > 1 {
 		return errMalformedXML.WithMessage("Rule %q has several predicates, which belong in Filter.And.", r.ID)
 	}
-	rule.Prefix, rule.SizeGreaterThan, rule.SizeLessThan = cmp.Or(all.Prefix, r.Prefix), all.ObjectSizeGreaterThan, all.ObjectSizeLessThan
+	rule.Prefix, rule.SizeGreaterThan, rule.SizeLessThan = cmp.Or(all.Prefix, legacyPrefix), all.ObjectSizeGreaterThan, all.ObjectSizeLessThan
 	lower, upper := *cmp.Or(rule.SizeGreaterThan, new(int64(0))), rule.SizeLessThan
 	if lower < 0 || upper != nil && *upper <= lower {
 		return ErrInvalidArgument.WithMessage("Rule %q has a negative size, or an ObjectSizeLessThan that does not exceed its ObjectSizeGreaterThan.", r.ID)

@@ -31,6 +31,8 @@ type LifecycleRule struct {
 	Tags            []Field `json:"tags,omitempty"`
 	SizeGreaterThan *int64  `json:"size_greater_than,omitempty"`
 	SizeLessThan    *int64  `json:"size_less_than,omitempty"`
+	// HasLegacyPrefix means that the rule was written with a Prefix element and no Filter.
+	HasLegacyPrefix bool `json:"has_legacy_prefix,omitempty"`
 	// ExpirationDays, unless zero, expires a current version at the first midnight UTC
 	// after it has reached that age. ExpirationDate, unless zero, expires it then.
 	ExpirationDays int       `json:"expiration_days,omitempty"`

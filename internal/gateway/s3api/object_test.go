@@ -245,3 +245,16 @@ func TestLifecycleRefusesUnsupportedRules(t *testing.T) {
 		server.sendCall(t, call{method: "PUT", target: "/user?lifecycle", body: body}).expectStatus(t, status, "")
 	}
 }
+
+func TestLifecycleRuleKeepsTheFormOfItsPrefix(t *testing.T) {
+	t.Parallel()
+	server := startServer(t)
+	for _, prefix := range []string{"<Prefix>a/</Prefix>", "<Prefix></Prefix>", "<Filter><Prefix>a/</Prefix></Filter>"} {
+		rule := "<Rule>" + prefix + "<Status>Enabled</Status><Expiration><Days>1</Days></Expiration></Rule>"
+		body := "<LifecycleConfiguration>" + rule + "</LifecycleConfiguration>"
+		server.sendCall(t, call{method: "PUT", target: "/user?lifecycle", body: body}).expectStatus(t, 200, "")
+		if stored := server.sendCall(t, call{method: "GET", target: "/user?lifecycle"}); !strings.Contains(stored.body, rule) {
+			t.Errorf("configuration = %s, expected the rule %s", stored.body, rule)
+		}
+	}
+}
