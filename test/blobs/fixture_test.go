@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/harbornote/shredstore/internal/api/blobapi"
 	"github.com/harbornote/shredstore/internal/api/blobclient"
@@ -56,12 +57,12 @@ func newFixture(t testing.TB, options blobtest.Options) *fixture {
 func (f *fixture) tryWrite(length int) (chunk, error) {
 	c := chunk{ChunkID: blobapi.ChunkID{Upload: blobapi.NewUploadID()}, length: length}
 	data := c.getData()
-	for excluded := []blobapi.VolumeID(nil); ; excluded = append(excluded, c.volume) {
-		var err error
-		if c.volume, err = f.client.ChooseVolume(f.t.Context(), excluded...); err != nil {
-			return c, err
+	next, err := f.client.ChooseVolume(f.t.Context())
+	for deadline := time.Now().Add(10 * time.Second); ; next, err = f.client.SelectVolume(f.t.Context(), c.volume, true) {
+		if err == nil {
+			c.volume, err = next, f.client.WriteChunk(f.t.Context(), next, c.getHeader(), data)
 		}
-		if err = f.client.WriteChunk(f.t.Context(), c.volume, c.getHeader(), data); !errors.Is(err, blobclient.ErrVolumeClosed) {
+		if !errors.Is(err, blobclient.ErrVolumeClosed) || time.Now().After(deadline) {
 			return c, err
 		}
 	}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/blobapi"
@@ -18,45 +17,71 @@ import (
 const maxComparedVolumes = 32
 
 // ErrVolumeClosed means that a volume is sealed, full or without a majority. The
-// caller should write the chunk to another volume.
+// caller should write the chunk to the result of SelectVolume.
 var ErrVolumeClosed = errors.New("volume accepts no writes")
 
-// ChooseVolume returns an open volume that is not in excluded, and prefers one whose
-// disks have not failed recently. It waits briefly for the controller to open one.
-func (c *Client) ChooseVolume(ctx context.Context, excluded ...blobapi.VolumeID) (blobapi.VolumeID, error) {
-	var chosen blobapi.VolumeID
-	timeout := mapTimeout
-	if len(excluded) > 0 && len(c.watcher.GetMap().OpenVolumes) > 0 {
-		timeout = staleMapTimeout // Full disks leave their volumes open, and must give a quick refusal.
-	}
-	current, err := c.watcher.WaitForMap(ctx, timeout, func(candidate *blobapi.Map) bool {
-		chosen = c.chooseOpenVolume(candidate.OpenVolumes, excluded)
-		return chosen != 0
-	})
+// ChooseVolume returns an open volume, and prefers one whose disks have not failed
+// recently. It waits briefly for the controller to open one.
+func (c *Client) ChooseVolume(ctx context.Context) (blobapi.VolumeID, error) {
+	current, err := c.watcher.WaitForMap(ctx, mapTimeout, func(candidate *blobapi.Map) bool { return len(candidate.OpenVolumes) > 0 })
 	if err != nil {
-		return 0, fmt.Errorf("%d volumes are open and %d were tried; the blob disks may be full or down: %w", len(current.OpenVolumes), len(excluded), err)
+		return 0, fmt.Errorf("no volume is open; the blob disks may be full or down: %w", err)
 	}
-	return chosen, nil
+	return c.chooseOpenVolume(current.OpenVolumes).ID, nil
 }
 
-func (c *Client) chooseOpenVolume(volumes []blobapi.Volume, excluded []blobapi.VolumeID) (chosen blobapi.VolumeID) {
-	start, now, minFailedCount := rand.IntN(max(len(volumes), 1)), time.Now(), blobapi.ReplicaCount+1
-	for offset := 0; offset < min(len(volumes), maxComparedVolumes+len(excluded)) && minFailedCount > 0; offset++ {
+// chooseOpenVolume returns the zero Volume if volumes is empty.
+func (c *Client) chooseOpenVolume(volumes []blobapi.Volume) (chosen blobapi.Volume) {
+	start, maxHealthyCount := rand.IntN(max(len(volumes), 1)), -1
+	for offset := 0; offset < min(len(volumes), maxComparedVolumes) && maxHealthyCount < blobapi.ReplicaCount; offset++ {
 		volume := volumes[(start+offset)%len(volumes)]
-		if slices.Contains(excluded, volume.ID) {
-			continue
-		}
-		failedCount := 0
-		for _, member := range volume.Members {
-			if member == 0 || c.health.getDisk(member).hasFailedWrite(now) {
-				failedCount++
-			}
-		}
-		if failedCount < minFailedCount {
-			chosen, minFailedCount = volume.ID, failedCount
+		if healthyCount := c.countHealthyMembers(volume); healthyCount > maxHealthyCount {
+			chosen, maxHealthyCount = volume, healthyCount
 		}
 	}
 	return chosen
+}
+
+// countHealthyMembers counts those that have not failed a write recently.
+func (c *Client) countHealthyMembers(volume blobapi.Volume) (healthyCount int) {
+	now := time.Now()
+	for _, member := range volume.Members {
+		if member != 0 && !c.health.getDisk(member).hasFailedWrite(now) {
+			healthyCount++
+		}
+	}
+	return healthyCount
+}
+
+func (c *Client) isHealthy(volume blobapi.Volume) bool {
+	return volume.IsWritable() && c.countHealthyMembers(volume) >= volume.GetMajority()
+}
+
+// SelectVolume returns the volume for the next write of an upload that has used current so far. A
+// write that fails may leave a copy, so after a failure it returns only a volume whose majority has
+// just answered a request without data. Otherwise it fails with ErrVolumeClosed, and may be repeated.
+func (c *Client) SelectVolume(ctx context.Context, current blobapi.VolumeID, hasFailed bool) (blobapi.VolumeID, error) {
+	volumes := c.watcher.GetMap()
+	volume := volumes.GetVolume(current)
+	if !hasFailed && c.isHealthy(volume) {
+		return current, nil
+	}
+	// Without a better choice the upload stays, because repeating a write takes no more space.
+	if other := c.chooseOpenVolume(volumes.OpenVolumes); c.isHealthy(other) || !volume.IsWritable() {
+		volume = other
+	}
+	if !volume.IsWritable() {
+		c.watcher.RequestRefresh()
+		return 0, fmt.Errorf("%w: no volume is open: %w", ErrVolumeClosed, wire.ErrUnavailable)
+	}
+	failures := callQuorum(ctx, volume, func(ctx context.Context, disk blobapi.DiskID) error {
+		_, err := c.callDisk(ctx, disk, transport.LaneBulk, blobapi.MethodFindChunks, blobapi.AppendChunkIDs(volume.GetTarget(disk).Append(nil), nil))
+		if wire.IsTransient(err) {
+			c.health.recordFailure(disk, blobapi.MethodWriteChunk)
+		}
+		return err
+	}, func() {})
+	return volume.ID, c.classifyWriteFailures(ctx, volume, failures)
 }
 
 // WriteChunk returns nil once a majority of one generation of the volume has synced the
@@ -80,11 +105,15 @@ func (c *Client) WriteChunk(ctx context.Context, id blobapi.VolumeID, header blo
 		_, err := c.callDisk(ctx, disk, transport.LaneBulk, blobapi.MethodWriteChunk, payload)
 		return err
 	}, func() { bufferpool.Put(payload) })
+	return c.classifyWriteFailures(ctx, volume, failures)
+}
+
+func (c *Client) classifyWriteFailures(ctx context.Context, volume blobapi.Volume, failures []error) error {
 	if failures == nil {
 		return nil
 	}
 	c.watcher.RequestRefresh()
-	err = summarizeFailures(volume, failures, wire.ErrConflict, wire.ErrDenied, wire.ErrInvalid, wire.ErrOverloaded)
+	err := summarizeFailures(volume, failures, wire.ErrConflict, wire.ErrDenied, wire.ErrInvalid, wire.ErrDiskFull, wire.ErrOverloaded)
 	if !wire.IsTransient(err) || ctx.Err() != nil {
 		return err
 	}

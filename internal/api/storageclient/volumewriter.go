@@ -22,6 +22,8 @@ const (
 	maxRetriedAborts = 16384
 	abortTimeout     = time.Hour
 	abortRetryDelay  = time.Second
+	// overloadTimeout is how long a chunk that full or overloaded disks have refused looks for other disks.
+	overloadTimeout = time.Second
 )
 
 // volumeWriter implements chunkWriter. It writes to one volume until that accepts
@@ -76,9 +78,9 @@ func (w *volumeWriter) putChunk(ctx context.Context, index uint32, data []byte) 
 	defer cancel()
 	header := w.header
 	header.Index = index
-	var closed []blobapi.VolumeID
-	for {
-		volume, err := w.selectVolume(ctx, closed)
+	startedAt := time.Now()
+	for attempt := 0; ; attempt++ {
+		volume, err := w.selectVolume(ctx, attempt > 0)
 		if err == nil {
 			err = w.client.volumes.WriteChunk(ctx, volume, header, data)
 		}
@@ -88,27 +90,32 @@ func (w *volumeWriter) putChunk(ctx context.Context, index uint32, data []byte) 
 			return w.waitUntilOpen(ctx)
 		case errors.Is(err, wire.ErrConflict):
 			return cmp.Or(w.waitUntilOpen(ctx), fmt.Errorf("upload %s expired: %w", header.Upload, wire.ErrUnavailable))
-		case errors.Is(err, blobclient.ErrVolumeClosed) && ctx.Err() == nil:
-			closed = append(closed, volume)
-		default:
+		case errors.Is(err, wire.ErrOverloaded) && attempt > 0 && time.Since(startedAt) > overloadTimeout:
+			return err
+		case !errors.Is(err, blobclient.ErrVolumeClosed) || !waitBeforeRetry(ctx, attempt):
 			return err
 		}
 	}
 }
 
-// selectVolume returns the volume for the next write, which is not one of closed.
-func (w *volumeWriter) selectVolume(ctx context.Context, closed []blobapi.VolumeID) (blobapi.VolumeID, error) {
+// selectVolume returns the volume for the next write.
+func (w *volumeWriter) selectVolume(ctx context.Context, hasFailed bool) (blobapi.VolumeID, error) {
+	w.mutex.Lock()
+	previous := w.current
+	w.mutex.Unlock()
+	next, err := w.client.volumes.SelectVolume(ctx, previous, hasFailed)
+	if err != nil {
+		return 0, err
+	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	isRenewalDue := time.Since(w.renewedAt) >= renewalInterval
-	if slices.Contains(closed, w.current) {
-		next, err := w.client.volumes.ChooseVolume(ctx, closed...)
-		if err != nil {
-			return 0, err
-		}
-		if w.current = next; !slices.Contains(w.tried, next) {
-			w.tried, isRenewalDue = append(w.tried, next), true
-		}
+	// Another chunk may have moved the upload in the meantime.
+	if w.current == previous {
+		w.current = next
+	}
+	if !slices.Contains(w.tried, w.current) {
+		w.tried, isRenewalDue = append(w.tried, w.current), true
 	}
 	if isRenewalDue {
 		w.renewedAt = time.Now()
