@@ -1,6 +1,7 @@
 package blobs
 
 import (
+	"encoding/binary"
 	"os"
 	"slices"
 	"syscall"
@@ -259,4 +260,24 @@ func TestCopyThatAGatewayCouldNotDeliverIsMade(t *testing.T) {
 	f.waitForCopies(f.Directories(), chunks)
 	t.Logf("the third copies took %v", time.Since(startedAt))
 	f.requireCopiedChunks(len(chunks))
+}
+
+func TestVolumeWhoseListingExceedsOneMessageIsCopied(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, blobtest.Options{})
+	chunks := f.writeChunks(1, testChunkBytes)
+	f.waitForCopies(f.Directories(), chunks)
+	f.Nodes[0].Stop()
+	deletions := make([]blobapi.Decision, 2_200_000)
+	for index := range deletions {
+		binary.BigEndian.PutUint32(deletions[index].Upload[:], uint32(index+1)*1900)
+	}
+	testutil.RequireNoError(t, f.client.DeleteUploads(t.Context(), chunks[0].volume, deletions))
+	testutil.RequireNoError(t, os.RemoveAll(f.Nodes[0].Directories[0]))
+	f.Nodes[0].Start()
+	f.waitForCopies(f.Directories(), chunks)
+	f.WaitUntilRepaired()
+	if count := f.Nodes[0].GetMetric("deleted_uploads_total"); int(count) != len(deletions) {
+		t.Errorf("the new replica has %v deletions, expected %d", count, len(deletions))
+	}
 }

@@ -39,6 +39,7 @@ type Node struct {
 func (c *Cluster) AddNode() *Node {
 	name, directory := fmt.Sprint("blob-", len(c.Nodes)+1), c.t.TempDir()
 	n := &Node{Name: name, ID: wire.NewNodeID(name), cluster: c, endpoint: c.network.AddEndpoint(name, wire.RoleStorage)}
+	n.endpoint.RaiseClusterVersion(wire.MaxClusterVersion)
 	for index := range c.options.DisksPerNode {
 		n.Directories = append(n.Directories, filepath.Join(directory, fmt.Sprint("disk-", index+1)))
 	}

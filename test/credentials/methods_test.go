@@ -106,7 +106,7 @@ var methodGroups = []methodGroup{
 	{"Raft of partitions", wire.RoleStorage, wire.RoleStorage, raftMethods},
 	{"repair", wire.RoleStorage, wire.RoleStorage, []wire.Method{
 		storageapi.MethodFetchChunk, storageapi.MethodFetchRecord, blobapi.MethodCopyChunk, blobapi.MethodDeleteUploads, blobapi.MethodAdoptUpload,
-		blobapi.MethodListDifferences, methodGetLatency,
+		blobapi.MethodListDifferences, blobapi.MethodListDifferencesPage, methodGetLatency,
 	}},
 	{"uploads in a volume", wire.RoleStorage, wire.RoleKey | wire.RoleStorage, []wire.Method{blobapi.MethodListUploads}},
 	{"controller tasks", wire.RoleStorage, wire.RoleKey, []wire.Method{

@@ -21,6 +21,9 @@ const (
 	MethodListUploads
 	// MethodAdoptUpload takes an AdoptionRequest. It needs wire.ClusterVersion3.
 	MethodAdoptUpload
+	// MethodListDifferencesPage is like MethodListDifferences. The request and the reply start with the
+	// first bucket of this page and of the next one. It needs wire.ClusterVersion3.
+	MethodListDifferencesPage
 )
 
 // MaxListLength bounds the list of MethodFindChunks and MethodDeleteUploads.

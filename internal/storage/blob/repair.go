@@ -126,21 +126,52 @@ func (e *repairEnvironment) callPeer(target blobapi.Target, method wire.Method, 
 }
 
 func (e *repairEnvironment) ListDifferences(targets []blobapi.Target, digests *protocol.Digests) []*protocol.Listing {
-	listings, body := make([]*protocol.Listing, len(targets)), digests.Append(nil)
+	listings := make([]*protocol.Listing, len(targets))
 	var calls sync.WaitGroup
 	for index, target := range targets {
 		calls.Go(func() {
-			reply, err := e.callPeer(target, blobapi.MethodListDifferences, body)
-			if err == nil {
-				listings[index], err = protocol.DecodeListing(reply)
-			}
-			if err != nil {
-				e.disk.logger.Debug("listing a replica failed", "volume", e.volume.String(), "disk", target.Disk.String(), "error", err)
+			var err error
+			if listings[index], err = e.fetchListing(target, digests); err != nil {
+				e.logCopyFailure("listing a replica failed", err)
 			}
 		})
 	}
 	calls.Wait()
 	return listings
+}
+
+// logCopyFailure warns at most once a minute for each disk. It does not warn of a peer that is down, which the status shows.
+func (e *repairEnvironment) logCopyFailure(message string, err error) {
+	if errors.Is(err, wire.ErrUnavailable) || errors.Is(err, wire.ErrStale) {
+		e.disk.logger.Debug(message, "volume", e.volume.String(), "error", err)
+		return
+	}
+	e.disk.failureLog.Do(func() { e.disk.logger.Warn(message, "volume", e.volume.String(), "error", err) })
+}
+
+func (e *repairEnvironment) fetchListing(target blobapi.Target, digests *protocol.Digests) (*protocol.Listing, error) {
+	if e.disk.store.config.Endpoint.GetClusterVersion() < wire.ClusterVersion3 {
+		reply, err := e.callPeer(target, blobapi.MethodListDifferences, digests.Append(nil))
+		if err != nil {
+			return nil, err
+		}
+		return protocol.DecodeListing(reply)
+	}
+	listing := new(protocol.Listing)
+	for bucket := uint64(0); bucket < protocol.BucketCount; {
+		reply, err := e.callPeer(target, blobapi.MethodListDifferencesPage, digests.Append(wire.AppendUvarint(nil, bucket)))
+		if err != nil {
+			return nil, err
+		}
+		decoder := wire.NewDecoder(reply)
+		bucket = decoder.Uvarint()
+		page, err := protocol.DecodeListing(decoder.Next(decoder.Remaining()))
+		if err != nil {
+			return nil, err
+		}
+		listing.AddPage(page)
+	}
+	return listing, nil
 }
 
 func (e *repairEnvironment) StoreDecisions(decisions []blobapi.Decision) {
@@ -171,7 +202,7 @@ func (e *repairEnvironment) CopyChunks(chunks []protocol.MissingChunk) {
 		}
 	}
 	if err := copies.Wait(); err != nil {
-		e.disk.logger.Debug("storing a copied chunk failed", "error", err)
+		e.logCopyFailure("storing a copied chunk failed", err)
 	}
 }
 

@@ -20,6 +20,8 @@ const (
 	generationTimeout = 2 * time.Second
 	// uploadListingDuration is the time after which a page of uploads ends.
 	uploadListingDuration = time.Second
+	// maxPageEntries lets one page hold the chunks of a full volume, so that they are copied in the order of its file.
+	maxPageEntries = 300_000
 )
 
 // handler answers a request whose target has been decoded from body.
@@ -52,6 +54,7 @@ func (s *Store) registerHandlers() (unregister func()) {
 	register(blobapi.MethodDeleteUploads, wire.RoleStorage, deleteUploads)
 	register(blobapi.MethodAdoptUpload, wire.RoleStorage, adoptUpload)
 	register(blobapi.MethodListDifferences, wire.RoleStorage, listDifferences)
+	register(blobapi.MethodListDifferencesPage, wire.RoleStorage, listDifferencesPage)
 	register(blobapi.MethodListUploads, wire.RoleKey|wire.RoleStorage, listUploads)
 	return func() {
 		for _, method := range methods {
@@ -113,6 +116,18 @@ func listDifferences(_ context.Context, r *replica, target blobapi.Target, body 
 		return nil, err
 	}
 	return listing.Append(nil), nil
+}
+
+func listDifferencesPage(_ context.Context, r *replica, target blobapi.Target, body *wire.Decoder) ([]byte, error) {
+	firstBucket, digests := min(body.Uvarint(), protocol.BucketCount), protocol.DecodeDigests(body)
+	if err := body.Finish(); err != nil {
+		return nil, err
+	}
+	page, nextBucket, err := r.state.ListPage(target, digests, int(firstBucket), maxPageEntries)
+	if err != nil {
+		return nil, err
+	}
+	return page.Append(wire.AppendUvarint(nil, uint64(nextBucket))), nil
 }
 
 func listUploads(ctx context.Context, r *replica, _ blobapi.Target, body *wire.Decoder) (reply []byte, err error) {

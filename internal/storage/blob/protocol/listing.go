@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"fmt"
+	"math"
 
 	"github.com/harbornote/shredstore/internal/api/blobapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -20,39 +21,67 @@ type Listing struct {
 // ListDifferences answers only at the caller's generation. The replica then acknowledges
 // nothing more at any earlier one, so the listing covers all that it ever will.
 func (r *Replica) ListDifferences(target blobapi.Target, digests *Digests) (*Listing, error) {
-	listing, chunks, err := r.collectDifferences(target, digests)
-	sortByOffset(chunks)
-	for _, entry := range chunks {
-		listing.Chunks = append(listing.Chunks, entry.ChunkID)
-	}
+	listing, _, err := r.ListPage(target, digests, 0, math.MaxInt)
 	return listing, err
 }
 
-func (r *Replica) collectDifferences(target blobapi.Target, digests *Digests) (listing *Listing, chunks []Entry, err error) {
+// ListPage is ListDifferences for the buckets from firstBucket. It ends with the bucket that reaches
+// maxEntryCount, and returns the next one. An upload lies in one bucket, so pages need no common snapshot.
+func (r *Replica) ListPage(target blobapi.Target, digests *Digests, firstBucket, maxEntryCount int) (listing *Listing, nextBucket int, err error) {
+	page := listingPage{nextBucket: firstBucket, maxEntryCount: maxEntryCount}
+	if err := r.collectDifferences(target, digests, &page); err != nil {
+		return nil, 0, err
+	}
+	sortByOffset(page.entries)
+	for _, entry := range page.entries {
+		page.Chunks = append(page.Chunks, entry.ChunkID)
+	}
+	return &page.Listing, page.nextBucket, nil
+}
+
+// listingPage is a page whose chunks are not sorted yet.
+type listingPage struct {
+	Listing
+	entries                   []Entry
+	nextBucket, maxEntryCount int
+}
+
+func (r *Replica) collectDifferences(target blobapi.Target, digests *Digests, page *listingPage) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if err := r.getAssignment().CheckTarget(target); err != nil {
-		return nil, nil, err
+		return err
 	}
 	if r.isDropped {
-		return nil, nil, fmt.Errorf("the replica of volume %s is being removed: %w", target.Volume, wire.ErrUnavailable)
+		return fmt.Errorf("the replica of volume %s is being removed: %w", target.Volume, wire.ErrUnavailable)
 	}
-	listing = new(Listing)
-	for bucket, digest := range digests {
-		if listing.IsListed[bucket] = digest != r.index.digests[bucket]; !listing.IsListed[bucket] {
+	for ; page.nextBucket < BucketCount && len(page.entries)+len(page.Deletions)+len(page.Decisions) < page.maxEntryCount; page.nextBucket++ {
+		bucket := page.nextBucket
+		if digests[bucket] == r.index.digests[bucket] {
 			continue
 		}
-		listing.Decisions = append(listing.Decisions, r.index.stamped[byte(bucket)]...)
+		page.IsListed[bucket] = true
+		page.Decisions = append(page.Decisions, r.index.stamped[byte(bucket)]...)
 		for _, entry := range r.index.buckets[bucket] {
 			switch entry.State {
 			case blobapi.ChunkIntact:
-				chunks = append(chunks, entry)
+				page.entries = append(page.entries, entry)
 			case blobapi.ChunkDeleted:
-				listing.Deletions = append(listing.Deletions, entry.Upload)
+				page.Deletions = append(page.Deletions, entry.Upload)
 			}
 		}
 	}
-	return listing, chunks, nil
+	return nil
+}
+
+// AddPage adds the buckets of page, which the listing does not hold yet.
+func (l *Listing) AddPage(page *Listing) {
+	for bucket, isListed := range page.IsListed {
+		l.IsListed[bucket] = l.IsListed[bucket] || isListed
+	}
+	l.Chunks = append(l.Chunks, page.Chunks...)
+	l.Deletions = append(l.Deletions, page.Deletions...)
+	l.Decisions = append(l.Decisions, page.Decisions...)
 }
 
 // Append appends the encoded digests.
