@@ -17,6 +17,7 @@ import (
 const (
 	// DefaultBlobDirectory is the blob directory within the data directory of a node that names none.
 	DefaultBlobDirectory = "blobs"
+	blobMountsFileName   = "blob-mounts.json"
 	// placementRefreshInterval is how often a node without partitions asks for the key nodes' addresses.
 	placementRefreshInterval = 2 * time.Second
 )
@@ -92,9 +93,13 @@ func (n *instance) listBlobDirectories() ([]string, error) {
 // runBlobStore serves the node's blob disks until ctx ends, and calls setReady once they are open.
 // It also runs without directories, because the replies to its heartbeats keep the map of volumes current.
 func (n *instance) runBlobStore(ctx context.Context, directories []string, setReady func(bool)) error {
+	mountsFile, err := filepath.Abs(filepath.Join(n.DataDirectory, blobMountsFileName))
+	if err != nil {
+		return err
+	}
 	config := blob.Config{
 		Directories: directories, Cluster: n.Token.Settings.ClusterID, Endpoint: n.endpoint, Controller: placement.NewClient(n.endpoint),
-		Volumes: n.volumeWatcher, Logger: n.Logger, Metrics: n.metrics, SetReady: setReady,
+		Volumes: n.volumeWatcher, Logger: n.Logger, Metrics: n.metrics, SetReady: setReady, MountsFile: mountsFile,
 	}
 	if !n.Storage.IsBlobsOnly {
 		// A node without partitions reports at once, because the cluster version waits for every storage node.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -219,7 +220,7 @@ func TestFullDisksRefusePhotosUntilSomeAreDeleted(t *testing.T) {
 	for err == nil {
 		err = a.storePhoto()
 	}
-	if code := harness.GetErrorCode(err); code != "SlowDown" && code != "ServiceUnavailable" {
+	if harness.GetErrorCode(err) != "SlowDown" || !strings.Contains(err.Error(), "are full") {
 		t.Fatalf("an upload to full disks failed with %v", err)
 	}
 	a.photoCount.Add(-1)

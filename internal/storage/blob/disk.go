@@ -29,8 +29,9 @@ const lockFileName = "lock"
 type disk struct {
 	deviceInfo
 	store      *Store
-	filesystem vfs.FS
+	filesystem *attachment
 	directory  string
+	mountPoint string
 	scheduler  *iosched.Scheduler
 	logger     *slog.Logger
 	metrics    *metrics
@@ -61,15 +62,20 @@ type disk struct {
 }
 
 // openDisk locks directory and lists its replicas. It formats a directory that has no valid identity.
-func (s *Store) openDisk(ctx context.Context, directory string) (*disk, error) {
+func (s *Store) openDisk(ctx context.Context, attached *attachment, directory string) (*disk, error) {
 	d := &disk{
-		store: s, filesystem: s.config.Filesystem, directory: directory, logger: s.config.Logger.With("directory", directory), metrics: s.metrics,
+		store: s, filesystem: attached, directory: directory, logger: s.config.Logger.With("directory", directory), metrics: s.metrics,
 		readSlots: make(chan struct{}, maxConcurrentReads), reclaimRequests: make(chan struct{}, 1), failureLog: rate.Sometimes{Interval: time.Minute},
 		replicas: map[blobapi.VolumeID]*replica{},
 	}
+	attached.setLocation(resolveLinks(directory))
+	d.mountPoint = attached.location.Load().mount.point
+	if err := d.checkIsMounted(); err != nil {
+		return nil, err
+	}
 	err := durable.CreateDirectory(d.filesystem, directory)
 	if err == nil {
-		d.lock, err = d.filesystem.Lock(d.filesystem.PathJoin(directory, lockFileName))
+		d.lock, err = lockFile(d.filesystem, d.filesystem.PathJoin(directory, lockFileName))
 	}
 	if err != nil {
 		return nil, fmt.Errorf("lock the directory: %w", err)

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/harbornote/shredstore/internal/api/blobapi"
 	"github.com/harbornote/shredstore/internal/storage/blob/protocol"
 	"github.com/harbornote/shredstore/internal/sys/iosched"
@@ -12,7 +14,7 @@ import (
 // FillDirectory writes volumes of tiny, densely packed chunks to directory, in uploads of two.
 // It leaves no identity, so any node adopts them.
 func FillDirectory(config Config, directory string, firstVolume blobapi.VolumeID, volumeCount, chunksPerVolume int) error {
-	d, err := NewStore(config).openDisk(context.Background(), directory)
+	d, err := NewStore(config).openDisk(context.Background(), &attachment{FS: vfs.Default}, directory)
 	if err != nil {
 		return err
 	}

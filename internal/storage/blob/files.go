@@ -58,6 +58,19 @@ func readAvailable(file vfs.File, buffer []byte, offset int64) ([]byte, error) {
 	return buffer[:length], err
 }
 
+// lockFile takes a lock that conflicts with that of vfs.FS.Lock. That method holds a mutex of the
+// process during its I/O, so a disk that hangs would keep every other disk from opening.
+func lockFile(filesystem vfs.FS, path string) (io.Closer, error) {
+	file, err := filesystem.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil || file.Fd() == vfs.InvalidFd {
+		return file, err
+	}
+	if err := unix.FcntlFlock(file.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_WRLCK}); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
 func getFileSize(file vfs.File) (int64, error) {
 	info, err := file.Stat()
 	if err != nil {
@@ -133,6 +146,8 @@ type deviceInfo struct {
 	// alignmentBytes is a multiple of the sector size, so that a write never rewrites a
 	// sector of a synced record, and of the block size, so that a deletion frees whole blocks.
 	alignmentBytes int64
+	// freesWholeExtents means that the blocks of one write stay allocated until all of them are holes, as on Btrfs.
+	freesWholeExtents bool
 }
 
 func describeDevice(filesystem vfs.FS, directory string) (deviceInfo, error) {
@@ -153,6 +168,7 @@ func describeDevice(filesystem vfs.FS, directory string) (deviceInfo, error) {
 		device.alignmentBytes = max(device.alignmentBytes, blockBytes)
 	}
 	device.number = status.Dev
+	device.freesWholeExtents = uint32(usage.Type) == unix.BTRFS_SUPER_MAGIC
 	return device, err
 }
 

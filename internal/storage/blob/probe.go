@@ -140,6 +140,7 @@ func (d *disk) register(session uint64) error {
 		return err
 	}
 	d.registration.Store(&registration{id: current.id, session: session, version: version})
+	d.store.background.Go(d.storeMountPointUntilSuccess) // The disk must not wait for the data directory.
 	d.store.config.Volumes.RequestRefresh()
 	sendSignal(d.store.heartbeatRequests)
 	return nil

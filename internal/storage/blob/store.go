@@ -5,8 +5,6 @@ package blob
 import (
 	"cmp"
 	"context"
-	"errors"
-	"fmt"
 	"log/slog"
 	"path/filepath"
 	"strings"
@@ -20,15 +18,10 @@ import (
 	"github.com/harbornote/shredstore/internal/api/blobclient"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/replication/transport"
-	"github.com/harbornote/shredstore/internal/sys/wait"
 )
 
-const (
-	minReopenDelay = 100 * time.Millisecond
-	maxReopenDelay = 5 * time.Second
-	// shutdownTimeout bounds the wait for a disk that hangs.
-	shutdownTimeout = 5 * time.Second
-)
+// shutdownTimeout bounds the wait for a disk that hangs.
+const shutdownTimeout = 5 * time.Second
 
 // Config configures a Store.
 type Config struct {
@@ -36,9 +29,11 @@ type Config struct {
 	Directories []string
 	// RecordsDirectory is the data directory that holds the node's partitions. It is empty on a node that holds only blobs.
 	RecordsDirectory string
-	Cluster          wire.ClusterID
-	Endpoint         *transport.Endpoint
-	Controller       transport.Caller
+	// MountsFile is the absolute path of the file that remembers where the disks are mounted. Tests may leave it empty.
+	MountsFile string
+	Cluster    wire.ClusterID
+	Endpoint   *transport.Endpoint
+	Controller transport.Caller
 	// Volumes must be run by the caller.
 	Volumes *blobclient.Watcher
 	Logger  *slog.Logger
@@ -68,17 +63,10 @@ type Store struct {
 	directories       []*directoryState
 	recordsDevice     atomic.Uint64
 	heartbeatRequests chan struct{}
-	// mutex keeps two directories from being opened as one disk.
+	mounts            knownMounts
+	background        sync.WaitGroup
+	// mutex orders the changes of the directories' disks, so that no two have the same one.
 	mutex sync.Mutex
-}
-
-// directoryState is a configured directory, whose disk may come and go.
-type directoryState struct {
-	// name is what the controller is told of path.
-	path, name string
-	// disk is nil unless the directory is open. failure then says why.
-	disk    atomic.Pointer[disk]
-	failure atomic.Pointer[error]
 }
 
 // NewStore returns a store that has not touched its disks yet.
@@ -103,25 +91,27 @@ func NewStore(config Config) *Store {
 }
 
 // Run serves the disks until ctx ends, and then returns nil. A disk that fails is reported and
-// reopened. Run fails only if the controller refuses the node.
+// reopened. Run fails only if the controller refuses the node, or Config.MountsFile cannot be read.
 func (s *Store) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	if err := s.loadKnownMounts(); err != nil {
+		return err
+	}
 	defer s.registerHandlers()()
 	if s.config.RecordsDirectory != "" {
 		device, _ := describeDevice(s.config.Filesystem, s.config.RecordsDirectory) // The records report their own disk.
 		s.recordsDevice.Store(device.number)
 	}
-	var directories sync.WaitGroup
 	for _, directory := range s.directories {
-		directories.Go(func() { s.serveDirectory(ctx, directory) })
+		s.background.Go(func() { s.serveDirectory(ctx, directory) })
 	}
 	err := s.sendHeartbeats(ctx)
 	s.config.SetReady(false)
 	cancel()
 	closed := make(chan struct{})
 	go func() {
-		directories.Wait()
+		s.background.Wait()
 		close(closed)
 	}()
 	select {
@@ -129,49 +119,6 @@ func (s *Store) Run(ctx context.Context) error {
 	case <-time.After(shutdownTimeout):
 	}
 	return err
-}
-
-func (s *Store) serveDirectory(ctx context.Context, directory *directoryState) {
-	filesystem, wasOpened := s.config.Filesystem, false
-	for delay := minReopenDelay; ctx.Err() == nil; delay = min(2*delay, maxReopenDelay) {
-		var d *disk
-		var err error
-		// A parent that has vanished, such as the data directory, must be able to come back.
-		if wasOpened {
-			_, err = filesystem.Stat(filesystem.PathDir(directory.path))
-		}
-		if err == nil {
-			d, err = s.openDisk(ctx, directory.path)
-		}
-		if wasOpened = wasOpened || err == nil; err == nil {
-			if err = s.publishDisk(directory, d); err == nil {
-				err = d.serve()
-			}
-			directory.disk.Store(nil)
-		}
-		if previous := directory.failure.Swap(&err); ctx.Err() == nil && (previous == nil || (*previous).Error() != err.Error()) {
-			s.config.Logger.Error("a blob directory is out of service", "directory", directory.path, "error", err)
-		}
-		if d != nil {
-			d.close()
-		}
-		if errors.Is(err, errDiskReplaced) {
-			delay = minReopenDelay
-		}
-		_ = wait.Sleep(ctx, delay)
-	}
-}
-
-func (s *Store) publishDisk(directory *directoryState, opened *disk) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for _, other := range s.listDisks() {
-		if other.identity.Load().id == opened.identity.Load().id {
-			return fmt.Errorf("the directory is the same as %s, or a copy of it: %w", other.directory, wire.ErrConflict)
-		}
-	}
-	directory.disk.Store(opened)
-	return nil
 }
 
 // listDisks returns the disks that are open.

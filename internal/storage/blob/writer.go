@@ -55,7 +55,7 @@ type appendRequest struct {
 // storeChunk returns once the chunk is synced and in the index.
 func (r *replica) storeChunk(header blobapi.ChunkHeader, data []byte, class iosched.Class) error {
 	if r.disk.availableBytes.Load() < int64(len(data)) {
-		return fmt.Errorf("blob directory %s is full: %w", r.disk.directory, wire.ErrOverloaded)
+		return fmt.Errorf("blob directory %s: %w", r.disk.directory, wire.ErrDiskFull)
 	}
 	return r.submit(&r.writer.chunks, &appendRequest{header: header, data: data, class: class})
 }
@@ -133,7 +133,11 @@ func (r *replica) commitRequests(requests []*appendRequest, commit func([]*appen
 	err := commit(requests)
 	if err != nil {
 		r.disk.recordWriteFailure(err)
-		err = fmt.Errorf("append to volume %s in %s: %s: %w", r.volume, r.disk.directory, err.Error(), wire.ErrUnavailable)
+		class := wire.ErrUnavailable
+		if isDiskFull(err) {
+			class = wire.ErrDiskFull
+		}
+		err = fmt.Errorf("append to volume %s in %s: %s: %w", r.volume, r.disk.directory, err.Error(), class)
 	} else {
 		r.disk.hasChanged.Store(true)
 	}
@@ -166,6 +170,18 @@ func writeAndSync(file vfs.File, content []byte, offset int64) error {
 	return file.SyncData()
 }
 
+// writeBatch writes and syncs the records of entries. Where a write can only be freed as a whole, each record gets its own.
+func (d *disk) writeBatch(file vfs.File, batch []byte, entries []protocol.Entry) error {
+	for ; d.freesWholeExtents && len(entries) > 1; entries = entries[1:] {
+		recordBytes := entries[0].GetRange().GetSize()
+		if _, err := file.WriteAt(batch[:recordBytes], entries[0].Offset); err != nil {
+			return err
+		}
+		batch = batch[recordBytes:]
+	}
+	return writeAndSync(file, batch, entries[0].Offset)
+}
+
 // appendChunks leaves the end offset unchanged if it fails, so the next batch overwrites this one.
 func (r *replica) appendChunks(requests []*appendRequest) error {
 	file, sizeBytes, err := r.openForWriting(chunksSuffix)
@@ -189,7 +205,7 @@ func (r *replica) appendChunks(requests []*appendRequest) error {
 		encodeRecord(batch[offset-start:], r.volume, offset, request.header, request.data)
 		entries[index] = protocol.NewEntry(request.header.ChunkID, blobapi.ChunkIntact, location)
 	}
-	if err := r.disk.scheduler.Run(r.disk.ctx, class, len(batch), func() error { return writeAndSync(file, batch, start) }); err != nil {
+	if err := r.disk.scheduler.Run(r.disk.ctx, class, len(batch), func() error { return r.disk.writeBatch(file, batch, entries) }); err != nil {
 		return err
 	}
 	for _, entry := range entries {

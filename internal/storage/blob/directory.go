@@ -1,0 +1,175 @@
+package blob
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/sys/wait"
+)
+
+const (
+	minReopenDelay = 100 * time.Millisecond
+	maxReopenDelay = 5 * time.Second
+)
+
+// directoryState is a configured directory, whose disk may come and go.
+type directoryState struct {
+	// name is what the controller is told of path.
+	path, name string
+	// disk is nil unless the directory is open. failure then says why.
+	disk      atomic.Pointer[disk]
+	failure   atomic.Pointer[error]
+	wasOpened atomic.Bool
+}
+
+// attachment is the filesystem of one disk in a directory, from before it is opened until it has been closed.
+// Files are named by path, so an operation that hung on a detached disk must not continue on its replacement.
+type attachment struct {
+	vfs.FS
+	// location is updated once the directory's symbolic links are resolved, which hangs with the disk.
+	location   atomic.Pointer[mountedPath]
+	isDetached atomic.Bool
+}
+
+// mountedPath is a path and the mount that held it.
+type mountedPath struct {
+	path  string
+	mount mount
+}
+
+func (a *attachment) setLocation(path string) { a.location.Store(&mountedPath{path, findMount(path)}) }
+
+func (a *attachment) hasMountChanged() bool {
+	location := a.location.Load()
+	current := findMount(location.path)
+	return current != location.mount && current != mount{}
+}
+
+// Open implements vfs.FS.
+func (a *attachment) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	if a.isDetached.Load() {
+		return nil, errDiskReplaced
+	}
+	return a.FS.Open(name, options...)
+}
+
+// OpenReadWrite implements vfs.FS.
+func (a *attachment) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	if a.isDetached.Load() {
+		return nil, errDiskReplaced
+	}
+	return a.FS.OpenReadWrite(name, category, options...)
+}
+
+// Create implements vfs.FS.
+func (a *attachment) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if a.isDetached.Load() {
+		return nil, errDiskReplaced
+	}
+	return a.FS.Create(name, category)
+}
+
+// Rename implements vfs.FS.
+func (a *attachment) Rename(oldName, newName string) error {
+	if a.isDetached.Load() {
+		return errDiskReplaced
+	}
+	return a.FS.Rename(oldName, newName)
+}
+
+// Remove implements vfs.FS.
+func (a *attachment) Remove(name string) error {
+	if a.isDetached.Load() {
+		return errDiskReplaced
+	}
+	return a.FS.Remove(name)
+}
+
+// serveDirectory serves one disk after another until ctx ends.
+func (s *Store) serveDirectory(ctx context.Context, directory *directoryState) {
+	for delay := minReopenDelay; ctx.Err() == nil; delay = min(2*delay, maxReopenDelay) {
+		if err := s.serveUntilDetached(ctx, directory); errors.Is(err, errDiskReplaced) {
+			delay = minReopenDelay
+		}
+		_ = wait.Sleep(ctx, delay)
+	}
+}
+
+// serveUntilDetached returns once the disk is closed. If the disk is unmounted while it hangs, it
+// returns without that: the disk keeps its lock until its I/O ends, so it cannot be opened twice.
+func (s *Store) serveUntilDetached(ctx context.Context, directory *directoryState) error {
+	diskContext, cancel := context.WithCancelCause(ctx)
+	defer cancel(errDiskReplaced)
+	attached, result := &attachment{FS: s.config.Filesystem}, make(chan error, 1)
+	attached.setLocation(directory.path)
+	go func() { result <- s.serveDisk(diskContext, directory, attached) }()
+	for ticks := time.Tick(probeInterval); ; {
+		select {
+		case err := <-result:
+			return err
+		case <-ticks:
+		}
+		if report, _ := directory.describe(); report.Problem != "" && attached.hasMountChanged() {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			attached.isDetached.Store(true)
+			s.withdrawDisk(ctx, directory, errDiskReplaced)
+			return errDiskReplaced
+		}
+	}
+}
+
+// serveDisk returns why the disk could not be opened, or was closed.
+func (s *Store) serveDisk(ctx context.Context, directory *directoryState, attached *attachment) (err error) {
+	// A parent that has vanished, such as the data directory, must be able to come back.
+	if directory.wasOpened.Load() {
+		_, err = attached.Stat(attached.PathDir(directory.path))
+	}
+	var d *disk
+	if err == nil {
+		d, err = s.openDisk(ctx, attached, directory.path)
+	}
+	if err == nil {
+		defer d.close()
+		directory.wasOpened.Store(true)
+		if err = s.publishDisk(directory, d); err == nil {
+			err = d.serve()
+		}
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !attached.isDetached.Load() {
+		s.withdrawDisk(ctx, directory, err)
+	}
+	return err
+}
+
+func (s *Store) publishDisk(directory *directoryState, opened *disk) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if opened.filesystem.isDetached.Load() {
+		return errDiskReplaced
+	}
+	for _, other := range s.listDisks() {
+		if other.identity.Load().id == opened.identity.Load().id {
+			return fmt.Errorf("the directory is the same as %s, or a copy of it: %w", other.directory, wire.ErrConflict)
+		}
+	}
+	directory.disk.Store(opened)
+	return nil
+}
+
+// withdrawDisk runs under the store's mutex.
+func (s *Store) withdrawDisk(ctx context.Context, directory *directoryState, cause error) {
+	previous := directory.failure.Swap(&cause)
+	directory.disk.Store(nil)
+	if ctx.Err() == nil && (previous == nil || (*previous).Error() != cause.Error()) {
+		s.config.Logger.Error("a blob directory is out of service", "directory", directory.path, "error", cause)
+	}
+}

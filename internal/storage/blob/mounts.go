@@ -1,0 +1,148 @@
+package blob
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/harbornote/shredstore/internal/api/blobapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/sys/durable"
+	"github.com/harbornote/shredstore/internal/sys/wait"
+)
+
+// mount is an entry of the process's mount table.
+type mount struct {
+	// id is not reused while a file of the mount is open.
+	id, point string
+}
+
+var mountPointUnescaper = strings.NewReplacer(`\040`, " ", `\011`, "\t", `\012`, "\n", `\134`, `\`)
+
+// findMount returns the mount that holds path, which has no symbolic link, or the zero mount
+// if the table cannot be read. It does not access the mount, so it does not hang with its disk.
+func findMount(path string) (found mount) {
+	const idField, pointField = 0, 4
+	table, _ := os.ReadFile("/proc/self/mountinfo")
+	for line := range strings.Lines(string(table)) {
+		if fields := strings.Split(line, " "); len(fields) > pointField {
+			point := mountPointUnescaper.Replace(fields[pointField])
+			if isWithin(path, point) && len(point) >= len(found.point) {
+				found = mount{id: fields[idField], point: point}
+			}
+		}
+	}
+	return found
+}
+
+func isWithin(path, directory string) bool {
+	relative, err := filepath.Rel(directory, path)
+	return err == nil && filepath.IsLocal(relative)
+}
+
+// resolveLinks resolves the symbolic links in the part of path that exists.
+func resolveLinks(path string) string {
+	if resolved, err := filepath.EvalSymlinks(path); err == nil {
+		return resolved
+	}
+	if parent := filepath.Dir(path); parent != path {
+		return filepath.Join(resolveLinks(parent), filepath.Base(path))
+	}
+	return path
+}
+
+// knownMount is the mount point below which a directory last held a registered disk.
+type knownMount struct {
+	Point string         `json:"mount_point"`
+	Disk  blobapi.DiskID `json:"disk"`
+}
+
+// knownMounts is the content of Config.MountsFile. It tells an empty mount point from an empty disk.
+type knownMounts struct {
+	// writeMutex orders the writes of the file. A reader does not wait for them.
+	writeMutex, mutex sync.Mutex
+	byDirectory       map[string]knownMount
+}
+
+// loadKnownMounts forgets the directories that are no longer configured.
+func (s *Store) loadKnownMounts() error {
+	encoded, err := os.ReadFile(s.config.MountsFile)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if err := json.Unmarshal(encoded, &s.mounts.byDirectory); err != nil {
+		s.config.Logger.Warn("ignoring a damaged list of mount points", "path", s.config.MountsFile, "error", err)
+	}
+	maps.DeleteFunc(s.mounts.byDirectory, func(directory string, _ knownMount) bool { return !slices.Contains(s.config.Directories, directory) })
+	return nil
+}
+
+// getAll returns a map that the caller must not change.
+func (m *knownMounts) getAll() map[string]knownMount {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.byDirectory
+}
+
+func (d *disk) storeMountPointUntilSuccess() {
+	for err := d.storeMountPoint(); err != nil; err = d.storeMountPoint() {
+		d.logger.Warn("storing the disk's mount point failed", "error", err)
+		if wait.Sleep(d.ctx, time.Minute) != nil {
+			return
+		}
+	}
+}
+
+// storeMountPoint adds the disk to Config.MountsFile, unless that is current.
+func (d *disk) storeMountPoint() error {
+	mounts, path := &d.store.mounts, d.store.config.MountsFile
+	mounts.writeMutex.Lock()
+	defer mounts.writeMutex.Unlock()
+	current := knownMount{Point: d.mountPoint, Disk: d.identity.Load().id}
+	if path == "" || mounts.getAll()[d.directory] == current {
+		return nil
+	}
+	next := map[string]knownMount{}
+	maps.Copy(next, mounts.getAll())
+	next[d.directory] = current
+	encoded, err := json.Marshal(next)
+	if err == nil {
+		err = durable.ReplaceFile(vfs.Default, path, encoded)
+	}
+	if err != nil {
+		return err
+	}
+	mounts.mutex.Lock()
+	defer mounts.mutex.Unlock()
+	mounts.byDirectory = next
+	return nil
+}
+
+// checkIsMounted changes nothing. It fails if the directory's filesystem was unmounted, unless
+// its content has been moved to the filesystem that holds the mount point.
+func (d *disk) checkIsMounted() error {
+	known, exists := d.store.mounts.getAll()[d.directory]
+	if !exists || known.Point == d.mountPoint || !isWithin(known.Point, d.mountPoint) {
+		return nil
+	}
+	// The data directory lay on the same filesystem and is present, so its content was moved.
+	if isWithin(resolveLinks(d.store.config.MountsFile), known.Point) {
+		return nil
+	}
+	if found, err := d.readIdentity(); err != nil || found.id == known.Disk {
+		return err
+	}
+	return fmt.Errorf("%s is not mounted; mount its disk or a new one there: %w", known.Point, wire.ErrConflict)
+}
