@@ -80,7 +80,7 @@ func (f *filler) changeFill(ctx context.Context, kind storageapi.CommandKind, ch
 func (f *filler) beginFill(ctx context.Context) (err error) {
 	change, reader := storageapi.Fill{BackupID: f.task.BackupID}, layers.NewReader(f.files.withPriority())
 	for _, entry := range f.task.Entries {
-		index, err := reader.ReadIndex(ctx, entry)
+		index, err := reader.ReadRestorableIndex(ctx, entry)
 		if err != nil {
 			return err
 		}

@@ -60,7 +60,7 @@ func (f *BlobFinder) FindBlob(ctx context.Context, user wire.StorageID, blob sto
 
 func (f *BlobFinder) selectUser(ctx context.Context, user wire.StorageID) error {
 	if f.catalog == nil {
-		index, err := f.reader.readRestorableIndex(ctx, f.entry)
+		index, err := f.reader.ReadRestorableIndex(ctx, f.entry)
 		if err != nil {
 			return err
 		}

@@ -47,7 +47,7 @@ func (r *Reader) planLayer(ctx context.Context, view export.View, request *Reque
 	p := &plan{users: request.Range.Intersect(view.GetRange()), liveBytes: map[wire.StorageID]int64{}}
 	p.base = Index{LogIndex: math.MaxUint64, CompactedAt: request.StartedAt}
 	for _, entry := range ClipEntries(request.Parents, p.users) {
-		parent, err := r.readRestorableIndex(ctx, entry)
+		parent, err := r.ReadRestorableIndex(ctx, entry)
 		if errors.Is(err, wire.ErrCorrupt) {
 			continue
 		} else if err != nil {

@@ -161,7 +161,7 @@ func (r *Reader) mergeCatalog(ctx context.Context, index Index, users wire.Range
 // VisitRecords passes visit each record of entry, and a function that returns its next
 // chunk or io.EOF. It fails at the first damaged file that it needs.
 func (r *Reader) VisitRecords(ctx context.Context, entry Entry, visit func(item *export.Item, readChunk func() ([]byte, error)) error) error {
-	index, err := r.readRestorableIndex(ctx, entry)
+	index, err := r.ReadRestorableIndex(ctx, entry)
 	if err != nil {
 		return err
 	}

@@ -35,7 +35,7 @@ type RestoreResult struct {
 // Restore imports the objects of entry, except those that damaged files hold. Unless
 // timeLimit is zero, it stops after the user who is being restored then.
 func (r *Reader) Restore(ctx context.Context, entry Entry, timeLimit time.Duration, importItems ImportFunc) (RestoreResult, error) {
-	index, err := r.readRestorableIndex(ctx, entry)
+	index, err := r.ReadRestorableIndex(ctx, entry)
 	if err != nil {
 		return RestoreResult{}, err
 	}

@@ -33,9 +33,9 @@ func WriteMissing(ctx context.Context, files repository.Repository, jobID string
 
 func (e *Entry) isMissing() bool { return e.IsUnavailable && e.CarriedFrom == "" }
 
-// readRestorableIndex is ReadIndex, but fails for a result of WriteMissing, whose empty
+// ReadRestorableIndex is ReadIndex, but fails for a result of WriteMissing, whose empty
 // index does not mean that its users had no objects.
-func (r *Reader) readRestorableIndex(ctx context.Context, entry Entry) (Index, error) {
+func (r *Reader) ReadRestorableIndex(ctx context.Context, entry Entry) (Index, error) {
 	if entry.isMissing() {
 		return Index{}, fmt.Errorf("the backup is partial, and has no copy of range %s: %w", entry.Range, wire.ErrCorrupt)
 	}
