@@ -12,10 +12,19 @@ type VolumeCounts struct {
 	Unavailable int `json:"unavailable"`
 	// Moving volumes have a replica that is being copied to another disk, or removed from its old one.
 	Moving int `json:"moving"`
-	// Lost volumes had every replica on a disk that was replaced or removed. They count as nothing else.
+	// Lost volumes had every replica on a disk that was replaced or removed, or that no longer has its files. They
+	// count as nothing else, and only until no object refers to them.
 	Lost int `json:"lost"`
 	// Incomplete volumes were rebuilt while a majority of their disks was missing, and may lack their latest chunks.
 	Incomplete int `json:"incomplete"`
+	// IsLostCountPartial means that the search for lost volumes has not finished since the key service was recovered.
+	IsLostCountPartial bool `json:"lost_count_partial,omitempty"`
+	// InTooFewZones counts the volumes with several replicas in one zone although the cluster has enough zones.
+	InTooFewZones int `json:"in_too_few_zones"`
+	// RepairDeferred counts the volumes with two replicas that wait for the end of an outage of many nodes.
+	RepairDeferred int `json:"repair_deferred"`
+	// WithoutDestination counts the volumes that need a new replica, for which no other node has room.
+	WithoutDestination int `json:"without_destination"`
 	// DamagedChunks counts the copies of chunks that failed a checksum and are not repaired yet.
 	DamagedChunks uint64 `json:"damaged_chunks"`
 	// StoredBytes counts one replica of each volume.
@@ -31,4 +40,6 @@ type DiskStatus struct {
 	VolumeCount    int    `json:"volume_count"`
 	UsedBytes      uint64 `json:"used_bytes"`
 	AvailableBytes uint64 `json:"available_bytes"`
+	// StalledMove, unless empty, says why a move to the disk was cancelled within the last 10 minutes.
+	StalledMove string `json:"stalled_move,omitempty"`
 }

@@ -123,13 +123,9 @@ func printNodes(output io.Writer, nodes []client.NodeStatus) {
 			omittedCount++
 			continue
 		}
-		free := "-"
-		if node.DiskBytes > 0 {
-			free = humanize.IBytes(node.FreeBytes)
-		}
 		fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%s\t%s\t%d\t%d\t%d\t%s\t%s\t%s\n",
 			node.Name, node.Role, cmp.Or(node.Zone, "-"), node.Address, formatYesNo(node.IsUp), node.State, node.ReplicaCount, node.LeaderCount,
-			node.VolumeCount, formatBlobBytes(node), free, cmp.Or(node.Release, "-"))
+			node.VolumeCount, formatBlobBytes(node), formatFreeBytes(node), cmp.Or(node.Release, "-"))
 	}
 	if omittedCount > 0 {
 		fmt.Fprintf(output, "%d more nodes are up and active; --json lists them\n", omittedCount)

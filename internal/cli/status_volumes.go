@@ -16,14 +16,35 @@ func printVolumeStatus(output io.Writer, status client.ClusterStatus) {
 	if counts.Lost+counts.Incomplete > 0 || counts.DamagedChunks > 0 {
 		fmt.Fprintf(output, "Volume damage:\t%d lost, %d possibly incomplete, %d damaged copies of chunks\n", counts.Lost, counts.Incomplete, counts.DamagedChunks)
 	}
-	for _, node := range status.Nodes {
-		for _, disk := range node.BlobDisks {
-			if label := fmt.Sprintf("Disk %s of %s", disk.Directory, node.Name); node.IsUp && disk.Problem == "" && disk.IsFull {
-				printIfSet(output, label, "full")
-			} else if node.IsUp {
-				printIfSet(output, label, disk.Problem)
-			}
+	if counts.IsLostCountPartial {
+		fmt.Fprintln(output, "Lost volumes:\tnot all known yet; the search that follows a recovery needs the repair delay and every partition")
+	}
+	printCount := func(label string, count int, description string) {
+		if count > 0 {
+			fmt.Fprintf(output, "%s:\t%d volumes %s\n", label, count, description)
 		}
+	}
+	printCount("Volume zones", counts.InTooFewZones, "have several replicas in one zone, because another is or was full or down")
+	printCount("Deferred repair", counts.RepairDeferred, "with two replicas wait for the many nodes that are down")
+	printCount("Blocked repair", counts.WithoutDestination, "need a disk on another node with space beyond the reserve for uploads")
+	for _, node := range status.Nodes {
+		if node.IsUp {
+			printDisks(output, node)
+		}
+	}
+}
+
+func printDisks(output io.Writer, node client.NodeStatus) {
+	if node.IsDiskFull {
+		printIfSet(output, "Disk of "+node.Name, fmt.Sprintf("full, with %s free", humanize.IBytes(node.FreeBytes)))
+	}
+	for _, disk := range node.BlobDisks {
+		label := fmt.Sprintf("Disk %s of %s", disk.Directory, node.Name)
+		if disk.IsFull {
+			printIfSet(output, label, "full")
+		}
+		printIfSet(output, label, disk.Problem)
+		printIfSet(output, label, disk.StalledMove)
 	}
 }
 
@@ -36,4 +57,20 @@ func formatBlobBytes(node client.NodeStatus) string {
 		usedBytes += disk.UsedBytes
 	}
 	return humanize.IBytes(usedBytes)
+}
+
+// formatFreeBytes describes the disk of the records or, on a node that has none, the blob disks.
+func formatFreeBytes(node client.NodeStatus) string {
+	if node.DiskBytes > 0 {
+		return humanize.IBytes(node.FreeBytes)
+	} else if !node.IsUp || len(node.BlobDisks) == 0 {
+		return "-"
+	}
+	var availableBytes uint64
+	for _, disk := range node.BlobDisks {
+		if disk.Problem == "" {
+			availableBytes += disk.AvailableBytes
+		}
+	}
+	return humanize.IBytes(availableBytes)
 }

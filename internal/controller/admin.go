@@ -132,6 +132,9 @@ func (l *leader) checkSafeToStop(ctx context.Context, request client.SafeToStopR
 	}
 	o, err := l.observeFresh(ctx)
 	reasons := []string{o.checkPartitionQuorums(stopping), o.assessVolumes().CheckSafeToStop(stopping)}
+	if roles&wire.RoleStorage != 0 {
+		reasons = append(reasons, o.checkRecordSpace(stopping), o.assessVolumes().CheckUploadSpace(stopping), o.assessVolumes().CheckLostVolumes())
+	}
 	if roles&wire.RoleKey != 0 {
 		reasons = append(reasons, l.checkKeyQuorum(ctx, o, stopping), l.checkControllerQuorum(o, stopping))
 	}
@@ -163,6 +166,25 @@ func (o *observation) checkPartitionQuorums(stopping []wire.NodeID) string {
 		return ""
 	}
 	return fmt.Sprintf("%d partitions, such as partition %d, would lack a healthy majority", len(endangered), endangered[0])
+}
+
+// checkRecordSpace finds a partition whose remaining majority would need a node that has no space for writes.
+func (o *observation) checkRecordSpace(stopping []wire.NodeID) string {
+	for _, partition := range o.Records.Partitions {
+		var full []wire.NodeID
+		isAffected := false
+		for replica := range partition.Replicas() {
+			if slices.Contains(stopping, replica.Node()) {
+				isAffected = true
+			} else if o.hasFullDisk(replica.Node()) {
+				full = append(full, replica.Node())
+			}
+		}
+		if isAffected && len(full) > 0 && !o.keepsMajority(partition, slices.Concat(stopping, full)) {
+			return fmt.Sprintf("writes to partition %d would depend on node %q, whose disk is full", partition.Partition, o.Records.Nodes[full[0]].Name)
+		}
+	}
+	return ""
 }
 
 // keepsMajority checks both ends of a move, which may complete at any time.

@@ -44,8 +44,10 @@ type Config struct {
 	Storage backup.Fencer
 	// SweepVolume is storageclient.Client.SweepVolume.
 	SweepVolume func(ctx context.Context, volume blobapi.VolumeID, gracePeriod time.Duration) (reportedCount int, _ error)
-	Logger      *slog.Logger
-	Metrics     prometheus.Registerer
+	// ListReferencedVolumes is storageclient.Client.ListReferencedVolumes.
+	ListReferencedVolumes func(ctx context.Context, first wire.StorageID) (volumes []blobapi.VolumeID, next wire.StorageID, _ error)
+	Logger                *slog.Logger
+	Metrics               prometheus.Registerer
 }
 
 // Controller is a running replica of the controller group.

@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/blobapi"
 	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/storageclient"
@@ -114,6 +115,9 @@ func (c *testCluster) startControllers(isRecovered bool) {
 			controller, err := Start(Config{
 				Host: host, Replica: voters[index], InitialVoters: voters, Directory: filepath.Join(c.directory, name),
 				IsRecovered: isRecovered, Endpoint: endpoint, Settings: c.settings, Metrics: metrics,
+				ListReferencedVolumes: func(context.Context, wire.StorageID) ([]blobapi.VolumeID, wire.StorageID, error) {
+					return nil, wire.StorageID{}, nil
+				},
 			})
 			if err == nil {
 				<-ctx.Done()

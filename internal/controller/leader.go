@@ -92,6 +92,7 @@ func (l *leader) run(ctx context.Context) {
 		l.finishRecoveries,
 		l.followDemand,
 		l.sweepVolumes,
+		l.checkLostVolumes,
 		l.startJobs,
 		l.probeRepository,
 		l.followRecoveryState,

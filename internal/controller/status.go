@@ -108,6 +108,11 @@ func (o *observation) countHealthyVoters(partition *topology.Partition, excluded
 	return count
 }
 
+func (o *observation) hasFullDisk(node wire.NodeID) bool {
+	latest := o.contacts[node]
+	return latest.DiskBytes > 0 && latest.FreeBytes < minFreeBytes
+}
+
 func (o *observation) countPartitions() client.PartitionCounts {
 	gapCount := len(o.Records.ListGaps())
 	counts := client.PartitionCounts{Total: len(o.Records.Partitions) + gapCount, UnderReplicated: gapCount, Unavailable: gapCount}
@@ -132,7 +137,7 @@ func (o *observation) describeNode(id wire.NodeID) client.NodeStatus {
 	status := client.NodeStatus{
 		Name: node.Name, Role: node.Role.String(), Address: node.Address, Zone: node.Zone, Host: node.Host,
 		State: client.NodeActive, IsUp: isUp, ReplicaCount: o.replicaCounts[id], LeaderCount: latest.LeaderCount,
-		DiskBytes: latest.DiskBytes, FreeBytes: latest.FreeBytes, DiskProblem: o.diskProblems[id],
+		DiskBytes: latest.DiskBytes, FreeBytes: latest.FreeBytes, IsDiskFull: o.hasFullDisk(id), DiskProblem: o.diskProblems[id],
 		VolumeCount: o.assessVolumes().ReplicaCounts[id], BlobDisks: o.assessVolumes().Disks[id],
 	}
 	if isUp {
@@ -164,6 +169,7 @@ func (o *observation) describeNodes() []client.NodeStatus {
 }
 
 func (l *leader) getStatus(ctx context.Context, _ struct{}) (client.ClusterStatus, error) {
+	mayLackLostVolumes := l.mayLackLostVolumes()
 	o, err := l.observeRecent(ctx)
 	if err != nil {
 		return client.ClusterStatus{}, err
@@ -181,6 +187,7 @@ func (l *leader) getStatus(ctx context.Context, _ struct{}) (client.ClusterStatu
 			LastID:    o.Jobs.LastBackupID, LastStartedAt: o.Jobs.GetLastBackupTime(), LastError: l.describeBackupError(&o.Jobs),
 		},
 	}
+	status.Volumes.IsLostCountPartial = mayLackLostVolumes
 	for _, job := range o.Jobs.ListUnfinished() {
 		status.Backup.Jobs = append(status.Backup.Jobs, l.describeJob(job))
 	}

@@ -8,14 +8,15 @@ var (
 	underReplicatedVolumesGauge = describeGauge("volumes_under_replicated", "Volumes with fewer current and undamaged replicas than they should have.")
 	unavailableVolumesGauge     = describeGauge("volumes_unavailable", "Volumes without a majority on working disks.")
 	movingVolumesGauge          = describeGauge("volumes_moving", "Volumes with a replica that is being copied or removed.")
-	lostVolumesGauge            = describeGauge("volumes_lost", "Volumes whose disks were all replaced or removed.")
+	lostVolumesGauge            = describeGauge("volumes_lost", "Volumes whose disks were all replaced or removed or lost the files, and that objects refer to.")
+	fewZonesVolumesGauge        = describeGauge("volumes_in_too_few_zones", "Volumes with several replicas in one zone although the cluster has enough zones.")
 	incompleteVolumesGauge      = describeGauge("volumes_incomplete", "Volumes that were rebuilt without a majority, and may lack their latest chunks.")
 	damagedChunksGauge          = describeGauge("volumes_damaged_chunks", "Copies of chunks that are damaged and not yet repaired.")
 	volumeBytesGauge            = describeGauge("volumes_stored_bytes", "Bytes of one replica of every volume.")
 
 	volumeGauges = []*prometheus.Desc{
 		volumesGauge, openVolumesGauge, underReplicatedVolumesGauge, unavailableVolumesGauge, movingVolumesGauge,
-		lostVolumesGauge, incompleteVolumesGauge, damagedChunksGauge, volumeBytesGauge,
+		lostVolumesGauge, fewZonesVolumesGauge, incompleteVolumesGauge, damagedChunksGauge, volumeBytesGauge,
 	}
 )
 
@@ -27,6 +28,7 @@ func (o *observation) emitVolumeGauges(emit func(description *prometheus.Desc, v
 	emit(unavailableVolumesGauge, float64(counts.Unavailable))
 	emit(movingVolumesGauge, float64(counts.Moving))
 	emit(lostVolumesGauge, float64(counts.Lost))
+	emit(fewZonesVolumesGauge, float64(counts.InTooFewZones))
 	emit(incompleteVolumesGauge, float64(counts.Incomplete))
 	emit(damagedChunksGauge, float64(counts.DamagedChunks))
 	emit(volumeBytesGauge, float64(counts.StoredBytes))

@@ -39,6 +39,7 @@ func (l *leader) GetVolumeState() (state *volumes.State, version placement.Versi
 // DescribeCluster implements volumes.Host.
 func (l *leader) DescribeCluster() *volumes.Cluster {
 	cluster := &volumes.Cluster{InitialNodeCount: l.config.Settings.InitialStorageNodes, ListeningSince: l.contacts.getListeningSince(time.Now())}
+	cluster.ClusterVersion = l.getClusterVersion()
 	l.machine.read(func() {
 		m := l.machine
 		cluster.State, cluster.Version, cluster.Nodes = m.volumes, m.getVolumeVersion(), make(map[wire.NodeID]volumes.Node, len(m.topology.Nodes))
@@ -111,7 +112,7 @@ func (l *leader) countInitialRecordNodes(health map[wire.NodeID]topology.Health)
 	return count
 }
 
-// assessVolumes takes time in proportion to the number of volumes, so it runs only when something needs it.
+// assessVolumes takes time in proportion to the number of disks and active volumes, so it runs only when something needs it.
 func (o *observation) assessVolumes() *volumes.Assessment {
 	if o.assessment == nil && o.freshSince.IsZero() {
 		o.assessment = o.volumeLeader.GetRecentAssessment()

@@ -114,7 +114,8 @@ func (n *instance) startController(shared keyservice.ControllerConfig, storage *
 	replica, err := controller.Start(controller.Config{
 		Host: shared.Host, Replica: shared.Replica, InitialVoters: shared.InitialVoters,
 		Directory: shared.Directory, IsRecovered: shared.IsRecovered, KeyIncarnation: shared.Incarnation,
-		Endpoint: n.endpoint, Settings: n.Token.Settings, Storage: storage, SweepVolume: storage.SweepVolume, Logger: n.Logger, Metrics: n.metrics,
+		Endpoint: n.endpoint, Settings: n.Token.Settings, Storage: storage, Logger: n.Logger, Metrics: n.metrics,
+		SweepVolume: storage.SweepVolume, ListReferencedVolumes: storage.ListReferencedVolumes,
 	})
 	if err != nil {
 		return nil, err

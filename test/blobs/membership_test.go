@@ -2,6 +2,7 @@ package blobs
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -42,6 +43,8 @@ func TestBlobsOnlyNodeHoldsVolumesAndNoPartition(t *testing.T) {
 	}
 	if output := cluster.RunCLI("status"); !strings.Contains(output, "Volumes:") {
 		t.Errorf("status omits the volumes:\n%s", output)
+	} else if !regexp.MustCompile(`(?m)^storage-4 .* 0 B +[0-9.]+ [MGT]iB `).MatchString(output) {
+		t.Errorf("status omits the free space of the blobs-only node:\n%s", output)
 	}
 
 	other.Stop()

@@ -23,6 +23,13 @@ func (f *fixture) requireCopiedChunks(expectedCount int) {
 	}
 }
 
+func (f *fixture) waitUntilReadable(chunks []chunk) {
+	f.t.Helper()
+	f.waitUntil("the chunks are readable", func() bool {
+		return !slices.ContainsFunc(chunks, func(c chunk) bool { _, err := f.readChunk(c); return err != nil })
+	})
+}
+
 // restartAll also resets the metrics.
 func (f *fixture) restartAll(whileStopped func()) {
 	for _, node := range f.Nodes {
@@ -126,9 +133,7 @@ func TestDisksThatAreUnmountedEverywhereLoseNothing(t *testing.T) {
 			testutil.RequireNoError(t, os.Rename(directory+".unmounted", directory))
 		}
 	})
-	f.waitUntil("the chunks are readable", func() bool {
-		return !slices.ContainsFunc(chunks, func(c chunk) bool { _, err := f.readChunk(c); return err != nil })
-	})
+	f.waitUntilReadable(chunks)
 	f.WaitUntilRepaired()
 	f.requireReadable(chunks)
 	f.waitForCopies(f.Directories(), chunks)

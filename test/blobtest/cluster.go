@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harbornote/shredstore/client"
 	"github.com/harbornote/shredstore/internal/api/blobapi"
 	"github.com/harbornote/shredstore/internal/api/blobclient"
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -57,7 +58,8 @@ func StartWithOptions(t testing.TB, network *transporttest.Network, options Opti
 	options.NodeCount, options.DisksPerNode = cmp.Or(options.NodeCount, blobapi.ReplicaCount), cmp.Or(options.DisksPerNode, 1)
 	c := &Cluster{t: t, network: network, options: options, controller: &controller{cluster: volumes.Cluster{
 		Nodes: map[wire.NodeID]volumes.Node{}, InitialNodeCount: options.NodeCount, MaxMovesPerDisk: 4,
-		RepairDelay: cmp.Or(options.RepairDelay, time.Hour), MinVolumeBytes: options.MinVolumeBytes,
+		ClusterVersion: wire.MaxClusterVersion,
+		RepairDelay:    cmp.Or(options.RepairDelay, time.Hour), MinVolumeBytes: options.MinVolumeBytes,
 	}}}
 	c.controller.reset()
 	// As a key node, it would be asked for the leader of the test's key service.
@@ -78,6 +80,13 @@ func StartWithOptions(t testing.TB, network *transporttest.Network, options Opti
 		c.AddNode()
 	}
 	c.WaitUntilRepaired()
+	testutil.WaitUntil(t, Timeout, "each working disk has an open volume", func() bool {
+		assessment, diskCount := c.Assess(), 0
+		for _, disks := range assessment.Disks {
+			diskCount += len(slices.DeleteFunc(disks, func(disk client.DiskStatus) bool { return disk.Problem != "" || disk.IsFull }))
+		}
+		return assessment.Counts.Open >= diskCount
+	})
 	return c
 }
 
@@ -149,6 +158,18 @@ func (c *Cluster) SealVolumes() {
 			testutil.RequireNoError(c.t, err)
 		}
 	}
+}
+
+// RetireLostVolumes does what the controller does once no object refers to them.
+func (c *Cluster) RetireLostVolumes() {
+	c.t.Helper()
+	testutil.WaitUntil(c.t, Timeout, "the lost volumes are retired", func() bool {
+		lost := c.Assess().Lost
+		for _, record := range lost {
+			testutil.RequireNoError(c.t, c.controller.leader.Load().CommitChanges(c.ctx, []volumes.Record{record.BuildRetirement()}))
+		}
+		return len(lost) == 0
+	})
 }
 
 // Directories returns the blob directories of all nodes.

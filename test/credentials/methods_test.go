@@ -110,6 +110,7 @@ var methodGroups = []methodGroup{
 	}},
 	{"uploads in a volume", wire.RoleStorage, wire.RoleKey | wire.RoleStorage, []wire.Method{blobapi.MethodListUploads}},
 	{"controller tasks", wire.RoleStorage, wire.RoleKey, []wire.Method{
+		storageapi.MethodListReferencedVolumes,
 		storageapi.MethodListFences, storageapi.MethodFindUnknownUploads, placement.MethodDescribeReplicas, placement.MethodChooseSplitKey, methodRunBackupTask,
 	}},
 }

@@ -59,6 +59,8 @@ type DiskReport struct {
 	Sequence uint64 `json:"sequence,omitempty"`
 	// Problem, unless empty, says why the disk cannot be relied on.
 	Problem string `json:"problem,omitempty"`
+	// CopyProblem, unless empty, is a recent error of a synchronization.
+	CopyProblem string `json:"copy_problem,omitempty"`
 	// UsedBytes are taken by chunks. AvailableBytes more may be written.
 	UsedBytes      uint64 `json:"used"`
 	AvailableBytes uint64 `json:"available"`
@@ -74,6 +76,8 @@ type ReplicaReport struct {
 	IsLoading bool
 	// HasUnmergedEntries means that the replica is no member, and that a member lacks some of its content.
 	HasUnmergedEntries bool
+	// HasChunkFile means that the replica has stored a chunk, which may have been deleted since.
+	HasChunkFile bool
 	// Digest is equal on replicas with the same intact chunks and deletions.
 	Digest                                uint64
 	ChunkCount, DamagedCount, StoredBytes uint64
@@ -152,6 +156,9 @@ func (l *VolumeList) UnmarshalJSON(encoded []byte) (err error) {
 	return err
 }
 
+// chunkFileFlag encodes HasChunkFile in a bit of SyncedMembers that names no slot, and that release 0.3.0 ignores.
+const chunkFileFlag MemberSet = 1 << 7
+
 // ReplicaReportList is encoded by MarshalList.
 type ReplicaReportList []ReplicaReport
 
@@ -163,6 +170,9 @@ func (l ReplicaReportList) MarshalJSON() ([]byte, error) {
 		for _, value := range [...]uint64{r.ChunkCount, r.DamagedCount, r.StoredBytes, r.SyncCount, r.SyncedGeneration} {
 			buffer = wire.AppendUvarint(buffer, value)
 		}
+		if r.HasChunkFile {
+			r.SyncedMembers |= chunkFileFlag
+		}
 		return append(buffer, byte(r.SyncedMembers))
 	})
 }
@@ -170,12 +180,15 @@ func (l ReplicaReportList) MarshalJSON() ([]byte, error) {
 // UnmarshalJSON implements json.Unmarshaler.
 func (l *ReplicaReportList) UnmarshalJSON(encoded []byte) (err error) {
 	*l, err = UnmarshalList(encoded, func(d *wire.Decoder) ReplicaReport {
-		return ReplicaReport{
+		report := ReplicaReport{
 			Volume: VolumeID(d.Uint64()), Disk: DiskID(d.Uint64()), Digest: d.Uint64(),
 			IsRemoved: d.Bool(), IsLoading: d.Bool(), HasUnmergedEntries: d.Bool(),
 			ChunkCount: d.Uvarint(), DamagedCount: d.Uvarint(), StoredBytes: d.Uvarint(),
 			SyncCount: d.Uvarint(), SyncedGeneration: d.Uvarint(), SyncedMembers: MemberSet(d.Byte()),
 		}
+		report.HasChunkFile = report.SyncedMembers&chunkFileFlag != 0
+		report.SyncedMembers &^= chunkFileFlag
+		return report
 	})
 	return err
 }

@@ -50,14 +50,15 @@ func (m *Map) ApplyUpdate(update *Update) *Map {
 	closed := map[VolumeID]bool{}
 	for _, volume := range update.Volumes {
 		previous, _ := next.volumes.Set(volume.ID, volume)
-		if previous.State == VolumeOpen && volume.State != VolumeOpen {
+		if previous.State == VolumeOpen && volume != previous {
 			closed[volume.ID] = true
-		} else if previous.State != VolumeOpen && volume.State == VolumeOpen {
+		}
+		if volume.State == VolumeOpen && volume != previous {
 			opened = append(opened, volume)
 		}
 	}
 	if len(opened)+len(closed) > 0 {
-		next.OpenVolumes = slices.DeleteFunc(slices.Concat(m.OpenVolumes, opened), func(volume Volume) bool { return closed[volume.ID] })
+		next.OpenVolumes = append(slices.DeleteFunc(slices.Clone(m.OpenVolumes), func(volume Volume) bool { return closed[volume.ID] }), opened...)
 	}
 	return next
 }

@@ -11,7 +11,7 @@ import (
 // ReplicaCount is the number of members of a volume, given enough nodes.
 const ReplicaCount = 3
 
-// VolumeState only advances, except between VolumeOpen and VolumePaused.
+// VolumeState says which requests a volume accepts. It changes with the generation, except between VolumeOpen and VolumePaused.
 type VolumeState uint8
 
 // The states of a volume.
@@ -20,9 +20,9 @@ const (
 	VolumeOpen VolumeState = iota + 1
 	// VolumePaused still accepts the chunks of running uploads. It is about to be sealed, or waits for a member that is down.
 	VolumePaused
-	// VolumeSealed accepts only deletions.
+	// VolumeSealed accepts only deletions. It may be opened again once it is sparse.
 	VolumeSealed
-	// VolumeRetired has no members, because every one of its chunks was deleted.
+	// VolumeRetired has no members, because every one of its chunks was deleted. It is sealed again if a disk still has one.
 	VolumeRetired
 )
 
@@ -42,7 +42,7 @@ func (s MemberSet) Count() int { return bits.OnesCount8(uint8(s)) }
 // acknowledged chunk or deletion is on a majority of Members.
 type Volume struct {
 	ID VolumeID `json:"id"`
-	// Generation changes when the volume is sealed, and with Members or Incoming. A
+	// Generation changes when the volume is sealed or opened again, and with Members or Incoming. A
 	// replica acknowledges only requests that name the generation it knows.
 	Generation uint64      `json:"generation"`
 	State      VolumeState `json:"state"`

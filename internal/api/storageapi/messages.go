@@ -46,6 +46,9 @@ const (
 	MethodWriteDeletions
 	// MethodFindDamaged takes a Scan, verifies that page of records, and returns a DamageReport.
 	MethodFindDamaged
+	// MethodListReferencedVolumes needs wire.ClusterVersion3. It takes the first user, and returns the partition's
+	// range up to the end of the page, and the volumes that the records of the page refer to.
+	MethodListReferencedVolumes
 )
 
 // Status is the outcome of one command or lookup. It is stored with sessions, so

@@ -14,9 +14,12 @@ import (
 	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
 
-const testDiskBytes = 1200 << 30
+const (
+	testDiskBytes = 1200 << 30
+	maxTestSteps  = 20_000
+)
 
-// testCluster models nodes whose volumes are only sizes. Each step is one second.
+// testCluster models nodes whose volumes are only sizes.
 type testCluster struct {
 	Cluster
 	t        testing.TB
@@ -29,7 +32,7 @@ type testCluster struct {
 	// copyBytesPerSecond is what each disk copies. copiedBytes is the sum over all disks.
 	copyBytesPerSecond, copiedBytes uint64
 	storedBytes                     uint64
-	planningTime                    time.Duration
+	stepDuration, planningTime      time.Duration
 }
 
 type testNode struct {
@@ -45,15 +48,19 @@ type testDisk struct {
 	node      *testNode
 	usedBytes uint64
 	replicas  map[blobapi.VolumeID]blobapi.ReplicaReport
-	// partialBytes holds the progress of each copy.
-	partialBytes map[blobapi.VolumeID]uint64
+	// strays lists the volumes that were moved away since the last heartbeat.
+	strays           []blobapi.VolumeID
+	isFull, isFailed bool
+	// copyProblem, unless empty, keeps the disk from copying anything.
+	copyProblem string
 }
 
 func newTestCluster(t testing.TB, nodeCount, disksPerNode int) *testCluster {
 	c := &testCluster{t: t, tracker: NewTracker(rand.New(rand.NewPCG(1, 2))), now: time.Unix(1e9, 0), sizes: map[blobapi.VolumeID]uint64{}, copyBytesPerSecond: 1 << 40}
-	c.disks = map[blobapi.DiskID]*testDisk{}
+	c.disks, c.stepDuration = map[blobapi.DiskID]*testDisk{}, time.Second
 	c.Cluster = Cluster{
 		State: new(State), Version: placement.Version{Epoch: 1}, Nodes: map[wire.NodeID]Node{},
+		ClusterVersion:   wire.MaxClusterVersion,
 		InitialNodeCount: nodeCount, RepairDelay: time.Minute, MaxMovesPerDisk: 4, ListeningSince: c.now,
 	}
 	c.addNodes(nodeCount, disksPerNode)
@@ -65,8 +72,8 @@ func (c *testCluster) apply(command *Command) (refusal error) {
 	for _, change := range command.Changes {
 		if previous := c.State.GetRecord(change.ID); previous != nil {
 			for _, id := range previous.ListDisks() {
-				if disk := c.disks[id]; !change.IsAssignedTo(id) && !disk.node.isDown {
-					disk.setReplica(blobapi.ReplicaReport{Volume: change.ID, IsRemoved: true})
+				if disk := c.disks[id]; !change.IsAssignedTo(id) {
+					disk.strays = append(disk.strays, change.ID)
 				}
 			}
 		}
@@ -81,13 +88,18 @@ func (c *testCluster) addNodes(count, disksPerNode int) {
 		n := &testNode{id: wire.NodeID(len(c.nodes) + 1)}
 		c.Nodes[n.id] = Node{Node: placement.Node{Zone: fmt.Sprint(len(c.nodes) % 3), Host: n.id.String()}, ModifiedIndex: c.logIndex + 1}
 		for index := range disksPerNode {
-			disk := &testDisk{id: blobapi.DiskID(c.tracker.random.Uint64()), replicas: map[blobapi.VolumeID]blobapi.ReplicaReport{}, partialBytes: map[blobapi.VolumeID]uint64{}}
-			n.disks, disk.node, c.disks[disk.id] = append(n.disks, disk), n, disk
-			request := blobapi.DiskRegistration{ID: disk.id, Session: 1, Directory: fmt.Sprint("/disk", index)}
-			testutil.RequireNoError(c.t, c.apply(&Command{Register: &Registration{DiskRegistration: request, Node: n.id}}))
+			n.disks = append(n.disks, c.registerDisk(n, index))
 		}
 		c.nodes = append(c.nodes, n)
 	}
+}
+
+func (c *testCluster) registerDisk(n *testNode, index int) *testDisk {
+	disk := &testDisk{id: blobapi.DiskID(c.tracker.random.Uint64()), node: n, replicas: map[blobapi.VolumeID]blobapi.ReplicaReport{}}
+	c.disks[disk.id] = disk
+	request := blobapi.DiskRegistration{ID: disk.id, Session: 1, Directory: fmt.Sprint("/disk", index)}
+	testutil.RequireNoError(c.t, c.apply(&Command{Register: &Registration{DiskRegistration: request, Node: n.id}}))
+	return disk
 }
 
 func (d *testDisk) setReplica(report blobapi.ReplicaReport) {
@@ -97,29 +109,62 @@ func (d *testDisk) setReplica(report blobapi.ReplicaReport) {
 	}
 }
 
-// fill writes one whole volume's bytes to each open volume, until it has added totalBytes.
+// fill makes each open volume full, until it has added totalBytes.
 func (c *testCluster) fill(totalBytes uint64) {
-	for totalBytes += c.storedBytes; c.storedBytes < totalBytes; c.step() {
-		volumeBytes := uint64(c.computeVolumeBytes(int64(c.storedBytes)))
-		for _, record := range c.State.ListRecords() {
-			if addedBytes := min(volumeBytes*5/4, maxVolumeBytes) - c.sizes[record.ID]; record.State == blobapi.VolumeOpen && c.storedBytes < totalBytes {
-				c.sizes[record.ID], c.storedBytes = c.sizes[record.ID]+addedBytes, c.storedBytes+addedBytes
-				for _, member := range record.Members {
-					c.disks[member].setReplica(c.describeReplica(record.ID))
-				}
+	totalBytes += c.storedBytes
+	for stepCount := 0; c.storedBytes < totalBytes; stepCount++ {
+		if stepCount > maxTestSteps {
+			c.t.Fatal("no volume is open")
+		}
+		fullBytes := uint64(min(c.computeVolumeBytes(int64(c.storedBytes))*5/4, maxVolumeBytes))
+		open := slices.DeleteFunc(c.State.ListRecords(), func(record *Record) bool { return record.State != blobapi.VolumeOpen })
+		for _, index := range c.tracker.random.Perm(len(open)) {
+			if c.storedBytes < totalBytes {
+				c.resizeVolume(open[index], fullBytes)
 			}
 		}
+		c.step()
 	}
 }
 
+// resizeVolume models uploads or deletions that reach every member.
+func (c *testCluster) resizeVolume(record *Record, sizeBytes uint64) {
+	c.storedBytes += sizeBytes - c.sizes[record.ID]
+	c.sizes[record.ID] = sizeBytes
+	for _, member := range record.Members {
+		c.disks[member].setReplica(c.describeReplica(record.ID))
+	}
+}
+
+func (c *testCluster) assess() *Assessment { return c.tracker.Assess(&c.Cluster, time.Time{}, c.now) }
+
+func (c *testCluster) runSteps(count int) {
+	for range count {
+		c.step()
+	}
+}
+
+// runUntilRepaired returns the time until no volume is under-replicated.
+func (c *testCluster) runUntilRepaired() (duration time.Duration) {
+	for ; c.assess().Counts.UnderReplicated > 0; duration += c.stepDuration {
+		if c.step(); duration > maxTestSteps*c.stepDuration {
+			c.t.Fatal("the repair never ends")
+		}
+	}
+	return duration
+}
+
 func (c *testCluster) describeReplica(id blobapi.VolumeID) blobapi.ReplicaReport {
-	return blobapi.ReplicaReport{Volume: id, Digest: c.sizes[id], StoredBytes: c.sizes[id], ChunkCount: c.sizes[id] >> 20}
+	return blobapi.ReplicaReport{Volume: id, Digest: c.sizes[id], StoredBytes: c.sizes[id], ChunkCount: c.sizes[id] >> 20, HasChunkFile: c.sizes[id] > 0}
 }
 
 func (c *testCluster) step() (isIdle bool) {
-	c.now = c.now.Add(time.Second)
+	c.now = c.now.Add(c.stepDuration)
 	for _, n := range c.nodes {
 		if !n.isDown {
+			for _, disk := range n.disks {
+				c.followOrders(disk)
+			}
 			c.sendHeartbeat(n)
 		}
 	}
@@ -137,7 +182,7 @@ func (c *testCluster) runUntilIdle() (seconds int) {
 		if idleCount++; !c.step() {
 			idleCount = 0
 		}
-		if seconds > 20_000 {
+		if seconds > maxTestSteps {
 			c.t.Fatal("the planner never becomes idle")
 		}
 	}
@@ -148,7 +193,19 @@ func (c *testCluster) sendHeartbeat(n *testNode) {
 	n.sequence++
 	heartbeat := &blobapi.Heartbeat{Stream: n.stream, Sequence: n.sequence}
 	for _, disk := range n.disks {
-		heartbeat.Disks = append(heartbeat.Disks, blobapi.DiskReport{ID: disk.id, Session: 1, UsedBytes: disk.usedBytes, AvailableBytes: testDiskBytes - min(disk.usedBytes, testDiskBytes)})
+		for _, volume := range disk.strays {
+			if !c.State.GetRecord(volume).IsAssignedTo(disk.id) {
+				disk.setReplica(blobapi.ReplicaReport{Volume: volume, IsRemoved: true})
+			}
+		}
+		disk.strays = nil
+		report := blobapi.DiskReport{ID: disk.id, Session: 1, UsedBytes: disk.usedBytes, CopyProblem: disk.copyProblem}
+		if !disk.isFull {
+			report.AvailableBytes = testDiskBytes - min(disk.usedBytes, testDiskBytes)
+		}
+		if !disk.isFailed {
+			heartbeat.Disks = append(heartbeat.Disks, report)
+		}
 		if n.sequence == 1 {
 			n.changes = slices.AppendSeq(n.changes, maps.Values(disk.replicas))
 		}
@@ -159,22 +216,28 @@ func (c *testCluster) sendHeartbeat(n *testNode) {
 		n.stream, n.sequence = reply.Stream, 0
 		c.sendHeartbeat(n)
 	}
-	for _, disk := range n.disks {
-		budgetBytes := c.copyBytesPerSecond
-		for _, order := range reply.Orders {
-			if order.Disk != disk.id {
-				continue
-			}
-			missingBytes := c.sizes[order.Volume] - disk.replicas[order.Volume].StoredBytes - disk.partialBytes[order.Volume]
-			stepBytes := min(missingBytes, budgetBytes)
-			budgetBytes, c.copiedBytes, disk.partialBytes[order.Volume] = budgetBytes-stepBytes, c.copiedBytes+stepBytes, disk.partialBytes[order.Volume]+stepBytes
-			if stepBytes == missingBytes {
-				report := c.describeReplica(order.Volume)
-				report.SyncCount, report.SyncedGeneration, report.SyncedMembers = disk.replicas[order.Volume].SyncCount+1, order.Generation, 7
-				disk.setReplica(report)
-				delete(disk.partialBytes, order.Volume)
-			}
+}
+
+// followOrders shares the disk's rate between its copies.
+func (c *testCluster) followOrders(disk *testDisk) {
+	var orders []blobapi.SyncOrder
+	for _, order := range c.tracker.orders[disk.node.id] {
+		if order.Disk == disk.id && disk.copyProblem == "" && !disk.isFailed && order.Generation == c.State.GetRecord(order.Volume).Generation {
+			orders = append(orders, order)
 		}
+	}
+	budgetBytes := c.copyBytesPerSecond * uint64(c.stepDuration/time.Second)
+	for index, order := range orders {
+		previous, report := disk.replicas[order.Volume], c.describeReplica(order.Volume)
+		missingBytes := report.StoredBytes - min(previous.StoredBytes, report.StoredBytes)
+		stepBytes := min(missingBytes, budgetBytes/uint64(len(orders)-index))
+		budgetBytes, c.copiedBytes = budgetBytes-stepBytes, c.copiedBytes+stepBytes
+		if stepBytes == missingBytes {
+			report.SyncCount, report.SyncedGeneration, report.SyncedMembers = previous.SyncCount+1, order.Generation, 7
+		} else {
+			report.StoredBytes, report.Digest = previous.StoredBytes+stepBytes, previous.StoredBytes+stepBytes
+		}
+		disk.setReplica(report)
 	}
 }
 

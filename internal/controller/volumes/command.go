@@ -1,6 +1,7 @@
 package volumes
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 
@@ -20,6 +21,9 @@ type Command struct {
 	Changes []Record `json:"changes,omitempty"`
 	// ForgottenDisks are gone, and no volume refers to them.
 	ForgottenDisks []blobapi.DiskID `json:"forgotten_disks,omitempty"`
+	// Sweep and AreReferencesKnown set the fields of State. They need wire.ClusterVersion3.
+	Sweep              *SweepProgress `json:"sweep,omitempty"`
+	AreReferencesKnown bool           `json:"references_known,omitempty"`
 }
 
 // Registration is a disk's request together with its authenticated node.
@@ -56,6 +60,7 @@ func (l *WitnessList) UnmarshalJSON(encoded []byte) (err error) {
 // if there is one. Calls on one state must not be concurrent with each other.
 func (s *State) Apply(logIndex uint64, command *Command) (next *State, refusal error) {
 	next = &State{Index: s.Index, Disks: s.Disks, volumes: *s.volumes.Copy(), revisions: *s.revisions.Copy()}
+	next.Sweep, next.AreReferencesKnown = *cmp.Or(command.Sweep, &s.Sweep), s.AreReferencesKnown || command.AreReferencesKnown
 	if len(command.Witnesses)+len(command.ForgottenDisks) > 0 || command.Register != nil {
 		next.Disks = make(map[blobapi.DiskID]Disk, len(s.Disks)+1)
 		maps.Copy(next.Disks, s.Disks)

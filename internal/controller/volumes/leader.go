@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -39,7 +40,8 @@ type Host interface {
 
 // Leader serves the storage nodes and plans for one term. It is safe for concurrent use.
 type Leader struct {
-	host    Host
+	host Host
+	// mutex guards the passes of tracker, and the cached assessment. No heartbeat needs it.
 	mutex   sync.Mutex
 	tracker *Tracker
 	// cached is reused until cachedUntil.
@@ -67,9 +69,7 @@ func (l *Leader) RegisterDisk(ctx context.Context, node wire.NodeID, request blo
 	if request.ID == 0 || request.Session == 0 || len(request.Directory) > maxDirectoryBytes {
 		return placement.Version{}, fmt.Errorf("a disk needs an ID, a session and a directory of at most %d bytes: %w", maxDirectoryBytes, wire.ErrInvalid)
 	}
-	l.mutex.Lock()
 	witness := l.tracker.GetWitness(request.ID)
-	l.mutex.Unlock()
 	err := l.host.ProposeVolumeCommand(ctx, &Command{Witnesses: WitnessList{witness}, Register: &Registration{DiskRegistration: request, Node: node}})
 	_, version := l.host.GetVolumeState()
 	return version, err
@@ -80,8 +80,6 @@ func (l *Leader) ReceiveHeartbeat(node wire.NodeID, heartbeat *blobapi.Heartbeat
 	if len(heartbeat.Disks) > MaxDisksPerNode {
 		return blobapi.HeartbeatReply{}, fmt.Errorf("the node has %d blob directories, expected at most %d: %w", len(heartbeat.Disks), MaxDisksPerNode, wire.ErrDenied)
 	}
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
 	state, version := l.host.GetVolumeState()
 	reply := l.tracker.ReceiveHeartbeat(state, node, heartbeat, time.Now())
 	reply.Version = version
@@ -103,6 +101,16 @@ func (l *Leader) RunPlanner(ctx context.Context) error {
 	return wait.Sleep(ctx, pause)
 }
 
+// CommitChanges proposes any number of changes.
+func (l *Leader) CommitChanges(ctx context.Context, changes []Record) error {
+	for batch := range slices.Chunk(changes, maxChangesPerCommand) {
+		if err := l.host.ProposeVolumeCommand(ctx, &Command{Changes: batch}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // Assess is Tracker.Assess at the current time.
 func (l *Leader) Assess(since time.Time) *Assessment {
 	l.mutex.Lock()
@@ -111,7 +119,7 @@ func (l *Leader) Assess(since time.Time) *Assessment {
 }
 
 // GetRecentAssessment may be a few seconds old in a large cluster, where polling for the status
-// would otherwise keep heartbeats waiting. A decision needs Assess.
+// would otherwise delay planning. A decision needs Assess.
 func (l *Leader) GetRecentAssessment() *Assessment {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

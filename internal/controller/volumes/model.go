@@ -25,7 +25,8 @@ const (
 type Cluster struct {
 	State *State
 	// Version covers State and Nodes.
-	Version placement.Version
+	Version        placement.Version
+	ClusterVersion wire.ClusterVersion
 	// Nodes holds the storage nodes.
 	Nodes map[wire.NodeID]Node
 	// InitialNodeCount is the number of storage nodes that the cluster was created for.
@@ -46,13 +47,14 @@ type diskModel struct {
 	track          *diskTrack
 	isLive, isDown bool
 	// isDead means down for longer than the repair delay, or gone.
-	isDead bool
+	isDead   bool
+	downTime time.Duration
 	// assignedBytes includes the moves in progress as if they had finished, and availableBytes excludes what they will take.
 	assignedBytes, availableBytes, capacityBytes        int64
 	openCount, incomingCount, outgoingCount, strayCount int
 	// hasUrgentMove means that the disk receives a volume that has no live majority.
 	hasUrgentMove bool
-	// volumes lists those of which the disk is a member.
+	// volumes lists the active ones of which the disk is a member.
 	volumes      []*volumeModel
 	isReferenced bool
 }
@@ -62,6 +64,8 @@ func (d *diskModel) isFull() bool {
 }
 
 func (d *diskModel) isWritable() bool { return d.isLive && !d.isFull() && !d.node.IsDraining }
+
+func (d *diskModel) countVolumes() int { return len(d.volumes) + d.track.idle.count }
 
 func (d *diskModel) getUtilization(extraBytes int64) float64 {
 	return float64(d.assignedBytes+extraBytes) / float64(max(d.capacityBytes, 1))
@@ -75,32 +79,80 @@ type model struct {
 	disks   map[blobapi.DiskID]*diskModel
 	// sortedDisks holds the registered disks by ID.
 	sortedDisks []*diskModel
-	volumes     []*volumeModel
-	// replicaCount is the number of members that the cluster's nodes allow.
-	replicaCount int
+	// volumes holds the active ones by ID, and total sums them together with the idle ones.
+	volumes []*volumeModel
+	total   volumeSum
+	// unassigned holds the volumes that disks have reported, and that have no members.
+	unassigned []*volumeTrack
+	clusterLayout
+	// nodeCount nodes have a disk that is neither gone nor draining. On downNodeCount of them, all such disks are down.
+	nodeCount, downNodeCount int
 }
 
 // buildModel counts a disk as live only if its node has reported since the given time.
 func (t *Tracker) buildModel(cluster *Cluster, since, now time.Time) *model {
+	for _, heartbeat := range t.takeHeartbeats() {
+		t.recordReports(heartbeat)
+	}
 	m := &model{Cluster: cluster, tracker: t, now: now, disks: make(map[blobapi.DiskID]*diskModel, len(cluster.State.Disks))}
-	for _, node := range cluster.Nodes {
+	for _, id := range slices.Sorted(maps.Keys(cluster.State.Disks)) {
+		disk := m.assessDisk(cluster.State.Disks[id], since)
+		m.disks[id], m.sortedDisks = disk, append(m.sortedDisks, disk)
+	}
+	m.measureLayout()
+	m.activateChangedVolumes()
+	for _, id := range slices.Sorted(maps.Keys(t.active)) {
+		m.addVolume(t.active[id])
+	}
+	m.total.count += t.idle.count
+	m.total.bytes += t.idle.bytes
+	for _, disk := range m.sortedDisks {
+		disk.assignedBytes += disk.track.idle.bytes
+	}
+	return m
+}
+
+func (m *model) measureLayout() {
+	for _, node := range m.Nodes {
 		if !node.IsRemoved {
 			m.replicaCount++
 		}
 	}
-	m.replicaCount = min(max(m.replicaCount, cluster.InitialNodeCount), blobapi.ReplicaCount)
-	for _, id := range slices.Sorted(maps.Keys(cluster.State.Disks)) {
-		m.disks[id] = m.assessDisk(cluster.State.Disks[id], since)
-		m.sortedDisks = append(m.sortedDisks, m.disks[id])
+	m.replicaCount = min(max(m.replicaCount, m.InitialNodeCount), blobapi.ReplicaCount)
+	m.isVersion3 = m.ClusterVersion >= wire.ClusterVersion3
+	staying := slices.DeleteFunc(slices.Clone(m.sortedDisks), func(disk *diskModel) bool { return disk.isGone(disk.node) || disk.node.IsDraining })
+	m.zoneCount, m.hostCount = countDomains(staying, (*diskModel).sharesZoneWith), countDomains(staying, (*diskModel).sharesHostWith)
+	isUp := map[wire.NodeID]bool{}
+	for _, disk := range staying {
+		isUp[disk.Node] = isUp[disk.Node] || !disk.isDown
 	}
-	records := cluster.State.ListRecords()
-	storage := make([]volumeModel, len(records))
-	m.volumes = make([]*volumeModel, len(records))
-	for index, record := range records {
-		storage[index].Record, m.volumes[index] = record, &storage[index]
-		m.loadVolume(&storage[index])
+	m.nodeCount = len(isUp)
+	for _, isNodeUp := range isUp {
+		if !isNodeUp {
+			m.downNodeCount++
+		}
 	}
-	return m
+}
+
+func (m *model) addVolume(track *volumeTrack) {
+	t, record := m.tracker, track.record
+	if len(track.holders) > 0 && (record == nil || record.GetOccupiedSlots() == 0) {
+		m.unassigned = append(m.unassigned, track)
+	}
+	if record == nil || record.State == blobapi.VolumeRetired {
+		t.copysets.removeVolume(track)
+		if len(track.holders) == 0 {
+			delete(t.volumes, track.id)
+			delete(t.active, track.id)
+		} else {
+			track.record = m.State.GetRecord(track.id) // The track of a retired volume may have been deleted before.
+		}
+	} else if v := m.loadVolume(track); m.isIdle(v) {
+		t.copysets.setMembers(track, v.members)
+		t.deactivateVolume(v)
+	} else {
+		m.accountVolume(v)
+	}
 }
 
 func (m *model) assessDisk(record Disk, since time.Time) *diskModel {
@@ -119,8 +171,8 @@ func (m *model) assessDisk(record Disk, since time.Time) *diskModel {
 	}
 	listeningTime := m.now.Sub(m.ListeningSince)
 	d.isDown = isGone || listeningTime > downTimeout || m.now.Sub(node.receivedAt) < downTimeout
-	d.isDead = d.node.IsRemoved || (isGone && m.now.Sub(d.track.goneSince) >= goneDelay) ||
-		min(m.now.Sub(d.track.liveUntil), listeningTime-downTimeout) > m.RepairDelay
+	d.downTime = min(m.now.Sub(d.track.liveUntil), listeningTime-downTimeout)
+	d.isDead = d.node.IsRemoved || (isGone && m.now.Sub(d.track.goneSince) >= goneDelay) || d.downTime > m.RepairDelay
 	return d
 }
 

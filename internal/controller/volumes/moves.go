@@ -1,9 +1,7 @@
 package volumes
 
 import (
-	"cmp"
 	"slices"
-	"time"
 
 	"github.com/harbornote/shredstore/internal/api/blobapi"
 )
@@ -15,33 +13,65 @@ const (
 	maxFailedSearches = 256
 	// hostConflictCost makes sharing a host worse than any sharing of zones.
 	hostConflictCost = blobapi.ReplicaCount + 1
-	// stuckTimeout is how long a member on a working disk may fail to catch up before it is replaced.
-	stuckTimeout = 30 * time.Minute
+)
+
+// A move leaves 1/divisor of its destination's capacity to uploads. The less it gains, the more it leaves.
+const (
+	lastReplicaReserveDivisor = 50
+	repairReserveDivisor      = 10
+	// sharedZoneReserveDivisor is for a replica that goes to the zone of another because its own is down or full.
+	sharedZoneReserveDivisor = 5
 )
 
 func (d *diskModel) sharesNodeWith(other *diskModel) bool { return d.Node == other.Node }
 
+func (d *diskModel) sharesZoneWith(other *diskModel) bool { return d.node.Zone == other.node.Zone }
+
+func (d *diskModel) sharesHostWith(other *diskModel) bool {
+	return d.sharesNodeWith(other) || (d.node.Host != "" && d.node.Host == other.node.Host)
+}
+
+// countDomains returns the number of zones or hosts that disks span, up to blobapi.ReplicaCount.
+func countDomains(disks []*diskModel, sharesDomain func(a, b *diskModel) bool) int {
+	distinct := make([]*diskModel, 0, blobapi.ReplicaCount)
+	for _, disk := range disks {
+		isShared := func(other *diskModel) bool { return sharesDomain(disk, other) }
+		if disk != nil && len(distinct) < blobapi.ReplicaCount && !slices.ContainsFunc(distinct, isShared) {
+			distinct = append(distinct, disk)
+		}
+	}
+	return len(distinct)
+}
+
+func (m *model) spansEnoughZones(v *volumeModel) bool {
+	return countDomains(v.members[:], (*diskModel).sharesZoneWith) >= min(m.zoneCount, v.GetOccupiedSlots().Count())
+}
+
+func (m *model) isWellPlaced(v *volumeModel) bool {
+	return m.spansEnoughZones(v) && countDomains(v.members[:], (*diskModel).sharesHostWith) >= min(m.hostCount, v.GetOccupiedSlots().Count())
+}
+
 // computeConflictCost measures the failure domains that d shares with members.
 func (d *diskModel) computeConflictCost(members []*diskModel) (cost int) {
 	for _, member := range members {
-		if d.node.Host != "" && member.node.Host == d.node.Host {
+		if d.sharesHostWith(member) {
 			cost += hostConflictCost
 		}
-		if member.node.Zone == d.node.Zone {
+		if d.sharesZoneWith(member) {
 			cost++
 		}
 	}
 	return cost
 }
 
-// chooseDisk returns, among the eligible disks on other nodes than members that share the fewest
+// chooseDisk returns, among the eligible candidates on other nodes than members that share the fewest
 // failure domains with them, the one of a sample with the lowest score. It returns nil if there is none.
-func (p *planner) chooseDisk(members []*diskModel, computeScore func(*diskModel) (score float64, isEligible bool)) (best *diskModel) {
+func (p *planner) chooseDisk(candidates, members []*diskModel, computeScore func(*diskModel) (score float64, isEligible bool)) (best *diskModel) {
 	var bestCost, comparedCount int
 	var bestScore float64
-	start := p.tracker.random.IntN(len(p.writable) + 1)
-	for offset := 0; offset < len(p.writable) && comparedCount < sampleSize; offset++ {
-		disk := p.writable[(start+offset)%len(p.writable)]
+	start := p.tracker.random.IntN(len(candidates) + 1)
+	for offset := 0; offset < len(candidates) && comparedCount < sampleSize; offset++ {
+		disk := candidates[(start+offset)%len(candidates)]
 		cost := disk.computeConflictCost(members)
 		if (best != nil && cost > bestCost) || slices.ContainsFunc(members, disk.sharesNodeWith) {
 			continue
@@ -67,34 +97,57 @@ func (v *volumeModel) listMembersExcept(slot int) (members []*diskModel) {
 	return members
 }
 
-// chooseDestination prefers a disk that already holds the volume, then an idle one, then an empty one.
-func (p *planner) chooseDestination(v *volumeModel, slot int) *diskModel {
-	staying := v.listMembersExcept(slot)
-	hasRoom := func(disk *diskModel) bool {
-		return disk != v.members[slot] && disk.availableBytes-minAvailableBytes >= v.bytes-v.getHeldBytes(disk.ID)
+// hasRoom reports whether disk can join staying, the other members of v, without taking the space of uploads.
+func (p *planner) hasRoom(disk *diskModel, v *volumeModel, staying []*diskModel) bool {
+	divisor := int64(repairReserveDivisor)
+	if v.live.Count() <= 1 {
+		divisor = lastReplicaReserveDivisor
+	} else if p.zoneCount == blobapi.ReplicaCount && slices.ContainsFunc(staying, disk.sharesZoneWith) {
+		divisor = sharedZoneReserveDivisor
 	}
-	best := p.chooseDisk(staying, func(disk *diskModel) (float64, bool) {
-		return float64(disk.incomingCount) + disk.getUtilization(v.bytes), hasRoom(disk)
-	})
+	neededBytes := v.bytes - v.getHeldBytes(disk.ID)
+	return neededBytes <= 0 || disk.availableBytes-neededBytes >= max(disk.capacityBytes/divisor, minAvailableBytes)
+}
+
+// chooseDestination prefers a disk that already holds the volume, then one that adds no copyset unless it is
+// busy, then an idle one, then an empty one.
+func (p *planner) chooseDestination(v *volumeModel, slot int, isAllowed func(*diskModel) bool) *diskModel {
+	staying := v.listMembersExcept(slot)
+	isEligible := func(disk *diskModel) bool {
+		return disk != v.members[slot] && isAllowed(disk) && p.hasRoom(disk, v, staying)
+	}
+	computeScore := func(disk *diskModel) (float64, bool) {
+		return float64(disk.incomingCount) + disk.getUtilization(v.bytes), isEligible(disk)
+	}
+	best := p.chooseDisk(p.writable, staying, computeScore)
+	isWellPlaced := func(disk *diskModel) bool {
+		return best == nil || disk.computeConflictCost(staying) <= best.computeConflictCost(staying)
+	}
 	for _, stray := range v.strays {
 		disk := p.disks[stray.Disk]
-		isEligible := disk.isWritable() && hasRoom(disk) && !slices.ContainsFunc(staying, disk.sharesNodeWith)
-		if isEligible && (best == nil || disk.computeConflictCost(staying) <= best.computeConflictCost(staying)) {
+		if disk.isWritable() && isEligible(disk) && !slices.ContainsFunc(staying, disk.sharesNodeWith) && isWellPlaced(disk) {
 			return disk
 		}
+	}
+	if best == nil {
+		return nil
+	}
+	inCopyset := p.chooseDisk(p.listCopysetDisks(staying, 1), staying, computeScore)
+	if inCopyset != nil && isWellPlaced(inCopyset) && inCopyset.incomingCount < max(p.MaxMovesPerDisk/2, best.incomingCount+1) {
+		return inCopyset
 	}
 	return best
 }
 
 // findBetterPlacement returns a move after which the members share fewer failure domains, or a nil disk.
 func (p *planner) findBetterPlacement(v *volumeModel) (slot int, destination *diskModel) {
-	if v.live.Count() < blobapi.ReplicaCount || p.searchBudget <= 0 {
+	if v.live.Count() < blobapi.ReplicaCount || p.searchBudget <= 0 || p.isWellPlaced(v) {
 		return 0, nil
 	}
 	for slot, member := range v.members {
 		staying := [...]*diskModel{v.members[(slot+1)%blobapi.ReplicaCount], v.members[(slot+2)%blobapi.ReplicaCount]}
 		if cost := member.computeConflictCost(staying[:]); cost > 0 {
-			if destination := p.chooseDestination(v, slot); destination != nil && destination.computeConflictCost(staying[:]) < cost {
+			if destination := p.chooseDestination(v, slot, p.isReliableDestination); destination != nil && destination.computeConflictCost(staying[:]) < cost {
 				return slot, destination
 			}
 			p.searchBudget--
@@ -111,8 +164,11 @@ func (p *planner) startMove(v *volumeModel, slot int, destination *diskModel, ma
 	}
 	next := *v.Record
 	next.Incoming, next.IncomingSlot, next.Generation = destination.ID, uint8(slot), v.Generation+1
+	if !p.changeVolume(v, next) {
+		return false
+	}
 	p.accountMove(v, slot, destination)
-	return p.changeVolume(v, next)
+	return true
 }
 
 func (v *volumeModel) areSourcesBusy(maxMoveCount int) bool {
@@ -121,60 +177,5 @@ func (v *volumeModel) areSourcesBusy(maxMoveCount int) bool {
 }
 
 func (v *volumeModel) isMovable() bool {
-	return v.State == blobapi.VolumeSealed && v.Incoming == 0 && !v.isPlanned
-}
-
-// findSlotToReplace returns -1 if every member may stay.
-func (p *planner) findSlotToReplace(v *volumeModel) int {
-	// The missing holders of a relearned volume get the time that a member would.
-	mayFillVacancy := !v.IsRecovered || len(v.strays) > 0 || p.now.Sub(v.track.changedAt) > p.RepairDelay
-	selected := -1
-	for slot, member := range v.members {
-		switch {
-		case member == nil && (!mayFillVacancy || v.GetOccupiedSlots().Count() >= p.replicaCount):
-		case member == nil || member.isDead:
-			return slot
-		case member.node.IsDraining:
-			selected = slot
-		case member.isLive && !v.current.Has(slot) && v.current != 0:
-			laggingTime := min(p.now.Sub(v.replicas[slot].confirmedAt), p.now.Sub(member.track.liveSince))
-			if laggingTime > stuckTimeout || (member.isFull() && laggingTime > p.RepairDelay) {
-				selected = slot
-			}
-		}
-	}
-	return selected
-}
-
-// planRepairs replaces members, in the volumes with the fewest live ones first. It
-// returns whether any repair is waiting for a busy disk.
-func (p *planner) planRepairs() (hasBacklog bool) {
-	type repair struct {
-		*volumeModel
-		slot int
-	}
-	var repairs []repair
-	for _, v := range p.volumes {
-		if v.isMovable() && (v.live != 0 || len(v.strays) > 0) {
-			if slot := p.findSlotToReplace(v); slot >= 0 {
-				repairs = append(repairs, repair{v, slot})
-			}
-		}
-	}
-	p.tracker.random.Shuffle(len(repairs), func(a, b int) { repairs[a], repairs[b] = repairs[b], repairs[a] })
-	slices.SortStableFunc(repairs, func(a, b repair) int { return cmp.Compare(a.live.Count(), b.live.Count()) })
-	p.searchBudget = maxFailedSearches
-	for _, r := range repairs {
-		if p.searchBudget <= 0 {
-			break
-		}
-		// A volume with one copy left need not wait for the moves that are running.
-		maxMoveCount := p.MaxMovesPerDisk * max(blobapi.ReplicaCount-r.live.Count(), 1)
-		if r.areSourcesBusy(maxMoveCount) {
-			hasBacklog = true
-		} else if destination := p.chooseDestination(r.volumeModel, r.slot); destination == nil || !p.startMove(r.volumeModel, r.slot, destination, maxMoveCount) {
-			hasBacklog, p.searchBudget = hasBacklog || destination != nil, p.searchBudget-1
-		}
-	}
-	return hasBacklog
+	return v.State == blobapi.VolumeSealed && v.Incoming == 0 && v.GetOccupiedSlots() != 0 && !v.isPlanned
 }

@@ -17,6 +17,8 @@ const (
 	volumesPerDisk    = 64
 	volumesPerCluster = 16384
 	maxVolumeChunks   = 256 << 10
+	// A sealed volume that is filled to less than 1/sparseDivisor is opened again in place of a new one.
+	sparseDivisor = 2
 )
 
 const (
@@ -66,7 +68,7 @@ func (p *planner) planOpenVolumes() {
 	if p.isWaitingForNodes() {
 		return
 	}
-	for missingCount > 0 && p.canOpenVolume() && p.openVolume() {
+	for missingCount > 0 && p.canOpenVolume && p.openVolume() {
 		missingCount--
 	}
 }
@@ -78,7 +80,7 @@ func (p *planner) isWaitingForNodes() bool {
 		p.tracker.writableNodeCount, p.tracker.nodesChangedAt = p.writableNodeCount, p.now
 	}
 	expectedCount := p.replicaCount
-	if len(p.volumes) == 0 {
+	if p.total.count == 0 {
 		expectedCount = max(expectedCount, p.InitialNodeCount)
 	}
 	return p.writableNodeCount < expectedCount && p.now.Sub(p.tracker.nodesChangedAt) < missingNodeDelay
@@ -92,13 +94,16 @@ func (v *volumeModel) countOpen(delta int) {
 	}
 }
 
-func (p *planner) canOpenVolume() bool { return p.writableNodeCount > p.replicaCount/2 }
+// canHoldUploads reports whether disks suffice for a majority of a volume, and lack at most one of its zones.
+func (m *model) canHoldUploads(disks []*diskModel) bool {
+	return countDomains(disks, (*diskModel).sharesNodeWith) > m.replicaCount/2 && countDomains(disks, (*diskModel).sharesZoneWith) >= m.zoneCount-1
+}
 
 // isFinished reports whether the volume must be sealed, because it is full or a replica must move.
 func (p *planner) isFinished(v *volumeModel) bool {
 	isLeaving := v.selectSlots(func(member *diskModel, _ *holder) bool {
 		// While no volume could do better, this one stays, and its member catches up later.
-		isReplaceable := p.writableNodeCount >= blobapi.ReplicaCount && (member.isDead || member.isFull())
+		isReplaceable := p.canOpenVolume && p.writableNodeCount >= blobapi.ReplicaCount && (member.isDead || member.isFull())
 		return isReplaceable || member.node.IsDraining || (member.isDead && member.isGone(member.node))
 	}) != 0
 	if v.bytes >= p.volumeBytes || v.chunkCount >= maxVolumeChunks || isLeaving || min(p.writableNodeCount, blobapi.ReplicaCount) > v.GetOccupiedSlots().Count() {
@@ -108,34 +113,114 @@ func (p *planner) isFinished(v *volumeModel) bool {
 	return destination != nil
 }
 
-// isUsable is false if a new volume would give uploads more copies.
+// isUsable is false if a new volume would give uploads more copies, or if this one would store them in too few zones.
 func (p *planner) isUsable(v *volumeModel) bool {
-	usable := v.selectSlots(func(member *diskModel, _ *holder) bool { return !member.isDown && !member.isFull() })
-	return usable.Count() >= min(p.writableNodeCount, blobapi.ReplicaCount) || !p.canOpenVolume()
+	usable := make([]*diskModel, 0, blobapi.ReplicaCount)
+	for _, member := range v.members {
+		if member != nil && !member.isDown && !member.isFull() {
+			usable = append(usable, member)
+		}
+	}
+	hasEnoughZones := countDomains(usable, (*diskModel).sharesZoneWith) >= p.zoneCount-1
+	if !p.canOpenVolume {
+		// A volume without a majority stays open, because its members refuse an upload faster than a timeout does.
+		return hasEnoughZones || len(usable) < v.GetMajority()
+	}
+	return hasEnoughZones && len(usable) >= min(p.writableNodeCount, blobapi.ReplicaCount)
+}
+
+// computeOpeningScore gives every disk its share of the writes, and an emptier one somewhat more. The
+// random term varies a disk's partners, which are the sources of its repair.
+func (p *planner) computeOpeningScore(disk *diskModel) (score float64, isEligible bool) {
+	return float64(disk.openCount) + disk.getUtilization(0)/max(p.meanUtilization, 1e-9) + 2*p.tracker.random.Float64(), disk.isWritable()
+}
+
+// memberSearch finds the best alternative to the members that were proposed for a new volume.
+type memberSearch struct {
+	memberCount, maxCost, maxOpenCount int
+	members                            []*diskModel
+	score                              float64
+}
+
+func newMemberSearch(proposed []*diskModel) *memberSearch {
+	// No disk gets more than twice its share of the open volumes, unless a proposed one would too.
+	s := &memberSearch{memberCount: len(proposed), maxOpenCount: 2*blobapi.ReplicaCount - 1}
+	for index, disk := range proposed {
+		s.maxCost += disk.computeConflictCost(proposed[:index])
+		s.maxOpenCount = max(s.maxOpenCount, disk.openCount)
+	}
+	return s
+}
+
+// consider returns whether members are the best so far.
+func (s *memberSearch) consider(p *planner, members []*diskModel) bool {
+	cost, score := 0, 0.0
+	for index, disk := range members {
+		diskScore, isEligible := p.computeOpeningScore(disk)
+		if !isEligible || disk.openCount > s.maxOpenCount {
+			return false
+		}
+		cost, score = cost+disk.computeConflictCost(members[:index]), score+diskScore
+	}
+	isBest := len(members) >= s.memberCount && cost <= s.maxCost && (s.members == nil || score < s.score)
+	if isBest {
+		s.members, s.score = members, score
+	}
+	return isBest
 }
 
 func (p *planner) openVolume() bool {
-	var meanUtilization float64
-	for _, disk := range p.writable[:min(len(p.writable), sampleSize)] {
-		meanUtilization += disk.getUtilization(0) / float64(min(len(p.writable), sampleSize))
-	}
-	record := Record{Volume: blobapi.Volume{ID: blobapi.VolumeID(p.tracker.random.Uint64()>>1 | 1), Generation: 1, State: blobapi.VolumeOpen}}
 	var members []*diskModel
-	for slot := range record.Members {
-		// Every disk gets its share of the writes, and an emptier one somewhat more. The random
-		// term varies a disk's partners, which are the sources of its repair.
-		chosen := p.chooseDisk(members, func(disk *diskModel) (float64, bool) {
-			return float64(disk.openCount) + disk.getUtilization(0)/max(meanUtilization, 1e-9) + 2*p.tracker.random.Float64(), true
-		})
+	for range blobapi.ReplicaCount {
+		chosen := p.chooseDisk(p.writable, members, p.computeOpeningScore)
 		if chosen == nil {
 			chosen = p.chooseAbsentDisk(members)
 		}
 		if chosen != nil {
-			chosen.openCount++
-			record.Members[slot], members = chosen.ID, append(members, chosen)
+			members = append(members, chosen)
 		}
 	}
-	return p.addChange(record)
+	if sparse := p.findSparseVolume(members); sparse != nil {
+		return p.reopenVolume(p.loadIdleVolume(sparse))
+	}
+	record := Record{Volume: blobapi.Volume{ID: blobapi.VolumeID(p.tracker.random.Uint64()>>1 | 1), Generation: 1, State: blobapi.VolumeOpen}}
+	var slots [blobapi.ReplicaCount]*diskModel
+	for slot, member := range p.preferCopyset(members) {
+		member.openCount++
+		record.Members[slot], slots[slot] = member.ID, member
+	}
+	p.tracker.copysets.setMembers(p.tracker.getActiveTrack(record.ID), slots)
+	return p.canHoldUploads(slots[:]) && p.addChange(record)
+}
+
+// findSparseVolume returns a volume of the first of proposed that can replace a new one, or nil. Reusing
+// volumes makes their number follow the live bytes, however many were deleted and however often nodes restart.
+func (p *planner) findSparseVolume(proposed []*diskModel) (best *volumeTrack) {
+	if !p.isVersion3 {
+		return nil
+	}
+	search := newMemberSearch(proposed)
+	for _, track := range proposed[0].track.idleVolumes {
+		if track.bytes >= p.volumeBytes/sparseDivisor || track.chunkCount >= maxVolumeChunks/sparseDivisor {
+			continue
+		}
+		members := make([]*diskModel, 0, blobapi.ReplicaCount)
+		for _, id := range track.record.ListMembers() {
+			members = append(members, p.disks[id])
+		}
+		if search.consider(p, members) {
+			best = track
+		}
+	}
+	return best
+}
+
+// reopenVolume starts a new generation, so that no earlier synchronization makes a member complete again.
+func (p *planner) reopenVolume(v *volumeModel) bool {
+	next := *v.Record
+	next.State, next.Generation, next.Complete = blobapi.VolumeOpen, v.Generation+1, 0
+	v.countOpen(1)
+	return p.changeVolume(v, next)
 }
 
 // chooseAbsentDisk returns a disk that is down or full, to catch up later, or nil. Unlike a

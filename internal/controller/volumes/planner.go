@@ -1,7 +1,6 @@
 package volumes
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -16,8 +15,6 @@ const (
 	disksPerWitnessInterval = 2048
 	// maxOrdersPerDisk bounds the synchronizations of a disk's members that run at once.
 	maxOrdersPerDisk = 8
-	// relearnDelay is how long an unknown volume waits for all of its holders to report.
-	relearnDelay = downTimeout
 )
 
 // planner holds one pass over the cluster.
@@ -26,30 +23,32 @@ type planner struct {
 	command Command
 	// writable is shuffled.
 	writable          []*diskModel
+	writableByNode    map[wire.NodeID][]*diskModel
 	writableNodeCount int
+	meanUtilization   float64
+	canOpenVolume     bool
 	volumeBytes       int64
 	// searchBudget bounds the searches for a destination that find none.
 	searchBudget int
-	// total and zones hold the sums of the bytes of the live disks, during rebalancing.
-	total diskModel
-	zones map[string]*diskModel
+	// allZones and zones hold the sums of the bytes of the live disks, during rebalancing.
+	allZones diskModel
+	zones    map[string]*diskModel
 }
 
 // Plan returns the next command, or nil, and updates the orders that heartbeat replies carry.
 func (t *Tracker) Plan(cluster *Cluster, now time.Time) *Command {
-	p := &planner{model: t.buildModel(cluster, time.Time{}, now)}
-	writableNodes := map[wire.NodeID]bool{}
+	p := &planner{model: t.buildModel(cluster, time.Time{}, now), writableByNode: map[wire.NodeID][]*diskModel{}}
 	for _, disk := range p.sortedDisks {
 		if disk.isWritable() {
-			p.writable, writableNodes[disk.Node] = append(p.writable, disk), true
+			p.writable, p.writableByNode[disk.Node] = append(p.writable, disk), append(p.writableByNode[disk.Node], disk)
 		}
 	}
 	t.random.Shuffle(len(p.writable), func(a, b int) { p.writable[a], p.writable[b] = p.writable[b], p.writable[a] })
-	var totalBytes int64
-	for _, v := range p.volumes {
-		totalBytes += v.bytes
+	for _, disk := range p.writable {
+		p.meanUtilization += disk.getUtilization(0) / float64(len(p.writable))
 	}
-	p.writableNodeCount, p.volumeBytes = len(writableNodes), p.computeVolumeBytes(totalBytes)
+	p.writableNodeCount, p.canOpenVolume = len(p.writableByNode), p.canHoldUploads(p.writable)
+	p.volumeBytes = p.computeVolumeBytes(p.total.bytes)
 	p.planOpenVolumes()
 	for _, v := range p.volumes {
 		if v.State == blobapi.VolumeSealed {
@@ -60,6 +59,7 @@ func (t *Tracker) Plan(cluster *Cluster, now time.Time) *Command {
 		p.planRebalancing()
 	}
 	p.relearnVolumes()
+	p.updateHeldChunks()
 	p.updateDisks()
 	p.planOrders()
 	if len(p.command.Witnesses)+len(p.command.Changes)+len(p.command.ForgottenDisks) == 0 {
@@ -106,7 +106,7 @@ func (p *planner) planOrders() {
 			}
 		}
 	}
-	p.tracker.orders = orders
+	p.tracker.setOrders(orders)
 }
 
 func (p *planner) needsSynchronization(v *volumeModel, slot int) bool {
@@ -117,45 +117,6 @@ func (p *planner) needsSynchronization(v *volumeModel, slot int) bool {
 	return (!v.isAgreed && (!v.current.Has(slot) || p.now.Sub(replica.confirmedAt) > syncDelay)) ||
 		(v.State == blobapi.VolumeSealed && !v.Complete.Has(slot) && !v.hasSyncedWithLive(replica)) ||
 		slices.ContainsFunc(v.strays, func(stray *holder) bool { return stray.HasUnmergedEntries })
-}
-
-// relearnVolumes creates a sealed record for each volume that disks hold and the state lacks, as
-// after the controller was rebuilt. The members merge what the other holders have before those go.
-func (p *planner) relearnVolumes() {
-	if len(p.tracker.volumes) == len(p.volumes) {
-		return
-	}
-	var unknown []blobapi.VolumeID
-	for id, track := range p.tracker.volumes {
-		if record := p.State.GetRecord(id); record == nil {
-			unknown = append(unknown, id)
-		} else if record.State == blobapi.VolumeRetired {
-			if p.pruneHolders(track, record.Volume); len(track.holders) == 0 {
-				delete(p.tracker.volumes, id)
-			}
-		}
-	}
-	slices.Sort(unknown)
-	for _, id := range unknown {
-		track := p.tracker.volumes[id]
-		if track.changedAt.IsZero() {
-			track.changedAt = p.now
-		}
-		holders := p.pruneHolders(track, blobapi.Volume{})
-		slices.SortStableFunc(holders, func(a, b *holder) int { return cmp.Compare(b.ChunkCount, a.ChunkCount) })
-		// The generation must match none that a node remembers from the lost state. If the
-		// clock also makes it the greatest, an outdated client is told to fetch the map at once.
-		record := Record{Volume: blobapi.Volume{ID: id, Generation: uint64(p.now.UnixNano()), State: blobapi.VolumeSealed}, IsRecovered: true}
-		var nodes []wire.NodeID
-		for _, replica := range holders {
-			if node := p.disks[replica.Disk].Node; len(nodes) < blobapi.ReplicaCount && !slices.Contains(nodes, node) {
-				record.Members[len(nodes)], nodes = replica.Disk, append(nodes, node)
-			}
-		}
-		if len(nodes) >= p.replicaCount || (len(nodes) > 0 && p.now.Sub(track.changedAt) > relearnDelay) {
-			p.addChange(record)
-		}
-	}
 }
 
 // updateDisks commits the disks' sequences, and forgets the disks that are gone and hold no volume.

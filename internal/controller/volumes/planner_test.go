@@ -34,7 +34,7 @@ func TestRepairIsFasterOnMoreNodes(t *testing.T) {
 		c.runUntilIdle()
 		c.copyBytesPerSecond, c.RepairDelay, c.nodes[0].isDown = 2<<20, time.Second, true
 		seconds := 0
-		for ; seconds < 6 || c.tracker.Assess(&c.Cluster, time.Time{}, c.now).Counts.UnderReplicated > 0; seconds++ {
+		for ; seconds < 6 || c.assess().Counts.UnderReplicated > 0; seconds++ {
 			c.step()
 		}
 		c.requireThreeZones()
@@ -146,33 +146,15 @@ func TestPagesDeltasAndSnapshotsReproduceTheState(t *testing.T) {
 	}
 	recovered := *records[0]
 	recovered.IsRecovered, recovered.Unmerged = true, []blobapi.DiskID{1, 2}
-	testutil.RequireNoError(t, c.apply(&Command{Changes: []Record{recovered}}))
+	testutil.RequireNoError(t, c.apply(&Command{Changes: []Record{recovered}, Sweep: &SweepProgress{LastVolume: 5}, AreReferencesKnown: true}))
 	var restored State
 	testutil.RequireNoError(t, json.Unmarshal(testutil.RequireValue(json.Marshal(c.State)), &restored))
 	if restored.Index != c.State.Index || !reflect.DeepEqual(restored.Disks, c.State.Disks) || !reflect.DeepEqual(restored.revisions.Values(), c.State.revisions.Values()) {
 		t.Error("the snapshot differs from the state")
 	}
-}
-
-// BenchmarkTwoPetabytes runs the planner on modelled nodes. Run it with -benchtime 1x -timeout 30m.
-func BenchmarkTwoPetabytes(b *testing.B) {
-	c := newTestCluster(b, 600, 12)
-	c.fill(2e15)
-	c.runUntilIdle()
-	_, mapBytes := c.fetchMap(new(blobapi.Map))
-	b.ReportMetric(float64(len(c.State.ListRecords())), "volumes")
-	b.ReportMetric(float64(mapBytes)/1e6, "map-MB")
-	b.ReportMetric(float64(len(testutil.RequireValue(json.Marshal(c.State))))/1e6, "snapshot-MB")
-	b.ReportMetric(float64(c.planningTime.Milliseconds()), "idle-pass-ms")
-	b.ReportMetric(100*c.measureImbalance(), "imbalance-percent")
-	c.copyBytesPerSecond, c.copiedBytes, c.RepairDelay, c.nodes[0].isDown = 40e6, 0, time.Second, true
-	seconds := 0
-	for ; seconds < 6 || seconds%20 != 0 || c.tracker.Assess(&c.Cluster, time.Time{}, c.now).Counts.UnderReplicated > 0; seconds++ {
-		c.step()
+	if restored.Sweep != c.State.Sweep || !restored.AreReferencesKnown {
+		t.Errorf("the snapshot has Sweep = %+v and AreReferencesKnown = %t", restored.Sweep, restored.AreReferencesKnown)
 	}
-	b.ReportMetric(float64(c.nodes[0].getStoredBytes())/1e12, "lost-TB")
-	b.ReportMetric(float64(c.copiedBytes)/1e12, "copied-TB")
-	b.ReportMetric(float64(seconds)/60, "repair-minutes")
 }
 
 func TestFirstVolumesWaitForTheNodesThatAreStarting(t *testing.T) {

@@ -24,8 +24,8 @@ func (p *planner) advanceSealedVolume(v *volumeModel) {
 	}
 	if v.Incoming != 0 {
 		p.advanceMove(v, &next)
-	} else if v.isEmpty() {
-		next = Record{Volume: blobapi.Volume{ID: v.ID, Generation: v.Generation + 1, State: blobapi.VolumeRetired}, Revision: v.Revision}
+	} else if p.canRetire(v) {
+		next = v.BuildRetirement()
 	}
 	// One missing member holds nothing acknowledged that the others lack.
 	if len(next.Unmerged) < 2 {
@@ -41,15 +41,40 @@ func (v *volumeModel) coversAcknowledgedChunks(sources blobapi.MemberSet) bool {
 	return v.IntersectsEveryMajority(sources) || sources&v.Complete != 0
 }
 
-// isEmpty reports whether every chunk of the volume is known to be deleted. Retiring it destroys
-// each replica without a handoff, so this is the one rule that rests on the controller's evidence alone.
+// isEmpty reports whether every chunk that the members have held is known to be deleted.
 func (v *volumeModel) isEmpty() bool {
 	occupied := v.GetOccupiedSlots()
-	hasChunks := func(replica *holder) bool { return replica.ChunkCount+replica.DamagedCount > 0 || replica.IsLoading }
-	return !v.IsRecovered && v.Complete == occupied && v.live == occupied && !slices.ContainsFunc(v.track.holders, func(replica *holder) bool {
-		// The last report of a stray that is down predates the deletions.
-		return hasChunks(replica) && (v.FindSlot(replica.Disk) >= 0 || slices.Contains(v.strays, replica))
-	})
+	if v.Complete != occupied || v.live != occupied || slices.ContainsFunc(v.strays, (*holder).mayHaveChunks) {
+		return false
+	}
+	return v.getSlotsWithChunks() == 0 && !v.isLost()
+}
+
+func (v *volumeModel) getSlotsWithChunks() blobapi.MemberSet {
+	return v.selectSlots(func(_ *diskModel, replica *holder) bool { return replica.hasChunks() })
+}
+
+// canRetire needs wire.ClusterVersion3, because a node of release 0.3.0 removes a retired replica whatever that holds.
+func (m *model) canRetire(v *volumeModel) bool { return m.isVersion3 && !v.IsRecovered && v.isEmpty() }
+
+// isHeldChunksOutdated waits for a majority, because a chunk on fewer members may never have been acknowledged.
+// An empty volume loses the flag, because the members to which it moves get no chunks file.
+func (m *model) isHeldChunksOutdated(v *volumeModel) bool {
+	if v.HasHeldChunks {
+		return v.isEmpty()
+	}
+	return m.isVersion3 && v.getSlotsWithChunks().Count() >= v.GetMajority()
+}
+
+// updateHeldChunks maintains Record.HasHeldChunks.
+func (p *planner) updateHeldChunks() {
+	for _, v := range p.volumes {
+		if !v.isPlanned && p.isHeldChunksOutdated(v) {
+			next := *v.Record
+			next.HasHeldChunks = !v.HasHeldChunks
+			p.changeVolume(v, next)
+		}
+	}
 }
 
 // isMerged reports whether the members have all that disk held.
@@ -61,7 +86,8 @@ func (p *planner) isMerged(v *volumeModel, disk blobapi.DiskID) bool {
 }
 
 // advanceMove makes the incoming replica a member once it holds every acknowledged chunk or, if the
-// members that it could not copy are all dead, as much as there is. It cancels a move that cannot finish.
+// members that it could not copy are all dead, as much as there is. It cancels a move that cannot finish
+// or is no longer needed.
 func (p *planner) advanceMove(v *volumeModel, next *Record) {
 	disk, replica := p.disks[v.Incoming], v.track.getHolder(v.Incoming)
 	sources := replica.SyncedMembers
@@ -82,7 +108,8 @@ func (p *planner) advanceMove(v *volumeModel, next *Record) {
 		return
 	}
 	isAbsent := disk.isDead || (disk.isDown && p.now.Sub(disk.track.liveUntil) > cancelDelay)
-	if isAbsent || disk.isFull() || disk.node.IsDraining {
+	hasMemberReturned := v.track.repairGeneration == v.Generation && v.current.Has(int(v.IncomingSlot))
+	if isAbsent || disk.isFull() || disk.node.IsDraining || hasMemberReturned || p.detectStall(v, disk, replica) {
 		next.Incoming, next.IncomingSlot, next.Generation = 0, 0, v.Generation+1
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/tidwall/btree"
 
@@ -28,12 +29,42 @@ type Record struct {
 	// Complete members have copied every acknowledged chunk since the volume was sealed.
 	Complete blobapi.MemberSet `json:"complete,omitempty"`
 	// IsRecovered means that members were chosen or filled without a majority of the earlier
-	// ones. Another disk may then hold chunks that they lack, so the volume is never retired.
+	// ones. Another disk may then hold chunks that they lack, so the volume is not retired for being empty.
 	IsRecovered bool `json:"recovered,omitempty"`
+	// HasHeldChunks tells a replica whose files are missing from one that was never written. It needs wire.ClusterVersion3.
+	HasHeldChunks bool `json:"held_chunks,omitempty"`
 	// Unmerged lists the missing members of such a recovery, while they form a majority.
 	Unmerged []blobapi.DiskID `json:"unmerged,omitempty"`
 	// Revision identifies the last change. In a Command it is the one that the planner saw.
 	Revision uint64 `json:"revision,omitempty"`
+}
+
+// The flags of an encoded Record.
+const (
+	recoveredFlag = 1 << iota
+	heldChunksFlag
+)
+
+func (r *Record) encodeFlags() (flags byte) {
+	if r.IsRecovered {
+		flags |= recoveredFlag
+	}
+	if r.HasHeldChunks {
+		flags |= heldChunksFlag
+	}
+	return flags
+}
+
+// BuildRetirement returns the change that retires the volume.
+func (r *Record) BuildRetirement() Record {
+	return Record{Volume: blobapi.Volume{ID: r.ID, Generation: r.Generation + 1, State: blobapi.VolumeRetired}, Revision: r.Revision}
+}
+
+// SweepProgress is the position of the sweep for orphaned chunks.
+type SweepProgress struct {
+	// LastVolume has been swept, as have all lower IDs. It is zero between sweeps.
+	LastVolume blobapi.VolumeID `json:"last_volume,omitempty"`
+	FinishedAt time.Time        `json:"finished_at,omitzero"`
 }
 
 // Disk is the record of a registered blob disk.
@@ -65,10 +96,13 @@ func (d Disk) isGone(node Node) bool { return d.IsReplaced || d.IsRolledBack || 
 // State is immutable. The zero value is empty.
 type State struct {
 	// Index is the log index of the last change that watchers can see.
-	Index     uint64
-	Disks     map[blobapi.DiskID]Disk
-	volumes   btree.Map[blobapi.VolumeID, *Record]
-	revisions btree.Map[uint64, *Record]
+	Index uint64
+	Disks map[blobapi.DiskID]Disk
+	Sweep SweepProgress
+	// AreReferencesKnown means that each volume to which an object refers was given a record after the controller was rebuilt.
+	AreReferencesKnown bool
+	volumes            btree.Map[blobapi.VolumeID, *Record]
+	revisions          btree.Map[uint64, *Record]
 }
 
 // GetRecord returns nil if the volume is unknown.
@@ -120,15 +154,17 @@ func (s *State) BuildUpdate(since, current placement.Version, nodes map[wire.Nod
 
 // encodedState is the JSON form of a State.
 type encodedState struct {
-	Index   uint64          `json:"index"`
-	Disks   []Disk          `json:"disks"`
-	Volumes json.RawMessage `json:"volumes"`
+	Index              uint64          `json:"index"`
+	Disks              []Disk          `json:"disks"`
+	Volumes            json.RawMessage `json:"volumes"`
+	Sweep              SweepProgress   `json:"sweep,omitzero"`
+	AreReferencesKnown bool            `json:"references_known,omitempty"`
 }
 
 // MarshalJSON implements json.Marshaler.
 func (s *State) MarshalJSON() ([]byte, error) {
 	volumes, err := blobapi.MarshalList(s.volumes.Values(), func(record *Record, buffer []byte) []byte {
-		buffer = wire.AppendBool(append(wire.AppendUvarint(record.Append(buffer), record.Revision), byte(record.Complete)), record.IsRecovered)
+		buffer = append(wire.AppendUvarint(record.Append(buffer), record.Revision), byte(record.Complete), record.encodeFlags())
 		buffer = wire.AppendUvarint(buffer, uint64(len(record.Unmerged)))
 		for _, disk := range record.Unmerged {
 			buffer = wire.AppendUint64(buffer, uint64(disk))
@@ -138,7 +174,7 @@ func (s *State) MarshalJSON() ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	encoded := encodedState{Index: s.Index, Volumes: volumes}
+	encoded := encodedState{Index: s.Index, Volumes: volumes, Sweep: s.Sweep, AreReferencesKnown: s.AreReferencesKnown}
 	for _, id := range slices.Sorted(maps.Keys(s.Disks)) {
 		encoded.Disks = append(encoded.Disks, s.Disks[id])
 	}
@@ -152,13 +188,15 @@ func (s *State) UnmarshalJSON(data []byte) error {
 		return err
 	}
 	records, err := blobapi.UnmarshalList(encoded.Volumes, func(decoder *wire.Decoder) *Record {
-		record := &Record{Volume: blobapi.DecodeVolume(decoder), Revision: decoder.Uvarint(), Complete: blobapi.MemberSet(decoder.Byte()), IsRecovered: decoder.Bool()}
+		record := &Record{Volume: blobapi.DecodeVolume(decoder), Revision: decoder.Uvarint(), Complete: blobapi.MemberSet(decoder.Byte())}
+		flags := decoder.Byte()
+		record.IsRecovered, record.HasHeldChunks = flags&recoveredFlag != 0, flags&heldChunksFlag != 0
 		for range decoder.Count(8) {
 			record.Unmerged = append(record.Unmerged, blobapi.DiskID(decoder.Uint64()))
 		}
 		return record
 	})
-	*s = State{Index: encoded.Index, Disks: make(map[blobapi.DiskID]Disk, len(encoded.Disks))}
+	*s = State{Index: encoded.Index, Sweep: encoded.Sweep, AreReferencesKnown: encoded.AreReferencesKnown, Disks: make(map[blobapi.DiskID]Disk, len(encoded.Disks))}
 	for _, disk := range encoded.Disks {
 		s.Disks[disk.ID] = disk
 	}

@@ -17,7 +17,12 @@ type Assessment struct {
 	Disks map[wire.NodeID][]client.DiskStatus
 	// ReplicaCounts holds the replicas that must move or be handed off before a node is drained.
 	ReplicaCounts map[wire.NodeID]int
-	volumes       []*volumeModel
+	// Lost holds the volumes that Counts.Lost counts.
+	Lost []*Record
+	// Only the parts of model that no later pass changes may be read, which excludes its tracks and holders.
+	model *model
+	// usable holds the disks that can store an upload.
+	usable []*diskModel
 	// unmerged lists, for each node, the volumes that lack something which only a stray there holds.
 	unmerged map[wire.NodeID][]blobapi.VolumeID
 }
@@ -27,25 +32,32 @@ func (t *Tracker) Assess(cluster *Cluster, since, now time.Time) *Assessment {
 	m := t.buildModel(cluster, since, now)
 	a := &Assessment{
 		Disks: map[wire.NodeID][]client.DiskStatus{}, ReplicaCounts: map[wire.NodeID]int{},
-		volumes: m.volumes, unmerged: map[wire.NodeID][]blobapi.VolumeID{},
+		model: m, unmerged: map[wire.NodeID][]blobapi.VolumeID{},
+		Counts: client.VolumeCounts{Total: m.total.count, StoredBytes: uint64(t.idle.bytes)},
 	}
 	for _, v := range m.volumes {
 		a.countVolume(m, v)
 	}
 	for _, disk := range m.sortedDisks {
 		if !disk.isGone(disk.node) {
-			a.ReplicaCounts[disk.Node] += len(disk.volumes) + disk.incomingCount + disk.strayCount
+			a.ReplicaCounts[disk.Node] += disk.countVolumes() + disk.incomingCount + disk.strayCount
+		}
+		if disk.isLive && !disk.isFull() {
+			a.usable = append(a.usable, disk)
 		}
 	}
 	for id, node := range t.nodes {
 		for _, report := range node.disks {
 			disk := m.getDisk(report.ID)
 			status := client.DiskStatus{
-				Directory: report.Directory, Problem: report.Problem, IsFull: disk.isFull(), VolumeCount: len(disk.volumes),
+				Directory: report.Directory, Problem: report.Problem, IsFull: disk.isFull(), VolumeCount: disk.countVolumes(),
 				UsedBytes: report.UsedBytes, AvailableBytes: report.AvailableBytes,
 			}
 			if !disk.isLive && status.Problem == "" {
 				status.Problem = "no recent report"
+			}
+			if !m.isReliableDestination(disk) {
+				status.StalledMove = disk.track.stallReason
 			}
 			a.Disks[id] = append(a.Disks[id], status)
 		}
@@ -59,17 +71,21 @@ func (a *Assessment) countVolume(m *model, v *volumeModel) {
 			*counter++
 		}
 	}
-	a.Counts.Total++
-	if len(v.strays) == 0 && v.selectSlots(func(member *diskModel, _ *holder) bool { return !member.isGone(member.node) }) == 0 {
+	if v.isLost() {
 		a.Counts.Lost++
+		a.Lost = append(a.Lost, v.Record)
 		return
 	}
 	a.Counts.StoredBytes += uint64(v.bytes)
 	count(&a.Counts.Open, v.State == blobapi.VolumeOpen)
-	count(&a.Counts.UnderReplicated, (v.current&^v.getDamagedSlots()).Count() < m.replicaCount)
-	count(&a.Counts.Unavailable, v.live.Count() < v.GetMajority())
+	withoutFiles := v.getSlotsWithoutFiles()
+	count(&a.Counts.UnderReplicated, (v.current&^v.getDamagedSlots()&^withoutFiles).Count() < m.replicaCount)
+	count(&a.Counts.Unavailable, (v.live&^withoutFiles).Count() < v.GetMajority())
 	count(&a.Counts.Moving, v.Incoming != 0 || len(v.strays) > 0)
 	count(&a.Counts.Incomplete, len(v.Unmerged) > 0)
+	count(&a.Counts.InTooFewZones, !m.spansEnoughZones(v))
+	count(&a.Counts.RepairDeferred, m.isRepairDeferred(v))
+	count(&a.Counts.WithoutDestination, v.track.lacksDestination)
 	for slot, replica := range v.replicas {
 		if v.live.Has(slot) {
 			a.Counts.DamagedChunks += replica.DamagedCount
@@ -88,7 +104,9 @@ func (a *Assessment) CheckSafeToStop(stopping []wire.NodeID) string {
 	for _, node := range stopping {
 		endangered = append(endangered, a.unmerged[node]...)
 	}
-	for _, v := range a.volumes {
+	isActive := make(map[blobapi.VolumeID]bool, len(a.model.volumes))
+	for _, v := range a.model.volumes {
+		isActive[v.ID] = true
 		var leaving blobapi.MemberSet
 		for slot, member := range v.members {
 			if member != nil && !member.isGone(member.node) && slices.Contains(stopping, member.Node) {
@@ -99,8 +117,36 @@ func (a *Assessment) CheckSafeToStop(stopping []wire.NodeID) string {
 			endangered = append(endangered, v.ID)
 		}
 	}
+	for _, record := range a.model.State.ListRecords() {
+		if isActive[record.ID] {
+			continue
+		}
+		// Every member of an idle volume is current.
+		isStopping := func(disk blobapi.DiskID) bool { return slices.Contains(stopping, a.model.State.Disks[disk].Node) }
+		if len(slices.DeleteFunc(record.ListMembers(), isStopping)) < record.GetMajority() {
+			endangered = append(endangered, record.ID)
+		}
+	}
 	if len(endangered) == 0 {
 		return ""
 	}
 	return fmt.Sprintf("%d volumes, such as volume %s, would lack a current majority", len(endangered), endangered[0])
+}
+
+// CheckUploadSpace returns why uploads depend on the nodes in stopping, or "".
+func (a *Assessment) CheckUploadSpace(stopping []wire.NodeID) string {
+	staying := slices.DeleteFunc(slices.Clone(a.usable), func(disk *diskModel) bool { return slices.Contains(stopping, disk.Node) })
+	if a.model.canHoldUploads(staying) || !a.model.canHoldUploads(a.usable) {
+		return ""
+	}
+	return "uploads would fail, because too many of the other blob disks are full or down"
+}
+
+// CheckLostVolumes returns why no storage node can be called safe to stop, or "".
+func (a *Assessment) CheckLostVolumes() string {
+	if len(a.Lost) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%d volumes, such as volume %s, are already lost; put their disks back, or restore or delete the objects that `damage list` names",
+		len(a.Lost), a.Lost[0].ID)
 }

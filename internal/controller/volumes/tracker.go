@@ -12,14 +12,24 @@ import (
 // downTimeout is the silence after which a disk is down. Nodes report about once a second.
 const downTimeout = 4 * time.Second
 
-// Tracker is one leader's volatile knowledge of disks and replicas. It is not safe for concurrent use.
+// Tracker is one leader's volatile knowledge of disks and replicas. Only ReceiveHeartbeat and
+// GetWitness may run concurrently with other calls.
 type Tracker struct {
+	inbox
 	random  *rand.Rand
 	nodes   map[wire.NodeID]*nodeTrack
 	disks   map[blobapi.DiskID]*diskTrack
 	volumes map[blobapi.VolumeID]*volumeTrack
-	// orders holds the result of the last plan.
-	orders      map[wire.NodeID][]blobapi.SyncOrder
+	// active holds those of volumes that are not idle, and idle sums the others.
+	active   map[blobapi.VolumeID]*volumeTrack
+	idle     volumeSum
+	copysets copysetIndex
+	// The last model was built at modelledAt, for layout and the records up to revision.
+	modelledAt time.Time
+	layout     clusterLayout
+	revision   uint64
+	// balancedAt is when rebalancing last found nothing to do.
+	balancedAt  time.Time
 	witnessedAt time.Time
 	// writableNodeCount has not changed since nodesChangedAt.
 	writableNodeCount int
@@ -27,9 +37,8 @@ type Tracker struct {
 }
 
 type nodeTrack struct {
-	stream, sequence uint64
-	receivedAt       time.Time
-	disks            []blobapi.DiskReport
+	receivedAt time.Time
+	disks      []blobapi.DiskReport
 }
 
 type diskTrack struct {
@@ -40,13 +49,32 @@ type diskTrack struct {
 	liveSince, liveUntil time.Time
 	// goneSince is when the planner first saw that the disk was replaced or rolled back.
 	goneSince time.Time
+	// stallReason describes the last move to the disk that was cancelled for lack of progress, at stalledAt.
+	stallReason string
+	stalledAt   time.Time
+	condition   diskCondition
+	// idleVolumes lists those of which the disk has a replica, and idle sums those of which it is a member.
+	idleVolumes []*volumeTrack
+	idle        volumeSum
 }
 
 type volumeTrack struct {
+	id      blobapi.VolumeID
 	holders []*holder
-	// revision has been the record's since changedAt. It is zero while there is no record.
-	revision  uint64
+	// record has been current since changedAt. It is nil while the state has none.
+	record    *Record
 	changedAt time.Time
+	copyset   *copyset
+	// bytes and chunkCount are valid while isIdle.
+	isIdle            bool
+	bytes, chunkCount int64
+	// foundAt is when a disk reported the volume although it had no members.
+	foundAt time.Time
+	move    moveProgress
+	// repairGeneration is that of the last move that this leader started to replace a dead member.
+	repairGeneration uint64
+	// lacksDestination means that a member must be replaced, and that the last search found no disk for it.
+	lacksDestination bool
 }
 
 // holder is a disk's replica of a volume. An assigned disk that reports none holds an empty one.
@@ -59,9 +87,21 @@ type holder struct {
 	confirmedAt time.Time
 }
 
+func (h *holder) hasChunks() bool { return h.ChunkCount+h.DamagedCount > 0 }
+
+func (h *holder) mayHaveChunks() bool { return h.hasChunks() || h.IsLoading }
+
 // NewTracker returns a tracker that has heard from no node.
 func NewTracker(random *rand.Rand) *Tracker {
-	return &Tracker{random: random, nodes: map[wire.NodeID]*nodeTrack{}, disks: map[blobapi.DiskID]*diskTrack{}, volumes: map[blobapi.VolumeID]*volumeTrack{}}
+	return &Tracker{
+		inbox:    inbox{random: rand.New(rand.NewPCG(random.Uint64(), random.Uint64())), streams: map[wire.NodeID]*stream{}, sequences: map[blobapi.DiskID]uint64{}},
+		random:   random,
+		nodes:    map[wire.NodeID]*nodeTrack{},
+		disks:    map[blobapi.DiskID]*diskTrack{},
+		volumes:  map[blobapi.VolumeID]*volumeTrack{},
+		active:   map[blobapi.VolumeID]*volumeTrack{},
+		copysets: copysetIndex{byKey: map[copysetKey]*copyset{}, byNode: map[wire.NodeID][]*copyset{}},
+	}
 }
 
 func getOrCreate[Key comparable, Value any](table map[Key]*Value, key Key) *Value {
@@ -83,42 +123,15 @@ func (v *volumeTrack) getHolder(disk blobapi.DiskID) *holder {
 	return v.holders[len(v.holders)-1]
 }
 
-// ReceiveHeartbeat returns the reply, except for its Version.
-func (t *Tracker) ReceiveHeartbeat(state *State, id wire.NodeID, heartbeat *blobapi.Heartbeat, now time.Time) blobapi.HeartbeatReply {
-	node := getOrCreate(t.nodes, id)
-	isRepeated := heartbeat.Sequence == node.sequence
-	if heartbeat.Stream == 0 || heartbeat.Stream != node.stream || (!isRepeated && heartbeat.Sequence != node.sequence+1) {
-		node.stream, node.sequence = t.random.Uint64()|1, 0
-		return blobapi.HeartbeatReply{Stream: node.stream}
-	}
-	reply := blobapi.HeartbeatReply{Stream: node.stream, Orders: t.orders[id]}
-	isRegistered := func(report blobapi.DiskReport) bool {
-		disk := state.Disks[report.ID]
-		// A virtual machine can be rolled back together with its running processes.
-		return disk.Node == id && disk.Session == report.Session && !disk.IsRolledBack && !disk.IsReplaced && report.Sequence >= disk.Witnessed
-	}
-	var registered []blobapi.DiskReport
-	for _, report := range heartbeat.Disks {
-		if isRegistered(report) {
-			registered = append(registered, report)
-		} else if report.ID != 0 {
-			reply.UnregisteredSessions = append(reply.UnregisteredSessions, report.Session)
-		}
-	}
-	if !isRepeated {
-		t.recordReports(node, registered, heartbeat, now)
-	}
-	return reply
-}
-
-func (t *Tracker) recordReports(node *nodeTrack, registered []blobapi.DiskReport, heartbeat *blobapi.Heartbeat, now time.Time) {
+func (t *Tracker) recordReports(heartbeat queuedHeartbeat) {
+	node, registered, now := getOrCreate(t.nodes, heartbeat.node), heartbeat.registered, heartbeat.receivedAt
 	for _, previous := range node.disks {
 		isWorking := func(report blobapi.DiskReport) bool { return report.ID == previous.ID && report.Problem == "" }
 		if disk := t.disks[previous.ID]; disk != nil && disk.report.Session == previous.Session && disk.liveUntil.After(now) && !slices.ContainsFunc(registered, isWorking) {
 			disk.liveUntil = now
 		}
 	}
-	node.sequence, node.receivedAt, node.disks = heartbeat.Sequence, now, heartbeat.Disks
+	node.receivedAt, node.disks = now, heartbeat.Disks
 	isFullReport := make(map[blobapi.DiskID]bool, len(registered))
 	for _, report := range registered {
 		disk := getOrCreate(t.disks, report.ID)
@@ -138,7 +151,7 @@ func (t *Tracker) recordReports(node *nodeTrack, registered []blobapi.DiskReport
 		if !isRegistered {
 			continue
 		}
-		replica := getOrCreate(t.volumes, report.Volume).getHolder(report.Disk)
+		replica := t.getActiveTrack(report.Volume).getHolder(report.Disk)
 		if isFull {
 			replica.syncedAt = time.Time{}
 		} else if report.SyncCount != replica.SyncCount {
@@ -148,13 +161,4 @@ func (t *Tracker) recordReports(node *nodeTrack, registered []blobapi.DiskReport
 			replica.epoch = 0
 		}
 	}
-}
-
-// GetWitness returns the latest sequence that disk has reported to this leader.
-func (t *Tracker) GetWitness(disk blobapi.DiskID) Witness {
-	witness := Witness{Disk: disk}
-	if track := t.disks[disk]; track != nil {
-		witness.Sequence = track.report.Sequence
-	}
-	return witness
 }

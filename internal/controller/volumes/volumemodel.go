@@ -42,37 +42,49 @@ func (m *model) pruneHolders(track *volumeTrack, volume blobapi.Volume) (strays 
 	return strays
 }
 
-func (m *model) loadVolume(v *volumeModel) {
-	v.track = getOrCreate(m.tracker.volumes, v.ID)
-	if v.track.revision != v.Revision {
-		v.track.revision, v.track.changedAt = v.Revision, m.now
-	}
-	v.strays = m.pruneHolders(v.track, v.Volume)
-	for _, replica := range v.track.holders {
-		v.bytes, v.chunkCount = max(v.bytes, int64(replica.StoredBytes)), max(v.chunkCount, int64(replica.ChunkCount))
-	}
-	for _, stray := range v.strays {
-		m.disks[stray.Disk].strayCount++
+// loadVolume changes no count of a disk.
+func (m *model) loadVolume(track *volumeTrack) *volumeModel {
+	v := &volumeModel{Record: track.record, track: track, strays: m.pruneHolders(track, track.record.Volume)}
+	for _, replica := range track.holders {
+		// The last report of a stray that is down predates the deletions since.
+		if v.IsAssignedTo(replica.Disk) || slices.Contains(v.strays, replica) {
+			v.bytes, v.chunkCount = max(v.bytes, int64(replica.StoredBytes)), max(v.chunkCount, int64(replica.ChunkCount))
+		}
 	}
 	for slot, id := range v.Members {
 		if id == 0 {
 			continue
 		}
-		disk := m.getDisk(id)
-		v.members[slot], v.replicas[slot] = disk, v.track.getHolder(id)
-		disk.volumes, disk.isReferenced = append(disk.volumes, v), true
-		disk.assignedBytes += v.bytes
-		if v.State == blobapi.VolumeOpen {
-			disk.openCount++
-		}
-		if disk.isLive && !v.replicas[slot].IsLoading {
+		v.members[slot], v.replicas[slot] = m.getDisk(id), track.getHolder(id)
+		if v.members[slot].isLive && !v.replicas[slot].IsLoading {
 			v.live = v.live.With(slot)
 		}
 	}
+	m.confirmReplicas(v)
+	return v
+}
+
+// accountVolume adds an active volume to the model, and to the counts of its disks.
+func (m *model) accountVolume(v *volumeModel) {
+	m.volumes = append(m.volumes, v)
+	m.total.add(1, v.bytes)
+	for _, stray := range v.strays {
+		m.disks[stray.Disk].strayCount++
+	}
+	for _, disk := range v.members {
+		if disk != nil {
+			disk.volumes, disk.isReferenced = append(disk.volumes, v), true
+			disk.assignedBytes += v.bytes
+		}
+	}
+	if v.State == blobapi.VolumeOpen {
+		v.countOpen(1)
+	}
 	if v.Incoming != 0 {
 		m.accountMove(v, int(v.IncomingSlot), m.getDisk(v.Incoming))
+	} else {
+		m.tracker.copysets.setMembers(v.track, v.members)
 	}
-	m.confirmReplicas(v)
 }
 
 // accountMove adds a move of slot to the counts of the disks that it involves.
@@ -89,6 +101,9 @@ func (m *model) accountMove(v *volumeModel, slot int, destination *diskModel) {
 			member.outgoingCount++
 		}
 	}
+	members := v.members
+	members[slot] = destination
+	m.tracker.copysets.setMembers(v.track, members)
 }
 
 func (v *volumeModel) isEndangered() bool { return v.live.Count() < v.GetMajority() }
@@ -148,4 +163,18 @@ func (v *volumeModel) getDeadSlots() blobapi.MemberSet {
 
 func (v *volumeModel) getDamagedSlots() blobapi.MemberSet {
 	return v.selectSlots(func(_ *diskModel, replica *holder) bool { return replica.DamagedCount > 0 })
+}
+
+// getSlotsWithoutFiles returns the live members that show no trace of the chunks that the volume has held.
+func (v *volumeModel) getSlotsWithoutFiles() blobapi.MemberSet {
+	if !v.HasHeldChunks {
+		return 0
+	}
+	return v.live & v.selectSlots(func(_ *diskModel, replica *holder) bool { return !replica.HasChunkFile && !replica.hasChunks() })
+}
+
+// isLost reports whether every member is gone or has lost its files, and no working disk has any of the chunks.
+func (v *volumeModel) isLost() bool {
+	remaining := v.selectSlots(func(member *diskModel, _ *holder) bool { return !member.isGone(member.node) })
+	return remaining&^v.getSlotsWithoutFiles() == 0 && !slices.ContainsFunc(v.strays, (*holder).mayHaveChunks)
 }

@@ -93,6 +93,7 @@ func (d *disk) serve() error {
 	d.startTask(d.loadReplicas)
 	d.startTask(d.runMaintenance)
 	d.startTask(d.runScrubs)
+	d.startTask(d.watchForReturnedFiles)
 	session, probedAt := newSession(), time.Now()
 	for d.ctx.Err() == nil {
 		if d.registration.Load() == nil {

@@ -96,7 +96,11 @@ func (d *disk) startHandoffs() {
 			if r.task.delay = min(max(2*r.task.delay, minTaskDelay), maxTaskDelay); !r.state.HandOff(environment) {
 				return
 			}
-			if err := r.removeFiles(); err != nil {
+			err := r.checkFileIsLoaded()
+			if err == nil {
+				err = r.removeFiles()
+			}
+			if err != nil {
 				d.cancel(fmt.Errorf("remove volume %s: %w", r.volume, err))
 				return
 			}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -38,6 +39,8 @@ type writer struct {
 	isClosed          bool
 	lastAppendAt      time.Time
 	running           sync.WaitGroup
+	// hasAppended is set before the first write to the chunks file.
+	hasAppended atomic.Bool
 
 	// The remaining fields belong to the goroutine.
 	deletionsOffset int64
@@ -184,6 +187,10 @@ func (d *disk) writeBatch(file vfs.File, batch []byte, entries []protocol.Entry)
 
 // appendChunks leaves the end offset unchanged if it fails, so the next batch overwrites this one.
 func (r *replica) appendChunks(requests []*appendRequest) error {
+	if err := r.checkFileIsLoaded(); err != nil {
+		return err
+	}
+	r.writer.hasAppended.Store(true)
 	file, sizeBytes, err := r.openForWriting(chunksSuffix)
 	if err != nil {
 		return err

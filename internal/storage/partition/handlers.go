@@ -71,6 +71,8 @@ func (s *Server) listHandlers() map[wire.Method]handler {
 		storageapi.MethodReplicateBlob:      {clients, s.limits.replications, false, (*replica).serveReplicateBlob},
 		storageapi.MethodFetchChunk:         {peers, s.limits.peerReads, false, (*replica).serveFetchChunk},
 		storageapi.MethodFetchRecord:        {peers, s.limits.peerReads, false, (*replica).serveFetchRecord},
+
+		storageapi.MethodListReferencedVolumes: {wire.RoleKey, s.limits.scans, true, (*replica).serveListReferencedVolumes},
 	}
 }
 

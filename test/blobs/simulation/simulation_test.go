@@ -151,7 +151,7 @@ func simulate(seed uint64, extend func(*world)) (statistics map[string]int, fail
 }
 
 func TestSimulation(t *testing.T) {
-	simulateSeeds(t, func(*world) {}, "acknowledgements", "moves", "forced moves", "cancelled moves", "handoffs", "retired", "relearned", "rollbacks noticed")
+	simulateSeeds(t, func(*world) {}, "acknowledgements", "moves", "forced moves", "cancelled moves", "handoffs", "retired", "relearned", "relearned after retirement", "reopened", "rollbacks noticed")
 }
 
 // simulateSeeds requires that some seed counts each of expectedEvents.

@@ -176,6 +176,10 @@ func (w *world) countChange(change volumes.Record) {
 	case previous == nil && change.IsRecovered:
 		w.statistics["relearned"]++
 	case previous == nil || previous.Revision != change.Revision:
+	case previous.State == blobapi.VolumeRetired:
+		w.statistics["relearned after retirement"]++
+	case previous.State == blobapi.VolumeSealed && change.State == blobapi.VolumeOpen:
+		w.statistics["reopened"]++
 	case change.State == blobapi.VolumeRetired:
 		w.statistics["retired"]++
 	case change.Members != previous.Members && len(change.Unmerged) > 0:
@@ -228,7 +232,8 @@ func newWorld(seed uint64) *world {
 	w := &world{random: rand.New(rand.NewPCG(seed, 0)), statistics: map[string]int{}}
 	w.cluster = volumes.Cluster{
 		State: new(volumes.State), Version: placement.Version{Epoch: 1}, Nodes: map[wire.NodeID]volumes.Node{}, InitialNodeCount: blobapi.ReplicaCount,
-		RepairDelay: time.Second + w.drawDuration(8*time.Second), MaxMovesPerDisk: 1 + w.random.IntN(4), MinVolumeBytes: uint64(1+w.random.IntN(6)) * chunkBytes,
+		ClusterVersion: wire.MaxClusterVersion,
+		RepairDelay:    time.Second + w.drawDuration(8*time.Second), MaxMovesPerDisk: 1 + w.random.IntN(4), MinVolumeBytes: uint64(1+w.random.IntN(6)) * chunkBytes,
 	}
 	w.electLeader()
 	for index := range 3 + w.random.IntN(4) {

@@ -164,6 +164,7 @@ func (r *Replica) GetReport() blobapi.ReplicaReport {
 	defer r.mutex.Unlock()
 	report := r.progress
 	report.Digest, report.StoredBytes = r.index.digest, uint64(r.index.totalBytes)
+	report.HasChunkFile = r.endOffset > 0
 	report.ChunkCount, report.DamagedCount = uint64(r.index.intactCount), uint64(r.index.damagedCount)
 	return report
 }

@@ -105,6 +105,7 @@ func (a Assignment) IsStray() bool {
 // HandOff returns true if the caller must remove the replica's files, after which the replica
 // answers nothing. The controller's word does not suffice for that: each of three members
 // must confirm, at the generation that excludes this replica, that it holds all of its content.
+// A retired volume has no members, so its replica goes only if each of its chunks is deleted.
 func (r *Replica) HandOff(environment Environment) bool {
 	assignment := r.getAssignment()
 	volume := assignment.Volume
@@ -114,7 +115,7 @@ func (r *Replica) HandOff(environment Environment) bool {
 	if volume.State == blobapi.VolumeRetired {
 		return r.dropIfContained(assignment, nil, nil)
 	}
-	if volume.State != blobapi.VolumeSealed || volume.Incoming != 0 || slices.Contains(volume.Members[:], 0) {
+	if volume.Incoming != 0 || slices.Contains(volume.Members[:], 0) {
 		return false
 	}
 	var members []blobapi.Target
@@ -129,6 +130,9 @@ func (r *Replica) dropIfContained(assignment Assignment, digests *Digests, listi
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.progress.HasUnmergedEntries = slices.ContainsFunc(listings, func(listing *Listing) bool { return listing != nil && !r.isContainedIn(listing) })
+	if assignment.Volume.State == blobapi.VolumeRetired {
+		r.progress.HasUnmergedEntries = r.index.intactCount+r.index.damagedCount > 0
+	}
 	// At a later generation the replica may be a member again, on which another stray relies.
 	isUnchanged := r.getAssignment() == assignment && (digests == nil || *digests == r.index.digests)
 	r.isDropped = r.isDropped || (isUnchanged && !r.progress.HasUnmergedEntries && !slices.Contains(listings, nil))

@@ -1,0 +1,81 @@
+package controller
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/api/blobapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/controller/volumes"
+	"github.com/harbornote/shredstore/internal/sys/wait"
+)
+
+const (
+	// A scan of the references is followed by a pause of referencePauseFactor times its duration, within these bounds.
+	minReferencePause    = 5 * time.Second
+	maxReferencePause    = 10 * time.Minute
+	referencePauseFactor = 4
+	// maxUnknownVolumeDelay bounds the repair delay for which a rebuilt controller waits for disks to report.
+	maxUnknownVolumeDelay = 10 * time.Minute
+)
+
+// mayLackLostVolumes reports whether the controller was rebuilt, and has only the volumes that disks have reported.
+func (l *leader) mayLackLostVolumes() (mayLack bool) {
+	l.machine.read(func() { mayLack = l.machine.topology.IsRebuilt && !l.machine.volumes.AreReferencesKnown })
+	return mayLack && l.getClusterVersion() >= wire.ClusterVersion3
+}
+
+// checkLostVolumes makes the lost volumes those that no disk holds and some object refers to. The
+// partitions own the second fact, so it asks them while any volume is lost, and once after a recovery.
+func (l *leader) checkLostVolumes(ctx context.Context) (err error) {
+	startedAt, cluster := time.Now(), l.DescribeCluster()
+	retirements := map[blobapi.VolumeID]volumes.Record{}
+	for _, record := range l.volumes.GetRecentAssessment().Lost {
+		if record.State == blobapi.VolumeSealed {
+			retirements[record.ID] = record.BuildRetirement()
+		}
+	}
+	isSearchDue := l.mayLackLostVolumes() && startedAt.Sub(cluster.ListeningSince) > downTimeout+min(cluster.RepairDelay, maxUnknownVolumeDelay)
+	if cluster.ClusterVersion >= wire.ClusterVersion3 {
+		err = l.scanReferences(ctx, retirements, isSearchDue)
+	}
+	_ = wait.Sleep(ctx, min(max(minReferencePause, referencePauseFactor*time.Since(startedAt)), maxReferencePause))
+	return err
+}
+
+// scanReferences commits the retirements of the volumes that no object refers to. A retirement destroys
+// nothing: chunks that return later bring their volume back. If addsUnknown, it also records as lost
+// each referenced volume that the state lacks.
+func (l *leader) scanReferences(ctx context.Context, retirements map[blobapi.VolumeID]volumes.Record, addsUnknown bool) error {
+	for cursor := (wire.StorageID{}); addsUnknown || len(retirements) > 0; {
+		referenced, next, err := l.config.ListReferencedVolumes(ctx, cursor)
+		if err != nil {
+			l.config.Logger.Debug("listing the referenced volumes failed", "error", err)
+			if err := wait.Sleep(ctx, minReferencePause); err != nil {
+				return err
+			}
+			continue
+		}
+		state, _ := l.GetVolumeState()
+		var lost []volumes.Record
+		for _, id := range referenced {
+			delete(retirements, id)
+			if addsUnknown && state.GetRecord(id) == nil {
+				lost = append(lost, volumes.NewLostRecord(id, time.Now()))
+			}
+		}
+		if err := l.volumes.CommitChanges(ctx, lost); err != nil {
+			return err
+		}
+		if next == (wire.StorageID{}) {
+			break
+		}
+		cursor = next
+	}
+	if err := l.volumes.CommitChanges(ctx, slices.Collect(maps.Values(retirements))); err != nil || !addsUnknown {
+		return err
+	}
+	return l.ProposeVolumeCommand(ctx, &volumes.Command{AreReferencesKnown: true})
+}

@@ -1,0 +1,154 @@
+package volumes
+
+import (
+	"encoding/json"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/api/blobapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/sys/testutil"
+)
+
+const (
+	// Each month, deletions and erasures remove a mean of monthlyDeletedShare of a volume. 50,000 erasures a day are 3.8% of 40 million users.
+	monthlyDeletedShare = 0.05
+	annualFailedShare   = 0.02
+	rebootGroupCount    = 30
+)
+
+// runMonth models a month of a cluster that keeps liveBytes. A step takes a minute, and those in which nothing happens are skipped.
+func (c *testCluster) runMonth(random *rand.Rand, liveBytes uint64) {
+	c.stepDuration, c.copyBytesPerSecond = time.Minute, 40e6
+	for _, record := range c.State.ListRecords() {
+		c.resizeVolume(record, uint64(float64(c.sizes[record.ID])*(1-2*monthlyDeletedShare*random.Float64())))
+	}
+	c.fill(liveBytes - min(c.storedBytes, liveBytes))
+	for _, n := range c.nodes {
+		for index := range n.disks {
+			if random.Float64() < annualFailedShare/12 {
+				n.disks[index].isFailed = true
+			}
+		}
+	}
+	c.runSteps(4)
+	c.runUntilRepaired()
+	for _, n := range c.nodes {
+		for index, disk := range n.disks {
+			if disk.isFailed {
+				n.disks[index] = c.registerDisk(n, index)
+			}
+		}
+	}
+	// Each group lies in one zone, and is down for longer than the repair delay.
+	for group := range rebootGroupCount {
+		for _, isDown := range []bool{true, false} {
+			for index := group; index < len(c.nodes); index += rebootGroupCount {
+				c.nodes[index].isDown = isDown
+			}
+			c.runSteps(3)
+		}
+	}
+	c.runSteps(20)
+}
+
+// measureLoss returns the number of copysets, the probability that lostCount random nodes hold all
+// replicas of some volume, and the mean bytes that are lost then.
+func (c *testCluster) measureLoss(lostCount, trialCount int) (copysetCount int, probability, lostBytes float64) {
+	bytesByNodes := map[[blobapi.ReplicaCount]wire.NodeID]float64{}
+	for _, record := range c.State.ListRecords() {
+		var nodes [blobapi.ReplicaCount]wire.NodeID
+		for slot, member := range record.Members {
+			nodes[slot] = c.State.Disks[member].Node
+		}
+		if slices.Sort(nodes[:]); c.sizes[record.ID] > 0 {
+			bytesByNodes[nodes] += float64(c.sizes[record.ID])
+		}
+	}
+	random, lossCount := rand.New(rand.NewPCG(3, 4)), 0
+	for range trialCount {
+		var lost []wire.NodeID
+		for len(lost) < lostCount {
+			if node := c.nodes[random.IntN(len(c.nodes))].id; !slices.Contains(lost, node) {
+				lost = append(lost, node)
+			}
+		}
+		slices.Sort(lost)
+		previousBytes := lostBytes
+		for third := range lost {
+			for second := range third {
+				for first := range second {
+					lostBytes += bytesByNodes[[...]wire.NodeID{lost[first], lost[second], lost[third]}]
+				}
+			}
+		}
+		if lostBytes > previousBytes {
+			lossCount++
+		}
+	}
+	return len(bytesByNodes), float64(lossCount) / float64(trialCount), lostBytes / float64(max(lossCount, 1))
+}
+
+func TestVolumesAndCopysetsStayBoundedOverMonths(t *testing.T) {
+	t.Parallel()
+	const nodeCount, liveBytes = 90, 50e12
+	c, random := newTestCluster(t, nodeCount, 2), rand.New(rand.NewPCG(5, 6))
+	c.fill(liveBytes)
+	freshCount := len(c.State.ListRecords())
+	for range 8 {
+		c.runMonth(random, liveBytes)
+	}
+	c.requireThreeZones()
+	volumeCount := len(c.State.ListRecords())
+	copysetCount, _, _ := c.measureLoss(0, 0)
+	t.Logf("%d volumes became %d, in %d copysets; nodes within %.1f%% of the mean", freshCount, volumeCount, copysetCount, 100*c.measureImbalance())
+	// On 600 nodes, 30 copysets for each node would lose data in 1% of the failures of six.
+	if volumeCount > 2*freshCount || copysetCount > 30*nodeCount || c.measureImbalance() > 0.1 {
+		t.Errorf("expected at most %d volumes, %d copysets and an imbalance of 10%%", 2*freshCount, 30*nodeCount)
+	}
+}
+
+func (c *testCluster) reportMetrics(b *testing.B) {
+	_, mapBytes := c.fetchMap(new(blobapi.Map))
+	b.ReportMetric(float64(len(c.State.ListRecords())), "volumes")
+	b.ReportMetric(float64(mapBytes)/1e6, "map-MB")
+	b.ReportMetric(float64(len(testutil.RequireValue(json.Marshal(c.State))))/1e6, "snapshot-MB")
+	b.ReportMetric(float64(c.planningTime.Milliseconds()), "last-pass-ms")
+	b.ReportMetric(100*c.measureImbalance(), "imbalance-percent")
+	for name, lostCount := range map[string]int{"six": 6, "twelve": 12} {
+		copysetCount, probability, lostBytes := c.measureLoss(lostCount, 500_000)
+		b.ReportMetric(float64(copysetCount), "copysets")
+		b.ReportMetric(100*probability, name+"-loss-percent")
+		b.ReportMetric(lostBytes/1e9, name+"-lost-GB")
+	}
+	c.stepDuration, c.copyBytesPerSecond, c.RepairDelay = 5*time.Second, 40e6, time.Second
+	var maxRepairTime time.Duration
+	for _, n := range c.nodes[:3] {
+		n.isDown = true
+		c.runSteps(1)
+		maxRepairTime = max(maxRepairTime, c.runUntilRepaired())
+	}
+	b.ReportMetric(float64(c.nodes[0].getStoredBytes())/1e12, "node-TB")
+	b.ReportMetric(maxRepairTime.Minutes(), "repair-minutes")
+}
+
+// BenchmarkTwoPetabytes runs the planner on modelled nodes. Run it with -benchtime 1x -timeout 2h.
+func BenchmarkTwoPetabytes(b *testing.B) {
+	const liveBytes = 2e15
+	for name, monthCount := range map[string]int{"fresh": 0, "five-years": 60} {
+		b.Run(name, func(b *testing.B) {
+			c, random := newTestCluster(b, 600, 12), rand.New(rand.NewPCG(5, 6))
+			c.fill(liveBytes)
+			c.runSteps(100)
+			for month := range monthCount {
+				c.runMonth(random, liveBytes)
+				copysetCount, _, _ := c.measureLoss(0, 0)
+				b.Logf("month %d: %d volumes, %d copysets, imbalance %v%%", month+1, len(c.State.ListRecords()), copysetCount, math.Round(100*c.measureImbalance()))
+			}
+			c.reportMetrics(b)
+		})
+	}
+}

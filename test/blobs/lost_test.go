@@ -1,0 +1,125 @@
+package blobs
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/sys/testutil"
+	"github.com/harbornote/shredstore/test/blobtest"
+	"github.com/harbornote/shredstore/test/harness"
+)
+
+// hideVolumeFiles renames the files of every volume until putBack is called.
+func hideVolumeFiles(t testing.TB, directories []string) (putBack func()) {
+	paths := listFiles(directories, "[0-9]*")
+	for _, path := range paths {
+		testutil.RequireNoError(t, os.Rename(path, path+".hidden"))
+	}
+	return func() {
+		for _, path := range paths {
+			testutil.RequireNoError(t, os.Rename(path+".hidden", path))
+		}
+	}
+}
+
+func TestFilesThatReturnAreServedAgain(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct{ isRetired, isRestarted bool }{{false, false}, {false, true}, {true, false}, {true, true}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t, blobtest.Options{})
+			chunks := f.writeChunks(20, testChunkBytes)
+			f.waitForCopies(f.Directories(), chunks)
+			f.sealAndWaitForIndexes()
+			var putBack func()
+			f.restartAll(func() { putBack = hideVolumeFiles(t, f.Directories()) })
+			f.WaitUntilRepaired()
+			if counts := f.Assess().Counts; counts.Lost == 0 {
+				t.Errorf("counts = %+v, expected lost volumes", counts)
+			}
+			if test.isRetired {
+				f.RetireLostVolumes()
+			}
+			if test.isRestarted {
+				f.restartAll(putBack)
+			} else {
+				putBack()
+			}
+			f.waitUntilReadable(chunks)
+			f.WaitUntilRepaired()
+			f.waitForCopies(f.Directories(), chunks)
+			if counts := f.Assess().Counts; counts.Lost > 0 {
+				t.Errorf("counts = %+v, expected no loss", counts)
+			}
+		})
+	}
+}
+
+func (a *album) requireUnsafeToStop(name, expectedReason string) {
+	a.t.Helper()
+	response, err := a.Client.CheckSafeToStop(a.t.Context(), name)
+	if err != nil || response.IsSafe || !strings.Contains(strings.Join(response.Reasons, "\n"), expectedReason) {
+		a.t.Errorf("stopping %s gives %+v, %v, expected the reason %q", name, response, err, expectedReason)
+	}
+}
+
+func TestLostVolumeIsReportedAcrossARecoveryUntilNoObjectRefersToIt(t *testing.T) {
+	t.Parallel()
+	const photoCount = 6
+	a := startAlbum(t, harness.Options{}, func(*harness.Cluster) {})
+	a.storePhotos(photoCount)
+	a.EraseUsers("unknown") // A receipt proves that the archive is complete.
+	storageNodes, keyNodes := a.ListNodes(wire.RoleStorage), a.ListNodes(wire.RoleKey)
+	harness.KillNodes(storageNodes)
+	for _, directory := range a.listDirectories(storageNodes...) {
+		harness.RequireNoError(t, os.RemoveAll(directory))
+	}
+	a.StartNodes(storageNodes...)
+	waitForStatus(t, a.Cluster, "volumes are lost", func(status client.ClusterStatus) bool { return status.Volumes.Lost > 0 })
+	a.requireUnsafeToStop("storage-1", "already lost")
+
+	harness.KillNodes(a.ListNodes(wire.AllRoles))
+	for _, node := range keyNodes {
+		harness.RequireNoError(t, os.RemoveAll(node.DataDirectory))
+		tokenFile := node.Command[slices.Index(node.Command, "--token-file")+1]
+		a.RunCLI("key-service", "recover", "--token-file", tokenFile, "--data-dir", node.DataDirectory, "--seal-store", "file", "--seal-dir", node.SealDirectory)
+	}
+	a.StartNodes(a.ListNodes(wire.AllRoles)...)
+	if counts := waitForStatus(t, a.Cluster, "status answers", func(client.ClusterStatus) bool { return true }).Volumes; counts.Lost == 0 && !counts.IsLostCountPartial {
+		t.Errorf("after the recovery, volumes = %+v", counts)
+	}
+	_, err := a.Client.UpdatePolicy(t.Context(), map[string]int64{"repair_delay_seconds": 1})
+	harness.RequireNoError(t, err)
+	waitForStatus(t, a.Cluster, "the lost volumes are known again", func(status client.ClusterStatus) bool {
+		return status.Volumes.Lost > 0 && !status.Volumes.IsLostCountPartial
+	})
+	if report, err := a.Client.CheckForDamage(t.Context(), client.DamageCheckRequest{}); err != nil || len(report.Damaged) != photoCount {
+		t.Errorf("damage = %+v, %v, expected %d objects", report, err, photoCount)
+	}
+	a.deleteOldestPhotos(photoCount)
+	waitForStatus(t, a.Cluster, "no volume is lost", func(status client.ClusterStatus) bool { return status.Volumes.Lost == 0 })
+	harness.WaitUntil(t, "the cluster is repaired", a.CheckRepaired)
+	a.RunCLI("node", "safe-to-stop", "storage-1")
+}
+
+func TestNearlyFullNodeIsNamedAndNotReliedOn(t *testing.T) {
+	t.Parallel()
+	a := startAlbum(t, harness.Options{}, func(cluster *harness.Cluster) { cluster.GetNode("storage-1").MountMemoryDisk() })
+	harness.WaitUntil(t, "the cluster is repaired", a.CheckRepaired)
+	a.GetNode("storage-1").FillDisk(220 << 20)
+	waitForStatus(t, a.Cluster, "the disk is full", func(status client.ClusterStatus) bool {
+		node := findNode(status, "storage-1")
+		return node.IsDiskFull && node.BlobDisks[0].IsFull
+	})
+	if output := a.RunCLI("status"); !strings.Contains(output, "Disk of storage-1:") || !strings.Contains(output, "full, with") {
+		t.Errorf("status does not name the full disk:\n%s", output)
+	}
+	a.requireUnsafeToStop("storage-2", `"storage-1", whose disk is full`)
+	a.requireUnsafeToStop("storage-2", "uploads would fail")
+	a.RunCLI("node", "safe-to-stop", "storage-1")
+}
