@@ -1,5 +1,5 @@
-// Package model_test checks the Spin models of seal rounds, key node replacement and
-// scheduled erasure exhaustively, and checks that the models detect planted bugs.
+// Package model_test checks the Spin models of seal rounds, key node replacement, the key
+// tree's pipeline and scheduled erasure exhaustively, and checks that the models detect planted bugs.
 package model_test
 
 import (
@@ -21,6 +21,9 @@ var sealRoundModel []byte
 
 //go:embed schedule_races.pml
 var scheduleModel []byte
+
+//go:embed tree_pipeline.pml
+var treePipelineModel []byte
 
 // Patterns in the verifier's output.
 const (
@@ -84,6 +87,20 @@ func TestScheduleModel(t *testing.T) {
 		"HOLD_DROPS_REQUEST":            `assertion violated .*committed.isStarted\|\|isCancelAcknowledged`,
 	} {
 		t.Run(cmp.Or(bug, "correct"), func(t *testing.T) { modelCase{bug: bug, expected: expected}.checkModel(t, scheduleModel) })
+	}
+}
+
+func TestTreePipelineModel(t *testing.T) {
+	const userKeyLost = `assertion violated \(\(present&.*wrappedUnder`
+	for bug, expected := range map[string]string{
+		"":                             noViolation,
+		"CREATION_UNDER_COMMITTED_KEY": userKeyLost,
+		"CREATION_UNDER_PENDING_NODE":  userKeyLost,
+		"CREATION_IGNORES_BASE_ROOT":   userKeyLost,
+		"EPOCH_IGNORES_CHILDREN":       `assertion violated \(present==`,
+		"BUILD_IGNORES_TOMBSTONE":      `assertion violated \(\(removed&wrappedUnder`,
+	} {
+		t.Run(cmp.Or(bug, "correct"), func(t *testing.T) { modelCase{bug: bug, expected: expected}.checkModel(t, treePipelineModel) })
 	}
 }
 

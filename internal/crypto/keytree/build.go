@@ -38,6 +38,8 @@ func newRootSubtree(subjects []wire.Subject) subtree {
 type buildInput struct {
 	// predecessors are as in BuildRemoval.
 	predecessors []*Update
+	// baseRoot, in an insertion, is the root as of the last predecessor.
+	baseRoot keymem.Key
 	// observeKey, if set, receives each generated user key.
 	observeKey func(wire.Subject, keymem.UserKey)
 }
@@ -102,3 +104,5 @@ func (b *builder) finishUpdate(baseRoot Version) *Update {
 func comparePosition(node NodeEntry, position Position) int {
 	return cmp.Compare(node.Position, position)
 }
+
+func compareNodes(left, right NodeEntry) int { return comparePosition(left, right.Position) }

@@ -8,27 +8,30 @@ import (
 // BuildInsert returns an update that gives a random key to each of subjects that
 // has none; Update.Users lists them. Lookup returns the keys after the commit.
 //
-// An update is built on the committed tree. Check rejects it as stale after a
-// rotation, or after an insertion that adds one of the same nodes or subjects.
-func (k *Keyring) BuildInsert(subjects []wire.Subject) (*Update, error) {
-	return k.BuildObservedInsert(subjects, nil)
+// predecessors are as in BuildRemoval, but for none of them may AddsPathOf hold of a
+// subject. Check rejects the update as stale unless exactly their rotations commit
+// first, and after an insertion that adds one of the same nodes or subjects.
+func (k *Keyring) BuildInsert(subjects []wire.Subject, predecessors ...*Update) (*Update, error) {
+	return k.BuildObservedInsert(subjects, nil, predecessors...)
 }
 
 // BuildObservedInsert is BuildInsert that also passes each new key to observe,
 // concurrently. The key is valid only during that call.
-func (k *Keyring) BuildObservedInsert(subjects []wire.Subject, observe func(wire.Subject, keymem.UserKey)) (*Update, error) {
+func (k *Keyring) BuildObservedInsert(subjects []wire.Subject, observe func(wire.Subject, keymem.UserKey), predecessors ...*Update) (*Update, error) {
 	root := newRootSubtree(subjects)
 	k.tree.storeMutex.RLock()
 	defer k.tree.storeMutex.RUnlock()
-	if !k.isActive() {
-		return nil, ErrLocked
+	baseRoot, baseVersion, err := k.cloneBaseRoot(predecessors)
+	if err != nil {
+		return nil, err
 	}
-	b := k.newBuilder(buildInput{observeKey: observe})
+	defer baseRoot.Destroy()
+	b := k.newBuilder(buildInput{predecessors: predecessors, baseRoot: baseRoot, observeKey: observe})
 	defer b.scratch.Destroy()
 	if err := b.insertBelow(root, keymem.Key{}); err != nil {
 		return nil, err
 	}
-	return b.finishUpdate(k.tree.root.Nonce()), nil
+	return b.finishUpdate(baseVersion), nil
 }
 
 // insertBelow adds the subjects of node. newKey is the key of a node that this
@@ -53,16 +56,12 @@ func (b *builder) insertBelow(node subtree, newKey keymem.Key) error {
 }
 
 // newNodeCipher returns a cipher under newKey or, if that is zero, under the
-// committed key of position.
+// key of the existing node at position.
 func (b *builder) newNodeCipher(position Position, newKey keymem.Key) (*keymem.Cipher, error) {
 	if !newKey.IsZero() {
 		return newKey.NewCipher(), nil
 	}
-	key, err := b.getNodeKey(position, b.bound)
-	if err != nil {
-		return nil, err
-	}
-	return key.NewCipher(), nil
+	return b.newBaseCipher(position)
 }
 
 func (b *builder) insertNode(node subtree, parent Position, newParentKey keymem.Key) error {

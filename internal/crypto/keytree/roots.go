@@ -45,10 +45,7 @@ func (k *Keyring) lockRoots() (unlock func()) {
 // cloneBaseRoot returns a copy of the root as of the last of predecessors.
 func (k *Keyring) cloneBaseRoot(predecessors []*Update) (keymem.Key, Version, error) {
 	defer k.lockRoots()()
-	version := k.tree.root.Nonce()
-	if len(predecessors) > 0 {
-		version = predecessors[len(predecessors)-1].Root.Nonce()
-	}
+	version := k.tree.getBaseVersion(predecessors)
 	key, err := k.getRootKey(version)
 	if err != nil {
 		return keymem.Key{}, version, err

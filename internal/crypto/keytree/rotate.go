@@ -14,9 +14,9 @@ import (
 // newRoot as a check. The caller keeps ownership of newRoot.
 //
 // The update is built on the committed tree as changed by predecessors: consecutive
-// rotations of this keyring, oldest first, of which a prefix may have committed.
-// Check rejects it as stale unless they all commit first, and after another
-// rotation or an insertion directly below a node that it rotates.
+// updates of this keyring, oldest first, of which a prefix may have committed.
+// Check rejects it as stale unless the nodes that it rotates then have exactly the
+// children that the predecessors gave them, and after another rotation.
 // Shape.EstimateRemovalBytes gives its size.
 func (k *Keyring) BuildRemoval(subjects []wire.Subject, newRoot keymem.Key, predecessors ...*Update) (*Update, error) {
 	retiredRoot, baseVersion, err := k.cloneBaseRoot(predecessors)
@@ -37,30 +37,6 @@ func (k *Keyring) BuildRemoval(subjects []wire.Subject, newRoot keymem.Key, pred
 	update := b.finishUpdate(baseVersion)
 	update.Removed = root.subjects
 	return update, k.addPendingRoot(update, newRoot)
-}
-
-// appendChildren appends the children of parent as of the last predecessor.
-func (b *builder) appendChildren(children []NodeEntry, parent Position) ([]NodeEntry, error) {
-	for _, predecessor := range slices.Backward(b.predecessors) {
-		if rewrapped := predecessor.listChildren(parent); len(rewrapped) > 0 {
-			return append(children, rewrapped...), nil
-		}
-	}
-	b.tree.stateMutex.RLock()
-	defer b.tree.stateMutex.RUnlock()
-	return b.tree.nodes.appendChildren(children, parent)
-}
-
-// appendRemainingUsers appends the users that leaf has as of the last predecessor,
-// except leaf.subjects.
-func (b *builder) appendRemainingUsers(users []UserEntry, leaf subtree) ([]UserEntry, error) {
-	for _, predecessor := range slices.Backward(b.predecessors) {
-		if len(predecessor.listRemoved(leaf.position)) > 0 {
-			isRemoved := func(user UserEntry) bool { return containsSubject(leaf.subjects, user.Subject) }
-			return append(users, slices.DeleteFunc(slices.Clone(predecessor.listUsers(leaf.position)), isRemoved)...), nil
-		}
-	}
-	return b.tree.appendRemainingUsers(users, leaf.position, leaf.subjects)
 }
 
 // keyRotation is the key of a node before and after a rotation.

@@ -152,7 +152,7 @@ func (t *Tree) appendPageWrites(writes []Write, update *Update) (_ []Write, err 
 			if merged, err = t.nodes.appendChildren(append(merged[:0], children...), parent); err != nil {
 				return nil, err
 			}
-			slices.SortFunc(merged, func(left, right NodeEntry) int { return comparePosition(left, right.Position) })
+			slices.SortFunc(merged, compareNodes)
 			children = merged
 		}
 		if cap(buffer)-len(buffer) < pageKeyBytes+len(children)*pageEntryBytes {

@@ -3,11 +3,12 @@ package driver
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
-	"sync/atomic"
 
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/keyservice/lookup"
 )
 
 const (
@@ -28,32 +29,51 @@ type creationRequest struct {
 type creationQueue struct {
 	mutex     sync.Mutex
 	requests  []*creationRequest
-	userCount atomic.Int64
+	userCount int
 	queued    Signal
 }
 
 func (q *creationQueue) addRequest(request *creationRequest) error {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if len(q.requests) >= maxQueuedCreationCount || q.userCount.Load() >= maxQueuedUserCount {
+	if len(q.requests) >= maxQueuedCreationCount || q.userCount >= maxQueuedUserCount {
 		return fmt.Errorf("creation queue at limit of %d requests or %d users: %w", maxQueuedCreationCount, maxQueuedUserCount, wire.ErrOverloaded)
 	}
 	q.requests = append(q.requests, request)
-	q.userCount.Add(int64(len(request.userIDs)))
+	q.userCount += len(request.userIDs)
 	q.queued.Broadcast()
 	return nil
 }
 
-func (q *creationQueue) takeBatch() (requests []*creationRequest, userIDs []string, subjects []wire.Subject) {
+// creationBatch holds the requests of one command.
+type creationBatch struct {
+	requests []*creationRequest
+	userIDs  []string
+	subjects []wire.Subject
+	creation *lookup.Creation
+}
+
+// takeBatch takes the oldest requests, up to the first whose subjects canCreate refuses.
+func (q *creationQueue) takeBatch(canCreate func([]wire.Subject) bool) *creationBatch {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	for len(q.requests) > 0 && len(userIDs) < creationBatchUserCount {
+	batch := &creationBatch{}
+	for len(q.requests) > 0 && len(batch.userIDs) < creationBatchUserCount && canCreate(q.requests[0].subjects) {
 		request := q.requests[0]
 		q.requests[0], q.requests = nil, q.requests[1:]
-		requests, userIDs, subjects = append(requests, request), append(userIDs, request.userIDs...), append(subjects, request.subjects...)
+		batch.requests = append(batch.requests, request)
+		batch.userIDs, batch.subjects = append(batch.userIDs, request.userIDs...), append(batch.subjects, request.subjects...)
 	}
-	q.userCount.Add(-int64(len(userIDs)))
-	return requests, userIDs, subjects
+	q.userCount -= len(batch.userIDs)
+	return batch
+}
+
+// returnBatch makes the requests of batch the oldest.
+func (q *creationQueue) returnBatch(batch *creationBatch) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.requests = slices.Concat(batch.requests, q.requests)
+	q.userCount += len(batch.userIDs)
 }
 
 // CreateUsers returns the state of each of userIDs once the new ones are committed.
@@ -71,26 +91,18 @@ func (t *Term) CreateUsers(ctx context.Context, userIDs []string) ([]keyapi.User
 	return request.states, request.err
 }
 
-// commitCreations commits the oldest queued requests as one command.
-func (t *Term) commitCreations() {
-	requests, userIDs, subjects := t.creations.takeBatch()
-	states, err := t.commitCreation(userIDs, subjects)
-	for _, request := range requests {
+// answerRequests takes the value of the applied command, or why there is none.
+func (b *creationBatch) answerRequests(value any, err error) {
+	var states []keyapi.UserState
+	if err == nil {
+		states = b.creation.ListStates(value)
+	} else {
+		err = fmt.Errorf("create %d users: %w: %w", len(b.userIDs), wire.ErrUnavailable, err)
+	}
+	for _, request := range b.requests {
 		if request.err = err; err == nil {
 			request.states, states = states[:len(request.userIDs)], states[len(request.userIDs):]
 		}
 		close(request.done)
 	}
-}
-
-func (t *Term) commitCreation(userIDs []string, subjects []wire.Subject) ([]keyapi.UserState, error) {
-	creation, err := t.Unlocked.BuildCreation(userIDs, subjects, t.replica.GetWallTime())
-	var value any
-	if err == nil && creation.Command != nil {
-		value, err = t.Propose(t.Context, creation.Command)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("create %d users: %w: %w", len(userIDs), wire.ErrUnavailable, err)
-	}
-	return creation.ListStates(value), nil
 }

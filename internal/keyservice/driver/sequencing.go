@@ -1,18 +1,26 @@
 package driver
 
 import (
+	"errors"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/keyservice/erasure"
 )
 
-// sequencerLoop proposes every change to the key tree. Creations and bursts of epochs
-// alternate, so neither starves.
+// sequencerLoop proposes every change to the key tree, each built on those in flight.
+// Creations and epochs alternate, so neither starves.
 type sequencerLoop struct {
 	*Term
 	sequencer *erasure.Sequencer
-	// epochs holds the proposals in flight, oldest first.
-	epochs []*proposal
+	// inFlight is ordered oldest first.
+	inFlight []treeProposal
+}
+
+// treeProposal is an epoch, unless it has a batch.
+type treeProposal struct {
+	*proposal
+	batch *creationBatch
 }
 
 func (t *Term) runSequencer() {
@@ -22,63 +30,82 @@ func (t *Term) runSequencer() {
 	}
 }
 
+// runStep proposes each command once, because a second attempt could follow a successor.
 func (l *sequencerLoop) runStep() {
 	controlChanged, requestsChanged := l.replica.ControlChanged.Subscribe(), l.replica.RequestsChanged.Subscribe()
 	creationQueued := l.creations.queued.Subscribe()
-	delay := l.proposeDueEpochs()
+	for len(l.inFlight) > 0 && isClosed(l.inFlight[0].done) {
+		l.finishOldest()
+	}
+	hasCreated := l.proposeCreations()
+	delay := l.proposeDueEpoch()
+	if hasCreated || delay == 0 {
+		return
+	}
 	var oldestDone <-chan struct{}
-	if len(l.epochs) > 0 {
-		oldestDone = l.epochs[0].done
+	if len(l.inFlight) > 0 {
+		oldestDone = l.inFlight[0].done
 	}
+	l.replica.Wait(l.Context, delay, controlChanged, requestsChanged, creationQueued, oldestDone)
+}
+
+// proposeCreations proposes the oldest queued requests as one command, and reports
+// whether it took any.
+func (l *sequencerLoop) proposeCreations() bool {
+	batch := l.creations.takeBatch(l.sequencer.CanCreate)
+	if len(batch.requests) == 0 {
+		return false
+	}
+	var err error
+	batch.creation, err = l.Unlocked.BuildCreation(batch.userIDs, batch.subjects, l.replica.GetWallTime(), l.sequencer.ListUpdates()...)
+	if err != nil || batch.creation.Command == nil {
+		batch.answerRequests(nil, err)
+		return true
+	}
+	l.sequencer.AddCreation(batch.creation.Command)
+	l.inFlight = append(l.inFlight, treeProposal{proposal: l.startProposal(batch.creation.Command), batch: batch})
+	return true
+}
+
+// proposeDueEpoch returns the time until the next epoch, or zero if it proposed one.
+func (l *sequencerLoop) proposeDueEpoch() time.Duration {
+	view := l.State.View()
+	work, isNeeded := l.sequencer.GetWork(view, l.GetReleasedSequence())
+	if !isNeeded {
+		return NoTimeout
+	}
+	if work.IsBlocked {
+		return retryDelay
+	}
+	if delay := l.schedule.GetDelay(work, view.UserCount); delay > 0 {
+		return delay
+	}
+	epoch, err := l.sequencer.BuildEpoch(view, l.schedule.GetRemovalLimit(view.UserCount))
+	if err != nil {
+		l.reportProblem("build epoch", err)
+		return retryDelay
+	}
+	l.schedule.RecordEpoch(len(epoch.Update.Removed))
+	l.inFlight = append(l.inFlight, treeProposal{proposal: l.startProposal(epoch)})
+	return 0
+}
+
+// finishOldest handles the outcome of the oldest proposal. A creation that was rejected
+// together with a predecessor, or that the group had no room for, is built again.
+func (l *sequencerLoop) finishOldest() {
+	oldest := l.inFlight[0]
+	l.inFlight[0], l.inFlight = treeProposal{}, l.inFlight[1:]
+	err := oldest.result.Rejection
+	l.sequencer.FinishUpdate(err == nil)
 	switch {
-	case l.creations.userCount.Load() > 0:
-		// A creation that is built on a tree node which an epoch replaces would be rejected.
-		for len(l.epochs) > 0 {
-			l.finishEpoch()
-		}
-		l.commitCreations()
-	case isClosed(oldestDone):
-		l.finishEpoch()
+	case oldest.batch == nil:
+		l.reportProblem("commit epoch", err)
+	case errors.Is(err, wire.ErrStale) || errors.Is(err, wire.ErrOverloaded):
+		l.creations.returnBatch(oldest.batch)
 	default:
-		l.replica.Wait(l.Context, delay, controlChanged, requestsChanged, creationQueued, oldestDone)
+		oldest.batch.answerRequests(oldest.result.Value, err)
 	}
-}
-
-// proposeDueEpochs returns the time until the next epoch. It proposes each epoch once,
-// because a second attempt could follow a successor.
-func (l *sequencerLoop) proposeDueEpochs() time.Duration {
-	for {
-		view := l.State.View()
-		work, isNeeded := l.sequencer.GetWork(view, l.GetReleasedSequence())
-		if !isNeeded {
-			return NoTimeout
-		}
-		if work.IsBlocked {
-			return retryDelay
-		}
-		if delay := l.schedule.GetDelay(work, view.UserCount); delay > 0 {
-			return delay
-		}
-		epoch, err := l.sequencer.BuildEpoch(view, l.schedule.GetRemovalLimit(view.UserCount))
-		if err != nil {
-			l.reportProblem("build epoch", err)
-			return retryDelay
-		}
-		l.schedule.RecordEpoch(len(epoch.Update.Removed))
-		l.epochs = append(l.epochs, l.startProposal(epoch))
-	}
-}
-
-// finishEpoch waits for the oldest epoch in flight.
-func (l *sequencerLoop) finishEpoch() {
-	err := waitForClose(l.Context, l.replica, l.epochs[0].done)
-	if err == nil {
-		err = l.epochs[0].result.Rejection
-	}
-	l.epochs = l.epochs[1:]
-	l.sequencer.FinishEpoch(err == nil)
-	l.reportProblem("commit epoch", err)
-	if err != nil && len(l.epochs) == 0 {
+	if err != nil && len(l.inFlight) == 0 {
 		l.replica.Wait(l.Context, retryDelay)
 	}
 }

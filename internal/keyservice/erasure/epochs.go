@@ -10,14 +10,19 @@ import (
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 )
 
-// Sequencer builds the epochs of one leadership term. Several may be in flight, but the
-// caller creates users only while none is. It is not safe for concurrent use.
+// maxInFlightCreationCount makes the requests of a burst share their commands.
+const maxInFlightCreationCount = 8
+
+// Sequencer orders the changes to the key tree in one leadership term. Each epoch or
+// creation is built on those in flight. It is not safe for concurrent use.
 type Sequencer struct {
 	state   *state.State
 	keyring *keytree.Keyring
-	// inFlight holds the epochs that await FinishEpoch, oldest first.
-	inFlight []builtEpoch
-	// hasFailed means that a predecessor of inFlight failed, so all of them will.
+	// updates holds the changes that await FinishUpdate, oldest first, and epochs
+	// holds the epochs among them.
+	updates []*keytree.Update
+	epochs  []builtEpoch
+	// hasFailed means that a predecessor of updates failed, so nothing may be built on them.
 	hasFailed bool
 }
 
@@ -41,10 +46,10 @@ type epochBase struct {
 }
 
 func (s *Sequencer) getBase(view *state.View) epochBase {
-	if len(s.inFlight) == 0 {
+	if len(s.epochs) == 0 {
 		return epochBase{epoch: view.Epoch, removedCount: view.RemovedCount}
 	}
-	last := s.inFlight[len(s.inFlight)-1]
+	last := s.epochs[len(s.epochs)-1]
 	return epochBase{epoch: last.ParentEpoch + 1, removedCount: last.removedCount, inFlightShares: last.SealedRoot.Shares}
 }
 
@@ -64,13 +69,13 @@ type EpochWork struct {
 	IsBlocked bool
 }
 
-// GetWork returns false if no epoch is needed or it must wait for FinishEpoch. view must be
+// GetWork returns false if no epoch is needed or it must wait for FinishUpdate. view must be
 // read after the outcome of every finished command. releasedSequence is Leader.GetReleasedSequence.
 func (s *Sequencer) GetWork(view *state.View, releasedSequence uint64) (work EpochWork, isNeeded bool) {
 	base := s.getBase(view)
 	work = EpochWork{
 		RemovalCount:  view.RequestCount - base.removedCount,
-		InFlightCount: len(s.inFlight),
+		InFlightCount: len(s.epochs),
 		HasUnusedKey:  slices.ContainsFunc(view.Members, base.hasUnusedSealKey),
 		// A recovery that forgot the incoming member would not count its share.
 		IsBlocked: view.Replacement != nil && view.Replacement.Sequence > releasedSequence,
@@ -80,7 +85,7 @@ func (s *Sequencer) GetWork(view *state.View, releasedSequence uint64) (work Epo
 
 // BuildEpoch returns an epoch with a fresh root, without the users of at most removalLimit
 // of the oldest erasure requests. view is one for which GetWork found unblocked work. The
-// caller must propose epochs in order, and call FinishEpoch for each.
+// caller must propose epochs in order, and call FinishUpdate for each.
 //
 // The shares are encrypted to the committed seal keys of view, and the tree
 // descends from that of view. So the root reaches no user whose removal precedes
@@ -96,23 +101,39 @@ func (s *Sequencer) BuildEpoch(view *state.View, removalLimit uint64) (*state.Co
 		return nil, err
 	}
 	defer root.Destroy()
-	predecessors := make([]*keytree.Update, len(s.inFlight))
-	for index, predecessor := range s.inFlight {
-		predecessors[index] = predecessor.Update
-	}
-	update, err := s.keyring.BuildRemoval(subjects, root, predecessors...)
+	update, err := s.keyring.BuildRemoval(subjects, root, s.updates...)
 	if err != nil {
 		return nil, err
 	}
 	epoch := &state.CommitEpoch{ParentEpoch: base.epoch, Update: update, SealedRoot: sealedRoot}
-	s.inFlight = append(s.inFlight, builtEpoch{CommitEpoch: epoch, removedCount: base.removedCount + uint64(len(subjects))})
+	s.updates = append(s.updates, update)
+	s.epochs = append(s.epochs, builtEpoch{CommitEpoch: epoch, removedCount: base.removedCount + uint64(len(subjects))})
 	return epoch, nil
 }
 
-// FinishEpoch records the outcome of the oldest epoch in flight.
-func (s *Sequencer) FinishEpoch(isAccepted bool) {
-	s.inFlight = slices.Delete(s.inFlight, 0, 1)
-	s.hasFailed = len(s.inFlight) > 0 && (s.hasFailed || !isAccepted)
+// CanCreate reports whether a creation of subjects may be built on ListUpdates now.
+// If not, it may be after a call of FinishUpdate.
+func (s *Sequencer) CanCreate(subjects []wire.Subject) bool {
+	isConflicting := func(update *keytree.Update) bool { return slices.ContainsFunc(subjects, update.AddsPathOf) }
+	return !s.hasFailed && len(s.updates)-len(s.epochs) < maxInFlightCreationCount && !slices.ContainsFunc(s.updates, isConflicting)
+}
+
+// ListUpdates returns the changes in flight, oldest first. The caller must not modify them.
+func (s *Sequencer) ListUpdates() []*keytree.Update { return s.updates }
+
+// AddCreation records a creation that was built on ListUpdates. The caller must propose
+// it next, and call FinishUpdate for it.
+func (s *Sequencer) AddCreation(creation *state.CreateUsers) {
+	s.updates = append(s.updates, creation.Update)
+}
+
+// FinishUpdate records the outcome of the oldest change in flight.
+func (s *Sequencer) FinishUpdate(isAccepted bool) {
+	if s.updates[0].IsRotation() {
+		s.epochs = slices.Delete(s.epochs, 0, 1)
+	}
+	s.updates = slices.Delete(s.updates, 0, 1)
+	s.hasFailed = len(s.updates) > 0 && (s.hasFailed || !isAccepted)
 }
 
 func (s *Sequencer) listSubjects(firstSequence, count uint64) ([]wire.Subject, error) {

@@ -7,6 +7,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
+	"github.com/harbornote/shredstore/internal/crypto/keytree"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 )
 
@@ -22,8 +23,8 @@ type Creation struct {
 }
 
 // BuildCreation generates a key for each of userIDs that is neither live nor
-// erased. subjects are those of userIDs. No other change of the key tree may be in flight.
-func (u *Unlocked) BuildCreation(userIDs []string, subjects []wire.Subject, now time.Time) (*Creation, error) {
+// erased. subjects are those of userIDs. predecessors are as in keytree.Keyring.BuildInsert.
+func (u *Unlocked) BuildCreation(userIDs []string, subjects []wire.Subject, now time.Time, predecessors ...*keytree.Update) (*Creation, error) {
 	creation := &Creation{
 		subjects:       subjects,
 		firstIndexes:   make(map[wire.Subject]int, len(subjects)),
@@ -46,7 +47,7 @@ func (u *Unlocked) BuildCreation(userIDs []string, subjects []wire.Subject, now 
 	update, err := u.keyring.BuildObservedInsert(candidates, func(subject wire.Subject, key keymem.UserKey) {
 		index := creation.firstIndexes[subject]
 		creation.listingEntries[index] = encodeListingEntry(subject, key, userIDs[index])
-	})
+	}, predecessors...)
 	if err == nil && len(update.Users) > 0 {
 		entries := slices.DeleteFunc(slices.Clone(creation.listingEntries), func(entry []byte) bool { return entry == nil })
 		creation.Command = &state.CreateUsers{Update: update, ListingChunks: encodeListingChunks(entries, now)}

@@ -45,6 +45,7 @@ func (r *replica) Propose(termNumber uint64, command state.Command, done func(st
 		}
 		r.deposeOnEpoch(r.node)
 	}
+	r.oracle.pipelineCounts.countProposal(r.state, command)
 	data := state.Encode(command)
 	r.oracle.findings.AddCommand(data)
 	// Raft drops proposals during a leadership transfer.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
+	"github.com/harbornote/shredstore/internal/crypto/keytree"
 	"github.com/harbornote/shredstore/internal/crypto/seal"
 	"github.com/harbornote/shredstore/internal/crypto/seal/sealtest"
 	"github.com/harbornote/shredstore/internal/keyservice/offline"
@@ -28,9 +29,11 @@ type oracle struct {
 	// detachedDevices are seal stores that their nodes lost, but that still exist.
 	detachedDevices []*sealtest.Device
 	// newest is the last committed view, and newestVoters is the membership at it.
-	newest       *state.View
-	newestVoters []wire.ReplicaID
-	verifier     *receipt.Verifier
+	newest         *state.View
+	newestVoters   []wire.ReplicaID
+	verifier       *receipt.Verifier
+	committedRoots map[keytree.Version]bool
+	pipelineCounts pipelineCounts
 	// receipted holds every subject for which a receipt was ever issued.
 	receipted map[wire.Subject]bool
 	// allowsUnfenced is set once the wait for fences may have timed out.
@@ -40,7 +43,7 @@ type oracle struct {
 func newOracle(s *simulator) *oracle {
 	return &oracle{
 		simulator: s, findings: offline.NewFindings(), newest: &state.View{Control: &state.Control{}},
-		receipted: map[wire.Subject]bool{},
+		receipted: map[wire.Subject]bool{}, committedRoots: map[keytree.Version]bool{},
 	}
 }
 
@@ -55,8 +58,17 @@ func (o *oracle) observeApply(r *replica, data []byte, result state.Result) {
 	o.newest, o.newestVoters = view, r.listVoters()
 	command := requireValue(state.Decode(data))
 	o.traceEvent("%d: %T %v", view.Mark.Sequence, command, result.Rejection)
-	if _, isCreation := command.(*state.CreateUsers); isCreation {
+	if _, isEpoch := command.(*state.CommitEpoch); isEpoch || o.verifier == nil {
+		o.committedRoots[r.state.Tree().RootVersion()] = true
+	}
+	// Only the failure of an epoch that it was built on excuses the rejection of a creation.
+	if creation, isCreation := command.(*state.CreateUsers); isCreation && o.committedRoots[creation.Update.BaseRoot] {
 		requireNoError(result.Rejection)
+	} else if isCreation {
+		o.pipelineCounts.rejectedCreationCount++
+		if result.Rejection == nil {
+			failSimulation(errBroken, "a creation was accepted without the epoch that it was built on")
+		}
 	}
 	if o.verifier == nil {
 		o.verifier = receipt.NewVerifier(receipt.NewTrust(receipt.ClusterID(clusterID), view.InitialSigners))

@@ -102,7 +102,7 @@ func (f *fixture) buildErasure(userIDs ...string) *state.RequestErasures {
 
 // buildEpoch leaves no epoch in flight, so each one is built on the applied state.
 func (f *fixture) buildEpoch() *state.CommitEpoch {
-	defer f.sequencer.FinishEpoch(false)
+	defer f.sequencer.FinishUpdate(false)
 	return testutil.RequireValue(f.sequencer.BuildEpoch(f.View(), math.MaxUint16))
 }
 

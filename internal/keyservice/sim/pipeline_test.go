@@ -1,0 +1,67 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/crypto/keytree"
+	"github.com/harbornote/shredstore/internal/keyservice/state"
+)
+
+// pipelineCounts shows that a scenario has reached the cases of the sequencer's pipeline.
+type pipelineCounts struct {
+	creationOnEpochCount, epochOnCreationCount, rejectedCreationCount int
+}
+
+func (c *pipelineCounts) countProposal(applied *state.State, command state.Command) {
+	switch command := command.(type) {
+	case *state.CreateUsers:
+		if command.Update.BaseRoot != applied.Tree().RootVersion() {
+			c.creationOnEpochCount++
+		}
+	case *state.CommitEpoch:
+		isInFlight := func(user keytree.UserEntry) bool { return !requireValue(applied.Tree().Contains(user.Subject)) }
+		if slices.ContainsFunc(command.Update.Users, isInFlight) {
+			c.epochOnCreationCount++
+		}
+	}
+}
+
+// runBurst creates and erases a user every few steps. Half of the erasures race their user's creation.
+func (s *simulator) runBurst() {
+	for range 40 {
+		if s.runStep(); s.drawChance(0.3) {
+			s.addUser().isErasureRequested = s.drawChance(0.3)
+		}
+		if s.drawChance(0.1) {
+			drawElement(s, s.users).isErasureRequested = true
+		}
+		if s.drawEvent(time.Second) {
+			s.injectTransientFault()
+		}
+		if s.drawEvent(time.Second) {
+			s.injectPermanentFault()
+		}
+	}
+}
+
+func TestPromisesHoldWhileCreationsAndEpochsAreInFlight(t *testing.T) {
+	var total pipelineCounts
+	runScenarioSeeds(t, func(s *simulator) {
+		s.startWithUsers()
+		s.network.isUnreliable = true
+		s.faults = faultInjector{crashProbability: 0.001, deposeProbability: 0.02}
+		s.oracle.pipelineCounts = total
+		for range 6 {
+			s.runBurst()
+			s.runFor(time.Second)
+		}
+		s.endFaults()
+		s.waitUntilSettled()
+		total = s.oracle.pipelineCounts
+	})
+	if t.Logf("%+v", total); min(total.creationOnEpochCount, total.epochOnCreationCount, total.rejectedCreationCount) == 0 {
+		t.Errorf("the seeds reached %+v, expected each case", total)
+	}
+}
