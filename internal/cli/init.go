@@ -59,7 +59,7 @@ func (o *initOptions) run(command *cobra.Command) error {
 	}
 	accessKey, storedKey := wire.GenerateSplitAccessKey(wire.PermissionAdmin | wire.PermissionAudit)
 	storedKey.Description = "init"
-	tokens, err := node.CreateCluster(settings, storedKey, time.Now().UTC().Add(node.FoundingTokenLifetime).Truncate(time.Second))
+	tokens, err := node.CreateCluster(settings, storedKey, time.Now().UTC().Add(node.BootstrapTokenLifetime).Truncate(time.Second))
 	if err != nil {
 		return classifyInvalidAsUsage(err)
 	}

@@ -184,7 +184,7 @@ func (c leaderCall) checkCandidate(signingKey receipt.PublicKey) error {
 }
 
 // checkCandidateToken fails unless a candidate with a new seal store has a token that is
-// still valid. Its certificate outlasts the token.
+// still valid. Its certificate expires later than the token.
 func (c leaderCall) checkCandidateToken(signer receipt.Member) error {
 	view := c.state.View()
 	if c.peer.Role != wire.RoleCandidate || view.FindParticipant(signer.PublicKey) != nil || slices.Contains(view.RetiredKeys, signer.PublicKey) {

@@ -21,8 +21,8 @@ const (
 	// DefaultRegion is the region that S3 clients assume when none is set.
 	DefaultRegion = "us-east-1"
 
-	// FoundingTokenLifetime is how long the key token from `init` admits key nodes.
-	FoundingTokenLifetime = maxFirstStartDelay
+	// BootstrapTokenLifetime is how long the key token from `init` admits key nodes.
+	BootstrapTokenLifetime = maxFirstStartDelay
 
 	minNodesPerRole   = 3
 	maxKeyNodes       = 9
@@ -63,7 +63,7 @@ func CreateCluster(settings wire.ClusterSettings, storedAccessKey wire.AccessKey
 		return nil, err
 	}
 	const description = "init"
-	tokens, keyToken := Tokens{}, authority.NewFoundingToken(settings)
+	tokens, keyToken := Tokens{}, authority.NewBootstrapToken(settings)
 	keyToken.InitialAccessKey, keyToken.InitialTokens = storedAccessKey, []pki.TokenRecord{keyToken.NewRecord(description)}
 	keyToken.InitialTokens[0].ExpiresAt = keyTokenExpiry
 	for _, role := range []wire.Role{wire.RoleStorage, wire.RoleGateway} {

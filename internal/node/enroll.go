@@ -107,9 +107,9 @@ func (n *instance) maintainCertificate(ctx context.Context) {
 // obtainCertificate reconnects if peers have so far known the node under another role.
 func (n *instance) obtainCertificate(ctx context.Context) (err error) {
 	previousRole := n.credentials.GetCertificateStatus().Role
-	switch founder, founderErr := n.Token.Authority(); {
-	case founderErr == nil && n.credentials.GetTrust().GetGeneration() == 0:
-		err = founder.Certify(n.credentials)
+	switch rootAuthority, authorityErr := n.Token.Authority(); {
+	case authorityErr == nil && n.credentials.GetTrust().GetGeneration() == 0:
+		err = rootAuthority.Certify(n.credentials)
 	case n.usesLegacyEnrollment():
 		err = n.enrollWithLegacyToken(ctx)
 	default:

@@ -37,9 +37,9 @@ func (n *instance) requirePinnedMembers(store *seal.Store) {
 // quorum. Its tasks run until stop is called.
 func (n *instance) startKeyCredentials(ctx context.Context, store *seal.Store) (stop func(), err error) {
 	n.requirePinnedMembers(store)
-	// Founders that have not yet applied the first command know only generation 0.
-	if founder, err := n.Token.Authority(); err == nil {
-		if err := founder.Certify(n.credentials); err != nil {
+	// Initial members that have not yet applied the first command know only generation 0.
+	if rootAuthority, err := n.Token.Authority(); err == nil {
+		if err := rootAuthority.Certify(n.credentials); err != nil {
 			return nil, err
 		}
 	}

@@ -55,7 +55,7 @@ func TestDiskOfRemovedKeyNodeGrantsNothing(t *testing.T) {
 	if isAccepted(t, cluster, newMemberCredentials(t, cluster, removed)) {
 		t.Error("the signing key of the removed node is accepted")
 	}
-	if isAccepted(t, cluster, newFoundingCredentials(t, readToken(t, cluster, wire.RoleKey), stale.Name, wire.RoleKey)) {
+	if isAccepted(t, cluster, newBootstrapCredentials(t, readToken(t, cluster, wire.RoleKey), stale.Name, wire.RoleKey)) {
 		t.Error("a member's name in a certificate from the removed node's token is accepted")
 	}
 	renamed := cluster.AddNode(wire.RoleKey)
@@ -139,7 +139,7 @@ func TestTokensOfPreviousReleaseAreRetired(t *testing.T) {
 	nodes := slices.DeleteFunc(cluster.ListNodes(wire.AllRoles), func(other *harness.Node) bool { return other == removedEarlier })
 	restartNodes(cluster, nodes...)
 	tokens, keyToken := requireTokenRoles(t, cluster, "key", "storage", "gateway"), readToken(t, cluster, wire.RoleKey)
-	if !isAdminKeyValid(t, cluster, keyToken.InitialAccessKey) || !isAccepted(t, cluster, newFoundingCredentials(t, keyToken, "gateway-9", wire.RoleGateway)) {
+	if !isAdminKeyValid(t, cluster, keyToken.InitialAccessKey) || !isAccepted(t, cluster, newBootstrapCredentials(t, keyToken, "gateway-9", wire.RoleGateway)) {
 		t.Fatal("the upgrade alone has ended the old access key or authority")
 	}
 	if output := cluster.RunCLI("status"); !strings.Contains(output, "retire-legacy") {
@@ -152,7 +152,7 @@ func TestTokensOfPreviousReleaseAreRetired(t *testing.T) {
 	cluster.RunCLI("token", "retire-legacy", "--dir", directory)
 	cluster.SetAccessKey(application.ID, application.Secret)
 	requireNote(t, cluster, 0)
-	if isAdminKeyValid(t, cluster, keyToken.InitialAccessKey) || isAccepted(t, cluster, newFoundingCredentials(t, keyToken, "gateway-9", wire.RoleGateway)) {
+	if isAdminKeyValid(t, cluster, keyToken.InitialAccessKey) || isAccepted(t, cluster, newBootstrapCredentials(t, keyToken, "gateway-9", wire.RoleGateway)) {
 		t.Error("the access key or the authority in the old key token is still accepted")
 	}
 	if !isAdminKeyValid(t, cluster, testutil.RequireValue(node.ReadAccessKeyFile(directory+"/admin.env"))) {
@@ -190,7 +190,7 @@ func TestKeyNodeWithEmptyDataDirectoryRefusesGenerationZero(t *testing.T) {
 	harness.KillNodes(cluster.ListNodes(wire.AllRoles))
 	harness.RequireNoError(t, os.RemoveAll(wiped.DataDirectory))
 	wiped.Start()
-	endpoint := transport.NewEndpoint(transport.Config{Credentials: newFoundingCredentials(t, readToken(t, cluster, wire.RoleKey), "key-2", wire.RoleKey)})
+	endpoint := transport.NewEndpoint(transport.Config{Credentials: newBootstrapCredentials(t, readToken(t, cluster, wire.RoleKey), "key-2", wire.RoleKey)})
 	defer endpoint.Close()
 	endpoint.SetPeer(transport.PeerInfo{ID: wire.NewNodeID(wiped.Name), Role: wire.RoleKey, Address: wiped.GetFlag("--listen")})
 	harness.WaitUntil(t, "the node refuses a certificate from generation 0", func() error {

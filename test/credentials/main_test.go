@@ -111,8 +111,8 @@ func readToken(t *testing.T, cluster *harness.Cluster, role wire.Role) pki.Token
 	return token
 }
 
-// newFoundingCredentials returns a certificate from the authority in the key token from `init`.
-func newFoundingCredentials(t *testing.T, keyToken pki.Token, name string, role wire.Role) *pki.Credentials {
+// newBootstrapCredentials returns a certificate from the authority in the key token from `init`.
+func newBootstrapCredentials(t *testing.T, keyToken pki.Token, name string, role wire.Role) *pki.Credentials {
 	credentials := testutil.RequireValue(pki.NewCredentials(keyToken.AuthorityCertificate, name, role))
 	harness.RequireNoError(t, testutil.RequireValue(keyToken.Authority()).Certify(credentials))
 	return credentials

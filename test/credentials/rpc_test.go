@@ -131,7 +131,7 @@ func TestEveryCertificateAgainstEveryMethod(t *testing.T) {
 	removedMember.endpoint = newEndpoint(t, cluster, removedMember.endpoint.GetCredentials())
 
 	keyToken, storageToken := readNewToken(t, cluster, wire.RoleKey, "--uses", "2"), readToken(t, cluster, wire.RoleStorage)
-	gatewayToken, foundingToken := readToken(t, cluster, wire.RoleGateway), readToken(t, cluster, wire.RoleKey)
+	gatewayToken, bootstrapToken := readToken(t, cluster, wire.RoleGateway), readToken(t, cluster, wire.RoleKey)
 	candidate := enrollCaller(t, cluster, keyToken, "candidate").endpoint
 	waitUntilServed(t, candidate)
 	for _, role := range []wire.Role{wire.RoleKey, wire.RoleStorage, wire.RoleGateway} {
@@ -151,8 +151,8 @@ func TestEveryCertificateAgainstEveryMethod(t *testing.T) {
 		role     wire.Role
 	}{
 		{"none", newCaller(t, cluster, gatewayToken, "nobody", wire.RoleGateway).endpoint, wire.RoleUnenrolled},
-		{"generation 0 for a gateway", newEndpoint(t, cluster, newFoundingCredentials(t, foundingToken, "gateway-1", wire.RoleGateway)), wire.RoleUnenrolled},
-		{"generation 0 for a member", newEndpoint(t, cluster, newFoundingCredentials(t, foundingToken, member.Name, wire.RoleKey)), wire.RoleUnenrolled},
+		{"generation 0 for a gateway", newEndpoint(t, cluster, newBootstrapCredentials(t, bootstrapToken, "gateway-1", wire.RoleGateway)), wire.RoleUnenrolled},
+		{"generation 0 for a member", newEndpoint(t, cluster, newBootstrapCredentials(t, bootstrapToken, member.Name, wire.RoleKey)), wire.RoleUnenrolled},
 		{"key token", candidate, wire.RoleCandidate},
 		{"key token under a member's name", enrollCaller(t, cluster, keyToken, member.Name).endpoint, wire.RoleCandidate},
 		{"storage node", enrollCaller(t, cluster, storageToken, "storage").endpoint, wire.RoleStorage},

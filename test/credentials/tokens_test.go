@@ -25,7 +25,7 @@ func TestTokensFromInitHoldNoAccessKeyOrLastingAuthority(t *testing.T) {
 	if isAdminKeyValid(t, cluster, keyToken.InitialAccessKey) {
 		t.Error("the part of the first access key in the key token is a valid key")
 	}
-	if isAccepted(t, cluster, newFoundingCredentials(t, keyToken, "gateway-9", wire.RoleGateway)) {
+	if isAccepted(t, cluster, newBootstrapCredentials(t, keyToken, "gateway-9", wire.RoleGateway)) {
 		t.Error("a certificate from the key token's authority is accepted")
 	}
 	tokens := requireTokenRoles(t, cluster, "key", "storage", "gateway")

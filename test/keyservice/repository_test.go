@@ -131,7 +131,7 @@ func TestRolledBackKeyServiceStopsServingAndKeepsTheArchive(t *testing.T) {
 		return count
 	}
 	refusalCount := waitForRefusal(0)
-	// The finding outlasts the repository's availability.
+	// The finding persists while the repository is unavailable.
 	remount := mountRepository(t, cluster, t.TempDir())
 	waitForRefusal(refusalCount)
 	remount()

@@ -165,7 +165,7 @@ active proctype Cluster() {
 	}
 	:: d_step { outcomePosition != 0 && !IS_OUTCOME_FINAL && !committed.needsFenceScan -> resetCall() }
 
-	/* keyservice.Recover and Reincarnate.apply. */
+	/* keyservice.Recover and StartIncarnation.apply. */
 	:: d_step {
 		!hasRecovered -> hasRecovered = true;
 		/* A hold that is in force again still has its versions. */

@@ -27,7 +27,7 @@ const (
 )
 
 // Authority is one generation of a cluster's certificate authority, with its
-// private key. `init` creates generation 0, which founds the cluster. The key
+// private key. `init` creates generation 0, which bootstraps the cluster. The key
 // leader derives the later ones.
 type Authority struct {
 	certificate *x509.Certificate

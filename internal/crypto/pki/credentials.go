@@ -28,9 +28,9 @@ type Credentials struct {
 	trust      atomic.Pointer[Trust]
 
 	certificate atomic.Pointer[x509.Certificate]
-	// foundingCertificate is the last certificate from generation 0.
-	foundingCertificate atomic.Pointer[x509.Certificate]
-	proof               atomic.Pointer[memberProof]
+	// bootstrapCertificate is the last certificate from generation 0.
+	bootstrapCertificate atomic.Pointer[x509.Certificate]
+	proof                atomic.Pointer[memberProof]
 }
 
 type memberProof struct {
@@ -152,7 +152,7 @@ func (c *Credentials) SetCertificate(encoded []byte) error {
 	}
 	known := c.GetTrust().authorities
 	if leaf.CheckSignatureFrom(known[0]) == nil {
-		c.foundingCertificate.Store(leaf)
+		c.bootstrapCertificate.Store(leaf)
 	} else if known.findIssuer(leaf) < 0 {
 		return fmt.Errorf("the certificate is from %q, which this node does not accept: %w", leaf.Issuer.CommonName, wire.ErrStale)
 	}

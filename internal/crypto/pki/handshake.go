@@ -61,7 +61,7 @@ func (c *Credentials) NewServerConfig() *tls.Config {
 		SessionTicketsDisabled: true,
 		GetCertificate: func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
 			// An old release must complete the handshake to be told why it is refused.
-			if leaf := c.foundingCertificate.Load(); leaf != nil && hello.ServerName == version1ServerName {
+			if leaf := c.bootstrapCertificate.Load(); leaf != nil && hello.ServerName == version1ServerName {
 				return &tls.Certificate{Certificate: [][]byte{leaf.Raw}, PrivateKey: c.privateKey, Leaf: leaf}, nil
 			}
 			if c.certificate.Load() == nil {

@@ -17,8 +17,8 @@ import (
 )
 
 // newGenerations returns generation 0 and count successors, whose keys depend on branch.
-func newGenerations(founder *Authority, branch byte, count int) (generations []*Authority, chain AuthorityChain) {
-	generations, chain = []*Authority{founder}, AuthorityChain{founder.Certificate()}
+func newGenerations(rootAuthority *Authority, branch byte, count int) (generations []*Authority, chain AuthorityChain) {
+	generations, chain = []*Authority{rootAuthority}, AuthorityChain{rootAuthority.Certificate()}
 	for generation := 1; generation <= count; generation++ {
 		seed := bytes.Repeat([]byte{branch, byte(generation)}, ed25519.SeedSize/2)
 		chain = append(chain, testutil.RequireValue(generations[generation-1].CertifySuccessor(generation, seed)))
@@ -45,8 +45,8 @@ func requireRole(t *testing.T, description string, verifier *Credentials, presen
 }
 
 func TestOnlyTheTwoNewestGenerationsAreAccepted(t *testing.T) {
-	founder, now := newTestAuthority(t), time.Now()
-	generations, chain := newGenerations(founder, 1, 3)
+	rootAuthority, now := newTestAuthority(t), time.Now()
+	generations, chain := newGenerations(rootAuthority, 1, 3)
 	issue := func(generations []*Authority, chain AuthorityChain, generation int) []*x509.Certificate {
 		credentials := newTestCredentials(t, "storage-1", wire.RoleStorage, chain[:generation+1])
 		testutil.RequireNoError(t, generations[generation].Certify(credentials))
@@ -60,7 +60,7 @@ func TestOnlyTheTwoNewestGenerationsAreAccepted(t *testing.T) {
 	}
 	requireRole(t, "an expired certificate", verifier, issue(generations, chain, 3), now.Add(CertificateLifetime+time.Hour), wire.RoleUnenrolled)
 
-	otherGenerations, otherChain := newGenerations(founder, 2, 5)
+	otherGenerations, otherChain := newGenerations(rootAuthority, 2, 5)
 	for generation := range otherChain {
 		requireRole(t, "another chain from generation 0", verifier, issue(otherGenerations, otherChain, generation), now, wire.RoleUnenrolled)
 	}
@@ -150,9 +150,9 @@ func TestMemberCertificateNeedsRenewalWithNewSealStore(t *testing.T) {
 }
 
 func TestNodeWithoutMembershipLearnsTheAuthorityFromAPinnedMember(t *testing.T) {
-	founder, now := newTestAuthority(t), time.Now()
-	generations, chain := newGenerations(founder, 1, 2)
-	otherGenerations, otherChain := newGenerations(founder, 2, 3)
+	rootAuthority, now := newTestAuthority(t), time.Now()
+	generations, chain := newGenerations(rootAuthority, 1, 2)
+	otherGenerations, otherChain := newGenerations(rootAuthority, 2, 3)
 	a, b, c, removed := newTestSigner("a"), newTestSigner("b"), newTestSigner("c"), newTestSigner("removed")
 	link := approveMembers(1, listMembers(a, b, c), a, b)
 	newPeer := func(signer testSigner, issuer *Authority, chain AuthorityChain) []*x509.Certificate {
@@ -166,18 +166,18 @@ func TestNodeWithoutMembershipLearnsTheAuthorityFromAPinnedMember(t *testing.T) 
 	}
 	wiped, hash := newTestCredentials(t, "a", wire.RoleKey, otherChain), link.Members.Hash()
 	wiped.RequirePinnedMembers([16]byte(hash[:]), 0)
-	requireRole(t, "generation 0", wiped, newPeer(removed, founder, chain[:1]), now, wire.RoleUnenrolled)
+	requireRole(t, "generation 0", wiped, newPeer(removed, rootAuthority, chain[:1]), now, wire.RoleUnenrolled)
 	requireRole(t, "another chain", wiped, newPeer(removed, otherGenerations[3], otherChain), now, wire.RoleUnenrolled)
-	wiped.identifyPeer(newPeer(b, founder, otherChain), now, false) // Anybody can send a member's certificates.
-	requireRole(t, "a member without a current certificate", wiped, newPeer(b, founder, chain), now, wire.RoleKey)
+	wiped.identifyPeer(newPeer(b, rootAuthority, otherChain), now, false) // Anybody can send a member's certificates.
+	requireRole(t, "a member without a current certificate", wiped, newPeer(b, rootAuthority, chain), now, wire.RoleKey)
 	requireRole(t, "another chain afterwards", wiped, newPeer(removed, otherGenerations[3], otherChain), now, wire.RoleUnenrolled)
 	requireRole(t, "the cluster's chain afterwards", wiped, newPeer(newTestSigner("d"), generations[2], chain), now, wire.RoleKey)
 }
 
 // newHandshake returns a function that connects a new node to one at generation.
 func newHandshake(t testing.TB, generation int) func() {
-	founder := testutil.RequireValue(NewAuthority(wire.ClusterID{}))
-	generations, chain := newGenerations(founder, 1, generation)
+	rootAuthority := testutil.RequireValue(NewAuthority(wire.ClusterID{}))
+	generations, chain := newGenerations(rootAuthority, 1, generation)
 	server := testutil.RequireValue(Token{Role: wire.RoleKey, AuthorityCertificate: chain[0], Authorities: chain}.NewCredentials("key-1"))
 	testutil.RequireNoError(t, generations[generation].Certify(server))
 	return func() {

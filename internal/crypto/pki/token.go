@@ -70,8 +70,8 @@ func GenerateToken(role wire.Role) Token {
 	return token
 }
 
-// NewFoundingToken returns the key token from which a cluster is created.
-func (a *Authority) NewFoundingToken(settings wire.ClusterSettings) Token {
+// NewBootstrapToken returns the key token from which a cluster is created.
+func (a *Authority) NewBootstrapToken(settings wire.ClusterSettings) Token {
 	return Token{Role: wire.RoleKey, Settings: settings, AuthorityCertificate: a.Certificate(), Secret: a.privateKey.Seed()}
 }
 

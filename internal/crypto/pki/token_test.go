@@ -17,7 +17,7 @@ func newTestAuthority(t *testing.T) *Authority {
 }
 
 func TestParseToken(t *testing.T) {
-	token := newTestAuthority(t).NewFoundingToken(wire.ClusterSettings{PartitionCount: 16})
+	token := newTestAuthority(t).NewBootstrapToken(wire.ClusterSettings{PartitionCount: 16})
 	encoded, err := token.Encode()
 	if err != nil {
 		t.Fatal(err)

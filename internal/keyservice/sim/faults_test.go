@@ -16,7 +16,7 @@ const (
 	maxOutage = 5 * time.Second
 	// maxGatewayOutage exceeds a lease.
 	maxGatewayOutage = 50 * time.Second
-	// permanentOutage outlasts every simulation.
+	// permanentOutage is longer than every simulation.
 	permanentOutage = 100 * time.Hour
 )
 
