@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"os"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -285,4 +286,21 @@ func TestVolumeWhoseListingExceedsOneMessageIsCopied(t *testing.T) {
 	if count := f.Nodes[0].GetMetric("deleted_uploads_total"); int(count) != len(deletions) {
 		t.Errorf("the new replica has %v deletions, expected %d", count, len(deletions))
 	}
+}
+
+func TestDestinationThatReachesNoSourceIsReplacedAndNamed(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, blobtest.Options{NodeCount: 6, RepairDelay: time.Second})
+	chunks := f.writeChunks(30, testChunkBytes)
+	f.waitForCopies(f.Directories(), chunks)
+	// The isolated node is the only one left in the zone of the stopped one.
+	isolated := f.Nodes[3]
+	for _, peer := range []int{1, 2, 4, 5} {
+		f.network.Cut(isolated.ID, f.Nodes[peer].ID)
+	}
+	f.Nodes[0].Stop()
+	f.waitUntil("the stalled move is explained", func() bool {
+		return strings.Contains(f.Assess().Disks[isolated.ID][0].StalledMove, "listing a replica failed")
+	})
+	f.waitForCopies(f.Directories()[1:], chunks)
 }

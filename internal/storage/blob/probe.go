@@ -51,6 +51,24 @@ type health struct {
 	probeFailedAt  time.Time
 	writeFailure   error
 	writeFailedAt  time.Time
+	copyProblem    string
+	copyFailedAt   time.Time
+}
+
+func (h *health) recordCopyFailure(message string, err error) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.copyProblem, h.copyFailedAt = message+": "+err.Error(), time.Now()
+}
+
+// describeCopyProblem returns "" unless a synchronization has failed within the last minute.
+func (h *health) describeCopyProblem() string {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if time.Since(h.copyFailedAt) > time.Minute {
+		return ""
+	}
+	return h.copyProblem
 }
 
 // describeProblem returns "" if the disk works.

@@ -146,6 +146,7 @@ func (e *repairEnvironment) ListDifferences(targets []blobapi.Target, digests *p
 
 // logCopyFailure warns at most once a minute for each disk. It does not warn of a peer that is down, which the status shows.
 func (e *repairEnvironment) logCopyFailure(message string, err error) {
+	e.disk.health.recordCopyFailure(message, err)
 	if errors.Is(err, wire.ErrUnavailable) || errors.Is(err, wire.ErrStale) {
 		e.disk.logger.Debug(message, "volume", e.volume.String(), "error", err)
 		return
@@ -223,6 +224,7 @@ func (e *repairEnvironment) copyChunk(chunk protocol.MissingChunk, firstSource i
 			return e.storeDecisions(blobapi.NewDeletions(chunk.ID.Upload))
 		} else if wire.IsTransient(err) {
 			e.failedSources.Store(source.Disk, true)
+			e.disk.health.recordCopyFailure("fetching a chunk failed", err)
 		}
 		decoder := wire.NewDecoder(reply)
 		if header := blobapi.DecodeChunkHeader(decoder); decoder.Err() == nil && header.ChunkID == chunk.ID && decoder.Remaining() <= blobapi.MaxChunkBytes {

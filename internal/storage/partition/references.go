@@ -20,7 +20,7 @@ func (r *replica) serveListReferencedVolumes(request *wire.Decoder, reply []byte
 	if request.Fill(first[:]); request.Finish() != nil {
 		return nil, request.Err()
 	}
-	if r.isRestoring.Load() {
+	if r.isIncomplete() {
 		return nil, fmt.Errorf("partition %d is being restored: %w", r.partition.ID(), wire.ErrConflict)
 	}
 	view, err := r.partition.OpenCurrentView()
