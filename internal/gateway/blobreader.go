@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"context"
 	"io"
+	"time"
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/storageclient"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/envelope"
+	"github.com/harbornote/shredstore/internal/gateway/admission"
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
 	"github.com/harbornote/shredstore/internal/sys/bufferpool"
 	"github.com/harbornote/shredstore/internal/sys/wait"
@@ -21,7 +23,11 @@ type blobReader struct {
 	request *userRequest
 	cancel  context.CancelFunc
 	cursor  blobCursor
-	window  int
+	// memory is the window. It covers the fetches and, apart from a moment, the current piece.
+	memory   admission.Reservation
+	openedAt time.Time
+	// totalBytes is the length of the range, of which decryptedBytes have become pieces.
+	totalBytes, decryptedBytes int64
 	// fetches are the chunks in flight or in memory, in order.
 	fetches    []*chunkFetch
 	hasFetched bool
@@ -36,9 +42,9 @@ func (b *backend) openBlobReader(ctx context.Context, bucket string, cursor blob
 	if err != nil {
 		return nil, err
 	}
-	reader := &blobReader{request: request, cursor: cursor}
+	reader := &blobReader{request: request, cursor: cursor, memory: b.memory.NewReservation(bucket), openedAt: time.Now(), totalBytes: cursor.remaining}
 	request.ctx, reader.cancel = context.WithCancel(context.Background())
-	reader.window, err = b.chunkBudget.reserveWindow((cursor.remaining + envelope.ChunkBytes - 1) / envelope.ChunkBytes)
+	err = reader.memory.GrowTo(min(cursor.remaining, pieceBytes), admission.PriorityNew)
 	if err == nil {
 		_, err = reader.peekPiece()
 	}
@@ -104,7 +110,7 @@ func (r *blobReader) release() {
 		fetch.release()
 	}
 	r.releasePieceBuffer()
-	r.request.chunkBudget.releaseWindow(r.window)
+	r.memory.Release()
 	r.request.close()
 	r.request = nil
 }
@@ -133,15 +139,31 @@ func (r *blobReader) peekPiece() ([]byte, error) {
 	return r.unread, nil
 }
 
-// fillWindow starts the fetches for which the window has room.
+// resizeWindow takes the full window while memory is ample, and otherwise the one that the
+// client's speed justifies. It returns how many more bytes may be fetched.
+func (r *blobReader) resizeWindow() int64 {
+	unsentBytes := r.totalBytes - r.decryptedBytes
+	fetchedBytes := unsentBytes - r.cursor.remaining
+	if r.memory.GrowTo(min(unsentBytes, maxWindowBytes), admission.PriorityOptional) != nil {
+		windowBytes := min(unsentBytes, computeWindowBytes(r.decryptedBytes, time.Since(r.openedAt)))
+		_ = r.memory.GrowTo(windowBytes, admission.PriorityNew) // A narrower window is only slower.
+		r.memory.ShrinkTo(max(windowBytes, fetchedBytes))
+	}
+	r.memory.ShrinkTo(unsentBytes)
+	return r.memory.GetBytes() - fetchedBytes
+}
+
+// fillWindow starts the fetches for which the window has room. A wide window fetches whole chunks.
 func (r *blobReader) fillWindow() error {
 	var chunks []chunkRange
-	for len(r.fetches)+len(chunks) < r.window && r.cursor.remaining > 0 {
-		chunk, err := r.cursor.takeRange()
+	freeBytes := r.resizeWindow()
+	for r.cursor.remaining > 0 && freeBytes >= min(r.cursor.remaining, r.memory.GetBytes(), envelope.ChunkBytes) {
+		chunk, err := r.cursor.takeRange(freeBytes)
 		if err != nil {
 			return err
 		}
 		chunks = append(chunks, chunk)
+		freeBytes -= int64(chunk.length)
 	}
 	// A read that fits in one window has just passed the fence with its record. A
 	// longer one passes it again with each chunk.
@@ -164,11 +186,13 @@ func (r *blobReader) decryptPiece() (err error) {
 	if first.pending.Wait(); first.err != nil {
 		return first.err
 	}
-	if pieceBytes := len(first.getSealedPiece()); cap(r.pieceBuffer) < pieceBytes {
+	if sealedBytes := len(first.getSealedPiece()); cap(r.pieceBuffer) < sealedBytes {
 		r.releasePieceBuffer()
-		r.pieceBuffer = bufferpool.Get(pieceBytes)
+		r.pieceBuffer = bufferpool.Get(sealedBytes)
 	}
-	if r.unread, err = first.openPiece(r.pieceBuffer[:0]); first.length == 0 {
+	r.unread, err = first.openPiece(r.pieceBuffer[:0])
+	r.decryptedBytes += int64(len(r.unread))
+	if first.length == 0 {
 		first.release()
 		r.fetches = r.fetches[1:]
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/crypto/envelope"
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
+	"github.com/harbornote/shredstore/internal/gateway/admission"
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
 	"github.com/harbornote/shredstore/internal/sys/bufferpool"
 )
@@ -25,6 +26,7 @@ type blobWriter struct {
 	// window holds one element per chunk in memory.
 	window  chan struct{}
 	workers sync.WaitGroup
+	memory  admission.Reservation
 }
 
 // uploadBlob stores body as one blob of the request's transaction, and returns
@@ -38,13 +40,8 @@ func (r *userRequest) uploadBlob(body s3api.Body) ([]envelope.Blob, []storageapi
 	if err := r.session.SetInterrupter(body); err != nil {
 		return nil, nil, err
 	}
-	window, err := r.chunkBudget.reserveWindow((blob.Size + envelope.ChunkBytes - 1) / envelope.ChunkBytes)
-	if err != nil {
-		return nil, nil, err
-	}
-	defer r.chunkBudget.releaseWindow(window)
-
-	writer := &blobWriter{request: r, blob: blob, window: make(chan struct{}, window)}
+	writer := &blobWriter{request: r, blob: blob, window: make(chan struct{}, maxWindowChunks), memory: r.memory.NewReservation(r.bucket)}
+	defer writer.memory.Release()
 	if err := writer.writeBody(body); err != nil {
 		return nil, nil, err
 	}
@@ -69,18 +66,16 @@ func (w *blobWriter) writeBody(body s3api.Body) error {
 // readChunk reads the chunk at index and starts storing it.
 func (w *blobWriter) readChunk(body s3api.Body, index int64) error {
 	w.window <- struct{}{}
-	buffer := bufferpool.Get(envelope.SealedChunkBytes)
+	chunk, err := w.receiveChunk(body, int(min(envelope.ChunkBytes, w.blob.Size-index*envelope.ChunkBytes)))
 	releaseBuffer := func() {
-		bufferpool.Put(buffer)
+		bufferpool.Put(chunk)
 		<-w.window
 	}
-	chunk := buffer[:min(envelope.ChunkBytes, w.blob.Size-index*envelope.ChunkBytes)]
-	count, err := io.ReadFull(body, chunk)
 	if size := body.Size(); size < w.blob.Size {
 		// The file of a POST form has ended, and its size is now known.
-		w.blob.Size, chunk, err = size, chunk[:count], nil
+		w.blob.Size, err = size, nil
 	}
-	if err != nil || count == 0 {
+	if err != nil || len(chunk) == 0 {
 		clear(chunk)
 		releaseBuffer()
 		return err
@@ -92,6 +87,39 @@ func (w *blobWriter) readChunk(body s3api.Body, index int64) error {
 		}
 	})
 	return nil
+}
+
+// receiveChunk reads length bytes into a buffer that has room for their ciphertext. Unless
+// memory is ample the buffer grows as they arrive, so a slow client holds little more than it has sent.
+func (w *blobWriter) receiveChunk(body s3api.Body, length int) (chunk []byte, err error) {
+	for len(chunk) < length && err == nil {
+		end := length
+		if w.reserveBuffer(end, admission.PriorityOptional) != nil {
+			end = min(length, len(chunk)+max(len(chunk)/2, envelope.SegmentBytes))
+			if w.reserveBuffer(end, admission.PriorityNew) != nil {
+				w.workers.Wait()
+			}
+			if err := w.reserveBuffer(end, admission.PriorityRunning); err != nil {
+				return chunk, err
+			}
+		}
+		grown := append(bufferpool.Get(int(envelope.GetSealedSize(int64(end))))[:0], chunk...)
+		clear(chunk)
+		bufferpool.Put(chunk)
+		var count int
+		count, err = io.ReadFull(body, grown[len(grown):end])
+		chunk = grown[:len(grown)+count]
+		clear(chunk[len(chunk):end]) // A failed read may have left plaintext there.
+	}
+	return chunk, err
+}
+
+// reserveBuffer reserves memory for the chunks that are being stored and for length bytes of the
+// next. Once an upload has had a whole chunk it keeps that much, so it can always finish.
+func (w *blobWriter) reserveBuffer(length int, priority admission.Priority) error {
+	sizeBytes := int64((len(w.window)-1)*envelope.ChunkBytes + length)
+	w.memory.ShrinkTo(max(sizeBytes, envelope.ChunkBytes))
+	return w.memory.GrowTo(sizeBytes, priority)
 }
 
 func (w *blobWriter) storeChunk(index int64, chunk []byte) error {

@@ -14,7 +14,10 @@ import (
 
 // segmentsPerPiece bounds the plaintext that one revocation check releases. A piece
 // stays in the CPU's cache between its decryption and its write to the socket.
-const segmentsPerPiece = 4
+const (
+	segmentsPerPiece = 4
+	pieceBytes       = segmentsPerPiece * envelope.SegmentBytes
+)
 
 var errBlobReclaimed = fmt.Errorf("a chunk is in no volume, because it is lost or the object was replaced during the read: %w", wire.ErrUnavailable)
 

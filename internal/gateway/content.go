@@ -57,8 +57,9 @@ type chunkRange struct {
 	skippedBytes, length int
 }
 
-// takeRange advances the cursor to the end of its chunk or of the whole range.
-func (c *blobCursor) takeRange() (chunkRange, error) {
+// takeRange advances the cursor to the end of its chunk or of the whole range, or by the
+// whole segments within maxBytes, which is at least one segment.
+func (c *blobCursor) takeRange(maxBytes int64) (chunkRange, error) {
 	for ; c.offset >= c.blobs[0].Size; c.blobs = c.blobs[1:] {
 		c.offset -= c.blobs[0].Size
 		if c.blobs[0].Size > 0 && len(c.blobRefs) > 0 {
@@ -71,6 +72,9 @@ func (c *blobCursor) takeRange() (chunkRange, error) {
 		return chunkRange{}, fmt.Errorf("record does not own blob %x of its manifest: %w", blob.ID, wire.ErrCorrupt)
 	}
 	end := min(c.offset+c.remaining, blob.Size, (c.offset/envelope.ChunkBytes+1)*envelope.ChunkBytes)
+	if end-c.offset > maxBytes {
+		end = (c.offset + maxBytes) / envelope.SegmentBytes * envelope.SegmentBytes
+	}
 	firstSegment, lastSegment := c.offset/envelope.SegmentBytes, (end-1)/envelope.SegmentBytes
 	segmentsEnd := min(blob.Size, (lastSegment+1)*envelope.SegmentBytes)
 	taken := chunkRange{

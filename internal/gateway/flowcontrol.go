@@ -2,45 +2,32 @@ package gateway
 
 import (
 	"context"
-	"fmt"
-	"sync/atomic"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/storageclient"
-	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/crypto/envelope"
 )
 
 const (
 	// maxWindowChunks is how many chunks one transfer may have in flight.
 	maxWindowChunks = 8
-	// maxReservedChunks bounds the chunks that all transfers hold in memory.
-	maxReservedChunks = 4096
-	// maxPipelinedChunks is the usage above which a new transfer gets one chunk.
-	maxPipelinedChunks = 1024
+	maxWindowBytes  = maxWindowChunks * envelope.ChunkBytes
+	// readAheadTime is how far a download reads ahead of its client while memory is scarce.
+	readAheadTime = 250 * time.Millisecond
+	// socketBufferBytes is about what the sockets accept at once, even from a slow client.
+	socketBufferBytes = 768 << 10
+	// windowGrowthFactor bounds a download's window by a multiple of what its client has received.
+	windowGrowthFactor = 8
 	// overloadRetryTimeout is how long a transfer in progress waits for storage.
 	overloadRetryTimeout = 5 * time.Second
 )
 
-// chunkBudget bounds the memory of streamed uploads and downloads.
-type chunkBudget struct {
-	reservedCount atomic.Int64
+// computeWindowBytes returns the window that keeps up with a client that has taken sentBytes in elapsed.
+func computeWindowBytes(sentBytes int64, elapsed time.Duration) int64 {
+	receivedBytes := max(sentBytes-socketBufferBytes, 0)
+	factor := min(float64(readAheadTime)/float64(max(elapsed, 1)), windowGrowthFactor)
+	return min(max(int64(factor*float64(receivedBytes)), pieceBytes), maxWindowBytes)
 }
-
-// reserveWindow returns how many chunks a transfer of chunkCount chunks may hold
-// until it calls releaseWindow.
-func (b *chunkBudget) reserveWindow(chunkCount int64) (int, error) {
-	window := min(chunkCount, maxWindowChunks)
-	if b.reservedCount.Load() > maxPipelinedChunks {
-		window = 1
-	}
-	if b.reservedCount.Add(window) > maxReservedChunks {
-		b.reservedCount.Add(-window)
-		return 0, fmt.Errorf("transfers hold the limit of %d chunks: %w", maxReservedChunks, wire.ErrOverloaded)
-	}
-	return int(window), nil
-}
-
-func (b *chunkBudget) releaseWindow(window int) { b.reservedCount.Add(-int64(window)) }
 
 // transferChunk runs the storage call for one chunk. Overload refuses a transfer
 // at its first chunk and only delays the others, so that no finished work is lost.

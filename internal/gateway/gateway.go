@@ -20,6 +20,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/storageclient"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/gateway/admission"
 	"github.com/harbornote/shredstore/internal/gateway/chunkcache"
 	"github.com/harbornote/shredstore/internal/gateway/keycache"
 	"github.com/harbornote/shredstore/internal/gateway/listing"
@@ -76,7 +77,7 @@ type backend struct {
 	keys        *keycache.Cache
 	listings    *listing.Cache
 	chunks      *chunkcache.Cache
-	chunkBudget chunkBudget
+	memory      *admission.Memory
 	objectLocks objectLocks
 	controller  *placement.Client
 	defaults    atomic.Pointer[parsedDefaults]
@@ -104,6 +105,7 @@ func Run(ctx context.Context, config Config) error {
 
 	return s3api.Serve(ctx, config.Listener, s3api.Config{
 		Backend:            b,
+		Memory:             b.memory,
 		AdminRoutes:        b.listAdminRoutes(),
 		Region:             config.Settings.Region,
 		Domains:            config.Domains,
@@ -135,6 +137,7 @@ func newBackend(config Config) *backend {
 		storage:     storageclient.New(config.Endpoint, config.Placement),
 		listings:    listing.NewCache(cmp.Or(config.ListingCacheBytes, DefaultListingCacheBytes)),
 		chunks:      chunkcache.New(cmp.Or(config.ChunkCacheBytes, DefaultChunkCacheBytes)),
+		memory:      admission.NewMemory(0),
 		objectLocks: newObjectLocks(),
 		controller:  placement.NewClient(config.Endpoint),
 	}

@@ -7,7 +7,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/harbornote/shredstore/internal/api/keyclient"
-	"github.com/harbornote/shredstore/internal/crypto/envelope"
 )
 
 const metricPrefix = "shredstore_gateway_"
@@ -53,6 +52,6 @@ func (b *backend) registerMetrics(registerer prometheus.Registerer) {
 		func() float64 { return float64(b.chunks.GetStatistics().HitCount) })
 	registerCounter("chunk_cache_misses_total", "Chunk reads that the chunk cache passed to storage.",
 		func() float64 { return float64(b.chunks.GetStatistics().MissCount) })
-	registerGauge("stream_buffer_bytes", "Memory reserved by streamed uploads and downloads.",
-		func() float64 { return float64(b.chunkBudget.reservedCount.Load() * envelope.SealedChunkBytes) })
+	registerGauge("stream_buffer_bytes", "Memory reserved by uploads, downloads and large documents.",
+		func() float64 { return float64(b.memory.GetUsedBytes()) })
 }

@@ -3,27 +3,27 @@ package gateway
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/envelope"
 )
 
-func TestChunkBudgetNarrowsWindowsAndThenRefuses(t *testing.T) {
-	var budget chunkBudget
-	for reservedCount := 0; reservedCount < maxReservedChunks; {
-		window, err := budget.reserveWindow(5000)
-		if err != nil || (window == 1) != (reservedCount > maxPipelinedChunks) {
-			t.Fatalf("with %d chunks reserved: window = %d, error = %v", reservedCount, window, err)
+func TestDownloadWindowFollowsTheClient(t *testing.T) {
+	for _, test := range []struct {
+		name                     string
+		sentBytes, expectedBytes int64
+		elapsed                  time.Duration
+	}{
+		{"new", 0, pieceBytes, 0},
+		{"only the sockets have taken data", socketBufferBytes, pieceBytes, time.Millisecond},
+		{"slow", 4 << 20, pieceBytes, 200 * time.Second},
+		{"fast", 2 << 20, maxWindowBytes, 20 * time.Millisecond},
+	} {
+		if actual := computeWindowBytes(test.sentBytes, test.elapsed); actual != test.expectedBytes {
+			t.Errorf("%s: window = %d bytes, expected %d", test.name, actual, test.expectedBytes)
 		}
-		reservedCount += window
-	}
-	if _, err := budget.reserveWindow(1); !errors.Is(err, wire.ErrOverloaded) {
-		t.Fatalf("at the limit: error = %v, expected ErrOverloaded", err)
-	}
-	budget.releaseWindow(1)
-	if _, err := budget.reserveWindow(1); err != nil {
-		t.Fatalf("after a release: %v", err)
 	}
 }
 
@@ -48,7 +48,7 @@ func TestBlobRefsMustMatchTheManifest(t *testing.T) {
 		"none":    nil,
 	} {
 		cursor := blobCursor{blobs: blobs, blobRefs: blobRefs, offset: 15, remaining: 5}
-		if _, err := cursor.takeRange(); !errors.Is(err, wire.ErrCorrupt) {
+		if _, err := cursor.takeRange(pieceBytes); !errors.Is(err, wire.ErrCorrupt) {
 			t.Errorf("%s: error = %v, expected ErrCorrupt", name, err)
 		}
 	}

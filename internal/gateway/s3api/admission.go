@@ -1,217 +1,111 @@
 package s3api
 
 import (
-	"context"
-	"math"
-	"runtime/metrics"
-	"slices"
-	"sync/atomic"
+	"io"
 	"time"
+
+	"github.com/harbornote/shredstore/internal/gateway/admission"
 )
 
 const (
-	admissionInterval = 100 * time.Millisecond
-	// targetLatency is the mean latency of admitted requests during an overload,
-	// unless twice the backend's unloaded latency is more.
-	targetLatency = 30 * time.Millisecond
-	// overloadDelay is how long a queue must persist before requests are
-	// refused.
-	overloadDelay = 3 * time.Second
-	// maxBacklog, in time at the usual request rate, is how far completions may
-	// trail that rate. It exceeds a failover.
-	maxBacklog = 2 * time.Second
-	// maxBusyPeriod detects a demand that has slowly risen above the capacity.
-	maxBusyPeriod = 30 * time.Second
-	// usualRateWindow is the time constant of the usual request rate.
-	usualRateWindow = time.Second
-	// recoveryDelay is how long no request is refused before an overload ends.
-	recoveryDelay = time.Second
-	// minStandingTime is how long the queue must not have drained to count as
-	// standing. A backend that drains it between two pauses has spare capacity.
-	minStandingTime = time.Second
-	// smoothingFactor weights the newest interval in a moving average.
-	smoothingFactor = 0.2
-	// capacityDecay forgets the highest throughput over about ten seconds. A limit
-	// that followed every dip would lower the throughput, and so itself, further.
-	capacityDecay = 0.99
-	// maxUnloadedLatency excludes stalled requests from the unloaded latency.
-	maxUnloadedLatency = time.Second
-	// minSampleRequests is the number of requests that make a sample of that latency.
-	minSampleRequests = 64
-	// A refusal costs almost half the CPU time of a small write, so refusing the
-	// whole excess would starve a gateway that has no spare CPU. Such a gateway
-	// queues for up to maxExtraLatency longer, until it completes
-	// completionsPerRefusal requests for each one that it refuses.
-	completionsPerRefusal = 8
-	maxExtraLatency       = 500 * time.Millisecond
-	extraLatencyStep      = 5 * time.Millisecond
-	// If the backend has pauses longer than targetLatency, the limit itself causes
-	// refusals. While they are under maxJitterRefusalRatio of the completions, the
-	// queue grows by up to maxJitter. It shrinks by jitterDecay in each interval
-	// without a refusal.
-	maxJitterRefusalRatio = 0.25
-	maxJitter             = 70 * time.Millisecond
-	jitterDecay           = 100 * time.Microsecond
+	// transferOverheadBytes is the memory of a transfer apart from the backend's buffers.
+	transferOverheadBytes = 64 << 10
+	// documentMemoryFactor relates the memory for reading and parsing a document to its size.
+	documentMemoryFactor = 4
 )
 
-// adaptiveLimiter admits everything until a queue persists that no short stall
-// explains, and then as many requests as the backend completes in targetLatency.
-// By Little's law that keeps the backend saturated at that latency, whatever its
-// capacity is.
-type adaptiveLimiter struct {
-	limiter
-	byBucket bucketCounts
-	minLimit int64
-	// unloadedCount and unloadedNanoseconds sum, for the next sample, the requests
-	// that were admitted while at most minLimit were in flight.
-	unloadedCount, unloadedNanoseconds atomic.Int64
-
-	// The remaining fields belong to adaptLimit.
-	requestsPerSecond, refusalsPerSecond, capacityPerSecond float64
-	// unloadedLatencies holds the latest samples. The lowest one counts, because a
-	// sudden load slows even its first requests.
-	unloadedLatencies [10]time.Duration
-	sampleCount       int
-	extraLatency      time.Duration
-	// queueLength is the smoothed number in flight, and sampledInFlight its last sample.
-	queueLength     float64
-	sampledInFlight int64
-	// usualPerSecond is the rate of arrivals before the current busyPeriod.
-	usualPerSecond float64
-	busyPeriod     busyPeriod
-	isOverloaded   bool
-	// recoveryTime is how long there has been neither a long queue nor a refusal.
-	recoveryTime time.Duration
-	// standingTime is how long ago a sample last found the queue drained.
-	standingTime time.Duration
-}
-
-// busyPeriod is a time during which the queue is mostly above the limit.
-type busyPeriod struct {
-	duration time.Duration
-	// excessTime is the time above the limit less the time below it, at most
-	// overloadDelay. The period ends when it returns to zero.
-	excessTime                    time.Duration
-	arrivalCount, completionCount int64
-	// peakBacklog is the most requests by which completions have trailed the usual rate.
-	peakBacklog float64
-}
-
-func (p *busyPeriod) addInterval(hasExcess bool, arrivalCount, completionCount int64, usualPerSecond float64) {
-	if hasExcess {
-		p.excessTime = min(p.excessTime+admissionInterval, overloadDelay)
-	} else if p.excessTime -= admissionInterval; p.excessTime <= 0 {
-		*p = busyPeriod{}
-		return
+// serveAdmitted runs the operation if the request gets a slot.
+func (x *exchange) serveAdmitted(selected *operation) error {
+	requests := &x.handler.requests
+	if err := x.acquireSlot(&requests.Limiter); err != nil {
+		return err
 	}
-	p.duration += admissionInterval
-	p.arrivalCount += arrivalCount
-	p.completionCount += completionCount
-	p.peakBacklog = max(p.peakBacklog, usualPerSecond*p.duration.Seconds()-float64(p.completionCount))
-}
-
-// isOverload reports whether the demand has risen or the capacity has fallen for
-// longer than a burst or a failover lasts. After a stall, arrivals only catch up
-// with the usual rate; peakBacklog is a margin for that rate's error.
-func (p *busyPeriod) isOverload(usualPerSecond float64) bool {
-	return p.excessTime == overloadDelay &&
-		(p.duration >= maxBusyPeriod ||
-			float64(p.arrivalCount) > usualPerSecond*p.duration.Seconds()+p.peakBacklog ||
-			float64(p.completionCount) <= usualPerSecond*(p.duration-maxBacklog).Seconds())
-}
-
-func (l *adaptiveLimiter) start(ctx context.Context, minLimit int64) {
-	l.minLimit = minLimit
-	l.limit.Store(math.MaxInt64)
-	go func() {
-		for ticks := time.Tick(admissionInterval); ctx.Err() == nil; <-ticks {
-			l.adaptLimit(isCPUSaturated())
-		}
-	}()
-}
-
-// isCPUSaturated reports whether more goroutines wait for a processor than run.
-func isCPUSaturated() bool {
-	samples := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}, {Name: "/sched/gomaxprocs:threads"}}
-	metrics.Read(samples)
-	return samples[0].Value.Uint64() > samples[1].Value.Uint64()
-}
-
-// adaptLimit accounts for one admissionInterval.
-func (l *adaptiveLimiter) adaptLimit(isCPUSaturated bool) {
-	completionCount, refusalCount, inFlight := l.releaseCount.Swap(0), l.refusalCount.Swap(0), l.countInFlight()
-	l.adaptExtraLatency(completionCount, refusalCount, isCPUSaturated)
-	arrivalCount := completionCount + inFlight - l.sampledInFlight
-	l.sampledInFlight = inFlight
-	limit, drainedLength := l.estimateLimit(completionCount)
-	if l.standingTime += admissionInterval; inFlight < drainedLength {
-		l.standingTime = 0
+	if !requests.HasShortQueue() {
+		return selected.serve(x)
 	}
-
-	hasExcess := refusalCount > 0 || max(l.queueLength, float64(inFlight)) > float64(limit)
-	if l.busyPeriod.addInterval(hasExcess, arrivalCount, completionCount, l.usualPerSecond); l.busyPeriod.duration == 0 {
-		l.usualPerSecond += (float64(arrivalCount) - l.usualPerSecond*admissionInterval.Seconds()) / usualRateWindow.Seconds()
+	admittedAt := time.Now()
+	err := selected.serve(x)
+	if !x.hasWaitedForClient {
+		requests.ObserveUnloadedRequest(time.Since(admittedAt))
 	}
-	if l.recoveryTime += admissionInterval; hasExcess {
-		l.recoveryTime = 0
-	}
-	l.isOverloaded = l.isOverloaded && l.recoveryTime < recoveryDelay ||
-		l.standingTime >= minStandingTime && l.busyPeriod.isOverload(l.usualPerSecond)
-	if !l.isOverloaded {
-		limit = math.MaxInt64
-	}
-	l.limit.Store(limit)
+	return err
 }
 
-func (l *adaptiveLimiter) adaptExtraLatency(completionCount, refusalCount int64, isCPUSaturated bool) {
-	l.refusalsPerSecond += smoothingFactor * (float64(refusalCount)/admissionInterval.Seconds() - l.refusalsPerSecond)
+// acquireSlot admits a request that holds no slot.
+func (x *exchange) acquireSlot(limiter *admission.Limiter) error {
+	if !limiter.TryAcquire() {
+		return errSlowDown
+	}
+	x.slot = limiter
+	if requests := &x.handler.requests; limiter == &requests.Limiter {
+		x.bucketCount = requests.GetBucketCount(x.bucket)
+		x.bucketCount.Add(1)
+	}
+	return nil
+}
+
+// releaseSlot ends the request's admission by its current limiter, if any.
+func (x *exchange) releaseSlot() {
+	x.slot.Release()
+	if x.bucketCount != nil {
+		x.bucketCount.Add(-1)
+	}
+	x.slot, x.bucketCount = nil, nil
+}
+
+// reserveMemory grows the request's reservation to sizeBytes.
+func (x *exchange) reserveMemory(sizeBytes int64) error {
+	owner, priority := x.bucket, admission.PriorityNew
 	switch {
-	case isCPUSaturated && refusalCount*completionsPerRefusal > completionCount:
-		l.extraLatency = min(l.extraLatency+extraLatencyStep, maxExtraLatency)
-	case l.isOverloaded && l.standingTime < minStandingTime:
-		// The limit is too low to keep the backend busy from one pause to the next.
-		if refusalCount > 0 {
-			l.extraLatency = min(l.extraLatency+extraLatencyStep, maxExtraLatency)
+	case x.accessKey == nil:
+		owner, priority = "/unverified", admission.PriorityOptional
+	case x.operationName == adminOperationName:
+		owner, priority = "/"+x.accessKey.ID, admission.PriorityAdmin
+	}
+	if x.memory.GetBytes() == 0 {
+		x.memory = x.handler.config.Memory.NewReservation(owner)
+	}
+	return x.memory.GrowTo(sizeBytes, priority)
+}
+
+// beginTransfer exchanges the request's slot for a reservation of memory, because
+// the client sets the pace from here on.
+func (x *exchange) beginTransfer() error {
+	x.releaseSlot()
+	if !x.isTransfer {
+		x.handler.transferCount.Add(1)
+	}
+	x.isTransfer, x.hasWaitedForClient = true, true
+	return x.reserveMemory(transferOverheadBytes)
+}
+
+// readFromClient reads source to its end. Meanwhile the request holds no slot, and only
+// as much memory as the client has sent.
+func (x *exchange) readFromClient(source io.Reader) ([]byte, error) {
+	slot := x.slot
+	x.releaseSlot()
+	x.hasWaitedForClient = true
+	content, err := x.request.Arena.ReadAll(&reservingReader{exchange: x, source: source})
+	if err == nil && slot != nil {
+		err = x.acquireSlot(slot)
+	}
+	return content, err
+}
+
+// reservingReader reserves memory for what it has read beyond the size of a small body.
+type reservingReader struct {
+	exchange  *exchange
+	source    io.Reader
+	readBytes int64
+}
+
+func (r *reservingReader) Read(buffer []byte) (int, error) {
+	if r.readBytes > maxBufferedBytes {
+		if err := r.exchange.reserveMemory(documentMemoryFactor * r.readBytes); err != nil {
+			return 0, errSlowDown
 		}
-	case l.refusalsPerSecond > maxJitterRefusalRatio*l.requestsPerSecond || l.extraLatency > maxJitter:
-		l.extraLatency = max(l.extraLatency-extraLatencyStep, 0)
-	case refusalCount > 0:
-		l.extraLatency = min(l.extraLatency+extraLatencyStep, maxJitter)
-	default:
-		l.extraLatency = max(l.extraLatency-jitterDecay, 0)
 	}
-}
-
-// estimateLimit updates the averages and returns the limit for an overload, and the
-// length below which the queue counts as drained.
-func (l *adaptiveLimiter) estimateLimit(completionCount int64) (limit, drainedLength int64) {
-	throughput := float64(completionCount) / admissionInterval.Seconds()
-	l.requestsPerSecond += smoothingFactor * (throughput - l.requestsPerSecond)
-	l.capacityPerSecond = max(l.requestsPerSecond, capacityDecay*l.capacityPerSecond)
-	l.queueLength += smoothingFactor * (float64(l.sampledInFlight) - l.queueLength)
-	latency := max(targetLatency, 2*l.estimateUnloadedLatency())
-	limit = max(l.minLimit, int64(l.capacityPerSecond*(latency+l.extraLatency).Seconds()))
-	return limit, min(limit/2, max(l.minLimit, int64(l.capacityPerSecond*latency.Seconds())))
-}
-
-func (l *adaptiveLimiter) estimateUnloadedLatency() time.Duration {
-	if l.unloadedCount.Load() >= minSampleRequests {
-		l.unloadedLatencies[l.sampleCount%len(l.unloadedLatencies)] = time.Duration(l.unloadedNanoseconds.Swap(0) / l.unloadedCount.Swap(0))
-		l.sampleCount++
-	}
-	if l.sampleCount == 0 {
-		return 0
-	}
-	return slices.Min(l.unloadedLatencies[:min(l.sampleCount, len(l.unloadedLatencies))])
-}
-
-// hasShortQueue reports whether a request that has just been admitted should be
-// timed for observeUnloadedRequest.
-func (l *adaptiveLimiter) hasShortQueue() bool { return l.countInFlight() <= l.minLimit }
-
-func (l *adaptiveLimiter) observeUnloadedRequest(latency time.Duration) {
-	if latency < maxUnloadedLatency {
-		l.unloadedNanoseconds.Add(int64(latency))
-		l.unloadedCount.Add(1)
-	}
+	count, err := r.source.Read(buffer)
+	r.readBytes += int64(count)
+	return count, err
 }

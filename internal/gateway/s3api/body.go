@@ -69,16 +69,10 @@ func (x *exchange) bufferDocument() error {
 	if x.request.ContentLength > maxDocumentBytes {
 		return errDocumentTooLarge
 	}
-	documents := &x.handler.largeDocuments
-	if x.accessKey == nil {
-		documents = &x.handler.unverifiedDocuments
-	}
-	if !documents.tryAcquire() {
-		return errSlowDown
-	}
-	x.documentSlot = documents
-	document, err := x.request.Arena.ReadAll(io.LimitReader(x.request.Body, maxDocumentBytes+1))
+	document, err := x.readFromClient(io.LimitReader(x.request.Body, maxDocumentBytes+1))
 	switch {
+	case errors.Is(err, errSlowDown):
+		return err
 	case err != nil:
 		return classifyReadError(err)
 	case len(document) > maxDocumentBytes:

@@ -66,10 +66,10 @@ func matchesAnyPattern(patterns []string, text string) bool {
 
 // getCORSRules returns the rules for an authenticated request.
 func (x *exchange) getCORSRules() ([]CORSRule, error) {
-	if !x.handler.requests.tryAcquire() {
+	if !x.handler.requests.TryAcquire() {
 		return nil, errSlowDown
 	}
-	defer x.handler.requests.release()
+	defer x.handler.requests.Release()
 	config, err := x.backend.GetBucketConfig(x.ctx, x.bucket)
 	return config.CORS, err
 }
@@ -77,10 +77,10 @@ func (x *exchange) getCORSRules() ([]CORSRule, error) {
 // peekCORSRules returns the rules for an unauthenticated request, or the default
 // rules and errKeyNotCached.
 func (x *exchange) peekCORSRules() ([]CORSRule, error) {
-	if !x.handler.anonymousReads.tryAcquire() {
+	if !x.handler.anonymousReads.TryAcquire() {
 		return nil, errSlowDown
 	}
-	defer x.handler.anonymousReads.release()
+	defer x.handler.anonymousReads.Release()
 	config, isCached, err := x.backend.PeekBucketConfig(x.ctx, x.bucket)
 	if !isCached {
 		return x.backend.GetBucketDefaults().CORS, errKeyNotCached

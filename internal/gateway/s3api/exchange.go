@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/gateway/admission"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/httpserver"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/sigv2"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/temporary"
@@ -50,14 +51,17 @@ type requestState struct {
 	session *temporary.Session
 	form    *form
 
-	// slot and documentSlot are the limiters that have admitted the request.
-	slot, documentSlot *limiter
+	// slot, unless nil, has admitted the request.
+	slot *admission.Limiter
 	// bucketCount, unless nil, includes the request.
 	bucketCount *atomic.Int32
-	// transfer replaces slot once the request streams a body.
-	transfer transferSlot
-	body     bufferedBody
-	payload  payload
+	// memory is empty unless the request streams a body or has a large document.
+	memory admission.Reservation
+	// hasWaitedForClient means that the request's latency says nothing about the cluster.
+	hasWaitedForClient bool
+	isTransfer         bool
+	body               bufferedBody
+	payload            payload
 }
 
 // serveWithRecovery confines a panic to the request that caused it.
@@ -122,7 +126,7 @@ func (x *exchange) serveOperation() error {
 	if err == nil {
 		x.operationName = selected.name
 	}
-	if x.handler.requests.refuseIfFull(x.bucket) {
+	if x.handler.requests.RefuseIfFull(x.bucket) {
 		return errSlowDown
 	}
 	if err := x.authenticateOperation(); err != nil {
@@ -161,37 +165,15 @@ func (x *exchange) runOperation(selected *operation) error {
 	if err := x.bufferSmallBody(); err != nil {
 		return err
 	}
-	requests := &x.handler.requests
-	if err := x.acquireSlot(&requests.limiter); err != nil {
-		return err
-	}
-	x.bucketCount = requests.byBucket.getCount(x.bucket)
-	x.bucketCount.Add(1)
-	if !requests.hasShortQueue() {
-		return selected.serve(x)
-	}
-	admittedAt := time.Now()
-	err := selected.serve(x)
-	if isTransfer := x.slot != &requests.limiter; !isTransfer {
-		requests.observeUnloadedRequest(time.Since(admittedAt))
-	}
-	return err
-}
-
-// acquireSlot moves the request from its current limiter, if any, to next.
-func (x *exchange) acquireSlot(next *limiter) error {
-	if !next.tryAcquire() {
-		return errSlowDown
-	}
-	x.releaseSlot()
-	x.slot = next
-	return nil
+	return x.serveAdmitted(selected)
 }
 
 func (x *exchange) releaseResources() {
 	x.releaseSlot()
-	x.transfer.release()
-	x.documentSlot.release()
+	x.memory.Release()
+	if x.isTransfer {
+		x.handler.transferCount.Add(-1)
+	}
 	x.body.release()
 	x.hashes.wipeStates()
 	if x.payload.chunks != nil {

@@ -178,7 +178,11 @@ func (c rawConnection) sendText(t testing.TB, text string) {
 // sendHead sends a signed head. Each of extraLines ends with CRLF.
 func (c rawConnection) sendHead(t testing.TB, method, path, extraLines string) {
 	t.Helper()
+	path, subresource, hasSubresource := strings.Cut(path, "?")
 	request := sigv4.Request{Method: method, Host: "gateway", Path: path, PayloadHash: sigv4.UnsignedPayload}
+	if hasSubresource {
+		request.Query = []sigv4.Field{{Name: subresource}}
+	}
 	c.sendText(t, string(testSigner.AppendRequestHead(nil, request, time.Now()))+extraLines+"\r\n")
 }
 

@@ -35,10 +35,7 @@ func (x *exchange) openFormFile(required *checksum.Algorithm) (Body, error) {
 	if file.minBytes > maxBufferedBytes {
 		return file, x.beginTransfer()
 	}
-	// A slow client must not occupy the slot of a small request.
-	slot := x.slot
-	x.releaseSlot()
-	content, err := x.request.Arena.ReadAll(io.LimitReader(file, maxBufferedBytes+1))
+	content, err := x.readFromClient(io.LimitReader(file, maxBufferedBytes+1))
 	if err != nil {
 		return nil, err
 	}
@@ -47,7 +44,7 @@ func (x *exchange) openFormFile(required *checksum.Algorithm) (Body, error) {
 		return file, x.beginTransfer()
 	}
 	p.source, p.verifiedBytes, p.remainingBytes, p.err = nil, content, p.size, nil
-	return p, x.acquireSlot(slot)
+	return p, nil
 }
 
 func (f *formFile) checkMaxSize(sizeBytes int64) error {

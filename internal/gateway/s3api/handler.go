@@ -10,10 +10,12 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"github.com/harbornote/shredstore/internal/gateway/admission"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/httpserver"
 	"github.com/harbornote/shredstore/internal/gateway/sigv4"
 )
@@ -30,14 +32,11 @@ type Handler struct {
 	// serverContext ends when shutdown begins, and adminContext a little later.
 	serverContext, adminContext context.Context
 
-	requests      adaptiveLimiter
-	transfers     transferLimiter
-	adminRequests limiter
-	// largeDocuments bounds the XML and JSON bodies over maxBufferedBytes.
-	largeDocuments limiter
-	// unverifiedDocuments takes its place for a body that is read to verify the
-	// signature, and anonymousReads bounds the storage reads of unsigned requests.
-	unverifiedDocuments, anonymousReads limiter
+	requests      admission.Requests
+	adminRequests admission.Limiter
+	// anonymousReads bounds the storage reads of unsigned requests.
+	anonymousReads admission.Limiter
+	transferCount  atomic.Int64
 	// anonymousLookups bounds the preflights that reach the key service.
 	anonymousLookups *rate.Limiter
 
@@ -48,8 +47,9 @@ type Handler struct {
 // NewHandler returns the handler that Serve runs. ctx is canceled when the
 // server begins to stop.
 func NewHandler(ctx context.Context, config Config) *Handler {
-	const maxAdminRequests, maxLargeDocuments, unthrottledLogCount = 8192, 128, 20
-	const maxUnverifiedDocuments, maxAnonymousReads, anonymousLookupsPerSecond = 32, 256, 10
+	const maxAdminRequests, unthrottledLogCount = 8192, 20
+	const maxAnonymousReads, anonymousLookupsPerSecond = 256, 10
+	config.Memory = cmp.Or(config.Memory, admission.NewMemory(0))
 	config.Limits = config.Limits.withDefaults()
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.Region = cmp.Or(config.Region, defaultRegion)
@@ -71,14 +71,11 @@ func NewHandler(ctx context.Context, config Config) *Handler {
 		anonymousLookups: rate.NewLimiter(anonymousLookupsPerSecond, anonymousLookupsPerSecond),
 		errorLog:         rate.Sometimes{First: unthrottledLogCount, Interval: time.Second},
 	}
-	handler.requests.start(ctx, int64(config.Limits.MinConcurrency))
-	handler.transfers.limit, handler.transfers.byBucket = int64(config.Limits.MaxTransfers), map[uint64]int64{}
-	handler.adminRequests.limit.Store(maxAdminRequests)
-	handler.largeDocuments.limit.Store(maxLargeDocuments)
-	handler.unverifiedDocuments.limit.Store(maxUnverifiedDocuments)
-	handler.anonymousReads.limit.Store(maxAnonymousReads)
-	registerGauge(config.Metrics, "requests_in_flight", "Admitted S3 requests other than transfers.", handler.requests.countInFlight)
-	registerGauge(config.Metrics, "transfers_in_flight", "Streamed uploads, downloads and copies.", handler.transfers.countInFlight)
+	handler.requests.Start(ctx, int64(config.Limits.MinConcurrency))
+	handler.adminRequests.SetLimit(maxAdminRequests)
+	handler.anonymousReads.SetLimit(maxAnonymousReads)
+	registerGauge(config.Metrics, "requests_in_flight", "Admitted S3 requests other than transfers.", handler.requests.CountInFlight)
+	registerGauge(config.Metrics, "transfers_in_flight", "Streamed uploads, downloads and copies.", handler.transferCount.Load)
 	return handler
 }
 

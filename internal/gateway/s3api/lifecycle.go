@@ -1,6 +1,7 @@
 package s3api
 
 import (
+	"cmp"
 	"net/http"
 	"time"
 )
@@ -32,7 +33,8 @@ func (x *exchange) replaceLifecycle(status int, rules []LifecycleRule) error {
 
 // applyLifecycle runs as a transfer, since it may take seconds.
 func (x *exchange) applyLifecycle() error {
-	if err := x.beginTransfer(); err != nil {
+	const scanMemoryBytes = 8 << 20
+	if err := cmp.Or(x.beginTransfer(), x.reserveMemory(scanMemoryBytes)); err != nil {
 		return err
 	}
 	return x.backend.ApplyLifecycle(x.ctx, x.bucket)

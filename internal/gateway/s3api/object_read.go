@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/gateway/admission"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/httpserver"
 
 	"github.com/harbornote/shredstore/internal/gateway/s3api/temporary"
@@ -112,8 +113,8 @@ func (x *exchange) sendContent(content Content, selected byteRange) error {
 		return err
 	}
 	if selected.length > maxBufferedBytes {
-		x.response.Stream = &download{reader: reader, handler: x.handler, control: x.request.Control, slot: x.transfer}
-		x.transfer = transferSlot{}
+		x.response.Stream = &download{reader: reader, handler: x.handler, control: x.request.Control, memory: x.memory}
+		x.memory, x.isTransfer = admission.Reservation{}, false
 		return nil
 	}
 	defer reader.Close()
@@ -138,7 +139,7 @@ type download struct {
 	reader  io.ReadCloser
 	handler *Handler
 	control httpserver.Control
-	slot    transferSlot
+	memory  admission.Reservation
 
 	client    io.Writer
 	clientErr error
@@ -161,6 +162,7 @@ func (d *download) Write(data []byte) (written int, _ error) {
 func (d *download) Interrupt() { d.control.InterruptWrite() }
 
 func (d *download) Close() error {
-	d.slot.release()
+	d.memory.Release()
+	d.handler.transferCount.Add(-1)
 	return d.reader.Close()
 }

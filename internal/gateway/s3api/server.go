@@ -14,6 +14,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/harbornote/shredstore/internal/gateway/admission"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/httpserver"
 )
 
@@ -35,7 +36,9 @@ type Config struct {
 	// /readyz fails, so that a load balancer can notice.
 	DrainDelay time.Duration
 	Limits     Limits
-	Logger     *slog.Logger
+	// Memory is shared with Backend. Nil selects one of the default size.
+	Memory *admission.Memory
+	Logger *slog.Logger
 	// Metrics may be nil.
 	Metrics prometheus.Registerer
 }
@@ -49,9 +52,6 @@ type Limits struct {
 	// MinConcurrency is the number of concurrent requests that is admitted
 	// however slow the backend is. Default 1024.
 	MinConcurrency int
-	// MaxTransfers bounds streamed uploads, downloads and copies. One bucket gets at most
-	// half of them. Default 1024.
-	MaxTransfers int
 	// ClientTimeout is how far a client may fall behind 1 KiB/s. Default 20 s.
 	ClientTimeout time.Duration
 	// StallTimeout ends a request whose backend makes no progress. Default 10 s.
@@ -64,7 +64,6 @@ func (l Limits) withDefaults() Limits {
 	return Limits{
 		MaxConnections:  cmp.Or(l.MaxConnections, computeConnectionLimit()),
 		MinConcurrency:  cmp.Or(l.MinConcurrency, 1024),
-		MaxTransfers:    cmp.Or(l.MaxTransfers, 1024),
 		ClientTimeout:   cmp.Or(l.ClientTimeout, 20*time.Second),
 		StallTimeout:    cmp.Or(l.StallTimeout, 10*time.Second),
 		ShutdownTimeout: cmp.Or(l.ShutdownTimeout, time.Minute),
@@ -94,7 +93,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 		Logger:          handler.config.Logger,
 		MaxConnections:  limits.MaxConnections,
 		ClientTimeout:   limits.ClientTimeout,
-		IsBusy:          func() bool { return handler.transfers.countInFlight() >= int64(limits.MaxTransfers)*9/10 },
+		IsBusy:          handler.config.Memory.IsNearlyFull,
 		StallTimeout:    limits.StallTimeout,
 		DrainDelay:      config.DrainDelay,
 		ShutdownTimeout: limits.ShutdownTimeout,

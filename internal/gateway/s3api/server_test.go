@@ -14,6 +14,7 @@ import (
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/gateway/admission"
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/s3apitest"
 	"github.com/harbornote/shredstore/internal/gateway/sigv4"
@@ -124,8 +125,9 @@ func TestStalledBackendGives503(t *testing.T) {
 
 func TestBlockedUploadIsLimitedAndInterruptible(t *testing.T) {
 	t.Parallel()
+	const bytesForOneTransfer = 100 << 10
 	bodies := make(chan s3api.Body, 1)
-	server := startServer(t, withLimits(s3api.Limits{MaxTransfers: 1}),
+	server := startServer(t, func(config *s3api.Config) { config.Memory = admission.NewMemory(bytesForOneTransfer) },
 		withPutHook(func(_ context.Context, input s3api.PutInput) error {
 			if input.Key == "blocked" {
 				bodies <- input.Body

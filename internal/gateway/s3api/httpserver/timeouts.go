@@ -1,7 +1,6 @@
 package httpserver
 
 import (
-	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -78,16 +77,11 @@ func (c *connection) checkTimeouts(interval time.Duration, limits timeouts) {
 // call, and whether the kernel holds no others for it.
 func (c *connection) sampleSendQueue() (acknowledgedBytes int64, isEmpty bool) {
 	info := &unix.TCPInfo{Bytes_acked: c.acknowledgedBytes}
-	if socket, isSocket := c.Conn.(syscall.Conn); isSocket {
-		// A connection that is closed or is not TCP keeps the empty reading.
-		if raw, err := socket.SyscallConn(); err == nil {
-			_ = raw.Control(func(descriptor uintptr) {
-				if current, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-					info = current
-				}
-			})
+	controlSocket(c.Conn, func(descriptor int) {
+		if current, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			info = current
 		}
-	}
+	})
 	acknowledgedBytes, c.acknowledgedBytes = int64(info.Bytes_acked-c.acknowledgedBytes), info.Bytes_acked
 	return acknowledgedBytes, info.Unacked == 0 && info.Notsent_bytes == 0
 }

@@ -1,4 +1,4 @@
-package s3api
+package admission
 
 import (
 	"testing"
@@ -7,7 +7,7 @@ import (
 
 // loadModel offers requests to a limiter in front of a backend of fixed capacity.
 type loadModel struct {
-	limiter adaptiveLimiter
+	limiter Requests
 	elapsed time.Duration
 	// connectionCount, unless zero, bounds the requests in flight. The others wait
 	// in the clients, and unsentCount counts them.
@@ -23,13 +23,13 @@ func (m *loadModel) runLoad(duration time.Duration, offeredRate, capacity int64)
 			m.limiter.adaptLimit(false)
 		}
 		m.unsentCount += offeredRate
-		for ; m.unsentCount > 0 && (m.connectionCount == 0 || m.limiter.countInFlight() < m.connectionCount); m.unsentCount-- {
-			if !m.limiter.tryAcquire() {
+		for ; m.unsentCount > 0 && (m.connectionCount == 0 || m.limiter.CountInFlight() < m.connectionCount); m.unsentCount-- {
+			if !m.limiter.TryAcquire() {
 				refused++
 			}
 		}
-		for range min(capacity, m.limiter.countInFlight()-m.minInFlight) {
-			m.limiter.release()
+		for range min(capacity, m.limiter.CountInFlight()-m.minInFlight) {
+			m.limiter.Release()
 			completed++
 		}
 	}
@@ -38,13 +38,13 @@ func (m *loadModel) runLoad(duration time.Duration, offeredRate, capacity int64)
 
 func TestOverloadKeepsThroughputAndBoundsTheQueue(t *testing.T) {
 	const capacity = 50
-	model := loadModel{limiter: adaptiveLimiter{minLimit: 1024}}
+	model := loadModel{limiter: Requests{minLimit: 1024}}
 	model.runLoad(10*time.Second, 2*capacity, capacity)
 	completed, refused := model.runLoad(time.Second, 2*capacity, capacity)
 	if completed != 1000*capacity || refused < 990*capacity {
 		t.Errorf("completed %d and refused %d in a second, expected about %d of each", completed, refused, 1000*capacity)
 	}
-	if queued, limit := model.limiter.countInFlight(), capacity*targetLatency.Milliseconds(); queued > limit {
+	if queued, limit := model.limiter.CountInFlight(), capacity*targetLatency.Milliseconds(); queued > limit {
 		t.Errorf("requests in flight = %d, expected at most %d", queued, limit)
 	}
 	if _, refused := model.runLoad(2*time.Second, capacity/2, capacity); refused > 0 || model.limiter.isOverloaded {
@@ -76,7 +76,7 @@ func TestOverloadEndsDespitePauses(t *testing.T) {
 		{150 * time.Millisecond, 360 * time.Millisecond, 125}: 10 * time.Second,
 		{400 * time.Millisecond, 730 * time.Millisecond, 100}: 30 * time.Second,
 	} {
-		model := loadModel{limiter: adaptiveLimiter{minLimit: 1024}}
+		model := loadModel{limiter: Requests{minLimit: 1024}}
 		if model.runLoad(5*time.Second, offeredRate, offeredRate/2); !model.limiter.isOverloaded {
 			t.Fatal("isOverloaded = false at twice the capacity")
 		}
@@ -91,7 +91,7 @@ func TestOverloadEndsDespitePauses(t *testing.T) {
 func TestOverloadEndsDespiteJitterOfASlowBackend(t *testing.T) {
 	const offeredRate, latencyMillis = 50, 25
 	cycle := pauseCycle{20 * time.Millisecond, 190 * time.Millisecond, 75}
-	model := loadModel{limiter: adaptiveLimiter{minLimit: 1024}, minInFlight: offeredRate * latencyMillis}
+	model := loadModel{limiter: Requests{minLimit: 1024}, minInFlight: offeredRate * latencyMillis}
 	if model.runLoad(5*time.Second, 2*offeredRate, offeredRate); !model.limiter.isOverloaded {
 		t.Fatal("isOverloaded = false at twice the capacity")
 	}
@@ -105,7 +105,7 @@ func TestOverloadWithPausesKeepsThroughputAndBoundsTheQueue(t *testing.T) {
 	const offeredRate, cycleCount = 60, 100
 	cycle := pauseCycle{150 * time.Millisecond, 360 * time.Millisecond, 75}
 	duration := cycleCount * (cycle.pause + cycle.burst)
-	model := loadModel{limiter: adaptiveLimiter{minLimit: 1024}}
+	model := loadModel{limiter: Requests{minLimit: 1024}}
 	model.runCycles(duration, offeredRate, cycle)
 	completed, _ := model.runCycles(duration, offeredRate, cycle)
 	if capacity := cycleCount * cycle.burst.Milliseconds() * cycle.burstCapacity; completed < capacity*99/100 {
@@ -118,9 +118,9 @@ func TestOverloadWithPausesKeepsThroughputAndBoundsTheQueue(t *testing.T) {
 
 func TestSlightOverloadBoundsTheQueue(t *testing.T) {
 	const capacity = 50
-	model := loadModel{limiter: adaptiveLimiter{minLimit: 1024}}
+	model := loadModel{limiter: Requests{minLimit: 1024}}
 	model.runLoad(time.Minute, capacity+2, capacity)
-	if queued, limit := model.limiter.countInFlight(), capacity*(targetLatency+maxJitter).Milliseconds(); queued > limit {
+	if queued, limit := model.limiter.CountInFlight(), capacity*(targetLatency+maxJitter).Milliseconds(); queued > limit {
 		t.Errorf("requests in flight = %d, expected at most %d", queued, limit)
 	}
 }
@@ -129,7 +129,7 @@ func TestSlightOverloadBoundsTheQueue(t *testing.T) {
 // requests for the gateway's CPU.
 func TestRefusalsDoNotStarveASaturatedGateway(t *testing.T) {
 	const connectionCount, eventsPerStep, eventsPerCompletion = 8192, 200, 2
-	limiter := adaptiveLimiter{minLimit: 1024}
+	limiter := Requests{minLimit: 1024}
 	isAdmitted := make([]bool, connectionCount)
 	const warmupSteps, measuredSteps = 20_000, 10_000
 	completionCount, index := 0, 0
@@ -142,10 +142,10 @@ func TestRefusalsDoNotStarveASaturatedGateway(t *testing.T) {
 		}
 		for range eventsPerStep {
 			if index = (index + 1) % connectionCount; isAdmitted[index] {
-				limiter.release()
+				limiter.Release()
 				completionCount++
 			}
-			isAdmitted[index] = !isAdmitted[index] && limiter.tryAcquire()
+			isAdmitted[index] = !isAdmitted[index] && limiter.TryAcquire()
 		}
 	}
 	if capacity := measuredSteps * eventsPerStep / eventsPerCompletion; completionCount < capacity*85/100 {
@@ -155,7 +155,7 @@ func TestRefusalsDoNotStarveASaturatedGateway(t *testing.T) {
 
 func TestFailoverStallRefusesNothing(t *testing.T) {
 	const capacity, offeredRate = 50, 35
-	model := loadModel{limiter: adaptiveLimiter{minLimit: 1024}}
+	model := loadModel{limiter: Requests{minLimit: 1024}}
 	_, before := model.runLoad(2*time.Second, offeredRate, capacity)
 	_, during := model.runLoad(time.Second, offeredRate, 0)
 	_, after := model.runLoad(5*time.Second, offeredRate, capacity)
@@ -169,7 +169,7 @@ func TestFailoverStallRefusesNothing(t *testing.T) {
 func TestSlowCatchUpRefusesNothing(t *testing.T) {
 	const offeredRate = 35
 	for _, connectionCount := range []int64{0, 8192} {
-		model := loadModel{limiter: adaptiveLimiter{minLimit: 1024}, connectionCount: connectionCount}
+		model := loadModel{limiter: Requests{minLimit: 1024}, connectionCount: connectionCount}
 		model.runLoad(5*time.Second, offeredRate, 50)
 		_, during := model.runLoad(time.Second, offeredRate, 0)
 		_, cold := model.runLoad(4*time.Second, offeredRate, offeredRate-2)
@@ -184,7 +184,7 @@ func TestLastingChangeIsAnOverload(t *testing.T) {
 	for name, change := range map[string]struct{ offeredRate, capacity int64 }{
 		"higher demand": {100, 50}, "lower capacity": {35, 15}, "outage": {35, 0},
 	} {
-		model := loadModel{limiter: adaptiveLimiter{minLimit: 1024}, connectionCount: 8192}
+		model := loadModel{limiter: Requests{minLimit: 1024}, connectionCount: 8192}
 		model.runLoad(5*time.Second, 35, 50)
 		if model.runLoad(4*time.Second, change.offeredRate, change.capacity); !model.limiter.isOverloaded {
 			t.Errorf("%s: isOverloaded = false after 4 s", name)
@@ -196,7 +196,7 @@ func TestLastingChangeIsAnOverload(t *testing.T) {
 func TestRisingDemandIsAnOverload(t *testing.T) {
 	const capacity = 50
 	for stepDuration, maxDelay := range map[time.Duration]time.Duration{admissionInterval: 8 * time.Second, time.Second: maxBusyPeriod + 3*time.Second} {
-		model := loadModel{limiter: adaptiveLimiter{minLimit: 1024}, connectionCount: 8192}
+		model := loadModel{limiter: Requests{minLimit: 1024}, connectionCount: 8192}
 		for offeredRate := range capacity + int64(maxDelay/stepDuration) {
 			model.runLoad(stepDuration, offeredRate, capacity)
 		}
@@ -211,7 +211,7 @@ func TestRisingDemandIsAnOverload(t *testing.T) {
 func TestHighUnloadedLatencyIsNotAnOverload(t *testing.T) {
 	const maxRate, latencySteps = 50, 200
 	for name, stepsPerIncrease := range map[string]int{"gradual load": 500, "sudden load": 1} {
-		limiter := adaptiveLimiter{minLimit: 1024}
+		limiter := Requests{minLimit: 1024}
 		// hadShortQueue holds one element for each request in flight.
 		var hadShortQueue [latencySteps][]bool
 		for step := range 60_000 {
@@ -220,26 +220,26 @@ func TestHighUnloadedLatencyIsNotAnOverload(t *testing.T) {
 			}
 			requests := &hadShortQueue[step%latencySteps]
 			for _, isUnloaded := range *requests {
-				if limiter.release(); isUnloaded {
-					limiter.observeUnloadedRequest(latencySteps * time.Millisecond)
+				if limiter.Release(); isUnloaded {
+					limiter.ObserveUnloadedRequest(latencySteps * time.Millisecond)
 				}
 			}
 			*requests = (*requests)[:0]
 			for range min(maxRate, step/stepsPerIncrease) {
-				if !limiter.tryAcquire() {
+				if !limiter.TryAcquire() {
 					t.Fatalf("%s: refused a request after %d ms", name, step)
 				}
-				*requests = append(*requests, limiter.hasShortQueue())
+				*requests = append(*requests, limiter.HasShortQueue())
 			}
 		}
 	}
 }
 
 func TestSlowOnsetDoesNotRaiseTheUnloadedLatency(t *testing.T) {
-	var limiter adaptiveLimiter
+	var limiter Requests
 	observeSample := func(latency time.Duration) time.Duration {
 		for range minSampleRequests {
-			limiter.observeUnloadedRequest(latency)
+			limiter.ObserveUnloadedRequest(latency)
 		}
 		return limiter.estimateUnloadedLatency()
 	}
@@ -258,13 +258,13 @@ func TestSlowOnsetDoesNotRaiseTheUnloadedLatency(t *testing.T) {
 // The queue of clients with a bounded connection pool fluctuates and never grows.
 func TestFluctuatingQueueIsAnOverload(t *testing.T) {
 	const capacity = 50
-	model := loadModel{limiter: adaptiveLimiter{minLimit: 1024}}
+	model := loadModel{limiter: Requests{minLimit: 1024}}
 	model.runLoad(100*time.Millisecond, 2*capacity, capacity)
 	for range 4 {
 		model.runLoad(500*time.Millisecond, capacity+6, capacity)
 		model.runLoad(500*time.Millisecond, capacity-6, capacity)
 	}
 	if !model.limiter.isOverloaded {
-		t.Errorf("isOverloaded = false with %d requests in flight", model.limiter.countInFlight())
+		t.Errorf("isOverloaded = false with %d requests in flight", model.limiter.CountInFlight())
 	}
 }

@@ -1,0 +1,27 @@
+package httpserver
+
+import (
+	"net"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// maxUnsentBytes bounds the data that waits in the kernel for a slow client. Without it
+// each slow download holds a send buffer of several megabytes. Data in flight is not limited.
+const maxUnsentBytes = 256 << 10
+
+func limitUnsentBytes(socket net.Conn) {
+	controlSocket(socket, func(descriptor int) {
+		_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes) // It fails only if the socket is not TCP.
+	})
+}
+
+// controlSocket calls action unless connection is closed or has no descriptor.
+func controlSocket(connection net.Conn, action func(descriptor int)) {
+	if socket, isSocket := connection.(syscall.Conn); isSocket {
+		if raw, err := socket.SyscallConn(); err == nil {
+			_ = raw.Control(func(descriptor uintptr) { action(int(descriptor)) })
+		}
+	}
+}
