@@ -89,3 +89,16 @@ The limit covers all partitions together. With a tenth of the requests going to 
 A limiter for each partition was not built: it needs the bucket's partition, and so a key lookup, before admission. Instead the storage client fails unsent batches of a
 partition that has not answered for 2 s, while 512 requests are pending. A failover takes under 1 s, so it still fails no request. A bucket gets a slot only while it holds
 fewer than remain free, which leaves half of the slots to the others.
+
+## A partition that is slow, not dead
+
+The rule above also caught a partition that answered at half the offered rate, but badly: its queue grew to 2 s, was failed as a whole, and grew again. In the model of
+`stall_test.go`, at 1,000 requests/s, between 424 and 3,564 requests were pending.
+
+| After a stall | Pending requests |
+|---|---|
+| Admit 50 ms of requests, until one batch is answered within 100 ms | Up to 2,009. The stall's own refusals had emptied the queue, so the next answer was quick and ended the limit. |
+| Admit 25 ms, double that when the partition falls idle, and end after 1 s without a refusal (chosen) | At most 300, at over 99% of the capacity |
+
+A copy of the gateway's adaptive limiter for each partition was rejected on paper. It cannot take back requests that it has admitted, so a dead partition would hold
+the clients' connections for 10 s. That limiter and its constants therefore remain for the gateway as a whole; each of its model tests still needs them.

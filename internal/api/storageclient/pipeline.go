@@ -65,6 +65,7 @@ type pipeline[Reply any] struct {
 	senderCount  int
 	// waitingSince is the creation time of the oldest batch known to be unanswered.
 	waitingSince time.Time
+	backlog      backlog
 }
 
 // enqueue adds the request that encode appends, of about sizeBytes, and returns
@@ -122,7 +123,7 @@ func (p *pipeline[Reply]) sendBatches(sender *session) {
 		ctx, cancel := context.WithDeadline(context.Background(), next.createdAt.Add(requestTimeout))
 		next.reply, next.err = p.send(ctx, sender, *next.payload, next.requestCount)
 		cancel()
-		p.observeOutcome(next.err)
+		p.observeOutcome(next)
 		next.finish()
 		payloadPool.Put(next.payload)
 	}

@@ -1,6 +1,7 @@
 package storageclient
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -16,17 +17,60 @@ const (
 	// the whole client. They would occupy the connections and the admission slots
 	// that the users of other partitions need.
 	maxStalledRequests = 512
+	// minBacklogDelay is the initial backlog.maxDelay, and backlogRecoveryTime the time
+	// without a refusal that ends a backlog.
+	minBacklogDelay     = 25 * time.Millisecond
+	backlogRecoveryTime = time.Second
 )
 
 var errStalled = fmt.Errorf("the partition has left requests unanswered for %s: %w", maxQueueDelay, wire.ErrOverloaded)
 
-// refuseIfStalled fails the batches that were never sent, and returns the same
-// error. Those in flight go on, and the first answer ends the stall. It requires
-// the pipeline's mutex.
-func (p *pipeline[Reply]) refuseIfStalled() error {
-	if p.pacer.pendingCount.Load() < maxStalledRequests || p.senderCount == 0 || p.waitingSince.IsZero() || time.Since(p.waitingSince) < maxQueueDelay {
+// backlog limits the queue of a partition that has stalled, so that a slow partition
+// stays busy and its excess is refused at once.
+type backlog struct {
+	// maxDelay is the age of the oldest unsent batch from which requests are refused. It is zero without a backlog.
+	maxDelay  time.Duration
+	refusedAt time.Time
+	// hasDrained means that the partition has had no queue at some time since refusedAt.
+	hasDrained bool
+	// minLatency is that of the partition's quickest answer.
+	minLatency time.Duration
+}
+
+func (b *backlog) refuseIfExceeded(oldestUnsent time.Time) error {
+	if b.maxDelay == 0 {
 		return nil
 	}
+	switch now := time.Now(); {
+	case now.Sub(b.refusedAt) > backlogRecoveryTime:
+		b.maxDelay = 0
+	case now.Sub(oldestUnsent) > b.maxDelay:
+		b.refusedAt, b.hasDrained = now, false
+		return errStalled
+	}
+	return nil
+}
+
+// observeAnswer doubles maxDelay if a quick answer shows that refusals left the partition idle.
+func (b *backlog) observeAnswer(createdAt time.Time) {
+	latency := time.Since(createdAt)
+	b.minLatency = min(cmp.Or(b.minLatency, latency), latency)
+	if !b.hasDrained && latency < 2*b.minLatency+minBacklogDelay {
+		b.maxDelay, b.hasDrained = 2*b.maxDelay, true
+	}
+}
+
+// refuseIfStalled fails the batches that were never sent, and returns the same
+// error. Those in flight go on. It requires the pipeline's mutex.
+func (p *pipeline[Reply]) refuseIfStalled() error {
+	isWaiting := p.senderCount > 0 && !p.waitingSince.IsZero()
+	if p.pacer.pendingCount.Load() < maxStalledRequests || !isWaiting || time.Since(p.waitingSince) < maxQueueDelay {
+		if len(p.queue) == 0 {
+			return nil
+		}
+		return p.backlog.refuseIfExceeded(p.queue[0].createdAt)
+	}
+	p.backlog = backlog{maxDelay: minBacklogDelay, refusedAt: time.Now(), minLatency: p.backlog.minLatency}
 	for _, unsent := range p.queue {
 		unsent.err = errStalled
 		unsent.finish()
@@ -44,13 +88,15 @@ func (p *pipeline[Reply]) checkStall() error {
 }
 
 // observeOutcome restarts the wait if the partition has answered.
-func (p *pipeline[Reply]) observeOutcome(err error) {
-	if errors.Is(err, wire.ErrUnavailable) {
+func (p *pipeline[Reply]) observeOutcome(sent *batch[Reply]) {
+	if errors.Is(sent.err, wire.ErrUnavailable) {
 		return
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.waitingSince = (time.Time{}); len(p.queue) > 0 {
+	p.backlog.observeAnswer(sent.createdAt)
+	p.waitingSince = time.Time{}
+	if len(p.queue) > 0 {
 		p.waitingSince = p.queue[0].createdAt
 	}
 }

@@ -3,6 +3,7 @@ package storageclient
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -54,6 +55,40 @@ func TestStalledPartitionHoldsFewRequests(t *testing.T) {
 		p.pacer.pendingCount.Add(maxStalledRequests) // Those of other partitions.
 		if refusedCount := runLoad(p, 2*maxQueueDelay); refusedCount > 0 {
 			t.Errorf("refused %d requests after the partition recovered, expected none", refusedCount)
+		}
+		time.Sleep(time.Second)
+	})
+}
+
+func TestSlowPartitionRefusesOnlyItsExcessAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const measuredTime, maxPendingCount = 20 * time.Second, 300
+		var requestTime, servedCount atomic.Int64
+		requestTime.Store(int64(2 * time.Millisecond)) // The partition serves half of the load.
+		disk := make(chan struct{}, 1)
+		p := &pipeline[struct{}]{limits: writeLimits, pacer: new(pacer)}
+		p.send = func(_ context.Context, _ *session, _ []byte, requestCount int) (struct{}, error) {
+			disk <- struct{}{}
+			time.Sleep(time.Duration(int64(requestCount) * requestTime.Load()))
+			servedCount.Add(int64(requestCount))
+			return <-disk, nil
+		}
+		runLoad(p, 5*maxQueueDelay)
+		servedCount.Store(0)
+		for range measuredTime / time.Second {
+			if runLoad(p, time.Second); p.pacer.pendingCount.Load() > maxPendingCount {
+				t.Errorf("%d requests are pending, expected at most %d", p.pacer.pendingCount.Load(), maxPendingCount)
+			}
+		}
+		if capacity := int64(measuredTime) / requestTime.Load(); servedCount.Load() < capacity*99/100 {
+			t.Errorf("served %d requests, expected at least 99%% of %d", servedCount.Load(), capacity)
+		}
+		requestTime.Store(int64(time.Millisecond / 2))
+		runLoad(p, 2*backlogRecoveryTime)
+		disk <- struct{}{}
+		time.AfterFunc(time.Second, func() { <-disk })
+		if refusedCount := runLoad(p, 2*maxQueueDelay); refusedCount > 0 {
+			t.Errorf("refused %d requests in a failover after the partition had recovered, expected none", refusedCount)
 		}
 		time.Sleep(time.Second)
 	})
