@@ -169,7 +169,7 @@ func (c *creation) copyUsers(ctx context.Context) error {
 			if preceding != nil {
 				task.Preceding = &preceding.Entry
 			}
-			task.OutageTimeout = c.getOutageTimeout()
+			task.OutageTimeout, task.StoresLocations = c.getOutageTimeout(), c.isVersion3
 			if task.Lineage, err = c.Cluster.GetLineage(task.Partition); err != nil {
 				return fmt.Errorf("%s: %w", err.Error(), wire.ErrUnavailable)
 			}

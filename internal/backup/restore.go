@@ -91,6 +91,11 @@ func (r *jobRun) verifyReplacement(ctx context.Context, manifest *Manifest) erro
 		}
 	}
 	if replaced := (wire.Range{}).ListGaps(intact); err == nil && len(replaced) > 0 {
+		for _, entry := range layers.ClipEntries(manifest.Entries, replaced...) {
+			if entry.IsMissing() {
+				return fmt.Errorf("the backup is partial, and has no copy of range %s: %w", entry.Range, wire.ErrConflict)
+			}
+		}
 		return errors.Join(r.verifyRanges(ctx, manifest, replaced), r.getDamageError())
 	}
 	return err

@@ -54,6 +54,7 @@ type Task struct {
 	Damage           layers.DamageList `json:"damage,omitempty"`
 	IsFull           bool              `json:"full,omitempty"`
 	OutageTimeout    time.Duration     `json:"outage_timeout,omitempty"`
+	StoresLocations  bool              `json:"stores_locations,omitempty"`
 
 	// Entries are the parents of a copy, or the source of a restore.
 	Entries    []layers.Entry     `json:"entries,omitempty"`
@@ -163,7 +164,7 @@ func (w *Worker) copyUsers(ctx context.Context, files repository.Repository, tas
 	request := layers.Request{
 		JobID: task.JobID, StartedAt: parseID(task.JobID), Range: task.Range, Lineage: task.Lineage, Parents: task.Entries,
 		PreviousCreateID: task.PreviousCreateID, Preceding: task.Preceding, Damage: task.Damage, IsFull: task.IsFull, TimeLimit: task.TimeLimit,
-		OutageTimeout: task.OutageTimeout,
+		OutageTimeout: task.OutageTimeout, StoresLocations: task.StoresLocations,
 	}
 	err := w.config.Exporter.UseBackupView(ctx, task.Partition, func(view export.View) error {
 		written, err := layers.Write(ctx, files, view, request)

@@ -1,7 +1,9 @@
 package backup
 
 import (
+	"bytes"
 	"encoding/json"
+	"fmt"
 	"os"
 	"testing"
 
@@ -14,12 +16,15 @@ import (
 )
 
 // startBlobDataset keeps blobs outside the data directories, and counts the traffic of its repository.
-func startBlobDataset(t *testing.T, userCount int) (*dataset, *s3Proxy) {
+func startBlobDataset(t *testing.T, userCount int, prepareNodes ...func(*harness.Node)) (*dataset, *s3Proxy) {
 	proxy := startS3Proxy(t)
 	cluster := harness.New(t, harness.Options{KeyNodeCount: 3, GatewayCount: 1, PartitionCount: partitionCount, BackupRepository: proxy.location})
 	for _, node := range cluster.ListNodes(wire.RoleStorage) {
 		node.BlobDirectories = []string{node.DataDirectory + "-blobs"}
 		node.Command = append(node.Command, "--blob-dir", node.BlobDirectories[0])
+		for _, prepareNode := range prepareNodes {
+			prepareNode(node)
+		}
 	}
 	cluster.StartNodes(cluster.ListNodes(wire.AllRoles)...)
 	harness.RequireNoError(t, cluster.WriteClientFiles(t.Context()))
@@ -56,6 +61,13 @@ func (d *dataset) wipeBlobDisks() {
 	d.putObject(d.userIDs[0], "note-0", noteBytes)
 }
 
+func (d *dataset) enableVersioning(userID string) {
+	_, err := d.s3.PutBucketVersioning(d.t.Context(), &s3.PutBucketVersioningInput{
+		Bucket: &userID, VersioningConfiguration: &types.VersioningConfiguration{Status: types.BucketVersioningStatusEnabled},
+	})
+	harness.RequireNoError(d.t, err)
+}
+
 func (d *dataset) listVersions(userID string) string {
 	listing, err := d.s3.ListObjectVersions(d.t.Context(), &s3.ListObjectVersionsInput{Bucket: &userID})
 	harness.RequireNoError(d.t, err)
@@ -66,10 +78,7 @@ func TestRestoreRepairsLostBlobsAndChangesNothingElse(t *testing.T) {
 	t.Parallel()
 	d, proxy := startBlobDataset(t, 12)
 	versionedID, heldID := d.userIDs[1], d.userIDs[2]
-	_, err := d.s3.PutBucketVersioning(t.Context(), &s3.PutBucketVersioningInput{
-		Bucket: &versionedID, VersioningConfiguration: &types.VersioningConfiguration{Status: types.BucketVersioningStatusEnabled},
-	})
-	harness.RequireNoError(t, err)
+	d.enableVersioning(versionedID)
 	d.putPhotos(d.userIDs)
 	d.createBackup()
 	// The first photos of these two become a noncurrent version and a held one.
@@ -124,5 +133,115 @@ func TestBlobThatNoBackupHasFailsRestoresButNoBackup(t *testing.T) {
 	d.checkObjects()
 	if result := d.createBackup().Result; result.DamagedObjects != 1 {
 		t.Fatalf("backup result = %+v, expected the held version as a damaged object", result)
+	}
+}
+
+func TestRestoreOfLostRecordsAdoptsSurvivingChunks(t *testing.T) {
+	t.Parallel()
+	d, proxy := startBlobDataset(t, 24)
+	const notesPerUser = 20
+	for _, userID := range d.userIDs {
+		for index := range notesPerUser {
+			d.putObject(userID, fmt.Sprint("note-", index), noteBytes)
+		}
+	}
+	d.putPhotos(d.userIDs)
+	d.putObject(d.userIDs[0], "video", 20*photoBytes)
+	backup := d.createBackup()
+
+	// The second incarnation adopts what the first has adopted.
+	for range 2 {
+		d.wipeStorageNodes(3)
+		readBytes := proxy.readBytes.Load()
+		d.runJob("restore", backup.ID, "--all", "--lost-only", "--yes")
+		readBytes = proxy.readBytes.Load() - readBytes
+		recordBytes, writtenBytes := int64(len(d.userIDs)*notesPerUser*noteBytes), d.sumMetric("shredstore_blob_written_bytes_total")
+		t.Logf("read %d bytes for %d bytes of notes", readBytes, recordBytes)
+		if readBytes > 2*recordBytes || writtenBytes > 0 {
+			t.Fatalf("the restore read %d bytes and wrote %.0f to volumes, expected at most %d and 0", readBytes, writtenBytes, 2*recordBytes)
+		}
+		d.restartGateway()
+		d.checkObjects()
+	}
+
+	// The adopting incarnation can delete an upload, and must then copy it.
+	d.deleteObject(objectPath{d.userIDs[0], "video"})
+	harness.WaitUntil(t, "the chunks of the video are freed", func() error {
+		if freedBytes := d.sumMetric("shredstore_blob_reclaimed_bytes_total"); freedBytes < 3*20*photoBytes {
+			return fmt.Errorf("%.0f bytes were freed", freedBytes)
+		}
+		return nil
+	})
+	d.runJob("restore", backup.ID, "--user", d.userIDs[0], "--yes")
+	d.expectRestored(backup.contents)
+	d.restartGateway()
+	d.checkObjects()
+}
+
+func TestRestoreOfEveryDataDirectoryNeedsNoFreeBlobSpace(t *testing.T) {
+	t.Parallel()
+	d, _ := startBlobDataset(t, 16, func(node *harness.Node) { node.MountMemoryDiskAt(node.BlobDirectories[0]) })
+	d.putPhotos(d.userIDs)
+	backup := d.createBackup()
+	d.eraseUsers(d.userIDs[0])
+	for _, node := range d.ListNodes(wire.RoleStorage) {
+		node.FillDiskAt(node.BlobDirectories[0], 512<<10) // This is part of the reserve that chunks cannot use.
+	}
+	d.recoverFromLossOfDataDirectories()
+	d.restoreAndCheck(backup)
+}
+
+func TestRestoreCopiesOnlyTheLostPartOfAnObject(t *testing.T) {
+	t.Parallel()
+	d, proxy := startBlobDataset(t, 1)
+	const partBytes = 5 << 20
+	path, body := objectPath{d.userIDs[0], "video"}, make([]byte, 3*partBytes)
+	_, _ = d.random.Read(body)
+	upload, err := d.s3.CreateMultipartUpload(t.Context(), &s3.CreateMultipartUploadInput{Bucket: &path.userID, Key: &path.name})
+	harness.RequireNoError(t, err)
+	parts := make([]types.CompletedPart, 3)
+	uploadPart := func(index int32) {
+		part, err := d.s3.UploadPart(t.Context(), &s3.UploadPartInput{
+			Bucket: upload.Bucket, Key: upload.Key, UploadId: upload.UploadId, PartNumber: new(index + 1), Body: bytes.NewReader(body[index*partBytes:][:partBytes]),
+		})
+		harness.RequireNoError(t, err)
+		parts[index] = types.CompletedPart{ETag: part.ETag, PartNumber: new(index + 1)}
+	}
+	uploadPart(1)
+	d.createBackup()
+	d.wipeBlobDisks()
+	uploadPart(0)
+	uploadPart(2)
+	_, err = d.s3.CompleteMultipartUpload(t.Context(), &s3.CompleteMultipartUploadInput{
+		Bucket: upload.Bucket, Key: upload.Key, UploadId: upload.UploadId, MultipartUpload: &types.CompletedMultipartUpload{Parts: parts},
+	})
+	harness.RequireNoError(t, err)
+	d.expected[path], d.everWritten[path] = body, true
+	backup := d.createBackup()
+
+	d.wipeStorageNodes(3)
+	proxy.readBytes.Store(0)
+	d.restoreAndCheck(backup)
+	if readBytes := proxy.readBytes.Load(); readBytes > 2*partBytes {
+		t.Errorf("the restore read %d bytes, expected one part of %d", readBytes, partBytes)
+	}
+}
+
+// A version that becomes noncurrent under a hold shares its upload with a retained record.
+func TestRestoreOfRecordsThatShareAnUpload(t *testing.T) {
+	t.Parallel()
+	d, _ := startBlobDataset(t, 300)
+	d.RunCLI(append([]string{"hold", "set"}, d.userIDs...)...)
+	for _, userID := range d.userIDs {
+		d.enableVersioning(userID)
+		for range 2 {
+			d.putObject(userID, "photo", 70<<10)
+		}
+	}
+	backup := d.createBackup()
+	d.wipeStorageNodes(3)
+	d.restoreAndCheck(backup)
+	if result := d.runJob("restore", backup.ID, "--all", "--dry-run").Result; result.RestoredObjects+result.RepairedVersions > 0 {
+		t.Errorf("dry run result = %+v, expected nothing to restore or repair", result)
 	}
 }

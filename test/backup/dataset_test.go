@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -182,4 +183,18 @@ func (d *dataset) wipeStorageNodes(nodeCount int) {
 		harness.RequireNoError(d.t, os.RemoveAll(node.DataDirectory))
 	}
 	d.StartNodes(nodes...)
+}
+
+// recoverFromLossOfDataDirectories restarts every node with an empty data directory and a recovered key service.
+func (d *dataset) recoverFromLossOfDataDirectories() {
+	for _, node := range d.ListNodes(wire.AllRoles) {
+		node.Kill()
+		harness.RequireNoError(d.t, os.RemoveAll(node.DataDirectory))
+	}
+	for _, node := range d.ListNodes(wire.RoleKey) {
+		tokenFile := node.Command[slices.Index(node.Command, "--token-file")+1]
+		d.RunCLI("key-service", "recover", "--token-file", tokenFile, "--data-dir", node.DataDirectory, "--seal-store", "file", "--seal-dir", node.SealDirectory)
+	}
+	d.GetNode("gateway-1").Start() // It is not ready until partitions exist.
+	d.StartNodes(d.ListNodes(wire.RoleKey | wire.RoleStorage)...)
 }

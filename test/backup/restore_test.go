@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"io"
-	"os"
-	"slices"
 	"sync"
 	"testing"
 
@@ -126,16 +124,7 @@ func TestRestoreAfterEveryDataDirectoryIsLost(t *testing.T) {
 	d := startDataset(t, "", 24)
 	backup := d.createBackup()
 	d.eraseUsers(d.userIDs[0])
-	for _, node := range d.ListNodes(wire.AllRoles) {
-		node.Kill()
-		harness.RequireNoError(t, os.RemoveAll(node.DataDirectory))
-	}
-	for _, node := range d.ListNodes(wire.RoleKey) {
-		tokenFile := node.Command[slices.Index(node.Command, "--token-file")+1]
-		d.RunCLI("key-service", "recover", "--token-file", tokenFile, "--data-dir", node.DataDirectory, "--seal-store", "file", "--seal-dir", node.SealDirectory)
-	}
-	d.GetNode("gateway-1").Start() // It is not ready until partitions exist.
-	d.StartNodes(d.ListNodes(wire.RoleKey | wire.RoleStorage)...)
+	d.recoverFromLossOfDataDirectories()
 	d.restoreAndCheck(backup)
 	d.eraseUsers(d.userIDs[1])
 	d.checkObjects()

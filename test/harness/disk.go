@@ -36,23 +36,31 @@ func MainWithMounts(m *testing.M) {
 
 // MountMemoryDisk gives a node that has never run a filesystem of its own, for
 // FillDisk. It skips the test where the kernel forbids private mounts.
-func (n *Node) MountMemoryDisk() {
+func (n *Node) MountMemoryDisk() { n.MountMemoryDiskAt(n.DataDirectory) }
+
+// MountMemoryDiskAt is MountMemoryDisk for another directory of the node.
+func (n *Node) MountMemoryDiskAt(directory string) {
 	n.t.Helper()
-	mountTmpfs(n.t, n.DataDirectory)
+	mountTmpfs(n.t, directory)
 	n.t.Cleanup(func() {
 		n.Kill()
-		RequireNoError(n.t, unix.Unmount(n.DataDirectory, unix.MNT_DETACH))
+		RequireNoError(n.t, unix.Unmount(directory, unix.MNT_DETACH))
 	})
 }
 
 // FillDisk shrinks the filesystem of MountMemoryDisk until freeBytes remain.
 // Writes beyond that fail with ENOSPC until restore is called.
 func (n *Node) FillDisk(freeBytes int64) (restore func()) {
+	return n.FillDiskAt(n.DataDirectory, freeBytes)
+}
+
+// FillDiskAt is FillDisk for the filesystem of MountMemoryDiskAt.
+func (n *Node) FillDiskAt(directory string, freeBytes int64) (restore func()) {
 	n.t.Helper()
-	remount := func(options string) error { return unix.Mount("", n.DataDirectory, "", unix.MS_REMOUNT, options) }
+	remount := func(options string) error { return unix.Mount("", directory, "", unix.MS_REMOUNT, options) }
 	WaitUntil(n.t, "the disk of "+n.Name+" is full", func() error {
 		var usage unix.Statfs_t
-		RequireNoError(n.t, unix.Statfs(n.DataDirectory, &usage))
+		RequireNoError(n.t, unix.Statfs(directory, &usage))
 		return remount(fmt.Sprint("size=", max(int64(usage.Blocks-usage.Bfree), 1)*usage.Bsize+freeBytes))
 	})
 	return func() { RequireNoError(n.t, remount(memoryDiskOptions)) }

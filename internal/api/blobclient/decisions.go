@@ -39,14 +39,31 @@ func (c *Client) AdoptUpload(ctx context.Context, id blobapi.VolumeID, request b
 		request.ChunkCount = min(endIndex-request.First.Index, blobapi.MaxAdoptedChunks)
 		body := request.Append(nil)
 		err := c.runOnCurrentVolume(ctx, id, func(volume blobapi.Volume) error {
-			if !volume.HasQuorum(c.omitGoneDisks(volume.ListDisks())) {
-				return fmt.Errorf("volume %s is retired or has lost its majority: %w", id, wire.ErrNotFound)
+			if err := c.checkMajority(volume); err != nil {
+				return err
 			}
 			return c.sendDecision(ctx, volume, blobapi.MethodAdoptUpload, body)
 		})
 		if err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// CheckAdoptable predicts the error of AdoptUpload from the current map, without waiting.
+func (c *Client) CheckAdoptable(id blobapi.VolumeID) error {
+	volume := c.watcher.GetMap().GetVolume(id)
+	if volume.ID == 0 {
+		c.watcher.RequestRefresh()
+		return fmt.Errorf("volume %s is unknown: %w", id, wire.ErrUnavailable)
+	}
+	return c.checkMajority(volume)
+}
+
+func (c *Client) checkMajority(volume blobapi.Volume) error {
+	if !volume.HasQuorum(c.omitGoneDisks(volume.ListDisks())) {
+		return fmt.Errorf("volume %s is retired or has lost its majority: %w", volume.ID, wire.ErrNotFound)
 	}
 	return nil
 }

@@ -73,13 +73,12 @@ func (im *importer) addRecord(ctx context.Context, record *storageapi.Record) er
 	if wasExpired, err := im.restoreExpiry(ctx, object.commit.User, record); wasExpired || err != nil {
 		return err
 	}
-	object.hasRecords = true
+	object.hasRecords, object.isRetained = true, storageapi.IsRetainedKey(record.Key)
 	if im.options.DryRun {
 		return nil
 	}
 	recordBytes := len(record.Meta) + len(record.Value) + encodingOverheadBytes*(2+len(record.Blobs))
 	isCommitFull := object.commitBytes+recordBytes > storageapi.MaxCommitBytes
-	object.isRetained = storageapi.IsRetainedKey(record.Key)
 	if (isCommitFull || len(record.Blobs) > 0 || object.isRetained) && !object.isChecked {
 		if err := im.checkObject(ctx, object); err != nil {
 			return err
@@ -93,10 +92,8 @@ func (im *importer) addRecord(ctx context.Context, record *storageapi.Record) er
 	if object.commitBytes += recordBytes; object.stored != nil {
 		return object.stored.matchNext(ctx, record.Key, record.Meta)
 	}
-	for index := range record.Blobs {
-		if err := im.uploadBlob(ctx, &record.Blobs[index]); err != nil {
-			return err
-		}
+	if err := im.importBlobs(ctx, record.Blobs); err != nil {
+		return err
 	}
 	put := storageapi.Mutation{Key: storageapi.GetOriginalKey(record.Key), Meta: record.Meta, Value: record.Value, Blobs: record.Blobs, Expiry: record.Expiry}
 	if object.isRetained {
@@ -156,34 +153,6 @@ func (im *importer) renewUploads(ctx context.Context) error {
 		renewals.Go(func() error { return storageclient.RetryOverload(ctx, func() error { return upload.Renew(ctx) }) })
 	}
 	return renewals.Wait()
-}
-
-// uploadBlob copies the chunks of blob from the source and updates the reference.
-func (im *importer) uploadBlob(ctx context.Context, blob *storageapi.BlobRef) error {
-	commit := &im.object.commit
-	var upload *storageclient.Upload
-	err := storageclient.RetryOverload(ctx, func() (err error) {
-		upload, err = im.client.BeginUpload(ctx, commit.User, blob.ID)
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	commit.Uploads = append(commit.Uploads, upload)
-	for index := range blob.ChunkCount {
-		chunk, err := im.source.ReadChunk()
-		if err != nil {
-			return err
-		}
-		if err := storageclient.RetryOverload(ctx, func() error { return upload.PutChunk(ctx, index, chunk) }); err != nil {
-			return err
-		}
-		if err := im.renewUploads(ctx); err != nil {
-			return err
-		}
-	}
-	*blob = upload.Finish()
-	return nil
 }
 
 func (im *importer) finishObject(ctx context.Context) error {

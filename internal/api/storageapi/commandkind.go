@@ -23,9 +23,9 @@ const (
 	// CommandAbortUpload queues the deletion of an upload that was not committed.
 	// Unless Argument is zero, the upload must still be at that revision.
 	CommandAbortUpload
-	// CommandAdoptUpload reports chunks that were found in a volume. An upload that
+	// CommandReportStray reports chunks that were found in a volume. An upload that
 	// was never opened is aborted for good.
-	CommandAdoptUpload
+	CommandReportStray
 	// CommandForgetUpload reports that the chunks of an upload have been deleted from
 	// the volumes that it had at revision Argument.
 	CommandForgetUpload
@@ -42,6 +42,10 @@ const (
 	CommandCloseChunkFiles
 	// CommandFinishMigration reports that nothing refers to a chunk file any more.
 	CommandFinishMigration
+
+	// CommandAdoptUpload is CommandOpenUpload for an upload whose chunks are already in
+	// volumes. It needs wire.ClusterVersion3.
+	CommandAdoptUpload
 )
 
 // getPermittedRoles returns who may send a command of the kind.
@@ -49,9 +53,9 @@ func (k CommandKind) getPermittedRoles() wire.Role {
 	switch k {
 	case CommandBeginFill, CommandResetUser, CommandMarkFilled, CommandFinishFill:
 		return 0 // The leader proposes these itself.
-	case CommandFence, CommandSetHold, CommandReleaseHold, CommandAdoptUpload:
+	case CommandFence, CommandSetHold, CommandReleaseHold, CommandReportStray:
 		return wire.RoleKey
-	case CommandForgetUpload, CommandPinBlobs, CommandRenewPin, CommandUnpinBlobs, CommandCloseChunkFiles, CommandFinishMigration:
+	case CommandAdoptUpload, CommandForgetUpload, CommandPinBlobs, CommandRenewPin, CommandUnpinBlobs, CommandCloseChunkFiles, CommandFinishMigration:
 		return wire.RoleStorage
 	default:
 		return wire.AllRoles
@@ -72,6 +76,8 @@ func (c *Command) GetPermittedRoles() wire.Role {
 func (k CommandKind) IsPin() bool { return k >= CommandPinBlobs && k <= CommandUnpinBlobs }
 
 // hasUpload and hasArgument say which fields of a Command are encoded.
-func (k CommandKind) hasUpload() bool { return k >= CommandOpenUpload && k <= CommandForgetUpload }
+func (k CommandKind) hasUpload() bool {
+	return (k >= CommandOpenUpload && k <= CommandForgetUpload) || k == CommandAdoptUpload
+}
 
 func (k CommandKind) hasArgument() bool { return k >= CommandOpenUpload && k <= CommandFinishMigration }

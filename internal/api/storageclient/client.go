@@ -28,7 +28,10 @@ type Client struct {
 	routes sync.Map
 	pacer  pacer
 	// volumes is nil on a node that reads and writes no blobs.
-	volumes *blobclient.Client
+	volumes        *blobclient.Client
+	adoptionOutage outageTimer
+	// adoptions maps a blobapi.UploadID to its *adoption until that is committed or aborted.
+	adoptions sync.Map
 	// abortCount counts the aborts of uploads that are in progress.
 	abortCount atomic.Int32
 	// laggingChunkCount counts the chunks that were acknowledged to the caller

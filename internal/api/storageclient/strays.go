@@ -37,12 +37,12 @@ func (c *Client) SweepVolume(ctx context.Context, volume blobapi.VolumeID, grace
 	// A suspect may also have been deleted and forgotten after it was listed.
 	strays, secondErr := c.findStrays(ctx, volume, func(upload blobapi.StoredUpload) bool { return suspects[upload] })
 	for stray := range strays {
-		_, adoptErr := c.runCommand(ctx, &storageapi.Command{
-			Kind: storageapi.CommandAdoptUpload, Commit: storageapi.Commit{User: stray.User},
+		_, reportErr := c.runCommand(ctx, &storageapi.Command{
+			Kind: storageapi.CommandReportStray, Commit: storageapi.Commit{User: stray.User},
 			Upload: storageapi.UploadDescription{ID: stray.Upload, Volumes: []blobapi.VolumeID{volume}},
 		})
-		if adoptErr != nil {
-			return reportedCount, adoptErr
+		if reportErr != nil {
+			return reportedCount, reportErr
 		}
 		reportedCount++
 	}

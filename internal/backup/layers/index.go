@@ -59,6 +59,8 @@ type Index struct {
 	LogIndex uint64 `json:"log_index"`
 	// CompactedAt is when the oldest segment was written, or earlier.
 	CompactedAt time.Time `json:"compacted_at"`
+	// HasLocations means that every record with blobs says which volumes held them.
+	HasLocations bool `json:"has_locations,omitempty"`
 	// Layers are ordered oldest first. An item replaces older ones with its key.
 	Layers []Layer `json:"layers"`
 	// LargeUsers holds the bytes that the layers store of each user who had at least

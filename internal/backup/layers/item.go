@@ -2,6 +2,7 @@ package layers
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/harbornote/shredstore/internal/api/export"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
@@ -15,16 +16,20 @@ const (
 	typeRecord
 	typeDeletion
 	typeLostRecord
+	// typeLocatedRecord also has Record.Blobs. It needs wire.ClusterVersion3.
+	typeLocatedRecord
 
 	minBlobBytes = len(storageapi.BlobID{}) + 2
 )
 
-// item is a fence, config, record or deletion. Record.Blobs is not stored.
+// item is a fence, config, record or deletion.
 type item struct {
 	export.Item
 	blobs []blobCopy
 	// isLost marks a record of which no replica had an intact copy.
 	isLost bool
+	// hasLocations means that Record.Blobs is stored, so that a restore can adopt their chunks.
+	hasLocations bool
 }
 
 func (i *item) getPosition() Position {
@@ -39,9 +44,13 @@ func (i *item) stripPayload() *item {
 	return &item{Item: export.Item{Kind: i.Kind, User: i.User, Record: record}, blobs: i.blobs}
 }
 
-// convertForImport returns the item with blob references that name no chunk yet.
+// convertForImport returns the item with blob references, which name chunks only if hasLocations is set.
 func (i *item) convertForImport() export.Item {
 	converted := i.Item
+	if i.hasLocations {
+		converted.Record.Blobs = slices.Clone(i.Record.Blobs)
+		return converted
+	}
 	converted.Record.Blobs = nil
 	for _, blob := range i.blobs {
 		converted.Record.Blobs = append(converted.Record.Blobs, storageapi.BlobRef{ID: blob.id, ChunkCount: blob.chunkCount})
@@ -59,6 +68,8 @@ func (i *item) getType() byte {
 		return typeDeletion
 	case i.isLost:
 		return typeLostRecord
+	case i.hasLocations:
+		return typeLocatedRecord
 	default:
 		return typeRecord
 	}
@@ -75,6 +86,9 @@ func (i *item) appendTo(buffer []byte) []byte {
 		for _, part := range blob.parts {
 			buffer = append(wire.AppendUvarint(buffer, uint64(part.sizeBytes)), part.digest[:]...)
 		}
+	}
+	if i.getType() == typeLocatedRecord {
+		return storageapi.AppendBlobRefs(buffer, record.Blobs)
 	}
 	return buffer
 }
@@ -113,6 +127,8 @@ func decodeItem(decoder *wire.Decoder) (*item, error) {
 		decoded.Kind = export.KindFence
 	case typeConfig:
 		decoded.Kind = export.KindConfig
+	case typeLocatedRecord:
+		decoded.Record.Blobs, decoded.hasLocations = storageapi.DecodeBlobRefs(decoder), true
 	case typeRecord, typeDeletion, typeLostRecord:
 		decoded.Record.Deleted, decoded.isLost = itemType == typeDeletion, itemType == typeLostRecord
 	default:

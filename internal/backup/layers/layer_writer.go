@@ -124,6 +124,7 @@ func (w *layerWriter) queueItem(ctx context.Context, source *export.Item, isDama
 		return nil
 	}
 	queued := &queuedItem{item: item{Item: *source}, isWritten: w.user.isRewritten || w.plan.isChanged(source.Record.Revision)}
+	queued.hasLocations = w.request.StoresLocations && len(source.Record.Blobs) > 0
 	queued.hidesCatalogItems = !w.user.isRewritten &&
 		(w.user.catalogKeys[string(source.Record.Key)] || (source.Kind == export.KindFence && len(w.user.catalogKeys) > 0))
 	if isDamaged && queued.isWritten {

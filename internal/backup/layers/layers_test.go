@@ -320,3 +320,25 @@ func TestDamageListStaysBounded(t *testing.T) {
 		}
 	}
 }
+
+func TestFirstBackupWithLocationsRewritesRecordsButNoBlob(t *testing.T) {
+	m := newModel(t, 7, 3)
+	m.fillUsers(10)
+	m.createBackup(Request{})
+	backup := m.createBackup(Request{StoresLocations: true})
+	if slices.ContainsFunc(m.files.writtenNames, func(name string) bool { return strings.HasPrefix(name, blobDirectory) }) {
+		t.Errorf("the backup wrote %v, expected no blob", m.files.writtenNames)
+	}
+	reader, locatedCount := NewReader(m.files), 0
+	index := testutil.RequireValue(reader.ReadIndex(t.Context(), backup.entries[0]))
+	for next, err := range reader.mergeRecords(t.Context(), index, wire.Range{}) {
+		testutil.RequireNoError(t, err)
+		if next.item.hasLocations {
+			locatedCount++
+		}
+	}
+	if locatedCount != len(m.users) {
+		t.Errorf("%d records have locations, expected %d", locatedCount, len(m.users))
+	}
+	m.checkBackup(backup)
+}

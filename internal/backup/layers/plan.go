@@ -53,6 +53,9 @@ func (r *Reader) planLayer(ctx context.Context, view export.View, request *Reque
 		} else if err != nil {
 			return nil, err
 		}
+		if request.StoresLocations && !parent.HasLocations {
+			p.rewritten = append(p.rewritten, entry.Range)
+		}
 		// A log index means nothing in another history, such as that of a cluster
 		// whose disks were all rolled back to before the parent's job.
 		if p.base.appendContents(parent); parent.Lineage == request.Lineage && parent.JobID <= request.PreviousCreateID {
@@ -60,7 +63,7 @@ func (r *Reader) planLayer(ctx context.Context, view export.View, request *Reque
 			p.base.mergeBounds(parent)
 		}
 	}
-	p.rewritten = p.users.ListGaps(p.extensible)
+	p.rewritten = append(p.rewritten, p.users.ListGaps(p.extensible)...)
 	p.addRepairs(request)
 	isOversized, err := p.measureUsers(view)
 	if isOversized || request.IsFull || !view.KnowsChangesSince(p.base.LogIndex) || len(p.base.Layers) >= maxLayerCount ||

@@ -230,6 +230,7 @@ type objectSource struct {
 	userConfig []byte
 	// isStreamed means that more items may follow at the restorer's head.
 	isStreamed bool
+	current    *item
 	chunks     chunkReader
 	damage     error
 }
@@ -257,8 +258,15 @@ func (o *objectSource) Next() (export.Item, error) {
 	if next == nil {
 		return export.Item{}, io.EOF
 	}
-	o.chunks = o.restorer.reader.newChunkReader(o.restorer.ctx, next)
+	o.current = next
+	o.SeekBlob(0)
 	return next.convertForImport(), nil
+}
+
+// SeekBlob implements export.BlobSeeker.
+func (o *objectSource) SeekBlob(index int) {
+	o.chunks = o.restorer.reader.newChunkReader(o.restorer.ctx, o.current)
+	o.chunks.blobs = o.chunks.blobs[index:]
 }
 
 func (o *objectSource) ReadChunk() ([]byte, error) {

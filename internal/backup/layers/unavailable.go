@@ -31,12 +31,13 @@ func WriteMissing(ctx context.Context, files repository.Repository, jobID string
 	return entry, err
 }
 
-func (e *Entry) isMissing() bool { return e.IsUnavailable && e.CarriedFrom == "" }
+// IsMissing reports whether the entry is a result of WriteMissing.
+func (e *Entry) IsMissing() bool { return e.IsUnavailable && e.CarriedFrom == "" }
 
 // ReadRestorableIndex is ReadIndex, but fails for a result of WriteMissing, whose empty
 // index does not mean that its users had no objects.
 func (r *Reader) ReadRestorableIndex(ctx context.Context, entry Entry) (Index, error) {
-	if entry.isMissing() {
+	if entry.IsMissing() {
 		return Index{}, fmt.Errorf("the backup is partial, and has no copy of range %s: %w", entry.Range, wire.ErrCorrupt)
 	}
 	return r.ReadIndex(ctx, entry)

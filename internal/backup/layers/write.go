@@ -30,6 +30,8 @@ type Request struct {
 	IsFull bool `json:"full,omitempty"`
 	// TimeLimit, unless zero, ends the backup after the user who is being copied then.
 	TimeLimit time.Duration `json:"-"`
+	// StoresLocations lets restores adopt chunks. It needs wire.ClusterVersion3.
+	StoresLocations bool `json:"-"`
 	// OutageTimeout is how long to wait for unavailable chunks. Their objects then keep their
 	// copies in Parents. If it is zero, such a chunk fails the request.
 	OutageTimeout time.Duration `json:"-"`
@@ -96,6 +98,7 @@ func (w *layerWriter) buildIndex(covered wire.Range) Index {
 	kept := covered.ListGaps(w.plan.rewritten)
 	index := w.plan.base.clip(kept...)
 	index.Range, index.JobID, index.Lineage, index.LogIndex = covered, w.request.JobID, w.request.Lineage, w.view.GetIndex()
+	index.HasLocations = w.request.StoresLocations
 	if len(kept) == 0 {
 		index.CompactedAt = w.request.StartedAt
 	}

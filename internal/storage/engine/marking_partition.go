@@ -155,7 +155,7 @@ func (p *partitionMarking) markUpload(item *Item, isFenced bool) error {
 	case upload.Phase == UploadOpen:
 		addToSample(&p.work.OpenUploads, &p.work.openCount, found)
 		return nil
-	case upload.IsAdopted && len(upload.Volumes) == 0:
+	case upload.IsStray && len(upload.Volumes) == 0:
 		return nil
 	case upload.Phase == UploadOwned:
 		owner, err := readValue(p.view.snapshot, appendRecordKey(nil, item.User, upload.Owner))

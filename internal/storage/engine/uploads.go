@@ -32,12 +32,19 @@ const (
 type Upload struct {
 	Revision uint64
 	Phase    UploadPhase
-	// IsAdopted means that the upload was found in a volume before it was opened.
+	// IsStray means that the upload was found in a volume before it was opened.
 	// The entry then outlives the chunks, because the opening may yet arrive.
+	IsStray bool
+	// IsAdopted means that a restore took the upload over with its chunks.
 	IsAdopted bool
 	Owner     []byte
 	Volumes   []blobapi.VolumeID
 }
+
+const (
+	uploadFlagStray = 1 << iota
+	uploadFlagAdopted
+)
 
 // AddVolumes adds those of volumes that are not listed yet.
 func (u *Upload) AddVolumes(volumes ...blobapi.VolumeID) {
@@ -51,8 +58,9 @@ func decodeUpload(entry *Entry) (Upload, error) {
 		return Upload{}, nil
 	}
 	decoder := wire.NewDecoder(entry.Inline)
+	phase, flags := UploadPhase(decoder.Byte()), decoder.Byte()
 	upload := Upload{
-		Revision: entry.Revision, Phase: UploadPhase(decoder.Byte()), IsAdopted: decoder.Bool(),
+		Revision: entry.Revision, Phase: phase, IsStray: flags&uploadFlagStray != 0, IsAdopted: flags&uploadFlagAdopted != 0,
 		Owner: bytes.Clone(decoder.Bytes()), Volumes: storageapi.DecodeVolumes(decoder),
 	}
 	return upload, finishDecoding(decoder, "upload")
@@ -69,7 +77,14 @@ func (t Transaction) GetUpload(user wire.StorageID, id blobapi.UploadID) (Upload
 
 // PutUpload stores upload at revision. With UploadUnknown it deletes the entry.
 func (t Transaction) PutUpload(user wire.StorageID, id blobapi.UploadID, revision uint64, upload *Upload) {
-	inline := wire.AppendBytes(wire.AppendBool([]byte{byte(upload.Phase)}, upload.IsAdopted), upload.Owner)
+	var flags byte
+	if upload.IsStray {
+		flags |= uploadFlagStray
+	}
+	if upload.IsAdopted {
+		flags |= uploadFlagAdopted
+	}
+	inline := wire.AppendBytes([]byte{byte(upload.Phase), flags}, upload.Owner)
 	t.PutEntry(KindUpload, user, id[:], &Entry{
 		Revision: revision, Deleted: upload.Phase == UploadUnknown, Inline: storageapi.AppendVolumes(inline, upload.Volumes),
 	})

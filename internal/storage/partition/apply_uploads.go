@@ -20,18 +20,25 @@ func (a *applier) applyUploadCommand(command *storageapi.Command, revision uint6
 	upload.AddVolumes(command.Upload.Volumes...)
 	switch kind := command.Kind; {
 	case kind == storageapi.CommandForgetUpload:
-		if upload.Volumes = nil; !upload.IsAdopted || isFenced {
+		if upload.Volumes = nil; !upload.IsStray || isFenced {
 			upload.Phase = engine.UploadUnknown
 		}
 	case kind == storageapi.CommandOpenUpload && !isKnown:
 		upload.Phase = engine.UploadOpen
+	case kind == storageapi.CommandAdoptUpload && (!isKnown || upload.Phase == engine.UploadOpen):
+		upload.Phase, upload.IsAdopted = engine.UploadOpen, true
+	case kind == storageapi.CommandAbortUpload && upload.Phase == engine.UploadOpen && upload.IsAdopted && !isFenced:
+		// The next attempt at an interrupted restore needs the chunks. If there is none, a sweep finds them.
+		upload.Phase = engine.UploadUnknown
 	case !isKnown:
-		upload.Phase, upload.IsAdopted = engine.UploadReleased, kind == storageapi.CommandAdoptUpload
+		upload.Phase, upload.IsStray = engine.UploadReleased, kind == storageapi.CommandReportStray
 	case kind == storageapi.CommandAbortUpload && upload.Phase == engine.UploadOpen:
 		upload.Phase = engine.UploadReleased
 	}
 	a.transaction.PutUpload(command.User, command.Upload.ID, revision, &upload)
-	switch needsOpenUpload := command.Kind == storageapi.CommandOpenUpload || command.Kind == storageapi.CommandRenewUpload; {
+	needsOpenUpload := command.Kind == storageapi.CommandOpenUpload || command.Kind == storageapi.CommandRenewUpload ||
+		command.Kind == storageapi.CommandAdoptUpload
+	switch {
 	case needsOpenUpload && isFenced:
 		return storageapi.StatusErased, nil
 	case needsOpenUpload && upload.Phase != engine.UploadOpen:

@@ -26,7 +26,7 @@ func (r *replica) serveRetainUploads(decoder *wire.Decoder, reply []byte) ([]byt
 	return r.appendAppliedIndex(reply), nil
 }
 
-// serveFindUnknownUploads reports every upload of a fenced user: adopting one that
+// serveFindUnknownUploads reports every upload of a fenced user: reporting one that
 // is known changes nothing.
 func (r *replica) serveFindUnknownUploads(decoder *wire.Decoder, reply []byte) ([]byte, error) {
 	volume, request := blobapi.VolumeID(decoder.Uint64()), storageapi.DecodeUploadsRequest(decoder)

@@ -114,6 +114,16 @@ func (r *replica) takeDueDeletions(now time.Time) []engine.UserUpload {
 	return slices.DeleteFunc(due, func(upload engine.UserUpload) bool { return !descriptor.Range.Contains(upload.User) })
 }
 
+// newDeletion stamps the deletion of an upload that this or an earlier incarnation may have
+// adopted. Any other takes less space without a stamp.
+func (r *replica) newDeletion(upload *engine.UserUpload) blobapi.Decision {
+	deletion := blobapi.Decision{Upload: upload.ID}
+	if upload.IsAdopted || upload.IsStray {
+		deletion.Stamp = blobapi.NewStamp(r.getIncarnationOrder(), upload.Revision)
+	}
+	return deletion
+}
+
 // deleteDeadUploads deletes chunks from their volumes, and then has each partition
 // forget the uploads that are gone from all of theirs.
 func (s *Server) deleteDeadUploads(now time.Time) {
@@ -123,7 +133,7 @@ func (s *Server) deleteDeadUploads(now time.Time) {
 		for _, upload := range r.takeDueDeletions(now) {
 			due[r] = append(due[r], upload)
 			for _, volume := range upload.Volumes {
-				byVolume[volume] = append(byVolume[volume], blobapi.Decision{Upload: upload.ID})
+				byVolume[volume] = append(byVolume[volume], r.newDeletion(&upload))
 			}
 		}
 	}

@@ -1,0 +1,73 @@
+package export
+
+import (
+	"context"
+	"errors"
+
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/storageclient"
+)
+
+// BlobSeeker is a Source that can skip chunks without reading them.
+type BlobSeeker interface {
+	// SeekBlob makes ReadChunk continue with the blob at index of the current record.
+	SeekBlob(index int)
+}
+
+// importBlobs adopts the blobs of the current record whose chunks have survived. It copies the
+// others from the source, and updates their references.
+func (im *importer) importBlobs(ctx context.Context, blobs []storageapi.BlobRef) error {
+	commit := &im.object.commit
+	var skippedCount uint64
+	for index, blob := range blobs {
+		adopted, err := im.client.AdoptBlob(ctx, commit.User, blob)
+		if adopted != nil {
+			// What a failed adoption has found is deleted only by the commit that stores its copy.
+			commit.Uploads = append(commit.Uploads, adopted)
+		}
+		switch {
+		case err == nil:
+			skippedCount += uint64(blob.ChunkCount)
+			err = im.renewUploads(ctx)
+		case errors.Is(err, storageclient.ErrNotAdopted):
+			if err = im.seekBlob(index, skippedCount); err == nil {
+				err = im.copyBlob(ctx, &blobs[index])
+			}
+			skippedCount = 0
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// seekBlob advances the source to the blob at index, which follows skippedCount unread chunks.
+func (im *importer) seekBlob(index int, skippedCount uint64) error {
+	if seeker, isSeeker := im.source.(BlobSeeker); isSeeker {
+		seeker.SeekBlob(index)
+		return nil
+	}
+	for range skippedCount {
+		if _, err := im.source.ReadChunk(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (im *importer) copyBlob(ctx context.Context, blob *storageapi.BlobRef) error {
+	commit := &im.object.commit
+	upload, err := im.client.CopyBlob(ctx, commit.User, *blob, func(uint32) ([]byte, error) {
+		if err := im.renewUploads(ctx); err != nil {
+			return nil, err
+		}
+		return im.source.ReadChunk()
+	})
+	if err != nil {
+		return err
+	}
+	commit.Uploads = append(commit.Uploads, upload)
+	*blob = upload.Finish()
+	return nil
+}

@@ -1,0 +1,142 @@
+package storageclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/api/blobapi"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/sys/wait"
+)
+
+const (
+	// Adoptions wait for volumes that do not answer, as after a restart, for adoptionOutageTimeout in all.
+	adoptionOutageTimeout = 15 * time.Second
+	adoptionRetryDelay    = 200 * time.Millisecond
+	// An outage has ended after outageResetDelay without a failure.
+	outageResetDelay = time.Minute
+)
+
+// ErrNotAdopted means that a blob must be copied instead.
+var ErrNotAdopted = errors.New("the chunks of the blob cannot be adopted")
+
+// outageTimer gives all operations that one outage affects a single timeout.
+type outageTimer struct {
+	mutex                   sync.Mutex
+	startedAt, lastFailedAt time.Time
+}
+
+// recordFailure returns how long the outage has lasted.
+func (o *outageTimer) recordFailure(now time.Time) time.Duration {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if now.Sub(o.lastFailedAt) > outageResetDelay {
+		o.startedAt = now
+	}
+	o.lastFailedAt = now
+	return now.Sub(o.startedAt)
+}
+
+// adoption implements storageapi.Upload for chunks that an earlier incarnation has written.
+type adoption struct {
+	client      *Client
+	user        wire.StorageID
+	description storageapi.UploadDescription
+}
+
+// AdoptBlob makes the surviving chunks of blob an open upload of user, so that a commit which
+// lists the upload may refer to blob. From then on, no earlier deletion has any effect.
+//
+// It fails with ErrNotAdopted if the partition is in its first incarnation, already owns the
+// upload or has declared it dead, or if no majority verifies some chunk. In the last case it
+// may return an upload too, whose chunks a commit that lists it deletes.
+// The caller must commit or abort the upload, and needs the storage role.
+func (c *Client) AdoptBlob(ctx context.Context, user wire.StorageID, blob storageapi.BlobRef) (storageapi.Upload, error) {
+	incarnation := c.getIncarnationOrder(user)
+	if incarnation == 0 || len(blob.Extents) == 0 {
+		return nil, ErrNotAdopted
+	}
+	upload := &adoption{client: c, user: user, description: storageapi.UploadDescription{ID: blob.Upload}}
+	// A retained record can share an upload with another record, and only one commit can take it.
+	if _, isTaken := c.adoptions.LoadOrStore(blob.Upload, upload); isTaken {
+		return nil, ErrNotAdopted
+	}
+	stamp, err := upload.openUpload(ctx, blob.Extents, incarnation)
+	if err != nil {
+		upload.Abort()
+		return nil, err
+	}
+	request := blobapi.AdoptionRequest{
+		First: blobapi.ChunkHeader{ChunkID: blobapi.ChunkID{Upload: blob.Upload}, User: user, Blob: blob.ID},
+		Stamp: stamp,
+	}
+	for _, extent := range blob.Extents {
+		request.ChunkCount = extent.ChunkCount
+		if err := c.retryAdoption(ctx, func() error { return c.volumes.AdoptUpload(ctx, extent.Volume, request) }); err != nil {
+			return upload, err
+		}
+		request.First.Index += extent.ChunkCount
+	}
+	return upload, nil
+}
+
+// openUpload commits the adoption in the partition, and returns its stamp.
+func (a *adoption) openUpload(ctx context.Context, extents []blobapi.Extent, incarnation uint64) (blobapi.Stamp, error) {
+	c := a.client
+	for _, extent := range extents {
+		if err := c.retryAdoption(ctx, func() error { return c.volumes.CheckAdoptable(extent.Volume) }); err != nil {
+			return blobapi.Stamp{}, err
+		}
+		a.description.Volumes = append(a.description.Volumes, extent.Volume)
+	}
+	revision, err := a.runCommand(ctx, storageapi.CommandAdoptUpload)
+	if errors.Is(err, storageapi.ErrBlobUnavailable) {
+		err = ErrNotAdopted
+	} else if err == nil && c.getIncarnationOrder(a.user) != incarnation {
+		err = fmt.Errorf("the partition left incarnation %d during an adoption: %w", incarnation, wire.ErrUnavailable)
+	}
+	return blobapi.NewStamp(incarnation, revision), err
+}
+
+func (c *Client) getIncarnationOrder(user wire.StorageID) uint64 {
+	partition := c.placement.GetMap().GetPartition(c.getUserRoute(user).partition)
+	return partition.GetIncarnationOrder()
+}
+
+// retryAdoption repeats step during a short outage. Its error wraps ErrNotAdopted unless ctx has ended.
+func (c *Client) retryAdoption(ctx context.Context, step func() error) error {
+	for {
+		err := RetryOverload(ctx, step)
+		if err == nil || ctx.Err() != nil {
+			return ctx.Err()
+		}
+		if !wire.IsTransient(err) || c.adoptionOutage.recordFailure(time.Now()) > adoptionOutageTimeout {
+			return fmt.Errorf("%w: %s", ErrNotAdopted, err.Error())
+		}
+		_ = wait.Sleep(ctx, adoptionRetryDelay)
+	}
+}
+
+func (a *adoption) runCommand(ctx context.Context, kind storageapi.CommandKind) (revision storageapi.Revision, err error) {
+	err = RetryOverload(ctx, func() (err error) {
+		revision, err = a.client.runCommand(ctx, &storageapi.Command{Kind: kind, Commit: storageapi.Commit{User: a.user}, Upload: a.description})
+		return err
+	})
+	return revision, err
+}
+
+func (a *adoption) Renew(ctx context.Context) error {
+	_, err := a.runCommand(ctx, storageapi.CommandRenewUpload)
+	return err
+}
+
+func (a *adoption) Describe() storageapi.UploadDescription { return a.description }
+func (a *adoption) Replicate(context.Context) error        { return nil }
+func (a *adoption) MarkCommitted()                         { a.Abort() }
+
+// Abort leaves the upload open until it expires, because another attempt may have adopted it too.
+func (a *adoption) Abort() { a.client.adoptions.CompareAndDelete(a.description.ID, a) }
