@@ -88,7 +88,8 @@ func (m *machine) Apply(entries []multiraft.Entry) error {
 	if after.Control != before.Control {
 		m.controlChanged.Broadcast()
 	}
-	if after.RequestCount != before.RequestCount || after.AccessKeyVersion != before.AccessKeyVersion {
+	hasNewRequests := after.RequestCount != before.RequestCount || after.RevocationCount != before.RevocationCount
+	if hasNewRequests || after.AccessKeyVersion != before.AccessKeyVersion {
 		m.requestsChanged.Broadcast()
 	}
 	if after.SealedSize != before.SealedSize {

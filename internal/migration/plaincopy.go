@@ -55,10 +55,11 @@ func copyWithPlainReads(ctx context.Context, source, target location, partBytes 
 	if response.Header.Get("ETag") != original.etag || response.ContentLength != original.sizeBytes {
 		return errSourceChanged
 	}
+	body := response.Body
 	writePart := func(index int, query url.Values, header http.Header) error {
 		header.Set("Content-MD5", base64.StdEncoding.EncodeToString(sums[index]))
 		length := min(partBytes, sizeBytes-int64(index)*partBytes)
-		_, err := target.call(ctx, request{method: http.MethodPut, query: query, header: header, body: io.LimitReader(response.Body, length), bodyBytes: length}, nil)
+		_, err := target.call(ctx, request{method: http.MethodPut, query: query, header: header, body: io.LimitReader(body, length), bodyBytes: length}, nil)
 		return err
 	}
 	if len(sums) == 1 {

@@ -32,6 +32,12 @@ func TestSuspendedUserIsRefusedUntilTheCancellation(t *testing.T) {
 
 	f.expectCLI("erase halina --after 30d --suspend --yes", 0, "suspended")
 	f.expectNote("halina", "UserSuspended")
+	refused, err := http.Get(shared.URL)
+	harness.RequireNoError(t, err)
+	defer refused.Body.Close()
+	if refused.StatusCode != http.StatusForbidden {
+		t.Errorf("presigned URL: status = %d, expected 403", refused.StatusCode)
+	}
 	if _, err := io.Copy(io.Discard, download.Body); err == nil {
 		t.Error("a download that began before the suspension was completed")
 	}

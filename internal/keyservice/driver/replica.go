@@ -21,7 +21,7 @@ type Replica struct {
 	Environment
 	Group Group
 	// ControlChanged is broadcast after the state's Control has changed, and
-	// RequestsChanged after its erasure requests or access keys have.
+	// RequestsChanged after its erasure requests, revocation feed or access keys have.
 	ControlChanged, RequestsChanged *Signal
 	// PartitionCount and RoundInterval are as in erasure.LeaderConfig.
 	PartitionCount int
