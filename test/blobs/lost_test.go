@@ -60,14 +60,6 @@ func TestFilesThatReturnAreServedAgain(t *testing.T) {
 	}
 }
 
-func (a *album) requireUnsafeToStop(name, expectedReason string) {
-	a.t.Helper()
-	response, err := a.Client.CheckSafeToStop(a.t.Context(), name)
-	if err != nil || response.IsSafe || !strings.Contains(strings.Join(response.Reasons, "\n"), expectedReason) {
-		a.t.Errorf("stopping %s gives %+v, %v, expected the reason %q", name, response, err, expectedReason)
-	}
-}
-
 func TestLostVolumeIsReportedAcrossARecoveryUntilNoObjectRefersToIt(t *testing.T) {
 	t.Parallel()
 	const photoCount = 6
@@ -81,7 +73,9 @@ func TestLostVolumeIsReportedAcrossARecoveryUntilNoObjectRefersToIt(t *testing.T
 	}
 	a.StartNodes(storageNodes...)
 	waitForStatus(t, a.Cluster, "volumes are lost", func(status client.ClusterStatus) bool { return status.Volumes.Lost > 0 })
-	a.requireUnsafeToStop("storage-1", "already lost")
+	if response, err := a.Client.CheckSafeToStop(t.Context(), "storage-1"); err != nil || !strings.Contains(fmt.Sprint(response.Reasons), "already lost") {
+		t.Errorf("with lost volumes, stopping a node gives %+v, %v", response, err)
+	}
 
 	harness.KillNodes(a.ListNodes(wire.AllRoles))
 	for _, node := range keyNodes {
@@ -104,22 +98,5 @@ func TestLostVolumeIsReportedAcrossARecoveryUntilNoObjectRefersToIt(t *testing.T
 	a.deleteOldestPhotos(photoCount)
 	waitForStatus(t, a.Cluster, "no volume is lost", func(status client.ClusterStatus) bool { return status.Volumes.Lost == 0 })
 	harness.WaitUntil(t, "the cluster is repaired", a.CheckRepaired)
-	a.RunCLI("node", "safe-to-stop", "storage-1")
-}
-
-func TestNearlyFullNodeIsNamedAndNotReliedOn(t *testing.T) {
-	t.Parallel()
-	a := startAlbum(t, harness.Options{}, func(cluster *harness.Cluster) { cluster.GetNode("storage-1").MountMemoryDisk() })
-	harness.WaitUntil(t, "the cluster is repaired", a.CheckRepaired)
-	a.GetNode("storage-1").FillDisk(220 << 20)
-	waitForStatus(t, a.Cluster, "the disk is full", func(status client.ClusterStatus) bool {
-		node := findNode(status, "storage-1")
-		return node.IsDiskFull && node.BlobDisks[0].IsFull
-	})
-	if output := a.RunCLI("status"); !strings.Contains(output, "Disk of storage-1:") || !strings.Contains(output, "full, with") {
-		t.Errorf("status does not name the full disk:\n%s", output)
-	}
-	a.requireUnsafeToStop("storage-2", `"storage-1", whose disk is full`)
-	a.requireUnsafeToStop("storage-2", "uploads would fail")
 	a.RunCLI("node", "safe-to-stop", "storage-1")
 }

@@ -32,6 +32,7 @@ type testCluster struct {
 	// copyBytesPerSecond is what each disk copies. copiedBytes is the sum over all disks.
 	copyBytesPerSecond, copiedBytes uint64
 	storedBytes                     uint64
+	isCommandFull                   bool
 	stepDuration, planningTime      time.Duration
 }
 
@@ -123,7 +124,9 @@ func (c *testCluster) fill(totalBytes uint64) {
 				c.resizeVolume(open[index], fullBytes)
 			}
 		}
-		c.step()
+		for c.step(); c.isCommandFull; {
+			c.step()
+		}
 	}
 }
 
@@ -170,6 +173,7 @@ func (c *testCluster) step() (isIdle bool) {
 	}
 	startedAt := time.Now()
 	command := c.tracker.Plan(&c.Cluster, c.now)
+	c.isCommandFull = command != nil && len(command.Changes) == maxChangesPerCommand
 	if c.planningTime = time.Since(startedAt); command != nil {
 		testutil.RequireNoError(c.t, c.apply(command))
 	}
