@@ -1,10 +1,8 @@
 package cli
 
 import (
-	"errors"
 	"fmt"
 	"io"
-	"net/http"
 
 	"github.com/spf13/cobra"
 
@@ -33,9 +31,6 @@ func updatePolicies(command *cobra.Command, cluster *client.Client, changes map[
 		return policy, err
 	}
 	policy.ErasurePolicy, err = cluster.UpdateErasurePolicy(command.Context(), request)
-	if refusal, isRefusal := errors.AsType[*client.Error](err); isRefusal && refusal.StatusCode == http.StatusNotImplemented && request.MinimumDelaySeconds == nil {
-		return policy, nil // A gateway of release 0.2.0 has no minimum delay.
-	}
 	return policy, err
 }
 

@@ -37,8 +37,7 @@ func newStatusCommand() *cobra.Command {
 
 func printStatus(output io.Writer, status client.ClusterStatus) {
 	counts := status.Partitions
-	version := max(status.ClusterVersion, 1) // A gateway of release 0.2.0 reports none.
-	fmt.Fprintf(output, "Cluster:\t%s, version %d, controller leader %s\n", status.ClusterID, version, status.ControllerLeader)
+	fmt.Fprintf(output, "Cluster:\t%s, version %d, controller leader %s\n", status.ClusterID, status.ClusterVersion, status.ControllerLeader)
 	fmt.Fprintf(output, "Partitions:\t%d; %d unavailable, %d under-replicated, %d moving\n", counts.Total, counts.Unavailable, counts.UnderReplicated, counts.Moving)
 	printSlowMoves(output, status.SlowMoves)
 	printVolumeStatus(output, status)

@@ -13,16 +13,6 @@ import (
 )
 
 func (l *leader) updatePolicy(ctx context.Context, changes map[string]int64) (policy client.Policy, err error) {
-	if changes["partition_bytes"] != 0 || changes["partition_requests_per_second"] != 0 {
-		if err := l.getClusterVersion().Require(wire.ClusterVersion2, "a limit on partitions"); err != nil {
-			return policy, err
-		}
-	}
-	if _, isSet := changes["backup_verify_bytes"]; isSet {
-		if err := l.getClusterVersion().Require(wire.ClusterVersion2, "a budget for verification"); err != nil {
-			return policy, err
-		}
-	}
 	// Validating first keeps arbitrary input out of the log.
 	if err = applyPolicyChanges(&policy, changes); err == nil && len(changes) > 0 {
 		_, err = l.propose(ctx, command{PolicyChanges: changes})
@@ -80,7 +70,7 @@ func (l *leader) removeNode(ctx context.Context, request client.RemoveRequest) (
 	if err != nil {
 		return status, err
 	}
-	return status, l.publishRemovals(ctx, node.ID())
+	return status, l.keys.RemoveNodes(ctx, []wire.NodeID{node.ID()})
 }
 
 func (l *leader) checkKeyNodeRemoval(ctx context.Context, node topology.Node) error {

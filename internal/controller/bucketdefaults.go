@@ -14,9 +14,6 @@ func (l *leader) swapBucketDefaults(ctx context.Context, swap placement.BucketDe
 	if swap.Next.Revision == "" || swap.ExpectedRevision != state.Revision {
 		return state, nil
 	}
-	if err := l.getClusterVersion().Require(wire.ClusterVersion2, "setting bucket defaults"); err != nil {
-		return state, err
-	}
 	_, err = l.propose(ctx, command{SwapBucketDefaults: &swap})
 	l.machine.read(func() { state = l.machine.policy.BucketDefaults })
 	return state, err

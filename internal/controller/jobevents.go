@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup"
 )
 
@@ -15,7 +14,7 @@ const eventTimeout = 30 * time.Second
 // the event but not lose it.
 func (l *leader) recordOutcomeEvent(ctx context.Context, job backup.Job, outcome backup.Outcome) {
 	event := backup.NewOutcomeEvent(job.Request, outcome)
-	if event.Type == "" || ctx.Err() != nil || l.getClusterVersion() < wire.ClusterVersion2 {
+	if event.Type == "" || ctx.Err() != nil {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, eventTimeout)

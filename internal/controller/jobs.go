@@ -28,11 +28,6 @@ func (l *leader) submitJob(ctx context.Context, submission backup.Submission) (c
 	if err := submission.Validate(); err != nil {
 		return client.BackupJob{}, err
 	}
-	if submission.Request.Rolling || len(submission.Request.Ranges) > 0 {
-		if err := l.getClusterVersion().Require(wire.ClusterVersion2, "a job with rolling or ranges"); err != nil {
-			return client.BackupJob{}, err
-		}
-	}
 	result, err := l.propose(ctx, command{SubmitJob: &submission})
 	job, _ := result.(backup.Job)
 	return job.BackupJob, err
@@ -71,9 +66,6 @@ func (l *leader) cancelJob(ctx context.Context, request client.BackupCancellatio
 	} else if isWaiting {
 		// The job may become runnable first, and must then end as a running one does.
 		outcome := backup.Outcome{JobID: request.JobID, Error: backup.ErrCanceled.Error(), RequiresWaiting: true}
-		if err := l.getClusterVersion().Require(wire.ClusterVersion2, "the cancellation of a waiting job"); err != nil {
-			return client.BackupJob{}, err
-		}
 		if _, err := l.propose(ctx, command{FinishJob: &outcome}); err != nil {
 			return client.BackupJob{}, err
 		}

@@ -126,8 +126,11 @@ func (l *leader) initializeState(ctx context.Context) error {
 			return err
 		}
 	}
-	_, err := l.propose(ctx, first)
-	return err
+	if _, err := l.propose(ctx, first); err != nil {
+		return err
+	}
+	// This follows the recovery, which accepts the untagged files of release 0.2.0 only below version 2.
+	return l.commitClusterVersion(ctx, wire.MinClusterVersion)
 }
 
 // propose returns the result of a command once it has been applied.

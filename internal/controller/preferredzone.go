@@ -21,7 +21,7 @@ const (
 )
 
 func (l *leader) setPreferredZone(ctx context.Context, request client.PreferredZoneRequest) (client.Policy, error) {
-	err := l.getClusterVersion().Require(wire.ClusterVersion2, "a preferred zone")
+	var err error
 	if request.Zone == nil {
 		err = fmt.Errorf("the field preferred_zone is missing: %w", wire.ErrInvalid)
 	} else if zones := l.listLeaderZones(); *request.Zone != "" && !slices.Contains(zones, *request.Zone) {

@@ -83,9 +83,6 @@ func (l *leader) planRecovery(ctx context.Context) (plan client.RecoveryPlan, re
 
 // recoverPartitions carries out the current plan if request confirms exactly that plan.
 func (l *leader) recoverPartitions(ctx context.Context, request client.RecoveryRequest) (client.RecoveryPlan, error) {
-	if err := l.getClusterVersion().Require(wire.ClusterVersion2, "recovering partitions"); err != nil {
-		return client.RecoveryPlan{}, err
-	}
 	l.adminMutex.Lock()
 	defer l.adminMutex.Unlock()
 	plan, recovery, err := l.planRecovery(ctx)

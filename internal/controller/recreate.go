@@ -92,7 +92,7 @@ func (l *leader) checkRecreation(ctx context.Context, records *topology.Records,
 	if request.DiscardMinority {
 		return nil
 	}
-	if !damage.MayHoldData && l.getClusterVersion() >= wire.ClusterVersion2 {
+	if !damage.MayHoldData {
 		states, err := l.describeReplicas(ctx, records, damage.Lost)
 		if err != nil {
 			return err

@@ -6,15 +6,6 @@ import (
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
-// publishRemovals returns nil once the key service and its archive lock nodes out.
-// Below wire.ClusterVersion2 it leaves that to a later followRemovals.
-func (l *leader) publishRemovals(ctx context.Context, nodes ...wire.NodeID) error {
-	if l.getClusterVersion() < wire.ClusterVersion2 {
-		return nil
-	}
-	return l.keys.RemoveNodes(ctx, nodes)
-}
-
 // followRemovals publishes the removals that preceded an upgrade or were interrupted.
 // Removals are permanent, so their count identifies them.
 func (l *leader) followRemovals(ctx context.Context) error {
@@ -24,10 +15,10 @@ func (l *leader) followRemovals(ctx context.Context) error {
 			nodes = append(nodes, node.ID())
 		}
 	})
-	if len(nodes) == l.publishedRemovalCount || l.getClusterVersion() < wire.ClusterVersion2 {
+	if len(nodes) == l.publishedRemovalCount {
 		return nil
 	}
-	err := l.publishRemovals(ctx, nodes...)
+	err := l.keys.RemoveNodes(ctx, nodes)
 	if err == nil {
 		l.publishedRemovalCount = len(nodes)
 	}

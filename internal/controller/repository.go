@@ -61,7 +61,7 @@ func preventRetry(err error) error {
 }
 
 func (l *leader) setRepository(ctx context.Context, request client.BackupRepositoryRequest) (client.Policy, error) {
-	err := l.getClusterVersion().Require(wire.ClusterVersion2, "a change of the backup repository")
+	var err error
 	if length := len(request.Location); length == 0 || length > maxLocationBytes {
 		err = fmt.Errorf("location has %d bytes, expected 1 to %d: %w", length, maxLocationBytes, wire.ErrInvalid)
 	}

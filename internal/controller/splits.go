@@ -75,7 +75,7 @@ func (o *observation) getLimits() topology.Limits {
 // followDemand publishes the partitions' weights, sizes the set of nodes that hold
 // them, and begins the splits that are due.
 func (l *leader) followDemand(ctx context.Context) error {
-	if err := wait.Sleep(ctx, demandInterval); err != nil || l.getClusterVersion() < wire.ClusterVersion2 {
+	if err := wait.Sleep(ctx, demandInterval); err != nil {
 		return err
 	}
 	now := time.Now()
@@ -154,9 +154,6 @@ func (l *leader) beginSplit(ctx context.Context, partition *topology.Partition, 
 // splitPartition returns once the partition is past request.Generation or its split is
 // pending. It waits briefly for a move or an election to end.
 func (l *leader) splitPartition(ctx context.Context, request client.SplitRequest) (status client.PartitionStatus, err error) {
-	if err := l.getClusterVersion().Require(wire.ClusterVersion2, "splitting a partition"); err != nil {
-		return status, err
-	}
 	for deadline := time.Now().Add(downTimeout); ; {
 		o, observeErr := l.observeRecent(ctx)
 		if observeErr != nil {

@@ -141,9 +141,9 @@ func (o *observation) describeNode(id wire.NodeID) client.NodeStatus {
 		VolumeCount: o.assessVolumes().ReplicaCounts[id], BlobDisks: o.assessVolumes().Disks[id],
 	}
 	if isUp {
-		status.Release = cmp.Or(latest.Build.Release, "0.2.0 or earlier")
+		status.Release = latest.Build.Release
 		status.KeyWiping = latest.Build.KeyWiping
-		status.MaxClusterVersion = int(max(latest.Build.MaxVersion, wire.ClusterVersion1))
+		status.MaxClusterVersion = int(latest.Build.MaxVersion)
 	}
 	switch {
 	case node.IsRemoved:

@@ -40,6 +40,10 @@ func (l *leader) raiseClusterVersion(ctx context.Context) error {
 			version = wire.MaxClusterVersion
 		}
 	}
+	return l.commitClusterVersion(ctx, version)
+}
+
+func (l *leader) commitClusterVersion(ctx context.Context, version wire.ClusterVersion) error {
 	if version <= l.getCommittedVersion() {
 		return nil
 	}

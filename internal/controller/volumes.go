@@ -55,9 +55,6 @@ func (l *leader) DescribeCluster() *volumes.Cluster {
 
 // ProposeVolumeCommand implements volumes.Host.
 func (l *leader) ProposeVolumeCommand(ctx context.Context, change *volumes.Command) error {
-	if err := l.getClusterVersion().Require(wire.ClusterVersion2, "a blob disk"); err != nil {
-		return err
-	}
 	_, err := l.propose(ctx, command{Volumes: change})
 	return err
 }

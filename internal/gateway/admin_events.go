@@ -62,7 +62,7 @@ func (b *backend) addEventRecording(routes []s3api.AdminRoute) []s3api.AdminRout
 		}
 		routes[index].Handle = func(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
 			status, response, err := route.Handle(ctx, request)
-			if err != nil || !b.hasSchedules() {
+			if err != nil {
 				return status, response, exposeReason(err)
 			}
 			event, err := recorded.buildEvent(request, response)
@@ -165,9 +165,6 @@ func (r recordedRoute) collectDetails(request *s3api.AdminRequest, response any)
 
 func (b *backend) handleListEvents(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
 	wait, err := parseWait(request)
-	if err == nil {
-		err = b.getClusterVersion().Require(wire.ClusterVersion2, "the event log")
-	}
 	if err != nil {
 		return 0, nil, err
 	}

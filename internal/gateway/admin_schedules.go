@@ -20,9 +20,6 @@ type scheduleHandler = func(context.Context, *s3api.AdminRequest) (page keyapi.S
 func (b *backend) listScheduleRoutes() []s3api.AdminRoute {
 	newRoute := func(method, path string, permission wire.Permission, handle scheduleHandler, parameters ...string) s3api.AdminRoute {
 		return newAdminRoute(method, path, permission, func(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
-			if err := b.getClusterVersion().Require(wire.ClusterVersion2, path); err != nil {
-				return 0, nil, err
-			}
 			page, userIDs, err := handle(ctx, request)
 			response := client.SchedulesResponse{Users: make([]client.Schedule, len(page.Schedules)), Cursor: page.Cursor}
 			for index := range page.Schedules {
@@ -98,12 +95,6 @@ func (b *backend) handleCancelErasures(ctx context.Context, request *s3api.Admin
 func (b *backend) handleUpdateErasurePolicy(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
 	change := keyapi.PolicyChange{Actor: getActor(request)}
 	if err := request.DecodeJSON(&change.ErasurePolicyRequest); err != nil {
-		return 0, nil, err
-	}
-	if err := b.getClusterVersion().Require(wire.ClusterVersion2, "a minimum erasure delay"); err != nil {
-		if change.MinimumDelaySeconds == nil {
-			return http.StatusOK, client.ErasurePolicy{}, nil
-		}
 		return 0, nil, err
 	}
 	policy, err := b.keyService.UpdateErasurePolicy(ctx, change)

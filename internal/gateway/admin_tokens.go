@@ -18,12 +18,8 @@ const (
 )
 
 func (b *backend) listTokenRoutes() []s3api.AdminRoute {
-	// An older key leader does not know the calls, so they would only time out.
 	newRoute := func(method, path string, handle func(context.Context, *s3api.AdminRequest) (any, error)) s3api.AdminRoute {
 		return newAdminRoute(method, path, wire.PermissionAdmin, func(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
-			if err := b.config.Placement.GetClusterVersion().Require(wire.ClusterVersion2, "managing join tokens"); err != nil {
-				return 0, nil, err
-			}
 			response, err := handle(ctx, request)
 			return http.StatusOK, response, err
 		})

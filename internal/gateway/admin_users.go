@@ -89,11 +89,7 @@ func (b *backend) handleRequestErasures(ctx context.Context, request *s3api.Admi
 // submitErasures returns once the requests are durable, and this gateway refuses the
 // users whose erasure has started.
 func (b *backend) submitErasures(ctx context.Context, submission keyapi.ErasureSubmission) (erasures []client.Erasure, err error) {
-	if b.hasSchedules() {
-		erasures, err = b.keyService.SubmitErasures(ctx, submission)
-	} else {
-		erasures, err = b.submitErasuresToVersion1(ctx, submission)
-	}
+	erasures, err = b.keyService.SubmitErasures(ctx, submission)
 	var started []string
 	for index := range erasures {
 		if erasures[index].User = submission.Users[index]; erasures[index].State.HasStarted() {
@@ -102,19 +98,6 @@ func (b *backend) submitErasures(ctx context.Context, submission keyapi.ErasureS
 	}
 	b.keys.EvictErased(started)
 	return erasures, err
-}
-
-func (b *backend) submitErasuresToVersion1(ctx context.Context, submission keyapi.ErasureSubmission) ([]client.Erasure, error) {
-	if !submission.NotBefore.IsZero() || submission.Reference != "" {
-		return nil, wire.ClusterVersion1.Require(wire.ClusterVersion2, "an erasure with a schedule or a reference")
-	}
-	erasures, err := b.keyService.RequestErasures(ctx, submission.Actor.AccessKeyID, submission.Users)
-	if err != nil {
-		return nil, err
-	}
-	return mapSlice(erasures, func(erasure keyapi.Erasure) client.Erasure {
-		return client.Erasure{State: client.ErasureState(erasure.State.String()), Existed: erasure.Existed, DueAt: erasure.DueAt}
-	}), nil
 }
 
 func (b *backend) handleGetErasure(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"net/http"
 	"reflect"
 	"slices"
 	"time"
@@ -165,13 +164,6 @@ func (b *backend) GetBucketConfig(ctx context.Context, bucket string) (s3api.Buc
 
 func (b *backend) UpdateBucketConfig(ctx context.Context, bucket string, update func(*s3api.BucketConfig)) error {
 	// An older gateway would drop these parts of a rule, and then expire too much.
-	var changed s3api.BucketConfig
-	update(&changed)
-	if slices.ContainsFunc(changed.Lifecycle, func(rule s3api.LifecycleRule) bool { return rule.ExpiresCurrent() || rule.FiltersContent() }) {
-		if err := b.config.Placement.GetClusterVersion().Require(wire.ClusterVersion2, "a lifecycle rule with Expiration, a tag or a size"); err != nil {
-			return &s3api.Error{Status: http.StatusServiceUnavailable, Code: "ServiceUnavailable", Message: err.Error()}
-		}
-	}
 	return b.runForUser(ctx, bucket, func(r *userRequest) error {
 		if _, err := r.loadOpenConfig(); err != nil {
 			return err

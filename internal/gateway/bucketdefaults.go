@@ -92,9 +92,6 @@ func (b *backend) listBucketRoutes() []s3api.AdminRoute {
 }
 
 func (b *backend) handleGetDefaults(ctx context.Context, _ *s3api.AdminRequest) (int, any, error) {
-	if b.config.Placement.GetClusterVersion() < wire.ClusterVersion2 {
-		return http.StatusOK, describeDefaults(new(client.BucketDefaultsState)), nil
-	}
 	state, err := b.callDefaultsSwap(ctx, placement.BucketDefaultsSwap{})
 	return http.StatusOK, describeDefaults(&state), err
 }
@@ -106,7 +103,7 @@ func (b *backend) handleSetDefaults(ctx context.Context, request *s3api.AdminReq
 	}
 	document := bytes.TrimPrefix(request.Body, []byte("\uFEFF"))
 	defaults, err := s3api.ParseBucketDefaults(document)
-	if err := cmp.Or(err, b.config.Placement.GetClusterVersion().Require(wire.ClusterVersion2, "setting bucket defaults")); err != nil {
+	if err != nil {
 		return 0, nil, err
 	}
 	state, err := b.callDefaultsSwap(ctx, placement.BucketDefaultsSwap{})

@@ -38,7 +38,7 @@ var (
 
 // bucketClosures is the part of a bucketConfig that DeleteBucket changes.
 type bucketClosures struct {
-	// PendingDeletionCount counts the closures below wire.ClusterVersion2, which erase at once.
+	// PendingDeletionCount counts the unfinished closures of release 0.2.0. The next DeleteBucket replaces them.
 	PendingDeletionCount int `json:"pending_deletion_count,omitempty"`
 	// Closures ascend, and LastClosure is the largest that was ever added.
 	Closures    []uint64 `json:"closures,omitempty"`
@@ -46,9 +46,6 @@ type bucketClosures struct {
 }
 
 func (c *bucketClosures) isClosed() bool { return c.PendingDeletionCount > 0 || len(c.Closures) > 0 }
-
-// hasSchedules reports whether the key service is known to have schedules, holds and events.
-func (b *backend) hasSchedules() bool { return b.getClusterVersion() >= wire.ClusterVersion2 }
 
 func (b *backend) getClusterVersion() wire.ClusterVersion {
 	return max(b.config.Placement.GetClusterVersion(), b.config.Settings.InitialVersion)
@@ -126,15 +123,13 @@ func (b *backend) DeleteBucket(ctx context.Context, bucket string, accessKey *wi
 	}
 	reopenErr := b.runForUser(ctx, bucket, func(r *userRequest) error {
 		return r.updateConfig(func(config *bucketConfig) {
-			if config.Closures = slices.DeleteFunc(config.Closures, func(other uint64) bool { return other == closure }); closure == 0 {
-				config.PendingDeletionCount = max(config.PendingDeletionCount-1, 0)
-			}
+			config.Closures = slices.DeleteFunc(config.Closures, func(other uint64) bool { return other == closure })
 		})
 	})
 	return cmp.Or(reopenErr, err)
 }
 
-// closeEmptyBucket returns the number of the closure, which is zero below wire.ClusterVersion2.
+// closeEmptyBucket returns the number of the closure.
 func (r *userRequest) closeEmptyBucket() (closure uint64, err error) {
 	if _, err := r.loadOpenConfig(); err != nil {
 		return 0, err
@@ -145,12 +140,7 @@ func (r *userRequest) closeEmptyBucket() (closure uint64, err error) {
 	if err := r.abortAllUploads(); err != nil {
 		return 0, err
 	}
-	// The reads above needed the placement, which came with the cluster version.
 	err = r.updateConfig(func(config *bucketConfig) {
-		if !r.hasSchedules() {
-			config.PendingDeletionCount++
-			return
-		}
 		// The clock keeps the numbers ascending if a restore brings back an older config.
 		closure = max(config.LastClosure+1, uint64(time.Now().UnixMicro()))
 		config.bucketClosures = bucketClosures{Closures: append(config.Closures, closure), LastClosure: closure}
@@ -186,9 +176,6 @@ func (r *userRequest) abortAllUploads() error {
 
 // findRestrictions returns the state of each of buckets that is closed or suspended.
 func (b *backend) findRestrictions(ctx context.Context, buckets []string) (states map[string]keyapi.UserState, err error) {
-	if !b.hasSchedules() {
-		return states, nil
-	}
 	states = map[string]keyapi.UserState{}
 	for batch := range slices.Chunk(buckets, keyapi.MaxBatchUserCount) {
 		page, err := b.keyService.GetSchedules(ctx, batch)

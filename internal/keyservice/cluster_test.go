@@ -256,7 +256,7 @@ func (c *testCluster) requireErased(userID string) {
 
 func (c *testCluster) requestErasures(userIDs ...string) {
 	c.t.Helper()
-	_, err := c.client.RequestErasures(c.ctx, c.accessKey.ID, userIDs)
+	_, err := c.client.SubmitErasures(c.ctx, newSubmission(c.accessKey.ID, userIDs))
 	testutil.RequireNoError(c.t, err)
 }
 
@@ -281,4 +281,8 @@ func (c *testCluster) eraseUser(userID string) receipt.Result {
 	c.t.Helper()
 	c.requestErasures(userID)
 	return c.waitForReceipt(userID)
+}
+
+func newSubmission(accessKeyID string, userIDs []string) keyapi.ErasureSubmission {
+	return keyapi.ErasureSubmission{UsersChange: keyapi.UsersChange{Actor: keyapi.Actor{AccessKeyID: accessKeyID}, Users: userIDs}}
 }

@@ -59,11 +59,7 @@ func (n network) SendReport(ctx context.Context, report erasure.Report) (driver.
 }
 
 func (n network) RequestAdmission(ctx context.Context, candidate membership.Candidate) (membership.Admission, error) {
-	method := methodJoin
-	if candidate.StoreIncarnation == 0 {
-		method = methodJoinWithUnusedStore
-	}
-	return callWithTimeout[membership.Admission](ctx, joinTimeout, n.leader, method, candidate)
+	return callWithTimeout[membership.Admission](ctx, joinTimeout, n.leader, methodJoin, candidate)
 }
 
 func (n network) ReportDestruction(ctx context.Context, signingKey receipt.PublicKey) error {

@@ -20,7 +20,7 @@ func (c *testCluster) startPurge(userIDs []string) (waitUntilAccepted func()) {
 		callers.Go(func() {
 			err := wire.ErrOverloaded
 			for errors.Is(err, wire.ErrOverloaded) {
-				_, err = c.client.RequestErasures(c.ctx, c.accessKey.ID, batch)
+				_, err = c.client.SubmitErasures(c.ctx, newSubmission(c.accessKey.ID, batch))
 			}
 			if err != nil {
 				c.t.Error(err)

@@ -17,8 +17,7 @@ const (
 	methodReport
 	methodJoin
 	methodConfirmTerm
-	// methodJoinWithUnusedStore is methodJoin. A leader of release 0.2.0 lacks it, and
-	// would replace the member without an administrator's confirmation.
+	// methodJoinWithUnusedStore is methodJoin. Only release 0.3.0 calls it.
 	methodJoinWithUnusedStore
 	methodRecordDestruction
 )

@@ -29,7 +29,7 @@ func (c leaderCall) describeErasure(subject wire.Subject) (keyapi.Erasure, state
 	return erasure, tombstone, err
 }
 
-// acceptErasures is submitErasures for a gateway that has not seen wire.ClusterVersion2.
+// acceptErasures is submitErasures for a gateway of release 0.3.0 that has not fetched the cluster version yet.
 func (c leaderCall) acceptErasures(payload []byte) (reply []byte, err error) {
 	decoder := wire.NewDecoder(payload)
 	accessKeyID := decoder.Text()

@@ -122,7 +122,7 @@ func BenchmarkEraseUsers(b *testing.B) {
 	n := startPopulatedNode(b, b.N+100_000)
 	runBatches(b, 200, 100, func(offset, count int) error {
 		userIDs := generateUserIDs(n.erasedCount+offset, count)
-		_, err := n.RequestErasures(b.Context(), benchmarkAccessKeyID, userIDs)
+		_, err := n.SubmitErasures(b.Context(), newSubmission(benchmarkAccessKeyID, userIDs))
 		if err == nil {
 			_, err = n.GetErasures(b.Context(), userIDs, time.Hour)
 		}

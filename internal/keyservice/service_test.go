@@ -213,7 +213,7 @@ func TestAccessKeysAndQuota(t *testing.T) {
 		testutil.RequireNoError(t, c.client.CreateAccessKey(c.ctx, key))
 	}
 	requestErasures := func(key wire.AccessKey, userIDs ...string) error {
-		_, err := c.client.RequestErasures(c.ctx, key.ID, userIDs)
+		_, err := c.client.SubmitErasures(c.ctx, newSubmission(key.ID, userIDs))
 		return err
 	}
 	storageID := c.createUser("c")

@@ -52,23 +52,7 @@ func (o *StorageOptions) Validate() (err error) {
 func (n *instance) startVolumeWatcher(ctx context.Context) {
 	n.volumeWatcher = blobclient.NewWatcher(n.endpoint, placement.NewClient(n.endpoint), n.Logger)
 	n.blobs = blobclient.New(n.endpoint, n.volumeWatcher)
-	n.background.Go(func() {
-		if n.waitForVolumeSupport(ctx) == nil {
-			n.volumeWatcher.Run(ctx)
-		}
-	})
-}
-
-func (n *instance) supportsVolumes() bool {
-	return n.watcher.GetClusterVersion() >= wire.ClusterVersion2
-}
-
-func (n *instance) waitForVolumeSupport(ctx context.Context) error {
-	const pollInterval = 100 * time.Millisecond
-	for !n.supportsVolumes() && ctx.Err() == nil {
-		_ = wait.Sleep(ctx, pollInterval)
-	}
-	return ctx.Err()
+	n.background.Go(func() { n.volumeWatcher.Run(ctx) })
 }
 
 // listBlobDirectories adds the default directory if none is named, or if it holds a disk: the
@@ -102,12 +86,7 @@ func (n *instance) runBlobStore(ctx context.Context, directories []string, setRe
 		Volumes: n.volumeWatcher, Logger: n.Logger, Metrics: n.metrics, SetReady: setReady, MountsFile: mountsFile,
 	}
 	if !n.Storage.IsBlobsOnly {
-		// A node without partitions reports at once, because the cluster version waits for every storage node.
 		config.RecordsDirectory = n.DataDirectory
-		setReady(!n.supportsVolumes())
-		if n.waitForVolumeSupport(ctx) != nil {
-			return nil
-		}
 	}
 	return blob.NewStore(config).Run(ctx)
 }

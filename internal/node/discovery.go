@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -21,6 +22,10 @@ const (
 // serveDiscovery makes a key node tell any caller what it needs before it can
 // enroll. None of that is secret.
 func (n *instance) serveDiscovery() {
+	// A node of release 0.3.0 with a token of 0.2.0 calls this first, and needs this answer to go on.
+	n.endpoint.Handle(methodEnrollLegacy, wire.AnyCaller, func(context.Context, transport.Peer, []byte) ([]byte, error) {
+		return nil, fmt.Errorf("generation 0 of the authority issues no certificates: %w", wire.ErrStale)
+	})
 	transport.HandleJSON(n.endpoint, methodListKeyNodes, wire.AnyCaller,
 		func(context.Context, transport.Peer, struct{}) ([]transport.PeerInfo, error) {
 			return n.endpoint.ListPeers(wire.RoleKey), nil
@@ -56,14 +61,17 @@ func (n *instance) lacksRevokedKeys(ctx context.Context) bool {
 
 // fetchAuthorities asks a random key node, so that one that is behind delays a rotation only once.
 func (n *instance) fetchAuthorities(ctx context.Context) error {
+	return fetchAuthoritiesFrom(ctx, transport.NewLeaderClient(n.endpoint), n.credentials)
+}
+
+func fetchAuthoritiesFrom(ctx context.Context, keyNode transport.Caller, credentials *pki.Credentials) error {
 	ctx, cancel := context.WithTimeout(ctx, authorityPollInterval)
 	defer cancel()
-	chain, err := transport.CallJSON[pki.AuthorityChain](ctx, transport.NewLeaderClient(n.endpoint),
-		transport.LaneControl, methodGetAuthorities, n.credentials.GetTrust().GetGeneration())
+	chain, err := transport.CallJSON[pki.AuthorityChain](ctx, keyNode, transport.LaneControl, methodGetAuthorities, credentials.GetTrust().GetGeneration())
 	if err != nil {
 		return err
 	}
-	return n.credentials.ExtendAuthorities(chain)
+	return credentials.ExtendAuthorities(chain)
 }
 
 // addSeeds enters the token's key nodes in the directory, and in the background
@@ -97,7 +105,7 @@ func (n *instance) discoverKeyNodes(ctx context.Context, address string) error {
 	}
 	n.endpoint.AddSeed(seed)
 	keyNodes, err := transport.CallJSON[[]transport.PeerInfo](
-		ctx, n.endpoint.To(seed.ID), transport.LaneControl, methodListKeyNodes, n.newLegacyRequest())
+		ctx, n.endpoint.To(seed.ID), transport.LaneControl, methodListKeyNodes, struct{}{})
 	for _, keyNode := range keyNodes {
 		if keyNode.ID != seed.ID && keyNode.ID != n.self.ID() {
 			n.endpoint.SetPeer(keyNode)
@@ -112,7 +120,7 @@ func (n *instance) discoverReplacements(ctx context.Context, hasPlacement func()
 	for wait.Sleep(ctx, seedRetryDelay) == nil && !hasPlacement() {
 		callContext, cancel := context.WithTimeout(ctx, enrollTimeout)
 		keyNodes, _ := transport.CallJSON[[]transport.PeerInfo]( // The caller that waits reports a failure.
-			callContext, transport.NewLeaderClient(n.endpoint), transport.LaneControl, methodListKeyNodes, n.newLegacyRequest())
+			callContext, transport.NewLeaderClient(n.endpoint), transport.LaneControl, methodListKeyNodes, struct{}{})
 		cancel()
 		known := n.endpoint.ListPeers(wire.AllRoles)
 		for _, keyNode := range keyNodes {

@@ -110,8 +110,6 @@ func (n *instance) obtainCertificate(ctx context.Context) (err error) {
 	switch rootAuthority, authorityErr := n.Token.Authority(); {
 	case authorityErr == nil && n.credentials.GetTrust().GetGeneration() == 0:
 		err = rootAuthority.Certify(n.credentials)
-	case n.usesLegacyEnrollment():
-		err = n.enrollWithLegacyToken(ctx)
 	default:
 		err = keyclient.New(n.endpoint).Enroll(ctx, n.Token, n.self, n.identityKey)
 	}

@@ -95,7 +95,6 @@ func (n *instance) runKeyNode(ctx context.Context) error {
 		n.readiness.Store(isReady)
 	}
 	n.serveDiscovery()
-	n.serveLegacyEnrollment()
 	storage := storageclient.New(n.endpoint, n.watcher)
 	storage.SetVolumes(n.blobs)
 	return keyservice.Run(ctx, keyservice.Config{

@@ -92,6 +92,9 @@ func Run(ctx context.Context, config Config) error {
 			return err
 		}
 	}
+	if err := n.checkClusterVersion(ctx); err != nil {
+		return err
+	}
 	if config.DataDirectory != "" {
 		lock, err := LockDirectory(config.DataDirectory)
 		if err != nil {

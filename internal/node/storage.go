@@ -11,6 +11,9 @@ import (
 
 // runStorageNode returns once either the records or the blobs have stopped, and the other after it.
 func (n *instance) runStorageNode(ctx context.Context) error {
+	if err := n.checkMigration(ctx); err != nil {
+		return err
+	}
 	directories, err := n.listBlobDirectories()
 	if err != nil {
 		return err

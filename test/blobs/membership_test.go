@@ -49,8 +49,7 @@ func TestBlobsOnlyNodeHoldsVolumesAndNoPartition(t *testing.T) {
 
 	other.Stop()
 	other.Command = append(other.Command, "--blobs-only")
-	other.Start()
-	waitForRefusal(t, other, "has held partitions")
+	other.RequireRefusedStart("has held partitions")
 }
 
 func TestRecordsOnlyNodesHoldPartitionsAndNoVolume(t *testing.T) {
@@ -78,16 +77,5 @@ func TestRecordsOnlyNodesHoldPartitionsAndNoVolume(t *testing.T) {
 	converted := nodes[3]
 	converted.Stop()
 	converted.Command[len(converted.Command)-1] = "--records-only"
-	converted.Start()
-	waitForRefusal(t, converted, "is a blob disk")
-}
-
-func waitForRefusal(t *testing.T, node *harness.Node, expectedMessage string) {
-	t.Helper()
-	harness.WaitUntil(t, node.Name+" exits with "+expectedMessage, func() error {
-		if log := string(node.ReadLogTail()); node.IsRunning() || !strings.Contains(log, expectedMessage) {
-			return fmt.Errorf("log: %s", log)
-		}
-		return nil
-	})
+	converted.RequireRefusedStart("is a blob disk")
 }

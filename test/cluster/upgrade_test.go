@@ -48,7 +48,7 @@ func startCheckedLoad(t *testing.T, cluster *harness.Cluster, executable string)
 func getClusterVersion(t *testing.T, cluster *harness.Cluster) (version wire.ClusterVersion) {
 	harness.WaitUntil(t, "status answers", func() error {
 		status, err := cluster.Client.GetStatus(t.Context())
-		version = max(wire.ClusterVersion(status.ClusterVersion), wire.ClusterVersion1)
+		version = wire.ClusterVersion(status.ClusterVersion)
 		return err
 	})
 	return version
@@ -78,8 +78,8 @@ func TestRollingUpgradeFailsNoRequest(t *testing.T) {
 	for _, node := range cluster.ListNodes(wire.AllRoles) {
 		time.Sleep(mixedVersionDuration)
 		load.waitForProgress()
-		if version := getClusterVersion(t, cluster); version != wire.ClusterVersion1 {
-			t.Fatalf("cluster version = %d before the upgrade of %s, expected 1", version, node.Name)
+		if version := getClusterVersion(t, cluster); version != wire.ClusterVersion2 {
+			t.Fatalf("cluster version = %d before the upgrade of %s, expected 2", version, node.Name)
 		}
 		load.stopNodeSafely(node)
 		node.UseCurrentRelease()
@@ -115,8 +115,8 @@ func TestOldReleaseIsRefusedAfterUpgrade(t *testing.T) {
 	harness.ApplyToNodes(upgraded, (*harness.Node).UseCurrentRelease)
 	cluster.StartNodes(slices.DeleteFunc(upgraded, func(node *harness.Node) bool { return node == storageNode })...)
 	for range 3 {
-		if version := getClusterVersion(t, cluster); version != wire.ClusterVersion1 {
-			t.Fatalf("cluster version = %d while %s is down, expected 1", version, storageNode.Name)
+		if version := getClusterVersion(t, cluster); version != wire.ClusterVersion2 {
+			t.Fatalf("cluster version = %d while %s is down, expected 2", version, storageNode.Name)
 		}
 		time.Sleep(time.Second)
 	}

@@ -57,7 +57,7 @@ func TestOneUseOfATokenAdmitsOneGatewayProcess(t *testing.T) {
 	first, second := addNode(cluster, wire.RoleGateway, tokenFile), addNode(cluster, wire.RoleGateway, tokenFile)
 	cluster.StartNodes(first)
 	second.SetFlag("--name", first.Name)
-	requireRefusedStart(t, second, "is running at")
+	second.RequireRefusedStart("is running at")
 	requireNote(t, cluster, 1)
 
 	// The key leader cannot reach a caller, so the later one takes over the use.
@@ -114,5 +114,5 @@ func TestRestrictionsAreAcknowledgedOnlyOnceArchived(t *testing.T) {
 	if policy, err := cluster.Client.UpdatePolicy(t.Context(), map[string]int64{}); policy.BackupRetentionSeconds != 400*24*60*60 {
 		t.Errorf("policy after a recovery = %+v, %v, expected a retention of 400 days", policy, err)
 	}
-	requireRefusedStart(t, addNode(cluster, wire.RoleGateway, tokenFile), "has been used by 1 of 1 nodes")
+	addNode(cluster, wire.RoleGateway, tokenFile).RequireRefusedStart("has been used by 1 of 1 nodes")
 }

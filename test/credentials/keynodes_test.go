@@ -60,7 +60,7 @@ func TestDiskOfRemovedKeyNodeGrantsNothing(t *testing.T) {
 	}
 	renamed := cluster.AddNode(wire.RoleKey)
 	renamed.Command = append(renamed.Command, "--replaces", stale.Name)
-	requireRefusedStart(t, renamed, "was revoked")
+	renamed.RequireRefusedStart("was revoked")
 	requireNote(t, cluster, 0)
 }
 
@@ -106,7 +106,7 @@ func TestMajorityOfKeyNodesIssuesAdminKey(t *testing.T) {
 		}
 	}
 	gateway.SetFlag("--token-file", tokenFile)
-	requireRefusedStart(t, gateway, "shredstore token create")
+	gateway.RequireRefusedStart("shredstore token create")
 	empty := &harness.Node{NodeSpec: keyNodes[2].NodeSpec}
 	empty.SealDirectory = t.TempDir()
 	harness.RequireNoError(t, testutil.RequireValue(seal.OpenFile(empty.SealDirectory)).Close())
@@ -126,18 +126,19 @@ func TestMajorityOfKeyNodesIssuesAdminKey(t *testing.T) {
 	}
 }
 
-func TestTokensOfPreviousReleaseAreRetired(t *testing.T) {
+func TestTokensOfVersion1AreRetired(t *testing.T) {
 	t.Parallel()
-	cluster := harness.StartPreviousRelease(t, harness.Options{KeyNodeCount: 3, GatewayCount: 1, PartitionCount: 2})
+	cluster := harness.Version1Release.Start(t, harness.Options{KeyNodeCount: 3, GatewayCount: 1, PartitionCount: 2})
 	writeNote(t, cluster)
 	removedEarlier := cluster.AddNode(wire.RoleGateway)
-	removedEarlier.UsePreviousRelease()
+	removedEarlier.UseRelease(harness.Version1Release)
 	cluster.StartNodes(removedEarlier)
 	removedEarlier.Stop()
 	cluster.RunCLI("node", "remove", removedEarlier.Name)
 	harness.ApplyToNodes(cluster.ListNodes(wire.AllRoles), (*harness.Node).UseCurrentRelease)
 	nodes := slices.DeleteFunc(cluster.ListNodes(wire.AllRoles), func(other *harness.Node) bool { return other == removedEarlier })
-	restartNodes(cluster, nodes...)
+	harness.KillNodes(nodes)
+	cluster.StartNodes(nodes...)
 	tokens, keyToken := requireTokenRoles(t, cluster, "key", "storage", "gateway"), readToken(t, cluster, wire.RoleKey)
 	if !isAdminKeyValid(t, cluster, keyToken.InitialAccessKey) || !isAccepted(t, cluster, newBootstrapCredentials(t, keyToken, "gateway-9", wire.RoleGateway)) {
 		t.Fatal("the upgrade alone has ended the old access key or authority")
@@ -159,12 +160,12 @@ func TestTokensOfPreviousReleaseAreRetired(t *testing.T) {
 		t.Error("the new admin.env is not valid")
 	}
 	gateway := cluster.GetNode("gateway-1")
-	requireRefusedStart(t, gateway, "was revoked")
-	requireRefusedStart(t, cluster.AddNode(wire.RoleStorage), "was revoked")
+	gateway.RequireRefusedStart("was revoked")
+	cluster.AddNode(wire.RoleStorage).RequireRefusedStart("was revoked")
 	for _, replaced := range []*harness.Node{gateway, removedEarlier} {
 		replaced.SetFlag("--token-file", directory+"/gateway.token")
 	}
-	requireRefusedStart(t, removedEarlier, "removed from the cluster")
+	removedEarlier.RequireRefusedStart("removed from the cluster")
 	// The other nodes still have their old token files, and one has lost its data directory.
 	harness.KillNodes(nodes)
 	harness.RequireNoError(t, os.RemoveAll(cluster.GetNode("key-1").DataDirectory))

@@ -3,7 +3,6 @@
 package credentials
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"os"
@@ -65,26 +64,6 @@ func addNode(cluster *harness.Cluster, role wire.Role, tokenFile string) *harnes
 	added := cluster.AddNode(role)
 	added.SetFlag("--token-file", tokenFile)
 	return added
-}
-
-// requireRefusedStart starts the node, and requires that it exits with reason.
-func requireRefusedStart(t *testing.T, refused *harness.Node, reason string) {
-	t.Helper()
-	refused.Kill()
-	_ = os.Remove(refused.LogFile) // A node that never started has no log.
-	refused.Start()
-	harness.WaitUntil(t, refused.Name+" exits", func() error {
-		if refused.IsReady(t.Context()) {
-			t.Fatalf("%s is ready, expected %q", refused.Name, reason)
-		}
-		if refused.IsRunning() {
-			return errors.New("it is running")
-		}
-		return nil
-	})
-	if log := refused.ReadLogTail(); !bytes.Contains(log, []byte(reason)) {
-		t.Fatalf("the log of %s lacks %q:\n%s", refused.Name, reason, log)
-	}
 }
 
 func requireFailure(t *testing.T, cluster *harness.Cluster, reason string, arguments ...string) {

@@ -49,7 +49,7 @@ func TestTokenLimits(t *testing.T) {
 	restartNodes(cluster, first) // The same name is not another use.
 	requireNote(t, cluster, 1)
 	second := addNode(cluster, wire.RoleGateway, single)
-	requireRefusedStart(t, second, "has been used by 1 of 1 nodes")
+	second.RequireRefusedStart("has been used by 1 of 1 nodes")
 	harness.WaitUntil(t, "the token has expired", func() error {
 		if output := cluster.RunCLI("token", "list"); strings.Count(output, "gateway") != 2 || !strings.Contains(output, "1 of 1") {
 			return fmt.Errorf("token list:\n%s", output)
@@ -57,7 +57,7 @@ func TestTokenLimits(t *testing.T) {
 		return nil
 	})
 	second.SetFlag("--token-file", expiring)
-	requireRefusedStart(t, second, "expired")
+	second.RequireRefusedStart("expired")
 
 	requireFailure(t, cluster, "must expire", "token", "create", "--role", "key", "--ttl", "0")
 	requireFailure(t, cluster, "must expire", "token", "create", "--role", "key", "--ttl", "8d")
@@ -92,9 +92,9 @@ func TestRemovalAndRevocationSurviveRestartAndRecovery(t *testing.T) {
 	if _, err := cluster.NewS3Client(1).Get(t.Context(), userID, "note"); err == nil || removed.IsReady(t.Context()) {
 		t.Error("the removed gateway serves after a recovery")
 	}
-	requireRefusedStart(t, renamed, "was revoked")
+	renamed.RequireRefusedStart("was revoked")
 	removed.SetFlag("--token-file", cluster.GetNode("gateway-1").GetFlag("--token-file"))
-	requireRefusedStart(t, removed, "removed from the cluster")
+	removed.RequireRefusedStart("removed from the cluster")
 }
 
 func TestNodesWithDisksNeedNoValidToken(t *testing.T) {
@@ -115,7 +115,7 @@ func TestNodesWithDisksNeedNoValidToken(t *testing.T) {
 
 	wiped.Kill()
 	harness.RequireNoError(t, os.RemoveAll(wiped.DataDirectory))
-	requireRefusedStart(t, wiped, "shredstore token create")
+	wiped.RequireRefusedStart("shredstore token create")
 	wiped.SetFlag("--token-file", createToken(t, cluster, "storage", "--uses", "1"))
 	cluster.StartNodes(wiped)
 	harness.WaitUntil(t, "the cluster is repaired", cluster.CheckRepaired)

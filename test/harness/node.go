@@ -2,6 +2,7 @@ package harness
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -117,5 +118,25 @@ func (n *Node) reportPanic() {
 	log, _ := os.ReadFile(n.LogFile) // a node that never started has no log
 	if trace := panicPattern.Find(log); trace != nil {
 		n.t.Errorf("node %s panicked:\n%s", n.Name, trace)
+	}
+}
+
+// RequireRefusedStart restarts the node, and expects it to exit with reason in its log.
+func (n *Node) RequireRefusedStart(reason string) {
+	n.t.Helper()
+	n.Kill()
+	_ = os.Remove(n.LogFile) // A node that never started has no log.
+	n.Start()
+	WaitUntil(n.t, n.Name+" exits", func() error {
+		if n.IsReady(n.t.Context()) {
+			n.t.Fatalf("%s is ready, expected %q", n.Name, reason)
+		}
+		if n.IsRunning() {
+			return errors.New("it is running")
+		}
+		return nil
+	})
+	if log := n.ReadLogTail(); !bytes.Contains(log, []byte(reason)) {
+		n.t.Fatalf("the log of %s lacks %q:\n%s", n.Name, reason, log)
 	}
 }

@@ -12,57 +12,95 @@ import (
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
-const (
-	// previousReleaseCommit is release 0.2.0.
-	previousReleaseCommit      = "cd69a77776cd6578b2dcdbb5d6c754f2e60192a7"
-	previousExecutableVariable = "SHREDSTORE_PREVIOUS_EXECUTABLE"
+// Release is a published release. Tests build it from the git history.
+type Release struct {
+	commit string
+	// executableVariable names the environment variable that can supply a binary instead.
+	executableVariable string
+	build              func() (string, error)
+}
+
+var (
+	// PreviousRelease is 0.3.0, which may run beside the current one.
+	PreviousRelease = newRelease("0a99d598c5e7155fc740902a691095ae303e7862", "SHREDSTORE_PREVIOUS_EXECUTABLE")
+	// Version1Release is 0.2.0, the last release at wire.ClusterVersion1.
+	Version1Release = newRelease("cd69a77776cd6578b2dcdbb5d6c754f2e60192a7", "SHREDSTORE_VERSION1_EXECUTABLE")
 )
 
-var buildPreviousExecutable = sync.OnceValues(func() (string, error) {
-	source, path := filepath.Join(binaryDirectory, "previous-source"), filepath.Join(binaryDirectory, "shredstore-previous")
-	const script = `mkdir "$1" && git -C "$(git rev-parse --show-toplevel)" archive "$2" | tar -x -C "$1" &&
-		go -C "$1" build -buildvcs=false -o "$3" ./cmd/shredstore`
-	build := exec.Command("bash", "-o", "pipefail", "-c", script, "bash", source, previousReleaseCommit, path)
-	build.Env = append(os.Environ(), "CGO_ENABLED=0", "GOEXPERIMENT=runtimesecret")
-	if output, err := build.CombinedOutput(); err != nil {
-		return "", fmt.Errorf("build commit %s, which %s can replace: %w\n%s", previousReleaseCommit, previousExecutableVariable, err, output)
-	}
-	return path, nil
-})
+func newRelease(commit, executableVariable string) *Release {
+	return &Release{commit, executableVariable, sync.OnceValues(func() (string, error) {
+		source, path := filepath.Join(binaryDirectory, "source-"+commit), filepath.Join(binaryDirectory, "shredstore-"+commit)
+		const script = `mkdir "$1" && git -C "$(git rev-parse --show-toplevel)" archive "$2" | tar -x -C "$1" &&
+		go -C "$1" build -trimpath -buildvcs=false -o "$3" ./cmd/shredstore`
+		build := exec.Command("bash", "-o", "pipefail", "-c", script, "bash", source, commit, path)
+		build.Env = append(os.Environ(), "CGO_ENABLED=0", "GOEXPERIMENT=runtimesecret")
+		if output, err := build.CombinedOutput(); err != nil {
+			return "", fmt.Errorf("build commit %s, which %s can replace: %w\n%s", commit, executableVariable, err, output)
+		}
+		return path, nil
+	})}
+}
 
-// GetPreviousExecutable returns a binary of the previous release, built from the git
-// history. It skips the test in a shallow clone or a source archive.
-func GetPreviousExecutable(t testing.TB) string {
+// GetExecutable returns a binary of the release. It skips the test in a shallow clone or a source archive.
+func (r *Release) GetExecutable(t testing.TB) string {
 	t.Helper()
-	if path := os.Getenv(previousExecutableVariable); path != "" {
+	if path := os.Getenv(r.executableVariable); path != "" {
 		return path
 	}
-	if exec.Command("git", "cat-file", "-e", previousReleaseCommit).Run() != nil {
+	if exec.Command("git", "cat-file", "-e", r.commit).Run() != nil {
 		if output, _ := exec.Command("git", "rev-parse", "--is-shallow-repository").Output(); string(output) != "false\n" {
-			t.Skipf("this is a shallow clone or a source archive, without commit %s of the previous release; "+
-				"run `git fetch --unshallow`, or set %s to a binary of that release", previousReleaseCommit, previousExecutableVariable)
+			t.Skipf("this is a shallow clone or a source archive, without commit %s of an earlier release; "+
+				"run `git fetch --unshallow`, or set %s to a binary of that release", r.commit, r.executableVariable)
 		}
 	}
-	path, err := buildPreviousExecutable()
+	path, err := r.build()
 	RequireNoError(t, err)
 	return path
 }
 
-// StartPreviousRelease is like Start, but the previous release creates the cluster
-// with its own `init` and runs every node. Node.UseCurrentRelease upgrades a node.
-func StartPreviousRelease(t testing.TB, options Options) *Cluster {
+// Start is like the function Start, but the release creates the cluster with its
+// own `init` and runs every node. Node.UseCurrentRelease upgrades a node.
+func (r *Release) Start(t testing.TB, options Options) *Cluster {
 	t.Helper()
-	previousExecutable := GetPreviousExecutable(t)
 	c := New(t, options)
-	ApplyToNodes(c.ListNodes(wire.AllRoles), (*Node).UsePreviousRelease)
-	c.StartFromInit(previousExecutable)
+	c.StartWithRelease(r)
 	return c
 }
 
-// UsePreviousRelease makes later starts run the previous release, without the flags that it lacks.
-func (n *Node) UsePreviousRelease() {
+// StartWithRelease is Release.Start for a cluster from New.
+func (c *Cluster) StartWithRelease(release *Release) {
+	c.t.Helper()
+	for _, node := range c.ListNodes(wire.AllRoles) {
+		node.UseRelease(release)
+	}
+	c.StartFromInit(release.GetExecutable(c.t))
+}
+
+// GetPreviousExecutable returns a binary of PreviousRelease.
+func GetPreviousExecutable(t testing.TB) string { return PreviousRelease.GetExecutable(t) }
+
+// StartPreviousRelease starts a cluster of PreviousRelease.
+func StartPreviousRelease(t testing.TB, options Options) *Cluster {
+	return PreviousRelease.Start(t, options)
+}
+
+// UsePreviousRelease makes later starts run PreviousRelease.
+func (n *Node) UsePreviousRelease() { n.UseRelease(PreviousRelease) }
+
+// RestartAll kills every node, applies useRelease to each, and starts them again.
+func (c *Cluster) RestartAll(useRelease func(*Node)) {
+	c.t.Helper()
+	nodes := c.ListNodes(wire.AllRoles)
+	KillNodes(nodes)
+	ApplyToNodes(nodes, useRelease)
+	c.StartNodes(nodes...)
+}
+
+// UseRelease makes later starts run release, without the flags that it lacks.
+func (n *Node) UseRelease(release *Release) {
 	n.t.Helper()
-	executable := GetPreviousExecutable(n.t)
+	n.UseCurrentRelease()
+	executable := release.GetExecutable(n.t)
 	help, err := exec.Command(executable, "serve", "--help").Output()
 	RequireNoError(n.t, err)
 	n.currentCommand, n.Command = n.Command, []string{executable}
@@ -77,5 +115,9 @@ func (n *Node) UsePreviousRelease() {
 	}
 }
 
-// UseCurrentRelease undoes UsePreviousRelease.
-func (n *Node) UseCurrentRelease() { n.Command = n.currentCommand }
+// UseCurrentRelease undoes UseRelease.
+func (n *Node) UseCurrentRelease() {
+	if n.currentCommand != nil {
+		n.Command, n.currentCommand = n.currentCommand, nil
+	}
+}

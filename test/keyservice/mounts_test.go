@@ -83,27 +83,6 @@ func TestRollingRestartWithoutSealStoresReplacesNobody(t *testing.T) {
 	cluster.WaitForKeyStatus("no member was replaced", func(status keyapi.Status) bool { return len(status.AbandonedStores) == 0 })
 }
 
-func TestLeaderOfThePreviousReleaseReplacesNobodyDuringAnUpgrade(t *testing.T) {
-	t.Parallel()
-	cluster := harness.StartPreviousRelease(t, harness.Options{KeyNodeCount: 3, GatewayCount: 1})
-	node := cluster.GetNode("key-1")
-	node.Stop()
-	harness.WaitUntil(t, "the other nodes serve", func() error {
-		_, err := cluster.Client.CreateUsers(t.Context(), "marek")
-		return err
-	})
-	remount := unmountDirectories(t, node.SealDirectory)
-	node.UseCurrentRelease()
-	node.Start()
-	waitForLogText(t, node, "is not serving method")
-	node.Stop()
-	remount()
-	cluster.StartNodes(node)
-	if log := string(node.ReadLogTail()); strings.Contains(log, "as a learner") {
-		t.Fatalf("the node was replaced:\n%s", log)
-	}
-}
-
 func TestNodesThatLostBothDisksStayUnconfirmed(t *testing.T) {
 	t.Parallel()
 	cluster := startWithUsers(t, "marek", "halina")

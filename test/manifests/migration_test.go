@@ -27,10 +27,7 @@ func TestMigrationNeedsNoSecondCopyAndSurvivesKills(t *testing.T) {
 	f := newFixture(t)
 	storageNodes, allNodes := f.ListNodes(wire.RoleStorage), f.ListNodes(wire.AllRoles)
 	harness.ApplyToNodes(storageNodes, (*harness.Node).MountMemoryDisk)
-	for _, node := range allNodes {
-		node.UsePreviousRelease()
-	}
-	f.StartFromInit(harness.GetPreviousExecutable(t))
+	f.StartWithRelease(harness.Version1Release)
 	f.CreateUsers("halina", "marek")
 	f.s3 = f.NewS3Client(0)
 	forEachPhoto := func(visit func(userID, name string, body []byte)) {

@@ -10,15 +10,6 @@ import (
 	"github.com/harbornote/shredstore/internal/replication/transport"
 )
 
-// RequestErasures returns one status per user ID once a majority has synced
-// their tombstones. After a timeout the outcome is unknown; retries are
-// idempotent and use no quota. It changes nothing and fails with wire.ErrDenied
-// unless accessKeyID has the erase permission, and with wire.ErrQuota if the new
-// erasures would exceed that key's daily quota.
-func (c *Client) RequestErasures(ctx context.Context, accessKeyID string, userIDs []string) ([]keyapi.Erasure, error) {
-	return c.callForErasures(ctx, transport.LaneDefault, keyapi.MethodRequestErasures, wire.AppendString(nil, accessKeyID), userIDs)
-}
-
 // GetErasures returns one status per user ID, with the receipts that have been
 // issued. It waits for up to wait while any of the erasures awaits its receipt.
 func (c *Client) GetErasures(ctx context.Context, userIDs []string, wait time.Duration) ([]keyapi.Erasure, error) {

@@ -6,7 +6,6 @@ import (
 
 	"github.com/harbornote/shredstore/client"
 	"github.com/harbornote/shredstore/internal/api/keyapi"
-	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/replication/transport"
 )
 
@@ -14,7 +13,7 @@ import (
 // archive has it, unless it started every erasure at once. After wire.ErrUnavailable it
 // may be in force, and retries are idempotent. Results follow the order of the users.
 
-// SubmitErasures is RequestErasures with a time, a reference and the caller's address.
+// SubmitErasures returns once the requests are durable, with one state per user ID.
 func (c *Client) SubmitErasures(ctx context.Context, submission keyapi.ErasureSubmission) ([]client.Erasure, error) {
 	return transport.CallJSON[[]client.Erasure](ctx, c.leader, transport.LaneDefault, keyapi.MethodSubmitErasures, submission)
 }
@@ -40,11 +39,8 @@ func (c *Client) ListSchedules(ctx context.Context, query keyapi.ScheduleQuery) 
 }
 
 // ListHeld returns the page of held users after cursor, which is empty for the first.
-// Below wire.ClusterVersion2 there are none. Only key nodes may call it.
+// Only key nodes may call it.
 func (c *Client) ListHeld(ctx context.Context, cursor string) (keyapi.HeldPage, error) {
-	if status, err := c.GetStatus(ctx); err != nil || status.ClusterVersion < wire.ClusterVersion2 {
-		return keyapi.HeldPage{}, err
-	}
 	return transport.CallJSON[keyapi.HeldPage](ctx, c.leader, transport.LaneBulk, keyapi.MethodListHeld, cursor)
 }
 

@@ -4,15 +4,11 @@ import (
 	"context"
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
-	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
 // FindDamaged reads every record that scan selects, looks up their chunks,
-// and returns those that are damaged beyond repair. It needs wire.ClusterVersion2.
+// and returns those that are damaged beyond repair.
 func (c *Client) FindDamaged(ctx context.Context, scan storageapi.Scan) (damaged []storageapi.Record, _ error) {
-	if err := c.placement.GetClusterVersion().Require(wire.ClusterVersion2, "the search for damage"); err != nil {
-		return nil, err
-	}
 	const pageRecords = 256
 	for scan.Limit, scan.IncludeValues = pageRecords, true; ; {
 		var reply leaderReply

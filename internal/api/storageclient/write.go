@@ -64,7 +64,7 @@ func (p pendingCommand) enqueueAtSuccessor(ctx context.Context, command *storage
 func (c *Client) applyCommand(ctx context.Context, command *storageapi.Command, sizeBytes int) (storageapi.Revision, storageapi.Status, error) {
 	for pending := c.getUserRoute(command.User).enqueueCommand(command, sizeBytes); ; {
 		revision, status, err := pending.wait(ctx)
-		if errors.Is(err, wire.ErrOverloaded) && command.FreesSpace() && c.placement.GetClusterVersion() >= wire.ClusterVersion2 {
+		if errors.Is(err, wire.ErrOverloaded) && command.FreesSpace() {
 			pending.writes, pending.index, pending.err = pending.route.deletions.enqueue(sizeBytes, command.Append)
 			revision, status, err = pending.wait(ctx)
 		}

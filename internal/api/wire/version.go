@@ -15,6 +15,9 @@ const (
 	// ClusterVersion3 is that of release 0.4.0.
 	ClusterVersion3
 
+	// MinClusterVersion is that of the oldest release that may run beside this build. A cluster
+	// below it is raised to it by its key nodes, before they admit any other node.
+	MinClusterVersion = ClusterVersion2
 	// MaxClusterVersion is the newest version that this build supports.
 	MaxClusterVersion = ClusterVersion3
 )
@@ -31,7 +34,7 @@ func (v ClusterVersion) Require(required ClusterVersion, operation string) error
 		"that `shredstore status` shows with an older version: %w", operation, required, max(v, ClusterVersion1), ErrUnavailable)
 }
 
-// Build describes the program that a node runs. It is zero for 0.2.0 and earlier.
+// Build describes the program that a node runs.
 type Build struct {
 	Release    string         `json:"release"`
 	MaxVersion ClusterVersion `json:"max_version"`
@@ -44,5 +47,5 @@ func GetBuild() Build { return Build{Release: Release, MaxVersion: MaxClusterVer
 
 // Supports reports whether the build can be part of a cluster at version.
 func (b Build) Supports(version ClusterVersion) bool {
-	return max(b.MaxVersion, ClusterVersion1) >= version
+	return b.MaxVersion >= version
 }

@@ -151,16 +151,22 @@ func (e *Endpoint) AddSeed(info PeerInfo) {
 
 // Identify returns which node of role listens at address.
 func (e *Endpoint) Identify(ctx context.Context, role wire.Role, address string) (PeerInfo, error) {
+	info, _, err := e.IdentifyWithVersion(ctx, role, address)
+	return info, err
+}
+
+// IdentifyWithVersion also returns the newest cluster version that both nodes support.
+func (e *Endpoint) IdentifyWithVersion(ctx context.Context, role wire.Role, address string) (PeerInfo, wire.ClusterVersion, error) {
 	ctx, closeSocket := context.WithCancel(ctx)
 	defer closeSocket()
 	info := PeerInfo{Role: role, Address: address}
 	socket, _, err := dialPeer(ctx, &e.config, info, new(atomic.Uint64))
 	if err != nil {
-		return PeerInfo{}, err
+		return PeerInfo{}, 0, err
 	}
 	identity := e.config.Credentials.IdentifyPeer(socket.ConnectionState().PeerCertificates, time.Now())
 	info.ID = identity.ID
-	return info, identity.Require(Peer{Role: role})
+	return info, getSharedVersion(socket.Conn), identity.Require(Peer{Role: role})
 }
 
 // DenyPeer removes a node from the directory, ends its connections and refuses

@@ -43,7 +43,7 @@ func (e *Endpoint) GetClusterVersion() wire.ClusterVersion {
 }
 
 func (s *session) checkVersion() error {
-	if required := s.endpoint.GetClusterVersion(); s.version < required {
+	if required := max(s.endpoint.GetClusterVersion(), wire.MinClusterVersion); s.version < required {
 		return fmt.Errorf("the cluster is at version %d, and this node's release supports only version %d; upgrade the node: %w",
 			required, s.version, wire.ErrDenied)
 	}
