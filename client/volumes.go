@@ -40,6 +40,8 @@ type DiskStatus struct {
 	VolumeCount    int    `json:"volume_count"`
 	UsedBytes      uint64 `json:"used_bytes"`
 	AvailableBytes uint64 `json:"available_bytes"`
+	// FilesystemUsedBytes, unlike UsedBytes, includes other files and deleted chunks that the filesystem has not freed.
+	FilesystemUsedBytes uint64 `json:"filesystem_used_bytes,omitempty"`
 	// StalledMove, unless empty, says why a move to the disk was cancelled within the last 10 minutes.
 	StalledMove string `json:"stalled_move,omitempty"`
 }

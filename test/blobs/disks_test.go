@@ -96,3 +96,28 @@ func TestDeletionFreesSpaceOnBtrfs(t *testing.T) {
 	})
 	f.requireReadable(kept)
 }
+
+func TestDiskOfARemovedNodeRestoresItsLostVolumes(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, blobtest.Options{})
+	chunks := f.writeChunks(10, testChunkBytes)
+	f.waitForCopies(f.Directories(), chunks)
+	oldDirectories := f.Directories()
+	for _, node := range f.Nodes[:3] {
+		node.Remove()
+		f.AddNode()
+	}
+	f.waitUntil("the volumes are lost", func() bool { return f.Assess().Counts.Lost > 0 })
+	// One node receives two members of each volume.
+	receiver := f.Nodes[3]
+	receiver.Stop()
+	receiver.Directories = append(receiver.Directories, oldDirectories[:2]...)
+	receiver.Start()
+	f.waitUntil("the other nodes have every chunk", func() bool {
+		return !slices.ContainsFunc(f.Nodes[4:], func(node *blobtest.Node) bool { return len(blobtest.CountCopies(t, node.Directories)) < len(chunks) })
+	})
+	f.WaitUntilRepaired()
+	f.client = f.NewClient(f.network.AddEndpoint("later-client", wire.RoleGateway))
+	f.requireReadable(chunks)
+	f.waitUntil("no volume is lost or incomplete", func() bool { return f.Assess().Counts.Lost+f.Assess().Counts.Incomplete == 0 })
+}

@@ -46,8 +46,10 @@ type DiskRegistration struct {
 	// Sequence is compared with what the controller has witnessed.
 	Sequence  uint64 `json:"sequence"`
 	Directory string `json:"directory"`
-	// IsOnRootFilesystem tells an empty mount point from an empty disk.
+	// IsOnRootFilesystem tells an empty mount point from an empty disk, even if the node has lost its data directory.
 	IsOnRootFilesystem bool `json:"root,omitempty"`
+	// PreviousNode, unless zero, is the removed node whose disk the caller takes over. It needs wire.ClusterVersion3.
+	PreviousNode wire.NodeID `json:"previous_node,omitempty"`
 }
 
 // DiskReport is the state of one blob directory.
@@ -64,6 +66,8 @@ type DiskReport struct {
 	// UsedBytes are taken by chunks. AvailableBytes more may be written.
 	UsedBytes      uint64 `json:"used"`
 	AvailableBytes uint64 `json:"available"`
+	// FilesystemUsedBytes also counts other files, and deleted chunks that the filesystem has not freed.
+	FilesystemUsedBytes uint64 `json:"filesystem_used,omitempty"`
 }
 
 // ReplicaReport is the state of one replica.

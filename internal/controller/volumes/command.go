@@ -93,7 +93,7 @@ func (s *State) registerDisk(logIndex uint64, request *Registration) error {
 	}
 	disk, isKnown := s.Disks[request.ID]
 	switch {
-	case isKnown && disk.Node != request.Node:
+	case isKnown && disk.Node != request.Node && disk.Node != request.PreviousNode:
 		return fmt.Errorf("disk %s belongs to node %s: %w", disk.ID, disk.Node, wire.ErrConflict)
 	case isKnown && disk.Session == request.Session && !disk.IsRolledBack:
 		return nil
@@ -121,7 +121,7 @@ func (s *State) registerDisk(logIndex uint64, request *Registration) error {
 		ID: request.ID, Node: request.Node, Directory: request.Directory, IsOnRootFilesystem: request.IsOnRootFilesystem,
 		Session: request.Session, Witnessed: request.Sequence, ModifiedIndex: disk.ModifiedIndex,
 	}
-	if s.Disks[request.ID] = registered; !isKnown || disk.IsReplaced {
+	if s.Disks[request.ID] = registered; !isKnown || disk.IsReplaced || disk.Node != request.Node {
 		publish(registered)
 	}
 	return nil

@@ -69,6 +69,11 @@ func (l *Leader) RegisterDisk(ctx context.Context, node wire.NodeID, request blo
 	if request.ID == 0 || request.Session == 0 || len(request.Directory) > maxDirectoryBytes {
 		return placement.Version{}, fmt.Errorf("a disk needs an ID, a session and a directory of at most %d bytes: %w", maxDirectoryBytes, wire.ErrInvalid)
 	}
+	if request.PreviousNode != 0 {
+		if err := l.host.DescribeCluster().checkTakeover(request); err != nil {
+			return placement.Version{}, err
+		}
+	}
 	witness := l.tracker.GetWitness(request.ID)
 	err := l.host.ProposeVolumeCommand(ctx, &Command{Witnesses: WitnessList{witness}, Register: &Registration{DiskRegistration: request, Node: node}})
 	_, version := l.host.GetVolumeState()

@@ -51,7 +51,7 @@ func (t *Tracker) Assess(cluster *Cluster, since, now time.Time) *Assessment {
 			disk := m.getDisk(report.ID)
 			status := client.DiskStatus{
 				Directory: report.Directory, Problem: report.Problem, IsFull: disk.isFull(), VolumeCount: disk.countVolumes(),
-				UsedBytes: report.UsedBytes, AvailableBytes: report.AvailableBytes,
+				UsedBytes: report.UsedBytes, AvailableBytes: report.AvailableBytes, FilesystemUsedBytes: report.FilesystemUsedBytes,
 			}
 			if !disk.isLive && status.Problem == "" {
 				status.Problem = "no recent report"

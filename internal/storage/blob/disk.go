@@ -50,6 +50,7 @@ type disk struct {
 	hasChanged, isProbeDue atomic.Bool
 
 	availableBytes, queuedBytes, queuedReadCount atomic.Int64
+	filesystemUsedBytes                          atomic.Uint64
 	readSlots                                    chan struct{}
 	reclaimRequests                              chan struct{}
 	failureLog                                   rate.Sometimes
@@ -104,21 +105,26 @@ func (d *disk) loadDirectory() (err error) {
 		// Any volumes here stay as strays, from which the controller may restore members.
 		found = identity{cluster: cluster, node: node, id: newDiskID(), revision: 1}
 		err = d.createIdentity(found)
-	} else if found.cluster != cluster || found.node != node {
-		return fmt.Errorf("the disk belongs to node %s of cluster %s, and this is node %s of cluster %s: %w", found.node, found.cluster, node, cluster, wire.ErrConflict)
+	} else if found.cluster != cluster {
+		err = fmt.Errorf("the disk belongs to cluster %s, and this is cluster %s: %w", found.cluster, cluster, wire.ErrConflict)
+	} else if found.node != node {
+		found, err = d.takeOver(found)
+	}
+	if err != nil {
+		return err
 	}
 	d.identity.Store(&found)
 	d.nextID.Store(uint64(found.id))
 	d.scrubCursor.Store(&found.scrub)
 	// The last process may have been killed between an append and the growth of the sequence.
 	d.hasChanged.Store(true)
-	names, listErr := d.filesystem.List(d.directory)
+	names, err := d.filesystem.List(d.directory)
 	for _, name := range names {
 		if volume := parseFileName(name); volume != 0 && d.replicas[volume] == nil {
 			d.replicas[volume] = d.newReplica(volume)
 		}
 	}
-	return errors.Join(err, listErr, durable.SyncDirectory(d.filesystem, d.directory), d.measureSpace())
+	return errors.Join(err, durable.SyncDirectory(d.filesystem, d.directory), d.measureSpace())
 }
 
 func newDiskID() blobapi.DiskID { return blobapi.DiskID(rand.Uint64() | 1) }

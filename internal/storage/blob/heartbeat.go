@@ -146,6 +146,7 @@ func (s *directoryState) describe() (blobapi.DiskReport, *disk) {
 	if registered := d.registration.Load(); registered != nil {
 		report.ID, report.Session, report.Sequence = registered.id, registered.session, d.identity.Load().sequence
 		report.CopyProblem = d.health.describeCopyProblem()
+		report.FilesystemUsedBytes = d.filesystemUsedBytes.Load()
 		report.Problem, report.AvailableBytes = d.health.describeProblem(), uint64(max(d.availableBytes.Load(), 0))
 	}
 	return report, d

@@ -37,17 +37,18 @@ func describeDiskGauge(name, help string) *prometheus.Desc {
 }
 
 var (
-	diskUpGauge        = describeDiskGauge("up", "1 if the disk is registered and its last write succeeded in time.")
-	diskUsedGauge      = describeDiskGauge("used_bytes", "Bytes taken by chunks.")
-	diskAvailableGauge = describeDiskGauge("available_bytes", "Bytes that chunks may still take.")
-	diskChunksGauge    = describeDiskGauge("chunks", "Intact chunks.")
+	diskUpGauge         = describeDiskGauge("up", "1 if the disk is registered and its last write succeeded in time.")
+	diskUsedGauge       = describeDiskGauge("used_bytes", "Bytes taken by chunks.")
+	diskAvailableGauge  = describeDiskGauge("available_bytes", "Bytes that chunks may still take.")
+	diskFilesystemGauge = describeDiskGauge("filesystem_used_bytes", "Bytes in use on the filesystem, with other files and any deleted chunks that it keeps.")
+	diskChunksGauge     = describeDiskGauge("chunks", "Intact chunks.")
 )
 
 // diskCollector computes the gauges at each scrape, without I/O.
 type diskCollector struct{ store *Store }
 
 func (diskCollector) Describe(descriptions chan<- *prometheus.Desc) {
-	for _, description := range []*prometheus.Desc{diskUpGauge, diskUsedGauge, diskAvailableGauge, diskChunksGauge} {
+	for _, description := range []*prometheus.Desc{diskUpGauge, diskUsedGauge, diskAvailableGauge, diskFilesystemGauge, diskChunksGauge} {
 		descriptions <- description
 	}
 }
@@ -67,6 +68,7 @@ func (c diskCollector) Collect(metrics chan<- prometheus.Metric) {
 		}
 		for description, value := range map[*prometheus.Desc]uint64{
 			diskUpGauge: up, diskUsedGauge: report.UsedBytes, diskAvailableGauge: report.AvailableBytes, diskChunksGauge: chunkCount,
+			diskFilesystemGauge: report.FilesystemUsedBytes,
 		} {
 			metrics <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, float64(value), directory.path)
 		}

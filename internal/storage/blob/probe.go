@@ -139,15 +139,40 @@ func (d *disk) serve() error {
 
 func newSession() uint64 { return rand.Uint64() | 1 }
 
+// requestRegistration asks to take the disk over if stored names another node.
+func (d *disk) requestRegistration(stored identity, session uint64) (placement.Version, error) {
+	ctx, cancel := context.WithTimeout(d.ctx, registrationTimeout)
+	defer cancel()
+	config := &d.store.config
+	request := blobapi.DiskRegistration{
+		ID: stored.id, Session: session, Sequence: stored.sequence, Directory: config.getReportedName(d.directory), IsOnRootFilesystem: d.containsPath("/"),
+	}
+	if stored.node != config.Endpoint.ID() {
+		request.PreviousNode = stored.node
+		if err := config.Endpoint.GetClusterVersion().Require(wire.ClusterVersion3, "using the disk of node "+stored.node.String()); err != nil {
+			return placement.Version{}, err
+		}
+	}
+	return transport.CallJSON[placement.Version](ctx, config.Controller, transport.LaneControl, blobapi.MethodRegisterDisk, request)
+}
+
+// takeOver makes the disk of a removed node this node's. It changes nothing unless the controller agrees.
+func (d *disk) takeOver(stored identity) (identity, error) {
+	// A disk that went back in time gets its new ID when it registers again.
+	if _, err := d.requestRegistration(stored, newSession()); err != nil && !errors.Is(err, wire.ErrStale) {
+		return stored, err
+	}
+	d.identity.Store(new(stored))
+	stored.node = d.store.config.Endpoint.ID()
+	err := d.storeIdentity(stored)
+	return *d.identity.Load(), err
+}
+
 // register gives a disk that went back in time a new ID, and then fails with wire.ErrStale.
 // Its replicas stay as strays, so that repair copies only what they lack.
 func (d *disk) register(session uint64) error {
-	ctx, cancel := context.WithTimeout(d.ctx, registrationTimeout)
-	defer cancel()
 	current := *d.identity.Load()
-	version, err := transport.CallJSON[placement.Version](ctx, d.store.config.Controller, transport.LaneControl, blobapi.MethodRegisterDisk, blobapi.DiskRegistration{
-		ID: current.id, Session: session, Sequence: current.sequence, Directory: d.store.config.getReportedName(d.directory), IsOnRootFilesystem: d.containsPath("/"),
-	})
+	version, err := d.requestRegistration(current, session)
 	if errors.Is(err, wire.ErrStale) {
 		d.logger.Warn("the disk went back in time; continuing under a new ID", "error", err)
 		current.id = newDiskID()
@@ -204,6 +229,7 @@ func (d *disk) measureSpace() error {
 	if d.store.recordsDevice.Load() == d.number && d.number != 0 {
 		reserveBytes = max(reserveBytes, minSharedReserveBytes)
 	}
+	d.filesystemUsedBytes.Store(usage.UsedBytes)
 	d.availableBytes.Store(int64(usage.AvailBytes) - int64(reserveBytes))
 	return nil
 }

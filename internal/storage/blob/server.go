@@ -76,7 +76,13 @@ func (s *Store) waitForGeneration(ctx context.Context, target blobapi.Target, de
 
 // findReplica returns the loaded replica on the target's disk or, if that is zero, on the node's member.
 func (s *Store) findReplica(ctx context.Context, target blobapi.Target) (*replica, error) {
-	volume := s.config.Volumes.GetMap().GetVolume(target.Volume)
+	current := s.config.Volumes.GetMap()
+	volume := current.GetVolume(target.Volume)
+	// After a takeover the node may have two members, and one of them must not acknowledge a write for both.
+	isRemote := func(member blobapi.DiskID) bool { return current.GetDisk(member).Node != s.config.Endpoint.ID() }
+	if target.Disk == 0 && len(slices.DeleteFunc(volume.ListMembers(), isRemote)) > 1 {
+		return nil, fmt.Errorf("volume %s has several members on this node: %w", target.Volume, wire.ErrUnavailable)
+	}
 	for _, d := range s.listDisks() {
 		if id := d.identity.Load().id; id == target.Disk || (target.Disk == 0 && volume.FindSlot(id) >= 0) {
 			r := d.getReplica(target.Volume)
