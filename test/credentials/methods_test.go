@@ -100,7 +100,7 @@ var methodGroups = []methodGroup{
 
 	{"records", wire.RoleStorage, wire.AllRoles, []wire.Method{
 		storageapi.MethodWrite, storageapi.MethodWriteDeletions, storageapi.MethodGet, storageapi.MethodScan, storageapi.MethodFindDamaged,
-		storageapi.MethodRetainUploads, storageapi.MethodGetChunk, storageapi.MethodPutChunk, storageapi.MethodReplicateBlob, blobapi.MethodFindChunks,
+		storageapi.MethodRetainUploads, storageapi.MethodGetChunk, blobapi.MethodFindChunks,
 	}},
 	{"chunks in volumes", wire.RoleStorage, wire.RoleGateway | wire.RoleStorage, []wire.Method{blobapi.MethodWriteChunk, blobapi.MethodReadChunk}},
 	{"Raft of partitions", wire.RoleStorage, wire.RoleStorage, raftMethods},

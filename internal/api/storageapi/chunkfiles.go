@@ -35,26 +35,6 @@ func DecodeChunkRequest(decoder *wire.Decoder) (request ChunkRequest) {
 	return request
 }
 
-// Holder is a replica's confirmation that it has synced chunks.
-type Holder struct {
-	Replica wire.ReplicaID
-	// Voters are the group's voters as of the change at MembershipIndex.
-	Voters          []wire.ReplicaID
-	MembershipIndex uint64
-}
-
-// Append encodes the confirmation.
-func (h Holder) Append(buffer []byte) []byte {
-	return wire.AppendUvarint(appendReplicas(wire.AppendUint64(buffer, uint64(h.Replica)), h.Voters), h.MembershipIndex)
-}
-
-// DecodeHolder reads the output of Append.
-func DecodeHolder(payload []byte) (Holder, error) {
-	decoder := wire.NewDecoder(payload)
-	holder := Holder{Replica: wire.ReplicaID(decoder.Uint64()), Voters: decodeReplicas(decoder), MembershipIndex: decoder.Uvarint()}
-	return holder, decoder.Finish()
-}
-
 // IncludesMajority reports whether holders include more than half of voters.
 func IncludesMajority(holders, voters []wire.ReplicaID) bool {
 	holdingVoterCount := 0

@@ -63,12 +63,10 @@ func FuzzBatchDecoder(f *testing.F) {
 func FuzzMessageDecoders(f *testing.F) {
 	f.Add((&GetReply{Record: Record{Key: []byte("key"), Blobs: []BlobRef{{}}}}).Append(nil))
 	f.Add((&Scan{Prefix: []byte("prefix")}).Append(nil))
-	f.Add(Holder{Voters: []wire.ReplicaID{1}}.Append(nil))
 	f.Fuzz(func(t *testing.T, message []byte) {
 		DecodeGetReply(wire.NewDecoder(message))
 		DecodeGetRequest(wire.NewDecoder(message))
 		DecodeChunkRequest(wire.NewDecoder(message))
-		_, _ = DecodeHolder(message)
 		_, _ = DecodeScanResult(Position{}, message)
 		if limit := DecodeScan(wire.NewDecoder(message)).Limit; limit < 1 || limit > MaxScanRecords {
 			t.Fatalf("scan limit = %d", limit)

@@ -22,11 +22,8 @@ const (
 
 	// Any replica serves the methods below.
 
-	// MethodPutChunk takes a ChunkRequest and the bytes, and returns a Holder.
-	MethodPutChunk
-	// MethodReplicateBlob takes a ChunkRequest, and returns a Holder once the
-	// replica has fetched every chunk of the blob.
-	MethodReplicateBlob
+	_ // Releases up to 0.3.0 wrote chunk files with this number and the next.
+	_
 	// MethodFetchChunk takes the recipient's replica ID and a ChunkRequest, and
 	// returns the local copy.
 	MethodFetchChunk

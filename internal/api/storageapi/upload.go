@@ -10,8 +10,6 @@ import (
 // Upload is the client's handle of a blob whose chunks it has written.
 type Upload interface {
 	Describe() UploadDescription
-	// Replicate repairs the cause of StatusUnderReplicated.
-	Replicate(ctx context.Context) error
 	Renew(ctx context.Context) error
 	MarkCommitted()
 	Abort()

@@ -20,13 +20,6 @@ func (c *Client) SetVolumes(volumes *blobclient.Client) { c.volumes = volumes }
 // GetVolumes returns the argument of SetVolumes, or nil.
 func (c *Client) GetVolumes() *blobclient.Client { return c.volumes }
 
-// UsesVolumes reports whether new blobs go to volumes. An upgraded cluster keeps to chunk
-// files while no volume is open, as in the first seconds at the new version.
-func (c *Client) UsesVolumes() bool {
-	return c.volumes != nil && c.placement.GetClusterVersion() >= wire.ClusterVersion2 &&
-		(c.volumes.HasOpenVolume() || !c.placement.WasUpgraded(wire.ClusterVersion2))
-}
-
 // GetChunk returns chunk index of blob, after passing the user's fence. It fails with
 // wire.ErrNotFound if the blob's record was replaced and its chunks have been deleted,
 // which the partition postpones for storageapi.DownloadLease after each call.
@@ -60,6 +53,13 @@ func (c *Client) ReadChunkRange(ctx context.Context, user wire.StorageID, blob s
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	return c.volumes.ReadChunk(ctx, blobapi.FindVolume(blob.Extents, index), user, blobapi.ChunkID{Upload: blob.Upload, Index: index}, offset, length)
+}
+
+// readChunkFile asks the leader, which checks the fence and retains the blob.
+func (c *Client) readChunkFile(ctx context.Context, id storageapi.ChunkID, offset, length int) (ChunkRange, error) {
+	request := storageapi.ChunkRequest{ChunkID: id, Offset: uint32(offset), Length: uint32(length)}
+	reply, err := c.readUser(ctx, id.User, storageapi.MethodGetChunk, request.Append(nil))
+	return ChunkRange{Bytes: reply.body}, err
 }
 
 // RetainBlobs keeps those of blobs that are in volumes for storageapi.DownloadLease,

@@ -2,7 +2,6 @@ package storageclient
 
 import (
 	"context"
-	"errors"
 	"sync/atomic"
 
 	"github.com/harbornote/shredstore/internal/api/blobapi"
@@ -10,42 +9,21 @@ import (
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
-// chunkWriter stores the chunks of one upload.
-type chunkWriter interface {
-	// Finish returns the reference to commit, after PutChunk has succeeded for every
-	// index from zero up. The commit must list the upload in Uploads.
-	Finish() storageapi.BlobRef
-	// Renew restarts the upload's timeout. Call it several times within the timeout.
-	Renew(ctx context.Context) error
-	Describe() storageapi.UploadDescription
-	Replicate(ctx context.Context) error
-	putChunk(ctx context.Context, index uint32, data []byte) error
-	abort()
-}
-
 // Upload is a blob that is being written. It expires if no chunk or commit
 // arrives within the storage nodes' upload timeout.
 type Upload struct {
-	chunkWriter
+	*volumeWriter
 	isClosed atomic.Bool
 }
 
 // BeginUpload starts a blob of user. It does not wait for the user's partition,
 // which learns of the upload while the first chunk is being written.
 func (c *Client) BeginUpload(ctx context.Context, user wire.StorageID, id storageapi.BlobID) (*Upload, error) {
-	var writer chunkWriter
-	err := errChunkFilesClosed
-	if !c.UsesVolumes() {
-		writer, err = c.beginChunkFiles(ctx, user, id)
-	}
-	// The partition may know that the cluster version has risen before this node does.
-	if errors.Is(err, errChunkFilesClosed) && c.volumes != nil {
-		writer, err = c.beginVolumeUpload(ctx, user, id)
-	}
+	writer, err := c.beginVolumeUpload(ctx, user, id)
 	if err != nil {
 		return nil, err
 	}
-	return &Upload{chunkWriter: writer}, nil
+	return &Upload{volumeWriter: writer}, nil
 }
 
 // PutChunk returns once a majority of replicas has synced chunk index. Calls may

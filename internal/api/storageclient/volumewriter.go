@@ -26,7 +26,7 @@ const (
 	overloadTimeout = time.Second
 )
 
-// volumeWriter implements chunkWriter. It writes to one volume until that accepts
+// volumeWriter stores the chunks of one upload. It writes to one volume until that accepts
 // no more, and tells the partition of each volume that it tries.
 type volumeWriter struct {
 	client *Client
@@ -44,7 +44,7 @@ type volumeWriter struct {
 	renewedAt    time.Time
 }
 
-func (c *Client) beginVolumeUpload(ctx context.Context, user wire.StorageID, id storageapi.BlobID) (chunkWriter, error) {
+func (c *Client) beginVolumeUpload(ctx context.Context, user wire.StorageID, id storageapi.BlobID) (*volumeWriter, error) {
 	volume, err := c.volumes.ChooseVolume(ctx)
 	if err != nil {
 		return nil, err
@@ -133,6 +133,8 @@ func (w *volumeWriter) recordChunk(index uint32, volume blobapi.VolumeID) {
 	w.chunkVolumes[index] = volume
 }
 
+// Finish returns the reference to commit, after PutChunk has succeeded for every
+// index from zero up. The commit must list the upload in Uploads.
 func (w *volumeWriter) Finish() storageapi.BlobRef {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
@@ -152,6 +154,7 @@ func (w *volumeWriter) Describe() storageapi.UploadDescription {
 	return storageapi.UploadDescription{ID: w.header.Upload, Volumes: slices.Clip(w.tried)}
 }
 
+// Renew restarts the upload's timeout. Call it several times within the timeout.
 func (w *volumeWriter) Renew(ctx context.Context) error {
 	if err := w.waitUntilOpen(ctx); err != nil {
 		return err
@@ -159,9 +162,6 @@ func (w *volumeWriter) Renew(ctx context.Context) error {
 	_, err := w.client.runCommand(ctx, w.newCommand(storageapi.CommandRenewUpload))
 	return err
 }
-
-// Replicate has nothing to do, because volumes do not follow a partition's voters.
-func (w *volumeWriter) Replicate(context.Context) error { return nil }
 
 // abort keeps trying while the partition is unavailable. It may never have heard of the
 // upload, whose chunks would then stay until the next sweep.

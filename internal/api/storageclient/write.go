@@ -94,8 +94,6 @@ func convertStatus(status storageapi.Status) error {
 		return storageapi.ErrConditionFailed
 	case storageapi.StatusBlobUnavailable:
 		return storageapi.ErrBlobUnavailable
-	case storageapi.StatusChunkFilesClosed:
-		return errChunkFilesClosed
 	case storageapi.StatusAwaitingRestore:
 		return storageapi.ErrAwaitingRestore
 	case storageapi.StatusNotFound:
@@ -119,31 +117,20 @@ func (c *Client) Commit(ctx context.Context, commit *storageapi.Commit) (storage
 	}
 	c.pacer.pendingCount.Add(1)
 	defer c.pacer.pendingCount.Add(-1)
-	const maxReplicationAttempts = 5
-	for attempt := 0; ; attempt++ {
-		command := storageapi.Command{Kind: storageapi.CommandCommit, Commit: *commit}
-		for _, upload := range commit.Uploads {
-			command.FinishedUploads = append(command.FinishedUploads, upload.Describe())
-		}
-		revision, status, err := c.applyCommand(ctx, &command, sizeBytes)
-		switch {
-		case err == nil:
-			for _, upload := range commit.Uploads {
-				upload.MarkCommitted()
-			}
-			return revision, nil
-		case status == storageapi.StatusConfigChanged:
-			return 0, c.describeConfigChange(ctx, commit.User)
-		case status != storageapi.StatusUnderReplicated || attempt == maxReplicationAttempts:
-			return 0, err
-		}
-		// The voters have changed since a chunk was written.
-		for _, upload := range commit.Uploads {
-			if err := upload.Replicate(ctx); err != nil {
-				return 0, err
-			}
-		}
+	command := storageapi.Command{Kind: storageapi.CommandCommit, Commit: *commit}
+	for _, upload := range commit.Uploads {
+		command.FinishedUploads = append(command.FinishedUploads, upload.Describe())
 	}
+	revision, status, err := c.applyCommand(ctx, &command, sizeBytes)
+	if status == storageapi.StatusConfigChanged {
+		return 0, c.describeConfigChange(ctx, commit.User)
+	} else if err != nil {
+		return 0, err
+	}
+	for _, upload := range commit.Uploads {
+		upload.MarkCommitted()
+	}
+	return revision, nil
 }
 
 func (c *Client) describeConfigChange(ctx context.Context, user wire.StorageID) error {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/blobapi"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/storageclient"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/storage/engine"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
@@ -131,9 +132,9 @@ func TestUploadMovesToAnotherVolumeAndIsDeletedFromAll(t *testing.T) {
 	c, user := newTestCluster(t, 1, newSmallConfig()), newUser(1)
 	upload := c.uploadChunks(user, []byte("first"))
 	c.volumes.SealVolumes()
-	testutil.RequireNoError(t, upload.PutChunk(t.Context(), 1, []byte("second")))
+	testutil.RequireNoError(t, upload.(*storageclient.Upload).PutChunk(t.Context(), 1, []byte("second")))
 	c.volumes.Nodes[0].Stop()
-	testutil.RequireNoError(t, upload.PutChunk(t.Context(), 2, []byte("third")))
+	testutil.RequireNoError(t, upload.(*storageclient.Upload).PutChunk(t.Context(), 2, []byte("third")))
 	c.commit(newBlobPut(user, newKey(1), upload))
 	if extents := upload.Finish().Extents; len(extents) < 2 {
 		t.Fatalf("extents = %v, expected several", extents)

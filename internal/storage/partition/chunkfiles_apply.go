@@ -9,8 +9,8 @@ import (
 	"github.com/harbornote/shredstore/internal/storage/engine"
 )
 
-// The files named chunkfiles_* keep blobs on the voters of their partition, as clusters
-// below wire.ClusterVersion2 do, and then move them to volumes.
+// The files named chunkfiles_* read, repair and move to volumes the blobs that earlier releases kept on
+// the voters of their partition. No new one is written, but a log may still hold their commands.
 
 // maxOpenUploads bounds the open uploads to chunk files of a partition.
 const maxOpenUploads = 1 << 16

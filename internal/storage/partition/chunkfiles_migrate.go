@@ -71,10 +71,11 @@ func (m *migrator) runRounds(now time.Time) {
 	}
 	maps.DeleteFunc(m.unreadable, func(_ storageapi.BlobID, failedAt time.Time) bool { return now.Sub(failedAt) > migrationRetryDelay })
 	maps.DeleteFunc(m.idleUntil, func(_ *replica, until time.Time) bool { return now.After(until) })
+	hasOpenVolume := m.server.config.Client.GetVolumes().HasOpenVolume()
 	for _, r := range replicas {
 		if r.partition.GetChunkFilePhase() == engine.ChunkFilesOpen {
 			r.proposeCommands([]storageapi.Command{*r.newPartitionCommand(storageapi.CommandCloseChunkFiles, 0)})
-		} else if _, isIdle := m.idleUntil[r]; !isIdle && m.hasBudget() {
+		} else if _, isIdle := m.idleUntil[r]; !isIdle && hasOpenVolume && m.hasBudget() {
 			if err := m.runRound(r); !wire.IsTransient(err) {
 				r.logFailure("move chunk files to volumes", err)
 			}

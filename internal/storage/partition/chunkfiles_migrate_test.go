@@ -11,7 +11,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
-	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/storage/engine"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
@@ -42,7 +41,7 @@ func TestMigrationMovesEveryKindOfBlob(t *testing.T) {
 	c.commit(newBlobPut(user, newKey(2), c.uploadChunks(user, []byte("retained"))))
 	c.setHold(user, true, 1)
 	c.commit(newDelete(user, newKey(2)))
-	oldClient, unfinished := c.client, c.uploadChunks(user, []byte("begun before the upgrade"))
+	unfinished := c.uploadChunks(user, []byte("begun before the upgrade"))
 
 	c.addVolumes()
 	for _, node := range c.nodes {
@@ -53,8 +52,6 @@ func TestMigrationMovesEveryKindOfBlob(t *testing.T) {
 	if leader, _ := c.findLeader(); leader.getReplica().partition.GetChunkFilePhase() != engine.ChunkFilesClosed {
 		t.Fatal("the migration ended although an upload to chunk files is open")
 	}
-	_, err := oldClient.BeginUpload(t.Context(), user, storageapi.BlobID{1})
-	testutil.RequireError(t, err, wire.ErrUnavailable)
 	c.commit(newBlobPut(user, newKey(3), unfinished))
 	c.waitUntilMigrated()
 	c.expectChunks(user, newKey(1), []byte("first"), []byte("second"), []byte("third"))

@@ -2,68 +2,20 @@ package partition
 
 import (
 	"errors"
-	"fmt"
-	"slices"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
-// decodeChunkRequest decodes a client's request and checks the user's fence.
-func (r *replica) decodeChunkRequest(decoder *wire.Decoder) (storageapi.ChunkRequest, error) {
-	request := storageapi.DecodeChunkRequest(decoder)
-	if decoder.Remaining() > storageapi.MaxChunkBytes || request.Blob.ChunkCount > storageapi.MaxChunkCount {
-		return request, fmt.Errorf("chunk size %d or chunk count %d is too large: %w", decoder.Remaining(), request.Blob.ChunkCount, wire.ErrInvalid)
-	}
-	_, err := r.partition.GetConfigRevision(request.User)
-	return request, errors.Join(decoder.Err(), err)
-}
-
 func (r *replica) serveGetChunk(decoder *wire.Decoder, reply []byte) ([]byte, error) {
-	request, err := r.decodeChunkRequest(decoder)
-	if err != nil {
+	request := storageapi.DecodeChunkRequest(decoder)
+	_, fenceErr := r.partition.GetConfigRevision(request.User)
+	if err := errors.Join(decoder.Finish(), fenceErr); err != nil {
 		return nil, err
 	}
 	r.partition.Chunks.RetainAfterRead(time.Now(), request.ChunkID)
 	return r.appendChunkFile(r.appendAppliedIndex(reply), request)
-}
-
-// servePutChunk does not require the upload to be open, because this replica may
-// not have applied its beginning yet. Reclamation removes stray chunks.
-func (r *replica) servePutChunk(decoder *wire.Decoder, reply []byte) ([]byte, error) {
-	request, err := r.decodeChunkRequest(decoder)
-	if err != nil {
-		return nil, err
-	}
-	if err := r.server.checkFreeDisk(r.server.config.ReservedDiskBytes); err != nil {
-		return nil, err
-	}
-	r.idle.recordActivity(request.Blob.Handle)
-	chunk := decoder.Next(decoder.Remaining())
-	if err := r.partition.Chunks.Put(request.ChunkID, chunk); err != nil {
-		return nil, err
-	}
-	r.server.metrics.writtenChunkBytes.Add(float64(len(chunk)))
-	return r.appendHolder(reply), nil
-}
-
-func (r *replica) serveReplicateBlob(decoder *wire.Decoder, reply []byte) ([]byte, error) {
-	request, err := r.decodeChunkRequest(decoder)
-	if err != nil {
-		return nil, err
-	}
-	r.idle.recordActivity(request.Blob.Handle)
-	lostCount, err := r.copyMissingChunks(slices.Collect(storageapi.EnumerateChunks(request.User, request.Blob)), nil)
-	if lostCount > 0 {
-		return nil, fmt.Errorf("no peer has %d chunks of the blob: %w", lostCount, wire.ErrNotFound)
-	}
-	return r.appendHolder(reply), err
-}
-
-func (r *replica) appendHolder(reply []byte) []byte {
-	membership := r.group.GetStatus().Membership
-	return storageapi.Holder{Replica: r.id, Voters: membership.Voters, MembershipIndex: membership.Index}.Append(reply)
 }
 
 // fetchChunk returns a peer's copy of a chunk.

@@ -8,7 +8,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
-	"github.com/harbornote/shredstore/internal/api/storageclient"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
@@ -43,7 +42,7 @@ func TestOnlyUnreferencedChunksAreReclaimed(t *testing.T) {
 	live.Abort()
 	aborted.Abort()
 	c.fenceUser(erasedUser)
-	for _, upload := range []*storageclient.Upload{overwritten, aborted, erased} {
+	for _, upload := range []testUpload{overwritten, aborted, erased} {
 		c.waitForChunkCount(upload.Finish(), 0)
 	}
 	c.commit(newBlobPut(user, newKey(2), open))
@@ -84,7 +83,7 @@ func TestChunksSurviveReplacementOfEveryReplica(t *testing.T) {
 	c.expectChunks(user, newKey(1), chunks...)
 }
 
-func TestCommitAfterMembershipChangePutsChunksOnNewMajority(t *testing.T) {
+func TestCommitIsRefusedUnlessAMajorityOfCurrentVotersHasItsChunks(t *testing.T) {
 	t.Parallel()
 	c, user := newChunkFileCluster(t, newSmallConfig()), newUser(1)
 	holder, followers := c.findLeader()
@@ -93,9 +92,9 @@ func TestCommitAfterMembershipChangePutsChunksOnNewMajority(t *testing.T) {
 	upload := c.uploadChunks(user, []byte("chunk"))
 	c.startNode(absent)
 	c.changeVoters(holder, absent, c.startNewNode())
-	c.commit(newBlobPut(user, newKey(1), upload))
-	c.stopNode(holder)
-	c.expectChunks(user, newKey(1), []byte("chunk"))
+	_, err := c.client.Commit(t.Context(), new(newBlobPut(user, newKey(1), upload)))
+	testutil.RequireError(t, err, wire.ErrUnavailable)
+	c.expectValue(user, newKey(1), nil)
 }
 
 func TestReplicaThatCannotFetchChunkFilesReportsThemAsMissing(t *testing.T) {
@@ -118,12 +117,4 @@ func TestReplicaThatCannotFetchChunkFilesReportsThemAsMissing(t *testing.T) {
 	if lagging.countChunks(upload.Finish()) != 1 {
 		t.Fatal("the replica reports no missing chunks, and lacks one")
 	}
-}
-
-func TestFenceRefusesUploadToChunkFiles(t *testing.T) {
-	t.Parallel()
-	c := newChunkFileCluster(t, newSmallConfig())
-	c.fenceUser(newUser(1))
-	_, err := c.client.BeginUpload(t.Context(), newUser(1), storageapi.BlobID{})
-	testutil.RequireError(t, err, wire.ErrErased)
 }

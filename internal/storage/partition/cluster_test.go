@@ -232,15 +232,19 @@ func newDelete(user wire.StorageID, key []byte) storageapi.Commit {
 	return storageapi.Commit{User: user, IgnoreConfig: true, Mutations: []storageapi.Mutation{mutation}}
 }
 
-func newBlobPut(user wire.StorageID, key []byte, upload *storageclient.Upload) storageapi.Commit {
+func newBlobPut(user wire.StorageID, key []byte, upload testUpload) storageapi.Commit {
 	commit := newPut(user, key, []byte("manifest"))
 	commit.Uploads, commit.Mutations[0].Blobs = []storageapi.Upload{upload}, []storageapi.BlobRef{upload.Finish()}
 	return commit
 }
 
-func (c *testCluster) uploadChunks(user wire.StorageID, chunks ...[]byte) *storageclient.Upload {
+func (c *testCluster) uploadChunks(user wire.StorageID, chunks ...[]byte) testUpload {
 	c.t.Helper()
-	upload, err := c.client.BeginUpload(c.t.Context(), user, storageapi.BlobID(newMeta(chunks[0])))
+	id := storageapi.BlobID(newMeta(chunks[0]))
+	if c.volumes == nil {
+		return c.writeChunkFiles(user, id, chunks)
+	}
+	upload, err := c.client.BeginUpload(c.t.Context(), user, id)
 	testutil.RequireNoError(c.t, err)
 	for index, chunk := range chunks {
 		testutil.RequireNoError(c.t, upload.PutChunk(c.t.Context(), uint32(index), chunk))

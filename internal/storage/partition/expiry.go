@@ -19,12 +19,6 @@ type idleTracker struct {
 	openUploads map[uint64]engine.UserUpload
 }
 
-func (t *idleTracker) recordActivity(revision uint64) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	delete(t.idleSince, revision)
-}
-
 func (t *idleTracker) setOpenUploads(uploads []engine.UserUpload) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

@@ -9,7 +9,6 @@ import (
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/replication/transport"
-	"github.com/harbornote/shredstore/internal/sys/bufferpool"
 )
 
 var (
@@ -29,7 +28,7 @@ type callLimit struct {
 // callLimits keep each class of calls from starving the others. Peers have their
 // own class, because calls of the other classes wait for them.
 type callLimits struct {
-	gets, scans, verifications, chunkReads, chunkWrites, replications, peerReads *callLimit
+	gets, scans, verifications, chunkReads, peerReads *callLimit
 }
 
 func newCallLimits() callLimits {
@@ -41,8 +40,6 @@ func newCallLimits() callLimits {
 		scans:         newLimit("scan", 16, 2048),
 		verifications: newLimit("verification", 8, 64),
 		chunkReads:    newLimit("chunk_read", 32, 2048),
-		chunkWrites:   newLimit("chunk_write", 32, 384),
-		replications:  newLimit("blob_replication", 8, 1024),
 		peerReads:     newLimit("peer_read", 8, 1024),
 	}
 }
@@ -67,8 +64,6 @@ func (s *Server) listHandlers() map[wire.Method]handler {
 		storageapi.MethodFindDamaged:        {clients, s.limits.verifications, true, (*replica).serveFindDamaged},
 		storageapi.MethodListFences:         {wire.RoleKey, s.limits.scans, true, (*replica).serveListFences},
 		storageapi.MethodGetChunk:           {clients, s.limits.chunkReads, true, (*replica).serveGetChunk},
-		storageapi.MethodPutChunk:           {clients, s.limits.chunkWrites, false, (*replica).servePutChunk},
-		storageapi.MethodReplicateBlob:      {clients, s.limits.replications, false, (*replica).serveReplicateBlob},
 		storageapi.MethodFetchChunk:         {peers, s.limits.peerReads, false, (*replica).serveFetchChunk},
 		storageapi.MethodFetchRecord:        {peers, s.limits.peerReads, false, (*replica).serveFetchRecord},
 
@@ -137,9 +132,6 @@ func (c *call) run(ctx context.Context) {
 	defer func() { <-c.handler.limit.running }()
 	buffer := replyPool.Get().(*[]byte)
 	reply, err := c.handler.serve(c.replica, &c.decoder, (*buffer)[:0])
-	if c.handler.limit == c.replica.server.limits.chunkWrites {
-		bufferpool.Put(c.request.Payload) // A chunk write retains nothing of its request.
-	}
 	if ctx.Err() != nil || c.replica.server.failure.Err() != nil {
 		// The client must ask another replica instead of reporting this one's errors.
 		err = errStopping

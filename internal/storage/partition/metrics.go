@@ -10,7 +10,7 @@ import (
 const metricPrefix = "shredstore_storage_"
 
 type metrics struct {
-	appliedCommands, writtenChunkBytes, reclaimedBytes, copiedBytes, scrubs, splits, deletedUploads prometheus.Counter
+	appliedCommands, reclaimedBytes, copiedBytes, scrubs, splits, deletedUploads prometheus.Counter
 
 	refusedCalls, repairs                                             *prometheus.CounterVec
 	damagedRecords, indexBytes, queuedDeletions, unmigratedPartitions prometheus.Gauge
@@ -33,7 +33,6 @@ func newMetrics(s *Server) *metrics {
 	exposeValue("disk_free_bytes", "Free space of the data directory's filesystem.", &s.freeDiskBytes)
 	return &metrics{
 		appliedCommands:      newCounter("applied_commands_total", "Commands applied by this node's replicas."),
-		writtenChunkBytes:    newCounter("written_chunk_bytes_total", "Bytes of chunk files received from clients."),
 		reclaimedBytes:       newCounter("reclaimed_bytes_total", "Bytes of segments, packs and chunks deleted."),
 		copiedBytes:          newCounter("compaction_copied_bytes_total", "Bytes of live values copied to packs."),
 		splits:               newCounter("splits_total", "Splits applied by this node's replicas."),

@@ -177,9 +177,6 @@ func TestFullDiskRefusesDataButNotDeletionsOrFences(t *testing.T) {
 	c.commit(newDelete(newUser(1), newKey(1)))
 	_, err := c.client.Commit(t.Context(), &put)
 	testutil.RequireError(t, err, wire.ErrOverloaded)
-	upload, err := c.client.BeginUpload(t.Context(), newUser(1), storageapi.BlobID{})
-	testutil.RequireNoError(t, err)
-	testutil.RequireError(t, upload.PutChunk(t.Context(), 0, []byte("chunk")), wire.ErrOverloaded)
 	c.fenceUser(newUser(1))
 }
 

@@ -80,7 +80,7 @@ func (c *Config) setDefaults() {
 	c.ScrubBytesPerSecond = cmp.Or(c.ScrubBytesPerSecond, 32<<20)
 }
 
-func (c *Config) usesVolumes() bool { return c.Client != nil && c.Client.UsesVolumes() }
+func (c *Config) usesVolumes() bool { return c.Client != nil && c.Client.GetVolumes() != nil }
 
 // measureFreeDisk treats a filesystem that reports no usage as unlimited.
 func (c *Config) measureFreeDisk() int64 {
