@@ -123,9 +123,7 @@ func (c *Coordinator) RunJob(ctx context.Context, job Job, policy client.Policy,
 	if err != nil {
 		outcome.Error = err.Error()
 	}
-	if isFormat1 := c.Cluster.GetClusterVersion() < wire.ClusterVersion2; errors.Is(err, wire.ErrCorrupt) {
-		outcome.NeedsFullBackup, outcome.ReportsDamage = isFormat1, !isFormat1
-	}
+	outcome.ReportsDamage = errors.Is(err, wire.ErrCorrupt)
 	return outcome
 }
 

@@ -4,8 +4,6 @@ import (
 	"context"
 	"crypto/hmac"
 	"crypto/sha256"
-	"errors"
-	"io"
 	"log/slog"
 	"slices"
 	"strings"
@@ -96,12 +94,6 @@ func (c *testCluster) UseBackupView(_ context.Context, _ wire.PartitionID, use f
 	return use(c)
 }
 
-func (c *testCluster) Export(_ context.Context, _ wire.PartitionID, _ uint64, output io.Writer) (export.Header, error) {
-	(*c.duringExport.Load())()
-	writer, err := export.NewWriter(output, export.Header{Index: 1})
-	return export.Header{Index: 1}, errors.Join(err, writer.Close())
-}
-
 func (c *testCluster) ComputeTag(_ context.Context, label string, message []byte) ([sha256.Size]byte, error) {
 	mac := hmac.New(sha256.New, []byte(label))
 	mac.Write(message)
@@ -154,7 +146,7 @@ func (c *testCluster) listBackups(expectedCount int) []client.Backup {
 }
 
 func TestBackupOfPartitionThatWasRecreatedMeanwhileFails(t *testing.T) {
-	for _, version := range []wire.ClusterVersion{wire.ClusterVersion1, wire.ClusterVersion2} {
+	for _, version := range []wire.ClusterVersion{wire.MinClusterVersion, wire.MaxClusterVersion} {
 		c := startTestCluster(t, version)
 		c.duringExport.Store(new(func() { c.incarnation.Add(1) }))
 		c.expectError(c.runJob(0, newJob(client.BackupCreate)), "re-created partition 0")
@@ -163,26 +155,11 @@ func TestBackupOfPartitionThatWasRecreatedMeanwhileFails(t *testing.T) {
 }
 
 func TestBackupFailsIfRepositoryIsNotShared(t *testing.T) {
-	for _, version := range []wire.ClusterVersion{wire.ClusterVersion1, wire.ClusterVersion2} {
+	for _, version := range []wire.ClusterVersion{wire.MinClusterVersion, wire.MaxClusterVersion} {
 		c := startTestCluster(t, version)
 		c.coordinator.Location = c.createStore(c.coordinator.Settings).Location
 		c.expectError(c.runJob(0, newJob(client.BackupCreate)), "must share the repository")
 		c.listBackups(0)
-	}
-}
-
-func TestBackupDuringWhichTheVersionRisesHasFormat2(t *testing.T) {
-	c := startTestCluster(t, wire.ClusterVersion1)
-	c.createBackups(1)
-	c.duringExport.Store(new(func() { c.version.Store(uint32(wire.ClusterVersion2)) }))
-	c.createBackups(1)
-	if backups := c.listBackups(2); backups[0].IsAuthenticated || backups[0].Error != "" || !backups[1].IsAuthenticated {
-		t.Fatalf("backups = %+v, expected one of each format", backups)
-	}
-	c.createBackups(3)
-	c.expectError(c.runJob(time.Hour, newJob(client.BackupPrune)), "")
-	if files, err := c.coordinator.Files.List(t.Context(), "data/"); len(files) > 0 || err != nil {
-		t.Fatalf("files of format 1 = %v, error = %v, expected none after its last backup expired", files, err)
 	}
 }
 

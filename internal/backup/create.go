@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/harbornote/shredstore/client"
@@ -17,17 +16,6 @@ import (
 const lastCheckpointTimeout = 10 * time.Second
 
 func (r *jobRun) createBackup(ctx context.Context) error {
-	if r.Cluster.GetClusterVersion() < wire.ClusterVersion2 {
-		manifest, err := r.createChains(ctx)
-		// From version 2 on a partition may split, and its layer then lacks users.
-		if r.Cluster.GetClusterVersion() < wire.ClusterVersion2 {
-			if err != nil {
-				return err
-			}
-			return r.completeBackup(ctx, manifest)
-		}
-		r.state = JobState{JobID: r.job.ID}
-	}
 	c := &creation{jobRun: r, damage: r.job.Damage, isVersion3: r.Cluster.GetClusterVersion() >= wire.ClusterVersion3}
 	if err := c.loadBase(ctx); err != nil {
 		return err
@@ -59,8 +47,8 @@ func (r *jobRun) createBackup(ctx context.Context) error {
 }
 
 func (r *jobRun) completeBackup(ctx context.Context, manifest *Manifest) error {
-	if gaps := (wire.Range{}).ListGaps(manifest.ListRanges()); len(gaps) > 0 || slices.Contains(manifest.Layers, "") {
-		return fmt.Errorf("the backup lacks a layer, or the storage IDs in %v: %w", gaps, wire.ErrConflict)
+	if gaps := (wire.Range{}).ListGaps(manifest.ListRanges()); len(gaps) > 0 {
+		return fmt.Errorf("the backup lacks the storage IDs in %v: %w", gaps, wire.ErrConflict)
 	}
 	keyContext, cancel := context.WithTimeout(ctx, stallTimeout)
 	defer cancel()

@@ -122,8 +122,7 @@ func (r *jobRun) pollTask(ctx context.Context, node wire.NodeID, task *Task) (Ta
 	var previous TaskResult
 	for activeAt := time.Now(); ; {
 		result, err := transport.CallJSON[TaskResult](ctx, r.Endpoint.To(node), transport.LaneControl, methodRunTask, task)
-		// A node of release 0.2.0 reports no requests.
-		if err == nil && (result.IsQueued || result.RequestCount != previous.RequestCount || r.Cluster.GetClusterVersion() < wire.ClusterVersion2) {
+		if err == nil && (result.IsQueued || result.RequestCount != previous.RequestCount) {
 			activeAt = time.Now()
 		}
 		if err == nil {

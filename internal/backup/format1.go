@@ -19,12 +19,6 @@ import (
 const repositoryConcurrency = 16
 
 func (w *Worker) executeChainTask(ctx context.Context, files repository.Repository, task Task) (result TaskResult, _ error) {
-	if task.Kind == TaskExportChain {
-		written, err := chains.Write(ctx, files, w.config.Exporter, chains.Request{
-			JobID: task.JobID, PreviousCreateID: task.PreviousCreateID, Partition: task.Partition, Lineage: task.Lineage,
-		})
-		return TaskResult{Layer: written.Layer, ChainBytes: written.ChainBytes, WrittenBytes: written.WrittenBytes}, err
-	}
 	for _, name := range task.Layers {
 		var summary export.ImportSummary
 		var verifiedBytes int64
@@ -81,35 +75,6 @@ func (m *Manifest) selectLayers(users wire.Range) (names []string) {
 		}
 	}
 	return names
-}
-
-// createChains returns the manifest of a backup that nodes of release 0.2.0 can write.
-func (r *jobRun) createChains(ctx context.Context) (*Manifest, error) {
-	manifest := &Manifest{ID: r.job.ID, ClusterID: r.Settings.ClusterID, Layers: make([]string, r.Settings.PartitionCount)}
-	err := r.runPartitionPhase(ctx, partitionPhase{
-		name: phaseExport, ranges: []wire.Range{{}},
-		completeTask: func(task *Task, _ *TaskResult) (err error) {
-			task.Kind, task.PreviousCreateID = TaskExportChain, r.job.PreviousCreateID
-			if r.job.Request.Full {
-				task.PreviousCreateID = ""
-			}
-			task.Lineage, err = r.Cluster.GetLineage(task.Partition)
-			return err
-		},
-		checkResult: func(task *Task, result *TaskResult) error {
-			if err := chains.CheckLayer(ctx, r.Files, result.Layer); err != nil {
-				return newReadBackError(err)
-			}
-			return r.checkLineage(task)
-		},
-		recordResult: func(task *Task, result *TaskResult) {
-			if int(task.Partition) < len(manifest.Layers) {
-				manifest.Layers[task.Partition] = result.Layer
-				manifest.TotalBytes += result.ChainBytes
-			}
-		},
-	})
-	return manifest, err
 }
 
 // verifyChains checks every chain that holds users of ranges.

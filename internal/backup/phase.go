@@ -116,7 +116,7 @@ func (r *jobRun) runSteps(ctx context.Context, phase *partitionPhase, whole *Tas
 // recordFailure lets the other tasks of a job that reads a backup continue after one
 // has found its part unreadable. It returns any other error.
 func (r *jobRun) recordFailure(task *Task, err error) error {
-	if !errors.Is(err, wire.ErrCorrupt) || task.Kind == TaskExportChain {
+	if !errors.Is(err, wire.ErrCorrupt) {
 		return err
 	}
 	r.addFailedRange(task.Range, err)

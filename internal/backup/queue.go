@@ -39,7 +39,7 @@ type Outcome struct {
 	JobID  string              `json:"job_id"`
 	Error  string              `json:"error,omitempty"`
 	Result client.BackupResult `json:"result"`
-	// NeedsFullBackup means that the job found a damaged file at cluster version 1.
+	// NeedsFullBackup means that a job at cluster version 1 found a damaged file. Only old logs hold it.
 	NeedsFullBackup bool `json:"found_damage,omitempty"`
 
 	// The other fields need cluster version 2. ReportsDamage means that Error does.

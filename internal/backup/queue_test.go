@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/client"
-	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup/layers"
 )
 
@@ -17,7 +16,7 @@ func runSchedule(t *testing.T, endDay int, getOutcome func(Job, time.Time) Outco
 	now := time.Date(2027, 1, 1, 12, 0, 0, 0, time.UTC)
 	queue, policy := Queue{CreatedAt: now}, client.Policy{BackupIntervalSeconds: 24 * 3600, BackupOffsetSeconds: 2 * 3600}
 	for ; now.Day() < endDay; now = now.Add(time.Minute) {
-		if due := queue.FindDueJob(policy, wire.ClusterVersion2, false, now); due != nil {
+		if due := queue.FindDueJob(policy, false, now); due != nil {
 			job, err := queue.Submit(*due, now)
 			if err != nil || due.Validate() != nil {
 				t.Fatal(err, due.Validate())
@@ -89,7 +88,7 @@ func TestLongVerifyDelaysNoRestore(t *testing.T) {
 	policy := client.Policy{BackupIntervalSeconds: 24 * 3600}
 	now := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
 	for ; now.Day() < 4; now = now.Add(time.Minute) {
-		if due := queue.FindDueJob(policy, wire.ClusterVersion2, false, now); due != nil {
+		if due := queue.FindDueJob(policy, false, now); due != nil {
 			if _, err := queue.Submit(*due, now); err != nil {
 				t.Fatal(err)
 			}
@@ -140,7 +139,7 @@ func TestMissingBackupIsReplacedEarly(t *testing.T) {
 	startedAt := time.Date(2027, 1, 1, 3, 0, 0, 0, time.UTC)
 	queue, policy := Queue{LastBackupID: startedAt.Format(idLayout)}, client.Policy{BackupIntervalSeconds: 24 * 3600}
 	for _, isMissing := range []bool{false, true} {
-		if due := queue.FindDueJob(policy, wire.ClusterVersion2, isMissing, startedAt.Add(time.Hour)); (due != nil) != isMissing {
+		if due := queue.FindDueJob(policy, isMissing, startedAt.Add(time.Hour)); (due != nil) != isMissing {
 			t.Errorf("isLastBackupMissing = %t: due job = %+v", isMissing, due)
 		}
 	}

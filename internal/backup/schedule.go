@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/client"
-	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
 // scheduleRetryInterval separates the attempts at one scheduled backup. It is also the
@@ -15,7 +14,7 @@ const scheduleRetryInterval = time.Hour
 
 // FindDueJob returns the job that the schedule requires at now, or nil: a backup in
 // each interval and after a report of damage or loss, and then the jobs that follow it.
-func (q *Queue) FindDueJob(policy client.Policy, version wire.ClusterVersion, isLastBackupMissing bool, now time.Time) *Submission {
+func (q *Queue) FindDueJob(policy client.Policy, isLastBackupMissing bool, now time.Time) *Submission {
 	interval, offset := time.Duration(policy.BackupIntervalSeconds)*time.Second, time.Duration(policy.BackupOffsetSeconds)*time.Second
 	last := q.FindJob(q.LastCreateID)
 	if interval == 0 || (last != nil && !last.IsFinished) {
@@ -25,7 +24,7 @@ func (q *Queue) FindDueJob(policy client.Policy, version wire.ClusterVersion, is
 	if last != nil && last.Request.RequestID == newScheduledJob(client.BackupCreate, last.PreviousCreateID).Request.RequestID {
 		if last.Error == ErrCanceled.Error() {
 			lastStartedAt, needsEarlyBackup = parseID(last.ID), false
-		} else if due := q.findFollowUpJob(last.Error == "" && version >= wire.ClusterVersion2); due != nil {
+		} else if due := q.findFollowUpJob(last.Error == ""); due != nil {
 			return due
 		}
 		// A repository that damages every backup must not get a new one each hour.

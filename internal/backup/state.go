@@ -167,9 +167,6 @@ func (r *jobRun) runWhileSaving(ctx context.Context, save func(context.Context) 
 
 // saveState commits the state to the controller.
 func (r *jobRun) saveState(ctx context.Context) error {
-	if r.Cluster.GetClusterVersion() < wire.ClusterVersion2 {
-		return nil
-	}
 	var state JobState
 	r.updateState(func() { state = r.state })
 	return r.Cluster.SaveJobState(ctx, state)

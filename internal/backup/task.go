@@ -17,9 +17,8 @@ import (
 // TaskKind is the operation of a Task.
 type TaskKind string
 
-// The kinds of tasks. The first three are those of format 1, which release 0.2.0 runs too.
+// The kinds of tasks. The first two read format 1.
 const (
-	TaskExportChain TaskKind = "export"
 	TaskVerifyChain TaskKind = "verify"
 	TaskImportChain TaskKind = "import"
 
@@ -103,9 +102,6 @@ type TaskResult struct {
 	Covered *wire.Range `json:"covered,omitempty"`
 	// Entry is the result of a copy.
 	Entry layers.Entry `json:"entry,omitzero"`
-	// Layer is the newest layer of a chain, and ChainBytes its size with its ancestors.
-	Layer      string `json:"layer,omitempty"`
-	ChainBytes int64  `json:"chain_bytes,omitempty"`
 
 	WrittenBytes  int64 `json:"written_bytes,omitempty"`
 	VerifiedBytes int64 `json:"verified_bytes,omitempty"`

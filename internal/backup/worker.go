@@ -14,7 +14,6 @@ import (
 	"github.com/harbornote/shredstore/internal/api/export"
 	"github.com/harbornote/shredstore/internal/api/storageclient"
 	"github.com/harbornote/shredstore/internal/api/wire"
-	"github.com/harbornote/shredstore/internal/backup/chains"
 	"github.com/harbornote/shredstore/internal/backup/repository"
 	"github.com/harbornote/shredstore/internal/replication/transport"
 )
@@ -32,7 +31,6 @@ const (
 
 // Exporter reads the partitions that the local node leads.
 type Exporter interface {
-	chains.Exporter
 	IsLeader(partition wire.PartitionID) bool
 	UseBackupView(ctx context.Context, partition wire.PartitionID, use func(export.View) error) error
 	UseRestoreTarget(ctx context.Context, partition wire.PartitionID, use func(context.Context, export.Target) error) error

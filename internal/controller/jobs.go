@@ -79,7 +79,6 @@ func (l *leader) startJobs(ctx context.Context) error {
 		return nil
 	}
 	var due *backup.Submission
-	version := l.getClusterVersion()
 	// A job leaves runningJobs only after its outcome has been applied, so under
 	// the machine's lock a finished job cannot be started again.
 	l.machine.read(func() {
@@ -93,7 +92,7 @@ func (l *leader) startJobs(ctx context.Context) error {
 			}
 		}
 		if l.getRepositoryLocation(policy) != "" {
-			due = l.machine.jobs.FindDueJob(policy, version, l.isLastBackupMissing(&l.machine.jobs), time.Now())
+			due = l.machine.jobs.FindDueJob(policy, l.isLastBackupMissing(&l.machine.jobs), time.Now())
 		}
 	})
 	if due == nil {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/test/harness"
 )
@@ -29,20 +30,31 @@ func TestBackupsDuringRollingUpgrade(t *testing.T) {
 		d.expectRestored(backup.contents)
 		backups = append(backups, backup)
 	}
-	harness.WaitUntil(t, "the cluster is at version 2", func() error {
-		status, err := d.Client.GetStatus(t.Context())
-		if status.ClusterVersion < int(wire.ClusterVersion2) {
-			return errors.Join(err, fmt.Errorf("the version is %d", status.ClusterVersion))
-		}
-		return nil
-	})
-	last := d.createBackup()
+	d.WaitForKeyStatus("the cluster version is current", func(status keyapi.Status) bool { return status.ClusterVersion == wire.MaxClusterVersion })
+	d.splitAndRestore(backups[0], backups[5], d.createBackup())
+	d.runJob("prune", "--keep-last", "1", "--yes")
+	d.RunCLI("backup", "verify", "--decrypt")
+}
+
+func (d *dataset) splitAndRestore(backups ...savedBackup) {
 	d.runJob("prune")
 	d.splitPartitionsOnceMigrated()
-	for _, backup := range []savedBackup{backups[0], backups[5], last} {
+	for _, backup := range backups {
 		d.deleteAllObjects()
 		d.restoreAndCheck(backup)
 	}
+}
+
+func TestBackupsOfVersion1AreRestoredAndPruned(t *testing.T) {
+	t.Parallel()
+	d := newDataset(t, harness.Version1Release.Start(t, harness.Options{KeyNodeCount: 3, GatewayCount: 1, PartitionCount: partitionCount}), 16)
+	d.putPhotos(d.userIDs[:2])
+	full := d.createBackup()
+	d.putPhotos(d.userIDs[2:4])
+	incremental := d.createBackup()
+	d.RestartAll((*harness.Node).UseCurrentRelease)
+	d.RunCLI("backup", "verify", incremental.ID, "--decrypt")
+	d.splitAndRestore(full, incremental, d.createBackup())
 	if d.runJob("prune", "--keep-last", "1", "--yes"); len(d.listFiles("data/*/*")) > 0 {
 		t.Fatalf("files of format 1 remain: %v", d.listFiles("data/*/*"))
 	}

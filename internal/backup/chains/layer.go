@@ -1,5 +1,4 @@
-// Package chains reads and writes repository format 1, that of releases 0.1.0 and
-// 0.2.0. It is written only until every node of a cluster has been upgraded.
+// Package chains reads and prunes repository format 1, that of releases 0.1.0 and 0.2.0.
 //
 // A backup names one layer per partition. A layer is an export stream with the chunks
 // of its blobs, split into parts, plus an index file. It is either full or holds the
@@ -10,7 +9,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"path"
 	"strings"
 
@@ -46,11 +44,6 @@ func formatPartitionPrefix(partition wire.PartitionID) string {
 	return fmt.Sprintf("%s%06d/", dataPrefix, partition)
 }
 
-// generateLayerName is random so that two attempts never share a file.
-func generateLayerName(partition wire.PartitionID, jobID string) string {
-	return fmt.Sprintf("%s%s-%016x", formatPartitionPrefix(partition), jobID, rand.Uint64())
-}
-
 // getLayerName returns the layer to which an index file or a part belongs.
 func getLayerName(fileName string) string { return strings.TrimSuffix(fileName, path.Ext(fileName)) }
 
@@ -84,12 +77,6 @@ func readLayer(ctx context.Context, files repository.Repository, name string) (*
 		return nil, fmt.Errorf("file %s is not the index of its layer: %w", name+documentSuffix, wire.ErrCorrupt)
 	}
 	return index, nil
-}
-
-// CheckLayer fails unless the index of the layer called name is readable.
-func CheckLayer(ctx context.Context, files repository.Repository, name string) error {
-	_, err := readLayer(ctx, files, name)
-	return err
 }
 
 func readChain(ctx context.Context, files repository.Repository, name string) (chain, error) {

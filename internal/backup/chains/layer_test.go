@@ -1,10 +1,11 @@
 package chains
 
 import (
-	"context"
-	"io"
-	"os"
+	"bytes"
+	"errors"
+	"hash/crc32"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -14,16 +15,19 @@ import (
 	"github.com/harbornote/shredstore/internal/backup/repository"
 )
 
+const chainLength = 48
+
 // testPartition is a partition whose record at log index i has key i, and a
 // repository with its nightly backups.
 type testPartition struct {
-	t           *testing.T
-	directory   string
-	files       repository.Repository
-	logIndex    uint64
-	valueBytes  int
-	now         time.Time
-	lastRequest Request
+	t          *testing.T
+	directory  string
+	files      repository.Repository
+	logIndex   uint64
+	valueBytes int
+	now        time.Time
+	// chain names the layers that the next one extends.
+	chain []string
 }
 
 func newTestPartition(t *testing.T, valueBytes int) *testPartition {
@@ -41,15 +45,16 @@ func (p *testPartition) requireNoError(err error) {
 	}
 }
 
-func (p *testPartition) Export(_ context.Context, _ wire.PartitionID, sinceIndex uint64, output io.Writer) (export.Header, error) {
-	header := export.Header{SinceIndex: sinceIndex, Index: p.logIndex}
-	writer, err := export.NewWriter(output, header)
+func (p *testPartition) exportStream(sinceIndex uint64) []byte {
+	var stream bytes.Buffer
+	writer, err := export.NewWriter(&stream, export.Header{SinceIndex: sinceIndex, Index: p.logIndex})
 	p.requireNoError(err)
 	for index := sinceIndex + 1; index <= p.logIndex; index++ {
 		record := storageapi.Record{Key: wire.AppendUint64(make([]byte, 8), index), Revision: index, Value: make([]byte, p.valueBytes)}
 		p.requireNoError(writer.WriteItem(&export.Item{Kind: export.KindRecord, Record: record}))
 	}
-	return header, writer.Close()
+	p.requireNoError(writer.Close())
+	return stream.Bytes()
 }
 
 func (p *testPartition) generateJobID(elapsed time.Duration) string {
@@ -57,13 +62,26 @@ func (p *testPartition) generateJobID(elapsed time.Duration) string {
 	return p.now.Format("20060102T150405.000Z")
 }
 
-// exportChanges adds recordCount records and exports them a day after the last job.
-func (p *testPartition) exportChanges(recordCount uint64) Result {
+// writeLayer adds recordCount records, and stores them as release 0.2.0 did a day after the last job.
+func (p *testPartition) writeLayer(recordCount uint64) (name string) {
+	sinceIndex := p.logIndex
+	if len(p.chain)%chainLength == 0 {
+		sinceIndex, p.chain = 0, nil
+	}
 	p.logIndex += recordCount
-	p.lastRequest.PreviousCreateID, p.lastRequest.JobID = p.lastRequest.JobID, p.generateJobID(24*time.Hour)
-	result, err := Write(p.t.Context(), p.files, p, p.lastRequest)
-	p.requireNoError(err)
-	return result
+	stream := p.exportStream(sinceIndex)
+	name = formatPartitionPrefix(0) + p.generateJobID(24*time.Hour) + "-0123456789abcdef"
+	index := layer{Name: name, LogIndex: p.logIndex, Ancestors: p.chain, SizeBytes: int64(len(stream))}
+	for block := range slices.Chunk(stream, blockBytes) {
+		index.Checksums = append(index.Checksums, crc32.Checksum(block, castagnoli))
+	}
+	for offset := 0; offset < len(stream); offset += partBytes {
+		p.requireNoError(p.files.Put(p.t.Context(), formatPartName(name, int64(offset)), stream[offset:min(offset+partBytes, len(stream))]))
+	}
+	encoded, err := repository.EncodeDocument(index)
+	p.requireNoError(errors.Join(err, p.files.Put(p.t.Context(), name+documentSuffix, encoded)))
+	p.chain = append(p.chain, name)
+	return name
 }
 
 func (p *testPartition) checkLayer(name string, expectedCount uint64) {
@@ -89,8 +107,8 @@ func TestNightlyPruningNeverBreaksKeptBackup(t *testing.T) {
 	recordCounts := map[string]uint64{}
 	var kept []string
 	var deletedBytes int64
-	for range minChainLimit + retentionDays + 1 {
-		name := p.exportChanges(1).Layer
+	for range chainLength + retentionDays + 1 {
+		name := p.writeLayer(1)
 		recordCounts[name], kept = p.logIndex, append(kept[max(0, len(kept)-retentionDays+1):], name)
 		sizeBytes, err := Pruning{KeptLayers: kept, IsEligible: func(string) bool { return true }}.Prune(t.Context(), p.files)
 		p.requireNoError(err)
@@ -104,32 +122,9 @@ func TestNightlyPruningNeverBreaksKeptBackup(t *testing.T) {
 	}
 }
 
-func TestExportBuildsOnlyOnTrustworthyLayers(t *testing.T) {
-	for name, disturb := range map[string]func(*testPartition, Result){
-		"missing part": func(p *testPartition, first Result) {
-			p.requireNoError(os.Remove(filepath.Join(p.directory, formatPartName(first.Layer, 0))))
-		},
-		"re-created partition": func(p *testPartition, _ Result) { p.lastRequest.Lineage.Incarnation++ },
-		"rolled-back cluster":  func(p *testPartition, first Result) { p.lastRequest.JobID = getJobID(first.Layer) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			p := newTestPartition(t, 1000)
-			first := p.exportChanges(10)
-			if second := p.exportChanges(1); second.WrittenBytes > 2000 || p.exportChanges(0).Layer != second.Layer {
-				t.Fatalf("second export = %+v, expected only the change, and no layer after it", second)
-			}
-			disturb(p, first)
-			last := p.exportChanges(1)
-			if p.checkLayer(last.Layer, 12); last.WrittenBytes != last.ChainBytes {
-				t.Fatalf("last export = %+v, expected a full layer", last)
-			}
-		})
-	}
-}
-
 func TestOfflineStreamSpansParts(t *testing.T) {
 	p := newTestPartition(t, blockBytes)
-	name := p.exportChanges(20).Layer
+	name := p.writeLayer(20)
 	p.checkLayer(name, 20)
 	paths, err := filepath.Glob(filepath.Join(p.directory, name+".*"))
 	if err != nil || len(paths) != 3 || !IsFirstPart(paths[0]) || IsFirstPart(paths[1]) || IsFirstPart(paths[2]) {

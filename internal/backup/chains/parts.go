@@ -27,57 +27,6 @@ func formatPartName(layerName string, offset int64) string {
 	return fmt.Sprintf("%s.%06d", layerName, offset/partBytes)
 }
 
-// layerWriter splits a stream into parts.
-type layerWriter struct {
-	ctx   context.Context
-	files repository.Repository
-	layer *layer
-	part  []byte
-}
-
-func (w *layerWriter) Write(data []byte) (int, error) {
-	for remaining := data; len(remaining) > 0; {
-		length := min(len(remaining), partBytes-len(w.part))
-		if len(w.part)+length > blockBytes {
-			w.part = slices.Grow(w.part, partBytes-len(w.part))
-		}
-		w.part, remaining = append(w.part, remaining[:length]...), remaining[length:]
-		if len(w.part) == partBytes {
-			if err := w.flushPart(); err != nil {
-				return 0, err
-			}
-		}
-	}
-	return len(data), nil
-}
-
-func (w *layerWriter) flushPart() error {
-	if len(w.part) == 0 {
-		return nil
-	}
-	if err := w.files.Put(w.ctx, formatPartName(w.layer.Name, w.layer.SizeBytes), w.part); err != nil {
-		return err
-	}
-	for block := range slices.Chunk(w.part, blockBytes) {
-		w.layer.Checksums = append(w.layer.Checksums, crc32.Checksum(block, castagnoli))
-	}
-	w.layer.SizeBytes += int64(len(w.part))
-	w.part = w.part[:0]
-	return nil
-}
-
-// finishLayer writes the last part and then the index file.
-func (w *layerWriter) finishLayer() error {
-	if err := w.flushPart(); err != nil {
-		return err
-	}
-	encoded, err := repository.EncodeDocument(w.layer)
-	if err != nil {
-		return err
-	}
-	return w.files.Put(w.ctx, w.layer.Name+documentSuffix, encoded)
-}
-
 // blockReader concatenates the results of readAt, which ends them with io.EOF.
 type blockReader struct {
 	readAt func(offset int64) ([]byte, error)
