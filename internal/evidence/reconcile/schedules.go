@@ -13,8 +13,7 @@ import (
 	"github.com/harbornote/shredstore/client"
 )
 
-// errSchedulesUnavailable means that the cluster did not supply its schedules,
-// which it cannot during an upgrade from 0.2.0.
+// errSchedulesUnavailable means that the cluster did not supply its schedules.
 var errSchedulesUnavailable = errors.New("the export has no schedules or holds")
 
 // Statement is the operator's account of what delayed an erasure. Nobody signs
