@@ -98,11 +98,6 @@ func (w *Watcher) GetClusterVersion() wire.ClusterVersion {
 	return wire.ClusterVersion(w.clusterVersion.Load())
 }
 
-// WasUpgraded reports whether the cluster was created at a version below version.
-func (w *Watcher) WasUpgraded(version wire.ClusterVersion) bool {
-	return w.client != nil && w.config.InitialVersion < version
-}
-
 // GetMap returns the current map with one atomic load. It never returns nil.
 func (w *Watcher) GetMap() *Map { return w.current.Load().placement }
 

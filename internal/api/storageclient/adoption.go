@@ -135,7 +135,6 @@ func (a *adoption) Renew(ctx context.Context) error {
 }
 
 func (a *adoption) Describe() storageapi.UploadDescription { return a.description }
-func (a *adoption) Replicate(context.Context) error        { return nil }
 func (a *adoption) MarkCommitted()                         { a.Abort() }
 
 // Abort leaves the upload open until it expires, because another attempt may have adopted it too.
