@@ -41,7 +41,7 @@ type keyValue struct{ key, value []byte }
 
 // newWriteBuffer returns an empty buffer with room for changeCount changes.
 func newWriteBuffer(changeCount int) *writeBuffer {
-	const typicalChangeBytes = 72
+	const typicalChangeBytes = 160
 	return &writeBuffer{
 		oldestSegment: importedSegmentBit,
 		arena:         make([]byte, 0, changeCount*typicalChangeBytes),

@@ -47,7 +47,7 @@ const (
 	temporarySuffix = ".tmp"
 
 	defaultIndexCacheBytes  = 128 << 20
-	defaultWriteBufferBytes = 24 << 20
+	defaultWriteBufferBytes = 48 << 20
 	defaultMinReclaimBytes  = 128 << 20
 )
 
@@ -72,8 +72,8 @@ type Config struct {
 	// OnFailure reports that the index is damaged (wire.ErrCorrupt) or cannot be
 	// written. It must not block.
 	OnFailure func(error)
-	// IndexCacheBytes bounds the cache of index blocks. The cache of index entries has a
-	// quarter of that size. Values are cached by the kernel.
+	// IndexCacheBytes bounds the cache of index blocks. The cache of index entries has
+	// half that size. Values are cached by the kernel.
 	IndexCacheBytes int64
 	// WriteBufferBytes of buffered index changes trigger a checkpoint.
 	WriteBufferBytes int64

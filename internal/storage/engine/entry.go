@@ -16,6 +16,7 @@ const (
 	flagExpires
 	flagBlobs
 	flagInline
+	flagMeta
 )
 
 // EntryKind says what an Entry describes. Each kind has its own keys.
@@ -97,7 +98,10 @@ type Entry struct {
 	Expiry  storageapi.Expiry
 	Pointer Pointer
 	Blobs   []storageapi.BlobRef
-	// Inline replaces the three fields above in an entry of KindUpload or KindHold.
+	// Meta is a copy of the payload's meta, so that a listing reads only the index. An entry
+	// of an earlier release lacks it until it has been migrated.
+	Meta []byte
+	// Inline replaces the four fields above in an entry of KindUpload or KindHold.
 	Inline []byte
 }
 
@@ -129,8 +133,15 @@ func (e *Entry) encode(buffer []byte) []byte {
 		buffer[flagsOffset] |= flagBlobs
 		buffer = storageapi.AppendBlobRefs(buffer, e.Blobs)
 	}
+	if len(e.Meta) > 0 {
+		buffer[flagsOffset] |= flagMeta
+		buffer = append(buffer, e.Meta...)
+	}
 	return buffer
 }
+
+// HasMeta reports whether reading the record without its value needs no payload.
+func (e *Entry) HasMeta() bool { return len(e.Meta) == int(e.Pointer.MetaLength) }
 
 func (e *Entry) decode(value []byte) error {
 	decoder := wire.NewDecoder(value)
@@ -153,6 +164,9 @@ func (e *Entry) decode(value []byte) error {
 	}
 	if flags&flagBlobs != 0 {
 		e.Blobs = storageapi.DecodeBlobRefs(decoder)
+	}
+	if flags&flagMeta != 0 {
+		e.Meta = decoder.Next(int(e.Pointer.MetaLength))
 	}
 	return finishDecoding(decoder, "index entry")
 }

@@ -43,6 +43,11 @@ func newIndexOptions(config Config) *pebble.Options {
 	options.TargetByteDeletionRate = 32 << 20
 	options.TargetFileSizes[0] = 16 << 20
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
+	// A block holds about the entries of a typical user, so a listing reads one or two in each level.
+	options.Levels[0].BlockSize = 16 << 10
+	// The kernel's own readahead may request megabytes at once, which a log sync would wait for.
+	options.Local.ReadaheadConfig = objstorageprovider.NewReadaheadConfig()
+	options.Local.ReadaheadConfig.Set(objstorageprovider.SysReadahead, objstorageprovider.SysReadahead)
 	// Keys and checksums are random, so blocks do not compress.
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	// Reclamation's full scans must not trigger read-driven compactions.

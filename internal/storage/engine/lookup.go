@@ -13,8 +13,8 @@ import (
 
 // newEntryCache returns the cache that lets point reads skip the database.
 func newEntryCache(config Config) *ringcache.Cache {
-	const bytesPerSlot = 64
-	return ringcache.New(config.IndexCacheBytes/4, bytesPerSlot)
+	const bytesPerSlot = 128
+	return ringcache.New(config.IndexCacheBytes/2, bytesPerSlot)
 }
 
 // Get returns the entry of a record, with a zero Revision if there is none, and
@@ -26,7 +26,7 @@ func (p *Partition) Get(user wire.StorageID, key []byte) (entry Entry, configRev
 
 // GetEntry is Get for any kind of entry.
 func (p *Partition) GetEntry(kind EntryKind, user wire.StorageID, key []byte) (entry Entry, configRevision uint64, err error) {
-	const typicalEntryBytes = 64
+	const typicalEntryBytes = 160
 	indexKey := appendEntryKey(make([]byte, 0, userKeyBytes+storageapi.MaxKeyBytes), kind, user, key)
 	value, configRevision, err := p.readUserValue(make([]byte, 0, typicalEntryBytes), user, indexKey)
 	if err != nil {

@@ -88,6 +88,7 @@ func (p *Partition) restoreItem(table *sstable.Writer, payloads *payloadImporter
 		case item.IsDamaged:
 			entry.Pointer, err = decodeLostPointer(record.Meta)
 		default:
+			entry.Meta = record.Meta
 			entry.Pointer, err = payloads.add(record.Meta, record.Value)
 		}
 		if err != nil {
@@ -166,7 +167,7 @@ func (p *Partition) Repair(replacements []Replacement) error {
 				return err
 			}
 			if entry.Revision == replacement.Record.Revision {
-				entry.Pointer = pointers[index]
+				entry.Pointer, entry.Meta = pointers[index], replacement.Record.Meta
 				transaction.PutEntry(replacement.Kind, replacement.User, replacement.Record.Key, &entry)
 			}
 		}

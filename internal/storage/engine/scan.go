@@ -54,7 +54,8 @@ func (p *Partition) Scan(scan *storageapi.Scan, maxBytes int) (Page, error) {
 // Clone returns a copy that remains valid after a visit.
 func (i *Item) Clone() Item {
 	clone := *i
-	clone.Key, clone.Inline = bytes.Clone(i.Key), bytes.Clone(i.Inline)
+	copied := slices.Concat(i.Key, i.Meta)
+	clone.Key, clone.Meta, clone.Inline = slices.Clip(copied[:len(i.Key)]), copied[len(i.Key):], bytes.Clone(i.Inline)
 	return clone
 }
 
@@ -67,7 +68,7 @@ func (e *Entry) GetSizeBytes(includeValue bool) int {
 // GetStoredBytes approximates the disk space of the record and its index entry.
 func (e *Entry) GetStoredBytes() int64 {
 	const indexEntryBytes = 64
-	return int64(indexEntryBytes + e.GetSizeBytes(true))
+	return int64(indexEntryBytes + len(e.Meta) + e.GetSizeBytes(true))
 }
 
 func (p *Partition) startScan(scan *storageapi.Scan) (Page, *cursor, error) {

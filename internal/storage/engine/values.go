@@ -90,7 +90,7 @@ func (s *valueStore) close() (err error) {
 func (e *Engine) HadDamagedPack() bool { return e.values.hadDamagedPack }
 
 // ReadRecord returns the verified record of item, with its value and blobs if
-// includeValue is set. The record aliases scratch, which grows as needed. It fails
+// includeValue is set. The record aliases item and scratch, which grows as needed. It fails
 // with wire.ErrCorrupt if the payload is damaged, and also if it was reclaimed
 // because the record has changed.
 func (e *Engine) ReadRecord(item *Item, includeValue bool, scratch *[]byte) (storageapi.Record, error) {
@@ -98,6 +98,9 @@ func (e *Engine) ReadRecord(item *Item, includeValue bool, scratch *[]byte) (sto
 }
 
 func (s *valueStore) readRecord(item *Item, includeValue bool, scratch *[]byte) (storageapi.Record, error) {
+	if !includeValue && item.HasMeta() {
+		return item.newRecord(item.Meta, false), nil
+	}
 	length := item.Pointer.GetLength(includeValue)
 	*scratch = slices.Grow((*scratch)[:0], length)[:length]
 	if err := s.readPayload(item.Pointer, *scratch); err != nil {

@@ -146,6 +146,7 @@ func (a *applier) applyPut(command *storageapi.Command, index int, revision uint
 	address := engine.NewAddress(a.entry.Location.Segment, a.entry.Location.Offset+uint32(command.PayloadOffsets[index]))
 	entry := engine.Entry{
 		Revision: revision, Expiry: mutation.Expiry, Pointer: engine.NewPointer(address, mutation.Meta, mutation.Value), Blobs: mutation.Blobs,
+		Meta: mutation.Meta,
 	}
 	if mutation.Operation == storageapi.OperationPutRetained {
 		a.transaction.PutEntry(engine.KindRetained, command.User, newRetainedKey(mutation.Key, &entry), &entry)

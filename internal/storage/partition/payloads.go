@@ -57,6 +57,8 @@ func (r *replica) readRecords(items []engine.Item, read pageRead) ([]storageapi.
 	maxReaders := maxScanReaders
 	if read.isExport {
 		maxReaders = maxExportReaders
+	} else if !read.includeValues && len(items) > 0 && items[0].HasMeta() {
+		maxReaders = 1
 	}
 	var prefetcher *engine.Prefetcher
 	if len(items) >= minPrefetchedRecords {
