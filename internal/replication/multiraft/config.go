@@ -31,9 +31,6 @@ type Config struct {
 	// need no snapshot: 64 segments by default. While no replica lags, a
 	// sixteenth of it is kept.
 	MaxRetainedBytes int64
-	// SnapshotBytesPerSecond bounds all outgoing snapshots together: 128 MiB/s
-	// by default.
-	SnapshotBytesPerSecond int64
 }
 
 func (c Config) withDefaults() Config {
@@ -43,7 +40,6 @@ func (c Config) withDefaults() Config {
 	}
 	c.SegmentBytes = cmp.Or(c.SegmentBytes, 64<<20)
 	c.MaxRetainedBytes = cmp.Or(c.MaxRetainedBytes, 64*c.SegmentBytes)
-	c.SnapshotBytesPerSecond = cmp.Or(c.SnapshotBytesPerSecond, 128<<20)
 	return c
 }
 

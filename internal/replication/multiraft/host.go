@@ -45,7 +45,6 @@ type Host struct {
 	meanSyncNanos                   atomic.Int64
 	retentionRequests               chan struct{}
 	snapshotSlots                   chan struct{}
-	snapshotLimiter                 rateLimiter
 
 	// failure is cancelled with the cause that Err returns.
 	failure context.Context
@@ -100,7 +99,6 @@ func newHost(config Config) *Host {
 		sinceLeaderCheck:  rand.N(leaderCheckInterval),
 		retentionRequests: make(chan struct{}, 1),
 		snapshotSlots:     make(chan struct{}, maxOutgoingSnapshotCount),
-		snapshotLimiter:   rateLimiter{bytesPerSecond: config.SnapshotBytesPerSecond},
 		stopped:           make(chan struct{}),
 		logs:              groupLogSet{},
 		groups:            map[wire.GroupID]*Group{},

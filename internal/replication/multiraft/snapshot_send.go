@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"sync"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -23,22 +22,6 @@ const (
 	maxChunkAttemptCount = 20
 	chunkRetryDelay      = 250 * time.Millisecond
 )
-
-// rateLimiter spaces the chunks of all outgoing snapshots.
-type rateLimiter struct {
-	bytesPerSecond int64
-
-	mutex    sync.Mutex
-	nextTime time.Time
-}
-
-func (l *rateLimiter) waitForBytes(ctx context.Context, byteCount int) error {
-	l.mutex.Lock()
-	delay := max(time.Until(l.nextTime), 0)
-	l.nextTime = time.Now().Add(delay + time.Duration(byteCount)*time.Second/time.Duration(l.bytesPerSecond))
-	l.mutex.Unlock()
-	return wait.Sleep(ctx, delay)
-}
 
 func (g *Group) runSnapshotTransfer(recipient wire.ReplicaID, term uint64) {
 	select {
@@ -128,9 +111,6 @@ func (w *snapshotWriter) Write(data []byte) (int, error) {
 
 func (w *snapshotWriter) sendChunk(kind chunkKind) error {
 	host := w.group.host
-	if w.err == nil {
-		w.err = host.snapshotLimiter.waitForBytes(w.group.ctx, len(w.data))
-	}
 	if w.err != nil {
 		return w.err
 	}

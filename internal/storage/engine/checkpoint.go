@@ -24,6 +24,14 @@ func (e *Engine) RequestCheckpoint() {
 	}
 }
 
+// CheckpointUnlessRecent is Checkpoint unless the last one is recent.
+func (e *Engine) CheckpointUnlessRecent() error {
+	if e.hasRecentCheckpoint() {
+		return nil
+	}
+	return e.Checkpoint()
+}
+
 func (e *Engine) hasRecentCheckpoint() bool {
 	last := e.lastCheckpointAt.Load()
 	return last != nil && time.Since(*last) < e.config.CheckpointInterval
@@ -98,6 +106,10 @@ func (e *Engine) Checkpoint() error {
 		return e.checkpointErr
 	}
 	for _, share := range frozen {
+		if share.changes != nil {
+			share.partition.work.addHints(share.changes)
+			e.reclaimer.changeCount.Add(share.changes.countChanges())
+		}
 		share.partition.releaseFrozen(share.appliedIndex)
 	}
 	// Requests are repeated while they are unmet, so one that arrived during this

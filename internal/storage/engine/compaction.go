@@ -2,14 +2,11 @@ package engine
 
 import (
 	"context"
-	"errors"
 	"slices"
 
 	"github.com/harbornote/shredstore/internal/replication/wal"
+	"github.com/harbornote/shredstore/internal/sys/iosched"
 )
-
-// maxCopiedPayloads bounds the memory of one pass.
-const maxCopiedPayloads = 4 << 20
 
 // compact replaces victims with packs of their live payloads. The index does not
 // change, so compaction neither looks up records nor races with writes.
@@ -25,16 +22,10 @@ func (m *marking) compact(ctx context.Context, victims []*candidate, policy comp
 	if len(victims) == 0 {
 		return nil
 	}
-	err := m.collectExtents(ctx, victims)
-	copier := &extentCopier{store: m.engine.values, pacer: policy.newPacer(m.engine.config.Log, victims), unreadable: m.engine.values.unreadable}
+	err := m.listRemainingPayloads(ctx, victims)
+	copier := &extentCopier{store: m.engine.values, unreadable: m.engine.values.unreadable}
 	for len(victims) > 0 && err == nil {
-		// Small groups return space early, and keep packs near maxPackBytes.
-		const maxGroupFileBytes = 4 * maxPackBytes
-		groupSize := 0
-		for liveBytes := int64(0); groupSize < len(victims) && liveBytes < maxPackBytes &&
-			sumFileBytes(victims[:groupSize]) < maxGroupFileBytes; groupSize++ {
-			liveBytes += victims[groupSize].liveBytes
-		}
+		groupSize := countFilesOfNextPack(victims)
 		if err = m.writePack(ctx, victims[:groupSize], copier); err == nil {
 			err = m.deleteFiles(victims[:groupSize])
 		} else {
@@ -45,29 +36,45 @@ func (m *marking) compact(ctx context.Context, victims []*candidate, policy comp
 	return err
 }
 
-func listSegments(files []*candidate) (segments []wal.SegmentID) {
-	for _, file := range files {
-		segments = append(segments, file.segments...)
+// countFilesOfNextPack keeps a pack near maxPackBytes. Small groups also return space early.
+func countFilesOfNextPack(victims []*candidate) int {
+	const maxGroupFileBytes = 4 * maxPackBytes
+	var liveBytes, fileBytes int64
+	for count, file := range victims {
+		if count > 0 && (liveBytes+file.liveBytes/2 > maxPackBytes || fileBytes >= maxGroupFileBytes) {
+			return count
+		}
+		liveBytes, fileBytes = liveBytes+file.liveBytes, fileBytes+file.sizeBytes
 	}
-	slices.Sort(segments)
-	return segments
+	return len(victims)
 }
 
-// collectExtents lists the live payloads of victims, unless the first scan did.
-func (m *marking) collectExtents(ctx context.Context, victims []*candidate) error {
-	if m.hasExtents {
-		return nil
-	}
-	victimUsages := make(map[wal.SegmentID]*segmentUsage)
-	for _, segment := range listSegments(victims) {
-		if usage := m.segments[segment]; usage != nil {
-			usage.extents, victimUsages[segment] = make([]extent, 0, usage.payloadCount), usage
+// listRemainingPayloads scans the index again if the first scan did not expect all of victims.
+func (m *marking) listRemainingPayloads(ctx context.Context, victims []*candidate) error {
+	remaining := make(map[wal.SegmentID]*segmentUsage)
+	isVictim := make(map[*candidate]bool, len(victims))
+	for _, file := range victims {
+		isVictim[file] = true
+		for _, segment := range file.segments {
+			if usage := m.segments[segment]; usage != nil && !usage.listsPayloads {
+				usage.payloads, remaining[segment] = make([]livePayload, 0, usage.payloadCount), usage
+			}
 		}
 	}
-	for _, view := range m.views {
+	for _, file := range m.listedFiles {
+		if !isVictim[file] {
+			m.stopListing(file)
+		}
+	}
+	if len(remaining) == 0 {
+		return nil
+	}
+	m.payloadCount = 0
+	for _, view := range slices.Concat(m.views[m.currentViewCount:], m.views[:m.currentViewCount]) {
 		err := view.VisitRecords(func(item *Item) error {
-			if usage := victimUsages[item.Pointer.Address.getSegment()]; usage != nil {
-				usage.addExtent(item.Pointer)
+			m.payloadCount++
+			if usage := remaining[item.Pointer.Address.getSegment()]; usage != nil {
+				usage.addPayload(item.Pointer, m.payloadCount)
 			}
 			return m.checkContext(ctx)
 		})
@@ -79,21 +86,22 @@ func (m *marking) collectExtents(ctx context.Context, victims []*candidate) erro
 }
 
 func (m *marking) writePack(ctx context.Context, files []*candidate, copier *extentCopier) error {
+	var liveBytes int64
+	for _, file := range files {
+		liveBytes += file.liveBytes
+	}
+	copier.staged, copier.stagedExtents, copier.lostCount = slices.Grow(copier.staged[:0], int(liveBytes)), copier.stagedExtents[:0], 0
+	for _, file := range files {
+		if err := copier.stageFile(ctx, file, m.segments); err != nil {
+			return err
+		}
+	}
 	store := m.engine.values
-	writer, err := store.createPack()
+	writer, err := store.createPack(iosched.Reclaim)
 	if err != nil {
 		return err
 	}
-	copier.writer, copier.lostCount = writer, 0
-	for _, segment := range listSegments(files) {
-		usage := m.segments[segment]
-		if usage == nil {
-			continue
-		}
-		if err := copier.copyExtents(ctx, segment, usage.extents); err != nil {
-			return errors.Join(err, store.discardPack(writer))
-		}
-	}
+	copier.writeStaged(writer)
 	if copier.lostCount > 0 {
 		m.engine.config.Logger.Error("unreadable values need repair from peers", "value_count", copier.lostCount)
 		m.report.HasLostValues = true
@@ -102,6 +110,7 @@ func (m *marking) writePack(ctx context.Context, files []*candidate, copier *ext
 	installed, err := store.installPack(writer, false)
 	if err == nil {
 		m.addedFileBytes += installed.sizeBytes
+		installed.lastUtilization = 1
 	}
 	return err
 }

@@ -7,11 +7,11 @@ import (
 	"io/fs"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/harbornote/shredstore/internal/replication/wal"
+	"github.com/harbornote/shredstore/internal/sys/iosched"
 )
 
 const (
@@ -19,15 +19,22 @@ const (
 	// maxReadBytes, which bounds how long a read delays a sync of the log.
 	maxReadGapBytes = 64 << 10
 	maxReadBytes    = 128 << 10
-	// maxParallelReads are in flight while compaction is behind its pace. On a
+	// maxParallelReads are one operation of the scheduler. On a
 	// saturated disk each read waits for a write of the log, so one is not enough.
 	maxParallelReads = 16
 )
 
-// extent is a live payload. offset is its position in the file that holds it.
+// livePayload is what a scan of the index remembers of a payload of some segment.
+type livePayload struct {
+	segmentOffset, length uint32
+	// rank is the number of its entry in the scan, and so follows the order of the keys.
+	rank uint32
+}
+
+// extent is a live payload. offset is its position in the file or the buffer that holds it.
 type extent struct {
-	address        Address
-	offset, length uint32
+	address              Address
+	offset, length, rank uint32
 }
 
 // extentRun is the extents that one read covers.
@@ -62,23 +69,34 @@ func countNearbyExtents(extents []extent) int {
 // extentCopier copies payloads to a pack. It verifies nothing: the checksums are
 // in the index, so damage is carried along until a read or scrub repairs it.
 type extentCopier struct {
-	store      *valueStore
-	pacer      *compactionPacer
-	writer     *packWriter
-	source     segmentSource
-	locator    packLocator
-	buffer     []byte
-	readCount  int
-	lostCount  int
-	unreadable unreadableSegments
+	store *valueStore
+	// staged holds the payloads of the next pack, and stagedExtents lists them.
+	staged        []byte
+	stagedExtents []extent
+	source        segmentSource
+	locator       packLocator
+	buffer        []byte
+	lostCount     int
+	unreadable    unreadableSegments
 }
 
-func (c *extentCopier) copyExtents(ctx context.Context, segment wal.SegmentID, extents []extent) error {
-	c.source = c.store.findSource(segment)
-	extents, err := c.locateExtents(extents)
-	if err != nil || len(extents) == 0 {
-		return err
+// stageFile reads the live payloads of victim in the order in which they lie in it.
+func (c *extentCopier) stageFile(ctx context.Context, victim *candidate, usages map[wal.SegmentID]*segmentUsage) error {
+	var extents []extent
+	for _, segment := range victim.segments {
+		if usage := usages[segment]; usage != nil {
+			c.source = c.store.findSource(segment)
+			located, err := c.locatePayloads(usage.payloads)
+			if err != nil {
+				return err
+			}
+			extents = append(extents, located...)
+		}
 	}
+	if len(extents) == 0 {
+		return nil
+	}
+	slices.SortFunc(extents, func(a, b extent) int { return cmp.Compare(a.offset, b.offset) })
 	file, err := c.openSource()
 	if errors.Is(err, fs.ErrNotExist) {
 		return c.salvageRuns(splitIntoRuns(extents)...)
@@ -86,26 +104,26 @@ func (c *extentCopier) copyExtents(ctx context.Context, segment wal.SegmentID, e
 		return err
 	}
 	defer file.Close()
-	c.pacer.updateRate(time.Now())
-	for runs := splitIntoRuns(extents); len(runs) > 0; {
-		count, sizeBefore := min(c.adaptReadCount(), len(runs)), c.writer.output.size
-		if err := c.copyRuns(file, runs[:count]); err != nil {
+	vfs.RandomReadsOption.Apply(file) // Readahead would bypass the scheduler.
+	for runs := range slices.Chunk(splitIntoRuns(extents), maxParallelReads) {
+		if err := c.copyRuns(ctx, file, runs); err != nil {
 			return err
 		}
-		if err := c.pacer.waitAfterCopy(ctx, segment, c.writer.output.size-sizeBefore); err != nil {
-			return err
-		}
-		runs = runs[count:]
 	}
 	return nil
 }
 
-// locateExtents sorts extents and sets their offsets. It drops those that are lost.
-func (c *extentCopier) locateExtents(extents []extent) ([]extent, error) {
-	slices.SortFunc(extents, func(a, b extent) int { return cmp.Compare(a.address, b.address) })
-	located := extents[:0]
-	for _, next := range slices.Compact(extents) {
-		offset, err := c.source.findOffset(&c.locator, next.address)
+// locatePayloads returns the extents of payloads in address order, without those that are lost.
+func (c *extentCopier) locatePayloads(payloads []livePayload) ([]extent, error) {
+	// Of the entries that share a payload, one may have dropped its value.
+	slices.SortFunc(payloads, func(a, b livePayload) int {
+		return cmp.Or(cmp.Compare(a.segmentOffset, b.segmentOffset), cmp.Compare(b.length, a.length), cmp.Compare(b.rank, a.rank))
+	})
+	payloads = slices.CompactFunc(payloads, func(a, b livePayload) bool { return a.segmentOffset == b.segmentOffset })
+	located := make([]extent, 0, len(payloads))
+	for _, next := range payloads {
+		address := NewAddress(c.source.segment, next.segmentOffset)
+		offset, err := c.source.findOffset(&c.locator, address)
 		if c.isLoss(err) {
 			c.lostCount++
 			continue
@@ -113,8 +131,7 @@ func (c *extentCopier) locateExtents(extents []extent) ([]extent, error) {
 		if err != nil {
 			return nil, err
 		}
-		next.offset = uint32(offset)
-		located = append(located, next)
+		located = append(located, extent{address: address, offset: uint32(offset), length: next.length, rank: next.rank})
 	}
 	return located, nil
 }
@@ -126,16 +143,6 @@ func (c *extentCopier) openSource() (vfs.File, error) {
 	return c.store.fs.Open(c.source.pack.path)
 }
 
-// adaptReadCount returns how many reads to start together.
-func (c *extentCopier) adaptReadCount() int {
-	if c.pacer.isBehind() {
-		c.readCount = min(c.readCount+1, maxParallelReads)
-	} else {
-		c.readCount = max(c.readCount-1, 1)
-	}
-	return c.readCount
-}
-
 // runRead is the read of one run.
 type runRead struct {
 	offset, length int
@@ -144,14 +151,20 @@ type runRead struct {
 }
 
 // copyRuns reads runs in parallel.
-func (c *extentCopier) copyRuns(file vfs.File, runs []extentRun) error {
+func (c *extentCopier) copyRuns(ctx context.Context, file vfs.File, runs []extentRun) error {
 	reads, totalBytes := make([]runRead, len(runs)), 0
 	for index, run := range runs {
 		offset, length := run.getBounds()
 		reads[index], totalBytes = runRead{offset: offset, length: length}, totalBytes+length
 	}
 	c.buffer = slices.Grow(c.buffer[:0], totalBytes)
-	readInParallel(file, reads, c.buffer[:totalBytes])
+	err := c.store.scheduler.Run(ctx, iosched.Reclaim, totalBytes, func() error {
+		readInParallel(file, reads, c.buffer[:totalBytes])
+		return nil
+	})
+	if err != nil {
+		return err
+	}
 	for index, run := range runs {
 		if read := reads[index]; len(read.data) == read.length {
 			c.addRun(run, read.data)
@@ -177,7 +190,26 @@ func readInParallel(file vfs.File, reads []runRead, buffer []byte) {
 
 func (c *extentCopier) addRun(run extentRun, data []byte) {
 	for _, next := range run {
-		c.writer.add(next.address, data[next.offset-run[0].offset:][:next.length])
+		payload := data[next.offset-run[0].offset:][:next.length]
+		next.offset = uint32(len(c.staged))
+		c.staged, c.stagedExtents = append(c.staged, payload...), append(c.stagedExtents, next)
+	}
+}
+
+// writeStaged adds the staged payloads to writer in the order of their keys.
+func (c *extentCopier) writeStaged(writer *packWriter) {
+	order := make([]uint64, len(c.stagedExtents))
+	for index, next := range c.stagedExtents {
+		order[index] = uint64(next.rank)<<32 | uint64(index)
+	}
+	slices.Sort(order)
+	for _, rankAndIndex := range order {
+		next := &c.stagedExtents[uint32(rankAndIndex)]
+		next.offset = writer.writePayload(c.staged[next.offset:][:next.length])
+	}
+	slices.SortFunc(c.stagedExtents, func(a, b extent) int { return cmp.Compare(a.address, b.address) })
+	for _, next := range c.stagedExtents {
+		writer.addRow(next.address, next.offset)
 	}
 }
 

@@ -1,10 +1,10 @@
 // Package engine stores the replicas of one storage node.
 //
 // A value is written once, by the Raft log. The index, a Pebble database, holds
-// only its address and checksums. Applied changes collect in a write buffer per
+// its address and checksums, and a copy of its meta. Applied changes collect in a write buffer per
 // partition, and a checkpoint ingests all buffers as one sorted table, so the
 // database is always durable and consistent with a Raft index. Reclamation scans
-// the index, copies the live values of sparse segments to packs under unchanged
+// the index, copies the live values of sparse segments to packs, in key order and under unchanged
 // addresses, and deletes chunk files that nothing refers to.
 package engine
 
@@ -33,6 +33,7 @@ import (
 	"github.com/harbornote/shredstore/internal/replication/wal"
 	"github.com/harbornote/shredstore/internal/storage/ringcache"
 	"github.com/harbornote/shredstore/internal/sys/durable"
+	"github.com/harbornote/shredstore/internal/sys/iosched"
 )
 
 // The subdirectories of Config.Directory.
@@ -67,6 +68,8 @@ type Config struct {
 	FS        vfs.FS
 	Log       Log
 	Logger    *slog.Logger
+	// Scheduler paces background I/O. By default the engine has one of its own.
+	Scheduler *iosched.Scheduler
 	// InitialPartitionCount is the number of partitions that the cluster was created with.
 	InitialPartitionCount int
 	// OnFailure reports that the index is damaged (wire.ErrCorrupt) or cannot be
@@ -82,6 +85,8 @@ type Config struct {
 	CheckpointInterval time.Duration
 	// MinReclaimBytes is the least growth that makes reclamation urgent.
 	MinReclaimBytes int64
+	// MemoryBytes is the memory of the node, with its page cache. By default it is measured.
+	MemoryBytes int64
 }
 
 // Engine is safe for concurrent use.
@@ -111,6 +116,8 @@ type Engine struct {
 	checkpointErr error
 
 	reclaimer reclaimer
+	// hasAllMetas means that MigrateMetas has nothing to do.
+	hasAllMetas atomic.Bool
 
 	mutex      sync.Mutex
 	partitions map[wire.PartitionID]*Partition
@@ -123,6 +130,7 @@ func Open(config Config) (*Engine, error) {
 	config.IndexCacheBytes = cmp.Or(config.IndexCacheBytes, defaultIndexCacheBytes)
 	config.WriteBufferBytes = cmp.Or(config.WriteBufferBytes, defaultWriteBufferBytes)
 	config.MinReclaimBytes = cmp.Or(config.MinReclaimBytes, defaultMinReclaimBytes)
+	config.Scheduler = cmp.Or(config.Scheduler, new(iosched.Scheduler))
 	e := &Engine{
 		config:             config,
 		options:            newIndexOptions(config),
@@ -133,7 +141,7 @@ func Open(config Config) (*Engine, error) {
 		partitions:         make(map[wire.PartitionID]*Partition),
 		views:              make(map[*View]struct{}),
 	}
-	e.reclaimer.hasChanges.Store(true)
+	e.reclaimer.requestPass()
 	err := e.createDirectories()
 	if err != nil {
 		return nil, err
@@ -143,6 +151,11 @@ func Open(config Config) (*Engine, error) {
 	}
 	if err = errors.Join(e.removeTemporaryFiles(), e.migrateIndex()); err == nil {
 		err = e.loadPartitions()
+	}
+	if err == nil {
+		var hasAllMetas bool
+		hasAllMetas, err = e.markFormat()
+		e.hasAllMetas.Store(hasAllMetas)
 	}
 	if err != nil {
 		return nil, errors.Join(classifyOpenError(err), e.database.Close())
@@ -197,7 +210,7 @@ func (e *Engine) removeTemporaryFiles() error {
 }
 
 func (e *Engine) loadPartitions() error {
-	iterator, err := e.database.NewIter(&pebble.IterOptions{LowerBound: []byte{byte(sectionState)}, UpperBound: []byte{byte(sectionState + 1)}})
+	iterator, err := e.database.NewIter(&pebble.IterOptions{LowerBound: []byte{byte(sectionState)}, UpperBound: appendStateKey(nil, formatPartition)})
 	if err != nil {
 		return err
 	}
@@ -243,7 +256,7 @@ func (e *Engine) RemovePartition(id wire.PartitionID) error {
 		if err != nil {
 			return fmt.Errorf("remove partition %d: %w", id, err)
 		}
-		e.reclaimer.hasChanges.Store(true)
+		e.reclaimer.requestPass()
 	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"bufio"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/sys/directio"
+	"github.com/harbornote/shredstore/internal/sys/iosched"
 )
 
 const (
@@ -19,6 +21,35 @@ const (
 	// the log's syncs.
 	writebackBytes = 512 << 10
 )
+
+// scheduledFile starts the writeback of a file as it grows. Each step waits for the previous
+// one, so its duration tells the scheduler how busy the device is.
+type scheduledFile struct {
+	vfs.File
+	scheduler                  *iosched.Scheduler
+	class                      iosched.Class
+	writtenBytes, startedBytes int64
+}
+
+func scheduleWrites(file vfs.File, scheduler *iosched.Scheduler, class iosched.Class) vfs.File {
+	return &scheduledFile{File: file, scheduler: scheduler, class: class}
+}
+
+func (f *scheduledFile) Write(data []byte) (int, error) {
+	count, err := f.File.Write(data)
+	f.writtenBytes += int64(count)
+	if err != nil || f.writtenBytes-f.startedBytes < writebackBytes {
+		return count, err
+	}
+	// The last, partial block would be written twice.
+	end := f.writtenBytes &^ (directio.BlockBytes - 1)
+	err = f.scheduler.Run(context.Background(), f.class, int(end-f.startedBytes), func() error {
+		_, err := f.SyncTo(end)
+		return err
+	})
+	f.startedBytes = end
+	return count, err
+}
 
 // fileWriter writes a file sequentially, and leaves it in the page cache. The first
 // error is kept until finish.
@@ -30,7 +61,6 @@ type fileWriter struct {
 }
 
 func newFileWriter(file vfs.File) *fileWriter {
-	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: writebackBytes, NoSyncOnClose: true})
 	return &fileWriter{file: file, buffered: bufio.NewWriterSize(file, writebackBytes)}
 }
 

@@ -139,6 +139,7 @@ func (f *fixture) put(user wire.StorageID, key, payload []byte) {
 		entry := Entry{Revision: revision, Deleted: len(payload) == 0}
 		if !entry.Deleted {
 			entry.Pointer = NewPointer(f.log.appendPayload(payload), payload[:1], payload[1:])
+			entry.Meta = payload[:1]
 		}
 		transaction.Put(user, key, &entry)
 	})

@@ -1,6 +1,9 @@
 package engine
 
-import "github.com/harbornote/shredstore/internal/replication/wal"
+import (
+	"github.com/harbornote/shredstore/internal/replication/wal"
+	"github.com/harbornote/shredstore/internal/sys/iosched"
+)
 
 // payloadImporter stores payloads that did not arrive through the log.
 // Reclamation ignores its packs until release.
@@ -18,12 +21,13 @@ func (i *payloadImporter) add(meta, value []byte) (pointer Pointer, err error) {
 		return Pointer{}, nil
 	}
 	if i.writer == nil {
-		if i.writer, err = i.store.createPack(); err != nil {
+		if i.writer, err = i.store.createPack(iosched.Repair); err != nil {
 			return Pointer{}, err
 		}
 	}
 	address := NewAddress(importedSegmentBit|wal.SegmentID(i.writer.number), uint32(i.writer.output.size))
-	if i.writer.add(address, meta, value); i.writer.output.size >= maxPackBytes {
+	i.writer.addRow(address, i.writer.writePayload(meta, value))
+	if i.writer.output.size >= maxPackBytes {
 		err = i.finish()
 	}
 	return NewPointer(address, meta, value), err

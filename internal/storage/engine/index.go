@@ -17,6 +17,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/sys/durable"
+	"github.com/harbornote/shredstore/internal/sys/iosched"
 )
 
 var errUnsupportedVersion = errors.New("written by another release")
@@ -68,14 +69,14 @@ func classifyOpenError(err error) error {
 
 // writeTable creates a synced table from the keys that fill adds in order, and
 // returns its path.
-func (e *Engine) writeTable(fill func(*sstable.Writer) error) (string, error) {
+func (e *Engine) writeTable(class iosched.Class, fill func(*sstable.Writer) error) (string, error) {
 	path := e.newTemporaryPath()
 	file, err := e.config.FS.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return "", err
 	}
 	// Writing back early keeps the final sync from delaying the log's syncs.
-	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: e.options.BytesPerSync})
+	file = scheduleWrites(file, e.config.Scheduler, class)
 	table := sstable.NewWriter(objstorageprovider.NewFileWritable(file), e.options.MakeWriterOptions(0, e.database.TableFormat()))
 	if err := errors.Join(fill(table), table.Close()); err != nil {
 		return "", errors.Join(err, e.config.FS.Remove(path))
@@ -86,7 +87,7 @@ func (e *Engine) writeTable(fill func(*sstable.Writer) error) (string, error) {
 // ingestTable applies the keys that fill adds, atomically and durably. The
 // caller holds ingestMutex.
 func (e *Engine) ingestTable(fill func(*sstable.Writer) error) error {
-	path, err := e.writeTable(fill)
+	path, err := e.writeTable(iosched.Foreground, fill)
 	if err != nil {
 		return err
 	}

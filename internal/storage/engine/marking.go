@@ -17,13 +17,14 @@ const (
 // segmentUsage is the live part of a segment.
 type segmentUsage struct {
 	liveBytes, payloadCount int64
-	// extents lists the payloads if marking.hasExtents is set.
-	extents []extent
+	// payloads lists them if listsPayloads is set.
+	payloads      []livePayload
+	listsPayloads bool
 }
 
-func (u *segmentUsage) addExtent(pointer Pointer) {
+func (u *segmentUsage) addPayload(pointer Pointer, rank int64) {
 	if length := uint32(pointer.GetLength(true)); length > 0 {
-		u.extents = append(u.extents, extent{address: pointer.Address, length: length})
+		u.payloads = append(u.payloads, livePayload{segmentOffset: uint32(pointer.Address.getOffset()), length: length, rank: uint32(rank)})
 	}
 }
 
@@ -33,15 +34,15 @@ type marking struct {
 	now    time.Time
 	// views are the roots: one current view per partition, and the views that
 	// exports hold.
-	views         []*View
-	hasOlderViews bool
-	// hasPendingUploads means that some upload is open or dead.
-	hasPendingUploads bool
-	segments          map[wal.SegmentID]*segmentUsage
-	// hasExtents lets compaction skip a second scan, up to maxCopiedPayloads entries.
-	hasExtents bool
-	entryCount int
-	nextExpiry int64
+	views            []*View
+	currentViewCount int
+	segments         map[wal.SegmentID]*segmentUsage
+	// listedFiles are the likely victims, most likely first. The scan lists their payloads,
+	// up to maxListedCount, so that compaction rarely needs a second one.
+	listedFiles                 []*candidate
+	listedCount, maxListedCount int64
+	entryCount                  int
+	payloadCount                int64
 
 	addedFileBytes int64
 	report         ReclaimReport
@@ -77,18 +78,18 @@ func (m *marking) openCurrentViews() error {
 }
 
 func (m *marking) markLiveData(ctx context.Context) error {
-	m.segments = make(map[wal.SegmentID]*segmentUsage)
-	m.report.Partitions = make(map[wire.PartitionID]*PartitionReport)
+	m.report.Partitions = make(map[wire.PartitionID]PartitionSize)
 	if err := m.openCurrentViews(); err != nil {
 		return err
 	}
 	// A view that opens later is no older than the current ones.
 	currentCount := len(m.views)
+	m.currentViewCount = currentCount
 	for _, view := range m.engine.retainViews() {
 		if slices.Contains(m.views[:currentCount], view) {
 			view.Close()
 		} else {
-			m.views, m.hasOlderViews = append(m.views, view), true
+			m.views = append(m.views, view)
 		}
 	}
 	retainedBlobs := make(map[*Partition][]uint64)
@@ -120,7 +121,31 @@ func (m *marking) markPayload(pointer Pointer) {
 	}
 	usage.liveBytes += int64(pointer.GetLength(true))
 	usage.payloadCount++
-	if m.hasExtents = m.hasExtents && m.entryCount < maxCopiedPayloads; m.hasExtents {
-		usage.addExtent(pointer)
+	m.payloadCount++
+	if !usage.listsPayloads {
+		return
+	}
+	usage.addPayload(pointer, m.payloadCount)
+	for m.listedCount++; m.listedCount > m.maxListedCount; {
+		last := len(m.listedFiles) - 1
+		m.stopListing(m.listedFiles[last])
+		m.listedFiles = m.listedFiles[:last]
+	}
+}
+
+func (m *marking) startListing(files []*candidate, maxPayloadCount int64) {
+	m.listedFiles, m.maxListedCount = files, maxPayloadCount
+	for _, file := range files {
+		for _, segment := range file.segments {
+			m.segments[segment] = &segmentUsage{listsPayloads: true}
+		}
+	}
+}
+
+func (m *marking) stopListing(file *candidate) {
+	for _, segment := range file.segments {
+		usage := m.segments[segment]
+		m.listedCount -= usage.payloadCount
+		usage.payloads, usage.listsPayloads = nil, false
 	}
 }

@@ -14,8 +14,8 @@ import (
 	"github.com/harbornote/shredstore/internal/replication/wal"
 )
 
-// A pack is an immutable file of payloads in address order: the payloads, a table
-// of their addresses and offsets, a summary, padding and a trailer. The table has
+// A pack is an immutable file of payloads in the order of their records' keys: the payloads, a table
+// of their addresses, ascending, and offsets, a summary, padding and a trailer. The table has
 // no checksum, because a wrong offset fails the checksum of the payload.
 const (
 	packMagic        = "SHREDPK\x01"
@@ -34,6 +34,8 @@ type packSummary struct {
 	blockAddresses []Address
 	// segments lists the segments whose live payloads the pack holds.
 	segments []wal.SegmentID
+	// isSorted is false in a pack of an earlier release, whose payloads are in address order.
+	isSorted bool
 }
 
 func (s *packSummary) encode() []byte {
@@ -46,7 +48,7 @@ func (s *packSummary) encode() []byte {
 	for _, segment := range s.segments {
 		buffer = wire.AppendUint32(buffer, uint32(segment))
 	}
-	return buffer
+	return wire.AppendBool(buffer, s.isSorted)
 }
 
 func decodePackSummary(encoded []byte) (packSummary, error) {
@@ -59,6 +61,7 @@ func decodePackSummary(encoded []byte) (packSummary, error) {
 	for range decoder.Count(4) {
 		summary.segments = append(summary.segments, wal.SegmentID(decoder.Uint32()))
 	}
+	summary.isSorted = decoder.Remaining() > 0 && decoder.Bool()
 	if blockCount := (summary.tableBytes + packBlockBytes - 1) / packBlockBytes; blockCount != int64(len(summary.blockAddresses)) {
 		return packSummary{}, fmt.Errorf("pack summary lists %d of %d blocks: %w", len(summary.blockAddresses), blockCount, wire.ErrCorrupt)
 	}
@@ -72,6 +75,8 @@ type pack struct {
 	// isPending means that the index does not refer to the pack yet. It is guarded
 	// by the value store's mutex.
 	isPending bool
+	// lastUtilization belongs to reclamation.
+	lastUtilization float64
 
 	mutex sync.RWMutex
 	file  vfs.File // nil once closed
@@ -151,11 +156,17 @@ type packLocator struct {
 	block      [packBlockBytes]byte
 }
 
-func (l *packLocator) findOffset(p *pack, address Address) (int64, error) {
-	blockIndex, startsBlock := slices.BinarySearch(p.blockAddresses, address)
-	if !startsBlock {
-		blockIndex = max(blockIndex-1, 0)
+// findBlock returns the index of the block of the table that would hold address.
+func (s *packSummary) findBlock(address Address) int {
+	blockIndex, startsBlock := slices.BinarySearch(s.blockAddresses, address)
+	if startsBlock {
+		return blockIndex
 	}
+	return max(blockIndex-1, 0)
+}
+
+func (l *packLocator) findOffset(p *pack, address Address) (int64, error) {
+	blockIndex := p.findBlock(address)
 	if l.pack != p || l.blockIndex != blockIndex {
 		start := int64(blockIndex) * packBlockBytes
 		l.pack, l.rows = nil, l.block[:min(packBlockBytes, p.tableBytes-start)]
@@ -182,22 +193,29 @@ type packWriter struct {
 	summary packSummary
 }
 
-// add appends a payload, whose address must exceed the previous one.
-func (w *packWriter) add(address Address, parts ...[]byte) {
+// writePayload appends a payload, and returns its offset.
+func (w *packWriter) writePayload(parts ...[]byte) (offset uint32) {
+	offset = uint32(w.output.size)
+	for _, part := range parts {
+		w.output.write(part)
+	}
+	return offset
+}
+
+// addRow locates a payload, whose address must exceed that of the previous row.
+func (w *packWriter) addRow(address Address, offset uint32) {
 	if len(w.table)%packBlockBytes == 0 {
 		w.summary.blockAddresses = append(w.summary.blockAddresses, address)
 	}
 	if segments := w.summary.segments; len(segments) == 0 || segments[len(segments)-1] != address.getSegment() {
 		w.summary.segments = append(w.summary.segments, address.getSegment())
 	}
-	w.table = wire.AppendUint32(wire.AppendUint64(w.table, uint64(address)), uint32(w.output.size))
-	for _, part := range parts {
-		w.output.write(part)
-	}
+	w.table = wire.AppendUint32(wire.AppendUint64(w.table, uint64(address)), offset)
 }
 
 func (w *packWriter) finish() error {
 	w.summary.tableOffset, w.summary.tableBytes = w.output.size, int64(len(w.table))
+	w.summary.isSorted = true
 	w.output.write(w.table)
 	summary := w.summary.encode()
 	trailer := wire.AppendUint32(wire.AppendUint32(nil, uint32(w.output.size)), uint32(len(summary)))

@@ -29,6 +29,7 @@ type Partition struct {
 	lastBlobIndex atomic.Uint64
 	// isPurgingSuspended is set while an incremental snapshot is restored.
 	isPurgingSuspended atomic.Bool
+	work               workTracker
 
 	mutex sync.RWMutex
 	state State

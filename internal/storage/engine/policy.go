@@ -10,9 +10,9 @@ import (
 
 const (
 	// maxGarbageRatio is the garbage that may remain after a pass, as a fraction of
-	// the live bytes. With the growth until the next pass, the index and the overhead
-	// of 1 KiB records, the data then stays within twice its plaintext.
-	maxGarbageRatio = 0.35
+	// the live bytes. With the growth until the next pass and the index, a large node
+	// then stays within 1.6 times its live bytes.
+	maxGarbageRatio = 0.33
 	// A growing node also keeps graceSeconds of its growth, up to maxGraceBytes:
 	// the longer a file waits, the less of it is left to copy.
 	graceSeconds  = 3
@@ -30,13 +30,19 @@ const (
 	// full, where nothing else can be written, 1/minGarbageDivisorWhenFull suffices.
 	minGarbageDivisor         = 8
 	minGarbageDivisorWhenFull = 100
+	// A pass copies at most minCopiedPayloads or 1/copiedPayloadsDivisor of the index's entries,
+	// which bounds its memory. The next pass follows at once if that is not enough.
+	minCopiedPayloads     = 4 << 20
+	copiedPayloadsDivisor = 4
+	// Unsorted files may hold live payloads of 1/unsortedMemoryDivisor of the node's memory. Reading
+	// them in key order is fast only from the page cache, but sorting writes them again.
+	unsortedMemoryDivisor = 8
 )
 
-// compactionPolicy decides which files a pass compacts, and how fast.
+// compactionPolicy decides which files a pass compacts.
 type compactionPolicy struct {
 	freeDiskBytes, growthBytesPerSecond int64
-	// urgentGrowthBytes is the growth that starts the next pass.
-	urgentGrowthBytes int64
+	maxCopiedPayloads, maxUnsortedBytes int64
 	// isDiskFull means that new data is refused, or will be before the next pass.
 	isDiskFull bool
 }
@@ -62,6 +68,29 @@ type candidate struct {
 	// segments lists the segments whose reads go to this file.
 	segments                []wal.SegmentID
 	liveBytes, payloadCount int64
+}
+
+func (c *candidate) isSorted() bool { return c.pack != nil && c.pack.isSorted }
+
+// getLastUtilization returns the utilization in the previous pass, or zero if that is unknown.
+func (c *candidate) getLastUtilization() float64 {
+	if c.pack == nil {
+		return 0
+	}
+	return c.pack.lastUtilization
+}
+
+func compareAges(a, b *candidate) int { return slices.Compare(a.segments, b.segments) }
+
+// listLikelyVictims orders the files by how soon selectVictims will probably choose them.
+func listLikelyVictims(candidates []*candidate) []*candidate {
+	likely := slices.DeleteFunc(slices.Clone(candidates), func(file *candidate) bool {
+		return file.isSorted() && file.getLastUtilization() > 1-0.5/minGarbageDivisor
+	})
+	slices.SortFunc(likely, func(a, b *candidate) int {
+		return cmp.Or(cmp.Compare(a.getLastUtilization(), b.getLastUtilization()), compareAges(a, b))
+	})
+	return likely
 }
 
 func (c *candidate) getUtilization() float64 {
@@ -106,9 +135,8 @@ func sumFileBytes(candidates []*candidate) (totalBytes int64) {
 	return totalBytes
 }
 
-// selectVictims returns the files to compact, sparsest first.
-func (p compactionPolicy) selectVictims(candidates []*candidate, usage map[wal.SegmentID]*segmentUsage) (victims []*candidate) {
-	var liveBytes, garbageBytes, payloadCount int64
+// measureFiles sets the live part of each of candidates.
+func measureFiles(candidates []*candidate, usage map[wal.SegmentID]*segmentUsage) {
 	for _, file := range candidates {
 		for _, segment := range file.segments {
 			if live := usage[segment]; live != nil {
@@ -116,6 +144,40 @@ func (p compactionPolicy) selectVictims(candidates []*candidate, usage map[wal.S
 				file.payloadCount += live.payloadCount
 			}
 		}
+		if file.pack != nil {
+			file.pack.lastUtilization = file.getUtilization()
+		}
+	}
+}
+
+// selectVictims returns the files to compact: the sparsest first, and then the oldest unsorted ones.
+// hasBacklog means that maxCopiedPayloads has left some for another pass.
+func (p compactionPolicy) selectVictims(candidates []*candidate) (victims []*candidate, hasBacklog bool) {
+	victims, kept := p.selectSparseFiles(candidates)
+	kept = slices.DeleteFunc(kept, (*candidate).isSorted)
+	slices.SortFunc(kept, compareAges)
+	for unsortedBytes := int64(0); len(kept) > 0; kept = kept[:len(kept)-1] {
+		unsortedBytes += kept[len(kept)-1].liveBytes
+		if unsortedBytes > p.maxUnsortedBytes {
+			break
+		}
+	}
+	if !p.isDiskFull {
+		victims = append(victims, kept...)
+	}
+	var payloadCount int64
+	for count, file := range victims {
+		payloadCount += file.payloadCount
+		if count > 0 && payloadCount > p.maxCopiedPayloads {
+			return victims[:count], true
+		}
+	}
+	return victims, false
+}
+
+func (p compactionPolicy) selectSparseFiles(candidates []*candidate) (victims, kept []*candidate) {
+	var liveBytes, garbageBytes int64
+	for _, file := range candidates {
 		liveBytes += file.liveBytes
 		garbageBytes += file.getGarbageBytes()
 	}
@@ -129,11 +191,12 @@ func (p compactionPolicy) selectVictims(candidates []*candidate, usage map[wal.S
 	for _, file := range candidates {
 		isWorthwhile := file.getGarbageBytes() > file.sizeBytes/garbageDivisor &&
 			(garbageBytes > allowedGarbageBytes || (p.isIdle() && file.getUtilization() < minUtilization))
-		if file.liveBytes == 0 || (isWorthwhile && payloadCount < maxCopiedPayloads) {
+		if file.liveBytes == 0 || isWorthwhile {
 			victims = append(victims, file)
 			garbageBytes -= file.getGarbageBytes()
-			payloadCount += file.payloadCount
+		} else {
+			kept = append(kept, file)
 		}
 	}
-	return victims
+	return victims, kept
 }

@@ -165,7 +165,7 @@ func (p *Partition) replaceStates(fill func(*sstable.Writer) error, others ...*P
 
 // reloadOrFail follows an ingestion that replaced the partition's state and ended with ingestErr.
 func (p *Partition) reloadOrFail(ingestErr error) error {
-	p.engine.reclaimer.hasChanges.Store(true)
+	p.engine.reclaimer.requestPass()
 	err := ingestErr
 	if err == nil {
 		err = p.load()

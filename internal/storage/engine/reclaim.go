@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -11,35 +12,71 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/replication/wal"
+	"github.com/harbornote/shredstore/internal/sys/heap"
 )
 
 const (
-	// A pass is urgent once the data has grown by 1/growthDivisor of the live
-	// bytes, which bounds both the garbage and the index entries scanned per write.
-	growthDivisor = 4
+	// A pass is urgent once the data has grown by 1/growthDivisor of the live bytes, which bounds
+	// both the garbage and the index entries scanned per write. A small node waits for up to
+	// twice that, if it is within smallGrowthBytes.
+	growthDivisor    = 8
+	smallGrowthBytes = 1 << 30
 	// Other passes are intervalPerEntry apart for each entry scanned, which keeps
 	// scanning near 2% of a core. A measured duration would turn one stall into a
 	// long pause.
 	intervalPerEntry = 10 * time.Microsecond
+	// They are further apart if they would scan more than freeEntryCount entries plus
+	// entriesPerChange for each change since the last pass.
+	freeEntryCount   = 1 << 20
+	entriesPerChange = 64
+	// On a full disk, or with many unsorted files, they are pressingIntervalPerEntry apart.
+	pressingIntervalPerEntry = 500 * time.Nanosecond
 )
 
 // reclaimer is the state that schedules reclamation.
 type reclaimer struct {
+	// hasChanges and changeCount describe the index since the last pass began.
 	hasChanges      atomic.Bool
+	changeCount     atomic.Int64
 	addedChunkBytes atomic.Int64
-	// fileBytes is the size of the segments and packs that a pass has examined.
-	fileBytes atomic.Int64
+	// exceedsPageCache means that the unsorted files are too large to be read through the page cache.
+	exceedsPageCache atomic.Bool
 
 	// mutex is held during a pass.
-	mutex      sync.Mutex
-	liveBytes  int64
-	startedAt  time.Time
-	finishedAt time.Time
-	entryCount int
-	// hasCopied means that the last pass compacted, so the next one probably will.
-	hasCopied   bool
-	wasDiskFull bool
-	nextExpiry  int64
+	mutex sync.Mutex
+	// fileBytes is the size of the segments and packs that the last pass has left, and
+	// unsortedLiveBytes the live part of the unsorted ones.
+	fileBytes, unsortedLiveBytes int64
+	liveBytes, memoryBytes       int64
+	startedAt, finishedAt        time.Time
+	entryCount                   int
+	hasBacklog, wasDiskFull      bool
+}
+
+// requestPass follows a change of unknown size.
+func (r *reclaimer) requestPass() {
+	r.changeCount.Add(math.MaxInt32)
+	r.hasChanges.Store(true)
+}
+
+// getPassInterval returns the time between passes that are not urgent.
+func (r *reclaimer) getPassInterval(isPressing bool) time.Duration {
+	if isPressing {
+		return time.Duration(r.entryCount) * pressingIntervalPerEntry
+	}
+	justifiedEntryCount := freeEntryCount + entriesPerChange*r.changeCount.Load()
+	return time.Duration(r.entryCount) * intervalPerEntry * time.Duration(max(int64(r.entryCount)/justifiedEntryCount, 1))
+}
+
+func (r *reclaimer) getMaxUnsortedBytes() int64 {
+	return min(r.memoryBytes/unsortedMemoryDivisor, maxPrefetchedBytes)
+}
+
+// PartitionSize is the size of a partition's records.
+type PartitionSize struct {
+	// Generation is that of the range in which they were measured.
+	Generation             uint32
+	SizeBytes, RecordCount int64
 }
 
 // ReclaimReport is the result of one pass.
@@ -52,7 +89,7 @@ type ReclaimReport struct {
 	FreedBytes, CopiedBytes int64
 	// HasLostValues means that compaction found unreadable payloads.
 	HasLostValues bool
-	Partitions    map[wire.PartitionID]*PartitionReport
+	Partitions    map[wire.PartitionID]PartitionSize
 }
 
 // IsReclaimDue reports whether Reclaim should run now. Unless the data is growing
@@ -61,63 +98,99 @@ func (e *Engine) IsReclaimDue(now time.Time, minInterval time.Duration, freeDisk
 	r := &e.reclaimer
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	growthBytes := sumFileBytes(e.values.listCandidates()) - r.fileBytes.Load() + r.addedChunkBytes.Load()
-	if growthBytes >= e.getUrgentGrowthBytes(freeDiskBytes) {
+	growthBytes := sumFileBytes(e.values.listCandidates()) - r.fileBytes + r.addedChunkBytes.Load()
+	urgentBytes := max(e.config.MinReclaimBytes, getUrgentGrowthBytes(r.liveBytes, freeDiskBytes))
+	if growthBytes >= urgentBytes || r.hasBacklog {
 		return true
 	}
-	hasBecomeFull := freeDiskBytes < e.config.MinReclaimBytes && !r.wasDiskFull
-	hasWork := growthBytes > 0 || hasBecomeFull || r.hasChanges.Load() || now.Unix() > r.nextExpiry
-	return hasWork && now.Sub(r.finishedAt) >= max(minInterval, time.Duration(r.entryCount)*intervalPerEntry)
+	isDiskFull := freeDiskBytes < e.config.MinReclaimBytes
+	hasWork := growthBytes > 0 || isDiskFull && !r.wasDiskFull || r.hasChanges.Load()
+	needsSorting := r.unsortedLiveBytes+growthBytes > r.getMaxUnsortedBytes()+urgentBytes/2
+	isIdle := float64(growthBytes) < idleBytesPerSecond*now.Sub(r.startedAt).Seconds()
+	return hasWork && now.Sub(r.finishedAt) >= max(minInterval, r.getPassInterval(isDiskFull || needsSorting && isIdle))
 }
 
-// getUrgentGrowthBytes requires the reclaimer's mutex.
-func (e *Engine) getUrgentGrowthBytes(freeDiskBytes int64) int64 {
-	return max(e.config.MinReclaimBytes, min(e.reclaimer.liveBytes, freeDiskBytes)/growthDivisor)
+func getUrgentGrowthBytes(liveBytes, freeDiskBytes int64) int64 {
+	const freeDiskDivisor = 4
+	return min(max(liveBytes/growthDivisor, min(2*liveBytes/growthDivisor, smallGrowthBytes)), freeDiskBytes/freeDiskDivisor)
 }
 
-// Reclaim scans the index once. It frees or compacts sparse segments and packs,
-// purges the entries of fenced users and old tombstones, finds dead uploads, and marks
-// unreferenced chunk files for DeleteGarbageChunks. It tolerates less garbage on a fuller disk.
+// Reclaim scans the index once. It frees or compacts sparse and unsorted files, purges the
+// entries of fenced users and old tombstones, and marks unreferenced chunk files for
+// DeleteGarbageChunks. It tolerates less garbage on a fuller disk.
 func (e *Engine) Reclaim(ctx context.Context, now time.Time, freeDiskBytes int64) (ReclaimReport, error) {
 	r := &e.reclaimer
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.hasChanges.Store(false)
-	r.addedChunkBytes.Store(0)
 	started := time.Now()
 	// No new pointer into a candidate is ever created, so the order below makes the
 	// views hold all of them.
 	candidates := e.values.listCandidates()
-	growthBytes := sumFileBytes(candidates) - r.fileBytes.Swap(sumFileBytes(candidates))
-	policy := compactionPolicy{freeDiskBytes: freeDiskBytes, isDiskFull: freeDiskBytes < e.config.MinReclaimBytes}
-	if !r.startedAt.IsZero() {
-		policy.growthBytesPerSecond = int64(float64(growthBytes) / max(now.Sub(r.startedAt), time.Second).Seconds())
-	}
-	r.startedAt, r.wasDiskFull = now, policy.isDiskFull
-	marks := &marking{engine: e, now: now, nextExpiry: math.MaxInt64, hasExtents: r.hasCopied && r.entryCount < maxCopiedPayloads}
+	policy := e.beginPass(now, candidates, freeDiskBytes)
+	marks := &marking{engine: e, now: now, segments: make(map[wal.SegmentID]*segmentUsage)}
 	defer marks.closeViews()
+	marks.startListing(listLikelyVictims(candidates), policy.maxCopiedPayloads)
 	var err error
 	if e.hasRecentCheckpoint() && !e.hasBufferedPointers(candidates) {
 		r.hasChanges.CompareAndSwap(false, e.hasUnsavedUpdates())
 	} else {
 		err = e.Checkpoint()
 	}
+	r.changeCount.Store(0)
 	if err == nil {
 		err = marks.markLiveData(ctx)
 	}
 	r.entryCount = marks.entryCount
 	if err == nil {
-		r.liveBytes, r.nextExpiry = marks.report.LiveBytes, marks.nextExpiry
-		policy.urgentGrowthBytes = e.getUrgentGrowthBytes(freeDiskBytes)
-		err = errors.Join(marks.compact(ctx, policy.selectVictims(e.values.unreadable.omitPostponed(candidates, now), marks.segments), policy), ctx.Err())
+		r.liveBytes = marks.report.LiveBytes
+		err = errors.Join(e.compactFiles(ctx, marks, candidates, policy), ctx.Err())
 	}
-	if err != nil || marks.hasOlderViews || marks.hasPendingUploads || policy.growthBytesPerSecond > 0 {
-		// Another pass may free more once exports and growth have ended.
+	// Another pass may free more once exports and growth have ended.
+	if err != nil || len(marks.views) > marks.currentViewCount {
+		r.requestPass()
+	} else if policy.growthBytesPerSecond > 0 {
 		r.hasChanges.Store(true)
 	}
-	r.fileBytes.Add(marks.addedFileBytes - marks.report.FreedBytes)
-	r.finishedAt, r.hasCopied = now.Add(time.Since(started)), marks.report.CopiedBytes > 0
+	r.fileBytes += marks.addedFileBytes - marks.report.FreedBytes
+	r.finishedAt, r.hasBacklog = now.Add(time.Since(started)), r.hasBacklog && err == nil
 	return marks.report, err
+}
+
+// beginPass requires the reclaimer's mutex.
+func (e *Engine) beginPass(now time.Time, candidates []*candidate, freeDiskBytes int64) compactionPolicy {
+	r := &e.reclaimer
+	r.hasChanges.Store(false)
+	r.addedChunkBytes.Store(0)
+	r.memoryBytes = cmp.Or(e.config.MemoryBytes, heap.ReadMemoryLimit())
+	policy := compactionPolicy{
+		freeDiskBytes: freeDiskBytes, isDiskFull: freeDiskBytes < e.config.MinReclaimBytes,
+		maxCopiedPayloads: max(minCopiedPayloads, int64(r.entryCount)/copiedPayloadsDivisor), maxUnsortedBytes: r.getMaxUnsortedBytes(),
+	}
+	if growthBytes := sumFileBytes(candidates) - r.fileBytes; !r.startedAt.IsZero() {
+		policy.growthBytesPerSecond = int64(float64(growthBytes) / max(now.Sub(r.startedAt), time.Second).Seconds())
+	}
+	r.startedAt, r.wasDiskFull, r.fileBytes = now, policy.isDiskFull, sumFileBytes(candidates)
+	return policy
+}
+
+// compactFiles requires the reclaimer's mutex.
+func (e *Engine) compactFiles(ctx context.Context, marks *marking, candidates []*candidate, policy compactionPolicy) error {
+	r := &e.reclaimer
+	measureUnsorted := func() {
+		unsorted := slices.DeleteFunc(e.values.listCandidates(), (*candidate).isSorted)
+		r.exceedsPageCache.Store(sumFileBytes(unsorted) > min(r.memoryBytes/2, maxPrefetchedBytes))
+		measureFiles(unsorted, marks.segments)
+		r.unsortedLiveBytes = 0
+		for _, file := range unsorted {
+			r.unsortedLiveBytes += file.liveBytes
+		}
+	}
+	measureUnsorted()
+	defer measureUnsorted()
+	measureFiles(candidates, marks.segments)
+	var victims []*candidate
+	victims, r.hasBacklog = policy.selectVictims(e.values.unreadable.omitPostponed(candidates, marks.now))
+	return marks.compact(ctx, victims, policy)
 }
 
 func (e *Engine) hasUnsavedUpdates() bool {

@@ -11,6 +11,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/export"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/sys/iosched"
 )
 
 // Restore applies a snapshot, full or incremental, atomically and durably. It
@@ -37,7 +38,7 @@ func (p *Partition) Restore(ctx context.Context, snapshot *export.Reader) error 
 	state.Origin = nil
 	payloads := e.values.newImporter()
 	defer payloads.release()
-	path, err := e.writeTable(func(table *sstable.Writer) error {
+	path, err := e.writeTable(iosched.Repair, func(table *sstable.Writer) error {
 		if header.SinceIndex != 0 {
 			dropped = previous.Range.ListGaps([]wire.Range{state.Range})
 			state.TombstoneHorizon = max(state.TombstoneHorizon, p.suspendPurging())

@@ -36,7 +36,12 @@ func (m *marking) postponeUnreadable(copier *extentCopier, err error) error {
 	}
 	m.engine.config.Logger.Error("compaction skips a file that cannot be read", "error", err)
 	copier.unreadable[copier.source.segment] = m.now
+	if pack := copier.source.pack; pack != nil {
+		for _, segment := range pack.segments {
+			copier.unreadable[segment] = m.now
+		}
+	}
 	m.report.HasLostValues = true
-	m.engine.reclaimer.hasChanges.Store(true)
+	m.engine.reclaimer.requestPass()
 	return nil
 }

@@ -1,8 +1,10 @@
 package engine
 
 import (
+	"math"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/harbornote/shredstore/internal/api/blobapi"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
@@ -21,7 +23,9 @@ func (f *fixture) putBlobRecord(user wire.StorageID, key []byte) blobapi.UploadI
 
 func (f *fixture) expectDeadUploads(expected ...blobapi.UploadID) {
 	f.t.Helper()
-	dead := f.reclaim().Partitions[f.partition.ID()].DeadUploads
+	f.reclaim()
+	report, _ := f.findWork(time.Now(), math.MaxInt32)
+	dead := report.DeadUploads
 	if len(dead) != len(expected) || slices.ContainsFunc(dead, func(upload UserUpload) bool { return !slices.Contains(expected, upload.ID) }) {
 		f.t.Fatalf("dead uploads = %+v, expected %v", dead, expected)
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/replication/wal"
 	"github.com/harbornote/shredstore/internal/sys/durable"
+	"github.com/harbornote/shredstore/internal/sys/iosched"
 )
 
 const (
@@ -35,6 +36,7 @@ type valueStore struct {
 
 	fs        vfs.FS
 	log       Log
+	scheduler *iosched.Scheduler
 	directory string
 	// hadDamagedPack is set if a pack was unreadable at start.
 	hadDamagedPack bool
@@ -49,8 +51,8 @@ type valueStore struct {
 func openValueStore(config Config) (*valueStore, error) {
 	s := &valueStore{
 		fs: config.FS, log: config.Log, directory: filepath.Join(config.Directory, packDirectory),
-		prefetched: new(prefetchedBlocks),
-		packs:      make(map[*pack]struct{}), packsBySegment: make(map[wal.SegmentID]*pack),
+		scheduler: config.Scheduler, prefetched: new(prefetchedBlocks),
+		packs: make(map[*pack]struct{}), packsBySegment: make(map[wal.SegmentID]*pack),
 	}
 	s.unreadable = make(unreadableSegments)
 	names, err := s.fs.List(s.directory)
@@ -191,7 +193,7 @@ func (s segmentSource) readAt(offset int64, buffer []byte) error {
 }
 
 // createPack starts a pack in the temporary directory.
-func (s *valueStore) createPack() (*packWriter, error) {
+func (s *valueStore) createPack(class iosched.Class) (*packWriter, error) {
 	s.mutex.Lock()
 	s.lastPackNumber++
 	number := s.lastPackNumber
@@ -201,7 +203,7 @@ func (s *valueStore) createPack() (*packWriter, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &packWriter{number: number, path: path, output: newFileWriter(file)}, nil
+	return &packWriter{number: number, path: path, output: newFileWriter(scheduleWrites(file, s.scheduler, class))}, nil
 }
 
 func (s *valueStore) discardPack(writer *packWriter) error {

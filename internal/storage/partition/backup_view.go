@@ -11,6 +11,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/storage/engine"
+	"github.com/harbornote/shredstore/internal/sys/iosched"
 )
 
 // UseBackupView calls use with a view of partition that includes every write
@@ -156,7 +157,7 @@ type backupPages struct {
 
 func (p *backupPages) addRecord(ctx context.Context, item *engine.Item) error {
 	p.page = append(p.page, item.Clone())
-	if p.pageBytes += item.GetSizeBytes(true); len(p.page) < minPrefetchedRecords && p.pageBytes < maxReplyBytes {
+	if p.pageBytes += item.GetSizeBytes(true); len(p.page) < maxBulkPageRecords && p.pageBytes < maxReplyBytes {
 		return nil
 	}
 	return p.flushPage(ctx)
@@ -165,7 +166,7 @@ func (p *backupPages) addRecord(ctx context.Context, item *engine.Item) error {
 func (p *backupPages) flushPage(ctx context.Context) error {
 	page := p.page
 	p.page, p.pageBytes = nil, 0
-	records, isDamaged, err := p.replica.readPastDamage(page, pageRead{includeValues: true, isExport: true})
+	records, damage, err := p.replica.readInBulk(ctx, iosched.Backup, page)
 	if err != nil {
 		return err
 	}
@@ -175,7 +176,7 @@ func (p *backupPages) flushPage(ctx context.Context) error {
 				return err
 			}
 		}
-		if err := p.visit(&export.Item{Kind: export.KindRecord, User: stored.User, Record: records[index]}, isDamaged[index]); err != nil {
+		if err := p.visit(&export.Item{Kind: export.KindRecord, User: stored.User, Record: records[index]}, damage[index] != nil); err != nil {
 			return err
 		}
 	}

@@ -11,7 +11,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
-	"github.com/harbornote/shredstore/internal/storage/engine"
+	"github.com/harbornote/shredstore/internal/sys/iosched"
 )
 
 const (
@@ -22,8 +22,6 @@ const (
 	maxExpectedBlobs        = 1 << 16
 	maxParallelChunkFetches = 4
 	maxFetchingReplicas     = 4
-	// fetchBytesPerSecond paces all background fetches of a node together.
-	fetchBytesPerSecond = 128 << 20
 )
 
 // chunkFetcher tracks the chunks that a replica may lack. A chunk needs only a
@@ -93,7 +91,7 @@ func (f *chunkFetcher) finishRound(err error) {
 }
 
 // startChunkFetches starts a round for each replica that needs one.
-func (s *Server) startChunkFetches(now time.Time, running chan struct{}, pacer *engine.Pacer) {
+func (s *Server) startChunkFetches(now time.Time, running chan struct{}) {
 	for _, r := range s.listRunningReplicas() {
 		due, mustRun := r.fetcher.startRound(now)
 		if !mustRun {
@@ -102,7 +100,7 @@ func (s *Server) startChunkFetches(now time.Time, running chan struct{}, pacer *
 		s.background.Go(func() {
 			running <- struct{}{}
 			defer func() { <-running }()
-			err := r.runFetchRound(due, pacer)
+			err := r.runFetchRound(due)
 			if !wire.IsTransient(err) {
 				r.logFailure("fetch missing chunks", err)
 			}
@@ -111,7 +109,7 @@ func (s *Server) startChunkFetches(now time.Time, running chan struct{}, pacer *
 	}
 }
 
-func (r *replica) runFetchRound(chunks []storageapi.ChunkID, pacer *engine.Pacer) error {
+func (r *replica) runFetchRound(chunks []storageapi.ChunkID) error {
 	inventory := r.fetcher.requestedInventories.Load()
 	err := r.ctx.Err()
 	if err == nil && inventory != r.fetcher.finishedInventories.Load() {
@@ -124,7 +122,7 @@ func (r *replica) runFetchRound(chunks []storageapi.ChunkID, pacer *engine.Pacer
 	r.fetcher.isMissingChunks.Store(len(chunks) > 0)
 	// Peers have reclaimed a chunk that a majority lacks, because its record has
 	// been replaced. If it is lost instead, the scrub reports it.
-	if _, err := r.copyMissingChunks(chunks, pacer); err != nil {
+	if _, err := r.copyMissingChunks(chunks); err != nil {
 		return err
 	}
 	r.fetcher.isMissingChunks.Store(false)
@@ -143,7 +141,7 @@ func (s *Server) IsMissingChunks(partition wire.PartitionID) bool {
 
 // copyMissingChunks makes chunks durable on this replica, except for those that a
 // majority lacks, which it counts.
-func (r *replica) copyMissingChunks(chunks []storageapi.ChunkID, pacer *engine.Pacer) (int64, error) {
+func (r *replica) copyMissingChunks(chunks []storageapi.ChunkID) (int64, error) {
 	var lostCount atomic.Int64
 	fetches, ctx := errgroup.WithContext(r.ctx)
 	fetches.SetLimit(maxParallelChunkFetches)
@@ -160,7 +158,7 @@ func (r *replica) copyMissingChunks(chunks []storageapi.ChunkID, pacer *engine.P
 			if err != nil {
 				return err
 			}
-			return errors.Join(r.storeFetchedChunk(id, chunk), pacer.Wait(ctx, len(chunk)))
+			return r.server.scheduler.Run(ctx, iosched.Repair, len(chunk), func() error { return r.storeFetchedChunk(id, chunk) })
 		})
 	}
 	err := errors.Join(fetches.Wait(), r.ctx.Err(), r.partition.Chunks.Sync())

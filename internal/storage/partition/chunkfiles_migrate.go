@@ -15,14 +15,13 @@ import (
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/storage/engine"
+	"github.com/harbornote/shredstore/internal/sys/iosched"
 )
 
 const (
 	// A round scans the index from its start, and moves at most maxMigratedBlobs.
 	maxMigratedBlobs        = 1024
 	maxConcurrentMigrations = 4
-	// migrationBytesPerSecond paces all the partitions that a node leads together.
-	migrationBytesPerSecond = 128 << 20
 	// Between two reclamation passes, which free the old copies, a node moves at most
 	// 1/migrationDiskDivisor of its spare disk space, or else one blob.
 	migrationDiskDivisor = 8
@@ -36,7 +35,6 @@ const (
 // one, and the other is reclaimed as any unreferenced blob is.
 type migrator struct {
 	server *Server
-	pacer  engine.Pacer
 	// unreclaimedBytes counts what was moved since reclamation pass number passCount.
 	unreclaimedBytes int64
 	passCount        uint64
@@ -57,7 +55,7 @@ type storedBlob struct {
 
 func newMigrator(server *Server) *migrator {
 	return &migrator{
-		server: server, pacer: engine.Pacer{BytesPerSecond: migrationBytesPerSecond},
+		server:     server,
 		unreadable: map[storageapi.BlobID]time.Time{}, idleUntil: map[*replica]time.Time{},
 	}
 }
@@ -144,11 +142,11 @@ func (m *migrator) moveBlob(ctx context.Context, r *replica, stored *storedBlob)
 	defer upload.Abort()
 	var chunk []byte
 	for id := range storageapi.EnumerateChunks(stored.user, stored.blob) {
-		if chunk, err = r.appendChunkFile(chunk[:0], id.SelectAll()); err != nil {
+		if chunk, err = r.appendChunkFileInBulk(ctx, iosched.Repair, chunk[:0], id); err != nil {
 			m.skipBlob(r, stored, err)
 			return nil
 		}
-		if err := errors.Join(upload.PutChunk(ctx, id.Index, chunk), m.pacer.Wait(ctx, len(chunk))); err != nil {
+		if err := upload.PutChunk(ctx, id.Index, chunk); err != nil {
 			return ignoreErasure(err)
 		}
 	}

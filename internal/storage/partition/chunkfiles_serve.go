@@ -1,11 +1,13 @@
 package partition
 
 import (
+	"context"
 	"errors"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/sys/iosched"
 )
 
 func (r *replica) serveGetChunk(decoder *wire.Decoder, reply []byte) ([]byte, error) {
@@ -70,4 +72,18 @@ func (r *replica) serveFetchChunk(decoder *wire.Decoder, reply []byte) ([]byte, 
 		return nil, err
 	}
 	return r.partition.Chunks.AppendRange(reply, request)
+}
+
+// appendChunkFileInBulk is appendChunkFile for a whole chunk, as background I/O of class.
+func (r *replica) appendChunkFileInBulk(ctx context.Context, class iosched.Class, buffer []byte, id storageapi.ChunkID) ([]byte, error) {
+	const typicalChunkBytes = 1 << 20
+	var extended []byte
+	err := r.server.scheduler.Run(ctx, class, typicalChunkBytes, func() (err error) {
+		extended, err = r.partition.Chunks.AppendRange(buffer, id.SelectAll())
+		return err
+	})
+	if err == nil || ctx.Err() != nil {
+		return extended, err
+	}
+	return r.appendChunkFile(buffer, id.SelectAll())
 }

@@ -37,7 +37,7 @@ func TestDamageOnEveryReplicaBlocksNoRebuildAndIsListed(t *testing.T) {
 		t.Fatalf("damaged records = %+v, expected records 1 and 2", damaged)
 	}
 	leader, _ := c.findLeader()
-	if damagedCount := leader.server.scrubReplicas(false); damagedCount != 2 {
+	if damagedCount := leader.server.scrubOnce(false); damagedCount != 2 {
 		t.Fatalf("the scrub found %d damaged records, expected 2", damagedCount)
 	}
 

@@ -46,7 +46,7 @@ func (q *deletionQueue) reset() {
 	q.dead = nil
 }
 
-func (q *deletionQueue) add(report *engine.PartitionReport, now time.Time) {
+func (q *deletionQueue) add(report *engine.WorkReport, now time.Time) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if len(q.dead) == 0 {
@@ -80,7 +80,7 @@ func (q *deletionQueue) getLength() int {
 }
 
 // takeDue removes and returns the uploads that no download and no pin needs. If their
-// deletion fails, a later reclamation pass adds them again.
+// deletion fails, a later report adds them again.
 func (q *deletionQueue) takeDue(now time.Time, lease time.Duration, pins map[uint64]engine.Pin) (due []engine.UserUpload) {
 	pinnedIndex := uint64(math.MaxUint64)
 	for _, pin := range pins {

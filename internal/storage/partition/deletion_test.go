@@ -80,7 +80,7 @@ func TestDeletionQueueWaitsForDownloadsAndPins(t *testing.T) {
 			t.Fatalf("after %v with a pin at index %d: due = %v, expected %v", elapsed, pinIndex, due, expected)
 		}
 	}
-	queue.add(&engine.PartitionReport{Index: 100, DeadUploads: []engine.UserUpload{read, unread}}, start)
+	queue.add(&engine.WorkReport{Index: 100, DeadUploads: []engine.UserUpload{read, unread}}, start)
 	queue.retain([]blobapi.UploadID{read.ID}, start.Add(lease-time.Second))
 	expectDue(lease-time.Second, 101)
 	expectDue(lease, 100)

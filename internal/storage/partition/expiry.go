@@ -15,7 +15,7 @@ import (
 type idleTracker struct {
 	mutex     sync.Mutex
 	idleSince map[uint64]time.Time
-	// openUploads are those that the last reclamation pass found, by revision.
+	// openUploads are those of the last report, by revision.
 	openUploads map[uint64]engine.UserUpload
 }
 
@@ -85,18 +85,18 @@ func (r *replica) expireIdleState(now time.Time) {
 	r.proposeCommands(r.idle.selectDue(aborts, now, r.server.config.UploadTimeout))
 }
 
-// acceptReport starts the work that a reclamation pass has found for the leader.
-func (r *replica) acceptReport(report *engine.PartitionReport, startedAt time.Time) {
-	if report != nil {
-		r.usage.size.Store(&measuredSize{generation: report.Generation, sizeBytes: report.SizeBytes, recordCount: report.RecordCount})
-	}
-	if report == nil || !r.isLeader.Load() {
+// startLeaderWork finds the leader's open and dead uploads, and deletes expired records.
+func (r *replica) startLeaderWork(now time.Time, entryBudget int) {
+	report, err := r.partition.FindWork(r.ctx, engine.WorkRequest{Now: now, EntryBudget: entryBudget, HandleExpired: func(items []engine.Item) error {
+		if r.isIncomplete() {
+			return nil // The holds of the users may not have been reapplied yet.
+		}
+		return r.deleteExpired(items, now)
+	}})
+	if !r.isLeader.Load() {
 		return
 	}
+	r.logFailure("find expired records and dead uploads", err)
 	r.idle.setOpenUploads(report.OpenUploads)
-	r.deletions.add(report, time.Now())
-	if r.isIncomplete() {
-		return // The holds of the users may not have been reapplied yet.
-	}
-	r.logFailure("delete expired records", r.deleteExpired(report.Expired, startedAt))
+	r.deletions.add(&report, time.Now())
 }

@@ -2,10 +2,12 @@ package partition
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/replication/multiraft"
 	"github.com/harbornote/shredstore/internal/storage/engine"
 )
 
@@ -28,11 +30,11 @@ func (a *applier) applyExpiryChange(user wire.StorageID, mutation *storageapi.Mu
 	return a.replaceRecord(user, mutation.Key, &entry)
 }
 
-// deleteExpired proposes to free those of items whose time had passed at now, and did so
+// deleteExpired frees those of items whose time had passed at now, and did so
 // before their rules were superseded. The others wait until a gateway has evaluated them again.
 func (r *replica) deleteExpired(items []engine.Item, now time.Time) (err error) {
 	var histories storageapi.RuleHistories
-	if client := r.server.config.Client; client != nil && len(items) > 0 {
+	if client := r.server.config.Client; client != nil {
 		if histories.Defaults, err = client.FetchDefaultRuleHistory(r.ctx, now); err != nil {
 			return err
 		}
@@ -47,8 +49,20 @@ func (r *replica) deleteExpired(items []engine.Item, now time.Time) (err error) 
 			commands = append(commands, storageapi.Command{Kind: storageapi.CommandCommit, Commit: commit})
 		}
 	}
-	r.proposeCommands(commands)
-	return nil
+	if len(commands) == 0 {
+		return nil
+	}
+	// Waiting paces the deletions by what the group can apply.
+	applied := make(chan error, 1)
+	r.group.Propose(multiraft.Proposal{Data: r.encodeCommands(commands), Done: func(_ any, err error) { applied <- err }})
+	select {
+	case err := <-applied:
+		return err
+	case <-time.After(deletionTimeout):
+		return fmt.Errorf("the deletion of %d expired records has not committed: %w", len(commands), wire.ErrUnavailable)
+	case <-r.ctx.Done():
+		return r.ctx.Err()
+	}
 }
 
 // planExpiry returns a commit without mutations if item must stay.

@@ -10,6 +10,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/storage/engine"
+	"github.com/harbornote/shredstore/internal/sys/iosched"
 )
 
 // Export writes a consistent copy of a partition that includes every write
@@ -83,7 +84,7 @@ func (e *exporter) writeEntries(ctx context.Context, kind engine.EntryKind, sinc
 			return e.writer.WriteItem(&export.Item{Kind: engine.ExportKinds[kind], User: item.User, Record: record})
 		}
 		page = append(page, item.Clone())
-		if pageBytes += item.GetSizeBytes(true); len(page) < minPrefetchedRecords && pageBytes < maxReplyBytes {
+		if pageBytes += item.GetSizeBytes(true); len(page) < maxBulkPageRecords && pageBytes < maxReplyBytes {
 			return nil
 		}
 		full := page
@@ -100,9 +101,9 @@ func (e *exporter) writeEntries(ctx context.Context, kind engine.EntryKind, sinc
 // would otherwise keep every other record of the partition from being rebuilt.
 func (e *exporter) writePage(ctx context.Context, page []engine.Item) error {
 	toleratesDamage := e.isSnapshot && e.view.GetChunkFilePhase() != engine.ChunkFilesOpen
-	records, isDamaged, err := e.replica.readPastDamage(page, pageRead{includeValues: true, isExport: true})
+	records, damage, err := e.replica.readInBulk(ctx, iosched.Repair, page)
 	for index := 0; index < len(page) && err == nil; index++ {
-		item := export.Item{Kind: engine.ExportKinds[page[index].Kind], User: page[index].User, Record: records[index], IsDamaged: isDamaged[index]}
+		item := export.Item{Kind: engine.ExportKinds[page[index].Kind], User: page[index].User, Record: records[index], IsDamaged: damage[index] != nil}
 		if item.IsDamaged {
 			if item.Record.Meta = page[index].Pointer.EncodeLost(); !toleratesDamage {
 				return fmt.Errorf("no replica has an intact copy of a record at revision %d: %w", item.Record.Revision, wire.ErrCorrupt)

@@ -30,13 +30,9 @@ func TestRecordDoesNotExpireBeforeItsHoldIsReapplied(t *testing.T) {
 	expired := newPut(user, newKey(1), []byte("expired"))
 	expired.Mutations[0].Expiry.At = 1
 	testutil.RequireValue(c.keyClient.Commit(t.Context(), &expired))
-	// The leader acts on a pass before it begins the next, and the first may be older than the record.
 	leader, _ := c.findLeader()
-	lastPass := leader.server.reclaimPassCount.Load() + 3
-	testutil.WaitUntil(t, waitTimeout, "reclamation has found the record", func() bool {
-		testutil.RequireValue(c.keyClient.Commit(t.Context(), new(newPut(newUser(2), newKey(1), []byte("change")))))
-		return leader.server.reclaimPassCount.Load() >= lastPass
-	})
+	testutil.RequireNoError(t, leader.server.engine.Checkpoint())
+	leader.server.getReplica(0).startLeaderWork(time.Now(), leaderEntryBudget)
 	c.setHold(user, true, 1)
 	c.setRestoring(false)
 	testutil.WaitUntil(t, waitTimeout, "the record expires", func() bool { return !c.hasRecord(user, newKey(1)) })

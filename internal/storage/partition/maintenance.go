@@ -3,18 +3,24 @@ package partition
 import (
 	"time"
 
-	"github.com/harbornote/shredstore/internal/storage/engine"
+	"golang.org/x/sync/errgroup"
 )
 
-const maxMaintenancePeriod = 500 * time.Millisecond
+const (
+	maxMaintenancePeriod = 500 * time.Millisecond
+	// leaderEntryBudget is the number of index entries that the leaders of an idle node may
+	// scan in each ReclaimInterval, which takes about 2% of a core.
+	leaderEntryBudget     = 1_500_000
+	maxConcurrentSearches = 4
+)
 
 // startMaintenance runs each kind of background work on its own goroutine, so
 // that a long compaction delays neither chunk fetches nor deletions.
 func (s *Server) startMaintenance() {
-	fetchingReplicas, fetchPacer := make(chan struct{}, maxFetchingReplicas), &engine.Pacer{BytesPerSecond: fetchBytesPerSecond}
+	fetchingReplicas := make(chan struct{}, maxFetchingReplicas)
 	s.runPeriodically(func(now time.Time) {
 		s.recordFreeDisk(s.config.measureFreeDisk())
-		s.startChunkFetches(now, fetchingReplicas, fetchPacer)
+		s.startChunkFetches(now, fetchingReplicas)
 		for _, r := range s.listRunningReplicas() {
 			r.expireIdleState(now)
 			r.storeRepairs()
@@ -24,10 +30,16 @@ func (s *Server) startMaintenance() {
 	s.runPeriodically(s.deleteDeadUploads)
 	s.runPeriodically(newMigrator(s).runRounds)
 	s.runPeriodically(s.reclaimIfDue)
+	s.runPeriodically(s.runLeaderWork)
 	if s.engine.HadDamagedPack() {
 		s.RequestScrub()
 	}
 	s.background.Go(s.runScrubs)
+	s.background.Go(func() {
+		if err := s.engine.MigrateMetas(s.ctx, func() bool { return s.getSpareDiskBytes() > s.config.ReservedDiskBytes }); err != nil && s.ctx.Err() == nil {
+			s.config.Logger.Warn("copying metas into the index failed; the next start continues", "error", err)
+		}
+	})
 }
 
 func (s *Server) runPeriodically(task func(now time.Time)) {
@@ -82,6 +94,33 @@ func (s *Server) reclaimIfDue(now time.Time) {
 		s.RequestScrub()
 	}
 	for _, r := range s.listRunningReplicas() {
-		r.acceptReport(report.Partitions[r.partition.ID()], now)
+		if size, isMeasured := report.Partitions[r.partition.ID()]; isMeasured {
+			r.usage.size.Store(&size)
+		}
 	}
+}
+
+// runLeaderWork lets each leader look for work once in each ReclaimInterval.
+func (s *Server) runLeaderWork(now time.Time) {
+	if now.Sub(s.leaderWorkAt) < s.config.ReclaimInterval || s.engine.CheckpointUnlessRecent() != nil {
+		return
+	}
+	s.leaderWorkAt = now
+	var leaders []*replica
+	for _, r := range s.listRunningReplicas() {
+		if r.isLeader.Load() {
+			leaders = append(leaders, r)
+		} else {
+			r.partition.StopFindingWork()
+		}
+	}
+	var searches errgroup.Group
+	searches.SetLimit(maxConcurrentSearches)
+	for _, r := range leaders {
+		searches.Go(func() error {
+			r.startLeaderWork(now, leaderEntryBudget/len(leaders))
+			return nil
+		})
+	}
+	_ = searches.Wait() // No search returns an error.
 }

@@ -74,7 +74,7 @@ func TestDamagedFilesAreRepairedFromPeers(t *testing.T) {
 		c.expectChunks(user, key, value)
 	}
 	scrub := func(c *testCluster, node *testNode) {
-		testutil.WaitUntil(c.t, waitTimeout, "the scrub succeeds", func() bool { return node.server.scrubReplicas(true) == 0 })
+		testutil.WaitUntil(c.t, waitTimeout, "the scrub succeeds", func() bool { return node.server.scrubOnce(true) == 0 })
 	}
 	for name, test := range map[string]struct {
 		damage func([]byte) []byte
@@ -107,7 +107,7 @@ func TestDamageOnEveryReplicaIsReportedAsCorruption(t *testing.T) {
 	}
 	_, err := c.client.Get(t.Context(), newUser(1), newKey(1))
 	testutil.RequireError(t, err, wire.ErrCorrupt)
-	if damagedCount := c.nodes[0].server.scrubReplicas(true); damagedCount != 1 {
+	if damagedCount := c.nodes[0].server.scrubOnce(true); damagedCount != 1 {
 		t.Fatalf("scrub found %d damaged records, expected 1", damagedCount)
 	}
 }

@@ -1,30 +1,18 @@
 package partition
 
 import (
-	"cmp"
+	"context"
 	"errors"
 	"fmt"
-	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/storage/engine"
+	"github.com/harbornote/shredstore/internal/sys/iosched"
 )
 
-const (
-	// Neighbouring records are scattered over the disk, so several goroutines read
-	// a page. Exports use fewer, because the kernel serves reads before log writes.
-	maxScanReaders      = 16
-	maxExportReaders    = 2
-	minRecordsPerReader = 8
-	// minPrefetchedRecords is the page size that suggests more pages will follow.
-	minPrefetchedRecords = 1000
-	// While the log's syncs take longer than congestedSyncDuration, all exports of
-	// a node share one read in flight.
-	congestedSyncDuration = 2 * time.Millisecond
-)
+// maxBulkPageRecords bounds the records that a snapshot or a backup reads together.
+const maxBulkPageRecords = 4096
 
 // readRecord returns the record of item, from a peer if the local copy is
 // damaged. The record aliases scratch.
@@ -47,64 +35,50 @@ func (r *replica) readRecord(item *engine.Item, includeValue bool, scratch *[]by
 	return record, nil
 }
 
-// pageRead describes a call of readRecords.
-type pageRead struct {
-	includeValues, isExport bool
-}
-
-// readRecords is readRecord for a page of items.
-func (r *replica) readRecords(items []engine.Item, read pageRead) ([]storageapi.Record, error) {
-	maxReaders := maxScanReaders
-	if read.isExport {
-		maxReaders = maxExportReaders
-	} else if !read.includeValues && len(items) > 0 && items[0].HasMeta() {
-		maxReaders = 1
-	}
-	var prefetcher *engine.Prefetcher
-	if len(items) >= minPrefetchedRecords {
-		prefetcher = r.server.engine.NewPrefetcher()
+// readForClient is readRecord for a page of items. A record that it could not read from
+// the local disk has a zero Revision.
+func (r *replica) readForClient(items []engine.Item, includeValues bool) []storageapi.Record {
+	for index := 1; index < len(items); index++ {
+		if includeValues || !items[index].HasMeta() {
+			r.server.engine.StartRead(items[index].Pointer)
+		}
 	}
 	records := make([]storageapi.Record, len(items))
-	readItem := func(index int) (err error) {
-		if read.isExport && r.server.host.GetMeanSyncDuration() > congestedSyncDuration {
-			r.server.exportReadMutex.Lock()
-			defer r.server.exportReadMutex.Unlock()
-		}
+	for index := range items {
 		var payload []byte
-		prefetcher.Prefetch(items[index].Pointer)
-		records[index], err = r.readRecord(&items[index], read.includeValues, &payload)
-		return err
+		records[index], _ = r.server.engine.ReadRecord(&items[index], includeValues, &payload) // completeRecords repeats it.
 	}
-	shareSize := max(minRecordsPerReader, (len(items)+maxReaders-1)/maxReaders)
-	readShare := func(first int) (err error) {
-		for index := first; index < min(first+shareSize, len(items)) && err == nil; index++ {
-			err = readItem(index)
-		}
-		return err
-	}
-	var readers errgroup.Group
-	for first := shareSize; first < len(items); first += shareSize {
-		readers.Go(func() error { return readShare(first) })
-	}
-	return records, cmp.Or(readShare(0), readers.Wait())
+	return records
 }
 
-// readPastDamage is readRecords that carries on past the items of which no replica has
-// an intact copy. Their records lack Meta and Value.
-func (r *replica) readPastDamage(items []engine.Item, read pageRead) (records []storageapi.Record, isDamaged []bool, err error) {
-	records, err = r.readRecords(items, read)
-	isDamaged = make([]bool, len(items))
-	if !errors.Is(err, wire.ErrCorrupt) {
-		return records, isDamaged, err
+// readInBulk reads a page of consecutive items with their values, as background I/O of class.
+func (r *replica) readInBulk(ctx context.Context, class iosched.Class, items []engine.Item) (_ []storageapi.Record, damage []error, _ error) {
+	records, err := r.server.engine.ReadRecords(ctx, class, items)
+	if err != nil {
+		return nil, nil, err
 	}
-	r.server.RequestScrub()
-	for index, item := range items {
-		records[index], err = r.readRecord(&item, read.includeValues, new([]byte))
-		if isDamaged[index] = errors.Is(err, wire.ErrCorrupt); isDamaged[index] {
-			records[index] = storageapi.Record{Key: item.Key, Revision: item.Revision, Expiry: item.Expiry, Blobs: item.Blobs}
+	damage, err = r.completeRecords(items, records, true)
+	if errors.Join(damage...) != nil {
+		r.server.RequestScrub()
+	}
+	return records, damage, err
+}
+
+// completeRecords reads those of items whose record has a zero Revision, from a peer if necessary.
+// If no replica has an intact copy, the record lacks Meta and Value, and damage holds the error.
+func (r *replica) completeRecords(items []engine.Item, records []storageapi.Record, includeValues bool) (damage []error, err error) {
+	damage = make([]error, len(items))
+	for index := range items {
+		if records[index].Revision != 0 {
+			continue
+		}
+		item := &items[index]
+		records[index], err = r.readRecord(item, includeValues, new([]byte))
+		if errors.Is(err, wire.ErrCorrupt) {
+			records[index], damage[index] = storageapi.Record{Key: item.Key, Revision: item.Revision, Expiry: item.Expiry, Blobs: item.Blobs}, err
 		} else if err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 	}
-	return records, isDamaged, nil
+	return damage, nil
 }

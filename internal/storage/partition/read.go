@@ -2,7 +2,6 @@ package partition
 
 import (
 	"errors"
-	"fmt"
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -58,15 +57,16 @@ func (r *replica) serveScan(request *wire.Decoder, reply []byte) ([]byte, error)
 // readScannedRecords fails with wire.ErrCorrupt if an item cannot be read because it has
 // been replaced, even if scan tolerates damage.
 func (r *replica) readScannedRecords(scan *storageapi.Scan, items []engine.Item) ([]storageapi.Record, error) {
-	read := pageRead{includeValues: scan.IncludeValues}
-	if !scan.ToleratesDamage {
-		return r.readRecords(items, read)
-	}
-	records, isDamaged, err := r.readPastDamage(items, read)
-	for index := range isDamaged {
-		if isDamaged[index] && r.isReplaced(&items[index]) {
-			return nil, fmt.Errorf("the record at revision %d was replaced during the scan: %w", items[index].Revision, wire.ErrCorrupt)
+	records := r.readForClient(items, scan.IncludeValues)
+	damage, err := r.completeRecords(items, records, scan.IncludeValues)
+	for index, cause := range damage {
+		if cause == nil {
+			continue
 		}
+		if !scan.ToleratesDamage || r.isReplaced(&items[index]) {
+			return nil, cause
+		}
+		r.server.RequestScrub()
 	}
 	return records, err
 }

@@ -1,13 +1,35 @@
 package partition
 
 import (
-	"cmp"
-	"context"
+	"encoding/json"
+	"errors"
 	"math/rand/v2"
+	"path/filepath"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/storage/engine"
+	"github.com/harbornote/shredstore/internal/sys/durable"
+	"github.com/harbornote/shredstore/internal/sys/iosched"
 )
+
+const (
+	scrubFileName     = "scrub.json"
+	scrubSaveInterval = 10 * time.Second
+)
+
+// scrubProgress describes the current or the next scrub.
+type scrubProgress struct {
+	DueAt time.Time `json:"due_at"`
+	// HasSuspicion makes followers look up chunks too.
+	HasSuspicion bool `json:"has_suspicion,omitempty"`
+	// Cursor is the first user that has not been verified.
+	Cursor wire.StorageID `json:"cursor,omitzero"`
+	// DamagedCount counts the records beyond repair before Cursor, and LastDamagedCount
+	// those of the previous scrub.
+	DamagedCount     int `json:"damaged_count,omitempty"`
+	LastDamagedCount int `json:"last_damaged_count,omitempty"`
+}
 
 // RequestScrub starts a scrub soon. Damage is rarely confined to one value.
 func (s *Server) RequestScrub() {
@@ -17,59 +39,98 @@ func (s *Server) RequestScrub() {
 	}
 }
 
+// runScrubs scrubs when that is due or requested. A scrub that a restart interrupts stays due.
 func (s *Server) runScrubs() {
-	for {
+	progress := s.loadScrubProgress()
+	s.metrics.damagedRecords.Set(float64(progress.LastDamagedCount))
+	// The replicas start after the maintenance does.
+	for delay := max(time.Until(progress.DueAt), s.config.ReclaimInterval); ; delay = time.Until(progress.DueAt) {
 		select {
-		case <-time.After(rand.N(2 * s.config.ScrubInterval)):
-			s.scrubReplicas(false)
+		case <-time.After(min(delay, 2*s.config.ScrubInterval)):
 		case <-s.scrubRequests:
-			s.scrubReplicas(true)
+			progress = scrubProgress{DueAt: time.Now(), HasSuspicion: true, LastDamagedCount: progress.LastDamagedCount}
 		case <-s.ctx.Done():
 			return
 		}
-	}
-}
-
-// scrubReplicas verifies every index block, value and chunk file, and repairs from
-// peers. Volumes scrub their own chunks, so it only looks those up, and without
-// hasSuspicion only where it leads. It returns the number of records beyond repair.
-func (s *Server) scrubReplicas(hasSuspicion bool) (damagedCount int) {
-	s.engine.DropCachedValues()
-	pacer := &engine.Pacer{BytesPerSecond: s.config.ScrubBytesPerSecond}
-	for _, r := range s.listRunningReplicas() {
-		scrub := verifier{replica: r, pacer: pacer, looksUpChunks: hasSuspicion || r.isLeader.Load()}
-		partitionCount, err := scrub.verifyPartition(r.ctx)
-		r.logFailure("scrub", err)
-		if damagedCount += partitionCount; partitionCount > 0 {
-			s.config.Logger.Error("records are damaged and no reachable peer has a copy; `shredstore damage list` names them",
-				"partition", r.partition.ID(), "record_count", partitionCount)
+		s.scrubReplicas(&progress, s.saveScrubProgress)
+		if s.ctx.Err() == nil {
+			progress = scrubProgress{DueAt: s.drawScrubTime(), LastDamagedCount: progress.DamagedCount}
 		}
+		s.saveScrubProgress(&progress)
 	}
-	s.metrics.damagedRecords.Set(float64(damagedCount))
-	s.metrics.scrubs.Inc()
-	return damagedCount
 }
 
-// verifyPartition carries on past the records that it cannot check, and returns the first such error.
-func (v *verifier) verifyPartition(ctx context.Context) (damagedCount int, firstErr error) {
-	const pageRecords = 1024
-	view, err := v.replica.partition.OpenCurrentView()
+func (s *Server) drawScrubTime() time.Time { return time.Now().Add(rand.N(2 * s.config.ScrubInterval)) }
+
+// loadScrubProgress starts afresh if the file is missing or damaged.
+func (s *Server) loadScrubProgress() (progress scrubProgress) {
+	file, err := s.config.FS.Open(filepath.Join(s.config.Directory, scrubFileName))
+	if err == nil {
+		err = errors.Join(json.NewDecoder(file).Decode(&progress), file.Close())
+	}
 	if err != nil {
-		return 0, err
+		progress = scrubProgress{DueAt: s.drawScrubTime()}
+		s.saveScrubProgress(&progress)
 	}
-	defer view.Close()
-	defer v.replica.storeRepairs()
-	var page []engine.Item
-	verifyPage := func() {
-		damaged, err := v.findDamaged(ctx, page)
-		page, damagedCount, firstErr = page[:0], damagedCount+len(damaged), cmp.Or(firstErr, err)
+	return progress
+}
+
+func (s *Server) saveScrubProgress(progress *scrubProgress) {
+	content, err := json.Marshal(progress)
+	if err == nil {
+		err = durable.ReplaceFile(s.config.FS, filepath.Join(s.config.Directory, scrubFileName), content)
 	}
-	err = view.VisitRecords(func(item *engine.Item) error {
-		if page = append(page, item.Clone()); len(page) == pageRecords {
-			verifyPage()
+	if err != nil {
+		s.config.Logger.Warn("saving the progress of the scrub failed", "error", err)
+	}
+}
+
+// scrubReplicas verifies every index block, value and chunk file from progress.Cursor on, and repairs
+// from peers. Volumes scrub their own chunks, so it only looks those up. It calls save now and then.
+func (s *Server) scrubReplicas(progress *scrubProgress, save func(*scrubProgress)) {
+	if s.ctx.Err() != nil || s.engine.Checkpoint() != nil {
+		return
+	}
+	s.engine.DropCachedValues()
+	for savedAt := time.Now(); ; {
+		if err := s.takeScrubStep(progress); err != nil {
+			if s.ctx.Err() == nil {
+				s.config.Logger.Warn("the scrub cannot read the index", "error", err)
+			}
+			return
 		}
-		return ctx.Err()
+		if progress.Cursor == (wire.StorageID{}) {
+			break
+		}
+		if time.Since(savedAt) >= scrubSaveInterval {
+			save(progress)
+			savedAt = time.Now()
+		}
+	}
+	s.metrics.damagedRecords.Set(float64(progress.DamagedCount))
+	s.metrics.scrubs.Inc()
+}
+
+// takeScrubStep carries on past the records that it cannot check. It leaves progress unchanged if it fails.
+func (s *Server) takeScrubStep(progress *scrubProgress) error {
+	damagedCount := 0
+	next, err := s.engine.VisitRecordPages(progress.Cursor, func(partition *engine.Partition, page []engine.Item) error {
+		r := s.getReplica(partition.ID())
+		if r == nil {
+			return s.ctx.Err()
+		}
+		scrub := verifier{replica: r, class: iosched.Scrub, looksUpChunks: progress.HasSuspicion || r.isLeader.Load()}
+		damaged, err := scrub.findDamaged(r.ctx, page)
+		r.logFailure("scrub", err)
+		if len(damaged) > 0 {
+			damagedCount += len(damaged)
+			s.config.Logger.Error("records are damaged and no reachable peer has a copy; `shredstore damage list` names them",
+				"partition", partition.ID(), "record_count", len(damaged))
+		}
+		return s.ctx.Err()
 	})
-	verifyPage()
-	return damagedCount, cmp.Or(err, firstErr)
+	if err == nil {
+		progress.Cursor, progress.DamagedCount = next, progress.DamagedCount+damagedCount
+	}
+	return err
 }

@@ -24,6 +24,7 @@ import (
 	"github.com/harbornote/shredstore/internal/replication/multiraft"
 	"github.com/harbornote/shredstore/internal/replication/transport"
 	"github.com/harbornote/shredstore/internal/storage/engine"
+	"github.com/harbornote/shredstore/internal/sys/iosched"
 )
 
 const (
@@ -63,8 +64,6 @@ type Config struct {
 	ReclaimInterval time.Duration
 	// ScrubInterval is the mean time between scrubs: 24 hours by default.
 	ScrubInterval time.Duration
-	// ScrubBytesPerSecond paces a scrub: 32 MiB/s by default.
-	ScrubBytesPerSecond int64
 }
 
 func (c *Config) setDefaults() {
@@ -77,7 +76,6 @@ func (c *Config) setDefaults() {
 	c.DownloadLease = cmp.Or(c.DownloadLease, storageapi.DownloadLease)
 	c.ReclaimInterval = cmp.Or(c.ReclaimInterval, 15*time.Second)
 	c.ScrubInterval = cmp.Or(c.ScrubInterval, 24*time.Hour)
-	c.ScrubBytesPerSecond = cmp.Or(c.ScrubBytesPerSecond, 32<<20)
 }
 
 func (c *Config) usesVolumes() bool { return c.Client != nil && c.Client.GetVolumes() != nil }
@@ -97,11 +95,12 @@ func (c *Config) measureFreeDisk() int64 {
 
 // Server runs the replicas of one storage node. It is safe for concurrent use.
 type Server struct {
-	config  Config
-	host    *multiraft.Host
-	engine  *engine.Engine
-	metrics *metrics
-	limits  callLimits
+	config    Config
+	host      *multiraft.Host
+	engine    *engine.Engine
+	scheduler *iosched.Scheduler
+	metrics   *metrics
+	limits    callLimits
 
 	// ctx ends at Close. failure ends, with a cause, when the server has failed.
 	ctx        context.Context
@@ -118,9 +117,8 @@ type Server struct {
 	liveBytes        atomic.Int64
 	recordCount      atomic.Int64
 	reclaimPassCount atomic.Uint64
-
-	// exportReadMutex serializes the reads of exports while the disk is congested.
-	exportReadMutex sync.Mutex
+	// leaderWorkAt belongs to runLeaderWork.
+	leaderWorkAt time.Time
 
 	// lifecycleMutex orders the starting and removal of replicas, and Close.
 	lifecycleMutex sync.Mutex
@@ -149,10 +147,14 @@ func Open(config Config) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
+	s.scheduler = new(iosched.Scheduler)
+	if config.FS == vfs.Default {
+		s.scheduler = iosched.FindScheduler(config.Directory)
+	}
 	s.engine, err = engine.Open(engine.Config{
 		Directory: config.Directory, FS: config.FS, Log: s.host.Log(), Logger: config.Logger, OnFailure: s.fail,
 		InitialPartitionCount: config.InitialPartitionCount, IndexCacheBytes: config.IndexCacheBytes, MinReclaimBytes: 2 * config.SegmentBytes,
-		CheckpointInterval: min(maxCheckpointInterval, config.ReclaimInterval),
+		CheckpointInterval: min(maxCheckpointInterval, config.ReclaimInterval), Scheduler: s.scheduler,
 	})
 	if err != nil {
 		return nil, errors.Join(err, s.host.Close())

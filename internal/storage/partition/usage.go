@@ -21,16 +21,11 @@ type usageMeter struct {
 	// samples holds the first 8 bytes of one user of each recent batch.
 	samples     [loadSampleCount]atomic.Uint64
 	sampleCount atomic.Uint64
-	size        atomic.Pointer[measuredSize]
+	size        atomic.Pointer[engine.PartitionSize]
 
 	// The fields below belong to TakeUsage.
 	takenAt         time.Time
 	takenGeneration uint32
-}
-
-type measuredSize struct {
-	generation             uint32
-	sizeBytes, recordCount int64
 }
 
 func (m *usageMeter) recordBatch(counter *atomic.Uint64, requestCount int, user wire.StorageID) {
@@ -67,8 +62,8 @@ func (s *Server) TakeUsage(now time.Time) (usages []placement.PartitionUsage) {
 			Partition: r.partition.ID(), Generation: descriptor.Generation, Duration: now.Sub(meter.takenAt),
 			WriteCount: meter.writeCount.Swap(0), ReadCount: meter.readCount.Swap(0),
 		}
-		if size := meter.size.Load(); size != nil && size.generation == descriptor.Generation {
-			usage.SizeBytes, usage.RecordCount = &size.sizeBytes, size.recordCount
+		if size := meter.size.Load(); size != nil && size.Generation == descriptor.Generation {
+			usage.SizeBytes, usage.RecordCount = &size.SizeBytes, size.RecordCount
 		}
 		// The controller would take an empty half of a split for an average one.
 		isUsed := usage.RecordCount > 0 || usage.WriteCount+usage.ReadCount > 0 || usage.Generation > 0

@@ -10,15 +10,13 @@ import (
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/storage/engine"
+	"github.com/harbornote/shredstore/internal/sys/iosched"
 )
-
-// minScrubReadBytes is what the pacer charges for a small random read.
-const minScrubReadBytes = 8 << 10
 
 // verifier finds the records that are damaged beyond repair, and repairs the others.
 type verifier struct {
 	replica       *replica
-	pacer         *engine.Pacer
+	class         iosched.Class
 	looksUpChunks bool
 	buffer        []byte
 }
@@ -29,8 +27,16 @@ func (v *verifier) findDamaged(ctx context.Context, items []engine.Item) (damage
 	if v.looksUpChunks {
 		isIncomplete, firstErr = v.findIncompleteUploads(ctx, items)
 	}
-	for _, item := range items {
-		err := v.readLocalCopies(ctx, &item)
+	records, err := v.replica.server.engine.ReadRecords(ctx, v.class, items)
+	if err != nil {
+		return nil, err
+	}
+	for index, item := range items {
+		err := v.readChunkFiles(ctx, &item)
+		if records[index].Revision == 0 {
+			_, readErr := v.replica.readRecord(&item, true, &v.buffer)
+			err = cmp.Or(readErr, err)
+		}
 		if slices.ContainsFunc(item.Blobs, func(blob storageapi.BlobRef) bool { return isIncomplete[blob.Upload] }) {
 			err = wire.ErrNotFound
 		}
@@ -53,17 +59,15 @@ func (v *verifier) findDamaged(ctx context.Context, items []engine.Item) (damage
 	return damaged, firstErr
 }
 
-// readLocalCopies reads the payload and the chunk files of item.
-func (v *verifier) readLocalCopies(ctx context.Context, item *engine.Item) error {
-	_, damage := v.replica.readRecord(item, true, &v.buffer)
+func (v *verifier) readChunkFiles(ctx context.Context, item *engine.Item) (damage error) {
 	for _, blob := range item.Blobs {
 		for index := uint32(0); blob.IsInChunkFiles() && index < blob.ChunkCount && ctx.Err() == nil; index++ {
 			var err error
-			v.buffer, err = v.replica.appendChunkFile(v.buffer[:0], storageapi.ChunkID{User: item.User, Blob: blob, Index: index}.SelectAll())
-			damage = cmp.Or(damage, err, v.pacer.Wait(ctx, len(v.buffer)))
+			v.buffer, err = v.replica.appendChunkFileInBulk(ctx, v.class, v.buffer[:0], storageapi.ChunkID{User: item.User, Blob: blob, Index: index})
+			damage = cmp.Or(damage, err)
 		}
 	}
-	return cmp.Or(damage, v.pacer.Wait(ctx, max(item.Pointer.GetLength(true), minScrubReadBytes)))
+	return damage
 }
 
 // findIncompleteUploads returns the uploads of items that have a chunk which no
@@ -94,7 +98,7 @@ func (r *replica) serveFindDamaged(request *wire.Decoder, reply []byte) ([]byte,
 	}
 	ctx, cancel := context.WithTimeout(r.ctx, peerCallTimeout)
 	defer cancel()
-	damaged, err := (&verifier{replica: r, looksUpChunks: true}).findDamaged(ctx, page.Items)
+	damaged, err := (&verifier{replica: r, class: iosched.Foreground, looksUpChunks: true}).findDamaged(ctx, page.Items)
 	if err != nil {
 		return nil, err
 	}

@@ -107,10 +107,15 @@ func (r *replica) refuseRemoteImport() error {
 // Their callers repeat them until they have taken effect.
 func (r *replica) proposeCommands(commands []storageapi.Command) {
 	for group := range slices.Chunk(commands, storageapi.MaxBatchCommands) {
-		batch := storageapi.BatchHeader{Partition: r.partition.ID()}.Append(nil)
-		for index := range group {
-			batch = group[index].Append(batch)
-		}
-		r.group.Propose(multiraft.Proposal{Data: batch})
+		r.group.Propose(multiraft.Proposal{Data: r.encodeCommands(group)})
 	}
+}
+
+// encodeCommands returns a batch of at most storageapi.MaxBatchCommands commands.
+func (r *replica) encodeCommands(commands []storageapi.Command) []byte {
+	batch := storageapi.BatchHeader{Partition: r.partition.ID()}.Append(nil)
+	for index := range commands {
+		batch = commands[index].Append(batch)
+	}
+	return batch
 }

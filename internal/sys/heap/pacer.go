@@ -20,7 +20,9 @@ const (
 	intervalPerGoroutine   = time.Millisecond
 	maxHeadroomBytes       = 2 << 30
 	maxHeadroomBytesPerCPU = 192 << 20
-	defaultGCPercent       = 100
+	// The headroom is at most 1/memoryDivisor of the memory, most of which the page cache needs.
+	memoryDivisor    = 8
+	defaultGCPercent = 100
 	// minScannedBytes is the runtime's minimum heap goal, which scales with GOGC.
 	minScannedBytes = 4 << 20
 )
@@ -46,6 +48,7 @@ type usage struct {
 	// allocatedBytes is cumulative. GOGC is a percentage of scannedBytes.
 	allocatedBytes, scannedBytes uint64
 	goroutineCount, cpuCount     int
+	memoryLimitBytes             uint64
 }
 
 func readUsage() usage {
@@ -55,7 +58,7 @@ func readUsage() usage {
 	metrics.Read(samples)
 	current := usage{
 		sampledAt: time.Now(), allocatedBytes: samples[0].Value.Uint64(),
-		goroutineCount: runtime.NumGoroutine(), cpuCount: runtime.GOMAXPROCS(0),
+		goroutineCount: runtime.NumGoroutine(), cpuCount: runtime.GOMAXPROCS(0), memoryLimitBytes: uint64(ReadMemoryLimit()),
 	}
 	for _, sample := range samples[1:] {
 		current.scannedBytes += sample.Value.Uint64()
@@ -91,5 +94,8 @@ func (p *pacer) computeGCPercent(current usage) int {
 	interval := min(minCollectionInterval+time.Duration(current.goroutineCount)*intervalPerGoroutine, maxCollectionInterval)
 	headroomBytes := uint64(max(bytesPerSecond, p.bytesPerSecond) * interval.Seconds())
 	headroomBytes = min(headroomBytes, uint64(current.cpuCount)*maxHeadroomBytesPerCPU, maxHeadroomBytes)
+	if current.memoryLimitBytes > 0 {
+		headroomBytes = min(headroomBytes, current.memoryLimitBytes/memoryDivisor)
+	}
 	return max(int(100*headroomBytes/max(current.scannedBytes, minScannedBytes)), defaultGCPercent)
 }

@@ -1,0 +1,138 @@
+package engine
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+)
+
+const (
+	maxReportedUploads = 1 << 16
+	// expiredBatchSize bounds how long applying the deletions of a batch holds a partition's lock.
+	expiredBatchSize = 256
+	// seekEntryCount is the cost of opening a span's iterators, in entries.
+	seekEntryCount = 64
+)
+
+var errEndOfRange = errors.New("the visit has reached the end of its range")
+
+// visitRange is visitEntries up to the end of users.
+func (v *View) visitRange(kind EntryKind, users wire.Range, visit func(item *Item, isFenced bool) error) error {
+	err := v.visitEntries(kind, users.Start, 0, func(item *Item, isFenced bool) error {
+		if !users.Contains(item.User) {
+			return errEndOfRange
+		}
+		return visit(item, isFenced)
+	})
+	if errors.Is(err, errEndOfRange) {
+		return nil
+	}
+	return err
+}
+
+// visitFirstUsers passes visit the entries of the kinds up to lastKind, one kind after another,
+// for as many of users as have minRecordCount records. It returns the end of those users.
+func (v *View) visitFirstUsers(users wire.Range, minRecordCount int, lastKind EntryKind, visit func(item *Item, isFenced bool) error) (wire.StorageID, error) {
+	var lastUser wire.StorageID
+	recordCount := 0
+	err := v.visitRange(KindRecord, users, func(item *Item, isFenced bool) error {
+		if recordCount >= minRecordCount && item.User != lastUser {
+			users.End = item.User
+			return errEndOfRange
+		}
+		lastUser, recordCount = item.User, recordCount+1
+		return visit(item, isFenced)
+	})
+	for kind := KindRetained; kind <= lastKind && err == nil; kind++ {
+		err = v.visitRange(kind, users, visit)
+	}
+	return users.End, err
+}
+
+// workSearch is the state of one call of FindWork.
+type workSearch struct {
+	WorkRequest
+	view            *View
+	report          WorkReport
+	expired         []Item
+	deadUploadCount int
+}
+
+// scanSpan returns a span of the first of users, and its end.
+func (s *workSearch) scanSpan(users wire.Range) (_ span, end wire.StorageID, err error) {
+	scanned, uploads := span{start: users.Start, dueAt: neverDue}, newUploadClassifier(s.view)
+	s.report.ScannedEntryCount += seekEntryCount
+	end, err = s.view.visitFirstUsers(users, spanEntryCount, KindUpload, func(item *Item, isFenced bool) error {
+		s.report.ScannedEntryCount++
+		switch {
+		case item.Deleted:
+			return nil
+		case item.Kind == KindUpload:
+			found, err := uploads.classifyUpload(item, isFenced)
+			s.addUpload(&scanned, found)
+			return err
+		case isFenced:
+			return nil
+		default:
+			uploads.addReferences(item)
+			return s.addRecord(&scanned, item)
+		}
+	})
+	slices.Sort(scanned.ownerHashes)
+	return scanned, end, err
+}
+
+func (s *workSearch) addRecord(scanned *span, item *Item) error {
+	dueAt := item.getDueTime()
+	if item.Kind == KindRetained {
+		// The hold may be newer than the view. Its checkpoint then makes the span due again.
+		dueAt = 0
+		if s.view.partition.isHeld(item.User) {
+			dueAt = neverDue
+		}
+	} else if len(item.Blobs) > 0 {
+		scanned.ownerHashes = append(scanned.ownerHashes, hashRecordKey(item.Key))
+	}
+	scanned.dueAt = min(scanned.dueAt, dueAt)
+	if dueAt >= s.Now.Unix() {
+		return nil
+	}
+	s.expired = append(s.expired, item.Clone())
+	if len(s.expired) < expiredBatchSize {
+		return nil
+	}
+	return s.flushExpired()
+}
+
+func (s *workSearch) flushExpired() error {
+	batch := s.expired
+	if len(batch) == 0 {
+		return nil
+	}
+	s.expired = nil
+	return s.HandleExpired(batch)
+}
+
+func (s *workSearch) addUpload(scanned *span, found classifiedUpload) {
+	if found.isOpen {
+		scanned.openUploads = append(scanned.openUploads, found.UserUpload)
+	}
+	if !found.isDead {
+		return
+	}
+	scanned.dueAt = 0
+	s.deadUploadCount++
+	if s.deadUploadCount <= maxReportedUploads {
+		s.report.DeadUploads = append(s.report.DeadUploads, found.UserUpload)
+	} else if index := rand.IntN(s.deadUploadCount); index < maxReportedUploads {
+		s.report.DeadUploads[index] = found.UserUpload
+	}
+}
+
+func (p *Partition) isHeld(user wire.StorageID) bool {
+	p.mutex.RLock()
+	defer p.mutex.RUnlock()
+	return p.users[user].IsHeld()
+}
