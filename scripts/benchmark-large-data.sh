@@ -13,6 +13,7 @@
 #   APP_RATE          requests per second of the app workload (default: 50000)
 #   DURATION_SECONDS  length of each measurement (default: 20)
 #   SETTLE_SECONDS    pause after the preload (default: 60)
+#   REBUILD_TIMEOUT_SECONDS  limit of the rebuild (default: 3600)
 set -euo pipefail
 export LC_ALL=C
 # shellcheck source=scripts/lib/cluster.sh
@@ -64,8 +65,11 @@ step_backup() {
 	time_command "full backup" "$binary" backup create --full
 }
 
+# wait_for_partitions CONDITION waits until the count of incomplete partitions meets a jq condition.
 wait_for_partitions() {
+	local deadline=$((SECONDS + ${REBUILD_TIMEOUT_SECONDS:-3600}))
 	until "$binary" status --json | jq -e ".partitions.under_replicated + .partitions.moving | $1" >/dev/null; do
+		((SECONDS < deadline)) || return 1
 		sleep 0.2
 	done
 }
@@ -75,6 +79,7 @@ step_rebuild() {
 	local node=storage-3 command timer_pid
 	mapfile -t command < <(get_node_field "$node" 'command[]')
 	kill -s KILL "$(get_node_field "$node" pid)"
+	tail --pid "$(get_node_field "$node" pid)" --follow /dev/null
 	rm -rf "$directory/cluster/$node"
 	"${command[@]}" >>"$(get_node_field "$node" log_file)" 2>&1 &
 	limit_node "$node" $!

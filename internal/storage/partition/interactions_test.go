@@ -117,14 +117,16 @@ func TestScanCanCarryOnPastDamagedRecords(t *testing.T) {
 			return bytes.ReplaceAll(contents, newMeta(newValue(1, 100)), newMeta(nil))
 		})
 	}
-	for _, includeValues := range []bool{false, true} {
-		scan := storageapi.Scan{User: user, IncludeValues: includeValues}
-		_, err := c.client.Scan(t.Context(), scan)
-		testutil.RequireError(t, err, wire.ErrCorrupt)
-		scan.ToleratesDamage = true
-		records, _ := c.scanAll(scan)
-		if len(records) != 3 || len(records[0].Meta) == 0 || len(records[1].Meta) != 0 || !bytes.Equal(records[1].Key, newKey(1)) || len(records[2].Meta) == 0 {
-			t.Fatalf("records = %+v, expected three of which only the second lacks Meta", records)
-		}
+	// The index has its own copy of each meta.
+	if records, _ := c.scanAll(storageapi.Scan{User: user}); len(records) != 3 || !bytes.Equal(records[1].Meta, newMeta(newValue(1, 100))) {
+		t.Fatalf("records = %+v, expected three with their Meta", records)
+	}
+	scan := storageapi.Scan{User: user, IncludeValues: true}
+	_, err := c.client.Scan(t.Context(), scan)
+	testutil.RequireError(t, err, wire.ErrCorrupt)
+	scan.ToleratesDamage = true
+	records, _ := c.scanAll(scan)
+	if len(records) != 3 || len(records[0].Meta) == 0 || len(records[1].Meta) != 0 || !bytes.Equal(records[1].Key, newKey(1)) || len(records[2].Meta) == 0 {
+		t.Fatalf("records = %+v, expected three of which only the second lacks Meta", records)
 	}
 }
