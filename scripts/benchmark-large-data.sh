@@ -2,7 +2,7 @@
 # Usage: scripts/benchmark-large-data.sh STEP...
 #
 # Measures a cluster whose records are larger than the memory of its storage nodes, as in
-# docs/capacity.md. It preloads a fresh cluster, and then runs the steps: listings, app, backup
+# docs/capacity.md. It runs the steps on a fresh cluster: preload, then any of listings, app, backup
 # and rebuild. It needs root, jq, the memory and blkio controllers of cgroup version 1, and
 # `make build`. It reads the variables of lib/cluster.sh and these:
 #
@@ -53,6 +53,13 @@ measure() {
 	measure_load "$1" "${data_set[@]}" --reuse-objects --erasure-rate 0 --read-back 100 --duration "${DURATION_SECONDS:-20}s" "${@:2}"
 }
 
+step_preload() {
+	time_command preload run_bench "${data_set[@]}" --setup-only
+	sleep "${SETTLE_SECONDS:-60}"
+	echo "MB on storage-1: $(find "$directory/cluster/storage-1" -type d '(' -name log -o -name packs -o -name index ')' \
+		-execdir du --summarize --block-size 1MB {} + | xargs)"
+}
+
 # Each user is drawn about once, so nearly every listing is that user's first.
 step_listings() {
 	measure listings --distribution uniform --warmup 0s --rate $((${LISTING_RATE:-2500} * 2)) --list-fraction 0.5
@@ -74,6 +81,12 @@ wait_for_partitions() {
 	done
 }
 
+time_rebuild() {
+	local start_seconds=$SECONDS
+	wait_for_partitions '. == 0' || echo "the rebuild has not ended"
+	echo "rebuild of $1: $(du --summarize --block-size 1MB "$directory/cluster/$1" 2>/dev/null | cut -f 1) MB in $((SECONDS - start_seconds)) s"
+}
+
 # One node returns with an empty disk, beside a light load.
 step_rebuild() {
 	local node=storage-3 command timer_pid
@@ -84,7 +97,7 @@ step_rebuild() {
 	"${command[@]}" >>"$(get_node_field "$node" log_file)" 2>&1 &
 	limit_node "$node" $!
 	wait_for_partitions '. > 0'
-	time_command "rebuild of $node" wait_for_partitions '. == 0' &
+	time_rebuild "$node" &
 	timer_pid=$!
 	measure rebuild --rate 10000
 	wait "$timer_pid"
@@ -100,10 +113,6 @@ done < <(query_nodes 'select(.role == "storage") | "\(.name) \(.pid)"')
 # The kernel counts a group's requests only on a device that has a limit.
 echo "$(findmnt --noheadings --output MAJ:MIN --target "$directory" | xargs) 1000000000" >"$disk_group/blkio.throttle.read_iops_device"
 
-count_disk_use time_command preload run_bench "${data_set[@]}" --setup-only
-sleep "${SETTLE_SECONDS:-60}"
-echo "MB on storage-1: $(find "$directory/cluster/storage-1" -type d '(' -name log -o -name packs -o -name index ')' \
-	-execdir du --summarize --block-size 1MB {} + | xargs)"
 for step; do
 	count_disk_use "step_$step"
 done

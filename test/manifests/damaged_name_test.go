@@ -99,13 +99,17 @@ func TestDamagedNameBlocksNoHoldExportAndCanBeDeleted(t *testing.T) {
 	listObjects := func() (*s3.ListObjectsV2Output, error) {
 		return f.s3.ListObjectsV2(t.Context(), &s3.ListObjectsV2Input{Bucket: &user})
 	}
-	if listing, err := listObjects(); err == nil {
-		t.Fatalf("the listing has %d objects, and hides that one is unreadable", len(listing.Contents))
+	// The index has a second copy of the name.
+	if listing, err := listObjects(); err != nil || len(listing.Contents) != 3 || *listing.Contents[0].Key != currentName {
+		t.Fatalf("listing = %+v, error = %v, expected the unreadable object too", listing, err)
+	}
+	if _, err := f.s3.Get(t.Context(), user, currentName); err == nil || harness.GetErrorCode(err) == "NoSuchKey" {
+		t.Fatalf("reading the damaged object: error = %v, expected a failure", err)
 	}
 	var report client.DamageReport
 	harness.RequireNoError(t, json.Unmarshal([]byte(f.TryCLI("damage", "list", "--json").Stdout), &report))
-	if len(report.Damaged) != 2 || report.Damaged[0].Key != "" || report.Damaged[0].IsHeld || !report.Damaged[1].IsHeld {
-		t.Fatalf("damage list = %+v, expected an object without a key, and a held copy", report)
+	if len(report.Damaged) != 2 || report.Damaged[0].Key != currentName || report.Damaged[0].IsHeld || !report.Damaged[1].IsHeld {
+		t.Fatalf("damage list = %+v, expected the object and a held copy", report)
 	}
 	currentID, heldID := report.Damaged[0].ObjectID, report.Damaged[1].ObjectID
 	for _, refused := range [][]string{{currentID}, {heldID, "--yes"}, {"", "--yes"}, {currentID[:2], "--yes"}} {
