@@ -34,9 +34,6 @@ type Client struct {
 	adoptions sync.Map
 	// abortCount counts the aborts of uploads that are in progress.
 	abortCount atomic.Int32
-	// laggingChunkCount counts the chunks that were acknowledged to the caller
-	// while a replica's write of them is still in flight.
-	laggingChunkCount atomic.Int32
 }
 
 // New returns a client that finds partitions through watcher.

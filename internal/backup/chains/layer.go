@@ -95,8 +95,6 @@ func readChain(ctx context.Context, files repository.Repository, name string) (c
 	return append(layers, newest), nil
 }
 
-func (c chain) getNewest() *layer { return c[len(c)-1] }
-
 func (c chain) sumBytes() int64 {
 	var totalBytes int64
 	for _, l := range c {

@@ -101,13 +101,14 @@ func (d *disk) loadDirectory() (err error) {
 		return err
 	}
 	cluster, node := d.store.config.Cluster, d.store.config.Endpoint.ID()
-	if found.id == 0 {
+	switch {
+	case found.id == 0:
 		// Any volumes here stay as strays, from which the controller may restore members.
 		found = identity{cluster: cluster, node: node, id: newDiskID(), revision: 1}
 		err = d.createIdentity(found)
-	} else if found.cluster != cluster {
+	case found.cluster != cluster:
 		err = fmt.Errorf("the disk belongs to cluster %s, and this is cluster %s: %w", found.cluster, cluster, wire.ErrConflict)
-	} else if found.node != node {
+	case found.node != node:
 		found, err = d.takeOver(found)
 	}
 	if err != nil {

@@ -148,10 +148,10 @@ func (e *repairEnvironment) ListDifferences(targets []blobapi.Target, digests *p
 func (e *repairEnvironment) logCopyFailure(message string, err error) {
 	e.disk.health.recordCopyFailure(message, err)
 	if errors.Is(err, wire.ErrUnavailable) || errors.Is(err, wire.ErrStale) {
-		e.disk.logger.Debug(message, "volume", e.volume.String(), "error", err)
+		e.disk.logger.Debug("a volume was not copied", "cause", message, "volume", e.volume.String(), "error", err)
 		return
 	}
-	e.disk.failureLog.Do(func() { e.disk.logger.Warn(message, "volume", e.volume.String(), "error", err) })
+	e.disk.failureLog.Do(func() { e.disk.logger.Warn("a volume was not copied", "cause", message, "volume", e.volume.String(), "error", err) })
 }
 
 func (e *repairEnvironment) fetchListing(target blobapi.Target, digests *protocol.Digests) (*protocol.Listing, error) {

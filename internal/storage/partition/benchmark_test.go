@@ -3,7 +3,6 @@ package partition
 import (
 	"context"
 	"encoding/binary"
-	"io"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -94,14 +93,4 @@ func BenchmarkPhotoWrites(b *testing.B) {
 		}
 		return err
 	})
-}
-
-func BenchmarkNoteExport(b *testing.B) {
-	c, payload := newTestCluster(b, 1, Config{}), newValue(0, 1150)
-	runOperations(b, b.N, 2048, func(number int) error { return c.putNote(number*8, payload) })
-	leader, _ := c.findLeader()
-	b.ResetTimer()
-	_, err := leader.server.Export(b.Context(), 0, 0, io.Discard)
-	testutil.RequireNoError(b, err)
-	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "op/s")
 }

@@ -66,7 +66,7 @@ func (r *replica) appendChunk(ctx context.Context, buffer []byte, id storageapi.
 // pinnedView is a current view whose blobs are not deleted until it is closed.
 type pinnedView struct {
 	*engine.View
-	// pin is nil below wire.ClusterVersion2, where the view itself keeps its chunk files.
+	// pin is nil on a server without volumes, where the view itself keeps its chunk files.
 	pin *storageclient.Pin
 }
 

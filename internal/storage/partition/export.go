@@ -13,58 +13,33 @@ import (
 	"github.com/harbornote/shredstore/internal/sys/iosched"
 )
 
-// Export writes a consistent copy of a partition that includes every write
-// acknowledged before the call. Only the leader exports. Unless sinceIndex is
-// zero, the stream holds only the later changes; if those are no longer known it
-// is a full stream, and the returned header has a zero SinceIndex.
-func (s *Server) Export(ctx context.Context, partition wire.PartitionID, sinceIndex uint64, output io.Writer) (export.Header, error) {
-	r, err := s.beginCall(partition, wire.RoleStorage)
-	if err != nil {
-		return export.Header{}, err
-	}
-	defer s.calls.Done()
-	view, err := r.openPinnedView(ctx)
-	if err != nil {
-		return export.Header{}, err
-	}
-	defer view.Close()
-	return r.exportView(ctx, view, export.Header{SinceIndex: sinceIndex}, output)
-}
-
-// exportView completes header and writes the stream that it describes.
-func (r *replica) exportView(ctx context.Context, view *pinnedView, header export.Header, output io.Writer) (export.Header, error) {
+// exportView completes header and writes the snapshot that it describes. A snapshot has no chunks. Even a
+// full one has the tombstones, because its receiver goes on to answer for the same history as the sender.
+func (r *replica) exportView(ctx context.Context, view *engine.View, header export.Header, output io.Writer) error {
 	header.Partition, header.Index = r.partition.ID(), view.GetIndex()
 	if !view.KnowsChangesSince(header.SinceIndex) {
 		header.SinceIndex = 0
 	}
 	writer, err := export.NewWriter(output, header)
 	if err != nil {
-		return export.Header{}, err
+		return err
 	}
-	e := exporter{replica: r, view: view, writer: writer, isSnapshot: len(header.ReplicaState) > 0}
+	e := exporter{replica: r, view: view, writer: writer}
 	if err := view.VisitUsers(wire.StorageID{}, header.SinceIndex, e.writeUser); err != nil {
-		return export.Header{}, err
+		return err
 	}
-	lastKind := engine.KindRecord
-	if e.isSnapshot {
-		lastKind = engine.KindHold
-	}
-	for kind := range lastKind + 1 {
+	for kind := range engine.KindHold + 1 {
 		if err := e.writeEntries(ctx, kind, header.SinceIndex); err != nil {
-			return export.Header{}, err
+			return err
 		}
 	}
-	return header, writer.Close()
+	return writer.Close()
 }
 
 type exporter struct {
 	replica *replica
-	view    *pinnedView
+	view    *engine.View
 	writer  *export.Writer
-	// A snapshot has no chunks. Even a full one has the tombstones, because its
-	// receiver goes on to answer for the same history as the sender.
-	isSnapshot bool
-	chunk      []byte
 }
 
 func (e *exporter) writeUser(user wire.StorageID, state engine.UserState, config []byte) error {
@@ -78,7 +53,7 @@ func (e *exporter) writeUser(user wire.StorageID, state engine.UserState, config
 func (e *exporter) writeEntries(ctx context.Context, kind engine.EntryKind, sinceIndex uint64) error {
 	var page []engine.Item
 	pageBytes := 0
-	err := e.view.VisitEntries(kind, wire.StorageID{}, sinceIndex, e.isSnapshot || sinceIndex > 0, func(item *engine.Item) error {
+	err := e.view.VisitEntries(kind, wire.StorageID{}, sinceIndex, true, func(item *engine.Item) error {
 		if kind >= engine.KindUpload {
 			record := storageapi.Record{Key: item.Key, Revision: item.Revision, Deleted: item.Deleted, Value: item.Inline}
 			return e.writer.WriteItem(&export.Item{Kind: engine.ExportKinds[kind], User: item.User, Record: record})
@@ -100,7 +75,7 @@ func (e *exporter) writeEntries(ctx context.Context, kind engine.EntryKind, sinc
 // writePage lets a snapshot carry on past a record that no replica can read, which
 // would otherwise keep every other record of the partition from being rebuilt.
 func (e *exporter) writePage(ctx context.Context, page []engine.Item) error {
-	toleratesDamage := e.isSnapshot && e.view.GetChunkFilePhase() != engine.ChunkFilesOpen
+	toleratesDamage := e.view.GetChunkFilePhase() != engine.ChunkFilesOpen
 	records, damage, err := e.replica.readInBulk(ctx, iosched.Repair, page)
 	for index := 0; index < len(page) && err == nil; index++ {
 		item := export.Item{Kind: engine.ExportKinds[page[index].Kind], User: page[index].User, Record: records[index], IsDamaged: damage[index] != nil}
@@ -109,21 +84,7 @@ func (e *exporter) writePage(ctx context.Context, page []engine.Item) error {
 				return fmt.Errorf("no replica has an intact copy of a record at revision %d: %w", item.Record.Revision, wire.ErrCorrupt)
 			}
 		}
-		if err = e.writer.WriteItem(&item); err == nil && !e.isSnapshot {
-			err = e.writeChunks(ctx, &item)
-		}
+		err = e.writer.WriteItem(&item)
 	}
 	return errors.Join(err, ctx.Err(), e.replica.ctx.Err())
-}
-
-func (e *exporter) writeChunks(ctx context.Context, item *export.Item) (err error) {
-	for id := range storageapi.EnumerateChunks(item.User, item.Record.Blobs...) {
-		if e.chunk, err = e.replica.appendPinnedChunk(ctx, e.view, e.chunk[:0], id); err != nil {
-			return err
-		}
-		if err := e.writer.WriteChunk(e.chunk); err != nil {
-			return err
-		}
-	}
-	return nil
 }

@@ -2,7 +2,10 @@ package partition
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"io"
+	"sync"
 	"testing"
 
 	"github.com/harbornote/shredstore/internal/api/export"
@@ -11,11 +14,44 @@ import (
 	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
 
+// exportWithChunks converts a snapshot to a backup stream of format 1, in which each record's chunks follow it.
+func (n *testNode) exportWithChunks(ctx context.Context, sinceIndex uint64, output io.Writer) (export.Header, error) {
+	r := n.getReplica()
+	view, err := r.openPinnedView(ctx)
+	if err != nil {
+		return export.Header{}, err
+	}
+	defer view.Close()
+	input, snapshot := io.Pipe()
+	var exporting sync.WaitGroup
+	defer exporting.Wait()
+	defer input.Close()
+	exporting.Go(func() {
+		snapshot.CloseWithError(r.exportView(ctx, view.View, export.Header{SinceIndex: sinceIndex, ReplicaState: []byte{1}}, snapshot))
+	})
+	reader := testutil.RequireValue(export.NewReader(input))
+	header := reader.Header()
+	header.ReplicaState = nil
+	writer := testutil.RequireValue(export.NewWriter(output, header))
+	err = export.VisitItems(reader, func(item *export.Item) error {
+		if item.Kind > export.KindRecord || (item.Record.Deleted && header.SinceIndex == 0) {
+			return nil
+		}
+		err := writer.WriteItem(item)
+		for id := range storageapi.EnumerateChunks(item.User, item.Record.Blobs...) {
+			chunk, readErr := r.appendPinnedChunk(ctx, view, nil, id)
+			err = errors.Join(err, readErr, writer.WriteChunk(chunk))
+		}
+		return err
+	})
+	return header, errors.Join(err, writer.Close())
+}
+
 func (c *testCluster) exportPartition(sinceIndex uint64) ([]byte, export.Header) {
 	c.t.Helper()
 	leader, _ := c.findLeader()
 	var stream bytes.Buffer
-	header, err := leader.server.Export(c.t.Context(), 0, sinceIndex, &stream)
+	header, err := leader.exportWithChunks(c.t.Context(), sinceIndex, &stream)
 	testutil.RequireNoError(c.t, err)
 	return stream.Bytes(), header
 }
@@ -101,7 +137,7 @@ func TestSlowExportKeepsItsValuesWithoutStoppingReclamation(t *testing.T) {
 	input, output := io.Pipe()
 	defer input.Close()
 	go func() {
-		_, err := leader.server.Export(t.Context(), 0, 0, output)
+		_, err := leader.exportWithChunks(t.Context(), 0, output)
 		output.CloseWithError(err)
 	}()
 	reader, err := export.NewReader(input)

@@ -134,6 +134,5 @@ type snapshot struct {
 }
 
 func (s snapshot) Write(ctx context.Context, sinceIndex uint64, output io.Writer) error {
-	_, err := s.replica.exportView(ctx, &pinnedView{View: s.View}, export.Header{SinceIndex: sinceIndex, ReplicaState: s.EncodeState()}, output)
-	return err
+	return s.replica.exportView(ctx, s.View, export.Header{SinceIndex: sinceIndex, ReplicaState: s.EncodeState()}, output)
 }
