@@ -50,7 +50,10 @@ func TestReturningNodeGetsTheChunksAndDeletionsThatItMissed(t *testing.T) {
 	f.Nodes[0].Stop()
 	f.deleteChunks(early[:5])
 	live := slices.Concat(early[5:], f.writeChunks(20, testChunkBytes))
-	f.waitUntil("the volumes are under-replicated", func() bool { return f.Assess().Counts.UnderReplicated > 0 })
+	f.waitUntil("the node counts as down, and the volumes as under-replicated", func() bool {
+		assessment := f.Assess()
+		return assessment.Disks[f.Nodes[0].ID][0].Problem != "" && assessment.Counts.UnderReplicated > 0
+	})
 	if f.Assess().CheckSafeToStop(f.NodeIDs()[1:2]) == "" {
 		t.Error("a second node is called safe to stop")
 	}
