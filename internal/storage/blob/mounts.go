@@ -111,12 +111,16 @@ func (d *disk) storeMountPoint() error {
 	mounts.writeMutex.Lock()
 	defer mounts.writeMutex.Unlock()
 	current := knownMount{Point: d.mountPoint, Disk: d.identity.Load().id}
+	if isWithin(resolveLinks(path), current.Point) {
+		current = knownMount{} // The file is present only while that mount is, and may move together with the blobs.
+	}
 	if path == "" || mounts.getAll()[d.directory] == current {
 		return nil
 	}
 	next := map[string]knownMount{}
 	maps.Copy(next, mounts.getAll())
 	next[d.directory] = current
+	maps.DeleteFunc(next, func(_ string, known knownMount) bool { return known == knownMount{} })
 	encoded, err := json.Marshal(next)
 	if err == nil {
 		err = durable.ReplaceFile(vfs.Default, path, encoded)
@@ -135,10 +139,6 @@ func (d *disk) storeMountPoint() error {
 func (d *disk) checkIsMounted() error {
 	known, exists := d.store.mounts.getAll()[d.directory]
 	if !exists || known.Point == d.mountPoint || !isWithin(known.Point, d.mountPoint) {
-		return nil
-	}
-	// The data directory lay on the same filesystem and is present, so its content was moved.
-	if isWithin(resolveLinks(d.store.config.MountsFile), known.Point) {
 		return nil
 	}
 	if found, err := d.readIdentity(); err != nil || found.id == known.Disk {

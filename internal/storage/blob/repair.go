@@ -151,7 +151,9 @@ func (e *repairEnvironment) logCopyFailure(message string, err error) {
 		e.disk.logger.Debug("a volume was not copied", "cause", message, "volume", e.volume.String(), "error", err)
 		return
 	}
-	e.disk.failureLog.Do(func() { e.disk.logger.Warn("a volume was not copied", "cause", message, "volume", e.volume.String(), "error", err) })
+	e.disk.failureLog.Do(func() {
+		e.disk.logger.Warn("a volume was not copied", "cause", message, "volume", e.volume.String(), "error", err)
+	})
 }
 
 func (e *repairEnvironment) fetchListing(target blobapi.Target, digests *protocol.Digests) (*protocol.Listing, error) {
