@@ -43,12 +43,10 @@ func (n *Node) MountLoopDiskWithSectors(sectorBytes int) *LoopDisk {
 // MountLoopDiskAt is MountLoopDiskWithSectors for any directory and size.
 func (n *Node) MountLoopDiskAt(directory string, sectorBytes int, imageBytes int64) *LoopDisk {
 	n.t.Helper()
-	disk := MountLoopFilesystem(n.t, directory, LoopOptions{
+	return MountLoopFilesystem(n.t, directory, LoopOptions{
 		SectorBytes: sectorBytes, ImageBytes: imageBytes, MountOptions: "errors=remount-ro,noinit_itable",
 		FormatCommand: []string{"mkfs.ext4", "-q", "-F", "-b", strconv.Itoa(sectorBytes)},
 	})
-	n.t.Cleanup(n.Kill)
-	return disk
 }
 
 // MountLoopFilesystem mounts a new filesystem until the test ends. It skips the test where that is not possible.
