@@ -13,10 +13,11 @@ const (
 	// the live bytes. With the growth until the next pass and the index, a large node
 	// then stays within 1.6 times its live bytes.
 	maxGarbageRatio = 0.33
-	// A growing node also keeps graceSeconds of its growth, up to maxGraceBytes:
-	// the longer a file waits, the less of it is left to copy.
-	graceSeconds  = 3
-	maxGraceBytes = 384 << 20
+	// A growing node also keeps graceSeconds of its growth, within 1/graceDiskDivisor of the free
+	// space and what the page cache holds. A note is overwritten again and again during a session,
+	// so copying it earlier is mostly wasted.
+	graceSeconds     = 30
+	graceDiskDivisor = 16
 	// A log that is not idle may keep recycleSeconds of its growth in freed segments,
 	// within these bounds. Deleting one costs a discard, and its successor an allocation.
 	recycleSeconds   = 2
@@ -182,7 +183,7 @@ func (p compactionPolicy) selectSparseFiles(candidates []*candidate) (victims, k
 		garbageBytes += file.getGarbageBytes()
 	}
 	slices.SortFunc(candidates, func(a, b *candidate) int { return cmp.Compare(a.getUtilization(), b.getUtilization()) })
-	graceBytes := min(graceSeconds*p.growthBytesPerSecond, maxGraceBytes)
+	graceBytes := min(graceSeconds*p.growthBytesPerSecond, p.freeDiskBytes/graceDiskDivisor, p.maxUnsortedBytes/2)
 	allowedGarbageBytes := min(int64(maxGarbageRatio*float64(liveBytes))+graceBytes, p.freeDiskBytes/2)
 	garbageDivisor := int64(minGarbageDivisor)
 	if p.isDiskFull {
