@@ -71,26 +71,35 @@ func TestStorageNodeWithFailedDiskIsRebuiltElsewhere(t *testing.T) {
 	}
 }
 
-// Without writes, no sync times out, so the node goes on leading. The first finished move
-// blocks its agent, which deletes that replica. The later moves must not depend on it.
-func TestMovesFinishWhileTheLeadersAgentIsBlocked(t *testing.T) {
-	t.Parallel()
-	cluster := harness.New(t, harness.Options{KeyNodeCount: 3, StorageNodeCount: 4, GatewayCount: 1, PartitionCount: 8})
-	node := cluster.GetNode("storage-4")
-	disk := node.MountLoopDisk()
-	cluster.StartNodes(cluster.ListNodes(wire.AllRoles)...)
-	harness.RequireNoError(t, cluster.WriteClientFiles(t.Context()))
-	waitUntilReplicated(t, cluster, nil)
-	harness.WaitUntil(t, node.Name+" leads two partitions", func() error {
-		status, err := cluster.Client.GetNode(t.Context(), node.Name)
-		if err == nil && status.LeaderCount < 2 {
-			return fmt.Errorf("it leads %d partitions", status.LeaderCount)
-		}
-		return err
-	})
-	disk.Freeze()
-	cluster.RunCLI("policy", "--repair-delay", "1s", "--max-moves-per-node", "1")
-	waitUntilReplicated(t, cluster, map[string]int{node.Name: 0})
+// Without writes no sync times out, so in both faults the node goes on leading. On the hung
+// disk, the first finished move blocks its agent, which deletes that replica.
+func TestMovesFinishWithoutTheLeadersAgent(t *testing.T) {
+	for name, injectFault := range map[string]func(*harness.Cluster, *harness.Node, *harness.LoopDisk){
+		"hung disk": func(_ *harness.Cluster, _ *harness.Node, disk *harness.LoopDisk) { disk.Freeze() },
+		"cut off from the controller": func(cluster *harness.Cluster, node *harness.Node, _ *harness.LoopDisk) {
+			cluster.Network.Partition([]*harness.Node{node}, cluster.ListNodes(wire.RoleKey))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := harness.New(t, harness.Options{KeyNodeCount: 3, StorageNodeCount: 4, GatewayCount: 1, PartitionCount: 8, Partitionable: true})
+			node := cluster.GetNode("storage-4")
+			disk := node.MountLoopDisk()
+			cluster.StartNodes(cluster.ListNodes(wire.AllRoles)...)
+			harness.RequireNoError(t, cluster.WriteClientFiles(t.Context()))
+			waitUntilReplicated(t, cluster, nil)
+			harness.WaitUntil(t, node.Name+" leads two partitions", func() error {
+				status, err := cluster.Client.GetNode(t.Context(), node.Name)
+				if err == nil && status.LeaderCount < 2 {
+					return fmt.Errorf("it leads %d partitions", status.LeaderCount)
+				}
+				return err
+			})
+			injectFault(cluster, node, disk)
+			cluster.RunCLI("policy", "--repair-delay", "1s", "--max-moves-per-node", "1")
+			waitUntilReplicated(t, cluster, map[string]int{node.Name: 0})
+		})
+	}
 }
 
 func TestStatusExplainsStalledMove(t *testing.T) {
