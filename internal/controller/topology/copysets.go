@@ -2,12 +2,13 @@ package topology
 
 import (
 	"math/rand/v2"
+	"slices"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
-// copysetsPerNode gives each node 18 peers, and leaves room for a repair.
-const copysetsPerNode = 9
+// maxCopysetsPerNode gives each node at most 18 peers.
+const maxCopysetsPerNode = 9
 
 // PlanCreation places the given partitions evenly on the usable nodes that are
 // up. It returns nothing if there are fewer than minNodeCount of them.
@@ -16,13 +17,7 @@ func PlanCreation(records *Records, health map[wire.NodeID]Health, partitions []
 	if len(m.usable) == 0 || len(m.usable)+len(m.surplus) < minNodeCount {
 		return nil
 	}
-	// Each copyset takes the least loaded nodes, so any prefix of the list is
-	// balanced and partitions can be dealt in rotation.
-	copysets := make([][]*candidate, min(len(m.usable)*copysetsPerNode/ReplicaCount, len(partitions)))
-	tieBreaker := rand.NewPCG(uint64(len(m.usable)), uint64(len(partitions)))
-	for index := range copysets {
-		copysets[index] = m.chooseCopyset(tieBreaker)
-	}
+	copysets := m.chooseCopysets(len(partitions))
 	for _, node := range m.usable {
 		node.leaderWeight = 0
 	}
@@ -33,6 +28,21 @@ func PlanCreation(records *Records, health map[wire.NodeID]Health, partitions []
 		m.recordMove(g)
 	}
 	return m.moves
+}
+
+// chooseCopysets returns the fewest copysets that give every node an equal share. Each
+// peer costs a busy node its own packets in every round (journal/many-nodes.md).
+// Each copyset takes the least loaded nodes, so partitions can be dealt in rotation.
+func (m *model) chooseCopysets(partitionCount int) (copysets [][]*candidate) {
+	tieBreaker := rand.NewPCG(uint64(len(m.usable)), uint64(partitionCount))
+	hasOtherShare := func(node *candidate) bool { return node.replicaWeight != m.usable[0].replicaWeight }
+	for range min(len(m.usable)*maxCopysetsPerNode/ReplicaCount, partitionCount) {
+		copysets = append(copysets, m.chooseCopyset(tieBreaker))
+		if !slices.ContainsFunc(m.usable, hasOtherShare) {
+			break
+		}
+	}
+	return copysets
 }
 
 // chooseCopyset picks nodes that are not yet peers where it can, which spreads

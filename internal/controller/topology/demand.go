@@ -9,12 +9,14 @@ import (
 )
 
 const (
-	// A node should hold at least minReplicasPerNode, so that moving one changes its
-	// share by less than the planner's tolerance.
+	// While nodes are unbalanced, partitions split until each node holds minReplicasPerNode.
+	// Moving one then changes its share by less than the planner's tolerance.
 	minReplicasPerNode = 16
 	maxReplicasPerNode = 256
 	// partitionsPerNodeSize relates the bytes of a node to those of a partition.
 	partitionsPerNodeSize = 64
+	// Nodes are unbalanced if one differs from the mean by more than these fractions.
+	maxByteImbalance, maxLoadImbalance = 0.08, 0.18
 )
 
 // Usage is what has been measured of one partition.
@@ -114,10 +116,10 @@ func AssessDemand(records *Records, usages map[wire.PartitionID]Usage, limits Li
 	// With three zones each holds one replica of everything, so nodes come in threes.
 	copysetCount := math.Ceil(max(totalBytes/nodeBytes, sustainedLoad/ReplicaCount/limits.NodeRequestsPerSecond, float64(partitionCount)/maxReplicasPerNode))
 	demand := Demand{Weights: map[wire.PartitionID]Weight{}, Pinned: map[wire.PartitionID]bool{}, NodeCount: ReplicaCount * int(copysetCount)}
-	maxWeight := getMaxWeight(records, demand.NodeCount)
 	// Each measurement starts from an assumed amount that is spread evenly, so it counts
 	// only once it is large enough to matter.
 	assumedBytes, assumedLoad := limits.PartitionBytes/4, limits.NodeRequestsPerSecond/2
+	shares := nodeShares{}
 	for index, partition := range records.Partitions {
 		id, usage := partition.Partition, usages[partition.Partition]
 		byteShare := (sizes[index] + assumedBytes*getWidth(partition.Range)) / (totalBytes + assumedBytes)
@@ -126,7 +128,12 @@ func AssessDemand(records *Records, usages map[wire.PartitionID]Usage, limits Li
 		if demand.Weights[id] = weight; usage.IsPinned {
 			demand.Pinned[id] = true
 		}
-		switch {
+		shares.addPartition(partition, usage, byteShare, loadShare)
+	}
+	maxWeight := getMaxWeight(records, demand.NodeCount, shares)
+	for _, partition := range records.Partitions {
+		id := partition.Partition
+		switch usage, weight := usages[id], demand.Weights[id]; {
 		case usage.HasSize && usage.SizeBytes > limits.PartitionBytes:
 			demand.Splits = append(demand.Splits, SplitCandidate{Partition: id})
 		case usage.IsLoadSustained && usage.WritesPerSecond+usage.ReadsPerSecond > limits.PartitionRequestsPerSecond:
@@ -141,11 +148,38 @@ func AssessDemand(records *Records, usages map[wire.PartitionID]Usage, limits Li
 	return demand
 }
 
+// nodeShares holds the fraction of all bytes and of all load that each node carries.
+type nodeShares map[wire.NodeID]struct{ bytes, load float64 }
+
+func (s nodeShares) addPartition(partition *Partition, usage Usage, byteShare, loadShare float64) {
+	readShare := loadShare * usage.ReadsPerSecond / max(usage.getNodeLoad(), 1)
+	for _, replica := range partition.Target {
+		share := s[replica.Node()]
+		share.bytes += byteShare / ReplicaCount
+		share.load += (loadShare - readShare) / ReplicaCount
+		if replica.Node() == partition.PreferredLeader {
+			share.load += readShare
+		}
+		s[replica.Node()] = share
+	}
+}
+
+func (s nodeShares) isBalanced() bool {
+	nodeCount := float64(len(s))
+	for _, share := range s {
+		if math.Abs(share.bytes*nodeCount-1) > maxByteImbalance || math.Abs(share.load*nodeCount-1) > maxLoadImbalance {
+			return false
+		}
+	}
+	return true
+}
+
 // getMaxWeight returns the weight above which a partition is too coarse to balance over
-// the nodes that neededCount and the cluster allow. Three nodes have nothing to balance.
-func getMaxWeight(records *Records, neededCount int) int {
+// the nodes that neededCount and the cluster allow. Balanced nodes need no more
+// partitions, which would only make their batches smaller.
+func getMaxWeight(records *Records, neededCount int, shares nodeShares) int {
 	nodeCount := min(neededCount, records.CountUsableNodes())
-	if nodeCount <= ReplicaCount {
+	if nodeCount <= ReplicaCount || len(shares) >= nodeCount && shares.isBalanced() {
 		return math.MaxInt
 	}
 	const slack = 1.25

@@ -168,3 +168,11 @@ func TestRecordsStayOnAsFewNodesAsTheyNeed(t *testing.T) {
 	expectNodeCount(1<<40, 20_000, 12*time.Hour, 42)
 	expectNodeCount(1<<40, 20_000, consolidationDelay, 15)
 }
+
+func TestBalancedNodesKeepTheirPartitions(t *testing.T) {
+	c, p := newPlacedCluster(t, 9, 3, 9), newPopulation(200_000)
+	p.totalBytes, p.writesPerSecond = 4<<30, 40_000
+	if copyCount := c.followDemand(p, &RecordNodeSizer{}, time.Time{}); copyCount > 0 || len(c.Partitions) != 9 {
+		t.Errorf("%d partitions after %d copies, expected 9 and none", len(c.Partitions), copyCount)
+	}
+}

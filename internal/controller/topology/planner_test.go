@@ -15,9 +15,13 @@ func TestCreationSpreadsAndBalances(t *testing.T) {
 			if copyCount := c.runPlanner(); copyCount != 0 {
 				t.Errorf("a new placement needed %d moves", copyCount)
 			}
-			c.checkPlacement(min(size.zones, ReplicaCount), 2*copysetsPerNode)
+			c.checkPlacement(min(size.zones, ReplicaCount), 2*maxCopysetsPerNode)
 		})
 	}
+}
+
+func TestCreationInEqualZonesGivesEachNodeTwoPeers(t *testing.T) {
+	newPlacedCluster(t, 42, 3, 168).checkPlacement(3, 2)
 }
 
 func TestCreationAvoidsSharedHosts(t *testing.T) {

@@ -141,7 +141,7 @@ func TestRebuildAdoptsReportedVoters(t *testing.T) {
 
 func TestUpdatesAreScopedDeltas(t *testing.T) {
 	c := newPlacedCluster(t, 90, 3, 900)
-	if update := c.BuildUpdate(getNodeID(0), wire.RoleStorage, placement.Version{}); len(update.Assignments) != 30 || len(update.Nodes) > 2*copysetsPerNode+1 {
+	if update := c.BuildUpdate(getNodeID(0), wire.RoleStorage, placement.Version{}); len(update.Assignments) != 30 || len(update.Nodes) > 2*maxCopysetsPerNode+1 {
 		t.Fatalf("a storage node got %d assignments and %d nodes", len(update.Assignments), len(update.Nodes))
 	}
 	before := c.Version
@@ -155,7 +155,7 @@ func TestUpdatesAreScopedDeltas(t *testing.T) {
 			notifiedCount++
 		}
 	}
-	if notifiedCount < ReplicaCount || notifiedCount > 2*copysetsPerNode+1 {
+	if notifiedCount < ReplicaCount || notifiedCount > 2*maxCopysetsPerNode+1 {
 		t.Fatalf("%d storage nodes must fetch, expected only the node and its peers", notifiedCount)
 	}
 	if update := c.BuildUpdate(1, wire.RoleGateway, placement.Version{Epoch: 7, Index: 1 << 40}); !update.IsFull || len(update.Assignments) != 900 {
