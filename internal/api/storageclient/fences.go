@@ -7,6 +7,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/replication/transport"
 )
 
 // ListFences returns the first fenced users in users, in order, and the part of users
@@ -32,7 +33,7 @@ func (c *Client) ListFences(ctx context.Context, users wire.Range) (fenced []wir
 // listFences returns a page of fences from first on, and the partition's range at that time.
 func (r *route) listFences(ctx context.Context, first wire.StorageID) (fenced []wire.StorageID, held wire.Range, _ error) {
 	after := getPredecessor(first)
-	reply, err := r.read(ctx, storageapi.MethodListFences, after[:])
+	reply, err := r.read(ctx, transport.LaneBulk, storageapi.MethodListFences, after[:])
 	if err != nil {
 		return nil, held, err
 	}

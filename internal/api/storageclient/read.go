@@ -75,14 +75,14 @@ func (r *route) sendReads(ctx context.Context, _ *session, payload []byte, reque
 	return replies, decoder.Finish()
 }
 
-// read sends a request that is not batched and may have a large reply.
-func (r *route) read(ctx context.Context, method wire.Method, body []byte) (leaderReply, error) {
+// read sends a request that is not batched.
+func (r *route) read(ctx context.Context, lane transport.Lane, method wire.Method, body []byte) (leaderReply, error) {
 	if err := r.reads.checkStall(); err != nil {
 		return leaderReply{}, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	return r.callLeader(ctx, transport.LaneBulk, method, append(storageapi.AppendPartition(nil, r.partition), body...))
+	return r.callLeader(ctx, lane, method, append(storageapi.AppendPartition(nil, r.partition), body...))
 }
 
 // Scan returns one page of records. To keep a copy of a user's records current,
@@ -91,7 +91,12 @@ func (r *route) read(ctx context.Context, method wire.Method, body []byte) (lead
 // position are no longer known: start again with a zero Since.
 func (c *Client) Scan(ctx context.Context, scan storageapi.Scan) (storageapi.ScanResult, error) {
 	c.pacer.waitForNextSend()
-	reply, err := c.readUser(ctx, scan.User, storageapi.MethodScan, scan.Append(nil))
+	// Most listings are one small page, which can share the packets of other requests.
+	lane := transport.LaneDefault
+	if scan.IncludeValues || len(scan.After) > 0 {
+		lane = transport.LaneBulk
+	}
+	reply, err := c.readUserOnLane(ctx, lane, scan.User, storageapi.MethodScan, scan.Append(nil))
 	if err != nil {
 		return storageapi.ScanResult{}, err
 	}

@@ -6,13 +6,14 @@ import (
 	"github.com/harbornote/shredstore/internal/api/blobapi"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/replication/transport"
 )
 
 // ListReferencedVolumes returns the volumes that the objects and held copies of some users from first on refer to.
 // The next page starts at next, which is zero after the last. It needs the key role and wire.ClusterVersion3.
 func (c *Client) ListReferencedVolumes(ctx context.Context, first wire.StorageID) (volumes []blobapi.VolumeID, next wire.StorageID, err error) {
 	for r := c.getUserRoute(first); err == nil; r, err = r.findSuccessor(ctx, first) {
-		reply, err := r.read(ctx, storageapi.MethodListReferencedVolumes, first[:])
+		reply, err := r.read(ctx, transport.LaneBulk, storageapi.MethodListReferencedVolumes, first[:])
 		if err != nil {
 			return nil, next, err
 		}

@@ -78,7 +78,8 @@ func (r *route) callLeader(ctx context.Context, lane transport.Lane, method wire
 			return leaderReply{}, err
 		}
 		isOutcomeUnknown = isOutcomeUnknown || errors.Is(err, wire.ErrUnavailable)
-		if ctx.Err() == nil {
+		// After a timeout the next request asks a follower, which then verifies the leader.
+		if !errors.Is(ctx.Err(), context.Canceled) {
 			r.recordFailure(node, err)
 		}
 		const immediateRetryCount = 2

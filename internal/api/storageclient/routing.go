@@ -7,6 +7,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/replication/transport"
 )
 
 // A request stays with the partition that it was first sent to until that has
@@ -41,10 +42,14 @@ func (r *route) findSuccessor(ctx context.Context, user wire.StorageID) (*route,
 	return r.client.getRoute(successor), nil
 }
 
-// readUser sends a request that is not batched to the partition of user.
+// readUser sends a request that is not batched, and may have a large reply, to the partition of user.
 func (c *Client) readUser(ctx context.Context, user wire.StorageID, method wire.Method, body []byte) (leaderReply, error) {
+	return c.readUserOnLane(ctx, transport.LaneBulk, user, method, body)
+}
+
+func (c *Client) readUserOnLane(ctx context.Context, lane transport.Lane, user wire.StorageID, method wire.Method, body []byte) (leaderReply, error) {
 	for r := c.getUserRoute(user); ; {
-		reply, err := r.read(ctx, method, body)
+		reply, err := r.read(ctx, lane, method, body)
 		if !errors.Is(err, wire.ErrWrongRange) {
 			return reply, err
 		}
