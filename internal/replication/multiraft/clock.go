@@ -90,9 +90,13 @@ func (h *Host) tick(elapsed time.Duration) bool {
 	}
 	appendRate := float64(max(h.appendedEntryCount.Swap(0), h.syncedBytes.Swap(0)>>10)) / elapsed.Seconds()
 	batchInterval := max(time.Duration(appendRate)*batchIntervalPerRate, time.Duration(appendingGroupCount-unbatchedGroupCount)*batchIntervalPerGroup)
-	h.log.SetBatchInterval(min(batchInterval, maxBatchInterval))
+	batchInterval = min(batchInterval, maxBatchInterval)
+	requestRate := appendRate + float64(h.rounds.readCount.Swap(0))/elapsed.Seconds()
+	roundInterval := h.rounds.updateInterval(requestRate)
+	// A round ends the log's interval, so only a node that leads nothing waits for all of it.
+	h.log.SetBatchInterval(max(batchInterval, roundInterval*3/2))
 	h.requestRetention()
-	return isBusy
+	return h.confirmer.expireRounds(1) || isBusy
 }
 
 // observeSync runs on the log's writer.

@@ -51,6 +51,8 @@ type Group struct {
 	proposalBytes int
 	// wakeBytes is the least proposalBytes that the replica would accept now.
 	wakeBytes int
+	// awaitsRound means that proposals wait for the host's next round, unless they fill a batch.
+	awaitsRound bool
 	// heldReadCount is the number of reads that wait inside the replica.
 	heldReadCount int
 	isScheduled   bool
@@ -58,6 +60,9 @@ type Group struct {
 
 	statusMutex sync.Mutex
 	status      Status
+	termState   termState
+	// unappliedReads is in the order of the terms and commit indexes.
+	unappliedReads []pendingRead
 }
 
 // groupEvents is the input that waits for a group's worker.
@@ -88,11 +93,30 @@ func (g *Group) enqueueProposal(proposal Proposal) error {
 	if g.proposalBytes >= maxQueuedProposalBytes {
 		return fmt.Errorf("proposal queue of group %d at limit of %d bytes: %w", g.id, maxQueuedProposalBytes, wire.ErrOverloaded)
 	}
+	if len(g.proposals) == 0 && !g.awaitsRound && g.host.rounds.isBatching() {
+		g.awaitsRound = true
+		g.host.rounds.addProposingGroup(g)
+	}
 	g.proposals = append(g.proposals, proposal)
-	if g.proposalBytes += proposalOverheadBytes + len(proposal.Data); g.proposalBytes >= g.wakeBytes {
+	g.proposalBytes += proposalOverheadBytes + len(proposal.Data)
+	if g.hasDueProposalsLocked(g.wakeBytes) {
 		g.scheduleLocked()
 	}
 	return nil
+}
+
+// hasDueProposalsLocked reports whether minBytes of proposals need not wait for a round.
+func (g *Group) hasDueProposalsLocked(minBytes int) bool {
+	return g.proposalBytes >= minBytes && (!g.awaitsRound || g.proposalBytes >= fullBatchBytes)
+}
+
+func (g *Group) releaseProposals() {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.awaitsRound = false
+	if g.hasDueProposalsLocked(g.wakeBytes) {
+		g.scheduleLocked()
+	}
 }
 
 // ProposeAndWait is the blocking form of Propose. If ctx ends first, the error

@@ -37,6 +37,9 @@ type Host struct {
 	log              *wal.Log
 	workers          *workerPool
 	detector         *failureDetector
+	confirmer        *confirmer
+	rounds           roundScheduler
+	burst            burstTracker
 	metrics          *hostMetrics
 	clock            hostClock
 	sinceLeaderCheck time.Duration
@@ -111,6 +114,7 @@ func newHost(config Config) *Host {
 		observeLateAnswer: h.clock.congestion.recordLateAnswer,
 		isDisconnected:    func(node wire.NodeID) bool { return config.Endpoint.IsDisconnected(node, transport.LaneControl) },
 	}
+	h.confirmer, h.rounds.host, h.burst.host = newConfirmer(h), h, h
 	h.metrics = newHostMetrics(h)
 	return h
 }
@@ -125,6 +129,7 @@ func (h *Host) run(ctx context.Context) {
 	}
 
 	h.removeHandlers()
+	h.confirmer.close()
 	h.mutex.Lock()
 	h.isStopping = true
 	groups := slices.Collect(maps.Values(h.groups))

@@ -15,6 +15,9 @@ const (
 	methodPong
 	methodOfferSnapshot
 	methodSnapshotChunk
+	// The next two need wire.ClusterVersion3.
+	methodConfirmationQuery
+	methodConfirmationAnswer
 	methodEnd
 )
 
@@ -24,6 +27,8 @@ func (h *Host) registerHandlers() {
 	endpoint := h.config.Endpoint
 	role := endpoint.Role()
 	endpoint.HandleInline(methodMessage, role, h.handleMessage)
+	endpoint.HandleInline(methodConfirmationQuery, role, h.confirmer.handleQueries)
+	endpoint.HandleInline(methodConfirmationAnswer, role, h.confirmer.handleAnswers)
 	endpoint.HandleInline(methodPong, role, h.handlePong)
 	endpoint.HandleInline(methodPing, role, func(request transport.Request) {
 		h.sendInstanceID(request.Peer.ID, methodPong)
@@ -50,10 +55,14 @@ func (h *Host) sendMessage(m *message) {
 	}
 	buffer := bufferPool.Get().(*[]byte)
 	*buffer = appendMessage((*buffer)[:0], m)
-	if err := h.config.Endpoint.Send(node, selectLane(m), methodMessage, *buffer); errors.Is(err, wire.ErrUnavailable) {
+	h.sendPayload(node, selectLane(m), methodMessage, *buffer)
+	bufferPool.Put(buffer)
+}
+
+func (h *Host) sendPayload(node wire.NodeID, lane transport.Lane, method wire.Method, payload []byte) {
+	if err := h.config.Endpoint.Send(node, lane, method, payload); errors.Is(err, wire.ErrUnavailable) {
 		h.detector.markDisconnected(node)
 	}
-	bufferPool.Put(buffer)
 }
 
 // selectLane keeps the heartbeats, votes and acknowledgments of the key nodes'

@@ -36,6 +36,7 @@ type environment interface {
 	// finishSnapshot.
 	startSnapshot(recipient wire.ReplicaID, term uint64)
 	publishStatus(status Status)
+	publishTermState(state termState)
 }
 
 // replica is the deterministic logic of one member of one group. It has no
@@ -184,6 +185,7 @@ func (r *replica) step(m raftpb.Message) {
 func (r *replica) refreshRaftStatus() {
 	previousLeader := r.getLeader()
 	r.raftStatus = r.node.BasicStatus()
+	defer r.publishTermState()
 	if r.getLeader() == previousLeader {
 		return
 	}
@@ -270,6 +272,7 @@ func (r *replica) publishStatus() {
 	if r.leading != nil {
 		status.Lagging, status.IsMembershipDurable = r.leading.lagging, r.isMembershipDurable()
 	}
+	r.publishTermState()
 	r.environment.publishStatus(status)
 }
 

@@ -25,7 +25,7 @@ func runSeeds(t *testing.T, seedCount uint64, run func(t *testing.T, seed uint64
 }
 
 // simulateFaults checks safety under random faults, then liveness without them.
-func simulateFaults(t *testing.T, seed uint64) (traceDigest uint32) {
+func simulateFaults(t *testing.T, seed uint64, workloads ...func(*simulation)) (traceDigest uint32) {
 	voterCount := 3 + 2*int(seed%4/3)
 	s := newSimulation(t, seed, voterCount, voterCount+1+int(seed%2))
 	s.hasFaults, s.lossPercent, s.retainedSegmentCount = true, s.random.IntN(15), 1<<s.random.IntN(6)-1
@@ -43,6 +43,9 @@ func simulateFaults(t *testing.T, seed uint64) (traceDigest uint32) {
 	s.scheduleEvery(300*time.Millisecond, s.reconcileReplicas)
 	for _, node := range s.nodes {
 		s.scheduleEvery(leaderCheckInterval, func() { node.deliver((*replica).sendPeriodicProbe) })
+	}
+	for _, startWorkload := range workloads {
+		startWorkload(s)
 	}
 	s.runFor(40 * time.Second)
 	s.endFaults()

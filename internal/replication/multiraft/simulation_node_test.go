@@ -64,9 +64,10 @@ type simulatedNode struct {
 	store      *simulatedStore
 	machine    *historyMachine
 	// logs is nil while the node is down, and replica also while it is removed.
-	logs    groupLogSet
-	replica *replica
-	status  Status
+	logs      groupLogSet
+	replica   *replica
+	status    Status
+	termState termState
 	// failure is what stopped the replica.
 	failure     error
 	pausedUntil time.Duration
@@ -259,6 +260,8 @@ func (n *simulatedNode) publishStatus(status Status) {
 	n.status = status
 	n.simulation.checkStatus(n, status)
 }
+
+func (n *simulatedNode) publishTermState(state termState) { n.termState = state }
 
 // startSnapshot reports the outcome to the leader at a random time, as a
 // connection that breaks would.

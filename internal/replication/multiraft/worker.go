@@ -36,6 +36,7 @@ func newWorkerPool() *workerPool {
 }
 
 func (p *workerPool) schedule(group *Group) {
+	group.host.burst.addTask()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.queueStart > len(p.queue)/2 {
@@ -53,6 +54,7 @@ func (p *workerPool) schedule(group *Group) {
 		p.workers.Go(func() {
 			for next := p.takeGroup(); next != nil; next = p.takeGroup() {
 				next.run()
+				next.host.burst.finishTask()
 			}
 		})
 	}
@@ -125,7 +127,7 @@ func (g *Group) deliverEvents(events *groupEvents) {
 
 func (g *Group) deliverProposals() {
 	g.mutex.Lock()
-	if len(g.proposals) == 0 || !g.replica.canAcceptProposals(g.proposalBytes >= fullBatchBytes) {
+	if !g.hasDueProposalsLocked(1) || !g.replica.canAcceptProposals(g.proposalBytes >= fullBatchBytes) {
 		g.mutex.Unlock()
 		return
 	}
@@ -152,7 +154,7 @@ func (g *Group) finishRun(hasMoreWork bool) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.isScheduled, g.wakeBytes, g.heldReadCount = false, wakeBytes, len(g.replica.requests.queuedReads)
-	if hasMoreWork || g.hasEvents || g.isStopping || g.proposalBytes >= wakeBytes {
+	if hasMoreWork || g.hasEvents || g.isStopping || g.hasDueProposalsLocked(wakeBytes) {
 		g.scheduleLocked()
 	}
 }
@@ -204,7 +206,11 @@ func (e groupEnvironment) publishStatus(status Status) {
 	e.statusMutex.Lock()
 	wasLeader, previousLastIndex := e.status.IsLeader, e.status.LastIndex
 	e.status = status
+	hasUnappliedReads := len(e.unappliedReads) > 0
 	e.statusMutex.Unlock()
+	if hasUnappliedReads {
+		e.releaseUnappliedReads(&status)
+	}
 	if status.LastIndex > previousLastIndex && !status.IsRecovering {
 		e.host.appendedEntryCount.Add(status.LastIndex - previousLastIndex)
 		e.hasAppended.Store(true)

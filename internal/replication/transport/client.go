@@ -78,7 +78,7 @@ func (c *clientConnection) run() {
 		return
 	}
 	c.monitor.roundTripNanos.Store(int64(roundTripTime))
-	goroutines.Go(func() { c.fail(c.queue.drain(c.ctx, socket)) })
+	goroutines.Go(func() { c.fail(c.queue.drain(c.ctx, socket, c.reverse.endpoint)) })
 	c.fail(readFrames(socket, MaxPayloadBytes, c.handleFrame))
 }
 

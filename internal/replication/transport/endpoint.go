@@ -76,7 +76,9 @@ type Endpoint struct {
 	offers   sync.Map // duplexKey to *atomic.Pointer[session]
 
 	clusterVersion atomic.Uint32
-	health         peerhealth.Table
+	// writeHold is nil, or the channel that ReleaseWrites will close.
+	writeHold atomic.Pointer[chan struct{}]
+	health    peerhealth.Table
 
 	mu       sync.Mutex // guards denied and sessions, and orders goroutine starts before Close
 	denied   map[wire.NodeID]bool

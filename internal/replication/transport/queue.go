@@ -114,15 +114,18 @@ func (q *sendQueue) pushBorrowed(header frameHeader, payload []byte, release fun
 }
 
 // drain writes batches to socket until ctx ends or a write fails.
-func (q *sendQueue) drain(ctx context.Context, socket *secureSocket) error {
+func (q *sendQueue) drain(ctx context.Context, socket *secureSocket, endpoint *Endpoint) error {
 	for {
 		select {
 		case <-ctx.Done():
 			return errConnectionClosed
 		case <-q.nonEmpty:
 		}
-		// Runnable senders add their frames to this batch first.
-		runtime.Gosched()
+		if hold := endpoint.writeHold.Load(); hold != nil {
+			<-*hold
+		} else {
+			runtime.Gosched() // Runnable senders add their frames to this batch first.
+		}
 		q.mu.Lock()
 		batch := q.frames
 		q.frames = nil
@@ -139,3 +142,10 @@ func (q *sendQueue) close() {
 	defer q.mu.Unlock()
 	q.closed = true
 }
+
+// HoldWrites makes all connections collect their frames until ReleaseWrites, which must
+// follow within about a millisecond. The calls of the two must alternate.
+func (e *Endpoint) HoldWrites() { e.writeHold.Store(new(make(chan struct{}))) }
+
+// ReleaseWrites ends HoldWrites.
+func (e *Endpoint) ReleaseWrites() { close(*e.writeHold.Swap(nil)) }

@@ -172,7 +172,7 @@ func (s *session) serve(raw net.Conn) error {
 	}
 	s.endpoint.startGoroutine(func() {
 		defer s.cancel()
-		_ = s.queue.drain(s.ctx, socket) // the reading goroutine reports the failure
+		_ = s.queue.drain(s.ctx, socket, s.endpoint) // the reading goroutine reports the failure
 	})
 	return readFrames(socket, maxPayloadBytes, s.handleFrame)
 }
@@ -185,6 +185,22 @@ func (e *Endpoint) admitSession(s *session) error {
 	}
 	e.sessions[s] = struct{}{}
 	return nil
+}
+
+// CountCallers returns how many nodes of role are connected to this one, up to limit.
+func (e *Endpoint) CountCallers(role wire.Role, limit int) int {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	callers := map[wire.NodeID]bool{}
+	for session := range e.sessions {
+		if len(callers) == limit {
+			break
+		}
+		if session.peer.Role == role {
+			callers[session.peer.ID] = true
+		}
+	}
+	return len(callers)
 }
 
 func (s *session) handleFrame(header frameHeader, payload []byte) error {

@@ -64,6 +64,7 @@ type Log struct {
 	// batchInterval holds a time.Duration.
 	batchInterval atomic.Int64
 	wakeWriter    chan struct{}
+	intervalEnds  chan struct{}
 	writerStopped chan struct{}
 
 	mutex sync.Mutex
@@ -86,6 +87,7 @@ func Open(config Config) (*Log, error) {
 		config:        config,
 		directoryLock: directoryLock,
 		wakeWriter:    make(chan struct{}, 1),
+		intervalEnds:  make(chan struct{}, 1),
 		writerStopped: make(chan struct{}),
 	}
 	if err := log.recoverAndStart(); err != nil {
@@ -276,4 +278,12 @@ func (l *Log) SetRecycleLimit(sizeBytes int64) error {
 		return l.segments.setRecycleLimit(0)
 	}
 	return l.segments.setRecycleLimit(max(int(sizeBytes/l.config.SegmentBytes), minRecycleLimit))
+}
+
+// EndBatchInterval lets the next batch start without waiting for the rest of the batch interval.
+func (l *Log) EndBatchInterval() {
+	select {
+	case l.intervalEnds <- struct{}{}:
+	default:
+	}
 }

@@ -63,7 +63,7 @@ func (w *segmentWriter) writeUntilClosed() error {
 			}
 			w.log.config.ObserveSync(next.getPaddedBytes(), time.Since(startTime))
 			if !next.isFull {
-				time.Sleep(time.Duration(w.log.batchInterval.Load()) - time.Since(startTime))
+				w.waitForBatchInterval(startTime, idleTimer)
 			}
 		case isClosed:
 			return nil
@@ -77,6 +77,18 @@ func (w *segmentWriter) writeUntilClosed() error {
 		default:
 			<-w.log.wakeWriter
 		}
+	}
+}
+
+func (w *segmentWriter) waitForBatchInterval(startTime time.Time, timer *time.Timer) {
+	remaining := time.Duration(w.log.batchInterval.Load()) - time.Since(startTime)
+	if remaining <= 0 {
+		return
+	}
+	timer.Reset(remaining)
+	select {
+	case <-timer.C:
+	case <-w.log.intervalEnds:
 	}
 }
 

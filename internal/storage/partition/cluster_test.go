@@ -130,6 +130,7 @@ func (c *testCluster) addNode() *testNode {
 func (c *testCluster) startNode(node *testNode) {
 	c.t.Helper()
 	node.config.Endpoint = c.network.AddEndpoint(node.name, wire.RoleStorage)
+	node.config.Endpoint.RaiseClusterVersion(wire.MaxClusterVersion)
 	node.config.Client = c.newClient(node.config.Endpoint)
 	var err error
 	node.server, err = Open(node.config)

@@ -75,7 +75,7 @@ func (s *Server) registerHandlers() {
 	s.config.Endpoint.HandleInline(storageapi.MethodWrite, wire.AllRoles, s.handleWrite)
 	s.config.Endpoint.HandleInline(storageapi.MethodWriteDeletions, wire.AllRoles, s.handleDeletions)
 	for method, handler := range s.listHandlers() {
-		s.config.Endpoint.HandleInline(method, handler.roles, func(request transport.Request) { s.admitCall(&handler, request) })
+		s.config.Endpoint.HandleInline(method, handler.roles, func(request transport.Request) { s.admitCall(&handler, method, request) })
 	}
 }
 
@@ -93,9 +93,12 @@ type call struct {
 	replica *replica
 	request transport.Request
 	decoder wire.Decoder
+	// buffer and err are the result of computeReply. buffer belongs to replyPool.
+	buffer *[]byte
+	err    error
 }
 
-func (s *Server) admitCall(handler *handler, request transport.Request) {
+func (s *Server) admitCall(handler *handler, method wire.Method, request transport.Request) {
 	c := &call{handler: handler, request: request, decoder: *wire.NewDecoder(request.Payload)}
 	var err error
 	if c.replica, err = s.beginCall(wire.PartitionID(c.decoder.Uint32()), request.Peer.Role); err != nil {
@@ -106,6 +109,7 @@ func (s *Server) admitCall(handler *handler, request transport.Request) {
 	case limit.admittedCount.Add(1) > limit.maxAdmitted:
 		s.metrics.refusedCalls.WithLabelValues(limit.name).Inc()
 		c.fail(fmt.Errorf("%s queue at limit %d: %w", limit.name, limit.maxAdmitted, wire.ErrOverloaded))
+	case isPureRead(method) && c.startParallelRead():
 	case handler.isLinearizable:
 		c.replica.group.ReadIndex(c.resumeAfterReadIndex)
 	default:
@@ -121,28 +125,35 @@ func (c *call) resumeAfterReadIndex(_ uint64, err error) {
 	go c.run(c.replica.ctx)
 }
 
-func (c *call) run(ctx context.Context) {
+func (c *call) run(ctx context.Context) { c.computeReply(ctx, c.sendReply) }
+
+// computeReply runs the handler, and calls finish while the call still counts as running.
+func (c *call) computeReply(ctx context.Context, finish func()) {
 	growStack(0)
+	c.buffer = replyPool.Get().(*[]byte)
 	select {
 	case c.handler.limit.running <- struct{}{}:
 	case <-ctx.Done():
-		c.fail(errStopping)
+		c.err = errStopping
+		finish()
 		return
 	}
 	defer func() { <-c.handler.limit.running }()
-	buffer := replyPool.Get().(*[]byte)
-	reply, err := c.handler.serve(c.replica, &c.decoder, (*buffer)[:0])
+	*c.buffer, c.err = c.handler.serve(c.replica, &c.decoder, (*c.buffer)[:0])
 	if ctx.Err() != nil || c.replica.server.failure.Err() != nil {
 		// The client must ask another replica instead of reporting this one's errors.
-		err = errStopping
+		c.err = errStopping
 	}
-	if err != nil {
-		c.fail(err)
-		replyPool.Put(buffer)
+	finish()
+}
+
+func (c *call) sendReply() {
+	if c.err != nil {
+		c.fail(c.err)
+		replyPool.Put(c.buffer)
 		return
 	}
-	*buffer = reply
-	c.request.ReplyWithoutCopy(reply, func() { replyPool.Put(buffer) })
+	c.request.ReplyWithoutCopy(*c.buffer, func() { replyPool.Put(c.buffer) })
 	c.releaseAdmission()
 }
 

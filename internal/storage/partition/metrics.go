@@ -12,6 +12,7 @@ const metricPrefix = "shredstore_storage_"
 type metrics struct {
 	appliedCommands, reclaimedBytes, copiedBytes, scrubs, splits, deletedUploads prometheus.Counter
 
+	repeatedReads                                                     prometheus.Counter
 	refusedCalls, repairs                                             *prometheus.CounterVec
 	damagedRecords, indexBytes, queuedDeletions, unmigratedPartitions prometheus.Gauge
 }
@@ -37,6 +38,7 @@ func newMetrics(s *Server) *metrics {
 		copiedBytes:          newCounter("compaction_copied_bytes_total", "Bytes of live values copied to packs."),
 		splits:               newCounter("splits_total", "Splits applied by this node's replicas."),
 		scrubs:               newCounter("scrubs_total", "Finished scrubs of all replicas."),
+		repeatedReads:        newCounter("repeated_reads_total", "Reads that ran again because their shared confirmation failed."),
 		refusedCalls:         newCounters("refused_calls_total", "Calls refused because a queue or the disk was full.", "reason"),
 		repairs:              newCounters("repairs_total", "Missing or damaged values and chunks copied from peers.", "kind"),
 		damagedRecords:       newGauge("damaged_records", "Records that the last scrub could not repair."),

@@ -1,0 +1,193 @@
+package multiraft
+
+import (
+	"math/rand/v2"
+	"sync"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/replication/transport"
+)
+
+// confirmationTimeoutTicks is the age at which a round fails its remaining reads. They then
+// use ReadIndex, which repeats lost messages and lets a deposed leader step down.
+const confirmationTimeoutTicks = 5
+
+// groupConfirmation is the part of a round that concerns one group.
+type groupConfirmation struct {
+	state termState
+	// reads is nil once they have been answered.
+	reads            []pendingRead
+	confirmingVoters []wire.ReplicaID
+	unansweredCount  int
+}
+
+// confirmationQuery asks one voter whether it follows this node in the group's term.
+type confirmationQuery struct {
+	*groupConfirmation
+	group wire.GroupID
+	voter wire.ReplicaID
+}
+
+// confirmationRound confirms the leadership of many groups with one message to each peer.
+type confirmationRound struct {
+	// queries holds the unanswered queries for each peer.
+	queries  map[wire.NodeID][]confirmationQuery
+	ageTicks int
+}
+
+// confirmer runs a host's confirmation rounds, of which any number may be in flight.
+type confirmer struct {
+	host *Host
+
+	mutex sync.Mutex
+	// lastRoundID starts at a random value, so no answer to an earlier process matches a round.
+	lastRoundID uint64
+	rounds      map[uint64]*confirmationRound
+	isClosed    bool
+}
+
+func newConfirmer(host *Host) *confirmer {
+	return &confirmer{host: host, lastRoundID: rand.Uint64(), rounds: map[uint64]*confirmationRound{}}
+}
+
+// readOutcomes collects answers, which are delivered without a lock.
+type readOutcomes struct{ confirmed, failed []pendingRead }
+
+// settleGroup takes the reads of group if their outcome is certain.
+func (o *readOutcomes) settleGroup(group *groupConfirmation) {
+	isConfirmed := group.state.isConfirmedBy(group.confirmingVoters)
+	if !isConfirmed && group.unansweredCount > 0 {
+		return
+	}
+	for _, read := range group.reads {
+		if isConfirmed && read.term == group.state.term {
+			o.confirmed = append(o.confirmed, read)
+		} else {
+			o.failed = append(o.failed, read)
+		}
+	}
+	group.reads = nil
+}
+
+// recordAnswers takes one byte for each query, which is 1 for a confirmation. Missing ones count as 0.
+func (o *readOutcomes) recordAnswers(queries []confirmationQuery, answers []byte) {
+	for index, query := range queries {
+		query.unansweredCount--
+		if index < len(answers) && answers[index] == 1 && query.reads != nil {
+			query.confirmingVoters = append(query.confirmingVoters, query.voter)
+		}
+		o.settleGroup(query.groupConfirmation)
+	}
+}
+
+func (o *readOutcomes) deliverOutcomes() {
+	for _, read := range o.confirmed {
+		read.ObserveConfirmation(true)
+	}
+	for _, read := range o.failed {
+		read.ObserveConfirmation(false)
+	}
+}
+
+// startRound requires that all of reads have begun.
+func (c *confirmer) startRound(reads map[*Group][]pendingRead) {
+	var outcomes readOutcomes
+	defer outcomes.deliverOutcomes()
+	round := &confirmationRound{queries: map[wire.NodeID][]confirmationQuery{}}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for group, groupReads := range reads {
+		confirmation := &groupConfirmation{state: group.getTermState(), reads: groupReads}
+		for _, voter := range confirmation.state.voters {
+			if node := voter.Node(); node != c.host.nodeID && c.host.detector.isReachable(node) && !c.isClosed {
+				round.queries[node] = append(round.queries[node], confirmationQuery{confirmation, group.id, voter})
+				confirmation.unansweredCount++
+			}
+		}
+		outcomes.settleGroup(confirmation)
+	}
+	if len(round.queries) == 0 {
+		return
+	}
+	c.lastRoundID++
+	c.rounds[c.lastRoundID] = round
+	c.host.clock.requestFastTicks()
+	for node, queries := range round.queries {
+		c.sendQueries(node, c.lastRoundID, queries)
+	}
+}
+
+func (c *confirmer) sendQueries(node wire.NodeID, roundID uint64, queries []confirmationQuery) {
+	buffer := bufferPool.Get().(*[]byte)
+	defer bufferPool.Put(buffer)
+	*buffer = wire.AppendUint64((*buffer)[:0], roundID)
+	for _, query := range queries {
+		for _, field := range [...]uint64{uint64(query.group), uint64(query.voter.Generation()), query.state.term} {
+			*buffer = wire.AppendUvarint(*buffer, field)
+		}
+	}
+	c.host.detector.markAwaited(node)
+	c.host.sendPayload(node, transport.LaneDefault, methodConfirmationQuery, *buffer)
+}
+
+// handleQueries answers on the connection's goroutine.
+func (c *confirmer) handleQueries(request transport.Request) {
+	host, leader := c.host, request.Peer.ID
+	host.detector.markHeard(leader)
+	host.detector.markUsed(leader)
+	buffer := bufferPool.Get().(*[]byte)
+	defer bufferPool.Put(buffer)
+	decoder := wire.NewDecoder(request.Payload)
+	*buffer = wire.AppendUint64((*buffer)[:0], decoder.Uint64())
+	for decoder.Err() == nil && decoder.Remaining() > 0 {
+		group, generation, term := host.GetGroup(wire.GroupID(decoder.Uvarint())), decoder.Uvarint(), decoder.Uvarint()
+		isRunning := group != nil && uint64(group.replicaID.Generation()) == generation
+		*buffer = wire.AppendBool(*buffer, isRunning && group.getTermState().confirmsLeader(leader, term))
+	}
+	if decoder.Err() == nil {
+		host.sendPayload(leader, transport.LaneDefault, methodConfirmationAnswer, *buffer)
+	}
+}
+
+func (c *confirmer) handleAnswers(request transport.Request) {
+	c.host.detector.markHeard(request.Peer.ID)
+	decoder := wire.NewDecoder(request.Payload)
+	var outcomes readOutcomes
+	defer outcomes.deliverOutcomes()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	roundID := decoder.Uint64()
+	round := c.rounds[roundID]
+	if round == nil || decoder.Err() != nil {
+		return
+	}
+	outcomes.recordAnswers(round.queries[request.Peer.ID], decoder.Next(decoder.Remaining()))
+	if delete(round.queries, request.Peer.ID); len(round.queries) == 0 {
+		delete(c.rounds, roundID)
+	}
+}
+
+// expireRounds ages the rounds by tickCount, and reports whether any remains.
+func (c *confirmer) expireRounds(tickCount int) bool {
+	var outcomes readOutcomes
+	defer outcomes.deliverOutcomes()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for id, round := range c.rounds {
+		if round.ageTicks += tickCount; round.ageTicks >= confirmationTimeoutTicks {
+			for _, queries := range round.queries {
+				outcomes.recordAnswers(queries, nil)
+			}
+			delete(c.rounds, id)
+		}
+	}
+	return len(c.rounds) > 0
+}
+
+// close fails the reads of all current and future rounds.
+func (c *confirmer) close() {
+	c.mutex.Lock()
+	c.isClosed = true
+	c.mutex.Unlock()
+	c.expireRounds(confirmationTimeoutTicks)
+}

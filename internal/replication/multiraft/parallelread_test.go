@@ -1,0 +1,145 @@
+package multiraft
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/replication/transport"
+	"github.com/harbornote/shredstore/internal/sys/testutil"
+)
+
+// sendParallelRead does what Group.StartParallelRead and the confirmer do with the
+// published states, and checks a confirmed read against the acknowledged writes.
+func (s *simulation) sendParallelRead(leader *simulatedNode, confirmedCount *int) {
+	state, minIndex := leader.termState, s.acknowledgedIndex
+	if !leader.isResponsive() || leader.replica == nil || !state.isServing() {
+		return
+	}
+	var confirmingVoters []wire.ReplicaID
+	for _, voter := range state.voters {
+		// The queries ignore cut links, which gives a deposed leader every chance.
+		s.scheduleAfter(s.drawDelay(), func() {
+			follower := s.getNode(voter)
+			if follower.id != voter || follower.replica == nil || !follower.termState.confirmsLeader(leader.id.Node(), state.term) {
+				return
+			}
+			if confirmingVoters = append(confirmingVoters, voter); !state.isConfirmedBy(confirmingVoters) {
+				return
+			}
+			if *confirmedCount++; state.commitIndex < minIndex {
+				s.fail("replica %s read at index %d after index %d was acknowledged", leader.id, state.commitIndex, minIndex)
+			}
+		})
+	}
+}
+
+func TestParallelReadsUnderSimulatedFaults(t *testing.T) {
+	runSeeds(t, 60, func(t *testing.T, seed uint64) {
+		confirmedCount := 0
+		simulateFaults(t, seed, func(s *simulation) {
+			s.scheduleEvery(5*time.Millisecond, func() { s.sendParallelRead(s.drawNode(), &confirmedCount) })
+		})
+		if confirmedCount == 0 {
+			t.Error("no read was confirmed")
+		}
+	})
+}
+
+// The third voter is down, so a read depends on the follower that has just restarted.
+func TestRecoveringFollowerConfirmsNoRead(t *testing.T) {
+	runSeeds(t, 10, func(t *testing.T, seed uint64) {
+		s := newSimulation(t, seed, 3, 3)
+		if !isPartition(s.group) {
+			return
+		}
+		leader, followers := s.findLeader()
+		restarted, isAnswered := followers[0], false
+		restarted.crash()
+		s.commitCommand(time.Second)
+		restarted.boot()
+		requestSync := restarted.store.requestSync
+		restarted.store.requestSync = func() {}
+		s.runFor(time.Second)
+		followers[1].crash()
+		leader.deliver(func(r *replica) { r.read([]readCallback{func(_ uint64, err error) { isAnswered = err == nil }}) })
+		s.runFor(time.Second)
+		if isAnswered || restarted.termState.confirmsLeader(leader.id.Node(), leader.termState.term) {
+			s.fail("a follower in recovery confirmed a read")
+		}
+		requestSync()
+		s.runUntil("the read is answered", time.Second, func() bool { return isAnswered })
+	})
+}
+
+// recordedRead receives the arguments of both methods of ParallelRead.
+type recordedRead chan bool
+
+func (r recordedRead) ObserveApplied(isApplied bool)        { r <- isApplied }
+func (r recordedRead) ObserveConfirmation(isConfirmed bool) { r <- isConfirmed }
+
+// startRead returns a function that waits for the read's outcome.
+func startRead(group *Group) (isValid func() bool) {
+	read := make(recordedRead, 2)
+	isStarted := group.StartParallelRead(read)
+	return func() bool { return isStarted && <-read && <-read }
+}
+
+func TestParallelReadNeedsClusterVersionAndMajority(t *testing.T) {
+	t.Parallel()
+	cluster := newTestCluster(t, 3, Config{})
+	cluster.commitCommands(1, cluster.nodes...)
+	leader, followers := cluster.waitForLeader(cluster.nodes...)
+	isLeaderReadValid := func() bool { return startRead(leader.getGroup())() }
+	if isLeaderReadValid() {
+		t.Fatal("a read used confirmations below cluster version 3")
+	}
+	for _, node := range cluster.nodes {
+		node.config.Endpoint.RaiseClusterVersion(wire.ClusterVersion3)
+	}
+	cluster.network.Isolate(followers[0].replica.Node())
+	testutil.WaitUntil(t, testTimeout, "a bare majority confirms a read", isLeaderReadValid)
+	if startRead(followers[1].getGroup())() {
+		t.Fatal("a follower served a read")
+	}
+	cluster.network.Isolate(leader.replica.Node())
+	if isLeaderReadValid() {
+		t.Fatal("an isolated leader served a read")
+	}
+}
+
+func TestGroupsShareOneConfirmationForEachPeer(t *testing.T) {
+	t.Parallel()
+	const groupCount = 8
+	cluster := newTestCluster(t, 3, Config{})
+	leader, follower := cluster.nodes[0], cluster.nodes[1]
+	leader.config.Endpoint.RaiseClusterVersion(wire.ClusterVersion3)
+	cluster.network.Isolate(cluster.nodes[2].replica.Node())
+	outcomes, reads := make(recordedRead, groupCount), map[*Group][]pendingRead{}
+	for id := testGroup + 1; id <= testGroup+groupCount; id++ {
+		cluster.createGroup(id)
+	}
+	for id := testGroup + 1; id <= testGroup+groupCount; id++ {
+		group := leader.host.GetGroup(id)
+		testutil.WaitUntil(t, testTimeout, "the first node serves reads", func() bool {
+			follower.host.GetGroup(id).TransferLeadership(leader.replica.Node())
+			return startRead(group)()
+		})
+		reads[group] = []pendingRead{{ParallelRead: outcomes, term: group.getTermState().term}}
+	}
+	var messageCount atomic.Int32
+	follower.config.Endpoint.HandleInline(methodConfirmationQuery, wire.RoleStorage, func(request transport.Request) {
+		messageCount.Add(1)
+		follower.host.confirmer.handleQueries(request)
+	})
+	leader.host.confirmer.startRound(reads)
+	for range groupCount {
+		if !<-outcomes {
+			t.Fatal("a read was not confirmed")
+		}
+	}
+	if messageCount.Load() != 1 {
+		t.Errorf("messageCount = %d, expected 1", messageCount.Load())
+	}
+}
