@@ -38,11 +38,19 @@ type BackupRequest struct {
 	// Policy.BackupVerifyBytes, instead of BackupID.
 	Rolling bool `json:"rolling,omitempty"`
 
-	// A restore needs one of All, User and Ranges. A job never reports User back.
+	// A restore needs one of All, User, Users and Ranges. A job never reports User, Users or
+	// Prefix back.
 	All  bool   `json:"all,omitempty"`
 	User string `json:"user,omitempty"`
+	// Users lists up to 10,000 users. Those who are erased are skipped.
+	Users []string `json:"users,omitempty"`
+	// Prefix limits a restore of User to the objects whose names start with it.
+	Prefix string `json:"prefix,omitempty"`
 	// Ranges are ranges of storage IDs, as in BackupResult.IncompleteRanges.
 	Ranges []string `json:"ranges,omitempty"`
+	// FromReturned, instead of a backup and any other field, repeats the writes and deletions
+	// that only the replicas of ListReturnedReplicas have. It undoes no later change.
+	FromReturned bool `json:"from_returned,omitempty"`
 	// Overwrite makes a restore replace objects that exist.
 	Overwrite bool `json:"overwrite,omitempty"`
 	// DiscardMinority lets a restore of all users re-create partitions that lost
@@ -81,6 +89,9 @@ type BackupResult struct {
 	// range of storage IDs for each of the first 20.
 	DivergedUsers  uint64   `json:"diverged_users,omitempty"`
 	DivergedRanges []string `json:"diverged_ranges,omitempty"`
+	// UnorderedObjects counts the objects of returned replicas that were not recovered, because
+	// the cluster cannot tell whether they were changed or deleted later.
+	UnorderedObjects uint64 `json:"unordered_objects,omitempty"`
 	// RepairedVersions counts the existing versions whose lost, damaged or unavailable chunks
 	// a restore replaced, and UnrepairedVersions those for which the backup has no copy.
 	RepairedVersions   uint64 `json:"repaired_versions,omitempty"`

@@ -96,6 +96,8 @@ type ClusterStatus struct {
 	// state of the key archive. If it is absent, KeyServiceError says why.
 	KeyService      json.RawMessage `json:"key_service,omitempty"`
 	KeyServiceError string          `json:"key_service_error,omitempty"`
+	// ReturnedReplicas wait for an administrator to recover or discard them.
+	ReturnedReplicas int `json:"returned_replicas,omitempty"`
 }
 
 // DrainRequest is the body of POST nodes/drain.

@@ -41,6 +41,8 @@ const (
 	EventBackupJobCancelled  = "backup_job_cancelled"
 	EventDamageDeleted       = "damage_deleted"
 	EventPartitionsRecovered = "partitions_recovered"
+	// EventReplicasDiscarded counts returned replicas.
+	EventReplicasDiscarded   = "replicas_discarded"
 	EventKeyServiceRecovered = "key_service_recovered"
 )
 

@@ -89,3 +89,34 @@ func (c *Client) SplitPartition(ctx context.Context, request SplitRequest) (Part
 func (c *Client) RecoverPartitions(ctx context.Context, request RecoveryRequest) (RecoveryPlan, error) {
 	return postJSON[RecoveryPlan](ctx, c, "partitions/recover", request)
 }
+
+// ReturnedReplica is a replica that came back after its partition was re-created or recovered.
+type ReturnedReplica struct {
+	ID        string `json:"id"`
+	Node      string `json:"node"`
+	Partition uint32 `json:"partition"`
+	Range     string `json:"range"`
+	// LastIndex is the end of the replica's log.
+	LastIndex uint64 `json:"last_index"`
+	SizeBytes int64  `json:"size_bytes"`
+}
+
+// ReturnedReplicasResponse lists returned replicas in the order of their ranges.
+type ReturnedReplicasResponse struct {
+	Replicas []ReturnedReplica `json:"replicas"`
+}
+
+// DiscardReturnedRequest is the body of POST partitions/returned/discard.
+type DiscardReturnedRequest struct {
+	IDs []string `json:"ids"`
+}
+
+// ListReturnedReplicas describes the returned replicas. BackupRequest.FromReturned recovers their objects.
+func (c *Client) ListReturnedReplicas(ctx context.Context) (ReturnedReplicasResponse, error) {
+	return getJSON[ReturnedReplicasResponse](ctx, c, "partitions/returned")
+}
+
+// DiscardReturnedReplicas deletes those of ids that exist, and returns the remaining replicas.
+func (c *Client) DiscardReturnedReplicas(ctx context.Context, ids []string) (ReturnedReplicasResponse, error) {
+	return postJSON[ReturnedReplicasResponse](ctx, c, "partitions/returned/discard", DiscardReturnedRequest{IDs: ids})
+}

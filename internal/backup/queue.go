@@ -19,6 +19,8 @@ const (
 type Job struct {
 	client.BackupJob
 	User wire.StorageID `json:"user,omitzero"`
+	// Selection is dropped when the job finishes.
+	Selection
 	// PreviousCreateID is the last create job before this one.
 	PreviousCreateID string `json:"previous_create_id,omitempty"`
 	// IsRepair means that Damage was not empty when a create job was submitted.
@@ -81,7 +83,7 @@ func (q *Queue) Submit(submission Submission, now time.Time) (Job, error) {
 	if len(q.ListUnfinished()) >= maxUnfinishedJobCount {
 		return Job{}, fmt.Errorf("backup job queue at limit %d: %w", maxUnfinishedJobCount, wire.ErrOverloaded)
 	}
-	job := Job{User: submission.User, PreviousCreateID: q.LastCreateID}
+	job := Job{User: submission.User, Selection: submission.Selection, PreviousCreateID: q.LastCreateID}
 	job.ID, job.Request = now.UTC().Format(idLayout), submission.Request
 	if len(q.Jobs) > 0 {
 		job.ID = max(job.ID, parseID(q.Jobs[len(q.Jobs)-1].ID).Add(time.Millisecond).Format(idLayout))
@@ -123,6 +125,7 @@ func (q *Queue) Finish(outcome Outcome) *Job {
 		return nil
 	}
 	repaired := job.Damage
+	job.Selection = Selection{}
 	job.IsFinished, job.Error, job.Result, job.Damage, job.State = true, outcome.Error, outcome.Result, nil, nil
 	switch operation := job.Request.Operation; {
 	case operation == client.BackupCreate:

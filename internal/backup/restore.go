@@ -16,6 +16,9 @@ import (
 
 func (r *jobRun) restoreBackup(ctx context.Context) error {
 	request := r.job.Request
+	if request.FromReturned {
+		return r.recoverReturned(ctx)
+	}
 	stored, err := r.findBackup(ctx, request.BackupID)
 	if err == nil && request.DiscardMinority && request.All {
 		err = r.verifyReplacement(ctx, stored.Manifest)
@@ -121,6 +124,8 @@ func (r *jobRun) selectRestoredRanges(lost []wire.PartitionID) (ranges []wire.Ra
 	}
 	if requested, _ := parseRanges(r.job.Request.Ranges); len(requested) > 0 {
 		return requested
+	} else if len(r.job.Users) > 0 {
+		return wire.JoinRanges(listUserRanges(slices.Values(r.job.Users))...)
 	} else if !r.job.Request.All {
 		return []wire.Range{layers.GetUserRange(r.job.User, r.job.User)}
 	}
@@ -147,7 +152,7 @@ func (r *jobRun) importUsers(ctx context.Context, manifest *Manifest, ranges []w
 	}
 	request := r.job.Request
 	return r.runPartitionPhase(ctx, partitionPhase{name: phaseImport, ranges: ranges, completeTask: func(task *Task, _ *TaskResult) error {
-		task.BackupTime = manifest.getCopyTime(task.Range)
+		task.BackupTime, task.ObjectIDs = manifest.getCopyTime(task.Range), r.job.ObjectIDs
 		task.Overwrite, task.DryRun, task.IsLost = request.Overwrite, request.DryRun, request.DryRun && slices.Contains(lost, task.Partition)
 		if manifest.IsFormat1() {
 			task.Kind, task.Layers, task.User = TaskImportChain, manifest.selectLayers(task.Range), r.job.User

@@ -117,6 +117,7 @@ func (r *jobRun) addResult(covered wire.Range, result *TaskResult) {
 	total.DamagedObjects += result.DamagedObjects
 	total.RepairedVersions += result.RepairedVersions
 	total.UnrepairedVersions += result.UnrepairedVersions
+	total.UnorderedObjects += result.UnorderedObjects
 	total.DivergedUsers += result.DivergedUserCount
 	for _, users := range result.DivergedRanges {
 		total.DivergedRanges = appendBounded(total.DivergedRanges, users)

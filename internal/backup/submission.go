@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"fmt"
+	"reflect"
 	"slices"
 
 	"github.com/harbornote/shredstore/client"
@@ -16,6 +17,7 @@ type Submission struct {
 	Request client.BackupRequest `json:"request"`
 	// User is the user to restore, unless Request.All is set.
 	User wire.StorageID `json:"user,omitzero"`
+	Selection
 }
 
 // Validate returns why the submission is malformed, or nil.
@@ -27,6 +29,11 @@ func (s *Submission) Validate() error {
 	switch {
 	case request.RequestID == "" || len(request.RequestID) > maxRequestIDBytes:
 		problem = fmt.Sprintf("request_id must have 1 to %d bytes", maxRequestIDBytes)
+	case request.FromReturned:
+		if reflect.DeepEqual(*s, Submission{Request: client.BackupRequest{RequestID: request.RequestID, Operation: client.BackupRestore, FromReturned: true}}) {
+			return nil
+		}
+		problem = "from_returned needs the operation restore, and takes no other field"
 	case request.Rolling && request.Operation != client.BackupVerify:
 		problem = "only verify takes rolling"
 	case !needsBackup && !request.Rolling && request.Operation != client.BackupCreate && request.Operation != client.BackupPrune:
@@ -38,11 +45,13 @@ func (s *Submission) Validate() error {
 	case rangeErr != nil || len(request.Ranges) > maxReportedCount:
 		problem = fmt.Sprintf("ranges must be at most %d pairs of hexadecimal bounds, such as 40-80", maxReportedCount)
 	case request.Operation == client.BackupRestore && s.countSelectors() != 1:
-		problem = "a restore needs one of all, user and ranges"
+		problem = "a restore needs one of all, user, users and ranges"
 	case request.LostOnly && !request.All:
 		problem = "lost_only needs all"
-	case request.User != "":
-		problem = "only a restore takes user"
+	case request.User != "" || len(request.Users) > 0:
+		problem = "only a restore takes user or users"
+	case request.Prefix != "":
+		problem = "prefix needs user"
 	case request.DryRun && request.Operation == client.BackupCreate:
 		problem = "create does not take dry_run"
 	case request.KeepLast < 0:
@@ -53,7 +62,7 @@ func (s *Submission) Validate() error {
 	return fmt.Errorf("%s: %w", problem, wire.ErrInvalid)
 }
 func (s *Submission) countSelectors() (count int) {
-	for _, isSet := range []bool{s.Request.All, s.User != wire.StorageID{}, len(s.Request.Ranges) > 0} {
+	for _, isSet := range []bool{s.Request.All, s.User != wire.StorageID{}, len(s.Users) > 0, len(s.Request.Ranges) > 0} {
 		if isSet {
 			count++
 		}

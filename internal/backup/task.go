@@ -30,6 +30,7 @@ const (
 	// The kinds below need wire.ClusterVersion3.
 	TaskFill       TaskKind = "fill"
 	TaskFinishFill TaskKind = "finish fill"
+	TaskRecover    TaskKind = "recover"
 	TaskRepair     TaskKind = "repair"
 )
 
@@ -69,10 +70,14 @@ type Task struct {
 	User      wire.StorageID `json:"user,omitzero"`
 	Overwrite bool           `json:"overwrite,omitempty"`
 	DryRun    bool           `json:"dry_run,omitempty"`
+	// ObjectIDs is as in Selection.
+	ObjectIDs []byte `json:"object_ids,omitempty"`
 	// IsLost makes a dry run assume an empty partition.
 	IsLost bool `json:"lost,omitempty"`
 	// BackupID is the backup of a fill.
 	BackupID string `json:"backup_id,omitempty"`
+	// Returned is the source of a TaskRecover.
+	Returned *ReturnedReplica `json:"returned,omitempty"`
 
 	// The worker sets these for its imports, as in export.ImportOptions.
 	fillRevision storageapi.Revision
@@ -83,7 +88,7 @@ type Task struct {
 func (t *Task) isFill() bool { return t.Kind == TaskFill || t.Kind == TaskFinishFill }
 
 func (t *Task) writesToCluster() bool {
-	return (t.Kind == TaskRestore || t.Kind == TaskImportChain || t.Kind == TaskRepair) && !t.DryRun
+	return (t.Kind == TaskRestore || t.Kind == TaskImportChain || t.Kind == TaskRepair || t.Kind == TaskRecover) && !t.DryRun
 }
 
 // TaskResult is the result of a Task.
@@ -114,6 +119,7 @@ type TaskResult struct {
 	UnrepairedVersions uint64   `json:"unrepaired_versions,omitempty"`
 	DivergedUserCount  uint64   `json:"diverged_users,omitempty"`
 	DivergedRanges     []string `json:"diverged_ranges,omitempty"`
+	UnorderedObjects   uint64   `json:"unordered_objects,omitempty"`
 	// Damage and OlderDamage are as in layers.InspectionResult.
 	Damage      layers.DamageList `json:"damage,omitempty"`
 	OlderDamage layers.DamageList `json:"older_damage,omitempty"`
@@ -129,6 +135,8 @@ func (w *Worker) executeTask(ctx context.Context, files *taskRepository, task Ta
 		err = fmt.Errorf("only the leader of partition %d may import: %w", task.Partition, wire.ErrNotLeader)
 	case task.isFill():
 		return w.fillPartition(ctx, files, task)
+	case task.Kind == TaskRecover:
+		return w.recoverReplica(ctx, files.taskProgress, task)
 	case task.Kind == TaskCopy:
 		return w.copyUsers(ctx, files, task)
 	case task.Kind == TaskRestore:
@@ -198,6 +206,9 @@ func (w *Worker) newImporter(task Task) layers.ImportFunc {
 }
 
 func (w *Worker) importItems(ctx context.Context, source export.Source, task Task) (export.ImportSummary, error) {
+	if len(task.ObjectIDs) > 0 {
+		source = selectObjects(source, task.ObjectIDs)
+	}
 	if task.IsLost {
 		return countObjects(source)
 	}

@@ -15,12 +15,17 @@ import (
 	"github.com/harbornote/shredstore/internal/api/storageclient"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup/repository"
+	"github.com/harbornote/shredstore/internal/backup/returned"
 	"github.com/harbornote/shredstore/internal/replication/transport"
 )
 
-// methodRunTask starts a Task unless it is running, and waits briefly for it.
-// Polling lets a long task outlive a broken connection.
-const methodRunTask = wire.BackupMethodBase
+const (
+	// methodRunTask starts a Task unless it is running, and waits briefly for it.
+	// Polling lets a long task outlive a broken connection.
+	methodRunTask = wire.BackupMethodBase + iota
+	// methodReadReturned takes a returned.BlockRequest, and returns the block.
+	methodReadReturned
+)
 
 const (
 	taskPollTimeout = time.Second
@@ -41,6 +46,7 @@ type WorkerConfig struct {
 	Endpoint *transport.Endpoint
 	Settings wire.ClusterSettings
 	Exporter Exporter
+	Returned *returned.Store
 	Storage  *storageclient.Client
 	Logger   *slog.Logger
 }
@@ -84,12 +90,16 @@ func StartWorker(config WorkerConfig) *Worker {
 		repositories: map[string]repository.Repository{}, tasks: map[taskKey]*taskRun{},
 	}
 	transport.HandleJSON(config.Endpoint, methodRunTask, wire.RoleKey, worker.handleTask)
+	transport.HandleJSON(config.Endpoint, methodReadReturned, wire.RoleStorage, func(_ context.Context, _ transport.Peer, request returned.BlockRequest) ([]byte, error) {
+		return config.Returned.ReadBlock(request)
+	})
 	return worker
 }
 
 // Stop cancels the running tasks and waits for them.
 func (w *Worker) Stop() {
 	w.config.Endpoint.RemoveHandler(methodRunTask)
+	w.config.Endpoint.RemoveHandler(methodReadReturned)
 	w.mutex.Lock()
 	w.isStopped = true
 	for _, run := range w.tasks {
@@ -154,7 +164,7 @@ func (w *Worker) startOrRenewTask(key taskKey, task Task) (*taskRun, error) {
 // openRepository also sets the node's rate limit. The caller holds the mutex.
 func (w *Worker) openRepository(location string, bytesPerSecond int64) (*taskRepository, error) {
 	location = cmp.Or(location, w.config.Settings.BackupRepository)
-	if w.repositories[location] == nil {
+	if w.repositories[location] == nil && location != "" { // A TaskRecover needs none.
 		files, err := repository.OpenCluster(location, w.config.Settings.ClusterID)
 		if err != nil {
 			return nil, err

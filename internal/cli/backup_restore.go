@@ -13,7 +13,7 @@ import (
 
 func newBackupRestoreCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "restore ID {--all | --user ID | --range RANGE,...}",
+		Use:   "restore ID {--all | --user ID [--prefix PREFIX] | --file FILE | --range RANGE,...}",
 		Short: "Restore missing objects from a backup",
 		Long: "Restore the objects of a backup that are missing now. Objects that the backup lacks are kept, and erased\n" +
 			"users stay erased. The objects that a damaged file holds are left out, and the command then fails.",
@@ -23,6 +23,9 @@ func newBackupRestoreCommand() *cobra.Command {
 	request, flags := client.BackupRequest{Operation: client.BackupRestore}, command.Flags()
 	flags.BoolVar(&request.All, "all", false, "restore every user, and re-create partitions whose replicas are all lost")
 	userIDs := flags.StringArray("user", nil, "restore one user")
+	flags.StringVar(&request.Prefix, "prefix", "", "with --user, restore only the objects whose names start with this")
+	var idFile console.IDFileFlags
+	idFile.Register(command)
 	flags.StringSliceVar(&request.Ranges, "range", nil, "restore the ranges of storage IDs that the restore of a damaged backup has named")
 	flags.BoolVar(&request.Overwrite, "overwrite", false, "also replace objects that exist, losing their newer contents")
 	flags.BoolVar(&request.DryRun, "dry-run", false, "count, but change nothing")
@@ -31,13 +34,25 @@ func newBackupRestoreCommand() *cobra.Command {
 	isConfirmed := flags.Bool("yes", false, "do not ask for confirmation")
 	return clusterReport[client.BackupJob]{
 		checkUsage: func([]string) error {
-			if selectorCount := len(*userIDs) + min(len(request.Ranges), 1); selectorCount > 1 || request.All == (selectorCount == 1) {
-				return newUsageError("give --all, one --user, or --range")
+			selectorCount := len(*userIDs) + min(len(request.Ranges), 1)
+			if flags.Changed("file") {
+				selectorCount++
+			}
+			if selectorCount > 1 || request.All == (selectorCount == 1) {
+				return newUsageError("give --all, one --user, --file or --range")
+			}
+			if flags.Changed("prefix") && (len(*userIDs) == 0 || request.Prefix == "") {
+				return newUsageError("--prefix needs --user, and must not be empty")
 			}
 			return nil
 		},
-		fetch: func(cluster *client.Client, arguments []string) (client.BackupJob, error) {
+		fetch: func(cluster *client.Client, arguments []string) (_ client.BackupJob, err error) {
 			request.BackupID, request.User = arguments[0], cmp.Or(*userIDs...)
+			if flags.Changed("file") {
+				if request.Users, err = idFile.ReadWithArguments(command, nil); err != nil {
+					return client.BackupJob{}, err
+				}
+			}
 			if !*isConfirmed && !request.DryRun {
 				if err := confirmAction(command, formatRestoreQuestion(request)); err != nil {
 					return client.BackupJob{}, err
@@ -60,7 +75,13 @@ func newBackupRestoreCommand() *cobra.Command {
 }
 
 func formatRestoreQuestion(request client.BackupRequest) string {
-	question := fmt.Sprintf("Restore %s from backup %s", cmp.Or(request.User, strings.Join(request.Ranges, ","), "all users"), request.BackupID)
+	subject := cmp.Or(request.User, strings.Join(request.Ranges, ","), "all users")
+	if len(request.Users) > 0 {
+		subject = fmt.Sprintf("%d users", len(request.Users))
+	} else if request.Prefix != "" {
+		subject = fmt.Sprintf("the objects of %s that start with %q", subject, request.Prefix)
+	}
+	question := fmt.Sprintf("Restore %s from backup %s", subject, request.BackupID)
 	if request.Overwrite {
 		question += ", replacing newer objects"
 	}
@@ -71,7 +92,7 @@ func formatRestoreQuestion(request client.BackupRequest) string {
 		question += ", and DELETE the surviving replicas of partitions without a majority, which may hold newer data"
 	}
 	if request.All {
-		question = "Partitions of which no node has a replica are re-created, and the newer data on their old disks is then lost. " +
+		question = "Partitions of which no node has a replica are re-created, without the writes since the backup. " +
 			"If those disks are only unmounted, mount them instead.\n" + question
 	}
 	return question + "?"

@@ -16,7 +16,8 @@ import (
 
 func init() {
 	registerCommand(func() *cobra.Command {
-		return newCommandGroup("partition", "List, split and recover partitions", newPartitionListCommand(), newPartitionSplitCommand(), newPartitionRecoverCommand())
+		return newCommandGroup("partition", "List, split and recover partitions", newPartitionListCommand(), newPartitionSplitCommand(), newPartitionRecoverCommand(),
+			newPartitionReturnedCommand())
 	})
 }
 

@@ -56,8 +56,8 @@ func describeRecoveryRisk(plan client.RecoveryPlan) string {
 	for _, survivor := range plan.Survivors {
 		nodes = append(nodes, survivor.Node)
 	}
-	question := fmt.Sprintf("Recover %d partitions from their replicas on %s? Writes that only the lost replicas had are gone for good, "+
-		"and those replicas are deleted if they return.", len(plan.Survivors), strings.Join(slices.Compact(slices.Sorted(slices.Values(nodes))), ", "))
+	question := fmt.Sprintf("Recover %d partitions from their replicas on %s? Writes that only the lost replicas had are gone, "+
+		"unless those return for `partition returned recover`.", len(plan.Survivors), strings.Join(slices.Compact(slices.Sorted(slices.Values(nodes))), ", "))
 	if plan.HasUnknownNodes {
 		question += " Some are on nodes that have not registered since the key service was recovered; start those first if they still exist."
 	}

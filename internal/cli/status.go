@@ -39,6 +39,9 @@ func printStatus(output io.Writer, status client.ClusterStatus) {
 	counts := status.Partitions
 	fmt.Fprintf(output, "Cluster:\t%s, version %d, controller leader %s\n", status.ClusterID, status.ClusterVersion, status.ControllerLeader)
 	fmt.Fprintf(output, "Partitions:\t%d; %d unavailable, %d under-replicated, %d moving\n", counts.Total, counts.Unavailable, counts.UnderReplicated, counts.Moving)
+	if status.ReturnedReplicas > 0 {
+		fmt.Fprintf(output, "Returned replicas:\t%d, which may hold writes that the cluster lacks; see `shredstore partition returned --help`\n", status.ReturnedReplicas)
+	}
 	printSlowMoves(output, status.SlowMoves)
 	printVolumeStatus(output, status)
 	var keyStatus keyapi.Status

@@ -23,6 +23,9 @@ func (c *Controller) registerHandlers() {
 	handleOnLeader(c, placement.MethodHeartbeat, wire.RoleStorage, (*leader).receiveHeartbeat)
 	handleOnLeader(c, placement.MethodCheckReleased, wire.RoleStorage, (*leader).checkReleased)
 	handleOnLeader(c, placement.MethodReportReplicas, wire.RoleStorage, (*leader).recordReplicas)
+	handleOnLeader(c, placement.MethodCheckSuperseded, wire.RoleStorage, (*leader).checkSuperseded)
+	handleAdminRequest(c, placement.MethodListReturned, (*leader).describeReturned)
+	handleAdminRequest(c, placement.MethodDiscardReturned, (*leader).discardReturned)
 	handleAdminRequest(c, placement.MethodListPartitions, (*leader).listPartitions)
 	handleAdminRequest(c, placement.MethodSplitPartition, (*leader).splitPartition)
 	handleAdminRequest(c, placement.MethodRecoverPartitions, (*leader).recoverPartitions)
@@ -159,7 +162,7 @@ func (l *leader) receiveHeartbeat(ctx context.Context, peer transport.Peer, hear
 	slices.Sort(heartbeat.Recovering)
 	l.usage.recordUsage(heartbeat.Usage, time.Now())
 	l.contacts.recordContact(peer.ID, heartbeat, time.Now())
-	return reply, nil
+	return reply, l.recordReturned(ctx, peer.ID, heartbeat.Returned)
 }
 
 // answerHeartbeat also drops the heartbeat's outdated membership reports.

@@ -28,6 +28,11 @@ func (l *leader) submitJob(ctx context.Context, submission backup.Submission) (c
 	if err := submission.Validate(); err != nil {
 		return client.BackupJob{}, err
 	}
+	if submission.Request.FromReturned || len(submission.Users)+len(submission.ObjectIDs) > 0 {
+		if err := l.getClusterVersion().Require(wire.ClusterVersion3, "a restore of a list, a prefix or returned replicas"); err != nil {
+			return client.BackupJob{}, err
+		}
+	}
 	result, err := l.propose(ctx, command{SubmitJob: &submission})
 	job, _ := result.(backup.Job)
 	return job.BackupJob, err
@@ -118,6 +123,9 @@ func (l *leader) commitOutcome(ctx context.Context, job backup.Job, outcome back
 func (l *leader) runJob(ctx context.Context, job backup.Job, policy client.Policy, running *runningJob) backup.Outcome {
 	defer running.cancel(nil)
 	store, err := l.openStore(policy)
+	if job.Request.FromReturned {
+		store, err = &backup.Store{}, nil // The cluster need not have a repository.
+	}
 	if err == nil && job.Request.Operation == client.BackupRestore && job.ID <= l.lastInheritedJobID {
 		// The previous leader's imports must end before this restore can, even if it is canceled.
 		expiry := l.contacts.createdAt.Add(backup.TaskExpiry)

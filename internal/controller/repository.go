@@ -18,6 +18,7 @@ const maxLocationBytes = 1024
 func (c *Controller) registerBackupHandlers() {
 	handleAdminRequest(c, placement.MethodCancelBackupJob, (*leader).cancelJob)
 	handleAdminRequest(c, placement.MethodLocateBackup, (*leader).locateBackup)
+	handleAdminRequest(c, placement.MethodListBackupRecords, (*leader).listBackupRecords)
 	handleAdminRequest(c, placement.MethodSetBackupRepository, (*leader).setRepository)
 }
 
@@ -50,6 +51,15 @@ func (l *leader) locateBackup(ctx context.Context, id string) (backup.Located, e
 	}
 	located, err := store.LocateBackup(ctx, id)
 	return located, preventRetry(err)
+}
+
+func (l *leader) listBackupRecords(ctx context.Context, request backup.RecordsRequest) (backup.RecordPage, error) {
+	store, err := l.openStore(l.getPolicy())
+	if err != nil {
+		return backup.RecordPage{}, err
+	}
+	page, err := store.ListRecords(ctx, request)
+	return page, preventRetry(err)
 }
 
 // preventRetry keeps a gateway from taking a missing mount for the failure of this node.

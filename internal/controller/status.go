@@ -188,6 +188,7 @@ func (l *leader) getStatus(ctx context.Context, _ struct{}) (client.ClusterStatu
 		},
 	}
 	status.Volumes.IsLostCountPartial = mayLackLostVolumes
+	status.ReturnedReplicas = o.Records.CountReturnedReplicas()
 	for _, job := range o.Jobs.ListUnfinished() {
 		status.Backup.Jobs = append(status.Backup.Jobs, l.describeJob(job))
 	}

@@ -42,6 +42,8 @@ func (b *backend) listClusterRoutes() []s3api.AdminRoute {
 		forward(http.MethodPost, "nodes/remove", admin, placement.MethodRemoveNode, decodeBody[client.RemoveRequest]),
 		forward(http.MethodPost, "nodes/safe-to-stop", adminOrAudit, placement.MethodCheckSafeToStop, decodeBody[client.SafeToStopRequest]),
 		forward(http.MethodGet, "partitions", adminOrAudit, placement.MethodListPartitions, ignoreBody),
+		forward(http.MethodGet, "partitions/returned", adminOrAudit, placement.MethodListReturned, ignoreBody),
+		forward(http.MethodPost, "partitions/returned/discard", admin, placement.MethodDiscardReturned, decodeBody[client.DiscardReturnedRequest]),
 		forward(http.MethodPost, "partitions/split", admin, placement.MethodSplitPartition, decodeBody[client.SplitRequest]),
 		forward(http.MethodPost, "partitions/recover", admin, placement.MethodRecoverPartitions, decodeBody[client.RecoveryRequest]),
 		forward(http.MethodPost, "policy", admin, placement.MethodUpdatePolicy, decodeBody[map[string]int64]),

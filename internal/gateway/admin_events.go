@@ -33,23 +33,24 @@ type recordedRoute struct {
 // recordedRoutes lists the changes that the key service does not log by itself. No
 // detail may be a secret or a user ID.
 var recordedRoutes = map[string]recordedRoute{
-	"POST access-keys":          {eventType: client.EventAccessKeyCreated, responseFields: []string{"id", "description", "permissions", "daily_erasure_quota"}},
-	"DELETE access-keys/{id}":   {eventType: client.EventAccessKeyRevoked},
-	"POST tokens":               {eventType: client.EventTokenCreated, responseFields: []string{"id", "role", "description", "expires_at", "max_uses"}},
-	"DELETE tokens/{id}":        {eventType: client.EventTokenRevoked},
-	"POST tokens/retire-legacy": {eventType: client.EventLegacyTokensRetired},
-	"POST authority/rotate":     {eventType: client.EventAuthorityRotated, responseFields: []string{"target_generation"}},
-	"POST nodes/drain":          {eventType: client.EventNodeDrained, copiesRequest: true},
-	"POST nodes/remove":         {eventType: client.EventNodeRemoved, copiesRequest: true},
-	"POST nodes/confirm":        {eventType: client.EventNodeConfirmed, copiesRequest: true},
-	"POST preferred-zone":       {eventType: client.EventPolicyChanged, copiesRequest: true},
-	"POST backup-repository":    {eventType: client.EventPolicyChanged, copiesRequest: true},
-	"POST damage-deletions":     {eventType: client.EventDamageDeleted},
-	"POST bucket-defaults":      {describe: describeDefaultsChange},
-	"POST backup-jobs":          {describe: describeJobSubmission},
-	"POST backup-cancellations": {describe: describeJobCancellation},
-	"POST partitions/recover":   {describe: describePartitionRecovery},
-	"POST policy":               {eventType: client.EventPolicyChanged, copiesRequest: true},
+	"POST access-keys":                 {eventType: client.EventAccessKeyCreated, responseFields: []string{"id", "description", "permissions", "daily_erasure_quota"}},
+	"DELETE access-keys/{id}":          {eventType: client.EventAccessKeyRevoked},
+	"POST tokens":                      {eventType: client.EventTokenCreated, responseFields: []string{"id", "role", "description", "expires_at", "max_uses"}},
+	"DELETE tokens/{id}":               {eventType: client.EventTokenRevoked},
+	"POST tokens/retire-legacy":        {eventType: client.EventLegacyTokensRetired},
+	"POST authority/rotate":            {eventType: client.EventAuthorityRotated, responseFields: []string{"target_generation"}},
+	"POST nodes/drain":                 {eventType: client.EventNodeDrained, copiesRequest: true},
+	"POST nodes/remove":                {eventType: client.EventNodeRemoved, copiesRequest: true},
+	"POST nodes/confirm":               {eventType: client.EventNodeConfirmed, copiesRequest: true},
+	"POST preferred-zone":              {eventType: client.EventPolicyChanged, copiesRequest: true},
+	"POST backup-repository":           {eventType: client.EventPolicyChanged, copiesRequest: true},
+	"POST damage-deletions":            {eventType: client.EventDamageDeleted},
+	"POST bucket-defaults":             {describe: describeDefaultsChange},
+	"POST backup-jobs":                 {describe: describeJobSubmission},
+	"POST backup-cancellations":        {describe: describeJobCancellation},
+	"POST partitions/recover":          {describe: describePartitionRecovery},
+	"POST partitions/returned/discard": {describe: describeDiscardedReplicas},
+	"POST policy":                      {eventType: client.EventPolicyChanged, copiesRequest: true},
 }
 
 // addEventRecording makes those of routes that are in recordedRoutes log their changes. A
@@ -139,6 +140,14 @@ func describePartitionRecovery(request *s3api.AdminRequest, _ any) (keyapi.Event
 	return keyapi.Event{Type: client.EventPartitionsRecovered, Details: map[string]string{
 		"partition_count": fmt.Sprint(len(partitions)), "partitions": strings.Join(partitions[:min(len(partitions), maxListedCount)], ","),
 	}}, nil
+}
+
+func describeDiscardedReplicas(request *s3api.AdminRequest, _ any) (keyapi.Event, error) {
+	var body client.DiscardReturnedRequest
+	if err := request.DecodeJSON(&body); err != nil || len(body.IDs) == 0 {
+		return keyapi.Event{}, err
+	}
+	return keyapi.Event{Type: client.EventReplicasDiscarded, Details: map[string]string{"replica_count": fmt.Sprint(len(body.IDs))}}, nil
 }
 
 func (r recordedRoute) collectDetails(request *s3api.AdminRequest, response any) (map[string]string, error) {

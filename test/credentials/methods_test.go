@@ -44,6 +44,7 @@ const (
 
 const (
 	methodRunBackupTask = wire.BackupMethodBase
+	methodReadReturned  = wire.BackupMethodBase + 1
 	methodGetLatency    = wire.AgentMethodBase
 )
 
@@ -84,7 +85,7 @@ var methodGroups = []methodGroup{
 		placement.MethodCheckSafeToStop, placement.MethodUpdatePolicy, placement.MethodSubmitBackupJob, placement.MethodGetBackupJob,
 		placement.MethodListBackups, placement.MethodCancelBackupJob, placement.MethodLocateBackup, placement.MethodSetBackupRepository,
 		placement.MethodListPartitions, placement.MethodSplitPartition, placement.MethodRecoverPartitions, placement.MethodSwapBucketDefaults,
-		placement.MethodSetPreferredZone,
+		placement.MethodSetPreferredZone, placement.MethodListReturned, placement.MethodDiscardReturned, placement.MethodListBackupRecords,
 	}},
 	{"user states and new events", wire.RoleKey, wire.RoleKey | wire.RoleGateway, []wire.Method{
 		keyapi.MethodCheckUsers, keyapi.MethodRecordEvent,
@@ -95,7 +96,7 @@ var methodGroups = []methodGroup{
 	}},
 	{"registration and heartbeats", wire.RoleKey, wire.RoleStorage, []wire.Method{
 		placement.MethodRegisterStore, placement.MethodHeartbeat, placement.MethodCheckReleased, placement.MethodReportReplicas,
-		blobapi.MethodRegisterDisk, blobapi.MethodHeartbeat,
+		placement.MethodCheckSuperseded, blobapi.MethodRegisterDisk, blobapi.MethodHeartbeat,
 	}},
 
 	{"records", wire.RoleStorage, wire.AllRoles, []wire.Method{
@@ -106,11 +107,12 @@ var methodGroups = []methodGroup{
 	{"Raft of partitions", wire.RoleStorage, wire.RoleStorage, raftMethods},
 	{"repair", wire.RoleStorage, wire.RoleStorage, []wire.Method{
 		storageapi.MethodFetchChunk, storageapi.MethodFetchRecord, blobapi.MethodCopyChunk, blobapi.MethodDeleteUploads, blobapi.MethodAdoptUpload,
-		blobapi.MethodListDifferences, blobapi.MethodListDifferencesPage, methodGetLatency,
+		blobapi.MethodListDifferences, methodReadReturned, blobapi.MethodListDifferencesPage, methodGetLatency,
 	}},
 	{"uploads in a volume", wire.RoleStorage, wire.RoleKey | wire.RoleStorage, []wire.Method{blobapi.MethodListUploads}},
 	{"controller tasks", wire.RoleStorage, wire.RoleKey, []wire.Method{
 		storageapi.MethodListReferencedVolumes,
 		storageapi.MethodListFences, storageapi.MethodFindUnknownUploads, placement.MethodDescribeReplicas, placement.MethodChooseSplitKey, methodRunBackupTask,
+		placement.MethodDiscardReplicas,
 	}},
 }

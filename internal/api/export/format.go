@@ -20,6 +20,9 @@ import (
 // Magic starts every stream. Its last byte is the format version.
 const Magic = "SHREDEX\x01"
 
+// ReplicaFileSuffix ends the name of a file with the stream of a returned replica.
+const ReplicaFileSuffix = ".replica"
+
 const (
 	frameHeaderBytes = 9 // type, payload length, checksum
 	maxFrameBytes    = 16 << 20

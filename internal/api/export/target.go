@@ -17,6 +17,10 @@ type Target interface {
 	// RequestedUsers receives, possibly repeatedly, the awaited users who send requests.
 	RequestedUsers() <-chan wire.StorageID
 	ListLeftovers() (Leftovers, error)
+	// IsChangedSinceFill reports whether an object, or with an empty objectID the user's
+	// config, has been written or deleted since the incarnation got its first contents. It
+	// fails with wire.ErrStale if the deletions since then are no longer known.
+	IsChangedSinceFill(user wire.StorageID, objectID []byte) (bool, error)
 }
 
 // Leftovers is what a partition holds from the time before its last storageapi.CommandBeginFill.

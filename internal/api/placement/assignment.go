@@ -59,6 +59,9 @@ type Assignment struct {
 	// IsFilling means that the group was re-created at wire.ClusterVersion3 or later, and
 	// serves only the users that a restore has completed.
 	IsFilling bool `json:"filling,omitempty"`
+	// HasReturnedReplicas means that a ReturnedReplica may refer to chunks that the
+	// group does not know, so none of those may be swept.
+	HasReturnedReplicas bool `json:"returned,omitempty"`
 	// Split, unless nil, is a split that the group must apply, or has applied without
 	// the controller knowing yet.
 	Split *Split `json:"split,omitempty"`

@@ -35,6 +35,10 @@ const (
 	MethodRecoverPartitions
 	MethodSwapBucketDefaults
 	MethodSetPreferredZone
+	MethodCheckSuperseded
+	MethodListReturned
+	MethodDiscardReturned
+	MethodListBackupRecords
 )
 
 // UpdateRequest asks for the changes after Since.
@@ -105,6 +109,8 @@ type Heartbeat struct {
 	CPUCount int              `json:"cpu_count,omitempty"`
 	// Memberships describes changing partitions that the node leads.
 	Memberships []MembershipReport `json:"memberships,omitempty"`
+	// Returned lists the returned replicas that the node keeps.
+	Returned []ReturnedReplica `json:"returned,omitempty"`
 	// SlowMoves describes the node's partitions that have been changing for some time.
 	SlowMoves []MoveReport `json:"slow_moves,omitempty"`
 }

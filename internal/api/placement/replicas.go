@@ -16,6 +16,8 @@ const (
 	// MethodChooseSplitKey takes a SplitKeyRequest and returns a wire.StorageID. Only
 	// the leader answers. wire.ErrConflict means that the partition cannot split now.
 	MethodChooseSplitKey
+	// MethodDiscardReplicas takes the names of returned replicas, and deletes those.
+	MethodDiscardReplicas
 )
 
 // SplitKeyRequest asks for the storage ID that divides a partition most evenly.

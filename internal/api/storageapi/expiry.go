@@ -44,6 +44,9 @@ type Expiry struct {
 	// SupersededAt, unless zero, overrides the generations: a restore has found that the
 	// times hold only up to then.
 	SupersededAt int64
+	// PayloadRevision is the revision that wrote the record, if only its expiry has changed
+	// since. The partition sets it.
+	PayloadRevision int64
 }
 
 // HasTimes reports whether anything ever expires.
@@ -88,8 +91,8 @@ func (e *Expiry) FindDueOperation(limit int64) (operation Operation, isDue bool)
 // No earlier release stored a time this small.
 const extendedExpiryCode = 127
 
-func (e *Expiry) listTimes() [7]*int64 {
-	return [...]*int64{&e.At, &e.MarkerAt, &e.ValueAt, &e.NotBefore, &e.BucketGeneration, &e.DefaultsGeneration, &e.SupersededAt}
+func (e *Expiry) listTimes() [8]*int64 {
+	return [...]*int64{&e.At, &e.MarkerAt, &e.ValueAt, &e.NotBefore, &e.BucketGeneration, &e.DefaultsGeneration, &e.SupersededAt, &e.PayloadRevision}
 }
 
 // Append encodes the expiry.

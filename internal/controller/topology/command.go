@@ -28,6 +28,8 @@ type Command struct {
 	Recover         *Recovery                `json:"recover,omitempty"`
 	// FinishRecovery lets recovered partitions serve users, by RecoveredReplica.
 	FinishRecovery map[wire.PartitionID]wire.ReplicaID `json:"finish_recovery,omitempty"`
+	// Returned needs wire.ClusterVersion3.
+	Returned *ReturnedReport `json:"returned,omitempty"`
 }
 
 // Initialization is the first command. Later ones are ignored.
@@ -85,6 +87,9 @@ func (s *State) Apply(logIndex uint64, command *Command) error {
 		return s.removeNode(command.Remove)
 	case command.Create != nil:
 		s.createPartitions(command.Create)
+		s.markReturnedRanges()
+	case command.Returned != nil:
+		s.recordReturned(command.Returned)
 	case command.Replicas != nil:
 		return s.recordReplicas(command.Replicas)
 	case command.RecordNodeCount > 0:
@@ -173,8 +178,9 @@ func (s *State) drainNode(drain Drain) error {
 func (s *State) removeNode(name string) error {
 	node, err := s.FindNode(name)
 	if err == nil && !node.IsRemoved {
-		node.IsRemoved = true
+		node.IsRemoved, node.Returned = true, nil
 		s.publishNode(node)
+		s.markReturnedRanges()
 	}
 	return err
 }

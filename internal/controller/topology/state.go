@@ -27,6 +27,8 @@ type Node struct {
 	Store   Store  `json:"store,omitzero"`
 	// RetiredStores may return: the node may have started on the wrong mount.
 	RetiredStores []Store `json:"retired_stores,omitempty"`
+	// Returned lists the returned replicas that the node keeps.
+	Returned []placement.ReturnedReplica `json:"returned,omitempty"`
 }
 
 // CanHoldReplicas reports whether partitions may be placed on the node.

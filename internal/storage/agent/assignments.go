@@ -38,6 +38,10 @@ func (s *replicaSet) applyMap(current *placement.Map) (isComplete bool, err erro
 		s.replicas[id] = cmp.Or(previous[id], &replica{group: s.server.GetGroup(id)})
 		s.replicas[id].Partition = placed
 		s.server.SetRestoring(id, placed.IsRestoring)
+		s.server.SetReturned(id, placed.HasReturnedReplicas)
+		if len(placed.Target) > 0 {
+			s.confirmed[id] = assigned
+		}
 		peers = append(peers, placed.Nodes...)
 	}
 	s.prober.setPeers(peers)
@@ -78,6 +82,11 @@ func (s *replicaSet) removeReplicas(current *placement.Map) (isComplete bool, er
 		case slices.ContainsFunc(unreported, func(split placement.StoredReplica) bool { return split.Partition == id }):
 			isComplete = false
 		default:
+			if s.confirmed[id] != replica {
+				if err := s.keepIfSuperseded(id); err != nil {
+					return false, err
+				}
+			}
 			if err := s.server.RemoveReplica(id); err != nil {
 				return false, fmt.Errorf("remove replica %s of partition %d: %w", replica, id, err)
 			}

@@ -31,6 +31,11 @@ type replicaSet struct {
 	prober   *prober
 	// reported holds what the controller has been told in this session.
 	reported map[wire.PartitionID]placement.StoredReplica
+	// confirmed holds the replicas that were members of their group in this session. The
+	// controller drops one of those only after a move, or on an administrator's command.
+	confirmed map[wire.PartitionID]wire.ReplicaID
+	// keepIfSuperseded precedes the deletion of any other replica.
+	keepIfSuperseded func(wire.PartitionID) error
 	// needsMapAgain means that the map of version may not have been applied in full.
 	needsMapAgain bool
 }
@@ -38,7 +43,7 @@ type replicaSet struct {
 func newReplicaSet(server *partition.Server, self wire.NodeID) *replicaSet {
 	return &replicaSet{
 		server: server, self: self, replicas: map[wire.PartitionID]*replica{},
-		reported: map[wire.PartitionID]placement.StoredReplica{},
+		reported: map[wire.PartitionID]placement.StoredReplica{}, confirmed: map[wire.PartitionID]wire.ReplicaID{},
 	}
 }
 

@@ -3,6 +3,7 @@ package agent
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"runtime"
@@ -12,9 +13,11 @@ import (
 	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup"
+	"github.com/harbornote/shredstore/internal/backup/returned"
 	"github.com/harbornote/shredstore/internal/replication/transport"
 	"github.com/harbornote/shredstore/internal/storage/partition"
 	"github.com/harbornote/shredstore/internal/sys/diskprobe"
+	"github.com/harbornote/shredstore/internal/sys/durable"
 )
 
 // Heartbeats follow each other quickly after a change of placement, so that its
@@ -30,6 +33,7 @@ type session struct {
 	id         uint64
 	server     *partition.Server
 	replicas   *replicaSet
+	returned   *returned.Store
 	disk       *diskprobe.Monitor
 	background sync.WaitGroup
 	// minVersion reflects the registration and every report. The reply to a heartbeat
@@ -91,17 +95,27 @@ func (s *session) close() {
 // serve starts no replica until the controller has compared the store with its
 // witness, and afterwards acts only on a map that a heartbeat has just confirmed.
 func (s *session) serve(ctx context.Context, storeID placement.StoreID) error {
+	var err error
+	if s.returned, err = returned.OpenStore(durable.GetPinnedPath(s.stores.root), s.Logger); err != nil {
+		return err
+	}
+	s.replicas.keepIfSuperseded = func(id wire.PartitionID) error { return s.keepIfSuperseded(ctx, id) }
 	registered, err := s.controller.RegisterStore(ctx, placement.Registration{
 		Node: s.Placement.GetSelf(), Store: storeID, Session: s.id,
 		Position: s.server.Host().GetPositionAtOpen(), Replicas: s.server.ListReplicas(),
 	})
+	if errors.Is(err, wire.ErrStale) {
+		return cmp.Or(s.keepRefusedStore(ctx), err)
+	}
 	if err != nil {
 		return classifyControllerError(err)
 	}
 	worker := backup.StartWorker(backup.WorkerConfig{
-		Endpoint: s.Endpoint, Settings: s.Settings, Exporter: s.server, Storage: s.storage, Logger: s.Logger,
+		Endpoint: s.Endpoint, Settings: s.Settings, Exporter: s.server, Returned: s.returned, Storage: s.storage, Logger: s.Logger,
 	})
 	defer worker.Stop()
+	transport.HandleJSON(s.Endpoint, placement.MethodDiscardReplicas, wire.RoleKey, s.discardReturned)
+	defer s.Endpoint.RemoveHandler(placement.MethodDiscardReplicas)
 	transport.HandleJSON(s.Endpoint, placement.MethodChooseSplitKey, wire.RoleKey, s.chooseSplitKey)
 	defer s.Endpoint.RemoveHandler(placement.MethodChooseSplitKey)
 	defer s.Endpoint.RemoveHandler(placement.MethodDescribeReplicas)
@@ -154,7 +168,7 @@ func (s *session) sendHeartbeat(ctx context.Context) (placement.Version, error) 
 	heartbeat.Session, heartbeat.Position = s.id, s.server.Host().GetPosition()
 	heartbeat.Usage, heartbeat.CPUCount = s.server.TakeUsage(time.Now()), runtime.GOMAXPROCS(0)
 	heartbeat.DiskBytes, heartbeat.FreeBytes = usage.DiskTotalBytes, usage.DiskFreeBytes
-	heartbeat.Disk = s.disk.GetHealth()
+	heartbeat.Disk, heartbeat.Returned = s.disk.GetHealth(), s.returned.ListReplicas()
 	const spaceAmplification = 2
 	heartbeat.ReplicaBytes = spaceAmplification * usage.LiveBytes / uint64(max(len(s.replicas.replicas), 1))
 	reply, err := s.controller.SendHeartbeat(ctx, heartbeat)

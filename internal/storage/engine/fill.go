@@ -104,3 +104,13 @@ func (s *State) beginIncarnation(incarnation, index uint64) {
 	}
 	s.Incarnation = incarnation
 }
+
+// GetFilledIndex returns an index at which user had exactly the contents of State.Fill.
+func (p *Partition) GetFilledIndex(user wire.StorageID) (uint64, error) {
+	fill := p.GetFill()
+	firstWrite, _, err := p.GetEntry(KindHold, user, firstWriteKey)
+	if firstWrite.Revision > fill.StartRevision {
+		return storageapi.GetEntryIndex(firstWrite.Revision) - 1, err
+	}
+	return storageapi.GetEntryIndex(fill.EndRevision), err
+}

@@ -37,6 +37,9 @@ func (r *replica) serveFindUnknownUploads(decoder *wire.Decoder, reply []byte) (
 		return nil, fmt.Errorf("partition %d is being restored: %w", r.partition.ID(), wire.ErrConflict)
 	}
 	unknown := storageapi.UploadsRequest{User: request.User}
+	if r.hasReturnedReplicas.Load() {
+		request.Uploads = nil // Any of them may belong to a returned replica.
+	}
 	for _, id := range request.Uploads {
 		upload, err := r.partition.GetUpload(request.User, id)
 		if err != nil && !errors.Is(err, wire.ErrErased) {

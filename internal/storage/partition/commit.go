@@ -148,6 +148,7 @@ func (a *applier) applyPut(command *storageapi.Command, index int, revision uint
 		Revision: revision, Expiry: mutation.Expiry, Pointer: engine.NewPointer(address, mutation.Meta, mutation.Value), Blobs: mutation.Blobs,
 		Meta: mutation.Meta,
 	}
+	entry.Expiry.PayloadRevision = 0
 	if mutation.Operation == storageapi.OperationPutRetained {
 		a.transaction.PutEntry(engine.KindRetained, command.User, newRetainedKey(mutation.Key, &entry), &entry)
 		return nil

@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -17,11 +18,16 @@ func (a *applier) applyExpiryChange(user wire.StorageID, mutation *storageapi.Mu
 	if err != nil || entry.Revision == 0 {
 		return err
 	}
-	entry.Revision = revision
+	// Only a replacing incarnation needs it, and only that is sure to be at wire.ClusterVersion3.
+	var payloadRevision int64
+	if a.transaction.GetState().Incarnation != 0 {
+		payloadRevision = cmp.Or(entry.Expiry.PayloadRevision, int64(entry.Revision))
+	}
+	entry.Revision, entry.Expiry.PayloadRevision = revision, payloadRevision
 	if mutation.Operation == storageapi.OperationSetExpiry {
 		hasNoValue := entry.Expiry.HasNoValue
 		entry.Expiry = mutation.Expiry
-		entry.Expiry.HasNoValue = hasNoValue
+		entry.Expiry.HasNoValue, entry.Expiry.PayloadRevision = hasNoValue, payloadRevision
 		a.transaction.Put(user, mutation.Key, &entry)
 		return nil
 	}

@@ -101,3 +101,27 @@ func (t restoreTarget) ListLeftovers() (leftovers export.Leftovers, _ error) {
 	leftovers.Users = slices.Collect(maps.Keys(isLeft))
 	return leftovers, err
 }
+
+func (t restoreTarget) IsChangedSinceFill(user wire.StorageID, objectID []byte) (bool, error) {
+	filledIndex, err := t.partition.GetFilledIndex(user)
+	if err != nil {
+		return false, err
+	}
+	if len(objectID) == 0 {
+		revision, err := t.partition.GetConfigRevision(user)
+		return storageapi.GetEntryIndex(revision) > filledIndex, err
+	}
+	scan := storageapi.Scan{User: user, Prefix: objectID, Since: storageapi.Position{Index: filledIndex}, Limit: storageapi.MaxScanRecords}
+	for {
+		page, err := t.partition.Scan(&scan, maxReplyBytes)
+		for _, item := range page.Items {
+			if storageapi.GetEntryIndex(cmp.Or(uint64(item.Expiry.PayloadRevision), item.Revision)) > filledIndex {
+				return true, nil
+			}
+			scan.After = item.Key
+		}
+		if !page.More {
+			return false, err
+		}
+	}
+}

@@ -156,6 +156,13 @@ func (s *Server) SetRestoring(partition wire.PartitionID, isRestoring bool) {
 	}
 }
 
+// SetReturned passes placement.Assignment.HasReturnedReplicas to a running replica.
+func (s *Server) SetReturned(partition wire.PartitionID, hasReturnedReplicas bool) {
+	if r := s.getReplica(partition); r != nil {
+		r.hasReturnedReplicas.Store(hasReturnedReplicas)
+	}
+}
+
 // RemoveReplica stops a replica, if it runs, and durably deletes its data.
 func (s *Server) RemoveReplica(partition wire.PartitionID) error {
 	s.lifecycleMutex.Lock()

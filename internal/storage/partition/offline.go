@@ -4,8 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
+	"strings"
 
+	"github.com/harbornote/shredstore/internal/api/export"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/replication/multiraft"
@@ -50,6 +53,8 @@ func visitStoredPath(path string, entry fs.DirEntry, visitor StoredDataVisitor) 
 		return nil
 	case wal.IsSegmentFile(path):
 		return multiraft.ReadEntries(path, func(entry multiraft.LoggedEntry) error { return visitLoggedEntry(entry, visitor) })
+	case strings.HasSuffix(path, export.ReplicaFileSuffix):
+		return visitReturnedReplica(path, visitor)
 	case engine.IsChunkFile(path):
 		id, chunk, err := engine.ReadChunkFile(path)
 		if err != nil {
@@ -59,6 +64,19 @@ func visitStoredPath(path string, entry fs.DirEntry, visitor StoredDataVisitor) 
 	default:
 		return nil
 	}
+}
+
+func visitReturnedReplica(path string, visitor StoredDataVisitor) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	reader, err := export.NewReader(file)
+	if err != nil {
+		return err
+	}
+	return export.VisitItems(reader, func(item *export.Item) error { return visitor.VisitRecord(item.User, item.Record) })
 }
 
 func visitLoggedEntry(entry multiraft.LoggedEntry, visitor StoredDataVisitor) (err error) {

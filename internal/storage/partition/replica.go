@@ -31,6 +31,8 @@ type replica struct {
 	isProposingSplit atomic.Bool
 	// isRestoring is the value of Server.SetRestoring.
 	isRestoring atomic.Bool
+	// hasReturnedReplicas is the value of Server.SetReturned.
+	hasReturnedReplicas atomic.Bool
 
 	applier applier
 	// voters is the voter set of the last applied entry.

@@ -1,0 +1,74 @@
+package controller
+
+// checkSuperseded confirms leadership, because the node deletes the replica on the answer.
+func (l *leader) checkSuperseded(ctx context.Context, _ transport.Peer, replica placement.ReturnedReplica) (isSuperseded bool, err error) {
+	if _, err = l.group.ReadIndexAndWait(ctx); err == nil {
+		l.machine.read(func() { isSuperseded = l.machine.topology.IsSuperseded(replica) })
+	}
+	return isSuperseded, err
+}
+
+// recordReturned commits the returned replicas of a node if they differ from its record.
+func (l *leader) recordReturned(ctx context.Context, node wire.NodeID, replicas []placement.ReturnedReplica) error {
+	var isRecorded bool
+	l.machine.read(func() { isRecorded = slices.Equal(l.machine.topology.Nodes[node].Returned, replicas) })
+	if isRecorded {
+		return nil
+	}
+	return l.changeTopology(ctx, topology.Command{Returned: &topology.ReturnedReport{Node: node, Replicas: replicas}})
+}
+
+// ListReturned implements backup.Cluster.
+func (l *leader) ListReturned() (replicas []backup.ReturnedReplica) {
+	l.machine.read(func() {
+		for _, node := range l.machine.topology.Nodes {
+			for _, replica := range node.Returned {
+				replicas = append(replicas, backup.ReturnedReplica{ReturnedReplica: replica, Node: node.Node})
+			}
+		}
+	})
+	slices.SortFunc(replicas, func(a, b backup.ReturnedReplica) int {
+		return cmp.Or(a.Range.Start.Compare(b.Range.Start), cmp.Compare(formatReturnedID(a), formatReturnedID(b)))
+	})
+	return replicas
+}
+
+func formatReturnedID(replica backup.ReturnedReplica) string {
+	return replica.Node.Name + "/" + replica.FormatName()
+}
+
+func (l *leader) describeReturned(context.Context, struct{}) (client.ReturnedReplicasResponse, error) {
+	response := client.ReturnedReplicasResponse{Replicas: []client.ReturnedReplica{}}
+	for _, replica := range l.ListReturned() {
+		response.Replicas = append(response.Replicas, client.ReturnedReplica{
+			ID: formatReturnedID(replica), Node: replica.Node.Name, Partition: uint32(replica.Partition), Range: replica.Range.String(),
+			LastIndex: replica.LastIndex, SizeBytes: replica.SizeBytes,
+		})
+	}
+	return response, nil
+}
+
+// discardReturned returns the remaining replicas once no heartbeat lists those of request.
+func (l *leader) discardReturned(ctx context.Context, request client.DiscardReturnedRequest) (client.ReturnedReplicasResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, describeTimeout)
+	defer cancel()
+	for {
+		names := map[placement.Node][]string{}
+		for _, replica := range l.ListReturned() {
+			if slices.Contains(request.IDs, formatReturnedID(replica)) {
+				names[replica.Node] = append(names[replica.Node], replica.FormatName())
+			}
+		}
+		if len(names) == 0 {
+			return l.describeReturned(ctx, struct{}{})
+		}
+		for node, discarded := range names {
+			_, err := transport.CallJSON[struct{}](ctx, l.config.Endpoint.To(node.ID()), transport.LaneControl, placement.MethodDiscardReplicas, discarded)
+			if err != nil {
+				return client.ReturnedReplicasResponse{}, fmt.Errorf("node %q has not discarded its replicas (%s); start it, or remove it: %w",
+					node.Name, err.Error(), wire.ErrConflict)
+			}
+		}
+		_ = wait.Sleep(ctx, 4*tickInterval) // The next call reports the end of ctx.
+	}
+}

@@ -1,0 +1,101 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/keyapi"
+	"github.com/harbornote/shredstore/internal/api/placement"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/backup"
+	"github.com/harbornote/shredstore/internal/gateway/s3api"
+	"github.com/harbornote/shredstore/internal/replication/transport"
+)
+
+// buildSubmission replaces the user IDs and the prefix of a restore with storage IDs and
+// object IDs, because the controller logs the submission.
+func (b *backend) buildSubmission(ctx context.Context, adminRequest *s3api.AdminRequest) (_ any, err error) {
+	submission := &backup.Submission{}
+	request := &submission.Request
+	if err := adminRequest.DecodeJSON(request); err != nil {
+		return nil, err
+	}
+	if request.Operation != client.BackupRestore {
+		return submission, submission.Validate()
+	}
+	if len(request.Users) > 0 {
+		if submission.Users, err = b.findRestoredUsers(ctx, request.Users); err != nil {
+			return nil, err
+		}
+		request.Users = nil
+	}
+	userID, prefix := request.User, request.Prefix
+	if userID != "" {
+		users, err := b.findRestoredUsers(ctx, []string{userID})
+		if err != nil {
+			return nil, err
+		}
+		request.User, request.Prefix, submission.User = "", "", users[0]
+	}
+	if err = submission.Validate(); err == nil && prefix != "" {
+		err = b.runForUser(ctx, userID, func(r *userRequest) (err error) {
+			submission.ObjectIDs, err = b.findRestoredObjects(r, request.BackupID, prefix)
+			return err
+		})
+	}
+	return submission, err
+}
+
+// findRestoredUsers returns the storage IDs of those of userIDs who are not erased.
+func (b *backend) findRestoredUsers(ctx context.Context, userIDs []string) (storageIDs []wire.StorageID, _ error) {
+	users, err := b.keyService.CheckUsers(ctx, userIDs)
+	if err != nil {
+		return nil, err
+	}
+	for index, user := range users {
+		if user.State == keyapi.UserUnknown {
+			return nil, fmt.Errorf("user %d of the %d to restore: %w", index+1, len(users), wire.ErrNotFound)
+		}
+		if user.State != keyapi.UserErased {
+			storageIDs = append(storageIDs, user.StorageID)
+		}
+	}
+	if len(storageIDs) == 0 {
+		return nil, fmt.Errorf("no backup can restore this user: %w", wire.ErrErased)
+	}
+	return storageIDs, nil
+}
+
+// findRestoredObjects returns backup.Selection.ObjectIDs for the objects of a backup whose names start with prefix.
+func (b *backend) findRestoredObjects(r *userRequest, backupID, prefix string) (objectIDs []byte, _ error) {
+	request := backup.RecordsRequest{BackupID: backupID, User: r.session.StorageID()}
+	for hasMore := true; hasMore; {
+		page, err := transport.CallJSON[backup.RecordPage](r.ctx, b.controller, transport.LaneBulk, placement.MethodListBackupRecords, request)
+		if err != nil {
+			return nil, err
+		}
+		for _, listed := range page.Records {
+			summary, err := r.openSummary(&storageapi.Record{Key: storageapi.GetOriginalKey(listed.Key), Meta: listed.Meta})
+			isSelected := strings.HasPrefix(summary.Name, prefix)
+			if clear(listed.Meta); err != nil {
+				return nil, err
+			}
+			if id := listed.Key[:storageapi.ObjectIDBytes]; isSelected && !bytes.HasSuffix(objectIDs, id) {
+				objectIDs = append(objectIDs, id...)
+			}
+			request.After = listed.Key
+		}
+		if len(objectIDs) > backup.MaxSelectedObjectCount*storageapi.ObjectIDBytes {
+			return nil, fmt.Errorf("the prefix selects more than %d objects; give a longer one: %w", backup.MaxSelectedObjectCount, wire.ErrInvalid)
+		}
+		hasMore = page.HasMore
+	}
+	if len(objectIDs) == 0 {
+		return nil, fmt.Errorf("backup %s has no object of the user with that prefix: %w", backupID, wire.ErrNotFound)
+	}
+	return objectIDs, nil
+}

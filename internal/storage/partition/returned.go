@@ -1,0 +1,70 @@
+package partition
+
+import (
+	"errors"
+
+	"github.com/harbornote/shredstore/internal/api/export"
+	"github.com/harbornote/shredstore/internal/api/placement"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/storage/engine"
+)
+
+// StopReturnedReplica stops a stored replica that the controller does not assign, and
+// describes it unless it is empty.
+func (s *Server) StopReturnedReplica(id wire.PartitionID) (returned placement.ReturnedReplica, hasData bool, _ error) {
+	s.lifecycleMutex.Lock()
+	defer s.lifecycleMutex.Unlock()
+	partition := s.engine.OpenPartition(id)
+	if err := errors.Join(s.stopReplica(id), s.bootstrapRange(partition, ReplicaConfig{Partition: id})); err != nil {
+		return returned, false, err
+	}
+	stored := s.host.DescribeStoredGroup(id.Group())
+	returned = placement.ReturnedReplica{
+		Partition: id, IncarnationOrder: partition.GetGroupState().IncarnationOrder,
+		LastTerm: stored.LastTerm, LastIndex: max(stored.LastIndex, partition.GetAppliedIndex()),
+	}
+	returned.Descriptor, hasData = partition.GetDescriptor()
+	return returned, hasData, nil
+}
+
+// ExportReturnedReplica writes the configs, records and deletions of a result of
+// StopReturnedReplica, without chunks, and returns their number. It first applies the
+// whole log, so the replica must never run again.
+func (s *Server) ExportReturnedReplica(returned placement.ReturnedReplica, writer *export.Writer) (itemCount int, _ error) {
+	s.lifecycleMutex.Lock()
+	defer s.lifecycleMutex.Unlock()
+	partition := s.engine.OpenPartition(returned.Partition)
+	if err := s.applyStoredEntries(partition); errors.Is(err, wire.ErrCorrupt) {
+		s.config.Logger.Error("the end of a returned replica's log is damaged", "partition", returned.Partition, "error", err)
+	} else if err != nil {
+		return 0, err
+	}
+	view, err := partition.OpenCurrentView()
+	if err != nil {
+		return 0, err
+	}
+	defer view.Close()
+	err = view.VisitUsers(wire.StorageID{}, 0, func(user wire.StorageID, state engine.UserState, config []byte) error {
+		if len(config) == 0 {
+			return nil
+		}
+		itemCount++
+		return writer.WriteItem(&export.Item{Kind: export.KindConfig, User: user, Record: storageapi.Record{Revision: state.GetRevision(), Value: config}})
+	})
+	var payload []byte
+	for kind := engine.KindRecord; kind <= engine.KindRetained && err == nil; kind++ {
+		err = view.VisitEntries(kind, wire.StorageID{}, 0, kind == engine.KindRecord, func(stored *engine.Item) (err error) {
+			item := export.Item{Kind: engine.ExportKinds[kind], User: stored.User}
+			item.Record, err = s.engine.ReadRecord(stored, true, &payload)
+			if item.IsDamaged = errors.Is(err, wire.ErrCorrupt); item.IsDamaged {
+				item.Record = storageapi.Record{Key: stored.Key, Revision: stored.Revision}
+			} else if err != nil {
+				return err
+			}
+			itemCount++
+			return writer.WriteItem(&item)
+		})
+	}
+	return itemCount, err
+}

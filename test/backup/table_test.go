@@ -1,0 +1,184 @@
+package backup
+
+// recoveryDrill is a cluster that has suffered the loss of one row of docs/disaster-recovery.md.
+type recoveryDrill struct {
+	*dataset
+	backup savedBackup
+	// nodes are those for which a command that names a node runs.
+	nodes []*harness.Node
+	// afterCommand, unless nil, runs once after the first command.
+	afterCommand func()
+}
+
+// losses causes the loss of each row, prepares as the row says, and sets the objects that are
+// expected after the row's commands.
+var losses = map[string]func(*recoveryDrill){
+	"Deleted objects of one user": func(d *recoveryDrill) {
+		d.deleteAllExpecting(func(path objectPath) bool { return path.userID == d.userIDs[1] })
+	},
+	"One deleted album": func(d *recoveryDrill) {
+		d.deleteAllExpecting(func(path objectPath) bool { return path == objectPath{d.userIDs[1], "photo"} })
+	},
+	"Deleted objects of many users": func(d *recoveryDrill) {
+		d.deleteAllExpecting(func(path objectPath) bool { return slices.Contains(d.userIDs[:4], path.userID) })
+	},
+	"Overwritten objects": func(d *recoveryDrill) {
+		d.putPhotos(d.userIDs[1:2])
+		d.expectRestored(d.backup.contents)
+	},
+	"One storage node": func(d *recoveryDrill) {
+		d.changeObjects(d.userIDs[1:])
+		d.replaceStorageNodes(1)
+	},
+	"All three disks of a volume": func(d *recoveryDrill) {
+		d.deleteObject(objectPath{d.userIDs[1], "photo"})
+		d.wipeBlobDisks()
+	},
+	"Two replicas of a partition": func(d *recoveryDrill) {
+		d.changeObjects(d.userIDs[1:])
+		d.backup = d.createBackup()
+		d.wipeStorageNodes(2)
+	},
+	"All replicas of a partition, but no volume": func(d *recoveryDrill) { d.wipeStorageNodes(3) },
+	"Every storage node":                         func(d *recoveryDrill) { d.replaceStorageNodes(3) },
+	"Time, because the wrong backup is being restored": func(d *recoveryDrill) {
+		d.putObject(d.userIDs[1], "video", 64<<20)
+		wrong := d.createBackup()
+		d.changeObjects(d.userIDs[1:])
+		d.backup = d.createBackup()
+		d.wipeNodes(wire.RoleStorage)
+		d.StartNodes(d.ListNodes(wire.RoleStorage)...)
+		d.startSlowRestore(wrong)
+		d.afterCommand = func() { d.limitRate(1 << 30) }
+	},
+	"Writes on disks that returned after a restore": func(d *recoveryDrill) {
+		d.changeObjects(d.userIDs[1:])
+		nodes := d.ListNodes(wire.RoleStorage)
+		remount := d.unmountDataDirectories(nodes...)
+		d.restoreLostPartitions(d.backup)
+		for index, node := range nodes {
+			remount(node)
+			d.waitForReturnedNodes(index + 1)
+			harness.WaitUntil(d.t, "the cluster is healthy", d.CheckRepaired)
+		}
+	},
+	"A minority of key nodes": func(d *recoveryDrill) {
+		d.nodes = d.nodes[:1]
+		harness.KillNodes(d.nodes)
+		harness.RequireNoError(d.t, errors.Join(os.RemoveAll(d.nodes[0].DataDirectory), os.RemoveAll(d.nodes[0].SealDirectory)))
+		d.StartNodes(d.nodes...)
+	},
+	"The data directories of a majority of key nodes": func(d *recoveryDrill) {
+		d.changeObjects(d.userIDs[1:])
+		d.wipeNodes(wire.RoleKey)
+		d.afterCommand = func() { d.StartNodes(d.nodes...) }
+	},
+	"Every disk, except the seal stores and the repository": func(d *recoveryDrill) {
+		d.wipeNodes(wire.AllRoles)
+		d.afterCommand = func() {
+			d.GetNode("gateway-1").Start() // It is not ready until partitions exist.
+			d.StartNodes(d.ListNodes(wire.RoleKey | wire.RoleStorage)...)
+		}
+	},
+	"The repository": func(d *recoveryDrill) {
+		d.nodes = d.nodes[:1]
+		harness.RequireNoError(d.t, errors.Join(os.Rename(d.BackupRepository, d.BackupRepository+".lost"), os.MkdirAll(d.BackupRepository, 0o700)))
+	},
+}
+
+// deleteAllExpecting deletes every object, and expects those to return that isRestored selects.
+func (d *recoveryDrill) deleteAllExpecting(isRestored func(objectPath) bool) {
+	d.deleteAllObjects()
+	d.expectRestored(d.backup.contents)
+	maps.DeleteFunc(d.expected, func(path objectPath, _ []byte) bool { return !isRestored(path) })
+}
+
+func (d *recoveryDrill) replaceStorageNodes(nodeCount int) {
+	d.nodes = d.ListNodes(wire.RoleStorage)[:nodeCount]
+	harness.KillNodes(d.nodes)
+	for range nodeCount {
+		d.StartNodes(d.AddNode(wire.RoleStorage))
+	}
+}
+
+// wipeNodes kills the nodes of roles, and deletes their data and blob directories.
+func (d *dataset) wipeNodes(roles wire.Role) {
+	harness.KillNodes(d.ListNodes(roles))
+	for _, node := range d.ListNodes(roles) {
+		for _, directory := range append([]string{node.DataDirectory}, node.BlobDirectories...) {
+			harness.RequireNoError(d.t, os.RemoveAll(directory))
+		}
+	}
+}
+
+// runCommand replaces the placeholders of command, and answers its question with --yes.
+func (d *recoveryDrill) runCommand(command string) {
+	listPath := filepath.Join(d.Directory, "users.txt")
+	harness.RequireNoError(d.t, os.WriteFile(listPath, []byte(strings.Join(d.userIDs[:4], "\n")), 0o600))
+	nodes := d.nodes
+	if !strings.Contains(command, "NODE") && !strings.Contains(command, "TOKEN_FILE") {
+		nodes = nodes[:1]
+	}
+	for _, node := range nodes {
+		values := map[string][]string{
+			"BACKUP": {d.backup.ID}, "USER": {d.userIDs[1]}, "PREFIX": {"pho"}, "FILE": {listPath}, "NODE": {node.Name},
+			"TOKEN_FILE": {node.GetFlag("--token-file")}, "DATA_DIR": {node.DataDirectory},
+			"SEAL_STORE_FLAGS": {"--seal-store", "file", "--seal-dir", node.SealDirectory},
+		}
+		var arguments []string
+		for word := range strings.FieldsSeq(command) {
+			if value, isPlaceholder := values[word]; isPlaceholder {
+				arguments = append(arguments, value...)
+			} else {
+				arguments = append(arguments, word)
+			}
+		}
+		if strings.Contains(d.RunCLI(append(slices.Clip(arguments), "--help")...), "--yes") {
+			arguments = append(arguments, "--yes")
+		}
+		d.RunCLI(arguments...)
+	}
+}
+
+func TestEachRowOfTheRecoveryTable(t *testing.T) {
+	t.Parallel()
+	page, err := os.ReadFile("../../docs/disaster-recovery.md")
+	harness.RequireNoError(t, err)
+	_, table, _ := strings.Cut(string(page), "|---|---|---|---|\n")
+	table, _, _ = strings.Cut(table, "\n\n")
+	rows := strings.Split(table, "\n")
+	if len(rows) != len(losses) {
+		t.Fatalf("the table has %d rows, expected %d", len(rows), len(losses))
+	}
+	for _, row := range rows {
+		cells := strings.Split(row, "|")
+		lost, commands := strings.TrimSpace(cells[1]), regexp.MustCompile("`shredstore ([^`]+)`").FindAllStringSubmatch(cells[3], -1)
+		t.Run(lost, func(t *testing.T) {
+			t.Parallel()
+			if losses[lost] == nil || len(commands) == 0 {
+				t.Fatal("the row has no loss in this test, or no command")
+			}
+			d := startRecoveryDrill(t)
+			losses[lost](d)
+			for index, command := range commands {
+				if d.runCommand(command[1]); index == 0 && d.afterCommand != nil {
+					d.afterCommand()
+				}
+			}
+			harness.WaitUntil(t, "the cluster is healthy", d.CheckRepaired)
+			d.restartGateway()
+			d.checkObjects()
+			d.RunCLI("backup", "verify", "--decrypt")
+		})
+	}
+}
+
+// startRecoveryDrill returns a cluster with a backup, one of whose users has been erased since.
+func startRecoveryDrill(t *testing.T) *recoveryDrill {
+	d := newDataset(t, harness.Start(t, harness.Options{KeyNodeCount: 3, GatewayCount: 1, PartitionCount: 4, DiskCount: 1}), 7)
+	d.putPhotos(d.userIDs)
+	drill := &recoveryDrill{dataset: d, backup: d.createBackup(), nodes: d.ListNodes(wire.RoleKey)}
+	d.eraseUsers(d.userIDs[0])
+	d.userIDs = d.userIDs[1:]
+	return drill
+}
