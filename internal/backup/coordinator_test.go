@@ -47,7 +47,7 @@ func startTestCluster(t *testing.T, version wire.ClusterVersion) *testCluster {
 	c := &testCluster{t: t, node: storageEndpoint.ID(), now: time.Now().UTC(), partitions: []Partition{{}}}
 	c.duringExport.Store(new(func() {}))
 	c.version.Store(uint32(version))
-	t.Cleanup(StartWorker(WorkerConfig{Endpoint: storageEndpoint, Settings: settings, Exporter: c, Logger: slog.New(slog.DiscardHandler)}).Stop)
+	t.Cleanup(StartWorker(WorkerConfig{Endpoint: storageEndpoint, Repositories: ServeRepositories(storageEndpoint, settings, nil), Exporter: c, Logger: slog.New(slog.DiscardHandler)}).Stop)
 	c.coordinator = &Coordinator{Store: c.createStore(settings), Endpoint: network.AddEndpoint("key", wire.RoleKey), Cluster: c, Keys: c}
 	return c
 }

@@ -194,7 +194,7 @@ func (f *filler) restoreRange(ctx context.Context, files *taskRepository, task T
 		}
 		f.addCompleted(users, &result, isSweep)
 	}
-	reader := layers.NewReader(files)
+	reader := f.worker.newRestoreReader(files)
 	for _, index := range f.indexes {
 		if !index.Range.Overlaps(users) {
 			continue

@@ -182,14 +182,22 @@ func (w *Worker) copyUsers(ctx context.Context, files repository.Repository, tas
 }
 
 // restoreUsers restores from the first entry that holds users of the task.
-func (w *Worker) restoreUsers(ctx context.Context, files repository.Repository, task Task) (TaskResult, error) {
+func (w *Worker) restoreUsers(ctx context.Context, files *taskRepository, task Task) (TaskResult, error) {
 	entries := layers.ClipEntries(task.Entries, task.Range)
 	if len(entries) == 0 || entries[0].Range.Start != task.Range.Start {
 		return TaskResult{}, fmt.Errorf("no entry holds the start of range %s: %w", task.Range, wire.ErrInvalid)
 	}
-	reader := layers.NewReader(files)
+	reader := w.newRestoreReader(files)
 	restored, err := reader.Restore(ctx, entries[0], task.TimeLimit, w.newImporter(task))
 	return describeRestore(restored, reader), err
+}
+
+func (w *Worker) newRestoreReader(files *taskRepository) *layers.Reader {
+	reader := layers.NewReader(files)
+	if w.config.Endpoint.GetClusterVersion() >= wire.ClusterVersion3 {
+		reader.CopyPart = files.delegatePartCopy
+	}
+	return reader
 }
 
 func describeRestore(restored layers.RestoreResult, reader *layers.Reader) TaskResult {

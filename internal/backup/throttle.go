@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/backup/repository"
-	"golang.org/x/time/rate"
 )
 
 const limiterBurstBytes = 1 << 20
@@ -17,11 +16,10 @@ const limiterBurstBytes = 1 << 20
 type taskRepository struct {
 	repository.Repository
 	*taskProgress
-	limiter *rate.Limiter
-	// priorityLimiter serves the reads for which a user waits. They take their bytes from
-	// limiter too, without waiting for it, so the others yield.
-	priorityLimiter *rate.Limiter
-	hasPriority     bool
+	node *Repositories
+	// hasPriority marks the reads for which a user waits. They have a limiter of their own, and take
+	// their bytes from the other one too, without waiting for it, so that other reads yield.
+	hasPriority bool
 }
 
 // taskProgress is what a running task reports, as in TaskResult.
@@ -39,16 +37,16 @@ func (r *taskRepository) withPriority() *taskRepository {
 
 func (r *taskRepository) waitForBytes(ctx context.Context, length int) error {
 	r.requestCount.Add(1)
-	limiter := r.limiter
+	limiter := r.node.limiter
 	if r.hasPriority {
-		limiter = r.priorityLimiter
+		limiter = r.node.priorityLimiter
 	}
 	for ; length > 0; length -= limiterBurstBytes {
 		if err := limiter.WaitN(ctx, min(length, limiterBurstBytes)); err != nil {
 			return err
 		}
 		if r.hasPriority {
-			r.limiter.ReserveN(time.Now(), min(length, limiterBurstBytes))
+			r.node.limiter.ReserveN(time.Now(), min(length, limiterBurstBytes))
 		}
 		r.transferredBytes.Add(int64(min(length, limiterBurstBytes)))
 	}

@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -9,12 +8,10 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
 
 	"github.com/harbornote/shredstore/internal/api/export"
 	"github.com/harbornote/shredstore/internal/api/storageclient"
 	"github.com/harbornote/shredstore/internal/api/wire"
-	"github.com/harbornote/shredstore/internal/backup/repository"
 	"github.com/harbornote/shredstore/internal/backup/returned"
 	"github.com/harbornote/shredstore/internal/replication/transport"
 )
@@ -25,6 +22,8 @@ const (
 	methodRunTask = wire.BackupMethodBase + iota
 	// methodReadReturned takes a returned.BlockRequest, and returns the block.
 	methodReadReturned
+	// methodCopyPart takes a partCopy. It needs wire.ClusterVersion3.
+	methodCopyPart
 )
 
 const (
@@ -43,24 +42,21 @@ type Exporter interface {
 
 // WorkerConfig configures a Worker.
 type WorkerConfig struct {
-	Endpoint *transport.Endpoint
-	Settings wire.ClusterSettings
-	Exporter Exporter
-	Returned *returned.Store
-	Storage  *storageclient.Client
-	Logger   *slog.Logger
+	Endpoint     *transport.Endpoint
+	Repositories *Repositories
+	Exporter     Exporter
+	Returned     *returned.Store
+	Storage      *storageclient.Client
+	Logger       *slog.Logger
 }
 
 // Worker runs tasks on a storage node.
 type Worker struct {
 	config                         WorkerConfig
-	limiter, priorityLimiter       *rate.Limiter
 	sweepSlots, requestedUserSlots *semaphore.Weighted
 	goroutines                     sync.WaitGroup
 
-	mutex sync.Mutex
-	// repositories holds the opened repositories by location.
-	repositories map[string]repository.Repository
+	mutex        sync.Mutex
 	tasks        map[taskKey]*taskRun
 	runningCount int
 	isStopped    bool
@@ -85,9 +81,9 @@ type taskRun struct {
 // StartWorker serves tasks from key nodes until Stop.
 func StartWorker(config WorkerConfig) *Worker {
 	worker := &Worker{
-		config: config, limiter: rate.NewLimiter(rate.Inf, limiterBurstBytes), priorityLimiter: rate.NewLimiter(rate.Inf, limiterBurstBytes),
+		config:     config,
 		sweepSlots: semaphore.NewWeighted(partitionTasksPerNode), requestedUserSlots: semaphore.NewWeighted(maxRequestedUserCount),
-		repositories: map[string]repository.Repository{}, tasks: map[taskKey]*taskRun{},
+		tasks: map[taskKey]*taskRun{},
 	}
 	transport.HandleJSON(config.Endpoint, methodRunTask, wire.RoleKey, worker.handleTask)
 	transport.HandleJSON(config.Endpoint, methodReadReturned, wire.RoleStorage, func(_ context.Context, _ transport.Peer, request returned.BlockRequest) ([]byte, error) {
@@ -142,7 +138,7 @@ func (w *Worker) startOrRenewTask(key taskKey, task Task) (*taskRun, error) {
 	if w.isStopped || w.runningCount+weight > maxTaskCount {
 		return nil, fmt.Errorf("backup worker is stopping or at its limit of %d tasks: %w", maxTaskCount, wire.ErrOverloaded)
 	}
-	files, err := w.openRepository(task.Repository, task.BytesPerSecond)
+	files, err := w.config.Repositories.openRepository(RepositoryAccess{Location: task.Repository, BytesPerSecond: task.BytesPerSecond})
 	if err != nil {
 		return nil, err
 	}
@@ -159,21 +155,6 @@ func (w *Worker) startOrRenewTask(key taskKey, task Task) (*taskRun, error) {
 		w.runningCount -= weight
 	})
 	return run, nil
-}
-
-// openRepository also sets the node's rate limit. The caller holds the mutex.
-func (w *Worker) openRepository(location string, bytesPerSecond int64) (*taskRepository, error) {
-	location = cmp.Or(location, w.config.Settings.BackupRepository)
-	if w.repositories[location] == nil && location != "" { // A TaskRecover needs none.
-		files, err := repository.OpenCluster(location, w.config.Settings.ClusterID)
-		if err != nil {
-			return nil, err
-		}
-		w.repositories[location] = files
-	}
-	w.limiter.SetLimit(rate.Limit(bytesPerSecond))
-	w.priorityLimiter.SetLimit(rate.Limit(bytesPerSecond))
-	return &taskRepository{Repository: w.repositories[location], taskProgress: &taskProgress{}, limiter: w.limiter, priorityLimiter: w.priorityLimiter}, nil
 }
 
 func (w *Worker) discardTask(key taskKey, run *taskRun) {

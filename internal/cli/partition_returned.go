@@ -1,5 +1,15 @@
 package cli
 
+import (
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/harbornote/shredstore/client"
+)
+
 func newPartitionReturnedCommand() *cobra.Command {
 	return newCommandGroup("returned", "List, recover and discard replicas that came back after their partition was replaced",
 		newReturnedListCommand(), newReturnedRecoverCommand(), newReturnedDiscardCommand())

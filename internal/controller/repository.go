@@ -11,6 +11,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup"
 	"github.com/harbornote/shredstore/internal/backup/repository"
+	"github.com/harbornote/shredstore/internal/replication/transport"
 )
 
 const maxLocationBytes = 1024
@@ -19,6 +20,7 @@ func (c *Controller) registerBackupHandlers() {
 	handleAdminRequest(c, placement.MethodCancelBackupJob, (*leader).cancelJob)
 	handleAdminRequest(c, placement.MethodLocateBackup, (*leader).locateBackup)
 	handleAdminRequest(c, placement.MethodListBackupRecords, (*leader).listBackupRecords)
+	handleOnLeader(c, placement.MethodGetRepositoryAccess, wire.RoleStorage, (*leader).getRepositoryAccess)
 	handleAdminRequest(c, placement.MethodSetBackupRepository, (*leader).setRepository)
 }
 
@@ -51,6 +53,15 @@ func (l *leader) locateBackup(ctx context.Context, id string) (backup.Located, e
 	}
 	located, err := store.LocateBackup(ctx, id)
 	return located, preventRetry(err)
+}
+
+func (l *leader) getRepositoryAccess(context.Context, transport.Peer, struct{}) (backup.RepositoryAccess, error) {
+	policy := l.getPolicy()
+	access := backup.RepositoryAccess{Location: l.getRepositoryLocation(policy), BytesPerSecond: policy.BackupBytesPerSecond}
+	if access.Location == "" {
+		return access, fmt.Errorf("the backup repository: %w", wire.ErrNotFound)
+	}
+	return access, nil
 }
 
 func (l *leader) listBackupRecords(ctx context.Context, request backup.RecordsRequest) (backup.RecordPage, error) {

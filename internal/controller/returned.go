@@ -1,5 +1,20 @@
 package controller
 
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/placement"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/backup"
+	"github.com/harbornote/shredstore/internal/controller/topology"
+	"github.com/harbornote/shredstore/internal/replication/transport"
+	"github.com/harbornote/shredstore/internal/sys/wait"
+)
+
 // checkSuperseded confirms leadership, because the node deletes the replica on the answer.
 func (l *leader) checkSuperseded(ctx context.Context, _ transport.Peer, replica placement.ReturnedReplica) (isSuperseded bool, err error) {
 	if _, err = l.group.ReadIndexAndWait(ctx); err == nil {

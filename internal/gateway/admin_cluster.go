@@ -3,14 +3,11 @@ package gateway
 import (
 	"context"
 	"encoding/json"
-	"fmt"
 	"net/http"
 
 	"github.com/harbornote/shredstore/client"
-	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/wire"
-	"github.com/harbornote/shredstore/internal/backup"
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
 	"github.com/harbornote/shredstore/internal/replication/transport"
 )
@@ -59,29 +56,4 @@ func (b *backend) listClusterRoutes() []s3api.AdminRoute {
 func decodeBody[Body any](_ context.Context, request *s3api.AdminRequest) (any, error) {
 	body := new(Body)
 	return body, request.DecodeJSON(body)
-}
-
-// buildSubmission replaces the user ID of a restore with the storage ID, because
-// the controller logs the submission.
-func (b *backend) buildSubmission(ctx context.Context, request *s3api.AdminRequest) (any, error) {
-	submission := &backup.Submission{}
-	if err := request.DecodeJSON(&submission.Request); err != nil {
-		return nil, err
-	}
-	if userID := submission.Request.User; userID != "" && submission.Request.Operation == client.BackupRestore {
-		users, err := b.keyService.CheckUsers(ctx, []string{userID})
-		switch {
-		case err != nil:
-			return nil, err
-		case users[0].State == keyapi.UserUnknown:
-			return nil, fmt.Errorf("the user to restore: %w", wire.ErrNotFound)
-		case users[0].State == keyapi.UserErased:
-			return nil, fmt.Errorf("no backup can restore this user: %w", wire.ErrErased)
-		}
-		submission.Request.User, submission.User = "", users[0].StorageID
-	}
-	if err := submission.Validate(); err != nil || submission.Request.Operation != client.BackupRestore || submission.Request.DryRun {
-		return submission, err
-	}
-	return submission, b.scheduleRestoreSweep(ctx)
 }

@@ -47,7 +47,10 @@ func (b *backend) buildSubmission(ctx context.Context, adminRequest *s3api.Admin
 			return err
 		})
 	}
-	return submission, err
+	if err != nil || request.DryRun {
+		return submission, err
+	}
+	return submission, b.scheduleRestoreSweep(ctx)
 }
 
 // findRestoredUsers returns the storage IDs of those of userIDs who are not erased.

@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/harbornote/shredstore/internal/backup"
 	"github.com/harbornote/shredstore/internal/storage/agent"
 )
 
@@ -18,6 +19,7 @@ func (n *instance) runStorageNode(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	repositories := backup.ServeRepositories(n.endpoint, n.Token.Settings, n.blobs)
 	parts, ctx := errgroup.WithContext(ctx)
 	var mutex sync.Mutex
 	areRecordsReady, areBlobsReady := n.Storage.IsBlobsOnly, false
@@ -33,14 +35,14 @@ func (n *instance) runStorageNode(ctx context.Context) error {
 	if n.Storage.IsBlobsOnly {
 		n.refreshPlacement(ctx)
 	} else {
-		parts.Go(func() error { return n.runRecordStore(ctx, newSetter(&areRecordsReady)) })
+		parts.Go(func() error { return n.runRecordStore(ctx, repositories, newSetter(&areRecordsReady)) })
 	}
 	return parts.Wait()
 }
 
-func (n *instance) runRecordStore(ctx context.Context, setReady func(bool)) error {
+func (n *instance) runRecordStore(ctx context.Context, repositories *backup.Repositories, setReady func(bool)) error {
 	return agent.Run(ctx, agent.Config{
 		DataDirectory: n.DataDirectory, Endpoint: n.endpoint, Placement: n.watcher, Volumes: n.blobs, Settings: n.Token.Settings,
-		Logger: n.Logger, Metrics: n.metrics, SetReady: setReady,
+		Repositories: repositories, Logger: n.Logger, Metrics: n.metrics, SetReady: setReady,
 	})
 }

@@ -18,7 +18,12 @@ import (
 // startBlobDataset keeps blobs outside the data directories, and counts the traffic of its repository.
 func startBlobDataset(t *testing.T, userCount int, prepareNodes ...func(*harness.Node)) (*dataset, *s3Proxy) {
 	proxy := startS3Proxy(t)
-	cluster := harness.New(t, harness.Options{KeyNodeCount: 3, GatewayCount: 1, PartitionCount: partitionCount, BackupRepository: proxy.location})
+	return newDataset(t, startWithBlobDisks(t, proxy.location, prepareNodes...), userCount), proxy
+}
+
+// startWithBlobDisks returns a cluster that keeps blobs outside the data directories.
+func startWithBlobDisks(t *testing.T, repository string, prepareNodes ...func(*harness.Node)) *harness.Cluster {
+	cluster := harness.New(t, harness.Options{KeyNodeCount: 3, GatewayCount: 1, PartitionCount: partitionCount, BackupRepository: repository})
 	for _, node := range cluster.ListNodes(wire.RoleStorage) {
 		node.BlobDirectories = []string{node.DataDirectory + "-blobs"}
 		node.Command = append(node.Command, "--blob-dir", node.BlobDirectories[0])
@@ -28,7 +33,7 @@ func startBlobDataset(t *testing.T, userCount int, prepareNodes ...func(*harness
 	}
 	cluster.StartNodes(cluster.ListNodes(wire.AllRoles)...)
 	harness.RequireNoError(t, cluster.WriteClientFiles(t.Context()))
-	return newDataset(t, cluster, userCount), proxy
+	return cluster
 }
 
 // sumMetric adds up a metric of the storage nodes.
@@ -62,10 +67,7 @@ func (d *dataset) wipeBlobDisks() {
 }
 
 func (d *dataset) enableVersioning(userID string) {
-	_, err := d.s3.PutBucketVersioning(d.t.Context(), &s3.PutBucketVersioningInput{
-		Bucket: &userID, VersioningConfiguration: &types.VersioningConfiguration{Status: types.BucketVersioningStatusEnabled},
-	})
-	harness.RequireNoError(d.t, err)
+	d.setVersioning(userID, types.BucketVersioningStatusEnabled)
 }
 
 func (d *dataset) listVersions(userID string) string {

@@ -175,7 +175,7 @@ func TestEachRowOfTheRecoveryTable(t *testing.T) {
 
 // startRecoveryDrill returns a cluster with a backup, one of whose users has been erased since.
 func startRecoveryDrill(t *testing.T) *recoveryDrill {
-	d := newDataset(t, harness.Start(t, harness.Options{KeyNodeCount: 3, GatewayCount: 1, PartitionCount: 4, DiskCount: 1}), 7)
+	d := newDataset(t, startWithBlobDisks(t, ""), 7)
 	d.putPhotos(d.userIDs)
 	drill := &recoveryDrill{dataset: d, backup: d.createBackup(), nodes: d.ListNodes(wire.RoleKey)}
 	d.eraseUsers(d.userIDs[0])

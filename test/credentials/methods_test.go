@@ -45,6 +45,7 @@ const (
 const (
 	methodRunBackupTask = wire.BackupMethodBase
 	methodReadReturned  = wire.BackupMethodBase + 1
+	methodCopyPart      = wire.BackupMethodBase + 2
 	methodGetLatency    = wire.AgentMethodBase
 )
 
@@ -96,7 +97,7 @@ var methodGroups = []methodGroup{
 	}},
 	{"registration and heartbeats", wire.RoleKey, wire.RoleStorage, []wire.Method{
 		placement.MethodRegisterStore, placement.MethodHeartbeat, placement.MethodCheckReleased, placement.MethodReportReplicas,
-		placement.MethodCheckSuperseded, blobapi.MethodRegisterDisk, blobapi.MethodHeartbeat,
+		placement.MethodCheckSuperseded, placement.MethodGetRepositoryAccess, blobapi.MethodRegisterDisk, blobapi.MethodHeartbeat,
 	}},
 
 	{"records", wire.RoleStorage, wire.AllRoles, []wire.Method{
@@ -107,7 +108,7 @@ var methodGroups = []methodGroup{
 	{"Raft of partitions", wire.RoleStorage, wire.RoleStorage, raftMethods},
 	{"repair", wire.RoleStorage, wire.RoleStorage, []wire.Method{
 		storageapi.MethodFetchChunk, storageapi.MethodFetchRecord, blobapi.MethodCopyChunk, blobapi.MethodDeleteUploads, blobapi.MethodAdoptUpload,
-		blobapi.MethodListDifferences, methodReadReturned, blobapi.MethodListDifferencesPage, methodGetLatency,
+		blobapi.MethodListDifferences, methodReadReturned, methodCopyPart, blobapi.MethodListDifferencesPage, methodGetLatency,
 	}},
 	{"uploads in a volume", wire.RoleStorage, wire.RoleKey | wire.RoleStorage, []wire.Method{blobapi.MethodListUploads}},
 	{"controller tasks", wire.RoleStorage, wire.RoleKey, []wire.Method{

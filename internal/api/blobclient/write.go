@@ -120,5 +120,17 @@ func (c *Client) classifyWriteFailures(ctx context.Context, volume blobapi.Volum
 	return fmt.Errorf("%w: %w", ErrVolumeClosed, err)
 }
 
+// ChooseMemberNode returns the node of a random member of a volume, or zero if it has none.
+func (c *Client) ChooseMemberNode(id blobapi.VolumeID) wire.NodeID {
+	current := c.watcher.GetMap()
+	members := current.GetVolume(id).Members
+	for _, slot := range rand.Perm(len(members)) {
+		if disk := current.GetDisk(members[slot]); disk.Node != 0 && !disk.IsGone {
+			return disk.Node
+		}
+	}
+	return 0
+}
+
 // HasOpenVolume reports whether ChooseVolume would return at once.
 func (c *Client) HasOpenVolume() bool { return len(c.watcher.GetMap().OpenVolumes) > 0 }

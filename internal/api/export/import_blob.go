@@ -14,6 +14,12 @@ type BlobSeeker interface {
 	SeekBlob(index int)
 }
 
+// PartCopier is a BlobSeeker whose chunks need not pass through this node.
+type PartCopier interface {
+	// CopyPart writes some of the chunks that ReadChunk would return next to upload, or none.
+	CopyPart(ctx context.Context, upload *storageclient.Upload) (chunkCount uint32)
+}
+
 // importBlobs adopts the blobs of the current record whose chunks have survived. It copies the
 // others from the source, and updates their references.
 func (im *importer) importBlobs(ctx context.Context, blobs []storageapi.BlobRef) error {
@@ -58,11 +64,16 @@ func (im *importer) seekBlob(index int, skippedCount uint64) error {
 
 func (im *importer) copyBlob(ctx context.Context, blob *storageapi.BlobRef) error {
 	commit := &im.object.commit
-	upload, err := im.client.CopyBlob(ctx, commit.User, *blob, func(uint32) ([]byte, error) {
+	upload, err := im.client.WriteBlob(ctx, commit.User, *blob, func(upload *storageclient.Upload, index uint32) (uint32, error) {
 		if err := im.renewUploads(ctx); err != nil {
-			return nil, err
+			return 0, err
 		}
-		return im.source.ReadChunk()
+		if copier, isCopier := im.source.(PartCopier); isCopier {
+			if chunkCount := copier.CopyPart(ctx, upload); chunkCount > 0 {
+				return chunkCount, nil
+			}
+		}
+		return 1, upload.CopyChunk(ctx, index, func(uint32) ([]byte, error) { return im.source.ReadChunk() })
 	})
 	if err != nil {
 		return err

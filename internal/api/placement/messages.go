@@ -39,6 +39,7 @@ const (
 	MethodListReturned
 	MethodDiscardReturned
 	MethodListBackupRecords
+	MethodGetRepositoryAccess
 )
 
 // UpdateRequest asks for the changes after Since.

@@ -46,7 +46,23 @@ func (c *Client) FindUnreadableChunks(ctx context.Context, blobs []storageapi.Bl
 
 // CopyBlob writes the chunks that readChunk returns for blob, in order, as a new upload. It
 // yields to clients. The caller must commit or abort the upload.
-func (c *Client) CopyBlob(ctx context.Context, user wire.StorageID, blob storageapi.BlobRef, readChunk func(index uint32) ([]byte, error)) (upload *Upload, _ error) {
+func (c *Client) CopyBlob(ctx context.Context, user wire.StorageID, blob storageapi.BlobRef, readChunk func(index uint32) ([]byte, error)) (*Upload, error) {
+	return c.WriteBlob(ctx, user, blob, func(upload *Upload, index uint32) (uint32, error) { return 1, upload.CopyChunk(ctx, index, readChunk) })
+}
+
+// CopyChunk is PutChunk of the result of readChunk, for work that yields to clients.
+func (u *Upload) CopyChunk(ctx context.Context, index uint32, readChunk func(index uint32) ([]byte, error)) error {
+	chunk, err := readChunk(index)
+	if err != nil {
+		return err
+	}
+	return RetryOverload(ctx, func() error { return u.PutChunk(ctx, index, chunk) })
+}
+
+// WriteBlob is CopyBlob with a function that writes at least one chunk from index on.
+func (c *Client) WriteBlob(ctx context.Context, user wire.StorageID, blob storageapi.BlobRef,
+	writeChunks func(upload *Upload, index uint32) (chunkCount uint32, _ error),
+) (upload *Upload, _ error) {
 	err := RetryOverload(ctx, func() (err error) {
 		upload, err = c.BeginUpload(ctx, user, blob.ID)
 		return err
@@ -54,15 +70,13 @@ func (c *Client) CopyBlob(ctx context.Context, user wire.StorageID, blob storage
 	if err != nil {
 		return nil, err
 	}
-	for index := range blob.ChunkCount {
-		chunk, err := readChunk(index)
-		if err == nil {
-			err = RetryOverload(ctx, func() error { return upload.PutChunk(ctx, index, chunk) })
-		}
+	for index := uint32(0); index < blob.ChunkCount; {
+		chunkCount, err := writeChunks(upload, index)
 		if err != nil {
 			upload.Abort()
 			return nil, err
 		}
+		index += chunkCount
 	}
 	return upload, nil
 }

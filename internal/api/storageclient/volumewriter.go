@@ -76,17 +76,31 @@ func (w *volumeWriter) waitUntilOpen(ctx context.Context) error {
 func (w *volumeWriter) putChunk(ctx context.Context, index uint32, data []byte) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
+	return w.writeChunks(ctx, index, 1, func(volume blobapi.VolumeID, header blobapi.ChunkHeader) error {
+		return w.client.volumes.WriteChunk(ctx, volume, header, data)
+	})
+}
+
+// DelegateChunks is PutChunk for count chunks from index on, which write stores in one volume
+// as blobclient.Client.WriteChunk does. It needs wire.ClusterVersion2.
+func (u *Upload) DelegateChunks(ctx context.Context, index, count uint32, write func(blobapi.VolumeID, blobapi.ChunkHeader) error) error {
+	return u.chunkWriter.(*volumeWriter).writeChunks(ctx, index, count, write)
+}
+
+func (w *volumeWriter) writeChunks(ctx context.Context, index, count uint32, write func(blobapi.VolumeID, blobapi.ChunkHeader) error) error {
 	header := w.header
 	header.Index = index
 	startedAt := time.Now()
 	for attempt := 0; ; attempt++ {
 		volume, err := w.selectVolume(ctx, attempt > 0)
 		if err == nil {
-			err = w.client.volumes.WriteChunk(ctx, volume, header, data)
+			err = write(volume, header)
 		}
 		switch {
 		case err == nil:
-			w.recordChunk(index, volume)
+			for offset := range count {
+				w.recordChunk(index+offset, volume)
+			}
 			return w.waitUntilOpen(ctx)
 		case errors.Is(err, wire.ErrConflict):
 			return cmp.Or(w.waitUntilOpen(ctx), fmt.Errorf("upload %s expired: %w", header.Upload, wire.ErrUnavailable))

@@ -2,7 +2,6 @@ package layers
 
 import (
 	"context"
-	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
@@ -80,11 +79,10 @@ func buildPart(ctx context.Context, view export.View, user wire.StorageID, blob 
 
 // readPart returns the verified content of a file of blob.
 func (r *Reader) readPart(ctx context.Context, user wire.StorageID, blob *blobCopy, partIndex int) ([]byte, error) {
-	name := blob.formatPartName(user, partIndex)
-	content, err := r.files.Get(ctx, name)
-	if IsDamage(err) || (err == nil && sha256.Sum256(content) != blob.parts[partIndex].digest) {
-		r.recordDamage(Damage{File: name, Range: GetUserRange(user, user)})
-		return nil, newChecksumError(name)
+	part := blob.describePart(user, partIndex)
+	content, err := part.readContent(ctx, r.files)
+	if IsDamage(err) {
+		r.recordDamage(Damage{File: part.Name, Range: GetUserRange(user, user)})
 	}
 	return content, err
 }

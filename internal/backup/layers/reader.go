@@ -14,6 +14,9 @@ import (
 
 // Reader reads backups. It reads past damaged files, and records them.
 type Reader struct {
+	// CopyPart, unless nil, spares a restore the reading of blobs.
+	CopyPart CopyFunc
+
 	files repository.Repository
 	// cache, unless nil, keeps the segments that were read since rotateCache was last
 	// called, and previousCache those of the period before.

@@ -186,10 +186,14 @@ func (m *Merge) mergeObject(ctx context.Context, items []*export.Item, isOrdered
 	if _, err := commit.Validate(); err != nil {
 		return err
 	}
+	defer func() {
+		for _, upload := range commit.Uploads {
+			upload.Abort()
+		}
+	}()
 	if err := m.adoptBlobs(ctx, commit, reusable); err != nil {
 		return err
 	}
-	// After a failure the uploads stay open until their timeout, so that another run can take them.
 	return m.commit(ctx, commit)
 }
 
@@ -261,16 +265,14 @@ func (m *Merge) adoptBlobs(ctx context.Context, commit *storageapi.Commit, reusa
 			}
 		}
 	}
-	// A failed adoption deletes the chunks, whose disks may be yet to return.
-	if unreadable, err := m.Storage.FindUnreadableChunks(ctx, adopted); len(unreadable) > 0 || err != nil {
-		return cmp.Or(ctx.Err(), errUnreadable)
-	}
 	for _, blob := range adopted {
 		upload, err := m.Storage.AdoptBlob(ctx, commit.User, blob)
+		if upload != nil {
+			commit.Uploads = append(commit.Uploads, upload)
+		}
 		if err != nil {
 			return err
 		}
-		commit.Uploads = append(commit.Uploads, upload)
 	}
 	return nil
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/storageclient"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/backup"
 	"github.com/harbornote/shredstore/internal/replication/transport"
 	"github.com/harbornote/shredstore/internal/sys/wait"
 )
@@ -32,11 +33,12 @@ type Config struct {
 	DataDirectory string
 	Endpoint      *transport.Endpoint
 	// Placement must be run by the caller.
-	Placement *placement.Watcher
-	Volumes   *blobclient.Client
-	Settings  wire.ClusterSettings
-	Logger    *slog.Logger
-	Metrics   prometheus.Registerer
+	Placement    *placement.Watcher
+	Volumes      *blobclient.Client
+	Settings     wire.ClusterSettings
+	Repositories *backup.Repositories
+	Logger       *slog.Logger
+	Metrics      prometheus.Registerer
 	// SetReady is told whether the node is registered and runs its replicas.
 	SetReady func(bool)
 }

@@ -111,7 +111,7 @@ func (s *session) serve(ctx context.Context, storeID placement.StoreID) error {
 		return classifyControllerError(err)
 	}
 	worker := backup.StartWorker(backup.WorkerConfig{
-		Endpoint: s.Endpoint, Settings: s.Settings, Exporter: s.server, Returned: s.returned, Storage: s.storage, Logger: s.Logger,
+		Endpoint: s.Endpoint, Repositories: s.Repositories, Exporter: s.server, Returned: s.returned, Storage: s.storage, Logger: s.Logger,
 	})
 	defer worker.Stop()
 	transport.HandleJSON(s.Endpoint, placement.MethodDiscardReplicas, wire.RoleKey, s.discardReturned)

@@ -103,7 +103,13 @@ func (a *applier) resetUser(user wire.StorageID, revision uint64) (storageapi.St
 	return status, nil
 }
 
+// deleteLeftover frees the chunks that were copied for item. It only forgets those that were
+// adopted, because the next backup, or a returned replica, may refer to them too.
 func (a *applier) deleteLeftover(item *engine.Item, revision uint64) error {
 	a.transaction.PutEntry(item.Kind, item.User, item.Key, &engine.Entry{Revision: revision, Deleted: true})
-	return nil
+	return a.updateBlobUploads(item.User, item.Blobs, revision, func(upload *engine.Upload) {
+		if upload.IsAdopted {
+			upload.Phase = engine.UploadUnknown
+		}
+	})
 }

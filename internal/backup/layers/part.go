@@ -1,0 +1,63 @@
+package layers
+
+import (
+	"context"
+	"crypto/sha256"
+
+	"github.com/harbornote/shredstore/internal/api/storageclient"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/backup/repository"
+)
+
+// Part names one file of a blob, so that any node can read and verify it.
+type Part struct {
+	Name      string `json:"name"`
+	Digest    Digest `json:"digest"`
+	SizeBytes int64  `json:"size_bytes"`
+	// FirstChunk is the index in the blob of the first of the file's chunks.
+	FirstChunk uint32 `json:"first_chunk"`
+	ChunkCount uint32 `json:"chunk_count"`
+}
+
+// CopyFunc has another node write the chunks of part to upload.
+type CopyFunc func(ctx context.Context, part Part, upload *storageclient.Upload) error
+
+func (b *blobCopy) describePart(user wire.StorageID, partIndex int) Part {
+	return Part{
+		Name: b.formatPartName(user, partIndex), Digest: b.parts[partIndex].digest, SizeBytes: b.parts[partIndex].sizeBytes,
+		FirstChunk: uint32(partIndex * chunksPerPart), ChunkCount: uint32(b.countPartChunks(partIndex)),
+	}
+}
+
+func (p Part) readContent(ctx context.Context, files repository.Repository) ([]byte, error) {
+	content, err := files.Get(ctx, p.Name)
+	if IsDamage(err) || (err == nil && sha256.Sum256(content) != p.Digest) {
+		return nil, newChecksumError(p.Name)
+	}
+	return content, err
+}
+
+// ReadChunks returns the verified chunks of the file.
+func (p Part) ReadChunks(ctx context.Context, files repository.Repository) ([][]byte, error) {
+	content, err := p.readContent(ctx, files)
+	chunks := make([][]byte, min(p.ChunkCount, chunksPerPart))
+	for index := 0; index < len(chunks) && err == nil; index++ {
+		chunks[index], content, err = cutFrame(content)
+	}
+	return chunks, err
+}
+
+// CopyPart implements export.PartCopier. If the other node fails, the caller reads the
+// file itself, and so also learns whether that is damaged.
+func (o *objectSource) CopyPart(ctx context.Context, upload *storageclient.Upload) (chunkCount uint32) {
+	c := &o.chunks
+	if c.reader.CopyPart == nil || len(c.unread) > 0 {
+		return 0
+	}
+	part := c.blobs[0].describePart(c.user, c.partIndex)
+	if c.reader.CopyPart(ctx, part, upload) != nil {
+		return 0
+	}
+	c.partIndex++
+	return part.ChunkCount
+}

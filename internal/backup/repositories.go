@@ -1,0 +1,175 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"github.com/harbornote/shredstore/internal/api/blobapi"
+	"github.com/harbornote/shredstore/internal/api/blobclient"
+	"github.com/harbornote/shredstore/internal/api/placement"
+	"github.com/harbornote/shredstore/internal/api/storageclient"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/backup/layers"
+	"github.com/harbornote/shredstore/internal/backup/repository"
+	"github.com/harbornote/shredstore/internal/replication/transport"
+)
+
+const (
+	// partCopyTimeout is well below the time after which an upload expires.
+	partCopyTimeout = 2 * time.Minute
+	// maxCopiedChunkCount bounds the memory of a node's copies with priority, and that of the others.
+	maxCopiedChunkCount = 128
+	// Each attempt reads the file again, so after maxPartCopyAttempts the leader takes over.
+	maxPartCopyAttempts = 3
+	// accessLifetime is how long a node keeps the controller's RepositoryAccess.
+	accessLifetime = 2 * time.Second
+)
+
+// Repositories is a storage node's access to backup repositories, within one rate limit.
+// During a restore the leader of a partition handles only records: each file of a blob is
+// read by a node of the volume that receives it, so all blob nodes read in parallel.
+type Repositories struct {
+	endpoint                     *transport.Endpoint
+	settings                     wire.ClusterSettings
+	volumes                      *blobclient.Client
+	controller                   *placement.Client
+	limiter, priorityLimiter     *rate.Limiter
+	copySlots, priorityCopySlots *semaphore.Weighted
+
+	mutex      sync.Mutex
+	byLocation map[string]repository.Repository
+
+	accessMutex     sync.Mutex
+	access          RepositoryAccess
+	accessFetchedAt time.Time
+}
+
+// ServeRepositories has endpoint copy the files of blobs into volumes for other storage nodes.
+func ServeRepositories(endpoint *transport.Endpoint, settings wire.ClusterSettings, volumes *blobclient.Client) *Repositories {
+	r := &Repositories{
+		endpoint: endpoint, settings: settings, volumes: volumes, controller: placement.NewClient(endpoint),
+		byLocation: map[string]repository.Repository{},
+		limiter:    rate.NewLimiter(rate.Inf, limiterBurstBytes), priorityLimiter: rate.NewLimiter(rate.Inf, limiterBurstBytes),
+		copySlots: semaphore.NewWeighted(maxCopiedChunkCount), priorityCopySlots: semaphore.NewWeighted(maxCopiedChunkCount),
+	}
+	transport.HandleJSON(endpoint, methodCopyPart, wire.RoleStorage, r.servePartCopy)
+	return r
+}
+
+// RepositoryAccess is what the controller tells a storage node about the repository.
+type RepositoryAccess struct {
+	// Location defaults to that of the cluster's settings.
+	Location       string `json:"location,omitempty"`
+	BytesPerSecond int64  `json:"bytes_per_second"`
+}
+
+// openRepository also sets the node's rate limit.
+func (r *Repositories) openRepository(access RepositoryAccess) (*taskRepository, error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	location := cmp.Or(access.Location, r.settings.BackupRepository)
+	if r.byLocation[location] == nil && location != "" { // A TaskRecover needs none.
+		files, err := repository.OpenCluster(location, r.settings.ClusterID)
+		if err != nil {
+			return nil, err
+		}
+		r.byLocation[location] = files
+	}
+	r.limiter.SetLimit(rate.Limit(access.BytesPerSecond))
+	r.priorityLimiter.SetLimit(rate.Limit(access.BytesPerSecond))
+	return &taskRepository{Repository: r.byLocation[location], taskProgress: &taskProgress{}, node: r}, nil
+}
+
+// partCopy is the request of methodCopyPart.
+type partCopy struct {
+	HasPriority bool             `json:"priority,omitempty"`
+	Part        layers.Part      `json:"part"`
+	Volume      blobapi.VolumeID `json:"volume"`
+	// First is the header of the file's first chunk.
+	First blobapi.ChunkHeader `json:"first"`
+}
+
+// fetchAccess asks the controller, because a storage node must not choose where another
+// one sends its credentials.
+func (r *Repositories) fetchAccess(ctx context.Context) (RepositoryAccess, error) {
+	r.accessMutex.Lock()
+	defer r.accessMutex.Unlock()
+	if time.Since(r.accessFetchedAt) > accessLifetime {
+		ctx, cancel := context.WithTimeout(ctx, accessLifetime)
+		defer cancel()
+		access, err := transport.CallJSON[RepositoryAccess](ctx, r.controller, transport.LaneControl, placement.MethodGetRepositoryAccess, struct{}{})
+		if err != nil {
+			return access, err
+		}
+		r.access, r.accessFetchedAt = access, time.Now()
+	}
+	return r.access, nil
+}
+
+// servePartCopy reports whether the volume has accepted every chunk.
+func (r *Repositories) servePartCopy(ctx context.Context, _ transport.Peer, request partCopy) (isAccepted bool, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, partCopyTimeout)
+	defer cancel()
+	access, err := r.fetchAccess(ctx)
+	if err != nil {
+		return false, err
+	}
+	files, err := r.openRepository(access)
+	if err != nil {
+		return false, err
+	}
+	slots := r.copySlots
+	if request.HasPriority {
+		files, slots = files.withPriority(), r.priorityCopySlots
+	}
+	if err := slots.Acquire(ctx, int64(request.Part.ChunkCount)); err != nil {
+		return false, err
+	}
+	defer slots.Release(int64(request.Part.ChunkCount))
+	chunks, err := request.Part.ReadChunks(ctx, files)
+	if err != nil {
+		return false, err
+	}
+	var writes errgroup.Group
+	for index, chunk := range chunks {
+		header := request.First
+		header.Index += uint32(index)
+		writes.Go(func() error { return r.volumes.WriteChunk(ctx, request.Volume, header, chunk) })
+	}
+	if err = writes.Wait(); errors.Is(err, blobclient.ErrVolumeClosed) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// delegatePartCopy is a layers.CopyFunc.
+func (r *taskRepository) delegatePartCopy(ctx context.Context, part layers.Part, upload *storageclient.Upload) error {
+	ctx, cancel := context.WithTimeout(ctx, partCopyTimeout)
+	defer cancel()
+	attemptCount := 0
+	return upload.DelegateChunks(ctx, part.FirstChunk, part.ChunkCount, func(volume blobapi.VolumeID, first blobapi.ChunkHeader) error {
+		request := partCopy{HasPriority: r.hasPriority, Part: part, Volume: volume, First: first}
+		node := r.node.endpoint.To(r.node.volumes.ChooseMemberNode(volume))
+		isAccepted, err := transport.CallJSON[bool](ctx, node, transport.LaneControl, methodCopyPart, request)
+		attemptCount++
+		switch {
+		case err != nil:
+			return err
+		case isAccepted:
+			r.requestCount.Add(1)
+			r.transferredBytes.Add(part.SizeBytes)
+			return nil
+		case attemptCount < maxPartCopyAttempts:
+			return blobclient.ErrVolumeClosed
+		default:
+			return wire.ErrUnavailable
+		}
+	})
+}
