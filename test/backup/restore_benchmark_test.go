@@ -1,5 +1,20 @@
 package backup
 
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/test/harness"
+)
+
 // BenchmarkRestoreOfEverything loses all storage nodes, and prints how fast they are restored and how
 // long a user of 50 MB waits who asks meanwhile. All nodes share one machine, so the rate limit of
 // each stands for its network. Run it with -benchtime 1x.

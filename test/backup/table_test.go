@@ -1,5 +1,19 @@
 package backup
 
+import (
+	"errors"
+	"maps"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/test/harness"
+)
+
 // recoveryDrill is a cluster that has suffered the loss of one row of docs/disaster-recovery.md.
 type recoveryDrill struct {
 	*dataset

@@ -82,9 +82,9 @@ func (w *volumeWriter) putChunk(ctx context.Context, index uint32, data []byte) 
 }
 
 // DelegateChunks is PutChunk for count chunks from index on, which write stores in one volume
-// as blobclient.Client.WriteChunk does. It needs wire.ClusterVersion2.
+// as blobclient.Client.WriteChunk does.
 func (u *Upload) DelegateChunks(ctx context.Context, index, count uint32, write func(blobapi.VolumeID, blobapi.ChunkHeader) error) error {
-	return u.chunkWriter.(*volumeWriter).writeChunks(ctx, index, count, write)
+	return u.writeChunks(ctx, index, count, write)
 }
 
 func (w *volumeWriter) writeChunks(ctx context.Context, index, count uint32, write func(blobapi.VolumeID, blobapi.ChunkHeader) error) error {
