@@ -9,9 +9,9 @@ import (
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
-func (r *jobRun) reapplyFences(ctx context.Context) error {
+func (r *jobRun) reapplyFences(ctx context.Context, ranges []wire.Range) error {
 	r.beginPhase("fence", 0)
-	return ReapplyUserState(ctx, r.Keys, r.Fencer, []wire.Range{{}})
+	return ReapplyUserState(ctx, r.Keys, r.Fencer, wire.JoinRanges(ranges...))
 }
 
 // ReapplyUserState commits to the partitions of ranges everything that the key service

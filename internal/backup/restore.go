@@ -40,8 +40,8 @@ func (r *jobRun) restoreBackup(ctx context.Context) error {
 		}
 	}
 	r.addDamage(stored.damage, nil)
-	if request.All && !request.DryRun {
-		if err := r.reapplyFences(ctx); err != nil {
+	if request.All && !request.DryRun && len(ranges) > 0 {
+		if err := r.reapplyFences(ctx, ranges); err != nil {
 			return fmt.Errorf("reapply fences: %w", err)
 		}
 	}

@@ -50,11 +50,6 @@ func overlapsAny(ranges []wire.Range, users wire.Range) bool {
 	return slices.ContainsFunc(ranges, users.Overlaps)
 }
 
-// joinRanges returns the fewest sorted ranges that hold the users of ranges.
-func joinRanges(ranges ...wire.Range) []wire.Range {
-	return wire.Range{}.ListGaps(wire.Range{}.ListGaps(ranges))
-}
-
 // sumFractions returns the part of all storage IDs that disjoint ranges hold.
 func sumFractions(ranges []wire.Range) (sum float64) {
 	getFraction := func(id wire.StorageID) float64 { return float64(binary.BigEndian.Uint64(id[:])) / math.MaxUint64 }
@@ -82,7 +77,7 @@ func (r *jobRun) beginPhase(phase string, taskCount int) {
 func (r *jobRun) beginRangePhase(phase string, ranges []wire.Range) {
 	r.beginPhase(phase, 0)
 	r.updateState(func() {
-		if r.phaseRanges, r.failedRanges = joinRanges(ranges...), nil; r.state.Phase != phase {
+		if r.phaseRanges, r.failedRanges = wire.JoinRanges(ranges...), nil; r.state.Phase != phase {
 			r.state.Phase, r.state.Done = phase, nil
 		}
 		r.updatePercent()
@@ -106,7 +101,7 @@ func (r *jobRun) updatePercent() {
 
 // addResult records a task that has finished the users of covered. The caller holds the mutex.
 func (r *jobRun) addResult(covered wire.Range, result *TaskResult) {
-	r.state.Done = joinRanges(append(slices.Clone(r.state.Done), covered)...)
+	r.state.Done = wire.JoinRanges(append(slices.Clone(r.state.Done), covered)...)
 	total := &r.state.Result
 	total.WrittenBytes += result.WrittenBytes
 	total.VerifiedBytes += result.VerifiedBytes

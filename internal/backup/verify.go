@@ -38,13 +38,13 @@ func (r *jobRun) verifyRanges(ctx context.Context, manifest *Manifest, ranges []
 		return r.verifyChains(ctx, manifest, ranges)
 	}
 	selected := *manifest
-	selected.Entries = layers.ClipEntries(manifest.Entries, joinRanges(ranges...)...)
+	selected.Entries = layers.ClipEntries(manifest.Entries, wire.JoinRanges(ranges...)...)
 	var extents []wire.Range
 	for _, entry := range selected.Entries {
 		extents = append(extents, entry.Extent)
 	}
 	manifests := []*Manifest{&selected}
-	return r.runRepositoryPhase(ctx, phaseVerify, newInspections(TaskVerifyFiles, manifests, countPrefixDigits(manifests), joinRanges(extents...)))
+	return r.runRepositoryPhase(ctx, phaseVerify, newInspections(TaskVerifyFiles, manifests, countPrefixDigits(manifests), wire.JoinRanges(extents...)))
 }
 
 // verifyNextRange checks the files of every backup of format 2 for as many users after
@@ -84,7 +84,7 @@ func (r *jobRun) verifyNextRange(ctx context.Context) error {
 	for value := first; value < end; value++ {
 		ranges = append(ranges, layers.Prefix{Value: value % prefixCount, DigitCount: digitCount}.GetRange())
 	}
-	if err := r.runRepositoryPhase(ctx, phaseVerify, newInspections(TaskVerifyFiles, manifests, digitCount, joinRanges(ranges...))); err != nil {
+	if err := r.runRepositoryPhase(ctx, phaseVerify, newInspections(TaskVerifyFiles, manifests, digitCount, wire.JoinRanges(ranges...))); err != nil {
 		return err
 	}
 	r.outcome.VerifyCursor = new(end % prefixCount * cursorsPerPrefix)

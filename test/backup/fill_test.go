@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"slices"
 	"testing"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -81,6 +82,18 @@ func (d *dataset) expectUnavailable(userID, name string) {
 	}
 }
 
+func (d *dataset) waitForPartitionStates(states ...string) {
+	d.t.Helper()
+	harness.WaitUntil(d.t, fmt.Sprint("every partition is one of ", states), func() error {
+		for _, partition := range d.ListPartitions() {
+			if !slices.Contains(states, partition.State) {
+				return fmt.Errorf("partition %d is %s", partition.ID, partition.State)
+			}
+		}
+		return nil
+	})
+}
+
 func TestUnfinishedRestoreSurvivesKeyServiceRecovery(t *testing.T) {
 	t.Parallel()
 	d := startAlbumDataset(t)
@@ -88,14 +101,7 @@ func TestUnfinishedRestoreSurvivesKeyServiceRecovery(t *testing.T) {
 	d.wipeStorageNodes(3)
 	d.startSlowRestore(backup)
 	d.recoverKeyService()
-	harness.WaitUntil(t, "the controller has found the partitions", func() error {
-		for _, partition := range d.ListPartitions() {
-			if partition.State != client.PartitionRestoring && partition.State != client.PartitionHealthy {
-				return fmt.Errorf("partition %d is %s", partition.ID, partition.State)
-			}
-		}
-		return nil
-	})
+	d.waitForPartitionStates(client.PartitionRestoring, client.PartitionHealthy)
 	d.expectUnavailable(d.userIDs[0], "video")
 	d.limitRate(1 << 30)
 	if result := d.TryCLI("backup", "create"); result.ExitCode != 1 {
@@ -172,5 +178,53 @@ func TestRunningGatewayAcceptsRestoredPartitionsAfterKeyServiceRecovery(t *testi
 	d.restoreLostPartitions(backup)
 	d.recoverKeyService()
 	harness.WaitUntil(t, "the cluster is healthy", d.CheckRepaired)
+	d.checkObjects()
+}
+
+// Each user deletes one object and replaces another as soon as it is served. No failure may
+// then show a user half restored, or let a repeated import undo those changes.
+func TestUsersAreServedDuringRestoreDespiteFailures(t *testing.T) {
+	t.Parallel()
+	d := startAlbumDataset(t)
+	d.putPhotos(d.userIDs)
+	backup := d.createBackup()
+	d.wipeStorageNodes(3)
+	job := d.startSlowRestore(backup)
+	restart := func(nodes ...*harness.Node) {
+		harness.KillNodes(nodes)
+		d.StartNodes(nodes...)
+	}
+	failures := []func(){
+		func() { restart(d.GetNode("storage-1")) },
+		func() {
+			harness.RequireNoError(t, os.Rename(d.BackupRepository, d.BackupRepository+".unmounted"))
+			for _, userID := range d.userIDs[16:24] {
+				if _, err := d.s3.Get(t.Context(), userID, "photo"); harness.GetErrorCode(err) == "NoSuchKey" {
+					t.Fatalf("%s is served without the photo while the repository is unmounted", userID)
+				}
+			}
+			harness.RequireNoError(t, os.Rename(d.BackupRepository+".unmounted", d.BackupRepository))
+		},
+		func() { d.wipeStorageNodes(1) },
+		func() { restart(d.ListNodes(wire.RoleKey | wire.RoleStorage)...) },
+	}
+	for index, userID := range d.userIDs[1:] {
+		d.waitUntilServed(userID, backup.contents)
+		harness.WaitUntil(t, "the photo is readable", func() error {
+			body, err := d.s3.Get(t.Context(), userID, "photo")
+			if harness.GetErrorCode(err) == "NoSuchKey" || (err == nil && !bytes.Equal(body, backup.contents[objectPath{userID, "photo"}])) {
+				t.Fatalf("%s is served without the right photo: %v", userID, err)
+			}
+			return err
+		})
+		d.deleteObject(objectPath{userID, "photo"})
+		d.putObject(userID, "note-0", noteBytes)
+		if index%4 == 3 && index/4 < len(failures) {
+			failures[index/4]()
+		}
+	}
+	d.limitRate(1 << 30)
+	_, err := d.Client.RunBackupJob(t.Context(), job.Request, nil)
+	harness.RequireNoError(t, err)
 	d.checkObjects()
 }

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/harbornote/shredstore/client"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/test/harness"
 )
@@ -179,7 +180,7 @@ func TestEachRowOfTheRecoveryTable(t *testing.T) {
 					d.afterCommand()
 				}
 			}
-			harness.WaitUntil(t, "the cluster is healthy", d.CheckRepaired)
+			d.waitForPartitionStates(client.PartitionHealthy)
 			d.restartGateway()
 			d.checkObjects()
 			d.RunCLI("backup", "verify", "--decrypt")
