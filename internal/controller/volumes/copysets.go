@@ -14,6 +14,8 @@ const (
 	minCopysetsPerNode = 32
 	// Moves create more, and the smallest are dissolved while the mean exceeds maxCopysetsPerNode.
 	maxCopysetsPerNode = 48
+	// Rebalancing then adds one only between nodes whose utilizations have a ratio above nodeBalanceTolerance.
+	nodeBalanceTolerance = 1.08
 )
 
 // copyset is a set of nodes that holds all replicas of at least one volume.
@@ -116,11 +118,31 @@ func (p *planner) preferCopyset(proposed []*diskModel) []*diskModel {
 	return best.members
 }
 
+func (p *planner) hasTooManyCopysets() bool {
+	return len(p.tracker.copysets.byKey)*blobapi.ReplicaCount > maxCopysetsPerNode*p.nodeCount
+}
+
+// mayAddCopyset reports whether a move from source to destination is worth a new copyset.
+func (p *planner) mayAddCopyset(source, destination *diskModel) bool {
+	computeNodeUtilization := func(disk *diskModel) float64 {
+		var sum diskModel
+		for _, other := range p.writableByNode[disk.Node] {
+			sum.assignedBytes += other.assignedBytes
+			sum.capacityBytes += other.capacityBytes
+		}
+		return sum.getUtilization(0)
+	}
+	if !p.hasTooManyCopysets() || source.isFull() {
+		return true
+	}
+	return destination.incomingCount == 0 && computeNodeUtilization(source) > computeNodeUtilization(destination)*nodeBalanceTolerance
+}
+
 // dissolveCopysets moves volumes from small copysets to larger ones that differ in one node. Each
 // move goes to an emptier disk, so rebalancing has no reason to undo it.
 func (p *planner) dissolveCopysets(maxMoveCount int) {
-	for _, source := range p.writable[:min(len(p.writable), maxChangesPerCommand)] {
-		if len(p.tracker.copysets.byKey)*blobapi.ReplicaCount <= maxCopysetsPerNode*p.nodeCount {
+	for _, source := range p.writable[:min(len(p.writable), maxSourcesPerPass)] {
+		if !p.hasTooManyCopysets() {
 			return
 		}
 		var smallest *volumeTrack

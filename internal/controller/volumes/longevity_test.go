@@ -45,12 +45,14 @@ func (c *testCluster) runMonth(random *rand.Rand, liveBytes uint64) {
 	}
 	// Each group lies in one zone, and is down for longer than the repair delay.
 	for group := range rebootGroupCount {
-		for _, isDown := range []bool{true, false} {
-			for index := group; index < len(c.nodes); index += rebootGroupCount {
-				c.nodes[index].isDown = isDown
-			}
-			c.runSteps(3)
+		for index, n := range c.nodes {
+			n.isDown = index%rebootGroupCount == group
 		}
+		c.runSteps(3)
+		for _, n := range c.nodes {
+			n.isDown = false
+		}
+		c.runSteps(1)
 	}
 	c.runSteps(20)
 }
@@ -101,13 +103,29 @@ func TestVolumesAndCopysetsStayBoundedOverMonths(t *testing.T) {
 	for range 8 {
 		c.runMonth(random, liveBytes)
 	}
+	c.runUntilIdle() // A disk that was replaced in the last month takes hours to fill.
 	c.requireThreeZones()
 	volumeCount := len(c.State.ListRecords())
 	copysetCount, _, _ := c.measureLoss(0, 0)
 	t.Logf("%d volumes became %d, in %d copysets; nodes within %.1f%% of the mean", freshCount, volumeCount, copysetCount, 100*c.measureImbalance())
+	maxVolumeCount := int(2 * liveBytes / c.computeVolumeBytes(liveBytes))
 	// On 600 nodes, 30 copysets for each node would lose data in 1% of the failures of six.
-	if volumeCount > 2*freshCount || copysetCount > 30*nodeCount || c.measureImbalance() > 0.1 {
-		t.Errorf("expected at most %d volumes, %d copysets and an imbalance of 10%%", 2*freshCount, 30*nodeCount)
+	if volumeCount > maxVolumeCount || copysetCount > 30*nodeCount || c.measureImbalance() > 0.1 {
+		t.Errorf("expected at most %d volumes, %d copysets and an imbalance of 10%%", maxVolumeCount, 30*nodeCount)
+	}
+}
+
+func TestCopysetsStayBoundedWhenTheClusterDoubles(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 60, 4)
+	c.fill(600 << 30)
+	c.addNodes(60, 4)
+	c.copyBytesPerSecond = 20 << 20
+	c.runUntilIdle()
+	copysetCount, _, _ := c.measureLoss(0, 0)
+	t.Logf("%d volumes in %d copysets; nodes within %.1f%% of the mean; %d GiB copied", len(c.sizes), copysetCount, 100*c.measureImbalance(), c.copiedBytes>>30)
+	if copysetCount > 30*len(c.nodes) || c.measureImbalance() > 0.1 {
+		t.Errorf("expected at most %d copysets and an imbalance of 10%%", 30*len(c.nodes))
 	}
 }
 

@@ -5,8 +5,9 @@ import "time"
 // Rebalancing leaves alone a ratio of utilizations up to balanceTolerance, and volumes
 // under 1/minMovedDivisor of the size at which they are sealed.
 const (
-	balanceTolerance = 1.04
-	minMovedDivisor  = 64
+	balanceTolerance  = 1.04
+	minMovedDivisor   = 64
+	maxSourcesPerPass = 256
 	// balancedInterval is the time after a search that found no move before the next one.
 	balancedInterval = time.Second
 )
@@ -26,14 +27,7 @@ func (p *planner) planRebalancing() {
 			}
 		}
 	}
-	for _, source := range p.listOverloadedDisks() {
-		const attemptCount = 4
-		for range attemptCount {
-			if v := p.drawMovableVolume(source); v != nil && !v.areSourcesBusy(maxMoveCount) {
-				p.rebalanceVolume(v, source, maxMoveCount)
-			}
-		}
-	}
+	p.balanceBytes(maxMoveCount)
 	p.dissolveCopysets(maxMoveCount)
 	if len(p.command.Changes) == changeCount {
 		p.tracker.balancedAt = p.now
@@ -61,14 +55,33 @@ func (p *planner) drawMovableVolume(source *diskModel) (v *volumeModel) {
 	return v
 }
 
-// rebalanceVolume creates a copyset only if no existing one has a disk that needs the bytes.
-func (p *planner) rebalanceVolume(v *volumeModel, source *diskModel, maxMoveCount int) {
-	slot := v.FindSlot(source.ID)
-	for _, candidates := range [...][]*diskModel{p.listCopysetDisks(v.listMembersExcept(slot), 1), p.writable} {
-		destination := p.chooseEmptierDisk(candidates, v, slot, maxMoveCount, balanceTolerance)
-		if destination != nil && p.isBelowMean(destination, source) {
-			p.startMove(v, slot, destination, maxMoveCount)
-			return
+// balanceBytes first starts the moves that add no copyset, so that they get the destinations.
+func (p *planner) balanceBytes(maxMoveCount int) {
+	type candidate struct {
+		*volumeModel
+		slot int
+	}
+	var remaining []candidate
+	for _, source := range p.listOverloadedDisks() {
+		const attemptCount = 4
+		for range attemptCount {
+			v := p.drawMovableVolume(source)
+			if v == nil || v.areSourcesBusy(maxMoveCount) {
+				continue
+			}
+			slot := v.FindSlot(source.ID)
+			destination := p.chooseEmptierDisk(p.listCopysetDisks(v.listMembersExcept(slot), 1), v, slot, maxMoveCount, balanceTolerance)
+			if destination != nil && p.isBelowMean(destination, source) {
+				p.startMove(v, slot, destination, maxMoveCount)
+			} else {
+				remaining = append(remaining, candidate{v, slot})
+			}
+		}
+	}
+	for _, c := range remaining {
+		source, destination := c.members[c.slot], p.chooseEmptierDisk(p.writable, c.volumeModel, c.slot, maxMoveCount, balanceTolerance)
+		if destination != nil && !c.isPlanned && p.isBelowMean(destination, source) && p.mayAddCopyset(source, destination) {
+			p.startMove(c.volumeModel, c.slot, destination, maxMoveCount)
 		}
 	}
 }
@@ -104,7 +117,7 @@ func (p *planner) listOverloadedDisks() (overloaded []*diskModel) {
 		}
 	}
 	p.tracker.random.Shuffle(len(overloaded), func(a, b int) { overloaded[a], overloaded[b] = overloaded[b], overloaded[a] })
-	return overloaded[:min(len(overloaded), maxChangesPerCommand)]
+	return overloaded[:min(len(overloaded), maxSourcesPerPass)]
 }
 
 // isBelowMean keeps bytes from moving to a disk that would have to pass them on.
