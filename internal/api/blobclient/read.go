@@ -101,7 +101,7 @@ func (c *Client) readReplica(ctx context.Context, target blobapi.Target, request
 	defer health.pendingReadCount.Add(-1)
 	reply, err := c.callDisk(ctx, target.Disk, transport.LaneBulk, blobapi.MethodReadChunk, request.Append(target.Append(nil)))
 	if err == nil {
-		c.health.getNode(c.watcher.GetMap().GetDisk(target.Disk).Node).addSample(startedAt, time.Now())
+		c.endpoint.GetHealth(c.watcher.GetMap().GetDisk(target.Disk).Node).RecordRead(startedAt, time.Now())
 	}
 	return diskResult{disk: target.Disk, reply: reply, err: err}
 }
@@ -111,7 +111,7 @@ func (c *Client) readReplica(ctx context.Context, target blobapi.Target, request
 func (c *Client) rankReplicas(volume blobapi.Volume) (disks []blobapi.DiskID, hedgeDelay time.Duration) {
 	current, now := c.watcher.GetMap(), time.Now()
 	getLatency := func(disk blobapi.DiskID) time.Duration {
-		return c.health.getNode(current.GetDisk(disk).Node).getAverage(now)
+		return c.endpoint.GetHealth(current.GetDisk(disk).Node).GetReadLatency(now)
 	}
 	disks = volume.ListDisks()
 	if len(disks) == 0 {

@@ -13,11 +13,6 @@ import (
 	"github.com/harbornote/shredstore/internal/replication/transport"
 )
 
-// suspicionDuration is how long a route avoids a node that gave no answer. Each
-// call to a paused node costs a ping timeout, and until the election ends its
-// followers still name it as the leader.
-const suspicionDuration = 600 * time.Millisecond
-
 // route is a client's state for one partition.
 type route struct {
 	client    *Client
@@ -29,9 +24,7 @@ type route struct {
 	mutex  sync.Mutex
 	leader wire.NodeID
 	// seen is the latest position in any reply.
-	seen           storageapi.Position
-	suspect        wire.NodeID
-	suspectedUntil time.Time
+	seen storageapi.Position
 }
 
 // leaderReply is a leader's answer.
@@ -143,7 +136,7 @@ func (r *route) selectNode() wire.NodeID {
 }
 
 // recordFailure moves on from node: to the leader that err names, or else to the
-// next replica.
+// next replica. It skips a node that has failed, since each call to one may cost a ping timeout.
 func (r *route) recordFailure(node wire.NodeID, err error) {
 	if errors.Is(err, wire.ErrOverloaded) {
 		return
@@ -151,20 +144,16 @@ func (r *route) recordFailure(node wire.NodeID, err error) {
 	nodes := r.listNodes()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if now := time.Now(); errors.Is(err, wire.ErrUnavailable) {
-		r.suspect, r.suspectedUntil = node, now.Add(suspicionDuration)
-	} else if now.After(r.suspectedUntil) {
-		r.suspect = 0
-	}
+	hasFailed := func(candidate wire.NodeID) bool { return r.client.endpoint.GetHealth(candidate).HasFailed(time.Now()) }
 	if r.leader != node || len(nodes) == 0 {
 		return
 	}
-	if hint := wire.GetLeaderHint(err); hint != r.suspect && slices.Contains(nodes, hint) {
+	if hint := wire.GetLeaderHint(err); slices.Contains(nodes, hint) && !hasFailed(hint) {
 		r.leader = hint
 		return
 	}
 	next := slices.Index(nodes, node) + 1
-	if nodes[next%len(nodes)] == r.suspect {
+	if hasFailed(nodes[next%len(nodes)]) {
 		next++
 	}
 	r.leader = nodes[next%len(nodes)]

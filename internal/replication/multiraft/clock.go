@@ -6,11 +6,12 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/replication/peerhealth"
 )
 
 const (
 	// tickInterval is the unit of every constant that is named in ticks.
-	tickInterval = 50 * time.Millisecond
+	tickInterval = peerhealth.TickInterval
 	// idleTickInterval applies while no group and no peer needs ticks.
 	idleTickInterval = time.Second
 	// leaderCheckInterval is how often a quiescent follower verifies its leader,
@@ -33,7 +34,7 @@ const (
 type hostClock struct {
 	isRequested atomic.Bool
 	requests    chan struct{}
-	congestion  congestionEstimator
+	congestion  peerhealth.CongestionEstimator
 }
 
 func (c *hostClock) requestFastTicks() {
@@ -61,20 +62,20 @@ func (c *hostClock) run(ctx context.Context, tick func(elapsed time.Duration) bo
 			interval = tickInterval
 		case <-timer.C:
 			c.isRequested.Store(false)
-			c.congestion.tick(interval)
+			c.congestion.Tick(interval)
 			if tick(interval) {
 				interval = tickInterval
 			} else {
 				interval = idleTickInterval
 			}
 		}
-		timer.Reset(c.congestion.scaleInterval(interval))
+		timer.Reset(c.congestion.ScaleInterval(interval))
 	}
 }
 
 // tick reports whether a group or a peer needs the fast rate.
 func (h *Host) tick(elapsed time.Duration) bool {
-	isBusy, appendingGroupCount := h.detector.tick(elapsed), 0
+	isBusy, appendingGroupCount := h.detector.Tick(elapsed), 0
 	h.visitGroups(func(group *Group) {
 		if group.hasAppended.Swap(false) {
 			appendingGroupCount++
@@ -121,5 +122,5 @@ func (h *Host) checkLeadersAndPeers() {
 			group.enqueueTask((*replica).sendPeriodicProbe)
 		}
 	})
-	h.detector.retainPeers(members)
+	h.detector.RetainPeers(members)
 }

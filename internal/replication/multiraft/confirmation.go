@@ -99,7 +99,7 @@ func (c *confirmer) startRound(reads map[*Group][]pendingRead) {
 	for group, groupReads := range reads {
 		confirmation := &groupConfirmation{state: group.getTermState(), reads: groupReads}
 		for _, voter := range confirmation.state.voters {
-			if node := voter.Node(); node != c.host.nodeID && c.host.detector.isReachable(node) && !c.isClosed {
+			if node := voter.Node(); node != c.host.nodeID && c.host.detector.IsReachable(node) && !c.isClosed {
 				round.queries[node] = append(round.queries[node], confirmationQuery{confirmation, group.id, voter})
 				confirmation.unansweredCount++
 			}
@@ -126,15 +126,15 @@ func (c *confirmer) sendQueries(node wire.NodeID, roundID uint64, queries []conf
 			*buffer = wire.AppendUvarint(*buffer, field)
 		}
 	}
-	c.host.detector.markAwaited(node)
+	c.host.detector.MarkAwaited(node)
 	c.host.sendPayload(node, transport.LaneDefault, methodConfirmationQuery, *buffer)
 }
 
 // handleQueries answers on the connection's goroutine.
 func (c *confirmer) handleQueries(request transport.Request) {
 	host, leader := c.host, request.Peer.ID
-	host.detector.markHeard(leader)
-	host.detector.markUsed(leader)
+	host.detector.MarkHeard(leader)
+	host.detector.MarkUsed(leader)
 	buffer := bufferPool.Get().(*[]byte)
 	defer bufferPool.Put(buffer)
 	decoder := wire.NewDecoder(request.Payload)
@@ -150,7 +150,7 @@ func (c *confirmer) handleQueries(request transport.Request) {
 }
 
 func (c *confirmer) handleAnswers(request transport.Request) {
-	c.host.detector.markHeard(request.Peer.ID)
+	c.host.detector.MarkHeard(request.Peer.ID)
 	decoder := wire.NewDecoder(request.Payload)
 	var outcomes readOutcomes
 	defer outcomes.deliverOutcomes()

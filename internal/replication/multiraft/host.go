@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/replication/peerhealth"
 	"github.com/harbornote/shredstore/internal/replication/transport"
 	"github.com/harbornote/shredstore/internal/replication/wal"
 )
@@ -36,7 +37,7 @@ type Host struct {
 	instanceID       uint64
 	log              *wal.Log
 	workers          *workerPool
-	detector         *failureDetector
+	detector         *peerhealth.Detector
 	confirmer        *confirmer
 	rounds           roundScheduler
 	burst            burstTracker
@@ -107,12 +108,13 @@ func newHost(config Config) *Host {
 		groups:            map[wire.GroupID]*Group{},
 	}
 	h.failure, h.fail = context.WithCancelCause(context.Background())
-	h.detector = &failureDetector{
-		sendPing:          func(node wire.NodeID) { h.sendInstanceID(node, methodPing) },
-		observeChange:     h.observePeerChange,
-		observeActivity:   h.clock.requestFastTicks,
-		observeLateAnswer: h.clock.congestion.recordLateAnswer,
-		isDisconnected:    func(node wire.NodeID) bool { return config.Endpoint.IsDisconnected(node, transport.LaneControl) },
+	h.detector = &peerhealth.Detector{
+		GetPeer:           config.Endpoint.GetHealth,
+		SendPing:          func(node wire.NodeID) { h.sendInstanceID(node, methodPing) },
+		ObserveChange:     h.observePeerChange,
+		ObserveActivity:   h.clock.requestFastTicks,
+		ObserveLateAnswer: h.clock.congestion.RecordLateAnswer,
+		IsDisconnected:    func(node wire.NodeID) bool { return config.Endpoint.IsDisconnected(node, transport.LaneControl) },
 	}
 	h.confirmer, h.rounds.host, h.burst.host = newConfirmer(h), h, h
 	h.metrics = newHostMetrics(h)

@@ -28,7 +28,7 @@ func newHostMetrics(host *Host) *hostMetrics {
 	metrics.electionsWon = metrics.addCounter("shredstore_raft_elections_won_total", "Times that a replica became leader.")
 	metrics.snapshotsSent = metrics.addCounter("shredstore_raft_snapshots_sent_total", "Snapshots that a peer installed.")
 	metrics.snapshotBytes = metrics.addCounter("shredstore_raft_snapshot_sent_bytes_total", "Snapshot bytes sent.")
-	metrics.addGauge("shredstore_raft_unreachable_peers", "Peers that do not answer pings.", host.detector.countSuspected)
+	metrics.addGauge("shredstore_raft_unreachable_peers", "Peers that do not answer pings.", host.detector.CountSuspected)
 	metrics.addGauge("shredstore_wal_unretired_segments", "Segments that a restart would replay.", func() int {
 		first, active := host.log.GetReplayRange()
 		return int(active-first) + 1

@@ -51,7 +51,7 @@ func (h *Host) sendMessage(m *message) {
 		return // The recipient is another generation of this node.
 	}
 	if m.expectsAnswer() {
-		h.detector.markAwaited(node)
+		h.detector.MarkAwaited(node)
 	}
 	buffer := bufferPool.Get().(*[]byte)
 	*buffer = appendMessage((*buffer)[:0], m)
@@ -61,7 +61,7 @@ func (h *Host) sendMessage(m *message) {
 
 func (h *Host) sendPayload(node wire.NodeID, lane transport.Lane, method wire.Method, payload []byte) {
 	if err := h.config.Endpoint.Send(node, lane, method, payload); errors.Is(err, wire.ErrUnavailable) {
-		h.detector.markDisconnected(node)
+		h.detector.MarkDisconnected(node)
 	}
 }
 
@@ -81,9 +81,9 @@ func (h *Host) handleMessage(request transport.Request) {
 		h.config.Logger.Warn("malformed raft message", "peer", request.Peer.ID.String(), "error", err)
 		return
 	}
-	h.detector.markHeard(request.Peer.ID)
+	h.detector.MarkHeard(request.Peer.ID)
 	if m.indicatesUse() {
-		h.detector.markUsed(request.Peer.ID)
+		h.detector.MarkUsed(request.Peer.ID)
 	}
 	if group := h.GetGroup(m.group); group != nil && group.replicaID == wire.ReplicaID(m.To) {
 		group.enqueueMessage(&m)
@@ -98,12 +98,12 @@ func (h *Host) sendInstanceID(node wire.NodeID, method wire.Method) {
 }
 
 func (h *Host) handlePong(request transport.Request) {
-	h.detector.markHeard(request.Peer.ID)
-	h.detector.recordInstance(request.Peer.ID, wire.NewDecoder(request.Payload).Uint64())
+	h.detector.MarkHeard(request.Peer.ID)
+	h.detector.RecordInstance(request.Peer.ID, wire.NewDecoder(request.Payload).Uint64())
 }
 
 func (h *Host) observePeerChange(node wire.NodeID) {
-	h.config.Logger.Info("raft peer changed", "peer", node.String(), "is_reachable", h.detector.isReachable(node))
+	h.config.Logger.Info("raft peer changed", "peer", node.String(), "is_reachable", h.detector.IsReachable(node))
 	task := func(r *replica) { r.observePeerChange(node) }
 	h.visitGroups(func(group *Group) { group.enqueueTask(task) })
 }

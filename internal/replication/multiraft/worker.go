@@ -179,7 +179,7 @@ type groupEnvironment struct{ *Group }
 func (e groupEnvironment) sendMessage(m *message) { e.host.sendMessage(m) }
 
 func (e groupEnvironment) isReachable(node wire.NodeID) bool {
-	return e.host.detector.isReachable(node)
+	return e.host.detector.IsReachable(node)
 }
 
 var processStartTime = time.Now()

@@ -9,8 +9,25 @@ import (
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
-// reportLifetime is the age at which a Report is ignored.
-const reportLifetime = 30 * time.Second
+const (
+	// failureLifetime is how long a node that gave no answer is avoided. It outlasts an
+	// election, during which the node's followers still name it as their leader.
+	failureLifetime = 600 * time.Millisecond
+
+	// A node that answers a ping after minLateAnswerDelay, but before maxLateAnswerDelay,
+	// is busy, not paused. Its ping timeouts are doubled for slowPeerDuration.
+	minLateAnswerDelay = 150 * time.Millisecond
+	maxLateAnswerDelay = time.Second
+	slowPeerDuration   = 30 * time.Second
+
+	// readLatencyLifetime is how long a node's read latency counts without a new sample.
+	readLatencyLifetime = 10 * time.Second
+	// readLatencyWeightDivisor sets the weight of a sample in the moving average.
+	readLatencyWeightDivisor = 8
+
+	// reportLifetime is the age at which a Report is ignored.
+	reportLifetime = 30 * time.Second
+)
 
 // DiskState describes the disk that holds a storage node's records. Of two known
 // states, the greater is the worse.
@@ -56,6 +73,68 @@ type Peer struct {
 	mutex      sync.Mutex
 	report     Report
 	reportedAt time.Time
+	// failedAt is zero if the node has answered since its last failure.
+	failedAt     time.Time
+	lateAnswerAt time.Time
+	readLatency  time.Duration
+	readAt       time.Time
+}
+
+// RecordFailure notes that the node refused a connection or left a ping unanswered.
+func (p *Peer) RecordFailure(now time.Time) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.failedAt = now
+}
+
+// HasFailed reports whether the node has failed recently and not answered since.
+func (p *Peer) HasFailed(now time.Time) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return now.Sub(p.failedAt) < failureLifetime
+}
+
+// RecordPingAnswer notes that the node answered a ping, or accepted a connection, after delay.
+func (p *Peer) RecordPingAnswer(delay time.Duration, now time.Time) (isLate bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.failedAt = time.Time{}
+	isLate = delay >= minLateAnswerDelay && delay < maxLateAnswerDelay
+	if isLate {
+		p.lateAnswerAt = now
+	}
+	return isLate
+}
+
+// ScalePingTimeout doubles timeout for a node that has recently answered late.
+func (p *Peer) ScalePingTimeout(timeout time.Duration, now time.Time) time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if now.Sub(p.lateAnswerAt) < slowPeerDuration {
+		return 2 * timeout
+	}
+	return timeout
+}
+
+// RecordRead adds the duration of a chunk read to the node's moving average.
+func (p *Peer) RecordRead(startedAt, now time.Time) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	sample := now.Sub(startedAt)
+	if now.Sub(p.readAt) > readLatencyLifetime {
+		p.readLatency = sample
+	}
+	p.readLatency, p.readAt = p.readLatency+(sample-p.readLatency)/readLatencyWeightDivisor, now
+}
+
+// GetReadLatency returns zero if there is no recent sample, so the next read measures it again.
+func (p *Peer) GetReadLatency(now time.Time) time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if now.Sub(p.readAt) > readLatencyLifetime {
+		return 0
+	}
+	return p.readLatency
 }
 
 // RecordReport replaces the node's report.

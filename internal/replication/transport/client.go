@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/replication/peerhealth"
 )
 
 type callResult struct {
@@ -35,6 +36,7 @@ type connectionFailure struct {
 type clientConnection struct {
 	config  *Config
 	peer    PeerInfo
+	health  *peerhealth.Peer
 	ctx     context.Context
 	cancel  context.CancelFunc
 	queue   *sendQueue
@@ -52,6 +54,7 @@ type clientConnection struct {
 func newClientConnection(endpoint *Endpoint, peer PeerInfo) *clientConnection {
 	c := &clientConnection{config: &endpoint.config, peer: peer, queue: newSendQueue(), pending: map[uint32]pendingCall{}}
 	c.ctx, c.cancel = context.WithCancel(endpoint.ctx)
+	c.health = endpoint.GetHealth(peer.ID)
 	c.monitor = newLivenessMonitor(c)
 	c.reverse = c.newReverseSession(endpoint)
 	return c
@@ -77,6 +80,7 @@ func (c *clientConnection) run() {
 		c.fail(errOutdatedPeer)
 		return
 	}
+	c.health.RecordPingAnswer(0, time.Now())
 	c.monitor.roundTripNanos.Store(int64(roundTripTime))
 	goroutines.Go(func() { c.fail(c.queue.drain(c.ctx, socket, c.reverse.endpoint)) })
 	c.fail(readFrames(socket, MaxPayloadBytes, c.handleFrame))
@@ -133,6 +137,7 @@ func (c *clientConnection) registerCall(call pendingCall) (callID uint32, err er
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.refusal != nil {
+		c.health.RecordFailure(time.Now())
 		return 0, c.refusal
 	}
 	for inUse := true; inUse; { // call IDs wrap around
@@ -176,6 +181,7 @@ func (c *clientConnection) refuseCalls(err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.refusal = err
+	c.health.RecordFailure(time.Now())
 	for _, call := range c.pending {
 		call.result <- callResult{err: err}
 	}

@@ -13,10 +13,6 @@ const (
 	// controllerPingTimeout applies from storage nodes to key nodes. No request waits
 	// for those calls, and their retries from every node would overload a busy controller.
 	controllerPingTimeout = 1500 * time.Millisecond
-	// The ping timeout doubles for slowPeerDuration after a ping that took more than
-	// half of it but less than maxSlowPingDuration: such a peer is busy, not paused.
-	slowPeerDuration    = 30 * time.Second
-	maxSlowPingDuration = time.Second
 	// A connection with pending calls is pinged after an interval of silence, which is
 	// minimal after a new call and doubles while the same calls stay pending,
 	// so a long poll costs few pings.
@@ -44,8 +40,6 @@ type livenessMonitor struct {
 	hasNewCall     atomic.Bool
 	newCalls       chan struct{}
 	pongs          chan struct{}
-	// slowUntil is when the ping timeout returns to its normal value.
-	slowUntil time.Time
 }
 
 func newLivenessMonitor(connection *clientConnection) *livenessMonitor {
@@ -108,35 +102,26 @@ func (m *livenessMonitor) pingPeer(readCount uint64, pendingBytes int) error {
 	if err := c.queue.push(frameHeader{kind: framePing}, nil, maxReplyQueueBytes); err != nil {
 		return err
 	}
-	timeout := m.getPingTimeout(pendingBytes)
-	defer m.recordPingDuration(time.Now())
-	if m.waitForRead(readCount, timeout) {
-		return nil
+	sentAt := time.Now()
+	if !m.waitForRead(readCount, m.getPingTimeout(pendingBytes)) {
+		c.refuseCalls(c.newUnavailableError(errPingTimeout))
+		if !m.waitForRead(readCount, unresponsiveTimeout) {
+			return errPingTimeout
+		}
+		c.acceptCalls()
 	}
-	c.refuseCalls(c.newUnavailableError(errPingTimeout))
-	if !m.waitForRead(readCount, unresponsiveTimeout) {
-		return errPingTimeout
-	}
-	c.acceptCalls()
+	// A ping that waited behind large requests says nothing about the peer.
+	c.health.RecordPingAnswer(time.Since(sentAt)-time.Duration(pendingBytes)*transferTimePerByte, time.Now())
 	return nil
 }
 
 func (m *livenessMonitor) getPingTimeout(pendingBytes int) time.Duration {
 	c := m.connection
-	timeout := c.config.PingTimeout
-	if time.Now().Before(m.slowUntil) {
-		timeout *= 2
-	}
+	timeout := c.health.ScalePingTimeout(c.config.PingTimeout, time.Now())
 	if c.peer.Role == wire.RoleKey && c.config.Credentials.Identity().Role == wire.RoleStorage {
 		timeout = max(timeout, controllerPingTimeout)
 	}
 	return timeout + 2*time.Duration(m.roundTripNanos.Load()) + time.Duration(max(pendingBytes-unmeteredBytes, 0))*transferTimePerByte
-}
-
-func (m *livenessMonitor) recordPingDuration(startTime time.Time) {
-	if duration := time.Since(startTime); duration > m.connection.config.PingTimeout/2 && duration < maxSlowPingDuration {
-		m.slowUntil = time.Now().Add(slowPeerDuration)
-	}
 }
 
 // waitForRead reports whether the connection's read count advanced in time.

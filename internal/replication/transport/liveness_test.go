@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/pki"
@@ -24,6 +25,9 @@ func TestCallToFrozenPeerFailsAndLaterCallsResume(t *testing.T) {
 	})
 
 	_, err = endpoint.Call(t.Context(), endpoint.ID(), LaneDefault, 1, []byte("first"))
+	if !endpoint.GetHealth(endpoint.ID()).HasFailed(time.Now()) {
+		t.Error("the health table lacks the ping timeout")
+	}
 	close(resumed)
 	if !errors.Is(err, errPingTimeout) || !errors.Is(err, wire.ErrUnavailable) {
 		t.Fatalf("error = %v, expected a ping timeout", err)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/replication/peerhealth"
 	"github.com/harbornote/shredstore/internal/replication/transport"
 	"github.com/harbornote/shredstore/internal/storage/engine"
 )
@@ -28,17 +29,22 @@ type repairQueue struct {
 	sizeBytes    int
 }
 
-// listPeers returns the other members in random order, with the one that last
-// gave no answer at the end.
+// listPeers returns the other members in random order, with those that have failed at the end.
 func (r *replica) listPeers() (peers, voters []wire.ReplicaID) {
 	membership := r.group.GetStatus().Membership
 	peers = slices.DeleteFunc(slices.Concat(membership.Voters, membership.Learners),
 		func(peer wire.ReplicaID) bool { return peer.Node() == r.id.Node() })
 	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
-	if index := slices.Index(peers, wire.ReplicaID(r.unreachablePeer.Load())); index >= 0 {
-		peers[index], peers[len(peers)-1] = peers[len(peers)-1], peers[index]
+	var healthyPeers, failedPeers []wire.ReplicaID
+	for _, peer := range peers {
+		health := r.server.config.Endpoint.GetHealth(peer.Node())
+		if health.HasFailed(time.Now()) || health.GetReport(time.Now()).Disk == peerhealth.DiskUnusable {
+			failedPeers = append(failedPeers, peer)
+		} else {
+			healthyPeers = append(healthyPeers, peer)
+		}
 	}
-	return peers, membership.Voters
+	return append(healthyPeers, failedPeers...), membership.Voters
 }
 
 // queryPeers sends a request to one peer after another until accept takes a reply.
@@ -63,8 +69,6 @@ func (r *replica) queryPeers(method wire.Method, request []byte, accept func(rep
 			isBusy = true
 		case errors.Is(err, wire.ErrNotFound) || errors.Is(err, wire.ErrCorrupt) || errors.Is(err, wire.ErrErased):
 			lacking = append(lacking, peer)
-		default:
-			r.unreachablePeer.Store(uint64(peer))
 		}
 	}
 	if !isBusy && storageapi.IncludesMajority(lacking, voters) {

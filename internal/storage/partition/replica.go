@@ -42,8 +42,6 @@ type replica struct {
 	deletions deletionQueue
 	usage     usageMeter
 	repairs   repairQueue
-	// unreachablePeer is the replica that last failed to answer.
-	unreachablePeer atomic.Uint64
 }
 
 func newReplica(server *Server, config ReplicaConfig) *replica {

@@ -1,4 +1,4 @@
-package multiraft
+package peerhealth
 
 import (
 	"maps"
@@ -10,7 +10,10 @@ import (
 )
 
 const (
-	// A peer is active for activeDuration after markUsed, and after markAwaited
+	// TickInterval is the time between the calls of Detector.Tick while a peer is active.
+	TickInterval = 50 * time.Millisecond
+
+	// A peer is active for activeDuration after MarkUsed, and after MarkAwaited
 	// until it is heard.
 	activeDuration = 500 * time.Millisecond
 	// A peer is pinged after a period of silence, and suspected if it stays
@@ -21,34 +24,33 @@ const (
 	idlePingTimeout   = 2 * time.Second
 	// suspectPingInterval spaces the pings that look for a peer's return.
 	suspectPingInterval = 500 * time.Millisecond
-	// A peer that answers a ping after minLateAnswerDelay, but before
-	// maxLateAnswerDelay, is busy, not paused. Its activePingTimeout is doubled for
-	// slowPeerDuration.
-	minLateAnswerDelay = 150 * time.Millisecond
-	maxLateAnswerDelay = time.Second
-	slowPeerDuration   = 30 * time.Second
 )
 
-// failureDetector decides for all groups which nodes are reachable. Any message
+// Detector decides for all Raft groups which nodes are reachable. Any message
 // is evidence of life, so pings are sent only on silent links. Time advances
-// only through tick, so a pause of this process does not count against a peer.
-type failureDetector struct {
-	sendPing func(wire.NodeID)
-	// isDisconnected reports whether the connection that carries pings has failed.
-	isDisconnected func(wire.NodeID) bool
-	// observeChange is called when a peer fails, returns or has restarted.
-	observeChange func(wire.NodeID)
-	// observeActivity is called when a peer needs frequent ticks.
-	observeActivity func()
-	// observeLateAnswer is called by tick.
-	observeLateAnswer func(wire.NodeID)
+// only through Tick, so a pause of this process does not count against a peer.
+type Detector struct {
+	// GetPeer returns a node's entry in the process's Table.
+	GetPeer  func(wire.NodeID) *Peer
+	SendPing func(wire.NodeID)
+	// IsDisconnected reports whether the connection that carries pings has failed.
+	IsDisconnected func(wire.NodeID) bool
+	// ObserveChange is called when a peer fails, returns or has restarted.
+	ObserveChange func(wire.NodeID)
+	// ObserveActivity is called when a peer needs frequent ticks.
+	ObserveActivity func()
+	// ObserveLateAnswer is called by Tick.
+	ObserveLateAnswer func(wire.NodeID)
 
 	// updateMutex serializes the replacement of peers, which is immutable.
 	updateMutex sync.Mutex
 	peers       atomic.Pointer[map[wire.NodeID]*peerState]
 }
 
+// peerState holds the timers for one watched peer.
 type peerState struct {
+	health *Peer
+
 	wasHeard   atomic.Bool
 	wasUsed    atomic.Bool
 	wasAwaited atomic.Bool
@@ -57,24 +59,23 @@ type peerState struct {
 	isSuspected    atomic.Bool
 	instanceID     atomic.Uint64
 
-	// These fields belong to tick.
+	// These fields belong to Tick.
 	usedRemaining    time.Duration
 	awaitedRemaining time.Duration
-	slowRemaining    time.Duration
 	silence          time.Duration
 	isPinged         bool
 	sinceFirstPing   time.Duration
 	sinceLastPing    time.Duration
 }
 
-func (d *failureDetector) loadPeers() map[wire.NodeID]*peerState {
+func (d *Detector) loadPeers() map[wire.NodeID]*peerState {
 	if peers := d.peers.Load(); peers != nil {
 		return *peers
 	}
 	return nil
 }
 
-func (d *failureDetector) updatePeers(modify func(map[wire.NodeID]*peerState)) {
+func (d *Detector) updatePeers(modify func(map[wire.NodeID]*peerState)) {
 	d.updateMutex.Lock()
 	defer d.updateMutex.Unlock()
 	peers := map[wire.NodeID]*peerState{}
@@ -84,12 +85,12 @@ func (d *failureDetector) updatePeers(modify func(map[wire.NodeID]*peerState)) {
 }
 
 // getPeer starts to watch node if necessary.
-func (d *failureDetector) getPeer(node wire.NodeID) *peerState {
+func (d *Detector) getPeer(node wire.NodeID) *peerState {
 	peer := d.loadPeers()[node]
 	if peer == nil {
 		d.updatePeers(func(peers map[wire.NodeID]*peerState) {
 			if peers[node] == nil {
-				peers[node] = &peerState{}
+				peers[node] = &peerState{health: d.GetPeer(node)}
 			}
 			peer = peers[node]
 		})
@@ -97,18 +98,18 @@ func (d *failureDetector) getPeer(node wire.NodeID) *peerState {
 	return peer
 }
 
-// retainPeers stops watching the nodes that are not in members.
-func (d *failureDetector) retainPeers(members map[wire.NodeID]bool) {
+// RetainPeers stops watching the nodes that are not in members.
+func (d *Detector) RetainPeers(members map[wire.NodeID]bool) {
 	d.updatePeers(func(peers map[wire.NodeID]*peerState) {
 		maps.DeleteFunc(peers, func(node wire.NodeID, _ *peerState) bool { return !members[node] })
 	})
 }
 
-func (d *failureDetector) isReachable(node wire.NodeID) bool {
+func (d *Detector) IsReachable(node wire.NodeID) bool {
 	return !d.getPeer(node).isSuspected.Load()
 }
 
-func (d *failureDetector) countSuspected() (count int) {
+func (d *Detector) CountSuspected() (count int) {
 	for _, peer := range d.loadPeers() {
 		if peer.isSuspected.Load() {
 			count++
@@ -117,29 +118,29 @@ func (d *failureDetector) countSuspected() (count int) {
 	return count
 }
 
-// markUsed watches node closely, because further requests are likely to depend on it.
-func (d *failureDetector) markUsed(node wire.NodeID) {
+// MarkUsed watches node closely, because further requests are likely to depend on it.
+func (d *Detector) MarkUsed(node wire.NodeID) {
 	if peer := d.getPeer(node); !peer.wasUsed.Load() {
 		peer.wasUsed.Store(true)
-		d.observeActivity()
+		d.ObserveActivity()
 	}
 }
 
-// markAwaited watches node closely until it is heard.
-func (d *failureDetector) markAwaited(node wire.NodeID) {
+// MarkAwaited watches node closely until it is heard.
+func (d *Detector) MarkAwaited(node wire.NodeID) {
 	if peer := d.getPeer(node); !peer.wasAwaited.Load() {
 		peer.wasAwaited.Store(true)
-		d.observeActivity()
+		d.ObserveActivity()
 	}
 }
 
-// markDisconnected makes one silent tick suffice for suspicion. The connections
+// MarkDisconnected makes one silent tick suffice for suspicion. The connections
 // of a killed process fail at once, so no timeout is needed to detect it.
-func (d *failureDetector) markDisconnected(node wire.NodeID) {
+func (d *Detector) MarkDisconnected(node wire.NodeID) {
 	d.getPeer(node).isDisconnected.Store(true)
 }
 
-func (d *failureDetector) markHeard(node wire.NodeID) {
+func (d *Detector) MarkHeard(node wire.NodeID) {
 	peer := d.getPeer(node)
 	if !peer.wasHeard.Load() {
 		peer.wasHeard.Store(true)
@@ -151,40 +152,40 @@ func (d *failureDetector) markHeard(node wire.NodeID) {
 		peer.isDisconnected.Store(false)
 	}
 	if peer.isSuspected.Load() && peer.isSuspected.Swap(false) {
-		d.observeChange(node)
+		d.ObserveChange(node)
 	}
 }
 
-// recordInstance takes the random ID under which a peer's host was opened.
-func (d *failureDetector) recordInstance(node wire.NodeID, instanceID uint64) {
+// RecordInstance takes the random ID under which a peer's host was opened.
+func (d *Detector) RecordInstance(node wire.NodeID, instanceID uint64) {
 	if previous := d.getPeer(node).instanceID.Swap(instanceID); previous != 0 && previous != instanceID {
-		d.observeChange(node)
+		d.ObserveChange(node)
 	}
 }
 
-// tick reports whether any peer is active.
-func (d *failureDetector) tick(elapsed time.Duration) (hasActivePeer bool) {
+// Tick reports whether any peer is active.
+func (d *Detector) Tick(elapsed time.Duration) (hasActivePeer bool) {
 	for node, peer := range d.loadPeers() {
 		var needsPing, hasChanged bool
 		if peer.wasHeard.Swap(false) {
 			if peer.recordAnswer() {
-				d.observeLateAnswer(node)
+				d.ObserveLateAnswer(node)
 			}
 			peer.tickActivity(elapsed)
 			// The first ping tells the peer of a restart that was too quick to notice.
 			needsPing, hasChanged = peer.instanceID.Load() == 0, peer.isSuspected.Swap(false)
 		} else {
-			if peer.isPinged && d.isDisconnected(node) {
+			if peer.isPinged && d.IsDisconnected(node) {
 				peer.isDisconnected.Store(true)
 			}
 			peer.tickActivity(elapsed)
 			needsPing, hasChanged = peer.tickSilence(elapsed)
 		}
 		if needsPing {
-			d.sendPing(node)
+			d.SendPing(node)
 		}
 		if hasChanged {
-			d.observeChange(node)
+			d.ObserveChange(node)
 		}
 		hasActivePeer = hasActivePeer || peer.isActive()
 	}
@@ -195,10 +196,7 @@ func (p *peerState) isActive() bool { return p.usedRemaining > 0 || p.awaitedRem
 
 // recordAnswer ends the peer's silence.
 func (p *peerState) recordAnswer() (isLate bool) {
-	isLate = p.isPinged && p.sinceFirstPing >= minLateAnswerDelay && p.sinceFirstPing < maxLateAnswerDelay
-	if isLate {
-		p.slowRemaining = slowPeerDuration
-	}
+	isLate = p.isPinged && p.health.RecordPingAnswer(p.sinceFirstPing, time.Now())
 	p.silence, p.isPinged, p.awaitedRemaining = 0, false, 0
 	return isLate
 }
@@ -206,7 +204,6 @@ func (p *peerState) recordAnswer() (isLate bool) {
 func (p *peerState) tickActivity(elapsed time.Duration) {
 	p.usedRemaining = max(p.usedRemaining-elapsed, 0)
 	p.awaitedRemaining = max(p.awaitedRemaining-elapsed, 0)
-	p.slowRemaining = max(p.slowRemaining-elapsed, 0)
 	if p.wasUsed.Swap(false) {
 		p.usedRemaining = activeDuration
 	}
@@ -225,10 +222,7 @@ func (p *peerState) tickSilence(elapsed time.Duration) (needsPing, hasChanged bo
 	p.sinceLastPing += elapsed
 	silenceLimit, timeout, pingInterval := idleSilence, idlePingTimeout, suspectPingInterval
 	if p.isActive() {
-		silenceLimit, timeout, pingInterval = activeSilence, activePingTimeout, activeSilence
-		if p.slowRemaining > 0 {
-			timeout *= 2
-		}
+		silenceLimit, timeout, pingInterval = activeSilence, p.health.ScalePingTimeout(activePingTimeout, time.Now()), activeSilence
 	}
 	switch {
 	case !p.isPinged && p.silence >= silenceLimit:
@@ -237,5 +231,8 @@ func (p *peerState) tickSilence(elapsed time.Duration) (needsPing, hasChanged bo
 		p.sinceLastPing, needsPing = 0, true
 	}
 	hasFailed := p.isDisconnected.Load() || p.isPinged && p.sinceFirstPing >= timeout
+	if hasFailed {
+		p.health.RecordFailure(time.Now())
+	}
 	return needsPing, hasFailed && !p.isSuspected.Swap(true)
 }

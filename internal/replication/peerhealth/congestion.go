@@ -1,4 +1,4 @@
-package multiraft
+package peerhealth
 
 import (
 	"time"
@@ -16,11 +16,11 @@ const (
 	slowdownHalfLife = 5 * time.Second
 )
 
-// congestionEstimator slows all of a host's timers while several peers answer
+// CongestionEstimator slows all of a host's timers while several peers answer
 // late. The cause is then this node, the network or an overloaded cluster, and
 // pings, retries and elections would add to it (journal/mass-restart.md). It
 // belongs to the clock's goroutine.
-type congestionEstimator struct {
+type CongestionEstimator struct {
 	latePeers map[wire.NodeID]bool
 	windowAge time.Duration
 	// hasDoubled limits each window to one doubling.
@@ -29,7 +29,7 @@ type congestionEstimator struct {
 	slowdownAge      time.Duration
 }
 
-func (e *congestionEstimator) recordLateAnswer(node wire.NodeID) {
+func (e *CongestionEstimator) RecordLateAnswer(node wire.NodeID) {
 	if e.latePeers == nil {
 		e.latePeers, e.windowAge = map[wire.NodeID]bool{}, 0
 	}
@@ -38,17 +38,17 @@ func (e *congestionEstimator) recordLateAnswer(node wire.NodeID) {
 	}
 }
 
-// tick takes the interval before scaling.
-func (e *congestionEstimator) tick(interval time.Duration) {
+// Tick takes the interval before scaling.
+func (e *CongestionEstimator) Tick(interval time.Duration) {
 	if e.windowAge += interval; e.windowAge >= congestionWindow {
 		e.latePeers, e.hasDoubled = nil, false
 	}
-	if e.slowdownAge += e.scaleInterval(interval); e.slowdownAge >= slowdownHalfLife && !e.hasDoubled {
+	if e.slowdownAge += e.ScaleInterval(interval); e.slowdownAge >= slowdownHalfLife && !e.hasDoubled {
 		e.slowdownExponent, e.slowdownAge = max(e.slowdownExponent-1, 0), 0
 	}
 }
 
-// scaleInterval returns how long to wait for a tick that counts as interval.
-func (e *congestionEstimator) scaleInterval(interval time.Duration) time.Duration {
-	return max(interval, tickInterval<<e.slowdownExponent)
+// ScaleInterval returns how long to wait for a tick that counts as interval.
+func (e *CongestionEstimator) ScaleInterval(interval time.Duration) time.Duration {
+	return max(interval, TickInterval<<e.slowdownExponent)
 }
