@@ -23,8 +23,9 @@ const (
 
 // chooseRoundInterval returns zero if requests should not wait.
 func chooseRoundInterval(requestsPerSecond float64, gatewayCount int) time.Duration {
-	count := time.Duration(min(gatewayCount, maxGatewayCount))
-	interval := min(time.Duration(requestsPerSecond)*intervalPerRate*count*count, maxIntervalPerGateway*count, maxRoundInterval)
+	count := min(gatewayCount, maxGatewayCount)
+	interval := time.Duration(requestsPerSecond*float64(count*count)) * intervalPerRate
+	interval = min(interval, time.Duration(count)*maxIntervalPerGateway, maxRoundInterval)
 	if interval < minRoundInterval {
 		return 0
 	}

@@ -29,6 +29,7 @@ type CongestionEstimator struct {
 	slowdownAge      time.Duration
 }
 
+// RecordLateAnswer counts node as late in the current window.
 func (e *CongestionEstimator) RecordLateAnswer(node wire.NodeID) {
 	if e.latePeers == nil {
 		e.latePeers, e.windowAge = map[wire.NodeID]bool{}, 0

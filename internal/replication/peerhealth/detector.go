@@ -105,10 +105,12 @@ func (d *Detector) RetainPeers(members map[wire.NodeID]bool) {
 	})
 }
 
+// IsReachable reports whether node is not suspected, and starts to watch it.
 func (d *Detector) IsReachable(node wire.NodeID) bool {
 	return !d.getPeer(node).isSuspected.Load()
 }
 
+// CountSuspected returns the number of watched nodes that are not reachable.
 func (d *Detector) CountSuspected() (count int) {
 	for _, peer := range d.loadPeers() {
 		if peer.isSuspected.Load() {
@@ -140,6 +142,7 @@ func (d *Detector) MarkDisconnected(node wire.NodeID) {
 	d.getPeer(node).isDisconnected.Store(true)
 }
 
+// MarkHeard records any message from node.
 func (d *Detector) MarkHeard(node wire.NodeID) {
 	peer := d.getPeer(node)
 	if !peer.wasHeard.Load() {
