@@ -39,7 +39,7 @@ func (r *run) checkListing(op *operation, document []byte) error {
 		}
 		listedIndexes, op.nextIndex = append(listedIndexes, listed.Index), listed.Index+1
 	}
-	if !bytes.Contains(document, []byte("<IsTruncated>true<")) || len(listedIndexes) == 0 {
+	if isTruncated, _ := cutElement(document, "IsTruncated"); string(isTruncated) != "true" || len(listedIndexes) == 0 {
 		op.nextIndex = math.MaxUint32
 	}
 	op.listedIndexes = listedIndexes

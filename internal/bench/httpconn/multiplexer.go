@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -13,6 +14,7 @@ import (
 const (
 	maxEventsPerPoll   = 256
 	receiveBufferBytes = 128 << 10
+	maxSpareBuffers    = 16
 	dialPollInterval   = 200 * time.Microsecond
 	noDescriptor       = -1
 )
@@ -30,8 +32,10 @@ type Multiplexer struct {
 	sockets       []socket
 	events        []unix.EpollEvent
 	receiveBuffer []byte
-	dialResults   chan dialResult
-	dialCount     int
+	// spareBuffers are reused for responses that arrive in several parts.
+	spareBuffers [][]byte
+	dialResults  chan dialResult
+	dialCount    int
 }
 
 type socket struct {
@@ -155,7 +159,12 @@ func (m *Multiplexer) sendAvailable(index int, data []byte) {
 
 func (m *Multiplexer) receiveAvailable(index int) {
 	s := &m.sockets[index]
-	count, err := transferBytes(unix.SYS_RECVFROM, s.descriptor, m.receiveBuffer)
+	data := m.receiveBuffer[:0]
+	if s.received != nil {
+		s.received = slices.Grow(s.received, minReadBytes)
+		data = s.received
+	}
+	count, err := transferBytes(unix.SYS_RECVFROM, s.descriptor, data[len(data):cap(data)])
 	switch {
 	case errors.Is(err, unix.EAGAIN):
 		return
@@ -166,20 +175,30 @@ func (m *Multiplexer) receiveAvailable(index int) {
 		m.finishRequest(index, Response{}, fmt.Errorf("receive response: %w", err))
 		return
 	}
-	data := m.receiveBuffer[:count]
+	data = data[:len(data)+count]
 	if s.received != nil {
-		s.received = append(s.received, data...)
-		data = s.received
+		s.received = data
 	}
 	if response, err := parseResponse(data, count == 0); !errors.Is(err, errIncomplete) {
 		m.finishRequest(index, response, err)
 	} else if s.received == nil {
-		s.received = bytes.Clone(data)
+		s.received = append(m.takeSpareBuffer(), data...)
 	}
+}
+
+func (m *Multiplexer) takeSpareBuffer() (buffer []byte) {
+	if last := len(m.spareBuffers) - 1; last >= 0 {
+		buffer, m.spareBuffers = m.spareBuffers[last], m.spareBuffers[:last]
+	}
+	return buffer
 }
 
 func (m *Multiplexer) finishRequest(index int, response Response, err error) {
 	s := &m.sockets[index]
+	// Only Poll takes a spare buffer, so the response outlasts the handler.
+	if s.received != nil && len(m.spareBuffers) < maxSpareBuffers {
+		m.spareBuffers = append(m.spareBuffers, s.received[:0])
+	}
 	if err != nil || response.closesConnection || len(s.unsent) > 0 {
 		m.closeSocket(index)
 	}
