@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -158,13 +159,20 @@ func (w *worker) waitForWork(iterationStart time.Time, isScheduling bool) {
 	if isScheduling && w.hasFreeConnection() {
 		wait = min(time.Until(w.nextScheduled), wait)
 		if w.stream.rate >= minTickedRate && w.nextScheduled.After(iterationStart) {
-			// time.Sleep would round up to the poller's resolution of 1 ms.
-			remainder := unix.NsecToTimespec(int64(max(tickInterval-time.Since(iterationStart), 0)))
-			_ = unix.Nanosleep(&remainder, nil) // A signal only shortens the tick.
+			sleepOnProcessor(tickInterval - time.Since(iterationStart))
 			wait = 0
 		}
 	}
 	w.driver.pollCompletions(wait)
+}
+
+// sleepOnProcessor keeps the goroutine's processor, which the scheduler would otherwise hand to
+// another thread in each tick. time.Sleep would round up to the poller's resolution of 1 ms.
+func sleepOnProcessor(duration time.Duration) {
+	if duration > 0 {
+		timeout := unix.NsecToTimespec(int64(duration))
+		_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&timeout)), 0, 0) // A signal only shortens the tick.
+	}
 }
 
 func (w *worker) flushSamples() {

@@ -54,14 +54,23 @@ func transferBytes(trap uintptr, descriptor int, data []byte) (int, error) {
 	return int(count), nil
 }
 
+// pollEvents is epoll_wait with a timeout of zero, which needs no notification of Go's scheduler.
+func pollEvents(epoll int, buffer []unix.EpollEvent) (int, error) {
+	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(epoll), uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)), 0, 0, 0)
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(count), nil
+}
+
 // waitForEvents returns the ready events in buffer. It blocks in ppoll, because
 // the timeout of epoll_wait has a resolution of only 1 ms. It may return early.
 func waitForEvents(epoll int, buffer []unix.EpollEvent, timeout time.Duration) []unix.EpollEvent {
-	count, err := unix.EpollWait(epoll, buffer, 0)
+	count, err := pollEvents(epoll, buffer)
 	if count == 0 && timeout > 0 {
 		timespec := unix.NsecToTimespec(int64(timeout))
 		if count, err = unix.Ppoll([]unix.PollFd{{Fd: int32(epoll), Events: unix.POLLIN}}, &timespec, nil); count > 0 {
-			count, err = unix.EpollWait(epoll, buffer, 0)
+			count, err = pollEvents(epoll, buffer)
 		}
 	}
 	if err != nil && !errors.Is(err, unix.EINTR) {
