@@ -3,6 +3,8 @@ package gateway
 import (
 	"context"
 	"errors"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/crypto/envelope"
@@ -13,16 +15,36 @@ import (
 
 var errInvalidUploadMarker = s3api.ErrInvalidArgument.WithMessage("The upload-id-marker is not valid.")
 
+// pagePool reuses the entries of listings, which would otherwise be most of a gateway's garbage.
+type pagePool[Entry any] struct{ pool sync.Pool }
+
+var (
+	objectPages pagePool[s3api.ObjectInfo]
+	uploadPages pagePool[s3api.UploadInfo]
+)
+
+func (p *pagePool[Entry]) takeEntries(count int) (_ []Entry, release func()) {
+	entries, isPooled := p.pool.Get().(*[]Entry)
+	if !isPooled {
+		entries = new([]Entry)
+	}
+	*entries = slices.Grow((*entries)[:0], count)[:count]
+	return *entries, func() {
+		clear(*entries) // They would keep an erased user's names reachable.
+		p.pool.Put(entries)
+	}
+}
+
 func (b *backend) ListObjects(ctx context.Context, query s3api.ListQuery) (s3api.Listing[s3api.ObjectInfo], error) {
-	return listView(ctx, b, listing.ViewObjects, query, (*userRequest).describeEntry)
+	return listView(ctx, b, listing.ViewObjects, query, &objectPages, (*userRequest).describeEntry)
 }
 
 func (b *backend) ListVersions(ctx context.Context, query s3api.ListQuery) (s3api.Listing[s3api.ObjectInfo], error) {
-	return listView(ctx, b, listing.ViewVersions, query, (*userRequest).describeEntry)
+	return listView(ctx, b, listing.ViewVersions, query, &objectPages, (*userRequest).describeEntry)
 }
 
 func (b *backend) ListUploads(ctx context.Context, query s3api.ListQuery) (s3api.Listing[s3api.UploadInfo], error) {
-	return listView(ctx, b, listing.ViewUploads, query, func(_ *userRequest, entry *listing.Entry) s3api.UploadInfo {
+	return listView(ctx, b, listing.ViewUploads, query, &uploadPages, func(_ *userRequest, entry *listing.Entry) s3api.UploadInfo {
 		return describeUploadSummary(entry.Order, &entry.Summary)
 	})
 }
@@ -34,7 +56,8 @@ func (r *userRequest) describeEntry(entry *listing.Entry) s3api.ObjectInfo {
 }
 
 func listView[Entry any](
-	ctx context.Context, b *backend, view listing.View, query s3api.ListQuery, describe func(*userRequest, *listing.Entry) Entry,
+	ctx context.Context, b *backend, view listing.View, query s3api.ListQuery,
+	pages *pagePool[Entry], describe func(*userRequest, *listing.Entry) Entry,
 ) (s3api.Listing[Entry], error) {
 	return serveUser(ctx, b, query.Bucket, func(r *userRequest) (s3api.Listing[Entry], error) {
 		afterOrder, err := r.resolveMarker(view, query)
@@ -45,8 +68,11 @@ func listView[Entry any](
 			Prefix: query.Prefix, Delimiter: query.Delimiter, AfterName: query.AfterKey, AfterOrder: afterOrder, MaxCount: query.MaxCount,
 		})
 		defer page.Release()
-		entries := mapSlice(page.Entries, func(entry *listing.Entry) Entry { return describe(r, entry) })
-		return s3api.Listing[Entry]{Entries: entries, CommonPrefixes: page.CommonPrefixes, Truncated: page.Truncated}, err
+		entries, release := pages.takeEntries(len(page.Entries))
+		for index, entry := range page.Entries {
+			entries[index] = describe(r, entry)
+		}
+		return s3api.Listing[Entry]{Entries: entries, CommonPrefixes: page.CommonPrefixes, Truncated: page.Truncated, Release: release}, err
 	})
 }
 

@@ -104,6 +104,9 @@ func (p *page[Entry]) finishPage() {
 		p.closeElement("CommonPrefixes")
 	}
 	p.finish()
+	if p.Release != nil {
+		p.Release()
+	}
 }
 
 func (x *exchange) listObjectsV1() error {

@@ -137,6 +137,8 @@ type Listing[Entry any] struct {
 	// Truncated reports that more entries or common prefixes follow. The server
 	// derives the next query from the last of either.
 	Truncated bool
+	// Release, unless nil, is called once Entries are no longer used.
+	Release func()
 }
 
 // BucketQuery selects one page of buckets.
