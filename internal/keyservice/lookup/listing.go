@@ -1,9 +1,6 @@
 package lookup
 
 import (
-	"bytes"
-	"crypto/sha256"
-	"crypto/subtle"
 	"fmt"
 	"slices"
 	"strconv"
@@ -11,7 +8,6 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
-	"github.com/harbornote/shredstore/internal/crypto/keymem"
 )
 
 // The user listing is a sequence of chunks: a creation time, then entries. An
@@ -20,29 +16,9 @@ import (
 const (
 	listingChunkEntryCount = 256
 	listingSubjectBytes    = 6
-	listingPaddingBytes    = 16
 	// maxListingScanCount bounds the entries, live or not, that one page reads.
 	maxListingScanCount = 4 * keyapi.MaxBatchUserCount
-	listingLabel        = "shredstore user listing v1"
 )
-
-// applyListingKeystream encrypts or decrypts in place. Each user key encrypts
-// one user ID, which its subject authenticates, so no nonce or tag is stored.
-func applyListingKeystream(key keymem.UserKey, data []byte) {
-	for offset := 0; offset < len(data); offset += sha256.Size {
-		keystream := key.Sum(listingLabel, []byte{byte(offset)})
-		subtle.XORBytes(data[offset:], data[offset:], keystream[:])
-	}
-}
-
-func encodeListingEntry(subject wire.Subject, key keymem.UserKey, userID string) []byte {
-	blockCount := (len(userID) + listingPaddingBytes - 1) / listingPaddingBytes
-	entry := make([]byte, listingSubjectBytes+blockCount*listingPaddingBytes)
-	copy(entry, subject[:listingSubjectBytes])
-	copy(entry[listingSubjectBytes:], userID)
-	applyListingKeystream(key, entry[listingSubjectBytes:])
-	return entry
-}
 
 func encodeListingChunks(entries [][]byte, createdAt time.Time) [][]byte {
 	var chunks [][]byte
@@ -77,9 +53,7 @@ func (u *Unlocked) appendListedUser(users []keyapi.ListedUser, entry []byte, cre
 			return err
 		}
 		defer key.Destroy()
-		padded := bytes.Clone(entry[listingSubjectBytes:])
-		applyListingKeystream(key, padded)
-		userID := string(bytes.TrimRight(padded, "\x00"))
+		userID := decodeListingEntry(entry, key)
 		if derived, _ := u.DeriveSubject(userID); derived == subject {
 			users = append(users, keyapi.ListedUser{ID: userID, StorageID: key.StorageID(), CreatedAt: createdAt})
 		}
