@@ -186,7 +186,9 @@ func (r *blobReader) decryptPiece() (err error) {
 	if first.pending.Wait(); first.err != nil {
 		return first.err
 	}
-	if sealedBytes := len(first.getSealedPiece()); cap(r.pieceBuffer) < sealedBytes {
+	sealedBytes := len(first.getSealedPiece())
+	isOversized := cap(r.pieceBuffer) > sealedBytes+envelope.SegmentBytes
+	if cap(r.pieceBuffer) < sealedBytes || isOversized {
 		r.releasePieceBuffer()
 		r.pieceBuffer = bufferpool.Get(sealedBytes)
 	}

@@ -89,29 +89,40 @@ func (w *blobWriter) readChunk(body s3api.Body, index int64) error {
 	return nil
 }
 
-// receiveChunk reads length bytes into a buffer that has room for their ciphertext. Unless
-// memory is ample the buffer grows as they arrive, so a slow client holds little more than it has sent.
+// receiveChunk reads length bytes into a buffer that has room for their ciphertext. Unless memory
+// is ample it first collects them in segments, so a slow client holds little more than it has sent.
 func (w *blobWriter) receiveChunk(body s3api.Body, length int) (chunk []byte, err error) {
-	for len(chunk) < length && err == nil {
-		end := length
-		if w.reserveBuffer(end, admission.PriorityOptional) != nil {
-			end = min(length, len(chunk)+max(len(chunk)/2, envelope.SegmentBytes))
-			if w.reserveBuffer(end, admission.PriorityNew) != nil {
-				w.workers.Wait()
-			}
-			if err := w.reserveBuffer(end, admission.PriorityRunning); err != nil {
-				return chunk, err
-			}
+	var segments [][]byte
+	for end := 0; end < length && err == nil && w.reserveBuffer(length, admission.PriorityOptional) != nil; {
+		segmentBytes := min(length-end, envelope.SegmentBytes)
+		end += segmentBytes
+		if w.reserveBuffer(end, admission.PriorityNew) != nil {
+			w.workers.Wait()
 		}
-		grown := append(bufferpool.Get(int(envelope.GetSealedSize(int64(end))))[:0], chunk...)
-		clear(chunk)
-		bufferpool.Put(chunk)
-		var count int
-		count, err = io.ReadFull(body, grown[len(grown):end])
-		chunk = grown[:len(grown)+count]
-		clear(chunk[len(chunk):end]) // A failed read may have left plaintext there.
+		if err = w.reserveBuffer(end, admission.PriorityRunning); err == nil {
+			var segment []byte
+			segment, err = fillBuffer(bufferpool.Get(segmentBytes)[:0], segmentBytes, body)
+			segments = append(segments, segment)
+		}
 	}
-	return chunk, err
+	chunk = bufferpool.Get(int(envelope.GetSealedSize(int64(length))))[:0]
+	for _, segment := range segments {
+		chunk = append(chunk, segment...)
+		clear(segment)
+		bufferpool.Put(segment)
+	}
+	if err != nil {
+		return chunk, err
+	}
+	return fillBuffer(chunk, length, body)
+}
+
+// fillBuffer extends buffer to length, which its capacity must allow, with bytes from source.
+func fillBuffer(buffer []byte, length int, source io.Reader) ([]byte, error) {
+	count, err := io.ReadFull(source, buffer[len(buffer):length])
+	buffer = buffer[:len(buffer)+count]
+	clear(buffer[len(buffer):length]) // A failed read may have left plaintext there.
+	return buffer, err
 }
 
 // reserveBuffer reserves memory for the chunks that are being stored and for length bytes of the

@@ -16,6 +16,8 @@ const (
 	readAheadTime = 250 * time.Millisecond
 	// socketBufferBytes is about what the sockets accept at once, even from a slow client.
 	socketBufferBytes = 768 << 10
+	// slowDownloadTime is the age from which a download's window may be narrower than a piece.
+	slowDownloadTime = time.Second
 	// windowGrowthFactor bounds a download's window by a multiple of what its client has received.
 	windowGrowthFactor = 8
 	// overloadRetryTimeout is how long a transfer in progress waits for storage.
@@ -26,7 +28,11 @@ const (
 func computeWindowBytes(sentBytes int64, elapsed time.Duration) int64 {
 	receivedBytes := max(sentBytes-socketBufferBytes, 0)
 	factor := min(float64(readAheadTime)/float64(max(elapsed, 1)), windowGrowthFactor)
-	return min(max(int64(factor*float64(receivedBytes)), pieceBytes), maxWindowBytes)
+	minBytes := int64(pieceBytes)
+	if elapsed > slowDownloadTime {
+		minBytes = envelope.SegmentBytes
+	}
+	return min(max(int64(factor*float64(receivedBytes)), minBytes), maxWindowBytes)
 }
 
 // transferChunk runs the storage call for one chunk. Overload refuses a transfer

@@ -18,7 +18,7 @@ func TestDownloadWindowFollowsTheClient(t *testing.T) {
 	}{
 		{"new", 0, pieceBytes, 0},
 		{"only the sockets have taken data", socketBufferBytes, pieceBytes, time.Millisecond},
-		{"slow", 4 << 20, pieceBytes, 200 * time.Second},
+		{"slow", 4 << 20, envelope.SegmentBytes, 200 * time.Second},
 		{"fast", 2 << 20, maxWindowBytes, 20 * time.Millisecond},
 	} {
 		if actual := computeWindowBytes(test.sentBytes, test.elapsed); actual != test.expectedBytes {
