@@ -8,6 +8,7 @@
 package storageclient
 
 import (
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -38,5 +39,5 @@ type Client struct {
 
 // New returns a client that finds partitions through watcher.
 func New(endpoint *transport.Endpoint, watcher *placement.Watcher) *Client {
-	return &Client{endpoint: endpoint, placement: watcher}
+	return &Client{endpoint: endpoint, placement: watcher, pacer: pacer{delayPerRequest: getDelayPerRequest(runtime.GOMAXPROCS(0))}}
 }

@@ -7,18 +7,21 @@ import (
 )
 
 const (
-	// minPacedRequests is the number of pending requests from which batches wait.
-	minPacedRequests = 128
-	// delayPerRequest is well below the CPU time that a gateway spends on a request, so
-	// the delay is a small part of the latency that the load causes in any case.
-	delayPerRequest = 8 * time.Microsecond
-	maxPacingDelay  = 4 * time.Millisecond
+	// Each pending request delays the next send by cpuTimePerRequest divided by the number
+	// of cores, up to maxCoreCount. That is less than the time that the gateway needs to
+	// serve it, so the delay is a small part of the latency that the load causes in any case.
+	cpuTimePerRequest = 80 * time.Microsecond
+	maxCoreCount      = 10
+	// No batch waits for a delay below minPacingDelay.
+	minPacingDelay = time.Millisecond
+	maxPacingDelay = 4 * time.Millisecond
 )
 
 // pacer makes the pipelines of a busy client send at the same moments. Their batches
 // are then larger, and they and their Raft messages share system calls. See
-// journal/read-path.md and journal/app-workload.md.
+// journal/read-path.md, journal/app-workload.md and journal/many-nodes.md.
 type pacer struct {
+	delayPerRequest time.Duration
 	// pendingCount is the number of requests that are queued or in flight.
 	pendingCount atomic.Int32
 
@@ -27,16 +30,20 @@ type pacer struct {
 	nextSend chan struct{}
 }
 
+func getDelayPerRequest(coreCount int) time.Duration {
+	return cpuTimePerRequest / time.Duration(min(coreCount, maxCoreCount))
+}
+
 // waitForNextSend returns at once unless the client is busy.
 func (p *pacer) waitForNextSend() {
-	pendingCount := p.pendingCount.Load()
-	if pendingCount < minPacedRequests {
+	delay := min(time.Duration(p.pendingCount.Load())*p.delayPerRequest, maxPacingDelay)
+	if delay < minPacingDelay {
 		return
 	}
 	p.mutex.Lock()
 	if p.nextSend == nil {
 		p.nextSend = make(chan struct{})
-		time.AfterFunc(min(time.Duration(pendingCount)*delayPerRequest, maxPacingDelay), p.releaseBatches)
+		time.AfterFunc(delay, p.releaseBatches)
 	}
 	nextSend := p.nextSend
 	p.mutex.Unlock()

@@ -8,9 +8,9 @@ import (
 )
 
 func TestPacingDelayFollowsLoad(t *testing.T) {
-	for pendingCount, expected := range map[int32]time.Duration{1: 0, minPacedRequests - 1: 0, 250: 2 * time.Millisecond, 100_000: maxPacingDelay} {
+	for pendingCount, expected := range map[int32]time.Duration{1: 0, 24: 0, 50: 2 * time.Millisecond, 100_000: maxPacingDelay} {
 		synctest.Test(t, func(t *testing.T) {
-			var p pacer
+			p := pacer{delayPerRequest: getDelayPerRequest(2)}
 			p.pendingCount.Store(pendingCount)
 			start := time.Now()
 			if p.waitForNextSend(); time.Since(start) != expected {
@@ -22,7 +22,7 @@ func TestPacingDelayFollowsLoad(t *testing.T) {
 
 func TestPacedBatchesAreReleasedTogether(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var p pacer
+		p := pacer{delayPerRequest: getDelayPerRequest(64)}
 		p.pendingCount.Store(100_000)
 		start := time.Now()
 		var senders sync.WaitGroup
