@@ -100,3 +100,24 @@ func TestLostVolumeIsReportedAcrossARecoveryUntilNoObjectRefersToIt(t *testing.T
 	harness.WaitUntil(t, "the cluster is repaired", a.CheckRepaired)
 	a.RunCLI("node", "safe-to-stop", "storage-1")
 }
+
+// A new chunk would start a file with the same name, which the returning one then overwrites.
+func TestOpenVolumeWithoutFilesTakesNoChunks(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, blobtest.Options{})
+	chunks := f.writeChunks(20, testChunkBytes)
+	f.waitForCopies(f.Directories(), chunks)
+	f.WaitUntilRepaired()
+	var putBack func()
+	f.restartAll(func() { putBack = hideVolumeFiles(t, f.Directories()) })
+	harness.WaitUntil(t, "other volumes are open", func() error {
+		if counts := f.Assess().Counts; counts.Lost == 0 || counts.Open < len(f.Directories()) {
+			return fmt.Errorf("counts = %+v", counts)
+		}
+		return nil
+	})
+	f.WaitUntilRepaired()
+	chunks = append(chunks, f.writeChunks(20, testChunkBytes)...)
+	f.restartAll(putBack)
+	f.waitUntilReadable(chunks)
+}

@@ -45,6 +45,10 @@ func (p *planner) planOpenVolumes() {
 		}
 		next, isFinished := *v.Record, p.isFinished(v)
 		switch isUsable := !isFinished && p.isUsable(v); {
+		case v.isLost():
+			// A new chunk would start another file, which hides the loss and which the returning one overwrites.
+			next.State, next.Generation = blobapi.VolumeSealed, v.Generation+1
+			p.changeVolume(v, next)
 		case v.State == blobapi.VolumeOpen && isUsable:
 			missingCount--
 		case v.State == blobapi.VolumeOpen:
