@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -106,5 +107,7 @@ func (o *cancelOptions) isCancelled(schedule *client.Schedule) bool {
 	if o.accessKeyID == "" || schedule.State.HasStarted() {
 		return schedule.State == client.ErasureCancelled
 	}
-	return !schedule.CancelledAt.IsZero()
+	// A cancellation from before one of those requests is not this command's, nor that of its last run.
+	isLater := func(request client.ScheduledRequest) bool { return request.RequestedAt.After(schedule.CancelledAt) }
+	return !schedule.CancelledAt.IsZero() && (len(schedule.CancelledRequests) > 0 || !slices.ContainsFunc(schedule.Requests, isLater))
 }

@@ -35,6 +35,14 @@ func TestCancellingAnotherKeysRequestNeedsConfirmation(t *testing.T) {
 	f.expectCLI("erasure cancel marek --yes --json", 0, `"cancelled_other_keys":true`)
 }
 
+func TestCancellingWithTheWrongKeyFailsDespiteAnEarlierCancellation(t *testing.T) {
+	f := startWithUsers(t, "halina")
+	command := "erasure cancel halina --access-key " + f.scheduleWithNewKey("halina")
+	f.expectCLI(command, 0, "cancelled")
+	f.scheduleWithNewKey("halina")
+	f.expectCLI(command, 1, "scheduled")
+}
+
 func TestScheduledErasureOfUnknownIDBlocksItsCreation(t *testing.T) {
 	f := startWithUsers(t, "halina")
 	f.RunCLI("policy", "--minimum-erasure-delay", "1h")
