@@ -62,17 +62,30 @@ func newHoldExportCommand() *cobra.Command {
 	}.attachTo(command)
 }
 
-func exportHeldVersions(command *cobra.Command, cluster *client.Client, userID, directory string) (result heldExport, err error) {
-	var versions []client.HeldVersion
-	for version, err := range cluster.ListHeldVersions(command.Context(), userID) {
+// listDistinctHeldVersions sorts by key and time. A hold keeps a version again each time that it leaves a record.
+func listDistinctHeldVersions(ctx context.Context, cluster *client.Client, userID string) (versions []client.HeldVersion, _ error) {
+	isListed := map[string]bool{}
+	for version, err := range cluster.ListHeldVersions(ctx, userID) {
 		if err != nil {
-			return result, err
+			return nil, err
 		}
-		versions = append(versions, version)
+		identity := fmt.Sprintf("%q", []any{version.Key, version.VersionID, version.LastModified, version.ETag, version.Headers, version.Tags})
+		if version.IsDamaged || !isListed[identity] {
+			versions = append(versions, version)
+		}
+		isListed[identity] = true
 	}
 	slices.SortFunc(versions, func(a, b client.HeldVersion) int {
 		return cmp.Or(cmp.Compare(a.Key, b.Key), a.LastModified.Compare(b.LastModified))
 	})
+	return versions, nil
+}
+
+func exportHeldVersions(command *cobra.Command, cluster *client.Client, userID, directory string) (result heldExport, err error) {
+	versions, err := listDistinctHeldVersions(command.Context(), cluster, userID)
+	if err != nil {
+		return result, err
+	}
 	if err := os.Mkdir(directory, 0o700); err != nil {
 		return result, err
 	}

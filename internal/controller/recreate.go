@@ -97,7 +97,11 @@ func (l *leader) checkRecreation(ctx context.Context, records *topology.Records,
 		if err != nil {
 			return err
 		}
-		damage.MayHoldData = len(states) > 0
+		// A node of release 0.3.0 describes a replica that it has not started yet as empty.
+		isUncertain := l.getClusterVersion() < wire.ClusterVersion3 && slices.ContainsFunc(damage.Lost, func(partition *topology.Partition) bool {
+			return !partition.IsPlaced() && len(partition.Outgoing) > 0
+		})
+		damage.MayHoldData = len(states) > 0 || isUncertain
 	}
 	if damage.MayHoldData {
 		return fmt.Errorf("%d partitions have no majority, but a replica with newer data than the backup may survive; "+

@@ -113,11 +113,14 @@ func (b *backend) findDamagedObjects(ctx context.Context, userID string, storage
 			records, err = b.storage.FindDamaged(ctx, storageapi.Scan{User: storageID, IsRetained: isRetained})
 		}
 		if err == nil && len(records) > 0 {
-			err = b.runForUser(ctx, userID, func(r *userRequest) error {
+			err = b.runForUser(ctx, userID, func(r *userRequest) (err error) {
+				if !isRetained {
+					records, err = r.dropExpiredDamage(records)
+				}
 				for _, stored := range records {
 					objects = append(objects, r.describeDamage(userID, stored, isRetained))
 				}
-				return nil
+				return err
 			})
 		}
 	}
@@ -125,6 +128,17 @@ func (b *backend) findDamagedObjects(ctx context.Context, userID string, storage
 		return nil, err
 	}
 	return objects, nil
+}
+
+// dropExpiredDamage returns the user's damaged records without the expired ones, which no client can miss.
+func (r *userRequest) dropExpiredDamage(damaged []storageapi.Record) ([]storageapi.Record, error) {
+	if !slices.ContainsFunc(damaged, func(stored storageapi.Record) bool { return stored.Expiry != storageapi.Expiry{} }) {
+		return damaged, nil
+	}
+	if err := r.reclaimExpiredRecords(); err != nil && !errors.Is(err, wire.ErrCorrupt) {
+		return nil, err
+	}
+	return r.storage.FindDamaged(r.ctx, storageapi.Scan{User: r.session.StorageID()})
 }
 
 func (r *userRequest) describeDamage(userID string, stored storageapi.Record, isRetained bool) client.DamagedObject {

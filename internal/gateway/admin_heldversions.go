@@ -6,9 +6,11 @@ import (
 	"context"
 	"encoding/hex"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
@@ -31,7 +33,9 @@ const (
 
 var (
 	errNoHeldVersion = fmt.Errorf("the user has no held version with this ID: %w", wire.ErrNotFound)
-	errNotSuspended  = fmt.Errorf("the after parameter names a live version, and the user is not suspended: %w", wire.ErrInvalid)
+	// No write replaces a held version, so a client gains nothing by repeating the request.
+	errHeldContentLost = fmt.Errorf("the version's content is lost; see `shredstore damage list`: %w", wire.ErrNotFound)
+	errNotSuspended    = fmt.Errorf("the after parameter names a live version, and the user is not suspended: %w", wire.ErrInvalid)
 )
 
 func (b *backend) listHeldVersionRoutes() []s3api.AdminRoute {
@@ -99,11 +103,23 @@ func (r *userRequest) listHeldVersions(request *s3api.AdminRequest) (any, error)
 			return nil, err
 		}
 		// A delete marker has no content, and the parts of an upload are no object yet.
-		if kind := version.key.Kind; !version.DeleteMarker && (kind == envelope.KindCurrent || kind == envelope.KindNoncurrent) {
+		if !version.DeleteMarker && version.isVersion() && (isLive || !r.isStillVisible(&version)) {
 			response.Versions = append(response.Versions, describeHeldVersion(id, isLive, &version))
 		}
 	}
 	return response, nil
+}
+
+// isStillVisible reports whether a retained version is known to exist unchanged. Storage cannot tell
+// a version that moves to another record, as when it becomes noncurrent, from one that is overwritten.
+func (r *userRequest) isStillVisible(retained *record) bool {
+	versionID := s3api.NullVersionID
+	if retained.VersionID != (envelope.ID{}) {
+		versionID = formatID(retained.VersionID)
+	}
+	visible, err := r.findVersion(retained.key.Object, versionID)
+	return err == nil && visible.ModifiedMillis == retained.ModifiedMillis && visible.ETag == retained.ETag &&
+		slices.Equal(visible.Tags, retained.Tags) && slices.Equal(visible.Headers, retained.Headers)
 }
 
 func describeHeldVersion(id string, isLive bool, version *record) client.HeldVersion {
@@ -157,10 +173,12 @@ func (r *userRequest) readHeldVersion(request *s3api.AdminRequest) (any, error) 
 	content := make([]byte, min(version.Size-offset, maxHeldContentBytes))
 	r.plaintext.Adopt(content)
 	reader, err := r.openBlobReader(r.ctx, request.PathValues["user"], blobCursor{blobs: version.Blobs, blobRefs: version.blobRefs, offset: offset, remaining: int64(len(content))})
-	if err != nil {
-		return nil, err
+	if err == nil {
+		defer reader.Close()
+		_, err = io.ReadFull(reader, content)
 	}
-	defer reader.Close()
-	_, err = io.ReadFull(reader, content)
+	if errors.Is(err, errBlobReclaimed) {
+		return nil, errHeldContentLost
+	}
 	return client.HeldContentResponse{Content: content}, err
 }

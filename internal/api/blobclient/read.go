@@ -91,6 +91,8 @@ func (c *Client) readFromAnyReplica(ctx context.Context, volume blobapi.Volume, 
 	c.watcher.RequestRefresh()
 	if c.watcher.GetMap().GetVolume(volume.ID).Generation != volume.Generation {
 		failures = append(failures, wire.ErrStale)
+	} else if len(disks) == 0 {
+		return nil, fmt.Errorf("no disk holds volume %s: %w", volume.ID, wire.ErrNotFound)
 	}
 	return nil, summarizeFailures(volume, failures, wire.ErrStale, wire.ErrOverloaded, wire.ErrUnavailable, wire.ErrDenied, wire.ErrCorrupt, wire.ErrNotFound)
 }

@@ -88,6 +88,26 @@ func (im *importer) restoreExpiry(ctx context.Context, user wire.StorageID, reco
 	return false, nil
 }
 
+// retainExpiredRecord stores a record that had expired, but was not yet freed, as a retained one.
+// A hold would have kept it. Storage deletes it again if the user is not held.
+func (im *importer) retainExpiredRecord(ctx context.Context, record *storageapi.Record) error {
+	if im.options.DryRun || record.Expiry.HasNoValue {
+		return nil
+	}
+	visible := im.object
+	retained := &importedObject{commit: storageapi.Commit{User: visible.commit.User, IgnoreConfig: true}, renewedAt: time.Now()}
+	im.object = retained
+	defer func() { im.object = visible }()
+	defer retained.abortUploads()
+	if err := im.importBlobs(ctx, record.Blobs); err != nil {
+		return err
+	}
+	retained.commit.Mutations = []storageapi.Mutation{{
+		Operation: storageapi.OperationPutRetained, Key: record.Key, Meta: record.Meta, Value: record.Value, Blobs: record.Blobs, Expiry: record.Expiry,
+	}}
+	return im.commit(ctx, &retained.commit)
+}
+
 // deleteExpiredObject reports whether all records that the cluster has of object have expired,
 // and then deletes them, so that the object no longer counts as existing.
 func (im *importer) deleteExpiredObject(ctx context.Context, object *importedObject) (isExpired bool, _ error) {

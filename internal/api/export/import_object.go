@@ -70,8 +70,10 @@ func (im *importer) addRecord(ctx context.Context, record *storageapi.Record) er
 	if object.refusal != nil {
 		return nil
 	}
-	if wasExpired, err := im.restoreExpiry(ctx, object.commit.User, record); wasExpired || err != nil {
+	if wasExpired, err := im.restoreExpiry(ctx, object.commit.User, record); err != nil {
 		return err
+	} else if wasExpired {
+		return im.retainExpiredRecord(ctx, record)
 	}
 	object.hasRecords, object.isRetained = true, storageapi.IsRetainedKey(record.Key)
 	if im.options.DryRun {

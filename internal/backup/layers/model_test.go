@@ -134,8 +134,8 @@ func (m *model) generateBytes(length int) []byte {
 	return generated[:length]
 }
 
-// formatKey returns the key of a version of an object.
-func formatKey(object, version int) string { return fmt.Sprintf("%016d%d", object, version) }
+// formatKey returns the key of a version of an object. Version 0 is the current one, whose key is only the ID.
+func formatKey(object, version int) string { return fmt.Sprintf("%016d%.0d", object, version) }
 
 func (m *model) setItem(kind export.Kind, name recordName, record storageapi.Record) {
 	if m.items[recordName{user: name.user}].Kind == export.KindFence {

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/harbornote/shredstore/internal/api/export"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
@@ -149,8 +150,15 @@ func (s *restorer) Next() (export.Item, error) {
 }
 
 // takeItem returns the next item of the object at position, or nil. It fails with
-// wire.ErrCorrupt if the object is incomplete.
+// wire.ErrCorrupt if the object lacks its current version, or unknown records.
 func (s *restorer) takeItem(position Position) (*item, error) {
+	// A lost noncurrent version or part stays in every later backup, and must not cost the other versions.
+	for s.head != nil && s.head.position == position && s.head.item.isLostAndNotCurrent() {
+		s.recordIncomplete(GetUserRange(position.User, position.User), 1)
+		if err := s.advanceHead(); err != nil {
+			return nil, err
+		}
+	}
 	if s.head == nil || s.head.position != position {
 		return nil, nil
 	} else if s.head.item == nil || s.head.item.isLost {
@@ -158,6 +166,11 @@ func (s *restorer) takeItem(position Position) (*item, error) {
 	}
 	next := s.head.item
 	return next, s.advanceHead()
+}
+
+// isLostAndNotCurrent accepts nil. The key of an object's current record is only its ID.
+func (i *item) isLostAndNotCurrent() bool {
+	return i != nil && i.isLost && len(i.Record.Key) > storageapi.ObjectIDBytes
 }
 
 var errIncompleteObject = errors.Join(errors.New("the backup lacks a record of the object"), wire.ErrCorrupt)

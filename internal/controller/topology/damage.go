@@ -29,8 +29,8 @@ func AssessDamage(records *Records, health map[wire.NodeID]Health) Damage {
 			if records.Nodes[replica.Node()].IsRemoved {
 				continue
 			}
-			if partition.IsPlaced() && !slices.Contains(partition.Voters, replica) {
-				// Only its node can tell whether a learner has data.
+			if !partition.IsPlaced() || !slices.Contains(partition.Voters, replica) {
+				// Only its node can tell whether a learner has data, and any replica in rebuilt records may be one.
 				hasSilentLearner = hasSilentLearner || !health[replica.Node()].IsUp
 				continue
 			}

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -26,7 +27,11 @@ func (s *session) reportSplits(ctx context.Context) error {
 
 // describeReplicas serves placement.MethodDescribeReplicas.
 func (s *session) describeReplicas(_ context.Context, _ transport.Peer, partitions []wire.PartitionID) (states []placement.ReplicaState, _ error) {
+	stored := s.server.ListReplicas()
 	for _, id := range partitions {
+		if stored[id] != 0 && s.server.GetGroup(id) == nil {
+			return nil, fmt.Errorf("the replica of partition %d has not started yet: %w", id, wire.ErrUnavailable)
+		}
 		if state, hasData := s.server.DescribeReplica(id); hasData {
 			states = append(states, state)
 		}

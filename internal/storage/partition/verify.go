@@ -108,7 +108,7 @@ func (r *replica) serveFindDamaged(request *wire.Decoder, reply []byte) ([]byte,
 	}
 	for _, item := range damaged {
 		summary, _ := r.readRecord(&item, false, new([]byte)) // Meta stays empty if it is damaged too.
-		report.Records = append(report.Records, storageapi.Record{Key: item.Key, Revision: item.Revision, Meta: summary.Meta})
+		report.Records = append(report.Records, storageapi.Record{Key: item.Key, Revision: item.Revision, Meta: summary.Meta, Expiry: item.Expiry})
 	}
 	return report.Append(wire.AppendUvarint(reply, page.AppliedIndex)), nil
 }

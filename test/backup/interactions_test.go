@@ -1,0 +1,133 @@
+package backup
+
+import (
+	"errors"
+	"io"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+
+	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/test/harness"
+)
+
+// expirePhoto expires the user's photo at once. Storage frees it seconds later.
+func (d *dataset) expirePhoto(userID string) {
+	rule := types.LifecycleRule{
+		Status: types.ExpirationStatusEnabled, Filter: &types.LifecycleRuleFilter{Prefix: new("photo")},
+		Expiration: &types.LifecycleExpiration{Date: new(time.Date(2020, 1, 1, 0, 0, 0, 0, time.UTC))},
+	}
+	_, err := d.s3.PutBucketLifecycleConfiguration(d.t.Context(), &s3.PutBucketLifecycleConfigurationInput{
+		Bucket: &userID, LifecycleConfiguration: &types.BucketLifecycleConfiguration{Rules: []types.LifecycleRule{rule}},
+	})
+	harness.RequireNoError(d.t, err)
+	delete(d.expected, objectPath{userID, "photo"})
+}
+
+func (d *dataset) requireHeldKeys(userID string, expected ...string) {
+	d.t.Helper()
+	var keys []string
+	for version, err := range d.Client.ListHeldVersions(d.t.Context(), userID) {
+		harness.RequireNoError(d.t, err)
+		keys = append(keys, version.Key)
+	}
+	if !slices.Equal(keys, expected) {
+		d.t.Fatalf("held keys = %q, expected %q", keys, expected)
+	}
+}
+
+func TestHeldVersionThatExpiredJustBeforeTheBackupIsRestored(t *testing.T) {
+	t.Parallel()
+	d := startDataset(t, "", 1)
+	userID := d.userIDs[0]
+	d.putPhotos(d.userIDs)
+	d.RunCLI("hold", "set", userID)
+	d.expirePhoto(userID)
+	backup := d.createBackup()
+	d.wipeStorageNodes(3)
+	d.restoreLostPartitions(backup)
+	d.checkObjects()
+	d.requireHeldKeys(userID, "photo")
+	d.RunCLI("hold", "export", userID, "--output", t.TempDir()+"/export")
+}
+
+func TestHoldExportLeavesOutNoncurrentVersions(t *testing.T) {
+	t.Parallel()
+	d := startDataset(t, "", 1)
+	userID := d.userIDs[0]
+	d.enableVersioning(userID)
+	d.RunCLI("hold", "set", userID)
+	d.putObject(userID, "note-0", noteBytes)
+	d.requireHeldKeys(userID)
+
+	_, err := d.s3.DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: &userID, Key: new("note-0"), VersionId: new("null")})
+	harness.RequireNoError(t, err)
+	if output := d.RunCLI("hold", "export", userID, "--output", t.TempDir()+"/export"); !strings.Contains(output, "Saved 1 versions") {
+		t.Fatalf("hold export printed %q, expected one version", output)
+	}
+}
+
+func TestExpiredObjectIsNoDamage(t *testing.T) {
+	t.Parallel()
+	d, _ := startBlobDataset(t, 1)
+	d.putPhotos(d.userIDs)
+	d.wipeBlobDisks()
+	d.expirePhoto(d.userIDs[0])
+	d.RunCLI("damage", "list")
+}
+
+func TestLostNoncurrentVersionCostsABackupNoOtherVersion(t *testing.T) {
+	t.Parallel()
+	d, _ := startBlobDataset(t, 1)
+	d.enableVersioning(d.userIDs[0])
+	d.putPhotos(d.userIDs)
+	d.wipeBlobDisks()
+	d.putPhotos(d.userIDs)
+	backup := d.createBackup()
+	d.wipeStorageNodes(3)
+	d.expectFailure("damaged for some users", "restore", backup.ID, "--all", "--lost-only", "--yes")
+	d.checkObjects()
+}
+
+func TestLostVolumeFailsNoBackupAfterKeyServiceRecovery(t *testing.T) {
+	t.Parallel()
+	d, _ := startBlobDataset(t, 1)
+	d.putPhotos(d.userIDs)
+	d.wipeBlobDisks()
+	d.RunCLI("policy", "--repair-delay", "1s")
+	d.recoverKeyService()
+	if result := d.createBackup().Result; result.DamagedObjects != 1 {
+		t.Fatalf("backup result = %+v, expected 1 damaged object", result)
+	}
+}
+
+func TestHoldExportDoesNotRetryLostVersion(t *testing.T) {
+	t.Parallel()
+	d, _ := startBlobDataset(t, 1)
+	userID := d.userIDs[0]
+	d.putPhotos(d.userIDs)
+	d.wipeBlobDisks()
+	d.RunCLI("hold", "set", userID)
+	d.deleteObject(objectPath{userID, "photo"})
+	d.requireHeldKeys(userID, "photo")
+	for version := range d.Client.ListHeldVersions(t.Context(), userID) {
+		if err := d.Client.WriteHeldVersion(t.Context(), userID, version, io.Discard); !errors.Is(err, client.ErrNotFound) {
+			t.Fatalf("error = %v, expected %v", err, client.ErrNotFound)
+		}
+	}
+}
+
+func TestEmptyReplicasAreNoSurvivorsAfterKeyServiceRecovery(t *testing.T) {
+	t.Parallel()
+	d := startDataset(t, "", 4)
+	backup := d.createBackup()
+	d.wipeStorageNodes(3)
+	d.recoverKeyService()
+	d.StartNodes(d.ListNodes(wire.AllRoles)...)
+	d.restoreAndCheck(backup)
+}
