@@ -51,6 +51,8 @@ var hostOctets = map[wire.Role]struct{ first, last int }{
 // and 2 gateways.
 type Options struct {
 	KeyNodeCount, StorageNodeCount, GatewayCount, PartitionCount int
+	// Executable runs the nodes and commands. It defaults to a binary built from this tree.
+	Executable string
 	// DiskCount is the number of blob directories of each storage node.
 	DiskCount int
 	// HTTPS makes the gateways serve TLS; see Layout.CertificateFile.
@@ -98,11 +100,14 @@ func New(t testing.TB, options Options) *Cluster {
 	if options.Partitionable {
 		c.Network = newNetwork(t, options.ZoneRoundTrip)
 	}
+	if options.Executable == "" {
+		options.Executable = GetExecutable(t)
+	}
 	directory := t.TempDir()
 	var err error
 	c.Layout, err = devcluster.Prepare(devcluster.Options{
 		Directory: filepath.Join(directory, "cluster"), SealDirectory: filepath.Join(directory, "seal"),
-		Executable: GetExecutable(t), GetAddresses: c.getAddresses, HTTPS: options.HTTPS, DiskCount: options.DiskCount,
+		Executable: options.Executable, GetAddresses: c.getAddresses, HTTPS: options.HTTPS, DiskCount: options.DiskCount,
 		KeyNodeCount: options.KeyNodeCount, StorageNodeCount: options.StorageNodeCount,
 		GatewayCount: options.GatewayCount, PartitionCount: options.PartitionCount,
 		BackupRepository: options.BackupRepository, ExtraArguments: options.ExtraArguments,

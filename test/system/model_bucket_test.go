@@ -1,0 +1,190 @@
+package system
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"time"
+)
+
+const (
+	nullVersionID       = "null"
+	versioningEnabled   = "Enabled"
+	versioningSuspended = "Suspended"
+)
+
+// blobState says whether the chunks of a version can be read.
+type blobState int
+
+const (
+	blobIntact blobState = iota
+	// blobMissing means that the chunks are on files that will return.
+	blobMissing
+	blobLost
+)
+
+// version is an object version or a delete marker.
+type version struct {
+	key, id, etag string
+	// content is the argument of generateBody, and is empty for a delete marker.
+	content string
+	// writeNumber identifies the request that wrote the version, and so its blob.
+	writeNumber              int
+	isTagged, isExpiryMarker bool
+	blob                     blobState
+
+	writtenAt, noncurrentAt, earliestExpiry time.Time
+}
+
+func (v version) isMarker() bool { return v.content == "" }
+func (v version) hasBlob() bool  { return !v.isMarker() && !strings.HasPrefix(v.content, "note") }
+
+// rule is a lifecycle rule. The zero value stands for no rule.
+type rule struct {
+	id, prefix            string
+	needsTag, hasPastDate bool
+	days, noncurrentDays  int32
+}
+
+func (r rule) selectsVersion(v version) bool {
+	return strings.HasPrefix(v.key, r.prefix) && (v.isTagged || !r.needsTag)
+}
+
+// getExpiry returns the zero time if the rule does not expire v.
+func (r rule) getExpiry(v version, isCurrent bool) time.Time {
+	var expiry time.Time
+	switch {
+	case !r.selectsVersion(v):
+		return expiry
+	case isCurrent && r.hasPastDate && !v.isMarker():
+		expiry = v.writtenAt
+	case isCurrent && r.days > 0:
+		expiry = roundUpToMidnight(v.writtenAt.AddDate(0, 0, int(r.days)))
+	case !isCurrent && r.noncurrentDays > 0:
+		expiry = v.noncurrentAt.AddDate(0, 0, int(r.noncurrentDays))
+	default:
+		return expiry
+	}
+	return getLaterTime(expiry, v.earliestExpiry)
+}
+
+func getLaterTime(a, b time.Time) time.Time {
+	return slices.MaxFunc([]time.Time{a, b}, time.Time.Compare)
+}
+
+func roundUpToMidnight(t time.Time) time.Time { return t.Add(day - 1).Truncate(day) }
+
+// settings are the settings of a bucket, or the defaults of the cluster.
+type settings struct {
+	versioning, corsOrigin string
+	rule                   rule
+}
+
+// bucket is what the partitions store for one user.
+type bucket struct {
+	settings
+	// hasSettings means that a setting was written, even if it has been removed since.
+	hasSettings bool
+	// objects holds the versions of each key, oldest first.
+	objects map[string][]version
+	// heldVersions were replaced, deleted or expired during the user's hold.
+	heldVersions []version
+}
+
+func newBucket() *bucket { return &bucket{objects: map[string][]version{}} }
+
+func (b *bucket) clone() *bucket {
+	clone := &bucket{b.settings, b.hasSettings, map[string][]version{}, slices.Clone(b.heldVersions)}
+	for key, versions := range b.objects {
+		clone.objects[key] = slices.Clone(versions)
+	}
+	return clone
+}
+
+func (b *bucket) listKeys() []string { return slices.Sorted(maps.Keys(b.objects)) }
+
+// listVersions returns the versions and delete markers that S3 clients see.
+func (b *bucket) listVersions() (versions []*version) {
+	for _, key := range b.listKeys() {
+		for index := range b.objects[key] {
+			versions = append(versions, &b.objects[key][index])
+		}
+	}
+	return versions
+}
+
+// listBlobs returns the versions that have chunks, held ones included.
+func (b *bucket) listBlobs() []*version {
+	versions := b.listVersions()
+	for index := range b.heldVersions {
+		versions = append(versions, &b.heldVersions[index])
+	}
+	return slices.DeleteFunc(versions, func(v *version) bool { return !v.hasBlob() })
+}
+
+func (b *bucket) listUnreadableBlobs() []*version {
+	return slices.DeleteFunc(b.listBlobs(), func(v *version) bool { return v.blob == blobIntact })
+}
+
+func (b *bucket) hasBlobOf(v version) bool {
+	return slices.ContainsFunc(b.listBlobs(), func(other *version) bool { return other.writeNumber == v.writeNumber })
+}
+
+// getCurrentVersion returns nil if a GET of key finds nothing.
+func (b *bucket) getCurrentVersion(key string) *version {
+	versions := b.objects[key]
+	if len(versions) == 0 || versions[len(versions)-1].isMarker() {
+		return nil
+	}
+	return &versions[len(versions)-1]
+}
+
+func (b *bucket) removeVersions(key string, isHeld bool, isSelected func(version) bool) {
+	b.objects[key] = slices.DeleteFunc(b.objects[key], func(v version) bool {
+		if isSelected(v) && isHeld && !v.isMarker() {
+			b.heldVersions = append(b.heldVersions, v)
+		}
+		return isSelected(v)
+	})
+	if len(b.objects[key]) == 0 {
+		delete(b.objects, key)
+	}
+}
+
+// addVersion writes v. For a delete marker that is a DELETE without a version ID.
+func (b *bucket) addVersion(v version, isHeld bool) {
+	if versions := b.objects[v.key]; len(versions) > 0 {
+		versions[len(versions)-1].noncurrentAt, versions[len(versions)-1].isExpiryMarker = v.writtenAt, false
+	}
+	if b.versioning != versioningEnabled {
+		v.id = nullVersionID
+		b.removeVersions(v.key, isHeld, func(old version) bool { return old.id == nullVersionID })
+	}
+	if b.versioning != "" || !v.isMarker() {
+		b.objects[v.key] = append(b.objects[v.key], v)
+	}
+}
+
+// expireVersions applies the table in docs/lifecycle.md. Every version of b still existed at previous.
+// The expired ones become heldVersions.
+func (b *bucket) expireVersions(r rule, previous, now time.Time) {
+	const isHeld = true
+	hasExpired := func(v version, isCurrent bool) bool {
+		expiry := r.getExpiry(v, isCurrent)
+		return !expiry.IsZero() && !expiry.After(now)
+	}
+	for _, key := range b.listKeys() {
+		if current := b.getCurrentVersion(key); current != nil && hasExpired(*current, true) {
+			expiredAt := getLaterTime(r.getExpiry(*current, true), previous)
+			b.addVersion(version{key: key, isExpiryMarker: true, writtenAt: expiredAt, writeNumber: -current.writeNumber}, isHeld)
+		}
+		if len(b.objects[key]) == 0 {
+			continue
+		}
+		newest := b.objects[key][len(b.objects[key])-1]
+		b.removeVersions(key, isHeld, func(v version) bool { return v != newest && hasExpired(v, false) })
+		if len(b.objects[key]) == 1 && newest.isMarker() && (newest.isExpiryMarker || hasExpired(newest, true)) {
+			delete(b.objects, key)
+		}
+	}
+}

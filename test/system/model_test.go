@@ -1,0 +1,318 @@
+package system
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"time"
+)
+
+const (
+	deletedBucketDelay = 8 * time.Hour
+	// restoreGracePeriod is the time after a restore in which no restored version expires.
+	restoreGracePeriod = 7 * day
+)
+
+// erasureRequest is the request of one access key for one user.
+type erasureRequest struct {
+	dueAt                  time.Time
+	suspends, closesBucket bool
+}
+
+type user struct {
+	id string
+	// existed is false for an ID that only erasure requests have named.
+	existed, isErased, isHeld, wasCancelled bool
+	// requests holds the waiting erasure requests by access key ID.
+	requests map[string]erasureRequest
+
+	*bucket
+	// candidates holds what interrupted restores may have left while the records are lost.
+	candidates []*bucket
+	// unreclaimed holds the expired and the released versions, which storage frees at a time of its own.
+	// Until then a new hold may keep one, and a restore may report that its blob is lost.
+	unreclaimed []version
+	// unmounted is the bucket on data directories that were replaced, and can return.
+	unmounted *bucket
+	// changedKeys holds the keys that changed since then. The empty key stands for the settings.
+	changedKeys map[string]bool
+}
+
+func isUnreadable(v version) bool { return v.blob != blobIntact }
+
+func (u *user) isLive() bool { return u.existed && !u.isErased }
+
+// getErrorCode returns the code with which S3 refuses the user's requests, or "".
+func (u *user) getErrorCode() string {
+	isSuspended, isClosed := false, false
+	for _, request := range u.requests {
+		isSuspended, isClosed = isSuspended || request.suspends, isClosed || request.closesBucket
+	}
+	switch {
+	case u.isErased:
+		return "UserErased"
+	case isSuspended:
+		return "UserSuspended"
+	case isClosed || !u.existed:
+		return "NoSuchBucket"
+	}
+	return ""
+}
+
+func (u *user) isServed() bool { return u.getErrorCode() == "" }
+
+// getErasureState returns "complete" for a pending erasure too.
+func (u *user) getErasureState() string {
+	switch {
+	case u.isErased:
+		return "complete"
+	case len(u.requests) > 0 && u.isHeld:
+		return "held"
+	case len(u.requests) > 0:
+		return "scheduled"
+	case u.wasCancelled:
+		return "cancelled"
+	}
+	return "not_requested"
+}
+
+type backup struct {
+	id        string
+	isPartial bool
+	buckets   map[string]*bucket
+	// omissions holds, by user ID, the outcome of a restore that reads the user.
+	omissions map[string]outcome
+}
+
+// outcome says whether a command fails. That of a whole command is the greatest of its parts'.
+type outcome int
+
+const (
+	mustSucceed outcome = iota
+	mayFail
+	mustFail
+)
+
+func (b backup) getBucket(u *user) *bucket { return cmp.Or(b.buckets[u.id], newBucket()) }
+
+// model is what the documentation says that the cluster contains.
+type model struct {
+	now         time.Time
+	elapsedDays int
+	users       []*user
+	defaults    settings
+	backups     []backup
+
+	minimumDelay, reducedDelay time.Duration
+	reductionAt                time.Time
+	maxMovesPerNode            int
+
+	// areRecordsLost holds from the loss of every partition until a restore has finished.
+	areRecordsLost bool
+	// hasUnmountedRecords and hasReturnedRecords say where user.unmounted is.
+	hasUnmountedRecords, hasReturnedRecords bool
+	hasUnmountedBlobs                       bool
+
+	// accessKeys and tokens say whether each credential that a step created is still valid.
+	accessKeys map[accessKey]bool
+	tokens     map[string]bool
+	// eventCounts holds the least number of events of each type.
+	eventCounts map[string]int
+}
+
+func (m *model) listUsers(isSelected func(*user) bool) []*user {
+	return slices.DeleteFunc(slices.Clone(m.users), func(u *user) bool { return !isSelected(u) })
+}
+
+func (m *model) getEffectiveSettings(b *bucket) settings {
+	return settings{b.versioning, cmp.Or(b.corsOrigin, m.defaults.corsOrigin), cmp.Or(b.rule, m.defaults.rule)}
+}
+
+// advanceTime starts the erasures that are due at now, and expires versions.
+func (m *model) advanceTime(now time.Time) {
+	previous := m.now
+	m.now = now
+	if !m.reductionAt.IsZero() && !m.reductionAt.After(now) {
+		m.minimumDelay, m.reductionAt = m.reducedDelay, time.Time{}
+	}
+	for _, u := range m.users {
+		for _, request := range u.requests {
+			if !u.isHeld && !request.dueAt.After(now) {
+				*u = user{id: u.id, existed: u.existed, isErased: true, bucket: newBucket()}
+			}
+		}
+		u.expireVersions(m.getEffectiveSettings(u.bucket).rule, previous, now)
+		if !u.isHeld {
+			u.unreclaimed, u.heldVersions = append(u.unreclaimed, u.heldVersions...), nil
+		}
+	}
+}
+
+func (m *model) requestErasure(u *user, accessKeyID string, delay time.Duration, request erasureRequest) {
+	if u.isErased {
+		return
+	}
+	request.dueAt = m.now.Add(max(delay, m.minimumDelay))
+	if earlier, exists := u.requests[accessKeyID]; exists {
+		request.suspends, request.closesBucket = request.suspends || earlier.suspends, request.closesBucket || earlier.closesBucket
+		if earlier.dueAt.Before(request.dueAt) {
+			request.dueAt = earlier.dueAt
+		}
+	} else {
+		m.eventCounts["erasure_requested"]++
+	}
+	u.wasCancelled = u.wasCancelled && u.requests[accessKeyID] == request
+	u.requests[accessKeyID] = request
+}
+
+func (m *model) setMinimumDelay(delay time.Duration) {
+	switch {
+	case delay >= m.minimumDelay:
+		m.minimumDelay, m.reductionAt = delay, time.Time{}
+	case m.reductionAt.IsZero() || delay != m.reducedDelay:
+		m.reducedDelay, m.reductionAt = delay, m.now.Add(m.minimumDelay)
+	}
+}
+
+// changeBlobStates gives every blob in the state from the state to.
+func (m *model) changeBlobStates(from, to blobState) {
+	for _, u := range m.users {
+		for _, b := range []*bucket{u.bucket, cmp.Or(u.unmounted, newBucket()), {heldVersions: u.unreclaimed}} {
+			for _, v := range b.listBlobs() {
+				if v.blob == from {
+					v.blob = to
+				}
+			}
+		}
+	}
+}
+
+func (m *model) hasUnreadableBlobs() bool {
+	return slices.ContainsFunc(m.users, func(u *user) bool { return len(u.listUnreadableBlobs()) > 0 })
+}
+
+// buildBackup returns the content of a new backup. It has an unreadable version only if
+// the previous backup has its blob, and an object only with its current version. Of an object
+// with an unavailable blob it has the previous copy.
+func (m *model) buildBackup(areBlobsUnavailable bool) backup {
+	var previous backup
+	if len(m.backups) > 0 {
+		previous = m.backups[len(m.backups)-1]
+	}
+	created := backup{buckets: map[string]*bucket{}, omissions: map[string]outcome{}}
+	for _, u := range m.listUsers((*user).isLive) {
+		saved := u.clone()
+		isOmitted := func(v version) bool {
+			return (isUnreadable(v) || (areBlobsUnavailable && v.hasBlob())) && !previous.getBucket(u).hasBlobOf(v)
+		}
+		for key, versions := range u.objects {
+			if areBlobsUnavailable && slices.ContainsFunc(versions, isOmitted) {
+				saved.objects[key] = slices.Clone(previous.getBucket(u).objects[key])
+			} else if isOmitted(versions[len(versions)-1]) {
+				saved.objects[key] = nil
+			}
+			saved.removeVersions(key, false, isOmitted)
+		}
+		saved.heldVersions = slices.DeleteFunc(saved.heldVersions, isOmitted)
+		for _, v := range saved.listBlobs() {
+			v.blob = blobIntact
+		}
+		created.buckets[u.id] = saved
+		if slices.ContainsFunc(u.listBlobs(), func(v *version) bool { return isOmitted(*v) }) {
+			created.omissions[u.id] = mustFail
+		} else if slices.ContainsFunc(u.unreclaimed, isOmitted) {
+			created.omissions[u.id] = mayFail
+		}
+	}
+	return created
+}
+
+// restoreOptions are the flags of `backup restore`.
+type restoreOptions struct {
+	overwrites, isLostOnly bool
+	prefix                 string
+}
+
+// readBackup returns a copy of saved as a restore writes it now.
+func (m *model) readBackup(u *user, saved *bucket) *bucket {
+	restored := saved.clone()
+	for _, v := range restored.listVersions() {
+		v.earliestExpiry = m.now.Add(restoreGracePeriod)
+	}
+	if !u.isHeld {
+		u.unreclaimed, restored.heldVersions = append(u.unreclaimed, restored.heldVersions...), nil
+	}
+	return restored
+}
+
+// restoreBucket applies the table in docs/backups.md to b, whose partition is intact.
+func (m *model) restoreBucket(u *user, b, saved *bucket, options restoreOptions) {
+	restored := m.readBackup(u, saved)
+	for key, versions := range restored.objects {
+		isKept := len(b.objects[key]) > 0 && !options.overwrites
+		if !options.isLostOnly && !isKept && strings.HasPrefix(key, options.prefix) {
+			u.replaceObject(b, key, versions)
+			u.changedKeys[key] = true
+		}
+	}
+	if !b.hasSettings && !options.isLostOnly && options.prefix == "" {
+		b.settings, b.hasSettings = saved.settings, saved.hasSettings
+	}
+	if options.prefix != "" {
+		u.unreclaimed = append(u.unreclaimed, restored.heldVersions...)
+	} else if !options.isLostOnly {
+		b.heldVersions = append(b.heldVersions, restored.heldVersions...)
+	}
+	for _, v := range b.listUnreadableBlobs() {
+		if saved.hasBlobOf(*v) && strings.HasPrefix(v.key, options.prefix) {
+			v.blob = blobIntact
+		}
+	}
+}
+
+// replaceObject replaces all versions of key in b.
+func (u *user) replaceObject(b *bucket, key string, versions []version) {
+	b.removeVersions(key, u.isHeld, func(version) bool { return true })
+	if len(versions) > 0 {
+		b.objects[key] = versions
+	}
+}
+
+// loseRecords empties every bucket. If canReturn is set, the data directories were only unmounted.
+func (m *model) loseRecords(canReturn bool) {
+	m.areRecordsLost, m.hasUnmountedRecords, m.hasReturnedRecords = true, canReturn, false
+	for _, u := range m.users {
+		u.unmounted, u.bucket, u.changedKeys = u.bucket, newBucket(), map[string]bool{}
+	}
+}
+
+// recoverReturnedRecords repeats what only the returned replicas have, and undoes no later change.
+func (m *model) recoverReturnedRecords() {
+	for _, u := range m.listUsers(func(u *user) bool { return u.isLive() && u.unmounted != nil }) {
+		returned := m.readBackup(u, u.unmounted)
+		for _, key := range objectKeys {
+			isEqual := slices.EqualFunc(u.objects[key], returned.objects[key], func(a, b version) bool {
+				return a.writeNumber == b.writeNumber && a.isTagged == b.isTagged
+			})
+			if !u.changedKeys[key] && !isEqual {
+				u.replaceObject(u.bucket, key, returned.objects[key])
+			}
+			u.changedKeys[key] = true
+		}
+		if !u.changedKeys[""] && returned.hasSettings {
+			u.settings, u.hasSettings = returned.settings, true
+		}
+		u.heldVersions = append(u.heldVersions, returned.heldVersions...)
+	}
+}
+
+// getReadOutcome returns the outcome of a command that needs the blobs of versions.
+func (u *user) getReadOutcome(versions []version) outcome {
+	switch {
+	case slices.ContainsFunc(versions, isUnreadable):
+		return mustFail
+	case slices.ContainsFunc(u.unreclaimed, isUnreadable):
+		return mayFail
+	}
+	return mustSucceed
+}

@@ -1,0 +1,99 @@
+package system
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/test/harness"
+)
+
+var canUseBackup = []condition{hasRecords, hasBackup}
+
+var backupSteps = []step{
+	{name: "back up", weight: 9, isInEverySeed: true, commands: []string{"backup create", "backup list"}, conditions: []condition{hasRecords},
+		execute: func(r *run) {
+			r.runCLI(0, chooseOne(r, "backup create", "backup create", "backup create", "backup create --full"))
+			r.addBackup(r.buildBackup(false))
+		}},
+	{name: "back up while the blob nodes are down", weight: 0.7, commands: []string{"backup create"}, execute: createPartialBackup,
+		conditions: []condition{hasRecords, hasSeparateBlobNodes, func(r *run) bool { return !r.hasUnreadableBlobs() }}},
+	{name: "verify the backups", weight: 1, commands: []string{"backup verify --decrypt", "backup verify --rolling"},
+		conditions: canUseBackup, execute: verifyBackups},
+	{name: "prune", weight: 2, commands: []string{"backup prune --keep-last", "backup prune --dry-run"}, conditions: canUseBackup, execute: pruneBackups},
+	{name: "prune while a listing omits a manifest", weight: 1, commands: []string{"backup prune"}, conditions: canUseBackup,
+		execute: func(r *run) {
+			r.server.setFaults(s3Faults{unlistedName: "backups/" + chooseOne(r, r.backups...).id})
+			r.tryCLI("backup prune") // No backup has expired, and the prune may refuse.
+			r.server.setFaults(s3Faults{})
+			verifyBackups(r)
+		}},
+	{name: "move to an empty repository", weight: 0.4, commands: []string{"policy --backup-repository"}, conditions: canUseBackup,
+		execute: func(r *run) {
+			r.runCLI(0, "policy --yes --backup-repository", r.server.getLocation(r.generateName("backups/moved")))
+			r.backups = nil
+			r.compareBackupList(r.listBackups())
+		}},
+}
+
+func (r *run) listBackups() []client.Backup {
+	return parseJSON[client.BackupsResponse](r, r.requireExitCode("backup list", r.tryCLI("backup list --json"), 0)).Backups
+}
+
+func (r *run) compareBackupList(listed []client.Backup) {
+	if !slices.EqualFunc(listed, r.backups, func(actual client.Backup, expected backup) bool {
+		return actual.ID == expected.id && (actual.Partial != nil) == expected.isPartial && actual.Error == ""
+	}) {
+		r.t.Fatalf("backups = %+v, expected %+v", listed, r.backups)
+	}
+}
+
+// addBackup gives created the ID of the newest listed backup.
+func (r *run) addBackup(created backup) {
+	listed := r.listBackups()
+	if len(listed) > 0 {
+		created.id = listed[len(listed)-1].ID
+	}
+	r.logf("created %s", created.id)
+	r.backups = append(r.backups, created)
+	r.compareBackupList(listed)
+}
+
+// createPartialBackup takes over two minutes if a photo is in no backup yet.
+func createPartialBackup(r *run) {
+	harness.KillNodes(r.blobNodes)
+	created, result := r.buildBackup(true), r.tryCLI("backup create")
+	r.requireOutcome("backup create", result, slices.Max(slices.AppendSeq([]outcome{mustSucceed}, maps.Values(created.omissions))))
+	created.isPartial = result.ExitCode != 0
+	r.addBackup(created)
+	r.startNodes(r.blobNodes...)
+}
+
+func verifyBackups(r *run) {
+	r.compareBackupList(r.listBackups())
+	for _, b := range r.backups {
+		r.runCLI(0, "backup verify --decrypt", b.id)
+	}
+	if hasBackup(r) {
+		r.runCLI(0, "backup verify --rolling")
+	}
+}
+
+func pruneBackups(r *run) {
+	keptCount := 1 + r.random.IntN(3)
+	r.runCLI(0, "backup prune --dry-run --keep-last", fmt.Sprint(keptCount))
+	r.compareBackupList(r.listBackups())
+	r.runCLI(0, "backup prune --yes --keep-last", fmt.Sprint(keptCount))
+	r.eventCounts["prune_requested"]++
+	var kept []backup
+	hasCompleteBackup := false
+	for _, b := range slices.Backward(r.backups) {
+		if len(kept) < keptCount || (!hasCompleteBackup && !b.isPartial) {
+			kept = slices.Insert(kept, 0, b)
+			hasCompleteBackup = hasCompleteBackup || !b.isPartial
+		}
+	}
+	r.backups = kept
+	verifyBackups(r)
+}

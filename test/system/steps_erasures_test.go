@@ -1,0 +1,249 @@
+package system
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+
+	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/test/harness"
+)
+
+var erasureSteps = []step{
+	{name: "erase a user", weight: 1.5, commands: []string{"erase"}, conditions: []condition{hasUser((*user).isLive)},
+		execute: func(r *run) { r.eraseUser(r.chooseUser((*user).isLive), 0, erasureRequest{}) }},
+	{name: "schedule an erasure", weight: 4, commands: []string{"erase --after"}, conditions: []condition{hasUser((*user).isLive)},
+		execute: func(r *run) { r.eraseUser(r.chooseUser((*user).isLive), r.chooseDelay(), erasureRequest{}) }},
+	{name: "suspend a user", weight: 2, commands: []string{"erase --suspend"}, conditions: []condition{hasUser((*user).isLive)},
+		execute: func(r *run) {
+			r.eraseUser(r.chooseUser((*user).isLive), r.chooseDelay(), erasureRequest{suspends: true})
+		}},
+	{name: "erase an unknown ID", weight: 0.5, commands: []string{"erase --dry-run", "erase --include-unknown"}, execute: eraseUnknownID},
+	{name: "delete a bucket", weight: 2, conditions: canWrite, execute: deleteBucket},
+	{name: "cancel one key's request", weight: 6, isInEverySeed: true, commands: []string{"erasure cancel"},
+		conditions: []condition{hasRecords, hasUser(isCancellable)}, execute: cancelOneRequest},
+	{name: "cancel without confirmation", weight: 3, commands: []string{"erasure cancel --file"},
+		conditions: []condition{hasRecords, hasUser(isCancellable)}, execute: cancelWithoutConfirmation},
+	{name: "cancel all requests", weight: 3, commands: []string{"erasure cancel --dry-run", "erasure cancel --yes"},
+		conditions: []condition{hasRecords, hasUser(isCancellable)}, execute: cancelAllRequests},
+	{name: "set the minimum delay", weight: 1, commands: []string{"policy --minimum-erasure-delay"}, execute: func(r *run) {
+		delay := chooseOne(r, 0, 0, 12*time.Hour, 36*time.Hour)
+		r.waitForKeyNodeClocks()
+		r.runCLI(0, "policy --yes --minimum-erasure-delay", delay.String())
+		r.setMinimumDelay(delay)
+	}},
+	{name: "set a hold", weight: 5, commands: []string{"hold set"}, conditions: []condition{hasRecords}, execute: setHold},
+	{name: "release a hold", weight: 2, commands: []string{"hold release"}, conditions: []condition{hasRecords, hasUser(isHeld)}, execute: releaseHold},
+	{name: "compare holds", weight: 6, isInEverySeed: true, commands: []string{"hold list", "hold export"},
+		conditions: []condition{hasRecords, hasUser(isHeld)}, execute: compareHolds},
+	{name: "verify receipts", weight: 1.5, conditions: []condition{hasRecords, hasUser(wasErasedAsUser)}, execute: verifyReceipts,
+		commands: []string{"receipt get", "receipt verify", "receipt trust", "receipt export", "receipt reconcile", "witness log-key"}},
+	{name: "audit all files", weight: 0.5, commands: []string{"audit"}, execute: auditFiles,
+		conditions: []condition{hasRecords, hasUser(wasErasedAsUser), hasUser((*user).isLive)}},
+	{name: "compare events", weight: 0.5, commands: []string{"events"}, conditions: []condition{hasRecords}, execute: compareEvents},
+}
+
+func isHeld(u *user) bool          { return u.isHeld }
+func isErased(u *user) bool        { return u.isErased }
+func isScheduled(u *user) bool     { return len(u.requests) > 0 }
+func isCancellable(u *user) bool   { return u.existed && isScheduled(u) }
+func wasErasedAsUser(u *user) bool { return u.existed && u.isErased }
+
+// chooseDelay returns no whole number of days, so nothing becomes due while a step runs.
+func (r *run) chooseDelay() time.Duration { return chooseOne(r, 0, day, 4*day, 30*day) + day/2 }
+
+func (r *run) eraseUser(u *user, delay time.Duration, request erasureRequest) {
+	key, arguments := chooseOne(r, r.adminKey, r.supportKey), []string{u.id}
+	if delay > 0 {
+		arguments = append(arguments, "--after", delay.String())
+	}
+	if request.suspends {
+		arguments = append(arguments, "--suspend")
+	}
+	if !u.existed {
+		arguments = append(arguments, "--include-unknown")
+	}
+	r.waitForKeyNodeClocks()
+	r.runCLIWithKey(key, 0, "erase --yes", arguments...)
+	r.requestErasure(u, key.id, delay, request)
+}
+
+func eraseUnknownID(r *run) {
+	u := r.addUser(false)
+	r.runCLI(1, "erase --dry-run", u.id)
+	r.runCLI(1, "erase --yes", listUserIDs(r.users)...)
+	r.eraseUser(u, chooseOne(r, 0, r.chooseDelay()), erasureRequest{})
+	r.runCLI(1, "user create", u.id)
+}
+
+func deleteBucket(r *run) {
+	u := r.chooseUser((*user).isServed)
+	for len(u.objects) > 0 {
+		r.deleteVersion(u, *u.listVersions()[0])
+	}
+	r.waitForKeyNodeClocks()
+	r.logf("DELETE %s", u.id)
+	wasSent := false
+	r.sendRequest(func(ctx context.Context, gateway harness.S3Client) error {
+		_, err := gateway.DeleteBucket(ctx, &s3.DeleteBucketInput{Bucket: &u.id})
+		if wasSent && harness.GetErrorCode(err) == "NoSuchBucket" {
+			return nil
+		}
+		wasSent = true
+		return err
+	})
+	r.requestErasure(u, r.adminKey.id, deletedBucketDelay, erasureRequest{closesBucket: true})
+}
+
+func (m *model) cancelRequests(u *user, accessKeyIDs ...string) {
+	requestCount := len(u.requests)
+	maps.DeleteFunc(u.requests, func(id string, _ erasureRequest) bool { return slices.Contains(accessKeyIDs, id) })
+	if len(u.requests) < requestCount {
+		u.wasCancelled = true
+		m.eventCounts["erasure_cancelled"]++
+	}
+}
+
+func cancelOneRequest(r *run) {
+	u, key := r.chooseUser(isCancellable), chooseOne(r, r.adminKey, r.supportKey)
+	r.cancelRequests(u, key.id)
+	if key == r.supportKey {
+		r.runCLIWithKey(key, getExitCode(isScheduled(u)), "erasure cancel", u.id)
+	} else {
+		r.runCLI(getExitCode(!u.wasCancelled), "erasure cancel", u.id, "--access-key", key.id)
+	}
+}
+
+func cancelWithoutConfirmation(r *run) {
+	u := r.chooseUser(isCancellable)
+	path := r.writeFile(u.id + "\n")
+	r.logf("%s", u.id)
+	if _, needsConfirmation := u.requests[r.supportKey.id]; !needsConfirmation {
+		r.runCLI(0, "erasure cancel --file", path)
+		r.cancelRequests(u, r.adminKey.id)
+	} else if result := r.tryCLI("erasure cancel --file", path); result.ExitCode == 0 {
+		r.t.Fatalf("erasure cancel dropped another key's request without confirmation: %+v", result)
+	}
+}
+
+func cancelAllRequests(r *run) {
+	u := r.chooseUser(isCancellable)
+	r.runCLI(0, "erasure cancel --dry-run", u.id)
+	r.compareErasures()
+	r.runCLI(0, "erasure cancel --yes", u.id)
+	r.cancelRequests(u, r.adminKey.id, r.supportKey.id)
+}
+
+func setHold(r *run) {
+	u := chooseOne(r, r.users...)
+	r.runCLI(getExitCode(!u.isLive()), "hold set", u.id)
+	if u.isLive() && !u.isHeld {
+		u.isHeld = true
+		r.eventCounts["hold_set"]++
+	}
+}
+
+func releaseHold(r *run) {
+	u := r.chooseUser(isHeld)
+	r.runCLI(0, "hold release --yes", u.id)
+	u.isHeld = false
+	r.eventCounts["hold_released"]++
+}
+
+func compareHolds(r *run) {
+	users := r.listUsers(isHeld)
+	if listed := parseJSON[client.SchedulesResponse](r, r.runCLI(0, "hold list --json")).Users; len(listed) != len(users) {
+		r.t.Fatalf("holds = %+v, expected those of %q", listed, listUserIDs(users))
+	}
+	for _, u := range users {
+		r.compareHoldExport(u)
+	}
+}
+
+// listExportedVersions returns what `hold export` must save. A version counts once for each set of tags.
+func (u *user) listExportedVersions() []version {
+	getIndex := func(v version) string { return fmt.Sprint(v.writeNumber, v.isTagged) }
+	exported := map[string]version{}
+	for _, v := range u.heldVersions {
+		exported[getIndex(v)] = v
+	}
+	for _, v := range u.listVersions() {
+		if delete(exported, getIndex(*v)); u.getErrorCode() == "UserSuspended" && !v.isMarker() {
+			exported[getIndex(*v)] = *v
+		}
+	}
+	return slices.Collect(maps.Values(exported))
+}
+
+func (r *run) compareHoldExport(u *user) {
+	required, directory := u.listExportedVersions(), r.generatePath()
+	r.logf("hold export %s", u.id)
+	r.requireOutcome("hold export", r.tryCLI("hold export", u.id, "--output", directory), u.getReadOutcome(required))
+	index, err := os.ReadFile(filepath.Join(directory, "versions.jsonl"))
+	harness.RequireNoError(r.t, err)
+	for line := range strings.Lines(string(index)) {
+		entry := parseJSON[struct{ File, Key string }](r, line)
+		body, err := os.ReadFile(filepath.Join(directory, entry.File))
+		harness.RequireNoError(r.t, err)
+		isExported := func(v version) bool { return v.key == entry.Key && bytes.Equal(body, generateBody(v.content)) }
+		if index := slices.IndexFunc(required, func(v version) bool { return isExported(v) && !isUnreadable(v) }); index >= 0 {
+			required = slices.Delete(required, index, index+1)
+		} else if !slices.ContainsFunc(u.unreclaimed, isExported) {
+			r.t.Fatalf("hold export of %s has %s %.12q, expected only %v", u.id, entry.Key, body, u.listExportedVersions())
+		}
+	}
+	if missing := slices.DeleteFunc(required, isUnreadable); len(missing) > 0 {
+		r.t.Fatalf("hold export of %s lacks %v:\n%s", u.id, missing, index)
+	}
+}
+
+func verifyReceipts(r *run) {
+	erasedIDs := listUserIDs(r.listUsers(wasErasedAsUser))
+	id, export := chooseOne(r, erasedIDs...), r.generatePath()
+	receiptPath := r.writeFile(r.runCLI(0, "receipt get", id))
+	r.runCLI(0, "receipt verify", receiptPath, "--user", id)
+	r.runCLI(0, "receipt verify", receiptPath, "--trust", r.writeFile(r.runCLI(0, "receipt trust")))
+	r.runCLI(0, "receipt export --output "+export, erasedIDs...)
+	// A receipt is late if days passed while it was pending.
+	r.runCLI(0, "receipt reconcile --deadline 30d --export "+export, erasedIDs...)
+	for _, u := range r.listUsers((*user).isLive) {
+		r.runCLI(1, "receipt reconcile --export "+export, u.id)
+	}
+	r.runCLI(0, "witness log-key")
+}
+
+// auditFiles requires that the files of the stopped cluster yield the key of every live user, and of no erased one.
+func auditFiles(r *run) {
+	nodes, users := r.listActiveNodes(wire.RoleKey|wire.RoleStorage), r.listUsers(func(u *user) bool { return u.existed })
+	harness.KillNodes(nodes)
+	result := r.tryCLI("audit --json --user "+strings.Join(listUserIDs(users), " --user "), r.cluster.Directory, r.cluster.SealDirectory)
+	type verdict struct {
+		IsKeyRecovered bool `json:"key_recovered"`
+	}
+	verdicts := parseJSON[struct{ Users []verdict }](r, result.Stdout).Users
+	if !slices.EqualFunc(verdicts, users, func(v verdict, u *user) bool { return v.IsKeyRecovered == u.isLive() }) {
+		r.t.Fatalf("audit = %+v, expected the keys of %q only", result, listUserIDs(r.listUsers((*user).isLive)))
+	}
+	r.startNodes(nodes...)
+}
+
+func compareEvents(r *run) {
+	counts := map[string]int{}
+	for line := range strings.Lines(r.runCLI(0, "events --json")) {
+		counts[parseJSON[client.Event](r, line).Type]++
+	}
+	for eventType, expected := range r.eventCounts {
+		if counts[eventType] < expected {
+			r.t.Fatalf("the log has %d events of type %s, expected at least %d", counts[eventType], eventType, expected)
+		}
+	}
+}

@@ -1,0 +1,234 @@
+package system
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/test/harness"
+)
+
+const proxyOutageDuration = 3 * time.Second
+
+var canRestoreUser = []condition{hasRecords, hasBackup, hasUser((*user).isLive)}
+
+var restoreSteps = []step{
+	{name: "restore all users", weight: 4, commands: []string{"backup restore --all"}, conditions: canUseBackup, execute: func(r *run) {
+		r.restoreUsers(r.chooseBackup(), r.users, restoreOptions{overwrites: r.random.IntN(3) == 0}, "--all")
+	}},
+	{name: "restore one user", weight: 4, commands: []string{"backup restore --user"}, conditions: canRestoreUser, execute: func(r *run) {
+		u := r.chooseUser((*user).isLive)
+		r.restoreUsers(r.chooseBackup(), []*user{u}, restoreOptions{overwrites: r.random.IntN(2) == 0}, "--user", u.id)
+	}},
+	{name: "restore a list of users", weight: 2, commands: []string{"backup restore --file"}, conditions: canRestoreUser, execute: func(r *run) {
+		users := slices.Compact([]*user{r.chooseUser((*user).isLive), r.chooseUser(func(u *user) bool { return u.existed })})
+		r.logf("%s", listUserIDs(users))
+		path := r.writeFile(strings.Join(listUserIDs(users), "\n") + "\n")
+		r.restoreUsers(r.chooseBackup(), users, restoreOptions{overwrites: r.random.IntN(3) == 0}, "--file", path)
+	}},
+	{name: "restore a prefix", weight: 2, commands: []string{"backup restore --prefix"}, conditions: canRestoreUser, execute: restorePrefix},
+	{name: "restore lost blobs", weight: 8, commands: []string{"backup restore --lost-only"},
+		conditions: []condition{hasRecords, hasBackup, func(r *run) bool { return r.hasUnreadableBlobs() }},
+		execute: func(r *run) {
+			r.restoreUsers(r.chooseBackup(), r.users, restoreOptions{isLostOnly: true}, "--all")
+		}},
+	{name: "count what a restore would do", weight: 1, commands: []string{"backup restore --dry-run"},
+		conditions: []condition{hasRecords, hasBackup, func(r *run) bool { return !r.hasUnreadableBlobs() }},
+		execute:    countRestoredObjects},
+	{name: "restore lost records", weight: 20, isInEverySeed: true, commands: []string{"backup restore --all"},
+		conditions: []condition{lacksRecords}, execute: func(r *run) { r.restoreRecords(nil) }},
+	{name: "cancel a restore", weight: 15, commands: []string{"backup cancel"}, conditions: []condition{lacksRecords}, execute: cancelRestore},
+	{name: "recover the key service during a restore", weight: 6, conditions: []condition{lacksRecords}, execute: func(r *run) {
+		r.waitForArchive()
+		r.restoreRecords(func() bool {
+			r.recoverKeyService()
+			return true
+		})
+	}},
+	{name: "crash a node during a restore", weight: 8, conditions: []condition{lacksRecords}, execute: func(r *run) {
+		node := chooseOne(r, r.listActiveNodes(wire.RoleKey|wire.RoleStorage)...)
+		r.restoreRecords(func() bool {
+			r.logf("kill %s", node.Name)
+			node.Kill()
+			node.Start()
+			return false
+		})
+	}},
+	{name: "answer 404 from a proxy during a restore", weight: 8, conditions: []condition{lacksRecords}, execute: func(r *run) {
+		r.restoreRecords(func() bool {
+			end := time.Now().Add(proxyOutageDuration)
+			r.server.setFaults(s3Faults{getStatus: func(*http.Request) int {
+				if time.Now().Before(end) {
+					return http.StatusNotFound
+				}
+				return 0
+			}})
+			return false
+		})
+	}},
+}
+
+// isFilling reports whether a restore of lost records was interrupted.
+func isFilling(r *run) bool {
+	return r.areRecordsLost && slices.ContainsFunc(r.users, func(u *user) bool { return len(u.candidates) > 0 })
+}
+
+func (r *run) chooseBackup() backup {
+	return chooseOne(r, r.backups[len(r.backups)-1], chooseOne(r, r.backups...))
+}
+
+func (o restoreOptions) formatCommand(b backup) string {
+	command := "backup restore " + b.id + " --yes"
+	if o.overwrites {
+		command += " --overwrite"
+	}
+	if o.isLostOnly {
+		command += " --lost-only"
+	}
+	if o.prefix != "" {
+		command += " --prefix " + o.prefix
+	}
+	return command
+}
+
+// restoreUsers restores into intact partitions. The command must fail if one of the users' blobs stays unreadable.
+func (r *run) restoreUsers(b backup, users []*user, options restoreOptions, selection ...string) {
+	expected := mustSucceed
+	if !options.isLostOnly {
+		expected = b.getOutcome(users)
+	}
+	for _, u := range slices.DeleteFunc(slices.Clone(users), isErased) {
+		r.restoreBucket(u, u.bucket, b.getBucket(u), options)
+		var unreadable []version
+		for _, v := range u.listUnreadableBlobs() {
+			if strings.HasPrefix(v.key, options.prefix) {
+				unreadable = append(unreadable, *v)
+			}
+		}
+		expected = max(expected, u.getReadOutcome(unreadable))
+	}
+	r.logf("%s %s", options.formatCommand(b), strings.Join(selection, " "))
+	r.requireOutcome("backup restore", r.tryCLI(options.formatCommand(b), selection...), expected)
+	r.eventCounts["restore_requested"]++
+}
+
+// getOutcome returns the outcome of reading users from the backup.
+func (b backup) getOutcome(users []*user) (expected outcome) {
+	for _, u := range users {
+		if u.isErased {
+			expected = max(expected, min(b.omissions[u.id], mayFail))
+		} else {
+			expected = max(expected, b.omissions[u.id])
+		}
+	}
+	return expected
+}
+
+func countRestoredObjects(r *run) {
+	b := r.chooseBackup()
+	expected := b.getOutcome(r.users)
+	for _, u := range r.users {
+		expected = max(expected, u.getReadOutcome(nil))
+	}
+	r.requireOutcome("backup restore", r.tryCLI("backup restore --all --overwrite --dry-run", b.id), expected)
+}
+
+func restorePrefix(r *run) {
+	b, u := r.chooseBackup(), r.chooseUser((*user).isLive)
+	options := restoreOptions{prefix: chooseOne(r, "album/", "trash/"), overwrites: r.random.IntN(2) == 0}
+	if slices.ContainsFunc(b.getBucket(u).listKeys(), func(key string) bool { return strings.HasPrefix(key, options.prefix) }) {
+		r.restoreUsers(b, []*user{u}, options, "--user", u.id)
+	} else { // The command may refuse a prefix without objects.
+		r.tryCLI(options.formatCommand(b), "--user", u.id)
+	}
+}
+
+func cancelRestore(r *run) {
+	r.restoreRecords(func() bool {
+		r.runCLI(0, "backup cancel")
+		return true
+	})
+	r.runCLI(1, "backup cancel")
+}
+
+// stallRepository blocks the reads of backed-up data after the first few, until resume is called. They then fail.
+func (r *run) stallRepository() (stalled <-chan struct{}, resume func()) {
+	stalledSignal, resumed := make(chan struct{}), make(chan struct{})
+	reportStall := sync.OnceFunc(func() { close(stalledSignal) })
+	var remainingReads atomic.Int64
+	remainingReads.Store(chooseOne[int64](r, 0, 1, 2, 3, 5))
+	r.server.setFaults(s3Faults{getStatus: func(request *http.Request) int {
+		isData := strings.HasSuffix(request.URL.Path, ".records") || strings.Contains(request.URL.Path, "/blobs/")
+		if !isData || request.Method != http.MethodGet || remainingReads.Add(-1) >= 0 {
+			return 0
+		}
+		reportStall()
+		<-resumed
+		return http.StatusBadGateway
+	}})
+	return stalledSignal, sync.OnceFunc(func() {
+		remainingReads.Store(1 << 62)
+		close(resumed)
+	})
+}
+
+// restoreRecords restores the lost partitions. If interrupt is not nil, it is called while the
+// job waits for the repository, unless the job ends first. It returns whether it ended the job.
+func (r *run) restoreRecords(interrupt func() bool) {
+	b, options := r.chooseBackup(), restoreOptions{isLostOnly: r.random.IntN(3) > 0}
+	if isFilling(r) && interrupt != nil { // The job could otherwise leave any subset of its objects in an intact partition.
+		options.isLostOnly = true
+	}
+	// An interrupted restore may have completed a partition, which is then intact.
+	hasIntactPartition := isFilling(r) && slices.ContainsFunc(r.listPartitions(), func(partition client.PartitionStatus) bool {
+		return partition.State != client.PartitionRestoring && partition.State != client.PartitionUnavailable
+	})
+	var stalled <-chan struct{}
+	resume := func() {}
+	if interrupt != nil {
+		stalled, resume = r.stallRepository()
+	}
+	defer resume()
+	r.logf("%s --all", options.formatCommand(b))
+	process, results := r.startCLI(r.adminKey, options.formatCommand(b), "--all")
+	var result harness.Result
+	wasEnded := false
+	select {
+	case result = <-results:
+	case <-stalled:
+		time.Sleep(pollInterval) // The job imports what it has read.
+		r.logf("the job waits for the repository")
+		r.isRestoreRunning = true
+		wasEnded = interrupt()
+		r.isRestoreRunning = false
+		if wasEnded {
+			_ = process.Kill() // It may have exited.
+		}
+		resume()
+		result = <-results
+	}
+	for _, u := range r.listUsers((*user).isLive) {
+		restored := r.readBackup(u, b.getBucket(u))
+		switch {
+		case wasEnded:
+			u.candidates = append(u.candidates, restored)
+		case hasIntactPartition:
+			u.bucket = restored
+			for _, candidate := range u.candidates {
+				r.restoreBucket(u, candidate, b.getBucket(u), options)
+			}
+		default:
+			u.bucket, u.candidates = restored, nil
+		}
+	}
+	if !wasEnded {
+		r.requireOutcome("backup restore", result, b.getOutcome(r.users))
+		r.areRecordsLost = false
+		r.waitUntilRepaired()
+	}
+}

@@ -1,0 +1,107 @@
+// Package system checks the whole system against a small model. A seed mixes S3
+// requests, admin commands, passing days and disasters on real processes, and
+// compares the cluster with the model after each step. The model follows the
+// documentation, and the test uses only the command line and S3.
+package system
+
+import (
+	"flag"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/spf13/cobra"
+
+	"github.com/harbornote/shredstore/internal/cli"
+	"github.com/harbornote/shredstore/test/harness"
+)
+
+var (
+	seedList        = flag.String("seeds", "1-3", "seeds to run, such as 7,100-199")
+	stepCount       = flag.Int("steps", 70, "steps of each seed")
+	sourceDirectory = flag.String("source", "../..", "source tree to test; steps that it has no command for are left out")
+	executablePath  = flag.String("executable", "", "absolute path that keeps the built binary; an existing file is reused")
+)
+
+var allSteps = slices.Concat(objectSteps, erasureSteps, backupSteps, restoreSteps, disasterSteps, clusterSteps, credentialSteps)
+
+// exemptCommands holds the reason why no step runs a command.
+var exemptCommands = map[string]string{
+	"init":                "it creates the cluster of every seed",
+	"serve":               "it runs every node",
+	"status":              "it is compared after every step",
+	"erasure list":        "it is compared after every step",
+	"dev":                 "it starts a cluster of its own",
+	"bench":               "it is an S3 client that checks its own answers",
+	"bench merge":         "it only combines the reports of bench",
+	"token retire-legacy": "it needs a cluster that release 0.2.0 created",
+	"witness publish":     "it needs an outside witness, and changes nothing in the cluster",
+}
+
+func TestMain(m *testing.M) { harness.Main(m) }
+
+func TestClusterMatchesModel(t *testing.T) {
+	executable := *executablePath
+	if executable == "" {
+		executable = filepath.Join(t.TempDir(), "shredstore")
+	}
+	if _, err := os.Stat(executable); err != nil {
+		buildExecutable(t, *sourceDirectory, executable)
+	}
+	steps := selectSupportedSteps(t, executable)
+	for _, seed := range parseSeeds(t, *seedList) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			startRun(t, executable, seed, steps).runSteps(*stepCount)
+		})
+	}
+}
+
+func parseSeeds(t *testing.T, list string) (seeds []uint64) {
+	for item := range strings.SplitSeq(list, ",") {
+		bounds := strings.SplitN(item, "-", 2)
+		first, err := strconv.ParseUint(bounds[0], 10, 32)
+		harness.RequireNoError(t, err)
+		last, err := strconv.ParseUint(bounds[len(bounds)-1], 10, 32)
+		harness.RequireNoError(t, err)
+		if last < first {
+			t.Fatalf("the range %q of -seeds is empty", item)
+		}
+		for seed := first; seed <= last; seed++ {
+			seeds = append(seeds, seed)
+		}
+	}
+	return seeds
+}
+
+// A run fails if a step does not execute a command that it declares, so the declarations are reliable.
+func TestEveryCommandIsInTheMixOrExempt(t *testing.T) {
+	unmatched := map[string]bool{}
+	for _, step := range allSteps {
+		for _, command := range step.commands {
+			path, _, _ := strings.Cut(command, " --")
+			unmatched[path] = true
+		}
+	}
+	for path := range exemptCommands {
+		if unmatched[path] {
+			t.Errorf("command %q is both in a step and in exemptCommands", path)
+		}
+		unmatched[path] = true
+	}
+	for queue := []*cobra.Command{cli.NewRootCommand()}; len(queue) > 0; queue = queue[1:] {
+		queue = append(queue, queue[0].Commands()...)
+		path := strings.TrimPrefix(queue[0].CommandPath(), "shredstore ")
+		if !queue[0].HasSubCommands() && !unmatched[path] {
+			t.Errorf("command %q needs a step, or a reason in exemptCommands", path)
+		}
+		delete(unmatched, path)
+	}
+	for path := range unmatched {
+		t.Errorf("command %q does not exist", path)
+	}
+}
