@@ -118,12 +118,13 @@ func AssessDemand(records *Records, usages map[wire.PartitionID]Usage, limits Li
 	demand := Demand{Weights: map[wire.PartitionID]Weight{}, Pinned: map[wire.PartitionID]bool{}, NodeCount: ReplicaCount * int(copysetCount)}
 	// Each measurement starts from an assumed amount that is spread evenly, so it counts
 	// only once it is large enough to matter.
-	assumedBytes, assumedLoad := limits.PartitionBytes/4, limits.NodeRequestsPerSecond/2
+	assumedBytes := limits.PartitionBytes / 4 * max(float64(len(records.countReplicasByNode()))/ReplicaCount, 1)
+	assumedLoad := limits.NodeRequestsPerSecond / 2
 	shares := nodeShares{}
 	for index, partition := range records.Partitions {
 		id, usage := partition.Partition, usages[partition.Partition]
 		byteShare := (sizes[index] + assumedBytes*getWidth(partition.Range)) / (totalBytes + assumedBytes)
-		loadShare := (loads[index] + assumedLoad*byteShare) / (totalLoad + assumedLoad)
+		loadShare := removeFluctuation((loads[index]+assumedLoad*byteShare)/(totalLoad+assumedLoad), byteShare)
 		weight := Weight{Bytes: convertShare(byteShare, partitionCount), Load: convertShare(loadShare, partitionCount)}
 		if demand.Weights[id] = weight; usage.IsPinned {
 			demand.Pinned[id] = true
@@ -146,6 +147,13 @@ func AssessDemand(records *Records, usages map[wire.PartitionID]Usage, limits Li
 		return demand.Weights[b.Partition].getMean() - demand.Weights[a.Partition].getMean()
 	})
 	return demand
+}
+
+// removeFluctuation moves loadShare toward byteShare by a fraction of byteShare. Sessions cause
+// such differences for a minute or so, whereas a move gives two nodes new peers for good.
+func removeFluctuation(loadShare, byteShare float64) float64 {
+	const ignoredFraction = 0.3
+	return loadShare - min(max(loadShare-byteShare, -ignoredFraction*byteShare), ignoredFraction*byteShare)
 }
 
 // nodeShares holds the fraction of all bytes and of all load that each node carries.

@@ -157,16 +157,16 @@ func TestRecordsStayOnAsFewNodesAsTheyNeed(t *testing.T) {
 		}
 	}
 	expectNodeCount(10<<30, 1000, 0, 3)
-	expectNodeCount(1<<40, 200_000, 0, 42)
+	expectNodeCount(1100<<30, 200_000, 0, 42)
 	for holder := range c.countReplicasByNode() {
 		c.health[holder] = Health{IsDead: true}
 		break
 	}
-	expectNodeCount(1<<40, 200_000, 0, 42)
-	expectNodeCount(1<<40, 20_000, time.Hour, 42)
-	expectNodeCount(1<<40, 200_000, 12*time.Hour, 42)
-	expectNodeCount(1<<40, 20_000, 12*time.Hour, 42)
-	expectNodeCount(1<<40, 20_000, consolidationDelay, 15)
+	expectNodeCount(1100<<30, 200_000, 0, 42)
+	expectNodeCount(1100<<30, 20_000, time.Hour, 42)
+	expectNodeCount(1100<<30, 200_000, 12*time.Hour, 42)
+	expectNodeCount(1100<<30, 20_000, 12*time.Hour, 42)
+	expectNodeCount(1100<<30, 20_000, consolidationDelay, 15)
 }
 
 func TestBalancedNodesKeepTheirPartitions(t *testing.T) {
@@ -174,5 +174,23 @@ func TestBalancedNodesKeepTheirPartitions(t *testing.T) {
 	p.totalBytes, p.writesPerSecond = 4<<30, 40_000
 	if copyCount := c.followDemand(p, &RecordNodeSizer{}, time.Time{}); copyCount > 0 || len(c.Partitions) != 9 {
 		t.Errorf("%d partitions after %d copies, expected 9 and none", len(c.Partitions), copyCount)
+	}
+}
+
+// Sessions come and go, and leaders measure growing partitions at different times. Chasing
+// those differences would split partitions and give each node more peers, to no lasting end.
+func TestFluctuatingUsageSplitsAndMovesNothing(t *testing.T) {
+	const nodeCount, partitionCount, writesPerSecond, bytesPerSecond = 36, 108, 1850, 2 << 20
+	c, random := newPlacedCluster(t, nodeCount, 3, partitionCount), rand.New(rand.NewPCG(1, 2))
+	for seconds := 20.0; seconds < 600; seconds += 5 {
+		usages := map[wire.PartitionID]Usage{}
+		for _, partition := range c.Partitions {
+			rate, sizeBytes := writesPerSecond*math.Exp(0.2*random.NormFloat64()), bytesPerSecond*(seconds-15*random.Float64())
+			usages[partition.Partition] = Usage{SizeBytes: sizeBytes, WritesPerSecond: rate, ReadsPerSecond: rate, HasSize: true, IsLoadSustained: true}
+		}
+		demand := AssessDemand(&c.Records, usages, testLimits)
+		if moves := PlanMoves(&c.Records, c.health, demand, testMovesPerNode); len(moves)+len(demand.Splits) > 0 {
+			t.Fatalf("%d moves and %d splits after %.0f s, expected none", len(moves), len(demand.Splits), seconds)
+		}
 	}
 }

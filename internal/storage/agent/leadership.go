@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"math/bits"
 	"slices"
 	"sync"
 	"time"
@@ -56,7 +57,10 @@ func selectLeader(leader candidate, followers []candidate, preferred wire.NodeID
 		}
 	}
 	if leader.isSlowerThan(fastest, slowRatio) {
-		return fastest.node
+		// The first follower that is about as fast takes over, so that several share the load.
+		return followers[slices.IndexFunc(followers, func(follower candidate) bool {
+			return follower.Latency > 0 && follower.Latency < leader.Latency && !follower.isSlowerThan(fastest, recoveredRatio)
+		})].node
 	}
 	return leader.node
 }
@@ -72,6 +76,10 @@ func (s *replicaSet) selectSuccessor(r *replica, status multiraft.Status, own pe
 	var followers []candidate
 	for _, voter := range status.ListSuccessors() {
 		followers = append(followers, candidate{voter.Node(), s.prober.endpoint.GetHealth(voter.Node()).GetReport(now)})
+	}
+	// The IDs that one node leads share a stride, so their low bits may all be equal.
+	if bits.OnesCount32(uint32(r.Partition.Partition))%2 == 1 {
+		slices.Reverse(followers)
 	}
 	return selectLeader(candidate{s.self, own}, followers, r.PreferredLeader)
 }

@@ -17,7 +17,8 @@ func TestSelectLeader(t *testing.T) {
 	}{
 		"unknown latencies select the preferred leader": {[]int{0, 0, 0}, 2, 2},
 		"a lagging preferred leader is not selected":    {[]int{5, 5}, 3, 1},
-		"a slow leader selects the fastest follower":    {[]int{30, 12, 10}, 1, 3},
+		"a slow leader selects the fastest follower":    {[]int{30, 14, 10}, 1, 3},
+		"a nearly as fast follower may take over":       {[]int{30, 12, 10}, 1, 2},
 		"a slow leader ignores unknown followers":       {[]int{30, 0, 0}, 1, 1},
 		"a difference within the margin is ignored":     {[]int{3, 1, 1}, 1, 1},
 		"a slow preferred leader is not selected":       {[]int{0, 30, 10}, 2, 1},
