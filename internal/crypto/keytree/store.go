@@ -34,6 +34,10 @@ const (
 // the value is a keymem.WrappedKey.
 const UserRecordPrefix = userPrefix
 
+// PageRecordPrefix starts the key of each interior node's record: its Position follows,
+// in 4 big-endian bytes.
+const PageRecordPrefix = pagePrefix
+
 const (
 	subjectBytes    = len(wire.Subject{})
 	rootRecordBytes = 2 + keymem.WrappedKeySize

@@ -46,7 +46,9 @@ func newBufferEntry(key []byte, location uint32) bufferEntry {
 type writeBuffer struct {
 	chunks    [][]byte
 	sizeBytes int
-	index     *btree.BTreeG[bufferEntry]
+	// index has every key that pages does not take.
+	index *btree.BTreeG[bufferEntry]
+	pages pageIndex
 	// lastPaths speed up the insertion of consecutive keys. There is one for each first
 	// key byte, because a command alternates between kinds of record.
 	lastPaths [256]btree.PathHint
@@ -103,7 +105,12 @@ func (b *writeBuffer) addRecord(write keytree.Write) (location uint32) {
 
 // setWrite copies write, which replaces any earlier one of its key.
 func (b *writeBuffer) setWrite(write keytree.Write) {
-	entry := newBufferEntry(write.Key, b.addRecord(write))
+	location := b.addRecord(write)
+	if position, isPage := parsePagePosition(write.Key); isPage {
+		b.pages.setLocation(position, location)
+		return
+	}
+	entry := newBufferEntry(write.Key, location)
 	b.index.SetHint(entry, &b.lastPaths[entry.high>>56])
 }
 
@@ -125,12 +132,26 @@ func (b *writeBuffer) findFirstWrite(lower, upper []byte) (write keytree.Write, 
 // listWrites yields the writes in [lower, upper) in key order. A nil upper is unlimited.
 func (b *writeBuffer) listWrites(lower, upper []byte) iter.Seq[keytree.Write] {
 	return func(yield func(keytree.Write) bool) {
+		nextPosition, isActive := countPagesBefore(lower), true
+		yieldPages := func(end uint32) bool {
+			first := nextPosition
+			nextPosition = end
+			return b.pages.visitLocations(first, end, func(location uint32) bool { return yield(b.readRecord(location)) })
+		}
 		b.index.Ascend(newBufferEntry(lower, noLocation), func(entry bufferEntry) bool {
 			write := b.readRecord(entry.location)
 			if upper != nil && bytes.Compare(write.Key, upper) >= 0 {
 				return false
 			}
-			return bytes.Compare(write.Key, lower) < 0 || yield(write)
+			if bytes.Compare(write.Key, lower) >= 0 {
+				isActive = yieldPages(countPagesBefore(write.Key)) && yield(write)
+			}
+			return isActive
 		})
+		if isActive && upper == nil {
+			yieldPages(indexedPositionCount)
+		} else if isActive {
+			yieldPages(countPagesBefore(upper))
+		}
 	}
 }

@@ -34,6 +34,32 @@ func TestBufferOrdersKeysAroundTheInlineLength(t *testing.T) {
 	}
 }
 
+func TestBufferMergesPagesWithOtherKeys(t *testing.T) {
+	const prefix = keytree.PageRecordPrefix
+	keys := [][]byte{
+		{prefix - 1}, {prefix}, {prefix, 0, 0, 0, 0}, {prefix, 0, 0, 0, 0, 0}, {prefix, 0, 0, 0, 0xff}, {prefix, 0, 0, 1}, {prefix, 0, 0, 1, 0},
+		{prefix, 0, 7, 0, 3}, {prefix, 0, 0xff, 0xff, 0xff}, {prefix, 1, 0, 0, 0}, {prefix + 1, 0, 0, 0, 0},
+	}
+	buffer := newWriteBuffer()
+	for version := range byte(2) {
+		for _, index := range rand.Perm(len(keys)) {
+			buffer.setWrite(keytree.Write{Key: keys[index], Value: []byte{version}})
+		}
+	}
+	hasKeyAndLastValue := func(write keytree.Write, key []byte) bool { return bytes.Equal(write.Key, key) && write.Value[0] == 1 }
+	for first, lower := range keys {
+		for count, upper := range append(slices.Clone(keys[first:]), nil) {
+			expected := keys[first:][:count]
+			if listed := slices.Collect(buffer.listWrites(lower, upper)); !slices.EqualFunc(listed, expected, hasKeyAndLastValue) {
+				t.Fatalf("the writes in [%x, %x) are %x, expected the last ones of %x", lower, upper, listed, expected)
+			}
+		}
+		if write, found := buffer.findWrite(lower); !found || !hasKeyAndLastValue(write, lower) {
+			t.Errorf("findWrite(%x) = %x, %t, expected its last write", lower, write, found)
+		}
+	}
+}
+
 // BenchmarkWritePages writes what epochs of 200 removals do to the six lowest levels
 // of the key tree. An operation is one removal.
 func BenchmarkWritePages(b *testing.B) {
