@@ -22,7 +22,8 @@ const (
 	cacheBytes = 384 << 20
 	tableBytes = 64 << 20
 	// Pebble compacts at half as many sublevels, and then rewrites the whole next level.
-	minL0CompactionThreshold = 16
+	// Keys and pages are read from memory, so a deep level 0 costs little (journal/pipelined-creations.md).
+	minL0CompactionThreshold = 32
 	bloomBitsPerKey          = 12
 	maxCompactions           = 3
 	failureBackoff           = 250 * time.Millisecond

@@ -15,7 +15,7 @@ const (
 	pacingStepBytes    = 256 << 10
 	pacingStepInterval = 4 * time.Millisecond
 	// maxPacedSublevelCount is the depth of level 0 beyond which compactions are behind.
-	maxPacedSublevelCount = 18
+	maxPacedSublevelCount = 30
 )
 
 // isPacingAllowed reports whether nothing waits for flushes or compactions to catch up.
