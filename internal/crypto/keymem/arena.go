@@ -37,13 +37,18 @@ var arena struct {
 	chunkCount atomic.Uint32
 }
 
+// recentShards tends to give a processor the shard that it used last, which is in its cache.
+var recentShards = sync.Pool{New: func() any { return new(rand.Uint32N(shardCount)) }}
+
 func getSlot(index uint32) *slot {
 	return &arena.chunks[index/slotsPerChunk].Load()[index%slotsPerChunk]
 }
 
 // allocateKey returns a key of zero bytes and its material.
 func allocateKey() (Key, *[KeySize]byte) {
-	shardIndex := rand.Uint32N(shardCount)
+	recent := recentShards.Get().(*uint32)
+	shardIndex := *recent
+	recentShards.Put(recent)
 	owner := &arena.shards[shardIndex]
 	owner.mutex.Lock()
 	if len(owner.freeIndexes) == 0 {

@@ -159,7 +159,13 @@ func (u *Update) listRemoved(leaf Position) []wire.Subject {
 
 // listChildren returns the entries of u.Nodes that are children of parent.
 func (u *Update) listChildren(parent Position) []NodeEntry {
-	return selectByPosition(u.Nodes, parent, u.locateParent)
+	first, limit := u.Shape.locateChild(parent, 0), u.Shape.locateChild(parent+1, 0)
+	start := sort.Search(len(u.Nodes), func(index int) bool { return u.Nodes[index].Position >= first })
+	end := start
+	for end < len(u.Nodes) && u.Nodes[end].Position < limit {
+		end++
+	}
+	return u.Nodes[start:end]
 }
 
 func (u *Update) locateParent(node *NodeEntry) Position {
