@@ -25,12 +25,13 @@ func NewSubmissionEvent(job client.BackupJob) keyapi.Event {
 		return keyapi.Event{}
 	}
 	details := map[string]string{"job": job.ID}
-	if request.FromReturned {
+	switch {
+	case request.FromReturned:
 		details["from_returned"] = "true"
-	} else if request.Operation == client.BackupRestore {
+	case request.Operation == client.BackupRestore:
 		details["backup"], details["all"] = request.BackupID, fmt.Sprint(request.All)
 		details["overwrite"], details["lost_only"] = fmt.Sprint(request.Overwrite), fmt.Sprint(request.LostOnly)
-	} else {
+	default:
 		details["keep_last"] = fmt.Sprint(request.KeepLast)
 	}
 	return newEvent(jobEventTypes[request.Operation].requested, details)
