@@ -27,7 +27,9 @@ const (
 	Timeout = 2 * time.Minute
 
 	coresPerCluster = 4
-	failureLogBytes = 3000
+	// maxLongRunClusterCount keeps the disk usage of a long run under 8 GB.
+	maxLongRunClusterCount = 2
+	failureLogBytes        = 3000
 
 	reservationPort = "6999"
 	nodePort        = "7000"
@@ -38,9 +40,17 @@ const (
 
 // clusterSlots bounds the tests of one package that run clusters at once.
 var (
-	clusterSlots = make(chan struct{}, max(runtime.NumCPU()/coresPerCluster, 1))
+	clusterSlots = make(chan struct{}, countClusterSlots())
 	slotHolders  sync.Map // testing.TB to struct{}
 )
+
+func countClusterSlots() int {
+	slotCount := max(runtime.NumCPU()/coresPerCluster, 1)
+	if IsLongRun() {
+		return min(slotCount, maxLongRunClusterCount)
+	}
+	return slotCount
+}
 
 // hostOctets holds the inclusive range of the last IP octet of each role's nodes.
 var hostOctets = map[wire.Role]struct{ first, last int }{

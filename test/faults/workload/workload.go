@@ -81,6 +81,11 @@ func Start(t testing.TB, cluster *harness.Cluster, seed uint64) *Workload {
 		random := rand.New(rand.NewPCG(seed, streams.Uint64()))
 		w.goroutines.Go(func() { w.runErasures(index, random) })
 	}
+	if harness.IsLongRun() {
+		for _, owner := range w.users.listElements()[:permanentUserCount] {
+			w.goroutines.Go(func() { w.runDeletions(owner) })
+		}
+	}
 	return w
 }
 
