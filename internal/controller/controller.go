@@ -89,6 +89,7 @@ func Start(config Config) (*Controller, error) {
 	c.goroutines.Go(func() { c.machine.runFlusher(ctx, config.Logger) })
 	c.goroutines.Go(func() { c.followLeadership(ctx) })
 	c.goroutines.Go(func() { c.moveKeyLeaderToPreferredZone(ctx) })
+	c.goroutines.Go(func() { c.moveLeadersOffWrongClock(ctx) })
 	c.registerHandlers()
 	c.registerBackupHandlers()
 	return c, nil

@@ -125,7 +125,7 @@ func (l *leader) buildUpdate(_ context.Context, peer transport.Peer, request pla
 		l.contacts.recordContact(peer.ID, placement.Heartbeat{Build: request.Build, Disk: request.Disk}, time.Now())
 	}
 	l.machine.read(func() { update = l.machine.topology.BuildUpdate(peer.ID, peer.Role, request.Since) })
-	update.ClusterVersion = l.getClusterVersion()
+	update.ClusterVersion, update.WallTime = l.getClusterVersion(), time.Now()
 	update.BucketDefaults = l.findChangedBucketDefaults(peer.Role, request.BucketDefaultsRevision)
 	l.machine.read(func() { update.DefaultRuleHistory = l.machine.policy.BucketDefaults.RuleHistory })
 	// The record of a key node that has just moved is out of date, and a watcher

@@ -79,6 +79,9 @@ func takeRestoreSweep(state *client.BucketDefaultsState, now int64) bool {
 
 // runSweepPass claims the sweep, and continues it to the last user or until the defaults change.
 func (b *backend) runSweepPass(ctx context.Context, state client.BucketDefaultsState) error {
+	if err := b.config.Placement.CheckClock(); err != nil {
+		return err
+	}
 	if isRestartDue(&state.Sweep) {
 		state.Sweep = client.LifecycleSweep{}
 	}
@@ -133,6 +136,9 @@ func (b *backend) sweepPage(ctx context.Context, sweep *client.LifecycleSweep) (
 }
 
 func (b *backend) sweepUser(ctx context.Context, userID string) error {
+	if err := b.config.Placement.CheckClock(); err != nil {
+		return err
+	}
 	probeContext, cancel := context.WithTimeout(ctx, sweepRetryDelay)
 	defer cancel()
 	_, err := serveUser(probeContext, b, userID, (*userRequest).loadConfig)

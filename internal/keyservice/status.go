@@ -58,6 +58,10 @@ func (t *term) buildStatus() keyapi.Status {
 		if health.HasFormerCopy {
 			abandoned = append(abandoned, member.Signer)
 		}
+		clockErr := wire.CheckClockOffset(t.logic.Members.GetClockOffset(view, &member))
+		if clockErr != nil && health.Problem == "" {
+			health.Problem = clockErr.Error()
+		}
 		status.Members = append(status.Members, keyapi.MemberStatus{
 			Name:            member.Signer.Name,
 			Node:            member.Node,
@@ -68,6 +72,7 @@ func (t *term) buildStatus() keyapi.Status {
 			HasShare:        health.HasShare,
 			ActualStoreType: string(health.ActualStoreType),
 			IsUnconfirmed:   member.IsUnconfirmed,
+			HasWrongClock:   clockErr != nil,
 			Problem:         health.Problem,
 		})
 	}

@@ -59,6 +59,8 @@ type MemberStatus struct {
 	// IsUnconfirmed means that the member was replaced automatically, and that no
 	// administrator has confirmed its seal store.
 	IsUnconfirmed bool `json:"unconfirmed,omitempty"`
+	// HasWrongClock means that the member's clock is more than wire.MaxClockOffset from those of a majority.
+	HasWrongClock bool `json:"wrong_clock,omitempty"`
 	// Problem says why a reachable member does not participate, if it does not.
 	Problem string `json:"problem,omitempty"`
 }

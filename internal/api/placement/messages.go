@@ -69,6 +69,8 @@ type Update struct {
 	BucketDefaults *client.BucketDefaultsState `json:"bucket_defaults,omitempty"`
 	// DefaultRuleHistory is that of the bucket defaults.
 	DefaultRuleHistory string `json:"default_rule_history,omitempty"`
+	// WallTime is the controller's clock, or zero from release 0.3.0.
+	WallTime time.Time `json:"wall_time,omitzero"`
 }
 
 // StoreID is the random name of one generation of a storage node's data.

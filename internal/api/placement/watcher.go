@@ -46,6 +46,7 @@ type Watcher struct {
 	clusterVersion  atomic.Uint32
 	bucketDefaults  atomic.Pointer[client.BucketDefaultsState]
 	ruleHistory     atomic.Pointer[fetchedRuleHistory]
+	controllerTime  atomic.Pointer[clockReading]
 	refreshRequests chan struct{}
 	// needsAdmission starts true on a key node, which may have a new address and
 	// is not admitted through enrolment.
@@ -170,6 +171,9 @@ func (w *Watcher) fetchUpdate(ctx context.Context) error {
 		return err
 	}
 	w.clusterVersion.Store(uint32(max(w.GetClusterVersion(), update.ClusterVersion)))
+	if !update.WallTime.IsZero() {
+		w.controllerTime.Store(&clockReading{wallTime: update.WallTime, receivedAt: time.Now()})
+	}
 	w.ruleHistory.Store(&fetchedRuleHistory{text: update.DefaultRuleHistory, requestedAt: requestedAt})
 	if update.BucketDefaults != nil {
 		w.bucketDefaults.Store(update.BucketDefaults)

@@ -20,6 +20,9 @@ func (c *Client) FetchDefaultRuleHistory(ctx context.Context, since time.Time) (
 	return storageapi.ParseRuleHistory(text)
 }
 
+// GetControllerTime is placement.Watcher.GetControllerTime.
+func (c *Client) GetControllerTime() time.Time { return c.placement.GetControllerTime() }
+
 // StoresRuleGenerations reports whether a storageapi.Expiry may have other fields than At.
 func (c *Client) StoresRuleGenerations() bool {
 	return c.placement.GetClusterVersion() >= wire.ClusterVersion3

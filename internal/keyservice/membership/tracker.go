@@ -9,6 +9,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/keyservice/erasure"
+	"github.com/harbornote/shredstore/internal/keyservice/schedule"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 	"github.com/harbornote/shredstore/internal/keyservice/timing"
 	"github.com/harbornote/shredstore/receipt"
@@ -111,12 +112,29 @@ func (t *Tracker) ListWallTimes(view *state.View) (times []int64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, member := range view.Members {
-		report := t.reports[member.Replica]
-		if age := t.clock.GetMonotonicTime() - report.receivedAt; report.WallTimeMillis != 0 && age <= reportTimeout {
-			times = append(times, report.WallTimeMillis+age.Milliseconds())
+		if wallTime, isKnown := t.getWallTimeLocked(&member); isKnown {
+			times = append(times, wallTime)
 		}
 	}
 	return times
+}
+
+func (t *Tracker) getWallTimeLocked(member *state.Member) (unixMillis int64, isKnown bool) {
+	report := t.reports[member.Replica]
+	age := t.clock.GetMonotonicTime() - report.receivedAt
+	return report.WallTimeMillis + age.Milliseconds(), report.WallTimeMillis != 0 && age <= reportTimeout
+}
+
+// GetClockOffset returns schedule.AgreedTime.GetOffset of the clock of member, or 0 if that is unknown.
+func (t *Tracker) GetClockOffset(view *state.View, member *state.Member) time.Duration {
+	now, isAgreed := schedule.AgreeOnTime(t.ListWallTimes(view), view.Majority())
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	wallTime, isKnown := t.getWallTimeLocked(member)
+	if !isAgreed || !isKnown {
+		return 0
+	}
+	return now.GetOffset(wallTime)
 }
 
 // ObserveReport records a report that arrived before the leader confirmed its

@@ -13,7 +13,7 @@ import (
 
 // buildChange also returns the storage ID of each subject, which is zero without a key.
 func (l *Leader) buildChange(request keyapi.UsersChange, subjects []wire.Subject) (state.ScheduleChange, []wire.StorageID, error) {
-	change := state.ScheduleChange{Actor: request.Actor, AtMillis: l.Host.GetWallTime().UnixMilli(), Targets: make([]state.ScheduleTarget, len(subjects))}
+	change := state.ScheduleChange{Actor: request.Actor, AtMillis: l.getTimestampMillis(), Targets: make([]state.ScheduleTarget, len(subjects))}
 	storageIDs := make([]wire.StorageID, len(subjects))
 	for _, index := range state.OrderBySubject(subjects) {
 		user, err := l.inspectUser(subjects[index], request.Reference)

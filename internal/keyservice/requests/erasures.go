@@ -28,7 +28,7 @@ type Request struct {
 // have no tombstone. It needs no proposal if it has no targets.
 func (l *Leader) BuildCommand(request Request, subjects []wire.Subject) (_ *state.RequestErasures, err error) {
 	view := l.State.View()
-	command := &state.RequestErasures{AccessKeyID: request.AccessKeyID, RequestedAtMillis: l.Host.GetWallTime().UnixMilli()}
+	command := &state.RequestErasures{AccessKeyID: request.AccessKeyID, RequestedAtMillis: l.getTimestampMillis()}
 	if view.Version >= wire.ClusterVersion2 {
 		command.Terms = &request.RequestTerms
 	}

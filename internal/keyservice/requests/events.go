@@ -22,7 +22,7 @@ func (l *Leader) RecordEvent(ctx context.Context, event keyapi.Event) error {
 	if err := l.requireVersion("the event log"); err != nil {
 		return err
 	}
-	command := &state.RecordEvent{Event: event, AtMillis: l.Host.GetWallTime().UnixMilli()}
+	command := &state.RecordEvent{Event: event, AtMillis: l.getTimestampMillis()}
 	if sizeBytes := len(state.Encode(command)); event.Type == "" || sizeBytes > maxEventBytes {
 		return fmt.Errorf("event of %d bytes has no type or exceeds %d bytes: %w", sizeBytes, maxEventBytes, wire.ErrInvalid)
 	}

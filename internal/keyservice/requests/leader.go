@@ -57,6 +57,15 @@ func (l *Leader) agreeOnTime() (schedule.AgreedTime, error) {
 	return now, nil
 }
 
+// getTimestampMillis returns the time for receipts and events: this node's, unless a majority shows that it is wrong.
+func (l *Leader) getTimestampMillis() int64 {
+	wallTime := l.Host.GetWallTime().UnixMilli()
+	if now, err := l.agreeOnTime(); err == nil && now.GetOffset(wallTime).Abs() > wire.MaxClockOffset {
+		return now.PassedMillis
+	}
+	return wallTime
+}
+
 func (l *Leader) requireVersion(operation string) error {
 	return l.State.View().Version.Require(wire.ClusterVersion2, operation)
 }

@@ -36,6 +36,11 @@ func AgreeOnTime(wallTimes []int64, majority int) (AgreedTime, bool) {
 	return AgreedTime{PassedMillis: sorted[len(sorted)-majority], UpcomingMillis: sorted[majority-1]}, true
 }
 
+// GetOffset returns how far unixMillis is ahead of every clock of a majority or, if negative, behind.
+func (t AgreedTime) GetOffset(unixMillis int64) time.Duration {
+	return time.Duration(max(unixMillis-t.UpcomingMillis, 0)+min(unixMillis-t.PassedMillis, 0)) * time.Millisecond
+}
+
 // Policy is the least time from a request to its erasure.
 type Policy struct {
 	MinimumDelayMillis int64

@@ -36,18 +36,20 @@ func (a *applier) applyExpiryChange(user wire.StorageID, mutation *storageapi.Mu
 	return a.replaceRecord(user, mutation.Key, &entry)
 }
 
-// deleteExpired frees those of items whose time had passed at now, and did so
+// deleteExpired frees those of items whose time had passed at now and on the controller's clock, and did so
 // before their rules were superseded. The others wait until a gateway has evaluated them again.
 func (r *replica) deleteExpired(items []engine.Item, now time.Time) (err error) {
 	var histories storageapi.RuleHistories
+	passedSeconds := now.Unix()
 	if client := r.server.config.Client; client != nil {
 		if histories.Defaults, err = client.FetchDefaultRuleHistory(r.ctx, now); err != nil {
 			return err
 		}
+		passedSeconds = min(passedSeconds, client.GetControllerTime().Unix())
 	}
 	var commands []storageapi.Command
 	for index := range items {
-		commit, err := r.planExpiry(&items[index], histories, now.Unix())
+		commit, err := r.planExpiry(&items[index], histories, passedSeconds)
 		if err != nil && !errors.Is(err, wire.ErrErased) && !errors.Is(err, wire.ErrWrongRange) {
 			return err
 		}
