@@ -38,7 +38,7 @@ func (c *Cluster) StartFromInit(executable string) (adminKey wire.AccessKey) {
 	c.SetAccessKey(adminKey.ID, adminKey.Secret)
 	c.StartNodes(c.ListNodes(wire.AllRoles)...)
 	key, err := c.Client.CreateAccessKey(c.t.Context(), client.CreateAccessKeyRequest{
-		Permissions: []string{"read", "write", "erase", "audit", "admin"}, DailyErasureQuota: new(uint64),
+		Permissions: []string{"read", "write", "erase", "hold", "audit", "admin"}, DailyErasureQuota: new(uint64),
 	})
 	RequireNoError(c.t, err)
 	c.SetAccessKey(key.ID, key.Secret)

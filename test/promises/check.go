@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"fmt"
 	"net/http"
-	"path"
 )
 
 // The evidence that every record must contain.
@@ -15,6 +14,8 @@ const (
 	evidenceRacingWrites = "writes that raced an erasure"
 	evidenceReceipts     = "receipts verified"
 )
+
+const evidenceSlowDowns = "requests refused with SlowDown"
 
 func (e *exchange) String() string {
 	return fmt.Sprintf("%s %s/%s/%s from %d to %d: status %d %s", e.Operation, e.Endpoint, e.User, e.Object, e.Start, e.End, e.Status, e.Code)
@@ -32,12 +33,15 @@ func checkRecord(history *record, trust *trustFile) *report {
 		}
 		r.checkAgainstAcknowledgement(user)
 		r.checkPurge(user)
+		r.checkSuspension(user)
+		r.checkDueErasure(user)
 		r.checkPrevention(user, computeDigest(getCommonBody(history.Marker)), history.RestoredAt)
 		r.countRepeatedDownloads(user, formatObjectName(history.Marker, photoIndex))
 		r.checkObjects(userID, user, history.RestoredAt)
 		r.checkFinalReads(user)
 		r.checkReceipts(userID, user, trust)
 	}
+	r.checkHealthReports(history)
 	r.requireEvidence(promiseDurability, evidenceReads)
 	r.requireEvidence(promiseUnreadable, evidenceRefusedReads)
 	r.requireEvidence(promiseRacingWrite, evidenceRacingWrites)
@@ -54,9 +58,15 @@ func (r *report) checkReply(user *userHistory, e *exchange) {
 		r.addViolation(promiseInterface, "%s: %s", e, e.Defect)
 	case !e.isDefinite():
 		r.addEvidence(promiseInterface, "requests with a 503 or no reply")
+		if e.Code == "SlowDown" {
+			r.addEvidence(promiseInterface, evidenceSlowDowns)
+		}
 	case e.isSuccess() && (e.Operation == operationPut || e.Operation == operationDelete):
 		r.addEvidence(promiseDurability, "acknowledged writes")
 	case e.isSuccess(), e.Operation == operationGet && e.Code == "NoSuchKey":
+	case e.IfMatch != "" && (e.Status == http.StatusPreconditionFailed || e.Status == http.StatusConflict):
+		r.addEvidence(promiseDurability, "conditional writes that were refused")
+	case e.isSuspended(): // checkSuspension decides whether that is right.
 	case e.Status == http.StatusGone && e.Code == "UserErased":
 		if e.End < user.erasureSentAt {
 			r.addViolation(promiseDurability, "%s: nobody had requested the erasure", e)
@@ -124,46 +134,6 @@ func (r *report) countRepeatedDownloads(user *userHistory, photoName string) {
 			}
 		}
 	}
-}
-
-// checkObjects treats a listing as one read of each object under its prefix.
-func (r *report) checkObjects(userID string, user *userHistory, restoredAt int64) {
-	reads := map[string][]*exchange{}
-	for _, e := range user.exchanges {
-		if (e.Operation == operationGet || e.Operation == operationList) && (e.isSuccess() || e.Code == "NoSuchKey") {
-			reads[e.Object] = append(reads[e.Object], e)
-		}
-	}
-	registers := collectWrites(user.exchanges)
-	for name, object := range registers {
-		if err := r.checkObject(name, object, append(reads[name], reads[path.Dir(name)+"/"]...), restoredAt); err != nil {
-			r.addViolation(promiseDurability, "%s/%s: %v", userID, name, err)
-		}
-	}
-	for _, e := range user.exchanges {
-		for name := range e.Listing {
-			if registers[name] == nil || path.Dir(name)+"/" != e.Object {
-				r.addViolation(promiseDurability, "%s: nobody wrote %q under this prefix", e, name)
-			}
-		}
-	}
-}
-
-func (r *report) checkObject(name string, object *register, reads []*exchange, restoredAt int64) error {
-	for _, read := range reads {
-		if restoredAt != 0 && read.Start > restoredAt && object.zones[absentDigest] != nil {
-			continue
-		}
-		digest := read.Digest
-		if read.Operation == operationList {
-			digest = read.Listing[name]
-		}
-		r.addEvidence(promiseDurability, evidenceReads)
-		if err := object.addRead(read, digest); err != nil {
-			return err
-		}
-	}
-	return object.checkZones()
 }
 
 // checkFinalReads reports the objects of a live user that got 503 until the final read

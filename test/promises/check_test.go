@@ -37,6 +37,21 @@ func TestObjectHistories(t *testing.T) {
 	newList := func(listing map[string]string) *exchange {
 		return &exchange{Operation: operationList, Object: "prefix/", Start: 30, End: 31, Status: 200, Listing: listing}
 	}
+	newSwap := func(ifMatch, digest string, start int64) *exchange {
+		e := newPut(digest, start, start+10)
+		e.IfMatch = ifMatch
+		return e
+	}
+	// newSlowListing returns a listing during which the object becomes "b", and then another one "y".
+	newSlowListing := func(digest, otherDigest string) []*exchange {
+		const otherName = "prefix/other"
+		return []*exchange{
+			{Operation: operationPut, Object: otherName, Digest: "x", Start: 1, End: 2, Status: 200},
+			newPut("b", 20, 21),
+			{Operation: operationPut, Object: otherName, Digest: "y", Start: 22, End: 23, Status: 200},
+			{Operation: operationList, Start: 10, End: 30, Status: 200, Listing: map[string]string{name: digest, otherName: otherDigest}},
+		}
+	}
 	unknownPut, deletion := newExchange(operationPut, "b", 10, 11, 503), newExchange(operationDelete, "", 10, 11, 204)
 	notFound, unavailable := newExchange(operationGet, "", 20, 21, 404), newExchange(operationGet, "", 20, 21, 503)
 	for _, test := range []struct {
@@ -49,6 +64,13 @@ func TestObjectHistories(t *testing.T) {
 		{"late effect of an unknown write", true, []*exchange{unknownPut, newPut("c", 12, 13), newGet("c", 20), newGet("b", 30)}},
 		{"delete", true, []*exchange{deletion, notFound, newList(nil)}},
 		{"temporary 503", true, []*exchange{unavailable, newGet("a", 30)}},
+		{"page that ends before the object", true, []*exchange{{Operation: operationList, Start: 30, End: 31, Status: 200, IsTruncated: true}}},
+		{"page that starts after the object", true, []*exchange{{Operation: operationList, After: name, Start: 30, End: 31, Status: 200}}},
+		{"conditional writes", true, []*exchange{newSwap("a", "b", 10), newSwap("b", "c", 11)}},
+		{"listing between two writes", true, newSlowListing("b", "x")},
+		{"listing with only the later of two writes", false, newSlowListing("a", "y")},
+		{"two conditional writes of one value", false, []*exchange{newSwap("a", "b", 10), newSwap("a", "c", 11)}},
+		{"conditional write of a replaced value", false, []*exchange{newPut("b", 5, 6), newSwap("a", "c", 10)}},
 		{"unreadable object", false, []*exchange{newGet("a", 10), unavailable}},
 		{"lost object", false, []*exchange{notFound}},
 		{"lost overwrite", false, []*exchange{newPut("b", 10, 11), newGet("a", 20)}},

@@ -23,9 +23,12 @@ const (
 	retryDelay     = 50 * time.Millisecond
 	erasuresPath   = "/_shredstore/v1/erasures"
 	metadataHeader = "X-Amz-Meta-Label"
+	// lifecycleRules expire nothing during a run, unless a wrong clock decides on expiry.
+	lifecycleRules = `<LifecycleConfiguration><Rule><Status>Enabled</Status><Filter></Filter>` +
+		`<Expiration><Days>7</Days></Expiration></Rule></LifecycleConfiguration>`
 )
 
-var httpClient = &http.Client{Timeout: requestTimeout, Transport: &http.Transport{MaxIdleConnsPerHost: 256}}
+var httpClient = &http.Client{Timeout: requestTimeout, Transport: &http.Transport{MaxIdleConnsPerHost: 4096}}
 
 type credentials struct{ accessKeyID, secret string }
 
@@ -74,7 +77,12 @@ func computeDigest(body []byte) string { return fmt.Sprintf("%x", md5.Sum(body))
 
 // sendRequest makes one attempt. Only a put takes a body.
 func (c *client) sendRequest(ctx context.Context, kind operation, user, object string, body []byte) *exchange {
-	e := &exchange{Operation: kind, Endpoint: c.endpoint, User: user, Object: object, PurgeSize: c.purgeSize, Start: readClock()}
+	return c.sendExchange(ctx, &exchange{Operation: kind, User: user, Object: object}, body)
+}
+
+// sendExchange is sendRequest for a request with further fields.
+func (c *client) sendExchange(ctx context.Context, e *exchange, body []byte) *exchange {
+	e.Endpoint, e.PurgeSize, e.Start = c.endpoint, c.purgeSize, readClock()
 	if err := c.completeExchange(ctx, e, body); err != nil {
 		e.Error = err.Error()
 	}
@@ -105,15 +113,20 @@ func (c *client) buildRequest(ctx context.Context, e *exchange, body []byte) (*h
 		header.Set(metadataHeader, c.history.Marker+e.Digest)
 		header.Set("X-Amz-Tagging", c.history.Marker+"="+c.history.Marker)
 		header.Set("Content-Type", "application/"+c.history.Marker)
+		if e.IfMatch != "" {
+			header.Set("If-Match", `"`+e.IfMatch+`"`)
+		}
+	case operationSetLifecycle:
+		method, target, body = http.MethodPut, "/"+e.User+"?lifecycle=", []byte(lifecycleRules)
 	case operationDelete:
 		method = http.MethodDelete
 	case operationList:
-		target = "/" + e.User + "?list-type=2&prefix=" + url.QueryEscape(e.Object)
+		target = fmt.Sprintf("/%s?list-type=2&max-keys=%d&prefix=%s&start-after=%s", e.User, listingPageSize, url.QueryEscape(e.Object), url.QueryEscape(e.After))
 	case operationErase:
 		method, target, body = http.MethodPost, erasuresPath, fmt.Appendf(nil, `{"users": [%q]}`, e.User)
 	case operationPoll:
 		target = erasuresPath + "/" + e.User + "?wait=1s"
-	case operationSchedule, operationCancel, operationHold, operationGetSchedule:
+	case operationSchedule, operationCancel, operationHold, operationRelease, operationSuspend, operationGetSchedule:
 		method, target, body = http.MethodPost, scheduleTargets[e.Operation], buildScheduleBody(e)
 	case operationListHeldVersions:
 		target = "/_shredstore/v1/held-versions/" + e.User
@@ -186,22 +199,6 @@ func parseErasure(e *exchange, reply []byte) error {
 	err := json.Unmarshal(reply, &erasure)
 	if e.Code, e.Receipt = erasure.Code, erasure.Receipt; (erasure.State == "complete") != (e.Receipt != nil) {
 		return fmt.Errorf("state %q has a receipt of %d bytes", erasure.State, len(e.Receipt))
-	}
-	return err
-}
-
-func parseListing(e *exchange, reply []byte) error {
-	var page struct {
-		IsTruncated bool
-		Contents    []struct{ Key, ETag string }
-	}
-	err := xml.Unmarshal(reply, &page)
-	e.Listing = map[string]string{}
-	for index, entry := range page.Contents {
-		if page.IsTruncated || (index > 0 && page.Contents[index-1].Key >= entry.Key) {
-			return fmt.Errorf("the listing is truncated, or unsorted at %q", entry.Key)
-		}
-		e.Listing[entry.Key] = strings.Trim(entry.ETag, `"`)
 	}
 	return err
 }

@@ -4,11 +4,14 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/test/harness"
@@ -27,21 +30,41 @@ type loadedCluster struct {
 	stopLoad func() error
 }
 
+const smallPurgeSize = 10
+
 func choosePurgeSize() int {
 	if harness.IsLongRun() {
 		return maxPurgeSize
 	}
-	return 10
+	return smallPurgeSize
+}
+
+func chooseRoundCount(longRunCount int) int {
+	if harness.IsLongRun() {
+		return longRunCount
+	}
+	return 1
 }
 
 func startLoadedCluster(t *testing.T) *loadedCluster {
-	c := &loadedCluster{Cluster: harness.Start(t, harness.Options{GatewayCount: 3, Partitionable: true}), t: t, oldDisks: t.TempDir()}
+	return startLoad(t, harness.New(t, harness.Options{GatewayCount: 3, Partitionable: true}), choosePurgeSize())
+}
+
+// startLoad starts the nodes of cluster that are not running, and then the workload.
+func startLoad(t *testing.T, cluster *harness.Cluster, purgeSize int) *loadedCluster {
+	c := &loadedCluster{Cluster: cluster, t: t, oldDisks: t.TempDir()}
+	c.StartNodes(c.ListNodes(wire.AllRoles)...)
+	harness.RequireNoError(t, c.WriteClientFiles(t.Context()))
+	metricsURLs := map[string]string{}
+	for _, node := range c.ListNodes(wire.AllRoles) {
+		metricsURLs[node.Name] = node.MetricsURL
+	}
 	var err error
 	c.trust, err = readTrust(c.TrustFile())
 	harness.RequireNoError(t, err)
 	c.workload = newWorkload(workloadConfig{
 		credentials: credentials{c.AccessKey.ID, c.AccessKey.Secret}, endpoints: c.ListEndpoints(),
-		trust: c.trust, clientsPerEndpoint: 3, purgeSize: choosePurgeSize(), finishTimeout: harness.Timeout,
+		trust: c.trust, clientsPerEndpoint: 3, purgeSize: purgeSize, finishTimeout: harness.Timeout, metricsURLs: metricsURLs,
 	}, newRecord())
 	loadContext, cancel := context.WithCancel(t.Context())
 	loadResult := make(chan error)
@@ -60,19 +83,41 @@ func startLoadedCluster(t *testing.T) *loadedCluster {
 	return c
 }
 
-// waitForWrites waits for acknowledgements of writes that begin after the call.
-func (c *loadedCluster) waitForWrites(event string) {
-	const expectedCount = 150
+// addClients runs sendRequests in clientCount further goroutines of each gateway, until stop is called.
+func (c *loadedCluster) addClients(clientCount int, interval time.Duration, sendRequests func(context.Context, *client)) (stop func()) {
+	running, cancel := context.WithCancel(c.t.Context())
+	var clients sync.WaitGroup
+	for _, gatewayClient := range slices.Repeat(c.workload.clients, clientCount) {
+		clients.Go(func() {
+			for ; running.Err() == nil; time.Sleep(interval) {
+				sendRequests(c.t.Context(), gatewayClient)
+			}
+		})
+	}
+	return func() {
+		cancel()
+		clients.Wait()
+	}
+}
+
+// waitForExchanges waits for expectedCount matching exchanges that begin after the call.
+func (c *loadedCluster) waitForExchanges(condition string, expectedCount int, isMatch func(*exchange) bool) {
 	c.t.Helper()
 	start := readClock()
-	c.t.Logf("%d: %s", start, event)
-	harness.WaitUntil(c.t, "writes succeed after "+event, func() error {
-		count := c.workload.history.countExchanges(func(e *exchange) bool { return e.Start > start && e.Operation == operationPut && e.isSuccess() })
+	c.t.Logf("%d: waiting until %s", start, condition)
+	harness.WaitUntil(c.t, condition, func() error {
+		count := c.workload.history.countExchanges(func(e *exchange) bool { return e.Start > start && isMatch(e) })
 		if count < expectedCount {
-			return fmt.Errorf("%d writes were acknowledged, expected %d", count, expectedCount)
+			return fmt.Errorf("%d exchanges match, expected %d", count, expectedCount)
 		}
 		return nil
 	})
+}
+
+func (c *loadedCluster) waitForWrites(event string) {
+	const expectedCount = 150
+	c.t.Helper()
+	c.waitForExchanges("writes succeed after "+event, expectedCount, func(e *exchange) bool { return e.Operation == operationPut && e.isSuccess() })
 }
 
 // waitForProgress also waits for the receipt of a user who is created after the call.
@@ -108,14 +153,12 @@ func (c *loadedCluster) chooseMinority(round int) []*harness.Node {
 	return []*harness.Node{leader, keyNodes[(slices.Index(keyNodes, leader)+1)%len(keyNodes)], storageNodes[round%len(storageNodes)]}
 }
 
-func applyToNodes(action func(*harness.Node), nodes []*harness.Node) {
-	for _, node := range nodes {
-		action(node)
-	}
+func (c *loadedCluster) listOtherNodes(roles wire.Role, excluded ...*harness.Node) []*harness.Node {
+	return slices.DeleteFunc(c.ListNodes(roles), func(node *harness.Node) bool { return slices.Contains(excluded, node) })
 }
 
 func (c *loadedCluster) isolateNodes(nodes ...*harness.Node) {
-	c.Network.Partition(nodes, slices.DeleteFunc(c.ListNodes(wire.AllRoles), func(node *harness.Node) bool { return slices.Contains(nodes, node) }))
+	c.Network.Partition(nodes, c.listOtherNodes(wire.AllRoles, nodes...))
 }
 
 func (c *loadedCluster) removeDisk(node *harness.Node) {
@@ -135,9 +178,9 @@ func (c *loadedCluster) createBackup() string {
 }
 
 // inspectDisks kills every node, and inspects all files that the nodes wrote.
-func (c *loadedCluster) inspectDisks() *report {
-	applyToNodes((*harness.Node).Kill, c.ListNodes(wire.AllRoles))
-	result, err := inspectFiles(c.t.Context(), c.workload.history, c.Executable, []string{c.Directory, c.SealDirectory, c.oldDisks})
+func (c *loadedCluster) inspectDisks(tpmDevices ...string) *report {
+	harness.ApplyToNodes(c.ListNodes(wire.AllRoles), (*harness.Node).Kill)
+	result, err := inspectFiles(c.t.Context(), c.workload.history, c.Executable, []string{c.Directory, c.SealDirectory, c.oldDisks}, tpmDevices)
 	harness.RequireNoError(c.t, err)
 	return result
 }
@@ -152,183 +195,59 @@ func requireViolations(t *testing.T, result *report, expected ...promise) {
 	}
 }
 
-func TestPromisesHoldUnderFaults(t *testing.T) {
-	t.Parallel()
-	c := startLoadedCluster(t)
-	allNodes, storageNodes := c.ListNodes(wire.AllRoles), c.ListNodes(wire.RoleStorage)
-	firstBackupID := c.createBackup()
-	for _, node := range c.ListNodes(wire.RoleKey | wire.RoleStorage) {
-		node.Freeze()
-		harness.CopyDirectory(t, node.DataDirectory, filepath.Join(c.oldDisks, node.Name))
-		node.Resume()
+// requireValidRecord ends the load, and requires no violation and each of expectedEvidence.
+func (c *loadedCluster) requireValidRecord(expectedEvidence ...string) {
+	c.t.Helper()
+	if err := c.stopLoad(); err != nil {
+		c.t.Error(err)
 	}
-
-	paused := append(c.chooseMinority(0), c.GetNode("gateway-2"))
-	applyToNodes((*harness.Node).Pause, paused)
-	// This gateway keeps its cached keys and its connections to the storage nodes.
-	c.Network.Partition([]*harness.Node{c.GetNode("gateway-3")}, c.ListNodes(wire.RoleKey))
-	c.waitForProgress("a minority and a gateway are paused, and another gateway is cut off")
-	applyToNodes((*harness.Node).Resume, paused)
-	c.Network.Heal()
-	c.waitForRepair()
-
-	c.isolateNodes(c.chooseMinority(1)...)
-	c.waitForProgress("a minority is cut off")
-	c.Network.Heal()
-	c.waitForRepair()
-
-	c.isolateNodes(append(c.chooseMinority(2), c.GetNode("gateway-3"))...)
-	c.waitForWrites("a minority is cut off together with a gateway")
-	c.Network.Heal()
-	c.waitForRepair()
-
-	rolledBack := c.chooseMinority(3)
-	applyToNodes((*harness.Node).Kill, rolledBack)
-	c.waitForProgress("a minority is killed")
-	for _, node := range rolledBack {
-		c.removeDisk(node)
-		harness.CopyDirectory(t, filepath.Join(c.oldDisks, node.Name), node.DataDirectory)
+	result := checkRecord(c.workload.history, c.trust)
+	requireViolations(c.t, result)
+	for _, evidence := range expectedEvidence {
+		if !strings.Contains(result.String(), evidence) {
+			c.t.Errorf("the record has no %s", evidence)
+		}
 	}
-	c.waitForRepair()
-	c.waitForProgress("a minority returns with old disks")
+}
 
-	wiped := c.chooseMinority(4)
-	applyToNodes((*harness.Node).Kill, wiped)
-	applyToNodes(c.removeDisk, wiped)
-	harness.RequireNoError(t, os.Rename(wiped[0].SealDirectory, filepath.Join(c.oldDisks, "seal")))
-	c.StartNodes(allNodes...)
-	c.RunCLI("node", "confirm", wiped[0].Name)
-	c.waitForRepair()
-	c.waitForProgress("a minority returns with empty disks, and one node with an empty seal store")
+func (c *loadedCluster) splitRandomPartition() {
+	partitions := c.ListPartitions()
+	c.SplitPartition(partitions[rand.N(len(partitions))].ID)
+}
 
-	applyToNodes((*harness.Node).Pause, allNodes)
-	applyToNodes((*harness.Node).Kill, allNodes)
-	c.waitForRepair()
-	c.waitForProgress("all nodes are killed and restarted")
-	harness.RequireNoError(t, c.stopLoad())
-	requireViolations(t, checkRecord(c.workload.history, c.trust))
+// recordOutage declares that nodes, whose /healthz may still answer, have failed throughout the call of wait.
+func (c *loadedCluster) recordOutage(template outage, wait func(), nodes ...*harness.Node) {
+	template.Start = readClock()
+	wait()
+	for _, node := range nodes {
+		template.Node, template.End = node.Name, readClock()
+		c.workload.history.addOutage(template)
+	}
+}
 
-	lastBackupID := c.createBackup()
-	applyToNodes((*harness.Node).Kill, storageNodes)
-	applyToNodes(c.removeDisk, storageNodes)
-	applyToNodes((*harness.Node).Start, storageNodes)
-	harness.WaitUntil(t, "the controller has noticed the empty disks", func() error {
-		if result := c.TryCLI("backup", "restore", lastBackupID, "--all", "--dry-run"); result.ExitCode != 0 {
-			return fmt.Errorf("dry run of the restore: %+v", result)
+// waitForDetection is waitForProgress, but lasts until `status` must have noticed a fault that preceded the call.
+func (c *loadedCluster) waitForDetection(event string) {
+	c.t.Helper()
+	deadline := time.Now().Add(detectionTime + 4*time.Second)
+	c.waitForProgress(event)
+	time.Sleep(time.Until(deadline))
+}
+
+func (c *loadedCluster) waitUntilSafeToStop(nodes ...*harness.Node) {
+	c.t.Helper()
+	arguments := []string{"node", "safe-to-stop"}
+	for _, node := range nodes {
+		arguments = append(arguments, node.Name)
+	}
+	c.waitForCommand(arguments...)
+}
+
+func (c *loadedCluster) waitForCommand(arguments ...string) {
+	c.t.Helper()
+	harness.WaitUntil(c.t, fmt.Sprint(arguments, " succeeds"), func() error {
+		if result := c.TryCLI(arguments...); result.ExitCode != 0 {
+			return fmt.Errorf("result = %+v", result)
 		}
 		return nil
 	})
-	c.RunCLI("backup", "restore", lastBackupID, "--all", "--yes")
-	c.RunCLI("backup", "restore", firstBackupID, "--all", "--yes")
-	harness.RequireNoError(t, c.workload.reread(t.Context(), true))
-	requireViolations(t, checkRecord(c.workload.history, c.trust))
-	requireViolations(t, c.inspectDisks())
-}
-
-// TestPromisesHoldAcrossKeyLeaderChanges includes a deposed leader that is the only key
-// node that one gateway reaches, while its successor acknowledges erasures.
-func TestPromisesHoldAcrossKeyLeaderChanges(t *testing.T) {
-	t.Parallel()
-	c, roundCount := startLoadedCluster(t), 1
-	if harness.IsLongRun() {
-		roundCount = 10
-	}
-	for range roundCount {
-		leader := c.FindKeyLeader()
-		followers := slices.DeleteFunc(c.ListNodes(wire.RoleKey), func(node *harness.Node) bool { return node == leader })
-		c.Network.Partition([]*harness.Node{leader, c.GetNode("gateway-3")}, append(followers, c.GetNode("gateway-1"), c.GetNode("gateway-2")))
-		// The next leader's fences would hide a key that the deposed leader released.
-		c.Network.Partition(followers, c.ListNodes(wire.RoleStorage))
-		c.waitForPurges("the key leader and a gateway are cut off from the other key nodes and gateways")
-		c.Network.Heal()
-		c.waitForRepair()
-
-		leader = c.FindKeyLeader()
-		leader.Pause()
-		c.waitForPurges("the key leader is paused")
-		leader.Resume()
-		c.waitForRepair()
-
-		leader = c.FindKeyLeader()
-		leader.Kill()
-		c.waitForPurges("the key leader is killed")
-		harness.CopyDirectory(t, leader.DataDirectory, filepath.Join(c.oldDisks, leader.Name))
-		c.waitForRepair()
-	}
-	harness.RequireNoError(t, c.stopLoad())
-	requireViolations(t, checkRecord(c.workload.history, c.trust))
-	requireViolations(t, c.inspectDisks())
-}
-
-func TestRestoreReplacesCachedObjects(t *testing.T) {
-	t.Parallel()
-	const userID = "halina"
-	cluster := &loadedCluster{Cluster: harness.Start(t, harness.Options{GatewayCount: 1}), t: t}
-	c := &client{credentials: credentials{cluster.AccessKey.ID, cluster.AccessKey.Secret}, endpoint: cluster.ListEndpoints()[0], history: newRecord()}
-	requireDigests := func(expected map[string]string) {
-		t.Helper()
-		for name, digest := range expected {
-			for range 4 {
-				if e := c.retryRequest(t.Context(), operationGet, userID, name); e.Digest != digest || e.Defect != "" {
-					t.Fatalf("%s: digest = %q with defect %q, expected %q", e, e.Digest, e.Defect, digest)
-				}
-			}
-		}
-	}
-	writeAndRead := func(kind operation, note, photo []byte) map[string]string {
-		digests := map[string]string{}
-		for name, body := range map[string][]byte{"note": note, "photo": photo} {
-			harness.WaitUntil(t, "the write of "+name+" succeeds", func() error {
-				e := c.sendRequest(t.Context(), kind, userID, name, body)
-				if digests[name] = e.Digest; !e.isSuccess() {
-					return fmt.Errorf("%s %s", e, e.Error)
-				}
-				return nil
-			})
-		}
-		requireDigests(digests)
-		return digests
-	}
-	cluster.CreateUsers(userID)
-	original := writeAndRead(operationPut, []byte("original"), generateText("original", 2<<20))
-	backupID := cluster.createBackup()
-	writeAndRead(operationPut, []byte("replaced"), generateText("replaced", 2<<20))
-	cluster.RunCLI("backup", "restore", backupID, "--all", "--overwrite", "--yes")
-	requireDigests(original)
-	writeAndRead(operationDelete, nil, nil)
-	cluster.RunCLI("backup", "restore", backupID, "--all", "--yes")
-	requireDigests(original)
-	cluster.EraseUsers(userID)
-	cluster.RunCLI("backup", "restore", backupID, "--all", "--overwrite", "--yes")
-	requireDigests(map[string]string{"note": absentDigest, "photo": absentDigest})
-}
-
-// TestCheckerReportsBrokenAssumptions does what the documents forbid: it copies
-// the seal stores, and later rolls the whole cluster back.
-func TestCheckerReportsBrokenAssumptions(t *testing.T) {
-	t.Parallel()
-	c := startLoadedCluster(t)
-	allNodes := c.ListNodes(wire.AllRoles)
-	copies := map[string]string{c.Directory: filepath.Join(c.oldDisks, "cluster"), c.SealDirectory: filepath.Join(c.oldDisks, "seal")}
-	applyToNodes((*harness.Node).Pause, allNodes)
-	applyToNodes((*harness.Node).Freeze, allNodes)
-	for original, duplicate := range copies {
-		harness.CopyDirectory(t, original, duplicate)
-	}
-	applyToNodes((*harness.Node).Resume, allNodes)
-	c.waitForProgress("the cluster is copied")
-	harness.RequireNoError(t, c.stopLoad())
-	requireViolations(t, checkRecord(c.workload.history, c.trust))
-
-	logLine, err := json.Marshal(map[string][]byte{"body": getCommonBody(c.workload.history.Marker)})
-	harness.RequireNoError(t, err)
-	harness.RequireNoError(t, os.WriteFile(filepath.Join(c.oldDisks, "debug.log"), logLine, 0o600))
-	requireViolations(t, c.inspectDisks(), promiseUnreadable, promiseCiphertext)
-
-	for original, duplicate := range copies {
-		harness.CopyDirectory(t, duplicate, original)
-	}
-	c.waitForRepair()
-	harness.RequireNoError(t, c.workload.reread(t.Context(), false))
-	requireViolations(t, checkRecord(c.workload.history, c.trust), promiseDurability, promiseUnreadable, promiseRacingWrite, promiseReceipt)
 }

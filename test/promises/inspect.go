@@ -19,16 +19,20 @@ const (
 	evidenceFiles       = "files searched for user data"
 )
 
-// inspectFiles checks P2 and P5 on the files of stopped nodes. paths must include
-// every seal store.
-func inspectFiles(ctx context.Context, history *record, executable string, paths []string) (*report, error) {
+// inspectFiles checks P2 and P5 on the files of stopped nodes. paths and tpmDevices must
+// include every seal store.
+func inspectFiles(ctx context.Context, history *record, executable string, paths, tpmDevices []string) (*report, error) {
 	r := newReport()
 	for _, root := range paths {
 		if err := r.searchForUserData(root, listPatterns(history.Marker)); err != nil {
 			return nil, err
 		}
 	}
-	err := r.auditUsers(ctx, history.groupByUser(), executable, paths)
+	var auditArguments []string
+	for _, device := range tpmDevices {
+		auditArguments = append(auditArguments, "--tpm="+device)
+	}
+	err := r.auditUsers(ctx, history.groupByUser(), executable, append(auditArguments, paths...))
 	r.requireEvidence(promiseUnreadable, evidenceErasedUsers)
 	r.requireEvidence(promiseCiphertext, evidenceFiles)
 	return r, err
@@ -64,12 +68,12 @@ func (r *report) searchForUserData(root string, patterns [][]byte) error {
 	})
 }
 
-func (r *report) auditUsers(ctx context.Context, users map[string]*userHistory, executable string, paths []string) error {
+func (r *report) auditUsers(ctx context.Context, users map[string]*userHistory, executable string, arguments []string) error {
 	command := exec.CommandContext(ctx, executable, "audit", "--json")
 	for userID := range users {
 		command.Args = append(command.Args, "--user="+userID)
 	}
-	command.Args, command.Stderr = append(command.Args, paths...), os.Stderr
+	command.Args, command.Stderr = append(command.Args, arguments...), os.Stderr
 	output, err := command.Output()
 	if err != nil && len(output) == 0 { // An inconclusive verdict has exit status 1 and a report.
 		return fmt.Errorf("run %s audit: %w", executable, err)

@@ -4,7 +4,7 @@
 // It shares no code with the product or its other tests: it has its own request
 // signer, receipt verifier and consistency check, and imports only the standard
 // library. Credentials come from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, and
-// need the permissions read, write, erase and hold, and no erasure quota.
+// need the permissions read, write, erase, hold and audit, and no erasure quota.
 package main
 
 import (
@@ -21,12 +21,12 @@ import (
 
 const usage = `Usage: promises COMMAND --record FILE [flags]
 
-  run --endpoints URL,... --trust FILE
+  run --endpoints URL,... --trust FILE [--nodes NAME=URL,...]
         Send load and an erasure wave until --duration or a signal, read everything
         back, write the record and check it.
   reread --endpoints URL,... --trust FILE [--restored]
         Read everything back again, extend the record and check it.
-  inspect --shredstore BINARY PATH...
+  inspect --shredstore BINARY [--tpm DEVICE]... PATH...
         Search the files for the record's user data, and run 'audit' over them.
 `
 
@@ -35,7 +35,7 @@ type options struct {
 	recordPath, trustPath, executable string
 	duration                          time.Duration
 	isRestored                        bool
-	paths                             []string
+	paths, tpmDevices                 []string
 }
 
 func main() {
@@ -54,6 +54,11 @@ func main() {
 	flags.IntVar(&o.workload.uploadersPerEndpoint, "uploaders", 0, "further clients of each gateway that only add photos, at up to 6 MiB/s each")
 	flags.IntVar(&o.workload.purgeSize, "purge-size", 20, "users that each gateway creates and erases in one batch, 1 to 1000")
 	flags.DurationVar(&o.workload.finishTimeout, "finish-timeout", 10*time.Minute, "limit for the last receipts and reads")
+	flags.Func("nodes", "NAME=URL of each node's metrics listener, comma-separated; status is checked against their outages", o.parseNodes)
+	flags.Func("tpm", "a TPM device that holds a seal store; repeatable", func(device string) error {
+		o.tpmDevices = append(o.tpmDevices, device)
+		return nil
+	})
 	flags.BoolVar(&o.isRestored, "restored", false, "a backup was restored, so deleted objects may exist again")
 	_ = flags.Parse(os.Args[min(2, len(os.Args)):]) // exits on an error
 	isPurgeSizeValid := o.workload.purgeSize >= 1 && o.workload.purgeSize <= maxPurgeSize
@@ -74,6 +79,18 @@ func main() {
 	}
 }
 
+func (o *options) parseNodes(list string) error {
+	o.workload.metricsURLs = map[string]string{}
+	for node := range strings.SplitSeq(list, ",") {
+		name, metricsURL, _ := strings.Cut(node, "=")
+		if !strings.HasPrefix(metricsURL, "http://") {
+			return fmt.Errorf("node is %q, expected NAME=http://HOST:PORT", node)
+		}
+		o.workload.metricsURLs[name] = metricsURL
+	}
+	return nil
+}
+
 func (o *options) runCommand(ctx context.Context, command string) (*report, error) {
 	switch command {
 	case "run":
@@ -92,7 +109,7 @@ func (o *options) runCommand(ctx context.Context, command string) (*report, erro
 		if err != nil {
 			return nil, err
 		}
-		return inspectFiles(ctx, history, o.executable, o.paths)
+		return inspectFiles(ctx, history, o.executable, o.paths, o.tpmDevices)
 	}
 	return nil, fmt.Errorf("command is %q, expected run, reread or inspect", command)
 }

@@ -24,8 +24,12 @@ const (
 	operationSchedule         operation = "schedule"
 	operationCancel           operation = "cancel"
 	operationHold             operation = "hold"
+	operationRelease          operation = "release"
+	operationSuspend          operation = "suspend"
 	operationGetSchedule      operation = "get-schedule"
 	operationListHeldVersions operation = "list-held-versions"
+
+	operationSetLifecycle operation = "set-lifecycle"
 )
 
 // exchange is one request and its reply.
@@ -46,6 +50,11 @@ type exchange struct {
 	Defect string `json:"defect,omitempty"`
 	// Digest is the MD5 of the object body that was sent or received, or of a purge's receipts.
 	Digest string `json:"digest,omitempty"`
+	// IfMatch is the digest that a conditional put must replace.
+	IfMatch string `json:"if_match,omitempty"`
+	// A listing covers the names after After and, if IsTruncated, up to its last one.
+	After       string `json:"after,omitempty"`
+	IsTruncated bool   `json:"truncated,omitempty"`
 	// Listing maps object names to ETags.
 	Listing map[string]string `json:"listing,omitempty"`
 	Receipt json.RawMessage   `json:"receipt,omitempty"`
@@ -78,6 +87,9 @@ type record struct {
 	// RestoredAt is the time from which a restore may have undone deletions.
 	RestoredAt int64       `json:"restored_at,omitempty"`
 	Exchanges  []*exchange `json:"exchanges"`
+	// HealthReports are what the cluster said about itself, and Outages what was true.
+	HealthReports []*healthReport `json:"health_reports,omitempty"`
+	Outages       []outage        `json:"outages,omitempty"`
 
 	mutex sync.Mutex
 	// verifiedDigests holds the Digest of each purge whose receipts were verified.
@@ -137,7 +149,7 @@ type userHistory struct {
 	exchanges                                    []*exchange
 	erasureSentAt, erasureAckedAt, receiptSeenAt int64
 	purgeSize                                    int
-	// prevention is the acknowledged cancellation or hold of a scheduled erasure, if any.
+	// prevention is the acknowledged cancellation or unreleased hold of a scheduled erasure, if any.
 	prevention *exchange
 }
 

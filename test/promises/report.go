@@ -17,6 +17,10 @@ const (
 	promiseCiphertext  promise = "P5"
 	// promiseInterface is that every reply is well formed and has a documented status.
 	promiseInterface promise = "API"
+	// promiseHealth is that `status` and `safe-to-stop` agree with the state of the nodes.
+	promiseHealth promise = "health"
+	// promiseSuspension is that exactly the suspended users get 403.
+	promiseSuspension promise = "suspension"
 
 	maxPrintedViolations = 10
 )

@@ -10,7 +10,7 @@ import (
 )
 
 // Each user of this file gets one scheduled erasure, and may get a cancellation or a
-// hold, which is never released. If either is acknowledged, the user counts as live,
+// hold. If either is acknowledged, and the hold is not released, the user counts as live,
 // so every other check reports a 410 or a lost object.
 
 const (
@@ -26,6 +26,7 @@ const (
 var scheduleTargets = map[operation]string{
 	operationSchedule: erasuresPath, operationCancel: "/_shredstore/v1/erasure-cancellations",
 	operationHold: "/_shredstore/v1/holds", operationGetSchedule: "/_shredstore/v1/schedules",
+	operationRelease: "/_shredstore/v1/hold-releases", operationSuspend: erasuresPath,
 }
 
 // scheduleReply is what a reply says about the erasure or hold of one user.
@@ -51,16 +52,32 @@ func (w *workload) scheduleErasure(ctx context.Context, c *client) {
 	case rand.N(3) == 0:
 		c.retryRequest(ctx, operationCancel, u.id, "")
 	case rand.N(2) == 0:
-		c.retryRequest(ctx, operationHold, u.id, "")
-		c.sendRequest(ctx, operationPut, u.id, formatObjectName(w.history.Marker, 1), generateBody(w.history.Marker))
+		w.holdUser(ctx, c, u.id)
+	}
+}
+
+func (w *workload) holdUser(ctx context.Context, c *client, userID string) {
+	isUnambiguous := c.sendRequest(ctx, operationHold, userID, "", nil).isSuccess()
+	if !isUnambiguous {
+		c.retryRequest(ctx, operationHold, userID, "")
+	}
+	c.sendRequest(ctx, operationPut, userID, formatObjectName(w.history.Marker, 1), generateBody(w.history.Marker))
+	if isUnambiguous && rand.N(3) == 0 {
+		c.retryRequest(ctx, operationRelease, userID, "")
 	}
 }
 
 func buildScheduleBody(e *exchange) []byte {
-	if e.Operation != operationSchedule {
-		return fmt.Appendf(nil, `{"users": [%q]}`, e.User)
+	formatDueTime := func(delay time.Duration) string {
+		return time.Unix(0, e.Start).Add(delay).UTC().Format(time.RFC3339Nano)
 	}
-	return fmt.Appendf(nil, `{"users": [%q], "not_before": %q}`, e.User, time.Unix(0, e.Start).Add(scheduleDelay).UTC().Format(time.RFC3339Nano))
+	switch e.Operation {
+	case operationSchedule:
+		return fmt.Appendf(nil, `{"users": [%q], "not_before": %q}`, e.User, formatDueTime(scheduleDelay))
+	case operationSuspend:
+		return fmt.Appendf(nil, `{"users": [%q], "not_before": %q, "suspend": true}`, e.User, formatDueTime(suspensionDelay))
+	}
+	return fmt.Appendf(nil, `{"users": [%q]}`, e.User)
 }
 
 func parseScheduleReply(e *exchange, reply []byte) error {
@@ -96,6 +113,9 @@ func (u *userHistory) applySchedule() {
 			u.prevention = e
 		}
 	}
+	if releaseSentAt, _ := u.getRequestTimes(operationRelease); releaseSentAt != never && u.prevention != nil {
+		u.prevention, dueAt = nil, max(dueAt, releaseSentAt)
+	}
 	if u.prevention == nil {
 		u.erasureSentAt = min(u.erasureSentAt, dueAt)
 	}
@@ -106,6 +126,29 @@ func probePrevention(ctx context.Context, c *client, prevention *exchange) {
 	if prevention.Operation == operationHold {
 		c.retryRequest(ctx, operationListHeldVersions, prevention.User, "")
 	}
+}
+
+// checkDueErasure requires a receipt for an acknowledged schedule that nothing prevents.
+func (r *report) checkDueErasure(user *userHistory) {
+	switch {
+	case user.findSuccess(operationSchedule) == nil || user.prevention != nil:
+	case user.receiptSeenAt == never:
+		r.addViolation(promiseReceipt, "%s: the erasure got no receipt", user.findSuccess(operationSchedule))
+	case user.findSuccess(operationRelease) != nil:
+		r.addEvidence(promiseReceipt, "erasures with a receipt after the release of their hold")
+	default:
+		r.addEvidence(promiseReceipt, "scheduled erasures with a receipt, none early")
+	}
+}
+
+// findSuccess returns the first acknowledged request of kind, or nil.
+func (u *userHistory) findSuccess(kind operation) *exchange {
+	for _, e := range u.exchanges {
+		if e.Operation == kind && e.isSuccess() {
+			return e
+		}
+	}
+	return nil
 }
 
 func (r *report) checkPrevention(user *userHistory, commonDigest string, restoredAt int64) {

@@ -28,6 +28,8 @@ type workloadConfig struct {
 	uploadersPerEndpoint int
 	purgeSize            int
 	finishTimeout        time.Duration
+	// metricsURLs maps the name of each node whose outages are observed to its metrics listener.
+	metricsURLs map[string]string
 }
 
 // workload binds each of its goroutines to one gateway, so that a gateway that
@@ -41,7 +43,10 @@ type workload struct {
 	// and to usersWithReceipt when a gateway has returned her receipt.
 	permanentUsers, temporaryUsers, erasedUsers, usersWithReceipt appendOnlyList[*user]
 	// purgedUsers holds the last user of each batch whose erasure was acknowledged.
-	purgedUsers appendOnlyList[*user]
+	purgedUsers    appendOnlyList[*user]
+	contendedPairs appendOnlyList[*contendedPair]
+	// canSuspend is set once the cluster has reported a version with suspensions.
+	canSuspend atomic.Bool
 }
 
 func newWorkload(config workloadConfig, history *record) *workload {
@@ -87,6 +92,9 @@ func (w *workload) run(ctx context.Context, stop <-chan struct{}) error {
 		// it had cached when the fault began.
 		startLoop(requestInterval, newListFollower(&w.usersWithReceipt, func(u *user) { w.probeErasedUser(loadContext, c, u.id) }))
 		startLoop(waveInterval, func() { w.scheduleErasure(loadContext, c) })
+		startLoop(2*waveInterval, func() { w.suspendUser(loadContext, c, &loops) })
+		startLoop(healthInterval, func() { loops.Go(func() { w.requestHealthReport(loadContext, c) }) })
+		startLoop(2*requestInterval, func() { w.updateContendedPair(loadContext, c, &loops) })
 		startLoop(photoInterval, func() { w.sendPhotoRequests(loadContext, c) })
 		startLoop(waveInterval, func() { purgeQueue = w.advancePurge(loadContext, c, purgeQueue, &loops) })
 		startLoop(waveInterval, func() {
@@ -94,6 +102,9 @@ func (w *workload) run(ctx context.Context, stop <-chan struct{}) error {
 				probePurge(loadContext, c.withPurgeSize(w.purgeSize), u.id)
 			}
 		})
+	}
+	for name, metricsURL := range w.metricsURLs {
+		loops.Go(func() { w.history.observeOutages(name, metricsURL, stop) })
 	}
 	<-stop
 	defer time.AfterFunc(w.finishTimeout, cancel).Stop()
@@ -119,6 +130,9 @@ func (w *workload) newUser() *user {
 func (w *workload) createUser(ctx context.Context, c *client, list *appendOnlyList[*user]) *user {
 	u := w.newUser()
 	c.retryRequest(ctx, operationCreate, u.id, "")
+	if rand.N(3) == 0 {
+		c.retryRequest(ctx, operationSetLifecycle, u.id, "")
+	}
 	list.addItem(u)
 	return u
 }
@@ -172,6 +186,8 @@ func (w *workload) sendRandomRequest(ctx context.Context, c *client) {
 		w.createObject(ctx, c, u)
 	case percentile < 45:
 		c.sendRequest(ctx, operationPut, u.id, target.name, generateBody(w.history.Marker))
+	case percentile < 48:
+		c.sendExchange(ctx, &exchange{Operation: operationList, User: u.id, After: u.objects.chooseItem(2 * listingPageSize).name}, nil)
 	case percentile < 53:
 		c.sendRequest(ctx, operationList, u.id, path.Dir(target.name)+"/", nil)
 	case percentile < 57 && !target.wasDeleted.Swap(true):
@@ -219,7 +235,7 @@ func (w *workload) probeErasedUser(ctx context.Context, c *client, userID string
 	c.retryRequest(ctx, operationCreate, userID, "")
 }
 
-// reread fetches every receipt and every live object that the record names, and
+// reread fetches every receipt, listing and live object that the record names, and
 // probes every erased user.
 func (w *workload) reread(ctx context.Context, isRestored bool) error {
 	ctx, cancel := context.WithTimeout(ctx, w.finishTimeout)
@@ -256,6 +272,7 @@ func (w *workload) reread(ctx context.Context, isRestored bool) error {
 		if history.purgeSize > 0 {
 			startTask(func(c *client) { c.withPurgeSize(history.purgeSize).retryRequest(ctx, operationCreate, userID, "") })
 		}
+		startTask(func(c *client) { c.listAllObjects(ctx, userID) })
 		for name := range collectWrites(history.exchanges) {
 			startTask(func(c *client) { c.retryRequest(ctx, operationGet, userID, name) })
 		}
