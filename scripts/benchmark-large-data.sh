@@ -57,7 +57,7 @@ step_preload() {
 	time_command preload run_bench "${data_set[@]}" --setup-only
 	sleep "${SETTLE_SECONDS:-60}"
 	echo "MB on storage-1: $(find "$directory/cluster/storage-1" -type d '(' -name log -o -name packs -o -name index ')' \
-		-execdir du --summarize --block-size 1MB {} + | xargs)"
+		-execdir du --summarize --block-size 1MB {} + | paste --serial)"
 }
 
 # Each user is drawn about once, so nearly every listing is that user's first.
