@@ -38,9 +38,11 @@ type Values struct {
 // NewValues returns the contents of one run.
 func NewValues(config ValuesConfig) *Values {
 	random := rand.NewChaCha8(sha256.Sum256([]byte(config.DataSet)))
+	// The seed comes first, because the length of the pool depends on the workload.
+	seed := random.Uint64()
 	pool := make([]byte, poolOffsetCount+max(config.NoteSizes.MaxBytes, config.PhotoSizes.MaxBytes))
 	_, _ = random.Read(pool) // It never fails.
-	return &Values{config: config, seed: random.Uint64(), runNonce: rand.Uint32(), pool: pool}
+	return &Values{config: config, seed: seed, runNonce: rand.Uint32(), pool: pool}
 }
 
 // GetSize returns the size of all versions of object.
