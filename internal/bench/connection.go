@@ -15,6 +15,8 @@ type connection struct {
 	// endpointNumber selects the endpoint, modulo their count.
 	endpointNumber   int
 	dialFailureCount int
+	// routedEndpoint is the endpoint for which the worker's router counts op.
+	routedEndpoint int
 
 	// http and buffers are unused under a multiplexer.
 	http    httpconn.Conn

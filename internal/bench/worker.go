@@ -39,6 +39,7 @@ type worker struct {
 	// that carry none now.
 	usedCount int
 	idle      idlePool
+	router    router
 
 	nextScheduled time.Time
 	nextOperation operation
@@ -50,7 +51,7 @@ type worker struct {
 // runWorker returns when the phase is over and no operation is in progress.
 func (r *run) runWorker(ctx context.Context, p *phase, s stream) {
 	w := &worker{run: r, phase: p, stream: s, connections: make([]connection, s.maxConnections), nextScheduled: time.Now()}
-	w.idle = newIdlePool(len(r.endpoints))
+	w.idle, w.router = newIdlePool(len(r.endpoints)), newRouter(len(r.endpoints))
 	var err error
 	if w.driver, err = s.newDriver(w); err != nil {
 		r.abort(err)
@@ -104,6 +105,7 @@ func (w *worker) startDueOperations(now time.Time) {
 		index := w.acquireConnection(op)
 		// The swap keeps the reusable memory of both operations.
 		w.connections[index].op, *op = *op, w.connections[index].op
+		w.connections[index].routedEndpoint = w.router.addRequest(w.connections[index].endpointNumber)
 		w.driver.startOperation(index)
 		w.advanceSchedule()
 	}
@@ -127,7 +129,7 @@ func (w *worker) acquireConnection(op *operation) int {
 	w.startCount++
 	needsSpare := w.usedCount < w.stream.warmConnections && w.startCount%warmConnectionStride == 0
 	if w.run.config.RoutesByUser && op.Kind != report.Signup {
-		endpoint := int(w.run.names.getUserNumber(op.object.User)) % len(w.idle.endpointStacks)
+		endpoint := w.router.chooseEndpoint(w.run.names.getUserNumber(op.object.User))
 		if w.idle.hasEndpointConnection(endpoint) && !needsSpare {
 			return w.idle.takeEndpointConnection(endpoint)
 		}
@@ -150,6 +152,7 @@ func (w *worker) addConnection(endpointNumber int) int {
 func (w *worker) releaseConnection(index int) {
 	op := &w.connections[index].op
 	op.deadline = time.Time{}
+	w.router.removeRequest(w.connections[index].routedEndpoint)
 	w.samples = append(w.samples, op.Sample)
 	w.idle.addConnection(index, w.connections[index].endpointNumber)
 }
