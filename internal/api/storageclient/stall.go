@@ -37,6 +37,10 @@ type backlog struct {
 	minLatency time.Duration
 }
 
+func (b *backlog) restartLimit() {
+	b.maxDelay, b.refusedAt, b.hasDrained = minBacklogDelay, time.Now(), false
+}
+
 func (b *backlog) refuseIfExceeded(oldestUnsent time.Time) error {
 	if b.maxDelay == 0 {
 		return nil
@@ -70,7 +74,7 @@ func (p *pipeline[Reply]) refuseIfStalled() error {
 		}
 		return p.backlog.refuseIfExceeded(p.queue[0].createdAt)
 	}
-	p.backlog = backlog{maxDelay: minBacklogDelay, refusedAt: time.Now(), minLatency: p.backlog.minLatency}
+	p.backlog.restartLimit()
 	for _, unsent := range p.queue {
 		unsent.err = errStalled
 		unsent.finish()
@@ -95,6 +99,9 @@ func (p *pipeline[Reply]) observeOutcome(sent *batch[Reply]) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.backlog.observeAnswer(sent.createdAt)
+	if time.Since(sent.createdAt) > maxQueueDelay && p.pacer.pendingCount.Load() >= maxStalledRequests {
+		p.backlog.restartLimit() // Most of a slow partition's queue is in the batches in flight.
+	}
 	p.waitingSince = time.Time{}
 	if len(p.queue) > 0 {
 		p.waitingSince = p.queue[0].createdAt
