@@ -8,6 +8,7 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"encoding/xml"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -161,6 +162,10 @@ func (c *client) completeExchange(ctx context.Context, e *exchange, body []byte)
 	}
 	if err := c.parseReply(e, response.Header, reply); err != nil {
 		e.Defect = err.Error()
+	}
+	if e.Code == "RequestTimeTooSkewed" {
+		e.Status = 0 // A gateway with a wrong clock counts as one that does not answer.
+		return errors.New(e.Code)
 	}
 	return nil
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/sys/testutil"
 	"github.com/harbornote/shredstore/test/harness"
 )
 
@@ -82,7 +83,23 @@ func TestPromisesHoldUnderClockSkew(t *testing.T) {
 			return !slices.ContainsFunc(status.Members, func(member keyapi.MemberStatus) bool { return member.HasWrongClock })
 		})
 	}
-	c.waitForProgress("the clocks step back")
+
+	setClockOffset(t, 20*day, c.GetNode("gateway-2"))
+	c.waitForProgress("a gateway is 20 days ahead")
+	setClockOffset(t, 0, c.GetNode("gateway-2"))
 	c.requireValidRecord(evidenceSuspendedRequests, evidenceCancellations, evidenceHolds)
+
+	// This follows the load, because it makes a gateway cache keys that no client has asked it for.
+	setClockOffset(t, 20*day, c.GetNode("gateway-2"))
+	defaults := []byte(`{"Rules": [{"Status": "Enabled", "Filter": {}, "Expiration": {"Days": 7}}]}`)
+	if !c.workload.clients[0].callAdminRoute(t.Context(), "bucket-defaults", defaults, new(any)) {
+		t.Fatal("setting the default rules failed")
+	}
+	testutil.WaitUntil(t, harness.Timeout, "the gateway that is ahead refuses to apply the rules", func() bool {
+		return bytes.Contains(c.GetNode("gateway-2").ReadLogTail(), []byte("clock differs"))
+	})
+	setClockOffset(t, 0, c.GetNode("gateway-2"))
+	harness.RequireNoError(t, c.workload.reread(t.Context(), false))
+	c.requireValidRecord()
 	requireViolations(t, c.inspectDisks())
 }

@@ -12,6 +12,7 @@ const (
 	// allow 5 s for a hung disk and 4 s since a node's last contact.
 	detectionTime = 9 * time.Second
 
+	evidenceStatusReplies   = "status replies"
 	evidenceReportedOutages = "status replies that showed a node in an outage as down"
 	evidenceRefusedStops    = "safe-to-stop refusals that an outage made necessary"
 )
@@ -32,16 +33,26 @@ func (r *record) findOutages(start, end int64) map[string]*outage {
 }
 
 func (r *report) checkHealthReports(history *record) {
+	isReported := map[string]bool{}
 	for _, h := range history.HealthReports {
+		for _, node := range h.Status.Nodes {
+			isReported[node.Name] = true
+		}
 		r.checkStatus(h, history.findOutages(h.Start-int64(detectionTime), h.End))
 		if h.Verdict != nil {
 			r.checkVerdict(h, slices.Sorted(maps.Keys(history.findOutages(h.VerdictStart, h.VerdictEnd))))
 		}
 	}
+	for _, o := range history.Outages {
+		if !isReported[o.Node] {
+			r.addViolation(promiseHealth, "no status names the node %q, which had an outage", o.Node)
+		}
+	}
+	r.requireEvidence(promiseHealth, evidenceStatusReplies)
 }
 
 func (r *report) checkStatus(h *healthReport, outages map[string]*outage) {
-	r.addEvidence(promiseHealth, "status replies")
+	r.addEvidence(promiseHealth, evidenceStatusReplies)
 	if h.Status.Volumes.Lost > 0 {
 		r.addViolation(promiseHealth, "%s: %d volumes are lost", h, h.Status.Volumes.Lost)
 	}
