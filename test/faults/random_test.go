@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"sync"
 	"testing"
 	"time"
@@ -21,6 +22,10 @@ func (r *run) injectFaults(repeatCount int, faults []fault) {
 	if harness.IsLongRun() {
 		repeatCount *= longRunFactor
 	}
+	r.injectShuffledFaults(repeatCount, faults)
+}
+
+func (r *run) injectShuffledFaults(repeatCount int, faults []fault) {
 	i := &injector{run: r, random: rand.New(rand.NewPCG(r.seed, 1))}
 	i.waitForRepair()
 	for _, index := range i.random.Perm(repeatCount * len(faults)) {
@@ -83,6 +88,18 @@ func TestMixedFaultsWhileReplicasMove(t *testing.T) {
 // The last backup builds on incremental backups that were written during faults.
 // Restoring it over the idle cluster must change no object.
 func TestBackupsDuringFaults(t *testing.T) {
+	if !harness.IsLongRun() {
+		checkBackupsDuringFaults(t)
+		return
+	}
+	// Interrupted backups postpone the deletion of chunks, so one cluster would outgrow the disk.
+	t.Parallel()
+	for round := range longRunFactor {
+		t.Run(strconv.Itoa(round), checkBackupsDuringFaults)
+	}
+}
+
+func checkBackupsDuringFaults(t *testing.T) {
 	r := startRun(t, 3, accelerateMaintenance(t))
 	create := client.BackupRequest{Operation: client.BackupCreate}
 	ctx, stopBackups := context.WithCancel(t.Context())
@@ -92,7 +109,7 @@ func TestBackupsDuringFaults(t *testing.T) {
 			_, _ = r.Client.RunBackupJob(ctx, create, nil) // A fault may fail a backup.
 		}
 	})
-	r.injectFaults(1, slices.Concat(processFaults, diskLossFaults))
+	r.injectShuffledFaults(1, slices.Concat(processFaults, diskLossFaults))
 	stopBackups()
 	r.StopLoad()
 	backups.Wait()
