@@ -143,3 +143,30 @@ func TestGroupsShareOneConfirmationForEachPeer(t *testing.T) {
 		t.Errorf("messageCount = %d, expected 1", messageCount.Load())
 	}
 }
+
+// appliedRead receives only the argument of ObserveApplied.
+type appliedRead struct{ recordedRead }
+
+func (appliedRead) ObserveConfirmation(bool) {}
+
+// Both followers may commit and apply a split before the leader's own disk has synced it.
+func TestParallelReadWaitsForCommittedEntries(t *testing.T) {
+	t.Parallel()
+	cluster := newTestCluster(t, 3, Config{})
+	cluster.commitCommands(1, cluster.nodes...)
+	leader, _ := cluster.waitForLeader(cluster.nodes...)
+	leader.config.Endpoint.RaiseClusterVersion(wire.ClusterVersion3)
+	group, read, started := leader.getGroup(), appliedRead{make(recordedRead, 1)}, make(chan bool)
+	group.enqueueTask(func(r *replica) {
+		state := group.getTermState()
+		state.commitIndex++
+		r.environment.publishTermState(state)
+		started <- group.StartParallelRead(read)
+	})
+	if !<-started || len(read.recordedRead) > 0 {
+		t.Fatal("the read did not wait for a committed entry")
+	}
+	if cluster.commitCommands(1, cluster.nodes...); !<-read.recordedRead {
+		t.Fatal("the read failed after the entry was applied")
+	}
+}
