@@ -26,12 +26,16 @@ A reserve alone would have spent the hour on copies that are discarded when the 
 Merging sparse volumes would rewrite manifests, or add a forwarding entry to every node's map. Opening one again copies nothing, and needs only a new generation. It also reuses the small volumes from the
 time when the cluster was small: 50 TB on 90 nodes are 5,760 volumes with it and 17,892 without, and after eight modelled months 5,760 and 19,188. A fresh 2 PB went from 194,000 to 128,000.
 
+Over five modelled years at 2 PB the count rose by 5,000 a month, because reboots seal open volumes early and no older one is sparse yet. It levelled off at 181,000 in the second year and ended at 184,000,
+1.44 times the fresh count. The map still grew by a factor of 1.8, because retired IDs stay in it.
+
 Reuse does not shrink the count when the live bytes shrink, and a volume keeps a 32-byte entry for every upload that was ever deleted from it.
 
 ## Passes
 
 Heartbeats go through a queue with its own mutex. A pass visits the disks and the active volumes; a sealed, healthy one is only a term in its disks' sums until something about it changes. Every volume
-with a member down is active, so the loss of a zone brings back the full pass. That delays decisions, but no heartbeat.
+with a member down is active, so the loss of a zone brings back the full pass. That delays decisions, but no heartbeat. At 2 PB, single passes with rebalancing took 77 and 89 ms on a
+loaded machine, against 0.5 s before.
 
 ## Stalled moves
 
