@@ -25,12 +25,12 @@ const (
 	// Dialing becomes expensive once half of the 28,000 ephemeral ports are in use.
 	maxEndpointConnections = 12_000
 
-	// A worker is loaded to about 40% of a core by this many 1 KiB requests per second.
-	ratePerWorker = 16_000
+	// A worker is loaded to about 40% of a core by this many empty requests per second.
+	ratePerWorker = 18_000
 	// A request of this size costs twice the CPU of an empty one.
 	bytesPerRequestCost = 8 << 10
 	// Checking a typical listing costs as much as transferring this many bytes.
-	bytesPerListing                = 200 << 10
+	bytesPerListing                = 24 << 10
 	maxMultiplexedBytes            = 48 << 10
 	closedLoopConnectionsPerWorker = 32
 	closedLoopProcessorsPerWorker  = 4
@@ -89,13 +89,13 @@ func (r *run) buildPrimaryStreams(p *phase) []stream {
 	config := &r.config
 	typicalBytes := config.NoteSizes.GetTypicalBytes()
 	connectionCount := cmp.Or(config.Concurrency, config.MaxConnections, r.computeMaxConnections(p.shardRate, typicalBytes))
-	newDriver, costFactor := newGoroutineDriver, 1
+	newDriver, costFactor := newGoroutineDriver, 1.0
 	if config.Store == nil && typicalBytes <= maxMultiplexedBytes && !slices.ContainsFunc(r.endpoints, func(e httpconn.Endpoint) bool { return e.UsesTLS() }) {
-		newDriver, costFactor = newMultiplexerDriver, 1+(typicalBytes+int(config.ListFraction*bytesPerListing))/bytesPerRequestCost
+		newDriver, costFactor = newMultiplexerDriver, 1+(float64(typicalBytes)+config.ListFraction*bytesPerListing)/bytesPerRequestCost
 	}
-	workerCount := int(math.Ceil(p.shardRate * float64(costFactor) / ratePerWorker))
+	workerCount := int(math.Ceil(p.shardRate * costFactor / ratePerWorker))
 	if config.Concurrency > 0 {
-		workerCount = min(config.Concurrency*costFactor/closedLoopConnectionsPerWorker, runtime.GOMAXPROCS(0)/closedLoopProcessorsPerWorker)
+		workerCount = min(config.Concurrency*int(costFactor)/closedLoopConnectionsPerWorker, runtime.GOMAXPROCS(0)/closedLoopProcessorsPerWorker)
 	}
 	workerCount = max(min(workerCount, runtime.GOMAXPROCS(0), connectionCount), 1)
 

@@ -19,7 +19,7 @@ const (
 	// A worker above minTickedRate wakes once per tick instead of once per event.
 	// That saves CPU and adds up to two ticks to the measured latency.
 	minTickedRate = 5000
-	tickInterval  = 250 * time.Microsecond
+	tickInterval  = 500 * time.Microsecond
 	// One operation in warmConnectionStride opens a spare connection, so that a
 	// later latency spike does not cause a burst of TCP handshakes.
 	warmConnectionStride = 12
