@@ -8,6 +8,7 @@
 #   HEADLINE_RATE     writes per second of the headline (default: 125000)
 #   APP_RATE          requests per second of the app workload (default: 125000)
 #   PEAK_RATE         writes per second that count as peak load (default: 150000)
+#   USER_COUNT        users that the scenarios share (default: 1000000)
 #   DURATION_SECONDS  length of each measurement (default: 20)
 #   OUTPUT_DIRECTORY  existing directory that keeps the full reports
 set -euo pipefail
@@ -19,6 +20,7 @@ source "$(dirname "$0")/lib/measure.sh"
 
 peak_rate=${PEAK_RATE:-150000}
 duration_seconds=${DURATION_SECONDS:-20}
+shared_users=(--user-prefix bench-scenarios --users "${USER_COUNT:-1000000}")
 half_load=(--rate $((peak_rate / 2)))
 high_load=(--rate $((peak_rate * 7 / 10)))
 closed_loop=(--concurrency 3072)
@@ -27,13 +29,13 @@ large_objects=(--size 2MiB --concurrency 32 --duration 10s --read-back 200 "${no
 
 # measure [BENCH_ARGUMENT...] varies the standard workload. Scenarios share its users.
 measure() {
-	measure_load "$scenario" --user-prefix bench-scenarios --duration "${duration_seconds}s" --read-back 20000 "$@"
+	measure_load "$scenario" "${shared_users[@]}" --duration "${duration_seconds}s" --read-back 20000 "$@"
 }
 
 # measure_event FUNCTION [BENCH_ARGUMENT...] calls FUNCTION 3 s into the measurement.
 measure_event() {
 	local lead_seconds=8 event_pid
-	run_bench --user-prefix bench-scenarios --setup-only >/dev/null 2>&1
+	run_bench "${shared_users[@]}" --setup-only >/dev/null 2>&1
 	{ sleep $((lead_seconds + 3)) && "$1"; } &
 	event_pid=$!
 	measure --start-at "$(date --utc --date "$lead_seconds seconds" +%FT%T.%NZ)" "${@:2}"
@@ -78,7 +80,7 @@ scenario_closed_loop() { measure "${closed_loop[@]}"; }
 scenario_overload() { measure --rate $((peak_rate * 2)); }
 scenario_wave() { measure "${high_load[@]}"; }
 scenario_no_wave() { measure "${high_load[@]}" "${no_wave[@]}"; }
-scenario_fast_wave() { measure "${high_load[@]}" --user-prefix bench-fast-wave --users 3000000 --erasure-rate 6667; }
+scenario_fast_wave() { measure "${high_load[@]}" --user-prefix bench-fast-wave --users 3000000 --erasure-rate 6667 --signup-rate 100; }
 scenario_one_client() { measure --concurrency 1 --duration 5s --users 1000 --read-fraction 0.5 "${no_wave[@]}"; }
 scenario_hot_user() { measure "${closed_loop[@]}" --distribution hot; }
 scenario_cold_users() { measure "${closed_loop[@]}" --distribution uniform --user-prefix bench-cold --warmup 0s --duration 5s; }
@@ -88,6 +90,7 @@ scenario_reads() { measure "${closed_loop[@]}" --read-fraction 1; }
 scenario_ranges() { measure "${large_objects[@]}" --users 128 --concurrency 256 --read-fraction 1 --range-fraction 1; }
 scenario_large_reads() { measure "${large_objects[@]}" --users 128 --read-fraction 1; }
 scenario_large_writes() { measure "${large_objects[@]}" --users 1000 --overwrite-fraction 0; }
+scenario_medium_writes() { measure "${large_objects[@]}" --users 1000 --overwrite-fraction 0 --size 300KiB --concurrency 128; }
 scenario_signups_and_listings() { measure "${half_load[@]}" --signup-rate 500 --list-rate 100; }
 scenario_photos() { measure "${half_load[@]}" --photo-rate 20; }
 scenario_kill_storage() { node=storage-1 measure_kill; }
@@ -125,7 +128,7 @@ scenario_overload_recovery() {
 }
 
 create_backup() { time_command "full backup" "$binary" backup create --full; }
-scenario_backup() { measure_event create_backup "${half_load[@]}"; }
+scenario_backup() { measure_event create_backup "${high_load[@]}"; }
 
 # The node returns with an empty disk and copies what earlier scenarios wrote.
 scenario_rebuild() {
@@ -135,7 +138,7 @@ scenario_rebuild() {
 	restart_node "$restart_delay_seconds"
 	{ sleep "$restart_delay_seconds" && time_command "rebuild of $node" wait_until_healthy; } &
 	timer_pid=$!
-	measure "${half_load[@]}"
+	measure "${high_load[@]}"
 	wait "$timer_pid"
 }
 
