@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"os"
+	"runtime"
 	"strconv"
 	"strings"
 	"time"
@@ -98,6 +99,10 @@ func (o *benchOptions) runBench(command *cobra.Command, _ []string) error {
 	}
 	progress := console.NewProgressLine(command)
 	o.config.ReportProgress = progress.Update
+	// A collection in the generator counts as the server's latency. The ballast makes
+	// collections rare, and is never resident itself.
+	const ballastBytes = 512 << 20
+	defer runtime.KeepAlive(make([]byte, ballastBytes))
 	result, err := bench.Run(command.Context(), o.config)
 	progress.Clear()
 	if err != nil {
