@@ -21,7 +21,8 @@ const (
 )
 
 // runMonth models a month of a cluster that keeps liveBytes. A step takes a minute, and those in which nothing happens are skipped.
-func (c *testCluster) runMonth(random *rand.Rand, liveBytes uint64) {
+// All nodes are up for uptimeStepCount steps between two reboots.
+func (c *testCluster) runMonth(random *rand.Rand, liveBytes uint64, uptimeStepCount int) {
 	c.stepDuration, c.copyBytesPerSecond = time.Minute, 40e6
 	for _, record := range c.State.ListRecords() {
 		c.resizeVolume(record, uint64(float64(c.sizes[record.ID])*(1-2*monthlyDeletedShare*random.Float64())))
@@ -52,7 +53,7 @@ func (c *testCluster) runMonth(random *rand.Rand, liveBytes uint64) {
 		for _, n := range c.nodes {
 			n.isDown = false
 		}
-		c.runSteps(1)
+		c.runSteps(uptimeStepCount)
 	}
 	c.runSteps(20)
 }
@@ -96,14 +97,21 @@ func (c *testCluster) measureLoss(lostCount, trialCount int) (copysetCount int, 
 
 func TestVolumesAndCopysetsStayBoundedOverMonths(t *testing.T) {
 	t.Parallel()
+	t.Run("at once", func(t *testing.T) { checkBoundsAfterMonths(t, 3, func(*testCluster) {}) })
+	// These reboots leave no time to fill a disk that was replaced in the last month.
+	t.Run("idle after rapid reboots", func(t *testing.T) { checkBoundsAfterMonths(t, 1, func(c *testCluster) { c.runUntilIdle() }) })
+}
+
+func checkBoundsAfterMonths(t *testing.T, uptimeStepCount int, beforeCheck func(*testCluster)) {
+	t.Parallel()
 	const nodeCount, liveBytes = 90, 50e12
 	c, random := newTestCluster(t, nodeCount, 2), rand.New(rand.NewPCG(5, 6))
 	c.fill(liveBytes)
 	freshCount := len(c.State.ListRecords())
 	for range 8 {
-		c.runMonth(random, liveBytes)
+		c.runMonth(random, liveBytes, uptimeStepCount)
 	}
-	c.runUntilIdle() // A disk that was replaced in the last month takes hours to fill.
+	beforeCheck(c)
 	c.requireThreeZones()
 	volumeCount := len(c.State.ListRecords())
 	copysetCount, _, _ := c.measureLoss(0, 0)
@@ -162,7 +170,7 @@ func BenchmarkTwoPetabytes(b *testing.B) {
 			c.fill(liveBytes)
 			c.runSteps(100)
 			for month := range monthCount {
-				c.runMonth(random, liveBytes)
+				c.runMonth(random, liveBytes, 1)
 				copysetCount, _, _ := c.measureLoss(0, 0)
 				b.Logf("month %d: %d volumes, %d copysets, imbalance %v%%", month+1, len(c.State.ListRecords()), copysetCount, math.Round(100*c.measureImbalance()))
 			}

@@ -9,6 +9,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/export"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/storage/engine"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
 
@@ -121,12 +122,22 @@ func TestScanCanCarryOnPastDamagedRecords(t *testing.T) {
 	if records, _ := c.scanAll(storageapi.Scan{User: user}); len(records) != 3 || !bytes.Equal(records[1].Meta, newMeta(newValue(1, 100))) {
 		t.Fatalf("records = %+v, expected three with their Meta", records)
 	}
-	scan := storageapi.Scan{User: user, IncludeValues: true}
-	_, err := c.client.Scan(t.Context(), scan)
-	testutil.RequireError(t, err, wire.ErrCorrupt)
-	scan.ToleratesDamage = true
-	records, _ := c.scanAll(scan)
-	if len(records) != 3 || len(records[0].Meta) == 0 || len(records[1].Meta) != 0 || !bytes.Equal(records[1].Key, newKey(1)) || len(records[2].Meta) == 0 {
-		t.Fatalf("records = %+v, expected three of which only the second lacks Meta", records)
+	// An entry of release 0.3.0 that was damaged before the upgrade has no such copy.
+	stored := c.nodes[0].getReplica().partition
+	testutil.RequireNoError(t, stored.Update(stored.GetAppliedIndex(), func(transaction engine.Transaction) error {
+		entry, err := transaction.Get(user, newKey(1))
+		entry.Meta = nil
+		transaction.Put(user, newKey(1), &entry)
+		return err
+	}))
+	for _, includeValues := range []bool{false, true} {
+		scan := storageapi.Scan{User: user, IncludeValues: includeValues}
+		_, err := c.client.Scan(t.Context(), scan)
+		testutil.RequireError(t, err, wire.ErrCorrupt)
+		scan.ToleratesDamage = true
+		records, _ := c.scanAll(scan)
+		if len(records) != 3 || len(records[0].Meta) == 0 || len(records[1].Meta) != 0 || !bytes.Equal(records[1].Key, newKey(1)) || len(records[2].Meta) == 0 {
+			t.Fatalf("records = %+v, expected three of which only the second lacks Meta", records)
+		}
 	}
 }
