@@ -51,11 +51,19 @@ type filler struct {
 	completed []wire.Range
 	report    TaskResult
 	// These hold the users that are not in fill.Done, and that a request or the sweep has taken.
-	requestedUsers, sweptUsers map[wire.StorageID]bool
+	requestedUsers map[wire.StorageID]bool
+	sweptUsers     map[wire.StorageID]waitSignal
+}
+
+// waitSignal is a context that ends when a user whom the sweep has taken sends a request.
+type waitSignal struct {
+	context.Context
+	cancel context.CancelFunc
 }
 
 func (w *Worker) fillPartition(ctx context.Context, files *taskRepository, task Task) (TaskResult, error) {
-	f := &filler{worker: w, task: task, files: files, requestedUsers: map[wire.StorageID]bool{}, sweptUsers: map[wire.StorageID]bool{}}
+	f := &filler{worker: w, task: task, files: files, requestedUsers: map[wire.StorageID]bool{}, sweptUsers: map[wire.StorageID]waitSignal{}}
+	files.getWaitSignal = f.getWaitSignal
 	err := w.config.Exporter.UseRestoreTarget(ctx, task.Partition, func(ctx context.Context, target export.Target) (err error) {
 		f.target = target
 		if f.fill, err = target.GetFill(ctx); err != nil || !f.fill.IsActive {
@@ -139,15 +147,27 @@ func (f *filler) restoreAllUsers(ctx context.Context) error {
 func (f *filler) claimUser(user wire.StorageID, isRequested bool) bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	signal, isSwept := f.sweptUsers[user]
 	switch {
-	case !f.fill.IsAwaited(user) || f.requestedUsers[user] || (isRequested && f.sweptUsers[user]):
+	case !f.fill.IsAwaited(user) || f.requestedUsers[user]:
+		return false
+	case isRequested && isSwept:
+		signal.cancel()
 		return false
 	case isRequested:
 		f.requestedUsers[user] = true
-	default:
-		f.sweptUsers[user] = true
+	case !isSwept:
+		signal.Context, signal.cancel = context.WithCancel(context.Background())
+		f.sweptUsers[user] = signal
 	}
 	return true
+}
+
+// getWaitSignal requires that the sweep is restoring user.
+func (f *filler) getWaitSignal(user wire.StorageID) context.Context {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.sweptUsers[user].Context
 }
 
 func (f *filler) restoreRequestedUser(ctx context.Context, user wire.StorageID) error {
@@ -247,9 +267,8 @@ func (f *filler) commitCompleted(ctx context.Context) (err error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.fill.Done = wire.JoinRanges(slices.Concat(f.fill.Done, change.Done)...)
-	isDone := func(user wire.StorageID, _ bool) bool { return !f.fill.IsAwaited(user) }
-	maps.DeleteFunc(f.requestedUsers, isDone)
-	maps.DeleteFunc(f.sweptUsers, isDone)
+	maps.DeleteFunc(f.requestedUsers, func(user wire.StorageID, _ bool) bool { return !f.fill.IsAwaited(user) })
+	maps.DeleteFunc(f.sweptUsers, func(user wire.StorageID, _ waitSignal) bool { return !f.fill.IsAwaited(user) })
 	f.files.doneFraction.Store(new(sumFractions(f.fill.Done)))
 	return nil
 }

@@ -40,8 +40,10 @@ type Repositories struct {
 	settings                     wire.ClusterSettings
 	volumes                      *blobclient.Client
 	controller                   *placement.Client
-	limiter, priorityLimiter     *rate.Limiter
+	limiter, priorityLimiter     byteLimiter
 	copySlots, priorityCopySlots *semaphore.Weighted
+	// cancelCopy maps the first blobapi.ChunkID of each running copy to its *context.CancelFunc.
+	cancelCopy sync.Map
 
 	mutex      sync.Mutex
 	byLocation map[string]repository.Repository
@@ -56,7 +58,7 @@ func ServeRepositories(endpoint *transport.Endpoint, settings wire.ClusterSettin
 	r := &Repositories{
 		endpoint: endpoint, settings: settings, volumes: volumes, controller: placement.NewClient(endpoint),
 		byLocation: map[string]repository.Repository{},
-		limiter:    rate.NewLimiter(rate.Inf, limiterBurstBytes), priorityLimiter: rate.NewLimiter(rate.Inf, limiterBurstBytes),
+		limiter:    newByteLimiter(), priorityLimiter: newByteLimiter(),
 		copySlots: semaphore.NewWeighted(maxCopiedChunkCount), priorityCopySlots: semaphore.NewWeighted(maxCopiedChunkCount),
 	}
 	transport.HandleJSON(endpoint, methodCopyPart, wire.RoleStorage, r.servePartCopy)
@@ -117,6 +119,11 @@ func (r *Repositories) fetchAccess(ctx context.Context) (RepositoryAccess, error
 func (r *Repositories) servePartCopy(ctx context.Context, _ transport.Peer, request partCopy) (isAccepted bool, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, partCopyTimeout)
 	defer cancel()
+	// A request is repeated with priority when its user begins to wait.
+	if cancelPrevious, isRepeated := r.cancelCopy.Swap(request.First.ChunkID, &cancel); isRepeated {
+		(*cancelPrevious.(*context.CancelFunc))()
+	}
+	defer r.cancelCopy.CompareAndDelete(request.First.ChunkID, &cancel)
 	access, err := r.fetchAccess(ctx)
 	if err != nil {
 		return false, err
@@ -149,15 +156,32 @@ func (r *Repositories) servePartCopy(ctx context.Context, _ transport.Peer, requ
 	return err == nil, err
 }
 
+// callPartCopy sends request to a node of its volume, and again with priority if its user begins to wait.
+func (r *taskRepository) callPartCopy(ctx context.Context, request partCopy) (isAccepted bool, _ error) {
+	node := r.node.endpoint.To(r.node.volumes.ChooseMemberNode(request.Volume))
+	if r.getWaitSignal == nil || request.HasPriority {
+		return transport.CallJSON[bool](ctx, node, transport.LaneControl, methodCopyPart, request)
+	}
+	if waitSignal := r.getWaitSignal(request.First.User); waitSignal.Err() == nil {
+		callContext, cancel := context.WithCancel(ctx)
+		defer cancel()
+		defer context.AfterFunc(waitSignal, cancel)()
+		isAccepted, err := transport.CallJSON[bool](callContext, node, transport.LaneControl, methodCopyPart, request)
+		if err == nil || waitSignal.Err() == nil {
+			return isAccepted, err
+		}
+	}
+	request.HasPriority = true
+	return transport.CallJSON[bool](ctx, node, transport.LaneControl, methodCopyPart, request)
+}
+
 // delegatePartCopy is a layers.CopyFunc.
 func (r *taskRepository) delegatePartCopy(ctx context.Context, part layers.Part, upload *storageclient.Upload) error {
 	ctx, cancel := context.WithTimeout(ctx, partCopyTimeout)
 	defer cancel()
 	attemptCount := 0
 	return upload.DelegateChunks(ctx, part.FirstChunk, part.ChunkCount, func(volume blobapi.VolumeID, first blobapi.ChunkHeader) error {
-		request := partCopy{HasPriority: r.hasPriority, Part: part, Volume: volume, First: first}
-		node := r.node.endpoint.To(r.node.volumes.ChooseMemberNode(volume))
-		isAccepted, err := transport.CallJSON[bool](ctx, node, transport.LaneControl, methodCopyPart, request)
+		isAccepted, err := r.callPartCopy(ctx, partCopy{HasPriority: r.hasPriority, Part: part, Volume: volume, First: first})
 		attemptCount++
 		switch {
 		case err != nil:

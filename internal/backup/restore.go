@@ -65,7 +65,7 @@ func (r *jobRun) restoreBackup(ctx context.Context) error {
 		if !request.DryRun {
 			waitForImports(ctx)
 		}
-		return err
+		return errors.Join(err, r.getDivergenceError())
 	}
 	if len(result.IncompleteRanges) > 0 {
 		return errors.Join(fmt.Errorf("restored %d objects, but the backup is damaged for some users; an earlier one may help with --range %s: %w",

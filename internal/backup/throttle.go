@@ -7,10 +7,24 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup/repository"
 )
 
 const limiterBurstBytes = 1 << 20
+
+// byteLimiter limits the rate of transfers, which wait for it one at a time.
+type byteLimiter struct {
+	*rate.Limiter
+	turn *semaphore.Weighted
+}
+
+func newByteLimiter() byteLimiter {
+	return byteLimiter{Limiter: rate.NewLimiter(rate.Inf, limiterBurstBytes), turn: semaphore.NewWeighted(1)}
+}
 
 // taskRepository limits the rate at which a task writes and reads, and counts its traffic.
 type taskRepository struct {
@@ -20,6 +34,8 @@ type taskRepository struct {
 	// hasPriority marks the reads for which a user waits. They have a limiter of their own, and take
 	// their bytes from the other one too, without waiting for it, so that other reads yield.
 	hasPriority bool
+	// getWaitSignal, unless nil, returns a context that ends once user waits for the restore.
+	getWaitSignal func(user wire.StorageID) context.Context
 }
 
 // taskProgress is what a running task reports, as in TaskResult.
@@ -41,6 +57,11 @@ func (r *taskRepository) waitForBytes(ctx context.Context, length int) error {
 	if r.hasPriority {
 		limiter = r.node.priorityLimiter
 	}
+	// Files take turns. Interleaved, all that wait would arrive only at the end.
+	if err := limiter.turn.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer limiter.turn.Release(1)
 	for ; length > 0; length -= limiterBurstBytes {
 		if err := limiter.WaitN(ctx, min(length, limiterBurstBytes)); err != nil {
 			return err

@@ -12,7 +12,9 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
 	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/sys/testutil"
 	"github.com/harbornote/shredstore/test/harness"
 )
 
@@ -227,4 +229,46 @@ func TestUsersAreServedDuringRestoreDespiteFailures(t *testing.T) {
 	_, err := d.Client.RunBackupJob(t.Context(), job.Request, nil)
 	harness.RequireNoError(t, err)
 	d.checkObjects()
+}
+
+func TestRecordNodesReadNoPhotoOfARestore(t *testing.T) {
+	t.Parallel()
+	const videoBytes = 60 << 20
+	d := newDataset(t, startSeparateTiers(t, 3), 4)
+	d.putObject(d.userIDs[0], "video", videoBytes)
+	backup := d.createBackup()
+	d.wipeNodes(wire.RoleStorage)
+	d.StartNodes(d.ListNodes(wire.RoleStorage)...)
+	d.restoreLostPartitions(backup)
+	d.checkObjects()
+	for _, node := range d.ListNodes(wire.RoleStorage)[:3] {
+		var readBytes int
+		_, err := fmt.Sscanf(string(testutil.RequireValue(os.ReadFile(fmt.Sprintf("/proc/%d/io", node.PID)))), "rchar: %d", &readBytes)
+		if err != nil || readBytes > videoBytes/2 {
+			t.Errorf("%s read %d bytes from files and sockets to restore %d: %v", node.Name, readBytes, videoBytes, err)
+		}
+	}
+}
+
+func TestLostPartitionsAreRestoredBeforeAndAfterAnUpgradeFinishes(t *testing.T) {
+	t.Parallel()
+	d := newDataset(t, harness.StartPreviousRelease(t, harness.Options{KeyNodeCount: 3, GatewayCount: 1, PartitionCount: partitionCount}), 8)
+	d.putPhotos(d.userIDs)
+	backup, last := d.createBackup(), d.GetNode("storage-3")
+	for _, node := range d.ListNodes(wire.AllRoles) {
+		if node != last {
+			node.Stop()
+			node.UseCurrentRelease()
+			d.StartNodes(node)
+		}
+	}
+	d.wipeStorageNodes(3)
+	d.restoreAndCheck(backup, "--lost-only")
+
+	last.Stop()
+	last.UseCurrentRelease()
+	d.StartNodes(last)
+	d.WaitForKeyStatus("the cluster version is current", func(status keyapi.Status) bool { return status.ClusterVersion == wire.MaxClusterVersion })
+	d.wipeStorageNodes(3)
+	d.restoreAndCheck(backup, "--lost-only")
 }

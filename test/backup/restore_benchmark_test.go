@@ -28,7 +28,7 @@ func BenchmarkRestoreOfEverything(b *testing.B) {
 			}
 			d.limitRate(1 << 30)
 			backup := d.createBackup()
-			for _, bytesPerSecond := range slices.Repeat([]int{16 << 20, 128 << 20}, runCount) {
+			for _, bytesPerSecond := range slices.Repeat([]int{12 << 20, 128 << 20}, runCount) {
 				d.wipeNodes(wire.RoleStorage)
 				d.StartNodes(d.ListNodes(wire.RoleStorage)...)
 				d.limitRate(bytesPerSecond)

@@ -76,12 +76,13 @@ func (s *State) RecordSession(id uint64, session Session) {
 
 func (s *State) encode(buffer []byte) []byte {
 	buffer = wire.AppendUvarint(buffer, storageapi.NewRevision(s.AppliedIndex, 0))
-	if s.Incarnation != 0 {
+	switch {
+	case s.Incarnation != 0:
 		buffer = s.encodeBlobState(s.encodeHistory(append(buffer, incarnationFormatVersion)))
 		buffer = s.Fill.Append(wire.AppendUvarint(buffer, s.Incarnation))
-	} else if s.Generation == 0 && s.Origin == nil && s.ChunkFilePhase == ChunkFilesOpen && len(s.Pins) == 0 {
+	case s.Generation == 0 && s.Origin == nil && s.ChunkFilePhase == ChunkFilesOpen && len(s.Pins) == 0:
 		buffer = append(buffer, initialFormatVersion)
-	} else {
+	default:
 		buffer = s.encodeBlobState(s.encodeHistory(append(buffer, indexFormatVersion)))
 	}
 	buffer = wire.AppendUvarint(wire.AppendUvarint(buffer, s.TombstoneHorizon), s.EvictionIndex)
