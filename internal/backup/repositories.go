@@ -19,6 +19,7 @@ import (
 	"github.com/harbornote/shredstore/internal/backup/layers"
 	"github.com/harbornote/shredstore/internal/backup/repository"
 	"github.com/harbornote/shredstore/internal/replication/transport"
+	"github.com/harbornote/shredstore/internal/sys/wait"
 )
 
 const (
@@ -26,8 +27,8 @@ const (
 	partCopyTimeout = 2 * time.Minute
 	// maxCopiedChunkCount bounds the memory of a node's copies with priority, and that of the others.
 	maxCopiedChunkCount = 128
-	// Each attempt reads the file again, so after maxPartCopyAttempts the leader takes over.
-	maxPartCopyAttempts = 3
+	// partWriteTimeout is how long a file that has been read looks for a volume.
+	partWriteTimeout = 10 * time.Second
 	// accessLifetime is how long a node keeps the controller's RepositoryAccess.
 	accessLifetime = 2 * time.Second
 )
@@ -115,8 +116,8 @@ func (r *Repositories) fetchAccess(ctx context.Context) (RepositoryAccess, error
 	return r.access, nil
 }
 
-// servePartCopy reports whether the volume has accepted every chunk.
-func (r *Repositories) servePartCopy(ctx context.Context, _ transport.Peer, request partCopy) (isAccepted bool, _ error) {
+// servePartCopy returns the volumes that it has tried, the last of which has every chunk.
+func (r *Repositories) servePartCopy(ctx context.Context, _ transport.Peer, request partCopy) ([]blobapi.VolumeID, error) {
 	ctx, cancel := context.WithTimeout(ctx, partCopyTimeout)
 	defer cancel()
 	// A request is repeated with priority when its user begins to wait.
@@ -126,74 +127,78 @@ func (r *Repositories) servePartCopy(ctx context.Context, _ transport.Peer, requ
 	defer r.cancelCopy.CompareAndDelete(request.First.ChunkID, &cancel)
 	access, err := r.fetchAccess(ctx)
 	if err != nil {
-		return false, err
+		return nil, err
 	}
 	files, err := r.openRepository(access)
 	if err != nil {
-		return false, err
+		return nil, err
 	}
 	slots := r.copySlots
 	if request.HasPriority {
 		files, slots = files.withPriority(), r.priorityCopySlots
 	}
 	if err := slots.Acquire(ctx, int64(request.Part.ChunkCount)); err != nil {
-		return false, err
+		return nil, err
 	}
 	defer slots.Release(int64(request.Part.ChunkCount))
 	chunks, err := request.Part.ReadChunks(ctx, files)
 	if err != nil {
-		return false, err
+		return nil, err
 	}
-	var writes errgroup.Group
-	for index, chunk := range chunks {
-		header := request.First
-		header.Index += uint32(index)
-		writes.Go(func() error { return r.volumes.WriteChunk(ctx, request.Volume, header, chunk) })
+	return r.writeChunks(ctx, request, chunks)
+}
+
+// writeChunks may need another volume, because the requested one can fill while the file waits for its turn.
+func (r *Repositories) writeChunks(ctx context.Context, request partCopy, chunks [][]byte) (tried []blobapi.VolumeID, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, partWriteTimeout)
+	defer cancel()
+	for hasFailed := false; ; hasFailed = true {
+		volume, err := r.volumes.SelectVolume(ctx, request.Volume, hasFailed)
+		if err == nil {
+			request.Volume, tried = volume, append(tried, volume)
+			var writes errgroup.Group
+			for index, chunk := range chunks {
+				header := request.First
+				header.Index += uint32(index)
+				writes.Go(func() error { return r.volumes.WriteChunk(ctx, volume, header, chunk) })
+			}
+			err = writes.Wait()
+		}
+		if !errors.Is(err, blobclient.ErrVolumeClosed) || wait.Sleep(ctx, retryDelay) != nil {
+			return tried, err
+		}
 	}
-	if err = writes.Wait(); errors.Is(err, blobclient.ErrVolumeClosed) {
-		return false, nil
-	}
-	return err == nil, err
 }
 
 // callPartCopy sends request to a node of its volume, and again with priority if its user begins to wait.
-func (r *taskRepository) callPartCopy(ctx context.Context, request partCopy) (isAccepted bool, _ error) {
+func (r *taskRepository) callPartCopy(ctx context.Context, request partCopy) ([]blobapi.VolumeID, error) {
 	node := r.node.endpoint.To(r.node.volumes.ChooseMemberNode(request.Volume))
 	if r.getWaitSignal == nil || request.HasPriority {
-		return transport.CallJSON[bool](ctx, node, transport.LaneControl, methodCopyPart, request)
+		return transport.CallJSON[[]blobapi.VolumeID](ctx, node, transport.LaneControl, methodCopyPart, request)
 	}
 	if waitSignal := r.getWaitSignal(request.First.User); waitSignal.Err() == nil {
 		callContext, cancel := context.WithCancel(ctx)
 		defer cancel()
 		defer context.AfterFunc(waitSignal, cancel)()
-		isAccepted, err := transport.CallJSON[bool](callContext, node, transport.LaneControl, methodCopyPart, request)
+		tried, err := transport.CallJSON[[]blobapi.VolumeID](callContext, node, transport.LaneControl, methodCopyPart, request)
 		if err == nil || waitSignal.Err() == nil {
-			return isAccepted, err
+			return tried, err
 		}
 	}
 	request.HasPriority = true
-	return transport.CallJSON[bool](ctx, node, transport.LaneControl, methodCopyPart, request)
+	return transport.CallJSON[[]blobapi.VolumeID](ctx, node, transport.LaneControl, methodCopyPart, request)
 }
 
 // delegatePartCopy is a layers.CopyFunc.
 func (r *taskRepository) delegatePartCopy(ctx context.Context, part layers.Part, upload *storageclient.Upload) error {
 	ctx, cancel := context.WithTimeout(ctx, partCopyTimeout)
 	defer cancel()
-	attemptCount := 0
-	return upload.DelegateChunks(ctx, part.FirstChunk, part.ChunkCount, func(volume blobapi.VolumeID, first blobapi.ChunkHeader) error {
-		isAccepted, err := r.callPartCopy(ctx, partCopy{HasPriority: r.hasPriority, Part: part, Volume: volume, First: first})
-		attemptCount++
-		switch {
-		case err != nil:
-			return err
-		case isAccepted:
+	return upload.DelegateChunks(ctx, part.FirstChunk, part.ChunkCount, func(volume blobapi.VolumeID, first blobapi.ChunkHeader) ([]blobapi.VolumeID, error) {
+		tried, err := r.callPartCopy(ctx, partCopy{HasPriority: r.hasPriority, Part: part, Volume: volume, First: first})
+		if err == nil {
 			r.requestCount.Add(1)
 			r.transferredBytes.Add(part.SizeBytes)
-			return nil
-		case attemptCount < maxPartCopyAttempts:
-			return blobclient.ErrVolumeClosed
-		default:
-			return wire.ErrUnavailable
 		}
+		return tried, err
 	})
 }

@@ -76,31 +76,17 @@ func (w *volumeWriter) waitUntilOpen(ctx context.Context) error {
 func (w *volumeWriter) putChunk(ctx context.Context, index uint32, data []byte) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	return w.writeChunks(ctx, index, 1, func(volume blobapi.VolumeID, header blobapi.ChunkHeader) error {
-		return w.client.volumes.WriteChunk(ctx, volume, header, data)
-	})
-}
-
-// DelegateChunks is PutChunk for count chunks from index on, which write stores in one volume
-// as blobclient.Client.WriteChunk does.
-func (u *Upload) DelegateChunks(ctx context.Context, index, count uint32, write func(blobapi.VolumeID, blobapi.ChunkHeader) error) error {
-	return u.writeChunks(ctx, index, count, write)
-}
-
-func (w *volumeWriter) writeChunks(ctx context.Context, index, count uint32, write func(blobapi.VolumeID, blobapi.ChunkHeader) error) error {
 	header := w.header
 	header.Index = index
 	startedAt := time.Now()
 	for attempt := 0; ; attempt++ {
 		volume, err := w.selectVolume(ctx, attempt > 0)
 		if err == nil {
-			err = write(volume, header)
+			err = w.client.volumes.WriteChunk(ctx, volume, header, data)
 		}
 		switch {
 		case err == nil:
-			for offset := range count {
-				w.recordChunk(index+offset, volume)
-			}
+			w.recordChunk(index, volume)
 			return w.waitUntilOpen(ctx)
 		case errors.Is(err, wire.ErrConflict):
 			return cmp.Or(w.waitUntilOpen(ctx), fmt.Errorf("upload %s expired: %w", header.Upload, wire.ErrUnavailable))
@@ -110,6 +96,30 @@ func (w *volumeWriter) writeChunks(ctx context.Context, index, count uint32, wri
 			return err
 		}
 	}
+}
+
+// DelegateChunks is PutChunk for count chunks from index on, which another node writes. That
+// starts with the given volume, and returns those that it has tried. The last has all chunks.
+// What a failed write leaves in other volumes is found by a sweep.
+func (w *volumeWriter) DelegateChunks(ctx context.Context, index, count uint32, write func(blobapi.VolumeID, blobapi.ChunkHeader) ([]blobapi.VolumeID, error)) error {
+	header := w.header
+	header.Index = index
+	volume, err := w.selectVolume(ctx, false)
+	if err != nil {
+		return err
+	}
+	tried, err := write(volume, header)
+	if err != nil {
+		return err
+	}
+	volume = tried[len(tried)-1]
+	for offset := range count {
+		w.recordChunk(index+offset, volume)
+	}
+	w.mutex.Lock()
+	w.current, w.tried = volume, slices.Compact(slices.Sorted(slices.Values(slices.Concat(w.tried, tried))))
+	w.mutex.Unlock()
+	return w.waitUntilOpen(ctx)
 }
 
 // selectVolume returns the volume for the next write.

@@ -120,6 +120,14 @@ func (p *Partition) holds(user wire.StorageID) bool {
 }
 
 func (p *Partition) checkUser(user wire.StorageID) (configRevision uint64, err error) {
+	if configRevision, err = p.checkUserIsLive(user); err == nil {
+		err = p.checkRestored(user)
+	}
+	return configRevision, err
+}
+
+// checkUserIsLive is checkUser that accepts a user whom the partition's fill awaits.
+func (p *Partition) checkUserIsLive(user wire.StorageID) (configRevision uint64, err error) {
 	switch state := p.users[user]; {
 	case p.isRemoved:
 		return 0, errRemoved
@@ -128,6 +136,6 @@ func (p *Partition) checkUser(user wire.StorageID) (configRevision uint64, err e
 	case state.IsFenced():
 		return 0, wire.ErrErased
 	default:
-		return state.GetRevision(), p.checkRestored(user)
+		return state.GetRevision(), nil
 	}
 }

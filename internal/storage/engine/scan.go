@@ -74,8 +74,11 @@ func (e *Entry) GetStoredBytes() int64 {
 func (p *Partition) startScan(scan *storageapi.Scan) (Page, *cursor, error) {
 	p.mutex.RLock()
 	defer p.mutex.RUnlock()
-	configRevision, err := p.checkUser(scan.User)
-	if isPermitted := scan.IsForRestore && errors.Is(err, storageapi.ErrAwaitingRestore); err != nil && !isPermitted {
+	configRevision, err := p.checkUserIsLive(scan.User)
+	if err == nil && !scan.IsForRestore {
+		err = p.checkRestored(scan.User)
+	}
+	if err != nil {
 		return Page{}, nil, err
 	}
 	if since := scan.Since.Index; since != 0 && (since < p.state.TombstoneHorizon || since > p.state.AppliedIndex) {

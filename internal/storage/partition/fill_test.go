@@ -70,6 +70,7 @@ func TestFillRefusesEarlyRequestsAndLateImports(t *testing.T) {
 	added := f.startNewNode()
 	f.changeVoters(f.nodes[0], f.nodes[1], added)
 	f.selectLeader(added)
+	testutil.RequireValue(f.keyClient.Scan(t.Context(), storageapi.Scan{User: newUser(2), IsForRestore: true}))
 	f.expectAwaited(user)
 	if requested := <-f.target.RequestedUsers(); requested != user {
 		t.Fatalf("requested user = %x, expected %x", requested, user)
