@@ -164,9 +164,9 @@ func (r *run) compareErasures() {
 	}
 }
 
-// compareUser also settles which of u.candidates the user has, once the records are back.
+// compareUser accepts a 503, or any of u.candidates, while the records are lost.
 func (r *run) compareUser(gateway harness.S3Client, u *user) error {
-	timeout, candidates := harness.Timeout, append([]*bucket{u.bucket}, u.candidates...)
+	timeout, candidates := harness.Timeout, []*bucket{u.bucket}
 	if r.areRecordsLost {
 		timeout, candidates = probeTimeout, u.candidates
 	}
@@ -183,34 +183,13 @@ func (r *run) compareUser(gateway harness.S3Client, u *user) error {
 	case err != nil:
 		return nil
 	}
-	matches := slices.DeleteFunc(slices.Clone(candidates), func(b *bucket) bool { return !slices.Equal(actual, r.describeBucket(b)) })
-	if len(matches) == 0 {
-		expected := "503"
-		if len(candidates) > 0 {
-			expected = strings.Join(r.describeBucket(candidates[0]), "\n  ")
-		}
-		return fmt.Errorf("the bucket has\n  %s\nexpected\n  %s", strings.Join(actual, "\n  "), expected)
-	}
-	for _, match := range matches {
-		if err = r.compareContents(gateway, u.id, match); err == nil && !r.areRecordsLost {
-			u.settleCandidates(match, matches)
-		}
-		if err == nil {
-			break
+	expected := []string{"503"}
+	for _, candidate := range candidates {
+		if expected = r.describeBucket(candidate); slices.Equal(actual, expected) {
+			return r.compareContents(gateway, u.id, candidate)
 		}
 	}
-	return err
-}
-
-// settleCandidates makes match the user's bucket. S3 does not show how the held versions of matches differ.
-func (u *user) settleCandidates(match *bucket, matches []*bucket) {
-	u.bucket, u.candidates = match, nil
-	for _, other := range matches {
-		if other != match {
-			u.unreclaimed = slices.Concat(u.unreclaimed, other.heldVersions, match.heldVersions)
-			match.heldVersions = slices.DeleteFunc(match.heldVersions, func(v version) bool { return !slices.Contains(other.heldVersions, v) })
-		}
-	}
+	return fmt.Errorf("the bucket has\n  %s\nexpected\n  %s", strings.Join(actual, "\n  "), strings.Join(expected, "\n  "))
 }
 
 const (

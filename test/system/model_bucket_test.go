@@ -156,7 +156,9 @@ func (b *bucket) addVersion(v version, isHeld bool) {
 	if versions := b.objects[v.key]; len(versions) > 0 {
 		versions[len(versions)-1].noncurrentAt, versions[len(versions)-1].isExpiryMarker = v.writtenAt, false
 	}
-	if b.versioning != versioningEnabled {
+	current := b.getCurrentVersion(v.key)
+	expiresVersionWithID := v.isExpiryMarker && b.versioning != "" && current.id != nullVersionID
+	if b.versioning != versioningEnabled && !expiresVersionWithID {
 		v.id = nullVersionID
 		b.removeVersions(v.key, isHeld, func(old version) bool { return old.id == nullVersionID })
 	}

@@ -29,13 +29,14 @@ type user struct {
 	*bucket
 	// candidates holds what interrupted restores may have left while the records are lost.
 	candidates []*bucket
+	// writtenOverBackupID is the backup of the unfinished restore after which the user has written.
+	writtenOverBackupID string
 	// unreclaimed holds the expired and the released versions, which storage frees at a time of its own.
 	// Until then a new hold may keep one, and a restore may report that its blob is lost.
 	unreclaimed []version
-	// unmounted is the bucket on data directories that were replaced, and can return.
-	unmounted *bucket
-	// changedKeys holds the keys that changed since then. The empty key stands for the settings.
-	changedKeys map[string]bool
+	history
+	// unmounted is nil unless the user has a bucket on data directories that can return.
+	unmounted *unmountedBucket
 }
 
 func isUnreadable(v version) bool { return v.blob != blobIntact }
@@ -109,6 +110,8 @@ type model struct {
 
 	// areRecordsLost holds from the loss of every partition until a restore has finished.
 	areRecordsLost bool
+	// interruptedBackupIDs holds the backup of each restore that was interrupted meanwhile.
+	interruptedBackupIDs []string
 	// hasUnmountedRecords and hasReturnedRecords say where user.unmounted is.
 	hasUnmountedRecords, hasReturnedRecords bool
 	hasUnmountedBlobs                       bool
@@ -141,7 +144,11 @@ func (m *model) advanceTime(now time.Time) {
 				*u = user{id: u.id, existed: u.existed, isErased: true, bucket: newBucket()}
 			}
 		}
+		unexpired := u.clone()
 		u.expireVersions(m.getEffectiveSettings(u.bucket).rule, previous, now)
+		for key := range unexpired.objects {
+			u.expiredKeys[key] = u.expiredKeys[key] || !u.hasSameObject(unexpired, key)
+		}
 		if !u.isHeld {
 			u.unreclaimed, u.heldVersions = append(u.unreclaimed, u.heldVersions...), nil
 		}
@@ -177,7 +184,11 @@ func (m *model) setMinimumDelay(delay time.Duration) {
 // changeBlobStates gives every blob in the state from the state to.
 func (m *model) changeBlobStates(from, to blobState) {
 	for _, u := range m.users {
-		for _, b := range []*bucket{u.bucket, cmp.Or(u.unmounted, newBucket()), {heldVersions: u.unreclaimed}} {
+		buckets := []*bucket{u.bucket, {heldVersions: u.unreclaimed}}
+		if u.unmounted != nil {
+			buckets = append(buckets, u.unmounted.bucket)
+		}
+		for _, b := range buckets {
 			for _, v := range b.listBlobs() {
 				if v.blob == from {
 					v.blob = to
@@ -245,13 +256,13 @@ func (m *model) readBackup(u *user, saved *bucket) *bucket {
 	return restored
 }
 
-// restoreBucket applies the table in docs/backups.md to b, whose partition is intact.
-func (m *model) restoreBucket(u *user, b, saved *bucket, options restoreOptions) {
-	restored := m.readBackup(u, saved)
+// restoreBucket applies the table in docs/backups.md to u, whose partition is intact.
+func (m *model) restoreBucket(u *user, saved *bucket, options restoreOptions) {
+	b, restored := u.bucket, m.readBackup(u, saved)
 	for key, versions := range restored.objects {
 		isKept := len(b.objects[key]) > 0 && !options.overwrites
 		if !options.isLostOnly && !isKept && strings.HasPrefix(key, options.prefix) {
-			u.replaceObject(b, key, versions)
+			u.replaceObject(key, versions)
 			u.changedKeys[key] = true
 		}
 	}
@@ -264,45 +275,17 @@ func (m *model) restoreBucket(u *user, b, saved *bucket, options restoreOptions)
 		b.heldVersions = append(b.heldVersions, restored.heldVersions...)
 	}
 	for _, v := range b.listUnreadableBlobs() {
-		if saved.hasBlobOf(*v) && strings.HasPrefix(v.key, options.prefix) {
+		if saved.hasBlobOf(*v) {
 			v.blob = blobIntact
 		}
 	}
 }
 
-// replaceObject replaces all versions of key in b.
-func (u *user) replaceObject(b *bucket, key string, versions []version) {
-	b.removeVersions(key, u.isHeld, func(version) bool { return true })
+// replaceObject replaces all versions of key.
+func (u *user) replaceObject(key string, versions []version) {
+	u.removeVersions(key, u.isHeld, func(version) bool { return true })
 	if len(versions) > 0 {
-		b.objects[key] = versions
-	}
-}
-
-// loseRecords empties every bucket. If canReturn is set, the data directories were only unmounted.
-func (m *model) loseRecords(canReturn bool) {
-	m.areRecordsLost, m.hasUnmountedRecords, m.hasReturnedRecords = true, canReturn, false
-	for _, u := range m.users {
-		u.unmounted, u.bucket, u.changedKeys = u.bucket, newBucket(), map[string]bool{}
-	}
-}
-
-// recoverReturnedRecords repeats what only the returned replicas have, and undoes no later change.
-func (m *model) recoverReturnedRecords() {
-	for _, u := range m.listUsers(func(u *user) bool { return u.isLive() && u.unmounted != nil }) {
-		returned := m.readBackup(u, u.unmounted)
-		for _, key := range objectKeys {
-			isEqual := slices.EqualFunc(u.objects[key], returned.objects[key], func(a, b version) bool {
-				return a.writeNumber == b.writeNumber && a.isTagged == b.isTagged
-			})
-			if !u.changedKeys[key] && !isEqual {
-				u.replaceObject(u.bucket, key, returned.objects[key])
-			}
-			u.changedKeys[key] = true
-		}
-		if !u.changedKeys[""] && returned.hasSettings {
-			u.settings, u.hasSettings = returned.settings, true
-		}
-		u.heldVersions = append(u.heldVersions, returned.heldVersions...)
+		u.objects[key] = versions
 	}
 }
 

@@ -130,6 +130,7 @@ func startRun(t *testing.T, executable string, seed uint64, steps []step) *run {
 	r.runCLI(0, "policy --backup-interval 0 --repair-delay 5s --yes")
 	// From 01:00, only the step that passes days reaches a midnight.
 	r.clock.advanceTime(time.Until(roundUpToMidnight(time.Now()).Add(time.Hour)))
+	r.daysPassedAt = time.Now()
 	r.advanceTime(r.clock.getTime())
 	for range 3 {
 		createUser(r)

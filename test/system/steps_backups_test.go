@@ -65,9 +65,10 @@ func createPartialBackup(r *run) {
 	harness.KillNodes(r.blobNodes)
 	created, result := r.buildBackup(true), r.tryCLI("backup create")
 	r.requireOutcome("backup create", result, slices.Max(slices.AppendSeq([]outcome{mustSucceed}, maps.Values(created.omissions))))
-	created.isPartial = result.ExitCode != 0
+	// A restore only warns of the objects that were unavailable.
+	created.isPartial, created.omissions = result.ExitCode != 0, nil
 	r.addBackup(created)
-	r.startNodes(r.blobNodes...)
+	r.waitUntilRepaired()
 }
 
 func verifyBackups(r *run) {

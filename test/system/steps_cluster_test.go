@@ -33,6 +33,20 @@ var clusterSteps = []step{
 	}},
 }
 
+// requireAllNodes returns the steps of groups, each of which first starts a node that was left down.
+func requireAllNodes(groups ...[]step) []step {
+	steps := slices.Concat(groups...)
+	for index, original := range steps {
+		steps[index].execute = func(r *run) {
+			if slices.ContainsFunc(r.listActiveNodes(wire.AllRoles), func(node *harness.Node) bool { return !node.IsRunning() }) {
+				r.waitUntilRepaired()
+			}
+			original.execute(r)
+		}
+	}
+	return steps
+}
+
 func hasSeparateBlobNodes(r *run) bool { return r.recordNodes[0] != r.blobNodes[0] }
 
 // listActiveNodes leaves out the nodes that were removed.
@@ -46,11 +60,6 @@ func (r *run) listPartitions() []client.PartitionStatus {
 	return parseJSON[client.PartitionsResponse](r, r.runCLI(0, "partition list --json")).Partitions
 }
 
-func (r *run) startNodes(nodes ...*harness.Node) {
-	harness.ApplyToNodes(nodes, (*harness.Node).Start)
-	r.waitUntilRepaired()
-}
-
 func checkPartitionsLost(status clusterStatus) error {
 	if status.Partitions.Unavailable < status.Partitions.Total {
 		return fmt.Errorf("partitions = %+v, expected only unavailable ones", status.Partitions)
@@ -58,7 +67,7 @@ func checkPartitionsLost(status clusterStatus) error {
 	return nil
 }
 
-// waitUntilRepaired returns once everything that the model has not lost is fully replicated.
+// waitUntilRepaired starts all nodes, and returns once everything that the model has not lost is fully replicated.
 func (r *run) waitUntilRepaired() {
 	nodes := r.listActiveNodes(wire.AllRoles)
 	r.cluster.StartNodes(nodes...)
@@ -98,7 +107,7 @@ func restartNodeSafely(r *run) {
 	}
 	r.waitForSuccess("node safe-to-stop", node.Name)
 	node.Stop()
-	r.startNodes(node)
+	r.waitUntilRepaired()
 }
 
 func replaceStorageNode(r *run) {

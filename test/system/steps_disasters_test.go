@@ -20,6 +20,11 @@ const (
 
 var disasterSteps = []step{
 	{name: "crash nodes", weight: 1.5, execute: crashNodes},
+	{name: "leave a node down", weight: 1.5, conditions: []condition{hasRecords}, execute: func(r *run) {
+		node := chooseOne(r, r.listActiveNodes(wire.RoleKey|wire.RoleStorage)...)
+		r.logf("kill %s", node.Name)
+		node.Kill()
+	}},
 	{name: "lose one disk", weight: 1, conditions: []condition{hasRecords, hasNoReturnedRecords}, execute: loseOneDisk},
 	{name: "recover the key service", weight: 1.2, commands: []string{"key-service recover", "key-service recover --check"}, execute: func(r *run) {
 		r.waitForArchive()
@@ -40,7 +45,7 @@ var disasterSteps = []step{
 	{name: "return the data directories", weight: 15, isInEverySeed: true, commands: []string{"partition returned list"},
 		conditions: []condition{hasRecords, func(r *run) bool { return r.hasUnmountedRecords }}, execute: returnDataDirectories},
 	{name: "recover returned replicas", weight: 20, isInEverySeed: true, commands: []string{"partition returned recover"},
-		conditions: []condition{hasReturnedRecords, canReadReturnedBlobs}, execute: func(r *run) {
+		conditions: []condition{hasReturnedRecords, (*run).isRecoveryPredictable}, execute: func(r *run) {
 			r.logf("%s", r.runCLI(0, "partition returned recover --yes"))
 			r.recoverReturnedRecords()
 		}},
@@ -59,10 +64,6 @@ func hasReturnedRecords(r *run) bool   { return r.hasReturnedRecords }
 func hasNoReturnedRecords(r *run) bool { return !r.hasReturnedRecords }
 func hasNoUnmountedBlobs(r *run) bool  { return !r.hasUnmountedBlobs }
 
-func canReadReturnedBlobs(r *run) bool {
-	return !slices.ContainsFunc(r.users, func(u *user) bool { return u.unmounted != nil && len(u.unmounted.listUnreadableBlobs()) > 0 })
-}
-
 func hasDamagedObject(u *user) bool {
 	return slices.ContainsFunc(u.listVersions(), func(v *version) bool { return v.blob != blobIntact })
 }
@@ -74,7 +75,7 @@ func (r *run) restartNodes(nodes []*harness.Node, changeFiles func(*harness.Node
 		r.logf("restart %s", node.Name)
 		changeFiles(node)
 	}
-	r.startNodes(nodes...)
+	r.waitUntilRepaired()
 }
 
 func (r *run) removeDirectories(directories ...string) {
@@ -171,7 +172,7 @@ func hideVolumeFiles(r *run) {
 		r.replacePath(hiddenPath, path)
 	}
 	r.changeBlobStates(blobMissing, blobIntact)
-	r.startNodes(r.blobNodes...)
+	r.waitUntilRepaired()
 }
 
 func unmountBlobDisks(r *run) {
@@ -246,7 +247,9 @@ func compareDamage(r *run) {
 	report := parseJSON[client.DamageReport](r, result.Stdout)
 	for _, object := range report.Damaged {
 		listed := entry{object.User, object.Key, object.IsHeld}
-		if !allowed[listed] {
+		// A hold keeps the parts of a multipart upload too, which have no name.
+		isPart := object.Key == "" && object.IsHeld && slices.ContainsFunc(objectKeys, func(key string) bool { return allowed[entry{object.User, key, true}] })
+		if !allowed[listed] && !isPart {
 			r.t.Fatalf("damage list has %+v, which the model has not lost", object)
 		}
 		delete(missing, listed)

@@ -233,7 +233,7 @@ func auditFiles(r *run) {
 	if !slices.EqualFunc(verdicts, users, func(v verdict, u *user) bool { return v.IsKeyRecovered == u.isLive() }) {
 		r.t.Fatalf("audit = %+v, expected the keys of %q only", result, listUserIDs(r.listUsers((*user).isLive)))
 	}
-	r.startNodes(nodes...)
+	r.waitUntilRepaired()
 }
 
 func compareEvents(r *run) {

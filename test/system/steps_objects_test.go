@@ -61,7 +61,7 @@ func listReadableKeys(u *user) []string {
 func hasReadableObject(u *user) bool { return u.isServed() && len(listReadableKeys(u)) > 0 }
 
 func (r *run) addUser(existed bool) *user {
-	u := &user{id: r.generateName("user"), existed: existed, bucket: newBucket(), requests: map[string]erasureRequest{}, changedKeys: map[string]bool{}}
+	u := &user{id: r.generateName("user"), existed: existed, bucket: newBucket(), requests: map[string]erasureRequest{}, history: newHistory(newBucket())}
 	if isFilling(r) {
 		u.candidates = []*bucket{newBucket()}
 	}
@@ -133,18 +133,21 @@ func (r *run) recordWrite(u *user, v version) {
 
 func putObjects(r *run) {
 	for range 3 {
-		u := r.chooseUser((*user).isServed)
-		kind := chooseOne(r, "note", "note", "note", "photo", "photo", "photo", "photo", "video")
-		v := version{key: chooseOne(r, objectKeys...), content: r.generateName(kind)}
-		r.logf("PUT %s/%v", u.id, v)
-		r.changeObject(u, v.key, func(ctx context.Context, gateway harness.S3Client) error {
-			if kind == "video" {
-				return putMultipart(ctx, gateway, u.id, v)
-			}
-			return gateway.Put(ctx, u.id, v.key, generateBody(v.content))
-		})
-		r.recordWrite(u, v)
+		r.putObject(r.chooseUser((*user).isServed))
 	}
+}
+
+func (r *run) putObject(u *user) {
+	kind := chooseOne(r, "note", "note", "note", "photo", "photo", "photo", "photo", "video")
+	v := version{key: chooseOne(r, objectKeys...), content: r.generateName(kind)}
+	r.logf("PUT %s/%v", u.id, v)
+	r.changeObject(u, v.key, func(ctx context.Context, gateway harness.S3Client) error {
+		if kind == "video" {
+			return putMultipart(ctx, gateway, u.id, v)
+		}
+		return gateway.Put(ctx, u.id, v.key, generateBody(v.content))
+	})
+	r.recordWrite(u, v)
 }
 
 func putMultipart(ctx context.Context, gateway harness.S3Client, userID string, v version) error {

@@ -1,6 +1,7 @@
 package system
 
 import (
+	"context"
 	"net/http"
 	"slices"
 	"strings"
@@ -8,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/harbornote/shredstore/client"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/test/harness"
 )
@@ -42,6 +42,8 @@ var restoreSteps = []step{
 		execute:    countRestoredObjects},
 	{name: "restore lost records", weight: 20, isInEverySeed: true, commands: []string{"backup restore --all"},
 		conditions: []condition{lacksRecords}, execute: func(r *run) { r.restoreRecords(nil) }},
+	{name: "write during an unfinished restore", weight: 30, execute: writeDuringRestore,
+		conditions: []condition{func(r *run) bool { return len(r.interruptedBackupIDs) == 1 }}},
 	{name: "cancel a restore", weight: 15, commands: []string{"backup cancel"}, conditions: []condition{lacksRecords}, execute: cancelRestore},
 	{name: "recover the key service during a restore", weight: 6, conditions: []condition{lacksRecords}, execute: func(r *run) {
 		r.waitForArchive()
@@ -74,9 +76,7 @@ var restoreSteps = []step{
 }
 
 // isFilling reports whether a restore of lost records was interrupted.
-func isFilling(r *run) bool {
-	return r.areRecordsLost && slices.ContainsFunc(r.users, func(u *user) bool { return len(u.candidates) > 0 })
-}
+func isFilling(r *run) bool { return len(r.interruptedBackupIDs) > 0 }
 
 func (r *run) chooseBackup() backup {
 	return chooseOne(r, r.backups[len(r.backups)-1], chooseOne(r, r.backups...))
@@ -103,12 +103,10 @@ func (r *run) restoreUsers(b backup, users []*user, options restoreOptions, sele
 		expected = b.getOutcome(users)
 	}
 	for _, u := range slices.DeleteFunc(slices.Clone(users), isErased) {
-		r.restoreBucket(u, u.bucket, b.getBucket(u), options)
+		r.restoreBucket(u, b.getBucket(u), options)
 		var unreadable []version
 		for _, v := range u.listUnreadableBlobs() {
-			if strings.HasPrefix(v.key, options.prefix) {
-				unreadable = append(unreadable, *v)
-			}
+			unreadable = append(unreadable, *v)
 		}
 		expected = max(expected, u.getReadOutcome(unreadable))
 	}
@@ -181,13 +179,6 @@ func (r *run) stallRepository() (stalled <-chan struct{}, resume func()) {
 // job waits for the repository, unless the job ends first. It returns whether it ended the job.
 func (r *run) restoreRecords(interrupt func() bool) {
 	b, options := r.chooseBackup(), restoreOptions{isLostOnly: r.random.IntN(3) > 0}
-	if isFilling(r) && interrupt != nil { // The job could otherwise leave any subset of its objects in an intact partition.
-		options.isLostOnly = true
-	}
-	// An interrupted restore may have completed a partition, which is then intact.
-	hasIntactPartition := isFilling(r) && slices.ContainsFunc(r.listPartitions(), func(partition client.PartitionStatus) bool {
-		return partition.State != client.PartitionRestoring && partition.State != client.PartitionUnavailable
-	})
 	var stalled <-chan struct{}
 	resume := func() {}
 	if interrupt != nil {
@@ -212,23 +203,46 @@ func (r *run) restoreRecords(interrupt func() bool) {
 		resume()
 		result = <-results
 	}
+	expected := b.getOutcome(r.users)
 	for _, u := range r.listUsers((*user).isLive) {
-		restored := r.readBackup(u, b.getBucket(u))
 		switch {
-		case wasEnded:
-			u.candidates = append(u.candidates, restored)
-		case hasIntactPartition:
-			u.bucket = restored
-			for _, candidate := range u.candidates {
-				r.restoreBucket(u, candidate, b.getBucket(u), options)
+		case u.writtenOverBackupID != "":
+			if u.writtenOverBackupID != b.id {
+				expected = mustFail
 			}
+		case wasEnded:
+			u.candidates = append(u.candidates, r.readBackup(u, b.getBucket(u)))
 		default:
-			u.bucket, u.candidates = restored, nil
+			u.startIncarnation(r.readBackup(u, b.getBucket(u)))
 		}
 	}
-	if !wasEnded {
-		r.requireOutcome("backup restore", result, b.getOutcome(r.users))
-		r.areRecordsLost = false
-		r.waitUntilRepaired()
+	if wasEnded {
+		r.interruptedBackupIDs = append(r.interruptedBackupIDs, b.id)
+		return
+	}
+	if hasUser(hasWrittenDuringRestore)(r) && slices.ContainsFunc(r.interruptedBackupIDs, func(id string) bool { return id != b.id }) {
+		expected = max(expected, mayFail) // The partition remembers only the last backup.
+	}
+	r.requireOutcome("backup restore", result, expected)
+	r.areRecordsLost, r.interruptedBackupIDs = false, nil
+	for _, u := range r.users {
+		u.candidates, u.writtenOverBackupID = nil, ""
+	}
+	r.waitUntilRepaired()
+}
+
+func hasWrittenDuringRestore(u *user) bool { return u.writtenOverBackupID != "" }
+
+// writeDuringRestore writes for a user whom the interrupted restore has completed, if there is one.
+func writeDuringRestore(r *run) {
+	for _, u := range r.listUsers((*user).isServed) {
+		if r.retryRequest(probeTimeout, func(ctx context.Context) error { return getError(readBucket(ctx, r.gateways[0], u.id)) }) == nil {
+			if !hasWrittenDuringRestore(u) {
+				u.startIncarnation(u.candidates[0])
+			}
+			u.writtenOverBackupID = r.interruptedBackupIDs[0]
+			r.putObject(u)
+			return
+		}
 	}
 }

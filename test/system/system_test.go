@@ -27,7 +27,7 @@ var (
 	executablePath  = flag.String("executable", "", "absolute path that keeps the built binary; an existing file is reused")
 )
 
-var allSteps = slices.Concat(objectSteps, erasureSteps, backupSteps, restoreSteps, disasterSteps, clusterSteps, credentialSteps)
+var allSteps = slices.Concat(objectSteps, erasureSteps, backupSteps, restoreSteps, requireAllNodes(disasterSteps, clusterSteps, credentialSteps))
 
 // exemptCommands holds the reason why no step runs a command.
 var exemptCommands = map[string]string{
