@@ -131,3 +131,22 @@ func TestEmptyReplicasAreNoSurvivorsAfterKeyServiceRecovery(t *testing.T) {
 	d.StartNodes(d.ListNodes(wire.AllRoles)...)
 	d.restoreAndCheck(backup)
 }
+
+// The restored partition owns the upload of the held copy, so that cannot be adopted.
+func TestReturnedHeldCopyOfARestoredPhotoIsRecovered(t *testing.T) {
+	t.Parallel()
+	d, _ := startBlobDataset(t, 1)
+	userID, nodes := d.userIDs[0], d.ListNodes(wire.RoleStorage)
+	d.putPhotos(d.userIDs)
+	d.RunCLI("hold", "set", userID)
+	backup := d.createBackup()
+	d.runJob("restore", backup.ID, "--all", "--overwrite", "--yes")
+	remount := d.unmountDataDirectories(nodes...)
+	d.restoreLostPartitions(backup)
+	remount(nodes...)
+	d.waitForReturnedNodes(len(nodes))
+	d.restoreLostPartitions(backup)
+	d.RunCLI("partition", "returned", "recover", "--yes")
+	d.checkObjects()
+	d.RunCLI("damage", "list")
+}
