@@ -126,10 +126,6 @@ func (b *bucket) listUnreadableBlobs() []*version {
 	return slices.DeleteFunc(b.listBlobs(), func(v *version) bool { return v.blob == blobIntact })
 }
 
-func (b *bucket) hasBlobOf(v version) bool {
-	return slices.ContainsFunc(b.listBlobs(), func(other *version) bool { return other.writeNumber == v.writeNumber })
-}
-
 // getCurrentVersion returns nil if a GET of key finds nothing.
 func (b *bucket) getCurrentVersion(key string) *version {
 	versions := b.objects[key]

@@ -81,6 +81,8 @@ type backup struct {
 	id        string
 	isPartial bool
 	buckets   map[string]*bucket
+	// blobs holds the write number of each version whose blob a restore can repair.
+	blobs map[int]bool
 	// omissions holds, by user ID, the outcome of a restore that reads the user.
 	omissions map[string]outcome
 }
@@ -210,11 +212,11 @@ func (m *model) buildBackup(areBlobsUnavailable bool) backup {
 	if len(m.backups) > 0 {
 		previous = m.backups[len(m.backups)-1]
 	}
-	created := backup{buckets: map[string]*bucket{}, omissions: map[string]outcome{}}
+	created := backup{buckets: map[string]*bucket{}, blobs: map[int]bool{}, omissions: map[string]outcome{}}
 	for _, u := range m.listUsers((*user).isLive) {
 		saved := u.clone()
 		isOmitted := func(v version) bool {
-			return (isUnreadable(v) || (areBlobsUnavailable && v.hasBlob())) && !previous.getBucket(u).hasBlobOf(v)
+			return (isUnreadable(v) || (areBlobsUnavailable && v.hasBlob())) && !previous.blobs[v.writeNumber]
 		}
 		for key, versions := range u.objects {
 			if areBlobsUnavailable && slices.ContainsFunc(versions, isOmitted) {
@@ -226,7 +228,10 @@ func (m *model) buildBackup(areBlobsUnavailable bool) backup {
 		}
 		saved.heldVersions = slices.DeleteFunc(saved.heldVersions, isOmitted)
 		for _, v := range saved.listBlobs() {
-			v.blob = blobIntact
+			v.blob, created.blobs[v.writeNumber] = blobIntact, true
+		}
+		for _, v := range u.listBlobs() {
+			created.blobs[v.writeNumber] = created.blobs[v.writeNumber] || !isOmitted(*v)
 		}
 		created.buckets[u.id] = saved
 		if slices.ContainsFunc(u.listBlobs(), func(v *version) bool { return isOmitted(*v) }) {
@@ -257,7 +262,8 @@ func (m *model) readBackup(u *user, saved *bucket) *bucket {
 }
 
 // restoreBucket applies the table in docs/backups.md to u, whose partition is intact.
-func (m *model) restoreBucket(u *user, saved *bucket, options restoreOptions) {
+func (m *model) restoreBucket(u *user, source backup, options restoreOptions) {
+	saved := source.getBucket(u)
 	b, restored := u.bucket, m.readBackup(u, saved)
 	for key, versions := range restored.objects {
 		isKept := len(b.objects[key]) > 0 && !options.overwrites
@@ -275,7 +281,7 @@ func (m *model) restoreBucket(u *user, saved *bucket, options restoreOptions) {
 		b.heldVersions = append(b.heldVersions, restored.heldVersions...)
 	}
 	for _, v := range b.listUnreadableBlobs() {
-		if saved.hasBlobOf(*v) {
+		if source.blobs[v.writeNumber] {
 			v.blob = blobIntact
 		}
 	}

@@ -188,9 +188,9 @@ func (r *run) compareHoldExport(u *user) {
 	required, directory := u.listExportedVersions(), r.generatePath()
 	r.logf("hold export %s", u.id)
 	r.requireOutcome("hold export", r.tryCLI("hold export", u.id, "--output", directory), u.getReadOutcome(required))
-	index, err := os.ReadFile(filepath.Join(directory, "versions.jsonl"))
+	listing, err := os.ReadFile(filepath.Join(directory, "versions.jsonl"))
 	harness.RequireNoError(r.t, err)
-	for line := range strings.Lines(string(index)) {
+	for line := range strings.Lines(string(listing)) {
 		entry := parseJSON[struct{ File, Key string }](r, line)
 		body, err := os.ReadFile(filepath.Join(directory, entry.File))
 		harness.RequireNoError(r.t, err)
@@ -198,11 +198,11 @@ func (r *run) compareHoldExport(u *user) {
 		if index := slices.IndexFunc(required, func(v version) bool { return isExported(v) && !isUnreadable(v) }); index >= 0 {
 			required = slices.Delete(required, index, index+1)
 		} else if !slices.ContainsFunc(u.unreclaimed, isExported) {
-			r.t.Fatalf("hold export of %s has %s %.12q, expected only %v", u.id, entry.Key, body, u.listExportedVersions())
+			r.t.Fatalf("hold export of %s has %s %.12q, expected only %v:\n%s", u.id, entry.Key, body, u.listExportedVersions(), listing)
 		}
 	}
 	if missing := slices.DeleteFunc(required, isUnreadable); len(missing) > 0 {
-		r.t.Fatalf("hold export of %s lacks %v:\n%s", u.id, missing, index)
+		r.t.Fatalf("hold export of %s lacks %v:\n%s", u.id, missing, listing)
 	}
 }
 

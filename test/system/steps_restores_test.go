@@ -103,7 +103,7 @@ func (r *run) restoreUsers(b backup, users []*user, options restoreOptions, sele
 		expected = b.getOutcome(users)
 	}
 	for _, u := range slices.DeleteFunc(slices.Clone(users), isErased) {
-		r.restoreBucket(u, b.getBucket(u), options)
+		r.restoreBucket(u, b, options)
 		var unreadable []version
 		for _, v := range u.listUnreadableBlobs() {
 			unreadable = append(unreadable, *v)
