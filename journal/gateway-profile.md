@@ -32,3 +32,28 @@ A 2 MiB read spends 29 to 32% of gateway CPU in AES-GCM, for TLS and the envelop
 Bodies were first read in 64 KiB segments, straight into their positions between the tags. The S3 layer overlaps MD5 with the network only for larger reads, so whole chunks are read now and each segment is moved once. This was not timed separately.
 
 One 3 GiB upload at 217 MB/s peaked at 238 MiB above idle, although the gateway's own window is 8 MiB. The rest was not profiled; the copies queued for a lagging replica are the likely cause.
+
+## Mixed traffic
+
+A request of the app workload costs a gateway about 90 µs, against about 20 with one connection and warm caches. No function has over 3.3% of the profile.
+
+| Part | Share |
+|---|---|
+| System calls, of which sending is two thirds | 24% |
+| Keys and ciphers | 13% |
+| Listings, which are 5% of the requests | 8% |
+| Scheduler; allocation; authentication | 4% each |
+
+Much of the rest is first accesses to a connection's stack and state, since each request resumes twice on another core. The guess was that overlapping those cache misses would
+save a tenth. It was wrong. Each row compares the two gateways of one run at 125,000 requests/s, on an otherwise idle machine.
+
+| Change | With, µs per request | Without | Kept |
+|---|---|---|---|
+| `PREFETCHW` of the stack, the session and the pooled request state after each wait | 88.2; 94.6 | 86.7; 93.8 | No |
+| `MADV_COLLAPSE` on the heap after each collection | 94.7; 96.2; 89.4 | 98.5; 98.6; 92.0 | No: it saves 3%, and makes memory resident that the runtime counts as released |
+
+Both are in `experiments/prefetch`, as a patch for 5966954. Shares of 8, 6 and 2 cores for gateways, storage nodes and key nodes, in place of 10, 4 and 8, gave 90 µs
+against 95 and the same p99 in one run. They were not kept, because purges need the key leader's cores.
+
+Reusing the entries of listing pages cut allocation from 6.2 to 5.1 KB per request, side by side on a busy machine, and left the CPU time unchanged (92.5 against 92.3 µs).
+Of the remaining garbage, 45% is the two key schedules of each record's cipher, which the standard library cannot reuse, and 27% is replies from storage.

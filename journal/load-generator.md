@@ -52,3 +52,17 @@ Checked with `strace` in a network namespace without a route:
 - Neither bound or connected to an address outside loopback.
 
 In a container, MinIO refuses peers in 127.0.0.0/8, and `MINIO_CI_CD=1` does not change that. The namespace's loopback interface therefore has a second address for it.
+
+## The cost of mixed traffic
+
+At 125,000 requests/s of the app workload the generator took 5.9 of the cluster's 32 cores. Runs of 20 s:
+
+| Change | Cores |
+|---|---|
+| None | 5.8; 5.9; 5.9 |
+| Buffers reused for listings that arrive in parts, and raw system calls for the tick and the poll. Not timed apart | 5.6 |
+| Also 10 workers in place of 16, with a tick of 500 µs in place of 250 (chosen) | 4.8 to 4.9 in six runs |
+| 8 workers with that tick | 4.6. Not kept: a burst would load each to three quarters of a core |
+
+The cost of a listing had been estimated at eight times its real share, so each worker woke for only two requests. The longer tick adds up to 1 ms to the latency that is reported.
+A ballast of 512 MiB makes the generator's own collections rarer; it was not timed by itself.
