@@ -132,7 +132,7 @@ func (c *Config) Validate() error {
 		{!c.SkipsUserCreation || c.UserPrefix != "", "--skip-user-creation needs --user-prefix"},
 		{!c.ReusesObjects || c.UserPrefix != "" && !c.SetupOnly, "--reuse-objects needs --user-prefix, and excludes --setup-only"},
 		{!c.RoutesByUser || c.Concurrency == 0, "--route-by-user excludes --concurrency"},
-		{c.UserPrefix == "" || client.ValidateUserID(c.UserPrefix) == nil && strings.HasPrefix(c.UserPrefix, "bench") && len(c.UserPrefix) <= maxUserPrefixBytes,
+		{c.UserPrefix == "" || isValidUserPrefix(c.UserPrefix),
 			fmt.Sprintf("--user-prefix must start with \"bench\" and be a valid user ID of at most %d characters", maxUserPrefixBytes)},
 		{c.targetsShredstore() || c.ErasureRate == 0 && c.SignupRate == 0, "--bucket excludes --erasure-rate and --signup-rate"},
 		{c.Store == nil || c.ListRate+c.ListFraction+c.DeleteFraction+c.RangeFraction+c.PhotoReadRate == 0 && !c.FullListing, "a Store supports only puts and reads of notes"},
@@ -142,6 +142,10 @@ func (c *Config) Validate() error {
 		}
 	}
 	return nil
+}
+
+func isValidUserPrefix(prefix string) bool {
+	return client.ValidateUserID(prefix) == nil && strings.HasPrefix(prefix, "bench") && len(prefix) <= maxUserPrefixBytes
 }
 
 func isWithin(limit float64, values ...float64) bool {
