@@ -103,7 +103,8 @@ func (r *userRequest) listHeldVersions(request *s3api.AdminRequest) (any, error)
 			return nil, err
 		}
 		// A delete marker has no content, and the parts of an upload are no object yet.
-		if !version.DeleteMarker && version.isVersion() && (isLive || !r.isStillVisible(&version)) {
+		hasContent := !version.DeleteMarker && version.isVersion()
+		if hasContent && (isLive || state == keyapi.UserClosed || !r.isStillVisible(&version)) {
 			response.Versions = append(response.Versions, describeHeldVersion(id, isLive, &version))
 		}
 	}

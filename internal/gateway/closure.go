@@ -22,7 +22,7 @@ import (
 //
 // A request that finds a closure asks the key service what became of it. The bucket does
 // not exist while one is scheduled. A cancellation also refuses a late step 2 of every
-// lower number, so the request can then remove those closures. After step 2 the user is
+// lower number, so a write can then remove those closures. After step 2 the user is
 // also restricted (restriction.go), which keeps the bucket closed if its config is lost.
 
 var (
@@ -67,37 +67,42 @@ func (r *userRequest) checkWritable() error {
 	return err
 }
 
-// removeCancelledClosures fails if the erasure of a closure is scheduled or has started.
-func (r *userRequest) removeCancelledClosures(firstClosure uint64) error {
+// fetchCancelledClosure returns the number up to which closures are cancelled. It fails if the
+// erasure of a closure is scheduled or has started.
+func (r *userRequest) fetchCancelledClosure() (uint64, error) {
 	page, err := r.keyService.GetSchedules(r.ctx, []string{r.bucket})
 	if err != nil {
-		return err
+		return 0, err
 	}
 	switch current := page.Schedules[0]; {
 	case current.State.HasStarted():
-		return wire.ErrErased
+		return 0, wire.ErrErased
 	case current.IsClosed:
-		return s3api.ErrNoSuchBucket
-	case current.CancelledClosure < firstClosure:
-		return nil
+		return 0, s3api.ErrNoSuchBucket
 	default:
-		return r.updateConfig(func(config *bucketConfig) {
-			config.Closures = slices.DeleteFunc(config.Closures, func(closure uint64) bool { return closure <= current.CancelledClosure })
-		})
+		return current.CancelledClosure, nil
 	}
 }
 
+func (r *userRequest) removeCancelledClosures(firstClosure uint64) error {
+	cancelled, err := r.fetchCancelledClosure()
+	if err != nil || cancelled < firstClosure {
+		return err
+	}
+	return r.updateConfig(func(config *bucketConfig) {
+		config.Closures = slices.DeleteFunc(config.Closures, func(closure uint64) bool { return closure <= cancelled })
+	})
+}
+
 // checkExists is checkWritable for a read that saw the config at configRevision. A bucket
-// exists until its DeleteBucket has taken the second step.
+// exists until its DeleteBucket has taken the second step. A read leaves the config as it is,
+// because a restore keeps the objects of a user who has written.
 func (r *userRequest) checkExists(configRevision storageapi.Revision) (err error) {
 	if configRevision != r.getPolicy().configRevision {
 		_, err = r.loadConfig()
 	}
-	if err == nil {
-		err = r.checkWritable()
-	}
-	if errors.Is(err, errBucketClosing) {
-		return nil
+	if err == nil && r.getPolicy().hasFlag(policyClosed) {
+		_, err = r.fetchCancelledClosure()
 	}
 	return err
 }

@@ -150,3 +150,26 @@ func TestReturnedHeldCopyOfARestoredPhotoIsRecovered(t *testing.T) {
 	d.checkObjects()
 	d.RunCLI("damage", "list")
 }
+
+func TestReadOfAReopenedBucketIsNoWriteDuringARestore(t *testing.T) {
+	t.Parallel()
+	d := startAlbumDataset(t)
+	userID := d.userIDs[31]
+	d.deleteObject(objectPath{userID, "note-0"})
+	_, err := d.s3.DeleteBucket(t.Context(), &s3.DeleteBucketInput{Bucket: &userID})
+	harness.RequireNoError(t, err)
+	wrong := d.createBackup()
+	d.RunCLI("erasure", "cancel", userID)
+	d.putObject(userID, "note-0", noteBytes)
+	newest := d.createBackup()
+	d.wipeStorageNodes(3)
+
+	job := d.startSlowRestore(wrong)
+	harness.WaitUntil(t, "the user is served", func() error {
+		_, err := d.s3.ListObjectsV2(t.Context(), &s3.ListObjectsV2Input{Bucket: &userID})
+		return err
+	})
+	d.RunCLI("backup", "cancel", job.ID)
+	d.restoreLostPartitions(newest)
+	d.checkObjects()
+}
