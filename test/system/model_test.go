@@ -83,6 +83,8 @@ type backup struct {
 	buckets   map[string]*bucket
 	// blobs holds the write number of each version whose blob a restore can repair.
 	blobs map[int]bool
+	// unreclaimedBlobs holds those that it has only if storage had not freed them yet.
+	unreclaimedBlobs []int
 	// omissions holds, by user ID, the outcome of a restore that reads the user.
 	omissions map[string]outcome
 }
@@ -232,6 +234,9 @@ func (m *model) buildBackup(areBlobsUnavailable bool) backup {
 		}
 		for _, v := range u.listBlobs() {
 			created.blobs[v.writeNumber] = created.blobs[v.writeNumber] || !isOmitted(*v)
+		}
+		for _, v := range u.unreclaimed {
+			created.unreclaimedBlobs = append(created.unreclaimedBlobs, v.writeNumber)
 		}
 		created.buckets[u.id] = saved
 		if slices.ContainsFunc(u.listBlobs(), func(v *version) bool { return isOmitted(*v) }) {

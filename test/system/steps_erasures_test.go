@@ -177,7 +177,9 @@ func (u *user) listExportedVersions() []version {
 		exported[getIndex(v)] = v
 	}
 	for _, v := range u.listVersions() {
-		if delete(exported, getIndex(*v)); u.getErrorCode() == "UserSuspended" && !v.isMarker() {
+		if u.isServed() {
+			delete(exported, getIndex(*v))
+		} else if u.getErrorCode() == "UserSuspended" && !v.isMarker() {
 			exported[getIndex(*v)] = *v
 		}
 	}

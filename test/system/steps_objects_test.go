@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -328,11 +328,21 @@ func setDefaults(r *run) {
 			})
 		})
 	}
-	harness.WaitUntil(r.t, "the defaults are applied", func() error {
-		if parseJSON[client.BucketDefaults](r, r.tryCLI("bucket-defaults show --json").Stdout).IsApplying {
-			r.clock.advanceTime(5 * time.Second) // The second pass starts after 40 s.
+	r.waitForLifecycleSweep()
+	if shown := r.runCLI(0, "bucket-defaults show"); !strings.Contains(shown, r.defaults.corsOrigin) {
+		r.t.Fatalf("defaults = %s, expected %+v", shown, r.defaults)
+	}
+}
+
+// waitForLifecycleSweep returns when no pass over the users' expiry times is running or due.
+func (r *run) waitForLifecycleSweep() {
+	harness.WaitUntil(r.t, "the lifecycle sweep has ended", func() error {
+		state := parseJSON[client.Policy](r, r.requireExitCode("policy", r.tryCLI("policy --json"), 0)).BucketDefaults
+		isDue := state.RestoreSweepAt != 0 && state.RestoreSweepAt <= r.now.Unix()
+		if isDue || state.Sweep != (client.LifecycleSweep{}) {
+			r.clock.advanceTime(5 * time.Second) // A second pass starts after 40 s.
 			time.Sleep(pollInterval)
-			return errors.New("applying = true")
+			return fmt.Errorf("state = %+v", state)
 		}
 		return nil
 	})

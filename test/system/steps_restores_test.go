@@ -1,6 +1,7 @@
 package system
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/harbornote/shredstore/client"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/test/harness"
 )
@@ -106,13 +108,29 @@ func (r *run) restoreUsers(b backup, users []*user, options restoreOptions, sele
 		r.restoreBucket(u, b, options)
 		var unreadable []version
 		for _, v := range u.listUnreadableBlobs() {
-			unreadable = append(unreadable, *v)
+			if slices.Contains(b.unreclaimedBlobs, v.writeNumber) {
+				expected = max(expected, mayFail)
+				defer r.observeRepair(u, v)
+			} else {
+				unreadable = append(unreadable, *v)
+			}
 		}
 		expected = max(expected, u.getReadOutcome(unreadable))
 	}
 	r.logf("%s %s", options.formatCommand(b), strings.Join(selection, " "))
 	r.requireOutcome("backup restore", r.tryCLI(options.formatCommand(b), selection...), expected)
 	r.eventCounts["restore_requested"]++
+}
+
+// observeRepair learns from `damage list` whether a restore has repaired v.
+func (r *run) observeRepair(u *user, v *version) {
+	damaged := parseJSON[client.DamageReport](r, r.tryCLI("damage list --json", u.id).Stdout).Damaged
+	isHeld := !slices.Contains(u.listVersions(), v)
+	if !slices.ContainsFunc(damaged, func(object client.DamagedObject) bool {
+		return object.Key == v.key && cmp.Or(object.VersionID, nullVersionID) == v.id && object.IsHeld == isHeld
+	}) {
+		v.blob = blobIntact
+	}
 }
 
 // getOutcome returns the outcome of reading users from the backup.
