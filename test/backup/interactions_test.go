@@ -115,7 +115,8 @@ func TestHoldExportDoesNotRetryLostVersion(t *testing.T) {
 	d.RunCLI("hold", "set", userID)
 	d.deleteObject(objectPath{userID, "photo"})
 	d.requireHeldKeys(userID, "photo")
-	for version := range d.Client.ListHeldVersions(t.Context(), userID) {
+	for version, err := range d.Client.ListHeldVersions(t.Context(), userID) {
+		harness.RequireNoError(t, err)
 		if err := d.Client.WriteHeldVersion(t.Context(), userID, version, io.Discard); !errors.Is(err, client.ErrNotFound) {
 			t.Fatalf("error = %v, expected %v", err, client.ErrNotFound)
 		}
