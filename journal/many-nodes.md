@@ -41,6 +41,9 @@ which is the likely reason that the third row has more segments. The last row ra
 | The same with it | 116,000 | 0.70 | 172 |
 | The same with limits of 8 ms | 111,000 | 0.63 | 175 |
 
+[Three alternating runs](../docs/replication.md#cost-with-many-nodes) of the result reached 52 to 72% of the default shape's rate, so the target of 75% is missed.
+One run with 60 partitions gave 110,000 requests/s, inside the range of the runs with 9: with rounds, the partition count matters little.
+
 The variants that lost are changes of constants: `maxRoundInterval`, `maxPacingDelay`, `cpuTimePerRequest`, and the early end of `chooseCopysets`.
 
 ## Decisions
@@ -61,6 +64,9 @@ The variants that lost are changes of constants: `maxRoundInterval`, `maxPacingD
 - The target of 220 µs at 50,000 requests/s assumed that the extra cost came from the shape. **The default shape of 0.3.0 also takes 360 µs at that rate**, against 137 at saturation.
   A process that is mostly idle pays for a wake-up with nearly every request, the key nodes' fixed 2.5 cores are 50 µs, and in these short runs first touches of memory
   took a tenth of the gateways' time. One core for each gateway cut theirs from about 175 to 142 µs. The target is missed.
+- **Holding socket writes while the workers run has no proven gain.** Without it, one closed-loop run on a quiet host gave 129,000 requests/s and 0.66 segments, against 124,000 and 0.67.
+  Another gave 63,000 on a busy host. With two cores, the yield before each write already collects the frames. It stays because the runs on real machines, whose nodes
+  have idle cores that would send each frame at once, included it. That case has not been compared on a quiet host.
 - The first draft read at the leader's applied index, since no client knows of a later write. That is wrong across a split: both followers can apply it and run the child
   before the leader's disk has synced it. A read now waits for the commit index.
 - ReadIndex counted followers in recovery, which may have lost a vote with a part of their disk. A partition's followers now confirm nothing until they have caught up.
