@@ -81,6 +81,9 @@ scenario_overload() { measure --rate $((peak_rate * 2)); }
 scenario_wave() { measure "${high_load[@]}"; }
 scenario_no_wave() { measure "${high_load[@]}" "${no_wave[@]}"; }
 scenario_fast_wave() { measure "${high_load[@]}" --user-prefix bench-fast-wave --users 3000000 --erasure-rate 6667 --signup-rate 100; }
+scenario_removal_rate() {
+	measure --workload app --rate 80000 --user-prefix bench-removal-rate --users 2000000 --erasure-rate 25000
+}
 scenario_one_client() { measure --concurrency 1 --duration 5s --users 1000 --read-fraction 0.5 "${no_wave[@]}"; }
 scenario_hot_user() { measure "${closed_loop[@]}" --distribution hot; }
 scenario_cold_users() { measure "${closed_loop[@]}" --distribution uniform --user-prefix bench-cold --warmup 0s --duration 5s; }

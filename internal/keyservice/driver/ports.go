@@ -121,6 +121,7 @@ type EpochSchedule interface {
 	GetDelay(work erasure.EpochWork, userCount uint64) time.Duration
 	GetRemovalLimit(userCount uint64) uint64
 	RecordEpoch(removalCount int)
+	RecordCommit(latency time.Duration)
 	// RecordRoundTrip is called concurrently with the other methods.
 	RecordRoundTrip(roundTrip time.Duration)
 }

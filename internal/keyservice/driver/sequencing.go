@@ -21,6 +21,8 @@ type sequencerLoop struct {
 type treeProposal struct {
 	*proposal
 	batch *creationBatch
+	// proposedAt is set for an epoch.
+	proposedAt time.Duration
 }
 
 func (t *Term) runSequencer() {
@@ -86,7 +88,7 @@ func (l *sequencerLoop) proposeDueEpoch() time.Duration {
 		return retryDelay
 	}
 	l.schedule.RecordEpoch(len(epoch.Update.Removed))
-	l.inFlight = append(l.inFlight, treeProposal{proposal: l.startProposal(epoch)})
+	l.inFlight = append(l.inFlight, treeProposal{proposal: l.startProposal(epoch), proposedAt: l.replica.GetMonotonicTime()})
 	return 0
 }
 
@@ -99,6 +101,7 @@ func (l *sequencerLoop) finishOldest() {
 	l.sequencer.FinishUpdate(err == nil)
 	switch {
 	case oldest.batch == nil:
+		l.schedule.RecordCommit(l.replica.GetMonotonicTime() - oldest.proposedAt)
 		l.reportProblem("commit epoch", err)
 	case errors.Is(err, wire.ErrStale) || errors.Is(err, wire.ErrOverloaded):
 		l.creations.returnBatch(oldest.batch)

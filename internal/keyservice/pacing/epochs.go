@@ -18,15 +18,13 @@ const (
 	minEpochInterval = 15 * time.Millisecond
 	// maxEpochBytes is small because lookups wait while an entry is sent and applied.
 	maxEpochBytes = 512 << 10
-	// maxInFlightEpochCount allows 10,000 removals/s among 40 million users if a
-	// commit takes 120 ms. See journal/removal-cost.md.
-	maxInFlightEpochCount = 6
 )
 
 // EpochSchedule decides when the next epoch is due and how large it may be. It is not
 // safe for concurrent use.
 type EpochSchedule struct {
 	*RemovalPacer
+	epochWindow
 	shape keytree.Shape
 	// dueSince is when work for the next epoch was first seen, if hasWork.
 	dueSince time.Duration
@@ -35,7 +33,7 @@ type EpochSchedule struct {
 
 // NewEpochSchedule returns the schedule of one leadership term.
 func NewEpochSchedule(clock timing.Clock, shape keytree.Shape) *EpochSchedule {
-	return &EpochSchedule{RemovalPacer: NewRemovalPacer(clock), shape: shape}
+	return &EpochSchedule{RemovalPacer: NewRemovalPacer(clock), epochWindow: epochWindow{limit: maxInFlightEpochCount}, shape: shape}
 }
 
 // GetRemovalLimit returns the most removals of an epoch in a tree of userCount users.
@@ -46,7 +44,7 @@ func (s *EpochSchedule) GetRemovalLimit(userCount uint64) uint64 {
 
 // GetDelay returns the time until an epoch that does work is due.
 func (s *EpochSchedule) GetDelay(work erasure.EpochWork, userCount uint64) time.Duration {
-	if work.InFlightCount >= maxInFlightEpochCount {
+	if work.InFlightCount >= s.limit {
 		return epochInterval // The end of an epoch in flight makes the caller ask again.
 	}
 	now := s.clock.GetMonotonicTime()
