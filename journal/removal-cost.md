@@ -170,4 +170,4 @@ that, but slow the lookups after a restart, and was not tried.
 
 A creation waits for all epochs in flight, and no epoch is built until it commits. With steady sign-ups and slow commits, that probably
 bounds both the removal rate and the sign-ups' latency; this is inferred from the code. The remedy would be to build creations on the
-epochs in flight.
+epochs in flight; [pipelined-creations.md](pipelined-creations.md) did that.
