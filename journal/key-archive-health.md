@@ -50,3 +50,12 @@ successor is stuck. The pins now advance only when no replaced member votes.
 
 A copy that lacks nothing cannot be told from the original. If it is mounted during an erasure, the original does not open
 until the leader has seen it again and brought it up to date.
+
+## Throughput
+
+With 40 million users, creations at 180,000/s overflowed the leader's buffer, and the base that closed the gap left the archive over six minutes behind. Each file was written and
+read back before the next began, which reached 19 MB/s on MinIO.
+
+Up to 12 base parts are now in flight, since only the manifest completes a base. Segments are still written in order, because a crash could otherwise leave a gap, at which
+a recovery stops; only their read-back overlaps the next write. With simulated transfers of 1 s, four base parts take 2 s instead of 8, and four segments 5 s instead of 8.
+Neither was timed against a real repository.

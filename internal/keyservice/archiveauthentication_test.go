@@ -49,7 +49,7 @@ func (c *testCluster) appendToArchive(command state.Command, signer *seal.Store,
 	writer := testutil.RequireValue(target.OpenWriter(c.ctx, source))
 	result := testutil.RequireValue(source.State.Apply(0, state.Encode(command)))
 	source.Buffer.Append(state.Encode(command), source.State.View().Mark)
-	_, _, err := writer.WriteSegment(c.ctx)
+	_, _, err := writer.WriteSegments(c.ctx)
 	if err == nil && writesBase {
 		err = writer.WriteBase(c.ctx, config.Store, func(int) {})
 	}

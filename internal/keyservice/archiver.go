@@ -105,7 +105,7 @@ func (a *archiver) writeSegments(ctx context.Context, writer *archive.Writer) er
 		writtenAt = time.Now()
 		for isFull := true; isFull; {
 			var err error
-			if writtenSequence, isFull, err = writer.WriteSegment(ctx); err == nil {
+			if writtenSequence, isFull, err = writer.WriteSegments(ctx); err == nil {
 				err = a.publishProgress(ctx, writer)
 			}
 			if err != nil {

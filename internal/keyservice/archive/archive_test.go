@@ -69,7 +69,7 @@ func (r *testReplica) openWriter() (err error) {
 
 func (r *testReplica) writeSegmentUpTo(sequence uint64) {
 	r.applyUpTo(sequence)
-	_, _, err := r.writer.WriteSegment(r.t.Context())
+	_, _, err := r.writer.WriteSegments(r.t.Context())
 	testutil.RequireNoError(r.t, err)
 }
 

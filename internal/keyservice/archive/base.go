@@ -1,9 +1,12 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup/repository"
@@ -20,6 +23,10 @@ const (
 	maxSegmentCount       = 50_000
 )
 
+// maxConcurrentPartCount reaches 200 MB/s in a repository that writes and reads back one
+// part at 17 MB/s. Each part takes 12 MiB of memory meanwhile.
+const maxConcurrentPartCount = 12
+
 // NeedsBase reports whether the chain has a gap or damage, exceeds its limits, was
 // just confirmed, or is not signed by the current members.
 func (w *Writer) NeedsBase() bool {
@@ -34,26 +41,18 @@ func (w *Writer) NeedsBase() bool {
 }
 
 // WriteBase archives snapshot, which must not change, and then deletes the files
-// that it replaces. It calls pace after each part.
+// that it replaces. It calls pace for each part.
 func (w *Writer) WriteBase(ctx context.Context, snapshot keytree.Store, pace func(partBytes int)) error {
 	view, err := state.ReadView(snapshot)
 	if err != nil {
 		return err
 	}
 	signersHash := w.source.getSignersHash(view)
-	var baseBytes int64
-	part := file{kind: KindBasePart, incarnation: w.incarnation, end: view.Mark}
-	err = state.Export(snapshot, func(chunk []byte) error {
-		err := w.writeFile(ctx, part, chunk)
-		part.partIndex++
-		baseBytes += int64(len(chunk))
-		pace(len(chunk))
-		return err
-	})
+	partCount, baseBytes, err := w.writeParts(ctx, snapshot, view.Mark, pace)
 	if err != nil {
 		return err
 	}
-	manifest := file{kind: KindManifest, incarnation: w.incarnation, end: view.Mark, partIndex: part.partIndex}
+	manifest := file{kind: KindManifest, incarnation: w.incarnation, end: view.Mark, partIndex: partCount}
 	found, err := w.completeBase(ctx, manifest)
 	if err != nil {
 		return err
@@ -73,6 +72,31 @@ func (w *Writer) WriteBase(ctx context.Context, snapshot keytree.Store, pace fun
 		}
 	}
 	return nil
+}
+
+// writeParts returns once no part is being written. Their order does not matter, because
+// only the manifest makes them a base.
+func (w *Writer) writeParts(ctx context.Context, snapshot keytree.Store, end state.Mark, pace func(partBytes int),
+) (partCount int, baseBytes int64, _ error) {
+	writers, ctx := errgroup.WithContext(ctx)
+	writers.SetLimit(maxConcurrentPartCount)
+	// The last part, which in a small state is the only one, needs no goroutine.
+	var writeLastPart func() error
+	err := state.Export(snapshot, func(chunk []byte) error {
+		if writeLastPart != nil {
+			writers.Go(writeLastPart)
+		}
+		part, body := file{kind: KindBasePart, incarnation: w.incarnation, end: end, partIndex: partCount}, slices.Clone(chunk)
+		writeLastPart = func() error { return w.writeFile(ctx, part, body) }
+		partCount++
+		baseBytes += int64(len(body))
+		pace(len(body))
+		return context.Cause(ctx)
+	})
+	if err == nil {
+		err = writeLastPart()
+	}
+	return partCount, baseBytes, cmp.Or(writers.Wait(), err)
 }
 
 // completeBase writes manifest, and returns a listing in which its base is complete.

@@ -61,7 +61,7 @@ func TestEmptyMountPointIsUsedOnlyAfterConfirmation(t *testing.T) {
 	leader := startArchive(t)
 	leader.applyCommand(&state.RecordArchive{Sequence: 6})
 	leader.mountRepository(newArchive(t).Repository)
-	_, _, err := leader.writer.WriteSegment(t.Context())
+	_, _, err := leader.writer.WriteSegments(t.Context())
 	requireErrorClass(t, err, repository.ErrNotMounted)
 	requireErrorClass(t, leader.writer.CheckTail(t.Context()), repository.ErrNotMounted)
 	requireErrorClass(t, leader.openWriter(), repository.ErrNotMounted)
@@ -84,7 +84,7 @@ func TestRolledBackRepositoryIsUpdatedButNotReliedOn(t *testing.T) {
 	current := leader.mountRepository(oldCopy)
 	requireErrorClass(t, leader.writer.CheckTail(t.Context()), wire.ErrNotFound)
 	leader.applyUpTo(9)
-	_, _, err := leader.writer.WriteSegment(t.Context())
+	_, _, err := leader.writer.WriteSegments(t.Context())
 	requireErrorClass(t, err, wire.ErrNotFound)
 
 	oldNames := listNames(t, leader.archive, "")

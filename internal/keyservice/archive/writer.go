@@ -2,9 +2,12 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/receipt"
@@ -12,7 +15,7 @@ import (
 
 // Writer continues the archive during one leadership term. A deposed leader may
 // keep writing: its files hold committed commands, and it deletes only what its
-// own base replaces. WriteSegment, CheckTail and one of the other methods that
+// own base replaces. WriteSegments, CheckTail and one of the other methods that
 // take a context may run concurrently. After an error, open a new Writer.
 type Writer struct {
 	archive     Archive
@@ -84,29 +87,67 @@ func (w *Writer) advanceArchivedSequence() {
 	}
 }
 
-// WriteSegment archives the next buffered commands, if there are any. It returns
-// the last written sequence, and whether it stopped at the size limit of a segment.
-func (w *Writer) WriteSegment(ctx context.Context) (sequence uint64, isFull bool, err error) {
-	start, end, body := w.source.Buffer.readSegment(w.runEnd, maxSegmentBytes)
-	if len(body) > 0 {
-		segment := file{kind: KindSegment, incarnation: w.incarnation, start: start, end: end}
-		if err := w.writeFile(ctx, segment, body); err != nil {
-			return 0, false, err
-		}
-		if err := w.moveTail(ctx, segment); err != nil {
-			return 0, false, err
-		}
+// maxPipelinedSegmentCount bounds the segments of one WriteSegments, whose progress
+// counts only at its end.
+const maxPipelinedSegmentCount = 4
+
+// sizedSegment is a segment and the size of its body. It has no file if that is zero.
+type sizedSegment struct {
+	file
+	bodyBytes int
+}
+
+// WriteSegments archives the next buffered commands, if there are any. It returns
+// the last written sequence, and whether it stopped at a size limit.
+func (w *Writer) WriteSegments(ctx context.Context) (sequence uint64, isFull bool, err error) {
+	var readers errgroup.Group
+	segments, err := w.putSegments(ctx, &readers)
+	if err := cmp.Or(readers.Wait(), err); err != nil {
+		return 0, false, err
 	}
+	for _, segment := range segments {
+		if segment.bodyBytes > 0 {
+			if err := w.moveTail(ctx, segment.file); err != nil {
+				return 0, false, err
+			}
+		}
+		w.recordSegment(segment)
+	}
+	last := segments[len(segments)-1]
+	return last.end.Sequence, last.bodyBytes >= maxSegmentBytes, nil
+}
+
+// putSegments writes segments in order, since a crash would otherwise leave a gap that stops
+// a recovery. Each but the last is read back by one of readers while the next is written.
+func (w *Writer) putSegments(ctx context.Context, readers *errgroup.Group) (segments []sizedSegment, _ error) {
+	for sequence := w.runEnd; ; {
+		start, end, body := w.source.Buffer.readSegment(sequence, maxSegmentBytes)
+		segment := file{kind: KindSegment, incarnation: w.incarnation, start: start, end: end}
+		segments, sequence = append(segments, sizedSegment{file: segment, bodyBytes: len(body)}), end.Sequence
+		if len(body) == 0 {
+			return segments, nil
+		}
+		readBack, err := w.putFile(ctx, segment, body)
+		if err != nil {
+			return nil, err
+		}
+		if len(body) < maxSegmentBytes || len(segments) == maxPipelinedSegmentCount {
+			return segments, readBack()
+		}
+		readers.Go(readBack)
+	}
+}
+
+func (w *Writer) recordSegment(segment sizedSegment) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if start.Sequence != w.runEnd {
-		w.runStart = start.Sequence
+	if segment.start.Sequence != w.runEnd {
+		w.runStart = segment.start.Sequence
 	}
-	w.runEnd = end.Sequence
-	w.segmentBytes += int64(len(body))
-	w.segmentCount += min(len(body), 1)
+	w.runEnd = segment.end.Sequence
+	w.segmentBytes += int64(segment.bodyBytes)
+	w.segmentCount += min(segment.bodyBytes, 1)
 	w.advanceArchivedSequence()
-	return end.Sequence, len(body) >= maxSegmentBytes, nil
 }
 
 // GetSignersHash returns the hash of the member set that signed the last base of this
@@ -119,18 +160,27 @@ func (w *Writer) GetSignersHash() receipt.Hash {
 
 // writeFile returns nil once it has read the file back.
 func (w *Writer) writeFile(ctx context.Context, described file, body []byte) error {
-	name := described.getName(w.archive.Cluster)
-	signature, err := w.source.signFile(name, body)
+	readBack, err := w.putFile(ctx, described, body)
 	if err != nil {
 		return err
 	}
+	return readBack()
+}
+
+// putFile stores a file. Nothing may rely on it until readBack has returned nil.
+func (w *Writer) putFile(ctx context.Context, described file, body []byte) (readBack func() error, _ error) {
+	name := described.getName(w.archive.Cluster)
+	signature, err := w.source.signFile(name, body)
+	if err != nil {
+		return nil, err
+	}
 	content := encodeFile(name, described.kind, body, signature)
-	if err := w.archive.Repository.Put(ctx, name, content); err != nil {
+	readBack = func() error {
+		stored, err := w.archive.Repository.Get(ctx, name)
+		if err == nil && !bytes.Equal(stored, content) {
+			err = fmt.Errorf("key archive file %s differs from what was just written: %w", name, wire.ErrCorrupt)
+		}
 		return err
 	}
-	stored, err := w.archive.Repository.Get(ctx, name)
-	if err == nil && !bytes.Equal(stored, content) {
-		err = fmt.Errorf("key archive file %s differs from what was just written: %w", name, wire.ErrCorrupt)
-	}
-	return err
+	return readBack, w.archive.Repository.Put(ctx, name, content)
 }

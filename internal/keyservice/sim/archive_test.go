@@ -124,7 +124,7 @@ func (t *term) advanceArchive() (err error) {
 			return err
 		}
 	}
-	if _, _, err = t.writer.WriteSegment(ctx); err == nil && (t.writer.NeedsBase() || t.drawChance(rebaseProbability)) {
+	if _, _, err = t.writer.WriteSegments(ctx); err == nil && (t.writer.NeedsBase() || t.drawChance(rebaseProbability)) {
 		err = t.writer.WriteBase(ctx, t.records, func(int) {})
 	}
 	if err != nil {

@@ -1,0 +1,108 @@
+package archive
+
+import (
+	"context"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/api/keyapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/backup/repository"
+	"github.com/harbornote/shredstore/internal/crypto/keytree"
+	"github.com/harbornote/shredstore/internal/keyservice/state"
+	"github.com/harbornote/shredstore/internal/sys/testutil"
+)
+
+const (
+	largeFileBytes = 4 << 20
+	transferTime   = time.Second
+)
+
+// slowRepository takes transferTime to write or read a large file.
+type slowRepository struct {
+	repository.Repository
+	// damagesNextRead applies to a large file.
+	damagesNextRead atomic.Bool
+}
+
+func (r *slowRepository) Put(ctx context.Context, name string, content []byte) error {
+	if len(content) >= largeFileBytes {
+		time.Sleep(transferTime)
+	}
+	return r.Repository.Put(ctx, name, content)
+}
+
+func (r *slowRepository) Get(ctx context.Context, name string) ([]byte, error) {
+	content, err := r.Repository.Get(ctx, name)
+	if len(content) >= largeFileBytes {
+		if time.Sleep(transferTime); r.damagesNextRead.Swap(false) {
+			content[0]++
+		}
+	}
+	return content, err
+}
+
+func TestLargeFilesOverlapAndAreAllReadBack(t *testing.T) {
+	const fileCount = 4
+	for name, test := range map[string]struct {
+		addFile          func(leader *testReplica, index byte)
+		writeFiles       func(ctx context.Context, leader *testReplica) error
+		expectedDuration time.Duration
+	}{
+		"base parts": {
+			addFile: func(leader *testReplica, index byte) {
+				testutil.RequireNoError(t, leader.store.Write([]keytree.Write{{Key: []byte{0xe0, index}, Value: make([]byte, largeFileBytes)}}))
+				leader.applyCommand(&state.RecordEvent{})
+			},
+			writeFiles: func(ctx context.Context, leader *testReplica) error {
+				return leader.writer.WriteBase(ctx, leader.store, func(int) {})
+			},
+			expectedDuration: 2 * transferTime,
+		},
+		"segments": {
+			addFile: func(leader *testReplica, _ byte) {
+				leader.applyCommand(&state.RecordEvent{Event: keyapi.Event{Type: strings.Repeat("x", maxSegmentBytes)}})
+			},
+			writeFiles: func(ctx context.Context, leader *testReplica) (err error) {
+				for isFull := true; isFull; {
+					_, isFull, err = leader.writer.WriteSegments(ctx)
+				}
+				return err
+			},
+			expectedDuration: (fileCount + 1) * transferTime,
+		},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			leader := startArchive(t)
+			slow := &slowRepository{Repository: leader.archive.Repository}
+			leader.archive.Repository = slow
+			testutil.RequireNoError(t, leader.openWriter())
+			for _, isDamaged := range []bool{false, true} {
+				expectedSequence := leader.state.View().Mark.Sequence
+				for index := range byte(fileCount) {
+					test.addFile(leader, index)
+				}
+				slow.damagesNextRead.Store(isDamaged)
+				startedAt := time.Now()
+				if err := test.writeFiles(t.Context(), leader); isDamaged {
+					testutil.RequireError(t, err, wire.ErrCorrupt)
+				} else {
+					testutil.RequireNoError(t, err)
+					if duration := time.Since(startedAt); duration != test.expectedDuration {
+						t.Errorf("%s: duration = %s, expected %s", name, duration, test.expectedDuration)
+					}
+					expectedSequence += fileCount
+					if mark := testutil.RequireValue(restoreArchive(t, leader.archive)).State.View().Mark; mark != leader.state.View().Mark {
+						t.Errorf("%s: restored mark = %+v, expected %+v", name, mark, leader.state.View().Mark)
+					}
+				}
+				if sequence := leader.writer.GetArchivedSequence(); sequence != expectedSequence {
+					t.Errorf("%s, isDamaged = %t: archived sequence = %d, expected %d", name, isDamaged, sequence, expectedSequence)
+				}
+			}
+		})
+	}
+}
