@@ -48,6 +48,8 @@ type Repositories struct {
 
 	mutex      sync.Mutex
 	byLocation map[string]repository.Repository
+	// copyCounts holds the copies that each node is making for this one.
+	copyCounts map[wire.NodeID]int
 
 	accessMutex     sync.Mutex
 	access          RepositoryAccess
@@ -58,8 +60,8 @@ type Repositories struct {
 func ServeRepositories(endpoint *transport.Endpoint, settings wire.ClusterSettings, volumes *blobclient.Client) *Repositories {
 	r := &Repositories{
 		endpoint: endpoint, settings: settings, volumes: volumes, controller: placement.NewClient(endpoint),
-		byLocation: map[string]repository.Repository{},
-		limiter:    newByteLimiter(), priorityLimiter: newByteLimiter(),
+		byLocation: map[string]repository.Repository{}, copyCounts: map[wire.NodeID]int{},
+		limiter: newByteLimiter(), priorityLimiter: newByteLimiter(),
 		copySlots: semaphore.NewWeighted(maxCopiedChunkCount), priorityCopySlots: semaphore.NewWeighted(maxCopiedChunkCount),
 	}
 	transport.HandleJSON(endpoint, methodCopyPart, wire.RoleStorage, r.servePartCopy)
@@ -170,9 +172,34 @@ func (r *Repositories) writeChunks(ctx context.Context, request partCopy, chunks
 	}
 }
 
+// assignCopy returns the node of volume that has the fewest of this node's copies, or zero if it has none.
+func (r *Repositories) assignCopy(volume blobapi.VolumeID) (chosen wire.NodeID, release func()) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, node := range r.volumes.ListMemberNodes(volume) {
+		if chosen == 0 || r.copyCounts[node] < r.copyCounts[chosen] {
+			chosen = node
+		}
+	}
+	r.copyCounts[chosen]++
+	return chosen, func() {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.copyCounts[chosen]--
+	}
+}
+
 // callPartCopy sends request to a node of its volume, and again with priority if its user begins to wait.
-func (r *taskRepository) callPartCopy(ctx context.Context, request partCopy) ([]blobapi.VolumeID, error) {
-	node := r.node.endpoint.To(r.node.volumes.ChooseMemberNode(request.Volume))
+func (r *taskRepository) callPartCopy(ctx context.Context, request partCopy) (_ []blobapi.VolumeID, err error) {
+	nodeID, release := r.node.assignCopy(request.Volume)
+	defer func() {
+		if err == nil {
+			release()
+		} else {
+			time.AfterFunc(partWriteTimeout, release) // A node that fails at once must not attract the copies.
+		}
+	}()
+	node := r.node.endpoint.To(nodeID)
 	if r.getWaitSignal == nil || request.HasPriority {
 		return transport.CallJSON[[]blobapi.VolumeID](ctx, node, transport.LaneControl, methodCopyPart, request)
 	}

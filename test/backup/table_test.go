@@ -56,7 +56,7 @@ var losses = map[string]func(*recoveryDrill){
 	},
 	"All replicas of a partition, but no volume": func(d *recoveryDrill) { d.wipeStorageNodes(3) },
 	"Every storage node":                         func(d *recoveryDrill) { d.replaceStorageNodes(3) },
-	"Time, because the wrong backup is being restored": func(d *recoveryDrill) {
+	"Partitions that are being restored from the wrong backup": func(d *recoveryDrill) {
 		d.putObject(d.userIDs[1], "video", 64<<20)
 		wrong := d.createBackup()
 		d.changeObjects(d.userIDs[1:])

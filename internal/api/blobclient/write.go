@@ -120,16 +120,16 @@ func (c *Client) classifyWriteFailures(ctx context.Context, volume blobapi.Volum
 	return fmt.Errorf("%w: %w", ErrVolumeClosed, err)
 }
 
-// ChooseMemberNode returns the node of a random member of a volume, or zero if it has none.
-func (c *Client) ChooseMemberNode(id blobapi.VolumeID) wire.NodeID {
+// ListMemberNodes returns the nodes of a volume's remaining members, in random order.
+func (c *Client) ListMemberNodes(id blobapi.VolumeID) (nodes []wire.NodeID) {
 	current := c.watcher.GetMap()
 	members := current.GetVolume(id).Members
 	for _, slot := range rand.Perm(len(members)) {
 		if disk := current.GetDisk(members[slot]); disk.Node != 0 && !disk.IsGone {
-			return disk.Node
+			nodes = append(nodes, disk.Node)
 		}
 	}
-	return 0
+	return nodes
 }
 
 // HasOpenVolume reports whether ChooseVolume would return at once.
