@@ -10,6 +10,10 @@ import (
 	"github.com/harbornote/shredstore/internal/replication/peerhealth"
 )
 
+// successorTimeout is how long a leader whose disk has become full waits for a successor. It has no
+// reports of its peers' disks after its start or an idle period, and no caught-up follower after an election.
+const successorTimeout = 3 * time.Second
+
 // classifyFreeDisk leaves DiskLow only well above the limit at which it enters it, because
 // log segments and reclamation move the free space by more than 100 MiB within seconds.
 func classifyFreeDisk(freeBytes, reservedBytes int64, previous peerhealth.DiskState) peerhealth.DiskState {
@@ -23,8 +27,13 @@ func classifyFreeDisk(freeBytes, reservedBytes int64, previous peerhealth.DiskSt
 }
 
 func (s *Server) recordFreeDisk(freeBytes int64) {
+	previous := s.GetDiskState()
+	state := classifyFreeDisk(freeBytes, s.config.ReservedDiskBytes, previous)
+	if state != previous {
+		s.diskStateChangedAt.Store(new(time.Now()))
+	}
 	s.freeDiskBytes.Store(freeBytes)
-	s.diskState.Store(uint32(classifyFreeDisk(freeBytes, s.config.ReservedDiskBytes, s.GetDiskState())))
+	s.diskState.Store(uint32(state))
 }
 
 // GetDiskState classifies the node's free disk space.
@@ -37,7 +46,7 @@ func (s *Server) FindVoterWithBetterDisk(id wire.PartitionID, status multiraft.S
 		return 0
 	}
 	successors := slices.DeleteFunc(status.ListSuccessors(), func(voter wire.ReplicaID) bool {
-		return !s.config.Endpoint.GetHealth(voter.Node()).GetReport(time.Now()).Disk.IsBetterThan(state)
+		return !s.getPeerDiskState(voter).IsBetterThan(state)
 	})
 	if len(successors) <= len(status.Membership.Voters)/2 {
 		return 0
@@ -52,11 +61,30 @@ func (r *replica) checkLeaderDisk(reservedBytes int64) error {
 	if s.freeDiskBytes.Load() >= reservedBytes {
 		return nil
 	}
-	if successor := s.FindVoterWithBetterDisk(r.partition.ID(), r.group.GetStatus(), peerhealth.DiskUnusable); successor != 0 {
+	status := r.group.GetStatus()
+	if successor := s.FindVoterWithBetterDisk(r.partition.ID(), status, peerhealth.DiskUnusable); successor != 0 {
 		r.group.TransferLeadership(successor)
 		return &wire.NotLeaderError{Leader: successor}
 	}
+	if s.awaitsSuccessor(status.Membership.Voters) {
+		return &wire.NotLeaderError{}
+	}
 	return s.checkFreeDisk(reservedBytes)
+}
+
+func (s *Server) awaitsSuccessor(voters []wire.ReplicaID) bool {
+	changedAt := s.diskStateChangedAt.Load()
+	if changedAt == nil || time.Since(*changedAt) >= successorTimeout {
+		return false
+	}
+	candidates := slices.DeleteFunc(slices.Clone(voters), func(voter wire.ReplicaID) bool {
+		return voter.Node() == s.config.Endpoint.ID() || s.getPeerDiskState(voter) == peerhealth.DiskUnusable
+	})
+	return len(candidates) > len(voters)/2
+}
+
+func (s *Server) getPeerDiskState(peer wire.ReplicaID) peerhealth.DiskState {
+	return s.config.Endpoint.GetHealth(peer.Node()).GetReport(time.Now()).Disk
 }
 
 func (s *Server) checkFreeDisk(reservedBytes int64) error {

@@ -110,13 +110,14 @@ type Server struct {
 	background sync.WaitGroup
 	calls      sync.WaitGroup
 
-	scrubRequests    chan struct{}
-	splitEvents      chan struct{}
-	freeDiskBytes    atomic.Int64
-	diskState        atomic.Uint32 // a peerhealth.DiskState
-	liveBytes        atomic.Int64
-	recordCount      atomic.Int64
-	reclaimPassCount atomic.Uint64
+	scrubRequests      chan struct{}
+	splitEvents        chan struct{}
+	freeDiskBytes      atomic.Int64
+	diskState          atomic.Uint32 // a peerhealth.DiskState
+	diskStateChangedAt atomic.Pointer[time.Time]
+	liveBytes          atomic.Int64
+	recordCount        atomic.Int64
+	reclaimPassCount   atomic.Uint64
 	// leaderWorkAt belongs to runLeaderWork.
 	leaderWorkAt time.Time
 
