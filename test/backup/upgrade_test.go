@@ -55,6 +55,8 @@ func TestBackupsOfVersion1AreRestoredAndPruned(t *testing.T) {
 	d.RestartAll((*harness.Node).UseCurrentRelease)
 	d.RunCLI("backup", "verify", incremental.ID, "--decrypt")
 	d.splitAndRestore(full, incremental, d.createBackup())
+	d.wipeStorageNodes(3)
+	d.restoreAndCheck(incremental, "--lost-only")
 	if d.runJob("prune", "--keep-last", "1", "--yes"); len(d.listFiles("data/*/*")) > 0 {
 		t.Fatalf("files of format 1 remain: %v", d.listFiles("data/*/*"))
 	}

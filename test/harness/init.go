@@ -37,9 +37,12 @@ func (c *Cluster) StartFromInit(executable string) (adminKey wire.AccessKey) {
 	RequireNoError(c.t, err)
 	c.SetAccessKey(adminKey.ID, adminKey.Secret)
 	c.StartNodes(c.ListNodes(wire.AllRoles)...)
-	key, err := c.Client.CreateAccessKey(c.t.Context(), client.CreateAccessKeyRequest{
-		Permissions: []string{"read", "write", "erase", "hold", "audit", "admin"}, DailyErasureQuota: new(uint64),
-	})
+	permissions := []string{"read", "write", "erase", "audit", "admin"}
+	// Release 0.2.0 has no holds.
+	if c.NewCommand(executable, "hold", "list", "--help").Run() == nil {
+		permissions = append(permissions, "hold")
+	}
+	key, err := c.Client.CreateAccessKey(c.t.Context(), client.CreateAccessKeyRequest{Permissions: permissions, DailyErasureQuota: new(uint64)})
 	RequireNoError(c.t, err)
 	c.SetAccessKey(key.ID, key.Secret)
 	RequireNoError(c.t, c.WriteClientFiles(c.t.Context()))
