@@ -78,6 +78,19 @@ linters:
             - { pkg: github.com/harbornote/shredstore/internal/crypto/envelope, desc: storage and backup handle only ciphertext }
             - { pkg: github.com/harbornote/shredstore/internal/crypto/keytree, desc: storage and backup handle only ciphertext }
             - { pkg: github.com/harbornote/shredstore/internal/crypto/seal, desc: storage and backup handle only ciphertext }
+        server:
+          files: ["**/internal/{api,backup,controller,crypto,gateway,keyservice,node,replication,storage,sys}/**", "!$test"]
+          deny:
+            - { pkg: github.com/harbornote/shredstore/client, desc: servers use internal/api/adminapi }
+        client:
+          files: ["${base-path}/client/*.go", "!$test"]
+          list-mode: lax
+          allow:
+            - github.com/harbornote/shredstore/internal/api/adminapi
+            - github.com/harbornote/shredstore/internal/api/sigv4
+            - github.com/harbornote/shredstore/internal/sys/wait
+          deny:
+            - { pkg: github.com/harbornote/shredstore/internal, desc: the public client imports no server package }
         receipt:
           files: ["${base-path}/receipt/*.go", "!$test"]
           deny:

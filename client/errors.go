@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 )
 
 // Error classes, for errors.Is.
@@ -15,7 +17,7 @@ var (
 	// ErrUnavailable means overload, no quorum or no answer. The outcome is unknown.
 	ErrUnavailable = errors.New("cluster unavailable")
 	// ErrInvalid means that the request was malformed. Nothing changed.
-	ErrInvalid = errors.New("invalid request")
+	ErrInvalid = adminapi.ErrInvalid
 	// ErrDenied means that the credential is wrong or lacks a permission.
 	ErrDenied = errors.New("access denied")
 	// ErrNotFound means that the named item does not exist.

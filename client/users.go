@@ -5,88 +5,22 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 )
-
-const (
-	// MaxUserIDBytes is the length limit of a user ID.
-	MaxUserIDBytes = 63
-	// MaxBatchUsers is the number of users that one creation or erasure request may name.
-	MaxBatchUsers = 10_000
-)
-
-// UserState is the outcome of a request to create a user.
-type UserState string
-
-// The outcomes of CreateUsers.
-const (
-	UserCreated UserState = "created"
-	UserExists  UserState = "exists"
-	// UserErased means that the ID has a tombstone and can never be created.
-	UserErased UserState = "erased"
-	// UserUnknown appears only in the answer to POST user-states.
-	UserUnknown UserState = "unknown"
-)
-
-// UsersRequest is the body of POST users and POST erasures.
-type UsersRequest struct {
-	Users []string `json:"users"`
-}
-
-// User is the outcome of creating one user.
-type User struct {
-	User  string    `json:"user"`
-	State UserState `json:"state"`
-}
-
-// UsersResponse answers POST users, in request order.
-type UsersResponse struct {
-	Users []User `json:"users"`
-}
-
-// UserStatus is the current state of one ID.
-type UserStatus struct {
-	User  string    `json:"user"`
-	State UserState `json:"state"`
-	// Existed is false if the ID was never created, whether or not it is erased.
-	Existed bool `json:"existed"`
-}
-
-// UserStatesResponse answers POST user-states, in request order.
-type UserStatesResponse struct {
-	Users []UserStatus `json:"users"`
-}
 
 // ValidateUserID returns an error that wraps ErrInvalid unless userID has 1 to
 // 63 characters of a-z 0-9 . _ - and starts with a letter or digit. The error
 // does not contain userID.
-func ValidateUserID(userID string) error {
-	for index, character := range userID {
-		isAlphanumeric := 'a' <= character && character <= 'z' || '0' <= character && character <= '9'
-		switch {
-		case isAlphanumeric:
-		case character != '.' && character != '_' && character != '-':
-			return invalidUserIDError(fmt.Sprintf("contains %q; only a-z 0-9 . _ - are allowed", character))
-		case index == 0:
-			return invalidUserIDError(fmt.Sprintf("starts with %q; expected a letter or digit", character))
-		}
-	}
-	if userID == "" || len(userID) > MaxUserIDBytes {
-		return invalidUserIDError(fmt.Sprintf("has %d characters; expected 1 to %d", len(userID), MaxUserIDBytes))
-	}
-	return nil
-}
-
-type invalidUserIDError string
-
-func (e invalidUserIDError) Error() string { return "user ID " + string(e) }
-func (e invalidUserIDError) Unwrap() error { return ErrInvalid }
+func ValidateUserID(userID string) error { return adminapi.ValidateUserID(userID) }
 
 // CreateUsers creates the users and returns their states in the order of
 // userIDs. A returned user's key is durable. The call is idempotent; after an
 // internal retry a new user may be reported as UserExists. With an error it
 // returns the results of the batches that succeeded.
 func (c *Client) CreateUsers(ctx context.Context, userIDs ...string) ([]User, error) {
-	return callInBatches(userIDs, MaxBatchUsers, func(batch []string) ([]User, error) {
+	getUserID := func(result User) string { return result.User }
+	return callInBatches(userIDs, MaxBatchUsers, getUserID, func(batch []string) ([]User, error) {
 		var response UsersResponse
 		err := c.Call(ctx, Request{Method: http.MethodPost, Path: "users", Body: UsersRequest{Users: batch}}, &response)
 		return response.Users, err
@@ -95,22 +29,19 @@ func (c *Client) CreateUsers(ctx context.Context, userIDs ...string) ([]User, er
 
 // GetUserStates returns the states of userIDs in order, and changes nothing.
 func (c *Client) GetUserStates(ctx context.Context, userIDs ...string) ([]UserStatus, error) {
-	return callInBatches(userIDs, MaxBatchUsers, func(batch []string) ([]UserStatus, error) {
+	getUserID := func(result UserStatus) string { return result.User }
+	return callInBatches(userIDs, MaxBatchUsers, getUserID, func(batch []string) ([]UserStatus, error) {
 		var response UserStatesResponse
 		err := c.Call(ctx, Request{Method: http.MethodPost, Path: "user-states", Body: UsersRequest{Users: batch}}, &response)
 		return response.Users, err
 	})
 }
 
-func (u User) getUserID() string { return u.User }
-
-func (s UserStatus) getUserID() string { return s.User }
-
-type userResult interface{ getUserID() string }
-
 // callInBatches validates all userIDs, then passes them to call in batches of
 // batchSize, and checks that each result belongs to the user at its index.
-func callInBatches[Result userResult](userIDs []string, batchSize int, call func([]string) ([]Result, error)) ([]Result, error) {
+func callInBatches[Result any](
+	userIDs []string, batchSize int, getUserID func(Result) string, call func([]string) ([]Result, error),
+) ([]Result, error) {
 	for index, userID := range userIDs {
 		if err := ValidateUserID(userID); err != nil {
 			return nil, fmt.Errorf("userIDs[%d]: %w", index, err)
@@ -122,7 +53,7 @@ func callInBatches[Result userResult](userIDs []string, batchSize int, call func
 		if err != nil {
 			return results, err
 		}
-		if !slices.EqualFunc(batch, batchResults, func(userID string, result Result) bool { return userID == result.getUserID() }) {
+		if !slices.EqualFunc(batch, batchResults, func(userID string, result Result) bool { return userID == getUserID(result) }) {
 			return results, fmt.Errorf("the %d results of the response do not match the %d requested users", len(batchResults), len(batch))
 		}
 		results = append(results, batchResults...)

@@ -2,12 +2,6 @@ package client
 
 import "context"
 
-// PreferredZoneRequest is the body of POST preferred-zone.
-type PreferredZoneRequest struct {
-	// Zone is required. The empty string removes the preference.
-	Zone *string `json:"preferred_zone"`
-}
-
 // SetPreferredZone makes the nodes of zone lead the partitions and the key service
 // while they are healthy. An empty zone removes the preference.
 func (c *Client) SetPreferredZone(ctx context.Context, zone string) (Policy, error) {

@@ -22,8 +22,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/harbornote/shredstore/internal/api/sigv4"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/s3apitest"
-	"github.com/harbornote/shredstore/internal/gateway/sigv4"
 )
 
 var (

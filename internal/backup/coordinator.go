@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup/layers"
@@ -48,7 +48,7 @@ type Cluster interface {
 	// RecreateLostPartitions replaces the partitions that have lost their majority
 	// for good with empty ones, unless request is a dry run, and returns them in
 	// order. They serve no user until a restore of all users has succeeded.
-	RecreateLostPartitions(ctx context.Context, request client.BackupRequest) ([]wire.PartitionID, error)
+	RecreateLostPartitions(ctx context.Context, request adminapi.BackupRequest) ([]wire.PartitionID, error)
 	// ListReturned returns the returned replicas that nodes keep.
 	ListReturned() []ReturnedReplica
 	// SaveJobState commits the Job.State from which another leader resumes.
@@ -81,14 +81,14 @@ type Coordinator struct {
 type jobRun struct {
 	*Coordinator
 	job            Job
-	policy         client.Policy
-	reportProgress func(client.BackupProgress)
+	policy         adminapi.Policy
+	reportProgress func(adminapi.BackupProgress)
 	// outcome receives what is known only when the job ends.
 	outcome Outcome
 
 	mutex    sync.Mutex
 	state    JobState
-	progress client.BackupProgress
+	progress adminapi.BackupProgress
 	// phaseRanges are the users of the current phase.
 	phaseRanges []wire.Range
 	// filledFractions holds the TaskResult.DoneFraction of each unfinished fill.
@@ -100,7 +100,7 @@ type jobRun struct {
 
 // RunJob runs job to its end. After an interruption it may be called again, on
 // any key node, and then resumes the job.
-func (c *Coordinator) RunJob(ctx context.Context, job Job, policy client.Policy, reportProgress func(client.BackupProgress)) Outcome {
+func (c *Coordinator) RunJob(ctx context.Context, job Job, policy adminapi.Policy, reportProgress func(adminapi.BackupProgress)) Outcome {
 	run := &jobRun{Coordinator: c, job: job, policy: policy, reportProgress: reportProgress, state: JobState{JobID: job.ID}}
 	run.filledFractions = map[wire.PartitionID]float64{}
 	if job.State != nil {
@@ -108,13 +108,13 @@ func (c *Coordinator) RunJob(ctx context.Context, job Job, policy client.Policy,
 	}
 	var err error
 	switch job.Request.Operation {
-	case client.BackupCreate:
+	case adminapi.BackupCreate:
 		err = run.createBackup(ctx)
-	case client.BackupVerify:
+	case adminapi.BackupVerify:
 		err = run.verifyBackups(ctx)
-	case client.BackupRestore:
+	case adminapi.BackupRestore:
 		err = run.restoreBackup(ctx)
-	case client.BackupPrune:
+	case adminapi.BackupPrune:
 		err = run.pruneBackups(ctx)
 	}
 	outcome := run.outcome

@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/export"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -111,18 +111,18 @@ func (c *testCluster) VerifyTag(ctx context.Context, label string, message []byt
 func (c *testCluster) runJob(elapsed time.Duration, job Job) Outcome {
 	c.now = c.now.Add(elapsed)
 	job.ID = c.now.Format(idLayout)
-	policy := client.Policy{BackupBytesPerSecond: 1 << 30, BackupIntervalSeconds: secondsPerDay, BackupRetentionSeconds: 3 * secondsPerDay}
-	return c.coordinator.RunJob(c.t.Context(), job, policy, func(client.BackupProgress) {})
+	policy := adminapi.Policy{BackupBytesPerSecond: 1 << 30, BackupIntervalSeconds: secondsPerDay, BackupRetentionSeconds: 3 * secondsPerDay}
+	return c.coordinator.RunJob(c.t.Context(), job, policy, func(adminapi.BackupProgress) {})
 }
 
-func newJob(operation client.BackupOperation) Job {
-	return Job{BackupJob: client.BackupJob{Request: client.BackupRequest{Operation: operation}}}
+func newJob(operation adminapi.BackupOperation) Job {
+	return Job{BackupJob: adminapi.BackupJob{Request: adminapi.BackupRequest{Operation: operation}}}
 }
 
 func (c *testCluster) createBackups(count int) (lastID string) {
 	c.t.Helper()
 	for range count {
-		outcome := c.runJob(24*time.Hour, newJob(client.BackupCreate))
+		outcome := c.runJob(24*time.Hour, newJob(adminapi.BackupCreate))
 		c.expectError(outcome, "")
 		lastID = outcome.JobID
 	}
@@ -136,7 +136,7 @@ func (c *testCluster) expectError(outcome Outcome, message string) {
 	}
 }
 
-func (c *testCluster) listBackups(expectedCount int) []client.Backup {
+func (c *testCluster) listBackups(expectedCount int) []adminapi.Backup {
 	c.t.Helper()
 	backups, err := c.coordinator.ListBackups(c.t.Context())
 	if err != nil || len(backups) != expectedCount {
@@ -149,7 +149,7 @@ func TestBackupOfPartitionThatWasRecreatedMeanwhileFails(t *testing.T) {
 	for _, version := range []wire.ClusterVersion{wire.MinClusterVersion, wire.MaxClusterVersion} {
 		c := startTestCluster(t, version)
 		c.duringExport.Store(new(func() { c.incarnation.Add(1) }))
-		c.expectError(c.runJob(0, newJob(client.BackupCreate)), "re-created partition 0")
+		c.expectError(c.runJob(0, newJob(adminapi.BackupCreate)), "re-created partition 0")
 		c.listBackups(0)
 	}
 }
@@ -158,7 +158,7 @@ func TestBackupFailsIfRepositoryIsNotShared(t *testing.T) {
 	for _, version := range []wire.ClusterVersion{wire.MinClusterVersion, wire.MaxClusterVersion} {
 		c := startTestCluster(t, version)
 		c.coordinator.Location = c.createStore(c.coordinator.Settings).Location
-		c.expectError(c.runJob(0, newJob(client.BackupCreate)), "must share the repository")
+		c.expectError(c.runJob(0, newJob(adminapi.BackupCreate)), "must share the repository")
 		c.listBackups(0)
 	}
 }

@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup/layers"
 )
@@ -103,7 +103,7 @@ func (c *creation) loadBase(ctx context.Context) error {
 			c.format1IDs = append(c.format1IDs, stored.id)
 		}
 		if stored.id == c.job.ID && stored.err == nil {
-			c.written, c.state.Result = stored.Manifest, client.BackupResult{WrittenBytes: stored.WrittenBytes, DamagedObjects: stored.LostObjects}
+			c.written, c.state.Result = stored.Manifest, adminapi.BackupResult{WrittenBytes: stored.WrittenBytes, DamagedObjects: stored.LostObjects}
 		}
 	}
 	newest := findNewestManifest(backups)
@@ -129,7 +129,7 @@ func (c *creation) checkBase(ctx context.Context) error {
 	found, foundNames := c.state.Damage, c.state.Result.DamagedFiles
 	c.damage, c.entries, c.state = c.damage.Add(found...), map[wire.StorageID]layers.Entry{}, JobState{JobID: c.job.ID, Phase: phaseExport}
 	if c.state.Result.DamagedFiles = foundNames; c.base.ID == c.job.ID && len(found) == 0 {
-		c.state.Done, c.state.Result = c.base.Done, client.BackupResult{WrittenBytes: c.base.WrittenBytes, DamagedObjects: c.base.LostObjects}
+		c.state.Done, c.state.Result = c.base.Done, adminapi.BackupResult{WrittenBytes: c.base.WrittenBytes, DamagedObjects: c.base.LostObjects}
 		for _, entry := range layers.ClipEntries(c.base.Entries, c.base.Done...) {
 			c.entries[entry.Range.Start] = entry
 		}

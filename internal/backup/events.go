@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 )
 
@@ -12,14 +12,14 @@ import (
 const maxEventDetailBytes = 1024
 
 // jobEventTypes lists the operations that change objects or delete backups.
-var jobEventTypes = map[client.BackupOperation]struct{ requested, finished string }{
-	client.BackupRestore: {client.EventRestoreRequested, client.EventRestoreFinished},
-	client.BackupPrune:   {client.EventPruneRequested, client.EventPruneFinished},
+var jobEventTypes = map[adminapi.BackupOperation]struct{ requested, finished string }{
+	adminapi.BackupRestore: {adminapi.EventRestoreRequested, adminapi.EventRestoreFinished},
+	adminapi.BackupPrune:   {adminapi.EventPruneRequested, adminapi.EventPruneFinished},
 }
 
 // NewSubmissionEvent returns the event of job's submission, which has no type if job needs none.
 // It names no user and no object.
-func NewSubmissionEvent(job client.BackupJob) keyapi.Event {
+func NewSubmissionEvent(job adminapi.BackupJob) keyapi.Event {
 	request := job.Request
 	if request.DryRun {
 		return keyapi.Event{}
@@ -28,7 +28,7 @@ func NewSubmissionEvent(job client.BackupJob) keyapi.Event {
 	switch {
 	case request.FromReturned:
 		details["from_returned"] = "true"
-	case request.Operation == client.BackupRestore:
+	case request.Operation == adminapi.BackupRestore:
 		details["backup"], details["all"] = request.BackupID, fmt.Sprint(request.All)
 		details["overwrite"], details["lost_only"] = fmt.Sprint(request.Overwrite), fmt.Sprint(request.LostOnly)
 	default:
@@ -38,7 +38,7 @@ func NewSubmissionEvent(job client.BackupJob) keyapi.Event {
 }
 
 // NewOutcomeEvent is NewSubmissionEvent for the end of the job that request started.
-func NewOutcomeEvent(request client.BackupRequest, outcome Outcome) keyapi.Event {
+func NewOutcomeEvent(request adminapi.BackupRequest, outcome Outcome) keyapi.Event {
 	if request.DryRun {
 		return keyapi.Event{}
 	}
@@ -46,7 +46,7 @@ func NewOutcomeEvent(request client.BackupRequest, outcome Outcome) keyapi.Event
 	if outcome.Error != "" {
 		details["error"] = outcome.Error
 	}
-	if request.Operation == client.BackupRestore {
+	if request.Operation == adminapi.BackupRestore {
 		details["restored_objects"] = fmt.Sprint(outcome.Result.RestoredObjects)
 	} else {
 		details["deleted_backups"] = strings.Join(outcome.Result.DeletedBackups, ",")

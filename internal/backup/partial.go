@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup/layers"
 )
@@ -16,8 +16,8 @@ import (
 const repeatedOutageTimeout = 10 * time.Second
 
 // describePartial returns nil if the backup has a current copy of every user of ranges.
-func (m *Manifest) describePartial(ranges ...wire.Range) *client.PartialBackup {
-	var partial client.PartialBackup
+func (m *Manifest) describePartial(ranges ...wire.Range) *adminapi.PartialBackup {
+	var partial adminapi.PartialBackup
 	var unavailable []wire.Range
 	for index := range m.Entries {
 		entry := &m.Entries[index]

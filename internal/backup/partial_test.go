@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
@@ -16,7 +16,7 @@ func TestUnavailablePartitionMakesBackupPartial(t *testing.T) {
 		t.Helper()
 		c.isUnavailable = map[wire.PartitionID]bool{1: true}
 		defer clear(c.isUnavailable)
-		outcome := c.runJob(24*time.Hour, newJob(client.BackupCreate))
+		outcome := c.runJob(24*time.Hour, newJob(adminapi.BackupCreate))
 		c.expectError(outcome, "is partial")
 		if partial := outcome.Result.Partial; !partial.OldestCopyAt.Equal(parseID(expectedCopyID)) || len(partial.UnavailableRanges) != 1 {
 			t.Fatalf("partial = %v, expected one range that is carried over from %q", partial, expectedCopyID)
@@ -32,15 +32,15 @@ func TestUnavailablePartitionMakesBackupPartial(t *testing.T) {
 		createPartial(completeID)
 	}
 	newest := createPartial(completeID)
-	c.expectError(c.runJob(time.Hour, newJob(client.BackupPrune)), "")
+	c.expectError(c.runJob(time.Hour, newJob(adminapi.BackupPrune)), "")
 	if backups := c.listBackups(4); backups[0].ID != completeID || backups[0].Partial != nil || backups[1].Partial == nil {
 		t.Fatalf("backups = %+v, expected the complete one and three partial ones", backups)
 	}
 	testutil.RequireNoError(t, newest.VisitRecords(t.Context(), c.coordinator.Files, 1, nil))
 
 	c.createBackups(1)
-	c.expectError(c.runJob(time.Hour, newJob(client.BackupPrune)), "")
+	c.expectError(c.runJob(time.Hour, newJob(adminapi.BackupPrune)), "")
 	c.isUnavailable = map[wire.PartitionID]bool{0: true, 1: true}
-	c.expectError(c.runJob(time.Hour, newJob(client.BackupCreate)), "no partition could be copied")
+	c.expectError(c.runJob(time.Hour, newJob(adminapi.BackupCreate)), "no partition could be copied")
 	c.listBackups(3)
 }

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup/repository"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
@@ -29,9 +29,9 @@ func TestPruneKeepsBackupThatListingOmits(t *testing.T) {
 		c := startTestCluster(t, wire.ClusterVersion3)
 		ids := []string{c.createBackups(3), c.createBackups(1), c.createBackups(1)}
 		c.coordinator.Files = omittingRepository{c.coordinator.Files, ids[omittedIndex]}
-		outcome := c.runJob(time.Hour, newJob(client.BackupPrune))
+		outcome := c.runJob(time.Hour, newJob(adminapi.BackupPrune))
 		for _, id := range ids {
-			verification := newJob(client.BackupVerify)
+			verification := newJob(adminapi.BackupVerify)
 			verification.Request.BackupID = id
 			c.expectError(c.runJob(time.Second, verification), "")
 			testutil.RequireNoError(t, c.coordinator.CheckBackupExists(t.Context(), id))

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup/layers"
 )
@@ -17,7 +17,7 @@ const (
 
 // Job is the durable record of a submission.
 type Job struct {
-	client.BackupJob
+	adminapi.BackupJob
 	User wire.StorageID `json:"user,omitzero"`
 	// Selection is dropped when the job finishes.
 	Selection
@@ -38,9 +38,9 @@ type Job struct {
 
 // Outcome ends a job.
 type Outcome struct {
-	JobID  string              `json:"job_id"`
-	Error  string              `json:"error,omitempty"`
-	Result client.BackupResult `json:"result"`
+	JobID  string                `json:"job_id"`
+	Error  string                `json:"error,omitempty"`
+	Result adminapi.BackupResult `json:"result"`
 	// NeedsFullBackup means that a job at cluster version 1 found a damaged file. Only old logs hold it.
 	NeedsFullBackup bool `json:"found_damage,omitempty"`
 
@@ -88,7 +88,7 @@ func (q *Queue) Submit(submission Submission, now time.Time) (Job, error) {
 	if len(q.Jobs) > 0 {
 		job.ID = max(job.ID, parseID(q.Jobs[len(q.Jobs)-1].ID).Add(time.Millisecond).Format(idLayout))
 	}
-	if job.Request.Operation == client.BackupCreate {
+	if job.Request.Operation == adminapi.BackupCreate {
 		q.LastCreateID = job.ID
 		job.Request.Full = job.Request.Full || q.NeedsFullBackup
 		job.Damage, job.IsRepair = q.Damage, len(q.Damage) > 0
@@ -128,7 +128,7 @@ func (q *Queue) Finish(outcome Outcome) *Job {
 	job.Selection = Selection{}
 	job.IsFinished, job.Error, job.Result, job.Damage, job.State = true, outcome.Error, outcome.Result, nil, nil
 	switch operation := job.Request.Operation; {
-	case operation == client.BackupCreate:
+	case operation == adminapi.BackupCreate:
 		if q.LastError = job.Error; job.Error == "" {
 			q.LastBackupID = job.ID
 			q.NeedsFullBackup = q.NeedsFullBackup && !job.Request.Full
@@ -136,7 +136,7 @@ func (q *Queue) Finish(outcome Outcome) *Job {
 		}
 	case outcome.NeedsFullBackup:
 		// A prune reports a damaged old backup until that expires, and no new one helps.
-		q.NeedsFullBackup, q.LastError = q.NeedsFullBackup || operation != client.BackupPrune, job.Error
+		q.NeedsFullBackup, q.LastError = q.NeedsFullBackup || operation != adminapi.BackupPrune, job.Error
 	case outcome.ReportsDamage:
 		q.LastError = job.Error
 	}
@@ -184,7 +184,7 @@ func (q *Queue) ListRunnable() []Job {
 	unfinished := q.ListUnfinished()
 	for index, job := range unfinished {
 		if !slices.ContainsFunc(unfinished[:index], job.conflictsWith) {
-			if job.LastBackupID, job.VerifyCursor = q.LastBackupID, q.VerifyCursor; job.Request.Operation != client.BackupCreate {
+			if job.LastBackupID, job.VerifyCursor = q.LastBackupID, q.VerifyCursor; job.Request.Operation != adminapi.BackupCreate {
 				job.Damage = q.Damage
 			}
 			job.CreateIDs = q.listCreateIDs()
@@ -196,7 +196,7 @@ func (q *Queue) ListRunnable() []Job {
 
 func (q *Queue) listCreateIDs() (ids []string) {
 	for index := range q.Jobs {
-		if q.Jobs[index].Request.Operation == client.BackupCreate {
+		if q.Jobs[index].Request.Operation == adminapi.BackupCreate {
 			ids = append(ids, q.Jobs[index].ID)
 		}
 	}
@@ -211,15 +211,15 @@ func (q *Queue) IsWaiting(id string) bool {
 
 func (j Job) conflictsWith(other Job) bool {
 	a, b := j.Request.Operation, other.Request.Operation
-	return a == b || a == client.BackupPrune || b == client.BackupPrune
+	return a == b || a == adminapi.BackupPrune || b == adminapi.BackupPrune
 }
 
 // GetLastFinished returns the last job of operation that has finished and was not
 // canceled, or the zero job. It ignores dry runs, and verifications that are not rolling.
-func (q *Queue) GetLastFinished(operation client.BackupOperation) Job {
+func (q *Queue) GetLastFinished(operation adminapi.BackupOperation) Job {
 	for _, job := range slices.Backward(q.Jobs) {
 		if request := job.Request; job.IsFinished && request.Operation == operation && !request.DryRun &&
-			request.Rolling == (operation == client.BackupVerify) && job.Error != ErrCanceled.Error() {
+			request.Rolling == (operation == adminapi.BackupVerify) && job.Error != ErrCanceled.Error() {
 			return job
 		}
 	}

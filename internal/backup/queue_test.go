@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/backup/layers"
 )
 
@@ -14,7 +14,7 @@ import (
 // until endDay. Each ends at once with the result of getOutcome.
 func runSchedule(t *testing.T, endDay int, getOutcome func(Job, time.Time) Outcome) (history []string) {
 	now := time.Date(2027, 1, 1, 12, 0, 0, 0, time.UTC)
-	queue, policy := Queue{CreatedAt: now}, client.Policy{BackupIntervalSeconds: 24 * 3600, BackupOffsetSeconds: 2 * 3600}
+	queue, policy := Queue{CreatedAt: now}, adminapi.Policy{BackupIntervalSeconds: 24 * 3600, BackupOffsetSeconds: 2 * 3600}
 	for ; now.Day() < endDay; now = now.Add(time.Minute) {
 		if due := queue.FindDueJob(policy, false, now); due != nil {
 			job, err := queue.Submit(*due, now)
@@ -42,7 +42,7 @@ func expectHistory(t *testing.T, history []string, expected ...string) {
 // A backup that fails because the repository is full must not prevent the prune.
 func TestScheduleRetriesHourlyAndPrunesAfterFailure(t *testing.T) {
 	history := runSchedule(t, 3, func(job Job, now time.Time) Outcome {
-		if job.Request.Operation == client.BackupCreate && now.Day() == 2 && now.Hour() == 2 {
+		if job.Request.Operation == adminapi.BackupCreate && now.Day() == 2 && now.Hour() == 2 {
 			return Outcome{Error: "full"}
 		}
 		return Outcome{}
@@ -63,7 +63,7 @@ func TestCanceledScheduledBackupWaitsForTheNextInterval(t *testing.T) {
 
 func TestRepeatedDamageCausesOneEarlyBackupPerInterval(t *testing.T) {
 	history := runSchedule(t, 3, func(job Job, _ time.Time) Outcome {
-		if job.Request.Operation == client.BackupVerify {
+		if job.Request.Operation == adminapi.BackupVerify {
 			return Outcome{Error: "damaged", ReportsDamage: true, Damage: layers.DamageList{{File: "file"}}}
 		}
 		return Outcome{}
@@ -75,8 +75,8 @@ func TestRepeatedDamageCausesOneEarlyBackupPerInterval(t *testing.T) {
 func TestBackupClearsOnlyTheDamageThatItKnew(t *testing.T) {
 	known, later := layers.DamageList{{File: "known"}}, layers.DamageList{{File: "later"}}
 	queue := Queue{Damage: known}
-	create, _ := queue.Submit(Submission{Request: client.BackupRequest{Operation: client.BackupCreate, RequestID: "create"}}, time.Now())
-	verify, _ := queue.Submit(Submission{Request: client.BackupRequest{Operation: client.BackupVerify, RequestID: "verify"}}, time.Now())
+	create, _ := queue.Submit(Submission{Request: adminapi.BackupRequest{Operation: adminapi.BackupCreate, RequestID: "create"}}, time.Now())
+	verify, _ := queue.Submit(Submission{Request: adminapi.BackupRequest{Operation: adminapi.BackupVerify, RequestID: "verify"}}, time.Now())
 	queue.Finish(Outcome{JobID: verify.ID, Damage: later})
 	if queue.Finish(Outcome{JobID: create.ID}); !slices.Equal(queue.Damage, later) {
 		t.Fatalf("damage = %v, expected %v", queue.Damage, later)
@@ -85,7 +85,7 @@ func TestBackupClearsOnlyTheDamageThatItKnew(t *testing.T) {
 
 func TestLongVerifyDelaysNoRestore(t *testing.T) {
 	var queue Queue
-	policy := client.Policy{BackupIntervalSeconds: 24 * 3600}
+	policy := adminapi.Policy{BackupIntervalSeconds: 24 * 3600}
 	now := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
 	for ; now.Day() < 4; now = now.Add(time.Minute) {
 		if due := queue.FindDueJob(policy, false, now); due != nil {
@@ -94,7 +94,7 @@ func TestLongVerifyDelaysNoRestore(t *testing.T) {
 			}
 		}
 		for _, job := range queue.ListRunnable() {
-			if job.Request.Operation != client.BackupVerify {
+			if job.Request.Operation != adminapi.BackupVerify {
 				queue.Finish(Outcome{JobID: job.ID})
 			}
 		}
@@ -102,7 +102,7 @@ func TestLongVerifyDelaysNoRestore(t *testing.T) {
 	if day := queue.GetLastBackupTime().Day(); day != 3 {
 		t.Errorf("the last backup is from day %d, expected 3", day)
 	}
-	restore, err := queue.Submit(Submission{Request: client.BackupRequest{Operation: client.BackupRestore, RequestID: "restore"}}, now)
+	restore, err := queue.Submit(Submission{Request: adminapi.BackupRequest{Operation: adminapi.BackupRestore, RequestID: "restore"}}, now)
 	if err != nil || !slices.ContainsFunc(queue.ListRunnable(), func(job Job) bool { return job.ID == restore.ID }) {
 		t.Errorf("the restore is not runnable; error = %v", err)
 	}
@@ -111,8 +111,8 @@ func TestLongVerifyDelaysNoRestore(t *testing.T) {
 func TestQueueOrdersConflictingJobs(t *testing.T) {
 	var queue Queue
 	now := time.Now()
-	for index, operation := range []client.BackupOperation{"create", "restore", "create", "prune", "verify"} {
-		submission := Submission{Request: client.BackupRequest{RequestID: fmt.Sprint(index), Operation: operation}}
+	for index, operation := range []adminapi.BackupOperation{"create", "restore", "create", "prune", "verify"} {
+		submission := Submission{Request: adminapi.BackupRequest{RequestID: fmt.Sprint(index), Operation: operation}}
 		for range 2 { // a retry, and a clock that goes backwards
 			now = now.Add(-time.Hour)
 			if _, err := queue.Submit(submission, now); err != nil {
@@ -137,7 +137,7 @@ func TestQueueOrdersConflictingJobs(t *testing.T) {
 
 func TestMissingBackupIsReplacedEarly(t *testing.T) {
 	startedAt := time.Date(2027, 1, 1, 3, 0, 0, 0, time.UTC)
-	queue, policy := Queue{LastBackupID: startedAt.Format(idLayout)}, client.Policy{BackupIntervalSeconds: 24 * 3600}
+	queue, policy := Queue{LastBackupID: startedAt.Format(idLayout)}, adminapi.Policy{BackupIntervalSeconds: 24 * 3600}
 	for _, isMissing := range []bool{false, true} {
 		if due := queue.FindDueJob(policy, isMissing, startedAt.Add(time.Hour)); (due != nil) != isMissing {
 			t.Errorf("isLastBackupMissing = %t: due job = %+v", isMissing, due)

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup/layers"
 	"github.com/harbornote/shredstore/internal/sys/wait"
@@ -38,8 +38,8 @@ type JobState struct {
 	// Done holds the users for whom the phase is complete.
 	Done []wire.Range `json:"done,omitempty"`
 	// Incarnations identifies the partitions into which a restore has imported Done.
-	Incarnations uint64              `json:"incarnations,omitempty"`
-	Result       client.BackupResult `json:"result"`
+	Incarnations uint64                `json:"incarnations,omitempty"`
+	Result       adminapi.BackupResult `json:"result"`
 	// IsImportComplete means that a restore in phaseRepair has imported everything that is intact.
 	IsImportComplete bool `json:"import_complete,omitempty"`
 	// Damage lists the files that the next backup must replace.
@@ -70,7 +70,7 @@ func (r *jobRun) updateState(modify func()) {
 }
 
 func (r *jobRun) beginPhase(phase string, taskCount int) {
-	r.updateState(func() { r.progress = client.BackupProgress{Phase: phase, TotalPartitions: taskCount} })
+	r.updateState(func() { r.progress = adminapi.BackupProgress{Phase: phase, TotalPartitions: taskCount} })
 }
 
 // beginRangePhase keeps the users that an earlier attempt has finished in phase.

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup/layers"
 	"github.com/harbornote/shredstore/internal/backup/repository"
@@ -167,11 +167,11 @@ func (s *Store) LocateBackup(ctx context.Context, id string) (Located, error) {
 }
 
 // ListBackups describes the finished backups, oldest first.
-func (s *Store) ListBackups(ctx context.Context) ([]client.Backup, error) {
+func (s *Store) ListBackups(ctx context.Context) ([]adminapi.Backup, error) {
 	backups, err := s.readAllBackups(ctx)
-	descriptions := make([]client.Backup, len(backups))
+	descriptions := make([]adminapi.Backup, len(backups))
 	for index, stored := range backups {
-		description := client.Backup{ID: stored.id, StartedAt: parseID(stored.id)}
+		description := adminapi.Backup{ID: stored.id, StartedAt: parseID(stored.id)}
 		if stored.err != nil {
 			description.Error = stored.err.Error()
 		} else {

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup/layers"
 	"github.com/harbornote/shredstore/internal/backup/repository"
@@ -51,7 +51,7 @@ func TestAlteredAndPlantedManifestsAreRefused(t *testing.T) {
 func TestPruneAfterClockJumpKeepsOneRetentionPeriod(t *testing.T) {
 	c := startTestCluster(t, wire.ClusterVersion2)
 	c.createBackups(5)
-	c.expectError(c.runJob(365*24*time.Hour, newJob(client.BackupPrune)), "")
+	c.expectError(c.runJob(365*24*time.Hour, newJob(adminapi.BackupPrune)), "")
 	c.listBackups(3)
 }
 
@@ -67,7 +67,7 @@ func TestPruneNeedsPositiveEvidence(t *testing.T) {
 			prune.Request.KeepLast, prune.Damage = 1, layers.DamageList{{File: "file"}}
 		},
 	} {
-		c, prune := startTestCluster(t, wire.ClusterVersion2), newJob(client.BackupPrune)
+		c, prune := startTestCluster(t, wire.ClusterVersion2), newJob(adminapi.BackupPrune)
 		oldestID := c.createBackups(1)
 		c.createBackups(4)
 		disturb(c, &prune)

@@ -6,7 +6,7 @@ import (
 	"reflect"
 	"slices"
 
-	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
@@ -14,7 +14,7 @@ const maxRequestIDBytes = 64
 
 // Submission asks for a job. It holds no user ID.
 type Submission struct {
-	Request client.BackupRequest `json:"request"`
+	Request adminapi.BackupRequest `json:"request"`
 	// User is the user to restore, unless Request.All is set.
 	User wire.StorageID `json:"user,omitzero"`
 	Selection
@@ -23,20 +23,20 @@ type Submission struct {
 // Validate returns why the submission is malformed, or nil.
 func (s *Submission) Validate() error {
 	request := s.Request
-	needsBackup := (request.Operation == client.BackupVerify && !request.Rolling) || request.Operation == client.BackupRestore
+	needsBackup := (request.Operation == adminapi.BackupVerify && !request.Rolling) || request.Operation == adminapi.BackupRestore
 	_, rangeErr := parseRanges(request.Ranges)
 	var problem string
 	switch {
 	case request.RequestID == "" || len(request.RequestID) > maxRequestIDBytes:
 		problem = fmt.Sprintf("request_id must have 1 to %d bytes", maxRequestIDBytes)
 	case request.FromReturned:
-		if reflect.DeepEqual(*s, Submission{Request: client.BackupRequest{RequestID: request.RequestID, Operation: client.BackupRestore, FromReturned: true}}) {
+		if reflect.DeepEqual(*s, Submission{Request: adminapi.BackupRequest{RequestID: request.RequestID, Operation: adminapi.BackupRestore, FromReturned: true}}) {
 			return nil
 		}
 		problem = "from_returned needs the operation restore, and takes no other field"
-	case request.Rolling && request.Operation != client.BackupVerify:
+	case request.Rolling && request.Operation != adminapi.BackupVerify:
 		problem = "only verify takes rolling"
-	case !needsBackup && !request.Rolling && request.Operation != client.BackupCreate && request.Operation != client.BackupPrune:
+	case !needsBackup && !request.Rolling && request.Operation != adminapi.BackupCreate && request.Operation != adminapi.BackupPrune:
 		problem = "operation must be create, verify, restore or prune"
 	case needsBackup && parseID(request.BackupID).IsZero():
 		problem = fmt.Sprintf("backup ID %.64q does not have the form %s", request.BackupID, idLayout)
@@ -44,7 +44,7 @@ func (s *Submission) Validate() error {
 		problem = "only a restore, and a verify that is not rolling, take backup_id"
 	case rangeErr != nil || len(request.Ranges) > maxReportedCount:
 		problem = fmt.Sprintf("ranges must be at most %d pairs of hexadecimal bounds, such as 40-80", maxReportedCount)
-	case request.Operation == client.BackupRestore && s.countSelectors() != 1:
+	case request.Operation == adminapi.BackupRestore && s.countSelectors() != 1:
 		problem = "a restore needs one of all, user, users and ranges"
 	case request.LostOnly && !request.All:
 		problem = "lost_only needs all"
@@ -52,7 +52,7 @@ func (s *Submission) Validate() error {
 		problem = "only a restore takes user or users"
 	case request.Prefix != "":
 		problem = "prefix needs user"
-	case request.DryRun && request.Operation == client.BackupCreate:
+	case request.DryRun && request.Operation == adminapi.BackupCreate:
 		problem = "create does not take dry_run"
 	case request.KeepLast < 0:
 		problem = fmt.Sprintf("keep_last is %d, expected at least 0", request.KeepLast)

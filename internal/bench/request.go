@@ -8,10 +8,10 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/api/sigv4"
 	"github.com/harbornote/shredstore/internal/bench/httpconn"
 	"github.com/harbornote/shredstore/internal/bench/model"
 	"github.com/harbornote/shredstore/internal/bench/report"
-	"github.com/harbornote/shredstore/internal/gateway/sigv4"
 )
 
 // requestBuffers is reusable memory for one request at a time.

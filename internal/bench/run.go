@@ -12,10 +12,10 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/sigv4"
 	"github.com/harbornote/shredstore/internal/bench/httpconn"
 	"github.com/harbornote/shredstore/internal/bench/model"
 	"github.com/harbornote/shredstore/internal/bench/report"
-	"github.com/harbornote/shredstore/internal/gateway/sigv4"
 	"github.com/harbornote/shredstore/internal/sys/wait"
 )
 

@@ -6,13 +6,13 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/controller/topology"
 )
 
-func (l *leader) updatePolicy(ctx context.Context, changes map[string]int64) (policy client.Policy, err error) {
+func (l *leader) updatePolicy(ctx context.Context, changes map[string]int64) (policy adminapi.Policy, err error) {
 	// Validating first keeps arbitrary input out of the log.
 	if err = applyPolicyChanges(&policy, changes); err == nil && len(changes) > 0 {
 		_, err = l.propose(ctx, command{PolicyChanges: changes})
@@ -28,27 +28,27 @@ func (l *leader) findNode(name string) (node topology.Node, err error) {
 }
 
 // changeNode commits a change to the node called name and describes the result.
-func (l *leader) changeNode(ctx context.Context, name string, change topology.Command) (client.NodeStatus, error) {
+func (l *leader) changeNode(ctx context.Context, name string, change topology.Command) (adminapi.NodeStatus, error) {
 	if err := l.changeTopology(ctx, change); err != nil {
-		return client.NodeStatus{}, err
+		return adminapi.NodeStatus{}, err
 	}
 	return l.getNode(ctx, name)
 }
 
-func (l *leader) getNode(ctx context.Context, name string) (client.NodeStatus, error) {
+func (l *leader) getNode(ctx context.Context, name string) (adminapi.NodeStatus, error) {
 	node, findErr := l.findNode(name)
 	o, err := l.observeRecent(ctx)
 	return o.describeNode(node.ID()), cmp.Or(findErr, err)
 }
 
-func (l *leader) drainNode(ctx context.Context, request client.DrainRequest) (client.NodeStatus, error) {
+func (l *leader) drainNode(ctx context.Context, request adminapi.DrainRequest) (adminapi.NodeStatus, error) {
 	if _, err := l.findNode(request.Node); err != nil {
-		return client.NodeStatus{}, err
+		return adminapi.NodeStatus{}, err
 	}
 	return l.changeNode(ctx, request.Node, topology.Command{Drain: &topology.Drain{Name: request.Node, IsDraining: !request.Cancel}})
 }
 
-func (l *leader) removeNode(ctx context.Context, request client.RemoveRequest) (client.NodeStatus, error) {
+func (l *leader) removeNode(ctx context.Context, request adminapi.RemoveRequest) (adminapi.NodeStatus, error) {
 	l.adminMutex.Lock()
 	defer l.adminMutex.Unlock()
 	node, err := l.findNode(request.Node)
@@ -64,7 +64,7 @@ func (l *leader) removeNode(ctx context.Context, request client.RemoveRequest) (
 		err = l.checkGatewayRemoval(ctx, node)
 	}
 	if err != nil {
-		return client.NodeStatus{}, err
+		return adminapi.NodeStatus{}, err
 	}
 	status, err := l.changeNode(ctx, node.Name, topology.Command{Remove: node.Name})
 	if err != nil {
@@ -110,13 +110,13 @@ func (l *leader) checkStorageNodeRemoval(ctx context.Context, node topology.Node
 	return nil
 }
 
-func (l *leader) checkSafeToStop(ctx context.Context, request client.SafeToStopRequest) (client.SafeToStopResponse, error) {
+func (l *leader) checkSafeToStop(ctx context.Context, request adminapi.SafeToStopRequest) (adminapi.SafeToStopResponse, error) {
 	var stopping []wire.NodeID
 	var roles wire.Role
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(request.Nodes))) {
 		node, err := l.findNode(name)
 		if err != nil {
-			return client.SafeToStopResponse{}, err
+			return adminapi.SafeToStopResponse{}, err
 		}
 		stopping, roles = append(stopping, node.ID()), roles|node.Role
 	}
@@ -132,7 +132,7 @@ func (l *leader) checkSafeToStop(ctx context.Context, request client.SafeToStopR
 		reasons = append(reasons, o.checkGateways(stopping))
 	}
 	reasons = slices.DeleteFunc(reasons, func(reason string) bool { return reason == "" })
-	return client.SafeToStopResponse{IsSafe: len(reasons) == 0, Reasons: reasons}, err
+	return adminapi.SafeToStopResponse{IsSafe: len(reasons) == 0, Reasons: reasons}, err
 }
 
 func (o *observation) isStayingUp(node wire.NodeID, stopping []wire.NodeID) bool {

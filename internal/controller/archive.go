@@ -8,7 +8,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup"
@@ -34,7 +34,7 @@ type archive struct {
 	// from the key service, whose own archive is signed.
 	version wire.ClusterVersion
 	// savedPolicy and savedNodeCount describe the files as of savedAt.
-	savedPolicy    client.Policy
+	savedPolicy    adminapi.Policy
 	savedNodeCount int
 	savedAt        time.Time
 }
@@ -98,7 +98,7 @@ func (a *archive) getDocument(ctx context.Context, name string, value any) error
 
 // saveChanges accesses the repository only after a change or archiveVerifyInterval.
 // Removals are permanent, so their count identifies them.
-func (a *archive) saveChanges(ctx context.Context, version wire.ClusterVersion, policy client.Policy, removedNodes []placement.Node) error {
+func (a *archive) saveChanges(ctx context.Context, version wire.ClusterVersion, policy adminapi.Policy, removedNodes []placement.Node) error {
 	if version == a.version && policy == a.savedPolicy && len(removedNodes) == a.savedNodeCount && time.Since(a.savedAt) < archiveVerifyInterval {
 		return nil
 	}
@@ -116,7 +116,7 @@ func (a *archive) saveChanges(ctx context.Context, version wire.ClusterVersion, 
 }
 
 // loadState returns a nil policy if none was saved.
-func (a *archive) loadState(ctx context.Context) (policy *client.Policy, removedNodes []placement.Node, err error) {
+func (a *archive) loadState(ctx context.Context) (policy *adminapi.Policy, removedNodes []placement.Node, err error) {
 	if err := a.getDocument(ctx, a.prefix+policyFileName, &policy); err != nil && !errors.Is(err, wire.ErrNotFound) {
 		return nil, nil, err
 	}

@@ -9,7 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup/repository"
@@ -41,7 +41,7 @@ func TestArchiveRefusesFilesOfOtherWriters(t *testing.T) {
 		ctx, settings := t.Context(), wire.ClusterSettings{BackupRepository: t.TempDir()}
 		writer, reader := testutil.RequireValue(openArchive(settings, testTagger{"other"})), testutil.RequireValue(openArchive(settings, testTagger{}))
 		testutil.RequireNoError(t, repository.WriteMarker(ctx, writer.files, settings.ClusterID))
-		testutil.RequireNoError(t, writer.saveChanges(ctx, test.writerVersion, client.Policy{BackupRetentionSeconds: 1}, nil))
+		testutil.RequireNoError(t, writer.saveChanges(ctx, test.writerVersion, adminapi.Policy{BackupRetentionSeconds: 1}, nil))
 		reader.version = test.readerVersion
 		if _, _, err := reader.loadState(ctx); !errors.Is(err, test.expectedErr) {
 			t.Errorf("%+v: error = %v", test, err)
@@ -55,12 +55,12 @@ func TestArchiveRepairsOutdatedAndDamagedFiles(t *testing.T) {
 		ctx, settings := t.Context(), wire.ClusterSettings{BackupRepository: t.TempDir()}
 		current, deposed := testutil.RequireValue(openArchive(settings, testTagger{})), testutil.RequireValue(openArchive(settings, testTagger{}))
 		testutil.RequireNoError(t, repository.WriteMarker(ctx, current.files, settings.ClusterID))
-		policy, removedNodes := client.Policy{BackupRetentionSeconds: 2}, []placement.Node{{Name: "storage-1", Role: wire.RoleStorage}}
+		policy, removedNodes := adminapi.Policy{BackupRetentionSeconds: 2}, []placement.Node{{Name: "storage-1", Role: wire.RoleStorage}}
 		testutil.RequireNoError(t, current.saveChanges(ctx, wire.ClusterVersion2, policy, removedNodes))
 		for _, file := range testutil.RequireValue(current.files.List(ctx, current.prefix)) {
 			testutil.RequireNoError(t, current.files.Put(ctx, file.Name, []byte("damaged")))
 		}
-		testutil.RequireNoError(t, deposed.saveChanges(ctx, wire.ClusterVersion2, client.Policy{BackupRetentionSeconds: 1}, nil))
+		testutil.RequireNoError(t, deposed.saveChanges(ctx, wire.ClusterVersion2, adminapi.Policy{BackupRetentionSeconds: 1}, nil))
 		time.Sleep(archiveVerifyInterval)
 		testutil.RequireNoError(t, current.saveChanges(ctx, wire.ClusterVersion2, policy, removedNodes))
 		loadedPolicy, loadedNodes, err := current.loadState(ctx)

@@ -3,13 +3,13 @@ package controller
 import (
 	"context"
 
-	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
 // swapBucketDefaults stores what a gateway has validated, and does not interpret it.
-func (l *leader) swapBucketDefaults(ctx context.Context, swap placement.BucketDefaultsSwap) (state client.BucketDefaultsState, err error) {
+func (l *leader) swapBucketDefaults(ctx context.Context, swap placement.BucketDefaultsSwap) (state adminapi.BucketDefaultsState, err error) {
 	l.machine.read(func() { state = l.machine.policy.BucketDefaults })
 	if swap.Next.Revision == "" || swap.ExpectedRevision != state.Revision {
 		return state, nil
@@ -19,14 +19,14 @@ func (l *leader) swapBucketDefaults(ctx context.Context, swap placement.BucketDe
 	return state, err
 }
 
-func applyBucketDefaultsSwap(state *client.BucketDefaultsState, swap *placement.BucketDefaultsSwap) {
+func applyBucketDefaultsSwap(state *adminapi.BucketDefaultsState, swap *placement.BucketDefaultsSwap) {
 	if state.Revision == swap.ExpectedRevision {
 		*state = swap.Next
 	}
 }
 
 // findChangedBucketDefaults returns nil unless a gateway's copy is out of date.
-func (l *leader) findChangedBucketDefaults(role wire.Role, knownRevision string) (changed *client.BucketDefaultsState) {
+func (l *leader) findChangedBucketDefaults(role wire.Role, knownRevision string) (changed *adminapi.BucketDefaultsState) {
 	l.machine.read(func() {
 		if state := l.machine.policy.BucketDefaults; role == wire.RoleGateway && state.Revision != knownRevision {
 			changed = &state

@@ -12,7 +12,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/blobapi"
 	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
@@ -144,12 +144,12 @@ func (c *testCluster) wipeNodes(names ...string) {
 	}
 }
 
-func (c *testCluster) waitForPartitions(underReplicatedCount int) client.ClusterStatus {
+func (c *testCluster) waitForPartitions(underReplicatedCount int) adminapi.ClusterStatus {
 	c.t.Helper()
 	for {
-		status, err := transport.CallJSON[client.ClusterStatus](c.ctx, c.admin, transport.LaneControl, placement.MethodGetStatus, struct{}{})
+		status, err := transport.CallJSON[adminapi.ClusterStatus](c.ctx, c.admin, transport.LaneControl, placement.MethodGetStatus, struct{}{})
 		testutil.RequireNoError(c.t, err)
-		if status.Partitions == (client.PartitionCounts{Total: testPartitionCount, UnderReplicated: underReplicatedCount}) {
+		if status.Partitions == (adminapi.PartitionCounts{Total: testPartitionCount, UnderReplicated: underReplicatedCount}) {
 			return status
 		}
 		c.t.Logf("partitions = %+v", status.Partitions)
@@ -181,8 +181,8 @@ func TestStateIsRebuiltFromStorageNodes(t *testing.T) {
 
 func TestStateSurvivesRestart(t *testing.T) {
 	c := startTestCluster(t)
-	updatePolicy := func(changes map[string]int64) (client.Policy, error) {
-		return transport.CallJSON[client.Policy](c.ctx, c.admin, transport.LaneControl, placement.MethodUpdatePolicy, changes)
+	updatePolicy := func(changes map[string]int64) (adminapi.Policy, error) {
+		return transport.CallJSON[adminapi.Policy](c.ctx, c.admin, transport.LaneControl, placement.MethodUpdatePolicy, changes)
 	}
 	expected, err := updatePolicy(map[string]int64{"max_moves_per_node": 7})
 	testutil.RequireNoError(t, err)

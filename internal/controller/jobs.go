@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup"
 	"github.com/harbornote/shredstore/internal/sys/wait"
@@ -21,16 +21,16 @@ const (
 // runningJob is a job that this leader runs.
 type runningJob struct {
 	cancel   context.CancelCauseFunc
-	progress atomic.Pointer[client.BackupProgress]
+	progress atomic.Pointer[adminapi.BackupProgress]
 }
 
-func (l *leader) submitJob(ctx context.Context, submission backup.Submission) (client.BackupJob, error) {
+func (l *leader) submitJob(ctx context.Context, submission backup.Submission) (adminapi.BackupJob, error) {
 	if err := submission.Validate(); err != nil {
-		return client.BackupJob{}, err
+		return adminapi.BackupJob{}, err
 	}
 	if submission.Request.FromReturned || len(submission.Users)+len(submission.ObjectIDs) > 0 {
 		if err := l.getClusterVersion().Require(wire.ClusterVersion3, "a restore of a list, a prefix or returned replicas"); err != nil {
-			return client.BackupJob{}, err
+			return adminapi.BackupJob{}, err
 		}
 	}
 	result, err := l.propose(ctx, command{SubmitJob: &submission})
@@ -39,12 +39,12 @@ func (l *leader) submitJob(ctx context.Context, submission backup.Submission) (c
 }
 
 // waitForJob describes a job once it has finished, or after jobWaitTimeout.
-func (l *leader) waitForJob(ctx context.Context, id string) (client.BackupJob, error) {
+func (l *leader) waitForJob(ctx context.Context, id string) (adminapi.BackupJob, error) {
 	for deadline := time.Now().Add(jobWaitTimeout); ; {
 		var job *backup.Job
 		l.machine.read(func() { job = l.machine.jobs.FindJob(id) })
 		if job == nil {
-			return client.BackupJob{}, fmt.Errorf("backup job %.64q: %w", id, wire.ErrNotFound)
+			return adminapi.BackupJob{}, fmt.Errorf("backup job %.64q: %w", id, wire.ErrNotFound)
 		}
 		if job.IsFinished || time.Now().After(deadline) || wait.Sleep(ctx, jobPollInterval) != nil {
 			return l.describeJob(*job), nil
@@ -52,7 +52,7 @@ func (l *leader) waitForJob(ctx context.Context, id string) (client.BackupJob, e
 	}
 }
 
-func (l *leader) describeJob(job backup.Job) client.BackupJob {
+func (l *leader) describeJob(job backup.Job) adminapi.BackupJob {
 	if running, isRunning := l.runningJobs.Load(job.ID); isRunning && !job.IsFinished {
 		if progress := running.(*runningJob).progress.Load(); progress != nil {
 			job.Progress = *progress
@@ -63,7 +63,7 @@ func (l *leader) describeJob(job backup.Job) client.BackupJob {
 
 // cancelJob is waitForJob after it has told the job to end. The request is not durable,
 // so the caller repeats it until the job has finished.
-func (l *leader) cancelJob(ctx context.Context, request client.BackupCancellation) (client.BackupJob, error) {
+func (l *leader) cancelJob(ctx context.Context, request adminapi.BackupCancellation) (adminapi.BackupJob, error) {
 	var isWaiting bool
 	l.machine.read(func() { isWaiting = l.machine.jobs.IsWaiting(request.JobID) })
 	if running, isRunning := l.runningJobs.Load(request.JobID); isRunning {
@@ -72,7 +72,7 @@ func (l *leader) cancelJob(ctx context.Context, request client.BackupCancellatio
 		// The job may become runnable first, and must then end as a running one does.
 		outcome := backup.Outcome{JobID: request.JobID, Error: backup.ErrCanceled.Error(), RequiresWaiting: true}
 		if _, err := l.propose(ctx, command{FinishJob: &outcome}); err != nil {
-			return client.BackupJob{}, err
+			return adminapi.BackupJob{}, err
 		}
 	}
 	return l.waitForJob(ctx, request.JobID)
@@ -120,13 +120,13 @@ func (l *leader) commitOutcome(ctx context.Context, job backup.Job, outcome back
 	}
 }
 
-func (l *leader) runJob(ctx context.Context, job backup.Job, policy client.Policy, running *runningJob) backup.Outcome {
+func (l *leader) runJob(ctx context.Context, job backup.Job, policy adminapi.Policy, running *runningJob) backup.Outcome {
 	defer running.cancel(nil)
 	store, err := l.openStore(policy)
 	if job.Request.FromReturned {
 		store, err = &backup.Store{}, nil // The cluster need not have a repository.
 	}
-	if err == nil && job.Request.Operation == client.BackupRestore && job.ID <= l.lastInheritedJobID {
+	if err == nil && job.Request.Operation == adminapi.BackupRestore && job.ID <= l.lastInheritedJobID {
 		// The previous leader's imports must end before this restore can, even if it is canceled.
 		expiry := l.contacts.createdAt.Add(backup.TaskExpiry)
 		if err = wait.Sleep(ctx, time.Until(expiry)); errors.Is(context.Cause(ctx), backup.ErrCanceled) {
@@ -138,7 +138,7 @@ func (l *leader) runJob(ctx context.Context, job backup.Job, policy client.Polic
 		return backup.Outcome{JobID: job.ID, Error: err.Error()}
 	}
 	coordinator := backup.Coordinator{Store: store, Endpoint: l.config.Endpoint, Cluster: l, Keys: l.keys, Fencer: l.config.Storage}
-	return coordinator.RunJob(ctx, job, policy, func(progress client.BackupProgress) { running.progress.Store(&progress) })
+	return coordinator.RunJob(ctx, job, policy, func(progress adminapi.BackupProgress) { running.progress.Store(&progress) })
 }
 
 // GetClusterVersion implements backup.Cluster.

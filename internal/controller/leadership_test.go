@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/sys/wait"
@@ -25,7 +25,9 @@ func TestLeadershipLeavesSlowNodeAndReturns(t *testing.T) {
 		}
 	})
 	waitUntilLeading := func(expected bool) {
-		isExpected := func(node client.NodeStatus) bool { return node.Name == slowName && (node.LeaderCount > 0) == expected }
+		isExpected := func(node adminapi.NodeStatus) bool {
+			return node.Name == slowName && (node.LeaderCount > 0) == expected
+		}
 		for !slices.ContainsFunc(c.waitForPartitions(0).Nodes, isExpected) {
 			time.Sleep(100 * time.Millisecond)
 		}

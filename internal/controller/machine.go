@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/backup"
 	"github.com/harbornote/shredstore/internal/backup/repository"
@@ -27,7 +27,7 @@ type command struct {
 	// Volumes needs wire.ClusterVersion2.
 	Volumes *volumes.Command `json:"volumes,omitempty"`
 	// ArchivedPolicy may accompany Initialize.
-	ArchivedPolicy *client.Policy     `json:"archived_policy,omitempty"`
+	ArchivedPolicy *adminapi.Policy   `json:"archived_policy,omitempty"`
 	PolicyChanges  map[string]int64   `json:"policy,omitempty"`
 	SubmitJob      *backup.Submission `json:"submit_job,omitempty"`
 	FinishJob      *backup.Outcome    `json:"finish_job,omitempty"`
@@ -49,7 +49,7 @@ type machine struct {
 	appliedIndex uint64
 	topology     *topology.State
 	volumes      *volumes.State
-	policy       client.Policy
+	policy       adminapi.Policy
 	jobs         backup.Queue
 
 	// fileMutex serializes the writers of the state file.
@@ -135,7 +135,7 @@ func (m *machine) applyCommand(logIndex uint64, c *command) any {
 		return err
 	case c.FinishJob != nil:
 		job := m.jobs.Finish(*c.FinishJob)
-		if job != nil && (job.Error == "" || c.FinishJob.IsRestoreComplete) && job.Request.Operation == client.BackupRestore && job.Request.All && !job.Request.DryRun {
+		if job != nil && (job.Error == "" || c.FinishJob.IsRestoreComplete) && job.Request.Operation == adminapi.BackupRestore && job.Request.All && !job.Request.DryRun {
 			m.topology.FinishRestore(logIndex)
 		}
 		return nil

@@ -6,7 +6,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 )
 
 func describeGauge(name, help string, labels ...string) *prometheus.Desc {
@@ -61,7 +61,7 @@ func (c metricsCollector) Collect(metrics chan<- prometheus.Metric) {
 	emit(unavailableGauge, float64(counts.Unavailable))
 	emit(movingGauge, float64(counts.Moving))
 	for _, node := range o.describeNodes() {
-		if node.State != client.NodeRemoved {
+		if node.State != adminapi.NodeRemoved {
 			emit(nodeUpGauge, indicator[node.IsUp], node.Name, node.Role)
 		}
 		if node.DiskBytes > 0 {
@@ -71,9 +71,9 @@ func (c metricsCollector) Collect(metrics chan<- prometheus.Metric) {
 	}
 	if l.getRepositoryLocation(o.Policy) != "" {
 		emit(backupAgeGauge, time.Since(cmp.Or(o.Jobs.GetLastBackupTime(), o.Jobs.CreatedAt)).Seconds())
-		emit(backupIncompleteGauge, float64(o.Jobs.GetLastFinished(client.BackupCreate).Result.DamagedObjects))
+		emit(backupIncompleteGauge, float64(o.Jobs.GetLastFinished(adminapi.BackupCreate).Result.DamagedObjects))
 		emit(backupDamagedGauge, indicator[o.Jobs.HasDamage() || l.getProbeError(&o.Jobs) != nil])
-		for _, operation := range []client.BackupOperation{client.BackupCreate, client.BackupPrune, client.BackupVerify} {
+		for _, operation := range []adminapi.BackupOperation{adminapi.BackupCreate, adminapi.BackupPrune, adminapi.BackupVerify} {
 			emit(backupFailedGauge, indicator[o.Jobs.GetLastFinished(operation).Error != ""], string(operation))
 		}
 	}

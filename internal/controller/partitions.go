@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/controller/topology"
@@ -28,7 +28,7 @@ func (l *leader) recordReplicas(ctx context.Context, peer transport.Peer, report
 	return version, err
 }
 
-func (l *leader) listPartitions(ctx context.Context, _ struct{}) (response client.PartitionsResponse, _ error) {
+func (l *leader) listPartitions(ctx context.Context, _ struct{}) (response adminapi.PartitionsResponse, _ error) {
 	o, err := l.observeRecent(ctx)
 	if err != nil {
 		return response, err
@@ -40,11 +40,11 @@ func (l *leader) listPartitions(ctx context.Context, _ struct{}) (response clien
 	return response, nil
 }
 
-func (o *observation) describePartition(partition *topology.Partition, history usageHistory) client.PartitionStatus {
+func (o *observation) describePartition(partition *topology.Partition, history usageHistory) adminapi.PartitionStatus {
 	usage := history.getUsage()
-	status := client.PartitionStatus{
+	status := adminapi.PartitionStatus{
 		ID: uint32(partition.Partition), Range: partition.Range.String(), Generation: partition.Generation,
-		State: client.PartitionHealthy, PreferredLeader: o.Records.Nodes[partition.PreferredLeader].Name,
+		State: adminapi.PartitionHealthy, PreferredLeader: o.Records.Nodes[partition.PreferredLeader].Name,
 		SizeBytes: history.latest.SizeBytes, RecordCount: history.latest.RecordCount,
 		WritesPerSecond: math.Round(usage.WritesPerSecond), ReadsPerSecond: math.Round(usage.ReadsPerSecond),
 	}
@@ -54,17 +54,17 @@ func (o *observation) describePartition(partition *topology.Partition, history u
 	slices.Sort(status.Nodes)
 	switch healthyCount := o.countHealthyVoters(partition); {
 	case partition.RecoveredReplica != 0:
-		status.State = client.PartitionRecovering
+		status.State = adminapi.PartitionRecovering
 	case partition.IsIncomplete():
-		status.State = client.PartitionRestoring
+		status.State = adminapi.PartitionRestoring
 	case healthyCount < partition.GetMajority():
-		status.State = client.PartitionUnavailable
+		status.State = adminapi.PartitionUnavailable
 	case partition.Split != nil:
-		status.State = client.PartitionSplitting
+		status.State = adminapi.PartitionSplitting
 	case partition.IsChanging:
-		status.State = client.PartitionMoving
+		status.State = adminapi.PartitionMoving
 	case healthyCount < len(partition.Target):
-		status.State = client.PartitionUnderReplicated
+		status.State = adminapi.PartitionUnderReplicated
 	}
 	return status
 }

@@ -3,7 +3,7 @@ package controller
 import (
 	"fmt"
 
-	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
@@ -13,7 +13,7 @@ const (
 	maxPolicySeconds = 100 * 365 * secondsPerDay
 )
 
-var defaultPolicy = client.Policy{
+var defaultPolicy = adminapi.Policy{
 	// A short delay is cheap: a node that returns keeps every replica whose move
 	// has not begun, and MaxMovesPerNode lets only a few begin at a time.
 	RepairDelaySeconds:     60,
@@ -26,7 +26,7 @@ var defaultPolicy = client.Policy{
 
 // applyPolicyChanges sets fields by their JSON names. It changes nothing if a
 // name is unknown or a value is out of range.
-func applyPolicyChanges(policy *client.Policy, changes map[string]int64) error {
+func applyPolicyChanges(policy *adminapi.Policy, changes map[string]int64) error {
 	next := *policy
 	fields := map[string]struct {
 		value            *int64

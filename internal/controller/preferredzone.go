@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/sys/wait"
 )
@@ -20,7 +20,7 @@ const (
 	maxKeyTransferDelay = 10 * time.Minute
 )
 
-func (l *leader) setPreferredZone(ctx context.Context, request client.PreferredZoneRequest) (client.Policy, error) {
+func (l *leader) setPreferredZone(ctx context.Context, request adminapi.PreferredZoneRequest) (adminapi.Policy, error) {
 	var err error
 	if request.Zone == nil {
 		err = fmt.Errorf("the field preferred_zone is missing: %w", wire.ErrInvalid)

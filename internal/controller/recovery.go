@@ -9,7 +9,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup"
@@ -48,7 +48,7 @@ func (l *leader) describeReplicas(ctx context.Context, records *topology.Records
 }
 
 // planRecovery returns what the operator must confirm, and the command that follows.
-func (l *leader) planRecovery(ctx context.Context) (plan client.RecoveryPlan, recovery topology.Recovery, err error) {
+func (l *leader) planRecovery(ctx context.Context) (plan adminapi.RecoveryPlan, recovery topology.Recovery, err error) {
 	if _, err := l.observeRecent(ctx); err != nil {
 		return plan, recovery, err
 	}
@@ -59,21 +59,21 @@ func (l *leader) planRecovery(ctx context.Context) (plan client.RecoveryPlan, re
 		return plan, recovery, err
 	}
 	for _, partition := range damage.Unreachable {
-		plan.Skipped = append(plan.Skipped, client.SkippedPartition{
+		plan.Skipped = append(plan.Skipped, adminapi.SkippedPartition{
 			ID: uint32(partition.Partition), Reason: "its majority is on nodes that are down; start those, or run `node remove --force` on the ones that are lost",
 		})
 	}
 	for _, partition := range damage.Lost {
 		best, err := topology.ChooseSurvivor(partition, states)
 		if errors.Is(err, wire.ErrNotFound) || (partition.IsRestoring && partition.RecoveredReplica == 0) {
-			plan.Skipped = append(plan.Skipped, client.SkippedPartition{ID: uint32(partition.Partition), Reason: "no complete replica survives; restore a backup"})
+			plan.Skipped = append(plan.Skipped, adminapi.SkippedPartition{ID: uint32(partition.Partition), Reason: "no complete replica survives; restore a backup"})
 			continue
 		} else if err != nil {
 			return plan, recovery, fmt.Errorf("partition %d: %w", partition.Partition, err)
 		}
 		node := best.Replica.Node()
 		recovery.Survivors = append(recovery.Survivors, topology.Survivor{Partition: partition.Partition, BaseIndex: partition.ModifiedIndex, Node: node})
-		plan.Survivors = append(plan.Survivors, client.Survivor{ID: uint32(partition.Partition), Node: records.Nodes[node].Name, LastIndex: best.LastIndex})
+		plan.Survivors = append(plan.Survivors, adminapi.Survivor{ID: uint32(partition.Partition), Node: records.Nodes[node].Name, LastIndex: best.LastIndex})
 		plan.HasUnknownNodes = plan.HasUnknownNodes || slices.ContainsFunc(best.Voters, func(voter wire.ReplicaID) bool {
 			return records.Nodes[voter.Node()].Name == ""
 		})
@@ -82,12 +82,12 @@ func (l *leader) planRecovery(ctx context.Context) (plan client.RecoveryPlan, re
 }
 
 // recoverPartitions carries out the current plan if request confirms exactly that plan.
-func (l *leader) recoverPartitions(ctx context.Context, request client.RecoveryRequest) (client.RecoveryPlan, error) {
+func (l *leader) recoverPartitions(ctx context.Context, request adminapi.RecoveryRequest) (adminapi.RecoveryPlan, error) {
 	l.adminMutex.Lock()
 	defer l.adminMutex.Unlock()
 	plan, recovery, err := l.planRecovery(ctx)
 	records := l.machine.takeSnapshot().Records
-	isUnstarted := func(survivor client.Survivor) bool {
+	isUnstarted := func(survivor adminapi.Survivor) bool {
 		partition := records.GetPartition(wire.PartitionID(survivor.ID))
 		return partition == nil || partition.RecoveredReplica.Node() != wire.NewNodeID(survivor.Node)
 	}

@@ -9,7 +9,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -30,7 +30,7 @@ var recoveryStateMethods = []wire.Method{
 // service stores it, so it moves with the key archive and a recovery reads nothing else.
 type recoveryState struct {
 	// Policy is nil if none was saved.
-	Policy       *client.Policy   `json:"policy"`
+	Policy       *adminapi.Policy `json:"policy"`
 	RemovedNodes []placement.Node `json:"removed_nodes,omitempty"`
 }
 

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/controller/topology"
@@ -15,7 +15,7 @@ import (
 )
 
 // RecreateLostPartitions implements backup.Cluster.
-func (l *leader) RecreateLostPartitions(ctx context.Context, request client.BackupRequest) ([]wire.PartitionID, error) {
+func (l *leader) RecreateLostPartitions(ctx context.Context, request adminapi.BackupRequest) ([]wire.PartitionID, error) {
 	if isIntact, err := l.waitForMajorities(ctx); isIntact || err != nil {
 		return nil, err
 	}
@@ -84,7 +84,7 @@ func (l *leader) getMinReplicaCount() int {
 
 // checkRecreation refuses to replace a partition of which any replica may hold data,
 // unless request says to delete such replicas.
-func (l *leader) checkRecreation(ctx context.Context, records *topology.Records, damage topology.Damage, request client.BackupRequest) error {
+func (l *leader) checkRecreation(ctx context.Context, records *topology.Records, damage topology.Damage, request adminapi.BackupRequest) error {
 	if len(damage.Unreachable) > 0 {
 		return fmt.Errorf("%d partitions, such as partition %d, need nodes that are down; start those, or run `node remove --force` on the ones that are lost: %w",
 			len(damage.Unreachable), damage.Unreachable[0].Partition, wire.ErrConflict)

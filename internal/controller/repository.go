@@ -6,7 +6,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup"
@@ -24,21 +24,21 @@ func (c *Controller) registerBackupHandlers() {
 	handleAdminRequest(c, placement.MethodSetBackupRepository, (*leader).setRepository)
 }
 
-func (l *leader) getPolicy() (policy client.Policy) {
+func (l *leader) getPolicy() (policy adminapi.Policy) {
 	l.machine.read(func() { policy = l.machine.policy })
 	return policy
 }
 
 // getRepositoryLocation returns where data backups go, or "".
-func (l *leader) getRepositoryLocation(policy client.Policy) string {
+func (l *leader) getRepositoryLocation(policy adminapi.Policy) string {
 	return cmp.Or(policy.BackupRepository, l.config.Settings.BackupRepository)
 }
 
-func (l *leader) openStore(policy client.Policy) (*backup.Store, error) {
+func (l *leader) openStore(policy adminapi.Policy) (*backup.Store, error) {
 	return backup.OpenStore(l.getRepositoryLocation(policy), l.config.Settings, l.keys)
 }
 
-func (l *leader) listBackups(ctx context.Context, _ struct{}) (response client.BackupsResponse, _ error) {
+func (l *leader) listBackups(ctx context.Context, _ struct{}) (response adminapi.BackupsResponse, _ error) {
 	store, err := l.openStore(l.getPolicy())
 	if err == nil {
 		response.Backups, err = store.ListBackups(ctx)
@@ -81,7 +81,7 @@ func preventRetry(err error) error {
 	return err
 }
 
-func (l *leader) setRepository(ctx context.Context, request client.BackupRepositoryRequest) (client.Policy, error) {
+func (l *leader) setRepository(ctx context.Context, request adminapi.BackupRepositoryRequest) (adminapi.Policy, error) {
 	var err error
 	if length := len(request.Location); length == 0 || length > maxLocationBytes {
 		err = fmt.Errorf("location has %d bytes, expected 1 to %d: %w", length, maxLocationBytes, wire.ErrInvalid)

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup"
 	"github.com/harbornote/shredstore/internal/sys/wait"
@@ -31,7 +31,7 @@ type probeResult struct {
 }
 
 func (l *leader) probeRepository(ctx context.Context) error {
-	var policy client.Policy
+	var policy adminapi.Policy
 	var id string
 	l.machine.read(func() { policy, id = l.machine.policy, l.machine.jobs.LastBackupID })
 	if id == "" {

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup"
@@ -52,10 +52,10 @@ func formatReturnedID(replica backup.ReturnedReplica) string {
 	return replica.Node.Name + "/" + replica.FormatName()
 }
 
-func (l *leader) describeReturned(context.Context, struct{}) (client.ReturnedReplicasResponse, error) {
-	response := client.ReturnedReplicasResponse{Replicas: []client.ReturnedReplica{}}
+func (l *leader) describeReturned(context.Context, struct{}) (adminapi.ReturnedReplicasResponse, error) {
+	response := adminapi.ReturnedReplicasResponse{Replicas: []adminapi.ReturnedReplica{}}
 	for _, replica := range l.ListReturned() {
-		response.Replicas = append(response.Replicas, client.ReturnedReplica{
+		response.Replicas = append(response.Replicas, adminapi.ReturnedReplica{
 			ID: formatReturnedID(replica), Node: replica.Node.Name, Partition: uint32(replica.Partition), Range: replica.Range.String(),
 			LastIndex: replica.LastIndex, SizeBytes: replica.SizeBytes,
 		})
@@ -64,7 +64,7 @@ func (l *leader) describeReturned(context.Context, struct{}) (client.ReturnedRep
 }
 
 // discardReturned returns the remaining replicas once no heartbeat lists those of request.
-func (l *leader) discardReturned(ctx context.Context, request client.DiscardReturnedRequest) (client.ReturnedReplicasResponse, error) {
+func (l *leader) discardReturned(ctx context.Context, request adminapi.DiscardReturnedRequest) (adminapi.ReturnedReplicasResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, describeTimeout)
 	defer cancel()
 	for {
@@ -80,7 +80,7 @@ func (l *leader) discardReturned(ctx context.Context, request client.DiscardRetu
 		for node, discarded := range names {
 			_, err := transport.CallJSON[struct{}](ctx, l.config.Endpoint.To(node.ID()), transport.LaneControl, placement.MethodDiscardReplicas, discarded)
 			if err != nil {
-				return client.ReturnedReplicasResponse{}, fmt.Errorf("node %q has not discarded its replicas (%s); start it, or remove it: %w",
+				return adminapi.ReturnedReplicasResponse{}, fmt.Errorf("node %q has not discarded its replicas (%s); start it, or remove it: %w",
 					node.Name, err.Error(), wire.ErrConflict)
 			}
 		}

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/controller/topology"
@@ -18,7 +18,7 @@ type moveView struct {
 }
 
 // listSlowMoves explains each move that a storage node has reported as slow.
-func (o *observation) listSlowMoves() (moves []client.SlowMove) {
+func (o *observation) listSlowMoves() (moves []adminapi.SlowMove) {
 	views := map[wire.PartitionID]moveView{}
 	for node, latest := range o.contacts {
 		for _, report := range latest.SlowMoves {
@@ -31,7 +31,7 @@ func (o *observation) listSlowMoves() (moves []client.SlowMove) {
 	}
 	for _, partition := range o.Records.Partitions {
 		if view, exists := views[partition.Partition]; exists && partition.IsChanging {
-			moves = append(moves, client.SlowMove{
+			moves = append(moves, adminapi.SlowMove{
 				Partition: uint32(partition.Partition), DurationSeconds: int64(view.Duration.Seconds()), Reason: o.explainMove(partition, view),
 			})
 		}

@@ -8,7 +8,7 @@ import (
 	"io"
 	"log/slog"
 
-	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup"
 	"github.com/harbornote/shredstore/internal/backup/repository"
@@ -29,7 +29,7 @@ type snapshot struct {
 	AppliedIndex uint64            `json:"applied_index"`
 	Records      *topology.Records `json:"topology"`
 	Volumes      *volumes.State    `json:"volumes,omitempty"`
-	Policy       client.Policy     `json:"policy"`
+	Policy       adminapi.Policy   `json:"policy"`
 	Jobs         backup.Queue      `json:"jobs"`
 }
 

@@ -12,7 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/controller/topology"
@@ -44,7 +44,7 @@ type splitState struct {
 }
 
 // addSplitDefaults completes a policy that an earlier release has stored.
-func addSplitDefaults(policy *client.Policy) {
+func addSplitDefaults(policy *adminapi.Policy) {
 	policy.PartitionBytes = cmp.Or(policy.PartitionBytes, defaultPartitionBytes)
 	policy.PartitionRequestsPerSecond = cmp.Or(policy.PartitionRequestsPerSecond, defaultPartitionRequestsPerSecond)
 }
@@ -153,7 +153,7 @@ func (l *leader) beginSplit(ctx context.Context, partition *topology.Partition, 
 
 // splitPartition returns once the partition is past request.Generation or its split is
 // pending. It waits briefly for a move or an election to end.
-func (l *leader) splitPartition(ctx context.Context, request client.SplitRequest) (status client.PartitionStatus, err error) {
+func (l *leader) splitPartition(ctx context.Context, request adminapi.SplitRequest) (status adminapi.PartitionStatus, err error) {
 	for deadline := time.Now().Add(downTimeout); ; {
 		o, observeErr := l.observeRecent(ctx)
 		if observeErr != nil {

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/controller/topology"
@@ -113,9 +113,9 @@ func (o *observation) hasFullDisk(node wire.NodeID) bool {
 	return latest.DiskBytes > 0 && latest.FreeBytes < minFreeBytes
 }
 
-func (o *observation) countPartitions() client.PartitionCounts {
+func (o *observation) countPartitions() adminapi.PartitionCounts {
 	gapCount := len(o.Records.ListGaps())
-	counts := client.PartitionCounts{Total: len(o.Records.Partitions) + gapCount, UnderReplicated: gapCount, Unavailable: gapCount}
+	counts := adminapi.PartitionCounts{Total: len(o.Records.Partitions) + gapCount, UnderReplicated: gapCount, Unavailable: gapCount}
 	for _, partition := range o.Records.Partitions {
 		healthyCount := o.countHealthyVoters(partition)
 		if healthyCount < max(len(partition.Target), 1) {
@@ -131,12 +131,12 @@ func (o *observation) countPartitions() client.PartitionCounts {
 	return counts
 }
 
-func (o *observation) describeNode(id wire.NodeID) client.NodeStatus {
+func (o *observation) describeNode(id wire.NodeID) adminapi.NodeStatus {
 	node := o.Records.Nodes[id]
 	latest, isUp := o.contacts[id]
-	status := client.NodeStatus{
+	status := adminapi.NodeStatus{
 		Name: node.Name, Role: node.Role.String(), Address: node.Address, Zone: node.Zone, Host: node.Host,
-		State: client.NodeActive, IsUp: isUp, ReplicaCount: o.replicaCounts[id], LeaderCount: latest.LeaderCount,
+		State: adminapi.NodeActive, IsUp: isUp, ReplicaCount: o.replicaCounts[id], LeaderCount: latest.LeaderCount,
 		DiskBytes: latest.DiskBytes, FreeBytes: latest.FreeBytes, IsDiskFull: o.hasFullDisk(id), DiskProblem: o.diskProblems[id],
 		VolumeCount: o.assessVolumes().ReplicaCounts[id], BlobDisks: o.assessVolumes().Disks[id],
 	}
@@ -147,34 +147,34 @@ func (o *observation) describeNode(id wire.NodeID) client.NodeStatus {
 	}
 	switch {
 	case node.IsRemoved:
-		status.State = client.NodeRemoved
+		status.State = adminapi.NodeRemoved
 	case node.IsDraining && status.ReplicaCount+status.VolumeCount == 0:
-		status.State = client.NodeDrained
+		status.State = adminapi.NodeDrained
 	case node.IsDraining:
-		status.State = client.NodeDraining
+		status.State = adminapi.NodeDraining
 	}
 	return status
 }
 
-func (o *observation) describeNodes() []client.NodeStatus {
-	nodes := make([]client.NodeStatus, 0, len(o.Records.Nodes))
+func (o *observation) describeNodes() []adminapi.NodeStatus {
+	nodes := make([]adminapi.NodeStatus, 0, len(o.Records.Nodes))
 	for id := range o.Records.Nodes {
 		nodes = append(nodes, o.describeNode(id))
 	}
 	// Comparing lengths puts storage-9 before storage-10.
-	slices.SortFunc(nodes, func(a, b client.NodeStatus) int {
+	slices.SortFunc(nodes, func(a, b adminapi.NodeStatus) int {
 		return cmp.Or(cmp.Compare(a.Role, b.Role), len(a.Name)-len(b.Name), cmp.Compare(a.Name, b.Name))
 	})
 	return nodes
 }
 
-func (l *leader) getStatus(ctx context.Context, _ struct{}) (client.ClusterStatus, error) {
+func (l *leader) getStatus(ctx context.Context, _ struct{}) (adminapi.ClusterStatus, error) {
 	mayLackLostVolumes := l.mayLackLostVolumes()
 	o, err := l.observeRecent(ctx)
 	if err != nil {
-		return client.ClusterStatus{}, err
+		return adminapi.ClusterStatus{}, err
 	}
-	status := client.ClusterStatus{
+	status := adminapi.ClusterStatus{
 		ClusterID:        l.config.Settings.ClusterID.String(),
 		ClusterVersion:   int(l.getClusterVersion()),
 		ControllerLeader: o.Records.Nodes[l.config.Endpoint.ID()].Name,
@@ -182,7 +182,7 @@ func (l *leader) getStatus(ctx context.Context, _ struct{}) (client.ClusterStatu
 		Partitions:       o.countPartitions(),
 		SlowMoves:        o.listSlowMoves(),
 		Volumes:          o.assessVolumes().Counts,
-		Backup: client.BackupStatus{
+		Backup: adminapi.BackupStatus{
 			IsEnabled: l.getRepositoryLocation(o.Policy) != "",
 			LastID:    o.Jobs.LastBackupID, LastStartedAt: o.Jobs.GetLastBackupTime(), LastError: l.describeBackupError(&o.Jobs),
 		},

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"net/http"
 
-	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
@@ -22,7 +22,7 @@ func (b *backend) listAccessKeyRoutes() []s3api.AdminRoute {
 }
 
 func (b *backend) handleCreateAccessKey(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
-	var body client.CreateAccessKeyRequest
+	var body adminapi.CreateAccessKeyRequest
 	if err := request.DecodeJSON(&body); err != nil {
 		return 0, nil, err
 	}
@@ -45,16 +45,16 @@ func (b *backend) handleCreateAccessKey(ctx context.Context, request *s3api.Admi
 
 func (b *backend) handleListAccessKeys(ctx context.Context, _ *s3api.AdminRequest) (int, any, error) {
 	infos, err := b.keyService.ListAccessKeys(ctx)
-	keys := mapSlice(infos, func(info keyapi.AccessKeyInfo) client.AccessKey { return describeAccessKey(info.Key) })
-	return http.StatusOK, client.AccessKeysResponse{AccessKeys: keys}, err
+	keys := mapSlice(infos, func(info keyapi.AccessKeyInfo) adminapi.AccessKey { return describeAccessKey(info.Key) })
+	return http.StatusOK, adminapi.AccessKeysResponse{AccessKeys: keys}, err
 }
 
 func (b *backend) handleRevokeAccessKey(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
 	return http.StatusOK, struct{}{}, b.keyService.RevokeAccessKey(ctx, wire.GetStoredAccessKeyID(request.PathValues["id"]))
 }
 
-func describeAccessKey(key wire.AccessKey) client.AccessKey {
-	return client.AccessKey{
+func describeAccessKey(key wire.AccessKey) adminapi.AccessKey {
+	return adminapi.AccessKey{
 		ID: key.ID, Secret: key.Secret, Description: key.Description,
 		Permissions: key.Permissions.Names(), DailyErasureQuota: key.DailyErasureQuota,
 	}

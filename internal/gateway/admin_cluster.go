@@ -5,7 +5,7 @@ import (
 	"encoding/json"
 	"net/http"
 
-	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
@@ -35,21 +35,21 @@ func (b *backend) listClusterRoutes() []s3api.AdminRoute {
 	return []s3api.AdminRoute{
 		forward(http.MethodGet, "status", adminOrAudit, placement.MethodGetStatus, ignoreBody),
 		forward(http.MethodGet, "nodes/{id}", adminOrAudit, placement.MethodGetNode, getPathID),
-		forward(http.MethodPost, "nodes/drain", admin, placement.MethodDrainNode, decodeBody[client.DrainRequest]),
-		forward(http.MethodPost, "nodes/remove", admin, placement.MethodRemoveNode, decodeBody[client.RemoveRequest]),
-		forward(http.MethodPost, "nodes/safe-to-stop", adminOrAudit, placement.MethodCheckSafeToStop, decodeBody[client.SafeToStopRequest]),
+		forward(http.MethodPost, "nodes/drain", admin, placement.MethodDrainNode, decodeBody[adminapi.DrainRequest]),
+		forward(http.MethodPost, "nodes/remove", admin, placement.MethodRemoveNode, decodeBody[adminapi.RemoveRequest]),
+		forward(http.MethodPost, "nodes/safe-to-stop", adminOrAudit, placement.MethodCheckSafeToStop, decodeBody[adminapi.SafeToStopRequest]),
 		forward(http.MethodGet, "partitions", adminOrAudit, placement.MethodListPartitions, ignoreBody),
 		forward(http.MethodGet, "partitions/returned", adminOrAudit, placement.MethodListReturned, ignoreBody),
-		forward(http.MethodPost, "partitions/returned/discard", admin, placement.MethodDiscardReturned, decodeBody[client.DiscardReturnedRequest]),
-		forward(http.MethodPost, "partitions/split", admin, placement.MethodSplitPartition, decodeBody[client.SplitRequest]),
-		forward(http.MethodPost, "partitions/recover", admin, placement.MethodRecoverPartitions, decodeBody[client.RecoveryRequest]),
+		forward(http.MethodPost, "partitions/returned/discard", admin, placement.MethodDiscardReturned, decodeBody[adminapi.DiscardReturnedRequest]),
+		forward(http.MethodPost, "partitions/split", admin, placement.MethodSplitPartition, decodeBody[adminapi.SplitRequest]),
+		forward(http.MethodPost, "partitions/recover", admin, placement.MethodRecoverPartitions, decodeBody[adminapi.RecoveryRequest]),
 		forward(http.MethodPost, "policy", admin, placement.MethodUpdatePolicy, decodeBody[map[string]int64]),
 		forward(http.MethodGet, "backups", adminOrAudit, placement.MethodListBackups, ignoreBody),
 		forward(http.MethodPost, "backup-jobs", admin, placement.MethodSubmitBackupJob, b.buildSubmission),
 		forward(http.MethodGet, "backup-jobs/{id}", admin, placement.MethodGetBackupJob, getPathID),
-		forward(http.MethodPost, "backup-cancellations", admin, placement.MethodCancelBackupJob, decodeBody[client.BackupCancellation]),
-		forward(http.MethodPost, "preferred-zone", admin, placement.MethodSetPreferredZone, decodeBody[client.PreferredZoneRequest]),
-		forward(http.MethodPost, "backup-repository", admin, placement.MethodSetBackupRepository, decodeBody[client.BackupRepositoryRequest]),
+		forward(http.MethodPost, "backup-cancellations", admin, placement.MethodCancelBackupJob, decodeBody[adminapi.BackupCancellation]),
+		forward(http.MethodPost, "preferred-zone", admin, placement.MethodSetPreferredZone, decodeBody[adminapi.PreferredZoneRequest]),
+		forward(http.MethodPost, "backup-repository", admin, placement.MethodSetBackupRepository, decodeBody[adminapi.BackupRepositoryRequest]),
 	}
 }
 

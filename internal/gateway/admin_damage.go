@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/envelope"
@@ -31,7 +31,7 @@ func (b *backend) listDamageRoutes() []s3api.AdminRoute {
 // handleDamageDeletion needs no name, and decrypts nothing, so it also deletes the
 // records that no S3 request can.
 func (b *backend) handleDamageDeletion(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
-	var deletion client.DamageDeletion
+	var deletion adminapi.DamageDeletion
 	if err := request.DecodeJSON(&deletion); err != nil {
 		return 0, nil, err
 	}
@@ -60,19 +60,19 @@ func (b *backend) handleDamageDeletion(ctx context.Context, request *s3api.Admin
 }
 
 func (b *backend) handleDamageCheck(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
-	var step client.DamageCheckRequest
+	var step adminapi.DamageCheckRequest
 	if err := request.DecodeJSON(&step); err != nil {
 		return 0, nil, err
 	}
-	if len(step.Users) > client.MaxDamageCheckUsers {
-		return 0, nil, storageapi.NewLimitError("user count", len(step.Users), client.MaxDamageCheckUsers)
+	if len(step.Users) > adminapi.MaxDamageCheckUsers {
+		return 0, nil, storageapi.NewLimitError("user count", len(step.Users), adminapi.MaxDamageCheckUsers)
 	}
-	report := client.DamageReport{Damaged: []client.DamagedObject{}, Unchecked: []client.UncheckedUser{}}
+	report := adminapi.DamageReport{Damaged: []adminapi.DamagedObject{}, Unchecked: []adminapi.UncheckedUser{}}
 	storageIDs := make([]wire.StorageID, len(step.Users))
 	if len(step.Users) == 0 {
 		listContext, cancel := context.WithTimeout(ctx, adminTimeout)
 		defer cancel()
-		page, err := b.keyService.ListUsers(listContext, step.Cursor, client.MaxDamageCheckUsers)
+		page, err := b.keyService.ListUsers(listContext, step.Cursor, adminapi.MaxDamageCheckUsers)
 		if err != nil {
 			return 0, nil, err
 		}
@@ -81,16 +81,16 @@ func (b *backend) handleDamageCheck(ctx context.Context, request *s3api.AdminReq
 			step.Users, storageIDs = append(step.Users, user.ID), append(storageIDs, user.StorageID)
 		}
 	}
-	results := make([]client.DamageReport, len(step.Users))
+	results := make([]adminapi.DamageReport, len(step.Users))
 	var checks errgroup.Group
 	checks.SetLimit(maxConcurrentDamageChecks)
 	for index, userID := range step.Users {
 		checks.Go(func() error {
 			// An erased user has no objects.
 			if damaged, err := b.findDamagedObjects(ctx, userID, storageIDs[index]); err == nil || errors.Is(err, wire.ErrErased) {
-				results[index] = client.DamageReport{CheckedUserCount: 1, Damaged: damaged}
+				results[index] = adminapi.DamageReport{CheckedUserCount: 1, Damaged: damaged}
 			} else {
-				results[index].Unchecked = []client.UncheckedUser{{User: userID, Error: err.Error()}}
+				results[index].Unchecked = []adminapi.UncheckedUser{{User: userID, Error: err.Error()}}
 			}
 			return ctx.Err()
 		})
@@ -103,7 +103,7 @@ func (b *backend) handleDamageCheck(ctx context.Context, request *s3api.AdminReq
 }
 
 // findDamagedObjects needs the user's key only to name what it finds, or if storageID is zero.
-func (b *backend) findDamagedObjects(ctx context.Context, userID string, storageID wire.StorageID) (objects []client.DamagedObject, err error) {
+func (b *backend) findDamagedObjects(ctx context.Context, userID string, storageID wire.StorageID) (objects []adminapi.DamagedObject, err error) {
 	if storageID == (wire.StorageID{}) {
 		storageID, err = serveUser(ctx, b, userID, func(r *userRequest) (wire.StorageID, error) { return r.session.StorageID(), nil })
 	}
@@ -141,10 +141,10 @@ func (r *userRequest) dropExpiredDamage(damaged []storageapi.Record) ([]storagea
 	return r.storage.FindDamaged(r.ctx, storageapi.Scan{User: r.session.StorageID()})
 }
 
-func (r *userRequest) describeDamage(userID string, stored storageapi.Record, isRetained bool) client.DamagedObject {
+func (r *userRequest) describeDamage(userID string, stored storageapi.Record, isRetained bool) adminapi.DamagedObject {
 	defer clear(stored.Meta)
 	stored.Key = storageapi.GetOriginalKey(stored.Key)
-	object := client.DamagedObject{User: userID, ObjectID: hex.EncodeToString(stored.Key[:storageapi.ObjectIDBytes]), IsHeld: isRetained}
+	object := adminapi.DamagedObject{User: userID, ObjectID: hex.EncodeToString(stored.Key[:storageapi.ObjectIDBytes]), IsHeld: isRetained}
 	if summary, err := r.openSummary(&stored); err == nil {
 		if object.Key = strings.Clone(summary.Name); summary.VersionID != (envelope.ID{}) {
 			object.VersionID = formatID(summary.VersionID)

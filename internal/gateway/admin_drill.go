@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/export"
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/placement"
@@ -36,7 +36,7 @@ func (b *backend) listDrillRoutes() []s3api.AdminRoute {
 }
 
 func (b *backend) handleDrillStep(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
-	var step client.DrillRequest
+	var step adminapi.DrillRequest
 	if err := request.DecodeJSON(&step); err != nil {
 		return 0, nil, err
 	}
@@ -54,7 +54,7 @@ func (b *backend) handleDrillStep(ctx context.Context, request *s3api.AdminReque
 	if err != nil {
 		return 0, nil, err
 	}
-	response := client.DrillResponse{PartitionCount: len(ranges)}
+	response := adminapi.DrillResponse{PartitionCount: len(ranges)}
 	userIDs, err := b.selectDrillUsers(ctx, step, ranges, status.UserCount, &response)
 	if err != nil {
 		return 0, nil, err
@@ -78,7 +78,7 @@ func (b *backend) handleDrillStep(ctx context.Context, request *s3api.AdminReque
 // selectDrillUsers sets response.NextPartition, and returns the live users of the
 // partitions of the step.
 func (b *backend) selectDrillUsers(
-	ctx context.Context, step client.DrillRequest, ranges []wire.Range, userCount uint64, response *client.DrillResponse,
+	ctx context.Context, step adminapi.DrillRequest, ranges []wire.Range, userCount uint64, response *adminapi.DrillResponse,
 ) (map[wire.StorageID]string, error) {
 	if step.FirstPartition < 0 || step.FirstPartition >= response.PartitionCount {
 		return nil, fmt.Errorf("first_partition is %d, but the backup has %d partitions: %w", step.FirstPartition, response.PartitionCount, wire.ErrInvalid)
@@ -106,7 +106,7 @@ func (b *backend) selectDrillUsers(
 type partitionDrill struct {
 	backend      *backend
 	userIDs      map[wire.StorageID]string
-	counts       client.DrillCounts
+	counts       adminapi.DrillCounts
 	previousUser wire.StorageID
 	// keylessUsers must all turn out to be erased, unless isRecovered.
 	keylessUsers []wire.StorageID

@@ -11,7 +11,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup"
@@ -33,24 +33,24 @@ type recordedRoute struct {
 // recordedRoutes lists the changes that the key service does not log by itself. No
 // detail may be a secret or a user ID.
 var recordedRoutes = map[string]recordedRoute{
-	"POST access-keys":                 {eventType: client.EventAccessKeyCreated, responseFields: []string{"id", "description", "permissions", "daily_erasure_quota"}},
-	"DELETE access-keys/{id}":          {eventType: client.EventAccessKeyRevoked},
-	"POST tokens":                      {eventType: client.EventTokenCreated, responseFields: []string{"id", "role", "description", "expires_at", "max_uses"}},
-	"DELETE tokens/{id}":               {eventType: client.EventTokenRevoked},
-	"POST tokens/retire-legacy":        {eventType: client.EventLegacyTokensRetired},
-	"POST authority/rotate":            {eventType: client.EventAuthorityRotated, responseFields: []string{"target_generation"}},
-	"POST nodes/drain":                 {eventType: client.EventNodeDrained, copiesRequest: true},
-	"POST nodes/remove":                {eventType: client.EventNodeRemoved, copiesRequest: true},
-	"POST nodes/confirm":               {eventType: client.EventNodeConfirmed, copiesRequest: true},
-	"POST preferred-zone":              {eventType: client.EventPolicyChanged, copiesRequest: true},
-	"POST backup-repository":           {eventType: client.EventPolicyChanged, copiesRequest: true},
-	"POST damage-deletions":            {eventType: client.EventDamageDeleted},
+	"POST access-keys":                 {eventType: adminapi.EventAccessKeyCreated, responseFields: []string{"id", "description", "permissions", "daily_erasure_quota"}},
+	"DELETE access-keys/{id}":          {eventType: adminapi.EventAccessKeyRevoked},
+	"POST tokens":                      {eventType: adminapi.EventTokenCreated, responseFields: []string{"id", "role", "description", "expires_at", "max_uses"}},
+	"DELETE tokens/{id}":               {eventType: adminapi.EventTokenRevoked},
+	"POST tokens/retire-legacy":        {eventType: adminapi.EventLegacyTokensRetired},
+	"POST authority/rotate":            {eventType: adminapi.EventAuthorityRotated, responseFields: []string{"target_generation"}},
+	"POST nodes/drain":                 {eventType: adminapi.EventNodeDrained, copiesRequest: true},
+	"POST nodes/remove":                {eventType: adminapi.EventNodeRemoved, copiesRequest: true},
+	"POST nodes/confirm":               {eventType: adminapi.EventNodeConfirmed, copiesRequest: true},
+	"POST preferred-zone":              {eventType: adminapi.EventPolicyChanged, copiesRequest: true},
+	"POST backup-repository":           {eventType: adminapi.EventPolicyChanged, copiesRequest: true},
+	"POST damage-deletions":            {eventType: adminapi.EventDamageDeleted},
 	"POST bucket-defaults":             {describe: describeDefaultsChange},
 	"POST backup-jobs":                 {describe: describeJobSubmission},
 	"POST backup-cancellations":        {describe: describeJobCancellation},
 	"POST partitions/recover":          {describe: describePartitionRecovery},
 	"POST partitions/returned/discard": {describe: describeDiscardedReplicas},
-	"POST policy":                      {eventType: client.EventPolicyChanged, copiesRequest: true},
+	"POST policy":                      {eventType: adminapi.EventPolicyChanged, copiesRequest: true},
 }
 
 // addEventRecording makes those of routes that are in recordedRoutes log their changes. A
@@ -105,7 +105,7 @@ func (r recordedRoute) buildEvent(request *s3api.AdminRequest, response any) (ke
 // describeDefaultsChange logs a digest, because the document can exceed the size of an event.
 func describeDefaultsChange(request *s3api.AdminRequest, _ any) (keyapi.Event, error) {
 	details := map[string]string{"sha256": fmt.Sprintf("%x", sha256.Sum256(request.Body))}
-	return keyapi.Event{Type: client.EventBucketDefaultsChanged, Details: details}, nil
+	return keyapi.Event{Type: adminapi.EventBucketDefaultsChanged, Details: details}, nil
 }
 
 func decodeResponse[Response any](response any) (decoded Response, _ error) {
@@ -116,38 +116,38 @@ func decodeResponse[Response any](response any) (decoded Response, _ error) {
 }
 
 func describeJobSubmission(_ *s3api.AdminRequest, response any) (keyapi.Event, error) {
-	job, err := decodeResponse[client.BackupJob](response)
+	job, err := decodeResponse[adminapi.BackupJob](response)
 	return backup.NewSubmissionEvent(job), err
 }
 
 // describeJobCancellation skips the requests that a client repeats while the job runs.
 func describeJobCancellation(_ *s3api.AdminRequest, response any) (keyapi.Event, error) {
-	job, err := decodeResponse[client.BackupJob](response)
+	job, err := decodeResponse[adminapi.BackupJob](response)
 	if !strings.Contains(job.Error, backup.ErrCanceled.Error()) {
 		return keyapi.Event{}, err
 	}
-	return keyapi.Event{Type: client.EventBackupJobCancelled, Details: map[string]string{"job": job.ID}}, err
+	return keyapi.Event{Type: adminapi.EventBackupJobCancelled, Details: map[string]string{"job": job.ID}}, err
 }
 
 // describePartitionRecovery skips a request without survivors, which only asks for the plan.
 func describePartitionRecovery(request *s3api.AdminRequest, _ any) (keyapi.Event, error) {
 	const maxListedCount = 1000
-	var body client.RecoveryRequest
+	var body adminapi.RecoveryRequest
 	if err := request.DecodeJSON(&body); err != nil || len(body.Survivors) == 0 {
 		return keyapi.Event{}, err
 	}
-	partitions := mapSlice(body.Survivors, func(survivor client.Survivor) string { return fmt.Sprint(survivor.ID) })
-	return keyapi.Event{Type: client.EventPartitionsRecovered, Details: map[string]string{
+	partitions := mapSlice(body.Survivors, func(survivor adminapi.Survivor) string { return fmt.Sprint(survivor.ID) })
+	return keyapi.Event{Type: adminapi.EventPartitionsRecovered, Details: map[string]string{
 		"partition_count": fmt.Sprint(len(partitions)), "partitions": strings.Join(partitions[:min(len(partitions), maxListedCount)], ","),
 	}}, nil
 }
 
 func describeDiscardedReplicas(request *s3api.AdminRequest, _ any) (keyapi.Event, error) {
-	var body client.DiscardReturnedRequest
+	var body adminapi.DiscardReturnedRequest
 	if err := request.DecodeJSON(&body); err != nil || len(body.IDs) == 0 {
 		return keyapi.Event{}, err
 	}
-	return keyapi.Event{Type: client.EventReplicasDiscarded, Details: map[string]string{"replica_count": fmt.Sprint(len(body.IDs))}}, nil
+	return keyapi.Event{Type: adminapi.EventReplicasDiscarded, Details: map[string]string{"replica_count": fmt.Sprint(len(body.IDs))}}, nil
 }
 
 func (r recordedRoute) collectDetails(request *s3api.AdminRequest, response any) (map[string]string, error) {

@@ -14,7 +14,7 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -85,7 +85,7 @@ func (r *userRequest) listHeldVersions(request *s3api.AdminRequest) (any, error)
 	if err != nil {
 		return nil, err
 	}
-	response := client.HeldVersionsResponse{Versions: []client.HeldVersion{}}
+	response := adminapi.HeldVersionsResponse{Versions: []adminapi.HeldVersion{}}
 	if !page.More && !isLive && state == keyapi.UserSuspended {
 		response.After = firstLiveCursor
 	}
@@ -95,7 +95,7 @@ func (r *userRequest) listHeldVersions(request *s3api.AdminRequest) (any, error)
 			response.After = id
 		}
 		if len(page.Records[index].Meta) == 0 {
-			response.Versions = append(response.Versions, client.HeldVersion{ID: id, IsLive: isLive, IsDamaged: true})
+			response.Versions = append(response.Versions, adminapi.HeldVersion{ID: id, IsLive: isLive, IsDamaged: true})
 			continue
 		}
 		version, err := r.openRecord(&page.Records[index])
@@ -123,7 +123,7 @@ func (r *userRequest) isStillVisible(retained *record) bool {
 		slices.Equal(visible.Tags, retained.Tags) && slices.Equal(visible.Headers, retained.Headers)
 }
 
-func describeHeldVersion(id string, isLive bool, version *record) client.HeldVersion {
+func describeHeldVersion(id string, isLive bool, version *record) adminapi.HeldVersion {
 	convertFields := func(fields []envelope.Field) map[string]string {
 		converted := make(map[string]string, len(fields))
 		for _, field := range fields {
@@ -131,7 +131,7 @@ func describeHeldVersion(id string, isLive bool, version *record) client.HeldVer
 		}
 		return converted
 	}
-	held := client.HeldVersion{
+	held := adminapi.HeldVersion{
 		ID: id, Key: version.Name, SizeBytes: version.Size, ETag: version.ETag, LastModified: time.UnixMilli(version.ModifiedMillis).UTC(),
 		Headers: convertFields(version.Headers), Tags: convertFields(version.Tags), IsLive: isLive,
 	}
@@ -166,10 +166,10 @@ func (r *userRequest) readHeldVersion(request *s3api.AdminRequest) (any, error) 
 	}
 	version, err := r.openRecord(&page.Records[0])
 	if err != nil || offset >= version.Size {
-		return client.HeldContentResponse{}, err
+		return adminapi.HeldContentResponse{}, err
 	}
 	if len(version.Blobs) == 0 {
-		return client.HeldContentResponse{Content: version.Inline[offset:]}, nil
+		return adminapi.HeldContentResponse{Content: version.Inline[offset:]}, nil
 	}
 	content := make([]byte, min(version.Size-offset, maxHeldContentBytes))
 	r.plaintext.Adopt(content)
@@ -181,5 +181,5 @@ func (r *userRequest) readHeldVersion(request *s3api.AdminRequest) (any, error) 
 	if errors.Is(err, errBlobReclaimed) {
 		return nil, errHeldContentLost
 	}
-	return client.HeldContentResponse{Content: content}, err
+	return adminapi.HeldContentResponse{Content: content}, err
 }

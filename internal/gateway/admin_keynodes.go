@@ -4,13 +4,13 @@ import (
 	"context"
 	"net/http"
 
-	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
 )
 
 func (b *backend) handleConfirmNode(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
-	var body client.ConfirmRequest
+	var body adminapi.ConfirmRequest
 	if err := request.DecodeJSON(&body); err != nil {
 		return 0, nil, err
 	}

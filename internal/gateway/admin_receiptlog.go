@@ -5,7 +5,7 @@ import (
 	"net/http"
 	"strconv"
 
-	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
 )
@@ -37,7 +37,7 @@ func (b *backend) handleReadLogEntries(ctx context.Context, request *s3api.Admin
 		return 0, nil, err
 	}
 	page, err := b.keyService.ReadLog(ctx, start, logPageEntryCount)
-	return http.StatusOK, client.LogEntriesResponse{Size: page.LogSize, Entries: page.Entries}, err
+	return http.StatusOK, adminapi.LogEntriesResponse{Size: page.LogSize, Entries: page.Entries}, err
 }
 
 func (b *backend) handleListCheckpoints(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
@@ -46,7 +46,7 @@ func (b *backend) handleListCheckpoints(ctx context.Context, request *s3api.Admi
 		return 0, nil, err
 	}
 	page, err := b.keyService.ListCheckpoints(ctx, afterSize)
-	return http.StatusOK, client.CheckpointsResponse(page), err
+	return http.StatusOK, adminapi.CheckpointsResponse(page), err
 }
 
 func (b *backend) handleGetPublication(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
@@ -55,7 +55,7 @@ func (b *backend) handleGetPublication(ctx context.Context, request *s3api.Admin
 		return 0, nil, err
 	}
 	publication, err := b.keyService.GetPublication(ctx, oldSize)
-	return http.StatusOK, client.Publication(publication), err
+	return http.StatusOK, adminapi.Publication(publication), err
 }
 
 func (b *backend) handleGetSalts(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
@@ -64,10 +64,10 @@ func (b *backend) handleGetSalts(ctx context.Context, request *s3api.AdminReques
 		return 0, nil, err
 	}
 	salts, err := b.keyService.GetSalts(ctx, userIDs)
-	response := client.SaltsResponse{Salts: []client.UserSalt{}}
+	response := adminapi.SaltsResponse{Salts: []adminapi.UserSalt{}}
 	for index, salt := range salts {
 		if salt != nil {
-			response.Salts = append(response.Salts, client.UserSalt{User: userIDs[index], Salt: *salt})
+			response.Salts = append(response.Salts, adminapi.UserSalt{User: userIDs[index], Salt: *salt})
 		}
 	}
 	return http.StatusOK, response, err

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
@@ -24,7 +24,7 @@ func (b *backend) buildSubmission(ctx context.Context, adminRequest *s3api.Admin
 	if err := adminRequest.DecodeJSON(request); err != nil {
 		return nil, err
 	}
-	if request.Operation != client.BackupRestore {
+	if request.Operation != adminapi.BackupRestore {
 		return submission, submission.Validate()
 	}
 	if len(request.Users) > 0 {

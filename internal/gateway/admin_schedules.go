@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"net/http"
 
-	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
@@ -21,7 +21,7 @@ func (b *backend) listScheduleRoutes() []s3api.AdminRoute {
 	newRoute := func(method, path string, permission wire.Permission, handle scheduleHandler, parameters ...string) s3api.AdminRoute {
 		return newAdminRoute(method, path, permission, func(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
 			page, userIDs, err := handle(ctx, request)
-			response := client.SchedulesResponse{Users: make([]client.Schedule, len(page.Schedules)), Cursor: page.Cursor}
+			response := adminapi.SchedulesResponse{Users: make([]adminapi.Schedule, len(page.Schedules)), Cursor: page.Cursor}
 			for index := range page.Schedules {
 				if response.Users[index] = page.Schedules[index].Schedule; len(userIDs) > 0 {
 					response.Users[index].User = userIDs[index]
@@ -62,9 +62,9 @@ func (b *backend) newScheduleLister(listsHolds bool) scheduleHandler {
 
 func (b *backend) newHoldChanger(isHeld bool) scheduleHandler {
 	return func(ctx context.Context, request *s3api.AdminRequest) (page keyapi.SchedulePage, _ []string, err error) {
-		var body client.HoldsRequest
+		var body adminapi.HoldsRequest
 		if err = request.DecodeJSON(&body); err == nil {
-			err = validateUserIDs(body.Users, client.MaxBatchUsers)
+			err = validateUserIDs(body.Users, adminapi.MaxBatchUsers)
 		}
 		if err == nil {
 			change := keyapi.UsersChange{Actor: getActor(request), Users: body.Users, Reference: body.Reference}
@@ -75,13 +75,13 @@ func (b *backend) newHoldChanger(isHeld bool) scheduleHandler {
 }
 
 func (b *backend) handleCancelErasures(ctx context.Context, request *s3api.AdminRequest) (page keyapi.SchedulePage, _ []string, err error) {
-	var body client.CancellationsRequest
+	var body adminapi.CancellationsRequest
 	if err = request.DecodeJSON(&body); err != nil {
 		return page, nil, err
 	}
 	// An empty list is a mistake, and not a request to cancel for all users.
 	if body.Users != nil || body.AccessKey == "" {
-		if err = validateUserIDs(body.Users, client.MaxBatchUsers); err == nil && body.Cursor != "" {
+		if err = validateUserIDs(body.Users, adminapi.MaxBatchUsers); err == nil && body.Cursor != "" {
 			err = fmt.Errorf("cursor applies only to a request without users: %w", wire.ErrInvalid)
 		}
 	}

@@ -6,7 +6,7 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/pki"
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
@@ -28,28 +28,28 @@ func (b *backend) listTokenRoutes() []s3api.AdminRoute {
 		newRoute(http.MethodPost, "tokens", b.handleCreateToken),
 		newRoute(http.MethodGet, "tokens", func(ctx context.Context, _ *s3api.AdminRequest) (any, error) {
 			records, err := b.keyService.ListTokens(ctx)
-			return client.TokensResponse{Tokens: mapSlice(records, describeToken)}, err
+			return adminapi.TokensResponse{Tokens: mapSlice(records, describeToken)}, err
 		}),
 		newRoute(http.MethodDelete, "tokens/{id}", func(ctx context.Context, request *s3api.AdminRequest) (any, error) {
 			return struct{}{}, b.keyService.RevokeToken(ctx, request.PathValues["id"])
 		}),
 		newRoute(http.MethodPost, "tokens/retire-legacy", func(ctx context.Context, _ *s3api.AdminRequest) (any, error) {
 			status, err := b.keyService.RetireLegacyTokens(ctx)
-			return client.AuthorityStatus(status), err
+			return adminapi.AuthorityStatus(status), err
 		}),
 		newRoute(http.MethodGet, "authority", func(ctx context.Context, _ *s3api.AdminRequest) (any, error) {
 			status, err := b.keyService.RotateAuthority(ctx, false)
-			return client.AuthorityStatus(status), err
+			return adminapi.AuthorityStatus(status), err
 		}),
 		newRoute(http.MethodPost, "authority/rotate", func(ctx context.Context, _ *s3api.AdminRequest) (any, error) {
 			status, err := b.keyService.RotateAuthority(ctx, true)
-			return client.AuthorityStatus(status), err
+			return adminapi.AuthorityStatus(status), err
 		}),
 	}
 }
 
 func (b *backend) handleCreateToken(ctx context.Context, request *s3api.AdminRequest) (any, error) {
-	var body client.CreateTokenRequest
+	var body adminapi.CreateTokenRequest
 	if err := request.DecodeJSON(&body); err != nil {
 		return nil, err
 	}
@@ -66,7 +66,7 @@ func (b *backend) handleCreateToken(ctx context.Context, request *s3api.AdminReq
 	return response, err
 }
 
-func buildTokenRecord(request client.CreateTokenRequest) (record pki.TokenRecord, err error) {
+func buildTokenRecord(request adminapi.CreateTokenRequest) (record pki.TokenRecord, err error) {
 	if record.Role, err = wire.ParseRole(request.Role); err != nil {
 		return record, err
 	}
@@ -90,8 +90,8 @@ func buildTokenRecord(request client.CreateTokenRequest) (record pki.TokenRecord
 	return record, nil
 }
 
-func describeToken(record pki.TokenRecord) client.JoinToken {
-	return client.JoinToken{
+func describeToken(record pki.TokenRecord) adminapi.JoinToken {
+	return adminapi.JoinToken{
 		ID: record.GetID(), Role: record.Role.String(), Description: record.Description,
 		ExpiresAt: record.ExpiresAt, MaxUses: record.MaxUses, Nodes: record.Nodes, IsLegacy: record.IsLegacy,
 	}

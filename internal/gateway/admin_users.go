@@ -6,7 +6,7 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
@@ -18,11 +18,11 @@ const maxReceiptWait = 5 * time.Minute
 var (
 	errErasureNotRequested = fmt.Errorf("erasure of this user was never requested: %w", wire.ErrNotFound)
 
-	userStates = map[keyapi.UserState]client.UserState{
-		keyapi.UserUnknown: client.UserUnknown,
-		keyapi.UserCreated: client.UserCreated,
-		keyapi.UserExists:  client.UserExists,
-		keyapi.UserErased:  client.UserErased,
+	userStates = map[keyapi.UserState]adminapi.UserState{
+		keyapi.UserUnknown: adminapi.UserUnknown,
+		keyapi.UserCreated: adminapi.UserCreated,
+		keyapi.UserExists:  adminapi.UserExists,
+		keyapi.UserErased:  adminapi.UserErased,
 	}
 )
 
@@ -46,11 +46,11 @@ func (b *backend) handleCreateUsers(ctx context.Context, request *s3api.AdminReq
 	if err != nil {
 		return 0, nil, err
 	}
-	users := make([]client.User, len(states))
+	users := make([]adminapi.User, len(states))
 	for index, state := range states {
-		users[index] = client.User{User: userIDs[index], State: userStates[state]}
+		users[index] = adminapi.User{User: userIDs[index], State: userStates[state]}
 	}
-	return http.StatusOK, client.UsersResponse{Users: users}, nil
+	return http.StatusOK, adminapi.UsersResponse{Users: users}, nil
 }
 
 func (b *backend) handleGetUserStates(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
@@ -62,19 +62,19 @@ func (b *backend) handleGetUserStates(ctx context.Context, request *s3api.AdminR
 	if err != nil {
 		return 0, nil, err
 	}
-	users := make([]client.UserStatus, len(infos))
+	users := make([]adminapi.UserStatus, len(infos))
 	for index, info := range infos {
-		users[index] = client.UserStatus{User: userIDs[index], State: userStates[info.State], Existed: info.StorageID != wire.StorageID{}}
+		users[index] = adminapi.UserStatus{User: userIDs[index], State: userStates[info.State], Existed: info.StorageID != wire.StorageID{}}
 	}
-	return http.StatusOK, client.UserStatesResponse{Users: users}, nil
+	return http.StatusOK, adminapi.UserStatesResponse{Users: users}, nil
 }
 
 func (b *backend) handleRequestErasures(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
-	var body client.ErasuresRequest
+	var body adminapi.ErasuresRequest
 	if err := request.DecodeJSON(&body); err != nil {
 		return 0, nil, err
 	}
-	if err := validateUserIDs(body.Users, client.MaxBatchUsers); err != nil {
+	if err := validateUserIDs(body.Users, adminapi.MaxBatchUsers); err != nil {
 		return 0, nil, err
 	}
 	// An older key node would ignore the field.
@@ -83,12 +83,12 @@ func (b *backend) handleRequestErasures(ctx context.Context, request *s3api.Admi
 	}
 	change := keyapi.UsersChange{Actor: getActor(request), Users: body.Users, Reference: body.Reference}
 	erasures, err := b.submitErasures(ctx, keyapi.ErasureSubmission{UsersChange: change, NotBefore: body.NotBefore, Suspends: body.Suspend})
-	return http.StatusAccepted, client.ErasuresResponse{Erasures: erasures}, err
+	return http.StatusAccepted, adminapi.ErasuresResponse{Erasures: erasures}, err
 }
 
 // submitErasures returns once the requests are durable, and this gateway refuses the
 // users whose erasure has started.
-func (b *backend) submitErasures(ctx context.Context, submission keyapi.ErasureSubmission) (erasures []client.Erasure, err error) {
+func (b *backend) submitErasures(ctx context.Context, submission keyapi.ErasureSubmission) (erasures []adminapi.Erasure, err error) {
 	erasures, err = b.keyService.SubmitErasures(ctx, submission)
 	var started []string
 	for index := range erasures {
@@ -101,18 +101,18 @@ func (b *backend) submitErasures(ctx context.Context, submission keyapi.ErasureS
 }
 
 func (b *backend) handleGetErasure(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
-	statuses, err := b.getErasureStatuses(ctx, request, client.ReceiptsRequest{Users: []string{request.PathValues["user"]}})
+	statuses, err := b.getErasureStatuses(ctx, request, adminapi.ReceiptsRequest{Users: []string{request.PathValues["user"]}})
 	if err != nil {
 		return 0, nil, err
 	}
-	if statuses[0].State == client.ErasureNotRequested {
+	if statuses[0].State == adminapi.ErasureNotRequested {
 		return 0, nil, errErasureNotRequested
 	}
 	return http.StatusOK, statuses[0], nil
 }
 
 func (b *backend) handleGetReceipts(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
-	var query client.ReceiptsRequest
+	var query adminapi.ReceiptsRequest
 	if err := request.DecodeJSON(&query); err != nil {
 		return 0, nil, err
 	}
@@ -120,10 +120,10 @@ func (b *backend) handleGetReceipts(ctx context.Context, request *s3api.AdminReq
 	return http.StatusOK, encodeReceiptsResponse(statuses), err
 }
 
-// encodeReceiptsResponse encodes a client.ReceiptsResponse. encoding/json would parse
+// encodeReceiptsResponse encodes a adminapi.ReceiptsResponse. encoding/json would parse
 // every receipt again, which was half of a gateway's CPU time for an erasure. A valid
 // user ID needs no escaping.
-func encodeReceiptsResponse(statuses []client.ErasureStatus) s3api.EncodedJSON {
+func encodeReceiptsResponse(statuses []adminapi.ErasureStatus) s3api.EncodedJSON {
 	encoded := []byte(`{"erasures":[`)
 	for index, status := range statuses {
 		if index > 0 {
@@ -141,8 +141,8 @@ func encodeReceiptsResponse(statuses []client.ErasureStatus) s3api.EncodedJSON {
 	return append(encoded, "]}\n"...)
 }
 
-func (b *backend) getErasureStatuses(ctx context.Context, request *s3api.AdminRequest, query client.ReceiptsRequest) ([]client.ErasureStatus, error) {
-	if err := validateUserIDs(query.Users, client.MaxBatchReceipts); err != nil {
+func (b *backend) getErasureStatuses(ctx context.Context, request *s3api.AdminRequest, query adminapi.ReceiptsRequest) ([]adminapi.ErasureStatus, error) {
+	if err := validateUserIDs(query.Users, adminapi.MaxBatchReceipts); err != nil {
 		return nil, err
 	}
 	wait, err := parseWait(request)
@@ -159,9 +159,9 @@ func (b *backend) getErasureStatuses(ctx context.Context, request *s3api.AdminRe
 	if err != nil {
 		return nil, err
 	}
-	statuses := make([]client.ErasureStatus, len(erasures))
+	statuses := make([]adminapi.ErasureStatus, len(erasures))
 	for index, erasure := range erasures {
-		statuses[index] = client.ErasureStatus{User: query.Users[index], State: client.ErasureState(erasure.State.String()), DueAt: erasure.DueAt, Receipt: erasure.Receipt}
+		statuses[index] = adminapi.ErasureStatus{User: query.Users[index], State: adminapi.ErasureState(erasure.State.String()), DueAt: erasure.DueAt, Receipt: erasure.Receipt}
 	}
 	return statuses, nil
 }
@@ -178,11 +178,11 @@ func parseWait(request *s3api.AdminRequest) (time.Duration, error) {
 }
 
 func decodeUserIDs(request *s3api.AdminRequest) ([]string, error) {
-	var body client.UsersRequest
+	var body adminapi.UsersRequest
 	if err := request.DecodeJSON(&body); err != nil {
 		return nil, err
 	}
-	return body.Users, validateUserIDs(body.Users, client.MaxBatchUsers)
+	return body.Users, validateUserIDs(body.Users, adminapi.MaxBatchUsers)
 }
 
 func validateUserIDs(userIDs []string, maxCount int) error {
@@ -190,7 +190,7 @@ func validateUserIDs(userIDs []string, maxCount int) error {
 		return fmt.Errorf("users has %d elements, expected 1 to %d: %w", len(userIDs), maxCount, wire.ErrInvalid)
 	}
 	for index, userID := range userIDs {
-		if err := client.ValidateUserID(userID); err != nil {
+		if err := adminapi.ValidateUserID(userID); err != nil {
 			return s3api.ErrInvalidArgument.WithMessage("users[%d]: %v", index, err)
 		}
 	}

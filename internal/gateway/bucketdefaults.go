@@ -10,7 +10,7 @@ import (
 	"reflect"
 	"time"
 
-	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
@@ -25,7 +25,7 @@ const defaultsPropagationTime = keyapi.LeaseDuration + 10*time.Second
 
 // parsedDefaults caches the rules of one state of the watcher.
 type parsedDefaults struct {
-	source *client.BucketDefaultsState
+	source *adminapi.BucketDefaultsState
 	s3api.BucketDefaults
 	history storageapi.RuleHistory
 }
@@ -43,7 +43,7 @@ func (b *backend) getParsedDefaults() *parsedDefaults {
 	return cached
 }
 
-func (b *backend) parseStoredDefaults(state *client.BucketDefaultsState) *parsedDefaults {
+func (b *backend) parseStoredDefaults(state *adminapi.BucketDefaultsState) *parsedDefaults {
 	history, historyErr := storageapi.ParseRuleHistory(state.RuleHistory)
 	defaults, err := s3api.ParseBucketDefaults(describeDefaults(state).Document)
 	if err := cmp.Or(historyErr, err); err != nil {
@@ -65,17 +65,17 @@ func (b *backend) addDefaults(config s3api.BucketConfig) s3api.BucketConfig {
 	return config
 }
 
-func describeDefaults(state *client.BucketDefaultsState) client.BucketDefaults {
-	return client.BucketDefaults{Document: json.RawMessage(cmp.Or(state.Document, "{}")), IsApplying: state.Sweep != client.LifecycleSweep{}}
+func describeDefaults(state *adminapi.BucketDefaultsState) adminapi.BucketDefaults {
+	return adminapi.BucketDefaults{Document: json.RawMessage(cmp.Or(state.Document, "{}")), IsApplying: state.Sweep != adminapi.LifecycleSweep{}}
 }
 
-func (b *backend) callDefaultsSwap(ctx context.Context, swap placement.BucketDefaultsSwap) (client.BucketDefaultsState, error) {
-	return transport.CallJSON[client.BucketDefaultsState](ctx, b.controller, transport.LaneBulk, placement.MethodSwapBucketDefaults, swap)
+func (b *backend) callDefaultsSwap(ctx context.Context, swap placement.BucketDefaultsSwap) (adminapi.BucketDefaultsState, error) {
+	return transport.CallJSON[adminapi.BucketDefaultsState](ctx, b.controller, transport.LaneBulk, placement.MethodSwapBucketDefaults, swap)
 }
 
 // swapDefaults stores next unless the state has changed since next.Revision. It returns
 // the state afterwards.
-func (b *backend) swapDefaults(ctx context.Context, next client.BucketDefaultsState) (_ client.BucketDefaultsState, isSwapped bool, _ error) {
+func (b *backend) swapDefaults(ctx context.Context, next adminapi.BucketDefaultsState) (_ adminapi.BucketDefaultsState, isSwapped bool, _ error) {
 	swap := placement.BucketDefaultsSwap{ExpectedRevision: next.Revision, Next: next}
 	swap.Next.Revision = rand.Text()
 	state, err := b.callDefaultsSwap(ctx, swap)
@@ -112,7 +112,7 @@ func (b *backend) handleSetDefaults(ctx context.Context, request *s3api.AdminReq
 			if len(previous.history) > 0 || b.storage.StoresRuleGenerations() {
 				state.RuleHistory = previous.history.AddGeneration(time.Now()).String()
 			}
-			state.Sweep = client.LifecycleSweep{RestartAt: time.Now().Add(defaultsPropagationTime).Unix()}
+			state.Sweep = adminapi.LifecycleSweep{RestartAt: time.Now().Add(defaultsPropagationTime).Unix()}
 		} else {
 			endSweepClaim(&state.Sweep)
 		}

@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/export"
 	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
@@ -31,7 +31,7 @@ const (
 func (b *backend) sweepLifecycleDefaults(ctx context.Context) {
 	for wait.Sleep(ctx, sweepPollInterval) == nil {
 		state := *b.config.Placement.GetBucketDefaults()
-		isIdle := state.Sweep == client.LifecycleSweep{}
+		isIdle := state.Sweep == adminapi.LifecycleSweep{}
 		if now := time.Now().Unix(); isIdle && !takeRestoreSweep(&state, now) || now < state.Sweep.ClaimedUntil {
 			continue
 		}
@@ -59,14 +59,14 @@ func (b *backend) scheduleRestoreSweep(ctx context.Context) error {
 }
 
 // endSweepClaim lets any gateway continue, because a new revision stops the one that has the claim.
-func endSweepClaim(sweep *client.LifecycleSweep) {
+func endSweepClaim(sweep *adminapi.LifecycleSweep) {
 	if sweep.ClaimedUntil != 0 {
 		sweep.ClaimedUntil = time.Now().Unix()
 	}
 }
 
 // takeRestoreSweep reports whether a sweep for restored objects is due, and then removes it from state.
-func takeRestoreSweep(state *client.BucketDefaultsState, now int64) bool {
+func takeRestoreSweep(state *adminapi.BucketDefaultsState, now int64) bool {
 	if !storageapi.HasPassed(state.RestoreSweepAt, now) {
 		return false
 	}
@@ -78,12 +78,12 @@ func takeRestoreSweep(state *client.BucketDefaultsState, now int64) bool {
 }
 
 // runSweepPass claims the sweep, and continues it to the last user or until the defaults change.
-func (b *backend) runSweepPass(ctx context.Context, state client.BucketDefaultsState) error {
+func (b *backend) runSweepPass(ctx context.Context, state adminapi.BucketDefaultsState) error {
 	if err := b.config.Placement.CheckClock(); err != nil {
 		return err
 	}
 	if isRestartDue(&state.Sweep) {
-		state.Sweep = client.LifecycleSweep{}
+		state.Sweep = adminapi.LifecycleSweep{}
 	}
 	state.Sweep.ClaimedUntil = time.Now().Add(sweepClaimDuration).Unix()
 	state, isOwner, err := b.swapDefaults(ctx, state)
@@ -102,12 +102,12 @@ func (b *backend) runSweepPass(ctx context.Context, state client.BucketDefaultsS
 	return err
 }
 
-func isRestartDue(sweep *client.LifecycleSweep) bool {
+func isRestartDue(sweep *adminapi.LifecycleSweep) bool {
 	return sweep.RestartAt != 0 && time.Now().Unix() >= sweep.RestartAt
 }
 
 // sweepPage processes the users after the cursor, and advances sweep.
-func (b *backend) sweepPage(ctx context.Context, sweep *client.LifecycleSweep) (isPassComplete bool, _ error) {
+func (b *backend) sweepPage(ctx context.Context, sweep *adminapi.LifecycleSweep) (isPassComplete bool, _ error) {
 	page, err := b.keyService.ListUsers(ctx, sweep.Cursor, sweepPageUserCount)
 	if err != nil {
 		return false, err
@@ -131,7 +131,7 @@ func (b *backend) sweepPage(ctx context.Context, sweep *client.LifecycleSweep) (
 		sweep.RestartAt = claimedUntil
 	}
 	// Nobody claims the next pass before its time. Without one, the sweep is now zero.
-	*sweep = client.LifecycleSweep{RestartAt: sweep.RestartAt, ClaimedUntil: sweep.RestartAt}
+	*sweep = adminapi.LifecycleSweep{RestartAt: sweep.RestartAt, ClaimedUntil: sweep.RestartAt}
 	return true, ctx.Err()
 }
 

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/crypto/envelope"
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
@@ -117,7 +117,7 @@ func TestSummaryExpirationOfVersion2(t *testing.T) {
 }
 
 func TestRestoresShareSweeps(t *testing.T) {
-	state := client.BucketDefaultsState{RestoreSweepAt: 10, LastRestoreSweepAt: 15}
+	state := adminapi.BucketDefaultsState{RestoreSweepAt: 10, LastRestoreSweepAt: 15}
 	var sweepTimes []int64
 	for now := range int64(30) {
 		if takeRestoreSweep(&state, now) {

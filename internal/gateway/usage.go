@@ -4,7 +4,7 @@ import (
 	"context"
 	"net/http"
 
-	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/gateway/listing"
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
 )
@@ -15,8 +15,8 @@ const usagePageEntryCount = 1 << 17
 // handleGetUsage sums the listing index, so writes maintain no counter. After the first
 // request for a user, storage sends only the records that have changed.
 func (b *backend) handleGetUsage(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
-	usage := client.Usage{User: request.PathValues["user"]}
-	if err := client.ValidateUserID(usage.User); err != nil {
+	usage := adminapi.Usage{User: request.PathValues["user"]}
+	if err := adminapi.ValidateUserID(usage.User); err != nil {
 		return 0, nil, s3api.ErrInvalidArgument.WithMessage("%v", err)
 	}
 	ctx, cancel := context.WithTimeout(ctx, adminTimeout)
@@ -40,7 +40,7 @@ func (b *backend) handleGetUsage(ctx context.Context, request *s3api.AdminReques
 	return http.StatusOK, usage, err
 }
 
-func addToUsage(usage *client.Usage, entry *listing.Entry) {
+func addToUsage(usage *adminapi.Usage, entry *listing.Entry) {
 	switch {
 	case entry.DeleteMarker:
 		usage.DeleteMarkers++

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/pki"
@@ -97,5 +97,5 @@ func (c leaderCall) storeApprovedKey(request keyapi.AdminKeyRequest, approvers [
 		}
 		details["gateway_token"] = token.GetID()
 	}
-	return c.logic.Requests.RecordEvent(c.ctx, keyapi.Event{Type: client.EventAccessKeyCreated, Details: details})
+	return c.logic.Requests.RecordEvent(c.ctx, keyapi.Event{Type: adminapi.EventAccessKeyCreated, Details: details})
 }

@@ -3,7 +3,7 @@ package keyservice
 import (
 	"fmt"
 
-	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/keyservice/leases"
@@ -18,7 +18,7 @@ func (c leaderCall) describeErasure(subject wire.Subject) (keyapi.Erasure, state
 	if tombstone.HasReceipt(view) {
 		erasure.State = keyapi.ErasureComplete
 	} else if !found && err == nil {
-		var waiting client.Erasure
+		var waiting adminapi.Erasure
 		waiting, err = c.logic.Requests.DescribeErasure(subject)
 		// An erasure that has started meanwhile counts as pending, since its tombstone was not read.
 		if !waiting.State.HasStarted() {

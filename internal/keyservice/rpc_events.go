@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
@@ -16,8 +16,8 @@ const changeArchiveTimeout = 5 * time.Second
 // archivedEventTypes are the events of changes whose loss in a recovery would revive a
 // credential or delete data. A gateway acknowledges a change only once it has logged the event.
 var archivedEventTypes = []string{
-	client.EventAccessKeyRevoked, client.EventAuthorityRotated, client.EventNodeRemoved,
-	client.EventPolicyChanged, client.EventBucketDefaultsChanged,
+	adminapi.EventAccessKeyRevoked, adminapi.EventAuthorityRotated, adminapi.EventNodeRemoved,
+	adminapi.EventPolicyChanged, adminapi.EventBucketDefaultsChanged,
 }
 
 func (c leaderCall) recordEvent(event keyapi.Event) (struct{}, error) {

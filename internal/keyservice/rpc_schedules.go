@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
@@ -36,7 +36,7 @@ func (n *node) registerScheduleHandlers() {
 	handleJSON(n, keyapi.MethodListHeld, wire.RoleKey, func(c leaderCall, cursor string) (keyapi.HeldPage, error) {
 		return c.logic.Requests.ListHeld(cursor)
 	})
-	handleJSON(n, keyapi.MethodUpdateErasurePolicy, gateways, func(c leaderCall, change keyapi.PolicyChange) (client.ErasurePolicy, error) {
+	handleJSON(n, keyapi.MethodUpdateErasurePolicy, gateways, func(c leaderCall, change keyapi.PolicyChange) (adminapi.ErasurePolicy, error) {
 		return c.logic.Requests.UpdatePolicy(c.ctx, change)
 	})
 	handleJSON(n, keyapi.MethodRecordEvent, gateways|wire.RoleKey, leaderCall.recordEvent)
@@ -57,7 +57,7 @@ func (c leaderCall) submitErasures(payload []byte) ([]byte, error) {
 	return json.Marshal(erasures)
 }
 
-func (c leaderCall) listEvents(query keyapi.EventQuery) (client.EventsResponse, error) {
+func (c leaderCall) listEvents(query keyapi.EventQuery) (adminapi.EventsResponse, error) {
 	for deadline := time.Now().Add(min(query.Wait, keyapi.MaxReceiptWait)); ; {
 		page, err := c.logic.Requests.ListEvents(query.Cursor)
 		if err != nil || len(page.Events) > 0 || time.Now().After(deadline) || !waitForEvent(c.ctx, eventPollInterval, nil) {

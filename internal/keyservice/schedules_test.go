@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
@@ -66,7 +66,7 @@ func TestCancellationIsInForceButUnacknowledgedWithoutTheArchive(t *testing.T) {
 		_, err := c.client.CancelErasures(ctx, keyapi.Cancellation{UsersChange: c.newChange("halina")})
 		return err
 	})
-	if actual := c.getSchedule("halina"); actual.State != client.ErasureCancelled {
+	if actual := c.getSchedule("halina"); actual.State != adminapi.ErasureCancelled {
 		t.Fatalf("schedule = %+v, expected a cancelled one", actual)
 	}
 	c.requestErasures("marek") // An immediate erasure needs no archive.
@@ -90,7 +90,7 @@ func TestAcknowledgedSchedulesHoldsAndEventsSurviveARecovery(t *testing.T) {
 	}
 	c.startNodes(c.nodes...)
 
-	for userID, expected := range map[string]client.ErasureState{"halina": client.ErasureHeld, "marek": client.ErasureScheduled, "zofia": client.ErasureCancelled} {
+	for userID, expected := range map[string]adminapi.ErasureState{"halina": adminapi.ErasureHeld, "marek": adminapi.ErasureScheduled, "zofia": adminapi.ErasureCancelled} {
 		if actual := c.getSchedule(userID); actual.State != expected {
 			t.Errorf("schedule of %s = %+v, expected state %s", userID, actual, expected)
 		}
@@ -102,8 +102,8 @@ func TestAcknowledgedSchedulesHoldsAndEventsSurviveARecovery(t *testing.T) {
 	}
 	testutil.WaitUntil(t, testTimeout, "the held request starts", func() bool { return c.getSchedule("halina").State.HasStarted() })
 	all, later := testutil.RequireValue(c.client.ListEvents(c.ctx, "", 0)), testutil.RequireValue(c.client.ListEvents(c.ctx, before.Cursor, 0))
-	if len(before.Events) != 5 || len(all.Events) < 8 || later.Events[0].Type != client.EventKeyServiceRecovered ||
-		later.Events[1].Type != client.EventHoldReleased || all.Events[5].Cursor != later.Events[0].Cursor {
+	if len(before.Events) != 5 || len(all.Events) < 8 || later.Events[0].Type != adminapi.EventKeyServiceRecovered ||
+		later.Events[1].Type != adminapi.EventHoldReleased || all.Events[5].Cursor != later.Events[0].Cursor {
 		t.Errorf("events = %+v, and after the recovery %+v, expected 5 before the recovery and the release", all, later)
 	}
 }

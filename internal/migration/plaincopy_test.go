@@ -10,7 +10,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/harbornote/shredstore/internal/gateway/sigv4"
+	"github.com/harbornote/shredstore/internal/api/sigv4"
 )
 
 func TestPlainCopySplitsLargeObjects(t *testing.T) {

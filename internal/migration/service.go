@@ -14,7 +14,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/harbornote/shredstore/internal/gateway/sigv4"
+	"github.com/harbornote/shredstore/internal/api/sigv4"
 	"github.com/harbornote/shredstore/internal/sys/wait"
 )
 

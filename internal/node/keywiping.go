@@ -3,7 +3,7 @@ package node
 import (
 	"fmt"
 
-	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
 )
@@ -33,9 +33,9 @@ func (n *instance) describeKeyWiping() string {
 	case n.self.Role == wire.RoleStorage:
 		return ""
 	case !keymem.IsWipingActive():
-		return client.KeyWipingInactive
+		return adminapi.KeyWipingInactive
 	case keymem.IsSwappable():
-		return client.KeyWipingSwappable
+		return adminapi.KeyWipingSwappable
 	}
-	return client.KeyWipingActive
+	return adminapi.KeyWipingActive
 }

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
@@ -34,19 +34,19 @@ const (
 )
 
 // publicStates is indexed by ErasureState.
-var publicStates = []client.ErasureState{
-	client.ErasureNotRequested, client.ErasurePending, client.ErasureComplete, client.ErasureScheduled, client.ErasureHeld, client.ErasureCancelled,
+var publicStates = []adminapi.ErasureState{
+	adminapi.ErasureNotRequested, adminapi.ErasurePending, adminapi.ErasureComplete, adminapi.ErasureScheduled, adminapi.ErasureHeld, adminapi.ErasureCancelled,
 }
 
 // ParseErasureState is the inverse of ErasureState.String.
-func ParseErasureState(name client.ErasureState) ErasureState {
+func ParseErasureState(name adminapi.ErasureState) ErasureState {
 	return ErasureState(max(slices.Index(publicStates, name), 0))
 }
 
-// String returns the client.ErasureState.
+// String returns the adminapi.ErasureState.
 func (s ErasureState) String() string { return string(publicStates[s]) }
 
-// AwaitsReceipt is as for a client.ErasureState.
+// AwaitsReceipt is as for a adminapi.ErasureState.
 func (s ErasureState) AwaitsReceipt() bool { return publicStates[s].AwaitsReceipt() }
 
 func (s ErasureState) hasDueTime() bool { return s == ErasureScheduled || s == ErasureHeld }

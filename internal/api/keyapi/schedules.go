@@ -3,7 +3,7 @@ package keyapi
 import (
 	"time"
 
-	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 )
 
 // Actor is the caller that an event names.
@@ -34,7 +34,7 @@ type ErasureSubmission struct {
 // Cancellation is the payload of MethodCancelErasures.
 type Cancellation struct {
 	UsersChange
-	// RequesterID and Cursor are AccessKey and Cursor of client.CancellationsRequest.
+	// RequesterID and Cursor are AccessKey and Cursor of adminapi.CancellationsRequest.
 	RequesterID string `json:"requester_id,omitempty"`
 	Cursor      string `json:"cursor,omitempty"`
 }
@@ -45,9 +45,9 @@ type HoldChange struct {
 	IsHeld bool `json:"is_held"`
 }
 
-// Schedule is a client.Schedule without a User, with the fields that only nodes need.
+// Schedule is a adminapi.Schedule without a User, with the fields that only nodes need.
 type Schedule struct {
-	client.Schedule
+	adminapi.Schedule
 	// IsClosed means that a DeleteBucket is scheduled. CancelledClosure is the largest
 	// ErasureSubmission.Closure that was cancelled.
 	IsClosed         bool   `json:"is_closed,omitempty"`
@@ -80,7 +80,7 @@ type HeldPage struct {
 // PolicyChange is the payload of MethodUpdateErasurePolicy.
 type PolicyChange struct {
 	Actor Actor `json:"actor"`
-	client.ErasurePolicyRequest
+	adminapi.ErasurePolicyRequest
 }
 
 // Event is the payload of MethodRecordEvent. Details must hold no user ID and no secret.

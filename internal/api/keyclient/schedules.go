@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/replication/transport"
 )
@@ -14,8 +14,8 @@ import (
 // may be in force, and retries are idempotent. Results follow the order of the users.
 
 // SubmitErasures returns once the requests are durable, with one state per user ID.
-func (c *Client) SubmitErasures(ctx context.Context, submission keyapi.ErasureSubmission) ([]client.Erasure, error) {
-	return transport.CallJSON[[]client.Erasure](ctx, c.leader, transport.LaneDefault, keyapi.MethodSubmitErasures, submission)
+func (c *Client) SubmitErasures(ctx context.Context, submission keyapi.ErasureSubmission) ([]adminapi.Erasure, error) {
+	return transport.CallJSON[[]adminapi.Erasure](ctx, c.leader, transport.LaneDefault, keyapi.MethodSubmitErasures, submission)
 }
 
 // CancelErasures drops requests that have not started.
@@ -45,8 +45,8 @@ func (c *Client) ListHeld(ctx context.Context, cursor string) (keyapi.HeldPage, 
 }
 
 // UpdateErasurePolicy applies change, which may be empty, and returns the policy.
-func (c *Client) UpdateErasurePolicy(ctx context.Context, change keyapi.PolicyChange) (client.ErasurePolicy, error) {
-	return transport.CallJSON[client.ErasurePolicy](ctx, c.leader, transport.LaneDefault, keyapi.MethodUpdateErasurePolicy, change)
+func (c *Client) UpdateErasurePolicy(ctx context.Context, change keyapi.PolicyChange) (adminapi.ErasurePolicy, error) {
+	return transport.CallJSON[adminapi.ErasurePolicy](ctx, c.leader, transport.LaneDefault, keyapi.MethodUpdateErasurePolicy, change)
 }
 
 // RecordEvent appends event to the event log. A retry may append it twice. Gateways
@@ -57,10 +57,10 @@ func (c *Client) RecordEvent(ctx context.Context, event keyapi.Event) error {
 }
 
 // ListEvents returns the events after cursor, and waits for up to wait if there is none.
-func (c *Client) ListEvents(ctx context.Context, cursor string, wait time.Duration) (client.EventsResponse, error) {
+func (c *Client) ListEvents(ctx context.Context, cursor string, wait time.Duration) (adminapi.EventsResponse, error) {
 	for deadline := time.Now().Add(wait); ; {
 		query := keyapi.EventQuery{Cursor: cursor, Wait: min(time.Until(deadline), keyapi.MaxReceiptWait)}
-		page, err := transport.CallJSON[client.EventsResponse](ctx, c.leader, transport.LaneBulk, keyapi.MethodListEvents, query)
+		page, err := transport.CallJSON[adminapi.EventsResponse](ctx, c.leader, transport.LaneBulk, keyapi.MethodListEvents, query)
 		if err != nil || len(page.Events) > 0 || query.Wait < keyapi.MaxReceiptWait {
 			return page, err
 		}

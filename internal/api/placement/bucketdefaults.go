@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/sys/wait"
 )
@@ -13,15 +13,15 @@ import (
 // BucketDefaultsSwap replaces the bucket defaults if their revision is ExpectedRevision.
 // The reply is the state afterwards. An empty Next.Revision only reads it.
 type BucketDefaultsSwap struct {
-	ExpectedRevision string                     `json:"expected_revision"`
-	Next             client.BucketDefaultsState `json:"next"`
+	ExpectedRevision string                       `json:"expected_revision"`
+	Next             adminapi.BucketDefaultsState `json:"next"`
 }
 
-var noBucketDefaults client.BucketDefaultsState
+var noBucketDefaults adminapi.BucketDefaultsState
 
 // GetBucketDefaults returns a state that the caller must not modify. A gateway's watcher
 // has it before its first map, and returns the same pointer until it changes.
-func (w *Watcher) GetBucketDefaults() *client.BucketDefaultsState {
+func (w *Watcher) GetBucketDefaults() *adminapi.BucketDefaultsState {
 	if state := w.bucketDefaults.Load(); state != nil {
 		return state
 	}
@@ -33,7 +33,7 @@ type fetchedRuleHistory struct {
 	requestedAt time.Time
 }
 
-// WaitForDefaultRuleHistory returns client.BucketDefaultsState.RuleHistory as the controller
+// WaitForDefaultRuleHistory returns adminapi.BucketDefaultsState.RuleHistory as the controller
 // reported it after since.
 func (w *Watcher) WaitForDefaultRuleHistory(ctx context.Context, since time.Time) (string, error) {
 	for w.client != nil {

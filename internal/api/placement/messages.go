@@ -3,7 +3,7 @@ package placement
 import (
 	"time"
 
-	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/replication/wal"
 	"github.com/harbornote/shredstore/internal/sys/diskprobe"
@@ -66,7 +66,7 @@ type Update struct {
 	// IsCallerUnknown means that the controller has no record of the caller.
 	IsCallerUnknown bool `json:"caller_unknown,omitempty"`
 	// BucketDefaults is set if the copy of a calling gateway differs.
-	BucketDefaults *client.BucketDefaultsState `json:"bucket_defaults,omitempty"`
+	BucketDefaults *adminapi.BucketDefaultsState `json:"bucket_defaults,omitempty"`
 	// DefaultRuleHistory is that of the bucket defaults.
 	DefaultRuleHistory string `json:"default_rule_history,omitempty"`
 	// WallTime is the controller's clock, or zero from release 0.3.0.

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/replication/transport"
 	"github.com/harbornote/shredstore/internal/sys/diskprobe"
@@ -44,7 +44,7 @@ type Watcher struct {
 	client          *Client
 	current         atomic.Pointer[publishedMap]
 	clusterVersion  atomic.Uint32
-	bucketDefaults  atomic.Pointer[client.BucketDefaultsState]
+	bucketDefaults  atomic.Pointer[adminapi.BucketDefaultsState]
 	ruleHistory     atomic.Pointer[fetchedRuleHistory]
 	controllerTime  atomic.Pointer[clockReading]
 	refreshRequests chan struct{}

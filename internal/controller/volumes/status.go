@@ -5,16 +5,16 @@ import (
 	"slices"
 	"time"
 
-	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/blobapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
 // Assessment is the measured state of the volumes at one time.
 type Assessment struct {
-	Counts client.VolumeCounts
+	Counts adminapi.VolumeCounts
 	// Disks describes each node's directories as it last reported them.
-	Disks map[wire.NodeID][]client.DiskStatus
+	Disks map[wire.NodeID][]adminapi.DiskStatus
 	// ReplicaCounts holds the replicas that must move or be handed off before a node is drained.
 	ReplicaCounts map[wire.NodeID]int
 	// Lost holds the volumes that Counts.Lost counts.
@@ -31,9 +31,9 @@ type Assessment struct {
 func (t *Tracker) Assess(cluster *Cluster, since, now time.Time) *Assessment {
 	m := t.buildModel(cluster, since, now)
 	a := &Assessment{
-		Disks: map[wire.NodeID][]client.DiskStatus{}, ReplicaCounts: map[wire.NodeID]int{},
+		Disks: map[wire.NodeID][]adminapi.DiskStatus{}, ReplicaCounts: map[wire.NodeID]int{},
 		model: m, unmerged: map[wire.NodeID][]blobapi.VolumeID{},
-		Counts: client.VolumeCounts{Total: m.total.count, StoredBytes: uint64(t.idle.bytes)},
+		Counts: adminapi.VolumeCounts{Total: m.total.count, StoredBytes: uint64(t.idle.bytes)},
 	}
 	for _, v := range m.volumes {
 		a.countVolume(m, v)
@@ -49,7 +49,7 @@ func (t *Tracker) Assess(cluster *Cluster, since, now time.Time) *Assessment {
 	for id, node := range t.nodes {
 		for _, report := range node.disks {
 			disk := m.getDisk(report.ID)
-			status := client.DiskStatus{
+			status := adminapi.DiskStatus{
 				Directory: report.Directory, Problem: report.Problem, IsFull: disk.isFull(), VolumeCount: disk.countVolumes(),
 				UsedBytes: report.UsedBytes, AvailableBytes: report.AvailableBytes, FilesystemUsedBytes: report.FilesystemUsedBytes,
 			}

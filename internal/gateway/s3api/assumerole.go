@@ -7,10 +7,10 @@ import (
 	"strings"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/api/sigv4"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/httpserver"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/temporary"
-	"github.com/harbornote/shredstore/internal/gateway/sigv4"
 	"github.com/harbornote/shredstore/internal/sys/wipe"
 )
 

@@ -10,10 +10,10 @@ import (
 
 	"golang.org/x/net/http/httpguts"
 
+	"github.com/harbornote/shredstore/internal/api/sigv4"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/checksum"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/temporary"
-	"github.com/harbornote/shredstore/internal/gateway/sigv4"
 )
 
 // authenticateOperation refuses temporary credentials for another bucket at once, so

@@ -7,7 +7,7 @@ import (
 	"os"
 	"sync"
 
-	"github.com/harbornote/shredstore/internal/gateway/sigv4"
+	"github.com/harbornote/shredstore/internal/api/sigv4"
 )
 
 const (

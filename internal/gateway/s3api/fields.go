@@ -3,7 +3,7 @@ package s3api
 import (
 	"strconv"
 
-	"github.com/harbornote/shredstore/internal/gateway/sigv4"
+	"github.com/harbornote/shredstore/internal/api/sigv4"
 	"github.com/harbornote/shredstore/internal/sys/wipe"
 )
 

@@ -14,9 +14,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/api/sigv4"
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/s3apitest"
-	"github.com/harbornote/shredstore/internal/gateway/sigv4"
 )
 
 const testTimeout = 30 * time.Second

@@ -14,11 +14,11 @@ import (
 
 	"golang.org/x/net/http/httpguts"
 
+	"github.com/harbornote/shredstore/internal/api/sigv4"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/formpolicy"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/sigv2"
-	"github.com/harbornote/shredstore/internal/gateway/sigv4"
 )
 
 const (

@@ -11,8 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/api/sigv4"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/s3apitest"
-	"github.com/harbornote/shredstore/internal/gateway/sigv4"
 )
 
 const formEnd = "--boundary--\r\n"

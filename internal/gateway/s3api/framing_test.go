@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/api/sigv4"
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
-	"github.com/harbornote/shredstore/internal/gateway/sigv4"
 )
 
 func TestInvalidFramingChangesNothing(t *testing.T) {

@@ -15,9 +15,9 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/harbornote/shredstore/internal/api/sigv4"
 	"github.com/harbornote/shredstore/internal/gateway/admission"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/httpserver"
-	"github.com/harbornote/shredstore/internal/gateway/sigv4"
 )
 
 // adminShutdownTimeout is how long an admin request, such as a long poll, may

@@ -3,7 +3,7 @@ package s3api
 import (
 	"time"
 
-	"github.com/harbornote/shredstore/internal/gateway/sigv4"
+	"github.com/harbornote/shredstore/internal/api/sigv4"
 )
 
 // NullVersionID identifies a version written while versioning was off or

@@ -10,8 +10,8 @@ import (
 	"github.com/harbornote/shredstore/internal/gateway/admission"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/httpserver"
 
+	"github.com/harbornote/shredstore/internal/api/sigv4"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/temporary"
-	"github.com/harbornote/shredstore/internal/gateway/sigv4"
 	"github.com/harbornote/shredstore/internal/sys/wipe"
 )
 

@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/api/sigv4"
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
-	"github.com/harbornote/shredstore/internal/gateway/sigv4"
 )
 
 // checkInput is the input of the published check values of CRCs.

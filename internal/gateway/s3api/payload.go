@@ -13,9 +13,9 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/harbornote/shredstore/internal/api/sigv4"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/checksum"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/httpserver"
-	"github.com/harbornote/shredstore/internal/gateway/sigv4"
 )
 
 // maxPayloadBytes bounds a PutObject, a part and a copy.

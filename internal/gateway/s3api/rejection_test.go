@@ -12,10 +12,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/api/sigv4"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/s3apitest"
-	"github.com/harbornote/shredstore/internal/gateway/sigv4"
 )
 
 func newSigner(accessKeyID string) *sigv4.Signer {

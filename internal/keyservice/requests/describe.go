@@ -3,7 +3,7 @@ package requests
 import (
 	"encoding/hex"
 
-	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/keyservice/schedule"
@@ -12,8 +12,8 @@ import (
 
 // describeRecord describes a user who has no tombstone, except for Existed.
 func describeRecord(subject wire.Subject, record *schedule.Record) keyapi.Schedule {
-	described := keyapi.Schedule{IsClosed: record.IsClosed(), CancelledClosure: record.CancelledClosure, Schedule: client.Schedule{
-		Erasure:     client.Erasure{Subject: hex.EncodeToString(subject[:]), State: client.ErasureNotRequested, DueAt: convertTime(record.GetDueMillis())},
+	described := keyapi.Schedule{IsClosed: record.IsClosed(), CancelledClosure: record.CancelledClosure, Schedule: adminapi.Schedule{
+		Erasure:     adminapi.Erasure{Subject: hex.EncodeToString(subject[:]), State: adminapi.ErasureNotRequested, DueAt: convertTime(record.GetDueMillis())},
 		CancelledAt: convertTime(record.CancelledAtMillis),
 		IsHeld:      record.IsHeld(), HeldAt: convertTime(record.Hold.SetAtMillis), ReleasedAt: convertTime(record.Hold.ReleasedAtMillis),
 	}}
@@ -23,29 +23,29 @@ func describeRecord(subject wire.Subject, record *schedule.Record) keyapi.Schedu
 	}
 	switch {
 	case record.IsScheduled() && record.IsHeld():
-		described.State = client.ErasureHeld
+		described.State = adminapi.ErasureHeld
 	case record.IsScheduled():
-		described.State = client.ErasureScheduled
+		described.State = adminapi.ErasureScheduled
 	case record.CancelledAtMillis != 0:
-		described.State = client.ErasureCancelled
+		described.State = adminapi.ErasureCancelled
 	}
 	return described
 }
 
-func describeRequest(request schedule.Request) client.ScheduledRequest {
-	return client.ScheduledRequest{
+func describeRequest(request schedule.Request) adminapi.ScheduledRequest {
+	return adminapi.ScheduledRequest{
 		AccessKey: request.AccessKeyID, RequestedAt: convertTime(request.RequestedAtMillis), DueAt: convertTime(request.DueAtMillis),
 		ClosesBucket: request.Closure != 0, Suspends: request.SuspensionPosition != 0,
 	}
 }
 
 // applyTombstone sets the State and Existed of erasure if subject has a tombstone.
-func (l *Leader) applyTombstone(subject wire.Subject, erasure *client.Erasure) (found bool, err error) {
+func (l *Leader) applyTombstone(subject wire.Subject, erasure *adminapi.Erasure) (found bool, err error) {
 	view := l.State.View()
 	tombstone, found, err := l.State.GetTombstone(subject)
 	if found {
-		if erasure.State, erasure.Existed = client.ErasurePending, tombstone.Existed(); tombstone.HasReceipt(view) {
-			erasure.State = client.ErasureComplete
+		if erasure.State, erasure.Existed = adminapi.ErasurePending, tombstone.Existed(); tombstone.HasReceipt(view) {
+			erasure.State = adminapi.ErasureComplete
 		}
 	}
 	return found, err
@@ -66,8 +66,8 @@ func (l *Leader) describeSchedule(subject wire.Subject) (described keyapi.Schedu
 
 // DescribeErasure returns the state of the erasure of subject, without a User. It has a
 // DueAt only while it waits.
-func (l *Leader) DescribeErasure(subject wire.Subject) (client.Erasure, error) {
-	erasure := client.Erasure{Subject: hex.EncodeToString(subject[:])}
+func (l *Leader) DescribeErasure(subject wire.Subject) (adminapi.Erasure, error) {
+	erasure := adminapi.Erasure{Subject: hex.EncodeToString(subject[:])}
 	if isErased, err := l.applyTombstone(subject, &erasure); isErased || err != nil {
 		return erasure, err
 	}

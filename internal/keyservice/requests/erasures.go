@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/keyservice/schedule"
@@ -91,7 +91,7 @@ func (l *Leader) RequestErasures(ctx context.Context, request Request, subjects 
 }
 
 // SubmitErasures answers keyclient.Client.SubmitErasures.
-func (l *Leader) SubmitErasures(ctx context.Context, submission keyapi.ErasureSubmission) ([]client.Erasure, error) {
+func (l *Leader) SubmitErasures(ctx context.Context, submission keyapi.ErasureSubmission) ([]adminapi.Erasure, error) {
 	request := Request{AccessKeyID: submission.Actor.AccessKeyID, Reference: submission.Reference}
 	request.Source, request.Timing.Closure = submission.Actor.Source, submission.Closure
 	if !submission.NotBefore.IsZero() {
@@ -111,7 +111,7 @@ func (l *Leader) SubmitErasures(ctx context.Context, submission keyapi.ErasureSu
 	if err := l.RequestErasures(ctx, request, subjects); err != nil {
 		return nil, err
 	}
-	erasures, isWaiting := make([]client.Erasure, len(subjects)), false
+	erasures, isWaiting := make([]adminapi.Erasure, len(subjects)), false
 	for _, index := range state.OrderBySubject(subjects) {
 		subject := subjects[index]
 		if erasures[index], err = l.DescribeErasure(subject); err != nil {
@@ -146,8 +146,8 @@ func validateChange(change keyapi.UsersChange) error {
 	switch {
 	case change.Actor.AccessKeyID == "":
 		return fmt.Errorf("the request names no access key: %w", wire.ErrDenied)
-	case len(change.Reference) > client.MaxReferenceBytes:
-		return fmt.Errorf("reference has %d bytes, limit is %d: %w", len(change.Reference), client.MaxReferenceBytes, wire.ErrInvalid)
+	case len(change.Reference) > adminapi.MaxReferenceBytes:
+		return fmt.Errorf("reference has %d bytes, limit is %d: %w", len(change.Reference), adminapi.MaxReferenceBytes, wire.ErrInvalid)
 	}
 	return keyapi.ValidateUserIDs(change.Users...)
 }
@@ -184,7 +184,7 @@ func (l *Leader) StartDueErasures(ctx context.Context) error {
 }
 
 // UpdatePolicy answers keyclient.Client.UpdateErasurePolicy.
-func (l *Leader) UpdatePolicy(ctx context.Context, change keyapi.PolicyChange) (policy client.ErasurePolicy, err error) {
+func (l *Leader) UpdatePolicy(ctx context.Context, change keyapi.PolicyChange) (policy adminapi.ErasurePolicy, err error) {
 	if seconds := change.MinimumDelaySeconds; seconds != nil {
 		if *seconds < 0 || *seconds > int64(schedule.MaxMinimumDelay.Seconds()) {
 			return policy, fmt.Errorf("minimum erasure delay of %d s is not between 0 and %.0f days: %w", *seconds, schedule.MaxMinimumDelay.Hours()/24, wire.ErrInvalid)
@@ -201,7 +201,7 @@ func (l *Leader) UpdatePolicy(ctx context.Context, change keyapi.PolicyChange) (
 		}
 	}
 	current := l.State.View().Schedules.Policy
-	policy = client.ErasurePolicy{MinimumDelaySeconds: current.MinimumDelayMillis / 1000, ReductionAt: convertTime(current.ReductionAtMillis)}
+	policy = adminapi.ErasurePolicy{MinimumDelaySeconds: current.MinimumDelayMillis / 1000, ReductionAt: convertTime(current.ReductionAtMillis)}
 	if current.ReductionAtMillis != 0 {
 		policy.ReducedDelaySeconds = new(current.ReducedDelayMillis / 1000)
 	}

@@ -5,7 +5,7 @@ import (
 	"encoding/hex"
 	"fmt"
 
-	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/keyservice/events"
@@ -31,7 +31,7 @@ func (l *Leader) RecordEvent(ctx context.Context, event keyapi.Event) error {
 }
 
 // ListEvents returns the next page of events, which is empty only at the end of the log.
-func (l *Leader) ListEvents(cursor string) (page client.EventsResponse, err error) {
+func (l *Leader) ListEvents(cursor string) (page adminapi.EventsResponse, err error) {
 	after, err := events.ParseCursor(cursor)
 	if err != nil {
 		return page, err
@@ -41,10 +41,10 @@ func (l *Leader) ListEvents(cursor string) (page client.EventsResponse, err erro
 		previous = after
 		listed, after, err = l.State.ListEvents(after, maxEventPageCount)
 	}
-	page = client.EventsResponse{Events: make([]client.Event, len(listed)), Cursor: after.String()}
+	page = adminapi.EventsResponse{Events: make([]adminapi.Event, len(listed)), Cursor: after.String()}
 	for index := 0; index < len(listed) && err == nil; index++ {
 		event, described := listed[index], &page.Events[index]
-		*described = client.Event{
+		*described = adminapi.Event{
 			Cursor: event.Next.String(), Time: convertTime(event.AtMillis), Type: event.Type,
 			AccessKey: event.Actor.AccessKeyID, Source: event.Actor.Source, Details: event.Details,
 		}

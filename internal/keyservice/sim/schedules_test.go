@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/keyservice/accesskeys"
@@ -73,7 +73,7 @@ func (s *simulator) getMajorityTime() time.Time {
 	return times[len(times)/2]
 }
 
-func (r *racer) sendStep(ctx context.Context, leader *requests.Leader) (client.Schedule, error) {
+func (r *racer) sendStep(ctx context.Context, leader *requests.Leader) (adminapi.Schedule, error) {
 	change := keyapi.UsersChange{Actor: keyapi.Actor{AccessKeyID: raceKey.ID}, Users: []string{r.id}}
 	var page keyapi.SchedulePage
 	var err error
@@ -83,14 +83,14 @@ func (r *racer) sendStep(ctx context.Context, leader *requests.Leader) (client.S
 		if err == nil && erasures[0].State.HasStarted() {
 			err = leader.Host.WaitUntilArchived(ctx) // A recovery may lose a request that was already due.
 		}
-		return client.Schedule{}, err
+		return adminapi.Schedule{}, err
 	case stepCancel:
 		page, err = leader.CancelErasures(ctx, keyapi.Cancellation{UsersChange: change})
 	default:
 		page, err = leader.ChangeHolds(ctx, keyapi.HoldChange{UsersChange: change, IsHeld: r.step == stepHold})
 	}
 	if err != nil {
-		return client.Schedule{}, err
+		return adminapi.Schedule{}, err
 	}
 	return page.Schedules[0].Schedule, nil
 }
@@ -104,12 +104,12 @@ func (s *simulator) advanceRace(r *racer, tooLateCounts map[bool]int) {
 		r.dueAt = s.getMajorityTime().Add(time.Second)
 	}
 	step := r.step
-	callLeader(drawElement(s, s.gateways).host, driver.WithRoot, func(ctx context.Context, t *term) (client.Schedule, error) {
+	callLeader(drawElement(s, s.gateways).host, driver.WithRoot, func(ctx context.Context, t *term) (adminapi.Schedule, error) {
 		if r.step != step {
-			return client.Schedule{}, wire.ErrUnavailable // A closed connection delivers no old request.
+			return adminapi.Schedule{}, wire.ErrUnavailable // A closed connection delivers no old request.
 		}
 		return r.sendStep(ctx, t.logic.Requests)
-	}, func(outcome client.Schedule, err error) {
+	}, func(outcome adminapi.Schedule, err error) {
 		if requireNoError(err); r.step != step {
 			return
 		}
@@ -121,9 +121,9 @@ func (s *simulator) advanceRace(r *racer, tooLateCounts map[bool]int) {
 			r.step = drawElement(s, []raceStep{stepCancel, stepHold})
 		case outcome.State.HasStarted() || step == stepRelease:
 			r.step = stepErased
-		case step == stepCancel && outcome.State == client.ErasureCancelled:
+		case step == stepCancel && outcome.State == adminapi.ErasureCancelled:
 			r.step = stepCancelled
-		case step == stepHold && outcome.State == client.ErasureHeld:
+		case step == stepHold && outcome.State == adminapi.ErasureHeld:
 			r.step = stepRelease
 		default:
 			failSimulation(errBroken, "step %d of %s has the outcome %+v", step, r.id, outcome)

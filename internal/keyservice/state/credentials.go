@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/pki"
 	"github.com/harbornote/shredstore/internal/keyservice/events"
@@ -206,7 +206,7 @@ func (c *EnrollNode) apply(tx *transaction) (any, error) {
 		tx.setRecord(encodeKey(nodeIdentityPrefix, []byte(c.Name)), c.IdentityKey)
 	}
 	tx.appendEvents(&events.Batch{
-		Type: client.EventNodeEnrolled, AtMillis: c.Time.UnixMilli(), Details: map[string]string{"node": c.Name, "role": c.Role.String(), "token": c.TokenID},
+		Type: adminapi.EventNodeEnrolled, AtMillis: c.Time.UnixMilli(), Details: map[string]string{"node": c.Name, "role": c.Role.String(), "token": c.TokenID},
 	})
 	return nil, nil
 }

@@ -3,7 +3,7 @@ package state
 import (
 	"fmt"
 
-	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/keyservice/events"
 )
@@ -81,7 +81,7 @@ func (c *StartIncarnation) apply(tx *transaction) (any, error) {
 	control.Leases = append(control.Leases, Lease{ID: LeaseID(tx.next.Mark.Sequence)})
 	if control.Version >= wire.ClusterVersion3 {
 		tx.appendEvents(&events.Batch{
-			Type: client.EventKeyServiceRecovered, AtMillis: c.AtMillis, Details: map[string]string{"incarnation": fmt.Sprint(c.Incarnation)},
+			Type: adminapi.EventKeyServiceRecovered, AtMillis: c.AtMillis, Details: map[string]string{"incarnation": fmt.Sprint(c.Incarnation)},
 		})
 	}
 	return nil, nil

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"fmt"
 
-	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/keyservice/events"
@@ -131,11 +131,11 @@ func (c *RequestErasures) apply(tx *transaction) (any, error) {
 		return plan.skipped, err
 	}
 	batch := &events.Batch{
-		Type: client.EventErasureRequested, AtMillis: c.RequestedAtMillis, Actor: keyapi.Actor{AccessKeyID: c.AccessKeyID, Source: plan.Source},
+		Type: adminapi.EventErasureRequested, AtMillis: c.RequestedAtMillis, Actor: keyapi.Actor{AccessKeyID: c.AccessKeyID, Source: plan.Source},
 		Entries: make([]events.Entry, len(plan.erasures)),
 	}
 	if plan.Origin != OriginCaller {
-		batch.Type = client.EventErasureStarted
+		batch.Type = adminapi.EventErasureStarted
 	}
 	tx.reserveRecords(acceptedRecordCount * len(plan.erasures))
 	// The plan has assigned feed positions to these, so they precede the erased users.

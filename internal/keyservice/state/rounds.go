@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/seal"
 	"github.com/harbornote/shredstore/internal/keyservice/events"
@@ -137,7 +137,7 @@ func (c *Cosign) apply(tx *transaction) (any, error) {
 	if replacement := control.Replacement; replacement != nil {
 		if control.countApprovals(); control.Replacement == nil {
 			tx.appendEvents(&events.Batch{
-				Type: client.EventKeyNodeReplaced, AtMillis: getMajorityMillis([]receipt.Cosignature{c.Cosignature}, 1),
+				Type: adminapi.EventKeyNodeReplaced, AtMillis: getMajorityMillis([]receipt.Cosignature{c.Cosignature}, 1),
 				Details: map[string]string{"node": control.Members[replacement.MemberIndex].Signer.Name, "replaces": replacement.Outgoing.Signer.Name},
 			})
 		}
@@ -190,7 +190,7 @@ func (c *CloseRound) apply(tx *transaction) (any, error) {
 	tx.setRecord(encodeIndexKey(checkpointPrefix, c.Size), note)
 	if round.LoggedCount > control.ReceiptCount {
 		tx.appendEvents(&events.Batch{
-			Type: client.EventReceiptIssued, AtMillis: getMajorityMillis(signed.Cosignatures, control.Majority()),
+			Type: adminapi.EventReceiptIssued, AtMillis: getMajorityMillis(signed.Cosignatures, control.Majority()),
 			LogStart: control.SealedSize, LogEnd: c.Size,
 		})
 	}

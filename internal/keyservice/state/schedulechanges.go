@@ -6,7 +6,7 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/keyservice/events"
@@ -102,7 +102,7 @@ func (c *CancelErasures) apply(tx *transaction) (any, error) {
 		}
 		requesterID = actorID
 	}
-	return c.changeRecords(tx, client.EventErasureCancelled, func(record *schedule.Record, _ ScheduleTarget) bool {
+	return c.changeRecords(tx, adminapi.EventErasureCancelled, func(record *schedule.Record, _ ScheduleTarget) bool {
 		return record.CancelRequests(requesterID, c.AtMillis)
 	})
 }
@@ -118,9 +118,9 @@ func (c *ChangeHolds) apply(tx *transaction) (any, error) {
 	if !tx.next.hasPermission(c.Actor.AccessKeyID, wire.PermissionHold) {
 		return nil, fmt.Errorf("access key %s lacks the hold permission: %w", c.Actor.AccessKeyID, wire.ErrDenied)
 	}
-	eventType := client.EventHoldReleased
+	eventType := adminapi.EventHoldReleased
 	if c.IsHeld {
-		eventType = client.EventHoldSet
+		eventType = adminapi.EventHoldSet
 	}
 	return c.changeRecords(tx, eventType, func(record *schedule.Record, target ScheduleTarget) bool {
 		return len(target.StorageID) > 0 && record.ChangeHold(c.IsHeld, wire.StorageID(target.StorageID), c.AtMillis, tx.next.GetPosition())
@@ -188,6 +188,6 @@ func (c *UpdateErasurePolicy) apply(tx *transaction) (_ any, err error) {
 		details["reduced_erasure_delay_seconds"] = strconv.FormatInt(policy.ReducedDelayMillis/1000, 10)
 		details["reduction_at"] = time.UnixMilli(policy.ReductionAtMillis).UTC().Format(time.RFC3339)
 	}
-	tx.appendEvents(&events.Batch{Type: client.EventPolicyChanged, AtMillis: c.Now.PassedMillis, Actor: c.Actor, Details: details})
+	tx.appendEvents(&events.Batch{Type: adminapi.EventPolicyChanged, AtMillis: c.Now.PassedMillis, Actor: c.Actor, Details: details})
 	return nil, nil
 }

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/keyservice/accesskeys"
@@ -117,7 +117,7 @@ func TestFenceScanOverridesAHoldWhoseOutcomeWasProvisional(t *testing.T) {
 func TestPagesOfAnySizeListEachEventOnce(t *testing.T) {
 	f := newScheduleFixture(t)
 	f.requireAccepted(f.buildErasure("a", "b", "c"))
-	f.requireAccepted(&state.RecordEvent{Event: keyapi.Event{Type: client.EventPolicyChanged}})
+	f.requireAccepted(&state.RecordEvent{Event: keyapi.Event{Type: adminapi.EventPolicyChanged}})
 	f.requireAccepted(f.buildErasure("d", "e"))
 	all, end, err := f.ListEvents(events.Cursor{}, 100)
 	if err != nil || len(all) != 6 {

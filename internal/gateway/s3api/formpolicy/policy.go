@@ -12,7 +12,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/harbornote/shredstore/internal/gateway/sigv4"
+	"github.com/harbornote/shredstore/internal/api/sigv4"
 )
 
 // Policy says which forms a signature allows.

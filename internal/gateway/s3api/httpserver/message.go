@@ -11,7 +11,7 @@ import (
 	"io"
 	"net"
 
-	"github.com/harbornote/shredstore/internal/gateway/sigv4"
+	"github.com/harbornote/shredstore/internal/api/sigv4"
 	"github.com/harbornote/shredstore/internal/sys/wipe"
 )
 

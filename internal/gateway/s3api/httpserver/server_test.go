@@ -16,7 +16,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harbornote/shredstore/internal/gateway/sigv4"
+	"github.com/harbornote/shredstore/internal/api/sigv4"
 )
 
 const (

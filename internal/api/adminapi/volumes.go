@@ -1,4 +1,4 @@
-package client
+package adminapi
 
 // VolumeCounts summarizes the health of the volumes, which hold the bytes of large objects. A
 // current replica is on a disk that has just passed a write, and agrees with the other replicas.

@@ -1,0 +1,217 @@
+package adminapi
+
+import (
+	"fmt"
+	"strings"
+	"time"
+)
+
+// BackupOperation is what a backup job does.
+type BackupOperation string
+
+// The operations of backup jobs.
+const (
+	BackupCreate  BackupOperation = "create"
+	BackupVerify  BackupOperation = "verify"
+	BackupRestore BackupOperation = "restore"
+	BackupPrune   BackupOperation = "prune"
+)
+
+// BackupRequest is the body of POST backup-jobs.
+type BackupRequest struct {
+	// RequestID makes retries idempotent. RunBackupJob generates one if needed.
+	RequestID string          `json:"request_id"`
+	Operation BackupOperation `json:"operation"`
+	// BackupID names the backup to verify or restore.
+	BackupID string `json:"backup_id,omitempty"`
+	// DryRun makes a restore or prune count without changing anything.
+	DryRun bool `json:"dry_run,omitempty"`
+
+	// Full makes a new backup write every record again, and read back every blob that
+	// it shares with earlier ones.
+	Full bool `json:"full,omitempty"`
+	// Rolling makes a verify check the next part of all backups, within
+	// Policy.BackupVerifyBytes, instead of BackupID.
+	Rolling bool `json:"rolling,omitempty"`
+
+	// A restore needs one of All, User, Users and Ranges. A job never reports User, Users or
+	// Prefix back.
+	All  bool   `json:"all,omitempty"`
+	User string `json:"user,omitempty"`
+	// Users lists up to 10,000 users. Those who are erased are skipped.
+	Users []string `json:"users,omitempty"`
+	// Prefix limits a restore of User to the objects whose names start with it.
+	Prefix string `json:"prefix,omitempty"`
+	// Ranges are ranges of storage IDs, as in BackupResult.IncompleteRanges.
+	Ranges []string `json:"ranges,omitempty"`
+	// FromReturned, instead of a backup and any other field, repeats the writes and deletions
+	// that only the replicas of ListReturnedReplicas have. It undoes no later change.
+	FromReturned bool `json:"from_returned,omitempty"`
+	// Overwrite makes a restore replace objects that exist.
+	Overwrite bool `json:"overwrite,omitempty"`
+	// DiscardMinority lets a restore of all users re-create partitions that lost
+	// their majority for good although some replica may survive.
+	DiscardMinority bool `json:"discard_minority,omitempty"`
+	// LostOnly limits a restore of all users to the re-created partitions, so that
+	// objects deleted from the others since the backup stay deleted.
+	LostOnly bool `json:"lost_only,omitempty"`
+
+	// KeepLast makes a prune keep that many backups, regardless of their age.
+	// Zero applies Policy.BackupRetentionSeconds.
+	KeepLast int `json:"keep_last,omitempty"`
+}
+
+// BackupResult holds the counts of a job.
+type BackupResult struct {
+	WrittenBytes    int64    `json:"written_bytes"`
+	VerifiedBytes   int64    `json:"verified_bytes"`
+	RestoredObjects uint64   `json:"restored_objects"`
+	ExistingObjects uint64   `json:"existing_objects"`
+	ErasedObjects   uint64   `json:"erased_objects"`
+	DeletedBytes    int64    `json:"deleted_bytes"`
+	DeletedBackups  []string `json:"deleted_backups,omitempty"`
+	// RecreatedPartitions counts the lost partitions that a restore replaced.
+	RecreatedPartitions int `json:"recreated_partitions"`
+	// DamagedObjects counts the objects that a backup left out because no replica had an
+	// intact copy, or that a restore left out because the backup has none.
+	DamagedObjects uint64 `json:"damaged_objects,omitempty"`
+	// DamagedFiles names the first damaged or missing files that the job found.
+	DamagedFiles []string `json:"damaged_files,omitempty"`
+	// IncompleteRanges covers the storage IDs of the users whom a restore could not
+	// restore completely.
+	IncompleteRanges []string `json:"incomplete_ranges,omitempty"`
+	// DivergedUsers counts the users whom a restore of lost partitions left as they were,
+	// because they have written since another backup restored them. DivergedRanges has a
+	// range of storage IDs for each of the first 20.
+	DivergedUsers  uint64   `json:"diverged_users,omitempty"`
+	DivergedRanges []string `json:"diverged_ranges,omitempty"`
+	// UnorderedObjects counts the objects of returned replicas that were not recovered, because
+	// the cluster cannot tell whether they were changed or deleted later.
+	UnorderedObjects uint64 `json:"unordered_objects,omitempty"`
+	// RepairedVersions counts the existing versions whose lost, damaged or unavailable chunks
+	// a restore replaced, and UnrepairedVersions those for which the backup has no copy.
+	RepairedVersions   uint64 `json:"repaired_versions,omitempty"`
+	UnrepairedVersions uint64 `json:"unrepaired_versions,omitempty"`
+	// Partial is set if the job wrote a partial backup, or restored users whom one could not copy.
+	Partial *PartialBackup `json:"partial,omitempty"`
+}
+
+// PartialBackup describes the data that was unavailable during a backup. The backup has the
+// previous copy of that data instead, if there is one.
+type PartialBackup struct {
+	// UnavailableRanges covers the storage IDs of the partitions that could not be read.
+	UnavailableRanges []string `json:"unavailable_ranges,omitempty"`
+	// UnavailableObjects counts the other objects, of which a chunk could not be read.
+	UnavailableObjects int64 `json:"unavailable_objects,omitempty"`
+	// OldestCopyAt is when the oldest of the previous copies was made, or zero if there is none.
+	OldestCopyAt time.Time `json:"oldest_copy_at,omitzero"`
+}
+
+func (p *PartialBackup) String() string {
+	var parts []string
+	if len(p.UnavailableRanges) > 0 {
+		parts = append(parts, "the users in "+strings.Join(p.UnavailableRanges, ","))
+	}
+	if p.UnavailableObjects > 0 {
+		parts = append(parts, fmt.Sprintf("%d objects", p.UnavailableObjects))
+	}
+	description := strings.Join(parts, " and ") + " were unavailable, and "
+	if p.OldestCopyAt.IsZero() {
+		return description + "have no earlier copy"
+	}
+	return description + "their copies date from " + p.OldestCopyAt.Format(time.RFC3339) + " or later"
+}
+
+// BackupProgress is how far a running job has advanced in its current phase.
+type BackupProgress struct {
+	Phase string `json:"phase"`
+	// DonePartitions and TotalPartitions count the tasks since the job last started.
+	DonePartitions  int `json:"done_partitions"`
+	TotalPartitions int `json:"total_partitions"`
+	// Percent is the share of the phase's users that are done.
+	Percent int `json:"percent"`
+	// TransferredBytes is the phase's traffic to and from the repository.
+	TransferredBytes int64 `json:"transferred_bytes"`
+}
+
+// BackupJob answers POST backup-jobs and GET backup-jobs/ID.
+type BackupJob struct {
+	// ID is also the ID of the backup that a create job writes.
+	ID         string         `json:"id"`
+	Request    BackupRequest  `json:"request"`
+	IsFinished bool           `json:"finished"`
+	Progress   BackupProgress `json:"progress,omitzero"`
+	// Error is empty if the finished job succeeded.
+	Error  string       `json:"error,omitempty"`
+	Result BackupResult `json:"result"`
+}
+
+// Backup describes a finished backup.
+type Backup struct {
+	ID        string    `json:"id"`
+	StartedAt time.Time `json:"started_at"`
+	// TotalBytes is the size of the backup's records and blobs, and WrittenBytes what
+	// it added to the repository.
+	TotalBytes   int64 `json:"total_bytes"`
+	WrittenBytes int64 `json:"written_bytes"`
+	// DamagedObjects were left out, because no replica had an intact copy.
+	DamagedObjects uint64 `json:"damaged_objects,omitempty"`
+	// Partial is nil if the backup is complete.
+	Partial *PartialBackup `json:"partial,omitempty"`
+	// IsAuthenticated is false for the backups of releases up to 0.2.0.
+	IsAuthenticated bool `json:"authenticated"`
+	// Error is set if the backup's manifest is damaged.
+	Error string `json:"error,omitempty"`
+}
+
+// BackupsResponse answers GET backups.
+type BackupsResponse struct {
+	Backups []Backup `json:"backups"`
+}
+
+// BackupCancellation is the body of POST backup-cancellations.
+type BackupCancellation struct {
+	JobID string `json:"job_id"`
+}
+
+// BackupRepositoryRequest is the body of POST backup-repository.
+type BackupRepositoryRequest struct {
+	Location string `json:"location"`
+}
+
+// DrillRequest is the body of POST backup-drills.
+type DrillRequest struct {
+	BackupID       string `json:"backup_id"`
+	FirstPartition int    `json:"first_partition"`
+	// MaxPartitions bounds the partitions of this step. Zero leaves it to the server.
+	MaxPartitions int `json:"max_partitions,omitempty"`
+}
+
+// DrillCounts says what a restore drill decrypted.
+type DrillCounts struct {
+	DecryptedUsers   int64 `json:"decrypted_users"`
+	DecryptedRecords int64 `json:"decrypted_records"`
+	DecryptedBytes   int64 `json:"decrypted_bytes"`
+	// ErasedUsers have ciphertext in the backup, but no key.
+	ErasedUsers int64 `json:"erased_users"`
+	// LostUsers have ciphertext in the backup and neither a key nor a tombstone,
+	// because a recovery of the key service lost their creation.
+	LostUsers int64 `json:"lost_users"`
+}
+
+// Add adds other to c.
+func (c *DrillCounts) Add(other DrillCounts) {
+	c.DecryptedUsers += other.DecryptedUsers
+	c.DecryptedRecords += other.DecryptedRecords
+	c.DecryptedBytes += other.DecryptedBytes
+	c.ErasedUsers += other.ErasedUsers
+	c.LostUsers += other.LostUsers
+}
+
+// DrillResponse answers a DrillRequest.
+type DrillResponse struct {
+	DrillCounts
+	// NextPartition equals PartitionCount after the last step.
+	NextPartition  int `json:"next_partition"`
+	PartitionCount int `json:"partition_count"`
+}

@@ -1,0 +1,54 @@
+package adminapi
+
+import (
+	"encoding/json"
+)
+
+// Usage is what a user stores, in bytes of content. Open multipart uploads do not count.
+type Usage struct {
+	User string `json:"user"`
+	// Objects and Bytes count current versions.
+	Objects            int64 `json:"objects"`
+	Bytes              int64 `json:"bytes"`
+	NoncurrentVersions int64 `json:"noncurrent_versions"`
+	NoncurrentBytes    int64 `json:"noncurrent_bytes"`
+	DeleteMarkers      int64 `json:"delete_markers"`
+}
+
+// BucketDefaults reports the CORS and lifecycle rules of buckets that have none of their own.
+type BucketDefaults struct {
+	// Document is a JSON object with the optional members "CORSRules" and "Rules", each as
+	// the AWS CLI takes it for one bucket.
+	Document json.RawMessage `json:"document"`
+	// IsApplying reports that the rules have not reached every existing object yet.
+	IsApplying bool `json:"applying"`
+}
+
+// BucketDefaultsState is the replicated form of BucketDefaults.
+type BucketDefaultsState struct {
+	// Revision is random, and new with each change of any field.
+	Revision string `json:"revision,omitempty"`
+	Document string `json:"document,omitempty"`
+	// RuleHistory lists the generations of the lifecycle rules, separated by spaces.
+	RuleHistory string `json:"rule_history,omitempty"`
+	// RestoreSweepAt, unless zero, is when a sweep is due for restored objects, and
+	// LastRestoreSweepAt is that time for the latest restore. Both are Unix times in seconds.
+	RestoreSweepAt     int64 `json:"restore_sweep_at,omitempty"`
+	LastRestoreSweepAt int64 `json:"last_restore_sweep_at,omitempty"`
+	// Sweep is zero once the lifecycle rules have been applied to every user.
+	Sweep LifecycleSweep `json:"sweep,omitzero"`
+}
+
+// LifecycleSweep is the progress of applying default rules to existing objects. Its
+// times are Unix times in seconds.
+type LifecycleSweep struct {
+	// RestartAt, unless zero, is when the sweep starts over, because a gateway may have
+	// written under the old rules until then.
+	RestartAt int64 `json:"restart_at,omitempty"`
+	// Cursor continues the list of users.
+	Cursor string `json:"cursor,omitempty"`
+	// HasFailures means that the sweep has skipped a user, and must be repeated.
+	HasFailures bool `json:"has_failures,omitempty"`
+	// ClaimedUntil is when another gateway may take over.
+	ClaimedUntil int64 `json:"claimed_until,omitempty"`
+}

@@ -1,0 +1,79 @@
+package adminapi
+
+import (
+	"time"
+)
+
+// MaxReferenceBytes bounds the reference of a request.
+const MaxReferenceBytes = 256
+
+// ScheduledRequest is one access key's request for an erasure that had to wait.
+type ScheduledRequest struct {
+	AccessKey   string    `json:"access_key"`
+	RequestedAt time.Time `json:"requested_at"`
+	DueAt       time.Time `json:"due_at"`
+	// ClosesBucket marks the request of a DeleteBucket.
+	ClosesBucket bool `json:"closes_bucket,omitempty"`
+	// Suspends marks a request with ErasuresRequest.Suspend.
+	Suspends bool `json:"suspends,omitempty"`
+}
+
+// Schedule is what precedes, or preceded, the erasure of one user. Its State is
+// ErasureNotRequested for a user who is only held.
+type Schedule struct {
+	Erasure
+	// Requests have not been cancelled. They remain listed once the erasure has started.
+	Requests    []ScheduledRequest `json:"requests,omitempty"`
+	CancelledAt time.Time          `json:"cancelled_at,omitzero"`
+	IsHeld      bool               `json:"held"`
+	// HeldAt and ReleasedAt describe the latest hold.
+	HeldAt     time.Time `json:"held_at,omitzero"`
+	ReleasedAt time.Time `json:"released_at,omitzero"`
+	// CancelledRequests are the requests that a cancellation dropped. Only its own reply has them,
+	// and not that of a retry. CancelledOtherKeys means that one of them was not the caller's.
+	CancelledRequests  []ScheduledRequest `json:"cancelled_requests,omitempty"`
+	CancelledOtherKeys bool               `json:"cancelled_other_keys,omitempty"`
+}
+
+// AddCancelledRequest records that the access key callerID has cancelled request.
+func (s *Schedule) AddCancelledRequest(request ScheduledRequest, callerID string) {
+	s.CancelledRequests = append(s.CancelledRequests, request)
+	s.CancelledOtherKeys = s.CancelledOtherKeys || request.AccessKey != callerID
+}
+
+// SchedulesResponse answers the requests of this file.
+type SchedulesResponse struct {
+	Users []Schedule `json:"users"`
+	// Cursor continues a listing, or a cancellation without users. It is empty at the end.
+	Cursor string `json:"cursor,omitempty"`
+}
+
+// HoldsRequest is the body of POST holds and POST hold-releases.
+type HoldsRequest struct {
+	Users     []string `json:"users"`
+	Reference string   `json:"reference,omitempty"`
+}
+
+// CancellationsRequest is the body of POST erasure-cancellations.
+type CancellationsRequest struct {
+	Users []string `json:"users,omitempty"`
+	// AccessKey selects the requests of one key. Without Users, it selects them for
+	// all users, one page at a time.
+	AccessKey string `json:"access_key,omitempty"`
+	Cursor    string `json:"cursor,omitempty"`
+	Reference string `json:"reference,omitempty"`
+}
+
+// ErasurePolicy answers POST erasure-policy.
+type ErasurePolicy struct {
+	// MinimumDelaySeconds is the least time from any request to its erasure.
+	MinimumDelaySeconds int64 `json:"minimum_erasure_delay_seconds"`
+	// ReducedDelaySeconds, if set, replaces it at ReductionAt.
+	ReducedDelaySeconds *int64    `json:"reduced_erasure_delay_seconds,omitempty"`
+	ReductionAt         time.Time `json:"reduction_at,omitzero"`
+}
+
+// ErasurePolicyRequest is the body of POST erasure-policy.
+type ErasurePolicyRequest struct {
+	MinimumDelaySeconds *int64 `json:"minimum_erasure_delay_seconds,omitempty"`
+}
