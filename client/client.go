@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/sigv4"
+	"github.com/harbornote/shredstore/internal/sys/wait"
 )
 
 // PathPrefix precedes the path of every route.
@@ -31,10 +32,10 @@ const (
 	dialTimeout           = 3 * time.Second
 	idleConnectionTimeout = 30 * time.Second
 	maxIdleConnections    = 256
-	minBackoff            = 25 * time.Millisecond
-	maxBackoffDoublings   = 6
 	maxResponseBytes      = 512 << 20
 )
+
+var retryBackoff = wait.Backoff{MinDelay: 25 * time.Millisecond, MaxDelay: 1600 * time.Millisecond, Jitter: wait.EqualJitter}
 
 // Client is a connection pool to the gateways of one cluster. It is safe for
 // concurrent use.
@@ -141,7 +142,7 @@ func (c *Client) sendWithRetries(ctx context.Context, request Request, requestBo
 		if time.Now().After(deadline) {
 			return nil, err
 		}
-		if waitErr := waitBackoff(ctx, attempt/len(c.endpoints)); waitErr != nil {
+		if waitErr := retryBackoff.Sleep(ctx, attempt/len(c.endpoints)); waitErr != nil {
 			return nil, fmt.Errorf("%w after %w", waitErr, err)
 		}
 	}
@@ -174,15 +175,4 @@ func (c *Client) sendOnce(ctx context.Context, target url.URL, request Request, 
 		return nil, decodeError(httpResponse.StatusCode, responseBody)
 	}
 	return responseBody, nil
-}
-
-// waitBackoff sleeps for a random time that doubles with attempt, or until ctx ends.
-func waitBackoff(ctx context.Context, attempt int) error {
-	backoff := minBackoff << min(attempt, maxBackoffDoublings)
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(backoff/2 + rand.N(backoff/2)):
-		return nil
-	}
 }

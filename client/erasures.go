@@ -47,7 +47,7 @@ func (c *Client) requestErasureBatch(ctx context.Context, request ErasuresReques
 	for {
 		var response ErasuresResponse
 		err := c.Call(ctx, Request{Method: http.MethodPost, Path: "erasures", Body: request}, &response)
-		if !isOverloaded(err) || waitBackoff(ctx, 0) != nil {
+		if !isOverloaded(err) || retryBackoff.Sleep(ctx, 0) != nil {
 			return response.Erasures, err
 		}
 	}
@@ -90,7 +90,7 @@ func (c *Client) WaitForErasures(ctx context.Context, request ReceiptsRequest) (
 			if err := c.pollPendingErasures(ctx, statuses, request.StatesOnly); !isUnavailable(err) {
 				return statuses, err
 			}
-			if err := waitBackoff(ctx, attempt); err != nil {
+			if err := retryBackoff.Sleep(ctx, attempt); err != nil {
 				return nil, err
 			}
 		}

@@ -23,7 +23,7 @@ func (c *Client) FollowEvents(ctx context.Context, cursor string, visit func([]E
 	for attempt := 0; ; attempt++ {
 		page, err := c.ListEvents(ctx, cursor, receiptPollWait)
 		if isUnavailable(err) {
-			err = waitBackoff(ctx, attempt)
+			err = retryBackoff.Sleep(ctx, attempt)
 		} else if err == nil {
 			if cursor, attempt = page.Cursor, 0; len(page.Events) > 0 {
 				err = visit(page.Events)

@@ -20,13 +20,14 @@ import (
 
 const (
 	maxAttemptCount = 8
-	firstRetryDelay = 250 * time.Millisecond
 	// An attempt may take minAttemptTimeout, plus its bytes at minBytesPerSecond.
 	minAttemptTimeout = 2 * time.Minute
 	minBytesPerSecond = 64 << 10
 	maxDocumentBytes  = 16 << 20
 	abortTimeout      = 5 * time.Second
 )
+
+var retryBackoff = wait.Backoff{MinDelay: 250 * time.Millisecond, MaxDelay: 16 * time.Second, Jitter: wait.FullJitter}
 
 // service is an S3 endpoint, addressed in path style. It passes headers through
 // unchanged and accepts any bucket name, neither of which minio-go does.
@@ -141,7 +142,7 @@ func retryAttempts(ctx context.Context, sizeBytes int64, attempt func(context.Co
 		isPermanent := isStatus && failure.status < http.StatusInternalServerError && failure.status != http.StatusTooManyRequests &&
 			failure.Code != "RequestTimeout" && failure.Code != "BadDigest" || hasStatus(err, http.StatusNotImplemented)
 		isResult := err == nil || errors.Is(err, errDiffers) || errors.Is(err, errIncomplete)
-		if isResult || isPermanent || attemptIndex+1 == maxAttemptCount || wait.Sleep(ctx, rand.N(firstRetryDelay<<attemptIndex)) != nil {
+		if isResult || isPermanent || attemptIndex+1 == maxAttemptCount || retryBackoff.Sleep(ctx, attemptIndex) != nil {
 			return err
 		}
 	}

@@ -91,7 +91,7 @@ func (r *route) callLeader(ctx context.Context, lane transport.Lane, method wire
 
 func (r *route) refreshAndWait(ctx context.Context, attempt int) bool {
 	r.client.placement.RequestRefresh()
-	return waitBeforeRetry(ctx, attempt)
+	return retryBackoff.Sleep(ctx, attempt) == nil
 }
 
 func (r *route) callNode(ctx context.Context, node wire.NodeID, lane transport.Lane, method wire.Method, payload []byte, seen storageapi.Position) (leaderReply, error) {

@@ -92,7 +92,7 @@ func (w *volumeWriter) putChunk(ctx context.Context, index uint32, data []byte) 
 			return cmp.Or(w.waitUntilOpen(ctx), fmt.Errorf("upload %s expired: %w", header.Upload, wire.ErrUnavailable))
 		case errors.Is(err, wire.ErrOverloaded) && attempt > 0 && time.Since(startedAt) > overloadTimeout:
 			return err
-		case !errors.Is(err, blobclient.ErrVolumeClosed) || !waitBeforeRetry(ctx, attempt):
+		case !errors.Is(err, blobclient.ErrVolumeClosed) || retryBackoff.Sleep(ctx, attempt) != nil:
 			return err
 		}
 	}

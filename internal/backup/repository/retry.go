@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"net/http"
 	"time"
 
@@ -23,13 +22,13 @@ const (
 	maxStallTimeout = 80 * time.Second
 	progressBytes   = 32 << 10
 
-	minRetryDelay = 50 * time.Millisecond
-	maxRetryDelay = 5 * time.Second
 	// A request fails once its errors have lasted for failureTimeout, or for
 	// throttlingTimeout if the server asks clients to slow down.
 	failureTimeout    = 30 * time.Second
 	throttlingTimeout = 15 * time.Minute
 )
+
+var retryBackoff = wait.Backoff{MinDelay: 50 * time.Millisecond, MaxDelay: 5 * time.Second, Jitter: wait.EqualJitter}
 
 var errStalled = errors.New("the transfer stalled")
 
@@ -72,7 +71,7 @@ func runAttempt(ctx context.Context, stallTimeout time.Duration, attempt func(co
 // retryRequest repeats attempt, which must be idempotent, with jittered exponential
 // backoff. If it gives up on a transient error, the result wraps wire.ErrUnavailable.
 func retryRequest(ctx context.Context, attempt func(context.Context, stallDetector) error) error {
-	stallTimeout, delay := minStallTimeout, minRetryDelay
+	stallTimeout := minStallTimeout
 	var firstFailureAt, lastThrottledAt time.Time
 	for attemptIndex := 0; ; attemptIndex++ {
 		err := runAttempt(ctx, stallTimeout, attempt)
@@ -94,10 +93,9 @@ func retryRequest(ctx context.Context, attempt func(context.Context, stallDetect
 		if time.Since(lastThrottledAt) > failureTimeout || time.Since(firstFailureAt) > throttlingTimeout {
 			return fmt.Errorf("%d attempts failed: %w: %w", attemptIndex+1, err, wire.ErrUnavailable)
 		}
-		if sleepErr := wait.Sleep(ctx, delay/2+rand.N(delay/2)); sleepErr != nil {
+		if sleepErr := retryBackoff.Sleep(ctx, attemptIndex); sleepErr != nil {
 			return errors.Join(err, sleepErr)
 		}
-		delay = min(2*delay, maxRetryDelay)
 	}
 }
 

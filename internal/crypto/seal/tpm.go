@@ -16,6 +16,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
+	"github.com/harbornote/shredstore/internal/sys/wait"
 	"github.com/harbornote/shredstore/receipt"
 )
 
@@ -23,9 +24,11 @@ const (
 	// firstNVIndex is in the range that the TCG reserves for the TPM's owner.
 	firstNVIndex = 0x01353300
 
-	initialTPMRetryDelay = 10 * time.Millisecond
-	maxTPMRetryDelay     = 3 * time.Second
+	// maxTPMRetryCount delays of tpmBackoff take about 5 s.
+	maxTPMRetryCount = 9
 )
+
+var tpmBackoff = wait.Backoff{MinDelay: 10 * time.Millisecond, MaxDelay: 3 * time.Second}
 
 // transientTPMCodes are the warnings after which a command may be repeated.
 var transientTPMCodes = []tpm2.TPMRC{
@@ -101,15 +104,15 @@ func (d *tpmDevice) Close() error { return d.lockedFile.Close() }
 // execute runs command, whose buffers may hold keys, until it no longer fails
 // with a transient code.
 func (d *tpmDevice) execute(command func() error) (err error) {
-	for delay := initialTPMRetryDelay; ; delay *= 2 {
+	for attemptIndex := 0; ; attemptIndex++ {
 		keymem.Protect(func() { err = command() })
 		if code, _ := errors.AsType[tpm2.TPMRC](err); !slices.Contains(transientTPMCodes, code) {
 			return err
 		}
-		if delay > maxTPMRetryDelay {
+		if attemptIndex == maxTPMRetryCount {
 			return fmt.Errorf("%w: %w", err, wire.ErrOverloaded)
 		}
-		d.sleep(delay)
+		d.sleep(tpmBackoff.GetDelay(attemptIndex))
 	}
 }
 

@@ -11,9 +11,10 @@ import (
 	"github.com/harbornote/shredstore/internal/keyservice/lookup"
 	"github.com/harbornote/shredstore/internal/keyservice/requests"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
+	"github.com/harbornote/shredstore/internal/sys/wait"
 )
 
-const minShareRetryDelay = 2 * time.Millisecond
+var shareBackoff = wait.Backoff{MinDelay: 2 * time.Millisecond, MaxDelay: retryDelay}
 
 // shareCollection holds the verified shares of one epoch.
 type shareCollection struct {
@@ -38,13 +39,13 @@ func (c *shareCollection) addShare(share seal.Share) {
 // pollShare adds the share of member, unless ctx ends first. A member that has not yet
 // applied the epoch or heard of the election refuses at first.
 func (t *Term) pollShare(ctx context.Context, view *state.View, member wire.NodeID, collection *shareCollection) {
-	for delay := minShareRetryDelay; ; delay = min(2*delay, retryDelay) {
+	for attemptIndex := 0; ; attemptIndex++ {
 		share, err := t.replica.Network.FetchShare(ctx, member, t.Number, view.Epoch)
 		if err == nil && view.SealedRoot.VerifyShare(share) == nil {
 			collection.addShare(share)
 			return
 		}
-		if share.Value.Destroy(); !t.replica.Wait(ctx, delay) {
+		if share.Value.Destroy(); !t.replica.Wait(ctx, shareBackoff.GetDelay(attemptIndex)) {
 			return
 		}
 	}

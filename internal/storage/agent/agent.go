@@ -23,10 +23,7 @@ import (
 	"github.com/harbornote/shredstore/internal/sys/wait"
 )
 
-const (
-	minRestartDelay = 100 * time.Millisecond
-	maxRestartDelay = 10 * time.Second
-)
+var restartBackoff = wait.Backoff{MinDelay: 100 * time.Millisecond, MaxDelay: 10 * time.Second}
 
 // Config configures a storage node.
 type Config struct {
@@ -73,7 +70,7 @@ func Run(ctx context.Context, config Config) error {
 		controller: placement.NewClient(config.Endpoint), storage: storageclient.New(config.Endpoint, config.Placement),
 	}
 	a.storage.SetVolumes(config.Volumes)
-	for restartDelay := minRestartDelay; ; restartDelay = min(2*restartDelay, maxRestartDelay) {
+	for attemptIndex := 0; ; attemptIndex++ {
 		startedAt := time.Now()
 		err := a.runSession(ctx)
 		if ctx.Err() != nil {
@@ -91,10 +88,10 @@ func Run(ctx context.Context, config Config) error {
 		if errors.Is(err, syscall.ENOSPC) {
 			a.deleteReleasedStores(ctx)
 		}
-		if time.Since(startedAt) > maxRestartDelay {
-			restartDelay = minRestartDelay
+		if time.Since(startedAt) > restartBackoff.MaxDelay {
+			attemptIndex = 0
 		}
-		if wait.Sleep(ctx, restartDelay) != nil {
+		if restartBackoff.Sleep(ctx, attemptIndex) != nil {
 			return nil
 		}
 	}

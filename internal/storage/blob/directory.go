@@ -13,10 +13,7 @@ import (
 	"github.com/harbornote/shredstore/internal/sys/wait"
 )
 
-const (
-	minReopenDelay = 100 * time.Millisecond
-	maxReopenDelay = 5 * time.Second
-)
+var reopenBackoff = wait.Backoff{MinDelay: 100 * time.Millisecond, MaxDelay: 5 * time.Second}
 
 // directoryState is a configured directory, whose disk may come and go.
 type directoryState struct {
@@ -93,11 +90,11 @@ func (a *attachment) Remove(name string) error {
 
 // serveDirectory serves one disk after another until ctx ends.
 func (s *Store) serveDirectory(ctx context.Context, directory *directoryState) {
-	for delay := minReopenDelay; ctx.Err() == nil; delay = min(2*delay, maxReopenDelay) {
+	for attemptIndex := 0; ctx.Err() == nil; attemptIndex++ {
 		if err := s.serveUntilDetached(ctx, directory); errors.Is(err, errDiskReplaced) {
-			delay = minReopenDelay
+			attemptIndex = 0
 		}
-		_ = wait.Sleep(ctx, delay)
+		_ = reopenBackoff.Sleep(ctx, attemptIndex)
 	}
 }
 

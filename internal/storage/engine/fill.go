@@ -81,9 +81,6 @@ func (t Transaction) ListEntries(user wire.StorageID, isRetained bool, limit int
 // GetFill returns State.Fill.
 func (v *View) GetFill() storageapi.Fill { return v.state.Fill }
 
-// GetIncarnation returns State.Incarnation.
-func (v *View) GetIncarnation() uint64 { return v.state.Incarnation }
-
 // VisitFirstWrites passes visit each user who changed something during the partition's
 // fill, with the revision of the first change and the backup that the user came from.
 func (v *View) VisitFirstWrites(visit func(user wire.StorageID, revision uint64, backupID string)) error {

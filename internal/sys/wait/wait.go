@@ -1,4 +1,4 @@
-// Package wait provides a sleep that a context can interrupt.
+// Package wait provides a sleep that a context can interrupt, and the delays between retries.
 package wait
 
 import (
