@@ -27,12 +27,12 @@ import (
 const probeTimeout = 300 * time.Millisecond
 
 // clockSigner signs requests at the time of the cluster.
-type clockSigner struct{ clock wallClock }
+type clockSigner struct{ clock harness.WallClock }
 
 func (s clockSigner) SignHTTP(ctx context.Context, key aws.Credentials, request *http.Request,
 	payloadHash, service, region string, _ time.Time, options ...func(*v4.SignerOptions),
 ) error {
-	return v4.NewSigner().SignHTTP(ctx, key, request, payloadHash, service, region, s.clock.getTime(), options...)
+	return v4.NewSigner().SignHTTP(ctx, key, request, payloadHash, service, region, s.clock.GetTime(), options...)
 }
 
 func (r *run) newS3Client(gatewayIndex int, key accessKey) harness.S3Client {
@@ -81,7 +81,7 @@ func runConcurrently[Item any](items []Item, check func(Item) error) error {
 
 // compareWithModel waits for `status`, which may lag. The first answer to any other request must be right.
 func (r *run) compareWithModel() {
-	r.advanceTime(r.clock.getTime())
+	r.advanceTime(r.clock.GetTime())
 	r.waitForStatus("status counts the users and erasures of the model", r.compareKeyStatus)
 	r.compareErasures()
 	gateway := chooseOne(r, r.gateways...)

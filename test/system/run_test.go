@@ -20,6 +20,8 @@ import (
 	"github.com/harbornote/shredstore/test/harness"
 )
 
+const day = 24 * time.Hour
+
 const pollInterval = 200 * time.Millisecond
 
 // step is one kind of action. It changes both the cluster and the model.
@@ -60,7 +62,7 @@ type run struct {
 	// recordNodes hold every partition and blobNodes every volume. They are the same three nodes, or three each.
 	recordNodes, blobNodes []*harness.Node
 	gateways               []harness.S3Client
-	clock                  wallClock
+	clock                  harness.WallClock
 	server                 *s3Server
 	directory              string
 	// adminKey has every permission, and supportKey only erase.
@@ -102,7 +104,7 @@ func selectSeedSteps(seed uint64, steps []step) []step {
 }
 
 func startRun(t *testing.T, executable string, seed uint64, steps []step) *run {
-	r := &run{t: t, seed: seed, steps: selectSeedSteps(seed, steps), random: newRandom(seed), clock: newWallClock(t), directory: t.TempDir()}
+	r := &run{t: t, seed: seed, steps: selectSeedSteps(seed, steps), random: newRandom(seed), clock: harness.NewWallClock(t), directory: t.TempDir()}
 	r.model = model{accessKeys: map[accessKey]bool{}, tokens: map[string]bool{}, eventCounts: map[string]int{}, maxMovesPerNode: 4}
 	r.server = startS3Server(t, r.clock)
 	r.cluster = harness.New(t, harness.Options{
@@ -129,9 +131,9 @@ func startRun(t *testing.T, executable string, seed uint64, steps []step) *run {
 	r.gateways = []harness.S3Client{r.newS3Client(0, r.adminKey), r.newS3Client(1, r.adminKey)}
 	r.runCLI(0, "policy --backup-interval 0 --repair-delay 5s --yes")
 	// From 01:00, only the step that passes days reaches a midnight.
-	r.clock.advanceTime(time.Until(roundUpToMidnight(time.Now()).Add(time.Hour)))
+	r.clock.AdvanceTime(time.Until(roundUpToMidnight(time.Now()).Add(time.Hour)))
 	r.daysPassedAt = time.Now()
-	r.advanceTime(r.clock.getTime())
+	r.advanceTime(r.clock.GetTime())
 	for range 3 {
 		createUser(r)
 		putObjects(r)
@@ -141,7 +143,7 @@ func startRun(t *testing.T, executable string, seed uint64, steps []step) *run {
 
 func (r *run) listEnvironment() []string {
 	return []string{
-		"SHREDSTORE_TEST_CLOCK_FILE=" + r.clock.path, "GOMAXPROCS=2",
+		r.clock.GetEnvironmentEntry(), "GOMAXPROCS=2",
 		"SHREDSTORE_BACKUP_ACCESS_KEY_ID=test", "SHREDSTORE_BACKUP_SECRET_ACCESS_KEY=test",
 		"SHREDSTORE_SOURCE_ACCESS_KEY_ID=test", "SHREDSTORE_SOURCE_SECRET_ACCESS_KEY=test",
 	}

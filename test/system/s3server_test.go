@@ -15,13 +15,15 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/harbornote/shredstore/test/harness"
 )
 
 // s3Server is an S3 endpoint in memory, for the backup repository and the source of migrations.
 // A real server would refuse the signatures of a cluster whose clock is days ahead.
 type s3Server struct {
 	url   string
-	clock wallClock
+	clock harness.WallClock
 
 	mu sync.Mutex
 	// files is indexed by BUCKET/KEY.
@@ -43,7 +45,7 @@ type s3Faults struct {
 	unlistedName string
 }
 
-func startS3Server(t *testing.T, clock wallClock) *s3Server {
+func startS3Server(t *testing.T, clock harness.WallClock) *s3Server {
 	s := &s3Server{clock: clock, files: map[string]s3File{}}
 	server := httptest.NewServer(s)
 	t.Cleanup(server.Close)
@@ -65,7 +67,7 @@ func (s *s3Server) putFile(path string, content []byte) s3File {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	_, key, _ := strings.Cut(path, "/")
-	s.files[path] = s3File{key, fmt.Sprintf(`"%x"`, md5.Sum(content)), len(content), s.clock.getTime().Truncate(time.Second), content}
+	s.files[path] = s3File{key, fmt.Sprintf(`"%x"`, md5.Sum(content)), len(content), s.clock.GetTime().Truncate(time.Second), content}
 	return s.files[path]
 }
 

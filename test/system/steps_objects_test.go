@@ -76,7 +76,7 @@ func passDays(r *run) {
 	r.elapsedDays += dayCount
 	r.logf("%d days, to day %d", dayCount, r.elapsedDays)
 	// The minute keeps every deadline that is a whole number of days after an earlier step in the past.
-	r.clock.advanceTime(time.Duration(dayCount)*day + time.Minute)
+	r.clock.AdvanceTime(time.Duration(dayCount)*day + time.Minute)
 	r.daysPassedAt = time.Now()
 }
 
@@ -340,7 +340,7 @@ func (r *run) waitForLifecycleSweep() {
 		state := parseJSON[client.Policy](r, r.requireExitCode("policy", r.tryCLI("policy --json"), 0)).BucketDefaults
 		isDue := state.RestoreSweepAt != 0 && state.RestoreSweepAt <= r.now.Unix()
 		if isDue || state.Sweep != (client.LifecycleSweep{}) {
-			r.clock.advanceTime(5 * time.Second) // A second pass starts after 40 s.
+			r.clock.AdvanceTime(5 * time.Second) // A second pass starts after 40 s.
 			time.Sleep(pollInterval)
 			return fmt.Errorf("state = %+v", state)
 		}

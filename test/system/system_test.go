@@ -50,7 +50,7 @@ func TestClusterMatchesModel(t *testing.T) {
 		executable = filepath.Join(t.TempDir(), "shredstore")
 	}
 	if _, err := os.Stat(executable); err != nil {
-		buildExecutable(t, *sourceDirectory, executable)
+		harness.BuildWithWallClock(t, *sourceDirectory, executable)
 	}
 	steps := selectSupportedSteps(t, executable)
 	for _, seed := range parseSeeds(t, *seedList) {

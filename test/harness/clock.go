@@ -1,7 +1,8 @@
-package system
+package harness
 
 import (
 	"bytes"
+	_ "embed"
 	"encoding/json"
 	"os"
 	"os/exec"
@@ -12,66 +13,76 @@ import (
 	"testing"
 	"time"
 	"unsafe"
-
-	"github.com/harbornote/shredstore/test/harness"
 )
 
-const day = 24 * time.Hour
+//go:embed testdata/offset.go
+var offsetSource []byte
 
-// wallClock is the wall clock of all processes of one cluster. Their monotonic
+// WallClock is the wall clock of the processes that follow it. Their monotonic
 // clocks, and so their timeouts and leases, keep real time.
-type wallClock struct {
+type WallClock struct {
 	path          string
 	offsetSeconds *atomic.Int64
 }
 
-func newWallClock(t *testing.T) wallClock {
+// NewWallClock returns a clock that shows the real time.
+func NewWallClock(t *testing.T) WallClock {
 	file, err := os.Create(filepath.Join(t.TempDir(), "clock"))
-	harness.RequireNoError(t, err)
+	RequireNoError(t, err)
 	defer file.Close()
-	harness.RequireNoError(t, file.Truncate(8))
+	RequireNoError(t, file.Truncate(8))
 	mapping, err := syscall.Mmap(int(file.Fd()), 0, 8, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED)
-	harness.RequireNoError(t, err)
+	RequireNoError(t, err)
 	t.Cleanup(func() { _ = syscall.Munmap(mapping) })
-	return wallClock{file.Name(), (*atomic.Int64)(unsafe.Pointer(&mapping[0]))}
+	return WallClock{file.Name(), (*atomic.Int64)(unsafe.Pointer(&mapping[0]))}
 }
 
-func (c wallClock) getTime() time.Time {
+// GetEnvironmentEntry returns the variable that makes a binary of BuildWithWallClock follow c.
+func (c WallClock) GetEnvironmentEntry() string { return "SHREDSTORE_TEST_CLOCK_FILE=" + c.path }
+
+// GetTime returns the time that c shows.
+func (c WallClock) GetTime() time.Time {
 	return time.Now().UTC().Add(time.Duration(c.offsetSeconds.Load()) * time.Second)
 }
 
-func (c wallClock) advanceTime(duration time.Duration) {
+// SetOffset steps c to offset after the real time.
+func (c WallClock) SetOffset(offset time.Duration) {
+	c.offsetSeconds.Store(int64(offset / time.Second))
+}
+
+// AdvanceTime steps c forward by duration.
+func (c WallClock) AdvanceTime(duration time.Duration) {
 	c.offsetSeconds.Add(int64(duration / time.Second))
 }
 
-// buildExecutable builds the unchanged source in sourceDirectory against a
-// package time whose Now follows a wallClock.
-func buildExecutable(t *testing.T, sourceDirectory, outputPath string) {
+// BuildWithWallClock builds the unchanged source in sourceDirectory against a
+// package time whose Now follows a WallClock.
+func BuildWithWallClock(t *testing.T, sourceDirectory, outputPath string) {
 	directory := t.TempDir()
 	realRoot, err := exec.Command("go", "env", "GOROOT").Output()
-	harness.RequireNoError(t, err)
+	RequireNoError(t, err)
 	// An overlay may not name a file in the module cache, which holds downloaded toolchains.
 	root := filepath.Join(directory, "goroot")
-	harness.RequireNoError(t, os.Symlink(strings.TrimSpace(string(realRoot)), root))
+	RequireNoError(t, os.Symlink(strings.TrimSpace(string(realRoot)), root))
 
 	originalPath, patchedPath := filepath.Join(root, "src/time/time.go"), filepath.Join(directory, "time.go")
 	source, err := os.ReadFile(originalPath)
-	harness.RequireNoError(t, err)
+	RequireNoError(t, err)
 	const clockRead = "func Now() Time {\n\tsec, nsec, mono := runtimeNow()\n"
 	if !bytes.Contains(source, []byte(clockRead)) {
 		t.Fatalf("%s does not contain %q", originalPath, clockRead)
 	}
 	source = bytes.Replace(source, []byte(clockRead), []byte(clockRead+"\tsec += wallClockOffset.Load()\n"), 1)
-	harness.RequireNoError(t, os.WriteFile(patchedPath, source, 0o600))
+	RequireNoError(t, os.WriteFile(patchedPath, source, 0o600))
 
-	offsetPath, err := filepath.Abs("testdata/offset.go")
-	harness.RequireNoError(t, err)
+	offsetPath := filepath.Join(directory, "offset.go")
+	RequireNoError(t, os.WriteFile(offsetPath, offsetSource, 0o600))
 	overlay, err := json.Marshal(map[string]map[string]string{
 		"Replace": {originalPath: patchedPath, filepath.Join(root, "src/time/offset.go"): offsetPath},
 	})
-	harness.RequireNoError(t, err)
+	RequireNoError(t, err)
 	overlayPath := filepath.Join(directory, "overlay.json")
-	harness.RequireNoError(t, os.WriteFile(overlayPath, overlay, 0o600))
+	RequireNoError(t, os.WriteFile(overlayPath, overlay, 0o600))
 
 	build := exec.Command(filepath.Join(root, "bin/go"), "build", "-trimpath", "-buildvcs=false",
 		"-overlay", overlayPath, "-o", outputPath, "./cmd/shredstore")

@@ -7,7 +7,7 @@ import (
 )
 
 // wallClockOffset holds the seconds that Now adds to the wall clock. It is mapped
-// from a file that the test and all processes of one cluster share.
+// from a file that the test shares with the process.
 var wallClockOffset = mapWallClockOffset()
 
 func mapWallClockOffset() *atomic.Int64 {
