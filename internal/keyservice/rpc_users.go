@@ -10,7 +10,7 @@ import (
 // lookupKeys answers keyclient.Client.LookupKey, which documents the messages.
 func (c leaderCall) lookupKeys(payload []byte) ([]byte, error) {
 	decoder := wire.NewDecoder(payload)
-	var callerKey keymem.SessionPublicKey
+	var callerKey keymem.EphemeralPublicKey
 	decoder.Fill(callerKey[:])
 	userIDs, err := keyapi.DecodeUserIDs(decoder)
 	if err != nil {

@@ -10,14 +10,14 @@ import (
 )
 
 type shareRequest struct {
-	Term      uint64                  `json:"term"`
-	Epoch     uint64                  `json:"epoch"`
-	PublicKey keymem.SessionPublicKey `json:"public_key"`
+	Term      uint64                    `json:"term"`
+	Epoch     uint64                    `json:"epoch"`
+	PublicKey keymem.EphemeralPublicKey `json:"public_key"`
 }
 
 type shareReply struct {
-	PublicKey keymem.SessionPublicKey `json:"public_key"`
-	Share     keymem.WrappedKey       `json:"share"`
+	PublicKey keymem.EphemeralPublicKey `json:"public_key"`
+	Share     keymem.WrappedKey         `json:"share"`
 }
 
 func (o *storeOwner) releaseShare(_ context.Context, peer transport.Peer, request shareRequest) (shareReply, error) {
@@ -40,7 +40,7 @@ func (o *storeOwner) releaseShare(_ context.Context, peer transport.Peer, reques
 
 // newReplyCipher returns the cipher that wraps keys for the caller with callerKey,
 // and the public key from which the caller derives the same cipher.
-func (n *node) newReplyCipher(callerKey keymem.SessionPublicKey) (*keymem.Cipher, keymem.SessionPublicKey, error) {
+func (n *node) newReplyCipher(callerKey keymem.EphemeralPublicKey) (*keymem.Cipher, keymem.EphemeralPublicKey, error) {
 	session := n.exchange.Acquire()
 	defer session.Release()
 	cipher, err := session.NewCipher(callerKey)

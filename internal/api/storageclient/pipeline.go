@@ -30,8 +30,8 @@ type pipelineLimits struct {
 	maxBatchesInFlight int
 }
 
-// session is the right to have one batch in flight.
-type session struct {
+// clientSession is the right to have one batch in flight.
+type clientSession struct {
 	id, sequence uint64
 }
 
@@ -54,14 +54,14 @@ type batch[Reply any] struct {
 // the load and cost a lone request nothing.
 type pipeline[Reply any] struct {
 	limits pipelineLimits
-	send   func(ctx context.Context, sender *session, payload []byte, requestCount int) (Reply, error)
+	send   func(ctx context.Context, sender *clientSession, payload []byte, requestCount int) (Reply, error)
 	// pacer delays the batches that are not full.
 	pacer *pacer
 
 	mutex        sync.Mutex
 	queue        []*batch[Reply]
 	queuedBytes  int
-	idleSessions []*session
+	idleSessions []*clientSession
 	senderCount  int
 	// waitingSince is the creation time of the oldest batch known to be unanswered.
 	waitingSince time.Time
@@ -108,9 +108,9 @@ func (p *pipeline[Reply]) getOpenBatch(sizeBytes int) *batch[Reply] {
 	return open
 }
 
-func (p *pipeline[Reply]) takeSession() *session {
+func (p *pipeline[Reply]) takeSession() *clientSession {
 	if len(p.idleSessions) == 0 {
-		return &session{id: max(rand.Uint64(), 1)}
+		return &clientSession{id: max(rand.Uint64(), 1)}
 	}
 	last := len(p.idleSessions) - 1
 	taken := p.idleSessions[last]
@@ -118,7 +118,7 @@ func (p *pipeline[Reply]) takeSession() *session {
 	return taken
 }
 
-func (p *pipeline[Reply]) sendBatches(sender *session) {
+func (p *pipeline[Reply]) sendBatches(sender *clientSession) {
 	for next := p.takeBatch(sender); next != nil; next = p.takeBatch(sender) {
 		ctx, cancel := context.WithDeadline(context.Background(), next.createdAt.Add(requestTimeout))
 		next.reply, next.err = p.send(ctx, sender, *next.payload, next.requestCount)
@@ -131,7 +131,7 @@ func (p *pipeline[Reply]) sendBatches(sender *session) {
 
 // takeBatch closes and returns the oldest batch. If there is none, it releases
 // sender and returns nil.
-func (p *pipeline[Reply]) takeBatch(sender *session) *batch[Reply] {
+func (p *pipeline[Reply]) takeBatch(sender *clientSession) *batch[Reply] {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if len(p.queue) == 1 {

@@ -61,7 +61,7 @@ func (c *Client) lookUp(ctx context.Context, request storageapi.GetRequest) (*st
 	}
 }
 
-func (r *route) sendReads(ctx context.Context, _ *session, payload []byte, requestCount int) ([]storageapi.GetReply, error) {
+func (r *route) sendReads(ctx context.Context, _ *clientSession, payload []byte, requestCount int) ([]storageapi.GetReply, error) {
 	storageapi.AppendPartition(payload[:0], r.partition)
 	reply, err := r.callLeader(ctx, transport.LaneDefault, storageapi.MethodGet, payload)
 	if err != nil {

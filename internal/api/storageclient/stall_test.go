@@ -34,7 +34,7 @@ func TestStalledPartitionHoldsFewRequests(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		recovered := make(chan struct{})
 		p := &pipeline[struct{}]{limits: writeLimits, pacer: new(pacer)}
-		p.send = func(ctx context.Context, _ *session, _ []byte, _ int) (struct{}, error) {
+		p.send = func(ctx context.Context, _ *clientSession, _ []byte, _ int) (struct{}, error) {
 			select {
 			case <-recovered:
 				return struct{}{}, nil
@@ -67,7 +67,7 @@ func TestSlowPartitionRefusesOnlyItsExcessAtOnce(t *testing.T) {
 		requestTime.Store(int64(2 * time.Millisecond)) // The partition serves half of the load.
 		disk := make(chan struct{}, 1)
 		p := &pipeline[struct{}]{limits: writeLimits, pacer: new(pacer)}
-		p.send = func(_ context.Context, _ *session, _ []byte, requestCount int) (struct{}, error) {
+		p.send = func(_ context.Context, _ *clientSession, _ []byte, requestCount int) (struct{}, error) {
 			disk <- struct{}{}
 			time.Sleep(time.Duration(int64(requestCount) * requestTime.Load()))
 			servedCount.Add(int64(requestCount))

@@ -175,15 +175,15 @@ func (c *Client) runForUsers(ctx context.Context, command storageapi.Command, us
 	return errs
 }
 
-func (r *route) sendWrites(ctx context.Context, sender *session, payload []byte, commandCount int) (writeReply, error) {
+func (r *route) sendWrites(ctx context.Context, sender *clientSession, payload []byte, commandCount int) (writeReply, error) {
 	return r.sendBatch(ctx, storageapi.MethodWrite, sender, payload, commandCount)
 }
 
-func (r *route) sendDeletions(ctx context.Context, sender *session, payload []byte, commandCount int) (writeReply, error) {
+func (r *route) sendDeletions(ctx context.Context, sender *clientSession, payload []byte, commandCount int) (writeReply, error) {
 	return r.sendBatch(ctx, storageapi.MethodWriteDeletions, sender, payload, commandCount)
 }
 
-func (r *route) sendBatch(ctx context.Context, method wire.Method, sender *session, payload []byte, commandCount int) (writeReply, error) {
+func (r *route) sendBatch(ctx context.Context, method wire.Method, sender *clientSession, payload []byte, commandCount int) (writeReply, error) {
 	for {
 		sender.sequence++
 		header := storageapi.BatchHeader{Partition: r.partition, Session: sender.id, Sequence: sender.sequence, SeenIndex: r.getSeenPosition().Index}

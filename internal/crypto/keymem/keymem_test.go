@@ -198,11 +198,11 @@ func TestHotOperationsDoNotAllocate(t *testing.T) {
 	}
 }
 
-func TestExchangeTransfersKeysAndWipesSessions(t *testing.T) {
+func TestExchangeTransfersKeysAndWipesEphemeralKeys(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var clientExchange, serverExchange Exchange
 		client, server, key := clientExchange.Acquire(), serverExchange.Acquire(), GenerateKey()
-		time.Sleep(2 * sessionLifetime)
+		time.Sleep(2 * ephemeralKeyLifetime)
 		sender, senderErr := server.NewCipher(client.PublicKey())
 		receiver, receiverErr := client.NewCipher(server.PublicKey())
 		if err := errors.Join(senderErr, receiverErr); err != nil {
@@ -211,13 +211,13 @@ func TestExchangeTransfersKeysAndWipesSessions(t *testing.T) {
 		if received, err := receiver.Unwrap(sender.Wrap(key, GenerateNonce(), nil), nil); err != nil || !received.Equal(key) {
 			t.Fatalf("received another key or the error %v", err)
 		}
-		if _, err := client.NewCipher(SessionPublicKey{}); !errors.Is(err, wire.ErrInvalid) {
+		if _, err := client.NewCipher(EphemeralPublicKey{}); !errors.Is(err, wire.ErrInvalid) {
 			t.Errorf("low-order public key: error = %v", err)
 		}
 		privateKey, sharedKey := client.privateKey.getMaterial(), client.sharedKeys[server.PublicKey()].getMaterial()
 		client.Release()
 		if *privateKey != [KeySize]byte{} || *sharedKey != [KeySize]byte{} {
-			t.Error("the last Release did not wipe the retired session")
+			t.Error("the last Release did not wipe the retired ephemeral key")
 		}
 	})
 }

@@ -174,7 +174,7 @@ func parseRequestedScope(role, policy string) (scope temporary.Scope, err error)
 	return scope, nil
 }
 
-func (x *exchange) writeSession(session *temporary.Session, token, sessionName string) {
+func (x *exchange) writeSession(session *temporary.Claims, token, sessionName string) {
 	document := startXML(x.response, "AssumeRoleResponse", stsNamespace)
 	document.openElement("AssumeRoleResult")
 	document.openElement("Credentials")

@@ -48,7 +48,7 @@ type requestState struct {
 	// legacyAuthorization is set in place of authorization for a SigV2 URL.
 	legacyAuthorization *sigv2.Authorization
 	// session is set for temporary credentials, and form for a browser's POST.
-	session *temporary.Session
+	session *temporary.Claims
 	form    *form
 
 	// slot, unless nil, has admitted the request.

@@ -41,7 +41,7 @@ type clientConnection struct {
 	cancel  context.CancelFunc
 	queue   *sendQueue
 	monitor *livenessMonitor
-	reverse *session
+	reverse *serverConnection
 	failure atomic.Pointer[connectionFailure]
 
 	mu           sync.Mutex
@@ -56,7 +56,7 @@ func newClientConnection(endpoint *Endpoint, peer PeerInfo) *clientConnection {
 	c.ctx, c.cancel = context.WithCancel(endpoint.ctx)
 	c.health = endpoint.GetHealth(peer.ID)
 	c.monitor = newLivenessMonitor(c)
-	c.reverse = c.newReverseSession(endpoint)
+	c.reverse = c.newReverseConnection(endpoint)
 	return c
 }
 
@@ -96,7 +96,7 @@ func (c *clientConnection) handleFrame(header frameHeader, payload []byte) error
 	case frameError:
 		c.completeCall(header.callID, callResult{err: wire.NewDecoder(payload).RemoteError()})
 	case frameMessage:
-		c.reverse.endpoint.dispatchRequest(Request{Peer: c.reverse.peer, Payload: payload, session: c.reverse, header: header})
+		c.reverse.endpoint.dispatchRequest(Request{Peer: c.reverse.peer, Payload: payload, inbound: c.reverse, header: header})
 	case framePong:
 		c.monitor.notifyPong()
 	default:

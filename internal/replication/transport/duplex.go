@@ -15,7 +15,7 @@ import (
 // the lane plus one. If both nodes have dialed, they use the connection of the one
 // with the lower ID.
 
-// duplexKey identifies the offered session of one lane to one peer.
+// duplexKey identifies the offered connection of one lane to one peer.
 type duplexKey struct {
 	node wire.NodeID
 	lane Lane
@@ -30,7 +30,7 @@ func (e *Endpoint) Send(node wire.NodeID, lane Lane, method wire.Method, payload
 	}
 	header := frameHeader{kind: frameMessage, method: method}
 	if peer.isDuplex() {
-		if offered := peer.findOfferedSession(lane); offered != nil && (node < e.ID() || !peer.isConnected(lane)) {
+		if offered := peer.findOfferedConnection(lane); offered != nil && (node < e.ID() || !peer.isConnected(lane)) {
 			return offered.queue.push(header, payload, maxRequestQueueBytes)
 		}
 		header.callID = uint32(lane) + 1
@@ -46,7 +46,7 @@ func (e *Endpoint) Send(node wire.NodeID, lane Lane, method wire.Method, payload
 // and none has replaced it. Only a Send or a Call dials again.
 func (e *Endpoint) IsDisconnected(node wire.NodeID, lane Lane) bool {
 	peer, err := e.findPeer(node)
-	return err != nil || peer.lanes[lane].Load() != nil && !peer.isConnected(lane) && peer.findOfferedSession(lane) == nil
+	return err != nil || peer.lanes[lane].Load() != nil && !peer.isConnected(lane) && peer.findOfferedConnection(lane) == nil
 }
 
 func (p *peerLanes) isDuplex() bool {
@@ -59,35 +59,35 @@ func (p *peerLanes) isConnected(lane Lane) bool {
 	return connection != nil && connection.failure.Load() == nil
 }
 
-// findOfferedSession returns nil unless the peer has offered a session that is still open.
-func (p *peerLanes) findOfferedSession(lane Lane) *session {
+// findOfferedConnection returns nil unless the peer has offered a connection that is still open.
+func (p *peerLanes) findOfferedConnection(lane Lane) *serverConnection {
 	if slot, exists := p.endpoint.offers.Load(duplexKey{p.info.ID, lane}); exists {
-		if offered := slot.(*atomic.Pointer[session]).Load(); offered != nil && offered.ctx.Err() == nil {
+		if offered := slot.(*atomic.Pointer[serverConnection]).Load(); offered != nil && offered.ctx.Err() == nil {
 			return offered
 		}
 	}
 	return nil
 }
 
-// acceptOffer runs for every message, so that a session of the peer's previous
+// acceptOffer runs for every message, so that a connection of the peer's previous
 // process cannot displace the current one for longer than it delivers messages.
-func (s *session) acceptOffer(header frameHeader) {
+func (s *serverConnection) acceptOffer(header frameHeader) {
 	if header.kind != frameMessage || header.callID == 0 || header.callID > laneCount || s.peer.Role != wire.RoleStorage {
 		return
 	}
 	if s.offerSlot == nil {
-		slot, _ := s.endpoint.offers.LoadOrStore(duplexKey{s.peer.ID, Lane(header.callID - 1)}, new(atomic.Pointer[session]))
-		s.offerSlot = slot.(*atomic.Pointer[session])
+		slot, _ := s.endpoint.offers.LoadOrStore(duplexKey{s.peer.ID, Lane(header.callID - 1)}, new(atomic.Pointer[serverConnection]))
+		s.offerSlot = slot.(*atomic.Pointer[serverConnection])
 	}
 	if s.offerSlot.Load() != s {
 		s.offerSlot.Store(s)
 	}
 }
 
-// newReverseSession returns the context in which a dialed connection dispatches
+// newReverseConnection returns the context in which a dialed connection dispatches
 // the peer's messages. It has no queue, since a message gets no reply.
-func (c *clientConnection) newReverseSession(endpoint *Endpoint) *session {
-	return &session{endpoint: endpoint, peer: Peer{ID: c.peer.ID, Role: c.peer.Role}, ctx: c.ctx, cancel: c.cancel}
+func (c *clientConnection) newReverseConnection(endpoint *Endpoint) *serverConnection {
+	return &serverConnection{endpoint: endpoint, peer: Peer{ID: c.peer.ID, Role: c.peer.Role}, ctx: c.ctx, cancel: c.cancel}
 }
 
 // setAcceptedSocketOptions gives an accepted connection the timeouts of a dialed one.

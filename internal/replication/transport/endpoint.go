@@ -73,16 +73,16 @@ type Endpoint struct {
 	handlers sync.Map // wire.Method to handler
 	peers    sync.Map // wire.NodeID to *peerLanes
 	seeds    sync.Map // wire.NodeID to the address passed to AddSeed
-	offers   sync.Map // duplexKey to *atomic.Pointer[session]
+	offers   sync.Map // duplexKey to *atomic.Pointer[serverConnection]
 
 	clusterVersion atomic.Uint32
 	// writeHold is nil, or the channel that ReleaseWrites will close.
 	writeHold atomic.Pointer[chan struct{}]
 	health    peerhealth.Table
 
-	mu       sync.Mutex // guards denied and sessions, and orders goroutine starts before Close
-	denied   map[wire.NodeID]bool
-	sessions map[*session]struct{}
+	mu                sync.Mutex // guards denied and serverConnections, and orders goroutine starts before Close
+	denied            map[wire.NodeID]bool
+	serverConnections map[*serverConnection]struct{}
 }
 
 // NewEndpoint returns an endpoint that can call peers. Serve makes it callable.
@@ -92,7 +92,7 @@ func NewEndpoint(config Config) *Endpoint {
 	if config.Dial == nil {
 		config.Dial = NewTCPDialer(nil)
 	}
-	e := &Endpoint{config: config, denied: map[wire.NodeID]bool{}, sessions: map[*session]struct{}{}}
+	e := &Endpoint{config: config, denied: map[wire.NodeID]bool{}, serverConnections: map[*serverConnection]struct{}{}}
 	e.ctx, e.cancel = context.WithCancel(context.Background())
 	e.startGoroutine(e.denyRemovedNodes)
 	return e
@@ -176,9 +176,9 @@ func (e *Endpoint) IdentifyWithVersion(ctx context.Context, role wire.Role, addr
 func (e *Endpoint) DenyPeer(id wire.NodeID) {
 	e.mu.Lock()
 	e.denied[id] = true
-	for session := range e.sessions {
-		if session.peer.ID == id {
-			session.cancel()
+	for inbound := range e.serverConnections {
+		if inbound.peer.ID == id {
+			inbound.cancel()
 		}
 	}
 	previous, _ := e.peers.LoadAndDelete(id)

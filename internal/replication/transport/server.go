@@ -14,13 +14,13 @@ import (
 
 const (
 	acceptRetryDelay = 100 * time.Millisecond
-	// maxHandlersPerSession bounds the goroutines that one connection can start.
-	maxHandlersPerSession = 1 << 15
+	// maxHandlersPerConnection bounds the goroutines that one connection can start.
+	maxHandlersPerConnection = 1 << 15
 
 	// Limits for callers without a certificate.
-	maxUnenrolledPayloadBytes = 16 << 10
-	maxUnenrolledFrameCount   = 1024
-	unenrolledSessionTimeout  = time.Minute
+	maxUnenrolledPayloadBytes   = 16 << 10
+	maxUnenrolledFrameCount     = 1024
+	unenrolledConnectionTimeout = time.Minute
 )
 
 // Handler answers a request. ctx ends at the caller's deadline or when the
@@ -32,7 +32,7 @@ type Request struct {
 	Peer    Peer
 	Payload []byte
 
-	session *session
+	inbound *serverConnection
 	header  frameHeader
 }
 
@@ -61,11 +61,11 @@ func (r Request) ReplyWithoutCopy(payload []byte, release func()) {
 }
 
 func (r Request) queueReply(header frameHeader, payload []byte, release func()) {
-	err := r.session.queue.pushBorrowed(header, payload, release, maxReplyQueueBytes)
+	err := r.inbound.queue.pushBorrowed(header, payload, release, maxReplyQueueBytes)
 	if errors.Is(err, wire.ErrInvalid) {
 		r.Reply(nil, err)
 	} else if err != nil {
-		r.session.cancel() // a dropped reply would leave the caller waiting
+		r.inbound.cancel() // a dropped reply would leave the caller waiting
 	}
 }
 
@@ -84,9 +84,9 @@ func (e *Endpoint) HandleInline(method wire.Method, roles wire.Role, handle func
 // Handle is like HandleInline, but runs handle on a goroutine of its own.
 func (e *Endpoint) Handle(method wire.Method, roles wire.Role, handle Handler) {
 	e.HandleInline(method, roles, func(request Request) {
-		if request.session.handlerCount.Add(1) > maxHandlersPerSession {
-			request.session.handlerCount.Add(-1)
-			request.Reply(nil, fmt.Errorf("handler count at limit %d: %w", maxHandlersPerSession, wire.ErrOverloaded))
+		if request.inbound.handlerCount.Add(1) > maxHandlersPerConnection {
+			request.inbound.handlerCount.Add(-1)
+			request.Reply(nil, fmt.Errorf("handler count at limit %d: %w", maxHandlersPerConnection, wire.ErrOverloaded))
 			return
 		}
 		go request.runHandler(handle)
@@ -98,8 +98,8 @@ func (e *Endpoint) Handle(method wire.Method, roles wire.Role, handle Handler) {
 func (e *Endpoint) RemoveHandler(method wire.Method) { e.handlers.Delete(method) }
 
 func (r Request) runHandler(handle Handler) {
-	defer r.session.handlerCount.Add(-1)
-	ctx := r.session.ctx
+	defer r.inbound.handlerCount.Add(-1)
+	ctx := r.inbound.ctx
 	if r.header.timeoutMillis > 0 {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, time.Duration(r.header.timeoutMillis)*time.Millisecond)
@@ -127,8 +127,8 @@ func (e *Endpoint) Serve(listener net.Listener) {
 	})
 }
 
-// session is the accepting side of a connection.
-type session struct {
+// inbound is the accepting side of a connection.
+type serverConnection struct {
 	endpoint     *Endpoint
 	peer         Peer
 	version      wire.ClusterVersion
@@ -138,23 +138,23 @@ type session struct {
 	frameCount   int
 	handlerCount atomic.Int32
 	// offerSlot is nil unless the peer accepts messages on this connection.
-	offerSlot *atomic.Pointer[session]
+	offerSlot *atomic.Pointer[serverConnection]
 }
 
 func (e *Endpoint) serveConnection(raw net.Conn) {
-	s := &session{endpoint: e, queue: newSendQueue()}
+	s := &serverConnection{endpoint: e, queue: newSendQueue()}
 	s.ctx, s.cancel = context.WithCancel(e.ctx)
 	setAcceptedSocketOptions(raw)
 	err := s.serve(raw)
 	s.cancel()
 	s.queue.close()
 	e.mu.Lock()
-	delete(e.sessions, s)
+	delete(e.serverConnections, s)
 	e.mu.Unlock()
 	e.config.Logger.Debug("node connection ended", "address", raw.RemoteAddr().String(), "error", err)
 }
 
-func (s *session) serve(raw net.Conn) error {
+func (s *serverConnection) serve(raw net.Conn) error {
 	config := s.endpoint.config.Credentials.NewServerConfig()
 	socket, err := performHandshake(s.ctx, raw, tls.Server, config, new(atomic.Uint64))
 	if err != nil {
@@ -162,13 +162,13 @@ func (s *session) serve(raw net.Conn) error {
 	}
 	s.peer = s.endpoint.identifyPeer(s.ctx, socket, s.cancel)
 	s.version = getSharedVersion(socket.Conn)
-	if err := s.endpoint.admitSession(s); err != nil {
+	if err := s.endpoint.admitConnection(s); err != nil {
 		return err
 	}
 	maxPayloadBytes := uint32(MaxPayloadBytes)
 	if s.peer.Role == wire.RoleUnenrolled {
 		maxPayloadBytes = maxUnenrolledPayloadBytes
-		defer time.AfterFunc(unenrolledSessionTimeout, s.cancel).Stop()
+		defer time.AfterFunc(unenrolledConnectionTimeout, s.cancel).Stop()
 	}
 	s.endpoint.startGoroutine(func() {
 		defer s.cancel()
@@ -177,13 +177,13 @@ func (s *session) serve(raw net.Conn) error {
 	return readFrames(socket, maxPayloadBytes, s.handleFrame)
 }
 
-func (e *Endpoint) admitSession(s *session) error {
+func (e *Endpoint) admitConnection(s *serverConnection) error {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	if e.denied[s.peer.ID] {
 		return fmt.Errorf("node %s was removed: %w", s.peer.ID, wire.ErrDenied)
 	}
-	e.sessions[s] = struct{}{}
+	e.serverConnections[s] = struct{}{}
 	return nil
 }
 
@@ -192,18 +192,18 @@ func (e *Endpoint) CountCallers(role wire.Role, limit int) int {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	callers := map[wire.NodeID]bool{}
-	for session := range e.sessions {
+	for inbound := range e.serverConnections {
 		if len(callers) == limit {
 			break
 		}
-		if session.peer.Role == role {
-			callers[session.peer.ID] = true
+		if inbound.peer.Role == role {
+			callers[inbound.peer.ID] = true
 		}
 	}
 	return len(callers)
 }
 
-func (s *session) handleFrame(header frameHeader, payload []byte) error {
+func (s *serverConnection) handleFrame(header frameHeader, payload []byte) error {
 	if err := s.ctx.Err(); err != nil { // frames may still be buffered after DenyPeer
 		return err
 	}
@@ -215,7 +215,7 @@ func (s *session) handleFrame(header frameHeader, payload []byte) error {
 		return s.queue.push(frameHeader{kind: framePong}, nil, maxReplyQueueBytes)
 	case frameRequest, frameMessage:
 		s.acceptOffer(header)
-		s.endpoint.dispatchRequest(Request{Peer: s.peer, Payload: payload, session: s, header: header})
+		s.endpoint.dispatchRequest(Request{Peer: s.peer, Payload: payload, inbound: s, header: header})
 		return nil
 	default:
 		return fmt.Errorf("client sent frame kind %d", header.kind)
@@ -223,7 +223,7 @@ func (s *session) handleFrame(header frameHeader, payload []byte) error {
 }
 
 func (e *Endpoint) dispatchRequest(request Request) {
-	if err := request.session.checkVersion(); err != nil {
+	if err := request.inbound.checkVersion(); err != nil {
 		request.Reply(nil, err)
 		return
 	}

@@ -42,7 +42,7 @@ func (e *Endpoint) GetClusterVersion() wire.ClusterVersion {
 	return max(wire.ClusterVersion(e.clusterVersion.Load()), wire.ClusterVersion1)
 }
 
-func (s *session) checkVersion() error {
+func (s *serverConnection) checkVersion() error {
 	if required := max(s.endpoint.GetClusterVersion(), wire.MinClusterVersion); s.version < required {
 		return fmt.Errorf("the cluster is at version %d, and this node's release supports only version %d; upgrade the node: %w",
 			required, s.version, wire.ErrDenied)

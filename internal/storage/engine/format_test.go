@@ -20,7 +20,7 @@ import (
 
 func FuzzIndexAndPackDecoders(f *testing.F) {
 	state := newState(placement.Descriptor{Generation: 1})
-	state.Sessions[1], state.Uploads[2] = Session{Statuses: []byte{1}}, wire.StorageID{3}
+	state.Sessions[1], state.Uploads[2] = BatchOutcome{Statuses: []byte{1}}, wire.StorageID{3}
 	f.Add(state.encode(nil))
 	f.Add((&Entry{Revision: 1, Expiry: storageapi.Expiry{At: 2, NotBefore: 1}, Blobs: []storageapi.BlobRef{{Handle: 3}}}).encode(nil))
 	f.Add(encodeUser(nil, 5, []byte("config")))

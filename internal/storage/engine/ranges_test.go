@@ -39,7 +39,7 @@ func (f *fixture) fillBothHalves() {
 	}
 	f.update(func(transaction Transaction, revision uint64) {
 		transaction.Fence(fencedUser, revision)
-		transaction.GetState().RecordSession(4, Session{Sequence: 2})
+		transaction.GetState().RecordSession(4, BatchOutcome{Sequence: 2})
 	})
 }
 

@@ -22,8 +22,8 @@ const (
 	MaxSessions = 2048
 )
 
-// Session is the outcome of the latest batch of a client session.
-type Session struct {
+// BatchOutcome is the outcome of the latest batch of a client session.
+type BatchOutcome struct {
 	Sequence   uint64
 	EntryIndex uint64
 	// Statuses omits trailing successes.
@@ -47,7 +47,7 @@ type State struct {
 	TombstoneHorizon uint64
 	// EvictionIndex is the highest EntryIndex of a forgotten session.
 	EvictionIndex  uint64
-	Sessions       map[uint64]Session
+	Sessions       map[uint64]BatchOutcome
 	Pins           map[uint64]Pin
 	ChunkFilePhase ChunkFilePhase
 	// Uploads maps the handle of each open upload to chunk files to its user.
@@ -55,12 +55,12 @@ type State struct {
 }
 
 func newState(descriptor placement.Descriptor) State {
-	return State{Descriptor: descriptor, Sessions: make(map[uint64]Session), Pins: make(map[uint64]Pin), Uploads: make(map[uint64]wire.StorageID)}
+	return State{Descriptor: descriptor, Sessions: make(map[uint64]BatchOutcome), Pins: make(map[uint64]Pin), Uploads: make(map[uint64]wire.StorageID)}
 }
 
 // RecordSession stores a session, evicting the least recently used one if there
 // are too many.
-func (s *State) RecordSession(id uint64, session Session) {
+func (s *State) RecordSession(id uint64, session BatchOutcome) {
 	if s.Sessions[id] = session; len(s.Sessions) <= MaxSessions {
 		return
 	}
@@ -119,7 +119,7 @@ func decodeState(value []byte, initial placement.Descriptor) (State, error) {
 	state.TombstoneHorizon, state.EvictionIndex = decoder.Uvarint(), decoder.Uvarint()
 	for range decoder.Count(1) {
 		id := decoder.Uint64()
-		state.Sessions[id] = Session{Sequence: decoder.Uvarint(), EntryIndex: decoder.Uvarint(), Statuses: bytes.Clone(decoder.Bytes())}
+		state.Sessions[id] = BatchOutcome{Sequence: decoder.Uvarint(), EntryIndex: decoder.Uvarint(), Statuses: bytes.Clone(decoder.Bytes())}
 	}
 	for range decoder.Count(1) {
 		var user wire.StorageID

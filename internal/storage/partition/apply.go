@@ -86,7 +86,7 @@ func (a *applier) applyBatch() (uint64, error) {
 	a.commandCount += len(a.statuses)
 	if header.Session != 0 {
 		failures := append([]byte(nil), bytes.TrimRight(a.statuses, "\x00")...)
-		state.RecordSession(header.Session, engine.Session{Sequence: header.Sequence, EntryIndex: a.entry.Index, Statuses: failures})
+		state.RecordSession(header.Session, engine.BatchOutcome{Sequence: header.Sequence, EntryIndex: a.entry.Index, Statuses: failures})
 	}
 	return a.entry.Index, nil
 }

@@ -27,7 +27,7 @@ type connection struct {
 	// isInterrupted is set once a deadline has been made to expire.
 	isInterrupted atomic.Bool
 
-	// receivedBytes counts the input since the session last zeroed its buffer. Only
+	// receivedBytes counts the input since the httpConnection last zeroed its buffer. Only
 	// the connection's goroutine uses it.
 	receivedBytes int
 

@@ -144,7 +144,7 @@ func (s *Server) acceptConnections(listener net.Listener, stop <-chan struct{}) 
 
 func (s *Server) startConnection(socket net.Conn) {
 	limitUnsentBytes(socket)
-	accepted := s.newSession(socket)
+	accepted := s.newHTTPConnection(socket)
 	s.mutex.Lock()
 	s.connections[&accepted.socket] = struct{}{}
 	s.mutex.Unlock()

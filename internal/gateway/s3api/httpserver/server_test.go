@@ -186,7 +186,7 @@ func FuzzRequestAgreesWithNetHTTP(f *testing.F) {
 		}
 	}
 	f.Fuzz(func(t *testing.T, input string) {
-		parsed := &session{stream: new(bytes.Buffer), reader: *bufio.NewReader(strings.NewReader(input))}
+		parsed := &httpConnection{stream: new(bytes.Buffer), reader: *bufio.NewReader(strings.NewReader(input))}
 		if _, err := parsed.readRequest(); err != nil {
 			return
 		}

@@ -22,9 +22,9 @@ const (
 // ErrInvalidToken means that a text is not a session token.
 var ErrInvalidToken = errors.New("the session token is malformed")
 
-// Session is the content of a session token. It is authentic once a signature has
+// Claims is the content of a session token. It is authentic once a signature has
 // been verified with the result of DeriveSecret.
-type Session struct {
+type Claims struct {
 	AccessKeyID string `json:"id"`
 	ParentKeyID string `json:"parent"`
 	// ExpiresAt is a Unix time in seconds.
@@ -33,8 +33,8 @@ type Session struct {
 }
 
 // NewSession returns a session with a random access key ID, and its token.
-func NewSession(parentKeyID string, scope Scope, expiresAt time.Time) (Session, string, error) {
-	session := Session{AccessKeyID: ("ST" + rand.Text())[:accessKeyIDLength], ParentKeyID: parentKeyID, ExpiresAt: expiresAt.Unix(), Scope: scope}
+func NewSession(parentKeyID string, scope Scope, expiresAt time.Time) (Claims, string, error) {
+	session := Claims{AccessKeyID: ("ST" + rand.Text())[:accessKeyIDLength], ParentKeyID: parentKeyID, ExpiresAt: expiresAt.Unix(), Scope: scope}
 	encoded, err := json.Marshal(session)
 	if err != nil {
 		return session, "", fmt.Errorf("encode the session: %w", err)
@@ -43,10 +43,10 @@ func NewSession(parentKeyID string, scope Scope, expiresAt time.Time) (Session, 
 }
 
 // ParseToken decodes a token without authenticating it.
-func ParseToken(token string) (*Session, error) {
+func ParseToken(token string) (*Claims, error) {
 	text, hasPrefix := strings.CutPrefix(token, tokenPrefix)
 	encoded, err := base64.RawURLEncoding.DecodeString(text)
-	session := new(Session)
+	session := new(Claims)
 	if !hasPrefix || err != nil || json.Unmarshal(encoded, session) != nil {
 		return nil, ErrInvalidToken
 	}

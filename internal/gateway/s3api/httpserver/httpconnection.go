@@ -20,9 +20,9 @@ const (
 	stackPaddingBytes = 4 << 10
 )
 
-// session is the HTTP state of a connection. Its memory has left the CPU's caches
+// httpConnection is the HTTP state of a connection. Its memory has left the CPU's caches
 // by the next request, so a typical request touches few allocations.
-type session struct {
+type httpConnection struct {
 	server *Server
 	socket connection
 	// stream is socket, or the TLS connection above it.
@@ -41,8 +41,8 @@ type session struct {
 	initialHead            [1024]byte
 }
 
-func (s *Server) newSession(socket net.Conn) *session {
-	created := &session{server: s}
+func (s *Server) newHTTPConnection(socket net.Conn) *httpConnection {
+	created := &httpConnection{server: s}
 	created.socket.Initialize(socket)
 	created.socket.startPhase(false)
 	if created.stream = &created.socket; s.config.TLS != nil {
@@ -59,7 +59,7 @@ func (s *Server) newSession(socket net.Conn) *session {
 }
 
 // serveRequests returns once it has closed the connection.
-func (s *session) serveRequests() {
+func (s *httpConnection) serveRequests() {
 	var stackPadding [stackPaddingBytes]byte
 	defer runtime.KeepAlive(&stackPadding)
 	defer s.socket.Close()
@@ -85,7 +85,7 @@ func (s *session) serveRequests() {
 	s.socket.discardInput(s.readBuffer)
 }
 
-func (s *session) wipeInput() {
+func (s *httpConnection) wipeInput() {
 	receivedBytes := s.socket.receivedBytes
 	clear(s.readBuffer[:min(receivedBytes, readBufferBytes)])
 	if s.socket.receivedBytes = 0; s.server.config.TLS != nil {
@@ -95,7 +95,7 @@ func (s *session) wipeInput() {
 }
 
 // serveRequest reports whether the connection can carry another request.
-func (s *session) serveRequest() bool {
+func (s *httpConnection) serveRequest() bool {
 	bodyBuffer := bodyBuffers.takeBuffer()
 	s.response.Body = *bodyBuffer
 	options, err := s.readRequest()
@@ -122,7 +122,7 @@ func (s *session) serveRequest() bool {
 	return err == nil && !closesConnection && s.body.discardRest()
 }
 
-func (s *session) readRequest() (options connectionOptions, err error) {
+func (s *httpConnection) readRequest() (options connectionOptions, err error) {
 	s.request.Method = ""
 	if s.head, err = appendLines(s.head[:0], &s.reader); err == nil && len(s.head) == 0 {
 		s.head, err = appendLines(s.head, &s.reader) // Some clients end a body with an extra CRLF.
