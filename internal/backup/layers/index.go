@@ -67,13 +67,13 @@ type Index struct {
 	// minLargeUserBytes in one of them.
 	LargeUsers []UserSize `json:"large_users,omitempty"`
 	// IncompleteUsers have an object that was unavailable, or of which no replica had an intact copy.
-	IncompleteUsers []Position `json:"incomplete_users,omitempty"`
+	IncompleteUsers []ObjectAddress `json:"incomplete_users,omitempty"`
 }
 
 // UserSize is a number of bytes of the user at Position.
 type UserSize struct {
-	Position  Position `json:"position"`
-	SizeBytes int64    `json:"size_bytes"`
+	Position  ObjectAddress `json:"position"`
+	SizeBytes int64         `json:"size_bytes"`
 }
 
 // Layer is the changes between two backups.
@@ -88,10 +88,10 @@ type Layer struct {
 type Segment struct {
 	Name string `json:"name"`
 	// Range selects the users whose items in the file are valid.
-	Range     wire.Range `json:"range"`
-	First     Position   `json:"first"`
-	Last      Position   `json:"last"`
-	SizeBytes int64      `json:"size_bytes"`
+	Range     wire.Range    `json:"range"`
+	First     ObjectAddress `json:"first"`
+	Last      ObjectAddress `json:"last"`
+	SizeBytes int64         `json:"size_bytes"`
 	// The block table takes up the last TableBytes of the file.
 	TableBytes  int    `json:"table_bytes"`
 	TableDigest Digest `json:"table_digest"`
@@ -134,7 +134,7 @@ func (x Index) clip(ranges ...wire.Range) Index {
 		x.addLayer(Layer{Records: clipSegments(layer.Records, ranges...), Catalog: clipSegments(layer.Catalog, ranges...)})
 	}
 	x.LargeUsers = slices.DeleteFunc(slices.Clone(x.LargeUsers), func(size UserSize) bool { return !containsUser(ranges, size.Position.User) })
-	x.IncompleteUsers = slices.DeleteFunc(slices.Clone(x.IncompleteUsers), func(at Position) bool { return !containsUser(ranges, at.User) })
+	x.IncompleteUsers = slices.DeleteFunc(slices.Clone(x.IncompleteUsers), func(at ObjectAddress) bool { return !containsUser(ranges, at.User) })
 	return x
 }
 

@@ -32,10 +32,10 @@ type item struct {
 	hasLocations bool
 }
 
-func (i *item) getPosition() Position {
-	position := Position{User: i.User}
-	copy(position.Object[:], i.Record.Key)
-	return position
+func (i *item) getAddress() ObjectAddress {
+	address := ObjectAddress{User: i.User}
+	copy(address.Object[:], i.Record.Key)
+	return address
 }
 
 // stripPayload returns the item of a catalog that corresponds to i.

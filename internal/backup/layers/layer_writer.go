@@ -37,7 +37,7 @@ type layerWriter struct {
 	// The writing goroutine owns these.
 	records, catalog segmentWriter
 	userBytes        map[wire.StorageID]int64
-	incompleteUsers  []Position
+	incompleteUsers  []ObjectAddress
 	lostRecordCount  int
 	unavailableCount int64
 	object           pendingObject

@@ -92,8 +92,8 @@ func (p *plan) addRepairs(request *Request) {
 			p.rewritten = append(p.rewritten, segment.Range)
 		}
 	}
-	for _, position := range p.base.IncompleteUsers {
-		p.rewritten = append(p.rewritten, GetUserRange(position.User, position.User))
+	for _, address := range p.base.IncompleteUsers {
+		p.rewritten = append(p.rewritten, GetUserRange(address.User, address.User))
 	}
 	for _, damage := range request.Damage {
 		if strings.HasPrefix(damage.File, blobDirectory) || damage.File == "" {

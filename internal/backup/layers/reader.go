@@ -64,9 +64,9 @@ type cursor struct {
 	segments []Segment
 }
 
-// compareElements puts a damaged span before the items at its position.
+// compareElements puts a damaged span before the items at its address.
 func compareElements(a, b *element) int {
-	if order := a.position.compare(b.position); order != 0 {
+	if order := a.address.compare(b.address); order != 0 {
 		return order
 	} else if a.item == nil {
 		return -1
@@ -107,8 +107,8 @@ func (r *Reader) mergeLayers(ctx context.Context, layers []Layer, users wire.Ran
 			cursors[depth].segments = clipSegments(getSegments(layer), users)
 		}
 		// Nothing is yielded up to and including skippedUntil.
-		var skippedUntil *Position
-		skipUntil := func(last Position) {
+		var skippedUntil *ObjectAddress
+		skipUntil := func(last ObjectAddress) {
 			if skippedUntil == nil || skippedUntil.compare(last) < 0 {
 				skippedUntil = &last
 			}
@@ -122,11 +122,11 @@ func (r *Reader) mergeLayers(ctx context.Context, layers []Layer, users wire.Ran
 			case next == nil:
 				return
 			case next.item == nil:
-				skipUntil(next.lastPosition)
+				skipUntil(next.lastAddress)
 			case next.item.Kind == export.KindFence:
-				skipUntil(getLastPosition(GetUserRange(next.item.User, next.item.User)))
+				skipUntil(getLastAddress(GetUserRange(next.item.User, next.item.User)))
 				continue
-			case next.item.Record.Deleted || (skippedUntil != nil && next.position.compare(*skippedUntil) <= 0):
+			case next.item.Record.Deleted || (skippedUntil != nil && next.address.compare(*skippedUntil) <= 0):
 				continue
 			}
 			if !yield(*next, nil) {
@@ -152,7 +152,7 @@ func (r *Reader) mergeCatalog(ctx context.Context, index Index, users wire.Range
 				continue
 			}
 			for record, err := range r.mergeRecords(ctx, index, next.getUsers()) {
-				isInSpan := record.position.compare(next.position) >= 0 && record.position.compare(next.lastPosition) <= 0
+				isInSpan := record.address.compare(next.address) >= 0 && record.address.compare(next.lastAddress) <= 0
 				if (record.item == nil || (isInSpan && len(record.item.blobs) > 0)) && !yield(record, err) {
 					return
 				}
@@ -197,9 +197,9 @@ func newItemCursor(elements iter.Seq2[element, error]) *itemCursor {
 }
 
 // visitSpan visits the items from first up to and including last, and skips damaged spans.
-func (c *itemCursor) visitSpan(first, last Position, visit func(*item) error) error {
-	for c.head == nil || c.head.getPosition().compare(last) <= 0 {
-		if c.head != nil && c.head.getPosition().compare(first) >= 0 {
+func (c *itemCursor) visitSpan(first, last ObjectAddress, visit func(*item) error) error {
+	for c.head == nil || c.head.getAddress().compare(last) <= 0 {
+		if c.head != nil && c.head.getAddress().compare(first) >= 0 {
 			if err := visit(c.head); err != nil {
 				return err
 			}
@@ -214,5 +214,5 @@ func (c *itemCursor) visitSpan(first, last Position, visit func(*item) error) er
 }
 
 func (c *itemCursor) visitUser(user wire.StorageID, visit func(*item) error) error {
-	return c.visitSpan(Position{User: user}, getLastPosition(GetUserRange(user, user)), visit)
+	return c.visitSpan(ObjectAddress{User: user}, getLastAddress(GetUserRange(user, user)), visit)
 }

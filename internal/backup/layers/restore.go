@@ -100,11 +100,11 @@ func (s *restorer) advanceHead() error {
 	previous := s.head
 	if s.head = &next; !hasNext || err != nil {
 		s.head = nil
-	} else if s.nextUser != nil && previous != nil && previous.position.User != next.position.User {
-		s.head, s.result.Range.End = nil, next.position.User
+	} else if s.nextUser != nil && previous != nil && previous.address.User != next.address.User {
+		s.head, s.result.Range.End = nil, next.address.User
 		s.nextUser <- &next
-	} else if previous != nil && previous.position.User != next.position.User && !s.deadline.IsZero() && time.Now().After(s.deadline) {
-		s.head, s.result.Range.End = nil, next.position.User
+	} else if previous != nil && previous.address.User != next.address.User && !s.deadline.IsZero() && time.Now().After(s.deadline) {
+		s.head, s.result.Range.End = nil, next.address.User
 	}
 	return err
 }
@@ -149,17 +149,17 @@ func (s *restorer) Next() (export.Item, error) {
 	return next.Item, nil
 }
 
-// takeItem returns the next item of the object at position, or nil. It fails with
+// takeItem returns the next item of the object at address, or nil. It fails with
 // wire.ErrCorrupt if the object lacks its current version, or unknown records.
-func (s *restorer) takeItem(position Position) (*item, error) {
+func (s *restorer) takeItem(address ObjectAddress) (*item, error) {
 	// A lost noncurrent version or part stays in every later backup, and must not cost the other versions.
-	for s.head != nil && s.head.position == position && s.head.item.isLostAndNotCurrent() {
-		s.recordIncomplete(GetUserRange(position.User, position.User), 1)
+	for s.head != nil && s.head.address == address && s.head.item.isLostAndNotCurrent() {
+		s.recordIncomplete(GetUserRange(address.User, address.User), 1)
 		if err := s.advanceHead(); err != nil {
 			return nil, err
 		}
 	}
-	if s.head == nil || s.head.position != position {
+	if s.head == nil || s.head.address != address {
 		return nil, nil
 	} else if s.head.item == nil || s.head.item.isLost {
 		return nil, errIncompleteObject
@@ -176,17 +176,17 @@ func (i *item) isLostAndNotCurrent() bool {
 var errIncompleteObject = errors.Join(errors.New("the backup lacks a record of the object"), wire.ErrCorrupt)
 
 func (s *restorer) dispatchObject() error {
-	object := &objectSource{restorer: s, position: s.head.position}
+	object := &objectSource{restorer: s, address: s.head.address}
 	if s.head.item.Kind == export.KindConfig {
 		s.config = s.head.item.Item
-	} else if s.config.User == object.position.User {
+	} else if s.config.User == object.address.User {
 		object.userConfig = s.config.Record.Value
 	}
 	sizeBytes, chunkCount := 0, 0
 	var err error
 	for sizeBytes < maxBufferedObjectBytes && err == nil {
 		var next *item
-		if next, err = s.takeItem(object.position); next == nil {
+		if next, err = s.takeItem(object.address); next == nil {
 			break
 		}
 		object.items, sizeBytes = append(object.items, next), sizeBytes+len(next.Record.Meta)+len(next.Record.Value)+itemOverheadBytes
@@ -196,7 +196,7 @@ func (s *restorer) dispatchObject() error {
 	}
 	switch {
 	case err != nil:
-		err = s.handleObjectError(object.position, err)
+		err = s.handleObjectError(object.address, err)
 	case sizeBytes >= maxBufferedObjectBytes:
 		object.isStreamed = true
 		err = s.importObject(object)
@@ -211,7 +211,7 @@ func (s *restorer) dispatchObject() error {
 			})
 		}
 	}
-	for err == nil && s.head != nil && s.head.item != nil && s.head.position == object.position {
+	for err == nil && s.head != nil && s.head.item != nil && s.head.address == object.address {
 		err = s.advanceHead()
 	}
 	return err
@@ -224,21 +224,21 @@ func (s *restorer) importObject(object *objectSource) error {
 	} else if IsDamage(err) {
 		return err // The cluster failed, not the backup.
 	}
-	return s.handleObjectError(object.position, err)
+	return s.handleObjectError(object.address, err)
 }
 
-func (s *restorer) handleObjectError(position Position, err error) error {
+func (s *restorer) handleObjectError(address ObjectAddress, err error) error {
 	if !errors.Is(err, wire.ErrCorrupt) {
 		return err
 	}
-	s.recordIncomplete(GetUserRange(position.User, position.User), 1)
+	s.recordIncomplete(GetUserRange(address.User, address.User), 1)
 	return nil
 }
 
 // objectSource is the export.Source of one object.
 type objectSource struct {
 	restorer   *restorer
-	position   Position
+	address    ObjectAddress
 	items      []*item
 	userConfig []byte
 	// isStreamed means that more items may follow at the restorer's head.
@@ -264,7 +264,7 @@ func (o *objectSource) Next() (export.Item, error) {
 		next, o.items = o.items[0], o.items[1:]
 	} else if o.isStreamed {
 		var err error
-		if next, err = o.restorer.takeItem(o.position); err != nil {
+		if next, err = o.restorer.takeItem(o.address); err != nil {
 			return export.Item{}, o.recordError(err)
 		}
 	}

@@ -22,7 +22,7 @@ func (r *Reader) RestoreEachUser(ctx context.Context, index Index, users wire.Ra
 	readElement, stop := iter.Pull2(r.mergeRecords(ctx, index, users))
 	defer stop()
 	transfers := semaphore.NewWeighted(maxTransferChunkCount)
-	for head := (*element)(nil); ; users.Start = head.position.User {
+	for head := (*element)(nil); ; users.Start = head.address.User {
 		s := &restorer{
 			reader: r, importItems: importItems, transfers: transfers, readElement: readElement,
 			head: head, nextUser: make(chan *element, 1), result: RestoreResult{Range: users},

@@ -12,7 +12,7 @@ import (
 )
 
 // A segment file is a sequence of blocks and then a table. A block is segmentMagic
-// and a frame of items. The table holds each block's positions, size and digest.
+// and a frame of items. The table holds each block's addresses, size and digest.
 const (
 	segmentMagic = "SHREDSG\x02"
 	// A block is the unit of reading and of damage. A segment is the unit of repair.
@@ -24,7 +24,7 @@ const (
 
 // blockLocation is a row of a segment's table.
 type blockLocation struct {
-	first, last       Position
+	first, last       ObjectAddress
 	offset, sizeBytes int64
 	digest            Digest
 }
@@ -46,11 +46,11 @@ type segmentWriter struct {
 // addItem returns the encoded size of next.
 func (w *segmentWriter) addItem(ctx context.Context, next *item) (int, error) {
 	if !w.isBlockOpen {
-		w.blocks = append(w.blocks, blockLocation{first: next.getPosition(), offset: int64(len(w.content))})
+		w.blocks = append(w.blocks, blockLocation{first: next.getAddress(), offset: int64(len(w.content))})
 		w.content, w.isBlockOpen = wire.AppendUint32(append(w.content, segmentMagic...), 0), true
 	}
 	block, offset := &w.blocks[len(w.blocks)-1], len(w.content)
-	block.last, w.content = next.getPosition(), next.appendTo(w.content)
+	block.last, w.content = next.getAddress(), next.appendTo(w.content)
 	sizeBytes := len(w.content) - offset
 	if int64(len(w.content))-block.offset >= targetBlockBytes {
 		w.closeBlock()
@@ -88,17 +88,17 @@ func (w *segmentWriter) flushSegment(ctx context.Context) error {
 	return w.files.Put(ctx, segment.Name, content)
 }
 
-// element is an item, or a span of positions whose items cannot be read.
+// element is an item, or a span of addresses whose items cannot be read.
 type element struct {
-	position Position
-	// item is nil for a damaged span, which includes lastPosition.
-	item         *item
-	lastPosition Position
+	address ObjectAddress
+	// item is nil for a damaged span, which includes lastAddress.
+	item        *item
+	lastAddress ObjectAddress
 	// isRecovered means that the items of a damaged span follow, from another file.
 	isRecovered bool
 }
 
-func (e *element) getUsers() wire.Range { return GetUserRange(e.position.User, e.lastPosition.User) }
+func (e *element) getUsers() wire.Range { return GetUserRange(e.address.User, e.lastAddress.User) }
 
 // segmentRead collects the elements of a segment that belong to users.
 type segmentRead struct {
@@ -148,7 +148,7 @@ func (s *segmentRead) readTable(ctx context.Context) (blocks []blockLocation, _ 
 	}
 	decoder, offset := wire.NewDecoder(table), int64(0)
 	for range decoder.Count(minTableRowBytes) {
-		block := blockLocation{first: decodePosition(decoder), last: decodePosition(decoder), offset: offset, sizeBytes: int64(decoder.Uvarint())}
+		block := blockLocation{first: decodeAddress(decoder), last: decodeAddress(decoder), offset: offset, sizeBytes: int64(decoder.Uvarint())}
 		decoder.Fill(block.digest[:])
 		if offset += block.sizeBytes; s.users.Overlaps(GetUserRange(block.first.User, block.last.User)) {
 			blocks = append(blocks, block)
@@ -176,7 +176,7 @@ func (s *segmentRead) readBlocks(ctx context.Context) error {
 		}
 		for _, decoded := range items {
 			if s.users.Contains(decoded.User) {
-				s.elements = append(s.elements, element{position: decoded.getPosition(), item: decoded})
+				s.elements = append(s.elements, element{address: decoded.getAddress(), item: decoded})
 			}
 		}
 	}
@@ -196,14 +196,14 @@ func cutBlock(content []byte) (items []*item, remainder []byte, _ error) {
 	return items, remainder, err
 }
 
-func (s *segmentRead) addDamage(first, last Position) {
+func (s *segmentRead) addDamage(first, last ObjectAddress) {
 	if !s.users.Contains(first.User) {
-		first = Position{User: s.users.Start}
+		first = ObjectAddress{User: s.users.Start}
 	}
 	if !s.users.Contains(last.User) {
-		last = getLastPosition(s.users)
+		last = getLastAddress(s.users)
 	}
-	span := element{position: first, lastPosition: last}
+	span := element{address: first, lastAddress: last}
 	s.elements = append(s.elements, span)
 	s.recordDamage(Damage{File: s.segment.Name, Range: s.users})
 }

@@ -64,7 +64,7 @@ func (c *blobCopier) buildPartDespiteOutage(ctx context.Context, user wire.Stora
 // pendingObject holds the changes of one object until all of its blobs are copied. A write
 // moves versions between the object's records, so old and new records must not be mixed.
 type pendingObject struct {
-	position  Position
+	address   ObjectAddress
 	items     []*queuedItem
 	sizeBytes int
 	// isUnavailable means that a chunk of one of the items could not be read.
@@ -75,11 +75,11 @@ type pendingObject struct {
 
 func (w *layerWriter) addToObject(ctx context.Context, queued *queuedItem) error {
 	object := &w.object
-	if position := queued.getPosition(); position != object.position {
+	if address := queued.getAddress(); address != object.address {
 		if err := w.finishObject(ctx); err != nil {
 			return err
 		}
-		*object = pendingObject{position: position, items: object.items[:0]}
+		*object = pendingObject{address: address, items: object.items[:0]}
 	}
 	object.isUnavailable = object.isUnavailable || queued.isUnavailable
 	if object.isUnavailable && !object.isStreamed {
@@ -112,18 +112,18 @@ func (w *layerWriter) finishObject(ctx context.Context) error {
 	if !w.object.isUnavailable {
 		return w.writePendingItems(ctx)
 	}
-	position := w.object.position
+	address := w.object.address
 	w.unavailableCount++
-	w.markIncomplete(position.User)
-	if w.object.isStreamed || !containsUser(w.plan.rewritten, position.User) {
+	w.markIncomplete(address.User)
+	if w.object.isStreamed || !containsUser(w.plan.rewritten, address.User) {
 		return nil
 	}
-	return w.previous.visitSpan(position, position, func(stored *item) error { return w.writeItem(ctx, &queuedItem{item: *stored}) })
+	return w.previous.visitSpan(address, address, func(stored *item) error { return w.writeItem(ctx, &queuedItem{item: *stored}) })
 }
 
 // markIncomplete makes the next backup write all records of user again.
 func (w *layerWriter) markIncomplete(user wire.StorageID) {
 	if count := len(w.incompleteUsers); count == 0 || w.incompleteUsers[count-1].User != user {
-		w.incompleteUsers = append(w.incompleteUsers, Position{User: user})
+		w.incompleteUsers = append(w.incompleteUsers, ObjectAddress{User: user})
 	}
 }

@@ -104,14 +104,14 @@ func (w *layerWriter) buildIndex(covered wire.Range) Index {
 	}
 	index.addLayer(Layer{Records: w.records.segments, Catalog: w.catalog.segments})
 	index.IncompleteUsers = append(index.IncompleteUsers, w.incompleteUsers...)
-	for position := range index.LargeUsers {
-		size := &index.LargeUsers[position]
+	for address := range index.LargeUsers {
+		size := &index.LargeUsers[address]
 		size.SizeBytes += w.userBytes[size.Position.User]
 		delete(w.userBytes, size.Position.User)
 	}
 	for user, sizeBytes := range w.userBytes {
 		if sizeBytes >= minLargeUserBytes {
-			index.LargeUsers = append(index.LargeUsers, UserSize{Position: Position{User: user}, SizeBytes: sizeBytes})
+			index.LargeUsers = append(index.LargeUsers, UserSize{Position: ObjectAddress{User: user}, SizeBytes: sizeBytes})
 		}
 	}
 	slices.SortFunc(index.LargeUsers, func(a, b UserSize) int { return a.Position.compare(b.Position) })

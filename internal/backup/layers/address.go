@@ -12,34 +12,36 @@ import (
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
-// Position names an object of a user. A fence or config has the zero Object.
-type Position struct {
+// ObjectAddress names an object of a user. A fence or config has the zero Object.
+type ObjectAddress struct {
 	User   wire.StorageID
 	Object [storageapi.ObjectIDBytes]byte
 }
 
-func (p Position) compare(other Position) int {
+func (p ObjectAddress) compare(other ObjectAddress) int {
 	return cmp.Or(p.User.Compare(other.User), bytes.Compare(p.Object[:], other.Object[:]))
 }
 
-func (p Position) appendTo(buffer []byte) []byte {
+func (p ObjectAddress) appendTo(buffer []byte) []byte {
 	return append(append(buffer, p.User[:]...), p.Object[:]...)
 }
 
-func decodePosition(decoder *wire.Decoder) (p Position) {
+func decodeAddress(decoder *wire.Decoder) (p ObjectAddress) {
 	decoder.Fill(p.User[:])
 	decoder.Fill(p.Object[:])
 	return p
 }
 
 // MarshalText returns the user and the object in hexadecimal.
-func (p Position) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, p.appendTo(nil)), nil }
+func (p ObjectAddress) MarshalText() ([]byte, error) {
+	return hex.AppendEncode(nil, p.appendTo(nil)), nil
+}
 
 // UnmarshalText decodes the output of MarshalText.
-func (p *Position) UnmarshalText(text []byte) error {
+func (p *ObjectAddress) UnmarshalText(text []byte) error {
 	decoded, err := hex.AppendDecode(nil, text)
 	decoder := wire.NewDecoder(decoded)
-	*p = decodePosition(decoder)
+	*p = decodeAddress(decoder)
 	return cmp.Or(err, decoder.Finish())
 }
 
@@ -64,9 +66,9 @@ func coverRanges(a, b wire.Range) wire.Range {
 	return a
 }
 
-// getLastPosition returns the highest position of users.
-func getLastPosition(users wire.Range) Position {
-	last := Position{User: users.End, Object: [storageapi.ObjectIDBytes]byte(bytes.Repeat([]byte{0xff}, storageapi.ObjectIDBytes))}
+// getLastAddress returns the highest address of users.
+func getLastAddress(users wire.Range) ObjectAddress {
+	last := ObjectAddress{User: users.End, Object: [storageapi.ObjectIDBytes]byte(bytes.Repeat([]byte{0xff}, storageapi.ObjectIDBytes))}
 	for index := range slices.Backward(last.User[:]) {
 		if last.User[index]--; last.User[index] != 0xff {
 			break
