@@ -21,9 +21,9 @@ const (
 	punchStepBytes = 4 << 20
 	// A restart scans at most maxUnindexedBytes of each replica.
 	maxUnindexedBytes = 256 << 20
-	// An index is rewritten after minCheckpointChanges, and once 1/checkpointDivisor of its chunks have changed.
-	minCheckpointChanges = 256
-	checkpointDivisor    = 8
+	// An index is rewritten after minSnapshotChanges, and once 1/snapshotDivisor of its chunks have changed.
+	minSnapshotChanges = 256
+	snapshotDivisor    = 8
 	// sizeChecksPerPass is the number of files whose existence and size each periodic pass checks.
 	sizeChecksPerPass = 4
 )
@@ -67,7 +67,7 @@ func (r *replica) maintain(isPeriodic, isSizeCheckDue bool) error {
 			return err
 		}
 	}
-	if r.isCheckpointDue() {
+	if r.isSnapshotDue() {
 		return r.storeIndex()
 	}
 	return nil
@@ -136,9 +136,9 @@ func (r *replica) discardUploads(uploads []blobapi.UploadID) error {
 	return file.Sync() // A journaling filesystem reuses freed blocks only after a commit.
 }
 
-func (r *replica) isCheckpointDue() bool {
+func (r *replica) isSnapshotDue() bool {
 	endOffset, changeCount := r.state.GetProgress()
-	unindexedBytes, changeCount := endOffset-r.checkpointOffset, changeCount-r.checkpointChangeCount
+	unindexedBytes, changeCount := endOffset-r.snapshotOffset, changeCount-r.snapshotChangeCount
 	// A start does not scan what the index covers, so it would never find the records behind an unreadable sector.
 	if (unindexedBytes == 0 && changeCount == 0) || r.checkIndexComplete() != nil {
 		return false
@@ -146,7 +146,7 @@ func (r *replica) isCheckpointDue() bool {
 	report := r.state.GetReport()
 	isFinal := !r.getAssignment().Volume.IsWritable() && r.writer.isIdleFor(maintenanceInterval)
 	return unindexedBytes >= maxUnindexedBytes || (isFinal && unindexedBytes > 0) || report.DamagedCount > 0 ||
-		changeCount >= max(minCheckpointChanges, int64(report.ChunkCount)/checkpointDivisor)
+		changeCount >= max(minSnapshotChanges, int64(report.ChunkCount)/snapshotDivisor)
 }
 
 // storeIndex first syncs the holes, because the index no longer lists them as garbage.
@@ -156,8 +156,8 @@ func (r *replica) storeIndex() error {
 		return err
 	}
 	_, changeCount := r.state.GetProgress()
-	checkpoint := r.state.TakeCheckpoint()
-	encoded := encodeIndex(r.volume, checkpoint)
+	snapshot := r.state.TakeIndexSnapshot()
+	encoded := encodeIndex(r.volume, snapshot)
 	err = r.disk.scheduler.Run(r.disk.ctx, iosched.Reclaim, len(encoded), func() error {
 		if err := file.Sync(); err != nil {
 			return err
@@ -165,7 +165,7 @@ func (r *replica) storeIndex() error {
 		return durable.ReplaceFile(r.disk.filesystem, r.getPath(indexSuffix), encoded)
 	})
 	if err == nil {
-		r.checkpointOffset, r.checkpointChangeCount = checkpoint.EndOffset, changeCount
+		r.snapshotOffset, r.snapshotChangeCount = snapshot.EndOffset, changeCount
 	}
 	return errors.Join(err, file.Close())
 }

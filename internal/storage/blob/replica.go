@@ -39,11 +39,11 @@ type replica struct {
 	loadOnce sync.Once
 	loaded   chan struct{}
 	writer   writer
-	// filesMutex orders reclamation, checkpoints and the removal of the files.
+	// filesMutex orders reclamation, index snapshots and the removal of the files.
 	filesMutex sync.Mutex
 	isRemoved  atomic.Bool
-	// checkpointOffset and checkpointChangeCount are the progress that the stored index covers.
-	checkpointOffset, checkpointChangeCount int64
+	// snapshotOffset and snapshotChangeCount are the progress that the stored index covers.
+	snapshotOffset, snapshotChangeCount int64
 	// isVerificationDue is set once damage was found, which is rarely confined to one chunk.
 	isVerificationDue  atomic.Bool
 	task               task
@@ -106,7 +106,7 @@ func (r *replica) load() error {
 	if err != nil {
 		return err
 	}
-	checkpoint, err := decodeIndex(r.volume, encodedIndex)
+	snapshot, err := decodeIndex(r.volume, encodedIndex)
 	if err != nil && encodedIndex != nil {
 		r.disk.logger.Warn("rebuilding a damaged index from its volume", "error", err)
 		r.disk.metrics.rebuiltIndexes.Inc()
@@ -119,18 +119,18 @@ func (r *replica) load() error {
 	if err != nil {
 		return err
 	}
-	unindexed := protocol.Range{Start: checkpoint.EndOffset, End: sizeBytes}
+	unindexed := protocol.Range{Start: snapshot.EndOffset, End: sizeBytes}
 	tail, unreadable, err := r.scanRange(unindexed)
 	if err != nil {
 		return err
 	}
 	r.readErrors.setGaps(findGaps(unindexed, tail, unreadable))
-	if slices.ContainsFunc(checkpoint.Entries, func(entry protocol.Entry) bool { return entry.State == blobapi.ChunkDamaged }) {
+	if slices.ContainsFunc(snapshot.Entries, func(entry protocol.Entry) bool { return entry.State == blobapi.ChunkDamaged }) {
 		r.readErrors.recordFailure() // The index does not say whether a read error was the cause.
 	}
-	r.checkpointOffset = checkpoint.EndOffset
-	r.state.Restore(checkpoint)
-	r.markTruncated(sizeBytes, checkpoint.EndOffset)
+	r.snapshotOffset = snapshot.EndOffset
+	r.state.Restore(snapshot)
+	r.markTruncated(sizeBytes, snapshot.EndOffset)
 	r.state.SkipTo(sizeBytes)
 	for _, entry := range tail {
 		// The last batch may be torn. It was then not acknowledged, and no peer need have its chunks.

@@ -7,40 +7,40 @@ import (
 	"github.com/harbornote/shredstore/internal/api/blobapi"
 )
 
-// Checkpoint describes a replica's file up to EndOffset. Deletions are not part of it.
-type Checkpoint struct {
+// IndexSnapshot describes a replica's file up to EndOffset. Deletions are not part of it.
+type IndexSnapshot struct {
 	EndOffset int64
 	// Entries are sorted by chunk ID.
 	Entries []Entry
 	Garbage []Range
 }
 
-// Restore fills an empty replica, and keeps the slices of checkpoint.
-func (r *Replica) Restore(checkpoint Checkpoint) {
+// Restore fills an empty replica, and keeps the slices of snapshot.
+func (r *Replica) Restore(snapshot IndexSnapshot) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.endOffset, r.garbage = checkpoint.EndOffset, checkpoint.Garbage
-	r.index.load(checkpoint.Entries)
+	r.endOffset, r.garbage = snapshot.EndOffset, snapshot.Garbage
+	r.index.load(snapshot.Entries)
 }
 
-// TakeCheckpoint returns a copy of the replica's chunks.
-func (r *Replica) TakeCheckpoint() Checkpoint {
+// TakeIndexSnapshot returns a copy of the replica's chunks.
+func (r *Replica) TakeIndexSnapshot() IndexSnapshot {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	checkpoint := Checkpoint{EndOffset: r.endOffset, Garbage: slices.Clone(r.garbage), Entries: make([]Entry, 0, r.index.intactCount+r.index.damagedCount)}
+	snapshot := IndexSnapshot{EndOffset: r.endOffset, Garbage: slices.Clone(r.garbage), Entries: make([]Entry, 0, r.index.intactCount+r.index.damagedCount)}
 	for _, bucket := range &r.index.buckets {
 		for _, entry := range bucket {
 			if entry.State != blobapi.ChunkDeleted {
-				checkpoint.Entries = append(checkpoint.Entries, entry)
+				snapshot.Entries = append(snapshot.Entries, entry)
 			}
 		}
 	}
-	return checkpoint
+	return snapshot
 }
 
 // ListChunksFrom returns the chunks whose records start at or after offset, in the file's order.
 func (r *Replica) ListChunksFrom(offset int64) []Entry {
-	entries := slices.DeleteFunc(r.TakeCheckpoint().Entries, func(entry Entry) bool { return entry.Offset < offset })
+	entries := slices.DeleteFunc(r.TakeIndexSnapshot().Entries, func(entry Entry) bool { return entry.Offset < offset })
 	sortByOffset(entries)
 	return entries
 }

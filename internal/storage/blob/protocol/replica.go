@@ -121,7 +121,7 @@ func (r *Replica) FindNextUpload(after blobapi.UploadID) Entry {
 }
 
 // AddChunk enters a synced record, in the order of offsets. An intact record supersedes an
-// earlier one of its chunk, whose range may have been freed since the last checkpoint.
+// earlier one of its chunk, whose range may have been freed since the last index snapshot.
 func (r *Replica) AddChunk(entry Entry) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
