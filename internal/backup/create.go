@@ -12,8 +12,8 @@ import (
 	"github.com/harbornote/shredstore/internal/backup/layers"
 )
 
-// lastCheckpointTimeout bounds the wait for the checkpoint of a job that has failed.
-const lastCheckpointTimeout = 10 * time.Second
+// lastProgressManifestTimeout bounds the wait for the progress manifest of a job that has failed.
+const lastProgressManifestTimeout = 10 * time.Second
 
 func (r *jobRun) createBackup(ctx context.Context) error {
 	c := &creation{jobRun: r, damage: r.job.Damage, isVersion3: r.Cluster.GetClusterVersion() >= wire.ClusterVersion3}
@@ -26,7 +26,7 @@ func (r *jobRun) createBackup(ctx context.Context) error {
 	if err := c.checkBase(ctx); err != nil {
 		return err
 	}
-	err := r.runWhileSaving(ctx, c.saveCheckpoint, func() error { return c.copyUsers(ctx) })
+	err := r.runWhileSaving(ctx, c.saveProgressManifest, func() error { return c.copyUsers(ctx) })
 	manifest := c.buildManifest(false)
 	if err == nil && c.failure != nil {
 		err = c.carryOver(ctx, manifest)
@@ -35,13 +35,13 @@ func (r *jobRun) createBackup(ctx context.Context) error {
 		err = r.completeBackup(ctx, manifest)
 	}
 	if err == nil {
-		_ = r.Files.Delete(ctx, checkpointName) // A checkpoint that remains is ignored.
+		_ = r.Files.Delete(ctx, progressManifestName) // A progress manifest that remains is ignored.
 		return c.reportPartial(manifest)
 	}
 	if ctx.Err() == nil || errors.Is(context.Cause(ctx), ErrCanceled) {
-		saveContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), lastCheckpointTimeout)
+		saveContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), lastProgressManifestTimeout)
 		defer cancel()
-		_ = c.saveCheckpoint(saveContext) // The next backup otherwise continues from an earlier one.
+		_ = c.saveProgressManifest(saveContext) // The next backup otherwise continues from an earlier one.
 	}
 	return err
 }
@@ -75,7 +75,7 @@ func newReadBackError(err error) error {
 // creation writes a backup of format 2.
 type creation struct {
 	*jobRun
-	// base is the newest manifest or checkpoint. It has no entries in a new repository.
+	// base is the newest manifest or progress manifest. It has no entries in a new repository.
 	base                   *Manifest
 	earlierIDs, format1IDs []string
 	// baseCopyID is a backup that is no newer than the data of base, apart from carried data.
@@ -107,7 +107,7 @@ func (c *creation) loadBase(ctx context.Context) error {
 		}
 	}
 	newest := findNewestManifest(backups)
-	if c.base, err = c.readCheckpoint(ctx, newest); c.base == nil {
+	if c.base, err = c.readProgressManifest(ctx, newest); c.base == nil {
 		c.base = newest
 	}
 	if c.base == nil {
@@ -118,7 +118,7 @@ func (c *creation) loadBase(ctx context.Context) error {
 }
 
 // checkBase finds the missing files of the base, so that the new backup depends on none.
-// It then continues from the checkpoint, if that is this job's.
+// It then continues from the progress manifest, if that is this job's.
 func (c *creation) checkBase(ctx context.Context) error {
 	if manifests := []*Manifest{c.base}; len(c.base.Entries) > 0 {
 		tasks := newInspections(TaskCheckFiles, manifests, countPrefixDigits(manifests), []wire.Range{{}})
@@ -180,16 +180,16 @@ func (c *creation) copyUsers(ctx context.Context) error {
 	})
 }
 
-// buildManifest describes the users that are done, and in a checkpoint all others as in the base.
-func (c *creation) buildManifest(isCheckpoint bool) *Manifest {
+// buildManifest describes the users that are done, and in a progress manifest all others as in the base.
+func (c *creation) buildManifest(isUnfinished bool) *Manifest {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	manifest := &Manifest{
 		ID: c.job.ID, ClusterID: c.Settings.ClusterID, WrittenBytes: c.state.Result.WrittenBytes, LostObjects: c.state.Result.DamagedObjects,
 		EarlierIDs: c.earlierIDs, Format1IDs: c.format1IDs,
 	}
-	if isCheckpoint {
-		manifest.IsCheckpoint, manifest.Done = true, c.state.Done
+	if isUnfinished {
+		manifest.IsUnfinished, manifest.Done = true, c.state.Done
 		manifest.Entries = layers.ClipEntries(c.base.Entries, wire.Range{}.ListGaps(c.state.Done)...)
 	}
 	for _, entry := range c.entries {
@@ -200,9 +200,9 @@ func (c *creation) buildManifest(isCheckpoint bool) *Manifest {
 	return manifest
 }
 
-func (c *creation) saveCheckpoint(ctx context.Context) error {
-	if checkpoint := c.buildManifest(true); len(checkpoint.Done) > 0 {
-		return c.writeManifest(ctx, checkpoint)
+func (c *creation) saveProgressManifest(ctx context.Context) error {
+	if progressManifest := c.buildManifest(true); len(progressManifest.Done) > 0 {
+		return c.writeManifest(ctx, progressManifest)
 	}
 	return nil
 }

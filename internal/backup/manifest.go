@@ -22,16 +22,16 @@ import (
 
 const (
 	// idLayout formats a job's submission time as its ID. IDs sort by time.
-	idLayout         = "20060102T150405.000Z"
-	manifestPrefix   = "backups/"
-	documentSuffix   = ".json"
-	checkpointName   = "checkpoint.json"
-	manifestTagLabel = "backup manifest"
+	idLayout             = "20060102T150405.000Z"
+	manifestPrefix       = "backups/"
+	documentSuffix       = ".json"
+	progressManifestName = "checkpoint.json"
+	manifestTagLabel     = "backup manifest"
 )
 
 var errForeignBackup = fmt.Errorf("each cluster needs its own repository: %w", wire.ErrCorrupt)
 
-// Manifest describes a finished backup, which it is written after, or the checkpoint
+// Manifest describes a finished backup, which it is written after, or the progress manifest
 // of an unfinished one.
 type Manifest struct {
 	ID           string         `json:"id"`
@@ -42,9 +42,9 @@ type Manifest struct {
 	LostObjects uint64 `json:"lost_objects,omitempty"`
 	// Entries are sorted. Those of a finished backup cover every storage ID.
 	Entries []layers.Entry `json:"entries,omitempty"`
-	// IsCheckpoint means that only the users of Done have been copied. The other
+	// IsUnfinished means that only the users of Done have been copied. The other
 	// entries are those of the previous backup.
-	IsCheckpoint bool         `json:"checkpoint,omitempty"`
+	IsUnfinished bool         `json:"checkpoint,omitempty"`
 	Done         []wire.Range `json:"done,omitempty"`
 	// EarlierIDs lists the backups that existed before this one, because a listing may omit some.
 	EarlierIDs []string `json:"earlier_ids,omitempty"`

@@ -12,9 +12,9 @@ import (
 )
 
 // pruneBackups deletes the expired manifests, and then every file that no remaining
-// backup or checkpoint needs. It writes nothing, so it works in a full repository.
+// backup or progress manifest needs. It writes nothing, so it works in a full repository.
 //
-// A later backup reuses files only through the manifests and the checkpoint that are
+// A later backup reuses files only through the manifests and the progress manifest that are
 // kept here, and writes new ones under its own ID. So a prune is harmless even if it
 // continues on a deposed leader or a paused node.
 func (r *jobRun) pruneBackups(ctx context.Context) error {
@@ -23,7 +23,7 @@ func (r *jobRun) pruneBackups(ctx context.Context) error {
 		return err
 	}
 	expired, kept := r.selectExpired(backups)
-	checkpoint, err := r.readCheckpoint(ctx, findNewestManifest(backups))
+	progressManifest, err := r.readProgressManifest(ctx, findNewestManifest(backups))
 	if err == nil {
 		err = r.checkEvidence(backups, kept)
 	}
@@ -41,8 +41,8 @@ func (r *jobRun) pruneBackups(ctx context.Context) error {
 			manifests = append(manifests, stored.Manifest)
 		}
 	}
-	if checkpoint != nil {
-		manifests = slices.Insert(manifests, 0, checkpoint)
+	if progressManifest != nil {
+		manifests = slices.Insert(manifests, 0, progressManifest)
 	}
 	if len(manifests) > 0 {
 		tasks := newInspections(TaskPruneFiles, manifests, countPrefixDigits(manifests), []wire.Range{{}})

@@ -65,7 +65,7 @@ func (s *Store) readBackup(ctx context.Context, id string) (storedBackup, error)
 	stored := storedBackup{id: id}
 	damagedNames, err := layers.ReadDuplicated(ctx, s.Files, formatManifestName(id), true, func(name string, encoded []byte) error {
 		manifest, err := s.decodeManifest(ctx, name, encoded)
-		if err == nil && (manifest.ID != id || manifest.IsCheckpoint || (manifest.IsFormat1() && name != formatManifestName(id))) {
+		if err == nil && (manifest.ID != id || manifest.IsUnfinished || (manifest.IsFormat1() && name != formatManifestName(id))) {
 			err = fmt.Errorf("file %s is not the manifest of backup %s: %w", name, id, wire.ErrCorrupt)
 		}
 		if err == nil && (stored.Manifest == nil || stored.IsFormat1()) {
@@ -189,8 +189,8 @@ func (s *Store) writeManifest(ctx context.Context, manifest *Manifest) error {
 	switch {
 	case err != nil:
 		return err
-	case manifest.IsCheckpoint:
-		return s.Files.Put(ctx, checkpointName, encoded)
+	case manifest.IsUnfinished:
+		return s.Files.Put(ctx, progressManifestName, encoded)
 	case manifest.IsFormat1():
 		return s.Files.Put(ctx, formatManifestName(manifest.ID), encoded)
 	default:
@@ -198,17 +198,17 @@ func (s *Store) writeManifest(ctx context.Context, manifest *Manifest) error {
 	}
 }
 
-// readCheckpoint returns nil unless there is an intact checkpoint of a job after newest,
+// readProgressManifest returns nil unless there is an intact progress manifest of a job after newest,
 // which may be nil.
-func (s *Store) readCheckpoint(ctx context.Context, newest *Manifest) (checkpoint *Manifest, _ error) {
-	encoded, err := s.Files.Get(ctx, checkpointName)
+func (s *Store) readProgressManifest(ctx context.Context, newest *Manifest) (progressManifest *Manifest, _ error) {
+	encoded, err := s.Files.Get(ctx, progressManifestName)
 	if err == nil {
-		checkpoint, err = s.decodeManifest(ctx, checkpointName, encoded)
+		progressManifest, err = s.decodeManifest(ctx, progressManifestName, encoded)
 	}
-	if layers.IsDamage(err) || (err == nil && (!checkpoint.IsCheckpoint || checkpoint.IsFormat1() || (newest != nil && checkpoint.ID <= newest.ID))) {
+	if layers.IsDamage(err) || (err == nil && (!progressManifest.IsUnfinished || progressManifest.IsFormat1() || (newest != nil && progressManifest.ID <= newest.ID))) {
 		return nil, nil
 	}
-	return checkpoint, err
+	return progressManifest, err
 }
 
 // AdoptRepository prepares location to receive the backups of a cluster. It refuses a
