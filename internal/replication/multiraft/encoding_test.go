@@ -40,7 +40,7 @@ func FuzzDecodeMessage(f *testing.F) {
 func FuzzReplayRecords(f *testing.F) {
 	state := appendRecord(nil, &record{kind: recordReset, state: groupState{replica: 1, base: bootstrapPosition}})
 	entries := appendRecord(nil, &record{kind: recordEntries, hardState: raftpb.HardState{Term: 3, Commit: 2}, entries: newSampleEntries(f)})
-	truncation := appendRecord(nil, &record{kind: recordState, state: groupState{replica: 1, base: logPosition{Term: 3, Index: 2}}})
+	truncation := appendRecord(nil, &record{kind: recordState, state: groupState{replica: 1, base: entryID{Term: 3, Index: 2}}})
 	f.Add(state, entries, truncation)
 	f.Add(entries, entries, state)
 	f.Fuzz(func(t *testing.T, first, second, third []byte) {

@@ -14,7 +14,7 @@ import (
 // bootstrapPosition is the base of a new group. It stands for the empty state
 // machine, so a replica that joins later always starts from a snapshot, which
 // tells it the membership.
-var bootstrapPosition = logPosition{Term: 1, Index: 1}
+var bootstrapPosition = entryID{Term: 1, Index: 1}
 
 // recordStore is the part of wal.Log that a replica uses.
 type recordStore interface {
@@ -102,7 +102,7 @@ func (s groupLogSet) prepareLog(config GroupConfig, store recordStore, notifySyn
 	if isBootstrap {
 		// An empty replica may have voted already.
 		log.hardState.Term, log.hardState.Commit = max(log.hardState.Term, origin.Term), origin.Index
-		state.base, state.baseMembership = logPosition{Term: origin.Term, Index: origin.Index}, newMembership(origin.Voters, nil)
+		state.base, state.baseMembership = entryID{Term: origin.Term, Index: origin.Index}, newMembership(origin.Voters, nil)
 		state.baseMembership.Index = origin.Index
 	}
 	if isBootstrap || log.isRemoved {
@@ -213,17 +213,17 @@ func (l *groupLog) isEmpty() bool { return l.base.Index == 0 }
 
 func (l *groupLog) getLastIndex() uint64 { return l.firstIndex + uint64(len(l.slots)) - 1 }
 
-func (l *groupLog) getLastPosition() logPosition { return l.getPosition(l.getLastIndex()) }
+func (l *groupLog) getLastPosition() entryID { return l.getPosition(l.getLastIndex()) }
 
 // getPosition requires base.Index <= index <= getLastIndex().
-func (l *groupLog) getPosition(index uint64) logPosition {
+func (l *groupLog) getPosition(index uint64) entryID {
 	if index == l.base.Index {
 		return l.base
 	}
-	return logPosition{Term: l.getSlot(index).term, Index: index}
+	return entryID{Term: l.getSlot(index).term, Index: index}
 }
 
-func (l *groupLog) contains(position logPosition) bool {
+func (l *groupLog) contains(position entryID) bool {
 	return position.Index >= l.base.Index && position.Index <= l.getLastIndex() && l.getPosition(position.Index) == position
 }
 

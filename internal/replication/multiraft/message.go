@@ -76,10 +76,10 @@ func (m *message) hasFlag(flag messageFlags) bool { return m.flags&flag != 0 }
 
 func (m *message) getSender() wire.ReplicaID { return wire.ReplicaID(m.From) }
 
-func (m *message) getLogPosition() logPosition { return logPosition{Term: m.LogTerm, Index: m.Index} }
+func (m *message) getLogPosition() entryID { return entryID{Term: m.LogTerm, Index: m.Index} }
 
-func (m *message) getCommitPosition() logPosition {
-	return logPosition{Term: m.commitTerm, Index: m.Commit}
+func (m *message) getCommitPosition() entryID {
+	return entryID{Term: m.commitTerm, Index: m.Commit}
 }
 
 // expectsAnswer reports whether a running recipient normally responds.

@@ -10,14 +10,14 @@ import (
 	"github.com/harbornote/shredstore/internal/replication/wal"
 )
 
-// logPosition identifies an entry.
-type logPosition struct {
+// entryID identifies an entry.
+type entryID struct {
 	Term  uint64 `json:"term"`
 	Index uint64 `json:"index"`
 }
 
 // isBehind is Raft's order of how up to date two logs are.
-func (p logPosition) isBehind(other logPosition) bool {
+func (p entryID) isBehind(other entryID) bool {
 	return p.Term < other.Term || p.Term == other.Term && p.Index < other.Index
 }
 
@@ -25,11 +25,11 @@ func (p logPosition) isBehind(other logPosition) bool {
 type groupState struct {
 	replica wire.ReplicaID
 	// base is the entry that precedes the first one in the log.
-	base           logPosition
+	base           entryID
 	baseMembership Membership
 	// voteFloor is the last entry that the replica had when it was removed. If
 	// it joins again, it must not vote as though it never had that entry.
-	voteFloor logPosition
+	voteFloor entryID
 	// isRestoring means that the state machine is invalid until a snapshot has
 	// been installed.
 	isRestoring bool
@@ -91,8 +91,8 @@ func decodeRecord(data []byte) (r record, err error) {
 	case recordState, recordReset:
 		r.state = groupState{
 			replica:        wire.ReplicaID(decoder.Uvarint()),
-			base:           logPosition{Term: decoder.Uvarint(), Index: decoder.Uvarint()},
-			voteFloor:      logPosition{Term: decoder.Uvarint(), Index: decoder.Uvarint()},
+			base:           entryID{Term: decoder.Uvarint(), Index: decoder.Uvarint()},
+			voteFloor:      entryID{Term: decoder.Uvarint(), Index: decoder.Uvarint()},
 			baseMembership: decodeMembership(decoder),
 			isRestoring:    decoder.Bool(),
 			isRemoved:      decoder.Bool(),

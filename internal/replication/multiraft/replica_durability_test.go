@@ -53,7 +53,7 @@ func TestIncrementalSnapshotRetainsUnflushedEntries(t *testing.T) {
 	s.checkConvergence()
 	r := followers[0].replica
 	term, appliedIndex := r.raftStatus.Term, r.appliedIndex
-	offer := snapshotOffer{Leader: leader.id, Term: term, Position: logPosition{Term: term, Index: appliedIndex + 100}}
+	offer := snapshotOffer{Leader: leader.id, Term: term, Position: entryID{Term: term, Index: appliedIndex + 100}}
 	r.acceptSnapshot(offer, func(_ uint64, err error) { s.requireNoError(err) })
 
 	limit := getSimulatedAddress(len(followers[0].store.records)).Segment + 1

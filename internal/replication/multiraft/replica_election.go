@@ -162,7 +162,7 @@ func (r *replica) receiveVoteRequest(m *message) {
 
 // outranks keeps two pre-candidates with equal logs from granting each other's
 // requests and then splitting the vote.
-func (r *replica) outranks(candidate wire.ReplicaID, position logPosition) bool {
+func (r *replica) outranks(candidate wire.ReplicaID, position entryID) bool {
 	return r.raftStatus.RaftState == raft.StatePreCandidate && r.election.tieBreakCount < maxTieBreakCount &&
 		position == r.log.getLastPosition() && r.getPriority(r.id) < r.getPriority(candidate) && r.canCampaign()
 }

@@ -21,7 +21,7 @@ const (
 type recoveryState struct {
 	reports map[wire.ReplicaID]peerReport
 	// committed is the newest entry that any peer has reported as committed.
-	committed logPosition
+	committed entryID
 	// catchUpIndex is the first commit index that a leader has sent.
 	catchUpIndex uint64
 	// elapsedTicks counts the ticks without a leader.
@@ -31,7 +31,7 @@ type recoveryState struct {
 
 type peerReport struct {
 	// last is zero if the peer cannot lead.
-	last       logPosition
+	last       entryID
 	expiryTick int
 }
 
@@ -57,7 +57,7 @@ func (s *recoveryState) observeLeaderCommit(index uint64) {
 
 // canVoteFor reports whether a candidate whose log ends at position may get this
 // replica's vote, if Raft's own rules allow it.
-func (r *replica) canVoteFor(position logPosition) bool {
+func (r *replica) canVoteFor(position entryID) bool {
 	// A voter of a partition is empty if it has missed the split that created the
 	// group. It has acknowledged nothing, and the group may need its vote.
 	if r.log.isEmpty() && !isPartition(r.log.group) || position.isBehind(r.log.voteFloor) {

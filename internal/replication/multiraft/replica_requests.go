@@ -31,7 +31,7 @@ type readCallback func(index uint64, err error)
 // appendedProposal waits for its entry to be applied.
 type appendedProposal struct {
 	Proposal
-	position logPosition
+	position entryID
 }
 
 // readRound is the reads that share one confirmation of leadership.
@@ -106,7 +106,7 @@ func (r *replica) propose(proposals []Proposal) {
 	}
 	r.appendAsLeader(entries)
 	for index := range entries {
-		r.requests.proposals[firstAccepted+index].position = logPosition{Term: entries[index].Term, Index: entries[index].Index}
+		r.requests.proposals[firstAccepted+index].position = entryID{Term: entries[index].Term, Index: entries[index].Index}
 	}
 }
 
@@ -121,7 +121,7 @@ func (r *replica) appendAsLeader(entries []raftpb.Entry) {
 func (r *replica) attachProposals(batch []Entry) {
 	waiting := r.requests.proposals
 	for index := 0; index < len(batch) && len(waiting) > 0; index++ {
-		if entry := &batch[index]; waiting[0].position == (logPosition{Term: entry.Term, Index: entry.Index}) {
+		if entry := &batch[index]; waiting[0].position == (entryID{Term: entry.Term, Index: entry.Index}) {
 			entry.IsLocal, entry.Context = true, waiting[0].Context
 			waiting = waiting[1:]
 		}

@@ -15,11 +15,11 @@ type snapshotOffer struct {
 	Leader     wire.ReplicaID `json:"leader"`
 	Recipient  wire.ReplicaID `json:"recipient"`
 	Term       uint64         `json:"term"`
-	Position   logPosition    `json:"position"`
+	Position   entryID        `json:"position"`
 	Membership Membership     `json:"membership"`
 	// Range and Splits come from a RangeSnapshot.
-	Range  *wire.Range   `json:"range,omitempty"`
-	Splits []logPosition `json:"splits,omitempty"`
+	Range  *wire.Range `json:"range,omitempty"`
+	Splits []entryID   `json:"splits,omitempty"`
 }
 
 // requestSnapshot starts a transfer unless one runs or has just failed.
@@ -53,7 +53,7 @@ func (r *replica) openSnapshot(recipient wire.ReplicaID, term uint64) (Snapshot,
 	if ranged, hasRange := snapshot.(RangeSnapshot); hasRange {
 		offer.Range = new(ranged.GetRange())
 		for term, index := range ranged.ListSplits() {
-			offer.Splits = append(offer.Splits, logPosition{Term: term, Index: index})
+			offer.Splits = append(offer.Splits, entryID{Term: term, Index: index})
 		}
 	}
 	return snapshot, offer, nil

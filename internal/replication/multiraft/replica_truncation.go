@@ -65,7 +65,7 @@ func (r *replica) rewriteEntries() {
 	// by then keeps the location that the state machine has seen.
 	r.deferUntilSynced(pendingSync{callback: func() {
 		for offset, entry := range entries {
-			if entry.Index > r.appliedIndex && r.log.contains(logPosition{Term: entry.Term, Index: entry.Index}) &&
+			if entry.Index > r.appliedIndex && r.log.contains(entryID{Term: entry.Term, Index: entry.Index}) &&
 				r.log.getSlot(entry.Index).location.Segment < address.Segment {
 				*r.log.getSlot(entry.Index) = copies[offset]
 			}

@@ -27,7 +27,7 @@ func TestSnapshotRecipientFirstAppliesTheSplitsInItsLog(t *testing.T) {
 		split := follower.log.getLastPosition()
 		offer := snapshotOffer{
 			Group: s.group, Leader: leader.id, Recipient: follower.id, Term: split.Term, Membership: follower.membership,
-			Position: logPosition{Term: split.Term, Index: index + 100}, Splits: []logPosition{split, {Term: split.Term, Index: index + 50}},
+			Position: entryID{Term: split.Term, Index: index + 100}, Splits: []entryID{split, {Term: split.Term, Index: index + 50}},
 		}
 		followers[0].deliver(func(r *replica) { r.acceptSnapshot(offer, func(uint64, error) {}) })
 		if history := followers[0].machine.getHistory(); history[len(history)-1].Command != "split" || !follower.log.isRestoring {
