@@ -64,7 +64,7 @@ func TestErasureOfManyBatchesFailsOver(t *testing.T) {
 	}
 }
 
-func TestErasureRequestOutlastsTheRetryTimeoutWhileSlowedDown(t *testing.T) {
+func TestErasureRequestOutlivesTheRetryTimeoutWhileSlowedDown(t *testing.T) {
 	slowDown, server := &fixedResponse{statusCode: http.StatusServiceUnavailable, body: `{"code":"SlowDown"}`}, benchtest.NewServer()
 	cluster := newTestClient(t, client.Config{RetryTimeout: time.Nanosecond}, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if slowDown.requestCount.Load() < 3 {

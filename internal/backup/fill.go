@@ -52,7 +52,7 @@ func (r *jobRun) fillPartitions(ctx context.Context, manifest *Manifest, ranges 
 	return err
 }
 
-// finishTimeout bounds how long a job outlasts its cancellation or its leader's term.
+// finishTimeout bounds how long a job outlives its cancellation or its leader's term.
 const finishTimeout = 20 * time.Second
 
 // runForPartitions runs all at once, because each has users waiting, and lets none stop

@@ -16,7 +16,7 @@ const (
 	loadTimeConstant = 30 * time.Second
 	// minSustainedDuration is how long a load is observed before it splits or spreads partitions.
 	minSustainedDuration = 10 * time.Second
-	// usageLifetime outlasts a change of leader. An empty and idle partition is not reported.
+	// usageLifetime outlives a change of leader. An empty and idle partition is not reported.
 	usageLifetime = 30 * time.Second
 )
 

@@ -93,7 +93,7 @@ func (b *backend) runSweepPass(ctx context.Context, state adminapi.BucketDefault
 			return err
 		}
 		state, isOwner, err = b.swapDefaults(ctx, next)
-		// A page that outlasted its claim still counts, or no gateway might ever finish it.
+		// A page that outlived its claim still counts, or no gateway might ever finish it.
 		started.Revision, started.Sweep.ClaimedUntil = state.Revision, state.Sweep.ClaimedUntil
 		if next.Revision = state.Revision; err == nil && !isOwner && state == started {
 			state, isOwner, err = b.swapDefaults(ctx, next)

@@ -50,7 +50,7 @@ func (s *listingSource) scanBatches(since storageapi.Position) iter.Seq2[listing
 			})
 			close(batches)
 		}()
-		// The loop outlasts the scanners, which use the request.
+		// The loop outlives the scanners, which use the request.
 		for batch := range batches {
 			if !batch.yieldAndWipe(yield, nil) {
 				yield = nil

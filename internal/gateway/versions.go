@@ -32,7 +32,7 @@ func (r *userRequest) findVersion(object envelope.ObjectID, versionID string) (r
 		return record{}, err
 	}
 	// The version may move between the two reads. It did not if the current
-	// record is unchanged afterwards. Older versions can outlast an expired current one.
+	// record is unchanged afterwards. Older versions can outlive an expired current one.
 	for checkedRevision := storageapi.AnyRevision; current.revision != checkedRevision; {
 		if newest, older := current.listVersions(); newest.exists() && newest.VersionID == id {
 			return newest, nil

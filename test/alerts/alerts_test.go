@@ -14,7 +14,7 @@ import (
 
 const (
 	rulesPath = "../../deploy/prometheus/alerts.yml"
-	// sampleCount samples, one a minute, outlast the longest `for` of a rule.
+	// sampleCount samples, one a minute, outlive the longest `for` of a rule.
 	sampleCount    = 1500
 	requestsSeries = `shredstore_s3_request_duration_seconds_count{instance="gateway-1",status="%d"}`
 )

@@ -87,7 +87,7 @@ func TestBackupResumesAfterNodeFailures(t *testing.T) {
 	t.Parallel()
 	d := startDataset(t, "", 16)
 	d.putPhotos(d.userIDs)
-	// At this rate the job outlasts its first progress report.
+	// At this rate the job outlives its first progress report.
 	d.RunCLI("policy", "--backup-bytes-per-second", fmt.Sprint(1<<20))
 	status, err := d.Client.GetStatus(t.Context())
 	harness.RequireNoError(t, err)

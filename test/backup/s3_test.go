@@ -42,7 +42,7 @@ func TestS3RepositoryMeetsContractDespiteResets(t *testing.T) {
 	}
 }
 
-func TestS3RepositoryOutlastsStallsAndThrottling(t *testing.T) {
+func TestS3RepositoryToleratesStallsAndThrottling(t *testing.T) {
 	t.Parallel()
 	proxy := startS3Proxy(t)
 	files, err := repository.Open(proxy.location)

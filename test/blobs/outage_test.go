@@ -11,7 +11,7 @@ import (
 	"github.com/harbornote/shredstore/test/harness"
 )
 
-func TestUploadsOutlastAShortPauseOfAMajority(t *testing.T) {
+func TestUploadsTolerateAShortPauseOfAMajority(t *testing.T) {
 	t.Parallel()
 	a := startAlbum(t, harness.Options{}, func(*harness.Cluster) {})
 	a.storePhotos(2)

@@ -13,7 +13,7 @@ import (
 )
 
 // Pin postpones the deletion of the blobs that were live in a partition when it was
-// taken. It is replicated, so it outlasts a change of leader, and both halves of a
+// taken. It is replicated, so it outlives a change of leader, and both halves of a
 // split inherit it. It expires if its holder stops for the nodes' upload timeout.
 type Pin struct {
 	client       *Client

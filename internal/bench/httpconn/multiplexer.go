@@ -195,7 +195,7 @@ func (m *Multiplexer) takeSpareBuffer() (buffer []byte) {
 
 func (m *Multiplexer) finishRequest(index int, response Response, err error) {
 	s := &m.sockets[index]
-	// Only Poll takes a spare buffer, so the response outlasts the handler.
+	// Only Poll takes a spare buffer, so the response outlives the handler.
 	if s.received != nil && len(m.spareBuffers) < maxSpareBuffers {
 		m.spareBuffers = append(m.spareBuffers, s.received[:0])
 	}

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// failureLifetime is how long a node that gave no answer is avoided. It outlasts an
+	// failureLifetime is how long a node that gave no answer is avoided. It outlives an
 	// election, during which the node's followers still name it as their leader.
 	failureLifetime = 600 * time.Millisecond
 

@@ -50,7 +50,7 @@ func TestUploadIsDeadOnlyWithEvidence(t *testing.T) {
 	f.update(func(transaction Transaction, revision uint64) { transaction.Fence(fenced, revision) })
 	f.expectDeadUploads(overwritten, deleted, erased)
 
-	// The deletions outlast the purging of old tombstones and of the fenced user's records.
+	// The deletions outlive the purging of old tombstones and of the fenced user's records.
 	for number := range minRetainedTombstones + 2 {
 		f.put(user, newKey(10+number), nil)
 	}

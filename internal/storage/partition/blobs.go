@@ -102,7 +102,7 @@ func (r *replica) openPinnedView(ctx context.Context) (_ *pinnedView, err error)
 	return v, nil
 }
 
-// pinRenewalsPerTimeout lets a pin outlast several failed renewals.
+// pinRenewalsPerTimeout lets a pin outlive several failed renewals.
 const pinRenewalsPerTimeout = 10
 
 func (v *pinnedView) Close() {

@@ -68,7 +68,7 @@ func TestHoldRetainsReplacedRecordsUntilItsRelease(t *testing.T) {
 	c.commit(newPut(other, newKey(1), []byte("not held")))
 	c.commit(newDelete(other, newKey(1)))
 
-	// The hold and what it retained outlast compaction, deletions and snapshots.
+	// The hold and what it retained outlive compaction, deletions and snapshots.
 	c.retireLog()
 	c.waitForDeletionRound()
 	c.changeVoters(c.startNewNode(), c.startNewNode(), c.startNewNode())

@@ -80,7 +80,7 @@ func (w *world) runFor(duration time.Duration) {
 	}
 }
 
-// drawDelay is usually short, and sometimes outlasts several decisions of the controller.
+// drawDelay is usually short, and sometimes outlives several decisions of the controller.
 func (w *world) drawDelay() time.Duration {
 	if w.drawFault(0.06) {
 		return w.drawDuration(15 * time.Second)
