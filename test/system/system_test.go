@@ -21,7 +21,8 @@ import (
 )
 
 var (
-	seedList        = flag.String("seeds", "1-3", "seeds to run, such as 7,100-199")
+	// The default seeds were chosen to cover the most kinds of steps in the least time.
+	seedList        = flag.String("seeds", "57,62,141", "seeds to run, such as 7,100-199")
 	stepCount       = flag.Int("steps", 70, "steps of each seed")
 	sourceDirectory = flag.String("source", "../..", "source tree to test; steps that it has no command for are left out")
 	executablePath  = flag.String("executable", "", "absolute path that keeps the built binary; an existing file is reused")
