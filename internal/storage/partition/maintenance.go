@@ -9,7 +9,7 @@ import (
 const (
 	maxMaintenancePeriod = 500 * time.Millisecond
 	// leaderEntryBudget is the number of index entries that the leaders of an idle node may
-	// scan in each ReclaimInterval, which takes about 2% of a core.
+	// scan in each ReclaimInterval, which takes about a second.
 	leaderEntryBudget     = 1_500_000
 	maxConcurrentSearches = 4
 )
