@@ -36,7 +36,7 @@ type rescheduler struct {
 	bucket  string
 	ctx     context.Context
 	workers errgroup.Group
-	// markerKeys are the records that are or become current delete markers.
+	// markerKeys are the current records that must be read again, after all other records.
 	markerKeys []envelope.RecordKey
 }
 
@@ -76,30 +76,74 @@ func (s *rescheduler) reschedulePage(r *userRequest, page *storageapi.ScanResult
 	if err != nil {
 		return err
 	}
-	var changed []record
-	for index := range page.Records {
+	var versions, markers []record
+	// The records of the page's last object may continue on the next page.
+	older := olderVersions{isUnknown: page.More, expiresAt: 1}
+	for index := range slices.Backward(page.Records) {
 		version, err := r.openScannedRecord(&page.Records[index])
 		if err != nil {
 			return err
 		}
+		if index < len(page.Records)-1 && version.key.Object != older.object {
+			older = olderVersions{expiresAt: 1}
+		}
 		needsTags := version.isVersion() && rules.dependsOnTags(&version.Summary)
+		isLive := rules.updateExpiry(&version, time.Now().Unix())
+		older.addRecord(&version, needsTags)
+		needsScan := false
+		if isLive && version.hasMarker() {
+			earliest := rules.getEarliestMarkerExpiry(&version)
+			version.expiry.At, needsScan = older.getMarkerExpiry(earliest), older.isUnknown && earliest != 0
+		}
+		needsRead := needsTags || needsScan || !r.storage.StoresRuleGenerations()
 		switch {
-		case !rules.updateExpiry(&version, time.Now().Unix()):
-		case version.hasMarker() && (rules.getEarliestMarkerExpiry(&version) != 0 || version.storedExpiry.At != 0),
-			needsTags && version.key.Kind == envelope.KindCurrent:
+		case !isLive, !needsTags && !needsScan && !rules.needsRewrite(&version):
+		case needsRead && version.key.Kind == envelope.KindCurrent:
 			s.markerKeys = append(s.markerKeys, version.key)
-		case !needsTags && !rules.needsRewrite(&version):
-		case needsTags || !r.storage.StoresRuleGenerations():
+		case needsRead:
 			s.startRecord(version.key)
+		case version.hasMarker():
+			markers = append(markers, version)
 		default:
-			version.Record = envelope.Record{}
-			changed = append(changed, version)
+			versions = append(versions, version)
 		}
 	}
+	if err := s.storeExpiries(rules, versions); err != nil {
+		return err
+	}
+	return s.storeExpiries(rules, markers)
+}
+
+// storeExpiries returns once every worker has ended.
+func (s *rescheduler) storeExpiries(rules expiryRules, changed []record) error {
 	for versions := range slices.Chunk(changed, maxExpiryChangesPerCommit) {
 		s.startWorker(func(r *userRequest) error { return r.rescheduleVersions(rules, versions) })
 	}
-	return nil
+	return s.workers.Wait()
+}
+
+// olderVersions summarizes the noncurrent versions of an object, whose records follow the current one.
+type olderVersions struct {
+	object envelope.ObjectID
+	// expiresAt is when the last of them expires, or zero for never.
+	expiresAt int64
+	// isUnknown means that the summaries do not tell.
+	isUnknown bool
+}
+
+func (o *olderVersions) addRecord(next *record, needsTags bool) {
+	o.object = next.key.Object
+	if next.key.Kind == envelope.KindNoncurrent {
+		o.expiresAt, o.isUnknown = o.getMarkerExpiry(next.expiry.At), o.isUnknown || needsTags
+	}
+}
+
+// getMarkerExpiry returns the later of earliest and expiresAt. Zero means never for all three.
+func (o *olderVersions) getMarkerExpiry(earliest int64) int64 {
+	if earliest == 0 {
+		return 0
+	}
+	return postponeTime(o.expiresAt, earliest)
 }
 
 func (s *rescheduler) startRecord(key envelope.RecordKey) {

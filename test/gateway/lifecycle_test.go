@@ -208,3 +208,19 @@ func testExpirationWithVersioningSuspended(t *bucketTest) {
 	_, err := t.gateways[0].Get(t.Context(), *t.bucket, "note")
 	t.requireErrorCode(err, "NoSuchKey")
 }
+
+// The newer version expires at once, and its marker must stay for the older one's remaining days.
+func testMarkerStaysUntilOlderVersionExpires(t *bucketTest) {
+	t.setVersioning(t.gateways[0], types.BucketVersioningStatusEnabled)
+	olderID := *t.putBody("covered", nil).VersionId
+	t.setVersioning(t.gateways[0], types.BucketVersioningStatusSuspended)
+	t.putBody("covered", nil)
+	t.putBody("sole", nil)
+	rule := newPrefixRule("", expiresNow)
+	rule.NoncurrentVersionExpiration = &types.NoncurrentVersionExpiration{NoncurrentDays: new(int32(7))}
+	t.setRules(rule)
+	expected := []string{formatVersion("covered", "null", true, 0), formatVersion("covered", olderID, false, 0)}
+	t.requireTexts("versions after the rule change", t.listVersions(t.gateways[0]), expected...)
+	t.putBody("covered", nil)
+	t.requireTexts("versions after a write under the rule", t.listVersions(t.gateways[0]), expected...)
+}
