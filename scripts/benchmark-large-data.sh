@@ -10,7 +10,6 @@
 #   NOTE_BYTES        size of a note (default: 300)
 #   MEMORY_MIB        memory of each storage node, with its page cache (default: 3500)
 #   LISTING_RATE      first listings per second (default: 2500)
-#   APP_RATE          requests per second of the app workload (default: 50000)
 #   DURATION_SECONDS  length of each measurement (default: 20)
 #   SETTLE_SECONDS    pause after the preload (default: 60)
 #   REBUILD_TIMEOUT_SECONDS  limit of the rebuild (default: 3600)
@@ -22,7 +21,6 @@ source "$(dirname "$0")/lib/cluster.sh"
 source "$(dirname "$0")/lib/measure.sh"
 
 data_set=(--user-prefix bench-large --users "${USER_COUNT:-240000}" --preload 125 --size "${NOTE_BYTES:-300}")
-app_rate=${APP_RATE:-50000}
 memory_group=/sys/fs/cgroup/memory$(sed -n 's/^[0-9]*:memory://p' /proc/self/cgroup)/shredstore-$$
 disk_group=/sys/fs/cgroup/blkio$(sed -n 's/^[0-9]*:blkio://p' /proc/self/cgroup)/shredstore-$$
 
@@ -65,7 +63,7 @@ step_listings() {
 	measure listings --distribution uniform --warmup 0s --rate $((${LISTING_RATE:-2500} * 2)) --list-fraction 0.5
 }
 
-step_app() { measure app --workload app --rate "$app_rate"; }
+step_app() { measure app --workload app --concurrency 2048 --warmup 5s; }
 
 step_backup() {
 	"$binary" policy --backup-bytes-per-second $((1 << 40)) >/dev/null

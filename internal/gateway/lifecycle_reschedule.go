@@ -125,7 +125,7 @@ func (s *rescheduler) storeExpiries(rules expiryRules, changed []record) error {
 // olderVersions summarizes the noncurrent versions of an object, whose records follow the current one.
 type olderVersions struct {
 	object envelope.ObjectID
-	// expiresAt is when the last of them expires, or zero for never.
+	// expiresAt is when the last of them expires, or zero for never. Without any it is 1, which has passed.
 	expiresAt int64
 	// isUnknown means that the summaries do not tell.
 	isUnknown bool
