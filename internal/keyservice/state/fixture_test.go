@@ -26,6 +26,7 @@ var startTime = time.Date(2027, time.January, 1, 12, 0, 0, 0, time.UTC)
 type stoppedHost struct{ requests.Host }
 
 func (stoppedHost) GetWallTime() time.Time { return startTime }
+func (stoppedHost) ListWallTimes() []int64 { return nil }
 
 // fixture is one replica after genesis, with the root and every seal store.
 type fixture struct {
