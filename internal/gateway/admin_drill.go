@@ -167,7 +167,7 @@ func (d *partitionDrill) decryptRecord(r *userRequest, readChunk func() ([]byte,
 	d.counts.DecryptedBytes += opened.Size
 	var missingBytes int64
 	for _, blob := range opened.Blobs {
-		missingBytes += envelope.GetSealedSize(blob.Size)
+		missingBytes += envelope.GetEncryptedSize(blob.Size)
 	}
 	for _, blob := range stored.Blobs {
 		for chunkIndex := range int64(blob.ChunkCount) {
@@ -177,7 +177,7 @@ func (d *partitionDrill) decryptRecord(r *userRequest, readChunk func() ([]byte,
 			}
 			missingBytes -= int64(len(chunk))
 			err = r.session.UseKey(func(userKey keymem.UserKey) error {
-				plaintext, err := envelope.OpenSegments(nil, userKey, blob.ID, chunkIndex*envelope.SegmentsPerChunk, chunk)
+				plaintext, err := envelope.DecryptSegments(nil, userKey, blob.ID, chunkIndex*envelope.SegmentsPerChunk, chunk)
 				clear(plaintext)
 				return err
 			})

@@ -186,11 +186,11 @@ func (r *blobReader) decryptPiece() (err error) {
 	if first.pending.Wait(); first.err != nil {
 		return first.err
 	}
-	sealedBytes := len(first.getSealedPiece())
-	isOversized := cap(r.pieceBuffer) > sealedBytes+envelope.SegmentBytes
-	if cap(r.pieceBuffer) < sealedBytes || isOversized {
+	encryptedBytes := len(first.getEncryptedPiece())
+	isOversized := cap(r.pieceBuffer) > encryptedBytes+envelope.SegmentBytes
+	if cap(r.pieceBuffer) < encryptedBytes || isOversized {
 		r.releasePieceBuffer()
-		r.pieceBuffer = bufferpool.Get(sealedBytes)
+		r.pieceBuffer = bufferpool.Get(encryptedBytes)
 	}
 	r.unread, err = first.openPiece(r.pieceBuffer[:0])
 	r.decryptedBytes += int64(len(r.unread))

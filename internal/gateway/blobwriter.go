@@ -105,7 +105,7 @@ func (w *blobWriter) receiveChunk(body s3api.Body, length int) (chunk []byte, er
 			segments = append(segments, segment)
 		}
 	}
-	chunk = bufferpool.Get(int(envelope.GetSealedSize(int64(length))))[:0]
+	chunk = bufferpool.Get(int(envelope.GetEncryptedSize(int64(length))))[:0]
 	for _, segment := range segments {
 		chunk = append(chunk, segment...)
 		clear(segment)
@@ -135,7 +135,7 @@ func (w *blobWriter) reserveBuffer(length int, priority admission.Priority) erro
 
 func (w *blobWriter) storeChunk(index int64, chunk []byte) error {
 	err := w.request.session.UseKey(func(userKey keymem.UserKey) error {
-		chunk = envelope.SealSegments(userKey, w.blob.ID, index*envelope.SegmentsPerChunk, chunk)
+		chunk = envelope.EncryptSegments(userKey, w.blob.ID, index*envelope.SegmentsPerChunk, chunk)
 		return nil
 	})
 	if err != nil {

@@ -119,7 +119,7 @@ func decodeConfig(userKey keymem.UserKey, stored storageapi.UserConfig, config *
 	defer clear(stored.Value)
 	history, ciphertext, splitErr := storageapi.SplitConfig(stored.Value)
 	config.ruleHistory = history
-	plaintext, err := envelope.OpenConfig(userKey, ciphertext)
+	plaintext, err := envelope.DecryptConfig(userKey, ciphertext)
 	if splitErr != nil || err != nil || json.Unmarshal(plaintext, config) != nil {
 		return fmt.Errorf("open bucket config at revision %d: %w", stored.Revision, wire.ErrCorrupt)
 	}
@@ -138,7 +138,7 @@ func (r *userRequest) updateConfig(update func(*bucketConfig), conditions ...sto
 		commit := storageapi.Commit{User: r.session.StorageID(), ConfigRevision: config.policy.configRevision, Conditions: conditions}
 		err = r.session.UseKey(func(userKey keymem.UserKey) error {
 			plaintext, err := json.Marshal(config)
-			commit.NewConfig = storageapi.JoinConfig(config.ruleHistory, envelope.SealConfig(userKey, plaintext))
+			commit.NewConfig = storageapi.JoinConfig(config.ruleHistory, envelope.EncryptConfig(userKey, plaintext))
 			return err
 		})
 		if err != nil {

@@ -31,14 +31,14 @@ type chunkFetch struct {
 	hasPassedFence bool
 
 	// The fields below are valid once pending is done.
-	pending sync.WaitGroup
-	sealed  storageclient.ChunkRange
-	err     error
-	// isCached means that sealed belongs to the cache, so it must not be reused.
+	pending    sync.WaitGroup
+	ciphertext storageclient.ChunkRange
+	err        error
+	// isCached means that encrypted belongs to the cache, so it must not be reused.
 	isCached bool
-	// isCacheable means that sealed is a whole chunk that the cache lacked.
+	// isCacheable means that encrypted is a whole chunk that the cache lacked.
 	isCacheable bool
-	// openedBytes is the length of the prefix of sealed that has been decrypted.
+	// openedBytes is the length of the prefix of encrypted that has been decrypted.
 	openedBytes int
 }
 
@@ -49,10 +49,10 @@ func (f *chunkFetch) getKey() chunkcache.Key {
 }
 
 func (f *chunkFetch) start(isFirst bool) {
-	offset := int(f.firstSegment%envelope.SegmentsPerChunk) * envelope.SealedSegmentBytes
+	offset := int(f.firstSegment%envelope.SegmentsPerChunk) * envelope.EncryptedSegmentBytes
 	if f.hasPassedFence {
-		if cached := f.request.chunks.Get(f.getKey()); len(cached) >= offset+f.sealedLength {
-			f.sealed.Bytes, f.isCached = cached[offset:][:f.sealedLength], true
+		if cached := f.request.chunks.Get(f.getKey()); len(cached) >= offset+f.encryptedLength {
+			f.ciphertext.Bytes, f.isCached = cached[offset:][:f.encryptedLength], true
 			return
 		}
 		f.isCacheable = f.isWholeChunk
@@ -67,34 +67,34 @@ func (f *chunkFetch) readFromStorage(offset int, isFirst bool) error {
 		read = r.storage.ReadChunkRange
 	}
 	err := transferChunk(r.ctx, isFirst, func() (err error) {
-		f.sealed, err = read(r.ctx, key.User, f.blobRef, key.Index, offset, f.sealedLength)
+		f.ciphertext, err = read(r.ctx, key.User, f.blobRef, key.Index, offset, f.encryptedLength)
 		return err
 	})
 	switch {
 	case errors.Is(err, wire.ErrNotFound):
 		return errBlobReclaimed
-	case err == nil && len(f.sealed.Bytes) != f.sealedLength:
-		return fmt.Errorf("chunk %d gave %d bytes, expected %d: %w", key.Index, len(f.sealed.Bytes), f.sealedLength, wire.ErrCorrupt)
+	case err == nil && len(f.ciphertext.Bytes) != f.encryptedLength:
+		return fmt.Errorf("chunk %d gave %d bytes, expected %d: %w", key.Index, len(f.ciphertext.Bytes), f.encryptedLength, wire.ErrCorrupt)
 	}
 	return err
 }
 
-func (f *chunkFetch) getSealedPiece() []byte {
-	return f.sealed.Bytes[f.openedBytes:min(f.sealedLength, f.openedBytes+segmentsPerPiece*envelope.SealedSegmentBytes)]
+func (f *chunkFetch) getEncryptedPiece() []byte {
+	return f.ciphertext.Bytes[f.openedBytes:min(f.encryptedLength, f.openedBytes+segmentsPerPiece*envelope.EncryptedSegmentBytes)]
 }
 
 // openPiece decrypts the next piece into buffer and returns its requested part.
 func (f *chunkFetch) openPiece(buffer []byte) ([]byte, error) {
-	sealed, firstSegment := f.getSealedPiece(), f.firstSegment+int64(f.openedBytes/envelope.SealedSegmentBytes)
+	ciphertext, firstSegment := f.getEncryptedPiece(), f.firstSegment+int64(f.openedBytes/envelope.EncryptedSegmentBytes)
 	err := f.request.session.UseKey(func(userKey keymem.UserKey) (err error) {
-		buffer, err = envelope.OpenSegments(buffer, userKey, f.blobRef.ID, firstSegment, sealed)
+		buffer, err = envelope.DecryptSegments(buffer, userKey, f.blobRef.ID, firstSegment, ciphertext)
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
 	piece := buffer[f.skippedBytes:min(len(buffer), f.skippedBytes+f.length)]
-	f.openedBytes, f.skippedBytes, f.length = f.openedBytes+len(sealed), 0, f.length-len(piece)
+	f.openedBytes, f.skippedBytes, f.length = f.openedBytes+len(ciphertext), 0, f.length-len(piece)
 	return piece, nil
 }
 
@@ -102,10 +102,10 @@ func (f *chunkFetch) openPiece(buffer []byte) ([]byte, error) {
 // authenticated to its end is offered to the cache.
 func (f *chunkFetch) release() {
 	if f.pending.Wait(); f.isCacheable && f.length == 0 {
-		f.request.chunks.Offer(f.getKey(), f.sealed.Bytes)
+		f.request.chunks.Offer(f.getKey(), f.ciphertext.Bytes)
 	}
 	if f.isCached {
-		f.sealed.Bytes = nil
+		f.ciphertext.Bytes = nil
 	}
-	f.sealed.Release()
+	f.ciphertext.Release()
 }

@@ -49,10 +49,10 @@ type blobCursor struct {
 
 // chunkRange is a run of whole segments within one chunk.
 type chunkRange struct {
-	blobRef      storageapi.BlobRef
-	firstSegment int64
-	sealedLength int
-	isWholeChunk bool
+	blobRef         storageapi.BlobRef
+	firstSegment    int64
+	encryptedLength int
+	isWholeChunk    bool
 	// skippedBytes and length select the requested part of the plaintext.
 	skippedBytes, length int
 }
@@ -78,12 +78,12 @@ func (c *blobCursor) takeRange(maxBytes int64) (chunkRange, error) {
 	firstSegment, lastSegment := c.offset/envelope.SegmentBytes, (end-1)/envelope.SegmentBytes
 	segmentsEnd := min(blob.Size, (lastSegment+1)*envelope.SegmentBytes)
 	taken := chunkRange{
-		blobRef:      c.blobRefs[0],
-		firstSegment: firstSegment,
-		sealedLength: int(envelope.GetSealedSize(segmentsEnd - firstSegment*envelope.SegmentBytes)),
-		isWholeChunk: firstSegment%envelope.SegmentsPerChunk == 0 && (segmentsEnd == blob.Size || segmentsEnd%envelope.ChunkBytes == 0),
-		skippedBytes: int(c.offset % envelope.SegmentBytes),
-		length:       int(end - c.offset),
+		blobRef:         c.blobRefs[0],
+		firstSegment:    firstSegment,
+		encryptedLength: int(envelope.GetEncryptedSize(segmentsEnd - firstSegment*envelope.SegmentBytes)),
+		isWholeChunk:    firstSegment%envelope.SegmentsPerChunk == 0 && (segmentsEnd == blob.Size || segmentsEnd%envelope.ChunkBytes == 0),
+		skippedBytes:    int(c.offset % envelope.SegmentBytes),
+		length:          int(end - c.offset),
 	}
 	c.offset, c.remaining = end, c.remaining-(end-c.offset)
 	return taken, nil

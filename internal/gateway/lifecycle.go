@@ -113,7 +113,7 @@ func (r *userRequest) resolveScannedRecord(rules expiryRules, stored *storageapi
 		defer clear(current.Record.Value)
 		if err == nil && len(current.Record.Value) > 0 {
 			err = r.session.UseKey(func(userKey keymem.UserKey) error {
-				complete, err := envelope.OpenRecord(userKey, stored.Key, current.Record.Meta, current.Record.Value)
+				complete, err := envelope.DecryptRecord(userKey, stored.Key, current.Record.Meta, current.Record.Value)
 				opened.Tags = complete.Tags
 				return err
 			})

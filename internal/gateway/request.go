@@ -167,7 +167,7 @@ func (r *userRequest) openRecord(stored *storageapi.Record) (record, error) {
 	}
 	opened := record{key: key, revision: stored.Revision, blobRefs: stored.Blobs}
 	err = r.session.UseKey(func(userKey keymem.UserKey) (err error) {
-		opened.Record, err = envelope.OpenRecord(userKey, stored.Key, stored.Meta, stored.Value)
+		opened.Record, err = envelope.DecryptRecord(userKey, stored.Key, stored.Meta, stored.Value)
 		return err
 	})
 	opened.setStoredExpiry(stored.Expiry)
@@ -177,7 +177,7 @@ func (r *userRequest) openRecord(stored *storageapi.Record) (record, error) {
 // openSummary decrypts the Meta of stored in place, which the caller must zero.
 func (r *userRequest) openSummary(stored *storageapi.Record) (summary envelope.Summary, err error) {
 	err = r.session.UseKey(func(userKey keymem.UserKey) error {
-		summary, err = envelope.OpenSummary(userKey, stored.Key, stored.Meta)
+		summary, err = envelope.DecryptSummary(userKey, stored.Key, stored.Meta)
 		return err
 	})
 	return summary, err

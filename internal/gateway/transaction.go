@@ -74,13 +74,13 @@ func (r *userRequest) putRecord(written *record) error {
 	expiry, written.Expiration = written.convertExpiryForStorage(r.storage.StoresRuleGenerations())
 	return r.session.UseKey(func(userKey keymem.UserKey) error {
 		key := t.encodeKey(written.key)
-		sealed, valueLength := envelope.SealRecord(t.buffer, userKey, key, &written.Record)
-		valueStart := len(sealed) - valueLength
+		ciphertext, valueLength := envelope.EncryptRecord(t.buffer, userKey, key, &written.Record)
+		valueStart := len(ciphertext) - valueLength
 		t.addMutation(storageapi.Mutation{
-			Key: key, Meta: sealed[len(t.buffer):valueStart], Value: sealed[valueStart:],
+			Key: key, Meta: ciphertext[len(t.buffer):valueStart], Value: ciphertext[valueStart:],
 			Blobs: written.blobRefs, Expiry: expiry,
 		})
-		t.buffer = sealed
+		t.buffer = ciphertext
 		return nil
 	})
 }

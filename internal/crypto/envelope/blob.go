@@ -11,11 +11,11 @@ import (
 // A blob is authenticated in segments and stored in chunks of whole segments.
 // Only the last segment and the last chunk may be shorter than these sizes.
 const (
-	SegmentBytes       = 64 << 10
-	SealedSegmentBytes = SegmentBytes + keymem.TagSize
-	SegmentsPerChunk   = 16
-	ChunkBytes         = SegmentsPerChunk * SegmentBytes
-	SealedChunkBytes   = SegmentsPerChunk * SealedSegmentBytes
+	SegmentBytes          = 64 << 10
+	EncryptedSegmentBytes = SegmentBytes + keymem.TagSize
+	SegmentsPerChunk      = 16
+	ChunkBytes            = SegmentsPerChunk * SegmentBytes
+	EncryptedChunkBytes   = SegmentsPerChunk * EncryptedSegmentBytes
 )
 
 // Blob is a body, or a part of one, that is stored outside its record.
@@ -26,39 +26,39 @@ type Blob struct {
 	Size int64
 }
 
-// GetSealedSize returns the length of the segments that hold size bytes.
-func GetSealedSize(size int64) int64 {
+// GetEncryptedSize returns the length of the segments that hold size bytes.
+func GetEncryptedSize(size int64) int64 {
 	return size + (size+SegmentBytes-1)/SegmentBytes*keymem.TagSize
 }
 
-// SealSegments encrypts consecutive segments of the blob blobID, starting with
+// EncryptSegments encrypts consecutive segments of the blob blobID, starting with
 // the one at index firstSegment. It works in place if the capacity of plaintext
 // holds the result.
-func SealSegments(userKey keymem.UserKey, blobID [16]byte, firstSegment int64, plaintext []byte) []byte {
+func EncryptSegments(userKey keymem.UserKey, blobID [16]byte, firstSegment int64, plaintext []byte) []byte {
 	cipher := userKey.DeriveCipher(blobLabel, blobID[:])
 	defer cipher.Destroy()
-	sealedLength := int(GetSealedSize(int64(len(plaintext))))
-	sealed := slices.Grow(plaintext, sealedLength-len(plaintext))[:sealedLength]
+	encryptedLength := int(GetEncryptedSize(int64(len(plaintext))))
+	ciphertext := slices.Grow(plaintext, encryptedLength-len(plaintext))[:encryptedLength]
 	var nonce segmentNonce
 	// Each tag moves the later segments, so the last one goes first.
 	for index := (len(plaintext)+SegmentBytes-1)/SegmentBytes - 1; index >= 0; index-- {
 		source := plaintext[index*SegmentBytes : min(len(plaintext), (index+1)*SegmentBytes)]
-		segment := sealed[index*SealedSegmentBytes:][:len(source)]
+		segment := ciphertext[index*EncryptedSegmentBytes:][:len(source)]
 		copy(segment, source)
 		cipher.Seal(segment[:0], nonce.setIndex(firstSegment+int64(index)), segment, nil)
 	}
-	return sealed
+	return ciphertext
 }
 
-// OpenSegments reverses SealSegments and appends the plaintext to buffer, which
-// must not overlap sealed. To detect truncation, compare the length with the
+// DecryptSegments reverses EncryptSegments and appends the plaintext to buffer, which
+// must not overlap encrypted. To detect truncation, compare the length with the
 // blob's Size.
-func OpenSegments(buffer []byte, userKey keymem.UserKey, blobID [16]byte, firstSegment int64, sealed []byte) ([]byte, error) {
+func DecryptSegments(buffer []byte, userKey keymem.UserKey, blobID [16]byte, firstSegment int64, ciphertext []byte) ([]byte, error) {
 	cipher := userKey.DeriveCipher(blobLabel, blobID[:])
 	defer cipher.Destroy()
 	var nonce segmentNonce
-	buffer, index := slices.Grow(buffer, len(sealed)), firstSegment
-	for segment := range slices.Chunk(sealed, SealedSegmentBytes) {
+	buffer, index := slices.Grow(buffer, len(ciphertext)), firstSegment
+	for segment := range slices.Chunk(ciphertext, EncryptedSegmentBytes) {
 		var err error
 		if buffer, err = cipher.Open(buffer, nonce.setIndex(index), segment, nil); err != nil {
 			return nil, fmt.Errorf("open blob segment %d: %w", index, err)

@@ -35,8 +35,8 @@ func newSampleRecord() Record {
 }
 
 func sealFields(userKey keymem.UserKey, recordKey []byte, record Record) (meta, value []byte) {
-	sealed, valueLength := SealRecord(nil, userKey, recordKey, &record)
-	return sealed[:len(sealed)-valueLength], sealed[len(sealed)-valueLength:]
+	ciphertext, valueLength := EncryptRecord(nil, userKey, recordKey, &record)
+	return ciphertext[:len(ciphertext)-valueLength], ciphertext[len(ciphertext)-valueLength:]
 }
 
 func TestRecordRoundTrip(t *testing.T) {
@@ -48,10 +48,10 @@ func TestRecordRoundTrip(t *testing.T) {
 		if bytes.Contains(slices.Concat(meta, value), []byte("marker")) {
 			t.Fatal("the sealed record contains plaintext")
 		}
-		if summary, err := OpenSummary(userKey, []byte("key"), bytes.Clone(meta)); err != nil || summary != expected.Summary {
+		if summary, err := DecryptSummary(userKey, []byte("key"), bytes.Clone(meta)); err != nil || summary != expected.Summary {
 			t.Errorf("OpenSummary = %+v, %v; expected %+v", summary, err, expected.Summary)
 		}
-		if actual, err := OpenRecord(userKey, []byte("key"), meta, value); err != nil || !reflect.DeepEqual(actual, expected) {
+		if actual, err := DecryptRecord(userKey, []byte("key"), meta, value); err != nil || !reflect.DeepEqual(actual, expected) {
 			t.Errorf("OpenRecord = %+v, %v; expected %+v", actual, err, expected)
 		}
 	}
@@ -63,7 +63,7 @@ func TestModifiedRecordIsRejected(t *testing.T) {
 	_, otherValue := sealFields(userKey, recordKey, newSampleRecord())
 	expectCorrupt := func(name string, userKey keymem.UserKey, fields ...[]byte) {
 		t.Helper()
-		if _, err := OpenRecord(userKey, fields[0], bytes.Clone(fields[1]), bytes.Clone(fields[2])); !errors.Is(err, wire.ErrCorrupt) {
+		if _, err := DecryptRecord(userKey, fields[0], bytes.Clone(fields[1]), bytes.Clone(fields[2])); !errors.Is(err, wire.ErrCorrupt) {
 			t.Errorf("%s: error = %v, expected ErrCorrupt", name, err)
 		}
 	}
@@ -100,11 +100,11 @@ func TestRecordKeyRoundTrip(t *testing.T) {
 }
 
 func TestConfigRoundTrip(t *testing.T) {
-	sealed := SealConfig(newUserKey(t, 1), []byte("config"))
-	if _, err := OpenConfig(newUserKey(t, 2), bytes.Clone(sealed)); !errors.Is(err, wire.ErrCorrupt) {
+	ciphertext := EncryptConfig(newUserKey(t, 1), []byte("config"))
+	if _, err := DecryptConfig(newUserKey(t, 2), bytes.Clone(ciphertext)); !errors.Is(err, wire.ErrCorrupt) {
 		t.Errorf("other user: error = %v, expected ErrCorrupt", err)
 	}
-	if config, err := OpenConfig(newUserKey(t, 1), sealed); err != nil || string(config) != "config" {
+	if config, err := DecryptConfig(newUserKey(t, 1), ciphertext); err != nil || string(config) != "config" {
 		t.Errorf("OpenConfig = %q, %v", config, err)
 	}
 }
@@ -114,22 +114,22 @@ func TestSegmentsAreBoundToBlobAndIndex(t *testing.T) {
 	for _, size := range []int64{1, SegmentBytes - 1, SegmentBytes, SegmentBytes + 1, ChunkBytes} {
 		expected := make([]byte, size)
 		rand.Read(expected)
-		sealed := SealSegments(userKey, blobID, 16, append(make([]byte, 0, SealedChunkBytes), expected...))
-		openCopy := func(userKey keymem.UserKey, blobID [16]byte, firstSegment int64, sealed []byte) error {
-			_, err := OpenSegments(nil, userKey, blobID, firstSegment, sealed)
+		ciphertext := EncryptSegments(userKey, blobID, 16, append(make([]byte, 0, EncryptedChunkBytes), expected...))
+		openCopy := func(userKey keymem.UserKey, blobID [16]byte, firstSegment int64, ciphertext []byte) error {
+			_, err := DecryptSegments(nil, userKey, blobID, firstSegment, ciphertext)
 			return err
 		}
 		for name, err := range map[string]error{
-			"other index": openCopy(userKey, blobID, 17, sealed),
-			"other blob":  openCopy(userKey, [16]byte{2}, 16, sealed),
-			"other user":  openCopy(newUserKey(t, 2), blobID, 16, sealed),
-			"truncated":   openCopy(userKey, blobID, 16, sealed[:len(sealed)-2]),
+			"other index": openCopy(userKey, blobID, 17, ciphertext),
+			"other blob":  openCopy(userKey, [16]byte{2}, 16, ciphertext),
+			"other user":  openCopy(newUserKey(t, 2), blobID, 16, ciphertext),
+			"truncated":   openCopy(userKey, blobID, 16, ciphertext[:len(ciphertext)-2]),
 		} {
 			if !errors.Is(err, wire.ErrCorrupt) {
 				t.Errorf("size %d, %s: error = %v, expected ErrCorrupt", size, name, err)
 			}
 		}
-		if actual, err := OpenSegments(nil, userKey, blobID, 16, sealed); err != nil || !bytes.Equal(actual, expected) {
+		if actual, err := DecryptSegments(nil, userKey, blobID, 16, ciphertext); err != nil || !bytes.Equal(actual, expected) {
 			t.Errorf("size %d: opened %d bytes with error %v, expected the original", size, len(actual), err)
 		}
 	}
@@ -150,11 +150,11 @@ func TestVersion1Vectors(t *testing.T) {
 		"6bb86c3c67cc9cc8e9d1e5db05ca6cbbfa2e42721eab5512ae7e061577170aaa156e0c28e12c58bc7e3dd27ea3f87a667ced65d2c57d9959ad")
 	value := decode("0ad80a9583c4b8bf94c2162f57085067c16ef3477638abe994612295bf0b319fbccaece7ef7d25e7e8a457ea8e6d12cf44463456d3bec1cb8f3c7d03" +
 		"2d715084c751ef240ab6c66578e0e6fbc741a4cd150bf6b3c14f")
-	if actual, err := OpenRecord(userKey, recordKey, meta, value); err != nil || !reflect.DeepEqual(actual, expected) {
+	if actual, err := DecryptRecord(userKey, recordKey, meta, value); err != nil || !reflect.DeepEqual(actual, expected) {
 		t.Errorf("OpenRecord = %+v, %v; expected %+v", actual, err, expected)
 	}
 	segment := decode("21a56d533b6553372462d315f2a2f1a895d9ddff9e9b98")
-	if segment, err := OpenSegments(nil, userKey, [16]byte{4}, 3, segment); err != nil || string(segment) != "segment" {
+	if segment, err := DecryptSegments(nil, userKey, [16]byte{4}, 3, segment); err != nil || string(segment) != "segment" {
 		t.Errorf("OpenSegments gave %q, %v", segment, err)
 	}
 }
@@ -183,11 +183,11 @@ func BenchmarkSealNote(b *testing.B) {
 		Summary{Name: "notes/00000001", ETag: "0cc175b9c0f1b6a831c399e269772661", Size: 1024, ModifiedMillis: 1_800_000_000_000},
 		Contents{Headers: []Field{{"content-type", "application/octet-stream"}}, Inline: make([]byte, 1024)},
 	}
-	var sealed []byte
+	var ciphertext []byte
 	b.ReportAllocs()
 	for b.Loop() {
 		object := DeriveObjectID(userKey, record.Name)
-		sealed, _ = SealRecord(sealed[:0], userKey, object[:], &record)
+		ciphertext, _ = EncryptRecord(ciphertext[:0], userKey, object[:], &record)
 	}
-	b.ReportMetric(float64(len(sealed)-len(record.Inline)), "overhead-bytes")
+	b.ReportMetric(float64(len(ciphertext)-len(record.Inline)), "overhead-bytes")
 }

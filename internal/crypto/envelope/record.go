@@ -74,10 +74,10 @@ type Record struct {
 	Contents
 }
 
-// SealRecord encrypts record under a new key that is bound to the encoded
+// EncryptRecord encrypts record under a new key that is bound to the encoded
 // recordKey. It appends the Meta and then the Value to buffer, and also returns
 // the length of the Value.
-func SealRecord(buffer []byte, userKey keymem.UserKey, recordKey []byte, record *Record) (sealed []byte, valueLength int) {
+func EncryptRecord(buffer []byte, userKey keymem.UserKey, recordKey []byte, record *Record) (ciphertext []byte, valueLength int) {
 	// Growing the buffer later would leave a copy of the plaintext behind.
 	buffer = slices.Grow(buffer, headerBytes+record.estimateEncodedBytes()+2*keymem.TagSize)
 	buffer = append(buffer, make([]byte, headerBytes)...)
@@ -96,9 +96,9 @@ func SealRecord(buffer []byte, userKey keymem.UserKey, recordKey []byte, record 
 	return buffer, len(buffer) - start
 }
 
-// OpenSummary decrypts the Meta of a record. It overwrites meta, also on failure,
+// DecryptSummary decrypts the Meta of a record. It overwrites meta, also on failure,
 // and the result's Name aliases meta.
-func OpenSummary(userKey keymem.UserKey, recordKey, meta []byte) (Summary, error) {
+func DecryptSummary(userKey keymem.UserKey, recordKey, meta []byte) (Summary, error) {
 	cipher, err := deriveRecordCipher(userKey, recordKey, meta)
 	if err != nil {
 		return Summary{}, err
@@ -107,9 +107,9 @@ func OpenSummary(userKey keymem.UserKey, recordKey, meta []byte) (Summary, error
 	return openSummary(cipher, meta)
 }
 
-// OpenRecord decrypts a record in place: it overwrites meta and value, also on
+// DecryptRecord decrypts a record in place: it overwrites meta and value, also on
 // failure, and the result's Name, Headers, Tags and Inline alias them.
-func OpenRecord(userKey keymem.UserKey, recordKey, meta, value []byte) (Record, error) {
+func DecryptRecord(userKey keymem.UserKey, recordKey, meta, value []byte) (Record, error) {
 	cipher, err := deriveRecordCipher(userKey, recordKey, meta)
 	if err != nil {
 		return Record{}, err
@@ -127,18 +127,18 @@ func OpenRecord(userKey keymem.UserKey, recordKey, meta, value []byte) (Record, 
 	return Record{summary, contents}, err
 }
 
-// SealConfig encrypts a bucket configuration, as a record with an empty key.
-func SealConfig(userKey keymem.UserKey, config []byte) []byte {
-	sealed, valueLength := SealRecord(nil, userKey, nil, &Record{Contents: Contents{Inline: config}})
-	metaLength := len(sealed) - valueLength
-	return append(wire.AppendBytes(nil, sealed[:metaLength]), sealed[metaLength:]...)
+// EncryptConfig encrypts a bucket configuration, as a record with an empty key.
+func EncryptConfig(userKey keymem.UserKey, config []byte) []byte {
+	ciphertext, valueLength := EncryptRecord(nil, userKey, nil, &Record{Contents: Contents{Inline: config}})
+	metaLength := len(ciphertext) - valueLength
+	return append(wire.AppendBytes(nil, ciphertext[:metaLength]), ciphertext[metaLength:]...)
 }
 
-// OpenConfig decrypts the output of SealConfig in place.
-func OpenConfig(userKey keymem.UserKey, sealed []byte) ([]byte, error) {
-	decoder := wire.NewDecoder(sealed)
+// DecryptConfig decrypts the output of EncryptConfig in place.
+func DecryptConfig(userKey keymem.UserKey, ciphertext []byte) ([]byte, error) {
+	decoder := wire.NewDecoder(ciphertext)
 	meta := decoder.Bytes()
-	record, err := OpenRecord(userKey, nil, meta, decoder.Next(decoder.Remaining()))
+	record, err := DecryptRecord(userKey, nil, meta, decoder.Next(decoder.Remaining()))
 	return record.Inline, err
 }
 

@@ -111,7 +111,7 @@ func (d decryptor) VisitRecord(user wire.StorageID, record storageapi.Record) er
 	if target, isAudited := d.targets[user]; isAudited && err == nil && !record.Deleted {
 		target.foundObjects[recordKey.Object] = true
 		if !target.key.IsZero() {
-			if _, err := envelope.OpenRecord(target.key, record.Key, slices.Clone(record.Meta), slices.Clone(record.Value)); err == nil {
+			if _, err := envelope.DecryptRecord(target.key, record.Key, slices.Clone(record.Meta), slices.Clone(record.Value)); err == nil {
 				target.decryptedObjects[recordKey.Object] = true
 			}
 		}
@@ -122,7 +122,7 @@ func (d decryptor) VisitRecord(user wire.StorageID, record storageapi.Record) er
 func (d decryptor) VisitChunk(id storageapi.ChunkID, chunk []byte) error {
 	if target := d.targets[id.User]; !target.key.IsZero() {
 		firstSegment := int64(id.Index) * envelope.SegmentsPerChunk
-		if _, err := envelope.OpenSegments(nil, target.key, id.Blob.ID, firstSegment, chunk); err == nil {
+		if _, err := envelope.DecryptSegments(nil, target.key, id.Blob.ID, firstSegment, chunk); err == nil {
 			target.decryptedChunks[chunkKey{id.Blob.ID, id.Index}] = true
 		}
 	}
