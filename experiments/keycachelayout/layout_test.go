@@ -69,15 +69,15 @@ func BenchmarkPointerFree(b *testing.B) {
 	running.Go(func() { cache.Run(ctx) })
 	b.Cleanup(running.Wait)
 	<-ready
-	sessions := sync.Pool{New: func() any { return new(keycache.Session) }}
+	handles := sync.Pool{New: func() any { return new(keycache.Handle) }}
 	measureCache(b, func(userID string) error {
-		session := sessions.Get().(*keycache.Session)
-		defer sessions.Put(session)
-		if err := cache.OpenSession(ctx, userID, session); err != nil {
+		handle := handles.Get().(*keycache.Handle)
+		defer handles.Put(handle)
+		if err := cache.OpenHandle(ctx, userID, handle); err != nil {
 			return err
 		}
-		defer session.Close()
-		return session.Check()
+		defer handle.Close()
+		return handle.Check()
 	})
 }
 

@@ -43,7 +43,7 @@ func (b *backend) handleDamageDeletion(ctx context.Context, request *s3api.Admin
 		return 0, nil, err
 	}
 	deletion.RecordCount, err = serveUser(ctx, b, deletion.User, func(r *userRequest) (int, error) {
-		records, err := r.storage.FindDamaged(r.ctx, storageapi.Scan{User: r.session.StorageID(), Prefix: objectID})
+		records, err := r.storage.FindDamaged(r.ctx, storageapi.Scan{User: r.keyHandle.StorageID(), Prefix: objectID})
 		if err != nil {
 			return 0, err
 		} else if len(records) == 0 {
@@ -105,7 +105,7 @@ func (b *backend) handleDamageCheck(ctx context.Context, request *s3api.AdminReq
 // findDamagedObjects needs the user's key only to name what it finds, or if storageID is zero.
 func (b *backend) findDamagedObjects(ctx context.Context, userID string, storageID wire.StorageID) (objects []adminapi.DamagedObject, err error) {
 	if storageID == (wire.StorageID{}) {
-		storageID, err = serveUser(ctx, b, userID, func(r *userRequest) (wire.StorageID, error) { return r.session.StorageID(), nil })
+		storageID, err = serveUser(ctx, b, userID, func(r *userRequest) (wire.StorageID, error) { return r.keyHandle.StorageID(), nil })
 	}
 	for _, isRetained := range []bool{false, true} {
 		var records []storageapi.Record
@@ -138,7 +138,7 @@ func (r *userRequest) dropExpiredDamage(damaged []storageapi.Record) ([]storagea
 	if err := r.reclaimExpiredRecords(); err != nil && !errors.Is(err, wire.ErrCorrupt) {
 		return nil, err
 	}
-	return r.storage.FindDamaged(r.ctx, storageapi.Scan{User: r.session.StorageID()})
+	return r.storage.FindDamaged(r.ctx, storageapi.Scan{User: r.keyHandle.StorageID()})
 }
 
 func (r *userRequest) describeDamage(userID string, stored storageapi.Record, isRetained bool) adminapi.DamagedObject {
@@ -157,7 +157,7 @@ const maxDeletedRecordsPerCommit = 256
 
 // deleteUnchangedRecords fails with wire.ErrConflict if one of records has changed.
 func (r *userRequest) deleteUnchangedRecords(records []storageapi.Record) error {
-	commit := storageapi.Commit{User: r.session.StorageID(), IgnoreConfig: true}
+	commit := storageapi.Commit{User: r.keyHandle.StorageID(), IgnoreConfig: true}
 	for index := range records {
 		addConditionalMutation(&commit, storageapi.OperationDelete, &records[index])
 	}

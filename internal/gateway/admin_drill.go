@@ -176,7 +176,7 @@ func (d *partitionDrill) decryptRecord(r *userRequest, readChunk func() ([]byte,
 				return err
 			}
 			missingBytes -= int64(len(chunk))
-			err = r.session.UseKey(func(userKey keymem.UserKey) error {
+			err = r.keyHandle.UseKey(func(userKey keymem.UserKey) error {
 				plaintext, err := envelope.DecryptSegments(nil, userKey, blob.ID, chunkIndex*envelope.SegmentsPerChunk, chunk)
 				clear(plaintext)
 				return err

@@ -80,7 +80,7 @@ func (r *userRequest) listHeldVersions(request *s3api.AdminRequest) (any, error)
 		return nil, cmp.Or(err, errNotSuspended)
 	}
 	page, err := r.storage.Scan(r.ctx, storageapi.Scan{
-		User: r.session.StorageID(), After: after, Limit: heldVersionsPerPage, IncludeValues: true, IsRetained: !isLive, ToleratesDamage: true,
+		User: r.keyHandle.StorageID(), After: after, Limit: heldVersionsPerPage, IncludeValues: true, IsRetained: !isLive, ToleratesDamage: true,
 	})
 	if err != nil {
 		return nil, err
@@ -151,7 +151,7 @@ func (r *userRequest) readHeldVersion(request *s3api.AdminRequest) (any, error) 
 		return nil, errNoHeldVersion
 	}
 	isLive := !storageapi.IsRetainedKey(key)
-	page, err := r.storage.Scan(r.ctx, storageapi.Scan{User: r.session.StorageID(), Prefix: key, Limit: 1, IncludeValues: true, IsRetained: !isLive})
+	page, err := r.storage.Scan(r.ctx, storageapi.Scan{User: r.keyHandle.StorageID(), Prefix: key, Limit: 1, IncludeValues: true, IsRetained: !isLive})
 	if err != nil {
 		return nil, err
 	}

@@ -75,7 +75,7 @@ func (b *backend) findRestoredUsers(ctx context.Context, userIDs []string) (stor
 
 // findRestoredObjects returns backup.Selection.ObjectIDs for the objects of a backup whose names start with prefix.
 func (b *backend) findRestoredObjects(r *userRequest, backupID, prefix string) (objectIDs []byte, _ error) {
-	request := backup.RecordsRequest{BackupID: backupID, User: r.session.StorageID()}
+	request := backup.RecordsRequest{BackupID: backupID, User: r.keyHandle.StorageID()}
 	for hasMore := true; hasMore; {
 		page, err := transport.CallJSON[backup.RecordPage](r.ctx, b.controller, transport.LaneBulk, placement.MethodListBackupRecords, request)
 		if err != nil {

@@ -10,15 +10,15 @@ import (
 
 func (b *backend) PeekBucketConfig(ctx context.Context, bucket string) (_ s3api.BucketConfig, isCached bool, _ error) {
 	request := &userRequest{backend: b, ctx: ctx}
-	if !b.keys.OpenCachedSession(bucket, &request.session) {
+	if !b.keys.OpenCachedHandle(bucket, &request.keyHandle) {
 		return s3api.BucketConfig{}, false, nil
 	}
-	defer request.session.Close()
+	defer request.keyHandle.Close()
 	config, err := request.loadConfig()
 	if err != nil {
 		return s3api.BucketConfig{}, true, err
 	}
-	return b.addDefaults(config.BucketConfig), true, request.session.Check()
+	return b.addDefaults(config.BucketConfig), true, request.keyHandle.Check()
 }
 
 // FetchBucketConfig looks the key up twice, because no revocation reaches a key

@@ -53,7 +53,7 @@ func (b *backend) openBlobReader(ctx context.Context, bucket string, cursor blob
 		return nil, err
 	}
 	if reader.cursor.remaining > 0 {
-		go retainBlobs(request.ctx, b.storage, request.session.StorageID(), reader.cursor.blobRefs)
+		go retainBlobs(request.ctx, b.storage, request.keyHandle.StorageID(), reader.cursor.blobRefs)
 	}
 	return reader, nil
 }
@@ -79,9 +79,9 @@ func (r *blobReader) Read(destination []byte) (int, error) {
 
 func (r *blobReader) WriteTo(destination io.Writer) (written int64, err error) {
 	if interrupter, isInterrupter := destination.(s3api.Interrupter); isInterrupter {
-		// peekPiece reports a session that has ended.
-		_ = r.request.session.SetInterrupter(interrupter)
-		defer func() { _ = r.request.session.SetInterrupter(nil) }()
+		// peekPiece reports a handle that has ended.
+		_ = r.request.keyHandle.SetInterrupter(interrupter)
+		defer func() { _ = r.request.keyHandle.SetInterrupter(nil) }()
 	}
 	for !r.isExhausted() {
 		piece, err := r.peekPiece()
@@ -133,7 +133,7 @@ func (r *blobReader) peekPiece() ([]byte, error) {
 	if len(r.unread) == 0 {
 		fetchErr = r.decryptPiece()
 	}
-	if err := cmp.Or(r.request.session.Check(), fetchErr); err != nil {
+	if err := cmp.Or(r.request.keyHandle.Check(), fetchErr); err != nil {
 		return nil, err
 	}
 	return r.unread, nil

@@ -37,7 +37,7 @@ func (r *userRequest) uploadBlob(body s3api.Body) ([]envelope.Blob, []storageapi
 		return []envelope.Blob{blob}, nil, nil
 	}
 	rand.Read(blob.ID[:])
-	if err := r.session.SetInterrupter(body); err != nil {
+	if err := r.keyHandle.SetInterrupter(body); err != nil {
 		return nil, nil, err
 	}
 	writer := &blobWriter{request: r, blob: blob, window: make(chan struct{}, maxWindowChunks), memory: r.memory.NewReservation(r.bucket)}
@@ -52,7 +52,7 @@ func (w *blobWriter) writeBody(body s3api.Body) error {
 	w.ctx, w.fail = context.WithCancelCause(w.request.ctx)
 	defer w.fail(nil)
 	var err error
-	if w.request.transaction.upload, err = w.request.storage.BeginUpload(w.ctx, w.request.session.StorageID(), w.blob.ID); err != nil {
+	if w.request.transaction.upload, err = w.request.storage.BeginUpload(w.ctx, w.request.keyHandle.StorageID(), w.blob.ID); err != nil {
 		return err
 	}
 	var readErr error
@@ -134,7 +134,7 @@ func (w *blobWriter) reserveBuffer(length int, priority admission.Priority) erro
 }
 
 func (w *blobWriter) storeChunk(index int64, chunk []byte) error {
-	err := w.request.session.UseKey(func(userKey keymem.UserKey) error {
+	err := w.request.keyHandle.UseKey(func(userKey keymem.UserKey) error {
 		chunk = envelope.EncryptSegments(userKey, w.blob.ID, index*envelope.SegmentsPerChunk, chunk)
 		return nil
 	})

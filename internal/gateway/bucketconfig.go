@@ -71,7 +71,7 @@ func (p bucketPolicy) isVersioned() bool {
 // getPolicy returns the cached policy. Without one it assumes that the user has
 // no config record.
 func (r *userRequest) getPolicy() bucketPolicy {
-	hint := r.session.GetHint()
+	hint := r.keyHandle.GetHint()
 	if hint == 0 && r.config.Settings.Versioning {
 		hint = policyVersioningEnabled
 	}
@@ -79,7 +79,7 @@ func (r *userRequest) getPolicy() bucketPolicy {
 }
 
 func (r *userRequest) cachePolicy(policy bucketPolicy) {
-	r.session.SetHint(policy.configRevision<<policyFlagCount | policy.flags)
+	r.keyHandle.SetHint(policy.configRevision<<policyFlagCount | policy.flags)
 }
 
 // getWritePolicy is getPolicy for a bucket that must accept writes.
@@ -90,7 +90,7 @@ func (r *userRequest) getWritePolicy() (bucketPolicy, error) {
 
 // loadConfig reads the user's configuration and caches its policy.
 func (r *userRequest) loadConfig() (*bucketConfig, error) {
-	stored, err := r.storage.GetConfig(r.ctx, r.session.StorageID())
+	stored, err := r.storage.GetConfig(r.ctx, r.keyHandle.StorageID())
 	if err != nil {
 		return nil, err
 	}
@@ -103,7 +103,7 @@ func (r *userRequest) openConfig(stored storageapi.UserConfig) (*bucketConfig, e
 	if r.config.Settings.Versioning {
 		config.Versioning = s3api.VersioningEnabled
 	}
-	if err := r.session.UseKey(func(userKey keymem.UserKey) error { return decodeConfig(userKey, stored, config) }); err != nil {
+	if err := r.keyHandle.UseKey(func(userKey keymem.UserKey) error { return decodeConfig(userKey, stored, config) }); err != nil {
 		return nil, err
 	}
 	config.policy = newBucketPolicy(stored.Revision, config)
@@ -135,8 +135,8 @@ func (r *userRequest) updateConfig(update func(*bucketConfig), conditions ...sto
 			return err
 		}
 		update(config)
-		commit := storageapi.Commit{User: r.session.StorageID(), ConfigRevision: config.policy.configRevision, Conditions: conditions}
-		err = r.session.UseKey(func(userKey keymem.UserKey) error {
+		commit := storageapi.Commit{User: r.keyHandle.StorageID(), ConfigRevision: config.policy.configRevision, Conditions: conditions}
+		err = r.keyHandle.UseKey(func(userKey keymem.UserKey) error {
 			plaintext, err := json.Marshal(config)
 			commit.NewConfig = storageapi.JoinConfig(config.ruleHistory, envelope.EncryptConfig(userKey, plaintext))
 			return err

@@ -44,7 +44,7 @@ type chunkFetch struct {
 
 func (f *chunkFetch) getKey() chunkcache.Key {
 	return chunkcache.Key{
-		User: f.request.session.StorageID(), Blob: f.blobRef.ID, Index: uint32(f.firstSegment / envelope.SegmentsPerChunk),
+		User: f.request.keyHandle.StorageID(), Blob: f.blobRef.ID, Index: uint32(f.firstSegment / envelope.SegmentsPerChunk),
 	}
 }
 
@@ -86,7 +86,7 @@ func (f *chunkFetch) getEncryptedPiece() []byte {
 // openPiece decrypts the next piece into buffer and returns its requested part.
 func (f *chunkFetch) openPiece(buffer []byte) ([]byte, error) {
 	ciphertext, firstSegment := f.getEncryptedPiece(), f.firstSegment+int64(f.openedBytes/envelope.EncryptedSegmentBytes)
-	err := f.request.session.UseKey(func(userKey keymem.UserKey) (err error) {
+	err := f.request.keyHandle.UseKey(func(userKey keymem.UserKey) (err error) {
 		buffer, err = envelope.DecryptSegments(buffer, userKey, f.blobRef.ID, firstSegment, ciphertext)
 		return err
 	})

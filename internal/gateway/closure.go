@@ -166,7 +166,7 @@ func isUploadRecord(stored *storageapi.Record) bool {
 // has been written meanwhile.
 func (r *userRequest) abortAllUploads() error {
 	for {
-		page, err := r.storage.Scan(r.ctx, storageapi.Scan{User: r.session.StorageID(), Limit: maxDeletedRecordsPerCommit})
+		page, err := r.storage.Scan(r.ctx, storageapi.Scan{User: r.keyHandle.StorageID(), Limit: maxDeletedRecordsPerCommit})
 		if err != nil || len(page.Records) == 0 {
 			return err
 		}

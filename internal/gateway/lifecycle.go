@@ -41,7 +41,7 @@ func (r *userRequest) loadExpiryRules() (expiryRules, error) {
 	if !rules.policy.hasFlag(policyHasLifecycle) {
 		return rules, nil
 	}
-	user := r.session.StorageID()
+	user := r.keyHandle.StorageID()
 	slot := &r.rules[binary.BigEndian.Uint16(user[:])]
 	own := slot.Load()
 	if own == nil || own.user != user || own.policy != rules.policy {
@@ -108,11 +108,11 @@ func (r *userRequest) resolveScannedRecord(rules expiryRules, stored *storageapi
 	}
 	now := time.Now().Unix()
 	if rules.isSuperseded(&opened.expiry, now) && rules.dependsOnTags(&opened.Summary) {
-		current, err := r.storage.Get(r.ctx, r.session.StorageID(), stored.Key)
+		current, err := r.storage.Get(r.ctx, r.keyHandle.StorageID(), stored.Key)
 		defer clear(current.Record.Meta)
 		defer clear(current.Record.Value)
 		if err == nil && len(current.Record.Value) > 0 {
-			err = r.session.UseKey(func(userKey keymem.UserKey) error {
+			err = r.keyHandle.UseKey(func(userKey keymem.UserKey) error {
 				complete, err := envelope.DecryptRecord(userKey, stored.Key, current.Record.Meta, current.Record.Value)
 				opened.Tags = complete.Tags
 				return err

@@ -23,7 +23,7 @@ func (r *userRequest) reclaimExpiredRecords() error {
 
 // freeExpiredRecords stops with remainingErr, unless that is nil, at a version that remains.
 func (r *userRequest) freeExpiredRecords(scan storageapi.Scan, remainingErr error) error {
-	scan.User, scan.Limit = r.session.StorageID(), maxDeletedRecordsPerCommit
+	scan.User, scan.Limit = r.keyHandle.StorageID(), maxDeletedRecordsPerCommit
 	for {
 		page, err := r.storage.Scan(r.ctx, scan)
 		if err == nil {
@@ -45,7 +45,7 @@ func (r *userRequest) freeExpiredPage(page *storageapi.ScanResult, remainingErr 
 	if err != nil {
 		return err
 	}
-	commit := storageapi.Commit{User: r.session.StorageID(), IgnoreConfig: true}
+	commit := storageapi.Commit{User: r.keyHandle.StorageID(), IgnoreConfig: true}
 	for index := range page.Records {
 		stored, now := &page.Records[index], time.Now().Unix()
 		operation, isDue := rules.histories.FindDueOperation(&stored.Expiry, now)

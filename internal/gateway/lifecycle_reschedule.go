@@ -56,7 +56,7 @@ func (b *backend) rescheduleBucket(ctx context.Context, bucket string) error {
 }
 
 func (s *rescheduler) scanBucket(r *userRequest) error {
-	for scan := (storageapi.Scan{User: r.session.StorageID()}); ; {
+	for scan := (storageapi.Scan{User: r.keyHandle.StorageID()}); ; {
 		page, err := r.storage.Scan(r.ctx, scan)
 		if err == nil {
 			err = s.reschedulePage(r, &page)
@@ -192,7 +192,7 @@ func (r *userRequest) rescheduleVersions(rules expiryRules, versions []record) e
 // rescheduleRecord reads the record at key, and replaces its expiry if that is out of date.
 func (r *userRequest) rescheduleRecord(key envelope.RecordKey) error {
 	for {
-		result, err := r.storage.Get(r.ctx, r.session.StorageID(), key.Append(nil))
+		result, err := r.storage.Get(r.ctx, r.keyHandle.StorageID(), key.Append(nil))
 		if err != nil || !result.Found {
 			return err
 		}
@@ -218,7 +218,7 @@ func (r *userRequest) rescheduleRecord(key envelope.RecordKey) error {
 // Below wire.ClusterVersion3 that rewrites the records, which must then be complete.
 func (r *userRequest) commitExpiries(rules expiryRules, versions ...record) (isStored bool, _ error) {
 	t := &r.transaction
-	t.begin(r.session.StorageID(), rules.policy)
+	t.begin(r.keyHandle.StorageID(), rules.policy)
 	for index := range versions {
 		version := &versions[index]
 		t.requireRevision(version.key, version.revision)

@@ -79,8 +79,8 @@ func listView[Entry any](
 // listPage sets query.Now.
 func (r *userRequest) listPage(view listing.View, query listing.Query) (listing.Page, error) {
 	var index *listing.Index
-	err := r.session.UseKey(func(keymem.UserKey) error {
-		index = r.listings.GetIndex(r.session.StorageID(), view)
+	err := r.keyHandle.UseKey(func(keymem.UserKey) error {
+		index = r.listings.GetIndex(r.keyHandle.StorageID(), view)
 		return nil
 	})
 	if err != nil {

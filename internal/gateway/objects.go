@@ -39,7 +39,7 @@ func (r *userRequest) readInlineBody(body s3api.Body) ([]byte, error) {
 	if payload, isBuffered := body.Bytes(); isBuffered {
 		return payload, nil
 	}
-	if err := r.session.SetInterrupter(body); err != nil {
+	if err := r.keyHandle.SetInterrupter(body); err != nil {
 		return nil, err
 	}
 	r.payload = slices.Grow(r.payload[:0], int(body.Size()))[:body.Size()]

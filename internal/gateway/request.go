@@ -25,7 +25,7 @@ type userRequest struct {
 	*backend
 	ctx         context.Context
 	bucket      string
-	session     keycache.Session
+	keyHandle   keycache.Handle
 	transaction transaction
 	// payload is the buffer for an inline body that arrives in several reads.
 	payload []byte
@@ -47,7 +47,7 @@ func serveUser[Result any](ctx context.Context, b *backend, bucket string, opera
 	}
 	defer request.close()
 	result, err := operation(request)
-	if err := cmp.Or(request.session.Check(), err); err != nil {
+	if err := cmp.Or(request.keyHandle.Check(), err); err != nil {
 		return none, err
 	}
 	return result, nil
@@ -61,7 +61,7 @@ func (b *backend) runForUser(ctx context.Context, bucket string, operation func(
 
 func (b *backend) openRequest(ctx context.Context, bucket string) (*userRequest, error) {
 	request := requestPool.Get().(*userRequest)
-	if err := b.keys.OpenSession(ctx, bucket, &request.session); err != nil {
+	if err := b.keys.OpenHandle(ctx, bucket, &request.keyHandle); err != nil {
 		requestPool.Put(request)
 		if errors.Is(err, wire.ErrNotFound) {
 			return nil, s3api.ErrNoSuchBucket
@@ -79,7 +79,7 @@ func (b *backend) openRequest(ctx context.Context, bucket string) (*userRequest,
 
 func (r *userRequest) close() {
 	r.transaction.abortUpload()
-	r.session.Close()
+	r.keyHandle.Close()
 	r.ownPlaintext.Reset()
 	clear(r.payload)
 	r.ctx, r.plaintext, r.payload = nil, nil, r.payload[:0]
@@ -94,7 +94,7 @@ func (r *userRequest) extendTimeout() (cancel context.CancelFunc) {
 }
 
 func (r *userRequest) deriveObjectID(name string) (object envelope.ObjectID, err error) {
-	err = r.session.UseKey(func(userKey keymem.UserKey) error {
+	err = r.keyHandle.UseKey(func(userKey keymem.UserKey) error {
 		object = envelope.DeriveObjectID(userKey, name)
 		return nil
 	})
@@ -128,7 +128,7 @@ func (r *record) isVersion() bool {
 
 // loadRecord reads and decrypts the record at key, which need not exist.
 func (r *userRequest) loadRecord(key envelope.RecordKey) (record, error) {
-	result, err := r.storage.Get(r.ctx, r.session.StorageID(), key.Append(nil))
+	result, err := r.storage.Get(r.ctx, r.keyHandle.StorageID(), key.Append(nil))
 	if err != nil {
 		return record{}, err
 	}
@@ -166,7 +166,7 @@ func (r *userRequest) openRecord(stored *storageapi.Record) (record, error) {
 		return r.openScannedRecord(stored)
 	}
 	opened := record{key: key, revision: stored.Revision, blobRefs: stored.Blobs}
-	err = r.session.UseKey(func(userKey keymem.UserKey) (err error) {
+	err = r.keyHandle.UseKey(func(userKey keymem.UserKey) (err error) {
 		opened.Record, err = envelope.DecryptRecord(userKey, stored.Key, stored.Meta, stored.Value)
 		return err
 	})
@@ -176,7 +176,7 @@ func (r *userRequest) openRecord(stored *storageapi.Record) (record, error) {
 
 // openSummary decrypts the Meta of stored in place, which the caller must zero.
 func (r *userRequest) openSummary(stored *storageapi.Record) (summary envelope.Summary, err error) {
-	err = r.session.UseKey(func(userKey keymem.UserKey) error {
+	err = r.keyHandle.UseKey(func(userKey keymem.UserKey) error {
 		summary, err = envelope.DecryptSummary(userKey, stored.Key, stored.Meta)
 		return err
 	})
@@ -186,7 +186,7 @@ func (r *userRequest) openSummary(stored *storageapi.Record) (summary envelope.S
 // scanRecords yields the user's records that scan selects, over as many pages as
 // necessary, and ends after an error.
 func (r *userRequest) scanRecords(scan storageapi.Scan) iter.Seq2[*storageapi.Record, error] {
-	scan.User = r.session.StorageID()
+	scan.User = r.keyHandle.StorageID()
 	return func(yield func(*storageapi.Record, error) bool) {
 		for {
 			page, err := r.storage.Scan(r.ctx, scan)

@@ -21,19 +21,19 @@ func exemptFromRestrictions(ctx context.Context) context.Context {
 
 // getUserState performs no I/O unless the cached key is marked as restricted.
 func (r *userRequest) getUserState() (keyapi.UserState, error) {
-	if !r.session.IsRestricted() {
+	if !r.keyHandle.IsRestricted() {
 		return keyapi.UserExists, nil
 	}
 	state, err := r.keyService.LookupState(r.ctx, r.bucket)
 	if err == nil && !state.IsRestricted() {
-		r.session.ClearRestriction()
+		r.keyHandle.ClearRestriction()
 	}
 	return state, err
 }
 
 // checkRestriction fails if the user is restricted, unless the request is exempt.
 func (r *userRequest) checkRestriction() error {
-	if !r.session.IsRestricted() || r.ctx.Value(restrictionExemptionKey{}) != nil {
+	if !r.keyHandle.IsRestricted() || r.ctx.Value(restrictionExemptionKey{}) != nil {
 		return nil
 	}
 	switch state, err := r.getUserState(); {

@@ -72,7 +72,7 @@ func (r *userRequest) putRecord(written *record) error {
 	t := &r.transaction
 	var expiry storageapi.Expiry
 	expiry, written.Expiration = written.convertExpiryForStorage(r.storage.StoresRuleGenerations())
-	return r.session.UseKey(func(userKey keymem.UserKey) error {
+	return r.keyHandle.UseKey(func(userKey keymem.UserKey) error {
 		key := t.encodeKey(written.key)
 		ciphertext, valueLength := envelope.EncryptRecord(t.buffer, userKey, key, &written.Record)
 		valueStart := len(ciphertext) - valueLength
@@ -114,7 +114,7 @@ func (r *userRequest) attemptCommit(plan func(*transaction) error) error {
 		if err != nil {
 			return err
 		}
-		t.begin(r.session.StorageID(), policy)
+		t.begin(r.keyHandle.StorageID(), policy)
 		if err := plan(t); err != nil || len(t.commit.Mutations) == 0 {
 			return err
 		}

@@ -1,11 +1,11 @@
 // Package keycache holds a gateway's user keys under a lease from the key
 // service, and applies the revocation feed to them.
 //
-// Keys live outside the Go heap and are reachable only through a Session, for
+// Keys live outside the Go heap and are reachable only through a Handle, for
 // the duration of a call that does no I/O. A revocation therefore never waits
 // for a client or a storage node.
 //
-// Locks are taken in this order: lease, shard, then session or revocation log.
+// Locks are taken in this order: lease, shard, then handle or revocation log.
 package keycache
 
 import (
@@ -25,7 +25,7 @@ const shardCount = 64
 // ErrNoLease means that the gateway may not use cached keys or credentials.
 var ErrNoLease = fmt.Errorf("gateway has no valid key lease: %w", wire.ErrUnavailable)
 
-// errRestricted ends the sessions of a user who is closed or suspended. It is transient,
+// errRestricted ends the handles of a user who is closed or suspended. It is transient,
 // because their writes may have committed, and the request may have been cancelled since.
 var errRestricted = fmt.Errorf("user was closed or suspended during the request: %w", wire.ErrUnavailable)
 
@@ -33,11 +33,11 @@ var errRestricted = fmt.Errorf("user was closed or suspended during the request:
 type KeyService interface {
 	LookupKey(ctx context.Context, userID string) (keyclient.KeyInfo, error)
 	RenewLease(ctx context.Context, request keyapi.LeaseRequest) (keyapi.LeaseReply, error)
-	ReleaseLease(ctx context.Context, session keyapi.Session) error
+	ReleaseLease(ctx context.Context, handle keyapi.Session) error
 }
 
 // PlaintextCache holds data that was decrypted with cached keys. Its methods are
-// called after the affected sessions have ended and before the key service
+// called after the affected handles have ended and before the key service
 // learns of that, and must not block.
 type PlaintextCache interface {
 	DropUsers(users []wire.StorageID)
@@ -86,24 +86,24 @@ func New(config Config) *Cache {
 	return cache
 }
 
-// OpenSession attaches session, which must not be open, to the key of userID.
+// OpenHandle attaches handle, which must not be open, to the key of userID.
 // It fails with wire.ErrNotFound for an unknown user and wire.ErrErased for an
 // erased one.
-func (c *Cache) OpenSession(ctx context.Context, userID string, session *Session) error {
+func (c *Cache) OpenHandle(ctx context.Context, userID string, handle *Handle) error {
 	if len(userID) > keyapi.MaxUserIDBytes {
 		return fmt.Errorf("user ID has %d bytes, limit is %d: %w", len(userID), keyapi.MaxUserIDBytes, wire.ErrInvalid)
 	}
 	user := c.hashUserID(userID)
-	*session = Session{cache: c, shard: c.getShard(user)}
-	if session.shard.attachCached(user, session) {
+	*handle = Handle{cache: c, shard: c.getShard(user)}
+	if handle.shard.attachCached(user, handle) {
 		return nil
 	}
-	defer session.shard.finishLoad(session)
-	return c.loadKey(ctx, user, session)
+	defer handle.shard.finishLoad(handle)
+	return c.loadKey(ctx, user, handle)
 }
 
-// loadKey fetches a key from the key service and attaches session to it.
-func (c *Cache) loadKey(ctx context.Context, user hashedUserID, session *Session) error {
+// loadKey fetches a key from the key service and attaches handle to it.
+func (c *Cache) loadKey(ctx context.Context, user hashedUserID, handle *Handle) error {
 	for {
 		if err := c.CheckLease(); err != nil {
 			return err
@@ -112,7 +112,7 @@ func (c *Cache) loadKey(ctx context.Context, user hashedUserID, session *Session
 		if err != nil {
 			return err
 		}
-		if admitted, err := c.admitKey(user, info, session); admitted || err != nil {
+		if admitted, err := c.admitKey(user, info, handle); admitted || err != nil {
 			return err
 		}
 	}
@@ -121,23 +121,23 @@ func (c *Cache) loadKey(ctx context.Context, user hashedUserID, session *Session
 // admitKey caches a key, or destroys it if a revocation may have overtaken it. The
 // checks run under the shard's lock, and a revocation or lease expiry is
 // published before it sweeps the shards, so one of the two sees the other.
-func (c *Cache) admitKey(user hashedUserID, info keyclient.KeyInfo, session *Session) (admitted bool, err error) {
-	session.shard.mutex.Lock()
-	defer session.shard.mutex.Unlock()
+func (c *Cache) admitKey(user hashedUserID, info keyclient.KeyInfo, handle *Handle) (admitted bool, err error) {
+	handle.shard.mutex.Lock()
+	defer handle.shard.mutex.Unlock()
 	revoked, isCurrent := c.revocations.findSince(info.Position, info.StorageID)
 	switch {
-	case revoked || session.err != nil:
+	case revoked || handle.err != nil:
 		info.Key.Destroy()
 		return false, wire.ErrErased
 	case !isCurrent || !c.hasLease():
 		info.Key.Destroy()
 		return false, nil
 	}
-	err = session.shard.insertLocked(user, info, session)
+	err = handle.shard.insertLocked(user, info, handle)
 	return err == nil, err
 }
 
-// EvictErased ends the sessions and wipes the keys of users whose erasure this
+// EvictErased ends the handles and wipes the keys of users whose erasure this
 // gateway has requested, without waiting for the revocation feed. That includes the
 // keys of their lookups in flight.
 func (c *Cache) EvictErased(userIDs []string) {

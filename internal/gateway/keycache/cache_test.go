@@ -31,11 +31,11 @@ func isDestroyed(key keymem.UserKey) (destroyed bool) {
 
 func TestKeyStaysCachedAcrossRenewals(t *testing.T) {
 	runWithCache(t, testCapacity, func(f *fixture) {
-		first := f.openSession("halina", nil)
+		first := f.openHandle("halina", nil)
 		first.SetHint(7)
 		first.Close()
 		time.Sleep(10 * keyapi.LeaseDuration)
-		second := f.openSession("halina", nil)
+		second := f.openHandle("halina", nil)
 		f.expectError("Check", second.Check(), nil)
 		if lookupCount := f.getState().lookupCount; lookupCount != 1 || second.GetHint() != 7 {
 			f.t.Errorf("lookupCount = %d and hint = %d, expected 1 and 7", lookupCount, second.GetHint())
@@ -52,7 +52,7 @@ func TestKeyStaysCachedAcrossRenewals(t *testing.T) {
 
 func TestRevocationDoesNotWaitForStalledClient(t *testing.T) {
 	runWithCache(t, testCapacity, func(f *fixture) {
-		erased, live := f.openSession("halina", nil), f.openSession("other", nil)
+		erased, live := f.openHandle("halina", nil), f.openHandle("other", nil)
 		var transfer stalledTransfer
 		f.expectError("SetInterrupter", erased.SetInterrupter(&transfer), nil)
 		f.eraseUser("halina")
@@ -66,7 +66,7 @@ func TestRevocationDoesNotWaitForStalledClient(t *testing.T) {
 		f.expectError("SetInterrupter", erased.SetInterrupter(&transfer), wire.ErrErased)
 		f.expectError("Check of the live user", live.Check(), nil)
 		erased.Close()
-		f.openSession("halina", wire.ErrErased)
+		f.openHandle("halina", wire.ErrErased)
 	})
 }
 
@@ -92,7 +92,7 @@ func TestOvertakenKeyReplyIsDiscarded(t *testing.T) {
 			runWithCache(t, testCapacity, func(f *fixture) {
 				f.updateState(func(s *serviceState) { s.lookupDelay = time.Minute })
 				var request sync.WaitGroup
-				request.Go(func() { f.openSession("halina", wire.ErrErased) })
+				request.Go(func() { f.openHandle("halina", wire.ErrErased) })
 				synctest.Wait()
 				overtake(f)
 				request.Wait()
@@ -106,7 +106,7 @@ func TestLocalErasureRequestOvertakesKeyReply(t *testing.T) {
 	runWithCache(t, testCapacity, func(f *fixture) {
 		f.updateState(func(s *serviceState) { s.lookupDelay = time.Second })
 		time.AfterFunc(time.Millisecond, func() { f.cache.EvictErased([]string{"halina"}) })
-		f.openSession("halina", wire.ErrErased)
+		f.openHandle("halina", wire.ErrErased)
 		f.expectKeyCount(0)
 	})
 }
@@ -119,7 +119,7 @@ func TestKeyReplyOvertakenByRestrictionIsDiscarded(t *testing.T) {
 		for _, position := range []keyapi.Position{restrictedAt - 1, restrictedAt} {
 			user := f.cache.hashUserID("halina")
 			info := keyclient.KeyInfo{Key: newUserKey("halina"), StorageID: storageID, Position: position}
-			isAdmitted, err := f.cache.admitKey(user, info, &Session{cache: f.cache, shard: f.cache.getShard(user)})
+			isAdmitted, err := f.cache.admitKey(user, info, &Handle{cache: f.cache, shard: f.cache.getShard(user)})
 			if err != nil || isAdmitted != (position == restrictedAt) {
 				f.t.Errorf("lookup at position %d: admitted = %t, error = %v", position, isAdmitted, err)
 			}
@@ -131,7 +131,7 @@ func TestOtherUsersRevocationKeepsKeyReply(t *testing.T) {
 	runWithCache(t, testCapacity, func(f *fixture) {
 		f.updateState(func(s *serviceState) { s.lookupDelay = time.Second })
 		time.AfterFunc(time.Millisecond, func() { f.eraseUser("other") })
-		if f.openSession("halina", nil); f.getState().lookupCount != 1 {
+		if f.openHandle("halina", nil); f.getState().lookupCount != 1 {
 			f.t.Errorf("lookupCount = %d, expected 1", f.getState().lookupCount)
 		}
 	})
@@ -141,21 +141,21 @@ func TestLeaseExpiresWithoutGrant(t *testing.T) {
 	for name, fault := range map[string]serviceState{"lost replies": {losesReplies: true}, "incomplete feed": {withholdsGrant: true}} {
 		t.Run(name, func(t *testing.T) {
 			runWithCache(t, testCapacity, func(f *fixture) {
-				session := f.openSession("halina", nil)
+				handle := f.openHandle("halina", nil)
 				f.updateState(func(s *serviceState) { *s = fault })
 				time.Sleep(keyapi.LeaseDuration + 2*expiryCheckInterval)
 
-				if f.isReady.Load() || !isDestroyed(session.key) || f.getState().dropAllCount != 1 {
+				if f.isReady.Load() || !isDestroyed(handle.key) || f.getState().dropAllCount != 1 {
 					f.t.Error("expected an idle gateway to wipe its keys and names and to report that it is not ready")
 				}
-				f.openSession("halina", ErrNoLease)
+				f.openHandle("halina", ErrNoLease)
 				_, err := f.cache.GetAccessKey("valid")
 				f.expectError("GetAccessKey", err, ErrNoLease)
 
 				f.updateState(func(s *serviceState) { s.losesReplies, s.withholdsGrant = false, false })
 				time.Sleep(time.Second)
-				f.expectError("Check of a new session", f.openSession("halina", nil).Check(), nil)
-				f.expectError("Check of the old session", session.Check(), ErrNoLease)
+				f.expectError("Check of a new session", f.openHandle("halina", nil).Check(), nil)
+				f.expectError("Check of the old session", handle.Check(), ErrNoLease)
 			})
 		})
 	}
@@ -163,16 +163,16 @@ func TestLeaseExpiresWithoutGrant(t *testing.T) {
 
 func TestResumedProcessWipesBeforeAnswering(t *testing.T) {
 	runWithCache(t, testCapacity, func(f *fixture) {
-		session := f.openSession("halina", nil)
+		handle := f.openHandle("halina", nil)
 		f.suspendedNanos.Add(int64(keyapi.LeaseDuration))
-		f.expectError("Check", session.Check(), ErrNoLease)
+		f.expectError("Check", handle.Check(), ErrNoLease)
 		f.expectKeyCount(0)
 	})
 }
 
 func TestLeaseCountsFromSendTime(t *testing.T) {
 	runWithCache(t, testCapacity, func(f *fixture) {
-		session := f.openSession("halina", nil)
+		handle := f.openHandle("halina", nil)
 		// A grant is computed, and the process is suspended before it arrives.
 		f.updateState(func(s *serviceState) { s.renewalDelay = time.Second })
 		time.Sleep(renewalWait + time.Second - time.Millisecond)
@@ -180,24 +180,24 @@ func TestLeaseCountsFromSendTime(t *testing.T) {
 		f.suspendedNanos.Add(int64(keyapi.LeaseDuration))
 		time.Sleep(2 * time.Millisecond)
 		f.expectError("CheckLease", f.cache.CheckLease(), ErrNoLease)
-		f.expectError("Check", session.Check(), ErrNoLease)
+		f.expectError("Check", handle.Check(), ErrNoLease)
 	})
 }
 
 func TestKeyReplyAfterLeaseExpiryIsDiscarded(t *testing.T) {
 	runWithCache(t, testCapacity, func(f *fixture) {
 		f.updateState(func(s *serviceState) { s.lookupDelay, s.losesReplies = time.Minute, true })
-		f.openSession("halina", ErrNoLease)
+		f.openHandle("halina", ErrNoLease)
 		f.expectKeyCount(0)
 	})
 }
 
 func TestEvictionWipesIdleKeysOnly(t *testing.T) {
 	runWithCache(t, testCapacity, func(f *fixture) {
-		active, idle := f.openSession("active", nil), f.openSession("idle", nil)
+		active, idle := f.openHandle("active", nil), f.openHandle("idle", nil)
 		idle.Close()
 		for index := range 20 * testCapacity {
-			f.openSession(fmt.Sprint(index), nil).Close()
+			f.openHandle(fmt.Sprint(index), nil).Close()
 		}
 		f.expectKeyCount(testCapacity)
 		if isDestroyed(active.key) || !isDestroyed(idle.key) {
@@ -210,19 +210,19 @@ func TestEvictionWipesIdleKeysOnly(t *testing.T) {
 // it began after the user's revocation was confirmed.
 func (f *fixture) useRandomUser(userCount int) {
 	userID := fmt.Sprint(rand.IntN(userCount))
-	var session Session
-	if err := f.cache.OpenSession(f.t.Context(), userID, &session); err != nil {
+	var handle Handle
+	if err := f.cache.OpenHandle(f.t.Context(), userID, &handle); err != nil {
 		if !errors.Is(err, wire.ErrOverloaded) {
 			f.expectError("OpenSession", err, wire.ErrErased)
 		}
 		return
 	}
-	defer session.Close()
+	defer handle.Close()
 	expected := newUserKey(userID)
 	defer expected.Destroy()
 	runtime.Gosched()
 	wasConfirmed := f.isConfirmed(userID)
-	err := session.UseKey(func(key keymem.UserKey) error {
+	err := handle.UseKey(func(key keymem.UserKey) error {
 		if runtime.Gosched(); !key.Equal(expected.Key) || f.isConfirmed(userID) {
 			f.t.Errorf("user %s: the key is wrong, or its revocation was confirmed while it was in use", userID)
 		}
@@ -230,7 +230,7 @@ func (f *fixture) useRandomUser(userCount int) {
 	})
 	if wasConfirmed {
 		f.expectError("UseKey", err, wire.ErrErased)
-		f.expectError("Check", session.Check(), wire.ErrErased)
+		f.expectError("Check", handle.Check(), wire.ErrErased)
 	}
 }
 
@@ -255,13 +255,13 @@ func TestRequestsRaceRevocationsAndEvictions(t *testing.T) {
 	})
 }
 
-func TestFeedResetEndsSessionsAndWipesKeys(t *testing.T) {
+func TestFeedResetEndsHandlesAndWipesKeys(t *testing.T) {
 	runWithCache(t, testCapacity, func(f *fixture) {
-		session := f.openSession("halina", nil)
+		handle := f.openHandle("halina", nil)
 		f.updateState(func(s *serviceState) { s.resetsFeed = true })
 		f.eraseUser("halina")
 		synctest.Wait()
-		f.expectError("Check", session.Check(), ErrNoLease)
+		f.expectError("Check", handle.Check(), ErrNoLease)
 		f.expectKeyCount(0)
 	})
 }

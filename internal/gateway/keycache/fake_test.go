@@ -105,11 +105,11 @@ func (f *fixture) isConfirmed(userID string) bool {
 	return slices.Contains(state.feed[:state.confirmed-1], getStorageID(userID))
 }
 
-func (f *fixture) openSession(userID string, expected error) *Session {
+func (f *fixture) openHandle(userID string, expected error) *Handle {
 	f.t.Helper()
-	session := new(Session)
-	f.expectError("OpenSession", f.cache.OpenSession(f.t.Context(), userID, session), expected)
-	return session
+	handle := new(Handle)
+	f.expectError("OpenSession", f.cache.OpenHandle(f.t.Context(), userID, handle), expected)
+	return handle
 }
 
 func (f *fixture) expectError(operation string, actual, expected error) {

@@ -19,11 +19,11 @@ type hashedUserID struct {
 
 // slot is one cached key. It holds no pointer.
 type slot struct {
-	key          keymem.UserKey
-	storageID    wire.StorageID
-	hint         uint64
-	userHash     uint64
-	sessionCount uint32
+	key         keymem.UserKey
+	storageID   wire.StorageID
+	hint        uint64
+	userHash    uint64
+	handleCount uint32
 	// referenced is the second-chance bit of the CLOCK eviction policy.
 	referenced   bool
 	isRestricted bool
@@ -41,16 +41,16 @@ type shard struct {
 	clockHand   int
 	byUserHash  map[uint64]uint32
 	byStorageID map[wire.StorageID]uint32
-	sessions    *Session
-	// loadingUserIDs holds the user ID of each session that waits for a lookup.
-	loadingUserIDs map[*Session]string
+	handles     *Handle
+	// loadingUserIDs holds the user ID of each handle that waits for a lookup.
+	loadingUserIDs map[*Handle]string
 
 	hitCount, missCount uint64
 }
 
 func (s *shard) initialize(capacity int) {
 	s.capacity = capacity
-	s.loadingUserIDs = map[*Session]string{}
+	s.loadingUserIDs = map[*Handle]string{}
 	s.byUserHash = map[uint64]uint32{}
 	s.byStorageID = map[wire.StorageID]uint32{}
 }
@@ -64,36 +64,36 @@ func (s *shard) findLocked(user hashedUserID) (uint32, bool) {
 	return index, string(cached.userID[:cached.userIDLength]) == user.id
 }
 
-// attachCached attaches session to the key of user, if that key is cached. Otherwise
+// attachCached attaches handle to the key of user, if that key is cached. Otherwise
 // the caller must call finishLoad.
-func (s *shard) attachCached(user hashedUserID, session *Session) bool {
+func (s *shard) attachCached(user hashedUserID, handle *Handle) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	index, exists := s.findLocked(user)
 	if !exists {
 		s.missCount++
-		s.loadingUserIDs[session] = user.id
+		s.loadingUserIDs[handle] = user.id
 		return false
 	}
 	s.hitCount++
 	s.slots[index].referenced = true
-	s.attachLocked(index, session)
+	s.attachLocked(index, handle)
 	return true
 }
 
-func (s *shard) finishLoad(session *Session) {
+func (s *shard) finishLoad(handle *Handle) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	delete(s.loadingUserIDs, session)
+	delete(s.loadingUserIDs, handle)
 }
 
-// insertLocked takes ownership of info.Key and attaches session to the slot of user.
-func (s *shard) insertLocked(user hashedUserID, info keyclient.KeyInfo, session *Session) error {
+// insertLocked takes ownership of info.Key and attaches handle to the slot of user.
+func (s *shard) insertLocked(user hashedUserID, info keyclient.KeyInfo, handle *Handle) error {
 	key, storageID := info.Key, info.StorageID
 	if index, exists := s.byUserHash[user.hash]; exists {
 		if s.slots[index].storageID == storageID {
 			key.Destroy()
-			s.attachLocked(index, session)
+			s.attachLocked(index, handle)
 			return nil
 		}
 		s.removeLocked(index, errHashCollision)
@@ -108,7 +108,7 @@ func (s *shard) insertLocked(user hashedUserID, info keyclient.KeyInfo, session 
 	inserted.isRestricted = info.State.IsRestricted()
 	inserted.userIDLength = uint8(copy(inserted.userID[:], user.id))
 	s.byUserHash[user.hash], s.byStorageID[storageID] = index, index
-	s.attachLocked(index, session)
+	s.attachLocked(index, handle)
 	return nil
 }
 
@@ -131,7 +131,7 @@ func (s *shard) evictOneLocked() bool {
 	for range 2 * len(s.slots) {
 		s.clockHand = (s.clockHand + 1) % len(s.slots)
 		candidate := &s.slots[s.clockHand]
-		if !candidate.referenced && candidate.sessionCount == 0 {
+		if !candidate.referenced && candidate.handleCount == 0 {
 			s.removeLocked(uint32(s.clockHand), nil)
 			return true
 		}
@@ -140,15 +140,15 @@ func (s *shard) evictOneLocked() bool {
 	return false
 }
 
-// removeLocked ends the sessions of a slot with cause, and wipes the slot.
+// removeLocked ends the handles of a slot with cause, and wipes the slot.
 func (s *shard) removeLocked(index uint32, cause error) {
 	removed := &s.slots[index]
-	for session := s.sessions; removed.sessionCount > 0; {
-		next := session.next
-		if session.slotIndex == index {
-			s.abortLocked(session, cause)
+	for handle := s.handles; removed.handleCount > 0; {
+		next := handle.next
+		if handle.slotIndex == index {
+			s.abortLocked(handle, cause)
 		}
-		session = next
+		handle = next
 	}
 	delete(s.byUserHash, removed.userHash)
 	delete(s.byStorageID, removed.storageID)
@@ -163,9 +163,9 @@ func (s *shard) revokeUser(user hashedUserID) {
 	if index, exists := s.findLocked(user); exists {
 		s.removeLocked(index, wire.ErrErased)
 	}
-	for session, userID := range s.loadingUserIDs {
+	for handle, userID := range s.loadingUserIDs {
 		if userID == user.id {
-			session.err = wire.ErrErased
+			handle.err = wire.ErrErased
 		}
 	}
 }
@@ -183,8 +183,8 @@ func (s *shard) revokeStorageIDs(users []wire.StorageID, cause error) {
 func (s *shard) wipeAll() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for s.sessions != nil {
-		s.abortLocked(s.sessions, ErrNoLease)
+	for s.handles != nil {
+		s.abortLocked(s.handles, ErrNoLease)
 	}
 	for index := range s.slots {
 		s.slots[index].key.Destroy()
@@ -195,39 +195,39 @@ func (s *shard) wipeAll() {
 	s.slots, s.freeIndexes = s.slots[:0], nil
 }
 
-func (s *shard) attachLocked(index uint32, session *Session) {
+func (s *shard) attachLocked(index uint32, handle *Handle) {
 	cached := &s.slots[index]
-	cached.sessionCount++
-	session.key, session.storageID, session.hint = cached.key, cached.storageID, cached.hint
-	session.isRestricted = cached.isRestricted
-	session.slotIndex, session.next = index, s.sessions
-	if s.sessions != nil {
-		s.sessions.previous = session
+	cached.handleCount++
+	handle.key, handle.storageID, handle.hint = cached.key, cached.storageID, cached.hint
+	handle.isRestricted = cached.isRestricted
+	handle.slotIndex, handle.next = index, s.handles
+	if s.handles != nil {
+		s.handles.previous = handle
 	}
-	s.sessions = session
+	s.handles = handle
 }
 
-// detachLocked ends session with cause, once its key is not in use.
-func (s *shard) detachLocked(session *Session, cause error) {
-	s.slots[session.slotIndex].sessionCount--
-	session.mutex.Lock()
-	session.err = cause
-	session.mutex.Unlock()
+// detachLocked ends handle with cause, once its key is not in use.
+func (s *shard) detachLocked(handle *Handle, cause error) {
+	s.slots[handle.slotIndex].handleCount--
+	handle.mutex.Lock()
+	handle.err = cause
+	handle.mutex.Unlock()
 
-	if session.previous == nil {
-		s.sessions = session.next
+	if handle.previous == nil {
+		s.handles = handle.next
 	} else {
-		session.previous.next = session.next
+		handle.previous.next = handle.next
 	}
-	if session.next != nil {
-		session.next.previous = session.previous
+	if handle.next != nil {
+		handle.next.previous = handle.previous
 	}
-	session.previous, session.next = nil, nil
+	handle.previous, handle.next = nil, nil
 }
 
-func (s *shard) abortLocked(session *Session, cause error) {
-	s.detachLocked(session, cause)
-	session.interruptTransfer()
+func (s *shard) abortLocked(handle *Handle, cause error) {
+	s.detachLocked(handle, cause)
+	handle.interruptTransfer()
 }
 
 func (s *shard) addStatistics(total *Statistics) {

@@ -8,7 +8,7 @@ import (
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
 )
 
-var errSessionClosed = errors.New("key session is closed")
+var errHandleClosed = errors.New("key handle is closed")
 
 // Interrupter is a transfer that may be blocked on a client.
 type Interrupter interface {
@@ -16,9 +16,9 @@ type Interrupter interface {
 	Interrupt()
 }
 
-// Session is one request's access to a user key. It ends early when the key is
+// Handle is one request's access to a user key. It ends early when the key is
 // revoked or the lease is lost. UseKey and Check may run concurrently.
-type Session struct {
+type Handle struct {
 	cache        *Cache
 	shard        *shard
 	slotIndex    uint32
@@ -27,22 +27,22 @@ type Session struct {
 	hint         uint64
 	isRestricted bool
 
-	// previous and next link the shard's open sessions, under the shard's lock.
-	previous, next *Session
+	// previous and next link the shard's open handles, under the shard's lock.
+	previous, next *Handle
 
 	// mutex is held for reading while key is in use. It guards the fields below.
 	mutex       sync.RWMutex
 	interrupter Interrupter
-	// err is set when the session ends, under the shard's lock as well.
+	// err is set when the handle ends, under the shard's lock as well.
 	err error
 }
 
 // StorageID returns the user's name on storage nodes.
-func (s *Session) StorageID() wire.StorageID { return s.storageID }
+func (s *Handle) StorageID() wire.StorageID { return s.storageID }
 
-// UseKey calls use with the user key, unless the session has ended. use must not
+// UseKey calls use with the user key, unless the handle has ended. use must not
 // block, and must wipe whatever it derives from the key before it returns.
-func (s *Session) UseKey(use func(keymem.UserKey) error) error {
+func (s *Handle) UseKey(use func(keymem.UserKey) error) error {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	if s.err != nil {
@@ -53,8 +53,8 @@ func (s *Session) UseKey(use func(keymem.UserKey) error) error {
 
 // Check returns nil if the user's plaintext may still be sent. Call it after the
 // plaintext has been produced, before each response and each streamed chunk.
-func (s *Session) Check() error {
-	// The lease comes first: a renewal ends sessions before it extends the lease.
+func (s *Handle) Check() error {
+	// The lease comes first: a renewal ends handles before it extends the lease.
 	if err := s.cache.CheckLease(); err != nil {
 		return err
 	}
@@ -63,16 +63,16 @@ func (s *Session) Check() error {
 	return s.err
 }
 
-// SetInterrupter registers the transfer to interrupt if the session ends early,
-// or none if interrupter is nil. It fails if the session has already ended.
-func (s *Session) SetInterrupter(interrupter Interrupter) error {
+// SetInterrupter registers the transfer to interrupt if the handle ends early,
+// or none if interrupter is nil. It fails if the handle has already ended.
+func (s *Handle) SetInterrupter(interrupter Interrupter) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.interrupter = interrupter
 	return s.err
 }
 
-func (s *Session) interruptTransfer() {
+func (s *Handle) interruptTransfer() {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	if s.interrupter != nil {
@@ -82,10 +82,10 @@ func (s *Session) interruptTransfer() {
 
 // GetHint returns a value that was given to SetHint for this user, or zero if
 // the key has been evicted since.
-func (s *Session) GetHint() uint64 { return s.hint }
+func (s *Handle) GetHint() uint64 { return s.hint }
 
-// SetHint stores a value beside the cached key, for later sessions.
-func (s *Session) SetHint(hint uint64) {
+// SetHint stores a value beside the cached key, for later handles.
+func (s *Handle) SetHint(hint uint64) {
 	s.hint = hint
 	s.shard.mutex.Lock()
 	defer s.shard.mutex.Unlock()
@@ -96,11 +96,11 @@ func (s *Session) SetHint(hint uint64) {
 
 // IsRestricted reports whether the user was closed or suspended when the key was looked up.
 // The feed does not report a cancellation, so only the key service knows if that still holds.
-func (s *Session) IsRestricted() bool { return s.isRestricted }
+func (s *Handle) IsRestricted() bool { return s.isRestricted }
 
-// ClearRestriction records an answer of the key service that was requested during the session.
-// A later restriction ends the session and evicts the key, so it cannot be cleared by mistake.
-func (s *Session) ClearRestriction() {
+// ClearRestriction records an answer of the key service that was requested during the handle.
+// A later restriction ends the handle and evicts the key, so it cannot be cleared by mistake.
+func (s *Handle) ClearRestriction() {
 	s.isRestricted = false
 	s.shard.mutex.Lock()
 	defer s.shard.mutex.Unlock()
@@ -109,11 +109,11 @@ func (s *Session) ClearRestriction() {
 	}
 }
 
-// Close ends an open session.
-func (s *Session) Close() {
+// Close ends an open handle.
+func (s *Handle) Close() {
 	s.shard.mutex.Lock()
 	defer s.shard.mutex.Unlock()
 	if s.err == nil {
-		s.shard.detachLocked(s, errSessionClosed)
+		s.shard.detachLocked(s, errHandleClosed)
 	}
 }
