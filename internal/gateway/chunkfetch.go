@@ -34,12 +34,12 @@ type chunkFetch struct {
 	pending    sync.WaitGroup
 	ciphertext storageclient.ChunkRange
 	err        error
-	// isCached means that encrypted belongs to the cache, so it must not be reused.
+	// isCached means that ciphertext belongs to the cache, so it must not be reused.
 	isCached bool
-	// isCacheable means that encrypted is a whole chunk that the cache lacked.
+	// isCacheable means that ciphertext is a whole chunk that the cache lacked.
 	isCacheable bool
-	// openedBytes is the length of the prefix of encrypted that has been decrypted.
-	openedBytes int
+	// decryptedBytes is the length of the prefix of ciphertext that has been decrypted.
+	decryptedBytes int
 }
 
 func (f *chunkFetch) getKey() chunkcache.Key {
@@ -80,12 +80,12 @@ func (f *chunkFetch) readFromStorage(offset int, isFirst bool) error {
 }
 
 func (f *chunkFetch) getEncryptedPiece() []byte {
-	return f.ciphertext.Bytes[f.openedBytes:min(f.encryptedLength, f.openedBytes+segmentsPerPiece*envelope.EncryptedSegmentBytes)]
+	return f.ciphertext.Bytes[f.decryptedBytes:min(f.encryptedLength, f.decryptedBytes+segmentsPerPiece*envelope.EncryptedSegmentBytes)]
 }
 
 // openPiece decrypts the next piece into buffer and returns its requested part.
 func (f *chunkFetch) openPiece(buffer []byte) ([]byte, error) {
-	ciphertext, firstSegment := f.getEncryptedPiece(), f.firstSegment+int64(f.openedBytes/envelope.EncryptedSegmentBytes)
+	ciphertext, firstSegment := f.getEncryptedPiece(), f.firstSegment+int64(f.decryptedBytes/envelope.EncryptedSegmentBytes)
 	err := f.request.keyHandle.UseKey(func(userKey keymem.UserKey) (err error) {
 		buffer, err = envelope.DecryptSegments(buffer, userKey, f.blobRef.ID, firstSegment, ciphertext)
 		return err
@@ -94,7 +94,7 @@ func (f *chunkFetch) openPiece(buffer []byte) ([]byte, error) {
 		return nil, err
 	}
 	piece := buffer[f.skippedBytes:min(len(buffer), f.skippedBytes+f.length)]
-	f.openedBytes, f.skippedBytes, f.length = f.openedBytes+len(ciphertext), 0, f.length-len(piece)
+	f.decryptedBytes, f.skippedBytes, f.length = f.decryptedBytes+len(ciphertext), 0, f.length-len(piece)
 	return piece, nil
 }
 

@@ -51,7 +51,7 @@ func EncryptSegments(userKey keymem.UserKey, blobID [16]byte, firstSegment int64
 }
 
 // DecryptSegments reverses EncryptSegments and appends the plaintext to buffer, which
-// must not overlap encrypted. To detect truncation, compare the length with the
+// must not overlap ciphertext. To detect truncation, compare the length with the
 // blob's Size.
 func DecryptSegments(buffer []byte, userKey keymem.UserKey, blobID [16]byte, firstSegment int64, ciphertext []byte) ([]byte, error) {
 	cipher := userKey.DeriveCipher(blobLabel, blobID[:])

@@ -38,82 +38,82 @@ type Handle struct {
 }
 
 // StorageID returns the user's name on storage nodes.
-func (s *Handle) StorageID() wire.StorageID { return s.storageID }
+func (h *Handle) StorageID() wire.StorageID { return h.storageID }
 
 // UseKey calls use with the user key, unless the handle has ended. use must not
 // block, and must wipe whatever it derives from the key before it returns.
-func (s *Handle) UseKey(use func(keymem.UserKey) error) error {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	if s.err != nil {
-		return s.err
+func (h *Handle) UseKey(use func(keymem.UserKey) error) error {
+	h.mutex.RLock()
+	defer h.mutex.RUnlock()
+	if h.err != nil {
+		return h.err
 	}
-	return use(s.key)
+	return use(h.key)
 }
 
 // Check returns nil if the user's plaintext may still be sent. Call it after the
 // plaintext has been produced, before each response and each streamed chunk.
-func (s *Handle) Check() error {
+func (h *Handle) Check() error {
 	// The lease comes first: a renewal ends handles before it extends the lease.
-	if err := s.cache.CheckLease(); err != nil {
+	if err := h.cache.CheckLease(); err != nil {
 		return err
 	}
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	return s.err
+	h.mutex.RLock()
+	defer h.mutex.RUnlock()
+	return h.err
 }
 
 // SetInterrupter registers the transfer to interrupt if the handle ends early,
 // or none if interrupter is nil. It fails if the handle has already ended.
-func (s *Handle) SetInterrupter(interrupter Interrupter) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.interrupter = interrupter
-	return s.err
+func (h *Handle) SetInterrupter(interrupter Interrupter) error {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.interrupter = interrupter
+	return h.err
 }
 
-func (s *Handle) interruptTransfer() {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	if s.interrupter != nil {
-		s.interrupter.Interrupt()
+func (h *Handle) interruptTransfer() {
+	h.mutex.RLock()
+	defer h.mutex.RUnlock()
+	if h.interrupter != nil {
+		h.interrupter.Interrupt()
 	}
 }
 
 // GetHint returns a value that was given to SetHint for this user, or zero if
 // the key has been evicted since.
-func (s *Handle) GetHint() uint64 { return s.hint }
+func (h *Handle) GetHint() uint64 { return h.hint }
 
 // SetHint stores a value beside the cached key, for later handles.
-func (s *Handle) SetHint(hint uint64) {
-	s.hint = hint
-	s.shard.mutex.Lock()
-	defer s.shard.mutex.Unlock()
-	if s.err == nil {
-		s.shard.slots[s.slotIndex].hint = hint
+func (h *Handle) SetHint(hint uint64) {
+	h.hint = hint
+	h.shard.mutex.Lock()
+	defer h.shard.mutex.Unlock()
+	if h.err == nil {
+		h.shard.slots[h.slotIndex].hint = hint
 	}
 }
 
 // IsRestricted reports whether the user was closed or suspended when the key was looked up.
 // The feed does not report a cancellation, so only the key service knows if that still holds.
-func (s *Handle) IsRestricted() bool { return s.isRestricted }
+func (h *Handle) IsRestricted() bool { return h.isRestricted }
 
-// ClearRestriction records an answer of the key service that was requested during the handle.
+// ClearRestriction records an answer of the key service that was requested while the handle was open.
 // A later restriction ends the handle and evicts the key, so it cannot be cleared by mistake.
-func (s *Handle) ClearRestriction() {
-	s.isRestricted = false
-	s.shard.mutex.Lock()
-	defer s.shard.mutex.Unlock()
-	if s.err == nil {
-		s.shard.slots[s.slotIndex].isRestricted = false
+func (h *Handle) ClearRestriction() {
+	h.isRestricted = false
+	h.shard.mutex.Lock()
+	defer h.shard.mutex.Unlock()
+	if h.err == nil {
+		h.shard.slots[h.slotIndex].isRestricted = false
 	}
 }
 
 // Close ends an open handle.
-func (s *Handle) Close() {
-	s.shard.mutex.Lock()
-	defer s.shard.mutex.Unlock()
-	if s.err == nil {
-		s.shard.detachLocked(s, errHandleClosed)
+func (h *Handle) Close() {
+	h.shard.mutex.Lock()
+	defer h.shard.mutex.Unlock()
+	if h.err == nil {
+		h.shard.detachLocked(h, errHandleClosed)
 	}
 }

@@ -1,6 +1,6 @@
 package keycache
 
-// OpenCachedHandle is OpenSession for a caller that is not authenticated. It reports
+// OpenCachedHandle is OpenHandle for a caller that is not authenticated. It reports
 // false unless the key is cached, and has no effect on which keys stay cached.
 func (c *Cache) OpenCachedHandle(userID string, handle *Handle) bool {
 	user := c.hashUserID(userID)

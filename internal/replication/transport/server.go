@@ -127,7 +127,7 @@ func (e *Endpoint) Serve(listener net.Listener) {
 	})
 }
 
-// inbound is the accepting side of a connection.
+// serverConnection is the accepting side of a connection.
 type serverConnection struct {
 	endpoint     *Endpoint
 	peer         Peer
