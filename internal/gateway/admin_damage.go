@@ -145,7 +145,7 @@ func (r *userRequest) describeDamage(userID string, stored storageapi.Record, is
 	defer clear(stored.Meta)
 	stored.Key = storageapi.GetOriginalKey(stored.Key)
 	object := adminapi.DamagedObject{User: userID, ObjectID: hex.EncodeToString(stored.Key[:storageapi.ObjectIDBytes]), IsHeld: isRetained}
-	if summary, err := r.openSummary(&stored); err == nil {
+	if summary, err := r.decryptSummary(&stored); err == nil {
 		if object.Key = strings.Clone(summary.Name); summary.VersionID != (envelope.ID{}) {
 			object.VersionID = formatID(summary.VersionID)
 		}

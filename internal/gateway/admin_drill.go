@@ -159,7 +159,7 @@ func (d *partitionDrill) decryptItem(ctx context.Context, readChunk func() ([]by
 }
 
 func (d *partitionDrill) decryptRecord(r *userRequest, readChunk func() ([]byte, error), stored *storageapi.Record) error {
-	opened, err := r.openRecord(stored)
+	opened, err := r.decryptRecord(stored)
 	if err != nil {
 		return err
 	}

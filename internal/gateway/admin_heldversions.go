@@ -98,7 +98,7 @@ func (r *userRequest) listHeldVersions(request *s3api.AdminRequest) (any, error)
 			response.Versions = append(response.Versions, adminapi.HeldVersion{ID: id, IsLive: isLive, IsDamaged: true})
 			continue
 		}
-		version, err := r.openRecord(&page.Records[index])
+		version, err := r.decryptRecord(&page.Records[index])
 		if err != nil {
 			return nil, err
 		}
@@ -164,7 +164,7 @@ func (r *userRequest) readHeldVersion(request *s3api.AdminRequest) (any, error) 
 			return nil, cmp.Or(err, errNoHeldVersion)
 		}
 	}
-	version, err := r.openRecord(&page.Records[0])
+	version, err := r.decryptRecord(&page.Records[0])
 	if err != nil || offset >= version.Size {
 		return adminapi.HeldContentResponse{}, err
 	}

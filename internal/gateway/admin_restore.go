@@ -82,7 +82,7 @@ func (b *backend) findRestoredObjects(r *userRequest, backupID, prefix string) (
 			return nil, err
 		}
 		for _, listed := range page.Records {
-			summary, err := r.openSummary(&storageapi.Record{Key: storageapi.GetOriginalKey(listed.Key), Meta: listed.Meta})
+			summary, err := r.decryptSummary(&storageapi.Record{Key: storageapi.GetOriginalKey(listed.Key), Meta: listed.Meta})
 			isSelected := strings.HasPrefix(summary.Name, prefix)
 			if clear(listed.Meta); err != nil {
 				return nil, err

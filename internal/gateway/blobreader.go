@@ -192,7 +192,7 @@ func (r *blobReader) decryptPiece() (err error) {
 		r.releasePieceBuffer()
 		r.pieceBuffer = bufferpool.Get(encryptedBytes)
 	}
-	r.unread, err = first.openPiece(r.pieceBuffer[:0])
+	r.unread, err = first.decryptPiece(r.pieceBuffer[:0])
 	r.decryptedBytes += int64(len(r.unread))
 	if first.length == 0 {
 		first.release()

@@ -94,11 +94,11 @@ func (r *userRequest) loadConfig() (*bucketConfig, error) {
 	if err != nil {
 		return nil, err
 	}
-	return r.openConfig(stored)
+	return r.decryptConfig(stored)
 }
 
-// openConfig decrypts stored in place and caches its policy.
-func (r *userRequest) openConfig(stored storageapi.UserConfig) (*bucketConfig, error) {
+// decryptConfig decrypts stored in place and caches its policy.
+func (r *userRequest) decryptConfig(stored storageapi.UserConfig) (*bucketConfig, error) {
 	config := new(bucketConfig)
 	if r.config.Settings.Versioning {
 		config.Versioning = s3api.VersioningEnabled

@@ -83,8 +83,8 @@ func (f *chunkFetch) getEncryptedPiece() []byte {
 	return f.ciphertext.Bytes[f.decryptedBytes:min(f.encryptedLength, f.decryptedBytes+segmentsPerPiece*envelope.EncryptedSegmentBytes)]
 }
 
-// openPiece decrypts the next piece into buffer and returns its requested part.
-func (f *chunkFetch) openPiece(buffer []byte) ([]byte, error) {
+// decryptPiece decrypts the next piece into buffer and returns its requested part.
+func (f *chunkFetch) decryptPiece(buffer []byte) ([]byte, error) {
 	ciphertext, firstSegment := f.getEncryptedPiece(), f.firstSegment+int64(f.decryptedBytes/envelope.EncryptedSegmentBytes)
 	err := f.request.keyHandle.UseKey(func(userKey keymem.UserKey) (err error) {
 		buffer, err = envelope.DecryptSegments(buffer, userKey, f.blobRef.ID, firstSegment, ciphertext)

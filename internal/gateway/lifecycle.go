@@ -88,21 +88,21 @@ func (r *userRequest) resolveRecord(stored *record) error {
 	return nil
 }
 
-// openScannedRecord is openRecord for a record without its value. It decrypts the Meta of
+// decryptScannedRecord is openRecord for a record without its value. It decrypts the Meta of
 // stored in place, which the caller must zero. It is safe for concurrent use.
-func (r *userRequest) openScannedRecord(stored *storageapi.Record) (opened record, err error) {
+func (r *userRequest) decryptScannedRecord(stored *storageapi.Record) (opened record, err error) {
 	opened.revision = stored.Revision
 	if opened.key, err = envelope.ParseRecordKey(stored.Key); err == nil {
-		opened.Summary, err = r.openSummary(stored)
+		opened.Summary, err = r.decryptSummary(stored)
 	}
 	opened.setStoredExpiry(stored.Expiry)
 	return opened, err
 }
 
-// resolveScannedRecord is openScannedRecord followed by resolveRecord. It reads the tags
+// resolveScannedRecord is decryptScannedRecord followed by resolveRecord. It reads the tags
 // of the record only if a rule needs them.
 func (r *userRequest) resolveScannedRecord(rules expiryRules, stored *storageapi.Record) (record, error) {
-	opened, err := r.openScannedRecord(stored)
+	opened, err := r.decryptScannedRecord(stored)
 	if err != nil || opened.expiry == (storageapi.Expiry{}) {
 		return opened, err
 	}

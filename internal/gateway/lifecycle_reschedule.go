@@ -80,7 +80,7 @@ func (s *rescheduler) reschedulePage(r *userRequest, page *storageapi.ScanResult
 	// The records of the page's last object may continue on the next page.
 	older := olderVersions{isUnknown: page.More, expiresAt: 1}
 	for index := range slices.Backward(page.Records) {
-		version, err := r.openScannedRecord(&page.Records[index])
+		version, err := r.decryptScannedRecord(&page.Records[index])
 		if err != nil {
 			return err
 		}
@@ -200,7 +200,7 @@ func (r *userRequest) rescheduleRecord(key envelope.RecordKey) error {
 		if err != nil {
 			return err
 		}
-		version, err := r.openRecord(&result.Record)
+		version, err := r.decryptRecord(&result.Record)
 		if err != nil || !rules.updateExpiry(&version, time.Now().Unix()) {
 			return err
 		}

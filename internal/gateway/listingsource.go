@@ -37,10 +37,10 @@ func (s *listingSource) scanBatches(since storageapi.Position) iter.Seq2[listing
 		}
 		ctx, cancel := context.WithCancel(s.request.ctx)
 		defer cancel()
-		batches := make(chan openedBatch)
+		batches := make(chan decryptedBatch)
 		go func() {
 			err = scanKeyRanges(ctx, s.request.storage, scan, func(records []storageapi.Record) error {
-				batch, err := s.openBatch(records)
+				batch, err := s.decryptBatch(records)
 				if err == nil {
 					batches <- batch
 				} else {
@@ -64,7 +64,7 @@ func (s *listingSource) scanBatches(since storageapi.Position) iter.Seq2[listing
 }
 
 // scanFirstBatch returns the first page of scan, and advances scan.After.
-func (s *listingSource) scanFirstBatch(scan *storageapi.Scan) (openedBatch, error) {
+func (s *listingSource) scanFirstBatch(scan *storageapi.Scan) (decryptedBatch, error) {
 	page, err := s.request.storage.Scan(s.request.ctx, *scan)
 	if err == nil {
 		err = s.request.checkExists(page.ConfigRevision)
@@ -73,25 +73,25 @@ func (s *listingSource) scanFirstBatch(scan *storageapi.Scan) (openedBatch, erro
 		s.rules, err = s.request.loadExpiryRules()
 	}
 	if err != nil {
-		return openedBatch{}, err
+		return decryptedBatch{}, err
 	}
 	if page.More {
 		scan.After = page.Records[len(page.Records)-1].Key
 	}
-	batch, err := s.openBatch(page.Records)
+	batch, err := s.decryptBatch(page.Records)
 	batch.More, batch.Position = page.More, page.Position
 	batch.RuleGenerations[0], batch.RuleGenerations[1] = s.rules.getGenerations()
 	return batch, err
 }
 
-// openedBatch is a batch whose entries alias the decrypted records.
-type openedBatch struct {
+// decryptedBatch is a batch whose entries alias the decrypted records.
+type decryptedBatch struct {
 	listing.Batch
 	records []storageapi.Record
 }
 
 // yieldAndWipe passes the batch to yield unless that is nil.
-func (b openedBatch) yieldAndWipe(yield func(listing.Batch, error) bool, err error) bool {
+func (b decryptedBatch) yieldAndWipe(yield func(listing.Batch, error) bool, err error) bool {
 	defer func() {
 		for index := range b.records {
 			clear(b.records[index].Meta)
@@ -100,9 +100,9 @@ func (b openedBatch) yieldAndWipe(yield func(listing.Batch, error) bool, err err
 	return yield != nil && yield(b.Batch, err)
 }
 
-func (s *listingSource) openBatch(records []storageapi.Record) (openedBatch, error) {
-	batch := openedBatch{records: records}
-	entries, err := s.openEntries(records)
+func (s *listingSource) decryptBatch(records []storageapi.Record) (decryptedBatch, error) {
+	batch := decryptedBatch{records: records}
+	entries, err := s.decryptEntries(records)
 	for index, entry := range entries {
 		if entry == nil {
 			batch.RemovedKeys = append(batch.RemovedKeys, wipe.AliasString(records[index].Key))
@@ -113,41 +113,41 @@ func (s *listingSource) openBatch(records []storageapi.Record) (openedBatch, err
 	return batch, err
 }
 
-// openEntries returns the result of openEntry for each of records.
-func (s *listingSource) openEntries(records []storageapi.Record) ([]*listing.Entry, error) {
+// decryptEntries returns the result of decryptEntry for each of records.
+func (s *listingSource) decryptEntries(records []storageapi.Record) ([]*listing.Entry, error) {
 	entries := make([]*listing.Entry, len(records))
-	openShare := func(start int) (err error) {
+	decryptShare := func(start int) (err error) {
 		for index := start; index < min(len(records), start+decryptionTaskRecords) && err == nil; index++ {
-			entries[index], err = s.openEntry(&records[index])
+			entries[index], err = s.decryptEntry(&records[index])
 		}
 		return err
 	}
 	if len(records) <= decryptionTaskRecords {
-		return entries, openShare(0)
+		return entries, decryptShare(0)
 	}
 	var workers errgroup.Group
 	workers.SetLimit(min(maxDecryptionWorkers, (runtime.GOMAXPROCS(0)+1)/2))
 	for start := 0; start < len(records); start += decryptionTaskRecords {
-		workers.Go(func() error { return openShare(start) })
+		workers.Go(func() error { return decryptShare(start) })
 	}
 	return entries, workers.Wait()
 }
 
-// openEntry returns the entry of stored in the view, or nil if it has none.
-func (s *listingSource) openEntry(stored *storageapi.Record) (*listing.Entry, error) {
+// decryptEntry returns the entry of stored in the view, or nil if it has none.
+func (s *listingSource) decryptEntry(stored *storageapi.Record) (*listing.Entry, error) {
 	key, err := envelope.ParseRecordKey(stored.Key)
 	if err != nil || stored.Deleted || !isKindInView(key.Kind, s.view) {
 		return nil, err
 	}
-	opened, err := s.request.resolveScannedRecord(s.rules, stored)
-	if err != nil || opened.DeleteMarker && s.view == listing.ViewObjects {
+	decrypted, err := s.request.resolveScannedRecord(s.rules, stored)
+	if err != nil || decrypted.DeleteMarker && s.view == listing.ViewObjects {
 		return nil, err
 	}
-	entry := &listing.Entry{Summary: opened.Summary, Order: key.ID, RecordKey: wipe.AliasString(stored.Key), ExpiresAt: opened.expiry.At}
+	entry := &listing.Entry{Summary: decrypted.Summary, Order: key.ID, RecordKey: wipe.AliasString(stored.Key), ExpiresAt: decrypted.expiry.At}
 	if s.view == listing.ViewVersions {
-		entry.Order, entry.MarkerAt, entry.ValueExpiresAt = getVersionOrder(&opened.Summary), opened.expiry.MarkerAt, opened.expiry.ValueAt
-	} else if opened.expiry.MarkerAt != 0 {
-		entry.ExpiresAt = opened.expiry.MarkerAt
+		entry.Order, entry.MarkerAt, entry.ValueExpiresAt = getVersionOrder(&decrypted.Summary), decrypted.expiry.MarkerAt, decrypted.expiry.ValueAt
+	} else if decrypted.expiry.MarkerAt != 0 {
+		entry.ExpiresAt = decrypted.expiry.MarkerAt
 	}
 	return entry, nil
 }

@@ -166,7 +166,7 @@ func (r *userRequest) loadParts(ref s3api.UploadRef, upload *record) ([]record, 
 		if err != nil {
 			return nil, err
 		}
-		part, err := r.openRecord(stored)
+		part, err := r.decryptRecord(stored)
 		if err != nil {
 			return nil, err
 		}

@@ -138,12 +138,12 @@ func (r *userRequest) loadRecord(key envelope.RecordKey) (record, error) {
 	if !result.Found {
 		return record{key: key}, nil
 	}
-	return r.openLiveRecord(&result.Record)
+	return r.decryptLiveRecord(&result.Record)
 }
 
-// openLiveRecord is openRecord with the expiry in effect. An expired record has no content.
-func (r *userRequest) openLiveRecord(stored *storageapi.Record) (record, error) {
-	opened, err := r.openRecord(stored)
+// decryptLiveRecord is decryptRecord with the expiry in effect. An expired record has no content.
+func (r *userRequest) decryptLiveRecord(stored *storageapi.Record) (record, error) {
+	opened, err := r.decryptRecord(stored)
 	if err == nil {
 		err = r.resolveRecord(&opened)
 	}
@@ -153,8 +153,8 @@ func (r *userRequest) openLiveRecord(stored *storageapi.Record) (record, error) 
 	return opened, err
 }
 
-// openRecord decrypts stored in place. The result is valid until r.plaintext is reset.
-func (r *userRequest) openRecord(stored *storageapi.Record) (record, error) {
+// decryptRecord decrypts stored in place. The result is valid until r.plaintext is reset.
+func (r *userRequest) decryptRecord(stored *storageapi.Record) (record, error) {
 	stored.Key = storageapi.GetOriginalKey(stored.Key)
 	key, err := envelope.ParseRecordKey(stored.Key)
 	if err != nil {
@@ -163,7 +163,7 @@ func (r *userRequest) openRecord(stored *storageapi.Record) (record, error) {
 	r.plaintext.Adopt(stored.Meta)
 	r.plaintext.Adopt(stored.Value)
 	if stored.Expiry.HasNoValue {
-		return r.openScannedRecord(stored)
+		return r.decryptScannedRecord(stored)
 	}
 	opened := record{key: key, revision: stored.Revision, blobRefs: stored.Blobs}
 	err = r.keyHandle.UseKey(func(userKey keymem.UserKey) (err error) {
@@ -174,8 +174,8 @@ func (r *userRequest) openRecord(stored *storageapi.Record) (record, error) {
 	return opened, err
 }
 
-// openSummary decrypts the Meta of stored in place, which the caller must zero.
-func (r *userRequest) openSummary(stored *storageapi.Record) (summary envelope.Summary, err error) {
+// decryptSummary decrypts the Meta of stored in place, which the caller must zero.
+func (r *userRequest) decryptSummary(stored *storageapi.Record) (summary envelope.Summary, err error) {
 	err = r.keyHandle.UseKey(func(userKey keymem.UserKey) error {
 		summary, err = envelope.DecryptSummary(userKey, stored.Key, stored.Meta)
 		return err

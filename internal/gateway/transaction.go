@@ -129,7 +129,7 @@ func (r *userRequest) attemptCommit(plan func(*transaction) error) error {
 		if !isConfigChange {
 			return err
 		}
-		if _, err := r.openConfig(changed.Current); err != nil {
+		if _, err := r.decryptConfig(changed.Current); err != nil {
 			return err
 		}
 	}

@@ -166,7 +166,7 @@ func (r *userRequest) findNewestNoncurrent(object envelope.ObjectID) (newest rec
 		if err != nil {
 			return record{}, err
 		}
-		candidate, err := r.openLiveRecord(stored)
+		candidate, err := r.decryptLiveRecord(stored)
 		if err != nil {
 			return record{}, err
 		}

@@ -41,21 +41,21 @@ func (o *storeOwner) releaseShare(_ context.Context, peer transport.Peer, reques
 // newReplyCipher returns the cipher that wraps keys for the caller with callerKey,
 // and the public key from which the caller derives the same cipher.
 func (n *node) newReplyCipher(callerKey keymem.EphemeralPublicKey) (*keymem.Cipher, keymem.EphemeralPublicKey, error) {
-	session := n.exchange.Acquire()
-	defer session.Release()
-	cipher, err := session.NewCipher(callerKey)
-	return cipher, session.PublicKey(), err
+	ephemeralKey := n.exchange.Acquire()
+	defer ephemeralKey.Release()
+	cipher, err := ephemeralKey.NewCipher(callerKey)
+	return cipher, ephemeralKey.PublicKey(), err
 }
 
 func (n network) FetchShare(ctx context.Context, member wire.NodeID, term, epoch uint64) (share seal.Share, err error) {
-	session := n.exchange.Acquire()
-	defer session.Release()
-	request := shareRequest{Term: term, Epoch: epoch, PublicKey: session.PublicKey()}
+	ephemeralKey := n.exchange.Acquire()
+	defer ephemeralKey.Release()
+	request := shareRequest{Term: term, Epoch: epoch, PublicKey: ephemeralKey.PublicKey()}
 	reply, err := transport.CallJSON[shareReply](ctx, n.Endpoint.To(member), transport.LaneControl, methodGetShare, request)
 	if err != nil {
 		return share, err
 	}
-	cipher, err := session.NewCipher(reply.PublicKey)
+	cipher, err := ephemeralKey.NewCipher(reply.PublicKey)
 	if err != nil {
 		return share, err
 	}

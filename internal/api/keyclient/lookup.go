@@ -57,13 +57,13 @@ func (c *Client) newLookupSender(method wire.Method) func(context.Context, []*lo
 // holds the leader's public key, the Position and, for each user, a UserState
 // that is followed by the wrapped key if the user has one.
 func (c *Client) sendLookupBatch(ctx context.Context, method wire.Method, batch []*lookup) error {
-	session := c.exchange.Acquire()
-	defer session.Release()
+	ephemeralKey := c.exchange.Acquire()
+	defer ephemeralKey.Release()
 	userIDs := make([]string, len(batch))
 	for index, request := range batch {
 		userIDs[index] = request.userID
 	}
-	publicKey := session.PublicKey()
+	publicKey := ephemeralKey.PublicKey()
 	reply, err := c.leader.Call(ctx, transport.LaneControl, method, keyapi.AppendUserIDs(publicKey[:], userIDs))
 	if err != nil {
 		return err
@@ -71,7 +71,7 @@ func (c *Client) sendLookupBatch(ctx context.Context, method wire.Method, batch 
 	decoder := wire.NewDecoder(reply)
 	decoder.Fill(publicKey[:])
 	position := keyapi.Position(decoder.Uint64())
-	cipher, err := session.NewCipher(publicKey)
+	cipher, err := ephemeralKey.NewCipher(publicKey)
 	if err != nil {
 		return err
 	}

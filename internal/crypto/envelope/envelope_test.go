@@ -34,7 +34,7 @@ func newSampleRecord() Record {
 	}
 }
 
-func sealFields(userKey keymem.UserKey, recordKey []byte, record Record) (meta, value []byte) {
+func encryptFields(userKey keymem.UserKey, recordKey []byte, record Record) (meta, value []byte) {
 	ciphertext, valueLength := EncryptRecord(nil, userKey, recordKey, &record)
 	return ciphertext[:len(ciphertext)-valueLength], ciphertext[len(ciphertext)-valueLength:]
 }
@@ -44,9 +44,9 @@ func TestRecordRoundTrip(t *testing.T) {
 	for _, etag := range []string{"", "0cc175b9c0f1b6a831c399e269772661", "0CC175B9C0F1B6A831C399E269772661", "0cc175b9c0f1b6a831c399e269772661-2"} {
 		expected := newSampleRecord()
 		expected.ETag = etag
-		meta, value := sealFields(userKey, []byte("key"), expected)
+		meta, value := encryptFields(userKey, []byte("key"), expected)
 		if bytes.Contains(slices.Concat(meta, value), []byte("marker")) {
-			t.Fatal("the sealed record contains plaintext")
+			t.Fatal("the encrypted record contains plaintext")
 		}
 		if summary, err := DecryptSummary(userKey, []byte("key"), bytes.Clone(meta)); err != nil || summary != expected.Summary {
 			t.Errorf("OpenSummary = %+v, %v; expected %+v", summary, err, expected.Summary)
@@ -59,8 +59,8 @@ func TestRecordRoundTrip(t *testing.T) {
 
 func TestModifiedRecordIsRejected(t *testing.T) {
 	userKey, recordKey := newUserKey(t, 1), []byte("key")
-	meta, value := sealFields(userKey, recordKey, newSampleRecord())
-	_, otherValue := sealFields(userKey, recordKey, newSampleRecord())
+	meta, value := encryptFields(userKey, recordKey, newSampleRecord())
+	_, otherValue := encryptFields(userKey, recordKey, newSampleRecord())
 	expectCorrupt := func(name string, userKey keymem.UserKey, fields ...[]byte) {
 		t.Helper()
 		if _, err := DecryptRecord(userKey, fields[0], bytes.Clone(fields[1]), bytes.Clone(fields[2])); !errors.Is(err, wire.ErrCorrupt) {
@@ -177,7 +177,7 @@ func FuzzDecodeRecord(f *testing.F) {
 	})
 }
 
-func BenchmarkSealNote(b *testing.B) {
+func BenchmarkEncryptNote(b *testing.B) {
 	userKey := newUserKey(b, 1)
 	record := Record{
 		Summary{Name: "notes/00000001", ETag: "0cc175b9c0f1b6a831c399e269772661", Size: 1024, ModifiedMillis: 1_800_000_000_000},

@@ -104,7 +104,7 @@ func DecryptSummary(userKey keymem.UserKey, recordKey, meta []byte) (Summary, er
 		return Summary{}, err
 	}
 	defer cipher.Destroy()
-	return openSummary(cipher, meta)
+	return decryptSummary(cipher, meta)
 }
 
 // DecryptRecord decrypts a record in place: it overwrites meta and value, also on
@@ -115,7 +115,7 @@ func DecryptRecord(userKey keymem.UserKey, recordKey, meta, value []byte) (Recor
 		return Record{}, err
 	}
 	defer cipher.Destroy()
-	summary, err := openSummary(cipher, meta)
+	summary, err := decryptSummary(cipher, meta)
 	if err != nil {
 		return Record{}, err
 	}
@@ -152,7 +152,7 @@ func deriveRecordCipher(userKey keymem.UserKey, recordKey, meta []byte) (*keymem
 	return userKey.DeriveCipher(recordLabel, meta[:headerBytes], recordKey), nil
 }
 
-func openSummary(cipher *keymem.Cipher, meta []byte) (Summary, error) {
+func decryptSummary(cipher *keymem.Cipher, meta []byte) (Summary, error) {
 	ciphertext := meta[headerBytes:]
 	plaintext, err := cipher.Open(ciphertext[:0], metaNonce, ciphertext, nil)
 	if err != nil {

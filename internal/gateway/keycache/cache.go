@@ -33,7 +33,7 @@ var errRestricted = fmt.Errorf("user was closed or suspended during the request:
 type KeyService interface {
 	LookupKey(ctx context.Context, userID string) (keyclient.KeyInfo, error)
 	RenewLease(ctx context.Context, request keyapi.LeaseRequest) (keyapi.LeaseReply, error)
-	ReleaseLease(ctx context.Context, handle keyapi.Session) error
+	ReleaseLease(ctx context.Context, session keyapi.Session) error
 }
 
 // PlaintextCache holds data that was decrypted with cached keys. Its methods are

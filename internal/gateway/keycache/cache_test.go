@@ -154,8 +154,8 @@ func TestLeaseExpiresWithoutGrant(t *testing.T) {
 
 				f.updateState(func(s *serviceState) { s.losesReplies, s.withholdsGrant = false, false })
 				time.Sleep(time.Second)
-				f.expectError("Check of a new session", f.openHandle("halina", nil).Check(), nil)
-				f.expectError("Check of the old session", handle.Check(), ErrNoLease)
+				f.expectError("Check of a new handle", f.openHandle("halina", nil).Check(), nil)
+				f.expectError("Check of the old handle", handle.Check(), ErrNoLease)
 			})
 		})
 	}
@@ -201,7 +201,7 @@ func TestEvictionWipesIdleKeysOnly(t *testing.T) {
 		}
 		f.expectKeyCount(testCapacity)
 		if isDestroyed(active.key) || !isDestroyed(idle.key) {
-			f.t.Error("expected only the key without a session to be destroyed")
+			f.t.Error("expected only the key without a handle to be destroyed")
 		}
 	})
 }
@@ -213,7 +213,7 @@ func (f *fixture) useRandomUser(userCount int) {
 	var handle Handle
 	if err := f.cache.OpenHandle(f.t.Context(), userID, &handle); err != nil {
 		if !errors.Is(err, wire.ErrOverloaded) {
-			f.expectError("OpenSession", err, wire.ErrErased)
+			f.expectError("OpenHandle", err, wire.ErrErased)
 		}
 		return
 	}

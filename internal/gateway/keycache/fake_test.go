@@ -108,7 +108,7 @@ func (f *fixture) isConfirmed(userID string) bool {
 func (f *fixture) openHandle(userID string, expected error) *Handle {
 	f.t.Helper()
 	handle := new(Handle)
-	f.expectError("OpenSession", f.cache.OpenHandle(f.t.Context(), userID, handle), expected)
+	f.expectError("OpenHandle", f.cache.OpenHandle(f.t.Context(), userID, handle), expected)
 	return handle
 }
 
