@@ -30,7 +30,7 @@ func newBackupRestoreCommand() *cobra.Command {
 	flags.StringSliceVar(&request.Ranges, "range", nil, "restore the ranges of storage IDs that the restore of a damaged backup has named")
 	flags.BoolVar(&request.Overwrite, "overwrite", false, "also replace objects that exist, losing their newer contents")
 	flags.BoolVar(&request.DryRun, "dry-run", false, "count, but change nothing")
-	flags.BoolVar(&request.LostOnly, "lost-only", false, "with --all, restore only the lost partitions, and leave the others as they are")
+	flags.BoolVar(&request.LostOnly, "lost-only", false, "with --all, restore only the lost partitions, and the lost chunks of the others")
 	flags.BoolVar(&request.DiscardMinority, "discard-minority", false, "with --all, also re-create partitions of which only a minority of replicas survives, deleting those")
 	isConfirmed := flags.Bool("yes", false, "do not ask for confirmation")
 	return clusterReport[client.BackupJob]{

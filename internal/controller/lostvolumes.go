@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/blobapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/controller/volumes"
@@ -20,6 +21,9 @@ const (
 	// maxUnknownVolumeDelay bounds the repair delay for which a rebuilt controller waits for disks to report.
 	maxUnknownVolumeDelay = 10 * time.Minute
 )
+
+// CountVolumes implements backup.Cluster.
+func (l *leader) CountVolumes() adminapi.VolumeCounts { return l.volumes.Assess(time.Time{}).Counts }
 
 // mayLackLostVolumes reports whether the controller was rebuilt, and has only the volumes that disks have reported.
 func (l *leader) mayLackLostVolumes() (mayLack bool) {

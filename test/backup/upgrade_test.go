@@ -3,8 +3,10 @@ package backup
 import (
 	"errors"
 	"fmt"
+	"os"
 	"testing"
 
+	"github.com/harbornote/shredstore/client"
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/test/harness"
@@ -34,6 +36,34 @@ func TestBackupsDuringRollingUpgrade(t *testing.T) {
 	d.splitAndRestore(backups[0], backups[5], d.createBackup())
 	d.runJob("prune", "--keep-last", "1", "--yes")
 	d.RunCLI("backup", "verify", "--decrypt")
+}
+
+func TestRestoreDuringAnUpgradeFailsIfChunksStayLost(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartPreviousRelease(t, harness.Options{KeyNodeCount: 3, GatewayCount: 1, PartitionCount: partitionCount, DiskCount: 2})
+	d := newDataset(t, cluster, 2)
+	d.putPhotos(d.userIDs)
+	backup := d.createBackup()
+	nodes := d.ListNodes(wire.RoleKey | wire.RoleStorage)
+	harness.KillNodes(nodes)
+	for _, node := range nodes {
+		for _, directory := range node.BlobDirectories {
+			harness.RequireNoError(t, os.RemoveAll(directory))
+		}
+	}
+	harness.ApplyToNodes(nodes[:len(nodes)-1], (*harness.Node).UseCurrentRelease)
+	d.StartNodes(nodes...)
+	d.restartGateway()
+	d.waitForPartitionStates(client.PartitionHealthy)
+	d.expectFailure("needs cluster version 3", "restore", backup.ID, "--all", "--lost-only", "--yes")
+	d.expectFailure("needs cluster version 3", "restore", backup.ID, "--user", d.userIDs[0], "--yes")
+	d.runJob("restore", backup.ID, "--user", d.userIDs[0], "--overwrite", "--yes")
+
+	d.RestartAll((*harness.Node).UseCurrentRelease)
+	d.WaitForKeyStatus("the cluster version is current", func(status keyapi.Status) bool { return status.ClusterVersion == wire.MaxClusterVersion })
+	d.waitForPartitionStates(client.PartitionHealthy)
+	d.runJob("restore", backup.ID, "--all", "--lost-only", "--yes")
+	d.checkObjects()
 }
 
 func (d *dataset) splitAndRestore(backups ...savedBackup) {
