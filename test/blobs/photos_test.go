@@ -243,3 +243,15 @@ func TestFullDisksRefusePhotosUntilSomeAreDeleted(t *testing.T) {
 	})
 	a.requireReadable()
 }
+
+func TestFullDisksAreNamedWhileNoVolumeIsOpen(t *testing.T) {
+	t.Parallel()
+	a := startAlbum(t, harness.Options{}, func(cluster *harness.Cluster) {
+		for _, node := range cluster.ListNodes(wire.RoleStorage) {
+			mountBlobDisk(t, node, 4096, 12<<20)
+		}
+	})
+	if err := a.storePhoto(); harness.GetErrorCode(err) != "SlowDown" || !strings.Contains(err.Error(), "are full") {
+		t.Fatalf("an upload to full disks ended with %v", err)
+	}
+}

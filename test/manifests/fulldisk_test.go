@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -56,11 +57,14 @@ func TestErasureFreesFullDisksAndVersionedDeleteWorks(t *testing.T) {
 	}
 	singleAttempt := f.NewS3Client(0, func(options *s3.Options) { options.RetryMaxAttempts = 1 })
 	harness.WaitUntil(t, "writes are refused", func() error {
-		if err := singleAttempt.Put(t.Context(), "versioned", "refused", []byte("text")); harness.GetErrorCode(err) != "SlowDown" {
+		if err = singleAttempt.Put(t.Context(), "versioned", "refused", []byte("text")); harness.GetErrorCode(err) != "SlowDown" {
 			return errors.Join(errors.New("a write was not refused"), err)
 		}
 		return nil
 	})
+	if !strings.Contains(err.Error(), "are full") {
+		t.Errorf("the refusal does not name the full disks: %v", err)
+	}
 	f.deleteObject("versioned", "note")
 
 	f.EraseUsers(userIDs[3])

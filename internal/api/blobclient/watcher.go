@@ -32,6 +32,8 @@ type Watcher struct {
 	logger          *slog.Logger
 	current         atomic.Pointer[publishedMap]
 	refreshRequests chan struct{}
+	// areDisksFull is from the latest blobapi.Update.
+	areDisksFull atomic.Bool
 }
 
 type publishedMap struct {
@@ -109,6 +111,7 @@ func (w *Watcher) fetchUpdates(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		w.areDisksFull.Store(update.AreDisksFull)
 		if next.Version.Covers(update.Version) {
 			// A deposed leader may answer with an older state, which cannot complete a map.
 			return nil

@@ -25,9 +25,17 @@ var ErrVolumeClosed = errors.New("volume accepts no writes")
 func (c *Client) ChooseVolume(ctx context.Context) (blobapi.VolumeID, error) {
 	current, err := c.watcher.WaitForMap(ctx, mapTimeout, func(candidate *blobapi.Map) bool { return len(candidate.OpenVolumes) > 0 })
 	if err != nil {
-		return 0, fmt.Errorf("no volume is open; the blob disks may be full or down: %w", err)
+		return 0, c.explainNoOpenVolume(err)
 	}
 	return c.chooseOpenVolume(current.OpenVolumes).ID, nil
+}
+
+// explainNoOpenVolume wraps wire.ErrDiskFull if the controller gives that as the reason, and otherwise cause.
+func (c *Client) explainNoOpenVolume(cause error) error {
+	if c.watcher.areDisksFull.Load() {
+		cause = wire.ErrDiskFull
+	}
+	return fmt.Errorf("no volume is open: %w", cause)
 }
 
 // chooseOpenVolume returns the zero Volume if volumes is empty.
@@ -72,7 +80,7 @@ func (c *Client) SelectVolume(ctx context.Context, current blobapi.VolumeID, has
 	}
 	if !volume.IsWritable() {
 		c.watcher.RequestRefresh()
-		return 0, fmt.Errorf("%w: no volume is open: %w", ErrVolumeClosed, wire.ErrUnavailable)
+		return 0, fmt.Errorf("%w: %w", ErrVolumeClosed, c.explainNoOpenVolume(wire.ErrUnavailable))
 	}
 	failures := callQuorum(ctx, volume, func(ctx context.Context, disk blobapi.DiskID) error {
 		_, err := c.callDisk(ctx, disk, transport.LaneBulk, blobapi.MethodFindChunks, blobapi.AppendChunkIDs(volume.GetTarget(disk).Append(nil), nil))

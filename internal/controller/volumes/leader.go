@@ -56,11 +56,14 @@ func NewLeader(host Host) *Leader {
 
 // BuildUpdate serves blobapi.MethodFetchVolumes.
 func (l *Leader) BuildUpdate(since placement.Version) blobapi.Update {
-	if _, current := l.host.GetVolumeState(); since.Covers(current) {
-		return blobapi.Update{Version: current}
+	_, current := l.host.GetVolumeState()
+	update := blobapi.Update{Version: current}
+	if !since.Covers(current) {
+		cluster := l.host.DescribeCluster()
+		update = cluster.State.BuildUpdate(since, cluster.Version, cluster.Nodes)
 	}
-	cluster := l.host.DescribeCluster()
-	return cluster.State.BuildUpdate(since, cluster.Version, cluster.Nodes)
+	update.AreDisksFull = l.tracker.areDisksFull.Load()
+	return update
 }
 
 // RegisterDisk serves blobapi.MethodRegisterDisk. It always goes through the log, so the

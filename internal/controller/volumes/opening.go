@@ -103,6 +103,11 @@ func (m *model) canHoldUploads(disks []*diskModel) bool {
 	return countDomains(disks, (*diskModel).sharesNodeWith) > m.replicaCount/2 && countDomains(disks, (*diskModel).sharesZoneWith) >= m.zoneCount-1
 }
 
+// listWorkingDisks returns the disks that are writable, or would be with more space.
+func (m *model) listWorkingDisks() []*diskModel {
+	return slices.DeleteFunc(slices.Clone(m.sortedDisks), func(disk *diskModel) bool { return !disk.isLive || disk.node.IsDraining })
+}
+
 // isFinished reports whether the volume must be sealed, because it is full or a replica must move.
 func (p *planner) isFinished(v *volumeModel) bool {
 	isLeaving := v.selectSlots(func(member *diskModel, _ *holder) bool {

@@ -48,6 +48,7 @@ func (t *Tracker) Plan(cluster *Cluster, now time.Time) *Command {
 		p.meanUtilization += disk.getUtilization(0) / float64(len(p.writable))
 	}
 	p.writableNodeCount, p.canOpenVolume = len(p.writableByNode), p.canHoldUploads(p.writable)
+	t.areDisksFull.Store(!p.canOpenVolume && p.canHoldUploads(p.listWorkingDisks()))
 	p.volumeBytes = p.computeVolumeBytes(p.total.bytes)
 	p.planOpenVolumes()
 	for _, v := range p.volumes {

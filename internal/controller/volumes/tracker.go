@@ -3,6 +3,7 @@ package volumes
 import (
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/blobapi"
@@ -34,6 +35,8 @@ type Tracker struct {
 	// writableNodeCount has not changed since nodesChangedAt.
 	writableNodeCount int
 	nodesChangedAt    time.Time
+	// areDisksFull is blobapi.Update.AreDisksFull as of the last pass. It may be read during a pass.
+	areDisksFull atomic.Bool
 }
 
 type nodeTrack struct {
