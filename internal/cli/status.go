@@ -118,16 +118,17 @@ func printBackupStatus(output io.Writer, status client.BackupStatus) {
 }
 
 func printNodes(output io.Writer, nodes []client.NodeStatus) {
-	fmt.Fprintln(output, "\nNODE\tROLE\tZONE\tADDRESS\tUP\tSTATE\tREPLICAS\tLEADERS\tVOLUMES\tBLOBS\tFREE\tRELEASE")
+	fmt.Fprintln(output, "\nNODE\tROLE\tZONE\tADDRESS\tUP\tSTATE\tREPLICAS\tLEADERS\tVOLUMES\tBLOBS\tBLOB FS USED\tFREE\tRELEASE")
 	omittedCount := 0
 	for _, node := range nodes {
 		if len(nodes) > maxPrintedNodes && node.IsUp && node.State == client.NodeActive && node.MaxClusterVersion == int(wire.MaxClusterVersion) {
 			omittedCount++
 			continue
 		}
-		fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%s\t%s\t%d\t%d\t%d\t%s\t%s\t%s\n",
+		chunkBytes, filesystemBytes := formatBlobBytes(node)
+		fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%s\t%s\t%d\t%d\t%d\t%s\t%s\t%s\t%s\n",
 			node.Name, node.Role, cmp.Or(node.Zone, "-"), node.Address, formatYesNo(node.IsUp), node.State, node.ReplicaCount, node.LeaderCount,
-			node.VolumeCount, formatBlobBytes(node), formatFreeBytes(node), cmp.Or(node.Release, "-"))
+			node.VolumeCount, chunkBytes, filesystemBytes, formatFreeBytes(node), cmp.Or(node.Release, "-"))
 	}
 	if omittedCount > 0 {
 		fmt.Fprintf(output, "%d more nodes are up and active; --json lists them\n", omittedCount)

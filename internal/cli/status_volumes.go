@@ -48,15 +48,20 @@ func printDisks(output io.Writer, node client.NodeStatus) {
 	}
 }
 
-func formatBlobBytes(node client.NodeStatus) string {
+// formatBlobBytes returns the size of the node's live chunks, and the space that their filesystems use.
+func formatBlobBytes(node client.NodeStatus) (chunks, filesystems string) {
 	if len(node.BlobDisks) == 0 {
-		return "-"
+		return "-", "-"
 	}
-	var usedBytes uint64
+	var usedBytes, filesystemBytes uint64
 	for _, disk := range node.BlobDisks {
 		usedBytes += disk.UsedBytes
+		filesystemBytes += disk.FilesystemUsedBytes
 	}
-	return humanize.IBytes(usedBytes)
+	if filesystemBytes == 0 { // Release 0.3.0 does not report it.
+		return humanize.IBytes(usedBytes), "-"
+	}
+	return humanize.IBytes(usedBytes), humanize.IBytes(filesystemBytes)
 }
 
 // formatFreeBytes describes the disk of the records or, on a node that has none, the blob disks.
