@@ -46,7 +46,7 @@ Rerunning the command is safe.`,
 	options.idFile.Register(command)
 	flags := command.Flags()
 	flags.DurationVar(&options.delay, "after", 0, "start the erasures after this `DURATION`, such as 30d")
-	flags.BoolVar(&options.suspends, "suspend", false, "refuse every S3 request for the users until their erasure starts or is cancelled")
+	flags.BoolVar(&options.suspends, "suspend", false, "with --after, refuse every S3 request for the users until their erasure starts or is cancelled")
 	addReferenceFlag(command, &options.reference)
 	flags.BoolVar(&options.isDryRun, "dry-run", false, "check and show the IDs, and change nothing")
 	flags.BoolVar(&options.includesUnknown, "include-unknown", false, "accept IDs that were never a user, and block them for good")
@@ -62,6 +62,9 @@ func (o *eraseOptions) runErase(command *cobra.Command, arguments []string) erro
 	}
 	if o.delay < 0 || len(o.reference) > client.MaxReferenceBytes {
 		return newUsageError("--after is negative, or --reference exceeds %d bytes", client.MaxReferenceBytes)
+	}
+	if o.suspends && o.delay == 0 {
+		return newUsageError("--suspend needs --after; without a delay the erasure starts at once and cannot be undone")
 	}
 	userIDs, err := o.idFile.ReadWithArguments(command, arguments)
 	if err != nil {

@@ -46,6 +46,7 @@ func TestEraseChangesOnlyWhatWasValidatedAndConfirmed(t *testing.T) {
 		{"erase", "", 2, "expected either", 0},
 		{"erase halina --file list --yes", "", 2, "expected either", 0},
 		{"erase halina Marek --yes", "", 2, `"Marek"`, 0},
+		{"erase halina --suspend --yes", "", 2, "--suspend needs --after", 0},
 		{"erase halina", "", 1, "not confirmed", 0},
 		{"erase halina", "no\n", 1, "not confirmed", 0},
 		{"erase halina halina", "y\n", 0, "halina: erasure pending", 1},

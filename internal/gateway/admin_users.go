@@ -77,6 +77,9 @@ func (b *backend) handleRequestErasures(ctx context.Context, request *s3api.Admi
 	if err := validateUserIDs(body.Users, adminapi.MaxBatchUsers); err != nil {
 		return 0, nil, err
 	}
+	if body.Suspend && body.NotBefore.IsZero() {
+		return 0, nil, fmt.Errorf("suspend needs not_before; without it the erasure starts at once and cannot be undone: %w", wire.ErrInvalid)
+	}
 	// An older key node would ignore the field.
 	if err := b.getClusterVersion().Require(wire.ClusterVersion3, "a suspension"); err != nil && body.Suspend {
 		return 0, nil, err

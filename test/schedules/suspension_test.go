@@ -2,6 +2,7 @@ package schedules
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"net/http"
 	"os"
@@ -11,6 +12,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
+	"github.com/harbornote/shredstore/client"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/test/harness"
 )
@@ -22,6 +24,10 @@ func TestSuspendedUserIsRefusedUntilTheCancellation(t *testing.T) {
 	f.RunCLI("hold", "set", "halina")
 	for _, body := range [][]byte{[]byte("overwritten"), photo} {
 		harness.RequireNoError(t, gateway.Put(ctx, "halina", "photo", body))
+	}
+	_, err := f.Client.ScheduleErasures(ctx, client.ErasuresRequest{Users: []string{"marek"}, Suspend: true})
+	if !errors.Is(err, client.ErrInvalid) {
+		t.Errorf("a suspension without a time: error = %v, expected ErrInvalid", err)
 	}
 	f.expectNote("halina", "")
 	shared, err := s3.NewPresignClient(gateway.Client).PresignGetObject(ctx, &s3.GetObjectInput{Bucket: bucket, Key: new("photo")})
@@ -68,7 +74,7 @@ func TestSuspendedUserIsRefusedUntilTheCancellation(t *testing.T) {
 	for range 2 {
 		f.expectCLI("erasure cancel halina", 0, "cancelled")
 		f.expectNote("halina", "")
-		f.expectCLI("erase halina --suspend --yes", 0, "erasure held")
+		f.expectCLI("erase halina --after 1s --suspend --yes", 0, "erasure held")
 		f.expectNote("halina", "UserSuspended")
 	}
 	f.RunCLI("hold", "release", "halina", "--yes")

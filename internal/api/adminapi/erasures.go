@@ -42,7 +42,7 @@ type ErasuresRequest struct {
 	// user, but not postpone it. The cluster's minimum delay applies in any case.
 	NotBefore time.Time `json:"not_before,omitzero"`
 	// Suspend makes every S3 request for the users fail with UserSuspended while their erasures
-	// wait. The objects stay, and a cancellation ends the suspension.
+	// wait. The objects stay, and a cancellation ends the suspension. It needs NotBefore.
 	Suspend bool `json:"suspend,omitempty"`
 	// Reference is the caller's text for the event log, such as a ticket number.
 	Reference string `json:"reference,omitempty"`
