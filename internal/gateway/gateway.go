@@ -26,6 +26,7 @@ import (
 	"github.com/harbornote/shredstore/internal/gateway/listing"
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
 	"github.com/harbornote/shredstore/internal/replication/transport"
+	"github.com/harbornote/shredstore/internal/sys/heap"
 )
 
 // The defaults of Config.
@@ -129,14 +130,25 @@ func (b *backend) waitForFirstLease(ctx context.Context) {
 	}
 }
 
+// withDefaultCacheSizes gives each cache without a size its default, within an eighth of memoryBytes.
+func (c Config) withDefaultCacheSizes(memoryBytes int64) Config {
+	const cachedKeyBytes = 250
+	maxCacheBytes := int(memoryBytes / 8)
+	c.KeyCacheUsers = cmp.Or(c.KeyCacheUsers, min(DefaultKeyCacheUsers, maxCacheBytes/cachedKeyBytes))
+	c.ListingCacheBytes = cmp.Or(c.ListingCacheBytes, min(DefaultListingCacheBytes, maxCacheBytes))
+	c.ChunkCacheBytes = cmp.Or(c.ChunkCacheBytes, min(DefaultChunkCacheBytes, maxCacheBytes))
+	return c
+}
+
 func newBackend(config Config) *backend {
 	config.UploadExpiry = cmp.Or(config.UploadExpiry, DefaultUploadExpiry)
+	config = config.withDefaultCacheSizes(heap.ReadMemoryLimit())
 	b := &backend{
 		config:      config,
 		keyService:  newTimedKeyService(keyclient.New(config.Endpoint)),
 		storage:     storageclient.New(config.Endpoint, config.Placement),
-		listings:    listing.NewCache(cmp.Or(config.ListingCacheBytes, DefaultListingCacheBytes)),
-		chunks:      chunkcache.New(cmp.Or(config.ChunkCacheBytes, DefaultChunkCacheBytes)),
+		listings:    listing.NewCache(config.ListingCacheBytes),
+		chunks:      chunkcache.New(config.ChunkCacheBytes),
 		memory:      admission.NewMemory(0),
 		objectLocks: newObjectLocks(),
 		controller:  placement.NewClient(config.Endpoint),
@@ -146,7 +158,7 @@ func newBackend(config Config) *backend {
 		KeyService:   b.keyService,
 		LeaseSession: keyapi.NewSession(config.PeerAddress),
 		Plaintext:    b.listings,
-		Capacity:     cmp.Or(config.KeyCacheUsers, DefaultKeyCacheUsers),
+		Capacity:     config.KeyCacheUsers,
 		SetReady:     config.SetReady,
 		Logger:       config.Logger,
 	})

@@ -10,9 +10,8 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/sys/heap"
 )
 
 // Priority is the number of sixteenths of a Memory's limit up to which a reservation may grow.
@@ -45,15 +44,12 @@ type Memory struct {
 	bytesByOwner map[uint64]int64
 }
 
-// NewMemory returns a Memory of limitBytes. Zero selects a quarter of the machine's memory
+// NewMemory returns a Memory of limitBytes. Zero selects a quarter of heap.ReadMemoryLimit
 // or of GOMEMLIMIT, and at most 8 GiB.
 func NewMemory(limitBytes int64) *Memory {
 	if limitBytes == 0 {
 		const maxDefaultBytes = 8 << 30
-		limitBytes = min(maxDefaultBytes, debug.SetMemoryLimit(-1)/4)
-		if machine := new(unix.Sysinfo_t); unix.Sysinfo(machine) == nil {
-			limitBytes = min(limitBytes, int64(machine.Totalram)*int64(machine.Unit)/4)
-		}
+		limitBytes = min(maxDefaultBytes, debug.SetMemoryLimit(-1)/4, heap.ReadMemoryLimit()/4)
 	}
 	return &Memory{limitBytes: limitBytes, bytesByOwner: map[uint64]int64{}}
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
 
 func TestEachPriorityHasMemoryThatLowerOnesCannotTake(t *testing.T) {
@@ -41,5 +42,14 @@ func TestGreedyOwnersLeaveMemoryForOthers(t *testing.T) {
 	other := memory.NewReservation("other")
 	if err := other.GrowTo(1<<20, PriorityNew); err != nil {
 		t.Errorf("with %d bytes held by %d owners: %v", memory.GetUsedBytes(), ownerCount, err)
+	}
+}
+
+func TestDefaultLimitFollowsTheControlGroup(t *testing.T) {
+	if testutil.RerunWithMemoryLimit(t, 1<<30) {
+		return
+	}
+	if limitBytes := NewMemory(0).limitBytes; limitBytes != 256<<20 {
+		t.Errorf("limit = %d bytes, expected a quarter of 1 GiB", limitBytes)
 	}
 }

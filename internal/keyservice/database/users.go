@@ -7,10 +7,9 @@ import (
 	"errors"
 	"sync"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/keytree"
+	"github.com/harbornote/shredstore/internal/sys/heap"
 )
 
 const (
@@ -25,13 +24,9 @@ const (
 
 var errTableFull = errors.New("the table of wrapped keys is full")
 
-// getDefaultCachedUserCount uses at most half of the machine's memory.
+// getDefaultCachedUserCount uses at most half of the memory of the machine or control group.
 func getDefaultCachedUserCount() int {
-	var machine unix.Sysinfo_t
-	if unix.Sysinfo(&machine) != nil {
-		return 0
-	}
-	return min(maxDefaultCachedUserCount, int(machine.Totalram)*int(machine.Unit)/2/userEntryBytes)
+	return int(min(maxDefaultCachedUserCount, heap.ReadMemoryLimit()/2/int64(userEntryBytes)))
 }
 
 func isUserKey(key []byte) bool { return len(key) > 0 && key[0] == keytree.UserRecordPrefix }

@@ -104,3 +104,12 @@ func TestUserStaysVisibleWhileItsBucketIsLoadedAndDropped(t *testing.T) {
 	isDone.Store(true)
 	reader.Wait()
 }
+
+func TestDefaultCacheFitsInTheControlGroup(t *testing.T) {
+	if testutil.RerunWithMemoryLimit(t, 1<<30) {
+		return
+	}
+	if userCount, expected := getDefaultCachedUserCount(), (512<<20)/userEntryBytes; userCount != expected {
+		t.Errorf("the cache holds %d users, expected %d", userCount, expected)
+	}
+}
