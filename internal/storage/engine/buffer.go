@@ -27,6 +27,7 @@ type writeBuffer struct {
 	// lastByUser maps the hash of a user to one plus the index of the user's last
 	// new key. Colliding users share a chain.
 	lastByUser map[uint64]uint32
+	objects    objectChains
 	// oldestSegment is the lowest segment that a change points into.
 	oldestSegment wal.SegmentID
 }
@@ -101,15 +102,14 @@ func (b *writeBuffer) appendRange(result []keyValue, reader *cursor, lower, uppe
 	if b == nil {
 		return result
 	}
-	for next := b.lastByUser[hashUser(reader.user)]; next != 0; next = b.changes[next-1].previousOfUser {
-		pair := b.getKeyValue(next - 1)
+	b.visitCandidates(reader, func(pair keyValue) {
 		if bytes.Compare(pair.key, lower) < 0 || bytes.Compare(pair.key, upper) >= 0 {
-			continue
+			return
 		}
 		if len(pair.value) == 0 || decodeRevision(pair.value) >= reader.minRevision {
 			result = append(result, pair)
 		}
-	}
+	})
 	return result
 }
 

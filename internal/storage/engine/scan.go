@@ -96,6 +96,8 @@ type cursor struct {
 	user        wire.StorageID
 	minRevision uint64
 	buffered    []keyValue
+	// objectKey, unless nil, is the index key of the only object that the cursor reads.
+	objectKey []byte
 	// iterator is nil if buffered holds everything.
 	iterator *pebble.Iterator
 	// skippedCount counts the entries older than minRevision.
@@ -116,6 +118,9 @@ func (p *Partition) openCursor(scan *storageapi.Scan) (*cursor, error) {
 		}
 	}
 	c := &cursor{kind: kind, user: scan.User, minRevision: getMinRevision(scan.Since.Index)}
+	if len(scan.Prefix) >= storageapi.ObjectIDBytes {
+		c.objectKey = upper[:objectKeyBytes]
+	}
 	if log := p.changeLogs[scan.User]; log != nil && kind == KindRecord && scan.Since.Index >= log.startIndex {
 		c.buffered = log.changes.appendRange(nil, c, lower, upper)
 		return c, nil
