@@ -96,6 +96,9 @@ func (r *jobRun) updatePercent() {
 			remaining -= fraction
 		}
 		r.progress.Percent = int(math.Round(100 * (1 - remaining/total)))
+	} else if len(r.phaseRanges) > 0 {
+		// Each range is one user, whose fraction of all storage IDs rounds to zero.
+		r.progress.Percent = 100 * len(r.state.Done) / len(r.phaseRanges)
 	}
 }
 
