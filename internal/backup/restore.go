@@ -116,7 +116,7 @@ func (r *jobRun) selectRestoredRanges(lost []wire.PartitionID) (ranges []wire.Ra
 			ranges, recreatedCount = append(ranges, partition.Range), recreatedCount+1
 		}
 		if !slices.Contains(lineages, partition.Lineage) {
-			lineages, incarnations = append(lineages, partition.Lineage), incarnations+partition.Lineage.Incarnation+partition.Lineage.Epoch
+			lineages, incarnations = append(lineages, partition.Lineage), incarnations+partition.Lineage.Incarnation+partition.Lineage.HistoryID
 		}
 	}
 	if r.state.Incarnations != incarnations || (r.state.Phase != phaseImport && r.state.Phase != phaseRepair) {

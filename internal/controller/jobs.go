@@ -158,7 +158,7 @@ func (l *leader) ListOverlapping(users wire.Range) (partitions []backup.Partitio
 				partitions = append(partitions, backup.Partition{
 					ID: partition.Partition, Range: partition.Range, IsFilling: partition.IsFilling,
 					IsEmpty: partition.IsFilling || (partition.IsRestoring && partition.RecoveredReplica == 0),
-					Lineage: backup.Lineage{Epoch: l.machine.topology.Version.Epoch, Incarnation: partition.Incarnation},
+					Lineage: backup.Lineage{HistoryID: l.machine.topology.Version.HistoryID, Incarnation: partition.Incarnation},
 				})
 			}
 		}

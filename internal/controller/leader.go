@@ -115,11 +115,11 @@ func (l *leader) run(ctx context.Context) {
 // initializeState commits the first command, unless an earlier leader has. A recovered
 // cluster waits for its archive, because it would otherwise admit removed nodes.
 func (l *leader) initializeState(ctx context.Context) error {
-	first := command{Command: topology.Command{Initialize: &topology.Initialization{Epoch: rand.Uint64() | 1, IsRebuilt: l.config.IsRecovered}}}
+	first := command{Command: topology.Command{Initialize: &topology.Initialization{HistoryID: rand.Uint64() | 1, IsRebuilt: l.config.IsRecovered}}}
 	if first.Initialize.RecordNodeCount = l.config.Settings.InitialRecordNodes; l.config.IsRecovered && first.Initialize.RecordNodeCount > 0 {
 		first.Initialize.RecordNodeCount = topology.UnknownRecordNodes
 	}
-	if l.config.IsRecovered && l.machine.takeSnapshot().Records.Version.Epoch == 0 {
+	if l.config.IsRecovered && l.machine.takeSnapshot().Records.Version.HistoryID == 0 {
 		if err := l.addRecoveryState(ctx, &first); err != nil {
 			l.config.Logger.Error("reading the archived policy and removed nodes failed; repair or delete a damaged file", "error", err)
 			_ = wait.Sleep(ctx, archiveRetryDelay)

@@ -99,7 +99,7 @@ func (m *machine) applyCommand(logIndex uint64, c *command) any {
 	if m.jobs.CreatedAt.IsZero() {
 		m.jobs.CreatedAt = c.Time
 	}
-	if c.Initialize != nil && c.Initialize.IsRebuilt && m.topology.Version.Epoch == 0 {
+	if c.Initialize != nil && c.Initialize.IsRebuilt && m.topology.Version.HistoryID == 0 {
 		if c.ArchivedPolicy != nil {
 			m.policy = *c.ArchivedPolicy
 		} else {

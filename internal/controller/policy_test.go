@@ -8,7 +8,7 @@ import (
 
 func TestRecoveredControllerKeepsBackupsUntilRetentionIsSet(t *testing.T) {
 	m := &machine{topology: topology.NewState(1), policy: defaultPolicy}
-	initialize := &command{Command: topology.Command{Initialize: &topology.Initialization{Epoch: 1, IsRebuilt: true}}}
+	initialize := &command{Command: topology.Command{Initialize: &topology.Initialization{HistoryID: 1, IsRebuilt: true}}}
 	if m.applyCommand(1, initialize); m.policy.BackupRetentionSeconds != maxPolicySeconds {
 		t.Errorf("retention after a recovery = %d s, expected %d s", m.policy.BackupRetentionSeconds, maxPolicySeconds)
 	}

@@ -35,7 +35,7 @@ func (l *leader) ListTaskNodes(id wire.PartitionID) (nodes []wire.NodeID) {
 func (l *leader) GetLineage(id wire.PartitionID) (lineage backup.Lineage, err error) {
 	l.machine.read(func() {
 		partition := l.machine.topology.GetPartition(id)
-		lineage = backup.Lineage{Epoch: l.machine.topology.Version.Epoch, Incarnation: partition.Incarnation}
+		lineage = backup.Lineage{HistoryID: l.machine.topology.Version.HistoryID, Incarnation: partition.Incarnation}
 		if !partition.IsPlaced() || partition.IsIncomplete() {
 			err = fmt.Errorf("partition %d is not placed, or awaits a restore: %w", id, wire.ErrConflict)
 		}

@@ -27,7 +27,7 @@ func (m *machine) applyVolumeCommand(logIndex uint64, command *volumes.Command) 
 
 // getVolumeVersion runs under the machine's mutex. The map of volumes also carries the nodes' addresses.
 func (m *machine) getVolumeVersion() placement.Version {
-	return placement.Version{Epoch: m.topology.Version.Epoch, Index: max(m.topology.Version.Index, m.volumes.Index)}
+	return placement.Version{HistoryID: m.topology.Version.HistoryID, Index: max(m.topology.Version.Index, m.volumes.Index)}
 }
 
 // GetVolumeState implements volumes.Host.

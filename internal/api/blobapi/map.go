@@ -35,7 +35,7 @@ func (m *Map) GetDisk(id DiskID) DiskLocation {
 // ApplyUpdate returns the map that results from update. It shares unchanged volumes
 // with m. Calls on one map must not be concurrent with each other.
 func (m *Map) ApplyUpdate(update *Update) *Map {
-	if update.Version.Epoch != m.Version.Epoch {
+	if update.Version.HistoryID != m.Version.HistoryID {
 		m = new(Map)
 	}
 	next := &Map{Version: update.Version, OpenVolumes: m.OpenVolumes, volumes: *m.volumes.Copy(), disks: m.disks}

@@ -142,11 +142,13 @@ func newPartition(assignment Assignment, viewer wire.Role) *Partition {
 
 // Version identifies a state of the placement.
 type Version struct {
-	// Epoch is random, and changes when the controller's state is rebuilt.
-	Epoch uint64 `json:"epoch"`
+	// HistoryID is random, and changes when the controller's state is rebuilt.
+	HistoryID uint64 `json:"epoch"`
 	// Index is the controller's log index of the latest change.
 	Index uint64 `json:"index"`
 }
 
 // Covers reports whether v includes every change of other.
-func (v Version) Covers(other Version) bool { return v.Epoch == other.Epoch && v.Index >= other.Index }
+func (v Version) Covers(other Version) bool {
+	return v.HistoryID == other.HistoryID && v.Index >= other.Index
+}

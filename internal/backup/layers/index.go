@@ -24,7 +24,7 @@ import (
 
 // Lineage identifies the history within which a partition's log indexes compare.
 type Lineage struct {
-	Epoch       uint64 `json:"epoch"`
+	HistoryID   uint64 `json:"epoch"`
 	Incarnation uint64 `json:"incarnation"`
 }
 

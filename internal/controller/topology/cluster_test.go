@@ -27,7 +27,7 @@ func getNodeID(index int) wire.NodeID { return wire.NewNodeID(formatNodeName(ind
 
 func newEmptyCluster(t testing.TB, partitionCount int) *testCluster {
 	c := &testCluster{State: NewState(partitionCount), t: t, health: map[wire.NodeID]Health{}}
-	c.mustApply(Command{Initialize: &Initialization{Epoch: 1}})
+	c.mustApply(Command{Initialize: &Initialization{HistoryID: 1}})
 	return c
 }
 

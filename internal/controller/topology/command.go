@@ -34,7 +34,7 @@ type Command struct {
 
 // Initialization is the first command. Later ones are ignored.
 type Initialization struct {
-	Epoch           uint64 `json:"epoch"`
+	HistoryID       uint64 `json:"epoch"`
 	IsRebuilt       bool   `json:"rebuilt"`
 	RecordNodeCount int    `json:"record_node_count,omitempty"`
 	// RemovedNodes were removed before the state was lost.
@@ -69,8 +69,8 @@ func (s *State) Apply(logIndex uint64, command *Command) error {
 	s.logIndex = logIndex
 	s.recordWitnesses(command.Witnesses)
 	switch {
-	case command.Initialize != nil && s.Version.Epoch == 0:
-		s.Version = placement.Version{Epoch: command.Initialize.Epoch, Index: logIndex}
+	case command.Initialize != nil && s.Version.HistoryID == 0:
+		s.Version = placement.Version{HistoryID: command.Initialize.HistoryID, Index: logIndex}
 		s.IsRebuilt, s.RecordNodeCount = command.Initialize.IsRebuilt, command.Initialize.RecordNodeCount
 		for _, description := range command.Initialize.RemovedNodes {
 			s.publishNode(Node{Node: description, IsRemoved: true})

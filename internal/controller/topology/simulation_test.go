@@ -231,7 +231,7 @@ func (s *simulation) injectEvent() {
 		*node = simulatedNode{description: node.description, store: placement.StoreID(s.random.Uint64()), replicas: map[wire.PartitionID]*simulatedReplica{}}
 	case draw == 17:
 		s.State = NewState(simulatedPartitionCount)
-		s.mustApply(Command{Initialize: &Initialization{Epoch: s.random.Uint64() | 1, IsRebuilt: true}})
+		s.mustApply(Command{Initialize: &Initialization{HistoryID: s.random.Uint64() | 1, IsRebuilt: true}})
 	case draw == 18:
 		node.session, node.assignments = 0, nil
 	}

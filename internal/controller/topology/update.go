@@ -8,7 +8,7 @@ import (
 // GetViewVersion returns the version of the last change that concerns a storage
 // node.
 func (s *State) GetViewVersion(node wire.NodeID) placement.Version {
-	return placement.Version{Epoch: s.Version.Epoch, Index: max(s.viewIndexes[node], s.sharedViewIndex)}
+	return placement.Version{HistoryID: s.Version.HistoryID, Index: max(s.viewIndexes[node], s.sharedViewIndex)}
 }
 
 // BuildUpdate returns what a watcher at version since lacks. A storage node gets
@@ -20,7 +20,7 @@ func (s *State) BuildUpdate(viewer wire.NodeID, role wire.Role, since placement.
 	if since.Covers(s.Version) || (isStorage && since.Covers(s.GetViewVersion(viewer))) {
 		return update
 	}
-	if since.Epoch != s.Version.Epoch {
+	if since.HistoryID != s.Version.HistoryID {
 		since.Index = 0
 	}
 	update.Version, update.IsFull = s.Version, isStorage || since.Index == 0

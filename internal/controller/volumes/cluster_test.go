@@ -60,7 +60,7 @@ func newTestCluster(t testing.TB, nodeCount, disksPerNode int) *testCluster {
 	c := &testCluster{t: t, tracker: NewTracker(rand.New(rand.NewPCG(1, 2))), now: time.Unix(1e9, 0), sizes: map[blobapi.VolumeID]uint64{}, copyBytesPerSecond: 1 << 40}
 	c.disks, c.stepDuration = map[blobapi.DiskID]*testDisk{}, time.Second
 	c.Cluster = Cluster{
-		State: new(State), Version: placement.Version{Epoch: 1}, Nodes: map[wire.NodeID]Node{},
+		State: new(State), Version: placement.Version{HistoryID: 1}, Nodes: map[wire.NodeID]Node{},
 		ClusterVersion:   wire.MaxClusterVersion,
 		InitialNodeCount: nodeCount, RepairDelay: time.Minute, MaxMovesPerDisk: 4, ListeningSince: c.now,
 	}

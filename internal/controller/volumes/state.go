@@ -126,7 +126,7 @@ func (s *State) setRecord(record *Record) {
 // BuildUpdate returns the next page of the changes after since. current is the version of s and nodes.
 func (s *State) BuildUpdate(since, current placement.Version, nodes map[wire.NodeID]Node) blobapi.Update {
 	update := blobapi.Update{Version: current}
-	if since.Epoch != current.Epoch {
+	if since.HistoryID != current.HistoryID {
 		since.Index = 0
 	}
 	var lastIndex uint64

@@ -35,7 +35,7 @@ func (s *session) keepIfSuperseded(ctx context.Context, id wire.PartitionID) err
 // keepRefusedStore is keepIfSuperseded for each replica of a store that must not run.
 func (s *session) keepRefusedStore(ctx context.Context) error {
 	// The cluster version arrives with the map.
-	if _, err := s.Placement.WaitForMap(ctx, func(current *placement.Map) bool { return current.Version.Epoch != 0 }); err != nil {
+	if _, err := s.Placement.WaitForMap(ctx, func(current *placement.Map) bool { return current.Version.HistoryID != 0 }); err != nil {
 		return err
 	}
 	for id := range s.server.ListReplicas() {

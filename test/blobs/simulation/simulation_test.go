@@ -55,7 +55,7 @@ func (w *world) injectFault(snapshots map[*node]*medium) {
 // rebuildController restarts every node too, since a recovery locks the old incarnation out.
 func (w *world) rebuildController(snapshots map[*node]*medium) {
 	w.cluster.State = new(volumes.State)
-	w.cluster.Version.Epoch++
+	w.cluster.Version.HistoryID++
 	w.electLeader()
 	clear(snapshots)
 	for _, n := range w.nodes {

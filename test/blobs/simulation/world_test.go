@@ -198,10 +198,10 @@ func (w *world) electLeader() {
 
 // plan commits its command after a delay, during which later passes plan on the same state.
 func (w *world) plan() {
-	epoch := w.cluster.Version.Epoch
+	epoch := w.cluster.Version.HistoryID
 	if command := w.tracker.Plan(&w.cluster, w.getTime()); command != nil {
 		w.schedule(w.drawDuration(400*time.Millisecond)+w.drawDelay(), func() {
-			if w.cluster.Version.Epoch == epoch {
+			if w.cluster.Version.HistoryID == epoch {
 				_ = w.apply(command) // Only a registration can be refused.
 			}
 		})
@@ -231,7 +231,7 @@ func (t *task) fetchMap(current *blobapi.Map) *blobapi.Map {
 func newWorld(seed uint64) *world {
 	w := &world{random: rand.New(rand.NewPCG(seed, 0)), statistics: map[string]int{}}
 	w.cluster = volumes.Cluster{
-		State: new(volumes.State), Version: placement.Version{Epoch: 1}, Nodes: map[wire.NodeID]volumes.Node{}, InitialNodeCount: blobapi.ReplicaCount,
+		State: new(volumes.State), Version: placement.Version{HistoryID: 1}, Nodes: map[wire.NodeID]volumes.Node{}, InitialNodeCount: blobapi.ReplicaCount,
 		ClusterVersion: wire.MaxClusterVersion,
 		RepairDelay:    time.Second + w.drawDuration(8*time.Second), MaxMovesPerDisk: 1 + w.random.IntN(4), MinVolumeBytes: uint64(1+w.random.IntN(6)) * chunkBytes,
 	}
