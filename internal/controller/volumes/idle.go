@@ -14,7 +14,7 @@ import (
 // diskCondition is everything about a disk on which isIdle depends.
 type diskCondition struct {
 	isLive, isDraining bool
-	epoch              uint64
+	fullReportCount    uint64
 	node               wire.NodeID
 	zone, host         string
 }
@@ -106,7 +106,7 @@ func (m *model) activateChangedVolumes() {
 		return true
 	})
 	for _, disk := range m.sortedDisks {
-		condition := diskCondition{disk.isLive, disk.node.IsDraining, disk.track.epoch, disk.Node, disk.node.Zone, disk.node.Host}
+		condition := diskCondition{disk.isLive, disk.node.IsDraining, disk.track.fullReportCount, disk.Node, disk.node.Zone, disk.node.Host}
 		if condition == disk.track.condition && m.clusterLayout == t.layout {
 			continue
 		}

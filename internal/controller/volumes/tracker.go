@@ -46,8 +46,8 @@ type nodeTrack struct {
 
 type diskTrack struct {
 	report blobapi.DiskReport
-	// epoch grows whenever the disk lists all of its replicas, which outdates the earlier reports.
-	epoch uint64
+	// fullReportCount grows whenever the disk lists all of its replicas, which outdates the earlier reports.
+	fullReportCount uint64
 	// The disk has worked without interruption from liveSince, and counts as working until liveUntil.
 	liveSince, liveUntil time.Time
 	// goneSince is when the planner first saw that the disk was replaced or rolled back.
@@ -83,9 +83,9 @@ type volumeTrack struct {
 // holder is a disk's replica of a volume. An assigned disk that reports none holds an empty one.
 type holder struct {
 	blobapi.ReplicaReport
-	// epoch is zero unless the disk has reported the replica.
-	epoch    uint64
-	syncedAt time.Time
+	// fullReportCount is zero unless the disk has reported the replica.
+	fullReportCount uint64
+	syncedAt        time.Time
 	// confirmedAt is when the replica was last known to hold all that the working members did.
 	confirmedAt time.Time
 }
@@ -140,7 +140,7 @@ func (t *Tracker) recordReports(heartbeat queuedHeartbeat) {
 		disk := getOrCreate(t.disks, report.ID)
 		isNewSession := disk.report.Session != report.Session
 		if isFullReport[report.ID] = isNewSession || heartbeat.Sequence == 1; isFullReport[report.ID] {
-			disk.epoch++
+			disk.fullReportCount++
 		}
 		if isNewSession || !disk.liveUntil.After(now) {
 			disk.liveSince = now
@@ -160,8 +160,8 @@ func (t *Tracker) recordReports(heartbeat queuedHeartbeat) {
 		} else if report.SyncCount != replica.SyncCount {
 			replica.syncedAt = now
 		}
-		if replica.ReplicaReport, replica.epoch = report, t.disks[report.Disk].epoch; report.IsRemoved {
-			replica.epoch = 0
+		if replica.ReplicaReport, replica.fullReportCount = report, t.disks[report.Disk].fullReportCount; report.IsRemoved {
+			replica.fullReportCount = 0
 		}
 	}
 }

@@ -27,7 +27,7 @@ type volumeModel struct {
 func (m *model) pruneHolders(track *volumeTrack, volume blobapi.Volume) (strays []*holder) {
 	track.holders = slices.DeleteFunc(track.holders, func(replica *holder) bool {
 		disk := m.getDisk(replica.Disk)
-		isReported := replica.epoch != 0 && replica.epoch == disk.track.epoch
+		isReported := replica.fullReportCount != 0 && replica.fullReportCount == disk.track.fullReportCount
 		if !isReported {
 			replica.ReplicaReport = blobapi.ReplicaReport{Disk: replica.Disk}
 		}
