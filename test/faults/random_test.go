@@ -93,9 +93,10 @@ func TestBackupsDuringFaults(t *testing.T) {
 		return
 	}
 	// Interrupted backups postpone the deletion of chunks, so one cluster would outgrow the disk.
+	// The nested subtests make the rounds sequential.
 	t.Parallel()
 	for round := range longRunFactor {
-		t.Run(strconv.Itoa(round), checkBackupsDuringFaults)
+		t.Run(strconv.Itoa(round), func(t *testing.T) { t.Run("cluster", checkBackupsDuringFaults) })
 	}
 }
 

@@ -28,7 +28,7 @@ const (
 
 	coresPerCluster = 4
 	// maxLongRunClusterCount keeps the disk usage of a long run under 8 GB.
-	maxLongRunClusterCount = 2
+	maxLongRunClusterCount = 3
 	failureLogBytes        = 3000
 
 	reservationPort = "6999"

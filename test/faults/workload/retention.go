@@ -7,30 +7,39 @@ import (
 
 const (
 	// prefixLifetime spans several faults.
-	prefixLifetime = time.Minute
+	prefixLifetime = 30 * time.Second
 	// Of every permanentPrefixInterval prefixes, one must survive all faults of the run.
-	permanentPrefixInterval = 8
+	permanentPrefixInterval = 16
+	deletionConcurrency     = 64
 )
 
 // runDeletions bounds the disk usage of a long run. It reads back and then deletes most
-// of the prefixes of owner that have had no new write for prefixLifetime.
-func (w *Workload) runDeletions(owner *user) {
-	const passesPerLifetime = 12
-	// closedCounts holds, for each pass, the number of prefixes that took no more writes.
-	closedCounts := make([]int, passesPerLifetime)
-	for index := 0; w.sleep(prefixLifetime / passesPerLifetime); closedCounts = closedCounts[1:] {
-		prefixes := owner.listPrefixes()
-		closedCounts = append(closedCounts, len(prefixes)-1)
-		for ; index < closedCounts[0]; index++ {
-			if index%permanentPrefixInterval != 0 {
-				w.deletePrefix(owner, prefixes[index])
+// of the prefixes that have had no new write for prefixLifetime.
+func (w *Workload) runDeletions() {
+	semaphore, nextIndexes := make(chan struct{}, deletionConcurrency), map[*user]int{}
+	for w.sleep(time.Second) {
+		for _, owner := range w.users.listElements() {
+			prefixes := owner.listPrefixes()
+			for index := nextIndexes[owner]; index < len(prefixes)-1; index++ {
+				w.goroutines.Go(func() {
+					if index%permanentPrefixInterval != 0 && w.sleep(prefixLifetime) && !owner.isErasing.Load() {
+						semaphore <- struct{}{}
+						w.deletePrefix(owner, prefixes[index])
+						<-semaphore
+					}
+				})
 			}
+			nextIndexes[owner] = len(prefixes) - 1
 		}
 	}
 }
 
 // deletePrefix stops at the first deletion without an answer, so it adds at most one unresolved write.
 func (w *Workload) deletePrefix(owner *user, deleted *prefix) {
+	owner.mutex.Lock()
+	settled := *deleted // A slow write may still append a version ID.
+	owner.mutex.Unlock()
+	deleted = &settled
 	var client *Client
 	if !w.retryUntil(func(c *Client) bool {
 		client = c

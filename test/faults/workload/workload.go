@@ -82,9 +82,7 @@ func Start(t testing.TB, cluster *harness.Cluster, seed uint64) *Workload {
 		w.goroutines.Go(func() { w.runErasures(index, random) })
 	}
 	if harness.IsLongRun() {
-		for _, owner := range w.users.listElements()[:permanentUserCount] {
-			w.goroutines.Go(func() { w.runDeletions(owner) })
-		}
+		w.goroutines.Go(w.runDeletions)
 	}
 	return w
 }
