@@ -50,11 +50,11 @@ receipt-page:
 release: build build-offline receipt-page
 	mkdir -p $(DIST_DIRECTORY)
 	tar -czf $(DIST_DIRECTORY)/$(ARCHIVE).tar.gz --transform 's,^bin/verify.html,verify.html,;s,^,$(ARCHIVE)/,' \
-		bin/shredstore bin/verify.html README.md CHANGELOG.md docs deploy client/examples
+		bin/shredstore bin/verify.html README.md CHANGELOG.md docs journal deploy client/examples receipt/testdata/vectors
 	cd $(DIST_DIRECTORY) && sha256sum $(ARCHIVE).tar.gz > $(ARCHIVE).tar.gz.sha256
 	for platform in $(OFFLINE_PLATFORMS); do \
 		archive=shredstore-$(VERSION)-$$platform; \
 		tar -czf $(DIST_DIRECTORY)/$$archive.tar.gz --transform "s,^bin/\($$platform/\)\?,,;s,^,$$archive/," \
-			bin/$$platform/* bin/verify.html docs && \
+			bin/$$platform/* bin/verify.html docs receipt/testdata/vectors && \
 		(cd $(DIST_DIRECTORY) && sha256sum $$archive.tar.gz > $$archive.tar.gz.sha256) || exit; \
 	done
