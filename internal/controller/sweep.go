@@ -74,7 +74,7 @@ type volumeSweep struct {
 // sweepRemainingVolumes leaves a volume that fails to the next sweep.
 func (s *sweeper) sweepRemainingVolumes(ctx context.Context) {
 	var running sync.WaitGroup
-	var volumeCount, strayCount, failureCount atomic.Int64
+	var volumeCount, orphanCount, failureCount atomic.Int64
 	var started []*volumeSweep
 	slots, savedAt, ids := make(chan struct{}, maxConcurrentSweeps), time.Now(), s.listVolumes()
 	for _, id := range ids {
@@ -88,7 +88,7 @@ func (s *sweeper) sweepRemainingVolumes(ctx context.Context) {
 			defer func() { <-slots }()
 			reportedCount, err := s.config.SweepVolume(ctx, id, sweepGracePeriod)
 			volumeCount.Add(1)
-			strayCount.Add(int64(reportedCount))
+			orphanCount.Add(int64(reportedCount))
 			if err != nil {
 				failureCount.Add(1)
 				s.config.Logger.Debug("sweeping a volume failed", "volume", id.String(), "error", err)
@@ -106,6 +106,6 @@ func (s *sweeper) sweepRemainingVolumes(ctx context.Context) {
 	}
 	running.Wait()
 	if ctx.Err() == nil {
-		s.config.Logger.Info("swept the volumes", "volume_count", volumeCount.Load(), "stray_upload_count", strayCount.Load(), "failed_volume_count", failureCount.Load())
+		s.config.Logger.Info("swept the volumes", "volume_count", volumeCount.Load(), "stray_upload_count", orphanCount.Load(), "failed_volume_count", failureCount.Load())
 	}
 }

@@ -123,8 +123,8 @@ type HeartbeatReply struct {
 // SyncOrder has a replica copy what it lacks from the members and from Strays.
 type SyncOrder struct {
 	Target
-	// Strays are disks that hold a replica although the volume is not assigned to them.
-	Strays []DiskID `json:"strays,omitempty"`
+	// UnassignedDisks are disks that hold a replica although the volume is not assigned to them.
+	UnassignedDisks []DiskID `json:"strays,omitempty"`
 }
 
 // MarshalList encodes a long list as one JSON string, which is several times

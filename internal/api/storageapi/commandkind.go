@@ -23,9 +23,9 @@ const (
 	// CommandAbortUpload queues the deletion of an upload that was not committed.
 	// Unless Argument is zero, the upload must still be at that revision.
 	CommandAbortUpload
-	// CommandReportStray reports chunks that were found in a volume. An upload that
+	// CommandReportOrphan reports chunks that were found in a volume. An upload that
 	// was never opened is aborted for good.
-	CommandReportStray
+	CommandReportOrphan
 	// CommandForgetUpload reports that the chunks of an upload have been deleted from
 	// the volumes that it had at revision Argument.
 	CommandForgetUpload
@@ -53,7 +53,7 @@ func (k CommandKind) getPermittedRoles() wire.Role {
 	switch k {
 	case CommandBeginFill, CommandResetUser, CommandMarkFilled, CommandFinishFill:
 		return 0 // The leader proposes these itself.
-	case CommandFence, CommandSetHold, CommandReleaseHold, CommandReportStray:
+	case CommandFence, CommandSetHold, CommandReleaseHold, CommandReportOrphan:
 		return wire.RoleKey
 	case CommandAdoptUpload, CommandForgetUpload, CommandPinBlobs, CommandRenewPin, CommandUnpinBlobs, CommandCloseChunkFiles, CommandFinishMigration:
 		return wire.RoleStorage

@@ -49,9 +49,9 @@ type testDisk struct {
 	node      *testNode
 	usedBytes uint64
 	replicas  map[blobapi.VolumeID]blobapi.ReplicaReport
-	// strays lists the volumes that were moved away since the last heartbeat.
-	strays           []blobapi.VolumeID
-	isFull, isFailed bool
+	// unassignedReplicas lists the volumes that were moved away since the last heartbeat.
+	unassignedReplicas []blobapi.VolumeID
+	isFull, isFailed   bool
 	// copyProblem, unless empty, keeps the disk from copying anything.
 	copyProblem string
 }
@@ -74,7 +74,7 @@ func (c *testCluster) apply(command *Command) (refusal error) {
 		if previous := c.State.GetRecord(change.ID); previous != nil {
 			for _, id := range previous.ListDisks() {
 				if disk := c.disks[id]; !change.IsAssignedTo(id) {
-					disk.strays = append(disk.strays, change.ID)
+					disk.unassignedReplicas = append(disk.unassignedReplicas, change.ID)
 				}
 			}
 		}
@@ -197,12 +197,12 @@ func (c *testCluster) sendHeartbeat(n *testNode) {
 	n.sequence++
 	heartbeat := &blobapi.Heartbeat{Stream: n.stream, Sequence: n.sequence}
 	for _, disk := range n.disks {
-		for _, volume := range disk.strays {
+		for _, volume := range disk.unassignedReplicas {
 			if !c.State.GetRecord(volume).IsAssignedTo(disk.id) {
 				disk.setReplica(blobapi.ReplicaReport{Volume: volume, IsRemoved: true})
 			}
 		}
-		disk.strays = nil
+		disk.unassignedReplicas = nil
 		report := blobapi.DiskReport{ID: disk.id, Session: 1, UsedBytes: disk.usedBytes, CopyProblem: disk.copyProblem}
 		if !disk.isFull {
 			report.AvailableBytes = testDiskBytes - min(disk.usedBytes, testDiskBytes)

@@ -27,7 +27,7 @@ type clusterLayout struct {
 }
 
 func (m *model) isIdle(v *volumeModel) bool {
-	if v.State != blobapi.VolumeSealed || v.Incoming != 0 || len(v.strays)+len(v.Unmerged) > 0 {
+	if v.State != blobapi.VolumeSealed || v.Incoming != 0 || len(v.unassignedReplicas)+len(v.Unmerged) > 0 {
 		return false
 	}
 	occupied := v.GetOccupiedSlots()

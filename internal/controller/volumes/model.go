@@ -50,8 +50,8 @@ type diskModel struct {
 	isDead   bool
 	downTime time.Duration
 	// assignedBytes includes the moves in progress as if they had finished, and availableBytes excludes what they will take.
-	assignedBytes, availableBytes, capacityBytes        int64
-	openCount, incomingCount, outgoingCount, strayCount int
+	assignedBytes, availableBytes, capacityBytes             int64
+	openCount, incomingCount, outgoingCount, unassignedCount int
 	// hasUrgentMove means that the disk receives a volume that has no live majority.
 	hasUrgentMove bool
 	// volumes lists the active ones of which the disk is a member.

@@ -123,8 +123,8 @@ func (p *planner) chooseDestination(v *volumeModel, slot int, isAllowed func(*di
 	isWellPlaced := func(disk *diskModel) bool {
 		return best == nil || disk.computeConflictCost(staying) <= best.computeConflictCost(staying)
 	}
-	for _, stray := range v.strays {
-		disk := p.disks[stray.Disk]
+	for _, unassignedReplica := range v.unassignedReplicas {
+		disk := p.disks[unassignedReplica.Disk]
 		if disk.isWritable() && isEligible(disk) && !slices.ContainsFunc(staying, disk.sharesNodeWith) && isWellPlaced(disk) {
 			return disk
 		}

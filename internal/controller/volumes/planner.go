@@ -88,8 +88,8 @@ func (p *planner) planOrders() {
 	orders, counts := map[wire.NodeID][]blobapi.SyncOrder{}, map[*diskModel]int{}
 	addOrder := func(v *volumeModel, disk *diskModel) {
 		order := blobapi.SyncOrder{Target: v.GetTarget(disk.ID)}
-		for _, stray := range v.strays {
-			order.Strays = append(order.Strays, stray.Disk)
+		for _, unassignedReplica := range v.unassignedReplicas {
+			order.UnassignedDisks = append(order.UnassignedDisks, unassignedReplica.Disk)
 		}
 		orders[disk.Node] = append(orders[disk.Node], order)
 	}
@@ -117,7 +117,7 @@ func (p *planner) needsSynchronization(v *volumeModel, slot int) bool {
 	replica := v.replicas[slot]
 	return (!v.isAgreed && (!v.current.Has(slot) || p.now.Sub(replica.confirmedAt) > syncDelay)) ||
 		(v.State == blobapi.VolumeSealed && !v.Complete.Has(slot) && !v.hasSyncedWithLive(replica)) ||
-		slices.ContainsFunc(v.strays, func(stray *holder) bool { return stray.HasUnmergedEntries })
+		slices.ContainsFunc(v.unassignedReplicas, func(unassignedReplica *holder) bool { return unassignedReplica.HasUnmergedEntries })
 }
 
 // updateDisks commits the disks' sequences, and forgets the disks that are gone and hold no volume.

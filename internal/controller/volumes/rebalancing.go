@@ -35,7 +35,7 @@ func (p *planner) planRebalancing() {
 }
 
 func (p *planner) isStable(v *volumeModel) bool {
-	return v.isMovable() && v.current.Count() >= p.replicaCount && v.Complete == v.current && len(v.strays) == 0
+	return v.isMovable() && v.current.Count() >= p.replicaCount && v.Complete == v.current && len(v.unassignedReplicas) == 0
 }
 
 // drawMovableVolume draws one volume of source, and returns nil unless moving it is worthwhile.

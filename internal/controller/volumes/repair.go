@@ -33,7 +33,7 @@ func (m *model) isRepairDeferred(v *volumeModel) bool {
 // findSlotToReplace returns -1 if every member may stay.
 func (p *planner) findSlotToReplace(v *volumeModel) int {
 	// The missing holders of a relearned volume get the time that a member would.
-	mayFillVacancy := !v.IsRecovered || len(v.strays) > 0 || p.now.Sub(v.track.changedAt) > p.RepairDelay
+	mayFillVacancy := !v.IsRecovered || len(v.unassignedReplicas) > 0 || p.now.Sub(v.track.changedAt) > p.RepairDelay
 	selected := -1
 	for slot, member := range v.members {
 		switch {
@@ -61,7 +61,7 @@ func (p *planner) planRepairs() (hasBacklog bool) {
 	}
 	var repairs []repair
 	for _, v := range p.volumes {
-		if v.isMovable() && (v.live != 0 || len(v.strays) > 0) && !p.isRepairDeferred(v) {
+		if v.isMovable() && (v.live != 0 || len(v.unassignedReplicas) > 0) && !p.isRepairDeferred(v) {
 			if slot := p.findSlotToReplace(v); slot >= 0 {
 				repairs = append(repairs, repair{v, slot})
 				continue

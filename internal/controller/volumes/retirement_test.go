@@ -50,14 +50,14 @@ func TestVolumeIsRetiredOnlyIfEveryMemberShowsItsChunksDeleted(t *testing.T) {
 	}
 }
 
-func TestLoadingStrayPostponesRetirement(t *testing.T) {
+func TestLoadingUnassignedReplicaPostponesRetirement(t *testing.T) {
 	c, record := newClusterWithSealedVolume(t)
 	for id, disk := range c.disks {
 		disk.setReplica(blobapi.ReplicaReport{Volume: record.ID, HasChunkFile: record.IsAssignedTo(id), IsLoading: !record.IsAssignedTo(id)})
 	}
 	c.runSteps(1)
 	if c.State.GetRecord(record.ID).State == blobapi.VolumeRetired {
-		t.Error("the volume was retired before a stray had reported its chunks")
+		t.Error("the volume was retired before an unassigned replica had reported its chunks")
 	}
 }
 

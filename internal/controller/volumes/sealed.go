@@ -44,7 +44,7 @@ func (v *volumeModel) coversAcknowledgedChunks(sources blobapi.MemberSet) bool {
 // isEmpty reports whether every chunk that the members have held is known to be deleted.
 func (v *volumeModel) isEmpty() bool {
 	occupied := v.GetOccupiedSlots()
-	if v.Complete != occupied || v.live != occupied || slices.ContainsFunc(v.strays, (*holder).mayHaveChunks) {
+	if v.Complete != occupied || v.live != occupied || slices.ContainsFunc(v.unassignedReplicas, (*holder).mayHaveChunks) {
 		return false
 	}
 	return v.getSlotsWithChunks() == 0 && !v.isLost()

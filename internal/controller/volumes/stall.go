@@ -24,7 +24,7 @@ type moveProgress struct {
 func (p *planner) detectStall(v *volumeModel, destination *diskModel, replica *holder) bool {
 	progress := &v.track.move
 	// No other destination could do more than wait for the members that are down.
-	isWaitingForMembers := v.hasSyncedWithLive(replica) || (v.live == 0 && len(v.strays) == 0)
+	isWaitingForMembers := v.hasSyncedWithLive(replica) || (v.live == 0 && len(v.unassignedReplicas) == 0)
 	if progress.generation != v.Generation || progress.digest != replica.Digest || isWaitingForMembers {
 		*progress = moveProgress{generation: v.Generation, digest: replica.Digest, changedAt: p.now}
 	}

@@ -23,7 +23,7 @@ type Assessment struct {
 	model *model
 	// usable holds the disks that can store an upload.
 	usable []*diskModel
-	// unmerged lists, for each node, the volumes that lack something which only a stray there holds.
+	// unmerged lists, for each node, the volumes that lack something which only an unassigned replica there holds.
 	unmerged map[wire.NodeID][]blobapi.VolumeID
 }
 
@@ -40,7 +40,7 @@ func (t *Tracker) Assess(cluster *Cluster, since, now time.Time) *Assessment {
 	}
 	for _, disk := range m.sortedDisks {
 		if !disk.isGone(disk.node) {
-			a.ReplicaCounts[disk.Node] += disk.countVolumes() + disk.incomingCount + disk.strayCount
+			a.ReplicaCounts[disk.Node] += disk.countVolumes() + disk.incomingCount + disk.unassignedCount
 		}
 		if disk.isLive && !disk.isFull() {
 			a.usable = append(a.usable, disk)
@@ -81,7 +81,7 @@ func (a *Assessment) countVolume(m *model, v *volumeModel) {
 	withoutFiles := v.getSlotsWithoutFiles()
 	count(&a.Counts.UnderReplicated, (v.current&^v.getDamagedSlots()&^withoutFiles).Count() < m.replicaCount)
 	count(&a.Counts.Unavailable, (v.live&^withoutFiles).Count() < v.GetMajority())
-	count(&a.Counts.Moving, v.Incoming != 0 || len(v.strays) > 0)
+	count(&a.Counts.Moving, v.Incoming != 0 || len(v.unassignedReplicas) > 0)
 	count(&a.Counts.Incomplete, len(v.Unmerged) > 0)
 	count(&a.Counts.InTooFewZones, !m.spansEnoughZones(v))
 	count(&a.Counts.RepairDeferred, m.isRepairDeferred(v))
@@ -91,8 +91,8 @@ func (a *Assessment) countVolume(m *model, v *volumeModel) {
 			a.Counts.DamagedChunks += replica.DamagedCount
 		}
 	}
-	for _, stray := range v.strays {
-		if node := m.disks[stray.Disk].Node; stray.HasUnmergedEntries {
+	for _, unassignedReplica := range v.unassignedReplicas {
+		if node := m.disks[unassignedReplica.Disk].Node; unassignedReplica.HasUnmergedEntries {
 			a.unmerged[node] = append(a.unmerged[node], v.ID)
 		}
 	}

@@ -13,8 +13,8 @@ type volumeModel struct {
 	// members and replicas are nil in a vacant slot.
 	members  [blobapi.ReplicaCount]*diskModel
 	replicas [blobapi.ReplicaCount]*holder
-	// strays are the replicas on live disks to which the volume is not assigned.
-	strays []*holder
+	// unassignedReplicas are the replicas on live disks to which the volume is not assigned.
+	unassignedReplicas []*holder
 	// live members are on live disks and loaded. current ones also agree with the others.
 	live, current     blobapi.MemberSet
 	bytes, chunkCount int64
@@ -24,7 +24,7 @@ type volumeModel struct {
 
 // pruneHolders forgets the replicas that their disks no longer report, and returns those
 // on live disks to which volume is not assigned.
-func (m *model) pruneHolders(track *volumeTrack, volume blobapi.Volume) (strays []*holder) {
+func (m *model) pruneHolders(track *volumeTrack, volume blobapi.Volume) (unassignedReplicas []*holder) {
 	track.holders = slices.DeleteFunc(track.holders, func(replica *holder) bool {
 		disk := m.getDisk(replica.Disk)
 		isReported := replica.fullReportCount != 0 && replica.fullReportCount == disk.track.fullReportCount
@@ -35,19 +35,19 @@ func (m *model) pruneHolders(track *volumeTrack, volume blobapi.Volume) (strays 
 			return false
 		}
 		if isReported && disk.isLive {
-			strays = append(strays, replica)
+			unassignedReplicas = append(unassignedReplicas, replica)
 		}
 		return !isReported
 	})
-	return strays
+	return unassignedReplicas
 }
 
 // loadVolume changes no count of a disk.
 func (m *model) loadVolume(track *volumeTrack) *volumeModel {
-	v := &volumeModel{Record: track.record, track: track, strays: m.pruneHolders(track, track.record.Volume)}
+	v := &volumeModel{Record: track.record, track: track, unassignedReplicas: m.pruneHolders(track, track.record.Volume)}
 	for _, replica := range track.holders {
-		// The last report of a stray that is down predates the deletions since.
-		if v.IsAssignedTo(replica.Disk) || slices.Contains(v.strays, replica) {
+		// The last report of an unassigned replica that is down predates the deletions since.
+		if v.IsAssignedTo(replica.Disk) || slices.Contains(v.unassignedReplicas, replica) {
 			v.bytes, v.chunkCount = max(v.bytes, int64(replica.StoredBytes)), max(v.chunkCount, int64(replica.ChunkCount))
 		}
 	}
@@ -68,8 +68,8 @@ func (m *model) loadVolume(track *volumeTrack) *volumeModel {
 func (m *model) accountVolume(v *volumeModel) {
 	m.volumes = append(m.volumes, v)
 	m.total.add(1, v.bytes)
-	for _, stray := range v.strays {
-		m.disks[stray.Disk].strayCount++
+	for _, unassignedReplica := range v.unassignedReplicas {
+		m.disks[unassignedReplica.Disk].unassignedCount++
 	}
 	for _, disk := range v.members {
 		if disk != nil {
@@ -176,5 +176,5 @@ func (v *volumeModel) getSlotsWithoutFiles() blobapi.MemberSet {
 // isLost reports whether every member is gone or has lost its files, and no working disk has any of the chunks.
 func (v *volumeModel) isLost() bool {
 	remaining := v.selectSlots(func(member *diskModel, _ *holder) bool { return !member.isGone(member.node) })
-	return remaining&^v.getSlotsWithoutFiles() == 0 && !slices.ContainsFunc(v.strays, (*holder).mayHaveChunks)
+	return remaining&^v.getSlotsWithoutFiles() == 0 && !slices.ContainsFunc(v.unassignedReplicas, (*holder).mayHaveChunks)
 }

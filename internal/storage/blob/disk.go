@@ -103,7 +103,7 @@ func (d *disk) loadDirectory() (err error) {
 	cluster, node := d.store.config.Cluster, d.store.config.Endpoint.ID()
 	switch {
 	case found.id == 0:
-		// Any volumes here stay as strays, from which the controller may restore members.
+		// Any volumes here stay as unassigned replicas, from which the controller may restore members.
 		found = identity{cluster: cluster, node: node, id: newDiskID(), revision: 1}
 		err = d.createIdentity(found)
 	case found.cluster != cluster:

@@ -169,7 +169,7 @@ func (d *disk) takeOver(stored identity) (identity, error) {
 }
 
 // register gives a disk that went back in time a new ID, and then fails with wire.ErrStale.
-// Its replicas stay as strays, so that repair copies only what they lack.
+// Its replicas stay as unassigned replicas, so that repair copies only what they lack.
 func (d *disk) register(session uint64) error {
 	current := *d.identity.Load()
 	version, err := d.requestRegistration(current, session)

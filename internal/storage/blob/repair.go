@@ -29,7 +29,7 @@ const (
 	// A task is repeated at the same generation only after a delay, which for a handoff doubles each time.
 	minTaskDelay = 500 * time.Millisecond
 	maxTaskDelay = 16 * time.Second
-	// maxConcurrentHandoffs bounds the strays of one disk that are being compared or removed.
+	// maxConcurrentHandoffs bounds the unassigned replicas of one disk that are being compared or removed.
 	maxConcurrentHandoffs = 8
 )
 
@@ -83,13 +83,13 @@ func (r *replica) startSynchronization(order blobapi.SyncOrder) {
 	})
 }
 
-// startHandoffs removes the strays whose content the members hold.
+// startHandoffs removes the unassigned replicas whose content the members hold.
 func (d *disk) startHandoffs() {
 	runningCount := 0
 	for _, r := range d.listReplicas() {
 		assignment := r.getAssignment()
 		// Sectors that failed to read may hold the only copy of a chunk.
-		if !assignment.IsStray() || r.readErrors.isPending() || runningCount == maxConcurrentHandoffs {
+		if !assignment.IsUnassigned() || r.readErrors.isPending() || runningCount == maxConcurrentHandoffs {
 			continue
 		}
 		r.startTask(assignment.Volume.Generation, func(environment *repairEnvironment) {

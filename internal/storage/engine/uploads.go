@@ -32,9 +32,9 @@ const (
 type Upload struct {
 	Revision uint64
 	Phase    UploadPhase
-	// IsStray means that the upload was found in a volume before it was opened.
+	// IsOrphan means that the upload was found in a volume before it was opened.
 	// The entry then outlives the chunks, because the opening may yet arrive.
-	IsStray bool
+	IsOrphan bool
 	// IsAdopted means that a restore took the upload over with its chunks.
 	IsAdopted bool
 	Owner     []byte
@@ -42,7 +42,7 @@ type Upload struct {
 }
 
 const (
-	uploadFlagStray = 1 << iota
+	uploadFlagOrphan = 1 << iota
 	uploadFlagAdopted
 )
 
@@ -60,7 +60,7 @@ func decodeUpload(entry *Entry) (Upload, error) {
 	decoder := wire.NewDecoder(entry.Inline)
 	phase, flags := UploadPhase(decoder.Byte()), decoder.Byte()
 	upload := Upload{
-		Revision: entry.Revision, Phase: phase, IsStray: flags&uploadFlagStray != 0, IsAdopted: flags&uploadFlagAdopted != 0,
+		Revision: entry.Revision, Phase: phase, IsOrphan: flags&uploadFlagOrphan != 0, IsAdopted: flags&uploadFlagAdopted != 0,
 		Owner: bytes.Clone(decoder.Bytes()), Volumes: storageapi.DecodeVolumes(decoder),
 	}
 	return upload, finishDecoding(decoder, "upload")
@@ -78,8 +78,8 @@ func (t Transaction) GetUpload(user wire.StorageID, id blobapi.UploadID) (Upload
 // PutUpload stores upload at revision. With UploadUnknown it deletes the entry.
 func (t Transaction) PutUpload(user wire.StorageID, id blobapi.UploadID, revision uint64, upload *Upload) {
 	var flags byte
-	if upload.IsStray {
-		flags |= uploadFlagStray
+	if upload.IsOrphan {
+		flags |= uploadFlagOrphan
 	}
 	if upload.IsAdopted {
 		flags |= uploadFlagAdopted

@@ -59,7 +59,7 @@ func (c uploadClassifier) classifyUpload(item *Item, isFenced bool) (classifiedU
 		found.isDead = true
 	case upload.Phase == UploadOpen:
 		found.isOpen = true
-	case upload.IsStray && len(upload.Volumes) == 0:
+	case upload.IsOrphan && len(upload.Volumes) == 0:
 	case upload.Phase == UploadOwned:
 		owner, err := readValue(c.view.snapshot, appendRecordKey(nil, item.User, upload.Owner))
 		if err != nil {

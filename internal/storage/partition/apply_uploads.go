@@ -20,7 +20,7 @@ func (a *applier) applyUploadCommand(command *storageapi.Command, revision uint6
 	upload.AddVolumes(command.Upload.Volumes...)
 	switch kind := command.Kind; {
 	case kind == storageapi.CommandForgetUpload:
-		if upload.Volumes = nil; !upload.IsStray || isFenced {
+		if upload.Volumes = nil; !upload.IsOrphan || isFenced {
 			upload.Phase = engine.UploadUnknown
 		}
 	case kind == storageapi.CommandOpenUpload && !isKnown:
@@ -31,7 +31,7 @@ func (a *applier) applyUploadCommand(command *storageapi.Command, revision uint6
 		// The next attempt at an interrupted restore needs the chunks. If there is none, a sweep finds them.
 		upload.Phase = engine.UploadUnknown
 	case !isKnown:
-		upload.Phase, upload.IsStray = engine.UploadReleased, kind == storageapi.CommandReportStray
+		upload.Phase, upload.IsOrphan = engine.UploadReleased, kind == storageapi.CommandReportOrphan
 	case kind == storageapi.CommandAbortUpload && upload.Phase == engine.UploadOpen:
 		upload.Phase = engine.UploadReleased
 	}

@@ -165,10 +165,10 @@ func TestSweepDeletesOnlyChunksThatNoPartitionKnows(t *testing.T) {
 	committed, open := c.uploadChunks(user, []byte("committed")), c.uploadChunks(user, []byte("open"))
 	c.commit(newBlobPut(user, newKey(1), committed))
 	// A gateway died, or was paused, between its first chunk and its message to the partition.
-	stray, volume := blobapi.ChunkHeader{ChunkID: blobapi.ChunkID{Upload: blobapi.NewUploadID()}, User: user}, committed.Finish().Extents[0].Volume
-	testutil.RequireNoError(t, c.client.GetVolumes().WriteChunk(t.Context(), volume, stray, []byte("stray")))
+	orphan, volume := blobapi.ChunkHeader{ChunkID: blobapi.ChunkID{Upload: blobapi.NewUploadID()}, User: user}, committed.Finish().Extents[0].Volume
+	testutil.RequireNoError(t, c.client.GetVolumes().WriteChunk(t.Context(), volume, orphan, []byte("orphan")))
 	c.waitForVolumeChunks(3)
-	testutil.WaitUntil(t, waitTimeout, "the sweep has deleted the stray chunk", func() bool {
+	testutil.WaitUntil(t, waitTimeout, "the sweep has deleted the orphan chunk", func() bool {
 		for _, record := range c.volumes.ListVolumes() {
 			_, err := c.keyClient.SweepVolume(t.Context(), record.ID, 0)
 			testutil.RequireNoError(t, err)
@@ -178,7 +178,7 @@ func TestSweepDeletesOnlyChunksThatNoPartitionKnows(t *testing.T) {
 	c.waitForDeletionRound()
 
 	leader, _ := c.findLeader()
-	opening := storageapi.Command{Kind: storageapi.CommandOpenUpload, Commit: storageapi.Commit{User: user}, Upload: storageapi.UploadDescription{ID: stray.Upload}}
+	opening := storageapi.Command{Kind: storageapi.CommandOpenUpload, Commit: storageapi.Commit{User: user}, Upload: storageapi.UploadDescription{ID: orphan.Upload}}
 	reply := testutil.RequireValue(leader.getReplica().group.ProposeAndWait(t.Context(), opening.Append(storageapi.BatchHeader{}.Append(nil)))).([]byte)
 	if status := storageapi.Status(reply[len(reply)-1]); status != storageapi.StatusBlobUnavailable {
 		t.Fatalf("the delayed opening has status %d, expected StatusBlobUnavailable", status)

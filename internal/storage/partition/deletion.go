@@ -118,7 +118,7 @@ func (r *replica) takeDueDeletions(now time.Time) []engine.UserUpload {
 // adopted. Any other takes less space without a stamp.
 func (r *replica) newDeletion(upload *engine.UserUpload) blobapi.Decision {
 	deletion := blobapi.Decision{Upload: upload.ID}
-	if upload.IsAdopted || upload.IsStray {
+	if upload.IsAdopted || upload.IsOrphan {
 		deletion.Stamp = blobapi.NewStamp(r.getIncarnationOrder(), upload.Revision)
 	}
 	return deletion

@@ -267,7 +267,7 @@ func (p *process) startTasks(orders []blobapi.SyncOrder) {
 		start(order.Volume, func(e *environment) { e.replica.Synchronize(order, e) })
 	}
 	for _, volume := range slices.Sorted(maps.Keys(p.replicas)) {
-		if p.getAssignment(volume).IsStray() {
+		if p.getAssignment(volume).IsUnassigned() {
 			start(volume, (*environment).handOff)
 		}
 	}

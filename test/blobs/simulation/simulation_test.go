@@ -74,7 +74,7 @@ func (w *world) replaceMedium(n *node, replacement *medium) {
 		}
 		affected = append(affected, u)
 	}
-	// A stray that has been told of three copies is about to go, and is then no copy any more.
+	// An unassigned replica that has been told of three copies is about to go, and is then no copy any more.
 	if slices.ContainsFunc(affected, func(u *upload) bool { return (u.isLive() || u.decision.IsAdoption) && w.countAssignedCopies(u, n) == 0 }) {
 		return
 	}

@@ -27,7 +27,7 @@ type MissingChunk struct {
 }
 
 // Synchronize copies the decisions and chunks that the replica lacks from every member and
-// stray that answers. It never infers a deletion. The report then names the members whose
+// unassigned replica that answers. It never infers a deletion. The report then names the members whose
 // whole content the replica has, and the controller decides whether those suffice.
 func (r *Replica) Synchronize(order blobapi.SyncOrder, environment Environment) {
 	volume, err := r.checkAssigned(order.Target)
@@ -35,7 +35,7 @@ func (r *Replica) Synchronize(order blobapi.SyncOrder, environment Environment) 
 		return
 	}
 	var sources []blobapi.Target
-	for _, disk := range slices.Concat(volume.ListMembers(), order.Strays) {
+	for _, disk := range slices.Concat(volume.ListMembers(), order.UnassignedDisks) {
 		if disk != order.Disk {
 			sources = append(sources, volume.GetTarget(disk))
 		}
@@ -97,8 +97,8 @@ func (r *Replica) findMissingChunks(sources []blobapi.Target, listings []*Listin
 	return missing
 }
 
-// IsStray reports whether the disk holds the replica although the volume is not assigned to it.
-func (a Assignment) IsStray() bool {
+// IsUnassigned reports whether the disk holds the replica although the volume is not assigned to it.
+func (a Assignment) IsUnassigned() bool {
 	return a.Disk != 0 && a.Volume.ID != 0 && !a.Volume.IsAssignedTo(a.Disk)
 }
 
@@ -109,7 +109,7 @@ func (a Assignment) IsStray() bool {
 func (r *Replica) HandOff(environment Environment) bool {
 	assignment := r.getAssignment()
 	volume := assignment.Volume
-	if !assignment.IsStray() {
+	if !assignment.IsUnassigned() {
 		return false
 	}
 	if volume.State == blobapi.VolumeRetired {
@@ -133,7 +133,7 @@ func (r *Replica) dropIfContained(assignment Assignment, digests *Digests, listi
 	if assignment.Volume.State == blobapi.VolumeRetired {
 		r.progress.HasUnmergedEntries = r.index.intactCount+r.index.damagedCount > 0
 	}
-	// At a later generation the replica may be a member again, on which another stray relies.
+	// At a later generation the replica may be a member again, on which another unassigned replica relies.
 	isUnchanged := r.getAssignment() == assignment && (digests == nil || *digests == r.index.digests)
 	r.isDropped = r.isDropped || (isUnchanged && !r.progress.HasUnmergedEntries && !slices.Contains(listings, nil))
 	return r.isDropped

@@ -30,16 +30,16 @@ const (
 // spares an upload whose opening is on its way. SweepVolume needs the key role, and
 // returns how many uploads it reported.
 func (c *Client) SweepVolume(ctx context.Context, volume blobapi.VolumeID, gracePeriod time.Duration) (reportedCount int, _ error) {
-	suspects, err := c.findStrays(ctx, volume, func(blobapi.StoredUpload) bool { return true })
+	suspects, err := c.findOrphans(ctx, volume, func(blobapi.StoredUpload) bool { return true })
 	if len(suspects) == 0 || wait.Sleep(ctx, gracePeriod) != nil {
 		return 0, cmp.Or(err, ctx.Err())
 	}
 	// A suspect may also have been deleted and forgotten after it was listed.
-	strays, secondErr := c.findStrays(ctx, volume, func(upload blobapi.StoredUpload) bool { return suspects[upload] })
-	for stray := range strays {
+	orphans, secondErr := c.findOrphans(ctx, volume, func(upload blobapi.StoredUpload) bool { return suspects[upload] })
+	for orphan := range orphans {
 		_, reportErr := c.runCommand(ctx, &storageapi.Command{
-			Kind: storageapi.CommandReportStray, Commit: storageapi.Commit{User: stray.User},
-			Upload: storageapi.UploadDescription{ID: stray.Upload, Volumes: []blobapi.VolumeID{volume}},
+			Kind: storageapi.CommandReportOrphan, Commit: storageapi.Commit{User: orphan.User},
+			Upload: storageapi.UploadDescription{ID: orphan.Upload, Volumes: []blobapi.VolumeID{volume}},
 		})
 		if reportErr != nil {
 			return reportedCount, reportErr
@@ -49,16 +49,16 @@ func (c *Client) SweepVolume(ctx context.Context, volume blobapi.VolumeID, grace
 	return reportedCount, cmp.Or(err, secondErr)
 }
 
-// findStrays carries on past a partition that does not answer, and returns the first such error.
-func (c *Client) findStrays(ctx context.Context, volume blobapi.VolumeID, isCandidate func(blobapi.StoredUpload) bool) (map[blobapi.StoredUpload]bool, error) {
-	strays := map[blobapi.StoredUpload]bool{}
+// findOrphans carries on past a partition that does not answer, and returns the first such error.
+func (c *Client) findOrphans(ctx context.Context, volume blobapi.VolumeID, isCandidate func(blobapi.StoredUpload) bool) (map[blobapi.StoredUpload]bool, error) {
+	orphans := map[blobapi.StoredUpload]bool{}
 	var mutex sync.Mutex
 	var lookups errgroup.Group
 	lookups.SetLimit(maxConcurrentLookups)
 	for after := (blobapi.UploadID{}); ; {
 		page, err := c.volumes.ListUploads(ctx, volume, after)
 		if err != nil || len(page) == 0 {
-			return strays, cmp.Or(lookups.Wait(), err)
+			return orphans, cmp.Or(lookups.Wait(), err)
 		}
 		byUser := map[wire.StorageID][]blobapi.UploadID{}
 		for _, upload := range page {
@@ -72,7 +72,7 @@ func (c *Client) findStrays(ctx context.Context, volume blobapi.VolumeID, isCand
 				mutex.Lock()
 				defer mutex.Unlock()
 				for _, upload := range unknown {
-					strays[blobapi.StoredUpload{User: user, Upload: upload}] = true
+					orphans[blobapi.StoredUpload{User: user, Upload: upload}] = true
 				}
 				return err
 			})
