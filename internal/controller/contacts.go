@@ -41,8 +41,8 @@ func (c contact) isVerifiedSince(since time.Time) bool {
 	return c.receivedAt.Add(-c.Disk.Age).After(since)
 }
 
-func (c contact) getWitness(node wire.NodeID) topology.Witness {
-	return topology.Witness{Node: node, Session: c.Session, Position: c.Position}
+func (c contact) getWatermark(node wire.NodeID) topology.Watermark {
+	return topology.Watermark{Node: node, Session: c.Session, Position: c.Position}
 }
 
 // contactTable is the leader's volatile knowledge of the nodes.

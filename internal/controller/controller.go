@@ -1,5 +1,5 @@
 // Package controller keeps the cluster's membership and placement in a Raft group
-// on the key nodes. Its leader witnesses the storage nodes' disks, repairs and
+// on the key nodes. Its leader records the disks' watermarks, repairs and
 // balances partitions, and runs backup jobs. It is off the path of reads and writes.
 package controller
 

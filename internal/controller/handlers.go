@@ -144,8 +144,8 @@ func (l *leader) registerStore(ctx context.Context, peer transport.Peer, registr
 	if err := validateDescription(peer, registration.Node); err != nil {
 		return version, err
 	}
-	latestWitness := l.contacts.getContact(peer.ID).getWitness(peer.ID)
-	err := l.changeTopology(ctx, topology.Command{Witnesses: []topology.Witness{latestWitness}, Register: &registration})
+	latestWatermark := l.contacts.getContact(peer.ID).getWatermark(peer.ID)
+	err := l.changeTopology(ctx, topology.Command{Watermarks: []topology.Watermark{latestWatermark}, Register: &registration})
 	l.machine.read(func() { version = l.machine.topology.GetViewVersion(peer.ID) })
 	return version, err
 }
@@ -177,7 +177,7 @@ func (l *leader) answerHeartbeat(id wire.NodeID, heartbeat *placement.Heartbeat)
 		case node.Session != heartbeat.Session:
 			err = fmt.Errorf("another process, at %s, has registered as node %q: %w", node.Address, node.Name, wire.ErrConflict)
 		default:
-			reply = placement.HeartbeatReply{Placement: state.GetViewVersion(id), Witnessed: node.Store.Witnessed, IsRejoined: state.IsRejoined(id)}
+			reply = placement.HeartbeatReply{Placement: state.GetViewVersion(id), Watermark: node.Store.Watermark, IsRejoined: state.IsRejoined(id)}
 		}
 		heartbeat.Memberships = slices.DeleteFunc(heartbeat.Memberships, func(report placement.MembershipReport) bool {
 			return !state.IsReportUseful(report) || state.GetPartition(report.Partition).FindReplica(id) == 0

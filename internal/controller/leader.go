@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	witnessInterval = time.Second
+	watermarkInterval = time.Second
 	// planningPauseFactor makes planning use at most a tenth of a core.
 	planningPauseFactor = 9
 	// mirrorTimeout is how long a node may lead although its key replica has no leader.
@@ -37,10 +37,10 @@ type leader struct {
 	// lastInheritedJobID is the last job that an earlier leader may have started.
 	lastInheritedJobID string
 	// adminMutex keeps two removals from both relying on the other's node.
-	adminMutex  sync.Mutex
-	activities  sync.WaitGroup
-	witnessedAt time.Time
-	archive     *archive
+	adminMutex        sync.Mutex
+	activities        sync.WaitGroup
+	watermarksSavedAt time.Time
+	archive           *archive
 	// recoveryStateLock guards savedRecoveryState, which the key service is known to have.
 	recoveryStateLock  chan struct{}
 	savedRecoveryState recoveryState
@@ -176,21 +176,21 @@ func (l *leader) mirrorKeyGroup(context.Context) error {
 }
 
 // commitReports logs the memberships that heartbeats reported and, once per
-// witnessInterval, the positions of all storage nodes in one entry.
+// watermarkInterval, the positions of all storage nodes in one entry.
 func (l *leader) commitReports(ctx context.Context) error {
 	change := topology.Command{Memberships: l.contacts.takeMemberships()}
-	if time.Since(l.witnessedAt) >= witnessInterval {
-		l.witnessedAt = time.Now()
+	if time.Since(l.watermarksSavedAt) >= watermarkInterval {
+		l.watermarksSavedAt = time.Now()
 		contacts := l.contacts.copyContacts()
 		l.machine.read(func() {
 			for node, contact := range contacts {
-				if witness := contact.getWitness(node); l.machine.topology.IsWitnessNew(witness) {
-					change.Witnesses = append(change.Witnesses, witness)
+				if watermark := contact.getWatermark(node); l.machine.topology.IsWatermarkNew(watermark) {
+					change.Watermarks = append(change.Watermarks, watermark)
 				}
 			}
 		})
 	}
-	if len(change.Memberships)+len(change.Witnesses) == 0 {
+	if len(change.Memberships)+len(change.Watermarks) == 0 {
 		return nil
 	}
 	return l.changeTopology(ctx, change)

@@ -124,21 +124,21 @@ func (c *Cluster) WaitUntilRepaired() {
 	})
 }
 
-// WaitUntilWitnessed calls write, and returns once the controller has committed a later sequence of a disk of node.
-func (c *Cluster) WaitUntilWitnessed(node *Node, write func()) {
+// WaitUntilWatermark calls write, and returns once the controller has committed a later sequence of a disk of node.
+func (c *Cluster) WaitUntilWatermark(node *Node, write func()) {
 	c.t.Helper()
 	sumSequences := func() (sum uint64) {
 		state, _ := c.controller.GetVolumeState()
 		for _, disk := range state.Disks {
 			if disk.Node == node.ID {
-				sum += disk.Witnessed
+				sum += disk.Watermark
 			}
 		}
 		return sum
 	}
 	previous := sumSequences()
 	write()
-	testutil.WaitUntil(c.t, Timeout, "the write is witnessed", func() bool { return sumSequences() > previous })
+	testutil.WaitUntil(c.t, Timeout, "the write is in a watermark", func() bool { return sumSequences() > previous })
 }
 
 // SealVolumes seals every volume that accepts chunks. Each node refuses chunks for them once it returns.

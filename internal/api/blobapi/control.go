@@ -45,7 +45,7 @@ type DiskRegistration struct {
 	ID DiskID `json:"id"`
 	// Session is random, and new for each registration.
 	Session uint64 `json:"session"`
-	// Sequence is compared with what the controller has witnessed.
+	// Sequence is compared with what the controller has recorded.
 	Sequence  uint64 `json:"sequence"`
 	Directory string `json:"directory"`
 	// IsOnRootFilesystem tells an empty mount point from an empty disk, even if the node has lost its data directory.

@@ -83,7 +83,7 @@ type Registration struct {
 	Store StoreID `json:"store"`
 	// Session is random, and new each time that the store is opened.
 	Session uint64 `json:"session"`
-	// Position is compared with what the controller has witnessed.
+	// Position is compared with what the controller has recorded.
 	Position wal.Position                        `json:"position"`
 	Replicas map[wire.PartitionID]wire.ReplicaID `json:"replicas,omitempty"`
 }
@@ -147,8 +147,8 @@ type MembershipReport struct {
 type HeartbeatReply struct {
 	// Placement is the version that the node's map must cover to be current.
 	Placement Version `json:"placement"`
-	// Witnessed is the highest position that the node is known to have reached.
-	Witnessed wal.Position `json:"witnessed"`
+	// Watermark is the highest position that the node is known to have reached.
+	Watermark wal.Position `json:"witnessed"`
 	// IsRejoined means that no group still counts on a replica of one of the
 	// node's earlier stores, so these may be deleted.
 	IsRejoined bool `json:"rejoined"`

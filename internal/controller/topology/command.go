@@ -7,10 +7,10 @@ import (
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
-// Command is one change of a State. Witnesses are applied first, and then the
+// Command is one change of a State. Watermarks are applied first, and then the
 // one other field that is set. A command that fails changes nothing else.
 type Command struct {
-	Witnesses    []Witness                    `json:"witnesses,omitempty"`
+	Watermarks   []Watermark                  `json:"watermarks,omitempty"`
 	Initialize   *Initialization              `json:"initialize,omitempty"`
 	RaiseVersion wire.ClusterVersion          `json:"raise_version,omitempty"`
 	Admit        *placement.Node              `json:"admit,omitempty"`
@@ -67,7 +67,7 @@ type Creation struct {
 // Apply applies the command at logIndex.
 func (s *State) Apply(logIndex uint64, command *Command) error {
 	s.logIndex = logIndex
-	s.recordWitnesses(command.Witnesses)
+	s.recordWatermarks(command.Watermarks)
 	switch {
 	case command.Initialize != nil && s.Version.HistoryID == 0:
 		s.Version = placement.Version{HistoryID: command.Initialize.HistoryID, Index: logIndex}

@@ -16,7 +16,7 @@ import (
 func (c *testCluster) describeStore(index int) *placement.Registration {
 	node := c.Nodes[getNodeID(index)]
 	registration := &placement.Registration{
-		Node: node.Node, Store: node.Store.ID, Session: node.Session + 1000, Position: node.Store.Witnessed,
+		Node: node.Node, Store: node.Store.ID, Session: node.Session + 1000, Position: node.Store.Watermark,
 		Replicas: map[wire.PartitionID]wire.ReplicaID{},
 	}
 	for _, partition := range c.Partitions {
@@ -38,15 +38,15 @@ func (c *testCluster) expectError(command Command, expected error) {
 	}
 }
 
-func TestWitnessDetectsRollback(t *testing.T) {
+func TestWatermarkDetectsRollback(t *testing.T) {
 	c := newPlacedCluster(t, 3, 3, 4)
-	witnessed := wal.Position{BootCount: 3, Sequence: 100}
-	c.mustApply(Command{Witnesses: []Witness{{Node: getNodeID(0), Session: c.Nodes[getNodeID(0)].Session, Position: witnessed}}})
+	watermark := wal.Position{BootCount: 3, Sequence: 100}
+	c.mustApply(Command{Watermarks: []Watermark{{Node: getNodeID(0), Session: c.Nodes[getNodeID(0)].Session, Position: watermark}}})
 	registration := c.describeStore(0)
 	for _, registration.Position = range []wal.Position{{}, {BootCount: 3, Sequence: 99}, {BootCount: 2, Sequence: 100}} {
 		c.expectError(Command{Register: registration}, wire.ErrStale)
 	}
-	registration.Position, registration.Store = witnessed, 999
+	registration.Position, registration.Store = watermark, 999
 	c.expectError(Command{Register: registration}, wire.ErrStale)
 	version := c.Version
 	if c.mustApply(Command{Register: c.describeStore(0)}); c.Version != version {

@@ -20,29 +20,29 @@ const (
 // Store is one generation of a storage node's data.
 type Store struct {
 	ID placement.StoreID `json:"id"`
-	// Witnessed is the highest position that the store is known to have reached.
-	Witnessed wal.Position `json:"witnessed"`
+	// Watermark is the highest position that the store is known to have reached.
+	Watermark wal.Position `json:"witnessed"`
 }
 
-// Witness is the position in a node's latest heartbeat.
-type Witness struct {
+// Watermark is the position in a node's latest heartbeat.
+type Watermark struct {
 	Node     wire.NodeID  `json:"node"`
 	Session  uint64       `json:"session"`
 	Position wal.Position `json:"position"`
 }
 
-// IsWitnessNew reports whether witness advances the record of its node.
-func (r *Records) IsWitnessNew(witness Witness) bool {
-	node := r.Nodes[witness.Node]
-	return node.Store.ID != 0 && node.Session == witness.Session && node.Store.Witnessed.IsBehind(witness.Position)
+// IsWatermarkNew reports whether watermark advances the record of its node.
+func (r *Records) IsWatermarkNew(watermark Watermark) bool {
+	node := r.Nodes[watermark.Node]
+	return node.Store.ID != 0 && node.Session == watermark.Session && node.Store.Watermark.IsBehind(watermark.Position)
 }
 
-func (s *State) recordWitnesses(witnesses []Witness) {
-	for _, witness := range witnesses {
-		if s.IsWitnessNew(witness) {
-			node := s.Nodes[witness.Node]
-			node.Store.Witnessed = witness.Position
-			s.Nodes[witness.Node] = node
+func (s *State) recordWatermarks(watermarks []Watermark) {
+	for _, watermark := range watermarks {
+		if s.IsWatermarkNew(watermark) {
+			node := s.Nodes[watermark.Node]
+			node.Store.Watermark = watermark.Position
+			s.Nodes[watermark.Node] = node
 		}
 	}
 }
@@ -75,7 +75,7 @@ func (s *State) registerStore(registration *placement.Registration) error {
 		node.RetiredStores = retireStore(node, registration.Store)
 		s.replaceReplicas(id, registration.Replicas)
 	}
-	node.Session, node.Store = registration.Session, Store{ID: registration.Store, Witnessed: registration.Position}
+	node.Session, node.Store = registration.Session, Store{ID: registration.Store, Watermark: registration.Position}
 	s.Nodes[id] = node
 	return nil
 }
@@ -86,8 +86,8 @@ func (s *State) checkStore(node Node, registration *placement.Registration) erro
 		if store.ID != registration.Store {
 			continue
 		}
-		if registration.Position.IsBehind(store.Witnessed) {
-			return fmt.Errorf("log position %+v is behind witnessed position %+v: %w", registration.Position, store.Witnessed, wire.ErrStale)
+		if registration.Position.IsBehind(store.Watermark) {
+			return fmt.Errorf("log position %+v is behind watermark %+v: %w", registration.Position, store.Watermark, wire.ErrStale)
 		}
 		return nil
 	}
@@ -95,7 +95,7 @@ func (s *State) checkStore(node Node, registration *placement.Registration) erro
 	case len(registration.Replicas) == 0:
 		return nil
 	case node.Store.ID != 0:
-		return fmt.Errorf("store %016x has no witness: %w", registration.Store, wire.ErrStale)
+		return fmt.Errorf("store %016x has no watermark: %w", registration.Store, wire.ErrStale)
 	case !s.IsRebuilt && s.unplacedCount < len(s.Partitions):
 		return fmt.Errorf("the store holds %d replicas that this cluster never placed; check the data directory: %w",
 			len(registration.Replicas), wire.ErrConflict)
@@ -109,7 +109,7 @@ func retireStore(node Node, current placement.StoreID) []Store {
 	retired := slices.DeleteFunc(append([]Store{node.Store}, node.RetiredStores...), func(store Store) bool {
 		return store.ID == 0 || store.ID == current
 	})
-	slices.SortStableFunc(retired, func(a, b Store) int { return cmp.Compare(b.Witnessed.Sequence, a.Witnessed.Sequence) })
+	slices.SortStableFunc(retired, func(a, b Store) int { return cmp.Compare(b.Watermark.Sequence, a.Watermark.Sequence) })
 	return retired[:min(len(retired), maxRetiredStoreCount)]
 }
 

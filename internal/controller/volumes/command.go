@@ -14,8 +14,8 @@ const maxChangesPerCommand = 1024
 
 // Command is one change of a State. Its fields are applied in order.
 type Command struct {
-	Witnesses WitnessList   `json:"witnesses,omitempty"`
-	Register  *Registration `json:"register,omitempty"`
+	Watermarks WatermarkList `json:"watermarks,omitempty"`
+	Register   *Registration `json:"register,omitempty"`
 	// Changes replace records. Each is dropped unless its Revision is still the current one,
 	// or is zero for a volume that does not exist.
 	Changes []Record `json:"changes,omitempty"`
@@ -32,26 +32,26 @@ type Registration struct {
 	Node wire.NodeID `json:"node"`
 }
 
-// Witness is a sequence that a disk has reported.
-type Witness struct {
+// Watermark is a sequence that a disk has reported.
+type Watermark struct {
 	Disk     blobapi.DiskID
 	Sequence uint64
 }
 
-// WitnessList is encoded by blobapi.MarshalList.
-type WitnessList []Witness
+// WatermarkList is encoded by blobapi.MarshalList.
+type WatermarkList []Watermark
 
 // MarshalJSON implements json.Marshaler.
-func (l WitnessList) MarshalJSON() ([]byte, error) {
-	return blobapi.MarshalList(l, func(witness Witness, buffer []byte) []byte {
-		return wire.AppendUvarint(wire.AppendUint64(buffer, uint64(witness.Disk)), witness.Sequence)
+func (l WatermarkList) MarshalJSON() ([]byte, error) {
+	return blobapi.MarshalList(l, func(watermark Watermark, buffer []byte) []byte {
+		return wire.AppendUvarint(wire.AppendUint64(buffer, uint64(watermark.Disk)), watermark.Sequence)
 	})
 }
 
 // UnmarshalJSON implements json.Unmarshaler.
-func (l *WitnessList) UnmarshalJSON(encoded []byte) (err error) {
-	*l, err = blobapi.UnmarshalList(encoded, func(decoder *wire.Decoder) Witness {
-		return Witness{Disk: blobapi.DiskID(decoder.Uint64()), Sequence: decoder.Uvarint()}
+func (l *WatermarkList) UnmarshalJSON(encoded []byte) (err error) {
+	*l, err = blobapi.UnmarshalList(encoded, func(decoder *wire.Decoder) Watermark {
+		return Watermark{Disk: blobapi.DiskID(decoder.Uint64()), Sequence: decoder.Uvarint()}
 	})
 	return err
 }
@@ -61,13 +61,13 @@ func (l *WitnessList) UnmarshalJSON(encoded []byte) (err error) {
 func (s *State) Apply(logIndex uint64, command *Command) (next *State, refusal error) {
 	next = &State{Index: s.Index, Disks: s.Disks, volumes: *s.volumes.Copy(), revisions: *s.revisions.Copy()}
 	next.Sweep, next.AreReferencesKnown = *cmp.Or(command.Sweep, &s.Sweep), s.AreReferencesKnown || command.AreReferencesKnown
-	if len(command.Witnesses)+len(command.ForgottenDisks) > 0 || command.Register != nil {
+	if len(command.Watermarks)+len(command.ForgottenDisks) > 0 || command.Register != nil {
 		next.Disks = make(map[blobapi.DiskID]Disk, len(s.Disks)+1)
 		maps.Copy(next.Disks, s.Disks)
 	}
-	for _, witness := range command.Witnesses {
-		if disk, exists := next.Disks[witness.Disk]; exists && witness.Sequence > disk.Witnessed {
-			disk.Witnessed = witness.Sequence
+	for _, watermark := range command.Watermarks {
+		if disk, exists := next.Disks[watermark.Disk]; exists && watermark.Sequence > disk.Watermark {
+			disk.Watermark = watermark.Sequence
 			next.Disks[disk.ID] = disk
 		}
 	}
@@ -97,10 +97,10 @@ func (s *State) registerDisk(logIndex uint64, request *Registration) error {
 		return fmt.Errorf("disk %s belongs to node %s: %w", disk.ID, disk.Node, wire.ErrConflict)
 	case isKnown && disk.Session == request.Session && !disk.IsRolledBack:
 		return nil
-	case isKnown && (disk.IsRolledBack || request.Sequence < disk.Witnessed):
+	case isKnown && (disk.IsRolledBack || request.Sequence < disk.Watermark):
 		disk.IsRolledBack = true
 		publish(disk)
-		return fmt.Errorf("disk %s is at sequence %d, and was witnessed at %d: %w", disk.ID, request.Sequence, disk.Witnessed, wire.ErrStale)
+		return fmt.Errorf("disk %s is at sequence %d, behind its watermark %d: %w", disk.ID, request.Sequence, disk.Watermark, wire.ErrStale)
 	}
 	var displaced []Disk
 	for _, other := range s.Disks {
@@ -119,7 +119,7 @@ func (s *State) registerDisk(logIndex uint64, request *Registration) error {
 	}
 	registered := Disk{
 		ID: request.ID, Node: request.Node, Directory: request.Directory, IsOnRootFilesystem: request.IsOnRootFilesystem,
-		Session: request.Session, Witnessed: request.Sequence, ModifiedIndex: disk.ModifiedIndex,
+		Session: request.Session, Watermark: request.Sequence, ModifiedIndex: disk.ModifiedIndex,
 	}
 	if s.Disks[request.ID] = registered; !isKnown || disk.IsReplaced || disk.Node != request.Node {
 		publish(registered)

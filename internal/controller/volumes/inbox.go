@@ -51,7 +51,7 @@ func (i *inbox) ReceiveHeartbeat(state *State, node wire.NodeID, heartbeat *blob
 	for _, report := range heartbeat.Disks {
 		disk := state.Disks[report.ID]
 		// A virtual machine can be rolled back together with its running processes.
-		if disk.Node == node && disk.Session == report.Session && !disk.IsRolledBack && !disk.IsReplaced && report.Sequence >= disk.Witnessed {
+		if disk.Node == node && disk.Session == report.Session && !disk.IsRolledBack && !disk.IsReplaced && report.Sequence >= disk.Watermark {
 			queued.registered = append(queued.registered, report)
 		} else if report.ID != 0 {
 			reply.UnregisteredSessions = append(reply.UnregisteredSessions, report.Session)
@@ -66,11 +66,11 @@ func (i *inbox) ReceiveHeartbeat(state *State, node wire.NodeID, heartbeat *blob
 	return reply
 }
 
-// GetWitness returns the latest sequence that disk has reported to this leader.
-func (i *inbox) GetWitness(disk blobapi.DiskID) Witness {
+// GetWatermark returns the latest sequence that disk has reported to this leader.
+func (i *inbox) GetWatermark(disk blobapi.DiskID) Watermark {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	return Witness{Disk: disk, Sequence: i.sequences[disk]}
+	return Watermark{Disk: disk, Sequence: i.sequences[disk]}
 }
 
 func (i *inbox) takeHeartbeats() []queuedHeartbeat {

@@ -77,8 +77,8 @@ func (l *Leader) RegisterDisk(ctx context.Context, node wire.NodeID, request blo
 			return placement.Version{}, err
 		}
 	}
-	witness := l.tracker.GetWitness(request.ID)
-	err := l.host.ProposeVolumeCommand(ctx, &Command{Witnesses: WitnessList{witness}, Register: &Registration{DiskRegistration: request, Node: node}})
+	watermark := l.tracker.GetWatermark(request.ID)
+	err := l.host.ProposeVolumeCommand(ctx, &Command{Watermarks: WatermarkList{watermark}, Register: &Registration{DiskRegistration: request, Node: node}})
 	_, version := l.host.GetVolumeState()
 	return version, err
 }

@@ -9,10 +9,10 @@ import (
 )
 
 const (
-	// The sequences are committed once per witnessInterval for every disksPerWitnessInterval disks.
-	// In between, the leader's memory is the witness.
-	witnessInterval         = time.Second
-	disksPerWitnessInterval = 2048
+	// The sequences are committed once per watermarkInterval for every disksPerWatermarkInterval disks.
+	// In between, the leader's memory holds the watermarks.
+	watermarkInterval         = time.Second
+	disksPerWatermarkInterval = 2048
 	// maxOrdersPerDisk bounds the synchronizations of a disk's members that run at once.
 	maxOrdersPerDisk = 8
 )
@@ -63,7 +63,7 @@ func (t *Tracker) Plan(cluster *Cluster, now time.Time) *Command {
 	p.updateHeldChunks()
 	p.updateDisks()
 	p.planOrders()
-	if len(p.command.Witnesses)+len(p.command.Changes)+len(p.command.ForgottenDisks) == 0 {
+	if len(p.command.Watermarks)+len(p.command.Changes)+len(p.command.ForgottenDisks) == 0 {
 		return nil
 	}
 	return &p.command
@@ -122,10 +122,10 @@ func (p *planner) needsSynchronization(v *volumeModel, slot int) bool {
 
 // updateDisks commits the disks' sequences, and forgets the disks that are gone and hold no volume.
 func (p *planner) updateDisks() {
-	isWitnessDue := p.now.Sub(p.tracker.witnessedAt) >= witnessInterval*time.Duration(1+len(p.sortedDisks)/disksPerWitnessInterval)
+	isWatermarkDue := p.now.Sub(p.tracker.watermarksSavedAt) >= watermarkInterval*time.Duration(1+len(p.sortedDisks)/disksPerWatermarkInterval)
 	for _, disk := range p.sortedDisks {
-		if isWitnessDue && disk.track.report.Sequence > disk.Witnessed {
-			p.command.Witnesses, p.tracker.witnessedAt = append(p.command.Witnesses, p.tracker.GetWitness(disk.ID)), p.now
+		if isWatermarkDue && disk.track.report.Sequence > disk.Watermark {
+			p.command.Watermarks, p.tracker.watermarksSavedAt = append(p.command.Watermarks, p.tracker.GetWatermark(disk.ID)), p.now
 		}
 		if disk.isDead && disk.isGone(disk.node) && !disk.isReferenced {
 			p.command.ForgottenDisks = append(p.command.ForgottenDisks, disk.ID)

@@ -106,7 +106,7 @@ func TestRegistrationRefusesRolledBackAndUnmountedDisks(t *testing.T) {
 		t.Error("the earlier disk is not replaced")
 	}
 	testutil.RequireNoError(t, register(1, 5, false))
-	testutil.RequireNoError(t, c.apply(&Command{Witnesses: WitnessList{{Disk: 1, Sequence: 7}}}))
+	testutil.RequireNoError(t, c.apply(&Command{Watermarks: WatermarkList{{Disk: 1, Sequence: 7}}}))
 	testutil.RequireError(t, register(1, 6, false), wire.ErrStale)
 	testutil.RequireError(t, register(1, 9, false), wire.ErrStale)
 }

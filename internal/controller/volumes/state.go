@@ -74,8 +74,8 @@ type Disk struct {
 	Directory          string         `json:"directory"`
 	IsOnRootFilesystem bool           `json:"root,omitempty"`
 	Session            uint64         `json:"session"`
-	// Witnessed is the highest sequence that the disk is known to have stored.
-	Witnessed uint64 `json:"witnessed"`
+	// Watermark is the highest sequence that the disk is known to have stored.
+	Watermark uint64 `json:"witnessed"`
 	// IsReplaced means that another disk has registered in its directory. It may still return.
 	IsReplaced bool `json:"replaced,omitempty"`
 	// IsRolledBack is permanent: the directory continues under another ID.

@@ -30,8 +30,8 @@ type Tracker struct {
 	layout     clusterLayout
 	revision   uint64
 	// balancedAt is when rebalancing last found nothing to do.
-	balancedAt  time.Time
-	witnessedAt time.Time
+	balancedAt        time.Time
+	watermarksSavedAt time.Time
 	// writableNodeCount has not changed since nodesChangedAt.
 	writableNodeCount int
 	nodesChangedAt    time.Time

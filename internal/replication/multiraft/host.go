@@ -163,7 +163,7 @@ func (h *Host) Close() (err error) {
 // Log returns the shared log.
 func (h *Host) Log() *wal.Log { return h.log }
 
-// GetPosition returns the durable position to report to witnesses.
+// GetPosition returns the durable position to report as a watermark.
 func (h *Host) GetPosition() wal.Position { return h.log.GetPosition() }
 
 // GetPositionAtOpen returns the position that Open found on disk, which is zero

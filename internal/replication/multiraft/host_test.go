@@ -159,13 +159,13 @@ func TestRolledBackDiskFailsAndRejoins(t *testing.T) {
 	cluster.commitCommands(5, leader, node)
 	cluster.openHost(followers[1])
 	cluster.commitCommands(1, cluster.nodes...)
-	witnessed := node.host.GetPosition()
+	watermark := node.host.GetPosition()
 	cluster.crashNode(node)
 
 	node.setDisk(oldDisk)
 	cluster.openHost(node)
-	if position := node.host.GetPositionAtOpen(); !position.IsBehind(witnessed) {
-		t.Errorf("position %+v is not behind %+v", position, witnessed)
+	if position := node.host.GetPositionAtOpen(); !position.IsBehind(watermark) {
+		t.Errorf("position %+v is not behind %+v", position, watermark)
 	}
 	testutil.WaitUntil(t, testTimeout, "the host reports the rollback", func() bool { return errors.Is(node.host.Err(), ErrRolledBack) })
 

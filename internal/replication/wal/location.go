@@ -45,7 +45,7 @@ func (l Location) Verify(data []byte) error {
 	return nil
 }
 
-// Position is how far a log has advanced. Witnesses record it to detect a disk
+// Position is how far a log has advanced. Other nodes record it to detect a disk
 // that went back in time.
 type Position struct {
 	// BootCount is the number of times that the log was opened.
@@ -54,7 +54,7 @@ type Position struct {
 	Sequence uint64 `json:"sequence"`
 }
 
-// IsBehind reports whether p lacks something that witnessed had.
-func (p Position) IsBehind(witnessed Position) bool {
-	return p.BootCount < witnessed.BootCount || p.Sequence < witnessed.Sequence
+// IsBehind reports whether p lacks something that watermark had.
+func (p Position) IsBehind(watermark Position) bool {
+	return p.BootCount < watermark.BootCount || p.Sequence < watermark.Sequence
 }

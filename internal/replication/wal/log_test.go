@@ -255,13 +255,13 @@ func TestPositionRevealsOlderCopy(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	copyFromSameBoot := disk.CrashClone(vfs.CrashCloneCfg{})
 	testutil.RequireNoError(t, log.Sync())
-	witnessed := log.GetPosition()
+	watermark := log.GetPosition()
 	testutil.RequireNoError(t, log.Close())
 	for candidate, expected := range map[*vfs.MemFS]bool{olderCopy: true, copyFromSameBoot: true, vfs.NewMem(): true, disk: false} {
 		log, _, err := openTestLog(candidate, testDirectory)
 		testutil.RequireNoError(t, err)
-		if position := log.GetPositionAtOpen(); position.IsBehind(witnessed) != expected {
-			t.Errorf("%+v.IsBehind(%+v) = %t", position, witnessed, !expected)
+		if position := log.GetPositionAtOpen(); position.IsBehind(watermark) != expected {
+			t.Errorf("%+v.IsBehind(%+v) = %t", position, watermark, !expected)
 		}
 		testutil.RequireNoError(t, log.Close())
 	}

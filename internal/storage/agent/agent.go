@@ -1,5 +1,5 @@
 // Package agent runs a storage node on the controller's instructions: it checks
-// the disk against its witness, rejoins after the disk was lost, sends heartbeats,
+// the disk against its watermark, rejoins after the disk was lost, sends heartbeats,
 // and starts, moves and removes replicas.
 package agent
 

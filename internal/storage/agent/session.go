@@ -93,7 +93,7 @@ func (s *session) close() {
 }
 
 // serve starts no replica until the controller has compared the store with its
-// witness, and afterwards acts only on a map that a heartbeat has just confirmed.
+// watermark, and afterwards acts only on a map that a heartbeat has just confirmed.
 func (s *session) serve(ctx context.Context, storeID placement.StoreID) error {
 	var err error
 	if s.returned, err = returned.OpenStore(durable.GetPinnedPath(s.stores.root), s.Logger); err != nil {
@@ -176,8 +176,8 @@ func (s *session) sendHeartbeat(ctx context.Context) (placement.Version, error) 
 		return placement.Version{}, classifyControllerError(err)
 	}
 	// A virtual machine can be rolled back together with its running processes.
-	if heartbeat.Position.IsBehind(reply.Witnessed) {
-		return placement.Version{}, fmt.Errorf("the running log at %+v is behind its witness at %+v: %w", heartbeat.Position, reply.Witnessed, wire.ErrStale)
+	if heartbeat.Position.IsBehind(reply.Watermark) {
+		return placement.Version{}, fmt.Errorf("the running log at %+v is behind its watermark at %+v: %w", heartbeat.Position, reply.Watermark, wire.ErrStale)
 	}
 	if reply.IsRejoined || (isDiskLow(usage) && s.replicas.areAdmitted(s.Placement.GetMap())) {
 		for _, retired := range s.stores.takeRetired() {

@@ -32,7 +32,7 @@ type identity struct {
 	cluster wire.ClusterID
 	node    wire.NodeID
 	id      blobapi.DiskID
-	// sequence grows within a second of each append. The controller witnesses it.
+	// sequence grows within a second of each append. The controller records it.
 	sequence uint64
 	// revision grows with each write of the file, and selects the slot.
 	revision uint64

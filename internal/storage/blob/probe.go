@@ -191,7 +191,7 @@ func (d *disk) register(session uint64) error {
 }
 
 // probe measures the disk's health by storing its sequence. The sequence of a disk that is
-// not registered stays, or it could pass the witness that it has fallen behind.
+// not registered stays, or it could pass the watermark that it has fallen behind.
 func (d *disk) probe() {
 	d.health.mutex.Lock()
 	d.health.probeStartedAt = time.Now()

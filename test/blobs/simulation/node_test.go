@@ -192,7 +192,7 @@ func (p *process) register(t *task) {
 	}
 	reply := call(t, func(reply func(*answer)) {
 		refusal := t.apply(&volumes.Command{
-			Witnesses: volumes.WitnessList{t.tracker.GetWitness(request.ID)}, Register: &volumes.Registration{DiskRegistration: request, Node: p.id},
+			Watermarks: volumes.WatermarkList{t.tracker.GetWatermark(request.ID)}, Register: &volumes.Registration{DiskRegistration: request, Node: p.id},
 		})
 		// A late registration can retire the ID of a disk that is intact.
 		t.recordRetiredDisks()

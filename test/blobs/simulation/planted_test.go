@@ -44,7 +44,7 @@ var plantedBugs = []plantedBug{
 	{"reopened volume stays complete", plannerDirectory + "opening.go",
 		"blobapi.VolumeOpen, v.Generation+1, 0", "blobapi.VolumeOpen, v.Generation+1, v.Complete"},
 	{"rollback is not noticed", plannerDirectory + "command.go",
-		" || request.Sequence < disk.Witnessed", ""},
+		" || request.Sequence < disk.Watermark", ""},
 	{"outdated plan is applied", plannerDirectory + "command.go",
 		"current != nil && current.Revision == change.Revision", "current != nil"},
 }

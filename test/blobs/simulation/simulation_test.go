@@ -34,8 +34,8 @@ func (w *world) injectFault(snapshots map[*node]*medium) {
 	case choice < 65:
 		snapshots[n] = n.medium.clone()
 	case choice < 75:
-		// A rollback that no witness has seen is beyond the protocol, and counts as a lost replica.
-		if old := snapshots[n]; old != nil && old.id == n.medium.id && old.sequence < w.cluster.State.Disks[old.id].Witnessed {
+		// A rollback that no watermark reveals is beyond the protocol, and counts as a lost replica.
+		if old := snapshots[n]; old != nil && old.id == n.medium.id && old.sequence < w.cluster.State.Disks[old.id].Watermark {
 			w.replaceMedium(n, old.clone())
 		}
 	case choice < 80:
