@@ -90,7 +90,7 @@ func (l *leader) admitNode(ctx context.Context, peer transport.Peer, node placem
 	if err != nil {
 		return struct{}{}, err
 	}
-	l.machine.read(func() { err = l.machine.topology.CheckAdmission(node) })
+	l.machine.read(func() { err = l.machine.topology.CheckJoin(node) })
 	if err == nil && node.Role == wire.RoleKey {
 		l.config.Endpoint.SetPeer(transport.PeerInfo{ID: node.ID(), Role: node.Role, Address: node.Address})
 	}
@@ -171,7 +171,7 @@ func (l *leader) answerHeartbeat(id wire.NodeID, heartbeat *placement.Heartbeat)
 		state := l.machine.topology
 		switch node := state.Nodes[id]; {
 		case node.IsRemoved:
-			err = state.CheckAdmission(node.Node)
+			err = state.CheckJoin(node.Node)
 		case node.Session == 0:
 			err = fmt.Errorf("the controller has no registration of node %s: %w", id, wire.ErrNotFound)
 		case node.Session != heartbeat.Session:

@@ -69,7 +69,7 @@ func (l *leader) findStorageNode(id wire.NodeID) (node topology.Node, err error)
 		if node = l.machine.topology.Nodes[id]; node.Name == "" {
 			err = fmt.Errorf("the controller has no record of node %s: %w", id, wire.ErrOverloaded)
 		} else {
-			err = l.machine.topology.CheckAdmission(node.Node)
+			err = l.machine.topology.CheckJoin(node.Node)
 		}
 	})
 	return node, err

@@ -58,8 +58,8 @@ func (n network) SendReport(ctx context.Context, report erasure.Report) (driver.
 	return callWithTimeout[driver.ReportReply](ctx, reportCallTimeout, n.leader, methodReport, report)
 }
 
-func (n network) RequestAdmission(ctx context.Context, candidate membership.Candidate) (membership.Admission, error) {
-	return callWithTimeout[membership.Admission](ctx, joinTimeout, n.leader, methodJoin, candidate)
+func (n network) RequestJoin(ctx context.Context, candidate membership.Candidate) (membership.JoinDecision, error) {
+	return callWithTimeout[membership.JoinDecision](ctx, joinTimeout, n.leader, methodJoin, candidate)
 }
 
 func (n network) ReportDestruction(ctx context.Context, signingKey receipt.PublicKey) error {

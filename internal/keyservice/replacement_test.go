@@ -22,7 +22,7 @@ func (c *testCluster) approveSuccessor(outgoing *testNode) *testNode {
 	candidate, err := membership.NewCandidate(c.settings.ClusterID, wire.NamedAddress{Name: incoming.name}, store, generateDirectoryName())
 	testutil.RequireNoError(c.t, err)
 	candidate.Replaces = outgoing.name
-	_, err = transport.CallJSON[membership.Admission](c.ctx, transport.NewLeaderClient(endpoint), transport.LaneControl, methodJoin, candidate)
+	_, err = transport.CallJSON[membership.JoinDecision](c.ctx, transport.NewLeaderClient(endpoint), transport.LaneControl, methodJoin, candidate)
 	testutil.RequireNoError(c.t, err)
 	testutil.WaitUntil(c.t, testTimeout, "the replacement is approved", func() bool {
 		status := c.getStatus()

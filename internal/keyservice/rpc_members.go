@@ -21,15 +21,15 @@ func (c leaderCall) acceptReport(report erasure.Report) (driver.ReportReply, err
 	return c.logic.AcceptReport(c.ctx, report)
 }
 
-func (c leaderCall) admitCandidate(candidate membership.Candidate) (membership.Admission, error) {
+func (c leaderCall) admitCandidate(candidate membership.Candidate) (membership.JoinDecision, error) {
 	if name := candidate.Member.Signer.Name; wire.NewNodeID(name) != c.peer.ID {
-		return membership.Admission{}, fmt.Errorf("node %s asks to join as %s: %w", c.peer.ID, name, wire.ErrDenied)
+		return membership.JoinDecision{}, fmt.Errorf("node %s asks to join as %s: %w", c.peer.ID, name, wire.ErrDenied)
 	}
 	if err := c.checkCandidate(candidate.Member.Signer.PublicKey); err != nil {
-		return membership.Admission{}, err
+		return membership.JoinDecision{}, err
 	}
 	if err := c.checkCandidateToken(candidate.Member.Signer); err != nil {
-		return membership.Admission{}, err
+		return membership.JoinDecision{}, err
 	}
 	return c.logic.AdmitCandidate(c.ctx, candidate)
 }

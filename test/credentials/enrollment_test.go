@@ -90,7 +90,7 @@ func requestReplacement(t *testing.T, c *caller, method wire.Method, outgoing st
 	c.endpoint.Reconnect(wire.RoleKey)
 	ctx, cancel := context.WithTimeout(t.Context(), harness.Timeout)
 	defer cancel()
-	_, err := transport.CallJSON[membership.Admission](ctx, transport.NewLeaderClient(c.endpoint), transport.LaneControl, method, candidate)
+	_, err := transport.CallJSON[membership.JoinDecision](ctx, transport.NewLeaderClient(c.endpoint), transport.LaneControl, method, candidate)
 	return err
 }
 

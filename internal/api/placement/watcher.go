@@ -48,9 +48,9 @@ type Watcher struct {
 	ruleHistory     atomic.Pointer[fetchedRuleHistory]
 	controllerTime  atomic.Pointer[clockReading]
 	refreshRequests chan struct{}
-	// needsAdmission starts true on a key node, which may have a new address and
+	// needsJoin starts true on a key node, which may have a new address and
 	// is not admitted through enrolment.
-	needsAdmission bool
+	needsJoin bool
 }
 
 type publishedMap struct {
@@ -65,7 +65,7 @@ func NewWatcher(config WatcherConfig) *Watcher {
 	watcher := NewStaticWatcher(config.PartitionCount)
 	watcher.config, watcher.client = config, NewClient(config.Endpoint)
 	watcher.clusterVersion.Store(uint32(max(config.InitialVersion, wire.ClusterVersion1)))
-	watcher.needsAdmission = config.Self.Role == wire.RoleKey
+	watcher.needsJoin = config.Self.Role == wire.RoleKey
 	return watcher
 }
 
@@ -187,9 +187,9 @@ func (w *Watcher) fetchUpdate(ctx context.Context) error {
 		}
 		w.publishMap(current.applyUpdate(&update, w.config.Self.Role))
 	}
-	if update.IsCallerUnknown || w.needsAdmission {
+	if update.IsCallerUnknown || w.needsJoin {
 		err = w.client.AdmitNode(ctx, w.config.Self)
-		w.needsAdmission = err != nil
+		w.needsJoin = err != nil
 	}
 	return err
 }

@@ -130,8 +130,8 @@ func (s *State) FinishRestore(logIndex uint64) {
 	}
 }
 
-// CheckAdmission returns why description may not be admitted, or nil.
-func (r *Records) CheckAdmission(description placement.Node) error {
+// CheckJoin returns why description may not be admitted, or nil.
+func (r *Records) CheckJoin(description placement.Node) error {
 	node, exists := r.Nodes[description.ID()]
 	switch {
 	case !exists:
@@ -146,7 +146,7 @@ func (r *Records) CheckAdmission(description placement.Node) error {
 }
 
 func (s *State) admitNode(description placement.Node) error {
-	if err := s.CheckAdmission(description); err != nil {
+	if err := s.CheckJoin(description); err != nil {
 		return err
 	}
 	if node := s.Nodes[description.ID()]; node.Node != description {

@@ -60,7 +60,7 @@ func (s *State) IsReleased(node wire.NodeID) bool {
 
 func (s *State) registerStore(registration *placement.Registration) error {
 	id := registration.Node.ID()
-	if err := s.CheckAdmission(registration.Node); err != nil || s.Nodes[id].Session == registration.Session {
+	if err := s.CheckJoin(registration.Node); err != nil || s.Nodes[id].Session == registration.Session {
 		return err
 	}
 	if err := s.checkStore(s.Nodes[id], registration); err != nil {

@@ -53,14 +53,14 @@ func (t *Term) AcceptReport(ctx context.Context, report erasure.Report) (ReportR
 }
 
 // AdmitCandidate gives a node a new replica, or says why it must wait.
-func (t *Term) AdmitCandidate(ctx context.Context, candidate membership.Candidate) (membership.Admission, error) {
+func (t *Term) AdmitCandidate(ctx context.Context, candidate membership.Candidate) (membership.JoinDecision, error) {
 	for {
-		admission, command, err := t.Members.DecideJoin(t.State.View(), t.GetGroupStatus(), candidate)
+		decision, command, err := t.Members.DecideJoin(t.State.View(), t.GetGroupStatus(), candidate)
 		if command == nil {
-			return admission, err
+			return decision, err
 		}
 		if _, err := t.Propose(ctx, command); err != nil {
-			return admission, err
+			return decision, err
 		}
 	}
 }

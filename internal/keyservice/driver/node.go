@@ -71,7 +71,7 @@ func (n *Node) obtainReplica(ctx context.Context) error {
 		return fmt.Errorf("record the copy of the seal store: %w", err)
 	}
 	if reason := n.Record.Get().CheckReplica(n.Store); reason != nil {
-		return n.seekAdmission(ctx, reason)
+		return n.joinOrBootstrapGroup(ctx, reason)
 	}
 	return nil
 }
@@ -87,16 +87,16 @@ func (n *Node) replaceReplica(ctx context.Context, failure error) error {
 	case !errors.Is(failure, wire.ErrCorrupt):
 		return failure
 	}
-	return n.seekAdmission(ctx, failure)
+	return n.joinOrBootstrapGroup(ctx, failure)
 }
 
-// seekAdmission bootstraps a Raft group or joins the running one. reason is why the
+// joinOrBootstrapGroup bootstraps a Raft group or joins the running one. reason is why the
 // node has no replica. Any earlier replica's directory is kept.
-func (n *Node) seekAdmission(ctx context.Context, reason error) error {
+func (n *Node) joinOrBootstrapGroup(ctx context.Context, reason error) error {
 	n.Logger.Info("the key node needs a new replica", "reason", reason)
 	directory, startedAt := n.GenerateDirectoryName(), n.GetMonotonicTime()
 	for {
-		err := n.attemptAdmission(ctx, directory)
+		err := n.attemptJoin(ctx, directory)
 		if err == nil || errors.Is(err, errRetired) {
 			n.offer.Store(nil)
 			return err
@@ -112,7 +112,7 @@ func (n *Node) seekAdmission(ctx context.Context, reason error) error {
 	}
 }
 
-func (n *Node) attemptAdmission(ctx context.Context, directory string) error {
+func (n *Node) attemptJoin(ctx context.Context, directory string) error {
 	if err := n.Store.Verify(); err != nil {
 		return fmt.Errorf("restart the node on its seal store: %w", err)
 	}
@@ -157,16 +157,16 @@ func (n *Node) buildOffer(ctx context.Context, candidate membership.Candidate, h
 }
 
 func (n *Node) joinGroup(ctx context.Context, candidate membership.Candidate) error {
-	admission, err := n.Network.RequestAdmission(ctx, candidate)
+	decision, err := n.Network.RequestJoin(ctx, candidate)
 	if err != nil {
 		return err
 	}
-	if admission.MustResetStore {
-		return n.resetStore(ctx, admission.IsRetired && n.Record.Get().Replica != 0)
+	if decision.MustResetStore {
+		return n.resetStore(ctx, decision.IsRetired && n.Record.Get().Replica != 0)
 	}
-	n.Logger.Info("joining the key service group as a learner", "replica", admission.Replica.String())
-	n.Network.AddPeers(admission.Peers)
-	return n.Record.Update(func(record *membership.NodeRecord) { record.Admit(admission, candidate.Member.JoinID, n.Store) })
+	n.Logger.Info("joining the key service group as a learner", "replica", decision.Replica.String())
+	n.Network.AddPeers(decision.Peers)
+	return n.Record.Update(func(record *membership.NodeRecord) { record.Admit(decision, candidate.Member.JoinID, n.Store) })
 }
 
 // resetStore returns why the attempt to join has ended.

@@ -58,8 +58,8 @@ type Network interface {
 	QueryTerm(ctx context.Context, voter wire.ReplicaID, term uint64) bool
 	// SendReport calls Term.AcceptReport on the leader.
 	SendReport(ctx context.Context, report erasure.Report) (ReportReply, error)
-	// RequestAdmission calls Term.AdmitCandidate on the leader.
-	RequestAdmission(ctx context.Context, candidate membership.Candidate) (membership.Admission, error)
+	// RequestJoin calls Term.AdmitCandidate on the leader.
+	RequestJoin(ctx context.Context, candidate membership.Candidate) (membership.JoinDecision, error)
 	// ReportDestruction calls Term.RecordDestruction on the leader.
 	ReportDestruction(ctx context.Context, signingKey receipt.PublicKey) error
 	// ListPartitions yields the known partitions with the starts of their ranges, in order.

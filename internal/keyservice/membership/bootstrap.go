@@ -115,7 +115,7 @@ func (r *NodeRecord) collectOffers(own *Offer, statuses []PeerStatus) *Bootstrap
 // JoinBootstrap makes the record that of an initial voter of bootstrap on node.
 func (r *NodeRecord) JoinBootstrap(bootstrap *Bootstrap, node wire.NodeID, store *seal.Store) {
 	replica := wire.NewReplicaID(node, state.GetFirstGeneration(bootstrap.Incarnation))
-	r.Admit(Admission{Replica: replica, Incarnation: bootstrap.Incarnation, Peers: r.Peers}, r.Directory, store)
+	r.Admit(JoinDecision{Replica: replica, Incarnation: bootstrap.Incarnation, Peers: r.Peers}, r.Directory, store)
 	r.Bootstrap = bootstrap
 }
 

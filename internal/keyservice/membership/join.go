@@ -49,8 +49,8 @@ func NewCandidate(cluster wire.ClusterID, self wire.NamedAddress, store *seal.St
 	return Candidate{Member: member, KeyIDs: erasure.ListKeyIDs(store), StoreIncarnation: identity.Incarnation}, nil
 }
 
-// Admission is the leader's answer to a Candidate.
-type Admission struct {
+// JoinDecision is the leader's answer to a Candidate.
+type JoinDecision struct {
 	// MustResetStore approves the destruction of the store's contents, which no
 	// epoch needs. The node then asks again with a new identity, unless IsRetired.
 	MustResetStore bool `json:"must_reset_store,omitempty"`
@@ -76,63 +76,63 @@ func ListPeers(control *state.Control) []wire.NamedAddress {
 // DecideJoin answers a candidate that arrived before the leader confirmed its
 // leadership and read view. If it returns a command, the caller proposes it and
 // calls DecideJoin again. An error says why the candidate must wait.
-func (t *Tracker) DecideJoin(view *state.View, group GroupStatus, candidate Candidate) (Admission, state.Command, error) {
+func (t *Tracker) DecideJoin(view *state.View, group GroupStatus, candidate Candidate) (JoinDecision, state.Command, error) {
 	offered := candidate.Member
 	member := view.FindParticipant(offered.Signer.PublicKey)
 	switch {
 	case candidate.StoreIncarnation > view.Incarnation:
-		return Admission{}, nil, fmt.Errorf("the seal store is of incarnation %d, but the leader's is %d: %w",
+		return JoinDecision{}, nil, fmt.Errorf("the seal store is of incarnation %d, but the leader's is %d: %w",
 			candidate.StoreIncarnation, view.Incarnation, wire.ErrStale)
 	case member != nil && member.Signer.Name != offered.Signer.Name:
-		return Admission{}, nil, fmt.Errorf("the seal store belongs to key node %s: %w", member.Signer.Name, wire.ErrConflict)
+		return JoinDecision{}, nil, fmt.Errorf("the seal store belongs to key node %s: %w", member.Signer.Name, wire.ErrConflict)
 	case member == nil || (!slices.Contains(candidate.KeyIDs, member.SealKeyID) && !view.IsOutgoing(member)):
 		return t.decideReplacement(view, group, candidate)
 	case member.JoinID != offered.JoinID:
-		return Admission{}, &state.RejoinMember{
+		return JoinDecision{}, &state.RejoinMember{
 			SigningKey: member.Signer.PublicKey, Previous: member.Replica, JoinID: offered.JoinID, Address: offered.Address,
 		}, nil
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	delete(t.candidates, offered.Signer.Name)
-	return Admission{Replica: member.Replica, Incarnation: view.Incarnation, Peers: ListPeers(view.Control)}, nil, nil
+	return JoinDecision{Replica: member.Replica, Incarnation: view.Incarnation, Peers: ListPeers(view.Control)}, nil, nil
 }
 
-func (t *Tracker) decideReplacement(view *state.View, group GroupStatus, candidate Candidate) (Admission, state.Command, error) {
+func (t *Tracker) decideReplacement(view *state.View, group GroupStatus, candidate Candidate) (JoinDecision, state.Command, error) {
 	signer := candidate.Member.Signer
 	sameName := view.FindMemberByName(signer.Name)
 	isRetiredKey := slices.Contains(view.RetiredKeys, signer.PublicKey)
 	if isRetiredKey && sameName == nil && group.IsRootOpen {
-		return Admission{MustResetStore: true, IsRetired: true}, nil, nil
+		return JoinDecision{MustResetStore: true, IsRetired: true}, nil, nil
 	}
 	outgoing := cmp.Or(sameName, view.FindMemberByName(candidate.Replaces))
 	if outgoing == nil {
-		return Admission{}, nil, fmt.Errorf("key node %s is not a member, and --replaces %q names none: %w",
+		return JoinDecision{}, nil, fmt.Errorf("key node %s is not a member, and --replaces %q names none: %w",
 			signer.Name, candidate.Replaces, wire.ErrNotFound)
 	}
 	if sameName != nil && sameName.Signer.PublicKey != signer.PublicKey && t.GetHealth(sameName).HasStoredShare {
-		return Admission{}, nil, fmt.Errorf("key node %s reported another seal store moments ago: %w", signer.Name, wire.ErrConflict)
+		return JoinDecision{}, nil, fmt.Errorf("key node %s reported another seal store moments ago: %w", signer.Name, wire.ErrConflict)
 	}
 	if signer.SealStore == receipt.StoreEmulatedTPM {
 		if err := view.Version.Require(wire.ClusterVersion2, "a new key node with an emulated TPM"); err != nil {
-			return Admission{}, nil, err
+			return JoinDecision{}, nil, err
 		}
 	}
 	// An administrator who passes --replaces confirms the new store with it.
 	if sameName != nil {
 		isConfirmed, err := t.awaitConfirmation(candidate, t.checkAutomaticReplacement(view, candidate, outgoing))
 		if err != nil {
-			return Admission{}, nil, err
+			return JoinDecision{}, nil, err
 		}
 		candidate.Member.IsUnconfirmed = !isConfirmed
 	}
 	if err := t.checkReplaceable(view, group, outgoing); err != nil {
-		return Admission{}, nil, err
+		return JoinDecision{}, nil, err
 	}
 	if isRetiredKey || outgoing.Signer.PublicKey == signer.PublicKey || candidate.StoreIncarnation != 0 || len(candidate.KeyIDs) != 1 {
-		return Admission{MustResetStore: true}, nil, nil
+		return JoinDecision{MustResetStore: true}, nil, nil
 	}
-	return Admission{}, &state.ReplaceMember{
+	return JoinDecision{}, &state.ReplaceMember{
 		Outgoing: outgoing.Signer, Incoming: candidate.Member, RequestedAtMillis: t.clock.GetWallTime().UnixMilli(),
 	}, nil
 }

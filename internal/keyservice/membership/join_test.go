@@ -70,13 +70,13 @@ func (f *joinFixture) offerStoreOf(index int) {
 }
 
 func (f *joinFixture) describeDecision() string {
-	admission, command, err := f.DecideJoin(f.view, f.group, f.candidate)
+	decision, command, err := f.DecideJoin(f.view, f.group, f.candidate)
 	switch replacement, isReplacement := command.(*state.ReplaceMember); {
 	case errors.Is(err, wire.ErrDenied):
 		return "awaits confirmation"
 	case err != nil:
 		return "refused"
-	case admission.MustResetStore:
+	case decision.MustResetStore:
 		return "reset"
 	case !isReplacement:
 		return "rejoins"

@@ -82,16 +82,16 @@ func (r *NodeRecord) CheckReplica(store *seal.Store) error {
 }
 
 // Admit points the record at a new, empty replica in directory.
-func (r *NodeRecord) Admit(admission Admission, directory string, store *seal.Store) {
+func (r *NodeRecord) Admit(decision JoinDecision, directory string, store *seal.Store) {
 	if r.SigningKey != erasure.GetSigningKey(store) {
 		r.CopiedWriteCount = 0
 	}
 	*r = NodeRecord{
 		Directory:        directory,
-		Replica:          admission.Replica,
-		Incarnation:      admission.Incarnation,
+		Replica:          decision.Replica,
+		Incarnation:      decision.Incarnation,
 		SigningKey:       erasure.GetSigningKey(store),
-		Peers:            admission.Peers,
+		Peers:            decision.Peers,
 		CheckpointSize:   getCheckpointSize(store),
 		Witnessed:        r.Witnessed,
 		CopiedWriteCount: r.CopiedWriteCount,

@@ -116,8 +116,8 @@ func (p *process) SendReport(ctx context.Context, report erasure.Report) (driver
 	})
 }
 
-func (p *process) RequestAdmission(ctx context.Context, candidate membership.Candidate) (membership.Admission, error) {
-	return callLeaderAndWait(ctx, p, driver.WithoutRoot, func(ctx context.Context, t *term) (membership.Admission, error) {
+func (p *process) RequestJoin(ctx context.Context, candidate membership.Candidate) (membership.JoinDecision, error) {
+	return callLeaderAndWait(ctx, p, driver.WithoutRoot, func(ctx context.Context, t *term) (membership.JoinDecision, error) {
 		return t.logic.AdmitCandidate(ctx, candidate)
 	})
 }
