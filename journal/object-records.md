@@ -6,7 +6,7 @@ The disk bounds the write rate, and an index lookup costs as much as an insert (
 
 ## Bytes per object
 
-A note with a 14-byte name and a content type has 95 bytes of overhead beside its 16-byte key (`BenchmarkSealNote`): 17 of format and salt, 32 of tags and 46 of fields. Storing the ETag in binary saves 16 bytes, and a table of common header strings saves 36.
+A note with a 14-byte name and a content type has 95 bytes of overhead beside its 16-byte key (`BenchmarkEncryptNote`): 17 of format and salt, 32 of tags and 46 of fields. Storing the ETag in binary saves 16 bytes, and a table of common header strings saves 36.
 
 Sealing took 7.2 µs and 14 allocations at first. The compiler had inlined `keymem`'s HMAC into its caller in another package, where the digest escaped to the heap inside `secret.Do` and took a runtime lock. Preventing that inlining gave 3.1 µs and 3 allocations.
 

@@ -94,9 +94,9 @@ func TestRolledBackDiskIsNoticedAndKeepsWhatItHas(t *testing.T) {
 	f.WaitUntilRepaired()
 	f.Nodes[2].Stop()
 	// The first growth of the sequence may be one that the copy already has.
-	f.WaitUntilWatermark(f.Nodes[0], func() { f.deleteChunks(early[:5]) })
+	f.WaitForWatermark(f.Nodes[0], func() { f.deleteChunks(early[:5]) })
 	var late []chunk
-	f.WaitUntilWatermark(f.Nodes[0], func() { late = f.writeChunks(10, testChunkBytes) })
+	f.WaitForWatermark(f.Nodes[0], func() { late = f.writeChunks(10, testChunkBytes) })
 	f.Nodes[0].Stop()
 	f.Nodes[1].Stop()
 	testutil.RequireNoError(t, os.RemoveAll(directory))

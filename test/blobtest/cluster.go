@@ -124,8 +124,8 @@ func (c *Cluster) WaitUntilRepaired() {
 	})
 }
 
-// WaitUntilWatermark calls write, and returns once the controller has committed a later sequence of a disk of node.
-func (c *Cluster) WaitUntilWatermark(node *Node, write func()) {
+// WaitForWatermark calls write, and returns once the controller has committed a later sequence of a disk of node.
+func (c *Cluster) WaitForWatermark(node *Node, write func()) {
 	c.t.Helper()
 	sumSequences := func() (sum uint64) {
 		state, _ := c.controller.GetVolumeState()
