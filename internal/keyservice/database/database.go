@@ -52,8 +52,11 @@ type Database struct {
 	options   *pebble.Options
 	pebble    *pebble.DB
 	pool      cursorPool
-	// writeMutex orders the changes to the records and to users.
+	// loadMutex keeps Clear out of a step of the loader. It is locked before writeMutex.
+	loadMutex sync.Mutex
+	// writeMutex orders the changes to the records, users and loading.
 	writeMutex sync.Mutex
+	loading    loadStep
 	users      *userTable
 	isLoaded   atomic.Bool
 
@@ -104,6 +107,7 @@ func (d *Database) Write(writes []keytree.Write) error {
 	for _, write := range writes {
 		if subject := parseSubject(write.Key); subject != nil {
 			d.users.followWrite(subject, write.Value)
+			d.loading.recordWrite(write)
 		}
 	}
 	return nil
@@ -123,6 +127,8 @@ func (d *Database) bufferWrites(writes []keytree.Write) {
 
 // Clear deletes every record durably.
 func (d *Database) Clear(ctx context.Context) error {
+	d.loadMutex.Lock()
+	defer d.loadMutex.Unlock()
 	d.writeMutex.Lock()
 	defer d.writeMutex.Unlock()
 	if err := d.Flush(ctx); err != nil {

@@ -15,7 +15,7 @@ import (
 const (
 	// maxDefaultCachedUserCount keeps a key node below 8 GiB.
 	maxDefaultCachedUserCount = 45_000_000
-	// loadStepBucketCount bounds how long loading delays a write: some 10,000
+	// loadStepBucketCount bounds how long loading delays Clear and Close: some 10,000
 	// users of 40 million.
 	loadStepBucketCount = 2048
 	// maxScanBucketCount exceeds the 2 or 8 buckets of a leaf.
@@ -112,21 +112,55 @@ func (d *Database) loadUsers(ctx context.Context) {
 // IsLoading reports whether wrapped user keys are still being read into memory.
 func (d *Database) IsLoading() bool { return !d.isLoaded.Load() }
 
+// loadStep is the range of buckets that the loader is reading.
+type loadStep struct {
+	first, end uint32
+	// concurrentWrites lists the writes to that range, which the loader's scan may miss.
+	concurrentWrites []keytree.Write
+}
+
+func (s *loadStep) recordWrite(write keytree.Write) {
+	if bucket := locateBucket(write.Key[1:]); bucket >= s.first && bucket < s.end {
+		s.concurrentWrites = append(s.concurrentWrites, keytree.Write{Key: bytes.Clone(write.Key), Value: bytes.Clone(write.Value)})
+	}
+}
+
+// loadNextBuckets holds writeMutex for one user at a time. If each Write waited for a whole
+// step, a restarted replica would apply its log more slowly than the log grows (journal/catch-up.md).
 func (d *Database) loadNextBuckets() (hasMore bool) {
+	d.loadMutex.Lock()
+	defer d.loadMutex.Unlock()
 	d.writeMutex.Lock()
-	defer d.writeMutex.Unlock()
 	first := d.users.completeCount.Load()
 	end := min(first+loadStepBucketCount, bucketCount)
+	d.loading = loadStep{first: first, end: end}
+	d.writeMutex.Unlock()
 	err := d.reader.Scan(encodeBucketBound(first), encodeBucketBound(end), func(key, value []byte) error {
+		d.writeMutex.Lock()
+		defer d.writeMutex.Unlock()
 		if !d.users.setUser(parseSubject(key), value) {
 			return errTableFull
 		}
 		return nil
 	})
-	if err != nil {
-		d.users.dropBuckets(first, end)
-		return false
+	return d.finishLoadStep(err == nil) && end < bucketCount
+}
+
+// finishLoadStep reports whether the buckets of the step are complete, and empties them otherwise.
+func (d *Database) finishLoadStep(isScanComplete bool) (isComplete bool) {
+	d.writeMutex.Lock()
+	defer d.writeMutex.Unlock()
+	step, completeCount := d.loading, d.users.completeCount.Load()
+	d.loading = loadStep{}
+	// A write to a full table may have dropped the buckets before the step.
+	isComplete = isScanComplete && completeCount == step.first
+	for _, write := range step.concurrentWrites {
+		isComplete = isComplete && d.users.setUser(parseSubject(write.Key), write.Value)
 	}
-	d.users.completeCount.Store(end)
-	return end < bucketCount
+	if isComplete {
+		d.users.completeCount.Store(step.end)
+	} else {
+		d.users.dropBuckets(completeCount, step.end)
+	}
+	return isComplete
 }

@@ -6,9 +6,14 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
 	"github.com/harbornote/shredstore/internal/crypto/keytree"
@@ -112,4 +117,42 @@ func TestDefaultCacheFitsInTheControlGroup(t *testing.T) {
 	if userCount, expected := getDefaultCachedUserCount(), (512<<20)/userEntryBytes; userCount != expected {
 		t.Errorf("the cache holds %d users, expected %d", userCount, expected)
 	}
+}
+
+func TestWriteDoesNotWaitForTheLoadersRead(t *testing.T) {
+	var blocksReads, isReadBlocked, isWritten atomic.Bool
+	resumed := make(chan struct{})
+	filesystem := errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileReadAt && filepath.Ext(operation.Path) == TableExtension && operation.Offset == 0 && blocksReads.Load() {
+			isReadBlocked.Store(true)
+			<-resumed
+		}
+		return nil
+	}))
+	config := Config{ParentDirectory: t.TempDir(), CachedUserCount: testUserCount, Logger: slog.Default(), FS: filesystem}
+	opened := testutil.RequireValue(Open(config))
+	oldKey, newKey := bytes.Repeat([]byte{1}, keymem.WrappedKeySize), bytes.Repeat([]byte{2}, keymem.WrappedKeySize)
+	for index := range 3 {
+		testutil.RequireNoError(t, opened.Write([]keytree.Write{{Key: encodeUserKey(index), Value: oldKey}}))
+	}
+	testutil.RequireNoError(t, opened.Flush(t.Context()))
+	testutil.RequireNoError(t, opened.Close())
+
+	blocksReads.Store(true)
+	opened = testutil.RequireValue(Open(config))
+	defer opened.Close()
+	resumeReads := sync.OnceFunc(func() { close(resumed) })
+	defer resumeReads()
+	testutil.WaitUntil(t, 30*time.Second, "the loader reads a data block", isReadBlocked.Load)
+	opened.loader.Go(func() {
+		err := opened.Write([]keytree.Write{{Key: encodeUserKey(0)}, {Key: encodeUserKey(1), Value: newKey}, {Key: encodeUserKey(3), Value: newKey}})
+		isWritten.Store(err == nil)
+	})
+	testutil.WaitUntil(t, 10*time.Second, "the write returns", isWritten.Load)
+	resumeReads()
+	opened.loader.Wait()
+	if count := opened.users.completeCount.Load(); count != bucketCount {
+		t.Fatalf("completeCount = %d, expected %d", count, bucketCount)
+	}
+	requireSameAsPebble(t, opened)
 }
