@@ -46,6 +46,9 @@ type diskModel struct {
 	node           Node
 	track          *diskTrack
 	isLive, isDown bool
+	// isOverdue means live, but silent for half of downTimeout. Disks that fail together are
+	// all overdue by the time that the first of them is down.
+	isOverdue bool
 	// isDead means down for longer than the repair delay, or gone.
 	isDead   bool
 	downTime time.Duration
@@ -165,6 +168,7 @@ func (m *model) assessDisk(record Disk, since time.Time) *diskModel {
 	}
 	d.isLive = !isGone && d.track.liveUntil.After(m.now) && d.track.report.Session == record.Session && !node.receivedAt.Before(since)
 	if d.isLive {
+		d.isOverdue = d.track.liveUntil.Sub(m.now) < downTimeout/2
 		d.availableBytes = int64(d.track.report.AvailableBytes)
 		d.capacityBytes = d.availableBytes + int64(d.track.report.UsedBytes)
 		return d

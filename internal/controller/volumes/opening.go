@@ -27,6 +27,9 @@ const (
 	// missingNodeDelay is how long a new volume waits for another node to register.
 	missingNodeDelay   = 2 * time.Second
 	minOpenVolumeCount = 2
+	// maxReplacementDelay is how long after a disk's return an open volume in too few failure
+	// domains waits for more nodes to return, whose paused volumes can replace it.
+	maxReplacementDelay = 10 * time.Second
 )
 
 func (c *Cluster) computeVolumeBytes(totalBytes int64) int64 {
@@ -37,7 +40,10 @@ func (c *Cluster) computeVolumeBytes(totalBytes int64) int64 {
 // planOpenVolumes keeps one volume open for each writable disk, so that each disk is in about three.
 func (p *planner) planOpenVolumes() {
 	p.searchBudget = maxFailedSearches
-	missingCount := max(len(p.writable), minOpenVolumeCount)
+	if p.writableNodeCount != p.tracker.writableNodeCount {
+		p.tracker.writableNodeCount, p.tracker.nodesChangedAt = p.writableNodeCount, p.now
+	}
+	missingCount := max(len(p.writable)-p.overdueCount, minOpenVolumeCount)
 	var resumable []*volumeModel
 	for _, v := range p.volumes {
 		if !v.IsWritable() {
@@ -80,14 +86,15 @@ func (p *planner) planOpenVolumes() {
 // isWaitingForNodes postpones new volumes while nodes are missing and their number has just changed. The
 // first nodes of a starting cluster may share a zone, and their volumes would have to move.
 func (p *planner) isWaitingForNodes() bool {
-	if p.writableNodeCount != p.tracker.writableNodeCount {
-		p.tracker.writableNodeCount, p.tracker.nodesChangedAt = p.writableNodeCount, p.now
-	}
 	expectedCount := p.replicaCount
 	if p.total.count == 0 {
 		expectedCount = max(expectedCount, p.InitialNodeCount)
 	}
-	return p.writableNodeCount < expectedCount && p.now.Sub(p.tracker.nodesChangedAt) < missingNodeDelay
+	return p.writableNodeCount < expectedCount && p.areNodesChanging()
+}
+
+func (p *planner) areNodesChanging() bool {
+	return p.now.Sub(p.tracker.nodesChangedAt) < missingNodeDelay
 }
 
 func (v *volumeModel) countOpen(delta int) {
@@ -119,7 +126,10 @@ func (p *planner) isFinished(v *volumeModel) bool {
 		return true
 	}
 	_, destination := p.findBetterPlacement(v)
-	return destination != nil
+	if destination == nil || destination.isOverdue {
+		return false
+	}
+	return !p.areNodesChanging() || p.now.Sub(destination.track.liveSince) >= maxReplacementDelay
 }
 
 // isUsable is false if a new volume would give uploads more copies, or if this one would store them in too few zones.
@@ -141,7 +151,8 @@ func (p *planner) isUsable(v *volumeModel) bool {
 // computeOpeningScore gives every disk its share of the writes, and an emptier one somewhat more. The
 // random term varies a disk's partners, which are the sources of its repair.
 func (p *planner) computeOpeningScore(disk *diskModel) (score float64, isEligible bool) {
-	return float64(disk.openCount) + disk.getUtilization(0)/max(p.meanUtilization, 1e-9) + 2*p.tracker.random.Float64(), disk.isWritable()
+	isEligible = disk.isWritable() && !disk.isOverdue
+	return float64(disk.openCount) + disk.getUtilization(0)/max(p.meanUtilization, 1e-9) + 2*p.tracker.random.Float64(), isEligible
 }
 
 // memberSearch finds the best alternative to the members that were proposed for a new volume.
@@ -188,6 +199,9 @@ func (p *planner) openVolume() bool {
 		if chosen != nil {
 			members = append(members, chosen)
 		}
+	}
+	if len(members) == 0 {
+		return false
 	}
 	if sparse := p.findSparseVolume(members); sparse != nil {
 		return p.reopenVolume(p.loadIdleVolume(sparse))

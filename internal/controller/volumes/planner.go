@@ -28,6 +28,8 @@ type planner struct {
 	meanUtilization   float64
 	canOpenVolume     bool
 	volumeBytes       int64
+	// overdueCount counts the writable disks that are overdue.
+	overdueCount int
 	// searchBudget bounds the searches for a destination that find none.
 	searchBudget int
 	// allZones and zones hold the sums of the bytes of the live disks, during rebalancing.
@@ -46,6 +48,9 @@ func (t *Tracker) Plan(cluster *Cluster, now time.Time) *Command {
 	t.random.Shuffle(len(p.writable), func(a, b int) { p.writable[a], p.writable[b] = p.writable[b], p.writable[a] })
 	for _, disk := range p.writable {
 		p.meanUtilization += disk.getUtilization(0) / float64(len(p.writable))
+		if disk.isOverdue {
+			p.overdueCount++
+		}
 	}
 	p.writableNodeCount, p.canOpenVolume = len(p.writableByNode), p.canHoldUploads(p.writable)
 	t.areDisksFull.Store(!p.canOpenVolume && p.canHoldUploads(p.listWorkingDisks()))

@@ -172,3 +172,38 @@ func TestFirstVolumesWaitForTheNodesThatAreStarting(t *testing.T) {
 	}
 	c.requireThreeZones()
 }
+
+// Nodes report once a second at different moments, so the disks of a zone count as down, and
+// then as live, in different passes.
+func TestZoneOutageOpensOneGenerationOfVolumes(t *testing.T) {
+	const nodeCount, passesPerSecond = 180, 20
+	c := newTestCluster(t, nodeCount, 1)
+	c.runUntilIdle()
+	c.stepDuration = time.Second / passesPerSecond
+	runPasses := func(seconds int, isCutOff func(nodeIndex, second int) bool) {
+		for pass := range seconds * passesPerSecond {
+			for index, n := range c.nodes {
+				n.isDown = index%passesPerSecond != pass%passesPerSecond || (index%3 == 0 && isCutOff(index, pass/passesPerSecond))
+			}
+			c.step()
+			open := slices.DeleteFunc(c.State.ListRecords(), func(record *Record) bool { return record.State != blobapi.VolumeOpen })
+			if len(open) < nodeCount*2/3 {
+				t.Fatalf("%d volumes are open, expected at least %d", len(open), nodeCount*2/3)
+			}
+		}
+	}
+	runPasses(2, func(int, int) bool { return false })
+	runPasses(30, func(int, int) bool { return true })
+	outageCount := len(c.State.ListRecords())
+	runPasses(20, func(nodeIndex, second int) bool { return second < 4*nodeIndex/nodeCount })
+	// One volume for each disk of the other two zones is necessary.
+	if count, limit := len(c.State.ListRecords()), nodeCount+nodeCount*2/3+nodeCount/20; count > limit {
+		t.Errorf("%d volumes became %d during the outage and %d after it, expected at most %d", nodeCount, outageCount, count, limit)
+	}
+	for _, n := range c.nodes {
+		n.isDown = false
+	}
+	c.stepDuration = time.Second
+	c.runUntilIdle()
+	c.requireThreeZones()
+}
