@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/keyservice/pacing"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 	"github.com/harbornote/shredstore/internal/keyservice/timing"
 )
@@ -46,19 +47,36 @@ func (h requestHost) ProposeErasures(ctx context.Context, command *state.Request
 			h.replica.ControlChanged.Broadcast()
 		}
 	}()
-	isReserved := h.replica.ControlChanged.WaitUntil(ctx, h.replica, backlogTimeout, func() bool {
+	countUnremoved := func() int {
 		view := h.State.View()
-		err = reservation.TryAdmit(int(view.RequestCount - view.RemovedCount))
-		return err == nil
-	})
-	if ctx.Err() != nil && !isReserved {
-		return nil, NewCanceledError(ctx)
-	} else if !isReserved {
+		return int(view.RequestCount - view.RemovedCount)
+	}
+	if err := h.replica.waitForAdmission(ctx, reservation, countUnremoved); err != nil {
 		return nil, err
 	}
 	value, err := h.Propose(ctx, command)
 	skipped, _ = value.([]wire.Subject)
 	return skipped, err
+}
+
+// waitForAdmission subscribes to epochs only once reservation is next, since thousands of
+// requests may wait and there are hundreds of epochs a second.
+func (r *Replica) waitForAdmission(ctx context.Context, reservation *pacing.Reservation, countUnremoved func() int) (err error) {
+	tryAdmit := func() bool {
+		err = reservation.TryAdmit(countUnremoved())
+		return err == nil
+	}
+	if tryAdmit() {
+		return nil
+	}
+	deadline := r.GetMonotonicTime() + backlogTimeout
+	if r.Wait(ctx, backlogTimeout, reservation.BecameNext()) {
+		r.ControlChanged.WaitUntil(ctx, r, deadline-r.GetMonotonicTime(), tryAdmit)
+	}
+	if err != nil && ctx.Err() != nil {
+		return NewCanceledError(ctx)
+	}
+	return err
 }
 
 func (h requestHost) WaitUntilArchived(ctx context.Context) error {

@@ -35,15 +35,36 @@ type Reservation struct {
 	erasureCount int
 	passedCount  int
 	isAdmitted   bool
+	// becameNext is closed when isNext is set.
+	becameNext chan struct{}
+	isNext     bool
 }
 
 // Enqueue returns a reservation that the caller must release.
 func (b *RemovalBacklog) Enqueue(erasureCount int) *Reservation {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	reservation := &Reservation{backlog: b, erasureCount: erasureCount}
+	reservation := &Reservation{backlog: b, erasureCount: erasureCount, becameNext: make(chan struct{})}
 	b.waiting = append(b.waiting, reservation)
+	b.notifyNext()
 	return reservation
+}
+
+// BecameNext returns a channel that is closed once the request is the oldest that waits, or
+// the oldest for a single user. A refused request need not call TryAdmit again before that.
+func (r *Reservation) BecameNext() <-chan struct{} { return r.becameNext }
+
+func (b *RemovalBacklog) notifyNext() {
+	for index, reservation := range b.waiting {
+		isSingle := reservation.erasureCount == 1
+		if (index == 0 || isSingle) && !reservation.isNext {
+			reservation.isNext = true
+			close(reservation.becameNext)
+		}
+		if isSingle {
+			return
+		}
+	}
 }
 
 // TryAdmit fails with wire.ErrOverloaded while the request must wait behind
@@ -73,6 +94,7 @@ func (r *Reservation) TryAdmit(unremovedCount int) error {
 func (r *Reservation) leaveQueue() {
 	if index := slices.Index(r.backlog.waiting, r); index >= 0 {
 		r.backlog.waiting = slices.Delete(r.backlog.waiting, index, index+1)
+		r.backlog.notifyNext()
 	}
 }
 
