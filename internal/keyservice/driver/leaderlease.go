@@ -9,9 +9,10 @@ import (
 
 // ConfirmTerm reports whether r is voter and follows leader in term. Unlike a Raft
 // heartbeat, it waits neither for the entries on the connection nor for their application.
+// A voter in recovery confirms nothing, because it may have lost a vote with a part of its disk.
 func (r *Replica) ConfirmTerm(voter wire.ReplicaID, leader wire.NodeID, term uint64) bool {
 	status := r.Group.GetStatus()
-	return status.Replica == voter && status.Term == term && status.Leader == leader
+	return status.Replica == voter && status.Term == term && status.Leader == leader && !status.IsRecovering
 }
 
 // useLeaderLease reports whether t may release keys without asking a majority, and

@@ -51,9 +51,6 @@ func TestParallelReadsUnderSimulatedFaults(t *testing.T) {
 func TestRecoveringFollowerConfirmsNoRead(t *testing.T) {
 	runSeeds(t, 10, func(t *testing.T, seed uint64) {
 		s := newSimulation(t, seed, 3, 3)
-		if !isPartition(s.group) {
-			return
-		}
 		leader, followers := s.findLeader()
 		restarted, isAnswered := followers[0], false
 		restarted.crash()

@@ -71,7 +71,7 @@ func (r *replica) isReadyToVote() bool {
 
 func (r *replica) completeHeartbeatResponse(m *message) {
 	m.Index, m.Commit, m.retainIndex = r.appliedIndex, r.raftStatus.Commit, r.retainIndex
-	if r.recovery != nil && isPartition(r.log.group) {
+	if r.recovery != nil {
 		m.Context = nil // It confirms no read, for the reason in publishTermState.
 	}
 	m.setFlag(flagReadyToVote, r.following.isReadyToVote)
