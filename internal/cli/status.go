@@ -80,6 +80,9 @@ func printKeyStatus(output io.Writer, status keyapi.Status) {
 	fmt.Fprintf(output, "Root shares:\t%d of %d available, %d needed, root open: %s\n", shareCount, len(status.Members), status.ShareThreshold, formatYesNo(status.RootOpen))
 	for _, member := range status.Members {
 		printIfSet(output, "Problem of "+member.Name, member.Problem)
+		if member.IsCatchingUp {
+			printIfSet(output, "Catching up", member.Name)
+		}
 	}
 	printSealStores(output, status)
 	printIfSet(output, "Replacement", status.Replacement)

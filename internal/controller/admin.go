@@ -193,9 +193,17 @@ func (l *leader) checkKeyQuorum(ctx context.Context, o *observation, stopping []
 	if err != nil {
 		return fmt.Sprintf("the key service does not answer: %v", err)
 	}
-	voterCount, shareCount := 0, 0
+	return o.checkKeyMembers(status, stopping)
+}
+
+func (o *observation) checkKeyMembers(status keyapi.Status, stopping []wire.NodeID) string {
+	voterCount, shareCount, detail := 0, 0, ""
 	for _, member := range status.Members {
 		if !member.Reachable || !o.isStayingUp(member.Node, stopping) {
+			continue
+		}
+		if member.IsCatchingUp {
+			detail = fmt.Sprintf("; key node %q is catching up", member.Name)
 			continue
 		}
 		if member.Voter && member.Problem == "" {
@@ -208,13 +216,14 @@ func (l *leader) checkKeyQuorum(ctx context.Context, o *observation, stopping []
 	if min(voterCount, shareCount) >= status.ShareThreshold {
 		return ""
 	}
-	return fmt.Sprintf("the key service would have %d voters and %d root shares, but needs %d of each", voterCount, shareCount, status.ShareThreshold)
+	return fmt.Sprintf("the key service would have %d voters and %d root shares, but needs %d of each%s", voterCount, shareCount, status.ShareThreshold, detail)
 }
 
 func (l *leader) checkControllerQuorum(o *observation, stopping []wire.NodeID) string {
-	voters, stayingCount := l.group.GetStatus().Membership.Voters, 0
+	status := l.group.GetStatus()
+	voters, stayingCount := status.Membership.Voters, 0
 	for _, voter := range voters {
-		if o.isStayingUp(voter.Node(), stopping) {
+		if o.isStayingUp(voter.Node(), stopping) && !slices.Contains(status.Lagging, voter) {
 			stayingCount++
 		}
 	}

@@ -104,6 +104,7 @@ func (g raftGroup) GetStatus() driver.RaftStatus {
 	return driver.RaftStatus{
 		Replica: status.Replica, Term: status.Term, Leader: status.Leader,
 		Voters: status.Membership.Voters, Lagging: status.Lagging, IsRecovering: status.IsRecovering,
+		IsLoading: g.machine.ShouldDeferCampaign(),
 	}
 }
 

@@ -3,6 +3,7 @@ package keyservice
 import (
 	"encoding/hex"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/keyapi"
@@ -52,7 +53,7 @@ func (t *term) buildStatus() keyapi.Status {
 		status.Replacement = fmt.Sprintf("%s replaces %s once a majority approves",
 			view.Members[replacement.MemberIndex].Signer.Name, replacement.Outgoing.Signer.Name)
 	}
-	abandoned := view.ListAbandonedSigners()
+	abandoned, lagging := view.ListAbandonedSigners(), t.group.GetStatus().Lagging
 	for _, member := range view.Members {
 		health := t.logic.Members.GetHealth(&member)
 		if health.HasFormerCopy {
@@ -71,6 +72,7 @@ func (t *term) buildStatus() keyapi.Status {
 			Voter:           group.IsFullVoter(view, member.Replica),
 			HasShare:        health.HasShare,
 			ActualStoreType: string(health.ActualStoreType),
+			IsCatchingUp:    health.IsCatchingUp || (health.IsReachable && slices.Contains(lagging, member.Replica)),
 			IsUnconfirmed:   member.IsUnconfirmed,
 			HasWrongClock:   clockErr != nil,
 			Problem:         health.Problem,

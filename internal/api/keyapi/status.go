@@ -56,6 +56,8 @@ type MemberStatus struct {
 	// HasShare reports whether the member's seal store is confirmed, has just been
 	// read back, and holds the seal key of its share of the current epoch.
 	HasShare bool `json:"has_share"`
+	// IsCatchingUp means that a reachable member trails the leader's log, or is loading its keys after a restart.
+	IsCatchingUp bool `json:"catching_up,omitempty"`
 	// IsUnconfirmed means that the member was replaced automatically, and that no
 	// administrator has confirmed its seal store.
 	IsUnconfirmed bool `json:"unconfirmed,omitempty"`

@@ -74,6 +74,8 @@ func (l *memberLoop) runStep(ctx context.Context) error {
 
 func (l *memberLoop) sendReport(ctx context.Context, report erasure.Report) (isSuperseded bool) {
 	l.nextReportAt = l.GetMonotonicTime() + erasure.ReportInterval
+	status := l.replica.Group.GetStatus()
+	report.IsCatchingUp = status.IsRecovering || status.IsLoading
 	reply, err := l.Network.SendReport(ctx, report)
 	l.ReportProblem(ctx, "report to the leader", err)
 	l.releasedSequence = max(l.releasedSequence, reply.ReleasedSequence)

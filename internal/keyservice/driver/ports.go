@@ -82,6 +82,8 @@ type RaftStatus struct {
 	Voters, Lagging []wire.ReplicaID
 	// IsRecovering means that the replica has not caught up since it started.
 	IsRecovering bool
+	// IsLoading means that the replica is still reading its keys into memory.
+	IsLoading bool
 }
 
 // Group is one replica of the key service's Raft group.

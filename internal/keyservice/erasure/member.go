@@ -35,6 +35,8 @@ type Report struct {
 	HasStoreFailure bool `json:"has_store_failure,omitempty"`
 	// HasFormerCopy is the result of seal.Store.HasFormerCopy.
 	HasFormerCopy bool `json:"has_former_copy,omitempty"`
+	// IsCatchingUp means that the member is in recovery or is loading its keys. Release 0.3.0 omits it.
+	IsCatchingUp bool `json:"is_catching_up,omitempty"`
 	// WallTimeMillis is the member's clock, or zero from release 0.2.0.
 	WallTimeMillis int64 `json:"wall_time_millis,omitempty"`
 	// Problem is the failure that ended the member's step.

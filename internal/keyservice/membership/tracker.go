@@ -46,8 +46,8 @@ type Health struct {
 	HasStoredShare, HasShare bool
 	// HasOlderKey means that it also holds the key to its previous share.
 	HasOlderKey bool
-	// HasFormerCopy is as in erasure.Report.
-	HasFormerCopy bool
+	// HasFormerCopy and IsCatchingUp are as in erasure.Report.
+	HasFormerCopy, IsCatchingUp bool
 	// ActualStoreType is set if it differs from the type in the signer chain.
 	ActualStoreType receipt.StoreType
 	Problem         string
@@ -93,7 +93,7 @@ func (t *Tracker) GetHealth(member *state.Member) Health {
 	return Health{
 		IsReachable: true, HasStoredShare: isStored, HasShare: isStored && !member.IsUnconfirmed,
 		HasOlderKey: isStored && shareKeyIndex > 0, ActualStoreType: report.StoreType, Problem: report.Problem,
-		HasFormerCopy: report.HasFormerCopy,
+		HasFormerCopy: report.HasFormerCopy, IsCatchingUp: report.IsCatchingUp,
 	}
 }
 
