@@ -96,6 +96,7 @@ func (h *Host) tick(elapsed time.Duration) bool {
 	roundInterval := h.rounds.updateInterval(requestRate)
 	// A round ends the log's interval, so only a node that leads nothing waits for all of it.
 	h.log.SetBatchInterval(max(batchInterval, roundInterval*3/2))
+	h.pacer.updateRate(time.Now())
 	h.requestRetention()
 	return h.confirmer.expireRounds(1) || isBusy
 }

@@ -38,11 +38,14 @@ type Group struct {
 	// hasAppended means that the log has grown since the host's last tick.
 	hasAppended atomic.Bool
 	restore     atomic.Pointer[snapshotRestore]
+	// majorityLost ends a wait for the pacer once commits need a lagging voter.
+	majorityLost chan struct{}
 
 	// These fields belong to the worker that runs the group.
 	replica        *replica
 	spareEvents    groupEvents
 	spareProposals []Proposal
+	commitSample   commitSample
 
 	mutex         sync.Mutex
 	events        groupEvents

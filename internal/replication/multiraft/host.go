@@ -39,6 +39,7 @@ type Host struct {
 	workers          *workerPool
 	detector         *peerhealth.Detector
 	confirmer        *confirmer
+	pacer            *catchUpPacer
 	rounds           roundScheduler
 	burst            burstTracker
 	metrics          *hostMetrics
@@ -99,6 +100,7 @@ func newHost(config Config) *Host {
 		nodeID:            config.Endpoint.ID(),
 		instanceID:        rand.Uint64() | 1,
 		workers:           newWorkerPool(),
+		pacer:             newCatchUpPacer(),
 		clock:             hostClock{requests: make(chan struct{}, 1)},
 		sinceLeaderCheck:  rand.N(leaderCheckInterval),
 		retentionRequests: make(chan struct{}, 1),
@@ -212,7 +214,7 @@ func (h *Host) StartGroup(config GroupConfig) (*Group, error) {
 	if h.groups[config.ID] != nil {
 		return nil, fmt.Errorf("group %d is already running: %w", config.ID, wire.ErrConflict)
 	}
-	group := &Group{host: h, id: config.ID, replicaID: config.Replica, stopped: make(chan struct{})}
+	group := &Group{host: h, id: config.ID, replicaID: config.Replica, stopped: make(chan struct{}), majorityLost: make(chan struct{}, 1)}
 	// The group counts as scheduled until it has a replica, so no worker runs it.
 	group.isScheduled = true
 	log, err := h.logs.prepareLog(config, h.log, group.wake)

@@ -114,6 +114,7 @@ func (w *snapshotWriter) sendChunk(kind chunkKind) error {
 	if w.err != nil {
 		return w.err
 	}
+	w.group.waitForCatchUpSlot(len(w.data))
 	host.metrics.snapshotBytes.Add(float64(len(w.data)))
 	ctx, cancel := context.WithTimeout(w.group.ctx, snapshotTimeout)
 	defer cancel()

@@ -131,9 +131,10 @@ func (g *Group) deliverProposals() {
 		g.mutex.Unlock()
 		return
 	}
-	proposals := g.proposals
+	proposals, dataBytes := g.proposals, g.proposalBytes-len(g.proposals)*proposalOverheadBytes
 	g.proposals, g.proposalBytes = g.spareProposals, 0
 	g.mutex.Unlock()
+	g.host.pacer.recordProposals(dataBytes)
 	g.replica.propose(proposals)
 	clear(proposals)
 	g.spareProposals = proposals[:0]
@@ -188,6 +189,11 @@ func (groupEnvironment) getUptime() time.Duration { return time.Since(processSta
 
 func (e groupEnvironment) startFetch(firstIndex uint64, slots []entrySlot) {
 	e.background.Go(func() {
+		if e.isCatchUpPaced() {
+			var sizeBytes int
+			slots, sizeBytes = e.host.pacer.planFetch(slots)
+			e.waitForCatchUpSlot(sizeBytes)
+		}
 		entries, err := readEntries(e.host.log, firstIndex, slots)
 		e.enqueueTask(func(r *replica) {
 			if err != nil && !errors.Is(err, wal.ErrSegmentFreed) {
@@ -208,6 +214,7 @@ func (e groupEnvironment) publishStatus(status Status) {
 	e.status = status
 	hasUnappliedReads := len(e.unappliedReads) > 0
 	e.statusMutex.Unlock()
+	e.reportToPacer(&status)
 	if hasUnappliedReads {
 		e.releaseUnappliedReads(&status)
 	}

@@ -65,8 +65,9 @@ func selectLeader(leader candidate, followers []candidate, preferred wire.NodeID
 	return leader.node
 }
 
-// selectSuccessor returns the node that should lead a group that this node leads now.
-func (s *replicaSet) selectSuccessor(r *replica, status multiraft.Status, own peerhealth.Report, now time.Time) wire.NodeID {
+// selectSuccessor returns the node that should lead a group that this node leads now. Only a
+// better disk is a reason to select one of catchingUp, which are busy with the logs of other groups.
+func (s *replicaSet) selectSuccessor(r *replica, status multiraft.Status, own peerhealth.Report, catchingUp []wire.NodeID, now time.Time) wire.NodeID {
 	if successor := s.server.FindVoterWithBetterDisk(r.Partition.Partition, status, own.Disk); successor != 0 {
 		return successor
 	}
@@ -75,7 +76,9 @@ func (s *replicaSet) selectSuccessor(r *replica, status multiraft.Status, own pe
 	}
 	var followers []candidate
 	for _, voter := range status.ListSuccessors() {
-		followers = append(followers, candidate{voter.Node(), s.prober.endpoint.GetHealth(voter.Node()).GetReport(now)})
+		if node := voter.Node(); !slices.Contains(catchingUp, node) {
+			followers = append(followers, candidate{node, s.prober.endpoint.GetHealth(node).GetReport(now)})
+		}
 	}
 	// The IDs that one node leads share a stride, so their low bits may all be equal.
 	if bits.OnesCount32(uint32(r.Partition.Partition))%2 == 1 {

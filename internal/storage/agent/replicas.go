@@ -57,6 +57,7 @@ func (s *replicaSet) reconcile(current *placement.Map) error {
 		s.version, s.needsMapAgain = current.Version, !isComplete
 	}
 	now, own, transferCount := time.Now(), s.prober.buildReport(), 0
+	catchingUp := s.server.Host().ListCatchingUpNodes()
 	for id, r := range s.replicas {
 		if r.group = s.server.GetGroup(id); r.group == nil {
 			clear(s.replicas)
@@ -76,7 +77,7 @@ func (s *replicaSet) reconcile(current *placement.Map) error {
 		} else if r.IsChanging || !r.isTargetReached(status) {
 			r.group.SetTarget(r.Target, nil)
 		}
-		if successor := s.selectSuccessor(r, status, own, now); successor != s.self && transferCount < maxTransfersPerPass {
+		if successor := s.selectSuccessor(r, status, own, catchingUp, now); successor != s.self && transferCount < maxTransfersPerPass {
 			r.group.TransferLeadership(successor)
 			r.leadingSince = now
 			transferCount++
