@@ -58,7 +58,7 @@ func (c *Cluster) CheckRepaired() error {
 		return fmt.Errorf("key service = %+v", keyStatus)
 	}
 	for _, member := range keyStatus.Members {
-		if !member.Voter || !member.HasShare {
+		if !member.Voter || !member.HasShare || member.IsCatchingUp {
 			return fmt.Errorf("key service member = %+v", member)
 		}
 	}

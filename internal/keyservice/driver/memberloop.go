@@ -76,6 +76,10 @@ func (l *memberLoop) sendReport(ctx context.Context, report erasure.Report) (isS
 	l.nextReportAt = l.GetMonotonicTime() + erasure.ReportInterval
 	status := l.replica.Group.GetStatus()
 	report.IsCatchingUp = status.IsRecovering || status.IsLoading
+	if report.IsCatchingUp {
+		// The leader should learn promptly that the member counts again.
+		l.nextReportAt = l.GetMonotonicTime() + retryDelay
+	}
 	reply, err := l.Network.SendReport(ctx, report)
 	l.ReportProblem(ctx, "report to the leader", err)
 	l.releasedSequence = max(l.releasedSequence, reply.ReleasedSequence)

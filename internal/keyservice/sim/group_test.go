@@ -26,6 +26,7 @@ func (r *replica) GetState() *state.State { return r.state }
 func (r *replica) GetStatus() driver.RaftStatus {
 	status := r.raft.BasicStatus()
 	described := driver.RaftStatus{Replica: r.replicaID, Term: status.Term, Leader: wire.ReplicaID(status.Lead).Node(), Voters: r.listVoters()}
+	described.IsLoading = r.isLoading
 	if r.isLeading() {
 		r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 			if slices.Contains(r.membership.Voters, id) && (!progress.RecentActive || progress.Match < status.Commit) {

@@ -159,3 +159,20 @@ func TestTermThatDoesNotServeAnswersNoUserAndCommitsNoReport(t *testing.T) {
 		}
 	})
 }
+
+func TestLeaderKnowsWhichMemberIsLoading(t *testing.T) {
+	runScenario(t, func(s *simulator) {
+		s.startWithUsers()
+		leader := s.findLeader()
+		follower := s.nodes[slices.IndexFunc(s.nodes, func(n *node) bool { return n != leader.node })].replica
+		for _, follower.isLoading = range []bool{true, false} {
+			s.runFor(time.Second)
+			for _, member := range leader.logic.State.View().Members {
+				expected := follower.isLoading && member.Replica == follower.replicaID
+				if actual := leader.logic.Members.GetHealth(&member).IsCatchingUp; actual != expected {
+					failSimulation(errBroken, "replica %s has IsCatchingUp = %t, expected %t", member.Replica, actual, expected)
+				}
+			}
+		}
+	})
+}

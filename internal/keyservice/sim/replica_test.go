@@ -31,6 +31,7 @@ type replica struct {
 	membership raftpb.ConfState
 	records    memoryStore
 	state      *state.State
+	isLoading  bool
 	unarchived archive.Buffer
 
 	controlChanged, requestsChanged driver.Signal
