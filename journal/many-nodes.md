@@ -70,4 +70,4 @@ The variants that lost are changes of constants: `maxRoundInterval`, `maxPacingD
 - The first draft read at the leader's applied index, since no client knows of a later write. That is wrong across a split: both followers can apply it and run the child
   before the leader's disk has synced it. A read now waits for the commit index.
 - ReadIndex counted followers in recovery, which may have lost a vote with a part of their disk. A partition's followers now confirm nothing until they have caught up.
-  The key nodes' groups are unchanged.
+  The key nodes' groups [followed later](catch-up.md#confirmations-by-replicas-in-recovery).
