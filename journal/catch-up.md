@@ -40,6 +40,14 @@ The loader held the database's write mutex for each of its 4,096 steps, 7 to 12 
 the Raft worker that applies also answers the leader. The loader now locks for one user at a time, and repeats the writes that hit its range during a step.
 Smaller steps would have opened more iterators and still made every write wait for the disk.
 
+| Loader | Writes a second while it runs | Mean time of a write | Time to load |
+|---|---|---|---|
+| Locks for a step | 124, 176, 119 | 5.2 to 7.8 ms | 1.5 to 2.3 s |
+| Locks for a user | 1,878, 1,444, 1,660 | 0.03 to 0.19 ms | 1.3 to 2.0 s |
+
+These are three starts each, not alternated, on a busy machine: 5 million users at the density of 40 million, and a writer that computes for 0.5 ms between writes.
+The run's log grew by about 200 entries a second on average.
+
 The erasure calls did cost 13 of the leader's 33 CPU seconds in one profile, because each epoch woke all of them. Now only the oldest request and the oldest for a single user
 wait for epochs: 2 wake-ups instead of 1,000 in `TestEpochWakesOnlyTheNextRequests`.
 
@@ -48,7 +56,7 @@ wait for epochs: 2 wake-ups instead of 1,000 in `TestEpochWakesOnlyTheNextReques
 ## Confirmations by replicas in recovery
 
 A replica in recovery may have lost a vote, so it must not confirm a leader. That now holds for the key and controller groups too, and for the key leader's lease, which has its own
-query. A bare majority still resumes, since recovery needs only the leader's appends. The cost: in the run above, lookups continued for 24 s on a lease
+query. A bare majority still resumes, since recovery needs only the leader's appends. The cost: in the run above, writes continued for those 24 s on a leader lease
 that the restarted nodes renewed. They would now wait until one of those has replayed its log.
 
 ## Volumes during a zone outage
