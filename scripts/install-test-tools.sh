@@ -15,9 +15,9 @@ has_programs() {
 run_as_root=()
 [ "$(id -u)" = 0 ] || run_as_root=(sudo)
 
-if ! has_programs swtpm spin gcc curl systemd-analyze setpriv; then
+if ! has_programs swtpm spin gcc curl systemd-analyze setpriv xz; then
   "${run_as_root[@]}" apt-get update
-  "${run_as_root[@]}" env DEBIAN_FRONTEND=noninteractive apt-get install -y swtpm spin gcc libc6-dev curl systemd util-linux
+  "${run_as_root[@]}" env DEBIAN_FRONTEND=noninteractive apt-get install -y swtpm spin gcc libc6-dev curl systemd util-linux xz-utils
 fi
 
 if ! { has_programs aws rclone minio shellcheck python && python -c 'import boto3'; }; then

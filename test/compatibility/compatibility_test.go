@@ -8,6 +8,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -21,7 +22,7 @@ import (
 
 func TestReleasedClustersResume(t *testing.T) {
 	checkEachFixture(t, func(f *fixture) {
-		if len(f.listChunkFiles()) == 0 {
+		if isVersion1 := filepath.Base(f.t.Name()) < "0.3"; isVersion1 && len(f.listChunkFiles()) == 0 {
 			f.t.Fatal("the fixture has no chunk file")
 		}
 		checkResumedCluster(f)
@@ -34,12 +35,15 @@ func TestReleasedEvidenceVerifiesOffline(t *testing.T) { checkEachFixture(t, che
 
 func checkEachFixture(t *testing.T, checkFixture func(*fixture)) {
 	t.Parallel()
-	paths, _ := filepath.Glob("testdata/*.tar.gz")
+	paths, _ := filepath.Glob("testdata/*.tar.*")
 	if len(paths) == 0 {
 		t.Fatal("testdata holds no fixture")
 	}
 	for _, path := range paths {
-		t.Run(filepath.Base(path), func(t *testing.T) { checkFixture(openFixture(t, path)) })
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			t.Parallel()
+			checkFixture(openFixture(t, path))
+		})
 	}
 }
 
@@ -60,6 +64,9 @@ func checkEvidence(f *fixture) {
 
 func checkResumedCluster(f *fixture) {
 	f.StartNodes(f.ListNodes(wire.AllRoles)...)
+	if f.expected.Version3 != nil {
+		f.checkReturnedReplicas()
+	}
 	f.checkContents()
 	harness.WaitUntil(f.t, "the blobs have moved to volumes", func() error {
 		if paths := f.listChunkFiles(); len(paths) > 0 {
@@ -98,8 +105,16 @@ func checkRestoredCluster(f *fixture) {
 func (f *fixture) checkContents() {
 	t, s3Client := f.t, f.NewS3Client(0)
 	harness.WaitUntil(t, "every node serves", f.CheckRepaired)
+	listed, err := s3Client.ListBuckets(t.Context(), nil)
+	harness.RequireNoError(t, err)
 	for _, o := range f.expected.Objects {
 		f.checkObject(o)
+		if !slices.ContainsFunc(listed.Buckets, func(bucket types.Bucket) bool { return *bucket.Name == o.User }) {
+			t.Errorf("ListBuckets omits %s", o.User)
+		}
+	}
+	if f.expected.Version3 != nil {
+		f.checkVersion3State()
 	}
 	for index, reissued := range f.WaitForReceipts(f.expected.ErasedUsers...) {
 		userID := f.expected.ErasedUsers[index]
@@ -113,7 +128,7 @@ func (f *fixture) checkContents() {
 	f.RunCLI("backup", "verify", f.expected.LastBackup.ID, "--decrypt")
 
 	unfinished := f.expected.Upload
-	_, err := s3Client.CompleteMultipartUpload(t.Context(), &s3.CompleteMultipartUploadInput{
+	_, err = s3Client.CompleteMultipartUpload(t.Context(), &s3.CompleteMultipartUploadInput{
 		Bucket: &unfinished.Object.User, Key: &unfinished.Object.Name, UploadId: &unfinished.ID,
 		MultipartUpload: &types.CompletedMultipartUpload{Parts: []types.CompletedPart{{PartNumber: aws.Int32(1), ETag: &unfinished.PartETag}}},
 	})
@@ -135,4 +150,13 @@ func (f *fixture) checkObject(o object) {
 	if !bytes.Equal(body, o.generateBody()) || !maps.Equal(output.Metadata, o.getMetadata()) || aws.ToInt32(output.TagCount) != 1 {
 		f.t.Errorf("%+v has body %.40q, metadata %v and %d tags", o, body, output.Metadata, aws.ToInt32(output.TagCount))
 	}
+	// Only the current version has an expiration.
+	if expiration := aws.ToString(output.Expiration); expiration != o.Expiration && !f.isNoncurrent(o) {
+		f.t.Errorf("%+v has expiration %q", o, expiration)
+	}
+}
+
+func (f *fixture) isNoncurrent(o object) bool {
+	index := slices.Index(f.expected.Objects, o)
+	return index >= 0 && slices.ContainsFunc(f.expected.Objects[index+1:], func(later object) bool { return later.User == o.User && later.Name == o.Name })
 }

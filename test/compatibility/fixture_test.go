@@ -29,12 +29,16 @@ type expectations struct {
 	ErasedUsers []string
 	LastBackup  struct{ ID string }
 	ReadKey     struct{ ID, Secret string }
+	// Version3 is nil in the fixtures before release 0.4.0.
+	Version3 *version3State
 }
 
 type object struct {
 	User, Name string
 	VersionID  *string
 	SizeBytes  int
+	// Expiration is the header x-amz-expiration.
+	Expiration string
 }
 
 // upload is an unfinished multipart upload with one part.

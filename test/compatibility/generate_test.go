@@ -35,7 +35,7 @@ func TestGeneratedFixture(t *testing.T) {
 	cluster.RunCLI("policy", "--backup-interval", "0")
 	f := &fixture{Cluster: cluster, t: t}
 	f.populateCluster()
-	archivePath := filepath.Join(t.TempDir(), "fixture.tar.gz")
+	archivePath := filepath.Join(t.TempDir(), "fixture.tar.xz")
 	f.writeArchive(archivePath)
 	checkResumedCluster(openFixture(t, archivePath))
 
@@ -61,6 +61,10 @@ func (f *fixture) populateCluster() {
 		Bucket: aws.String("olga"), VersioningConfiguration: &types.VersioningConfiguration{Status: types.BucketVersioningStatusEnabled},
 	})
 	harness.RequireNoError(t, err)
+	f.expected.Version3 = new(version3State)
+	f.changeClusterSettings()
+	f.setLifecycleRules("olga")
+	f.addRestrictedUsers()
 	for _, userID := range []string{"halina", "zofia", "marek"} {
 		f.putObject(userID, "note", 100)
 	}
@@ -76,6 +80,7 @@ func (f *fixture) populateCluster() {
 	f.RunCLI("node", "confirm", "key-5")
 	harness.WaitUntil(t, "key-5 is replaced", f.CheckRepaired)
 	f.eraseUser("zofia")
+	f.restoreLostPartitions()
 
 	f.expected.Objects = append(f.expected.Objects, f.putObject("marek", "note", 300), f.putObject("marek", "empty", 0), f.putObject("olga", "note", 400))
 	f.beginUpload(object{User: "marek", Name: "video", SizeBytes: 500})
@@ -103,7 +108,7 @@ func (f *fixture) putObject(userID, name string, sizeBytes int) object {
 		Bucket: &userID, Key: &name, Body: bytes.NewReader(o.generateBody()), Metadata: o.getMetadata(), Tagging: aws.String(objectTags),
 	})
 	harness.RequireNoError(f.t, err)
-	o.VersionID = output.VersionId
+	o.VersionID, o.Expiration = output.VersionId, aws.ToString(output.Expiration)
 	return o
 }
 
@@ -140,5 +145,5 @@ func (f *fixture) writeArchive(archivePath string) {
 		}
 		return err
 	}))
-	runTar(f.t, "--create", "--gzip", "--file", archivePath, "--owner=0", "--group=0", "--numeric-owner", "--directory", root, "cluster", "seal", "evidence")
+	runTar(f.t, "--create", "--xz", "--file", archivePath, "--owner=0", "--group=0", "--numeric-owner", "--directory", root, "cluster", "seal", "evidence")
 }
