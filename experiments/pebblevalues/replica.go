@@ -127,7 +127,7 @@ func (s *engineStore) apply(writes []write) error {
 	})
 }
 
-func (s *engineStore) flush() error { return s.engine.Checkpoint() }
+func (s *engineStore) flush() error { return s.engine.Flush() }
 
 func (s *engineStore) reclaim() (err error) {
 	if s.engine.IsReclaimDue(time.Now(), time.Minute, math.MaxInt64) {

@@ -48,7 +48,7 @@ func BenchmarkLargeIndex(b *testing.B) {
 			return nil
 		}))
 	}
-	testutil.RequireNoError(b, e.Checkpoint())
+	testutil.RequireNoError(b, e.Flush())
 	for idleCount := 0; idleCount < 10; idleCount++ {
 		time.Sleep(100 * time.Millisecond)
 		if e.database.Metrics().Compact.NumInProgress > 0 {

@@ -15,7 +15,7 @@ import (
 
 var hashSeed = maphash.MakeSeed()
 
-// writeBuffer holds a partition's index changes since the last checkpoint. An
+// writeBuffer holds a partition's index changes since the last flush. An
 // empty value removes its key. It contains no pointers per change, so the
 // collector ignores it, and slices of its arena never change. A nil buffer is
 // empty.

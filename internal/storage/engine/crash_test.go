@@ -36,7 +36,7 @@ func newSnapshot(t *testing.T, partition wire.PartitionID, sinceIndex, index uin
 	return reader
 }
 
-// runCrashWorkload checkpoints, compacts, restores and repairs. It returns the
+// runCrashWorkload flushes, compacts, restores and repairs. It returns the
 // payload of each key at each applied index.
 func runCrashWorkload(f *fixture) map[uint64][crashKeyCount][]byte {
 	var payloads [crashKeyCount][]byte

@@ -2,7 +2,7 @@
 //
 // A value is written once, by the Raft log. The index, a Pebble database, holds
 // its address and checksums, and a copy of its meta. Applied changes collect in a write buffer per
-// partition, and a checkpoint ingests all buffers as one sorted table, so the
+// partition, and a flush ingests all buffers as one sorted table, so the
 // database is always durable and consistent with a Raft index. Reclamation scans
 // the index, copies the live values of sparse segments to packs, in key order and under unchanged
 // addresses, and deletes chunk files that nothing refers to.
@@ -78,11 +78,11 @@ type Config struct {
 	// IndexCacheBytes bounds the cache of index blocks. The cache of index entries has
 	// half that size. Values are cached by the kernel.
 	IndexCacheBytes int64
-	// WriteBufferBytes of buffered index changes trigger a checkpoint.
+	// WriteBufferBytes of buffered index changes trigger a flush.
 	WriteBufferBytes int64
-	// CheckpointInterval is the least time between checkpoints that are not urgent.
-	// Larger checkpoints absorb more overwrites and cause less index compaction.
-	CheckpointInterval time.Duration
+	// FlushInterval is the least time between flushes that are not urgent.
+	// Larger flushes absorb more overwrites and cause less index compaction.
+	FlushInterval time.Duration
 	// MinReclaimBytes is the least growth that makes reclamation urgent.
 	MinReclaimBytes int64
 	// MemoryBytes is the memory of the node, with its page cache. By default it is measured.
@@ -105,15 +105,15 @@ type Engine struct {
 	entryCache     *ringcache.Cache
 	lastCacheScope atomic.Uint64
 
-	bufferedBytes      atomic.Int64
-	lastCheckpointAt   atomic.Pointer[time.Time]
-	checkpointRequests chan struct{}
-	stopCheckpoints    context.CancelFunc
-	background         sync.WaitGroup
-	// ingestMutex orders all changes to the database. It guards checkpointErr,
+	bufferedBytes atomic.Int64
+	lastFlushAt   atomic.Pointer[time.Time]
+	flushRequests chan struct{}
+	stopFlushes   context.CancelFunc
+	background    sync.WaitGroup
+	// ingestMutex orders all changes to the database. It guards flushErr,
 	// and precedes the mutexes of the engine and of partitions.
-	ingestMutex   sync.Mutex
-	checkpointErr error
+	ingestMutex sync.Mutex
+	flushErr    error
 
 	reclaimer reclaimer
 	// hasAllMetas means that MigrateMetas has nothing to do.
@@ -132,14 +132,14 @@ func Open(config Config) (*Engine, error) {
 	config.MinReclaimBytes = cmp.Or(config.MinReclaimBytes, defaultMinReclaimBytes)
 	config.Scheduler = cmp.Or(config.Scheduler, new(iosched.Scheduler))
 	e := &Engine{
-		config:             config,
-		options:            newIndexOptions(config),
-		chunkWrites:        semaphore.NewWeighted(maxChunkBytesInFlight),
-		entryCache:         newEntryCache(config),
-		runID:              rand.Text(),
-		checkpointRequests: make(chan struct{}, 1),
-		partitions:         make(map[wire.PartitionID]*Partition),
-		views:              make(map[*View]struct{}),
+		config:        config,
+		options:       newIndexOptions(config),
+		chunkWrites:   semaphore.NewWeighted(maxChunkBytesInFlight),
+		entryCache:    newEntryCache(config),
+		runID:         rand.Text(),
+		flushRequests: make(chan struct{}, 1),
+		partitions:    make(map[wire.PartitionID]*Partition),
+		views:         make(map[*View]struct{}),
 	}
 	e.reclaimer.requestPass()
 	err := e.createDirectories()
@@ -164,16 +164,16 @@ func Open(config Config) (*Engine, error) {
 		return nil, errors.Join(err, e.database.Close())
 	}
 	var ctx context.Context
-	ctx, e.stopCheckpoints = context.WithCancel(context.Background())
-	e.background.Go(func() { e.runCheckpoints(ctx) })
+	ctx, e.stopFlushes = context.WithCancel(context.Background())
+	e.background.Go(func() { e.runFlushes(ctx) })
 	return e, nil
 }
 
-// Close writes a checkpoint and releases the files. No other call may be running.
+// Close writes a flush and releases the files. No other call may be running.
 func (e *Engine) Close() error {
-	e.stopCheckpoints()
+	e.stopFlushes()
 	e.background.Wait()
-	return errors.Join(e.Checkpoint(), e.values.close(), e.database.Close())
+	return errors.Join(e.Flush(), e.values.close(), e.database.Close())
 }
 
 func (e *Engine) getPath(elements ...string) string {

@@ -84,7 +84,7 @@ func TestFullDiskClosesTheIndexInsteadOfEndingTheProcess(t *testing.T) {
 	disk.isFull.Store(true)
 	for index := uint64(1); failure.Err() == nil; index++ {
 		testutil.RequireNoError(t, partition.Update(index, func(Transaction) error { return nil }))
-		testutil.RequireNoError(t, e.Checkpoint())
+		testutil.RequireNoError(t, e.Flush())
 	}
 	testutil.RequireError(t, context.Cause(failure), syscall.ENOSPC)
 	testutil.RequireNoError(t, e.Close())

@@ -13,7 +13,7 @@ import (
 func newFlushedFixture(t *testing.T) *fixture {
 	f := newFixture(t)
 	f.put(crashUser, newKey(0), newPayload(1))
-	testutil.RequireNoError(t, f.engine.Checkpoint())
+	testutil.RequireNoError(t, f.engine.Flush())
 	return f
 }
 
@@ -42,7 +42,7 @@ func TestCachedEntryFollowsEveryKindOfChange(t *testing.T) {
 			f := newFlushedFixture(t)
 			f.expectPayload(crashUser, newKey(0), newPayload(1))
 			expected := change(f)
-			testutil.RequireNoError(t, f.engine.Checkpoint())
+			testutil.RequireNoError(t, f.engine.Flush())
 			f.expectPayload(crashUser, newKey(0), expected)
 		})
 	}
@@ -65,6 +65,6 @@ func TestEntryThatIsOverwrittenDuringItsReadIsNotCached(t *testing.T) {
 	p.mutex.RUnlock()
 	writer.Wait()
 	testutil.RequireNoError(t, err)
-	testutil.RequireNoError(t, f.engine.Checkpoint())
+	testutil.RequireNoError(t, f.engine.Flush())
 	f.expectPayload(crashUser, newKey(0), newPayload(2))
 }

@@ -71,7 +71,7 @@ func (e *Engine) MigrateMetas(ctx context.Context, hasDiskSpace func() bool) err
 			break
 		}
 	}
-	err := e.Checkpoint()
+	err := e.Flush()
 	if err == nil {
 		err = e.storeFormat(true)
 	}

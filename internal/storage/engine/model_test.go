@@ -66,7 +66,7 @@ func TestRandomOperationsMatchModel(t *testing.T) {
 				case choice < 190:
 					f.partition.trackChanges(user)
 				case choice < 195:
-					testutil.RequireNoError(t, f.engine.Checkpoint())
+					testutil.RequireNoError(t, f.engine.Flush())
 				case choice < 199:
 					f.reclaim()
 				default:

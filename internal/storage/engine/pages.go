@@ -22,7 +22,7 @@ func (e *Engine) findPartitionFrom(user wire.StorageID) (found *Partition, users
 }
 
 // VisitRecordPages takes one step of a pass over all records and retained records of the node, as of
-// the last checkpoint. It begins at the user first, and returns the first user of the next step, or
+// the last flush. It begins at the user first, and returns the first user of the next step, or
 // zero at the end. The function must not retain the page.
 func (e *Engine) VisitRecordPages(first wire.StorageID, visit func(*Partition, []Item) error) (next wire.StorageID, _ error) {
 	partition, users := e.findPartitionFrom(first)

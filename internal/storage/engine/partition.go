@@ -38,7 +38,7 @@ type Partition struct {
 	users    map[wire.StorageID]UserState
 	// changeLogs holds the recent changes of large users that are being listed.
 	changeLogs map[wire.StorageID]*changeLog
-	// active shadows frozen, which a checkpoint is writing, and that shadows the
+	// active shadows frozen, which a flush is writing, and that shadows the
 	// database.
 	active, frozen *writeBuffer
 	// cacheScope names the partition's values in the engine's entryCache. It changes

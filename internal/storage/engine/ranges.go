@@ -124,7 +124,7 @@ func (p *Partition) Split(split Split) error {
 // nothing. It must not overlap with Update.
 func (p *Partition) Rebase(descriptor placement.Descriptor, incarnation, index uint64, origin Origin) error {
 	e := p.engine
-	if err := e.Checkpoint(); err != nil {
+	if err := e.Flush(); err != nil {
 		return err
 	}
 	e.ingestMutex.Lock()
@@ -153,7 +153,7 @@ func (p *Partition) replaceStates(fill func(*sstable.Writer) error, others ...*P
 	if p.isRemoved {
 		return errRemoved
 	}
-	err := p.engine.checkpointErr
+	err := p.engine.flushErr
 	if err == nil {
 		err = p.engine.ingestTable(fill)
 	}

@@ -34,7 +34,7 @@ func (f *fixture) fillBothHalves() {
 		f.put(crashUser, newKey(number), newPayload(number))
 		f.put(upperUser, newKey(number), newPayload(100+number))
 		if number == crashKeyCount/2 {
-			testutil.RequireNoError(f.t, f.engine.Checkpoint())
+			testutil.RequireNoError(f.t, f.engine.Flush())
 		}
 	}
 	f.update(func(transaction Transaction, revision uint64) {

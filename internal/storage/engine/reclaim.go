@@ -131,10 +131,10 @@ func (e *Engine) Reclaim(ctx context.Context, now time.Time, freeDiskBytes int64
 	defer marks.closeViews()
 	marks.startListing(listLikelyVictims(candidates), policy.maxCopiedPayloads)
 	var err error
-	if e.hasRecentCheckpoint() && !e.hasBufferedPointers(candidates) {
+	if e.hasRecentFlush() && !e.hasBufferedPointers(candidates) {
 		r.hasChanges.CompareAndSwap(false, e.hasUnsavedUpdates())
 	} else {
-		err = e.Checkpoint()
+		err = e.Flush()
 	}
 	r.changeCount.Store(0)
 	if err == nil {

@@ -13,7 +13,7 @@ import (
 )
 
 func (f *fixture) countEntries() (entryCount int) {
-	testutil.RequireNoError(f.t, f.engine.Checkpoint())
+	testutil.RequireNoError(f.t, f.engine.Flush())
 	view, err := f.partition.OpenView()
 	testutil.RequireNoError(f.t, err)
 	defer view.Close()
@@ -134,7 +134,7 @@ func TestChunkIsGarbageOnlyWhenTheLogSaysSo(t *testing.T) {
 // incremental snapshot then builds on the buffered changes.
 func TestRetiredSegmentSurvivesWhileOnlyTheBufferPointsIntoIt(t *testing.T) {
 	f, user := newFixture(t), wire.StorageID{1}
-	f.engine.config.CheckpointInterval = time.Hour
+	f.engine.config.FlushInterval = time.Hour
 	f.put(user, newKey(1), newPayload(1))
 	f.reclaim()
 	f.put(user, newKey(2), newPayload(2))

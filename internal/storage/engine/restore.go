@@ -56,7 +56,7 @@ func (p *Partition) Restore(ctx context.Context, snapshot *export.Reader) error 
 			return err
 		}
 		// An incremental snapshot builds on the buffered changes.
-		return errors.Join(payloads.finish(), e.Checkpoint())
+		return errors.Join(payloads.finish(), e.Flush())
 	})
 	defer p.isPurgingSuspended.Store(false)
 	if err != nil {
@@ -175,5 +175,5 @@ func (p *Partition) Repair(replacements []Replacement) error {
 		return nil
 	})
 	// Reclamation must find the new pointers once the pack is released.
-	return errors.Join(err, p.engine.Checkpoint())
+	return errors.Join(err, p.engine.Flush())
 }

@@ -14,7 +14,7 @@ import (
 )
 
 // maxBufferedChangesPerScan is the number of one user's unsorted changes at
-// which a scan asks for a checkpoint, so that repeated scans stay linear.
+// which a scan asks for a flush, so that repeated scans stay linear.
 const maxBufferedChangesPerScan = 2048
 
 // keyUpperBound sorts after every record key.
@@ -127,11 +127,11 @@ func (p *Partition) openCursor(scan *storageapi.Scan) (*cursor, error) {
 	}
 	buffered := p.active.appendRange(nil, c, lower, upper)
 	if len(buffered) > maxBufferedChangesPerScan {
-		p.engine.startCheckpoint()
+		p.engine.startFlush()
 	}
 	c.buffered = p.frozen.appendRange(buffered, c, lower, upper)
 	if scan.Since.Index != 0 && scan.Since.Index >= p.durableIndex.Load() {
-		return c, nil // The buffers hold every change after the last checkpoint.
+		return c, nil // The buffers hold every change after the last flush.
 	}
 	var err error
 	c.iterator, err = p.engine.database.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})

@@ -14,7 +14,7 @@ type Transaction struct {
 }
 
 // Update calls apply, and advances the applied index to appliedIndex. Readers and
-// checkpoints see all of the changes or none. After an error from apply the
+// flushes see all of the changes or none. After an error from apply the
 // partition refuses every operation until the engine is opened again.
 func (p *Partition) Update(appliedIndex uint64, apply func(Transaction) error) error {
 	return p.modify(func(transaction Transaction) error {

@@ -10,7 +10,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
-// View is a partition as of a checkpoint. While it is open, reclamation keeps the
+// View is a partition as of a flush. While it is open, reclamation keeps the
 // values and chunks that it refers to, and nothing else.
 type View struct {
 	partition *Partition
@@ -22,7 +22,7 @@ type View struct {
 	referenceCount int
 }
 
-// OpenView returns the partition as of the last checkpoint.
+// OpenView returns the partition as of the last flush.
 func (p *Partition) OpenView() (*View, error) {
 	e := p.engine
 	e.mutex.Lock()
@@ -47,7 +47,7 @@ func (p *Partition) OpenCurrentView() (*View, error) { return p.openViewIncludin
 
 func (p *Partition) openViewIncluding(appliedIndex uint64) (*View, error) {
 	if p.GetDurableIndex() < appliedIndex {
-		if err := p.engine.Checkpoint(); err != nil {
+		if err := p.engine.Flush(); err != nil {
 			return nil, err
 		}
 	}

@@ -15,7 +15,7 @@ import (
 // A leader must find expired records and dead uploads without scanning its whole index:
 //  1. It divides the partition's users into spans of about spanEntryCount entries, and remembers
 //     for each when it is next due and which of its records have blobs.
-//  2. Each checkpoint describes its changes. Those that may cause work make their span due.
+//  2. Each flush describes its changes. Those that may cause work make their span due.
 //  3. FindWork scans the spans that are due, in rotation and within a budget. If more are due than
 //     that allows, each waits longer and then yields more, so the work found keeps up.
 //
@@ -54,7 +54,7 @@ func hashRecordKey(key []byte) uint16 { return uint16(maphash.Bytes(hashSeed, ke
 // workTracker is the state of Partition.FindWork.
 type workTracker struct {
 	hintsMutex sync.Mutex
-	// isTracking means that hints holds every checkpointed change that the spans lack.
+	// isTracking means that hints holds every flushed change that the spans lack.
 	isTracking bool
 	hints      []changeHint
 
@@ -161,7 +161,7 @@ func (p *Partition) StopFindingWork() {
 	p.work.spans = nil
 }
 
-// FindWork examines the users who have changed or are due, as of the last checkpoint.
+// FindWork examines the users who have changed or are due, as of the last flush.
 func (p *Partition) FindWork(ctx context.Context, request WorkRequest) (WorkReport, error) {
 	w := &p.work
 	w.mutex.Lock()
@@ -176,7 +176,7 @@ func (p *Partition) FindWork(ctx context.Context, request WorkRequest) (WorkRepo
 		return WorkReport{}, err
 	}
 	defer view.Close()
-	// A split or a snapshot changes the scope, and passes through no checkpoint.
+	// A split or a snapshot changes the scope, and passes through no flush.
 	if !wasTracking || cacheScope != w.cacheScope {
 		w.spans, w.cacheScope = []span{{start: view.GetRange().Start}}, cacheScope
 	}

@@ -87,7 +87,7 @@ func (s *workSearch) scanSpan(users wire.Range) (_ span, end wire.StorageID, err
 func (s *workSearch) addRecord(scanned *span, item *Item) error {
 	dueAt := item.getDueTime()
 	if item.Kind == KindRetained {
-		// The hold may be newer than the view. Its checkpoint then makes the span due again.
+		// The hold may be newer than the view. Its flush then makes the span due again.
 		dueAt = 0
 		if s.view.partition.isHeld(item.User) {
 			dueAt = neverDue

@@ -21,7 +21,7 @@ func newUser(number int) (user wire.StorageID) {
 
 func (f *fixture) findWork(now time.Time, entryBudget int) (report WorkReport, expired []Item) {
 	f.t.Helper()
-	testutil.RequireNoError(f.t, f.engine.Checkpoint())
+	testutil.RequireNoError(f.t, f.engine.Flush())
 	report, err := f.partition.FindWork(f.t.Context(), WorkRequest{Now: now, EntryBudget: entryBudget, HandleExpired: func(batch []Item) error {
 		expired = append(expired, batch...)
 		return nil

@@ -32,7 +32,7 @@ func TestRecordDoesNotExpireBeforeItsHoldIsReapplied(t *testing.T) {
 	expired.Mutations[0].Expiry.At = 1
 	testutil.RequireValue(c.keyClient.Commit(t.Context(), &expired))
 	leader, _ := c.findLeader()
-	testutil.RequireNoError(t, leader.server.engine.Checkpoint())
+	testutil.RequireNoError(t, leader.server.engine.Flush())
 	leader.server.getReplica(0).startLeaderWork(time.Now(), leaderEntryBudget)
 	c.setHold(user, true, 1)
 	c.setRestoring(false)

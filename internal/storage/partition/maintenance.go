@@ -102,7 +102,7 @@ func (s *Server) reclaimIfDue(now time.Time) {
 
 // runLeaderWork lets each leader look for work once in each ReclaimInterval.
 func (s *Server) runLeaderWork(now time.Time) {
-	if now.Sub(s.leaderWorkAt) < s.config.ReclaimInterval || s.engine.CheckpointUnlessRecent() != nil {
+	if now.Sub(s.leaderWorkAt) < s.config.ReclaimInterval || s.engine.FlushUnlessRecent() != nil {
 		return
 	}
 	s.leaderWorkAt = now

@@ -92,7 +92,7 @@ func (r *replica) applyBatches(entries []multiraft.Entry) error {
 
 func (r *replica) GetDurableIndex() uint64 { return r.partition.GetDurableIndex() }
 
-func (r *replica) RequestFlush() { r.server.engine.RequestCheckpoint() }
+func (r *replica) RequestFlush() { r.server.engine.RequestFlush() }
 
 func (r *replica) ObserveLeadership(leadership multiraft.Leadership) {
 	r.isLeader.Store(leadership.IsLeader)

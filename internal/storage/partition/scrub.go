@@ -88,7 +88,7 @@ func (s *Server) saveScrubProgress(progress *scrubProgress) {
 // scrubReplicas verifies every index block, value and chunk file from progress.Cursor on, and repairs
 // from peers. Volumes scrub their own chunks, so it only looks those up. It calls save now and then.
 func (s *Server) scrubReplicas(progress *scrubProgress, save func(*scrubProgress)) {
-	if s.ctx.Err() != nil || s.engine.Checkpoint() != nil {
+	if s.ctx.Err() != nil || s.engine.Flush() != nil {
 		return
 	}
 	s.engine.DropCachedValues()

@@ -28,8 +28,8 @@ import (
 )
 
 const (
-	logDirectory          = "log"
-	maxCheckpointInterval = 5 * time.Second
+	logDirectory     = "log"
+	maxFlushInterval = 5 * time.Second
 )
 
 // Config configures a Server. Only Directory and Endpoint are required.
@@ -155,7 +155,7 @@ func Open(config Config) (*Server, error) {
 	s.engine, err = engine.Open(engine.Config{
 		Directory: config.Directory, FS: config.FS, Log: s.host.Log(), Logger: config.Logger, OnFailure: s.fail,
 		InitialPartitionCount: config.InitialPartitionCount, IndexCacheBytes: config.IndexCacheBytes, MinReclaimBytes: 2 * config.SegmentBytes,
-		CheckpointInterval: min(maxCheckpointInterval, config.ReclaimInterval), Scheduler: s.scheduler,
+		FlushInterval: min(maxFlushInterval, config.ReclaimInterval), Scheduler: s.scheduler,
 	})
 	if err != nil {
 		return nil, errors.Join(err, s.host.Close())

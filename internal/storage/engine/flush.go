@@ -13,44 +13,44 @@ import (
 )
 
 // stallFactor is the multiple of Config.WriteBufferBytes at which updates wait
-// for a checkpoint.
+// for a flush.
 const stallFactor = 8
 
-// RequestCheckpoint starts a checkpoint unless the last one is recent, so callers
+// RequestFlush starts a flush unless the last one is recent, so callers
 // repeat it. It does not block.
-func (e *Engine) RequestCheckpoint() {
-	if !e.hasRecentCheckpoint() {
-		e.startCheckpoint()
+func (e *Engine) RequestFlush() {
+	if !e.hasRecentFlush() {
+		e.startFlush()
 	}
 }
 
-// CheckpointUnlessRecent is Checkpoint unless the last one is recent.
-func (e *Engine) CheckpointUnlessRecent() error {
-	if e.hasRecentCheckpoint() {
+// FlushUnlessRecent is Flush unless the last one is recent.
+func (e *Engine) FlushUnlessRecent() error {
+	if e.hasRecentFlush() {
 		return nil
 	}
-	return e.Checkpoint()
+	return e.Flush()
 }
 
-func (e *Engine) hasRecentCheckpoint() bool {
-	last := e.lastCheckpointAt.Load()
-	return last != nil && time.Since(*last) < e.config.CheckpointInterval
+func (e *Engine) hasRecentFlush() bool {
+	last := e.lastFlushAt.Load()
+	return last != nil && time.Since(*last) < e.config.FlushInterval
 }
 
-func (e *Engine) startCheckpoint() {
+func (e *Engine) startFlush() {
 	select {
-	case e.checkpointRequests <- struct{}{}:
+	case e.flushRequests <- struct{}{}:
 	default:
 	}
 }
 
-func (e *Engine) runCheckpoints(ctx context.Context) {
+func (e *Engine) runFlushes(ctx context.Context) {
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-e.checkpointRequests:
-			if e.Checkpoint() != nil {
+		case <-e.flushRequests:
+			if e.Flush() != nil {
 				return
 			}
 		}
@@ -63,15 +63,15 @@ func (e *Engine) limitBufferedBytes() error {
 	}
 	bufferedBytes := e.bufferedBytes.Load()
 	if bufferedBytes >= stallFactor*e.config.WriteBufferBytes {
-		return e.Checkpoint()
+		return e.Flush()
 	}
 	if bufferedBytes >= e.config.WriteBufferBytes {
-		e.startCheckpoint()
+		e.startFlush()
 	}
 	return nil
 }
 
-// frozenPartition is a partition's share of a checkpoint.
+// frozenPartition is a partition's share of a flush.
 type frozenPartition struct {
 	partition    *Partition
 	appliedIndex uint64
@@ -84,13 +84,13 @@ func newFrozenPartition(partition *Partition, state *State, changes *writeBuffer
 	return frozenPartition{partition: partition, appliedIndex: state.AppliedIndex, start: state.Range.Start, state: state.encode(nil), changes: changes}
 }
 
-// Checkpoint makes every update that has returned durable, and visible to views.
+// Flush makes every update that has returned durable, and visible to views.
 // A failure is permanent.
-func (e *Engine) Checkpoint() error {
+func (e *Engine) Flush() error {
 	e.ingestMutex.Lock()
 	defer e.ingestMutex.Unlock()
-	if e.checkpointErr != nil {
-		return e.checkpointErr
+	if e.flushErr != nil {
+		return e.flushErr
 	}
 	var frozen []frozenPartition
 	for _, partition := range e.ListPartitions() {
@@ -99,11 +99,11 @@ func (e *Engine) Checkpoint() error {
 	if len(frozen) == 0 {
 		return nil
 	}
-	e.lastCheckpointAt.Store(new(time.Now()))
+	e.lastFlushAt.Store(new(time.Now()))
 	if err := e.ingestTable(func(table *sstable.Writer) error { return writeFrozen(table, frozen) }); err != nil {
-		e.checkpointErr = fmt.Errorf("write index checkpoint: %w", err)
-		e.config.OnFailure(e.checkpointErr)
-		return e.checkpointErr
+		e.flushErr = fmt.Errorf("write index flush: %w", err)
+		e.config.OnFailure(e.flushErr)
+		return e.flushErr
 	}
 	for _, share := range frozen {
 		if share.changes != nil {
@@ -113,9 +113,9 @@ func (e *Engine) Checkpoint() error {
 		share.partition.releaseFrozen(share.appliedIndex)
 	}
 	// Requests are repeated while they are unmet, so one that arrived during this
-	// checkpoint would only cause a second, nearly empty one.
+	// flush would only cause a second, nearly empty one.
 	select {
-	case <-e.checkpointRequests:
+	case <-e.flushRequests:
 	default:
 	}
 	return nil
