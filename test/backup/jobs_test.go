@@ -29,7 +29,10 @@ func (d *dataset) runAndInterrupt(request client.BackupRequest, phase string, in
 	d.limitRate(1 << 20)
 	isInterrupted := false
 	job, err := d.Client.RunBackupJob(d.t.Context(), request, func(job client.BackupJob) {
-		if progress := job.Progress; !isInterrupted && progress.Phase == phase && progress.Percent > 0 && progress.TransferredBytes > photoBytes {
+		// The partitions of an import share each node's rate, so all may finish in its last second.
+		progress := job.Progress
+		isPartlyDone := progress.Percent > 0 || (phase == "import" && progress.TransferredBytes > 16*photoBytes)
+		if !isInterrupted && progress.Phase == phase && isPartlyDone && progress.TransferredBytes > photoBytes {
 			isInterrupted = true
 			interrupt(job)
 		}

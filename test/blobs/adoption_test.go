@@ -18,8 +18,18 @@ func TestAdoptionOverridesOnlyEarlierDeletions(t *testing.T) {
 	adopt := func(volume blobapi.VolumeID, header blobapi.ChunkHeader) error {
 		return f.client.AdoptUpload(t.Context(), volume, blobapi.AdoptionRequest{First: header, ChunkCount: 1, Stamp: stamp})
 	}
-	f.deleteChunks(chunks[1:])
+	lost := f.network.AddEndpoint("lost", wire.RoleStorage)
+	deleteOnNode := func(node *blobtest.Node, volume blobapi.VolumeID, deletions []blobapi.Decision) {
+		payload := blobapi.AppendDeletions(blobapi.Target{Volume: volume, Generation: 1}.Append(nil), deletions)
+		_, err := lost.Call(t.Context(), node.ID, 0, blobapi.MethodDeleteUploads, payload)
+		testutil.RequireNoError(t, err)
+	}
+	for _, node := range f.Nodes[:2] {
+		deleteOnNode(node, chunks[1].volume, blobapi.NewDeletions(chunks[1].Upload))
+	}
 	testutil.RequireError(t, adopt(chunks[1].volume, chunks[1].getHeader()), wire.ErrNotFound)
+	// The third replica may have stored that adoption, so a restore releases the upload with the same stamp.
+	testutil.RequireNoError(t, f.client.DeleteUploads(t.Context(), chunks[1].volume, []blobapi.Decision{{Upload: chunks[1].Upload, Stamp: stamp}}))
 	c, kept := chunks[0], chunks[:1]
 	foreign := c.getHeader()
 	foreign.User[0]++
@@ -27,9 +37,7 @@ func TestAdoptionOverridesOnlyEarlierDeletions(t *testing.T) {
 
 	// A deletion reaches one replica before the next adoption, and the others after it.
 	deletions := []blobapi.Decision{{Upload: c.Upload, Stamp: stamp}}
-	payload := blobapi.AppendDeletions(blobapi.Target{Volume: c.volume, Generation: 1}.Append(nil), deletions)
-	_, err := f.network.AddEndpoint("lost", wire.RoleStorage).Call(t.Context(), f.Nodes[0].ID, 0, blobapi.MethodDeleteUploads, payload)
-	testutil.RequireNoError(t, err)
+	deleteOnNode(f.Nodes[0], c.volume, deletions)
 	stamp = blobapi.NewStamp(6, 1)
 	testutil.RequireNoError(t, adopt(c.volume, c.getHeader()))
 	testutil.RequireNoError(t, f.client.DeleteUploads(t.Context(), c.volume, deletions))
