@@ -60,7 +60,7 @@ type Cluster interface {
 // KeyService is the part of keyclient.Client that a Coordinator uses.
 type KeyService interface {
 	WaitUntilArchived(ctx context.Context) error
-	ListErased(ctx context.Context, after keyapi.Position) (keyapi.ErasedPage, error)
+	ListErased(ctx context.Context, after keyapi.FeedPosition) (keyapi.ErasedPage, error)
 	ListHeld(ctx context.Context, cursor string) (keyapi.HeldPage, error)
 }
 

@@ -25,7 +25,7 @@ func ReapplyUserState(ctx context.Context, keys KeyService, fencer Fencer, range
 	if err := reapplyHolds(ctx, keys, fencer, isOutside); err != nil {
 		return err
 	}
-	var position keyapi.Position
+	var position keyapi.FeedPosition
 	for {
 		pageContext, cancel := context.WithTimeout(ctx, stallTimeout)
 		page, err := keys.ListErased(pageContext, position)

@@ -92,7 +92,7 @@ func (f *filler) beginFill(ctx context.Context) (err error) {
 		if err != nil {
 			return err
 		}
-		position := storageapi.Position{Incarnation: placement.GetIncarnationOrder(index.Lineage.Incarnation), Index: index.LogIndex}
+		position := storageapi.PartitionPosition{Incarnation: placement.GetIncarnationOrder(index.Lineage.Incarnation), Index: index.LogIndex}
 		f.indexes = append(f.indexes, index)
 		change.Sources = append(change.Sources, storageapi.FillSource{Range: entry.Range, Position: position})
 	}

@@ -28,7 +28,7 @@ type listingSource struct {
 }
 
 // scanBatches is a listing.Source.
-func (s *listingSource) scanBatches(since storageapi.Position) iter.Seq2[listing.Batch, error] {
+func (s *listingSource) scanBatches(since storageapi.PartitionPosition) iter.Seq2[listing.Batch, error] {
 	return func(yield func(listing.Batch, error) bool) {
 		scan := storageapi.Scan{User: s.request.keyHandle.StorageID(), Since: since}
 		first, err := s.scanFirstBatch(&scan)

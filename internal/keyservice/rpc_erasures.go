@@ -45,7 +45,7 @@ func (c leaderCall) acceptErasures(payload []byte) (reply []byte, err error) {
 	return reply, err
 }
 
-func (c leaderCall) listErased(after keyapi.Position) (keyapi.ErasedPage, error) {
+func (c leaderCall) listErased(after keyapi.FeedPosition) (keyapi.ErasedPage, error) {
 	return leases.ReadFeed(c.state, c.state.View(), after)
 }
 

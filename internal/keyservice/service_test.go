@@ -156,7 +156,7 @@ func TestUnavailablePartitionDelaysOnlyItsUsers(t *testing.T) {
 func TestReceiptWaitsForLeaseHolders(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
-	renewLease := func(confirmed keyapi.Position) keyapi.LeaseReply {
+	renewLease := func(confirmed keyapi.FeedPosition) keyapi.LeaseReply {
 		reply, err := c.client.RenewLease(c.ctx, keyapi.LeaseRequest{Session: "first", Confirmed: confirmed})
 		testutil.RequireNoError(t, err)
 		return reply

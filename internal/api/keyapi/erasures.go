@@ -114,5 +114,5 @@ type ErasedPage struct {
 	// StorageIDs is empty at the end of the feed.
 	StorageIDs StorageIDs `json:"storage_ids"`
 	// Next is the argument that lists the following page.
-	Next Position `json:"next"`
+	Next FeedPosition `json:"next"`
 }

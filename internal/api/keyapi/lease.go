@@ -19,10 +19,10 @@ const (
 	MaxLeaseWait = 5 * time.Second
 )
 
-// Position is an offset in the revocation feed. Each erased user who had a key, each
+// FeedPosition is an offset in the revocation feed. Each erased user who had a key, each
 // closure and each suspension advances it by one. It never decreases, and a recovery from the
 // key archive advances it past every earlier value. Zero precedes every valid position.
-type Position uint64
+type FeedPosition uint64
 
 // Session distinguishes the processes that have run under one node name.
 type Session string
@@ -50,7 +50,7 @@ type LeaseRequest struct {
 	// Confirmed is the Position of the last reply that the gateway has fully
 	// applied: keys wiped and requests aborted. Receipts wait for it. It is zero
 	// in a process's first request.
-	Confirmed Position `json:"confirmed"`
+	Confirmed FeedPosition `json:"confirmed"`
 	// AccessKeyVersion is that of the last reply, or zero.
 	AccessKeyVersion uint64 `json:"access_key_version"`
 	// Wait is how long the leader may hold the request while nothing changes.
@@ -68,8 +68,8 @@ type LeaseReply struct {
 	// Restricted are the users who were closed or suspended in the same part of the feed.
 	// Their keys must be looked up again.
 	Restricted StorageIDs `json:"restricted,omitempty"`
-	// Position is the next request's Confirmed.
-	Position Position `json:"position"`
+	// FeedPosition is the next request's Confirmed.
+	Position FeedPosition `json:"position"`
 	// Granted means that Position reaches the leader's read index, so the lease
 	// lasts for LeaseDuration. Otherwise more of the feed remains.
 	Granted bool `json:"granted"`

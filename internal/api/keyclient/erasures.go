@@ -58,7 +58,7 @@ func (c *Client) callForErasures(ctx context.Context, lane transport.Lane, metho
 
 // ListErased returns the storage IDs of erased users, pending or complete, in
 // request order. Zero starts a listing. Every role may call it.
-func (c *Client) ListErased(ctx context.Context, after keyapi.Position) (keyapi.ErasedPage, error) {
+func (c *Client) ListErased(ctx context.Context, after keyapi.FeedPosition) (keyapi.ErasedPage, error) {
 	return transport.CallJSON[keyapi.ErasedPage](ctx, c.leader, transport.LaneBulk, keyapi.MethodListErased, after)
 }
 

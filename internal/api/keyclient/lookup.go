@@ -17,10 +17,10 @@ type KeyInfo struct {
 	StorageID wire.StorageID
 	// State is keyapi.UserExists, keyapi.UserClosed or keyapi.UserSuspended.
 	State keyapi.UserState
-	// Position is the end of the revocation feed when the key was read: only a
+	// FeedPosition is the end of the revocation feed when the key was read: only a
 	// revocation after Position can name this user. Discard the key if one may
 	// already have been applied.
-	Position keyapi.Position
+	Position keyapi.FeedPosition
 }
 
 // LookupKey returns the key of userID. It fails with wire.ErrNotFound for an
@@ -70,7 +70,7 @@ func (c *Client) sendLookupBatch(ctx context.Context, method wire.Method, batch 
 	}
 	decoder := wire.NewDecoder(reply)
 	decoder.Fill(publicKey[:])
-	position := keyapi.Position(decoder.Uint64())
+	position := keyapi.FeedPosition(decoder.Uint64())
 	cipher, err := ephemeralKey.NewCipher(publicKey)
 	if err != nil {
 		return err

@@ -22,14 +22,14 @@ func TestStalledLeaderGetsBoundedBatchesAndEveryLookupItsOwnResult(t *testing.T)
 			<-resumed
 			for _, request := range batch {
 				index, err := strconv.Atoi(request.userID)
-				request.deliverResult(KeyInfo{Position: keyapi.Position(index)}, err)
+				request.deliverResult(KeyInfo{Position: keyapi.FeedPosition(index)}, err)
 			}
 			return nil
 		})
 		var callers sync.WaitGroup
 		for index := range 2 * maxInFlightBatchCount * maxLookupBatchCount {
 			callers.Go(func() {
-				if info, err := queue.lookupKey(t.Context(), strconv.Itoa(index)); err != nil || info.Position != keyapi.Position(index) {
+				if info, err := queue.lookupKey(t.Context(), strconv.Itoa(index)); err != nil || info.Position != keyapi.FeedPosition(index) {
 					t.Errorf("lookup %d has position %d and error %v", index, info.Position, err)
 				}
 			})

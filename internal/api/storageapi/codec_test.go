@@ -67,7 +67,7 @@ func FuzzMessageDecoders(f *testing.F) {
 		DecodeGetReply(wire.NewDecoder(message))
 		DecodeGetRequest(wire.NewDecoder(message))
 		DecodeChunkRequest(wire.NewDecoder(message))
-		_, _ = DecodeScanResult(Position{}, message)
+		_, _ = DecodeScanResult(PartitionPosition{}, message)
 		if limit := DecodeScan(wire.NewDecoder(message)).Limit; limit < 1 || limit > MaxScanRecords {
 			t.Fatalf("scan limit = %d", limit)
 		}

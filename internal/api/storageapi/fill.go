@@ -55,8 +55,8 @@ type Fill struct {
 // FillSource says that the users of Range were copied as of Position.
 type FillSource struct {
 	Range wire.Range
-	// Position.Incarnation is a result of placement.GetIncarnationOrder.
-	Position Position
+	// PartitionPosition.Incarnation is a result of placement.GetIncarnationOrder.
+	Position PartitionPosition
 }
 
 // IsAwaited reports whether user must not be served yet.
@@ -103,7 +103,7 @@ func DecodeFill(decoder *wire.Decoder) Fill {
 		fill.Done = append(fill.Done, decoder.Range())
 	}
 	for range decoder.Count(rangeBytes) {
-		source := FillSource{Range: decoder.Range(), Position: Position{Incarnation: decoder.Uvarint(), Index: decoder.Uvarint()}}
+		source := FillSource{Range: decoder.Range(), Position: PartitionPosition{Incarnation: decoder.Uvarint(), Index: decoder.Uvarint()}}
 		fill.Sources = append(fill.Sources, source)
 	}
 	return fill

@@ -175,7 +175,7 @@ func (r *ScanResult) Append(buffer []byte) []byte {
 }
 
 // DecodeScanResult reads the output of Append, which the leader sent at position.
-func DecodeScanResult(position Position, body []byte) (ScanResult, error) {
+func DecodeScanResult(position PartitionPosition, body []byte) (ScanResult, error) {
 	decoder := wire.NewDecoder(body)
 	result := ScanResult{Position: position, ConfigRevision: decoder.Uvarint(), More: decoder.Bool()}
 	result.Records = make([]Record, decoder.Count(ObjectIDBytes))

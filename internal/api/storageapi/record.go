@@ -63,9 +63,9 @@ type UserConfig struct {
 	Value    []byte
 }
 
-// Position is a point in the history of a partition. The zero value precedes
+// PartitionPosition is a point in the history of a partition. The zero value precedes
 // every write.
-type Position struct {
+type PartitionPosition struct {
 	Incarnation uint64
 	Index       uint64
 }
@@ -184,7 +184,7 @@ type Scan struct {
 	IncludeValues bool
 	// Since, unless zero, selects only what changed after that position,
 	// deletions included. Its cost follows the number of changes.
-	Since Position
+	Since PartitionPosition
 	// IsRetained selects the user's retained records instead of the current ones.
 	// It needs wire.ClusterVersion2, and excludes Since.
 	IsRetained bool
@@ -201,6 +201,6 @@ type ScanResult struct {
 	// More reports that the scan must continue after the last of Records. A
 	// page may end before Limit, but is never empty when More is set.
 	More           bool
-	Position       Position
+	Position       PartitionPosition
 	ConfigRevision Revision
 }

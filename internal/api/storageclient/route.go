@@ -24,12 +24,12 @@ type route struct {
 	mutex  sync.Mutex
 	leader wire.NodeID
 	// seen is the latest position in any reply.
-	seen storageapi.Position
+	seen storageapi.PartitionPosition
 }
 
 // leaderReply is a leader's answer.
 type leaderReply struct {
-	position storageapi.Position
+	position storageapi.PartitionPosition
 	// body is the part of payload after the position.
 	body, payload []byte
 	// followsUnknownOutcome means that an earlier attempt may have taken effect.
@@ -46,11 +46,11 @@ func newRoute(client *Client, partition wire.PartitionID) *route {
 
 // getSeenPosition returns the latest position in any reply from the partition's
 // current incarnation.
-func (r *route) getSeenPosition() storageapi.Position {
+func (r *route) getSeenPosition() storageapi.PartitionPosition {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if incarnation := r.client.placement.GetMap().GetPartition(r.partition).Incarnation; incarnation != r.seen.Incarnation {
-		r.seen = storageapi.Position{Incarnation: incarnation}
+		r.seen = storageapi.PartitionPosition{Incarnation: incarnation}
 	}
 	return r.seen
 }
@@ -84,7 +84,7 @@ func (r *route) callLeader(ctx context.Context, lane transport.Lane, method wire
 				// The batch's session, revisions and handles belong to the old group.
 				return leaderReply{}, fmt.Errorf("partition %d was re-created during the write: %w", r.partition, wire.ErrUnavailable)
 			}
-			seen = storageapi.Position{Incarnation: current.Incarnation}
+			seen = storageapi.PartitionPosition{Incarnation: current.Incarnation}
 		}
 	}
 }
@@ -94,7 +94,7 @@ func (r *route) refreshAndWait(ctx context.Context, attempt int) bool {
 	return retryBackoff.Sleep(ctx, attempt) == nil
 }
 
-func (r *route) callNode(ctx context.Context, node wire.NodeID, lane transport.Lane, method wire.Method, payload []byte, seen storageapi.Position) (leaderReply, error) {
+func (r *route) callNode(ctx context.Context, node wire.NodeID, lane transport.Lane, method wire.Method, payload []byte, seen storageapi.PartitionPosition) (leaderReply, error) {
 	if node == 0 {
 		return leaderReply{}, fmt.Errorf("the partition has no replicas in service: %w", wire.ErrNotLeader)
 	}
@@ -103,7 +103,7 @@ func (r *route) callNode(ctx context.Context, node wire.NodeID, lane transport.L
 		return leaderReply{}, err
 	}
 	decoder := wire.NewDecoder(answer)
-	position := storageapi.Position{Incarnation: seen.Incarnation, Index: decoder.Uvarint()}
+	position := storageapi.PartitionPosition{Incarnation: seen.Incarnation, Index: decoder.Uvarint()}
 	if position.Index < seen.Index {
 		return leaderReply{}, fmt.Errorf("node %s is at index %d, behind index %d that was already seen: %w",
 			node, position.Index, seen.Index, wire.ErrUnavailable)

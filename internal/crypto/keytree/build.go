@@ -14,21 +14,23 @@ const minParallelSubjectCount = 1024
 
 // subtree is a node and the subjects of a batch that lie below it.
 type subtree struct {
-	level    uint8
-	position Position
-	subjects []wire.Subject
+	level     uint8
+	nodeIndex NodeIndex
+	subjects  []wire.Subject
 }
 
 // split returns the children of t that have subjects below them.
 func (t subtree) split(shape Shape) []subtree {
 	var children []subtree
-	for position, subjects := range shape.groupByAncestor(t.subjects, t.level+1) {
-		children = append(children, subtree{level: t.level + 1, position: position, subjects: subjects})
+	for nodeIndex, subjects := range shape.groupByAncestor(t.subjects, t.level+1) {
+		children = append(children, subtree{level: t.level + 1, nodeIndex: nodeIndex, subjects: subjects})
 	}
 	return children
 }
 
-func (t subtree) comparePosition(position Position) int { return cmp.Compare(t.position, position) }
+func (t subtree) compareNodeIndex(nodeIndex NodeIndex) int {
+	return cmp.Compare(t.nodeIndex, nodeIndex)
+}
 
 func newRootSubtree(subjects []wire.Subject) subtree {
 	return subtree{subjects: slices.Compact(slices.SortedFunc(slices.Values(subjects), compareSubjects))}
@@ -67,7 +69,7 @@ func (k *Keyring) newBuilder(input buildInput) *builder {
 // buildChildren calls build for each index of children. The children of the
 // root and of large subtrees are built in parallel.
 func (b *builder) buildChildren(parent subtree, childCount int, build func(b *builder, index int) error) error {
-	if parent.position != rootPosition && len(parent.subjects) < minParallelSubjectCount {
+	if parent.nodeIndex != rootNodeIndex && len(parent.subjects) < minParallelSubjectCount {
 		var err error
 		for index := 0; index < childCount && err == nil; index++ {
 			err = build(b, index)
@@ -101,8 +103,8 @@ func (b *builder) finishUpdate(baseRoot Version) *Update {
 	return &Update{Shape: b.tree.shape, BaseRoot: baseRoot, Nodes: slices.Concat(b.levels...), Users: b.users}
 }
 
-func comparePosition(node NodeEntry, position Position) int {
-	return cmp.Compare(node.Position, position)
+func compareNodeIndex(node NodeEntry, nodeIndex NodeIndex) int {
+	return cmp.Compare(node.NodeIndex, nodeIndex)
 }
 
-func compareNodes(left, right NodeEntry) int { return comparePosition(left, right.Position) }
+func compareNodes(left, right NodeEntry) int { return compareNodeIndex(left, right.NodeIndex) }

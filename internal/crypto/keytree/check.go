@@ -12,7 +12,7 @@ type Change struct {
 	tree   *Tree
 	update *Update
 	// rotated lists the nodes that receive a fresh key, in ascending order.
-	rotated []Position
+	rotated []NodeIndex
 }
 
 // Check decides, deterministically and without keys, whether update may be
@@ -44,34 +44,34 @@ func (t *Tree) Check(update *Update) (*Change, error) {
 }
 
 // requireNode requires a node to be committed or added by the update.
-func (c *Change) requireNode(position Position) error {
-	if position == rootPosition {
+func (c *Change) requireNode(nodeIndex NodeIndex) error {
+	if nodeIndex == rootNodeIndex {
 		return nil
 	}
-	if _, exists, err := c.tree.nodes.findNode(position); exists || err != nil {
+	if _, exists, err := c.tree.nodes.findNode(nodeIndex); exists || err != nil {
 		return err
 	}
-	if _, isAdded := slices.BinarySearchFunc(c.update.Nodes, position, comparePosition); !isAdded {
-		return fmt.Errorf("node %d does not exist: %w", position, wire.ErrStale)
+	if _, isAdded := slices.BinarySearchFunc(c.update.Nodes, nodeIndex, compareNodeIndex); !isAdded {
+		return fmt.Errorf("node %d does not exist: %w", nodeIndex, wire.ErrStale)
 	}
 	return nil
 }
 
 func (c *Change) checkInsertion() error {
 	nodes, users := c.update.Nodes, c.update.Users
-	if err := runTasks(len(nodes), len(users), func(index int) error { return c.checkNewNode(nodes[index].Position) }); err != nil {
+	if err := runTasks(len(nodes), len(users), func(index int) error { return c.checkNewNode(nodes[index].NodeIndex) }); err != nil {
 		return err
 	}
 	return runTasks(len(users), len(users), func(index int) error { return c.checkNewUser(users[index].Subject) })
 }
 
-func (c *Change) checkNewNode(position Position) error {
-	if _, exists, err := c.tree.nodes.findNode(position); err != nil {
+func (c *Change) checkNewNode(nodeIndex NodeIndex) error {
+	if _, exists, err := c.tree.nodes.findNode(nodeIndex); err != nil {
 		return err
 	} else if exists {
-		return fmt.Errorf("node %d already exists: %w", position, wire.ErrStale)
+		return fmt.Errorf("node %d already exists: %w", nodeIndex, wire.ErrStale)
 	}
-	parent, _ := c.tree.shape.locateInParent(position)
+	parent, _ := c.tree.shape.locateInParent(nodeIndex)
 	return c.requireNode(parent)
 }
 
@@ -91,7 +91,7 @@ func (c *Change) checkRotation() error {
 		return err
 	}
 	shape := c.tree.shape
-	interiorCount, _ := slices.BinarySearch(c.rotated, shape.firstPosition(shape.Depth))
+	interiorCount, _ := slices.BinarySearch(c.rotated, shape.firstNodeIndex(shape.Depth))
 	if err := c.checkRewrappedNodes(c.rotated[:interiorCount]); err != nil {
 		return err
 	}
@@ -99,15 +99,15 @@ func (c *Change) checkRotation() error {
 }
 
 func (c *Change) listRotatedNodes() error {
-	c.rotated = append(make([]Position, 0, 1+len(c.update.Removed)*int(c.tree.shape.Depth)), rootPosition)
+	c.rotated = append(make([]NodeIndex, 0, 1+len(c.update.Removed)*int(c.tree.shape.Depth)), rootNodeIndex)
 	for level := range c.tree.shape.Depth {
-		for position := range c.tree.shape.groupByAncestor(c.update.Removed, level+1) {
-			_, exists, err := c.tree.nodes.findNode(position)
+		for nodeIndex := range c.tree.shape.groupByAncestor(c.update.Removed, level+1) {
+			_, exists, err := c.tree.nodes.findNode(nodeIndex)
 			if err != nil {
 				return err
 			}
 			if exists {
-				c.rotated = append(c.rotated, position)
+				c.rotated = append(c.rotated, nodeIndex)
 			}
 		}
 	}
@@ -116,7 +116,7 @@ func (c *Change) listRotatedNodes() error {
 
 // checkRewrappedNodes requires update.Nodes to be exactly the children of
 // parents, with a new version for the rotated ones only.
-func (c *Change) checkRewrappedNodes(parents []Position) error {
+func (c *Change) checkRewrappedNodes(parents []NodeIndex) error {
 	remaining, rotated := c.update.Nodes, c.rotated[1:]
 	var committed []NodeEntry
 	for _, parent := range parents {
@@ -126,12 +126,12 @@ func (c *Change) checkRewrappedNodes(parents []Position) error {
 		}
 		for index := range committed {
 			child := &committed[index]
-			if len(remaining) == 0 || remaining[0].Position != child.Position {
-				return fmt.Errorf("rotation drops node %d: %w", child.Position, wire.ErrStale)
+			if len(remaining) == 0 || remaining[0].NodeIndex != child.NodeIndex {
+				return fmt.Errorf("rotation drops node %d: %w", child.NodeIndex, wire.ErrStale)
 			}
-			expected := len(rotated) > 0 && rotated[0] == child.Position
+			expected := len(rotated) > 0 && rotated[0] == child.NodeIndex
 			if isRotated := remaining[0].Wrapped.Nonce() != child.Wrapped.Nonce(); isRotated != expected {
-				return fmt.Errorf("node %d: rotated = %t, expected %t: %w", child.Position, isRotated, expected, wire.ErrInvalid)
+				return fmt.Errorf("node %d: rotated = %t, expected %t: %w", child.NodeIndex, isRotated, expected, wire.ErrInvalid)
 			}
 			if remaining = remaining[1:]; expected {
 				rotated = rotated[1:]
@@ -139,14 +139,14 @@ func (c *Change) checkRewrappedNodes(parents []Position) error {
 		}
 	}
 	if len(remaining) > 0 {
-		return fmt.Errorf("rotation adds node %d: %w", remaining[0].Position, wire.ErrStale)
+		return fmt.Errorf("rotation adds node %d: %w", remaining[0].NodeIndex, wire.ErrStale)
 	}
 	return nil
 }
 
 // checkRewrappedUsers requires update.Users to be exactly the surviving users
 // of leaves, with unchanged versions.
-func (c *Change) checkRewrappedUsers(leaves []Position) error {
+func (c *Change) checkRewrappedUsers(leaves []NodeIndex) error {
 	remainingCounts := make([]int, len(leaves))
 	err := runTasks(len(leaves), len(leaves), func(index int) error {
 		rewrapped, removed := c.update.listUsers(leaves[index]), c.update.listRemoved(leaves[index])

@@ -43,29 +43,29 @@ func (b *builder) insertBelow(node subtree, newKey keymem.Key) error {
 		if _, exists, err := b.tree.nodes.findNode(leaf); err != nil {
 			return err
 		} else if exists {
-			node.level, node.position = shape.Depth, leaf
+			node.level, node.nodeIndex = shape.Depth, leaf
 		}
 	}
 	if node.level == shape.Depth {
 		return b.insertUsers(node, newKey)
 	}
-	parent, children := node.position, node.split(shape)
+	parent, children := node.nodeIndex, node.split(shape)
 	return b.buildChildren(node, len(children), func(b *builder, index int) error {
 		return b.insertNode(children[index], parent, newKey)
 	})
 }
 
 // newNodeCipher returns a cipher under newKey or, if that is zero, under the
-// key of the existing node at position.
-func (b *builder) newNodeCipher(position Position, newKey keymem.Key) (*keymem.Cipher, error) {
+// key of the existing node at node index.
+func (b *builder) newNodeCipher(nodeIndex NodeIndex, newKey keymem.Key) (*keymem.Cipher, error) {
 	if !newKey.IsZero() {
 		return newKey.NewCipher(), nil
 	}
-	return b.newBaseCipher(position)
+	return b.newBaseCipher(nodeIndex)
 }
 
-func (b *builder) insertNode(node subtree, parent Position, newParentKey keymem.Key) error {
-	if _, exists, err := b.tree.nodes.findNode(node.position); err != nil {
+func (b *builder) insertNode(node subtree, parent NodeIndex, newParentKey keymem.Key) error {
+	if _, exists, err := b.tree.nodes.findNode(node.nodeIndex); err != nil {
 		return err
 	} else if exists {
 		return b.insertBelow(node, keymem.Key{})
@@ -76,14 +76,14 @@ func (b *builder) insertNode(node subtree, parent Position, newParentKey keymem.
 	}
 	key := keymem.GenerateKey()
 	defer key.Destroy()
-	entry := NodeEntry{Position: node.position, Wrapped: cipher.Wrap(key, keymem.GenerateNonce(), b.bound.bindNode(node.position))}
+	entry := NodeEntry{NodeIndex: node.nodeIndex, Wrapped: cipher.Wrap(key, keymem.GenerateNonce(), b.bound.bindNode(node.nodeIndex))}
 	cipher.Destroy()
 	b.levels[node.level-1] = append(b.levels[node.level-1], entry)
 	return b.insertBelow(node, key)
 }
 
 func (b *builder) insertUsers(leaf subtree, newKey keymem.Key) error {
-	cipher, err := b.newNodeCipher(leaf.position, newKey)
+	cipher, err := b.newNodeCipher(leaf.nodeIndex, newKey)
 	if err != nil {
 		return err
 	}

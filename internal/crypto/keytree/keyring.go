@@ -45,7 +45,7 @@ func (t *Tree) Unlock(root keymem.Key) (*Keyring, error) {
 		subjectKey: keymem.SubjectKey{Key: subjectKey},
 		nodeKeys:   keymem.NewTable(t.shape.nodeCount()),
 	}
-	t.keyring.nodeKeys.StoreIfAbsent(int(rootPosition), root.Clone())
+	t.keyring.nodeKeys.StoreIfAbsent(int(rootNodeIndex), root.Clone())
 	return t.keyring, nil
 }
 
@@ -134,23 +134,23 @@ func (k *Keyring) unwrapUser(subject wire.Subject) (keymem.Key, error) {
 
 // getNodeKey returns the cached key of an existing node. The key is valid while
 // the caller holds either read lock.
-func (k *Keyring) getNodeKey(position Position, bound binding) (keymem.Key, error) {
-	if key := k.nodeKeys.Load(int(position)); !key.IsZero() {
+func (k *Keyring) getNodeKey(nodeIndex NodeIndex, bound binding) (keymem.Key, error) {
+	if key := k.nodeKeys.Load(int(nodeIndex)); !key.IsZero() {
 		return key, nil
 	}
-	parent, _ := k.tree.shape.locateInParent(position)
+	parent, _ := k.tree.shape.locateInParent(nodeIndex)
 	parentKey, err := k.getNodeKey(parent, bound)
 	if err != nil {
 		return keymem.Key{}, err
 	}
 	// A missing node fails to unwrap.
-	wrapped, _, err := k.tree.nodes.findNode(position)
+	wrapped, _, err := k.tree.nodes.findNode(nodeIndex)
 	if err != nil {
 		return keymem.Key{}, err
 	}
-	key, err := unwrapKey(parentKey, wrapped, bound.bindNode(position))
+	key, err := unwrapKey(parentKey, wrapped, bound.bindNode(nodeIndex))
 	if err != nil {
-		return keymem.Key{}, fmt.Errorf("unwrap node %d: %w", position, err)
+		return keymem.Key{}, fmt.Errorf("unwrap node %d: %w", nodeIndex, err)
 	}
-	return k.nodeKeys.StoreIfAbsent(int(position), key), nil
+	return k.nodeKeys.StoreIfAbsent(int(nodeIndex), key), nil
 }

@@ -32,7 +32,7 @@ type nodeTable struct {
 	shape  Shape
 	store  Store
 	ranges []pageRange
-	// slotIndexes holds the slot of each interior position. Slot 0 is an empty page.
+	// slotIndexes holds the slot of each interior node index. Slot 0 is an empty page.
 	slotIndexes   []uint32
 	lastSlotIndex atomic.Uint32
 	// slots is outside the Go heap, and is released once the table is unreachable.
@@ -59,7 +59,7 @@ func (t *nodeTable) getSlot(slotIndex uint32) page {
 	return t.slots[slotIndex<<t.shape.FanoutBits:][:1<<t.shape.FanoutBits]
 }
 
-func (t *nodeTable) assignSlot(parent Position) page {
+func (t *nodeTable) assignSlot(parent NodeIndex) page {
 	if t.slotIndexes[parent] == 0 {
 		t.slotIndexes[parent] = t.lastSlotIndex.Add(1)
 	}
@@ -67,7 +67,7 @@ func (t *nodeTable) assignSlot(parent Position) page {
 }
 
 // loadRange loads the page of parent and its neighbors, unless they are loaded.
-func (t *nodeTable) loadRange(parent Position) error {
+func (t *nodeTable) loadRange(parent NodeIndex) error {
 	pages := &t.ranges[parent/pagesPerRange]
 	if pages.isLoaded.Load() {
 		return nil
@@ -78,17 +78,17 @@ func (t *nodeTable) loadRange(parent Position) error {
 		return nil
 	}
 	first := parent - parent%pagesPerRange
-	end := min(first+pagesPerRange, Position(len(t.slotIndexes)))
+	end := min(first+pagesPerRange, NodeIndex(len(t.slotIndexes)))
 	err := t.store.Scan(appendPageKey(nil, first), appendPageKey(nil, end), func(key, value []byte) error {
-		return t.assignSlot(Position(binary.BigEndian.Uint32(key[1:]))).decodeFrom(value)
+		return t.assignSlot(NodeIndex(binary.BigEndian.Uint32(key[1:]))).decodeFrom(value)
 	})
 	pages.isLoaded.Store(err == nil)
 	return err
 }
 
 // findNode returns the wrapped key of a non-root node.
-func (t *nodeTable) findNode(position Position) (wrapped keymem.WrappedKey, found bool, err error) {
-	parent, childIndex := t.shape.locateInParent(position)
+func (t *nodeTable) findNode(nodeIndex NodeIndex) (wrapped keymem.WrappedKey, found bool, err error) {
+	parent, childIndex := t.shape.locateInParent(nodeIndex)
 	if err = t.loadRange(parent); err == nil {
 		wrapped = t.getSlot(t.slotIndexes[parent])[childIndex]
 	}
@@ -96,15 +96,15 @@ func (t *nodeTable) findNode(position Position) (wrapped keymem.WrappedKey, foun
 	return wrapped, isPresent(&wrapped), err
 }
 
-// appendChildren appends the children of an interior position, in ascending order.
-func (t *nodeTable) appendChildren(children []NodeEntry, parent Position) ([]NodeEntry, error) {
+// appendChildren appends the children of an interior node index, in ascending order.
+func (t *nodeTable) appendChildren(children []NodeEntry, parent NodeIndex) ([]NodeEntry, error) {
 	if err := t.loadRange(parent); err != nil {
 		return nil, err
 	}
 	committed := t.getSlot(t.slotIndexes[parent])
 	for childIndex := range committed {
 		if wrapped := &committed[childIndex]; isPresent(wrapped) {
-			children = append(children, NodeEntry{Position: t.shape.locateChild(parent, byte(childIndex)), Wrapped: *wrapped})
+			children = append(children, NodeEntry{NodeIndex: t.shape.locateChild(parent, byte(childIndex)), Wrapped: *wrapped})
 		}
 	}
 	runtime.KeepAlive(t)
@@ -113,7 +113,7 @@ func (t *nodeTable) appendChildren(children []NodeEntry, parent Position) ([]Nod
 
 // setNode adds or replaces a node whose parent's page is loaded.
 func (t *nodeTable) setNode(node *NodeEntry) {
-	parent, childIndex := t.shape.locateInParent(node.Position)
+	parent, childIndex := t.shape.locateInParent(node.NodeIndex)
 	t.assignSlot(parent)[childIndex] = node.Wrapped
 	runtime.KeepAlive(t)
 }

@@ -28,11 +28,11 @@ type Pool struct {
 
 // childLocation names a node as a page does, which needs no shape.
 type childLocation struct {
-	parent     Position
+	parent     NodeIndex
 	childIndex byte
 }
 
-func newChildLocation(parent Position, childIndex byte) childLocation {
+func newChildLocation(parent NodeIndex, childIndex byte) childLocation {
 	return childLocation{parent: parent, childIndex: childIndex}
 }
 
@@ -47,7 +47,7 @@ func (p *Pool) AddUpdate(update *Update) {
 		addWrapped(p.subjectKeys, update.Shape, update.Root)
 	}
 	for _, node := range update.Nodes {
-		addWrapped(p.nodes, newChildLocation(update.Shape.locateInParent(node.Position)), node.Wrapped)
+		addWrapped(p.nodes, newChildLocation(update.Shape.locateInParent(node.NodeIndex)), node.Wrapped)
 	}
 	for _, user := range update.Users {
 		addWrapped(p.users, user.Subject, user.Wrapped)
@@ -63,7 +63,7 @@ func (p *Pool) AddRecord(key, value []byte) {
 		}
 	case len(key) == pageKeyBytes && key[0] == pagePrefix && len(value)%pageEntryBytes == 0:
 		for entry := range slices.Chunk(value, pageEntryBytes) {
-			addWrapped(p.nodes, newChildLocation(Position(binary.BigEndian.Uint32(key[1:])), entry[0]), keymem.WrappedKey(entry[1:]))
+			addWrapped(p.nodes, newChildLocation(NodeIndex(binary.BigEndian.Uint32(key[1:])), entry[0]), keymem.WrappedKey(entry[1:]))
 		}
 	case len(key) > 0 && key[0] == userPrefix:
 		if user, err := decodeUserRecord(key, value); err == nil {
@@ -102,17 +102,17 @@ func (p *Pool) Recover(cluster wire.ClusterID, roots []keymem.Key) Recovered {
 }
 
 func (p *Pool) recoverTree(recovered *Recovered, shape Shape, bound binding, roots []keymem.Key) {
-	nodeKeys := map[Position][]keymem.Key{}
-	var recoverNode func(Position) []keymem.Key
-	recoverNode = func(position Position) []keymem.Key {
-		if position == rootPosition {
+	nodeKeys := map[NodeIndex][]keymem.Key{}
+	var recoverNode func(NodeIndex) []keymem.Key
+	recoverNode = func(nodeIndex NodeIndex) []keymem.Key {
+		if nodeIndex == rootNodeIndex {
 			return roots
 		}
-		keys, exists := nodeKeys[position]
+		keys, exists := nodeKeys[nodeIndex]
 		if !exists {
-			location := newChildLocation(shape.locateInParent(position))
-			keys = unwrapAll(recoverNode(location.parent), p.nodes[location], bound.bindNode(position))
-			nodeKeys[position] = keys
+			location := newChildLocation(shape.locateInParent(nodeIndex))
+			keys = unwrapAll(recoverNode(location.parent), p.nodes[location], bound.bindNode(nodeIndex))
+			nodeKeys[nodeIndex] = keys
 		}
 		return keys
 	}

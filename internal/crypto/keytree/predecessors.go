@@ -17,7 +17,7 @@ func (u *Update) AddsPathOf(subject wire.Subject) bool {
 	}
 	_, isAdded := slices.BinarySearchFunc(u.Users, UserEntry{Subject: subject}, compareUsers)
 	for level := u.Shape.Depth; level > 0 && !isAdded; level-- {
-		_, isAdded = slices.BinarySearchFunc(u.Nodes, u.Shape.locateAncestor(subject, level), comparePosition)
+		_, isAdded = slices.BinarySearchFunc(u.Nodes, u.Shape.locateAncestor(subject, level), compareNodeIndex)
 	}
 	return isAdded
 }
@@ -43,7 +43,7 @@ func mergeEntries[Entry any](entries []Entry, start int, added []Entry, compare 
 }
 
 // appendChildren appends the children of parent as of the last predecessor.
-func (b *builder) appendChildren(children []NodeEntry, parent Position) (_ []NodeEntry, err error) {
+func (b *builder) appendChildren(children []NodeEntry, parent NodeIndex) (_ []NodeEntry, err error) {
 	start := len(children)
 	var inserted []NodeEntry
 	for _, predecessor := range slices.Backward(b.predecessors) {
@@ -68,13 +68,13 @@ func (b *builder) appendRemainingUsers(users []UserEntry, leaf subtree) (_ []Use
 	var listed []UserEntry
 	for index := len(b.predecessors) - 1; index >= 0 && !isRotated; index-- {
 		predecessor := b.predecessors[index]
-		isRotated = len(predecessor.listRemoved(leaf.position)) > 0
+		isRotated = len(predecessor.listRemoved(leaf.nodeIndex)) > 0
 		if isRotated || !predecessor.IsRotation() {
-			listed = append(listed, predecessor.listUsers(leaf.position)...)
+			listed = append(listed, predecessor.listUsers(leaf.nodeIndex)...)
 		}
 	}
 	if !isRotated {
-		if users, err = b.tree.appendRemainingUsers(users, leaf.position, leaf.subjects); err != nil {
+		if users, err = b.tree.appendRemainingUsers(users, leaf.nodeIndex, leaf.subjects); err != nil {
 			return nil, err
 		}
 	}
@@ -82,11 +82,11 @@ func (b *builder) appendRemainingUsers(users []UserEntry, leaf subtree) (_ []Use
 	return mergeEntries(users, start, listed, compareUsers), nil
 }
 
-// findRewrappedNode returns the entry of position in the last predecessor that is a
+// findRewrappedNode returns the entry of node index in the last predecessor that is a
 // rotation and has one.
-func (b *builder) findRewrappedNode(position Position) (wrapped keymem.WrappedKey, found bool) {
+func (b *builder) findRewrappedNode(nodeIndex NodeIndex) (wrapped keymem.WrappedKey, found bool) {
 	for _, predecessor := range slices.Backward(b.predecessors) {
-		if index, found := slices.BinarySearchFunc(predecessor.Nodes, position, comparePosition); found && predecessor.IsRotation() {
+		if index, found := slices.BinarySearchFunc(predecessor.Nodes, nodeIndex, compareNodeIndex); found && predecessor.IsRotation() {
 			return predecessor.Nodes[index].Wrapped, true
 		}
 	}
@@ -95,32 +95,32 @@ func (b *builder) findRewrappedNode(position Position) (wrapped keymem.WrappedKe
 
 // newBaseCipher returns a cipher under the key that a committed node has as of the last
 // predecessor. The caller holds the read lock of storeMutex.
-func (b *builder) newBaseCipher(position Position) (*keymem.Cipher, error) {
-	if position == rootPosition {
+func (b *builder) newBaseCipher(nodeIndex NodeIndex) (*keymem.Cipher, error) {
+	if nodeIndex == rootNodeIndex {
 		return b.baseRoot.NewCipher(), nil
 	}
-	committed, _, err := b.tree.nodes.findNode(position)
+	committed, _, err := b.tree.nodes.findNode(nodeIndex)
 	if err != nil {
 		return nil, err
 	}
-	wrapped, isRewrapped := b.findRewrappedNode(position)
+	wrapped, isRewrapped := b.findRewrappedNode(nodeIndex)
 	if !isRewrapped || wrapped.Nonce() == committed.Nonce() {
-		key, err := b.getNodeKey(position, b.bound)
+		key, err := b.getNodeKey(nodeIndex, b.bound)
 		if err != nil {
 			return nil, err
 		}
 		return key.NewCipher(), nil
 	}
 	// A rotation of the parent lists every child, so wrapped is under the parent's last key.
-	parent, _ := b.tree.shape.locateInParent(position)
+	parent, _ := b.tree.shape.locateInParent(nodeIndex)
 	parentCipher, err := b.newBaseCipher(parent)
 	if err != nil {
 		return nil, err
 	}
 	defer parentCipher.Destroy()
-	key, err := parentCipher.Unwrap(wrapped, b.bound.bindNode(position))
+	key, err := parentCipher.Unwrap(wrapped, b.bound.bindNode(nodeIndex))
 	if err != nil {
-		return nil, fmt.Errorf("unwrap node %d of a rotation in flight: %w", position, err)
+		return nil, fmt.Errorf("unwrap node %d of a rotation in flight: %w", nodeIndex, err)
 	}
 	defer key.Destroy()
 	return key.NewCipher(), nil

@@ -25,7 +25,7 @@ func (k *Keyring) getRootKey(version Version) (keymem.Key, error) {
 		return keymem.Key{}, ErrLocked
 	}
 	if version == k.tree.root.Nonce() {
-		return k.nodeKeys.Load(int(rootPosition)), nil
+		return k.nodeKeys.Load(int(rootNodeIndex)), nil
 	}
 	if index := findRoot(k.pendingRoots, version); index >= 0 {
 		return k.pendingRoots[index].key, nil
@@ -65,17 +65,17 @@ func (k *Keyring) addPendingRoot(update *Update, root keymem.Key) error {
 }
 
 // retireKeys follows a committed rotation. The caller holds both write locks.
-func (k *Keyring) retireKeys(rotated []Position) {
+func (k *Keyring) retireKeys(rotated []NodeIndex) {
 	version := k.tree.root.Nonce()
 	index := findRoot(k.pendingRoots, version)
 	if index < 0 {
 		k.wipe()
 		return
 	}
-	for _, position := range rotated {
-		k.nodeKeys.Delete(int(position))
+	for _, nodeIndex := range rotated {
+		k.nodeKeys.Delete(int(nodeIndex))
 	}
-	k.nodeKeys.StoreIfAbsent(int(rootPosition), k.pendingRoots[index].key.Clone())
+	k.nodeKeys.StoreIfAbsent(int(rootNodeIndex), k.pendingRoots[index].key.Clone())
 	var descendants []versionedRoot
 	for _, root := range k.pendingRoots {
 		if root.baseVersion == version || findRoot(descendants, root.baseVersion) >= 0 {

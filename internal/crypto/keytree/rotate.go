@@ -107,7 +107,7 @@ func (b *builder) rotateLeaf(leaf subtree, keys keyRotation) (err error) {
 // each of rotated that exists, and stores both of its keys in rotatedKeys.
 func (b *builder) rewrapChildren(node subtree, keys keyRotation, rotated []subtree, rotatedKeys []keyRotation) (err error) {
 	start := len(b.levels[node.level])
-	if b.levels[node.level], err = b.appendChildren(b.levels[node.level], node.position); err != nil {
+	if b.levels[node.level], err = b.appendChildren(b.levels[node.level], node.nodeIndex); err != nil {
 		return err
 	}
 	entries, retired, fresh := b.levels[node.level][start:], keys.retired.NewCipher(), keys.fresh.NewCipher()
@@ -115,9 +115,9 @@ func (b *builder) rewrapChildren(node subtree, keys keyRotation, rotated []subtr
 	defer fresh.Destroy()
 	return runProtected(len(entries), func(index int) (err error) {
 		entry := &entries[index]
-		childIndex, isRotated := slices.BinarySearchFunc(rotated, entry.Position, subtree.comparePosition)
+		childIndex, isRotated := slices.BinarySearchFunc(rotated, entry.NodeIndex, subtree.compareNodeIndex)
 		if !isRotated {
-			return fresh.Rewrap(&entry.Wrapped, retired, b.bound.bindNode(entry.Position), b.scratch)
+			return fresh.Rewrap(&entry.Wrapped, retired, b.bound.bindNode(entry.NodeIndex), b.scratch)
 		}
 		rotatedKeys[childIndex], err = b.replaceNodeKey(entry, node.level+1, retired, fresh)
 		return err
@@ -127,7 +127,7 @@ func (b *builder) rewrapChildren(node subtree, keys keyRotation, rotated []subtr
 // replaceNodeKey gives entry a new key and version under freshParent. It obtains
 // keys.fresh from the new entry, so whatever that key opens, the new root reaches.
 func (b *builder) replaceNodeKey(entry *NodeEntry, level uint8, retiredParent, freshParent *keymem.Cipher) (keys keyRotation, err error) {
-	additionalData := b.bound.bindNode(entry.Position)
+	additionalData := b.bound.bindNode(entry.NodeIndex)
 	if keys.retired, err = retiredParent.Unwrap(entry.Wrapped, additionalData); err != nil {
 		return keys, err
 	}

@@ -35,10 +35,10 @@ func (s Shape) EstimateRemovalBytes(userCount uint64) int {
 	return subjectBytes + unsharedLevelCount<<s.FanoutBits*nodeEntryBytes + int(userCount>>s.pathBits())*userEntryBytes
 }
 
-// Position numbers the nodes of a tree in breadth-first order.
-type Position uint32
+// NodeIndex numbers the nodes of a tree in breadth-first order.
+type NodeIndex uint32
 
-const rootPosition Position = 0
+const rootNodeIndex NodeIndex = 0
 
 func (s Shape) validate() error {
 	if s.FanoutBits == 0 || s.FanoutBits > maxFanoutBits || s.Depth == 0 || s.pathBits() > maxPathBits {
@@ -50,44 +50,44 @@ func (s Shape) validate() error {
 
 func (s Shape) pathBits() int { return int(s.FanoutBits) * int(s.Depth) }
 
-func (s Shape) firstPosition(level uint8) Position {
-	return Position((uint64(1)<<(s.FanoutBits*level) - 1) / (uint64(1)<<s.FanoutBits - 1))
+func (s Shape) firstNodeIndex(level uint8) NodeIndex {
+	return NodeIndex((uint64(1)<<(s.FanoutBits*level) - 1) / (uint64(1)<<s.FanoutBits - 1))
 }
 
-func (s Shape) interiorCount() int { return int(s.firstPosition(s.Depth)) }
+func (s Shape) interiorCount() int { return int(s.firstNodeIndex(s.Depth)) }
 
-func (s Shape) nodeCount() int { return int(s.firstPosition(s.Depth + 1)) }
+func (s Shape) nodeCount() int { return int(s.firstNodeIndex(s.Depth + 1)) }
 
 // locateInParent returns the parent of a non-root node and its index there.
-func (s Shape) locateInParent(position Position) (parent Position, childIndex byte) {
-	return (position - 1) >> s.FanoutBits, byte((position - 1) & (1<<s.FanoutBits - 1))
+func (s Shape) locateInParent(nodeIndex NodeIndex) (parent NodeIndex, childIndex byte) {
+	return (nodeIndex - 1) >> s.FanoutBits, byte((nodeIndex - 1) & (1<<s.FanoutBits - 1))
 }
 
-func (s Shape) locateChild(parent Position, childIndex byte) Position {
-	return parent<<s.FanoutBits + 1 + Position(childIndex)
+func (s Shape) locateChild(parent NodeIndex, childIndex byte) NodeIndex {
+	return parent<<s.FanoutBits + 1 + NodeIndex(childIndex)
 }
 
 // locateAncestor returns the node at level on the path of subject.
-func (s Shape) locateAncestor(subject wire.Subject, level uint8) Position {
-	return s.firstPosition(level) + Position(binary.BigEndian.Uint32(subject[:])>>(32-s.FanoutBits*level))
+func (s Shape) locateAncestor(subject wire.Subject, level uint8) NodeIndex {
+	return s.firstNodeIndex(level) + NodeIndex(binary.BigEndian.Uint32(subject[:])>>(32-s.FanoutBits*level))
 }
 
-func (s Shape) locateLeaf(subject wire.Subject) Position { return s.locateAncestor(subject, s.Depth) }
+func (s Shape) locateLeaf(subject wire.Subject) NodeIndex { return s.locateAncestor(subject, s.Depth) }
 
 // groupByAncestor splits sorted subjects by their node at level.
-func (s Shape) groupByAncestor(subjects []wire.Subject, level uint8) iter.Seq2[Position, []wire.Subject] {
-	return groupByPosition(subjects, func(subject *wire.Subject) Position { return s.locateAncestor(*subject, level) })
+func (s Shape) groupByAncestor(subjects []wire.Subject, level uint8) iter.Seq2[NodeIndex, []wire.Subject] {
+	return groupByNodeIndex(subjects, func(subject *wire.Subject) NodeIndex { return s.locateAncestor(*subject, level) })
 }
 
-// groupByPosition splits values into the runs for which locate returns one position.
-func groupByPosition[T any](values []T, locate func(*T) Position) iter.Seq2[Position, []T] {
-	return func(yield func(Position, []T) bool) {
+// groupByNodeIndex splits values into the runs for which locate returns one node index.
+func groupByNodeIndex[T any](values []T, locate func(*T) NodeIndex) iter.Seq2[NodeIndex, []T] {
+	return func(yield func(NodeIndex, []T) bool) {
 		for start, end := 0, 1; start < len(values); start, end = end, end+1 {
-			position := locate(&values[start])
-			for end < len(values) && locate(&values[end]) == position {
+			nodeIndex := locate(&values[start])
+			for end < len(values) && locate(&values[end]) == nodeIndex {
 				end++
 			}
-			if !yield(position, values[start:end]) {
+			if !yield(nodeIndex, values[start:end]) {
 				return
 			}
 		}

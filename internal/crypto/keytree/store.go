@@ -26,7 +26,7 @@ type Write struct{ Key, Value []byte }
 // The first byte of a record's key. A new format takes a new prefix.
 const (
 	rootPrefix = 1 // Value: the shape and the wrapped subject key.
-	pagePrefix = 2 // Key: an interior position. Value: a page.
+	pagePrefix = 2 // Key: an interior node index. Value: a page.
 	userPrefix = 3 // Key: a subject. Value: the wrapped user key.
 )
 
@@ -34,7 +34,7 @@ const (
 // the value is a keymem.WrappedKey.
 const UserRecordPrefix = userPrefix
 
-// PageRecordPrefix starts the key of each interior node's record: its Position follows,
+// PageRecordPrefix starts the key of each interior node's record: its NodeIndex follows,
 // in 4 big-endian bytes.
 const PageRecordPrefix = pagePrefix
 
@@ -57,8 +57,8 @@ func decodeRootRecord(value []byte) (Shape, keymem.WrappedKey, error) {
 	return shape, keymem.WrappedKey(value[2:]), shape.validate()
 }
 
-func appendPageKey(buffer []byte, position Position) []byte {
-	return wire.AppendUint32(append(buffer, pagePrefix), uint32(position))
+func appendPageKey(buffer []byte, nodeIndex NodeIndex) []byte {
+	return wire.AppendUint32(append(buffer, pagePrefix), uint32(nodeIndex))
 }
 
 func appendUserKey(buffer []byte, subject wire.Subject) []byte {
@@ -87,10 +87,10 @@ func (t *Tree) readUser(subject wire.Subject) (entry UserEntry, found bool, err 
 }
 
 // appendRemainingUsers appends the users of leaf that are not in removed, which is sorted.
-func (t *Tree) appendRemainingUsers(users []UserEntry, leaf Position, removed []wire.Subject) ([]UserEntry, error) {
-	encodeBound := func(leaf Position) []byte {
+func (t *Tree) appendRemainingUsers(users []UserEntry, leaf NodeIndex, removed []wire.Subject) ([]UserEntry, error) {
+	encodeBound := func(leaf NodeIndex) []byte {
 		// The bound after the last leaf carries into the prefix.
-		offset := uint64(leaf-t.shape.firstPosition(t.shape.Depth)) << (56 - t.shape.pathBits())
+		offset := uint64(leaf-t.shape.firstNodeIndex(t.shape.Depth)) << (56 - t.shape.pathBits())
 		return bytes.TrimRight(binary.BigEndian.AppendUint64(nil, userPrefix<<56+offset), "\x00")
 	}
 	err := t.store.Scan(encodeBound(leaf), encodeBound(leaf+1), func(key, value []byte) error {
@@ -106,7 +106,7 @@ func (t *Tree) appendRemainingUsers(users []UserEntry, leaf Position, removed []
 // appendPageEntry appends one child to the record of a page, which lists its
 // children in ascending order.
 func (s Shape) appendPageEntry(record []byte, child *NodeEntry) []byte {
-	_, childIndex := s.locateInParent(child.Position)
+	_, childIndex := s.locateInParent(child.NodeIndex)
 	return append(append(record, childIndex), child.Wrapped[:]...)
 }
 
@@ -151,7 +151,7 @@ func (t *Tree) appendPageWrites(writes []Write, update *Update) (_ []Write, err 
 	bufferBytes := min(32<<10, max(len(update.Nodes), fanout)*(pageKeyBytes+pageEntryBytes))
 	var buffer []byte
 	var merged []NodeEntry
-	for parent, children := range groupByPosition(update.Nodes, update.locateParent) {
+	for parent, children := range groupByNodeIndex(update.Nodes, update.locateParent) {
 		if !update.IsRotation() { // A rotation lists every child.
 			if merged, err = t.nodes.appendChildren(append(merged[:0], children...), parent); err != nil {
 				return nil, err

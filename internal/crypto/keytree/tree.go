@@ -112,7 +112,7 @@ func (t *Tree) LoadNodes(ctx context.Context) error {
 	t.stateMutex.RUnlock()
 	var err error
 	for parent := 0; parent < len(nodes.slotIndexes) && !isEmpty && err == nil; parent += pagesPerRange {
-		err = cmp.Or(nodes.loadRange(Position(parent)), ctx.Err())
+		err = cmp.Or(nodes.loadRange(NodeIndex(parent)), ctx.Err())
 	}
 	return err
 }

@@ -18,13 +18,13 @@ const (
 
 // Version is the random identifier that a key receives when it is generated.
 // It is also the nonce of every wrapping of that key. A parent key wraps each
-// version at one position only, so a nonce never repeats with another input.
+// version at one node index only, so a nonce never repeats with another input.
 type Version = keymem.Nonce
 
 // NodeEntry is a node's key wrapped under its parent's.
 type NodeEntry struct {
-	Position Position
-	Wrapped  keymem.WrappedKey
+	NodeIndex NodeIndex
+	Wrapped   keymem.WrappedKey
 }
 
 // UserEntry is a user's key wrapped under the key of its leaf.
@@ -63,7 +63,7 @@ func (u *Update) AppendTo(buffer []byte) []byte {
 	buffer = append(append(buffer, u.BaseRoot[:]...), u.Root[:]...)
 	buffer = wire.AppendUvarint(buffer, uint64(len(u.Nodes)))
 	for _, node := range u.Nodes {
-		buffer = append(wire.AppendUint32(buffer, uint32(node.Position)), node.Wrapped[:]...)
+		buffer = append(wire.AppendUint32(buffer, uint32(node.NodeIndex)), node.Wrapped[:]...)
 	}
 	buffer = wire.AppendUvarint(buffer, uint64(len(u.Users)))
 	for _, user := range u.Users {
@@ -87,7 +87,7 @@ func DecodeUpdate(decoder *wire.Decoder) (*Update, error) {
 	decoder.Fill(update.Root[:])
 	update.Nodes = make([]NodeEntry, decoder.Count(nodeEntryBytes))
 	for index := range update.Nodes {
-		update.Nodes[index].Position = Position(decoder.Uint32())
+		update.Nodes[index].NodeIndex = NodeIndex(decoder.Uint32())
 		decoder.Fill(update.Nodes[index].Wrapped[:])
 	}
 	update.Users = make([]UserEntry, decoder.Count(userEntryBytes))
@@ -110,12 +110,12 @@ func (u *Update) validate() error {
 	if err := u.Shape.validate(); err != nil {
 		return err
 	}
-	previous := rootPosition
+	previous := rootNodeIndex
 	for _, node := range u.Nodes {
-		if node.Position <= previous || int(node.Position) >= u.Shape.nodeCount() {
-			return fmt.Errorf("node position %d is out of order or range: %w", node.Position, wire.ErrInvalid)
+		if node.NodeIndex <= previous || int(node.NodeIndex) >= u.Shape.nodeCount() {
+			return fmt.Errorf("node position %d is out of order or range: %w", node.NodeIndex, wire.ErrInvalid)
 		}
-		previous = node.Position
+		previous = node.NodeIndex
 	}
 	if !isStrictlyAscending(u.Users, compareUsers) || !isStrictlyAscending(u.Removed, compareSubjects) {
 		return fmt.Errorf("subjects are not in strictly ascending order: %w", wire.ErrInvalid)
@@ -148,35 +148,35 @@ func isStrictlyAscending[T any](values []T, compare func(T, T) int) bool {
 }
 
 // listUsers returns the entries of u.Users that are in leaf.
-func (u *Update) listUsers(leaf Position) []UserEntry {
-	return selectByPosition(u.Users, leaf, func(user *UserEntry) Position { return u.Shape.locateLeaf(user.Subject) })
+func (u *Update) listUsers(leaf NodeIndex) []UserEntry {
+	return selectByNodeIndex(u.Users, leaf, func(user *UserEntry) NodeIndex { return u.Shape.locateLeaf(user.Subject) })
 }
 
 // listRemoved returns the subjects of u.Removed that are in leaf.
-func (u *Update) listRemoved(leaf Position) []wire.Subject {
-	return selectByPosition(u.Removed, leaf, func(subject *wire.Subject) Position { return u.Shape.locateLeaf(*subject) })
+func (u *Update) listRemoved(leaf NodeIndex) []wire.Subject {
+	return selectByNodeIndex(u.Removed, leaf, func(subject *wire.Subject) NodeIndex { return u.Shape.locateLeaf(*subject) })
 }
 
 // listChildren returns the entries of u.Nodes that are children of parent.
-func (u *Update) listChildren(parent Position) []NodeEntry {
+func (u *Update) listChildren(parent NodeIndex) []NodeEntry {
 	first, limit := u.Shape.locateChild(parent, 0), u.Shape.locateChild(parent+1, 0)
-	start := sort.Search(len(u.Nodes), func(index int) bool { return u.Nodes[index].Position >= first })
+	start := sort.Search(len(u.Nodes), func(index int) bool { return u.Nodes[index].NodeIndex >= first })
 	end := start
-	for end < len(u.Nodes) && u.Nodes[end].Position < limit {
+	for end < len(u.Nodes) && u.Nodes[end].NodeIndex < limit {
 		end++
 	}
 	return u.Nodes[start:end]
 }
 
-func (u *Update) locateParent(node *NodeEntry) Position {
-	parent, _ := u.Shape.locateInParent(node.Position)
+func (u *Update) locateParent(node *NodeEntry) NodeIndex {
+	parent, _ := u.Shape.locateInParent(node.NodeIndex)
 	return parent
 }
 
-func selectByPosition[T any](sorted []T, position Position, locate func(*T) Position) []T {
-	start := sort.Search(len(sorted), func(index int) bool { return locate(&sorted[index]) >= position })
+func selectByNodeIndex[T any](sorted []T, nodeIndex NodeIndex, locate func(*T) NodeIndex) []T {
+	start := sort.Search(len(sorted), func(index int) bool { return locate(&sorted[index]) >= nodeIndex })
 	end := start
-	for end < len(sorted) && locate(&sorted[end]) == position {
+	for end < len(sorted) && locate(&sorted[end]) == nodeIndex {
 		end++
 	}
 	return sorted[start:end]

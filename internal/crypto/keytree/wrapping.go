@@ -6,14 +6,14 @@ import (
 )
 
 // binding builds the additional data that ties a wrapped key to its cluster and
-// position. Each result is valid until the next call.
+// nodeIndex. Each result is valid until the next call.
 type binding []byte
 
 func newBinding(cluster wire.ClusterID) binding {
 	return append(make(binding, 0, len(cluster)+1+subjectBytes), cluster[:]...)
 }
 
-func (b binding) bindNode(position Position) []byte { return appendPageKey(b, position) }
+func (b binding) bindNode(nodeIndex NodeIndex) []byte { return appendPageKey(b, nodeIndex) }
 
 func (b binding) bindUser(subject wire.Subject) []byte { return appendUserKey(b, subject) }
 

@@ -116,7 +116,7 @@ func TestKeyReplyOvertakenByRestrictionIsDiscarded(t *testing.T) {
 		const restrictedAt = 5
 		storageID := getStorageID("halina")
 		f.cache.applyFeed(keyapi.LeaseReply{Restricted: keyapi.StorageIDs{storageID}, Position: restrictedAt})
-		for _, position := range []keyapi.Position{restrictedAt - 1, restrictedAt} {
+		for _, position := range []keyapi.FeedPosition{restrictedAt - 1, restrictedAt} {
 			user := f.cache.hashUserID("halina")
 			info := keyclient.KeyInfo{Key: newUserKey("halina"), StorageID: storageID, Position: position}
 			isAdmitted, err := f.cache.admitKey(user, info, &Handle{cache: f.cache, shard: f.cache.getShard(user)})

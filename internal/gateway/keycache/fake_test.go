@@ -37,7 +37,7 @@ type fixture struct {
 type serviceState struct {
 	// feed[i] has position i+2.
 	feed        []wire.StorageID
-	confirmed   keyapi.Position
+	confirmed   keyapi.FeedPosition
 	lookupCount int
 	isReleased  bool
 	// droppedUsers and dropAllCount record the calls of the PlaintextCache.
@@ -90,7 +90,7 @@ func (f *fixture) updateState(update func(*serviceState)) serviceState {
 
 func (f *fixture) getState() serviceState { return f.updateState(func(*serviceState) {}) }
 
-func (s serviceState) getPosition() keyapi.Position { return keyapi.Position(len(s.feed) + 1) }
+func (s serviceState) getPosition() keyapi.FeedPosition { return keyapi.FeedPosition(len(s.feed) + 1) }
 
 func (f *fixture) eraseUser(userID string) {
 	f.updateState(func(s *serviceState) { s.feed = append(s.feed, getStorageID(userID)) })

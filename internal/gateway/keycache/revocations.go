@@ -19,25 +19,25 @@ type revocationLog struct {
 
 // generation holds the users revoked after start and before the next generation.
 type generation struct {
-	start keyapi.Position
+	start keyapi.FeedPosition
 	users map[wire.StorageID]bool
 	// restrictedAt holds a position at or after each user's last closure or suspension.
-	restrictedAt map[wire.StorageID]keyapi.Position
+	restrictedAt map[wire.StorageID]keyapi.FeedPosition
 }
 
-func newGeneration(start keyapi.Position) generation {
-	return generation{start: start, users: map[wire.StorageID]bool{}, restrictedAt: map[wire.StorageID]keyapi.Position{}}
+func newGeneration(start keyapi.FeedPosition) generation {
+	return generation{start: start, users: map[wire.StorageID]bool{}, restrictedAt: map[wire.StorageID]keyapi.FeedPosition{}}
 }
 
 // reset records that the revocations up to position are unknown.
-func (l *revocationLog) reset(position keyapi.Position) {
+func (l *revocationLog) reset(position keyapi.FeedPosition) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.previous, l.current = generation{start: position}, newGeneration(position)
 }
 
 // addUsers records the part of the feed that ends at position.
-func (l *revocationLog) addUsers(erased, restricted []wire.StorageID, position keyapi.Position) {
+func (l *revocationLog) addUsers(erased, restricted []wire.StorageID, position keyapi.FeedPosition) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, user := range erased {
@@ -53,7 +53,7 @@ func (l *revocationLog) addUsers(erased, restricted []wire.StorageID, position k
 
 // findSince reports whether the log has the erasure of user, and whether a lookup at position
 // is current: the log holds every applied entry after position, and none restricts user.
-func (l *revocationLog) findSince(position keyapi.Position, user wire.StorageID) (revoked, isCurrent bool) {
+func (l *revocationLog) findSince(position keyapi.FeedPosition, user wire.StorageID) (revoked, isCurrent bool) {
 	l.mutex.RLock()
 	defer l.mutex.RUnlock()
 	minPosition := max(l.previous.start, l.previous.restrictedAt[user], l.current.restrictedAt[user])

@@ -19,7 +19,7 @@ type Batch struct {
 	RemovedKeys []string
 	// More, on the first page, reports that the scan has further pages.
 	More     bool
-	Position storageapi.Position
+	Position storageapi.PartitionPosition
 	// RuleGenerations, on the first page, names the lifecycle rules that gave the entries their
 	// times. An index is built again when it changes.
 	RuleGenerations [2]int64
@@ -28,7 +28,7 @@ type Batch struct {
 // Source yields the pages of a scan, with the argument and errors of
 // storageclient.Client.Scan. The pages after the first may come in any order, but
 // none is read before the first. A page need be valid only until the next is requested.
-type Source func(since storageapi.Position) iter.Seq2[Batch, error]
+type Source func(since storageapi.PartitionPosition) iter.Seq2[Batch, error]
 
 // Index is a sorted copy of one view of a user.
 type Index struct {
@@ -46,7 +46,7 @@ type Index struct {
 	// window is nil until a full scan has completed.
 	window *window
 	// position is a point up to which window holds every change.
-	position storageapi.Position
+	position storageapi.PartitionPosition
 	// ruleGenerations are those of the entries of window.
 	ruleGenerations [2]int64
 	// snapshotPass is the scan that left window a consistent snapshot, or zero.
@@ -104,7 +104,7 @@ func (x *Index) refresh(ctx context.Context, source Source, query Query) error {
 func (x *Index) scanOnce(ctx context.Context, source Source, query Query) (isSinglePage bool, err error) {
 	target, since := x.window, x.position
 	if target == nil {
-		target, since = newWindow(x.cache.capacityBytes/2), storageapi.Position{}
+		target, since = newWindow(x.cache.capacityBytes/2), storageapi.PartitionPosition{}
 	}
 	defer target.sortEntries()
 	var first *Batch

@@ -52,7 +52,7 @@ func (s *modelStore) addName(name string) {
 	s.setRecord(name, &Entry{Summary: envelope.Summary{Name: name}})
 }
 
-func (s *modelStore) scanPages(since storageapi.Position) iter.Seq2[Batch, error] {
+func (s *modelStore) scanPages(since storageapi.PartitionPosition) iter.Seq2[Batch, error] {
 	return func(yield func(Batch, error) bool) {
 		for after := ""; ; {
 			if batch, err := s.scanPage(since, &after); !yield(batch, err) || !batch.More {
@@ -63,7 +63,7 @@ func (s *modelStore) scanPages(since storageapi.Position) iter.Seq2[Batch, error
 }
 
 // scanPage returns the page that follows the key after, and advances that.
-func (s *modelStore) scanPage(since storageapi.Position, after *string) (Batch, error) {
+func (s *modelStore) scanPage(since storageapi.PartitionPosition, after *string) (Batch, error) {
 	if s.beforeScan != nil {
 		if err := s.beforeScan(); err != nil {
 			return Batch{}, err
@@ -74,7 +74,7 @@ func (s *modelStore) scanPage(since storageapi.Position, after *string) (Batch, 
 	if since.Index != 0 && since.Index < s.horizon {
 		return Batch{}, wire.ErrStale
 	}
-	batch := Batch{Position: storageapi.Position{Index: s.index}}
+	batch := Batch{Position: storageapi.PartitionPosition{Index: s.index}}
 	keys := slices.DeleteFunc(slices.Sorted(maps.Keys(s.changedAt)), func(key string) bool {
 		return key <= *after || s.changedAt[key] <= since.Index || since.Index == 0 && s.entries[key] == nil
 	})

@@ -134,7 +134,7 @@ func (t *Table) HasAccessKeyVersion(view *state.View, version uint64) bool {
 
 // getFeedOffset returns the number of revocations up to position, or false if
 // position is not one of this incarnation.
-func getFeedOffset(view *state.View, position keyapi.Position) (uint64, bool) {
+func getFeedOffset(view *state.View, position keyapi.FeedPosition) (uint64, bool) {
 	if uint64(position) < view.GetFeedPosition(0) || uint64(position) > view.GetFeedPosition(view.RevocationCount) {
 		return 0, false
 	}
@@ -145,13 +145,13 @@ func getFeedOffset(view *state.View, position keyapi.Position) (uint64, bool) {
 func readFeedPage(current *state.State, view *state.View, offset uint64) (page keyapi.LeaseReply, err error) {
 	entryCount := min(view.RevocationCount-offset, maxFeedPageCount)
 	page.Revoked, page.Restricted, err = current.ListRevocations(offset, int(entryCount))
-	page.Position = keyapi.Position(view.GetFeedPosition(offset + uint64(len(page.Revoked)+len(page.Restricted))))
+	page.Position = keyapi.FeedPosition(view.GetFeedPosition(offset + uint64(len(page.Revoked)+len(page.Restricted))))
 	return page, err
 }
 
 // ReadFeed returns the next erased users of view after a position, and none only at the
 // end of the feed. A position of another incarnation restarts the feed.
-func ReadFeed(current *state.State, view *state.View, after keyapi.Position) (keyapi.ErasedPage, error) {
+func ReadFeed(current *state.State, view *state.View, after keyapi.FeedPosition) (keyapi.ErasedPage, error) {
 	for {
 		offset, _ := getFeedOffset(view, after)
 		page, err := readFeedPage(current, view, offset)
@@ -169,7 +169,7 @@ func HasUpdate(view *state.View, request keyapi.LeaseRequest) bool {
 
 // BuildReply answers a request that RenewLease has accepted, except for the access keys.
 func BuildReply(current *state.State, view *state.View, request keyapi.LeaseRequest) (reply keyapi.LeaseReply, err error) {
-	end := keyapi.Position(view.GetFeedPosition(view.RevocationCount))
+	end := keyapi.FeedPosition(view.GetFeedPosition(view.RevocationCount))
 	reply = keyapi.LeaseReply{Reset: true, Position: end, AccessKeyVersion: view.AccessKeyVersion}
 	if offset, isValid := getFeedOffset(view, request.Confirmed); isValid && view.RevocationCount-offset <= maxFeedLagCount {
 		page, err := readFeedPage(current, view, offset)

@@ -25,7 +25,7 @@ func TestLeaseHoldsRevocationsBackUntilItIsConfirmedOrDropped(t *testing.T) {
 	clock, view := &timingtest.Clock{Now: time.Hour}, newLeasedView(5)
 	table := NewTable(clock)
 	renewLease := func(revocationCount uint64) error {
-		return table.RenewLease(view, state.LeaseHolder{}, keyapi.LeaseRequest{Confirmed: keyapi.Position(view.GetFeedPosition(revocationCount))})
+		return table.RenewLease(view, state.LeaseHolder{}, keyapi.LeaseRequest{Confirmed: keyapi.FeedPosition(view.GetFeedPosition(revocationCount))})
 	}
 	requireLeases := func(situation string, expectedPosition uint64, expectedExpiredCount int) {
 		t.Helper()
@@ -54,7 +54,7 @@ func TestLeaseIsGrantedOnlyWithTheEndOfTheFeed(t *testing.T) {
 	}
 	testutil.RequireNoError(t, testutil.RequireValue(current.Apply(1, state.Encode(command))).Rejection)
 	view := newLeasedView(current.View().RevocationCount)
-	first := testutil.RequireValue(BuildReply(current, view, keyapi.LeaseRequest{Confirmed: keyapi.Position(view.GetFeedPosition(0))}))
+	first := testutil.RequireValue(BuildReply(current, view, keyapi.LeaseRequest{Confirmed: keyapi.FeedPosition(view.GetFeedPosition(0))}))
 	second := testutil.RequireValue(BuildReply(current, view, keyapi.LeaseRequest{Confirmed: first.Position}))
 	if first.Granted || !second.Granted || len(first.Revoked)+len(second.Revoked) != len(command.Targets) {
 		t.Fatalf("granted = %t and %t with %d and %d revocations, expected only the second grant", first.Granted, second.Granted, len(first.Revoked), len(second.Revoked))

@@ -112,7 +112,7 @@ type gateway struct {
 	*host
 	holder    state.LeaseHolder
 	renewals  rpcSlot
-	confirmed keyapi.Position
+	confirmed keyapi.FeedPosition
 	// leaseEnd is in the gateway's monotonic time.
 	leaseEnd time.Duration
 	cache    []cachedKey
@@ -168,7 +168,7 @@ func (g *gateway) lookupKey(u *user) {
 			failSimulation(errBroken, "%s is %s after her erasure was acknowledged", u.id, reply.State)
 		}
 		key := cachedKey{subject: reply.subject, storageID: reply.StorageID}
-		isOvertaken := keyapi.Position(reply.view.GetFeedPosition(reply.view.RevocationCount)) < g.confirmed
+		isOvertaken := keyapi.FeedPosition(reply.view.GetFeedPosition(reply.view.RevocationCount)) < g.confirmed
 		if reply.State == keyapi.UserExists && !isOvertaken && !slices.Contains(g.cache, key) {
 			g.cache = append(g.cache, key)
 		}

@@ -93,7 +93,7 @@ func TestScanForChangesOfLargeUserStopsReadingTheIndex(t *testing.T) {
 	for number := range 2 * maxSkippedEntries {
 		f.put(user, newKey(number), []byte("old"))
 	}
-	scan := storageapi.Scan{User: user, Limit: 10, Since: storageapi.Position{Index: f.partition.GetAppliedIndex()}}
+	scan := storageapi.Scan{User: user, Limit: 10, Since: storageapi.PartitionPosition{Index: f.partition.GetAppliedIndex()}}
 	f.expectScan(scan, nil)
 	f.put(user, newKey(5), []byte("new"))
 	f.expectScan(scan, map[string]modelRecord{string(newKey(5)): {index: math.MaxUint64, payload: []byte("new")}})

@@ -133,7 +133,7 @@ func TestRebaseInvalidatesOldPositionsAndSessions(t *testing.T) {
 	testutil.RequireNoError(t, f.partition.Rebase(placement.Descriptor{Range: lowerRange, Generation: 2}, 0, 5000, Origin{Term: 9}))
 	f.reopenEngine()
 	f.expectRecords(f.partition, crashUser, 0)
-	_, err := f.partition.Scan(&storageapi.Scan{User: crashUser, Limit: 1, Since: storageapi.Position{Index: 4999}}, 1)
+	_, err := f.partition.Scan(&storageapi.Scan{User: crashUser, Limit: 1, Since: storageapi.PartitionPosition{Index: 4999}}, 1)
 	expectErrorClass(t, err, wire.ErrStale)
 	if state := f.partition.state; len(state.Sessions) > 0 || state.EvictionIndex != 5000 || state.Origin.Term != 9 || state.Range != lowerRange {
 		t.Errorf("state = %+v", state)

@@ -53,7 +53,7 @@ func TestPurgedTombstonesInvalidateOlderPositions(t *testing.T) {
 	if entryCount := f.countEntries(); entryCount != minRetainedTombstones/2+1 {
 		t.Errorf("%d tombstones remain, expected the newer half", entryCount)
 	}
-	scan := storageapi.Scan{User: user, Limit: 10, Since: storageapi.Position{Index: 10}}
+	scan := storageapi.Scan{User: user, Limit: 10, Since: storageapi.PartitionPosition{Index: 10}}
 	_, err := f.partition.Scan(&scan, math.MaxInt)
 	expectErrorClass(t, err, wire.ErrStale)
 	scan.Since.Index = minRetainedTombstones

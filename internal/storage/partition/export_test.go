@@ -161,7 +161,7 @@ func TestRebuiltReplicaReportsDeletionsFromBeforeItsSnapshot(t *testing.T) {
 	c.commit(newDelete(user, newKey(1)))
 	c.changeVoters(c.startNewNode(), c.startNewNode(), c.startNewNode())
 
-	changes, _ := c.scanAll(storageapi.Scan{User: user, Since: storageapi.Position{Index: header.Index}})
+	changes, _ := c.scanAll(storageapi.Scan{User: user, Since: storageapi.PartitionPosition{Index: header.Index}})
 	if len(changes) != 1 || !changes[0].Deleted {
 		t.Errorf("changes = %+v, expected the deletion", changes)
 	}

@@ -111,7 +111,7 @@ func (t restoreTarget) IsChangedSinceFill(user wire.StorageID, objectID []byte) 
 		revision, err := t.partition.GetConfigRevision(user)
 		return storageapi.GetEntryIndex(revision) > filledIndex, err
 	}
-	scan := storageapi.Scan{User: user, Prefix: objectID, Since: storageapi.Position{Index: filledIndex}, Limit: storageapi.MaxScanRecords}
+	scan := storageapi.Scan{User: user, Prefix: objectID, Since: storageapi.PartitionPosition{Index: filledIndex}, Limit: storageapi.MaxScanRecords}
 	for {
 		page, err := t.partition.Scan(&scan, maxReplyBytes)
 		for _, item := range page.Items {

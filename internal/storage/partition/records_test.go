@@ -98,7 +98,7 @@ func TestFenceRefusesEveryOperation(t *testing.T) {
 	c.waitForVolumeChunks(0)
 }
 
-func (c *testCluster) scanAll(scan storageapi.Scan) (records []storageapi.Record, first storageapi.Position) {
+func (c *testCluster) scanAll(scan storageapi.Scan) (records []storageapi.Record, first storageapi.PartitionPosition) {
 	c.t.Helper()
 	for {
 		page, err := c.client.Scan(c.t.Context(), scan)

@@ -22,7 +22,7 @@ func (c *Client) Commit(ctx context.Context, commit *storageapi.Commit) (storage
 
 func (c *Client) Scan(ctx context.Context, scan storageapi.Scan) (storageapi.ScanResult, error) {
 	result, err := c.ScanUnwrapped(ctx, scan)
-	if scan.Since != (storageapi.Position{}) && !result.More && len(result.Records) > 0 && faultswitch.IsEnabled("lose-listing-changes") {
+	if scan.Since != (storageapi.PartitionPosition{}) && !result.More && len(result.Records) > 0 && faultswitch.IsEnabled("lose-listing-changes") {
 		result.Records = nil
 	}
 	return result, err
