@@ -36,10 +36,10 @@ const (
 // node is a running key node. It has at most one replica at a time.
 type node struct {
 	Config
-	record    *recordFile
-	witnesses witnessTable
-	leader    *transport.LeaderClient
-	exchange  keymem.Exchange
+	record     *recordFile
+	watermarks watermarkTable
+	leader     *transport.LeaderClient
+	exchange   keymem.Exchange
 	// archive is nil if the cluster has no backup repository.
 	archive         *archive.Archive
 	signArchiveFile archive.FileSigner
@@ -81,7 +81,7 @@ func Run(ctx context.Context, config Config, store *seal.Store) error {
 	}
 	var background sync.WaitGroup
 	defer background.Wait()
-	background.Go(func() { n.saveWitnesses(ctx) })
+	background.Go(func() { n.saveWatermarks(ctx) })
 	background.Go(func() { owner.watchStore(ctx) })
 	owner.logic.Run(ctx, owner.runReplica)
 	return nil
@@ -112,7 +112,7 @@ func newNode(config Config) (n *node, err error) {
 	if errors.Is(err, wire.ErrCorrupt) {
 		n.Logger.Warn("the key node starts without its damaged record", "error", err)
 	}
-	n.witnesses.restore(n.record.Get().Witnessed)
+	n.watermarks.restore(n.record.Get().Watermarks)
 	return n, nil
 }
 

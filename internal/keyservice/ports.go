@@ -39,7 +39,7 @@ func callWithTimeout[Reply any](ctx context.Context, timeout time.Duration, call
 }
 
 func (n network) ProbePeers(ctx context.Context) []membership.PeerStatus {
-	return slices.Collect(maps.Values(n.probePeers(ctx, func(wire.NodeID) *membership.Witness { return nil })))
+	return slices.Collect(maps.Values(n.probePeers(ctx, func(wire.NodeID) *membership.Watermark { return nil })))
 }
 
 // termQuery asks Voter whether it follows the caller in Term.

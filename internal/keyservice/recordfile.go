@@ -83,7 +83,7 @@ func (f *recordFile) Update(edit func(*membership.NodeRecord)) error {
 	f.writeMutex.Lock()
 	defer f.writeMutex.Unlock()
 	stored := storedRecord{Version: recordFormatVersion, Cluster: f.cluster, Name: f.name, Record: *f.Get()}
-	stored.Record.Witnessed = maps.Clone(stored.Record.Witnessed)
+	stored.Record.Watermarks = maps.Clone(stored.Record.Watermarks)
 	edit(&stored.Record)
 	content, err := json.Marshal(stored)
 	if err != nil {

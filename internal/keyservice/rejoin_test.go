@@ -92,8 +92,8 @@ func (c *testCluster) rollBackAcross(node *testNode, change func()) {
 	c.startNodes(node)
 	c.waitUntilHealthy(c.nodes...)
 	change()
-	testutil.WaitUntil(c.t, testTimeout, "a peer has witnessed the second boot", func() bool {
-		return c.readRecord(c.nodes[1]).Witnessed[wire.NewNodeID(node.name)].Position.BootCount > 1
+	testutil.WaitUntil(c.t, testTimeout, "a peer has recorded the second boot", func() bool {
+		return c.readRecord(c.nodes[1]).Watermarks[wire.NewNodeID(node.name)].Position.BootCount > 1
 	})
 	c.stopNodes(node)
 	copyDirectory(c.t, saved, node.dataDirectory)

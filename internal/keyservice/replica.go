@@ -61,7 +61,7 @@ func (o *storeOwner) runReplica(ctx context.Context) error {
 	}
 	defer host.Close()
 	detector := &rollbackDetector{node: n, host: host, compared: map[wire.NodeID]bool{}}
-	if err := detector.waitForWitnesses(ctx); err != nil {
+	if err := detector.waitForPeerAgreement(ctx); err != nil {
 		return err
 	}
 	stopController, err := r.startGroups(host, directory)

@@ -39,9 +39,9 @@ type Bootstrap struct {
 type PeerStatus struct {
 	Offer     *Offer     `json:"offer,omitempty"`
 	Bootstrap *Bootstrap `json:"founding,omitempty"`
-	// Witnessed is the last position that the probing node reported.
-	Witnessed Witness `json:"witnessed"`
-	HasLeader bool    `json:"has_leader"`
+	// Watermark is the last position that the probing node reported.
+	Watermark Watermark `json:"witnessed"`
+	HasLeader bool      `json:"has_leader"`
 }
 
 // NewOffer returns what a node with no replica offers to its peers. It is nil for

@@ -11,14 +11,14 @@ import (
 	"github.com/harbornote/shredstore/receipt"
 )
 
-// Witness is how far a key node's log has durably advanced. Its peers record it.
-type Witness struct {
+// Watermark is how far a key node's log has durably advanced. Its peers record it.
+type Watermark struct {
 	Generation uint32       `json:"generation"`
 	Position   wal.Position `json:"position"`
 }
 
 // IsBehind reports whether w lacks something that recorded had.
-func (w Witness) IsBehind(recorded Witness) bool {
+func (w Watermark) IsBehind(recorded Watermark) bool {
 	if w.Generation != recorded.Generation {
 		return w.Generation < recorded.Generation
 	}
@@ -42,8 +42,8 @@ type NodeRecord struct {
 	// CheckpointSize is at least the checkpoint size of every key in the seal
 	// store, unless this record went back in time.
 	CheckpointSize uint64 `json:"checkpoint_size"`
-	// Witnessed holds the last positions that peers reported.
-	Witnessed map[wire.NodeID]Witness `json:"witnessed,omitempty"`
+	// Watermarks holds the last positions that peers reported.
+	Watermarks map[wire.NodeID]Watermark `json:"witnessed,omitempty"`
 	// Defect, once set, says why Replica must never run again.
 	Defect string `json:"defect,omitempty"`
 	// CopiedWriteCount is the seal store's write count when it was last copied to another
@@ -93,7 +93,7 @@ func (r *NodeRecord) Admit(decision JoinDecision, directory string, store *seal.
 		SigningKey:       erasure.GetSigningKey(store),
 		Peers:            decision.Peers,
 		CheckpointSize:   getCheckpointSize(store),
-		Witnessed:        r.Witnessed,
+		Watermarks:       r.Watermarks,
 		CopiedWriteCount: r.CopiedWriteCount,
 	}
 }

@@ -145,7 +145,7 @@ func (n *node) loseDataDisk() {
 }
 
 // rollBackDataDisk restores an old copy if the seal store shows it to be old.
-// Other rollbacks are for witnesses and package multiraft to detect.
+// Other rollbacks are for watermarks and package multiraft to detect.
 func (n *node) rollBackDataDisk() {
 	if n.oldDisk.record.Replica != 0 && n.oldDisk.record.CheckReplica(requireValue(seal.Open(n.device.Clone()))) != nil {
 		n.traceEvent("%s is rolled back", n.name)

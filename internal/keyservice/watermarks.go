@@ -15,24 +15,24 @@ import (
 )
 
 const (
-	probeTimeout        = time.Second
-	probeInterval       = 500 * time.Millisecond
-	witnessSaveInterval = time.Second
+	probeTimeout          = time.Second
+	probeInterval         = 500 * time.Millisecond
+	watermarkSaveInterval = time.Second
 )
 
-// witnessTable holds the furthest position that each peer has reported.
-type witnessTable struct {
+// watermarkTable holds the furthest position that each peer has reported.
+type watermarkTable struct {
 	mutex     sync.Mutex
-	positions map[wire.NodeID]membership.Witness
+	positions map[wire.NodeID]membership.Watermark
 }
 
-func (t *witnessTable) restore(saved map[wire.NodeID]membership.Witness) {
-	t.positions = map[wire.NodeID]membership.Witness{}
+func (t *watermarkTable) restore(saved map[wire.NodeID]membership.Watermark) {
+	t.positions = map[wire.NodeID]membership.Watermark{}
 	maps.Copy(t.positions, saved)
 }
 
 // recordPosition returns the position of peer after noting reported, if not nil.
-func (t *witnessTable) recordPosition(peer wire.NodeID, reported *membership.Witness) membership.Witness {
+func (t *watermarkTable) recordPosition(peer wire.NodeID, reported *membership.Watermark) membership.Watermark {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if reported != nil && !reported.IsBehind(t.positions[peer]) {
@@ -41,24 +41,24 @@ func (t *witnessTable) recordPosition(peer wire.NodeID, reported *membership.Wit
 	return t.positions[peer]
 }
 
-func (t *witnessTable) clonePositions() map[wire.NodeID]membership.Witness {
+func (t *watermarkTable) clonePositions() map[wire.NodeID]membership.Watermark {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return maps.Clone(t.positions)
 }
 
-func (n *node) saveWitnesses(ctx context.Context) {
+func (n *node) saveWatermarks(ctx context.Context) {
 	for isRunning := true; isRunning; {
-		isRunning = waitForEvent(ctx, witnessSaveInterval, nil)
-		if positions := n.witnesses.clonePositions(); !maps.Equal(positions, n.record.Get().Witnessed) {
-			err := n.record.Update(func(record *membership.NodeRecord) { record.Witnessed = positions })
-			n.reportProblem(ctx, "save witnessed positions", err)
+		isRunning = waitForEvent(ctx, watermarkSaveInterval, nil)
+		if positions := n.watermarks.clonePositions(); !maps.Equal(positions, n.record.Get().Watermarks) {
+			err := n.record.Update(func(record *membership.NodeRecord) { record.Watermarks = positions })
+			n.reportProblem(ctx, "save watermarks", err)
 		}
 	}
 }
 
 // answerProbe works whether or not the node has a replica.
-func (o *storeOwner) answerProbe(_ context.Context, peer transport.Peer, reported *membership.Witness) (membership.PeerStatus, error) {
+func (o *storeOwner) answerProbe(_ context.Context, peer transport.Peer, reported *membership.Watermark) (membership.PeerStatus, error) {
 	if peer.Role == wire.RoleCandidate {
 		reported = nil // A token must not make the member of that name look rolled back.
 	}
@@ -67,15 +67,15 @@ func (o *storeOwner) answerProbe(_ context.Context, peer transport.Peer, reporte
 		running = r.logic
 	}
 	status := o.logic.DescribeSelf(running)
-	if status.Witnessed = o.witnesses.recordPosition(peer.ID, reported); reported != nil {
+	if status.Watermark = o.watermarks.recordPosition(peer.ID, reported); reported != nil {
 		status.Bootstrap = nil // The peer runs a replica already.
 	}
 	return status, nil
 }
 
 // probePeers returns the answers of the reachable key nodes. It sends each the
-// position that getWitness returns for it.
-func (n *node) probePeers(ctx context.Context, getWitness func(wire.NodeID) *membership.Witness) map[wire.NodeID]membership.PeerStatus {
+// position that getWatermark returns for it.
+func (n *node) probePeers(ctx context.Context, getWatermark func(wire.NodeID) *membership.Watermark) map[wire.NodeID]membership.PeerStatus {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	var mutex sync.Mutex
@@ -85,9 +85,9 @@ func (n *node) probePeers(ctx context.Context, getWitness func(wire.NodeID) *mem
 		if peer.ID == n.Endpoint.ID() {
 			continue
 		}
-		witness := getWitness(peer.ID)
+		watermark := getWatermark(peer.ID)
 		calls.Go(func() {
-			status, err := transport.CallJSON[membership.PeerStatus](ctx, n.Endpoint.To(peer.ID), transport.LaneControl, methodProbe, witness)
+			status, err := transport.CallJSON[membership.PeerStatus](ctx, n.Endpoint.To(peer.ID), transport.LaneControl, methodProbe, watermark)
 			mutex.Lock()
 			defer mutex.Unlock()
 			if err == nil {
@@ -111,17 +111,17 @@ type rollbackDetector struct {
 
 func (d *rollbackDetector) exchangePositions(ctx context.Context) error {
 	generation := d.node.record.Get().Replica.Generation()
-	opened := membership.Witness{Generation: generation, Position: d.host.GetPositionAtOpen()}
-	statuses := d.node.probePeers(ctx, func(peer wire.NodeID) *membership.Witness {
+	opened := membership.Watermark{Generation: generation, Position: d.host.GetPositionAtOpen()}
+	statuses := d.node.probePeers(ctx, func(peer wire.NodeID) *membership.Watermark {
 		if !d.compared[peer] {
 			return nil
 		}
-		return &membership.Witness{Generation: generation, Position: d.host.GetPosition()}
+		return &membership.Watermark{Generation: generation, Position: d.host.GetPosition()}
 	})
 	for peer, status := range statuses {
-		if !d.compared[peer] && opened.IsBehind(status.Witnessed) {
-			return fmt.Errorf("the data directory is an old copy at %+v, and node %s witnessed %+v: %w",
-				opened, peer, status.Witnessed, multiraft.ErrRolledBack)
+		if !d.compared[peer] && opened.IsBehind(status.Watermark) {
+			return fmt.Errorf("the data directory is an old copy at %+v, and node %s recorded %+v: %w",
+				opened, peer, status.Watermark, multiraft.ErrRolledBack)
 		}
 		d.compared[peer] = true
 		d.hasSeenLeader = d.hasSeenLeader || status.HasLeader
@@ -129,16 +129,16 @@ func (d *rollbackDetector) exchangePositions(ctx context.Context) error {
 	return nil
 }
 
-// waitForWitnesses returns nil once the peers that agree make a majority with this
+// waitForPeerAgreement returns nil once the peers that agree make a majority with this
 // node. A leader also suffices, because the recorded peers may be outdated.
-func (d *rollbackDetector) waitForWitnesses(ctx context.Context) error {
+func (d *rollbackDetector) waitForPeerAgreement(ctx context.Context) error {
 	for startedAt := time.Now(); ; {
 		expectedCount := (len(d.node.record.Get().Peers) - 1) / 2
 		if err := d.exchangePositions(ctx); err != nil || d.hasSeenLeader || len(d.compared) >= expectedCount {
 			return err
 		}
 		if time.Since(startedAt) > probeTimeout {
-			d.node.reportProblem(ctx, "compare with witnesses",
+			d.node.reportProblem(ctx, "compare with watermarks",
 				fmt.Errorf("%d other key nodes are reachable, expected %d", len(d.compared), expectedCount))
 		}
 		if !waitForEvent(ctx, retryDelay, nil) {
