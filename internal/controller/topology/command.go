@@ -10,7 +10,7 @@ import (
 // Command is one change of a State. Watermarks are applied first, and then the
 // one other field that is set. A command that fails changes nothing else.
 type Command struct {
-	Watermarks   []Watermark                  `json:"watermarks,omitempty"`
+	Watermarks   []Watermark                  `json:"witnesses,omitempty"`
 	Initialize   *Initialization              `json:"initialize,omitempty"`
 	RaiseVersion wire.ClusterVersion          `json:"raise_version,omitempty"`
 	Admit        *placement.Node              `json:"admit,omitempty"`

@@ -14,7 +14,7 @@ const maxChangesPerCommand = 1024
 
 // Command is one change of a State. Its fields are applied in order.
 type Command struct {
-	Watermarks WatermarkList `json:"watermarks,omitempty"`
+	Watermarks WatermarkList `json:"witnesses,omitempty"`
 	Register   *Registration `json:"register,omitempty"`
 	// Changes replace records. Each is dropped unless its Revision is still the current one,
 	// or is zero for a volume that does not exist.
