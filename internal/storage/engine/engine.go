@@ -169,7 +169,7 @@ func Open(config Config) (*Engine, error) {
 	return e, nil
 }
 
-// Close writes a flush and releases the files. No other call may be running.
+// Close flushes the buffers and releases the files. No other call may be running.
 func (e *Engine) Close() error {
 	e.stopFlushes()
 	e.background.Wait()

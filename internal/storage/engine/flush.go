@@ -101,7 +101,7 @@ func (e *Engine) Flush() error {
 	}
 	e.lastFlushAt.Store(new(time.Now()))
 	if err := e.ingestTable(func(table *sstable.Writer) error { return writeFrozen(table, frozen) }); err != nil {
-		e.flushErr = fmt.Errorf("write index flush: %w", err)
+		e.flushErr = fmt.Errorf("flush index: %w", err)
 		e.config.OnFailure(e.flushErr)
 		return e.flushErr
 	}

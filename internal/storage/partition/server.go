@@ -191,7 +191,7 @@ func (s *Server) Close() error {
 	return errors.Join(hostErr, s.engine.Close())
 }
 
-// Host returns the Raft host, for watermarks, membership and leadership.
+// Host returns the Raft host, for its log position, membership and leadership.
 func (s *Server) Host() *multiraft.Host { return s.host }
 
 // Failed is closed when the host or the engine has failed. The server must then
