@@ -18,10 +18,14 @@ const (
 	pacedEpochInterval   = 20 * time.Millisecond
 	minPacedRemovalCount = 64
 
-	// A round trip is delayed if it exceeds twice the minimum of the last
-	// baselineSampleCount by delayMargin.
+	// A round trip is delayed if it exceeds twice the baseline by delayMargin. The baseline is
+	// the minimum of the last baselineSampleCount, or the ambient round trip if that is longer.
 	baselineSampleCount = 100
 	delayMargin         = 10 * time.Millisecond
+	// The ambient round trip is the moving average of about ambientSampleCount round trips at or
+	// below the minimum rate, which pacing cannot shorten. Each counts as maxAmbientRoundTrip at most.
+	ambientSampleCount  = 16
+	maxAmbientRoundTrip = 40 * time.Millisecond
 	// congestionSampleCount consecutive delayed round trips indicate a queue, not jitter.
 	congestionSampleCount = 3
 	// rateSampleCount samples span the measurement of the actual removal rate.
@@ -55,6 +59,7 @@ type RemovalPacer struct {
 	mutex sync.Mutex
 	// samples is ordered oldest first.
 	samples            []roundTripSample
+	ambientRoundTrip   time.Duration
 	delayedSampleCount int
 	lastDelayedAt      time.Duration
 	removalsPerSecond  float64
@@ -79,7 +84,10 @@ func (p *RemovalPacer) RecordRoundTrip(roundTrip time.Duration) {
 	for _, sample := range p.samples {
 		baseline = min(baseline, sample.roundTrip)
 	}
-	if roundTrip <= 2*baseline+delayMargin {
+	if p.measureRate(now) <= minRemovalRate*rateHeadroomFactor {
+		p.ambientRoundTrip += (min(roundTrip, maxAmbientRoundTrip) - p.ambientRoundTrip) / ambientSampleCount
+	}
+	if roundTrip <= 2*max(baseline, p.ambientRoundTrip)+delayMargin {
 		p.delayedSampleCount = 0
 		p.increaseRate(now)
 	} else {
@@ -107,11 +115,18 @@ func (p *RemovalPacer) increaseRate(now time.Duration) {
 	p.removalsPerSecond = min(p.removalsPerSecond*math.Pow(growthFactor, p.getSampleAge(now).Seconds()), maxRemovalRate)
 }
 
+// measureRate returns the recent removals per second.
+func (p *RemovalPacer) measureRate(now time.Duration) float64 {
+	if len(p.samples) == 0 {
+		return 0
+	}
+	first := p.samples[max(len(p.samples)-rateSampleCount, 0)]
+	return float64(p.removalCount-first.removalCount) / max(now-first.recordedAt, pacedEpochInterval).Seconds()
+}
+
 // decreaseRate ignores congestion at an actual rate that pacing could not lower.
 func (p *RemovalPacer) decreaseRate(now time.Duration) {
-	first := p.samples[max(len(p.samples)-rateSampleCount, 0)]
-	actualRate := float64(p.removalCount-first.removalCount) / max(now-first.recordedAt, pacedEpochInterval).Seconds()
-	if actualRate > minRemovalRate {
+	if actualRate := p.measureRate(now); actualRate > minRemovalRate {
 		p.removalsPerSecond = max(min(p.removalsPerSecond, actualRate*rateHeadroomFactor)*rateDecreaseFactor, minRemovalRate)
 	}
 }

@@ -85,3 +85,17 @@ func TestPacerKeepsTheMinimumRateAndEndsWithoutLookups(t *testing.T) {
 		t.Fatalf("epoch delay = %s after sampleTimeout, expected at most 1ms", nextEpochAt-clock.Now)
 	}
 }
+
+// On a leader whose processors are shared, most round trips are several times the minimum.
+func TestPacerIgnoresDelaysThatTheMinimumRateDoesNotRemove(t *testing.T) {
+	for _, meanDelay := range []time.Duration{15 * time.Millisecond, 25 * time.Millisecond} {
+		random := rand.New(rand.NewPCG(1, 1))
+		clock, model := &timingtest.Clock{}, uplinkModel{capacity: 100_000, requestRate: 3600}
+		model.getPathDelay = func(time.Duration) time.Duration {
+			return 2*time.Millisecond + time.Duration(random.Int64N(int64(2*meanDelay)))
+		}
+		if rate, _ := model.simulateWave(clock, NewRemovalPacer(clock)); rate < 3550 {
+			t.Errorf("mean delay %s: rate = %d, expected at least 3550", meanDelay, rate)
+		}
+	}
+}
