@@ -21,6 +21,9 @@ A lookup uses the chains only if its user has more than 128 buffered changes, so
 
 Both times are single runs of `backup restore --user ID --overwrite` on a shared 32-core machine, whose load average was 111 in the first and 47 in the second. The profile is the better evidence.
 
-## What remains
+## Lists of users
 
-A restore of 10,000 listed users took 28 to 38 s before this change, which does not concern it. It runs two tasks for each user: the first reads the range's index again, and the second opens a view of the partition.
+A restore of 10,000 listed users with 10 notes each took 28 s for another reason. The repair of lost chunks ran one task for each user, and each task opened a view of the partition, which
+flushes the node's index. Listed users now share their partition's repair tasks, and the restore took 16 s (single runs on different clusters, at load averages of 111 and 217).
+
+The import still runs one task for each user, which reads the range's index again: over 1.3 GiB for 110 MB of notes. The limit of 10,000 users bounds that cost.

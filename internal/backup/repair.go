@@ -38,12 +38,14 @@ func (r *jobRun) repairBlobs(ctx context.Context, manifest *Manifest, ranges []w
 	if version := r.Cluster.GetClusterVersion(); version < wire.ClusterVersion3 {
 		return r.checkSkippedRepair(version, ranges)
 	}
+	listedUsers := slices.Compact(slices.SortedFunc(slices.Values(r.job.Users), wire.StorageID.Compare))
 	return r.runPartitionPhase(ctx, partitionPhase{name: phaseRepair, ranges: ranges, completeTask: func(task *Task, _ *TaskResult) error {
 		task.Kind, task.DryRun = TaskRepair, r.job.Request.DryRun
 		// A backup of format 1 has no catalog, so its tasks only count.
 		if entries := layers.ClipEntries(manifest.Entries, task.Range); len(entries) > 0 {
 			task.Entries, task.Range = entries[:1], entries[0].Range
 		}
+		task.RepairedUsers = slices.DeleteFunc(slices.Clone(listedUsers), func(user wire.StorageID) bool { return !task.Range.Contains(user) })
 		return nil
 	}})
 }
@@ -68,12 +70,14 @@ func (r *jobRun) checkSkippedRepair(version wire.ClusterVersion, ranges []wire.R
 
 // selectRepairedRanges returns the users whose blobs to repair after the import of imported.
 // It omits the partitions in lost, whose blobs that import has just verified or written.
+// Listed users share the tasks of their partition, because each task flushes its node's index.
 func (r *jobRun) selectRepairedRanges(imported []wire.Range, lost []wire.PartitionID) (ranges []wire.Range) {
-	if !r.job.Request.All {
+	isList := len(r.job.Users) > 0
+	if !r.job.Request.All && !isList {
 		return imported
 	}
 	for _, partition := range r.Cluster.ListOverlapping(wire.Range{}) {
-		if !slices.Contains(lost, partition.ID) {
+		if !slices.Contains(lost, partition.ID) && (!isList || overlapsAny(imported, partition.Range)) {
 			ranges = append(ranges, partition.Range)
 		}
 	}
@@ -142,7 +146,7 @@ func (p *repairPass) repairView(ctx context.Context, view export.View) error {
 	deadline := time.Now().Add(p.task.TimeLimit)
 	var batch []*export.Item
 	var previous *export.Item
-	err := view.VisitBlobRecords(*users, func(item *export.Item) error {
+	err := p.visitRecords(view, func(item *export.Item) error {
 		if previous != nil && item.User != previous.User && time.Now().After(deadline) {
 			users.End = item.User
 			return errRepairTimeLimit
@@ -158,6 +162,22 @@ func (p *repairPass) repairView(ctx context.Context, view export.View) error {
 		return err
 	}
 	return p.repairBatch(ctx, batch)
+}
+
+// visitRecords passes visit the records with blobs of the task's users, in order.
+func (p *repairPass) visitRecords(view export.View, visit func(*export.Item) error) error {
+	if p.task.RepairedUsers == nil {
+		return view.VisitBlobRecords(p.task.Range, visit)
+	}
+	for _, user := range p.task.RepairedUsers {
+		if !p.task.Range.Contains(user) {
+			continue
+		}
+		if err := view.VisitBlobRecords(layers.GetUserRange(user, user), visit); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // findUnreadable waits briefly for volumes that do not answer. Replacing their chunks afterwards

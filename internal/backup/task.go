@@ -72,6 +72,8 @@ type Task struct {
 	DryRun    bool           `json:"dry_run,omitempty"`
 	// ObjectIDs is as in Selection.
 	ObjectIDs []byte `json:"object_ids,omitempty"`
+	// RepairedUsers, unless nil, limits a repair to those users. They are sorted.
+	RepairedUsers []wire.StorageID `json:"repaired_users,omitzero"`
 	// IsLost makes a dry run assume an empty partition.
 	IsLost bool `json:"lost,omitempty"`
 	// BackupID is the backup of a fill.

@@ -2,6 +2,9 @@ package backup
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/harbornote/shredstore/test/harness"
@@ -25,4 +28,20 @@ func TestRestoreEndsTheCountOfLostVolumes(t *testing.T) {
 	waitForLoss(true)
 	d.RunCLI("backup", "restore", backup.ID, "--all", "--lost-only", "--yes")
 	waitForLoss(false)
+}
+
+func TestRestoreOfAListRepairsOnlyItsUsers(t *testing.T) {
+	t.Parallel()
+	d := newDataset(t, startWithBlobDisks(t, ""), 30)
+	d.putPhotos(d.userIDs)
+	backup := d.createBackup()
+	d.wipeBlobDisks()
+	listPath := filepath.Join(t.TempDir(), "users.txt")
+	for _, userIDs := range [][]string{d.userIDs[:12], d.userIDs[12:]} {
+		harness.RequireNoError(t, os.WriteFile(listPath, []byte(strings.Join(userIDs, "\n")+"\n"), 0o600))
+		if result := d.runJob("restore", backup.ID, "--file", listPath, "--yes").Result; result.RepairedVersions != uint64(len(userIDs)) {
+			t.Fatalf("result = %+v, expected %d repaired versions", result, len(userIDs))
+		}
+	}
+	d.checkObjects()
 }
