@@ -51,7 +51,7 @@ The run's log grew by about 200 entries a second on average.
 The erasure calls did cost 13 of the leader's 33 CPU seconds in one profile, because each epoch woke all of them. Now only the oldest request and the oldest for a single user
 wait for epochs: 2 wake-ups instead of 1,000 in `TestEpochWakesOnlyTheNextRequests`.
 
-`safe-to-stop` counted a restarted key node from its first report. It now waits until that node has caught up and loaded its keys.
+`safe-to-stop` and `status` counted a restarted key node and its share from its first report, even while it restored a snapshot. They now wait until that node has caught up and loaded its keys.
 
 ## Confirmations by replicas in recovery
 

@@ -63,6 +63,7 @@ func (t *term) buildStatus() keyapi.Status {
 		if clockErr != nil && health.Problem == "" {
 			health.Problem = clockErr.Error()
 		}
+		isCatchingUp := health.IsCatchingUp || (health.IsReachable && slices.Contains(lagging, member.Replica))
 		status.Members = append(status.Members, keyapi.MemberStatus{
 			Name:            member.Signer.Name,
 			Node:            member.Node,
@@ -70,9 +71,9 @@ func (t *term) buildStatus() keyapi.Status {
 			SealStoreType:   string(member.Signer.SealStore),
 			Reachable:       health.IsReachable,
 			Voter:           group.IsFullVoter(view, member.Replica),
-			HasShare:        health.HasShare,
+			HasShare:        health.HasShare && !isCatchingUp,
 			ActualStoreType: string(health.ActualStoreType),
-			IsCatchingUp:    health.IsCatchingUp || (health.IsReachable && slices.Contains(lagging, member.Replica)),
+			IsCatchingUp:    isCatchingUp,
 			IsUnconfirmed:   member.IsUnconfirmed,
 			HasWrongClock:   clockErr != nil,
 			Problem:         health.Problem,

@@ -54,7 +54,8 @@ type MemberStatus struct {
 	// Voter is false while the member is a learner.
 	Voter bool `json:"voter"`
 	// HasShare reports whether the member's seal store is confirmed, has just been
-	// read back, and holds the seal key of its share of the current epoch.
+	// read back, and holds the seal key of its share of the current epoch. It is false
+	// while IsCatchingUp, because a member releases only the share of an epoch that it has applied.
 	HasShare bool `json:"has_share"`
 	// IsCatchingUp means that a reachable member trails the leader's log, or is loading its keys after a restart.
 	IsCatchingUp bool `json:"catching_up,omitempty"`
