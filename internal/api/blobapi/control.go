@@ -120,7 +120,7 @@ type HeartbeatReply struct {
 	Orders               []SyncOrder `json:"orders,omitempty"`
 }
 
-// SyncOrder has a replica copy what it lacks from the members and from Strays.
+// SyncOrder has a replica copy what it lacks from the members and from UnassignedDisks.
 type SyncOrder struct {
 	Target
 	// UnassignedDisks are disks that hold a replica although the volume is not assigned to them.

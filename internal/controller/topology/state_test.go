@@ -159,7 +159,7 @@ func TestUpdatesAreScopedDeltas(t *testing.T) {
 		t.Fatalf("%d storage nodes must fetch, expected only the node and its peers", notifiedCount)
 	}
 	if update := c.BuildUpdate(1, wire.RoleGateway, placement.Version{HistoryID: 7, Index: 1 << 40}); !update.IsFull || len(update.Assignments) != 900 {
-		t.Fatalf("a watcher of another epoch got %d assignments, expected all", len(update.Assignments))
+		t.Fatalf("a watcher of another history got %d assignments, expected all", len(update.Assignments))
 	}
 }
 

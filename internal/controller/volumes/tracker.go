@@ -14,7 +14,7 @@ import (
 const downTimeout = 4 * time.Second
 
 // Tracker is one leader's volatile knowledge of disks and replicas. Only ReceiveHeartbeat and
-// GetWitness may run concurrently with other calls.
+// GetWatermark may run concurrently with other calls.
 type Tracker struct {
 	inbox
 	random  *rand.Rand
