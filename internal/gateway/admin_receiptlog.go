@@ -46,7 +46,7 @@ func (b *backend) handleListCheckpoints(ctx context.Context, request *s3api.Admi
 		return 0, nil, err
 	}
 	page, err := b.keyService.ListCheckpoints(ctx, afterSize)
-	return http.StatusOK, adminapi.CheckpointsResponse(page), err
+	return http.StatusOK, page, err
 }
 
 func (b *backend) handleGetPublication(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
@@ -55,7 +55,7 @@ func (b *backend) handleGetPublication(ctx context.Context, request *s3api.Admin
 		return 0, nil, err
 	}
 	publication, err := b.keyService.GetPublication(ctx, oldSize)
-	return http.StatusOK, adminapi.Publication(publication), err
+	return http.StatusOK, publication, err
 }
 
 func (b *backend) handleGetSalts(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {

@@ -73,9 +73,9 @@ func (c leaderCall) getSalts(userIDs []string) ([]*receipt.Hash, error) {
 	})
 }
 
-func (c leaderCall) listCheckpoints(afterSize uint64) (keyapi.CheckpointPage, error) {
+func (c leaderCall) listCheckpoints(afterSize uint64) (adminapi.CheckpointsResponse, error) {
 	checkpoints, err := c.state.ListCheckpoints(min(afterSize, c.state.View().LogSize), keyapi.MaxCheckpointPageCount)
-	return keyapi.CheckpointPage{Checkpoints: checkpoints, SignerChain: c.state.View().SignerChain}, err
+	return adminapi.CheckpointsResponse{Checkpoints: checkpoints, SignerChain: c.state.View().SignerChain}, err
 }
 
 func (c leaderCall) readLog(request keyapi.ReadLogRequest) (keyapi.LogPage, error) {

@@ -4,7 +4,7 @@ import (
 	"crypto/ed25519"
 	"fmt"
 
-	"github.com/harbornote/shredstore/internal/api/keyapi"
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/receipt"
 )
@@ -14,7 +14,7 @@ import (
 const logKeyLabel = "shredstore log signing key v1"
 
 // getPublication returns what a witness that knows the log at oldSize needs.
-func (c leaderCall) getPublication(oldSize uint64) (publication keyapi.Publication, err error) {
+func (c leaderCall) getPublication(oldSize uint64) (publication adminapi.Publication, err error) {
 	if size := c.state.View().SealedSize; oldSize > size {
 		return publication, fmt.Errorf("a witness has seen %d entries, but the signed log has %d: %w", oldSize, size, wire.ErrConflict)
 	} else if size > 0 {

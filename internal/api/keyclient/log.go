@@ -3,6 +3,7 @@ package keyclient
 import (
 	"context"
 
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/replication/transport"
 	"github.com/harbornote/shredstore/receipt"
@@ -20,11 +21,11 @@ func (c *Client) ReadLog(ctx context.Context, start, count uint64) (keyapi.LogPa
 
 // ListCheckpoints returns the next checkpoints that a majority has cosigned and
 // whose size exceeds afterSize.
-func (c *Client) ListCheckpoints(ctx context.Context, afterSize uint64) (keyapi.CheckpointPage, error) {
-	return transport.CallJSON[keyapi.CheckpointPage](ctx, c.leader, transport.LaneBulk, keyapi.MethodListCheckpoints, afterSize)
+func (c *Client) ListCheckpoints(ctx context.Context, afterSize uint64) (adminapi.CheckpointsResponse, error) {
+	return transport.CallJSON[adminapi.CheckpointsResponse](ctx, c.leader, transport.LaneBulk, keyapi.MethodListCheckpoints, afterSize)
 }
 
 // GetPublication returns what a witness that has seen oldSize entries needs.
-func (c *Client) GetPublication(ctx context.Context, oldSize uint64) (keyapi.Publication, error) {
-	return transport.CallJSON[keyapi.Publication](ctx, c.leader, transport.LaneBulk, keyapi.MethodGetPublication, oldSize)
+func (c *Client) GetPublication(ctx context.Context, oldSize uint64) (adminapi.Publication, error) {
+	return transport.CallJSON[adminapi.Publication](ctx, c.leader, transport.LaneBulk, keyapi.MethodGetPublication, oldSize)
 }
