@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/blobapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
 	"github.com/harbornote/shredstore/test/blobtest"
@@ -120,4 +121,31 @@ func TestOpenVolumeWithoutFilesTakesNoChunks(t *testing.T) {
 	chunks = append(chunks, f.writeChunks(20, testChunkBytes)...)
 	f.restartAll(putBack)
 	f.waitUntilReadable(chunks)
+}
+
+func TestOutdatedMapProvesNoLoss(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, blobtest.Options{})
+	chunks := f.writeChunks(1, testChunkBytes)
+	f.waitForCopies(f.Directories(), chunks)
+	moveDisks := func(fromSuffix, toSuffix string) {
+		f.restartAll(func() {
+			for _, directory := range f.Directories() {
+				testutil.RequireNoError(t, os.RemoveAll(directory+toSuffix))
+				testutil.RequireNoError(t, os.Rename(directory+fromSuffix, directory+toSuffix))
+			}
+		})
+		f.WaitUntilRepaired()
+	}
+	moveDisks("", ".unmounted")
+	outdated := f.NewClient(f.network.AddEndpoint("outdated", wire.RoleStorage))
+	ids := []blobapi.ChunkID{chunks[0].ChunkID}
+	if missing, err := outdated.FindMissingChunks(t.Context(), chunks[0].volume, ids); err != nil || len(missing) != 1 {
+		t.Fatalf("missing chunks = %v, %v, expected one", missing, err)
+	}
+	moveDisks(".unmounted", "")
+	f.waitUntilReadable(chunks)
+	if missing, err := outdated.FindMissingChunks(t.Context(), chunks[0].volume, ids); err == nil && len(missing) > 0 {
+		t.Fatalf("missing chunks = %v after their disks returned", missing)
+	}
 }

@@ -52,7 +52,9 @@ func (c *Client) runOnCurrentVolume(ctx context.Context, id blobapi.VolumeID, op
 		if err != nil {
 			return err
 		}
-		if err = operation(volume); !errors.Is(err, wire.ErrStale) {
+		if err = operation(volume); errors.Is(err, errDisksChanged) {
+			continue
+		} else if !errors.Is(err, wire.ErrStale) {
 			return err
 		}
 		isNewer := func(candidate *blobapi.Map) bool { return candidate.GetVolume(id).Generation != volume.Generation }
@@ -82,6 +84,29 @@ func (c *Client) omitGoneDisks(disks []blobapi.DiskID) []blobapi.DiskID {
 	current := c.watcher.GetMap()
 	return slices.DeleteFunc(disks, func(disk blobapi.DiskID) bool { return current.GetDisk(disk).IsGone })
 }
+
+// confirmLoss precedes the answer that a chunk is not in volume. If that relies on disks which usedMap
+// calls gone, or on a lack of members, it fails unless a recent map agrees, because disks can return.
+func (c *Client) confirmLoss(ctx context.Context, usedMap *blobapi.Map, volume blobapi.Volume) error {
+	members := volume.ListMembers()
+	gone := slices.DeleteFunc(slices.Clone(members), func(disk blobapi.DiskID) bool { return !usedMap.GetDisk(disk).IsGone })
+	if len(gone) == 0 && len(members) > 0 {
+		return nil
+	}
+	oldest := time.Now().Add(-refreshInterval)
+	recent, err := c.watcher.WaitForMap(ctx, mapTimeout, func(candidate *blobapi.Map) bool {
+		published := c.watcher.current.Load()
+		return published.Map == candidate && published.fetchedAt.After(oldest)
+	})
+	hasReturned := func(disk blobapi.DiskID) bool { return !recent.GetDisk(disk).IsGone }
+	if err == nil && (recent.GetVolume(volume.ID).Members != volume.Members || slices.ContainsFunc(gone, hasReturned)) {
+		return errDisksChanged
+	}
+	return err
+}
+
+// errDisksChanged makes runOnCurrentVolume repeat its operation at once.
+var errDisksChanged = errors.New("the disks of the volume have changed")
 
 type diskResult struct {
 	disk  blobapi.DiskID

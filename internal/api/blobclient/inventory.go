@@ -46,11 +46,16 @@ func (c *Client) FindMissingChunks(ctx context.Context, id blobapi.VolumeID, chu
 		states := make([]blobapi.ChunkState, len(batch))
 		err := c.runOnCurrentVolume(ctx, id, func(volume blobapi.Volume) error {
 			var failures []error
+			usedMap := c.watcher.GetMap()
 			states, failures = c.collectChunkStates(ctx, volume, batch)
-			if failures != nil && slices.Contains(states, blobapi.ChunkAbsent) {
+			switch {
+			case !slices.Contains(states, blobapi.ChunkAbsent):
+				return nil
+			case failures != nil:
 				return summarizeFailures(volume, failures, wire.ErrStale)
+			default:
+				return c.confirmLoss(ctx, usedMap, volume)
 			}
-			return nil
 		})
 		firstErr = cmp.Or(firstErr, err)
 		for index, state := range states {

@@ -43,7 +43,10 @@ func (c *Client) ReadChunk(ctx context.Context, id blobapi.VolumeID, user wire.S
 	}
 	request := blobapi.ReadRequest{User: user, Chunk: chunk, Offset: uint32(offset), Length: uint32(min(length, blobapi.MaxChunkBytes))}
 	err = c.runOnCurrentVolume(ctx, id, func(volume blobapi.Volume) (err error) {
-		result.Bytes, err = c.readFromAnyReplica(ctx, volume, request)
+		usedMap := c.watcher.GetMap()
+		if result.Bytes, err = c.readFromAnyReplica(ctx, volume, request); errors.Is(err, wire.ErrNotFound) {
+			return cmp.Or(c.confirmLoss(ctx, usedMap, volume), err)
+		}
 		return err
 	})
 	return result, err

@@ -38,7 +38,9 @@ type Watcher struct {
 
 type publishedMap struct {
 	*blobapi.Map
-	// replaced is closed once a newer map is current.
+	// fetchedAt is the start of the last fetch that returned or confirmed the map.
+	fetchedAt time.Time
+	// replaced is closed by the next such fetch.
 	replaced chan struct{}
 }
 
@@ -103,7 +105,7 @@ func (w *Watcher) Run(ctx context.Context) {
 // lacks the volumes that changed most recently.
 func (w *Watcher) fetchUpdates(ctx context.Context) error {
 	previous := w.current.Load()
-	next := previous.Map
+	next, startedAt := previous.Map, time.Now()
 	for hasMore := true; hasMore; {
 		callContext, cancel := context.WithTimeout(ctx, fetchTimeout)
 		update, err := transport.CallJSON[blobapi.Update](callContext, w.controller, transport.LaneControl, blobapi.MethodFetchVolumes, next.Version)
@@ -114,14 +116,15 @@ func (w *Watcher) fetchUpdates(ctx context.Context) error {
 		w.areDisksFull.Store(update.AreDisksFull)
 		if next.Version.Covers(update.Version) {
 			// A deposed leader may answer with an older state, which cannot complete a map.
-			return nil
+			next = previous.Map
+			break
 		}
 		for _, node := range update.Nodes {
 			w.endpoint.SetPeer(transport.PeerInfo{ID: node.ID(), Role: node.Role, Address: node.Address})
 		}
 		next, hasMore = next.ApplyUpdate(&update), update.HasMore
 	}
-	w.current.Store(&publishedMap{Map: next, replaced: make(chan struct{})})
+	w.current.Store(&publishedMap{Map: next, fetchedAt: startedAt, replaced: make(chan struct{})})
 	close(previous.replaced)
 	return nil
 }
