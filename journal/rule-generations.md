@@ -28,7 +28,7 @@ old default's time with a newer change of the bucket.
   Storage now drops only the value and the blobs, and deletes the record after the last older version. Two index entries can then share an address with
   different lengths, so compaction copies the longer one.
 - A storage node that is cut off from the controller must not act on old defaults. It asks for their history after it has read its clock.
-- A restored record cannot be evaluated where it is restored, because storage nodes have no key. Reads evaluate it, and one sweep after the 7 days stores the result.
+- A restored record cannot be evaluated where it is restored, because storage nodes have no key. Reads evaluate it, and one sweep stores the result. That sweep first ran after the 7 days, which was [too late](model-test.md).
 
 ## Limits
 

@@ -24,6 +24,8 @@ const (
 	sweepClaimDuration = time.Minute
 	sweepPageUserCount = 2000
 	sweepConcurrency   = 64
+	// restoreSweepDelay leaves a sweep two days to finish before a restored version can expire.
+	restoreSweepDelay = export.RestoreGracePeriod - 2*24*time.Hour
 )
 
 // sweepLifecycleDefaults reschedules the objects of all users after a change of the default rules
@@ -42,15 +44,15 @@ func (b *backend) sweepLifecycleDefaults(ctx context.Context) {
 	}
 }
 
-// scheduleRestoreSweep makes a sweep due when the objects of a restore that begins now may first
-// expire. Reads do not wait for it, but storage nodes do. Restores within that time share two sweeps.
+// scheduleRestoreSweep makes a sweep due before the objects of a restore that begins now may first expire. Only a
+// stored time stands in a backup and after a change of the rules. Restores within that time share two sweeps.
 func (b *backend) scheduleRestoreSweep(ctx context.Context) error {
 	if !b.storage.StoresRuleGenerations() {
 		return nil
 	}
 	state, err := b.callDefaultsSwap(ctx, placement.BucketDefaultsSwap{})
 	for isSwapped := false; err == nil && !isSwapped; {
-		state.LastRestoreSweepAt = time.Now().Add(export.RestoreGracePeriod).Unix()
+		state.LastRestoreSweepAt = time.Now().Add(restoreSweepDelay).Unix()
 		state.RestoreSweepAt = cmp.Or(state.RestoreSweepAt, state.LastRestoreSweepAt)
 		endSweepClaim(&state.Sweep)
 		state, isSwapped, err = b.swapDefaults(ctx, state)

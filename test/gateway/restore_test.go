@@ -78,6 +78,11 @@ func testRestoreAfterWrongRule(t *bucketTest) {
 	t.requireTexts("restored keys", t.listKeys(), "note", "photo")
 	t.requireBody(0, s3.GetObjectInput{Key: new("photo")}, bodies["photo"])
 	t.requireGracePeriod("note")
+	// A time that is not stored when it passes would not survive the next change of the rules.
+	policy, err := t.cluster.Client.UpdatePolicy(t.Context(), map[string]int64{})
+	if delay := time.Until(time.Unix(policy.BucketDefaults.LastRestoreSweepAt, 0)); err != nil || delay < 0 || delay > 5*24*time.Hour {
+		t.Fatalf("the sweep is due in %s (error %v), expected two days before the grace period ends", delay, err)
+	}
 	t.setRules(newPrefixRule("", expiresTomorrow))
 	t.setTags("note", trashTag)
 	t.requireGracePeriod("note")

@@ -78,6 +78,9 @@ func passDays(r *run) {
 	// The minute keeps every deadline that is a whole number of days after an earlier step in the past.
 	r.clock.AdvanceTime(time.Duration(dayCount)*day + time.Minute)
 	r.daysPassedAt = time.Now()
+	if hasRecords(r) { // In real time, the sweep after a restore would have ended during these days.
+		r.waitForLifecycleSweep()
+	}
 }
 
 // waitForKeyNodeClocks precedes a request that starts a delay. That counts from the clocks
@@ -338,7 +341,7 @@ func setDefaults(r *run) {
 func (r *run) waitForLifecycleSweep() {
 	harness.WaitUntil(r.t, "the lifecycle sweep has ended", func() error {
 		state := parseJSON[client.Policy](r, r.requireExitCode("policy", r.tryCLI("policy --json"), 0)).BucketDefaults
-		isDue := state.RestoreSweepAt != 0 && state.RestoreSweepAt <= r.now.Unix()
+		isDue := state.RestoreSweepAt != 0 && state.RestoreSweepAt <= r.clock.GetTime().Unix()
 		if isDue || state.Sweep != (client.LifecycleSweep{}) {
 			r.clock.AdvanceTime(5 * time.Second) // A second pass starts after 40 s.
 			time.Sleep(pollInterval)
