@@ -101,6 +101,7 @@ func TestLostVolumeFailsNoBackupAfterKeyServiceRecovery(t *testing.T) {
 	d.wipeBlobDisks()
 	d.RunCLI("policy", "--repair-delay", "1s")
 	d.recoverKeyService()
+	harness.WaitUntil(t, "the controller has found the partitions", d.CheckRepaired)
 	if result := d.createBackup().Result; result.DamagedObjects != 1 {
 		t.Fatalf("backup result = %+v, expected 1 damaged object", result)
 	}
