@@ -59,3 +59,10 @@ read back before the next began, which reached 19 MB/s on MinIO.
 Up to 12 base parts are now in flight, since only the manifest completes a base. Segments are still written in order, because a crash could otherwise leave a gap, at which
 a recovery stops; only their read-back overlaps the next write. With simulated transfers of 1 s, four base parts take 2 s instead of 8, and four segments 5 s instead of 8.
 Neither was timed against a real repository.
+
+During that gap `status` said recoverable while `recover --check` failed: it tested only that some sequence was archived. The writer now records a gap before it stores
+the segment after it, and finds an existing one when it opens.
+
+A faster writer only moves the limit, so batches of creations now wait while over 32 MiB are not stored. The size of the buffer was rejected as the measure: it falls only
+after four segments, and not at all during a gap. Epochs, erasures and single creations do not wait. A repository that stores no 8 MiB segment in 10 s counts as hung, so that
+a batch proceeds within its 15 s timeout. The run with 40 million users was not repeated.

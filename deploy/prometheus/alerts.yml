@@ -88,8 +88,8 @@ groups:
         for: 5m
         labels: { severity: critical }
         annotations:
-          summary: "The current seal stores do not open the key archive, so losing the key nodes' data directories would lose all data."
-          runbook: "Run shredstore status, which shows the archive's error. Check that the real repository is mounted on the key leader, and that a majority of key nodes is up. A cluster without a repository has no archive."
+          summary: "The key archive has a gap or the current seal stores do not open it, so losing the key nodes' data directories could lose all data."
+          runbook: "Run shredstore status, which shows the archive's error. The leader closes a gap by writing a new base. Check that the real repository is mounted on the key leader, and that a majority of key nodes is up. A cluster without a repository has no archive."
 
       - alert: ShredstoreTPMWear
         expr: rate(shredstore_seal_store_writes_total[1d]) * 365 * 86400 + shredstore_seal_store_writes_total > 100000

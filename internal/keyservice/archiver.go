@@ -3,8 +3,10 @@ package keyservice
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -36,6 +38,8 @@ type archiver struct {
 	advanced signal
 	// hadArchive means that an earlier release may have created the archive.
 	hadArchive bool
+	// writer is nil from a failure until the archive is open again.
+	writer atomic.Pointer[archive.Writer]
 
 	mutex sync.Mutex
 	// requestedSequence is the largest sequence that a caller waits for.
@@ -64,6 +68,7 @@ func (a *archiver) run() {
 	a.term.retryUntilDone("write key archive", func() error {
 		err := a.writeArchive()
 		a.term.logic.SetArchivedSequence(0)
+		a.writer.Store(nil)
 		a.updateStatus(func() { a.lastError, a.isCompared = err, true })
 		return err
 	})
@@ -86,6 +91,7 @@ func (a *archiver) writeArchive() error {
 	if err := a.markBackupRepository(ctx); err != nil {
 		return err
 	}
+	a.writer.Store(writer)
 	a.updateStatus(func() { a.isCompared = true })
 	var loops sync.WaitGroup
 	loops.Go(func() { fail(a.writeBases(ctx, writer)) })
@@ -205,6 +211,17 @@ func (a *archiver) getAwaitedSequence() uint64 {
 		return max(a.requestedSequence, replacement.Sequence)
 	}
 	return a.requestedSequence
+}
+
+// waitForCapacity delays a bulk command while the archive works but is behind, since an
+// overflow of the buffer would leave a gap. It fails only if ctx ends.
+func (a *archiver) waitForCapacity(ctx context.Context) error {
+	for writer := a.writer.Load(); writer != nil && writer.NeedsBackpressure(); writer = a.writer.Load() {
+		if !waitForEvent(ctx, archivePollInterval, nil) {
+			return fmt.Errorf("wait for the key archive: %w: %w", wire.ErrUnavailable, ctx.Err())
+		}
+	}
+	return nil
 }
 
 // waitForSequence reports whether the archive reached sequence within timeout.

@@ -89,11 +89,17 @@ func (a *archiver) getStatus(view *state.View) keyapi.ArchiveStatus {
 	if archivedSequence < view.Mark.Sequence {
 		status.LagSeconds = time.Since(a.currentAt).Seconds()
 	}
+	var gapError error
+	if writer := a.writer.Load(); writer != nil {
+		gapError = writer.CheckGap()
+	}
 	switch age := time.Since(a.checkedAt); {
 	case a.lastError != nil:
 		status.LastError = a.lastError.Error()
 	case age > maxTailCheckAge && time.Since(a.currentAt) > maxTailCheckAge:
 		status.LastError = fmt.Sprintf("the repository has not answered within %s", maxTailCheckAge)
+	case gapError != nil:
+		status.LastError = gapError.Error()
 	default:
 		status.Recoverable = age <= maxTailCheckAge && archivedSequence != 0 && len(holders) >= view.Majority()
 	}

@@ -109,6 +109,7 @@ type testCluster struct {
 	verifier  *receipt.Verifier
 
 	hasControllers bool
+	instrumentNode func(*node)
 }
 
 func enableControllers(c *testCluster) { c.hasControllers = true }
@@ -163,7 +164,7 @@ func (c *testCluster) startNodes(nodes ...*testNode) {
 func (c *testCluster) startNode(node *testNode, endpoint *transport.Endpoint) {
 	store := c.openStore(node)
 	config := Config{
-		Name: node.name, DataDirectory: node.dataDirectory, Endpoint: endpoint,
+		Name: node.name, DataDirectory: node.dataDirectory, Endpoint: endpoint, instrumentNode: c.instrumentNode,
 		Settings: c.settings, InitialAccessKey: c.accessKey, Replaces: node.replaces, Storage: c.storage,
 		Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", node.name), SetReady: node.isReady.Store,
 	}

@@ -85,4 +85,7 @@ type Config struct {
 	// Metrics and SetReady may be nil.
 	Metrics  prometheus.Registerer
 	SetReady func(bool)
+
+	// instrumentNode, which only tests set, is called once the archive is open.
+	instrumentNode func(*node)
 }

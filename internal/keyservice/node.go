@@ -106,6 +106,9 @@ func newNode(config Config) (n *node, err error) {
 			return nil, err
 		}
 	}
+	if config.instrumentNode != nil {
+		config.instrumentNode(n)
+	}
 	if n.record, err = openRecordFile(config.DataDirectory, config.Settings, config.Name); err != nil && !isRecordAbsent(err) {
 		return nil, err
 	}

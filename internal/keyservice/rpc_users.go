@@ -77,6 +77,10 @@ func (c leaderCall) getLiveUserState(subject wire.Subject) (keyapi.UserState, er
 
 func (c leaderCall) acceptCreations(payload []byte) ([]byte, error) {
 	userIDs, err := keyapi.DecodeUserIDs(wire.NewDecoder(payload))
+	// A batch waits outside the creation queue, so that single creations pass it.
+	if err == nil && len(userIDs) > 1 {
+		err = c.archiver.waitForCapacity(c.ctx)
+	}
 	if err != nil {
 		return nil, err
 	}

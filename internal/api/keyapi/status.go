@@ -93,7 +93,7 @@ type ConfirmRequest struct {
 type ArchiveStatus struct {
 	Enabled bool `json:"enabled"`
 	// Recoverable reports whether a majority of the current seal stores opens the
-	// newest archived epoch.
+	// newest archived epoch, and the archive has no gap.
 	Recoverable bool `json:"recoverable"`
 	// LagSeconds is the age of the oldest change that is not archived.
 	LagSeconds float64 `json:"lag_seconds"`

@@ -132,7 +132,13 @@ func TestCommandsAfterAGapCountOnlyWithANewBase(t *testing.T) {
 	if requireRestoredSequence(t, leader.archive, 6).UnusedFile == "" {
 		t.Fatal("the restore did not report the gap")
 	}
+	testutil.RequireError(t, leader.writer.CheckGap(), ErrGap)
+	successor := newReplica(t, leader.archive)
+	successor.applyUpTo(10)
+	testutil.RequireNoError(t, successor.openWriter())
+	testutil.RequireError(t, successor.writer.CheckGap(), ErrGap)
 	leader.writeBase()
+	testutil.RequireNoError(t, leader.writer.CheckGap())
 	leader.writeSegmentUpTo(11)
 	requireRestoredSequence(t, leader.archive, 11)
 	if files, _ := leader.archive.Repository.List(t.Context(), "keys/"); len(files) != 3 || leader.writer.GetArchivedSequence() != 11 {

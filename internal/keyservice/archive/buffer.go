@@ -16,6 +16,8 @@ const (
 type bufferedCommand struct {
 	data []byte
 	end  state.Mark
+	// offset is the total size of the commands that were appended before this one.
+	offset int64
 }
 
 // Buffer holds the latest applied commands. Every replica keeps one, so that a
@@ -26,6 +28,7 @@ type Buffer struct {
 	start     state.Mark
 	commands  []bufferedCommand
 	sizeBytes int
+	endOffset int64
 	// archivedSequence is the largest argument of Trim.
 	archivedSequence uint64
 }
@@ -42,7 +45,8 @@ func (b *Buffer) Reset(mark state.Mark) {
 func (b *Buffer) Append(data []byte, end state.Mark) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.commands = append(b.commands, bufferedCommand{data: data, end: end})
+	b.commands = append(b.commands, bufferedCommand{data: data, end: end, offset: b.endOffset})
+	b.endOffset += int64(len(data))
 	for b.sizeBytes += len(data); b.sizeBytes > maxBufferBytes; {
 		b.dropOldest()
 	}
@@ -75,6 +79,16 @@ func (b *Buffer) dropOldest() {
 	b.sizeBytes -= len(b.commands[0].data)
 	b.commands[0] = bufferedCommand{}
 	b.commands = b.commands[1:]
+}
+
+// countBytesAfter returns the size of the buffered commands after sequence.
+func (b *Buffer) countBytesAfter(sequence uint64) int64 {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if index := max(sequence, b.start.Sequence) - b.start.Sequence; index < uint64(len(b.commands)) {
+		return b.endOffset - b.commands[index].offset
+	}
+	return 0
 }
 
 // getMark returns the buffered mark that is nearest to sequence.

@@ -106,3 +106,27 @@ func TestLargeFilesOverlapAndAreAllReadBack(t *testing.T) {
 		})
 	}
 }
+
+func TestBackpressureEndsWithTheNextStoredSegmentOrAFailure(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		leader := startArchive(t)
+		leader.mountRepository(&slowRepository{Repository: leader.mountRepository(nil)})
+		checkBackpressure := func(description string, writer *Writer, expected bool) {
+			if actual := writer.NeedsBackpressure(); actual != expected {
+				t.Errorf("%s: NeedsBackpressure = %t, expected %t", description, actual, expected)
+			}
+		}
+		writer := leader.writer
+		for range maxBacklogBytes / maxSegmentBytes {
+			checkBackpressure("below the limit", writer, false)
+			leader.applyCommand(&state.RecordEvent{Event: keyapi.Event{Type: strings.Repeat("x", maxSegmentBytes)}})
+		}
+		checkBackpressure("above the limit", writer, true)
+		testutil.RequireNoError(t, leader.openWriter())
+		checkBackpressure("reopened after a failure", leader.writer, false)
+		time.AfterFunc(transferTime/2, func() { checkBackpressure("during the first segment", writer, true) })
+		time.AfterFunc(transferTime*3/2, func() { checkBackpressure("during the second segment", writer, false) })
+		_, _, err := writer.WriteSegments(t.Context())
+		testutil.RequireNoError(t, err)
+	})
+}

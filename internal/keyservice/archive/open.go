@@ -136,6 +136,11 @@ func (a Archive) OpenWriter(ctx context.Context, source Source) (*Writer, error)
 		w.baseSequence, w.baseBytes = found.manifest.end.Sequence, found.baseBytes
 		w.runStart, w.runEnd, w.archivedSequence = w.baseSequence, found.end.Sequence, found.end.Sequence
 		w.segmentBytes, w.segmentCount = found.segmentBytes, len(found.segments)
+		for _, stored := range found.files {
+			if stored.kind != KindBasePart && stored.incarnation == view.Incarnation {
+				w.gapEnd = max(w.gapEnd, stored.end.Sequence)
+			}
+		}
 	}
 	return w, nil
 }

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -31,6 +32,11 @@ type Writer struct {
 	mutex sync.Mutex
 	// Segments cover the sequences from runStart to runEnd without a gap.
 	runStart, runEnd uint64
+	// The archive has a gap until archivedSequence reaches gapEnd.
+	gapEnd uint64
+	// storedSequence ends the last segment, which was stored at storedAt and may be unverified.
+	storedSequence uint64
+	storedAt       time.Time
 	// baseSequence is zero until this incarnation has a complete base.
 	baseSequence     uint64
 	archivedSequence uint64
@@ -122,15 +128,20 @@ func (w *Writer) WriteSegments(ctx context.Context) (sequence uint64, isFull boo
 func (w *Writer) putSegments(ctx context.Context, readers *errgroup.Group) (segments []sizedSegment, _ error) {
 	for sequence := w.runEnd; ; {
 		start, end, body := w.source.Buffer.readSegment(sequence, maxSegmentBytes)
+		if start.Sequence > sequence {
+			w.recordGap(start.Sequence)
+		}
 		segment := file{kind: KindSegment, incarnation: w.incarnation, start: start, end: end}
 		segments, sequence = append(segments, sizedSegment{file: segment, bodyBytes: len(body)}), end.Sequence
 		if len(body) == 0 {
+			w.recordStored(sequence)
 			return segments, nil
 		}
 		readBack, err := w.putFile(ctx, segment, body)
 		if err != nil {
 			return nil, err
 		}
+		w.recordStored(sequence)
 		if len(body) < maxSegmentBytes || len(segments) == maxPipelinedSegmentCount {
 			return segments, readBack()
 		}

@@ -1,0 +1,103 @@
+package keyservice
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/api/keyapi"
+	"github.com/harbornote/shredstore/internal/backup/repository"
+	"github.com/harbornote/shredstore/internal/crypto/keytree/kvtest"
+	"github.com/harbornote/shredstore/internal/keyservice/archive"
+	"github.com/harbornote/shredstore/internal/keyservice/driver"
+	"github.com/harbornote/shredstore/internal/keyservice/state"
+	"github.com/harbornote/shredstore/internal/sys/testutil"
+)
+
+// blockingRepository blocks the writes of segments, or of all other files.
+type blockingRepository struct {
+	repository.Repository
+	blocksSegments, blocksBases atomic.Bool
+}
+
+func (r *blockingRepository) Put(ctx context.Context, name string, content []byte) error {
+	isBlocked := &r.blocksBases
+	if strings.Contains(name, "segment") {
+		isBlocked = &r.blocksSegments
+	}
+	for isBlocked.Load() {
+		if !waitForEvent(ctx, archivePollInterval, nil) {
+			return ctx.Err()
+		}
+	}
+	return r.Repository.Put(ctx, name, content)
+}
+
+// startWithBlockingRepository returns a cluster of one node, whose archive is recoverable.
+func startWithBlockingRepository(t *testing.T) (c *testCluster, leader *term, files *blockingRepository) {
+	files, started := &blockingRepository{}, make(chan *node, 1)
+	c = startCluster(t, 1, func(c *testCluster) {
+		c.instrumentNode = func(n *node) {
+			files.Repository, n.archive.Repository = n.archive.Repository, files
+			started <- n
+		}
+	})
+	testutil.WaitUntil(t, testTimeout, "the archive is recoverable", func() bool { return c.getStatus().Archive.Recoverable })
+	testutil.RequireNoError(t, (<-started).current.Load().logic.Serve(c.ctx, withRoot, func(_ context.Context, current *driver.Term) error {
+		leader = current.Services.(*term)
+		return nil
+	}))
+	return c, leader, files
+}
+
+func TestArchiveWithAGapIsNotRecoverable(t *testing.T) {
+	t.Parallel()
+	c, leader, files := startWithBlockingRepository(t)
+	restoreArchive := func() error {
+		_, err := leader.archive.Restore(c.ctx, state.Config{Cluster: c.settings.ClusterID, Store: kvtest.NewStore(t)}, archive.RestoreOptions{})
+		return err
+	}
+	files.blocksBases.Store(true)
+	// As in an overflow, the buffer drops commands that no segment holds.
+	testutil.WaitUntil(t, testTimeout, "a restore reports a gap", func() bool {
+		testutil.RequireValue(leader.propose(c.ctx, &state.RecordEvent{}))
+		leader.machine.unarchived.Trim(leader.state.View().Mark.Sequence)
+		testutil.RequireValue(leader.propose(c.ctx, &state.RecordEvent{}))
+		time.Sleep(2 * segmentInterval)
+		return errors.Is(restoreArchive(), archive.ErrGap)
+	})
+	if status := c.getStatus().Archive; status.Recoverable || !strings.Contains(status.LastError, "has a gap") {
+		t.Errorf("status = %+v, expected an archive that is not recoverable because of a gap", status)
+	}
+	files.blocksBases.Store(false)
+	testutil.WaitUntil(t, testTimeout, "a new base makes the archive recoverable", func() bool {
+		return c.getStatus().Archive.Recoverable && restoreArchive() == nil
+	})
+}
+
+func TestOnlyBatchesWaitForTheArchiveAndOnlyUntilItStalls(t *testing.T) {
+	t.Parallel()
+	const commandBytes, backlogBytes, minBatchDelay = 512 << 10, 36 << 20, 5 * time.Second
+	c, leader, files := startWithBlockingRepository(t)
+	files.blocksSegments.Store(true)
+	blockedAt := time.Now()
+	for range backlogBytes / commandBytes {
+		testutil.RequireValue(leader.propose(c.ctx, &state.RecordEvent{Event: keyapi.Event{Type: strings.Repeat("x", commandBytes)}}))
+	}
+	var batch sync.WaitGroup
+	defer batch.Wait()
+	batch.Go(func() {
+		if _, err := c.client.CreateUsers(c.ctx, []string{"halina", "zofia"}); err != nil || time.Since(blockedAt) < minBatchDelay {
+			t.Errorf("batch: error = %v after %s, expected success after at least %s", err, time.Since(blockedAt), minBatchDelay)
+		}
+	})
+	time.Sleep(segmentInterval) // The batch arrives first.
+	startedAt := time.Now()
+	if c.createUser("marek"); time.Since(startedAt) >= minBatchDelay {
+		t.Errorf("a single creation took %s, expected less than %s", time.Since(startedAt), minBatchDelay)
+	}
+}
