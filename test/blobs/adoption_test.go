@@ -12,7 +12,7 @@ import (
 func TestAdoptionOverridesOnlyEarlierDeletions(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, blobtest.Options{})
-	chunks := f.writeChunks(2, 100<<10)
+	chunks := f.writeChunks(3, 100<<10)
 	f.waitForCopies(f.Directories(), chunks)
 	stamp := blobapi.NewStamp(4, 10)
 	adopt := func(volume blobapi.VolumeID, header blobapi.ChunkHeader) error {
@@ -24,6 +24,11 @@ func TestAdoptionOverridesOnlyEarlierDeletions(t *testing.T) {
 		_, err := lost.Call(t.Context(), node.ID, 0, blobapi.MethodDeleteUploads, payload)
 		testutil.RequireNoError(t, err)
 	}
+	// An upload that every replica has deleted stays deleted without a release.
+	for _, node := range f.Nodes {
+		deleteOnNode(node, chunks[2].volume, blobapi.NewDeletions(chunks[2].Upload))
+	}
+	testutil.RequireError(t, adopt(chunks[2].volume, chunks[2].getHeader()), wire.ErrNotFound)
 	for _, node := range f.Nodes[:2] {
 		deleteOnNode(node, chunks[1].volume, blobapi.NewDeletions(chunks[1].Upload))
 	}

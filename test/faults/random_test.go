@@ -88,7 +88,7 @@ func TestMixedFaultsWhileReplicasMove(t *testing.T) {
 // The last backup builds on incremental backups that were written during faults.
 // Restoring it over the idle cluster must change no object.
 func TestBackupsDuringFaults(t *testing.T) {
-	if !harness.IsLongRun() {
+	if !harness.BoundsDiskUsage() {
 		checkBackupsDuringFaults(t)
 		return
 	}

@@ -32,6 +32,10 @@ func WaitUntil(t testing.TB, condition string, check func() error) {
 // IsLongRun reports whether SHREDSTORE_LONG_TESTS asks for longer test runs.
 func IsLongRun() bool { return os.Getenv("SHREDSTORE_LONG_TESTS") != "" }
 
+// BoundsDiskUsage reports whether a long run discards data, so that less of it passes through
+// every fault. With SHREDSTORE_UNBOUNDED_DISK it keeps all, which can need over 40 GB.
+func BoundsDiskUsage() bool { return IsLongRun() && os.Getenv("SHREDSTORE_UNBOUNDED_DISK") == "" }
+
 // CopyDirectory replaces destination with a copy of source. Stop or pause the
 // node that writes to source first.
 func CopyDirectory(t testing.TB, source, destination string) {

@@ -81,7 +81,7 @@ func Start(t testing.TB, cluster *harness.Cluster, seed uint64) *Workload {
 		random := rand.New(rand.NewPCG(seed, streams.Uint64()))
 		w.goroutines.Go(func() { w.runErasures(index, random) })
 	}
-	if harness.IsLongRun() {
+	if harness.BoundsDiskUsage() {
 		w.goroutines.Go(w.runDeletions)
 	}
 	return w
