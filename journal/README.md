@@ -68,6 +68,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Batched frames against gRPC](transport.md)
 - [Batching in the replication layer](replication-batching.md)
 - [Restarts, snapshots and the log's tail](raft-recovery.md)
+- [Catching up under load](catch-up.md)
 - [Failure detection without timers for each group](failure-detection.md)
 - [A move that never began, and leaders on full disks](stalled-moves.md)
 - [Slow machines](slow-nodes.md)
@@ -107,5 +108,6 @@ Each entry records one decision: the problem, the options with their numbers, an
 ## Checks and releases
 
 - [Fault tests](fault-tests.md)
+- [Testing all features against one model](model-test.md)
 - [Independent check of the promises](independent-check.md)
 - [Dropping release 0.2.0 from mixed clusters](old-releases.md)
