@@ -26,13 +26,19 @@ func (d *dataset) limitRate(bytesPerSecond int) {
 // runAndInterrupt runs a job, and calls interrupt once when the phase is partly done.
 func (d *dataset) runAndInterrupt(request client.BackupRequest, phase string, interrupt func(client.BackupJob)) (client.BackupJob, error) {
 	d.t.Helper()
+	return d.runAndInterruptWhen(request, func(job client.BackupJob) bool {
+		return job.Progress.Phase == phase && job.Progress.Percent > 0 && job.Progress.TransferredBytes > photoBytes
+	}, interrupt)
+}
+
+// runAndInterruptWhen runs a job, and calls interrupt the first time that isDue returns true.
+func (d *dataset) runAndInterruptWhen(request client.BackupRequest, isDue func(client.BackupJob) bool, interrupt func(client.BackupJob),
+) (client.BackupJob, error) {
+	d.t.Helper()
 	d.limitRate(1 << 20)
 	isInterrupted := false
 	job, err := d.Client.RunBackupJob(d.t.Context(), request, func(job client.BackupJob) {
-		// The partitions of an import share each node's rate, so all may finish in its last second.
-		progress := job.Progress
-		isPartlyDone := progress.Percent > 0 || (phase == "import" && progress.TransferredBytes > 16*photoBytes)
-		if !isInterrupted && progress.Phase == phase && isPartlyDone && progress.TransferredBytes > photoBytes {
+		if !isInterrupted && isDue(job) {
 			isInterrupted = true
 			interrupt(job)
 		}
@@ -80,7 +86,12 @@ func TestCanceledRestoreWritesNothingAfterwards(t *testing.T) {
 	d := startSlowDataset(t)
 	backup := d.createBackup()
 	request := client.BackupRequest{Operation: client.BackupRestore, BackupID: backup.ID, All: true, Overwrite: true}
-	if _, err := d.runAndInterrupt(request, "import", func(job client.BackupJob) { d.RunCLI("backup", "cancel", job.ID) }); err == nil {
+	// The partitions of an import share each node's rate, so all may finish in its last second.
+	isPartlyImported := func(job client.BackupJob) bool {
+		progress := job.Progress
+		return progress.Phase == "import" && progress.TransferredBytes > photoBytes && (progress.Percent > 0 || progress.TransferredBytes > 16*photoBytes)
+	}
+	if _, err := d.runAndInterruptWhen(request, isPartlyImported, func(job client.BackupJob) { d.RunCLI("backup", "cancel", job.ID) }); err == nil {
 		t.Fatal("the canceled restore succeeded")
 	}
 	for path := range backup.contents {
