@@ -67,3 +67,12 @@ disks of the zone that still counted as live, since three zones beat two. The fi
 Disks that have been silent for half of the timeout now get no new volume, and the replacement waits until nodes have stopped returning. In `TestZoneOutageOpensOneGenerationOfVolumes`,
 180 volumes became 609 before; now they stay within 309, of which 120 are the one generation that gives uploads three copies. Postponing every new volume
 after a failure was rejected, because uploads would get two copies for longer after each single failure.
+
+## A snapshot that commits wait for
+
+`TestReplicaThatMissedASplitCompletesTheMajority` once exceeded the client's 10 s timeout on an overloaded machine. The refused snapshot offers in its log and the pacer were wrong guesses: the refusals
+ended within a second, and the pacer exempts such a partition. The disk's scheduler did not. It runs one repair operation at a time beside foreground I/O, and all tests of a process share it. In one
+instrumented run of the package at a load average above 300, a snapshot's read of under 1 ms waited 3.35 s in that queue. Blocking the queue gave the same log as the failure: four refusals, then a timeout
+after 12 attempts. A 12 s stall of all syncs gives a similar log, so that cause is not excluded.
+
+The sender now reads each page as foreground I/O while commits need a lagging voter. The recipient still queues each 512 KiB that it writes as repair I/O, because the offer does not tell it that commits wait.

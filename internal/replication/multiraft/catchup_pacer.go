@@ -79,7 +79,7 @@ func (p *catchUpPacer) planFetch(slots []entrySlot) (_ []entrySlot, sizeBytes in
 // isCatchUpPaced is false while commits depend on a lagging member, and for the groups of
 // key nodes, whose full snapshots must arrive before their short logs are truncated.
 func (g *Group) isCatchUpPaced() bool {
-	return isPartition(g.id) && !g.GetStatus().lacksCurrentMajority()
+	return isPartition(g.id) && !g.GetStatus().LacksCurrentMajority()
 }
 
 // waitForCatchUpSlot returns when the group may send sizeBytes to a lagging member, or stops.
@@ -105,8 +105,8 @@ func (g *Group) waitForCatchUpSlot(sizeBytes int) {
 	<-pacer.slot
 }
 
-// lacksCurrentMajority reports, on the leader, whether commits need a lagging voter.
-func (s Status) lacksCurrentMajority() bool {
+// LacksCurrentMajority reports, on the leader, whether commits need a lagging voter.
+func (s Status) LacksCurrentMajority() bool {
 	return len(s.Lagging) > 0 && !s.Membership.hasMajority(func(voter wire.ReplicaID) bool { return !slices.Contains(s.Lagging, voter) })
 }
 
@@ -118,7 +118,7 @@ type commitSample struct {
 
 // reportToPacer runs on the worker after status is published.
 func (g *Group) reportToPacer(status *Status) {
-	if status.lacksCurrentMajority() {
+	if status.LacksCurrentMajority() {
 		select {
 		case g.majorityLost <- struct{}{}:
 		default:

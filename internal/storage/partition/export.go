@@ -72,11 +72,21 @@ func (e *exporter) writeEntries(ctx context.Context, kind engine.EntryKind, sinc
 	return e.writePage(ctx, page)
 }
 
+// selectIOClass returns iosched.Foreground while the partition cannot commit without a lagging
+// voter. Clients then wait for the snapshot, so it must not queue behind the device's repairs.
+func (e *exporter) selectIOClass() iosched.Class {
+	group := e.replica.server.host.GetGroup(e.replica.partition.ID().Group())
+	if group != nil && group.GetStatus().LacksCurrentMajority() {
+		return iosched.Foreground
+	}
+	return iosched.Repair
+}
+
 // writePage lets a snapshot carry on past a record that no replica can read, which
 // would otherwise keep every other record of the partition from being rebuilt.
 func (e *exporter) writePage(ctx context.Context, page []engine.Item) error {
 	toleratesDamage := e.view.GetChunkFilePhase() != engine.ChunkFilesOpen
-	records, damage, err := e.replica.readInBulk(ctx, iosched.Repair, page)
+	records, damage, err := e.replica.readInBulk(ctx, e.selectIOClass(), page)
 	for index := 0; index < len(page) && err == nil; index++ {
 		item := export.Item{Kind: engine.ExportKinds[page[index].Kind], User: page[index].User, Record: records[index], IsDamaged: damage[index] != nil}
 		if item.IsDamaged {

@@ -5,11 +5,16 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/sys/iosched"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
+	"github.com/harbornote/shredstore/internal/sys/wait"
 )
 
 var (
@@ -130,6 +135,39 @@ func TestReplicaThatMissedASplitCompletesTheMajority(t *testing.T) {
 	c.commit(newPut(upperUser, newKey(2), []byte("later")))
 	c.expectValue(upperUser, newKey(1), []byte("new"))
 	c.waitUntilReplicasMatchMap(followers[0])
+}
+
+// blockRepairClass keeps scheduler from admitting iosched.Repair operations until the test ends.
+// It runs one that does not return, and records the foreground I/O that limits the class to one.
+func blockRepairClass(t *testing.T, scheduler *iosched.Scheduler) {
+	ctx, admitted := t.Context(), make(chan struct{})
+	go func() {
+		_ = scheduler.Run(ctx, iosched.Repair, 0, func() error {
+			close(admitted)
+			for wait.Sleep(ctx, time.Millisecond) == nil {
+				scheduler.RecordForeground()
+			}
+			return nil
+		})
+	}()
+	<-admitted
+}
+
+func TestSnapshotThatCompletesTheMajorityIsNotReadAsRepair(t *testing.T) {
+	t.Parallel()
+	config := newSmallConfig()
+	config.FS = vfs.NewMem() // Each node then has a scheduler that no other test uses.
+	c := newTestCluster(t, 1, config)
+	leader, followers := c.findLeader()
+	c.stopNode(followers[0])
+	c.finishSplit(c.beginSplit(0, 1, middleKey))
+	c.commit(newPut(upperUser, newKey(1), []byte("new")))
+	c.retireLog()
+	c.stopNode(leader)
+	blockRepairClass(t, followers[1].server.scheduler)
+	c.startNode(followers[0])
+	c.commit(newPut(upperUser, newKey(2), []byte("later")))
+	c.expectValue(upperUser, newKey(1), []byte("new"))
 }
 
 func TestRecoveryDividesASurvivorThatMissedASplit(t *testing.T) {
