@@ -53,6 +53,11 @@ Each has a regression test. The seeds are those of the mix at the time, which ga
 | `hold export` had visible noncurrent versions and duplicates, and retried each lost version for 30 s | 1, 9, 35 |
 | `damage list` named expired objects | 2 |
 
+The last sweep ran 210 seeds while fixes were still landing, and 205 passed. Seeds 98, 100 and 128 passed after a fix each, the last in the model. Two remain open:
+
+- Seed 188: `status` still counted lost volumes two minutes after the model had no object in them.
+- Seed 192: `partition recover --yes` refused because the survivors had changed since its own plan, and asked to be run again.
+
 ## Wrong guesses
 
 - The gateway's chunk cache served lost photos, which hid both a loss and the moment at which returned files were loaded. The test turns it off.
@@ -64,4 +69,5 @@ Each has a regression test. The seeds are those of the mix at the time, which ga
 
 - A restore or backup can still report the lost blob of an expired version until storage frees it. The model accepts either exit status then.
 - `partition returned recover` runs only where the result does not depend on the timing of expiry. An object that expired in the restored partition counts as deleted, even if the returned replica has a newer version.
+- A volume without files takes chunks until the controller has sealed it and the nodes know that, about a heartbeat after the start.
 - No step overlaps another, fills a disk, or leaves a multipart upload open.

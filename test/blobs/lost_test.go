@@ -10,6 +10,7 @@ import (
 	"github.com/harbornote/shredstore/client"
 	"github.com/harbornote/shredstore/internal/api/blobapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/controller/volumes"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
 	"github.com/harbornote/shredstore/test/blobtest"
 	"github.com/harbornote/shredstore/test/harness"
@@ -108,16 +109,19 @@ func TestOpenVolumeWithoutFilesTakesNoChunks(t *testing.T) {
 	f := newFixture(t, blobtest.Options{})
 	chunks := f.writeChunks(20, testChunkBytes)
 	f.waitForCopies(f.Directories(), chunks)
-	f.WaitUntilRepaired()
+	waitForVolumes := func(condition string, holds func(*volumes.Record) bool) {
+		f.waitUntil(condition, func() bool {
+			return !slices.ContainsFunc(f.ListVolumes(), func(record *volumes.Record) bool {
+				return !holds(record) && slices.ContainsFunc(chunks, func(c chunk) bool { return c.volume == record.ID })
+			})
+		})
+	}
+	waitForVolumes("the controller knows that the volumes have chunks", func(record *volumes.Record) bool { return record.HasHeldChunks })
 	var putBack func()
 	f.restartAll(func() { putBack = hideVolumeFiles(t, f.Directories()) })
-	harness.WaitUntil(t, "other volumes are open", func() error {
-		if counts := f.Assess().Counts; counts.Lost == 0 || counts.Open < len(f.Directories()) {
-			return fmt.Errorf("counts = %+v", counts)
-		}
-		return nil
-	})
+	waitForVolumes("the volumes are sealed", func(record *volumes.Record) bool { return record.State == blobapi.VolumeSealed })
 	f.WaitUntilRepaired()
+	f.client = f.NewClient(f.network.AddEndpoint("later-client", wire.RoleStorage))
 	chunks = append(chunks, f.writeChunks(20, testChunkBytes)...)
 	f.restartAll(putBack)
 	f.waitUntilReadable(chunks)
