@@ -111,11 +111,7 @@ func (b *Backend) UpdateBucketConfig(_ context.Context, _ string, update func(*s
 }
 
 func readObject(body s3api.Body) (object, error) {
-	content := make(Content, body.Size())
-	count, err := io.ReadFull(body, content)
-	if count > 0 && int64(count) == body.Size() {
-		content, err = content[:count], nil
-	}
+	content, err := io.ReadAll(body) // The Size of a chunked form is 5 GiB until its end.
 	return object{s3api.ObjectInfo{Digest: body.Digest(), Size: body.Size(), LastModified: time.Now()}, content}, err
 }
 
