@@ -1,7 +1,7 @@
 # An erasure wave at 40 million users
 
 **Problem.** Erase 2 million of 40 million users in 10 minutes, beside 200,000 writes/s on 600 storage nodes. The
-setup is that of [scale.md](../docs/scale.md). Runs 1 to 3 used version 0.1.0 and 32 gateways, and missed the target.
+setup had 150 storage machines with four nodes each, 12,000 partitions and writes of 1 KiB. Runs 1 to 3 used version 0.1.0 and 32 gateways, and missed the target.
 
 | Run | Erasures/s | Receipts/s | Outcome |
 |---|---|---|---|

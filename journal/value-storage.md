@@ -54,7 +54,7 @@ files from the page cache every 50 ms. The write buffer is 24 MiB.
 Writes hardly notice, because they never look anything up. Reads fall to about a
 third. Their bytes include compactions that were still running.
 
-[scale.md](../docs/scale.md#an-index-larger-than-memory) has a later run under a kernel limit. Its first attempt was killed for
+[The last section](#an-index-larger-than-memory) has a later run under a kernel limit. Its first attempt was killed for
 lack of memory, because the workload's own tables took 16 bytes per write.
 
 ## What failed
@@ -69,3 +69,14 @@ Full snapshots first left out tombstones, as full backups do, while the receiver
 over the sender's record of how far back deletions are known. A rebuilt replica then
 omitted deletions from listings and incremental backups. The fault harness found it;
 `TestRebuiltReplicaReportsDeletionsFromBeforeItsSnapshot` covers it.
+
+## An index larger than memory
+
+`experiments/pebblevalues -replicas 1 -writes 40000000 -value-bytes 64 -overwrite-percent 0 -reads 160000` runs one storage
+engine without Raft or a gateway. It ran on that machine beside other work, with `GOMAXPROCS=4`, in a control group whose limit includes the
+page cache, and with `GOMEMLIMIT` at three quarters of it. Reads are uniform, from 32 goroutines, while compactions still run.
+
+| Memory limit; `-cache-mib` | Index files, with those awaiting deletion | Writes/s | Reads/s | Disk bytes per read |
+|---|---|---|---|---|
+| 256 MiB; 32 | 3.8 GB | 279,000 | 10,700 | 14,600 |
+| 16 GiB; 128 | 5.7 GB | 348,000 | 19,600 | 3,700 |

@@ -36,7 +36,7 @@ func plotLargeRun(directory string) error {
 		panels: []panel{
 			newPanel("Writes completed per second", "write", "completed", 0, 100_000, 200_000, 300_000),
 			latency,
-			newPanel("Request to receipt, p99 in ms, by request time", "receipt", "p99_ms", 0, 5000, 10_000, 15_000),
+			newPanel("Request to receipt, p99 in ms, by request time", "receipt", "p99_ms", 0, 2000, 4000, 6000),
 		},
 	}
 	for _, row := range events.rows {
