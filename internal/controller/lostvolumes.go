@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// A scan of the references is followed by a pause of referencePauseFactor times its duration, within these bounds.
+	// A scan of the references is followed by a pause of referencePauseFactor times the duration of its successful reads, within these bounds.
 	minReferencePause    = 5 * time.Second
 	maxReferencePause    = 10 * time.Minute
 	referencePauseFactor = 4
@@ -42,26 +42,29 @@ func (l *leader) checkLostVolumes(ctx context.Context) (err error) {
 		}
 	}
 	isSearchDue := l.mayLackLostVolumes() && startedAt.Sub(cluster.ListeningSince) > downTimeout+min(cluster.RepairDelay, maxUnknownVolumeDelay)
+	var readDuration time.Duration
 	if cluster.ClusterVersion >= wire.ClusterVersion3 {
-		err = l.scanReferences(ctx, retirements, isSearchDue)
+		readDuration, err = l.scanReferences(ctx, retirements, isSearchDue)
 	}
-	_ = wait.Sleep(ctx, min(max(minReferencePause, referencePauseFactor*time.Since(startedAt)), maxReferencePause))
+	_ = wait.Sleep(ctx, min(max(minReferencePause, referencePauseFactor*readDuration), maxReferencePause))
 	return err
 }
 
 // scanReferences commits the retirements of the volumes that no object refers to. A retirement destroys
 // nothing: chunks that return later bring their volume back. If addsUnknown, it also records as lost
-// each referenced volume that the state lacks.
-func (l *leader) scanReferences(ctx context.Context, retirements map[blobapi.VolumeID]volumes.Record, addsUnknown bool) error {
+// each referenced volume that the state lacks. readDuration excludes the wait for unavailable partitions.
+func (l *leader) scanReferences(ctx context.Context, retirements map[blobapi.VolumeID]volumes.Record, addsUnknown bool) (readDuration time.Duration, _ error) {
 	for cursor := (wire.StorageID{}); addsUnknown || len(retirements) > 0; {
+		startedAt := time.Now()
 		referenced, next, err := l.config.ListReferencedVolumes(ctx, cursor)
 		if err != nil {
 			l.config.Logger.Debug("listing the referenced volumes failed", "error", err)
 			if err := wait.Sleep(ctx, minReferencePause); err != nil {
-				return err
+				return readDuration, err
 			}
 			continue
 		}
+		readDuration += time.Since(startedAt)
 		state, _ := l.GetVolumeState()
 		var lost []volumes.Record
 		for _, id := range referenced {
@@ -71,7 +74,7 @@ func (l *leader) scanReferences(ctx context.Context, retirements map[blobapi.Vol
 			}
 		}
 		if err := l.volumes.CommitChanges(ctx, lost); err != nil {
-			return err
+			return readDuration, err
 		}
 		if next == (wire.StorageID{}) {
 			break
@@ -79,7 +82,7 @@ func (l *leader) scanReferences(ctx context.Context, retirements map[blobapi.Vol
 		cursor = next
 	}
 	if err := l.volumes.CommitChanges(ctx, slices.Collect(maps.Values(retirements))); err != nil || !addsUnknown {
-		return err
+		return readDuration, err
 	}
-	return l.ProposeVolumeCommand(ctx, &volumes.Command{AreReferencesKnown: true})
+	return readDuration, l.ProposeVolumeCommand(ctx, &volumes.Command{AreReferencesKnown: true})
 }
