@@ -81,7 +81,12 @@ func (l *leader) planRecovery(ctx context.Context) (plan adminapi.RecoveryPlan, 
 	return plan, recovery, nil
 }
 
-// recoverPartitions carries out the current plan if request confirms exactly that plan.
+// isSurvivorConfirmed accepts a log that has grown, which loses no additional write. A leader appends until it detects the loss of its majority.
+func isSurvivorConfirmed(confirmed, current adminapi.Survivor) bool {
+	return current.ID == confirmed.ID && current.Node == confirmed.Node && current.LastIndex >= confirmed.LastIndex
+}
+
+// recoverPartitions carries out the current plan if request confirms exactly its survivors.
 func (l *leader) recoverPartitions(ctx context.Context, request adminapi.RecoveryRequest) (adminapi.RecoveryPlan, error) {
 	l.adminMutex.Lock()
 	defer l.adminMutex.Unlock()
@@ -97,7 +102,7 @@ func (l *leader) recoverPartitions(ctx context.Context, request adminapi.Recover
 	case len(plan.Survivors) == 0 && !slices.ContainsFunc(request.Survivors, isUnstarted):
 		plan.Survivors = request.Survivors // The reply to an earlier attempt was lost.
 		return plan, nil
-	case !slices.Equal(request.Survivors, plan.Survivors):
+	case !slices.EqualFunc(request.Survivors, plan.Survivors, isSurvivorConfirmed):
 		return plan, fmt.Errorf("the surviving replicas are no longer those that were confirmed; run the command again: %w", wire.ErrConflict)
 	case records.CountUsableNodes() < l.getMinReplicaCount():
 		return plan, fmt.Errorf("a recovered partition serves once it has %d replicas, and the cluster has %d storage nodes for them; add nodes first: %w",
