@@ -53,10 +53,10 @@ Each has a regression test. The seeds are those of the mix at the time, which ga
 | `hold export` had visible noncurrent versions and duplicates, and retried each lost version for 30 s | 1, 9, 35 |
 | `damage list` named expired objects | 2 |
 
-The last sweep ran 210 seeds while fixes were still landing, and 205 passed. Seeds 98, 100 and 128 passed after a fix each, the last in the model. The other two depend on timing, and were traced to the controller from their logs. Each has a regression test there.
+The last sweep ran 210 seeds while fixes were still landing, and 205 passed. Seeds 98, 100 and 128 passed after a fix each, the last in the model. The other two were traced to the controller from their logs. Each has a regression test there.
 
 - Seed 188: lost volumes blocked `safe-to-stop` for two minutes although no object referred to them. The pause after a scan of the references was four times the scan's duration,
-  which included about 40 s of waiting for a partition that was being restored. Only successful reads count now. The first guess, that the scan counted an erased user's records, was wrong.
+  which included about 40 s of waiting for a partition that was being restored. Only successful reads count now, and the step takes 7 s. The first guess, that the scan counted an erased user's records, was wrong.
 - Seed 192: `partition recover --yes` refused its own plan, because the confirmation had to match each survivor's last log index exactly. A leader appends until it detects the loss of its majority,
   and the command ran just after that loss. The logs lack both indexes, so this cause is inferred. A longer log is now accepted; a shorter one, another node or another set of partitions is not.
 
