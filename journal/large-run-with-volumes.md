@@ -43,6 +43,6 @@ It differed only in the pacer, and kept 3,600 removals/s under the leader that h
   13,426 erasures got no receipt in time. Two drills that began then failed after 8.5 minutes with a gap, while `status` said recoverable.
 - **`safe-to-stop` counted a key node that was still restoring its snapshot.** That node later filled its disk with a second snapshot, and the run ended before it was ready.
 - **108 partitions still split into 216** during the preload, and the record nodes ended with many more than two peers each. The gain of few peers is therefore missing from these figures.
-- **`partition recover` had not returned after 90 s,** when six partitions had no survivor. The restore that followed succeeded. This was not investigated.
+- **`partition recover` had not returned after 90 s,** when six partitions had no survivor. The restore that followed succeeded. It waits for two new replicas of each recovered partition and for all fences; which was slow is unknown.
 - **Unexplained:** two episodes of about 3 s with 503s and no injected fault, in each run. They fit a stalled connection between one gateway and one record node. The few closed connections fit the
   gateway's idle timeout, which was not confirmed either.

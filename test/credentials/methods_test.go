@@ -30,6 +30,8 @@ const (
 	methodRaftPong
 	methodOfferSnapshot
 	methodSnapshotChunk
+	methodConfirmationQuery
+	methodConfirmationAnswer
 )
 
 const (
@@ -51,8 +53,8 @@ const (
 
 var (
 	// oneWayMethods send no reply to a caller that they admit.
-	oneWayMethods = []wire.Method{methodRaftMessage, methodRaftPing, methodRaftPong}
-	raftMethods   = []wire.Method{methodRaftMessage, methodRaftPing, methodRaftPong, methodOfferSnapshot, methodSnapshotChunk}
+	oneWayMethods = []wire.Method{methodRaftMessage, methodRaftPing, methodRaftPong, methodConfirmationQuery, methodConfirmationAnswer}
+	raftMethods   = append([]wire.Method{methodOfferSnapshot, methodSnapshotChunk}, oneWayMethods...)
 )
 
 // methodGroups lists every RPC. A gateway serves none.
