@@ -104,6 +104,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Round trips between machines and sites](round-trips.md)
 - [Many gateways and record nodes](many-nodes.md)
 - [An erasure wave at 40 million users](large-run.md)
+- [The app workload on 600 storage nodes](large-run-with-volumes.md)
 
 ## Checks and releases
 
