@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"os"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -50,10 +52,22 @@ func (d *dataset) runAndInterruptWhen(request client.BackupRequest, isDue func(c
 	return job, err
 }
 
+// hasExportedUsers reports whether job counts a partition with users as done. Storage IDs
+// are random, so the first partition to be done may be empty.
+func (d *dataset) hasExportedUsers(job client.BackupJob) bool {
+	indexPaths := d.listFiles("records/*/*/*.json")
+	hasSegments := func(path string) bool {
+		index, err := os.ReadFile(path)
+		harness.RequireNoError(d.t, err)
+		return strings.Contains(string(index), ".records")
+	}
+	return job.Progress.Phase == "export" && job.Progress.DonePartitions > len(slices.DeleteFunc(indexPaths, hasSegments))
+}
+
 func TestCanceledBackupIsContinuedByTheNext(t *testing.T) {
 	t.Parallel()
 	d := startSlowDataset(t)
-	canceled, err := d.runAndInterrupt(client.BackupRequest{Operation: client.BackupCreate}, "export", func(running client.BackupJob) {
+	canceled, err := d.runAndInterruptWhen(client.BackupRequest{Operation: client.BackupCreate}, d.hasExportedUsers, func(running client.BackupJob) {
 		var prune sync.WaitGroup
 		prune.Go(func() { d.expectFailure("canceled", "prune") })
 		harness.WaitUntil(t, "the prune waits", func() error {
