@@ -211,7 +211,79 @@ The last bug escapes because these power losses keep direct writes. Probably oth
 say nothing about that sync on a disk with a volatile cache; only the simulated power losses of `internal/storage/blob` address it. They also had no torn
 blocks, no blob directory on a filesystem of its own, no TPM or systemd, no restore, no hold release and no power loss of the repository.
 
-## Findings
+## Runs of 0.4.0
+
+This release redesigned read confirmation, listings, reclamation and expiry, and added suspensions. The checker gained:
+
+- **Reads after each write, from every gateway,** which do not wait for earlier replies. A client that blocks on a deposed leader would otherwise stop probing it.
+- **Conditional puts.** An acknowledged one counts as a read of the value that it replaced, and no two may replace the same value.
+- **Paged listings that must be snapshots.** Each listed value has an earliest and a latest time at which it can have been current, and the intervals of one page must overlap.
+- **Suspensions, hold releases,** and a 7-day expiry rule for a third of the users.
+- **Health reports.** It polls `/healthz` to learn of outages, and compares `status` and `safe-to-stop` with them. It does not see a node that runs but lags, so it missed
+  that `safe-to-stop` counted a key node that was still restoring a snapshot, which the run with 40 million users showed.
+
+Run O is the sum of the ten local tests under load, on the product code of 6ea8846. Run P used 1f2a271 on 11 servers, with power losses of one zone, two zones and
+all storage and key nodes, two-way and one-way partitions, a split, and clocks 20 days ahead on a key node and a record node. Neither found a violation.
+
+| Promise | Evidence | O | P |
+|---|---|---|---|
+| P1 | Acknowledged writes | 188,112 | 59,257 |
+| | Object reads, all linearizable | 1,419,004 | 338,107 |
+| | Listing pages that were snapshots | 50,920 | |
+| | Conditional puts that alone replaced their value | 15,578 | |
+| | Checks of a version that a hold kept | 890 | |
+| P2 | Reads refused with 410 | 95,984 | 24,575 |
+| | Verdicts `erased`; none was `inconclusive` | 7,482 | not run |
+| P3 | Writes that raced an erasure | 19,563 | 6,337 |
+| P4 | Receipts verified, singly and in purges | 46,645 | 141,812 |
+| | Scheduled erasures with a receipt, none early | 1,477 | |
+| P5 | Files without user data | 8,250 | not run |
+| Suspension | Requests refused with 403 | 7,304 | |
+| Health | Replies of `status` | 2,698 | 1,110 |
+| | Failed nodes that they showed as down | 360 | |
+| | Approvals by `safe-to-stop`; refusals that an outage made necessary | 1,559; 139 | |
+
+An empty cell was not noted. The `reread` of P ran without a restart of the gateways. One of its backups failed, because the repository refused the signature of the node that was ahead.
+
+### Planted bugs
+
+| Bug | Result |
+|---|---|
+| A leader confirms reads without its followers | 353 violations of P1 |
+| A suspension is acknowledged without waiting for the gateways | 228 violations |
+| `safe-to-stop` uses contacts from before its start | 1 violation |
+
+### Faults in the product
+
+| Fault | Fix | Test |
+|---|---|---|
+| A partition leader whose clock was 20 days ahead deleted objects with a 7-day rule: 604 violations of P1. At 400 days it deleted nothing, because it took the certificates for expired. | The time must have passed on the controller's clock too. A gateway with a wrong clock applies no default rules; no loss was seen without that guard. | `TestPromisesHoldUnderClockSkew` |
+| A key leader 400 days ahead kept leading, but reached no storage node, so no receipt was issued for 2 minutes. | A key node 15 minutes from the majority hands over both leaderships. | The same |
+| Until that handover, requests got the wrong time, so their receipts looked 400 days late. | Such a leader uses the majority's time. | The same |
+| A leader whose disk filled just after its start refused a write, because it had no report of its peers' disks. | It waits 3 s for a successor. | `TestFullLeaderRefusesNoWriteBeforeItsPeersHaveReported` |
+
+Expiry could ask a majority of the key nodes instead of the controller. That needs a new message, while the controller is asked before each deletion anyway.
+So two clocks that are both ahead, a storage leader's and the controller leader's, can still delete early in the seconds before the handover.
+
+### Wrong guesses in the tests
+
+- An empty directory in place of a blob directory is no unmounted disk. It is a new disk, takes uploads, and removing it on all nodes lost them, as `status` said. The test now uses real mounts.
+- A key node whose data disk hangs still has its share, so `status` rightly counts it.
+- Skewing two key nodes 140 ms after resetting two others started an erasure 3 s early: the leader still had four reports of clocks that were ahead. The test now waits for new reports.
+- 3,000 clients that each wait for their reply got no `SlowDown` from gateways with one core in 2 minutes, at a p99 of 620 ms. The test also pauses the storage nodes.
+- Applying default rules makes a gateway cache keys that no client asked for, so it may serve a user between the 202 and the receipt.
+
+### The long fault run
+
+Nine clusters that kept every object needed over 40 GB. Deleting old prefixes one at a time fell behind the writes, and the backup test alone reached 5.9 GB.
+The run now deletes concurrently, and gives each round of the backup test its own cluster.
+
+**No long run has reached its end.** With three clusters at a time, that of 50031df was stopped at 8.3 GB after 27 minutes, so the limit is now two.
+`TestLostDisks` and one case of `TestSplitsDuringFaults` failed in it: within 10 s of each other, both exceeded 2 minutes for a repair while the machine's load average was 530.
+The partitions were still moving; whether the volumes were is unknown. The long forms of `TestMixedFaultsWhileReplicasMove`, `TestBackupsDuringFaults`,
+`TestCheckerCatchesMutatedBinary` and `TestKeyLeaderIsIsolatedAcrossErasure` have never finished.
+
+## Findings up to 0.3.0
 
 | Found by | Fault | Fix | Test |
 |---|---|---|---|

@@ -27,8 +27,8 @@ const (
 	Timeout = 2 * time.Minute
 
 	coresPerCluster = 4
-	// maxLongRunClusterCount keeps the disk usage of a long run under 8 GB.
-	maxLongRunClusterCount = 3
+	// maxLongRunClusterCount bounds the disk usage of a long run, in which a cluster needs about 4 GB.
+	maxLongRunClusterCount = 2
 	failureLogBytes        = 3000
 
 	reservationPort = "6999"
