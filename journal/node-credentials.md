@@ -78,3 +78,12 @@ replacement would also cover storage nodes, but a cluster has only 127 rotations
 Binding certificates to seal stores broke one case, which `TestLostDisks` found in one run (seed 581220993). A node was replaced while it ran on empty mounts, and then got its
 original disks back. It obtained a member's certificate just before the old store was retired, reset that store, and was refused for lack of a token, which it never
 presented because its own stale state still accepted the certificate. A node now renews a certificate that names another signing key than its store's.
+
+## A damaged slot that blocked authentication
+
+`TestDiskErrors` (seed 3204712775) truncated a seal store inside its signing key, and the node never rejoined. The proof in the handshake used `Store.Sign`, which fails
+while a damaged slot may hold a key. A node erases that slot only as a member or on the leader's order, and both need the proof. Release 0.3.0 has the same code.
+The log suggested that the node took itself for the leader, but that was only the random choice of the next key node after each refusal.
+
+Erasing the slot at the start was rejected, because it may hold most of a key that a recovery needs. The proof now uses `Store.SignCertificate`, which ignores damaged slots
+and accepts only a DER sequence, so it cannot produce a cosignature. `Store.Sign` keeps its guard.

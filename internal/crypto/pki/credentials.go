@@ -188,7 +188,7 @@ func (c *Credentials) GetCertificateStatus() CertificateStatus {
 
 // ProveSigningKey makes later handshakes with key nodes prove that this node has
 // the seal store signer, whose key is signingKey. It reports whether that key is new.
-func (c *Credentials) ProveSigningKey(signer receipt.Signer, signingKey ed25519.PublicKey) (isNew bool, err error) {
+func (c *Credentials) ProveSigningKey(signer CertificateSigner, signingKey ed25519.PublicKey) (isNew bool, err error) {
 	membership, previous := &c.GetTrust().Membership, c.proof.Load()
 	next := &memberProof{signingKey: receipt.PublicKey(signingKey), setCount: min(len(membership.Trust.Members), 1) + len(membership.SignerChain)}
 	if isNew = previous == nil || previous.signingKey != next.signingKey; !isNew && previous.setCount == next.setCount {

@@ -107,7 +107,7 @@ func TestMembersAreRecognizedBySigningKeys(t *testing.T) {
 			membership.Members, membership.RetiredKeys = links[len(links)-1].Members, []receipt.PublicKey{c.PublicKey}
 		}
 		credentials.SetMembership(membership)
-		testutil.RequireValue(credentials.ProveSigningKey(signer, signer.PublicKey[:]))
+		testutil.RequireValue(credentials.ProveSigningKey(testCertificateSigner{signer}, signer.PublicKey[:]))
 		return credentials
 	}
 	stale, current := newMember("a", a), newMember("a", a, withD, withE)
@@ -142,7 +142,7 @@ func TestMemberCertificateNeedsRenewalWithNewSealStore(t *testing.T) {
 	certificate := testutil.RequireValue(generations[1].IssueMemberCertificate("a", original.PublicKey, credentials.PublicKey()))
 	testutil.RequireNoError(t, credentials.SetCertificate(certificate))
 	for index, signer := range []testSigner{original, newTestSigner("a")} {
-		testutil.RequireValue(credentials.ProveSigningKey(signer, signer.PublicKey[:]))
+		testutil.RequireValue(credentials.ProveSigningKey(testCertificateSigner{signer}, signer.PublicKey[:]))
 		if actual, expected := credentials.GetCertificateStatus().Role, []wire.Role{wire.RoleKey, wire.RoleUnenrolled}[index]; actual != expected {
 			t.Errorf("role with seal store %d = %s, expected %s", index, actual, expected)
 		}
@@ -161,7 +161,7 @@ func TestNodeWithoutMembershipLearnsTheAuthorityFromAPinnedMember(t *testing.T) 
 			Incarnation: 1, Trust: *receipt.NewTrust(receipt.ClusterID{}, listMembers(a, b, removed)), SignerChain: []receipt.Link{link},
 		})
 		testutil.RequireNoError(t, issuer.Certify(credentials))
-		testutil.RequireValue(credentials.ProveSigningKey(signer, signer.PublicKey[:]))
+		testutil.RequireValue(credentials.ProveSigningKey(testCertificateSigner{signer}, signer.PublicKey[:]))
 		return present(credentials)
 	}
 	wiped, hash := newTestCredentials(t, "a", wire.RoleKey, otherChain), link.Members.Hash()
@@ -201,3 +201,7 @@ func BenchmarkFirstHandshake(b *testing.B) {
 		})
 	}
 }
+
+type testCertificateSigner struct{ receipt.Signer }
+
+func (s testCertificateSigner) SignCertificate(body []byte) ([]byte, error) { return s.Sign(body) }

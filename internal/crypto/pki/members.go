@@ -98,17 +98,22 @@ func (m *Membership) findLaterMembers(proof *x509.Certificate) receipt.MemberSet
 	return members
 }
 
+// CertificateSigner is a seal store that signs the DER body of a certificate.
+type CertificateSigner interface {
+	SignCertificate(body []byte) (signature []byte, err error)
+}
+
 // storeSigner lets crypto/x509 sign with a seal store. A DER certificate cannot
 // be mistaken for the store's other messages, which start with text.
 type storeSigner struct {
-	receipt.Signer
+	CertificateSigner
 	publicKey ed25519.PublicKey
 }
 
 func (s storeSigner) Public() crypto.PublicKey { return s.publicKey }
 
 func (s storeSigner) Sign(_ io.Reader, message []byte, _ crypto.SignerOpts) ([]byte, error) {
-	return s.Signer.Sign(message)
+	return s.SignCertificate(message)
 }
 
 // createProof returns a self-signed certificate of a seal store's signing key. It

@@ -85,6 +85,20 @@ func (s *Store) Sign(message []byte) ([]byte, error) {
 	return s.signMessage(message)
 }
 
+// SignCertificate returns the Ed25519 signature of the DER body of a certificate. That vouches
+// for no seal key, so it works with a damaged slot, which a node may erase only after it has
+// authenticated to the quorum. It fails with wire.ErrInvalid for text, such as a checkpoint.
+func (s *Store) SignCertificate(body []byte) ([]byte, error) {
+	// A sequence tag followed by a length of one to three bytes is not valid UTF-8.
+	const sequenceTag, minLengthPrefix, maxLengthPrefix = 0x30, 0x81, 0x83
+	if len(body) < 2 || body[0] != sequenceTag || body[1] < minLengthPrefix || body[1] > maxLengthPrefix {
+		return nil, fmt.Errorf("body of %d bytes is not a DER certificate body: %w", len(body), wire.ErrInvalid)
+	}
+	s.recordMutex.RLock()
+	defer s.recordMutex.RUnlock()
+	return s.signMessage(body)
+}
+
 func (s *Store) signMessage(message []byte) ([]byte, error) {
 	current := s.findIdentity()
 	if current == nil {

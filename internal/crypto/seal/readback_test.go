@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/seal"
 	"github.com/harbornote/shredstore/internal/crypto/seal/sealtest"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
@@ -72,6 +73,10 @@ func TestDamagedSlotIsKeptAndBlocksSignaturesUntilErasedInPlace(t *testing.T) {
 		t.Fatal("opening or verifying the store modified the file")
 	}
 	testutil.RequireValue(store.GenerateKey(seal.Checkpoint{}))
+	testutil.RequireValue(store.SignCertificate(append([]byte{0x30, 0x81, 0x80}, make([]byte, 0x80)...)))
+	for _, text := range []string{"", "0", "00", "0é", "cosignature/v1\n", "shredstore members v1\n"} {
+		testutil.RequireError(t, getError(store.SignCertificate([]byte(text))), wire.ErrInvalid)
+	}
 	if _, err := store.Sign(nil); err == nil || !store.HasDamagedSlot() {
 		t.Fatalf("Sign error = %v and HasDamagedSlot = %t, expected an error and true", err, store.HasDamagedSlot())
 	}
