@@ -280,7 +280,8 @@ The run now deletes concurrently, and gives each round of the backup test its ow
 
 **No long run has reached its end.** With three clusters at a time, that of 50031df was stopped at 8.3 GB after 27 minutes, so the limit is now two.
 `TestLostDisks` and one case of `TestSplitsDuringFaults` failed in it: within 10 s of each other, both exceeded 2 minutes for a repair while the machine's load average was 530.
-The partitions were still moving; whether the volumes were is unknown. The long forms of `TestMixedFaultsWhileReplicasMove`, `TestBackupsDuringFaults`,
+The partitions were still moving; whether the volumes were is unknown. A second run of these two had no timeout in 78 faults, but was stopped at 8.2 GB before either history check ended.
+The long forms of `TestMixedFaultsWhileReplicasMove`, `TestBackupsDuringFaults`,
 `TestCheckerCatchesMutatedBinary` and `TestKeyLeaderIsIsolatedAcrossErasure` have never finished.
 
 ## Findings up to 0.3.0
