@@ -23,13 +23,6 @@ const (
 	// The headroom is at most 1/memoryDivisor of the memory, most of which the page cache needs.
 	memoryDivisor    = 8
 	defaultGCPercent = 100
-	// Each goroutine that allocates during a collection must first help to mark. With more than
-	// manyGoroutines that stops all requests, so such a process may use more of a large memory.
-	manyGoroutines            = 1000
-	longIntervalPerGoroutine  = 20 * time.Millisecond
-	maxLongInterval           = 40 * time.Second
-	maxLongHeadroomBytes      = 8 << 30
-	longHeadroomMemoryDivisor = 16
 	// minScannedBytes is the runtime's minimum heap goal, which scales with GOGC.
 	minScannedBytes = 4 << 20
 )
@@ -45,7 +38,7 @@ func StartPacing() {
 		return
 	}
 	startOnce.Do(func() {
-		(&pacer{windowStart: readUsage(), memoryLimitBytes: uint64(ReadMemoryLimit())}).scheduleAdjustment()
+		(&pacer{windowStart: readUsage()}).scheduleAdjustment()
 	})
 }
 
@@ -76,9 +69,8 @@ func readUsage() usage {
 // pacer runs after collections and has no timer, so it never wakes an idle node.
 type pacer struct {
 	// bytesPerSecond is the allocation rate of the window that ended at windowStart.
-	bytesPerSecond   float64
-	windowStart      usage
-	memoryLimitBytes uint64
+	bytesPerSecond float64
+	windowStart    usage
 }
 
 // scheduleAdjustment calls adjustHeadroom after the next collection.
@@ -100,16 +92,10 @@ func (p *pacer) computeGCPercent(current usage) int {
 		p.bytesPerSecond, p.windowStart = bytesPerSecond, current
 	}
 	interval := min(minCollectionInterval+time.Duration(current.goroutineCount)*intervalPerGoroutine, maxCollectionInterval)
-	bytesPerSecond = max(bytesPerSecond, p.bytesPerSecond)
-	headroomBytes := min(uint64(bytesPerSecond*interval.Seconds()), uint64(current.cpuCount)*maxHeadroomBytesPerCPU, maxHeadroomBytes)
-	headroomBytes = max(headroomBytes, p.computeLongHeadroom(bytesPerSecond, current.goroutineCount))
+	headroomBytes := uint64(max(bytesPerSecond, p.bytesPerSecond) * interval.Seconds())
+	headroomBytes = min(headroomBytes, uint64(current.cpuCount)*maxHeadroomBytesPerCPU, maxHeadroomBytes)
 	if current.memoryLimitBytes > 0 {
 		headroomBytes = min(headroomBytes, current.memoryLimitBytes/memoryDivisor)
 	}
 	return max(int(100*headroomBytes/max(current.scannedBytes, minScannedBytes)), defaultGCPercent)
-}
-
-func (p *pacer) computeLongHeadroom(bytesPerSecond float64, goroutineCount int) uint64 {
-	interval := min(time.Duration(max(goroutineCount-manyGoroutines, 0))*longIntervalPerGoroutine, maxLongInterval)
-	return min(uint64(bytesPerSecond*interval.Seconds()), p.memoryLimitBytes/longHeadroomMemoryDivisor, maxLongHeadroomBytes)
 }

@@ -44,17 +44,3 @@ func TestBurstGetsOnlyItsOwnSizeUntilTheNodeIsIdle(t *testing.T) {
 		t.Errorf("GC percent when idle = %d, expected %d", percent, defaultGCPercent)
 	}
 }
-
-func TestManyGoroutinesGetMoreHeadroomOnlyInALargeMemory(t *testing.T) {
-	for _, test := range []struct {
-		memoryGibibytes                   uint64
-		goroutineCount, expectedMebibytes int
-	}{{128, 3000, 4000}, {32, 3000, 2048}, {4, 3000, 500}, {128, 1000, 300}} {
-		start := time.Now()
-		p := pacer{windowStart: usage{sampledAt: start}, memoryLimitBytes: test.memoryGibibytes << 30}
-		current := usage{sampledAt: start.Add(10 * time.Second), allocatedBytes: 1000 << 20, scannedBytes: 100 << 20, goroutineCount: test.goroutineCount, cpuCount: 4}
-		if actual := p.computeGCPercent(current); actual != test.expectedMebibytes {
-			t.Errorf("%+v: headroom = %d MiB", test, actual)
-		}
-	}
-}
