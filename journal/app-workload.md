@@ -38,7 +38,7 @@ message gives, is computed and not measured.
 
 ## Result
 
-[Ten minutes](../docs/performance.md#the-app-workload) held 61,370 writes/s on a Xeon (2a3f0d7, one run), and 36,800 on the EPYC on which the figures above were taken (ec60eae, three runs).
+Ten minutes of 0.3.0 held 61,370 writes/s on a Xeon (2a3f0d7, one run), and 36,800 on the EPYC on which the figures above were taken (ec60eae, three runs).
 The EPYC needed 320 µs of CPU per request at that rate, and the Xeon 170. The EPYC's disk use was still rising by up to 1 GiB a minute at 27 GiB.
 
 ## Failures and wrong guesses
@@ -55,3 +55,25 @@ The EPYC needed 320 µs of CPU per request at that rate, and the Xeon 170. The E
 
 Live bytes per segment, separate segments for often-overwritten values, and summaries stored together. The page cache removed the reads that
 they were meant to remove, but only while the data fits in memory.
+
+## Stalls in 0.4.0
+
+[Three ten-minute runs](../docs/performance.md#the-app-workload) of bc2e529 missed 50 ms, at 80,000, 70,000 and 60,000 requests/s. Of their 600 seconds, 101, 72 and 47 had a write p99
+above it. Some stalls hit only writes, as a slow disk would. About 20 in each run also held reads for over 100 ms, whatever the rate.
+
+The first suspect was the gateways' [larger heap](heap-headroom.md#a-headroom-of-8-gib), wrongly. Runs of 130 s at 80,000 requests/s, in turn on one machine:
+
+| Build | Seconds after the start with a write p99 above 50 ms | Long collections in gateways |
+|---|---|---|
+| 0.3.0 | None | None |
+| bc2e529 | 83, 89, 135 | 39, 49, 67, 76, 95, 103, 123, 130 |
+| The same with the heap of 0.3.0 | 74, 78, 135 | 75, 76 |
+
+The remaining suspect is background work on the storage nodes, since reclamation and the index changed in this release. That was not tested. Nearly all
+earlier runs of this release's changes had lasted under a minute, which is before the stalls begin.
+
+Other findings, from single runs at 125,000 requests/s:
+
+- Pinning each role to its own cores left 7.6 idle and gained nothing.
+- On a fresh virtual machine a log write took 1 to 15 ms before its sync, against 0.1 ms once that memory had been used. Reading each new segment into the page cache
+  beforehand was tried only on used memory, where it changed nothing.

@@ -34,3 +34,9 @@ second with a collection had a p99 near 55 ms against 30.
 
 With all kept changes, ten cores per gateway and a gradual warm-up, 170,000 writes/s for 40 s had a p99 of 36 ms,
 and marking took 19 to 27 ms.
+
+## A headroom of 8 GiB
+
+At 125,000 requests/s of the app workload a gateway marked for 50 to 150 ms every 7 s. Commit 8ae9ef6 let a process with thousands of goroutines use a sixteenth of the
+memory, so that it collected every 28 s. Each gateway then had over 8 GB resident. At 80,000 requests/s the write p99 was 21.5 ms with it and 17.5 without, in one run of
+130 s each, so it was withdrawn. It was not compared at the higher rate, which the disk did not sustain.

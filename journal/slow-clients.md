@@ -12,3 +12,7 @@ documents, and 200 unfinished `DeleteObjects` bodies took all 128 slots that era
 
 A download cannot judge its client by the first writes, because the sockets accept megabytes at once from any client. `TCP_NOTSENT_LOWAT` bounds that, and the window
 ignores the first 768 KiB. While under an eighth of the budget is in use nothing is narrowed, so the usual download still fetches all its chunks in one round trip.
+
+**Memory.** `BenchmarkSlowClients` finished all 4,000 uploads and 4,000 downloads with a peak of 5,972 MiB resident. Since then an upload collects segments of 64 KiB in
+place of a buffer that grows by half, and a slow download's window narrows to one segment. The only later run had 2,000 of each, so **it does not show a saving**: all
+finished, with a peak of 3,696 MiB. Another client's p99 was 5 ms for reading a note, 107 ms for writing one, and 34 and 252 ms for a photo. Both runs shared a busy machine.
