@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"encoding/binary"
+	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -71,6 +72,23 @@ func (r *userRequest) loadRulesAsOf(configRevision storageapi.Revision) (expiryR
 	return r.loadExpiryRules()
 }
 
+// checkExpiryTime returns wire.ErrUnavailable if now, in Unix seconds, is more than
+// wire.MaxClockOffset ahead of the controller's clock, because live versions would count as expired.
+func (r *userRequest) checkExpiryTime(now int64) error {
+	getOffset := func() time.Duration { return time.Unix(now, 0).Sub(r.storage.GetControllerTime()) }
+	if getOffset() <= wire.MaxClockOffset {
+		return nil
+	}
+	// The controller's clock may have stepped too. The update that carries the history also reports that clock.
+	if _, err := r.storage.FetchDefaultRuleHistory(r.ctx, time.Now()); err != nil {
+		return fmt.Errorf("read the controller's clock: %w: %w", err, wire.ErrUnavailable)
+	}
+	if err := wire.CheckClockOffset(max(0, getOffset())); err != nil {
+		return fmt.Errorf("%w: %w", err, wire.ErrUnavailable)
+	}
+	return nil
+}
+
 // resolveRecord replaces the stored expiry of a record with the one in effect. The cached
 // policy must be as new as the record.
 func (r *userRequest) resolveRecord(stored *record) error {
@@ -83,6 +101,11 @@ func (r *userRequest) resolveRecord(stored *record) error {
 	}
 	now := time.Now().Unix()
 	rules.resolveExpiry(stored, now)
+	if storageapi.HasPassed(stored.expiry.At, now) || storageapi.HasPassed(stored.expiry.MarkerAt, now) {
+		if err := r.checkExpiryTime(now); err != nil {
+			return err
+		}
+	}
 	stored.isExpired = storageapi.HasPassed(stored.expiry.At, now)
 	_, stored.ruleID = rules.getCurrentExpiry(&stored.Record)
 	return nil

@@ -45,9 +45,13 @@ func (r *userRequest) freeExpiredPage(page *storageapi.ScanResult, remainingErr 
 	if err != nil {
 		return err
 	}
+	now := time.Now().Unix()
+	if err := r.checkExpiryTime(now); err != nil {
+		return err
+	}
 	commit := storageapi.Commit{User: r.keyHandle.StorageID(), IgnoreConfig: true}
 	for index := range page.Records {
-		stored, now := &page.Records[index], time.Now().Unix()
+		stored := &page.Records[index]
 		operation, isDue := rules.histories.FindDueOperation(&stored.Expiry, now)
 		if isDamaged := len(stored.Meta) == 0; !isDamaged && rules.isSuperseded(&stored.Expiry, now) {
 			resolved, err := r.resolveScannedRecord(rules, stored)

@@ -90,6 +90,9 @@ func (r *userRequest) listPage(view listing.View, query listing.Query) (listing.
 	defer cancel()
 	source := &listingSource{request: r, view: view}
 	query.Now = time.Now().Unix()
+	if err := r.checkExpiryTime(query.Now); err != nil {
+		return listing.Page{}, err
+	}
 	if view != listing.ViewVersions {
 		return index.List(r.ctx, source.scanBatches, query)
 	}

@@ -35,7 +35,11 @@ type credentials struct{ accessKeyID, secret string }
 
 // signRequest adds a SigV4 signature. The path and query must be canonical.
 func (c credentials) signRequest(request *http.Request, body []byte) {
-	timestamp, payloadHash := time.Now().UTC().Format("20060102T150405Z"), fmt.Sprintf("%x", sha256.Sum256(body))
+	c.signRequestAt(request, body, time.Now())
+}
+
+func (c credentials) signRequestAt(request *http.Request, body []byte, signedAt time.Time) {
+	timestamp, payloadHash := signedAt.UTC().Format("20060102T150405Z"), fmt.Sprintf("%x", sha256.Sum256(body))
 	request.Header.Set("Host", request.URL.Host)
 	request.Header.Set("X-Amz-Date", timestamp)
 	request.Header.Set("X-Amz-Content-Sha256", payloadHash)
