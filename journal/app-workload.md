@@ -69,7 +69,7 @@ The first suspect was the gateways' [larger heap](heap-headroom.md#a-headroom-of
 | bc2e529 | 83, 89, 135 | 39, 49, 67, 76, 95, 103, 123, 130 |
 | The same with the heap of 0.3.0 | 74, 78, 135 | 75, 76 |
 
-The remaining suspect is background work on the storage nodes, since reclamation and the index changed in this release. That was not tested. Nearly all
+The next suspect was background work on the storage nodes, since reclamation and the index changed in this release. Nearly all
 earlier runs of this release's changes had lasted under a minute, which is before the stalls begin.
 
 Other findings, from single runs at 125,000 requests/s:
@@ -77,3 +77,28 @@ Other findings, from single runs at 125,000 requests/s:
 - Pinning each role to its own cores left 7.6 idle and gained nothing.
 - On a fresh virtual machine a log write took 1 to 15 ms before its sync, against 0.1 ms once that memory had been used. Reading each new segment into the page cache
   beforehand was tried only on used memory, where it changed nothing.
+
+## One cause of the stalls
+
+A temporary build logged the phases of reclamation, flushes over 400 ms, collections over 50 ms (estimated from their CPU time), and a probe's wait for the partitions' locks.
+Single runs with 200,000 users at 75,000 requests/s, except the first at 40,000. Rows of one machine are in the order in which they ran.
+
+| Machine | Build | Length | Long collections in storage nodes, ms | Write p99, max, ms | Read p99, max, ms |
+|---|---|---|---|---|---|
+| 1, shared | b7368c9 | 95 s | 83 | 51, 226 | 42, 189 |
+| 2, busy host | b7368c9 | 105 s | 116, 166 | 116, 457 | 97, 442 |
+| 2, busy host | `make`, and packs written at 87 MB/s at most. Not kept | 105 s | None | 229, 475 | 202, 467 |
+| 3 | `make`. Kept | 95 s | None | 93, 217 | 15, 67 |
+| 3 | b7368c9 | 95 s | 246 | 57, 410 | 19, 406 |
+
+Compaction stages a pack's payloads, 64 MiB or more, in a buffer that it allocated with `slices.Grow`. Each of the four long collections coincided with that call
+(81, 123, 165 and 258 ms) and with a wait for a partition's lock (81, 116, 165 and 235 ms). `slices.Grow` clears memory without preemption, and `make` in preemptible chunks.
+The inferred mechanism is that the allocation starts a collection, which cannot finish until the clearing has, and goroutines that allocate meanwhile block with their locks held.
+With `make` the allocation took at most 48 ms.
+
+The fix did not improve the write p99, and no ten-minute run has been made with it. What remains:
+
+- The first guess, that compaction needs its former pacer, found no support. A compaction lasts under 2 s, and most caused no stall.
+- Stalls of writes alone came in both builds, also before the first compaction. The disk is suspected, but its latency was not recorded.
+- On the busy host most stalls coincided with collections in gateways, of 60 to 220 ms.
+- On machine 3 one photo read of the kept build failed with `unexpected EOF`, and the longest took 10 s. It was not investigated.

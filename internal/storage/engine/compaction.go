@@ -90,7 +90,7 @@ func (m *marking) writePack(ctx context.Context, files []*candidate, copier *ext
 	for _, file := range files {
 		liveBytes += file.liveBytes
 	}
-	copier.staged, copier.stagedExtents, copier.lostCount = slices.Grow(copier.staged[:0], int(liveBytes)), copier.stagedExtents[:0], 0
+	copier.resetStaged(int(liveBytes))
 	for _, file := range files {
 		if err := copier.stageFile(ctx, file, m.segments); err != nil {
 			return err

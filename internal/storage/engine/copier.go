@@ -80,6 +80,16 @@ type extentCopier struct {
 	unreadable    unreadableSegments
 }
 
+// resetStaged prepares the copier for a pack of at most liveBytes.
+func (c *extentCopier) resetStaged(liveBytes int) {
+	if cap(c.staged) < liveBytes {
+		// Unlike make, slices.Grow clears memory without preemption. A garbage collection would wait
+		// for that, and so would the goroutines that allocate meanwhile (journal/app-workload.md).
+		c.staged = make([]byte, 0, liveBytes+liveBytes/2)
+	}
+	c.staged, c.stagedExtents, c.lostCount = c.staged[:0], c.stagedExtents[:0], 0
+}
+
 // stageFile reads the live payloads of victim in the order in which they lie in it.
 func (c *extentCopier) stageFile(ctx context.Context, victim *candidate, usages map[wal.SegmentID]*segmentUsage) error {
 	var extents []extent
