@@ -122,6 +122,24 @@ func TestReturnedReplicaOlderThanTheBackupChangesNothing(t *testing.T) {
 	d.checkObjects()
 }
 
+func TestReturnedReplicaRecoversObjectsThatADamagedBackupLacked(t *testing.T) {
+	t.Parallel()
+	d := newDataset(t, harness.Start(t, harness.Options{KeyNodeCount: 3, GatewayCount: 1, PartitionCount: 2}), 16)
+	backup, nodes := d.createBackup(), d.ListNodes(wire.RoleStorage)
+	harness.RequireNoError(t, harness.FlipBit(d.listFiles("records/*/*/*.records")[0], 100, 0))
+	remount := d.unmountDataDirectories(nodes...)
+	d.expectFailure("damaged", "restore", backup.ID, "--all", "--lost-only", "--yes")
+	d.putObject(d.userIDs[0], "note-0", noteBytes)
+	d.deleteObject(objectPath{d.userIDs[1], "note-0"})
+	for index, node := range nodes {
+		remount(node)
+		d.waitForReturnedNodes(index + 1)
+		harness.WaitUntil(t, "the cluster is healthy", d.CheckRepaired)
+	}
+	d.RunCLI("partition", "returned", "recover", "--yes")
+	d.checkObjects()
+}
+
 func TestRestoreOfListedUsersAndOfOnePrefix(t *testing.T) {
 	t.Parallel()
 	d := startDataset(t, "", 12)

@@ -103,13 +103,30 @@ func (m *Merge) mergeItems(ctx context.Context, items []*export.Item) (err error
 	}
 	switch {
 	case isOrdered && !slices.ContainsFunc(items, isNewer):
-		return nil
+		err = m.mergeOmittedObject(ctx, items, m.sources[index].Position)
 	case items[0].Kind == export.KindConfig:
 		err = m.mergeConfig(ctx, items[0], isOrdered)
 	default:
 		err = m.mergeObject(ctx, items, isOrdered)
 	}
 	return m.countOutcome(err)
+}
+
+// mergeOmittedObject merges an object whose last change precedes source, because a partial or
+// damaged backup can lack it. It returns errIdentical if the replica has no change to repeat.
+func (m *Merge) mergeOmittedObject(ctx context.Context, items []*export.Item, source storageapi.PartitionPosition) error {
+	isLiveRecord := func(item *export.Item) bool {
+		return item.Kind == export.KindRecord && !item.Record.Deleted && !item.IsDamaged
+	}
+	// A replica whose log ends before source can lack a deletion that the backup reflects.
+	if m.Replica.LastIndex < source.Index || !slices.ContainsFunc(items, isLiveRecord) {
+		return errIdentical
+	}
+	err := m.mergeObject(ctx, items, true)
+	if errors.Is(err, errChanged) || errors.Is(err, errUnordered) {
+		return errIdentical
+	}
+	return err
 }
 
 func (m *Merge) countOutcome(err error) error {
