@@ -29,7 +29,8 @@ type Config struct {
 	SegmentBytes int64
 	// MaxRetainedBytes bounds the log that is kept so that lagging replicas
 	// need no snapshot: 64 segments by default. While no replica lags, a
-	// sixteenth of it is kept.
+	// sixteenth of it is kept. Without StoresValues, a leader exceeds the bound by up
+	// to the size of a snapshot, until its recipient has caught up.
 	MaxRetainedBytes int64
 }
 

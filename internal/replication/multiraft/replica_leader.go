@@ -76,6 +76,8 @@ type followerState struct {
 	isSendingSnapshot  bool
 	snapshotDelayTicks int
 	snapshotFailures   int
+	// sentSnapshot is set from the start of a transfer until it fails or the follower has caught up.
+	sentSnapshot *sentSnapshot
 }
 
 func (r *replica) startLeading() {
@@ -119,6 +121,8 @@ func (r *replica) refreshFollowers() {
 		}
 		if !state.isCaughtUp(follower) {
 			lagging = append(lagging, follower.id)
+		} else if !follower.isSendingSnapshot {
+			follower.sentSnapshot = nil
 		}
 	}
 	if !slices.Equal(lagging, state.lagging) {

@@ -71,6 +71,7 @@ func (r *replica) finishSnapshot(recipient wire.ReplicaID, term uint64, isInstal
 	} else {
 		status = raft.SnapshotFailure
 		follower.snapshotFailures++
+		follower.sentSnapshot = nil
 		r.machine.RequestFlush() // The snapshot may have been too old.
 	}
 	follower.isSendingSnapshot, follower.snapshotDelayTicks = false, getBackoffTicks(follower.snapshotFailures)

@@ -3,6 +3,7 @@ package multiraft
 import (
 	"math"
 	"sort"
+	"sync/atomic"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -15,6 +16,38 @@ type retentionLimits struct {
 	soft wal.SegmentID
 	// Segments before hard are given up even if a member then needs a snapshot.
 	hard wal.SegmentID
+	// snapshotBytesPerSegment, unless zero, keeps one more segment before hard for the
+	// recipient of a snapshot, for each so many bytes that it was sent.
+	snapshotBytesPerSegment int64
+}
+
+// sentSnapshot describes a snapshot whose recipient needs the entries after index.
+type sentSnapshot struct {
+	index uint64
+	// sizeBytes grows during the transfer.
+	sizeBytes atomic.Int64
+}
+
+// getForcedBaseIndex returns the index up to which the log is truncated even for members
+// that lack it. The entries after a snapshot are spared while they cost less than another
+// snapshot. A log that grows faster than the transfer could not be replayed in time either.
+func (r *replica) getForcedBaseIndex(limits retentionLimits) uint64 {
+	baseIndex := r.log.findLastIndexBefore(limits.hard)
+	if r.leading == nil || limits.snapshotBytesPerSegment == 0 {
+		return baseIndex
+	}
+	for _, follower := range r.leading.followers {
+		sent := follower.sentSnapshot
+		if sent == nil {
+			continue
+		}
+		extraSegmentCount := wal.SegmentID(sent.sizeBytes.Load() / limits.snapshotBytesPerSegment)
+		oldestSegment := limits.hard - min(extraSegmentCount, limits.hard)
+		if neededIndex := max(sent.index, follower.match); neededIndex >= r.log.findLastIndexBefore(oldestSegment) {
+			baseIndex = min(baseIndex, neededIndex)
+		}
+	}
+	return baseIndex
 }
 
 // releaseSegments truncates the log and rewrites what must remain, so that the
@@ -33,7 +66,7 @@ func (r *replica) releaseSegments(limits retentionLimits) {
 	if durableIndex < min(r.appliedIndex, log.findLastIndexBefore(limits.soft)) {
 		r.machine.RequestFlush()
 	}
-	baseIndex := min(durableIndex, max(r.retainIndex, log.findLastIndexBefore(limits.hard)))
+	baseIndex := min(durableIndex, max(r.retainIndex, r.getForcedBaseIndex(limits)))
 	if baseIndex > log.base.Index || log.stateSegment < limits.soft {
 		state := log.groupState
 		state.base, state.baseMembership = log.getPosition(baseIndex), log.getMembership(baseIndex)

@@ -27,6 +27,9 @@ func (h *Host) getRetentionLimits() (limits retentionLimits, active wal.SegmentI
 		soft: getLimit(h.config.MaxRetainedBytes / softRetentionDivisor),
 		hard: getLimit(max(h.config.MaxRetainedBytes, 2*h.config.SegmentBytes)),
 	}
+	if !h.config.StoresValues {
+		limits.snapshotBytesPerSegment = h.config.SegmentBytes
+	}
 	return limits, active, first < limits.soft
 }
 

@@ -46,7 +46,8 @@ func (g *Group) runSnapshotTransfer(recipient wire.ReplicaID, term uint64) {
 }
 
 func (g *Group) sendSnapshot(recipient wire.ReplicaID, term uint64) error {
-	snapshot, offer, err := g.openSnapshot(recipient, term)
+	sent := new(sentSnapshot)
+	snapshot, offer, err := g.openSnapshot(recipient, term, sent)
 	if err != nil {
 		return err
 	}
@@ -58,7 +59,7 @@ func (g *Group) sendSnapshot(recipient wire.ReplicaID, term uint64) error {
 	if err != nil {
 		return fmt.Errorf("offer snapshot at index %d: %w", offer.Position.Index, err)
 	}
-	writer := &snapshotWriter{group: g, peer: peer, transferID: accepted.TransferID}
+	writer := &snapshotWriter{group: g, peer: peer, transferID: accepted.TransferID, sent: sent}
 	if err := snapshot.Write(g.ctx, accepted.SinceIndex, writer); err != nil {
 		// The recipient's restore would otherwise wait for snapshotTimeout.
 		writer.data, writer.err = nil, nil
@@ -69,12 +70,16 @@ func (g *Group) sendSnapshot(recipient wire.ReplicaID, term uint64) error {
 }
 
 // openSnapshot waits for the worker even while the group stops, so that no
-// opened snapshot is left unclosed.
-func (g *Group) openSnapshot(recipient wire.ReplicaID, term uint64) (snapshot Snapshot, offer snapshotOffer, err error) {
+// opened snapshot is left unclosed. It links sent to the recipient.
+func (g *Group) openSnapshot(recipient wire.ReplicaID, term uint64, sent *sentSnapshot) (snapshot Snapshot, offer snapshotOffer, err error) {
 	err = errStopped
 	opened := make(chan struct{})
 	g.enqueueTask(func(r *replica) {
 		snapshot, offer, err = r.openSnapshot(recipient, term)
+		if err == nil {
+			sent.index = offer.Position.Index
+			r.findFollower(recipient).sentSnapshot = sent
+		}
 		close(opened)
 	})
 	select {
@@ -89,6 +94,7 @@ type snapshotWriter struct {
 	group      *Group
 	peer       transport.Caller
 	transferID uint64
+	sent       *sentSnapshot
 	chunkIndex uint32
 	data       []byte
 	// err is sticky, so that no stream with a gap can complete.
@@ -115,6 +121,7 @@ func (w *snapshotWriter) sendChunk(kind chunkKind) error {
 		return w.err
 	}
 	w.group.waitForCatchUpSlot(len(w.data))
+	w.sent.sizeBytes.Add(int64(len(w.data)))
 	host.metrics.snapshotBytes.Add(float64(len(w.data)))
 	ctx, cancel := context.WithTimeout(w.group.ctx, snapshotTimeout)
 	defer cancel()
