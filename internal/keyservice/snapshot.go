@@ -9,6 +9,8 @@ import (
 	"io"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/keyservice/database"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
@@ -17,16 +19,46 @@ import (
 
 const maxSnapshotChunkBytes = 64 << 20
 
+// chunkHandler receives a chunk that is valid only during the call.
+type chunkHandler = func(chunk []byte) error
+
+// pipeChunks runs consume on its own goroutine, so that the database and the network
+// work at the same time.
+func pipeChunks(ctx context.Context, produce func(emit chunkHandler) error, consume chunkHandler) error {
+	group, ctx := errgroup.WithContext(ctx)
+	chunks := make(chan []byte, 1)
+	group.Go(func() error {
+		defer close(chunks)
+		return produce(func(chunk []byte) error {
+			select {
+			case chunks <- slices.Clone(chunk):
+			case <-ctx.Done():
+			}
+			return ctx.Err()
+		})
+	})
+	group.Go(func() error {
+		for chunk := range chunks {
+			if err := consume(chunk); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return group.Wait()
+}
+
 // snapshotStream writes a snapshot as length-prefixed chunks of state.Export.
 type snapshotStream struct{ snapshot database.Snapshot }
 
 func (s snapshotStream) Write(ctx context.Context, _ uint64, writer io.Writer) error {
-	return state.Export(s.snapshot, func(chunk []byte) error {
+	exportChunks := func(emit chunkHandler) error { return state.Export(s.snapshot, emit) }
+	return pipeChunks(ctx, exportChunks, func(chunk []byte) error {
 		_, err := writer.Write(wire.AppendUvarint(nil, uint64(len(chunk))))
 		if err == nil {
 			_, err = writer.Write(chunk)
 		}
-		return errors.Join(err, ctx.Err())
+		return err
 	})
 }
 
@@ -41,7 +73,9 @@ func (m *machine) RestoreSnapshot(ctx context.Context, index uint64, reader io.R
 	if err := m.database.Clear(ctx); err != nil {
 		return err
 	}
-	if err := m.importChunks(bufio.NewReader(reader)); err != nil {
+	receiveChunks := func(emit chunkHandler) error { return readChunks(bufio.NewReader(reader), emit) }
+	importChunk := func(chunk []byte) error { return state.ImportChunk(m.database, chunk) }
+	if err := pipeChunks(ctx, receiveChunks, importChunk); err != nil {
 		return fmt.Errorf("import key service snapshot: %w", err)
 	}
 	if err := m.database.Flush(ctx); err != nil {
@@ -50,7 +84,7 @@ func (m *machine) RestoreSnapshot(ctx context.Context, index uint64, reader io.R
 	return m.loadState(ctx)
 }
 
-func (m *machine) importChunks(reader *bufio.Reader) error {
+func readChunks(reader *bufio.Reader, emit chunkHandler) error {
 	var chunk []byte
 	for {
 		chunkBytes, err := binary.ReadUvarint(reader)
@@ -66,7 +100,7 @@ func (m *machine) importChunks(reader *bufio.Reader) error {
 		if _, err := io.ReadFull(reader, chunk); err != nil {
 			return err
 		}
-		if err := state.ImportChunk(m.database, chunk); err != nil {
+		if err := emit(chunk); err != nil {
 			return err
 		}
 	}
