@@ -2,6 +2,7 @@ package keyservice
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"sync/atomic"
@@ -160,11 +161,13 @@ func (m *machine) runFlushes(ctx context.Context) error {
 // otherwise, and would find damage only when the cluster needs its copy.
 func (m *machine) runScrubs(ctx context.Context) error {
 	for waitForEvent(ctx, rand.N(2*meanScrubInterval), nil) {
-		err := state.Export(m.database, func(chunk []byte) error {
+		snapshot := m.database.OpenSnapshot() // A restore ends its scan, which frees the old tables.
+		err := state.Export(snapshot, func(chunk []byte) error {
 			waitForEvent(ctx, time.Duration(len(chunk))*time.Second/scrubBytesPerSecond, nil)
 			return ctx.Err()
 		})
-		if err != nil {
+		err = errors.Join(err, snapshot.Close())
+		if err != nil && !errors.Is(err, wire.ErrStale) {
 			return err
 		}
 	}

@@ -59,6 +59,8 @@ type Database struct {
 	loading    loadStep
 	users      *userTable
 	isLoaded   atomic.Bool
+	// clearCount rises before each Clear removes anything.
+	clearCount atomic.Uint64
 
 	// ctx ends at Close, or when a flush finds corruption.
 	ctx             context.Context
@@ -125,7 +127,8 @@ func (d *Database) bufferWrites(writes []keytree.Write) {
 	}
 }
 
-// Clear deletes every record durably.
+// Clear deletes every record durably, and frees the tables once no scan reads them.
+// Reads of open snapshots fail from then on.
 func (d *Database) Clear(ctx context.Context) error {
 	d.loadMutex.Lock()
 	defer d.loadMutex.Unlock()
@@ -138,15 +141,14 @@ func (d *Database) Clear(ctx context.Context) error {
 	d.lastStored = nil
 	d.mutex.Unlock()
 	d.users.dropBuckets(0, d.users.completeCount.Load())
-	if err := d.pool.runWrite(func() error { return d.pebble.DeleteRange([]byte{0}, []byte{0xff}, pebble.NoSync) }); err != nil {
-		return err
-	}
-	flushed, err := d.pebble.AsyncFlush()
-	if err != nil {
+	d.clearCount.Add(1)
+	// A range deletion would keep the tables until a compaction, which a sorted import never triggers.
+	allKeys := pebble.KeyRange{Start: []byte{0}, End: []byte{0xff}}
+	if err := d.pool.runWrite(func() error { return d.pebble.Excise(ctx, allKeys) }); err != nil {
 		return err
 	}
 	d.users.completeCount.Store(bucketCount)
-	return d.waitUntilClosed(ctx, flushed)
+	return nil
 }
 
 // Close releases the database without flushing it. The caller must order it after

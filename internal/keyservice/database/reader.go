@@ -1,11 +1,14 @@
 package database
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/keytree"
 )
 
@@ -56,8 +59,37 @@ func (r *reader) getFromSource(destination, key []byte) (value []byte, found boo
 	return value, true, classifyError(closer.Close())
 }
 
-// Snapshot is an unchanging view of a Database.
-type Snapshot struct{ *reader }
+// Snapshot is an unchanging view of a Database. Clear removes its records too, so its
+// reads then fail with wire.ErrStale.
+type Snapshot struct {
+	*reader
+	database   *Database
+	clearCount uint64
+}
+
+func (s Snapshot) checkNotCleared() error {
+	if s.database.clearCount.Load() != s.clearCount {
+		return fmt.Errorf("the key database was cleared after its snapshot was opened: %w", wire.ErrStale)
+	}
+	return nil
+}
+
+// Get implements keytree.Store.
+func (s Snapshot) Get(destination, key []byte) (value []byte, found bool, err error) {
+	value, found, err = s.reader.Get(destination, key)
+	return value, found, cmp.Or(err, s.checkNotCleared())
+}
+
+// Scan implements keytree.Store. It ends at the first record after a Clear.
+func (s Snapshot) Scan(lower, upper []byte, visit func(key, value []byte) error) error {
+	err := s.reader.Scan(lower, upper, func(key, value []byte) error {
+		if err := s.checkNotCleared(); err != nil {
+			return err
+		}
+		return visit(key, value)
+	})
+	return cmp.Or(err, s.checkNotCleared())
+}
 
 // Close releases the snapshot.
 func (s Snapshot) Close() error { return s.source.Close() }
@@ -67,5 +99,5 @@ func (d *Database) OpenSnapshot() Snapshot {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.freezeBuffer()
-	return Snapshot{&reader{source: d.pebble.NewSnapshot(), buffers: d.buffers[1:]}}
+	return Snapshot{&reader{source: d.pebble.NewSnapshot(), buffers: d.buffers[1:]}, d, d.clearCount.Load()}
 }
