@@ -2,16 +2,16 @@
 # Usage: scripts/benchmark-large-data.sh STEP...
 #
 # Measures a cluster whose records are larger than the memory of its storage nodes, as in
-# docs/capacity.md. It runs the steps on a fresh cluster: preload, then any of listings, app, backup
-# and rebuild. It needs root, jq, the memory and blkio controllers of cgroup version 1, and
-# `make build`. It reads the variables of lib/cluster.sh and these:
+# docs/capacity.md. It runs the steps in order: preload, unless SHREDSTORE_KEPT_DIR holds the data, then
+# any of settle, listings, app, backup and rebuild. It needs root, jq, the memory and blkio controllers of
+# cgroup version 1, and `make build`. It reads the variables of lib/cluster.sh and these:
 #
 #   USER_COUNT        users, each with 125 notes (default: 240000)
 #   NOTE_BYTES        size of a note (default: 300)
 #   MEMORY_MIB        memory of each storage node, with its page cache (default: 3500)
 #   LISTING_RATE      first listings per second (default: 2500)
 #   DURATION_SECONDS  length of each measurement (default: 20)
-#   SETTLE_SECONDS    pause after the preload (default: 60)
+#   SETTLE_SECONDS    pause after the preload, and length of the step settle (default: 60)
 #   REBUILD_TIMEOUT_SECONDS  limit of the rebuild (default: 3600)
 set -euo pipefail
 export LC_ALL=C
@@ -51,9 +51,11 @@ measure() {
 	measure_load "$1" "${data_set[@]}" --reuse-objects --erasure-rate 0 --read-back 100 --duration "${DURATION_SECONDS:-20}s" "${@:2}"
 }
 
+step_settle() { sleep "${SETTLE_SECONDS:-60}"; }
+
 step_preload() {
 	time_command preload run_bench "${data_set[@]}" --setup-only
-	sleep "${SETTLE_SECONDS:-60}"
+	step_settle
 	echo "MB on storage-1: $(find "$directory/cluster/storage-1" -type d '(' -name log -o -name packs -o -name index ')' \
 		-execdir du --summarize --block-size 1MB {} + | paste --serial)"
 }
@@ -107,6 +109,8 @@ output_directory=$directory
 sample_resources >"$output_directory/resources.txt" &
 while read -r name pid; do
 	limit_node "$name" "$pid"
+	# Pages that were cached before would not count towards the limit.
+	find "$directory/cluster/$name" -type f -size +1M -exec dd if={} iflag=nocache count=0 status=none ';' 2>/dev/null || true
 done < <(query_nodes 'select(.role == "storage") | "\(.name) \(.pid)"')
 # The kernel counts a group's requests only on a device that has a limit.
 echo "$(findmnt --noheadings --output MAJ:MIN --target "$directory" | xargs) 1000000000" >"$disk_group/blkio.throttle.read_iops_device"

@@ -4,19 +4,20 @@
 #   SHREDSTORE_BINARY        the cluster's binary (default: bin/shredstore)
 #   SHREDSTORE_BENCH_BINARY  the load generator's binary (default: the same)
 #   SHREDSTORE_DEV_FLAGS     more flags for `shredstore dev`, such as "--gateways 4"
+#   SHREDSTORE_KEPT_DIR      a directory that keeps the cluster for the next run (default: a temporary one)
 
 binary=${SHREDSTORE_BINARY:-$(dirname "${BASH_SOURCE[0]}")/../../bin/shredstore}
 
 run_bench() { "${SHREDSTORE_BENCH_BINARY:-$binary}" bench "$@"; }
 
-# remove_cluster stops this shell's background jobs and deletes $directory.
+# remove_cluster stops this shell's background jobs and deletes $directory, unless that is kept.
 remove_cluster() {
 	jobs -p | xargs --no-run-if-empty kill 2>/dev/null || true
 	wait
-	rm -rf "$directory"
+	[[ -n ${SHREDSTORE_KEPT_DIR:-} ]] || rm -rf "$directory"
 }
 
-# start_cluster runs a cluster in a new $directory until the shell exits, and
+# start_cluster runs a cluster in $directory until the shell exits, and
 # exports the client variables.
 start_cluster() {
 	local deadline=$((SECONDS + 120)) dev_flags cluster_pid
@@ -25,7 +26,9 @@ start_cluster() {
 		echo "$binary is not executable; run make build" >&2
 		exit 1
 	fi
-	directory=$(mktemp -d -t shredstore-benchmark.XXXXXX)
+	directory=${SHREDSTORE_KEPT_DIR:-$(mktemp -d -t shredstore-benchmark.XXXXXX)}
+	mkdir -p "$directory"
+	rm -f "$directory/cluster/cluster.json"
 	trap remove_cluster EXIT
 	if [[ $(stat --file-system --format %T "$directory") == tmpfs ]]; then
 		echo "$directory is on tmpfs, where fsync is free; set TMPDIR to a directory on a disk" >&2
