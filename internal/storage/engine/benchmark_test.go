@@ -66,5 +66,15 @@ func BenchmarkLargeIndex(b *testing.B) {
 	b.ReportMetric(float64(readCount.Load())/listingCount, "reads/listing")
 	before := testutil.GetProcessorTime(b)
 	testutil.RequireValue(e.Reclaim(b.Context(), time.Now(), math.MaxInt64))
-	b.ReportMetric(float64(testutil.GetProcessorTime(b)-before)/float64(recordCount), "scan-ns/record")
+	b.ReportMetric(float64(testutil.GetProcessorTime(b)-before)/float64(recordCount), "first-pass-ns/record")
+
+	testutil.RequireNoError(b, partition.Update(partition.GetAppliedIndex()+1, func(transaction Transaction) error {
+		for number := range batchSize {
+			transaction.Put(newUser(number), newKey(0), &entry)
+		}
+		return nil
+	}))
+	started := time.Now()
+	testutil.RequireValue(e.Reclaim(b.Context(), started, math.MaxInt64))
+	b.ReportMetric(float64(time.Since(started).Milliseconds()), "ms/pass-for-1000-users")
 }

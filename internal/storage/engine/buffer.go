@@ -7,8 +7,6 @@ import (
 	"hash/maphash"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2/sstable"
-
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/replication/wal"
 )
@@ -140,7 +138,7 @@ func (b *writeBuffer) sortChanges() []sortKey {
 
 // writeSection adds the leading changes of order that are in section to table, and
 // returns the others.
-func (b *writeBuffer) writeSection(table *sstable.Writer, section section, order []sortKey) (remaining []sortKey, err error) {
+func (b *writeBuffer) writeSection(table *tableWriter, section section, order []sortKey) (remaining []sortKey, err error) {
 	for ; len(order) > 0 && err == nil; order = order[1:] {
 		switch pair := b.getKeyValue(order[0].index); {
 		case pair.key[0] != byte(section):

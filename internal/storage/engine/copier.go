@@ -10,7 +10,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/harbornote/shredstore/internal/replication/wal"
 	"github.com/harbornote/shredstore/internal/sys/iosched"
 )
 
@@ -24,17 +23,11 @@ const (
 	maxParallelReads = 16
 )
 
-// livePayload is what a scan of the index remembers of a payload of some segment.
-type livePayload struct {
-	segmentOffset, length uint32
-	// rank is the number of its entry in the scan, and so follows the order of the keys.
-	rank uint32
-}
-
 // extent is a live payload. offset is its position in the file or the buffer that holds it.
 type extent struct {
-	address              Address
-	offset, length, rank uint32
+	address        Address
+	rank           uint64
+	offset, length uint32
 }
 
 // extentRun is the extents that one read covers.
@@ -90,21 +83,11 @@ func (c *extentCopier) resetStaged(liveBytes int) {
 	c.staged, c.stagedExtents, c.lostCount = c.staged[:0], c.stagedExtents[:0], 0
 }
 
-// stageFile reads the live payloads of victim in the order in which they lie in it.
-func (c *extentCopier) stageFile(ctx context.Context, victim *candidate, usages map[wal.SegmentID]*segmentUsage) error {
-	var extents []extent
-	for _, segment := range victim.segments {
-		if usage := usages[segment]; usage != nil {
-			c.source = c.store.findSource(segment)
-			located, err := c.locatePayloads(usage.payloads)
-			if err != nil {
-				return err
-			}
-			extents = append(extents, located...)
-		}
-	}
+// stageFile reads payloads, which one file holds, in the order in which they lie in it. It reorders them.
+func (c *extentCopier) stageFile(ctx context.Context, payloads []reference) error {
+	extents, err := c.locatePayloads(payloads)
 	if len(extents) == 0 {
-		return nil
+		return err
 	}
 	slices.SortFunc(extents, func(a, b extent) int { return cmp.Compare(a.offset, b.offset) })
 	file, err := c.openSource()
@@ -124,16 +107,14 @@ func (c *extentCopier) stageFile(ctx context.Context, victim *candidate, usages 
 }
 
 // locatePayloads returns the extents of payloads in address order, without those that are lost.
-func (c *extentCopier) locatePayloads(payloads []livePayload) ([]extent, error) {
-	// Of the entries that share a payload, one may have dropped its value.
-	slices.SortFunc(payloads, func(a, b livePayload) int {
-		return cmp.Or(cmp.Compare(a.segmentOffset, b.segmentOffset), cmp.Compare(b.length, a.length), cmp.Compare(b.rank, a.rank))
-	})
-	payloads = slices.CompactFunc(payloads, func(a, b livePayload) bool { return a.segmentOffset == b.segmentOffset })
+func (c *extentCopier) locatePayloads(payloads []reference) ([]extent, error) {
+	// Of the entries that share a payload, one may have dropped its value. The longest stays.
+	slices.SortFunc(payloads, comparePayloads)
+	payloads = slices.CompactFunc(payloads, func(a, b reference) bool { return a.address == b.address })
 	located := make([]extent, 0, len(payloads))
 	for _, next := range payloads {
-		address := NewAddress(c.source.segment, next.segmentOffset)
-		offset, err := c.source.findOffset(&c.locator, address)
+		c.source = c.store.findSource(next.address.getSegment())
+		offset, err := c.source.findOffset(&c.locator, next.address)
 		if c.isLoss(err) {
 			c.lostCount++
 			continue
@@ -141,7 +122,7 @@ func (c *extentCopier) locatePayloads(payloads []livePayload) ([]extent, error) 
 		if err != nil {
 			return nil, err
 		}
-		located = append(located, extent{address: address, offset: uint32(offset), length: next.length, rank: next.rank})
+		located = append(located, extent{address: next.address, offset: uint32(offset), length: uint32(next.length), rank: next.rank})
 	}
 	return located, nil
 }
@@ -208,13 +189,9 @@ func (c *extentCopier) addRun(run extentRun, data []byte) {
 
 // writeStaged adds the staged payloads to writer in the order of their keys.
 func (c *extentCopier) writeStaged(writer *packWriter) {
-	order := make([]uint64, len(c.stagedExtents))
-	for index, next := range c.stagedExtents {
-		order[index] = uint64(next.rank)<<32 | uint64(index)
-	}
-	slices.Sort(order)
-	for _, rankAndIndex := range order {
-		next := &c.stagedExtents[uint32(rankAndIndex)]
+	slices.SortFunc(c.stagedExtents, func(a, b extent) int { return cmp.Compare(a.rank, b.rank) })
+	for index := range c.stagedExtents {
+		next := &c.stagedExtents[index]
 		next.offset = writer.writePayload(c.staged[next.offset:][:next.length])
 	}
 	slices.SortFunc(c.stagedExtents, func(a, b extent) int { return cmp.Compare(a.address, b.address) })

@@ -3,8 +3,8 @@
 // A value is written once, by the Raft log. The index, a Pebble database, holds
 // its address and checksums, and a copy of its meta. Applied changes collect in a write buffer per
 // partition, and a flush ingests all buffers as one sorted table, so the
-// database is always durable and consistent with a Raft index. Reclamation scans
-// the index, copies the live values of sparse segments to packs, in key order and under unchanged
+// database is always durable and consistent with a Raft index. Reclamation reads
+// the entries of changed users, copies the live values of sparse segments to packs, in key order and under unchanged
 // addresses, and deletes chunk files that nothing refers to.
 package engine
 
@@ -25,7 +25,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/semaphore"
 
@@ -112,8 +111,9 @@ type Engine struct {
 	background    sync.WaitGroup
 	// ingestMutex orders all changes to the database. It guards flushErr,
 	// and precedes the mutexes of the engine and of partitions.
-	ingestMutex sync.Mutex
-	flushErr    error
+	ingestMutex   sync.Mutex
+	flushErr      error
+	nextIngestion atomic.Pointer[ingestion]
 
 	reclaimer reclaimer
 	// hasAllMetas means that MigrateMetas has nothing to do.
@@ -141,6 +141,8 @@ func Open(config Config) (*Engine, error) {
 		partitions:    make(map[wire.PartitionID]*Partition),
 		views:         make(map[*View]struct{}),
 	}
+	e.nextIngestion.Store(new(ingestion))
+	e.reclaimer.live.references = referenceTable{engine: e, logs: make(map[fileID]*referenceLog)}
 	e.reclaimer.requestPass()
 	err := e.createDirectories()
 	if err != nil {
@@ -173,6 +175,7 @@ func Open(config Config) (*Engine, error) {
 func (e *Engine) Close() error {
 	e.stopFlushes()
 	e.background.Wait()
+	e.reclaimer.live.reset()
 	return errors.Join(e.Flush(), e.values.close(), e.database.Close())
 }
 
@@ -250,7 +253,7 @@ func (e *Engine) RemovePartition(id wire.PartitionID) error {
 		return fmt.Errorf("remove chunks of partition %d: %w", id, err)
 	}
 	if descriptor, exists := partition.GetDescriptor(); exists && (partition.GetDurableIndex() > 0 || descriptor.Generation > 0) {
-		err := e.ingestTable(func(table *sstable.Writer) error {
+		err := e.ingestTable(func(table *tableWriter) error {
 			return errors.Join(table.Delete(appendStateKey(nil, id)), deleteRanges(table, descriptor.Range))
 		})
 		if err != nil {

@@ -7,8 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/sstable"
-
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
@@ -100,7 +98,7 @@ func (e *Engine) Flush() error {
 		return nil
 	}
 	e.lastFlushAt.Store(new(time.Now()))
-	if err := e.ingestTable(func(table *sstable.Writer) error { return writeFrozen(table, frozen) }); err != nil {
+	if err := e.ingestTable(func(table *tableWriter) error { return writeFrozen(table, frozen) }); err != nil {
 		e.flushErr = fmt.Errorf("flush index: %w", err)
 		e.config.OnFailure(e.flushErr)
 		return e.flushErr
@@ -108,7 +106,6 @@ func (e *Engine) Flush() error {
 	for _, share := range frozen {
 		if share.changes != nil {
 			share.partition.work.addHints(share.changes)
-			e.reclaimer.changeCount.Add(share.changes.countChanges())
 		}
 		share.partition.releaseFrozen(share.appliedIndex)
 	}
@@ -122,7 +119,7 @@ func (e *Engine) Flush() error {
 }
 
 // writeFrozen adds the states and changes of frozen in key order. It reorders frozen.
-func writeFrozen(table *sstable.Writer, frozen []frozenPartition) (err error) {
+func writeFrozen(table *tableWriter, frozen []frozenPartition) (err error) {
 	slices.SortFunc(frozen, func(a, b frozenPartition) int { return cmp.Compare(a.partition.id, b.partition.id) })
 	for _, share := range frozen {
 		if err := table.Set(appendStateKey(nil, share.partition.id), share.state); err != nil {

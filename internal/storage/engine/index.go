@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -12,12 +11,9 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
-	"github.com/cockroachdb/pebble/v2/sstable"
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/sys/durable"
-	"github.com/harbornote/shredstore/internal/sys/iosched"
 )
 
 var errUnsupportedVersion = errors.New("written by another release")
@@ -51,7 +47,7 @@ func newIndexOptions(config Config) *pebble.Options {
 	options.Local.ReadaheadConfig.Set(objstorageprovider.SysReadahead, objstorageprovider.SysReadahead)
 	// Keys and checksums are random, so blocks do not compress.
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
-	// Reclamation's full scans must not trigger read-driven compactions.
+	// Scans must not trigger read-driven compactions.
 	options.Experimental.ReadSamplingMultiplier = -1
 	options.EnsureDefaults()
 	return options
@@ -65,33 +61,6 @@ func classifyOpenError(err error) error {
 		return err
 	}
 	return fmt.Errorf("%w: %w", wire.ErrCorrupt, err)
-}
-
-// writeTable creates a synced table from the keys that fill adds in order, and
-// returns its path.
-func (e *Engine) writeTable(class iosched.Class, fill func(*sstable.Writer) error) (string, error) {
-	path := e.newTemporaryPath()
-	file, err := e.config.FS.Create(path, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return "", err
-	}
-	// Writing back early keeps the final sync from delaying the log's syncs.
-	file = scheduleWrites(file, e.config.Scheduler, class)
-	table := sstable.NewWriter(objstorageprovider.NewFileWritable(file), e.options.MakeWriterOptions(0, e.database.TableFormat()))
-	if err := errors.Join(fill(table), table.Close()); err != nil {
-		return "", errors.Join(err, e.config.FS.Remove(path))
-	}
-	return path, nil
-}
-
-// ingestTable applies the keys that fill adds, atomically and durably. The
-// caller holds ingestMutex.
-func (e *Engine) ingestTable(fill func(*sstable.Writer) error) error {
-	path, err := e.writeTable(iosched.Foreground, fill)
-	if err != nil {
-		return err
-	}
-	return e.database.Ingest(context.Background(), []string{path})
 }
 
 type indexLogger struct{ logger *slog.Logger }

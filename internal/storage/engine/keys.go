@@ -1,8 +1,6 @@
 package engine
 
 import (
-	"github.com/cockroachdb/pebble/v2/sstable"
-
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
@@ -66,10 +64,10 @@ func getSectionBounds(section section, users wire.Range) (lower, upper []byte) {
 
 // deleteRanges removes the earlier keys of the users in ranges, which ascend, from
 // every section. It does not affect the other keys of the same table.
-func deleteRanges(table *sstable.Writer, ranges ...wire.Range) error {
+func deleteRanges(table *tableWriter, ranges ...wire.Range) error {
 	for section := firstRangeSection; section < sectionEnd; section++ {
 		for _, users := range ranges {
-			if err := table.DeleteRange(getSectionBounds(section, users)); err != nil {
+			if err := table.deleteUsers(section, users); err != nil {
 				return err
 			}
 		}

@@ -8,7 +8,6 @@ import (
 	"strconv"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
@@ -21,9 +20,11 @@ import (
 // The payloads stay in the order of their writes until they exceed an eighth of the memory.
 func TestRecordsLargerThanMemoryLieInKeyOrder(t *testing.T) {
 	const recordCount = 3000
+	// Like object IDs, these keys differ in their first bytes.
+	newObjectKey := func(number int) []byte { return append(wire.AppendUint32(nil, uint32(number)<<16), newKey(number)...) }
 	f := newFixture(t)
 	for position, number := range rand.New(rand.NewPCG(1, 0)).Perm(recordCount) {
-		f.put(newUser(number%30), newKey(number), newPayload(number))
+		f.put(newUser(number%30), newObjectKey(number), newPayload(number))
 		if position%500 == 0 {
 			f.log.retireSegment()
 		}
@@ -37,9 +38,9 @@ func TestRecordsLargerThanMemoryLieInKeyOrder(t *testing.T) {
 		testutil.RequireValue(f.engine.VisitRecordPages(wire.StorageID{}, func(_ *Partition, page []Item) error {
 			records := testutil.RequireValue(f.engine.ReadRecords(t.Context(), iosched.Backup, page))
 			for index, payload := range testutil.RequireValue(f.engine.loadPayloads(t.Context(), iosched.Backup, page)) {
-				expected := newPayload(testutil.RequireValue(strconv.Atoi(string(page[index].Key))))
+				expected := newPayload(testutil.RequireValue(strconv.Atoi(string(page[index].Key[4:]))))
 				if payload.offset != end || !bytes.Equal(slices.Concat(records[index].Meta, records[index].Value), expected) {
-					t.Fatalf("record %s is wrong or at offset %d, expected %d", page[index].Key, payload.offset, end)
+					t.Fatalf("record %q is wrong or at offset %d, expected %d", page[index].Key, payload.offset, end)
 				}
 				end += int64(payload.length)
 			}
@@ -50,7 +51,7 @@ func TestRecordsLargerThanMemoryLieInKeyOrder(t *testing.T) {
 	f.reclaim()
 	expectKeyOrder()
 	for number := range recordCount / 2 {
-		f.put(newUser(number%30), newKey(number), nil)
+		f.put(newUser(number%30), newObjectKey(number), nil)
 	}
 	f.reopenEngine()
 	f.reclaim()
@@ -88,7 +89,7 @@ func TestMigrationOfMetasSurvivesACrashAtEveryOperation(t *testing.T) {
 				transaction.Put(crashUser, newKey(number), &Entry{Revision: revision, Pointer: NewPointer(log.appendPayload(payload), payload[:8], payload[8:])})
 			}
 		})
-		testutil.RequireNoError(t, f.engine.ingestTable(func(table *sstable.Writer) error { return table.Delete(appendStateKey(nil, formatPartition)) }))
+		testutil.RequireNoError(t, f.engine.ingestTable(func(table *tableWriter) error { return table.Delete(appendStateKey(nil, formatPartition)) }))
 	})
 	migrate := func(f *fixture) {
 		testutil.RequireNoError(f.t, f.engine.MigrateMetas(t.Context(), func() bool { return true }))
@@ -112,7 +113,7 @@ func TestMigrationOfMetasSurvivesACrashAtEveryOperation(t *testing.T) {
 // The model runs the real policy on the files of a node whose records are overwritten uniformly, which
 // is the worst case. A pass may take as long as the log needs for a fifth of the growth that starts it.
 func TestModelledDiskUseOfALargeNode(t *testing.T) {
-	const recordCount, payloadBytes, logBytesPerWrite, indexBytesPerRecord = 190_000_000, 1800, 1880, 160
+	const recordCount, payloadBytes, logBytesPerWrite, indexBytesPerRecord = 190_000_000, 1800, 1880, 160 + 2*referenceBytes
 	const liveBytes, payloadsPerFile = recordCount * payloadBytes, maxPackBytes / logBytesPerWrite
 	var files []*candidate
 	var lastSegment wal.SegmentID
@@ -121,7 +122,7 @@ func TestModelledDiskUseOfALargeNode(t *testing.T) {
 			lastSegment++
 			count := min(payloadCount, payloadsPerFile)
 			files = append(files, &candidate{
-				pack: filePack, segments: []wal.SegmentID{lastSegment}, sizeBytes: count * bytesPerPayload, liveBytes: count * payloadBytes, payloadCount: count,
+				fileID: fileID{pack: filePack}, segments: []wal.SegmentID{lastSegment}, sizeBytes: count * bytesPerPayload, liveBytes: count * payloadBytes, payloadCount: count,
 			})
 		}
 	}

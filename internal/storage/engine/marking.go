@@ -1,151 +1,220 @@
 package engine
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"math"
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/harbornote/shredstore/internal/api/wire"
-	"github.com/harbornote/shredstore/internal/replication/wal"
 )
 
-const (
-	// cancellationCheckInterval is the number of entries between context checks.
-	cancellationCheckInterval = 4096
-)
-
-// segmentUsage is the live part of a segment.
-type segmentUsage struct {
-	liveBytes, payloadCount int64
-	// payloads lists them if listsPayloads is set.
-	payloads      []livePayload
-	listsPayloads bool
+// liveness describes one snapshot of the index. Each pass moves it to a newer snapshot by
+// comparing the two for the users that have changed in between.
+type liveness struct {
+	// snapshot is nil before the first pass, which therefore reads the whole index.
+	snapshot      *pebble.Snapshot
+	nextIngestion *ingestion
+	references    referenceTable
+	totals        map[*Partition]*partitionTotals
 }
 
-func (u *segmentUsage) addPayload(pointer Pointer, rank int64) {
-	if length := uint32(pointer.GetLength(true)); length > 0 {
-		u.payloads = append(u.payloads, livePayload{segmentOffset: uint32(pointer.Address.getOffset()), length: length, rank: uint32(rank)})
+// replaceSnapshot closes the previous snapshot.
+func (l *liveness) replaceSnapshot(snapshot *pebble.Snapshot, nextIngestion *ingestion) {
+	if l.snapshot != nil {
+		_ = l.snapshot.Close() // Closing an open snapshot cannot fail.
 	}
+	l.snapshot, l.nextIngestion = snapshot, nextIngestion
+}
+
+func (l *liveness) reset() {
+	l.replaceSnapshot(nil, nil)
+	for file := range l.references.logs {
+		l.references.removeLog(file)
+	}
+	l.totals = nil
 }
 
 // marking is the state of one reclamation pass.
 type marking struct {
+	*liveness
 	engine *Engine
 	now    time.Time
-	// views are the roots: one current view per partition, and the views that
-	// exports hold.
-	views            []*View
-	currentViewCount int
-	segments         map[wal.SegmentID]*segmentUsage
-	// listedFiles are the likely victims, most likely first. The scan lists their payloads,
-	// up to maxListedCount, so that compaction rarely needs a second one.
-	listedFiles                 []*candidate
-	listedCount, maxListedCount int64
-	entryCount                  int
-	payloadCount                int64
+	// partitions are the replicas as of the pass's snapshot. Those that have entries are
+	// also in ordered, by range.
+	partitions, ordered []*partitionMarking
+	// exportViews are the views that others hold, and exported the payloads that they add to each file.
+	exportViews  []*View
+	exported     map[fileID][]reference
+	scannedCount entryCounter
+	// lastPartition caches findPartition(lastUser).
+	lastUser      wire.StorageID
+	lastPartition *partitionMarking
 
 	addedFileBytes int64
 	report         ReclaimReport
 }
 
 func (m *marking) closeViews() {
-	for _, view := range m.views {
+	for _, partition := range m.partitions {
+		partition.view.Close()
+	}
+	for _, view := range m.exportViews {
 		view.Close()
 	}
 }
 
-// checkContext returns the context's error now and then.
-func (m *marking) checkContext(ctx context.Context) error {
-	if m.entryCount++; m.entryCount%cancellationCheckInterval != 0 {
-		return nil
-	}
-	return ctx.Err()
-}
-
-// openCurrentViews excludes splits. The views could otherwise show a parent after its
-// split and miss the child, whose values would then count as garbage.
-func (m *marking) openCurrentViews() error {
+// openViews excludes ingestions, so that the snapshot and the view of each partition show the same
+// index. A view that opens later is no older than those.
+func (m *marking) openViews() (*pebble.Snapshot, *ingestion, error) {
 	m.engine.ingestMutex.Lock()
 	defer m.engine.ingestMutex.Unlock()
+	m.exportViews = m.engine.retainViews()
 	for _, partition := range m.engine.ListPartitions() {
 		view, err := partition.OpenView()
 		if err != nil {
-			return err
+			return nil, nil, err
 		}
-		m.views = append(m.views, view)
+		m.partitions = append(m.partitions, &partitionMarking{pass: m, view: view, purge: purger{partition: partition}})
 	}
-	return nil
+	return m.engine.database.NewSnapshot(), m.engine.nextIngestion.Load(), nil
 }
 
 func (m *marking) markLiveData(ctx context.Context) error {
-	m.report.Partitions = make(map[wire.PartitionID]PartitionSize)
-	if err := m.openCurrentViews(); err != nil {
+	snapshot, nextIngestion, err := m.openViews()
+	if err != nil {
 		return err
 	}
-	// A view that opens later is no older than the current ones.
-	currentCount := len(m.views)
-	m.currentViewCount = currentCount
-	for _, view := range m.engine.retainViews() {
-		if slices.Contains(m.views[:currentCount], view) {
-			view.Close()
-		} else {
-			m.views = append(m.views, view)
+	changed := []userInterval{{0, math.MaxUint64}}
+	if m.snapshot != nil {
+		changed = m.nextIngestion.listChangesUntil(nextIngestion)
+	}
+	err = comparison{
+		older: m.snapshot, newer: snapshot, intervals: mergeIntervals(append(changed, m.assignTotals()...)),
+		visit: func(older, newer *snapshotCursor) error {
+			return cmp.Or(m.markEntry(older, newer), m.scannedCount.countEntry(ctx))
+		},
+	}.visitKinds(KindHold)
+	if m.replaceSnapshot(snapshot, nextIngestion); err != nil {
+		m.reset() // The references describe neither snapshot.
+		return err
+	}
+	m.report.Partitions, m.exported = make(map[wire.PartitionID]PartitionSize), make(map[fileID][]reference)
+	for _, partition := range m.partitions {
+		err = errors.Join(err, partition.finishMarking(ctx))
+	}
+	for _, view := range m.exportViews {
+		err = errors.Join(err, m.markExport(ctx, view))
+	}
+	return err
+}
+
+// assignTotals gives each partition the totals of the previous pass. It returns the ranges of those
+// that are new or have split, which must be counted again.
+func (m *marking) assignTotals() (uncounted []userInterval) {
+	previous := m.totals
+	m.totals = make(map[*Partition]*partitionTotals)
+	for _, p := range m.partitions {
+		users := p.view.GetRange()
+		if p.totals = previous[p.view.partition]; p.totals == nil || p.totals.users != users {
+			p.totals, p.isUncounted = &partitionTotals{users: users}, true
+		}
+		if p.view.GetIndex() == 0 {
+			continue // Whatever the index holds in its range belongs to other replicas.
+		}
+		m.totals[p.view.partition], m.ordered = p.totals, append(m.ordered, p)
+		if p.isUncounted {
+			uncounted = append(uncounted, newUserInterval(users))
 		}
 	}
-	retainedBlobs := make(map[*Partition][]uint64)
-	for _, view := range m.views[currentCount:] {
-		err := view.VisitRecords(func(item *Item) error {
-			m.markPayload(item.Pointer)
-			for _, blob := range item.Blobs {
-				retainedBlobs[view.partition] = append(retainedBlobs[view.partition], blob.Handle)
-			}
-			return m.checkContext(ctx)
-		})
+	slices.SortFunc(m.ordered, func(a, b *partitionMarking) int { return a.totals.users.Start.Compare(b.totals.users.Start) })
+	return uncounted
+}
+
+// findPartition returns nil if no replica holds user.
+func (m *marking) findPartition(user wire.StorageID) *partitionMarking {
+	index, isStart := slices.BinarySearchFunc(m.ordered, user, func(p *partitionMarking, user wire.StorageID) int {
+		return p.totals.users.Start.Compare(user)
+	})
+	if !isStart {
+		index--
+	}
+	if index < 0 || !m.ordered[index].totals.users.Contains(user) {
+		return nil
+	}
+	return m.ordered[index]
+}
+
+// markEntry accounts for one key, which older or newer may lack.
+func (m *marking) markEntry(older, newer *snapshotCursor) error {
+	if user := cmp.Or(newer, older).item.User; m.lastPartition == nil || user != m.lastUser {
+		m.lastUser, m.lastPartition = user, m.findPartition(user)
+	}
+	partition, hasChanged := m.lastPartition, !isUnchanged(older, newer)
+	isUncounted := partition != nil && partition.isUncounted
+	if older != nil && hasChanged && !older.isFenced {
+		item, err := older.decodeItem()
 		if err != nil {
 			return err
 		}
-	}
-	for _, view := range m.views[:currentCount] {
-		if err := m.markPartition(ctx, view, retainedBlobs[view.partition]); err != nil {
-			return err
+		if m.references.addReference(newReference(item, -1)); partition != nil && !isUncounted {
+			partition.totals.addEntry(item, -1)
 		}
+	}
+	if newer == nil || !hasChanged && !isUncounted {
+		return nil
+	}
+	item, err := newer.decodeItem()
+	if err != nil {
+		return err
+	}
+	if hasChanged && !newer.isFenced {
+		m.references.addReference(newReference(item, 1))
+	}
+	if partition != nil && newer.isFenced {
+		partition.purge.add(item)
+	} else if partition != nil {
+		partition.totals.addEntry(item, 1)
 	}
 	return nil
 }
 
-func (m *marking) markPayload(pointer Pointer) {
-	usage := m.segments[pointer.Address.getSegment()]
-	if usage == nil {
-		usage = new(segmentUsage)
-		m.segments[pointer.Address.getSegment()] = usage
-	}
-	usage.liveBytes += int64(pointer.GetLength(true))
-	usage.payloadCount++
-	m.payloadCount++
-	if !usage.listsPayloads {
-		return
-	}
-	usage.addPayload(pointer, m.payloadCount)
-	for m.listedCount++; m.listedCount > m.maxListedCount; {
-		last := len(m.listedFiles) - 1
-		m.stopListing(m.listedFiles[last])
-		m.listedFiles = m.listedFiles[:last]
-	}
-}
-
-func (m *marking) startListing(files []*candidate, maxPayloadCount int64) {
-	m.listedFiles, m.maxListedCount = files, maxPayloadCount
-	for _, file := range files {
-		for _, segment := range file.segments {
-			m.segments[segment] = &segmentUsage{listsPayloads: true}
+// markExport keeps the payloads that view has and the pass's snapshot lacks.
+func (m *marking) markExport(ctx context.Context, view *View) error {
+	bounds := newUserInterval(view.GetRange())
+	var changed []userInterval
+	for _, interval := range view.nextIngestion.listChangesUntil(m.nextIngestion) {
+		if interval.first <= bounds.last && bounds.first <= interval.last {
+			changed = append(changed, userInterval{max(interval.first, bounds.first), min(interval.last, bounds.last)})
 		}
 	}
+	return comparison{older: view.snapshot, newer: m.snapshot, intervals: mergeIntervals(changed), visit: func(older, newer *snapshotCursor) error {
+		if older != nil && !older.isFenced && !isUnchanged(older, newer) {
+			item, err := older.decodeItem()
+			if err != nil {
+				return err
+			}
+			if kept := newReference(item, 1); kept.length > 0 {
+				file := m.engine.values.findFile(kept.address)
+				m.exported[file] = append(m.exported[file], kept)
+			}
+		}
+		return m.scannedCount.countEntry(ctx)
+	}}.visitKinds(KindRetained)
 }
 
-func (m *marking) stopListing(file *candidate) {
-	for _, segment := range file.segments {
-		usage := m.segments[segment]
-		m.listedCount -= usage.payloadCount
-		usage.payloads, usage.listsPayloads = nil, false
+// measureFiles sets the live part of each of files.
+func (m *marking) measureFiles(files []*candidate) {
+	for _, file := range files {
+		if log := m.references.logs[file.fileID]; log != nil {
+			file.liveBytes, file.payloadCount = log.liveBytes, log.liveCount
+		}
+		for _, kept := range m.exported[file.fileID] {
+			file.liveBytes, file.payloadCount = file.liveBytes+int64(kept.length), file.payloadCount+1
+		}
 	}
 }

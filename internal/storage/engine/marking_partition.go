@@ -1,93 +1,83 @@
 package engine
 
 import (
-	"cmp"
 	"context"
 	"errors"
 
-	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
-// partitionMarking is the part of a pass that concerns the current view of one partition.
-type partitionMarking struct {
-	*marking
-	view              *View
-	size              PartitionSize
-	purge             purger
-	uploads           uploadClassifier
-	referencedHandles map[uint64]struct{}
-	// replacingRevisions are those of the owners of dead uploads. Such a tombstone is
-	// the evidence that the upload is dead, so it is not purged.
-	replacingRevisions map[uint64]struct{}
-
-	liveCount, tombstoneCount int
-	tombstoneIndexSum         float64
+// partitionTotals sums the entries of users that no fence hides.
+type partitionTotals struct {
+	users                                  wire.Range
+	recordCount, storedBytes, payloadBytes int64
+	tombstoneCount                         int64
 }
 
-func (m *marking) markPartition(ctx context.Context, view *View, retainedHandles []uint64) error {
-	p := &partitionMarking{
-		marking: m, view: view, size: PartitionSize{Generation: view.state.Generation}, purge: purger{partition: view.partition},
-		uploads: newUploadClassifier(view), referencedHandles: map[uint64]struct{}{},
-		replacingRevisions: map[uint64]struct{}{},
+// addEntry adds item if sign is 1, and subtracts it if sign is -1.
+func (t *partitionTotals) addEntry(item *Item, sign int64) {
+	if item.Deleted && item.Kind <= KindUpload {
+		t.tombstoneCount += sign
+	} else if item.Kind <= KindRetained {
+		t.recordCount += sign
+		t.storedBytes += sign * item.GetStoredBytes()
+		t.payloadBytes += sign * int64(item.Pointer.GetLength(true))
 	}
-	for _, handle := range retainedHandles {
-		p.referencedHandles[handle] = struct{}{}
+}
+
+// partitionMarking is the part of a pass that concerns one partition.
+type partitionMarking struct {
+	pass   *marking
+	view   *View
+	totals *partitionTotals
+	// isUncounted means that totals began this pass at zero.
+	isUncounted bool
+	purge       purger
+}
+
+// finishMarking purges entries, marks chunk files, and adds the partition to the report.
+func (p *partitionMarking) finishMarking(ctx context.Context) error {
+	err := p.purgeOldTombstones(ctx)
+	if p.purge.flush(); p.purge.err != nil || p.purge.hasSkippedItems {
+		delete(p.pass.totals, p.view.partition) // The next pass finds the remaining entries of fenced users.
+		p.pass.engine.reclaimer.requestPass()
 	}
-	var err error
-	for kind := KindRecord; kind <= KindHold && err == nil; kind++ {
-		err = view.visitEntries(kind, wire.StorageID{}, 0, func(item *Item, isFenced bool) error {
-			return cmp.Or(p.markEntry(item, isFenced), m.checkContext(ctx))
-		})
+	if err = errors.Join(err, p.purge.err); err != nil {
+		return err
 	}
-	if err == nil {
-		err = p.purgeOldTombstones(ctx)
+	chunkBytes, err := p.markChunkFiles(ctx)
+	report := &p.pass.report
+	report.RecordCount += p.totals.recordCount
+	report.LiveBytes += p.totals.payloadBytes + chunkBytes
+	report.Partitions[p.view.partition.id] = PartitionSize{
+		Generation: p.view.state.Generation, SizeBytes: p.totals.storedBytes + chunkBytes, RecordCount: p.totals.recordCount,
 	}
-	if p.purge.flush(); err != nil || p.purge.err != nil {
-		return errors.Join(err, p.purge.err)
-	}
-	chunkBytes, err := view.partition.Chunks.markGarbage(m.now, view, p.referencedHandles)
-	m.report.LiveBytes += chunkBytes
-	p.size.SizeBytes += chunkBytes
-	m.report.Partitions[view.partition.id] = p.size
 	return err
 }
 
-func (p *partitionMarking) markEntry(item *Item, isFenced bool) error {
-	switch {
-	case isFenced && item.Kind != KindUpload:
-		p.purge.add(item)
-	case item.Deleted:
-		p.tombstoneCount++
-		p.tombstoneIndexSum += float64(storageapi.GetEntryIndex(item.Revision))
-	case item.Kind == KindUpload:
-		return p.markUpload(item, isFenced)
-	case item.Kind != KindHold:
-		p.markRecord(item)
+// markChunkFiles returns the size of the live chunk files. It reads the whole partition, but only
+// until they have moved to volumes.
+func (p *partitionMarking) markChunkFiles(ctx context.Context) (liveBytes int64, _ error) {
+	chunks := p.view.partition.Chunks
+	if names, err := chunks.listChunks(); err != nil || len(names) == 0 {
+		return 0, err
 	}
-	return nil
-}
-
-func (p *partitionMarking) markRecord(item *Item) {
-	p.liveCount++
-	p.markPayload(item.Pointer)
-	p.report.RecordCount++
-	p.size.RecordCount++
-	p.size.SizeBytes += item.GetStoredBytes()
-	p.report.LiveBytes += int64(item.Pointer.GetLength(true))
-	for index := range item.Blobs {
-		if blob := &item.Blobs[index]; blob.IsInChunkFiles() {
-			p.referencedHandles[blob.Handle] = struct{}{}
+	referenced := make(map[uint64]struct{})
+	for _, view := range append([]*View{p.view}, p.pass.exportViews...) {
+		if view.partition != p.view.partition {
+			continue
+		}
+		err := view.VisitRecords(func(item *Item) error {
+			for index := range item.Blobs {
+				if blob := &item.Blobs[index]; blob.IsInChunkFiles() {
+					referenced[blob.Handle] = struct{}{}
+				}
+			}
+			return p.pass.scannedCount.countEntry(ctx)
+		})
+		if err != nil {
+			return 0, err
 		}
 	}
-	p.uploads.addReferences(item)
-}
-
-// markUpload runs after every record has been marked.
-func (p *partitionMarking) markUpload(item *Item, isFenced bool) error {
-	found, err := p.uploads.classifyUpload(item, isFenced)
-	if found.ownerRevision != 0 {
-		p.replacingRevisions[found.ownerRevision] = struct{}{}
-	}
-	return err
+	return chunks.markGarbage(p.pass.now, p.view, referenced)
 }

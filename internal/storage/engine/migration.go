@@ -6,7 +6,6 @@ import (
 	"errors"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
@@ -50,19 +49,19 @@ func (e *Engine) migrateIndex() error {
 	if iterator.First() {
 		// An older release refuses a state of another format. Without this one it
 		// would take the converted index for a damaged one, and discard the store.
-		err = e.ingestTable(func(table *sstable.Writer) error { return table.Set(guardKey, []byte{0, indexFormatVersion}) })
+		err = e.ingestTable(func(table *tableWriter) error { return table.Set(guardKey, []byte{0, indexFormatVersion}) })
 	}
 	for err == nil && iterator.Valid() {
-		err = e.ingestTable(func(table *sstable.Writer) error { return convertPartition(table, iterator) })
+		err = e.ingestTable(func(table *tableWriter) error { return convertPartition(table, iterator) })
 	}
 	return errors.Join(err, iterator.Close())
 }
 
 // convertPartition advances iterator past the partition of its current key.
-func convertPartition(table *sstable.Writer, iterator *pebble.Iterator) error {
+func convertPartition(table *tableWriter, iterator *pebble.Iterator) error {
 	id := binary.BigEndian.Uint32(iterator.Key())
 	end := wire.AppendUint32(nil, id+1)
-	err := table.DeleteRange(wire.AppendUint32(nil, id), end)
+	err := table.writer.DeleteRange(wire.AppendUint32(nil, id), end)
 	var key []byte
 	for ; err == nil && iterator.Valid() && bytes.Compare(iterator.Key(), end) < 0; iterator.Next() {
 		key = append(key[:0], iterator.Key()...)

@@ -7,8 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/sstable"
-
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/sys/iosched"
 	"github.com/harbornote/shredstore/internal/sys/wait"
@@ -46,7 +44,7 @@ func (e *Engine) markFormat() (isMigrated bool, _ error) {
 func (e *Engine) storeFormat(isMigrated bool) error {
 	e.ingestMutex.Lock()
 	defer e.ingestMutex.Unlock()
-	return e.ingestTable(func(table *sstable.Writer) error {
+	return e.ingestTable(func(table *tableWriter) error {
 		return table.Set(appendStateKey(nil, formatPartition), encodeFormat(isMigrated))
 	})
 }

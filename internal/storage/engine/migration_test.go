@@ -6,7 +6,6 @@ import (
 	"strconv"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -19,7 +18,7 @@ func writeVersion1Index(t *testing.T, disk vfs.FS, log *memoryLog, users map[wir
 	f := openFixture(t, disk, log)
 	for id, user := range users {
 		prefix := wire.AppendUint32(nil, uint32(id))
-		testutil.RequireNoError(t, f.engine.ingestTable(func(table *sstable.Writer) error {
+		testutil.RequireNoError(t, f.engine.ingestTable(func(table *tableWriter) error {
 			err := errors.Join(table.Set(slices.Concat(prefix, []byte{0}), (&State{AppliedIndex: 9}).encode(nil)),
 				table.Set(slices.Concat(prefix, []byte{1}, user[:]), encodeUser(nil, 5, []byte("config"))))
 			for number := range crashKeyCount {

@@ -75,8 +75,6 @@ type pack struct {
 	// isPending means that the index does not refer to the pack yet. It is guarded
 	// by the value store's mutex.
 	isPending bool
-	// lastUtilization belongs to reclamation.
-	lastUtilization float64
 
 	mutex sync.RWMutex
 	file  vfs.File // nil once closed

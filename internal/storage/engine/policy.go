@@ -31,8 +31,8 @@ const (
 	// full, where nothing else can be written, 1/minGarbageDivisorWhenFull suffices.
 	minGarbageDivisor         = 8
 	minGarbageDivisorWhenFull = 100
-	// A pass copies at most minCopiedPayloads or 1/copiedPayloadsDivisor of the index's entries,
-	// which bounds its memory. The next pass follows at once if that is not enough.
+	// A pass copies at most minCopiedPayloads or 1/copiedPayloadsDivisor of the records, so that
+	// it does not act on old information for long. The next pass follows at once if that is not enough.
 	minCopiedPayloads     = 4 << 20
 	copiedPayloadsDivisor = 4
 	// Unsorted files may hold live payloads of 1/unsortedMemoryDivisor of the node's memory. Reading
@@ -62,9 +62,7 @@ func (p compactionPolicy) getRecycleLimit() int64 {
 
 // candidate is a file that compaction may replace: a retired segment or a pack.
 type candidate struct {
-	// pack is nil for the log's segment.
-	pack      *pack
-	segment   wal.SegmentID
+	fileID
 	sizeBytes int64
 	// segments lists the segments whose reads go to this file.
 	segments                []wal.SegmentID
@@ -73,26 +71,7 @@ type candidate struct {
 
 func (c *candidate) isSorted() bool { return c.pack != nil && c.pack.isSorted }
 
-// getLastUtilization returns the utilization in the previous pass, or zero if that is unknown.
-func (c *candidate) getLastUtilization() float64 {
-	if c.pack == nil {
-		return 0
-	}
-	return c.pack.lastUtilization
-}
-
 func compareAges(a, b *candidate) int { return slices.Compare(a.segments, b.segments) }
-
-// listLikelyVictims orders the files by how soon selectVictims will probably choose them.
-func listLikelyVictims(candidates []*candidate) []*candidate {
-	likely := slices.DeleteFunc(slices.Clone(candidates), func(file *candidate) bool {
-		return file.isSorted() && file.getLastUtilization() > 1-0.5/minGarbageDivisor
-	})
-	slices.SortFunc(likely, func(a, b *candidate) int {
-		return cmp.Or(cmp.Compare(a.getLastUtilization(), b.getLastUtilization()), compareAges(a, b))
-	})
-	return likely
-}
 
 func (c *candidate) getUtilization() float64 {
 	return float64(c.liveBytes) / float64(max(c.sizeBytes, 1))
@@ -118,12 +97,12 @@ func (s *valueStore) listCandidates() []*candidate {
 	}
 	for _, segment := range logSegments {
 		if segment.IsRetired {
-			add(&candidate{segment: segment.ID, sizeBytes: segment.Bytes}, segment.ID)
+			add(&candidate{fileID: fileID{segment: segment.ID}, sizeBytes: segment.Bytes}, segment.ID)
 		}
 	}
 	for pack := range s.packs {
 		if !pack.isPending {
-			add(&candidate{pack: pack, sizeBytes: pack.sizeBytes}, pack.segments...)
+			add(&candidate{fileID: fileID{pack: pack}, sizeBytes: pack.sizeBytes}, pack.segments...)
 		}
 	}
 	return candidates
@@ -134,21 +113,6 @@ func sumFileBytes(candidates []*candidate) (totalBytes int64) {
 		totalBytes += file.sizeBytes
 	}
 	return totalBytes
-}
-
-// measureFiles sets the live part of each of candidates.
-func measureFiles(candidates []*candidate, usage map[wal.SegmentID]*segmentUsage) {
-	for _, file := range candidates {
-		for _, segment := range file.segments {
-			if live := usage[segment]; live != nil {
-				file.liveBytes += live.liveBytes
-				file.payloadCount += live.payloadCount
-			}
-		}
-		if file.pack != nil {
-			file.pack.lastUtilization = file.getUtilization()
-		}
-	}
 }
 
 // selectVictims returns the files to compact: the sparsest first, and then the oldest unsorted ones.

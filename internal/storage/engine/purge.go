@@ -17,20 +17,48 @@ const (
 	purgeBatchSize = 256
 )
 
-// purgeOldTombstones purges about the older half if there are too many.
-func (p *partitionMarking) purgeOldTombstones(ctx context.Context) (err error) {
-	if p.tombstoneCount <= max(minRetainedTombstones, p.liveCount) {
+// purgeOldTombstones purges about the older half if there are too many. Its scans of the
+// partition therefore cost a constant for each deletion.
+func (p *partitionMarking) purgeOldTombstones(ctx context.Context) error {
+	if p.totals.tombstoneCount <= max(minRetainedTombstones, p.totals.recordCount) {
 		return nil
 	}
-	p.purge.horizon = uint64(p.tombstoneIndexSum / float64(p.tombstoneCount))
+	var tombstoneCount, indexSum float64
+	// The tombstone of a dead upload's owner is the evidence that the upload is dead.
+	uploads, isEvidence := newUploadClassifier(p.view), make(map[uint64]bool)
+	err := p.visitUnfencedEntries(ctx, func(item *Item, isFenced bool) error {
+		switch {
+		case item.Deleted:
+			tombstoneCount, indexSum = tombstoneCount+1, indexSum+float64(storageapi.GetEntryIndex(item.Revision))
+		case item.Kind == KindUpload:
+			found, err := uploads.classifyUpload(item, isFenced)
+			isEvidence[found.ownerRevision] = true
+			return err
+		default:
+			uploads.addReferences(item)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	p.purge.horizon = uint64(indexSum / max(tombstoneCount, 1))
+	return p.visitUnfencedEntries(ctx, func(item *Item, _ bool) error {
+		if item.Deleted && storageapi.GetEntryIndex(item.Revision) <= p.purge.horizon && !isEvidence[item.Revision] {
+			p.purge.add(item)
+		}
+		return nil
+	})
+}
+
+// visitUnfencedEntries visits the records and retained records that no fence hides, and then all uploads.
+func (p *partitionMarking) visitUnfencedEntries(ctx context.Context, visit func(item *Item, isFenced bool) error) (err error) {
 	for kind := KindRecord; kind <= KindUpload && err == nil; kind++ {
-		err = p.view.VisitEntries(kind, wire.StorageID{}, 0, true, func(item *Item) error {
-			if item.Deleted && storageapi.GetEntryIndex(item.Revision) <= p.purge.horizon {
-				if _, isEvidence := p.replacingRevisions[item.Revision]; !isEvidence {
-					p.purge.add(item)
-				}
+		err = p.view.visitEntries(kind, wire.StorageID{}, 0, func(item *Item, isFenced bool) error {
+			if isFenced && kind != KindUpload {
+				return nil
 			}
-			return p.checkContext(ctx)
+			return errors.Join(visit(item, isFenced), p.pass.scannedCount.countEntry(ctx))
 		})
 	}
 	return err
@@ -43,6 +71,8 @@ type purger struct {
 	horizon   uint64
 	items     []Item
 	err       error
+	// hasSkippedItems means that purging was suspended for some of the items.
+	hasSkippedItems bool
 }
 
 func (p *purger) add(item *Item) {
@@ -62,6 +92,7 @@ func (p *purger) flush() {
 
 func (p *purger) removeEntries(transaction Transaction) error {
 	if p.partition.isPurgingSuspended.Load() {
+		p.hasSkippedItems = true
 		return nil
 	}
 	state := transaction.GetState()

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2/sstable"
-
 	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
@@ -79,7 +77,7 @@ func (p *Partition) BootstrapIncarnation(descriptor placement.Descriptor, incarn
 	if descriptor.Generation == 0 && incarnation == 0 {
 		return nil // A restart derives the same descriptor from the partition ID.
 	}
-	return e.ingestTable(func(table *sstable.Writer) error { return table.Set(appendStateKey(nil, p.id), p.state.encode(nil)) })
+	return e.ingestTable(func(table *tableWriter) error { return table.Set(appendStateKey(nil, p.id), p.state.encode(nil)) })
 }
 
 // Split describes the entry that moves the users from Key upward to Child.
@@ -115,7 +113,7 @@ func (p *Partition) Split(split Split) error {
 	upper.Range.Start, upper.Splits = split.Key, nil
 	upper.Origin = &Origin{Term: split.Entry.Term, Replica: split.Replica, Voters: split.Voters}
 	shares := []frozenPartition{newFrozenPartition(p, &lower, p.active), newFrozenPartition(child, &upper, nil)}
-	return p.replaceStates(func(table *sstable.Writer) error { return writeFrozen(table, shares) }, child)
+	return p.replaceStates(func(table *tableWriter) error { return writeFrozen(table, shares) }, child)
 }
 
 // Rebase makes the replica the start of a new group, at an index above every one
@@ -141,7 +139,7 @@ func (p *Partition) Rebase(descriptor placement.Descriptor, incarnation, index u
 	}
 	next.Descriptor, next.Splits, next.Origin, next.Sessions = descriptor, nil, &origin, nil
 	next.AppliedIndex, next.TombstoneHorizon, next.EvictionIndex = index, index, index
-	return p.replaceStates(func(table *sstable.Writer) error {
+	return p.replaceStates(func(table *tableWriter) error {
 		return errors.Join(deleteRanges(table, p.state.Range.ListGaps([]wire.Range{next.Range})...),
 			table.Set(appendStateKey(nil, p.id), next.encode(nil)))
 	})
@@ -149,7 +147,7 @@ func (p *Partition) Rebase(descriptor placement.Descriptor, incarnation, index u
 
 // replaceStates ingests the keys that fill adds, and reloads p and others. The caller
 // holds ingestMutex and the lock of each partition. A failure is permanent.
-func (p *Partition) replaceStates(fill func(*sstable.Writer) error, others ...*Partition) error {
+func (p *Partition) replaceStates(fill func(*tableWriter) error, others ...*Partition) error {
 	if p.isRemoved {
 		return errRemoved
 	}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -21,51 +20,42 @@ const (
 	// twice that, if it is within smallGrowthBytes.
 	growthDivisor    = 8
 	smallGrowthBytes = 1 << 30
-	// Other passes are intervalPerEntry apart for each entry scanned, which keeps
-	// scanning near 2% of a core. A measured duration would turn one stall into a
-	// long pause.
+	// Other passes wait intervalPerEntry for each entry that they expect to read, which keeps
+	// that near 2% of a core, and lets the changes of a busy node share index blocks. A measured
+	// duration would turn one stall into a long pause.
 	intervalPerEntry = 10 * time.Microsecond
-	// They are further apart if they would scan more than freeEntryCount entries plus
-	// entriesPerChange for each change since the last pass.
-	freeEntryCount   = 1 << 20
-	entriesPerChange = 64
-	// On a full disk, or with many unsorted files, they are pressingIntervalPerEntry apart.
-	pressingIntervalPerEntry = 500 * time.Nanosecond
 )
 
 // reclaimer is the state that schedules reclamation.
 type reclaimer struct {
-	// hasChanges and changeCount describe the index since the last pass began.
-	hasChanges      atomic.Bool
-	changeCount     atomic.Int64
-	addedChunkBytes atomic.Int64
+	// hasChanges and changedUserCount describe the index since the last pass began.
+	hasChanges       atomic.Bool
+	changedUserCount atomic.Int64
+	addedChunkBytes  atomic.Int64
 	// exceedsPageCache means that the unsorted files are too large to be read through the page cache.
 	exceedsPageCache atomic.Bool
 
 	// mutex is held during a pass.
 	mutex sync.Mutex
+	live  liveness
 	// fileBytes is the size of the segments and packs that the last pass has left, and
 	// unsortedLiveBytes the live part of the unsorted ones.
 	fileBytes, unsortedLiveBytes int64
 	liveBytes, memoryBytes       int64
 	startedAt, finishedAt        time.Time
-	entryCount                   int
-	hasBacklog, wasDiskFull      bool
+	// entriesPerUser is the number of entries that the last pass read for each changed user.
+	recordCount, entriesPerUser int64
+	hasBacklog, wasDiskFull     bool
 }
 
-// requestPass follows a change of unknown size.
-func (r *reclaimer) requestPass() {
-	r.changeCount.Add(math.MaxInt32)
-	r.hasChanges.Store(true)
-}
+func (r *reclaimer) requestPass() { r.hasChanges.Store(true) }
 
 // getPassInterval returns the time between passes that are not urgent.
 func (r *reclaimer) getPassInterval(isPressing bool) time.Duration {
 	if isPressing {
-		return time.Duration(r.entryCount) * pressingIntervalPerEntry
+		return 0
 	}
-	justifiedEntryCount := freeEntryCount + entriesPerChange*r.changeCount.Load()
-	return time.Duration(r.entryCount) * intervalPerEntry * time.Duration(max(int64(r.entryCount)/justifiedEntryCount, 1))
+	return time.Duration(min(r.changedUserCount.Load()*max(r.entriesPerUser, seekEntryCount), r.recordCount)) * intervalPerEntry
 }
 
 func (r *reclaimer) getMaxUnsortedBytes() int64 {
@@ -82,6 +72,8 @@ type PartitionSize struct {
 // ReclaimReport is the result of one pass.
 type ReclaimReport struct {
 	RecordCount int64
+	// ScannedEntryCount is the number of index entries that the pass read.
+	ScannedEntryCount int64
 	// LiveBytes counts payloads and chunks.
 	LiveBytes int64
 	// FreedBytes counts the segments and packs deleted, and CopiedBytes the live
@@ -115,7 +107,8 @@ func getUrgentGrowthBytes(liveBytes, freeDiskBytes int64) int64 {
 	return min(max(liveBytes/growthDivisor, min(2*liveBytes/growthDivisor, smallGrowthBytes)), freeDiskBytes/freeDiskDivisor)
 }
 
-// Reclaim scans the index once. It frees or compacts sparse and unsorted files, purges the
+// Reclaim reads the entries of the users that have changed since the last pass, or of all
+// users in the first one. It frees or compacts sparse and unsorted files, purges the
 // entries of fenced users and old tombstones, and marks unreferenced chunk files for
 // DeleteGarbageChunks. It tolerates less garbage on a fuller disk.
 func (e *Engine) Reclaim(ctx context.Context, now time.Time, freeDiskBytes int64) (ReclaimReport, error) {
@@ -127,29 +120,28 @@ func (e *Engine) Reclaim(ctx context.Context, now time.Time, freeDiskBytes int64
 	// views hold all of them.
 	candidates := e.values.listCandidates()
 	policy := e.beginPass(now, candidates, freeDiskBytes)
-	marks := &marking{engine: e, now: now, segments: make(map[wal.SegmentID]*segmentUsage)}
+	marks := &marking{engine: e, now: now, liveness: &r.live}
 	defer marks.closeViews()
-	marks.startListing(listLikelyVictims(candidates), policy.maxCopiedPayloads)
 	var err error
 	if e.hasRecentFlush() && !e.hasBufferedPointers(candidates) {
 		r.hasChanges.CompareAndSwap(false, e.hasUnsavedUpdates())
 	} else {
 		err = e.Flush()
 	}
-	r.changeCount.Store(0)
+	changedUserCount, isIncremental := r.changedUserCount.Swap(0), r.live.snapshot != nil
 	if err == nil {
 		err = marks.markLiveData(ctx)
 	}
-	r.entryCount = marks.entryCount
+	if marks.report.ScannedEntryCount = int64(marks.scannedCount); isIncremental && changedUserCount > 0 {
+		r.entriesPerUser = marks.report.ScannedEntryCount / changedUserCount
+	}
 	if err == nil {
-		r.liveBytes = marks.report.LiveBytes
+		r.liveBytes, r.recordCount = marks.report.LiveBytes, marks.report.RecordCount
 		err = errors.Join(e.compactFiles(ctx, marks, candidates, policy), ctx.Err())
 	}
 	// Another pass may free more once exports and growth have ended.
-	if err != nil || len(marks.views) > marks.currentViewCount {
+	if err != nil || len(marks.exportViews) > 0 || policy.growthBytesPerSecond > 0 {
 		r.requestPass()
-	} else if policy.growthBytesPerSecond > 0 {
-		r.hasChanges.Store(true)
 	}
 	r.fileBytes += marks.addedFileBytes - marks.report.FreedBytes
 	r.finishedAt, r.hasBacklog = now.Add(time.Since(started)), r.hasBacklog && err == nil
@@ -162,9 +154,10 @@ func (e *Engine) beginPass(now time.Time, candidates []*candidate, freeDiskBytes
 	r.hasChanges.Store(false)
 	r.addedChunkBytes.Store(0)
 	r.memoryBytes = cmp.Or(e.config.MemoryBytes, heap.ReadMemoryLimit())
+	r.live.references.maxBufferedBytes, r.live.references.hasWriteFailed = r.memoryBytes/referenceMemoryDivisor, false
 	policy := compactionPolicy{
 		freeDiskBytes: freeDiskBytes, isDiskFull: freeDiskBytes < e.config.MinReclaimBytes,
-		maxCopiedPayloads: max(minCopiedPayloads, int64(r.entryCount)/copiedPayloadsDivisor), maxUnsortedBytes: r.getMaxUnsortedBytes(),
+		maxCopiedPayloads: max(minCopiedPayloads, r.recordCount/copiedPayloadsDivisor), maxUnsortedBytes: r.getMaxUnsortedBytes(),
 	}
 	if growthBytes := sumFileBytes(candidates) - r.fileBytes; !r.startedAt.IsZero() {
 		policy.growthBytesPerSecond = int64(float64(growthBytes) / max(now.Sub(r.startedAt), time.Second).Seconds())
@@ -179,7 +172,7 @@ func (e *Engine) compactFiles(ctx context.Context, marks *marking, candidates []
 	measureUnsorted := func() {
 		unsorted := slices.DeleteFunc(e.values.listCandidates(), (*candidate).isSorted)
 		r.exceedsPageCache.Store(sumFileBytes(unsorted) > min(r.memoryBytes/2, maxPrefetchedBytes))
-		measureFiles(unsorted, marks.segments)
+		marks.measureFiles(unsorted)
 		r.unsortedLiveBytes = 0
 		for _, file := range unsorted {
 			r.unsortedLiveBytes += file.liveBytes
@@ -187,7 +180,7 @@ func (e *Engine) compactFiles(ctx context.Context, marks *marking, candidates []
 	}
 	measureUnsorted()
 	defer measureUnsorted()
-	measureFiles(candidates, marks.segments)
+	marks.measureFiles(candidates)
 	var victims []*candidate
 	victims, r.hasBacklog = policy.selectVictims(e.values.unreadable.omitPostponed(candidates, marks.now))
 	return marks.compact(ctx, victims, policy)

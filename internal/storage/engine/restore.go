@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2/sstable"
-
 	"github.com/harbornote/shredstore/internal/api/export"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -38,7 +36,7 @@ func (p *Partition) Restore(ctx context.Context, snapshot *export.Reader) error 
 	state.Origin = nil
 	payloads := e.values.newImporter()
 	defer payloads.release()
-	path, err := e.writeTable(iosched.Repair, func(table *sstable.Writer) error {
+	written, err := e.writeTable(iosched.Repair, func(table *tableWriter) error {
 		if header.SinceIndex != 0 {
 			dropped = previous.Range.ListGaps([]wire.Range{state.Range})
 			state.TombstoneHorizon = max(state.TombstoneHorizon, p.suspendPurging())
@@ -62,7 +60,7 @@ func (p *Partition) Restore(ctx context.Context, snapshot *export.Reader) error 
 	if err != nil {
 		return err
 	}
-	return p.installTable(path, state.Range, hadRange)
+	return p.installTable(written, state.Range, hadRange)
 }
 
 // suspendPurging fixes the tombstone horizon, and returns it.
@@ -73,7 +71,7 @@ func (p *Partition) suspendPurging() uint64 {
 	return p.state.TombstoneHorizon
 }
 
-func (p *Partition) restoreItem(table *sstable.Writer, payloads *payloadImporter, item *export.Item) error {
+func (p *Partition) restoreItem(table *tableWriter, payloads *payloadImporter, item *export.Item) error {
 	record := &item.Record
 	switch item.Kind {
 	case export.KindFence:
@@ -118,7 +116,7 @@ func decodeLostPointer(encoded []byte) (Pointer, error) {
 
 // installTable ingests a snapshot of users. hadRange describes the replica when the
 // table was begun; the split of its parent may have created it since.
-func (p *Partition) installTable(path string, users wire.Range, hadRange bool) error {
+func (p *Partition) installTable(table *tableWriter, users wire.Range, hadRange bool) error {
 	e := p.engine
 	e.ingestMutex.Lock()
 	defer e.ingestMutex.Unlock()
@@ -131,9 +129,9 @@ func (p *Partition) installTable(path string, users wire.Range, hadRange bool) e
 		err = fmt.Errorf("a split created partition %d during its restore: %w", p.id, wire.ErrStale)
 	}
 	if err != nil {
-		return errors.Join(err, e.config.FS.Remove(path))
+		return errors.Join(err, e.config.FS.Remove(table.path))
 	}
-	return p.reloadOrFail(e.database.Ingest(context.Background(), []string{path}))
+	return p.reloadOrFail(e.ingestWrittenTable(table))
 }
 
 // Replacement is an intact copy of a record whose local payload is damaged.

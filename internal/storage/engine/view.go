@@ -15,6 +15,8 @@ import (
 type View struct {
 	partition *Partition
 	snapshot  *pebble.Snapshot
+	// nextIngestion is the first that snapshot may lack.
+	nextIngestion *ingestion
 	// state is set before loaded is done. Reclamation can find the view earlier.
 	state  State
 	loaded sync.WaitGroup
@@ -26,7 +28,8 @@ type View struct {
 func (p *Partition) OpenView() (*View, error) {
 	e := p.engine
 	e.mutex.Lock()
-	view := &View{partition: p, snapshot: e.database.NewSnapshot(), referenceCount: 1}
+	view := &View{partition: p, nextIngestion: e.nextIngestion.Load(), referenceCount: 1}
+	view.snapshot = e.database.NewSnapshot()
 	view.loaded.Add(1)
 	defer view.loaded.Done()
 	e.views[view] = struct{}{}

@@ -46,7 +46,7 @@ func (v *View) visitEntries(kind EntryKind, first wire.StorageID, sinceIndex uin
 	err = v.visitSection(first, kind.getSection(), sinceIndex, func(key, value []byte) (err error) {
 		if user := decodeKeyUser(key); user != item.User || item.Key == nil {
 			item.User = user
-			if isFenced, err = v.seekFence(users, user); err != nil {
+			if isFenced, err = seekFence(users, user); err != nil {
 				return err
 			}
 		}
@@ -60,7 +60,7 @@ func (v *View) visitEntries(kind EntryKind, first wire.StorageID, sinceIndex uin
 }
 
 // seekFence advances users to user, and reports whether that user is fenced.
-func (v *View) seekFence(users *pebble.Iterator, user wire.StorageID) (bool, error) {
+func seekFence(users *pebble.Iterator, user wire.StorageID) (bool, error) {
 	precedesUser := func() bool { return users.Valid() && bytes.Compare(users.Key()[sectionKeyBytes:], user[:]) < 0 }
 	if precedesUser() && users.Next() && precedesUser() {
 		users.SeekGE(appendUserKey(nil, user))

@@ -26,8 +26,6 @@ const (
 	entriesPerHint = 16
 	// maxPendingHints bounds the memory of a partition whose FindWork is not called.
 	maxPendingHints = 1 << 20
-	// fenceChangeCount is the typical number of entries that a fence makes garbage.
-	fenceChangeCount = 128
 
 	neverDue = math.MaxInt64
 )
@@ -117,17 +115,6 @@ func (w *workTracker) applyHints(hints []changeHint) {
 			changed.dueAt = 0
 		}
 	}
-}
-
-// countChanges estimates how many index entries b makes garbage.
-func (b *writeBuffer) countChanges() (changeCount int64) {
-	for index := range b.changes {
-		changeCount++
-		if section(b.getKeyValue(uint32(index)).key[0]) == sectionUsers {
-			changeCount += fenceChangeCount
-		}
-	}
-	return changeCount
 }
 
 // WorkRequest holds the arguments of FindWork.
