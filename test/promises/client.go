@@ -99,10 +99,18 @@ func (c *client) sendExchange(ctx context.Context, e *exchange, body []byte) *ex
 // retryRequest repeats a request until its outcome is known, and a poll until the
 // erasure is not pending. It gives up when ctx ends.
 func (c *client) retryRequest(ctx context.Context, kind operation, user, object string) *exchange {
+	return c.retryRequestUntil(ctx, kind, user, object, func(e *exchange) bool { return !e.isPendingErasure() })
+}
+
+func (e *exchange) isPendingErasure() bool {
+	return e.Operation == operationPoll && e.isSuccess() && e.Receipt == nil && e.States["not_requested"] == 0
+}
+
+// retryRequestUntil returns the first definite reply that isFinal accepts, or the last one when ctx ends.
+func (c *client) retryRequestUntil(ctx context.Context, kind operation, user, object string, isFinal func(*exchange) bool) *exchange {
 	for ; ; time.Sleep(retryDelay) {
 		e := c.sendRequest(ctx, kind, user, object, nil)
-		isPending := kind == operationPoll && e.isSuccess() && e.Receipt == nil && e.States["not_requested"] == 0
-		if (e.isDefinite() && !isPending) || ctx.Err() != nil {
+		if (e.isDefinite() && isFinal(e)) || ctx.Err() != nil {
 			return e
 		}
 	}

@@ -261,7 +261,8 @@ func (w *workload) reread(ctx context.Context, isRestored bool) error {
 				if history.purgeSize > 0 {
 					probePurge(ctx, c.withPurgeSize(history.purgeSize), userID)
 				}
-				c.retryRequest(ctx, operationPoll, userID, "")
+				// After a receipt, the first reply without one is a violation. A rollback may have undone the release of a hold.
+				c.retryRequestUntil(ctx, operationPoll, userID, "", func(e *exchange) bool { return history.receiptSeenAt != never || !e.isPendingErasure() })
 				w.probeErasedUser(ctx, c, userID)
 			})
 			continue
