@@ -25,9 +25,14 @@ const (
 // CountVolumes implements backup.Cluster.
 func (l *leader) CountVolumes() adminapi.VolumeCounts { return l.volumes.Assess(time.Time{}).Counts }
 
-// mayLackLostVolumes reports whether the controller was rebuilt, and has only the volumes that disks have reported.
+// isRelearningVolumes reports whether the controller was rebuilt, and has only the volumes that disks have reported.
+func (m *machine) isRelearningVolumes() bool {
+	return m.topology.IsRebuilt && !m.volumes.AreReferencesKnown
+}
+
+// mayLackLostVolumes reports whether the search for the volumes that no disk has reported is pending.
 func (l *leader) mayLackLostVolumes() (mayLack bool) {
-	l.machine.read(func() { mayLack = l.machine.topology.IsRebuilt && !l.machine.volumes.AreReferencesKnown })
+	l.machine.read(func() { mayLack = l.machine.isRelearningVolumes() })
 	return mayLack && l.getClusterVersion() >= wire.ClusterVersion3
 }
 

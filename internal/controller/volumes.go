@@ -42,6 +42,7 @@ func (l *leader) DescribeCluster() *volumes.Cluster {
 	cluster.ClusterVersion = l.getClusterVersion()
 	l.machine.read(func() {
 		m := l.machine
+		cluster.MayLackDisks = m.isRelearningVolumes()
 		cluster.State, cluster.Version, cluster.Nodes = m.volumes, m.getVolumeVersion(), make(map[wire.NodeID]volumes.Node, len(m.topology.Nodes))
 		cluster.RepairDelay, cluster.MaxMovesPerDisk = time.Duration(m.policy.RepairDelaySeconds)*time.Second, int(m.policy.MaxMovesPerNode)
 		for id, node := range m.topology.Nodes {

@@ -28,6 +28,7 @@ type controller struct {
 func (c *controller) reset() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.cluster.MayLackDisks = c.cluster.State != nil
 	c.cluster.State, c.cluster.Version.HistoryID, c.cluster.ListeningSince = new(volumes.State), rand.Uint64()|1, time.Now()
 	c.leader.Store(volumes.NewLeader(c))
 }

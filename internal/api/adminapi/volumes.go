@@ -25,6 +25,13 @@ type VolumeCounts struct {
 	RepairDeferred int `json:"repair_deferred"`
 	// WithoutDestination counts the volumes that need a new replica, for which no other node has room.
 	WithoutDestination int `json:"without_destination"`
+	// AwaitingDisks counts the volumes that wait for a missing disk, until the repair delay ends or because no replica works.
+	AwaitingDisks int `json:"awaiting_disks"`
+	// RepairQueued counts the volumes whose new replica waits for the moves of other volumes.
+	RepairQueued int `json:"repair_queued"`
+	// Synchronizing counts the volumes on working disks with a replica that is loading, behind or damaged. Each
+	// under-replicated volume is moving, or in one of the counts from RepairDeferred to this one.
+	Synchronizing int `json:"synchronizing"`
 	// DamagedChunks counts the copies of chunks that failed a checksum and are not repaired yet.
 	DamagedChunks uint64 `json:"damaged_chunks"`
 	// StoredBytes counts one replica of each volume.
@@ -42,6 +49,8 @@ type DiskStatus struct {
 	AvailableBytes uint64 `json:"available_bytes"`
 	// FilesystemUsedBytes, unlike UsedBytes, includes other files and deleted chunks that the filesystem has not freed.
 	FilesystemUsedBytes uint64 `json:"filesystem_used_bytes,omitempty"`
+	// CopyProblem is the disk's last failure to copy from another replica within a minute, while volumes are synchronizing.
+	CopyProblem string `json:"copy_problem,omitempty"`
 	// StalledMove, unless empty, says why a move to the disk was cancelled within the last 10 minutes.
 	StalledMove string `json:"stalled_move,omitempty"`
 }

@@ -36,6 +36,8 @@ type Cluster struct {
 	MaxMovesPerDisk int
 	// ListeningSince is the earliest time from which a disk's silence counts.
 	ListeningSince time.Time
+	// MayLackDisks means that State was rebuilt recently, so disks that it does not know may hold its volumes.
+	MayLackDisks bool
 	// MinVolumeBytes, unless zero, replaces the default. Tests set it.
 	MinVolumeBytes uint64
 }

@@ -125,6 +125,10 @@ func (p *planner) isFinished(v *volumeModel) bool {
 	if v.bytes >= p.volumeBytes || v.chunkCount >= maxVolumeChunks || isLeaving || min(p.writableNodeCount, blobapi.ReplicaCount) > v.GetOccupiedSlots().Count() {
 		return true
 	}
+	// A member that missed every chunk before its deletion has nothing to copy, and never gets a chunks file.
+	if v.getSlotsWithoutFiles() != 0 && v.getSlotsWithChunks() == 0 && v.live == v.GetOccupiedSlots() {
+		return true
+	}
 	_, destination := p.findBetterPlacement(v)
 	if destination == nil || destination.isOverdue {
 		return false

@@ -30,14 +30,19 @@ func (m *model) isRepairDeferred(v *volumeModel) bool {
 	}) != 0
 }
 
+// awaitsHolders reports whether the vacancies of a relearned volume wait for disks that have not reported to
+// the rebuilt controller. Those get the time that a silent member would, however often the record changes.
+func (m *model) awaitsHolders(v *volumeModel) bool {
+	isWithinDelay := m.now.Sub(m.ListeningSince)-downTimeout <= m.RepairDelay
+	return m.MayLackDisks && isWithinDelay && v.IsRecovered && len(v.unassignedReplicas) == 0
+}
+
 // findSlotToReplace returns -1 if every member may stay.
 func (p *planner) findSlotToReplace(v *volumeModel) int {
-	// The missing holders of a relearned volume get the time that a member would.
-	mayFillVacancy := !v.IsRecovered || len(v.unassignedReplicas) > 0 || p.now.Sub(v.track.changedAt) > p.RepairDelay
 	selected := -1
 	for slot, member := range v.members {
 		switch {
-		case member == nil && (!mayFillVacancy || v.GetOccupiedSlots().Count() >= p.replicaCount):
+		case member == nil && (p.awaitsHolders(v) || v.GetOccupiedSlots().Count() >= p.replicaCount):
 		case member == nil || member.isDead:
 			return slot
 		case member.node.IsDraining:

@@ -59,6 +59,9 @@ func (t *Tracker) Assess(cluster *Cluster, since, now time.Time) *Assessment {
 			if !m.isReliableDestination(disk) {
 				status.StalledMove = disk.track.stallReason
 			}
+			if a.Counts.Synchronizing > 0 {
+				status.CopyProblem = report.CopyProblem
+			}
 			a.Disks[id] = append(a.Disks[id], status)
 		}
 	}
@@ -79,13 +82,13 @@ func (a *Assessment) countVolume(m *model, v *volumeModel) {
 	a.Counts.StoredBytes += uint64(v.bytes)
 	count(&a.Counts.Open, v.State == blobapi.VolumeOpen)
 	withoutFiles := v.getSlotsWithoutFiles()
-	count(&a.Counts.UnderReplicated, (v.current&^v.getDamagedSlots()&^withoutFiles).Count() < m.replicaCount)
+	isUnderReplicated := (v.current &^ v.getDamagedSlots() &^ withoutFiles).Count() < m.replicaCount
+	count(&a.Counts.UnderReplicated, isUnderReplicated)
+	count(a.selectWaitCounter(m, v), (isUnderReplicated || v.track.lacksDestination) && v.Incoming == 0)
 	count(&a.Counts.Unavailable, (v.live&^withoutFiles).Count() < v.GetMajority())
 	count(&a.Counts.Moving, v.Incoming != 0 || len(v.unassignedReplicas) > 0)
 	count(&a.Counts.Incomplete, len(v.Unmerged) > 0)
 	count(&a.Counts.InTooFewZones, !m.spansEnoughZones(v))
-	count(&a.Counts.RepairDeferred, m.isRepairDeferred(v))
-	count(&a.Counts.WithoutDestination, v.track.lacksDestination)
 	for slot, replica := range v.replicas {
 		if v.live.Has(slot) {
 			a.Counts.DamagedChunks += replica.DamagedCount
@@ -96,6 +99,27 @@ func (a *Assessment) countVolume(m *model, v *volumeModel) {
 			a.unmerged[node] = append(a.unmerged[node], v.ID)
 		}
 	}
+}
+
+// selectWaitCounter returns the counter for what v waits for, if it needs a repair and has no move.
+func (a *Assessment) selectWaitCounter(m *model, v *volumeModel) *int {
+	hasVacancy := v.GetOccupiedSlots().Count() < m.replicaCount
+	needsMember := hasVacancy || v.getDeadSlots() != 0
+	working := v.selectSlots(func(member *diskModel, _ *holder) bool { return member.isLive })
+	hasFullMember := v.selectSlots(func(member *diskModel, _ *holder) bool { return member.isFull() })&^v.current != 0
+	switch {
+	case m.isRepairDeferred(v):
+		return &a.Counts.RepairDeferred
+	case working == 0 && len(v.unassignedReplicas) == 0, hasVacancy && m.awaitsHolders(v):
+		return &a.Counts.AwaitingDisks
+	case v.track.lacksDestination, (needsMember || hasFullMember) && v.IsWritable() && m.tracker.writableNodeCount < m.replicaCount:
+		return &a.Counts.WithoutDestination
+	case needsMember && !v.IsWritable():
+		return &a.Counts.RepairQueued
+	case working.Count() < m.replicaCount:
+		return &a.Counts.AwaitingDisks
+	}
+	return &a.Counts.Synchronizing
 }
 
 // CheckSafeToStop returns why the nodes in stopping must keep running, or "".
