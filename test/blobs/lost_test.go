@@ -153,3 +153,30 @@ func TestOutdatedMapProvesNoLoss(t *testing.T) {
 		t.Fatalf("missing chunks = %v after their disks returned", missing)
 	}
 }
+
+func TestRetiredVolumesOnAReturningDiskAreRepairedWithoutDelay(t *testing.T) {
+	t.Parallel()
+	const photoCount = 3
+	a := startAlbum(t, harness.Options{KeyNodeCount: 3}, func(*harness.Cluster) {})
+	a.RunCLI("policy", "--repair-delay", "1h")
+	a.storePhotos(photoCount)
+	nodes := a.ListNodes(wire.RoleStorage)
+	harness.KillNodes(nodes)
+	for _, directory := range a.listDirectories(nodes...) {
+		harness.RequireNoError(t, os.Rename(directory, directory+".unmounted"))
+	}
+	a.StartNodes(nodes...)
+	waitForStatus(t, a.Cluster, "volumes are lost", func(status client.ClusterStatus) bool { return status.Volumes.Lost > 0 })
+	a.deleteOldestPhotos(photoCount)
+	waitForStatus(t, a.Cluster, "the lost volumes are retired", func(status client.ClusterStatus) bool {
+		return status.Volumes.Lost == 0 && status.Volumes.StoredBytes == 0
+	})
+	nodes[0].Kill()
+	for _, directory := range a.listDirectories(nodes[0]) {
+		harness.CopyDirectory(t, directory+".unmounted", directory)
+	}
+	a.StartNodes(nodes[0])
+	waitForStatus(t, a.Cluster, "the returned volumes have three replicas", func(status client.ClusterStatus) bool {
+		return status.Volumes.StoredBytes > 0 && status.Volumes.UnderReplicated == 0
+	})
+}

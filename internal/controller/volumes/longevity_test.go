@@ -178,3 +178,21 @@ func BenchmarkTwoPetabytes(b *testing.B) {
 		})
 	}
 }
+
+// The size of a full volume follows the live bytes, so a fresh cluster with fewer bytes has about as many volumes.
+func TestVolumeCountStaysBoundedWhenLiveBytesFall(t *testing.T) {
+	t.Parallel()
+	const nodeCount, initialBytes, remainingShare = 30, 16e12, 0.1
+	c, random := newTestCluster(t, nodeCount, 2), rand.New(rand.NewPCG(7, 8))
+	c.fill(initialBytes)
+	for _, record := range c.State.ListRecords() {
+		c.resizeVolume(record, uint64(float64(c.sizes[record.ID])*2*remainingShare*random.Float64()))
+	}
+	c.runMonth(random, initialBytes*remainingShare, 3)
+	fresh := newTestCluster(t, nodeCount, 2)
+	fresh.fill(c.storedBytes)
+	count, freshCount := len(c.State.ListRecords()), len(fresh.State.ListRecords())
+	if t.Logf("%d volumes, and %d in a fresh cluster", count, freshCount); count > 2*freshCount {
+		t.Error("expected at most twice the volumes of the fresh cluster")
+	}
+}
