@@ -1,7 +1,12 @@
 package sites
 
 import (
+	"encoding/binary"
 	"errors"
+	"fmt"
+	"net/netip"
+	"os"
+	"strings"
 	"testing"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -18,6 +23,21 @@ func startRoutedCluster(t testing.TB, gatewayCount int, gatewayArguments ...stri
 	return harness.Start(t, harness.Options{
 		KeyNodeCount: 3, GatewayCount: gatewayCount, HTTPS: true,
 		ExtraArguments: map[wire.Role][]string{wire.RoleGateway: append(gatewayArguments, "--domain="+gatewayDomain)},
+	})
+}
+
+// waitUntilConnectionsAreClosed returns once HAProxy has closed its connections to a gateway that has exited.
+// Until it has read their end, it may send a request on one, which then fails like any request in flight.
+func waitUntilConnectionsAreClosed(t *testing.T, gateway *harness.Node) {
+	address := netip.MustParseAddrPort(strings.TrimPrefix(gateway.S3URL, "https://"))
+	const closeWaitState = 8
+	row := fmt.Sprintf(" %08X:%04X %02X ", binary.NativeEndian.Uint32(address.Addr().AsSlice()), address.Port(), closeWaitState)
+	harness.WaitUntil(t, "HAProxy has closed its connections to "+gateway.Name, func() error {
+		table, err := os.ReadFile("/proc/net/tcp")
+		if count := strings.Count(string(table), row); count > 0 {
+			return fmt.Errorf("%d connections are in CLOSE_WAIT", count)
+		}
+		return err
 	})
 }
 
@@ -55,6 +75,7 @@ func TestHAProxyRoutesEachBucketToOneGateway(t *testing.T) {
 
 	// Requests that start after a crash are sent elsewhere, before any health check has failed.
 	gateways[2].Kill()
+	waitUntilConnectionsAreClosed(t, gateways[2])
 	for _, userID := range userIDs {
 		harness.RequireNoError(t, writeAndCheck(t.Context(), pathClient, userID, "after-crash", noteBytes))
 	}
