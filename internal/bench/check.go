@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"time"
@@ -19,6 +20,8 @@ var errRejected = errors.New("the server is overloaded or unavailable")
 func (r *run) finishOperation(op *operation, response httpconn.Response, transportErr error) {
 	op.Completed, op.Outcome = time.Now(), report.Failed
 	switch status := response.StatusCode; {
+	case r.isTruncatedByErasure(op, status, transportErr):
+		op.Outcome, op.err = report.Erased, nil
 	case transportErr != nil:
 		if networkErr, ok := errors.AsType[*net.OpError](transportErr); ok {
 			networkErr.Source = nil // The local port would make every message distinct.
@@ -42,6 +45,17 @@ func (r *run) finishOperation(op *operation, response httpconn.Response, transpo
 	if op.Kind == report.Photo && op.Outcome == report.Succeeded {
 		r.photos.addPhoto(op.object)
 	}
+}
+
+// isTruncatedByErasure reports whether a download ended early after its user's erasure was requested. A gateway
+// that has sent the status line can refuse the rest only by closing the connection.
+func (r *run) isTruncatedByErasure(op *operation, status int, transportErr error) bool {
+	isTruncated := errors.Is(transportErr, io.ErrUnexpectedEOF) && (status == http.StatusOK || status == http.StatusPartialContent)
+	return isTruncated && op.isRead() && !op.hadReceipt && r.population.GetState(op.object.User) != model.Live
+}
+
+func (op *operation) isRead() bool {
+	return op.Kind == report.Read || op.Kind == report.Range || op.Kind == report.PhotoRead
 }
 
 // wrongAnswerError is an answer that the model rules out.
@@ -73,7 +87,7 @@ func (r *run) checkAnswer(op *operation, response httpconn.Response) (report.Out
 		return report.Erased, nil
 	case op.hadReceipt:
 		return report.Failed, fmt.Errorf("status %d after the user's receipt, expected 410", status)
-	case op.Kind == report.Read || op.Kind == report.Range || op.Kind == report.PhotoRead:
+	case op.isRead():
 		return report.Succeeded, r.checkRead(op, response)
 	case op.Kind == report.Delete && status == http.StatusNoContent:
 		return report.Succeeded, nil
