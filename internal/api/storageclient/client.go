@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/api/admission"
 	"github.com/harbornote/shredstore/internal/api/blobclient"
 	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/replication/transport"
@@ -26,8 +27,9 @@ type Client struct {
 	endpoint  *transport.Endpoint
 	placement *placement.Watcher
 	// routes maps a wire.PartitionID to its *route.
-	routes sync.Map
-	pacer  pacer
+	routes    sync.Map
+	pacer     pacer
+	userCosts [classCount]admission.OwnerTable
 	// volumes is nil on a node that reads and writes no blobs.
 	volumes        *blobclient.Client
 	adoptionOutage outageTimer

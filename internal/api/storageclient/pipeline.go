@@ -63,9 +63,6 @@ type pipeline[Reply any] struct {
 	queuedBytes  int
 	idleSessions []*clientSession
 	senderCount  int
-	// waitingSince is the creation time of the oldest batch known to be unanswered.
-	waitingSince time.Time
-	backlog      backlog
 }
 
 // enqueue adds the request that encode appends, of about sizeBytes, and returns
@@ -75,9 +72,6 @@ func (p *pipeline[Reply]) enqueue(sizeBytes int, encode func([]byte) []byte) (*b
 	defer p.mutex.Unlock()
 	if p.queuedBytes >= maxQueuedBytes {
 		return nil, 0, fmt.Errorf("partition queue at limit of %d bytes: %w", maxQueuedBytes, wire.ErrOverloaded)
-	}
-	if err := p.refuseIfStalled(); err != nil {
-		return nil, 0, err
 	}
 	open := p.getOpenBatch(sizeBytes)
 	p.queuedBytes -= len(*open.payload)
@@ -97,9 +91,6 @@ func (p *pipeline[Reply]) getOpenBatch(sizeBytes int) *batch[Reply] {
 	open := newBatch[Reply]()
 	*open.payload = append((*open.payload)[:0], make([]byte, p.limits.headerBytes)...)
 	p.queue = append(p.queue, open)
-	if p.waitingSince.IsZero() {
-		p.waitingSince = open.createdAt
-	}
 	p.queuedBytes += p.limits.headerBytes
 	if p.senderCount < p.limits.maxBatchesInFlight {
 		p.senderCount++
@@ -123,7 +114,6 @@ func (p *pipeline[Reply]) sendBatches(sender *clientSession) {
 		ctx, cancel := context.WithDeadline(context.Background(), next.createdAt.Add(requestTimeout))
 		next.reply, next.err = p.send(ctx, sender, *next.payload, next.requestCount)
 		cancel()
-		p.observeOutcome(next)
 		next.finish()
 		payloadPool.Put(next.payload)
 	}
@@ -144,6 +134,11 @@ func (p *pipeline[Reply]) takeBatch(sender *clientSession) *batch[Reply] {
 		p.senderCount--
 		return nil
 	}
+	return p.removeOldestBatch()
+}
+
+// removeOldestBatch requires the pipeline's mutex.
+func (p *pipeline[Reply]) removeOldestBatch() *batch[Reply] {
 	oldest := p.queue[0]
 	p.queue[0] = nil
 	p.queue = p.queue[1:]

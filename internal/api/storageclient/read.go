@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/harbornote/shredstore/internal/api/admission"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/replication/transport"
@@ -34,10 +35,16 @@ func (c *Client) GetConfig(ctx context.Context, user wire.StorageID) (storageapi
 }
 
 // lookUp returns a reply with StatusOK or StatusNotFound.
-func (c *Client) lookUp(ctx context.Context, request storageapi.GetRequest) (*storageapi.GetReply, error) {
+func (c *Client) lookUp(ctx context.Context, request storageapi.GetRequest) (_ *storageapi.GetReply, err error) {
+	r := c.getUserRoute(request.User)
+	ticket, err := r.admitRequest(classRead, request.User, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { ticket.Release(err) }()
 	c.pacer.pendingCount.Add(1)
 	defer c.pacer.pendingCount.Add(-1)
-	for r := c.getUserRoute(request.User); ; {
+	for {
 		reads, index, err := r.reads.enqueue(len(request.Key), request.Append)
 		if err != nil {
 			return nil, err
@@ -77,9 +84,6 @@ func (r *route) sendReads(ctx context.Context, _ *clientSession, payload []byte,
 
 // read sends a request that is not batched.
 func (r *route) read(ctx context.Context, lane transport.Lane, method wire.Method, body []byte) (leaderReply, error) {
-	if err := r.reads.checkStall(); err != nil {
-		return leaderReply{}, err
-	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	return r.callLeader(ctx, lane, method, append(storageapi.AppendPartition(nil, r.partition), body...))
@@ -89,7 +93,16 @@ func (r *route) read(ctx context.Context, lane transport.Lane, method wire.Metho
 // remember the Position of the first page of a pass, and give it as Since on
 // every page of the next pass. wire.ErrStale means that the deletions since that
 // position are no longer known: start again with a zero Since.
-func (c *Client) Scan(ctx context.Context, scan storageapi.Scan) (storageapi.ScanResult, error) {
+func (c *Client) Scan(ctx context.Context, scan storageapi.Scan) (_ storageapi.ScanResult, err error) {
+	// Refusing a later page would waste the earlier ones.
+	if len(scan.After) == 0 {
+		var ticket admission.Ticket
+		ticket, err = c.getUserRoute(scan.User).admitRequest(classScan, scan.User, 0)
+		if err != nil {
+			return storageapi.ScanResult{}, err
+		}
+		defer func() { ticket.Release(err) }()
+	}
 	c.pacer.waitForNextSend()
 	// Most listings are one small page, which can share the packets of other requests.
 	lane := transport.LaneDefault

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/api/admission"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/replication/transport"
@@ -20,6 +21,7 @@ type route struct {
 	writes    pipeline[writeReply]
 	deletions pipeline[writeReply]
 	reads     pipeline[[]storageapi.GetReply]
+	queues    [classCount]*admission.Queue
 
 	mutex  sync.Mutex
 	leader wire.NodeID
@@ -37,7 +39,7 @@ type leaderReply struct {
 }
 
 func newRoute(client *Client, partition wire.PartitionID) *route {
-	r := &route{client: client, partition: partition}
+	r := &route{client: client, partition: partition, queues: client.newAdmissionQueues()}
 	r.writes.limits, r.writes.send, r.writes.pacer = writeLimits, r.sendWrites, &client.pacer
 	r.deletions.limits, r.deletions.send, r.deletions.pacer = deletionLimits, r.sendDeletions, &client.pacer
 	r.reads.limits, r.reads.send, r.reads.pacer = readLimits, r.sendReads, &client.pacer

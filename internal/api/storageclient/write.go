@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/harbornote/shredstore/internal/api/admission"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/replication/transport"
@@ -110,10 +111,19 @@ func convertStatus(status storageapi.Status) error {
 // condition failed, or a blob is no longer available), *ConfigChangedError,
 // wire.ErrInvalid or wire.ErrOverloaded. After wire.ErrUnavailable the outcome
 // is unknown. Commit retains none of the slices in commit.
-func (c *Client) Commit(ctx context.Context, commit *storageapi.Commit) (storageapi.Revision, error) {
+func (c *Client) Commit(ctx context.Context, commit *storageapi.Commit) (_ storageapi.Revision, err error) {
 	sizeBytes, err := commit.Validate()
 	if err != nil {
 		return 0, err
+	}
+	// Refusing the commit of an upload would waste its chunks.
+	if len(commit.Uploads) == 0 {
+		var ticket admission.Ticket
+		ticket, err = c.getUserRoute(commit.User).admitRequest(classWrite, commit.User, sizeBytes)
+		if err != nil {
+			return 0, err
+		}
+		defer func() { ticket.Release(err) }()
 	}
 	c.pacer.pendingCount.Add(1)
 	defer c.pacer.pendingCount.Add(-1)

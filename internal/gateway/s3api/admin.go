@@ -106,7 +106,7 @@ func (x *exchange) serveAdmin() error {
 	if err := x.requirePermission(route.Permission); err != nil {
 		return err
 	}
-	if err := x.acquireSlot(&x.handler.adminRequests); err != nil {
+	if err := x.enterQueue(x.handler.adminRequests); err != nil {
 		return err
 	}
 	request := &AdminRequest{AccessKey: x.accessKey, Source: x.describeSource(), PathValues: pathValues, Query: url.Values{}}

@@ -2,9 +2,9 @@ package s3api
 
 import (
 	"io"
-	"time"
+	"sync/atomic"
 
-	"github.com/harbornote/shredstore/internal/gateway/admission"
+	"github.com/harbornote/shredstore/internal/api/admission"
 )
 
 const (
@@ -14,43 +14,17 @@ const (
 	documentMemoryFactor = 4
 )
 
-// serveAdmitted runs the operation if the request gets a slot.
-func (x *exchange) serveAdmitted(selected *operation) error {
-	requests := &x.handler.requests
-	if err := x.acquireSlot(&requests.Limiter); err != nil {
-		return err
+// enterQueue admits a request that holds no ticket.
+func (x *exchange) enterQueue(queue *admission.Queue) error {
+	var bucketCost *atomic.Int32
+	if queue == x.handler.requests {
+		bucketCost = x.handler.bucketCosts.GetCounter(x.bucket)
 	}
-	if !requests.HasShortQueue() {
-		return selected.serve(x)
-	}
-	admittedAt := time.Now()
-	err := selected.serve(x)
-	if !x.hasWaitedForClient {
-		requests.ObserveUnloadedRequest(time.Since(admittedAt))
-	}
-	return err
-}
-
-// acquireSlot admits a request that holds no slot.
-func (x *exchange) acquireSlot(limiter *admission.Limiter) error {
-	if !limiter.TryAcquire() {
+	var isAdmitted bool
+	if x.ticket, isAdmitted = queue.TryAdmit(bucketCost, 1); !isAdmitted {
 		return errSlowDown
 	}
-	x.slot = limiter
-	if requests := &x.handler.requests; limiter == &requests.Limiter {
-		x.bucketCount = requests.GetBucketCount(x.bucket)
-		x.bucketCount.Add(1)
-	}
 	return nil
-}
-
-// releaseSlot ends the request's admission by its current limiter, if any.
-func (x *exchange) releaseSlot() {
-	x.slot.Release()
-	if x.bucketCount != nil {
-		x.bucketCount.Add(-1)
-	}
-	x.slot, x.bucketCount = nil, nil
 }
 
 // reserveMemory grows the request's reservation to sizeBytes.
@@ -68,26 +42,25 @@ func (x *exchange) reserveMemory(sizeBytes int64) error {
 	return x.memory.GrowTo(sizeBytes, priority)
 }
 
-// beginTransfer exchanges the request's slot for a reservation of memory, because
+// beginTransfer exchanges the request's ticket for a reservation of memory, because
 // the client sets the pace from here on.
 func (x *exchange) beginTransfer() error {
-	x.releaseSlot()
+	x.ticket.Release(nil)
 	if !x.isTransfer {
 		x.handler.transferCount.Add(1)
 	}
-	x.isTransfer, x.hasWaitedForClient = true, true
+	x.isTransfer = true
 	return x.reserveMemory(transferOverheadBytes)
 }
 
-// readFromClient reads source to its end. Meanwhile the request holds no slot, and only
+// readFromClient reads source to its end. Meanwhile the request holds no ticket, and only
 // as much memory as the client has sent.
 func (x *exchange) readFromClient(source io.Reader) ([]byte, error) {
-	slot := x.slot
-	x.releaseSlot()
-	x.hasWaitedForClient = true
+	queue := x.ticket.GetQueue()
+	x.ticket.Release(nil)
 	content, err := x.request.Arena.ReadAll(&reservingReader{exchange: x, source: source})
-	if err == nil && slot != nil {
-		err = x.acquireSlot(slot)
+	if err == nil && queue != nil {
+		err = x.enterQueue(queue)
 	}
 	return content, err
 }

@@ -66,10 +66,11 @@ func matchesAnyPattern(patterns []string, text string) bool {
 
 // getCORSRules returns the rules for an authenticated request.
 func (x *exchange) getCORSRules() ([]CORSRule, error) {
-	if !x.handler.requests.TryAcquire() {
+	ticket, isAdmitted := x.handler.requests.TryAdmit(nil, 1)
+	if !isAdmitted {
 		return nil, errSlowDown
 	}
-	defer x.handler.requests.Release()
+	defer ticket.Release(nil)
 	config, err := x.backend.GetBucketConfig(x.ctx, x.bucket)
 	return config.CORS, err
 }
@@ -77,10 +78,11 @@ func (x *exchange) getCORSRules() ([]CORSRule, error) {
 // peekCORSRules returns the rules for an unauthenticated request, or the default
 // rules and errKeyNotCached.
 func (x *exchange) peekCORSRules() ([]CORSRule, error) {
-	if !x.handler.anonymousReads.TryAcquire() {
+	readTicket, isAdmitted := x.handler.anonymousReads.TryAdmit(nil, 1)
+	if !isAdmitted {
 		return nil, errSlowDown
 	}
-	defer x.handler.anonymousReads.Release()
+	defer readTicket.Release(nil)
 	config, isCached, err := x.backend.PeekBucketConfig(x.ctx, x.bucket)
 	if !isCached {
 		return x.backend.GetBucketDefaults().CORS, errKeyNotCached

@@ -10,12 +10,11 @@ import (
 	"net/http"
 	"runtime/debug"
 	"strings"
-	"sync/atomic"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/api/admission"
 	"github.com/harbornote/shredstore/internal/api/sigv4"
 	"github.com/harbornote/shredstore/internal/api/wire"
-	"github.com/harbornote/shredstore/internal/gateway/admission"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/httpserver"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/sigv2"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/temporary"
@@ -51,17 +50,12 @@ type requestState struct {
 	session *temporary.Claims
 	form    *form
 
-	// slot, unless nil, has admitted the request.
-	slot *admission.Limiter
-	// bucketCount, unless nil, includes the request.
-	bucketCount *atomic.Int32
+	ticket admission.Ticket
 	// memory is empty unless the request streams a body or has a large document.
-	memory admission.Reservation
-	// hasWaitedForClient means that the request's latency says nothing about the cluster.
-	hasWaitedForClient bool
-	isTransfer         bool
-	body               bufferedBody
-	payload            payload
+	memory     admission.Reservation
+	isTransfer bool
+	body       bufferedBody
+	payload    payload
 }
 
 // serveWithRecovery confines a panic to the request that caused it.
@@ -126,7 +120,7 @@ func (x *exchange) serveOperation() error {
 	if err == nil {
 		x.operationName = selected.name
 	}
-	if x.handler.requests.RefuseIfFull(x.bucket) {
+	if x.handler.requests.RefuseIfFull(x.handler.bucketCosts.GetCounter(x.bucket)) {
 		return errSlowDown
 	}
 	if err := x.authenticateOperation(); err != nil {
@@ -161,15 +155,20 @@ func (x *exchange) runOperation(selected *operation) error {
 	if err := x.checkHeaders(selected.traits); err != nil {
 		return err
 	}
-	// A small body is read first, so that a slow client occupies no slot.
+	// A small body is read first, so that a slow client holds no ticket.
 	if err := x.bufferSmallBody(); err != nil {
 		return err
 	}
-	return x.serveAdmitted(selected)
+	if err := x.enterQueue(x.handler.requests); err != nil {
+		return err
+	}
+	err := selected.serve(x)
+	x.ticket.Release(err)
+	return err
 }
 
 func (x *exchange) releaseResources() {
-	x.releaseSlot()
+	x.ticket.Release(nil)
 	x.memory.Release()
 	if x.isTransfer {
 		x.handler.transferCount.Add(-1)

@@ -15,8 +15,8 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/harbornote/shredstore/internal/api/admission"
 	"github.com/harbornote/shredstore/internal/api/sigv4"
-	"github.com/harbornote/shredstore/internal/gateway/admission"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/httpserver"
 )
 
@@ -32,10 +32,13 @@ type Handler struct {
 	// serverContext ends when shutdown begins, and adminContext a little later.
 	serverContext, adminContext context.Context
 
-	requests      admission.Requests
-	adminRequests admission.Limiter
+	// requests bounds what waits for the gateway's CPU or for the key service. Partitions have their own queues.
+	requests      *admission.Queue
+	bucketCosts   admission.OwnerTable
+	refusals      admission.RefusalPacer
+	adminRequests *admission.Queue
 	// anonymousReads bounds the storage reads of unsigned requests.
-	anonymousReads admission.Limiter
+	anonymousReads *admission.Queue
 	transferCount  atomic.Int64
 	// anonymousLookups bounds the preflights that reach the key service.
 	anonymousLookups *rate.Limiter
@@ -67,14 +70,15 @@ func NewHandler(ctx context.Context, config Config) *Handler {
 		metrics:          newRequestMetrics(config.Metrics),
 		serverContext:    ctx,
 		adminContext:     adminContext,
+		requests:         admission.NewQueue(admission.Config{MinLimit: int64(config.Limits.MinConcurrency)}),
+		adminRequests:    admission.NewFixedQueue(maxAdminRequests),
+		anonymousReads:   admission.NewFixedQueue(maxAnonymousReads),
 		exchanges:        sync.Pool{New: func() any { return new(exchange) }},
 		anonymousLookups: rate.NewLimiter(anonymousLookupsPerSecond, anonymousLookupsPerSecond),
 		errorLog:         rate.Sometimes{First: unthrottledLogCount, Interval: time.Second},
 	}
-	handler.requests.Start(ctx, int64(config.Limits.MinConcurrency))
-	handler.adminRequests.SetLimit(maxAdminRequests)
-	handler.anonymousReads.SetLimit(maxAnonymousReads)
-	registerGauge(config.Metrics, "requests_in_flight", "Admitted S3 requests other than transfers.", handler.requests.CountInFlight)
+	go handler.refusals.Run(ctx)
+	registerGauge(config.Metrics, "requests_in_flight", "Admitted S3 requests other than transfers.", handler.requests.GetAdmittedCost)
 	registerGauge(config.Metrics, "transfers_in_flight", "Streamed uploads, downloads and copies.", handler.transferCount.Load)
 	return handler
 }
@@ -86,12 +90,14 @@ func (h *Handler) ServeRequest(ctx context.Context, request *httpserver.Request,
 		ctx: ctx, handler: h, backend: h.config.Backend, request: request, response: response,
 		receivedAt: time.Now(), operationName: "Unknown",
 	}
-	if err := x.serveWithRecovery(); err != nil {
+	err := x.serveWithRecovery()
+	if err != nil {
 		x.writeError(err)
 	}
 	h.metrics.observeRequest(x.operationName, response.Status, time.Since(x.receivedAt))
 	x.releaseResources()
 	h.exchanges.Put(x)
+	time.Sleep(h.refusals.RecordResponse(err != nil && classifyError(err) == errSlowDown))
 }
 
 // ServeProtocolError implements httpserver.Handler.

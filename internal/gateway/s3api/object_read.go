@@ -7,7 +7,7 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/harbornote/shredstore/internal/gateway/admission"
+	"github.com/harbornote/shredstore/internal/api/admission"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/httpserver"
 
 	"github.com/harbornote/shredstore/internal/api/sigv4"

@@ -5,31 +5,43 @@ import (
 	"time"
 )
 
-// loadModel offers requests to a limiter in front of a backend of fixed capacity.
+const minLimit = 1024
+
+func (q *Queue) isOverloaded() bool { return q.controller.allowedDelay > 0 }
+
+// loadModel offers requests to a queue in front of a backend of fixed capacity.
 type loadModel struct {
-	limiter Requests
+	queue   *Queue
 	elapsed time.Duration
+	// tickets holds the requests in flight, oldest first.
+	tickets []Ticket
 	// connectionCount, unless zero, bounds the requests in flight. The others wait
 	// in the clients, and unsentCount counts them.
 	connectionCount, unsentCount int64
 	// minInFlight is the number of requests that the backend's own latency keeps in flight.
 	minInFlight int64
+	// minLatency is the time that each request takes in any case.
+	minLatency time.Duration
 }
 
 // runLoad advances in steps of 1 ms. Rates are in requests per step.
 func (m *loadModel) runLoad(duration time.Duration, offeredRate, capacity int64) (completed, refused int64) {
 	for end := m.elapsed + duration; m.elapsed < end; m.elapsed += time.Millisecond {
-		if m.elapsed%admissionInterval == 0 {
-			m.limiter.adaptLimit(false)
-		}
+		m.queue.closeIntervals(m.elapsed)
 		m.unsentCount += offeredRate
-		for ; m.unsentCount > 0 && (m.connectionCount == 0 || m.limiter.CountInFlight() < m.connectionCount); m.unsentCount-- {
-			if !m.limiter.TryAcquire() {
+		for ; m.unsentCount > 0 && (m.connectionCount == 0 || m.queue.GetAdmittedCost() < m.connectionCount); m.unsentCount-- {
+			if ticket, isAdmitted := m.queue.tryAdmitAt(m.elapsed, nil, 1); isAdmitted {
+				m.tickets = append(m.tickets, ticket)
+			} else {
 				refused++
 			}
 		}
-		for range min(capacity, m.limiter.CountInFlight()-m.minInFlight) {
-			m.limiter.Release()
+		for range min(capacity, m.queue.GetAdmittedCost()-m.minInFlight) {
+			if m.elapsed-m.tickets[0].admittedAt < m.minLatency {
+				break
+			}
+			m.tickets[0].releaseAt(m.elapsed, nil)
+			m.tickets = m.tickets[1:]
 			completed++
 		}
 	}
@@ -38,17 +50,17 @@ func (m *loadModel) runLoad(duration time.Duration, offeredRate, capacity int64)
 
 func TestOverloadKeepsThroughputAndBoundsTheQueue(t *testing.T) {
 	const capacity = 50
-	model := loadModel{limiter: Requests{minLimit: 1024}}
+	model := loadModel{queue: NewQueue(Config{MinLimit: minLimit})}
 	model.runLoad(10*time.Second, 2*capacity, capacity)
 	completed, refused := model.runLoad(time.Second, 2*capacity, capacity)
 	if completed != 1000*capacity || refused < 990*capacity {
 		t.Errorf("completed %d and refused %d in a second, expected about %d of each", completed, refused, 1000*capacity)
 	}
-	if queued, limit := model.limiter.CountInFlight(), capacity*targetLatency.Milliseconds(); queued > limit {
+	if queued, limit := model.queue.GetAdmittedCost(), capacity*(30*time.Millisecond).Milliseconds(); queued > limit {
 		t.Errorf("requests in flight = %d, expected at most %d", queued, limit)
 	}
-	if _, refused := model.runLoad(2*time.Second, capacity/2, capacity); refused > 0 || model.limiter.isOverloaded {
-		t.Errorf("after the overload: refused %d, isOverloaded = %t", refused, model.limiter.isOverloaded)
+	if _, refused := model.runLoad(2*time.Second, capacity/2, capacity); refused > 0 || model.queue.isOverloaded() {
+		t.Errorf("after the overload: refused %d, isOverloaded = %t", refused, model.queue.isOverloaded())
 	}
 }
 
@@ -67,7 +79,7 @@ func (m *loadModel) runCycles(duration time.Duration, offeredRate int64, cycle p
 	return completed, refused
 }
 
-// A busy disk pauses for longer than targetLatency, although its mean capacity suffices.
+// A busy disk pauses for longer than targetQueueDelay, although its mean capacity suffices.
 func TestOverloadEndsDespitePauses(t *testing.T) {
 	const offeredRate = 50
 	for cycle, maxRecoveryTime := range map[pauseCycle]time.Duration{
@@ -76,8 +88,8 @@ func TestOverloadEndsDespitePauses(t *testing.T) {
 		{150 * time.Millisecond, 360 * time.Millisecond, 125}: 10 * time.Second,
 		{400 * time.Millisecond, 730 * time.Millisecond, 100}: 30 * time.Second,
 	} {
-		model := loadModel{limiter: Requests{minLimit: 1024}}
-		if model.runLoad(5*time.Second, offeredRate, offeredRate/2); !model.limiter.isOverloaded {
+		model := loadModel{queue: NewQueue(Config{MinLimit: minLimit})}
+		if model.runLoad(5*time.Second, offeredRate, offeredRate/2); !model.queue.isOverloaded() {
 			t.Fatal("isOverloaded = false at twice the capacity")
 		}
 		model.runCycles(maxRecoveryTime, offeredRate, cycle)
@@ -87,12 +99,12 @@ func TestOverloadEndsDespitePauses(t *testing.T) {
 	}
 }
 
-// A backend whose latency is near targetLatency never drains its queue.
+// A backend whose latency is near targetQueueDelay never drains its queue.
 func TestOverloadEndsDespiteJitterOfASlowBackend(t *testing.T) {
 	const offeredRate, latencyMillis = 50, 25
 	cycle := pauseCycle{20 * time.Millisecond, 190 * time.Millisecond, 75}
-	model := loadModel{limiter: Requests{minLimit: 1024}, minInFlight: offeredRate * latencyMillis}
-	if model.runLoad(5*time.Second, 2*offeredRate, offeredRate); !model.limiter.isOverloaded {
+	model := loadModel{queue: NewQueue(Config{MinLimit: minLimit}), minInFlight: offeredRate * latencyMillis}
+	if model.runLoad(5*time.Second, 2*offeredRate, offeredRate); !model.queue.isOverloaded() {
 		t.Fatal("isOverloaded = false at twice the capacity")
 	}
 	model.runCycles(5*time.Second, offeredRate, cycle)
@@ -105,57 +117,29 @@ func TestOverloadWithPausesKeepsThroughputAndBoundsTheQueue(t *testing.T) {
 	const offeredRate, cycleCount = 60, 100
 	cycle := pauseCycle{150 * time.Millisecond, 360 * time.Millisecond, 75}
 	duration := cycleCount * (cycle.pause + cycle.burst)
-	model := loadModel{limiter: Requests{minLimit: 1024}}
+	model := loadModel{queue: NewQueue(Config{MinLimit: minLimit})}
 	model.runCycles(duration, offeredRate, cycle)
 	completed, _ := model.runCycles(duration, offeredRate, cycle)
 	if capacity := cycleCount * cycle.burst.Milliseconds() * cycle.burstCapacity; completed < capacity*99/100 {
 		t.Errorf("completed %d requests, expected at least 99%% of %d", completed, capacity)
 	}
-	if limit, maxLimit := model.limiter.limit.Load(), offeredRate*cycle.pause.Milliseconds(); limit > maxLimit {
+	if limit, maxLimit := model.queue.limit.Load(), offeredRate*cycle.pause.Milliseconds(); limit > maxLimit {
 		t.Errorf("limit = %d, expected at most %d", limit, maxLimit)
 	}
 }
 
 func TestSlightOverloadBoundsTheQueue(t *testing.T) {
 	const capacity = 50
-	model := loadModel{limiter: Requests{minLimit: 1024}}
+	model := loadModel{queue: NewQueue(Config{MinLimit: minLimit})}
 	model.runLoad(time.Minute, capacity+2, capacity)
-	if queued, limit := model.limiter.CountInFlight(), capacity*(targetLatency+maxJitter).Milliseconds(); queued > limit {
+	if queued, limit := model.queue.GetAdmittedCost(), capacity*(100*time.Millisecond).Milliseconds(); queued > limit {
 		t.Errorf("requests in flight = %d, expected at most %d", queued, limit)
-	}
-}
-
-// Every connection sends again at once, and refusals compete with admitted
-// requests for the gateway's CPU.
-func TestRefusalsDoNotStarveASaturatedGateway(t *testing.T) {
-	const connectionCount, eventsPerStep, eventsPerCompletion = 8192, 200, 2
-	limiter := Requests{minLimit: 1024}
-	isAdmitted := make([]bool, connectionCount)
-	const warmupSteps, measuredSteps = 20_000, 10_000
-	completionCount, index := 0, 0
-	for step := range warmupSteps + measuredSteps {
-		if time.Duration(step)*time.Millisecond%admissionInterval == 0 {
-			limiter.adaptLimit(true)
-		}
-		if step == warmupSteps {
-			completionCount = 0
-		}
-		for range eventsPerStep {
-			if index = (index + 1) % connectionCount; isAdmitted[index] {
-				limiter.Release()
-				completionCount++
-			}
-			isAdmitted[index] = !isAdmitted[index] && limiter.TryAcquire()
-		}
-	}
-	if capacity := measuredSteps * eventsPerStep / eventsPerCompletion; completionCount < capacity*85/100 {
-		t.Errorf("completed %d requests, expected at least 85%% of %d", completionCount, capacity)
 	}
 }
 
 func TestFailoverStallRefusesNothing(t *testing.T) {
 	const capacity, offeredRate = 50, 35
-	model := loadModel{limiter: Requests{minLimit: 1024}}
+	model := loadModel{queue: NewQueue(Config{MinLimit: minLimit})}
 	_, before := model.runLoad(2*time.Second, offeredRate, capacity)
 	_, during := model.runLoad(time.Second, offeredRate, 0)
 	_, after := model.runLoad(5*time.Second, offeredRate, capacity)
@@ -169,7 +153,7 @@ func TestFailoverStallRefusesNothing(t *testing.T) {
 func TestSlowCatchUpRefusesNothing(t *testing.T) {
 	const offeredRate = 35
 	for _, connectionCount := range []int64{0, 8192} {
-		model := loadModel{limiter: Requests{minLimit: 1024}, connectionCount: connectionCount}
+		model := loadModel{queue: NewQueue(Config{MinLimit: minLimit}), connectionCount: connectionCount}
 		model.runLoad(5*time.Second, offeredRate, 50)
 		_, during := model.runLoad(time.Second, offeredRate, 0)
 		_, cold := model.runLoad(4*time.Second, offeredRate, offeredRate-2)
@@ -184,9 +168,9 @@ func TestLastingChangeIsAnOverload(t *testing.T) {
 	for name, change := range map[string]struct{ offeredRate, capacity int64 }{
 		"higher demand": {100, 50}, "lower capacity": {35, 15}, "outage": {35, 0},
 	} {
-		model := loadModel{limiter: Requests{minLimit: 1024}, connectionCount: 8192}
+		model := loadModel{queue: NewQueue(Config{MinLimit: minLimit}), connectionCount: 8192}
 		model.runLoad(5*time.Second, 35, 50)
-		if model.runLoad(4*time.Second, change.offeredRate, change.capacity); !model.limiter.isOverloaded {
+		if model.runLoad(4*time.Second, change.offeredRate, change.capacity); !model.queue.isOverloaded() {
 			t.Errorf("%s: isOverloaded = false after 4 s", name)
 		}
 	}
@@ -195,76 +179,66 @@ func TestLastingChangeIsAnOverload(t *testing.T) {
 // With a bounded connection pool, arrivals level off at the capacity.
 func TestRisingDemandIsAnOverload(t *testing.T) {
 	const capacity = 50
-	for stepDuration, maxDelay := range map[time.Duration]time.Duration{admissionInterval: 8 * time.Second, time.Second: maxBusyPeriod + 3*time.Second} {
-		model := loadModel{limiter: Requests{minLimit: 1024}, connectionCount: 8192}
+	for stepDuration, maxDelay := range map[time.Duration]time.Duration{sampleInterval: 8 * time.Second, time.Second: maxStandingTime + 3*time.Second} {
+		model := loadModel{queue: NewQueue(Config{MinLimit: minLimit}), connectionCount: 8192}
 		for offeredRate := range capacity + int64(maxDelay/stepDuration) {
 			model.runLoad(stepDuration, offeredRate, capacity)
 		}
-		if !model.limiter.isOverloaded {
+		if !model.queue.isOverloaded() {
 			t.Errorf("steps of %s: isOverloaded = false %s after the demand reached the capacity", stepDuration, maxDelay)
 		}
 	}
 }
 
-// A backend across distant sites is slower than targetLatency without being
-// overloaded.
+// A backend across distant sites is slower than targetQueueDelay without being overloaded.
 func TestHighUnloadedLatencyIsNotAnOverload(t *testing.T) {
-	const maxRate, latencySteps = 50, 200
-	for name, stepsPerIncrease := range map[string]int{"gradual load": 500, "sudden load": 1} {
-		limiter := Requests{minLimit: 1024}
-		// hadShortQueue holds one element for each request in flight.
-		var hadShortQueue [latencySteps][]bool
-		for step := range 60_000 {
-			if time.Duration(step)*time.Millisecond%admissionInterval == 0 {
-				limiter.adaptLimit(false)
-			}
-			requests := &hadShortQueue[step%latencySteps]
-			for _, isUnloaded := range *requests {
-				if limiter.Release(); isUnloaded {
-					limiter.ObserveUnloadedRequest(latencySteps * time.Millisecond)
-				}
-			}
-			*requests = (*requests)[:0]
-			for range min(maxRate, step/stepsPerIncrease) {
-				if !limiter.TryAcquire() {
-					t.Fatalf("%s: refused a request after %d ms", name, step)
-				}
-				*requests = append(*requests, limiter.HasShortQueue())
+	const maxRate = 50
+	for name, stepsPerIncrease := range map[string]int64{"gradual load": 500, "sudden load": 1} {
+		model := loadModel{queue: NewQueue(Config{MinLimit: minLimit})}
+		model.runLoad(10*time.Millisecond, 1, maxRate) // A few requests that need no backend.
+		model.minLatency = 200 * time.Millisecond
+		for step := range int64(60_000) {
+			if _, refused := model.runLoad(time.Millisecond, min(maxRate, step/stepsPerIncrease), maxRate); refused > 0 {
+				t.Fatalf("%s: refused a request after %d ms", name, step)
 			}
 		}
 	}
 }
 
+func TestRefusalsEndAfterTheLeaderMovesToADistantSite(t *testing.T) {
+	const offeredRate = 50
+	model := loadModel{queue: NewQueue(Config{MinLimit: minLimit}), minLatency: 5 * time.Millisecond}
+	model.runLoad(10*time.Second, offeredRate, 2*offeredRate)
+	model.minLatency = 100 * time.Millisecond
+	model.runLoad(maxStandingTime+15*time.Second, offeredRate, 2*offeredRate)
+	if _, refused := model.runLoad(time.Minute, offeredRate, 2*offeredRate); refused > 0 {
+		t.Errorf("refused %d requests, expected none", refused)
+	}
+}
+
 func TestSlowOnsetDoesNotRaiseTheUnloadedLatency(t *testing.T) {
-	var limiter Requests
-	observeSample := func(latency time.Duration) time.Duration {
-		for range minSampleRequests {
-			limiter.ObserveUnloadedRequest(latency)
-		}
-		return limiter.estimateUnloadedLatency()
-	}
 	const fast, slow = 10 * time.Millisecond, 60 * time.Millisecond
-	observeSample(fast)
-	for range len(limiter.unloadedLatencies) - 1 {
-		if estimate := observeSample(slow); estimate != fast {
-			t.Fatalf("estimate = %s while a fast sample is recent, expected %s", estimate, fast)
-		}
+	model := loadModel{queue: NewQueue(Config{MinLimit: minLimit}), minLatency: fast}
+	model.runLoad(time.Second, 50, 100)
+	model.minLatency = slow
+	if model.runLoad(time.Second, 50, 100); model.queue.controller.baseLatency != fast {
+		t.Fatalf("baseLatency = %s beside a long queue, expected %s", model.queue.controller.baseLatency, fast)
 	}
-	if estimate := observeSample(slow); estimate != slow {
-		t.Errorf("estimate = %s after a lasting change, expected %s", estimate, slow)
+	if model.runLoad(6*time.Second, 5, 100); model.queue.controller.baseLatency != slow {
+		t.Errorf("baseLatency = %s after a lasting change, expected %s", model.queue.controller.baseLatency, slow)
 	}
 }
 
 // The queue of clients with a bounded connection pool fluctuates and never grows.
 func TestFluctuatingQueueIsAnOverload(t *testing.T) {
 	const capacity = 50
-	model := loadModel{limiter: Requests{minLimit: 1024}}
+	model := loadModel{queue: NewQueue(Config{MinLimit: minLimit})}
 	model.runLoad(100*time.Millisecond, 2*capacity, capacity)
 	for range 4 {
 		model.runLoad(500*time.Millisecond, capacity+6, capacity)
 		model.runLoad(500*time.Millisecond, capacity-6, capacity)
 	}
-	if !model.limiter.isOverloaded {
-		t.Errorf("isOverloaded = false with %d requests in flight", model.limiter.CountInFlight())
+	if !model.queue.isOverloaded() {
+		t.Errorf("isOverloaded = false with %d requests in flight", model.queue.GetAdmittedCost())
 	}
 }

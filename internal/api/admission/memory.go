@@ -1,6 +1,3 @@
-// Package admission decides which requests a gateway serves. Requests bounds the queue
-// in front of the cluster, and Memory the bytes that clients make the gateway hold.
-// Both refuse at once, never queue, and leave room for other users.
 package admission
 
 import (
@@ -73,7 +70,7 @@ type Reservation struct {
 
 // NewReservation returns an empty reservation of owner.
 func (m *Memory) NewReservation(owner string) Reservation {
-	return Reservation{memory: m, ownerHash: maphash.String(bucketSeed, owner)}
+	return Reservation{memory: m, ownerHash: maphash.String(ownerSeed, owner)}
 }
 
 // GetBytes returns the reservation's size.
