@@ -100,5 +100,26 @@ The rule above also caught a partition that answered at half the offered rate, b
 | Admit 50 ms of requests, until one batch is answered within 100 ms | Up to 2,009. The stall's own refusals had emptied the queue, so the next answer was quick and ended the limit. |
 | Admit 25 ms, double that when the partition falls idle, and end after 1 s without a refusal (chosen) | At most 300, at over 99% of the capacity |
 
-A copy of the gateway's adaptive limiter for each partition was rejected on paper. It cannot take back requests that it has admitted, so a dead partition would hold
-the clients' connections for 10 s. That limiter and its constants therefore remain for the gateway as a whole; each of its model tests still needs them.
+A copy of the gateway's adaptive limiter for each partition was rejected on paper, because it cannot take back requests that it has admitted. The next section revises that.
+
+## One queue type
+
+The sections above left two mechanisms: the gateway's limiter with 18 constants, and the stall and backlog rules with 4. The latter never started behind a connection pool
+so small that no request waited for 2 s, counted a write of 64 KiB like one of 100 bytes, and knew no users.
+
+`admission.Queue` now serves both levels. Its signal is CoDel's, the lowest delay of the last second. One feedback term moves the limit until that delay meets the target,
+which replaced three rules for extra latency (jitter, pauses and CPU), the moving averages and the capacity's decay. The count rule that tells a failover from an overload
+was kept. The objection above needed one loop: a refusal fails the batches that are still unsent after 500 ms.
+
+| Wrong guess | Evidence | Change |
+|---|---|---|
+| The lowest mean latency of an interval is the base latency | In a model that is overloaded from its first millisecond, 2,500 requests were in flight against a bound of 1,500. | Requests that found a short queue are sampled separately again. |
+| Every released request is throughput | The 2,000 failed requests of a dead partition raised its limit, and up to 6,899 were pending against a bound of 512. | Transient errors do not count. |
+| A dead partition can keep its minimum of 64 | On real processes the p99 of a 503 was 508 ms in the median second: those 64 waited until they were failed. | One request at a time while nothing completes. |
+| One sample of the run queue shows CPU saturation | With slow disks and idle cores, 503s were delayed: p99 492 ms, against 7 ms before the redesign. Probably each answered batch filled the run queue for a moment. | The majority of five samples. |
+
+### Delay the refusals, not the admitted requests
+
+A saturated gateway used to raise its limit until it refused one request in nine, so every user waited behind a flood. With one user on 8,192 connections, the others'
+p99 was 237 ms in the median second, and 93% of their writes took over 50 ms. Delaying the refusals instead takes the flood's connections off the CPU: 86 ms and 10% in the
+first run of that design. The flooding user's own throughput fell from 47,900 to 28,700 writes/s. These are single runs on 8 cores of a busy machine.
