@@ -130,8 +130,7 @@ if [[ $scenario == *-partition ]]; then
 	SHREDSTORE_DEV_FLAGS="--storage-nodes 6 --partitions 12 ${SHREDSTORE_DEV_FLAGS:-}"
 fi
 start_cluster
-shopt -s nullglob
-trap 'remove_cluster; for group in "$disk_group"-*; do rmdir "$group"; done' EXIT
+trap 'remove_cluster; rmdir "$disk_group"-* 2>/dev/null || true' EXIT
 output_directory=${OUTPUT_DIRECTORY:-$directory}
 sample_resources >"$output_directory/resources.txt" &
 "scenario_${scenario//-/_}"

@@ -67,22 +67,29 @@ type standingQueue struct {
 type windowSummary struct {
 	peakCompletedCost int64
 	minDelay          time.Duration
-	hasRefused        bool
+	// refusingCount is the number of samples with a refusal.
+	refusingCount int
+	wasFull       bool
 }
 
 // updateLimit accounts for latest, and returns the limit for the next interval.
 func (c *controller) updateLimit(latest sample) int64 {
 	arrivedCost := latest.completed.cost + latest.admittedCost - c.window[0].admittedCost
 	summary := c.addSample(latest)
+	c.updateBaseLatency(latest)
 	targetDelay := c.baseLatency + targetQueueDelay
 	c.updateStandingQueue(float64(arrivedCost), targetDelay)
 
-	if !summary.hasRefused && !c.detectOverload(summary.minDelay, targetDelay) {
+	if summary.refusingCount == 0 && !c.detectOverload(summary.minDelay, targetDelay) {
 		c.allowedDelay = 0
 		return math.MaxInt64
 	}
-	// A full queue whose lowest delay is under the target leaves the resource idle between pauses.
-	if delayError := targetDelay - summary.minDelay; delayError < 0 || latest.wasFull {
+	// Refusals at a lowest delay under the target leave the resource idle between pauses. That is
+	// accepted for an owner who exceeds a share in every interval, so that the others wait less.
+	isOneOwnersFlood := summary.refusingCount == windowLength && !summary.wasFull
+	if delayError := targetDelay - summary.minDelay; isOneOwnersFlood {
+		c.allowedDelay = targetDelay
+	} else if delayError < 0 || latest.hasRefused {
 		c.allowedDelay += delayError / (windowLength / 2)
 	}
 	c.allowedDelay = min(max(c.allowedDelay, targetDelay), c.baseLatency+MaxQueueDelay)
@@ -95,17 +102,20 @@ func (c *controller) updateLimit(latest sample) int64 {
 
 func (c *controller) addSample(latest sample) windowSummary {
 	copy(c.window[1:], c.window[:])
-	summary := windowSummary{peakCompletedCost: latest.completed.cost, minDelay: math.MaxInt64, hasRefused: latest.hasRefused}
-	for _, earlier := range c.window[1:] {
-		summary.peakCompletedCost = max(summary.peakCompletedCost, earlier.completed.cost)
-		summary.minDelay = min(summary.minDelay, earlier.delay)
-		summary.hasRefused = summary.hasRefused || earlier.hasRefused
-	}
-	latest.delay = sampleInterval * time.Duration(latest.admittedCost) / time.Duration(max(summary.peakCompletedCost, 1))
-	latest.delay = max(latest.delay, latest.completed.getMeanLatency())
-	c.updateBaseLatency(latest)
 	c.window[0] = latest
-	summary.minDelay = min(summary.minDelay, latest.delay)
+	summary := windowSummary{minDelay: math.MaxInt64}
+	for _, each := range c.window {
+		summary.peakCompletedCost = max(summary.peakCompletedCost, each.completed.cost)
+		summary.wasFull = summary.wasFull || each.wasFull
+		if each.hasRefused {
+			summary.refusingCount++
+		}
+	}
+	drainTime := sampleInterval * time.Duration(latest.admittedCost) / time.Duration(max(summary.peakCompletedCost, 1))
+	c.window[0].delay = max(drainTime, latest.completed.getMeanLatency())
+	for _, each := range c.window {
+		summary.minDelay = min(summary.minDelay, each.delay)
+	}
 	return summary
 }
 

@@ -32,6 +32,8 @@ type Queue struct {
 	limit, admittedCost atomic.Int64
 	// intervalEnd is the end of the current interval, in nanoseconds since createdAt.
 	intervalEnd atomic.Int64
+	// dominantCost is the counter of the refused owner who holds most.
+	dominantCost atomic.Pointer[atomic.Int32]
 	// These counters become the next sample.
 	completed, unloaded completionCounter
 	hasRefused, wasFull atomic.Bool
@@ -46,6 +48,8 @@ type Config struct {
 	MinLimit int64
 	// OutageLimit, unless zero, replaces MinLimit during an overload while the resource completes nothing.
 	OutageLimit int64
+	// An owner is admitted while holding less than the free cost divided by ShareDivisor. Zero means 1.
+	ShareDivisor int64
 	// IsContended, unless nil, must return true for an overload to start.
 	IsContended func() bool
 }
@@ -107,14 +111,27 @@ func (q *Queue) refuseAtCost(admittedCost int64, ownerCost *atomic.Int32) (isRef
 	if ownerCost != nil {
 		heldCost = int64(ownerCost.Load())
 	}
-	limit := q.limit.Load()
-	if heldCost < limit-admittedCost {
+	limit, divisor := q.limit.Load(), max(q.controller.ShareDivisor, 1)
+	if heldCost*divisor < limit-admittedCost {
 		return false
 	}
-	q.hasRefused.Store(true)
-	if isDominantOwner := heldCost > limit/4; !isDominantOwner {
-		q.wasFull.Store(true)
+	maxShare := limit / (divisor + 1)
+	if heldCost > maxShare/2 {
+		if previous := q.dominantCost.Load(); previous == nil || int64(previous.Load()) < heldCost {
+			q.dominantCost.Store(ownerCost)
+		}
+		q.hasRefused.Store(true)
+		return true
 	}
+	// What one owner gained beyond its share, before there was a limit, does not count against the others.
+	if dominant := q.dominantCost.Load(); dominant != nil {
+		surplusCost := int64(dominant.Load()) - maxShare
+		if heldCost*divisor < limit-admittedCost+surplusCost {
+			return false
+		}
+	}
+	q.hasRefused.Store(true)
+	q.wasFull.Store(true)
 	return true
 }
 

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -22,6 +23,8 @@ type loadModel struct {
 	minInFlight int64
 	// minLatency is the time that each request takes in any case.
 	minLatency time.Duration
+	// ownerCost, unless nil, is the counter of the one owner who sends every request.
+	ownerCost *atomic.Int32
 }
 
 // runLoad advances in steps of 1 ms. Rates are in requests per step.
@@ -30,7 +33,7 @@ func (m *loadModel) runLoad(duration time.Duration, offeredRate, capacity int64)
 		m.queue.closeIntervals(m.elapsed)
 		m.unsentCount += offeredRate
 		for ; m.unsentCount > 0 && (m.connectionCount == 0 || m.queue.GetAdmittedCost() < m.connectionCount); m.unsentCount-- {
-			if ticket, isAdmitted := m.queue.tryAdmitAt(m.elapsed, nil, 1); isAdmitted {
+			if ticket, isAdmitted := m.queue.tryAdmitAt(m.elapsed, m.ownerCost, 1); isAdmitted {
 				m.tickets = append(m.tickets, ticket)
 			} else {
 				refused++

@@ -33,7 +33,8 @@ func (g *saturatedGateway) runSteps(stepCount int, ownerCost *atomic.Int32) (com
 			g.pacer.updateDelay(len(g.runnable) > eventsPerStep)
 		}
 		for range min(eventsPerStep, len(g.runnable)) {
-			ticket, isAdmitted, delay := g.runnable[0], false, time.Duration(0)
+			var isAdmitted bool
+			ticket, delay := g.runnable[0], time.Duration(0)
 			g.runnable = g.runnable[1:]
 			if ticket.GetQueue() != nil {
 				ticket.releaseAt(now, nil)

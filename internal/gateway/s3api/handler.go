@@ -52,6 +52,8 @@ type Handler struct {
 func NewHandler(ctx context.Context, config Config) *Handler {
 	const maxAdminRequests, unthrottledLogCount = 8192, 20
 	const maxAnonymousReads, anonymousLookupsPerSecond = 256, 10
+	// Half of MinConcurrency would let one bucket keep the CPU saturated.
+	const bucketShareDivisor = 7
 	config.Memory = cmp.Or(config.Memory, admission.NewMemory(0))
 	config.Limits = config.Limits.withDefaults()
 	config.Logger = cmp.Or(config.Logger, slog.Default())
@@ -70,7 +72,7 @@ func NewHandler(ctx context.Context, config Config) *Handler {
 		metrics:          newRequestMetrics(config.Metrics),
 		serverContext:    ctx,
 		adminContext:     adminContext,
-		requests:         admission.NewQueue(admission.Config{MinLimit: int64(config.Limits.MinConcurrency)}),
+		requests:         admission.NewQueue(admission.Config{MinLimit: int64(config.Limits.MinConcurrency), ShareDivisor: bucketShareDivisor}),
 		adminRequests:    admission.NewFixedQueue(maxAdminRequests),
 		anonymousReads:   admission.NewFixedQueue(maxAnonymousReads),
 		exchanges:        sync.Pool{New: func() any { return new(exchange) }},
