@@ -123,3 +123,8 @@ was kept. The objection above needed one loop: a refusal fails the batches that 
 A saturated gateway used to raise its limit until it refused one request in nine, so every user waited behind a flood. With one user on 8,192 connections, the others'
 p99 was 237 ms in the median second, and 93% of their writes took over 50 ms. Delaying the refusals instead takes the flood's connections off the CPU: 86 ms and 10% in the
 first run of that design. The flooding user's own throughput fell from 47,900 to 28,700 writes/s. These are single runs on 8 cores of a busy machine.
+
+Half of the gateway's 1,024 requests still kept the CPU saturated, and what the flood had queued before the limit began caused 178 refusals of other users. With a share of
+an eighth, and that surplus left out of the others' count, their p99 fell from 76 to 18 ms in the median second and none was refused. The two changes were measured together.
+
+At twice the CPU's peak neither design gives quick 503s: the old one served 90% of its peak and the new one 89%, and in both the excess timed out in the generator.

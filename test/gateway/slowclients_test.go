@@ -138,12 +138,20 @@ func TestSlowTransfersFinishInScarceMemory(t *testing.T) {
 	})
 }
 
+// The two photo sizes need about 9 and 27 GB of disk. All transfers overlap, because each outlasts the ramp.
 func BenchmarkSlowClients(b *testing.B) {
+	for _, photoKiB := range []int{400, 1200} {
+		rampTime := time.Duration(photoKiB) * time.Second / 30
+		load := slowLoad{userCount: 4000, photoBytes: photoKiB << 10, bytesPerSecond: 20_000, rampTime: rampTime}
+		b.Run(fmt.Sprint(photoKiB, "KiB"), load.measureFastClient)
+	}
+}
+
+func (l slowLoad) measureFastClient(b *testing.B) {
 	cluster := harness.Start(b, harness.Options{KeyNodeCount: 3, GatewayCount: 1})
 	latencies, peakBytes := map[string][]time.Duration{}, 0.0
 	probe := newFastClient(b, cluster, latencies)
-	load := slowLoad{userCount: 4000, photoBytes: 1200 << 10, bytesPerSecond: 20_000, rampTime: 40 * time.Second}
-	load.runBesideFastClient(b, cluster, func() {
+	l.runBesideFastClient(b, cluster, func() {
 		probe()
 		peakBytes = max(peakBytes, cluster.ListNodes(wire.RoleGateway)[0].ReadMetric("process_resident_memory_bytes"))
 	})
