@@ -16,14 +16,17 @@ Five guards of 0.3.0 ended before the thing that they guarded. Each was reproduc
 
 | Where to record it | Outcome |
 |---|---|
-| The replicated state | Rejected on paper. A node also rewrites a deleted file with no leader, and the record would have to reach the archive before the move. |
+| The replicated state alone | Rejected on paper. A node also rewrites a deleted file with no leader, and the record would have to reach the archive before the move. |
 | The data directory alone | Rejected on paper. A node rejoins by itself after losing that directory. |
 | **The new store's identity slot, and the data directory** | Chosen. The identity is written before any seal key, and 0.3.0 refuses a slot with the flag. The data directory covers a restart on the former medium, which cannot know that it was copied. |
 
 The first version kept a flag in the data directory and cleared it after the move. The simulation (seed 13 of `TestPromisesHoldWhileSealStoresAreDamaged`) then left a healthy node
 waiting for an administrator. The directory now keeps the store's write count at the time of the copy. The original never passes that count, so nothing has to be cleared.
 
-Not covered: a node that returns to its former medium and has also lost its data directory.
+Those two records missed a node that returned to its former medium and had also lost its data directory: it cosigned while the copy held its keys
+(`TestFormerSealMediumIsRecognizedWithoutTheDataDirectory`). A move to another medium always needs the leader's approval, so the leader now commits the write count before it approves.
+The replica that was approved ignores that record, since its data directory knows whether the copy was made. A later replica assumes that it was.
+The leader does not wait for the key archive, because a broken repository must not keep a store in memory only. A recovery from an archive that lacks the record therefore loses it.
 
 ## Revoked certificates
 

@@ -197,6 +197,34 @@ func TestFormerSealMediumBlocksReceiptsUntilItIsDestroyed(t *testing.T) {
 	cluster.WaitForKeyStatus("no store is abandoned", func(status keyapi.Status) bool { return len(status.AbandonedStores) == 0 })
 }
 
+func TestFormerSealMediumIsRecognizedWithoutTheDataDirectory(t *testing.T) {
+	t.Parallel()
+	cluster := startWithUsers(t, "marek", "halina")
+	moved := cluster.ListNodes(wire.RoleKey)[:3]
+	var returnToFormerMedia []func()
+	for _, node := range moved {
+		returnToFormerMedia = append(returnToFormerMedia, makeImmutable(t, node.GetSealFile()), unmountDirectories(t, node.SealDirectory))
+	}
+	waitForShareCount(cluster, 2, 0)
+	for _, node := range moved {
+		if result := cluster.TryCLI("node", "confirm", node.Name); !strings.Contains(result.Stderr, "still holds keys") {
+			t.Fatalf("node confirm %s = %+v, expected a failure that names the former medium", node.Name, result)
+		}
+	}
+	removeDataDirectory := func() { harness.RequireNoError(t, os.RemoveAll(moved[0].DataDirectory)) }
+	restartKeyNodes(cluster, append(returnToFormerMedia, removeDataDirectory)...)
+	waitForShareCount(cluster, 5, 0)
+	cluster.RunCLI("erase", "--yes", "halina")
+	cluster.WaitForKeyStatus("the receipt waits for the three copies", func(status keyapi.Status) bool {
+		if status.ReceiptCount > 0 {
+			t.Fatal("a receipt was issued, although three unmounted copies hold seal keys")
+		}
+		return status.OldestPendingSeconds > 3 && len(status.AbandonedStores) == len(moved)
+	})
+	cluster.RunCLI("node", "confirm", "--destroyed", moved[0].Name)
+	cluster.WaitForReceipts("halina")
+}
+
 func TestEmptyMountsEverywhereCreateNoSecondCluster(t *testing.T) {
 	t.Parallel()
 	cluster := startWithUsers(t, "marek")

@@ -43,13 +43,30 @@ func (t *Term) AcceptReport(ctx context.Context, report erasure.Report) (ReportR
 			return ReportReply{}, err
 		}
 	}
+	approval, err := t.takeApproval(ctx, report)
+	if err != nil {
+		return ReportReply{}, err
+	}
 	_ = t.Services.WaitForArchive(ctx, report.AwaitedSequence, erasure.ReportInterval) // The reply says how far it is.
 	return ReportReply{
 		IsServing:        group.IsFullVoter(t.State.View(), report.Replica),
-		StoreApproval:    t.Members.TakeApproval(report.Replica),
+		StoreApproval:    approval,
 		ArchivedSequence: t.GetArchivedSequence(),
 		ReleasedSequence: t.GetReleasedSequence(),
 	}, nil
+}
+
+// takeApproval permits the move of a seal store only after it has committed a state.StoreCopy.
+func (t *Term) takeApproval(ctx context.Context, report erasure.Report) (membership.StoreApproval, error) {
+	approval, view := t.Members.TakeApproval(report.Replica), t.State.View()
+	approval.MayRelocate = approval.MayRelocate && report.HasStoreFailure
+	if !approval.MayRelocate || view.Version < wire.ClusterVersion3 {
+		return approval, nil
+	}
+	_, err := t.Propose(ctx, &state.RecordStoreCopy{StoreCopy: state.StoreCopy{
+		SigningKey: report.SigningKey, WriteCount: report.WriteCount, Replica: report.Replica, Incarnation: view.Incarnation,
+	}})
+	return approval, err
 }
 
 // AdmitCandidate gives a node a new replica, or says why it must wait.
@@ -57,6 +74,7 @@ func (t *Term) AdmitCandidate(ctx context.Context, candidate membership.Candidat
 	for {
 		decision, command, err := t.Members.DecideJoin(t.State.View(), t.GetGroupStatus(), candidate)
 		if command == nil {
+			decision.CopiedWriteCount = t.State.View().GetCopiedWriteCount(candidate.Member.Signer.PublicKey, 0)
 			return decision, err
 		}
 		if _, err := t.Propose(ctx, command); err != nil {

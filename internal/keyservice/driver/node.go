@@ -162,7 +162,7 @@ func (n *Node) joinGroup(ctx context.Context, candidate membership.Candidate) er
 		return err
 	}
 	if decision.MustResetStore {
-		return n.resetStore(ctx, decision.IsRetired && n.Record.Get().Replica != 0)
+		return n.resetStore(ctx, decision)
 	}
 	n.Logger.Info("joining the key service group as a learner", "replica", decision.Replica.String())
 	n.Network.AddPeers(decision.Peers)
@@ -170,15 +170,15 @@ func (n *Node) joinGroup(ctx context.Context, candidate membership.Candidate) er
 }
 
 // resetStore returns why the attempt to join has ended.
-func (n *Node) resetStore(ctx context.Context, isRetired bool) error {
+func (n *Node) resetStore(ctx context.Context, decision membership.JoinDecision) error {
 	n.Logger.Warn("destroying the seal store's keys, which the quorum does not need")
 	signingKey := erasure.GetSigningKey(n.Store)
-	hasCopy := n.Store.HasFormerCopy()
+	hasCopy := n.Store.HasFormerCopy() || n.Store.WriteCount() <= decision.CopiedWriteCount
 	if err := n.Store.Reset(); err != nil {
 		return fmt.Errorf("reset the seal store: %w", err)
 	}
 	outcome := errStoreWasReset
-	if isRetired {
+	if decision.IsRetired && n.Record.Get().Replica != 0 {
 		outcome = errors.Join(errRetired, n.Record.Update(func(record *membership.NodeRecord) { record.IsRetired = true }))
 	}
 	if !hasCopy { // A copy holds the signing key, so the store stays listed as abandoned.

@@ -35,6 +35,8 @@ type Report struct {
 	HasStoreFailure bool `json:"has_store_failure,omitempty"`
 	// HasFormerCopy is the result of seal.Store.HasFormerCopy.
 	HasFormerCopy bool `json:"has_former_copy,omitempty"`
+	// WriteCount is the result of seal.Store.WriteCount. Release 0.3.0 omits it.
+	WriteCount uint64 `json:"write_count,omitempty"`
 	// IsCatchingUp means that the member is in recovery or is loading its keys. Release 0.3.0 omits it.
 	IsCatchingUp bool `json:"is_catching_up,omitempty"`
 	// WallTimeMillis is the member's clock, or zero from release 0.2.0.
@@ -91,6 +93,7 @@ func (m *Member) Step(view *state.View, releasedSequence uint64) Report {
 		report.Problem = cmp.Or(report.Problem, formerCopyProblem)
 	}
 	report.KeyIDs, report.HasStoreFailure = ListKeyIDs(m.Store), !m.isVerified
+	report.WriteCount = m.Store.WriteCount()
 	report.WallTimeMillis = m.Clock.GetWallTime().UnixMilli()
 	return report
 }
@@ -107,6 +110,13 @@ func (s *memberStep) run() error {
 	if !s.isVerified || s.Clock.GetMonotonicTime() >= s.verifyAt {
 		if err := s.verifyStore(); err != nil {
 			return err
+		}
+	}
+	// A replica records its own copies in its data directory.
+	wasCopied := s.Store.WriteCount() <= s.view.GetCopiedWriteCount(s.report.SigningKey, s.Replica)
+	if wasCopied && s.self != nil && !s.Store.HasFormerCopy() {
+		if err := s.Store.RecordFormerCopy(); err != nil {
+			return fmt.Errorf("record the copy of the seal store: %w", err)
 		}
 	}
 	switch identity, _ := s.Store.Identity(); {

@@ -56,6 +56,8 @@ type JoinDecision struct {
 	MustResetStore bool `json:"must_reset_store,omitempty"`
 	// IsRetired means that a node of another name has replaced this one.
 	IsRetired bool `json:"is_retired,omitempty"`
+	// CopiedWriteCount is state.Control.GetCopiedWriteCount of the candidate's store.
+	CopiedWriteCount uint64 `json:"copied_write_count,omitempty"`
 
 	Replica     wire.ReplicaID      `json:"replica"`
 	Incarnation uint64              `json:"incarnation"`

@@ -61,6 +61,7 @@ var commandTypes = []reflect.Type{
 	reflect.TypeFor[RecordEvent](),
 	// The commands below need wire.ClusterVersion3.
 	reflect.TypeFor[SaveControllerState](),
+	reflect.TypeFor[RecordStoreCopy](),
 }
 
 // Encode returns the log entry of command: a format version, a kind and a body.

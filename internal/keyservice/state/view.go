@@ -65,6 +65,8 @@ type Control struct {
 	RetiredKeys []receipt.PublicKey `json:"retired_keys,omitempty"`
 	// DestroyedKeys are the signing keys of seal stores that are known to be destroyed.
 	DestroyedKeys []receipt.PublicKey `json:"destroyed_keys,omitempty"`
+	// StoreCopies needs wire.ClusterVersion3.
+	StoreCopies []StoreCopy `json:"store_copies,omitempty"`
 	// LastGeneration is the largest replica generation assigned to any node.
 	LastGeneration uint32 `json:"last_generation"`
 
@@ -91,6 +93,7 @@ func (c *Control) clone() *Control {
 	cloned.SignerChain = slices.Clone(c.SignerChain)
 	cloned.RetiredKeys = slices.Clone(c.RetiredKeys)
 	cloned.DestroyedKeys = slices.Clone(c.DestroyedKeys)
+	cloned.StoreCopies = slices.Clone(c.StoreCopies)
 	cloned.Round.Cosignatures = slices.Clone(c.Round.Cosignatures)
 	cloned.Leases = slices.Clone(c.Leases)
 	cloned.AccessKeys = slices.Clone(c.AccessKeys)
