@@ -262,8 +262,11 @@ An empty cell was not noted. The `reread` of P ran without a restart of the gate
 | Until that handover, requests got the wrong time, so their receipts looked 400 days late. | Such a leader uses the majority's time. | The same |
 | A leader whose disk filled just after its start refused a write, because it had no report of its peers' disks. | It waits 3 s for a successor. | `TestFullLeaderRefusesNoWriteBeforeItsPeersHaveReported` |
 
-Expiry could ask a majority of the key nodes instead of the controller. That needs a new message, while the controller is asked before each deletion anyway.
-So two clocks that are both ahead, a storage leader's and the controller leader's, can still delete early in the seconds before the handover.
+The controller's own clock was not enough: with a storage leader's it deleted early in the seconds before the handover (`TestMinorityOfKeyNodeClocksAheadDeletesNoObject`).
+We had guessed that a majority's time needs a new message. The key leader already computes it, and the controller already polls its status, so the controller now relays that time.
+It continues on monotonic clocks, and so follows a step of a majority's clocks up to 1.5 s late. A storage node that has never received it deletes nothing.
+
+A gateway that is ahead of that time cannot tell which side is wrong. Listing at the cluster time would show expired objects if the key nodes are behind, so it still refuses, but only where rules apply.
 
 ### Wrong guesses in the tests
 

@@ -51,6 +51,7 @@ func printStatus(output io.Writer, status client.ClusterStatus) {
 		printKeyStatus(output, keyStatus)
 	}
 	printKeyWiping(output, status.Nodes)
+	printClockOffsets(output, status.Nodes)
 	printBackupStatus(output, status.Backup)
 	for _, node := range status.Nodes {
 		printIfSet(output, "Disk of "+node.Name, node.DiskProblem)

@@ -56,6 +56,8 @@ type Controller struct {
 	machine *machine
 	group   *multiraft.Group
 	keys    *keyclient.Client
+	// clusterClock follows keyapi.Status.ClusterTime.
+	clusterClock wire.RemoteClock
 	// leader is nil unless this replica leads the group.
 	leader     atomic.Pointer[leader]
 	methods    []wire.Method
@@ -89,7 +91,7 @@ func Start(config Config) (*Controller, error) {
 	c.goroutines.Go(func() { c.machine.runFlusher(ctx, config.Logger) })
 	c.goroutines.Go(func() { c.followLeadership(ctx) })
 	c.goroutines.Go(func() { c.moveKeyLeaderToPreferredZone(ctx) })
-	c.goroutines.Go(func() { c.moveLeadersOffWrongClock(ctx) })
+	c.goroutines.Go(func() { c.followClusterTime(ctx) })
 	c.registerHandlers()
 	c.registerBackupHandlers()
 	return c, nil

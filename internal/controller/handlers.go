@@ -122,10 +122,11 @@ func (l *leader) isRunning(ctx context.Context, node placement.Node) bool {
 
 func (l *leader) buildUpdate(_ context.Context, peer transport.Peer, request placement.UpdateRequest) (update placement.Update, _ error) {
 	if peer.Role != wire.RoleStorage {
-		l.contacts.recordContact(peer.ID, placement.Heartbeat{Build: request.Build, Disk: request.Disk}, time.Now())
+		heartbeat := placement.Heartbeat{Build: request.Build, Disk: request.Disk, ClockOffsetSeconds: request.ClockOffsetSeconds}
+		l.contacts.recordContact(peer.ID, heartbeat, time.Now())
 	}
 	l.machine.read(func() { update = l.machine.topology.BuildUpdate(peer.ID, peer.Role, request.Since) })
-	update.ClusterVersion, update.WallTime = l.getClusterVersion(), time.Now()
+	update.ClusterVersion, update.ClusterTime = l.getClusterVersion(), l.clusterClock.GetTime()
 	update.BucketDefaults = l.findChangedBucketDefaults(peer.Role, request.BucketDefaultsRevision)
 	l.machine.read(func() { update.DefaultRuleHistory = l.machine.policy.BucketDefaults.RuleHistory })
 	// The record of a key node that has just moved is out of date, and a watcher

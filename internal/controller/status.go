@@ -142,7 +142,7 @@ func (o *observation) describeNode(id wire.NodeID) adminapi.NodeStatus {
 	}
 	if isUp {
 		status.Release = latest.Build.Release
-		status.KeyWiping = latest.Build.KeyWiping
+		status.KeyWiping, status.ClockOffsetSeconds = latest.Build.KeyWiping, latest.ClockOffsetSeconds
 		status.MaxClusterVersion = int(latest.Build.MaxVersion)
 	}
 	switch {

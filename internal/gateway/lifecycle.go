@@ -3,7 +3,6 @@ package gateway
 import (
 	"cmp"
 	"encoding/binary"
-	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -70,23 +69,6 @@ func (r *userRequest) loadRulesAsOf(configRevision storageapi.Revision) (expiryR
 		}
 	}
 	return r.loadExpiryRules()
-}
-
-// checkExpiryTime returns wire.ErrUnavailable if now, in Unix seconds, is more than
-// wire.MaxClockOffset ahead of the controller's clock, because live versions would count as expired.
-func (r *userRequest) checkExpiryTime(now int64) error {
-	getOffset := func() time.Duration { return time.Unix(now, 0).Sub(r.storage.GetControllerTime()) }
-	if getOffset() <= wire.MaxClockOffset {
-		return nil
-	}
-	// The controller's clock may have stepped too. The update that carries the history also reports that clock.
-	if _, err := r.storage.FetchDefaultRuleHistory(r.ctx, time.Now()); err != nil {
-		return fmt.Errorf("read the controller's clock: %w: %w", err, wire.ErrUnavailable)
-	}
-	if err := wire.CheckClockOffset(max(0, getOffset())); err != nil {
-		return fmt.Errorf("%w: %w", err, wire.ErrUnavailable)
-	}
-	return nil
 }
 
 // resolveRecord replaces the stored expiry of a record with the one in effect. The cached
@@ -188,7 +170,13 @@ func (r *userRequest) scheduleRecord(version, demoted *record) error {
 	if err != nil {
 		return err
 	}
-	rules.evaluateVersion(version, 0, time.Now().Unix())
+	now := time.Now().Unix()
+	if len(rules.rules) > 0 {
+		if err := r.checkCreationTime(now); err != nil {
+			return err
+		}
+	}
+	rules.evaluateVersion(version, 0, now)
 	if version.expiry.HasTimes() {
 		_, version.ruleID = rules.getCurrentExpiry(&version.Record)
 	}

@@ -49,6 +49,7 @@ func (r *userRequest) freeExpiredPage(page *storageapi.ScanResult, remainingErr 
 	if err := r.checkExpiryTime(now); err != nil {
 		return err
 	}
+	now = r.limitToClusterTime(now)
 	commit := storageapi.Commit{User: r.keyHandle.StorageID(), IgnoreConfig: true}
 	for index := range page.Records {
 		stored := &page.Records[index]

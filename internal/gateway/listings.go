@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/harbornote/shredstore/internal/crypto/envelope"
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
@@ -89,8 +88,7 @@ func (r *userRequest) listPage(view listing.View, query listing.Query) (listing.
 	cancel := r.extendTimeout()
 	defer cancel()
 	source := &listingSource{request: r, view: view}
-	query.Now = time.Now().Unix()
-	if err := r.checkExpiryTime(query.Now); err != nil {
+	if query.Now, err = r.getListingTime(view); err != nil {
 		return listing.Page{}, err
 	}
 	if view != listing.ViewVersions {

@@ -2,8 +2,6 @@ package main
 
 import (
 	"bytes"
-	"context"
-	"net/http"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -70,43 +68,4 @@ func TestPromisesHoldUnderClockSkew(t *testing.T) {
 	harness.RequireNoError(t, c.workload.reread(t.Context(), false))
 	c.requireValidRecord()
 	requireViolations(t, c.inspectDisks())
-}
-
-// A request passes the signature check of a gateway that is ahead if the clock steps just after
-// that check. Signing with the gateway's time reaches the same state without a race.
-func TestGatewayWithClockAheadHidesNoLiveObject(t *testing.T) {
-	t.Parallel()
-	const userID, objectName = "halina", "note"
-	executable, clock := filepath.Join(t.TempDir(), "shredstore"), harness.NewWallClock(t)
-	harness.BuildWithWallClock(t, "../..", executable)
-	cluster := harness.New(t, harness.Options{GatewayCount: 1, PartitionCount: 4})
-	gateway := cluster.GetNode("gateway-1")
-	gateway.Command = append([]string{"env", clock.GetEnvironmentEntry(), executable}, gateway.Command[1:]...)
-	cluster.StartNodes(cluster.ListNodes(wire.AllRoles)...)
-	harness.RequireNoError(t, cluster.WriteClientFiles(t.Context()))
-	c := &client{credentials: credentials{cluster.AccessKey.ID, cluster.AccessKey.Secret}, endpoint: cluster.ListEndpoints()[0], history: newRecord()}
-	ctx, cancel := context.WithTimeout(t.Context(), harness.Timeout)
-	defer cancel()
-	for _, step := range []*exchange{{Operation: operationCreate}, {Operation: operationSetLifecycle}, {Operation: operationPut, Object: objectName}} {
-		if e := c.retryRequest(ctx, step.Operation, userID, step.Object); !e.isSuccess() {
-			t.Fatalf("%s %s", e, e.Error)
-		}
-	}
-	requireStatus := func(offset time.Duration, expectedStatus int) {
-		clock.SetOffset(offset)
-		for _, kind := range []operation{operationGet, operationList} {
-			request, err := c.buildRequest(ctx, &exchange{Operation: kind, User: userID, Object: objectName}, nil)
-			harness.RequireNoError(t, err)
-			request.Header.Del("Authorization")
-			c.signRequestAt(request, nil, clock.GetTime())
-			response, err := httpClient.Do(request)
-			harness.RequireNoError(t, err)
-			harness.RequireNoError(t, response.Body.Close())
-			if response.StatusCode != expectedStatus {
-				t.Errorf("%s at an offset of %s: status = %d, expected %d", kind, offset, response.StatusCode, expectedStatus)
-			}
-		}
-	}
-	requireStatus(20*24*time.Hour, http.StatusServiceUnavailable)
-	requireStatus(10*time.Minute, http.StatusOK)
 }

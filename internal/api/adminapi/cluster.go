@@ -46,6 +46,9 @@ type NodeStatus struct {
 	// KeyWiping is one of the KeyWiping constants. It is empty for a storage node, which
 	// holds no key, and for a node that is down or runs release 0.2.0.
 	KeyWiping string `json:"key_wiping,omitempty"`
+	// ClockOffsetSeconds is how far the clock of a gateway or key node is ahead of those of a
+	// majority of the key nodes or, if negative, behind. It is 0 within 15 minutes.
+	ClockOffsetSeconds int64 `json:"clock_offset_seconds,omitempty"`
 }
 
 // PartitionCounts summarizes the health of the partitions. A healthy replica is

@@ -1,23 +1,44 @@
 package placement
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
-// clockReading is an Update.WallTime. Only the monotonic part of receivedAt is used.
-type clockReading struct{ wallTime, receivedAt time.Time }
+var errNoClusterTime = fmt.Errorf("the controller has not reported the time of a majority of the key nodes: %w", wire.ErrUnavailable)
 
-// GetControllerTime returns a time that has passed on the controller's clock, so that no
-// deletion depends on this node's clock alone. Until a controller has reported its clock,
-// it returns the local time.
-func (w *Watcher) GetControllerTime() time.Time {
-	if reading := w.controllerTime.Load(); reading != nil {
-		return reading.wallTime.Add(time.Since(reading.receivedAt))
+// GetClusterTime returns a time that the clocks of a majority of the key nodes have reached, so
+// that no deletion depends on a minority of clocks. A static watcher returns the local time.
+func (w *Watcher) GetClusterTime() (time.Time, error) {
+	if w.client == nil {
+		return time.Now(), nil
 	}
-	return time.Now()
+	if now := w.clusterClock.GetTime(); !now.IsZero() {
+		return now, nil
+	}
+	return time.Time{}, errNoClusterTime
 }
 
-// CheckClock returns an error if this node's wall clock is far from the controller's.
-func (w *Watcher) CheckClock() error { return wire.CheckClockOffset(time.Since(w.GetControllerTime())) }
+// GetClockOffset returns how far now is ahead of GetClusterTime. Leaders of release 0.3.0
+// report no time, so it returns 0 while they may run and none is known.
+func (w *Watcher) GetClockOffset(now time.Time) (time.Duration, error) {
+	clusterTime, err := w.GetClusterTime()
+	switch {
+	case err == nil:
+		return now.Sub(clusterTime), nil
+	case w.GetClusterVersion() < wire.ClusterVersion3:
+		return 0, nil
+	}
+	return 0, err
+}
+
+// CheckClock returns an error unless this node's wall clock is close to GetClusterTime.
+func (w *Watcher) CheckClock() error {
+	offset, err := w.GetClockOffset(time.Now())
+	if err != nil {
+		return err
+	}
+	return wire.CheckClockOffset(offset)
+}

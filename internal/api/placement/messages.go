@@ -50,6 +50,8 @@ type UpdateRequest struct {
 	BucketDefaultsRevision string `json:"bucket_defaults_revision,omitempty"`
 	// Disk describes a key node's data directory.
 	Disk diskprobe.Health `json:"disk,omitzero"`
+	// ClockOffsetSeconds is as in adminapi.NodeStatus.
+	ClockOffsetSeconds int64 `json:"clock_offset_seconds,omitempty"`
 }
 
 // Update is the reply to an UpdateRequest.
@@ -69,8 +71,8 @@ type Update struct {
 	BucketDefaults *adminapi.BucketDefaultsState `json:"bucket_defaults,omitempty"`
 	// DefaultRuleHistory is that of the bucket defaults.
 	DefaultRuleHistory string `json:"default_rule_history,omitempty"`
-	// WallTime is the controller's clock, or zero from release 0.3.0.
-	WallTime time.Time `json:"wall_time,omitzero"`
+	// ClusterTime is as in keyapi.Status, or zero if the controller does not know it.
+	ClusterTime time.Time `json:"cluster_time,omitzero"`
 }
 
 // StoreID is the random name of one generation of a storage node's data.
@@ -116,6 +118,8 @@ type Heartbeat struct {
 	Returned []ReturnedReplica `json:"returned,omitempty"`
 	// SlowMoves describes the node's partitions that have been changing for some time.
 	SlowMoves []MoveReport `json:"slow_moves,omitempty"`
+	// ClockOffsetSeconds is as in adminapi.NodeStatus.
+	ClockOffsetSeconds int64 `json:"clock_offset_seconds,omitempty"`
 }
 
 // MoveReport is one replica's view of a membership change that began Duration ago.

@@ -46,7 +46,7 @@ type Watcher struct {
 	clusterVersion  atomic.Uint32
 	bucketDefaults  atomic.Pointer[adminapi.BucketDefaultsState]
 	ruleHistory     atomic.Pointer[fetchedRuleHistory]
-	controllerTime  atomic.Pointer[clockReading]
+	clusterClock    wire.RemoteClock
 	refreshRequests chan struct{}
 	// needsJoin starts true on a key node, which may have a new address and
 	// is not admitted through enrolment.
@@ -166,14 +166,15 @@ func (w *Watcher) fetchUpdate(ctx context.Context) error {
 		request.Disk = w.config.Disk.GetHealth()
 	}
 	requestedAt := time.Now()
+	if offset, _ := w.GetClockOffset(requestedAt); wire.CheckClockOffset(offset) != nil {
+		request.ClockOffsetSeconds = int64(offset.Seconds())
+	}
 	update, err := transport.CallJSON[Update](ctx, w.client, lane, MethodFetchUpdate, request)
 	if err != nil {
 		return err
 	}
 	w.clusterVersion.Store(uint32(max(w.GetClusterVersion(), update.ClusterVersion)))
-	if !update.WallTime.IsZero() {
-		w.controllerTime.Store(&clockReading{wallTime: update.WallTime, receivedAt: time.Now()})
-	}
+	w.clusterClock.SetTime(update.ClusterTime)
 	w.ruleHistory.Store(&fetchedRuleHistory{text: update.DefaultRuleHistory, requestedAt: requestedAt})
 	if update.BucketDefaults != nil {
 		w.bucketDefaults.Store(update.BucketDefaults)

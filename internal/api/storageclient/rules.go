@@ -20,8 +20,13 @@ func (c *Client) FetchDefaultRuleHistory(ctx context.Context, since time.Time) (
 	return storageapi.ParseRuleHistory(text)
 }
 
-// GetControllerTime is placement.Watcher.GetControllerTime.
-func (c *Client) GetControllerTime() time.Time { return c.placement.GetControllerTime() }
+// GetClusterTime is placement.Watcher.GetClusterTime.
+func (c *Client) GetClusterTime() (time.Time, error) { return c.placement.GetClusterTime() }
+
+// GetClockOffset is placement.Watcher.GetClockOffset.
+func (c *Client) GetClockOffset(now time.Time) (time.Duration, error) {
+	return c.placement.GetClockOffset(now)
+}
 
 // StoresRuleGenerations reports whether a storageapi.Expiry may have other fields than At.
 func (c *Client) StoresRuleGenerations() bool {

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"fmt"
+	"sync/atomic"
 	"time"
 )
 
@@ -15,4 +16,25 @@ func CheckClockOffset(offset time.Duration) error {
 		return fmt.Errorf("the node's clock differs from the cluster's by %s, expected at most %s", offset.Round(time.Second), MaxClockOffset)
 	}
 	return nil
+}
+
+// RemoteClock continues a time that another node reported on this node's monotonic clock.
+// It is safe for concurrent use.
+type RemoteClock struct{ reading atomic.Pointer[clockReading] }
+
+type clockReading struct{ reported, receivedAt time.Time }
+
+// SetTime records a time that was just received. It ignores the zero time.
+func (c *RemoteClock) SetTime(reported time.Time) {
+	if !reported.IsZero() {
+		c.reading.Store(&clockReading{reported: reported, receivedAt: time.Now()})
+	}
+}
+
+// GetTime returns the zero time until SetTime has recorded one.
+func (c *RemoteClock) GetTime() time.Time {
+	if reading := c.reading.Load(); reading != nil {
+		return reading.reported.Add(time.Since(reading.receivedAt))
+	}
+	return time.Time{}
 }

@@ -36,7 +36,7 @@ func (a *applier) applyExpiryChange(user wire.StorageID, mutation *storageapi.Mu
 	return a.replaceRecord(user, mutation.Key, &entry)
 }
 
-// deleteExpired frees those of items whose time had passed at now and on the controller's clock, and did so
+// deleteExpired frees those of items whose time had passed at now and on most key nodes, and did so
 // before their rules were superseded. The others wait until a gateway has evaluated them again.
 func (r *replica) deleteExpired(items []engine.Item, now time.Time) (err error) {
 	var histories storageapi.RuleHistories
@@ -45,7 +45,11 @@ func (r *replica) deleteExpired(items []engine.Item, now time.Time) (err error) 
 		if histories.Defaults, err = client.FetchDefaultRuleHistory(r.ctx, now); err != nil {
 			return err
 		}
-		passedSeconds = min(passedSeconds, client.GetControllerTime().Unix())
+		clusterTime, err := client.GetClusterTime()
+		if err != nil {
+			return err
+		}
+		passedSeconds = min(passedSeconds, clusterTime.Unix())
 	}
 	var commands []storageapi.Command
 	for index := range items {
