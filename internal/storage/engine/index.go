@@ -21,7 +21,7 @@ var errUnsupportedVersion = errors.New("written by another release")
 func newIndexOptions(config Config) *pebble.Options {
 	const bloomBitsPerKey, maxCompactions = 10, 3
 	options := &pebble.Options{
-		FS:                 durable.NewPebbleFS(&reservingFS{FS: config.FS, onFull: config.OnFailure}),
+		FS:                 durable.NewPebbleFS(&reservingFS{FS: schedulingFS{FS: config.FS, scheduler: config.Scheduler}, onFull: config.OnFailure}),
 		Logger:             indexLogger{config.Logger},
 		CacheSize:          config.IndexCacheBytes,
 		FormatMajorVersion: pebble.FormatTableFormatV6,
@@ -42,9 +42,10 @@ func newIndexOptions(config Config) *pebble.Options {
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
 	// A block holds about the entries of a typical user, so a listing reads one or two in each level.
 	options.Levels[0].BlockSize = 16 << 10
-	// The kernel's own readahead may request megabytes at once, which a log sync would wait for.
+	// schedulingFS does the writeback and the readahead of compactions.
+	options.BytesPerSync = math.MaxInt32
 	options.Local.ReadaheadConfig = objstorageprovider.NewReadaheadConfig()
-	options.Local.ReadaheadConfig.Set(objstorageprovider.SysReadahead, objstorageprovider.SysReadahead)
+	options.Local.ReadaheadConfig.Set(objstorageprovider.FadviseSequential, objstorageprovider.SysReadahead)
 	// Keys and checksums are random, so blocks do not compress.
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	// Scans must not trigger read-driven compactions.
