@@ -80,8 +80,18 @@ func (r *replica) persist(m *raftpb.Message) {
 	}
 	if len(m.Entries) > 0 {
 		r.cache.appendTail(m.Entries)
+		r.prefetchEntries(m.Entries)
 	}
 	r.deferUntilSynced(pendingSync{responses: m.Responses})
+}
+
+func (r *replica) prefetchEntries(entries []raftpb.Entry) {
+	prefetcher, isPrefetcher := r.machine.(Prefetcher)
+	for index := 0; isPrefetcher && index < len(entries); index++ {
+		if entry := &entries[index]; entry.Type == raftpb.EntryNormal && len(entry.Data) > 0 {
+			prefetcher.PrefetchEntry(entry.Data)
+		}
+	}
 }
 
 // deferUntilSynced postpones pending until all records so far are durable.

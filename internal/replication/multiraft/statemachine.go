@@ -109,6 +109,13 @@ type CampaignGate interface {
 	ShouldDeferCampaign() bool
 }
 
+// Prefetcher is an optional extension of StateMachine.
+type Prefetcher interface {
+	// PrefetchEntry receives the data of an entry when it is appended to the log, so it may
+	// never commit. It must not block or retain data.
+	PrefetchEntry(data []byte)
+}
+
 // PromotionGate is an optional extension of StateMachine.
 type PromotionGate interface {
 	// IsReadyToVote is polled on every replica's worker while a membership

@@ -26,6 +26,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -115,6 +116,8 @@ type Engine struct {
 	flushErr      error
 	nextIngestion atomic.Pointer[ingestion]
 
+	indexPrefetches errgroup.Group
+
 	reclaimer reclaimer
 	// hasAllMetas means that MigrateMetas has nothing to do.
 	hasAllMetas atomic.Bool
@@ -141,6 +144,7 @@ func Open(config Config) (*Engine, error) {
 		partitions:    make(map[wire.PartitionID]*Partition),
 		views:         make(map[*View]struct{}),
 	}
+	e.indexPrefetches.SetLimit(maxIndexPrefetches)
 	e.nextIngestion.Store(new(ingestion))
 	e.reclaimer.live.references = referenceTable{engine: e, logs: make(map[fileID]*referenceLog)}
 	e.reclaimer.requestPass()
@@ -176,7 +180,7 @@ func (e *Engine) Close() error {
 	e.stopFlushes()
 	e.background.Wait()
 	e.reclaimer.live.reset()
-	return errors.Join(e.Flush(), e.values.close(), e.database.Close())
+	return errors.Join(e.indexPrefetches.Wait(), e.Flush(), e.values.close(), e.database.Close())
 }
 
 func (e *Engine) getPath(elements ...string) string {

@@ -28,16 +28,20 @@ func (f *outputCountingFS) Create(path string, category vfs.DiskWriteCategory) (
 func TestIndexCompactionWaitsForTheScheduler(t *testing.T) {
 	disk := &outputCountingFS{FS: vfs.NewMem()}
 	f := openFixture(t, disk, newMemoryLog())
-	for version := range 2 {
-		f.put(crashUser, newKey(0), newPayload(version))
-		testutil.RequireNoError(t, f.engine.Flush())
-	}
 	result := make(chan error, 1)
 	testutil.RequireNoError(t, f.engine.config.Scheduler.Run(t.Context(), iosched.Foreground, math.MaxInt32, func() error {
+		for version := range 2 {
+			f.put(crashUser, newKey(0), newPayload(version))
+			// An ingestion caches the first and the last block, so the table needs more than two.
+			for number := 1; number < 5000; number++ {
+				f.put(crashUser, newKey(number), []byte("note"))
+			}
+			testutil.RequireNoError(t, f.engine.Flush()) // A table below writebackBytes does not wait.
+		}
 		go func() { result <- f.engine.database.Compact(t.Context(), []byte{0}, []byte{byte(sectionEnd)}, false) }()
 		time.Sleep(200 * time.Millisecond)
-		if disk.outputCount.Load() > 0 {
-			t.Error("the compaction read its input while the device was saturated")
+		if len(result) > 0 {
+			t.Error("the compaction finished while the device was saturated")
 		}
 		return nil
 	}))

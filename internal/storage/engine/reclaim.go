@@ -34,6 +34,8 @@ type reclaimer struct {
 	addedChunkBytes  atomic.Int64
 	// exceedsPageCache means that the unsorted files are too large to be read through the page cache.
 	exceedsPageCache atomic.Bool
+	// fitsInMemory means that the page cache can hold all records.
+	fitsInMemory atomic.Bool
 
 	// mutex is held during a pass.
 	mutex sync.Mutex
@@ -137,6 +139,7 @@ func (e *Engine) Reclaim(ctx context.Context, now time.Time, freeDiskBytes int64
 	}
 	if err == nil {
 		r.liveBytes, r.recordCount = marks.report.LiveBytes, marks.report.RecordCount
+		r.fitsInMemory.Store(r.liveBytes <= r.memoryBytes/cachedMemoryDivisor)
 		err = errors.Join(e.compactFiles(ctx, marks, candidates, policy), ctx.Err())
 	}
 	// Another pass may free more once exports and growth have ended.
