@@ -1,7 +1,9 @@
 package transport
 
 import (
+	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -29,7 +31,10 @@ const (
 	pingTimeoutSteps = 3
 )
 
-var errPingTimeout = errors.New("ping timed out")
+var (
+	errPingTimeout       = errors.New("ping timed out")
+	errConnectionStalled = errors.New("the connection has stalled, although the peer answers on a new one")
+)
 
 // livenessMonitor fails the calls of a connection whose peer has stopped
 // answering, long before TCP would notice.
@@ -105,14 +110,54 @@ func (m *livenessMonitor) pingPeer(readCount uint64, pendingBytes int) error {
 	sentAt := time.Now()
 	if !m.waitForRead(readCount, m.getPingTimeout(pendingBytes)) {
 		c.refuseCalls(c.newUnavailableError(errPingTimeout))
-		if !m.waitForRead(readCount, unresponsiveTimeout) {
-			return errPingTimeout
+		if err := m.waitForOverdueRead(readCount); err != nil {
+			return err
 		}
 		c.acceptCalls()
 	}
 	// A ping that waited behind large requests says nothing about the peer.
 	c.health.RecordPingAnswer(time.Since(sentAt)-time.Duration(pendingBytes)*transferTimePerByte, time.Now())
 	return nil
+}
+
+// waitForOverdueRead returns nil once data arrives. It gives up early if the peer answers on a
+// new connection, because TCP may take seconds to retransmit after a short outage.
+func (m *livenessMonitor) waitForOverdueRead(readCount uint64) error {
+	var isReachable atomic.Bool
+	var probe sync.WaitGroup
+	defer probe.Wait()
+	ctx, cancel := context.WithCancel(m.connection.ctx)
+	defer cancel()
+	// Other roles may have Raft messages queued, which a slow link would have to carry again.
+	if m.connection.config.Credentials.Identity().Role == wire.RoleGateway {
+		probe.Go(func() { isReachable.Store(m.probePeer(ctx)) })
+	}
+	for range unresponsiveTimeout / minPingInterval {
+		// A peer that resumes after a pause answers on both connections, in either order.
+		wasReachable := isReachable.Load()
+		if m.waitForRead(readCount, minPingInterval) {
+			return nil
+		}
+		if wasReachable {
+			return errConnectionStalled
+		}
+	}
+	return errPingTimeout
+}
+
+// probePeer reports whether a handshake on a new connection succeeded before ctx ended.
+func (m *livenessMonitor) probePeer(ctx context.Context) bool {
+	for ctx.Err() == nil {
+		attempt, cancel := context.WithTimeout(ctx, m.getPingTimeout(0))
+		_, _, err := dialPeer(attempt, m.connection.config, m.connection.peer, new(atomic.Uint64))
+		if err == nil {
+			cancel()
+			return true
+		}
+		<-attempt.Done()
+		cancel()
+	}
+	return false
 }
 
 func (m *livenessMonitor) getPingTimeout(pendingBytes int) time.Duration {

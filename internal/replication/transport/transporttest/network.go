@@ -25,6 +25,9 @@ func newLink(a, b wire.NodeID) link { return link{min(a, b), max(a, b)} }
 
 // Network is a set of endpoints that share an authority and a directory.
 type Network struct {
+	// PingTimeout applies to the endpoints that are added later. Zero is that of a real node.
+	PingTimeout time.Duration
+
 	t         testing.TB
 	authority *pki.Authority
 
@@ -35,7 +38,7 @@ type Network struct {
 	isolated    map[wire.NodeID]bool
 	cut         map[link]bool
 	delays      map[wire.NodeID]time.Duration
-	connections map[link][]net.Conn
+	connections map[link][]*stallableConn
 }
 
 // NewNetwork returns an empty network whose endpoints close with the test.
@@ -47,8 +50,8 @@ func NewNetwork(t testing.TB) *Network {
 	}
 	return &Network{
 		t: t, authority: authority, endpoints: map[transport.PeerInfo]*transport.Endpoint{},
-		isolated: map[wire.NodeID]bool{}, cut: map[link]bool{}, connections: map[link][]net.Conn{},
-		delays: map[wire.NodeID]time.Duration{},
+		isolated: map[wire.NodeID]bool{}, cut: map[link]bool{}, connections: map[link][]*stallableConn{},
+		delays: map[wire.NodeID]time.Duration{}, PingTimeout: pingTimeout,
 	}
 }
 
@@ -66,7 +69,7 @@ func (n *Network) AddEndpoint(name string, role wire.Role) *transport.Endpoint {
 	}
 	info := transport.PeerInfo{ID: wire.NewNodeID(name), Role: role, Address: listener.Addr().String()}
 	endpoint := transport.NewEndpoint(transport.Config{
-		Credentials: credentials, PingTimeout: pingTimeout, Dial: n.newDialer(info.ID),
+		Credentials: credentials, PingTimeout: n.PingTimeout, Dial: n.newDialer(info.ID),
 	})
 	endpoint.Serve(listener)
 	n.t.Cleanup(endpoint.Close)
@@ -96,10 +99,11 @@ func (n *Network) newDialer(source wire.NodeID) transport.DialFunc {
 		if n.isBlocked(pair) {
 			return nil, errors.New("network partition")
 		}
-		connection, err := dial(ctx, peer)
+		raw, err := dial(ctx, peer)
 		if err != nil {
 			return nil, err
 		}
+		connection := &stallableConn{Conn: raw}
 		n.connections[pair] = append(n.connections[pair], connection)
 		if delay := n.delays[source] + n.delays[peer.ID]; delay > 0 {
 			return newDelayedConn(connection, delay), nil
