@@ -49,6 +49,8 @@ type leader struct {
 	// mirroredAt is when the node's key replica was last current.
 	mirroredAt         time.Time
 	keyLeaderCheckedAt time.Time
+	// layout belongs to the goroutine of planPlacement.
+	layout topology.Layout
 	// settledInput is the last input for which the planner found nothing to do.
 	settledInput  planningInput
 	settledHealth map[wire.NodeID]topology.Health
@@ -212,7 +214,7 @@ func (l *leader) planPlacement(ctx context.Context) error {
 	if records.IsRebuilt || records.Partitions[0].IsPlaced() {
 		demand := *input.demand
 		demand.PreferredZone = input.preferredZone
-		change.Moves = topology.PlanMoves(records, health, demand, int(input.maxMovesPerNode))
+		change.Moves = l.layout.PlanMoves(records, health, demand, int(input.maxMovesPerNode))
 	} else if moves := topology.PlanCreation(records, health, records.Partitions, l.countInitialRecordNodes(health)); moves != nil {
 		l.config.Logger.Info("placing partitions", "partition_count", len(moves))
 		change.Create = &topology.Creation{Partitions: moves}

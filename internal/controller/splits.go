@@ -57,6 +57,11 @@ func (o *observation) getLimits() topology.Limits {
 		PartitionBytes: float64(policy.PartitionBytes), PartitionRequestsPerSecond: float64(policy.PartitionRequestsPerSecond),
 		NodeDiskBytes: math.Inf(1), NodeRequestsPerSecond: float64(policy.PartitionRequestsPerSecond),
 	}
+	for id, node := range o.Records.Nodes {
+		if _, isUp := o.contacts[id]; node.CanHoldReplicas() && !isUp {
+			limits.DownNodeCount++
+		}
+	}
 	var diskSizes, cpuCounts []float64
 	for node, latest := range o.contacts {
 		if o.replicaCounts[node] > 0 && latest.DiskBytes > 0 && latest.CPUCount > 0 {

@@ -14,6 +14,9 @@ import (
 const (
 	// loadTimeConstant is the age at which a report counts 1/e as much as a new one.
 	loadTimeConstant = 30 * time.Second
+	// growthTimeConstant does the same for a change of size. It is about the time by which the
+	// size of a quickly growing partition may be outdated.
+	growthTimeConstant = 5 * time.Minute
 	// minSustainedDuration is how long a load is observed before it splits or spreads partitions.
 	minSustainedDuration = 10 * time.Second
 	// usageLifetime outlives a change of leader. An empty and idle partition is not reported.
@@ -27,6 +30,15 @@ type usageHistory struct {
 	observed   time.Duration
 	// These sums decay with loadTimeConstant.
 	writeCount, readCount, seconds float64
+	// growthBytes decays with growthTimeConstant. It includes the first size, whose age is unknown.
+	growthBytes float64
+}
+
+func getSizeBytes(usage placement.PartitionUsage) float64 {
+	if usage.SizeBytes == nil {
+		return 0
+	}
+	return float64(*usage.SizeBytes)
 }
 
 // usageTable holds what the partitions' leaders have measured.
@@ -58,9 +70,11 @@ func (t *usageTable) recordUsage(usages []placement.PartitionUsage, now time.Tim
 			elapsed = max(elapsed, now.Sub(history.receivedAt))
 		}
 		decay := math.Exp(-elapsed.Seconds() / loadTimeConstant.Seconds())
+		growthDecay := math.Exp(-elapsed.Seconds() / growthTimeConstant.Seconds())
 		t.histories[usage.Partition] = usageHistory{
 			latest: usage, receivedAt: now, observed: history.observed + elapsed, seconds: decay*history.seconds + elapsed.Seconds(),
 			writeCount: decay*history.writeCount + float64(usage.WriteCount), readCount: decay*history.readCount + float64(usage.ReadCount),
+			growthBytes: max(growthDecay*history.growthBytes+getSizeBytes(usage)-getSizeBytes(history.latest), 0),
 		}
 	}
 }
@@ -81,9 +95,7 @@ func (h usageHistory) getUsage() (usage topology.Usage) {
 	if h.seconds > 0 {
 		usage.WritesPerSecond, usage.ReadsPerSecond = h.writeCount/h.seconds, h.readCount/h.seconds
 	}
-	if usage.HasSize = h.latest.SizeBytes != nil; usage.HasSize {
-		usage.SizeBytes = float64(*h.latest.SizeBytes)
-	}
+	usage.HasSize, usage.SizeBytes, usage.RecentGrowthBytes = h.latest.SizeBytes != nil, getSizeBytes(h.latest), h.growthBytes
 	usage.IsLoadSustained, usage.IsPinned = h.observed >= minSustainedDuration, h.latest.IsPinned
 	return usage
 }

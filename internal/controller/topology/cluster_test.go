@@ -18,6 +18,7 @@ type testCluster struct {
 	t         testing.TB
 	health    map[wire.NodeID]Health
 	demand    Demand
+	layout    Layout
 	nextIndex uint64
 }
 
@@ -86,7 +87,7 @@ func (c *testCluster) reportTargets() {
 func (c *testCluster) runPlanner() (copyCount int) {
 	c.t.Helper()
 	for range 2000 {
-		moves := PlanMoves(&c.Records, c.health, c.demand, testMovesPerNode)
+		moves := c.layout.PlanMoves(&c.Records, c.health, c.demand, testMovesPerNode)
 		if len(moves) == 0 {
 			return copyCount
 		}

@@ -9,19 +9,19 @@ import (
 )
 
 const (
-	// While nodes are unbalanced, partitions split until each node holds minReplicasPerNode.
-	// Moving one then changes its share by less than the planner's tolerance.
-	minReplicasPerNode = 16
 	maxReplicasPerNode = 256
 	// partitionsPerNodeSize relates the bytes of a node to those of a partition.
 	partitionsPerNodeSize = 64
-	// Nodes are unbalanced if one differs from the mean by more than these fractions.
-	maxByteImbalance, maxLoadImbalance = 0.08, 0.18
+	// loadFluctuation is the fraction by which sessions change a partition's load for a minute
+	// or so. A move would take about as long.
+	loadFluctuation = 0.3
 )
 
 // Usage is what has been measured of one partition.
 type Usage struct {
 	SizeBytes, WritesPerSecond, ReadsPerSecond float64
+	// RecentGrowthBytes is by how much SizeBytes rose in the last few minutes.
+	RecentGrowthBytes float64
 	// HasSize is false between a split and the next reclamation pass.
 	HasSize bool
 	// IsLoadSustained means that the rates cover enough time to act on them.
@@ -38,6 +38,8 @@ type Limits struct {
 	PartitionBytes, PartitionRequestsPerSecond float64
 	// NodeDiskBytes and NodeRequestsPerSecond are what a node should carry at most.
 	NodeDiskBytes, NodeRequestsPerSecond float64
+	// DownNodeCount is how many of the nodes that can hold replicas are not up.
+	DownNodeCount int
 }
 
 // Demand is what the partitions ask of the nodes. The zero value weighs each partition
@@ -104,9 +106,10 @@ func estimateUsage(records *Records, usages map[wire.PartitionID]Usage) (sizes, 
 // AssessDemand derives the weights, the node count and the splits from usages.
 func AssessDemand(records *Records, usages map[wire.PartitionID]Usage, limits Limits) Demand {
 	sizes, loads := estimateUsage(records, usages)
-	var totalBytes, totalLoad, sustainedLoad float64
+	var totalBytes, totalLoad, sustainedLoad, growthBytes float64
 	for index, partition := range records.Partitions {
 		totalBytes, totalLoad = totalBytes+sizes[index], totalLoad+loads[index]
+		growthBytes += usages[partition.Partition].RecentGrowthBytes
 		if usages[partition.Partition].IsLoadSustained {
 			sustainedLoad += loads[index]
 		}
@@ -123,15 +126,19 @@ func AssessDemand(records *Records, usages map[wire.PartitionID]Usage, limits Li
 	shares := nodeShares{}
 	for index, partition := range records.Partitions {
 		id, usage := partition.Partition, usages[partition.Partition]
-		byteShare := (sizes[index] + assumedBytes*getWidth(partition.Range)) / (totalBytes + assumedBytes)
-		loadShare := removeFluctuation((loads[index]+assumedLoad*byteShare)/(totalLoad+assumedLoad), byteShare)
+		// Sizes are measured at different times, so differences within the recent growth mean nothing.
+		width := getWidth(partition.Range)
+		sizeBytes := moveToward(sizes[index], totalBytes*width, growthBytes*width)
+		byteShare := (sizeBytes + assumedBytes*width) / (totalBytes + assumedBytes)
+		loadShare := moveToward((loads[index]+assumedLoad*byteShare)/(totalLoad+assumedLoad), byteShare, loadFluctuation*byteShare)
 		weight := Weight{Bytes: convertShare(byteShare, partitionCount), Load: convertShare(loadShare, partitionCount)}
 		if demand.Weights[id] = weight; usage.IsPinned {
 			demand.Pinned[id] = true
 		}
 		shares.addPartition(partition, usage, byteShare, loadShare)
 	}
-	maxWeight := getMaxWeight(records, demand.NodeCount, shares)
+	maxWeight, sources := shares.findSplitSources(records, min(demand.NodeCount, records.CountUsableNodes()-limits.DownNodeCount))
+	isOnSource := func(replica wire.ReplicaID) bool { return sources[replica.Node()] }
 	for _, partition := range records.Partitions {
 		id := partition.Partition
 		switch usage, weight := usages[id], demand.Weights[id]; {
@@ -139,7 +146,7 @@ func AssessDemand(records *Records, usages map[wire.PartitionID]Usage, limits Li
 			demand.Splits = append(demand.Splits, SplitCandidate{Partition: id})
 		case usage.IsLoadSustained && usage.WritesPerSecond+usage.ReadsPerSecond > limits.PartitionRequestsPerSecond:
 			demand.Splits = append(demand.Splits, SplitCandidate{Partition: id, IsByLoad: true})
-		case usage.IsLoadSustained && max(weight.Bytes, weight.Load/2) > maxWeight:
+		case usage.IsLoadSustained && max(weight.Bytes, weight.Load/2) > maxWeight && slices.ContainsFunc(partition.Target, isOnSource):
 			demand.Splits = append(demand.Splits, SplitCandidate{Partition: id, IsByLoad: !usage.HasSize || weight.Load/2 > weight.Bytes})
 		}
 	}
@@ -149,47 +156,7 @@ func AssessDemand(records *Records, usages map[wire.PartitionID]Usage, limits Li
 	return demand
 }
 
-// removeFluctuation moves loadShare toward byteShare by a fraction of byteShare. Sessions cause
-// such differences for a minute or so, whereas a move gives two nodes new peers for good.
-func removeFluctuation(loadShare, byteShare float64) float64 {
-	const ignoredFraction = 0.3
-	return loadShare - min(max(loadShare-byteShare, -ignoredFraction*byteShare), ignoredFraction*byteShare)
-}
-
-// nodeShares holds the fraction of all bytes and of all load that each node carries.
-type nodeShares map[wire.NodeID]struct{ bytes, load float64 }
-
-func (s nodeShares) addPartition(partition *Partition, usage Usage, byteShare, loadShare float64) {
-	readShare := loadShare * usage.ReadsPerSecond / max(usage.getNodeLoad(), 1)
-	for _, replica := range partition.Target {
-		share := s[replica.Node()]
-		share.bytes += byteShare / ReplicaCount
-		share.load += (loadShare - readShare) / ReplicaCount
-		if replica.Node() == partition.PreferredLeader {
-			share.load += readShare
-		}
-		s[replica.Node()] = share
-	}
-}
-
-func (s nodeShares) isBalanced() bool {
-	nodeCount := float64(len(s))
-	for _, share := range s {
-		if math.Abs(share.bytes*nodeCount-1) > maxByteImbalance || math.Abs(share.load*nodeCount-1) > maxLoadImbalance {
-			return false
-		}
-	}
-	return true
-}
-
-// getMaxWeight returns the weight above which a partition is too coarse to balance over
-// the nodes that neededCount and the cluster allow. Balanced nodes need no more
-// partitions, which would only make their batches smaller.
-func getMaxWeight(records *Records, neededCount int, shares nodeShares) int {
-	nodeCount := min(neededCount, records.CountUsableNodes())
-	if nodeCount <= ReplicaCount || len(shares) >= nodeCount && shares.isBalanced() {
-		return math.MaxInt
-	}
-	const slack = 1.25
-	return int(math.Ceil(slack * float64(len(records.Partitions)*meanWeight*ReplicaCount) / float64(nodeCount*minReplicasPerNode)))
+// moveToward returns value moved toward expected by at most maxDistance.
+func moveToward(value, expected, maxDistance float64) float64 {
+	return value - min(max(value-expected, -maxDistance), maxDistance)
 }

@@ -72,7 +72,13 @@ func (c *testCluster) followDemand(p *population, sizer *RecordNodeSizer, now ti
 		for _, partition := range c.Partitions {
 			usages[partition.Partition] = p.measure(partition.Range)
 		}
-		c.demand = AssessDemand(&c.Records, usages, testLimits)
+		limits := testLimits
+		for _, health := range c.health {
+			if !health.IsUp {
+				limits.DownNodeCount++
+			}
+		}
+		c.demand = AssessDemand(&c.Records, usages, limits)
 		c.mustApply(Command{RecordNodeCount: sizer.ChooseCount(&c.Records, c.demand.NodeCount, now)})
 		for _, candidate := range c.demand.Splits {
 			parent := c.GetPartition(candidate.Partition)
@@ -131,6 +137,7 @@ func TestGrowthFromThreeNodesKeepsBytesAndLoadBalanced(t *testing.T) {
 				c.addNodes(nodeCount-len(c.Nodes), growth.zoneCount)
 				p.totalBytes, p.writesPerSecond = growth.bytesPerNode*float64(nodeCount), growth.writesPerSecondPerNode*float64(nodeCount)
 				copyCount += c.followDemand(p, &RecordNodeSizer{}, time.Time{})
+				c.checkTwoPeers()
 				holderCount, ofBytes, ofLoad := c.measureImbalance(p)
 				t.Logf("%d nodes: %d partitions, %d copies, bytes within %.1f%%, load within %.1f%%", holderCount, len(c.Partitions), copyCount, 100*ofBytes, 100*ofLoad)
 				if holderCount != nodeCount || ofBytes > 0.1 || ofLoad > 0.2 {
@@ -189,7 +196,7 @@ func TestFluctuatingUsageSplitsAndMovesNothing(t *testing.T) {
 			usages[partition.Partition] = Usage{SizeBytes: sizeBytes, WritesPerSecond: rate, ReadsPerSecond: rate, HasSize: true, IsLoadSustained: true}
 		}
 		demand := AssessDemand(&c.Records, usages, testLimits)
-		if moves := PlanMoves(&c.Records, c.health, demand, testMovesPerNode); len(moves)+len(demand.Splits) > 0 {
+		if moves := c.layout.PlanMoves(&c.Records, c.health, demand, testMovesPerNode); len(moves)+len(demand.Splits) > 0 {
 			t.Fatalf("%d moves and %d splits after %.0f s, expected none", len(moves), len(demand.Splits), seconds)
 		}
 	}

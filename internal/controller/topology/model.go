@@ -10,8 +10,7 @@ import (
 const (
 	// hostConflictCost makes sharing a host worse than any sharing of zones.
 	hostConflictCost = ReplicaCount + 1
-	// toleranceDivisor sets the tolerated imbalance to an eighth of the mean load,
-	// a little more than one copyset, so that copysets move whole.
+	// toleranceDivisor sets the tolerated imbalance to an eighth of the mean load.
 	toleranceDivisor = 8
 )
 
@@ -45,6 +44,8 @@ type candidate struct {
 	peers map[*candidate]int
 	// groups lists the node's partitions as of the start of the planning pass.
 	groups []*group
+	// copyset is nil unless the node is part of the Layout.
+	copyset *copyset
 }
 
 // group is a partition in the planner's model.
@@ -53,6 +54,8 @@ type group struct {
 	members []*candidate
 	leader  *candidate
 	weight  Weight
+	// copyset is where the group belongs, or nil without a Layout.
+	copyset *copyset
 	// isPinned means that a move would interrupt a backup or a migration.
 	isPinned  bool
 	hasQuorum bool
@@ -62,8 +65,9 @@ type group struct {
 // model is the placement that results from the moves planned so far.
 type model struct {
 	candidates map[wire.NodeID]*candidate
-	// usable is sorted by ID.
-	usable []*candidate
+	// recordNodes are chosen to hold the partitions, and usable are those of them that are up.
+	// Both are sorted by ID.
+	recordNodes, usable []*candidate
 	// surplus takes replicas only for a repair that no usable node has room for.
 	surplus []*candidate
 	groups  []*group
@@ -82,6 +86,9 @@ func newModel(records *Records, health map[wire.NodeID]Health) *model {
 	}
 	markSurplus(records, eligible)
 	for _, node := range eligible {
+		if !node.isSurplus {
+			m.recordNodes = append(m.recordNodes, node)
+		}
 		if node.isUsable && node.isSurplus {
 			m.surplus = append(m.surplus, node)
 		} else if node.isUsable {

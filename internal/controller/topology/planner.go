@@ -20,6 +20,7 @@ const (
 type planner struct {
 	*model
 	maxMovesPerNode int
+	copysets        []*copyset
 }
 
 // PlanMoves returns the next moves, most urgent first: repair, drain, spreading
@@ -27,9 +28,17 @@ type planner struct {
 // by the weights of demand. No node gets more
 // than maxMovesPerNode incoming replicas at a time. Planning again after each
 // result has been carried out ends with no moves.
-func PlanMoves(records *Records, health map[wire.NodeID]Health, demand Demand, maxMovesPerNode int) []Move {
+func (l *Layout) PlanMoves(records *Records, health map[wire.NodeID]Health, demand Demand, maxMovesPerNode int) []Move {
 	p := planner{model: newModel(records, health), maxMovesPerNode: maxMovesPerNode}
 	p.loadPartitions(records, health, demand)
+	// Rebuilt records do not show the existing copysets until every partition is found.
+	if records.RecordNodeCount != UnknownRecordNodes {
+		p.copysets = l.resolveCopysets(p.model)
+	}
+	if p.copysets != nil {
+		l.assignGroups(p.groups, p.copysets)
+		defer l.saveDestinations(p.groups)
+	}
 	p.planEachGroup(p.repairGroup)
 	p.planEachGroup(p.drainGroup)
 	p.planEachGroup(p.relieveExhaustedDisk)
@@ -37,7 +46,12 @@ func PlanMoves(records *Records, health map[wire.NodeID]Health, demand Demand, m
 	p.planEachGroup(func(g *group) { p.spreadGroup(g, available) })
 	if records.RecordNodeCount != UnknownRecordNodes {
 		p.planEachGroup(p.leaveSurplusNode)
-		p.balanceReplicas()
+		if p.copysets == nil {
+			p.balanceReplicas()
+		} else {
+			p.balanceCopysets()
+			p.planEachGroup(p.moveTowardCopyset)
+		}
 	}
 	p.planEachGroup(func(g *group) { p.balanceLeader(g, demand.PreferredZone) })
 	return p.moves
@@ -108,8 +122,8 @@ func (p *planner) relieveExhaustedDisk(g *group) {
 	}
 }
 
-// chooseReplacement prefers nodes that are peers of the remaining members, which
-// bounds each node's peers, unless they are more loaded than the tolerance.
+// chooseReplacement prefers the group's copyset, and then the peers of the remaining
+// members, unless they are more loaded than the tolerance.
 func (p *planner) chooseReplacement(g *group, source *candidate) *candidate {
 	computeRank := func(node *candidate) rank {
 		fullness := 0
@@ -117,6 +131,9 @@ func (p *planner) chooseReplacement(g *group, source *candidate) *candidate {
 			fullness = 1
 		}
 		load := (ReplicaCount-1)*node.replicaWeight.project(g.weight) + max(p.tolerance, meanWeight)*node.countNewPeers(g.members, source)
+		if g.copyset != nil && node.copyset == g.copyset {
+			load = -1
+		}
 		return rank{fullness, node.computeConflictCost(g.members, source), load, len(node.peers)}
 	}
 	best := chooseCandidate(p.usable, g.members, computeRank)

@@ -70,7 +70,7 @@ func TestChurnKeepsPeersBounded(t *testing.T) {
 func TestBrieflyDownNodeIsLeftAlone(t *testing.T) {
 	c := newPlacedCluster(t, 6, 3, 64)
 	c.health[getNodeID(0)] = Health{}
-	if moves := PlanMoves(&c.Records, c.health, c.demand, testMovesPerNode); len(moves) != 0 {
+	if moves := c.layout.PlanMoves(&c.Records, c.health, c.demand, testMovesPerNode); len(moves) != 0 {
 		t.Fatalf("moves = %v, expected none", moves)
 	}
 }
@@ -116,7 +116,7 @@ func TestRebuildLeavesDiskThatBecameFull(t *testing.T) {
 	c := newPlacedCluster(t, 5, 1, 16)
 	c.registerEmptyStore(c.Nodes[getNodeID(0)].Node)
 	c.health[getNodeID(0)] = Health{IsUp: true, IsDiskFull: true}
-	c.mustApply(Command{Moves: PlanMoves(&c.Records, c.health, c.demand, len(c.Partitions))})
+	c.mustApply(Command{Moves: c.layout.PlanMoves(&c.Records, c.health, c.demand, len(c.Partitions))})
 	if count := c.buildModel().candidates[getNodeID(0)].incomingCount; count != 0 {
 		t.Fatalf("%d replicas still wait for the full node", count)
 	}
@@ -128,7 +128,7 @@ func TestExhaustedDiskGivesUpOneReplicaAtATime(t *testing.T) {
 	for range 2 {
 		expectedCount := len(c.partitionsByNode[getNodeID(0)]) - 1
 		for range 2 {
-			c.mustApply(Command{Moves: PlanMoves(&c.Records, c.health, c.demand, testMovesPerNode)})
+			c.mustApply(Command{Moves: c.layout.PlanMoves(&c.Records, c.health, c.demand, testMovesPerNode)})
 		}
 		if c.reportTargets(); len(c.partitionsByNode[getNodeID(0)]) != expectedCount {
 			t.Fatalf("the node has %d replicas, expected %d", len(c.partitionsByNode[getNodeID(0)]), expectedCount)
@@ -140,7 +140,7 @@ func BenchmarkPlanning(b *testing.B) {
 	c := newPlacedCluster(b, 999, 3, 30_000)
 	planMoves := func(b *testing.B) {
 		for b.Loop() {
-			PlanMoves(&c.Records, c.health, c.demand, testMovesPerNode)
+			c.layout.PlanMoves(&c.Records, c.health, c.demand, testMovesPerNode)
 		}
 	}
 	b.Run("creation", func(b *testing.B) {

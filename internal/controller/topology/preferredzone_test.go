@@ -35,7 +35,7 @@ func TestPreferredZoneWithoutReplicasChangesNothing(t *testing.T) {
 	c := newPlacedCluster(t, 6, 3, 64)
 	c.runPlanner()
 	c.demand.PreferredZone = "key-nodes-only"
-	if moves := PlanMoves(&c.Records, c.health, c.demand, testMovesPerNode); len(moves) != 0 {
+	if moves := c.layout.PlanMoves(&c.Records, c.health, c.demand, testMovesPerNode); len(moves) != 0 {
 		t.Fatalf("moves = %v, expected none", moves)
 	}
 }

@@ -95,7 +95,7 @@ func TestOutdatedMoveAndReportAreIgnored(t *testing.T) {
 	c := newPlacedCluster(t, 3, 1, 1)
 	c.addNodes(1, 1)
 	c.mustApply(Command{Drain: &Drain{Name: formatNodeName(0), IsDraining: true}})
-	moves := PlanMoves(&c.Records, c.health, c.demand, testMovesPerNode)
+	moves := c.layout.PlanMoves(&c.Records, c.health, c.demand, testMovesPerNode)
 	c.mustApply(Command{Moves: moves})
 	report := placement.MembershipReport{Version: c.Partitions[0].Version, Voters: c.Partitions[0].Target}
 	c.registerEmptyStore(c.Nodes[getNodeID(3)].Node)
