@@ -55,7 +55,7 @@ The variants that lost are changes of constants: `maxRoundInterval`, `maxPacingD
 - **The interval follows the number of gateways.** A rate alone cannot tell 64 clients that wait for each reply from 20,000 independent ones. A rule that
   gives 4 ms at 15,000 requests/s would, by calculation, halve the rate of the former.
 - **Two peers.** A failed node's leaders and the sources of its rebuild are now on two nodes instead of up to 18. A rebuild usually goes to one spare node, which bounds it anyway;
-  its duration was not measured again. A modelled cluster that grows from 3 to 102 nodes ends with 7 peers for each.
+  its duration was not measured again.
 - **Splits and moves ignore fluctuations.** Splitting only while nodes are unbalanced was not enough. On real machines, sessions moved a partition's load by ±28%, and within 70 s
   27 partitions had become 40 and every node had all six possible peers. Ignoring 50% left modelled nodes 22% from the mean load; 30% leaves them within 16%.
 
@@ -71,3 +71,29 @@ The variants that lost are changes of constants: `maxRoundInterval`, `maxPacingD
   before the leader's disk has synced it. A read now waits for the commit index.
 - ReadIndex counted followers in recovery, which may have lost a vote with a part of their disk. A partition's followers now confirm nothing until they have caught up.
   The key nodes' groups [followed later](catch-up.md#confirmations-by-replicas-in-recovery).
+
+## Keeping two peers
+
+The [large run](large-run-with-volumes.md) began with two peers for each record node and ended with many, and its 108 partitions had become 216. Its controller's inputs were not kept, so the causes come from the code:
+
+- Every move of a single replica added peers, and nothing removed them. A modelled growth from 3 to 102 nodes ended with 7 peers for each.
+- Sizes come from reclamation passes, which during a bulk load are of very different ages.
+- One unbalanced or dead node split every coarse partition in the cluster, and so did zones of different sizes, which no split can balance.
+
+The planner now divides the nodes into disjoint copysets and balances whole partitions between them. The modelled growth has two peers at every step, and so do 150 nodes after 15 replacements, 15 drains and a doubling.
+The price is balance: at 102 nodes the worst node is 12 to 18% from the mean load, and a balancing move copies three replicas instead of one.
+
+| Option | Outcome |
+|---|---|
+| Replace all three replicas in one move | Not built: the planner has so far changed one member at a time, and the fault tests cover only that |
+| Derive the copysets again in each pass | Not built: a partition that has made one of its three steps looks like one that should go back |
+| The same tolerance as between nodes | Up to 10.3% from the mean bytes and 21.8% from the mean load. Three quarters of it stays within 10% and 20% |
+| Split only on the heaviest nodes, also during growth | 200 partitions instead of 763 with little data, but up to 39% from the mean load. With few partitions, the ignored 30% of each no longer averages out |
+
+The tolerance was chosen on the one population that the test uses. None of this has been timed on real machines.
+
+## A stalled connection
+
+A connection whose ping timed out refused calls for 5 s before it was replaced, while the gateway gives 503 after 2 s. With a connection that delivers nothing, at about 1,000 writes/s on loopback,
+2,974 of 3,200 writes failed. With a handshake on a second connection as the evidence that the peer is alive, none does. Closing at every ping timeout was rejected, because a paused peer would get every queued request twice.
+That the large run's episodes had this cause remains a guess.
