@@ -89,18 +89,20 @@ func TestMixedFaultsWhileReplicasMove(t *testing.T) {
 // Restoring it over the idle cluster must change no object.
 func TestBackupsDuringFaults(t *testing.T) {
 	if !harness.BoundsDiskUsage() {
-		checkBackupsDuringFaults(t)
+		checkBackupsDuringFaults(t, (*run).injectFaults)
 		return
 	}
 	// Interrupted backups postpone the deletion of chunks, so one cluster would outgrow the disk.
 	// The nested subtests make the rounds sequential.
 	t.Parallel()
 	for round := range longRunFactor {
-		t.Run(strconv.Itoa(round), func(t *testing.T) { t.Run("cluster", checkBackupsDuringFaults) })
+		t.Run(strconv.Itoa(round), func(t *testing.T) {
+			t.Run("cluster", func(t *testing.T) { checkBackupsDuringFaults(t, (*run).injectShuffledFaults) })
+		})
 	}
 }
 
-func checkBackupsDuringFaults(t *testing.T) {
+func checkBackupsDuringFaults(t *testing.T, injectFaults func(r *run, repeatCount int, faults []fault)) {
 	r := startRun(t, 3, accelerateMaintenance(t))
 	create := client.BackupRequest{Operation: client.BackupCreate}
 	ctx, stopBackups := context.WithCancel(t.Context())
@@ -110,7 +112,7 @@ func checkBackupsDuringFaults(t *testing.T) {
 			_, _ = r.Client.RunBackupJob(ctx, create, nil) // A fault may fail a backup.
 		}
 	})
-	r.injectShuffledFaults(1, slices.Concat(processFaults, diskLossFaults))
+	injectFaults(r, 1, slices.Concat(processFaults, diskLossFaults))
 	stopBackups()
 	r.StopLoad()
 	backups.Wait()
