@@ -79,7 +79,7 @@ func decodeDocument(data []byte, document any) error {
 		return fmt.Errorf("%w: %w", ErrMalformed, err)
 	}
 	if actual["version"] != float64(FormatVersion) {
-		return fmt.Errorf(`%w: member "version" is %.20v, expected %d`, ErrMalformed, actual["version"], FormatVersion)
+		return fmt.Errorf(`%w: member "version" is %.20v, expected the number %d`, ErrMalformed, actual["version"], FormatVersion)
 	}
 	if err := json.Unmarshal(data, document); err != nil {
 		return fmt.Errorf("%w: %w", ErrMalformed, err)
