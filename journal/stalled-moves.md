@@ -9,6 +9,7 @@ Four copies of that test side by side did not repeat it. Reading the code gave t
 2. Only the leader's agent starts a move.
 3. That agent deletes the replica of the first finished move, and blocks on the disk for good.
 
+Later, two copies confined to two busy cores repeated it in 1 of 41 runs of release 0.3.0. With the fix, none of 58 runs stalled; two more failed during setup with full disks.
 Without load and with one move at a time, the old code stalled in this way in one of three runs. The order of the moves decides.
 The same kind of fault needs no disk: a leader that is cut off from the controller, but not from its peers, never hears of a move.
 That case does not depend on the order. `TestMovesFinishWithoutTheLeadersAgent` has both.

@@ -29,7 +29,8 @@ time when the cluster was small: 50 TB on 90 nodes are 5,760 volumes with it and
 Over five modelled years at 2 PB the count rose by 5,000 a month, because reboots seal open volumes early and no older one is sparse yet. It levelled off at 181,000 in the second year and ended at 184,000,
 1.44 times the fresh count. The map still grew by a factor of 1.8, because retired IDs stay in it.
 
-Reuse does not shrink the count when the live bytes shrink, and a volume keeps a 32-byte entry for every upload that was ever deleted from it.
+Reuse does not shrink the count when the live bytes shrink, but a fresh cluster's volumes would be smaller too: after 90% of 16 TB on 30 modelled nodes were deleted, there were 1,918 volumes, and
+1,920 in a fresh cluster. Removing disks would need merging. A volume keeps a 32-byte entry for every upload that was ever deleted from it.
 
 ## Passes
 
@@ -45,3 +46,13 @@ than that half hour, but nodes of release 0.3.0 send none.
 ## The sweep
 
 It was one volume at a time, 23 days for a billion uploads. Volumes now start at a fixed pace and overlap. With 200,000 volumes of 80 s each and a new leader every hour, a sweep takes 116 hours of simulated time.
+
+## Volumes that stayed under-replicated
+
+A test saw five volumes under-replicated for two minutes with no move. The first guess, that the incremental pass had lost them, was wrong: in 100 random fault sequences it agrees with a full pass.
+Lost volumes had been retired just before their disk returned. A relearned volume waited one repair delay for more holders, counted from the last change of its record, and so once for each vacancy.
+Delaying the disk's return by 10 s reproduced it. A flag in the leader's memory would not have survived an election. Now only a rebuilt controller waits, as long as it would for a silent member.
+
+An open volume whose chunks were all deleted before their third copy also stayed under-replicated, because that member never got a chunks file. It is now sealed and retired.
+
+A second timeout, after a rollback of the whole cluster, was unrelated. The copy had been taken between a hold and its release, and the checker waited for the receipt of an erasure that was held again.
