@@ -69,6 +69,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Batching in the replication layer](replication-batching.md)
 - [Restarts, snapshots and the log's tail](raft-recovery.md)
 - [Catching up under load](catch-up.md)
+- [Snapshots for a returning key node](key-snapshots.md)
 - [Failure detection without timers for each group](failure-detection.md)
 - [A move that never began, and leaders on full disks](stalled-moves.md)
 - [Slow machines](slow-nodes.md)
