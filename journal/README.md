@@ -37,6 +37,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 
 - [Values in log segments or in Pebble](value-storage.md)
 - [Reclaiming overwritten values](reclamation.md)
+- [Incremental reclamation](incremental-reclamation.md): comparing snapshots instead of scanning the index
 - [Records that exceed memory](large-data.md)
 - [A record whose name is damaged on every replica](damaged-names.md)
 - [Disk bandwidth for chunks and the log](direct-io.md)

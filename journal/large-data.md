@@ -58,12 +58,37 @@ A queue ordered by expiry time would cost an index write and a deletion for each
 need. Spans in memory cost neither, and a budget that falls short only makes each scan yield more. A hash of each photo's key keeps the notes that a user writes
 from making that user's span due.
 
-Freeing space still takes a scan of the index, once for each eighth of growth, so a full disk waits for one: about a minute at 190 million records (calculated).
+Freeing space reads only the users that changed; see [incremental reclamation](incremental-reclamation.md).
 
 ## Limiters
 
 The device's scheduler replaced the pacers of compaction, scrubs and chunk fetches, the mutex of exports and the rate of snapshots. The backup rate stays, because it is a
 setting that protects the repository and the network.
+
+## 30 million notes
+
+Notes of 32 B on three nodes with 2,100 MiB each; app workload in a closed loop for 20 s. The load average was 20 to 60, and the runs did not alternate.
+The disk served 57,000 random reads/s of 4 KiB with nothing written.
+
+| Version | Writes/s | Write p99, ms | Disk reads per request |
+|---|---|---|---|
+| 0.3.0 | 6,900 | 10,000 | About 2.5 |
+| Incremental reclamation, first load after the preload | 55,200 | 57 | 0.27 |
+| Also scheduled index compactions, index prefetch for apply, and rows of packs loaded 64 KiB at a time | 40,200 | 68 | 0.40 |
+| The same without the blocks of rows (kept), two runs | 38,800; 40,200 | 59; 62 | 0.40 |
+| That version on an empty cluster | 67,800 | 38 | |
+
+**That is 57 to 59%, and misses 70%.** Every run made 31,000 to 36,000 reads/s beside the log's writes, so the disk is the probable limit.
+The fall from 55,200 is not explained: earlier runs had added overwrites to the index, but the scheduling of compactions was not timed by itself.
+
+In the second row, about 60% of the disk reads were values, 20% rows of packs and 20% index blocks. Filters were under 0.1%, and an unconditional overwrite reads nothing.
+Loading rows in blocks failed: the kernel evicted them within ten seconds, and their misses returned.
+
+A conditional write reads the index during apply. Those blocks are now loaded when the entry is appended. With 1 ms added to each read,
+an update with 32 lookups took 0.2 ms instead of 37.
+
+A rebuild beside 10,000 writes/s wrote 180 MB/s at a write p99 of 23 ms, and was stopped unfinished after 61 s. A backup from two nodes wrote 78 MB/s in its first 45 s.
+The cached rates were not measured.
 
 ## Wrong turns
 
