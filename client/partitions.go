@@ -24,7 +24,7 @@ func (c *Client) ListReturnedReplicas(ctx context.Context) (ReturnedReplicasResp
 	return getJSON[ReturnedReplicasResponse](ctx, c, "partitions/returned")
 }
 
-// DiscardReturnedReplicas deletes those of ids that exist, and returns the remaining replicas.
-func (c *Client) DiscardReturnedReplicas(ctx context.Context, ids []string) (ReturnedReplicasResponse, error) {
-	return postJSON[ReturnedReplicasResponse](ctx, c, "partitions/returned/discard", DiscardReturnedRequest{IDs: ids})
+// DiscardReturnedReplicas deletes those of request.IDs that exist, and returns the remaining replicas.
+func (c *Client) DiscardReturnedReplicas(ctx context.Context, request DiscardReturnedRequest) (ReturnedReplicasResponse, error) {
+	return postJSON[ReturnedReplicasResponse](ctx, c, "partitions/returned/discard", request)
 }

@@ -38,9 +38,15 @@ The figures are from `BenchmarkRestoreOfEverything` on a busy machine, and the v
 
 A new expiry time raises a record's revision, which would have made every restored object look as if it had been written since. Such a change now keeps the revision of the payload.
 
-## Limits
+## Returned replicas and recoveries
 
-- A sweep that runs before a replica returns deletes the chunks that only that replica knows.
-- Replicas purge tombstones independently, so apply cannot check for a later deletion. The leader checks, and then commits on the condition that the object's records are unchanged.
-  A deletion of an absent object in between is not noticed.
-- That a partition from `partition recover` awaits its fences and holds is still known only to the controller.
+Six faults remained after the first design. Each has a test in `test/backup/returned_guards_test.go` that fails on c778792.
+
+| Fault | Options | Choice |
+|---|---|---|
+| `recover` skipped settings, held copies and, on an old replica, objects that a damaged backup lacked | Treat every old difference as unordered, which fails for each stale replica; or record where the restore was inexact | The partition keeps the report of its fill. In its inexact ranges everything is compared. |
+| `discard` deleted what was not recovered | Remember a successful recovery; or compare again | Compare again, because another replica may have returned since. The controller checks that the comparison covered the current replicas and incarnations. |
+| 11 of 2,000 objects that were deleted during `recover` came back | Refuse the user's writes meanwhile; read tombstones in apply, which replicas purge independently; or replicate the last deletion | The last deletion in each of 16 groups of a user's objects. It costs one index write for each deletion, only in restored or recovered partitions. A failed condition repeats the comparison. |
+| An interrupted `recover` reported 3,957 of 4,000 objects | Count in a dry run first; or store the log index at the start | The index. An identical object that changed after it counts as recovered. |
+| A sweep deleted the chunks of a disk that had not returned yet | A timeout; or an administrator's command | The command, stored in the partition. Upload IDs are random, so all unknown uploads of live users are spared, including those of dead gateways. |
+| After `key-service recover`, a recovering partition accepted a held user's deletion | The key archive; or the partition | The partition, as for fills |

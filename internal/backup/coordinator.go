@@ -9,6 +9,8 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/keyapi"
+	"github.com/harbornote/shredstore/internal/api/placement"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup/layers"
 	"github.com/harbornote/shredstore/internal/replication/transport"
@@ -68,6 +70,7 @@ type KeyService interface {
 type Fencer interface {
 	Fence(ctx context.Context, users []wire.StorageID) []error
 	SetHolds(ctx context.Context, users []wire.StorageID, isHeld bool, sequence uint64) []error
+	LiftGuard(ctx context.Context, kind storageapi.CommandKind, partition placement.Assignment) error
 }
 
 // Coordinator runs jobs on a key node.

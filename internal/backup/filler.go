@@ -70,7 +70,7 @@ func (w *Worker) fillPartition(ctx context.Context, files *taskRepository, task 
 			return err
 		}
 		if task.Kind == TaskFinishFill {
-			return f.changeFill(ctx, storageapi.CommandFinishFill, storageapi.Fill{Revision: f.fill.Revision})
+			return f.changeFill(ctx, storageapi.CommandFinishFill, storageapi.Fill{Revision: f.fill.Revision, Report: f.fill.Report})
 		}
 		if err := f.beginFill(ctx); err != nil {
 			return err
@@ -87,6 +87,7 @@ func (f *filler) changeFill(ctx context.Context, kind storageapi.CommandKind, ch
 // beginFill reads the indexes first, so that an unreadable backup does not replace the current one.
 func (f *filler) beginFill(ctx context.Context) (err error) {
 	change, reader := storageapi.Fill{BackupID: f.task.BackupID}, layers.NewReader(f.files.withPriority())
+	var partialRanges []wire.Range
 	for _, entry := range f.task.Entries {
 		index, err := reader.ReadRestorableIndex(ctx, entry)
 		if err != nil {
@@ -94,6 +95,9 @@ func (f *filler) beginFill(ctx context.Context) (err error) {
 		}
 		position := storageapi.PartitionPosition{Incarnation: placement.GetIncarnationOrder(index.Lineage.Incarnation), Index: index.LogIndex}
 		f.indexes = append(f.indexes, index)
+		if entry.UnavailableObjects > 0 || len(index.IncompleteUsers) > 0 {
+			partialRanges = append(partialRanges, entry.Range)
+		}
 		change.Sources = append(change.Sources, storageapi.FillSource{Range: entry.Range, Position: position})
 	}
 	if err := f.changeFill(ctx, storageapi.CommandBeginFill, change); err != nil {
@@ -103,6 +107,7 @@ func (f *filler) beginFill(ctx context.Context) (err error) {
 		err = json.Unmarshal(f.fill.Report, &f.report)
 	}
 	f.task.fillRevision, f.report.Damage = f.fill.Revision, f.report.Damage.Add(reader.ListDamage()...)
+	f.report.PartialRanges = wire.JoinRanges(partialRanges...)
 	if err == nil && f.fill.HasLeftovers {
 		err = f.keepWriters(ctx)
 	}

@@ -3,6 +3,9 @@ package backup
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -10,6 +13,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/export"
 	"github.com/harbornote/shredstore/internal/api/placement"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup/returned"
 	"github.com/harbornote/shredstore/internal/replication/transport"
@@ -21,11 +25,36 @@ type ReturnedReplica struct {
 	Node placement.Node `json:"node"`
 }
 
+// MergeState says where the merge of the returned replicas of one incarnation began, so that
+// an attempt also counts what an interrupted one has recovered.
+type MergeState struct {
+	IncarnationOrder uint64 `json:"incarnation"`
+	// StartIndexes holds the applied index of each range's partition. The child of a split continues it.
+	StartIndexes map[wire.Range]uint64 `json:"start_indexes"`
+}
+
+// ComputeComparisonDigest returns a value that changes when a replica returns or is discarded,
+// and when a partition of such a replica's users is replaced.
+func ComputeComparisonDigest(cluster Cluster) string {
+	digest := sha256.New()
+	for _, replica := range cluster.ListReturned() {
+		var newest Lineage
+		for _, partition := range cluster.ListOverlapping(replica.Range) {
+			newest = Lineage{HistoryID: partition.Lineage.HistoryID, Incarnation: max(newest.Incarnation, placement.GetIncarnationOrder(partition.Lineage.Incarnation))}
+		}
+		fmt.Fprintln(digest, replica.Node.Name, replica.FormatName(), newest)
+	}
+	return hex.EncodeToString(digest.Sum(nil))
+}
+
 // recoverReturned merges the returned replicas into the current partitions. Of each
 // incarnation only the newest replica of a user counts. Later incarnations go first, and
 // what they write counts as a later change for the earlier ones.
 func (r *jobRun) recoverReturned(ctx context.Context) error {
-	r.state = JobState{JobID: r.job.ID}
+	verb := "recovered"
+	if r.job.Request.DryRun {
+		verb, r.state.Result.ComparisonDigest = "can recover", ComputeComparisonDigest(r.Cluster)
+	}
 	byIncarnation := map[uint64][]ReturnedReplica{}
 	for _, replica := range r.Cluster.ListReturned() {
 		if slices.ContainsFunc(r.Cluster.ListOverlapping(replica.Range), func(partition Partition) bool { return partition.IsEmpty }) {
@@ -34,14 +63,17 @@ func (r *jobRun) recoverReturned(ctx context.Context) error {
 		byIncarnation[replica.IncarnationOrder] = append(byIncarnation[replica.IncarnationOrder], replica)
 	}
 	for _, incarnation := range slices.Backward(slices.Sorted(maps.Keys(byIncarnation))) {
-		if err := r.recoverReplicas(ctx, selectNewestReplicas(byIncarnation[incarnation])); err != nil {
+		if r.state.Merge != nil && incarnation > r.state.Merge.IncarnationOrder {
+			continue // An earlier attempt at the job has finished it.
+		}
+		if err := r.recoverReplicas(ctx, incarnation, selectNewestReplicas(byIncarnation[incarnation])); err != nil {
 			waitForImports(ctx)
 			return err
 		}
 	}
 	if result := &r.state.Result; result.DamagedObjects+result.UnorderedObjects > 0 {
-		return fmt.Errorf("recovered %d objects, but not %d with a lost or unavailable part or with over 8 MiB of changed records, "+
-			"and not %d that may have been changed or deleted later: %w", result.RestoredObjects, result.DamagedObjects, result.UnorderedObjects, wire.ErrConflict)
+		return fmt.Errorf("%s %d objects, but not %d with a lost or unavailable part or with over 8 MiB of changed records, "+
+			"and not %d that may have been changed or deleted later: %w", verb, result.RestoredObjects, result.DamagedObjects, result.UnorderedObjects, wire.ErrConflict)
 	}
 	return nil
 }
@@ -61,15 +93,74 @@ func selectNewestReplicas(replicas []ReturnedReplica) map[wire.Range]ReturnedRep
 	return newest
 }
 
-func (r *jobRun) recoverReplicas(ctx context.Context, replicas map[wire.Range]ReturnedReplica) error {
+// beginMerge commits JobState.Merge.
+func (r *jobRun) beginMerge(ctx context.Context, incarnation uint64, ranges []wire.Range) error {
+	merge := &MergeState{IncarnationOrder: incarnation, StartIndexes: map[wire.Range]uint64{}}
 	r.state.Phase = ""
-	ranges := slices.Collect(maps.Keys(replicas))
+	err := r.runPartitionPhase(ctx, partitionPhase{
+		name: phaseCheck, ranges: ranges,
+		completeTask: func(task *Task, _ *TaskResult) error {
+			task.Kind = TaskReadIndex
+			return nil
+		},
+		recordResult: func(task *Task, result *TaskResult) { merge.StartIndexes[task.Range] = result.AppliedIndex },
+	})
+	if err != nil {
+		return err
+	}
+	r.state.Merge = merge
+	return r.saveState(ctx)
+}
+
+func (r *jobRun) recoverReplicas(ctx context.Context, incarnation uint64, replicas map[wire.Range]ReturnedReplica) error {
+	ranges, isDryRun := slices.Collect(maps.Keys(replicas)), r.job.Request.DryRun
+	if !isDryRun && (r.state.Merge == nil || r.state.Merge.IncarnationOrder != incarnation) {
+		if err := r.beginMerge(ctx, incarnation, ranges); err != nil {
+			return err
+		}
+	}
+	r.state.Phase = ""
 	err := r.runPartitionPhase(ctx, partitionPhase{name: phaseImport, ranges: ranges, completeTask: func(task *Task, _ *TaskResult) error {
-		users := ranges[slices.IndexFunc(ranges, func(users wire.Range) bool { return users.Contains(task.Range.Start) })]
-		task.Kind, task.Range, task.Returned = TaskRecover, task.Range.Intersect(users), new(replicas[users])
+		users, replica := findByUser(replicas, task.Range.Start)
+		task.Kind, task.Range, task.Returned, task.DryRun = TaskRecover, task.Range.Intersect(users), &replica, isDryRun
+		if !isDryRun {
+			_, task.StartIndex = findByUser(r.state.Merge.StartIndexes, task.Range.Start)
+		}
 		return nil
 	}})
 	return cmp.Or(err, r.failure)
+}
+
+// findByUser returns the element of values whose range contains user, or zero values.
+func findByUser[Value any](values map[wire.Range]Value, user wire.StorageID) (_ wire.Range, zero Value) {
+	for users, value := range values {
+		if users.Contains(user) {
+			return users, value
+		}
+	}
+	return wire.Range{}, zero
+}
+
+// readAppliedIndex runs a TaskReadIndex.
+func (w *Worker) readAppliedIndex(ctx context.Context, task Task) (result TaskResult, _ error) {
+	err := w.config.Exporter.UseRestoreTarget(ctx, task.Partition, func(ctx context.Context, target export.Target) error {
+		_, err := target.GetFill(ctx)
+		result.AppliedIndex = target.GetAppliedIndex()
+		return err
+	})
+	return result, err
+}
+
+// listInexactRanges covers the users whose first contents may differ from the state at fill.Sources.
+func listInexactRanges(fill *storageapi.Fill) []wire.Range {
+	if fill.BackupID == "" {
+		return nil // The source is a surviving replica.
+	}
+	var report TaskResult
+	if json.Unmarshal(fill.Report, &report) != nil || report.DivergedUserCount > 0 {
+		return []wire.Range{{}}
+	}
+	return slices.Concat(report.IncompleteRanges, report.PartialRanges)
 }
 
 // recoverReplica runs a TaskRecover.
@@ -89,7 +180,16 @@ func (w *Worker) recoverReplica(ctx context.Context, progress *taskProgress, tas
 		return result, err
 	}
 	err = w.config.Exporter.UseRestoreTarget(ctx, task.Partition, func(ctx context.Context, target export.Target) error {
-		merge := returned.Merge{Replica: task.Returned.ReturnedReplica, Users: task.Range, Target: target, Storage: w.config.Storage}
+		fill, err := target.GetFill(ctx)
+		if err != nil {
+			return err
+		} else if fill.IsActive || fill.IsRecovering {
+			return fmt.Errorf("the restore or recovery of partition %d is unfinished: %w", task.Partition, wire.ErrConflict)
+		}
+		merge := returned.Merge{
+			Replica: task.Returned.ReturnedReplica, Users: task.Range, Target: target, Storage: w.config.Storage,
+			Sources: fill.Sources, InexactRanges: listInexactRanges(&fill), StartIndex: task.StartIndex, IsDryRun: task.DryRun,
+		}
 		summary, err := merge.Run(ctx, items)
 		result.RestoredObjects, result.ExistingObjects = summary.RecoveredObjects, summary.ChangedObjects
 		result.DamagedObjects, result.UnorderedObjects = summary.UnreadableObjects, summary.UnorderedObjects

@@ -30,10 +30,11 @@ func (s *Submission) Validate() error {
 	case request.RequestID == "" || len(request.RequestID) > maxRequestIDBytes:
 		problem = fmt.Sprintf("request_id must have 1 to %d bytes", maxRequestIDBytes)
 	case request.FromReturned:
-		if reflect.DeepEqual(*s, Submission{Request: adminapi.BackupRequest{RequestID: request.RequestID, Operation: adminapi.BackupRestore, FromReturned: true}}) {
+		expected := adminapi.BackupRequest{RequestID: request.RequestID, Operation: adminapi.BackupRestore, FromReturned: true, DryRun: request.DryRun}
+		if reflect.DeepEqual(*s, Submission{Request: expected}) {
 			return nil
 		}
-		problem = "from_returned needs the operation restore, and takes no other field"
+		problem = "from_returned needs the operation restore, and takes no other field than dry_run"
 	case request.Rolling && request.Operation != adminapi.BackupVerify:
 		problem = "only verify takes rolling"
 	case !needsBackup && !request.Rolling && request.Operation != adminapi.BackupCreate && request.Operation != adminapi.BackupPrune:

@@ -32,6 +32,8 @@ const (
 	TaskFinishFill TaskKind = "finish fill"
 	TaskRecover    TaskKind = "recover"
 	TaskRepair     TaskKind = "repair"
+	// TaskReadIndex returns the partition's applied index.
+	TaskReadIndex TaskKind = "read index"
 )
 
 // Task is one node's share of a job. Running it again is harmless.
@@ -80,6 +82,8 @@ type Task struct {
 	BackupID string `json:"backup_id,omitempty"`
 	// Returned is the source of a TaskRecover.
 	Returned *ReturnedReplica `json:"returned,omitempty"`
+	// StartIndex is as in returned.Merge.
+	StartIndex uint64 `json:"start_index,omitempty"`
 
 	// The worker sets these for its imports, as in export.ImportOptions.
 	fillRevision storageapi.Revision
@@ -116,6 +120,10 @@ type TaskResult struct {
 	export.ImportSummary
 	DamagedObjects   uint64       `json:"damaged_objects,omitempty"`
 	IncompleteRanges []wire.Range `json:"incomplete_ranges,omitempty"`
+	// PartialRanges covers the users of a fill of whom the backup has left out an object, or has an older copy.
+	PartialRanges []wire.Range `json:"partial_ranges,omitempty"`
+	// AppliedIndex is the result of a TaskReadIndex.
+	AppliedIndex uint64 `json:"applied_index,omitempty"`
 	// These are as in client.BackupResult.
 	RepairedVersions   uint64   `json:"repaired_versions,omitempty"`
 	UnrepairedVersions uint64   `json:"unrepaired_versions,omitempty"`
@@ -137,6 +145,8 @@ func (w *Worker) executeTask(ctx context.Context, files *taskRepository, task Ta
 		err = fmt.Errorf("only the leader of partition %d may import: %w", task.Partition, wire.ErrNotLeader)
 	case task.isFill():
 		return w.fillPartition(ctx, files, task)
+	case task.Kind == TaskReadIndex:
+		return w.readAppliedIndex(ctx, task)
 	case task.Kind == TaskRecover:
 		return w.recoverReplica(ctx, files.taskProgress, task)
 	case task.Kind == TaskCopy:

@@ -70,31 +70,58 @@ func newReturnedRecoverCommand() *cobra.Command {
 
 func newReturnedDiscardCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:     "discard [ID...]",
-		Short:   "Delete returned replicas",
-		Long:    "Delete the given returned replicas, or all. What was not recovered from them is lost, and its chunks are freed by the next sweep.",
-		Example: "  shredstore partition returned discard --yes",
+		Use:   "discard [ID...]",
+		Short: "Delete returned replicas",
+		Long: "Delete the given returned replicas, or all. The command first compares the returned replicas with the cluster, and\n" +
+			"deletes nothing while they have anything that `partition returned recover` has not recovered.",
+		Example: "  shredstore partition returned discard --missing --yes",
 	}
+	var request client.DiscardReturnedRequest
+	command.Flags().BoolVar(&request.Force, "force", false, "delete the replicas even if that loses objects")
+	command.Flags().BoolVar(&request.Missing, "missing", false, "also give up the lost replicas that have not returned, so that sweeps free their chunks")
 	isConfirmed := command.Flags().Bool("yes", false, "do not ask for confirmation")
 	return clusterReport[client.ReturnedReplicasResponse]{
 		fetch: func(cluster *client.Client, ids []string) (client.ReturnedReplicasResponse, error) {
 			listed, err := cluster.ListReturnedReplicas(command.Context())
 			if err == nil {
-				ids, err = selectReturnedIDs(listed.Replicas, ids)
+				request.IDs, err = selectReturnedIDs(listed.Replicas, ids)
 			}
-			if err != nil || len(ids) == 0 {
+			if err != nil || (len(request.IDs) == 0 && !request.Missing) {
 				return listed, err
 			}
+			if len(request.IDs) > 0 {
+				if request.ComparisonJobID, err = compareReturnedReplicas(command, cluster, request.Force); err != nil {
+					return listed, err
+				}
+			}
+			question := fmt.Sprintf("Delete %d returned replicas?", len(request.IDs))
+			if request.Missing {
+				question += " The photos that only a disk which returns later refers to are then lost for good."
+			}
 			if !*isConfirmed {
-				question := fmt.Sprintf("Delete %d returned replicas? What `partition returned recover` has not recovered is lost for good.", len(ids))
 				if err := confirmAction(command, question); err != nil {
 					return listed, err
 				}
 			}
-			return cluster.DiscardReturnedReplicas(command.Context(), ids)
+			return cluster.DiscardReturnedReplicas(command.Context(), request)
 		},
 		printText: printReturnedReplicas,
 	}.attachTo(command)
+}
+
+// compareReturnedReplicas returns the ID of a dry run of `partition returned recover`. What
+// a discard would lose is an error, or with isForced a warning.
+func compareReturnedReplicas(command *cobra.Command, cluster *client.Client, isForced bool) (jobID string, _ error) {
+	job, err := runBackupJob(command, cluster, client.BackupRequest{Operation: client.BackupRestore, FromReturned: true, DryRun: true})
+	if count := job.Result.RestoredObjects; err == nil && count > 0 {
+		err = fmt.Errorf("the returned replicas have changes of %d objects that the cluster lacks", count)
+	}
+	if err != nil && !isForced {
+		return "", fmt.Errorf("nothing was discarded: %w; run `shredstore partition returned recover`, or accept the loss with --force", err)
+	} else if err != nil {
+		fmt.Fprintf(command.ErrOrStderr(), "Warning: %s\n", err)
+	}
+	return job.ID, nil
 }
 
 // selectReturnedIDs returns requestedIDs, or the IDs of all replicas if that is empty.

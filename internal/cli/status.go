@@ -39,6 +39,10 @@ func printStatus(output io.Writer, status client.ClusterStatus) {
 	counts := status.Partitions
 	fmt.Fprintf(output, "Cluster:\t%s, version %d, controller leader %s\n", status.ClusterID, status.ClusterVersion, status.ControllerLeader)
 	fmt.Fprintf(output, "Partitions:\t%d; %d unavailable, %d under-replicated, %d moving\n", counts.Total, counts.Unavailable, counts.UnderReplicated, counts.Moving)
+	if count := status.PartitionsWithMissingReplicas; count > 0 {
+		fmt.Fprintf(output, "Missing replicas:\t%d partitions keep unreferenced chunks for them; if no lost disk will return, "+
+			"run `shredstore partition returned discard --missing`\n", count)
+	}
 	if status.ReturnedReplicas > 0 {
 		fmt.Fprintf(output, "Returned replicas:\t%d, which may hold writes that the cluster lacks; see `shredstore partition returned --help`\n", status.ReturnedReplicas)
 	}

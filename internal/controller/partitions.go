@@ -53,7 +53,7 @@ func (o *observation) describePartition(partition *topology.Partition, history u
 	}
 	slices.Sort(status.Nodes)
 	switch healthyCount := o.countHealthyVoters(partition); {
-	case partition.RecoveredReplica != 0:
+	case partition.IsRecoveryUnfinished():
 		status.State = adminapi.PartitionRecovering
 	case partition.IsIncomplete():
 		status.State = adminapi.PartitionRestoring

@@ -9,8 +9,11 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/placement"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup"
 	"github.com/harbornote/shredstore/internal/controller/topology"
@@ -116,22 +119,42 @@ func (l *leader) recoverPartitions(ctx context.Context, request adminapi.Recover
 // finishRecoveries lets the recovered partitions that have all their replicas serve,
 // once they have the fences that the survivor may have missed.
 func (l *leader) finishRecoveries(ctx context.Context) error {
+	var partitions []*topology.Partition
 	recovered, ranges := map[wire.PartitionID]wire.ReplicaID{}, []wire.Range(nil)
 	l.machine.read(func() {
 		for _, partition := range l.machine.topology.Partitions {
-			if partition.RecoveredReplica != 0 && !partition.IsChanging && len(partition.Voters) >= l.getMinReplicaCount() {
-				recovered[partition.Partition], ranges = partition.RecoveredReplica, append(ranges, partition.Range)
+			if partition.IsRecoveryUnfinished() && !partition.IsChanging && len(partition.Voters) >= l.getMinReplicaCount() {
+				recovered[partition.Partition] = partition.RecoveredReplica
+				partitions, ranges = append(partitions, partition), append(ranges, partition.Range)
 			}
 		}
 	})
 	if len(recovered) == 0 {
 		return wait.Sleep(ctx, contactWindow/3)
 	}
+	startedAt := time.Now()
+	l.config.Logger.Info("recovered partitions have their replicas; reapplying fences and holds", "partition_count", len(recovered))
 	if err := backup.ReapplyUserState(ctx, l.keys, l.config.Storage, ranges); err != nil {
 		return err
 	}
-	l.config.Logger.Info("recovered partitions serve again", "partition_count", len(recovered))
+	if err := l.liftGuards(ctx, storageapi.CommandFinishRecovery, partitions); err != nil {
+		return err
+	}
+	l.config.Logger.Info("recovered partitions serve again", "partition_count", len(recovered), "fence_duration", time.Since(startedAt))
 	return l.changeTopology(ctx, topology.Command{FinishRecovery: recovered})
+}
+
+// liftGuards commits the command of kind to each of partitions whose group stores its incarnation.
+func (l *leader) liftGuards(ctx context.Context, kind storageapi.CommandKind, partitions []*topology.Partition) error {
+	ctx, cancel := context.WithTimeout(ctx, describeTimeout)
+	defer cancel()
+	var commands errgroup.Group
+	for _, partition := range partitions {
+		if partition.GetIncarnationOrder() != 0 {
+			commands.Go(func() error { return l.config.Storage.LiftGuard(ctx, kind, partition.Assignment) })
+		}
+	}
+	return commands.Wait()
 }
 
 // checkLastReplicas refuses to remove a running node that holds the only remaining

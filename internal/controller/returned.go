@@ -8,6 +8,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/placement"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup"
 	"github.com/harbornote/shredstore/internal/controller/topology"
@@ -63,14 +64,61 @@ func (l *leader) describeReturned(context.Context, struct{}) (adminapi.ReturnedR
 	return response, nil
 }
 
+// checkComparison fails unless the job with jobID has compared the current returned replicas
+// with the current partitions, and has found nothing that only those replicas have.
+func (l *leader) checkComparison(jobID string) error {
+	var job *backup.Job
+	l.machine.read(func() { job = l.machine.jobs.FindJob(jobID) })
+	var problem string
+	switch {
+	case job == nil || !job.IsFinished || !job.Request.FromReturned || !job.Request.DryRun:
+		problem = fmt.Sprintf("comparison_job_id %.64q is not a finished restore with from_returned and dry_run", jobID)
+	case job.Error != "":
+		problem = job.Error
+	case job.Result.RestoredObjects > 0:
+		problem = fmt.Sprintf("the returned replicas have changes of %d objects that the cluster lacks", job.Result.RestoredObjects)
+	case job.Result.ComparisonDigest != backup.ComputeComparisonDigest(l):
+		return fmt.Errorf("a replica has returned or a partition was replaced since the comparison; run the command again: %w", wire.ErrConflict)
+	default:
+		return nil
+	}
+	return fmt.Errorf("nothing was discarded: %s; run `shredstore partition returned recover`, or accept the loss with --force: %w", problem, wire.ErrConflict)
+}
+
+// abandonMissingReplicas returns once no partition reports that it keeps chunks for such replicas.
+func (l *leader) abandonMissingReplicas(ctx context.Context) error {
+	for {
+		partitions := l.machine.takeSnapshot().Records.ListWithMissingReplicas()
+		if err := l.liftGuards(ctx, storageapi.CommandAbandonReplicas, partitions); err != nil || len(partitions) == 0 {
+			return err
+		}
+		if err := wait.Sleep(ctx, 4*tickInterval); err != nil {
+			return err
+		}
+	}
+}
+
 // discardReturned returns the remaining replicas once no heartbeat lists those of request.
 func (l *leader) discardReturned(ctx context.Context, request adminapi.DiscardReturnedRequest) (adminapi.ReturnedReplicasResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, describeTimeout)
 	defer cancel()
+	isRequested := func(replica backup.ReturnedReplica) bool {
+		return slices.Contains(request.IDs, formatReturnedID(replica))
+	}
+	if !request.Force && slices.ContainsFunc(l.ListReturned(), isRequested) {
+		if err := l.checkComparison(request.ComparisonJobID); err != nil {
+			return adminapi.ReturnedReplicasResponse{}, err
+		}
+	}
+	if request.Missing {
+		if err := l.abandonMissingReplicas(ctx); err != nil {
+			return adminapi.ReturnedReplicasResponse{}, err
+		}
+	}
 	for {
 		names := map[placement.Node][]string{}
 		for _, replica := range l.ListReturned() {
-			if slices.Contains(request.IDs, formatReturnedID(replica)) {
+			if isRequested(replica) {
 				names[replica.Node] = append(names[replica.Node], replica.FormatName())
 			}
 		}

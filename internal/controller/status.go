@@ -189,6 +189,7 @@ func (l *leader) getStatus(ctx context.Context, _ struct{}) (adminapi.ClusterSta
 	}
 	status.Volumes.IsLostCountPartial = mayLackLostVolumes
 	status.ReturnedReplicas = o.Records.CountReturnedReplicas()
+	status.PartitionsWithMissingReplicas = len(o.Records.ListWithMissingReplicas())
 	for _, job := range o.Jobs.ListUnfinished() {
 		status.Backup.Jobs = append(status.Backup.Jobs, l.describeJob(job))
 	}

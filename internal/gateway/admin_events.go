@@ -144,10 +144,12 @@ func describePartitionRecovery(request *s3api.AdminRequest, _ any) (keyapi.Event
 
 func describeDiscardedReplicas(request *s3api.AdminRequest, _ any) (keyapi.Event, error) {
 	var body adminapi.DiscardReturnedRequest
-	if err := request.DecodeJSON(&body); err != nil || len(body.IDs) == 0 {
+	if err := request.DecodeJSON(&body); err != nil || (len(body.IDs) == 0 && !body.Missing) {
 		return keyapi.Event{}, err
 	}
-	return keyapi.Event{Type: adminapi.EventReplicasDiscarded, Details: map[string]string{"replica_count": fmt.Sprint(len(body.IDs))}}, nil
+	return keyapi.Event{Type: adminapi.EventReplicasDiscarded, Details: map[string]string{
+		"replica_count": fmt.Sprint(len(body.IDs)), "force": fmt.Sprint(body.Force), "missing": fmt.Sprint(body.Missing),
+	}}, nil
 }
 
 func (r recordedRoute) collectDetails(request *s3api.AdminRequest, response any) (map[string]string, error) {

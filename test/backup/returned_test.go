@@ -131,11 +131,7 @@ func TestReturnedReplicaRecoversObjectsThatADamagedBackupLacked(t *testing.T) {
 	d.expectFailure("damaged", "restore", backup.ID, "--all", "--lost-only", "--yes")
 	d.putObject(d.userIDs[0], "note-0", noteBytes)
 	d.deleteObject(objectPath{d.userIDs[1], "note-0"})
-	for index, node := range nodes {
-		remount(node)
-		d.waitForReturnedNodes(index + 1)
-		harness.WaitUntil(t, "the cluster is healthy", d.CheckRepaired)
-	}
+	d.remountInTurn(remount, nodes...)
 	d.RunCLI("partition", "returned", "recover", "--yes")
 	d.checkObjects()
 }

@@ -71,11 +71,7 @@ var losses = map[string]func(*recoveryDrill){
 		nodes := d.ListNodes(wire.RoleStorage)
 		remount := d.unmountDataDirectories(nodes...)
 		d.restoreLostPartitions(d.backup)
-		for index, node := range nodes {
-			remount(node)
-			d.waitForReturnedNodes(index + 1)
-			harness.WaitUntil(d.t, "the cluster is healthy", d.CheckRepaired)
-		}
+		d.remountInTurn(remount, nodes...)
 	},
 	"A minority of key nodes": func(d *recoveryDrill) {
 		d.nodes = d.nodes[:1]

@@ -118,6 +118,7 @@ type model struct {
 	interruptedBackupIDs []string
 	// hasUnmountedRecords and hasReturnedRecords say where user.unmounted is.
 	hasUnmountedRecords, hasReturnedRecords bool
+	areReturnedRecordsRecovered             bool
 	hasUnmountedBlobs                       bool
 
 	// accessKeys and tokens say whether each credential that a step created is still valid.

@@ -48,13 +48,10 @@ var disasterSteps = []step{
 		conditions: []condition{hasReturnedRecords, (*run).isRecoveryPredictable}, execute: func(r *run) {
 			r.logf("%s", r.runCLI(0, "partition returned recover --yes"))
 			r.recoverReturnedRecords()
+			r.areReturnedRecordsRecovered = true
 		}},
 	{name: "discard returned replicas", weight: 8, isInEverySeed: true, commands: []string{"partition returned discard"},
-		conditions: []condition{hasReturnedRecords}, execute: func(r *run) {
-			r.runCLI(0, "partition returned discard --yes")
-			r.hasReturnedRecords = false
-			r.waitForReturnedReplicas(0)
-		}},
+		conditions: []condition{hasReturnedRecords}, execute: discardReturnedReplicas},
 	{name: "compare damage", weight: 3, isInEverySeed: true, commands: []string{"damage list"}, conditions: []condition{hasRecords}, execute: compareDamage},
 	{name: "delete a damaged object", weight: 5, commands: []string{"damage delete"},
 		conditions: []condition{hasRecords, hasUser(hasDamagedObject)}, execute: deleteDamagedObject},
@@ -210,7 +207,21 @@ func returnDataDirectories(r *run) {
 		r.restartNodes(r.recordNodes[index:index+1], func(node *harness.Node) { r.replacePath(node.DataDirectory+unmountedSuffix, node.DataDirectory) })
 		r.waitForReturnedReplicas(index + 1)
 	}
-	r.hasUnmountedRecords, r.hasReturnedRecords = false, true
+	r.hasUnmountedRecords, r.hasReturnedRecords, r.areReturnedRecordsRecovered = false, true, false
+}
+
+// discardReturnedReplicas needs no --force after a recovery, unless a hold has been set since.
+func discardReturnedReplicas(r *run) {
+	const command = "partition returned discard --missing --yes"
+	if r.areReturnedRecordsRecovered && len(r.listUsers(func(u *user) bool { return u.isHeld })) == 0 {
+		r.runCLI(0, command)
+	} else if result := r.tryCLI(command); result.ExitCode != 0 {
+		r.requireExitCode(command, result, 1)
+		r.waitForReturnedReplicas(len(r.recordNodes))
+		r.runCLI(0, command+" --force")
+	}
+	r.hasReturnedRecords = false
+	r.waitForReturnedReplicas(0)
 }
 
 func (r *run) waitForReturnedReplicas(nodeCount int) {

@@ -44,7 +44,7 @@ type BackupRequest struct {
 	Prefix string `json:"prefix,omitempty"`
 	// Ranges are ranges of storage IDs, as in BackupResult.IncompleteRanges.
 	Ranges []string `json:"ranges,omitempty"`
-	// FromReturned, instead of a backup and any other field, repeats the writes and deletions
+	// FromReturned, instead of a backup and any field but DryRun, repeats the writes and deletions
 	// that only the replicas of ListReturnedReplicas have. It undoes no later change.
 	FromReturned bool `json:"from_returned,omitempty"`
 	// Overwrite makes a restore replace objects that exist.
@@ -88,6 +88,8 @@ type BackupResult struct {
 	// UnorderedObjects counts the objects of returned replicas that were not recovered, because
 	// the cluster cannot tell whether they were changed or deleted later.
 	UnorderedObjects uint64 `json:"unordered_objects,omitempty"`
+	// ComparisonDigest identifies the returned replicas and partitions that a dry run has compared.
+	ComparisonDigest string `json:"comparison_digest,omitempty"`
 	// RepairedVersions counts the existing versions whose lost, damaged or unavailable chunks
 	// a restore replaced, and UnrepairedVersions those for which the backup has no copy.
 	RepairedVersions   uint64 `json:"repaired_versions,omitempty"`

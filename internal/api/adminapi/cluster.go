@@ -99,6 +99,8 @@ type ClusterStatus struct {
 	KeyServiceError string          `json:"key_service_error,omitempty"`
 	// ReturnedReplicas wait for an administrator to recover or discard them.
 	ReturnedReplicas int `json:"returned_replicas,omitempty"`
+	// PartitionsWithMissingReplicas were restored or recovered, and keep the chunks that their lost replicas may refer to.
+	PartitionsWithMissingReplicas int `json:"partitions_with_missing_replicas,omitempty"`
 }
 
 // DrainRequest is the body of POST nodes/drain.

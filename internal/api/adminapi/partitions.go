@@ -90,4 +90,10 @@ type ReturnedReplicasResponse struct {
 // DiscardReturnedRequest is the body of POST partitions/returned/discard.
 type DiscardReturnedRequest struct {
 	IDs []string `json:"ids"`
+	// ComparisonJobID names a restore with FromReturned and DryRun that has found nothing to recover
+	// from the current returned replicas. Force discards without one.
+	ComparisonJobID string `json:"comparison_job_id,omitempty"`
+	Force           bool   `json:"force,omitempty"`
+	// Missing also gives up every lost replica that has not returned, so that sweeps free its chunks.
+	Missing bool `json:"missing,omitempty"`
 }

@@ -21,6 +21,12 @@ type Target interface {
 	// config, has been written or deleted since the incarnation got its first contents. It
 	// fails with wire.ErrStale if the deletions since then are no longer known.
 	IsChangedSinceFill(user wire.StorageID, objectID []byte) (bool, error)
+	// IsChangedSince is IsChangedSinceFill for the entries after index.
+	IsChangedSince(user wire.StorageID, objectID []byte, index uint64) (bool, error)
+	GetAppliedIndex() uint64
+	IsHeld(user wire.StorageID) bool
+	// GetRetainedKey returns the key under which a hold keeps record.
+	GetRetainedKey(record *storageapi.Record) []byte
 }
 
 // Leftovers is what a partition holds from the time before its last storageapi.CommandBeginFill.

@@ -59,6 +59,12 @@ type Assignment struct {
 	// IsFilling means that the group was re-created at wire.ClusterVersion3 or later, and
 	// serves only the users that a restore has completed.
 	IsFilling bool `json:"filling,omitempty"`
+	// IsRecovering means that the group was recovered at wire.ClusterVersion3 or later, and
+	// refuses gateways until storageapi.CommandFinishRecovery.
+	IsRecovering bool `json:"recovering,omitempty"`
+	// HasMissingReplicas means that replicas of an earlier incarnation may still return, so
+	// the group keeps unknown chunks until storageapi.CommandAbandonReplicas.
+	HasMissingReplicas bool `json:"missing_replicas,omitempty"`
 	// HasReturnedReplicas means that a ReturnedReplica may refer to chunks that the
 	// group does not know, so none of those may be swept.
 	HasReturnedReplicas bool `json:"returned,omitempty"`

@@ -24,16 +24,27 @@ func GetIncarnationOrder(incarnation uint64) uint64 {
 func (a *Assignment) GetIncarnationOrder() uint64 { return GetIncarnationOrder(a.Incarnation) }
 
 // IsIncomplete reports whether a restore or a recovery of the partition is unfinished.
-func (a *Assignment) IsIncomplete() bool { return a.IsRestoring || a.IsFilling }
+func (a *Assignment) IsIncomplete() bool { return a.IsRestoring || a.IsFilling || a.IsRecovering }
 
 // GroupState is the part of an Assignment that the partition's group owns. The
 // controller's copy follows the reports of the leader.
 type GroupState struct {
-	IncarnationOrder uint64 `json:"incarnation"`
-	IsFilling        bool   `json:"filling,omitempty"`
+	IncarnationOrder   uint64 `json:"incarnation"`
+	IsFilling          bool   `json:"filling,omitempty"`
+	IsRecovering       bool   `json:"recovering,omitempty"`
+	HasMissingReplicas bool   `json:"missing_replicas,omitempty"`
 }
 
 // GetGroupState returns the controller's copy of the group's state.
 func (a *Assignment) GetGroupState() GroupState {
-	return GroupState{IncarnationOrder: a.GetIncarnationOrder(), IsFilling: a.IsFilling}
+	return GroupState{IncarnationOrder: a.GetIncarnationOrder(), IsFilling: a.IsFilling, IsRecovering: a.IsRecovering, HasMissingReplicas: a.HasMissingReplicas}
 }
+
+// SetGroupState replaces the controller's copy of the group's state.
+func (a *Assignment) SetGroupState(state GroupState) {
+	a.Incarnation, a.IsFilling = state.IncarnationOrder, state.IsFilling
+	a.IsRecovering, a.HasMissingReplicas = state.IsRecovering, state.HasMissingReplicas
+}
+
+// IsRecoveryUnfinished reports whether the partition continues from a survivor and does not serve yet.
+func (a *Assignment) IsRecoveryUnfinished() bool { return a.RecoveredReplica != 0 || a.IsRecovering }

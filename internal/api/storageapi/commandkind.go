@@ -50,6 +50,9 @@ const (
 
 // getPermittedRoles returns who may send a command of the kind.
 func (k CommandKind) getPermittedRoles() wire.Role {
+	if k.liftsGuard() {
+		return wire.RoleKey
+	}
 	switch k {
 	case CommandBeginFill, CommandResetUser, CommandMarkFilled, CommandFinishFill:
 		return 0 // The leader proposes these itself.
@@ -80,4 +83,6 @@ func (k CommandKind) hasUpload() bool {
 	return (k >= CommandOpenUpload && k <= CommandForgetUpload) || k == CommandAdoptUpload
 }
 
-func (k CommandKind) hasArgument() bool { return k >= CommandOpenUpload && k <= CommandFinishMigration }
+func (k CommandKind) hasArgument() bool {
+	return (k >= CommandOpenUpload && k <= CommandFinishMigration) || k.liftsGuard()
+}

@@ -24,8 +24,29 @@ const (
 	CommandResetUser
 	// CommandMarkFilled adds Done to the users that are done, and replaces Report.
 	CommandMarkFilled
-	// CommandFinishFill ends the fill, if every user is done.
+	// CommandFinishFill ends the fill, if every user is done, and replaces Report.
 	CommandFinishFill
+)
+
+// The commands with which the controller lifts a guard of an incarnation. Their User only selects the
+// partition. They fail with StatusConditionFailed unless Argument is the partition's incarnation order,
+// which is zero below wire.ClusterVersion3.
+const (
+	// CommandFinishRecovery clears Fill.IsRecovering.
+	CommandFinishRecovery CommandKind = iota + CommandFinishFill + 1
+	// CommandAbandonReplicas sets Fill.AreReplicasAbandoned.
+	CommandAbandonReplicas
+)
+
+func (k CommandKind) liftsGuard() bool {
+	return k == CommandFinishRecovery || k == CommandAbandonReplicas
+}
+
+// The flags in the first byte of an encoded Fill.
+const (
+	fillActiveFlag byte = 1 << iota
+	fillRecoveringFlag
+	fillAbandonedFlag
 )
 
 // IsFill reports whether the command has a Fill.
@@ -37,6 +58,11 @@ func (k CommandKind) IsFill() bool { return k >= CommandBeginFill && k <= Comman
 type Fill struct {
 	// IsActive is set from the re-creation of the partition until CommandFinishFill.
 	IsActive bool
+	// IsRecovering means that the contents are a survivor's, and may still lack fences and holds.
+	IsRecovering bool
+	// AreReplicasAbandoned means that no replica of an earlier incarnation is expected back, so
+	// a sweep may delete the chunks that the partition does not know.
+	AreReplicasAbandoned bool
 	// BackupID is empty, and Revision zero, before the first CommandBeginFill.
 	BackupID string
 	Revision Revision
@@ -44,7 +70,7 @@ type Fill struct {
 	HasLeftovers bool
 	// Done holds the users that an active fill has completed, in order.
 	Done []wire.Range
-	// Report is the result of the restore for Done. The partition does not interpret it.
+	// Report is the result of the restore for Done, or once that has ended for all users. The partition does not interpret it.
 	Report []byte
 	// Sources describe the histories from which the contents were copied.
 	Sources []FillSource
@@ -75,9 +101,34 @@ func NewFillCondition(fillRevision Revision) Condition { return Condition{Revisi
 // IsFill reports whether the condition is a result of NewFillCondition.
 func (c Condition) IsFill() bool { return len(c.Key) == 0 && !c.Prefix && c.Revision != 0 }
 
+// NewNoDeletionCondition returns the condition that no commit without such a condition has deleted the
+// object after the entry at index, which must not be zero. It also notices the deletion of an absent
+// object, and may fail for that of another one. Only a re-created or recovered partition can evaluate it.
+func NewNoDeletionCondition(objectID []byte, index uint64) Condition {
+	return Condition{Key: objectID, Prefix: true, Revision: NewRevision(index, 0)}
+}
+
+// IsNoDeletion reports whether the condition is a result of NewNoDeletionCondition.
+func (c Condition) IsNoDeletion() bool {
+	return len(c.Key) == ObjectIDBytes && c.Prefix && c.Revision != 0
+}
+
+func (f *Fill) encodeFlags() (flags byte) {
+	if f.IsActive {
+		flags |= fillActiveFlag
+	}
+	if f.IsRecovering {
+		flags |= fillRecoveringFlag
+	}
+	if f.AreReplicasAbandoned {
+		flags |= fillAbandonedFlag
+	}
+	return flags
+}
+
 // Append encodes the fill. The encoding is part of the disk formats.
 func (f *Fill) Append(buffer []byte) []byte {
-	buffer = wire.AppendUvarint(wire.AppendString(wire.AppendBool(buffer, f.IsActive), f.BackupID), f.Revision)
+	buffer = wire.AppendUvarint(wire.AppendString(append(buffer, f.encodeFlags()), f.BackupID), f.Revision)
 	buffer = wire.AppendBytes(wire.AppendBool(buffer, f.HasLeftovers), f.Report)
 	buffer = wire.AppendUvarint(wire.AppendUvarint(buffer, f.StartRevision), f.EndRevision)
 	buffer = wire.AppendUvarint(buffer, uint64(len(f.Done)))
@@ -94,8 +145,10 @@ func (f *Fill) Append(buffer []byte) []byte {
 // DecodeFill decodes the output of Fill.Append, without aliasing the input.
 func DecodeFill(decoder *wire.Decoder) Fill {
 	const rangeBytes = 2 * len(wire.StorageID{})
+	flags := decoder.Byte()
 	fill := Fill{
-		IsActive: decoder.Bool(), BackupID: decoder.Text(), Revision: decoder.Uvarint(),
+		IsActive: flags&fillActiveFlag != 0, IsRecovering: flags&fillRecoveringFlag != 0, AreReplicasAbandoned: flags&fillAbandonedFlag != 0,
+		BackupID: decoder.Text(), Revision: decoder.Uvarint(),
 		HasLeftovers: decoder.Bool(), Report: bytes.Clone(decoder.Bytes()),
 		StartRevision: decoder.Uvarint(), EndRevision: decoder.Uvarint(),
 	}

@@ -5,7 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
+	"maps"
 	"slices"
 	"sync"
 
@@ -19,11 +19,16 @@ import (
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
-const maxConcurrentObjectCount = 32
+const (
+	maxConcurrentObjectCount = 32
+	// maxAttemptCount bounds the commits for one object that concurrent requests of its user make fail.
+	maxAttemptCount = 200
+)
 
 // The reasons for which an object of a returned replica is not copied.
 var (
 	errIdentical  = errors.New("the partition has the same object")
+	errRecovered  = errors.New("an interrupted attempt has recovered the object")
 	errChanged    = errors.New("the object has been written or deleted since")
 	errUnordered  = errors.New("it is unknown which copy of the object is the newer")
 	errUnreadable = errors.New("a record or chunk of the object is lost or unavailable")
@@ -47,32 +52,31 @@ type Merge struct {
 	Users   wire.Range
 	Target  export.Target
 	Storage *storageclient.Client
+	// Sources are those of the partition's storageapi.Fill. InexactRanges covers the users
+	// of whom a damaged or partial backup may have lacked a change that precedes its source.
+	Sources       []storageapi.FillSource
+	InexactRanges []wire.Range
+	// StartIndex, unless zero, is the partition's applied index before the first attempt at the merge.
+	StartIndex uint64
+	// IsDryRun counts without writing.
+	IsDryRun bool
 
-	sources []storageapi.FillSource
 	mutex   sync.Mutex
 	summary Summary
 }
 
 // Run merges the items of the replica. It is safe to run again.
 func (m *Merge) Run(ctx context.Context, items export.Source) (Summary, error) {
-	fill, err := m.Target.GetFill(ctx)
-	if err == nil && fill.IsActive {
-		err = fmt.Errorf("the restore of the partition is unfinished: %w", wire.ErrConflict)
-	}
-	if err != nil {
-		return Summary{}, err
-	}
-	m.sources = fill.Sources
 	merges, ctx := errgroup.WithContext(ctx)
 	merges.SetLimit(maxConcurrentObjectCount)
 	var object []*export.Item
 	startMerge := func() {
 		if complete := object; len(complete) > 0 {
-			merges.Go(func() error { return m.mergeItems(ctx, complete) })
+			merges.Go(func() error { return m.countOutcome(m.mergeItems(ctx, complete)) })
 		}
 		object = nil
 	}
-	err = export.VisitItems(items, func(item *export.Item) error {
+	err := export.VisitItems(items, func(item *export.Item) error {
 		if len(object) > 0 && (item.User != object[0].User || !bytes.Equal(getObjectID(item), getObjectID(object[0]))) {
 			startMerge()
 		}
@@ -93,51 +97,77 @@ func getObjectID(item *export.Item) []byte {
 	return item.Record.Key[:min(len(item.Record.Key), storageapi.ObjectIDBytes)]
 }
 
-// mergeItems merges a config, or the records and deletions of one object.
-func (m *Merge) mergeItems(ctx context.Context, items []*export.Item) (err error) {
-	index := slices.IndexFunc(m.sources, func(source storageapi.FillSource) bool { return source.Range.Contains(items[0].User) })
-	isOrdered := index >= 0 && m.sources[index].Position.Incarnation <= m.Replica.IncarnationOrder
-	isNewer := func(item *export.Item) bool {
-		source := m.sources[index].Position
-		return source.Incarnation < m.Replica.IncarnationOrder || storageapi.GetEntryIndex(item.Record.Revision) > source.Index
+// mergeItems merges a config, a retained record, or the records and deletions of one object.
+func (m *Merge) mergeItems(ctx context.Context, items []*export.Item) error {
+	user := items[0].User
+	index := slices.IndexFunc(m.Sources, func(source storageapi.FillSource) bool { return source.Range.Contains(user) })
+	if index < 0 || m.Sources[index].Position.Incarnation > m.Replica.IncarnationOrder {
+		return m.mergeOrRetain(ctx, items, false)
 	}
+	source := m.Sources[index].Position
+	isNewer := func(item *export.Item) bool { return storageapi.GetEntryIndex(item.Record.Revision) > source.Index }
 	switch {
-	case isOrdered && !slices.ContainsFunc(items, isNewer):
-		err = m.mergeOmittedObject(ctx, items, m.sources[index].Position)
-	case items[0].Kind == export.KindConfig:
-		err = m.mergeConfig(ctx, items[0], isOrdered)
+	case source.Incarnation < m.Replica.IncarnationOrder || slices.ContainsFunc(items, isNewer):
+		return m.mergeOrRetain(ctx, items, true)
+	case slices.ContainsFunc(m.InexactRanges, func(users wire.Range) bool { return users.Contains(user) }):
+		// A replica whose log ends before source can lack a change that the backup reflects.
+		return m.mergeOrRetain(ctx, items, m.Replica.LastIndex >= source.Index)
 	default:
-		err = m.mergeObject(ctx, items, isOrdered)
+		return errIdentical
 	}
-	return m.countOutcome(err)
 }
 
-// mergeOmittedObject merges an object whose last change precedes source, because a partial or
-// damaged backup can lack it. It returns errIdentical if the replica has no change to repeat.
-func (m *Merge) mergeOmittedObject(ctx context.Context, items []*export.Item, source storageapi.PartitionPosition) error {
-	isLiveRecord := func(item *export.Item) bool {
-		return item.Kind == export.KindRecord && !item.Record.Deleted && !item.IsDamaged
+// mergeOrRetain stores the records of an object that was changed later as retained records,
+// because that change would have retained them if the user is held.
+func (m *Merge) mergeOrRetain(ctx context.Context, items []*export.Item, isOrdered bool) error {
+	outcome := m.mergeWithRetries(ctx, items, isOrdered)
+	if !errors.Is(outcome, errChanged) || items[0].Kind != export.KindRecord || !m.Target.IsHeld(items[0].User) {
+		return outcome
 	}
-	// A replica whose log ends before source can lack a deletion that the backup reflects.
-	if m.Replica.LastIndex < source.Index || !slices.ContainsFunc(items, isLiveRecord) {
-		return errIdentical
+	current, err := m.readObject(ctx, items[0])
+	if err != nil {
+		return err
 	}
-	err := m.mergeObject(ctx, items, true)
-	if errors.Is(err, errChanged) || errors.Is(err, errUnordered) {
-		return errIdentical
+	for _, item := range items {
+		if item.Record.Deleted || item.Record.Expiry.HasNoValue || containsRecord(current, &item.Record) {
+			continue
+		}
+		retained := *item
+		retained.Kind, retained.Record.Key = export.KindRetained, m.Target.GetRetainedKey(&item.Record)
+		if err := m.mergeWithRetries(ctx, []*export.Item{&retained}, true); err == nil || errors.Is(err, errRecovered) {
+			outcome = nil
+		} else if !errors.Is(err, errIdentical) {
+			return err
+		}
 	}
-	return err
+	return outcome
+}
+
+// mergeWithRetries compares again after a failed condition, whose cause may be a new expiry
+// time or the deletion of another object.
+func (m *Merge) mergeWithRetries(ctx context.Context, items []*export.Item, isOrdered bool) (err error) {
+	first := items[0]
+	for range maxAttemptCount {
+		if first.Kind == export.KindConfig {
+			err = m.mergeConfig(ctx, first, isOrdered)
+		} else {
+			err = m.mergeObject(ctx, items, isOrdered)
+		}
+		if _, isConfigChanged := errors.AsType[*storageapi.ConfigChangedError](err); !isConfigChanged && !errors.Is(err, storageapi.ErrConditionFailed) {
+			return err
+		}
+	}
+	return errUnordered
 }
 
 func (m *Merge) countOutcome(err error) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	_, isConfigChanged := errors.AsType[*storageapi.ConfigChangedError](err)
 	switch {
-	case err == nil:
+	case err == nil, errors.Is(err, errRecovered):
 		m.summary.RecoveredObjects++
 	case errors.Is(err, errIdentical), errors.Is(err, wire.ErrErased):
-	case errors.Is(err, errChanged), errors.Is(err, storageapi.ErrConditionFailed), isConfigChanged:
+	case errors.Is(err, errChanged):
 		m.summary.ChangedObjects++
 	case errors.Is(err, errUnordered):
 		m.summary.UnorderedObjects++
@@ -147,6 +177,24 @@ func (m *Merge) countOutcome(err error) error {
 		return err
 	}
 	return nil
+}
+
+// classifyIdentical returns errRecovered if the object of item, whose records are current, has
+// become identical after StartIndex, and otherwise errIdentical.
+func (m *Merge) classifyIdentical(item *export.Item, current map[string]storageapi.Record) error {
+	if m.StartIndex == 0 {
+		return errIdentical
+	}
+	var isRecovered bool
+	if item.Kind == export.KindRetained {
+		isRecovered = storageapi.GetEntryIndex(current[string(item.Record.Key)].Revision) > m.StartIndex
+	} else {
+		isRecovered, _ = m.Target.IsChangedSince(item.User, getObjectID(item), m.StartIndex) // An error affects only the count.
+	}
+	if isRecovered {
+		return errRecovered
+	}
+	return errIdentical
 }
 
 // checkUnchanged fails unless the object of item is as the partition's incarnation first had it.
@@ -174,9 +222,9 @@ func (m *Merge) mergeConfig(ctx context.Context, item *export.Item, isOrdered bo
 		return err
 	}
 	if bytes.Equal(current.Value, item.Record.Value) {
-		return errIdentical
+		return m.classifyIdentical(item, nil)
 	}
-	if err := m.checkUnchanged(item, isOrdered); err != nil {
+	if err := m.checkUnchanged(item, isOrdered); err != nil || m.IsDryRun {
 		return err
 	}
 	return m.commit(ctx, &storageapi.Commit{User: item.User, ConfigRevision: current.Revision, NewConfig: item.Record.Value})
@@ -188,12 +236,14 @@ func (m *Merge) mergeObject(ctx context.Context, items []*export.Item, isOrdered
 	if err != nil {
 		return err
 	}
-	commit, reusable := planCommit(items, current)
-	if len(commit.Mutations) == 0 {
-		return errIdentical
-	}
-	// A retained record replaces nothing.
-	if first.Kind != export.KindRetained {
+	commit, reusable := planCommit(items, maps.Clone(current))
+	isRetained := first.Kind == export.KindRetained
+	switch {
+	case len(commit.Mutations) == 0:
+		return m.classifyIdentical(first, current)
+	case isRetained && !m.Target.IsHeld(first.User):
+		return errIdentical // The partition would delete the record again.
+	case !isRetained: // A retained record replaces nothing.
 		if err := m.checkUnchanged(first, isOrdered); err != nil {
 			return err
 		}
@@ -201,7 +251,7 @@ func (m *Merge) mergeObject(ctx context.Context, items []*export.Item, isOrdered
 	if slices.ContainsFunc(items, func(item *export.Item) bool { return item.IsDamaged }) {
 		return errUnreadable
 	}
-	if _, err := commit.Validate(); err != nil {
+	if _, err := commit.Validate(); err != nil || m.IsDryRun {
 		return err
 	}
 	defer func() {
@@ -211,6 +261,13 @@ func (m *Merge) mergeObject(ctx context.Context, items []*export.Item, isOrdered
 	}()
 	if err := m.adoptBlobs(ctx, commit, reusable); err != nil {
 		return err
+	}
+	if !isRetained {
+		// The check covers the deletions up to the index, and the condition the later ones.
+		commit.Conditions = append(commit.Conditions, storageapi.NewNoDeletionCondition(getObjectID(first), m.Target.GetAppliedIndex()))
+		if err := m.checkUnchanged(first, isOrdered); err != nil {
+			return err
+		}
 	}
 	return m.commit(ctx, commit)
 }
@@ -234,6 +291,11 @@ func (m *Merge) readObject(ctx context.Context, item *export.Item) (map[string]s
 	}
 }
 
+func containsRecord(records map[string]storageapi.Record, record *storageapi.Record) bool {
+	existing, exists := records[string(record.Key)]
+	return exists && bytes.Equal(existing.Meta, record.Meta) && bytes.Equal(existing.Value, record.Value)
+}
+
 // planCommit returns the commit that turns current, which it consumes, into items, and the blobs
 // of the records that this replaces. Every change of an object's versions writes one of
 // its records or the one at its ID, so the conditions notice it.
@@ -249,11 +311,11 @@ func planCommit(items []*export.Item, current map[string]storageapi.Record) (*st
 		if record.Deleted {
 			continue
 		}
-		if existing, exists := current[string(record.Key)]; exists && bytes.Equal(existing.Meta, record.Meta) && bytes.Equal(existing.Value, record.Value) {
+		if containsRecord(current, record) {
 			delete(current, string(record.Key))
 			continue
 		}
-		put := storageapi.Mutation{Key: storageapi.GetOriginalKey(record.Key), Meta: record.Meta, Value: record.Value, Blobs: record.Blobs, Expiry: record.Expiry}
+		put := storageapi.Mutation{Key: storageapi.GetOriginalKey(record.Key), Meta: record.Meta, Value: record.Value, Blobs: slices.Clone(record.Blobs), Expiry: record.Expiry}
 		if item.Kind == export.KindRetained {
 			put.Operation = storageapi.OperationPutRetained
 		}

@@ -108,9 +108,7 @@ func (s *State) Apply(logIndex uint64, command *Command) error {
 	}
 	for _, report := range command.Memberships {
 		if s.isGroupStateUseful(report) {
-			s.updatePartition(report.Partition, func(partition *Partition) {
-				partition.Incarnation, partition.IsFilling = report.Group.IncarnationOrder, report.Group.IsFilling
-			})
+			s.updatePartition(report.Partition, func(partition *Partition) { partition.SetGroupState(report.Group) })
 		}
 		if s.isMembershipUseful(report) {
 			s.learnDescriptor(report.Partition, report.Descriptor)

@@ -59,7 +59,7 @@ func (p *Partition) create(move Move, incarnation, logIndex uint64) {
 	if incarnation != 0 {
 		assignment.Incarnation, assignment.Version = incarnation, p.findUnusedVersion()
 		assignment.IsFilling = assignment.GetIncarnationOrder() != 0
-		assignment.IsRestoring = !assignment.IsFilling
+		assignment.IsRestoring, assignment.HasMissingReplicas = !assignment.IsFilling, assignment.IsFilling
 	}
 	for _, node := range move.Nodes {
 		assignment.Target = append(assignment.Target, wire.NewReplicaID(node, assignment.Version))

@@ -31,6 +31,7 @@ func (s *State) recoverPartitions(recovery *Recovery) error {
 			return fmt.Errorf("partition %d changed while its recovery was planned; try again: %w", survivor.Partition, wire.ErrConflict)
 		}
 	}
+	hasGroupState := placement.GetIncarnationOrder(recovery.Incarnation) != 0
 	for _, survivor := range recovery.Survivors {
 		s.updatePartition(survivor.Partition, func(p *Partition) {
 			version := p.findUnusedVersion()
@@ -42,7 +43,7 @@ func (s *State) recoverPartitions(recovery *Recovery) error {
 			*p = Partition{Voters: voters, CreatedIndex: s.logIndex, Assignment: placement.Assignment{
 				Partition: p.Partition, Descriptor: p.getNextDescriptor(), Incarnation: recovery.Incarnation, Version: version,
 				Target: voters, Outgoing: others, PreferredLeader: survivor.Node, IsChanging: true, IsRestoring: true, RecoveredReplica: voters[0],
-				IsFilling: p.IsFilling, HasReturnedReplicas: p.HasReturnedReplicas,
+				IsFilling: p.IsFilling, HasReturnedReplicas: p.HasReturnedReplicas, IsRecovering: hasGroupState, HasMissingReplicas: hasGroupState,
 			}}
 		})
 	}
@@ -52,7 +53,7 @@ func (s *State) recoverPartitions(recovery *Recovery) error {
 func (s *State) finishRecoveries(recovered map[wire.PartitionID]wire.ReplicaID) {
 	for id, replica := range recovered {
 		if s.GetPartition(id).RecoveredReplica == replica {
-			s.updatePartition(id, func(next *Partition) { next.RecoveredReplica, next.IsRestoring = 0, false })
+			s.updatePartition(id, func(next *Partition) { next.RecoveredReplica, next.IsRestoring, next.IsRecovering = 0, false, false })
 		}
 	}
 }

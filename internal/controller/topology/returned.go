@@ -28,6 +28,11 @@ func (r *Records) CountReturnedReplicas() (count int) {
 	return count
 }
 
+// ListWithMissingReplicas returns the partitions that keep the chunks of replicas that may still return.
+func (r *Records) ListWithMissingReplicas() []*Partition {
+	return slices.DeleteFunc(slices.Clone(r.Partitions), func(partition *Partition) bool { return !partition.HasMissingReplicas })
+}
+
 func (s *State) recordReturned(report *ReturnedReport) {
 	if node, exists := s.Nodes[report.Node]; exists && !node.IsRemoved {
 		node.Returned = report.Replicas

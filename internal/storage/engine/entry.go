@@ -29,7 +29,7 @@ const (
 	KindRetained
 	// KindUpload is an Upload.
 	KindUpload
-	// KindHold is a Hold under the empty key, and the entry at firstWriteKey.
+	// KindHold is a Hold under the empty key, and the entries at firstWriteKey and newLastDeletionKey.
 	KindHold
 )
 

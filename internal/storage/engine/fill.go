@@ -12,6 +12,29 @@ import (
 // during a fill. The entry's Inline is the ID of the backup that the user came from.
 var firstWriteKey = []byte{'w'}
 
+// newLastDeletionKey returns the key of the entry of KindHold whose revision is that of a user's last deletion
+// of a key with the same first four bits as recordKey. Tombstones cannot serve for that, because each replica
+// purges its own. With a single entry, a user who keeps deleting would fail every condition on it.
+func newLastDeletionKey(recordKey []byte) []byte { return []byte{'d', recordKey[0] >> 4} }
+
+// RecordDeletion notes that the commit at revision deletes key, which must not be empty.
+func (t Transaction) RecordDeletion(user wire.StorageID, key []byte, revision uint64) {
+	t.PutEntry(KindHold, user, newLastDeletionKey(key), &Entry{Revision: revision, Inline: []byte{0}})
+}
+
+// MayHaveDeletedAfter is true if RecordDeletion was called for key in an entry after index.
+func (t Transaction) MayHaveDeletedAfter(user wire.StorageID, key []byte, index uint64) (bool, error) {
+	entry, err := t.GetEntry(KindHold, user, newLastDeletionKey(key))
+	return storageapi.GetEntryIndex(entry.Revision) > index, err
+}
+
+// GetUser returns the state of user.
+func (p *Partition) GetUser(user wire.StorageID) UserState {
+	p.mutex.RLock()
+	defer p.mutex.RUnlock()
+	return p.users[user]
+}
+
 // GetFill returns State.Fill.
 func (p *Partition) GetFill() storageapi.Fill {
 	p.mutex.RLock()
@@ -23,7 +46,11 @@ func (p *Partition) GetFill() storageapi.Fill {
 func (p *Partition) GetGroupState() placement.GroupState {
 	p.mutex.RLock()
 	defer p.mutex.RUnlock()
-	return placement.GroupState{IncarnationOrder: p.state.Incarnation, IsFilling: p.state.Fill.IsActive}
+	incarnation, fill := p.state.Incarnation, &p.state.Fill
+	return placement.GroupState{
+		IncarnationOrder: incarnation, IsFilling: fill.IsActive, IsRecovering: fill.IsRecovering,
+		HasMissingReplicas: incarnation != 0 && !fill.AreReplicasAbandoned,
+	}
 }
 
 // RequestedUsers receives the users that were refused with storageapi.ErrAwaitingRestore.
@@ -99,7 +126,7 @@ func (s *State) beginIncarnation(incarnation, index uint64) {
 		revision := storageapi.NewRevision(index, 0)
 		s.Fill = storageapi.Fill{Sources: []storageapi.FillSource{source}, StartRevision: revision, EndRevision: revision}
 	}
-	s.Incarnation = incarnation
+	s.Incarnation, s.Fill.IsRecovering, s.Fill.AreReplicasAbandoned = incarnation, true, false
 }
 
 // GetFilledIndex returns an index at which user had exactly the contents of State.Fill.

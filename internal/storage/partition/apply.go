@@ -104,6 +104,8 @@ func (a *applier) applyCommand(command *storageapi.Command, revision uint64) (st
 		return a.applyUserCommit(command, user.GetRevision(), revision)
 	case storageapi.CommandBeginFill, storageapi.CommandResetUser, storageapi.CommandMarkFilled, storageapi.CommandFinishFill:
 		return a.applyFillCommand(command, revision)
+	case storageapi.CommandFinishRecovery, storageapi.CommandAbandonReplicas:
+		return a.liftGuard(command), nil
 	case storageapi.CommandFence:
 		if !user.IsFenced() {
 			a.transaction.Fence(command.User, revision)

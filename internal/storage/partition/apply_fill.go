@@ -38,10 +38,41 @@ func (a *applier) applyUserCommit(command *storageapi.Command, configRevision, r
 		return storageapi.StatusConfigChanged, nil
 	}
 	status, err := a.applyCommit(command, revision)
-	if err == nil && status == storageapi.StatusOK && !isFill && a.transaction.GetState().Fill.IsActive && changesContents(command) {
+	state := a.transaction.GetState()
+	if err != nil || status != storageapi.StatusOK || isFill || state.Incarnation == 0 {
+		return status, err
+	}
+	a.recordDeletions(command, revision)
+	if state.Fill.IsActive && changesContents(command) {
 		err = a.transaction.RecordWrite(command.User, revision)
 	}
 	return status, err
+}
+
+// recordDeletions keeps what storageapi.NewNoDeletionCondition tests.
+func (a *applier) recordDeletions(command *storageapi.Command, revision uint64) {
+	if slices.ContainsFunc(command.Conditions, storageapi.Condition.IsNoDeletion) {
+		return
+	}
+	for index := range command.Mutations {
+		mutation := &command.Mutations[index]
+		isDeletion := mutation.Operation == storageapi.OperationDelete || mutation.Operation == storageapi.OperationDeletePrefix
+		if isDeletion && len(mutation.Key) > 0 {
+			a.transaction.RecordDeletion(command.User, mutation.Key, revision)
+		}
+	}
+}
+
+func (a *applier) liftGuard(command *storageapi.Command) storageapi.Status {
+	switch state := a.transaction.GetState(); {
+	case state.Incarnation == 0 || command.Argument != state.Incarnation:
+		return storageapi.StatusConditionFailed
+	case command.Kind == storageapi.CommandFinishRecovery:
+		state.Fill.IsRecovering = false
+	default:
+		state.Fill.AreReplicasAbandoned = true
+	}
+	return storageapi.StatusOK
 }
 
 // changesContents is false for the commits of background work, such as a new expiry time.
@@ -59,7 +90,8 @@ func (a *applier) applyFillCommand(command *storageapi.Command, revision uint64)
 		return storageapi.StatusConditionFailed, nil
 	case command.Kind == storageapi.CommandBeginFill:
 		if fill.BackupID != change.BackupID {
-			*fill = storageapi.Fill{IsActive: true, BackupID: change.BackupID, Revision: revision, HasLeftovers: fill.BackupID != ""}
+			fill.HasLeftovers = fill.BackupID != ""
+			fill.BackupID, fill.Revision, fill.Done, fill.Report = change.BackupID, revision, nil, nil
 		}
 		fill.Sources = change.Sources
 	case change.Revision != fill.Revision:
@@ -71,7 +103,7 @@ func (a *applier) applyFillCommand(command *storageapi.Command, revision uint64)
 	case len(state.Range.ListGaps(fill.Done)) > 0:
 		return storageapi.StatusConditionFailed, nil
 	default:
-		fill.IsActive, fill.Done, fill.Report, fill.EndRevision = false, nil, nil, revision
+		fill.IsActive, fill.Done, fill.Report, fill.EndRevision = false, nil, change.Report, revision
 	}
 	return storageapi.StatusOK, nil
 }

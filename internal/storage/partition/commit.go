@@ -45,6 +45,10 @@ func (a *applier) applyCommit(command *storageapi.Command, revision uint64) (sto
 }
 
 func (a *applier) checkCondition(user wire.StorageID, condition storageapi.Condition) (bool, error) {
+	if condition.IsNoDeletion() {
+		hasDeleted, err := a.transaction.MayHaveDeletedAfter(user, condition.Key, storageapi.GetEntryIndex(condition.Revision))
+		return !hasDeleted, err
+	}
 	if condition.Prefix {
 		isEmpty := true
 		err := a.transaction.VisitPrefix(user, condition.Key, func(*engine.Item) bool {

@@ -21,8 +21,10 @@ func (r *replica) getIncarnationOrder() uint64 { return r.partition.GetGroupStat
 
 // isIncomplete reports whether the replica may still lack records, fences or holds.
 func (r *replica) isIncomplete() bool {
-	return r.isRestoring.Load() || r.partition.GetGroupState().IsFilling
+	return r.isRestoring.Load() || r.isRecovering.Load() || r.partition.GetGroupState().IsFilling
 }
+
+func (r *replica) refreshRecovering() { r.isRecovering.Store(r.partition.GetGroupState().IsRecovering) }
 
 // GetGroupState returns the state of a running replica.
 func (s *Server) GetGroupState(partition wire.PartitionID) (state placement.GroupState) {
@@ -50,6 +52,14 @@ func (s *Server) UseRestoreTarget(ctx context.Context, partition wire.PartitionI
 type restoreTarget struct{ *replica }
 
 func (t restoreTarget) RequestedUsers() <-chan wire.StorageID { return t.partition.RequestedUsers() }
+
+func (t restoreTarget) GetAppliedIndex() uint64 { return t.partition.GetAppliedIndex() }
+
+func (t restoreTarget) IsHeld(user wire.StorageID) bool { return t.partition.GetUser(user).IsHeld() }
+
+func (t restoreTarget) GetRetainedKey(record *storageapi.Record) []byte {
+	return newRetainedKey(record.Key, &engine.Entry{Pointer: engine.NewPointer(0, record.Meta, record.Value)})
+}
 
 func (t restoreTarget) GetFill(ctx context.Context) (storageapi.Fill, error) {
 	_, err := t.group.ReadIndexAndWait(ctx)
@@ -107,15 +117,19 @@ func (t restoreTarget) IsChangedSinceFill(user wire.StorageID, objectID []byte) 
 	if err != nil {
 		return false, err
 	}
+	return t.IsChangedSince(user, objectID, filledIndex)
+}
+
+func (t restoreTarget) IsChangedSince(user wire.StorageID, objectID []byte, index uint64) (bool, error) {
 	if len(objectID) == 0 {
 		revision, err := t.partition.GetConfigRevision(user)
-		return storageapi.GetEntryIndex(revision) > filledIndex, err
+		return storageapi.GetEntryIndex(revision) > index, err
 	}
-	scan := storageapi.Scan{User: user, Prefix: objectID, Since: storageapi.PartitionPosition{Index: filledIndex}, Limit: storageapi.MaxScanRecords}
+	scan := storageapi.Scan{User: user, Prefix: objectID, Since: storageapi.PartitionPosition{Index: index}, Limit: storageapi.MaxScanRecords}
 	for {
 		page, err := t.partition.Scan(&scan, maxReplyBytes)
 		for _, item := range page.Items {
-			if storageapi.GetEntryIndex(cmp.Or(uint64(item.Expiry.PayloadRevision), item.Revision)) > filledIndex {
+			if storageapi.GetEntryIndex(cmp.Or(uint64(item.Expiry.PayloadRevision), item.Revision)) > index {
 				return true, nil
 			}
 			scan.After = item.Key

@@ -205,7 +205,7 @@ func (s *Server) beginCall(partition wire.PartitionID, caller wire.Role) (*repli
 	if r == nil {
 		return nil, fmt.Errorf("node %s runs no replica of partition %d: %w", s.config.Endpoint.ID(), partition, wire.ErrNotLeader)
 	}
-	if caller == wire.RoleGateway && r.isRestoring.Load() {
+	if caller == wire.RoleGateway && (r.isRestoring.Load() || r.isRecovering.Load()) {
 		return nil, fmt.Errorf("partition %d is being restored: %w", partition, wire.ErrNotLeader)
 	}
 	s.calls.Add(1)

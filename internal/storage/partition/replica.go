@@ -31,6 +31,8 @@ type replica struct {
 	isProposingSplit atomic.Bool
 	// isRestoring is the value of Server.SetRestoring.
 	isRestoring atomic.Bool
+	// isRecovering is a copy of storageapi.Fill.IsRecovering that calls read without the partition's lock.
+	isRecovering atomic.Bool
 	// hasReturnedReplicas is the value of Server.SetReturned.
 	hasReturnedReplicas atomic.Bool
 
@@ -49,6 +51,7 @@ func newReplica(server *Server, config ReplicaConfig) *replica {
 	r.applier.engine = server.engine
 	r.ctx, r.cancel = context.WithCancel(server.ctx)
 	r.isRestoring.Store(config.IsRestoring)
+	r.refreshRecovering()
 	r.fetcher.requestInventory()
 	return r
 }
@@ -80,6 +83,9 @@ func (r *replica) applyBatches(entries []multiraft.Entry) error {
 	})
 	if err != nil {
 		return fmt.Errorf("apply to partition %d up to index %d: %w", r.partition.ID(), last.Index, err)
+	}
+	if r.isRecovering.Load() {
+		r.refreshRecovering()
 	}
 	r.server.metrics.appliedCommands.Add(float64(r.applier.commandCount))
 	r.fetcher.expectBlobs(r.applier.committedBlobs)
@@ -124,6 +130,7 @@ func (r *replica) RestoreSnapshot(ctx context.Context, index uint64, input io.Re
 	if err := r.partition.Restore(ctx, reader); err != nil {
 		return err
 	}
+	r.refreshRecovering()
 	r.fetcher.requestInventory()
 	return nil
 }
