@@ -188,12 +188,11 @@ func TestSweepSparesTheChunksOfMissingReplicas(t *testing.T) {
 		t.Skip("the first sweep ends after more than two minutes; set SHREDSTORE_LONG_TESTS")
 	}
 	t.Parallel()
-	d := startReturningDataset(t, 4)
+	d := newDataset(t, startWithBlobDisks(t, ""), 4)
 	backup, nodes := d.createBackup(), d.ListNodes(wire.RoleStorage)
 	d.putPhotos(d.userIDs)
 	remount := d.unmountDataDirectories(nodes...)
 	d.restoreLostPartitions(backup)
-	d.recoverKeyService()
 	for deadline := time.Now().Add(5 * time.Minute); !d.hasLogMessage(wire.RoleKey, "swept the volumes"); time.Sleep(time.Second) {
 		if time.Now().After(deadline) {
 			t.Fatal("no sweep has ended")
