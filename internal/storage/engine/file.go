@@ -22,8 +22,8 @@ const (
 	writebackBytes = 512 << 10
 )
 
-// scheduledFile starts the writeback of a file as it grows. Each step waits for the previous
-// one, so its duration tells the scheduler how busy the device is.
+// scheduledFile writes a file back as it grows. Each step waits for the device, so its duration
+// tells the scheduler how busy the device is, and the pause that follows leaves the device to the log.
 type scheduledFile struct {
 	vfs.File
 	scheduler                  *iosched.Scheduler
@@ -44,7 +44,11 @@ func (f *scheduledFile) Write(data []byte) (int, error) {
 	// The last, partial block would be written twice.
 	end := f.writtenBytes &^ (directio.BlockBytes - 1)
 	err = f.scheduler.Run(context.Background(), f.class, int(end-f.startedBytes), func() error {
-		_, err := f.SyncTo(end)
+		// SyncTo waits only for the writeback that an earlier call has started.
+		isSynced, err := f.SyncTo(end)
+		if err == nil && !isSynced {
+			_, err = f.SyncTo(end)
+		}
 		return err
 	})
 	f.startedBytes = end

@@ -45,7 +45,7 @@ var policies = [classCount]struct {
 	// While there is foreground I/O, the class runs one operation at a time, and then pauses for
 	// pauseFactor times its duration. That duration is the scheduler's measure of the device's load.
 	pauseFactor int
-}{Foreground: {8, 0}, Repair: {4, 1}, Reclaim: {8, 1}, IndexCompaction: {8, 1}, Backup: {2, 1}, Scrub: {1, 9}}
+}{Foreground: {8, 0}, Repair: {4, 1}, Reclaim: {8, 1}, IndexCompaction: {8, 3}, Backup: {2, 1}, Scrub: {1, 9}}
 
 // Scheduler orders the I/O of one device. The zero value is ready for use.
 type Scheduler struct {
