@@ -16,6 +16,8 @@ const (
 	// failoverTimeout is longer than a failover, and maxStandingTime than the catch-up after it.
 	failoverTimeout = 2 * time.Second
 	maxStandingTime = 30 * time.Second
+	// burstAllowance is the excess of arrivals, in time at their usual rate, that bursts explain.
+	burstAllowance = 750 * time.Millisecond
 )
 
 // completions sums served requests. weightedLatency is the sum of cost times latency.
@@ -155,7 +157,8 @@ func (c *controller) detectOverload(minDelay, targetDelay time.Duration) bool {
 		return false
 	}
 	// After a failover, arrivals only catch up with usualCost. peakBacklogCost is a margin for its error.
-	hasDemandRisen := c.standing.excessCost > c.standing.peakBacklogCost
+	burstCost := c.usualCost * float64(burstAllowance) / float64(sampleInterval)
+	hasDemandRisen := c.standing.excessCost > max(c.standing.peakBacklogCost, burstCost)
 	hasCapacityFallen := c.window[0].delay >= failoverTimeout ||
 		c.standing.backlogCost >= c.usualCost*float64(failoverTimeout/sampleInterval)
 	return hasDemandRisen || hasCapacityFallen || c.standing.duration >= maxStandingTime

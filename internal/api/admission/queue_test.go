@@ -245,3 +245,22 @@ func TestFluctuatingQueueIsAnOverload(t *testing.T) {
 		t.Errorf("isOverloaded = false with %d requests in flight", model.queue.GetAdmittedCost())
 	}
 }
+
+// A delayed link lengthens the queue without lowering the capacity, so a burst is no sign of an overload.
+func TestBurstBehindADelayedLinkRefusesNothing(t *testing.T) {
+	const offeredRate, capacity = 50, 200
+	for _, latency := range []time.Duration{100 * time.Millisecond, 200 * time.Millisecond, 400 * time.Millisecond} {
+		model := loadModel{queue: NewQueue(Config{MinLimit: minLimit}), minLatency: 20 * time.Millisecond}
+		model.runLoad(10*time.Second, offeredRate, capacity)
+		model.minLatency = latency
+		var refusedCount int64
+		for range 2 {
+			_, inBurst := model.runLoad(500*time.Millisecond, offeredRate*3/2, capacity)
+			_, afterBurst := model.runLoad(9500*time.Millisecond, offeredRate, capacity)
+			refusedCount += inBurst + afterBurst
+		}
+		if refusedCount > 0 {
+			t.Errorf("latency %s: refused %d requests, expected none", latency, refusedCount)
+		}
+	}
+}
