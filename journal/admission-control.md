@@ -128,3 +128,10 @@ Half of the gateway's 1,024 requests still kept the CPU saturated, and what the 
 an eighth, and that surplus left out of the others' count, their p99 fell from 76 to 18 ms in the median second and none was refused. The two changes were measured together.
 
 At twice the CPU's peak neither design gives quick 503s: the old one served 90% of its peak and the new one 89%, and in both the excess timed out in the generator.
+
+### A delayed link was taken for an overload
+
+The first large run with these queues refused 55,006 requests while one record node's link was delayed by 100 ms. The build before them had refused none.
+A longer round trip makes a partition's queue stand, and any excess of arrivals then counted as risen demand, even the workload's half-second burst. The limit that followed
+was computed for the former latency. In the model, delays of 100 to 400 ms with such bursts refused 44 to 80% of the requests, and none once an excess of 0.75 s was allowed.
+That this was the cause in the large run is inferred, since the run was not repeated. A delay that lasts over 30 s still causes refusals until the base latency has adapted.

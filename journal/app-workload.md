@@ -102,3 +102,25 @@ The fix did not improve the write p99, and no ten-minute run has been made with 
 - Stalls of writes alone came in both builds, also before the first compaction. The disk is suspected, but its latency was not recorded.
 - On the busy host most stalls coincided with collections in gateways, of 60 to 220 ms.
 - On machine 3 one photo read of the kept build failed with `unexpected EOF`, and the longest took 10 s. It was not investigated.
+
+## Stalls of writes alone
+
+This time the disk's counters and the kernel stacks of one storage node were sampled 25 times a second, during 120 s at 80,000 requests/s. In most of the seconds with a write p99 above 100 ms,
+a disk write took 1 to 5 ms instead of 0.2, and the disk completed as few as 300 flushes instead of 2,200. The longest episodes were 20 s apart and were followed by deletions at Pebble's rate, which
+identifies them as compactions of the index. The disk's own speed varies too: the same compaction wrote 630 MB in one second without any effect, and saturated the disk at 430 MB/s earlier.
+
+The scheduler should have left the device idle half of the time. But a step of a background write returned as soon as its writeback had *started*, so the pause overlapped
+the write, and the measured duration was only what remained of it. A step now waits for its own writeback, and compactions of the index pause three times as long.
+
+| 80 s at 90,000 requests/s with 300,000 users, alternately | Write p99, ms | Read p99, ms | Time that the cores waited for the host, s |
+|---|---|---|---|
+| 0265b17 | 1,303; 729; 22 | 1,081; 381; 16 | 158; 312; 28 |
+| With both changes | 45; 38; 33 | 34; 30; 24 | 150; 159; 18 |
+
+This does not prove a gain: the ranges overlap, the old code was faster on a quiet host, and its bad runs also stalled reads, which points at the host. The changes were kept because
+the worst run improved and the pause now does what the scheduler documents. They were not timed apart.
+
+The guess that only 0.4.0 stalls was too strong. Straight after the sampled run, 0.3.0 had a write p99 of 137 ms on the same machine, mostly from an episode that also held reads,
+and with three seconds of 95 to 147 ms for writes alone. Other jobs shared the machine during both runs.
+
+The `unexpected EOF` above was probably a download that its user's erasure had ended, which the generator miscounted. Under a fast wave it reported ten of them, and none once corrected.

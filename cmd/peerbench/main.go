@@ -29,7 +29,7 @@ func runComparison() (err error) {
 	pflag.IntVar(&options.BasePort, "base-port", 19600, "first of 100 free loopback ports")
 	pflag.StringVar(&options.MinIOHost, "minio-host", "127.0.0.1", "`ADDRESS` of the loopback interface for MinIO")
 	pflag.DurationVar(&options.Duration, "duration", 15*time.Second, "length of each final measurement")
-	pflag.StringSliceVar(&options.Systems, "systems", nil, "subset of shredstore,etcd,minio,garage,seaweedfs")
+	pflag.StringSliceVar(&options.Systems, "systems", nil, "subset of shredstore,nats,etcd,minio,garage,seaweedfs")
 	pflag.StringSliceVar(&options.Workloads, "workloads", nil, "subset of small-writes,peak-writes,small-reads,large-writes,large-reads")
 	pflag.Parse()
 	if options.ShredstorePath, err = filepath.Abs(options.ShredstorePath); err != nil {
