@@ -18,6 +18,9 @@ const (
 	minReadBytes   = 4 << 10
 	idleProbeAfter = 5 * time.Second
 	idleProbeWait  = 200 * time.Microsecond
+	// A connection that was idle for maxIdleTime is not reused. The gateway closes it after
+	// 120 s, and a request that is sent while that close is in transit fails.
+	maxIdleTime = 90 * time.Second
 )
 
 // ErrDial means that no connection was established, so nothing was sent.
@@ -58,7 +61,7 @@ type Conn struct {
 // Exchange sends request and returns its response, which is valid until the next
 // call. An error closes the connection; only then may endpoint change.
 func (c *Conn) Exchange(endpoint *Endpoint, request []byte, deadline time.Time) (Response, error) {
-	if c.connection != nil && time.Since(c.lastUsed) > idleProbeAfter && !c.isOpen() {
+	if idleTime := time.Since(c.lastUsed); c.connection != nil && idleTime > idleProbeAfter && (idleTime > maxIdleTime || !c.isOpen()) {
 		c.Close()
 	}
 	if c.connection == nil {

@@ -51,6 +51,8 @@ func startEchoServer(t *testing.T) *Endpoint {
 		switch r.URL.Path {
 		case "/close":
 			w.Header().Set("Connection", "close")
+		case "/address":
+			body = []byte(r.RemoteAddr)
 		case "/abort":
 			panic(http.ErrAbortHandler)
 		}
@@ -90,6 +92,20 @@ func TestExchangesSurvivePartialWritesAndClosedConnections(t *testing.T) {
 			response, err := exchange(fmt.Appendf(nil, "PUT %s HTTP/1.1\r\nHost: test\r\nContent-Length: %d\r\n\r\n%s", step.path, len(body), body))
 			if (err != nil) != (step.path == "/abort") || err == nil && !bytes.Equal(response.Body, body) {
 				t.Errorf("%s, %+v: %d body bytes, error = %v", name, step, len(response.Body), err)
+			}
+		}
+		getAddressAfter := func(idleTime time.Duration) string {
+			conn.lastUsed, multiplexer.createdAt = conn.lastUsed.Add(-idleTime), multiplexer.createdAt.Add(-idleTime)
+			response, err := exchange([]byte("GET /address HTTP/1.1\r\nHost: test\r\n\r\n"))
+			if err != nil {
+				t.Fatalf("%s after %s: %v", name, idleTime, err)
+			}
+			return string(response.Body)
+		}
+		// The gateway's idle timeout is 120 s.
+		for idleTime, expectsReuse := range map[time.Duration]bool{time.Minute: true, 110 * time.Second: false} {
+			if before, after := getAddressAfter(0), getAddressAfter(idleTime); (before == after) != expectsReuse {
+				t.Errorf("%s: local address = %s, and %s after %s, expected reuse = %t", name, before, after, idleTime, expectsReuse)
 			}
 		}
 	}

@@ -36,6 +36,7 @@ type Multiplexer struct {
 	spareBuffers [][]byte
 	dialResults  chan dialResult
 	dialCount    int
+	createdAt    time.Time
 }
 
 type socket struct {
@@ -44,6 +45,8 @@ type socket struct {
 	// isAwaitingWrite is set while the descriptor is registered for EPOLLOUT.
 	isAwaitingWrite  bool
 	unsent, received []byte
+	// lastSentAt is the start of the last request, relative to the multiplexer's createdAt.
+	lastSentAt time.Duration
 }
 
 type dialResult struct {
@@ -68,6 +71,7 @@ func NewMultiplexer(connectionCount int, handler Handler) (*Multiplexer, error) 
 		events:        make([]unix.EpollEvent, maxEventsPerPoll),
 		receiveBuffer: make([]byte, receiveBufferBytes),
 		dialResults:   make(chan dialResult, connectionCount),
+		createdAt:     time.Now(),
 	}, nil
 }
 
@@ -75,8 +79,11 @@ func NewMultiplexer(connectionCount int, handler Handler) (*Multiplexer, error) 
 // The handler is called exactly once for it, possibly before Send returns. An
 // error closes the connection; only then may its endpoint change.
 func (m *Multiplexer) Send(index int, endpoint *Endpoint, request []byte) {
-	s := &m.sockets[index]
-	s.isBusy = true
+	s, now := &m.sockets[index], time.Since(m.createdAt)
+	if now-s.lastSentAt > maxIdleTime {
+		m.closeSocket(index)
+	}
+	s.isBusy, s.lastSentAt = true, now
 	if s.descriptor != noDescriptor {
 		m.sendAvailable(index, request)
 		return
