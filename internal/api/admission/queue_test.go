@@ -197,12 +197,14 @@ func TestRisingDemandIsAnOverload(t *testing.T) {
 func TestHighUnloadedLatencyIsNotAnOverload(t *testing.T) {
 	const maxRate = 50
 	for name, stepsPerIncrease := range map[string]int64{"gradual load": 500, "sudden load": 1} {
-		model := loadModel{queue: NewQueue(Config{MinLimit: minLimit})}
-		model.runLoad(10*time.Millisecond, 1, maxRate) // A few requests that need no backend.
-		model.minLatency = 200 * time.Millisecond
-		for step := range int64(60_000) {
-			if _, refused := model.runLoad(time.Millisecond, min(maxRate, step/stepsPerIncrease), maxRate); refused > 0 {
-				t.Fatalf("%s: refused a request after %d ms", name, step)
+		for _, warmupTime := range []time.Duration{0, 10 * time.Millisecond} {
+			model := loadModel{queue: NewQueue(Config{MinLimit: minLimit})}
+			model.runLoad(warmupTime, 1, maxRate) // A few requests that need no backend.
+			model.minLatency = 200 * time.Millisecond
+			for step := range int64(60_000) {
+				if _, refused := model.runLoad(time.Millisecond, min(maxRate, step/stepsPerIncrease), maxRate); refused > 0 {
+					t.Fatalf("%s, warmupTime %s: refused a request after %d ms", name, warmupTime, step)
+				}
 			}
 		}
 	}

@@ -65,6 +65,17 @@ func TestRefusalsDoNotStarveASaturatedGateway(t *testing.T) {
 	}
 }
 
+func TestAdaptiveLimitDoesNotStarveASaturatedGateway(t *testing.T) {
+	const warmupSteps, measuredSteps = 20_000, 10_000
+	gateway := newSaturatedGateway()
+	gateway.queue = NewQueue(Config{MinLimit: minLimit})
+	gateway.runSteps(warmupSteps, nil)
+	completionCount := gateway.runSteps(measuredSteps, nil)
+	if capacity := measuredSteps * eventsPerStep / eventsPerCompletion; completionCount < capacity*85/100 {
+		t.Errorf("completed %d requests, expected at least 85%% of %d", completionCount, capacity)
+	}
+}
+
 func TestGatewayWithSpareCPURefusesAtOnce(t *testing.T) {
 	var pacer RefusalPacer
 	for range 100 {
