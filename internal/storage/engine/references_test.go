@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/replication/wal"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
 
@@ -193,5 +194,67 @@ func TestReferencesStayInMemoryOnAFullDisk(t *testing.T) {
 	}
 	if writeCount.Load() <= 3 || len(f.log.segments) > 0 {
 		t.Errorf("%d segments remain after %d writes of references, expected none after a failed write", len(f.log.segments), writeCount.Load())
+	}
+}
+
+// unreliableLog fails to free a segment whenever injectError returns an error.
+type unreliableLog struct {
+	Log
+	injectError func() error
+}
+
+func (l unreliableLog) Free(id wal.SegmentID) error {
+	if err := l.injectError(); err != nil {
+		return err
+	}
+	return l.Log.Free(id)
+}
+
+// A failed pass can leave a pack that is not installed, or a replaced file beside its successor.
+func TestFailedPassesAndRestartsLoseNoPayload(t *testing.T) {
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprintf("seed %d", seed), func(t *testing.T) {
+			t.Parallel()
+			var operationsUntilFailure atomic.Int64
+			injectError := func() error {
+				if operationsUntilFailure.Add(-1) == 0 {
+					return errorfs.ErrInjected
+				}
+				return nil
+			}
+			f := openFixture(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				if strings.Contains(operation.Path, packDirectory) {
+					return injectError()
+				}
+				return nil
+			})), newMemoryLog())
+			random, failureCount := rand.New(rand.NewPCG(seed, 1)), 0
+			for step := range 2000 {
+				switch choice, index := random.IntN(400), f.partition.GetAppliedIndex(); {
+				case choice < 1:
+					testutil.RequireNoError(t, f.engine.RemovePartition(f.partition.id))
+					f.partition = f.engine.OpenPartition(f.partition.id)
+					testutil.RequireNoError(t, f.partition.Restore(t.Context(), newSnapshot(t, f.partition.id, 0, index+1, newPayload(step))))
+				case choice < 5:
+					testutil.RequireNoError(t, f.engine.Flush())
+					f.reopenEngine()
+				case choice < 12:
+					f.expectExactPass()
+				case choice < 35:
+					f.log.retireSegment()
+					f.engine.config.Log, f.engine.config.MemoryBytes = unreliableLog{f.log, injectError}, 1<<(14+2*seed)
+					operationsUntilFailure.Store(1 + random.Int64N(20))
+					if _, err := f.engine.Reclaim(t.Context(), time.Now(), math.MaxInt64); err != nil {
+						failureCount++
+					}
+					operationsUntilFailure.Store(0)
+				default:
+					f.changeRandomly(random, wire.StorageID{byte(random.IntN(20))}, step)
+				}
+			}
+			if f.expectExactPass(); failureCount == 0 {
+				t.Error("no pass failed")
+			}
+		})
 	}
 }
