@@ -58,22 +58,40 @@ func (c *skewedCluster) setClockOffset(offset time.Duration, nodes []*harness.No
 	}
 }
 
-// requireReadStatus signs with the gateway's time. A client's request gets as far if the
+// requireStatus signs with the gateway's time. A client's request gets as far if the
 // gateway's clock steps just after the signature check.
+func (c *skewedCluster) requireStatus(kind operation, userID, objectName string, expectedStatus int) {
+	c.t.Helper()
+	request, err := c.client.buildRequest(c.t.Context(), &exchange{Operation: kind, User: userID, Object: objectName}, nil)
+	harness.RequireNoError(c.t, err)
+	request.Header.Del("Authorization")
+	c.client.signRequestAt(request, nil, c.clocks[c.GetNode("gateway-1")].GetTime())
+	response, err := httpClient.Do(request)
+	harness.RequireNoError(c.t, err)
+	harness.RequireNoError(c.t, response.Body.Close())
+	if response.StatusCode != expectedStatus {
+		c.t.Errorf("%s of %s/%s: status = %d, expected %d", kind, userID, objectName, response.StatusCode, expectedStatus)
+	}
+}
+
 func (c *skewedCluster) requireReadStatus(userID string, expectedStatus int) {
 	c.t.Helper()
-	for _, kind := range []operation{operationGet, operationList} {
-		request, err := c.client.buildRequest(c.t.Context(), &exchange{Operation: kind, User: userID, Object: storedObjectName}, nil)
-		harness.RequireNoError(c.t, err)
-		request.Header.Del("Authorization")
-		c.client.signRequestAt(request, nil, c.clocks[c.GetNode("gateway-1")].GetTime())
-		response, err := httpClient.Do(request)
-		harness.RequireNoError(c.t, err)
-		harness.RequireNoError(c.t, response.Body.Close())
-		if response.StatusCode != expectedStatus {
-			c.t.Errorf("%s for %s: status = %d, expected %d", kind, userID, response.StatusCode, expectedStatus)
-		}
-	}
+	c.requireStatus(operationGet, userID, storedObjectName, expectedStatus)
+	c.requireStatus(operationList, userID, storedObjectName, expectedStatus)
+}
+
+func TestGatewayWithClockBehindRefusesWritesToBucketsWithRules(t *testing.T) {
+	t.Parallel()
+	const objectName = "new-note"
+	c := startSkewedCluster(t)
+	c.setClockOffset(-16*time.Minute, c.ListNodes(wire.RoleGateway))
+	c.requireStatus(operationPut, userWithRules, objectName, http.StatusServiceUnavailable)
+	c.requireStatus(operationGet, userWithRules, objectName, http.StatusNotFound)
+	c.requireReadStatus(userWithRules, http.StatusOK)
+	c.requireStatus(operationPut, userWithoutRules, objectName, http.StatusOK)
+	c.setClockOffset(-14*time.Minute, c.ListNodes(wire.RoleGateway))
+	c.requireStatus(operationPut, userWithRules, objectName, http.StatusOK)
+	c.requireStatus(operationGet, userWithRules, objectName, http.StatusOK)
 }
 
 func TestGatewayWithClockAheadHidesNoLiveObject(t *testing.T) {
