@@ -71,5 +71,5 @@ The last sweep ran 210 seeds while fixes were still landing, and 205 passed. See
 
 - A restore or backup can still report the lost blob of an expired version until storage frees it. The model accepts either exit status then.
 - `partition returned recover` runs only where the result does not depend on the timing of expiry. An object that expired in the restored partition counts as deleted, even if the returned replica has a newer version.
-- A volume without files takes chunks until the controller has sealed it and the nodes know that, about a heartbeat after the start.
+- A volume without files takes chunks until the controller has sealed it, which follows the first heartbeats after the start. A node fetches the map before the first chunk of a replica, so it learns of the seal at once.
 - No step overlaps another, fills a disk, or leaves a multipart upload open.

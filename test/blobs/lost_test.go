@@ -121,6 +121,8 @@ func TestOpenVolumeWithoutFilesTakesNoChunks(t *testing.T) {
 	f.restartAll(func() { putBack = hideVolumeFiles(t, f.Directories()) })
 	waitForVolumes("the volumes are sealed", func(record *volumes.Record) bool { return record.State == blobapi.VolumeSealed })
 	f.WaitUntilRepaired()
+	// The first client may still have the sealed volumes in its list of open ones.
+	chunks = append(chunks, f.writeChunks(20, testChunkBytes)...)
 	f.client = f.NewClient(f.network.AddEndpoint("later-client", wire.RoleStorage))
 	chunks = append(chunks, f.writeChunks(20, testChunkBytes)...)
 	f.restartAll(putBack)

@@ -83,6 +83,13 @@ func (w *Watcher) WaitForMap(ctx context.Context, timeout time.Duration, isAccep
 	return current.Map, nil
 }
 
+// RefreshMap waits at most timeout for a fetch that starts after the call.
+func (w *Watcher) RefreshMap(ctx context.Context, timeout time.Duration) error {
+	calledAt := time.Now()
+	_, err := w.WaitForMap(ctx, timeout, func(*blobapi.Map) bool { return w.current.Load().fetchedAt.After(calledAt) })
+	return err
+}
+
 // Run fetches changes until ctx ends. The cluster must be at wire.ClusterVersion2.
 func (w *Watcher) Run(ctx context.Context) {
 	for ctx.Err() == nil {

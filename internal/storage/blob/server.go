@@ -18,6 +18,8 @@ import (
 const (
 	// generationTimeout bounds the wait for a generation that the caller already knows.
 	generationTimeout = 2 * time.Second
+	// firstChunkTimeout bounds the wait for a current map before the first chunk of a replica.
+	firstChunkTimeout = 200 * time.Millisecond
 	// uploadListingDuration is the time after which a page of uploads ends.
 	uploadListingDuration = time.Second
 	// maxPageEntries lets one page hold the chunks of a full volume, so that they are copied in the order of its file.
@@ -92,11 +94,15 @@ func (s *Store) findReplica(ctx context.Context, target blobapi.Target) (*replic
 	return nil, fmt.Errorf("the disk of volume %s is not open on this node: %w", target.Volume, wire.ErrUnavailable)
 }
 
-func writeChunk(_ context.Context, r *replica, target blobapi.Target, body *wire.Decoder) ([]byte, error) {
+func writeChunk(ctx context.Context, r *replica, target blobapi.Target, body *wire.Decoder) ([]byte, error) {
 	header := blobapi.DecodeChunkHeader(body)
 	data := body.Next(body.Remaining())
 	if body.Err() != nil || len(data) > blobapi.MaxChunkBytes || header.Index > blobapi.MaxChunkIndex {
 		return nil, fmt.Errorf("chunk %d has %d bytes, expected a header and at most %d: %w", header.Index, len(data), blobapi.MaxChunkBytes, wire.ErrInvalid)
+	}
+	if r.state.FindNextUpload(blobapi.UploadID{}).State == blobapi.ChunkAbsent {
+		// The controller seals a volume whose files are missing, because their return would overwrite a new file.
+		_ = r.disk.store.config.Volumes.RefreshMap(ctx, firstChunkTimeout) // Writes continue without the controller.
 	}
 	return nil, r.state.Write(target, header.ChunkID, func() error { return r.storeChunk(header, data, iosched.Foreground) })
 }
