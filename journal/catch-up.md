@@ -1,7 +1,7 @@
 # Catching up under load
 
 A run with 600 storage nodes (36 with records), 40 million users and 200,000 writes/s showed that nodes hurt more when they returned than when they left.
-None of the changes below has been measured at that scale. The causes come from that run's logs, profiles and resource samples; the gains come from models and package tests.
+[Run 3](large-run-with-volumes.md#run-3) measured the changes below at that scale. The causes come from that run's logs, profiles and resource samples; the gains come from models and package tests.
 
 ## Partitions after a zone returns
 

@@ -40,3 +40,6 @@ Three key nodes with 3 million users ran on loopback on a busy machine. The buil
 | Excise, and export, transfer and import overlapping | 5.1; 4.4 | 816; 666 |
 
 The transfer still waits for a reply to each MiB. A window was not built, because it would compete with the purge for the leader's uplink.
+
+With 40 million users on separate machines, the snapshot took 87 s instead of 158, and the node was ready at once. Its files fell to 291 MiB within 3 s of its start, and stayed under 7 GiB.
+4 million users were created meanwhile, and the leader's log reached at least 641 MiB against 577 on the followers, so the extra retention was used.

@@ -1,7 +1,7 @@
 # The app workload on 600 storage nodes
 
-**Problem.** The [earlier large run](large-run.md) had only 1 KiB writes, and neither backups nor the key archive. [scale.md](../docs/scale.md) has the setup and the final figures
-of this one, which ran commit dea778b. No more than 500 machines were available in all, so 213 of the blob machines ran two nodes.
+**Problem.** The [earlier large run](large-run.md) had only 1 KiB writes, and neither backups nor the key archive. [scale.md](../docs/scale.md) has the setup and the figures
+of run 3. Runs 1 and 2 ran commit dea778b. No more than 500 machines were available in all, so 213 of the blob machines ran two nodes.
 
 ## Rehearsals on 55 machines
 
@@ -46,3 +46,25 @@ It differed only in the pacer, and kept 3,600 removals/s under the leader that h
 - **`partition recover` had not returned after 90 s,** when six partitions had no survivor. The restore that followed succeeded. It waits for two new replicas of each recovered partition and for all fences; which was slow is unknown.
 - **Unexplained:** two episodes of about 3 s with 503s and no injected fault, in each run. They fit a stalled connection between one gateway and one record node. The few closed connections fit the
   gateway's idle timeout, which was not confirmed either.
+
+## Run 3
+
+It ran commit dc11579 on a new cluster, without a rehearsal on separate machines. The limit of 500 machines still held. That build added [paced catch-up](catch-up.md), the
+[snapshot changes](key-snapshots.md), two peers for each record node, and new admission and reclamation, so no difference below belongs to one change alone.
+
+| Measure | Run 2 | Run 3 |
+|---|---|---|
+| Write p99; floor p99, ms | 110; 58 | 109; 51 |
+| A record node's cores with the tunnel | 2.7 | 2.3 |
+| Writes refused outside the slow link | 1,073 | 0 |
+| Write p99 while a zone is cut off; while it catches up, ms | 116; 451 | 186; 473 |
+| Write p99 with one link delayed by 100 ms | 101 ms | 1,286 ms, and 28,205 refused |
+| Restart of a key node | 27 to 48 s without appends (run 1) | Ready after 17 s |
+| Key node that missed the wave | Never ready | Ready after 87 s |
+| Key archive during bulk creation | A gap of minutes | At most 2.8 s behind, at 157,000 users/s |
+
+- **The slow link got worse.** The median refusal took 5 ms, less than the delayed link allows, so gateways refused. Their new admission is the suspect; that was not confirmed.
+- **Pacing did not lower the p99 after a zone's return,** against the model's prediction.
+- **Two peers for each node did not move the p99.** The 216 partitions stayed on 12 node triples. Losing a triple now loses 18 partitions and leaves none with a minority, so the slow `partition recover` of run 2 was not exercised.
+- **A million writes/s filled three record disks** to under 0.1 GiB in the last seconds of the second run. What those nodes did then was not examined.
+- I first read one generator's 20% of 503s in the closed loop as the cluster's. The total was 1.4%. Four generators, probably those with the most popular users, got nearly all.
