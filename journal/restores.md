@@ -40,7 +40,7 @@ A new expiry time raises a record's revision, which would have made every restor
 
 ## Returned replicas and recoveries
 
-Six faults remained after the first design. Each has a test in `test/backup/returned_guards_test.go`. All but that of the sweep, which runs only with `SHREDSTORE_LONG_TESTS`, were seen to fail on c778792.
+Six faults remained after the first design. Each has a test in `test/backup/returned_guards_test.go` that fails on c778792.
 
 | Fault | Options | Choice |
 |---|---|---|
