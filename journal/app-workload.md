@@ -58,7 +58,7 @@ they were meant to remove, but only while the data fits in memory.
 
 ## Stalls in 0.4.0
 
-[Three ten-minute runs](../docs/performance.md#the-app-workload) of bc2e529 missed 50 ms, at 80,000, 70,000 and 60,000 requests/s. Of their 600 seconds, 101, 72 and 47 had a write p99
+Three ten-minute runs of bc2e529 had a write p99 of 128, 120 and 62 ms, at 80,000, 70,000 and 60,000 requests/s. Of their 600 seconds, 101, 72 and 47 had a write p99
 above it. Some stalls hit only writes, as a slow disk would. About 20 in each run also held reads for over 100 ms, whatever the rate.
 
 The first suspect was the gateways' [larger heap](heap-headroom.md#a-headroom-of-8-gib), wrongly. Runs of 130 s at 80,000 requests/s, in turn on one machine:
@@ -124,3 +124,6 @@ The guess that only 0.4.0 stalls was too strong. Straight after the sampled run,
 and with three seconds of 95 to 147 ms for writes alone. Other jobs shared the machine during both runs.
 
 The `unexpected EOF` above was probably a download that its user's erasure had ended, which the generator miscounted. Under a fast wave it reported ten of them, and none once corrected.
+
+[Three ten-minute runs](../docs/performance.md#the-app-workload) with these changes met 50 ms. One run of the standard workload at 150,000 writes/s was overloaded, however.
+Other jobs shared its machine, and it was not repeated, so it is open whether the slower flushes and compactions caused that.
