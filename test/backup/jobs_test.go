@@ -4,19 +4,38 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"os"
-	"slices"
 	"strings"
 	"sync"
 	"testing"
 
 	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/backup/repository"
 	"github.com/harbornote/shredstore/test/harness"
 )
 
+// interruptibleDataset has its repository behind a proxy, which can prevent a job from finishing.
+type interruptibleDataset struct {
+	*dataset
+	proxy *s3Proxy
+	files repository.Repository
+}
+
+func startInterruptibleDataset(t *testing.T, userCount int) *interruptibleDataset {
+	proxy := startS3Proxy(t)
+	files, err := repository.Open(proxy.location)
+	harness.RequireNoError(t, err)
+	return &interruptibleDataset{dataset: startDataset(t, proxy.location, userCount), proxy: proxy, files: files}
+}
+
+func (d *interruptibleDataset) listRepositoryFiles(prefix string) []repository.File {
+	files, err := d.files.List(d.t.Context(), prefix)
+	harness.RequireNoError(d.t, err)
+	return files
+}
+
 // startSlowDataset returns a cluster whose jobs take several seconds.
-func startSlowDataset(t *testing.T) *dataset {
-	d := startDataset(t, "", 32)
+func startSlowDataset(t *testing.T) *interruptibleDataset {
+	d := startInterruptibleDataset(t, 32)
 	d.putPhotos(d.userIDs)
 	return d
 }
@@ -26,7 +45,7 @@ func (d *dataset) limitRate(bytesPerSecond int) {
 }
 
 // runAndInterrupt runs a job, and calls interrupt once when the phase is partly done.
-func (d *dataset) runAndInterrupt(request client.BackupRequest, phase string, interrupt func(client.BackupJob)) (client.BackupJob, error) {
+func (d *interruptibleDataset) runAndInterrupt(request client.BackupRequest, phase string, interrupt func(client.BackupJob)) (client.BackupJob, error) {
 	d.t.Helper()
 	return d.runAndInterruptWhen(request, func(job client.BackupJob) bool {
 		return job.Progress.Phase == phase && job.Progress.Percent > 0 && job.Progress.TransferredBytes > photoBytes
@@ -34,15 +53,20 @@ func (d *dataset) runAndInterrupt(request client.BackupRequest, phase string, in
 }
 
 // runAndInterruptWhen runs a job, and calls interrupt the first time that isDue returns true.
-func (d *dataset) runAndInterruptWhen(request client.BackupRequest, isDue func(client.BackupJob) bool, interrupt func(client.BackupJob),
+// The transfer of one blob is blocked until interrupt returns, so the job cannot finish earlier,
+// while the other partitions can. The rate limit makes interrupt overlap their transfers.
+func (d *interruptibleDataset) runAndInterruptWhen(request client.BackupRequest, isDue func(client.BackupJob) bool, interrupt func(client.BackupJob),
 ) (client.BackupJob, error) {
 	d.t.Helper()
 	d.limitRate(1 << 20)
+	unblockBlob := d.proxy.blockNextBlob()
+	defer unblockBlob()
 	isInterrupted := false
 	job, err := d.Client.RunBackupJob(d.t.Context(), request, func(job client.BackupJob) {
 		if !isInterrupted && isDue(job) {
 			isInterrupted = true
 			interrupt(job)
+			unblockBlob()
 		}
 	})
 	if !isInterrupted {
@@ -54,14 +78,18 @@ func (d *dataset) runAndInterruptWhen(request client.BackupRequest, isDue func(c
 
 // hasExportedUsers reports whether job counts a partition with users as done. Storage IDs
 // are random, so the first partition to be done may be empty.
-func (d *dataset) hasExportedUsers(job client.BackupJob) bool {
-	indexPaths := d.listFiles("records/*/*/*.json")
-	hasSegments := func(path string) bool {
-		index, err := os.ReadFile(path)
-		harness.RequireNoError(d.t, err)
-		return strings.Contains(string(index), ".records")
+func (d *interruptibleDataset) hasExportedUsers(job client.BackupJob) bool {
+	emptyIndexCount := 0
+	for _, file := range d.listRepositoryFiles("records/") {
+		if !strings.HasSuffix(file.Name, ".json") {
+			continue
+		}
+		index, err := d.files.Get(d.t.Context(), file.Name)
+		if harness.RequireNoError(d.t, err); !strings.Contains(string(index), ".records") {
+			emptyIndexCount++
+		}
 	}
-	return job.Progress.Phase == "export" && job.Progress.DonePartitions > len(slices.DeleteFunc(indexPaths, hasSegments))
+	return job.Progress.Phase == "export" && job.Progress.DonePartitions > emptyIndexCount
 }
 
 func TestCanceledBackupIsContinuedByTheNext(t *testing.T) {
@@ -126,8 +154,8 @@ func TestEveryJobResumesOnTheNextControllerLeader(t *testing.T) {
 		d.StartNodes(leader)
 	}
 	created, err := d.runAndInterrupt(client.BackupRequest{Operation: client.BackupCreate}, "export", restartLeader)
-	if harness.RequireNoError(t, err); len(d.listFiles("blobs/*/*/*")) != len(d.userIDs) {
-		t.Fatalf("the repository has %d blob files, expected one for each of %d photos", len(d.listFiles("blobs/*/*/*")), len(d.userIDs))
+	if harness.RequireNoError(t, err); len(d.listRepositoryFiles("blobs/")) != len(d.userIDs) {
+		t.Fatalf("the repository has %d blob files, expected one for each of %d photos", len(d.listRepositoryFiles("blobs/")), len(d.userIDs))
 	}
 	verified, err := d.runAndInterrupt(client.BackupRequest{Operation: client.BackupVerify, BackupID: created.ID}, "verify", restartLeader)
 	if harness.RequireNoError(t, err); verified.Result.VerifiedBytes != created.Result.WrittenBytes {

@@ -1,6 +1,8 @@
 package backup
 
 import (
+	"bytes"
+	"context"
 	"crypto/rand"
 	"fmt"
 	"io"
@@ -9,8 +11,10 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"os"
+	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/harbornote/shredstore/internal/backup/repository"
 	"github.com/harbornote/shredstore/test/harness"
@@ -68,6 +72,37 @@ func startS3Proxy(t testing.TB) *s3Proxy {
 
 func (p *s3Proxy) injectFaults(selectFault func(*http.Request) s3Fault) {
 	p.selectFault.Store(&selectFault)
+}
+
+// blockNextBlob blocks every request for the next blob file that is read or written, retries
+// included, until unblock is called. blockTimeout only ends a test that would otherwise deadlock.
+func (p *s3Proxy) blockNextBlob() (unblock func()) {
+	const blockTimeout = 2 * time.Minute
+	ctx, cancel := context.WithTimeout(context.Background(), blockTimeout)
+	var blockedPath atomic.Pointer[string]
+	p.injectFaults(func(request *http.Request) s3Fault {
+		path := request.URL.Path
+		if !strings.Contains(path, "/blobs/") {
+			return faultNone
+		}
+		if blockedPath.CompareAndSwap(nil, &path); *blockedPath.Load() != path {
+			return faultNone
+		}
+		// The server detects a closed connection only after the body has been read.
+		body, err := io.ReadAll(request.Body)
+		if err != nil {
+			return faultReset
+		}
+		if len(body) > 0 {
+			request.Body = io.NopCloser(bytes.NewReader(body))
+		}
+		select {
+		case <-ctx.Done():
+		case <-request.Context().Done():
+		}
+		return faultNone
+	})
+	return cancel
 }
 
 func (p *s3Proxy) serveRequest(forwarder http.Handler, writer http.ResponseWriter, request *http.Request) {

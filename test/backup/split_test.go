@@ -29,7 +29,7 @@ func (d *dataset) splitPartitions() {
 
 func TestPartitionsSplitBetweenAndDuringJobs(t *testing.T) {
 	t.Parallel()
-	d := startDataset(t, "", 64)
+	d := startInterruptibleDataset(t, 64)
 	beforeSplits := d.createBackup()
 	d.putPhotos(d.userIDs[:24])
 	split := func(client.BackupJob) { d.splitPartitions() }
