@@ -10,7 +10,9 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/export"
 	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
@@ -51,9 +53,8 @@ func ComputeComparisonDigest(cluster Cluster) string {
 // incarnation only the newest replica of a user counts. Later incarnations go first, and
 // what they write counts as a later change for the earlier ones.
 func (r *jobRun) recoverReturned(ctx context.Context) error {
-	verb := "recovered"
 	if r.job.Request.DryRun {
-		verb, r.state.Result.ComparisonDigest = "can recover", ComputeComparisonDigest(r.Cluster)
+		r.state.Result.ComparisonDigest = ComputeComparisonDigest(r.Cluster)
 	}
 	byIncarnation := map[uint64][]ReturnedReplica{}
 	for _, replica := range r.Cluster.ListReturned() {
@@ -71,11 +72,30 @@ func (r *jobRun) recoverReturned(ctx context.Context) error {
 			return err
 		}
 	}
-	if result := &r.state.Result; result.DamagedObjects+result.UnorderedObjects > 0 {
-		return fmt.Errorf("%s %d objects, but not %d with a lost or unavailable part or with over 8 MiB of changed records, "+
-			"and not %d that may have been changed or deleted later: %w", verb, result.RestoredObjects, result.DamagedObjects, result.UnorderedObjects, wire.ErrConflict)
+	return getRecoveryError(&r.state.Result, r.job.Request.DryRun)
+}
+
+// getRecoveryError returns nil unless result has DamagedObjects or UnorderedObjects. The message omits zero counts.
+func getRecoveryError(result *adminapi.BackupResult, isDryRun bool) error {
+	if result.DamagedObjects+result.UnorderedObjects == 0 {
+		return nil
 	}
-	return nil
+	successVerb, failureVerb := "recovered", "did not recover"
+	if isDryRun {
+		successVerb, failureVerb = "can recover", "cannot recover"
+	}
+	var clauses []string
+	addClause := func(verb string, objectCount uint64, qualifier string) {
+		if objectCount == 1 {
+			clauses = append(clauses, verb+" 1 object"+qualifier)
+		} else if objectCount > 1 {
+			clauses = append(clauses, fmt.Sprintf("%s %d objects%s", verb, objectCount, qualifier))
+		}
+	}
+	addClause(successVerb, result.RestoredObjects, "")
+	addClause(failureVerb, result.DamagedObjects, " whose data is lost or unavailable, or whose changed records exceed 8 MiB")
+	addClause(failureVerb, result.UnorderedObjects, " that may have been changed or deleted later")
+	return fmt.Errorf("%s: %w", strings.Join(clauses, "; "), wire.ErrConflict)
 }
 
 // selectNewestReplicas returns the newest of replicas for each of some disjoint ranges.

@@ -113,13 +113,16 @@ func TestReturnedReplicaOlderThanADamagedBackupIsReported(t *testing.T) {
 	remount := d.unmountDataDirectories(nodes[0])
 	harness.WaitUntil(t, "the cluster is healthy", d.CheckRepaired)
 	d.deleteObject(objectPath{d.userIDs[0], "note-0"})
+	// The damage spans the first to the last storage ID with a record, and IDs are random. Without
+	// another note the user could lie outside that range, where the backup proves the deletion.
+	d.putObject(d.userIDs[0], "note-1", noteBytes)
 	backup := d.createBackup("--full")
 	d.wipeStorageNodes(len(nodes))
 	d.restoreDamagedBackup(backup)
 	d.remountInTurn(remount, nodes[0])
 
-	d.expectReturnedFailure("4 that may have been changed or deleted later", "recover")
-	d.expectReturnedFailure("4 that may have been changed or deleted later", "discard")
+	d.expectReturnedFailure("shredstore: did not recover 4 objects that may have been changed or deleted later", "recover")
+	d.expectReturnedFailure("discarded: cannot recover 4 objects that may have been changed or deleted later", "discard")
 	clear(d.expected)
 	d.checkObjects()
 	d.RunCLI("partition", "returned", "discard", "--force", "--yes")
