@@ -281,11 +281,42 @@ A gateway that is ahead of that time cannot tell which side is wrong. Listing at
 Nine clusters that kept every object needed over 40 GB. Deleting old prefixes one at a time fell behind the writes, and the backup test alone reached 5.9 GB.
 The run now deletes concurrently, and gives each round of the backup test its own cluster.
 
-**No long run has reached its end.** With three clusters at a time, that of 50031df was stopped at 8.3 GB after 27 minutes, so the limit is now two.
+**No long run on one machine has reached its end.** With three clusters at a time, that of 50031df was stopped at 8.3 GB after 27 minutes, so the limit is now two.
 `TestLostDisks` and one case of `TestSplitsDuringFaults` failed in it: within 10 s of each other, both exceeded 2 minutes for a repair while the machine's load average was 530.
 The partitions were still moving; whether the volumes were is unknown. A second run of these two had no timeout in 78 faults, but was stopped at 8.2 GB before either history check ended.
 The long forms of `TestMixedFaultsWhileReplicasMove`, `TestBackupsDuringFaults`,
-`TestCheckerCatchesMutatedBinary` and `TestKeyLeaderIsIsolatedAcrossErasure` have never finished.
+`TestCheckerCatchesMutatedBinary` and `TestKeyLeaderIsIsolatedAcrossErasure` did not finish in those runs.
+
+### The strict long run
+
+At 6f889d7, each of the 36 tests and subtests ran once with `SHREDSTORE_UNBOUNDED_DISK=1` and a random seed, on its own virtual machine with 4 cores and
+25 GB of free disk. `TestFullDisks` had 8 cores, and keeps its data in memory. Processor speeds can differ between the machines by a factor of 2. Disk usage was sampled every second.
+
+| Test | Result | Random faults | Requests checked | Seconds | Peak disk, GB |
+|---|---|---|---|---|---|
+| `TestLostDisks` | **Failed** | 36 of 40 | none | 1,200 | 17.6 |
+| `TestBackupsDuringFaults` | Passed | 40 | 1,178,646 | 1,174 | 12.0 |
+| `TestMixedFaultsWhileReplicasMove`, partitions | Passed | 40 | 1,849,193 | 919 | 10.6 |
+| `TestMixedFaultsWhileReplicasMove`, crashes | Passed | 40 | 1,209,954 | 483 | 6.8 |
+| `TestSplitsDuringFaults`, partitions | Passed | 40 | 652,878 | 666 | 3.3 |
+| `TestSplitsDuringFaults`, crashes | Passed | 32 | 352,160 | 259 | 2.0 |
+| `TestDiskErrors` | Passed | 48 | 656,984 | 584 | 3.4 |
+| `TestProcessFaults` | Passed | 40 | 616,788 | 350 | 3.3 |
+| `TestNetworkFaults` | Passed | 48 | 447,078 | 346 | 2.4 |
+| `TestFaultsWhileStorageNodesBatchInRounds` | Passed | 36 | 546,455 | 279 | 3.6 |
+| `TestCancellationsAndHoldsRaceTheStartOfErasures` | Passed | 36 | 445,238 | 234 | 3.1 |
+| `TestFullDisks` | Passed | 24 | 668,405 | 215 | 0.3 |
+| `TestSealStoreFaults` | Passed | 16 | 277,034 | 134 | 1.8 |
+| The other 23 | Passed | | 800,881 | 5 to 116 | up to 1.7 |
+
+`TestLostDisks` (seed 3395887163) timed out 2 minutes after a storage node was wiped. Of 96 volumes with 4.5 GB, 10 were still under-replicated: 4 moving and 6 queued.
+None was lost or unavailable, and 7 GB of disk were free. The repair after the previous wipe took 81 s. The likely cause is the known growth: the load keeps writing during
+each repair, so each repair lengthens the next. What limits the repair rate was not measured. The test was neither changed nor repeated, and the failure is open.
+
+Run Q of the checker used the same commit: 5 key nodes, 4 storage nodes and 2 gateways on 10 servers of 2 cores in 3 zones, for 300 s with 7 backups. It had one one-way and two two-way partitions,
+and power losses of one server, two servers, one zone, all key nodes, all storage nodes (twice, once during a partition) and all servers. It found no violation in 256,864 requests:
+57,133 acknowledged writes, 359,864 object reads, 30,070 reads refused with 410, 7,262 writes that raced an erasure, 176,153 verified receipts and 1,353 replies of `status`.
+It had no `reread` and no `inspect`.
 
 ## Findings up to 0.3.0
 
