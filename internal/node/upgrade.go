@@ -70,7 +70,7 @@ func (n *instance) checkClusterVersion(ctx context.Context) error {
 				peer.Address, restartAdvice, wire.ErrConflict)
 		}
 		endpoint.SetPeer(peer)
-		if err := fetchAuthoritiesFrom(ctx, endpoint.To(peer.ID), credentials); err == nil && version < wire.MaxClusterVersion {
+		if err := fetchAuthoritiesFrom(ctx, endpoint.To(peer.ID), credentials); err == nil && version < wire.ClusterVersion3 {
 			refusal = fmt.Errorf("the cluster is at version 1; finish its upgrade to 0.3.0 first, %s: %w", restartAdvice, wire.ErrConflict)
 		}
 	}
@@ -96,11 +96,11 @@ func (n *instance) checkMigration(ctx context.Context) error {
 		return nil
 	}
 	_, err := n.watcher.WaitForMap(ctx, func(current *placement.Map) bool { return current.Version != placement.Version{} })
-	if err != nil || n.watcher.GetClusterVersion() == wire.MaxClusterVersion {
+	if err != nil || n.watcher.GetClusterVersion() >= wire.ClusterVersion3 {
 		return err
 	}
 	for peer, version := range fetchPeerVersions(ctx, n.endpoint, n.endpoint.ListPeers(wire.AllRoles)) {
-		if version < wire.MaxClusterVersion {
+		if version < wire.ClusterVersion3 {
 			return fmt.Errorf("the node's chunk files have not all moved to volumes, and the %s node at %s runs an older release; "+
 				"let release 0.3.0 finish the move first, %s: %w", peer.Role, peer.Address, restartAdvice, wire.ErrConflict)
 		}

@@ -71,15 +71,21 @@ func waitForCurrentVersion(t *testing.T, cluster *harness.Cluster) {
 
 func TestRollingUpgradeFailsNoRequest(t *testing.T) {
 	t.Parallel()
-	cluster := harness.StartPreviousRelease(t, harness.Options{ExtraArguments: map[wire.Role][]string{wire.RoleGateway: {"--drain-delay", "3s"}}})
-	defer startCheckedLoad(t, cluster, harness.GetPreviousExecutable(t))()
+	t.Run("from 0.3.0", func(t *testing.T) { runRollingUpgrade(t, harness.PreviousRelease, wire.ClusterVersion2) })
+	t.Run("from 0.4.0", func(t *testing.T) { runRollingUpgrade(t, harness.Version3Release, wire.ClusterVersion3) })
+}
+
+func runRollingUpgrade(t *testing.T, release *harness.Release, releaseVersion wire.ClusterVersion) {
+	t.Parallel()
+	cluster := release.Start(t, harness.Options{ExtraArguments: map[wire.Role][]string{wire.RoleGateway: {"--drain-delay", "3s"}}})
+	defer startCheckedLoad(t, cluster, release.GetExecutable(t))()
 	defer startCheckedLoad(t, cluster, cluster.Executable)()
 	load := startWorkload(t, cluster)
 	for _, node := range cluster.ListNodes(wire.AllRoles) {
 		time.Sleep(mixedVersionDuration)
 		load.waitForProgress()
-		if version := getClusterVersion(t, cluster); version != wire.ClusterVersion2 {
-			t.Fatalf("cluster version = %d before the upgrade of %s, expected 2", version, node.Name)
+		if version := getClusterVersion(t, cluster); version != releaseVersion {
+			t.Fatalf("cluster version = %d before the upgrade of %s, expected %d", version, node.Name, releaseVersion)
 		}
 		load.stopNodeSafely(node)
 		node.UseCurrentRelease()

@@ -21,7 +21,9 @@ type Release struct {
 }
 
 var (
-	// PreviousRelease is 0.3.0, which may run beside the current one.
+	// Version3Release is 0.4.0, the last release at wire.ClusterVersion3.
+	Version3Release = newRelease("31d1d1943ea18a8542bee0c5c027aa943a86e05b", "SHREDSTORE_VERSION3_EXECUTABLE")
+	// PreviousRelease is 0.3.0, the oldest release that may run beside the current one.
 	PreviousRelease = newRelease("0a99d598c5e7155fc740902a691095ae303e7862", "SHREDSTORE_PREVIOUS_EXECUTABLE")
 	// Version1Release is 0.2.0, the last release at wire.ClusterVersion1.
 	Version1Release = newRelease("cd69a77776cd6578b2dcdbb5d6c754f2e60192a7", "SHREDSTORE_VERSION1_EXECUTABLE")

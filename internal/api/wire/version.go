@@ -14,12 +14,14 @@ const (
 	ClusterVersion2
 	// ClusterVersion3 is that of release 0.4.0.
 	ClusterVersion3
+	// ClusterVersion4 is that of release 0.5.0.
+	ClusterVersion4
 
 	// MinClusterVersion is that of the oldest release that may run beside this build. A cluster
 	// below it is raised to it by its key nodes, before they admit any other node.
 	MinClusterVersion = ClusterVersion2
 	// MaxClusterVersion is the newest version that this build supports.
-	MaxClusterVersion = ClusterVersion3
+	MaxClusterVersion = ClusterVersion4
 )
 
 // Release names this build. The linker sets it in release builds.
