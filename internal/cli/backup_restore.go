@@ -42,8 +42,8 @@ func newBackupRestoreCommand() *cobra.Command {
 			if selectorCount > 1 || request.All == (selectorCount == 1) {
 				return newUsageError("give --all, one --user, --file or --range")
 			}
-			if flags.Changed("prefix") && (len(*userIDs) == 0 || request.Prefix == "") {
-				return newUsageError("--prefix needs --user, and must not be empty")
+			if request.Prefix != "" && len(*userIDs) == 0 {
+				return newUsageError("--prefix needs --user")
 			}
 			return nil
 		},
@@ -51,6 +51,11 @@ func newBackupRestoreCommand() *cobra.Command {
 			request.BackupID, request.User = arguments[0], cmp.Or(*userIDs...)
 			if flags.Changed("file") {
 				if request.Users, err = idFile.ReadWithArguments(command, nil); err != nil {
+					return client.BackupJob{}, err
+				}
+			}
+			if request.Overwrite {
+				if err := refuseStrippedZeros(command, cluster, &idFile, request.Users); err != nil {
 					return client.BackupJob{}, err
 				}
 			}

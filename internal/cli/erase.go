@@ -78,6 +78,9 @@ func (o *eraseOptions) runErase(command *cobra.Command, arguments []string) erro
 		return err
 	}
 	defer cluster.Close()
+	if err := refuseStrippedZeros(command, cluster, &o.idFile, userIDs); err != nil {
+		return err
+	}
 	if !o.includesUnknown {
 		if err := refuseUnknownUsers(command, cluster, userIDs); err != nil {
 			return err

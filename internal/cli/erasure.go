@@ -55,9 +55,7 @@ It fails for each user whose erasure has started, is still requested, or never w
 func (o *cancelOptions) run(command *cobra.Command, arguments []string) (err error) {
 	var userIDs []string
 	cancelsAll := o.accessKeyID != "" && len(arguments) == 0 && o.idFile == console.IDFileFlags{}
-	if command.Flags().Changed("access-key") && o.accessKeyID == "" {
-		return newUsageError("--access-key is empty")
-	} else if !cancelsAll {
+	if !cancelsAll {
 		if userIDs, err = o.idFile.ReadWithArguments(command, arguments); err != nil {
 			return err
 		}
@@ -72,6 +70,9 @@ func (o *cancelOptions) run(command *cobra.Command, arguments []string) (err err
 		return err
 	}
 	defer cluster.Close()
+	if err := refuseStrippedZeros(command, cluster, &o.idFile, userIDs); err != nil {
+		return err
+	}
 	if o.isDryRun {
 		return o.printDryRun(command, cluster, userIDs)
 	}

@@ -68,6 +68,9 @@ func (o *holdOptions) run(command *cobra.Command, arguments []string) error {
 		return err
 	}
 	defer cluster.Close()
+	if err := refuseStrippedZeros(command, cluster, &o.idFile, userIDs); err != nil {
+		return err
+	}
 	changeHolds, description := cluster.SetHolds, "Held users"
 	if !o.isHeld {
 		if err := o.confirmRelease(command, cluster, userIDs); err != nil {

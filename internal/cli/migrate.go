@@ -58,9 +58,6 @@ func newMigrateCommand() *cobra.Command {
 			if options.isSync && !options.isConfirmed && options.idFile.IsStandardInput() {
 				return newUsageError("--file - consumes standard input, so --sync needs --yes")
 			}
-			if command.Flags().Changed("file") && options.idFile == (console.IDFileFlags{}) {
-				return newUsageError("--file is empty")
-			}
 			if options.Concurrency < 1 || options.Concurrency > maxMigrationConcurrency {
 				return newUsageError("--concurrency is %d, expected 1 to %d", options.Concurrency, maxMigrationConcurrency)
 			}

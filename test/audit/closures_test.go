@@ -89,4 +89,11 @@ func TestOfflineCommandsReadUTF16AndClosureDates(t *testing.T) {
 	if page, _ := os.ReadFile(reportPath); failed.ExitCode != 1 || !bytes.Contains(page, []byte("failed, so nothing is verified")) {
 		t.Errorf("after %+v the HTML report is:\n%s", failed, page)
 	}
+	for _, arguments := range [][]string{{"--deadline", "24"}, {"--checkpoint", ""}, {"--json", "--csv"}, {"--unknown"}, {""}} {
+		harness.RequireNoError(t, os.WriteFile(reportPath, []byte("an earlier report"), 0o600))
+		failed = cluster.TryCLI(append(append([]string{"receipt", "reconcile", "halina"}, arguments...), "--html", reportPath)...)
+		if page, _ := os.ReadFile(reportPath); failed.ExitCode != 2 || !bytes.Contains(page, []byte("failed, so nothing is verified")) {
+			t.Errorf("%q: after %+v the HTML report is:\n%s", arguments, failed, page)
+		}
+	}
 }

@@ -17,13 +17,13 @@ func (f *fixture) describeState() string {
 func TestMistakenCommandsFailAndChangeNothing(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, false)
-	f.addUsers("marek", "zofia", "4812", "503")
+	f.addUsers("marek", "zofia", "4812", "503", "481", "000481")
 	f.CreateUsers("halina", "olek")
 	directory := t.TempDir()
 	for name, content := range map[string]string{
 		"marek.txt": "marek\n", "zofia.txt": "zofia\n", "halina.txt": "halina\n", "numbers.txt": "502\n503\n504\n",
 		"truncated.csv": "user_id,reason\n503,request\n4812", "joined.csv": "user_id,ticket_id\n4812,501\nticket_id,user_id\n503,4812\n",
-		"halina.json": string(f.EraseUsers("halina")[0]),
+		"zeros.txt": "481\n4812\n", "halina.json": string(f.EraseUsers("halina")[0]),
 	} {
 		harness.RequireNoError(t, os.WriteFile(filepath.Join(directory, name), []byte(content), 0o600))
 	}
@@ -44,8 +44,11 @@ func TestMistakenCommandsFailAndChangeNothing(t *testing.T) {
 		{"erase marek --reference --dry-run --yes", "value is missing"},
 		{"erase marek --reference --after=30d --yes", "value is missing"},
 		{"erasure cancel --access-key EMPTY", "is empty"},
-		{"backup restore BACKUP --user EMPTY --overwrite --yes", "needs one of"},
-		{"receipt verify DIR/halina.json --user EMPTY", "expected"},
+		{"backup restore BACKUP --user EMPTY --overwrite --yes", "is empty"},
+		{"receipt verify DIR/halina.json --user EMPTY", "is empty"},
+		{"erasure cancel --file EMPTY --access-key ADMIN", "is empty"},
+		{"hold list --file EMPTY", "is empty"},
+		{"backup restore EMPTY --all --overwrite --yes", "is empty"},
 		// A second value would replace the first.
 		{"erase --file DIR/zofia.txt --file DIR/marek.txt --yes", "takes one value"},
 		{"erase marek --after 30d --after 0 --yes", "takes one value"},
@@ -57,6 +60,11 @@ func TestMistakenCommandsFailAndChangeNothing(t *testing.T) {
 		{"erase --file DIR/truncated.csv --column user_id --yes", "line 3"},
 		{"erase --file DIR/joined.csv --column user_id --yes", "second header"},
 		{"erase --file DIR/numbers.txt --yes", "never existed"},
+		{"erase --file DIR/zeros.txt --yes", "user 000481 with fewer leading zeros"},
+		{"erase --file DIR/zeros.txt --yes --include-unknown", "fewer leading zeros"},
+		{"hold set --file DIR/zeros.txt", "fewer leading zeros"},
+		{"erasure cancel --file DIR/zeros.txt", "fewer leading zeros"},
+		{"backup restore BACKUP --file DIR/zeros.txt --overwrite --yes", "fewer leading zeros"},
 		{"erase marek --dry-run false --yes", "never existed"},
 		{"erase marek --after 30 --yes", "expected numbers with the units"},
 		{"hold release zofia marek --yes", "never held"},

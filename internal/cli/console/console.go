@@ -9,6 +9,8 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"slices"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -64,7 +66,7 @@ func Run(ctx context.Context, root *cobra.Command, arguments []string, stdin io.
 	// Cobra does not classify its errors; those before RunE are usage errors.
 	hasStarted := false
 	observeStart(root, &hasStarted)
-	command, err := root.ExecuteContextC(ctx)
+	command, err := root.ExecuteContextC(context.WithValue(ctx, argumentsKey{}, arguments))
 	if err == nil {
 		return ExitSuccess
 	}
@@ -92,10 +94,14 @@ func NewRootCommand(commands ...*cobra.Command) *cobra.Command {
 	return root
 }
 
-// observeStart sets hasStarted when the RunE of command or a descendant begins.
+// observeStart sets hasStarted when the RunE of command or a descendant begins. It refuses
+// an empty argument first, which is what an unset variable leaves.
 func observeStart(command *cobra.Command, hasStarted *bool) {
 	if run := command.RunE; run != nil {
 		command.RunE = func(command *cobra.Command, arguments []string) error {
+			if index := slices.Index(arguments, ""); index >= 0 {
+				return command.FlagErrorFunc()(command, fmt.Errorf("argument %d is empty", index+1))
+			}
 			*hasStarted = true
 			return run(command, arguments)
 		}
@@ -103,4 +109,20 @@ func observeStart(command *cobra.Command, hasStarted *bool) {
 	for _, subcommand := range command.Commands() {
 		observeStart(subcommand, hasStarted)
 	}
+}
+
+type argumentsKey struct{}
+
+// FindFlagValue returns the first value of the flag name on the command line, or "". It works
+// after a flag error, at which parsing stops.
+func FindFlagValue(command *cobra.Command, name string) string {
+	arguments, _ := command.Context().Value(argumentsKey{}).([]string)
+	for index, argument := range arguments {
+		if value, isJoined := strings.CutPrefix(argument, "--"+name+"="); isJoined {
+			return value
+		} else if argument == "--"+name && index+1 < len(arguments) {
+			return arguments[index+1]
+		}
+	}
+	return ""
 }

@@ -1,9 +1,11 @@
 package console
 
 import (
+	"errors"
 	"fmt"
 	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -16,11 +18,15 @@ var flagPattern = regexp.MustCompile(`^(--[a-z]|-[a-z]$)`)
 // scripts append the operator's flags to their defaults.
 var overridableCommands = []string{"serve", "dev", "bench"}
 
-// guardedValue refuses the two mistakes by which pflag silently drops part of a command
-// line: `--file a --file b` ignores a, and `--reference $UNSET --dry-run` ignores --dry-run.
+// flagsWithEmptyValue select nothing, or have a documented meaning for "".
+var flagsWithEmptyValue = []string{"reference", "description", "preferred-zone"}
+
+// guardedValue refuses the mistakes by which part of a command line is silently dropped:
+// `--file a --file b` ignores a, `--reference $UNSET --dry-run` ignores --dry-run, and
+// `--file "$UNSET"` acts as if the flag were absent, which often selects everything.
 type guardedValue struct {
 	pflag.Value
-	isOverridable bool
+	isRepeatable, acceptsEmpty bool
 	// text is nil until the flag is set.
 	text *string
 }
@@ -29,18 +35,22 @@ func (v *guardedValue) Set(text string) error {
 	if flagPattern.MatchString(text) {
 		return fmt.Errorf("the value is missing: %s is a flag", text)
 	}
-	if v.text != nil && *v.text != text && !v.isOverridable {
+	if strings.TrimSpace(text) == "" && !v.acceptsEmpty {
+		return errors.New("the value is empty")
+	}
+	if v.text != nil && *v.text != text && !v.isRepeatable {
 		return fmt.Errorf("the flag takes one value, and already has %q", *v.text)
 	}
 	v.text = &text
 	return v.Value.Set(text)
 }
 
-// guardFlags makes every flag of command and its descendants that takes one value a guardedValue.
+// guardFlags makes every flag of command and its descendants that takes a value a guardedValue.
 func guardFlags(command *cobra.Command, isOverridable bool) {
 	command.LocalFlags().VisitAll(func(flag *pflag.Flag) {
-		if _, isList := flag.Value.(pflag.SliceValue); !isList && flag.NoOptDefVal == "" {
-			flag.Value = &guardedValue{Value: flag.Value, isOverridable: isOverridable}
+		if _, isList := flag.Value.(pflag.SliceValue); flag.NoOptDefVal == "" {
+			acceptsEmpty := isOverridable || slices.Contains(flagsWithEmptyValue, flag.Name)
+			flag.Value = &guardedValue{Value: flag.Value, isRepeatable: isOverridable || isList, acceptsEmpty: acceptsEmpty}
 		}
 	})
 	for _, subcommand := range command.Commands() {

@@ -23,11 +23,14 @@ func (f *IDFileFlags) Register(command *cobra.Command) {
 	flags := command.Flags()
 	flags.StringVar(&f.path, "file", "", "read user IDs from `FILE`: one per line, or CSV with --column; - is standard input")
 	flags.StringVar(&f.options.Column, "column", "", "header `NAME` of the ID column, or its number (from 1) if the file has no header")
-	flags.BoolVar(&f.options.Literal, "literal", false, "accept IDs that resemble a missing value (null), a row count, a truncated ID or a reformatted number (12.0)")
+	flags.BoolVar(&f.options.Literal, "literal", false, "accept IDs that resemble a missing value (null), a row count, a comment, a truncated ID or a reformatted number (12.0, or 481 for 000481)")
 }
 
 // IsStandardInput reports whether the list is read from standard input.
 func (f *IDFileFlags) IsStandardInput() bool { return f.path == "-" }
+
+// MayBeReformatted reports whether the IDs come from a file that --literal does not vouch for.
+func (f *IDFileFlags) MayBeReformatted() bool { return f.path != "" && !f.options.Literal }
 
 // DescribeSource names the origin of the list for a report.
 func (f *IDFileFlags) DescribeSource() string {

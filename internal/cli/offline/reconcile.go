@@ -57,6 +57,10 @@ func NewReconcileCommand() *cobra.Command {
 	flags.BoolVar(&options.isCSV, "csv", false, "print every account as CSV")
 	flags.StringVar(&options.htmlPath, "html", "", "also write a report for a browser to `FILE`, whose name ends in .html")
 	command.MarkFlagsMutuallyExclusive("json", "csv")
+	command.SetFlagErrorFunc(reportUsageError)
+	command.PreRunE = func(command *cobra.Command, _ []string) error {
+		return reportUsageError(command, command.ValidateFlagGroups())
+	}
 	return command
 }
 
@@ -98,18 +102,17 @@ func (o *reconcileOptions) buildReport(command *cobra.Command, arguments []strin
 
 // buildHTMLReport truncates the file first, so that no failure or interruption leaves the
 // verdict of an earlier run in it.
-func (o *reconcileOptions) buildHTMLReport(command *cobra.Command, arguments []string) (*reconcile.Report, error) {
-	// The suffix keeps a slip from overwriting the list or the trust file.
-	if suffix := strings.ToLower(filepath.Ext(o.htmlPath)); suffix != ".html" && suffix != ".htm" {
-		return nil, console.NewUsageError("--html is %q, expected a file name that ends in .html", o.htmlPath)
+func buildHTMLReport(path string, buildReport func() (*reconcile.Report, error)) (*reconcile.Report, error) {
+	if !isHTMLPath(path) {
+		return nil, console.NewUsageError("--html is %q, expected a file name that ends in .html", path)
 	}
-	err := os.Truncate(o.htmlPath, 0)
+	err := os.Truncate(path, 0)
 	hadReport := err == nil
 	if !hadReport && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
 	var page bytes.Buffer
-	report, err := o.buildReport(command, arguments)
+	report, err := buildReport()
 	switch {
 	case err == nil:
 		err = report.WriteHTML(&page)
@@ -118,17 +121,36 @@ func (o *reconcileOptions) buildHTMLReport(command *cobra.Command, arguments []s
 	default:
 		return nil, err
 	}
-	return report, errors.Join(err, os.WriteFile(o.htmlPath, page.Bytes(), 0o600))
+	return report, errors.Join(err, os.WriteFile(path, page.Bytes(), 0o600))
+}
+
+// isHTMLPath keeps a mistyped --html from overwriting the list or the trust file.
+func isHTMLPath(path string) bool {
+	suffix := strings.ToLower(filepath.Ext(path))
+	return suffix == ".html" || suffix == ".htm"
+}
+
+// reportUsageError replaces an earlier report at --html with usageErr, unless that is nil.
+func reportUsageError(command *cobra.Command, usageErr error) error {
+	path := console.FindFlagValue(command, "html")
+	if usageErr == nil || !isHTMLPath(path) {
+		return usageErr
+	}
+	_, err := buildHTMLReport(path, func() (*reconcile.Report, error) { return nil, usageErr })
+	return err
 }
 
 func (o *reconcileOptions) runCommand(command *cobra.Command, arguments []string) error {
 	// The heap is a few large tables, which the default would let garbage double.
 	defer debug.SetGCPercent(debug.SetGCPercent(gcPercent))
-	buildReport := o.buildReport
-	if command.Flags().Changed("html") {
-		buildReport = o.buildHTMLReport
+	buildReport := func() (*reconcile.Report, error) { return o.buildReport(command, arguments) }
+	var report *reconcile.Report
+	var err error
+	if o.htmlPath != "" {
+		report, err = buildHTMLReport(o.htmlPath, buildReport)
+	} else {
+		report, err = buildReport()
 	}
-	report, err := buildReport(command, arguments)
 	if err != nil {
 		return err
 	}

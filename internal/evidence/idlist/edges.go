@@ -3,6 +3,7 @@ package idlist
 import (
 	"bytes"
 	"strconv"
+	"strings"
 )
 
 // listedID is the ID of one data row.
@@ -15,6 +16,8 @@ type listedID struct {
 type edges struct {
 	first, last listedID
 	rowCount    int
+	// wordCount is the number of IDs without a digit.
+	wordCount int
 	// minLength and maxLength describe the IDs before last.
 	minLength, maxLength int
 }
@@ -29,12 +32,17 @@ func (e *edges) addRow(row listedID) {
 	default:
 		e.minLength, e.maxLength = min(e.minLength, length), max(e.maxLength, length)
 	}
+	if isWord(row.userID) {
+		e.wordCount++
+	}
 	e.last = row
 }
 
-// checkText refuses an ID that may be a row count, or the remainder of a longer
+func isWord(userID string) bool { return !strings.ContainsAny(userID, "0123456789") }
+
+// checkText refuses an ID that may be a row count, a header, or the remainder of a longer
 // ID in a file that was cut off.
-func (e *edges) checkText(text []byte) error {
+func (e *edges) checkText(text []byte, hasHeader bool) error {
 	if e.rowCount < 2 {
 		return nil
 	}
@@ -46,6 +54,10 @@ func (e *edges) checkText(text []byte) error {
 	}
 	if e.first.userID == strconv.Itoa(e.rowCount-1) && len(e.first.userID) < len(e.last.userID) {
 		return newRowCountError(e.first)
+	}
+	if e.rowCount > 2 && e.wordCount == 1 && isWord(e.first.userID) && !hasHeader {
+		return newLineError(e.first.line, "%q is the only ID without a digit, so it could be a header; "+
+			"pass --column %[1]s if it is a header, or --literal if it is an ID", e.first.userID)
 	}
 	if len(e.last.userID) < e.maxLength && bytes.HasSuffix(text, []byte(e.last.userID)) {
 		return newLineError(e.last.line, "the file ends in %q without a line break, so it could be truncated inside a longer ID; "+

@@ -1,6 +1,7 @@
 package idlist
 
 import (
+	"bytes"
 	"regexp"
 	"strings"
 
@@ -8,7 +9,7 @@ import (
 )
 
 const (
-	subjectWords = `(user|account|customer|member|client|bucket|subject|id|uid|uuid|guid|identifier|login|handle|name)s?`
+	subjectWords = `(user|account|customer|member|client|bucket|subject|id|uid|uuid|guid|identifier|login|handle|name|owner|tenant|subscriber|person|profile|email)s?`
 	headerWords  = subjectWords + `|closed|deleted|erased?|purge|to|list|number|key|value|column1`
 )
 
@@ -55,4 +56,14 @@ func resemblesSplitNumber(cells []string, index int) bool {
 		}
 	}
 	return false
+}
+
+// startsWithComment reports whether the first line of text that is not blank starts with "# ".
+func startsWithComment(text []byte) bool {
+	return bytes.HasPrefix(bytes.TrimLeft(text, " \t\n"), []byte("# "))
+}
+
+// resemblesComment reports whether the first cell of a row starts with a usual comment marker.
+func resemblesComment(cell string) bool {
+	return strings.HasPrefix(cell, "#") || strings.HasPrefix(cell, "//") || strings.HasPrefix(cell, "-- ")
 }

@@ -8,7 +8,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
+	"strconv"
+	"strings"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -18,7 +19,6 @@ import (
 const MaxInputBytes = 1 << 30
 
 const (
-	separators        = ",;\t|"
 	zipMagic          = "PK\x03\x04"
 	compoundFileMagic = "\xd0\xcf\x11\xe0"
 )
@@ -28,11 +28,20 @@ type Options struct {
 	// Column is the header name of the ID column, or its 1-based number in a
 	// table without a header. It may be empty if there is only one column.
 	Column string
-	// Literal accepts valid IDs that resemble a missing value, a row
-	// count, a truncated ID or a number reformatted by a spreadsheet.
+	// Literal accepts valid IDs that resemble a missing value, a row count, an unusual header, a
+	// truncated ID or a number reformatted by a spreadsheet, and rows that resemble a comment.
 	Literal bool
 	// Dates selects and describes a column of closure dates. It may be zero.
 	Dates DateOptions
+}
+
+// parseColumn returns the name of the ID column, or else "" and its index.
+func (o Options) parseColumn() (name string, index int) {
+	name = strings.TrimSpace(o.Column)
+	if number, err := strconv.Atoi(name); err == nil && number > 0 {
+		return "", number - 1
+	}
+	return name, 0
 }
 
 // List is a validated input.
@@ -76,43 +85,16 @@ func Read(input io.Reader, options Options) (List, error) {
 	if bytes.ContainsRune(text, '\r') {
 		text = bytes.ReplaceAll(bytes.ReplaceAll(text, []byte("\r\n"), []byte("\n")), []byte("\r"), []byte("\n"))
 	}
-	return parseWithEachSeparator(text, options)
-}
-
-// parseWithEachSeparator returns the list on which all successful separators
-// agree. If none succeeds, it returns the error of the one that matched best.
-func parseWithEachSeparator(text []byte, options Options) (List, error) {
-	var accepted *parser
-	var bestErr error
-	bestScore := -1
-	for _, separator := range findSeparators(text) {
-		candidate := newParser(separator, options)
-		err := candidate.parseText(text)
-		switch {
-		case err != nil:
-			if score := candidate.getMatchScore(); score > bestScore {
-				bestErr, bestScore = err, score
-			}
-		case accepted != nil && (!slices.Equal(accepted.list.UserIDs, candidate.list.UserIDs) ||
-			!slices.Equal(accepted.list.ClosedAtMillis, candidate.list.ClosedAtMillis)):
-			return List{}, newLineError(accepted.firstLine, "separators %q and %q give different IDs; export the file with one separator", accepted.separator, separator)
-		default:
-			accepted = candidate
-		}
+	separator, err := findSeparator(text, options)
+	if err != nil {
+		return List{}, err
 	}
-	if accepted == nil {
-		return List{}, bestErr
+	table := newParser(text, separator, options)
+	if err := table.parseText(); err != nil {
+		return List{}, err
 	}
-	if len(accepted.list.UserIDs) == 0 {
+	if len(table.list.UserIDs) == 0 {
 		return List{}, errors.New("input contains no user ID")
 	}
-	return accepted.list, nil
-}
-
-func findSeparators(text []byte) []rune {
-	found := slices.DeleteFunc([]rune(separators), func(separator rune) bool { return !bytes.ContainsRune(text, separator) })
-	if len(found) == 0 {
-		return []rune{','}
-	}
-	return found
+	return table.list, nil
 }

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/harbornote/shredstore/client"
@@ -21,6 +20,8 @@ type row struct {
 	// cells are trimmed and exclude trailing empty cells, which width counts.
 	cells []string
 	width int
+	// isComment marks a comment of several cells, which is skipped unless it is the header.
+	isComment bool
 }
 
 func (r row) getCell(index int) string {
@@ -30,8 +31,9 @@ func (r row) getCell(index int) string {
 	return r.cells[index]
 }
 
-// parser reads the input under the assumption of one separator.
+// parser reads text as a table with one separator.
 type parser struct {
+	text      []byte
 	separator rune
 	options   Options
 	reader    *csv.Reader
@@ -57,19 +59,13 @@ type parser struct {
 	list    List
 }
 
-func newParser(separator rune, options Options) *parser {
-	return &parser{separator: separator, options: options, indexes: map[string]int32{}}
+func newParser(text []byte, separator rune, options Options) *parser {
+	reader := csv.NewReader(bytes.NewReader(text))
+	reader.Comma, reader.FieldsPerRecord, reader.TrimLeadingSpace = separator, -1, separator != '\t'
+	return &parser{text: text, separator: separator, options: options, reader: reader, indexes: map[string]int32{}}
 }
 
-// getMatchScore ranks failed parses: the true separator splits the first row
-// and accepts the most rows.
-func (p *parser) getMatchScore() int { return p.firstWidth + p.edges.rowCount }
-
-func (p *parser) parseText(text []byte) error {
-	p.reader = csv.NewReader(bytes.NewReader(text))
-	p.reader.Comma = p.separator
-	p.reader.FieldsPerRecord = -1
-	p.reader.TrimLeadingSpace = p.separator != '\t'
+func (p *parser) parseText() error {
 	if err := p.selectColumn(); err != nil {
 		return err
 	}
@@ -81,7 +77,7 @@ func (p *parser) parseText(text []byte) error {
 		if err != nil {
 			return err
 		}
-		if p.isHeaderOrTitle(current) {
+		if current.isComment || p.isHeaderOrTitle(current) {
 			p.list.SkippedLines = append(p.list.SkippedLines, current.line)
 		} else if err := p.addRow(current); err != nil {
 			return err
@@ -90,23 +86,27 @@ func (p *parser) parseText(text []byte) error {
 	if p.firstSplitNumber.line != 0 && !p.hasDistinctColumns {
 		return newSplitNumberError(p.firstSplitNumber)
 	}
-	if err := p.checkLastDate(text); err != nil || p.options.Literal {
+	if err := p.checkLastDate(p.text); err != nil || p.options.Literal {
 		return err
 	}
-	return p.edges.checkText(text)
+	return p.edges.checkText(p.text, p.header != nil)
 }
 
-// readRow returns the next row that is neither blank nor a comment.
+// readRow returns the next row that is neither blank nor a comment of one cell.
 func (p *parser) readRow() (row, error) {
 	for {
+		remainder := p.text[p.reader.InputOffset():]
 		cells, err := p.reader.Read()
 		if parseErr, ok := errors.AsType[*csv.ParseError](err); ok {
+			if startsWithComment(remainder) && parseErr.Line == parseErr.StartLine {
+				return row{line: parseErr.Line, isComment: true}, nil
+			}
 			return row{}, newLineError(parseErr.StartLine, "%v", parseErr.Err)
 		}
 		if err != nil {
 			return row{}, err
 		}
-		current := row{width: len(cells)}
+		current := row{width: len(cells), isComment: startsWithComment(remainder)}
 		current.line, _ = p.reader.FieldPos(0)
 		for index, cell := range cells {
 			// Two stray quotes enclose a line break and one separator per other column.
@@ -130,44 +130,52 @@ func (p *parser) readRow() (row, error) {
 // selectColumn resolves Options.Column. For a name, it consumes the rows up to
 // and including the header.
 func (p *parser) selectColumn() error {
-	name := strings.TrimSpace(p.options.Column)
-	if number, err := strconv.Atoi(name); name == "" || err == nil && number > 0 {
-		p.columnIndex = max(number-1, 0)
+	name, index := p.options.parseColumn()
+	if name == "" {
+		p.columnIndex = index
 		return nil
 	}
+	titles, err := p.readHeader()
+	if err != nil || p.header == nil {
+		return err
+	}
+	return p.skipTitles(titles)
+}
+
+// readHeader consumes the rows up to the one that names the ID column, and returns those before it.
+func (p *parser) readHeader() (titles []row, _ error) {
+	name, _ := p.options.parseColumn()
 	matchesName := func(cell string) bool { return normalizeColumnName(cell) == normalizeColumnName(name) }
-	var titles []row
 	for len(titles) <= maxTitleRows {
 		current, err := p.readRow()
 		if errors.Is(err, io.EOF) {
 			break
 		}
 		if err != nil {
-			return err
+			return nil, err
 		}
 		if index := slices.IndexFunc(current.cells, matchesName); index >= 0 {
 			p.columnIndex, p.header, p.firstLine, p.firstWidth = index, current.cells, current.line, current.width
 			if slices.ContainsFunc(current.cells[index+1:], matchesName) {
-				return newLineError(current.line, "more than one column is named %q", name)
+				return nil, newLineError(current.line, "more than one column is named %q", name)
 			}
 			for _, cell := range p.header {
 				p.headerNames = append(p.headerNames, normalizeColumnName(cell))
 			}
-			return p.skipTitles(titles)
+			return titles, nil
 		}
 		titles = append(titles, current)
 	}
 	if len(titles) == 0 {
-		return nil
+		return nil, nil
 	}
-	p.firstWidth = titles[0].width
-	return newLineError(titles[0].line, "no column is named %q; the first row is %.200q", name, strings.Join(titles[0].cells, ", "))
+	return nil, newLineError(titles[0].line, "no column is named %q; the first row is %.200q", name, strings.Join(titles[0].cells, ", "))
 }
 
 func (p *parser) skipTitles(titles []row) error {
 	for _, title := range titles {
-		for _, cell := range []string{title.getCell(p.columnIndex), title.cells[0]} {
-			if client.ValidateUserID(cell) == nil {
+		for _, cell := range []string{title.getCell(p.columnIndex), title.getCell(0)} {
+			if !title.isComment && client.ValidateUserID(cell) == nil {
 				return newLineError(title.line, "%q precedes the header in line %d and could be a title or a user ID; remove or move it", cell, p.firstLine)
 			}
 		}
@@ -201,6 +209,10 @@ func (p *parser) addRow(current row) error {
 	userID := current.getCell(p.columnIndex)
 	if err := p.checkUserID(userID, current.line); err != nil {
 		return err
+	}
+	if !p.options.Literal && resemblesComment(current.cells[0]) {
+		return newLineError(current.line, "the row starts with %.80q and could be commented out; "+
+			"start the line with \"# \" to skip it, or pass --literal if it is data", current.cells[0])
 	}
 	if !p.maySplitNumber(current) {
 		p.hasDistinctColumns = p.hasDistinctColumns || len(current.cells) > 1
