@@ -188,6 +188,13 @@ func (e *Endpoint) DenyPeer(id wire.NodeID) {
 	}
 }
 
+// IsDenied reports whether DenyPeer has been called for id.
+func (e *Endpoint) IsDenied(id wire.NodeID) bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.denied[id]
+}
+
 // Reconnect ends the connections that this node dialed to nodes with one of
 // roles, so that later calls present its current certificate.
 func (e *Endpoint) Reconnect(roles wire.Role) {

@@ -8,7 +8,6 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -34,18 +33,18 @@ type valueStore struct {
 	// unreadable belongs to reclamation.
 	unreadable unreadableSegments
 
-	fs        vfs.FS
-	log       Log
-	scheduler *iosched.Scheduler
-	directory string
-	// hadDamagedPack is set if a pack was unreadable at start.
-	hadDamagedPack bool
-	prefetched     *prefetchedBlocks
+	fs         vfs.FS
+	log        Log
+	scheduler  *iosched.Scheduler
+	directory  string
+	prefetched *prefetchedBlocks
 
 	mutex          sync.RWMutex
 	packs          map[*pack]struct{}
 	packsBySegment map[wal.SegmentID]*pack
 	lastPackNumber uint32
+	// damagedPacks were unreadable at start, and are pending until ReleaseDamagedPacks.
+	damagedPacks []*pack
 }
 
 func openValueStore(config Config) (*valueStore, error) {
@@ -71,8 +70,8 @@ func openValueStore(config Config) (*valueStore, error) {
 		opened, err := openPack(s.fs, path)
 		if errors.Is(err, wire.ErrCorrupt) {
 			config.Logger.Error("pack is damaged, so its values need repair from peers", "error", err)
-			// A pack that the device failed to read is kept from reclamation, and the next start reads it again.
-			opened, s.hadDamagedPack = &pack{path: path, isPending: errors.Is(err, syscall.EIO)}, true
+			opened = &pack{path: path, isPending: true}
+			s.damagedPacks = append(s.damagedPacks, opened)
 		} else if err != nil {
 			return nil, errors.Join(err, s.close())
 		}
@@ -88,8 +87,25 @@ func (s *valueStore) close() (err error) {
 	return err
 }
 
-// HadDamagedPack reports whether Open found a pack whose values are all lost.
-func (e *Engine) HadDamagedPack() bool { return e.values.hadDamagedPack }
+// HadDamagedPack reports whether Open found a pack whose values are all unreadable. It is kept
+// from reclamation, and the next start reads it again.
+func (e *Engine) HadDamagedPack() bool {
+	e.values.mutex.RLock()
+	defer e.values.mutex.RUnlock()
+	return len(e.values.damagedPacks) > 0
+}
+
+// ReleaseDamagedPacks lets reclamation delete those packs. The caller must have read every
+// record from the local disk since Open, which shows that none is in them.
+func (e *Engine) ReleaseDamagedPacks() {
+	e.values.mutex.Lock()
+	defer e.values.mutex.Unlock()
+	for _, damaged := range e.values.damagedPacks {
+		damaged.isPending = false
+		e.reclaimer.requestPass()
+	}
+	e.values.damagedPacks = nil
+}
 
 // ReadRecord returns the verified record of item, with its value and blobs if
 // includeValue is set. The record aliases item and scratch, which grows as needed. It fails

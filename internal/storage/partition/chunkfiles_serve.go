@@ -20,9 +20,9 @@ func (r *replica) serveGetChunk(decoder *wire.Decoder, reply []byte) ([]byte, er
 	return r.appendChunkFile(r.appendAppliedIndex(reply), request)
 }
 
-// fetchChunk returns a peer's copy of a chunk.
+// fetchChunk returns a peer's copy of a chunk whose local file is missing or damaged.
 func (r *replica) fetchChunk(id storageapi.ChunkID) (chunk []byte, err error) {
-	err = r.queryPeers(storageapi.MethodFetchChunk, id.SelectAll().Append(nil), func(reply []byte) error {
+	err = r.queryPeers(storageapi.MethodFetchChunk, id.SelectAll().Append(nil), r.partition.Chunks.Has(id), func(reply []byte) error {
 		chunk = reply
 		return nil
 	})

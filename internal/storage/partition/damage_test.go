@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/harbornote/shredstore/internal/api/blobapi"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/storage/engine"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
 
@@ -47,4 +49,28 @@ func TestDamageOnEveryReplicaBlocksNoRebuildAndIsListed(t *testing.T) {
 		t.Fatalf("damaged records = %+v after they were replaced", damaged)
 	}
 	c.waitForVolumeChunks(1)
+}
+
+func TestDamagedValueIsNotLostWhileAVoterDoesNotAnswer(t *testing.T) {
+	t.Parallel()
+	c, user, value := newTestCluster(t, 1, newSmallConfig()), newUser(1), newValue(1, 100)
+	damaged, followers := c.findLeader()
+	intact, lagging := followers[0], followers[1]
+	c.stopNode(lagging)
+	c.commit(newPut(user, newKey(1), value))
+	c.retireLog()
+	c.stopNode(intact)
+	c.damageFiles(damaged, func(contents []byte) []byte { return bytes.ReplaceAll(contents, value, newValue(2, 100)) })
+	c.startNode(lagging)
+	entry, _, err := damaged.getReplica().partition.Get(user, newKey(1))
+	testutil.RequireNoError(t, err)
+	// The first calls may fail to connect to the lagging voter, which has the same result.
+	for range 20 {
+		_, err = damaged.getReplica().readRecord(&engine.Item{User: user, Key: newKey(1), Entry: entry}, true, new([]byte))
+		testutil.RequireError(t, err, wire.ErrUnavailable)
+		time.Sleep(50 * time.Millisecond)
+	}
+	c.startNode(intact)
+	c.expectValue(user, newKey(1), value)
+	testutil.WaitUntil(t, waitTimeout, "the lagging voter has the value", func() bool { return lagging.hasIntactCopy(user, newKey(1)) })
 }

@@ -7,8 +7,10 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/replication/peerhealth"
@@ -27,6 +29,8 @@ type repairQueue struct {
 	mutex        sync.Mutex
 	replacements []engine.Replacement
 	sizeBytes    int
+	// assignment is nil before SetAssignment.
+	assignment atomic.Pointer[placement.Assignment]
 }
 
 // listPeers returns the other members in random order, with those that have failed at the end.
@@ -47,10 +51,26 @@ func (r *replica) listPeers() (peers, voters []wire.ReplicaID) {
 	return append(healthyPeers, failedPeers...), membership.Voters
 }
 
+// SetAssignment tells a running replica which of its peers still have their store.
+func (s *Server) SetAssignment(assignment *placement.Assignment) {
+	if r := s.getReplica(assignment.Partition); r != nil {
+		r.repairs.assignment.Store(assignment)
+	}
+}
+
+// isPeerLost reports whether the node of peer was removed, or has registered another store.
+func (r *replica) isPeerLost(peer wire.ReplicaID) bool {
+	assignment := r.repairs.assignment.Load()
+	return r.server.config.Endpoint.IsDenied(peer.Node()) ||
+		(assignment != nil && peer.Generation() <= assignment.Version && assignment.FindReplica(peer.Node()) != peer)
+}
+
 // queryPeers sends a request to one peer after another until accept takes a reply.
-// It fails with wire.ErrNotFound if this replica and the peers that have no
-// intact copy are a majority, and otherwise with wire.ErrUnavailable.
-func (r *replica) queryPeers(method wire.Method, request []byte, accept func(reply []byte) error) error {
+// It fails with wire.ErrNotFound if no voter can have an intact copy, and otherwise with
+// wire.ErrUnavailable. A majority without a copy proves that only if none of them has a
+// damaged one, as this replica does with isDamaged: the write may have reached just that
+// voter and one that does not answer.
+func (r *replica) queryPeers(method wire.Method, request []byte, isDamaged bool, accept func(reply []byte) error) error {
 	peers, voters := r.listPeers()
 	lacking := []wire.ReplicaID{r.id}
 	isBusy := false
@@ -68,8 +88,15 @@ func (r *replica) queryPeers(method wire.Method, request []byte, accept func(rep
 		case errors.Is(err, wire.ErrOverloaded):
 			isBusy = true
 		case errors.Is(err, wire.ErrNotFound) || errors.Is(err, wire.ErrCorrupt) || errors.Is(err, wire.ErrErased):
-			lacking = append(lacking, peer)
+			lacking, isDamaged = append(lacking, peer), isDamaged || errors.Is(err, wire.ErrCorrupt)
 		}
+	}
+	mayHaveCopy := func(voter wire.ReplicaID) bool {
+		return voter.Node() != r.id.Node() && !slices.Contains(lacking, voter) && !r.isPeerLost(voter)
+	}
+	if index := slices.IndexFunc(voters, mayHaveCopy); isDamaged && index >= 0 {
+		return fmt.Errorf("replica %s of partition %d may have the only intact copy, and is %w; start its node, or remove it if it is lost",
+			voters[index], r.partition.ID(), wire.ErrUnavailable)
 	}
 	if !isBusy && storageapi.IncludesMajority(lacking, voters) {
 		return fmt.Errorf("replicas %v of partition %d have no copy: %w", lacking, r.partition.ID(), wire.ErrNotFound)
@@ -93,7 +120,7 @@ func (r *replica) fetchRecord(item *engine.Item) (record storageapi.Record, err 
 	if item.Kind == engine.KindRetained {
 		payload = wire.AppendBool(payload, true)
 	}
-	err = r.queryPeers(storageapi.MethodFetchRecord, payload, func(reply []byte) error {
+	err = r.queryPeers(storageapi.MethodFetchRecord, payload, true, func(reply []byte) error {
 		decoder := wire.NewDecoder(reply)
 		record = storageapi.DecodeRecord(decoder)
 		if record.Revision != item.Revision || engine.NewPointer(item.Pointer.Address, record.Meta, record.Value) != item.Pointer {

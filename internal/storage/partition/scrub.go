@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	scrubFileName     = "scrub.json"
-	scrubSaveInterval = 10 * time.Second
+	scrubFileName      = "scrub.json"
+	scrubSaveInterval  = 10 * time.Second
+	maxScrubRetryDelay = 10 * time.Minute
 )
 
 // scrubProgress describes the current or the next scrub.
@@ -29,6 +30,10 @@ type scrubProgress struct {
 	// those of the previous scrub.
 	DamagedCount     int `json:"damaged_count,omitempty"`
 	LastDamagedCount int `json:"last_damaged_count,omitempty"`
+	// Unfinished holds the users whose records could not be checked or repaired. They are tried again before DueAt.
+	Unfinished []wire.Range `json:"unfinished,omitempty"`
+	// hasLocalDamage means that some value was unreadable on this node.
+	hasLocalDamage bool
 }
 
 // RequestScrub starts a scrub soon. Damage is rarely confined to one value.
@@ -39,24 +44,50 @@ func (s *Server) RequestScrub() {
 	}
 }
 
-// runScrubs scrubs when that is due or requested. A scrub that a restart interrupts stays due.
+// runScrubs scrubs when that is due or requested. A scrub that a restart interrupts stays due,
+// and one that left ranges unfinished repeats those with a growing delay.
 func (s *Server) runScrubs() {
 	progress := s.loadScrubProgress()
 	s.metrics.damagedRecords.Set(float64(progress.LastDamagedCount))
-	// The replicas start after the maintenance does.
-	for delay := max(time.Until(progress.DueAt), s.config.ReclaimInterval); ; delay = time.Until(progress.DueAt) {
+	// The first delay also lets the replicas start.
+	for retryDelay := s.config.ReclaimInterval; ; s.saveScrubProgress(&progress) {
+		delay := min(max(time.Until(progress.DueAt), retryDelay), 2*s.config.ScrubInterval)
+		if len(progress.Unfinished) > 0 {
+			delay = retryDelay
+		}
 		select {
-		case <-time.After(min(delay, 2*s.config.ScrubInterval)):
+		case <-time.After(delay):
 		case <-s.scrubRequests:
 			progress = scrubProgress{DueAt: time.Now(), HasSuspicion: true, LastDamagedCount: progress.LastDamagedCount}
+			s.saveScrubProgress(&progress)
 		case <-s.ctx.Done():
 			return
 		}
-		s.scrubReplicas(&progress, s.saveScrubProgress)
-		if s.ctx.Err() == nil {
-			progress = scrubProgress{DueAt: s.drawScrubTime(), LastDamagedCount: progress.DamagedCount}
+		if len(progress.Unfinished) > 0 && time.Now().Before(progress.DueAt) {
+			s.retryUnfinishedRanges(&progress)
+			retryDelay = min(2*retryDelay, max(maxScrubRetryDelay, s.config.ReclaimInterval))
+		} else if s.scrubReplicas(&progress, s.saveScrubProgress) {
+			progress = scrubProgress{DueAt: s.drawScrubTime(), LastDamagedCount: progress.DamagedCount, Unfinished: progress.Unfinished}
+			retryDelay = s.config.ReclaimInterval
 		}
-		s.saveScrubProgress(&progress)
+	}
+}
+
+// retryUnfinishedRanges requests another scrub once no range is left, because only that counts each damaged record once.
+func (s *Server) retryUnfinishedRanges(progress *scrubProgress) {
+	var retry scrubProgress
+	for _, users := range progress.Unfinished {
+		for retry.Cursor = users.Start; ; {
+			if s.takeScrubStep(&retry) != nil {
+				return
+			}
+			if retry.Cursor == (wire.StorageID{}) || !users.Contains(retry.Cursor) {
+				break
+			}
+		}
+	}
+	if progress.Unfinished = retry.Unfinished; len(progress.Unfinished) == 0 {
+		s.RequestScrub()
 	}
 }
 
@@ -87,9 +118,14 @@ func (s *Server) saveScrubProgress(progress *scrubProgress) {
 
 // scrubReplicas verifies every index block, value and chunk file from progress.Cursor on, and repairs
 // from peers. Volumes scrub their own chunks, so it only looks those up. It calls save now and then.
-func (s *Server) scrubReplicas(progress *scrubProgress, save func(*scrubProgress)) {
+// It reports whether it has reached the last user.
+func (s *Server) scrubReplicas(progress *scrubProgress, save func(*scrubProgress)) bool {
 	if s.ctx.Err() != nil || s.engine.Flush() != nil {
-		return
+		return false
+	}
+	isFromStart := progress.Cursor == wire.StorageID{}
+	if isFromStart {
+		progress.Unfinished = nil
 	}
 	s.engine.DropCachedValues()
 	for savedAt := time.Now(); ; {
@@ -97,7 +133,7 @@ func (s *Server) scrubReplicas(progress *scrubProgress, save func(*scrubProgress
 			if s.ctx.Err() == nil {
 				s.config.Logger.Warn("the scrub cannot read the index", "error", err)
 			}
-			return
+			return false
 		}
 		if progress.Cursor == (wire.StorageID{}) {
 			break
@@ -108,20 +144,32 @@ func (s *Server) scrubReplicas(progress *scrubProgress, save func(*scrubProgress
 		}
 	}
 	s.metrics.damagedRecords.Set(float64(progress.DamagedCount))
+	if len(progress.Unfinished) > 0 {
+		s.config.Logger.Warn("the scrub could not check or repair some records, and will try again", "range_count", len(progress.Unfinished))
+		return true
+	}
+	if isFromStart && !progress.hasLocalDamage {
+		s.engine.ReleaseDamagedPacks()
+	}
 	s.metrics.scrubs.Inc()
+	return true
 }
 
-// takeScrubStep carries on past the records that it cannot check. It leaves progress unchanged if it fails.
+// takeScrubStep carries on past the records that it cannot check, and adds its range to progress.Unfinished.
+// It leaves progress unchanged if it fails.
 func (s *Server) takeScrubStep(progress *scrubProgress) error {
-	damagedCount := 0
+	damagedCount, isUnfinished := 0, false
 	next, err := s.engine.VisitRecordPages(progress.Cursor, func(partition *engine.Partition, page []engine.Item) error {
 		r := s.getReplica(partition.ID())
 		if r == nil {
+			isUnfinished = true
 			return s.ctx.Err()
 		}
 		scrub := verifier{replica: r, class: iosched.Scrub, looksUpChunks: progress.HasSuspicion || r.isLeader.Load()}
 		damaged, err := scrub.findDamaged(r.ctx, page)
 		r.logFailure("scrub", err)
+		isUnfinished = isUnfinished || scrub.hasPendingRepair || r.ctx.Err() != nil
+		progress.hasLocalDamage = progress.hasLocalDamage || scrub.hasLocalDamage
 		if len(damaged) > 0 {
 			damagedCount += len(damaged)
 			s.config.Logger.Error("records are damaged and no reachable peer has a copy; `shredstore damage list` names them",
@@ -129,8 +177,12 @@ func (s *Server) takeScrubStep(progress *scrubProgress) error {
 		}
 		return s.ctx.Err()
 	})
-	if err == nil {
-		progress.Cursor, progress.DamagedCount = next, progress.DamagedCount+damagedCount
+	if err != nil {
+		return err
 	}
-	return err
+	if isUnfinished {
+		progress.Unfinished = wire.JoinRanges(append(progress.Unfinished, wire.Range{Start: progress.Cursor, End: next})...)
+	}
+	progress.Cursor, progress.DamagedCount = next, progress.DamagedCount+damagedCount
+	return nil
 }

@@ -2,6 +2,8 @@ package partition
 
 import (
 	"bytes"
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -34,4 +36,30 @@ func TestScrubResumesAfterARestart(t *testing.T) {
 	if actual := restarted.loadScrubProgress().LastDamagedCount; actual != earlierDamagedCount+1 {
 		t.Fatalf("damaged count = %d, expected the earlier %d and the record after the cursor", actual, earlierDamagedCount)
 	}
+}
+
+func TestDamagedPackIsKeptUntilPeersReturnAndRepairIt(t *testing.T) {
+	t.Parallel()
+	c, user := newTestCluster(t, 1, newSmallConfig()), newUser(1)
+	c.commit(newPut(user, newKey(1), newValue(1, 3000)))
+	c.retireLog()
+	damaged, peers := c.nodes[0], c.nodes[1:]
+	for _, peer := range peers {
+		c.stopNode(peer)
+	}
+	const marker = "not a trailer"
+	c.damageFiles(damaged, func(contents []byte) []byte { return append(contents, marker...) })
+	hasDamagedPack := func() bool {
+		return slices.ContainsFunc(slices.Collect(maps.Values(damaged.readFiles())), func(contents []byte) bool { return bytes.HasSuffix(contents, []byte(marker)) })
+	}
+	testutil.WaitUntil(t, waitTimeout, "a scrub and a reclamation have run", func() bool {
+		return len(damaged.server.scrubRequests) == 0 && !damaged.server.loadScrubProgress().HasSuspicion && damaged.server.reclaimPassCount.Load() > 0
+	})
+	if !hasDamagedPack() {
+		t.Error("the damaged pack was deleted before its values were repaired")
+	}
+	for _, peer := range peers {
+		c.startNode(peer)
+	}
+	testutil.WaitUntil(t, waitTimeout, "the value is repaired and the pack deleted", func() bool { return damaged.hasIntactCopy(user, newKey(1)) && !hasDamagedPack() })
 }

@@ -19,6 +19,9 @@ type verifier struct {
 	class         iosched.Class
 	looksUpChunks bool
 	buffer        []byte
+	// hasLocalDamage means that a value was unreadable on this node. hasPendingRepair means
+	// that a local copy is damaged, and that a peer which may have an intact one did not answer.
+	hasLocalDamage, hasPendingRepair bool
 }
 
 // findDamaged returns those of items that it has proved damaged, and why it could not check some other.
@@ -29,14 +32,16 @@ func (v *verifier) findDamaged(ctx context.Context, items []engine.Item) (damage
 	}
 	records, err := v.replica.server.engine.ReadRecords(ctx, v.class, items)
 	if err != nil {
+		v.hasPendingRepair = true
 		return nil, err
 	}
 	for index, item := range items {
 		err := v.readChunkFiles(ctx, &item)
 		if records[index].Revision == 0 {
 			_, readErr := v.replica.readRecord(&item, true, &v.buffer)
-			err = cmp.Or(readErr, err)
+			err, v.hasLocalDamage = cmp.Or(readErr, err), true
 		}
+		v.hasPendingRepair = v.hasPendingRepair || (err != nil && !errors.Is(err, wire.ErrCorrupt) && !errors.Is(err, wire.ErrNotFound))
 		if slices.ContainsFunc(item.Blobs, func(blob storageapi.BlobRef) bool { return isIncomplete[blob.Upload] }) {
 			err = wire.ErrNotFound
 		}
