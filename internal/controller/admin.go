@@ -42,7 +42,11 @@ func (l *leader) getNode(ctx context.Context, name string) (adminapi.NodeStatus,
 }
 
 func (l *leader) drainNode(ctx context.Context, request adminapi.DrainRequest) (adminapi.NodeStatus, error) {
-	if _, err := l.findNode(request.Node); err != nil {
+	node, err := l.findNode(request.Node)
+	if err == nil && !request.Cancel {
+		err = l.checkDrain(node)
+	}
+	if err != nil {
 		return adminapi.NodeStatus{}, err
 	}
 	return l.changeNode(ctx, request.Node, topology.Command{Drain: &topology.Drain{Name: request.Node, IsDraining: !request.Cancel}})
@@ -102,6 +106,9 @@ func (l *leader) checkStorageNodeRemoval(ctx context.Context, node topology.Node
 	}
 	if status := o.describeNode(node.ID()); status.IsUp && status.ReplicaCount+status.VolumeCount > 0 {
 		return fmt.Errorf("node %q is up and holds %d replicas; drain it first, or use --force: %w", node.Name, status.ReplicaCount+status.VolumeCount, wire.ErrConflict)
+	}
+	if reason := describeKeptCopies(o.Records.Nodes[node.ID()], l.contacts.getContact(node.ID()).KeptCopyCount); reason != "" {
+		return fmt.Errorf("%s, or give them up with --force: %w", reason, wire.ErrConflict)
 	}
 	leaving := []wire.NodeID{node.ID()}
 	if reason := cmp.Or(o.checkPartitionQuorums(leaving), o.assessVolumes().CheckSafeToStop(leaving)); reason != "" {

@@ -24,6 +24,8 @@ func (c *Controller) registerHandlers() {
 	handleOnLeader(c, placement.MethodCheckReleased, wire.RoleStorage, (*leader).checkReleased)
 	handleOnLeader(c, placement.MethodReportReplicas, wire.RoleStorage, (*leader).recordReplicas)
 	handleOnLeader(c, placement.MethodCheckSuperseded, wire.RoleStorage, (*leader).checkSuperseded)
+	handleOnLeader(c, placement.MethodAssessCopies, wire.RoleStorage, (*leader).assessCopies)
+	handleOnLeader(c, placement.MethodAssessStores, wire.RoleStorage, (*leader).assessStores)
 	handleAdminRequest(c, placement.MethodListReturned, (*leader).describeReturned)
 	handleAdminRequest(c, placement.MethodDiscardReturned, (*leader).discardReturned)
 	handleAdminRequest(c, placement.MethodListPartitions, (*leader).listPartitions)
@@ -146,7 +148,9 @@ func (l *leader) registerStore(ctx context.Context, peer transport.Peer, registr
 		return version, err
 	}
 	latestWatermark := l.contacts.getContact(peer.ID).getWatermark(peer.ID)
-	err := l.changeTopology(ctx, topology.Command{Watermarks: []topology.Watermark{latestWatermark}, Register: &registration})
+	err := l.changeTopology(ctx, topology.Command{
+		Watermarks: []topology.Watermark{latestWatermark}, Register: &registration, AcceptsUnseenStore: l.getClusterVersion() >= wire.ClusterVersion4,
+	})
 	l.machine.read(func() { version = l.machine.topology.GetViewVersion(peer.ID) })
 	return version, err
 }

@@ -69,7 +69,7 @@ func (l *leader) planRecovery(ctx context.Context) (plan adminapi.RecoveryPlan, 
 	for _, partition := range damage.Lost {
 		best, err := topology.ChooseSurvivor(partition, states)
 		if errors.Is(err, wire.ErrNotFound) || (partition.IsRestoring && partition.RecoveredReplica == 0) {
-			plan.Skipped = append(plan.Skipped, adminapi.SkippedPartition{ID: uint32(partition.Partition), Reason: "no complete replica survives; restore a backup"})
+			plan.Skipped = append(plan.Skipped, adminapi.SkippedPartition{ID: uint32(partition.Partition), Reason: l.describeLoss(records, partition)})
 			continue
 		} else if err != nil {
 			return plan, recovery, fmt.Errorf("partition %d: %w", partition.Partition, err)

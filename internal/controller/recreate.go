@@ -105,7 +105,7 @@ func (l *leader) checkRecreation(ctx context.Context, records *topology.Records,
 	}
 	if damage.MayHoldData {
 		return fmt.Errorf("%d partitions have no majority, but a replica with newer data than the backup may survive; "+
-			"`partition recover` continues from such replicas, and --discard-minority deletes them: %w", len(damage.Lost)+len(damage.Gaps), wire.ErrConflict)
+			"`partition recover` continues from such replicas, and --discard-minority keeps them only as returned replicas: %w", len(damage.Lost)+len(damage.Gaps), wire.ErrConflict)
 	}
 	return nil
 }

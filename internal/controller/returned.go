@@ -16,10 +16,12 @@ import (
 	"github.com/harbornote/shredstore/internal/sys/wait"
 )
 
-// checkSuperseded confirms leadership, because the node deletes the replica on the answer.
+// checkSuperseded serves storage nodes of release 0.4.0 during an upgrade. It confirms leadership, because the node deletes the replica on the answer.
 func (l *leader) checkSuperseded(ctx context.Context, _ transport.Peer, replica placement.ReturnedReplica) (isSuperseded bool, err error) {
 	if _, err = l.group.ReadIndexAndWait(ctx); err == nil {
-		l.machine.read(func() { isSuperseded = l.machine.topology.IsSuperseded(replica) })
+		isSuperseded = slices.ContainsFunc(l.machine.takeSnapshot().Records.ListOverlapping(replica.Range), func(partition *topology.Partition) bool {
+			return partition.Supersedes(placement.ReplicaCopy{ReturnedReplica: replica})
+		})
 	}
 	return isSuperseded, err
 }
@@ -28,7 +30,7 @@ func (l *leader) checkSuperseded(ctx context.Context, _ transport.Peer, replica 
 func (l *leader) recordReturned(ctx context.Context, node wire.NodeID, replicas []placement.ReturnedReplica) error {
 	var isRecorded bool
 	l.machine.read(func() { isRecorded = slices.Equal(l.machine.topology.Nodes[node].Returned, replicas) })
-	if isRecorded {
+	if isRecorded || l.getClusterVersion() < wire.ClusterVersion3 {
 		return nil
 	}
 	return l.changeTopology(ctx, topology.Command{Returned: &topology.ReturnedReport{Node: node, Replicas: replicas}})

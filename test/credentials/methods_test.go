@@ -99,6 +99,7 @@ var methodGroups = []methodGroup{
 	}},
 	{"registration and heartbeats", wire.RoleKey, wire.RoleStorage, []wire.Method{
 		placement.MethodRegisterStore, placement.MethodHeartbeat, placement.MethodCheckReleased, placement.MethodReportReplicas,
+		placement.MethodAssessCopies, placement.MethodAssessStores,
 		placement.MethodCheckSuperseded, placement.MethodGetRepositoryAccess, blobapi.MethodRegisterDisk, blobapi.MethodHeartbeat,
 	}},
 

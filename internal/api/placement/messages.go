@@ -40,6 +40,8 @@ const (
 	MethodDiscardReturned
 	MethodListBackupRecords
 	MethodGetRepositoryAccess
+	MethodAssessCopies
+	MethodAssessStores
 )
 
 // UpdateRequest asks for the changes after Since.
@@ -116,6 +118,8 @@ type Heartbeat struct {
 	Memberships []MembershipReport `json:"memberships,omitempty"`
 	// Returned lists the returned replicas that the node keeps.
 	Returned []ReturnedReplica `json:"returned,omitempty"`
+	// KeptCopyCount counts the retired stores and the unassigned replicas that the node has not deleted.
+	KeptCopyCount int `json:"kept_copy_count,omitempty"`
 	// SlowMoves describes the node's partitions that have been changing for some time.
 	SlowMoves []MoveReport `json:"slow_moves,omitempty"`
 	// ClockOffsetSeconds is as in adminapi.NodeStatus.
@@ -154,6 +158,6 @@ type HeartbeatReply struct {
 	// Watermark is the highest position that the node is known to have reached.
 	Watermark wal.Position `json:"witnessed"`
 	// IsRejoined means that no group still counts on a replica of one of the
-	// node's earlier stores, so these may be deleted.
+	// node's earlier stores.
 	IsRejoined bool `json:"rejoined"`
 }

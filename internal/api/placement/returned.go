@@ -1,11 +1,9 @@
 package placement
 
 import (
-	"context"
 	"fmt"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
-	"github.com/harbornote/shredstore/internal/replication/transport"
 )
 
 // ReturnedReplica is a replica that came back after another incarnation of its
@@ -23,10 +21,4 @@ type ReturnedReplica struct {
 // FormatName returns the name of the replica among those of its node.
 func (r ReturnedReplica) FormatName() string {
 	return fmt.Sprintf("%d-%x-%d", r.Partition, r.IncarnationOrder, r.LastIndex)
-}
-
-// CheckSuperseded reports whether a group of another incarnation holds users of replica.
-// It needs wire.ClusterVersion3.
-func (c *Client) CheckSuperseded(ctx context.Context, replica ReturnedReplica) (bool, error) {
-	return transport.CallJSON[bool](ctx, c, transport.LaneControl, MethodCheckSuperseded, replica)
 }

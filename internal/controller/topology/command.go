@@ -30,6 +30,9 @@ type Command struct {
 	FinishRecovery map[wire.PartitionID]wire.ReplicaID `json:"finish_recovery,omitempty"`
 	// Returned needs wire.ClusterVersion3.
 	Returned *ReturnedReport `json:"returned,omitempty"`
+	// AcceptsUnseenStore modifies Register: rebuilt records accept a store from before their
+	// loss even after another store of the node. It needs wire.ClusterVersion4.
+	AcceptsUnseenStore bool `json:"accepts_unseen_store,omitempty"`
 }
 
 // Initialization is the first command. Later ones are ignored.
@@ -80,7 +83,7 @@ func (s *State) Apply(logIndex uint64, command *Command) error {
 	case command.Admit != nil:
 		return s.admitNode(*command.Admit)
 	case command.Register != nil:
-		return s.registerStore(command.Register)
+		return s.registerStore(command.Register, command.AcceptsUnseenStore)
 	case command.Drain != nil:
 		return s.drainNode(*command.Drain)
 	case command.Remove != "":

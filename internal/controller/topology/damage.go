@@ -42,7 +42,7 @@ func AssessDamage(records *Records, health map[wire.NodeID]Health) Damage {
 		if !partition.IsPlaced() {
 			unplacedCount++
 		}
-		if !partition.IsPlaced() || remainingCount < partition.GetMajority() {
+		if records.IsLost(partition) {
 			damage.Lost = append(damage.Lost, partition)
 			damage.MayHoldData = damage.MayHoldData || remainingCount > 0 || hasSilentLearner
 		} else if upCount < partition.GetMajority() {
@@ -55,4 +55,15 @@ func AssessDamage(records *Records, health map[wire.NodeID]Health) Damage {
 		damage.MayHoldData = true
 	}
 	return damage
+}
+
+// IsLost reports whether partition belongs in Damage.Lost.
+func (r *Records) IsLost(partition *Partition) bool {
+	remainingCount := 0
+	for replica := range partition.Replicas() {
+		if !r.Nodes[replica.Node()].IsRemoved && slices.Contains(partition.Voters, replica) {
+			remainingCount++
+		}
+	}
+	return !partition.IsPlaced() || remainingCount < partition.GetMajority()
 }

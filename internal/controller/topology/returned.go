@@ -13,11 +13,25 @@ type ReturnedReport struct {
 	Replicas []placement.ReturnedReplica `json:"replicas"`
 }
 
-// IsSuperseded reports whether a group of another incarnation holds users of replica.
-func (r *Records) IsSuperseded(replica placement.ReturnedReplica) bool {
-	return slices.ContainsFunc(r.Partitions, func(partition *Partition) bool {
-		return partition.IsPlaced() && partition.Range.Overlaps(replica.Range) && partition.GetIncarnationOrder() != replica.IncarnationOrder
-	})
+// ListOverlapping returns the partitions that hold users of the range.
+func (r *Records) ListOverlapping(users wire.Range) (overlapping []*Partition) {
+	for _, partition := range r.Partitions {
+		if partition.Range.Overlaps(users) {
+			overlapping = append(overlapping, partition)
+		}
+	}
+	return overlapping
+}
+
+// Supersedes reports whether the partition's group is of another incarnation than stored.
+// Incarnations from below wire.ClusterVersion3 all have order 0, but each skips generationMargin.
+func (p *Partition) Supersedes(stored placement.ReplicaCopy) bool {
+	if !p.IsPlaced() {
+		return false
+	}
+	isUnordered := p.Incarnation != 0 && p.GetIncarnationOrder() == 0
+	return p.GetIncarnationOrder() != stored.IncarnationOrder ||
+		(isUnordered && stored.Replica != 0 && stored.Replica.Generation()+generationMargin <= p.Version)
 }
 
 // CountReturnedReplicas returns the number of returned replicas on all nodes.

@@ -58,12 +58,12 @@ func (s *State) IsReleased(node wire.NodeID) bool {
 	return s.Nodes[node].Store.ID != 0 && s.IsRejoined(node) && len(s.partitionsByNode[node]) == 0
 }
 
-func (s *State) registerStore(registration *placement.Registration) error {
+func (s *State) registerStore(registration *placement.Registration, acceptsUnseenStore bool) error {
 	id := registration.Node.ID()
 	if err := s.CheckJoin(registration.Node); err != nil || s.Nodes[id].Session == registration.Session {
 		return err
 	}
-	if err := s.checkStore(s.Nodes[id], registration); err != nil {
+	if err := s.checkStore(s.Nodes[id], registration, acceptsUnseenStore); err != nil {
 		return err
 	}
 	if err := s.admitNode(registration.Node); err != nil {
@@ -81,7 +81,7 @@ func (s *State) registerStore(registration *placement.Registration) error {
 }
 
 // checkStore returns why the replicas in a registering store must not run.
-func (s *State) checkStore(node Node, registration *placement.Registration) error {
+func (s *State) checkStore(node Node, registration *placement.Registration, acceptsUnseenStore bool) error {
 	for _, store := range append([]Store{node.Store}, node.RetiredStores...) {
 		if store.ID != registration.Store {
 			continue
@@ -94,6 +94,8 @@ func (s *State) checkStore(node Node, registration *placement.Registration) erro
 	switch {
 	case len(registration.Replicas) == 0:
 		return nil
+	case acceptsUnseenStore && s.IsRebuilt && len(node.RetiredStores) < maxRetiredStoreCount:
+		return nil // No store has been forgotten, so this one has not run since the records were lost.
 	case node.Store.ID != 0:
 		return fmt.Errorf("store %016x has no watermark: %w", registration.Store, wire.ErrStale)
 	case !s.IsRebuilt && s.unplacedCount < len(s.Partitions):

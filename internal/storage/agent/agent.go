@@ -8,7 +8,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"os"
 	"syscall"
 	"time"
 
@@ -52,8 +51,8 @@ type agent struct {
 
 // Run serves the storage role until ctx ends, and then returns nil. After an I/O
 // error it reopens the store. If the store is corrupt or went back in time, it
-// continues with an empty one, and deletes the old one once every partition has
-// replaced its replica. It fails if the node was removed, or if the node's name
+// continues with an empty one, and keeps the old one until the controller has shown
+// that it is redundant. It fails if the node was removed, or if the node's name
 // or data directory belongs to another node.
 func Run(ctx context.Context, config Config) error {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
@@ -70,6 +69,11 @@ func Run(ctx context.Context, config Config) error {
 		controller: placement.NewClient(config.Endpoint), storage: storageclient.New(config.Endpoint, config.Placement),
 	}
 	a.storage.SetVolumes(config.Volumes)
+	return a.runSessions(ctx)
+}
+
+func (a *agent) runSessions(ctx context.Context) error {
+	var readErrors readErrorTimer
 	for attemptIndex := 0; ; attemptIndex++ {
 		startedAt := time.Now()
 		err := a.runSession(ctx)
@@ -79,10 +83,14 @@ func Run(ctx context.Context, config Config) error {
 		if refusal, isRefused := errors.AsType[refusalError](err); isRefused {
 			return refusal.error
 		}
-		if errors.Is(err, wire.ErrCorrupt) || errors.Is(err, wire.ErrStale) {
-			a.Logger.Warn("the store is corrupt or went back in time; rejoining with an empty one", "error", err)
-			stores.retireCurrent()
-		} else {
+		switch {
+		case errors.Is(err, errInspectionDue):
+			a.inspectRetiredStores(ctx)
+			attemptIndex = 0
+		case a.shouldRetire(ctx, err, readErrors.measureDuration(err, time.Now())):
+			a.Logger.Warn("the store is corrupt or went back in time; rejoining with an empty one", "error", errors.Join(err, a.stores.retireFailed(err)))
+			readErrors = readErrorTimer{}
+		default:
 			a.Logger.Error("the store stopped; reopening it", "error", err)
 		}
 		if errors.Is(err, syscall.ENOSPC) {
@@ -95,24 +103,6 @@ func Run(ctx context.Context, config Config) error {
 			return nil
 		}
 	}
-}
-
-// deleteReleasedStores frees a disk that is too full to open a store, once the
-// controller has rebuilt all of its replicas elsewhere.
-func (a *agent) deleteReleasedStores(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, maxHeartbeatInterval)
-	defer cancel()
-	if isReleased, err := a.controller.CheckReleased(ctx); err != nil || !isReleased {
-		return
-	}
-	a.stores.retireCurrent()
-	for _, retired := range a.stores.takeRetired() {
-		a.deleteStore(retired)
-	}
-}
-
-func (a *agent) deleteStore(retired *store) {
-	a.Logger.Info("deleted a retired store", "directory", retired.directory, "error", os.RemoveAll(a.stores.getPinnedPath(retired)))
 }
 
 // classifyControllerError marks the answers that a retry cannot change.

@@ -22,11 +22,11 @@ func (s *replicaSet) applyMap(current *placement.Map) (isComplete bool, err erro
 		return false, err
 	}
 	var peers []wire.NodeID
-	previous := s.replicas
+	previous, stored := s.replicas, s.server.ListReplicas()
 	s.replicas = map[wire.PartitionID]*replica{}
 	for _, placed := range current.ListPartitions() {
 		id, assigned := placed.Partition, placed.FindReplica(s.self)
-		if assigned == 0 {
+		if assigned == 0 || (s.undecidedCount > 0 && cmp.Or(stored[id], assigned) != assigned) {
 			continue
 		}
 		if err := s.server.StartReplica(describeReplica(placed, assigned)); errors.Is(err, engine.ErrOverlap) || errors.Is(err, wire.ErrConflict) {
@@ -38,10 +38,8 @@ func (s *replicaSet) applyMap(current *placement.Map) (isComplete bool, err erro
 		s.replicas[id] = cmp.Or(previous[id], &replica{group: s.server.GetGroup(id)})
 		s.replicas[id].Partition = placed
 		s.server.SetRestoring(id, placed.IsRestoring)
+		s.server.SetAssignment(&placed.Assignment)
 		s.server.SetReturned(id, placed.HasReturnedReplicas)
-		if len(placed.Target) > 0 {
-			s.confirmed[id] = assigned
-		}
 		peers = append(peers, placed.Nodes...)
 	}
 	s.prober.setPeers(peers)
@@ -72,27 +70,31 @@ func (s *replicaSet) recoverReplicas(current *placement.Map) error {
 }
 
 // removeReplicas deletes the replicas that current does not assign, except those that a
-// split has created since the last report. It reports whether none of those is left.
+// split has created since the last report and those that releaseReplicas keeps. It reports whether none is left.
 func (s *replicaSet) removeReplicas(current *placement.Map) (isComplete bool, err error) {
 	stored, unreported := s.server.ListReplicas(), s.listUnreported()
 	isComplete = true
+	var unassigned []wire.PartitionID
 	for id, replica := range stored {
 		switch {
 		case current.GetPartition(id).FindReplica(s.self) == replica:
 		case slices.ContainsFunc(unreported, func(split placement.StoredReplica) bool { return split.Partition == id }):
 			isComplete = false
 		default:
-			if s.confirmed[id] != replica {
-				if err := s.keepIfSuperseded(id); err != nil {
-					return false, err
-				}
-			}
-			if err := s.server.RemoveReplica(id); err != nil {
-				return false, fmt.Errorf("remove replica %s of partition %d: %w", replica, id, err)
-			}
+			unassigned = append(unassigned, id)
 		}
 	}
-	return isComplete, nil
+	released, err := s.releaseReplicas(unassigned)
+	if err != nil {
+		return false, err
+	}
+	for _, id := range released {
+		if err := s.server.RemoveReplica(id); err != nil {
+			return false, fmt.Errorf("remove replica %s of partition %d: %w", stored[id], id, err)
+		}
+	}
+	s.undecidedCount = len(unassigned) - len(released)
+	return isComplete && s.undecidedCount == 0, nil
 }
 
 // listUnreported returns the replicas that splits have changed since the last report.

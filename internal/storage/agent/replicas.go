@@ -31,11 +31,10 @@ type replicaSet struct {
 	prober   *prober
 	// reported holds what the controller has been told in this session.
 	reported map[wire.PartitionID]placement.StoredReplica
-	// confirmed holds the replicas that were members of their group in this session. The
-	// controller drops one of those only after a move, or on an administrator's command.
-	confirmed map[wire.PartitionID]wire.ReplicaID
-	// keepIfSuperseded precedes the deletion of any other replica.
-	keepIfSuperseded func(wire.PartitionID) error
+	// releaseReplicas is copyKeeper.releaseReplicas. It precedes every deletion of a replica.
+	releaseReplicas func([]wire.PartitionID) ([]wire.PartitionID, error)
+	// undecidedCount is the number of unassigned replicas that it has not released.
+	undecidedCount int
 	// needsMapAgain means that the map of version may not have been applied in full.
 	needsMapAgain bool
 }
@@ -43,7 +42,7 @@ type replicaSet struct {
 func newReplicaSet(server *partition.Server, self wire.NodeID) *replicaSet {
 	return &replicaSet{
 		server: server, self: self, replicas: map[wire.PartitionID]*replica{},
-		reported: map[wire.PartitionID]placement.StoredReplica{}, confirmed: map[wire.PartitionID]wire.ReplicaID{},
+		reported: map[wire.PartitionID]placement.StoredReplica{},
 	}
 }
 

@@ -4,46 +4,87 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
+	"time"
 
 	"github.com/harbornote/shredstore/internal/api/export"
 	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/backup/returned"
 	"github.com/harbornote/shredstore/internal/replication/transport"
+	"github.com/harbornote/shredstore/internal/storage/partition"
+	"github.com/harbornote/shredstore/internal/sys/durable"
 )
 
-// keepIfSuperseded copies a replica that is about to be deleted, if its partition was
-// re-created or recovered without it. It may hold the only copy of acknowledged writes.
-func (s *session) keepIfSuperseded(ctx context.Context, id wire.PartitionID) error {
-	if s.Placement.GetClusterVersion() < wire.ClusterVersion3 {
-		return nil
-	}
-	replica, isKept, err := s.server.StopReturnedReplica(id)
-	if isKept {
-		isKept, err = s.controller.CheckSuperseded(ctx, replica)
-	}
-	if isKept {
-		s.Logger.Warn("a replica has returned after its partition was replaced; see `shredstore partition returned list`", "partition", id)
-		err = s.returned.SaveReplica(replica, func(writer *export.Writer) (int, error) { return s.server.ExportReturnedReplica(replica, writer) })
-	}
-	if err != nil && !errors.Is(err, wire.ErrCorrupt) {
-		// The error loses its class, because the agent answers a full disk by deleting stores.
-		return fmt.Errorf("keep the returned replica of partition %d: %s", id, err.Error())
-	}
-	return err
+// copyVerdictTimeout bounds the delay of the next heartbeat.
+const copyVerdictTimeout = 2 * time.Second
+
+// copyKeeper decides about the replicas of one open store that must not run.
+type copyKeeper struct {
+	server     *partition.Server
+	returned   *returned.Store
+	controller *placement.Client
+	logger     *slog.Logger
 }
 
-// keepRefusedStore is keepIfSuperseded for each replica of a store that must not run.
-func (s *session) keepRefusedStore(ctx context.Context) error {
-	// The cluster version arrives with the map.
-	if _, err := s.Placement.WaitForMap(ctx, func(current *placement.Map) bool { return current.Version.HistoryID != 0 }); err != nil {
-		return err
-	}
-	for id := range s.server.ListReplicas() {
-		if err := s.keepIfSuperseded(ctx, id); err != nil {
-			return err
+func (a *agent) newCopyKeeper(server *partition.Server) (*copyKeeper, error) {
+	store, err := returned.OpenStore(durable.GetPinnedPath(a.stores.root), a.Logger)
+	return &copyKeeper{server: server, returned: store, controller: a.controller, logger: a.Logger}, err
+}
+
+// releaseReplicas stops the replicas of ids, and returns those that may be deleted: they are
+// empty, a running majority holds their writes, or they have been saved as returned replicas.
+func (k *copyKeeper) releaseReplicas(ctx context.Context, ids []wire.PartitionID) (released []wire.PartitionID, _ error) {
+	var copies []placement.ReplicaCopy
+	stored := k.server.ListReplicas()
+	for _, id := range ids {
+		replica, hasData, err := k.server.StopReturnedReplica(id)
+		switch {
+		case err != nil:
+			return nil, describeKeepError(id, err)
+		case hasData:
+			copies = append(copies, placement.ReplicaCopy{ReturnedReplica: replica, Replica: stored[id]})
+		default:
+			released = append(released, id)
 		}
 	}
-	return nil
+	for index, verdict := range k.assessCopies(ctx, copies) {
+		replica := copies[index].ReturnedReplica
+		if verdict == placement.CopyUnique {
+			k.logger.Warn("a replica has returned after its partition was lost or replaced; see `shredstore partition returned list`", "partition", replica.Partition)
+			err := k.returned.SaveReplica(replica, func(writer *export.Writer) (int, error) { return k.server.ExportReturnedReplica(replica, writer) })
+			if err != nil {
+				return nil, describeKeepError(replica.Partition, err)
+			}
+		}
+		if verdict == placement.CopyUnique || verdict == placement.CopyRedundant {
+			released = append(released, replica.Partition)
+		}
+	}
+	return released, nil
+}
+
+// assessCopies returns no verdicts if the controller does not answer.
+func (k *copyKeeper) assessCopies(ctx context.Context, copies []placement.ReplicaCopy) []placement.CopyVerdict {
+	if len(copies) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, copyVerdictTimeout)
+	defer cancel()
+	verdicts, err := k.controller.AssessCopies(ctx, copies)
+	if err != nil || len(verdicts) != len(copies) {
+		k.logger.Warn("keeping replicas until the controller has compared them with their groups", "replica_count", len(copies), "error", err)
+		return nil
+	}
+	return verdicts
+}
+
+// describeKeepError keeps only the class wire.ErrCorrupt, because the agent answers a full disk by deleting stores.
+func describeKeepError(id wire.PartitionID, err error) error {
+	if errors.Is(err, wire.ErrCorrupt) {
+		return err
+	}
+	return fmt.Errorf("keep the returned replica of partition %d: %s", id, err.Error())
 }
 
 // discardReturned serves placement.MethodDiscardReplicas.

@@ -5,10 +5,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -17,7 +22,6 @@ import (
 	"github.com/harbornote/shredstore/internal/replication/transport"
 	"github.com/harbornote/shredstore/internal/storage/partition"
 	"github.com/harbornote/shredstore/internal/sys/diskprobe"
-	"github.com/harbornote/shredstore/internal/sys/durable"
 )
 
 // Heartbeats follow each other quickly after a change of placement, so that its
@@ -39,6 +43,17 @@ type session struct {
 	// minVersion reflects the registration and every report. The reply to a heartbeat
 	// may be older, if it comes from a deposed controller leader.
 	minVersion placement.Version
+	// isReplaced means that no group counts on a replica of a retired store.
+	isReplaced atomic.Bool
+	// end stops the session with a cause.
+	end context.CancelCauseFunc
+}
+
+func (a *agent) openStore(opened *store, metrics prometheus.Registerer) (*partition.Server, error) {
+	return partition.Open(partition.Config{
+		Directory: a.stores.getPinnedPath(opened), Endpoint: a.Endpoint, Client: a.storage, Logger: a.Logger, Metrics: metrics,
+		InitialPartitionCount: a.Settings.PartitionCount,
+	})
 }
 
 // runSession returns why the current store had to be closed.
@@ -47,12 +62,10 @@ func (a *agent) runSession(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	current.hasRun = false
 	metrics := newScopedRegisterer(a.Metrics)
 	defer metrics.unregisterAll()
-	server, err := partition.Open(partition.Config{
-		Directory: a.stores.getPinnedPath(current), Endpoint: a.Endpoint, Client: a.storage, Logger: a.Logger, Metrics: metrics,
-		InitialPartitionCount: a.Settings.PartitionCount,
-	})
+	server, err := a.openStore(current, metrics)
 	if err != nil {
 		return err
 	}
@@ -60,6 +73,7 @@ func (a *agent) runSession(ctx context.Context) error {
 	defer s.close()
 	sessionContext, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
+	s.end = cancel
 	if s.disk, err = diskprobe.Start(sessionContext, current.directory, cancel); err != nil {
 		return err
 	}
@@ -77,8 +91,8 @@ func (a *agent) runSession(ctx context.Context) error {
 	s.replicas.prober = &prober{endpoint: a.Endpoint, server: server, disk: s.disk}
 	s.background.Go(func() { s.replicas.prober.run(sessionContext) })
 	metrics.MustRegister(newLatencyGauge(s.replicas.prober))
-	err = s.serve(sessionContext, current.id)
-	if ctx.Err() != nil {
+	err = s.serve(sessionContext, current)
+	if ctx.Err() != nil || errors.Is(context.Cause(sessionContext), errInspectionDue) {
 		s.replicas.resignLeadership()
 	}
 	return cmp.Or(server.Err(), context.Cause(sessionContext), err)
@@ -92,24 +106,39 @@ func (s *session) close() {
 	s.background.Wait()
 }
 
+// registerStore has the controller compare current with its watermark.
+func (s *session) registerStore(ctx context.Context, current *store) (placement.Version, error) {
+	keeper, err := s.newCopyKeeper(s.server)
+	if err != nil {
+		return placement.Version{}, err
+	}
+	s.returned = keeper.returned
+	s.replicas.releaseReplicas = func(ids []wire.PartitionID) ([]wire.PartitionID, error) { return keeper.releaseReplicas(ctx, ids) }
+	stored := s.server.ListReplicas()
+	registered, err := s.controller.RegisterStore(ctx, placement.Registration{
+		Node: s.Placement.GetSelf(), Store: current.id, Session: s.id,
+		Position: s.server.Host().GetPositionAtOpen(), Replicas: stored,
+	})
+	if errors.Is(err, wire.ErrStale) && s.stores.disableStore(current) == nil {
+		if _, err := keeper.releaseReplicas(ctx, slices.Collect(maps.Keys(stored))); err != nil {
+			s.Logger.Warn("saving the replicas of a refused store failed", "error", err)
+		}
+	}
+	return registered, classifyControllerError(err)
+}
+
 // serve starts no replica until the controller has compared the store with its
 // watermark, and afterwards acts only on a map that a heartbeat has just confirmed.
-func (s *session) serve(ctx context.Context, storeID placement.StoreID) error {
-	var err error
-	if s.returned, err = returned.OpenStore(durable.GetPinnedPath(s.stores.root), s.Logger); err != nil {
+func (s *session) serve(ctx context.Context, opened *store) error {
+	registered, err := s.registerStore(ctx, opened)
+	if err != nil {
 		return err
 	}
-	s.replicas.keepIfSuperseded = func(id wire.PartitionID) error { return s.keepIfSuperseded(ctx, id) }
-	registered, err := s.controller.RegisterStore(ctx, placement.Registration{
-		Node: s.Placement.GetSelf(), Store: storeID, Session: s.id,
-		Position: s.server.Host().GetPositionAtOpen(), Replicas: s.server.ListReplicas(),
+	s.background.Go(func() {
+		if err := s.superviseRetiredStores(ctx); err != nil {
+			s.end(err)
+		}
 	})
-	if errors.Is(err, wire.ErrStale) {
-		return cmp.Or(s.keepRefusedStore(ctx), err)
-	}
-	if err != nil {
-		return classifyControllerError(err)
-	}
 	worker := backup.StartWorker(backup.WorkerConfig{
 		Endpoint: s.Endpoint, Repositories: s.Repositories, Exporter: s.server, Returned: s.returned, Storage: s.storage, Logger: s.Logger,
 	})
@@ -136,6 +165,7 @@ func (s *session) serve(ctx context.Context, storeID placement.StoreID) error {
 			if err := s.replicas.reconcile(current); err != nil {
 				return err
 			}
+			opened.hasRun = true
 			registerHandler()
 			s.SetReady(s.disk.GetHealth().Problem == "")
 		}
@@ -169,6 +199,7 @@ func (s *session) sendHeartbeat(ctx context.Context) (placement.Version, error) 
 	heartbeat.Usage, heartbeat.CPUCount = s.server.TakeUsage(time.Now()), runtime.GOMAXPROCS(0)
 	heartbeat.DiskBytes, heartbeat.FreeBytes = usage.DiskTotalBytes, usage.DiskFreeBytes
 	heartbeat.Disk, heartbeat.Returned = s.disk.GetHealth(), s.returned.ListReplicas()
+	heartbeat.KeptCopyCount = int(s.stores.retiredCount.Load()) + s.replicas.undecidedCount
 	const spaceAmplification = 2
 	heartbeat.ReplicaBytes = spaceAmplification * usage.LiveBytes / uint64(max(len(s.replicas.replicas), 1))
 	reply, err := s.controller.SendHeartbeat(ctx, heartbeat)
@@ -179,11 +210,7 @@ func (s *session) sendHeartbeat(ctx context.Context) (placement.Version, error) 
 	if heartbeat.Position.IsBehind(reply.Watermark) {
 		return placement.Version{}, fmt.Errorf("the running log at %+v is behind its watermark at %+v: %w", heartbeat.Position, reply.Watermark, wire.ErrStale)
 	}
-	if reply.IsRejoined || (isDiskLow(usage) && s.replicas.areAdmitted(s.Placement.GetMap())) {
-		for _, retired := range s.stores.takeRetired() {
-			s.background.Go(func() { s.deleteStore(retired) })
-		}
-	}
+	s.isReplaced.Store(reply.IsRejoined || (isDiskLow(usage) && s.replicas.areAdmitted(s.Placement.GetMap())))
 	return reply.Placement, nil
 }
 
