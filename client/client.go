@@ -8,6 +8,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	cryptorand "crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -19,6 +20,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/sigv4"
 	"github.com/harbornote/shredstore/internal/sys/wait"
 )
@@ -95,12 +97,18 @@ type Request struct {
 	// AtMostOnce marks a request that is not idempotent. It is repeated only
 	// if no connection was established.
 	AtMostOnce bool
+
+	// waitsForCapacity continues beyond Config.RetryTimeout while a gateway answers SlowDown.
+	waitsForCapacity bool
+	// header is sent with every attempt.
+	header http.Header
 }
 
 // Call sends request and decodes a 2xx answer into response, unless that is
 // nil. While the cluster is unavailable it tries every endpoint in rounds, with
 // backoff, until Config.RetryTimeout; the error then wraps ErrUnavailable and
 // the outcome is unknown. Any other error response is returned as an *Error.
+// All attempts share one idempotency key, so the cluster applies at most one of them.
 func (c *Client) Call(ctx context.Context, request Request, response any) error {
 	var requestBody []byte
 	if request.Body != nil {
@@ -108,6 +116,13 @@ func (c *Client) Call(ctx context.Context, request Request, response any) error 
 		if requestBody, err = json.Marshal(request.Body); err != nil {
 			return fmt.Errorf("encode request body: %w", err)
 		}
+	}
+	if request.header == nil {
+		request.header = http.Header{}
+	}
+	// net/http would repeat an AtMostOnce request that has the header.
+	if request.Method != http.MethodGet && !request.AtMostOnce {
+		request.header.Set(adminapi.IdempotencyKeyHeader, cryptorand.Text())
 	}
 	responseBody, err := c.sendWithRetries(ctx, request, requestBody)
 	if err != nil || response == nil {
@@ -121,7 +136,7 @@ func (c *Client) Call(ctx context.Context, request Request, response any) error 
 
 func (c *Client) sendWithRetries(ctx context.Context, request Request, requestBody []byte) ([]byte, error) {
 	deadline := time.Now().Add(c.config.RetryTimeout)
-	firstIndex := int(c.preferredIndex.Load())
+	firstIndex, overloadedRound := int(c.preferredIndex.Load()), -1
 	for attempt := 0; ; attempt++ {
 		endpointIndex := (firstIndex + attempt) % len(c.endpoints)
 		responseBody, err := c.sendOnce(ctx, c.endpoints[endpointIndex], request, requestBody)
@@ -136,10 +151,13 @@ func (c *Client) sendWithRetries(ctx context.Context, request Request, requestBo
 		if request.AtMostOnce && !isDialError(err) {
 			return nil, err
 		}
+		if request.waitsForCapacity && isOverloaded(err) {
+			deadline, overloadedRound = time.Now().Add(c.config.RetryTimeout), attempt/len(c.endpoints)
+		}
 		if isRoundComplete := (attempt+1)%len(c.endpoints) == 0; !isRoundComplete {
 			continue
 		}
-		if time.Now().After(deadline) {
+		if time.Now().After(deadline) && overloadedRound != attempt/len(c.endpoints) {
 			return nil, err
 		}
 		if waitErr := retryBackoff.Sleep(ctx, attempt/len(c.endpoints)); waitErr != nil {
@@ -151,11 +169,18 @@ func (c *Client) sendWithRetries(ctx context.Context, request Request, requestBo
 func (c *Client) sendOnce(ctx context.Context, target url.URL, request Request, requestBody []byte) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, c.config.AttemptTimeout+request.Wait)
 	defer cancel()
+	if request.Wait > c.config.AttemptTimeout {
+		var cancelAttempt context.CancelCauseFunc
+		ctx, cancelAttempt = context.WithCancelCause(ctx)
+		defer cancelAttempt(nil)
+		go c.watchGateway(ctx, target, cancelAttempt)
+	}
 	target.Path, target.RawQuery = PathPrefix+request.Path, request.Query.Encode()
 	httpRequest, err := http.NewRequestWithContext(ctx, request.Method, target.String(), bytes.NewReader(requestBody))
 	if err != nil {
 		return nil, err
 	}
+	httpRequest.Header = request.header.Clone()
 	if requestBody != nil {
 		httpRequest.Header.Set("Content-Type", "application/json")
 	}

@@ -7,6 +7,8 @@ import (
 	"net/http"
 	"net/url"
 	"time"
+
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 )
 
 const (
@@ -44,13 +46,14 @@ func (c *Client) requestErasureBatch(ctx context.Context, request ErasuresReques
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	for {
-		var response ErasuresResponse
-		err := c.Call(ctx, Request{Method: http.MethodPost, Path: "erasures", Body: request}, &response)
-		if !isOverloaded(err) || retryBackoff.Sleep(ctx, 0) != nil {
-			return response.Erasures, err
-		}
+	call := Request{Method: http.MethodPost, Path: "erasures", Body: &request, waitsForCapacity: true}
+	if request.Delay != 0 {
+		request.NotBefore, call.header = time.Now().Add(request.Delay), http.Header{} // Release 0.4.0 reads only NotBefore.
+		call.header.Set(adminapi.ErasureDelayHeader, request.Delay.String())
 	}
+	var response ErasuresResponse
+	err := c.Call(ctx, call, &response)
+	return response.Erasures, err
 }
 
 // GetErasure returns the state of the erasure of userID, waiting at most wait

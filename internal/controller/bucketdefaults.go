@@ -11,11 +11,14 @@ import (
 // swapBucketDefaults stores what a gateway has validated, and does not interpret it.
 func (l *leader) swapBucketDefaults(ctx context.Context, swap placement.BucketDefaultsSwap) (state adminapi.BucketDefaultsState, err error) {
 	l.machine.read(func() { state = l.machine.policy.BucketDefaults })
-	if swap.Next.Revision == "" || swap.ExpectedRevision != state.Revision {
-		return state, nil
+	if swap.Next.Revision != "" && swap.ExpectedRevision == state.Revision {
+		_, err = l.propose(ctx, command{SwapBucketDefaults: &swap})
 	}
-	_, err = l.propose(ctx, command{SwapBucketDefaults: &swap})
+	isApplied, _ := l.findOutcome(ctx) // No swap is refused.
 	l.machine.read(func() { state = l.machine.policy.BucketDefaults })
+	if isApplied {
+		state.Revision = swap.Next.Revision
+	}
 	return state, err
 }
 

@@ -135,9 +135,14 @@ func (l *leader) initializeState(ctx context.Context) error {
 	return l.commitClusterVersion(ctx, wire.MinClusterVersion)
 }
 
-// propose returns the result of a command once it has been applied.
+// propose returns the result of a command once it has been applied. Of the commands that are
+// proposed with one wire.RequestIdentity in ctx, only the first takes effect.
 func (l *leader) propose(ctx context.Context, c command) (any, error) {
 	c.Version, c.Time = commandVersion, time.Now().UTC()
+	// A split names its generation and a job its own request ID, so a late copy of either changes nothing.
+	if c.Request == nil && c.Splits == nil && c.SubmitJob == nil {
+		c.Request = l.describeRequest(ctx)
+	}
 	data, err := json.Marshal(c)
 	if err != nil {
 		return nil, err

@@ -23,6 +23,8 @@ const commandVersion = 1
 type command struct {
 	Version int       `json:"version"`
 	Time    time.Time `json:"time"`
+	// Request needs wire.ClusterVersion4.
+	Request *commandRequest `json:"request,omitempty"`
 	topology.Command
 	// Volumes needs wire.ClusterVersion2.
 	Volumes *volumes.Command `json:"volumes,omitempty"`
@@ -51,6 +53,7 @@ type machine struct {
 	volumes      *volumes.State
 	policy       adminapi.Policy
 	jobs         backup.Queue
+	requests     requestOutcomes
 
 	// fileMutex serializes the writers of the state file.
 	fileMutex     sync.Mutex
@@ -95,7 +98,14 @@ func (m *machine) Apply(entries []multiraft.Entry) error {
 func (m *machine) applyCommand(logIndex uint64, c *command) any {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.appliedIndex = logIndex
+	if m.appliedIndex = logIndex; c.Request != nil {
+		return m.applyOnce(logIndex, c)
+	}
+	return m.applyChange(logIndex, c)
+}
+
+// applyChange needs m.mutex.
+func (m *machine) applyChange(logIndex uint64, c *command) any {
 	if m.jobs.CreatedAt.IsZero() {
 		m.jobs.CreatedAt = c.Time
 	}

@@ -31,6 +31,7 @@ type snapshot struct {
 	Volumes      *volumes.State    `json:"volumes,omitempty"`
 	Policy       adminapi.Policy   `json:"policy"`
 	Jobs         backup.Queue      `json:"jobs"`
+	Requests     requestOutcomes   `json:"requests,omitempty"`
 }
 
 func openMachine(directory string, partitionCount int) (*machine, error) {
@@ -65,7 +66,7 @@ func (m *machine) loadState(encoded []byte) error {
 			len(state.Partitions), m.initialPartitionCount, wire.ErrConflict)
 	}
 	m.appliedIndex, m.topology, m.policy, m.jobs = loaded.AppliedIndex, state, loaded.Policy, loaded.Jobs
-	m.volumes = cmp.Or(loaded.Volumes, new(volumes.State))
+	m.volumes, m.requests = cmp.Or(loaded.Volumes, new(volumes.State)), loaded.Requests
 	m.durableIndex.Store(loaded.AppliedIndex)
 	return nil
 }
@@ -73,7 +74,7 @@ func (m *machine) loadState(encoded []byte) error {
 func (m *machine) takeSnapshot() *snapshot {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
-	return &snapshot{AppliedIndex: m.appliedIndex, Records: m.topology.Clone(), Volumes: m.volumes, Policy: m.policy, Jobs: m.jobs}
+	return &snapshot{AppliedIndex: m.appliedIndex, Records: m.topology.Clone(), Volumes: m.volumes, Policy: m.policy, Jobs: m.jobs, Requests: m.requests}
 }
 
 // GetDurableIndex implements multiraft.StateMachine.

@@ -34,6 +34,9 @@ func (b *backend) listAdminRoutes() []s3api.AdminRoute {
 	))
 	for index, route := range routes {
 		routes[index].Handle = func(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
+			if route.Method != http.MethodGet {
+				ctx = b.addRequestIdentity(ctx, request)
+			}
 			return route.Handle(exemptFromRestrictions(ctx), request)
 		}
 	}

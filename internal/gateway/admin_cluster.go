@@ -23,7 +23,8 @@ func (b *backend) listClusterRoutes() []s3api.AdminRoute {
 			if err != nil {
 				return 0, nil, err
 			}
-			reply, err := transport.CallJSON[json.RawMessage](ctx, b.controller, transport.LaneBulk, method, payload)
+			caller := b.selectControllerCaller(isChange(payload))
+			reply, err := transport.CallJSON[json.RawMessage](ctx, caller, transport.LaneBulk, method, payload)
 			return http.StatusOK, reply, err
 		})
 	}
@@ -51,6 +52,27 @@ func (b *backend) listClusterRoutes() []s3api.AdminRoute {
 		forward(http.MethodPost, "preferred-zone", admin, placement.MethodSetPreferredZone, decodeBody[adminapi.PreferredZoneRequest]),
 		forward(http.MethodPost, "backup-repository", admin, placement.MethodSetBackupRepository, decodeBody[adminapi.BackupRepositoryRequest]),
 	}
+}
+
+// isChange reports whether a POST route that forwards payload can change the cluster.
+func isChange(payload any) bool {
+	switch body := payload.(type) {
+	case *adminapi.SafeToStopRequest:
+		return false
+	case *adminapi.RecoveryRequest:
+		return len(body.Survivors) > 0
+	case *map[string]int64:
+		return len(*body) > 0
+	}
+	return true
+}
+
+// selectControllerCaller keeps the identity of a request from its reads, whose outcome need not be stored.
+func (b *backend) selectControllerCaller(isChange bool) transport.Caller {
+	if isChange {
+		return transport.ForwardRequestIdentity(b.controller)
+	}
+	return b.controller
 }
 
 func decodeBody[Body any](_ context.Context, request *s3api.AdminRequest) (any, error) {

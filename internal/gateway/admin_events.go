@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/keyapi"
@@ -175,12 +176,8 @@ func (r recordedRoute) collectDetails(request *s3api.AdminRequest, response any)
 }
 
 func (b *backend) handleListEvents(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
-	wait, err := parseWait(request)
-	if err != nil {
-		return 0, nil, err
-	}
-	ctx, cancel := context.WithTimeout(ctx, wait+adminTimeout)
-	defer cancel()
-	page, err := b.keyService.ListEvents(ctx, request.Query.Get("after"), wait)
+	page, err := runLongPoll(ctx, request, func(ctx context.Context, wait time.Duration) (adminapi.EventsResponse, error) {
+		return b.keyService.ListEvents(ctx, request.Query.Get("after"), wait)
+	})
 	return http.StatusOK, page, err
 }

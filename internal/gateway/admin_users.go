@@ -77,15 +77,21 @@ func (b *backend) handleRequestErasures(ctx context.Context, request *s3api.Admi
 	if err := validateUserIDs(body.Users, adminapi.MaxBatchUsers); err != nil {
 		return 0, nil, err
 	}
-	if body.Suspend && body.NotBefore.IsZero() {
-		return 0, nil, fmt.Errorf("suspend needs not_before; without it the erasure starts at once and cannot be undone: %w", wire.ErrInvalid)
+	if request.ErasureDelay != "" {
+		var err error
+		if body.Delay, err = time.ParseDuration(request.ErasureDelay); err != nil || body.Delay <= 0 {
+			return 0, nil, fmt.Errorf("the header %s is %.64q, expected a duration such as 720h: %w", adminapi.ErasureDelayHeader, request.ErasureDelay, wire.ErrInvalid)
+		}
+	}
+	if (body.Suspend || body.Delay != 0) && body.NotBefore.IsZero() {
+		return 0, nil, fmt.Errorf("a delay or suspend needs not_before; without it the erasure starts at once and cannot be undone: %w", wire.ErrInvalid)
 	}
 	// An older key node would ignore the field.
 	if err := b.getClusterVersion().Require(wire.ClusterVersion3, "a suspension"); err != nil && body.Suspend {
 		return 0, nil, err
 	}
 	change := keyapi.UsersChange{Actor: getActor(request), Users: body.Users, Reference: body.Reference}
-	erasures, err := b.submitErasures(ctx, keyapi.ErasureSubmission{UsersChange: change, NotBefore: body.NotBefore, Suspends: body.Suspend})
+	erasures, err := b.submitErasures(ctx, keyapi.ErasureSubmission{UsersChange: change, NotBefore: body.NotBefore, Delay: body.Delay, Suspends: body.Suspend})
 	return http.StatusAccepted, adminapi.ErasuresResponse{Erasures: erasures}, err
 }
 
@@ -148,17 +154,13 @@ func (b *backend) getErasureStatuses(ctx context.Context, request *s3api.AdminRe
 	if err := validateUserIDs(query.Users, adminapi.MaxBatchReceipts); err != nil {
 		return nil, err
 	}
-	wait, err := parseWait(request)
-	if err != nil {
-		return nil, err
-	}
-	ctx, cancel := context.WithTimeout(ctx, wait+adminTimeout)
-	defer cancel()
 	getErasures := b.keyService.GetErasures
 	if query.StatesOnly {
 		getErasures = b.keyService.GetErasureStates
 	}
-	erasures, err := getErasures(ctx, query.Users, wait)
+	erasures, err := runLongPoll(ctx, request, func(ctx context.Context, wait time.Duration) ([]keyapi.Erasure, error) {
+		return getErasures(ctx, query.Users, wait)
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -167,6 +169,26 @@ func (b *backend) getErasureStatuses(ctx context.Context, request *s3api.AdminRe
 		statuses[index] = adminapi.ErasureStatus{User: query.Users[index], State: adminapi.ErasureState(erasure.State.String()), DueAt: erasure.DueAt, Receipt: erasure.Receipt}
 	}
 	return statuses, nil
+}
+
+// runLongPoll calls query with the wait parameter of request. If a shutdown interrupts the
+// wait, it returns the current state.
+func runLongPoll[Result any](ctx context.Context, request *s3api.AdminRequest, query func(context.Context, time.Duration) (Result, error)) (result Result, _ error) {
+	wait, err := parseWait(request)
+	if err != nil {
+		return result, err
+	}
+	if wait > 0 {
+		pollContext, cancel := context.WithTimeout(ctx, wait+adminTimeout)
+		defer cancel()
+		defer context.AfterFunc(request.PollContext, cancel)()
+		if result, err = query(pollContext, wait); err == nil || request.PollContext.Err() == nil {
+			return result, err
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, adminTimeout)
+	defer cancel()
+	return query(ctx, 0)
 }
 
 func parseWait(request *s3api.AdminRequest) (time.Duration, error) {

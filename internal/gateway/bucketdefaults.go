@@ -70,7 +70,8 @@ func describeDefaults(state *adminapi.BucketDefaultsState) adminapi.BucketDefaul
 }
 
 func (b *backend) callDefaultsSwap(ctx context.Context, swap placement.BucketDefaultsSwap) (adminapi.BucketDefaultsState, error) {
-	return transport.CallJSON[adminapi.BucketDefaultsState](ctx, b.controller, transport.LaneBulk, placement.MethodSwapBucketDefaults, swap)
+	caller := b.selectControllerCaller(swap.Next.Revision != "")
+	return transport.CallJSON[adminapi.BucketDefaultsState](ctx, caller, transport.LaneBulk, placement.MethodSwapBucketDefaults, swap)
 }
 
 // swapDefaults stores next unless the state has changed since next.Revision. It returns

@@ -42,10 +42,16 @@ func onLeader[Request, Reply any](
 		if r == nil {
 			return reply, n.newUnavailableError()
 		}
+		identity, hasIdentity := wire.GetRequestIdentity(ctx)
 		err = r.logic.Serve(ctx, requirement, func(ctx context.Context, t *driver.Term) (err error) {
-			if err = t.State.View().Credentials.CheckNotRemoved(peer.ID); err == nil {
-				reply, err = handle(leaderCall{term: t.Services.(*term), ctx: ctx, peer: peer}, request)
+			if err = t.State.View().Credentials.CheckNotRemoved(peer.ID); err != nil {
+				return err
 			}
+			if hasIdentity && requirement != withoutRoot {
+				ctx = wire.WithRequestIdentity(ctx, identity)
+				defer func() { err = t.Requests.CommitOutcome(ctx, err) }()
+			}
+			reply, err = handle(leaderCall{term: t.Services.(*term), ctx: ctx, peer: peer}, request)
 			return err
 		})
 		if errors.Is(err, driver.ErrNotServing) {
@@ -94,7 +100,7 @@ func (n *node) registerClientHandlers() {
 	handleJSON(n, keyapi.MethodRenewLease, gateways, leaderCall.renewLease)
 	handleJSON(n, keyapi.MethodReleaseLease, gateways, leaderCall.releaseLease)
 	handleJSON(n, keyapi.MethodCreateAccessKey, gateways, leaderCall.createAccessKey)
-	handleJSON(n, keyapi.MethodListAccessKeys, gateways, leaderCall.listAccessKeys)
+	handleJSON(n, keyapi.MethodListAccessKeys, gateways|wire.RoleKey, leaderCall.listAccessKeys)
 	handleJSON(n, keyapi.MethodRevokeAccessKey, gateways, leaderCall.revokeAccessKey)
 	handleJSON(n, keyapi.MethodConfirmNode, gateways, leaderCall.confirmNode)
 	handleJSON(n, keyapi.MethodGetTrust, everyRole, leaderCall.getTrust)

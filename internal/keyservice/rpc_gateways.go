@@ -13,7 +13,8 @@ import (
 
 const (
 	// accessKeyTimeout bounds the wait for gateways to learn of an access key change.
-	accessKeyTimeout      = 2 * time.Second
+	// The margin allows for clock rates that differ by 5%.
+	accessKeyTimeout      = keyapi.AccessKeyListLifetime + keyapi.AccessKeyListLifetime/20
 	accessKeyPollInterval = 5 * time.Millisecond
 	maxSessionBytes       = 64
 )

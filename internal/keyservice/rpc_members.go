@@ -1,6 +1,7 @@
 package keyservice
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/harbornote/shredstore/internal/api/keyapi"
@@ -42,5 +43,12 @@ func (c leaderCall) recordDestruction(signingKey receipt.PublicKey) (struct{}, e
 }
 
 func (c leaderCall) confirmNode(request keyapi.ConfirmRequest) (struct{}, error) {
+	// A confirmation takes effect in the leader's memory, so it is checked before and not in Apply.
+	if identity, hasIdentity := wire.GetRequestIdentity(c.ctx); hasIdentity {
+		isRepeated, err := c.logic.Requests.FindOutcome(c.ctx)
+		if err = cmp.Or(err, c.state.View().CheckAccessKey(identity.AccessKeyID)); isRepeated || err != nil {
+			return struct{}{}, err
+		}
+	}
 	return struct{}{}, c.logic.ConfirmNode(c.ctx, request)
 }

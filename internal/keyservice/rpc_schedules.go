@@ -9,6 +9,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/replication/transport"
 )
 
 const (
@@ -20,7 +21,8 @@ const (
 // registerScheduleHandlers also registers the other RPCs of wire.ClusterVersion2 that need the root.
 func (n *node) registerScheduleHandlers() {
 	const gateways = wire.RoleGateway
-	n.Endpoint.Handle(keyapi.MethodSubmitErasures, gateways, gateCalls(maxErasureCallCount, onLeader(n, withRootUnderLease, leaderCall.submitErasures)))
+	submitErasures := transport.AcceptRequestIdentity(onLeader(n, withRootUnderLease, leaderCall.submitErasures))
+	n.Endpoint.Handle(keyapi.MethodSubmitErasures, gateways, gateCalls(maxErasureCallCount, submitErasures))
 	handleJSON(n, keyapi.MethodCancelErasures, gateways, func(c leaderCall, cancellation keyapi.Cancellation) (keyapi.SchedulePage, error) {
 		return c.logic.Requests.CancelErasures(c.ctx, cancellation)
 	})

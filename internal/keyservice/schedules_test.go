@@ -107,3 +107,15 @@ func TestAcknowledgedSchedulesHoldsAndEventsSurviveARecovery(t *testing.T) {
 		t.Errorf("events = %+v, and after the recovery %+v, expected 5 before the recovery and the release", all, later)
 	}
 }
+
+func TestDelayCountsFromTheClusterTime(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	c.createUser("halina")
+	requestedAt := time.Now()
+	submission := keyapi.ErasureSubmission{UsersChange: c.newChange("halina"), NotBefore: requestedAt.Add(-2 * time.Minute), Delay: 10 * time.Minute}
+	erasures, err := c.client.SubmitErasures(c.ctx, submission)
+	if err != nil || erasures[0].DueAt.Sub(requestedAt) < submission.Delay-time.Minute {
+		t.Fatalf("erasures = %+v, %v, expected one that is due in %s", erasures, err, submission.Delay)
+	}
+}

@@ -71,6 +71,7 @@ func (t *term) retryUntilDone(activity string, attempt func() error) bool {
 	return t.logic.RetryUntilDone(activity, attempt)
 }
 
+// propose applies command at most once if ctx carries the identity of a request.
 func (t *term) propose(ctx context.Context, command state.Command) (any, error) {
-	return t.logic.Propose(ctx, command)
+	return t.logic.Requests.ProposeOnce(ctx, command)
 }

@@ -154,7 +154,12 @@ func setHold(r *run) {
 
 func releaseHold(r *run) {
 	u := r.chooseUser(isHeld)
+	recorder := r.cluster.NewRecordingClient(r.adminKey.id, r.adminKey.secret)
+	recorder.GetTime = r.clock.GetTime
+	_, err := recorder.SetHolds(r.t.Context(), client.HoldsRequest{Users: []string{u.id}})
+	harness.RequireNoError(r.t, err)
 	r.runCLI(0, "hold release --yes", u.id)
+	recorder.CopyLastRequest()() // The late copy must not hold the user again.
 	u.isHeld = false
 	r.eventCounts["hold_released"]++
 }

@@ -41,8 +41,11 @@ type ErasuresRequest struct {
 	// NotBefore schedules the erasures. It can bring forward an earlier request for a
 	// user, but not postpone it. The cluster's minimum delay applies in any case.
 	NotBefore time.Time `json:"not_before,omitzero"`
+	// Delay replaces NotBefore with the time that is this long after the request by the
+	// cluster's clocks, so that the caller's clock cannot shorten it.
+	Delay time.Duration `json:"-"`
 	// Suspend makes every S3 request for the users fail with UserSuspended while their erasures
-	// wait. The objects stay, and a cancellation ends the suspension. It needs NotBefore.
+	// wait. The objects stay, and a cancellation ends the suspension. It needs NotBefore or Delay.
 	Suspend bool `json:"suspend,omitempty"`
 	// Reference is the caller's text for the event log, such as a ticket number.
 	Reference string `json:"reference,omitempty"`

@@ -15,6 +15,9 @@ const (
 	// LeaseDuration is how long a granted lease lasts, measured from when the
 	// gateway sent the request.
 	LeaseDuration = 30 * time.Second
+	// AccessKeyListLifetime is how long after sending a LeaseRequest a gateway may deny that an
+	// access key exists because the reply lacked it. The creation of a key outlasts that time.
+	AccessKeyListLifetime = 5 * time.Second
 	// MaxLeaseWait bounds LeaseRequest.Wait.
 	MaxLeaseWait = 5 * time.Second
 )

@@ -24,6 +24,8 @@ type UsersChange struct {
 type ErasureSubmission struct {
 	UsersChange
 	NotBefore time.Time `json:"not_before,omitzero"`
+	// Delay is that of adminapi.ErasuresRequest. A leader of release 0.4.0 uses NotBefore instead.
+	Delay time.Duration `json:"delay,omitempty"`
 	// Closure, unless it is zero, numbers the DeleteBucket that has closed the bucket of
 	// the only user. It increases from one DeleteBucket of a user to the next.
 	Closure uint64 `json:"closure,omitempty"`

@@ -13,7 +13,7 @@ import (
 // Retries are idempotent. An ID that was used for another secret or revoked
 // gives wire.ErrConflict.
 func (c *Client) CreateAccessKey(ctx context.Context, key wire.AccessKey) error {
-	_, err := transport.CallJSON[struct{}](ctx, c.leader, transport.LaneDefault, keyapi.MethodCreateAccessKey, key)
+	_, err := transport.CallJSON[struct{}](ctx, c.changes, transport.LaneDefault, keyapi.MethodCreateAccessKey, key)
 	return err
 }
 
@@ -27,6 +27,6 @@ func (c *Client) ListAccessKeys(ctx context.Context) ([]keyapi.AccessKeyInfo, er
 // idempotent. An unknown ID gives wire.ErrNotFound, and the last key with the
 // admin permission gives wire.ErrConflict.
 func (c *Client) RevokeAccessKey(ctx context.Context, accessKeyID string) error {
-	_, err := transport.CallJSON[struct{}](ctx, c.leader, transport.LaneDefault, keyapi.MethodRevokeAccessKey, accessKeyID)
+	_, err := transport.CallJSON[struct{}](ctx, c.changes, transport.LaneDefault, keyapi.MethodRevokeAccessKey, accessKeyID)
 	return err
 }

@@ -17,7 +17,9 @@ import (
 // Client calls the key service. It is safe for concurrent use and needs no
 // cleanup.
 type Client struct {
-	leader      *transport.LeaderClient
+	leader *transport.LeaderClient
+	// changes is leader for the calls that an administrative request makes to change the state.
+	changes     transport.Caller
 	credentials *pki.Credentials
 	exchange    keymem.Exchange
 	startedAt   time.Duration
@@ -28,6 +30,7 @@ type Client struct {
 // New returns a client of the key nodes in the directory of endpoint.
 func New(endpoint *transport.Endpoint) *Client {
 	c := &Client{leader: transport.NewLeaderClient(endpoint), credentials: endpoint.GetCredentials(), startedAt: keyapi.ReadBootClock()}
+	c.changes = transport.ForwardRequestIdentity(c.leader)
 	c.leasedLookups = newLookupQueue(c.newLookupSender(keyapi.MethodLookupKeysUnderLease))
 	c.confirmedLookups = newLookupQueue(c.newLookupSender(keyapi.MethodLookupKeys))
 	return c

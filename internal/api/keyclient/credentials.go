@@ -35,7 +35,7 @@ func (c *Client) Enroll(ctx context.Context, token pki.Token, self placement.Nod
 func (c *Client) CreateToken(ctx context.Context, record *pki.TokenRecord) (pki.Token, error) {
 	generated := pki.GenerateToken(record.Role)
 	record.PublicKey = generated.NewRecord("").PublicKey
-	token, err := transport.CallJSON[pki.Token](ctx, c.leader, transport.LaneDefault, keyapi.MethodCreateToken, record)
+	token, err := transport.CallJSON[pki.Token](ctx, c.changes, transport.LaneDefault, keyapi.MethodCreateToken, record)
 	token.Secret = generated.Secret
 	return token, err
 }
@@ -48,20 +48,20 @@ func (c *Client) ListTokens(ctx context.Context) ([]pki.TokenRecord, error) {
 // RevokeToken returns nil once the key archive holds the revocation. Retries are
 // idempotent, and an unknown id gives wire.ErrNotFound.
 func (c *Client) RevokeToken(ctx context.Context, id string) error {
-	_, err := transport.CallJSON[struct{}](ctx, c.leader, transport.LaneDefault, keyapi.MethodRevokeToken, id)
+	_, err := transport.CallJSON[struct{}](ctx, c.changes, transport.LaneDefault, keyapi.MethodRevokeToken, id)
 	return err
 }
 
 // RetireLegacyTokens revokes the tokens of release 0.2.0 and the access key in them,
 // and starts the rotation that ends their authority.
 func (c *Client) RetireLegacyTokens(ctx context.Context) (keyapi.AuthorityStatus, error) {
-	return transport.CallJSON[keyapi.AuthorityStatus](ctx, c.leader, transport.LaneDefault, keyapi.MethodRetireLegacyTokens, struct{}{})
+	return transport.CallJSON[keyapi.AuthorityStatus](ctx, c.changes, transport.LaneDefault, keyapi.MethodRetireLegacyTokens, struct{}{})
 }
 
 // RotateAuthority returns the authority's status. If mustStart is set, it first
 // starts a rotation, unless one is in progress.
 func (c *Client) RotateAuthority(ctx context.Context, mustStart bool) (keyapi.AuthorityStatus, error) {
-	return transport.CallJSON[keyapi.AuthorityStatus](ctx, c.leader, transport.LaneDefault, keyapi.MethodRotateAuthority, mustStart)
+	return transport.CallJSON[keyapi.AuthorityStatus](ctx, c.changes, transport.LaneDefault, keyapi.MethodRotateAuthority, mustStart)
 }
 
 // RemoveNodes returns nil once the key archive holds the removal of nodes. Only key nodes may call it.

@@ -6,26 +6,28 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/keyapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/replication/transport"
 )
 
 // The calls of this file need wire.ClusterVersion2. A change returns only once the key
 // archive has it, unless it started every erasure at once. After wire.ErrUnavailable it
-// may be in force, and retries are idempotent. Results follow the order of the users.
+// may be in force. It takes effect at most once for each wire.RequestIdentity in ctx.
+// Results follow the order of the users.
 
 // SubmitErasures returns once the requests are durable, with one state per user ID.
 func (c *Client) SubmitErasures(ctx context.Context, submission keyapi.ErasureSubmission) ([]adminapi.Erasure, error) {
-	return transport.CallJSON[[]adminapi.Erasure](ctx, c.leader, transport.LaneDefault, keyapi.MethodSubmitErasures, submission)
+	return transport.CallJSON[[]adminapi.Erasure](ctx, c.changes, transport.LaneDefault, keyapi.MethodSubmitErasures, submission)
 }
 
 // CancelErasures drops requests that have not started.
 func (c *Client) CancelErasures(ctx context.Context, cancellation keyapi.Cancellation) (keyapi.SchedulePage, error) {
-	return transport.CallJSON[keyapi.SchedulePage](ctx, c.leader, transport.LaneDefault, keyapi.MethodCancelErasures, cancellation)
+	return transport.CallJSON[keyapi.SchedulePage](ctx, c.changes, transport.LaneDefault, keyapi.MethodCancelErasures, cancellation)
 }
 
 // ChangeHolds returns once the users' partitions have committed the change too.
 func (c *Client) ChangeHolds(ctx context.Context, change keyapi.HoldChange) (keyapi.SchedulePage, error) {
-	return transport.CallJSON[keyapi.SchedulePage](ctx, c.leader, transport.LaneDefault, keyapi.MethodChangeHolds, change)
+	return transport.CallJSON[keyapi.SchedulePage](ctx, c.changes, transport.LaneDefault, keyapi.MethodChangeHolds, change)
 }
 
 // GetSchedules returns the schedule of each user.
@@ -46,13 +48,18 @@ func (c *Client) ListHeld(ctx context.Context, cursor string) (keyapi.HeldPage, 
 
 // UpdateErasurePolicy applies change, which may be empty, and returns the policy.
 func (c *Client) UpdateErasurePolicy(ctx context.Context, change keyapi.PolicyChange) (adminapi.ErasurePolicy, error) {
-	return transport.CallJSON[adminapi.ErasurePolicy](ctx, c.leader, transport.LaneDefault, keyapi.MethodUpdateErasurePolicy, change)
+	caller := c.changes
+	if change.MinimumDelaySeconds == nil {
+		caller = c.leader
+	}
+	return transport.CallJSON[adminapi.ErasurePolicy](ctx, caller, transport.LaneDefault, keyapi.MethodUpdateErasurePolicy, change)
 }
 
-// RecordEvent appends event to the event log. A retry may append it twice. Gateways
-// and key nodes may call it.
+// RecordEvent appends event to the event log. A retry may append it twice, unless ctx carries
+// a wire.RequestIdentity. Gateways and key nodes may call it.
 func (c *Client) RecordEvent(ctx context.Context, event keyapi.Event) error {
-	_, err := transport.CallJSON[struct{}](ctx, c.leader, transport.LaneDefault, keyapi.MethodRecordEvent, event)
+	ctx = wire.WithRequestStep(ctx, "event")
+	_, err := transport.CallJSON[struct{}](ctx, c.changes, transport.LaneDefault, keyapi.MethodRecordEvent, event)
 	return err
 }
 

@@ -29,6 +29,6 @@ func (c *Client) WaitUntilArchived(ctx context.Context) error {
 
 // ConfirmNode passes an administrator's confirmation of a seal store to the leader.
 func (c *Client) ConfirmNode(ctx context.Context, request keyapi.ConfirmRequest) error {
-	_, err := transport.CallJSON[struct{}](ctx, c.leader, transport.LaneControl, keyapi.MethodConfirmNode, request)
+	_, err := transport.CallJSON[struct{}](ctx, c.changes, transport.LaneControl, keyapi.MethodConfirmNode, request)
 	return err
 }

@@ -11,7 +11,8 @@ import (
 )
 
 // BucketDefaultsSwap replaces the bucket defaults if their revision is ExpectedRevision.
-// The reply is the state afterwards. An empty Next.Revision only reads it.
+// The reply is the state afterwards. An empty Next.Revision only reads it. Once a copy of the
+// caller's request has swapped, the reply has Next.Revision, so that the caller does not swap again.
 type BucketDefaultsSwap struct {
 	ExpectedRevision string                       `json:"expected_revision"`
 	Next             adminapi.BucketDefaultsState `json:"next"`

@@ -137,6 +137,17 @@ func TestOtherUsersRevocationKeepsKeyReply(t *testing.T) {
 	})
 }
 
+func TestOutdatedListDeniesNoAccessKey(t *testing.T) {
+	runWithCache(t, testCapacity, func(f *fixture) {
+		f.updateState(func(s *serviceState) { s.losesReplies = true })
+		time.Sleep(keyapi.AccessKeyListLifetime)
+		for id, expected := range map[string]error{"valid": nil, "created-meanwhile": wire.ErrUnavailable} {
+			_, err := f.cache.GetAccessKey(id)
+			f.expectError("GetAccessKey", err, expected)
+		}
+	})
+}
+
 func TestLeaseExpiresWithoutGrant(t *testing.T) {
 	for name, fault := range map[string]serviceState{"lost replies": {losesReplies: true}, "incomplete feed": {withholdsGrant: true}} {
 		t.Run(name, func(t *testing.T) {

@@ -2,6 +2,7 @@ package keycache
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -29,7 +30,11 @@ type lease struct {
 	// expiry is a reading of Config.ReadClock, or zero once the cache is wiped.
 	expiry     atomic.Int64
 	accessKeys atomic.Pointer[map[string]*wire.AccessKey]
+	// accessKeysExpiry is the reading of Config.ReadClock until which accessKeys has every acknowledged key.
+	accessKeysExpiry atomic.Int64
 }
+
+var errStaleAccessKeys = fmt.Errorf("the gateway's list of access keys may be out of date: %w", wire.ErrUnavailable)
 
 // Run renews the lease and applies revocations until ctx is canceled. It then
 // wipes the cache and releases the lease.
@@ -72,17 +77,21 @@ func (c *Cache) CheckLease() error {
 }
 
 // GetAccessKey returns the valid credential called id, which the caller must not
-// modify. It fails with wire.ErrNotFound or ErrNoLease.
+// modify. It fails with wire.ErrNotFound or wire.ErrUnavailable.
 func (c *Cache) GetAccessKey(id string) (*wire.AccessKey, error) {
 	if err := c.CheckLease(); err != nil {
 		return nil, err
 	}
+	listExpiry := c.lease.accessKeysExpiry.Load()
 	if accessKeys := c.lease.accessKeys.Load(); accessKeys != nil {
 		if accessKey, exists := (*accessKeys)[wire.GetStoredAccessKeyID(id)]; exists {
 			if completed, isValid := accessKey.Complete(id); isValid {
 				return completed, nil
 			}
 		}
+	}
+	if int64(c.config.ReadClock()) >= listExpiry {
+		return nil, errStaleAccessKeys
 	}
 	return nil, wire.ErrNotFound
 }
@@ -124,6 +133,7 @@ func (c *Cache) renewLease(ctx context.Context, request *keyapi.LeaseRequest) er
 	if reply.AccessKeyVersion != request.AccessKeyVersion {
 		c.replaceAccessKeys(reply.AccessKeys)
 	}
+	c.lease.accessKeysExpiry.Store(int64(sentAt + keyapi.AccessKeyListLifetime))
 	if reply.Granted {
 		c.extendLease(sentAt + keyapi.LeaseDuration)
 	}

@@ -8,8 +8,11 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"time"
 
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/sys/strictjson"
 )
 
 // AdminPathPrefix starts the path of every admin route.
@@ -28,7 +31,7 @@ type AdminRoute struct {
 	Permission wire.Permission
 	// Handle returns the HTTP status and a value to send as JSON. Errors map to
 	// statuses as for a Backend, and their text is sent to the client. ctx has
-	// no deadline; it is canceled a few seconds after the server begins to stop.
+	// no deadline; it is canceled when a shutdown times out.
 	Handle func(ctx context.Context, request *AdminRequest) (status int, response any, err error)
 }
 
@@ -40,6 +43,14 @@ type AdminRequest struct {
 	AccessKey *wire.AccessKey
 	// Source is the client's network address.
 	Source string
+	// ReceivedAt precedes the check of the signature's time.
+	ReceivedAt time.Time
+	// PollContext ends a few seconds after the server begins to stop. A long poll then answers.
+	PollContext context.Context
+	// IdempotencyKey and ErasureDelay are the values of the headers that package adminapi names, or empty.
+	IdempotencyKey, ErasureDelay string
+	// Path is decoded, and starts with AdminPathPrefix.
+	Path string
 	// PathValues holds the decoded segment for each name in braces.
 	PathValues map[string]string
 	Query      url.Values
@@ -47,17 +58,22 @@ type AdminRequest struct {
 	Body []byte
 }
 
-// DecodeJSON decodes the body into target. Malformed JSON, an unknown field or
-// trailing data gives an error that is sent as status 400.
+// DecodeJSON decodes the body into target. Malformed JSON, trailing data, and a member that is
+// unknown, repeated or not in lower case give an error that is sent as status 400.
 func (r *AdminRequest) DecodeJSON(target any) error {
 	body := bytes.TrimPrefix(r.Body, []byte("\uFEFF"))
-	decoder := json.NewDecoder(bytes.NewReader(body))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(target); err != nil {
+	if err := strictjson.Decode(body, target); err != nil {
 		return ErrInvalidArgument.WithMessage("The body is not the expected JSON: %v.", err)
 	}
-	if len(bytes.TrimSpace(body[decoder.InputOffset():])) > 0 {
-		return ErrInvalidArgument.WithMessage("The body has data after the JSON value at offset %d.", decoder.InputOffset())
+	if _, keepsNames := target.(*map[string]json.RawMessage); keepsNames {
+		return nil
+	}
+	var members map[string]json.RawMessage
+	_ = json.Unmarshal(body, &members) // Any value but an object has no members.
+	for name := range members {
+		if name != strings.ToLower(strings.ToUpper(name)) {
+			return ErrInvalidArgument.WithMessage("The name of the JSON member %.64q is not in lower case.", name)
+		}
 	}
 	return nil
 }
@@ -109,7 +125,12 @@ func (x *exchange) serveAdmin() error {
 	if err := x.enterQueue(x.handler.adminRequests); err != nil {
 		return err
 	}
-	request := &AdminRequest{AccessKey: x.accessKey, Source: x.describeSource(), PathValues: pathValues, Query: url.Values{}}
+	request := &AdminRequest{
+		AccessKey: x.accessKey, Source: x.describeSource(), ReceivedAt: x.receivedAt, PollContext: x.handler.pollContext,
+		IdempotencyKey: strings.Clone(x.getHeader(adminapi.IdempotencyKeyHeader)),
+		ErasureDelay:   strings.Clone(x.getHeader(adminapi.ErasureDelayHeader)),
+		Path:           strings.Clone(x.path), PathValues: pathValues, Query: url.Values{},
+	}
 	for _, parameter := range x.query {
 		// X-Amz-* parameters carry the signature of a presigned URL.
 		if !slices.Contains(route.Parameters, parameter.Name) && !strings.HasPrefix(parameter.Name, "X-Amz-") {
@@ -123,6 +144,9 @@ func (x *exchange) serveAdmin() error {
 	}
 	request.Body = bytes.Clone(body)
 	status, response, err := route.Handle(x.handler.adminContext, request)
+	if err == nil && request.Query.Has("wait") {
+		err = x.recheckAccessKey() // The answer to a long poll can be minutes newer than the request.
+	}
 	if err != nil {
 		return err
 	}

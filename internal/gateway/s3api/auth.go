@@ -97,11 +97,18 @@ func (x *exchange) findAccessKey(id, sessionToken string) (*wire.AccessKey, erro
 	if sessionToken != "" {
 		return x.findSessionKey(id, sessionToken)
 	}
+	x.permanentKeyID = id
 	accessKey, err := x.backend.GetAccessKey(x.ctx, id)
 	if errors.Is(err, wire.ErrNotFound) {
 		return nil, errInvalidAccessKey
 	}
 	return accessKey, err
+}
+
+// recheckAccessKey fails if the request's key was revoked while the request waited, as it does for its body.
+func (x *exchange) recheckAccessKey() error {
+	_, err := x.findAccessKey(x.permanentKeyID, "")
+	return err
 }
 
 func (x *exchange) findPayloadHash() (string, error) {

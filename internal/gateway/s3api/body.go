@@ -57,8 +57,10 @@ func (x *exchange) bufferSmallBody() error {
 		return nil
 	}
 	x.body.allocate(int(length))
-	_, err := io.ReadFull(x.request.Body, x.body.bytes)
-	return classifyReadError(err)
+	if _, err := io.ReadFull(x.request.Body, x.body.bytes); err != nil {
+		return classifyReadError(err)
+	}
+	return x.recheckAccessKey()
 }
 
 // bufferDocument reads a body of up to maxDocumentBytes.
@@ -81,7 +83,7 @@ func (x *exchange) bufferDocument() error {
 		return errIncompleteBody
 	}
 	x.body = bufferedBody{isPresent: true, bytes: document}
-	return nil
+	return x.recheckAccessKey()
 }
 
 // readDocument returns a verified XML or JSON payload, which is zeroed with the request.

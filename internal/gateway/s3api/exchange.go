@@ -44,6 +44,8 @@ type requestState struct {
 	accessKey     *wire.AccessKey
 	authorization sigv4.Authorization
 	payloadHash   string
+	// permanentKeyID is the ID that the request presented, or the parent of its temporary credentials.
+	permanentKeyID string
 	// legacyAuthorization is set in place of authorization for a SigV2 URL.
 	legacyAuthorization *sigv2.Authorization
 	// session is set for temporary credentials, and form for a browser's POST.

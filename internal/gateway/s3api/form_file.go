@@ -21,7 +21,7 @@ type formFile struct {
 
 func (x *exchange) openFormFile(required *checksum.Algorithm) (Body, error) {
 	p := &x.payload
-	*p = payload{control: x.request.Control, source: x.form.file, size: x.request.ContentLength}
+	*p = payload{exchange: x, source: x.form.file, size: x.request.ContentLength}
 	if err := x.startDigest(p, required); err != nil {
 		return nil, err
 	}

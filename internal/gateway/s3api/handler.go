@@ -20,17 +20,16 @@ import (
 	"github.com/harbornote/shredstore/internal/gateway/s3api/httpserver"
 )
 
-// adminShutdownTimeout is how long an admin request, such as a long poll, may
-// delay a shutdown.
-const adminShutdownTimeout = 3 * time.Second
+// pollShutdownTimeout is how long a long poll may delay a shutdown.
+const pollShutdownTimeout = 3 * time.Second
 
 // Handler is the protocol layer, independent of any HTTP server library.
 type Handler struct {
 	config   Config
 	verifier sigv4.Verifier
 	metrics  *requestMetrics
-	// serverContext ends when shutdown begins, and adminContext a little later.
-	serverContext, adminContext context.Context
+	// serverContext ends when shutdown begins, pollContext a little later, and adminContext when it times out.
+	serverContext, pollContext, adminContext context.Context
 
 	// requests bounds what waits for the gateway's CPU or for the key service. Partitions have their own queues.
 	requests      *admission.Queue
@@ -65,13 +64,12 @@ func NewHandler(ctx context.Context, config Config) *Handler {
 	slices.SortFunc(domains, func(left, right string) int { return len(right) - len(left) })
 	config.Domains = domains
 
-	adminContext, cancelAdmin := context.WithCancel(context.WithoutCancel(ctx))
-	context.AfterFunc(ctx, func() { time.AfterFunc(config.DrainDelay+adminShutdownTimeout, cancelAdmin) })
 	handler := &Handler{
 		config:           config,
 		metrics:          newRequestMetrics(config.Metrics),
 		serverContext:    ctx,
-		adminContext:     adminContext,
+		pollContext:      delayCancellation(ctx, config.DrainDelay+pollShutdownTimeout),
+		adminContext:     delayCancellation(ctx, config.DrainDelay+config.Limits.ShutdownTimeout),
 		requests:         admission.NewQueue(admission.Config{MinLimit: int64(config.Limits.MinConcurrency), ShareDivisor: bucketShareDivisor}),
 		adminRequests:    admission.NewFixedQueue(maxAdminRequests),
 		anonymousReads:   admission.NewFixedQueue(maxAnonymousReads),
@@ -83,6 +81,13 @@ func NewHandler(ctx context.Context, config Config) *Handler {
 	registerGauge(config.Metrics, "requests_in_flight", "Admitted S3 requests other than transfers.", handler.requests.GetAdmittedCost)
 	registerGauge(config.Metrics, "transfers_in_flight", "Streamed uploads, downloads and copies.", handler.transferCount.Load)
 	return handler
+}
+
+// delayCancellation returns a context that ends delay after parent.
+func delayCancellation(parent context.Context, delay time.Duration) context.Context {
+	ctx, cancel := context.WithCancel(context.WithoutCancel(parent))
+	context.AfterFunc(parent, func() { time.AfterFunc(delay, cancel) })
+	return ctx
 }
 
 // ServeRequest implements httpserver.Handler.

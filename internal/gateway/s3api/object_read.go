@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/admission"
@@ -113,7 +114,7 @@ func (x *exchange) sendContent(content Content, selected byteRange) error {
 		return err
 	}
 	if selected.length > maxBufferedBytes {
-		x.response.Stream = &download{reader: reader, handler: x.handler, control: x.request.Control, memory: x.memory}
+		x.response.Stream = &download{reader: reader, handler: x.handler, control: x.request.Control, memory: x.memory, accessKeyID: strings.Clone(x.permanentKeyID)}
 		x.memory, x.isTransfer = admission.Reservation{}, false
 		return nil
 	}
@@ -140,6 +141,8 @@ type download struct {
 	handler *Handler
 	control httpserver.Control
 	memory  admission.Reservation
+	// accessKeyID names the key whose revocation ends the download.
+	accessKeyID string
 
 	client    io.Writer
 	clientErr error
@@ -155,6 +158,9 @@ func (d *download) WriteTo(client io.Writer) (int64, error) {
 }
 
 func (d *download) Write(data []byte) (written int, _ error) {
+	if _, d.clientErr = d.handler.config.Backend.GetAccessKey(d.handler.adminContext, d.accessKeyID); d.clientErr != nil {
+		return 0, d.clientErr
+	}
 	written, d.clientErr = d.client.Write(data)
 	return written, d.clientErr
 }

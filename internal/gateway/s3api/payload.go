@@ -15,7 +15,6 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/sigv4"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/checksum"
-	"github.com/harbornote/shredstore/internal/gateway/s3api/httpserver"
 )
 
 // maxPayloadBytes bounds a PutObject, a part and a copy.
@@ -23,7 +22,7 @@ const maxPayloadBytes = 5 << 30
 
 // payload is the Body of a request.
 type payload struct {
-	control        httpserver.Control
+	exchange       *exchange
 	size           int64
 	remainingBytes int64
 	// source is nil if the payload is in verifiedBytes.
@@ -51,7 +50,7 @@ type declaredChecksum struct {
 // checksum algorithm to use even if the request declares none.
 func (x *exchange) openPayload(required *checksum.Algorithm) (*payload, error) {
 	p := &x.payload
-	*p = payload{control: x.request.Control}
+	*p = payload{exchange: x}
 	if err := x.setPayloadSource(p); err != nil {
 		return nil, err
 	}
@@ -169,7 +168,7 @@ func (x *exchange) findRequestedAlgorithm() (*checksum.Algorithm, error) {
 
 func (p *payload) Size() int64           { return p.size }
 func (p *payload) Digest() Digest        { return p.digest }
-func (p *payload) Interrupt()            { p.control.InterruptRead() }
+func (p *payload) Interrupt()            { p.exchange.request.Control.InterruptRead() }
 func (p *payload) Bytes() ([]byte, bool) { return p.verifiedBytes, p.source == nil }
 
 // Read fills buffer unless the payload ends first.
@@ -193,7 +192,7 @@ func (p *payload) Read(buffer []byte) (int, error) {
 	return len(buffer), nil
 }
 
-// verify checks everything that the request declares, once all is hashed.
+// verify checks everything that the request declares, and its access key, once all is hashed.
 func (p *payload) verify() error {
 	if err := p.readTrailers(); err != nil {
 		return err
@@ -211,7 +210,7 @@ func (p *payload) verify() error {
 		}
 	}
 	p.digest = digest
-	return nil
+	return p.exchange.recheckAccessKey()
 }
 
 // readTrailers consumes the end of an aws-chunked body.

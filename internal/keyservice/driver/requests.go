@@ -54,7 +54,7 @@ func (h requestHost) ProposeErasures(ctx context.Context, command *state.Request
 	if err := h.replica.waitForAdmission(ctx, reservation, countUnremoved); err != nil {
 		return nil, err
 	}
-	value, err := h.Propose(ctx, command)
+	value, err := h.Requests.ProposeOnce(ctx, command)
 	skipped, _ = value.([]wire.Subject)
 	return skipped, err
 }

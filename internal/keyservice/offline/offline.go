@@ -138,7 +138,7 @@ func (f *Findings) addArchiveFile(path string) error {
 // AddCommand adds the contents of an encoded command. It ignores other data.
 func (f *Findings) AddCommand(data []byte) {
 	decoded, _ := state.Decode(data) // Raft's own entries are not commands.
-	switch command := decoded.(type) {
+	switch command := state.Unwrap(decoded).(type) {
 	case *state.Genesis:
 		f.addEpoch(&command.Epoch)
 	case *state.CommitEpoch:

@@ -74,14 +74,20 @@ func (l *Leader) CancelErasures(ctx context.Context, cancellation keyapi.Cancell
 	if err != nil {
 		return page, err
 	}
-	value, err := l.Host.Propose(ctx, &state.CancelErasures{ScheduleChange: change, RequesterID: cancellation.RequesterID})
+	value, err := l.ProposeOnce(ctx, &state.CancelErasures{ScheduleChange: change, RequesterID: cancellation.RequesterID})
 	if err == nil {
 		err = l.Host.WaitUntilArchived(ctx)
 	}
 	if err != nil {
 		return page, err
 	}
-	page, err = l.describeOutcome(change, value.(state.ScheduleOutcome))
+	outcome := value.(state.ScheduleOutcome)
+	if outcome.IsRepeated && len(cancellation.Users) == 0 && len(subjects) > 0 {
+		// The first copy has shortened the list, so this page has subjects that it did not reach.
+		cursor = cmp.Or(cancellation.Cursor, hex.EncodeToString(make([]byte, len(wire.Subject{}))))
+		return keyapi.SchedulePage{Cursor: cursor}, nil
+	}
+	page, err = l.describeOutcome(change, outcome)
 	page.Cursor = cursor
 	return page, err
 }
@@ -95,15 +101,15 @@ func (l *Leader) ChangeHolds(ctx context.Context, request keyapi.HoldChange) (pa
 	if err != nil {
 		return page, err
 	}
-	value, err := l.Host.Propose(ctx, &state.ChangeHolds{ScheduleChange: change, IsHeld: request.IsHeld})
+	value, err := l.ProposeOnce(ctx, &state.ChangeHolds{ScheduleChange: change, IsHeld: request.IsHeld})
 	if err != nil {
 		return page, err
 	}
 	// Partitions also hear of what changed nothing, because a recovery may have lost an
-	// unacknowledged hold that they have.
+	// unacknowledged hold that they have. They do not hear of a repetition that a later change has overtaken.
 	outcome, update := value.(state.ScheduleOutcome), holdUpdate{isHeld: request.IsHeld}
 	for index, record := range outcome.Records {
-		if !record.IsStarted && storageIDs[index] != (wire.StorageID{}) {
+		if !record.IsStarted && record.IsHeld() == request.IsHeld && storageIDs[index] != (wire.StorageID{}) {
 			update.addUser(record.Subject, storageIDs[index])
 		}
 	}

@@ -17,6 +17,9 @@ import (
 // startBatchCount bounds the due erasures of one command.
 const startBatchCount = 4096
 
+// skippedStepName derives the identity of the command for the subjects that its predecessor skipped.
+const skippedStepName = "skipped subjects"
+
 // Request describes the erasures of one command, apart from their subjects.
 type Request struct {
 	AccessKeyID string
@@ -68,24 +71,30 @@ func (l *Leader) RequestErasures(ctx context.Context, request Request, subjects 
 		if err != nil || len(command.Targets) == 0 {
 			return err
 		}
+		if isRepeated, err := l.FindOutcome(ctx); err != nil {
+			return err
+		} else if isRepeated {
+			command.Targets = nil // An audit of the log would take them for erased.
+		}
 		if !slices.ContainsFunc(command.Targets, func(target state.ErasureTarget) bool { return !target.IsDeferred }) {
-			value, err := l.Host.Propose(ctx, command)
+			value, err := l.ProposeOnce(ctx, command)
 			if err != nil {
 				return err
 			}
 			subjects, _ = value.([]wire.Subject)
+			ctx = wire.WithRequestStep(ctx, skippedStepName)
 			continue
 		}
 		skipped, err := l.Host.ProposeErasures(ctx, command)
 		switch {
-		case errors.Is(err, wire.ErrStale) && l.State.View().Schedules.MinimumDelayMillis != 0 && ctx.Err() == nil:
+		case errors.Is(err, schedule.ErrNoAgreedTime) && ctx.Err() == nil:
 			continue // A minimum delay was set meanwhile.
 		case err != nil:
 			return err
 		case command.Terms == nil:
 			request.AccessKeyID = "" // The first command has charged it for the skipped subjects too.
 		}
-		subjects = skipped
+		ctx, subjects = wire.WithRequestStep(ctx, skippedStepName), skipped
 	}
 	return nil
 }
@@ -103,6 +112,11 @@ func (l *Leader) SubmitErasures(ctx context.Context, submission keyapi.ErasureSu
 	}
 	if request.Suspends = submission.Suspends; err == nil && request.Suspends {
 		err = l.State.View().Version.Require(wire.ClusterVersion3, "a suspension")
+	}
+	if err == nil && submission.Delay > 0 {
+		var now schedule.AgreedTime
+		now, err = l.agreeOnTime()
+		request.Timing.NotBeforeMillis = now.UpcomingMillis + submission.Delay.Milliseconds()
 	}
 	if err != nil {
 		return nil, err
@@ -194,7 +208,7 @@ func (l *Leader) UpdatePolicy(ctx context.Context, change keyapi.PolicyChange) (
 			command.Now, err = l.agreeOnTime()
 		}
 		if err == nil {
-			_, err = l.Host.Propose(ctx, command)
+			_, err = l.ProposeOnce(ctx, command)
 		}
 		if err == nil {
 			err = l.Host.WaitUntilArchived(ctx)

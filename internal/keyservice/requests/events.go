@@ -26,7 +26,7 @@ func (l *Leader) RecordEvent(ctx context.Context, event keyapi.Event) error {
 	if sizeBytes := len(state.Encode(command)); event.Type == "" || sizeBytes > maxEventBytes {
 		return fmt.Errorf("event of %d bytes has no type or exceeds %d bytes: %w", sizeBytes, maxEventBytes, wire.ErrInvalid)
 	}
-	_, err := l.Host.Propose(ctx, command)
+	_, err := l.ProposeOnce(ctx, command)
 	return err
 }
 

@@ -17,6 +17,9 @@ const (
 	MaxDelay = 3650 * 24 * time.Hour
 )
 
+// ErrNoAgreedTime rejects a request that was built without the time, before a minimum delay was set.
+var ErrNoAgreedTime = fmt.Errorf("the request predates the minimum erasure delay: %w", wire.ErrStale)
+
 // AgreedTime is the current time according to a majority of the key nodes, so that
 // no minority of wrong clocks can start an erasure early.
 type AgreedTime struct {
@@ -81,7 +84,7 @@ func (p Policy) NeedsAgreedTime(timing Timing) bool {
 }
 
 // GetDueMillis returns when a request with timing is due, or zero if it is due at once.
-// It fails with wire.ErrStale if it needs now, and that is zero.
+// It fails with ErrNoAgreedTime if it needs now, and that is zero.
 func (p Policy) GetDueMillis(timing Timing, now AgreedTime) (int64, error) {
 	delayMillis := p.MinimumDelayMillis
 	if timing.Closure != 0 {
@@ -91,7 +94,7 @@ func (p Policy) GetDueMillis(timing Timing, now AgreedTime) (int64, error) {
 	case !p.NeedsAgreedTime(timing):
 		return 0, nil
 	case now == AgreedTime{}:
-		return 0, fmt.Errorf("the request predates the minimum erasure delay: %w", wire.ErrStale)
+		return 0, ErrNoAgreedTime
 	case timing.NotBeforeMillis > now.UpcomingMillis+MaxDelay.Milliseconds():
 		return 0, fmt.Errorf("not_before is more than %d days ahead: %w", MaxDelay/(24*time.Hour), wire.ErrInvalid)
 	case delayMillis != 0:

@@ -53,6 +53,14 @@ func (c *Control) findAccessKey(accessKeyID string) int {
 	return slices.IndexFunc(c.AccessKeys, func(stored AccessKey) bool { return stored.Key.ID == accessKeyID })
 }
 
+// CheckAccessKey fails with wire.ErrDenied unless accessKeyID names a valid access key.
+func (c *Control) CheckAccessKey(accessKeyID string) error {
+	if c.findAccessKey(accessKeyID) < 0 {
+		return keyapi.NewRevokedKeyError(accessKeyID)
+	}
+	return nil
+}
+
 func (tx *transaction) chargeErasures(accessKeyID string, count int, nowMillis int64) error {
 	index := tx.next.findAccessKey(accessKeyID)
 	if index < 0 || tx.next.AccessKeys[index].Key.Permissions&wire.PermissionErase == 0 {
@@ -97,6 +105,19 @@ func (c *CreateAccessKey) apply(tx *transaction) (any, error) {
 	control.AccessKeys = append(control.AccessKeys, c.AccessKey)
 	control.AccessKeyVersion++
 	return nil, nil
+}
+
+func (c *CreateAccessKey) answerRepetition(tx *transaction, _ RequestOutcome) (any, error) {
+	return nil, tx.checkCredentialWasCreated(encodeUsageKey(c.Key.ID))
+}
+
+// checkCredentialWasCreated refuses the repetition of a request for which a gateway generated another secret.
+func (tx *transaction) checkCredentialWasCreated(recordKey []byte) error {
+	_, found, err := tx.store.Get(nil, recordKey)
+	if err == nil && !found {
+		return fmt.Errorf("an earlier copy of the request created the credential, whose secret cannot be shown again: %w", wire.ErrConflict)
+	}
+	return err
 }
 
 // RevokeAccessKey invalidates an access key, unless it is the last one with the

@@ -11,8 +11,8 @@ import (
 
 const commandFormatVersion = 1
 
-// Command is a change to the state. Applying one a second time is harmless, so a
-// proposal with an unknown outcome may be repeated.
+// Command is a change to the state. Applying one twice in a row is harmless. One whose late
+// copy could undo a later command must be wrapped in ApplyOnce.
 type Command interface {
 	apply(tx *transaction) (value any, err error)
 }
@@ -62,6 +62,8 @@ var commandTypes = []reflect.Type{
 	// The commands below need wire.ClusterVersion3.
 	reflect.TypeFor[SaveControllerState](),
 	reflect.TypeFor[RecordStoreCopy](),
+	// The commands below need wire.ClusterVersion4.
+	reflect.TypeFor[ApplyOnce](),
 }
 
 // Encode returns the log entry of command: a format version, a kind and a body.
@@ -94,4 +96,20 @@ func Decode(data []byte) (Command, error) {
 		return nil, fmt.Errorf("decode command of type %T: %w: %w", command, err, wire.ErrInvalid)
 	}
 	return command, decoder.Finish()
+}
+
+func appendSubjects(buffer []byte, subjects []wire.Subject) []byte {
+	buffer = wire.AppendUvarint(buffer, uint64(len(subjects)))
+	for index := range subjects {
+		buffer = append(buffer, subjects[index][:]...)
+	}
+	return buffer
+}
+
+func decodeSubjects(decoder *wire.Decoder) []wire.Subject {
+	subjects := make([]wire.Subject, decoder.Count(len(wire.Subject{})))
+	for index := range subjects {
+		decoder.Fill(subjects[index][:])
+	}
+	return subjects
 }

@@ -114,6 +114,10 @@ func (c *CreateToken) apply(tx *transaction) (any, error) {
 	return nil, nil
 }
 
+func (c *CreateToken) answerRepetition(tx *transaction, _ RequestOutcome) (any, error) {
+	return nil, tx.checkCredentialWasCreated(encodeKey(tokenPrefix, []byte(c.Token.GetID())))
+}
+
 // RevokeToken invalidates a token. Nodes that it has enrolled stay.
 type RevokeToken struct {
 	ID string `json:"id"`

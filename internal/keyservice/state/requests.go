@@ -155,6 +155,10 @@ func (c *RequestErasures) apply(tx *transaction) (any, error) {
 	return plan.skipped, nil
 }
 
+func (*RequestErasures) answerRepetition(_ *transaction, first RequestOutcome) (any, error) {
+	return first.Skipped, nil
+}
+
 func (c *RequestErasures) buildPlan(tx *transaction) (plan requestPlan, err error) {
 	if c.Terms != nil {
 		plan.RequestTerms = *c.Terms

@@ -34,6 +34,8 @@ type ScheduleOutcome struct {
 	// IsProvisional means that a recovery may have lost the start of an erasure, which
 	// the fence scan would then repeat in spite of the command.
 	IsProvisional bool
+	// IsRepeated means that a copy of the request came first, so the command changed nothing.
+	IsRepeated bool
 	// Records has the record of each target just after the command. IsStarted is set
 	// for each one whose erasure started first.
 	Records []SubjectSchedule
@@ -79,6 +81,13 @@ func (c *ScheduleChange) changeRecords(tx *transaction, eventType string, edit f
 		tx.appendEvents(batch)
 	}
 	return outcome, nil
+}
+
+func (c *ScheduleChange) answerRepetition(tx *transaction, _ RequestOutcome) (any, error) {
+	value, err := c.changeRecords(tx, "", func(*schedule.Record, ScheduleTarget) bool { return false })
+	outcome, _ := value.(ScheduleOutcome)
+	outcome.IsRepeated = true
+	return outcome, err
 }
 
 func (c *Control) hasPermission(accessKeyID string, permission wire.Permission) bool {
@@ -134,19 +143,11 @@ type ConfirmHolds struct {
 }
 
 func (c *ConfirmHolds) appendTo(buffer []byte) []byte {
-	buffer = wire.AppendUvarint(wire.AppendUvarint(buffer, c.Position), uint64(len(c.Subjects)))
-	for index := range c.Subjects {
-		buffer = append(buffer, c.Subjects[index][:]...)
-	}
-	return buffer
+	return appendSubjects(wire.AppendUvarint(buffer, c.Position), c.Subjects)
 }
 
 func (c *ConfirmHolds) decodeFrom(decoder *wire.Decoder) error {
-	c.Position = decoder.Uvarint()
-	c.Subjects = make([]wire.Subject, decoder.Count(len(wire.Subject{})))
-	for index := range c.Subjects {
-		decoder.Fill(c.Subjects[index][:])
-	}
+	c.Position, c.Subjects = decoder.Uvarint(), decodeSubjects(decoder)
 	return decoder.Err()
 }
 

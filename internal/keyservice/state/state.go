@@ -94,7 +94,9 @@ func (s *State) Apply(index uint64, data []byte) (Result, error) {
 	base.Mark = base.Mark.Advance(data)
 	tx := &transaction{State: s, next: base}
 	value, err := command.apply(tx)
-	if err == nil {
+	if rejection, isRejected := value.(committedRejection); isRejected && err == nil {
+		return Result{Rejection: rejection.err}, tx.commit()
+	} else if err == nil {
 		return Result{Value: value}, tx.commit()
 	}
 	if !isRejection(err) {

@@ -46,7 +46,7 @@ func CallJSON[Response any](ctx context.Context, caller Caller, lane Lane, metho
 func HandleJSON[Input, Output any](endpoint *Endpoint, method wire.Method, roles wire.Role,
 	handle func(ctx context.Context, peer Peer, request Input) (Output, error),
 ) {
-	endpoint.Handle(method, roles, func(ctx context.Context, peer Peer, payload []byte) ([]byte, error) {
+	endpoint.Handle(method, roles, AcceptRequestIdentity(func(ctx context.Context, peer Peer, payload []byte) ([]byte, error) {
 		var request Input
 		if err := json.Unmarshal(payload, &request); err != nil {
 			return nil, fmt.Errorf("decode request of method %#x: %w: %w", method, wire.ErrInvalid, err)
@@ -56,5 +56,5 @@ func HandleJSON[Input, Output any](endpoint *Endpoint, method wire.Method, roles
 			return nil, err
 		}
 		return json.Marshal(response)
-	})
+	}))
 }

@@ -29,8 +29,9 @@ type LeaderClient struct {
 // NewLeaderClient returns a client that searches endpoint's key nodes.
 func NewLeaderClient(endpoint *Endpoint) *LeaderClient { return &LeaderClient{endpoint: endpoint} }
 
-// Call retries on wire.ErrNotLeader and wire.ErrUnavailable until ctx ends, so
-// the request must be idempotent. It then returns wire.ErrUnavailable.
+// Call retries on wire.ErrNotLeader and wire.ErrUnavailable until ctx ends, and then returns
+// wire.ErrUnavailable. An abandoned attempt can arrive after Call has returned, so a request must
+// commute with later ones, or be sent through ForwardRequestIdentity.
 func (c *LeaderClient) Call(ctx context.Context, lane Lane, method wire.Method, payload []byte) ([]byte, error) {
 	var firstFailure time.Time
 	var lastError error

@@ -1,12 +1,13 @@
 package temporary
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"path"
 	"slices"
 	"strings"
+
+	"github.com/harbornote/shredstore/internal/sys/strictjson"
 )
 
 // ResourcePrefix starts the ARN of a bucket or of its objects.
@@ -22,17 +23,9 @@ func (l *oneOrMany[Element]) UnmarshalJSON(encoded []byte) error {
 	return decodeStrictly(string(encoded), (*[]Element)(l))
 }
 
-// decodeStrictly refuses unknown elements, because each may restrict a statement.
+// decodeStrictly refuses unknown and repeated elements, because each may restrict a statement.
 func decodeStrictly(text string, target any) error {
-	decoder := json.NewDecoder(strings.NewReader(text))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(target); err != nil {
-		return err
-	}
-	if strings.TrimSpace(text[decoder.InputOffset():]) != "" {
-		return errors.New("data follows the JSON value")
-	}
-	return nil
+	return strictjson.Decode([]byte(text), target)
 }
 
 type statement struct {

@@ -1,0 +1,58 @@
+package client_test
+
+import (
+	"context"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/bench/benchtest"
+)
+
+// newFirstContactRouter serves the endpoint that is contacted first with first, and others with other.
+func newFirstContactRouter(first, other http.HandlerFunc) http.HandlerFunc {
+	var firstHost atomic.Value
+	return func(w http.ResponseWriter, r *http.Request) {
+		if firstHost.CompareAndSwap(nil, r.Host); firstHost.Load() == r.Host {
+			first(w, r)
+		} else {
+			other(w, r)
+		}
+	}
+}
+
+func TestSlowedDownErasureKeepsOneIdempotencyKeyAndSurvivesADeadGateway(t *testing.T) {
+	slowDown, server := &fixedResponse{statusCode: http.StatusServiceUnavailable, body: `{"code":"SlowDown"}`}, benchtest.NewServer()
+	var keys sync.Map
+	var keyCount atomic.Int64
+	router := newFirstContactRouter(func(w http.ResponseWriter, r *http.Request) {
+		if _, isKnown := keys.LoadOrStore(r.Header.Get("Idempotency-Key"), true); !isKnown {
+			keyCount.Add(1)
+		}
+		if slowDown.requestCount.Load() < 3 {
+			slowDown.ServeHTTP(w, r)
+		} else {
+			server.ServeHTTP(w, r)
+		}
+	}, func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) })
+	cluster := newTestClient(t, client.Config{RetryTimeout: time.Nanosecond}, router, router)
+	for callIndex := range int64(2) {
+		if _, err := cluster.RequestErasures(t.Context(), "halina"); err != nil || keyCount.Load() != callIndex+1 {
+			t.Fatalf("error = %v with %d idempotency keys, expected one key for each of %d calls", err, keyCount.Load(), callIndex+1)
+		}
+	}
+}
+
+func TestLongRequestLeavesAPausedGateway(t *testing.T) {
+	answer := &fixedResponse{statusCode: http.StatusOK, body: `{"user": "halina"}`}
+	router := newFirstContactRouter(func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }, answer.ServeHTTP)
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	usage, err := newTestClient(t, client.Config{AttemptTimeout: 300 * time.Millisecond}, router, router).GetUsage(ctx, "halina")
+	if err != nil || usage.User != "halina" {
+		t.Errorf("usage = %+v, %v, expected the answer of the second gateway", usage, err)
+	}
+}

@@ -1,0 +1,33 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/sha256"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/gateway/s3api"
+)
+
+// addRequestIdentity returns a context in which the key service and the controller apply request at most once.
+func (b *backend) addRequestIdentity(ctx context.Context, request *s3api.AdminRequest) context.Context {
+	if b.getClusterVersion() < wire.ClusterVersion4 {
+		return ctx
+	}
+	clockOffset, _ := b.config.Placement.GetClockOffset(time.Now()) // It is zero while the cluster's time is unknown.
+	return wire.WithRequestIdentity(ctx, wire.RequestIdentity{
+		ID: deriveRequestID(request), AccessKeyID: request.AccessKey.ID, ReceivedAtMillis: request.ReceivedAt.Add(-clockOffset).UnixMilli(),
+	})
+}
+
+// deriveRequestID covers the path and the body, so that a reused idempotency key suppresses no other
+// request. It is keyed, because both may hold user IDs and the result is logged.
+func deriveRequestID(request *s3api.AdminRequest) wire.RequestID {
+	digest := hmac.New(sha256.New, []byte("shredstore request ID v1 "+request.AccessKey.Secret))
+	digest.Write(wire.AppendString(wire.AppendString(nil, cmp.Or(request.IdempotencyKey, rand.Text())), request.Path))
+	digest.Write(request.Body)
+	return wire.RequestID(digest.Sum(nil))
+}

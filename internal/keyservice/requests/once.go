@@ -1,0 +1,56 @@
+package requests
+
+import (
+	"cmp"
+	"context"
+	"errors"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/keyservice/state"
+)
+
+// ProposeOnce is Host.Propose for the command of the request whose wire.RequestIdentity ctx
+// carries. If a copy of that request came first, command changes nothing.
+func (l *Leader) ProposeOnce(ctx context.Context, command state.Command) (any, error) {
+	identity, found := wire.GetRequestIdentity(ctx)
+	if !found {
+		return l.Host.Propose(ctx, command)
+	}
+	return l.proposeWithTime(ctx, &state.ApplyOnce{Request: identity, Command: command})
+}
+
+func (l *Leader) proposeWithTime(ctx context.Context, command *state.ApplyOnce) (_ any, err error) {
+	if command.Now, err = l.agreeOnTime(); err != nil {
+		// PassedMillis stays zero, so that this node's clock alone expires no outcome.
+		command.Now.UpcomingMillis = l.Host.GetWallTime().UnixMilli()
+	}
+	if err := command.Request.CheckAge(cmp.Or(command.Now.PassedMillis, command.Now.UpcomingMillis)); err != nil {
+		return nil, err
+	}
+	return l.Host.Propose(ctx, command)
+}
+
+// FindOutcome reports whether a copy of the request of ctx came first, and returns its refusal.
+func (l *Leader) FindOutcome(ctx context.Context) (found bool, _ error) {
+	identity, found := wire.GetRequestIdentity(ctx)
+	if !found {
+		return false, nil
+	}
+	outcome, found, err := l.State.GetRequestOutcome(identity.ID)
+	return found, cmp.Or(err, outcome.Refusal.Err())
+}
+
+// CommitOutcome takes the error with which the request of ctx ended, and returns the one to send.
+// It stores a final outcome that needed no command, since a late copy might need one.
+func (l *Leader) CommitOutcome(ctx context.Context, requestErr error) error {
+	identity, found := wire.GetRequestIdentity(ctx)
+	// Every copy of an invalid request is invalid, and the message may quote a user ID.
+	if !found || !wire.IsFinalOutcome(requestErr) || errors.Is(requestErr, wire.ErrInvalid) {
+		return requestErr
+	}
+	found, err := l.FindOutcome(ctx)
+	if !found && err == nil {
+		_, err = l.proposeWithTime(ctx, &state.ApplyOnce{Request: identity, Refusal: wire.EncodeRefusal(requestErr)})
+	}
+	return cmp.Or(err, requestErr)
+}

@@ -1,0 +1,185 @@
+package state
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/keyservice/schedule"
+)
+
+const (
+	outcomePrefix       = 0x90 + iota // Key: request ID. Value: RequestOutcome.
+	outcomeQueuePrefix                // Key: expiry time and request ID. Value: empty.
+	outcomeCursorPrefix               // Value: a time before which the queue has no entry.
+)
+
+const (
+	// maxPrunedOutcomeCount bounds the work of one ApplyOnce.
+	maxPrunedOutcomeCount = 1024
+	// outcomePruneDelayMillis lets expired outcomes accumulate, so that few commands scan the queue.
+	outcomePruneDelayMillis = 1000
+)
+
+// RequestOutcome is what the state keeps of a request that was applied or refused.
+type RequestOutcome struct {
+	ExpiresAtMillis int64
+	Refusal         wire.Refusal
+	// Skipped is the value of a RequestErasures.
+	Skipped []wire.Subject
+}
+
+func (o *RequestOutcome) encode() []byte {
+	buffer := wire.AppendBytes(wire.AppendUvarint(nil, uint64(o.ExpiresAtMillis)), o.Refusal)
+	return appendSubjects(buffer, o.Skipped)
+}
+
+// GetRequestOutcome returns the outcome of the request called id, unless it has expired.
+func (s *State) GetRequestOutcome(id wire.RequestID) (outcome RequestOutcome, found bool, err error) {
+	value, found, err := s.store.Get(nil, encodeKey(outcomePrefix, id[:]))
+	if err != nil || !found {
+		return outcome, false, err
+	}
+	decoder := wire.NewDecoder(value)
+	outcome = RequestOutcome{ExpiresAtMillis: int64(decoder.Uvarint()), Refusal: decoder.Bytes(), Skipped: decodeSubjects(decoder)}
+	if decoder.Finish() != nil {
+		return outcome, false, newCorruptRecordError("request outcome", value)
+	}
+	return outcome, true, nil
+}
+
+// ApplyOnce applies Command unless the state has an outcome of Request, and stores the outcome.
+// Its value is that of Command.
+type ApplyOnce struct {
+	Request wire.RequestIdentity
+	// Now.UpcomingMillis starts the retention of the outcome, and Now.PassedMillis ends that of others.
+	Now schedule.AgreedTime
+	// Command is nil if the leader answered without one. The outcome is then Refusal.
+	Command Command
+	Refusal wire.Refusal
+}
+
+// repeatableCommand is a Command whose repetition has a value or can be refused.
+type repeatableCommand interface {
+	// answerRepetition must change nothing.
+	answerRepetition(tx *transaction, first RequestOutcome) (any, error)
+}
+
+// committedRejection is the value of a command that is rejected, but whose writes must commit.
+type committedRejection struct{ err error }
+
+// Unwrap returns the command inside an ApplyOnce, which may be nil, or else command.
+func Unwrap(command Command) Command {
+	if wrapper, isWrapper := command.(*ApplyOnce); isWrapper {
+		return wrapper.Command
+	}
+	return command
+}
+
+func (c *ApplyOnce) appendTo(buffer []byte) []byte {
+	buffer = wire.AppendUvarint(wire.AppendUvarint(c.Request.AppendTo(buffer), uint64(c.Now.PassedMillis)), uint64(c.Now.UpcomingMillis))
+	if buffer = wire.AppendBytes(buffer, c.Refusal); c.Command == nil {
+		return buffer
+	}
+	return append(buffer, Encode(c.Command)...)
+}
+
+func (c *ApplyOnce) decodeFrom(decoder *wire.Decoder) (err error) {
+	c.Request = decoder.RequestIdentity()
+	c.Now = schedule.AgreedTime{PassedMillis: int64(decoder.Uvarint()), UpcomingMillis: int64(decoder.Uvarint())}
+	if c.Refusal = decoder.Bytes(); decoder.Err() != nil || decoder.Remaining() == 0 {
+		return decoder.Err()
+	}
+	c.Command, err = Decode(decoder.Next(decoder.Remaining()))
+	return err
+}
+
+func (c *ApplyOnce) apply(tx *transaction) (value any, _ error) {
+	outcome, isRepeated, err := tx.GetRequestOutcome(c.Request.ID)
+	if err != nil {
+		return nil, err
+	}
+	if isRepeated {
+		value, err = c.repeatOutcome(tx, outcome)
+	} else {
+		value, err = c.applyFirstCopy(tx)
+		if outcome.Refusal = wire.EncodeRefusal(err); err == nil {
+			outcome.Skipped, _ = value.([]wire.Subject)
+		}
+	}
+	if !wire.IsFinalOutcome(err) {
+		return nil, err
+	} else if err != nil {
+		value = committedRejection{err}
+	}
+	return value, c.storeOutcome(tx, outcome)
+}
+
+func (c *ApplyOnce) repeatOutcome(tx *transaction, first RequestOutcome) (any, error) {
+	if command, isRepeatable := c.Command.(repeatableCommand); isRepeatable && len(first.Refusal) == 0 {
+		return command.answerRepetition(tx, first)
+	}
+	return nil, first.Refusal.Err()
+}
+
+// applyFirstCopy leaves tx unchanged if it fails.
+func (c *ApplyOnce) applyFirstCopy(tx *transaction) (any, error) {
+	if c.Command == nil {
+		return nil, c.Refusal.Err()
+	}
+	// An event describes a completed change, which may be the revocation of the request's own key.
+	if _, isEvent := c.Command.(*RecordEvent); !isEvent {
+		if err := tx.next.CheckAccessKey(c.Request.AccessKeyID); err != nil {
+			return nil, err
+		}
+	}
+	attempt := *tx
+	value, err := c.Command.apply(&attempt)
+	if err == nil {
+		*tx = attempt
+	}
+	return value, err
+}
+
+// storeOutcome restarts the retention with each copy, since a client may repeat one request for hours.
+func (c *ApplyOnce) storeOutcome(tx *transaction, outcome RequestOutcome) error {
+	previousMillis := outcome.ExpiresAtMillis
+	outcome.ExpiresAtMillis = max(previousMillis, max(c.Now.UpcomingMillis, c.Request.ReceivedAtMillis)+wire.RequestRetention.Milliseconds())
+	if outcome.ExpiresAtMillis != previousMillis {
+		tx.updateIndex(encodeOutcomeQueueKey(previousMillis, c.Request.ID), previousMillis != 0, false)
+		tx.updateIndex(encodeOutcomeQueueKey(outcome.ExpiresAtMillis, c.Request.ID), false, true)
+		tx.setRecord(encodeKey(outcomePrefix, c.Request.ID[:]), outcome.encode())
+	}
+	storedMillis, _, err := readFixed[int64](tx.store, []byte{outcomeCursorPrefix})
+	cursorMillis := storedMillis
+	if err == nil && cursorMillis != 0 && cursorMillis+outcomePruneDelayMillis < c.Now.PassedMillis {
+		cursorMillis, err = c.pruneOutcomes(tx, cursorMillis)
+	}
+	if cursorMillis = selectEarlier(cursorMillis, outcome.ExpiresAtMillis); cursorMillis != storedMillis {
+		tx.setRecord([]byte{outcomeCursorPrefix}, encodeFixed(cursorMillis))
+	}
+	return err
+}
+
+func encodeOutcomeQueueKey(expiresAtMillis int64, id wire.RequestID) []byte {
+	return append(encodeIndexKey(outcomeQueuePrefix, uint64(expiresAtMillis)), id[:]...)
+}
+
+// pruneOutcomes deletes expired outcomes of other requests, and returns the next cursor.
+func (c *ApplyOnce) pruneOutcomes(tx *transaction, cursorMillis int64) (nextMillis int64, _ error) {
+	lower, upper := encodeIndexKey(outcomeQueuePrefix, uint64(cursorMillis)), encodeIndexKey(outcomeQueuePrefix, uint64(c.Now.PassedMillis))
+	visitedCount := 0
+	err := tx.scanRange(lower, upper, maxPrunedOutcomeCount, func(key, _ []byte) error {
+		if id := key[len(lower):]; !bytes.Equal(id, c.Request.ID[:]) {
+			tx.deleteRecord(slices.Clone(key))
+			tx.deleteRecord(encodeKey(outcomePrefix, id))
+		}
+		if visitedCount++; visitedCount == maxPrunedOutcomeCount {
+			nextMillis = int64(binary.BigEndian.Uint64(key[1:]))
+		}
+		return nil
+	})
+	return cmp.Or(nextMillis, c.Now.PassedMillis), err
+}

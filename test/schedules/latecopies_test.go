@@ -1,0 +1,102 @@
+package schedules
+
+import (
+	"encoding/json"
+	"errors"
+	"net/http"
+	"net/http/httptrace"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/sys/testutil"
+	"github.com/harbornote/shredstore/test/harness"
+)
+
+func TestLateCopiesUndoNoLaterRequest(t *testing.T) {
+	f, ctx := startWithUsers(t, "halina", "marek"), t.Context()
+	key, _ := f.newKey("admin", "erase", "hold")
+	c, storageNode := f.NewRecordingClient(key.ID, key.Secret), f.ListNodes(wire.RoleStorage)[0].Name
+	var lateCopies []func() int
+	copyRequest := func(_ any, err error) {
+		t.Helper()
+		harness.RequireNoError(t, err)
+		lateCopies = append(lateCopies, c.CopyLastRequest())
+	}
+	halina, marek := []string{"halina"}, []string{"marek"}
+	copyRequest(c.ScheduleErasures(ctx, client.ErasuresRequest{Users: halina, NotBefore: time.Now().Add(time.Hour)}))
+	copyRequest(c.SetHolds(ctx, client.HoldsRequest{Users: halina}))
+	copyRequest(c.CancelErasures(ctx, client.CancellationsRequest{Users: marek})) // This and the next change nothing.
+	copyRequest(c.ReleaseHolds(ctx, client.HoldsRequest{Users: marek}))
+	copyRequest(c.UpdateErasurePolicy(ctx, client.ErasurePolicyRequest{MinimumDelaySeconds: new(int64(0))}))
+	copyRequest(c.UpdatePolicy(ctx, map[string]int64{"backup_retention_seconds": 60}))
+	copyRequest(c.SetBucketDefaults(ctx, json.RawMessage(`{"Rules": [{"Status": "Enabled", "Filter": {"Prefix": "tmp/"}, "Expiration": {"Days": 1}}]}`)))
+	copyRequest(c.DrainNode(ctx, client.DrainRequest{Node: storageNode}))
+
+	testutil.RequireValue(c.CancelErasures(ctx, client.CancellationsRequest{Users: halina}))
+	testutil.RequireValue(c.ReleaseHolds(ctx, client.HoldsRequest{Users: halina}))
+	testutil.RequireValue(c.SetHolds(ctx, client.HoldsRequest{Users: marek}))
+	testutil.RequireValue(c.RequestErasures(ctx, marek...))
+	testutil.RequireValue(c.UpdateErasurePolicy(ctx, client.ErasurePolicyRequest{MinimumDelaySeconds: new(int64(3600))}))
+	testutil.RequireValue(c.UpdatePolicy(ctx, map[string]int64{"backup_retention_seconds": 86400}))
+	testutil.RequireValue(c.SetBucketDefaults(ctx, json.RawMessage(`{}`)))
+	testutil.RequireValue(c.DrainNode(ctx, client.DrainRequest{Node: storageNode, Cancel: true}))
+
+	describeState := func() string {
+		return string(testutil.RequireValue(json.Marshal([]any{
+			f.getSchedule("halina"), f.getSchedule("marek"), f.RunCLI("policy"), len(f.listEvents()),
+			testutil.RequireValue(c.GetBucketDefaults(ctx)).Document,
+			strings.Contains(string(testutil.RequireValue(c.GetNode(ctx, storageNode)).State), "drain"),
+		})))
+	}
+	expected, keyNodes := describeState(), f.ListNodes(wire.RoleKey)
+	harness.ApplyToNodes(keyNodes, (*harness.Node).Stop)
+	f.StartNodes(keyNodes...)
+	for index, sendCopy := range lateCopies {
+		if statusCode, actual := sendCopy(), describeState(); statusCode/100 != 2 || actual != expected {
+			t.Fatalf("copy %d got status %d and left the state\n%s\nexpected\n%s", index, statusCode, actual, expected)
+		}
+	}
+	harness.RequireNoError(t, f.gateways[0].Put(ctx, "marek", noteName, nil))
+	f.expectKeptVersions("marek", []byte("marek"))
+}
+
+func TestLateCopyOfARefusedRequestIsRefused(t *testing.T) {
+	f := startWithUsers(t, "halina")
+	key, _ := f.newKey("admin")
+	c, added := f.NewRecordingClient(key.ID, key.Secret), f.AddNode(wire.RoleStorage)
+	if _, err := c.RemoveNode(t.Context(), client.RemoveRequest{Node: added.Name, Force: true}); !errors.Is(err, client.ErrNotFound) {
+		t.Fatalf("removal of a node that has not joined = %v, expected ErrNotFound", err)
+	}
+	sendCopy := c.CopyLastRequest()
+	f.StartNodes(added)
+	if statusCode := sendCopy(); statusCode != http.StatusNotFound {
+		t.Errorf("the late copy got status %d, expected 404", statusCode)
+	}
+}
+
+func TestStoppingGatewayAnswersLongPolls(t *testing.T) {
+	f := startWithUsers(t, "halina")
+	f.RunCLI("erase", "halina", "--after", "1d", "--yes")
+	key, _ := f.newKey("audit")
+	gateway, isSent := f.ListNodes(wire.RoleGateway)[0], make(chan struct{}, 1)
+	poller := testutil.RequireValue(client.New(client.Config{
+		Endpoints: []string{gateway.S3URL}, AccessKeyID: key.ID, SecretAccessKey: key.Secret, RetryTimeout: time.Nanosecond, AttemptTimeout: harness.Timeout,
+	}))
+	testutil.RequireValue(poller.GetTrust(t.Context())) // The gateway has then accepted the connection.
+	trace := &httptrace.ClientTrace{WroteRequest: func(httptrace.WroteRequestInfo) { isSent <- struct{}{} }}
+	var poll sync.WaitGroup
+	poll.Go(func() {
+		status, err := poller.GetErasure(httptrace.WithClientTrace(t.Context(), trace), "halina", time.Minute)
+		if err != nil || status.State != client.ErasureScheduled {
+			t.Errorf("poll during a shutdown = %+v, %v, expected the state scheduled", status, err)
+		}
+	})
+	<-isSent
+	f.expectNote("halina", "")
+	gateway.Stop()
+	poll.Wait()
+}
