@@ -98,10 +98,7 @@ func (o *eraseOptions) runErase(command *cobra.Command, arguments []string) erro
 			return err
 		}
 	}
-	request := client.ErasuresRequest{Users: userIDs, Reference: o.reference, Suspend: o.suspends}
-	if o.delay > 0 {
-		request.NotBefore = time.Now().Add(o.delay)
-	}
+	request := client.ErasuresRequest{Users: userIDs, Reference: o.reference, Suspend: o.suspends, Delay: o.delay}
 	erasures, err := requestErasures(command, cluster, request)
 	if err != nil {
 		return err

@@ -66,7 +66,13 @@ func handleAdminRequest[Input, Output any](c *Controller, method wire.Method, ha
 		if _, err := c.group.ReadIndexAndWait(ctx); err != nil {
 			return output, err
 		}
-		output, err = handle(l, ctx, input)
+		if err := l.admitRequest(ctx); err != nil {
+			return output, err
+		}
+		// A swap that found another revision has no outcome yet.
+		if output, err = handle(l, ctx, input); method != placement.MethodSwapBucketDefaults {
+			err = l.commitRequestOutcome(ctx, err)
+		}
 		if err == nil && slices.Contains(recoveryStateMethods, method) {
 			err = l.saveRecoveryState(ctx)
 		}

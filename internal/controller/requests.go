@@ -4,10 +4,8 @@ import (
 	"cmp"
 	"context"
 	"maps"
-	"slices"
 	"time"
 
-	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
@@ -88,12 +86,8 @@ func (l *leader) admitRequest(ctx context.Context) error {
 	if isRepeated, err := l.findOutcome(ctx); isRepeated || !hasIdentity {
 		return err
 	}
-	keys, err := l.keys.ListAccessKeys(ctx)
-	if err != nil {
+	if err := l.keys.CheckAccessKey(ctx, identity.AccessKeyID); err != nil {
 		return err
-	}
-	if !slices.ContainsFunc(keys, func(info keyapi.AccessKeyInfo) bool { return info.Key.ID == identity.AccessKeyID }) {
-		return keyapi.NewRevokedKeyError(identity.AccessKeyID)
 	}
 	return identity.CheckAge(cmp.Or(l.clusterClock.GetTime(), time.Now()).UnixMilli())
 }

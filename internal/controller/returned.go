@@ -104,6 +104,9 @@ func (l *leader) abandonMissingReplicas(ctx context.Context) error {
 func (l *leader) discardReturned(ctx context.Context, request adminapi.DiscardReturnedRequest) (adminapi.ReturnedReplicasResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, describeTimeout)
 	defer cancel()
+	if isRepeated, _ := l.findOutcome(ctx); isRepeated { // admitRequest has returned any refusal.
+		return l.describeReturned(ctx, struct{}{})
+	}
 	isRequested := func(replica backup.ReturnedReplica) bool {
 		return slices.Contains(request.IDs, formatReturnedID(replica))
 	}

@@ -83,6 +83,7 @@ func (n *node) registerPeerHandlers(owner *storeOwner) {
 	handleJSON(n, methodRecordDestruction, withCandidates, leaderCall.recordDestruction)
 	handleJSON(n, keyapi.MethodSaveControllerState, wire.RoleKey, leaderCall.saveControllerState)
 	handleJSON(n, keyapi.MethodGetControllerState, wire.RoleKey, leaderCall.getControllerState)
+	handleJSON(n, keyapi.MethodCheckAccessKey, wire.RoleKey, leaderCall.checkAccessKey)
 }
 
 func (n *node) registerClientHandlers() {
@@ -100,7 +101,7 @@ func (n *node) registerClientHandlers() {
 	handleJSON(n, keyapi.MethodRenewLease, gateways, leaderCall.renewLease)
 	handleJSON(n, keyapi.MethodReleaseLease, gateways, leaderCall.releaseLease)
 	handleJSON(n, keyapi.MethodCreateAccessKey, gateways, leaderCall.createAccessKey)
-	handleJSON(n, keyapi.MethodListAccessKeys, gateways|wire.RoleKey, leaderCall.listAccessKeys)
+	handleJSON(n, keyapi.MethodListAccessKeys, gateways, leaderCall.listAccessKeys)
 	handleJSON(n, keyapi.MethodRevokeAccessKey, gateways, leaderCall.revokeAccessKey)
 	handleJSON(n, keyapi.MethodConfirmNode, gateways, leaderCall.confirmNode)
 	handleJSON(n, keyapi.MethodGetTrust, everyRole, leaderCall.getTrust)

@@ -70,6 +70,10 @@ func (c leaderCall) revokeAccessKey(accessKeyID string) (struct{}, error) {
 	return struct{}{}, c.changeAccessKeys(c.ctx, &state.RevokeAccessKey{ID: accessKeyID})
 }
 
+func (c leaderCall) checkAccessKey(accessKeyID string) (struct{}, error) {
+	return struct{}{}, c.state.View().CheckAccessKey(accessKeyID)
+}
+
 func (c leaderCall) listAccessKeys(struct{}) ([]keyapi.AccessKeyInfo, error) {
 	return mapUntilError(c.state.View().AccessKeys, func(stored state.AccessKey) (keyapi.AccessKeyInfo, error) {
 		count, err := c.state.CountErasuresToday(stored.Key.ID, time.Now().UnixMilli())

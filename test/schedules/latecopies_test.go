@@ -18,6 +18,7 @@ import (
 
 func TestLateCopiesUndoNoLaterRequest(t *testing.T) {
 	f, ctx := startWithUsers(t, "halina", "marek"), t.Context()
+	f.StartNodes(f.AddNode(wire.RoleStorage)) // A drain needs a fourth node.
 	key, _ := f.newKey("admin", "erase", "hold")
 	c, storageNode := f.NewRecordingClient(key.ID, key.Secret), f.ListNodes(wire.RoleStorage)[0].Name
 	var lateCopies []func() int

@@ -1,7 +1,6 @@
 package keyapi
 
 import (
-	"fmt"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -13,9 +12,4 @@ type AccessKeyInfo struct {
 	CreatedAt time.Time      `json:"created_at"`
 	// ErasuresToday is the quota used since midnight UTC.
 	ErasuresToday uint64 `json:"erasures_today"`
-}
-
-// NewRevokedKeyError returns the refusal of a request whose access key was revoked after a gateway had authenticated it.
-func NewRevokedKeyError(accessKeyID string) error {
-	return fmt.Errorf("access key %s is revoked: %w", accessKeyID, wire.ErrDenied)
 }

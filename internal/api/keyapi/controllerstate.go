@@ -12,6 +12,8 @@ const (
 	MethodSaveControllerState = wire.KeyMethodBase + 112 + iota
 	// MethodGetControllerState returns the ControllerState, which is zero if none was saved.
 	MethodGetControllerState
+	// MethodCheckAccessKey needs wire.ClusterVersion4.
+	MethodCheckAccessKey
 )
 
 // ControllerState is what a recovered controller cannot learn from the storage nodes.

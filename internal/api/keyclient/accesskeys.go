@@ -30,3 +30,9 @@ func (c *Client) RevokeAccessKey(ctx context.Context, accessKeyID string) error 
 	_, err := transport.CallJSON[struct{}](ctx, c.changes, transport.LaneDefault, keyapi.MethodRevokeAccessKey, accessKeyID)
 	return err
 }
+
+// CheckAccessKey fails with wire.ErrDenied unless accessKeyID names a valid key. Only key nodes may call it.
+func (c *Client) CheckAccessKey(ctx context.Context, accessKeyID string) error {
+	_, err := transport.CallJSON[struct{}](ctx, c.leader, transport.LaneControl, keyapi.MethodCheckAccessKey, accessKeyID)
+	return err
+}

@@ -48,7 +48,9 @@ func TestRevocationEndsAuthenticatedRequests(t *testing.T) {
 		{method: "DELETE", target: "/halina/photo", body: largeBody[:65<<10]},
 	} {
 		backend.remainingCount.Store(1)
-		server.sendCall(t, sent).expectStatus(t, http.StatusForbidden, "InvalidAccessKeyId")
+		if actual := server.sendCall(t, sent); actual.status != http.StatusForbidden || !strings.Contains(actual.body, "InvalidAccessKeyId") {
+			t.Errorf("%s %s = %d %s, expected 403 InvalidAccessKeyId", sent.method, sent.target, actual.status, actual.body)
+		}
 	}
 	if count := server.backend.CountObjects(); count != 1 {
 		t.Fatalf("%d objects, expected 1", count)

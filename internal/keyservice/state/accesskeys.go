@@ -56,7 +56,7 @@ func (c *Control) findAccessKey(accessKeyID string) int {
 // CheckAccessKey fails with wire.ErrDenied unless accessKeyID names a valid access key.
 func (c *Control) CheckAccessKey(accessKeyID string) error {
 	if c.findAccessKey(accessKeyID) < 0 {
-		return keyapi.NewRevokedKeyError(accessKeyID)
+		return fmt.Errorf("access key %s is revoked: %w", accessKeyID, wire.ErrDenied)
 	}
 	return nil
 }
