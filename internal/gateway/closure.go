@@ -15,10 +15,11 @@ import (
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
 )
 
-// A DeleteBucket has two steps:
-//  1. The commit that finds the bucket empty adds a numbered closure to its config. From
-//     then on writes are refused, so none is acknowledged and then erased with the bucket.
+// A DeleteBucket has three steps, and deletes only expired records while it can still be refused:
+//  1. It adds a numbered closure to the config of an empty bucket. From then on writes are
+//     refused, so none is acknowledged and then erased with the bucket.
 //  2. The key service schedules the erasure with that number.
+//  3. It aborts the open uploads.
 //
 // A request that finds a closure asks the key service what became of it. The bucket does
 // not exist while one is scheduled. A cancellation also refuses a late step 2 of every
@@ -123,15 +124,21 @@ func (b *backend) DeleteBucket(ctx context.Context, bucket string, accessKey *wi
 	}
 	actor := keyapi.Actor{AccessKeyID: accessKey.ID, Source: source}
 	_, err = b.submitErasures(ctx, keyapi.ErasureSubmission{UsersChange: keyapi.UsersChange{Actor: actor, Users: []string{bucket}}, Closure: closure})
-	if !errors.Is(err, wire.ErrQuota) && !errors.Is(err, wire.ErrDenied) {
-		return err // The erasure may have been accepted, so the bucket stays closed.
+	switch ctx = exemptFromRestrictions(ctx); {
+	case err == nil:
+		// The bucket is deleted in any case. What a failure leaves expires, or is erased with the user.
+		_ = b.runForUser(ctx, bucket, func(r *userRequest) error { return r.abortAllUploads(closure) })
+	case errors.Is(err, wire.ErrQuota), errors.Is(err, wire.ErrDenied):
+		return cmp.Or(b.runForUser(ctx, bucket, func(r *userRequest) error { return r.removeClosure(closure) }), err)
 	}
-	reopenErr := b.runForUser(ctx, bucket, func(r *userRequest) error {
-		return r.updateConfig(func(config *bucketConfig) {
-			config.Closures = slices.DeleteFunc(config.Closures, func(other uint64) bool { return other == closure })
-		})
+	return err // After another error the erasure may have been accepted, so the bucket stays closed.
+}
+
+// removeClosure requires that step 2 of closure can no longer take effect.
+func (r *userRequest) removeClosure(closure uint64) error {
+	return r.updateConfig(func(config *bucketConfig) {
+		config.Closures = slices.DeleteFunc(config.Closures, func(other uint64) bool { return other == closure })
 	})
-	return cmp.Or(reopenErr, err)
 }
 
 // closeEmptyBucket returns the number of the closure.
@@ -142,18 +149,26 @@ func (r *userRequest) closeEmptyBucket() (closure uint64, err error) {
 	if err := r.deleteExpiredRecords(); err != nil {
 		return 0, err
 	}
-	if err := r.abortAllUploads(); err != nil {
-		return 0, err
-	}
-	err = r.updateConfig(func(config *bucketConfig) {
+	addClosure := func(config *bucketConfig) {
 		// The clock keeps the numbers ascending if a restore brings back an older config.
 		closure = max(config.LastClosure+1, uint64(time.Now().UnixMicro()))
 		config.bucketClosures = bucketClosures{Closures: append(config.Closures, closure), LastClosure: closure}
-	}, storageapi.Condition{Prefix: true})
-	if errors.Is(err, storageapi.ErrConditionFailed) {
-		return 0, s3api.ErrBucketNotEmpty
 	}
-	return closure, err
+	if err := r.updateConfig(addClosure, storageapi.Condition{Prefix: true}); !errors.Is(err, storageapi.ErrConditionFailed) {
+		return closure, err
+	}
+	// No condition tells versions from uploads, so the bucket is checked again once it refuses writes.
+	// The check before that spares the writers of a bucket that has just got a version.
+	if err = r.deleteExpiredRecords(); err == nil {
+		err = r.updateConfig(addClosure)
+	}
+	if err != nil {
+		return 0, err
+	}
+	if err := r.deleteExpiredRecords(); err != nil {
+		return 0, cmp.Or(r.removeClosure(closure), err)
+	}
+	return closure, nil
 }
 
 // isUploadRecord reports whether stored is an open multipart upload or one of its parts.
@@ -162,20 +177,27 @@ func isUploadRecord(stored *storageapi.Record) bool {
 	return err == nil && (key.Kind == envelope.KindUpload || key.Kind == envelope.KindPart)
 }
 
-// abortAllUploads empties a bucket that has no versions. It returns ErrBucketNotEmpty if one
-// has been written meanwhile.
-func (r *userRequest) abortAllUploads() error {
-	for {
-		page, err := r.storage.Scan(r.ctx, storageapi.Scan{User: r.keyHandle.StorageID(), Limit: maxDeletedRecordsPerCommit})
-		if err != nil || len(page.Records) == 0 {
+// abortAllUploads deletes the open uploads for as long as the bucket has closure.
+func (r *userRequest) abortAllUploads(closure uint64) error {
+	config, err := r.loadConfig()
+	if err != nil || !slices.Contains(config.Closures, closure) {
+		return err
+	}
+	for scan := (storageapi.Scan{User: r.keyHandle.StorageID(), Limit: maxDeletedRecordsPerCommit}); ; {
+		page, err := r.storage.Scan(r.ctx, scan)
+		commit := storageapi.Commit{User: scan.User, ConfigRevision: config.policy.configRevision}
+		for index := range page.Records {
+			if isUploadRecord(&page.Records[index]) {
+				addConditionalMutation(&commit, storageapi.OperationDelete, &page.Records[index])
+			}
+		}
+		if len(commit.Mutations) > 0 {
+			_, err = r.storage.Commit(r.ctx, &commit)
+		}
+		if err != nil || !page.More {
 			return err
 		}
-		if slices.ContainsFunc(page.Records, func(stored storageapi.Record) bool { return !isUploadRecord(&stored) }) {
-			return s3api.ErrBucketNotEmpty
-		}
-		if err := r.deleteUnchangedRecords(page.Records); err != nil && !errors.Is(err, wire.ErrConflict) {
-			return err
-		}
+		scan.After = page.Records[len(page.Records)-1].Key
 	}
 }
 

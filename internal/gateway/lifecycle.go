@@ -128,6 +128,9 @@ func (r *userRequest) resolveScannedRecord(rules expiryRules, stored *storageapi
 		}
 	}
 	rules.resolveExpiry(&opened, now)
+	if opened.UploadID != (envelope.ID{}) {
+		_, opened.ruleID = rules.getCurrentExpiry(&opened.Record) // A repeated completion reports it.
+	}
 	opened.Tags, opened.isExpired = nil, storageapi.HasPassed(opened.expiry.At, now)
 	return opened, nil
 }

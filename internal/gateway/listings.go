@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -12,7 +13,11 @@ import (
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
 )
 
-var errInvalidUploadMarker = s3api.ErrInvalidArgument.WithMessage("The upload-id-marker is not valid.")
+var (
+	errInvalidUploadMarker = s3api.ErrInvalidArgument.WithMessage("The upload-id-marker is not valid.")
+	errNullMarkerDeleted   = s3api.ErrInvalidArgument.WithMessage(
+		"The version-id-marker is null, and the key has no null version. Pass the NextVersionIdMarker of the previous page.")
+)
 
 // pagePool reuses the entries of listings, which would otherwise be most of a gateway's garbage.
 type pagePool[Entry any] struct{ pool sync.Pool }
@@ -35,11 +40,13 @@ func (p *pagePool[Entry]) takeEntries(count int) (_ []Entry, release func()) {
 }
 
 func (b *backend) ListObjects(ctx context.Context, query s3api.ListQuery) (s3api.Listing[s3api.ObjectInfo], error) {
-	return listView(ctx, b, listing.ViewObjects, query, &objectPages, (*userRequest).describeEntry)
+	return listView(ctx, b, listing.ViewObjects, query, &objectPages, func(r *userRequest, entry *listing.Entry) s3api.ObjectInfo {
+		return r.describeSummary(&entry.Summary)
+	})
 }
 
 func (b *backend) ListVersions(ctx context.Context, query s3api.ListQuery) (s3api.Listing[s3api.ObjectInfo], error) {
-	return listView(ctx, b, listing.ViewVersions, query, &objectPages, (*userRequest).describeEntry)
+	return listView(ctx, b, listing.ViewVersions, query, &objectPages, (*userRequest).describeVersionEntry)
 }
 
 func (b *backend) ListUploads(ctx context.Context, query s3api.ListQuery) (s3api.Listing[s3api.UploadInfo], error) {
@@ -48,9 +55,12 @@ func (b *backend) ListUploads(ctx context.Context, query s3api.ListQuery) (s3api
 	})
 }
 
-func (r *userRequest) describeEntry(entry *listing.Entry) s3api.ObjectInfo {
+func (r *userRequest) describeVersionEntry(entry *listing.Entry) s3api.ObjectInfo {
 	info := r.describeSummary(&entry.Summary)
 	info.IsLatest = entry.SupersededAt == 0
+	if entry.VersionID == (envelope.ID{}) {
+		info.ResumeID = formatID(entry.Order) // The null version may be gone or replaced by the next page.
+	}
 	return info
 }
 
@@ -94,11 +104,26 @@ func (r *userRequest) listPage(view listing.View, query listing.Query) (listing.
 	if view != listing.ViewVersions {
 		return index.List(r.ctx, source.scanBatches, query)
 	}
-	extended := query
-	extended.MaxCount++
-	page, err := index.List(r.ctx, source.scanBatches, extended)
-	addImplicitMarkers(&page, query)
-	return page, err
+	return r.listVersionPage(index, source, query)
+}
+
+// listVersionPage is index.List with implicit markers. A truncated page is never empty.
+func (r *userRequest) listVersionPage(index *listing.Index, source *listingSource, query listing.Query) (listing.Page, error) {
+	for {
+		extended := query
+		extended.MaxCount++
+		page, err := index.List(r.ctx, source.scanBatches, extended)
+		if err != nil {
+			return page, err
+		}
+		stored := page.Entries
+		if addImplicitMarkers(&page, query); !page.Truncated || len(page.Entries)+len(page.CommonPrefixes) > 0 {
+			return page, nil
+		}
+		// The index's window ends with a record that stands only for the marker that ended the last page.
+		query.AfterOrder = new(stored[len(stored)-1].Order)
+		page.Release()
+	}
 }
 
 // resolveMarker returns the order of the entry that query.AfterID names.
@@ -117,9 +142,12 @@ func (r *userRequest) resolveMarker(view listing.View, query s3api.ListQuery) (*
 		return nil, err
 	}
 	nullVersion, err := r.findVersion(object, query.AfterID)
-	if errors.Is(err, s3api.ErrNoSuchVersion) {
-		// Its order went with it. Repeat the key's versions rather than skip one.
+	if !errors.Is(err, s3api.ErrNoSuchVersion) {
+		return new(getVersionOrder(&nullVersion.Summary)), err
+	}
+	// Its order went with it, and a guess would repeat or skip the key's other versions.
+	if _, err = r.findVersion(object, ""); errors.Is(err, s3api.ErrNoSuchKey) {
 		return &envelope.ID{}, nil
 	}
-	return new(getVersionOrder(&nullVersion.Summary)), err
+	return nil, cmp.Or(err, error(errNullMarkerDeleted))
 }

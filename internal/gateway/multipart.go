@@ -71,8 +71,9 @@ func (b *backend) ListParts(ctx context.Context, ref s3api.UploadRef) ([]s3api.P
 func (b *backend) CompleteUpload(ctx context.Context, input s3api.CompleteInput) (s3api.WriteResult, error) {
 	return serveUser(ctx, b, input.Bucket, func(r *userRequest) (s3api.WriteResult, error) {
 		version, err := r.completeUpload(input)
-		if errors.Is(err, s3api.ErrNoSuchUpload) {
-			version, err = r.findCompletedVersion(input)
+		// The condition of a retry may have failed against the version of its own first attempt.
+		if errors.Is(err, s3api.ErrNoSuchUpload) || errors.Is(err, s3api.ErrPreconditionFailed) || errors.Is(err, s3api.ErrNoSuchKey) {
+			version, err = r.confirmCompletion(input, err)
 		}
 		return r.describeWrite(&version), err
 	})
@@ -83,7 +84,6 @@ func (r *userRequest) completeUpload(input s3api.CompleteInput) (version record,
 	if err != nil {
 		return record{}, err
 	}
-	// Parts need no conditions: storage refuses the blob of a replaced part.
 	err = r.modifyUpload(input.UploadRef, &upload, func() (err error) {
 		if version, err = r.assembleParts(input, &upload); err != nil {
 			return err
@@ -94,20 +94,46 @@ func (r *userRequest) completeUpload(input s3api.CompleteInput) (version record,
 	return version, err
 }
 
-// findCompletedVersion answers a repeated request whose first attempt committed.
-func (r *userRequest) findCompletedVersion(input s3api.CompleteInput) (record, error) {
+// confirmCompletion answers a repeated request whose first attempt committed. It returns refusal if none did.
+func (r *userRequest) confirmCompletion(input s3api.CompleteInput, refusal error) (record, error) {
+	uploadID, isValid := parseID(input.UploadID)
 	object, err := r.deriveObjectID(input.Key)
-	if err != nil {
-		return record{}, err
+	if err != nil || !isValid {
+		return record{}, cmp.Or(err, refusal)
 	}
+	version, err := r.findCompletedVersion(object, uploadID)
+	if err != nil || version.UploadID != uploadID {
+		return record{}, cmp.Or(err, refusal)
+	}
+	return version, input.ConfirmRetry(s3api.Digest{ETag: version.ETag, Checksum: version.Checksum})
+}
+
+// findCompletedVersion returns the version of object that has uploadID, even if it has expired, or else the zero record.
+func (r *userRequest) findCompletedVersion(object envelope.ObjectID, uploadID envelope.ID) (record, error) {
+	for stored, err := range r.scanRecords(storageapi.Scan{Prefix: object[:]}) {
+		if err != nil {
+			return record{}, err
+		}
+		if isUploadRecord(stored) {
+			continue
+		}
+		rules, err := r.loadExpiryRules()
+		if err != nil {
+			return record{}, err
+		}
+		version, err := r.resolveScannedRecord(rules, stored)
+		if err != nil || version.UploadID == uploadID {
+			r.plaintext.Adopt(stored.Meta)
+			return version, err
+		}
+		clear(stored.Meta)
+	}
+	// The version may have become current between two pages of the scan.
 	current, err := r.loadRecord(envelope.RecordKey{Object: object})
-	if err != nil {
+	if current.UploadID != uploadID {
 		return record{}, err
 	}
-	if id, isValid := parseID(input.UploadID); !isValid || id != current.UploadID {
-		return record{}, s3api.ErrNoSuchUpload
-	}
-	return current, input.ConfirmRetry(s3api.Digest{ETag: current.ETag, Checksum: current.Checksum})
+	return current, err
 }
 
 func (b *backend) AbortUpload(ctx context.Context, ref s3api.UploadRef) error {
@@ -195,6 +221,10 @@ func (r *userRequest) assembleParts(input s3api.CompleteInput, upload *record) (
 		index, _ := slices.BinarySearchFunc(stored, selected, func(left, right s3api.PartInfo) int {
 			return cmp.Compare(left.Number, right.Number)
 		})
+		// Storage refuses the blob of a replaced part, so only a part without one needs a condition.
+		if len(parts[index].blobRefs) == 0 {
+			r.transaction.requireRevision(parts[index].key, parts[index].revision)
+		}
 		version.Blobs = append(version.Blobs, parts[index].Blobs...)
 		version.blobRefs = append(version.blobRefs, parts[index].blobRefs...)
 	}

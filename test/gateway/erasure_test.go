@@ -48,7 +48,9 @@ func testDeleteBucketOverQuota(t *bucketTest) {
 	}
 	withinQuota := newBucketTest(t.TB, t.cluster).bucket
 	harness.WaitUntil(t, "the access key is valid", func() error { return deleteBucket(withinQuota) })
+	uploadID := t.createUpload()
 	t.requireErrorCode(deleteBucket(t.bucket), "QuotaExceeded")
+	t.requireTexts("uploads after the refusal", t.listUploadIDs(), *uploadID)
 	for _, gateway := range t.gateways {
 		harness.RequireNoError(t, gateway.Put(t.Context(), *t.bucket, "note", []byte("the bucket is open again")))
 	}

@@ -65,6 +65,16 @@ func TestTwoGateways(t *testing.T) {
 		"marker stays for older version": testMarkerStaysUntilOlderVersionExpires,
 		"rule change of many objects":    testRuleChangeOfManyObjects,
 		"invalid admin input":            testInvalidAdminInput,
+		"refused deletion keeps uploads": testRefusedDeleteBucketKeepsUploads,
+		"batch races delete bucket":      testDeleteObjectsRacesDeleteBucket,
+		"misaddressed operation":         testMisaddressedOperationIsRefused,
+		"write drops no condition":       testWriteDropsNoCondition,
+		"signed range":                   testIfRangeKeepsSignedRange,
+		"plus in copy source":            testCopySourceReadsPlusAsSpace,
+		"late completion retry":          testCompletionRetryAfterNewerVersion,
+		"overlapping completions":        testOverlappingConditionalCompletions,
+		"replaced empty part":            testCompletionRacesReplacedEmptyPart,
+		"page after null version":        testListingContinuesAfterNullVersion,
 	} {
 		t.Run(name, func(t *testing.T) { test(newBucketTest(t, cluster)) })
 	}

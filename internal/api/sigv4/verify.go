@@ -238,6 +238,9 @@ func checkCoverage(headers []Field, signedHeaders string) error {
 	return nil
 }
 
+// SignsHeader reports whether the signature covers the header with the lowercase name.
+func (a *Authorization) SignsHeader(name string) bool { return containsName(a.signedHeaders, name) }
+
 func containsName(signedHeaders, name string) bool {
 	for signed := range strings.SplitSeq(signedHeaders, ";") {
 		if signed == name {

@@ -37,15 +37,22 @@ func (c *Condition) Check(current *ObjectInfo) error {
 	return nil
 }
 
-// parseWriteCondition refuses an invalid value, which on a read would be ignored.
+// validateCondition refuses a value that a read would ignore, since a write must not.
+func validateCondition(header Field) (err error) {
+	if header.Value == "" {
+		return ErrInvalidArgument.WithMessage("The header %s is empty.", header.Name)
+	}
+	if strings.HasSuffix(header.Name, "-since") {
+		_, err = parseConditionTime(header.Name, header.Value)
+	}
+	return err
+}
+
 func (x *exchange) parseWriteCondition() (condition Condition, err error) {
 	if !x.hasConditions {
 		return condition, nil
 	}
 	for _, header := range x.request.Headers {
-		if header.Value == "" && headerRules[header.Name].isCondition {
-			return condition, ErrInvalidArgument.WithMessage("The header %s is empty.", header.Name)
-		}
 		switch header.Name {
 		case "if-match":
 			condition.IfMatch = header.Value

@@ -21,13 +21,16 @@ type copySource struct {
 	content Content
 }
 
+// parseCopySource reads '+' as a space, as S3 does in this header.
 func parseCopySource(arena *wipe.Arena, header string) (ObjectRef, error) {
-	parsed, err := parseTarget(arena, arena.Concatenate("/", header), "", nil)
-	if err == nil {
-		bucket, key, _ := strings.Cut(strings.TrimPrefix(parsed.path[1:], "/"), "/")
+	rawPath, rawQuery, _ := strings.Cut(header, "?")
+	path, pathErr := unescapeText(arena, rawPath, ' ')
+	query, queryErr := parseQuery(arena, rawQuery)
+	if pathErr == nil && queryErr == nil {
+		bucket, key, _ := strings.Cut(strings.TrimPrefix(path, "/"), "/")
 		ref := ObjectRef{Bucket: strings.Clone(bucket), Key: key}
-		ref.VersionID, _ = sigv4.FindField(parsed.query, "versionId")
-		if ref.Key != "" && (len(parsed.query) == 0 || len(parsed.query) == 1 && ref.VersionID != "") {
+		ref.VersionID, _ = sigv4.FindField(query, "versionId")
+		if ref.Key != "" && (len(query) == 0 || len(query) == 1 && ref.VersionID != "") {
 			return ref, validateNames(ref.Bucket, ref.Key)
 		}
 	}

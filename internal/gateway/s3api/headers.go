@@ -26,6 +26,7 @@ const (
 	copiesPart
 	// checksConditions is a write that evaluates conditions on the current object.
 	checksConditions
+	abortsUpload
 	// isWrite and anyOperation are derived from the method.
 	isWrite
 	anyOperation
@@ -39,51 +40,53 @@ type headerRule struct {
 	refusedBy trait
 	// allowedValues are the exceptions: they request what Shredstore does in any case.
 	allowedValues []string
-	// isCondition refuses the header on a write that would not evaluate it.
-	isCondition bool
+	// evaluatedBy marks a condition, which every other write refuses.
+	evaluatedBy trait
 }
 
 // headerRules covers the headers of which a request may have only one.
 var headerRules = map[string]headerRule{
-	"content-md5":                                     {},
-	"content-type":                                    {},
-	"range":                                           {},
-	"x-amz-api-version":                               {},
-	"x-amz-bypass-governance-retention":               {},
-	"x-amz-checksum-algorithm":                        {},
-	"x-amz-checksum-mode":                             {},
-	"x-amz-checksum-type":                             {},
-	"x-amz-content-sha256":                            {},
-	copySourceHeader:                                  {},
-	"x-amz-copy-source-if-match":                      {},
-	"x-amz-copy-source-if-modified-since":             {},
-	"x-amz-copy-source-if-none-match":                 {},
-	"x-amz-copy-source-if-unmodified-since":           {},
-	"x-amz-date":                                      {},
-	"x-amz-decoded-content-length":                    {},
-	"x-amz-if-match-initiated-time":                   {},
-	"x-amz-max-parts":                                 {},
-	"x-amz-metadata-directive":                        {},
-	"x-amz-mfa":                                       {},
-	"x-amz-mp-object-size":                            {},
-	"x-amz-part-number-marker":                        {},
-	"x-amz-request-payer":                             {},
-	"x-amz-sdk-checksum-algorithm":                    {},
-	sessionTokenHeader:                                {},
+	"content-md5":                       {},
+	"content-type":                      {},
+	"range":                             {},
+	"x-amz-api-version":                 {},
+	"x-amz-bypass-governance-retention": {},
+	"x-amz-checksum-algorithm":          {},
+	"x-amz-checksum-mode":               {},
+	"x-amz-checksum-type":               {},
+	"x-amz-content-sha256":              {},
+	copySourceHeader:                    {},
+	"x-amz-date":                        {},
+	"x-amz-decoded-content-length":      {},
+	"x-amz-max-parts":                   {},
+	"x-amz-metadata-directive":          {},
+	"x-amz-mfa":                         {},
+	"x-amz-mp-object-size":              {},
+	"x-amz-part-number-marker":          {},
+	"x-amz-request-payer":               {},
+	"x-amz-sdk-checksum-algorithm":      {},
+	sessionTokenHeader:                  {},
 	"x-amz-server-side-encryption-bucket-key-enabled": {},
-	"x-amz-tagging":                                   {},
-	"x-amz-tagging-directive":                         {},
-	"x-amz-te":                                        {},
-	"x-amz-trailer":                                   {},
-	"x-amz-transition-default-minimum-object-size":    {},
-	"x-amz-user-agent":                                {},
+	"x-amz-tagging":           {},
+	"x-amz-tagging-directive": {},
+	"x-amz-te":                {},
+	"x-amz-trailer":           {},
+	"x-amz-transition-default-minimum-object-size": {},
+	"x-amz-user-agent": {},
 
-	"if-match":                          {isCondition: true},
-	"if-none-match":                     {isCondition: true},
-	"if-unmodified-since":               {isCondition: true},
-	"x-amz-if-match-last-modified-time": {isCondition: true},
-	"x-amz-if-match-size":               {isCondition: true},
+	"if-match":                              {evaluatedBy: checksConditions},
+	"if-none-match":                         {evaluatedBy: checksConditions},
+	"if-unmodified-since":                   {evaluatedBy: checksConditions},
+	"x-amz-copy-source-if-match":            {evaluatedBy: copies},
+	"x-amz-copy-source-if-modified-since":   {evaluatedBy: copies},
+	"x-amz-copy-source-if-none-match":       {evaluatedBy: copies},
+	"x-amz-copy-source-if-unmodified-since": {evaluatedBy: copies},
+	"x-amz-if-match-initiated-time":         {evaluatedBy: abortsUpload},
+	"x-amz-if-match-last-modified-time":     {evaluatedBy: checksConditions},
+	"x-amz-if-match-size":                   {evaluatedBy: checksConditions},
 
+	"if-modified-since":                  {refusedBy: isWrite},
+	"if-range":                           {refusedBy: isWrite},
 	"content-range":                      {refusedBy: isWrite},
 	"x-amz-acl":                          {refusedBy: createsObject | createsBucket, allowedValues: []string{"private", "bucket-owner-full-control", "bucket-owner-read"}},
 	"x-amz-bucket-namespace":             {refusedBy: createsBucket, allowedValues: []string{"global"}},
@@ -123,9 +126,12 @@ func (x *exchange) checkHeaders(traits trait) error {
 		switch rule, isSingleValued := findHeaderRule(header.Name); {
 		case isSingleValued && indexField(x.request.Headers[:index], header.Name) >= 0:
 			return ErrInvalidArgument.WithMessage("The header %s is repeated.", header.Name)
-		case rule.isCondition && traits&(isWrite|checksConditions) == isWrite, rule.refusedBy&traits != 0 && rule.allowedValues == nil:
+		case rule.evaluatedBy != 0 && traits&(isWrite|rule.evaluatedBy) == isWrite, rule.refusedBy&traits != 0 && rule.allowedValues == nil:
 			return ErrNotImplemented.WithMessage("The header %q is not supported on %s.", header.Name, x.operationName)
-		case rule.isCondition:
+		case rule.evaluatedBy&traits != 0:
+			if err := validateCondition(header); err != nil {
+				return err
+			}
 			x.hasConditions = true
 		case rule.refusedBy&traits != 0 && header.Value != "" && !slices.Contains(rule.allowedValues, header.Value):
 			return ErrNotImplemented.WithMessage("The header %s supports only %q, not %q.", header.Name, rule.allowedValues, header.Value)

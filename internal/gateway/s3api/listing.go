@@ -29,7 +29,10 @@ type listEntry interface {
 	getMarkers() (key, id string)
 }
 
-func (o ObjectInfo) getMarkers() (key, id string) { return o.Key, cmp.Or(o.VersionID, NullVersionID) }
+func (o ObjectInfo) getMarkers() (key, id string) {
+	return o.Key, cmp.Or(o.ResumeID, o.VersionID, NullVersionID)
+}
+
 func (u UploadInfo) getMarkers() (key, id string) { return u.Key, u.UploadID }
 
 // page is one page of any listing, and the writer of its XML.

@@ -43,8 +43,10 @@ type ObjectInfo struct {
 	Size         int64
 	LastModified time.Time
 	DeleteMarker bool
-	// IsLatest is read only from the results of ListVersions.
+	// IsLatest and ResumeID are read only from the results of ListVersions. ResumeID, unless empty,
+	// replaces VersionID as the ListQuery.AfterID that continues after this version.
 	IsLatest bool
+	ResumeID string
 	// Headers holds content-type, x-amz-meta-* and the other stored headers.
 	Headers []Field
 	Tags    []Field

@@ -5,6 +5,8 @@ import (
 	"encoding/xml"
 	"errors"
 	"net/http"
+	"slices"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -82,11 +84,11 @@ func (x *exchange) deleteObject() error {
 // deletion is one entry of a DeleteObjects request, and its outcome.
 type deletion struct {
 	Key       string
-	VersionID string `xml:"VersionId"`
-	ETag      string
+	VersionID *string `xml:"VersionId"`
+	ETag      *string
 	Size      *int64
 	// LastModifiedTime is an HTTP date.
-	LastModifiedTime string
+	LastModifiedTime *string
 	Unknown          []xmlElement `xml:",any"`
 
 	result  WriteResult
@@ -126,45 +128,70 @@ func (x *exchange) deleteObjects() error {
 	return nil
 }
 
-// runDeletions records the outcome of each entry. An error that concerns the
-// bucket or the service fails the whole request, so that clients retry it.
+// runDeletions records the outcome of each entry. An error with an unknown outcome fails the whole
+// request, so that clients retry it. A refusal of the bucket does so only if no entry has succeeded.
 func (x *exchange) runDeletions(entries []*deletion) error {
 	// Concurrent deletions of one key's versions would conflict with each other.
 	entriesByKey := map[string][]*deletion{}
 	for _, entry := range entries {
 		entriesByKey[entry.Key] = append(entriesByKey[entry.Key], entry)
 	}
+	var bucketRefusal atomic.Pointer[Error]
 	group, ctx := errgroup.WithContext(x.ctx)
 	group.SetLimit(deleteConcurrency)
-	for key, versions := range entriesByKey {
-		group.Go(func() error {
-			for _, entry := range versions {
-				ref := ObjectRef{Bucket: x.bucket, Key: key, VersionID: entry.VersionID}
-				if err := x.runDeletion(ctx, ref, entry); err != nil {
-					entry.failure = classifyError(err)
-					concernsBucket := entry.failure.Is(ErrNoSuchBucket) || entry.failure.Is(errUserErased) || entry.failure.Is(ErrUserSuspended)
-					if concernsBucket || entry.failure.Status >= http.StatusInternalServerError {
-						return err
-					}
-				}
-				x.request.Control.ReportProgress()
-			}
-			return nil
-		})
+	for _, versions := range entriesByKey {
+		group.Go(func() error { return x.runKeyDeletions(ctx, versions, &bucketRefusal) })
 	}
-	return group.Wait()
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	if refusal := bucketRefusal.Load(); refusal != nil && !slices.ContainsFunc(entries, func(entry *deletion) bool { return entry.failure == nil }) {
+		return refusal
+	}
+	return nil
 }
 
-func (x *exchange) runDeletion(ctx context.Context, ref ObjectRef, entry *deletion) (err error) {
+// runKeyDeletions runs entries in order. Once bucketRefusal is set, they fail with it.
+func (x *exchange) runKeyDeletions(ctx context.Context, entries []*deletion, bucketRefusal *atomic.Pointer[Error]) error {
+	for _, entry := range entries {
+		if entry.failure = bucketRefusal.Load(); entry.failure != nil {
+			continue
+		}
+		if err := x.runDeletion(ctx, entry); err != nil {
+			switch entry.failure = classifyError(err); {
+			case entry.failure.Is(errUserErased), entry.failure.Status >= http.StatusInternalServerError:
+				return err
+			case entry.failure.Is(ErrNoSuchBucket), entry.failure.Is(ErrUserSuspended):
+				bucketRefusal.Store(entry.failure)
+			}
+		}
+		x.request.Control.ReportProgress()
+	}
+	return nil
+}
+
+func (x *exchange) runDeletion(ctx context.Context, entry *deletion) (err error) {
+	if slices.ContainsFunc([]*string{entry.VersionID, entry.ETag, entry.LastModifiedTime}, func(text *string) bool { return text != nil && *text == "" }) {
+		return ErrInvalidArgument.WithMessage("VersionId, ETag and LastModifiedTime must not be empty.")
+	}
+	ref := ObjectRef{Bucket: x.bucket, Key: entry.Key, VersionID: getElementText(entry.VersionID)}
 	if err := x.checkScope(temporary.DeleteObject, ref); err != nil {
 		return err
 	}
-	condition := Condition{IfMatch: entry.ETag, Size: entry.Size}
-	if condition.LastModified, err = parseConditionTime("LastModifiedTime", entry.LastModifiedTime); err != nil {
+	condition := Condition{IfMatch: getElementText(entry.ETag), Size: entry.Size}
+	if condition.LastModified, err = parseConditionTime("LastModifiedTime", getElementText(entry.LastModifiedTime)); err != nil {
 		return err
 	}
 	entry.result, err = x.backend.DeleteObject(ctx, ref, condition)
 	return err
+}
+
+// getElementText returns the empty string for an absent element.
+func getElementText(element *string) string {
+	if element == nil {
+		return ""
+	}
+	return *element
 }
 
 func (w *xmlWriter) addDeletion(entry *deletion) {
@@ -174,7 +201,7 @@ func (w *xmlWriter) addDeletion(entry *deletion) {
 	}
 	w.openElement(name)
 	w.addText("Key", entry.Key)
-	w.addOptionalText("VersionId", entry.VersionID)
+	w.addOptionalText("VersionId", getElementText(entry.VersionID))
 	if entry.failure != nil {
 		w.addText("Code", entry.failure.Code)
 		w.addText("Message", entry.failure.Message)

@@ -2,6 +2,7 @@ package s3api
 
 import (
 	"errors"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -71,8 +72,11 @@ func (x *exchange) selectRange(info *ObjectInfo) (selected byteRange, isPartial 
 	}
 	// Like S3, ignore a Range header that is invalid or has several ranges.
 	specifier, isValid := parseRangeSpecifier(header)
-	if !isValid || !x.matchesIfRange(info) {
+	if !isValid {
 		return whole, false, nil
+	}
+	if !x.matchesIfRange(info) {
+		return whole, false, x.checkRangeFallback()
 	}
 	selected, isSatisfiable := specifier.resolve(info.Size)
 	if !isSatisfiable {
@@ -80,4 +84,13 @@ func (x *exchange) selectRange(info *ObjectInfo) (selected byteRange, isPartial 
 		return whole, false, errInvalidRange
 	}
 	return selected, true, nil
+}
+
+// checkRangeFallback fails if an unsigned If-Range would widen a signed Range to the whole object.
+func (x *exchange) checkRangeFallback() error {
+	isParameter := slices.ContainsFunc(x.query, func(parameter Field) bool { return strings.EqualFold(parameter.Name, "range") })
+	if (isParameter || x.authorization.SignsHeader("range")) && !x.authorization.SignsHeader("if-range") {
+		return ErrPreconditionFailed.WithMessage("If-Range does not match, and the signature admits only the Range.")
+	}
+	return nil
 }

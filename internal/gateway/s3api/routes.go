@@ -9,7 +9,11 @@ import (
 	"github.com/harbornote/shredstore/internal/gateway/s3api/temporary"
 )
 
-const adminOperationName = "Admin"
+const (
+	adminOperationName = "Admin"
+	// operationParameter is how some SDKs name the operation that the caller meant.
+	operationParameter = "x-id"
+)
 
 // operation is a supported S3 operation.
 type operation struct {
@@ -90,7 +94,7 @@ var (
 		{"HeadObject", http.MethodHead, "", (*exchange).headObject, canRead, temporary.GetObject, 0, readParameters},
 		{"CreateMultipartUpload", http.MethodPost, "uploads", (*exchange).createUpload, canWrite, temporary.PutObject, createsObject, nil},
 		{"CompleteMultipartUpload", http.MethodPost, "uploadId", (*exchange).completeUpload, canWrite, temporary.PutObject, checksConditions, nil},
-		{"AbortMultipartUpload", http.MethodDelete, "uploadId", (*exchange).abortUpload, canWrite, temporary.AbortMultipartUpload, 0, nil},
+		{"AbortMultipartUpload", http.MethodDelete, "uploadId", (*exchange).abortUpload, canWrite, temporary.AbortMultipartUpload, abortsUpload, nil},
 		{"DeleteObjectTagging", http.MethodDelete, "tagging", (*exchange).deleteObjectTags, canWrite, temporary.DeleteObjectTagging, 0, versionParameters},
 		{"DeleteObject", http.MethodDelete, "", (*exchange).deleteObject, canWrite, temporary.DeleteObject, checksConditions, versionParameters},
 	}
@@ -126,6 +130,9 @@ func (x *exchange) selectOperation() (*operation, error) {
 func (o *operation) checkParameters(query []Field) error {
 	for index, parameter := range query {
 		switch name := parameter.Name; {
+		case name == operationParameter && parameter.Value != o.name:
+			return ErrInvalidRequest.WithMessage("The parameter %s names %.64q, but the method and URL select %s. Is the key or the upload ID empty?",
+				name, parameter.Value, o.name)
 		case strings.HasPrefix(name, "x-"), strings.HasPrefix(name, "X-"), isHeaderParameter(name):
 		case name != o.subresource && !slices.Contains(o.parameters, name):
 			return ErrNotImplemented.WithMessage("The query parameter %q is not supported on this request.", name)
