@@ -67,6 +67,7 @@ func (c *testCluster) SaveJobState(context.Context, JobState) error { return nil
 func (c *testCluster) WaitUntilArchived(context.Context) error      { return nil }
 func (c *testCluster) IsLeader(wire.PartitionID) bool               { return true }
 func (c *testCluster) GetRange() wire.Range                         { return wire.Range{} }
+func (c *testCluster) GetTerm() uint64                              { return 1 }
 func (c *testCluster) GetIndex() uint64                             { return 1 }
 func (c *testCluster) KnowsChangesSince(index uint64) bool          { return index <= 1 }
 

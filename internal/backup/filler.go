@@ -65,7 +65,9 @@ func (w *Worker) fillPartition(ctx context.Context, files *taskRepository, task 
 	f := &filler{worker: w, task: task, files: files, requestedUsers: map[wire.StorageID]bool{}, sweptUsers: map[wire.StorageID]waitSignal{}}
 	files.getWaitSignal = f.getWaitSignal
 	err := w.config.Exporter.UseRestoreTarget(ctx, task.Partition, func(ctx context.Context, target export.Target) (err error) {
-		f.target = target
+		if f.target = target; w.config.Storage.TracksChanges() {
+			f.task.target = target
+		}
 		if f.fill, err = target.GetFill(ctx); err != nil || !f.fill.IsActive {
 			return err
 		}
@@ -93,12 +95,11 @@ func (f *filler) beginFill(ctx context.Context) (err error) {
 		if err != nil {
 			return err
 		}
-		position := storageapi.PartitionPosition{Incarnation: placement.GetIncarnationOrder(index.Lineage.Incarnation), Index: index.LogIndex}
 		f.indexes = append(f.indexes, index)
 		if entry.UnavailableObjects > 0 || len(index.IncompleteUsers) > 0 {
 			partialRanges = append(partialRanges, entry.Range)
 		}
-		change.Sources = append(change.Sources, storageapi.FillSource{Range: entry.Range, Position: position})
+		change.Sources = append(change.Sources, listFillSources(&index, f.worker.config.Storage.TracksChanges())...)
 	}
 	if err := f.changeFill(ctx, storageapi.CommandBeginFill, change); err != nil {
 		return err
@@ -112,6 +113,26 @@ func (f *filler) beginFill(ctx context.Context) (err error) {
 		err = f.keepWriters(ctx)
 	}
 	return err
+}
+
+// listFillSources gives the users of index their exact positions if hasTerms is set and index has them,
+// and otherwise its lower bound.
+func listFillSources(index *layers.Index, hasTerms bool) (sources []storageapi.FillSource) {
+	addSource := func(users wire.Range, term, logIndex uint64) {
+		position := storageapi.PartitionPosition{Incarnation: placement.GetIncarnationOrder(index.Lineage.Incarnation), Index: logIndex}
+		sources = append(sources, storageapi.FillSource{Range: users, Position: position, Term: term})
+	}
+	var covered []wire.Range
+	for _, position := range index.Positions {
+		if hasTerms && position.Range.Overlaps(index.Range) {
+			covered = append(covered, position.Range)
+			addSource(position.Range.Intersect(index.Range), position.Term, position.LogIndex)
+		}
+	}
+	for _, users := range index.Range.ListGaps(covered) {
+		addSource(users, 0, index.LogIndex)
+	}
+	return sources
 }
 
 func (f *filler) restoreAllUsers(ctx context.Context) error {

@@ -25,6 +25,8 @@ import (
 type ReturnedReplica struct {
 	placement.ReturnedReplica
 	Node placement.Node `json:"node"`
+	// IsNewestOfMajority is as in returned.History.
+	IsNewestOfMajority bool `json:"newest_of_majority,omitempty"`
 }
 
 // MergeState says where the merge of the returned replicas of one incarnation began, so that
@@ -93,7 +95,7 @@ func getRecoveryError(result *adminapi.BackupResult, isDryRun bool) error {
 		}
 	}
 	addClause(successVerb, result.RestoredObjects, "")
-	addClause(failureVerb, result.DamagedObjects, " whose data is lost or unavailable, or whose changed records exceed 8 MiB")
+	addClause(failureVerb, result.DamagedObjects, " whose data is lost or unavailable")
 	addClause(failureVerb, result.UnorderedObjects, " that may have been changed or deleted later")
 	return fmt.Errorf("%s: %w", strings.Join(clauses, "; "), wire.ErrConflict)
 }
@@ -107,6 +109,10 @@ func selectNewestReplicas(replicas []ReturnedReplica) map[wire.Range]ReturnedRep
 	var covered []wire.Range
 	for _, replica := range replicas {
 		for _, users := range replica.Range.ListGaps(covered) {
+			// Two are a majority of a partition's three voters.
+			replica.IsNewestOfMajority = slices.ContainsFunc(replicas, func(other ReturnedReplica) bool {
+				return other.Node.Name != replica.Node.Name && other.Range.Covers(users)
+			})
 			newest[users], covered = replica, append(covered, users)
 		}
 	}
@@ -115,20 +121,11 @@ func selectNewestReplicas(replicas []ReturnedReplica) map[wire.Range]ReturnedRep
 
 // beginMerge commits JobState.Merge.
 func (r *jobRun) beginMerge(ctx context.Context, incarnation uint64, ranges []wire.Range) error {
-	merge := &MergeState{IncarnationOrder: incarnation, StartIndexes: map[wire.Range]uint64{}}
-	r.state.Phase = ""
-	err := r.runPartitionPhase(ctx, partitionPhase{
-		name: phaseCheck, ranges: ranges,
-		completeTask: func(task *Task, _ *TaskResult) error {
-			task.Kind = TaskReadIndex
-			return nil
-		},
-		recordResult: func(task *Task, result *TaskResult) { merge.StartIndexes[task.Range] = result.AppliedIndex },
-	})
+	indexes, err := r.readStartIndexes(ctx, ranges)
 	if err != nil {
 		return err
 	}
-	r.state.Merge = merge
+	r.state.Merge = &MergeState{IncarnationOrder: incarnation, StartIndexes: indexes}
 	return r.saveState(ctx)
 }
 
@@ -161,16 +158,6 @@ func findByUser[Value any](values map[wire.Range]Value, user wire.StorageID) (_ 
 	return wire.Range{}, zero
 }
 
-// readAppliedIndex runs a TaskReadIndex.
-func (w *Worker) readAppliedIndex(ctx context.Context, task Task) (result TaskResult, _ error) {
-	err := w.config.Exporter.UseRestoreTarget(ctx, task.Partition, func(ctx context.Context, target export.Target) error {
-		_, err := target.GetFill(ctx)
-		result.AppliedIndex = target.GetAppliedIndex()
-		return err
-	})
-	return result, err
-}
-
 // listInexactRanges covers the users whose first contents may differ from the state at fill.Sources.
 func listInexactRanges(fill *storageapi.Fill) []wire.Range {
 	if fill.BackupID == "" {
@@ -186,6 +173,9 @@ func listInexactRanges(fill *storageapi.Fill) []wire.Range {
 // recoverReplica runs a TaskRecover.
 func (w *Worker) recoverReplica(ctx context.Context, progress *taskProgress, task Task) (result TaskResult, _ error) {
 	node, endpoint := task.Returned.Node, w.config.Endpoint
+	if err := endpoint.GetClusterVersion().Require(wire.ClusterVersion4, "the recovery of returned replicas"); err != nil {
+		return result, err
+	}
 	endpoint.SetPeer(transport.PeerInfo{ID: node.ID(), Role: node.Role, Address: node.Address})
 	items, err := returned.NewReader(task.Returned.ReturnedReplica, func(request returned.BlockRequest) ([]byte, error) {
 		block, err := transport.CallJSON[[]byte](ctx, endpoint.To(node.ID()), transport.LaneBulk, methodReadReturned, request)
@@ -199,6 +189,10 @@ func (w *Worker) recoverReplica(ctx context.Context, progress *taskProgress, tas
 	if err != nil {
 		return result, err
 	}
+	replicaFill, err := returned.DecodeFill(items.Header())
+	if err != nil {
+		return result, err
+	}
 	err = w.config.Exporter.UseRestoreTarget(ctx, task.Partition, func(ctx context.Context, target export.Target) error {
 		fill, err := target.GetFill(ctx)
 		if err != nil {
@@ -207,8 +201,12 @@ func (w *Worker) recoverReplica(ctx context.Context, progress *taskProgress, tas
 			return fmt.Errorf("the restore or recovery of partition %d is unfinished: %w", task.Partition, wire.ErrConflict)
 		}
 		merge := returned.Merge{
-			Replica: task.Returned.ReturnedReplica, Users: task.Range, Target: target, Storage: w.config.Storage,
-			Sources: fill.Sources, InexactRanges: listInexactRanges(&fill), StartIndex: task.StartIndex, IsDryRun: task.DryRun,
+			History: returned.History{
+				Replica: task.Returned.ReturnedReplica, IsNewestOfMajority: task.Returned.IsNewestOfMajority,
+				PartitionBase: returned.Base{Fill: fill, InexactRanges: listInexactRanges(&fill)},
+				ReplicaBase:   returned.Base{Fill: replicaFill, InexactRanges: listInexactRanges(&replicaFill)},
+			},
+			Users: task.Range, Target: target, Storage: w.config.Storage, StartIndex: task.StartIndex, IsDryRun: task.DryRun,
 		}
 		summary, err := merge.Run(ctx, items)
 		result.RestoredObjects, result.ExistingObjects = summary.RecoveredObjects, summary.ChangedObjects

@@ -20,7 +20,7 @@ func TestRecoveryErrorOmitsZeroCounts(t *testing.T) {
 		{adminapi.BackupResult{UnorderedObjects: 3}, false, "did not recover 3 objects that may have been changed or deleted later: conflict"},
 		{
 			adminapi.BackupResult{RestoredObjects: 2, DamagedObjects: 1}, true,
-			"can recover 2 objects; cannot recover 1 object whose data is lost or unavailable, or whose changed records exceed 8 MiB: conflict",
+			"can recover 2 objects; cannot recover 1 object whose data is lost or unavailable: conflict",
 		},
 	} {
 		if err := getRecoveryError(&testCase.result, testCase.isDryRun); !errors.Is(err, wire.ErrConflict) || err.Error() != testCase.expected {

@@ -39,6 +39,9 @@ func (r *jobRun) restoreBackup(ctx context.Context) error {
 				partition.ID, wire.ErrConflict)
 		}
 	}
+	if err := r.beginRestore(ctx, ranges); err != nil {
+		return fmt.Errorf("nothing was restored: %w", err)
+	}
 	r.addDamage(stored.damage, nil)
 	if request.All && !request.DryRun && len(ranges) > 0 {
 		if err := r.reapplyFences(ctx, ranges); err != nil {
@@ -71,7 +74,15 @@ func (r *jobRun) restoreBackup(ctx context.Context) error {
 		return errors.Join(fmt.Errorf("restored %d objects, but the backup is damaged for some users; an earlier one may help with --range %s: %w",
 			result.RestoredObjects, strings.Join(result.IncompleteRanges, ","), wire.ErrCorrupt), cmp.Or(r.getRepairError(), r.getDamageError()), r.getDivergenceError())
 	}
-	return errors.Join(r.getRepairError(), r.getDivergenceError())
+	return errors.Join(r.getRepairError(), r.getDivergenceError(), r.getUnorderedError())
+}
+
+// getUnorderedError returns an error if the restore has skipped objects without knowing that a client changed them.
+func (r *jobRun) getUnorderedError() error {
+	if count := r.state.Result.UnorderedObjects; count > 0 {
+		return fmt.Errorf("%d objects were not restored, because they may have been deleted during the restore; run the command again: %w", count, wire.ErrConflict)
+	}
+	return nil
 }
 
 // waitForImports returns once no task of a failed or canceled restore can write any more.
@@ -120,7 +131,7 @@ func (r *jobRun) selectRestoredRanges(lost []wire.PartitionID) (ranges []wire.Ra
 		}
 	}
 	if r.state.Incarnations != incarnations || (r.state.Phase != phaseImport && r.state.Phase != phaseRepair) {
-		r.state = JobState{JobID: r.job.ID, Incarnations: incarnations}
+		r.state = JobState{JobID: r.job.ID, Incarnations: incarnations, StartIndexes: r.state.StartIndexes}
 	}
 	if requested, _ := parseRanges(r.job.Request.Ranges); len(requested) > 0 {
 		return requested
@@ -154,6 +165,9 @@ func (r *jobRun) importUsers(ctx context.Context, manifest *Manifest, ranges []w
 	return r.runPartitionPhase(ctx, partitionPhase{name: phaseImport, ranges: ranges, completeTask: func(task *Task, _ *TaskResult) error {
 		task.BackupTime, task.ObjectIDs = manifest.getCopyTime(task.Range), r.job.ObjectIDs
 		task.Overwrite, task.DryRun, task.IsLost = request.Overwrite, request.DryRun, request.DryRun && slices.Contains(lost, task.Partition)
+		if users, index := findByUser(r.state.StartIndexes, task.Range.Start); index != 0 {
+			task.Range, task.StartIndex = task.Range.Intersect(users), index
+		}
 		if manifest.IsFormat1() {
 			task.Kind, task.Layers, task.User = TaskImportChain, manifest.selectLayers(task.Range), r.job.User
 			return nil

@@ -42,6 +42,8 @@ type JobState struct {
 	Result       adminapi.BackupResult `json:"result"`
 	// IsImportComplete means that a restore in phaseRepair has imported everything that is intact.
 	IsImportComplete bool `json:"import_complete,omitempty"`
+	// StartIndexes holds the applied index of each range's partition when a restore from a backup began.
+	StartIndexes map[wire.Range]uint64 `json:"start_indexes,omitempty"`
 	// Merge is set once a restore from returned replicas may have written. Result then counts only later incarnations.
 	Merge *MergeState `json:"merge,omitempty"`
 	// Damage lists the files that the next backup must replace.

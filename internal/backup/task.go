@@ -32,8 +32,8 @@ const (
 	TaskFinishFill TaskKind = "finish fill"
 	TaskRecover    TaskKind = "recover"
 	TaskRepair     TaskKind = "repair"
-	// TaskReadIndex returns the partition's applied index.
-	TaskReadIndex TaskKind = "read index"
+	// TaskRecordDeletions calls export.Target.RecordDeletions. It needs wire.ClusterVersion4.
+	TaskRecordDeletions TaskKind = "record deletions"
 )
 
 // Task is one node's share of a job. Running it again is harmless.
@@ -82,13 +82,14 @@ type Task struct {
 	BackupID string `json:"backup_id,omitempty"`
 	// Returned is the source of a TaskRecover.
 	Returned *ReturnedReplica `json:"returned,omitempty"`
-	// StartIndex is as in returned.Merge.
+	// StartIndex is as in returned.Merge or export.ImportOptions.
 	StartIndex uint64 `json:"start_index,omitempty"`
 
 	// The worker sets these for its imports, as in export.ImportOptions.
 	fillRevision storageapi.Revision
 	includeUser  func(wire.StorageID) bool
 	startedAt    time.Time
+	target       export.Target
 }
 
 func (t *Task) isFill() bool { return t.Kind == TaskFill || t.Kind == TaskFinishFill }
@@ -122,14 +123,13 @@ type TaskResult struct {
 	IncompleteRanges []wire.Range `json:"incomplete_ranges,omitempty"`
 	// PartialRanges covers the users of a fill of whom the backup has left out an object, or has an older copy.
 	PartialRanges []wire.Range `json:"partial_ranges,omitempty"`
-	// AppliedIndex is the result of a TaskReadIndex.
+	// AppliedIndex is the result of a TaskRecordDeletions.
 	AppliedIndex uint64 `json:"applied_index,omitempty"`
 	// These are as in client.BackupResult.
 	RepairedVersions   uint64   `json:"repaired_versions,omitempty"`
 	UnrepairedVersions uint64   `json:"unrepaired_versions,omitempty"`
 	DivergedUserCount  uint64   `json:"diverged_users,omitempty"`
 	DivergedRanges     []string `json:"diverged_ranges,omitempty"`
-	UnorderedObjects   uint64   `json:"unordered_objects,omitempty"`
 	// Damage and OlderDamage are as in layers.InspectionResult.
 	Damage      layers.DamageList `json:"damage,omitempty"`
 	OlderDamage layers.DamageList `json:"older_damage,omitempty"`
@@ -145,8 +145,10 @@ func (w *Worker) executeTask(ctx context.Context, files *taskRepository, task Ta
 		err = fmt.Errorf("only the leader of partition %d may import: %w", task.Partition, wire.ErrNotLeader)
 	case task.isFill():
 		return w.fillPartition(ctx, files, task)
-	case task.Kind == TaskReadIndex:
-		return w.readAppliedIndex(ctx, task)
+	case task.StartIndex != 0 && task.Kind != TaskRecover:
+		return w.restoreServedUsers(ctx, files, task)
+	case task.Kind == TaskRecordDeletions:
+		return w.recordDeletions(ctx, task)
 	case task.Kind == TaskRecover:
 		return w.recoverReplica(ctx, files.taskProgress, task)
 	case task.Kind == TaskCopy:
@@ -187,6 +189,23 @@ func (w *Worker) copyUsers(ctx context.Context, files repository.Repository, tas
 		result = TaskResult{
 			Covered: &wire.Range{Start: task.Range.Start, End: written.Entry.Range.End}, Entry: written.Entry,
 			WrittenBytes: written.WrittenBytes, DamagedObjects: uint64(written.LostRecordCount), Damage: written.Damage,
+		}
+		return err
+	})
+	return result, err
+}
+
+// restoreServedUsers runs a TaskRestore or a TaskImportChain that has a StartIndex.
+func (w *Worker) restoreServedUsers(ctx context.Context, files *taskRepository, task Task) (result TaskResult, _ error) {
+	err := w.config.Exporter.UseRestoreTarget(ctx, task.Partition, func(ctx context.Context, target export.Target) (err error) {
+		// A new leader may not have applied the entry at StartIndex yet.
+		if _, err := target.GetFill(ctx); err != nil {
+			return err
+		}
+		if task.target = target; task.Kind == TaskRestore {
+			result, err = w.restoreUsers(ctx, files, task)
+		} else {
+			result, err = w.executeChainTask(ctx, files, task)
 		}
 		return err
 	})
@@ -235,10 +254,11 @@ func (w *Worker) importItems(ctx context.Context, source export.Source, task Tas
 	summary, err := export.Import(ctx, w.config.Storage, source, export.ImportOptions{
 		Overwrite: task.Overwrite, DryRun: task.DryRun, BackupTime: task.BackupTime,
 		FillRevision: task.fillRevision, IncludeUser: task.includeUser, StartTime: task.startedAt,
+		Target: task.target, StartIndex: task.StartIndex,
 	})
 	// A leader accepts no commits from other storage nodes. That stops an import
 	// on a node that was paused while another node finished the task.
-	if errors.Is(err, wire.ErrDenied) {
+	if errors.Is(err, wire.ErrDenied) || errors.Is(err, wire.ErrWrongRange) {
 		err = fmt.Errorf("only the leader may import: %w", wire.ErrNotLeader)
 	}
 	return summary, err
@@ -248,6 +268,9 @@ func countObjects(source export.Source) (export.ImportSummary, error) {
 	var summary export.ImportSummary
 	previous := &export.Item{}
 	err := export.VisitItems(source, func(item *export.Item) error {
+		if storageapi.IsUploadKey(item.Record.Key) {
+			return nil
+		}
 		if item.Kind == export.KindRecord &&
 			(item.User != previous.User || !bytes.HasPrefix(previous.Record.Key, item.Record.Key[:storageapi.ObjectIDBytes])) {
 			summary.RestoredObjects++

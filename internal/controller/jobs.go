@@ -28,8 +28,13 @@ func (l *leader) submitJob(ctx context.Context, submission backup.Submission) (a
 	if err := submission.Validate(); err != nil {
 		return adminapi.BackupJob{}, err
 	}
-	if submission.Request.FromReturned || len(submission.Users)+len(submission.ObjectIDs) > 0 {
-		if err := l.getClusterVersion().Require(wire.ClusterVersion3, "a restore of a list, a prefix or returned replicas"); err != nil {
+	if submission.Request.FromReturned {
+		if err := l.getClusterVersion().Require(wire.ClusterVersion4, "the recovery or comparison of returned replicas"); err != nil {
+			return adminapi.BackupJob{}, err
+		}
+	}
+	if len(submission.Users)+len(submission.ObjectIDs) > 0 {
+		if err := l.getClusterVersion().Require(wire.ClusterVersion3, "a restore of a list or a prefix"); err != nil {
 			return adminapi.BackupJob{}, err
 		}
 	}

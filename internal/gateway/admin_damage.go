@@ -155,9 +155,10 @@ func (r *userRequest) describeDamage(userID string, stored storageapi.Record, is
 
 const maxDeletedRecordsPerCommit = 256
 
-// deleteUnchangedRecords fails with wire.ErrConflict if one of records has changed.
+// deleteUnchangedRecords fails with wire.ErrConflict if one of records has changed. A returned
+// replica may bring back an intact copy.
 func (r *userRequest) deleteUnchangedRecords(records []storageapi.Record) error {
-	commit := storageapi.Commit{User: r.keyHandle.StorageID(), IgnoreConfig: true}
+	commit := storageapi.Commit{User: r.keyHandle.StorageID(), IgnoreConfig: true, IsInternal: true}
 	for index := range records {
 		addConditionalMutation(&commit, storageapi.OperationDelete, &records[index])
 	}

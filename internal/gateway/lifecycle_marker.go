@@ -71,6 +71,7 @@ func (r *userRequest) storeImplicitMarker(object envelope.ObjectID) error {
 		if err != nil || !marker.isImplicit {
 			return err
 		}
+		t.commit.IsInternal = true
 		t.requireRevision(current.key, current.revision)
 		if !version.exists() {
 			return r.putScheduledRecord(&marker, nil)

@@ -50,7 +50,7 @@ func (r *userRequest) freeExpiredPage(page *storageapi.ScanResult, remainingErr 
 		return err
 	}
 	now = r.limitToClusterTime(now)
-	commit := storageapi.Commit{User: r.keyHandle.StorageID(), IgnoreConfig: true}
+	commit := storageapi.Commit{User: r.keyHandle.StorageID(), IgnoreConfig: true, IsInternal: true}
 	for index := range page.Records {
 		stored := &page.Records[index]
 		operation, isDue := rules.histories.FindDueOperation(&stored.Expiry, now)

@@ -219,6 +219,7 @@ func (r *userRequest) rescheduleRecord(key envelope.RecordKey) error {
 func (r *userRequest) commitExpiries(rules expiryRules, versions ...record) (isStored bool, _ error) {
 	t := &r.transaction
 	t.begin(r.keyHandle.StorageID(), rules.policy)
+	t.commit.IsInternal = true
 	for index := range versions {
 		version := &versions[index]
 		t.requireRevision(version.key, version.revision)

@@ -126,12 +126,11 @@ func (r *userRequest) putScheduledRecord(version, demoted *record) error {
 func (r *userRequest) planVersionDeletion(object envelope.ObjectID, versionID string, condition s3api.Condition) (record, error) {
 	version, err := r.findVersionToModify(object, versionID)
 	if errors.Is(err, s3api.ErrNoSuchVersion) {
-		version.VersionID, err = parseVersionID(versionID)
-	}
-	if err != nil {
+		return r.planAbsentVersionDeletion(object, versionID, condition)
+	} else if err != nil {
 		return record{}, err
 	}
-	if err := version.checkCondition(&condition); err != nil || !version.exists() {
+	if err := version.checkCondition(&condition); err != nil {
 		return version, err
 	}
 	r.transaction.requireRevision(version.key, version.revision)
@@ -155,6 +154,24 @@ func (r *userRequest) planVersionDeletion(object envelope.ObjectID, versionID st
 	// A version that is overdue gets a day, or restoring it would have no effect.
 	rules.evaluateVersion(&successor, 0, time.Now().Unix()+secondsPerDay)
 	return version, r.putRecord(&successor)
+}
+
+// planAbsentVersionDeletion leaves a tombstone, so that neither a running restore nor a returned
+// replica brings the version back.
+func (r *userRequest) planAbsentVersionDeletion(object envelope.ObjectID, versionID string, condition s3api.Condition) (version record, err error) {
+	if version.VersionID, err = parseVersionID(versionID); err != nil {
+		return record{}, err
+	}
+	current, err := r.loadRecord(envelope.RecordKey{Object: object})
+	if err != nil {
+		return record{}, err
+	}
+	if newest, older := current.listVersions(); newest.exists() && newest.VersionID == version.VersionID || older.exists() && older.VersionID == version.VersionID {
+		return record{}, storageapi.ErrConditionFailed // It has just been restored.
+	}
+	r.transaction.requireRevision(envelope.RecordKey{Object: object}, current.revision)
+	r.transaction.deleteRecord(getNoncurrentKey(object, version.VersionID))
+	return version, version.checkCondition(&condition)
 }
 
 // findNewestNoncurrent relies on the order of the record keys: the null version,

@@ -89,12 +89,16 @@ type bucket struct {
 	objects map[string][]version
 	// heldVersions were replaced, deleted or expired during the user's hold.
 	heldVersions []version
+	// changeCounts counts the requests and restores that have changed each key.
+	changeCounts map[string]int
 }
 
-func newBucket() *bucket { return &bucket{objects: map[string][]version{}} }
+func newBucket() *bucket {
+	return &bucket{objects: map[string][]version{}, changeCounts: map[string]int{}}
+}
 
 func (b *bucket) clone() *bucket {
-	clone := &bucket{b.settings, b.hasSettings, map[string][]version{}, slices.Clone(b.heldVersions)}
+	clone := &bucket{b.settings, b.hasSettings, map[string][]version{}, slices.Clone(b.heldVersions), maps.Clone(b.changeCounts)}
 	for key, versions := range b.objects {
 		clone.objects[key] = slices.Clone(versions)
 	}

@@ -2,16 +2,30 @@ package system
 
 import "slices"
 
+// settingsKey stands for the settings among the keys of a bucket.
+const settingsKey = ""
+
 // history is what has happened to a bucket in the current incarnation of its partition.
 type history struct {
 	// restored is the bucket with which the incarnation began.
 	restored *bucket
-	// changedKeys holds the keys that a request or a restore has written. The empty key stands for the settings.
-	changedKeys, expiredKeys map[string]bool
+	// changedKeys holds the keys whose current version a request or `backup restore --overwrite` has replaced.
+	changedKeys map[string]bool
+	// rewrittenKeys holds those that an expiry, `damage delete` or another restore has changed.
+	rewrittenKeys map[string]bool
+	// deletedVersions holds the noncurrent versions that requests have deleted.
+	deletedVersions map[string][]version
 }
 
 func newHistory(restored *bucket) history {
-	return history{restored.clone(), map[string]bool{}, map[string]bool{}}
+	return history{restored.clone(), map[string]bool{}, map[string]bool{}, map[string][]version{}}
+}
+
+// incarnation describes the partitions between two losses.
+type incarnation struct {
+	number int
+	// source is zero in the first one, and after `partition recover`.
+	source backup
 }
 
 // unmountedBucket is a bucket on data directories that were replaced.
@@ -19,65 +33,124 @@ type unmountedBucket struct {
 	*bucket
 	history
 	effectiveRule rule
+	// isRecovered holds the keys that `partition returned recover` has handled.
+	isRecovered map[string]bool
 }
 
 func (b *bucket) hasSameObject(other *bucket, key string) bool {
-	return slices.EqualFunc(b.objects[key], other.objects[key], func(a, b version) bool {
-		return a.writeNumber == b.writeNumber && a.isTagged == b.isTagged
-	})
+	return hasSameVersions(b.objects[key], other.objects[key])
+}
+
+func hasSameVersions(left, right []version) bool {
+	return slices.EqualFunc(left, right, func(a, b version) bool { return a.writeNumber == b.writeNumber && a.isTagged == b.isTagged })
 }
 
 func (u *user) startIncarnation(restored *bucket) {
 	u.bucket, u.history = restored, newHistory(restored)
 }
 
+// recordChange notes a request that has replaced the settings, or the current version of key.
+func (u *user) recordChange(key string) {
+	u.changedKeys[key] = true
+	u.changeCounts[key]++
+}
+
 // loseRecords empties every bucket. If canReturn is set, the data directories were only unmounted.
 func (m *model) loseRecords(canReturn bool) {
 	m.areRecordsLost, m.hasUnmountedRecords, m.hasReturnedRecords = true, canReturn, false
+	m.unmountedIncarnation, m.incarnation = m.incarnation, incarnation{number: m.incarnation.number + 1}
 	for _, u := range m.listUsers((*user).isLive) {
-		u.unmounted = &unmountedBucket{u.bucket, u.history, m.getEffectiveSettings(u.bucket).rule}
+		u.unmounted = &unmountedBucket{u.bucket, u.history, m.getEffectiveSettings(u.bucket).rule, map[string]bool{}}
 		u.startIncarnation(newBucket())
 	}
 }
 
 func hasUnmountedBucket(u *user) bool { return u.unmounted != nil }
 
-// isRecoveryPredictable is false if the result of `partition returned recover` depends on when background work
-// ran. An expiry counts as a deletion only once storage has freed the version, and a rule from one side reaches
-// the objects from the other only with the next sweep. It is also false if a returned version has lost its blob.
+// isRecoveryPredictable is false if the result of `partition returned recover` depends on when background work ran:
+// a rule from one side reaches the objects from the other only with the next sweep. It is also false if a returned
+// version has lost its blob, or if the two sides have different origins, which only positions in logs can order.
 func (m *model) isRecoveryPredictable() bool {
-	for _, u := range m.listUsers(hasUnmountedBucket) {
-		returned := u.unmounted
-		currentRule := m.getEffectiveSettings(u.bucket).rule
-		if currentRule != returned.effectiveRule && (currentRule != rule{} || len(u.changedKeys) > 0) {
-			return false
-		}
-		if len(returned.listUnreadableBlobs()) > 0 || slices.ContainsFunc(objectKeys, func(key string) bool {
-			return (u.expiredKeys[key] || returned.expiredKeys[key]) && !returned.hasSameObject(u.restored, key)
-		}) {
-			return false
-		}
+	source, unmounted := m.incarnation.source, m.unmountedIncarnation
+	if source.id == "" || (source.incarnationNumber != unmounted.number && source.id != unmounted.source.id) {
+		return false
 	}
-	return true
+	return !slices.ContainsFunc(m.listUsers(hasUnmountedBucket), func(u *user) bool {
+		currentRule := m.getEffectiveSettings(u.bucket).rule
+		return currentRule != u.unmounted.effectiveRule && (currentRule != rule{} || len(u.changedKeys)+len(u.rewrittenKeys) > 0) ||
+			len(u.unmounted.listUnreadableBlobs()) > 0
+	})
+}
+
+// planRecovery returns the versions that `partition returned recover` gives key, if it replaces them.
+func (u *user) planRecovery(key string) (versions []version, isReplaced bool, _ outcome) {
+	returned := u.unmounted
+	isNewer := returned.changeCounts[key] != u.restored.changeCounts[key] || !returned.rewrittenKeys[key] && !returned.hasSameObject(u.restored, key)
+	switch {
+	case !isNewer || returned.isRecovered[key]:
+		return nil, false, mustSucceed
+	case u.changedKeys[key] && key == settingsKey:
+		return nil, false, mustFail
+	case u.changedKeys[key]:
+		return nil, false, mustSucceed
+	}
+	versions = slices.Clone(returned.objects[key])
+	for _, deleted := range u.deletedVersions[key] {
+		index := slices.IndexFunc(versions, func(v version) bool { return v.writeNumber == deleted.writeNumber })
+		if index < 0 || index == len(versions)-1 {
+			// The two copies may be identical, or differ only in their ciphertext.
+			if hasSameVersions(returned.objects[key], u.objects[key]) {
+				return nil, false, mayFail
+			}
+			return nil, false, mustFail
+		}
+		versions = slices.Delete(versions, index, index+1)
+	}
+	return versions, true, mustSucceed
 }
 
 // recoverReturnedRecords repeats what only the returned replicas have, and undoes no later change.
-func (m *model) recoverReturnedRecords() {
+func (m *model) recoverReturnedRecords() (expected outcome) {
 	for _, u := range m.listUsers(hasUnmountedBucket) {
-		returned := u.unmounted.clone()
-		for _, key := range objectKeys {
+		returned := u.unmounted
+		for _, key := range append([]string{settingsKey}, objectKeys...) {
 			// A hold has also kept each version that became noncurrent.
 			u.unreclaimed = append(u.unreclaimed, returned.objects[key]...)
-			switch {
-			case returned.hasSameObject(u.restored, key), u.changedKeys[key]:
-			case len(returned.objects[key]) > 0 || u.unmounted.changedKeys[key]:
-				u.replaceObject(key, returned.objects[key])
-				u.changedKeys[key] = true
+			versions, isReplaced, keyOutcome := u.planRecovery(key)
+			if expected = max(expected, keyOutcome); !isReplaced {
+				continue
 			}
-		}
-		if !u.changedKeys[""] && returned.hasSettings {
-			u.settings, u.hasSettings = returned.settings, true
+			returned.isRecovered[key] = true
+			u.changeCounts[key]++
+			if key == settingsKey {
+				u.settings, u.hasSettings = returned.settings, true
+			} else if !hasSameVersions(versions, u.objects[key]) {
+				u.replaceObject(key, versions)
+			}
 		}
 		u.heldVersions = append(u.heldVersions, returned.heldVersions...)
 	}
+	return expected
+}
+
+// getDiscardOutcome returns the outcome of `partition returned discard` without --force.
+func (m *model) getDiscardOutcome() (expected outcome) {
+	if !m.areReturnedRecordsRecovered && !m.isRecoveryPredictable() {
+		return mayFail
+	}
+	for _, u := range m.listUsers(hasUnmountedBucket) {
+		if u.isHeld { // The hold may keep records that storage had not freed yet.
+			expected = max(expected, mayFail)
+		}
+		for _, key := range append([]string{settingsKey}, objectKeys...) {
+			versions, isReplaced, keyOutcome := u.planRecovery(key)
+			if isReplaced && (key == settingsKey || !hasSameVersions(versions, u.objects[key]) && !u.rewrittenKeys[key]) {
+				keyOutcome = mustFail
+			} else if isReplaced {
+				keyOutcome = mayFail
+			}
+			expected = max(expected, keyOutcome)
+		}
+	}
+	return expected
 }

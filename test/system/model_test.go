@@ -78,9 +78,10 @@ func (u *user) getErasureState() string {
 }
 
 type backup struct {
-	id        string
-	isPartial bool
-	buckets   map[string]*bucket
+	id                string
+	isPartial         bool
+	incarnationNumber int
+	buckets           map[string]*bucket
 	// blobs holds the write number of each version whose blob a restore can repair.
 	blobs map[int]bool
 	// unreclaimedBlobs holds those that it has only if storage had not freed them yet.
@@ -112,6 +113,7 @@ type model struct {
 	reductionAt                time.Time
 	maxMovesPerNode            int
 
+	incarnation, unmountedIncarnation incarnation
 	// areRecordsLost holds from the loss of every partition until a restore has finished.
 	areRecordsLost bool
 	// interruptedBackupIDs holds the backup of each restore that was interrupted meanwhile.
@@ -152,7 +154,9 @@ func (m *model) advanceTime(now time.Time) {
 		unexpired := u.clone()
 		u.expireVersions(m.getEffectiveSettings(u.bucket).rule, previous, now)
 		for key := range unexpired.objects {
-			u.expiredKeys[key] = u.expiredKeys[key] || !u.hasSameObject(unexpired, key)
+			if !u.hasSameObject(unexpired, key) {
+				u.rewrittenKeys[key] = true
+			}
 		}
 		if !u.isHeld {
 			u.unreclaimed, u.heldVersions = append(u.unreclaimed, u.heldVersions...), nil
@@ -215,7 +219,7 @@ func (m *model) buildBackup(areBlobsUnavailable bool) backup {
 	if len(m.backups) > 0 {
 		previous = m.backups[len(m.backups)-1]
 	}
-	created := backup{buckets: map[string]*bucket{}, blobs: map[int]bool{}, omissions: map[string]outcome{}}
+	created := backup{incarnationNumber: m.incarnation.number, buckets: map[string]*bucket{}, blobs: map[int]bool{}, omissions: map[string]outcome{}}
 	for _, u := range m.listUsers((*user).isLive) {
 		saved := u.clone()
 		isOmitted := func(v version) bool {
@@ -253,6 +257,8 @@ func (m *model) buildBackup(areBlobsUnavailable bool) backup {
 type restoreOptions struct {
 	overwrites, isLostOnly bool
 	prefix                 string
+	// changedKeys are those that requests change while the restore runs.
+	changedKeys []string
 }
 
 // readBackup returns a copy of saved as a restore writes it now.
@@ -272,14 +278,16 @@ func (m *model) restoreBucket(u *user, source backup, options restoreOptions) {
 	saved := source.getBucket(u)
 	b, restored := u.bucket, m.readBackup(u, saved)
 	for key, versions := range restored.objects {
-		isKept := len(b.objects[key]) > 0 && !options.overwrites
+		isKept := len(b.objects[key]) > 0 && !options.overwrites || slices.Contains(options.changedKeys, key)
 		if !options.isLostOnly && !isKept && strings.HasPrefix(key, options.prefix) {
 			u.replaceObject(key, versions)
-			u.changedKeys[key] = true
+			u.changedKeys[key], u.rewrittenKeys[key] = u.changedKeys[key] || options.overwrites || len(u.deletedVersions[key]) > 0, true
+			u.changeCounts[key]++
 		}
 	}
-	if !b.hasSettings && !options.isLostOnly && options.prefix == "" {
-		b.settings, b.hasSettings = saved.settings, saved.hasSettings
+	if !b.hasSettings && saved.hasSettings && !options.isLostOnly && options.prefix == "" {
+		b.settings, b.hasSettings = saved.settings, true
+		u.recordChange(settingsKey)
 	}
 	if options.prefix != "" {
 		u.unreclaimed = append(u.unreclaimed, restored.heldVersions...)

@@ -1,11 +1,14 @@
 package system
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"time"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"github.com/harbornote/shredstore/client"
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -33,6 +36,9 @@ var disasterSteps = []step{
 	}},
 	{name: "lose two replicas of the records", weight: 1, commands: []string{"partition recover"},
 		conditions: []condition{hasRecords, hasNoReturnedRecords}, execute: loseRecordMajority},
+	{name: "recover from a survivor whose log has diverged", weight: 1, commands: []string{"partition recover", "partition returned recover"},
+		conditions: append([]condition{func(r *run) bool { return !r.hasUnmountedRecords && !r.hasReturnedRecords && !r.hasUnreadableBlobs() }}, canWrite...),
+		execute:    recoverFromDivergedSurvivor},
 	{name: "lose all records", weight: 2.5, conditions: canUseBackup, execute: func(r *run) { r.loseDisks(true, false) }},
 	{name: "lose all blobs", weight: 1.5, conditions: []condition{hasRecords}, execute: func(r *run) { r.loseDisks(false, true) }},
 	{name: "lose all records and blobs", weight: 2.5, conditions: canUseBackup, execute: func(r *run) { r.loseDisks(true, true) }},
@@ -46,8 +52,7 @@ var disasterSteps = []step{
 		conditions: []condition{hasRecords, func(r *run) bool { return r.hasUnmountedRecords }}, execute: returnDataDirectories},
 	{name: "recover returned replicas", weight: 20, isInEverySeed: true, commands: []string{"partition returned recover"},
 		conditions: []condition{hasReturnedRecords, (*run).isRecoveryPredictable}, execute: func(r *run) {
-			r.logf("%s", r.runCLI(0, "partition returned recover --yes"))
-			r.recoverReturnedRecords()
+			r.requireOutcome("partition returned recover", r.tryCLI("partition returned recover --yes"), r.recoverReturnedRecords())
 			r.areReturnedRecordsRecovered = true
 		}},
 	{name: "discard returned replicas", weight: 8, isInEverySeed: true, commands: []string{"partition returned discard"},
@@ -123,10 +128,41 @@ func loseRecordMajority(r *run) {
 	r.restartNodes(r.recordNodes[survivorIndex:survivorIndex+1], func(*harness.Node) {})
 	harness.KillNodes(nodes)
 	r.removeDirectories(nodes[0].DataDirectory, nodes[1].DataDirectory)
-	r.cluster.StartNodes(nodes...)
+	r.recoverPartitions(nodes)
+}
+
+func (r *run) recoverPartitions(stoppedNodes []*harness.Node) {
+	r.cluster.StartNodes(stoppedNodes...)
 	r.waitForStatus("every partition is unavailable", checkPartitionsLost)
 	r.runCLI(0, "partition recover --yes")
 	r.waitUntilRepaired()
+	r.incarnation = incarnation{number: r.incarnation.number + 1}
+}
+
+// recoverFromDivergedSurvivor continues from a leader with uncommitted entries, at whose
+// indexes the other two replicas have acknowledged writes. Those then return.
+func recoverFromDivergedSurvivor(r *run) {
+	partitions := parseJSON[client.PartitionsResponse](r, r.runCLI(0, "partition list --json")).Partitions
+	survivor := r.cluster.GetNode(chooseOne(r, partitions...).PreferredLeader)
+	nodes := slices.DeleteFunc(slices.Clone(r.recordNodes), func(node *harness.Node) bool { return node == survivor })
+	harness.KillNodes(nodes)
+	_ = runConcurrently(r.listUsers((*user).isServed), func(u *user) error { // None of the requests can succeed.
+		return runConcurrently(r.gateways, func(gateway harness.S3Client) error {
+			return r.retryRequest(probeTimeout, func(ctx context.Context) error {
+				return getError(gateway.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &u.id, Key: new("absent")}))
+			})
+		})
+	})
+	survivor.Kill()
+	r.cluster.StartNodes(nodes...)
+	putObjects(r)
+
+	harness.KillNodes(nodes)
+	harness.ApplyToNodes(nodes, func(node *harness.Node) { r.replacePath(node.DataDirectory, node.DataDirectory+unmountedSuffix) })
+	r.recoverPartitions(r.recordNodes)
+	r.remountDataDirectories(nodes)
+	r.runCLI(0, "partition returned recover --yes")
+	r.runCLI(0, "partition returned discard --missing --yes")
 }
 
 func (r *run) loseDisks(losesRecords, losesBlobs bool) {
@@ -201,22 +237,23 @@ func unmountDataDirectories(r *run) {
 	r.restartNodes(r.recordNodes, func(node *harness.Node) { r.replacePath(node.DataDirectory, node.DataDirectory+unmountedSuffix) })
 }
 
-// returnDataDirectories remounts one node at a time, so the restored partitions keep their majority.
-func returnDataDirectories(r *run) {
-	for index := range r.recordNodes {
-		r.restartNodes(r.recordNodes[index:index+1], func(node *harness.Node) { r.replacePath(node.DataDirectory+unmountedSuffix, node.DataDirectory) })
+// remountDataDirectories remounts one node at a time, so the partitions keep their majority.
+func (r *run) remountDataDirectories(nodes []*harness.Node) {
+	for index := range nodes {
+		r.restartNodes(nodes[index:index+1], func(node *harness.Node) { r.replacePath(node.DataDirectory+unmountedSuffix, node.DataDirectory) })
 		r.waitForReturnedReplicas(index + 1)
 	}
+}
+
+func returnDataDirectories(r *run) {
+	r.remountDataDirectories(r.recordNodes)
 	r.hasUnmountedRecords, r.hasReturnedRecords, r.areReturnedRecordsRecovered = false, true, false
 }
 
-// discardReturnedReplicas needs no --force after a recovery, unless a hold has been set since.
 func discardReturnedReplicas(r *run) {
 	const command = "partition returned discard --missing --yes"
-	if r.areReturnedRecordsRecovered && len(r.listUsers(func(u *user) bool { return u.isHeld })) == 0 {
-		r.runCLI(0, command)
-	} else if result := r.tryCLI(command); result.ExitCode != 0 {
-		r.requireExitCode(command, result, 1)
+	result := r.tryCLI(command)
+	if r.requireOutcome(command, result, r.getDiscardOutcome()); result.ExitCode != 0 {
 		r.waitForReturnedReplicas(len(r.recordNodes))
 		r.runCLI(0, command+" --force")
 	}
@@ -283,6 +320,6 @@ func deleteDamagedObject(r *run) {
 	r.logf("%s", key)
 	r.runCLI(0, "damage delete --yes", u.id, damaged[index].ObjectID)
 	u.removeVersions(key, u.isHeld, func(v version) bool { return v.blob != blobIntact })
-	u.changedKeys[key] = true
+	u.rewrittenKeys[key] = true
 	r.eventCounts["damage_deleted"]++
 }

@@ -32,10 +32,15 @@ var objectSteps = []step{
 	{name: "create a user", weight: 20, isInEverySeed: true, commands: []string{"user create"}, execute: createUser,
 		conditions: []condition{func(r *run) bool { return len(r.listUsers((*user).isServed)) < 3 }}},
 	{name: "put objects", weight: 16, isInEverySeed: true, conditions: canWrite, execute: putObjects},
-	{name: "delete an object", weight: 6, isInEverySeed: true, conditions: canWrite, execute: deleteObject},
+	{name: "delete an object", weight: 6, isInEverySeed: true, conditions: canWrite, execute: func(r *run) { r.deleteObject(r.chooseUser((*user).isServed)) }},
 	{name: "delete a version", weight: 5, conditions: canChangeObject, execute: func(r *run) {
 		u := r.chooseUser(hasReadableObject)
 		r.deleteVersion(u, *chooseOne(r, u.listVersions()...))
+	}},
+	{name: "leave a multipart upload open, or abort it", weight: 4, isInEverySeed: true, conditions: canWrite, execute: func(r *run) {
+		if abort := r.beginUpload(r.chooseUser((*user).isServed)); r.random.IntN(2) == 0 {
+			abort()
+		}
 	}},
 	{name: "copy an object", weight: 3, conditions: canChangeObject, execute: copyObject},
 	{name: "tag an object", weight: 4, conditions: canChangeObject, execute: tagObject},
@@ -100,7 +105,7 @@ func (r *run) sendRequest(request s3Request) {
 }
 
 // changeObject sends a request that is not idempotent. After a 503 it repeats the request only if the bucket is unchanged.
-func (r *run) changeObject(u *user, key string, request s3Request) {
+func (r *run) changeObject(u *user, request s3Request) {
 	r.t.Helper()
 	wasSent := false
 	r.sendRequest(func(ctx context.Context, gateway harness.S3Client) error {
@@ -112,7 +117,6 @@ func (r *run) changeObject(u *user, key string, request s3Request) {
 		wasSent = true
 		return request(ctx, gateway)
 	})
-	u.changedKeys[key] = true
 }
 
 func (r *run) listObjectVersions(u *user, key string) (listing *s3.ListObjectVersionsOutput) {
@@ -131,6 +135,7 @@ func (r *run) recordWrite(u *user, v version) {
 	r.lastNumber++
 	v.writeNumber, v.writtenAt = r.lastNumber, r.now
 	u.addVersion(v, u.isHeld)
+	u.recordChange(v.key)
 	r.advanceTime(r.now)
 }
 
@@ -144,7 +149,7 @@ func (r *run) putObject(u *user) {
 	kind := chooseOne(r, "note", "note", "note", "photo", "photo", "photo", "photo", "video")
 	v := version{key: chooseOne(r, objectKeys...), content: r.generateName(kind)}
 	r.logf("PUT %s/%v", u.id, v)
-	r.changeObject(u, v.key, func(ctx context.Context, gateway harness.S3Client) error {
+	r.changeObject(u, func(ctx context.Context, gateway harness.S3Client) error {
 		if kind == "video" {
 			return putMultipart(ctx, gateway, u.id, v)
 		}
@@ -172,11 +177,32 @@ func putMultipart(ctx context.Context, gateway harness.S3Client, userID string, 
 
 func getError[Output any](_ Output, err error) error { return err }
 
-func deleteObject(r *run) {
-	u := r.chooseUser((*user).isServed)
+// beginUpload changes nothing in the model: no restore or recovery takes an upload for its object.
+// The function that it returns requires that the upload is still open.
+func (r *run) beginUpload(u *user) (abort func()) {
+	key := chooseOne(r, objectKeys...)
+	r.logf("begin an upload of %s/%s", u.id, key)
+	var upload *s3.CreateMultipartUploadOutput
+	r.sendRequest(func(ctx context.Context, gateway harness.S3Client) (err error) {
+		upload, err = gateway.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{Bucket: &u.id, Key: &key})
+		return err
+	})
+	return func() {
+		attemptCount := 0
+		r.sendRequest(func(ctx context.Context, gateway harness.S3Client) error {
+			_, err := gateway.AbortMultipartUpload(ctx, &s3.AbortMultipartUploadInput{Bucket: &u.id, Key: &key, UploadId: upload.UploadId})
+			if attemptCount++; attemptCount > 1 && harness.GetErrorCode(err) == "NoSuchUpload" {
+				return nil
+			}
+			return err
+		})
+	}
+}
+
+func (r *run) deleteObject(u *user) {
 	key := chooseOne(r, append(u.listKeys(), chooseOne(r, objectKeys...))...)
 	r.logf("DELETE %s/%s", u.id, key)
-	r.changeObject(u, key, func(ctx context.Context, gateway harness.S3Client) error {
+	r.changeObject(u, func(ctx context.Context, gateway harness.S3Client) error {
 		return getError(gateway.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &u.id, Key: &key}))
 	})
 	r.recordWrite(u, version{key: key})
@@ -194,9 +220,15 @@ func (r *run) deleteVersion(u *user, v version) {
 		}
 		id = *listed[len(newerMarkers)].VersionId
 	}
-	r.changeObject(u, v.key, func(ctx context.Context, gateway harness.S3Client) error {
+	r.changeObject(u, func(ctx context.Context, gateway harness.S3Client) error {
 		return getError(gateway.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &u.id, Key: &v.key, VersionId: &id}))
 	})
+	if index == len(versions)-1 {
+		u.recordChange(v.key)
+	} else {
+		u.deletedVersions[v.key] = append(u.deletedVersions[v.key], v)
+		u.changeCounts[v.key]++
+	}
 	versions[len(versions)-1].isExpiryMarker = false
 	if index > 0 && index == len(versions)-1 && !versions[index-1].isMarker() {
 		versions[index-1].earliestExpiry = getLaterTime(versions[index-1].earliestExpiry, r.now.Add(day))
@@ -210,7 +242,7 @@ func copyObject(r *run) {
 	source := *sourceUser.getCurrentVersion(chooseOne(r, listReadableKeys(sourceUser)...))
 	key := chooseOne(r, objectKeys...)
 	r.logf("COPY %s/%v to %s/%s", sourceUser.id, source, u.id, key)
-	r.changeObject(u, key, func(ctx context.Context, gateway harness.S3Client) error {
+	r.changeObject(u, func(ctx context.Context, gateway harness.S3Client) error {
 		return getError(gateway.CopyObject(ctx, &s3.CopyObjectInput{
 			Bucket: &u.id, Key: &key, CopySource: new(sourceUser.id + "/" + source.key), MetadataDirective: types.MetadataDirectiveReplace,
 		}))
@@ -224,7 +256,8 @@ func tagObject(r *run) {
 	if u.isHeld {
 		u.heldVersions = append(u.heldVersions, *v)
 	}
-	v.isTagged, u.changedKeys[v.key] = !v.isTagged, true
+	v.isTagged = !v.isTagged
+	u.recordChange(v.key)
 	r.logf("%s/%v: isTagged = %v", u.id, v, v.isTagged)
 	r.sendRequest(func(ctx context.Context, gateway harness.S3Client) error {
 		if !v.isTagged {
@@ -239,7 +272,8 @@ func tagObject(r *run) {
 func (r *run) changeSettings(u *user, request s3Request) {
 	r.logf("%s: %+v", u.id, u.settings)
 	r.sendRequest(request)
-	u.hasSettings, u.changedKeys[""] = true, true
+	u.hasSettings = true
+	u.recordChange(settingsKey)
 }
 
 func setVersioning(r *run) {
@@ -382,6 +416,7 @@ func migrateUser(r *run) {
 	for _, u := range users {
 		r.recordWrite(u, v)
 		u.hasSettings = true // The bucket has a tag.
+		u.recordChange(settingsKey)
 	}
 	r.server.deleteFile(prefix + "/" + users[0].id + "/" + v.key)
 	r.runCLI(1, "migrate --check", source)

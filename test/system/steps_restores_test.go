@@ -27,6 +27,7 @@ var restoreSteps = []step{
 		u := r.chooseUser((*user).isLive)
 		r.restoreUsers(r.chooseBackup(), []*user{u}, restoreOptions{overwrites: r.random.IntN(2) == 0}, "--user", u.id)
 	}},
+	{name: "send requests during the restore of a user", weight: 3, isInEverySeed: true, conditions: append([]condition{hasBackup}, canWrite...), execute: sendRequestsDuringRestore},
 	{name: "restore a list of users", weight: 2, commands: []string{"backup restore --file"}, conditions: canRestoreUser, execute: func(r *run) {
 		users := slices.Compact([]*user{r.chooseUser((*user).isLive), r.chooseUser(func(u *user) bool { return u.existed })})
 		r.logf("%s", listUserIDs(users))
@@ -98,8 +99,14 @@ func (o restoreOptions) formatCommand(b backup) string {
 	return command
 }
 
-// restoreUsers restores into intact partitions. The command must fail if one of the users' blobs stays unreadable.
+// restoreUsers restores into intact partitions.
 func (r *run) restoreUsers(b backup, users []*user, options restoreOptions, selection ...string) {
+	r.logf("%s %s", options.formatCommand(b), strings.Join(selection, " "))
+	r.compareRestore(b, users, options, r.tryCLI(options.formatCommand(b), selection...))
+}
+
+// compareRestore applies a finished restore to the model. It must have failed if one of the users' blobs stays unreadable.
+func (r *run) compareRestore(b backup, users []*user, options restoreOptions, result harness.Result) {
 	expected := mustSucceed
 	if !options.isLostOnly {
 		expected = b.getOutcome(users)
@@ -117,8 +124,7 @@ func (r *run) restoreUsers(b backup, users []*user, options restoreOptions, sele
 		}
 		expected = max(expected, u.getReadOutcome(unreadable))
 	}
-	r.logf("%s %s", options.formatCommand(b), strings.Join(selection, " "))
-	r.requireOutcome("backup restore", r.tryCLI(options.formatCommand(b), selection...), expected)
+	r.requireOutcome("backup restore", result, expected)
 	r.eventCounts["restore_requested"]++
 }
 
@@ -164,6 +170,28 @@ func restorePrefix(r *run) {
 	}
 }
 
+func sendRequestsDuringRestore(r *run) {
+	b, u, options := r.chooseBackup(), r.chooseUser((*user).isServed), restoreOptions{overwrites: r.random.IntN(2) == 0}
+	abortUpload := r.beginUpload(u)
+	stalled, resume := r.stallRepository(0)
+	defer resume()
+	r.logf("%s --user %s", options.formatCommand(b), u.id)
+	_, results := r.startCLI(r.adminKey, options.formatCommand(b), "--user", u.id)
+	var result harness.Result
+	select {
+	case result = <-results:
+	case <-stalled:
+		before := u.clone()
+		r.putObject(u)
+		r.deleteObject(u)
+		options.changedKeys = slices.DeleteFunc(slices.Clone(objectKeys), func(key string) bool { return u.changeCounts[key] == before.changeCounts[key] })
+		resume()
+		result = <-results
+	}
+	r.compareRestore(b, []*user{u}, options, result)
+	abortUpload()
+}
+
 func cancelRestore(r *run) {
 	r.restoreRecords(func() bool {
 		r.runCLI(0, "backup cancel")
@@ -172,12 +200,12 @@ func cancelRestore(r *run) {
 	r.runCLI(1, "backup cancel")
 }
 
-// stallRepository blocks the reads of backed-up data after the first few, until resume is called. They then fail.
-func (r *run) stallRepository() (stalled <-chan struct{}, resume func()) {
+// stallRepository blocks the reads of backed-up data after the first readCount, until resume is called. They then fail.
+func (r *run) stallRepository(readCount int64) (stalled <-chan struct{}, resume func()) {
 	stalledSignal, resumed := make(chan struct{}), make(chan struct{})
 	reportStall := sync.OnceFunc(func() { close(stalledSignal) })
 	var remainingReads atomic.Int64
-	remainingReads.Store(chooseOne[int64](r, 0, 1, 2, 3, 5))
+	remainingReads.Store(readCount)
 	r.server.setFaults(s3Faults{getStatus: func(request *http.Request) int {
 		isData := strings.HasSuffix(request.URL.Path, ".records") || strings.Contains(request.URL.Path, "/blobs/")
 		if !isData || request.Method != http.MethodGet || remainingReads.Add(-1) >= 0 {
@@ -200,7 +228,7 @@ func (r *run) restoreRecords(interrupt func() bool) {
 	var stalled <-chan struct{}
 	resume := func() {}
 	if interrupt != nil {
-		stalled, resume = r.stallRepository()
+		stalled, resume = r.stallRepository(chooseOne[int64](r, 0, 1, 2, 3, 5))
 	}
 	defer resume()
 	r.logf("%s --all", options.formatCommand(b))
@@ -243,6 +271,9 @@ func (r *run) restoreRecords(interrupt func() bool) {
 	}
 	r.requireOutcome("backup restore", result, expected)
 	r.areRecordsLost, r.interruptedBackupIDs = false, nil
+	if !hasUser(func(u *user) bool { return hasWrittenDuringRestore(u) && u.writtenOverBackupID != b.id })(r) {
+		r.incarnation.source = b
+	}
 	for _, u := range r.users {
 		u.candidates, u.writtenOverBackupID = nil, ""
 	}

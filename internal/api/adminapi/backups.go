@@ -85,7 +85,7 @@ type BackupResult struct {
 	// range of storage IDs for each of the first 20.
 	DivergedUsers  uint64   `json:"diverged_users,omitempty"`
 	DivergedRanges []string `json:"diverged_ranges,omitempty"`
-	// UnorderedObjects counts the objects of returned replicas that were not recovered, because
+	// UnorderedObjects counts the objects that were not restored or recovered, because
 	// the cluster cannot tell whether they were changed or deleted later.
 	UnorderedObjects uint64 `json:"unordered_objects,omitempty"`
 	// ComparisonDigest identifies the returned replicas and partitions that a dry run has compared.

@@ -42,6 +42,11 @@ type ImportOptions struct {
 	DryRun bool
 	// FillRevision, unless zero, writes only for the users whom that storageapi.Fill awaits.
 	FillRevision storageapi.Revision
+	// Target, unless nil, is the partition of all users of the source. It needs wire.ClusterVersion4.
+	Target Target
+	// StartIndex, unless zero, is a result of Target.RecordDeletions. An object that a client has
+	// changed after that entry is skipped.
+	StartIndex uint64
 	// RenewalInterval is how often an object's finished uploads are renewed while
 	// its later blobs are copied: 3 minutes by default.
 	RenewalInterval time.Duration
@@ -50,11 +55,13 @@ type ImportOptions struct {
 // ImportSummary counts the objects that Import handled.
 type ImportSummary struct {
 	RestoredObjects uint64 `json:"restored_objects"`
-	// ExistingObjects were skipped because they exist.
+	// ExistingObjects were skipped because they exist, or were changed during the restore.
 	ExistingObjects uint64 `json:"existing_objects"`
 	// ErasedObjects were skipped because their user is fenced.
 	ErasedObjects uint64 `json:"erased_objects"`
 	Fences        uint64 `json:"fences"`
+	// UnorderedObjects were skipped because they may have been changed.
+	UnorderedObjects uint64 `json:"unordered_objects,omitempty"`
 }
 
 // Add adds other to s.
@@ -63,13 +70,14 @@ func (s *ImportSummary) Add(other ImportSummary) {
 	s.ExistingObjects += other.ExistingObjects
 	s.ErasedObjects += other.ErasedObjects
 	s.Fences += other.Fences
+	s.UnorderedObjects += other.UnorderedObjects
 }
 
 // Import restores source, a full stream or the result of Merge, through Raft.
 // The cluster may have any partition count. Fences are committed before any
-// record, and a fence always wins. Each object is restored atomically unless its
-// records exceed storageapi.MaxCommitBytes. Import is safe to run again, and
-// then completes such an object.
+// record, and a fence always wins. The versions of an object are restored atomically, unless
+// they exceed storageapi.MaxCommitBytes and options has no Target. Import is safe to run
+// again, and then completes such an object.
 func Import(ctx context.Context, client *storageclient.Client, source Source, options ImportOptions) (ImportSummary, error) {
 	options.RenewalInterval = cmp.Or(options.RenewalInterval, defaultRenewalInterval)
 	options.StartTime = cmp.Or(options.StartTime, time.Now())
@@ -80,9 +88,8 @@ func Import(ctx context.Context, client *storageclient.Client, source Source, op
 	if err == nil {
 		err = errors.Join(im.commitFences(ctx), im.finishObject(ctx))
 	}
-	if im.object != nil {
-		im.object.abortUploads()
-	}
+	im.object.release()
+	im.uploads.release()
 	if commitErr := commits.Wait(); commitErr != nil {
 		err = commitErr
 	}
@@ -95,12 +102,19 @@ type importer struct {
 	options ImportOptions
 	commits *errgroup.Group
 	fences  []wire.StorageID
-	object  *importedObject
+	// object holds the versions of the current object, and uploads its multipart uploads.
+	object, uploads *importedObject
 	// ruleHistory is the last one that was needed.
 	ruleHistory *userRuleHistory
 
 	mutex   sync.Mutex
 	summary ImportSummary
+}
+
+func (im *importer) addSummary(counted ImportSummary) {
+	im.mutex.Lock()
+	defer im.mutex.Unlock()
+	im.summary.Add(counted)
 }
 
 func (im *importer) importItem(ctx context.Context, item *Item) error {
@@ -120,17 +134,18 @@ func (im *importer) importItem(ctx context.Context, item *Item) error {
 		if err := im.commitFences(ctx); err != nil {
 			return err
 		}
-		if err := im.selectObject(ctx, item); err != nil {
+		object, err := im.selectObject(ctx, item)
+		if err != nil {
 			return err
 		}
-		return im.object.recordRefusal(im.addRecord(ctx, &item.Record))
+		return object.recordRefusal(im.addRecord(ctx, object, &item.Record))
 	}
 }
 
 func (im *importer) commitFences(ctx context.Context) error {
 	users := im.fences
 	im.fences = nil
-	im.summary.Fences += uint64(len(users))
+	im.addSummary(ImportSummary{Fences: uint64(len(users))})
 	if len(users) == 0 || im.options.DryRun {
 		return nil
 	}

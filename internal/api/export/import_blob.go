@@ -22,8 +22,8 @@ type PartCopier interface {
 
 // importBlobs adopts the blobs of the current record whose chunks have survived. It copies the
 // others from the source, and updates their references.
-func (im *importer) importBlobs(ctx context.Context, blobs []storageapi.BlobRef) error {
-	commit := &im.object.commit
+func (im *importer) importBlobs(ctx context.Context, object *importedObject, blobs []storageapi.BlobRef) error {
+	commit := &object.commit
 	var skippedCount uint64
 	for index, blob := range blobs {
 		adopted, err := im.client.AdoptBlob(ctx, commit.User, blob)
@@ -34,10 +34,10 @@ func (im *importer) importBlobs(ctx context.Context, blobs []storageapi.BlobRef)
 		switch {
 		case err == nil:
 			skippedCount += uint64(blob.ChunkCount)
-			err = im.renewUploads(ctx)
+			err = im.renewUploads(ctx, object)
 		case errors.Is(err, storageclient.ErrNotAdopted):
 			if err = im.seekBlob(index, skippedCount); err == nil {
-				err = im.copyBlob(ctx, &blobs[index])
+				err = im.copyBlob(ctx, object, &blobs[index])
 			}
 			skippedCount = 0
 		}
@@ -62,10 +62,10 @@ func (im *importer) seekBlob(index int, skippedCount uint64) error {
 	return nil
 }
 
-func (im *importer) copyBlob(ctx context.Context, blob *storageapi.BlobRef) error {
-	commit := &im.object.commit
+func (im *importer) copyBlob(ctx context.Context, object *importedObject, blob *storageapi.BlobRef) error {
+	commit := &object.commit
 	upload, err := im.client.WriteBlob(ctx, commit.User, *blob, func(upload *storageclient.Upload, index uint32) (uint32, error) {
-		if err := im.renewUploads(ctx); err != nil {
+		if err := im.renewUploads(ctx, object); err != nil {
 			return 0, err
 		}
 		if copier, isCopier := im.source.(PartCopier); isCopier {

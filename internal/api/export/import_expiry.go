@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
@@ -90,16 +91,13 @@ func (im *importer) restoreExpiry(ctx context.Context, user wire.StorageID, reco
 
 // retainExpiredRecord stores a record that had expired, but was not yet freed, as a retained one.
 // A hold would have kept it. Storage deletes it again if the user is not held.
-func (im *importer) retainExpiredRecord(ctx context.Context, record *storageapi.Record) error {
+func (im *importer) retainExpiredRecord(ctx context.Context, user wire.StorageID, record *storageapi.Record) error {
 	if im.options.DryRun || record.Expiry.HasNoValue {
 		return nil
 	}
-	visible := im.object
-	retained := &importedObject{commit: storageapi.Commit{User: visible.commit.User, IgnoreConfig: true}, renewedAt: time.Now()}
-	im.object = retained
-	defer func() { im.object = visible }()
-	defer retained.abortUploads()
-	if err := im.importBlobs(ctx, record.Blobs); err != nil {
+	retained := newImportedObject(user, nil)
+	defer retained.release()
+	if err := im.importBlobs(ctx, retained, record.Blobs); err != nil {
 		return err
 	}
 	retained.commit.Mutations = []storageapi.Mutation{{
@@ -111,26 +109,22 @@ func (im *importer) retainExpiredRecord(ctx context.Context, record *storageapi.
 // deleteExpiredObject reports whether all records that the cluster has of object have expired,
 // and then deletes them, so that the object no longer counts as existing.
 func (im *importer) deleteExpiredObject(ctx context.Context, object *importedObject) (isExpired bool, _ error) {
-	var page storageapi.ScanResult
-	err := storageclient.RetryOverload(ctx, func() (err error) {
-		page, err = im.client.Scan(ctx, storageapi.Scan{User: object.commit.User, Prefix: object.id, IsForRestore: im.options.FillRevision != 0})
-		return err
-	})
-	if err != nil || page.More {
-		return false, err
-	}
 	now := time.Now().Unix()
-	for index := range page.Records {
-		if !storageapi.HasPassed(page.Records[index].Expiry.At, now) {
-			return false, nil
+	stored := im.newStoredRecords(object)
+	var records []storageapi.Record
+	for hasMore := true; hasMore; hasMore = stored.page.More {
+		err := stored.fetchPage(ctx)
+		if err != nil || slices.ContainsFunc(stored.page.Records, func(record storageapi.Record) bool { return !storageapi.HasPassed(record.Expiry.At, now) }) {
+			return false, err
 		}
+		records = append(records, stored.page.Records...)
 	}
 	histories, err := im.fetchRuleHistories(ctx, object.commit.User, nil)
 	if err != nil {
 		return false, err
 	}
-	for index := range page.Records {
-		expiry := &page.Records[index].Expiry
+	for index := range records {
+		expiry := &records[index].Expiry
 		if expiry.At > histories.GetSupersededAt(expiry, now) {
 			return false, nil
 		}
@@ -138,9 +132,9 @@ func (im *importer) deleteExpiredObject(ctx context.Context, object *importedObj
 	if im.options.DryRun {
 		return true, nil
 	}
-	for _, stored := range page.Records {
+	for _, stored := range records {
 		deletion := storageapi.Commit{
-			User: object.commit.User, IgnoreConfig: true,
+			User: object.commit.User, IgnoreConfig: true, IsInternal: true,
 			Conditions: []storageapi.Condition{{Key: stored.Key, Revision: stored.Revision}},
 			Mutations:  []storageapi.Mutation{{Operation: storageapi.OperationDelete, Key: stored.Key}},
 		}
@@ -154,12 +148,12 @@ func (im *importer) deleteExpiredObject(ctx context.Context, object *importedObj
 
 // commitOverExpired commits object, also if the cluster still has expired records of it.
 func (im *importer) commitOverExpired(ctx context.Context, object *importedObject) error {
-	refusal := im.commit(ctx, &object.commit)
+	refusal := im.commitUnlessChanged(ctx, object)
 	if !errors.Is(refusal, storageapi.ErrConditionFailed) || object.isChecked {
 		return refusal
 	}
 	if isExpired, err := im.deleteExpiredObject(ctx, object); !isExpired {
 		return cmp.Or(err, refusal)
 	}
-	return im.commit(ctx, &object.commit)
+	return im.commitUnlessChanged(ctx, object)
 }

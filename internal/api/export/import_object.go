@@ -13,12 +13,17 @@ import (
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
-// importedObject collects the records that share an object ID.
+// importedObject collects the versions that share an object ID, or the multipart uploads.
 type importedObject struct {
 	id          []byte
 	commit      storageapi.Commit
 	commitBytes int
 	isChecked   bool
+	isUploads   bool
+	// mustBeAbsent means that the commit requires the absence of every record on which it depends.
+	mustBeAbsent bool
+	// staging holds the records that did not fit into commit.
+	staging *Staging
 	// hasRecords is false while every record had expired before the backup.
 	hasRecords bool
 	// isRetained means that the object is one record that a hold has kept.
@@ -30,10 +35,23 @@ type importedObject struct {
 	refusal error
 }
 
-func (o *importedObject) abortUploads() {
+// release accepts nil.
+func (o *importedObject) release() {
+	if o == nil {
+		return
+	}
 	for _, upload := range o.commit.Uploads {
 		upload.Abort()
 	}
+	if o.staging != nil {
+		o.staging.Release()
+	}
+}
+
+// dependsOn reports whether the cluster's record at key, which has the object's ID, decides if o is restored.
+// An open upload does not make an object exist, but a version may be the result of an upload.
+func (o *importedObject) dependsOn(key []byte) bool {
+	return o.isUploads || !storageapi.IsUploadKey(key)
 }
 
 // recordRefusal records err if it means that the object must be skipped, and
@@ -46,40 +64,54 @@ func (o *importedObject) recordRefusal(err error) error {
 	return err
 }
 
-// selectObject makes the object of item current, finishing the previous one.
-func (im *importer) selectObject(ctx context.Context, item *Item) error {
+// selectObject returns the object to which item belongs, and finishes those that precede it. The keys
+// of uploads lie between those of the current and the noncurrent versions, so uploads are committed first.
+func (im *importer) selectObject(ctx context.Context, item *Item) (*importedObject, error) {
 	id := item.Record.Key[:storageapi.ObjectIDBytes]
-	if im.object != nil && im.object.commit.User == item.User && bytes.Equal(im.object.id, id) {
-		return nil
+	if im.object == nil || im.object.commit.User != item.User || !bytes.Equal(im.object.id, id) {
+		if err := im.finishObject(ctx); err != nil {
+			return nil, err
+		}
+		im.object = newImportedVersions(item.User, id, im.options.Overwrite && !storageapi.IsRetainedKey(item.Record.Key))
 	}
-	if err := im.finishObject(ctx); err != nil {
-		return err
+	if !storageapi.IsUploadKey(item.Record.Key) {
+		return im.object, im.finishUploads(ctx)
 	}
-	commit := storageapi.Commit{User: item.User, IgnoreConfig: true}
-	if im.options.Overwrite {
-		commit.Mutations = []storageapi.Mutation{{Operation: storageapi.OperationDeletePrefix, Key: id}}
-	} else {
-		commit.Conditions = []storageapi.Condition{{Key: id, Prefix: true}}
+	if im.uploads == nil {
+		im.uploads = newImportedObject(item.User, id)
+		im.uploads.isUploads, im.uploads.mustBeAbsent, im.uploads.commit.Conditions = true, true, []storageapi.Condition{{Key: id, Prefix: true}}
 	}
-	im.object = &importedObject{id: id, commit: commit, renewedAt: time.Now()}
-	return nil
+	return im.uploads, nil
 }
 
-func (im *importer) addRecord(ctx context.Context, record *storageapi.Record) error {
-	object := im.object
+func newImportedObject(user wire.StorageID, id []byte) *importedObject {
+	return &importedObject{id: id, commit: storageapi.Commit{User: user, IgnoreConfig: true}, renewedAt: time.Now()}
+}
+
+func newImportedVersions(user wire.StorageID, id []byte, overwrites bool) *importedObject {
+	object, noncurrentPrefix := newImportedObject(user, id), storageapi.NewNoncurrentPrefix(id)
+	if object.mustBeAbsent = !overwrites; overwrites {
+		object.commit.Mutations = []storageapi.Mutation{{Operation: storageapi.OperationDelete, Key: id}, {Operation: storageapi.OperationDeletePrefix, Key: noncurrentPrefix}}
+	} else {
+		object.commit.Conditions = []storageapi.Condition{{Key: id}, {Key: noncurrentPrefix, Prefix: true}}
+	}
+	return object
+}
+
+func (im *importer) addRecord(ctx context.Context, object *importedObject, record *storageapi.Record) error {
 	if object.refusal != nil {
 		return nil
 	}
 	if wasExpired, err := im.restoreExpiry(ctx, object.commit.User, record); err != nil {
 		return err
 	} else if wasExpired {
-		return im.retainExpiredRecord(ctx, record)
+		return im.retainExpiredRecord(ctx, object.commit.User, record)
 	}
 	object.hasRecords, object.isRetained = true, storageapi.IsRetainedKey(record.Key)
 	if im.options.DryRun {
 		return nil
 	}
-	recordBytes := len(record.Meta) + len(record.Value) + encodingOverheadBytes*(2+len(record.Blobs))
+	recordBytes := estimateEncodedBytes(new(NewPut(record)))
 	isCommitFull := object.commitBytes+recordBytes > storageapi.MaxCommitBytes
 	if (isCommitFull || len(record.Blobs) > 0 || object.isRetained) && !object.isChecked {
 		if err := im.checkObject(ctx, object); err != nil {
@@ -94,14 +126,10 @@ func (im *importer) addRecord(ctx context.Context, record *storageapi.Record) er
 	if object.commitBytes += recordBytes; object.stored != nil {
 		return object.stored.matchNext(ctx, record.Key, record.Meta)
 	}
-	if err := im.importBlobs(ctx, record.Blobs); err != nil {
+	if err := im.importBlobs(ctx, object, record.Blobs); err != nil {
 		return err
 	}
-	put := storageapi.Mutation{Key: storageapi.GetOriginalKey(record.Key), Meta: record.Meta, Value: record.Value, Blobs: record.Blobs, Expiry: record.Expiry}
-	if object.isRetained {
-		put.Operation = storageapi.OperationPutRetained
-	}
-	object.commit.Mutations = append(object.commit.Mutations, put)
+	object.commit.Mutations = append(object.commit.Mutations, NewPut(record))
 	return nil
 }
 
@@ -109,9 +137,8 @@ func (im *importer) addRecord(ctx context.Context, record *storageapi.Record) er
 // object.stored if that depends on records that have not been read yet.
 func (im *importer) checkObject(ctx context.Context, object *importedObject) error {
 	object.isChecked = true
-	stored := &storedRecords{client: im.client, scan: storageapi.Scan{User: object.commit.User, Prefix: object.id, IsRetained: object.isRetained}}
-	stored.scan.IsForRestore = im.options.FillRevision != 0
-	if err := stored.fetchPage(ctx); err != nil || stored.isExhausted() || im.options.Overwrite {
+	stored := im.newStoredRecords(object)
+	if err := stored.fetchPage(ctx); err != nil || stored.isExhausted() || !object.mustBeAbsent {
 		return err
 	}
 	if !object.isRetained && stored.page.Records[0].Expiry.At != 0 {
@@ -128,9 +155,16 @@ func (im *importer) checkObject(ctx context.Context, object *importedObject) err
 	return nil
 }
 
-// startNextCommit commits the records collected so far. If an interrupted import
+// startNextCommit stages or commits the records collected so far. If an interrupted import
 // has stored exactly those, it continues from there.
 func (im *importer) startNextCommit(ctx context.Context, object *importedObject) error {
+	if object.stored == nil && im.options.Target != nil {
+		if object.staging == nil {
+			object.staging = NewStaging(im.options.Target, object.commit.User, im.commit)
+		}
+		object.commitBytes = 0
+		return object.staging.StagePuts(ctx, &object.commit)
+	}
 	next := storageapi.Commit{User: object.commit.User, IgnoreConfig: true}
 	if object.stored == nil {
 		if err := im.commit(ctx, &object.commit); err != nil {
@@ -139,28 +173,38 @@ func (im *importer) startNextCommit(ctx context.Context, object *importedObject)
 	} else if object.stored.isExhausted() {
 		next.Conditions, object.stored = []storageapi.Condition{object.stored.lastMatch}, nil
 	}
-	object.commit, object.commitBytes = next, 0
+	object.commit, object.commitBytes, object.mustBeAbsent = next, 0, false
 	return nil
 }
 
-// renewUploads keeps the current object's uploads from expiring before its commit.
-func (im *importer) renewUploads(ctx context.Context) error {
-	if time.Since(im.object.renewedAt) < im.options.RenewalInterval {
-		return nil
-	}
-	defer func() { im.object.renewedAt = time.Now() }()
+// renewUploads keeps the uploads of the unfinished objects from expiring before their commits.
+func (im *importer) renewUploads(ctx context.Context, current *importedObject) error {
 	renewals, ctx := errgroup.WithContext(ctx)
 	renewals.SetLimit(maxConcurrentRenewals)
-	for _, upload := range im.object.commit.Uploads {
-		renewals.Go(func() error { return storageclient.RetryOverload(ctx, func() error { return upload.Renew(ctx) }) })
+	for _, object := range []*importedObject{current, im.object, im.uploads} {
+		if object == nil || time.Since(object.renewedAt) < im.options.RenewalInterval {
+			continue
+		}
+		for _, upload := range object.commit.Uploads {
+			renewals.Go(func() error { return storageclient.RetryOverload(ctx, func() error { return upload.Renew(ctx) }) })
+		}
+		object.renewedAt = time.Now()
 	}
 	return renewals.Wait()
 }
 
+func (im *importer) finishUploads(ctx context.Context) error {
+	uploads := im.uploads
+	if im.uploads = nil; uploads == nil || !uploads.hasRecords {
+		return nil
+	}
+	return im.commitObject(ctx, uploads)
+}
+
 func (im *importer) finishObject(ctx context.Context) error {
 	object := im.object
-	if object == nil {
-		return nil
+	if err := im.finishUploads(ctx); err != nil || object == nil {
+		return err
 	}
 	im.object = nil
 	if !object.hasRecords && object.refusal == nil {
@@ -171,30 +215,4 @@ func (im *importer) finishObject(ctx context.Context) error {
 	}
 	im.commits.Go(func() error { return im.commitObject(ctx, object) })
 	return ctx.Err()
-}
-
-func (im *importer) commitObject(ctx context.Context, object *importedObject) error {
-	defer object.abortUploads()
-	err := object.refusal
-	if err == nil && im.options.DryRun {
-		err = im.checkObject(ctx, object)
-	}
-	if err == nil && object.stored != nil {
-		err = storageapi.ErrConditionFailed
-	} else if err == nil && !im.options.DryRun {
-		err = im.commitOverExpired(ctx, object)
-	}
-	im.mutex.Lock()
-	defer im.mutex.Unlock()
-	switch {
-	case err == nil:
-		im.summary.RestoredObjects++
-	case errors.Is(err, wire.ErrErased):
-		im.summary.ErasedObjects++
-	case errors.Is(err, storageapi.ErrConditionFailed):
-		im.summary.ExistingObjects++
-	default:
-		return err
-	}
-	return nil
 }

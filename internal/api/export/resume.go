@@ -3,6 +3,7 @@ package export
 import (
 	"bytes"
 	"context"
+	"slices"
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/storageclient"
@@ -14,20 +15,37 @@ const comparisonPageRecords = 256
 // source. An object that takes several commits may exist only because an import
 // was interrupted, and its records are then a prefix of the source's.
 type storedRecords struct {
-	client *storageclient.Client
-	scan   storageapi.Scan
+	client     *storageclient.Client
+	scan       storageapi.Scan
+	isSelected func(key []byte) bool
 	// page holds the records that have not been matched yet.
 	page storageapi.ScanResult
 	// lastMatch requires that the last matched record is unchanged.
 	lastMatch storageapi.Condition
 }
 
+func (im *importer) newStoredRecords(object *importedObject) *storedRecords {
+	return &storedRecords{client: im.client, isSelected: object.dependsOn, scan: storageapi.Scan{
+		User: object.commit.User, Prefix: object.id, Limit: comparisonPageRecords, IsRetained: object.isRetained, IsForRestore: im.options.FillRevision != 0,
+	}}
+}
+
+// fetchPage returns with an empty page only after the last selected record.
 func (s *storedRecords) fetchPage(ctx context.Context) error {
-	s.scan.After, s.scan.Limit = s.lastMatch.Key, comparisonPageRecords
-	return storageclient.RetryOverload(ctx, func() (err error) {
-		s.page, err = s.client.Scan(ctx, s.scan)
-		return err
-	})
+	for {
+		err := storageclient.RetryOverload(ctx, func() (err error) {
+			s.page, err = s.client.Scan(ctx, s.scan)
+			return err
+		})
+		if err != nil || s.isExhausted() {
+			return err
+		}
+		s.scan.After = s.page.Records[len(s.page.Records)-1].Key
+		s.page.Records = slices.DeleteFunc(s.page.Records, func(record storageapi.Record) bool { return !s.isSelected(record.Key) })
+		if !s.isExhausted() || !s.page.More {
+			return nil
+		}
+	}
 }
 
 func (s *storedRecords) isExhausted() bool { return len(s.page.Records) == 0 }

@@ -17,13 +17,16 @@ type Target interface {
 	// RequestedUsers receives, possibly repeatedly, the awaited users who send requests.
 	RequestedUsers() <-chan wire.StorageID
 	ListLeftovers() (Leftovers, error)
-	// IsChangedSinceFill reports whether an object, or with an empty objectID the user's
-	// config, has been written or deleted since the incarnation got its first contents. It
-	// fails with wire.ErrStale if the deletions since then are no longer known.
-	IsChangedSinceFill(user wire.StorageID, objectID []byte) (bool, error)
-	// IsChangedSince is IsChangedSinceFill for the entries after index.
-	IsChangedSince(user wire.StorageID, objectID []byte, index uint64) (bool, error)
-	GetAppliedIndex() uint64
+	// GetFilledIndex returns an index at which user had exactly the incarnation's first contents.
+	// It is zero in the first incarnation.
+	GetFilledIndex(user wire.StorageID) (uint64, error)
+	// ReadObjectState reads the local index. It fails with wire.ErrErased if user is fenced.
+	ReadObjectState(user wire.StorageID, objectID []byte) (ObjectState, error)
+	// RecordDeletions commits storageapi.CommandRecordDeletions, and returns an applied index from then on
+	// at which the partition held users. It fails with wire.ErrStale if some of them have moved.
+	RecordDeletions(ctx context.Context, users wire.Range) (uint64, error)
+	// KeepStaged keeps this replica from deleting the records that are staged with prefix, until release.
+	KeepStaged(prefix []byte) (release func())
 	IsHeld(user wire.StorageID) bool
 	// GetRetainedKey returns the key under which a hold keeps record.
 	GetRetainedKey(record *storageapi.Record) []byte

@@ -18,6 +18,8 @@ type View interface {
 	GetRange() wire.Range
 	// GetIndex returns the Raft index as of which the view is consistent.
 	GetIndex() uint64
+	// GetTerm returns the Raft term of the entry at that index, or a later one.
+	GetTerm() uint64
 	// KnowsChangesSince reports whether the view holds every deletion after index.
 	KnowsChangesSince(index uint64) bool
 	// VisitSizes passes visit the size of each record and deletion of users, in

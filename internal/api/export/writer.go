@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
@@ -14,6 +15,9 @@ type Writer struct {
 	frameCount uint32
 	payload    []byte
 }
+
+// BeginReplicaFunc starts the stream of a returned replica whose incarnation began with fill.
+type BeginReplicaFunc func(fill *storageapi.Fill) (*Writer, error)
 
 // NewWriter starts a stream on output.
 func NewWriter(output io.Writer, header Header) (*Writer, error) {

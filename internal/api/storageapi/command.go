@@ -68,8 +68,26 @@ func (c *Command) Append(buffer []byte) []byte {
 	}
 }
 
+// The flags in the first byte of an encoded Commit.
+const (
+	commitIgnoreConfigFlag byte = 1 << iota
+	commitInternalFlag
+	// commitFlagLimit exceeds every valid set of flags.
+	commitFlagLimit
+)
+
+func (c *Commit) encodeFlags() (flags byte) {
+	if c.IgnoreConfig {
+		flags |= commitIgnoreConfigFlag
+	}
+	if c.IsInternal {
+		flags |= commitInternalFlag
+	}
+	return flags
+}
+
 func (c *Command) appendCommit(buffer []byte) []byte {
-	buffer = wire.AppendUvarint(wire.AppendBool(buffer, c.IgnoreConfig), c.ConfigRevision)
+	buffer = wire.AppendUvarint(append(buffer, c.encodeFlags()), c.ConfigRevision)
 	buffer = wire.AppendUvarint(wire.AppendBytes(buffer, c.NewConfig), uint64(len(c.Conditions)))
 	for _, condition := range c.Conditions {
 		buffer = wire.AppendUvarint(wire.AppendBytes(buffer, condition.Key), condition.Revision)
@@ -154,7 +172,11 @@ func (c *Command) decode(decoder *wire.Decoder) error {
 	decoder.Fill(c.User[:])
 	switch {
 	case c.Kind == CommandCommit:
-		if c.decodeCommit(decoder); decoder.Err() == nil {
+		flags := decoder.Byte()
+		if flags >= commitFlagLimit {
+			return fmt.Errorf("unknown commit flags %#x: %w", flags, wire.ErrInvalid)
+		}
+		if c.decodeCommit(decoder, flags); decoder.Err() == nil {
 			_, err := c.Validate()
 			return err
 		}
@@ -166,16 +188,17 @@ func (c *Command) decode(decoder *wire.Decoder) error {
 		c.Upload, c.Argument = decodeUploadDescription(decoder), decoder.Uvarint()
 	case c.Kind.hasArgument():
 		c.Argument = decoder.Uvarint()
-	case c.Kind == CommandFence, c.Kind == CommandBeginChunkFiles:
+	case c.Kind == CommandFence, c.Kind == CommandBeginChunkFiles, c.Kind == CommandRecordDeletions:
 	default:
 		return fmt.Errorf("unknown command kind %d: %w", c.Kind, wire.ErrInvalid)
 	}
 	return decoder.Err()
 }
 
-func (c *Command) decodeCommit(decoder *wire.Decoder) {
+func (c *Command) decodeCommit(decoder *wire.Decoder, flags byte) {
 	const minConditionBytes, minUploadBytes = 3, 2
-	c.IgnoreConfig, c.ConfigRevision, c.NewConfig = decoder.Bool(), decoder.Uvarint(), decoder.Bytes()
+	c.IgnoreConfig, c.IsInternal = flags&commitIgnoreConfigFlag != 0, flags&commitInternalFlag != 0
+	c.ConfigRevision, c.NewConfig = decoder.Uvarint(), decoder.Bytes()
 	for range decoder.Count(minConditionBytes) {
 		c.Conditions = append(c.Conditions, Condition{Key: decoder.Bytes(), Revision: decoder.Uvarint(), Prefix: decoder.Bool()})
 	}

@@ -54,7 +54,7 @@ func (k CommandKind) getPermittedRoles() wire.Role {
 		return wire.RoleKey
 	}
 	switch k {
-	case CommandBeginFill, CommandResetUser, CommandMarkFilled, CommandFinishFill:
+	case CommandBeginFill, CommandResetUser, CommandMarkFilled, CommandFinishFill, CommandRecordDeletions:
 		return 0 // The leader proposes these itself.
 	case CommandFence, CommandSetHold, CommandReleaseHold, CommandReportOrphan:
 		return wire.RoleKey
@@ -68,7 +68,7 @@ func (k CommandKind) getPermittedRoles() wire.Role {
 // GetPermittedRoles returns who may send the command.
 func (c *Command) GetPermittedRoles() wire.Role {
 	for index := range c.Mutations {
-		if operation := c.Mutations[index].Operation; operation >= OperationRelocate && operation <= OperationDeleteRetained {
+		if operation := c.Mutations[index].Operation; operation >= OperationRelocate && operation <= OperationDeleteRetained || operation >= OperationStage {
 			return wire.RoleStorage | wire.RoleKey
 		}
 	}

@@ -44,8 +44,8 @@ type Expiry struct {
 	// SupersededAt, unless zero, overrides the generations: a restore has found that the
 	// times hold only up to then.
 	SupersededAt int64
-	// PayloadRevision is the revision that wrote the record, if only its expiry has changed
-	// since. The partition sets it.
+	// PayloadRevision is zero unless an internal commit has followed the last change by a client.
+	// See Record.GetChangeRevision. Reads do not return it.
 	PayloadRevision int64
 }
 

@@ -38,6 +38,10 @@ const (
 	CommandAbandonReplicas
 )
 
+// CommandRecordDeletions lets a partition in its first incarnation evaluate NewUnchangedCondition from
+// now on. Its User only selects the partition. It needs wire.ClusterVersion4.
+const CommandRecordDeletions = CommandAbandonReplicas + 1
+
 func (k CommandKind) liftsGuard() bool {
 	return k == CommandFinishRecovery || k == CommandAbandonReplicas
 }
@@ -47,6 +51,7 @@ const (
 	fillActiveFlag byte = 1 << iota
 	fillRecoveringFlag
 	fillAbandonedFlag
+	fillTermsFlag
 )
 
 // IsFill reports whether the command has a Fill.
@@ -83,6 +88,31 @@ type FillSource struct {
 	Range wire.Range
 	// PartitionPosition.Incarnation is a result of placement.GetIncarnationOrder.
 	Position PartitionPosition
+	// Term is the Raft term of the entry at Position, and needs wire.ClusterVersion4. If it is zero,
+	// a backup may also have copied later entries.
+	Term uint64
+}
+
+// FindSource returns the source of user.
+func (f *Fill) FindSource(user wire.StorageID) (source FillSource, exists bool) {
+	index := slices.IndexFunc(f.Sources, func(source FillSource) bool { return source.Range.Contains(user) })
+	if index < 0 {
+		return source, false
+	}
+	return f.Sources[index], true
+}
+
+// GetFilledIndex returns an index up to which a user had only the fill's contents, given the
+// revision of the user's first write during a fill, or zero.
+func (f *Fill) GetFilledIndex(firstWrite Revision) uint64 {
+	switch {
+	case firstWrite > f.StartRevision:
+		return GetEntryIndex(firstWrite) - 1
+	case f.IsActive:
+		return GetEntryIndex(AnyRevision)
+	default:
+		return GetEntryIndex(f.EndRevision)
+	}
 }
 
 // IsAwaited reports whether user must not be served yet.
@@ -101,18 +131,6 @@ func NewFillCondition(fillRevision Revision) Condition { return Condition{Revisi
 // IsFill reports whether the condition is a result of NewFillCondition.
 func (c Condition) IsFill() bool { return len(c.Key) == 0 && !c.Prefix && c.Revision != 0 }
 
-// NewNoDeletionCondition returns the condition that no commit without such a condition has deleted the
-// object after the entry at index, which must not be zero. It also notices the deletion of an absent
-// object, and may fail for that of another one. Only a re-created or recovered partition can evaluate it.
-func NewNoDeletionCondition(objectID []byte, index uint64) Condition {
-	return Condition{Key: objectID, Prefix: true, Revision: NewRevision(index, 0)}
-}
-
-// IsNoDeletion reports whether the condition is a result of NewNoDeletionCondition.
-func (c Condition) IsNoDeletion() bool {
-	return len(c.Key) == ObjectIDBytes && c.Prefix && c.Revision != 0
-}
-
 func (f *Fill) encodeFlags() (flags byte) {
 	if f.IsActive {
 		flags |= fillActiveFlag
@@ -123,12 +141,16 @@ func (f *Fill) encodeFlags() (flags byte) {
 	if f.AreReplicasAbandoned {
 		flags |= fillAbandonedFlag
 	}
+	if slices.ContainsFunc(f.Sources, func(source FillSource) bool { return source.Term != 0 }) {
+		flags |= fillTermsFlag
+	}
 	return flags
 }
 
 // Append encodes the fill. The encoding is part of the disk formats.
 func (f *Fill) Append(buffer []byte) []byte {
-	buffer = wire.AppendUvarint(wire.AppendString(append(buffer, f.encodeFlags()), f.BackupID), f.Revision)
+	flags := f.encodeFlags()
+	buffer = wire.AppendUvarint(wire.AppendString(append(buffer, flags), f.BackupID), f.Revision)
 	buffer = wire.AppendBytes(wire.AppendBool(buffer, f.HasLeftovers), f.Report)
 	buffer = wire.AppendUvarint(wire.AppendUvarint(buffer, f.StartRevision), f.EndRevision)
 	buffer = wire.AppendUvarint(buffer, uint64(len(f.Done)))
@@ -138,6 +160,9 @@ func (f *Fill) Append(buffer []byte) []byte {
 	buffer = wire.AppendUvarint(buffer, uint64(len(f.Sources)))
 	for _, source := range f.Sources {
 		buffer = wire.AppendUvarint(wire.AppendUvarint(source.Range.Append(buffer), source.Position.Incarnation), source.Position.Index)
+		if flags&fillTermsFlag != 0 {
+			buffer = wire.AppendUvarint(buffer, source.Term)
+		}
 	}
 	return buffer
 }
@@ -157,6 +182,9 @@ func DecodeFill(decoder *wire.Decoder) Fill {
 	}
 	for range decoder.Count(rangeBytes) {
 		source := FillSource{Range: decoder.Range(), Position: PartitionPosition{Incarnation: decoder.Uvarint(), Index: decoder.Uvarint()}}
+		if flags&fillTermsFlag != 0 {
+			source.Term = decoder.Uvarint()
+		}
 		fill.Sources = append(fill.Sources, source)
 	}
 	return fill

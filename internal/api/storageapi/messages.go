@@ -128,7 +128,7 @@ func DecodeGetReply(decoder *wire.Decoder) GetReply {
 	reply := GetReply{Status: Status(decoder.Byte()), ConfigRevision: decoder.Uvarint()}
 	switch reply.Status {
 	case StatusOK:
-		reply.Record = DecodeRecord(decoder)
+		reply.Record = decodeServedRecord(decoder)
 	case StatusFailed:
 		reply.Err = decoder.RemoteError()
 	default:
@@ -180,7 +180,14 @@ func DecodeScanResult(position PartitionPosition, body []byte) (ScanResult, erro
 	result := ScanResult{Position: position, ConfigRevision: decoder.Uvarint(), More: decoder.Bool()}
 	result.Records = make([]Record, decoder.Count(ObjectIDBytes))
 	for index := range result.Records {
-		result.Records[index] = DecodeRecord(decoder)
+		result.Records[index] = decodeServedRecord(decoder)
 	}
 	return result, decoder.Finish()
+}
+
+// decodeServedRecord omits the partition's bookkeeping, so a record that no rule has evaluated has the zero Expiry.
+func decodeServedRecord(decoder *wire.Decoder) Record {
+	record := DecodeRecord(decoder)
+	record.Expiry.PayloadRevision = 0
+	return record
 }

@@ -12,7 +12,7 @@ import (
 // Size limits. A request beyond one fails with wire.ErrInvalid.
 const (
 	// ObjectIDBytes is the length of the key prefix that identifies an object.
-	// Restore treats all records that share it as a unit.
+	// A restore treats the versions that share it as a unit.
 	ObjectIDBytes = 16
 	// MaxKeyBytes bounds Record.Key, which has at least ObjectIDBytes.
 	MaxKeyBytes = 64
@@ -103,6 +103,15 @@ const (
 	// OperationDropValue removes the Value and the Blobs of the record at Key, and sets
 	// its Expiry.HasNoValue.
 	OperationDropValue
+
+	// The operations below need wire.ClusterVersion4, and gateways may not use them.
+
+	// OperationStage stores a record invisibly, among the retained ones. Key is a result of
+	// GenerateStagingPrefix followed by the record's key. It takes no blob from an upload or a record.
+	OperationStage
+	// OperationPublish puts the records that were staged with the prefix Key, which take their blobs.
+	// The commit fails with StatusBlobUnavailable unless their number is the uvarint in Value.
+	OperationPublish
 )
 
 // Mutation is one change in a Commit.
@@ -138,6 +147,10 @@ type Commit struct {
 	ConfigRevision Revision
 	// IgnoreConfig skips the comparison of ConfigRevision.
 	IgnoreConfig bool
+	// IsInternal marks a commit that no client has requested, such as an expiry or a repair. Each record or
+	// deletion that it writes gets the Expiry.PayloadRevision of its mutation or, if that is zero, keeps its
+	// Record.GetChangeRevision. It needs wire.ClusterVersion4.
+	IsInternal bool
 	// NewConfig replaces the user's config unless it is empty.
 	NewConfig  []byte
 	Conditions []Condition
@@ -148,6 +161,14 @@ type Commit struct {
 	// IsDeletion marks a deletion that has to put records, such as a delete marker, so
 	// that it may use a full disk's reserve. It is not encoded.
 	IsDeletion bool
+}
+
+// MarkInternal sets IsInternal, and the Expiry.PayloadRevision of every mutation.
+func (c *Commit) MarkInternal(payloadRevision int64) {
+	c.IsInternal = true
+	for index := range c.Mutations {
+		c.Mutations[index].Expiry.PayloadRevision = payloadRevision
+	}
 }
 
 // ConfigChangedError refuses a Commit whose ConfigRevision is out of date. It

@@ -1,6 +1,10 @@
 package storageapi
 
-import "github.com/harbornote/shredstore/internal/api/wire"
+import (
+	"math/rand/v2"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+)
 
 // A retained record is one that was overwritten, deleted or expired while its user was
 // held. Its key is an object ID of its own followed by its original key. That ID starts
@@ -14,6 +18,9 @@ const retainedMarker = "\xff\xff\xff\xff\xff\xff\xff\xff"
 func NewRetainedKey(key []byte, metaChecksum, valueChecksum uint32) []byte {
 	return append(wire.AppendUint32(wire.AppendUint32([]byte(retainedMarker), metaChecksum), valueChecksum), key...)
 }
+
+// GenerateStagingPrefix returns a new prefix for the keys of OperationStage.
+func GenerateStagingPrefix() []byte { return wire.AppendUint64([]byte(retainedMarker), rand.Uint64()) }
 
 // IsRetainedKey reports whether key is a result of NewRetainedKey.
 func IsRetainedKey(key []byte) bool {

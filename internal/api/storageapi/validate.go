@@ -38,8 +38,8 @@ func (c *Commit) Validate() (int, error) {
 
 func (m *Mutation) validate() error {
 	switch {
-	case m.Operation > OperationDropValue:
-		return NewLimitError("operation", int(m.Operation), int(OperationDropValue))
+	case m.Operation > OperationPublish:
+		return NewLimitError("operation", int(m.Operation), int(OperationPublish))
 	case len(m.Meta) > MaxMetaBytes:
 		return NewLimitError("meta size", len(m.Meta), MaxMetaBytes)
 	case len(m.Value) > MaxValueBytes:
@@ -50,7 +50,7 @@ func (m *Mutation) validate() error {
 			return err
 		}
 	}
-	if m.Operation == OperationRelocateRetained || m.Operation == OperationDeleteRetained {
+	if m.Operation == OperationRelocateRetained || m.Operation == OperationDeleteRetained || m.Operation == OperationStage {
 		return ValidateKey(GetOriginalKey(m.Key))
 	}
 	return ValidateKey(m.Key)
@@ -64,7 +64,7 @@ func NewLimitError(name string, value, limit int) error {
 // HasPut reports whether the commit stores a payload.
 func (c *Commit) HasPut() bool {
 	return slices.ContainsFunc(c.Mutations, func(mutation Mutation) bool {
-		return mutation.Operation == OperationPut || mutation.Operation == OperationPutRetained
+		return mutation.Operation == OperationPut || mutation.Operation == OperationPutRetained || mutation.Operation == OperationStage
 	})
 }
 

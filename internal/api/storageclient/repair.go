@@ -91,7 +91,7 @@ func (c *Client) ReplaceBlob(ctx context.Context, user wire.StorageID, record *s
 		return err
 	}
 	defer upload.Abort()
-	commit := storageapi.Commit{User: user, IgnoreConfig: true, Uploads: []storageapi.Upload{upload}}
+	commit := storageapi.Commit{User: user, IgnoreConfig: true, IsInternal: true, Uploads: []storageapi.Upload{upload}}
 	operation := storageapi.OperationRelocateRetained
 	if !storageapi.IsRetainedKey(record.Key) {
 		operation = storageapi.OperationRelocate

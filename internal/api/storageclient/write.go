@@ -128,6 +128,7 @@ func (c *Client) Commit(ctx context.Context, commit *storageapi.Commit) (_ stora
 	c.pacer.pendingCount.Add(1)
 	defer c.pacer.pendingCount.Add(-1)
 	command := storageapi.Command{Kind: storageapi.CommandCommit, Commit: *commit}
+	command.IsInternal = commit.IsInternal && c.TracksChanges()
 	for _, upload := range commit.Uploads {
 		command.FinishedUploads = append(command.FinishedUploads, upload.Describe())
 	}
@@ -214,3 +215,6 @@ func (r *route) sendBatch(ctx context.Context, method wire.Method, sender *clien
 		}
 	}
 }
+
+// TracksChanges reports whether partitions tell a client's change from an internal one, and can stage records.
+func (c *Client) TracksChanges() bool { return c.placement.GetClusterVersion() >= wire.ClusterVersion4 }

@@ -57,6 +57,8 @@ type Index struct {
 	Lineage Lineage `json:"lineage"`
 	// LogIndex is a Raft index up to which the layers hold every change.
 	LogIndex uint64 `json:"log_index"`
+	// Positions say as of which entry each user was copied. Releases up to 0.4.0 wrote none.
+	Positions []CopyPosition `json:"positions,omitempty"`
 	// CompactedAt is when the oldest segment was written, or earlier.
 	CompactedAt time.Time `json:"compacted_at"`
 	// HasLocations means that every record with blobs says which volumes held them.
@@ -68,6 +70,13 @@ type Index struct {
 	LargeUsers []UserSize `json:"large_users,omitempty"`
 	// IncompleteUsers have an object that was unavailable, or of which no replica had an intact copy.
 	IncompleteUsers []ObjectAddress `json:"incomplete_users,omitempty"`
+}
+
+// CopyPosition is the last Raft entry that the copies of the users of Range reflect.
+type CopyPosition struct {
+	Range    wire.Range `json:"range"`
+	Term     uint64     `json:"term"`
+	LogIndex uint64     `json:"log_index"`
 }
 
 // UserSize is a number of bytes of the user at Position.
@@ -152,6 +161,7 @@ func (x *Index) appendContents(next Index) {
 		x.Layers[depth].Records = append(x.Layers[depth].Records, layer.Records...)
 		x.Layers[depth].Catalog = append(x.Layers[depth].Catalog, layer.Catalog...)
 	}
+	x.Positions = append(x.Positions, next.Positions...)
 	x.LargeUsers = append(x.LargeUsers, next.LargeUsers...)
 	x.IncompleteUsers = append(x.IncompleteUsers, next.IncompleteUsers...)
 }

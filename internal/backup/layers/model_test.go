@@ -197,6 +197,7 @@ type modelView struct {
 }
 
 func (v modelView) GetRange() wire.Range { return v.users }
+func (v modelView) GetTerm() uint64      { return 1 }
 func (v modelView) GetIndex() uint64     { return v.logIndex }
 
 func (v modelView) KnowsChangesSince(index uint64) bool {

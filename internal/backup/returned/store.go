@@ -23,6 +23,8 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/export"
 	"github.com/harbornote/shredstore/internal/api/placement"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/sys/durable"
 )
 
@@ -82,11 +84,27 @@ func (s *Store) addFile(path string) error {
 	return err
 }
 
+// fileDescription is the export.Header.ReplicaState of a replica's file.
+type fileDescription struct {
+	placement.ReturnedReplica
+	Fill []byte `json:"fill,omitempty"`
+}
+
+// DecodeFill returns the fill of the replica whose file has header. It is zero in a file of release 0.4.0.
+func DecodeFill(header export.Header) (storageapi.Fill, error) {
+	var description fileDescription
+	if err := json.Unmarshal(header.ReplicaState, &description); err != nil || len(description.Fill) == 0 {
+		return storageapi.Fill{}, err
+	}
+	decoder := wire.NewDecoder(description.Fill)
+	fill := storageapi.DecodeFill(decoder)
+	return fill, decoder.Finish()
+}
+
 // SaveReplica durably stores the items that writeItems writes and counts, if there are any.
 // Calls must not overlap.
-func (s *Store) SaveReplica(replica placement.ReturnedReplica, writeItems func(*export.Writer) (int, error)) error {
-	description, err := json.Marshal(replica)
-	if err = errors.Join(err, durable.CreateDirectory(vfs.Default, s.directory)); err != nil {
+func (s *Store) SaveReplica(replica placement.ReturnedReplica, writeItems func(placement.ReturnedReplica, export.BeginReplicaFunc) (int, error)) error {
+	if err := durable.CreateDirectory(vfs.Default, s.directory); err != nil {
 		return err
 	}
 	file, err := os.OpenFile(filepath.Join(s.directory, temporaryName), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
@@ -94,11 +112,15 @@ func (s *Store) SaveReplica(replica placement.ReturnedReplica, writeItems func(*
 		return err
 	}
 	defer func() { _, _ = file.Close(), os.Remove(file.Name()) }()
-	writer, err := export.NewWriter(file, export.Header{Partition: replica.Partition, Index: replica.LastIndex, ReplicaState: description})
-	if err != nil {
-		return err
-	}
-	if itemCount, err := writeItems(writer); err != nil || itemCount == 0 {
+	var writer *export.Writer
+	itemCount, err := writeItems(replica, func(fill *storageapi.Fill) (*export.Writer, error) {
+		description, err := json.Marshal(fileDescription{ReturnedReplica: replica, Fill: fill.Append(nil)})
+		if err == nil {
+			writer, err = export.NewWriter(file, export.Header{Partition: replica.Partition, Index: replica.LastIndex, ReplicaState: description})
+		}
+		return writer, err
+	})
+	if err != nil || itemCount == 0 {
 		return err
 	}
 	if err := errors.Join(writer.Close(), file.Sync()); err != nil {

@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/harbornote/shredstore/internal/api/export"
 	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup/returned"
@@ -52,7 +51,7 @@ func (k *copyKeeper) releaseReplicas(ctx context.Context, ids []wire.PartitionID
 		replica := copies[index].ReturnedReplica
 		if verdict == placement.CopyUnique {
 			k.logger.Warn("a replica has returned after its partition was lost or replaced; see `shredstore partition returned list`", "partition", replica.Partition)
-			err := k.returned.SaveReplica(replica, func(writer *export.Writer) (int, error) { return k.server.ExportReturnedReplica(replica, writer) })
+			err := k.returned.SaveReplica(replica, k.server.ExportReturnedReplica)
 			if err != nil {
 				return nil, describeKeepError(replica.Partition, err)
 			}

@@ -93,7 +93,8 @@ func (p Pointer) GetLength(includeValue bool) int {
 // Entry is what the index holds about a record.
 type Entry struct {
 	Revision uint64
-	// Deleted marks a tombstone, which tells scans and exports of a deletion.
+	// Deleted marks a tombstone, which tells scans and exports of a deletion. Of its Expiry
+	// it keeps only PayloadRevision.
 	Deleted bool
 	Expiry  storageapi.Expiry
 	Pointer Pointer
@@ -115,7 +116,9 @@ type Item struct {
 
 func (e *Entry) encode(buffer []byte) []byte {
 	buffer = wire.AppendUvarint(buffer, e.Revision)
-	if e.Deleted {
+	if e.Deleted && e.Expiry.PayloadRevision != 0 {
+		return wire.AppendUvarint(append(buffer, flagDeleted|flagExpires), uint64(e.Expiry.PayloadRevision))
+	} else if e.Deleted {
 		return append(buffer, flagDeleted)
 	}
 	if len(e.Inline) > 0 {
@@ -148,6 +151,9 @@ func (e *Entry) decode(value []byte) error {
 	*e = Entry{Revision: decoder.Uvarint()}
 	flags := decoder.Byte()
 	if e.Deleted = flags&flagDeleted != 0; e.Deleted {
+		if flags&flagExpires != 0 {
+			e.Expiry.PayloadRevision = int64(decoder.Uvarint())
+		}
 		return finishDecoding(decoder, "tombstone")
 	}
 	if flags&flagInline != 0 {

@@ -2,7 +2,9 @@ package engine
 
 import (
 	"bytes"
+	"math"
 
+	"github.com/harbornote/shredstore/internal/api/export"
 	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -49,8 +51,31 @@ func (p *Partition) GetGroupState() placement.GroupState {
 	incarnation, fill := p.state.Incarnation, &p.state.Fill
 	return placement.GroupState{
 		IncarnationOrder: incarnation, IsFilling: fill.IsActive, IsRecovering: fill.IsRecovering,
-		HasMissingReplicas: incarnation != 0 && !fill.AreReplicasAbandoned,
+		HasMissingReplicas: p.state.hasMissingReplicas(),
 	}
+}
+
+func (s *State) hasMissingReplicas() bool { return s.Incarnation != 0 && !s.Fill.AreReplicasAbandoned }
+
+// ReadObjectState returns the entries and tombstones of an object. It fails with wire.ErrErased if the user is fenced.
+func (p *Partition) ReadObjectState(user wire.StorageID, objectID []byte) (export.ObjectState, error) {
+	var entries *cursor
+	p.mutex.RLock()
+	state := export.ObjectState{Index: p.state.AppliedIndex, TombstoneHorizon: p.state.TombstoneHorizon}
+	_, err := p.checkUserIsLive(user)
+	if err == nil {
+		entries, err = p.openCursor(&storageapi.Scan{User: user, Prefix: objectID})
+	}
+	p.mutex.RUnlock()
+	if err != nil {
+		return state, err
+	}
+	entries.minRevision = 1 // Any bound includes the tombstones.
+	err = entries.visitAndClose(func(item *Item) bool {
+		state.Records = append(state.Records, storageapi.Record{Key: bytes.Clone(item.Key), Revision: item.Revision, Deleted: item.Deleted, Expiry: item.Expiry})
+		return true
+	})
+	return state, err
 }
 
 // RequestedUsers receives the users that were refused with storageapi.ErrAwaitingRestore.
@@ -91,8 +116,17 @@ func (t Transaction) RecordWrite(user wire.StorageID, revision uint64) error {
 }
 
 // ListEntries returns the first records of user up to limit, or with isRetained the first retained records.
-func (t Transaction) ListEntries(user wire.StorageID, isRetained bool, limit int, isSelected func(*Item) bool) (items []Item, _ error) {
-	cursor, err := t.partition.openCursor(&storageapi.Scan{User: user, IsRetained: isRetained})
+func (t Transaction) ListEntries(user wire.StorageID, isRetained bool, limit int, isSelected func(*Item) bool) ([]Item, error) {
+	return t.listEntries(&storageapi.Scan{User: user, IsRetained: isRetained}, limit, isSelected)
+}
+
+// ListStaged returns the results of storageapi.OperationStage whose keys start with prefix.
+func (t Transaction) ListStaged(user wire.StorageID, prefix []byte) ([]Item, error) {
+	return t.listEntries(&storageapi.Scan{User: user, IsRetained: true, Prefix: prefix}, math.MaxInt, func(item *Item) bool { return item.Expiry.IsStaged() })
+}
+
+func (t Transaction) listEntries(scan *storageapi.Scan, limit int, isSelected func(*Item) bool) (items []Item, _ error) {
+	cursor, err := t.partition.openCursor(scan)
 	if err != nil {
 		return nil, err
 	}
@@ -131,10 +165,6 @@ func (s *State) beginIncarnation(incarnation, index uint64) {
 
 // GetFilledIndex returns an index at which user had exactly the contents of State.Fill.
 func (p *Partition) GetFilledIndex(user wire.StorageID) (uint64, error) {
-	fill := p.GetFill()
 	firstWrite, _, err := p.GetEntry(KindHold, user, firstWriteKey)
-	if firstWrite.Revision > fill.StartRevision {
-		return storageapi.GetEntryIndex(firstWrite.Revision) - 1, err
-	}
-	return storageapi.GetEntryIndex(fill.EndRevision), err
+	return new(p.GetFill()).GetFilledIndex(firstWrite.Revision), err
 }

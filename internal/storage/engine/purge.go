@@ -18,9 +18,10 @@ const (
 )
 
 // purgeOldTombstones purges about the older half if there are too many. Its scans of the
-// partition therefore cost a constant for each deletion.
+// partition therefore cost a constant for each deletion. While replicas are missing it purges none,
+// because they show which returned objects have been deleted since.
 func (p *partitionMarking) purgeOldTombstones(ctx context.Context) error {
-	if p.totals.tombstoneCount <= max(minRetainedTombstones, p.totals.recordCount) {
+	if p.totals.tombstoneCount <= max(minRetainedTombstones, p.totals.recordCount) || p.view.state.hasMissingReplicas() {
 		return nil
 	}
 	var tombstoneCount, indexSum float64

@@ -62,6 +62,21 @@ func TestPurgedTombstonesInvalidateOlderPositions(t *testing.T) {
 	}
 }
 
+func TestTombstonesAreKeptWhileReplicasAreMissing(t *testing.T) {
+	f, user := newFixture(t), wire.StorageID{1}
+	testutil.RequireNoError(t, f.partition.modify(func(transaction Transaction) error {
+		transaction.GetState().Incarnation = 2
+		return nil
+	}))
+	for number := range minRetainedTombstones + 2 {
+		f.put(user, newKey(number), nil)
+	}
+	f.reclaim()
+	if state := testutil.RequireValue(f.partition.ReadObjectState(user, newKey(0))); !state.KnowsChangesAfter(0) || len(state.Records) != 1 {
+		t.Errorf("state of the first deleted object = %+v, expected its tombstone", state)
+	}
+}
+
 func TestReadsOfLiveValuesSucceedDuringCompaction(t *testing.T) {
 	f, user := newFixture(t), wire.StorageID{1}
 	f.put(user, newKey(-1), newPayload(-1))

@@ -45,6 +45,8 @@ type State struct {
 	AppliedIndex uint64
 	// TombstoneHorizon is the index up to which tombstones may have been purged.
 	TombstoneHorizon uint64
+	// RecordsDeletions is set by storageapi.CommandRecordDeletions.
+	RecordsDeletions bool
 	// EvictionIndex is the highest EntryIndex of a forgotten session.
 	EvictionIndex  uint64
 	Sessions       map[uint64]BatchOutcome
@@ -95,6 +97,9 @@ func (s *State) encode(buffer []byte) []byte {
 	for handle, user := range s.Uploads {
 		buffer = append(wire.AppendUvarint(buffer, handle), user[:]...)
 	}
+	if s.RecordsDeletions {
+		buffer = wire.AppendBool(buffer, true)
+	}
 	return buffer
 }
 
@@ -127,6 +132,7 @@ func decodeState(value []byte, initial placement.Descriptor) (State, error) {
 		decoder.Fill(user[:])
 		state.Uploads[handle] = user
 	}
+	state.RecordsDeletions = decoder.Remaining() > 0 && decoder.Bool()
 	return state, finishDecoding(decoder, "replica state")
 }
 

@@ -89,7 +89,7 @@ func (s *workSearch) addRecord(scanned *span, item *Item) error {
 	if item.Kind == KindRetained {
 		// The hold may be newer than the view. Its flush then makes the span due again.
 		dueAt = 0
-		if s.view.partition.isHeld(item.User) {
+		if s.view.partition.isHeld(item.User) && !item.Expiry.IsStaged() {
 			dueAt = neverDue
 		}
 	} else if len(item.Blobs) > 0 {

@@ -106,6 +106,9 @@ func (a *applier) applyCommand(command *storageapi.Command, revision uint64) (st
 		return a.applyFillCommand(command, revision)
 	case storageapi.CommandFinishRecovery, storageapi.CommandAbandonReplicas:
 		return a.liftGuard(command), nil
+	case storageapi.CommandRecordDeletions:
+		a.transaction.GetState().RecordsDeletions = true
+		return storageapi.StatusOK, nil
 	case storageapi.CommandFence:
 		if !user.IsFenced() {
 			a.transaction.Fence(command.User, revision)

@@ -39,7 +39,7 @@ func (a *applier) applyUserCommit(command *storageapi.Command, configRevision, r
 	}
 	status, err := a.applyCommit(command, revision)
 	state := a.transaction.GetState()
-	if err != nil || status != storageapi.StatusOK || isFill || state.Incarnation == 0 {
+	if err != nil || status != storageapi.StatusOK || isFill || (state.Incarnation == 0 && !state.RecordsDeletions) {
 		return status, err
 	}
 	a.recordDeletions(command, revision)
@@ -49,7 +49,7 @@ func (a *applier) applyUserCommit(command *storageapi.Command, configRevision, r
 	return status, err
 }
 
-// recordDeletions keeps what storageapi.NewNoDeletionCondition tests.
+// recordDeletions keeps what storageapi.NewUnchangedCondition tests.
 func (a *applier) recordDeletions(command *storageapi.Command, revision uint64) {
 	if slices.ContainsFunc(command.Conditions, storageapi.Condition.IsNoDeletion) {
 		return
@@ -77,7 +77,7 @@ func (a *applier) liftGuard(command *storageapi.Command) storageapi.Status {
 
 // changesContents is false for the commits of background work, such as a new expiry time.
 func changesContents(command *storageapi.Command) bool {
-	return len(command.NewConfig) > 0 || slices.ContainsFunc(command.Mutations, func(mutation storageapi.Mutation) bool {
+	return len(command.NewConfig) > 0 || !command.IsInternal && slices.ContainsFunc(command.Mutations, func(mutation storageapi.Mutation) bool {
 		return mutation.Operation <= storageapi.OperationDeletePrefix
 	})
 }

@@ -38,10 +38,14 @@ func (a *applier) retainRecord(user wire.StorageID, key []byte, revision uint64)
 	})
 }
 
-func (a *applier) deleteRetainedRecord(user wire.StorageID, key []byte, revision uint64) {
-	if !a.transaction.GetUser(user).IsHeld() {
-		a.transaction.PutEntry(engine.KindRetained, user, key, &engine.Entry{Revision: revision, Deleted: true})
+func (a *applier) deleteRetainedRecord(user wire.StorageID, key []byte, revision uint64) error {
+	if a.transaction.GetUser(user).IsHeld() {
+		if entry, err := a.transaction.GetEntry(engine.KindRetained, user, key); !entry.Expiry.IsStaged() {
+			return err
+		}
 	}
+	a.transaction.PutEntry(engine.KindRetained, user, key, &engine.Entry{Revision: revision, Deleted: true})
+	return nil
 }
 
 func newRetainedKey(key []byte, entry *engine.Entry) []byte {

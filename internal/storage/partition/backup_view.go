@@ -27,7 +27,7 @@ func (s *Server) UseBackupView(ctx context.Context, partition wire.PartitionID, 
 		return err
 	}
 	defer view.Close()
-	return use(&backupView{pinnedView: view, replica: r})
+	return use(&backupView{pinnedView: view, replica: r, term: r.group.GetStatus().LastTerm})
 }
 
 // IsLeader reports whether this node believes that it leads partition.
@@ -40,13 +40,16 @@ func (s *Server) IsLeader(partition wire.PartitionID) bool {
 type backupView struct {
 	*pinnedView
 	replica *replica
+	term    uint64
 }
+
+func (v *backupView) GetTerm() uint64 { return v.term }
 
 // listEntries yields the entries and tombstones of kind for users, and ends with an error or nothing.
 func (v *backupView) listEntries(kind engine.EntryKind, users wire.Range) iter.Seq2[*engine.Item, error] {
 	return func(yield func(*engine.Item, error) bool) {
 		err := v.VisitEntries(kind, users.Start, 0, true, func(item *engine.Item) error {
-			if !users.Contains(item.User) || !yield(item, nil) {
+			if !users.Contains(item.User) || !item.Expiry.IsStaged() && !yield(item, nil) {
 				return errStopVisit
 			}
 			return nil

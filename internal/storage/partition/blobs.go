@@ -37,8 +37,7 @@ func (r *replica) serveFindUnknownUploads(decoder *wire.Decoder, reply []byte) (
 		return nil, fmt.Errorf("partition %d is being restored: %w", r.partition.ID(), wire.ErrConflict)
 	}
 	unknown := storageapi.UploadsRequest{User: request.User}
-	hasEarlierReplicas := r.hasReturnedReplicas.Load() || r.partition.GetGroupState().HasMissingReplicas
-	if hasEarlierReplicas && !r.partition.GetUser(request.User).IsFenced() {
+	if r.hasEarlierReplicas() && !r.partition.GetUser(request.User).IsFenced() {
 		request.Uploads = nil // Any of them may belong to a replica of an earlier incarnation.
 	}
 	for _, id := range request.Uploads {

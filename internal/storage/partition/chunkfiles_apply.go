@@ -2,6 +2,7 @@ package partition
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
@@ -63,7 +64,7 @@ func (a *applier) checkChunkFileUpload(user wire.StorageID, upload storageapi.Up
 
 // relocateBlobs makes a record refer to the copies of its blobs. A copy whose original
 // has left the record meanwhile stays released, and is deleted.
-func (a *applier) relocateBlobs(kind engine.EntryKind, user wire.StorageID, mutation *storageapi.Mutation, revision uint64) error {
+func (a *applier) relocateBlobs(kind engine.EntryKind, user wire.StorageID, mutation *storageapi.Mutation, payloadRevision int64, revision uint64) error {
 	entry, err := a.transaction.GetEntry(kind, user, mutation.Key)
 	if err != nil {
 		return err
@@ -81,7 +82,7 @@ func (a *applier) relocateBlobs(kind engine.EntryKind, user wire.StorageID, muta
 	if len(taken) == 0 {
 		return nil
 	}
-	entry.Revision = revision
+	entry.Revision, entry.Expiry.PayloadRevision = revision, cmp.Or(entry.Expiry.PayloadRevision, payloadRevision)
 	if a.transaction.PutEntry(kind, user, mutation.Key, &entry); kind == engine.KindRetained {
 		return nil
 	}

@@ -155,7 +155,7 @@ func (m *migrator) moveBlob(ctx context.Context, r *replica, stored *storedBlob)
 		relocation.Operation = storageapi.OperationRelocateRetained
 	}
 	_, err = client.Commit(ctx, &storageapi.Commit{
-		User: stored.user, IgnoreConfig: true, Mutations: []storageapi.Mutation{relocation}, Uploads: []storageapi.Upload{upload},
+		User: stored.user, IgnoreConfig: true, IsInternal: true, Mutations: []storageapi.Mutation{relocation}, Uploads: []storageapi.Upload{upload},
 	})
 	return ignoreErasure(err)
 }

@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"cmp"
 	"errors"
 
 	"github.com/harbornote/shredstore/internal/api/blobapi"
@@ -19,6 +20,9 @@ func (a *applier) applyCommit(command *storageapi.Command, revision uint64) (sto
 	}
 	if status, err := a.checkUploads(command); status != storageapi.StatusOK {
 		return status, err
+	}
+	if areStaged, err := a.hasStagedRecords(command); !areStaged {
+		return storageapi.StatusBlobUnavailable, err
 	}
 	uploaded, moved := classifyBlobs(command)
 	if areOwned, err := a.checkMovedBlobs(command, moved); !areOwned || err != nil {
@@ -46,8 +50,14 @@ func (a *applier) applyCommit(command *storageapi.Command, revision uint64) (sto
 
 func (a *applier) checkCondition(user wire.StorageID, condition storageapi.Condition) (bool, error) {
 	if condition.IsNoDeletion() {
-		hasDeleted, err := a.transaction.MayHaveDeletedAfter(user, condition.Key, storageapi.GetEntryIndex(condition.Revision))
-		return !hasDeleted, err
+		hasChanged, err := a.transaction.MayHaveDeletedAfter(user, condition.Key, storageapi.GetEntryIndex(condition.Revision))
+		if !hasChanged && err == nil && condition.IsUnchanged() {
+			err = a.transaction.VisitPrefix(user, condition.Key, func(item *engine.Item) bool {
+				hasChanged = item.Revision > condition.Revision && !storageapi.IsUploadKey(item.Key)
+				return !hasChanged
+			})
+		}
+		return !hasChanged, err
 	}
 	if condition.Prefix {
 		isEmpty := true
@@ -75,6 +85,9 @@ type uploadKey struct {
 func classifyBlobs(command *storageapi.Command) (uploaded []storageapi.BlobRef, moved map[uploadKey]storageapi.BlobRef) {
 	var isUploaded map[uploadKey]bool
 	for index := range command.Mutations {
+		if command.Mutations[index].Operation == storageapi.OperationStage {
+			continue
+		}
 		for _, blob := range command.Mutations[index].Blobs {
 			if isUploaded == nil {
 				isUploaded, moved = make(map[uploadKey]bool), make(map[uploadKey]storageapi.BlobRef)
@@ -119,45 +132,71 @@ func (a *applier) checkMovedBlobs(command *storageapi.Command, moved map[uploadK
 	return len(moved) == 0, err
 }
 
+// findPayloadRevision returns the Expiry.PayloadRevision of what mutation writes, which is zero for a client's change.
+func (a *applier) findPayloadRevision(command *storageapi.Command, mutation *storageapi.Mutation) (int64, error) {
+	switch {
+	case !command.IsInternal:
+		return 0, nil
+	case mutation.Operation == storageapi.OperationStage:
+		return storageapi.StagedRevision, nil
+	case mutation.Expiry.PayloadRevision != 0:
+		return mutation.Expiry.PayloadRevision, nil
+	}
+	entry, err := a.transaction.Get(command.User, mutation.Key)
+	return cmp.Or(entry.Expiry.PayloadRevision, int64(entry.Revision), storageapi.InitialRevision), err
+}
+
 func (a *applier) applyMutation(command *storageapi.Command, index int, revision uint64) error {
 	user, mutation := command.User, &command.Mutations[index]
+	payloadRevision, err := a.findPayloadRevision(command, mutation)
+	if err != nil {
+		return err
+	}
+	deleteRecord := func(key []byte) error {
+		return a.replaceRecord(user, key, &engine.Entry{Revision: revision, Deleted: true, Expiry: storageapi.Expiry{PayloadRevision: payloadRevision}})
+	}
 	switch mutation.Operation {
 	case storageapi.OperationDelete:
-		return a.replaceRecord(user, mutation.Key, &engine.Entry{Revision: revision, Deleted: true})
+		return deleteRecord(mutation.Key)
 	case storageapi.OperationDeletePrefix:
 		var deleteErr error
 		err := a.transaction.VisitPrefix(user, mutation.Key, func(item *engine.Item) bool {
-			deleteErr = a.replaceRecord(user, item.Key, &engine.Entry{Revision: revision, Deleted: true})
+			deleteErr = deleteRecord(item.Key)
 			return deleteErr == nil
 		})
 		return errors.Join(err, deleteErr)
 	case storageapi.OperationDeleteRetained:
-		a.deleteRetainedRecord(user, mutation.Key, revision)
-		return nil
+		return a.deleteRetainedRecord(user, mutation.Key, revision)
 	case storageapi.OperationRelocate:
-		return a.relocateBlobs(engine.KindRecord, user, mutation, revision)
+		return a.relocateBlobs(engine.KindRecord, user, mutation, payloadRevision, revision)
 	case storageapi.OperationRelocateRetained:
-		return a.relocateBlobs(engine.KindRetained, user, mutation, revision)
+		return a.relocateBlobs(engine.KindRetained, user, mutation, 0, revision)
 	case storageapi.OperationSetExpiry, storageapi.OperationDropValue:
-		return a.applyExpiryChange(user, mutation, revision)
+		return a.applyExpiryChange(user, mutation, payloadRevision, revision)
+	case storageapi.OperationPublish:
+		return a.publishStaged(user, mutation.Key, payloadRevision, revision)
 	default:
-		return a.applyPut(command, index, revision)
+		return a.applyPut(command, index, payloadRevision, revision)
 	}
 }
 
-func (a *applier) applyPut(command *storageapi.Command, index int, revision uint64) error {
+func (a *applier) applyPut(command *storageapi.Command, index int, payloadRevision int64, revision uint64) error {
 	mutation := &command.Mutations[index]
 	address := engine.NewAddress(a.entry.Location.Segment, a.entry.Location.Offset+uint32(command.PayloadOffsets[index]))
 	entry := engine.Entry{
 		Revision: revision, Expiry: mutation.Expiry, Pointer: engine.NewPointer(address, mutation.Meta, mutation.Value), Blobs: mutation.Blobs,
 		Meta: mutation.Meta,
 	}
-	entry.Expiry.PayloadRevision = 0
-	if mutation.Operation == storageapi.OperationPutRetained {
+	entry.Expiry.PayloadRevision = payloadRevision
+	switch mutation.Operation {
+	case storageapi.OperationPutRetained:
 		a.transaction.PutEntry(engine.KindRetained, command.User, newRetainedKey(mutation.Key, &entry), &entry)
-		return nil
+	case storageapi.OperationStage:
+		a.transaction.PutEntry(engine.KindRetained, command.User, mutation.Key, &entry)
+	default:
+		return a.replaceRecord(command.User, mutation.Key, &entry)
 	}
-	return a.replaceRecord(command.User, mutation.Key, &entry)
+	return nil
 }
 
 func (a *applier) replaceRecord(user wire.StorageID, key []byte, entry *engine.Entry) error {

@@ -2,6 +2,7 @@ package partition
 
 import (
 	"cmp"
+	"slices"
 	"sync"
 	"time"
 
@@ -97,6 +98,9 @@ func (r *replica) startLeaderWork(now time.Time, entryBudget int) {
 		return
 	}
 	r.logFailure("find expired records and dead uploads", err)
-	r.idle.setOpenUploads(report.OpenUploads)
+	// The lost replicas may have committed an upload that the survivor knows as open.
+	r.idle.setOpenUploads(slices.DeleteFunc(report.OpenUploads, func(upload engine.UserUpload) bool {
+		return r.isSharedWithEarlierReplicas(upload.Revision)
+	}))
 	r.deletions.add(&report, time.Now())
 }

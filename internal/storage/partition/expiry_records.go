@@ -13,14 +13,13 @@ import (
 )
 
 // applyExpiryChange applies storageapi.OperationSetExpiry and storageapi.OperationDropValue.
-func (a *applier) applyExpiryChange(user wire.StorageID, mutation *storageapi.Mutation, revision uint64) error {
+func (a *applier) applyExpiryChange(user wire.StorageID, mutation *storageapi.Mutation, payloadRevision int64, revision uint64) error {
 	entry, err := a.transaction.Get(user, mutation.Key)
 	if err != nil || entry.Revision == 0 {
 		return err
 	}
-	// Only a replacing incarnation needs it, and only that is sure to be at wire.ClusterVersion3.
-	var payloadRevision int64
-	if a.transaction.GetState().Incarnation != 0 {
+	// Below wire.ClusterVersion4 no commit is internal. A replacing incarnation is at least at wire.ClusterVersion3.
+	if payloadRevision == 0 && a.transaction.GetState().Incarnation != 0 {
 		payloadRevision = cmp.Or(entry.Expiry.PayloadRevision, int64(entry.Revision))
 	}
 	entry.Revision, entry.Expiry.PayloadRevision = revision, payloadRevision
@@ -79,7 +78,10 @@ func (r *replica) deleteExpired(items []engine.Item, now time.Time) (err error) 
 
 // planExpiry returns a commit without mutations if item must stay.
 func (r *replica) planExpiry(item *engine.Item, histories storageapi.RuleHistories, now int64) (storageapi.Commit, error) {
-	commit := storageapi.Commit{User: item.User, IgnoreConfig: true}
+	commit := storageapi.Commit{User: item.User, IgnoreConfig: true, IsInternal: r.server.tracksChanges()}
+	if r.isNeededByRestore(item) {
+		return commit, nil
+	}
 	if item.Kind == engine.KindRetained {
 		commit.Mutations = []storageapi.Mutation{{Operation: storageapi.OperationDeleteRetained, Key: item.Key}}
 		return commit, nil

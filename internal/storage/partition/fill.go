@@ -24,6 +24,32 @@ func (r *replica) isIncomplete() bool {
 	return r.isRestoring.Load() || r.isRecovering.Load() || r.partition.GetGroupState().IsFilling
 }
 
+// tracksChanges is as storageclient.Client.TracksChanges.
+func (s *Server) tracksChanges() bool {
+	return s.config.Endpoint.GetClusterVersion() >= wire.ClusterVersion4
+}
+
+// hasEarlierReplicas reports whether replicas of an earlier incarnation have returned, or still may.
+func (r *replica) hasEarlierReplicas() bool {
+	return r.hasReturnedReplicas.Load() || r.partition.GetGroupState().HasMissingReplicas
+}
+
+// isSharedWithEarlierReplicas reports whether such replicas may refer to the chunks of the entry that was written at revision.
+func (r *replica) isSharedWithEarlierReplicas(revision storageapi.Revision) bool {
+	return r.hasEarlierReplicas() && revision < r.partition.GetFill().EndRevision
+}
+
+// isNeededByRestore reports whether an expired or retained record must not be freed yet. An earlier
+// replica may have completed the upload of a part, or have given a version a later expiry.
+func (r *replica) isNeededByRestore(item *engine.Item) bool {
+	if item.Kind == engine.KindRetained {
+		_, isStaging := r.stagingPrefixes.Load(string(item.Key[:storageapi.ObjectIDBytes]))
+		return isStaging
+	}
+	record := storageapi.Record{Revision: item.Revision, Expiry: item.Expiry}
+	return len(item.Blobs) > 0 && r.isSharedWithEarlierReplicas(record.GetChangeRevision())
+}
+
 func (r *replica) refreshRecovering() { r.isRecovering.Store(r.partition.GetGroupState().IsRecovering) }
 
 // GetGroupState returns the state of a running replica.
@@ -53,8 +79,6 @@ type restoreTarget struct{ *replica }
 
 func (t restoreTarget) RequestedUsers() <-chan wire.StorageID { return t.partition.RequestedUsers() }
 
-func (t restoreTarget) GetAppliedIndex() uint64 { return t.partition.GetAppliedIndex() }
-
 func (t restoreTarget) IsHeld(user wire.StorageID) bool { return t.partition.GetUser(user).IsHeld() }
 
 func (t restoreTarget) GetRetainedKey(record *storageapi.Record) []byte {
@@ -67,7 +91,19 @@ func (t restoreTarget) GetFill(ctx context.Context) (storageapi.Fill, error) {
 }
 
 func (t restoreTarget) ChangeFill(ctx context.Context, kind storageapi.CommandKind, user wire.StorageID, change storageapi.Fill) error {
-	command := storageapi.Command{Kind: kind, Commit: storageapi.Commit{User: user}, Fill: &change}
+	return t.runCommand(ctx, &storageapi.Command{Kind: kind, Commit: storageapi.Commit{User: user}, Fill: &change})
+}
+
+func (t restoreTarget) RecordDeletions(ctx context.Context, users wire.Range) (uint64, error) {
+	err := t.runCommand(ctx, t.newPartitionCommand(storageapi.CommandRecordDeletions, 0))
+	index := t.partition.GetAppliedIndex()
+	if descriptor, _ := t.partition.GetDescriptor(); err == nil && !descriptor.Range.Covers(users) {
+		err = fmt.Errorf("partition %d has range %s, which does not cover %s: %w", t.partition.ID(), descriptor.Range, users, wire.ErrStale)
+	}
+	return index, err
+}
+
+func (t restoreTarget) runCommand(ctx context.Context, command *storageapi.Command) error {
 	for {
 		var result any
 		err := storageclient.RetryOverload(ctx, func() (err error) {
@@ -81,7 +117,7 @@ func (t restoreTarget) ChangeFill(ctx context.Context, kind storageapi.CommandKi
 		if status := storageapi.Status(reply[len(reply)-1]); status == storageapi.StatusOK {
 			return nil
 		} else if status != storageapi.StatusDeferred {
-			return fmt.Errorf("partition %d refused command %d of its restore with status %d: %w", t.partition.ID(), kind, status, wire.ErrConflict)
+			return fmt.Errorf("partition %d refused command %d of its restore with status %d: %w", t.partition.ID(), command.Kind, status, wire.ErrConflict)
 		}
 	}
 }
@@ -112,30 +148,15 @@ func (t restoreTarget) ListLeftovers() (leftovers export.Leftovers, _ error) {
 	return leftovers, err
 }
 
-func (t restoreTarget) IsChangedSinceFill(user wire.StorageID, objectID []byte) (bool, error) {
-	filledIndex, err := t.partition.GetFilledIndex(user)
-	if err != nil {
-		return false, err
-	}
-	return t.IsChangedSince(user, objectID, filledIndex)
+func (t restoreTarget) GetFilledIndex(user wire.StorageID) (uint64, error) {
+	return t.partition.GetFilledIndex(user)
 }
 
-func (t restoreTarget) IsChangedSince(user wire.StorageID, objectID []byte, index uint64) (bool, error) {
-	if len(objectID) == 0 {
-		revision, err := t.partition.GetConfigRevision(user)
-		return storageapi.GetEntryIndex(revision) > index, err
-	}
-	scan := storageapi.Scan{User: user, Prefix: objectID, Since: storageapi.PartitionPosition{Index: index}, Limit: storageapi.MaxScanRecords}
-	for {
-		page, err := t.partition.Scan(&scan, maxReplyBytes)
-		for _, item := range page.Items {
-			if storageapi.GetEntryIndex(cmp.Or(uint64(item.Expiry.PayloadRevision), item.Revision)) > index {
-				return true, nil
-			}
-			scan.After = item.Key
-		}
-		if !page.More {
-			return false, err
-		}
-	}
+func (t restoreTarget) ReadObjectState(user wire.StorageID, objectID []byte) (export.ObjectState, error) {
+	return t.partition.ReadObjectState(user, objectID)
+}
+
+func (t restoreTarget) KeepStaged(prefix []byte) (release func()) {
+	t.stagingPrefixes.Store(string(prefix), nil)
+	return func() { t.stagingPrefixes.Delete(string(prefix)) }
 }

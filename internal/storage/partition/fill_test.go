@@ -2,6 +2,7 @@ package partition
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
 	"github.com/harbornote/shredstore/internal/api/blobapi"
@@ -56,6 +57,11 @@ func (f *fillFixture) expectAwaited(user wire.StorageID) {
 	for _, err := range []error{getErr, configErr, scanErr, commitErr} {
 		testutil.RequireError(f.t, err, wire.ErrOverloaded)
 	}
+}
+
+func (f *fillFixture) isChangedSinceFill(user wire.StorageID, objectID []byte) bool {
+	filledIndex, state := testutil.RequireValue(f.target.GetFilledIndex(user)), testutil.RequireValue(f.target.ReadObjectState(user, objectID))
+	return slices.ContainsFunc(state.Records, func(record storageapi.Record) bool { return record.IsChangedAfter(filledIndex) })
 }
 
 func TestFillRefusesEarlyRequestsAndLateImports(t *testing.T) {
@@ -126,8 +132,8 @@ func TestOnlyWritesAndDeletionsCountAsChangesSinceTheFill(t *testing.T) {
 		f.commit(storageapi.Commit{User: user, IgnoreConfig: true, Mutations: []storageapi.Mutation{reschedule}})
 	}
 	for number, expected := range []bool{false, true, true, true, false, false} {
-		if isChanged, err := f.target.IsChangedSinceFill(user, newKey(number)); isChanged != expected || err != nil {
-			t.Errorf("record %d: changed = %v, %v, expected %v", number, isChanged, err, expected)
+		if isChanged := f.isChangedSinceFill(user, newKey(number)); isChanged != expected {
+			t.Errorf("record %d: changed = %v, expected %v", number, isChanged, expected)
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/harbornote/shredstore/internal/api/export"
@@ -35,6 +36,8 @@ type replica struct {
 	isRecovering atomic.Bool
 	// hasReturnedReplicas is the value of Server.SetReturned.
 	hasReturnedReplicas atomic.Bool
+	// stagingPrefixes holds, as strings, the prefixes of export.Target.KeepStaged.
+	stagingPrefixes sync.Map
 
 	applier applier
 	// voters is the voter set of the last applied entry.

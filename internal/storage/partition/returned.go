@@ -31,7 +31,7 @@ func (s *Server) StopReturnedReplica(id wire.PartitionID) (returned placement.Re
 // ExportReturnedReplica writes the configs, records and deletions of a result of
 // StopReturnedReplica, without chunks, and returns their number. It first applies the
 // whole log, so the replica must never run again.
-func (s *Server) ExportReturnedReplica(returned placement.ReturnedReplica, writer *export.Writer) (itemCount int, _ error) {
+func (s *Server) ExportReturnedReplica(returned placement.ReturnedReplica, beginStream export.BeginReplicaFunc) (itemCount int, _ error) {
 	s.lifecycleMutex.Lock()
 	defer s.lifecycleMutex.Unlock()
 	partition := s.engine.OpenPartition(returned.Partition)
@@ -45,12 +45,27 @@ func (s *Server) ExportReturnedReplica(returned placement.ReturnedReplica, write
 		return 0, err
 	}
 	defer view.Close()
+	fill, firstWrites := view.GetFill(), map[wire.StorageID]storageapi.Revision{}
+	if err := view.VisitFirstWrites(func(user wire.StorageID, revision uint64, _ string) { firstWrites[user] = revision }); err != nil {
+		return 0, err
+	}
+	writer, err := beginStream(&fill)
+	if err != nil {
+		return 0, err
+	}
+	writeItem := func(item *export.Item) error {
+		if item.Record.Expiry.IsStaged() {
+			return nil
+		}
+		markOrigin(item, &fill, firstWrites[item.User])
+		itemCount++
+		return writer.WriteItem(item)
+	}
 	err = view.VisitUsers(wire.StorageID{}, 0, func(user wire.StorageID, state engine.UserState, config []byte) error {
 		if len(config) == 0 {
 			return nil
 		}
-		itemCount++
-		return writer.WriteItem(&export.Item{Kind: export.KindConfig, User: user, Record: storageapi.Record{Revision: state.GetRevision(), Value: config}})
+		return writeItem(&export.Item{Kind: export.KindConfig, User: user, Record: storageapi.Record{Revision: state.GetRevision(), Value: config}})
 	})
 	var payload []byte
 	for kind := engine.KindRecord; kind <= engine.KindRetained && err == nil; kind++ {
@@ -58,13 +73,23 @@ func (s *Server) ExportReturnedReplica(returned placement.ReturnedReplica, write
 			item := export.Item{Kind: engine.ExportKinds[kind], User: stored.User}
 			item.Record, err = s.engine.ReadRecord(stored, true, &payload)
 			if item.IsDamaged = errors.Is(err, wire.ErrCorrupt); item.IsDamaged {
-				item.Record = storageapi.Record{Key: stored.Key, Revision: stored.Revision}
+				item.Record = storageapi.Record{Key: stored.Key, Revision: stored.Revision, Expiry: stored.Expiry}
 			} else if err != nil {
 				return err
 			}
-			itemCount++
-			return writer.WriteItem(&item)
+			return writeItem(&item)
 		})
 	}
 	return itemCount, err
+}
+
+// markOrigin gives item storageapi.InitialRevision if fill has copied it from a backup.
+func markOrigin(item *export.Item, fill *storageapi.Fill, firstWrite storageapi.Revision) {
+	record := &item.Record
+	if item.Kind == export.KindRetained {
+		record.Expiry.PayloadRevision = 0 // It dates from before the record was retained.
+	}
+	if fill.BackupID != "" && !record.IsChangedAfter(fill.GetFilledIndex(firstWrite)) && record.GetChangeRevision() != storageapi.RestoredRevision {
+		record.Expiry.PayloadRevision = storageapi.InitialRevision
+	}
 }

@@ -1,0 +1,49 @@
+package returned
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+
+	"github.com/harbornote/shredstore/internal/api/export"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+)
+
+// mergeConfig cannot decrypt a config. If both copies have changed, the changes may concern
+// different settings, so neither supersedes the other.
+func (m *Merge) mergeConfig(ctx context.Context, item *export.Item) error {
+	current, err := m.Storage.GetConfig(ctx, item.User)
+	if err != nil {
+		return err
+	}
+	currentIndex := storageapi.GetEntryIndex(current.Revision)
+	if isIdentical := bytes.Equal(current.Value, item.Record.Value); isIdentical && m.StartIndex != 0 && currentIndex > m.StartIndex {
+		return errRecovered
+	} else if isIdentical {
+		return errIdentical
+	}
+	// A tombstone at a key that no object has shows that the partition's config derives from the returned one.
+	digest := sha256.Sum256(item.Record.Value)
+	markerKey := digest[:storageapi.ObjectIDBytes]
+	marker, markerErr := m.Target.ReadObjectState(item.User, markerKey)
+	filledIndex, err := m.Target.GetFilledIndex(item.User)
+	if err := errors.Join(markerErr, err); err != nil {
+		return err
+	} else if len(marker.Records) > 0 {
+		return errChanged
+	}
+	d := difference{
+		user: item.User, returned: getReturnedRevision(&item.Record), stored: current.Revision,
+		isChanged: currentIndex > filledIndex, existsInPartition: len(current.Value) > 0,
+	}
+	if err := m.checkNewer(&d); err != nil {
+		return err
+	} else if d.isChanged || m.IsDryRun {
+		return requireProof(!d.isChanged, nil)
+	}
+	return m.commit(ctx, &storageapi.Commit{
+		User: item.User, ConfigRevision: current.Revision, NewConfig: item.Record.Value,
+		Mutations: []storageapi.Mutation{{Operation: storageapi.OperationDelete, Key: markerKey}},
+	})
+}

@@ -1,0 +1,166 @@
+package returned
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/harbornote/shredstore/internal/api/export"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+)
+
+// outcomePrecedence orders the outcomes of units. That of their object is the last one that occurs.
+var outcomePrecedence = []error{errSuperseded, errIdentical, errRecovered, errChanged, export.ErrUnordered}
+
+// objectPlan is the commit that gives some units of an object the contents of the returned replica.
+type objectPlan struct {
+	id     []byte
+	commit storageapi.Commit
+	// units are those that the commit changes, by upload ID. They were compared as of the entry at index.
+	units map[string]*unit
+	index uint64
+	// reusable holds the blobs of the records that the commit replaces.
+	reusable map[storageapi.BlobID]storageapi.BlobRef
+}
+
+// mergeObject changes all units in one commit, because the completion of an upload moves blobs between them.
+func (m *Merge) mergeObject(ctx context.Context, items []*export.Item, order orderChecker) error {
+	first := items[0]
+	if first.Kind == export.KindRetained && !m.Target.IsHeld(first.User) {
+		return errSuperseded // The partition would delete the record again.
+	}
+	state, stateErr := m.Target.ReadObjectState(first.User, getObjectID(first))
+	filledIndex, indexErr := m.Target.GetFilledIndex(first.User)
+	current, err := m.readObject(ctx, first)
+	if err := cmp.Or(stateErr, indexErr, err); err != nil {
+		return err
+	}
+	plan := objectPlan{id: getObjectID(first), units: map[string]*unit{}, index: state.Index}
+	outcome := errSuperseded
+	for id, u := range groupUnits(items, &state) {
+		reason := u.planChanges(current, &state, filledIndex, order)
+		if reason == nil {
+			plan.units[id] = u
+		} else if errors.Is(reason, errIdentical) && m.isRecovered(u, current) {
+			reason = errRecovered
+		}
+		if slices.Index(outcomePrecedence, reason) > slices.Index(outcomePrecedence, outcome) {
+			outcome = reason
+		}
+	}
+	// An unordered version may need the chunks of the parts that the plan would delete.
+	if len(plan.units) == 0 || errors.Is(outcome, export.ErrUnordered) {
+		return outcome
+	}
+	if err := plan.buildCommit(m.continuesSource(first.User)); err != nil || m.IsDryRun {
+		return err
+	}
+	if err := m.commitPlan(ctx, &plan); err != nil || !errors.Is(outcome, errChanged) {
+		return err
+	}
+	return errChanged
+}
+
+// isRecovered reports whether u has become identical after StartIndex.
+func (m *Merge) isRecovered(u *unit, current map[string]storageapi.Record) bool {
+	if first := u.returned[0]; first.Kind == export.KindRetained {
+		return m.StartIndex != 0 && storageapi.GetEntryIndex(current[string(first.Record.Key)].Revision) > m.StartIndex
+	}
+	return m.StartIndex != 0 && u.isWrittenAfter(m.StartIndex)
+}
+
+// buildCommit lets the records keep the revisions of the returned changes if keepsRevisions is set. A newer replica
+// of the same incarnation can then replace them. Otherwise they count as changes, which no earlier incarnation replaces.
+func (p *objectPlan) buildCommit(keepsRevisions bool) error {
+	p.commit, p.reusable = storageapi.Commit{IgnoreConfig: true, IsInternal: keepsRevisions}, map[storageapi.BlobID]storageapi.BlobRef{}
+	var puts []storageapi.Mutation
+	for _, u := range p.units {
+		d := u.describeDifference(0)
+		p.commit.User = d.user
+		payloadRevision := storageapi.NewRecoveredRevision(d.returned)
+		for _, replaced := range u.replaced {
+			deletion := storageapi.Mutation{Operation: storageapi.OperationDelete, Key: replaced.Key, Expiry: storageapi.Expiry{PayloadRevision: payloadRevision}}
+			p.commit.Mutations = append(p.commit.Mutations, deletion)
+			for _, blob := range replaced.Blobs {
+				p.reusable[blob.ID] = blob
+			}
+		}
+		for _, item := range u.written {
+			if item.IsDamaged {
+				return errUnreadable
+			}
+			put := export.NewPut(&item.Record)
+			put.Blobs, put.Expiry.PayloadRevision = slices.Clone(put.Blobs), payloadRevision
+			puts = append(puts, put)
+		}
+	}
+	p.commit.Mutations = append(p.commit.Mutations, puts...)
+	return nil
+}
+
+// checkState fails with storageapi.ErrConditionFailed if any commit has changed a unit of the plan since its comparison.
+func (p *objectPlan) checkState(state *export.ObjectState) error {
+	isChanged := slices.ContainsFunc(state.Records, func(record storageapi.Record) bool {
+		return storageapi.GetEntryIndex(record.Revision) > p.index && p.units[string(storageapi.GetUploadID(record.Key))] != nil
+	})
+	if isChanged || !state.KnowsChangesAfter(p.index) {
+		return storageapi.ErrConditionFailed
+	}
+	return nil
+}
+
+func (m *Merge) commitPlan(ctx context.Context, plan *objectPlan) error {
+	commit := &plan.commit
+	defer func() {
+		for _, upload := range commit.Uploads {
+			upload.Abort()
+		}
+	}()
+	if err := m.adoptBlobs(ctx, commit, plan.reusable); err != nil {
+		return err
+	}
+	plan.requireUploadRevisions()
+	const conditionBytes = 1 << 10
+	if sizeBytes, err := commit.Validate(); err != nil || sizeBytes+conditionBytes > storageapi.MaxCommitBytes {
+		staging := export.NewStaging(m.Target, commit.User, m.commit)
+		defer staging.Release()
+		if err := plan.stagePuts(ctx, staging); err != nil {
+			return err
+		}
+	}
+	return export.CommitIfUnchanged(ctx, m.Target, plan.id, commit, plan.checkState, m.commit)
+}
+
+// requireUploadRevisions adds conditions for the records that storageapi.NewUnchangedCondition ignores.
+func (p *objectPlan) requireUploadRevisions() {
+	revisions := map[string]storageapi.Revision{}
+	for _, u := range p.units {
+		for _, item := range u.written {
+			revisions[string(item.Record.Key)] = 0
+		}
+		for _, replaced := range u.replaced {
+			revisions[string(replaced.Key)] = replaced.Revision
+		}
+	}
+	for key, revision := range revisions {
+		if storageapi.IsUploadKey([]byte(key)) {
+			p.commit.Conditions = append(p.commit.Conditions, storageapi.Condition{Key: []byte(key), Revision: revision})
+		}
+	}
+}
+
+// stagePuts replaces the puts of the commit by their publication.
+func (p *objectPlan) stagePuts(ctx context.Context, staging *export.Staging) error {
+	payloadRevision := p.commit.Mutations[0].Expiry.PayloadRevision
+	if versions := p.units[""]; versions != nil {
+		payloadRevision = storageapi.NewRecoveredRevision(versions.describeDifference(0).returned)
+	}
+	if err := staging.StagePuts(ctx, &p.commit); err != nil {
+		return err
+	}
+	publication := staging.NewPublication()
+	publication.Expiry.PayloadRevision = payloadRevision
+	p.commit.Mutations = append(p.commit.Mutations, publication)
+	return nil
+}

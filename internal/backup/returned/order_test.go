@@ -1,0 +1,62 @@
+package returned
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/harbornote/shredstore/internal/api/export"
+	"github.com/harbornote/shredstore/internal/api/placement"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+)
+
+func newRevision(index uint64) storageapi.Revision { return storageapi.NewRevision(index, 0) }
+
+// newBase returns the contents as of an entry of incarnation zero. Without backupID they are a survivor's.
+func newBase(backupID string, term, index uint64) Base {
+	source := storageapi.FillSource{Position: storageapi.PartitionPosition{Index: index}, Term: term}
+	return Base{Fill: storageapi.Fill{BackupID: backupID, Sources: []storageapi.FillSource{source}, EndRevision: newRevision(1000)}}
+}
+
+func TestReturnedCopyIsNewerOnlyWithProof(t *testing.T) {
+	newHistory := func(base Base, lastTerm uint64, isNewestOfMajority bool) History {
+		return History{PartitionBase: base, Replica: placement.ReturnedReplica{LastTerm: lastTerm, LastIndex: 200}, IsNewestOfMajority: isNewestOfMajority}
+	}
+	backup, oldBackup, survivor, oldSurvivor := newBase("b", 2, 100), newBase("b", 0, 100), newBase("", 2, 100), newBase("", 0, 100)
+	newLaterHistory := func(replicaBase Base) History {
+		return History{PartitionBase: backup, ReplicaBase: replicaBase, Replica: placement.ReturnedReplica{IncarnationOrder: 2}}
+	}
+	early, late := difference{returned: newRevision(90)}, difference{returned: newRevision(150)}
+	overwritten := difference{returned: newRevision(90), stored: newRevision(95)}
+	initial := difference{returned: storageapi.InitialRevision, existsInPartition: true}
+	created, replacing := difference{returned: newRevision(2000)}, difference{returned: newRevision(2000), existsInPartition: true}
+	for name, c := range map[string]struct {
+		history    History
+		difference difference
+		expected   error
+	}{
+		"before the backup":                      {newHistory(backup, 2, false), early, errSuperseded},
+		"after the backup":                       {newHistory(backup, 2, false), late, nil},
+		"uncommitted in a deposed leader":        {newHistory(backup, 1, false), late, export.ErrUnordered},
+		"during a backup without positions":      {newHistory(oldBackup, 2, false), late, export.ErrUnordered},
+		"after it, by a majority":                {newHistory(oldBackup, 2, true), late, nil},
+		"added by a restore":                     {newHistory(backup, 2, false), difference{returned: late.returned, isRestored: true}, export.ErrUnordered},
+		"recovered and expired":                  {newHistory(backup, 2, false), difference{returned: late.returned, recovered: late.returned}, errSuperseded},
+		"overwritten in the survivor's term":     {newHistory(survivor, 2, false), overwritten, errSuperseded},
+		"beside uncommitted entries":             {newHistory(survivor, 3, false), early, nil},
+		"overwritten by an uncommitted entry":    {newHistory(survivor, 3, false), overwritten, export.ErrUnordered},
+		"uncommitted before the survivor's term": {newHistory(survivor, 1, false), late, export.ErrUnordered},
+		"diverged from a survivor without term":  {newHistory(oldSurvivor, 3, false), early, export.ErrUnordered},
+		"filled from an older backup":            {newLaterHistory(newBase("a", 2, 50)), initial, errSuperseded},
+		"filled from a newer backup":             {newLaterHistory(newBase("c", 2, 150)), initial, nil},
+		"filled from a backup without positions": {newLaterHistory(newBase("a", 0, 50)), initial, export.ErrUnordered},
+		"kept by an older survivor":              {newLaterHistory(newBase("", 2, 95)), early, errSuperseded},
+		"created after an older backup":          {newLaterHistory(newBase("a", 2, 50)), created, nil},
+		"written over an older backup":           {newLaterHistory(newBase("a", 2, 50)), replacing, export.ErrUnordered},
+		"written over the same backup":           {newLaterHistory(backup), replacing, nil},
+		"in a file without its fill":             {newLaterHistory(Base{}), replacing, export.ErrUnordered},
+	} {
+		if err := c.history.checkNewer(&c.difference); !errors.Is(err, c.expected) {
+			t.Errorf("%s: error = %v, expected %v", name, err, c.expected)
+		}
+	}
+}

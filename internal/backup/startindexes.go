@@ -1,0 +1,63 @@
+package backup
+
+import (
+	"context"
+	"slices"
+
+	"github.com/harbornote/shredstore/internal/api/export"
+	"github.com/harbornote/shredstore/internal/api/wire"
+)
+
+// readStartIndexes returns the applied index of the partition of each part of ranges. The child of a split continues it.
+func (r *jobRun) readStartIndexes(ctx context.Context, ranges []wire.Range) (map[wire.Range]uint64, error) {
+	phase, done := r.state.Phase, r.state.Done
+	defer func() { r.state.Phase, r.state.Done = phase, done }()
+	r.state.Phase = ""
+	indexes := map[wire.Range]uint64{}
+	err := r.runPartitionPhase(ctx, partitionPhase{
+		name: phaseCheck, ranges: ranges,
+		completeTask: func(task *Task, _ *TaskResult) error {
+			task.Kind = TaskRecordDeletions
+			return nil
+		},
+		recordResult: func(task *Task, result *TaskResult) { indexes[task.Range] = result.AppliedIndex },
+		handleError:  func(_ *Task, err error) error { return err },
+	})
+	return indexes, err
+}
+
+// beginRestore commits JobState.StartIndexes, unless an earlier attempt has. A partition
+// that is being filled needs none, because it serves no user who is being restored.
+func (r *jobRun) beginRestore(ctx context.Context, ranges []wire.Range) (err error) {
+	if r.state.StartIndexes != nil || r.job.Request.DryRun || r.Endpoint.GetClusterVersion() < wire.ClusterVersion4 {
+		return nil
+	}
+	// Whole partitions take one task each, however many of their users are listed.
+	widened, filling := slices.Clone(ranges), []wire.Range{}
+	for _, partition := range r.Cluster.ListOverlapping(wire.Range{}) {
+		if partition.IsFilling {
+			filling = append(filling, partition.Range)
+		} else if overlapsAny(ranges, partition.Range) {
+			widened = append(widened, partition.Range)
+		}
+	}
+	served := wire.Range{}.ListGaps(append(wire.Range{}.ListGaps(widened), filling...))
+	if len(served) == 0 {
+		return nil
+	}
+	indexes, err := r.readStartIndexes(ctx, served)
+	if err != nil {
+		return err
+	}
+	r.state.StartIndexes = indexes
+	return r.saveState(ctx)
+}
+
+// recordDeletions runs a TaskRecordDeletions.
+func (w *Worker) recordDeletions(ctx context.Context, task Task) (result TaskResult, _ error) {
+	err := w.config.Exporter.UseRestoreTarget(ctx, task.Partition, func(ctx context.Context, target export.Target) (err error) {
+		result.AppliedIndex, err = target.RecordDeletions(ctx, task.Range)
+		return err
+	})
+	return result, err
+}

@@ -1,0 +1,16 @@
+# RESTORE-1: a restore undid requests that were acknowledged while it ran
+
+**Found by** an independent tester of storage: 16 of 20 PUTs and 14 of 20 DELETEs were undone, and after a leader change objects were restored twice. The manual had allowed it.
+
+**Cause.** An import's commit required only that the object was absent, or nothing.
+
+**Fix.** The job first stores each partition's applied index. The leader skips an object that a client has changed after it, which its index and tombstones show, and commits under
+`NewUnchangedCondition`, which covers the time between that check and the commit. The restore's own write is such a change, so a resumed job writes nothing twice. If the tombstones since
+the start have been purged, the object is left and the job exits with 1.
+
+**Tests.** `TestRestoreUndoesNoRequestThatFollowsItsStart`, `TestUnchangedConditionNoticesEveryChangeOfAVersion`, and the model's step "send requests during the restore of a user".
+
+**Cost.** Cluster version 4. A partition that has been the target of a restore writes one more index entry with each deletion from then on, and keeps at most 16 of them for each user.
+Every partition of the selection must answer before any is restored.
+
+**Rejected.** A condition on tombstones: each replica purges its own, so the replicas would decide differently.
