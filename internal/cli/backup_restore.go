@@ -31,7 +31,7 @@ func newBackupRestoreCommand() *cobra.Command {
 	flags.BoolVar(&request.Overwrite, "overwrite", false, "also replace objects that exist, losing their newer contents")
 	flags.BoolVar(&request.DryRun, "dry-run", false, "count, but change nothing")
 	flags.BoolVar(&request.LostOnly, "lost-only", false, "with --all, restore only the lost partitions, and the lost chunks of the others")
-	flags.BoolVar(&request.DiscardMinority, "discard-minority", false, "with --all, also re-create partitions of which only a minority of replicas survives, deleting those")
+	flags.BoolVar(&request.DiscardMinority, "discard-minority", false, "with --all, also re-create partitions of which only a minority of replicas survives; those become returned replicas")
 	isConfirmed := flags.Bool("yes", false, "do not ask for confirmation")
 	return clusterReport[client.BackupJob]{
 		checkUsage: func([]string) error {
@@ -95,7 +95,7 @@ func formatRestoreQuestion(request client.BackupRequest) string {
 		question += ", bringing back every object that was deleted since"
 	}
 	if request.DiscardMinority {
-		question += ", and DELETE the surviving replicas of partitions without a majority, which may hold newer data"
+		question += ", and REPLACE the surviving replicas of partitions without a majority, whose newer data remains only in returned replicas"
 	}
 	if request.All {
 		question = "Partitions of which no node has a replica are re-created, without the writes since the backup. " +

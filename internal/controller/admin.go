@@ -42,6 +42,8 @@ func (l *leader) getNode(ctx context.Context, name string) (adminapi.NodeStatus,
 }
 
 func (l *leader) drainNode(ctx context.Context, request adminapi.DrainRequest) (adminapi.NodeStatus, error) {
+	l.adminMutex.Lock()
+	defer l.adminMutex.Unlock()
 	node, err := l.findNode(request.Node)
 	if err == nil && !request.Cancel {
 		err = l.checkDrain(node)

@@ -170,7 +170,7 @@ func (l *leader) checkDrain(node topology.Node) error {
 	if len(l.machine.takeSnapshot().Records.ListWithMissingReplicas()) > 0 {
 		keptCopyCount = l.contacts.getContact(node.ID()).KeptCopyCount
 	}
-	if reason := describeKeptCopies(node, keptCopyCount); reason != "" {
+	if reason := cmp.Or(describeKeptCopies(node, keptCopyCount), l.volumes.Assess(time.Time{}).CheckDrain(node.ID())); reason != "" {
 		return fmt.Errorf("%s: %w", reason, wire.ErrConflict)
 	}
 	return nil

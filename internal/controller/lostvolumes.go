@@ -37,11 +37,13 @@ func (l *leader) mayLackLostVolumes() (mayLack bool) {
 }
 
 // checkLostVolumes makes the lost volumes those that no disk holds and some object refers to. The
-// partitions own the second fact, so it asks them while any volume is lost, and once after a recovery.
+// partitions own the second fact, so it asks them while any volume is lost, or
+// possibly incomplete and empty, and once after a recovery.
 func (l *leader) checkLostVolumes(ctx context.Context) (err error) {
 	startedAt, cluster := time.Now(), l.DescribeCluster()
 	retirements := map[blobapi.VolumeID]volumes.Record{}
-	for _, record := range l.volumes.GetRecentAssessment().Lost {
+	assessment := l.volumes.GetRecentAssessment()
+	for _, record := range slices.Concat(assessment.Lost, assessment.EmptyIncomplete) {
 		if record.State == blobapi.VolumeSealed {
 			retirements[record.ID] = record.BuildRetirement()
 		}

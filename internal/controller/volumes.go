@@ -83,8 +83,11 @@ func (l *leader) registerDisk(ctx context.Context, peer transport.Peer, request 
 	return l.volumes.RegisterDisk(ctx, peer.ID, request)
 }
 
-func (l *leader) receiveBlobHeartbeat(_ context.Context, peer transport.Peer, heartbeat blobapi.Heartbeat) (blobapi.HeartbeatReply, error) {
+func (l *leader) receiveBlobHeartbeat(ctx context.Context, peer transport.Peer, heartbeat blobapi.Heartbeat) (blobapi.HeartbeatReply, error) {
 	node, err := l.findStorageNode(peer.ID)
+	if err == nil && heartbeat.IsBlobsOnly && heartbeat.Address != "" && heartbeat.Address != node.Address {
+		err = l.checkAddress(ctx, peer.ID, heartbeat.Address)
+	}
 	if err != nil {
 		return blobapi.HeartbeatReply{}, err
 	}
@@ -96,6 +99,19 @@ func (l *leader) receiveBlobHeartbeat(_ context.Context, peer transport.Peer, he
 		l.contacts.recordContact(peer.ID, placement.Heartbeat{Build: heartbeat.Build}, time.Now())
 	}
 	return l.volumes.ReceiveHeartbeat(peer.ID, &heartbeat)
+}
+
+// checkAddress refuses a process whose name has been admitted at another address. That stops
+// the process, so it first confirms leadership.
+func (l *leader) checkAddress(ctx context.Context, id wire.NodeID, address string) error {
+	if _, err := l.group.ReadIndexAndWait(ctx); err != nil {
+		return err
+	}
+	node, err := l.findStorageNode(id)
+	if err == nil && node.Address != address {
+		return fmt.Errorf("another process, at %s, has registered as node %q: %w", node.Address, node.Name, wire.ErrConflict)
+	}
+	return err
 }
 
 // countInitialRecordNodes returns how many nodes the first placement of partitions waits for.

@@ -19,7 +19,7 @@ const (
 	pieceBytes       = segmentsPerPiece * envelope.SegmentBytes
 )
 
-var errBlobReclaimed = fmt.Errorf("a chunk is in no volume, because it is lost or the object was replaced during the read: %w", wire.ErrUnavailable)
+var errBlobReclaimed = fmt.Errorf("no volume has an intact copy of a chunk, because it is lost or the object was replaced during the read: %w", wire.ErrUnavailable)
 
 // chunkFetch obtains a range of one chunk from the cache or from storage, and
 // decrypts it piece by piece.
@@ -71,7 +71,7 @@ func (f *chunkFetch) readFromStorage(offset int, isFirst bool) error {
 		return err
 	})
 	switch {
-	case errors.Is(err, wire.ErrNotFound):
+	case errors.Is(err, wire.ErrNotFound) || errors.Is(err, wire.ErrCorrupt):
 		return errBlobReclaimed
 	case err == nil && len(f.ciphertext.Bytes) != f.encryptedLength:
 		return fmt.Errorf("chunk %d gave %d bytes, expected %d: %w", key.Index, len(f.ciphertext.Bytes), f.encryptedLength, wire.ErrCorrupt)

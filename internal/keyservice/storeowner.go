@@ -2,10 +2,6 @@ package keyservice
 
 import (
 	"context"
-	"errors"
-	"os"
-	"path/filepath"
-	"strings"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/seal"
@@ -24,6 +20,7 @@ type storeOwner struct {
 
 func newStoreOwner(n *node, store *seal.Store) *storeOwner {
 	n.signArchiveFile = archive.NewFileSigner(store)
+	n.markIncarnation()
 	return &storeOwner{node: n, store: store, logic: &driver.Node{
 		Environment: n.getEnvironment(), Store: store, Cluster: n.Settings.ClusterID,
 		Self: wire.NamedAddress{Name: n.Name, Address: n.Address}, Replaces: n.Replaces,
@@ -32,6 +29,7 @@ func newStoreOwner(n *node, store *seal.Store) *storeOwner {
 }
 
 func (o *storeOwner) runMember(ctx context.Context, r *replica) error {
+	o.markIncarnation()
 	hasServed := false
 	return o.logic.RunMember(ctx, r.logic, func(reply driver.ReportReply) {
 		isReady := reply.IsServing && !r.group.GetStatus().IsRecovering
@@ -42,20 +40,9 @@ func (o *storeOwner) runMember(ctx context.Context, r *replica) error {
 		if isReady {
 			o.reportProblem(ctx, "pin the archive's signers", pinSigners(o.store, r.machine.getView()))
 		}
-		if reply.IsServing && !hasServed {
+		if isReady && !hasServed {
 			hasServed = true
 			o.reportProblem(ctx, "remove old replicas", o.removeOldReplicas())
 		}
 	})
-}
-
-// removeOldReplicas deletes the directories of every replica but the current one.
-func (n *node) removeOldReplicas() error {
-	entries, err := os.ReadDir(n.DataDirectory)
-	for _, entry := range entries {
-		if strings.HasPrefix(entry.Name(), replicaDirectoryPrefix) && entry.Name() != n.record.Get().Directory {
-			err = errors.Join(err, os.RemoveAll(filepath.Join(n.DataDirectory, entry.Name())))
-		}
-	}
-	return err
 }

@@ -60,7 +60,14 @@ func (n *instance) startVolumeWatcher(ctx context.Context) {
 func (n *instance) listBlobDirectories() ([]string, error) {
 	directories := n.Storage.BlobDirectories
 	defaultDirectory, err := filepath.Abs(filepath.Join(n.DataDirectory, DefaultBlobDirectory))
-	if err != nil || slices.Contains(directories, defaultDirectory) {
+	if err != nil {
+		return nil, err
+	}
+	hasMoved, err := blob.CheckForCopies(directories, defaultDirectory)
+	if hasMoved {
+		n.Logger.Info("the default blob directory is not used, because its disk has moved to a --blob-dir", "directory", defaultDirectory)
+	}
+	if err != nil || hasMoved || slices.Contains(directories, defaultDirectory) {
 		return directories, err
 	}
 	hasDefaultDisk := blob.IsDiskDirectory(defaultDirectory)
@@ -83,7 +90,7 @@ func (n *instance) runBlobStore(ctx context.Context, directories []string, setRe
 	}
 	config := blob.Config{
 		Directories: directories, Cluster: n.Token.Settings.ClusterID, Endpoint: n.endpoint, Controller: placement.NewClient(n.endpoint),
-		Volumes: n.volumeWatcher, Logger: n.Logger, Metrics: n.metrics, SetReady: setReady, MountsFile: mountsFile,
+		Volumes: n.volumeWatcher, Logger: n.Logger, Metrics: n.metrics, SetReady: setReady, MountsFile: mountsFile, Address: n.self.Address,
 	}
 	if !n.Storage.IsBlobsOnly {
 		config.RecordsDirectory = n.DataDirectory

@@ -16,6 +16,10 @@ func (n *instance) runStorageNode(ctx context.Context) error {
 		return err
 	}
 	directories, err := n.listBlobDirectories()
+	if err == nil && n.Storage.IsBlobsOnly {
+		// No store registers the address of a node that has signed its own certificate.
+		err = n.retryUntilAdmitted(ctx, func(ctx context.Context) error { return n.controller.AdmitNode(ctx, n.self) })
+	}
 	if err != nil {
 		return err
 	}

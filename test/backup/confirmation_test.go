@@ -18,7 +18,7 @@ func TestCommandsThatDeleteBackupsNeedConfirmation(t *testing.T) {
 	}
 	expectQuestion("deletes 1 of the 2 existing backups ("+oldest.ID, "backup", "prune", "--keep-last", "1")
 	expectQuestion("for 35m0s (now 35d)", "policy", "--backup-retention", "35m")
-	expectQuestion("DELETE the surviving replicas", "backup", "restore", oldest.ID, "--all", "--discard-minority")
+	expectQuestion("REPLACE the surviving replicas", "backup", "restore", oldest.ID, "--all", "--discard-minority")
 	if output := d.RunCLI("policy", "--backup-retention", "36d"); !strings.Contains(output, " 36d\n") {
 		t.Fatalf("policy printed %q, expected a retention of 36d", output)
 	}

@@ -50,6 +50,8 @@ type DiskRegistration struct {
 	Directory string `json:"directory"`
 	// IsOnRootFilesystem tells an empty mount point from an empty disk, even if the node has lost its data directory.
 	IsOnRootFilesystem bool `json:"root,omitempty"`
+	// MountPoint does the same below any other filesystem. The controller records it from wire.ClusterVersion4 on.
+	MountPoint string `json:"mount_point,omitempty"`
 	// PreviousNode, unless zero, is the removed node whose disk the caller takes over. It needs wire.ClusterVersion3.
 	PreviousNode wire.NodeID `json:"previous_node,omitempty"`
 }
@@ -99,6 +101,8 @@ type Heartbeat struct {
 	Build wire.Build `json:"build"`
 	// IsBlobsOnly means that the node sends no other heartbeat.
 	IsBlobsOnly bool `json:"blobs_only,omitempty"`
+	// Address tells the process from one that has replaced it under the same name.
+	Address string `json:"address,omitempty"`
 	// Stream comes from the last reply. The leader ignores the reports of any other stream,
 	// so that none from before its term or from an earlier process counts.
 	Stream uint64 `json:"stream"`

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"strings"
 
 	"github.com/harbornote/shredstore/internal/api/blobapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -96,6 +97,8 @@ func (s *State) registerDisk(logIndex uint64, request *Registration) error {
 	case isKnown && disk.Node != request.Node && disk.Node != request.PreviousNode:
 		return fmt.Errorf("disk %s belongs to node %s: %w", disk.ID, disk.Node, wire.ErrConflict)
 	case isKnown && disk.Session == request.Session && !disk.IsRolledBack:
+		disk.MountPoint = cmp.Or(request.MountPoint, disk.MountPoint)
+		s.Disks[disk.ID] = disk
 		return nil
 	case isKnown && (disk.IsRolledBack || request.Sequence < disk.Watermark):
 		disk.IsRolledBack = true
@@ -111,6 +114,9 @@ func (s *State) registerDisk(logIndex uint64, request *Registration) error {
 			return fmt.Errorf("%s was on a filesystem of its own, and is now an empty directory on the root filesystem; mount its disk or a new one: %w",
 				request.Directory, wire.ErrConflict)
 		}
+		if !isKnown && request.MountPoint != "" && strings.HasPrefix(other.MountPoint, request.MountPoint+"/") {
+			return fmt.Errorf("%s is not mounted; mount its disk or a new one there: %w", other.MountPoint, wire.ErrConflict)
+		}
 		displaced = append(displaced, other)
 	}
 	for _, other := range displaced {
@@ -119,7 +125,7 @@ func (s *State) registerDisk(logIndex uint64, request *Registration) error {
 	}
 	registered := Disk{
 		ID: request.ID, Node: request.Node, Directory: request.Directory, IsOnRootFilesystem: request.IsOnRootFilesystem,
-		Session: request.Session, Watermark: request.Sequence, ModifiedIndex: disk.ModifiedIndex,
+		MountPoint: request.MountPoint, Session: request.Session, Watermark: request.Sequence, ModifiedIndex: disk.ModifiedIndex,
 	}
 	if s.Disks[request.ID] = registered; !isKnown || disk.IsReplaced || disk.Node != request.Node {
 		publish(registered)

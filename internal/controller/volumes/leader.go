@@ -69,11 +69,15 @@ func (l *Leader) BuildUpdate(since placement.Version) blobapi.Update {
 // RegisterDisk serves blobapi.MethodRegisterDisk. It always goes through the log, so the
 // version that it returns covers every generation that the node may have seen before.
 func (l *Leader) RegisterDisk(ctx context.Context, node wire.NodeID, request blobapi.DiskRegistration) (placement.Version, error) {
-	if request.ID == 0 || request.Session == 0 || len(request.Directory) > maxDirectoryBytes {
+	if request.ID == 0 || request.Session == 0 || max(len(request.Directory), len(request.MountPoint)) > maxDirectoryBytes {
 		return placement.Version{}, fmt.Errorf("a disk needs an ID, a session and a directory of at most %d bytes: %w", maxDirectoryBytes, wire.ErrInvalid)
 	}
+	cluster := l.host.DescribeCluster()
+	if cluster.ClusterVersion < wire.ClusterVersion4 {
+		request.MountPoint = ""
+	}
 	if request.PreviousNode != 0 {
-		if err := l.host.DescribeCluster().checkTakeover(request); err != nil {
+		if err := cluster.checkTakeover(request); err != nil {
 			return placement.Version{}, err
 		}
 	}

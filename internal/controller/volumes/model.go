@@ -51,6 +51,8 @@ type diskModel struct {
 	// isOverdue means live, but silent for half of downTimeout. Disks that fail together are
 	// all overdue by the time that the first of them is down.
 	isOverdue bool
+	// isRetired means that the node's last report lacked the disk's directory. The disk may still return.
+	isRetired bool
 	// isDead means down for longer than the repair delay, or gone.
 	isDead   bool
 	downTime time.Duration
@@ -69,6 +71,13 @@ func (d *diskModel) isFull() bool {
 }
 
 func (d *diskModel) isWritable() bool { return d.isLive && !d.isFull() && !d.node.IsDraining }
+
+// isStaying reports whether the disk belongs to the cluster's layout. Every count of nodes, hosts and zones uses these disks.
+func (d *diskModel) isStaying() bool { return !d.isGone(d.node) && !d.node.IsDraining && !d.isRetired }
+
+func (m *model) listStayingDisks() []*diskModel {
+	return slices.DeleteFunc(slices.Clone(m.sortedDisks), func(disk *diskModel) bool { return !disk.isStaying() })
+}
 
 func (d *diskModel) countVolumes() int { return len(d.volumes) + d.track.idle.count }
 
@@ -125,7 +134,7 @@ func (m *model) measureLayout() {
 	}
 	m.replicaCount = min(max(m.replicaCount, m.InitialNodeCount), blobapi.ReplicaCount)
 	m.isVersion3 = m.ClusterVersion >= wire.ClusterVersion3
-	staying := slices.DeleteFunc(slices.Clone(m.sortedDisks), func(disk *diskModel) bool { return disk.isGone(disk.node) || disk.node.IsDraining })
+	staying := m.listStayingDisks()
 	m.zoneCount, m.hostCount = countDomains(staying, (*diskModel).sharesZoneWith), countDomains(staying, (*diskModel).sharesHostWith)
 	isUp := map[wire.NodeID]bool{}
 	for _, disk := range staying {
@@ -175,6 +184,9 @@ func (m *model) assessDisk(record Disk, since time.Time) *diskModel {
 		d.capacityBytes = d.availableBytes + int64(d.track.report.UsedBytes)
 		return d
 	}
+	d.isRetired = !node.receivedAt.IsZero() && !slices.ContainsFunc(node.disks, func(report blobapi.DiskReport) bool {
+		return report.ID == record.ID || report.Directory == record.Directory
+	})
 	listeningTime := m.now.Sub(m.ListeningSince)
 	d.isDown = isGone || listeningTime > downTimeout || m.now.Sub(node.receivedAt) < downTimeout
 	d.downTime = min(m.now.Sub(d.track.liveUntil), listeningTime-downTimeout)

@@ -13,6 +13,8 @@ const (
 	maxFailedSearches = 256
 	// hostConflictCost makes sharing a host worse than any sharing of zones.
 	hostConflictCost = blobapi.ReplicaCount + 1
+	// nodeConflictCost makes sharing a node, which follows the takeover of a disk, worse than any sharing of hosts.
+	nodeConflictCost = blobapi.ReplicaCount * hostConflictCost
 )
 
 // A move leaves 1/divisor of its destination's capacity to uploads. The less it gains, the more it leaves.
@@ -47,13 +49,20 @@ func (m *model) spansEnoughZones(v *volumeModel) bool {
 	return countDomains(v.members[:], (*diskModel).sharesZoneWith) >= min(m.zoneCount, v.GetOccupiedSlots().Count())
 }
 
+func (v *volumeModel) hasSharedNode() bool {
+	return countDomains(v.members[:], (*diskModel).sharesNodeWith) < v.GetOccupiedSlots().Count()
+}
+
 func (m *model) isWellPlaced(v *volumeModel) bool {
-	return m.spansEnoughZones(v) && countDomains(v.members[:], (*diskModel).sharesHostWith) >= min(m.hostCount, v.GetOccupiedSlots().Count())
+	return !v.hasSharedNode() && m.spansEnoughZones(v) && countDomains(v.members[:], (*diskModel).sharesHostWith) >= min(m.hostCount, v.GetOccupiedSlots().Count())
 }
 
 // computeConflictCost measures the failure domains that d shares with members.
 func (d *diskModel) computeConflictCost(members []*diskModel) (cost int) {
 	for _, member := range members {
+		if d.sharesNodeWith(member) {
+			cost += nodeConflictCost
+		}
 		if d.sharesHostWith(member) {
 			cost += hostConflictCost
 		}

@@ -25,8 +25,7 @@ func (m *model) isRepairDeferred(v *volumeModel) bool {
 		return false
 	}
 	return v.selectSlots(func(member *diskModel, _ *holder) bool {
-		mayReturn := !member.isGone(member.node) && !member.node.IsDraining
-		return member.isDead && mayReturn && member.downTime/largeOutageDelayFactor < m.RepairDelay
+		return member.isDead && member.isStaying() && member.downTime/largeOutageDelayFactor < m.RepairDelay
 	}) != 0
 }
 

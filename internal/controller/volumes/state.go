@@ -73,6 +73,7 @@ type Disk struct {
 	Node               wire.NodeID    `json:"node"`
 	Directory          string         `json:"directory"`
 	IsOnRootFilesystem bool           `json:"root,omitempty"`
+	MountPoint         string         `json:"mount_point,omitempty"`
 	Session            uint64         `json:"session"`
 	// Watermark is the highest sequence that the disk is known to have stored.
 	Watermark uint64 `json:"witnessed"`

@@ -19,6 +19,8 @@ type Assessment struct {
 	ReplicaCounts map[wire.NodeID]int
 	// Lost holds the volumes that Counts.Lost counts.
 	Lost []*Record
+	// EmptyIncomplete holds the volumes that Counts.Incomplete counts, and whose members have no chunk.
+	EmptyIncomplete []*Record
 	// Only the parts of model that no later pass changes may be read, which excludes its tracks and holders.
 	model *model
 	// usable holds the disks that can store an upload.
@@ -82,20 +84,30 @@ func (a *Assessment) countVolume(m *model, v *volumeModel) {
 	a.Counts.StoredBytes += uint64(v.bytes)
 	count(&a.Counts.Open, v.State == blobapi.VolumeOpen)
 	withoutFiles := v.getSlotsWithoutFiles()
-	isUnderReplicated := (v.current &^ v.getDamagedSlots() &^ withoutFiles).Count() < m.replicaCount
+	isUnderReplicated := (v.current&^v.getDamagedSlots()&^withoutFiles).Count() < m.replicaCount || v.hasSharedNode()
 	count(&a.Counts.UnderReplicated, isUnderReplicated)
 	count(a.selectWaitCounter(m, v), (isUnderReplicated || v.track.lacksDestination) && v.Incoming == 0)
 	count(&a.Counts.Unavailable, (v.live&^withoutFiles).Count() < v.GetMajority())
 	count(&a.Counts.Moving, v.Incoming != 0 || len(v.unassignedReplicas) > 0)
 	count(&a.Counts.Incomplete, len(v.Unmerged) > 0)
+	if len(v.Unmerged) > 0 && v.Incoming == 0 && v.isEmpty() {
+		a.EmptyIncomplete = append(a.EmptyIncomplete, v.Record)
+	}
 	count(&a.Counts.InTooFewZones, !m.spansEnoughZones(v))
 	for slot, replica := range v.replicas {
 		if v.live.Has(slot) {
 			a.Counts.DamagedChunks += replica.DamagedCount
 		}
 	}
+	// A live disk reports such a replica itself.
+	for _, id := range v.Unmerged {
+		if disk := m.getDisk(id); !disk.isLive && !disk.isGone(disk.node) && !v.IsAssignedTo(id) {
+			a.unmerged[disk.Node] = append(a.unmerged[disk.Node], v.ID)
+			a.ReplicaCounts[disk.Node]++
+		}
+	}
 	for _, unassignedReplica := range v.unassignedReplicas {
-		if node := m.disks[unassignedReplica.Disk].Node; unassignedReplica.HasUnmergedEntries {
+		if node := m.disks[unassignedReplica.Disk].Node; unassignedReplica.HasUnmergedEntries || slices.Contains(v.Unmerged, unassignedReplica.Disk) {
 			a.unmerged[node] = append(a.unmerged[node], v.ID)
 		}
 	}
@@ -104,7 +116,7 @@ func (a *Assessment) countVolume(m *model, v *volumeModel) {
 // selectWaitCounter returns the counter for what v waits for, if it needs a repair and has no move.
 func (a *Assessment) selectWaitCounter(m *model, v *volumeModel) *int {
 	hasVacancy := v.GetOccupiedSlots().Count() < m.replicaCount
-	needsMember := hasVacancy || v.getDeadSlots() != 0
+	needsMember := hasVacancy || v.getDeadSlots() != 0 || v.hasSharedNode()
 	working := v.selectSlots(func(member *diskModel, _ *holder) bool { return member.isLive })
 	hasFullMember := v.selectSlots(func(member *diskModel, _ *holder) bool { return member.isFull() })&^v.current != 0
 	switch {
@@ -124,10 +136,12 @@ func (a *Assessment) selectWaitCounter(m *model, v *volumeModel) *int {
 
 // CheckSafeToStop returns why the nodes in stopping must keep running, or "".
 func (a *Assessment) CheckSafeToStop(stopping []wire.NodeID) string {
-	var endangered []blobapi.VolumeID
 	for _, node := range stopping {
-		endangered = append(endangered, a.unmerged[node]...)
+		if unmerged := a.unmerged[node]; len(unmerged) > 0 {
+			return fmt.Sprintf("%d volumes, such as volume %s, may lack chunks until they are copied from node %q", len(unmerged), unmerged[0], a.model.Nodes[node].Name)
+		}
 	}
+	var endangered []blobapi.VolumeID
 	isActive := make(map[blobapi.VolumeID]bool, len(a.model.volumes))
 	for _, v := range a.model.volumes {
 		isActive[v.ID] = true
@@ -155,6 +169,16 @@ func (a *Assessment) CheckSafeToStop(stopping []wire.NodeID) string {
 		return ""
 	}
 	return fmt.Sprintf("%d volumes, such as volume %s, would lack a current majority", len(endangered), endangered[0])
+}
+
+// CheckDrain returns why the volumes of node cannot move to other nodes, or "".
+func (a *Assessment) CheckDrain(node wire.NodeID) string {
+	staying := a.model.listStayingDisks()
+	others := slices.DeleteFunc(slices.Clone(staying), func(disk *diskModel) bool { return disk.Node == node })
+	if nodeCount := countDomains(others, (*diskModel).sharesNodeWith); len(others) < len(staying) && nodeCount < blobapi.ReplicaCount {
+		return fmt.Sprintf("draining %q would leave %d nodes with blob disks for %d replicas; add a node first", a.model.Nodes[node].Name, nodeCount, blobapi.ReplicaCount)
+	}
+	return ""
 }
 
 // CheckUploadSpace returns why uploads depend on the nodes in stopping, or "".

@@ -35,7 +35,11 @@ func readFile(filesystem vfs.FS, path string, buffer []byte) (data []byte, err e
 		return nil, err
 	}
 	data = slices.Grow(buffer[:0], int(info.Size()))[:info.Size()]
-	_, err = io.ReadFull(file, data)
+	length, err := io.ReadFull(file, data)
+	// After a failed append, ext4 answers reads of its range with EIO until the filesystem is mounted again.
+	if errors.Is(err, syscall.EIO) && durable.IsUnallocatedFrom(file, int64(length)) {
+		return data[:length], nil
+	}
 	return data, classifyReadError(err)
 }
 

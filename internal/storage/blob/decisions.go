@@ -42,6 +42,7 @@ func (r decisionRecord) appendTo(buffer []byte) []byte {
 // loadDecisions enters the records of a deletions file, after the chunks. It starts with the last,
 // so that a deletion does not remove the chunks that were copied after an adoption superseded it.
 func (r *replica) loadDecisions(content []byte) {
+	r.files.maxDeletionsBytes.Store(int64(len(content)))
 	content = content[:len(content)/deletionBytes*deletionBytes]
 	r.writer.deletionsOffset = int64(len(content))
 	for end := len(content); end > 0; {
@@ -109,6 +110,11 @@ func (r *replica) writeDecisions(records []byte) error {
 	if err != nil {
 		return err
 	}
+	maxBytes := r.files.maxDeletionsBytes.Load()
+	if sizeBytes > maxBytes || sizeBytes < r.writer.deletionsOffset {
+		return errors.Join(r.reloadIfChanged(errFileChanged), file.Close())
+	}
+	r.files.maxDeletionsBytes.Store(max(maxBytes, r.writer.deletionsOffset+int64(len(records))))
 	// Zeros replace what a failed write has left, whose deletions would otherwise follow a later adoption.
 	records = append(records, make([]byte, max(sizeBytes-r.writer.deletionsOffset-int64(len(records)), 0))...)
 	return errors.Join(writeAndSync(file, records, r.writer.deletionsOffset), file.Close())

@@ -20,9 +20,10 @@ type directoryState struct {
 	// name is what the controller is told of path.
 	path, name string
 	// disk is nil unless the directory is open. failure then says why.
-	disk      atomic.Pointer[disk]
-	failure   atomic.Pointer[error]
-	wasOpened atomic.Bool
+	disk    atomic.Pointer[disk]
+	failure atomic.Pointer[error]
+	// lastLocation is nil until a disk has been opened.
+	lastLocation atomic.Pointer[mountedPath]
 }
 
 // attachment is the filesystem of one disk in a directory, from before it is opened until it has been closed.
@@ -38,6 +39,12 @@ type attachment struct {
 type mountedPath struct {
 	path  string
 	mount mount
+}
+
+// isRemounted reports whether another filesystem has been mounted at the same mount point.
+func (p *mountedPath) isRemounted() bool {
+	current := findMount(p.path)
+	return current.point == p.mount.point && current != p.mount
 }
 
 func (a *attachment) setLocation(path string) { a.location.Store(&mountedPath{path, findMount(path)}) }
@@ -91,7 +98,8 @@ func (a *attachment) Remove(name string) error {
 // serveDirectory serves one disk after another until ctx ends.
 func (s *Store) serveDirectory(ctx context.Context, directory *directoryState) {
 	for attemptIndex := 0; ctx.Err() == nil; attemptIndex++ {
-		if err := s.serveUntilDetached(ctx, directory); errors.Is(err, errDiskReplaced) {
+		startedAt := time.Now()
+		if err := s.serveUntilDetached(ctx, directory); errors.Is(err, errDiskReplaced) || time.Since(startedAt) > reopenBackoff.MaxDelay {
 			attemptIndex = 0
 		}
 		_ = reopenBackoff.Sleep(ctx, attemptIndex)
@@ -124,8 +132,8 @@ func (s *Store) serveUntilDetached(ctx context.Context, directory *directoryStat
 
 // serveDisk returns why the disk could not be opened, or was closed.
 func (s *Store) serveDisk(ctx context.Context, directory *directoryState, attached *attachment) (err error) {
-	// A parent that has vanished, such as the data directory, must be able to come back.
-	if directory.wasOpened.Load() {
+	// A parent that has vanished, such as the data directory, must be able to come back. A new filesystem never had it.
+	if last := directory.lastLocation.Load(); last != nil && !last.isRemounted() {
 		_, err = attached.Stat(attached.PathDir(directory.path))
 	}
 	var d *disk
@@ -134,7 +142,7 @@ func (s *Store) serveDisk(ctx context.Context, directory *directoryState, attach
 	}
 	if err == nil {
 		defer d.close()
-		directory.wasOpened.Store(true)
+		directory.lastLocation.Store(attached.location.Load())
 		if err = s.publishDisk(directory, d); err == nil {
 			err = d.serve()
 		}

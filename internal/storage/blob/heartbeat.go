@@ -62,6 +62,7 @@ func (r *reporter) sendHeartbeat(ctx context.Context) error {
 	defer cancel()
 	r.sequence++
 	heartbeat := blobapi.Heartbeat{Build: wire.GetBuild(), IsBlobsOnly: r.config.RecordsDirectory == "", Stream: r.stream, Sequence: r.sequence}
+	heartbeat.Address = r.config.Address
 	isSettled := r.addReports(&heartbeat)
 	if r.stream == 0 {
 		heartbeat.Replicas = nil

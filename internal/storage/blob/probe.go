@@ -51,8 +51,10 @@ type health struct {
 	probeFailedAt  time.Time
 	writeFailure   error
 	writeFailedAt  time.Time
-	copyProblem    string
-	copyFailedAt   time.Time
+	// failedReplica had the latest failed append, which the next probe repeats.
+	failedReplica *replica
+	copyProblem   string
+	copyFailedAt  time.Time
 }
 
 func (h *health) recordCopyFailure(message string, err error) {
@@ -93,7 +95,7 @@ func (h *health) getWorkingTime(now time.Time) time.Duration {
 	return now.Sub(h.probeFailedAt)
 }
 
-func (d *disk) recordWriteFailure(err error) {
+func (d *disk) recordWriteFailure(failed *replica, err error) {
 	if isDiskFull(err) {
 		d.availableBytes.Store(0)
 		return
@@ -103,7 +105,18 @@ func (d *disk) recordWriteFailure(err error) {
 	d.logFailure("append", err)
 	d.health.mutex.Lock()
 	defer d.health.mutex.Unlock()
-	d.health.writeFailure, d.health.writeFailedAt = err, time.Now()
+	d.health.writeFailure, d.health.writeFailedAt, d.health.failedReplica = err, time.Now(), failed
+}
+
+// repeatFailedAppend keeps the disk down for as long as appends fail, even if the identity file can be overwritten.
+func (d *disk) repeatFailedAppend() {
+	d.health.mutex.Lock()
+	failed := d.health.failedReplica
+	d.health.failedReplica = nil
+	d.health.mutex.Unlock()
+	if failed != nil {
+		_ = failed.submit(&failed.writer.trials, new(appendRequest)) // The writer records a failure.
+	}
 }
 
 // serve registers and probes the disk, and returns why it must be closed.
@@ -111,8 +124,9 @@ func (d *disk) serve() error {
 	d.startTask(d.loadReplicas)
 	d.startTask(d.runMaintenance)
 	d.startTask(d.runScrubs)
-	d.startTask(d.watchForReturnedFiles)
+	d.startTask(d.watchForChangedFiles)
 	session, probedAt := newSession(), time.Now()
+	isMountPointRegistered := d.store.config.Endpoint.GetClusterVersion() >= wire.ClusterVersion4
 	for d.ctx.Err() == nil {
 		if d.registration.Load() == nil {
 			err := d.register(session)
@@ -124,6 +138,10 @@ func (d *disk) serve() error {
 			} else if err != nil && !wire.IsTransient(err) {
 				return err
 			}
+		}
+		if registered := d.registration.Load(); registered != nil && !isMountPointRegistered && d.store.config.Endpoint.GetClusterVersion() >= wire.ClusterVersion4 {
+			_, err := d.requestRegistration(*d.identity.Load(), registered.session)
+			isMountPointRegistered = err == nil
 		}
 		if d.isProbeDue.Swap(false) || d.hasChanged.Load() || time.Since(probedAt) >= idleProbeInterval {
 			probedAt = time.Now()
@@ -146,6 +164,10 @@ func (d *disk) requestRegistration(stored identity, session uint64) (placement.V
 	config := &d.store.config
 	request := blobapi.DiskRegistration{
 		ID: stored.id, Session: session, Sequence: stored.sequence, Directory: config.getReportedName(d.directory), IsOnRootFilesystem: d.containsPath("/"),
+	}
+	// A directory in the data directory may move with that.
+	if request.Directory == d.directory {
+		request.MountPoint = d.mountPoint
 	}
 	if stored.node != config.Endpoint.ID() {
 		request.PreviousNode = stored.node
@@ -202,6 +224,7 @@ func (d *disk) probe() {
 	if hasChanged {
 		next.sequence++
 	}
+	d.repeatFailedAppend()
 	err := d.storeIdentity(next)
 	if err != nil && hasChanged {
 		d.hasChanged.Store(true)

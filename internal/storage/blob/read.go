@@ -112,7 +112,7 @@ func (r *replica) verifyRecord(content []byte, entry protocol.Entry, start, end 
 		return header, err
 	}
 	if header.ChunkID != entry.ChunkID {
-		return header, fmt.Errorf("offset %d holds chunk %s, expected %s: %w", entry.Offset, header.ChunkID, entry.ChunkID, wire.ErrCorrupt)
+		return header, fmt.Errorf("offset %d holds chunk %s, expected %s: %w: %w", entry.Offset, header.ChunkID, entry.ChunkID, errIndexMismatch, wire.ErrCorrupt)
 	}
 	return header, header.verifyPieces(content[recordHeaderBytes:], start, end)
 }

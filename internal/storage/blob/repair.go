@@ -85,6 +85,10 @@ func (r *replica) startSynchronization(order blobapi.SyncOrder) {
 
 // startHandoffs removes the unassigned replicas whose content the members hold.
 func (d *disk) startHandoffs() {
+	// A removal that fails reopens the disk, which would then count as working.
+	if d.health.describeProblem() != "" {
+		return
+	}
 	runningCount := 0
 	for _, r := range d.listReplicas() {
 		assignment := r.getAssignment()
@@ -93,10 +97,10 @@ func (d *disk) startHandoffs() {
 			continue
 		}
 		r.startTask(assignment.Volume.Generation, func(environment *repairEnvironment) {
-			if r.task.delay = min(max(2*r.task.delay, minTaskDelay), maxTaskDelay); !r.state.HandOff(environment) {
+			if r.task.delay = min(max(2*r.task.delay, minTaskDelay), maxTaskDelay); r.verifyDamagedChunks() != nil || r.readErrors.isPending() || !r.state.HandOff(environment) {
 				return
 			}
-			err := r.checkFileIsLoaded()
+			err := r.checkFilesAreLoaded()
 			if err == nil {
 				err = r.removeFiles()
 			}

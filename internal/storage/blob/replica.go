@@ -39,6 +39,7 @@ type replica struct {
 	loadOnce sync.Once
 	loaded   chan struct{}
 	writer   writer
+	files    loadedFiles
 	// filesMutex orders reclamation, index snapshots and the removal of the files.
 	filesMutex sync.Mutex
 	isRemoved  atomic.Bool
@@ -102,20 +103,22 @@ func (r *replica) loadUntilSuccess() {
 // load reads the stored index, the records that follow it, and the deletions. It changes
 // the state only after every read has succeeded.
 func (r *replica) load() error {
-	encodedIndex, _, err := r.readSyncedFile(indexSuffix) // An unreadable index fails its checksum.
+	info, err := r.statFile(chunksSuffix)
 	if err != nil {
 		return err
 	}
-	snapshot, err := decodeIndex(r.volume, encodedIndex)
-	if err != nil && encodedIndex != nil {
-		r.disk.logger.Warn("rebuilding a damaged index from its volume", "error", err)
-		r.disk.metrics.rebuiltIndexes.Inc()
+	// Without its chunks file, an index would make the replica report chunks that it cannot serve.
+	var snapshot protocol.IndexSnapshot
+	var sizeBytes int64
+	if r.files.chunksID.Store(0); info != nil {
+		if snapshot, err = r.readIndex(); err != nil {
+			return err
+		}
+		sizeBytes = info.Size()
+		r.files.chunksID.Store(getFileID(info))
 	}
+	r.files.maxChunksBytes.Store(max(sizeBytes, snapshot.EndOffset))
 	deletions, err := r.readDeletionsFile()
-	if err != nil {
-		return err
-	}
-	sizeBytes, err := r.getChunksFileSize()
 	if err != nil {
 		return err
 	}
@@ -142,7 +145,27 @@ func (r *replica) load() error {
 		}
 	}
 	r.loadDecisions(deletions)
-	return nil
+	if snapshot.EndOffset == 0 {
+		return nil
+	}
+	return r.reloadIfChanged(r.compareStoredHeaders())
+}
+
+// readIndex returns an empty index in place of one that is missing or damaged, or that has no chunk to compare with the file.
+func (r *replica) readIndex() (protocol.IndexSnapshot, error) {
+	encoded, _, err := r.readSyncedFile(indexSuffix) // An unreadable index fails its checksum.
+	if err != nil {
+		return protocol.IndexSnapshot{}, err
+	}
+	snapshot, err := decodeIndex(r.volume, encoded)
+	if err != nil && encoded != nil {
+		r.disk.logger.Warn("rebuilding a damaged index from its volume", "error", err)
+		r.disk.metrics.rebuiltIndexes.Inc()
+	}
+	if len(snapshot.Entries) == 0 {
+		return protocol.IndexSnapshot{}, nil
+	}
+	return snapshot, nil
 }
 
 // openSynced returns nil if the file does not exist. It syncs the file, because a process
@@ -216,10 +239,8 @@ func (r *replica) scanRange(location protocol.Range) (entries []protocol.Entry, 
 
 // getChunksFileSize returns zero if the file does not exist.
 func (r *replica) getChunksFileSize() (int64, error) {
-	info, err := r.disk.filesystem.Stat(r.getPath(chunksSuffix))
-	if errors.Is(err, fs.ErrNotExist) {
-		return 0, nil
-	} else if err != nil {
+	info, err := r.statFile(chunksSuffix)
+	if err != nil || info == nil {
 		return 0, err
 	}
 	return info.Size(), nil
@@ -244,6 +265,9 @@ func (r *replica) isGone() bool { return r.isRemoved.Load() || r.disk.isReplaced
 // markDamaged returns false if entry no longer locates its chunk.
 func (r *replica) markDamaged(entry protocol.Entry, cause error) bool {
 	isCurrent := r.state.SetState(entry, blobapi.ChunkDamaged)
+	if isCurrent {
+		_ = r.reloadIfChanged(cause) // The caller reports cause.
+	}
 	if isCurrent && entry.State == blobapi.ChunkIntact {
 		r.disk.metrics.damagedChunks.Inc()
 		if !r.isVerificationDue.Swap(true) {

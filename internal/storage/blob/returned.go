@@ -3,63 +3,198 @@ package blob
 import (
 	"errors"
 	"fmt"
-	"strings"
+	"io/fs"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/harbornote/shredstore/internal/api/blobapi"
+	"github.com/harbornote/shredstore/internal/sys/durable"
 	"github.com/harbornote/shredstore/internal/sys/wait"
 )
 
-// errFileReturned closes a disk, so that it is opened again and loads the file.
-var errFileReturned = errors.New("a file was put back after the disk had been opened")
+// errFileChanged closes a disk, so that it is opened again and loads the files that are present.
+var errFileChanged = errors.New("a file was removed, replaced or put back after the disk had been opened")
 
-// hasUnloadedChunks reports whether a chunks file of sizeBytes holds records that the replica has neither
-// loaded nor written. Such a file must not be overwritten or removed.
-func (r *replica) hasUnloadedChunks(sizeBytes int64) bool {
-	if !r.isLoaded() {
-		return false
-	}
-	endOffset, _ := r.state.GetProgress()
-	return sizeBytes > endOffset && !r.writer.hasAppended.Load()
+// errIndexMismatch means that the offsets in a replica's index belong to another chunks file.
+var errIndexMismatch = fmt.Errorf("the index does not describe the chunks file: %w", errFileChanged)
+
+// loadedFiles identifies the files that a replica's state describes.
+type loadedFiles struct {
+	// chunksID is the result of getFileID, or zero if there is no chunks file.
+	chunksID atomic.Uint64
+	// The sizes cover what was loaded and every write that has begun.
+	maxChunksBytes, maxDeletionsBytes atomic.Int64
+	// verifiedModTime belongs to watchForChangedFiles.
+	verifiedModTime time.Time
 }
 
-// checkFileIsLoaded closes the disk if the replica has unloaded chunks.
-func (r *replica) checkFileIsLoaded() error {
-	if r.writer.hasAppended.Load() {
-		return nil
+// getFileID returns a nonzero number that differs between the files which exist on a filesystem at one time.
+func getFileID(info fs.FileInfo) uint64 {
+	if status, hasInode := info.Sys().(*syscall.Stat_t); hasInode {
+		return status.Ino + 1
 	}
-	sizeBytes, err := r.getChunksFileSize()
-	if err == nil && r.hasUnloadedChunks(sizeBytes) {
-		err = fmt.Errorf("volume %s: %w", r.volume, errFileReturned)
-		r.disk.cancel(err)
+	return 1
+}
+
+// statFile returns nil if the file does not exist.
+func (r *replica) statFile(suffix string) (fs.FileInfo, error) {
+	info, err := r.disk.filesystem.Stat(r.getPath(suffix))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return info, err
+}
+
+// compareChunksFile fails with errFileChanged unless the chunks file, or its absence, is what the
+// replica has loaded or written. Any other file must not be changed or removed.
+func (r *replica) compareChunksFile() (fs.FileInfo, error) {
+	expectedID := r.files.chunksID.Load()
+	info, err := r.statFile(chunksSuffix)
+	switch {
+	case err != nil || (info == nil && expectedID == 0):
+		return nil, err
+	case info == nil:
+		return nil, errFileChanged
+	case expectedID == 0 && info.Size() > r.files.maxChunksBytes.Load():
+		return info, errFileChanged // An index may have returned with it.
+	case expectedID != 0 && (getFileID(info) != expectedID || info.Size() > r.files.maxChunksBytes.Load()):
+		return info, errIndexMismatch
+	}
+	return info, nil
+}
+
+// compareHeaders fails with errIndexMismatch unless file holds two of the indexed chunks at their
+// offsets. It detects a file that was copied onto the loaded one, which keeps the inode. It reads
+// the same headers each time, so they come from the page cache.
+func (r *replica) compareHeaders(file vfs.File) error {
+	for _, after := range []blobapi.UploadID{{}, {0x80}} {
+		entry := r.state.FindNextUpload(after)
+		if entry.State != blobapi.ChunkIntact {
+			continue
+		}
+		// Reads and the scrub deal with unreadable sectors and truncation.
+		if content, err := readAvailable(file, make([]byte, recordHeaderBytes), entry.Offset); err == nil && len(content) == recordHeaderBytes {
+			header, err := decodeRecordHeader(content, r.volume, entry.Offset)
+			if (err != nil || header.ChunkID != entry.ChunkID) && r.state.Find(entry.ChunkID) == entry {
+				return errIndexMismatch
+			}
+		}
+	}
+	return nil
+}
+
+// compareStoredHeaders is compareHeaders for the file at the replica's path, if that can be opened.
+func (r *replica) compareStoredHeaders() (mismatch error) {
+	if file, err := r.disk.filesystem.Open(r.getPath(chunksSuffix)); err == nil {
+		defer file.Close()
+		mismatch = r.compareHeaders(file)
+	}
+	return mismatch
+}
+
+// reloadIfChanged closes the disk if err is of class errFileChanged. It returns err.
+func (r *replica) reloadIfChanged(err error) error {
+	if !errors.Is(err, errFileChanged) || r.isGone() {
+		return err
+	}
+	if errors.Is(err, errIndexMismatch) {
+		err = errors.Join(err, r.removeIndex())
+	}
+	if r.files.chunksID.Load() != 0 {
+		r.disk.store.changedVolumes.Store(r.volume, struct{}{})
+	}
+	r.disk.cancel(fmt.Errorf("volume %s: %w", r.volume, err))
+	return err
+}
+
+// removeIndex makes the next load scan the whole chunks file.
+func (r *replica) removeIndex() error {
+	if err := r.disk.filesystem.Remove(r.getPath(indexSuffix)); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return durable.SyncDirectory(r.disk.filesystem, r.disk.directory)
+}
+
+// checkFilesAreLoaded closes the disk unless the replica's state describes its files.
+func (r *replica) checkFilesAreLoaded() error {
+	_, err := r.compareChunksFile()
+	return r.reloadIfChanged(errors.Join(err, r.compareStoredHeaders(), r.compareDeletionsFile()))
+}
+
+func (r *replica) compareDeletionsFile() error {
+	info, err := r.statFile(deletionsSuffix)
+	if err == nil && info != nil && info.Size() > r.files.maxDeletionsBytes.Load() {
+		return errFileChanged
 	}
 	return err
 }
 
-// watchForReturnedFiles closes the disk once a file with unloaded chunks has stopped growing.
-func (d *disk) watchForReturnedFiles() {
+// hasLostChunksFile reports whether the replica's chunks file has vanished while the node ran,
+// and repair has not replaced it. Its return would overwrite any upload in a new file.
+func (r *replica) hasLostChunksFile() bool {
+	if r.files.chunksID.Load() != 0 {
+		return false
+	}
+	_, hasChanged := r.disk.store.changedVolumes.Load(r.volume)
+	return hasChanged
+}
+
+// watchForChangedFiles closes the disk once the files of a replica have changed, and have stopped growing.
+func (d *disk) watchForChangedFiles() {
 	var previous map[blobapi.VolumeID]int64
 	for wait.Sleep(d.ctx, idleProbeInterval) == nil {
-		current := d.measureReturnedFiles()
-		for volume, sizeBytes := range current {
-			if previous[volume] == sizeBytes {
-				d.cancel(fmt.Errorf("volume %s: %w", volume, errFileReturned))
+		current := map[blobapi.VolumeID]int64{}
+		for volume, r := range d.listStoredReplicas() {
+			sizeBytes, err := r.pollFiles()
+			if !errors.Is(err, errFileChanged) {
+				continue // The probe reports other errors.
 			}
+			if previousBytes, wasChanged := previous[volume]; wasChanged && previousBytes == sizeBytes {
+				_ = r.reloadIfChanged(err) // The disk logs why it is closed.
+			}
+			current[volume] = sizeBytes
 		}
 		previous = current
 	}
 }
 
-// measureReturnedFiles ignores errors, which the probe reports.
-func (d *disk) measureReturnedFiles() map[blobapi.VolumeID]int64 {
-	sizes := map[blobapi.VolumeID]int64{}
+// listStoredReplicas returns the loaded replicas, and an empty one for each other volume that has a file.
+func (d *disk) listStoredReplicas() map[blobapi.VolumeID]*replica {
+	replicas := map[blobapi.VolumeID]*replica{}
+	for _, r := range d.listReplicas() {
+		replicas[r.volume] = r
+	}
 	names, _ := d.filesystem.List(d.directory)
 	for _, name := range names {
-		if volume := parseFileName(name); volume != 0 && strings.HasSuffix(name, chunksSuffix) {
-			r := d.getReplica(volume)
-			if sizeBytes, _ := r.getChunksFileSize(); r.hasUnloadedChunks(sizeBytes) {
-				sizes[volume] = sizeBytes
-			}
+		if volume := parseFileName(name); volume != 0 && replicas[volume] == nil {
+			replicas[volume] = d.getReplica(volume)
 		}
 	}
-	return sizes
+	return replicas
+}
+
+// pollFiles returns the size of the chunks file, and how the files differ from the replica's state.
+// If the chunks file was modified, it schedules another read of the damaged chunks.
+func (r *replica) pollFiles() (sizeBytes int64, _ error) {
+	if !r.isLoaded() {
+		return 0, nil
+	}
+	info, err := r.compareChunksFile()
+	if err = errors.Join(err, r.compareDeletionsFile()); info == nil {
+		return 0, err
+	}
+	if err == nil && !info.ModTime().Equal(r.files.verifiedModTime) {
+		if err = r.compareStoredHeaders(); err == nil {
+			r.files.verifiedModTime = info.ModTime()
+		}
+		if r.state.GetReport().DamagedCount > 0 {
+			r.readErrors.recordFailure()
+		}
+	}
+	return info.Size(), err
 }

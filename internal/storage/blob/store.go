@@ -31,6 +31,8 @@ type Config struct {
 	RecordsDirectory string
 	// MountsFile is the absolute path of the file that remembers where the disks are mounted. Tests may leave it empty.
 	MountsFile string
+	// Address is the one at which the controller has admitted the node. Tests may leave it empty.
+	Address    string
 	Cluster    wire.ClusterID
 	Endpoint   *transport.Endpoint
 	Controller transport.Caller
@@ -65,6 +67,8 @@ type Store struct {
 	heartbeatRequests chan struct{}
 	mounts            knownMounts
 	background        sync.WaitGroup
+	// changedVolumes holds the ID of each volume whose chunks file was removed or replaced while it was loaded.
+	changedVolumes sync.Map
 	// mutex orders the changes of the directories' disks, so that no two have the same one.
 	mutex sync.Mutex
 }

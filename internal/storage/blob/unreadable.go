@@ -105,8 +105,7 @@ func (r *replica) rereadFailedSectors(now time.Time) error {
 	if err := r.rescanGaps(); err != nil {
 		return err
 	}
-	damaged := slices.DeleteFunc(r.state.ListChunksFrom(0), func(entry protocol.Entry) bool { return entry.State != blobapi.ChunkDamaged })
-	if err := r.verifyEntries(r.disk.ctx, iosched.Repair, damaged, func(protocol.Range) error { return nil }); err != nil {
+	if err := r.verifyDamagedChunks(); err != nil {
 		return err
 	}
 	r.readErrors.resetUnlessFailedAfter(last)
@@ -117,6 +116,15 @@ func (r *replica) rereadFailedSectors(now time.Time) error {
 		r.readErrors.resetUnlessFailedAfter(last)
 	}
 	return nil
+}
+
+// verifyDamagedChunks reads the damaged chunks again, and marks those as intact that are.
+func (r *replica) verifyDamagedChunks() error {
+	if r.state.GetReport().DamagedCount == 0 {
+		return nil
+	}
+	damaged := slices.DeleteFunc(r.state.ListChunksFrom(0), func(entry protocol.Entry) bool { return entry.State != blobapi.ChunkDamaged })
+	return r.verifyEntries(r.disk.ctx, iosched.Repair, damaged, func(protocol.Range) error { return nil })
 }
 
 func (r *replica) rescanGaps() error {

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -35,12 +34,12 @@ var batchBuffers = sync.Pool{New: func() any { return new(directio.AllocateBuffe
 type writer struct {
 	mutex             sync.Mutex
 	chunks, decisions []*appendRequest
-	isRunning         bool
-	isClosed          bool
-	lastAppendAt      time.Time
-	running           sync.WaitGroup
-	// hasAppended is set before the first write to the chunks file.
-	hasAppended atomic.Bool
+	// trials repeat a failed append without content.
+	trials       []*appendRequest
+	isRunning    bool
+	isClosed     bool
+	lastAppendAt time.Time
+	running      sync.WaitGroup
 
 	// The remaining fields belong to the goroutine.
 	deletionsOffset int64
@@ -103,16 +102,17 @@ func (w *writer) isIdleFor(duration time.Duration) bool {
 func (r *replica) runWriter() {
 	defer r.writer.running.Done()
 	for {
-		chunks, decisions := r.takeRequests()
-		if len(chunks)+len(decisions) == 0 {
+		chunks, decisions, trials := r.takeRequests()
+		if len(chunks)+len(decisions)+len(trials) == 0 {
 			return
 		}
 		r.commitRequests(decisions, r.appendDecisions)
 		r.commitRequests(chunks, r.appendChunks)
+		r.commitRequests(trials, r.appendZeros)
 	}
 }
 
-func (r *replica) takeRequests() (chunks, decisions []*appendRequest) {
+func (r *replica) takeRequests() (chunks, decisions, trials []*appendRequest) {
 	w := &r.writer
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
@@ -124,8 +124,9 @@ func (r *replica) takeRequests() (chunks, decisions []*appendRequest) {
 		w.lastAppendAt = time.Now()
 	}
 	chunks, decisions = slices.Clone(w.chunks[:count]), w.decisions
-	w.chunks, w.decisions, w.isRunning = slices.Delete(w.chunks, 0, count), nil, count+len(decisions) > 0
-	return chunks, decisions
+	trials, w.trials = w.trials, nil
+	w.chunks, w.decisions, w.isRunning = slices.Delete(w.chunks, 0, count), nil, count+len(decisions)+len(trials) > 0
+	return chunks, decisions, trials
 }
 
 func (r *replica) commitRequests(requests []*appendRequest, commit func([]*appendRequest) error) {
@@ -135,7 +136,7 @@ func (r *replica) commitRequests(requests []*appendRequest, commit func([]*appen
 	r.disk.isProbeDue.Store(true)
 	err := commit(requests)
 	if err != nil {
-		r.disk.recordWriteFailure(err)
+		r.disk.recordWriteFailure(r, err)
 		class := wire.ErrUnavailable
 		if isDiskFull(err) {
 			class = wire.ErrDiskFull
@@ -149,21 +150,35 @@ func (r *replica) commitRequests(requests []*appendRequest, commit func([]*appen
 	}
 }
 
-// openForWriting creates the file if it is missing, and returns its size.
+// openForWriting returns the file and its size. It creates a chunks file only if the replica has
+// none, and refuses any other than the loaded one.
 func (r *replica) openForWriting(suffix string) (file vfs.File, sizeBytes int64, err error) {
-	if err := r.disk.checkIdentity(); err != nil {
-		return nil, 0, err
+	isChunks, isNew := suffix == chunksSuffix, r.files.chunksID.Load() == 0
+	if err = r.disk.checkIdentity(); err == nil && isChunks {
+		if _, err = r.compareChunksFile(); err == nil && isNew {
+			err = r.removeIndex()
+		}
+	}
+	if err != nil {
+		return nil, 0, r.reloadIfChanged(err)
 	}
 	if file, err = r.disk.filesystem.OpenReadWrite(r.getPath(suffix), vfs.WriteCategoryUnspecified); err != nil {
 		return nil, 0, err
 	}
-	if sizeBytes, err = getFileSize(file); err == nil && sizeBytes == 0 {
+	info, err := file.Stat()
+	if err == nil && info.Size() == 0 {
 		err = durable.SyncDirectory(r.disk.filesystem, r.disk.directory)
+	}
+	if err == nil && isChunks {
+		r.files.chunksID.CompareAndSwap(0, getFileID(info))
+		// The file may have been replaced between the first comparison and its opening.
+		_, err = r.compareChunksFile()
+		err = r.reloadIfChanged(errors.Join(err, r.compareHeaders(file)))
 	}
 	if err != nil {
 		return nil, 0, errors.Join(err, file.Close())
 	}
-	return file, sizeBytes, nil
+	return file, info.Size(), nil
 }
 
 func writeAndSync(file vfs.File, content []byte, offset int64) error {
@@ -187,10 +202,6 @@ func (d *disk) writeBatch(file vfs.File, batch []byte, entries []protocol.Entry)
 
 // appendChunks leaves the end offset unchanged if it fails, so the next batch overwrites this one.
 func (r *replica) appendChunks(requests []*appendRequest) error {
-	if err := r.checkFileIsLoaded(); err != nil {
-		return err
-	}
-	r.writer.hasAppended.Store(true)
 	file, sizeBytes, err := r.openForWriting(chunksSuffix)
 	if err != nil {
 		return err
@@ -212,6 +223,7 @@ func (r *replica) appendChunks(requests []*appendRequest) error {
 		encodeRecord(batch[offset-start:], r.volume, offset, request.header, request.data)
 		entries[index] = protocol.NewEntry(request.header.ChunkID, blobapi.ChunkIntact, location)
 	}
+	r.files.maxChunksBytes.Store(max(r.files.maxChunksBytes.Load(), start+int64(len(batch))))
 	if err := r.disk.scheduler.Run(r.disk.ctx, class, len(batch), func() error { return r.disk.writeBatch(file, batch, entries) }); err != nil {
 		return err
 	}
@@ -222,4 +234,20 @@ func (r *replica) appendChunks(requests []*appendRequest) error {
 	r.disk.metrics.writtenBytes.Add(float64(len(batch)))
 	r.disk.metrics.syncs.Inc()
 	return nil
+}
+
+// appendZeros tests whether both files accept appends again. It overwrites the range of the
+// failed batch, as the next batch will, and changes no offset.
+func (r *replica) appendZeros([]*appendRequest) error {
+	file, _, err := r.openForWriting(chunksSuffix)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	endOffset, _ := r.state.GetProgress()
+	start := alignUp(endOffset, r.disk.alignmentBytes)
+	if err := writeAndSync(file, make([]byte, max(r.files.maxChunksBytes.Load()-start, 0)), start); err != nil {
+		return err
+	}
+	return r.writeDecisions(make([]byte, deletionBytes))
 }

@@ -1,0 +1,95 @@
+package volumes
+
+import (
+	"testing"
+
+	"github.com/harbornote/shredstore/internal/api/blobapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/sys/testutil"
+)
+
+func (c *testCluster) changeNodes(nodes []*testNode, modify func(*Node)) {
+	for _, n := range nodes {
+		node := c.Nodes[n.id]
+		modify(&node)
+		c.Nodes[n.id] = node
+	}
+}
+
+func TestNodeWithAnUnmergedReplicaIsNeitherDrainedNorSafeToRemove(t *testing.T) {
+	c := newTestCluster(t, 3, 1)
+	c.fill(1 << 30)
+	c.runUntilIdle()
+	record := *c.State.ListRecords()[0]
+	c.addNodes(2, 1)
+	for _, n := range c.nodes[3:] {
+		n.isDown, record.Unmerged = true, append(record.Unmerged, n.disks[0].id)
+	}
+	testutil.RequireNoError(t, c.apply(&Command{Changes: []Record{record}}))
+	assessment, node := c.assess(), c.nodes[3].id
+	if reason := assessment.CheckSafeToStop([]wire.NodeID{node}); reason == "" || assessment.ReplicaCounts[node] != 1 {
+		t.Errorf("reason = %q with %d replicas, expected a refusal and 1", reason, assessment.ReplicaCounts[node])
+	}
+}
+
+func TestDrainNeedsThreeOtherNodesWithDisks(t *testing.T) {
+	c := newTestCluster(t, 4, 2)
+	if reason := c.assess().CheckDrain(c.nodes[0].id); reason != "" {
+		t.Errorf("with four nodes: %s", reason)
+	}
+	c.changeNodes(c.nodes[:1], func(node *Node) { node.IsDraining = true })
+	if c.assess().CheckDrain(c.nodes[1].id) == "" {
+		t.Error("a second drain is accepted, which leaves two nodes")
+	}
+}
+
+func TestRetiredDisksCountAsNeitherZonesNorDownNodes(t *testing.T) {
+	c := newTestCluster(t, 7, 1)
+	c.changeNodes(c.nodes[3:], func(node *Node) { node.Zone = "0" })
+	c.fill(5 << 30)
+	for _, n := range c.nodes[:3] {
+		n.disks = nil
+		c.runSteps(100)
+	}
+	c.nodes[3].isDown = true
+	c.runSteps(100)
+	if counts := c.assess().Counts; counts.UnderReplicated > 0 || counts.Open == 0 {
+		t.Errorf("counts = %+v, expected open volumes and a finished repair", counts)
+	}
+}
+
+func TestReplicasOnOneNodeAreSeparatedOnASharedHost(t *testing.T) {
+	c := newTestCluster(t, 3, 1)
+	c.fill(1 << 30)
+	c.runUntilIdle()
+	heir, disk := c.nodes[0], c.nodes[2].disks[0]
+	c.changeNodes(c.nodes[2:], func(node *Node) { node.IsRemoved = true })
+	request := blobapi.DiskRegistration{ID: disk.id, Session: 2, Directory: "/taken-over", PreviousNode: disk.node.id}
+	for ; request.Session > 0; request.Session-- {
+		testutil.RequireNoError(t, c.apply(&Command{Register: &Registration{DiskRegistration: request, Node: heir.id}}))
+	}
+	disk.node.isDown = true
+	disk.node, heir.disks, heir.stream = heir, append(heir.disks, disk), 0
+	c.runSteps(10)
+	if counts := c.assess().Counts; counts.UnderReplicated == 0 {
+		t.Errorf("counts = %+v, expected under-replicated volumes", counts)
+	}
+	c.addNodes(1, 1)
+	c.changeNodes(c.nodes, func(node *Node) { node.Host, node.Zone = "shared", "" })
+	c.runSteps(200)
+	if reason := c.assess().CheckSafeToStop([]wire.NodeID{heir.id}); reason != "" {
+		t.Error(reason)
+	}
+}
+
+func TestEmptyMountPointDoesNotReplaceItsDisk(t *testing.T) {
+	c := newTestCluster(t, 1, 0)
+	register := func(id blobapi.DiskID, mountPoint string) error {
+		request := blobapi.DiskRegistration{ID: id, Session: 1, Directory: "/srv/disk/blobs", MountPoint: mountPoint}
+		return c.apply(&Command{Register: &Registration{DiskRegistration: request, Node: c.nodes[0].id}})
+	}
+	testutil.RequireNoError(t, register(1, "")) // Below wire.ClusterVersion4.
+	testutil.RequireNoError(t, register(1, "/srv/disk"))
+	testutil.RequireError(t, register(2, "/srv"), wire.ErrConflict)
+	testutil.RequireNoError(t, register(3, "/srv/disk"))
+}
