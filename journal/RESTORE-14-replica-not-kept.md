@@ -1,0 +1,18 @@
+# RESTORE-14: a replica was not kept after a pause, or after a restore below cluster version 3
+
+**Found by** a review of the code and an independent tester of operations.
+
+**Symptom.** A node that had been paused deleted its replicas of restored partitions. So did a disk that returned after a restore at cluster version 2. `partition returned recover` exited with 0.
+
+**Cause.** The agent skipped its check for a replica that had been a member since the start. Incarnations from below version 3 all have the order of the original group.
+
+**Fix.** Every deletion goes through `assessCopies` ([DISK-12](DISK-12-disks-after-empty-mounts.md)), at any cluster version. It recognizes an old restore by the 1,024 replica generations that it skipped.
+So `--discard-minority` now keeps the survivors as returned replicas too.
+
+**Test.** `TestRunningReplicaIsKeptWhenARestoreReplacesIt`, `TestCopyIsRedundantOnlyIfARunningMajorityHasItsEntries`.
+
+**Cost.** The survivors of `--discard-minority` take space until they are discarded.
+
+**What remains.** A restore below version 3 records neither its source nor later deletions. The replica is now kept and listed, but `recover` cannot prove that an object which only it holds was
+not deleted since, so it leaves the object and exits with 1. The tester's script, adapted to accept cluster version 4, therefore still fails. Refusing restores below version 3 was rejected:
+a cluster that is recovered from an old key archive may need one, and it would not help partitions that are already restored.
