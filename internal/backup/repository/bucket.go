@@ -5,10 +5,8 @@ import (
 	"context"
 	"crypto/md5"
 	"encoding/base64"
-	"encoding/xml"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"net/url"
 	"os"
@@ -47,28 +45,6 @@ var getSharedTransport = sync.OnceValues(func() (*http.Transport, error) {
 	return transport, err
 })
 
-// notFoundChecker turns a response with status 404 but without an S3 error document into a
-// transient error. It comes from a proxy, and the S3 library would report it as NoSuchKey.
-type notFoundChecker struct{ http.RoundTripper }
-
-func (c notFoundChecker) RoundTrip(request *http.Request) (*http.Response, error) {
-	response, err := c.RoundTripper.RoundTrip(request)
-	if err != nil || response.StatusCode != http.StatusNotFound {
-		return response, err
-	}
-	const maxErrorDocumentBytes = 64 << 10
-	body, err := io.ReadAll(io.LimitReader(response.Body, maxErrorDocumentBytes))
-	if err := errors.Join(err, response.Body.Close()); err != nil {
-		return nil, err
-	}
-	var document minio.ErrorResponse
-	if xml.Unmarshal(body, &document) != nil || document.Code == "" {
-		return nil, errors.New("the response has status 404 but no S3 error document, so it is not from the S3 server")
-	}
-	response.Body = io.NopCloser(bytes.NewReader(body))
-	return response, nil
-}
-
 type bucket struct {
 	client *minio.Core
 	name   string
@@ -101,7 +77,7 @@ func openBucket(location, accessKeyVariable, secretKeyVariable string) (Reposito
 		Region: parsed.Query().Get("region"),
 		// The library's own retries cover neither bodies nor stalls; see retryRequest.
 		MaxRetries: 1,
-		Transport:  notFoundChecker{transport},
+		Transport:  responseChecker{transport},
 	})
 	if err != nil {
 		return nil, fmt.Errorf("repository endpoint %s: %w", endpoint.Host, err)

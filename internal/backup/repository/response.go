@@ -1,0 +1,71 @@
+package repository
+
+import (
+	"bytes"
+	"encoding/xml"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+
+	"github.com/minio/minio-go/v7"
+)
+
+// maxDocumentBytes exceeds a page of a listing, which has at most 1,000 keys of 1 KiB.
+const maxDocumentBytes = 32 << 20
+
+// responseChecker turns a response whose body contradicts its status into a transient error. The S3
+// library takes any 404 for NoSuchKey, any 200 for a stored file, and any XML for the last page of a listing.
+type responseChecker struct{ http.RoundTripper }
+
+func (c responseChecker) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := c.RoundTripper.RoundTrip(request)
+	if err != nil {
+		return nil, err
+	}
+	isExpected := selectBodyCheck(request, response.StatusCode)
+	if isExpected == nil {
+		return response, nil
+	}
+	body, err := io.ReadAll(io.LimitReader(response.Body, maxDocumentBytes))
+	if err := errors.Join(err, response.Body.Close()); err != nil {
+		return nil, err
+	}
+	if !isExpected(body) {
+		return nil, fmt.Errorf("the response has status %d, but its body %.200q is not what S3 sends with that status", response.StatusCode, body)
+	}
+	response.Body = io.NopCloser(bytes.NewReader(body))
+	return response, nil
+}
+
+// selectBodyCheck returns nil if the response to request with statusCode may have any body.
+func selectBodyCheck(request *http.Request, statusCode int) func(body []byte) bool {
+	switch query := request.URL.Query(); {
+	case statusCode == http.StatusNotFound:
+		return isErrorDocument
+	case statusCode != http.StatusOK:
+		return nil
+	case request.Method != http.MethodGet:
+		return func(body []byte) bool { return len(bytes.TrimSpace(body)) == 0 }
+	case query.Has("list-type"):
+		return func(body []byte) bool { return getRootElement(body) == "ListBucketResult" }
+	case query.Has("location"):
+		return func(body []byte) bool { return !isErrorDocument(body) && getRootElement(body) != "html" }
+	}
+	return nil
+}
+
+func isErrorDocument(body []byte) bool {
+	var document minio.ErrorResponse
+	return xml.Unmarshal(body, &document) == nil && document.Code != ""
+}
+
+// getRootElement returns the name of the first XML element of body, or an empty string.
+func getRootElement(body []byte) string {
+	for decoder := xml.NewDecoder(bytes.NewReader(body)); ; {
+		token, err := decoder.Token()
+		if element, isStart := token.(xml.StartElement); isStart || err != nil {
+			return element.Name.Local
+		}
+	}
+}
