@@ -50,6 +50,10 @@ func (s *Store) markIdentityAsCopied() {
 	for _, index := range s.listOccupied(identitySlots) {
 		s.records[index].hasFormerCopy = true
 	}
+	// The first write to the new medium must exceed every count that the former one may have.
+	if current := s.findIdentity(); current != nil {
+		current.writeCount = s.writeCount.Load()
+	}
 }
 
 // eraseFormerDevices clears HasFormerCopy once every former copy is overwritten. A device

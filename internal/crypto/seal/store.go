@@ -163,9 +163,9 @@ func (s *Store) setRecord(index int, replacement record) {
 
 // writeRecord takes ownership of the record's secret.
 func (s *Store) writeRecord(index int, replacement record) error {
-	replacement.writeCount = s.writeCount.Load() + 1
 	err := errReadOnly
 	if !s.isReadOnly {
+		replacement.writeCount = s.writeCount.Add(1) // A failed write may have reached the medium.
 		err = writeSlot(s.device, index, &replacement)
 		s.isDirty[index], s.isDamaged[index] = err != nil, false
 	}
@@ -226,7 +226,7 @@ func RoundInterval(storeType receipt.StoreType) time.Duration {
 	return 500 * time.Millisecond
 }
 
-// WriteCount returns the number of slot writes in the store's lifetime.
+// WriteCount returns the number of slot writes in the store's lifetime. No slot on its medium has a higher count.
 func (s *Store) WriteCount() uint64 { return s.writeCount.Load() }
 
 // Reset destroys the seal keys, then the signing key, and leaves the store empty.

@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -56,19 +57,6 @@ func (t *Term) AcceptReport(ctx context.Context, report erasure.Report) (ReportR
 	}, nil
 }
 
-// takeApproval permits the move of a seal store only after it has committed a state.StoreCopy.
-func (t *Term) takeApproval(ctx context.Context, report erasure.Report) (membership.StoreApproval, error) {
-	approval, view := t.Members.TakeApproval(report.Replica), t.State.View()
-	approval.MayRelocate = approval.MayRelocate && report.HasStoreFailure
-	if !approval.MayRelocate || view.Version < wire.ClusterVersion3 {
-		return approval, nil
-	}
-	_, err := t.Propose(ctx, &state.RecordStoreCopy{StoreCopy: state.StoreCopy{
-		SigningKey: report.SigningKey, WriteCount: report.WriteCount, Replica: report.Replica, Incarnation: view.Incarnation,
-	}})
-	return approval, err
-}
-
 // AdmitCandidate gives a node a new replica, or says why it must wait.
 func (t *Term) AdmitCandidate(ctx context.Context, candidate membership.Candidate) (membership.JoinDecision, error) {
 	for {
@@ -103,8 +91,11 @@ func (t *Term) ConfirmNode(ctx context.Context, request keyapi.ConfirmRequest) e
 			_, err = t.Propose(ctx, command)
 		}
 		isDue := t.replica.GetMonotonicTime()-requestedAt > confirmationTimeout
-		if !errors.Is(err, wire.ErrUnavailable) || isDue || !t.replica.Wait(ctx, retryDelay) {
+		if !errors.Is(err, wire.ErrUnavailable) {
 			return err
+		}
+		if isDue || !t.replica.Wait(ctx, retryDelay) {
+			return cmp.Or(t.checkCopyArchived(ctx, request.Name), err)
 		}
 	}
 }

@@ -68,7 +68,7 @@ func (n *Node) obtainReplica(ctx context.Context) error {
 		return errRetired
 	}
 	if err := n.Record.Get().MarkCopiedStore(n.Store); err != nil {
-		return fmt.Errorf("record the copy of the seal store: %w", err)
+		return err
 	}
 	if reason := n.Record.Get().CheckReplica(n.Store); reason != nil {
 		return n.joinOrBootstrapGroup(ctx, reason)

@@ -40,6 +40,8 @@ type Term struct {
 	schedule  EpochSchedule
 	creations creationQueue
 	backlog   pacing.RemovalBacklog
+
+	storeCopies copyTable
 }
 
 func (r *Replica) newTerm(ctx context.Context, number uint64) *Term {

@@ -94,7 +94,7 @@ func (r *NodeRecord) Admit(decision JoinDecision, directory string, store *seal.
 		Peers:            decision.Peers,
 		CheckpointSize:   getCheckpointSize(store),
 		Watermarks:       r.Watermarks,
-		CopiedWriteCount: r.CopiedWriteCount,
+		CopiedWriteCount: max(r.CopiedWriteCount, decision.CopiedWriteCount),
 	}
 }
 
@@ -104,13 +104,20 @@ func (r *NodeRecord) MarkCopiedStore(store *seal.Store) error {
 	if r.CopiedWriteCount == 0 || r.SigningKey != erasure.GetSigningKey(store) || store.WriteCount() > r.CopiedWriteCount {
 		return nil
 	}
-	return store.RecordFormerCopy()
+	if err := store.RecordFormerCopy(); err != nil {
+		return fmt.Errorf("record the copy of the seal store: %w", err)
+	}
+	return nil
 }
 
 // ClaimStore moves store to the record's incarnation, which locks out every data
 // directory of an earlier one. The record must be durable, and the replica may
 // start only afterwards.
 func (r *NodeRecord) ClaimStore(store *seal.Store) error {
+	// Any other write would raise the write count by which a former medium is recognized.
+	if err := r.MarkCopiedStore(store); err != nil {
+		return err
+	}
 	if identity, _ := store.Identity(); identity.Incarnation == r.Incarnation {
 		return nil
 	}

@@ -38,5 +38,7 @@ func NewRecoveredRecord(view *state.View, directory string, store *seal.Store) N
 		SigningKey: erasure.GetSigningKey(store),
 		Origin:     Origin{Incarnation: view.Incarnation, Mark: view.Mark},
 		Peers:      ListPeers(members),
+
+		CopiedWriteCount: view.GetCopiedWriteCount(erasure.GetSigningKey(store), 0),
 	}
 }

@@ -36,7 +36,21 @@ type sealDisk struct {
 	owner *node
 }
 
+// Locate finds the medium of replaceSealMedium.
+func (d sealDisk) Locate(mayChangeMedium bool) (seal.Device, error) {
+	switch {
+	case d.Device == d.owner.device:
+		return d.Device.Locate(mayChangeMedium)
+	case mayChangeMedium:
+		return sealDisk{Device: d.owner.device, owner: d.owner}, nil
+	}
+	return nil, seal.ErrDetached
+}
+
 func (d sealDisk) WriteSlot(index int, data []byte) error {
+	if d.Device != d.owner.device {
+		return sealtest.ErrInjected
+	}
 	isCrash := d.owner.countDiskOperation()
 	d.owner.faults.sealOperations = append(d.owner.faults.sealOperations, d.owner.faults.operationCount)
 	if isCrash || d.owner.drawChance(d.owner.faults.sealFailureProbability) {
