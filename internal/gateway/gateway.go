@@ -114,6 +114,7 @@ func Run(ctx context.Context, config Config) error {
 		TLSKeyFile:         config.TLSKeyFile,
 		DrainDelay:         config.DrainDelay,
 		IsReady:            func() bool { return b.keys.CheckLease() == nil },
+		CheckWritable:      b.keys.CheckWritable,
 		Logger:             config.Logger,
 		Metrics:            config.Metrics,
 	})

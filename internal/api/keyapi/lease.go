@@ -76,6 +76,8 @@ type LeaseReply struct {
 	// Granted means that Position reaches the leader's read index, so the lease
 	// lasts for LeaseDuration. Otherwise more of the feed remains.
 	Granted bool `json:"granted"`
+	// IsReadOnly means that a crash of the key nodes would lose every key, so no write may be acknowledged.
+	IsReadOnly bool `json:"is_read_only,omitempty"`
 	// AccessKeys are all valid access keys, with their secrets. They are set
 	// only if AccessKeyVersion differs from that of the request.
 	AccessKeys       []wire.AccessKey `json:"access_keys,omitempty"`

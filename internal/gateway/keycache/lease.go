@@ -32,9 +32,12 @@ type lease struct {
 	accessKeys atomic.Pointer[map[string]*wire.AccessKey]
 	// accessKeysExpiry is the reading of Config.ReadClock until which accessKeys has every acknowledged key.
 	accessKeysExpiry atomic.Int64
+	isReadOnly       atomic.Bool
 }
 
 var errStaleAccessKeys = fmt.Errorf("the gateway's list of access keys may be out of date: %w", wire.ErrUnavailable)
+
+var errReadOnly = fmt.Errorf("writes are %w while a majority of the seal stores cannot be read", wire.ErrUnavailable)
 
 // Run renews the lease and applies revocations until ctx is canceled. It then
 // wipes the cache and releases the lease.
@@ -74,6 +77,14 @@ func (c *Cache) CheckLease() error {
 		c.endLeaseLocked()
 	}
 	return ErrNoLease
+}
+
+// CheckWritable fails with wire.ErrUnavailable while the last renewal had keyapi.LeaseReply.IsReadOnly.
+func (c *Cache) CheckWritable() error {
+	if c.lease.isReadOnly.Load() {
+		return errReadOnly
+	}
+	return nil
 }
 
 // GetAccessKey returns the valid credential called id, which the caller must not
@@ -130,6 +141,7 @@ func (c *Cache) renewLease(ctx context.Context, request *keyapi.LeaseRequest) er
 		return err
 	}
 	c.applyFeed(reply)
+	c.lease.isReadOnly.Store(reply.IsReadOnly)
 	if reply.AccessKeyVersion != request.AccessKeyVersion {
 		c.replaceAccessKeys(reply.AccessKeys)
 	}

@@ -157,6 +157,11 @@ func (x *exchange) runOperation(selected *operation) error {
 	if err := x.checkHeaders(selected.traits); err != nil {
 		return err
 	}
+	if check := x.handler.config.CheckWritable; check != nil && selected.method != http.MethodGet && selected.method != http.MethodHead {
+		if err := check(); err != nil {
+			return err
+		}
+	}
 	// A small body is read first, so that a slow client holds no ticket.
 	if err := x.bufferSmallBody(); err != nil {
 		return err

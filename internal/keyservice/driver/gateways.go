@@ -32,6 +32,10 @@ func (t *Term) RenewLease(ctx context.Context, holder state.LeaseHolder, request
 	t.replica.RequestsChanged.WaitUntil(ctx, t.replica, wait-minFeedInterval, func() bool { return leases.HasUpdate(t.State.View(), request) })
 	view := t.State.View()
 	reply, err := leases.BuildReply(t.State, view, request)
+	if refusal := t.Members.CheckStoredShares(view); refusal != nil {
+		reply.IsReadOnly = true
+		t.reportProblem("accept writes", refusal)
+	}
 	if err == nil && request.AccessKeyVersion != view.AccessKeyVersion {
 		reply.AccessKeys, err = accesskeys.UnwrapAll(t.Unlocked.SubjectKey(), view)
 	}

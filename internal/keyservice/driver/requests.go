@@ -83,6 +83,9 @@ func (h requestHost) WaitUntilArchived(ctx context.Context) error {
 	if err := h.Services.WaitForArchive(ctx, h.State.View().Mark.Sequence, archiveTimeout); err != nil {
 		return fmt.Errorf("the change is in force, but a recovery would lose it, because %w", err)
 	}
+	if err := h.Members.CheckStoredShares(h.State.View()); err != nil {
+		return fmt.Errorf("the change is in force, but a crash would lose it: %w", err)
+	}
 	return nil
 }
 

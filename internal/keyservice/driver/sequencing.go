@@ -60,6 +60,9 @@ func (l *sequencerLoop) proposeCreations() bool {
 	}
 	var err error
 	batch.creation, err = l.Unlocked.BuildCreation(batch.userIDs, batch.subjects, l.replica.GetWallTime(), l.sequencer.ListUpdates()...)
+	if err == nil && batch.creation.Command != nil {
+		err = l.Members.CheckStoredShares(l.State.View())
+	}
 	if err != nil || batch.creation.Command == nil {
 		batch.answerRequests(nil, err)
 		return true

@@ -3,7 +3,9 @@
 package membership
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -104,6 +106,25 @@ func (t *Tracker) countOtherMembers(view *state.View, excluded *state.Member, is
 		}
 	}
 	return count
+}
+
+// CheckStoredShares fails with wire.ErrUnavailable if so many seal stores are known to be unreadable or lost that
+// a crash of the running nodes would lose every key. A member that is down counts as it last reported.
+func (t *Tracker) CheckStoredShares(view *state.View) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	var names []string
+	for _, member := range view.Members {
+		report := t.reports[member.Replica]
+		if report.HasStoreFailure || t.candidates[member.Signer.Name].receivedAt > report.receivedAt {
+			names = append(names, member.Signer.Name)
+		}
+	}
+	if len(view.Members)-len(names) >= view.Majority() {
+		return nil
+	}
+	return fmt.Errorf("changes are %w, because the seal stores of %s cannot be read; restart no key node, "+
+		"and put the stores back or run 'shredstore node confirm'", wire.ErrUnavailable, strings.Join(names, ", "))
 }
 
 // ListWallTimes returns the current time, in Unix milliseconds, on the clock of each

@@ -162,3 +162,21 @@ func TestDetachedStoresAreNotCountedAndCosignNothing(t *testing.T) {
 		s.waitUntilSettled()
 	})
 }
+
+func TestNoCreationIsAcknowledgedWhileAMajorityOfStoresIsDetachedOrLost(t *testing.T) {
+	runScenario(t, func(s *simulator) {
+		s.isAdministratorAbsent = true
+		erased := s.startWithUsers()
+		s.nodes[0].unmountSealStore()
+		s.nodes[1].device.SetDetached(true)
+		s.nodes[2].device.SetDetached(true)
+		s.requireShareCount(2)
+		created := s.addUser()
+		erased.isErasureRequested = true
+		if s.runFor(10 * time.Second); created.creationSequence != 0 {
+			failSimulation(errBroken, "the creation of a user was acknowledged")
+		}
+		s.nodes[1].device.SetDetached(false)
+		s.waitUntilSettled()
+	})
+}
