@@ -129,4 +129,6 @@ func (g raftGroup) ConfirmLeadership(ctx context.Context) error {
 // NoteActivity causes Raft traffic, during which the failure detectors use their short timeouts.
 func (g raftGroup) NoteActivity() { g.group.ReadIndex(func(uint64, error) {}) }
 
+func (g raftGroup) Resign(duration time.Duration) { g.group.Resign(duration) }
+
 func (g raftGroup) SetTarget(voters, learners []wire.ReplicaID) { g.group.SetTarget(voters, learners) }

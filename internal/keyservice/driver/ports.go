@@ -102,6 +102,9 @@ type Group interface {
 	ConfirmLeadership(ctx context.Context) error
 	// NoteActivity tells the group that clients are active, which speeds up a failover.
 	NoteActivity()
+	// Resign makes one attempt to hand over to a voter that is caught up and has not resigned, and
+	// keeps leading if there is none. For duration the replica then leads only if no other voter can.
+	Resign(duration time.Duration)
 	// SetTarget moves the membership toward voters and learners, one change at a time.
 	SetTarget(voters, learners []wire.ReplicaID)
 }

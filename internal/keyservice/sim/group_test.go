@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
@@ -71,6 +72,18 @@ func (r *replica) ConfirmLeadership(ctx context.Context) error {
 }
 
 func (*replica) NoteActivity() {}
+
+func (r *replica) Resign(duration time.Duration) {
+	r.declinesUntil = r.now + duration
+	lagging := r.GetStatus().Lagging
+	for _, node := range r.nodes {
+		if other := node.replica; r.isLeading() && other != nil && other.declinesUntil <= r.now &&
+			slices.Contains(r.listVoters(), other.replicaID) && !slices.Contains(lagging, other.replicaID) {
+			r.raft.TransferLeader(uint64(other.replicaID))
+			return
+		}
+	}
+}
 
 func (r *replica) SetTarget(voters, learners []wire.ReplicaID) {
 	if r.isLeading() && !r.faults.isMembershipFrozen {

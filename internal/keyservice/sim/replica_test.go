@@ -37,6 +37,8 @@ type replica struct {
 	controlChanged, requestsChanged driver.Signal
 	// ledTerm is zero unless the replica leads and has applied the entries of earlier terms.
 	ledTerm uint64
+	// declinesUntil is the end of the duration of the last Resign.
+	declinesUntil time.Duration
 	// isRaftClockStopped keeps a leader from noticing that it has no quorum.
 	isRaftClockStopped bool
 	reads              []*pendingRead

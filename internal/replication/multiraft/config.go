@@ -104,6 +104,10 @@ type Status struct {
 	// IsRecovering means that the replica has not caught up with a leader since
 	// it started, or that it waits for a snapshot.
 	IsRecovering bool
+	// IsDiverged means that the replica of a partition has committed an entry that its group
+	// has lost. It ignores its peers, and must be removed and then started empty. In a key
+	// node's group, the host fails with ErrRolledBack instead.
+	IsDiverged bool
 	// Lagging lists, on the leader, the members that are unreachable or not
 	// caught up.
 	Lagging []wire.ReplicaID

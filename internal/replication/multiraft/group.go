@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
@@ -151,11 +152,19 @@ func (g *Group) ReadIndexAndWait(ctx context.Context) (uint64, error) {
 }
 
 // TransferLeadership makes one attempt to hand leadership to the voter on node.
-// It does nothing unless this replica leads and that voter is caught up.
+// It does nothing unless this replica leads and that voter is caught up and has not resigned.
 func (g *Group) TransferLeadership(node wire.NodeID) {
 	g.enqueueTask(func(r *replica) {
 		r.transferLeadership(func(follower *followerState) bool { return follower.id.Node() == node })
 	})
+}
+
+// Resign makes the replica avoid leadership for duration: no leader hands over to it, and it
+// campaigns only if no other voter has won for 3 s. If it leads, it makes one attempt to hand over.
+// It keeps leading while every other voter lags or has resigned, so a fault that all
+// voters share moves leadership to each of them only once for each duration.
+func (g *Group) Resign(duration time.Duration) {
+	g.enqueueTask(func(r *replica) { r.resign(duration) })
 }
 
 // SetTarget makes the leader change the membership, one replica at a time,

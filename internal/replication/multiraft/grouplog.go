@@ -45,6 +45,11 @@ type groupLog struct {
 	// changes holds the result of each membership change in slots.
 	changes      []Membership
 	stateSegment wal.SegmentID
+	// mayLackEntries means that a damaged batch may have held entries that the replica
+	// acknowledged, and that it has not caught up with a leader since.
+	mayLackEntries bool
+	// truncatedTermStarts holds the first entries of the latest terms that were truncated since the replay began.
+	truncatedTermStarts []entryID
 	// lastSequence is the batch that holds the group's newest record.
 	lastSequence uint64
 	// notifySynced, if not nil, is called after each sync of a record.
@@ -66,6 +71,13 @@ func (s groupLogSet) replayRecord(address wal.Address, data []byte) error {
 	}
 	s[decoded.group].indexRecord(&decoded, address, len(data))
 	return nil
+}
+
+// observeDamagedBatch marks every group, because the batch's records cannot be trusted to name theirs.
+func (s groupLogSet) observeDamagedBatch() {
+	for _, log := range s {
+		log.mayLackEntries = true
+	}
 }
 
 // finishReplay checks that each log is complete and connects it to store.
@@ -132,6 +144,15 @@ func (l *groupLog) writeEntries(entries []raftpb.Entry) {
 func (l *groupLog) writeState(kind recordKind, state groupState) {
 	written := record{kind: kind, state: state}
 	address, length := l.writeRecord(&written)
+	if l.mayLackEntries {
+		l.writeTailStatus(tailDamaged) // The segment of the damaged batch may now be retired.
+	}
+	l.indexRecord(&written, address, length)
+}
+
+func (l *groupLog) writeTailStatus(tail tailStatus) {
+	written := record{kind: recordEntries, tail: tail}
+	address, length := l.writeRecord(&written)
 	l.indexRecord(&written, address, length)
 }
 
@@ -146,6 +167,12 @@ func (l *groupLog) writeRecord(written *record) (address wal.Address, length int
 
 func (l *groupLog) indexRecord(indexed *record, address wal.Address, length int) {
 	l.hardState = indexed.hardState
+	if indexed.tail != tailUnchanged {
+		l.mayLackEntries = indexed.tail == tailDamaged
+	}
+	if indexed.kind == recordState {
+		l.recordTermStarts(indexed.state.base.Index)
+	}
 	if indexed.kind == recordEntries {
 		l.indexEntries(indexed.entries, address, length)
 	} else {
@@ -159,6 +186,28 @@ func (l *groupLog) indexRecord(indexed *record, address wal.Address, length int)
 		}
 	}
 	l.publishOldestSegment()
+}
+
+// recordTermStarts precedes a truncation up to baseIndex.
+func (l *groupLog) recordTermStarts(baseIndex uint64) {
+	const maxTermCount = 64
+	starts := l.truncatedTermStarts
+	for offset := 0; offset < len(l.slots) && l.firstIndex+uint64(offset) <= baseIndex; offset++ {
+		if term := l.slots[offset].term; len(starts) == 0 || term > starts[len(starts)-1].Term {
+			starts = append(starts, entryID{Term: term, Index: l.firstIndex + uint64(offset)})
+		}
+	}
+	l.truncatedTermStarts = starts[max(len(starts)-maxTermCount, 0):]
+}
+
+// excludes reports whether the log proves that position is no entry of its history.
+func (l *groupLog) excludes(position entryID) bool {
+	if position.Index >= l.base.Index {
+		return !l.contains(position)
+	}
+	return slices.ContainsFunc(l.truncatedTermStarts, func(start entryID) bool {
+		return start.Index <= position.Index && start.Term > position.Term
+	})
 }
 
 func (l *groupLog) indexEntries(entries []raftpb.Entry, address wal.Address, recordLength int) {

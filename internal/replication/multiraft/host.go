@@ -70,12 +70,13 @@ type Host struct {
 func Open(config Config) (*Host, error) {
 	h := newHost(config.withDefaults())
 	log, err := wal.Open(wal.Config{
-		FS:             h.config.FS,
-		Directory:      config.Directory,
-		SegmentBytes:   h.config.SegmentBytes,
-		Replay:         h.logs.replayRecord,
-		ObserveSync:    h.observeSync,
-		ObserveFailure: h.fail,
+		FS:                  h.config.FS,
+		Directory:           config.Directory,
+		SegmentBytes:        h.config.SegmentBytes,
+		Replay:              h.logs.replayRecord,
+		ObserveDamagedBatch: h.logs.observeDamagedBatch,
+		ObserveSync:         h.observeSync,
+		ObserveFailure:      h.fail,
 	})
 	if err != nil {
 		return nil, err

@@ -15,7 +15,8 @@ type messageKind uint8
 const (
 	// kindRaft is a message of etcd/raft. In addition, a heartbeat's Index is
 	// the follower's acknowledged index, and a heartbeat response's Index and
-	// Commit are the follower's applied and commit indexes.
+	// Commit are the follower's applied and commit indexes. The responses to heartbeats
+	// and appends name a committed entry (Commit, commitTerm), unless commitTerm is zero.
 	kindRaft messageKind = iota
 	// kindProbe is a kindReport that asks a leader for a heartbeat, and any
 	// other replica for a kindReport.
@@ -50,6 +51,17 @@ const (
 
 	// flagRequestsTakeover, on a probe, implements Group.RequestTakeover.
 	flagRequestsTakeover = flagAsksReadiness
+	// flagMayLackEntries, on a probe or report, is the sender's groupLog.mayLackEntries.
+	flagMayLackEntries = flagNeedsSnapshot
+	// flagReplaced, on kindAbsent, says that the node runs another generation of the sender.
+	flagReplaced = flagNeedsSnapshot
+	// flagDiverged, on a heartbeat, says that the leader's history excludes the entry
+	// (RejectHint, commitTerm), which the recipient has reported as committed.
+	flagDiverged = flagNeedsSnapshot
+	// flagSyncing, on a heartbeat response, says that the sender waits for its own disk.
+	flagSyncing = flagFirstProbe
+	// flagDeclinesLeadership, on a heartbeat response, says that the sender has resigned recently.
+	flagDeclinesLeadership = flagCanLead
 )
 
 // message is what two replicas of one group exchange.

@@ -88,6 +88,7 @@ func (h *Host) handleMessage(request transport.Request) {
 	if group := h.GetGroup(m.group); group != nil && group.replicaID == wire.ReplicaID(m.To) {
 		group.enqueueMessage(&m)
 	} else if reply, isExpected := m.newAbsentReply(); isExpected {
+		reply.setFlag(flagReplaced, group != nil && group.replicaID > wire.ReplicaID(m.To))
 		h.sendMessage(&reply)
 	}
 }

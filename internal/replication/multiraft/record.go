@@ -48,12 +48,23 @@ const (
 	recordReset
 )
 
+// tailStatus takes the place of the first index in a record of no entries, where
+// releases before 0.5.0 ignore it. It stores groupLog.mayLackEntries.
+type tailStatus uint64
+
+const (
+	tailUnchanged tailStatus = iota
+	tailComplete
+	tailDamaged
+)
+
 // record is one change to one group's log.
 type record struct {
 	kind      recordKind
 	group     wire.GroupID
 	hardState raftpb.HardState
 	entries   []raftpb.Entry
+	tail      tailStatus
 	state     groupState
 }
 
@@ -63,7 +74,7 @@ func appendRecord(buffer []byte, r *record) []byte {
 		buffer = wire.AppendUvarint(buffer, field)
 	}
 	if r.kind == recordEntries {
-		var firstIndex uint64
+		firstIndex := uint64(r.tail)
 		if len(r.entries) > 0 {
 			firstIndex = r.entries[0].Index
 		}
@@ -85,8 +96,12 @@ func decodeRecord(data []byte) (r record, err error) {
 	r.hardState = raftpb.HardState{Term: decoder.Uvarint(), Vote: decoder.Uvarint(), Commit: decoder.Uvarint()}
 	switch r.kind {
 	case recordEntries:
-		if r.entries, err = decodeEntries(decoder, decoder.Uvarint()); err != nil {
+		firstIndex := decoder.Uvarint()
+		if r.entries, err = decodeEntries(decoder, firstIndex); err != nil {
 			return r, err
+		}
+		if len(r.entries) == 0 {
+			r.tail = tailStatus(firstIndex)
 		}
 	case recordState, recordReset:
 		r.state = groupState{

@@ -73,6 +73,11 @@ type replica struct {
 	leading *leadingState
 	// recovery is nil once the replica has caught up with a leader.
 	recovery *recoveryState
+	// isDiverged implements Status.IsDiverged.
+	isDiverged bool
+	// declinesUntil is the uptime until which the replica avoids leadership.
+	declinesUntil time.Duration
+	stalls        stallHistory
 
 	// outgoing and applyBatch are scratch space.
 	outgoing   message
@@ -163,6 +168,9 @@ func (r *replica) isReachable(member wire.ReplicaID) bool {
 // receive handles a message from a peer.
 func (r *replica) receive(m *message) {
 	switch {
+	case r.isDiverged:
+	case r.isFromDivergedFollower(m):
+		r.excludeFollower(m)
 	case m.kind != kindRaft:
 		r.receiveReport(m)
 	case m.Type == raftpb.MsgApp || m.Type == raftpb.MsgHeartbeat || m.Type == raftpb.MsgTimeoutNow:
@@ -267,7 +275,8 @@ func (r *replica) publishStatus() {
 		LastIndex:    r.log.getLastIndex(),
 		CommitIndex:  r.log.hardState.Commit,
 		AppliedIndex: r.appliedIndex,
-		IsRecovering: r.recovery != nil || r.needsRestore(),
+		IsRecovering: r.recovery != nil || r.needsRestore() || r.isDiverged,
+		IsDiverged:   r.isDiverged,
 	}
 	if r.leading != nil {
 		status.Lagging, status.IsMembershipDurable = r.leading.lagging, r.isMembershipDurable()

@@ -79,11 +79,14 @@ func (r *replica) shortenElectionDelay(node wire.NodeID) {
 }
 
 func (r *replica) canLead() bool {
-	return r.membership.hasVoter(r.id) && !r.needsRestore() && !r.log.getLastPosition().isBehind(r.log.voteFloor)
+	return r.membership.hasVoter(r.id) && !r.isDiverged && !r.needsRestore() && !r.log.getLastPosition().isBehind(r.log.voteFloor)
 }
 
 func (r *replica) canCampaign() bool {
 	if gate, hasGate := r.machine.(CampaignGate); hasGate && r.election.elapsedTicks < deferredCampaignTicks && gate.ShouldDeferCampaign() {
+		return false
+	}
+	if r.election.elapsedTicks < declinedCampaignTicks && r.declinesLeadership() {
 		return false
 	}
 	return r.canLead() && r.appliedIndex >= r.raftStatus.Commit && r.canVoteFor(r.log.getLastPosition())
@@ -91,7 +94,7 @@ func (r *replica) canCampaign() bool {
 
 func (r *replica) tickElection() {
 	if r.recovery != nil {
-		r.recovery.elapsedTicks++
+		r.tickRecovery()
 	}
 	r.election.elapsedTicks++
 	r.election.probeDelayTicks--
@@ -175,6 +178,7 @@ func (r *replica) newReport(kind messageKind) message {
 		Message:    raftpb.Message{Term: r.raftStatus.Term, LogTerm: last.Term, Index: last.Index, Commit: committed.Index},
 	}
 	report.setFlag(flagCanLead, r.canLead())
+	report.setFlag(flagMayLackEntries, r.log.mayLackEntries)
 	return report
 }
 
@@ -187,11 +191,11 @@ func (r *replica) receiveReport(m *message) {
 	if m.getSender() == r.getLeader() && (m.kind == kindAbsent || m.Term >= r.raftStatus.Term) {
 		r.forgetLeader()
 	}
+	if r.recovery != nil && (m.kind != kindAbsent || m.hasFlag(flagReplaced)) {
+		r.recovery.recordReport(m)
+	}
 	if m.kind == kindAbsent {
 		return
-	}
-	if r.recovery != nil {
-		r.recovery.recordReport(m)
 	}
 	r.adoptCommitIndex(m)
 	if m.kind == kindProbe {
@@ -214,7 +218,8 @@ func (r *replica) adoptCommitIndex(report *message) {
 		return
 	}
 	if r.drainReady(); r.getLeader() == 0 && r.log.contains(committed) {
-		r.step(raftpb.Message{Type: raftpb.MsgHeartbeat, From: report.From, Term: r.raftStatus.Term, Commit: committed.Index})
+		// The leader of an earlier term may lack the entry, and would take this replica for diverged.
+		r.step(raftpb.Message{Type: raftpb.MsgHeartbeat, From: report.From, Term: max(r.raftStatus.Term, report.Term), Commit: committed.Index})
 		r.forgetLeader()
 	}
 }

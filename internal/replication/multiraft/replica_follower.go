@@ -34,6 +34,10 @@ func (r *replica) receiveFromLeader(m *message) {
 		r.step(m.Message)
 		return
 	}
+	if m.Type == raftpb.MsgHeartbeat && m.hasFlag(flagDiverged) {
+		r.acceptDivergence(entryID{Term: m.commitTerm, Index: m.RejectHint})
+		return
+	}
 	leaderCommit, lacksEntries := m.Commit, false
 	if m.Type == raftpb.MsgHeartbeat {
 		leaderCommit, lacksEntries = m.leaderCommit, r.checkAcknowledgedIndex(max(m.Index, m.Commit))
@@ -74,6 +78,9 @@ func (r *replica) completeHeartbeatResponse(m *message) {
 	if r.recovery != nil {
 		m.Context = nil // It confirms no read, for the reason in publishTermState.
 	}
+	r.setCommitTerm(m)
+	m.setFlag(flagSyncing, len(r.pendingSyncs) > 0)
+	m.setFlag(flagDeclinesLeadership, r.declinesLeadership())
 	m.setFlag(flagReadyToVote, r.following.isReadyToVote)
 	m.setFlag(flagMembershipSynced, r.isMembershipSynced())
 	m.setFlag(flagNeedsSnapshot, r.log.isRestoring || r.following.lacksAcknowledgedEntries)

@@ -47,6 +47,9 @@ type leadingState struct {
 	targetTickCount int
 	// changeIndex is the index of the last membership change proposed.
 	changeIndex uint64
+	// stallTicks is how long entries have been pending at the same commitProgress.
+	commitProgress uint64
+	stallTicks     int
 }
 
 // followerState is what a leader knows about another member.
@@ -58,11 +61,13 @@ type followerState struct {
 	// isConfirmed means that the follower has responded since its node last
 	// failed or restarted.
 	isConfirmed bool
-	// The next four fields come from the last heartbeat response.
-	commitIndex   uint64
-	retainIndex   uint64
-	isReadyToVote bool
-	needsSnapshot bool
+	// The next six fields come from the last heartbeat response.
+	commitIndex        uint64
+	retainIndex        uint64
+	isReadyToVote      bool
+	needsSnapshot      bool
+	isSyncing          bool
+	declinesLeadership bool
 	// syncedMembershipIndex is an index whose membership the follower has synced.
 	syncedMembershipIndex uint64
 
@@ -155,7 +160,9 @@ func (r *replica) tickLeader() {
 		r.tickHeartbeat(follower)
 	}
 	r.checkSyncTimeout()
-	if r.needsQuorumCheck() || state.tickCount%slowTickDivisor == 0 {
+	if r.tickCommitStall() {
+		r.stepDownAfterStall()
+	} else if r.needsQuorumCheck() || state.tickCount%slowTickDivisor == 0 {
 		r.node.Tick()
 		r.refreshRaftStatus()
 	}
@@ -182,6 +189,7 @@ func (r *replica) receiveFromFollower(m *message) {
 	follower.isConfirmed, follower.silentTicks = true, 0
 	if m.Type == raftpb.MsgHeartbeatResp {
 		follower.commitIndex, follower.retainIndex = m.Commit, m.retainIndex
+		follower.isSyncing, follower.declinesLeadership = m.hasFlag(flagSyncing), m.hasFlag(flagDeclinesLeadership)
 		follower.isReadyToVote = m.hasFlag(flagReadyToVote) && m.Index >= r.membership.Index
 		if m.hasFlag(flagMembershipSynced) {
 			follower.syncedMembershipIndex = m.Index

@@ -111,7 +111,7 @@ func (r *replica) isMembershipDurable() bool {
 	})
 }
 
-// transferLeadership hands over to the first eligible voter that is caught up.
+// transferLeadership hands over to the first eligible voter that is caught up and has not resigned.
 func (r *replica) transferLeadership(isEligible func(*followerState) bool) {
 	if r.leading == nil || r.raftStatus.LeadTransferee != 0 {
 		return
@@ -119,6 +119,10 @@ func (r *replica) transferLeadership(isEligible func(*followerState) bool) {
 	for _, follower := range r.leading.followers {
 		if r.membership.hasVoter(follower.id) && r.leading.isCaughtUp(follower) &&
 			follower.commitIndex >= r.membership.Index && isEligible(follower) {
+			if follower.declinesLeadership {
+				r.sendHeartbeat(follower) // An idle group would not learn that the refusal has ended.
+				continue
+			}
 			r.node.TransferLeader(uint64(follower.id))
 			r.refreshRaftStatus()
 			return

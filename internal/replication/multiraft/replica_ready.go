@@ -133,6 +133,9 @@ func (r *replica) sendRaftMessage(raftMessage *raftpb.Message) {
 		r.completeHeartbeat(&m)
 	case raftpb.MsgHeartbeatResp:
 		r.completeHeartbeatResponse(&m)
+	case raftpb.MsgAppResp:
+		m.Commit = r.log.hardState.Commit
+		r.setCommitTerm(&m)
 	}
 	r.send(m)
 }

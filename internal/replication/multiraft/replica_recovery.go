@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
@@ -13,6 +14,9 @@ const (
 	// longerLogTimeoutTicks is how long it reserves its vote for a peer with a
 	// longer log, which may be unable to win.
 	longerLogTimeoutTicks = 100
+	// damagedTailTimeoutTicks replaces both timeouts while groupLog.mayLackEntries is set. It is
+	// finite, because a torn write looks the same, and a majority must resume after a power loss.
+	damagedTailTimeoutTicks = int(10 * time.Minute / tickInterval)
 )
 
 // recoveryState restricts a replica from its start until it has caught up with
@@ -33,13 +37,15 @@ type peerReport struct {
 	// last is zero if the peer cannot lead.
 	last       entryID
 	expiryTick int
+	// mayLackEntries is also set for a replica that its node has replaced.
+	mayLackEntries bool
 }
 
 func (s *recoveryState) recordReport(m *message) {
 	if committed := m.getCommitPosition(); s.committed.isBehind(committed) {
 		s.committed = committed
 	}
-	report := peerReport{expiryTick: s.elapsedTicks + longerLogTimeoutTicks}
+	report := peerReport{expiryTick: s.elapsedTicks + longerLogTimeoutTicks, mayLackEntries: m.kind == kindAbsent || m.hasFlag(flagMayLackEntries)}
 	if m.hasFlag(flagCanLead) {
 		report.last = m.getLogPosition()
 	}
@@ -67,7 +73,7 @@ func (r *replica) canVoteFor(position entryID) bool {
 	if state == nil {
 		return true
 	}
-	if position.isBehind(state.committed) || position.Index < state.catchUpIndex {
+	if position.isBehind(state.committed) || position.Index < state.catchUpIndex || r.mayHideCommittedEntries(position) {
 		return false
 	}
 	needsAllReports := state.elapsedTicks < comparisonTimeoutTicks && state.catchUpIndex == 0
@@ -89,12 +95,49 @@ func (r *replica) canVoteFor(position entryID) bool {
 	return true
 }
 
+// mayHideCommittedEntries reports whether a candidate whose log ends at position may lack
+// an entry that a damaged batch of this replica helped to commit.
+func (r *replica) mayHideCommittedEntries(position entryID) bool {
+	state := r.recovery
+	if !r.log.mayLackEntries || state.elapsedTicks >= damagedTailTimeoutTicks {
+		return false
+	}
+	hasAllReports := true
+	for _, voter := range r.membership.Voters {
+		report, exists := state.reports[voter]
+		if position.isBehind(report.last) {
+			return true
+		}
+		hasAllReports = hasAllReports && (exists || voter.Node() == r.id.Node())
+	}
+	return !hasAllReports && r.membership.hasMajority(func(voter wire.ReplicaID) bool {
+		report, exists := state.reports[voter]
+		return !exists || report.mayLackEntries
+	})
+}
+
+func (r *replica) tickRecovery() {
+	if r.recovery.elapsedTicks++; !r.log.mayLackEntries {
+		return
+	}
+	switch r.recovery.elapsedTicks {
+	case longerLogTimeoutTicks:
+		r.logger.Logger.Warn("the log's last batch was torn or damaged, so the replica votes only after it has compared logs with the other voters",
+			"timeout", time.Duration(damagedTailTimeoutTicks)*tickInterval)
+	case damagedTailTimeoutTicks:
+		r.logger.Logger.Warn("the comparison of logs has timed out, so the replica treats its unreadable last batch as a torn write")
+	}
+}
+
 // checkRecovery ends the recovery once the replica has applied what the leader
 // had committed at first contact, and an entry of the leader's term.
 func (r *replica) checkRecovery() {
 	if r.recovery != nil && r.getLeader() != 0 && !r.needsRestore() && (r.leading != nil || r.recovery.catchUpIndex > 0) &&
-		r.appliedIndex >= max(r.recovery.catchUpIndex, r.recovery.committed.Index) &&
+		r.appliedIndex >= r.recovery.catchUpIndex && !r.log.getPosition(r.appliedIndex).isBehind(r.recovery.committed) &&
 		r.log.getPosition(r.appliedIndex).Term == r.raftStatus.Term {
 		r.recovery = nil
+		if r.log.mayLackEntries {
+			r.log.writeTailStatus(tailComplete)
+		}
 	}
 }

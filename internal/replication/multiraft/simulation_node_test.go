@@ -94,7 +94,11 @@ func (n *simulatedNode) boot() {
 	}
 	n.logs, n.isSuspected, n.machine.readAt = groupLogSet{}, map[wire.NodeID]bool{}, store.ReadAt
 	for index, record := range store.records {
-		if address := getSimulatedAddress(index); address.Segment >= store.firstSegment {
+		switch address := getSimulatedAddress(index); {
+		case address.Segment < store.firstSegment:
+		case record == nil:
+			n.logs.observeDamagedBatch()
+		default:
 			n.simulation.requireNoError(n.logs.replayRecord(address, record))
 		}
 	}
@@ -224,6 +228,9 @@ func (n *simulatedNode) sendMessage(m *message) {
 	s.messageCount++
 	if m.Type == raftpb.MsgVoteResp && !m.Reject {
 		n.grantedVote = raftpb.HardState{Term: m.Term, Vote: m.To}
+	}
+	if s.dropsMessage != nil && s.dropsMessage(m) {
+		return
 	}
 	for !s.isCut[[2]wire.NodeID{sender, recipient.id.Node()}] && !s.drawPercent(s.lossPercent) && recipient != n {
 		s.scheduleAfter(s.drawDelay(), func() {

@@ -30,11 +30,13 @@ type simulation struct {
 	trace        hash.Hash32
 	messageCount int
 
-	hasFaults            bool
-	allowsRollback       bool
-	syncDelay            time.Duration
-	lossPercent          int
-	isCut                map[[2]wire.NodeID]bool
+	hasFaults      bool
+	allowsRollback bool
+	syncDelay      time.Duration
+	lossPercent    int
+	isCut          map[[2]wire.NodeID]bool
+	// dropsMessage, unless nil, selects further messages to lose.
+	dropsMessage         func(*message) bool
 	retainedSegmentCount wal.SegmentID
 	target               Membership
 
@@ -45,6 +47,8 @@ type simulation struct {
 	refusedCommands   map[string]bool
 	proposalCount     int
 	acknowledgedIndex uint64
+	// divergedNode, unless nil, is expected to have another history.
+	divergedNode *simulatedNode
 }
 
 type simulatedEvent struct {
@@ -159,6 +163,9 @@ func (s *simulation) checkStatus(node *simulatedNode, status Status) {
 	}
 	if status.Membership.Index > s.membership.Index {
 		s.membership = status.Membership
+	}
+	if node == s.divergedNode {
+		return
 	}
 	const comparedCount = 20 // checkConvergence compares the rest.
 	applied := node.machine.getHistory()

@@ -60,6 +60,21 @@ func decodeBatchHeader(data []byte) (batchHeader, bool) {
 	return header, decoder.Uint32() == computeChecksum(data[:batchHeaderBytes-checksumBytes])
 }
 
+// matchesDamagedHeader reports whether data starts with the magic, log ID, segment and
+// sequence of h, except for at most one of those fields.
+func (h batchHeader) matchesDamagedHeader(data []byte) bool {
+	decoder, mismatchCount := wire.NewDecoder(data), 0
+	for _, isEqual := range [...]bool{
+		string(decoder.Next(len(batchMagic))) == batchMagic, decoder.Uint64() == h.logID,
+		SegmentID(decoder.Uint32()) == h.segment, decoder.Uint64() == h.sequence,
+	} {
+		if !isEqual {
+			mismatchCount++
+		}
+	}
+	return mismatchCount <= 1
+}
+
 // getPayload returns the records of the batch that data starts with, and
 // whether they are intact.
 func (h batchHeader) getPayload(data []byte) ([]byte, bool) {

@@ -29,7 +29,7 @@ var (
 	ErrClosed = errors.New("log is closed")
 )
 
-// Config configures a Log. All fields are required.
+// Config configures a Log. All fields except ObserveDamagedBatch are required.
 type Config struct {
 	FS vfs.FS
 	// Directory holds the log and nothing else. It is created if missing.
@@ -40,6 +40,9 @@ type Config struct {
 	// Replay receives each record of the unretired segments during Open, in
 	// order. It must not retain record.
 	Replay func(address Address, record []byte) error
+	// ObserveDamagedBatch is called between the calls of Replay, for the last batch of a
+	// boot if that is unreadable. It was either torn, or synced and damaged afterwards.
+	ObserveDamagedBatch func()
 	// ObserveSync is called after each synced batch.
 	ObserveSync func(batchBytes int, duration time.Duration)
 	// ObserveFailure is called once if a write or sync fails. Nothing is

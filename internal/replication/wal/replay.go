@@ -9,7 +9,7 @@ import (
 
 // replaySegments returns the sequence of the last intact batch.
 func (l *Log) replaySegments(stored manifest) (uint64, error) {
-	replayer := segmentReplayer{logID: stored.LogID, nextSequence: stored.FirstSequence, replay: l.config.Replay}
+	replayer := segmentReplayer{logID: stored.LogID, nextSequence: stored.FirstSequence, replay: l.config.Replay, observeDamagedBatch: l.config.ObserveDamagedBatch}
 	var data []byte
 	var lastWrittenPath string
 	for id := stored.FirstSegment; id <= stored.LastSegment; id++ {
@@ -47,12 +47,23 @@ type segmentReplayer struct {
 	logID        uint64
 	nextSequence uint64
 	replay       func(Address, []byte) error
+	// observeDamagedBatch may be nil.
+	observeDamagedBatch func()
+}
+
+func (r *segmentReplayer) reportDamagedBatch() {
+	if r.observeDamagedBatch != nil {
+		r.observeDamagedBatch()
+	}
 }
 
 func (r *segmentReplayer) replaySegment(id SegmentID, data []byte) error {
 	for offset := 0; offset < len(data); {
 		header, isIntact := decodeBatchHeader(data[offset:])
 		if !isIntact || header.logID != r.logID || header.segment != id {
+			if expected := (batchHeader{logID: r.logID, segment: id, sequence: r.nextSequence}); !isIntact && expected.matchesDamagedHeader(data[offset:]) {
+				r.reportDamagedBatch()
+			}
 			offset += blockBytes
 			continue
 		}
@@ -68,6 +79,8 @@ func (r *segmentReplayer) replaySegment(id SegmentID, data []byte) error {
 				return fmt.Errorf("batch at offset %d: %w", offset, err)
 			}
 			r.nextSequence++
+		} else {
+			r.reportDamagedBatch()
 		}
 		offset += directio.AlignSize(batchHeaderBytes + len(payload))
 	}

@@ -1,0 +1,13 @@
+# DISK-6: one replica that lost its last writes elected a stale leader
+
+- **Found by** an independent tester of the known storage limits. A and B acknowledged a write, B crashed and lost it, and B and C elected a leader while A was paused.
+- **Cause:** the log took an unreadable last batch for a torn write, and a restarted replica waited only 500 ms for the other voters' positions.
+- **Fix for damage:** the replay reports a last batch with a bad payload or one bad header field. Each replica of that log then votes only for the longest log, and only once the voters that have not answered, with those that are damaged too, are no majority. The mark is stored until the replica has caught up.
+- **Tests:** `TestDamageToLastBatchIsReported` in internal/replication/wal; `TestDamagedLastBatchLosesNoEntry` and `TestMajorityResumesAfterTornWrite` in internal/replication/multiraft.
+- **Cost:** a torn write looks the same. If another of three voters is down at that time, the group waits for it for up to 10 minutes, where it waited 0.5 s. Without a bound, a power loss with one dead node would block receipts for ever. Older releases ignore the new log record and message flags.
+
+## Not fixed: a rollback that leaves no evidence
+
+Take two histories. In the first, B crashes with an intact disk, no write is pending, and A is dead for good. In the second, A and B acknowledge a write, B returns on a copy from just before it, and A is paused. B's disk, C's disk, the watermarks and all messages are the same in both. The first requires that B and C elect a leader, and the second that they do not. Only a third synchronous witness of every write tells them apart, and then a majority no longer suffices for a write. A longer wait after every crash only moves the limit, and delays every ordinary recovery of a bare majority.
+
+When A returns, its copy is now kept and reported (DISK-7). The same holds for damage while A stays away for more than 10 minutes.
