@@ -186,6 +186,11 @@ func (l *leader) mirrorKeyGroup(context.Context) error {
 // watermarkInterval, the positions of all storage nodes in one entry.
 func (l *leader) commitReports(ctx context.Context) error {
 	change := topology.Command{Memberships: l.contacts.takeMemberships()}
+	if l.getClusterVersion() < wire.ClusterVersion4 {
+		for index := range change.Memberships {
+			change.Memberships[index].Members = nil
+		}
+	}
 	if time.Since(l.watermarksSavedAt) >= watermarkInterval {
 		l.watermarksSavedAt = time.Now()
 		contacts := l.contacts.copyContacts()

@@ -46,7 +46,11 @@ func (l *leader) RecreateLostPartitions(ctx context.Context, request adminapi.Ba
 		return ids, nil
 	}
 	l.config.Logger.Warn("re-creating lost partitions for a restore", "partition_count", len(ids))
-	return ids, l.changeTopology(ctx, topology.Command{Create: &topology.Creation{Incarnation: l.allocateIncarnation(), Partitions: moves}})
+	creation := &topology.Creation{Incarnation: l.allocateIncarnation(), Partitions: moves}
+	if l.getClusterVersion() >= wire.ClusterVersion4 {
+		creation.OriginIndex = placement.NewOriginIndex(time.Now())
+	}
+	return ids, l.changeTopology(ctx, topology.Command{Create: creation})
 }
 
 // allocateIncarnation returns the incarnation of the partitions that are re-created or recovered next.

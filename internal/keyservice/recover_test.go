@@ -2,11 +2,13 @@ package keyservice
 
 import (
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/keyservice/database"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
 
@@ -60,6 +62,29 @@ func TestRecoveryRequestsFencedErasuresAgain(t *testing.T) {
 	if incarnation := c.getStatus().Incarnation; incarnation != 3 {
 		t.Fatalf("incarnation = %d, expected 3", incarnation)
 	}
+}
+
+func TestRecoveredNodeWithoutDatabaseRejoins(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	liveID := c.createUser("marek")
+	testutil.RequireNoError(t, c.client.WaitUntilArchived(c.ctx))
+	c.stopNodes(c.nodes...)
+	c.removeDataDirectories(c.nodes...)
+	for _, node := range c.nodes {
+		testutil.RequireNoError(t, c.recoverNode(node))
+	}
+	c.startNodes(c.nodes...)
+	c.waitUntilHealthy(c.nodes...)
+	// A leader that kept running would still hold a report from before the damage.
+	c.stopNodes(c.nodes...)
+	directories := testutil.RequireValue(filepath.Glob(filepath.Join(c.nodes[0].dataDirectory, "*", database.DirectoryName)))
+	testutil.RequireNoError(t, os.RemoveAll(directories[0]))
+	c.startNodes(c.nodes...)
+	c.waitUntilHealthy(c.nodes...)
+	c.stopNodes(c.nodes[1])
+	c.requireLive("marek", liveID)
+	c.eraseUser("marek")
 }
 
 func TestArchiveOlderThanSealStoresDoesNotOpen(t *testing.T) {

@@ -3,6 +3,7 @@ package keyservice
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"path/filepath"
 	"sync"
 	"time"
@@ -60,6 +61,9 @@ func (o *storeOwner) runReplica(ctx context.Context) error {
 		return err
 	}
 	defer host.Close()
+	if err := r.checkOrigin(host.DescribeStoredGroup(wire.KeyServiceGroup)); err != nil {
+		return err
+	}
 	detector := &rollbackDetector{node: n, host: host, compared: map[wire.NodeID]bool{}}
 	if err := detector.waitForPeerAgreement(ctx); err != nil {
 		return err
@@ -99,6 +103,17 @@ func (n *node) newReplica(opened *database.Database) *replica {
 		r.machine.unarchived = &archive.Buffer{}
 	}
 	return r
+}
+
+// checkOrigin fails with wire.ErrCorrupt if the database of a recovered replica lacks the archived
+// state. That state has applied index 0, so the log alone would accept an empty database in its place.
+func (r *replica) checkOrigin(stored multiraft.StoredGroup) error {
+	bootstrap, sequence := r.record.Get().Bootstrap, r.machine.getView().Mark.Sequence
+	if bootstrap == nil || stored.IsRestoring || sequence >= bootstrap.Origin.Mark.Sequence {
+		return nil
+	}
+	return fmt.Errorf("the key database ends at command %d, but the recovery restored it up to command %d: %w",
+		sequence, bootstrap.Origin.Mark.Sequence, wire.ErrCorrupt)
 }
 
 func (r *replica) startGroups(host *multiraft.Host, directory string) (stopController func(), err error) {

@@ -39,6 +39,9 @@ type Assignment struct {
 	// Incarnation changes when the Raft group is re-created or recovered; see
 	// GetIncarnationOrder. A rebuilt controller has zero until the leader has reported.
 	Incarnation uint64 `json:"incarnation,omitempty"`
+	// OriginIndex, unless zero, is the log index at which InitialVoters re-create the group. After a
+	// recovery it is a lower bound of the group's indexes. It needs wire.ClusterVersion4.
+	OriginIndex uint64 `json:"origin_index,omitempty"`
 	// Version grows with each change of Target. A replica's generation is the
 	// version that introduced it.
 	Version uint32 `json:"version"`

@@ -1,5 +1,18 @@
 package placement
 
+import "time"
+
+// IncarnationIndexGap is the least distance between the first log indexes of two incarnations.
+const IncarnationIndexGap = 1 << 32
+
+// NewOriginIndex returns the Assignment.OriginIndex of a partition that is re-created at now. The
+// last index of its lost predecessor is unknown, but no log grows by 65,536 entries a second.
+// The result stays below 2^48, which leaves room for the flags that gateways cache with a revision.
+func NewOriginIndex(now time.Time) uint64 {
+	const indexBitsPerSecond, maxUnixSeconds = 16, 15 << 28
+	return uint64(min(max(now.Unix(), 1), maxUnixSeconds)) << indexBitsPerSecond
+}
+
 // controllerIndexBits is the part of an incarnation below the key service's incarnation.
 const controllerIndexBits = 44
 

@@ -145,6 +145,8 @@ type MembershipReport struct {
 	Partition wire.PartitionID `json:"partition"`
 	Version   uint32           `json:"version"`
 	Voters    []wire.ReplicaID `json:"voters"`
+	// Members lists Voters and the learners. The controller logs it only at wire.ClusterVersion4.
+	Members []wire.ReplicaID `json:"members,omitempty"`
 	// Descriptor is the leader's own.
 	Descriptor Descriptor `json:"descriptor,omitzero"`
 	// Group is the leader's own too. A report without Voters states only that.

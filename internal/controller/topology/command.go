@@ -64,6 +64,8 @@ type Move struct {
 type Creation struct {
 	// Incarnation is zero unless a restore replaces lost groups.
 	Incarnation uint64 `json:"incarnation,omitempty"`
+	// OriginIndex is the least placement.Assignment.OriginIndex of the groups. It needs wire.ClusterVersion4.
+	OriginIndex uint64 `json:"origin_index,omitempty"`
 	Partitions  []Move `json:"partitions"`
 }
 
@@ -192,7 +194,7 @@ func (s *State) createPartitions(creation *Creation) {
 	}
 	for _, move := range creation.Partitions {
 		if s.GetPartition(move.Partition).ModifiedIndex == move.BaseIndex {
-			s.updatePartition(move.Partition, func(partition *Partition) { partition.create(move, creation.Incarnation, s.logIndex) })
+			s.updatePartition(move.Partition, func(partition *Partition) { partition.create(move, creation, s.logIndex) })
 		}
 	}
 }

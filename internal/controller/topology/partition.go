@@ -54,10 +54,21 @@ func (p *Partition) getNextDescriptor() placement.Descriptor {
 	return descriptor
 }
 
-func (p *Partition) create(move Move, incarnation, logIndex uint64) {
+// getMinOriginIndex returns the least OriginIndex of the next incarnation, even if a clock went back.
+func (p *Partition) getMinOriginIndex() uint64 {
+	if p.OriginIndex == 0 {
+		return 0
+	}
+	return p.OriginIndex + placement.IncarnationIndexGap
+}
+
+func (p *Partition) create(move Move, creation *Creation, logIndex uint64) {
 	assignment := placement.Assignment{Partition: p.Partition, Descriptor: p.getNextDescriptor(), Version: 1, PreferredLeader: move.Leader}
-	if incarnation != 0 {
-		assignment.Incarnation, assignment.Version = incarnation, p.findUnusedVersion()
+	if creation.OriginIndex != 0 {
+		assignment.OriginIndex = max(creation.OriginIndex, p.getMinOriginIndex())
+	}
+	if creation.Incarnation != 0 {
+		assignment.Incarnation, assignment.Version = creation.Incarnation, p.findUnusedVersion()
 		assignment.IsFilling = assignment.GetIncarnationOrder() != 0
 		assignment.IsRestoring, assignment.HasMissingReplicas = !assignment.IsFilling, assignment.IsFilling
 	}
@@ -128,7 +139,7 @@ func (r *Records) isMembershipUseful(report placement.MembershipReport) bool {
 func (s *State) applyReport(partition *Partition, report placement.MembershipReport) {
 	partition.Voters = report.Voters
 	if !partition.IsPlaced() {
-		s.adoptVoters(partition)
+		s.adoptVoters(partition, report.Members)
 		return
 	}
 	partition.Outgoing, partition.Lost, partition.IsChanging = nil, nil, false
@@ -140,8 +151,8 @@ func (s *State) applyReport(partition *Partition, report placement.MembershipRep
 
 // adoptVoters makes the voters that a group elected its leader with the target
 // of a rebuilt record. Raft, not the controller, resolves which of the replicas
-// found on disks are current.
-func (s *State) adoptVoters(partition *Partition) {
+// found on disks are current. Those outside members are released, because they may belong to another incarnation.
+func (s *State) adoptVoters(partition *Partition, members []wire.ReplicaID) {
 	for _, voter := range partition.Voters {
 		switch running := partition.FindReplica(voter.Node()); {
 		case running == voter:
@@ -153,6 +164,10 @@ func (s *State) adoptVoters(partition *Partition) {
 		}
 	}
 	partition.Version = partition.findUnusedVersion()
+	if len(members) > 0 {
+		isNonMember := func(replica wire.ReplicaID) bool { return !slices.Contains(members, replica) }
+		partition.Outgoing, partition.Lost = slices.DeleteFunc(partition.Outgoing, isNonMember), slices.DeleteFunc(partition.Lost, isNonMember)
+	}
 	partition.changeTarget(partition.resolveTarget(listNodes(partition.Voters)))
 	partition.PreferredLeader = partition.Target[int(partition.Partition)%len(partition.Target)].Node()
 }

@@ -42,7 +42,8 @@ func (s *State) recoverPartitions(recovery *Recovery) error {
 			})
 			*p = Partition{Voters: voters, CreatedIndex: s.logIndex, Assignment: placement.Assignment{
 				Partition: p.Partition, Descriptor: p.getNextDescriptor(), Incarnation: recovery.Incarnation, Version: version,
-				Target: voters, Outgoing: others, PreferredLeader: survivor.Node, IsChanging: true, IsRestoring: true, RecoveredReplica: voters[0],
+				OriginIndex: p.getMinOriginIndex(),
+				Target:      voters, Outgoing: others, PreferredLeader: survivor.Node, IsChanging: true, IsRestoring: true, RecoveredReplica: voters[0],
 				IsFilling: p.IsFilling, HasReturnedReplicas: p.HasReturnedReplicas, IsRecovering: hasGroupState, HasMissingReplicas: hasGroupState,
 			}}
 		})

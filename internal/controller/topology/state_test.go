@@ -139,6 +139,38 @@ func TestRebuildAdoptsReportedVoters(t *testing.T) {
 	}
 }
 
+func TestRebuildReleasesReplicaOfEarlierIncarnation(t *testing.T) {
+	lost := newPlacedCluster(t, 3, 3, 1)
+	oldStore := lost.describeStore(0)
+	lost.recreatePartitions(1 << 40)
+	voters := lost.Partitions[0].Target
+	c := newEmptyCluster(t, 1)
+	for _, store := range []*placement.Registration{oldStore, lost.describeStore(1), lost.describeStore(2)} {
+		c.mustApply(Command{Register: store})
+	}
+	c.mustApply(Command{Memberships: []placement.MembershipReport{{Voters: voters, Members: voters}}})
+	if replica := c.Partitions[0].FindReplica(getNodeID(0)); replica.Generation() <= voters[0].Generation() {
+		t.Fatalf("the node with the old store runs replica %s, expected a newer one than %v", replica, voters)
+	}
+}
+
+func (c *testCluster) recreatePartitions(originIndex uint64) {
+	moves := PlanCreation(&c.Records, c.health, c.Partitions, 1)
+	c.mustApply(Command{Create: &Creation{Incarnation: placement.NewIncarnation(1, c.nextIndex), OriginIndex: originIndex, Partitions: moves}})
+}
+
+func TestOriginIndexGrowsAlthoughTheClockWentBack(t *testing.T) {
+	const firstIndex = 1 << 40
+	c := newPlacedCluster(t, 3, 3, 1)
+	c.recreatePartitions(firstIndex)
+	survivor := Survivor{BaseIndex: c.Partitions[0].ModifiedIndex, Node: getNodeID(0)}
+	c.mustApply(Command{Recover: &Recovery{Incarnation: placement.NewIncarnation(1, c.nextIndex), Survivors: []Survivor{survivor}}})
+	c.recreatePartitions(firstIndex - 1)
+	if actual, expected := c.Partitions[0].OriginIndex, uint64(firstIndex+2*placement.IncarnationIndexGap); actual != expected {
+		t.Fatalf("origin index = %d, expected %d", actual, expected)
+	}
+}
+
 func TestUpdatesAreScopedDeltas(t *testing.T) {
 	c := newPlacedCluster(t, 90, 3, 900)
 	if update := c.BuildUpdate(getNodeID(0), wire.RoleStorage, placement.Version{}); len(update.Assignments) != 30 || len(update.Nodes) > 2*maxCopysetsPerNode+1 {

@@ -4,6 +4,7 @@ import (
 	"io"
 	"log"
 	"math"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"

@@ -14,6 +14,11 @@ type StoredGroup struct {
 	Term      uint64
 	// LastIndex is zero if the replica is removed, or waits for its first snapshot.
 	LastTerm, LastIndex uint64
+	// IsRestoring means that the state machine is invalid until it gets a snapshot.
+	IsRestoring bool
+	// MinDurableIndex is the least durable index from which the log continues. It is
+	// zero if the log starts with the empty state, or if IsRestoring is set.
+	MinDurableIndex uint64
 }
 
 // HasLog reports whether the log holds the group, or held it under another replica ID
@@ -34,7 +39,13 @@ func (h *Host) DescribeStoredGroup(id wire.GroupID) StoredGroup {
 		return StoredGroup{}
 	}
 	last := log.getLastPosition()
-	return StoredGroup{Replica: log.replica, IsRemoved: log.isRemoved, Term: log.hardState.Term, LastTerm: last.Term, LastIndex: last.Index}
+	stored := StoredGroup{
+		Replica: log.replica, IsRemoved: log.isRemoved, Term: log.hardState.Term, LastTerm: last.Term, LastIndex: last.Index, IsRestoring: log.isRestoring,
+	}
+	if !log.isRestoring && log.base.Index > bootstrapPosition.Index {
+		stored.MinDurableIndex = log.base.Index
+	}
+	return stored
 }
 
 // StopGroup stops a replica, if it runs, and keeps its log.

@@ -141,7 +141,7 @@ func (s *replicaSet) buildReport(ctx context.Context) placement.Heartbeat {
 			}
 			report := placement.MembershipReport{Partition: id, Version: r.Version, Group: s.server.GetGroupState(id)}
 			if confirmed := r.group.GetStatus(); r.isReportDue(confirmed) {
-				report.Voters = confirmed.Membership.Voters
+				report.Voters, report.Members = confirmed.Membership.Voters, slices.Concat(confirmed.Membership.Voters, confirmed.Membership.Learners)
 			}
 			if state, _ := s.server.DescribeReplica(id); state.Generation > 0 {
 				report.Descriptor = state.Descriptor

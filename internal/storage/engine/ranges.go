@@ -52,12 +52,13 @@ func (p *Partition) CheckOverlap(users wire.Range) error {
 // Bootstrap gives a replica whose log starts with the creation of its group the
 // descriptor of that time, unless the replica has one.
 func (p *Partition) Bootstrap(descriptor placement.Descriptor) error {
-	return p.BootstrapIncarnation(descriptor, 0)
+	return p.BootstrapIncarnation(descriptor, 0, 0, nil)
 }
 
 // BootstrapIncarnation is Bootstrap for any incarnation. One other than zero replaces a
-// lost group, and so awaits all its users from its first entry on.
-func (p *Partition) BootstrapIncarnation(descriptor placement.Descriptor, incarnation uint64) error {
+// lost group, and so awaits all its users from its first entry on. Its log continues from
+// origin at index, which are nil and zero for a log that starts with the empty state.
+func (p *Partition) BootstrapIncarnation(descriptor placement.Descriptor, incarnation, index uint64, origin *Origin) error {
 	if _, exists := p.GetDescriptor(); exists {
 		return nil
 	}
@@ -72,12 +73,14 @@ func (p *Partition) BootstrapIncarnation(descriptor placement.Descriptor, incarn
 	if p.hasRange {
 		return nil
 	}
-	p.state.Descriptor, p.hasRange = descriptor, true
-	p.state.Incarnation, p.state.Fill.IsActive = incarnation, incarnation != 0
+	next := p.state
+	next.Descriptor, next.Incarnation, next.Fill.IsActive = descriptor, incarnation, incarnation != 0
+	next.Origin, next.AppliedIndex, next.TombstoneHorizon = origin, index, index
 	if descriptor.Generation == 0 && incarnation == 0 {
-		return nil // A restart derives the same descriptor from the partition ID.
+		p.state, p.hasRange = next, true // A restart derives the same descriptor from the partition ID.
+		return nil
 	}
-	return e.ingestTable(func(table *tableWriter) error { return table.Set(appendStateKey(nil, p.id), p.state.encode(nil)) })
+	return p.replaceStates(func(table *tableWriter) error { return table.Set(appendStateKey(nil, p.id), next.encode(nil)) })
 }
 
 // Split describes the entry that moves the users from Key upward to Child.

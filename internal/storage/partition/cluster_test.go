@@ -36,8 +36,8 @@ type testCluster struct {
 	keyClient *storageclient.Client
 	// volumes is nil in a cluster that keeps blobs in chunk files.
 	volumes *blobtest.Cluster
-	// incarnation is that with which the nodes create their groups.
-	incarnation uint64
+	// incarnation and originIndex are those with which the nodes create their groups.
+	incarnation, originIndex uint64
 }
 
 type testNode struct {
@@ -140,7 +140,7 @@ func (c *testCluster) startNode(node *testNode) {
 	for _, partition := range c.watcher.GetMap().ListPartitions() {
 		config := ReplicaConfig{Partition: partition.Partition, Replica: node.replica, PreferredLeader: partition.PreferredLeader}
 		if partition.Generation == 0 {
-			config.InitialVoters, config.IncarnationOrder = c.voters, c.incarnation
+			config.InitialVoters, config.IncarnationOrder, config.OriginIndex = c.voters, c.incarnation, c.originIndex
 		}
 		testutil.RequireNoError(c.t, node.server.StartReplica(config))
 		if split := partition.Split; split != nil && node.server.ListReplicas()[split.Child] != 0 {

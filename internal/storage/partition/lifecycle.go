@@ -20,8 +20,12 @@ type ReplicaConfig struct {
 	// Descriptor is that with which InitialVoters created the group.
 	Descriptor      placement.Descriptor
 	PreferredLeader wire.NodeID
-	// IncarnationOrder is that of the group, if the replica creates it.
+	// IncarnationOrder is that of the group, or zero if it is unknown.
 	IncarnationOrder uint64
+	// OriginIndex is as in placement.Assignment.
+	OriginIndex uint64
+	// IsTarget means that the replica belongs to placement.Assignment.Target. Any other may be of an earlier incarnation.
+	IsTarget bool
 	// IsRestoring is the initial value of SetRestoring.
 	IsRestoring  bool
 	isFirstStart bool
@@ -52,7 +56,10 @@ func (s *Server) StartReplica(config ReplicaConfig) error {
 // startReplica requires lifecycleMutex.
 func (s *Server) startReplica(config ReplicaConfig) (err error) {
 	r := newReplica(s, config)
-	if err := s.bootstrapRange(r.partition, config); err != nil {
+	if err = s.checkIncarnation(r.partition, config); err == nil {
+		err = s.bootstrapRange(r.partition, config)
+	}
+	if err != nil {
 		r.cancel()
 		return err
 	}
@@ -102,14 +109,20 @@ func (s *Server) getReplica(partition wire.PartitionID) *replica {
 // bootstrapRange gives partition its range if it will apply its group's log from the start.
 func (s *Server) bootstrapRange(partition *engine.Partition, config ReplicaConfig) error {
 	switch stored := s.host.DescribeStoredGroup(config.Partition.Group()); {
+	case stored.IsRestoring:
 	case stored.LastIndex > 0:
-		// Any other descriptor was stored before the log was created.
+		// Any other descriptor was stored before the log was created, as checkIndex has verified.
 		return partition.Bootstrap(s.engine.GetInitialDescriptor(config.Partition))
 	case slices.Contains(config.InitialVoters, config.Replica) && (stored.Replica != config.Replica || stored.Term == 0):
 		if config.Descriptor.Generation == 0 {
 			config.Descriptor = s.engine.GetInitialDescriptor(config.Partition)
 		}
-		if err := partition.BootstrapIncarnation(config.Descriptor, config.IncarnationOrder); err != nil || partition.GetAppliedIndex() == 0 {
+		var origin *engine.Origin
+		if config.OriginIndex != 0 {
+			origin = &engine.Origin{Term: 1, Replica: config.Replica, Voters: config.InitialVoters}
+		}
+		err := partition.BootstrapIncarnation(config.Descriptor, config.IncarnationOrder, config.OriginIndex, origin)
+		if err != nil || partition.GetAppliedIndex() == config.OriginIndex {
 			return err
 		}
 		return fmt.Errorf("a late split has just created partition %d in an earlier incarnation: %w", config.Partition, wire.ErrConflict)

@@ -160,6 +160,9 @@ func Open(config Config) (*Server, error) {
 	if err != nil {
 		return nil, errors.Join(err, s.host.Close())
 	}
+	if err := s.checkIndex(); err != nil {
+		return nil, errors.Join(err, s.host.Close(), s.engine.Close())
+	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.metrics = newMetrics(s)
 	s.recordFreeDisk(config.measureFreeDisk())

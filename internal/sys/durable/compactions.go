@@ -1,6 +1,8 @@
 package durable
 
 import (
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,11 +15,14 @@ const grantInterval = 100 * time.Millisecond
 
 // OpenPebble is pebble.Open, but starts no compaction unless it succeeds. A failed
 // pebble.Open frees its caches and unlocks directory while its compactions still
-// run (journal/fault-tests.md).
+// run (journal/fault-tests.md). It also fails if directory holds tables but no
+// manifest marker, where Pebble would create an empty database and delete the tables.
 func OpenPebble(directory string, options *pebble.Options) (*pebble.DB, error) {
 	scheduler := &compactionScheduler{grantRequests: make(chan struct{}, 1), unregistered: make(chan struct{})}
 	options = options.Clone()
 	options.Experimental.CompactionScheduler = scheduler
+	names, _ := options.FS.List(directory) // pebble.Open creates or reports the directory.
+	options.ErrorIfNotExists = slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, ".sst") })
 	database, err := pebble.Open(directory, options)
 	if err == nil {
 		scheduler.granter.Go(scheduler.runGrants)
