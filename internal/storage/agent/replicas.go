@@ -31,8 +31,10 @@ type replicaSet struct {
 	prober   *prober
 	// reported holds what the controller has been told in this session.
 	reported map[wire.PartitionID]placement.StoredReplica
-	// releaseReplicas is copyKeeper.releaseReplicas. It precedes every deletion of a replica.
+	// releaseReplicas is copyKeeper.releaseReplicas. It precedes every deletion of an unassigned replica.
 	releaseReplicas func([]wire.PartitionID) ([]wire.PartitionID, error)
+	// keepDivergedReplica is copyKeeper.keepDivergedReplica.
+	keepDivergedReplica func(wire.PartitionID) error
 	// undecidedCount is the number of unassigned replicas that it has not released.
 	undecidedCount int
 	// needsMapAgain means that the map of version may not have been applied in full.
@@ -48,6 +50,9 @@ func newReplicaSet(server *partition.Server, self wire.NodeID) *replicaSet {
 
 // reconcile applies a map that the controller has just confirmed to be current.
 func (s *replicaSet) reconcile(current *placement.Map) error {
+	if err := s.removeDivergedReplicas(); err != nil {
+		return err
+	}
 	if current.Version != s.version || s.needsMapAgain {
 		isComplete, err := s.applyMap(current)
 		if err != nil {

@@ -114,6 +114,7 @@ func (s *session) registerStore(ctx context.Context, current *store) (placement.
 	}
 	s.returned = keeper.returned
 	s.replicas.releaseReplicas = func(ids []wire.PartitionID) ([]wire.PartitionID, error) { return keeper.releaseReplicas(ctx, ids) }
+	s.replicas.keepDivergedReplica = keeper.keepDivergedReplica
 	stored := s.server.ListReplicas()
 	registered, err := s.controller.RegisterStore(ctx, placement.Registration{
 		Node: s.Placement.GetSelf(), Store: current.id, Session: s.id,

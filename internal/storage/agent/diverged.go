@@ -1,0 +1,38 @@
+package agent
+
+import (
+	"fmt"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+)
+
+// removeDivergedReplicas keeps each diverged replica as a returned one. The next
+// application of the map starts it empty, and its leader then sends a snapshot.
+func (s *replicaSet) removeDivergedReplicas() error {
+	for id, r := range s.replicas {
+		if !r.group.GetStatus().IsDiverged {
+			continue
+		}
+		if err := s.keepDivergedReplica(id); err != nil {
+			return err
+		}
+		if err := s.server.RemoveReplica(id); err != nil {
+			return fmt.Errorf("remove the diverged replica of partition %d: %w", id, err)
+		}
+		delete(s.replicas, id)
+		s.needsMapAgain = true
+	}
+	return nil
+}
+
+// keepDivergedReplica needs no verdict of the controller: the replica has writes that its group has lost.
+func (k *copyKeeper) keepDivergedReplica(id wire.PartitionID) error {
+	replica, hasData, err := k.server.StopReturnedReplica(id)
+	if err == nil && hasData {
+		err = k.returned.SaveReplica(replica, k.server.ExportReturnedReplica)
+	}
+	if err != nil {
+		return describeKeepError(id, err)
+	}
+	return nil
+}
