@@ -54,14 +54,16 @@ func (s *Server) FindVoterWithBetterDisk(id wire.PartitionID, status multiraft.S
 	return successors[int(id)%len(successors)].Node()
 }
 
-// checkLeaderDisk refuses new data on a leader with less than reservedBytes free. If a
-// majority has space, it hands over instead, and the client repeats the write there.
+// checkLeaderDisk refuses new data unless a majority of the voters has space. A leader with less
+// than reservedBytes free hands over to such a majority, and the client repeats the write there.
 func (r *replica) checkLeaderDisk(reservedBytes int64) error {
-	s := r.server
+	s, status := r.server, r.group.GetStatus()
 	if s.freeDiskBytes.Load() >= reservedBytes {
-		return nil
+		if isDeletion := reservedBytes < s.config.ReservedDiskBytes; isDeletion {
+			return nil
+		}
+		return s.checkFollowerDisks(status)
 	}
-	status := r.group.GetStatus()
 	if successor := s.FindVoterWithBetterDisk(r.partition.ID(), status, peerhealth.DiskUnusable); successor != 0 {
 		r.group.TransferLeadership(successor)
 		return &wire.NotLeaderError{Leader: successor}
@@ -70,6 +72,27 @@ func (r *replica) checkLeaderDisk(reservedBytes int64) error {
 		return &wire.NotLeaderError{}
 	}
 	return s.checkFreeDisk(reservedBytes)
+}
+
+// checkFollowerDisks refuses new data whose commit needs a follower with an unusable disk.
+// A follower appends whatever it receives, and closes its store once the disk is full.
+func (s *Server) checkFollowerDisks(status multiraft.Status) error {
+	now, voters := time.Now(), status.Membership.Voters
+	unusableCount, failedCount := 0, 0
+	for _, voter := range voters {
+		switch health := s.config.Endpoint.GetHealth(voter.Node()); {
+		case voter == status.Replica:
+		case health.GetReport(now).Disk == peerhealth.DiskUnusable:
+			unusableCount++
+		case slices.Contains(status.Lagging, voter) && (health.HasFailed(now) || health.GetReport(now).Disk == peerhealth.DiskUnknown):
+			failedCount++
+		}
+	}
+	if unusableCount == 0 || len(voters)-unusableCount-failedCount > len(voters)/2 {
+		return nil
+	}
+	s.metrics.refusedCalls.WithLabelValues("disk_full").Inc()
+	return fmt.Errorf("of %d voters, %d have a full or hung disk and %d are unreachable: %w", len(voters), unusableCount, failedCount, wire.ErrDiskFull)
 }
 
 func (s *Server) awaitsSuccessor(voters []wire.ReplicaID) bool {

@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"errors"
 	"math"
 	"testing"
 	"time"
@@ -25,4 +26,32 @@ func TestFullLeaderRefusesNoWriteBeforeItsPeersHaveReported(t *testing.T) {
 		leader.config.Endpoint.GetHealth(follower.Node()).RecordReport(peerhealth.Report{Disk: peerhealth.DiskUnusable}, time.Now())
 	}
 	testutil.RequireError(t, r.checkLeaderDisk(reservedBytes), wire.ErrDiskFull)
+}
+
+func TestLeaderWithSpaceFillsNoFollowerThatItNeeds(t *testing.T) {
+	t.Parallel()
+	c, user := newTestCluster(t, 1, Config{}), newUser(1)
+	leader, followers := c.findLeader()
+	reportDisk := func(node *testNode, state peerhealth.DiskState) {
+		leader.config.Endpoint.GetHealth(node.replica.Node()).RecordReport(peerhealth.Report{Disk: state}, time.Now())
+	}
+	checkDisks := func() error { return leader.getReplica().checkLeaderDisk(leader.server.config.ReservedDiskBytes) }
+	reportDisk(followers[0], peerhealth.DiskUnusable)
+	reportDisk(followers[1], peerhealth.DiskHealthy)
+	c.commit(newPut(user, newKey(1), []byte("value")))
+
+	reportDisk(followers[1], peerhealth.DiskUnusable)
+	testutil.RequireError(t, checkDisks(), wire.ErrDiskFull)
+	testutil.RequireNoError(t, leader.getReplica().checkLeaderDisk(leader.server.config.ReservedDiskBytes/2))
+	c.expectValue(user, newKey(1), []byte("value"))
+	c.commit(newDelete(user, newKey(1)))
+
+	reportDisk(followers[1], peerhealth.DiskHealthy)
+	c.stopNode(followers[1])
+	followers[1].config.Endpoint.Close()
+	testutil.WaitUntil(t, waitTimeout, "the leader spares its only reachable follower", func() bool {
+		reportDisk(followers[0], peerhealth.DiskUnusable)
+		c.commit(newDelete(user, newKey(1)))
+		return errors.Is(checkDisks(), wire.ErrDiskFull)
+	})
 }
