@@ -149,6 +149,9 @@ func Open(config Config) (*Engine, error) {
 	e.reclaimer.live.references = referenceTable{engine: e, logs: make(map[fileID]*referenceLog)}
 	e.reclaimer.requestPass()
 	err := e.createDirectories()
+	if err == nil {
+		err = e.checkManifestSpace()
+	}
 	if err != nil {
 		return nil, err
 	}

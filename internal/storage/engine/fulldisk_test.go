@@ -50,10 +50,16 @@ type fullManifestFile struct {
 	writtenBytes, allocatedBytes int64
 }
 
+type unallocatableFile struct{ vfs.File }
+
+func (unallocatableFile) Preallocate(_, _ int64) error { return syscall.ENOSPC }
+
 func (f *fullManifestFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := f.FS.Create(path, category)
 	if strings.Contains(path, "MANIFEST") {
 		file = &fullManifestFile{File: file, fs: f}
+	} else if err == nil && f.isFull.Load() {
+		file = unallocatableFile{file}
 	}
 	return file, err
 }
@@ -88,4 +94,9 @@ func TestFullDiskClosesTheIndexInsteadOfEndingTheProcess(t *testing.T) {
 	}
 	testutil.RequireError(t, context.Cause(failure), syscall.ENOSPC)
 	testutil.RequireNoError(t, e.Close())
+
+	_, err = Open(e.config)
+	testutil.RequireError(t, err, syscall.ENOSPC)
+	disk.isFull.Store(false)
+	testutil.RequireNoError(t, testutil.RequireValue(Open(e.config)).Close())
 }

@@ -13,6 +13,8 @@ import (
 // still finish between the report of a full disk and the closing of the index.
 const manifestReserveBytes = 1 << 20
 
+const manifestPrefix = "MANIFEST-"
+
 // reservingFS allocates the disk space of Pebble's manifest ahead of its writes.
 // Pebble survives a full disk everywhere else, but must end the process if it cannot
 // append to the manifest. With the reserve, the store closes and opens again instead.
@@ -23,14 +25,40 @@ type reservingFS struct {
 
 func (f *reservingFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := f.FS.Create(path, category)
-	if err != nil || !strings.HasPrefix(f.PathBase(path), "MANIFEST-") {
+	if err != nil || !strings.HasPrefix(f.PathBase(path), manifestPrefix) {
 		return file, err
 	}
 	reserving := &reservingFile{File: file, onFull: f.onFull}
 	if err := reserving.reserve(0); err != nil {
-		return nil, errors.Join(err, file.Close(), f.Remove(path))
+		f.onFull(err) // Pebble also ends the process if it cannot create a manifest.
 	}
 	return reserving, nil
+}
+
+// checkManifestSpace fails with syscall.ENOSPC unless the manifest that Pebble writes
+// when it opens the index fits on the disk, together with its reserve.
+func (e *Engine) checkManifestSpace() error {
+	filesystem, path := e.config.FS, e.newTemporaryPath()
+	names, err := filesystem.List(e.getPath(indexDirectory))
+	if err != nil {
+		return err
+	}
+	sizeBytes := 0
+	for _, name := range names {
+		if !strings.HasPrefix(name, manifestPrefix) {
+			continue
+		}
+		info, err := filesystem.Stat(e.getPath(indexDirectory, name))
+		if err != nil {
+			return err
+		}
+		sizeBytes = max(sizeBytes, int(info.Size()))
+	}
+	file, err := filesystem.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return errors.Join((&reservingFile{File: file}).reserve(sizeBytes), file.Close(), filesystem.Remove(path))
 }
 
 type reservingFile struct {
