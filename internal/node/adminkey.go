@@ -38,7 +38,7 @@ func ApproveAdminKey(ctx context.Context, config Config, store *seal.Store, key 
 	defer n.background.Wait()
 	defer cancel()
 	n.addSeeds(ctx)
-	n.background.Go(func() { n.discoverReplacements(ctx, func() bool { return false }) })
+	n.background.Go(func() { n.followKeyNodes(ctx, func() bool { return false }) })
 	if approval, err = keyclient.New(n.endpoint).ApproveAdminKey(ctx, key); wire.IsTransient(err) {
 		err = fmt.Errorf("no key leader accepts this seal store as member %s; check --name and --join: %w", config.Name, err)
 	}

@@ -3,7 +3,8 @@ package node
 import (
 	"context"
 	"fmt"
-	"slices"
+	"sync"
+	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/pki"
@@ -19,6 +20,17 @@ const (
 	methodCountRevokedKeys
 )
 
+const (
+	keyNodePollInterval = 5 * time.Second
+	addressCheckTimeout = 2 * time.Second
+)
+
+// keyNodeQuery is the request of methodListKeyNodes.
+type keyNodeQuery struct {
+	// Address is the caller's own. It is ignored unless the caller has the certificate of a key node.
+	Address string `json:"address,omitempty"`
+}
+
 // serveDiscovery makes a key node tell any caller what it needs before it can
 // enroll. None of that is secret.
 func (n *instance) serveDiscovery() {
@@ -27,7 +39,10 @@ func (n *instance) serveDiscovery() {
 		return nil, fmt.Errorf("generation 0 of the authority issues no certificates: %w", wire.ErrStale)
 	})
 	transport.HandleJSON(n.endpoint, methodListKeyNodes, wire.AnyCaller,
-		func(context.Context, transport.Peer, struct{}) ([]transport.PeerInfo, error) {
+		func(ctx context.Context, caller transport.Peer, query keyNodeQuery) ([]transport.PeerInfo, error) {
+			if caller.Role == wire.RoleKey && query.Address != "" {
+				n.learnKeyNode(ctx, transport.PeerInfo{ID: caller.ID, Role: caller.Role, Address: query.Address})
+			}
 			return n.endpoint.ListPeers(wire.RoleKey), nil
 		})
 	transport.HandleJSON(n.endpoint, methodGetAuthorities, wire.AnyCaller,
@@ -114,19 +129,48 @@ func (n *instance) discoverKeyNodes(ctx context.Context, address string) error {
 	return err
 }
 
-// discoverReplacements adds the key nodes that the token does not name, until the node has
-// heard from the controller. Otherwise it could not follow a redirection to such a leader.
-func (n *instance) discoverReplacements(ctx context.Context, hasPlacement func() bool) {
-	for wait.Sleep(ctx, seedRetryDelay) == nil && !hasPlacement() {
-		callContext, cancel := context.WithTimeout(ctx, enrollTimeout)
-		keyNodes, _ := transport.CallJSON[[]transport.PeerInfo]( // The caller that waits reports a failure.
-			callContext, transport.NewLeaderClient(n.endpoint), transport.LaneControl, methodListKeyNodes, struct{}{})
-		cancel()
-		known := n.endpoint.ListPeers(wire.AllRoles)
-		for _, keyNode := range keyNodes {
-			if !slices.ContainsFunc(known, func(peer transport.PeerInfo) bool { return peer.ID == keyNode.ID }) {
-				n.endpoint.SetPeer(keyNode)
-			}
+// followKeyNodes keeps the addresses of the key nodes current. The placement has them too, but it comes
+// from a leader, which a node that missed a replacement can neither find nor help to elect.
+func (n *instance) followKeyNodes(ctx context.Context, hasPlacement func() bool) {
+	for interval := seedRetryDelay; wait.Sleep(ctx, interval) == nil; {
+		if hasPlacement() {
+			interval = keyNodePollInterval
 		}
+		if n.self.Role != wire.RoleKey {
+			n.exchangeKeyNodes(ctx, transport.NewLeaderClient(n.endpoint))
+			continue
+		}
+		var calls sync.WaitGroup
+		for _, peer := range n.endpoint.ListPeers(wire.RoleKey) {
+			calls.Go(func() { n.exchangeKeyNodes(ctx, n.endpoint.To(peer.ID)) })
+		}
+		calls.Wait()
+	}
+}
+
+func (n *instance) exchangeKeyNodes(ctx context.Context, callee transport.Caller) {
+	ctx, cancel := context.WithTimeout(ctx, enrollTimeout)
+	defer cancel()
+	keyNodes, _ := transport.CallJSON[[]transport.PeerInfo]( // The caller that waits reports a failure.
+		ctx, callee, transport.LaneControl, methodListKeyNodes, keyNodeQuery{Address: n.self.Address})
+	var checks sync.WaitGroup
+	for _, keyNode := range keyNodes {
+		checks.Go(func() { n.learnKeyNode(ctx, keyNode) })
+	}
+	checks.Wait()
+}
+
+// learnKeyNode adds an unknown key node. The address in reported may be outdated, so it
+// replaces a known one only if the node answers at the former and not at the latter.
+func (n *instance) learnKeyNode(ctx context.Context, reported transport.PeerInfo) {
+	isListening := func(address string) bool {
+		ctx, cancel := context.WithTimeout(ctx, addressCheckTimeout)
+		defer cancel()
+		actual, err := n.endpoint.Identify(ctx, wire.RoleKey, address)
+		return err == nil && actual.ID == reported.ID
+	}
+	known, exists := n.endpoint.GetPeer(reported.ID)
+	if !exists || reported.ID != n.self.ID() && known != reported && isListening(reported.Address) && !isListening(known.Address) {
+		n.endpoint.SetPeer(reported)
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"net"
 	"os"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -83,7 +84,7 @@ type instance struct {
 
 // Run serves the role of config.Token until ctx ends, and then returns nil.
 func Run(ctx context.Context, config Config) error {
-	n, err := newInstance(config)
+	n, err := newInstance(ctx, config)
 	if err != nil {
 		return err
 	}
@@ -139,7 +140,7 @@ func Run(ctx context.Context, config Config) error {
 	return nil
 }
 
-func newInstance(config Config) (*instance, error) {
+func newInstance(ctx context.Context, config Config) (*instance, error) {
 	hostName, err := os.Hostname()
 	if err != nil {
 		return nil, err
@@ -148,7 +149,7 @@ func newInstance(config Config) (*instance, error) {
 	if err != nil {
 		return nil, fmt.Errorf("listen address %q is not HOST:PORT: %w", config.ListenAddress, wire.ErrInvalid)
 	}
-	if host == "" || net.ParseIP(host).IsUnspecified() {
+	if isWildcardHost(host) {
 		host = hostName
 	}
 	address := cmp.Or(config.AdvertiseAddress, net.JoinHostPort(host, port))
@@ -157,7 +158,7 @@ func newInstance(config Config) (*instance, error) {
 		Role: config.Token.Role, Zone: config.Zone, Host: cmp.Or(config.Host, hostName),
 	}
 	if self.Role == wire.RoleKey {
-		matchInitialKeyNode(config, &self)
+		matchInitialKeyNode(ctx, config, &self)
 	}
 	if err := validateNamedAddress(wire.NamedAddress{Name: self.Name, Address: self.Address}); err != nil {
 		return nil, err
@@ -169,15 +170,48 @@ func newInstance(config Config) (*instance, error) {
 
 // matchInitialKeyNode completes self from the list given to `init`, so that an
 // initial key node needs only its name or only its address.
-func matchInitialKeyNode(config Config, self *placement.Node) {
+func matchInitialKeyNode(ctx context.Context, config Config, self *placement.Node) {
 	for _, initial := range config.Token.Settings.KeyNodes {
 		if config.Name == "" && initial.Address == self.Address {
 			self.Name = initial.Name
 		}
 		if config.AdvertiseAddress == "" && initial.Name == config.Name {
-			self.Address = initial.Address
+			self.Address = cmp.Or(adaptInitialAddress(ctx, initial.Address, config.ListenAddress), self.Address)
 		}
 	}
+}
+
+// adaptInitialAddress returns the host of initialAddress with the port of listenAddress, or an empty
+// string if the node has moved: that host resolves to no IP address on which the node listens.
+func adaptInitialAddress(ctx context.Context, initialAddress, listenAddress string) string {
+	ctx, cancel := context.WithTimeout(ctx, addressCheckTimeout)
+	defer cancel()
+	initialHost, _, _ := net.SplitHostPort(initialAddress) // Both addresses have been validated.
+	listenHost, port, _ := net.SplitHostPort(listenAddress)
+	initialIPs, initialErr := net.DefaultResolver.LookupIP(ctx, "ip", initialHost)
+	listenIPs, listenErr := resolveListenHost(ctx, listenHost)
+	isListenIP := func(ip net.IP) bool {
+		return slices.ContainsFunc(listenIPs, ip.Equal) || ip.IsLoopback() && isWildcardHost(listenHost)
+	}
+	if initialErr == nil && listenErr == nil && !slices.ContainsFunc(initialIPs, isListenIP) {
+		return ""
+	}
+	return net.JoinHostPort(initialHost, port)
+}
+
+func isWildcardHost(host string) bool { return host == "" || net.ParseIP(host).IsUnspecified() }
+
+func resolveListenHost(ctx context.Context, host string) (ips []net.IP, _ error) {
+	if !isWildcardHost(host) {
+		return net.DefaultResolver.LookupIP(ctx, "ip", host)
+	}
+	addresses, err := net.InterfaceAddrs()
+	for _, address := range addresses {
+		if network, isIP := address.(*net.IPNet); isIP {
+			ips = append(ips, network.IP)
+		}
+	}
+	return ips, err
 }
 
 func (n *instance) runRole(ctx context.Context) error {
@@ -189,7 +223,7 @@ func (n *instance) runRole(ctx context.Context) error {
 	n.addSeeds(backgroundCtx)
 	var isWatching atomic.Bool
 	n.background.Go(func() {
-		n.discoverReplacements(backgroundCtx, func() bool { return isWatching.Load() && n.watcher.GetMap().Version != placement.Version{} })
+		n.followKeyNodes(backgroundCtx, func() bool { return isWatching.Load() && n.watcher.GetMap().Version != placement.Version{} })
 	})
 	if n.self.Role != wire.RoleKey { // A key node first needs its seal store.
 		if err := n.retryUntilAdmitted(ctx, n.obtainCertificate); err != nil {

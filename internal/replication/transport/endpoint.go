@@ -218,6 +218,15 @@ func (e *Endpoint) ListPeers(roles wire.Role) []PeerInfo {
 	return peers
 }
 
+// GetPeer returns the directory's entry for a node.
+func (e *Endpoint) GetPeer(id wire.NodeID) (info PeerInfo, exists bool) {
+	peer, err := e.findPeer(id)
+	if err != nil {
+		return PeerInfo{}, false
+	}
+	return peer.info, true
+}
+
 func (e *Endpoint) findPeer(id wire.NodeID) (*peerLanes, error) {
 	value, exists := e.peers.Load(id)
 	if !exists {
