@@ -31,6 +31,9 @@ type Config struct {
 	Host          *multiraft.Host
 	Replica       wire.ReplicaID
 	InitialVoters []wire.ReplicaID
+	// PlanMembership returns the next target according to the key service's members, or none. It is
+	// required if Host runs the key service group.
+	PlanMembership func(currentVoters, lagging []wire.ReplicaID) (voters, learners []wire.ReplicaID)
 	// Directory holds the state file. It must be discarded with the host's log.
 	Directory string
 	// IsRecovered means that the key service was rebuilt from its archive. The

@@ -159,7 +159,7 @@ func (l *leader) changeTopology(ctx context.Context, change topology.Command) er
 	return err
 }
 
-// mirrorKeyGroup copies the membership of the node's key replica. A replica that
+// mirrorKeyGroup follows the members in the node's key replica. A replica that
 // missed its own removal never learns of it, so without a key leader the node
 // transfers the controller's leadership.
 func (l *leader) mirrorKeyGroup(context.Context) error {
@@ -174,7 +174,8 @@ func (l *leader) mirrorKeyGroup(context.Context) error {
 	}
 	if !status.IsRecovering && status.Leader != 0 && len(status.Membership.Voters) > 0 {
 		l.mirroredAt = time.Now()
-		l.group.SetTarget(status.Membership.Voters, status.Membership.Learners)
+		own := l.group.GetStatus()
+		l.group.SetTarget(l.config.PlanMembership(own.Membership.Voters, own.Lagging))
 	} else if time.Since(l.mirroredAt) >= mirrorTimeout {
 		voters := l.group.GetStatus().Membership.Voters
 		l.group.TransferLeadership(voters[rand.IntN(len(voters))].Node())

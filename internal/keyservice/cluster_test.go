@@ -172,7 +172,7 @@ func (c *testCluster) startNode(node *testNode, endpoint *transport.Endpoint) {
 		config.StartController = func(shared ControllerConfig) (func(), error) {
 			started, err := controller.Start(controller.Config{
 				Host: shared.Host, Replica: shared.Replica, InitialVoters: shared.InitialVoters, Directory: shared.Directory,
-				Endpoint: endpoint, Settings: c.settings, Logger: config.Logger,
+				Endpoint: endpoint, Settings: c.settings, Logger: config.Logger, PlanMembership: shared.PlanMembership,
 			})
 			node.host.Store(shared.Host)
 			return started.Stop, err

@@ -41,6 +41,9 @@ type ControllerConfig struct {
 	IsRecovered bool
 	// Incarnation grows with each such rebuild.
 	Incarnation uint64
+	// PlanMembership is membership.PlanMembership for the state of this node's key replica.
+	// It returns no voters until that state is of the current incarnation.
+	PlanMembership func(currentVoters, lagging []wire.ReplicaID) (voters, learners []wire.ReplicaID)
 }
 
 // Config configures a key node.

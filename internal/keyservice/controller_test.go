@@ -3,6 +3,7 @@ package keyservice
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/replication/multiraft"
@@ -39,4 +40,27 @@ func TestControllerLeaderMissesItsRemovalFromTheKeyGroup(t *testing.T) {
 	c.network.Heal()
 	c.waitUntilHealthy(c.nodes[1:]...)
 	testutil.WaitUntil(t, testTimeout, "the outgoing node has retired", func() bool { return c.readRecord(outgoing).IsRetired })
+}
+
+func TestControllerPromotesReplacementBeforeKeyGroup(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, enableControllers)
+	c.waitUntilHealthy(c.nodes...)
+	outgoing, keyLeader, controllerLeader := c.nodes[0], c.nodes[1], c.nodes[2]
+	c.transferLeadership(wire.ControllerGroup, controllerLeader)
+	c.transferLeadership(wire.KeyServiceGroup, keyLeader)
+	c.stopNodes(outgoing)
+	incoming := c.addNode()
+	incoming.replaces = outgoing.name
+	c.startNodes(incoming)
+	c.network.SetDelay(wire.NewNodeID(controllerLeader.name), 30*time.Millisecond)
+	isPromoted := func(node *testNode, id wire.GroupID) bool {
+		return slices.ContainsFunc(node.getGroup(id).GetStatus().Membership.Voters, func(voter wire.ReplicaID) bool {
+			return voter.Node() == wire.NewNodeID(incoming.name)
+		})
+	}
+	testutil.WaitUntil(t, testTimeout, "the key group has promoted the new node", func() bool { return isPromoted(keyLeader, wire.KeyServiceGroup) })
+	if !isPromoted(incoming, wire.ControllerGroup) {
+		t.Fatal("the controller's group has not promoted the new node, so it tolerates fewer faults than the key group")
+	}
 }

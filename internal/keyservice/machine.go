@@ -41,6 +41,7 @@ type machine struct {
 	flushRequests chan struct{}
 
 	observeLeadership func(term uint64, isLeader bool)
+	isControllerVoter func() bool
 	controlChanged    signal
 	// requestsChanged covers erasure requests and access keys.
 	requestsChanged signal
@@ -107,6 +108,10 @@ func (m *machine) ObserveLeadership(leadership multiraft.Leadership) {
 func (m *machine) ShouldDeferCampaign() bool {
 	return m.database.IsLoading() || m.loadedState.Load() != m.state.Load()
 }
+
+// IsReadyToVote implements multiraft.PromotionGate. The controller's group promotes a replica
+// first, so a fault during a replacement cannot leave the controller alone without a quorum.
+func (m *machine) IsReadyToVote() bool { return m.isControllerVoter() }
 
 // runCacheLoading loads the caches of each state, so that the first lookups
 // after an election do not wait for the disk.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/harbornote/shredstore/internal/keyservice/archive"
 	"github.com/harbornote/shredstore/internal/keyservice/database"
 	"github.com/harbornote/shredstore/internal/keyservice/driver"
+	"github.com/harbornote/shredstore/internal/keyservice/membership"
 	"github.com/harbornote/shredstore/internal/replication/multiraft"
 )
 
@@ -118,6 +120,14 @@ func (r *replica) checkOrigin(stored multiraft.StoredGroup) error {
 
 func (r *replica) startGroups(host *multiraft.Host, directory string) (stopController func(), err error) {
 	record := r.record.Get()
+	r.machine.isControllerVoter = func() bool {
+		// The controller of release 0.4.0 waits for the key group's promotion.
+		if r.StartController == nil || r.machine.getView().Version < wire.ClusterVersion4 {
+			return true
+		}
+		group := host.GetGroup(wire.ControllerGroup)
+		return group != nil && slices.Contains(group.GetStatus().Membership.Voters, record.Replica)
+	}
 	r.group, err = host.StartGroup(multiraft.GroupConfig{
 		ID: wire.KeyServiceGroup, Replica: record.Replica, InitialVoters: record.ListInitialVoters(), StateMachine: r.machine,
 	})
@@ -125,13 +135,22 @@ func (r *replica) startGroups(host *multiraft.Host, directory string) (stopContr
 		return func() {}, err
 	}
 	return r.StartController(ControllerConfig{
-		Host:          host,
-		Replica:       record.Replica,
-		InitialVoters: record.ListInitialVoters(),
-		Directory:     filepath.Join(directory, controllerDirectoryName),
-		IsRecovered:   record.Incarnation > 1,
-		Incarnation:   record.Incarnation,
+		Host:           host,
+		Replica:        record.Replica,
+		InitialVoters:  record.ListInitialVoters(),
+		Directory:      filepath.Join(directory, controllerDirectoryName),
+		IsRecovered:    record.Incarnation > 1,
+		Incarnation:    record.Incarnation,
+		PlanMembership: r.planMembership,
 	})
+}
+
+func (r *replica) planMembership(currentVoters, lagging []wire.ReplicaID) (voters, learners []wire.ReplicaID) {
+	view := r.machine.getView()
+	if view.Incarnation != r.record.Get().Incarnation {
+		return nil, nil
+	}
+	return membership.PlanMembership(view, currentVoters, lagging)
 }
 
 // serve offers the replica to RPC handlers until one of loops returns, which ends

@@ -111,7 +111,7 @@ func (n *instance) runKeyNode(ctx context.Context) error {
 
 func (n *instance) startController(shared keyservice.ControllerConfig, storage *storageclient.Client) (stop func(), err error) {
 	replica, err := controller.Start(controller.Config{
-		Host: shared.Host, Replica: shared.Replica, InitialVoters: shared.InitialVoters,
+		Host: shared.Host, Replica: shared.Replica, InitialVoters: shared.InitialVoters, PlanMembership: shared.PlanMembership,
 		Directory: shared.Directory, IsRecovered: shared.IsRecovered, KeyIncarnation: shared.Incarnation,
 		Endpoint: n.endpoint, Settings: n.Token.Settings, Storage: storage, Logger: n.Logger, Metrics: n.metrics,
 		SweepVolume: storage.SweepVolume, ListReferencedVolumes: storage.ListReferencedVolumes,
