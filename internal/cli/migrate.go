@@ -36,6 +36,7 @@ func newMigrateCommand() *cobra.Command {
 			"SOURCE is s3://BUCKET[/PREFIX]?endpoint=URL[&region=REGION], and is only read. Its credentials are in\n" +
 			sourceAccessKeyVariable + " and " + sourceSecretKeyVariable + ".\n" +
 			"Run the command again to resume. Without --sync it never replaces or deletes an object.\n" +
+			"It changes nothing more for a user once another client has written to that user.\n" +
 			"With --file it visits only the listed users, so several processes can share the work.",
 		Example: "  shredstore migrate 's3://app-data/users?endpoint=https://s3.example.com'\n" +
 			"  shredstore migrate 's3://app-data/users?endpoint=https://s3.example.com' --sync --file batch-17.txt",
@@ -104,7 +105,7 @@ func (o *migrateOptions) runMigration(command *cobra.Command, source string) (re
 		if o.SelectedUserIDs != nil {
 			users = summarizeUserIDs(o.SelectedUserIDs)
 		}
-		if err := confirmAction(command, "Replace or delete everything that "+users+" wrote to this cluster and that differs from the source?"); err != nil {
+		if err := confirmAction(command, "Replace or delete the copied objects of "+users+" that differ from the source?"); err != nil {
 			return result, err
 		}
 	}

@@ -20,6 +20,7 @@ import (
 type bucketConfig struct {
 	s3api.BucketConfig
 	bucketClosures
+	Migration migrationState `json:"migration,omitempty"`
 	// ruleHistory is stored beside the ciphertext, and policy is derived when the config is opened.
 	ruleHistory storageapi.RuleHistory
 	policy      bucketPolicy
@@ -40,6 +41,7 @@ const (
 	// policyHasLifecycle means that the config has lifecycle rules or a history of them.
 	policyHasLifecycle
 	policyClosed
+	policyMigrating
 
 	policyFlagCount = iota
 )
@@ -57,6 +59,9 @@ func newBucketPolicy(revision storageapi.Revision, config *bucketConfig) bucketP
 	}
 	if config.isClosed() {
 		policy.flags |= policyClosed
+	}
+	if config.Migration.isActive() {
+		policy.flags |= policyMigrating
 	}
 	return policy
 }
@@ -84,8 +89,11 @@ func (r *userRequest) cachePolicy(policy bucketPolicy) {
 
 // getWritePolicy is getPolicy for a bucket that must accept writes.
 func (r *userRequest) getWritePolicy() (bucketPolicy, error) {
-	err := r.checkWritable()
-	return r.getPolicy(), err
+	if err := r.checkWritable(); err != nil {
+		return bucketPolicy{}, err
+	}
+	policy := r.getPolicy()
+	return policy, r.guardMigration(policy)
 }
 
 // loadConfig reads the user's configuration and caches its policy.

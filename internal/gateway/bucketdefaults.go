@@ -89,6 +89,7 @@ func (b *backend) listBucketRoutes() []s3api.AdminRoute {
 		newAdminRoute(http.MethodGet, "bucket-defaults", wire.PermissionAdmin|wire.PermissionAudit, b.handleGetDefaults),
 		newAdminRoute(http.MethodPost, "bucket-defaults", wire.PermissionAdmin, b.handleSetDefaults),
 		{Method: http.MethodGet, Path: "usage/{user}", Permission: wire.PermissionRead, Handle: b.handleGetUsage},
+		{Method: http.MethodPost, Path: "migrations/{user}", Permission: wire.PermissionWrite, Handle: b.handleStartMigration},
 	}
 }
 

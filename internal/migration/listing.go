@@ -85,10 +85,10 @@ func (l location) listObjects(ctx context.Context, delimiter string, visit func(
 		switch marker := cmp.Or(page.NextMarker, lastKey); {
 		case !page.IsTruncated:
 			return slices.Compact(prefixes), nil // A marker may repeat the prefix that it names.
-		case page.NextContinuationToken != "":
+		case page.NextContinuationToken != "" && page.NextContinuationToken != query.Get("continuation-token"):
 			query.Set("continuation-token", page.NextContinuationToken)
 		case marker == "" || marker == query.Get("marker") || query.Has("continuation-token"):
-			return nil, errors.New("a truncated listing has neither a continuation token nor a new marker")
+			return nil, errors.New("a truncated listing has neither a new continuation token nor a new marker")
 		default:
 			query.Del("list-type")
 			query.Set("marker", marker)

@@ -1,6 +1,6 @@
 // Package migration splits one S3 bucket whose keys have the form PREFIX/ID/NAME into
-// Shredstore users. Apart from a tag on each bucket it keeps no state: a repeated run
-// compares both sides and continues.
+// Shredstore users. A repeated run compares both sides and continues. The gateways refuse
+// its writes to a user to whom another client has written since the first run.
 package migration
 
 import (
@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/sigv4"
 )
 
@@ -144,7 +145,10 @@ func (m *migration) connect() error {
 		return err
 	}
 	m.source = location{source, parsed.Host, strings.TrimPrefix(strings.Trim(parsed.Path, "/")+"/", "/")}
-	m.target = &service{signer: sigv4.NewSigner(cluster.AccessKeyID, cluster.SecretAccessKey, cluster.Region), client: newHTTPClient(cluster.TLS, m.config.Concurrency)}
+	m.target = &service{
+		signer: sigv4.NewSigner(cluster.AccessKeyID, cluster.SecretAccessKey, cluster.Region),
+		client: newHTTPClient(cluster.TLS, m.config.Concurrency), isTarget: true,
+	}
 	if m.target.endpoints, err = cluster.ParseEndpoints(); err != nil {
 		return err
 	}
@@ -174,7 +178,7 @@ func (m *migration) updateResult(update func(*Result)) {
 
 func (m *migration) recordOutcome(ctx context.Context, sourceKey string, err error) {
 	// The user may have been erased during the run.
-	if err == nil || hasStatus(err, http.StatusGone) || ctx.Err() != nil {
+	if err == nil || isUserErased(err) || ctx.Err() != nil {
 		m.consecutiveFailureCount.Store(0)
 		return
 	}
@@ -183,7 +187,7 @@ func (m *migration) recordOutcome(ctx context.Context, sourceKey string, err err
 		m.config.ReportProblem(sourceKey, err)
 	})
 	isDifference := errors.Is(err, errDiffers) || errors.Is(err, errMissing) || errors.Is(err, errExtra) ||
-		errors.Is(err, errIncomplete) || errors.Is(err, errOtherOrigin) || errors.Is(err, errSelectedEarlier)
+		errors.Is(err, errIncomplete) || errors.Is(err, errOtherOrigin) || errors.Is(err, errSelectedEarlier) || hasCode(err, adminapi.CodeMigrationRefused)
 	if !isDifference && m.consecutiveFailureCount.Add(1) == maxConsecutiveFailureCount {
 		m.stop(fmt.Errorf("stopped after %d failures in a row (rerunning is safe): %w", maxConsecutiveFailureCount, err))
 	}
@@ -207,7 +211,8 @@ func (m *migration) migrateUser(ctx context.Context, user sourceUser) error {
 	m.updateResult(func(result *Result) { result.Users++ })
 	// The tag precedes the first object, and a source without objects for the user sets none.
 	recordOrigin := sync.OnceValue(func() error { return m.recordOrigin(ctx, user, previousOrigin) })
-	hasSourceObjects := false
+	// The markers of subdirectories are copied, but they too outlast the deletion of all files.
+	hasSourceObjects, hasSourceFiles := false, false
 	startTask := func(name string, run func(source, target location) error) {
 		source := location{m.source.service, m.source.bucket, user.prefix + name}
 		m.transfers.Go(func() error {
@@ -216,11 +221,15 @@ func (m *migration) migrateUser(ctx context.Context, user sourceUser) error {
 		})
 	}
 	_, err = location{m.source.service, m.source.bucket, user.prefix}.listObjects(ctx, "", func(original listedObject) {
+		if isDirectoryMarker(original, user.prefix) {
+			return
+		}
 		name := strings.TrimPrefix(original.Key, user.prefix)
 		copied := stored[name]
 		delete(stored, name)
 		hasSourceObjects = true
-		if recordOrigin() == nil && !isDirectoryMarker(original, user.prefix) {
+		hasSourceFiles = hasSourceFiles || original.Size > 0 || !strings.HasSuffix(name, "/")
+		if recordOrigin() == nil {
 			startTask(name, func(source, target location) error { return m.migrateObject(ctx, source, target, original, copied) })
 		}
 	})
@@ -233,7 +242,7 @@ func (m *migration) migrateUser(ctx context.Context, user sourceUser) error {
 		return err
 	case !isFromSource:
 		return errOtherOrigin
-	case !hasSourceObjects && previousOrigin.wasSelected && m.config.SelectedUserIDs == nil:
+	case !hasSourceFiles && previousOrigin.wasSelected && m.config.SelectedUserIDs == nil:
 		return errSelectedEarlier
 	}
 	for name := range stored {

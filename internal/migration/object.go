@@ -20,14 +20,17 @@ import (
 	"strings"
 )
 
-const maxTaggingBytes = 1 << 20
+const (
+	maxTaggingBytes = 1 << 20
+	maxPutBytes     = 5 << 30
+)
 
 var (
 	storedHeaderNames = []string{"Cache-Control", "Content-Disposition", "Content-Encoding", "Content-Language", "Content-Type", "Expires"}
 
 	errSourceChanged = errors.New("the source object changed during the copy")
 	// errUnverifiable means that the source lacks a feature that copyObject needs.
-	errUnverifiable = errors.New("the source sends no Content-Length, or no single parts")
+	errUnverifiable = errors.New("the source sends no MD5, no Content-Length, or no single parts")
 	errETagMismatch = errors.New("the content that was read does not have the source's ETag")
 )
 
@@ -159,7 +162,7 @@ func compareObjects(ctx context.Context, source, target location) error {
 	return original.checkComplete()
 }
 
-// copyObject commits the copy only if it has the source's ETag, where that is an MD5.
+// copyObject commits the copy only if it has the source's ETag, which must be an MD5.
 // condition holds the conditional headers of the write.
 func copyObject(ctx context.Context, source, target location, listedETag string, condition http.Header) error {
 	if _, suffix, isMultipart := strings.Cut(strings.Trim(listedETag, `"`), "-"); isMultipart {
@@ -176,9 +179,11 @@ func copyObject(ctx context.Context, source, target location, listedETag string,
 	if err != nil {
 		return err
 	}
-	if sum, err := hex.DecodeString(strings.Trim(original.etag, `"`)); err == nil && len(sum) == md5.Size && original.hasMD5 {
-		original.header.Set("Content-MD5", base64.StdEncoding.EncodeToString(sum))
+	sum, err := hex.DecodeString(strings.Trim(original.etag, `"`))
+	if err != nil || len(sum) != md5.Size || !original.hasMD5 || original.sizeBytes > maxPutBytes {
+		return errUnverifiable
 	}
+	original.header.Set("Content-MD5", base64.StdEncoding.EncodeToString(sum))
 	maps.Copy(original.header, condition)
 	_, err = target.relayBody(ctx, response, request{header: original.header})
 	if hasCode(err, "BadDigest") {
@@ -254,13 +259,10 @@ func (l location) writeParts(ctx context.Context, write multipartWrite) (err err
 // copyParts keeps the boundaries of the source's parts, and with them its ETag.
 func copyParts(ctx context.Context, source, target location, partCount int, condition http.Header) error {
 	original, err := source.describeObject(ctx)
-	if err != nil || original.sizeBytes < 0 || partCount < 1 {
+	if err != nil || original.sizeBytes < 0 || partCount < 1 || !original.hasMD5 || original.etag == "" {
 		return cmp.Or(err, errUnverifiable)
 	}
-	write := multipartWrite{header: original.header, condition: condition, sizeBytes: original.sizeBytes, partCount: partCount}
-	if original.hasMD5 {
-		write.expectedETag = original.etag
-	}
+	write := multipartWrite{header: original.header, condition: condition, sizeBytes: original.sizeBytes, partCount: partCount, expectedETag: original.etag}
 	write.writePart = func(_ int, query url.Values) ([]byte, error) {
 		read := request{method: http.MethodGet, query: url.Values{"partNumber": query["partNumber"]}, header: http.Header{"If-Match": {original.etag}}}
 		response, err := source.sendRequest(ctx, read)

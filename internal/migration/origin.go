@@ -14,6 +14,9 @@ import (
 	"sync"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 )
 
 // A user who has deleted every object leaves no trace in the source. A bucket tag tells such a
@@ -67,10 +70,16 @@ func (m *migration) readOrigin(ctx context.Context, user sourceUser) (found orig
 	return found, nil
 }
 
+// recordOrigin starts the migration at the gateways, and then sets the tag. So a tag without
+// a started migration comes from an earlier release, and only a run with a list resumes that.
 func (m *migration) recordOrigin(ctx context.Context, user sourceUser, previous origin) error {
 	isSelected := m.config.SelectedUserIDs != nil
-	if m.config.Mode == ModeCheck || previous.wasSelected || previous.isThisSource && !isSelected {
+	if m.config.Mode == ModeCheck || previous.isThisSource && !isSelected {
 		return nil
+	}
+	start := client.Request{Method: http.MethodPost, Path: "migrations/" + user.id, Body: adminapi.MigrationRequest{Resume: previous.isThisSource}}
+	if err := m.cluster.Call(ctx, start, &struct{}{}); err != nil || previous.wasSelected {
+		return err
 	}
 	added := tag{originTagKey, m.hashSourcePrefix(user)}
 	if isSelected {

@@ -12,8 +12,11 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"sync"
 	"time"
 
+	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/sigv4"
 	"github.com/harbornote/shredstore/internal/sys/wait"
 )
@@ -24,6 +27,8 @@ const (
 	minAttemptTimeout = 2 * time.Minute
 	minBytesPerSecond = 64 << 10
 	maxDocumentBytes  = 16 << 20
+	// avoidanceDuration exceeds minAttemptTimeout, which each request to a paused endpoint takes.
+	avoidanceDuration = 10 * time.Minute
 	abortTimeout      = 5 * time.Second
 )
 
@@ -36,6 +41,10 @@ type service struct {
 	signer       *sigv4.Signer
 	sessionToken string
 	client       *http.Client
+	// isTarget marks the cluster, as opposed to the source.
+	isTarget bool
+	// failedAt holds the time at which an endpoint last failed, by its index.
+	failedAt sync.Map
 }
 
 func newHTTPClient(tlsConfig *tls.Config, concurrency int) *http.Client {
@@ -63,6 +72,7 @@ type request struct {
 // statusError is a response other than 2xx.
 type statusError struct {
 	status        int
+	isFromTarget  bool
 	Code, Message string
 }
 
@@ -73,6 +83,12 @@ func (e *statusError) Error() string {
 func hasStatus(err error, status int) bool {
 	failure, isStatus := errors.AsType[*statusError](err)
 	return isStatus && failure.status == status
+}
+
+// isUserErased ignores a 410 of the source, which says nothing about the cluster's user.
+func isUserErased(err error) bool {
+	failure, isStatus := errors.AsType[*statusError](err)
+	return isStatus && failure.isFromTarget && failure.status == http.StatusGone || errors.Is(err, client.ErrErased)
 }
 
 func hasCode(err error, code string) bool {
@@ -86,9 +102,25 @@ func isUnsupported(err error) bool {
 	return isBadRequest || hasStatus(err, http.StatusNotImplemented) || hasStatus(err, http.StatusMethodNotAllowed)
 }
 
+// selectEndpoint returns the index of a random endpoint without a recent failure, or else of
+// the one that failed first.
+func (s *service) selectEndpoint() (selected int) {
+	oldest := time.Now()
+	for _, index := range rand.Perm(len(s.endpoints)) {
+		value, _ := s.failedAt.Load(index)
+		if failedAt, _ := value.(time.Time); time.Since(failedAt) > avoidanceDuration {
+			return index
+		} else if failedAt.Before(oldest) {
+			selected, oldest = index, failedAt
+		}
+	}
+	return selected
+}
+
 // sendRequest makes one attempt. The caller closes the body of the response.
 func (l location) sendRequest(ctx context.Context, sent request) (*http.Response, error) {
-	target := l.endpoints[rand.IntN(len(l.endpoints))]
+	endpointIndex := l.selectEndpoint()
+	target := l.endpoints[endpointIndex]
 	target.Path = "/" + strings.TrimPrefix(l.bucket+"/"+l.key, "/")
 	target.RawPath = string(sigv4.AppendEscapedPath(nil, target.Path))
 	var query []sigv4.Field
@@ -103,16 +135,22 @@ func (l location) sendRequest(ctx context.Context, sent request) (*http.Response
 	if sent.bodyBytes > 0 {
 		outgoing.Body, outgoing.ContentLength = io.NopCloser(sent.body), sent.bodyBytes
 	}
+	if l.isTarget {
+		outgoing.Header.Set(adminapi.MigrationHeader, adminapi.MigrationAdd)
+	}
 	if maps.Copy(outgoing.Header, sent.header); l.sessionToken != "" {
 		outgoing.Header.Set("X-Amz-Security-Token", l.sessionToken)
 	}
 	l.signer.SignHTTP(outgoing, sigv4.UnsignedPayload, time.Now())
 	response, err := l.client.Do(outgoing)
+	if err != nil || response.StatusCode > http.StatusNotImplemented {
+		l.failedAt.Store(endpointIndex, time.Now())
+	}
 	if err != nil || response.StatusCode/100 == 2 {
 		return response, err
 	}
 	defer response.Body.Close()
-	failure := &statusError{status: response.StatusCode}
+	failure := &statusError{status: response.StatusCode, isFromTarget: l.isTarget}
 	_ = xml.NewDecoder(io.LimitReader(response.Body, maxDocumentBytes)).Decode(failure) // The status suffices.
 	return nil, fmt.Errorf("%s at %s: %w", sent.method, target.Host, failure)
 }

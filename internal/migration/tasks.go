@@ -4,7 +4,11 @@ import (
 	"context"
 	"errors"
 	"net/http"
+
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 )
+
+var replaceHeader = http.Header{http.CanonicalHeaderKey(adminapi.MigrationHeader): {adminapi.MigrationReplace}}
 
 // migrateObject takes the entries of both listings. copied is zero if the user lacks the object.
 func (m *migration) migrateObject(ctx context.Context, source, target location, original, copied listedObject) error {
@@ -28,10 +32,9 @@ func (m *migration) migrateObject(ctx context.Context, source, target location, 
 	if !addsObject && !replacesObject {
 		return difference
 	}
-	// The condition protects an object that the app has written since the listing.
 	condition := http.Header{"If-None-Match": {"*"}}
-	if m.config.Mode == ModeSync {
-		condition = nil
+	if replacesObject {
+		condition = replaceHeader
 	}
 	err := m.transferObject(ctx, source, target, original, condition)
 	if hasStatus(err, http.StatusPreconditionFailed) {
@@ -82,7 +85,7 @@ func (m *migration) deleteExtraObject(ctx context.Context, source, target locati
 		return errExtra
 	}
 	err = retryAttempts(ctx, 0, func(ctx context.Context) error {
-		_, err := target.call(ctx, request{method: http.MethodDelete}, nil)
+		_, err := target.call(ctx, request{method: http.MethodDelete, header: replaceHeader}, nil)
 		return err
 	})
 	if err == nil {

@@ -97,6 +97,7 @@ func (h *Handler) ServeRequest(ctx context.Context, request *httpserver.Request,
 		ctx: ctx, handler: h, backend: h.config.Backend, request: request, response: response,
 		receivedAt: time.Now(), operationName: "Unknown",
 	}
+	x.markMigration()
 	err := x.serveWithRecovery()
 	if err != nil {
 		x.writeError(err)

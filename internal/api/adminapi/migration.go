@@ -1,0 +1,18 @@
+package adminapi
+
+// MigrationHeader marks an S3 request of `shredstore migrate`. Its value is MigrationAdd for a
+// write that changes no existing object, and else MigrationReplace.
+const (
+	MigrationHeader  = "x-shredstore-migration"
+	MigrationAdd     = "add"
+	MigrationReplace = "replace"
+)
+
+// CodeMigrationRefused is the S3 error code of a migration's write that could undo a client's.
+const CodeMigrationRefused = "MigrationRefused"
+
+// MigrationRequest is the body of POST migrations/USER.
+type MigrationRequest struct {
+	// Resume states that a migration of an earlier release wrote the user's objects.
+	Resume bool `json:"resume,omitempty"`
+}

@@ -1,0 +1,91 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"net/http"
+
+	"github.com/harbornote/shredstore/internal/api/adminapi"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/gateway/s3api"
+)
+
+// migrationState is the part of a bucketConfig that says what `shredstore migrate` may write.
+// A client's first write sets migrationEnded before it commits. Every commit is conditional on
+// the config's revision, so no write of a migration can follow it.
+type migrationState string
+
+const (
+	migrationNotStarted migrationState = ""
+	// migrationExclusive means that the migration wrote every object.
+	migrationExclusive migrationState = "exclusive"
+	// migrationAdditive means that the user had objects before, so the migration may only add others.
+	migrationAdditive migrationState = "additive"
+	migrationEnded    migrationState = "ended"
+)
+
+func (s migrationState) isActive() bool { return s == migrationExclusive || s == migrationAdditive }
+
+var errMigrationRefused = &s3api.Error{
+	Status: http.StatusConflict, Code: adminapi.CodeMigrationRefused,
+	Message: "Another client has written to this user, so the migration leaves the object as it is.",
+}
+
+// guardMigration refuses a migration's write that could undo a client's, and ends the migration
+// at a client's write. For a client it performs no I/O unless the cached policy has a migration.
+// The commit must be conditional on policy.
+func (r *userRequest) guardMigration(policy bucketPolicy) error {
+	isMigration, replaces := s3api.GetMigrationWrite(r.ctx)
+	if policy.hasFlag(policyMigrating) == isMigration && !replaces {
+		return nil
+	}
+	if !isMigration {
+		// policy is outdated afterwards, so the commit is refused and planned again.
+		return r.updateConfig(func(config *bucketConfig) { config.Migration = migrationEnded })
+	}
+	config, err := r.loadConfig()
+	switch {
+	case err != nil:
+		return err
+	case config.Migration == migrationNotStarted:
+		return errMigrationRefused.WithMessage("An earlier release began this user's migration. If the app does not use the user yet, continue it with --file.")
+	case config.Migration == migrationExclusive, config.Migration == migrationAdditive && !replaces:
+		return nil
+	}
+	return errMigrationRefused
+}
+
+// handleStartMigration changes nothing if the user's migration has started before.
+func (b *backend) handleStartMigration(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
+	var body adminapi.MigrationRequest
+	if err := request.DecodeJSON(&body); err != nil {
+		return 0, nil, err
+	}
+	if err := errors.Join(adminapi.ValidateUserID(request.PathValues["user"]), b.getClusterVersion().Require(wire.ClusterVersion4, "a migration")); err != nil {
+		return 0, nil, s3api.ErrInvalidArgument.WithMessage("%v", err)
+	}
+	ctx, cancel := context.WithTimeout(ctx, adminTimeout)
+	defer cancel()
+	return http.StatusOK, struct{}{}, b.runForUser(ctx, request.PathValues["user"], func(r *userRequest) error {
+		if config, err := r.loadOpenConfig(); err != nil || config.Migration != migrationNotStarted {
+			return err
+		}
+		if body.Resume {
+			return r.startMigration(migrationExclusive)
+		}
+		err := r.startMigration(migrationExclusive, storageapi.Condition{Prefix: true})
+		if errors.Is(err, storageapi.ErrConditionFailed) {
+			return r.startMigration(migrationAdditive)
+		}
+		return err
+	})
+}
+
+func (r *userRequest) startMigration(state migrationState, conditions ...storageapi.Condition) error {
+	return r.updateConfig(func(config *bucketConfig) {
+		if config.Migration == migrationNotStarted {
+			config.Migration = state
+		}
+	}, conditions...)
+}
