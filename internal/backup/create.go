@@ -10,6 +10,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup/layers"
+	"github.com/harbornote/shredstore/internal/sys/wait"
 )
 
 // lastProgressManifestTimeout bounds the wait for the progress manifest of a job that has failed.
@@ -157,11 +158,9 @@ func (c *creation) copyUsers(ctx context.Context) error {
 			if preceding != nil {
 				task.Preceding = &preceding.Entry
 			}
-			task.OutageTimeout, task.StoresLocations = c.getOutageTimeout(), c.isVersion3
-			if task.Lineage, err = c.Cluster.GetLineage(task.Partition); err != nil {
-				return fmt.Errorf("%s: %w", err.Error(), wire.ErrUnavailable)
-			}
-			return nil
+			task.OutageTimeout, task.StoresLocations, task.BackupTime = c.getOutageTimeout(), c.isVersion3, c.job.SubmittedAt
+			task.Lineage, err = c.waitForLineage(ctx, task)
+			return err
 		},
 		handleError: func(task *Task, err error) error { return c.skipUnavailable(ctx, task, err) },
 		checkResult: func(task *Task, result *TaskResult) error {
@@ -180,13 +179,26 @@ func (c *creation) copyUsers(ctx context.Context) error {
 	})
 }
 
+// waitForLineage waits for the outage timeout while the partition of task is not placed, as after
+// the controller was rebuilt.
+func (c *creation) waitForLineage(ctx context.Context, task *Task) (Lineage, error) {
+	for deadline := time.Now().Add(cmp.Or(task.OutageTimeout, stallTimeout)); ; {
+		lineage, err := c.Cluster.GetLineage(task.Partition)
+		if err == nil {
+			return lineage, nil
+		} else if !errors.Is(err, wire.ErrUnavailable) || time.Now().After(deadline) || wait.Sleep(ctx, retryDelay) != nil {
+			return lineage, fmt.Errorf("%s: %w", err.Error(), wire.ErrUnavailable)
+		}
+	}
+}
+
 // buildManifest describes the users that are done, and in a progress manifest all others as in the base.
 func (c *creation) buildManifest(isUnfinished bool) *Manifest {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	manifest := &Manifest{
 		ID: c.job.ID, ClusterID: c.Settings.ClusterID, WrittenBytes: c.state.Result.WrittenBytes, LostObjects: c.state.Result.DamagedObjects,
-		EarlierIDs: c.earlierIDs, Format1IDs: c.format1IDs,
+		StartedAt: c.job.SubmittedAt, EarlierIDs: c.earlierIDs, Format1IDs: c.format1IDs,
 	}
 	if isUnfinished {
 		manifest.IsUnfinished, manifest.Done = true, c.state.Done

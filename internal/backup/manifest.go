@@ -38,6 +38,8 @@ type Manifest struct {
 	ClusterID    wire.ClusterID `json:"cluster_id"`
 	TotalBytes   int64          `json:"total_bytes"`
 	WrittenBytes int64          `json:"written_bytes"`
+	// StartedAt is the SubmittedAt of the backup's job.
+	StartedAt time.Time `json:"started_at,omitzero"`
 	// LostObjects counts the records of which no replica had an intact copy.
 	LostObjects uint64 `json:"lost_objects,omitempty"`
 	// Entries are sorted. Those of a finished backup cover every storage ID.
@@ -53,6 +55,14 @@ type Manifest struct {
 
 	// Layers is set only in format 1. It holds the newest layer of each partition.
 	Layers []string `json:"layers,omitempty"`
+}
+
+// getTime returns when the backup began.
+func (s storedBackup) getTime() time.Time {
+	if s.err != nil || s.StartedAt.IsZero() {
+		return parseID(s.id)
+	}
+	return s.StartedAt
 }
 
 // IsFormat1 reports whether package chains reads the backup.

@@ -44,3 +44,22 @@ func TestUnavailablePartitionMakesBackupPartial(t *testing.T) {
 	c.expectError(c.runJob(time.Hour, newJob(adminapi.BackupCreate)), "no partition could be copied")
 	c.listBackups(3)
 }
+
+// placingCluster has no placed partition at the first calls of GetLineage.
+type placingCluster struct {
+	*testCluster
+	callCount int
+}
+
+func (c *placingCluster) GetLineage(partition wire.PartitionID) (Lineage, error) {
+	if c.callCount++; c.callCount <= 2 {
+		return Lineage{}, wire.ErrUnavailable
+	}
+	return c.testCluster.GetLineage(partition)
+}
+
+func TestBackupWaitsUntilThePartitionIsPlaced(t *testing.T) {
+	c := startTestCluster(t, wire.ClusterVersion3)
+	c.coordinator.Cluster = &placingCluster{testCluster: c}
+	c.createBackups(1)
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup/layers"
@@ -81,16 +82,16 @@ func (r *jobRun) selectExpired(backups []storedBackup) (expired, kept []storedBa
 
 // countExpired returns how many of the oldest backups are beyond the retention.
 func (r *jobRun) countExpired(backups []storedBackup) int {
-	var ids []string
+	var startTimes []time.Time
 	for _, stored := range backups {
 		if stored.id < r.job.ID {
-			ids = append(ids, stored.id)
+			startTimes = append(startTimes, stored.getTime())
 		}
 	}
 	if keepLast := r.job.Request.KeepLast; keepLast > 0 {
-		return max(0, len(ids)-keepLast)
+		return max(0, len(startTimes)-keepLast)
 	}
-	return CountExpired(ids, r.policy, parseID(r.job.ID))
+	return CountExpired(startTimes, r.policy, r.job.getTime())
 }
 
 // checkEvidence fails unless the repository shows what must be kept.

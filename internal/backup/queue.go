@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -19,6 +20,8 @@ const (
 type Job struct {
 	adminapi.BackupJob
 	User wire.StorageID `json:"user,omitzero"`
+	// SubmittedAt is that of the Submission.
+	SubmittedAt time.Time `json:"submitted_at,omitzero"`
 	// Selection is dropped when the job finishes.
 	Selection
 	// PreviousCreateID is the last create job before this one.
@@ -35,6 +38,8 @@ type Job struct {
 	// CreateIDs are the create jobs that the queue had recorded then.
 	CreateIDs []string `json:"-"`
 }
+
+func (j *Job) getTime() time.Time { return cmp.Or(j.SubmittedAt, parseID(j.ID)) }
 
 // Outcome ends a job.
 type Outcome struct {
@@ -65,6 +70,8 @@ type Queue struct {
 	// later attempt, or of a later job that found damage.
 	LastBackupID string `json:"last_backup_id,omitempty"`
 	LastError    string `json:"last_error,omitempty"`
+	// LastBackupAt is the SubmittedAt of that backup's job.
+	LastBackupAt time.Time `json:"last_backup_at,omitzero"`
 	// NeedsFullBackup is set from when a verify or restore finds damage at cluster
 	// version 1 until a full backup completes.
 	NeedsFullBackup bool `json:"needs_full_backup,omitempty"`
@@ -83,7 +90,7 @@ func (q *Queue) Submit(submission Submission, now time.Time) (Job, error) {
 	if len(q.ListUnfinished()) >= maxUnfinishedJobCount {
 		return Job{}, fmt.Errorf("backup job queue at limit %d: %w", maxUnfinishedJobCount, wire.ErrOverloaded)
 	}
-	job := Job{User: submission.User, Selection: submission.Selection, PreviousCreateID: q.LastCreateID}
+	job := Job{User: submission.User, SubmittedAt: submission.SubmittedAt, Selection: submission.Selection, PreviousCreateID: q.LastCreateID}
 	job.ID, job.Request = now.UTC().Format(idLayout), submission.Request
 	if len(q.Jobs) > 0 {
 		job.ID = max(job.ID, parseID(q.Jobs[len(q.Jobs)-1].ID).Add(time.Millisecond).Format(idLayout))
@@ -130,7 +137,7 @@ func (q *Queue) Finish(outcome Outcome) *Job {
 	switch operation := job.Request.Operation; {
 	case operation == adminapi.BackupCreate:
 		if q.LastError = job.Error; job.Error == "" {
-			q.LastBackupID = job.ID
+			q.LastBackupID, q.LastBackupAt = job.ID, job.SubmittedAt
 			q.NeedsFullBackup = q.NeedsFullBackup && !job.Request.Full
 			q.Damage = slices.DeleteFunc(slices.Clone(q.Damage), func(damage layers.Damage) bool { return slices.Contains(repaired, damage) })
 		}
@@ -163,7 +170,7 @@ func (q *Queue) ForgetRepository() error {
 		return fmt.Errorf("%s job %s uses the repository; wait for it, or run `shredstore backup cancel`: %w",
 			unfinished[0].Request.Operation, unfinished[0].ID, wire.ErrConflict)
 	}
-	q.LastBackupID, q.LastError = "", ""
+	q.LastBackupID, q.LastBackupAt, q.LastError = "", time.Time{}, ""
 	return nil
 }
 
@@ -209,6 +216,19 @@ func (q *Queue) IsWaiting(id string) bool {
 	return slices.ContainsFunc(q.ListUnfinished(), hasID) && !slices.ContainsFunc(q.ListRunnable(), hasID)
 }
 
+// FindBlockingPrune returns the ID of a waiting prune if only such prunes keep a backup or a
+// restore from running, and else "".
+func (q *Queue) FindBlockingPrune() string {
+	unfinished := q.ListUnfinished()
+	pruneIndex := slices.IndexFunc(unfinished, func(job Job) bool { return job.Request.Operation == adminapi.BackupPrune })
+	for _, operation := range []adminapi.BackupOperation{adminapi.BackupCreate, adminapi.BackupRestore} {
+		if index := slices.IndexFunc(unfinished, func(job Job) bool { return job.Request.Operation == operation }); pruneIndex > 0 && index > pruneIndex {
+			return unfinished[pruneIndex].ID
+		}
+	}
+	return ""
+}
+
 func (j Job) conflictsWith(other Job) bool {
 	a, b := j.Request.Operation, other.Request.Operation
 	return a == b || a == adminapi.BackupPrune || b == adminapi.BackupPrune
@@ -230,4 +250,4 @@ func (q *Queue) GetLastFinished(operation adminapi.BackupOperation) Job {
 func (q *Queue) HasDamage() bool { return q.NeedsFullBackup || len(q.Damage) > 0 }
 
 // GetLastBackupTime returns when the newest complete backup started, or zero.
-func (q *Queue) GetLastBackupTime() time.Time { return parseID(q.LastBackupID) }
+func (q *Queue) GetLastBackupTime() time.Time { return cmp.Or(q.LastBackupAt, parseID(q.LastBackupID)) }

@@ -3,11 +3,13 @@ package backup
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/backup/layers"
+	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
 
 // runSchedule returns the jobs that the default schedule starts from noon of day 1
@@ -141,6 +143,63 @@ func TestMissingBackupIsReplacedEarly(t *testing.T) {
 	for _, isMissing := range []bool{false, true} {
 		if due := queue.FindDueJob(policy, isMissing, startedAt.Add(time.Hour)); (due != nil) != isMissing {
 			t.Errorf("isLastBackupMissing = %t: due job = %+v", isMissing, due)
+		}
+	}
+}
+
+// countScheduledJobs runs the default schedule for three days, with a manual backup at each
+// manualInterval, and counts the scheduled jobs after the first day by operation.
+func countScheduledJobs(queue *Queue, manualInterval time.Duration) map[adminapi.BackupOperation]int {
+	counts := map[adminapi.BackupOperation]int{}
+	for elapsed := time.Minute; elapsed < 72*time.Hour; elapsed += time.Minute {
+		now := queue.CreatedAt.Add(elapsed)
+		due := queue.FindDueJob(adminapi.Policy{BackupIntervalSeconds: secondsPerDay}, false, now)
+		if due != nil {
+			counts[due.Request.Operation] += min(1, now.Day()-1)
+		} else if elapsed%manualInterval == 0 {
+			due = &Submission{Request: adminapi.BackupRequest{Operation: adminapi.BackupCreate, RequestID: elapsed.String()}}
+		} else {
+			continue
+		}
+		due.SubmittedAt = now
+		queue.Finish(Outcome{JobID: testutil.RequireValue(queue.Submit(*due, now)).ID})
+	}
+	return counts
+}
+
+func expectDailyJobs(t *testing.T, counts map[adminapi.BackupOperation]int) {
+	t.Helper()
+	if counts[adminapi.BackupCreate] != 2 || counts[adminapi.BackupPrune] != 2 || counts[adminapi.BackupVerify] != 2 {
+		t.Errorf("scheduled jobs in two days = %v, expected 2 of each", counts)
+	}
+}
+
+func TestManualBackupsDoNotPostponeTheSchedule(t *testing.T) {
+	expectDailyJobs(t, countScheduledJobs(&Queue{CreatedAt: time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)}, 55*time.Minute))
+}
+
+func TestScheduleContinuesAfterAnIDInTheFuture(t *testing.T) {
+	queue := &Queue{CreatedAt: time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)}
+	job := testutil.RequireValue(queue.Submit(*newScheduledJob(adminapi.BackupCreate, ""), queue.CreatedAt.AddDate(0, 0, 20)))
+	queue.Finish(Outcome{JobID: job.ID})
+	expectDailyJobs(t, countScheduledJobs(queue, 100*time.Hour))
+	if day := queue.GetLastBackupTime().Day(); day != 3 {
+		t.Errorf("the last backup is from day %d, expected 3", day)
+	}
+}
+
+func TestOnlyAWaitingPruneBeforeABackupOrRestoreIsBlocking(t *testing.T) {
+	for operations, isExpected := range map[string]bool{
+		"verify prune restore": true, "verify prune create": true, "create prune restore": true,
+		"prune restore": false, "create prune create": false, "create prune verify": false, "verify restore prune": false,
+	} {
+		var queue Queue
+		for index, operation := range strings.Fields(operations) {
+			request := adminapi.BackupRequest{RequestID: fmt.Sprint(index), Operation: adminapi.BackupOperation(operation)}
+			testutil.RequireValue(queue.Submit(Submission{Request: request}, time.Now()))
+		}
+		if id := queue.FindBlockingPrune(); (id == queue.Jobs[1].ID) != isExpected || (id != "") != isExpected {
+			t.Errorf("%s: blocking prune = %q, expected one = %t", operations, id, isExpected)
 		}
 	}
 }

@@ -148,13 +148,19 @@ func (r *jobRun) selectRestoredRanges(lost []wire.PartitionID) (ranges []wire.Ra
 	return []wire.Range{{}}
 }
 
-// getCopyTime returns when the backup's oldest copy of any of users was made.
-func (m *Manifest) getCopyTime(users wire.Range) time.Time {
-	oldestID := m.ID
-	for _, entry := range layers.ClipEntries(m.Entries, users) {
-		oldestID = min(oldestID, cmp.Or(entry.CarriedFrom, m.ID))
+// getCopyTime returns when the oldest copy in manifest of any of users was made. It returns zero,
+// before which nothing has expired, if a wrong clock has dated the backup after this job.
+func (r *jobRun) getCopyTime(manifest *Manifest, users wire.Range) time.Time {
+	oldest := cmp.Or(manifest.StartedAt, parseID(manifest.ID))
+	for _, entry := range layers.ClipEntries(manifest.Entries, users) {
+		if carriedAt := parseID(entry.CarriedFrom); !carriedAt.IsZero() && carriedAt.Before(oldest) {
+			oldest = carriedAt
+		}
 	}
-	return parseID(oldestID)
+	if oldest.Sub(r.job.getTime()) > wire.MaxClockOffset {
+		return time.Time{}
+	}
+	return oldest
 }
 
 func (r *jobRun) importUsers(ctx context.Context, manifest *Manifest, ranges []wire.Range, lost []wire.PartitionID) error {
@@ -163,7 +169,7 @@ func (r *jobRun) importUsers(ctx context.Context, manifest *Manifest, ranges []w
 	}
 	request := r.job.Request
 	return r.runPartitionPhase(ctx, partitionPhase{name: phaseImport, ranges: ranges, completeTask: func(task *Task, _ *TaskResult) error {
-		task.BackupTime, task.ObjectIDs = manifest.getCopyTime(task.Range), r.job.ObjectIDs
+		task.BackupTime, task.ObjectIDs = r.getCopyTime(manifest, task.Range), r.job.ObjectIDs
 		task.Overwrite, task.DryRun, task.IsLost = request.Overwrite, request.DryRun, request.DryRun && slices.Contains(lost, task.Partition)
 		if users, index := findByUser(r.state.StartIndexes, task.Range.Start); index != 0 {
 			task.Range, task.StartIndex = task.Range.Intersect(users), index

@@ -6,11 +6,12 @@ import (
 	"github.com/harbornote/shredstore/internal/api/adminapi"
 )
 
-// CountExpired returns how many of the sorted backup ids policy expires at now.
-func CountExpired(ids []string, policy adminapi.Policy, now time.Time) int {
-	count := 0
-	for count < len(ids)-CountAlwaysKept(policy) && now.Sub(parseID(ids[count])).Seconds() > float64(policy.BackupRetentionSeconds) {
-		count++
+// CountExpired returns how many of the oldest backups policy expires at now. startTimes is in the order
+// of their IDs. A backup that precedes an expired one has expired too, whatever time it states.
+func CountExpired(startTimes []time.Time, policy adminapi.Policy, now time.Time) int {
+	count := max(0, len(startTimes)-CountAlwaysKept(policy))
+	for count > 0 && now.Sub(startTimes[count-1]).Seconds() <= float64(policy.BackupRetentionSeconds) {
+		count--
 	}
 	return count
 }

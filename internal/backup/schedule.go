@@ -20,22 +20,46 @@ func (q *Queue) FindDueJob(policy adminapi.Policy, isLastBackupMissing bool, now
 	if interval == 0 || (last != nil && !last.IsFinished) {
 		return nil
 	}
-	lastStartedAt, needsEarlyBackup := q.GetLastBackupTime(), q.HasDamage() || isLastBackupMissing
-	if last != nil && last.Request.RequestID == newScheduledJob(adminapi.BackupCreate, last.PreviousCreateID).Request.RequestID {
+	needsEarlyBackup := q.LastBackupID == "" || q.HasDamage() || isLastBackupMissing
+	if last != nil && last.isScheduledBackup() {
 		if last.Error == ErrCanceled.Error() {
-			lastStartedAt, needsEarlyBackup = parseID(last.ID), false
+			needsEarlyBackup = false
 		} else if due := q.findFollowUpJob(last.Error == ""); due != nil {
 			return due
 		}
 		// A repository that damages every backup must not get a new one each hour.
-		needsEarlyBackup = needsEarlyBackup && (last.Error != "" || (!last.Request.Full && !last.IsRepair))
+		needsEarlyBackup = needsEarlyBackup && (last.Error != "" || q.LastBackupID == "" || (!last.Request.Full && !last.IsRepair))
 	}
-	lastIntervalStart := lastStartedAt.Add(-offset).Truncate(interval).Add(offset)
-	isDue, retryInterval := needsEarlyBackup || !now.Before(lastIntervalStart.Add(interval)), min(interval/2, scheduleRetryInterval)
-	if !isDue || now.Sub(parseID(q.LastCreateID)) < retryInterval || now.Sub(q.CreatedAt) < retryInterval {
+	// A time in the future is from a wrong clock, and postpones nothing.
+	isRecent := func(moment time.Time) bool { return now.Sub(moment).Abs() < min(interval/2, scheduleRetryInterval) }
+	attemptedAt, endedAt := q.getScheduledTimes()
+	isInCurrentInterval := endedAt.Add(-offset).Truncate(interval).Equal(now.Add(-offset).Truncate(interval))
+	isDue := !isInCurrentInterval && !isRecent(attemptedAt) || needsEarlyBackup && (last == nil || !isRecent(last.getTime()))
+	if !isDue || isRecent(q.CreatedAt) {
 		return nil
 	}
 	return newScheduledJob(adminapi.BackupCreate, q.LastCreateID)
+}
+
+func (j *Job) isScheduledBackup() bool {
+	return j.Request.Operation == adminapi.BackupCreate && j.Request.RequestID == newScheduledJob(adminapi.BackupCreate, j.PreviousCreateID).Request.RequestID
+}
+
+// getScheduledTimes returns when the last scheduled backup began, and when the last one began that
+// completed or was canceled. A manual backup does not count, because no prune follows it.
+func (q *Queue) getScheduledTimes() (attemptedAt, endedAt time.Time) {
+	if len(q.Jobs) == 0 {
+		return time.Time{}, q.GetLastBackupTime()
+	}
+	endedAt = q.CreatedAt
+	for index := range q.Jobs {
+		if job := &q.Jobs[index]; job.isScheduledBackup() {
+			if attemptedAt = job.getTime(); job.Error == "" || job.Error == ErrCanceled.Error() {
+				endedAt = attemptedAt
+			}
+		}
+	}
+	return attemptedAt, endedAt
 }
 
 // findFollowUpJob returns the next job after the last backup, or nil: a prune, which also

@@ -171,7 +171,7 @@ func (s *Store) ListBackups(ctx context.Context) ([]adminapi.Backup, error) {
 	backups, err := s.readAllBackups(ctx)
 	descriptions := make([]adminapi.Backup, len(backups))
 	for index, stored := range backups {
-		description := adminapi.Backup{ID: stored.id, StartedAt: parseID(stored.id)}
+		description := adminapi.Backup{ID: stored.id, StartedAt: stored.getTime()}
 		if stored.err != nil {
 			description.Error = stored.err.Error()
 		} else {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"time"
 
 	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -18,6 +19,9 @@ type Submission struct {
 	// User is the user to restore, unless Request.All is set.
 	User wire.StorageID `json:"user,omitzero"`
 	Selection
+	// SubmittedAt is the cluster time, which the leader sets from wire.ClusterVersion4 on. The job's
+	// ID is later if an earlier release has given some job an ID from a clock that was ahead.
+	SubmittedAt time.Time `json:"submitted_at,omitzero"`
 }
 
 // Validate returns why the submission is malformed, or nil.

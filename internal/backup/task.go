@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -180,7 +181,7 @@ func newEarlierJobFilter(jobID string) func(string) bool {
 
 func (w *Worker) copyUsers(ctx context.Context, files repository.Repository, task Task) (result TaskResult, _ error) {
 	request := layers.Request{
-		JobID: task.JobID, StartedAt: parseID(task.JobID), Range: task.Range, Lineage: task.Lineage, Parents: task.Entries,
+		JobID: task.JobID, StartedAt: cmp.Or(task.BackupTime, parseID(task.JobID)), Range: task.Range, Lineage: task.Lineage, Parents: task.Entries,
 		PreviousCreateID: task.PreviousCreateID, Preceding: task.Preceding, Damage: task.Damage, IsFull: task.IsFull, TimeLimit: task.TimeLimit,
 		OutageTimeout: task.OutageTimeout, StoresLocations: task.StoresLocations,
 	}

@@ -46,28 +46,19 @@ func newBackupPruneCommand() *cobra.Command {
 // confirmPrune asks even if no backup exceeds keptCount now, because a running
 // backup may complete before the prune starts.
 func confirmPrune(command *cobra.Command, cluster *client.Client, keptCount int) error {
-	ids, err := listBackupIDs(command, cluster)
+	backups, err := cluster.ListBackups(command.Context())
 	if err != nil {
 		return err
 	}
 	return confirmAction(command, fmt.Sprintf("Keep only the newest %d backups, regardless of the retention? That deletes %s.",
-		keptCount, describeDeletedBackups(ids, max(0, len(ids)-keptCount))))
+		keptCount, describeDeletedBackups(backups, max(0, len(backups)-keptCount))))
 }
 
-func listBackupIDs(command *cobra.Command, cluster *client.Client) ([]string, error) {
-	backups, err := cluster.ListBackups(command.Context())
-	ids := make([]string, len(backups))
-	for index, backup := range backups {
-		ids[index] = backup.ID
-	}
-	return ids, err
-}
-
-// describeDeletedBackups names the oldest deletedCount of the sorted ids.
-func describeDeletedBackups(ids []string, deletedCount int) string {
-	description := fmt.Sprintf("%d of the %d existing backups", deletedCount, len(ids))
+// describeDeletedBackups names the oldest deletedCount of the sorted backups.
+func describeDeletedBackups(backups []client.Backup, deletedCount int) string {
+	description := fmt.Sprintf("%d of the %d existing backups", deletedCount, len(backups))
 	if deletedCount > 0 {
-		description += fmt.Sprintf(" (%s to %s)", ids[0], ids[deletedCount-1])
+		description += fmt.Sprintf(" (%s to %s)", backups[0].ID, backups[deletedCount-1].ID)
 	}
 	return description
 }

@@ -103,12 +103,16 @@ func confirmExpiry(command *cobra.Command, cluster *client.Client, changes map[s
 		return nil
 	}
 	effect := "an unknown number of backups"
-	if ids, err := listBackupIDs(command, cluster); err == nil {
-		expiredCount := backup.CountExpired(ids, next, time.Now())
-		if !isShorter && expiredCount <= backup.CountExpired(ids, current, time.Now()) {
+	if backups, err := cluster.ListBackups(command.Context()); err == nil {
+		var startTimes []time.Time
+		for _, listed := range backups {
+			startTimes = append(startTimes, listed.StartedAt)
+		}
+		expiredCount := backup.CountExpired(startTimes, next, time.Now())
+		if !isShorter && expiredCount <= backup.CountExpired(startTimes, current, time.Now()) {
 			return nil
 		}
-		effect = describeDeletedBackups(ids, expiredCount)
+		effect = describeDeletedBackups(backups, expiredCount)
 	} else if errors.Is(err, client.ErrInvalid) {
 		return nil // The cluster has no repository.
 	}
@@ -119,7 +123,7 @@ func confirmExpiry(command *cobra.Command, cluster *client.Client, changes map[s
 
 func moveRepository(command *cobra.Command, cluster *client.Client, location string, isConfirmed bool) error {
 	if !isConfirmed {
-		if ids, err := listBackupIDs(command, cluster); len(ids) > 0 || (err != nil && !errors.Is(err, client.ErrInvalid)) {
+		if backups, err := cluster.ListBackups(command.Context()); len(backups) > 0 || (err != nil && !errors.Is(err, client.ErrInvalid)) {
 			question := "Send later backups to " + location + "? Unless the current repository has been copied there, its backups are no longer listed or pruned."
 			if err := confirmAction(command, question); err != nil {
 				return err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -13,18 +14,35 @@ import (
 // followClusterTime keeps clusterClock current on every replica, so that a new leader has it.
 func (c *Controller) followClusterTime(ctx context.Context) {
 	for interval := tickInterval; wait.Sleep(ctx, interval) == nil; {
-		statusCtx, cancel := context.WithTimeout(ctx, keyStatusTimeout)
-		status, err := c.keys.GetStatus(statusCtx)
-		cancel()
+		status, err := c.fetchClusterTime(ctx)
 		if err != nil {
 			continue
 		}
-		c.clusterClock.SetTime(status.ClusterTime)
 		c.moveLeadersOffWrongClock(status.Members)
 		if !status.ClusterTime.IsZero() || status.RootOpen && status.ClusterVersion < wire.ClusterVersion3 {
 			interval = keyLeaderCheckInterval
 		}
 	}
+}
+
+// fetchClusterTime sets clusterClock from the key service's status.
+func (c *Controller) fetchClusterTime(ctx context.Context) (keyapi.Status, error) {
+	ctx, cancel := context.WithTimeout(ctx, keyStatusTimeout)
+	defer cancel()
+	status, err := c.keys.GetStatus(ctx)
+	if err == nil {
+		c.clusterClock.SetTime(status.ClusterTime)
+	}
+	return status, err
+}
+
+// getClusterTime returns zero while the time is unknown. Key leaders of release 0.3.0 report none,
+// so it uses the local clock while they may run.
+func (l *leader) getClusterTime() time.Time {
+	if now := l.clusterClock.GetTime(); !now.IsZero() || l.getClusterVersion() >= wire.ClusterVersion3 {
+		return now.UTC()
+	}
+	return time.Now().UTC()
 }
 
 // moveLeadersOffWrongClock hands over this node's leaderships if its clock is wrong. As a leader it

@@ -38,7 +38,14 @@ func (l *leader) submitJob(ctx context.Context, submission backup.Submission) (a
 			return adminapi.BackupJob{}, err
 		}
 	}
-	result, err := l.propose(ctx, command{SubmitJob: &submission})
+	_, _ = l.fetchClusterTime(ctx) // The last reading stays valid, unless the clocks have stepped since.
+	now := l.getClusterTime()
+	if now.IsZero() {
+		return adminapi.BackupJob{}, fmt.Errorf("the time of a majority of the key nodes is unknown: %w", wire.ErrUnavailable)
+	} else if l.getClusterVersion() >= wire.ClusterVersion4 {
+		submission.SubmittedAt = now.Truncate(time.Millisecond)
+	}
+	result, err := l.propose(ctx, command{Time: now, SubmitJob: &submission})
 	job, _ := result.(backup.Job)
 	return job.BackupJob, err
 }
@@ -74,13 +81,17 @@ func (l *leader) cancelJob(ctx context.Context, request adminapi.BackupCancellat
 	if running, isRunning := l.runningJobs.Load(request.JobID); isRunning {
 		running.(*runningJob).cancel(backup.ErrCanceled)
 	} else if isWaiting {
-		// The job may become runnable first, and must then end as a running one does.
-		outcome := backup.Outcome{JobID: request.JobID, Error: backup.ErrCanceled.Error(), RequiresWaiting: true}
-		if _, err := l.propose(ctx, command{FinishJob: &outcome}); err != nil {
+		if err := l.cancelWaitingJob(ctx, request.JobID); err != nil {
 			return adminapi.BackupJob{}, err
 		}
 	}
 	return l.waitForJob(ctx, request.JobID)
+}
+
+// cancelWaitingJob has no effect if the job becomes runnable first, since it must then end as a running one does.
+func (l *leader) cancelWaitingJob(ctx context.Context, id string) error {
+	_, err := l.propose(ctx, command{FinishJob: &backup.Outcome{JobID: id, Error: backup.ErrCanceled.Error(), RequiresWaiting: true}})
+	return err
 }
 
 // startJobs starts the runnable jobs and submits the scheduled ones.
@@ -89,6 +100,8 @@ func (l *leader) startJobs(ctx context.Context) error {
 		return nil
 	}
 	var due *backup.Submission
+	var blockingPruneID string
+	now := l.getClusterTime()
 	// A job leaves runningJobs only after its outcome has been applied, so under
 	// the machine's lock a finished job cannot be started again.
 	l.machine.read(func() {
@@ -101,11 +114,14 @@ func (l *leader) startJobs(ctx context.Context) error {
 				l.activities.Go(func() { l.commitOutcome(ctx, job, l.runJob(jobContext, job, policy, running)) })
 			}
 		}
-		if l.getRepositoryLocation(policy) != "" {
-			due = l.machine.jobs.FindDueJob(policy, l.isLastBackupMissing(&l.machine.jobs), time.Now())
+		blockingPruneID = l.machine.jobs.FindBlockingPrune()
+		if l.getRepositoryLocation(policy) != "" && !now.IsZero() {
+			due = l.machine.jobs.FindDueJob(policy, l.isLastBackupMissing(&l.machine.jobs), now)
 		}
 	})
-	if due == nil {
+	if blockingPruneID != "" {
+		return l.cancelWaitingJob(ctx, blockingPruneID)
+	} else if due == nil {
 		return nil
 	}
 	_, err := l.submitJob(ctx, *due)

@@ -36,8 +36,10 @@ func (l *leader) GetLineage(id wire.PartitionID) (lineage backup.Lineage, err er
 	l.machine.read(func() {
 		partition := l.machine.topology.GetPartition(id)
 		lineage = backup.Lineage{HistoryID: l.machine.topology.Version.HistoryID, Incarnation: partition.Incarnation}
-		if !partition.IsPlaced() || partition.IsIncomplete() {
-			err = fmt.Errorf("partition %d is not placed, or awaits a restore: %w", id, wire.ErrConflict)
+		if !partition.IsPlaced() {
+			err = fmt.Errorf("partition %d is not placed: %w", id, wire.ErrUnavailable)
+		} else if partition.IsIncomplete() {
+			err = fmt.Errorf("partition %d awaits a restore: %w", id, wire.ErrConflict)
 		}
 	})
 	return lineage, err

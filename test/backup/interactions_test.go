@@ -94,7 +94,8 @@ func TestLostNoncurrentVersionCostsABackupNoOtherVersion(t *testing.T) {
 	d.checkObjects()
 }
 
-func TestLostVolumeFailsNoBackupAfterKeyServiceRecovery(t *testing.T) {
+// The rebuilt controller cannot tell these disks from ones that are only down.
+func TestBackupWithoutTheDisksOfAVolumeIsPartial(t *testing.T) {
 	t.Parallel()
 	d, _ := startBlobDataset(t, 1)
 	d.putPhotos(d.userIDs)
@@ -102,9 +103,11 @@ func TestLostVolumeFailsNoBackupAfterKeyServiceRecovery(t *testing.T) {
 	d.RunCLI("policy", "--repair-delay", "1s")
 	d.recoverKeyService()
 	harness.WaitUntil(t, "the controller has found the partitions", d.CheckRepaired)
-	if result := d.createBackup().Result; result.DamagedObjects != 1 {
-		t.Fatalf("backup result = %+v, expected 1 damaged object", result)
+	job, err := d.Client.RunBackupJob(t.Context(), client.BackupRequest{Operation: client.BackupCreate}, nil)
+	if err == nil || job.Result.Partial == nil || job.Result.Partial.UnavailableObjects != 1 {
+		t.Fatalf("job = %+v, error = %v, expected a partial backup without 1 object", job, err)
 	}
+	d.RunCLI("backup", "verify", job.ID)
 }
 
 func TestHoldExportDoesNotRetryLostVersion(t *testing.T) {

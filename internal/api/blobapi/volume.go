@@ -11,6 +11,9 @@ import (
 // ReplicaCount is the number of members of a volume, given enough nodes.
 const ReplicaCount = 3
 
+// ErrNoDisk means that the controller knows of no disk that holds a volume.
+var ErrNoDisk = fmt.Errorf("no disk holds it: %w", wire.ErrNotFound)
+
 // VolumeState says which requests a volume accepts. It changes with the generation, except between VolumeOpen and VolumePaused.
 type VolumeState uint8
 

@@ -95,7 +95,7 @@ func (c *Client) readFromAnyReplica(ctx context.Context, volume blobapi.Volume, 
 	if c.watcher.GetMap().GetVolume(volume.ID).Generation != volume.Generation {
 		failures = append(failures, wire.ErrStale)
 	} else if len(disks) == 0 {
-		return nil, fmt.Errorf("no disk holds volume %s: %w", volume.ID, wire.ErrNotFound)
+		return nil, fmt.Errorf("volume %s: %w", volume.ID, blobapi.ErrNoDisk)
 	}
 	return nil, summarizeFailures(volume, failures, wire.ErrStale, wire.ErrOverloaded, wire.ErrUnavailable, wire.ErrDenied, wire.ErrCorrupt, wire.ErrNotFound)
 }

@@ -56,12 +56,22 @@ func (im *importer) fetchRuleHistories(ctx context.Context, user wire.StorageID,
 	return histories, err
 }
 
+// getClusterTime uses the local clock only while key leaders of release 0.3.0, which report no time, may run.
+func (im *importer) getClusterTime() (time.Time, error) {
+	now, err := im.client.GetClusterTime()
+	if err != nil && !im.client.StoresRuleGenerations() {
+		return time.Now(), nil
+	}
+	return now, err
+}
+
 // restoreExpiry keeps the times of record that had passed when the backup was taken, and
 // leaves the others to the current rules. It reports whether the record had ceased to exist.
 func (im *importer) restoreExpiry(ctx context.Context, user wire.StorageID, record *storageapi.Record) (wasExpired bool, _ error) {
-	expiry, now := &record.Expiry, time.Now()
-	if storageapi.IsRetainedKey(record.Key) {
-		return false, nil
+	expiry := &record.Expiry
+	now, err := im.getClusterTime()
+	if err != nil || storageapi.IsRetainedKey(record.Key) {
+		return false, err
 	}
 	// Zero would not override the generations.
 	supersededAt := max(im.options.BackupTime.Unix(), 1)
@@ -109,7 +119,11 @@ func (im *importer) retainExpiredRecord(ctx context.Context, user wire.StorageID
 // deleteExpiredObject reports whether all records that the cluster has of object have expired,
 // and then deletes them, so that the object no longer counts as existing.
 func (im *importer) deleteExpiredObject(ctx context.Context, object *importedObject) (isExpired bool, _ error) {
-	now := time.Now().Unix()
+	clusterTime, err := im.getClusterTime()
+	if err != nil {
+		return false, err
+	}
+	now := min(clusterTime.Unix(), time.Now().Unix())
 	stored := im.newStoredRecords(object)
 	var records []storageapi.Record
 	for hasMore := true; hasMore; hasMore = stored.page.More {

@@ -5,9 +5,11 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"slices"
 	"sync"
 
 	"github.com/harbornote/shredstore/internal/api/export"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup/repository"
 )
@@ -76,18 +78,18 @@ func compareElements(a, b *element) int {
 	return bytes.Compare(a.item.Record.Key, b.item.Record.Key)
 }
 
-// takeSmallest consumes every version of the smallest element, and returns the newest.
-// It returns nil at the end.
-func (r *Reader) takeSmallest(ctx context.Context, cursors []cursor) (smallest *element, err error) {
+// takeSmallest consumes every version of the smallest element, and returns the newest and the
+// index of its layer. It returns nil at the end.
+func (r *Reader) takeSmallest(ctx context.Context, cursors []cursor) (smallest *element, depth int, err error) {
 	for index := range cursors {
 		c := &cursors[index]
 		for ; len(c.elements) == 0 && len(c.segments) > 0; c.segments = c.segments[1:] {
 			if c.elements, err = r.loadSegment(ctx, c.segments[0]); err != nil {
-				return nil, err
+				return nil, 0, err
 			}
 		}
 		if len(c.elements) > 0 && (smallest == nil || compareElements(&c.elements[0], smallest) <= 0) {
-			smallest = &c.elements[0]
+			smallest, depth = &c.elements[0], index
 		}
 	}
 	for index := range cursors {
@@ -95,26 +97,54 @@ func (r *Reader) takeSmallest(ctx context.Context, cursors []cursor) (smallest *
 			c.elements = c.elements[1:]
 		}
 	}
-	return smallest, nil
+	return smallest, depth, nil
 }
 
-// mergeLayers yields the configs, records and damaged spans of users in order. It
-// omits every version of an item in a damaged span, because that may hide a newer one.
-func (r *Reader) mergeLayers(ctx context.Context, layers []Layer, users wire.Range, getSegments func(Layer) []Segment) iter.Seq2[element, error] {
+// hiddenSpan is a damaged span, or the user of a fence, in the layer at depth.
+type hiddenSpan struct {
+	depth int
+	last  ObjectAddress
+}
+
+// spanFilter decides which items, visited in order, the hidden spans omit.
+type spanFilter struct {
+	spans []hiddenSpan
+	// keepsNewer keeps the items of layers above a span, which it cannot supersede.
+	keepsNewer bool
+	// keptAddress is the last object whose current record was kept.
+	keptAddress ObjectAddress
+}
+
+func (f *spanFilter) isKept(next *element, depth int) bool {
+	f.spans = slices.DeleteFunc(f.spans, func(span hiddenSpan) bool { return span.last.compare(next.address) < 0 })
+	if len(f.spans) == 0 {
+		return true
+	} else if !f.keepsNewer || slices.ContainsFunc(f.spans, func(span hiddenSpan) bool { return span.depth >= depth }) {
+		return false
+	}
+	// An object's other records are useless without its current one, which precedes them.
+	if len(next.item.Record.Key) <= storageapi.ObjectIDBytes {
+		f.keptAddress = next.address
+	}
+	return f.keptAddress == next.address
+}
+
+// mergeLayers yields the configs, records and damaged spans of users in order. It omits the
+// items that a damaged span may supersede.
+func (r *Reader) mergeLayers(ctx context.Context, layers []Layer, users wire.Range, isCatalog bool) iter.Seq2[element, error] {
 	return func(yield func(element, error) bool) {
 		cursors := make([]cursor, len(layers))
 		for depth, layer := range layers {
-			cursors[depth].segments = clipSegments(getSegments(layer), users)
-		}
-		// Nothing is yielded up to and including skippedUntil.
-		var skippedUntil *ObjectAddress
-		skipUntil := func(last ObjectAddress) {
-			if skippedUntil == nil || skippedUntil.compare(last) < 0 {
-				skippedUntil = &last
+			segments := layer.Records
+			if isCatalog {
+				segments = layer.Catalog
 			}
+			cursors[depth].segments = clipSegments(segments, users)
 		}
+		// mergeCatalog reads all items of a damaged span from the records.
+		filter := spanFilter{keepsNewer: !isCatalog}
 		for {
-			next, err := r.takeSmallest(ctx, cursors)
+			next, depth, err := r.takeSmallest(ctx, cursors)
 			switch {
 			case err != nil:
 				yield(element{}, err)
@@ -122,11 +152,11 @@ func (r *Reader) mergeLayers(ctx context.Context, layers []Layer, users wire.Ran
 			case next == nil:
 				return
 			case next.item == nil:
-				skipUntil(next.lastAddress)
+				filter.spans = append(filter.spans, hiddenSpan{depth, next.lastAddress})
 			case next.item.Kind == export.KindFence:
-				skipUntil(getLastAddress(GetUserRange(next.item.User, next.item.User)))
+				filter.spans = append(filter.spans, hiddenSpan{len(layers), getLastAddress(GetUserRange(next.item.User, next.item.User))})
 				continue
-			case next.item.Record.Deleted || (skippedUntil != nil && next.address.compare(*skippedUntil) <= 0):
+			case next.item.Record.Deleted || !filter.isKept(next, depth):
 				continue
 			}
 			if !yield(*next, nil) {
@@ -137,14 +167,14 @@ func (r *Reader) mergeLayers(ctx context.Context, layers []Layer, users wire.Ran
 }
 
 func (r *Reader) mergeRecords(ctx context.Context, index Index, users wire.Range) iter.Seq2[element, error] {
-	return r.mergeLayers(ctx, index.Layers, users, func(layer Layer) []Segment { return layer.Records })
+	return r.mergeLayers(ctx, index.Layers, users, false)
 }
 
 // mergeCatalog yields the records of users that have blobs. Where the catalog is
 // damaged it reads the records themselves, and may then repeat some.
 func (r *Reader) mergeCatalog(ctx context.Context, index Index, users wire.Range) iter.Seq2[element, error] {
 	return func(yield func(element, error) bool) {
-		for next, err := range r.mergeLayers(ctx, index.Layers, users, func(layer Layer) []Segment { return layer.Catalog }) {
+		for next, err := range r.mergeLayers(ctx, index.Layers, users, true) {
 			if next.isRecovered = true; !yield(next, err) {
 				return
 			}

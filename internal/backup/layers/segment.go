@@ -205,5 +205,6 @@ func (s *segmentRead) addDamage(first, last ObjectAddress) {
 	}
 	span := element{address: first, lastAddress: last}
 	s.elements = append(s.elements, span)
-	s.recordDamage(Damage{File: s.segment.Name, Range: s.users})
+	// The range covers the whole file, whose other users may lie in other partitions.
+	s.recordDamage(Damage{File: s.segment.Name, Range: GetUserRange(s.segment.First.User, s.segment.Last.User)})
 }

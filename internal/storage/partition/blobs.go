@@ -121,7 +121,8 @@ func (r *replica) appendPinnedChunk(ctx context.Context, view *pinnedView, buffe
 		return nil, err
 	}
 	buffer, err := r.appendChunk(ctx, buffer, id)
-	if errors.Is(err, wire.ErrUnavailable) && ctx.Err() == nil && r.ctx.Err() == nil {
+	// A rebuilt controller cannot tell whether the disks of a volume that none has reported are lost or down.
+	if (errors.Is(err, wire.ErrUnavailable) || errors.Is(err, blobapi.ErrNoDisk)) && ctx.Err() == nil && r.ctx.Err() == nil {
 		return nil, fmt.Errorf("%w: %s", export.ErrChunkUnavailable, err.Error())
 	}
 	if errors.Is(err, wire.ErrNotFound) && !id.Blob.IsInChunkFiles() {

@@ -1,0 +1,66 @@
+package layers
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/sys/testutil"
+)
+
+// damageNewRecords flips a bit in the first block of the records file that the last backup wrote.
+func (m *model) damageNewRecords() {
+	index := slices.IndexFunc(m.files.writtenNames, func(name string) bool { return strings.HasSuffix(name, recordsSuffix) })
+	m.files.files[m.files.writtenNames[index]][blockHeaderBytes] ^= 1
+}
+
+// createIncrementalBackup follows the last backup by an hour, so that no compaction is due.
+func (m *model) createIncrementalBackup(request Request) modelBackup {
+	m.now = m.now.Add(-23 * time.Hour)
+	return m.createBackup(request)
+}
+
+func TestDamagedLayerHidesNoRecordOfALaterLayer(t *testing.T) {
+	m := newModel(t, 2, 20)
+	m.fillUsers(10)
+	m.createBackup(Request{})
+	for _, user := range m.users {
+		m.putRecord(recordName{user, formatKey(2, 0)}, 10)
+	}
+	m.createIncrementalBackup(Request{})
+	m.damageNewRecords()
+	for _, user := range m.users {
+		m.putRecord(recordName{user, formatKey(30, 0)}, 10)
+		m.putRecord(recordName{user, formatKey(2, 1)}, 10)
+	}
+	backup := m.createIncrementalBackup(Request{})
+	restored, _ := m.restoreBackup(backup, wire.Range{}, 0)
+	for _, user := range m.users {
+		if name := (recordName{user, formatKey(30, 0)}); restored[name] != backup.contents[name] {
+			t.Fatalf("record %v of the intact layer was not restored", name)
+		}
+		for version := range 2 {
+			if _, isRestored := restored[recordName{user, formatKey(2, version)}]; isRestored {
+				t.Fatalf("record %d of an object whose current version is damaged was restored", version)
+			}
+		}
+	}
+}
+
+func TestDamageFoundForOneUserIsReplacedForAll(t *testing.T) {
+	m := newModel(t, 2, 20)
+	m.fillUsers(10)
+	backup := m.createBackup(Request{})
+	m.damageNewRecords()
+	reader := NewReader(m.files)
+	entry := ClipEntries(backup.entries, GetUserRange(m.users[0], m.users[0]))[0]
+	testutil.RequireError(t, reader.VisitRecords(t.Context(), entry, nil), wire.ErrCorrupt)
+	// A partition's task gets only the damage of its range.
+	for _, user := range m.users {
+		if len(reader.ListDamage().Select(GetUserRange(user, user))) != 1 {
+			t.Fatalf("damage = %v, expected it to cover user %s of the same file", reader.ListDamage(), user)
+		}
+	}
+}
