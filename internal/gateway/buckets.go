@@ -47,6 +47,11 @@ func (b *backend) ListBuckets(ctx context.Context, query s3api.BucketQuery) (s3a
 		}
 	}
 	restrictions, err := b.findRestrictions(ctx, mapSlice(result.Buckets, func(bucket s3api.BucketInfo) string { return bucket.Name }))
-	result.Buckets = slices.DeleteFunc(result.Buckets, func(bucket s3api.BucketInfo) bool { return restrictions[bucket.Name].IsRestricted() })
+	// A migration must know which users it cannot compare.
+	isMigration, _ := s3api.GetMigrationWrite(ctx)
+	result.Buckets = slices.DeleteFunc(result.Buckets, func(bucket s3api.BucketInfo) bool {
+		state := restrictions[bucket.Name]
+		return state.IsRestricted() && (!isMigration || state != keyapi.UserSuspended)
+	})
 	return result, cmp.Or(err, b.keys.CheckLease())
 }

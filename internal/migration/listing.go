@@ -8,12 +8,24 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strings"
 )
 
 // listedObject is an entry of a listing.
 type listedObject struct {
 	Key, ETag string
 	Size      int64
+}
+
+var errDiffersFromListing = errors.New("the source sent another size or ETag than it listed; the object may have changed since")
+
+// checkResponse fails unless a response of sizeBytes is the listed object. etag may be empty.
+func (o listedObject) checkResponse(etag string, sizeBytes int64) error {
+	trimETag := func(text string) string { return strings.Trim(strings.TrimPrefix(text, "W/"), `"`) }
+	if sizeBytes != o.Size || etag != "" && o.ETag != "" && trimETag(etag) != trimETag(o.ETag) {
+		return errDiffersFromListing
+	}
+	return nil
 }
 
 // objectPage is the response of ListObjectsV2 or ListObjects.

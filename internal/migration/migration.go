@@ -94,6 +94,8 @@ type migration struct {
 	transfers               errgroup.Group
 	stop                    context.CancelCauseFunc
 	consecutiveFailureCount atomic.Int64
+	// hasSourceUser means that some user of the run has or had objects in the source.
+	hasSourceUser atomic.Bool
 
 	mutex  sync.Mutex
 	result Result
@@ -128,6 +130,9 @@ func Run(ctx context.Context, config Config) (_ Result, err error) {
 		}
 	}
 	err = errors.Join(err, listings.Wait(), m.transfers.Wait())
+	if err == nil && m.result.Users > 0 && m.result.Problems == 0 && !m.hasSourceUser.Load() {
+		err = fmt.Errorf("the source has no object for any of the %d users, as below %q, so its prefix or the list may be wrong", m.result.Users, users[0].prefix)
+	}
 	return m.result, cmp.Or(context.Cause(ctx), err)
 }
 
@@ -187,7 +192,8 @@ func (m *migration) recordOutcome(ctx context.Context, sourceKey string, err err
 		m.config.ReportProblem(sourceKey, err)
 	})
 	isDifference := errors.Is(err, errDiffers) || errors.Is(err, errMissing) || errors.Is(err, errExtra) ||
-		errors.Is(err, errIncomplete) || errors.Is(err, errOtherOrigin) || errors.Is(err, errSelectedEarlier) || hasCode(err, adminapi.CodeMigrationRefused)
+		errors.Is(err, errIncomplete) || errors.Is(err, errOtherOrigin) || errors.Is(err, errOtherPrefix) ||
+		errors.Is(err, errSelectedEarlier) || hasCode(err, adminapi.CodeMigrationRefused) || hasCode(err, "UserSuspended")
 	if !isDifference && m.consecutiveFailureCount.Add(1) == maxConsecutiveFailureCount {
 		m.stop(fmt.Errorf("stopped after %d failures in a row (rerunning is safe): %w", maxConsecutiveFailureCount, err))
 	}
@@ -235,6 +241,7 @@ func (m *migration) migrateUser(ctx context.Context, user sourceUser) error {
 	})
 	isFromSource := hasSourceObjects || previousOrigin.isThisSource
 	if err == nil && isFromSource {
+		m.hasSourceUser.Store(true)
 		err = recordOrigin()
 	}
 	switch {
@@ -245,8 +252,8 @@ func (m *migration) migrateUser(ctx context.Context, user sourceUser) error {
 	case !hasSourceFiles && previousOrigin.wasSelected && m.config.SelectedUserIDs == nil:
 		return errSelectedEarlier
 	}
-	for name := range stored {
-		startTask(name, func(source, target location) error { return m.deleteExtraObject(ctx, source, target) })
+	for name, copied := range stored {
+		startTask(name, func(source, target location) error { return m.deleteExtraObject(ctx, source, target, copied) })
 	}
 	return nil
 }

@@ -164,10 +164,10 @@ func compareObjects(ctx context.Context, source, target location) error {
 
 // copyObject commits the copy only if it has the source's ETag, which must be an MD5.
 // condition holds the conditional headers of the write.
-func copyObject(ctx context.Context, source, target location, listedETag string, condition http.Header) error {
-	if _, suffix, isMultipart := strings.Cut(strings.Trim(listedETag, `"`), "-"); isMultipart {
+func copyObject(ctx context.Context, source, target location, listed listedObject, condition http.Header) error {
+	if _, suffix, isMultipart := strings.Cut(strings.Trim(listed.ETag, `"`), "-"); isMultipart {
 		if partCount, err := strconv.Atoi(suffix); err == nil {
-			return copyParts(ctx, source, target, partCount, condition)
+			return copyParts(ctx, source, target, listed, partCount, condition)
 		}
 	}
 	response, err := source.sendRequest(ctx, request{method: http.MethodGet})
@@ -180,8 +180,11 @@ func copyObject(ctx context.Context, source, target location, listedETag string,
 		return err
 	}
 	sum, err := hex.DecodeString(strings.Trim(original.etag, `"`))
-	if err != nil || len(sum) != md5.Size || !original.hasMD5 || original.sizeBytes > maxPutBytes {
+	if err != nil || len(sum) != md5.Size || !original.hasMD5 || original.sizeBytes < 0 || original.sizeBytes > maxPutBytes {
 		return errUnverifiable
+	}
+	if err := listed.checkResponse(original.etag, original.sizeBytes); err != nil {
+		return err
 	}
 	original.header.Set("Content-MD5", base64.StdEncoding.EncodeToString(sum))
 	maps.Copy(original.header, condition)
@@ -257,10 +260,13 @@ func (l location) writeParts(ctx context.Context, write multipartWrite) (err err
 }
 
 // copyParts keeps the boundaries of the source's parts, and with them its ETag.
-func copyParts(ctx context.Context, source, target location, partCount int, condition http.Header) error {
+func copyParts(ctx context.Context, source, target location, listed listedObject, partCount int, condition http.Header) error {
 	original, err := source.describeObject(ctx)
 	if err != nil || original.sizeBytes < 0 || partCount < 1 || !original.hasMD5 || original.etag == "" {
 		return cmp.Or(err, errUnverifiable)
+	}
+	if err := listed.checkResponse(original.etag, original.sizeBytes); err != nil {
+		return err
 	}
 	write := multipartWrite{header: original.header, condition: condition, sizeBytes: original.sizeBytes, partCount: partCount, expectedETag: original.etag}
 	write.writePart = func(_ int, query url.Values) ([]byte, error) {

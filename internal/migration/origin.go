@@ -28,7 +28,9 @@ const (
 )
 
 var (
-	errOtherOrigin     = errors.New("the user has objects, the source has none, and no run has copied this prefix to the user; nothing was deleted")
+	errOtherOrigin = errors.New("the user has objects, the source has none, and no run has copied this prefix to the user; nothing was deleted")
+	errOtherPrefix = errors.New("an earlier run copied another prefix to this user, so erasing either owner would erase both; " +
+		"if they are one person, remove the bucket's tag " + originTagKey)
 	errSelectedEarlier = errors.New("the user has objects and the source has none, but a run with --file may have switched the user " +
 		"to this cluster; only --sync --file deletes them")
 )
@@ -42,8 +44,8 @@ type tagging struct {
 
 // origin is what the tags of a user's bucket say about earlier runs.
 type origin struct {
-	isThisSource, wasSelected bool
-	otherTags                 []tag
+	isThisSource, isOtherPrefix, wasSelected bool
+	otherTags                                []tag
 }
 
 // hashSourcePrefix omits the endpoint, because a source may be reached through several.
@@ -65,6 +67,8 @@ func (m *migration) readOrigin(ctx context.Context, user sourceUser) (found orig
 			found.otherTags = append(found.otherTags, current)
 		} else if hash == m.hashSourcePrefix(user) {
 			found.isThisSource, found.wasSelected = true, hasSuffix
+		} else {
+			found.isOtherPrefix = true
 		}
 	}
 	return found, nil
@@ -73,6 +77,9 @@ func (m *migration) readOrigin(ctx context.Context, user sourceUser) (found orig
 // recordOrigin starts the migration at the gateways, and then sets the tag. So a tag without
 // a started migration comes from an earlier release, and only a run with a list resumes that.
 func (m *migration) recordOrigin(ctx context.Context, user sourceUser, previous origin) error {
+	if previous.isOtherPrefix {
+		return errOtherPrefix
+	}
 	isSelected := m.config.SelectedUserIDs != nil
 	if m.config.Mode == ModeCheck || previous.isThisSource && !isSelected {
 		return nil
@@ -110,9 +117,13 @@ func (m *migration) findEmptiedUsers(ctx context.Context, sourceUsers []sourceUs
 		lookups.Go(func() error {
 			for _, user := range findSources(userID) {
 				found, err := m.readOrigin(ctx, user)
-				if err != nil && !hasStatus(err, http.StatusGone) {
+				switch {
+				case hasCode(err, "UserSuspended"):
+					m.recordOutcome(ctx, user.prefix, err)
+					return nil
+				case err != nil && !isUserErased(err):
 					return err
-				} else if found.isThisSource {
+				case found.isThisSource:
 					mutex.Lock()
 					emptied = append(emptied, user)
 					mutex.Unlock()

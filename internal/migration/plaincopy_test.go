@@ -31,7 +31,7 @@ func TestPlainCopySplitsLargeObjects(t *testing.T) {
 		}))
 		endpoint := url.URL{Scheme: "http", Host: server.Listener.Addr().String()}
 		object := location{&service{endpoints: []url.URL{endpoint}, signer: sigv4.NewSigner("id", "secret", "region"), client: server.Client()}, "bucket", "key"}
-		err := copyWithPlainReads(t.Context(), object, object, 4, nil)
+		err := copyWithPlainReads(t.Context(), object, object, listedObject{Size: int64(len(content))}, 4, nil)
 		server.Close()
 		if err != nil || !slices.Equal(writes, expected) {
 			t.Errorf("%q: writes = %q, error = %v, expected %q", content, writes, err, expected)

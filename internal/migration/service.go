@@ -179,7 +179,7 @@ func retryAttempts(ctx context.Context, sizeBytes int64, attempt func(context.Co
 		failure, isStatus := errors.AsType[*statusError](err)
 		isPermanent := isStatus && failure.status < http.StatusInternalServerError && failure.status != http.StatusTooManyRequests &&
 			failure.Code != "RequestTimeout" && failure.Code != "BadDigest" || hasStatus(err, http.StatusNotImplemented)
-		isResult := err == nil || errors.Is(err, errDiffers) || errors.Is(err, errIncomplete)
+		isResult := err == nil || errors.Is(err, errDiffers) || errors.Is(err, errIncomplete) || errors.Is(err, errDiffersFromListing)
 		if isResult || isPermanent || attemptIndex+1 == maxAttemptCount || retryBackoff.Sleep(ctx, attemptIndex) != nil {
 			return err
 		}

@@ -8,7 +8,10 @@ import (
 	"github.com/harbornote/shredstore/internal/api/adminapi"
 )
 
-var replaceHeader = http.Header{http.CanonicalHeaderKey(adminapi.MigrationHeader): {adminapi.MigrationReplace}}
+// buildReplaceCondition makes a late copy of a write change nothing that a later run has written.
+func buildReplaceCondition(copied listedObject) http.Header {
+	return http.Header{http.CanonicalHeaderKey(adminapi.MigrationHeader): {adminapi.MigrationReplace}, "If-Match": {copied.ETag}}
+}
 
 // migrateObject takes the entries of both listings. copied is zero if the user lacks the object.
 func (m *migration) migrateObject(ctx context.Context, source, target location, original, copied listedObject) error {
@@ -34,7 +37,7 @@ func (m *migration) migrateObject(ctx context.Context, source, target location, 
 	}
 	condition := http.Header{"If-None-Match": {"*"}}
 	if replacesObject {
-		condition = replaceHeader
+		condition = buildReplaceCondition(copied)
 	}
 	err := m.transferObject(ctx, source, target, original, condition)
 	if hasStatus(err, http.StatusPreconditionFailed) {
@@ -55,7 +58,7 @@ func (m *migration) transferObject(ctx context.Context, source, target location,
 	mismatchCount, isVerifiable := 0, true
 	return retryAttempts(ctx, 2*original.Size, func(ctx context.Context) error {
 		if isVerifiable {
-			err := copyObject(ctx, source, target, original.ETag, condition)
+			err := copyObject(ctx, source, target, original, condition)
 			if errors.Is(err, errETagMismatch) {
 				mismatchCount++
 			}
@@ -63,7 +66,7 @@ func (m *migration) transferObject(ctx context.Context, source, target location,
 				return err
 			}
 		}
-		err := copyWithPlainReads(ctx, source, target, plainPartBytes, condition)
+		err := copyWithPlainReads(ctx, source, target, original, plainPartBytes, condition)
 		if err == nil || errors.Is(err, errIncomplete) {
 			m.updateResult(func(result *Result) { result.CopiedWithoutETag++ })
 		}
@@ -73,7 +76,7 @@ func (m *migration) transferObject(ctx context.Context, source, target location,
 
 // deleteExtraObject deletes only what the source confirms to be absent, since a listing
 // that leaves an object out does not prove that.
-func (m *migration) deleteExtraObject(ctx context.Context, source, target location) error {
+func (m *migration) deleteExtraObject(ctx context.Context, source, target location, copied listedObject) error {
 	err := retryAttempts(ctx, 0, func(ctx context.Context) error {
 		_, err := source.readHeader(ctx)
 		return err
@@ -85,7 +88,10 @@ func (m *migration) deleteExtraObject(ctx context.Context, source, target locati
 		return errExtra
 	}
 	err = retryAttempts(ctx, 0, func(ctx context.Context) error {
-		_, err := target.call(ctx, request{method: http.MethodDelete, header: replaceHeader}, nil)
+		_, err := target.call(ctx, request{method: http.MethodDelete, header: buildReplaceCondition(copied)}, nil)
+		if hasCode(err, "NoSuchKey") {
+			return nil // The response to an earlier attempt was lost.
+		}
 		return err
 	})
 	if err == nil {

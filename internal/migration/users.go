@@ -38,6 +38,7 @@ func ReadUserMap(input io.Reader) (map[string]string, error) {
 	}
 	userIDs := map[string]string{}
 	for {
+		remainder := text[reader.InputOffset():]
 		row, err := reader.Read()
 		if errors.Is(err, io.EOF) {
 			return userIDs, nil
@@ -48,6 +49,11 @@ func ReadUserMap(input io.Reader) (map[string]string, error) {
 		name, userID := strings.TrimSpace(row[0]), strings.TrimSpace(row[1])
 		if name == "" && userID == "" {
 			continue
+		}
+		if isQuoted := bytes.HasPrefix(bytes.TrimLeft(remainder, "\r\n"), []byte(`"`)); isQuoted {
+			name = row[0]
+		} else if name != row[0] {
+			return nil, fmt.Errorf("line %d: the source name %q has surrounding spaces; remove them, or quote the name if they belong to it", line, row[0])
 		}
 		if err := client.ValidateUserID(userID); err != nil {
 			return nil, fmt.Errorf("line %d: %w", line, err)

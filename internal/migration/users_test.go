@@ -17,9 +17,16 @@ func TestUserMapAsSpreadsheetsSaveIt(t *testing.T) {
 			t.Errorf("ReadUserMap(%q) = %v, %v, expected %v", text, actual, err, expected)
 		}
 	}
-	for _, text := range []string{"", "a,u1\n", "user,source\nu1,a\n", "source,user\na,U1\n", "source,user\na,u1\na,u2\n", "source,user\na\n"} {
+	for _, text := range []string{"", "a,u1\n", "user,source\nu1,a\n", "source,user\na,U1\n", "source,user\na,u1\na,u2\n", "source,user\na\n", "source,user\na ,u1\n"} {
 		if actual, err := ReadUserMap(strings.NewReader(text)); err == nil {
 			t.Errorf("ReadUserMap(%q) = %v, expected an error", text, actual)
 		}
+	}
+}
+
+func TestQuotedSourceNameKeepsItsSpaces(t *testing.T) {
+	expected := map[string]string{"a ": "u1", "a": "u2"}
+	if actual, err := ReadUserMap(strings.NewReader("source,user\n\n\"a \",u1\na,u2\n")); err != nil || !maps.Equal(actual, expected) {
+		t.Errorf("map = %q, error = %v, expected %q", actual, err, expected)
 	}
 }

@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"io"
 	"net/http"
-	"os"
-	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -64,9 +62,7 @@ func TestWriteDuringSyncIsKept(t *testing.T) {
 
 func TestDirectoryMarkersDoNotLetSyncEmptyASwitchedUser(t *testing.T) {
 	f := startWithNotes(t)
-	batch := filepath.Join(t.TempDir(), "batch.txt")
-	harness.RequireNoError(t, os.WriteFile(batch, []byte("halina\nmarek\n"), 0o600))
-	f.expectMigration(migration.Result{Users: 2, CopiedObjects: 2}, "--file", batch)
+	f.expectMigration(migration.Result{Users: 2, CopiedObjects: 2}, f.writeList("halina\nmarek\n"))
 	for userID, marker := range map[string]string{"halina": "/", "marek": "/photos/"} {
 		f.deleteSource(userID + "/note")
 		harness.RequireNoError(t, f.putSource(userID+marker, nil))
@@ -99,4 +95,17 @@ func TestCorruptReadWithoutMD5IsNotCommitted(t *testing.T) {
 	}))
 	f.expectMigration(migration.Result{Users: 3, CopiedObjects: 3, CopiedWithoutETag: 1})
 	f.expectContent("marek", "note", "intact")
+}
+
+func TestResponseThatContradictsTheListingIsNotCommitted(t *testing.T) {
+	f := startWithNotes(t)
+	f.insertProxy()
+	f.alterResponse.Store(new(func(response *http.Response) {
+		if isObjectRead(response, "marek/note") {
+			_ = response.Body.Close()
+			response.Header, response.ContentLength, response.Body = http.Header{}, -1, io.NopCloser(strings.NewReader("<html>"))
+		}
+	}))
+	f.expectMigration(migration.Result{Users: 3, CopiedObjects: 2, Problems: 1})
+	f.expectNote("marek", "NoSuchKey")
 }

@@ -23,6 +23,12 @@ func (f *fixture) expectNote(userID, expectedCode string) {
 	}
 }
 
+func (f *fixture) writeList(content string) string {
+	path := filepath.Join(f.TempDir(), "batch.txt")
+	harness.RequireNoError(f, os.WriteFile(path, []byte(content), 0o600))
+	return "--file=" + path
+}
+
 // startWithNotes gives a note to three users of the source, and to the user "native" of the cluster.
 func startWithNotes(t *testing.T) *fixture {
 	t.Parallel()
@@ -48,24 +54,19 @@ func TestUserWhoDeletedEverything(t *testing.T) {
 
 func TestListedUsersSwitchInBatches(t *testing.T) {
 	f := startWithNotes(t)
-	writeList := func(content string) string {
-		path := filepath.Join(t.TempDir(), "batch.txt")
-		harness.RequireNoError(t, os.WriteFile(path, []byte(content), 0o600))
-		return "--file=" + path
-	}
-	batch := writeList("halina\nmarek\nempty\n")
+	batch := f.writeList("halina\nmarek\nempty\n")
 	f.expectMigration(migration.Result{Users: 3, CopiedObjects: 2}, batch)
 	f.expectNote("olga", "NoSuchBucket")
 	f.expectNote("empty", "NoSuchKey")
 	f.expectMigration(migration.Result{Users: 3, UnchangedObjects: 2}, batch, "--check")
 	f.expectRefusal("has no row for 2", batch, "--map", f.writeMap("halina,halina\n"))
-	f.expectMigration(migration.Result{Users: 1, CopiedObjects: 1}, writeList("u-1\n"), "--map", f.writeMap("olga,u-1\nmarek,u-2\n"))
+	f.expectMigration(migration.Result{Users: 1, CopiedObjects: 1}, f.writeList("u-1\n"), "--map", f.writeMap("olga,u-1\nmarek,u-2\n"))
 	f.expectCopy("olga", "u-1", "note")
 
 	// Neither a wrong list nor a run without one empties a user who may be live on the cluster.
 	f.deleteSource("marek/note")
 	for range 2 {
-		f.expectRefusal("nothing was deleted", writeList("native\n"), "--sync", "--yes")
+		f.expectRefusal("nothing was deleted", f.writeList("native\n"), "--sync", "--yes")
 		f.expectRefusal("only --sync --file", "--sync", "--yes")
 	}
 	for _, userID := range []string{"native", "marek", "u-1"} {
@@ -75,4 +76,26 @@ func TestListedUsersSwitchInBatches(t *testing.T) {
 	f.deleteSource("halina/note")
 	f.deleteSource("olga/note")
 	f.expectRefusal("has no keys", batch, "--sync", "--yes")
+}
+
+func TestListWithoutAnySourceObjectFails(t *testing.T) {
+	f := startWithNotes(t)
+	for _, flags := range [][]string{nil, {"--sync", "--yes"}, {"--check"}} {
+		f.expectRefusal("has no object for any", append(flags, f.writeList("zofia\npiotr\n"))...)
+	}
+}
+
+func TestSecondPrefixIsNotCopiedToTheSameUser(t *testing.T) {
+	f := startWithNotes(t)
+	f.expectMigration(migration.Result{Users: 1, CopiedObjects: 1}, f.writeList("u-1\n"), "--map", f.writeMap("olga,u-1\n"))
+	f.expectRefusal("copied another prefix", f.writeList("u-1\n"), "--map", f.writeMap("marek,u-1\n"), "--sync", "--yes")
+	f.expectCopy("olga", "u-1", "note")
+}
+
+func TestCheckReportsASuspendedUserWithoutSourceObjects(t *testing.T) {
+	f := startWithNotes(t)
+	f.expectMigration(migration.Result{Users: 3, CopiedObjects: 3})
+	f.deleteSource("marek/note")
+	f.cluster.RunCLI("erase", "marek", "--after", "30d", "--suspend", "--yes")
+	f.expectRefusal("UserSuspended", "--check")
 }

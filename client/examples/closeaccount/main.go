@@ -20,10 +20,12 @@ func main() {
 		log.Fatal("usage: closeaccount USER_ID")
 	}
 	encodedReceipt, err := closeAccount(context.Background(), os.Args[1])
+	if err == nil {
+		_, err = fmt.Printf("%s\n", encodedReceipt)
+	}
 	if err != nil {
 		log.Fatal(err)
 	}
-	fmt.Printf("%s\n", encodedReceipt)
 }
 
 // closeAccount returns the user's verified receipt. It is idempotent, so a job

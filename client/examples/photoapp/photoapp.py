@@ -107,12 +107,16 @@ class PhotoApp:
 
     def process_closures(self) -> None:
         """Erase the closed accounts and store their receipts. Run it regularly; it is idempotent."""
-        for (user_id,) in self.database.execute("SELECT user_id FROM closures WHERE receipt IS NULL").fetchall():
+        user_ids = [user_id for (user_id,) in self.database.execute("SELECT user_id FROM closures WHERE receipt IS NULL")]
+        # A receipt may take hours, so no request waits for an earlier one's.
+        for user_id in user_ids:
             self.call_shredstore("POST", "erasures", {"users": [user_id]})
-            status = self.call_shredstore("GET", f"erasures/{user_id}?wait=30s")
-            if status["state"] == "complete":
-                with self.database:
-                    self.database.execute("UPDATE closures SET receipt = ? WHERE user_id = ?", (json.dumps(status["receipt"]), user_id))
+        for start in range(0, len(user_ids), 1000):
+            path = "receipts?wait=30s" if start == 0 else "receipts"
+            for status in self.call_shredstore("POST", path, {"users": user_ids[start : start + 1000]})["erasures"]:
+                if status["state"] == "complete":
+                    with self.database:
+                        self.database.execute("UPDATE closures SET receipt = ? WHERE user_id = ?", (json.dumps(status["receipt"]), status["user"]))
 
     def get_used_bytes(self, user_id: str) -> int:
         """Return the size of the user's current objects, for a quota."""

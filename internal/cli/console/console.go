@@ -11,6 +11,7 @@ import (
 	"os/signal"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -61,12 +62,16 @@ func Main(root *cobra.Command) int {
 func Run(ctx context.Context, root *cobra.Command, arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
 	root.SetArgs(arguments)
 	root.SetIn(stdin)
-	root.SetOut(stdout)
+	output := &checkedWriter{writer: stdout}
+	root.SetOut(output)
 	root.SetErr(stderr)
 	// Cobra does not classify its errors; those before RunE are usage errors.
 	hasStarted := false
 	observeStart(root, &hasStarted)
 	command, err := root.ExecuteContextC(context.WithValue(ctx, argumentsKey{}, arguments))
+	if writeErr := output.err.Load(); err == nil && writeErr != nil {
+		err, hasStarted = fmt.Errorf("the command has run, but its output is incomplete: %w", *writeErr), true
+	}
 	if err == nil {
 		return ExitSuccess
 	}
@@ -76,6 +81,20 @@ func Run(ctx context.Context, root *cobra.Command, arguments []string, stdin io.
 		return ExitUsage
 	}
 	return ExitFailure
+}
+
+// checkedWriter remembers a failed write, which the commands that print text do not check.
+type checkedWriter struct {
+	writer io.Writer
+	err    atomic.Pointer[error]
+}
+
+func (w *checkedWriter) Write(data []byte) (int, error) {
+	count, err := w.writer.Write(data)
+	if err != nil {
+		w.err.Store(&err)
+	}
+	return count, err
 }
 
 // NewRootCommand returns the shredstore command with the given top-level commands.

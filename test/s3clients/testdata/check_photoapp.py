@@ -59,3 +59,11 @@ class PhotoAppTest(unittest.TestCase):
 
 if __name__ == "__main__":
     unittest.main()
+
+# Every erasure is requested before the first wait for a receipt.
+for index in range(3):
+    app.close_account(app.sign_up(f"closed-{index}@example.com"))
+paths, call_shredstore = [], app.call_shredstore
+app.call_shredstore = lambda method, path, document=None: paths.append(path) or call_shredstore(method, path, document)
+app.process_closures()
+assert paths[:3] == ["erasures"] * 3, paths
