@@ -154,11 +154,12 @@ func countScheduledJobs(queue *Queue, manualInterval time.Duration) map[adminapi
 	for elapsed := time.Minute; elapsed < 72*time.Hour; elapsed += time.Minute {
 		now := queue.CreatedAt.Add(elapsed)
 		due := queue.FindDueJob(adminapi.Policy{BackupIntervalSeconds: secondsPerDay}, false, now)
-		if due != nil {
+		switch {
+		case due != nil:
 			counts[due.Request.Operation] += min(1, now.Day()-1)
-		} else if elapsed%manualInterval == 0 {
+		case elapsed%manualInterval == 0:
 			due = &Submission{Request: adminapi.BackupRequest{Operation: adminapi.BackupCreate, RequestID: elapsed.String()}}
-		} else {
+		default:
 			continue
 		}
 		due.SubmittedAt = now

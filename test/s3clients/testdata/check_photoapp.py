@@ -56,14 +56,15 @@ class PhotoAppTest(unittest.TestCase):
         self.assertNotEqual(returned, halina)
         self.assertEqual(app.get_used_bytes(returned), 0)
 
+    def test_all_erasures_are_requested_before_the_first_wait(self):
+        app = PhotoApp(sqlite3.connect(":memory:"))
+        for index in range(3):
+            app.close_account(app.sign_up(f"closed-{index}@example.test"))
+        paths, call_shredstore = [], app.call_shredstore
+        app.call_shredstore = lambda method, path, document=None: paths.append(path) or call_shredstore(method, path, document)
+        app.process_closures()
+        self.assertEqual(paths[:3], ["erasures"] * 3)
+
 
 if __name__ == "__main__":
     unittest.main()
-
-# Every erasure is requested before the first wait for a receipt.
-for index in range(3):
-    app.close_account(app.sign_up(f"closed-{index}@example.com"))
-paths, call_shredstore = [], app.call_shredstore
-app.call_shredstore = lambda method, path, document=None: paths.append(path) or call_shredstore(method, path, document)
-app.process_closures()
-assert paths[:3] == ["erasures"] * 3, paths
