@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
-	"strings"
 )
 
 // listedObject is an entry of a listing.
@@ -17,12 +16,10 @@ type listedObject struct {
 	Size      int64
 }
 
-var errDiffersFromListing = errors.New("the source sent another size or ETag than it listed; the object may have changed since")
+var errDiffersFromListing = errors.New("the source sent another size than it listed; the object may have changed since")
 
-// checkResponse fails unless a response of sizeBytes is the listed object. etag may be empty.
-func (o listedObject) checkResponse(etag string, sizeBytes int64) error {
-	trimETag := func(text string) string { return strings.Trim(strings.TrimPrefix(text, "W/"), `"`) }
-	if sizeBytes != o.Size || etag != "" && o.ETag != "" && trimETag(etag) != trimETag(o.ETag) {
+func (o listedObject) checkSize(sizeBytes int64) error {
+	if sizeBytes != o.Size {
 		return errDiffersFromListing
 	}
 	return nil

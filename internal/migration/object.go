@@ -183,7 +183,7 @@ func copyObject(ctx context.Context, source, target location, listed listedObjec
 	if err != nil || len(sum) != md5.Size || !original.hasMD5 || original.sizeBytes < 0 || original.sizeBytes > maxPutBytes {
 		return errUnverifiable
 	}
-	if err := listed.checkResponse(original.etag, original.sizeBytes); err != nil {
+	if err := listed.checkSize(original.sizeBytes); err != nil {
 		return err
 	}
 	original.header.Set("Content-MD5", base64.StdEncoding.EncodeToString(sum))
@@ -265,7 +265,7 @@ func copyParts(ctx context.Context, source, target location, listed listedObject
 	if err != nil || original.sizeBytes < 0 || partCount < 1 || !original.hasMD5 || original.etag == "" {
 		return cmp.Or(err, errUnverifiable)
 	}
-	if err := listed.checkResponse(original.etag, original.sizeBytes); err != nil {
+	if err := listed.checkSize(original.sizeBytes); err != nil {
 		return err
 	}
 	write := multipartWrite{header: original.header, condition: condition, sizeBytes: original.sizeBytes, partCount: partCount, expectedETag: original.etag}

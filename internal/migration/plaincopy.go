@@ -40,7 +40,7 @@ func (l location) hashParts(ctx context.Context, partBytes int64) (sums [][]byte
 // and commits the copy only if both reads return the same bytes.
 func copyWithPlainReads(ctx context.Context, source, target location, listed listedObject, partBytes int64, condition http.Header) error {
 	sums, sizeBytes, received, err := source.hashParts(ctx, partBytes)
-	if err := cmp.Or(err, listed.checkResponse(received.Get("ETag"), sizeBytes)); err != nil {
+	if err := cmp.Or(err, listed.checkSize(sizeBytes)); err != nil {
 		return err
 	}
 	original, err := source.describeResponse(ctx, received)
