@@ -89,7 +89,8 @@ func (c control) InterruptRead() {
 func (c control) InterruptWrite() {
 	_ = http.NewResponseController(c.writer).SetWriteDeadline(time.Now())
 }
-func (control) ReportProgress() {}
+func (control) ReportProgress()            {}
+func (control) GetInputAge() time.Duration { return 0 }
 func (c control) RemoteAddr() net.Addr {
 	address, _ := netip.ParseAddrPort(c.remoteAddress) // The server listens on TCP.
 	return net.TCPAddrFromAddrPort(address)

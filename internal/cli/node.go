@@ -66,7 +66,7 @@ func newNodeRemoveCommand() *cobra.Command {
 		Example: "  shredstore node remove storage-4",
 		Args:    cobra.ExactArgs(1),
 	}
-	isForced := command.Flags().Bool("force", false, "remove the last gateway, or a storage node even if it is in use or partitions lose their majority, which loses data")
+	isForced := command.Flags().Bool("force", false, "remove a storage node even if it is in use or partitions lose their majority, which loses data")
 	return clusterReport[client.NodeStatus]{
 		fetch: func(cluster *client.Client, arguments []string) (client.NodeStatus, error) {
 			return cluster.RemoveNode(command.Context(), client.RemoveRequest{Node: arguments[0], Force: *isForced})

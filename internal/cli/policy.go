@@ -45,18 +45,12 @@ func newPolicyCommand() *cobra.Command {
 		fetch: func(cluster *client.Client, _ []string) (clusterPolicy, error) {
 			changes, err := collectPolicyChanges(flags)
 			if err == nil && !*isConfirmed {
-				err = confirmExpiry(command, cluster, changes)
-			}
-			if err == nil && flags.Changed("preferred-zone") {
-				_, err = cluster.SetPreferredZone(command.Context(), *preferredZone)
-			}
-			if err == nil && flags.Changed("backup-repository") {
-				err = moveRepository(command, cluster, *location, *isConfirmed)
+				err = confirmPolicyChanges(command, cluster, changes, *location)
 			}
 			if err != nil {
 				return clusterPolicy{}, err
 			}
-			return updatePolicies(command, cluster, changes, *isConfirmed)
+			return updatePolicies(command, cluster, changes, *location, *preferredZone)
 		},
 		printText: printPolicies,
 	}.attachTo(command)
@@ -121,8 +115,12 @@ func confirmExpiry(command *cobra.Command, cluster *client.Client, changes map[s
 		backup.CountAlwaysKept(next), backup.CountAlwaysKept(current), effect))
 }
 
-func moveRepository(command *cobra.Command, cluster *client.Client, location string, isConfirmed bool) error {
-	if !isConfirmed {
+// confirmPolicyChanges asks every question, so that none follows a change.
+func confirmPolicyChanges(command *cobra.Command, cluster *client.Client, changes map[string]int64, location string) error {
+	if err := confirmExpiry(command, cluster, changes); err != nil {
+		return err
+	}
+	if command.Flags().Changed("backup-repository") {
 		if backups, err := cluster.ListBackups(command.Context()); len(backups) > 0 || (err != nil && !errors.Is(err, client.ErrInvalid)) {
 			question := "Send later backups to " + location + "? Unless the current repository has been copied there, its backups are no longer listed or pruned."
 			if err := confirmAction(command, question); err != nil {
@@ -130,8 +128,7 @@ func moveRepository(command *cobra.Command, cluster *client.Client, location str
 			}
 		}
 	}
-	_, err := cluster.SetBackupRepository(command.Context(), location)
-	return err
+	return confirmLongDelay(command, cluster, changes[minimumDelayField])
 }
 
 func formatPolicySeconds(seconds int64) string {

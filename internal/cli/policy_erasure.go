@@ -3,6 +3,9 @@ package cli
 import (
 	"fmt"
 	"io"
+	"maps"
+	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -17,28 +20,45 @@ type clusterPolicy struct {
 	client.ErasurePolicy
 }
 
-// updatePolicies applies changes, whose names are the JSON names of a clusterPolicy.
-func updatePolicies(command *cobra.Command, cluster *client.Client, changes map[string]int64, isConfirmed bool) (policy clusterPolicy, err error) {
+// updatePolicies applies changes, whose names are the JSON names of a clusterPolicy, and those of location and
+// preferredZone whose flags are set. That takes several requests, so an error names what is already changed.
+func updatePolicies(command *cobra.Command, cluster *client.Client, changes map[string]int64, location, preferredZone string) (policy clusterPolicy, err error) {
 	var request client.ErasurePolicyRequest
 	if seconds, isChanged := changes[minimumDelayField]; isChanged {
 		request.MinimumDelaySeconds = &seconds
 		delete(changes, minimumDelayField)
-		if err := confirmLongDelay(command, cluster, seconds, isConfirmed); err != nil {
+	}
+	var changedFields []string
+	defer func() {
+		if err != nil && len(changedFields) > 0 {
+			err = fmt.Errorf("changed %s, but then: %w", strings.Join(changedFields, ", "), err)
+		}
+	}()
+	if command.Flags().Changed("preferred-zone") {
+		if _, err = cluster.SetPreferredZone(command.Context(), preferredZone); err != nil {
 			return policy, err
 		}
+		changedFields = append(changedFields, "preferred_zone")
+	}
+	if command.Flags().Changed("backup-repository") {
+		if _, err = cluster.SetBackupRepository(command.Context(), location); err != nil {
+			return policy, err
+		}
+		changedFields = append(changedFields, "backup_repository")
 	}
 	if policy.Policy, err = cluster.UpdatePolicy(command.Context(), changes); err != nil {
 		return policy, err
 	}
+	changedFields = append(changedFields, slices.Sorted(maps.Keys(changes))...)
 	policy.ErasurePolicy, err = cluster.UpdateErasurePolicy(command.Context(), request)
 	return policy, err
 }
 
 // confirmLongDelay asks before a raise that could make erasures miss a legal deadline,
 // because undoing it takes as long as the new delay.
-func confirmLongDelay(command *cobra.Command, cluster *client.Client, seconds int64, isConfirmed bool) error {
+func confirmLongDelay(command *cobra.Command, cluster *client.Client, seconds int64) error {
 	const maxUnconfirmedSeconds = 7 * 24 * 60 * 60
-	if isConfirmed || seconds <= maxUnconfirmedSeconds {
+	if seconds <= maxUnconfirmedSeconds {
 		return nil
 	}
 	current, err := cluster.UpdateErasurePolicy(command.Context(), client.ErasurePolicyRequest{})

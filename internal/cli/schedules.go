@@ -112,6 +112,9 @@ func printSchedule(output io.Writer, schedule *client.Schedule) {
 	} else if !schedule.ReleasedAt.IsZero() {
 		facts = append(facts, "hold released "+formatTime(schedule.ReleasedAt))
 	}
+	if schedule.IsHoldPending {
+		facts = append(facts, "the hold has not reached the user's partition")
+	}
 	if !schedule.Existed {
 		facts = append(facts, "no such user")
 	}

@@ -12,6 +12,8 @@ import (
 // commandRequest names the operator's request that a command belongs to.
 type commandRequest struct {
 	ID string `json:"id"`
+	// ContentID is that of the wire.RequestIdentity, if Outcome has a SignedAtMillis.
+	ContentID string `json:"content_id,omitempty"`
 	// Outcome has a Refusal only in a command that changes nothing else.
 	Outcome requestOutcome `json:"outcome"`
 	// ClusterTimeMillis expires the outcomes of other requests. It is zero if the leader lacks the cluster's time.
@@ -22,9 +24,10 @@ type commandRequest struct {
 type requestOutcome struct {
 	ExpiresAtMillis int64        `json:"expires_at_millis"`
 	Refusal         wire.Refusal `json:"refusal,omitempty"`
+	SignedAtMillis  int64        `json:"signed_at_millis,omitempty"`
 }
 
-// requestOutcomes is indexed by request ID. Snapshots share it, so it is replaced and never modified.
+// requestOutcomes is indexed by request ID and by content ID. Snapshots share it, so it is replaced and never modified.
 type requestOutcomes map[string]requestOutcome
 
 func (o requestOutcomes) withOutcome(request *commandRequest, outcome requestOutcome) requestOutcomes {
@@ -33,6 +36,11 @@ func (o requestOutcomes) withOutcome(request *commandRequest, outcome requestOut
 	maps.DeleteFunc(next, func(_ string, stored requestOutcome) bool { return stored.ExpiresAtMillis < request.ClusterTimeMillis })
 	outcome.ExpiresAtMillis = max(outcome.ExpiresAtMillis, request.Outcome.ExpiresAtMillis)
 	next[request.ID] = outcome
+	if content := o[request.ContentID]; request.ContentID != "" {
+		next[request.ContentID] = requestOutcome{
+			ExpiresAtMillis: max(content.ExpiresAtMillis, outcome.ExpiresAtMillis), SignedAtMillis: max(content.SignedAtMillis, request.Outcome.SignedAtMillis),
+		}
+	}
 	return next
 }
 
@@ -42,6 +50,8 @@ func (m *machine) applyOnce(logIndex uint64, c *command) (result any) {
 	switch {
 	case isRepeated:
 		result = outcome.Refusal.Err()
+	case c.Request.Outcome.SignedAtMillis < m.requests[c.Request.ContentID].SignedAtMillis:
+		return wire.ErrSuperseded
 	case c.SwapBucketDefaults != nil && c.SwapBucketDefaults.ExpectedRevision != m.policy.BucketDefaults.Revision:
 		return nil // The gateway repeats the request with the current revision.
 	case len(c.Request.Outcome.Refusal) > 0:
@@ -64,6 +74,9 @@ func (l *leader) describeRequest(ctx context.Context) *commandRequest {
 		return nil
 	}
 	request := &commandRequest{ID: identity.ID.String()}
+	if identity.SignedAtMillis != 0 {
+		request.ContentID, request.Outcome.SignedAtMillis = identity.ContentID.String(), identity.SignedAtMillis
+	}
 	if now := l.clusterClock.GetTime(); !now.IsZero() {
 		request.ClusterTimeMillis = now.UnixMilli()
 	}

@@ -3,7 +3,9 @@ package gateway
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"net/http"
+	"strings"
 
 	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/placement"
@@ -37,7 +39,7 @@ func (b *backend) listClusterRoutes() []s3api.AdminRoute {
 		forward(http.MethodGet, "status", adminOrAudit, placement.MethodGetStatus, ignoreBody),
 		forward(http.MethodGet, "nodes/{id}", adminOrAudit, placement.MethodGetNode, getPathID),
 		forward(http.MethodPost, "nodes/drain", admin, placement.MethodDrainNode, decodeBody[adminapi.DrainRequest]),
-		forward(http.MethodPost, "nodes/remove", admin, placement.MethodRemoveNode, decodeBody[adminapi.RemoveRequest]),
+		forward(http.MethodPost, "nodes/remove", admin, placement.MethodRemoveNode, b.buildRemoval),
 		forward(http.MethodPost, "nodes/safe-to-stop", adminOrAudit, placement.MethodCheckSafeToStop, decodeBody[adminapi.SafeToStopRequest]),
 		forward(http.MethodGet, "partitions", adminOrAudit, placement.MethodListPartitions, ignoreBody),
 		forward(http.MethodGet, "partitions/returned", adminOrAudit, placement.MethodListReturned, ignoreBody),
@@ -52,6 +54,20 @@ func (b *backend) listClusterRoutes() []s3api.AdminRoute {
 		forward(http.MethodPost, "preferred-zone", admin, placement.MethodSetPreferredZone, decodeBody[adminapi.PreferredZoneRequest]),
 		forward(http.MethodPost, "backup-repository", admin, placement.MethodSetBackupRepository, decodeBody[adminapi.BackupRepositoryRequest]),
 	}
+}
+
+// buildRemoval makes the client fail over, because a gateway that removed itself could neither log nor confirm that.
+func (b *backend) buildRemoval(ctx context.Context, request *s3api.AdminRequest) (any, error) {
+	var body adminapi.RemoveRequest
+	if err := request.DecodeJSON(&body); err != nil || wire.NewNodeID(body.Node) != b.config.Endpoint.ID() {
+		return body, err
+	}
+	query := adminapi.SafeToStopRequest{Nodes: []string{body.Node}}
+	answer, err := transport.CallJSON[adminapi.SafeToStopResponse](ctx, b.controller, transport.LaneBulk, placement.MethodCheckSafeToStop, query)
+	if err == nil && !answer.IsSafe {
+		return nil, fmt.Errorf("without node %q, %s; start another first: %w", body.Node, strings.Join(answer.Reasons, "; "), wire.ErrConflict)
+	}
+	return nil, fmt.Errorf("gateway %q cannot remove itself, and changed nothing; send the request to another gateway: %w", body.Node, wire.ErrUnavailable)
 }
 
 // isChange reports whether a POST route that forwards payload can change the cluster.

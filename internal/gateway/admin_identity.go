@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"crypto/hmac"
 	"crypto/rand"
@@ -18,16 +17,21 @@ func (b *backend) addRequestIdentity(ctx context.Context, request *s3api.AdminRe
 		return ctx
 	}
 	clockOffset, _ := b.config.Placement.GetClockOffset(time.Now()) // It is zero while the cluster's time is unknown.
-	return wire.WithRequestIdentity(ctx, wire.RequestIdentity{
+	identity := wire.RequestIdentity{
 		ID: deriveRequestID(request), AccessKeyID: request.AccessKey.ID, ReceivedAtMillis: request.ReceivedAt.Add(-clockOffset).UnixMilli(),
-	})
+	}
+	if request.IdempotencyKey == "" {
+		identity.ContentID, identity.SignedAtMillis = identity.ID, request.SignedAt.UnixMilli()
+		rand.Read(identity.ID[:])
+	}
+	return wire.WithRequestIdentity(ctx, identity)
 }
 
 // deriveRequestID covers the path and the body, so that a reused idempotency key suppresses no other
 // request. It is keyed, because both may hold user IDs and the result is logged.
 func deriveRequestID(request *s3api.AdminRequest) wire.RequestID {
 	digest := hmac.New(sha256.New, []byte("shredstore request ID v1 "+request.AccessKey.Secret))
-	digest.Write(wire.AppendString(wire.AppendString(nil, cmp.Or(request.IdempotencyKey, rand.Text())), request.Path))
+	digest.Write(wire.AppendString(wire.AppendString(nil, request.IdempotencyKey), request.Path))
 	digest.Write(request.Body)
 	return wire.RequestID(digest.Sum(nil))
 }

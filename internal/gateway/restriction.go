@@ -2,14 +2,23 @@ package gateway
 
 import (
 	"context"
+	"fmt"
+	"time"
 
 	"github.com/harbornote/shredstore/internal/api/keyapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
+	"github.com/harbornote/shredstore/internal/sys/wait"
 )
 
-// A user is restricted while a DeleteBucket or a suspension is scheduled. The key service
-// owns that fact: it reports it with each key, and evicts cached keys through the revocation
-// feed. So it holds whatever a restore writes to the user's partition.
+// A user is restricted while a DeleteBucket or a suspension is scheduled, or a hold has not
+// reached the partition. The key service owns that fact: it reports it with each key, and evicts
+// cached keys through the revocation feed. So it holds whatever a restore writes to the partition.
+
+// A request waits this long for a pending hold, which an available partition has within milliseconds.
+const pendingHoldTimeout, pendingHoldPollInterval = time.Second, 100 * time.Millisecond
+
+var errHoldPending = fmt.Errorf("the user's partition is %w", wire.ErrUnavailable)
 
 type restrictionExemptionKey struct{}
 
@@ -31,13 +40,20 @@ func (r *userRequest) getUserState() (keyapi.UserState, error) {
 	return state, err
 }
 
-// checkRestriction fails if the user is restricted, unless the request is exempt.
+// checkRestriction fails if the user is restricted, unless the request is exempt. No request
+// is exempt from a pending hold, since its commit could reach the partition before the hold does.
 func (r *userRequest) checkRestriction() error {
-	if !r.keyHandle.IsRestricted() || r.ctx.Value(restrictionExemptionKey{}) != nil {
+	if !r.keyHandle.IsRestricted() {
 		return nil
 	}
-	switch state, err := r.getUserState(); {
-	case err != nil:
+	state, err := r.getUserState()
+	for deadline := time.Now().Add(pendingHoldTimeout); err == nil && state == keyapi.UserHoldPending; state, err = r.getUserState() {
+		if time.Now().After(deadline) || wait.Sleep(r.ctx, pendingHoldPollInterval) != nil {
+			return errHoldPending
+		}
+	}
+	switch {
+	case err != nil || r.ctx.Value(restrictionExemptionKey{}) != nil:
 		return err
 	case state == keyapi.UserSuspended:
 		return s3api.ErrUserSuspended

@@ -39,6 +39,6 @@ func TestRollingRestartAddsOrMovesTheArchive(t *testing.T) {
 	c.stopNodes(c.nodes...)
 	c.settings.KeyArchive = ""
 	c.startNodes(c.nodes...)
-	c.requestErasures("marek")
+	c.requestUnarchivedErasure("marek")
 	c.waitForBlocker("the key archive")
 }

@@ -15,10 +15,12 @@ import (
 )
 
 const (
-	// segmentInterval bounds the tail that a recovery loses.
+	// segmentInterval bounds the lag of the commands that nobody waits for.
 	segmentInterval = 500 * time.Millisecond
 	// archivePollInterval is how soon a command that someone waits for is archived.
 	archivePollInterval = 20 * time.Millisecond
+	// maxCreationLag is the archive's lag from which the creation of a user no longer waits for it.
+	maxCreationLag = 5 * time.Second
 	// tailCheckInterval also separates the state's records of the archived sequence.
 	tailCheckInterval = 2 * time.Second
 	// Listings take at most 1/listingPauseRatio of the time, within these intervals.
@@ -88,7 +90,7 @@ func (a *archiver) writeArchive() error {
 	} else if err != nil {
 		return err
 	}
-	if err := a.markBackupRepository(ctx); err != nil {
+	if err := errors.Join(a.markBackupRepository(ctx), a.skipDiscardedPositions(ctx)); err != nil {
 		return err
 	}
 	a.writer.Store(writer)
@@ -230,4 +232,19 @@ func (a *archiver) waitForSequence(ctx context.Context, sequence uint64, timeout
 	a.requestedSequence = max(a.requestedSequence, sequence)
 	a.mutex.Unlock()
 	return a.advanced.waitUntil(ctx, timeout, func() bool { return a.term.logic.GetArchivedSequence() >= sequence })
+}
+
+// waitUnlessUnavailable returns nil once the archive has reached sequence, has failed, or is
+// maxCreationLag behind, so that an outage of the repository does not stop the caller.
+func (a *archiver) waitUnlessUnavailable(ctx context.Context, sequence uint64) error {
+	a.mutex.Lock()
+	a.requestedSequence = max(a.requestedSequence, sequence)
+	timeout := maxCreationLag - time.Since(a.currentAt)
+	a.mutex.Unlock()
+	a.advanced.waitUntil(ctx, max(timeout, 0), func() bool {
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		return a.lastError != nil || a.term.logic.GetArchivedSequence() >= sequence
+	})
+	return ctx.Err()
 }

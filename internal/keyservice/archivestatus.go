@@ -71,6 +71,16 @@ func (a *archiver) recordConflict(ctx context.Context, conflict error) error {
 	return err
 }
 
+// skipDiscardedPositions runs once the archive agrees with the state. After a conflict, that means that an
+// operator has discarded the archive's commands, whose positions partitions and gateways may still hold.
+func (a *archiver) skipDiscardedPositions(ctx context.Context) error {
+	if view := a.term.state.View(); view.Archive.Conflict == "" || view.Version < wire.ClusterVersion4 {
+		return nil
+	}
+	_, err := a.term.propose(ctx, &state.SkipPositions{AtMillis: time.Now().UnixMilli()})
+	return err
+}
+
 func (a *archiver) getStatus(view *state.View) keyapi.ArchiveStatus {
 	if a.term.archive == nil {
 		if view.Archive.Sequence != 0 {

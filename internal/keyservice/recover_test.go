@@ -118,7 +118,7 @@ func TestReceiptWaitsForTheArchive(t *testing.T) {
 	repository := c.settings.BackupRepository
 	testutil.RequireNoError(t, os.RemoveAll(repository))
 	testutil.RequireNoError(t, os.WriteFile(repository, nil, 0o600))
-	c.requestErasures("halina")
+	c.requestUnarchivedErasure("halina")
 	c.waitForBlocker("the key archive")
 	if status := c.getStatus().Archive; status.LastError == "" || status.LagSeconds == 0 {
 		t.Fatalf("archive status = %+v, expected an error and a lag", status)

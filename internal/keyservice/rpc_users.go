@@ -71,6 +71,8 @@ func (c leaderCall) getLiveUserState(subject wire.Subject) (keyapi.UserState, er
 		return keyapi.UserSuspended, err
 	case record.IsClosed():
 		return keyapi.UserClosed, err
+	case record.IsHoldPending() && c.state.View().Version >= wire.ClusterVersion4:
+		return keyapi.UserHoldPending, err
 	}
 	return keyapi.UserExists, err
 }
@@ -85,6 +87,9 @@ func (c leaderCall) acceptCreations(payload []byte) ([]byte, error) {
 		return nil, err
 	}
 	states, err := c.logic.CreateUsers(c.ctx, userIDs)
+	if err == nil {
+		err = c.archiver.waitUnlessUnavailable(c.ctx, c.state.View().Mark.Sequence)
+	}
 	reply := make([]byte, len(states))
 	for index, userState := range states {
 		reply[index] = byte(userState)

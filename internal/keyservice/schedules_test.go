@@ -35,6 +35,39 @@ func (c *testCluster) requireRefusal(expected string, call func(context.Context)
 	})
 }
 
+// requestUnarchivedErasure requires that the request is in force, and is not acknowledged.
+func (c *testCluster) requestUnarchivedErasure(userID string) {
+	c.t.Helper()
+	c.requireRefusal("the change is in force", func(ctx context.Context) error {
+		_, err := c.client.SubmitErasures(ctx, keyapi.ErasureSubmission{UsersChange: c.newChange(userID)})
+		return err
+	})
+	c.requireErased(userID)
+}
+
+func TestAcknowledgedCreationsAndErasuresAreArchived(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	c.waitUntilHealthy(c.nodes...)
+	c.createUser("marek")
+	recoverNodes := func() {
+		c.stopNodes(c.findLeader())
+		c.stopNodes(c.nodes...)
+		c.removeDataDirectories(c.nodes...)
+		for _, node := range c.nodes {
+			testutil.RequireNoError(t, c.recoverNode(node))
+		}
+		c.startNodes(c.nodes...)
+	}
+	storageID := c.createUser("halina")
+	recoverNodes()
+	c.requireLive("halina", storageID)
+	c.storage.setUnavailable(storageID.Partition(testPartitionCount)) // A fence would bring the request back.
+	c.requestErasures("halina")
+	recoverNodes()
+	c.requireErased("halina")
+}
+
 func TestHoldReachesAPartitionThatWasUnavailable(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
@@ -69,7 +102,8 @@ func TestCancellationIsInForceButUnacknowledgedWithoutTheArchive(t *testing.T) {
 	if actual := c.getSchedule("halina"); actual.State != adminapi.ErasureCancelled {
 		t.Fatalf("schedule = %+v, expected a cancelled one", actual)
 	}
-	c.requestErasures("marek") // An immediate erasure needs no archive.
+	c.createUser("marek") // Only a creation is acknowledged without the archive.
+	c.requestUnarchivedErasure("marek")
 }
 
 func TestAcknowledgedSchedulesHoldsAndEventsSurviveARecovery(t *testing.T) {

@@ -1,11 +1,13 @@
 package keyservice
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -29,7 +31,15 @@ func waitForKeyStatus(t *testing.T, cluster *harness.Cluster, description string
 // waitForBlockedReceipt requests an erasure and waits until only the archive delays it.
 func waitForBlockedReceipt(t *testing.T, cluster *harness.Cluster, userID, expectedError string) {
 	t.Helper()
-	cluster.RunCLI("erase", "--yes", userID)
+	ctx, cancel := context.WithCancel(t.Context())
+	var request sync.WaitGroup
+	defer request.Wait()
+	defer cancel()
+	request.Go(func() {
+		if _, err := cluster.Client.RequestErasures(ctx, userID); err == nil {
+			t.Errorf("the erasure of %s was acknowledged without the key archive", userID)
+		}
+	})
 	waitForKeyStatus(t, cluster, "the receipt waits for the archive", func(status keyapi.Status) bool {
 		return status.OldestPendingSeconds > 3 && status.OldestPendingBlocker == "the key archive" &&
 			!status.Archive.Recoverable && strings.Contains(status.Archive.LastError, expectedError)

@@ -2,12 +2,20 @@ package schedules
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
+	"time"
 
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+
+	"github.com/harbornote/shredstore/client"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/sys/wait"
 	"github.com/harbornote/shredstore/test/harness"
 )
 
@@ -62,4 +70,31 @@ func TestHoldsAndKeptVersionsSurviveTheLossOfEveryStorageNode(t *testing.T) {
 	harness.RequireNoError(t, f.gateways[0].Put(t.Context(), "marek", noteName, nil))
 	f.expectKeptVersions("halina", []byte("halina"), photo)
 	f.expectKeptVersions("marek", []byte("marek"))
+}
+
+func TestHoldThatMissedItsPartitionKeepsTheFirstDeletion(t *testing.T) {
+	userIDs := []string{"halina", "marek", "zofia", "olek", "ewa", "jan"}
+	f := startWithUsers(t, userIDs...)
+	storageNodes := f.ListNodes(wire.RoleStorage)
+	harness.KillNodes(storageNodes)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	if _, err := f.newSingleAttemptClient().SetHolds(ctx, client.HoldsRequest{Users: userIDs}); !errors.Is(err, client.ErrUnavailable) {
+		t.Fatalf("holds without their partitions = %v, expected ErrUnavailable", err)
+	}
+	f.expectCLI("hold list halina", 0, "has not reached")
+	var deleters sync.WaitGroup
+	for _, userID := range userIDs {
+		deleters.Go(func() {
+			for err := client.ErrUnavailable; err != nil && wait.Sleep(ctx, 10*time.Millisecond) == nil; {
+				_, err = f.gateways[0].DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &userID, Key: new(noteName)})
+			}
+		})
+	}
+	defer time.AfterFunc(harness.Timeout, cancel).Stop()
+	f.StartNodes(storageNodes...)
+	deleters.Wait()
+	for _, userID := range userIDs {
+		f.expectKeptVersions(userID, []byte(userID))
+	}
 }

@@ -79,14 +79,45 @@ func TestLateCopyOfARefusedRequestIsRefused(t *testing.T) {
 	}
 }
 
+func TestResumedGatewayRefusesAChangeThatWaited(t *testing.T) {
+	f := startWithUsers(t, "halina")
+	f.RunCLI("hold", "set", "halina")
+	gateway, c := f.ListNodes(wire.RoleGateway)[0], f.newSingleAttemptClient()
+	gateway.Freeze()
+	trace := &httptrace.ClientTrace{WroteRequest: func(httptrace.WroteRequestInfo) { time.AfterFunc(5*time.Second, gateway.Resume) }}
+	_, err := c.ReleaseHolds(httptrace.WithClientTrace(t.Context(), trace), client.HoldsRequest{Users: []string{"halina"}})
+	if isHeld := f.getSchedule("halina").IsHeld; !errors.Is(err, client.ErrUnavailable) || !isHeld {
+		t.Errorf("release = %v and held = %t, expected ErrUnavailable and no change", err, isHeld)
+	}
+}
+
+func TestGatewayDoesNotRemoveItself(t *testing.T) {
+	f := startWithUsers(t, "halina")
+	name := f.ListNodes(wire.RoleGateway)[0].Name
+	if _, err := f.newSingleAttemptClient().RemoveNode(t.Context(), client.RemoveRequest{Node: name}); err == nil || !strings.Contains(err.Error(), "another gateway") {
+		t.Fatalf("removal through the same gateway = %v, expected a refusal", err)
+	}
+	f.expectNote("halina", "")
+	f.RunCLI("node", "remove", name)
+	f.expectCLI("events", 0, "node_removed")
+}
+
+func TestUnconfirmedPolicyChangesNothing(t *testing.T) {
+	f := startWithUsers(t, "halina")
+	expected := f.RunCLI("policy")
+	if result := f.TryCLI("policy", "--backup-repository", t.TempDir(), "--minimum-erasure-delay", "30d"); result.ExitCode == 0 {
+		t.Fatalf("policy without a confirmation = %+v, expected a refusal", result)
+	}
+	if actual := f.RunCLI("policy"); actual != expected {
+		t.Errorf("policy = %s, expected %s", actual, expected)
+	}
+}
+
 func TestStoppingGatewayAnswersLongPolls(t *testing.T) {
 	f := startWithUsers(t, "halina")
 	f.RunCLI("erase", "halina", "--after", "1d", "--yes")
-	key, _ := f.newKey("audit")
 	gateway, isSent := f.ListNodes(wire.RoleGateway)[0], make(chan struct{}, 1)
-	poller := testutil.RequireValue(client.New(client.Config{
-		Endpoints: []string{gateway.S3URL}, AccessKeyID: key.ID, SecretAccessKey: key.Secret, RetryTimeout: time.Nanosecond, AttemptTimeout: harness.Timeout,
-	}))
+	poller := f.newSingleAttemptClient()
 	testutil.RequireValue(poller.GetTrust(t.Context())) // The gateway has then accepted the connection.
 	trace := &httptrace.ClientTrace{WroteRequest: func(httptrace.WroteRequestInfo) { isSent <- struct{}{} }}
 	var poll sync.WaitGroup

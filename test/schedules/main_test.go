@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/harbornote/shredstore/client"
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -45,6 +46,17 @@ func (f *fixture) newKey(permissions ...string) (client.AccessKey, *client.Clien
 		return err
 	})
 	return key, created
+}
+
+// newSingleAttemptClient returns a client that sends each request once, to the first gateway.
+func (f *fixture) newSingleAttemptClient() *client.Client {
+	created, err := client.New(client.Config{
+		Endpoints: []string{f.ListNodes(wire.RoleGateway)[0].S3URL}, AccessKeyID: f.AccessKey.ID, SecretAccessKey: f.AccessKey.Secret,
+		AttemptTimeout: harness.Timeout, RetryTimeout: time.Nanosecond,
+	})
+	harness.RequireNoError(f.t, err)
+	f.t.Cleanup(created.Close)
+	return created
 }
 
 // expectCLI runs a command line, whose arguments contain no spaces.

@@ -25,7 +25,10 @@ type Schedule struct {
 	// Requests have not been cancelled. They remain listed once the erasure has started.
 	Requests    []ScheduledRequest `json:"requests,omitempty"`
 	CancelledAt time.Time          `json:"cancelled_at,omitzero"`
-	IsHeld      bool               `json:"held"`
+	// IsHoldPending means that the hold already stops erasures, but has not reached the user's partition.
+	IsHoldPending bool `json:"hold_pending,omitempty"`
+
+	IsHeld bool `json:"held"`
 	// HeldAt and ReleasedAt describe the latest hold.
 	HeldAt     time.Time `json:"held_at,omitzero"`
 	ReleasedAt time.Time `json:"released_at,omitzero"`

@@ -31,16 +31,20 @@ const (
 	// DeleteBucket or a suspension is scheduled. Release 0.3.0 reads both as UserExists.
 	UserClosed
 	UserSuspended
+	// UserHoldPending does so until the user's partition has a new hold. It needs wire.ClusterVersion4.
+	UserHoldPending
 )
 
 // IsRestricted reports whether the user has a key, and must not be served over S3.
-func (s UserState) IsRestricted() bool { return s == UserClosed || s == UserSuspended }
+func (s UserState) IsRestricted() bool {
+	return s == UserClosed || s == UserSuspended || s == UserHoldPending
+}
 
 // HasKey reports whether a key follows s in the reply to a key lookup.
 func (s UserState) HasKey() bool { return s == UserExists || s.IsRestricted() }
 
 func (s UserState) String() string {
-	return [...]string{"unknown", "created", "exists", "erased", "closed", "suspended"}[s]
+	return [...]string{"unknown", "created", "exists", "erased", "closed", "suspended", "hold pending"}[s]
 }
 
 // UserInfo describes a user without the key.

@@ -11,7 +11,7 @@ import (
 )
 
 // The calls of this file need wire.ClusterVersion2. A change returns only once the key
-// archive has it, unless it started every erasure at once. After wire.ErrUnavailable it
+// archive has it. After wire.ErrUnavailable it
 // may be in force. It takes effect at most once for each wire.RequestIdentity in ctx.
 // Results follow the order of the users.
 

@@ -31,19 +31,33 @@ type RequestIdentity struct {
 	AccessKeyID string
 	// ReceivedAtMillis is the cluster's time at which a gateway received this copy.
 	ReceivedAtMillis int64
+	// SignedAtMillis, by the client's clock, is zero unless the client sent no idempotency key. Each
+	// of its attempts then has another ID, and they share only ContentID.
+	SignedAtMillis int64
+	ContentID      RequestID
 }
 
 // AppendTo appends the encoded identity to buffer.
 func (i RequestIdentity) AppendTo(buffer []byte) []byte {
-	return AppendUvarint(AppendString(append(buffer, i.ID[:]...), i.AccessKeyID), uint64(i.ReceivedAtMillis))
+	buffer = AppendUvarint(AppendString(append(buffer, i.ID[:]...), i.AccessKeyID), uint64(i.ReceivedAtMillis))
+	if buffer = AppendUvarint(buffer, uint64(i.SignedAtMillis)); i.SignedAtMillis == 0 {
+		return buffer
+	}
+	return append(buffer, i.ContentID[:]...)
 }
 
 // RequestIdentity decodes the output of RequestIdentity.AppendTo.
 func (d *Decoder) RequestIdentity() (identity RequestIdentity) {
 	d.Fill(identity.ID[:])
 	identity.AccessKeyID, identity.ReceivedAtMillis = d.Text(), int64(d.Uvarint())
+	if identity.SignedAtMillis = int64(d.Uvarint()); identity.SignedAtMillis != 0 {
+		d.Fill(identity.ContentID[:])
+	}
 	return identity
 }
+
+// ErrSuperseded refuses an attempt without an idempotency key that arrives after the client's next one.
+var ErrSuperseded = fmt.Errorf("an identical request with a later signature came first; repeat this one with an Idempotency-Key header: %w", ErrStale)
 
 // CheckAge fails with ErrStale if the copy is older than MaxRequestAge at nowMillis.
 func (i RequestIdentity) CheckAge(nowMillis int64) error {
@@ -74,7 +88,7 @@ func WithRequestStep(ctx context.Context, stepName string) context.Context {
 		return ctx
 	}
 	digest := sha256.Sum256(append(identity.ID[:], stepName...))
-	identity.ID = RequestID(digest[:])
+	identity.ID, identity.SignedAtMillis = RequestID(digest[:]), 0 // Only the first step can be superseded.
 	return WithRequestIdentity(ctx, identity)
 }
 

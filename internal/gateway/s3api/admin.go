@@ -18,6 +18,12 @@ import (
 // AdminPathPrefix starts the path of every admin route.
 const AdminPathPrefix = "/_shredstore/v1/"
 
+// maxUnreadTime bounds how long a change may have waited in the socket of a paused gateway. Its
+// client may have abandoned it, and sent a conflicting one to another gateway.
+const maxUnreadTime = 2 * time.Second
+
+var errUnreadTooLong = errUnavailable.WithMessage("The request waited for the gateway for over %s, and was not executed.", maxUnreadTime)
+
 // AdminRoute is a signed JSON endpoint below AdminPathPrefix.
 type AdminRoute struct {
 	Method string
@@ -45,6 +51,8 @@ type AdminRequest struct {
 	Source string
 	// ReceivedAt precedes the check of the signature's time.
 	ReceivedAt time.Time
+	// SignedAt is by the client's clock. It is ReceivedAt for a presigned URL.
+	SignedAt time.Time
 	// PollContext ends a few seconds after the server begins to stop. A long poll then answers.
 	PollContext context.Context
 	// IdempotencyKey and ErasureDelay are the values of the headers that package adminapi names, or empty.
@@ -142,7 +150,13 @@ func (x *exchange) serveAdmin() error {
 	if err != nil {
 		return err
 	}
-	request.Body = bytes.Clone(body)
+	if x.request.Method != http.MethodGet && x.request.Control.GetInputAge() > maxUnreadTime {
+		return errUnreadTooLong
+	}
+	request.Body, request.SignedAt = bytes.Clone(body), x.receivedAt
+	if !x.authorization.Presigned {
+		request.SignedAt = x.authorization.GetSigningTime()
+	}
 	status, response, err := route.Handle(x.handler.adminContext, request)
 	if err == nil && request.Query.Has("wait") {
 		err = x.recheckAccessKey() // The answer to a long poll can be minutes newer than the request.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/hex"
+	"errors"
 	"fmt"
 
 	"github.com/harbornote/shredstore/internal/api/keyapi"
@@ -41,6 +42,7 @@ func (l *Leader) describeOutcome(change state.ScheduleChange, outcome state.Sche
 		record, target := &outcome.Records[index], &change.Targets[index]
 		described := &page.Schedules[index]
 		*described = describeRecord(record.Subject, &record.Record)
+		described.IsHoldPending = false // ChangeHolds answers only once the partitions have the change.
 		described.Existed, described.ReferenceHash = len(target.StorageID) > 0, hex.EncodeToString(target.Reference.Hash)
 		for _, request := range outcome.PreviousRequests[record.Subject] {
 			if !record.HasRequest(request.AccessKeyID) {
@@ -107,7 +109,7 @@ func (l *Leader) ChangeHolds(ctx context.Context, request keyapi.HoldChange) (pa
 	}
 	// Partitions also hear of what changed nothing, because a recovery may have lost an
 	// unacknowledged hold that they have. They do not hear of a repetition that a later change has overtaken.
-	outcome, update := value.(state.ScheduleOutcome), holdUpdate{isHeld: request.IsHeld}
+	outcome, update := value.(state.ScheduleOutcome), holdUpdate{isHeld: request.IsHeld, hasNewHolds: request.IsHeld}
 	for index, record := range outcome.Records {
 		if !record.IsStarted && record.IsHeld() == request.IsHeld && storageIDs[index] != (wire.StorageID{}) {
 			update.addUser(record.Subject, storageIDs[index])
@@ -131,9 +133,11 @@ func (l *Leader) ChangeHolds(ctx context.Context, request keyapi.HoldChange) (pa
 
 // holdUpdate lists users whose partitions must learn whether they are held.
 type holdUpdate struct {
-	isHeld     bool
-	subjects   []wire.Subject
-	storageIDs []wire.StorageID
+	isHeld bool
+	// hasNewHolds means that gateways may not have been told to restrict the users.
+	hasNewHolds bool
+	subjects    []wire.Subject
+	storageIDs  []wire.StorageID
 }
 
 func (u *holdUpdate) addUser(subject wire.Subject, storageID wire.StorageID) {
@@ -146,12 +150,18 @@ func (l *Leader) updatePartitions(ctx context.Context, update holdUpdate, positi
 		return nil
 	}
 	confirmation := &state.ConfirmHolds{Position: position}
+	var unconfirmed []wire.StorageID
 	for index, failure := range l.Host.SetHolds(ctx, update.storageIDs, update.isHeld, position) {
 		if failure == nil {
 			confirmation.Subjects = append(confirmation.Subjects, update.subjects[index])
-		} else if err == nil {
-			err = fmt.Errorf("the change of a hold is in force, but a partition is %w: %v", wire.ErrUnavailable, failure) //nolint:errorlint // Only the class above may match.
+		} else if unconfirmed = append(unconfirmed, update.storageIDs[index]); err == nil {
+			err = fmt.Errorf("the change of a hold is pending, because a partition is %w: %v", wire.ErrUnavailable, failure) //nolint:errorlint // Only the class above may match.
 		}
+	}
+	if len(unconfirmed) > 0 && update.hasNewHolds && l.State.View().Version >= wire.ClusterVersion4 {
+		// Otherwise a deletion that waits for the partition would commit before the hold.
+		_, restrictionErr := l.Host.Propose(ctx, &state.RestrictUsers{Users: unconfirmed})
+		err = errors.Join(err, restrictionErr)
 	}
 	if len(confirmation.Subjects) == 0 {
 		return err
@@ -161,8 +171,9 @@ func (l *Leader) updatePartitions(ctx context.Context, update holdUpdate, positi
 }
 
 // ConfirmHolds tells partitions of the holds and releases that they may have missed. It
-// leaves changes after maxPosition to the calls that made them.
+// leaves changes after maxPosition to the calls that made them. Its calls must not overlap.
 func (l *Leader) ConfirmHolds(ctx context.Context, maxPosition uint64) (err error) {
+	defer func() { l.retriedHoldPosition = maxPosition }()
 	for after := (wire.Subject{}); l.State.View().Schedules.UnconfirmedHoldCount > 0; {
 		// Each record that is used below was last changed before view, so it holds at its position.
 		view := l.State.View()
@@ -177,6 +188,7 @@ func (l *Leader) ConfirmHolds(ctx context.Context, maxPosition uint64) (err erro
 			case !record.HasUnconfirmedHold() || record.Hold.UnconfirmedPosition > min(maxPosition, view.GetPosition()):
 			case record.IsHeld():
 				holds.addUser(record.Subject, record.Hold.StorageID)
+				holds.hasNewHolds = holds.hasNewHolds || record.Hold.UnconfirmedPosition > l.retriedHoldPosition
 			case record.Hold.UnconfirmedPosition <= archivedPosition:
 				releases.addUser(record.Subject, record.Hold.StorageID)
 			}

@@ -17,7 +17,7 @@ func describeRecord(subject wire.Subject, record *schedule.Record) keyapi.Schedu
 		CancelledAt: convertTime(record.CancelledAtMillis),
 		IsHeld:      record.IsHeld(), HeldAt: convertTime(record.Hold.SetAtMillis), ReleasedAt: convertTime(record.Hold.ReleasedAtMillis),
 	}}
-	described.IsSuspended = record.IsSuspended()
+	described.IsSuspended, described.IsHoldPending = record.IsSuspended(), record.IsHoldPending()
 	for _, request := range record.Requests {
 		described.Requests = append(described.Requests, describeRequest(request))
 	}

@@ -134,8 +134,12 @@ func (l *Leader) SubmitErasures(ctx context.Context, submission keyapi.ErasureSu
 		erasures[index].ReferenceHash = hex.EncodeToString(l.hashReference(subject, submission.Reference))
 		isWaiting = isWaiting || !erasures[index].State.HasStarted()
 	}
-	if isWaiting {
+	if slices.ContainsFunc(erasures, func(erasure adminapi.Erasure) bool { return erasure.State != adminapi.ErasureComplete }) {
 		err = l.Host.WaitUntilArchived(ctx)
+	}
+	if err != nil && !isWaiting {
+		// Unlike wire.ErrUnavailable, this class is not retried, so the caller gets the reason before its timeout.
+		return nil, fmt.Errorf("%s: %w", err.Error(), wire.ErrStale)
 	}
 	if err == nil && isWaiting && request.Suspends {
 		err = l.waitForSuspensions(ctx, subjects)

@@ -7,6 +7,7 @@ import (
 	"context"
 	"encoding/hex"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -45,6 +46,11 @@ type Leader struct {
 	Host     Host
 	State    *state.State
 	Unlocked *lookup.Unlocked
+
+	// monotonicOffsetMillis turns Host.GetMonotonicTime into the time on which a majority last agreed closely. It is zero until then.
+	monotonicOffsetMillis atomic.Int64
+	// retriedHoldPosition is the maxPosition of the last ConfirmHolds.
+	retriedHoldPosition uint64
 }
 
 // agreeOnTime fails until a majority has reported to this leader.
@@ -54,13 +60,22 @@ func (l *Leader) agreeOnTime() (schedule.AgreedTime, error) {
 	if !isAgreed {
 		return now, fmt.Errorf("%d key nodes have reported their clocks, expected %d: %w", len(wallTimes), majority, wire.ErrUnavailable)
 	}
+	if !now.IsAmbiguous() {
+		l.monotonicOffsetMillis.Store(now.PassedMillis - l.Host.GetMonotonicTime().Milliseconds())
+	}
 	return now, nil
 }
 
-// getTimestampMillis returns the time for receipts and events: this node's, unless a majority shows that it is wrong.
+// getTimestampMillis returns the time for receipts, events and quotas: this node's, unless a majority shows that
+// it is wrong. While the majority disagrees, it continues the last agreed time, or else takes the earliest.
 func (l *Leader) getTimestampMillis() int64 {
 	wallTime := l.Host.GetWallTime().UnixMilli()
-	if now, err := l.agreeOnTime(); err == nil && now.GetOffset(wallTime).Abs() > wire.MaxClockOffset {
+	switch now, err := l.agreeOnTime(); {
+	case err != nil:
+	case now.IsAmbiguous():
+		continuedMillis := l.monotonicOffsetMillis.Load() + l.Host.GetMonotonicTime().Milliseconds()
+		return min(max(continuedMillis, now.PassedMillis), now.UpcomingMillis)
+	case now.GetOffset(wallTime).Abs() > wire.MaxClockOffset:
 		return now.PassedMillis
 	}
 	return wallTime

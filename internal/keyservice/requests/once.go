@@ -24,7 +24,9 @@ func (l *Leader) proposeWithTime(ctx context.Context, command *state.ApplyOnce) 
 		// PassedMillis stays zero, so that this node's clock alone expires no outcome.
 		command.Now.UpcomingMillis = l.Host.GetWallTime().UnixMilli()
 	}
-	if err := command.Request.CheckAge(cmp.Or(command.Now.PassedMillis, command.Now.UpcomingMillis)); err != nil {
+	// An event follows its change, which may have taken longer than wire.MaxRequestAge.
+	_, isEvent := command.Command.(*state.RecordEvent)
+	if err := command.Request.CheckAge(cmp.Or(command.Now.PassedMillis, command.Now.UpcomingMillis)); err != nil && !isEvent {
 		return nil, err
 	}
 	return l.Host.Propose(ctx, command)

@@ -39,6 +39,11 @@ func AgreeOnTime(wallTimes []int64, majority int) (AgreedTime, bool) {
 	return AgreedTime{PassedMillis: sorted[len(sorted)-majority], UpcomingMillis: sorted[majority-1]}, true
 }
 
+// IsAmbiguous reports whether a wrong clock is among those that a majority needs, so that nothing shows which it is.
+func (t AgreedTime) IsAmbiguous() bool {
+	return t.UpcomingMillis-t.PassedMillis > wire.MaxClockOffset.Milliseconds()
+}
+
 // GetOffset returns how far unixMillis is ahead of every clock of a majority or, if negative, behind.
 func (t AgreedTime) GetOffset(unixMillis int64) time.Duration {
 	return time.Duration(max(unixMillis-t.UpcomingMillis, 0)+min(unixMillis-t.PassedMillis, 0)) * time.Millisecond

@@ -71,6 +71,9 @@ func (r *Record) GetSuspensionPosition() (position uint64) {
 // HasUnconfirmedHold reports whether the user's partition may lack the last change of the hold.
 func (r *Record) HasUnconfirmedHold() bool { return !r.IsStarted && r.Hold.UnconfirmedPosition != 0 }
 
+// IsHoldPending reports whether the user is held, and the user's partition may not keep versions yet.
+func (r *Record) IsHoldPending() bool { return r.IsHeld() && r.HasUnconfirmedHold() }
+
 // IsActive reports whether the record is more than history.
 func (r *Record) IsActive() bool { return r.IsScheduled() || r.IsHeld() || r.HasUnconfirmedHold() }
 

@@ -64,6 +64,8 @@ var commandTypes = []reflect.Type{
 	reflect.TypeFor[RecordStoreCopy](),
 	// The commands below need wire.ClusterVersion4.
 	reflect.TypeFor[ApplyOnce](),
+	reflect.TypeFor[SkipPositions](),
+	reflect.TypeFor[RestrictUsers](),
 }
 
 // Encode returns the log entry of command: a format version, a kind and a body.

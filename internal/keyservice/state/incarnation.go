@@ -24,10 +24,12 @@ func GetFirstGeneration(incarnation uint64) uint32 {
 	return uint32(incarnation-1) * generationsPerIncarnation
 }
 
-func (c *Control) getCounterBase() uint64 { return (c.Incarnation - 1) * countersPerIncarnation }
+func (c *Control) getCounterBase() uint64 {
+	return (c.Incarnation-1)*countersPerIncarnation + c.SkippedPositionCount
+}
 
 func (c *Control) startIncarnation(incarnation uint64) {
-	c.Incarnation = incarnation
+	c.Incarnation, c.SkippedPositionCount = incarnation, 0
 	c.Epoch = c.getCounterBase()
 	c.AccessKeyVersion = c.getCounterBase()
 	c.LastGeneration = GetFirstGeneration(incarnation)
@@ -84,6 +86,24 @@ func (c *StartIncarnation) apply(tx *transaction) (any, error) {
 			Type: adminapi.EventKeyServiceRecovered, AtMillis: c.AtMillis, Details: map[string]string{"incarnation": fmt.Sprint(c.Incarnation)},
 		})
 	}
+	return nil, nil
+}
+
+// SkipPositions moves the positions of commands, the feed position and the access key version
+// above those of the commands that a rollback of every key node has discarded.
+type SkipPositions struct {
+	AtMillis int64 `json:"at_millis"`
+}
+
+func (c *SkipPositions) apply(tx *transaction) (any, error) {
+	// The count grows with the time, so that a second rollback to the same state skips further.
+	const originMillis, millisPerPosition = 1_700_000_000_000, 2
+	const minSkipCount, maxTimedCount = countersPerIncarnation / 1000, countersPerIncarnation / 10 * 8
+	timedCount := uint64(min(max(c.AtMillis-originMillis, 0)/millisPerPosition, maxTimedCount))
+	control := tx.editControl()
+	skippedCount := max(control.SkippedPositionCount+minSkipCount, timedCount)
+	control.AccessKeyVersion += skippedCount - control.SkippedPositionCount
+	control.SkippedPositionCount = skippedCount
 	return nil, nil
 }
 

@@ -1,7 +1,6 @@
 package state
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/binary"
 	"slices"
@@ -29,11 +28,13 @@ type RequestOutcome struct {
 	Refusal         wire.Refusal
 	// Skipped is the value of a RequestErasures.
 	Skipped []wire.Subject
+	// SignedAtMillis is the latest of the requests whose ContentID is the record's key.
+	SignedAtMillis int64
 }
 
 func (o *RequestOutcome) encode() []byte {
 	buffer := wire.AppendBytes(wire.AppendUvarint(nil, uint64(o.ExpiresAtMillis)), o.Refusal)
-	return appendSubjects(buffer, o.Skipped)
+	return wire.AppendUvarint(appendSubjects(buffer, o.Skipped), uint64(o.SignedAtMillis))
 }
 
 // GetRequestOutcome returns the outcome of the request called id, unless it has expired.
@@ -44,7 +45,7 @@ func (s *State) GetRequestOutcome(id wire.RequestID) (outcome RequestOutcome, fo
 	}
 	decoder := wire.NewDecoder(value)
 	outcome = RequestOutcome{ExpiresAtMillis: int64(decoder.Uvarint()), Refusal: decoder.Bytes(), Skipped: decodeSubjects(decoder)}
-	if decoder.Finish() != nil {
+	if outcome.SignedAtMillis = int64(decoder.Uvarint()); decoder.Finish() != nil {
 		return outcome, false, newCorruptRecordError("request outcome", value)
 	}
 	return outcome, true, nil
@@ -98,12 +99,18 @@ func (c *ApplyOnce) decodeFrom(decoder *wire.Decoder) (err error) {
 
 func (c *ApplyOnce) apply(tx *transaction) (value any, _ error) {
 	outcome, isRepeated, err := tx.GetRequestOutcome(c.Request.ID)
-	if err != nil {
-		return nil, err
+	var content RequestOutcome
+	if err == nil && c.Request.SignedAtMillis != 0 {
+		content, _, err = tx.GetRequestOutcome(c.Request.ContentID)
 	}
-	if isRepeated {
+	switch {
+	case err != nil:
+		return nil, err
+	case isRepeated:
 		value, err = c.repeatOutcome(tx, outcome)
-	} else {
+	case c.Command != nil && c.Request.SignedAtMillis < content.SignedAtMillis:
+		return nil, wire.ErrSuperseded
+	default:
 		value, err = c.applyFirstCopy(tx)
 		if outcome.Refusal = wire.EncodeRefusal(err); err == nil {
 			outcome.Skipped, _ = value.([]wire.Subject)
@@ -114,7 +121,11 @@ func (c *ApplyOnce) apply(tx *transaction) (value any, _ error) {
 	} else if err != nil {
 		value = committedRejection{err}
 	}
-	return value, c.storeOutcome(tx, outcome)
+	if c.storeOutcome(tx, c.Request.ID, outcome); c.Request.SignedAtMillis != 0 {
+		content.SignedAtMillis = max(content.SignedAtMillis, c.Request.SignedAtMillis)
+		c.storeOutcome(tx, c.Request.ContentID, content)
+	}
+	return value, c.advanceCursor(tx)
 }
 
 func (c *ApplyOnce) repeatOutcome(tx *transaction, first RequestOutcome) (any, error) {
@@ -143,21 +154,28 @@ func (c *ApplyOnce) applyFirstCopy(tx *transaction) (any, error) {
 	return value, err
 }
 
+func (c *ApplyOnce) getExpiryMillis() int64 {
+	return max(c.Now.UpcomingMillis, c.Request.ReceivedAtMillis) + wire.RequestRetention.Milliseconds()
+}
+
 // storeOutcome restarts the retention with each copy, since a client may repeat one request for hours.
-func (c *ApplyOnce) storeOutcome(tx *transaction, outcome RequestOutcome) error {
-	previousMillis := outcome.ExpiresAtMillis
-	outcome.ExpiresAtMillis = max(previousMillis, max(c.Now.UpcomingMillis, c.Request.ReceivedAtMillis)+wire.RequestRetention.Milliseconds())
-	if outcome.ExpiresAtMillis != previousMillis {
-		tx.updateIndex(encodeOutcomeQueueKey(previousMillis, c.Request.ID), previousMillis != 0, false)
-		tx.updateIndex(encodeOutcomeQueueKey(outcome.ExpiresAtMillis, c.Request.ID), false, true)
-		tx.setRecord(encodeKey(outcomePrefix, c.Request.ID[:]), outcome.encode())
+func (c *ApplyOnce) storeOutcome(tx *transaction, id wire.RequestID, outcome RequestOutcome) {
+	if previousMillis := outcome.ExpiresAtMillis; previousMillis < c.getExpiryMillis() {
+		outcome.ExpiresAtMillis = c.getExpiryMillis()
+		tx.updateIndex(encodeOutcomeQueueKey(previousMillis, id), previousMillis != 0, false)
+		tx.updateIndex(encodeOutcomeQueueKey(outcome.ExpiresAtMillis, id), false, true)
 	}
+	tx.setRecord(encodeKey(outcomePrefix, id[:]), outcome.encode())
+}
+
+// advanceCursor prunes the queue if that is due, and keeps the cursor at or before the command's own entries.
+func (c *ApplyOnce) advanceCursor(tx *transaction) error {
 	storedMillis, _, err := readFixed[int64](tx.store, []byte{outcomeCursorPrefix})
 	cursorMillis := storedMillis
 	if err == nil && cursorMillis != 0 && cursorMillis+outcomePruneDelayMillis < c.Now.PassedMillis {
 		cursorMillis, err = c.pruneOutcomes(tx, cursorMillis)
 	}
-	if cursorMillis = selectEarlier(cursorMillis, outcome.ExpiresAtMillis); cursorMillis != storedMillis {
+	if cursorMillis = selectEarlier(cursorMillis, c.getExpiryMillis()); cursorMillis != storedMillis {
 		tx.setRecord([]byte{outcomeCursorPrefix}, encodeFixed(cursorMillis))
 	}
 	return err
@@ -172,9 +190,9 @@ func (c *ApplyOnce) pruneOutcomes(tx *transaction, cursorMillis int64) (nextMill
 	lower, upper := encodeIndexKey(outcomeQueuePrefix, uint64(cursorMillis)), encodeIndexKey(outcomeQueuePrefix, uint64(c.Now.PassedMillis))
 	visitedCount := 0
 	err := tx.scanRange(lower, upper, maxPrunedOutcomeCount, func(key, _ []byte) error {
-		if id := key[len(lower):]; !bytes.Equal(id, c.Request.ID[:]) {
+		if id := wire.RequestID(key[len(lower):]); id != c.Request.ID && (id != c.Request.ContentID || c.Request.SignedAtMillis == 0) {
 			tx.deleteRecord(slices.Clone(key))
-			tx.deleteRecord(encodeKey(outcomePrefix, id))
+			tx.deleteRecord(encodeKey(outcomePrefix, id[:]))
 		}
 		if visitedCount++; visitedCount == maxPrunedOutcomeCount {
 			nextMillis = int64(binary.BigEndian.Uint64(key[1:]))

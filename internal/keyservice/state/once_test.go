@@ -55,6 +55,23 @@ func TestRequestCreatesOneAccessKeyAndNoneAfterItsRevocation(t *testing.T) {
 	f.requireRejected(wrapCommand(3, 1, buildCreation()), wire.ErrDenied)
 }
 
+func TestAttemptWithoutAnIdempotencyKeyIsSupersededByALaterOne(t *testing.T) {
+	f := newScheduleFixture(t)
+	buildAttempt := func(requestNumber int, signedAtMillis int64) state.Command {
+		attempt := wrapCommand(requestNumber, 1, &state.ChangeHolds{ScheduleChange: f.buildChange("hold")})
+		attempt.Request.ContentID, attempt.Request.SignedAtMillis = wire.RequestID{15: 1}, signedAtMillis
+		return attempt
+	}
+	f.requireAccepted(buildAttempt(2, 16_000))
+	f.requireAccepted(&state.ChangeHolds{ScheduleChange: f.buildChange("hold"), IsHeld: true})
+	if f.requireRejected(buildAttempt(1, 1000), wire.ErrSuperseded); f.View().Schedules.HeldCount != 1 {
+		t.Fatal("the abandoned release ended the later hold")
+	}
+	if f.requireAccepted(buildAttempt(3, 16_000)); f.View().Schedules.HeldCount != 0 {
+		t.Fatal("a new release that was signed in the same second had no effect")
+	}
+}
+
 func TestOutcomesExpireAfterTheirLastCopy(t *testing.T) {
 	const requestCount = 1500
 	f, retentionMillis := newScheduleFixture(t), wire.RequestRetention.Milliseconds()

@@ -3,12 +3,14 @@ package state_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/keyservice/accesskeys"
 	"github.com/harbornote/shredstore/internal/keyservice/events"
+	"github.com/harbornote/shredstore/internal/keyservice/requests"
 	"github.com/harbornote/shredstore/internal/keyservice/schedule"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
@@ -133,6 +135,31 @@ func TestPagesOfAnySizeListEachEventOnce(t *testing.T) {
 		}
 		if !slices.EqualFunc(paged, all, func(left, right state.Event) bool { return left.Next == right.Next && left.Type == right.Type }) {
 			t.Errorf("pages of %d hold %v, expected %v", limit, paged, all)
+		}
+	}
+}
+
+// reportingHost is a leader whose own clock is the first of wallTimes.
+type reportingHost struct {
+	requests.Host
+	wallTimes []int64
+}
+
+func (h *reportingHost) GetWallTime() time.Time        { return time.UnixMilli(h.wallTimes[0]) }
+func (*reportingHost) GetMonotonicTime() time.Duration { return time.Hour }
+func (h *reportingHost) ListWallTimes() []int64        { return h.wallTimes }
+
+func TestOneWrongClockInABareMajorityDatesNoRequest(t *testing.T) {
+	f, nowMillis := newScheduleFixture(t), startTime.UnixMilli()
+	for _, offset := range []time.Duration{480 * time.Hour, -480 * time.Hour} {
+		for wrongIndex := range f.View().Majority() {
+			host := &reportingHost{wallTimes: slices.Repeat([]int64{nowMillis}, f.View().Majority())}
+			leader := requests.Leader{Host: host, State: f.State, Unlocked: f.unlocked}
+			testutil.RequireNoError(t, leader.StartDueErasures(t.Context()))
+			host.wallTimes[wrongIndex] += offset.Milliseconds()
+			if actual := testutil.RequireValue(leader.BuildCommand(requests.Request{}, nil)).RequestedAtMillis; actual != nowMillis {
+				t.Errorf("RequestedAtMillis = %d with clock %d off by %s, expected %d", actual, wrongIndex, offset, nowMillis)
+			}
 		}
 	}
 }

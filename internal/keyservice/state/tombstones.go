@@ -1,6 +1,7 @@
 package state
 
 import (
+	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
@@ -107,6 +108,18 @@ const restrictionMarker = 1
 func (tx *transaction) appendRestriction(storageID wire.StorageID) {
 	tx.setRecord(encodeIndexKey(revocationPrefix, tx.next.RevocationCount), append(storageID[:], restrictionMarker))
 	tx.next.RevocationCount++
+}
+
+// RestrictUsers makes every gateway end its requests for Users and look up their keys again.
+type RestrictUsers struct {
+	Users keyapi.StorageIDs `json:"users"`
+}
+
+func (c *RestrictUsers) apply(tx *transaction) (any, error) {
+	for _, storageID := range c.Users {
+		tx.appendRestriction(storageID)
+	}
+	return nil, nil
 }
 
 // ListRevocations returns at most limit entries of the feed after the first offset: the

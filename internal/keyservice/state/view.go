@@ -55,6 +55,8 @@ type Control struct {
 	Incarnation uint64           `json:"incarnation"`
 	Epoch       uint64           `json:"epoch"`
 	SealedRoot  *seal.SealedRoot `json:"sealed_root"`
+	// SkippedPositionCount is the effect of every SkipPositions of this incarnation.
+	SkippedPositionCount uint64 `json:"skipped_position_count,omitempty"`
 
 	// Members is the newest member set, to which epochs are encrypted.
 	Members        []Member          `json:"members"`

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"time"
 
 	"github.com/harbornote/shredstore/internal/api/sigv4"
 	"github.com/harbornote/shredstore/internal/sys/wipe"
@@ -63,6 +64,8 @@ type Control interface {
 	InterruptWrite()
 	// ReportProgress restarts the stall timeout of the request's context.
 	ReportProgress()
+	// GetInputAge returns the time since the kernel last received data from the client, or zero if that is unknown.
+	GetInputAge() time.Duration
 	// RemoteAddr is as for a net.Conn.
 	RemoteAddr() net.Addr
 }

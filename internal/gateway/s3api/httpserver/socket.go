@@ -3,6 +3,7 @@ package httpserver
 import (
 	"net"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -15,6 +16,15 @@ func limitUnsentBytes(socket net.Conn) {
 	controlSocket(socket, func(descriptor int) {
 		_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes) // It fails only if the socket is not TCP.
 	})
+}
+
+func (c *connection) GetInputAge() (age time.Duration) {
+	controlSocket(c.Conn, func(descriptor int) {
+		if info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			age = time.Duration(info.Last_data_recv) * time.Millisecond
+		}
+	})
+	return age
 }
 
 // controlSocket calls action unless connection is closed or has no descriptor.
