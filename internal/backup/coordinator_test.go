@@ -62,14 +62,16 @@ func (c *testCluster) createStore(settings wire.ClusterSettings) *Store {
 func (c *testCluster) GetClusterVersion() wire.ClusterVersion {
 	return wire.ClusterVersion(c.version.Load())
 }
-func (c *testCluster) ListTaskNodes(wire.PartitionID) []wire.NodeID { return []wire.NodeID{c.node} }
-func (c *testCluster) SaveJobState(context.Context, JobState) error { return nil }
-func (c *testCluster) WaitUntilArchived(context.Context) error      { return nil }
-func (c *testCluster) IsLeader(wire.PartitionID) bool               { return true }
-func (c *testCluster) GetRange() wire.Range                         { return wire.Range{} }
-func (c *testCluster) GetTerm() uint64                              { return 1 }
-func (c *testCluster) GetIndex() uint64                             { return 1 }
-func (c *testCluster) KnowsChangesSince(index uint64) bool          { return index <= 1 }
+func (c *testCluster) ListTaskNodes(wire.PartitionID) []wire.NodeID           { return []wire.NodeID{c.node} }
+func (c *testCluster) SaveJobState(context.Context, JobState) error           { return nil }
+func (c *testCluster) WaitUntilArchived(context.Context) error                { return nil }
+func (c *testCluster) IsLeader(wire.PartitionID) bool                         { return true }
+func (c *testCluster) GetRange() wire.Range                                   { return wire.Range{} }
+func (c *testCluster) DescribeAncestry(wire.Range) ([]export.Ancestry, error) { return nil, nil }
+
+func (c *testCluster) GetTerm() uint64                     { return 1 }
+func (c *testCluster) GetIndex() uint64                    { return 1 }
+func (c *testCluster) KnowsChangesSince(index uint64) bool { return index <= 1 }
 
 func (c *testCluster) VisitSizes(wire.Range, func(wire.StorageID, storageapi.Revision, int)) error {
 	return nil

@@ -39,6 +39,8 @@ type filler struct {
 	files  *taskRepository
 	// indexes is empty for a backup of format 1.
 	indexes []layers.Index
+	// ancestries is as in fillReport.
+	ancestries []export.Ancestry
 	// leftoverUsers may have records of another backup.
 	leftoverUsers []wire.StorageID
 
@@ -105,10 +107,15 @@ func (f *filler) beginFill(ctx context.Context) (err error) {
 		return err
 	}
 	if f.fill, err = f.target.GetFill(ctx); err == nil && len(f.fill.Report) > 0 {
-		err = json.Unmarshal(f.fill.Report, &f.report)
+		var report fillReport
+		err = json.Unmarshal(f.fill.Report, &report)
+		f.report, f.ancestries = report.TaskResult, report.Ancestries
 	}
 	f.task.fillRevision, f.report.Damage = f.fill.Revision, f.report.Damage.Add(reader.ListDamage()...)
 	f.report.PartialRanges = wire.JoinRanges(partialRanges...)
+	if err == nil {
+		err = f.importAncestries(ctx)
+	}
 	if err == nil && f.fill.HasLeftovers {
 		err = f.keepWriters(ctx)
 	}
@@ -281,7 +288,7 @@ func (f *filler) commitCompleted(ctx context.Context) (err error) {
 	defer f.commitMutex.Unlock()
 	f.mutex.Lock()
 	change := storageapi.Fill{Revision: f.task.fillRevision, Done: wire.JoinRanges(f.completed...)}
-	change.Report, err = json.Marshal(f.report)
+	change.Report, err = json.Marshal(fillReport{TaskResult: f.report, Ancestries: f.ancestries})
 	f.completed = nil
 	f.mutex.Unlock()
 	if err != nil || len(change.Done) == 0 {

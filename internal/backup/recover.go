@@ -203,10 +203,10 @@ func (w *Worker) recoverReplica(ctx context.Context, progress *taskProgress, tas
 		merge := returned.Merge{
 			History: returned.History{
 				Replica: task.Returned.ReturnedReplica, IsNewestOfMajority: task.Returned.IsNewestOfMajority,
-				PartitionBase: returned.Base{Fill: fill, InexactRanges: listInexactRanges(&fill)},
-				ReplicaBase:   returned.Base{Fill: replicaFill, InexactRanges: listInexactRanges(&replicaFill)},
+				PartitionBase: newBase(fill), ReplicaBase: newBase(replicaFill),
 			},
-			Users: task.Range, Target: target, Storage: w.config.Storage, StartIndex: task.StartIndex, IsDryRun: task.DryRun,
+			Ancestors: decodeAncestors(&fill),
+			Users:     task.Range, Target: target, Storage: w.config.Storage, StartIndex: task.StartIndex, IsDryRun: task.DryRun,
 		}
 		summary, err := merge.Run(ctx, items)
 		result.RestoredObjects, result.ExistingObjects = summary.RecoveredObjects, summary.ChangedObjects

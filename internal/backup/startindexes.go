@@ -26,8 +26,7 @@ func (r *jobRun) readStartIndexes(ctx context.Context, ranges []wire.Range) (map
 	return indexes, err
 }
 
-// beginRestore commits JobState.StartIndexes, unless an earlier attempt has. A partition
-// that is being filled needs none, because it serves no user who is being restored.
+// beginRestore commits JobState.StartIndexes, unless an earlier attempt has.
 func (r *jobRun) beginRestore(ctx context.Context, ranges []wire.Range) (err error) {
 	if r.state.StartIndexes != nil || r.job.Request.DryRun || r.Endpoint.GetClusterVersion() < wire.ClusterVersion4 {
 		return nil
@@ -42,12 +41,12 @@ func (r *jobRun) beginRestore(ctx context.Context, ranges []wire.Range) (err err
 		}
 	}
 	served := wire.Range{}.ListGaps(append(wire.Range{}.ListGaps(widened), filling...))
-	if len(served) == 0 {
-		return nil
-	}
 	indexes, err := r.readStartIndexes(ctx, served)
 	if err != nil {
 		return err
+	}
+	for _, users := range filling {
+		indexes[users] = 1 // An attempt that follows the fill must keep everything.
 	}
 	r.state.StartIndexes = indexes
 	return r.saveState(ctx)

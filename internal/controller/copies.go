@@ -104,6 +104,7 @@ func (l *leader) assessStores(ctx context.Context, peer transport.Peer, query pl
 func (o *observation) assessStores(node wire.NodeID, query placement.StoreQuery) placement.StoreVerdict {
 	hasGaps := len(o.Records.ListGaps()) > 0
 	verdict := placement.StoreVerdict{IsRedundant: !hasGaps, IsNeeded: hasGaps, IsCurrentDispensable: true}
+	verdict.IsPreviousOwnerRemoved = o.Records.Nodes[query.PreviousOwner].IsRemoved
 	for _, partition := range o.Records.Partitions {
 		if partition.HasMissingReplicas || partition.IsRestoring {
 			verdict.HasMissingReplicas, verdict.IsRedundant = true, false

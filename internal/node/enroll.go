@@ -116,5 +116,8 @@ func (n *instance) obtainCertificate(ctx context.Context) (err error) {
 	if err == nil && n.credentials.GetCertificateStatus().Role != previousRole {
 		n.endpoint.Reconnect(wire.AllRoles)
 	}
+	if err == nil && n.self.Role == wire.RoleStorage {
+		return n.takeOverDataDirectory(ctx)
+	}
 	return err
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
-	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -43,22 +42,31 @@ func (n *instance) startSavingCredentials() (stop func(), _ error) {
 	}, nil
 }
 
+func (n *instance) readCredentials() (pki.Saved, error) {
+	content, err := os.ReadFile(n.getCredentialsPath())
+	if err != nil {
+		return pki.Saved{}, err
+	}
+	return pki.ParseSaved(string(content))
+}
+
 // loadCredentials adopts what the data directory holds, and gives a storage node
 // its identity key. It fails if they name another node, whose role may keep no file that
 // this role would notice. It returns false alone if the file may be another cluster's,
 // which the role then finds and reports.
 func (n *instance) loadCredentials() (isOwnFile bool, _ error) {
-	content, err := os.ReadFile(n.getCredentialsPath())
-	var saved pki.Saved
-	if err == nil {
-		saved, err = pki.ParseSaved(string(content))
-	}
+	saved, err := n.readCredentials()
+	hasPreviousOwner := n.findPreviousOwner() != ""
 	switch {
 	case errors.Is(err, wire.ErrCorrupt):
 		n.Logger.Warn("the node starts without its damaged credentials file", "directory", n.DataDirectory)
 	case errors.Is(err, fs.ErrNotExist):
+	case hasPreviousOwner && n.credentials.ExtendAuthorities(saved.Authorities) == nil:
+		// takeOverDataDirectory decides once the node can ask the controller.
+		_, n.identityKey, _ = ed25519.GenerateKey(nil) // The system's random source never fails.
+		return true, nil
 	case err == nil && saved.Name != n.self.Name:
-		return false, fmt.Errorf("data directory %s belongs to node %s, expected %s; check its mount: %w", n.DataDirectory, saved.Name, n.self.Name, wire.ErrConflict)
+		return false, n.newOwnerError(saved.Name)
 	case err != nil || n.credentials.ExtendAuthorities(saved.Authorities) != nil:
 		n.Logger.Warn("the credentials file is unreadable or another cluster's", "directory", n.DataDirectory, "error", err)
 		return false, nil
@@ -96,7 +104,7 @@ func (n *instance) followTrust(ctx context.Context, saved *pki.Trust) {
 		case <-time.After(saveRetryDelay):
 		}
 		current := n.credentials.GetTrust()
-		if changed = current.Replaced(); current == saved {
+		if changed = current.Replaced(); current == saved || n.findPreviousOwner() != "" {
 			continue
 		}
 		if err := n.saveCredentials(current); err != nil {

@@ -12,9 +12,6 @@ import (
 )
 
 func TestBackupCarriesOverPartitionsThatAreDown(t *testing.T) {
-	if !harness.IsLongRun() {
-		t.Skip("a backup waits two minutes for a partition; set SHREDSTORE_LONG_TESTS")
-	}
 	t.Parallel()
 	d := newDataset(t, harness.Start(t, harness.Options{KeyNodeCount: 3, StorageNodeCount: 6, GatewayCount: 1, PartitionCount: 32}), 32)
 	d.putPhotos(d.userIDs)

@@ -187,9 +187,6 @@ func TestInterruptedRecoveryOfReturnedReplicasCountsEveryObject(t *testing.T) {
 }
 
 func TestSweepSparesTheChunksOfMissingReplicas(t *testing.T) {
-	if !harness.IsLongRun() {
-		t.Skip("the first sweep ends after more than two minutes; set SHREDSTORE_LONG_TESTS")
-	}
 	t.Parallel()
 	d := newDataset(t, startWithBlobDisks(t, ""), 4)
 	backup, nodes := d.createBackup(), d.ListNodes(wire.RoleStorage)

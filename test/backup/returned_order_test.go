@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"fmt"
+	"os"
 	"slices"
 	"sync"
 	"testing"
@@ -130,6 +131,56 @@ func TestReturnedReplicaOfAnOlderRestoreRevertsNothing(t *testing.T) {
 	remount := d.unmountDataDirectories(nodes...)
 	d.restoreLostPartitions(newer)
 	d.remountInTurn(remount, nodes[:2]...)
+	d.recoverAndDiscardReturned()
+}
+
+func TestDisksThatReturnTogetherAreMergedWithALaterBackup(t *testing.T) {
+	t.Parallel()
+	d := startReturningDataset(t, 1)
+	userID, nodes, backup := d.userIDs[0], d.ListNodes(wire.RoleStorage), d.createBackup()
+	for _, name := range []string{"note-0", "returned", "deleted", "overwritten"} {
+		d.putObject(userID, name, noteBytes)
+	}
+	remount := d.unmountDataDirectories(nodes...)
+	d.restoreLostPartitions(backup)
+	d.putObject(userID, "created", noteBytes)
+	d.putObject(userID, "overwritten", noteBytes)
+	d.deleteObject(objectPath{userID, "deleted"})
+	later := d.createBackup()
+	remount(nodes...)
+	d.waitForReturnedNodes(len(nodes))
+	d.restoreLostPartitions(later)
+	d.recoverAndDiscardReturned()
+}
+
+func TestDataDirectoryOfARemovedNodeReturnsUnderANewName(t *testing.T) {
+	t.Parallel()
+	d := newDataset(t, harness.Start(t, harness.Options{KeyNodeCount: 3, GatewayCount: 1, PartitionCount: 1}), 1)
+	backup, oldNodes := d.createBackup(), d.ListNodes(wire.RoleStorage)
+	d.putPhotos(d.userIDs)
+	d.createBackup() // Every node receives the photo meanwhile.
+	harness.KillNodes(oldNodes)
+	successors := []*harness.Node{d.AddNode(wire.RoleStorage), d.AddNode(wire.RoleStorage)}
+	for index, node := range successors {
+		harness.RequireNoError(t, os.RemoveAll(node.DataDirectory))
+		harness.RequireNoError(t, os.Rename(oldNodes[index].DataDirectory, node.DataDirectory))
+	}
+	successors[0].Start()
+	harness.WaitUntil(t, "the directory of a member is refused", func() error {
+		if !d.hasLogMessage(wire.RoleStorage, "check its mount") {
+			return fmt.Errorf("log = %s", successors[0].ReadLogTail())
+		}
+		return nil
+	})
+	successors[0].Kill()
+
+	d.StartNodes(d.AddNode(wire.RoleStorage), d.AddNode(wire.RoleStorage), d.AddNode(wire.RoleStorage))
+	for _, node := range oldNodes {
+		d.RunCLI("node", "remove", node.Name, "--force")
+	}
+	d.restoreLostPartitions(backup)
+	d.StartNodes(successors...)
+	d.waitForReturnedNodes(len(successors))
 	d.recoverAndDiscardReturned()
 }
 

@@ -20,6 +20,8 @@ type View interface {
 	GetIndex() uint64
 	// GetTerm returns the Raft term of the entry at that index, or a later one.
 	GetTerm() uint64
+	// DescribeAncestry returns the ancestry of users, or none if it is not needed or cannot be complete.
+	DescribeAncestry(users wire.Range) ([]Ancestry, error)
 	// KnowsChangesSince reports whether the view holds every deletion after index.
 	KnowsChangesSince(index uint64) bool
 	// VisitSizes passes visit the size of each record and deletion of users, in

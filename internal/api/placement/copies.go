@@ -30,6 +30,8 @@ const (
 type StoreQuery struct {
 	// Replicas is the content of one retired store, or empty if that is unknown.
 	Replicas map[wire.PartitionID]wire.ReplicaID `json:"replicas,omitempty"`
+	// PreviousOwner, unless zero, is the node that has written the stores.
+	PreviousOwner wire.NodeID `json:"previous_owner,omitempty"`
 }
 
 // StoreVerdict answers a StoreQuery.
@@ -43,6 +45,8 @@ type StoreVerdict struct {
 	IsNeeded bool `json:"needed,omitempty"`
 	// IsCurrentDispensable means that no partition depends on the store that the node registered last.
 	IsCurrentDispensable bool `json:"current_dispensable,omitempty"`
+	// IsPreviousOwnerRemoved means that the calling node may take over the stores.
+	IsPreviousOwnerRemoved bool `json:"previous_owner_removed,omitempty"`
 }
 
 // AssessCopies returns a verdict for each of copies. It needs no session.

@@ -196,9 +196,11 @@ type modelView struct {
 	users wire.Range
 }
 
-func (v modelView) GetRange() wire.Range { return v.users }
-func (v modelView) GetTerm() uint64      { return 1 }
-func (v modelView) GetIndex() uint64     { return v.logIndex }
+func (v modelView) GetRange() wire.Range                                   { return v.users }
+func (v modelView) DescribeAncestry(wire.Range) ([]export.Ancestry, error) { return nil, nil }
+
+func (v modelView) GetTerm() uint64  { return 1 }
+func (v modelView) GetIndex() uint64 { return v.logIndex }
 
 func (v modelView) KnowsChangesSince(index uint64) bool {
 	return index >= v.horizon && index <= v.logIndex

@@ -43,9 +43,11 @@ type Summary struct {
 // It needs wire.ClusterVersion4.
 type Merge struct {
 	History
-	Users   wire.Range
-	Target  export.Target
-	Storage *storageclient.Client
+	// Ancestors holds the first contents of the partitions that the backup of PartitionBase has copied.
+	Ancestors map[wire.Range]Base
+	Users     wire.Range
+	Target    export.Target
+	Storage   *storageclient.Client
 	// StartIndex, unless zero, is the partition's applied index before the first attempt at the merge.
 	StartIndex uint64
 	// IsDryRun counts without writing.
@@ -93,7 +95,7 @@ func (m *Merge) mergeItems(ctx context.Context, items []*export.Item) error {
 	if !slices.ContainsFunc(items, func(item *export.Item) bool { return !m.isInBackup(item.User, getReturnedRevision(&item.Record)) }) {
 		return errSuperseded
 	}
-	outcome := m.mergeWithRetries(ctx, items, &m.History)
+	outcome := m.mergeWithRetries(ctx, items, m)
 	if !errors.Is(outcome, errChanged) || items[0].Kind != export.KindRecord || !m.Target.IsHeld(items[0].User) {
 		return outcome
 	}

@@ -32,6 +32,8 @@ type History struct {
 // an object's versions or a multipart upload.
 type difference struct {
 	user wire.StorageID
+	// key is that of one of the records.
+	key []byte
 	// returned and stored are the revisions of the last change of each copy. The latter compares with
 	// the former only in a partition that continues from a survivor, and only unless isChanged.
 	returned, stored storageapi.Revision

@@ -69,7 +69,7 @@ func (u *unit) compareContents(current map[string]storageapi.Record, excluded ma
 }
 
 func (u *unit) describeDifference(filledIndex uint64) difference {
-	d := difference{user: u.returned[0].User}
+	d := difference{user: u.returned[0].User, key: u.returned[0].Record.Key}
 	for _, item := range u.returned {
 		d.returned, d.isRewritten = max(d.returned, getReturnedRevision(&item.Record)), d.isRewritten || item.Record.Expiry.PayloadRevision != 0
 	}

@@ -58,6 +58,10 @@ type storeSet struct {
 	retiredCount atomic.Int64
 }
 
+func formatStoreOwner(cluster wire.ClusterID, node wire.NodeID) string {
+	return fmt.Sprintf("%.8s-%s", cluster, node)
+}
+
 func openStoreSet(dataDirectory string, cluster wire.ClusterID, node wire.NodeID) (*storeSet, error) {
 	if err := durable.CreateDirectory(vfs.Default, dataDirectory); err != nil {
 		return nil, err
@@ -66,7 +70,7 @@ func openStoreSet(dataDirectory string, cluster wire.ClusterID, node wire.NodeID
 	if err != nil {
 		return nil, err
 	}
-	set := &storeSet{owner: fmt.Sprintf("%.8s-%s", cluster, node)}
+	set := &storeSet{owner: formatStoreOwner(cluster, node)}
 	for _, entry := range entries {
 		found := &store{directory: filepath.Join(dataDirectory, entry.Name())}
 		var sequence int
@@ -148,10 +152,14 @@ func (s *storeSet) retireFailed(failure error) error {
 // disableStore durably prevents that the replicas of retired run again.
 func (s *storeSet) disableStore(retired *store) error {
 	retired.isDisabled = true
-	if err := os.WriteFile(filepath.Join(s.getPinnedPath(retired), disabledFileName), nil, 0o600); err != nil {
+	return writeDisabledFile(s.getPinnedPath(retired))
+}
+
+func writeDisabledFile(storeDirectory string) error {
+	if err := os.WriteFile(filepath.Join(storeDirectory, disabledFileName), nil, 0o600); err != nil {
 		return err
 	}
-	return durable.SyncDirectory(vfs.Default, s.getPinnedPath(retired))
+	return durable.SyncDirectory(vfs.Default, storeDirectory)
 }
 
 func (s *storeSet) forgetRetired(retired *store) {

@@ -38,6 +38,9 @@ func (p *Partition) Scan(scan *storageapi.Scan, maxBytes int) (Page, error) {
 	}
 	pageBytes := 0
 	err = cursor.visitAndClose(func(item *Item) bool {
+		if item.Expiry.IsStaged() {
+			return true
+		}
 		if page.More = len(page.Items) == scan.Limit || pageBytes >= maxBytes; page.More {
 			return false
 		}

@@ -1,0 +1,41 @@
+package returned
+
+import (
+	"errors"
+
+	"github.com/harbornote/shredstore/internal/api/export"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+)
+
+// checkNewer is History.checkNewer, also for a replica that precedes the incarnation of the partition's backup.
+func (m *Merge) checkNewer(d *difference) error {
+	if source, _ := m.PartitionBase.FindSource(d.user); source.Position.Incarnation > m.Replica.IncarnationOrder && !m.PartitionBase.isInexact(d.user) {
+		for users, ancestor := range m.Ancestors {
+			if users.Contains(d.user) {
+				return m.compareWithAncestor(d, ancestor)
+			}
+		}
+	}
+	return m.History.checkNewer(d)
+}
+
+// compareWithAncestor requires that the returned copy is newer than ancestor, and that nothing has changed between that and the backup.
+func (m *Merge) compareWithAncestor(d *difference, ancestor Base) error {
+	history := History{Replica: m.Replica, IsNewestOfMajority: m.IsNewestOfMajority, PartitionBase: ancestor, ReplicaBase: m.ReplicaBase}
+	// The backup has not kept the revisions of a survivor, and a merge since then was that of a later incarnation.
+	outcome := history.checkNewer(&difference{user: d.user, returned: d.returned, isRestored: d.isRestored, existsInPartition: d.existsInPartition})
+	if source, _ := ancestor.FindSource(d.user); ancestor.BackupID == "" && storageapi.GetEntryIndex(d.returned) <= source.Position.Index {
+		outcome = export.ErrUnordered
+	} else if errors.Is(outcome, errSuperseded) {
+		return outcome
+	}
+	for _, supersedes := range []bool{true, false} {
+		marker, err := m.Target.ReadObjectState(d.user, export.NewChangeMarkerKey(m.PartitionBase.BackupID, export.NewChangeID(d.key, supersedes)))
+		if err != nil || !marker.KnowsChangesAfter(storageapi.GetEntryIndex(m.PartitionBase.Revision)) {
+			return export.ErrUnordered
+		} else if len(marker.Records) > 0 {
+			return requireProof(supersedes, errChanged)
+		}
+	}
+	return requireProof(d.recovered == 0, outcome)
+}
