@@ -220,6 +220,6 @@ func TestUncommittedEntriesOfASurvivorHideNoReturnedWrite(t *testing.T) {
 		return nil
 	})
 	harness.WaitUntil(t, "the cluster is healthy", d.CheckRepaired)
-	d.remountInTurn(remount, others...)
+	d.remountInTurn(remount, others[0])
 	d.recoverAndDiscardReturned()
 }

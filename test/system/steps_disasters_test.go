@@ -149,7 +149,7 @@ func recoverFromDivergedSurvivor(r *run) {
 	_ = runConcurrently(r.listUsers((*user).isServed), func(u *user) error { // None of the requests can succeed.
 		return runConcurrently(r.gateways, func(gateway harness.S3Client) error {
 			return r.retryRequest(probeTimeout, func(ctx context.Context) error {
-				return getError(gateway.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &u.id, Key: new("absent")}))
+				return getError(gateway.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &u.id, Key: new("absent"), VersionId: new(nullVersionID)}))
 			})
 		})
 	})

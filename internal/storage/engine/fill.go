@@ -154,9 +154,9 @@ func (v *View) VisitFirstWrites(visit func(user wire.StorageID, revision uint64,
 }
 
 // beginIncarnation makes the state that of a new incarnation, which continues at index.
-func (s *State) beginIncarnation(incarnation, index uint64) {
+func (s *State) beginIncarnation(incarnation, appliedTerm, index uint64) {
 	if !s.Fill.IsActive {
-		source := storageapi.FillSource{Range: s.Range, Position: storageapi.PartitionPosition{Incarnation: s.Incarnation, Index: s.AppliedIndex}}
+		source := storageapi.FillSource{Range: s.Range, Position: storageapi.PartitionPosition{Incarnation: s.Incarnation, Index: s.AppliedIndex}, Term: appliedTerm}
 		revision := storageapi.NewRevision(index, 0)
 		s.Fill = storageapi.Fill{Sources: []storageapi.FillSource{source}, StartRevision: revision, EndRevision: revision}
 	}

@@ -122,8 +122,8 @@ func (p *Partition) Split(split Split) error {
 // Rebase makes the replica the start of a new group, at an index above every one
 // that the old group can have reached, and drops the users outside descriptor.
 // Revisions, sessions and positions of the old group's lost entries then match
-// nothing. It must not overlap with Update.
-func (p *Partition) Rebase(descriptor placement.Descriptor, incarnation, index uint64, origin Origin) error {
+// nothing. appliedTerm is as storageapi.FillSource.Term. It must not overlap with Update.
+func (p *Partition) Rebase(descriptor placement.Descriptor, incarnation, appliedTerm, index uint64, origin Origin) error {
 	e := p.engine
 	if err := e.Flush(); err != nil {
 		return err
@@ -138,7 +138,7 @@ func (p *Partition) Rebase(descriptor placement.Descriptor, incarnation, index u
 	}
 	next := p.state
 	if incarnation > next.Incarnation {
-		next.beginIncarnation(incarnation, index)
+		next.beginIncarnation(incarnation, appliedTerm, index)
 	}
 	next.Descriptor, next.Splits, next.Origin, next.Sessions = descriptor, nil, &origin, nil
 	next.AppliedIndex, next.TombstoneHorizon, next.EvictionIndex = index, index, index

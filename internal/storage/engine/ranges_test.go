@@ -130,7 +130,7 @@ func TestChildSnapshotWaitsUntilTheParentGivesUpTheRange(t *testing.T) {
 func TestRebaseInvalidatesOldPositionsAndSessions(t *testing.T) {
 	f := newFixture(t)
 	f.fillBothHalves()
-	testutil.RequireNoError(t, f.partition.Rebase(placement.Descriptor{Range: lowerRange, Generation: 2}, 0, 5000, Origin{Term: 9}))
+	testutil.RequireNoError(t, f.partition.Rebase(placement.Descriptor{Range: lowerRange, Generation: 2}, 0, 0, 5000, Origin{Term: 9}))
 	f.reopenEngine()
 	f.expectRecords(f.partition, crashUser, 0)
 	_, err := f.partition.Scan(&storageapi.Scan{User: crashUser, Limit: 1, Since: storageapi.PartitionPosition{Index: 4999}}, 1)

@@ -76,7 +76,12 @@ func (s *Server) rebaseSurvivor(partition *engine.Partition, config ReplicaConfi
 	} else if err != nil {
 		return err
 	}
-	last := engine.EntryID{Term: s.host.DescribeStoredGroup(source.ID().Group()).Term, Index: source.GetAppliedIndex()}
+	stored := s.host.DescribeStoredGroup(source.ID().Group())
+	last := engine.EntryID{Term: stored.Term, Index: source.GetAppliedIndex()}
+	var appliedTerm uint64
+	if s.tracksChanges() && stored.LastIndex == last.Index {
+		appliedTerm = stored.LastTerm
+	}
 	if source != partition {
 		// The replica ID keeps a restart from taking the half for an orphan.
 		split := engine.Split{Entry: last, Key: config.Descriptor.Range.Start, Child: partition.ID(), Replica: s.host.ListStoredGroups()[source.ID().Group()]}
@@ -86,7 +91,7 @@ func (s *Server) rebaseSurvivor(partition *engine.Partition, config ReplicaConfi
 	}
 	origin := engine.Origin{Term: last.Term + 1, Replica: config.Replica, Voters: []wire.ReplicaID{config.Replica}}
 	s.config.Logger.Warn("recovering a partition from this node's replica", "partition", partition.ID(), "last_index", last.Index)
-	return partition.Rebase(config.Descriptor, config.IncarnationOrder, last.Index+recoveryIndexGap, origin)
+	return partition.Rebase(config.Descriptor, config.IncarnationOrder, appliedTerm, last.Index+recoveryIndexGap, origin)
 }
 
 // applyStoredEntries applies the whole log of a stopped replica. An entry that the
