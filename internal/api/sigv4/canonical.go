@@ -138,14 +138,14 @@ func (m *Message) appendCanonical(buffer []byte, signedHeaders string) []byte {
 	buffer = append(append(buffer, m.Method...), '\n')
 	buffer = append(AppendEscapedPath(buffer, cmp.Or(m.Path, "/")), '\n')
 	buffer = append(AppendCanonicalQuery(buffer, m.Query), '\n')
+	var storage [typicalFieldCount]Field
+	headers := SortFields(storage[:], m.Headers)
 	for name := range strings.SplitSeq(signedHeaders, ";") {
 		buffer = append(append(buffer, name...), ':')
 		separator := ""
-		for _, header := range m.Headers {
-			if header.Name == name {
-				buffer = appendTrimmed(append(buffer, separator...), header.Value)
-				separator = ","
-			}
+		for _, header := range headers.FindAll(name) {
+			buffer = appendTrimmed(append(buffer, separator...), header.Value)
+			separator = ","
 		}
 		buffer = append(buffer, '\n')
 	}

@@ -177,14 +177,20 @@ var cacheSeed = maphash.MakeSeed()
 // Verify returns nil if authorization is the signature of message under secret,
 // and covers the host and every x-amz-* header.
 func (v *Verifier) Verify(authorization *Authorization, secret string, message Message) error {
-	if err := checkCoverage(message.Headers, authorization.signedHeaders); err != nil {
+	var storage [typicalFieldCount]string
+	signedNames := storage[:0]
+	for name := range strings.SplitSeq(authorization.signedHeaders, ";") {
+		signedNames = append(signedNames, name)
+	}
+	slices.Sort(signedNames)
+	if err := checkCoverage(message.Headers, signedNames); err != nil {
 		return err
 	}
 	if authorization.Presigned {
 		message.Query = slices.DeleteFunc(slices.Clone(message.Query), func(parameter Field) bool {
 			return parameter.Name == signatureParameter
 		})
-		message.Headers = addSignedParameters(message.Headers, message.Query, authorization.signedHeaders)
+		message.Headers = addSignedParameters(message.Headers, message.Query, signedNames)
 	}
 	cacheHash := maphash.String(cacheSeed, authorization.AccessKeyID) ^ maphash.String(cacheSeed, authorization.scope)
 	slot := &v.keys[cacheHash%uint64(len(v.keys))]
@@ -205,33 +211,34 @@ func (v *Verifier) Verify(authorization *Authorization, secret string, message M
 
 // addSignedParameters lets a parameter stand in for a signed header that was not sent.
 // The JavaScript SDK v2 signs a value as both.
-func addSignedParameters(headers, query []Field, signedHeaders string) []Field {
+func addSignedParameters(headers, query []Field, signedNames []string) []Field {
+	var storage [typicalFieldCount]Field
+	sent := SortFields(storage[:], headers)
 	headers = slices.Clip(headers)
+	isAdded := map[string]bool{}
 	for _, parameter := range query {
-		if name := strings.ToLower(parameter.Name); containsName(signedHeaders, name) {
-			if _, isSent := FindField(headers, name); !isSent {
-				headers = append(headers, Field{name, parameter.Value})
-			}
+		if name := strings.ToLower(parameter.Name); containsName(signedNames, name) && !isAdded[name] && len(sent.FindAll(name)) == 0 {
+			headers, isAdded[name] = append(headers, Field{name, parameter.Value}), true
 		}
 	}
 	return headers
 }
 
-func checkCoverage(headers []Field, signedHeaders string) error {
-	if !containsName(signedHeaders, "host") {
+// checkCoverage requires that signedNames is sorted.
+func checkCoverage(headers []Field, signedNames []string) error {
+	if !containsName(signedNames, "host") {
 		return fmt.Errorf("%w: host", ErrUnsignedHeader)
 	}
 	// Each repetition would copy the header's value into the canonical request again.
-	for rest := signedHeaders; rest != ""; {
-		var name string
-		if name, rest, _ = strings.Cut(rest, ";"); containsName(rest, name) {
+	for index, name := range signedNames[1:] {
+		if name == signedNames[index] {
 			return fmt.Errorf("%w: the signed header %.64q is repeated", ErrMalformedHeader, name)
 		}
 	}
 	for _, header := range headers {
 		// The string to sign always includes the payload hash and the time.
 		isExempt := header.Name == "x-amz-content-sha256" || header.Name == "x-amz-date"
-		if !isExempt && strings.HasPrefix(header.Name, "x-amz-") && !containsName(signedHeaders, header.Name) {
+		if !isExempt && strings.HasPrefix(header.Name, "x-amz-") && !containsName(signedNames, header.Name) {
 			return fmt.Errorf("%w: %s", ErrUnsignedHeader, header.Name)
 		}
 	}
@@ -239,13 +246,11 @@ func checkCoverage(headers []Field, signedHeaders string) error {
 }
 
 // SignsHeader reports whether the signature covers the header with the lowercase name.
-func (a *Authorization) SignsHeader(name string) bool { return containsName(a.signedHeaders, name) }
+func (a *Authorization) SignsHeader(name string) bool {
+	return slices.Contains(strings.Split(a.signedHeaders, ";"), name)
+}
 
-func containsName(signedHeaders, name string) bool {
-	for signed := range strings.SplitSeq(signedHeaders, ";") {
-		if signed == name {
-			return true
-		}
-	}
-	return false
+func containsName(sortedNames []string, name string) bool {
+	_, found := slices.BinarySearch(sortedNames, name)
+	return found
 }

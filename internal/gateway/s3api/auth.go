@@ -73,12 +73,16 @@ func (x *exchange) authenticateLegacyURL() error {
 		return err
 	}
 	message := sigv4.Message{Method: x.request.Method, Path: x.request.Arena.Concatenate("/", x.bucket, "/", x.key), Headers: x.request.Headers}
+	isSent := map[Field]bool{}
+	for _, header := range x.request.Headers {
+		isSent[header] = true
+	}
 	for _, parameter := range x.query {
 		header := Field{Name: strings.ToLower(parameter.Name), Value: parameter.Value}
 		switch {
 		case !isHeaderParameter(parameter.Name):
 			message.Query = append(message.Query, parameter)
-		case !slices.Contains(x.request.Headers, header):
+		case !isSent[header]:
 			message.Headers = append(message.Headers, header)
 		}
 	}
@@ -155,7 +159,13 @@ func isChecksumPlaceholder(parameter Field) bool {
 // addQueryHeaders turns parameters into the headers that they stand for. They
 // replace a standard header, which the signature need not cover.
 func (x *exchange) addQueryHeaders() error {
-	sentCount := len(x.request.Headers)
+	if len(x.query) == 0 {
+		return nil
+	}
+	sentIndexes := map[string]int{}
+	for index, header := range slices.Backward(x.request.Headers) {
+		sentIndexes[header.Name] = index
+	}
 	for _, parameter := range x.query {
 		parameter.Name = strings.ToLower(parameter.Name)
 		if isSignatureField(parameter.Name) || !isHeaderParameter(parameter.Name) || isChecksumPlaceholder(parameter) || parameter.Name == "x-amz-sdk-checksum-algorithm" {
@@ -164,10 +174,10 @@ func (x *exchange) addQueryHeaders() error {
 		if !httpguts.ValidHeaderFieldName(parameter.Name) || !httpguts.ValidHeaderFieldValue(parameter.Value) {
 			return ErrInvalidArgument.WithMessage("The parameter %q is not valid as a header.", parameter.Name)
 		}
-		switch index := indexField(x.request.Headers[:sentCount], parameter.Name); {
-		case index >= 0 && !strings.HasPrefix(parameter.Name, amzPrefix):
+		switch index, isSent := sentIndexes[parameter.Name]; {
+		case isSent && !strings.HasPrefix(parameter.Name, amzPrefix):
 			x.request.Headers[index] = parameter
-		case index < 0 || x.request.Headers[index] != parameter:
+		case !isSent || x.request.Headers[index] != parameter:
 			x.request.Headers = append(x.request.Headers, parameter)
 		}
 	}

@@ -44,19 +44,30 @@ func (r *CORSRule) validate() error {
 	return nil
 }
 
-// allowsRequest takes headerNames as a comma-separated list.
-func (r *CORSRule) allowsRequest(origin, method, headerNames string) bool {
-	for name := range strings.SplitSeq(headerNames, ",") {
-		if name = strings.TrimSpace(name); name != "" && !matchesAnyPattern(r.AllowedHeaders, name) {
-			return false
-		}
-	}
-	return matchesAnyPattern(r.AllowedOrigins, origin) && slices.Contains(r.AllowedMethods, method)
+// corsRequest is what a CORS rule must allow. origin and headerNames are in lower case.
+type corsRequest struct {
+	origin, method string
+	headerNames    []string
 }
 
-// matchesAnyPattern ignores case. A pattern has at most one "*".
+// newCORSRequest takes headerNames as a comma-separated list.
+func newCORSRequest(origin, method, headerNames string) corsRequest {
+	request := corsRequest{origin: strings.ToLower(origin), method: method}
+	for name := range strings.SplitSeq(strings.ToLower(headerNames), ",") {
+		if name = strings.TrimSpace(name); name != "" {
+			request.headerNames = append(request.headerNames, name)
+		}
+	}
+	return request
+}
+
+func (r corsRequest) isAllowedBy(rule CORSRule) bool {
+	return slices.Contains(rule.AllowedMethods, r.method) && matchesAnyPattern(rule.AllowedOrigins, r.origin) &&
+		!slices.ContainsFunc(r.headerNames, func(name string) bool { return !matchesAnyPattern(rule.AllowedHeaders, name) })
+}
+
+// matchesAnyPattern takes text in lower case. A pattern has any case, and at most one "*".
 func matchesAnyPattern(patterns []string, text string) bool {
-	text = strings.ToLower(text)
 	return slices.ContainsFunc(patterns, func(pattern string) bool {
 		prefix, suffix, hasWildcard := strings.Cut(strings.ToLower(pattern), "*")
 		rest, hasPrefix := strings.CutPrefix(text, prefix)
@@ -117,7 +128,7 @@ func (x *exchange) applyCORSRule(getRules func() ([]CORSRule, error), origin, me
 	} else if err != nil && !errors.Is(err, errKeyNotCached) {
 		return err
 	}
-	index := slices.IndexFunc(rules, func(rule CORSRule) bool { return rule.allowsRequest(origin, method, headerNames) })
+	index := slices.IndexFunc(rules, newCORSRequest(origin, method, headerNames).isAllowedBy)
 	if index < 0 {
 		return errOriginForbidden
 	}
@@ -151,7 +162,7 @@ func (x *exchange) servePreflight() error {
 	}
 	headerNames := x.getHeader("access-control-request-headers")
 	return x.applyCORSRule(func() ([]CORSRule, error) {
-		return x.findPreflightRules(func(rule CORSRule) bool { return rule.allowsRequest(origin, method, headerNames) })
+		return x.findPreflightRules(newCORSRequest(origin, method, headerNames).isAllowedBy)
 	}, origin, method, headerNames)
 }
 

@@ -2,13 +2,8 @@ package s3api
 
 import (
 	"net/url"
-	"regexp"
 	"strings"
 )
-
-// formParameterPattern captures a parameter's name, and its value with or without quotes. A
-// quoted value ends at the first unescaped quote that a semicolon or the end follows.
-var formParameterPattern = regexp.MustCompile(`([^\s;=]+)\s*=\s*(?:"((?:\\.|.)*?)"\s*|([^;]*))(?:;|$)`)
 
 var quotedPairReplacer = strings.NewReplacer(`\"`, `"`, `\\`, `\`)
 
@@ -19,11 +14,38 @@ func parseFormHeader(header string) (mediaType string, parameters map[string]str
 	const maxParameterCount = 8
 	mediaType, remainder, _ := strings.Cut(header, ";")
 	parameters = map[string]string{}
-	for _, match := range formParameterPattern.FindAllStringSubmatch(remainder, maxParameterCount) {
-		name, quotedValue, unquotedValue := match[1], match[2], match[3]
-		parameters[strings.ToLower(name)] = quotedPairReplacer.Replace(quotedValue) + strings.TrimSpace(unquotedValue)
+	for range maxParameterCount {
+		name, rest, hasValue := strings.Cut(remainder, "=")
+		if !hasValue {
+			break
+		}
+		name = strings.TrimSpace(name)
+		name = name[strings.LastIndexAny(name, "; \t")+1:]
+		parameters[strings.ToLower(name)], remainder = cutFormValue(rest)
 	}
 	return strings.ToLower(strings.TrimSpace(mediaType)), parameters
+}
+
+// cutFormValue returns the value that starts text, and what follows its semicolon. Of the quotes that
+// a semicolon or the end follows, the first unescaped one ends a quoted value, or else the last.
+func cutFormValue(text string) (value, rest string) {
+	text = strings.TrimSpace(text)
+	value, rest, _ = strings.Cut(text, ";")
+	closingIndex, isEscaped := 0, false
+	for index := 1; index < len(text) && text[0] == '"'; index++ {
+		if text[index] == '"' {
+			if suffix := strings.TrimSpace(text[index+1:]); suffix == "" || suffix[0] == ';' {
+				if closingIndex, rest = index, strings.TrimPrefix(suffix, ";"); !isEscaped {
+					break
+				}
+			}
+		}
+		isEscaped = !isEscaped && text[index] == '\\'
+	}
+	if closingIndex == 0 {
+		return strings.TrimSpace(value), rest
+	}
+	return quotedPairReplacer.Replace(text[1:closingIndex]), rest
 }
 
 // findFileName returns the file name of a Content-Disposition, without a directory.

@@ -7,7 +7,6 @@
 package sigv2
 
 import (
-	"cmp"
 	"crypto/hmac"
 	"crypto/sha1"
 	"encoding/base64"
@@ -97,11 +96,12 @@ func VerifyText(secret string, text []byte, signature string) error {
 // checkUnambiguous refuses a request in which one field could contain another: a
 // line break in any field, a repeated field, or a parameter within a parameter.
 func checkUnambiguous(message sigv4.Message) error {
-	for index, header := range message.Headers {
+	headers := sigv4.SortFields(nil, message.Headers)
+	for _, header := range headers {
 		if !strings.HasPrefix(header.Name, "x-amz-") && header.Name != "content-md5" && header.Name != "content-type" {
 			continue
 		}
-		_, isRepeated := sigv4.FindField(message.Headers[:index], header.Name)
+		isRepeated := len(headers.FindAll(header.Name)) > 1
 		if isRepeated || !httpguts.ValidHeaderFieldName(header.Name) || !httpguts.ValidHeaderFieldValue(header.Value) {
 			return fmt.Errorf("%w: the header %.64q is repeated or invalid", sigv4.ErrSignatureMismatch, header.Name)
 		}
@@ -136,22 +136,18 @@ func (a *Authorization) formatStringToSign(message sigv4.Message) (text []byte) 
 	contentMD5, _ := sigv4.FindField(message.Headers, "content-md5")
 	contentType, _ := sigv4.FindField(message.Headers, "content-type")
 	addPieces(message.Method, "\n", contentMD5, "\n", contentType, "\n", a.expires, "\n")
-	for _, header := range sortByName(message.Headers) {
+	for _, header := range sigv4.SortFields(nil, message.Headers) {
 		if strings.HasPrefix(header.Name, "x-amz-") {
 			addPieces(header.Name, ":", strings.TrimSpace(header.Value), "\n")
 		}
 	}
 	text = sigv4.AppendEscapedPath(wipe.Grow(text, sigv4.MaxEscapedBytes*len(message.Path)), message.Path)
 	separator := "?"
-	for _, parameter := range sortByName(message.Query) {
+	for _, parameter := range sigv4.SortFields(nil, message.Query) {
 		if addPieces(separator, parameter.Name); parameter.Value != "" {
 			addPieces("=", parameter.Value)
 		}
 		separator = "&"
 	}
 	return text
-}
-
-func sortByName(fields []sigv4.Field) []sigv4.Field {
-	return slices.SortedFunc(slices.Values(fields), func(left, right sigv4.Field) int { return cmp.Compare(left.Name, right.Name) })
 }
