@@ -131,7 +131,7 @@ func (o *serveOptions) run(command *cobra.Command) error {
 		return err
 	}
 	o.config.Logger = slog.New(slog.NewJSONHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: o.logLevel}))
-	return node.Run(command.Context(), o.config)
+	return node.RunProcess(command.Context(), o.config)
 }
 
 func (o *serveOptions) validate(role wire.Role) (err error) {

@@ -3,6 +3,7 @@ package keyservice
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -76,17 +77,22 @@ func (o *storeOwner) runReplica(ctx context.Context) error {
 	}
 	defer stopController()
 	r.controllerGroup = cmp.Or(host.GetGroup(wire.ControllerGroup), r.group)
-	watchHost := func(ctx context.Context) error {
-		select {
-		case <-ctx.Done():
-		case <-host.Failed():
-		}
-		return host.Err()
-	}
+	watchHost := func(ctx context.Context) error { return leaveGroupsWhenDone(ctx, host) }
 	runMember := func(ctx context.Context) error { return o.runMember(ctx, r) }
 	r.serve(ctx, fail, watchHost, r.machine.runFlushes, r.machine.runScrubs, r.machine.runCacheLoading,
 		r.logic.FollowLeadership, r.followTrust, runMember, detector.reportPositions)
 	return context.Cause(ctx)
+}
+
+// leaveGroupsWhenDone returns once host has failed or ctx has ended. It does not wait for the replica's
+// other loops, because a hung mount can block them, and the followers would keep a leader without a term.
+func leaveGroupsWhenDone(ctx context.Context, host *multiraft.Host) error {
+	select {
+	case <-ctx.Done():
+		return errors.Join(host.StopGroup(wire.KeyServiceGroup), host.StopGroup(wire.ControllerGroup))
+	case <-host.Failed():
+		return host.Err()
+	}
 }
 
 func (n *node) newReplica(opened *database.Database) *replica {

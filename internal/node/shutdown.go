@@ -1,0 +1,36 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+)
+
+// A key node has left its groups at once. The other roles hand over partitions or finish
+// requests, and end before the systemd unit would kill them.
+const (
+	keyShutdownTimeout     = 15 * time.Second
+	defaultShutdownTimeout = 75 * time.Second
+)
+
+// RunProcess is Run for a caller that exits afterwards. It fails without waiting for Run
+// if the shutdown does not end, as when a system call blocks on a hung mount.
+func RunProcess(ctx context.Context, config Config) error {
+	timeout := defaultShutdownTimeout + config.Gateway.DrainDelay
+	if config.Token.Role == wire.RoleKey {
+		timeout = keyShutdownTimeout
+	}
+	return runWithShutdownTimeout(ctx, timeout, func() error { return Run(ctx, config) })
+}
+
+func runWithShutdownTimeout(ctx context.Context, timeout time.Duration, run func() error) error {
+	results := make(chan error, 2)
+	go func() { results <- run() }()
+	defer context.AfterFunc(ctx, func() {
+		time.Sleep(timeout)
+		results <- fmt.Errorf("the shutdown did not end within %s; a disk or a mount may hang", timeout)
+	})()
+	return <-results
+}
