@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/backup/repository"
 	"github.com/harbornote/shredstore/internal/node"
 )
 
@@ -69,6 +70,9 @@ func (o *initOptions) run(command *cobra.Command) error {
 	environment := node.FormatAccessKey(accessKey.ID, accessKey.Secret, settings.Region)
 	if err := node.WritePrivateFile(filepath.Join(o.directory, node.AdminFileName), environment); err != nil {
 		return err
+	}
+	if err := repository.WriteCreationPermit(command.Context(), settings.GetKeyArchive(), tokens[wire.RoleKey].Settings.ClusterID); err != nil {
+		fmt.Fprintf(command.ErrOrStderr(), "Warning: key nodes will need a writable --start-marker, because this host cannot %v\n", err)
 	}
 	fmt.Fprintf(command.OutOrStdout(), `Created cluster %s in %s. Keep these files secret:
   key.token      for key nodes only; start them within 7 days

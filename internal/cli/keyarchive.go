@@ -36,7 +36,8 @@ func newConfirmArchiveCommand() *cobra.Command {
 		Long: `The key service relies on no repository that lacks files which it wrote, because the
 cause may be a missing mount. If the old contents are gone for good, run this command
 on a host that sees the right repository. The key leader then writes the whole archive
-again, and erasures continue. The command returns when that is done.`,
+again, and erasures continue. The command returns when that is done. If the archive has
+a location of its own, the directory that init was given for backups is accepted too.`,
 		Example: "  shredstore key-service confirm-archive --token-file key.token",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -48,8 +49,12 @@ again, and erasures continue. The command returns when that is done.`,
 				err = overrideKeyArchive(&token.Settings, location)
 			}
 			if err == nil && !isConfirmed {
-				err = confirmAction(command, fmt.Sprintf("After the next erasure no other copy of the key archive will open. "+
-					"Is %s mounted, and the repository that a recovery would read?", token.Settings.GetKeyArchive()))
+				question := fmt.Sprintf("After the next erasure no other copy of the key archive will open. "+
+					"Is %s mounted, and the repository that a recovery would read?", token.Settings.GetKeyArchive())
+				if directory := keyservice.GetSeparateBackupDirectory(token.Settings); directory != "" {
+					question += fmt.Sprintf(" If this host has the backup repository %s, is that mounted too?", directory)
+				}
+				err = confirmAction(command, question)
 			}
 			if err != nil {
 				return err

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"log/slog"
 
 	"github.com/spf13/cobra"
@@ -81,6 +82,7 @@ func newKeyNodeFlags(options *node.KeyOptions) *pflag.FlagSet {
 	const devKeyFlag = "dev-access-key-file"
 	flags.StringVar(&options.DevAccessKeyFile, devKeyFlag, "", "key: file with the first access key of 'shredstore dev'")
 	flags.Lookup(devKeyFlag).Hidden = true
+	flags.StringVar(&options.StartMarkerFile, "start-marker", "", "key: file, outside the data's mounts, that records that the cluster has run (default: TOKEN_FILE.used)")
 	flags.StringVar(&options.Replaces, "replaces", "", "key: name of the member that this new node replaces")
 	flags.DurationVar(&options.RoundInterval, "round-interval", 0, "key: time between seal rounds (default: set by the seal stores' type)")
 	flags.IntVar(&options.CachedUserCount, "wrapped-key-cache-users", 0,
@@ -126,7 +128,7 @@ func (o *serveOptions) run(command *cobra.Command) error {
 	if o.config.Token.Role != role {
 		return newUsageError("%s is a token for role %s, not %s", o.tokenFile, o.config.Token.Role, role)
 	}
-	o.config.Key.TokenFile = o.tokenFile
+	o.config.Key.StartMarkerFile = cmp.Or(o.config.Key.StartMarkerFile, o.tokenFile+".used")
 	if err := overrideKeyArchive(&o.config.Token.Settings, o.keyArchive); err != nil {
 		return err
 	}

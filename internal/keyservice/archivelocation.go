@@ -20,11 +20,21 @@ func openArchive(settings wire.ClusterSettings) (*archive.Archive, error) {
 
 // markBackupRepository marks the backup directory of a new cluster whose archive is elsewhere.
 func (a *archiver) markBackupRepository(ctx context.Context) error {
-	settings := a.term.Settings
-	if settings.KeyArchive == "" || settings.BackupRepository == "" || !repository.IsDirectory(settings.BackupRepository) ||
-		a.hadArchive || a.term.state.View().Archive.Sequence != 0 {
+	if GetSeparateBackupDirectory(a.term.Settings) == "" || a.hadArchive || a.term.state.View().Archive.Sequence != 0 {
 		return nil
 	}
+	return writeBackupMarker(ctx, a.term.Settings)
+}
+
+// GetSeparateBackupDirectory returns the backup repository of settings if it is a directory that does not hold the key archive.
+func GetSeparateBackupDirectory(settings wire.ClusterSettings) string {
+	if settings.BackupRepository == settings.GetKeyArchive() || !repository.IsDirectory(settings.BackupRepository) {
+		return ""
+	}
+	return settings.BackupRepository
+}
+
+func writeBackupMarker(ctx context.Context, settings wire.ClusterSettings) error {
 	files, err := repository.OpenCluster(settings.BackupRepository, settings.ClusterID)
 	if err != nil {
 		return err

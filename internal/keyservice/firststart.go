@@ -4,22 +4,30 @@ import (
 	"context"
 	"errors"
 	"fmt"
+
+	"github.com/harbornote/shredstore/internal/backup/repository"
 )
 
-// checkFirstStart returns nil unless the cluster may have been created before. Empty
-// mounts on every key node look like a first start, so the evidence lies elsewhere.
+// ErrNoStartMarker is an error of Config.CheckFirstStart: the host could not have recorded an earlier start.
+var ErrNoStartMarker = errors.New("this host cannot record whether the cluster has run")
+
+// checkFirstStart returns nil unless the cluster may have been created before. Empty mounts on every
+// key node look like a first start, so either the host or the repository must show that it is one.
 func (n *node) checkFirstStart(ctx context.Context) error {
+	var hostError error
 	if n.CheckFirstStart != nil {
-		if err := n.CheckFirstStart(); err != nil {
-			return err
-		}
+		hostError = n.CheckFirstStart()
 	}
-	if n.archive == nil {
-		return nil
+	if n.archive == nil || (hostError != nil && !errors.Is(hostError, ErrNoStartMarker)) {
+		return hostError
 	}
 	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
 	defer cancel()
 	switch exists, err := n.archive.Exists(ctx); {
+	case errors.Is(err, repository.ErrNotMounted):
+		if hostError != nil && !repository.HasCreationPermit(n.Settings.GetKeyArchive(), n.Settings.ClusterID) {
+			return fmt.Errorf("%w, and %w (if the cluster has never run, 'shredstore key-service confirm-archive' accepts that directory)", hostError, err)
+		}
 	case err != nil:
 		return fmt.Errorf("look for a key archive of this cluster: %w", err)
 	case exists:

@@ -22,7 +22,8 @@ var errNoArchive = fmt.Errorf("the token names no backup repository, and --key-a
 
 // ConfirmArchive accepts the key archive's repository as this host sees it, even if
 // it is empty or rolled back. It returns nil once the leader has written a new base
-// there. If ctx ends first, the confirmation stays in effect.
+// there. If ctx ends first, the confirmation stays in effect. It also accepts the directory
+// of GetSeparateBackupDirectory, if this host has it.
 func ConfirmArchive(ctx context.Context, settings wire.ClusterSettings) error {
 	if settings.GetKeyArchive() == "" {
 		return errNoArchive
@@ -35,7 +36,23 @@ func ConfirmArchive(ctx context.Context, settings wire.ClusterSettings) error {
 		waitForEvent(ctx, retryDelay, nil)
 		isPending, err = target.HasConfirmation(ctx)
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return confirmBackupDirectory(ctx, settings)
+}
+
+func confirmBackupDirectory(ctx context.Context, settings wire.ClusterSettings) error {
+	directory := GetSeparateBackupDirectory(settings)
+	_, directoryError := os.Stat(directory)
+	_, markerError := os.Stat(filepath.Join(directory, repository.GetMarkerName(settings.ClusterID)))
+	if isUnmarked := directoryError == nil && errors.Is(markerError, fs.ErrNotExist); !isUnmarked {
+		return nil
+	}
+	if err := writeBackupMarker(ctx, settings); err != nil {
+		return fmt.Errorf("the key archive is complete, but the backup repository %s was not accepted: %w", directory, err)
+	}
+	return nil
 }
 
 // RecoveryConfig configures Recover on one key node's host.

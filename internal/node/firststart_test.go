@@ -12,7 +12,8 @@ import (
 
 func TestFirstStartIsRefusedAfterAMarkerOrLongAfterInit(t *testing.T) {
 	certificate := testutil.RequireValue(pki.NewAuthority(wire.ClusterID{1})).Certificate()
-	fresh := testutil.RequireValue(newFirstStartEvidence(filepath.Join(t.TempDir(), "key.token"), "first", certificate))
+	options := KeyOptions{StartMarkerFile: filepath.Join(t.TempDir(), "key.token.used"), AllowsVolatileStore: true}
+	fresh := testutil.RequireValue(newFirstStartEvidence(options, "first", certificate))
 	testutil.RequireNoError(t, fresh.checkFirstStart())
 	late, otherCluster := fresh, fresh
 	late.initializedAt, otherCluster.clusterID = time.Now().Add(-maxFirstStartDelay-time.Minute), "second"

@@ -23,8 +23,8 @@ type KeyOptions struct {
 	TPMDevice     string
 	// AllowsVolatileStore permits a SealDirectory on tmpfs.
 	AllowsVolatileStore bool
-	// TokenFile is the path of the node's token.
-	TokenFile string
+	// StartMarkerFile records that the cluster has run.
+	StartMarkerFile string
 	// DevAccessKeyFile, if set, holds the first access key of a local cluster.
 	DevAccessKeyFile string
 	// The remaining fields are as in keyservice.Config.
@@ -83,14 +83,18 @@ func (n *instance) runKeyNode(ctx context.Context) error {
 		return err
 	}
 	defer stopCredentials()
-	evidence, err := newFirstStartEvidence(n.Key.TokenFile, n.Token.Settings.ClusterID.String(), n.Token.AuthorityCertificate)
+	evidence, err := newFirstStartEvidence(n.Key, n.Token.Settings.ClusterID.String(), n.Token.AuthorityCertificate)
 	if err != nil {
 		return err
 	}
-	writeMarker := sync.OnceValue(evidence.writeMarker)
+	writeMarker := sync.OnceFunc(func() {
+		if err := evidence.writeMarker(); err != nil {
+			n.Logger.Warn("this host cannot record that the cluster has run; pass a writable --start-marker", "error", err)
+		}
+	})
 	setReady := func(isReady bool) {
 		if isReady {
-			_ = writeMarker() // The other evidence remains.
+			writeMarker()
 		}
 		n.readiness.Store(isReady)
 	}

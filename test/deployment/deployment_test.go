@@ -54,6 +54,10 @@ func runAsUser(t *testing.T, node *harness.Node, userID int) {
 	for _, directory := range slices.DeleteFunc([]string{node.DataDirectory, node.SealDirectory}, func(path string) bool { return path == "" }) {
 		runCommand(t, "install", "-d", "-m", "700", "-o", id, "-g", id, directory)
 	}
+	if node.SealDirectory != "" { // As under the unit, the token's directory is not writable.
+		runCommand(t, "install", "-d", "-m", "700", "-o", id, node.DataDirectory+"-host")
+		node.Command = append(node.Command, "--start-marker", node.DataDirectory+"-host/started")
+	}
 	node.Command = append([]string{
 		"setpriv", "--reuid", id, "--regid", id, "--groups", strconv.Itoa(sharedGroupID), "--pdeathsig", "keep",
 		"sh", "-c", `umask 077 && exec "$@"`, "sh",

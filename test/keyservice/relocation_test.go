@@ -80,3 +80,18 @@ func TestRestoresPrunesRecoveriesAndDefaultsAreEvents(t *testing.T) {
 		t.Errorf("an event names the user:\n%s", output)
 	}
 }
+
+func TestConfirmArchiveAcceptsALostBackupRepositoryBesideASeparateArchive(t *testing.T) {
+	t.Parallel()
+	cluster, archive := harness.New(t, harness.Options{KeyNodeCount: 3, GatewayCount: 1}), t.TempDir()
+	for _, node := range cluster.ListNodes(wire.RoleKey) {
+		node.Command = append(node.Command, "--key-archive", archive)
+	}
+	node := cluster.GetNode("key-1")
+	cluster.StartFromInit(cluster.Executable)
+	createUsersWithNotes(t, cluster, "marek")
+	cluster.RunCLI("backup", "create")
+	mountRepository(t, cluster, t.TempDir())
+	cluster.RunCLI("key-service", "confirm-archive", "--yes", "--token-file", node.GetFlag("--token-file"), "--key-archive", archive)
+	cluster.RunCLI("backup", "create")
+}

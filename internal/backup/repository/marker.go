@@ -2,7 +2,11 @@ package repository
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
@@ -33,4 +37,22 @@ func OpenCluster(location string, cluster wire.ClusterID) (Repository, error) {
 func WriteMarker(ctx context.Context, files Repository, cluster wire.ClusterID) error {
 	const content = "Shredstore writes to this repository only while this file exists.\n"
 	return files.Put(ctx, GetMarkerName(cluster), []byte(content))
+}
+
+// GetCreationPermitName returns the name of the file that WriteCreationPermit writes. The first key leader deletes it.
+func GetCreationPermitName(cluster wire.ClusterID) string { return "new-" + GetMarkerName(cluster) }
+
+// WriteCreationPermit records that cluster has not been created yet, if location is a directory that this host has.
+func WriteCreationPermit(ctx context.Context, location string, cluster wire.ClusterID) error {
+	if _, err := os.Stat(location); !IsDirectory(location) || errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	const content = "Shredstore has not created this cluster yet.\n"
+	return newDirectory(location).Put(ctx, GetCreationPermitName(cluster), []byte(content))
+}
+
+// HasCreationPermit reports whether the directory at location has the file of WriteCreationPermit.
+func HasCreationPermit(location string, cluster wire.ClusterID) bool {
+	_, err := os.Stat(filepath.Join(location, GetCreationPermitName(cluster)))
+	return err == nil
 }

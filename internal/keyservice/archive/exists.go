@@ -2,16 +2,14 @@ package archive
 
 import (
 	"context"
-	"errors"
+	"slices"
 
 	"github.com/harbornote/shredstore/internal/backup/repository"
 )
 
-// Exists reports whether the repository holds any file of the cluster's archive.
+// Exists reports whether a key leader has written to the cluster's archive. A directory without
+// the marker shows neither answer, so it fails with repository.ErrNotMounted.
 func (a *Archive) Exists(ctx context.Context) (bool, error) {
 	files, err := a.Repository.List(ctx, getClusterPrefix(a.Cluster))
-	if errors.Is(err, repository.ErrNotMounted) {
-		return false, nil // The first leader writes the marker.
-	}
-	return len(files) > 0, err
+	return slices.ContainsFunc(files, func(stored repository.File) bool { return stored.Name != a.getConfirmationName() }), err
 }

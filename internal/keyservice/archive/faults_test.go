@@ -204,3 +204,12 @@ func TestRestoreFetchesConcurrentlyFromAnUnorderedListing(t *testing.T) {
 	remote.firstWindow.Add(maxFetchCount)
 	requireRestoredSequence(t, Archive{Repository: remote}, lastSequence)
 }
+
+func TestRecoveryFromAnOutdatedCopyIsRefusedByTheCurrentArchive(t *testing.T) {
+	recovered := newReplica(t, startArchive(t).archive)
+	recovered.applyUpTo(4)
+	recovered.applyCommand(&state.StartIncarnation{Incarnation: 2})
+	recovered.applyUpTo(10)
+	requireErrorClass(t, recovered.openWriter(), ErrDiverged)
+	requireRestoredSequence(t, recovered.archive, 6)
+}

@@ -73,6 +73,11 @@ func (s Source) getExpectedSequence() uint64 {
 // checkAncestry fails with ErrDiverged unless every file ends at a mark of this history.
 func (s Source) checkAncestry(found listing) error {
 	view := s.State.View()
+	if isNewerThanOrigin(found.chain, view) {
+		return fmt.Errorf("the key archive reaches sequence %d of incarnation %d, but the last recovery read an outdated archive, "+
+			"which ended at sequence %d of incarnation %d: %w", found.end.Sequence, found.manifest.incarnation,
+			view.Archive.OriginSequence, view.Archive.OriginIncarnation, ErrDiverged)
+	}
 	for _, stored := range found.files {
 		if stored.incarnation < view.Incarnation || (stored.incarnation == view.Incarnation && stored.end.Sequence < view.Archive.Sequence) {
 			continue
@@ -93,6 +98,14 @@ func (s Source) checkAncestry(found listing) error {
 	return nil
 }
 
+// isNewerThanOrigin reports whether a recovery from stored would reach further than the one that
+// started the incarnation of view. Files after a gap do not count: RestoreOptions.AllowsGap gave them up.
+func isNewerThanOrigin(stored chain, view *state.View) bool {
+	origin := file{incarnation: view.Archive.OriginIncarnation, end: state.Mark{Sequence: view.Archive.OriginSequence}}
+	return origin.incarnation != 0 && stored.manifest.incarnation < view.Incarnation &&
+		compareEnds(file{incarnation: stored.manifest.incarnation, end: stored.end}, origin) > 0
+}
+
 // isRolledBack reports whether no complete base or segment of found holds the command
 // at expectedSequence. A later file proves nothing, because a leader may have written
 // it just before it noticed the rollback.
@@ -110,7 +123,9 @@ func (a Archive) OpenWriter(ctx context.Context, source Source) (*Writer, error)
 	view, expectedSequence := source.State.View(), source.getExpectedSequence()
 	found, err := a.listFiles(ctx)
 	if errors.Is(err, repository.ErrNotMounted) && expectedSequence == 0 {
-		err = repository.WriteMarker(ctx, a.Repository, a.Cluster)
+		if err = repository.WriteMarker(ctx, a.Repository, a.Cluster); err == nil {
+			err = a.Repository.Delete(ctx, repository.GetCreationPermitName(a.Cluster))
+		}
 	} else if err == nil && isRolledBack(found, view, expectedSequence) {
 		// A listing is not atomic, and another leader may have replaced the base during it.
 		found, err = a.listFiles(ctx)
