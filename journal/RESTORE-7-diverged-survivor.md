@@ -10,6 +10,7 @@ although the two logs had different entries there.
 term; there the return of two replicas is the proof, because the newer of a majority has every committed entry.
 
 The same rule covers the reverse case, a returned deposed leader whose uncommitted entries replaced acknowledged ones, and a survivor that had not applied a split.
+In a returned replica of the partition's own incarnation order, every difference is unordered (`TestDifferencesOfADivergedReplicaAreUnordered`).
 
 **Tests.** `TestUncommittedEntriesOfASurvivorHideNoReturnedWrite`, `TestReturnedCopyIsNewerOnlyWithProof`, and the model's step "recover from a survivor whose log has diverged".
 

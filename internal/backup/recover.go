@@ -203,6 +203,7 @@ func (w *Worker) recoverReplica(ctx context.Context, progress *taskProgress, tas
 		merge := returned.Merge{
 			History: returned.History{
 				Replica: task.Returned.ReturnedReplica, IsNewestOfMajority: task.Returned.IsNewestOfMajority,
+				IsDiverged:    task.Returned.IncarnationOrder >= target.GetIncarnationOrder(),
 				PartitionBase: newBase(fill), ReplicaBase: newBase(replicaFill),
 			},
 			Ancestors: decodeAncestors(&fill),

@@ -27,6 +27,7 @@ type Target interface {
 	RecordDeletions(ctx context.Context, users wire.Range) (uint64, error)
 	// KeepStaged keeps this replica from deleting the records that are staged with prefix, until release.
 	KeepStaged(prefix []byte) (release func())
+	GetIncarnationOrder() uint64
 	IsHeld(user wire.StorageID) bool
 	// GetRetainedKey returns the key under which a hold keeps record.
 	GetRetainedKey(record *storageapi.Record) []byte

@@ -27,7 +27,7 @@ func (m *Merge) mergeConfig(ctx context.Context, item *export.Item) error {
 	digest := sha256.Sum256(item.Record.Value)
 	markerKey := digest[:storageapi.ObjectIDBytes]
 	marker, markerErr := m.Target.ReadObjectState(item.User, markerKey)
-	filledIndex, err := m.Target.GetFilledIndex(item.User)
+	filledIndex, err := m.getBaseIndex(item.User)
 	if err := errors.Join(markerErr, err); err != nil {
 		return err
 	} else if len(marker.Records) > 0 {

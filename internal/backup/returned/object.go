@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"slices"
 
 	"github.com/harbornote/shredstore/internal/api/export"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
 // outcomePrecedence orders the outcomes of units. That of their object is the last one that occurs.
@@ -31,7 +33,7 @@ func (m *Merge) mergeObject(ctx context.Context, items []*export.Item, order ord
 		return errSuperseded // The partition would delete the record again.
 	}
 	state, stateErr := m.Target.ReadObjectState(first.User, getObjectID(first))
-	filledIndex, indexErr := m.Target.GetFilledIndex(first.User)
+	filledIndex, indexErr := m.getBaseIndex(first.User)
 	current, err := m.readObject(ctx, first)
 	if err := cmp.Or(stateErr, indexErr, err); err != nil {
 		return err
@@ -60,6 +62,14 @@ func (m *Merge) mergeObject(ctx context.Context, items []*export.Item, order ord
 		return err
 	}
 	return errChanged
+}
+
+// getBaseIndex returns the index after which a change in the partition is later than every change of the replica.
+func (m *Merge) getBaseIndex(user wire.StorageID) (uint64, error) {
+	if m.IsDiverged {
+		return math.MaxUint64, nil
+	}
+	return m.Target.GetFilledIndex(user)
 }
 
 // isRecovered reports whether u has become identical after StartIndex.

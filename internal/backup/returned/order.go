@@ -24,7 +24,10 @@ func (b *Base) isInexact(user wire.StorageID) bool {
 type History struct {
 	Replica placement.ReturnedReplica
 	// IsNewestOfMajority means that a majority of the group has returned, so Replica has every committed entry.
-	IsNewestOfMajority         bool
+	IsNewestOfMajority bool
+	// IsDiverged means that the incarnation of Replica does not precede the partition's: its log has diverged, or the
+	// partition was restored below wire.ClusterVersion3. No change of either is then known to be the later one.
+	IsDiverged                 bool
 	PartitionBase, ReplicaBase Base
 }
 
@@ -68,7 +71,7 @@ func requireProof(isProved bool, outcome error) error {
 func (h *History) checkNewer(d *difference) (err error) {
 	source, exists := h.PartitionBase.FindSource(d.user)
 	switch {
-	case !exists || source.Position.Incarnation > h.Replica.IncarnationOrder:
+	case !exists || h.IsDiverged || source.Position.Incarnation > h.Replica.IncarnationOrder:
 		return export.ErrUnordered
 	case source.Position.Incarnation < h.Replica.IncarnationOrder:
 		err = h.compareLaterIncarnation(d, source)

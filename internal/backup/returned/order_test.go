@@ -7,6 +7,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/export"
 	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
 func newRevision(index uint64) storageapi.Revision { return storageapi.NewRevision(index, 0) }
@@ -57,6 +58,21 @@ func TestReturnedCopyIsNewerOnlyWithProof(t *testing.T) {
 	} {
 		if err := c.history.checkNewer(&c.difference); !errors.Is(err, c.expected) {
 			t.Errorf("%s: error = %v, expected %v", name, err, c.expected)
+		}
+	}
+}
+
+func TestDifferencesOfADivergedReplicaAreUnordered(t *testing.T) {
+	base, key := newBase("a", 2, 100), make([]byte, storageapi.ObjectIDBytes)
+	m := Merge{History: History{IsDiverged: true, PartitionBase: base, ReplicaBase: base, Replica: placement.ReturnedReplica{IncarnationOrder: 2, LastIndex: 3000}}}
+	baseIndex, _ := m.getBaseIndex(wire.StorageID{}) // It reads nothing for a diverged replica.
+	for _, storedIndex := range []uint64{500, 2500, 3001} {
+		stored := storageapi.Record{Key: key, Revision: newRevision(storedIndex), Value: []byte("stored")}
+		state := export.ObjectState{Index: 4000, Records: []storageapi.Record{stored}}
+		item := &export.Item{Kind: export.KindRecord, Record: storageapi.Record{Key: key, Revision: newRevision(2999), Value: []byte("returned")}}
+		err := groupUnits([]*export.Item{item}, &state)[""].planChanges(map[string]storageapi.Record{string(key): stored}, &state, baseIndex, &m)
+		if !errors.Is(err, export.ErrUnordered) {
+			t.Errorf("stored at index %d: error = %v, expected %v", storedIndex, err, export.ErrUnordered)
 		}
 	}
 }

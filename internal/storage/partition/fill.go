@@ -79,6 +79,8 @@ type restoreTarget struct{ *replica }
 
 func (t restoreTarget) RequestedUsers() <-chan wire.StorageID { return t.partition.RequestedUsers() }
 
+func (t restoreTarget) GetIncarnationOrder() uint64 { return t.getIncarnationOrder() }
+
 func (t restoreTarget) IsHeld(user wire.StorageID) bool { return t.partition.GetUser(user).IsHeld() }
 
 func (t restoreTarget) GetRetainedKey(record *storageapi.Record) []byte {
