@@ -25,7 +25,7 @@ func TestUserMapAsSpreadsheetsSaveIt(t *testing.T) {
 }
 
 func TestQuotedSourceNameKeepsItsSpaces(t *testing.T) {
-	expected := map[string]string{"a ": "u1", "a": "u2"}
+	expected := map[string]string{"a" + " ": "u1", "a": "u2"}
 	if actual, err := ReadUserMap(strings.NewReader("source,user\n\n\"a \",u1\na,u2\n")); err != nil || !maps.Equal(actual, expected) {
 		t.Errorf("map = %q, error = %v, expected %q", actual, err, expected)
 	}
