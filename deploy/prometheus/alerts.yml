@@ -11,8 +11,9 @@ groups:
 
       - alert: ShredstoreErasureRateUnusual
         expr: >
-          min(increase(shredstore_erasure_requests_total[1h]))
-          > clamp_min(10 * (min(increase(shredstore_erasure_requests_total[7d] offset 1h)) or vector(0)) / (7 * 24), 1000)
+          max(shredstore_erasure_requests_total)
+          - (max(shredstore_erasure_requests_total offset 1h) or min(min_over_time(shredstore_erasure_requests_total[1h])))
+          > clamp_min(10 * (quantile(0.5, increase(shredstore_erasure_requests_total[7d] offset 1h)) or vector(0)) / (7 * 24), 1000)
         for: 1m
         labels: { severity: critical }
         annotations:

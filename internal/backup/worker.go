@@ -12,6 +12,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/export"
 	"github.com/harbornote/shredstore/internal/api/storageclient"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/backup/layers"
 	"github.com/harbornote/shredstore/internal/backup/returned"
 	"github.com/harbornote/shredstore/internal/replication/transport"
 )
@@ -141,6 +142,9 @@ func (w *Worker) startOrRenewTask(key taskKey, task Task) (*taskRun, error) {
 	files, err := w.config.Repositories.openRepository(RepositoryAccess{Location: task.Repository, BytesPerSecond: task.BytesPerSecond})
 	if err != nil {
 		return nil, err
+	}
+	if task.Range == layers.GetUserRange(task.Range.Start, task.Range.Start) {
+		files = files.withPriority() // The restore of one user must not queue behind the reads of a verification.
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	run := &taskRun{cancel: cancel, done: make(chan struct{}), files: files}

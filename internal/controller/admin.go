@@ -38,7 +38,10 @@ func (l *leader) changeNode(ctx context.Context, name string, change topology.Co
 func (l *leader) getNode(ctx context.Context, name string) (adminapi.NodeStatus, error) {
 	node, findErr := l.findNode(name)
 	o, err := l.observeRecent(ctx)
-	return o.describeNode(node.ID()), cmp.Or(findErr, err)
+	if err := cmp.Or(findErr, err); err != nil {
+		return adminapi.NodeStatus{}, err
+	}
+	return o.describeNode(node.ID()), nil
 }
 
 func (l *leader) drainNode(ctx context.Context, request adminapi.DrainRequest) (adminapi.NodeStatus, error) {

@@ -224,3 +224,18 @@ func TestPausedLeaderDeclaresNoNodeDead(t *testing.T) {
 		now = now.Add(time.Second)
 	}
 }
+
+func TestNodeQueryThatEndsEarlyStopsNoController(t *testing.T) {
+	c := startTestCluster(t)
+	for _, name := range append([]string{"storage-3"}, keyNodeNames...) {
+		c.stoppers[name]()
+	}
+	c.startControllers(false)
+	// A new leader waits for the node that is down, so the first calls end before their answer.
+	for err := context.DeadlineExceeded; err != nil; {
+		testutil.RequireNoError(t, c.ctx.Err())
+		ctx, cancel := context.WithTimeout(c.ctx, 500*time.Millisecond)
+		_, err = transport.CallJSON[adminapi.NodeStatus](ctx, c.admin, transport.LaneControl, placement.MethodGetNode, "storage-1")
+		cancel()
+	}
+}

@@ -21,10 +21,13 @@ var nodeCounters = []metric[*storeOwner]{
 		func(o *storeOwner) float64 { return float64(o.store.WriteCount()) }),
 	newMetric("seal_store_repairs_total", "Times that the damaged or deleted seal store was rewritten.",
 		func(o *storeOwner) float64 { return float64(o.store.RepairCount()) }),
-	newMetric("erasure_requests_total", "Users whose erasure was requested, at once or on a schedule, since the cluster was created.", countErasureRequests),
 	newMetric("key_lookups_total", "User key lookups answered.",
 		func(o *storeOwner) float64 { return float64(o.lookupCount.Load()) }),
 }
+
+// erasureRequestCounter is absent while the node has no replica, since 0 would read as a reset.
+var erasureRequestCounter = newMetric("erasure_requests_total",
+	"Users whose erasure was requested, at once or on a schedule, since the cluster was created.", countErasureRequests)
 
 var storeHealthGauge = newMetric("seal_store_healthy", "1 if the seal store was read back intact in the last 5 seconds.",
 	func(o *storeOwner) float64 { return convertToNumber(o.isStoreHealthy()) })
@@ -59,11 +62,7 @@ var leaderGauges = []metric[keyapi.Status]{
 		func(s keyapi.Status) float64 { return convertToNumber(s.Archive.Recoverable) }),
 }
 
-func countErasureRequests(o *storeOwner) float64 {
-	r := o.current.Load()
-	if r == nil {
-		return 0
-	}
+func countErasureRequests(r *replica) float64 {
 	view := r.machine.getView()
 	return float64(view.RequestCount + view.Schedules.DeferredTotal - view.Schedules.StartedTotal)
 }
@@ -95,6 +94,7 @@ type collector struct{ owner *storeOwner }
 
 func (collector) Describe(descriptions chan<- *prometheus.Desc) {
 	descriptions <- storeHealthGauge.description
+	descriptions <- erasureRequestCounter.description
 	for _, counter := range nodeCounters {
 		descriptions <- counter.description
 	}
@@ -112,6 +112,7 @@ func (c collector) Collect(samples chan<- prometheus.Metric) {
 	if r == nil {
 		return
 	}
+	samples <- prometheus.MustNewConstMetric(erasureRequestCounter.description, prometheus.CounterValue, erasureRequestCounter.getValue(r))
 	if t := r.logic.GetTerm(); t != nil {
 		status := t.Services.(*term).buildStatus()
 		for _, gauge := range leaderGauges {

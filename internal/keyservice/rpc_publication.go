@@ -6,6 +6,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/keyservice/state"
 	"github.com/harbornote/shredstore/receipt"
 )
 
@@ -15,9 +16,10 @@ const logKeyLabel = "shredstore log signing key v1"
 
 // getPublication returns what a witness that knows the log at oldSize needs.
 func (c leaderCall) getPublication(oldSize uint64) (publication adminapi.Publication, err error) {
-	if size := c.state.View().SealedSize; oldSize > size {
-		return publication, fmt.Errorf("a witness has seen %d entries, but the signed log has %d: %w", oldSize, size, wire.ErrConflict)
-	} else if size > 0 {
+	view := c.state.View()
+	if err := checkWitnessedSize(oldSize, view); err != nil {
+		return publication, err
+	} else if size := view.SealedSize; size > 0 {
 		if publication.Checkpoint, publication.Proof, err = c.state.ProveCheckpoint(oldSize, size); err != nil {
 			return publication, err
 		}
@@ -32,4 +34,16 @@ func (c leaderCall) getPublication(oldSize uint64) (publication adminapi.Publica
 		}
 	})
 	return publication, nil
+}
+
+// checkWitnessedSize returns wire.ErrConflict only if the log lacks entries that a witness has seen.
+// After a recovery, a seal round may have to sign the last of them again.
+func checkWitnessedSize(size uint64, view *state.View) error {
+	switch {
+	case size > view.LogSize:
+		return fmt.Errorf("a witness has seen %d entries, but the log has %d: %w", size, view.LogSize, wire.ErrConflict)
+	case size > view.SealedSize:
+		return fmt.Errorf("a witness has seen %d entries, of which %d are signed so far: %w", size, view.SealedSize, wire.ErrUnavailable)
+	}
+	return nil
 }

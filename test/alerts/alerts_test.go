@@ -26,7 +26,8 @@ type series map[string]string
 // healthySeries must fire no alert.
 var healthySeries = series{
 	`shredstore_erasure_requests_total{instance="key-1"}`:                        "0+15",
-	`shredstore_erasure_requests_total{instance="restarted"}`:                    "0+0x1470 1000000+15",
+	`shredstore_erasure_requests_total{instance="restarted"}`:                    "0+0x1470 22065+15",
+	`shredstore_erasure_requests_total{instance="cut-off"}`:                      "0+0",
 	`shredstore_seal_store_healthy`:                                              "1+0",
 	`shredstore_seal_store_repairs_total`:                                        "1+0",
 	`shredstore_key_nodes_awaiting_confirmation`:                                 "0+0",

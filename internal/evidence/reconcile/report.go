@@ -139,8 +139,8 @@ func (r *Report) isException(status Status) bool {
 func (r *Report) explainRow(row Row) Explanation {
 	switch {
 	case row.Status == StatusMissing:
-		return row.Statement.explainMissing(r.Summary.CheckpointAt.Add(-r.config.Deadline))
-	case row.Status == StatusLate && row.Statement != Statement{}:
+		return row.Statement.explainMissing(row.ClosedAt, r.Summary.CheckpointAt.Add(-r.config.Deadline))
+	case row.Status == StatusLate && row.GetTimeToReceipt()-row.Statement.measureWait(row.getDeadlineStart(), row.CompletedAt) <= r.config.Deadline:
 		return ExplanationDelayed
 	}
 	return ExplanationNone

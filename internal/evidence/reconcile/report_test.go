@@ -179,3 +179,26 @@ func TestExportWithoutSchedulesReconciles(t *testing.T) {
 		t.Fatalf("report = %+v, error = %v", report, err)
 	}
 }
+
+func TestStatementExplainsOnlyTheDelayThatItCovers(t *testing.T) {
+	getDay := func(number int) time.Time { return time.Date(2027, 1, number, 0, 0, 0, 0, time.UTC) }
+	report := &Report{config: Config{Deadline: day}}
+	for _, test := range []struct {
+		status    Status
+		statement Statement
+		expected  Explanation
+	}{
+		{StatusLate, Statement{HeldAt: getDay(1), ReleasedAt: getDay(2)}, ExplanationNone},
+		{StatusLate, Statement{HeldAt: getDay(1), ReleasedAt: getDay(20)}, ExplanationDelayed},
+		{StatusLate, Statement{ScheduledAt: getDay(19), DueAt: getDay(20)}, ExplanationNone},
+		{StatusLate, Statement{ScheduledAt: getDay(10), DueAt: getDay(16), HeldAt: getDay(10), ReleasedAt: getDay(16)}, ExplanationNone},
+		{StatusLate, Statement{ScheduledAt: getDay(10), DueAt: getDay(16), HeldAt: getDay(12), ReleasedAt: getDay(19)}, ExplanationDelayed},
+		{StatusMissing, Statement{CancelledAt: getDay(9)}, ExplanationNone},
+		{StatusMissing, Statement{CancelledAt: getDay(11)}, ExplanationCancelled},
+	} {
+		row := Row{Status: test.status, ClosedAt: getDay(10), CompletedAt: getDay(20), Statement: test.statement}
+		if actual := report.explainRow(row); actual != test.expected {
+			t.Errorf("%s with %+v is %s, expected %s", test.status, test.statement, actual, test.expected)
+		}
+	}
+}

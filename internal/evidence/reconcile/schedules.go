@@ -42,18 +42,27 @@ const (
 )
 
 // explainMissing returns why the erasure has not started. A hold explains nothing without a
-// request, and neither does a request that was due before overdueAt.
-func (s Statement) explainMissing(overdueAt time.Time) Explanation {
+// request, and neither does a request that was due before overdueAt, or cancelled before closedAt.
+func (s Statement) explainMissing(closedAt, overdueAt time.Time) Explanation {
 	isRequested, isHeld := !s.DueAt.IsZero(), !s.HeldAt.IsZero() && s.ReleasedAt.IsZero()
 	switch {
 	case isRequested && isHeld:
 		return ExplanationHeld
 	case isRequested && (s.DueAt.After(overdueAt) || s.ReleasedAt.After(overdueAt)):
 		return ExplanationScheduled
-	case !isRequested && !s.CancelledAt.IsZero():
+	case !isRequested && !s.CancelledAt.IsZero() && !s.CancelledAt.Before(closedAt):
 		return ExplanationCancelled
 	}
 	return ExplanationNone
+}
+
+// measureWait returns how much of the time from start to end the schedule or the hold covers.
+func (s Statement) measureWait(start, end time.Time) time.Duration {
+	measureOverlap := func(starts, ends []time.Time) time.Duration {
+		return max(0, slices.MinFunc(append(ends, end), time.Time.Compare).Sub(slices.MaxFunc(append(starts, start), time.Time.Compare)))
+	}
+	return measureOverlap([]time.Time{s.ScheduledAt}, []time.Time{s.DueAt}) + measureOverlap([]time.Time{s.HeldAt}, []time.Time{s.ReleasedAt}) -
+		measureOverlap([]time.Time{s.ScheduledAt, s.HeldAt}, []time.Time{s.DueAt, s.ReleasedAt})
 }
 
 // statementLine is a line of schedulesFileName.
