@@ -6,10 +6,10 @@ Found by an independent tester who checked request histories. After 2 s of packe
 `LeaderClient.Call` repeats any RPC, and the command had no identity.
 
 ## Fix
-That of [ERASE-1](ERASE-1-late-copies.md). The gateway generates the request ID if the client sent none. Events and the command for skipped subjects derive their own IDs from it.
+That of [ERASE-1](ERASE-1-late-copies.md). The gateway generates the request ID if the client sent none. An event derives its own ID from it.
 
 ## Test
-`TestLateCopiesUndoNoLaterRequest`, which also counts events, and `TestRepetitionReturnsTheSkippedSubjects`.
+`TestLateCopiesUndoNoLaterRequest`, which also counts events.
 
 ## Cost
 As for ERASE-1.

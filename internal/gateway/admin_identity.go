@@ -16,7 +16,10 @@ func (b *backend) addRequestIdentity(ctx context.Context, request *s3api.AdminRe
 	if b.getClusterVersion() < wire.ClusterVersion4 {
 		return ctx
 	}
-	clockOffset, _ := b.config.Placement.GetClockOffset(time.Now()) // It is zero while the cluster's time is unknown.
+	// The offset is zero while the cluster's time is unknown. A positive one is ignored, because
+	// the gateway's copy of that time lags when all clocks step forward.
+	clockOffset, _ := b.config.Placement.GetClockOffset(time.Now())
+	clockOffset = min(clockOffset, 0)
 	identity := wire.RequestIdentity{
 		ID: deriveRequestID(request), AccessKeyID: request.AccessKey.ID, ReceivedAtMillis: request.ReceivedAt.Add(-clockOffset).UnixMilli(),
 	}

@@ -23,6 +23,8 @@ type Storage interface {
 	Fence(ctx context.Context, users []wire.StorageID) []error
 	// SetHolds returns one error per user, nil once the change is durable.
 	SetHolds(ctx context.Context, users []wire.StorageID, isHeld bool, sequence uint64) []error
+	// ReleaseHolds is SetHolds without isHeld, and also deletes the versions that the holds kept.
+	ReleaseHolds(ctx context.Context, users []wire.StorageID, sequence uint64) []error
 	// ListFences returns the first fenced users in users, and what is still to be listed.
 	ListFences(ctx context.Context, users wire.Range) (fenced []wire.StorageID, remaining []wire.Range, err error)
 	// ListPartitions returns the known partitions in the order of their ranges.

@@ -29,6 +29,10 @@ func (s *fakeStorage) SetHolds(_ context.Context, users []wire.StorageID, isHeld
 	return failures
 }
 
+func (s *fakeStorage) ReleaseHolds(ctx context.Context, users []wire.StorageID, sequence uint64) []error {
+	return s.SetHolds(ctx, users, false, sequence)
+}
+
 func (s *fakeStorage) isHeld(user wire.StorageID) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

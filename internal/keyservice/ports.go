@@ -89,6 +89,9 @@ func (n network) CommitFences(ctx context.Context, batch pending.FenceBatch) err
 func (n network) SetHolds(ctx context.Context, users []wire.StorageID, isHeld bool, sequence uint64) []error {
 	ctx, cancel := context.WithTimeout(ctx, holdTimeout)
 	defer cancel()
+	if !isHeld {
+		return n.Storage.ReleaseHolds(ctx, users, sequence)
+	}
 	return n.Storage.SetHolds(ctx, users, isHeld, sequence)
 }
 

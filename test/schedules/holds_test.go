@@ -98,3 +98,14 @@ func TestHoldThatMissedItsPartitionKeepsTheFirstDeletion(t *testing.T) {
 		f.expectKeptVersions(userID, []byte(userID))
 	}
 }
+
+func TestNewHoldKeepsNothingOfAReleasedOne(t *testing.T) {
+	f := startWithUsers(t, "halina")
+	f.RunCLI("hold", "set", "halina")
+	for _, body := range [][]byte{bytes.Repeat([]byte("photo"), 500_000), nil} {
+		harness.RequireNoError(t, f.gateways[0].Put(t.Context(), "halina", noteName, body))
+	}
+	f.RunCLI("hold", "release", "halina", "--yes")
+	f.RunCLI("hold", "set", "halina")
+	f.expectCLI("hold export halina --output "+filepath.Join(t.TempDir(), "held"), 0, "Saved 0 versions")
+}

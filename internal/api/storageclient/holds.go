@@ -2,6 +2,9 @@ package storageclient
 
 import (
 	"context"
+	"errors"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -21,4 +24,47 @@ func (c *Client) SetHolds(ctx context.Context, users []wire.StorageID, isHeld bo
 		command.Kind = storageapi.CommandSetHold
 	}
 	return c.runForUsers(ctx, command, users)
+}
+
+// ReleaseHolds ends the holds as SetHolds does, and then deletes what they retained. Partitions
+// do that in the background too, but not once a user is held again.
+func (c *Client) ReleaseHolds(ctx context.Context, users []wire.StorageID, sequence uint64) []error {
+	const maxConcurrentUserCount = 64
+	errs := c.SetHolds(ctx, users, false, sequence)
+	var deletions errgroup.Group
+	deletions.SetLimit(maxConcurrentUserCount)
+	for index, user := range users {
+		if errs[index] == nil {
+			deletions.Go(func() error {
+				if err := c.deleteRetainedRecords(ctx, user); !errors.Is(err, wire.ErrErased) {
+					errs[index] = err
+				}
+				return nil
+			})
+		}
+	}
+	_ = deletions.Wait() // errs has the errors.
+	return errs
+}
+
+// deleteRetainedRecords deletes nothing while user is held.
+func (c *Client) deleteRetainedRecords(ctx context.Context, user wire.StorageID) error {
+	const recordsPerCommit = 256
+	scan := storageapi.Scan{User: user, Limit: recordsPerCommit, IsRetained: true, ToleratesDamage: true}
+	for hasMore := true; hasMore; {
+		page, err := c.Scan(ctx, scan)
+		if err != nil || len(page.Records) == 0 {
+			return err
+		}
+		commit := storageapi.Commit{User: user, IgnoreConfig: true}
+		for index := range page.Records {
+			scan.After = page.Records[index].Key
+			commit.Mutations = append(commit.Mutations, storageapi.Mutation{Operation: storageapi.OperationDeleteRetained, Key: scan.After})
+		}
+		if _, err := c.Commit(ctx, &commit); err != nil {
+			return err
+		}
+		hasMore = page.More
+	}
+	return nil
 }

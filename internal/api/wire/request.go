@@ -29,7 +29,7 @@ func (id RequestID) String() string { return hex.EncodeToString(id[:]) }
 type RequestIdentity struct {
 	ID          RequestID
 	AccessKeyID string
-	// ReceivedAtMillis is the cluster's time at which a gateway received this copy.
+	// ReceivedAtMillis is when a gateway received this copy, by the later of its own and the cluster's clock.
 	ReceivedAtMillis int64
 	// SignedAtMillis, by the client's clock, is zero unless the client sent no idempotency key. Each
 	// of its attempts then has another ID, and they share only ContentID.

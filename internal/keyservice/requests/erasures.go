@@ -17,9 +17,6 @@ import (
 // startBatchCount bounds the due erasures of one command.
 const startBatchCount = 4096
 
-// skippedStepName derives the identity of the command for the subjects that its predecessor skipped.
-const skippedStepName = "skipped subjects"
-
 // Request describes the erasures of one command, apart from their subjects.
 type Request struct {
 	AccessKeyID string
@@ -66,6 +63,7 @@ func (l *Leader) RequestErasures(ctx context.Context, request Request, subjects 
 	if err := l.Host.WaitForPredecessor(ctx); err != nil {
 		return err
 	}
+	_, request.IsAtomic = wire.GetRequestIdentity(ctx) // ProposeOnce would take a second command for a copy.
 	for len(subjects) > 0 {
 		command, err := l.BuildCommand(request, subjects)
 		if err != nil || len(command.Targets) == 0 {
@@ -76,27 +74,28 @@ func (l *Leader) RequestErasures(ctx context.Context, request Request, subjects 
 		} else if isRepeated {
 			command.Targets = nil // An audit of the log would take them for erased.
 		}
-		if !slices.ContainsFunc(command.Targets, func(target state.ErasureTarget) bool { return !target.IsDeferred }) {
-			value, err := l.ProposeOnce(ctx, command)
-			if err != nil {
-				return err
-			}
-			subjects, _ = value.([]wire.Subject)
-			ctx = wire.WithRequestStep(ctx, skippedStepName)
-			continue
-		}
-		skipped, err := l.Host.ProposeErasures(ctx, command)
+		skipped, err := l.proposeErasures(ctx, command)
 		switch {
-		case errors.Is(err, schedule.ErrNoAgreedTime) && ctx.Err() == nil:
-			continue // A minimum delay was set meanwhile.
+		case (errors.Is(err, schedule.ErrNoAgreedTime) || errors.Is(err, state.ErrTargetCreated)) && ctx.Err() == nil:
+			continue
 		case err != nil:
 			return err
 		case command.Terms == nil:
 			request.AccessKeyID = "" // The first command has charged it for the skipped subjects too.
 		}
-		ctx, subjects = wire.WithRequestStep(ctx, skippedStepName), skipped
+		subjects = skipped
 	}
 	return nil
+}
+
+// proposeErasures passes the backlog of removals if command writes no tombstone.
+func (l *Leader) proposeErasures(ctx context.Context, command *state.RequestErasures) (skipped []wire.Subject, _ error) {
+	if slices.ContainsFunc(command.Targets, func(target state.ErasureTarget) bool { return !target.IsDeferred }) {
+		return l.Host.ProposeErasures(ctx, command)
+	}
+	value, err := l.ProposeOnce(ctx, command)
+	skipped, _ = value.([]wire.Subject)
+	return skipped, err
 }
 
 // SubmitErasures answers keyclient.Client.SubmitErasures.

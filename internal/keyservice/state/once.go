@@ -26,15 +26,13 @@ const (
 type RequestOutcome struct {
 	ExpiresAtMillis int64
 	Refusal         wire.Refusal
-	// Skipped is the value of a RequestErasures.
-	Skipped []wire.Subject
 	// SignedAtMillis is the latest of the requests whose ContentID is the record's key.
 	SignedAtMillis int64
 }
 
 func (o *RequestOutcome) encode() []byte {
 	buffer := wire.AppendBytes(wire.AppendUvarint(nil, uint64(o.ExpiresAtMillis)), o.Refusal)
-	return wire.AppendUvarint(appendSubjects(buffer, o.Skipped), uint64(o.SignedAtMillis))
+	return wire.AppendUvarint(buffer, uint64(o.SignedAtMillis))
 }
 
 // GetRequestOutcome returns the outcome of the request called id, unless it has expired.
@@ -44,7 +42,7 @@ func (s *State) GetRequestOutcome(id wire.RequestID) (outcome RequestOutcome, fo
 		return outcome, false, err
 	}
 	decoder := wire.NewDecoder(value)
-	outcome = RequestOutcome{ExpiresAtMillis: int64(decoder.Uvarint()), Refusal: decoder.Bytes(), Skipped: decodeSubjects(decoder)}
+	outcome = RequestOutcome{ExpiresAtMillis: int64(decoder.Uvarint()), Refusal: decoder.Bytes()}
 	if outcome.SignedAtMillis = int64(decoder.Uvarint()); decoder.Finish() != nil {
 		return outcome, false, newCorruptRecordError("request outcome", value)
 	}
@@ -112,9 +110,7 @@ func (c *ApplyOnce) apply(tx *transaction) (value any, _ error) {
 		return nil, wire.ErrSuperseded
 	default:
 		value, err = c.applyFirstCopy(tx)
-		if outcome.Refusal = wire.EncodeRefusal(err); err == nil {
-			outcome.Skipped, _ = value.([]wire.Subject)
-		}
+		outcome.Refusal = wire.EncodeRefusal(err)
 	}
 	if !wire.IsFinalOutcome(err) {
 		return nil, err

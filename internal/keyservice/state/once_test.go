@@ -31,15 +31,15 @@ func TestLateCopyKeepsItsQuotaRefusal(t *testing.T) {
 	f.requireErasureCount(3)
 }
 
-func TestRepetitionReturnsTheSkippedSubjects(t *testing.T) {
+func TestBatchThatRacesACreationErasesNobody(t *testing.T) {
 	f := newScheduleFixture(t)
-	request := f.buildRequest(state.OriginCaller, schedule.Timing{}, 1, "marek")
+	request := f.buildRequest(state.OriginCaller, schedule.Timing{}, 1, "halina", "zofia", "marek")
+	request.Terms.IsAtomic = true
 	f.requireAccepted(f.buildCreation("marek"))
-	for _, command := range []state.Command{request, &state.RequestErasures{}} {
-		if skipped := f.requireAccepted(wrapCommand(1, 1, command)).([]wire.Subject); len(skipped) != 1 || skipped[0] != request.Targets[0].Subject {
-			t.Fatalf("skipped = %v, expected the user who was created after the command was built", skipped)
-		}
-	}
+	f.requireRejected(wrapCommand(1, 1, request), state.ErrTargetCreated)
+	request.Targets = f.buildErasure("halina", "zofia", "marek").Targets
+	f.requireRejected(wrapCommand(1, 1, request), wire.ErrQuota)
+	f.requireErasureCount(0)
 }
 
 func TestRequestCreatesOneAccessKeyAndNoneAfterItsRevocation(t *testing.T) {

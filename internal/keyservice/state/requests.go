@@ -44,7 +44,13 @@ type RequestTerms struct {
 	Now schedule.AgreedTime
 	// Suspends suspends the users whose erasure has to wait. It needs wire.ClusterVersion3.
 	Suspends bool
+	// IsAtomic rejects the command with ErrTargetCreated instead of skipping a target, so that no
+	// refusal can follow a part of a batch. It needs wire.ClusterVersion4.
+	IsAtomic bool
 }
+
+// ErrTargetCreated means that the leader must build the command again.
+var ErrTargetCreated = fmt.Errorf("a user of the batch was created meanwhile: %w", wire.ErrStale)
 
 // RequestErasures writes a tombstone for each target that has none, or schedules that.
 // Its value is the []wire.Subject that it skipped because they were created after the
@@ -74,7 +80,10 @@ func (c *RequestErasures) appendTo(buffer []byte) []byte {
 	for _, target := range c.Targets {
 		buffer = target.Reference.AppendTo(wire.AppendBool(buffer, target.IsDeferred))
 	}
-	if c.Terms.Suspends {
+	if c.Terms.Suspends || c.Terms.IsAtomic {
+		buffer = wire.AppendBool(buffer, c.Terms.Suspends)
+	}
+	if c.Terms.IsAtomic {
 		buffer = wire.AppendBool(buffer, true)
 	}
 	return buffer
@@ -99,6 +108,7 @@ func (c *RequestErasures) decodeFrom(decoder *wire.Decoder) error {
 		c.Targets[index].IsDeferred, c.Targets[index].Reference = decoder.Bool(), events.DecodeReference(decoder)
 	}
 	c.Terms.Suspends = decoder.Remaining() > 0 && decoder.Bool()
+	c.Terms.IsAtomic = decoder.Remaining() > 0 && decoder.Bool()
 	return decoder.Err()
 }
 
@@ -124,6 +134,9 @@ type requestPlan struct {
 
 func (c *RequestErasures) apply(tx *transaction) (any, error) {
 	plan, err := c.buildPlan(tx)
+	if err == nil && plan.IsAtomic && len(plan.skipped) > 0 {
+		return nil, ErrTargetCreated
+	}
 	if err == nil && c.AccessKeyID != "" {
 		err = tx.chargeErasures(c.AccessKeyID, plan.chargedCount, c.RequestedAtMillis)
 	}
@@ -153,10 +166,6 @@ func (c *RequestErasures) apply(tx *transaction) (any, error) {
 	}
 	tx.appendEvents(batch)
 	return plan.skipped, nil
-}
-
-func (*RequestErasures) answerRepetition(_ *transaction, first RequestOutcome) (any, error) {
-	return first.Skipped, nil
 }
 
 func (c *RequestErasures) buildPlan(tx *transaction) (plan requestPlan, err error) {
