@@ -48,6 +48,8 @@ type groupLog struct {
 	// mayLackEntries means that a damaged batch may have held entries that the replica
 	// acknowledged, and that it has not caught up with a leader since.
 	mayLackEntries bool
+	// isClosed means that the last record is that of a clean stop, so none was lost in a crash.
+	isClosed bool
 	// truncatedTermStarts holds the first entries of the latest terms that were truncated since the replay began.
 	truncatedTermStarts []entryID
 	// lastSequence is the batch that holds the group's newest record.
@@ -167,6 +169,7 @@ func (l *groupLog) writeRecord(written *record) (address wal.Address, length int
 
 func (l *groupLog) indexRecord(indexed *record, address wal.Address, length int) {
 	l.hardState = indexed.hardState
+	l.isClosed = indexed.tail == tailClosed
 	if indexed.tail != tailUnchanged {
 		l.mayLackEntries = indexed.tail == tailDamaged
 	}

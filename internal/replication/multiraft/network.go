@@ -26,6 +26,7 @@ const (
 func (h *Host) registerHandlers() {
 	endpoint := h.config.Endpoint
 	role := endpoint.Role()
+	endpoint.RemoveHandler(methodMessage)
 	endpoint.HandleInline(methodMessage, role, h.handleMessage)
 	endpoint.HandleInline(methodConfirmationQuery, role, h.confirmer.handleQueries)
 	endpoint.HandleInline(methodConfirmationAnswer, role, h.confirmer.handleAnswers)
@@ -42,6 +43,14 @@ func (h *Host) removeHandlers() {
 	for method := methodMessage; method < methodEnd; method++ {
 		h.config.Endpoint.RemoveHandler(method)
 	}
+	// A restarted replica waits longer for a silent voter than for an absent one.
+	endpoint := h.config.Endpoint
+	endpoint.HandleInline(methodMessage, endpoint.Role(), func(request transport.Request) {
+		m, err := decodeMessage(request.Payload, request.Peer.ID, endpoint.ID())
+		if reply, _ := m.newAbsentReply(); err == nil && m.kind == kindProbe && m.hasFlag(flagFirstProbe) {
+			_ = endpoint.Send(request.Peer.ID, selectLane(&reply), methodMessage, appendMessage(nil, &reply)) // The wait has a timeout.
+		}
+	})
 }
 
 // sendMessage relies on the transport to batch the frames for one peer.

@@ -49,13 +49,14 @@ const (
 )
 
 // tailStatus takes the place of the first index in a record of no entries, where
-// releases before 0.5.0 ignore it. It stores groupLog.mayLackEntries.
+// releases before 0.5.0 ignore it. It stores groupLog.mayLackEntries and groupLog.isClosed.
 type tailStatus uint64
 
 const (
 	tailUnchanged tailStatus = iota
 	tailComplete
 	tailDamaged
+	tailClosed
 )
 
 // record is one change to one group's log.

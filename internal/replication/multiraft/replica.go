@@ -28,7 +28,9 @@ type environment interface {
 	// isReachable is the failure detector's verdict. Each change leads to a
 	// call of observePeerChange.
 	isReachable(node wire.NodeID) bool
-	// getUptime is monotonic. It spaces read rounds, and no answer depends on it.
+	// isStopped reports whether node's host refuses connections.
+	isStopped(node wire.NodeID) bool
+	// getUptime is monotonic. It spaces read rounds and ends resignations, and no answer depends on it.
 	getUptime() time.Duration
 	// startFetch runs readEntries in the background and then calls finishFetch.
 	startFetch(firstIndex uint64, slots []entrySlot)
@@ -93,7 +95,7 @@ func newReplica(config GroupConfig, log *groupLog, environment environment, logg
 		logger:          logger,
 		log:             log,
 		appliedIndex:    log.hardState.Commit,
-		recovery:        &recoveryState{isFirstStart: config.IsFirstStart},
+		recovery:        &recoveryState{isFirstStart: config.IsFirstStart, followsCrash: !config.IsFirstStart && !log.isClosed && log.hardState.Term > bootstrapPosition.Term},
 	}
 	if !r.needsRestore() {
 		r.appliedIndex = max(r.machine.GetDurableIndex(), bootstrapPosition.Index)
@@ -103,6 +105,9 @@ func newReplica(config GroupConfig, log *groupLog, environment environment, logg
 		}
 	}
 	log.hardState.Commit = max(log.hardState.Commit, r.appliedIndex)
+	if log.isClosed {
+		log.writeTailStatus(tailUnchanged)
+	}
 	return r, r.runGuarded(r.startRaft)
 }
 

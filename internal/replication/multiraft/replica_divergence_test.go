@@ -79,6 +79,27 @@ func TestMajorityResumesAfterTornWrite(t *testing.T) {
 	})
 }
 
+func TestRolledBackReplicaWaitsForSilentVoter(t *testing.T) {
+	runSeeds(t, 12, func(t *testing.T, seed uint64) {
+		s := newSimulation(t, seed, 3, 3)
+		if !isPartition(s.group) {
+			return
+		}
+		leader, holders, others, recordCounts := s.commitOnBareMajority(1)
+		s.isolateNode(leader)
+		isLeaderLost := seed%2 == 0
+		if !isLeaderLost {
+			holders[0].truncateStore(recordCounts[0])
+		}
+		holders[0].boot()
+		others[0].boot()
+		if s.runFor(25 * time.Second); !isLeaderLost {
+			s.endFaults()
+		}
+		s.commitCommand(10 * time.Second)
+	})
+}
+
 func TestDivergedReplicaCountsTowardNoMajority(t *testing.T) {
 	runSeeds(t, 24, func(t *testing.T, seed uint64) {
 		s := newSimulation(t, seed, 3, 3)

@@ -191,7 +191,7 @@ func (r *replica) receiveReport(m *message) {
 	if m.getSender() == r.getLeader() && (m.kind == kindAbsent || m.Term >= r.raftStatus.Term) {
 		r.forgetLeader()
 	}
-	if r.recovery != nil && (m.kind != kindAbsent || m.hasFlag(flagReplaced)) {
+	if r.recovery != nil {
 		r.recovery.recordReport(m)
 	}
 	if m.kind == kindAbsent {

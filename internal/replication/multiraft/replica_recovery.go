@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -11,6 +12,9 @@ const (
 	// comparisonTimeoutTicks is how long a restarted replica waits for the
 	// reports of all voters before it makes do with those it has.
 	comparisonTimeoutTicks = 10
+	// silentVoterTimeoutTicks replaces that timeout after a crash, for a partition's voter that may still run: its node
+	// is paused, cut off or booting. The key nodes' groups do without it, because the gateways' leases would expire.
+	silentVoterTimeoutTicks = int(30 * time.Second / tickInterval)
 	// longerLogTimeoutTicks is how long it reserves its vote for a peer with a
 	// longer log, which may be unable to win.
 	longerLogTimeoutTicks = 100
@@ -24,6 +28,8 @@ const (
 // show which candidates lack committed entries; the logs of its peers do.
 type recoveryState struct {
 	reports map[wire.ReplicaID]peerReport
+	// absentVoters run no replica, but their nodes have answered.
+	absentVoters []wire.ReplicaID
 	// committed is the newest entry that any peer has reported as committed.
 	committed entryID
 	// catchUpIndex is the first commit index that a leader has sent.
@@ -31,6 +37,7 @@ type recoveryState struct {
 	// elapsedTicks counts the ticks without a leader.
 	elapsedTicks int
 	isFirstStart bool
+	followsCrash bool
 }
 
 type peerReport struct {
@@ -42,6 +49,12 @@ type peerReport struct {
 }
 
 func (s *recoveryState) recordReport(m *message) {
+	if m.kind == kindAbsent && !m.hasFlag(flagReplaced) {
+		if !slices.Contains(s.absentVoters, m.getSender()) {
+			s.absentVoters = append(s.absentVoters, m.getSender())
+		}
+		return
+	}
 	if committed := m.getCommitPosition(); s.committed.isBehind(committed) {
 		s.committed = committed
 	}
@@ -85,7 +98,7 @@ func (r *replica) canVoteFor(position entryID) bool {
 	}
 	for _, voter := range r.membership.Voters {
 		report, exists := state.reports[voter]
-		if !exists && needsAllReports && voter.Node() != r.id.Node() {
+		if !exists && voter.Node() != r.id.Node() && (needsAllReports || r.awaitsSilentVoter(voter)) {
 			return false
 		}
 		if position.isBehind(report.last) && state.elapsedTicks < report.expiryTick && r.isReachable(voter) {
@@ -93,6 +106,19 @@ func (r *replica) canVoteFor(position entryID) bool {
 		}
 	}
 	return true
+}
+
+// recordCleanStop spares the next start the wait for silent voters, unless an earlier crash is still unresolved.
+func (r *replica) recordCleanStop() {
+	if !r.log.mayLackEntries && (r.recovery == nil || !r.recovery.followsCrash) {
+		r.log.writeTailStatus(tailClosed)
+	}
+}
+
+func (r *replica) awaitsSilentVoter(voter wire.ReplicaID) bool {
+	state := r.recovery
+	return isPartition(r.log.group) && state.followsCrash && state.catchUpIndex == 0 &&
+		state.elapsedTicks < silentVoterTimeoutTicks && !slices.Contains(state.absentVoters, voter) && !r.environment.isStopped(voter.Node())
 }
 
 // mayHideCommittedEntries reports whether a candidate whose log ends at position may lack

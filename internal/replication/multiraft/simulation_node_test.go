@@ -251,6 +251,10 @@ func (n *simulatedNode) sendMessage(m *message) {
 
 func (n *simulatedNode) isReachable(node wire.NodeID) bool { return !n.isSuspected[node] }
 
+func (n *simulatedNode) isStopped(node wire.NodeID) bool {
+	return n.simulation.nodes[node-1].logs == nil && !n.simulation.isCut[[2]wire.NodeID{node, n.id.Node()}]
+}
+
 func (n *simulatedNode) getUptime() time.Duration { return n.simulation.now }
 
 func (n *simulatedNode) startFetch(firstIndex uint64, slots []entrySlot) {

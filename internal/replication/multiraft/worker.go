@@ -103,6 +103,8 @@ func (g *Group) run() {
 			return
 		}
 		g.host.fail(err)
+	} else {
+		g.replica.recordCleanStop()
 	}
 	g.shutDown()
 }
@@ -181,6 +183,10 @@ func (e groupEnvironment) sendMessage(m *message) { e.host.sendMessage(m) }
 
 func (e groupEnvironment) isReachable(node wire.NodeID) bool {
 	return e.host.detector.IsReachable(node)
+}
+
+func (e groupEnvironment) isStopped(node wire.NodeID) bool {
+	return e.host.config.Endpoint.GetHealth(node).IsStopped(time.Now())
 }
 
 var processStartTime = time.Now()

@@ -14,6 +14,9 @@ const (
 	// election, during which the node's followers still name it as their leader.
 	failureLifetime = 600 * time.Millisecond
 
+	// refusalLifetime outlasts the interval between the pings of a suspected node.
+	refusalLifetime = 2 * time.Second
+
 	// A node that answers a ping after minLateAnswerDelay, but before maxLateAnswerDelay,
 	// is busy, not paused. Its ping timeouts are doubled for slowPeerDuration.
 	minLateAnswerDelay = 150 * time.Millisecond
@@ -75,6 +78,7 @@ type Peer struct {
 	reportedAt time.Time
 	// failedAt is zero if the node has answered since its last failure.
 	failedAt     time.Time
+	refusedAt    time.Time
 	lateAnswerAt time.Time
 	readLatency  time.Duration
 	readAt       time.Time
@@ -94,11 +98,25 @@ func (p *Peer) HasFailed(now time.Time) bool {
 	return now.Sub(p.failedAt) < failureLifetime
 }
 
+// RecordRefusal notes that the node's host refused a connection, so the node's process does not run.
+func (p *Peer) RecordRefusal(now time.Time) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.refusedAt = now
+}
+
+// IsStopped reports whether the node has refused a connection recently and not answered since.
+func (p *Peer) IsStopped(now time.Time) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return now.Sub(p.refusedAt) < refusalLifetime
+}
+
 // RecordPingAnswer notes that the node answered a ping, or accepted a connection, after delay.
 func (p *Peer) RecordPingAnswer(delay time.Duration, now time.Time) (isLate bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.failedAt = time.Time{}
+	p.failedAt, p.refusedAt = time.Time{}, time.Time{}
 	isLate = delay >= minLateAnswerDelay && delay < maxLateAnswerDelay
 	if isLate {
 		p.lateAnswerAt = now

@@ -2,10 +2,12 @@ package transport
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -66,6 +68,9 @@ func (c *clientConnection) run() {
 	defer goroutines.Wait()
 	goroutines.Go(func() { c.fail(c.monitor.run()) })
 	socket, roundTripTime, err := dialPeer(c.ctx, c.config, c.peer, &c.monitor.readCount)
+	if errors.Is(err, syscall.ECONNREFUSED) {
+		c.health.RecordRefusal(time.Now())
+	}
 	if err != nil {
 		c.fail(err)
 		return
