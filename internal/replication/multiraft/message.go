@@ -60,6 +60,8 @@ const (
 	flagDiverged = flagNeedsSnapshot
 	// flagSyncing, on a heartbeat response, says that the sender waits for its own disk.
 	flagSyncing = flagFirstProbe
+	// flagSyncingVote, on a report, says that the sender's vote waits for its sync.
+	flagSyncingVote = flagReadyToVote
 	// flagDeclinesLeadership, on a heartbeat response, says that the sender has resigned recently.
 	flagDeclinesLeadership = flagCanLead
 )

@@ -26,7 +26,6 @@ const (
 func (h *Host) registerHandlers() {
 	endpoint := h.config.Endpoint
 	role := endpoint.Role()
-	endpoint.RemoveHandler(methodMessage)
 	endpoint.HandleInline(methodMessage, role, h.handleMessage)
 	endpoint.HandleInline(methodConfirmationQuery, role, h.confirmer.handleQueries)
 	endpoint.HandleInline(methodConfirmationAnswer, role, h.confirmer.handleAnswers)

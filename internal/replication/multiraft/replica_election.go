@@ -20,6 +20,8 @@ const (
 	maxBackoffExponent = 4
 	// maxCampaignDelayTicks bounds the extension of a timeout by slow syncs.
 	maxCampaignDelayTicks = 100
+	// maxVoteSyncTicks is how long a voter with a slow disk makes the others wait.
+	maxVoteSyncTicks = 300
 	// maxTieBreakCount is how many requests of rivals a pre-candidate ignores.
 	// It is bounded because the pre-candidate may be unable to win.
 	maxTieBreakCount = 3
@@ -37,8 +39,10 @@ type electionState struct {
 	// candidateTerm is the last term for which voteTimeoutTicks was started.
 	candidateTerm      uint64
 	supportedCandidate wire.ReplicaID
-	probeDelayTicks    int
-	probeCount         int
+	// voteSyncTicks is how long the latest vote has waited for its sync.
+	voteSyncTicks   int
+	probeDelayTicks int
+	probeCount      int
 }
 
 func getBackoffTicks(attemptCount int) int {
@@ -102,8 +106,23 @@ func (r *replica) tickElection() {
 	case len(r.pendingSyncs) > 0:
 		// A vote counts only once it is synced, and other voters may need as long.
 		r.election.campaignDelayTicks = min(r.election.campaignDelayTicks+1, maxCampaignDelayTicks)
+		r.announceSyncingVote()
 	case r.canCampaign():
 		r.election.campaignDelayTicks--
+	}
+}
+
+func (r *replica) isVoting() bool {
+	return r.raftStatus.RaftState == raft.StateCandidate || r.election.supportedCandidate != 0
+}
+
+// announceSyncingVote keeps the other voters from starting another term before the vote arrives.
+func (r *replica) announceSyncingVote() {
+	state := &r.election
+	if state.voteSyncTicks++; r.isVoting() && state.voteSyncTicks <= maxVoteSyncTicks {
+		report := r.newReport(kindReport)
+		report.setFlag(flagSyncingVote, true)
+		r.broadcast(report)
 	}
 }
 
@@ -117,7 +136,7 @@ func (r *replica) runElection() {
 	}
 	state := &r.election
 	if r.raftStatus.RaftState == raft.StateCandidate && state.candidateTerm != r.raftStatus.Term {
-		state.candidateTerm = r.raftStatus.Term
+		state.candidateTerm, state.voteSyncTicks = r.raftStatus.Term, 0
 		r.delayCampaign(voteTimeoutTicks)
 		state.probeDelayTicks = state.campaignDelayTicks
 	}
@@ -158,7 +177,7 @@ func (r *replica) receiveVoteRequest(m *message) {
 	}
 	r.step(m.Message)
 	if m.Type == raftpb.MsgVote && r.raftStatus.Vote == m.From && r.raftStatus.Term == m.Term {
-		r.election.supportedCandidate = candidate
+		r.election.supportedCandidate, r.election.voteSyncTicks = candidate, 0
 		r.delayCampaign(voteTimeoutTicks)
 	}
 }
@@ -197,6 +216,9 @@ func (r *replica) receiveReport(m *message) {
 	if m.kind == kindAbsent {
 		return
 	}
+	if m.hasFlag(flagSyncingVote) && m.Term == r.raftStatus.Term {
+		r.delayCampaign(voteTimeoutTicks)
+	}
 	r.adoptCommitIndex(m)
 	if m.kind == kindProbe {
 		report := r.newReport(kindReport)
@@ -213,8 +235,7 @@ func (r *replica) receiveReport(m *message) {
 // would otherwise wait for the vote of a replica that no longer exists.
 func (r *replica) adoptCommitIndex(report *message) {
 	committed := report.getCommitPosition()
-	isVoting := r.raftStatus.RaftState == raft.StateCandidate || r.election.supportedCandidate != 0
-	if r.getLeader() != 0 || isVoting || committed.Index <= r.raftStatus.Commit {
+	if r.getLeader() != 0 || r.isVoting() || committed.Index <= r.raftStatus.Commit {
 		return
 	}
 	if r.drainReady(); r.getLeader() == 0 && r.log.contains(committed) {

@@ -39,6 +39,12 @@ func (r *replica) needsPromptHeartbeat(follower *followerState) bool {
 // acknowledged, since each append carries the commit and retain indexes.
 func (r *replica) tickHeartbeat(follower *followerState) {
 	isOverdue := follower.match < follower.awaitedIndex
+	if isOverdue && follower.isReachable {
+		follower.overdueTicks++
+	} else if follower.match != follower.previousMatch {
+		follower.overdueTicks, follower.acknowledgmentTicks = 0, follower.overdueTicks
+	}
+	follower.previousMatch = follower.match
 	if follower.awaitedIndex = 0; follower.match < r.log.getLastIndex() {
 		follower.awaitedIndex = follower.match + 1
 	}

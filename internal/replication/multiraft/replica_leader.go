@@ -24,6 +24,7 @@ const (
 	// syncTimeoutTicks is how long the leader's own sync may take before it
 	// hands over to a follower whose disk works.
 	syncTimeoutTicks = 20
+	fasterDiskRatio  = 3
 	// targetLifetimeTicks is how long after setTarget the leader refuses a takeover.
 	targetLifetimeTicks = 100
 )
@@ -74,6 +75,10 @@ type followerState struct {
 	silentTicks int
 	// awaitedIndex is the first index that was unacknowledged at the last tick, or zero.
 	awaitedIndex uint64
+	// previousMatch is match at the last tick.
+	previousMatch uint64
+	// overdueTicks is how long awaitedIndex has been unacknowledged, and acknowledgmentTicks how long its predecessor was.
+	overdueTicks, acknowledgmentTicks int
 	// lastAppend describes the last append that was sent.
 	lastAppend            struct{ previousIndex, commitIndex uint64 }
 	allowsRedundantAppend bool
@@ -177,7 +182,10 @@ func (r *replica) checkSyncTimeout() {
 		state.oldestSyncSequence, state.oldestSyncTicks = sequence, 0
 	}
 	if state.oldestSyncTicks++; state.oldestSyncTicks >= syncTimeoutTicks {
-		r.transferLeadership(func(follower *followerState) bool { return follower.match > r.appliedIndex })
+		r.transferLeadership(func(follower *followerState) bool {
+			// A follower that is about as slow would hand leadership straight back.
+			return follower.match > r.appliedIndex && state.oldestSyncTicks >= min(fasterDiskRatio*follower.acknowledgmentTicks, maxVoteSyncTicks)
+		})
 	}
 }
 

@@ -61,7 +61,9 @@ func (r *replica) tickCommitStall() bool {
 	}
 	state.stallTicks++
 	return state.stallTicks >= stallTimeoutTicks<<min(r.stalls.count, maxBackoffExponent) &&
-		r.membership.hasMajority(func(voter wire.ReplicaID) bool { return isIdle(voter) && r.isReachable(voter) })
+		r.membership.hasMajority(func(voter wire.ReplicaID) bool {
+			return isIdle(voter) && r.isReachable(voter) && r.findFollower(voter).silentTicks <= promptHeartbeatCount
+		})
 }
 
 // stepDownAfterStall cannot hand over, because a successor would first need the leader's entries.

@@ -71,6 +71,7 @@ type simulatedNode struct {
 	// failure is what stopped the replica.
 	failure     error
 	pausedUntil time.Duration
+	syncDelay   time.Duration
 	isSuspected map[wire.NodeID]bool
 	isRestoring bool
 	// grantedVote is the last vote that left the node.
@@ -87,7 +88,7 @@ func (n *simulatedNode) boot() {
 	store := n.store
 	store.requestSync = func() {
 		count := len(store.records)
-		n.simulation.scheduleAfter(n.simulation.syncDelay+n.simulation.drawDelay(), func() {
+		n.simulation.scheduleAfter(n.simulation.syncDelay+n.syncDelay+n.simulation.drawDelay(), func() {
 			store.syncedCount = max(store.syncedCount, count)
 			n.deliver(func(*replica) {})
 		})
