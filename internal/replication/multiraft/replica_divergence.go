@@ -23,7 +23,7 @@ func (r *replica) setCommitTerm(m *message) {
 // isFromDivergedFollower reports whether m is a response that names a committed entry which the leader lacks.
 func (r *replica) isFromDivergedFollower(m *message) bool {
 	return r.leading != nil && m.kind == kindRaft && m.Term == r.raftStatus.Term &&
-		m.commitTerm != 0 && m.commitTerm != m.Term && r.log.excludes(m.getCommitPosition())
+		m.commitTerm != 0 && r.log.excludes(m.getCommitPosition())
 }
 
 // excludeFollower handles such a response in place of Raft, so the follower counts toward no majority.
