@@ -6,8 +6,10 @@
 - **Tests:** `TestDamageToLastBatchIsReported` in internal/replication/wal; `TestDamagedLastBatchLosesNoEntry` and `TestMajorityResumesAfterTornWrite` in internal/replication/multiraft.
 - **Cost:** a torn write looks the same. If another of three voters is down at that time, the group waits for it for up to 10 minutes, where it waited 0.5 s. Without a bound, a power loss with one dead node would block receipts for ever. Older releases ignore the new log record and message flags.
 
-## Not fixed: a rollback that leaves no evidence
+## Partly fixed: a rollback that leaves no evidence
 
-Take two histories. In the first, B crashes with an intact disk, no write is pending, and A is dead for good. In the second, A and B acknowledge a write, B returns on a copy from just before it, and A is paused. B's disk, C's disk, the watermarks and all messages are the same in both. The first requires that B and C elect a leader, and the second that they do not. Only a third synchronous witness of every write tells them apart, and then a majority no longer suffices for a write. A longer wait after every crash only moves the limit, and delays every ordinary recovery of a bare majority.
+Take two histories. In the first, B crashes with an intact disk, no write is pending, and A is dead for good. In the second, A and B acknowledge a write, B returns on a copy from just before it, and A is paused. B's disk, C's disk, the watermarks and all messages are the same in both. The first requires that B and C elect a leader, and the second that they do not. Only a third synchronous witness of every write tells them apart, and then a majority no longer suffices for a write.
+
+A wait can only move the limit. After a crash, a partition's replica now waits 30 s for a silent voter (`TestRolledBackReplicaWaitsForSilentVoter`). That costs 30 s of availability when one node crashes while another is cut off or without power. The write is still lost if A's process is down, if A stays silent for longer, or in a key node's group, where the wait would outlast the gateways' leases. A first version also waited after a clean stop, and failed `TestIncrementsApplyExactlyOnceAcrossLeaderFailures`.
 
 When A returns, its copy is now kept and reported (DISK-7). The same holds for damage while A stays away for more than 10 minutes.
