@@ -68,3 +68,14 @@ func TestOverloadEndsForAPopularOwnerDespitePauses(t *testing.T) {
 		t.Errorf("refused %d requests after the capacity had returned, expected none", refused)
 	}
 }
+
+func TestOwnerWhoStoppedSendingCausesNoRefusalOfOthers(t *testing.T) {
+	model := loadModel{queue: NewQueue(Config{MinLimit: minLimit}), ownerCost: new(atomic.Int32)}
+	model.runLoad(time.Millisecond, 2*minLimit, 0)
+	if model.runLoad(4*time.Second, 0, 0); !model.queue.isOverloaded() {
+		t.Fatal("isOverloaded = false after a stall of 4 s")
+	}
+	if _, isAdmitted := model.queue.tryAdmitAt(model.elapsed, new(atomic.Int32), 1); !isAdmitted {
+		t.Error("another owner was refused")
+	}
+}

@@ -32,7 +32,7 @@ type Queue struct {
 	limit, admittedCost atomic.Int64
 	// intervalEnd is the end of the current interval, in nanoseconds since createdAt.
 	intervalEnd atomic.Int64
-	// dominantCost is the counter of the refused owner who holds most.
+	// dominantCost is the counter of the owner who holds most, once that owner has exceeded a share.
 	dominantCost atomic.Pointer[atomic.Int32]
 	// These counters become the next sample.
 	completed, unloaded completionCounter
@@ -92,8 +92,9 @@ func (q *Queue) tryAdmitAt(now time.Duration, ownerCost *atomic.Int32, cost int3
 		q.admittedCost.Add(-int64(cost))
 		return Ticket{}, false
 	}
-	if ownerCost != nil {
-		ownerCost.Add(cost)
+	// An owner who stops sending before there is a limit is never refused.
+	if ownerCost != nil && int64(ownerCost.Add(cost))*(q.getShareDivisor()+1) > q.controller.MinLimit {
+		q.updateDominantOwner(ownerCost)
 	}
 	return Ticket{queue: q, ownerCost: ownerCost, cost: cost, admittedAt: now, foundShortQueue: costBefore < q.controller.MinLimit}, true
 }
@@ -111,15 +112,13 @@ func (q *Queue) refuseAtCost(admittedCost int64, ownerCost *atomic.Int32) (isRef
 	if ownerCost != nil {
 		heldCost = int64(ownerCost.Load())
 	}
-	limit, divisor := q.limit.Load(), max(q.controller.ShareDivisor, 1)
+	limit, divisor := q.limit.Load(), q.getShareDivisor()
 	if heldCost*divisor < limit-admittedCost {
 		return false
 	}
 	maxShare := limit / (divisor + 1)
 	if heldCost > maxShare/2 {
-		if previous := q.dominantCost.Load(); previous == nil || int64(previous.Load()) < heldCost {
-			q.dominantCost.Store(ownerCost)
-		}
+		q.updateDominantOwner(ownerCost)
 		q.hasRefused.Store(true)
 		return true
 	}
@@ -133,6 +132,14 @@ func (q *Queue) refuseAtCost(admittedCost int64, ownerCost *atomic.Int32) (isRef
 	q.hasRefused.Store(true)
 	q.wasFull.Store(true)
 	return true
+}
+
+func (q *Queue) getShareDivisor() int64 { return max(q.controller.ShareDivisor, 1) }
+
+func (q *Queue) updateDominantOwner(ownerCost *atomic.Int32) {
+	if previous := q.dominantCost.Load(); previous == nil || previous.Load() < ownerCost.Load() {
+		q.dominantCost.Store(ownerCost)
+	}
 }
 
 // GetAdmittedCost returns the cost of the tickets that have not been released.

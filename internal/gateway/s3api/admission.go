@@ -53,15 +53,23 @@ func (x *exchange) beginTransfer() error {
 	return x.reserveMemory(transferOverheadBytes)
 }
 
-// readFromClient reads source to its end. Meanwhile the request holds no ticket, and only
-// as much memory as the client has sent.
-func (x *exchange) readFromClient(source io.Reader) ([]byte, error) {
+// waitForClient runs read, whose duration the client controls, without the request's ticket.
+func (x *exchange) waitForClient(read func() error) error {
 	queue := x.ticket.GetQueue()
 	x.ticket.Release(nil)
-	content, err := x.request.Arena.ReadAll(&reservingReader{exchange: x, source: source})
-	if err == nil && queue != nil {
-		err = x.enterQueue(queue)
+	if err := read(); err != nil || queue == nil {
+		return err
 	}
+	return x.enterQueue(queue)
+}
+
+// readFromClient reads source to its end. Meanwhile the request holds no ticket, and only
+// as much memory as the client has sent.
+func (x *exchange) readFromClient(source io.Reader) (content []byte, err error) {
+	err = x.waitForClient(func() (err error) {
+		content, err = x.request.Arena.ReadAll(&reservingReader{exchange: x, source: source})
+		return err
+	})
 	return content, err
 }
 

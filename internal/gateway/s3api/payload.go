@@ -62,8 +62,10 @@ func (x *exchange) openPayload(required *checksum.Algorithm) (*payload, error) {
 	case p.source == nil:
 		p.digester.hashBytes(p.verifiedBytes)
 		return p, p.verify()
-	case p.size == 0:
+	case p.size == 0 && x.body.isPresent:
 		return p, p.verify()
+	case p.size == 0:
+		return p, x.waitForClient(p.verify) // It reads the trailers.
 	case !x.body.isPresent:
 		return p, x.beginTransfer()
 	}

@@ -4,12 +4,16 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net/http"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/harbornote/shredstore/internal/api/admission"
+	"github.com/harbornote/shredstore/internal/api/sigv4"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
@@ -83,4 +87,39 @@ func TestUnfinishedDocumentsCannotBlockAdminRequests(t *testing.T) {
 	server.sendCall(t, call{method: "POST", target: s3api.AdminPathPrefix + "erasures", body: strings.Repeat(" ", 200<<10), signer: newSigner("erase")}).
 		expectStatus(t, 202, "")
 	server.putObject(t, "/user/note", "body", nil)
+}
+
+func countTickets(t *testing.T, registry *prometheus.Registry) int {
+	t.Helper()
+	families, err := registry.Gather()
+	for _, family := range families {
+		if strings.HasSuffix(family.GetName(), "requests_in_flight") {
+			return int(family.GetMetric()[0].GetGauge().GetValue())
+		}
+	}
+	t.Fatalf("no gauge requests_in_flight, error %v", err)
+	return 0
+}
+
+func TestEmptyUploadHoldsNoTicketWhileItWaitsForItsTrailers(t *testing.T) {
+	t.Parallel()
+	registry := prometheus.NewRegistry()
+	conn := startServer(t, func(config *s3api.Config) { config.Metrics = registry }).openConnection(t)
+	request, err := http.NewRequest(http.MethodPut, "http://gateway/user/empty", nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	request.Header.Set("X-Amz-Decoded-Content-Length", "0")
+	testSigner.SignHTTP(request, sigv4.StreamingUnsignedTrailer, time.Now())
+	var signedLines strings.Builder
+	if err := request.Header.Write(&signedLines); err != nil {
+		t.Fatal(err)
+	}
+	conn.sendText(t, "PUT /user/empty HTTP/1.1\r\nHost: gateway\r\nTransfer-Encoding: chunked\r\nExpect: 100-continue\r\n"+signedLines.String()+"\r\n")
+	conn.receiveReply(t).expectStatus(t, http.StatusContinue, "")
+	if count := countTickets(t, registry); count != 0 {
+		t.Errorf("tickets = %d while the gateway waits for the client, expected 0", count)
+	}
+	conn.sendText(t, "5\r\n0\r\n\r\n\r\n0\r\n\r\n")
+	conn.receiveReply(t).expectStatus(t, http.StatusOK, "")
 }
