@@ -94,10 +94,16 @@ func (r *Reservation) GrowTo(sizeBytes int64, priority Priority) error {
 // ShrinkTo makes the reservation at most sizeBytes.
 func (r *Reservation) ShrinkTo(sizeBytes int64) {
 	if sizeBytes < r.sizeBytes {
-		r.memory.mutex.Lock()
-		defer r.memory.mutex.Unlock()
-		r.addBytesLocked(sizeBytes - r.sizeBytes)
+		r.SetBytes(sizeBytes)
 	}
+}
+
+// SetBytes sets the reservation's size, even beyond the limit. It accounts for memory that
+// can no longer be refused, so that later requests are.
+func (r *Reservation) SetBytes(sizeBytes int64) {
+	r.memory.mutex.Lock()
+	defer r.memory.mutex.Unlock()
+	r.addBytesLocked(sizeBytes - r.sizeBytes)
 }
 
 // Release empties the reservation, which may be the zero value.

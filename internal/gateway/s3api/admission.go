@@ -42,6 +42,25 @@ func (x *exchange) reserveMemory(sizeBytes int64) error {
 	return x.memory.GrowTo(sizeBytes, priority)
 }
 
+// reserveResponse reserves memory for a response body of sizeBytes, unless that is small.
+func (x *exchange) reserveResponse(sizeBytes int) error {
+	if sizeBytes <= maxBufferedBytes {
+		return nil
+	}
+	return x.reserveMemory(int64(sizeBytes))
+}
+
+// retainResponseMemory keeps a large response body reserved until the client has received it.
+// It refuses nothing, because the request may have taken effect.
+func (x *exchange) retainResponseMemory() {
+	if len(x.response.Body) > maxBufferedBytes {
+		_ = x.reserveMemory(0) // This selects the owner, and cannot fail.
+		reservation := x.memory
+		reservation.SetBytes(int64(cap(x.response.Body)))
+		x.response.Release, x.memory = reservation.Release, admission.Reservation{}
+	}
+}
+
 // beginTransfer exchanges the request's ticket for a reservation of memory, because
 // the client sets the pace from here on.
 func (x *exchange) beginTransfer() error {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"net/http"
 	"os"
 	"slices"
 	"strings"
@@ -99,9 +100,15 @@ func (h *Handler) ServeRequest(ctx context.Context, request *httpserver.Request,
 	}
 	x.markMigration()
 	err := x.serveWithRecovery()
+	if err == nil && request.Method == http.MethodGet {
+		if err = x.reserveResponse(len(response.Body)); err != nil {
+			response.Headers = slices.DeleteFunc(response.Headers, func(header Field) bool { return header.Name == "Content-Type" })
+		}
+	}
 	if err != nil {
 		x.writeError(err)
 	}
+	x.retainResponseMemory()
 	h.metrics.observeRequest(x.operationName, response.Status, time.Since(x.receivedAt))
 	x.releaseResources()
 	h.exchanges.Put(x)

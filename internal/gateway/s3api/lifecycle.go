@@ -7,7 +7,7 @@ import (
 )
 
 func (x *exchange) putBucketLifecycle() error {
-	document, err := x.readDocument()
+	document, err := x.readXMLDocument()
 	if err != nil {
 		return err
 	}

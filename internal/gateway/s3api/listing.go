@@ -14,8 +14,8 @@ import (
 
 const (
 	maxPageSize = 1000
-	// typicalEntryBytes is the length of the XML of one object with a short key.
-	typicalEntryBytes = 320
+	// typicalEntryBytes is the length of the XML of one object without its key.
+	typicalEntryBytes = 290
 )
 
 func (x *exchange) getPageSize(parameter string) (int, error) {
@@ -73,13 +73,29 @@ func startPage[Entry listEntry](x *exchange, root, sizeParameter string, query L
 	if count := len(p.CommonPrefixes); p.Truncated && count > 0 && p.CommonPrefixes[count-1] > p.nextKey {
 		p.nextKey, p.nextID = p.CommonPrefixes[count-1], ""
 	}
+	sizeBytes := p.estimateBytes()
+	if err := x.reserveResponse(sizeBytes); err != nil {
+		p.releaseEntries()
+		return nil, err
+	}
 	p.xmlWriter = x.startXML(root)
-	p.buffer = httpserver.GrowBody(p.buffer, len(p.Entries)*typicalEntryBytes)
+	p.buffer = httpserver.GrowBody(p.buffer, sizeBytes)
 	p.addKey("Prefix", query.Prefix)
 	p.addOptionalKey("Delimiter", query.Delimiter)
 	p.addOptionalText("EncodingType", encoding)
 	p.addBoolean("IsTruncated", p.Truncated)
 	return p, nil
+}
+
+func (p *page[Entry]) estimateBytes() (sizeBytes int) {
+	for index := range p.Entries {
+		key, _ := p.Entries[index].getMarkers()
+		sizeBytes += typicalEntryBytes + getEscapedLength(key)
+	}
+	for _, prefix := range p.CommonPrefixes {
+		sizeBytes += len("<CommonPrefixes><Prefix></Prefix></CommonPrefixes>") + getEscapedLength(prefix)
+	}
+	return sizeBytes
 }
 
 // addKey adds a key or a part of one, in the requested encoding.
@@ -107,6 +123,10 @@ func (p *page[Entry]) finishPage() {
 		p.closeElement("CommonPrefixes")
 	}
 	p.finish()
+	p.releaseEntries()
+}
+
+func (p *page[Entry]) releaseEntries() {
 	if p.Release != nil {
 		p.Release()
 	}

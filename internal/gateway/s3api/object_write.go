@@ -107,13 +107,18 @@ func (x *exchange) deleteObjects() error {
 	if count := len(request.Objects); count == 0 || count > maxDeleteCount {
 		return errMalformedXML.WithMessage("The request lists %d objects, not 1 to %d.", count, maxDeleteCount)
 	}
+	responseBytes := 0
 	for index, entry := range request.Objects {
+		responseBytes += getEscapedLength(entry.Key) + getEscapedLength(getElementText(entry.VersionID))
 		if entry.Key == "" {
 			return errMalformedXML.WithMessage("Object %d has no key.", index+1)
 		}
 		if err := errors.Join(rejectElements(entry.Unknown), validateNames(x.bucket, entry.Key)); err != nil {
 			return err
 		}
+	}
+	if err := x.reserveResponse(responseBytes); err != nil {
+		return err
 	}
 	if err := x.runDeletions(request.Objects); err != nil {
 		return err

@@ -51,7 +51,7 @@ func convertTags(inputs []tagInput, maxCount int) (tags []Field, _ error) {
 }
 
 func (x *exchange) readTagging(maxCount int) ([]Field, error) {
-	document, err := x.readDocument()
+	document, err := x.readXMLDocument()
 	if err != nil {
 		return nil, err
 	}

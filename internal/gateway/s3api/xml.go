@@ -1,6 +1,7 @@
 package s3api
 
 import (
+	"bytes"
 	"encoding/xml"
 	"strconv"
 	"time"
@@ -15,6 +16,11 @@ const (
 	storageClass = "STANDARD"
 	// ownerName is reported as the owner of everything. There are no accounts.
 	ownerName = "shredstore"
+	// maxXMLNodeCount bounds the elements and attributes of a request. It allows 13 for each of 10,000 parts.
+	maxXMLNodeCount = 1 << 17
+	// Decoding takes about xmlNodeBytes for each node. Up to smallXMLNodeCount need no reservation.
+	xmlNodeBytes      = 256
+	smallXMLNodeCount = 4096
 )
 
 // xmlWriter appends a document to a response. encoding/xml is not used because
@@ -95,6 +101,13 @@ var xmlReferences = func() [256]string {
 	}
 	return references
 }()
+
+func getEscapedLength(text string) (length int) {
+	for index := range len(text) {
+		length += max(len(xmlReferences[text[index]]), 1)
+	}
+	return length
+}
 
 func (w *xmlWriter) addOptionalText(name, text string) {
 	if text != "" {
@@ -179,9 +192,35 @@ func rejectElements(elements ...[]xmlElement) error {
 	return nil
 }
 
+// countXMLNodes returns an upper bound for the elements and attributes of document, without decoding it.
+func countXMLNodes(document []byte) int {
+	nodeCount := bytes.Count(document, []byte("<")) - bytes.Count(document, []byte("</"))
+	for value := range bytes.SplitSeq(document, []byte("=")) {
+		if value = bytes.TrimSpace(value); len(value) > 0 && (value[0] == '"' || value[0] == '\'') {
+			nodeCount++
+		}
+	}
+	return nodeCount
+}
+
+// readXMLDocument is readDocument, and reserves the memory for decodeXML.
+func (x *exchange) readXMLDocument() ([]byte, error) {
+	document, err := x.readDocument()
+	if err != nil {
+		return nil, err
+	}
+	switch nodeCount := countXMLNodes(document); {
+	case nodeCount > maxXMLNodeCount:
+		return nil, errMalformedXML.WithMessage("The XML has %d elements and attributes, more than the limit of %d.", nodeCount, maxXMLNodeCount)
+	case nodeCount > smallXMLNodeCount:
+		err = x.reserveMemory(x.memory.GetBytes() + int64(nodeCount)*xmlNodeBytes)
+	}
+	return document, err
+}
+
 // readXML decodes the verified payload into document.
 func (x *exchange) readXML(document any) error {
-	body, err := x.readDocument()
+	body, err := x.readXMLDocument()
 	if err != nil {
 		return err
 	}

@@ -81,6 +81,8 @@ type Response struct {
 	Stream Stream
 	// ContentLength is the length of Stream, or that reported for a HEAD request.
 	ContentLength int64
+	// Release, unless nil, is called once the response has been sent or has failed.
+	Release func()
 }
 
 // Stream is a response body that is produced while it is sent. An error from

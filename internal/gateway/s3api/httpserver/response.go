@@ -79,6 +79,9 @@ func writeResponse(client io.Writer, response *Response, options responseOptions
 	if stream != nil {
 		defer stream.Close()
 	}
+	if response.Release != nil {
+		defer response.Release()
+	}
 	switch {
 	case response.Status == http.StatusNoContent || response.Status == http.StatusNotModified:
 		body, stream, length = nil, nil, -1
