@@ -12,6 +12,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/httpserver"
 	"github.com/harbornote/shredstore/internal/sys/strictjson"
 )
 
@@ -53,7 +54,8 @@ type AdminRequest struct {
 	ReceivedAt time.Time
 	// SignedAt is by the client's clock. It is ReceivedAt for a presigned URL.
 	SignedAt time.Time
-	// PollContext ends a few seconds after the server begins to stop. A long poll then answers.
+	// PollContext ends a few seconds after the server begins to stop, or when the client closes its
+	// connection. A long poll then answers.
 	PollContext context.Context
 	// IdempotencyKey and ErasureDelay are the values of the headers that package adminapi names, or empty.
 	IdempotencyKey, ErasureDelay string
@@ -130,9 +132,6 @@ func (x *exchange) serveAdmin() error {
 	if err := x.requirePermission(route.Permission); err != nil {
 		return err
 	}
-	if err := x.enterQueue(x.handler.adminRequests); err != nil {
-		return err
-	}
 	request := &AdminRequest{
 		AccessKey: x.accessKey, Source: x.describeSource(), ReceivedAt: x.receivedAt, PollContext: x.handler.pollContext,
 		IdempotencyKey: strings.Clone(x.getHeader(adminapi.IdempotencyKeyHeader)),
@@ -150,6 +149,9 @@ func (x *exchange) serveAdmin() error {
 	if err != nil {
 		return err
 	}
+	if err := x.enterQueue(x.handler.adminRequests); err != nil {
+		return err
+	}
 	if x.request.Method != http.MethodGet && x.request.Control.GetInputAge() > maxUnreadTime {
 		return errUnreadTooLong
 	}
@@ -157,14 +159,40 @@ func (x *exchange) serveAdmin() error {
 	if !x.authorization.Presigned {
 		request.SignedAt = x.authorization.GetSigningTime()
 	}
-	status, response, err := route.Handle(x.handler.adminContext, request)
-	if err == nil && request.Query.Has("wait") {
-		err = x.recheckAccessKey() // The answer to a long poll can be minutes newer than the request.
-	}
+	status, response, err := x.runAdminRoute(route, request)
 	if err != nil {
 		return err
 	}
 	return x.writeJSON(status, response)
+}
+
+func (x *exchange) isLongPoll() bool { return x.hasParameter("wait") }
+
+func (x *exchange) runAdminRoute(route *AdminRoute, request *AdminRequest) (status int, response any, err error) {
+	if !x.isLongPoll() {
+		return route.Handle(x.handler.adminContext, request)
+	}
+	monitor := pollMonitor{control: x.request.Control}
+	request.PollContext, monitor.endPoll = context.WithCancel(request.PollContext)
+	defer monitor.endPoll()
+	x.request.Control.SetMonitor(monitor)
+	defer x.request.Control.SetMonitor(nil)
+	if status, response, err = route.Handle(x.handler.adminContext, request); err == nil {
+		err = x.recheckAccessKey() // The answer can be minutes newer than the request.
+	}
+	return status, response, err
+}
+
+// pollMonitor ends a long poll whose client has closed its connection.
+type pollMonitor struct {
+	control httpserver.Control
+	endPoll context.CancelFunc
+}
+
+func (m pollMonitor) CheckRequest() {
+	if m.control.HasClientClosed() {
+		m.endPoll()
+	}
 }
 
 func (x *exchange) writeJSON(status int, value any) error {

@@ -16,12 +16,17 @@ const (
 
 // enterQueue admits a request that holds no ticket.
 func (x *exchange) enterQueue(queue *admission.Queue) error {
-	var bucketCost *atomic.Int32
-	if queue == x.handler.requests {
-		bucketCost = x.handler.bucketCosts.GetCounter(x.bucket)
+	var ownerCost *atomic.Int32
+	switch {
+	case queue == x.handler.requests:
+		ownerCost = x.handler.bucketCosts.GetCounter(x.bucket)
+	case x.isLongPoll(): // A key's polls must not cause refusals of its other requests.
+		ownerCost = x.handler.accessKeyCosts.GetCounter(x.accessKey.ID + "/polls")
+	default:
+		ownerCost = x.handler.accessKeyCosts.GetCounter(x.accessKey.ID)
 	}
 	var isAdmitted bool
-	if x.ticket, isAdmitted = queue.TryAdmit(bucketCost, 1); !isAdmitted {
+	if x.ticket, isAdmitted = queue.TryAdmit(ownerCost, 1); !isAdmitted {
 		return errSlowDown
 	}
 	return nil

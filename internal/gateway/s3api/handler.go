@@ -37,6 +37,8 @@ type Handler struct {
 	bucketCosts   admission.OwnerTable
 	refusals      admission.RefusalPacer
 	adminRequests *admission.Queue
+	// accessKeyCosts holds the owners of adminRequests.
+	accessKeyCosts admission.OwnerTable
 	// anonymousReads bounds the storage reads of unsigned requests.
 	anonymousReads *admission.Queue
 	transferCount  atomic.Int64
@@ -50,7 +52,8 @@ type Handler struct {
 // NewHandler returns the handler that Serve runs. ctx is canceled when the
 // server begins to stop.
 func NewHandler(ctx context.Context, config Config) *Handler {
-	const maxAdminRequests, unthrottledLogCount = 8192, 20
+	// One access key gets at most half of maxAdminRequests.
+	const maxAdminRequests, unthrottledLogCount = 16384, 20
 	const maxAnonymousReads, anonymousLookupsPerSecond = 256, 10
 	// Half of MinConcurrency would let one bucket keep the CPU saturated.
 	const bucketShareDivisor = 7

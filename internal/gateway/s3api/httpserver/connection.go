@@ -36,6 +36,7 @@ type connection struct {
 	requestContext context.Context
 	cancelRequest  context.CancelFunc
 	phase          phase
+	monitor        Monitor
 	// acknowledgedBytes is the last reading of the kernel's counter.
 	acknowledgedBytes uint64
 }
@@ -92,6 +93,12 @@ func (c *connection) InterruptWrite() {
 }
 
 func (c *connection) ReportProgress() { c.progress.Add(1) }
+
+func (c *connection) SetMonitor(monitor Monitor) {
+	c.mutex.Lock()
+	c.monitor = monitor
+	c.mutex.Unlock()
+}
 
 // startPhase records that a request has begun or that its response was sent.
 func (c *connection) startPhase(isActive bool) {

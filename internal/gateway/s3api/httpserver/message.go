@@ -66,8 +66,19 @@ type Control interface {
 	ReportProgress()
 	// GetInputAge returns the time since the kernel last received data from the client, or zero if that is unknown.
 	GetInputAge() time.Duration
+	// HasClientClosed reports whether the client has closed at least its side of the connection.
+	HasClientClosed() bool
+	// SetMonitor replaces the request's Monitor, and waits for a running call of the previous one.
+	// The handler must set it to nil before it returns.
+	SetMonitor(monitor Monitor)
 	// RemoteAddr is as for a net.Conn.
 	RemoteAddr() net.Addr
+}
+
+// Monitor lets a handler that is blocked react to a condition, without a timer for each request.
+type Monitor interface {
+	// CheckRequest is called four times a second. It must not block or call SetMonitor.
+	CheckRequest()
 }
 
 // Response is an HTTP response.

@@ -27,6 +27,14 @@ func (c *connection) GetInputAge() (age time.Duration) {
 	return age
 }
 
+func (c *connection) HasClientClosed() (hasClosed bool) {
+	controlSocket(c.Conn, func(descriptor int) {
+		eventCount, err := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLRDHUP}}, 0)
+		hasClosed = err == nil && eventCount > 0
+	})
+	return hasClosed
+}
+
 // controlSocket calls action unless connection is closed or has no descriptor.
 func controlSocket(connection net.Conn, action func(descriptor int)) {
 	if socket, isSocket := connection.(syscall.Conn); isSocket {

@@ -33,6 +33,9 @@ type timeouts struct {
 func (c *connection) checkTimeouts(interval time.Duration, limits timeouts) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if c.monitor != nil {
+		c.monitor.CheckRequest()
+	}
 	current := &c.phase
 	progress := c.progress.Load() - current.sampledProgress
 	current.sampledProgress += progress
