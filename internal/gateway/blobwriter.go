@@ -55,6 +55,8 @@ func (w *blobWriter) writeBody(body s3api.Body) error {
 	if w.request.transaction.upload, err = w.request.storage.BeginUpload(w.ctx, w.request.keyHandle.StorageID(), w.blob.ID); err != nil {
 		return err
 	}
+	// One chunk takes 17 minutes at the lowest permitted rate. The client timeout ends an idle upload.
+	go w.request.transaction.upload.KeepAlive(w.ctx)
 	var readErr error
 	for index := int64(0); index*envelope.ChunkBytes < w.blob.Size && readErr == nil && w.ctx.Err() == nil; index++ {
 		readErr = w.readChunk(body, index)

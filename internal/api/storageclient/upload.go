@@ -7,6 +7,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/blobapi"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/sys/wait"
 )
 
 // Upload is a blob that is being written. It expires if no chunk or commit
@@ -37,6 +38,14 @@ func (u *Upload) PutChunk(ctx context.Context, index uint32, data []byte) error 
 		return storageapi.NewLimitError("chunk index", int(index), storageapi.MaxChunkCount-1)
 	}
 	return u.putChunk(ctx, index, data)
+}
+
+// KeepAlive renews the upload until ctx ends. It suits a caller whose next chunk may take
+// longer than the upload timeout.
+func (u *Upload) KeepAlive(ctx context.Context) {
+	for wait.Sleep(ctx, renewalInterval) == nil {
+		_ = u.Renew(ctx) // The next chunk or the commit reports a lasting failure.
+	}
 }
 
 // Abort releases the chunks in the background. It has no effect on a blob that
