@@ -44,7 +44,7 @@ func (b *backend) openBlobReader(ctx context.Context, bucket string, cursor blob
 	}
 	reader := &blobReader{request: request, cursor: cursor, memory: b.memory.NewReservation(bucket), openedAt: time.Now(), totalBytes: cursor.remaining}
 	request.ctx, reader.cancel = context.WithCancel(context.Background())
-	err = reader.memory.GrowTo(min(cursor.remaining, pieceBytes), admission.PriorityNew)
+	err = reader.reserveFirstPiece(isExemptFromRestrictions(ctx))
 	if err == nil {
 		_, err = reader.peekPiece()
 	}
@@ -56,6 +56,20 @@ func (b *backend) openBlobReader(ctx context.Context, bucket string, cursor blob
 		go retainBlobs(request.ctx, b.storage, request.keyHandle.StorageID(), reader.cursor.blobRefs)
 	}
 	return reader, nil
+}
+
+// isSmall reports whether the range needs no reservation of memory.
+func (r *blobReader) isSmall() bool { return r.totalBytes <= s3api.MaxSmallBodyBytes }
+
+func (r *blobReader) reserveFirstPiece(isForAdmin bool) error {
+	if r.isSmall() {
+		return nil
+	}
+	priority := admission.PriorityNew
+	if isForAdmin {
+		priority = admission.PriorityAdmin
+	}
+	return r.memory.GrowTo(min(r.totalBytes, pieceBytes), priority)
 }
 
 // retainBlobs keeps the chunks of a download that does not fit in its window until ctx
@@ -142,6 +156,9 @@ func (r *blobReader) peekPiece() ([]byte, error) {
 // resizeWindow takes the full window while memory is ample, and otherwise the one that the
 // client's speed justifies. It returns how many more bytes may be fetched.
 func (r *blobReader) resizeWindow() int64 {
+	if r.isSmall() {
+		return r.cursor.remaining
+	}
 	unsentBytes := r.totalBytes - r.decryptedBytes
 	fetchedBytes := unsentBytes - r.cursor.remaining
 	if r.memory.GrowTo(min(unsentBytes, maxWindowBytes), admission.PriorityOptional) != nil {

@@ -130,6 +130,9 @@ func fillBuffer(buffer []byte, length int, source io.Reader) ([]byte, error) {
 // reserveBuffer reserves memory for the chunks that are being stored and for length bytes of the
 // next. Once an upload has had a whole chunk it keeps that much, so it can always finish.
 func (w *blobWriter) reserveBuffer(length int, priority admission.Priority) error {
+	if w.blob.Size <= s3api.MaxSmallBodyBytes {
+		return nil
+	}
 	sizeBytes := int64((len(w.window)-1)*envelope.ChunkBytes + length)
 	w.memory.ShrinkTo(max(sizeBytes, envelope.ChunkBytes))
 	return w.memory.GrowTo(sizeBytes, priority)

@@ -28,6 +28,10 @@ func exemptFromRestrictions(ctx context.Context) context.Context {
 	return context.WithValue(ctx, restrictionExemptionKey{}, true)
 }
 
+func isExemptFromRestrictions(ctx context.Context) bool {
+	return ctx.Value(restrictionExemptionKey{}) != nil
+}
+
 // getUserState performs no I/O unless the cached key is marked as restricted.
 func (r *userRequest) getUserState() (keyapi.UserState, error) {
 	if !r.keyHandle.IsRestricted() {
@@ -53,7 +57,7 @@ func (r *userRequest) checkRestriction() error {
 		}
 	}
 	switch {
-	case err != nil || r.ctx.Value(restrictionExemptionKey{}) != nil:
+	case err != nil || isExemptFromRestrictions(r.ctx):
 		return err
 	case state == keyapi.UserSuspended:
 		return s3api.ErrUserSuspended

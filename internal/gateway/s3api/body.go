@@ -14,6 +14,8 @@ const (
 	// maxBufferedBytes is the largest body that is held in memory and not
 	// streamed: a 64 KiB payload and its chunk framing.
 	maxBufferedBytes = 65 << 10
+	// MaxSmallBodyBytes is the largest body or range for which a Backend must not require a reservation of memory.
+	MaxSmallBodyBytes = maxBufferedBytes
 	// maxDocumentBytes bounds an XML or JSON body. A list of 10,000 parts with
 	// SHA-256 checksums takes 2 MiB.
 	maxDocumentBytes = 4 << 20
