@@ -43,7 +43,7 @@ func (b *backend) openBlobReader(ctx context.Context, bucket string, cursor blob
 		return nil, err
 	}
 	reader := &blobReader{request: request, cursor: cursor, memory: b.memory.NewReservation(bucket), openedAt: time.Now(), totalBytes: cursor.remaining}
-	request.ctx, reader.cancel = context.WithCancel(context.Background())
+	request.ctx, reader.cancel = context.WithCancel(ctx)
 	err = reader.reserveFirstPiece(isExemptFromRestrictions(ctx))
 	if err == nil {
 		_, err = reader.peekPiece()
@@ -186,8 +186,8 @@ func (r *blobReader) fillWindow() error {
 	// longer one passes it again with each chunk.
 	hasPassedFence := !r.hasFetched && r.cursor.remaining == 0
 	for _, chunk := range chunks {
-		fetch := &chunkFetch{chunkRange: chunk, request: r.request, hasPassedFence: hasPassedFence}
-		fetch.start(!r.hasFetched)
+		fetch := &chunkFetch{chunkRange: chunk, request: r.request, hasPassedFence: hasPassedFence, isFirst: !r.hasFetched}
+		fetch.start()
 		r.fetches, r.hasFetched = append(r.fetches, fetch), true
 	}
 	return nil
@@ -200,8 +200,8 @@ func (r *blobReader) decryptPiece() (err error) {
 		return err
 	}
 	first := r.fetches[0]
-	if first.pending.Wait(); first.err != nil {
-		return first.err
+	if err := first.waitForCiphertext(); err != nil {
+		return err
 	}
 	encryptedBytes := len(first.getEncryptedPiece())
 	isOversized := cap(r.pieceBuffer) > encryptedBytes+envelope.SegmentBytes

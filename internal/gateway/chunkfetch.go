@@ -1,15 +1,18 @@
 package gateway
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/harbornote/shredstore/internal/api/storageclient"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/envelope"
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
 	"github.com/harbornote/shredstore/internal/gateway/chunkcache"
+	"github.com/harbornote/shredstore/internal/sys/wait"
 )
 
 // segmentsPerPiece bounds the plaintext that one revocation check releases. A piece
@@ -29,6 +32,8 @@ type chunkFetch struct {
 	request *userRequest
 	// hasPassedFence lets the fetch use the cache, or a volume without the partition.
 	hasPassedFence bool
+	// isFirst marks the fetch that precedes the response's status line.
+	isFirst bool
 
 	// The fields below are valid once pending is done.
 	pending    sync.WaitGroup
@@ -48,7 +53,7 @@ func (f *chunkFetch) getKey() chunkcache.Key {
 	}
 }
 
-func (f *chunkFetch) start(isFirst bool) {
+func (f *chunkFetch) start() {
 	offset := int(f.firstSegment%envelope.SegmentsPerChunk) * envelope.EncryptedSegmentBytes
 	if f.hasPassedFence {
 		if cached := f.request.chunks.Get(f.getKey()); len(cached) >= offset+f.encryptedLength {
@@ -57,16 +62,30 @@ func (f *chunkFetch) start(isFirst bool) {
 		}
 		f.isCacheable = f.isWholeChunk
 	}
-	f.pending.Go(func() { f.err = f.readFromStorage(offset, isFirst) })
+	f.pending.Go(func() { f.err = f.readFromStorage(offset) })
 }
 
-func (f *chunkFetch) readFromStorage(offset int, isFirst bool) error {
+// waitForCiphertext repeats a fetch that failed transiently, for up to chunkRetryTimeout from the call.
+// A fetch runs ahead of the client, so the outage that it met may have ended long ago.
+func (f *chunkFetch) waitForCiphertext() error {
+	for deadline := time.Now().Add(chunkRetryTimeout); ; f.start() {
+		f.pending.Wait()
+		isRetriable := f.err != nil && !f.isFirst && !errors.Is(f.err, errBlobReclaimed) &&
+			(wire.IsTransient(f.err) || errors.Is(f.err, context.DeadlineExceeded))
+		if !isRetriable || time.Now().After(deadline) || wait.Sleep(f.request.ctx, chunkRetryDelay) != nil {
+			return f.err
+		}
+		f.hasPassedFence = false
+	}
+}
+
+func (f *chunkFetch) readFromStorage(offset int) error {
 	r, key := f.request, f.getKey()
 	read := r.storage.GetChunkRange
 	if f.hasPassedFence {
 		read = r.storage.ReadChunkRange
 	}
-	err := transferChunk(r.ctx, isFirst, func() (err error) {
+	err := transferChunk(r.ctx, f.isFirst, func() (err error) {
 		f.ciphertext, err = read(r.ctx, key.User, f.blobRef, key.Index, offset, f.encryptedLength)
 		return err
 	})

@@ -22,6 +22,9 @@ const (
 	windowGrowthFactor = 8
 	// overloadRetryTimeout is how long a transfer in progress waits for storage.
 	overloadRetryTimeout = 5 * time.Second
+	// chunkRetryTimeout is how long a download repeats the read of a chunk that its client is waiting for.
+	chunkRetryTimeout = 10 * time.Second
+	chunkRetryDelay   = 100 * time.Millisecond
 )
 
 // computeWindowBytes returns the window that keeps up with a client that has taken sentBytes in elapsed.
