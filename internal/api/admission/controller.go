@@ -51,6 +51,7 @@ type controller struct {
 	window [windowLength]sample
 	// baseLatency is the latency of the resource without a queue.
 	baseLatency time.Duration
+	steps       stepDetector
 	// usualCost is the mean cost that arrived in an interval before the queue began to stand.
 	usualCost float64
 	standing  standingQueue
@@ -65,10 +66,10 @@ type standingQueue struct {
 	excessCost, backlogCost, peakBacklogCost float64
 }
 
-// windowSummary holds the extremes of a window.
+// windowSummary holds the totals and extremes of a window.
 type windowSummary struct {
-	peakCompletedCost int64
-	minDelay          time.Duration
+	completedCost, peakCompletedCost int64
+	minDelay                         time.Duration
 	// refusingCount is the number of samples with a refusal.
 	refusingCount int
 	wasFull       bool
@@ -79,6 +80,9 @@ func (c *controller) updateLimit(latest sample) int64 {
 	arrivedCost := latest.completed.cost + latest.admittedCost - c.window[0].admittedCost
 	summary := c.addSample(latest)
 	c.updateBaseLatency(latest)
+	if latency := c.steps.detectLatency(summary); c.allowedDelay == 0 {
+		c.baseLatency = max(c.baseLatency, latency)
+	}
 	targetDelay := c.baseLatency + targetQueueDelay
 	c.updateStandingQueue(float64(arrivedCost), targetDelay)
 
@@ -107,6 +111,7 @@ func (c *controller) addSample(latest sample) windowSummary {
 	c.window[0] = latest
 	summary := windowSummary{minDelay: math.MaxInt64}
 	for _, each := range c.window {
+		summary.completedCost += each.completed.cost
 		summary.peakCompletedCost = max(summary.peakCompletedCost, each.completed.cost)
 		summary.wasFull = summary.wasFull || each.wasFull
 		if each.hasRefused {

@@ -266,3 +266,18 @@ func TestBurstBehindADelayedLinkRefusesNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestLastingDelayOfALinkRefusesNothing(t *testing.T) {
+	const offeredRate, capacity = 20, 40
+	for _, latency := range []time.Duration{100 * time.Millisecond, 400 * time.Millisecond} {
+		model := loadModel{queue: NewQueue(Config{MinLimit: minLimit}), minLatency: 5 * time.Millisecond}
+		model.runLoad(10*time.Second-latency/2, offeredRate, capacity)
+		model.minLatency = latency
+		if _, refused := model.runLoad(2*maxStandingTime, offeredRate, capacity); refused > 0 {
+			t.Errorf("latency %s: refused %d requests, expected none", latency, refused)
+		}
+		if model.runLoad(4*time.Second, 2*capacity, capacity); !model.queue.isOverloaded() {
+			t.Errorf("latency %s: isOverloaded = false at twice the capacity", latency)
+		}
+	}
+}
