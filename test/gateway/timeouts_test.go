@@ -1,0 +1,45 @@
+package gateway_test
+
+import (
+	"bytes"
+	"io"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/test/harness"
+)
+
+// stallTimeout is how long a request may make no progress.
+const stallTimeout = 10 * time.Second
+
+func disableRetries(options *s3.Options) { options.RetryMaxAttempts = 1 }
+
+func TestDownloadOutlivesAnOutageThatOnlyItsReadAheadMet(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{KeyNodeCount: 3, StorageNodeCount: 3, GatewayCount: 1, Partitionable: true})
+	cluster.CreateUsers("user")
+	client, video := cluster.NewS3Client(0), generateBody(24<<20)
+	harness.RequireNoError(t, client.Put(t.Context(), "user", "video", video))
+	output, err := client.GetObject(t.Context(), &s3.GetObjectInput{Bucket: new("user"), Key: new("video")})
+	harness.RequireNoError(t, err)
+	defer output.Body.Close()
+	_, err = client.Get(t.Context(), "user", "video") // Meanwhile the first download fills its window.
+	harness.RequireNoError(t, err)
+
+	cluster.Network.Partition(cluster.ListNodes(wire.RoleGateway), cluster.ListNodes(wire.RoleStorage))
+	var received bytes.Buffer
+	_, err = io.CopyN(&received, output.Body, 4<<20)
+	harness.RequireNoError(t, err)
+	time.Sleep(stallTimeout * 7 / 10) // A read-ahead fails after 5 s.
+	cluster.Network.Heal()
+	harness.WaitUntil(t, "the object is readable", func() error {
+		_, err := client.Get(t.Context(), "user", "video")
+		return err
+	})
+	if _, err := io.Copy(&received, output.Body); err != nil || !bytes.Equal(received.Bytes(), video) {
+		t.Fatalf("read %d bytes with error %v, expected the %d bytes written", received.Len(), err, len(video))
+	}
+}
