@@ -27,8 +27,8 @@ func mergePlateaus(plateaus []plateau) plateau {
 // growing, or the throughput changes, because the clients' connections are exhausted.
 type stepDetector struct {
 	sampleCount int
-	// history holds one element for each of the latest windows, newest first. The middle one may contain the step.
-	history [2*plateauLength + 1]plateau
+	// history holds one element for each of the latest windows, newest first.
+	history [2*plateauLength + 2]plateau
 	// before and after describe the latest step. They are zero once the delay has fallen again.
 	before, after plateau
 }
@@ -40,7 +40,9 @@ func (d *stepDetector) detectLatency(window windowSummary) time.Duration {
 	}
 	copy(d.history[1:], d.history[:])
 	d.history[0] = plateau{window.minDelay, window.minDelay, window.completedCost}
-	latest, earlier := mergePlateaus(d.history[:plateauLength]), mergePlateaus(d.history[plateauLength+1:])
+	// The step may fall into the window between the plateaus. Its pause in completions may begin in the one before.
+	latest, earlier := mergePlateaus(d.history[:plateauLength]), mergePlateaus(d.history[plateauLength+1:][:plateauLength])
+	earlier.completedCost = mergePlateaus(d.history[plateauLength+2:]).completedCost
 	rise, spread := latest.minDelay-earlier.minDelay, latest.maxDelay-latest.minDelay+earlier.maxDelay-earlier.minDelay
 	switch {
 	case rise > targetQueueDelay && spread <= rise/4 && latest.minDelay <= MaxQueueDelay:
