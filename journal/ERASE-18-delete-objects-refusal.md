@@ -8,6 +8,6 @@
 
 **Fix.** After `NoSuchBucket` or a suspension, entries in flight finish and the others are not started. If any entry has succeeded, the answer is 200 with an error for each of the rest.
 
-**Test.** `testDeleteObjectsRacesDeleteBucket` in test/gateway.
+**Test.** `TestDeleteObjectsIsRefusedOnlyWithoutEffect` in internal/gateway/s3api. A first test raced the two requests on a cluster, but passed without the fix.
 
 **Cost.** None.

@@ -102,8 +102,8 @@ func (r *userRequest) listHeldVersions(request *s3api.AdminRequest) (any, error)
 		if err != nil {
 			return nil, err
 		}
-		// A delete marker has no content, and the parts of an upload are no object yet.
-		hasContent := !version.DeleteMarker && version.isVersion()
+		// A delete marker, also an implicit one, has no content, and the parts of an upload are no object yet.
+		hasContent := !version.DeleteMarker && !version.expiry.HasNoValue && version.isVersion()
 		if hasContent && (isLive || state == keyapi.UserClosed || !r.isStillVisible(&version)) {
 			response.Versions = append(response.Versions, describeHeldVersion(id, isLive, &version))
 		}
@@ -165,6 +165,9 @@ func (r *userRequest) readHeldVersion(request *s3api.AdminRequest) (any, error) 
 		}
 	}
 	version, err := r.decryptRecord(&page.Records[0])
+	if err == nil && version.expiry.HasNoValue {
+		return nil, errNoHeldVersion
+	}
 	if err != nil || offset >= version.Size {
 		return adminapi.HeldContentResponse{}, err
 	}

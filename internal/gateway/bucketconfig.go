@@ -6,8 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
-	"slices"
-	"time"
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -21,6 +19,7 @@ type bucketConfig struct {
 	s3api.BucketConfig
 	bucketClosures
 	Migration migrationState `json:"migration,omitempty"`
+	ruleChange
 	// ruleHistory is stored beside the ciphertext, and policy is derived when the config is opened.
 	ruleHistory storageapi.RuleHistory
 	policy      bucketPolicy
@@ -42,17 +41,26 @@ const (
 	policyHasLifecycle
 	policyClosed
 	policyMigrating
+	// policyApplyingRules stands for ruleChange.IsApplyingRules.
+	policyApplyingRules
 
 	policyFlagCount = iota
 )
 
-func newBucketPolicy(revision storageapi.Revision, config *bucketConfig) bucketPolicy {
-	policy := bucketPolicy{configRevision: revision}
-	switch config.Versioning {
+func getVersioningFlag(status s3api.VersioningStatus) uint64 {
+	switch status {
 	case s3api.VersioningEnabled:
-		policy.flags = policyVersioningEnabled
+		return policyVersioningEnabled
 	case s3api.VersioningSuspended:
-		policy.flags = policyVersioningSuspended
+		return policyVersioningSuspended
+	}
+	return 0
+}
+
+func newBucketPolicy(revision storageapi.Revision, config *bucketConfig) bucketPolicy {
+	policy := bucketPolicy{configRevision: revision, flags: getVersioningFlag(config.Versioning)}
+	if config.IsApplyingRules {
+		policy.flags |= policyApplyingRules
 	}
 	if len(config.Lifecycle) > 0 || len(config.ruleHistory) > 0 {
 		policy.flags |= policyHasLifecycle
@@ -137,29 +145,44 @@ func decodeConfig(userKey keymem.UserKey, stored storageapi.UserConfig, config *
 // updateConfig atomically applies update. It fails with
 // storageapi.ErrConditionFailed unless conditions hold.
 func (r *userRequest) updateConfig(update func(*bucketConfig), conditions ...storageapi.Condition) error {
+	return r.transactConfig(storageapi.Commit{Conditions: conditions}, func(config *bucketConfig) error {
+		update(config)
+		return nil
+	})
+}
+
+// transactConfig is updateConfig for an update that can fail. It completes commit.
+func (r *userRequest) transactConfig(commit storageapi.Commit, update func(*bucketConfig) error) error {
 	for {
 		config, err := r.loadConfig()
-		if err != nil {
-			return err
-		}
-		update(config)
-		commit := storageapi.Commit{User: r.keyHandle.StorageID(), ConfigRevision: config.policy.configRevision, Conditions: conditions}
-		err = r.keyHandle.UseKey(func(userKey keymem.UserKey) error {
-			plaintext, err := json.Marshal(config)
-			commit.NewConfig = storageapi.JoinConfig(config.ruleHistory, envelope.EncryptConfig(userKey, plaintext))
-			return err
-		})
-		if err != nil {
-			return err
-		}
-		revision, err := r.storage.Commit(r.ctx, &commit)
 		if err == nil {
-			r.cachePolicy(newBucketPolicy(revision, config))
+			err = update(config)
+		}
+		if err == nil {
+			err = r.commitConfig(config, commit)
 		}
 		if _, isConfigChange := errors.AsType[*storageapi.ConfigChangedError](err); !isConfigChange {
 			return err
 		}
 	}
+}
+
+// commitConfig completes commit so that it replaces the revision that config was loaded from.
+func (r *userRequest) commitConfig(config *bucketConfig, commit storageapi.Commit) error {
+	commit.User, commit.ConfigRevision = r.keyHandle.StorageID(), config.policy.configRevision
+	err := r.keyHandle.UseKey(func(userKey keymem.UserKey) error {
+		plaintext, err := json.Marshal(config)
+		commit.NewConfig = storageapi.JoinConfig(config.ruleHistory, envelope.EncryptConfig(userKey, plaintext))
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	revision, err := r.storage.Commit(r.ctx, &commit)
+	if err == nil {
+		r.cachePolicy(newBucketPolicy(revision, config))
+	}
+	return err
 }
 
 func (b *backend) GetBucketConfig(ctx context.Context, bucket string) (s3api.BucketConfig, error) {
@@ -171,25 +194,24 @@ func (b *backend) GetBucketConfig(ctx context.Context, bucket string) (s3api.Buc
 }
 
 func (b *backend) UpdateBucketConfig(ctx context.Context, bucket string, update func(*s3api.BucketConfig)) error {
-	// An older gateway would drop these parts of a rule, and then expire too much.
 	return b.runForUser(ctx, bucket, func(r *userRequest) error {
 		if _, err := r.loadOpenConfig(); err != nil {
 			return err
 		}
-		return r.updateConfig(func(config *bucketConfig) {
+		return r.transactConfig(storageapi.Commit{}, func(config *bucketConfig) error {
 			previous := config.BucketConfig
 			update(&config.BucketConfig)
 			hasHistory := len(config.ruleHistory) > 0 || b.storage.StoresRuleGenerations()
-			if hasHistory && b.changesExpiry(previous, config.BucketConfig) {
-				config.ruleHistory = config.ruleHistory.AddGeneration(time.Now())
+			if hasHistory && changesExpiry(previous, config.BucketConfig) {
+				return r.startBucketGeneration(config, previous)
 			}
+			return nil
 		})
 	})
 }
 
-// changesExpiry reports whether a change of a config supersedes the stored expiry times.
-// Versioning decides whether an expiration deletes a version or adds a delete marker.
-func (b *backend) changesExpiry(previous, next s3api.BucketConfig) bool {
-	expiresCurrent := slices.ContainsFunc(b.addDefaults(next).Lifecycle, func(rule s3api.LifecycleRule) bool { return rule.ExpiresCurrent() })
-	return !reflect.DeepEqual(previous.Lifecycle, next.Lifecycle) || expiresCurrent && previous.Versioning != next.Versioning
+// changesExpiry reports whether a change of a config supersedes the stored expiry times. Versioning decides
+// whether an expiration deletes a version, also by a default rule that this gateway does not know yet.
+func changesExpiry(previous, next s3api.BucketConfig) bool {
+	return !reflect.DeepEqual(previous.Lifecycle, next.Lifecycle) || previous.Versioning != next.Versioning
 }

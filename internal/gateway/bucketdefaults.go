@@ -27,7 +27,8 @@ const defaultsPropagationTime = keyapi.LeaseDuration + 10*time.Second
 type parsedDefaults struct {
 	source *adminapi.BucketDefaultsState
 	s3api.BucketDefaults
-	history storageapi.RuleHistory
+	history  storageapi.RuleHistory
+	replaced replacedSettings
 }
 
 func (b *backend) GetBucketDefaults() *s3api.BucketDefaults {
@@ -46,11 +47,12 @@ func (b *backend) getParsedDefaults() *parsedDefaults {
 func (b *backend) parseStoredDefaults(state *adminapi.BucketDefaultsState) *parsedDefaults {
 	history, historyErr := storageapi.ParseRuleHistory(state.RuleHistory)
 	defaults, err := s3api.ParseBucketDefaults(describeDefaults(state).Document)
-	if err := cmp.Or(historyErr, err); err != nil {
+	var replaced replacedSettings
+	if err := cmp.Or(historyErr, err, json.Unmarshal([]byte(cmp.Or(state.ReplacedRules, "null")), &replaced)); err != nil {
 		b.config.Logger.Error("ignoring bucket defaults that this release cannot parse", "error", err)
 		defaults = s3api.BucketDefaults{}
 	}
-	return &parsedDefaults{source: state, BucketDefaults: defaults, history: history}
+	return &parsedDefaults{source: state, BucketDefaults: defaults, history: history, replaced: replaced}
 }
 
 // addDefaults returns the configuration in effect for a bucket that has stored config.
@@ -111,12 +113,11 @@ func (b *backend) handleSetDefaults(ctx context.Context, request *s3api.AdminReq
 	state, err := b.callDefaultsSwap(ctx, placement.BucketDefaultsSwap{})
 	for isSwapped := false; err == nil && !isSwapped; {
 		if previous := b.parseStoredDefaults(&state); !reflect.DeepEqual(previous.Lifecycle, defaults.Lifecycle) {
-			if len(previous.history) > 0 || b.storage.StoresRuleGenerations() {
-				state.RuleHistory = previous.history.AddGeneration(time.Now()).String()
+			if err := b.startDefaultsGeneration(&state, previous); err != nil {
+				return 0, nil, err
 			}
-			state.Sweep = adminapi.LifecycleSweep{RestartAt: time.Now().Add(defaultsPropagationTime).Unix()}
 		} else {
-			endSweepClaim(&state.Sweep)
+			b.endSweepClaim(&state.Sweep)
 		}
 		state.Document = string(document)
 		state, isSwapped, err = b.swapDefaults(ctx, state)

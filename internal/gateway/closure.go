@@ -6,7 +6,6 @@ import (
 	"errors"
 	"net/http"
 	"slices"
-	"time"
 
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
@@ -151,7 +150,7 @@ func (r *userRequest) closeEmptyBucket() (closure uint64, err error) {
 	}
 	addClosure := func(config *bucketConfig) {
 		// The clock keeps the numbers ascending if a restore brings back an older config.
-		closure = max(config.LastClosure+1, uint64(time.Now().UnixMicro()))
+		closure = max(config.LastClosure+1, uint64(r.getTime().UnixMicro()))
 		config.bucketClosures = bucketClosures{Closures: append(config.Closures, closure), LastClosure: closure}
 	}
 	if err := r.updateConfig(addClosure, storageapi.Condition{Prefix: true}); !errors.Is(err, storageapi.ErrConditionFailed) {

@@ -72,17 +72,20 @@ type Config struct {
 
 // backend implements s3api.Backend and the admin routes.
 type backend struct {
-	config      Config
-	keyService  timedKeyService
-	storage     *storageclient.Client
-	keys        *keycache.Cache
-	listings    *listing.Cache
-	chunks      *chunkcache.Cache
-	memory      *admission.Memory
-	objectLocks objectLocks
-	controller  *placement.Client
-	defaults    atomic.Pointer[parsedDefaults]
-	rules       ruleCache
+	config        Config
+	keyService    timedKeyService
+	storage       *storageclient.Client
+	keys          *keycache.Cache
+	listings      *listing.Cache
+	chunks        *chunkcache.Cache
+	memory        *admission.Memory
+	objectLocks   objectLocks
+	controller    *placement.Client
+	defaults      atomic.Pointer[parsedDefaults]
+	rules         ruleCache
+	lastClockStep atomic.Pointer[clockStep]
+	// unfinishedBuckets feeds finishRuleChanges.
+	unfinishedBuckets chan string
 }
 
 // Run serves clients until ctx is canceled. It then finishes the requests in
@@ -103,6 +106,7 @@ func Run(ctx context.Context, config Config) error {
 	sweepContext, endSweep := context.WithCancel(exemptFromRestrictions(ctx))
 	defer endSweep()
 	leaseHolder.Go(func() { b.sweepLifecycleDefaults(sweepContext) })
+	leaseHolder.Go(func() { b.finishRuleChanges(sweepContext) })
 
 	return s3api.Serve(ctx, config.Listener, s3api.Config{
 		Backend:            b,
@@ -145,14 +149,15 @@ func newBackend(config Config) *backend {
 	config.UploadExpiry = cmp.Or(config.UploadExpiry, DefaultUploadExpiry)
 	config = config.withDefaultCacheSizes(heap.ReadMemoryLimit())
 	b := &backend{
-		config:      config,
-		keyService:  newTimedKeyService(keyclient.New(config.Endpoint)),
-		storage:     storageclient.New(config.Endpoint, config.Placement),
-		listings:    listing.NewCache(config.ListingCacheBytes),
-		chunks:      chunkcache.New(config.ChunkCacheBytes),
-		memory:      admission.NewMemory(0),
-		objectLocks: newObjectLocks(),
-		controller:  placement.NewClient(config.Endpoint),
+		config:            config,
+		keyService:        newTimedKeyService(keyclient.New(config.Endpoint)),
+		storage:           storageclient.New(config.Endpoint, config.Placement),
+		listings:          listing.NewCache(config.ListingCacheBytes),
+		chunks:            chunkcache.New(config.ChunkCacheBytes),
+		memory:            admission.NewMemory(0),
+		objectLocks:       newObjectLocks(),
+		unfinishedBuckets: make(chan string, 1),
+		controller:        placement.NewClient(config.Endpoint),
 	}
 	b.storage.SetVolumes(config.Volumes)
 	b.keys = keycache.New(keycache.Config{

@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -26,10 +27,11 @@ const maxCachedRuleCount = 8
 type ruleCache [1 << 16]atomic.Pointer[bucketRules]
 
 type bucketRules struct {
-	user    wire.StorageID
-	policy  bucketPolicy
-	rules   []s3api.LifecycleRule
-	history storageapi.RuleHistory
+	user     wire.StorageID
+	policy   bucketPolicy
+	rules    []s3api.LifecycleRule
+	history  storageapi.RuleHistory
+	replaced replacedSettings
 }
 
 // loadExpiryRules returns rules at least as new as the cached policy. If they are newer than
@@ -37,7 +39,7 @@ type bucketRules struct {
 func (r *userRequest) loadExpiryRules() (expiryRules, error) {
 	defaults := r.getParsedDefaults()
 	rules := expiryRules{rules: defaults.Lifecycle, source: storageapi.SourceDefaultRules, policy: r.getPolicy(), defaults: &r.config}
-	rules.histories.Defaults = defaults.history
+	rules.histories.Defaults, rules.defaultRules, rules.replacedDefaults = defaults.history, defaults.Lifecycle, defaults.replaced
 	if !rules.policy.hasFlag(policyHasLifecycle) {
 		return rules, nil
 	}
@@ -49,12 +51,13 @@ func (r *userRequest) loadExpiryRules() (expiryRules, error) {
 		if err != nil {
 			return expiryRules{}, err
 		}
-		own = &bucketRules{user, config.policy, config.Lifecycle, config.ruleHistory}
-		if len(own.rules) <= maxCachedRuleCount {
+		own = &bucketRules{user, config.policy, config.Lifecycle, config.ruleHistory, config.ReplacedSettings}
+		if len(own.rules) <= maxCachedRuleCount && !own.replaced.hasRules() {
 			slot.Store(own)
 		}
 	}
-	rules.policy, rules.histories.Bucket = own.policy, own.history
+	r.resumeRuleChange(own)
+	rules.policy, rules.histories.Bucket, rules.replacedOwn = own.policy, own.history, own.replaced
 	if len(own.rules) > 0 {
 		rules.rules, rules.source = own.rules, storageapi.SourceBucketRules
 	}
@@ -74,23 +77,29 @@ func (r *userRequest) loadRulesAsOf(configRevision storageapi.Revision) (expiryR
 // resolveRecord replaces the stored expiry of a record with the one in effect. The cached
 // policy must be as new as the record.
 func (r *userRequest) resolveRecord(stored *record) error {
-	if stored.expiry == (storageapi.Expiry{}) {
+	if stored.expiry == (storageapi.Expiry{}) && !r.getPolicy().hasFlag(policyApplyingRules) {
 		return nil
 	}
+	r.settleClock()
 	rules, err := r.loadExpiryRules()
 	if err != nil {
 		return err
 	}
-	now := time.Now().Unix()
+	now := r.getTime().Unix()
 	rules.resolveExpiry(stored, now)
-	if storageapi.HasPassed(stored.expiry.At, now) || storageapi.HasPassed(stored.expiry.MarkerAt, now) {
-		if err := r.checkExpiryTime(now); err != nil {
-			return err
+	if passedAt := stored.findLastPassed(now); passedAt != 0 {
+		_, generation := rules.getGenerations()
+		if err = r.checkExpiryTime(now); err == nil {
+			err = r.confirmDefaultsAt(generation, passedAt)
 		}
 	}
-	stored.isExpired = storageapi.HasPassed(stored.expiry.At, now)
+	if errors.Is(err, errDefaultsChanged) {
+		stored.expiry = stored.storedExpiry
+		return r.resolveRecord(stored)
+	}
+	stored.resolvedAt, stored.isExpired = now, storageapi.HasPassed(stored.expiry.At, now)
 	_, stored.ruleID = rules.getCurrentExpiry(&stored.Record)
-	return nil
+	return err
 }
 
 // decryptScannedRecord is openRecord for a record without its value. It decrypts the Meta of
@@ -108,11 +117,11 @@ func (r *userRequest) decryptScannedRecord(stored *storageapi.Record) (opened re
 // of the record only if a rule needs them.
 func (r *userRequest) resolveScannedRecord(rules expiryRules, stored *storageapi.Record) (record, error) {
 	opened, err := r.decryptScannedRecord(stored)
-	if err != nil || opened.expiry == (storageapi.Expiry{}) {
+	if err != nil || opened.expiry == (storageapi.Expiry{}) && !rules.evaluatesAllVersions() {
 		return opened, err
 	}
-	now := time.Now().Unix()
-	if rules.isSuperseded(&opened.expiry, now) && rules.dependsOnTags(&opened.Summary) {
+	now := r.getTime().Unix()
+	if rules.needsEvaluation(&opened.expiry, now) && rules.dependsOnTags(&opened.Summary) {
 		current, err := r.storage.Get(r.ctx, r.keyHandle.StorageID(), stored.Key)
 		defer clear(current.Record.Meta)
 		defer clear(current.Record.Value)
@@ -148,10 +157,10 @@ func (r *record) setStoredExpiry(stored storageapi.Expiry) {
 // convertExpiryForStorage returns what a put of the record stores outside and inside its summary.
 func (r *record) convertExpiryForStorage(storesGenerations bool) (storageapi.Expiry, *envelope.Expiration) {
 	switch expiry := r.expiry; {
-	case !expiry.HasTimes() && expiry.NotBefore == 0:
-		return storageapi.Expiry{}, nil
-	case storesGenerations:
+	case storesGenerations && (expiry.HasTimes() || expiry.NotBefore != 0 || r.needsGeneration):
 		return expiry, nil
+	case !expiry.HasTimes():
+		return storageapi.Expiry{}, nil
 	case expiry.MarkerAt == 0:
 		return storageapi.Expiry{At: expiry.At}, r.describeLegacyExpiration(expiry.At, false)
 	default:
@@ -173,17 +182,34 @@ func (r *userRequest) scheduleRecord(version, demoted *record) error {
 	if err != nil {
 		return err
 	}
-	now := time.Now().Unix()
-	if len(rules.rules) > 0 {
-		if err := r.checkCreationTime(now); err != nil {
+	if len(rules.rules) > 0 || version.key.Kind == envelope.KindNoncurrent && r.config.Settings.NoncurrentVersionDays > 0 {
+		r.settleClock()
+		if err := r.checkCreationTime(); err != nil {
 			return err
 		}
 	}
-	rules.evaluateVersion(version, 0, now)
+	rules.evaluateVersion(version, 0, r.getTime().Unix())
 	if version.expiry.HasTimes() {
+		if err := r.confirmImmediateExpiry(rules, version); err != nil {
+			return err
+		}
 		_, version.ruleID = rules.getCurrentExpiry(&version.Record)
 	}
 	return r.scheduleMarker(rules, version, demoted)
+}
+
+// confirmImmediateExpiry precedes the commit of a new expiry. If a time of it has passed already,
+// a change of the defaults within the same second would not supersede it.
+func (r *userRequest) confirmImmediateExpiry(rules expiryRules, version *record) error {
+	if version.findLastPassed(r.getTime().Unix()) == 0 {
+		return nil
+	}
+	_, generation := rules.getGenerations()
+	return r.confirmDefaults(generation, time.Now())
+}
+
+func (r *record) findLastPassed(now int64) int64 {
+	return findLastPassed(now, r.expiry.At, r.expiry.MarkerAt, r.expiry.ValueAt)
 }
 
 // scheduleMarker sets the Expiry.At of a record that is or becomes a current delete marker. The
@@ -205,7 +231,7 @@ func (r *userRequest) scheduleMarker(rules expiryRules, version, demoted *record
 			return err
 		}
 		olderExpiresAt := stored.Expiry.At
-		if rules.isSuperseded(&stored.Expiry, time.Now().Unix()) {
+		if rules.needsEvaluation(&stored.Expiry, r.getTime().Unix()) {
 			older, err := r.resolveScannedRecord(rules, stored)
 			clear(stored.Meta)
 			if err != nil {

@@ -25,7 +25,7 @@ func (r *record) isCurrentMarker() bool { return r.key.Kind == envelope.KindCurr
 func (r *record) hasMarker() bool { return r.isCurrentMarker() || r.expiry.MarkerAt != 0 }
 
 func (r *record) hasImplicitMarker() bool {
-	return r.expiry.MarkerAt != 0 && (r.expiry.HasNoValue || r.expiry.MarkerAt <= time.Now().Unix())
+	return r.expiry.MarkerAt != 0 && (r.expiry.HasNoValue || r.expiry.MarkerAt <= r.resolvedAt)
 }
 
 // splitSummary returns the two versions of a current record that has an implicit marker.
@@ -55,7 +55,7 @@ func (r *record) listVersions() (newest, older record) {
 	newest.Summary, older.Summary = splitSummary(&r.Summary, r.expiry.MarkerAt, r.expiry.ValueAt)
 	older.key, older.isImplicit = getNoncurrentKey(r.key.Object, r.VersionID), true
 	older.expiry.At, older.expiry.MarkerAt, older.expiry.ValueAt = r.expiry.ValueAt, 0, 0
-	older.isExpired = r.expiry.HasNoValue || storageapi.HasPassed(older.expiry.At, time.Now().Unix())
+	older.isExpired = r.expiry.HasNoValue || storageapi.HasPassed(older.expiry.At, r.resolvedAt)
 	return newest, older
 }
 

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"errors"
-	"time"
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -29,8 +28,8 @@ func (r *userRequest) freeExpiredRecords(scan storageapi.Scan, remainingErr erro
 		if err == nil {
 			err = r.freeExpiredPage(&page, remainingErr)
 		}
-		switch {
-		case errors.Is(err, wire.ErrConflict):
+		switch _, isConfigChange := errors.AsType[*storageapi.ConfigChangedError](err); {
+		case isConfigChange, errors.Is(err, wire.ErrConflict):
 		case err != nil || !page.More:
 			return err
 		default:
@@ -45,22 +44,26 @@ func (r *userRequest) freeExpiredPage(page *storageapi.ScanResult, remainingErr 
 	if err != nil {
 		return err
 	}
-	now := time.Now().Unix()
+	r.settleClock()
+	now := r.getTime().Unix()
 	if err := r.checkExpiryTime(now); err != nil {
 		return err
 	}
 	now = r.limitToClusterTime(now)
-	commit := storageapi.Commit{User: r.keyHandle.StorageID(), IgnoreConfig: true, IsInternal: true}
+	commit := storageapi.Commit{User: r.keyHandle.StorageID(), ConfigRevision: rules.policy.configRevision, IsInternal: true}
 	for index := range page.Records {
 		stored := &page.Records[index]
 		operation, isDue := rules.histories.FindDueOperation(&stored.Expiry, now)
-		if isDamaged := len(stored.Meta) == 0; !isDamaged && rules.isSuperseded(&stored.Expiry, now) {
+		if isDamaged := len(stored.Meta) == 0; !isDamaged && rules.needsEvaluation(&stored.Expiry, now) {
 			resolved, err := r.resolveScannedRecord(rules, stored)
 			clear(stored.Meta)
 			if err != nil {
 				return err
 			}
-			operation, isDue = resolved.expiry.FindDueOperation(now)
+			// The times of a record without a value are never evaluated again.
+			if operation, isDue = resolved.expiry.FindDueOperation(now); isDue && operation == storageapi.OperationDropValue {
+				commit.Mutations = append(commit.Mutations, storageapi.Mutation{Operation: storageapi.OperationSetExpiry, Key: stored.Key, Expiry: resolved.expiry})
+			}
 		}
 		if remainingErr != nil && operation != storageapi.OperationDelete && !isUploadRecord(stored) {
 			return remainingErr
@@ -69,7 +72,11 @@ func (r *userRequest) freeExpiredPage(page *storageapi.ScanResult, remainingErr 
 			addConditionalMutation(&commit, operation, stored)
 		}
 	}
-	if len(commit.Mutations) > 0 {
+	if len(commit.Mutations) == 0 {
+		return nil
+	}
+	_, generation := rules.getGenerations()
+	if err = r.confirmDefaultsAt(generation, now); err == nil {
 		_, err = r.storage.Commit(r.ctx, &commit)
 	}
 	return err

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -21,13 +20,6 @@ const (
 	// maxExpiryChangesPerCommit bounds a commit for versions whose summaries decide their expiry.
 	maxExpiryChangesPerCommit = 128
 )
-
-// ApplyLifecycle continues if the client has gone, since the rules are stored already.
-func (b *backend) ApplyLifecycle(_ context.Context, bucket string) error {
-	ctx, cancel := context.WithTimeout(context.Background(), fullScanTimeout)
-	defer cancel()
-	return b.rescheduleBucket(ctx, bucket)
-}
 
 // rescheduler stores the expiry of one bucket's records concurrently. It works on a closed
 // bucket too, which may be opened again.
@@ -88,7 +80,7 @@ func (s *rescheduler) reschedulePage(r *userRequest, page *storageapi.ScanResult
 			older = olderVersions{expiresAt: 1}
 		}
 		needsTags := version.isVersion() && rules.dependsOnTags(&version.Summary)
-		isLive := rules.updateExpiry(&version, time.Now().Unix())
+		isLive := rules.updateExpiry(&version, r.getTime().Unix())
 		older.addRecord(&version, needsTags)
 		needsScan := false
 		if isLive && version.hasMarker() {
@@ -97,7 +89,7 @@ func (s *rescheduler) reschedulePage(r *userRequest, page *storageapi.ScanResult
 		}
 		needsRead := needsTags || needsScan || !r.storage.StoresRuleGenerations()
 		switch {
-		case !isLive, !needsTags && !needsScan && !rules.needsRewrite(&version):
+		case !isLive, !needsTags && !needsScan && !rules.needsRewrite(&version, r.getTime().Unix()):
 		case needsRead && version.key.Kind == envelope.KindCurrent:
 			s.markerKeys = append(s.markerKeys, version.key)
 		case needsRead:
@@ -172,12 +164,12 @@ func (e expiryRules) updateExpiry(stored *record, now int64) bool {
 
 // needsRewrite reports whether the stored expiry of version must be replaced. A superseded one
 // without times may stay, unless each listing would have to read the tags to evaluate it.
-func (e expiryRules) needsRewrite(version *record) bool {
+func (e expiryRules) needsRewrite(version *record, now int64) bool {
 	stored, updated := &version.storedExpiry, &version.expiry
 	if stored.At != updated.At || stored.MarkerAt != updated.MarkerAt || stored.ValueAt != updated.ValueAt {
 		return true
 	}
-	return e.isSuperseded(stored, time.Now().Unix()) && (stored.HasTimes() || e.dependsOnTags(&version.Summary))
+	return e.isSuperseded(stored, now) && (stored.HasTimes() || e.dependsOnTags(&version.Summary))
 }
 
 // rescheduleVersions stores the expiry of versions in one commit or, if one has changed, singly.
@@ -201,10 +193,10 @@ func (r *userRequest) rescheduleRecord(key envelope.RecordKey) error {
 			return err
 		}
 		version, err := r.decryptRecord(&result.Record)
-		if err != nil || !rules.updateExpiry(&version, time.Now().Unix()) {
+		if err != nil || !rules.updateExpiry(&version, r.getTime().Unix()) {
 			return err
 		}
-		if err := r.scheduleMarker(rules, &version, nil); err != nil || !rules.needsRewrite(&version) {
+		if err := r.scheduleMarker(rules, &version, nil); err != nil || !rules.needsRewrite(&version, r.getTime().Unix()) {
 			return err
 		}
 		_, version.ruleID = rules.getCurrentExpiry(&version.Record)
@@ -236,7 +228,17 @@ func (r *userRequest) commitExpiries(rules expiryRules, versions ...record) (isS
 		}
 		t.addMutation(storageapi.Mutation{Operation: storageapi.OperationSetExpiry, Key: t.encodeKey(version.key), Expiry: expiry})
 	}
-	_, err := r.storage.Commit(r.ctx, &t.commit)
+	// Other times follow from the generations alone, and do not depend on when they are evaluated.
+	var err error
+	now := r.getTime().Unix()
+	if index := slices.IndexFunc(versions, func(version record) bool {
+		return version.storedExpiry.Source == storageapi.SourceUnknown && version.findLastPassed(now) != 0
+	}); index >= 0 {
+		err = r.confirmImmediateExpiry(rules, &versions[index])
+	}
+	if err == nil {
+		_, err = r.storage.Commit(r.ctx, &t.commit)
+	}
 	if _, isConfigChange := errors.AsType[*storageapi.ConfigChangedError](err); isConfigChange || errors.Is(err, wire.ErrConflict) {
 		return false, nil
 	}

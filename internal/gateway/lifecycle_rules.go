@@ -20,6 +20,9 @@ type expiryRules struct {
 	histories storageapi.RuleHistories
 	policy    bucketPolicy
 	defaults  *Config
+	// defaultRules are the current defaults, whatever the source. They and the replaced settings serve listEarlierRules.
+	defaultRules                  []s3api.LifecycleRule
+	replacedOwn, replacedDefaults replacedSettings
 }
 
 // getGenerations returns the generations of the bucket's and of the default rules, as far
@@ -29,6 +32,12 @@ func (e expiryRules) getGenerations() (bucket, defaults int64) {
 		return e.histories.Bucket.GetGeneration(), 0
 	}
 	return e.histories.Bucket.GetGeneration(), e.histories.Defaults.GetGeneration()
+}
+
+// getStartMillis returns the Unix time at which the rules took effect for the bucket.
+func (e expiryRules) getStartMillis() int64 {
+	bucket, defaults := e.getGenerations()
+	return max(bucket, defaults)
 }
 
 // matchesSummary checks all of an enabled rule's filter but its tags.
@@ -56,9 +65,12 @@ func (e expiryRules) findEarliest(version *envelope.Record, getTime func(*s3api.
 
 // dependsOnTags reports whether the expiry of version cannot be told from its summary.
 func (e expiryRules) dependsOnTags(version *envelope.Summary) bool {
-	return !version.DeleteMarker && slices.ContainsFunc(e.rules, func(rule s3api.LifecycleRule) bool {
-		return len(rule.Tags) > 0 && matchesSummary(&rule, version)
-	})
+	filtersTags := func(rule s3api.LifecycleRule) bool { return len(rule.Tags) > 0 && matchesSummary(&rule, version) }
+	hasTagRule := slices.ContainsFunc(e.rules, filtersTags)
+	for earlier := range e.listEarlierRules {
+		hasTagRule = hasTagRule || slices.ContainsFunc(earlier.rules, filtersTags)
+	}
+	return hasTagRule && !version.DeleteMarker
 }
 
 // addDays returns zero, which means never, if days is zero.
@@ -121,6 +133,7 @@ func (e expiryRules) evaluateVersion(version *record, keptUntil, notBefore int64
 	expiry.ClearTimesAfter(keptUntil)
 	expiry.Source, expiry.SupersededAt = e.source, 0
 	expiry.BucketGeneration, expiry.DefaultsGeneration = e.getGenerations()
+	version.needsGeneration = e.replacedOwn.hasRules()
 	switch {
 	case expiry.At != 0, expiry.ValueAt != 0, version.isCurrentMarker():
 	case version.key.Kind == envelope.KindNoncurrent:
@@ -157,16 +170,28 @@ func (e expiryRules) isSuperseded(expiry *storageapi.Expiry, now int64) bool {
 	return *expiry != storageapi.Expiry{} && e.histories.GetSupersededAt(expiry, now) != storageapi.NotSuperseded
 }
 
+// needsEvaluation reports whether the stored expiry may differ from the one in effect.
+func (e expiryRules) needsEvaluation(expiry *storageapi.Expiry, now int64) bool {
+	return e.isSuperseded(expiry, now) || *expiry == storageapi.Expiry{} && e.evaluatesAllVersions()
+}
+
 // resolveExpiry evaluates a stored record again if its rules have been superseded. The result
 // does not depend on now, so every read and the eventual rewrite agree.
 func (e expiryRules) resolveExpiry(stored *record, now int64) {
 	expiry := &stored.expiry
 	switch {
-	case !e.isSuperseded(expiry, now):
+	case !e.needsEvaluation(expiry, now):
 	case stored.isVersion():
-		bucketGeneration, defaultsGeneration := e.getGenerations()
-		effectiveAt := storageapi.GetGenerationTime(max(bucketGeneration, defaultsGeneration))
-		e.evaluateVersion(stored, e.histories.GetSupersededAt(expiry, now), effectiveAt)
+		evaluateBy := func(rules expiryRules) {
+			rules.evaluateVersion(stored, e.histories.GetSupersededAt(expiry, now), storageapi.GetGenerationTime(rules.getStartMillis()))
+		}
+		for earlier, endMillis := range e.listEarlierRules {
+			// A gateway with outdated defaults names a generation that had ended before its write.
+			if earlier.isNewerThan(expiry) && stored.ModifiedMillis < endMillis {
+				evaluateBy(earlier)
+			}
+		}
+		evaluateBy(e)
 	default:
 		// A multipart upload keeps the time that it got when it began, unless a restore cleared it.
 		*expiry = storageapi.Expiry{At: cmp.Or(expiry.At, expiry.NotBefore), Source: storageapi.SourceFixed}

@@ -34,7 +34,7 @@ func (b *backend) sweepLifecycleDefaults(ctx context.Context) {
 	for wait.Sleep(ctx, sweepPollInterval) == nil {
 		state := *b.config.Placement.GetBucketDefaults()
 		isIdle := state.Sweep == adminapi.LifecycleSweep{}
-		if now := time.Now().Unix(); isIdle && !takeRestoreSweep(&state, now) || now < state.Sweep.ClaimedUntil {
+		if now := b.getTime().Unix(); isIdle && !takeRestoreSweep(&state, now) && !b.takeUpgradeSweep(&state) || now < state.Sweep.ClaimedUntil {
 			continue
 		}
 		if err := b.runSweepPass(ctx, state); err != nil && ctx.Err() == nil {
@@ -52,18 +52,18 @@ func (b *backend) scheduleRestoreSweep(ctx context.Context) error {
 	}
 	state, err := b.callDefaultsSwap(ctx, placement.BucketDefaultsSwap{})
 	for isSwapped := false; err == nil && !isSwapped; {
-		state.LastRestoreSweepAt = time.Now().Add(restoreSweepDelay).Unix()
+		state.LastRestoreSweepAt = b.getTime().Add(restoreSweepDelay).Unix()
 		state.RestoreSweepAt = cmp.Or(state.RestoreSweepAt, state.LastRestoreSweepAt)
-		endSweepClaim(&state.Sweep)
+		b.endSweepClaim(&state.Sweep)
 		state, isSwapped, err = b.swapDefaults(ctx, state)
 	}
 	return err
 }
 
 // endSweepClaim lets any gateway continue, because a new revision stops the one that has the claim.
-func endSweepClaim(sweep *adminapi.LifecycleSweep) {
+func (b *backend) endSweepClaim(sweep *adminapi.LifecycleSweep) {
 	if sweep.ClaimedUntil != 0 {
-		sweep.ClaimedUntil = time.Now().Unix()
+		sweep.ClaimedUntil = b.getTime().Unix()
 	}
 }
 
@@ -79,20 +79,33 @@ func takeRestoreSweep(state *adminapi.BucketDefaultsState, now int64) bool {
 	return true
 }
 
+// takeUpgradeSweep reports whether the sweep for the times of releases before 0.4.0 is due, and then records
+// it in state. Such a time deletes an expired version together with its marker, even above an older version.
+func (b *backend) takeUpgradeSweep(state *adminapi.BucketDefaultsState) bool {
+	if state.HasUpgradeSweep || b.config.Settings.InitialVersion >= wire.ClusterVersion3 || b.getClusterVersion() < wire.ClusterVersion4 {
+		return false
+	}
+	state.HasUpgradeSweep = true
+	return true
+}
+
 // runSweepPass claims the sweep, and continues it to the last user or until the defaults change.
 func (b *backend) runSweepPass(ctx context.Context, state adminapi.BucketDefaultsState) error {
 	if err := b.config.Placement.CheckClock(); err != nil {
 		return err
 	}
-	if isRestartDue(&state.Sweep) {
+	if b.isRestartDue(&state.Sweep) {
 		state.Sweep = adminapi.LifecycleSweep{}
 	}
-	state.Sweep.ClaimedUntil = time.Now().Add(sweepClaimDuration).Unix()
+	state.Sweep.ClaimedUntil = b.getTime().Add(sweepClaimDuration).Unix()
 	state, isOwner, err := b.swapDefaults(ctx, state)
 	for isPassComplete := false; isOwner && !isPassComplete; {
 		started, next := state, state
 		if isPassComplete, err = b.sweepPage(ctx, &next.Sweep); err != nil {
 			return err
+		}
+		if next.Sweep == (adminapi.LifecycleSweep{}) {
+			next.ReplacedRules = ""
 		}
 		state, isOwner, err = b.swapDefaults(ctx, next)
 		// A page that outlived its claim still counts, or no gateway might ever finish it.
@@ -104,8 +117,8 @@ func (b *backend) runSweepPass(ctx context.Context, state adminapi.BucketDefault
 	return err
 }
 
-func isRestartDue(sweep *adminapi.LifecycleSweep) bool {
-	return sweep.RestartAt != 0 && time.Now().Unix() >= sweep.RestartAt
+func (b *backend) isRestartDue(sweep *adminapi.LifecycleSweep) bool {
+	return sweep.RestartAt != 0 && b.getTime().Unix() >= sweep.RestartAt
 }
 
 // sweepPage processes the users after the cursor, and advances sweep.
@@ -124,8 +137,8 @@ func (b *backend) sweepPage(ctx context.Context, sweep *adminapi.LifecycleSweep)
 		b.config.Logger.Warn("applying the default lifecycle rules failed for a user; the sweep will be repeated", "error", err)
 		sweep.HasFailures = true
 	}
-	claimedUntil := time.Now().Add(sweepClaimDuration).Unix()
-	if page.NextCursor != "" && !isRestartDue(sweep) {
+	claimedUntil := b.getTime().Add(sweepClaimDuration).Unix()
+	if page.NextCursor != "" && !b.isRestartDue(sweep) {
 		sweep.Cursor, sweep.ClaimedUntil = page.NextCursor, claimedUntil
 		return false, ctx.Err()
 	}
@@ -145,9 +158,7 @@ func (b *backend) sweepUser(ctx context.Context, userID string) error {
 	defer cancel()
 	_, err := serveUser(probeContext, b, userID, (*userRequest).loadConfig)
 	if err == nil {
-		scanContext, cancel := context.WithTimeout(ctx, fullScanTimeout)
-		defer cancel()
-		err = b.rescheduleBucket(scanContext, userID)
+		err = b.finishRuleChange(ctx, userID)
 	}
 	if errors.Is(err, wire.ErrErased) || errors.Is(err, s3api.ErrNoSuchBucket) {
 		return nil

@@ -102,17 +102,35 @@ func (r *userRequest) listPage(view listing.View, query listing.Query) (listing.
 		return listing.Page{}, err
 	}
 	if view != listing.ViewVersions {
-		return index.List(r.ctx, source.scanBatches, query)
+		return r.listIndexPage(index, source, query)
 	}
 	return r.listVersionPage(index, source, query)
 }
 
-// listVersionPage is index.List with implicit markers. A truncated page is never empty.
+// listIndexPage is index.List, repeated if outdated defaults have expired an entry.
+func (r *userRequest) listIndexPage(index *listing.Index, source *listingSource, query listing.Query) (listing.Page, error) {
+	for {
+		page, err := index.List(r.ctx, source.scanBatches, query)
+		if err != nil {
+			return page, err
+		}
+		passedAt := page.LastExpiredAt
+		for _, entry := range page.Entries {
+			passedAt = max(passedAt, findLastPassed(query.Now, entry.MarkerAt, entry.ValueExpiresAt))
+		}
+		if err := r.confirmDefaultsAt(page.RuleGenerations[1], passedAt); !errors.Is(err, errDefaultsChanged) {
+			return page, err
+		}
+		page.Release()
+	}
+}
+
+// listVersionPage is listIndexPage with implicit markers. A truncated page is never empty.
 func (r *userRequest) listVersionPage(index *listing.Index, source *listingSource, query listing.Query) (listing.Page, error) {
 	for {
 		extended := query
 		extended.MaxCount++
-		page, err := index.List(r.ctx, source.scanBatches, extended)
+		page, err := r.listIndexPage(index, source, extended)
 		if err != nil {
 			return page, err
 		}

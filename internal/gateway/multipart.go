@@ -18,7 +18,7 @@ func (b *backend) CreateUpload(ctx context.Context, bucket string, info s3api.Up
 		if err != nil {
 			return s3api.UploadInfo{}, err
 		}
-		now := time.Now()
+		now := r.getWriteTime()
 		upload := record{key: envelope.RecordKey{Object: object, Kind: envelope.KindUpload, ID: generateID(uint64(now.UnixMicro()))}}
 		upload.Summary = envelope.Summary{Name: info.Key, Checksum: info.ChecksumScheme, ModifiedMillis: now.UnixMilli()}
 		upload.Headers, upload.Tags = toStoredFields(info.Headers), toStoredFields(info.Tags)
@@ -52,7 +52,7 @@ func (b *backend) PutPart(ctx context.Context, ref s3api.UploadRef, partNumber i
 			return err
 		}
 		part.Summary = newSummary("", body.Size(), body.Digest())
-		part.ModifiedMillis = time.Now().UnixMilli()
+		part.ModifiedMillis = r.getWriteTime().UnixMilli()
 		return r.modifyUpload(ref, &upload, func() error { return r.putRecord(&part) })
 	})
 }

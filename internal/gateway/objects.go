@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/crypto/envelope"
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
 	"github.com/harbornote/shredstore/internal/sys/wipe"
@@ -94,9 +95,29 @@ func (b *backend) SetObjectTags(ctx context.Context, ref s3api.ObjectRef, tags [
 		}
 		version.Tags = toStoredFields(tags)
 		r.transaction.requireRevision(version.key, version.revision)
+		previousExpiresAt := version.expiry.At
 		err = r.putScheduledRecord(&version, nil)
+		if err == nil && version.key.Kind == envelope.KindNoncurrent && version.expiry.At != previousExpiresAt {
+			err = r.planMarkerRetention(object)
+		}
 		return version, err
 	})
+}
+
+// planMarkerRetention adds to the transaction what keeps the delete marker of object, if it has or gets one,
+// until rescheduleMarker. The new revision also makes a concurrent writer read the older versions again.
+func (r *userRequest) planMarkerRetention(object envelope.ObjectID) error {
+	current, err := r.loadRecord(envelope.RecordKey{Object: object})
+	if err != nil || !current.exists() || current.hasSummaryExpiration || !r.storage.StoresRuleGenerations() {
+		return err
+	}
+	t, expiry := &r.transaction, current.storedExpiry
+	if current.DeleteMarker || expiry.MarkerAt != 0 {
+		expiry.At = 0
+	}
+	t.requireRevision(current.key, current.revision)
+	t.addMutation(storageapi.Mutation{Operation: storageapi.OperationSetExpiry, Key: t.encodeKey(current.key), Expiry: expiry})
+	return nil
 }
 
 // modifyObject commits the transaction that plan fills, and describes the version
@@ -125,7 +146,7 @@ func (b *backend) modifyObject(
 // A failure only leaves the marker in place, so it does not fail the request.
 func (r *userRequest) rescheduleMarker(object envelope.ObjectID) {
 	rules, err := r.loadExpiryRules()
-	if err != nil || !slices.ContainsFunc(rules.rules, func(rule s3api.LifecycleRule) bool { return rule.ExpiresCurrent() }) {
+	if err != nil || len(rules.rules) == 0 {
 		return
 	}
 	_ = r.rescheduleRecord(envelope.RecordKey{Object: object})
@@ -158,7 +179,7 @@ func (r *userRequest) describeSummary(summary *envelope.Summary) s3api.ObjectInf
 func (r *userRequest) describeObject(version *record) s3api.ObjectInfo {
 	info := r.describeSummary(&version.Summary)
 	info.Headers, info.Tags = toAPIFields(version.Headers), toAPIFields(version.Tags)
-	info.Expiration = describeExpiration(version)
+	info.Expiration, info.Revision = describeExpiration(version), version.revision
 	if version.UploadID != (envelope.ID{}) {
 		info.PartSizes = mapSlice(version.Blobs, func(blob envelope.Blob) int64 { return blob.Size })
 	}

@@ -114,6 +114,10 @@ type record struct {
 	ruleID               string
 	// hasSummaryExpiration marks a record whose stored summary has an Expiration.
 	hasSummaryExpiration bool
+	// needsGeneration marks an expiry that is stored even without times, so that no earlier rules apply to the record.
+	needsGeneration bool
+	// resolvedAt is the Unix time with which resolveRecord compared the expiry.
+	resolvedAt int64
 	// isExpired marks a record that storage still has, and that counts as absent.
 	isExpired bool
 	// isImplicit marks the two versions of a current record with an implicit marker.

@@ -61,7 +61,9 @@ func (r *userRequest) findVersionToModify(object envelope.ObjectID, versionID st
 }
 
 func (r *record) checkCondition(condition *s3api.Condition) error {
-	return condition.Check(&s3api.ObjectInfo{Digest: s3api.Digest{ETag: r.ETag}, Size: r.Size, LastModified: time.UnixMilli(r.ModifiedMillis)})
+	return condition.Check(&s3api.ObjectInfo{
+		Digest: s3api.Digest{ETag: r.ETag}, Size: r.Size, LastModified: time.UnixMilli(r.ModifiedMillis), Revision: r.revision,
+	})
 }
 
 func getNoncurrentKey(object envelope.ObjectID, id envelope.ID) envelope.RecordKey {
@@ -93,7 +95,7 @@ func (r *userRequest) planNewVersion(version *record, condition s3api.Condition)
 	if err != nil {
 		return err
 	}
-	now, policy := time.Now(), r.transaction.policy
+	now, policy := r.getWriteTime(), r.transaction.policy
 	version.ModifiedMillis, version.VersionID = now.UnixMilli(), envelope.ID{}
 	if !policy.isVersioned() {
 		return r.putScheduledRecord(version, nil)
@@ -152,7 +154,10 @@ func (r *userRequest) planVersionDeletion(object envelope.ObjectID, versionID st
 		return record{}, err
 	}
 	// A version that is overdue gets a day, or restoring it would have no effect.
-	rules.evaluateVersion(&successor, 0, time.Now().Unix()+secondsPerDay)
+	if !successor.DeleteMarker {
+		successor.expiry.NotBefore = max(successor.expiry.NotBefore, r.getWriteTime().Unix()+secondsPerDay)
+	}
+	rules.evaluateVersion(&successor, 0, 0)
 	return version, r.putRecord(&successor)
 }
 

@@ -97,8 +97,8 @@ func TestBucketDefaults(t *testing.T) {
 	plain.requireTexts("keys", plain.listKeys(), "overdue/note", "trash/new", "trash/old")
 }
 
-// writeUnderRemovedDefault removes all defaults, and stores key with a time from a removed rule
-// that passes after the removal. The first pass of the sweep does not see it.
+// writeUnderRemovedDefault removes all defaults, and writes key through a gateway that
+// cannot have heard of that, and whose rule would expire it at once.
 func (t *bucketTest) writeUnderRemovedDefault(key string) {
 	const overdueRule = `{"Status": "Enabled", "Filter": {"Prefix": "overdue/"}, "Expiration": {"Date": "2020-01-01T00:00:00Z"}}`
 	t.requireSuccess(t.cluster.Client.SetBucketDefaults(t.Context(), []byte(`{"Rules": [`+overdueRule+`]}`)))
@@ -109,12 +109,12 @@ func (t *bucketTest) writeUnderRemovedDefault(key string) {
 		return nil
 	})
 	t.cluster.Network.Partition(t.cluster.ListNodes(wire.RoleGateway)[1:], t.cluster.ListNodes(wire.RoleKey))
-	defer t.cluster.Network.Heal()
 	t.requireSuccess(t.cluster.Client.SetBucketDefaults(t.Context(), []byte("{}")))
-	time.Sleep(2 * time.Second)
-	if t.putBody(key, nil).Expiration == nil {
-		t.Fatal("the gateway that is cut off did not write under the removed rule")
-	}
+	runRace(func() {
+		if expiration := t.putBody(key, nil).Expiration; expiration != nil {
+			t.Errorf("a write after the removal of the rule has the expiration %s", *expiration)
+		}
+	}, t.cluster.Network.Heal, time.Second)
 }
 
 func TestAnotherGatewayContinuesSweep(t *testing.T) {

@@ -65,26 +65,19 @@ func testRefusedDeleteBucketKeepsUploads(t *bucketTest) {
 	}
 }
 
-func testDeleteObjectsRacesDeleteBucket(t *bucketTest) {
-	entries := []types.ObjectIdentifier{{Key: new("note")}}
-	for range 999 { // The entries of one key run in order.
-		entries = append(entries, types.ObjectIdentifier{Key: new("note"), VersionId: new("null")})
-	}
-	for range 5 {
-		raced := newBucketTest(t.TB, t.cluster)
-		raced.putBody("note", nil)
+func testSelfCopyRevertsNoWrite(t *bucketTest) {
+	for round := range 60 {
+		t.putBody("note", []byte("old"))
 		var err error
-		runRace(func() {
-			_, err = t.gateways[0].DeleteObjects(t.Context(), &s3.DeleteObjectsInput{Bucket: raced.bucket, Delete: &types.Delete{Objects: entries}})
-		}, func() {
-			harness.WaitUntil(t, "the bucket is deleted", func() error {
-				_, err := t.gateways[1].DeleteBucket(t.Context(), &s3.DeleteBucketInput{Bucket: raced.bucket})
-				return err
+		runRace(func() { harness.RequireNoError(t, t.gateways[1].Put(t.Context(), *t.bucket, "note", []byte("new"))) }, func() {
+			_, err = t.gateways[0].CopyObject(t.Context(), &s3.CopyObjectInput{
+				Bucket: t.bucket, Key: new("note"), CopySource: new(*t.bucket + "/note"), MetadataDirective: types.MetadataDirectiveReplace,
 			})
-		}, 20*time.Millisecond)
+		}, time.Duration(round)*10*time.Microsecond)
 		if err != nil {
 			t.requireErrorCode(err, "ServiceUnavailable")
 		}
+		t.requireBody(0, s3.GetObjectInput{Key: new("note")}, []byte("new"))
 	}
 }
 
@@ -93,7 +86,10 @@ func testMisaddressedOperationIsRefused(t *bucketTest) {
 		t.Fatalf("DeleteObject without a key: status = %d, expected 400", status)
 	}
 	t.putBody("note", []byte("body"))
-	for target, method := range map[string]string{"/note?x-id=AbortMultipartUpload": http.MethodDelete, "/note?x-id=UploadPart": http.MethodPut} {
+	for target, method := range map[string]string{
+		"/note?x-id=AbortMultipartUpload": http.MethodDelete, "/note?uploadId=": http.MethodDelete,
+		"/note?x-id=UploadPart": http.MethodPut, "/note?x-id=CopyObject": http.MethodPut,
+	} {
 		if status := t.sendSigned(method, target, nil, nil); status != http.StatusBadRequest {
 			t.Errorf("%s %s: status = %d, expected 400", method, target, status)
 		}

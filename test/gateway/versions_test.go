@@ -100,6 +100,9 @@ func (t *bucketTest) listVersions(gateway harness.S3Client) (versions []string) 
 	for pages.HasMorePages() {
 		page, err := pages.NextPage(t.Context())
 		harness.RequireNoError(t, err)
+		if *page.IsTruncated && page.NextKeyMarker == nil {
+			t.Fatalf("the page after %d entries is truncated and has no marker", len(versions))
+		}
 		for _, version := range page.Versions {
 			versions = append(versions, formatVersion(*version.Key, *version.VersionId, *version.IsLatest, *version.Size))
 		}

@@ -31,6 +31,11 @@ type BucketDefaultsState struct {
 	Document string `json:"document,omitempty"`
 	// RuleHistory lists the generations of the lifecycle rules, separated by spaces.
 	RuleHistory string `json:"rule_history,omitempty"`
+	// ReplacedRules holds, as JSON, the lifecycle rules of the generations that have ended since the
+	// last complete sweep. It needs cluster version 4.
+	ReplacedRules string `json:"replaced_rules,omitempty"`
+	// HasUpgradeSweep means that a sweep has begun for the expiry times from before cluster version 3. It needs version 4.
+	HasUpgradeSweep bool `json:"has_upgrade_sweep,omitempty"`
 	// RestoreSweepAt, unless zero, is when a sweep is due for restored objects, and
 	// LastRestoreSweepAt is that time for the latest restore. Both are Unix times in seconds.
 	RestoreSweepAt     int64 `json:"restore_sweep_at,omitempty"`

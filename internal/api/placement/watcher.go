@@ -175,10 +175,11 @@ func (w *Watcher) fetchUpdate(ctx context.Context) error {
 	}
 	w.clusterVersion.Store(uint32(max(w.GetClusterVersion(), update.ClusterVersion)))
 	w.clusterClock.SetTime(update.ClusterTime)
-	w.ruleHistory.Store(&fetchedRuleHistory{text: update.DefaultRuleHistory, requestedAt: requestedAt})
 	if update.BucketDefaults != nil {
 		w.bucketDefaults.Store(update.BucketDefaults)
 	}
+	// Whoever has waited for this history relies on the defaults being as new.
+	w.ruleHistory.Store(&fetchedRuleHistory{text: update.DefaultRuleHistory, requestedAt: requestedAt})
 	if !current.Version.Covers(update.Version) {
 		for _, node := range update.Nodes {
 			w.config.Endpoint.SetPeer(transport.PeerInfo{ID: node.ID(), Role: node.Role, Address: node.Address})

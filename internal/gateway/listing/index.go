@@ -73,6 +73,7 @@ func (x *Index) List(ctx context.Context, source Source, query Query) (Page, err
 		}
 		page := x.window.collectPage(query)
 		if !page.Truncated || page.getCount() > 0 {
+			page.RuleGenerations = x.ruleGenerations
 			return page, nil
 		}
 		// The rest of the window has expired or been deleted.

@@ -28,6 +28,10 @@ type Page struct {
 	CommonPrefixes []string
 	// Truncated reports that more may follow. Such a page is never empty.
 	Truncated bool
+	// LastExpiredAt is at least the ExpiresAt of each entry that the page omits as expired, and
+	// RuleGenerations are those of the Batch that gave the times.
+	LastExpiredAt   int64
+	RuleGenerations [2]int64
 
 	memory *pageMemory
 }
@@ -116,7 +120,7 @@ func incrementBytes(number []byte) []byte {
 // collectPage answers query. If the window ends before the query's prefix
 // does, the page is truncated there, and may be empty.
 func (w *window) collectPage(query Query) Page {
-	page := Page{memory: pageMemoryPool.Get().(*pageMemory)}
+	page := Page{LastExpiredAt: w.lastExpiredAt, memory: pageMemoryPool.Get().(*pageMemory)}
 	// Growing entries later would invalidate the pointers to them.
 	page.memory.entries = slices.Grow(page.memory.entries[:0], min(query.MaxCount, len(w.byName)))
 	page.Entries = page.memory.pointers[:0]
@@ -137,7 +141,8 @@ func (w *window) collectRun(query Query, start Cursor, page *Page) *Cursor {
 		if !strings.HasPrefix(name, query.Prefix) {
 			break
 		}
-		if isExpired(w.arena.getExpiresAt(at), query.Now) {
+		if expiresAt := w.arena.getExpiresAt(at); isExpired(expiresAt, query.Now) {
+			page.LastExpiredAt = max(page.LastExpiredAt, expiresAt)
 			continue
 		}
 		if page.getCount() == query.MaxCount {

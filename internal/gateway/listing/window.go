@@ -61,6 +61,8 @@ type window struct {
 	// liveBytes is the part of arena that is neither removed nor replaced.
 	liveBytes     int
 	capacityBytes int
+	// lastExpiredAt is the latest ExpiresAt for which an entry was left out.
+	lastExpiredAt int64
 }
 
 func newWindow(capacityBytes int) *window {
@@ -86,7 +88,11 @@ func (w *window) applyBatch(batch Batch, query Query) {
 		w.removeRecord(entry.RecordKey)
 	}
 	for index, entry := range batch.Entries {
-		if !w.covers(entry.getCursor()) || isExpired(entry.ExpiresAt, query.Now) {
+		if !w.covers(entry.getCursor()) {
+			continue
+		}
+		if isExpired(entry.ExpiresAt, query.Now) {
+			w.lastExpiredAt = max(w.lastExpiredAt, entry.ExpiresAt)
 			continue
 		}
 		if entryBytes := entry.getMaxEncodedBytes(); cap(w.arena)-len(w.arena) < entryBytes {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"encoding/xml"
 	"net/http"
-	"slices"
 	"time"
 )
 
@@ -123,15 +122,9 @@ func (x *exchange) putBucketVersioning() error {
 	case request.Status != VersioningEnabled && request.Status != VersioningSuspended:
 		return errMalformedXML.WithMessage("The versioning status is %q, not Enabled or Suspended.", request.Status)
 	}
-	rules := x.backend.GetBucketDefaults().Lifecycle
-	err := x.updateBucketConfig(http.StatusOK, func(config *BucketConfig) {
-		if config.Versioning = request.Status; len(config.Lifecycle) > 0 {
-			rules = config.Lifecycle
-		}
-	})
-	// Versioning decides whether an expiration deletes a version or hides it.
-	if err != nil || !slices.ContainsFunc(rules, func(rule LifecycleRule) bool { return rule.ExpiresCurrent() }) {
+	if err := x.updateBucketConfig(http.StatusOK, func(config *BucketConfig) { config.Versioning = request.Status }); err != nil {
 		return err
 	}
+	// Versioning decides whether an expiration deletes a version or hides it.
 	return x.applyLifecycle()
 }

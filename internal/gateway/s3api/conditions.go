@@ -11,6 +11,8 @@ import (
 type Condition struct {
 	// IfMatch and IfNoneMatch are lists of ETags, in which "*" matches any object.
 	IfMatch, IfNoneMatch string
+	// SourceRevision is the ObjectInfo.Revision that a copy onto its own source has read.
+	SourceRevision uint64
 	// The remaining fields hold for an absent object. Times are in whole seconds.
 	UnmodifiedSince, LastModified time.Time
 	Size                          *int64
@@ -23,6 +25,8 @@ func (c *Condition) IsZero() bool { return *c == Condition{} }
 // object is absent or is a delete marker.
 func (c *Condition) Check(current *ObjectInfo) error {
 	switch lastModified := current.LastModified.Truncate(time.Second); {
+	case c.SourceRevision != 0 && (c.SourceRevision != current.Revision || current.ETag == ""):
+		return errUnavailable.WithMessage("The object changed while it was copied onto itself. Repeat the request.")
 	case current.ETag == "" && c.IfMatch != "":
 		return ErrNoSuchKey
 	case current.ETag == "":

@@ -91,6 +91,9 @@ func (x *exchange) copyObject() error {
 		algorithm == nil && x.getHeader("x-amz-storage-class") == "" && x.getHeader(encryptionHeader) == "" {
 		return ErrInvalidRequest.WithMessage("A copy of an object onto itself must replace its metadata.")
 	}
+	if source.ref == x.getObjectRef() {
+		input.Condition.SourceRevision = source.info.Revision
+	}
 	sourceAlgorithm, _ := source.info.splitChecksum()
 	body, err := x.openCopyBody(source.content, byteRange{length: source.info.Size}, cmp.Or(algorithm, sourceAlgorithm))
 	if err != nil {

@@ -43,6 +43,8 @@ type ObjectInfo struct {
 	Size         int64
 	LastModified time.Time
 	DeleteMarker bool
+	// Revision is set by GetObject. It changes with each write to the version.
+	Revision uint64
 	// IsLatest and ResumeID are read only from the results of ListVersions. ResumeID, unless empty,
 	// replaces VersionID as the ListQuery.AfterID that continues after this version.
 	IsLatest bool

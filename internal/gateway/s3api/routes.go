@@ -138,7 +138,7 @@ func (o *operation) checkParameters(query []Field) error {
 			return ErrNotImplemented.WithMessage("The query parameter %q is not supported on this request.", name)
 		case indexField(query[:index], name) >= 0:
 			return ErrInvalidArgument.WithMessage("The query parameter %q is repeated.", name)
-		case parameter.Value == "" && (name == "" || name == "versionId"):
+		case parameter.Value == "" && (name == "" || name == "versionId" || name == "uploadId"):
 			return ErrInvalidArgument.WithMessage("The query parameter %q is empty.", name)
 		}
 	}

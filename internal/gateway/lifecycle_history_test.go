@@ -1,0 +1,77 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/gateway/s3api"
+)
+
+// Each test has a strict rule from strictAt to replacedAt.
+const strictAt, replacedAt, evaluatedAt = 50 * secondsPerDay, 51 * secondsPerDay, 60 * secondsPerDay
+
+var (
+	strictHistory = storageapi.RuleHistory{0, strictAt * 1000, replacedAt * 1000}
+	strictRules   = []s3api.LifecycleRule{{Enabled: true, Prefix: "trash/", ExpirationDate: time.Unix(secondsPerDay, 0)}}
+)
+
+func resolveTestVersion(rules expiryRules, name string, writtenAt int64, stored storageapi.Expiry) record {
+	version := record{Record: *newNamedRecord(name)}
+	version.ModifiedMillis = writtenAt * 1000
+	version.setStoredExpiry(stored)
+	rules.resolveExpiry(&version, evaluatedAt)
+	return version
+}
+
+func TestReplacedRulesKeepVersionsExpired(t *testing.T) {
+	timed := storageapi.Expiry{At: 90 * secondsPerDay, Source: storageapi.SourceDefaultRules}
+	strict := replacedSettings{}.addPrevious(strictHistory, expirySettings{Lifecycle: strictRules})
+	replacedDefault := expiryRules{histories: storageapi.RuleHistories{Defaults: strictHistory}, replacedDefaults: strict}
+	replacedOwn := expiryRules{histories: storageapi.RuleHistories{Bucket: strictHistory}, replacedOwn: strict, policy: bucketPolicy{flags: policyApplyingRules}}
+	overriddenDefault := expiryRules{
+		histories: storageapi.RuleHistories{Bucket: storageapi.RuleHistory{0, replacedAt * 1000}, Defaults: strictHistory[:2]},
+		source:    storageapi.SourceBucketRules, rules: []s3api.LifecycleRule{{}}, defaultRules: strictRules, replacedOwn: replacedSettings{0: {}},
+	}
+	for _, test := range []struct {
+		name                string
+		rules               expiryRules
+		stored              storageapi.Expiry
+		writtenAt, expected int64
+	}{
+		{"trash/replaced default", replacedDefault, timed, 0, strictAt},
+		{"other prefix", replacedDefault, timed, 0, 0},
+		{"trash/written later with outdated defaults", replacedDefault, timed, replacedAt + 1, 0},
+		{"trash/no time before the sweep", replacedDefault, storageapi.Expiry{}, 0, 0},
+		{"trash/overridden default", overriddenDefault, timed, 0, strictAt},
+		{"trash/unfinished own rule", replacedOwn, storageapi.Expiry{}, 0, strictAt},
+	} {
+		test.rules.defaults = new(Config)
+		if version := resolveTestVersion(test.rules, test.name, test.writtenAt, test.stored); version.expiry.At != test.expected {
+			t.Errorf("%s: At = %d, expected %d", test.name, version.expiry.At, test.expected)
+		}
+	}
+
+	replacedOwn.defaults, replacedOwn.source = new(Config), storageapi.SourceDefaultRules
+	rewritten := record{Record: *newNamedRecord("trash/rewritten")}
+	replacedOwn.evaluateVersion(&rewritten, 0, evaluatedAt)
+	stored, _ := rewritten.convertExpiryForStorage(true)
+	if version := resolveTestVersion(replacedOwn, rewritten.Name, 0, stored); version.expiry.HasTimes() {
+		t.Errorf("a version that was rewritten after the removal has the expiry %+v", version.expiry)
+	}
+}
+
+func TestVersioningSupersedesTimeOfUnknownDefault(t *testing.T) {
+	if !changesExpiry(s3api.BucketConfig{}, s3api.BucketConfig{Versioning: s3api.VersioningEnabled}) {
+		t.Fatal("enabling versioning without known rules starts no generation")
+	}
+	rules := expiryRules{
+		defaults: new(Config), source: storageapi.SourceDefaultRules, rules: []s3api.LifecycleRule{{Enabled: true, ExpirationDays: 2}},
+		policy:    bucketPolicy{flags: policyVersioningEnabled},
+		histories: storageapi.RuleHistories{Bucket: storageapi.RuleHistory{0, strictAt*1000 + 1}, Defaults: strictHistory[:2]},
+	}
+	stored := storageapi.Expiry{At: strictAt + 3*secondsPerDay, Source: storageapi.SourceDefaultRules, DefaultsGeneration: strictAt * 1000}
+	if expiry := resolveTestVersion(rules, "note", strictAt, stored).expiry; expiry.At != 0 || expiry.ValueAt != 0 || expiry.MarkerAt != stored.At {
+		t.Errorf("expiry = %+v, expected only a marker at %d", expiry, stored.At)
+	}
+}
