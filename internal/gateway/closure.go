@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
@@ -24,11 +25,15 @@ import (
 // not exist while one is scheduled. A cancellation also refuses a late step 2 of every
 // lower number, so a write can then remove those closures. After step 2 the user is
 // also restricted (restriction.go), which keeps the bucket closed if its config is lost.
+// A write has the key service abort a closure whose step 2 is overdue, with the same effect.
+
+// closureTimeout is how long writes wait for step 2. An abort is safe at any time, but fails a DeleteBucket that still runs.
+const closureTimeout = 10 * time.Second
 
 var (
 	errBucketClosing = &s3api.Error{
 		Status: http.StatusServiceUnavailable, Code: "ServiceUnavailable",
-		Message: "The bucket is being deleted. If this persists, repeat the DeleteBucket request.",
+		Message: "The bucket is being deleted. Repeat the request.",
 	}
 	errBucketDeleted = &s3api.Error{
 		Status: http.StatusConflict, Code: "BucketAlreadyExists",
@@ -58,8 +63,8 @@ func (r *userRequest) checkWritable() error {
 		return nil
 	}
 	config, err := r.loadConfig()
-	if err == nil && len(config.Closures) > 0 {
-		err = r.removeCancelledClosures(config.Closures[0])
+	if err == nil && config.isClosed() {
+		err = r.removeEndedClosures(config.Closures)
 	}
 	if err == nil && r.getPolicy().hasFlag(policyClosed) {
 		return errBucketClosing
@@ -84,14 +89,31 @@ func (r *userRequest) fetchCancelledClosure() (uint64, error) {
 	}
 }
 
-func (r *userRequest) removeCancelledClosures(firstClosure uint64) error {
+// removeEndedClosures removes those of closures that were cancelled or have timed out, and those of release 0.2.0.
+func (r *userRequest) removeEndedClosures(closures []uint64) error {
 	cancelled, err := r.fetchCancelledClosure()
-	if err != nil || cancelled < firstClosure {
+	if abandoned := r.findAbandonedClosure(closures); err == nil && abandoned > cancelled && r.getClusterVersion() >= wire.ClusterVersion4 {
+		if err = r.keyService.AbortClosure(r.ctx, keyapi.AbandonedClosure{User: r.bucket, Closure: abandoned}); err == nil {
+			cancelled, err = r.fetchCancelledClosure()
+		}
+	}
+	if err != nil || len(closures) > 0 && cancelled < closures[0] {
 		return err
 	}
 	return r.updateConfig(func(config *bucketConfig) {
+		config.PendingDeletionCount = 0
 		config.Closures = slices.DeleteFunc(config.Closures, func(closure uint64) bool { return closure <= cancelled })
 	})
+}
+
+// findAbandonedClosure returns the last of closures that has timed out, or zero.
+func (r *userRequest) findAbandonedClosure(closures []uint64) (abandoned uint64) {
+	for _, closure := range closures {
+		if r.getTime().Sub(time.UnixMicro(int64(closure))).Abs() > closureTimeout {
+			abandoned = closure
+		}
+	}
+	return abandoned
 }
 
 // checkExists is checkWritable for a read that saw the config at configRevision. A bucket

@@ -32,6 +32,9 @@ func (n *node) registerScheduleHandlers() {
 	handleJSON(n, keyapi.MethodGetSchedules, gateways, func(c leaderCall, userIDs []string) (keyapi.SchedulePage, error) {
 		return c.logic.Requests.GetSchedules(userIDs)
 	})
+	handleJSON(n, keyapi.MethodAbortClosure, gateways, func(c leaderCall, abandoned keyapi.AbandonedClosure) (struct{}, error) {
+		return struct{}{}, c.logic.Requests.AbortClosure(c.ctx, abandoned)
+	})
 	handleJSON(n, keyapi.MethodListSchedules, gateways, func(c leaderCall, query keyapi.ScheduleQuery) (keyapi.SchedulePage, error) {
 		return c.logic.Requests.ListSchedules(query)
 	})

@@ -76,7 +76,7 @@ var methodGroups = []methodGroup{
 	{"users, erasures, receipts and events", wire.RoleKey, wire.RoleGateway, []wire.Method{
 		keyapi.MethodCreateUsers, keyapi.MethodListUsers, keyapi.MethodRequestErasures, keyapi.MethodSubmitErasures,
 		keyapi.MethodCancelErasures, keyapi.MethodGetErasureStates, keyapi.MethodGetCompressedErasures, keyapi.MethodChangeHolds,
-		keyapi.MethodGetSchedules, keyapi.MethodListSchedules, keyapi.MethodUpdateErasurePolicy, keyapi.MethodGetSalts,
+		keyapi.MethodGetSchedules, keyapi.MethodListSchedules, keyapi.MethodUpdateErasurePolicy, keyapi.MethodGetSalts, keyapi.MethodAbortClosure,
 		keyapi.MethodListCheckpoints, keyapi.MethodReadLog, keyapi.MethodGetPublication, keyapi.MethodListEvents,
 	}},
 	{"access keys and tokens", wire.RoleKey, wire.RoleGateway, []wire.Method{

@@ -45,6 +45,8 @@ const (
 	MethodRecordEvent
 	MethodListEvents
 	MethodGetPublication
+	// MethodAbortClosure needs wire.ClusterVersion4.
+	MethodAbortClosure
 
 	// PeerMethodBase is the first method number of RPCs between key nodes.
 	PeerMethodBase = wire.KeyMethodBase + 128

@@ -66,6 +66,7 @@ var commandTypes = []reflect.Type{
 	reflect.TypeFor[ApplyOnce](),
 	reflect.TypeFor[SkipPositions](),
 	reflect.TypeFor[RestrictUsers](),
+	reflect.TypeFor[AbortClosure](),
 }
 
 // Encode returns the log entry of command: a format version, a kind and a body.
