@@ -64,7 +64,8 @@ type requestState struct {
 func (x *exchange) serveWithRecovery() (err error) {
 	defer func() {
 		if cause := recover(); cause != nil {
-			err = fmt.Errorf("panic: %v\n%s", cause, debug.Stack())
+			x.handler.logFailure(x.operationName, strings.Clone(x.requestID), fmt.Errorf("panic: %v\n%s", cause, debug.Stack()))
+			err = errInternal // An admin response has the text of err.
 		}
 	}()
 	x.response.Status, x.requestID = http.StatusOK, x.generateRequestID()
