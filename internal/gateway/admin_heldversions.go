@@ -14,6 +14,8 @@ import (
 	"strconv"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
@@ -23,7 +25,8 @@ import (
 )
 
 const (
-	heldVersionsPerPage = 256
+	heldVersionsPerPage           = 256
+	maxConcurrentVisibilityChecks = 64
 	// maxHeldContentBytes is the content of one response.
 	maxHeldContentBytes = 4 * envelope.ChunkBytes
 	// firstLiveCursor precedes every record key. The live versions of a suspended user follow
@@ -85,42 +88,64 @@ func (r *userRequest) listHeldVersions(request *s3api.AdminRequest) (any, error)
 	if err != nil {
 		return nil, err
 	}
-	response := adminapi.HeldVersionsResponse{Versions: []adminapi.HeldVersion{}}
+	var response adminapi.HeldVersionsResponse
 	if !page.More && !isLive && state == keyapi.UserSuspended {
 		response.After = firstLiveCursor
 	}
-	for index := range page.Records {
-		id := hex.EncodeToString(page.Records[index].Key)
-		if page.More {
-			response.After = id
-		}
-		if len(page.Records[index].Meta) == 0 {
-			response.Versions = append(response.Versions, adminapi.HeldVersion{ID: id, IsLive: isLive, IsDamaged: true})
-			continue
-		}
-		version, err := r.decryptRecord(&page.Records[index])
-		if err != nil {
-			return nil, err
-		}
-		// A delete marker, also an implicit one, has no content, and the parts of an upload are no object yet.
-		hasContent := !version.DeleteMarker && !version.expiry.HasNoValue && version.isVersion()
-		if hasContent && (isLive || state == keyapi.UserClosed || !r.isStillVisible(&version)) {
-			response.Versions = append(response.Versions, describeHeldVersion(id, isLive, &version))
-		}
+	if page.More {
+		response.After = hex.EncodeToString(page.Records[len(page.Records)-1].Key)
 	}
-	return response, nil
+	response.Versions, err = r.describeHeldRecords(page.Records, isLive, !isLive && state != keyapi.UserClosed)
+	return response, err
 }
 
-// isStillVisible reports whether a retained version is known to exist unchanged. Storage cannot tell
+// describeHeldRecords returns those of records that have content and, with omitsVisible, that clients cannot read.
+func (r *userRequest) describeHeldRecords(records []storageapi.Record, isLive, omitsVisible bool) ([]adminapi.HeldVersion, error) {
+	versions := make([]adminapi.HeldVersion, len(records))
+	var checks errgroup.Group
+	checks.SetLimit(maxConcurrentVisibilityChecks)
+	for index := range records {
+		id := hex.EncodeToString(records[index].Key)
+		if len(records[index].Meta) == 0 {
+			versions[index] = adminapi.HeldVersion{ID: id, IsLive: isLive, IsDamaged: true}
+			continue
+		}
+		version, err := r.decryptRecord(&records[index])
+		if err != nil {
+			return nil, cmp.Or(err, checks.Wait())
+		}
+		// A delete marker, also an implicit one, has no content, and the parts of an upload are no object yet.
+		if version.DeleteMarker || version.expiry.HasNoValue || !version.isVersion() {
+			continue
+		}
+		if versions[index] = describeHeldVersion(id, isLive, &version); !omitsVisible {
+			continue
+		}
+		checks.Go(func() error {
+			isVisible, err := serveUser(r.ctx, r.backend, r.bucket, func(check *userRequest) (bool, error) { return check.isStillVisible(&version) })
+			if isVisible {
+				versions[index].ID = ""
+			}
+			return err
+		})
+	}
+	err := checks.Wait()
+	return slices.DeleteFunc(versions, func(version adminapi.HeldVersion) bool { return version.ID == "" }), err
+}
+
+// isStillVisible reports whether a retained version exists unchanged and intact. Storage cannot tell
 // a version that moves to another record, as when it becomes noncurrent, from one that is overwritten.
-func (r *userRequest) isStillVisible(retained *record) bool {
+func (r *userRequest) isStillVisible(retained *record) (bool, error) {
 	versionID := s3api.NullVersionID
 	if retained.VersionID != (envelope.ID{}) {
 		versionID = formatID(retained.VersionID)
 	}
 	visible, err := r.findVersion(retained.key.Object, versionID)
+	if errors.Is(err, s3api.ErrNoSuchVersion) || errors.Is(err, s3api.ErrNoSuchBucket) || errors.Is(err, wire.ErrCorrupt) {
+		return false, nil
+	}
 	return err == nil && visible.ModifiedMillis == retained.ModifiedMillis && visible.ETag == retained.ETag &&
-		slices.Equal(visible.Tags, retained.Tags) && slices.Equal(visible.Headers, retained.Headers)
+		slices.Equal(visible.Tags, retained.Tags) && slices.Equal(visible.Headers, retained.Headers), err
 }
 
 func describeHeldVersion(id string, isLive bool, version *record) adminapi.HeldVersion {

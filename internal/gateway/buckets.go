@@ -20,6 +20,8 @@ func (b *backend) CreateBucket(ctx context.Context, bucket string) error {
 	}
 	restrictions, err := b.findRestrictions(ctx, []string{bucket})
 	switch restrictions[bucket] {
+	case keyapi.UserErased:
+		return wire.ErrErased
 	case keyapi.UserSuspended:
 		return s3api.ErrUserSuspended
 	case keyapi.UserClosed:
@@ -51,7 +53,7 @@ func (b *backend) ListBuckets(ctx context.Context, query s3api.BucketQuery) (s3a
 	isMigration, _ := s3api.GetMigrationWrite(ctx)
 	result.Buckets = slices.DeleteFunc(result.Buckets, func(bucket s3api.BucketInfo) bool {
 		state := restrictions[bucket.Name]
-		return state.IsRestricted() && (!isMigration || state != keyapi.UserSuspended)
+		return state == keyapi.UserErased || state.IsRestricted() && (!isMigration || state != keyapi.UserSuspended)
 	})
 	return result, cmp.Or(err, b.keys.CheckLease())
 }

@@ -222,7 +222,7 @@ func (r *userRequest) abortAllUploads(closure uint64) error {
 	}
 }
 
-// findRestrictions returns the state of each of buckets that is closed or suspended.
+// findRestrictions returns the state of each of buckets that is closed, suspended or erased.
 func (b *backend) findRestrictions(ctx context.Context, buckets []string) (states map[string]keyapi.UserState, err error) {
 	states = map[string]keyapi.UserState{}
 	for batch := range slices.Chunk(buckets, keyapi.MaxBatchUserCount) {
@@ -231,9 +231,12 @@ func (b *backend) findRestrictions(ctx context.Context, buckets []string) (state
 			return nil, err
 		}
 		for index := range page.Schedules {
-			if page.Schedules[index].IsSuspended {
+			switch current := &page.Schedules[index]; {
+			case current.State.HasStarted():
+				states[batch[index]] = keyapi.UserErased
+			case current.IsSuspended:
 				states[batch[index]] = keyapi.UserSuspended
-			} else if page.Schedules[index].IsClosed {
+			case current.IsClosed:
 				states[batch[index]] = keyapi.UserClosed
 			}
 		}

@@ -11,18 +11,19 @@ import (
 // deleteExpiredRecords removes the records that no listing shows, or returns
 // ErrBucketNotEmpty at the first other record that belongs to no multipart upload.
 func (r *userRequest) deleteExpiredRecords() error {
-	return r.freeExpiredRecords(storageapi.Scan{}, s3api.ErrBucketNotEmpty)
+	return r.freeExpiredRecords(storageapi.Scan{Limit: maxDeletedRecordsPerCommit}, s3api.ErrBucketNotEmpty)
 }
 
 // reclaimExpiredRecords deletes the expired versions now, and not when storage comes to
 // them. Until then a held user's are neither visible nor among the held versions.
 func (r *userRequest) reclaimExpiredRecords() error {
-	return r.freeExpiredRecords(storageapi.Scan{ToleratesDamage: true}, nil)
+	const pageRecordCount = 4096 // All of a user's records must be scanned within one request's timeout.
+	return r.freeExpiredRecords(storageapi.Scan{Limit: pageRecordCount, ToleratesDamage: true}, nil)
 }
 
 // freeExpiredRecords stops with remainingErr, unless that is nil, at a version that remains.
 func (r *userRequest) freeExpiredRecords(scan storageapi.Scan, remainingErr error) error {
-	scan.User, scan.Limit = r.keyHandle.StorageID(), maxDeletedRecordsPerCommit
+	scan.User = r.keyHandle.StorageID()
 	for {
 		page, err := r.storage.Scan(r.ctx, scan)
 		if err == nil {

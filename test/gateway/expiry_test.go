@@ -14,7 +14,6 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
-	"github.com/harbornote/shredstore/client"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/test/harness"
 )
@@ -45,8 +44,7 @@ func testSuspendedExportOmitsExpiredVersion(t *bucketTest) {
 		return versionIDs
 	}
 	t.requireTexts("held versions", listHeldIDs())
-	body := map[string]any{"users": []string{*t.bucket}, "not_before": time.Now().Add(time.Hour), "suspend": true}
-	harness.RequireNoError(t, t.cluster.Client.Call(t.Context(), client.Request{Method: http.MethodPost, Path: "erasures", Body: body}, nil))
+	t.suspendUser(time.Hour)
 	t.requireTexts("live versions", listHeldIDs(), keptID)
 }
 

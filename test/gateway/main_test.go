@@ -77,6 +77,7 @@ func TestTwoGateways(t *testing.T) {
 		"overlapping completions":        testOverlappingConditionalCompletions,
 		"replaced empty part":            testCompletionRacesReplacedEmptyPart,
 		"page after null version":        testListingContinuesAfterNullVersion,
+		"suspension ends in erasure":     testSuspendedUserIsNeverCreated,
 	} {
 		t.Run(name, func(t *testing.T) { test(newBucketTest(t, cluster)) })
 	}
