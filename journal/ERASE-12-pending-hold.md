@@ -9,7 +9,7 @@ Only the key leader's retry, once a second, brought the hold to the partition, a
 When a partition does not take a hold, the leader commits `RestrictUsers`. Gateways then end the user's requests, and answer 503 until the hold is confirmed. Listings show `hold_pending`, and the error says pending. Restricting at every hold would abort the transfers of healthy users.
 
 ## Test
-`TestHoldThatMissedItsPartitionKeepsTheFirstDeletion`.
+`TestGatewaysRestrictAUserWhoseHoldIsPending`. `TestHoldThatMissedItsPartitionKeepsTheFirstDeletion` runs the race on real processes, and can pass by chance without the fix.
 
 ## Cost
 A new command and user state in cluster version 4. Reads of the user get 503 too. While a hold is shown as pending, the partition's own expiry, and a deletion during the first attempt of 5 s, can still precede it.

@@ -153,3 +153,25 @@ func TestDelayCountsFromTheClusterTime(t *testing.T) {
 		t.Fatalf("erasures = %+v, %v, expected one that is due in %s", erasures, err, submission.Delay)
 	}
 }
+
+func TestGatewaysRestrictAUserWhoseHoldIsPending(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	storageID := c.createUser("halina")
+	request := keyapi.LeaseRequest{Session: "session"}
+	request.Confirmed = testutil.RequireValue(c.client.RenewLease(c.ctx, request)).Position
+	c.storage.setUnavailable(storageID.Partition(testPartitionCount))
+	c.requireRefusal("a partition is unavailable", func(ctx context.Context) error {
+		_, err := c.client.ChangeHolds(ctx, keyapi.HoldChange{UsersChange: c.newChange("halina"), IsHeld: true})
+		return err
+	})
+	getState := func() keyapi.UserState { return testutil.RequireValue(c.client.LookupState(c.ctx, "halina")) }
+	if reply := testutil.RequireValue(c.client.RenewLease(c.ctx, request)); len(reply.Restricted) == 0 || getState() != keyapi.UserHoldPending {
+		t.Fatalf("restricted = %v and state = %s, expected the user and a pending hold", reply.Restricted, getState())
+	}
+	c.storage.setUnavailable()
+	testutil.WaitUntil(t, testTimeout, "the user is served", func() bool { return getState() == keyapi.UserExists })
+	if !c.storage.isHeld(storageID) {
+		t.Error("the user is served before the partition has the hold")
+	}
+}
