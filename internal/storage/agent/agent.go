@@ -47,6 +47,8 @@ type agent struct {
 	controller *placement.Client
 	storage    *storageclient.Client
 	stores     *storeSet
+	// refusedFingerprints holds the fingerprint that each store had after errStoreRefused.
+	refusedFingerprints map[placement.StoreID]uint64
 }
 
 // Run serves the storage role until ctx ends, and then returns nil. After an I/O
@@ -65,7 +67,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	defer stores.close()
 	a := &agent{
-		Config: config, stores: stores,
+		Config: config, stores: stores, refusedFingerprints: map[placement.StoreID]uint64{},
 		controller: placement.NewClient(config.Endpoint), storage: storageclient.New(config.Endpoint, config.Placement),
 	}
 	a.storage.SetVolumes(config.Volumes)
@@ -88,7 +90,7 @@ func (a *agent) runSessions(ctx context.Context) error {
 			a.inspectRetiredStores(ctx)
 			attemptIndex = 0
 		case a.shouldRetire(ctx, err, readErrors.measureDuration(err, time.Now())):
-			a.Logger.Warn("the store is corrupt or went back in time; rejoining with an empty one", "error", errors.Join(err, a.stores.retireFailed(err)))
+			a.Logger.Warn("the store is corrupt or went back in time; rejoining with an empty one", "error", errors.Join(err, a.retireStore(err)))
 			readErrors = readErrorTimer{}
 		default:
 			a.Logger.Error("the store stopped; reopening it", "error", err)

@@ -27,6 +27,29 @@ const (
 // errInspectionDue ends a session, because an endpoint can serve only one open store.
 var errInspectionDue = errors.New("a partition may need a retired store")
 
+var errStoreRefused = errors.New("the controller refused the store")
+
+// retireStore retires the current store after failure. One that is behind its watermark may be an
+// unfinished copy. It stays eligible, because the controller repeats that comparison.
+func (a *agent) retireStore(failure error) error {
+	if !errors.Is(failure, errStoreRefused) {
+		return a.stores.retireFailed(failure)
+	}
+	a.refusedFingerprints[a.stores.current.id] = a.stores.computeFingerprint(a.stores.current)
+	a.stores.retireCurrent()
+	return nil
+}
+
+// mayResume reports whether nothing is known that keeps the replicas of retired from running.
+func (a *agent) mayResume(retired *store) bool {
+	return !retired.isDisabled && a.refusedFingerprints[retired.id] != a.stores.computeFingerprint(retired)
+}
+
+// hasInspectableStore reports whether opening a retired store may yield returned replicas or, with mustRun, running ones.
+func (a *agent) hasInspectableStore(mustRun bool) bool {
+	return slices.ContainsFunc(a.stores.listInspectable(mustRun), func(retired *store) bool { return !mustRun || a.mayResume(retired) })
+}
+
 // assessStores returns a verdict that permits nothing if the controller does not answer.
 func (a *agent) assessStores(ctx context.Context, query placement.StoreQuery) (placement.StoreVerdict, error) {
 	ctx, cancel := context.WithTimeout(ctx, storeVerdictTimeout)
@@ -78,7 +101,7 @@ func (s *session) superviseRetiredStores(ctx context.Context) error {
 			s.deleteRetiredStores()
 		case verdict.IsNeeded && verdict.IsCurrentDispensable, !verdict.IsNeeded && verdict.HasMissingReplicas:
 			// The files of a store that is still being copied change during the call.
-			if len(s.stores.listInspectable(verdict.IsNeeded)) > 0 && slices.Equal(fingerprints, s.stores.computeFingerprints()) {
+			if s.hasInspectableStore(verdict.IsNeeded) && slices.Equal(fingerprints, s.stores.computeFingerprints()) {
 				return errInspectionDue
 			}
 			if !isLogged {
@@ -151,6 +174,7 @@ const (
 
 // inspectStore passes the replicas of retired through releaseReplicas, unless they may run again.
 func (a *agent) inspectStore(ctx context.Context, retired *store) (inspectionOutcome, error) {
+	mayResume := a.mayResume(retired) // Opening the store changes its fingerprint.
 	metrics := newScopedRegisterer(a.Metrics)
 	defer metrics.unregisterAll()
 	server, err := a.openStore(retired, metrics)
@@ -165,7 +189,7 @@ func (a *agent) inspectStore(ctx context.Context, retired *store) (inspectionOut
 	}
 	if !retired.isDisabled {
 		verdict, err := a.assessStores(ctx, placement.StoreQuery{Replicas: stored})
-		if verdict.IsNeeded && verdict.IsCurrentDispensable {
+		if verdict.IsNeeded && verdict.IsCurrentDispensable && mayResume {
 			return storeResumes, nil
 		}
 		if verdict.IsNeeded || !verdict.HasMissingReplicas {

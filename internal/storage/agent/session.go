@@ -5,10 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"runtime"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -115,15 +113,12 @@ func (s *session) registerStore(ctx context.Context, current *store) (placement.
 	s.returned = keeper.returned
 	s.replicas.releaseReplicas = func(ids []wire.PartitionID) ([]wire.PartitionID, error) { return keeper.releaseReplicas(ctx, ids) }
 	s.replicas.keepDivergedReplica = keeper.keepDivergedReplica
-	stored := s.server.ListReplicas()
 	registered, err := s.controller.RegisterStore(ctx, placement.Registration{
 		Node: s.Placement.GetSelf(), Store: current.id, Session: s.id,
-		Position: s.server.Host().GetPositionAtOpen(), Replicas: stored,
+		Position: s.server.Host().GetPositionAtOpen(), Replicas: s.server.ListReplicas(),
 	})
-	if errors.Is(err, wire.ErrStale) && s.stores.disableStore(current) == nil {
-		if _, err := keeper.releaseReplicas(ctx, slices.Collect(maps.Keys(stored))); err != nil {
-			s.Logger.Warn("saving the replicas of a refused store failed", "error", err)
-		}
+	if errors.Is(err, wire.ErrStale) {
+		return registered, fmt.Errorf("%w: %w", errStoreRefused, err)
 	}
 	return registered, classifyControllerError(err)
 }
