@@ -6,6 +6,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/storageclient"
 	"github.com/harbornote/shredstore/internal/crypto/envelope"
+	"github.com/harbornote/shredstore/internal/gateway/keycache"
 )
 
 const (
@@ -26,6 +27,15 @@ const (
 	chunkRetryTimeout = 10 * time.Second
 	chunkRetryDelay   = 100 * time.Millisecond
 )
+
+func (b *backend) IsPartitionStalled(bucket string) bool {
+	var keyHandle keycache.Handle
+	if !b.keys.OpenCachedHandle(bucket, &keyHandle) {
+		return false
+	}
+	defer keyHandle.Close()
+	return b.storage.IsPartitionStalled(keyHandle.StorageID())
+}
 
 // computeWindowBytes returns the window that keeps up with a client that has taken sentBytes in elapsed.
 func computeWindowBytes(sentBytes int64, elapsed time.Duration) int64 {

@@ -40,8 +40,8 @@ func (r *userRequest) startBucketGeneration(config *bucketConfig, previous s3api
 }
 
 // ApplyLifecycle continues if the client has gone or the user is restricted, since the rules are stored already.
-func (b *backend) ApplyLifecycle(_ context.Context, bucket string) error {
-	return b.finishRuleChange(exemptFromRestrictions(context.Background()), bucket)
+func (b *backend) ApplyLifecycle(ctx context.Context, bucket string) error {
+	return b.finishRuleChange(exemptFromRestrictions(ctx), bucket)
 }
 
 // finishRuleChange stores the times of the bucket's current generation, and then records that.

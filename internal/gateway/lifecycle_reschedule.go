@@ -12,6 +12,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/storageclient"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/envelope"
+	"github.com/harbornote/shredstore/internal/sys/progress"
 )
 
 const (
@@ -51,6 +52,7 @@ func (s *rescheduler) scanBucket(r *userRequest) error {
 	for scan := (storageapi.Scan{User: r.keyHandle.StorageID()}); ; {
 		page, err := r.storage.Scan(r.ctx, scan)
 		if err == nil {
+			progress.Report(r.ctx)
 			err = s.reschedulePage(r, &page)
 		}
 		for index := range page.Records {
@@ -144,7 +146,11 @@ func (s *rescheduler) startRecord(key envelope.RecordKey) {
 
 func (s *rescheduler) startWorker(work func(*userRequest) error) {
 	s.workers.Go(func() error {
-		return storageclient.RetryOverload(s.ctx, func() error { return s.backend.runForUser(s.ctx, s.bucket, work) })
+		err := storageclient.RetryOverload(s.ctx, func() error { return s.backend.runForUser(s.ctx, s.bucket, work) })
+		if err == nil {
+			progress.Report(s.ctx)
+		}
+		return err
 	})
 }
 

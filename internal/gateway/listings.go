@@ -68,6 +68,8 @@ func listView[Entry any](
 	ctx context.Context, b *backend, view listing.View, query s3api.ListQuery,
 	pages *pagePool[Entry], describe func(*userRequest, *listing.Entry) Entry,
 ) (s3api.Listing[Entry], error) {
+	ctx, cancel := context.WithTimeout(ctx, fullScanTimeout)
+	defer cancel()
 	return serveUser(ctx, b, query.Bucket, func(r *userRequest) (s3api.Listing[Entry], error) {
 		afterOrder, err := r.resolveMarker(view, query)
 		if err != nil {
@@ -95,8 +97,6 @@ func (r *userRequest) listPage(view listing.View, query listing.Query) (listing.
 	if err != nil {
 		return listing.Page{}, err
 	}
-	cancel := r.extendTimeout()
-	defer cancel()
 	source := &listingSource{request: r, view: view}
 	if query.Now, err = r.getListingTime(view); err != nil {
 		return listing.Page{}, err

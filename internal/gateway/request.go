@@ -87,12 +87,6 @@ func (r *userRequest) close() {
 	requestPool.Put(r)
 }
 
-// extendTimeout replaces the request's stall timeout with fullScanTimeout.
-func (r *userRequest) extendTimeout() (cancel context.CancelFunc) {
-	r.ctx, cancel = context.WithTimeout(context.Background(), fullScanTimeout)
-	return cancel
-}
-
 func (r *userRequest) deriveObjectID(name string) (object envelope.ObjectID, err error) {
 	err = r.keyHandle.UseKey(func(userKey keymem.UserKey) error {
 		object = envelope.DeriveObjectID(userKey, name)

@@ -1,8 +1,6 @@
 package gateway
 
 import (
-	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 
@@ -12,8 +10,6 @@ import (
 	"github.com/harbornote/shredstore/internal/crypto/envelope"
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
 )
-
-const objectLockCount = 1024
 
 var errUploadLost = fmt.Errorf("uploaded chunks expired before their commit: %w", wire.ErrUnavailable)
 
@@ -132,27 +128,5 @@ func (r *userRequest) attemptCommit(plan func(*transaction) error) error {
 		if _, err := r.decryptConfig(changed.Current); err != nil {
 			return err
 		}
-	}
-}
-
-// objectLocks are striped locks that reduce conflicts between this gateway's
-// requests. Correctness rests on commit conditions alone.
-type objectLocks []chan struct{}
-
-func newObjectLocks() objectLocks {
-	locks := make(objectLocks, objectLockCount)
-	for index := range locks {
-		locks[index] = make(chan struct{}, 1)
-	}
-	return locks
-}
-
-func (l objectLocks) lockObject(ctx context.Context, object envelope.ObjectID) (unlock func(), err error) {
-	lock := l[binary.BigEndian.Uint32(object[:])%objectLockCount]
-	select {
-	case lock <- struct{}{}:
-		return func() { <-lock }, nil
-	case <-ctx.Done():
-		return nil, ctx.Err()
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/gateway/listing"
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
+	"github.com/harbornote/shredstore/internal/sys/progress"
 )
 
 // usagePageEntryCount makes the totals of a smaller user a snapshot of one moment.
@@ -19,8 +20,10 @@ func (b *backend) handleGetUsage(ctx context.Context, request *s3api.AdminReques
 	if err := adminapi.ValidateUserID(usage.User); err != nil {
 		return 0, nil, s3api.ErrInvalidArgument.WithMessage("%v", err)
 	}
-	ctx, cancel := context.WithTimeout(ctx, adminTimeout)
+	ctx, cancel := context.WithTimeout(ctx, fullScanTimeout)
 	defer cancel()
+	ctx, stopStallTimer := progress.WithStallTimeout(ctx, adminTimeout)
+	defer stopStallTimer()
 	err := b.runForUser(ctx, usage.User, func(r *userRequest) error {
 		query := listing.Query{MaxCount: usagePageEntryCount}
 		for {

@@ -3,6 +3,7 @@ package gateway_test
 import (
 	"bytes"
 	"io"
+	"sync"
 	"testing"
 	"time"
 
@@ -42,4 +43,28 @@ func TestDownloadOutlivesAnOutageThatOnlyItsReadAheadMet(t *testing.T) {
 	if _, err := io.Copy(&received, output.Body); err != nil || !bytes.Equal(received.Bytes(), video) {
 		t.Fatalf("read %d bytes with error %v, expected the %d bytes written", received.Len(), err, len(video))
 	}
+}
+
+func TestListingsOfAnUnavailablePartitionTimeOutTogether(t *testing.T) {
+	t.Parallel()
+	const listingCount = 8
+	cluster := harness.Start(t, harness.Options{KeyNodeCount: 3, GatewayCount: 1})
+	cluster.CreateUsers("user")
+	client := cluster.NewS3Client(0, disableRetries)
+	listObjects := func() error {
+		_, err := client.ListObjectsV2(t.Context(), &s3.ListObjectsV2Input{Bucket: new("user")})
+		return err
+	}
+	harness.WaitUntil(t, "the bucket can be listed", listObjects)
+	harness.KillNodes(cluster.ListNodes(wire.RoleStorage))
+	start := time.Now()
+	var listings sync.WaitGroup
+	for range listingCount {
+		listings.Go(func() {
+			if err := listObjects(); harness.GetErrorCode(err) != "ServiceUnavailable" || time.Since(start) > listingCount/2*stallTimeout {
+				t.Errorf("error = %v after %s, expected ServiceUnavailable after about %s", err, time.Since(start), stallTimeout)
+			}
+		})
+	}
+	listings.Wait()
 }

@@ -57,6 +57,11 @@ func (r *route) admitRequest(class requestClass, user wire.StorageID, sizeBytes 
 	return ticket, errPartitionOverloaded
 }
 
+// IsPartitionStalled reports whether a call to the partition of user has been unanswered for over admission.MaxQueueDelay.
+func (c *Client) IsPartitionStalled(user wire.StorageID) bool {
+	return c.getUserRoute(user).overdueCallCount.Load() > 0
+}
+
 // failOverdueBatches fails the batches that are still unsent after admission.MaxQueueDelay.
 func (p *pipeline[Reply]) failOverdueBatches() {
 	p.mutex.Lock()

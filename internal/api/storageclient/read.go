@@ -103,6 +103,8 @@ func (c *Client) Scan(ctx context.Context, scan storageapi.Scan) (_ storageapi.S
 		}
 		defer func() { ticket.Release(err) }()
 	}
+	c.pacer.pendingCount.Add(1)
+	defer c.pacer.pendingCount.Add(-1)
 	c.pacer.waitForNextSend()
 	// Most listings are one small page, which can share the packets of other requests.
 	lane := transport.LaneDefault

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/admission"
@@ -22,6 +23,8 @@ type route struct {
 	deletions pipeline[writeReply]
 	reads     pipeline[[]storageapi.GetReply]
 	queues    [classCount]*admission.Queue
+	// overdueCallCount counts the calls that have been in flight for over admission.MaxQueueDelay.
+	overdueCallCount atomic.Int32
 
 	mutex  sync.Mutex
 	leader wire.NodeID
@@ -60,6 +63,7 @@ func (r *route) getSeenPosition() storageapi.PartitionPosition {
 // callLeader repeats a request until the leader answers or ctx ends. It refuses
 // an answer from a group that is behind a position seen before the call.
 func (r *route) callLeader(ctx context.Context, lane transport.Lane, method wire.Method, payload []byte) (leaderReply, error) {
+	defer r.endCall(time.AfterFunc(admission.MaxQueueDelay, func() { r.overdueCallCount.Add(1) }))
 	seen := r.getSeenPosition()
 	isOutcomeUnknown := false
 	for attempt := 0; ; attempt++ {
@@ -88,6 +92,12 @@ func (r *route) callLeader(ctx context.Context, lane transport.Lane, method wire
 			}
 			seen = storageapi.PartitionPosition{Incarnation: current.Incarnation}
 		}
+	}
+}
+
+func (r *route) endCall(overdueTimer *time.Timer) {
+	if !overdueTimer.Stop() {
+		r.overdueCallCount.Add(-1)
 	}
 }
 

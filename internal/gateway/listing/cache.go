@@ -8,7 +8,6 @@ package listing
 
 import (
 	"container/list"
-	"context"
 	"sync"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -41,7 +40,7 @@ type indexKey struct {
 // Cache holds the most recently used indexes. It is safe for concurrent use.
 type Cache struct {
 	capacityBytes int
-	builds        semaphore
+	builds        *semaphore
 
 	mutex     sync.Mutex
 	usedBytes int
@@ -54,7 +53,7 @@ type Cache struct {
 func NewCache(capacityBytes int) *Cache {
 	return &Cache{
 		capacityBytes: capacityBytes,
-		builds:        make(semaphore, maxConcurrentBuilds),
+		builds:        newSemaphore(maxConcurrentBuilds),
 		indexes:       map[indexKey]*Index{},
 	}
 }
@@ -70,7 +69,7 @@ func (c *Cache) GetIndex(user wire.StorageID, view View) *Index {
 		c.recency.MoveToFront(index.element)
 		return index
 	}
-	index := &Index{cache: c, key: key, lock: make(semaphore, 1)}
+	index := &Index{cache: c, key: key, lock: newSemaphore(1)}
 	index.element = c.recency.PushFront(index)
 	c.indexes[key] = index
 	c.chargeLocked(index, 0)
@@ -132,16 +131,3 @@ func (c *Cache) removeLocked(index *Index) {
 	index.element = nil
 	delete(c.indexes, index.key)
 }
-
-type semaphore chan struct{}
-
-func (s semaphore) acquire(ctx context.Context) error {
-	select {
-	case s <- struct{}{}:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
-
-func (s semaphore) release() { <-s }

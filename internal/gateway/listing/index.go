@@ -9,6 +9,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/sys/progress"
 )
 
 // Batch is one decrypted page of a storage scan.
@@ -42,7 +43,7 @@ type Index struct {
 	startedPassCount atomic.Uint64
 
 	// lock guards the remaining fields.
-	lock semaphore
+	lock *semaphore
 	// window is nil until a full scan has completed.
 	window *window
 	// position is a point up to which window holds every change.
@@ -53,10 +54,11 @@ type Index struct {
 	snapshotPass uint64
 }
 
-// List returns one page as of a moment during the call.
+// List returns one page as of a moment during the call. It reports progress on ctx for each page of a scan.
 func (x *Index) List(ctx context.Context, source Source, query Query) (Page, error) {
 	earlierPassCount := x.startedPassCount.Load()
-	if err := x.lock.acquire(ctx); err != nil {
+	ctx, err := x.lock.acquire(ctx)
+	if err != nil {
 		return Page{}, err
 	}
 	defer x.lock.release()
@@ -118,13 +120,14 @@ func (x *Index) scanOnce(ctx context.Context, source Source, query Query) (isSin
 		if first == nil && x.window != nil && batch.RuleGenerations != x.ruleGenerations {
 			return false, wire.ErrStale
 		}
+		progress.Report(ctx)
 		target.applyBatch(batch, query)
 		x.cache.chargeIndex(x, target.getUsedBytes())
 		if first != nil {
 			continue
 		}
 		if first = &batch; first.More {
-			if err := x.cache.builds.acquire(ctx); err != nil {
+			if ctx, err = x.cache.builds.acquire(ctx); err != nil {
 				return false, err
 			}
 			releaseBuild = x.cache.builds.release

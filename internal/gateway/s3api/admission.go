@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/harbornote/shredstore/internal/api/admission"
+	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
 const (
@@ -20,6 +21,7 @@ func (x *exchange) enterQueue(queue *admission.Queue) error {
 	switch {
 	case queue == x.handler.requests:
 		ownerCost = x.handler.bucketCosts.GetCounter(x.bucket)
+	case queue == x.handler.anonymousReads:
 	case x.isLongPoll(): // A key's polls must not cause refusals of its other requests.
 		ownerCost = x.handler.accessKeyCosts.GetCounter(x.accessKey.ID + "/polls")
 	default:
@@ -29,7 +31,26 @@ func (x *exchange) enterQueue(queue *admission.Queue) error {
 	if x.ticket, isAdmitted = queue.TryAdmit(ownerCost, 1); !isAdmitted {
 		return errSlowDown
 	}
+	if queue != x.handler.adminRequests {
+		x.request.Control.SetMonitor(x)
+	}
 	return nil
+}
+
+// CheckRequest implements httpserver.Monitor. A request for a stalled partition uses neither the CPU
+// nor the key service, so it gives up its ticket. The partition's own queues limit such requests.
+func (x *exchange) CheckRequest() {
+	if x.ticket.GetQueue() != nil && x.backend.IsPartitionStalled(x.bucket) {
+		x.ticket.Release(wire.ErrUnavailable)
+	}
+}
+
+// leaveQueue releases any ticket of a request whose outcome is err, and returns the ticket's queue or nil.
+func (x *exchange) leaveQueue(err error) *admission.Queue {
+	x.request.Control.SetMonitor(nil)
+	queue := x.ticket.GetQueue()
+	x.ticket.Release(err)
+	return queue
 }
 
 // reserveMemory grows the request's reservation to sizeBytes.
@@ -69,7 +90,7 @@ func (x *exchange) retainResponseMemory() {
 // beginTransfer exchanges the request's ticket for a reservation of memory, because
 // the client sets the pace from here on.
 func (x *exchange) beginTransfer() error {
-	x.ticket.Release(nil)
+	x.leaveQueue(nil)
 	if !x.isTransfer {
 		x.handler.transferCount.Add(1)
 	}
@@ -79,8 +100,7 @@ func (x *exchange) beginTransfer() error {
 
 // waitForClient runs read, whose duration the client controls, without the request's ticket.
 func (x *exchange) waitForClient(read func() error) error {
-	queue := x.ticket.GetQueue()
-	x.ticket.Release(nil)
+	queue := x.leaveQueue(nil)
 	if err := read(); err != nil || queue == nil {
 		return err
 	}

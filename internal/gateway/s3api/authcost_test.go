@@ -61,7 +61,7 @@ func TestWrongSignatureCostsTimeInProportionToItsSize(t *testing.T) {
 			target := "/user/note?" + formatQuery(names) + "&" + strings.Join(names, "&")
 			return measureCPUTime(t, func() {
 				var response httpserver.Response
-				handler.ServeRequest(t.Context(), &httpserver.Request{Method: http.MethodGet, Target: target, Headers: fields}, &response)
+				handler.ServeRequest(t.Context(), &httpserver.Request{Method: http.MethodGet, Target: target, Headers: fields, Control: fakeControl{}}, &response)
 				reply{status: response.Status, body: string(response.Body)}.expectStatus(t, 403, "SignatureDoesNotMatch")
 			}) / time.Duration(fieldCount)
 		}

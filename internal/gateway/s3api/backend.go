@@ -61,6 +61,8 @@ type BucketBackend interface {
 	UpdateBucketConfig(ctx context.Context, bucket string, update func(*BucketConfig)) error
 	// ApplyLifecycle gives the existing versions the expiry times of the current rules.
 	ApplyLifecycle(ctx context.Context, bucket string) error
+	// IsPartitionStalled reports whether the partition of bucket is known not to answer. It does not block.
+	IsPartitionStalled(bucket string) bool
 }
 
 // ObjectBackend manages objects and their versions.

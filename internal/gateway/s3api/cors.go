@@ -77,11 +77,10 @@ func matchesAnyPattern(patterns []string, text string) bool {
 
 // getCORSRules returns the rules for an authenticated request.
 func (x *exchange) getCORSRules() ([]CORSRule, error) {
-	ticket, isAdmitted := x.handler.requests.TryAdmit(nil, 1)
-	if !isAdmitted {
-		return nil, errSlowDown
+	if err := x.enterQueue(x.handler.requests); err != nil {
+		return nil, err
 	}
-	defer ticket.Release(nil)
+	defer x.leaveQueue(nil)
 	config, err := x.backend.GetBucketConfig(x.ctx, x.bucket)
 	return config.CORS, err
 }
@@ -89,11 +88,10 @@ func (x *exchange) getCORSRules() ([]CORSRule, error) {
 // peekCORSRules returns the rules for an unauthenticated request, or the default
 // rules and errKeyNotCached.
 func (x *exchange) peekCORSRules() ([]CORSRule, error) {
-	readTicket, isAdmitted := x.handler.anonymousReads.TryAdmit(nil, 1)
-	if !isAdmitted {
-		return nil, errSlowDown
+	if err := x.enterQueue(x.handler.anonymousReads); err != nil {
+		return nil, err
 	}
-	defer readTicket.Release(nil)
+	defer x.leaveQueue(nil)
 	config, isCached, err := x.backend.PeekBucketConfig(x.ctx, x.bucket)
 	if !isCached {
 		return x.backend.GetBucketDefaults().CORS, errKeyNotCached

@@ -171,12 +171,12 @@ func (x *exchange) runOperation(selected *operation) error {
 		return err
 	}
 	err := selected.serve(x)
-	x.ticket.Release(err)
+	x.leaveQueue(err)
 	return err
 }
 
 func (x *exchange) releaseResources() {
-	x.ticket.Release(nil)
+	x.leaveQueue(nil)
 	x.memory.Release()
 	if x.isTransfer {
 		x.handler.transferCount.Add(-1)

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/sys/progress"
 	"github.com/harbornote/shredstore/internal/sys/rawsocket"
 )
 
@@ -105,7 +106,7 @@ func (c *connection) startPhase(isActive bool) {
 	c.mutex.Lock()
 	c.phase = phase{isActive: isActive, sampledProgress: c.progress.Load()}
 	if c.requestContext == nil || c.requestContext.Err() != nil {
-		c.requestContext, c.cancelRequest = context.WithCancel(context.Background())
+		c.requestContext, c.cancelRequest = context.WithCancel(progress.WithReporter(context.Background(), c.ReportProgress))
 	}
 	c.mutex.Unlock()
 }

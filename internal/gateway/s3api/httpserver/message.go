@@ -62,7 +62,7 @@ type Control interface {
 	InterruptRead()
 	// InterruptWrite makes writes of the response fail.
 	InterruptWrite()
-	// ReportProgress restarts the stall timeout of the request's context.
+	// ReportProgress restarts the stall timeout of the request's context, as progress.Report does.
 	ReportProgress()
 	// GetInputAge returns the time since the kernel last received data from the client, or zero if that is unknown.
 	GetInputAge() time.Duration

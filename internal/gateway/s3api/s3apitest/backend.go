@@ -80,6 +80,9 @@ func (*Backend) GetAccessKey(_ context.Context, id string) (*wire.AccessKey, err
 	return &wire.AccessKey{ID: strings.Clone(id), Secret: Secret, Permissions: permissions}, nil
 }
 
+// IsPartitionStalled implements s3api.Backend.
+func (*Backend) IsPartitionStalled(string) bool { return false }
+
 // HeadBucket implements s3api.Backend.
 func (*Backend) HeadBucket(context.Context, string) error { return nil }
 
