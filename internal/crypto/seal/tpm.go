@@ -45,6 +45,8 @@ type tpmDevice struct {
 	isEmulator bool
 	// endorsementKeyName is nil unless an emulator reported it.
 	endorsementKeyName []byte
+	// checksums are those that an emulator is expected to hold.
+	checksums slotChecksums
 }
 
 // OpenTPM locks and opens the store in the TPM 2.0 at path, which is a character
@@ -74,6 +76,9 @@ func openTPMStore(path string, isReadOnly bool) (*Store, error) {
 	if device.isEmulator && !isReadOnly {
 		// Without the name, a repair needs an administrator's confirmation.
 		device.endorsementKeyName, _ = device.readEndorsementKeyName()
+		if device.checksums, err = device.readChecksums(); err != nil {
+			return nil, errors.Join(fmt.Errorf("read seal store: %w", err), device.Close())
+		}
 	}
 	return loadStore(&Store{device: device, storeType: storeType, collectGarbage: keymem.Collect, isReadOnly: isReadOnly})
 }
@@ -141,8 +146,20 @@ func (d *tpmDevice) ReadSlot(index int, data []byte) error {
 	return err
 }
 
-// WriteSlot skips a write that would change nothing, to limit wear.
+// WriteSlot refuses another TPM, which may have appeared since the last call of Locate.
 func (d *tpmDevice) WriteSlot(index int, data []byte) error {
+	_, err := d.Locate(false)
+	if err == nil {
+		err = d.writeIndex(index, data)
+	}
+	if err == nil {
+		copy(d.checksums[index][:], data[checksumOffset:])
+	}
+	return err
+}
+
+// writeIndex skips a write that would change nothing, to limit wear.
+func (d *tpmDevice) writeIndex(index int, data []byte) error {
 	current := make([]byte, SlotBytes)
 	defer clear(current)
 	err := d.readIndex(index, current)

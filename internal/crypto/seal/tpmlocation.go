@@ -10,14 +10,13 @@ import (
 
 // Locate never returns another device: a cleared TPM is repaired in place. An open
 // character device always reaches the same TPM, but a socket may reach another
-// emulator, which the endorsement key reveals.
+// emulator, which the endorsement key reveals. That is read whenever any slot has changed.
 func (d *tpmDevice) Locate(mayChangeMedium bool) (Device, error) {
 	if !d.isEmulator {
 		return nil, nil
 	}
-	data := make([]byte, SlotBytes)
-	defer clear(data)
-	if err := d.readIndex(0, data); !errors.Is(err, tpm2.TPMRCHandle) && !errors.Is(err, tpm2.TPMRCNVUninitialized) {
+	checksums, err := d.readChecksums()
+	if err != nil || checksums == d.checksums {
 		return nil, err
 	}
 	name, err := d.readEndorsementKeyName()
@@ -27,8 +26,20 @@ func (d *tpmDevice) Locate(mayChangeMedium bool) (Device, error) {
 	if !mayChangeMedium {
 		return nil, errors.Join(fmt.Errorf("%w: the socket reaches another TPM", ErrDetached), err)
 	}
-	d.endorsementKeyName = name
+	d.endorsementKeyName, d.checksums = name, checksums
 	return nil, errMediumChanged
+}
+
+type slotChecksums [SlotCount][SlotBytes - checksumOffset]byte
+
+func (d *tpmDevice) readChecksums() (checksums slotChecksums, err error) {
+	data := make([]byte, SlotBytes)
+	for index := 0; index < SlotCount && err == nil; index++ {
+		err = d.ReadSlot(index, data)
+		copy(checksums[index][:], data[checksumOffset:])
+		clear(data)
+	}
+	return checksums, err
 }
 
 // readEndorsementKeyName identifies the TPM. TPM2_Clear keeps the endorsement seed.
