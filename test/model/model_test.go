@@ -62,6 +62,7 @@ func TestSealRoundModel(t *testing.T) {
 		{memberCount: 3, replacementCount: 1, bug: "OUTGOING_DESTROYS_EARLY", expected: shareDestroyed},
 		{memberCount: 3, replacementCount: 1, checksLiveness: true, bug: "ABANDONED_ROUND_NOT_REOPENED", expected: receiptNotIssued},
 		{memberCount: 3, replacementCount: 2, bug: "OUTGOING_APPROVES_SUPERSEDED", expected: userRecovered},
+		{memberCount: 3, replacementCount: 2, bug: "IGNORE_UNCOMMITTED_SHARE", expected: userRecovered},
 	} {
 		name := fmt.Sprintf("%s/members=%d,replacements=%d,pipelined=%t,liveness=%t",
 			cmp.Or(c.bug, "correct"), c.memberCount, c.replacementCount, c.isPipelined, c.checksLiveness)

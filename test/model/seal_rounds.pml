@@ -38,7 +38,9 @@ byte fresh = BIT(NODE_COUNT) - 1;
 byte sealKey[MAX_NODES], shareKey[MAX_NODES];
 byte members, incoming, outgoing, cosigners;
 byte usedNodeCount;
-bool wasSuperseded, isRoundOpen, hasLogGrown;
+/* Replacement.ShareHolders, without those whose stores are destroyed. */
+byte shareHolders;
+bool awaitsShareGrant, isRoundOpen, hasLogGrown;
 
 mtype = { Requested, Removed, Logged, Checkpointed, Complete };
 mtype erasure = Requested;
@@ -73,7 +75,7 @@ hidden byte nodeIndex;
 #ifdef BUG_OUTGOING_APPROVES_SUPERSEDED
 #define APPROVERS ((members & ~incoming) | outgoing)
 #else
-#define APPROVERS ((members & ~incoming) | (wasSuperseded -> 0 : outgoing))
+#define APPROVERS ((members & ~incoming) | (shareHolders != 0 -> 0 : outgoing))
 #endif
 #define AWAITS_COSIGNATURE(n) (isRoundOpen && HAS(APPROVERS & ~cosigners, n))
 
@@ -114,7 +116,7 @@ hidden byte nodeIndex;
 #endif
 
 #define IS_KEY_UNPROPOSED(n) (HAS_UNUSED_KEY(n) && sealKey[n] != proposedKey[n])
-#define CAN_PROPOSE_SUCCESSOR (IS_PIPELINED && hasProposal && !hasSuccessor && NEEDS_EPOCH && (!isStable || SUM(IS_KEY_UNPROPOSED) > 0))
+#define CAN_PROPOSE_SUCCESSOR (IS_PIPELINED && !awaitsShareGrant && hasProposal && !hasSuccessor && NEEDS_EPOCH && (!isStable || SUM(IS_KEY_UNPROPOSED) > 0))
 
 inline addMember() {
 	members = members | BIT(usedNodeCount);
@@ -144,15 +146,19 @@ inline generateKey(n) {
 inline applyCosign(n) {
 	cosigners = cosigners | BIT(n);
 	if
-	:: COUNT(cosigners & APPROVERS) >= MAJORITY -> incoming = 0; outgoing = 0; wasSuperseded = false
+	:: COUNT(cosigners & APPROVERS) >= MAJORITY -> incoming = 0; outgoing = 0; shareHolders = 0; awaitsShareGrant = false
 	:: else
 	fi
 }
 
 /* ReplaceMember.apply. The health checks of membership.Tracker only remove behaviors, so they are omitted. */
 inline replaceMember(n) {
-	wasSuperseded = (outgoing != 0);
-	outgoing = (wasSuperseded -> outgoing : BIT(n));
+#ifdef BUG_IGNORE_UNCOMMITTED_SHARE
+	awaitsShareGrant = (shareKey[n] == 0);
+#endif
+	shareHolders = shareHolders | (awaitsShareGrant -> 0 : incoming);
+	awaitsShareGrant = true;
+	outgoing = (outgoing != 0 -> outgoing : BIT(n));
 	incoming = BIT(usedNodeCount);
 	members = members & ~BIT(n);
 	addMember();
@@ -167,6 +173,12 @@ inline replaceMember(n) {
 	cosigners = 0
 }
 
+/* RecordDestruction.apply, after a true statement of an administrator. */
+inline destroyStore(n) {
+	shareHolders = shareHolders & ~BIT(n);
+	targetKey[n] = 0
+}
+
 /* The initial members are symmetric, so it suffices to replace them in order. */
 #define IS_NEXT_IN_ORDER(n) (n >= MEMBER_COUNT || (members & (BIT(n) - 1)) == 0)
 #define CAN_REPLACE(n) (!isStable && usedNodeCount < NODE_COUNT && HAS(members, n) && IS_NEXT_IN_ORDER(n) && (outgoing == 0 || HAS(incoming, n)))
@@ -176,6 +188,7 @@ inline replaceMember(n) {
 	:: d_step { CAN_PUBLISH(n) -> sealKey[n] = keyCount[n] } \
 	:: d_step { CAN_DESTROY(n) || (IS_RELEASED(n) && keyCount[n] > 0) -> destroyOldestKey(n) } \
 	:: d_step { AWAITS_COSIGNATURE(n) && (HAS_ROTATED(n) || (IS_RELEASED(n) && keyCount[n] == 0)) -> applyCosign(n) } \
+	:: d_step { !isStable && HAS(shareHolders, n) -> destroyStore(n) } \
 	:: d_step { CAN_REPLACE(n) -> replaceMember(n) }
 
 #define IS_USER_IN_TREE (erasure == Requested && !proposalRemovesUser)
@@ -219,8 +232,10 @@ active proctype Cluster() {
 	};
 	do
 	NODE_STEPS(0) NODE_STEPS(1) NODE_STEPS(2) NODE_STEPS(3) NODE_STEPS(4) NODE_STEPS(5) NODE_STEPS(6)
+	/* GrantShare.apply. */
+	:: d_step { awaitsShareGrant -> awaitsShareGrant = false }
 	/* A newly elected leader needs a majority of shares before it builds an epoch. */
-	:: atomic { !hasProposal && NEEDS_EPOCH && SUM(OFFERS_SHARE) >= MAJORITY -> PROPOSE_EPOCH(hasProposal, proposedKey, proposalRemovesUser) }
+	:: atomic { !hasProposal && !awaitsShareGrant && NEEDS_EPOCH && SUM(OFFERS_SHARE) >= MAJORITY -> PROPOSE_EPOCH(hasProposal, proposedKey, proposalRemovesUser) }
 	:: atomic { CAN_PROPOSE_SUCCESSOR -> PROPOSE_EPOCH(hasSuccessor, successorKey, successorRemovesUser) }
 	:: d_step { hasProposal -> commitEpoch() }
 	/* The leader is deposed, and its epochs stay uncommitted on its disk. */

@@ -78,7 +78,7 @@ func (s *Sequencer) GetWork(view *state.View, releasedSequence uint64) (work Epo
 		InFlightCount: len(s.epochs),
 		HasUnusedKey:  slices.ContainsFunc(view.Members, base.hasUnusedSealKey),
 		// A recovery that forgot the incoming member would not count its share.
-		IsBlocked: view.Replacement != nil && view.Replacement.Sequence > releasedSequence,
+		IsBlocked: view.Replacement != nil && (view.Replacement.AwaitsGrant || view.Replacement.Sequence > releasedSequence),
 	}
 	return work, (work.RemovalCount > 0 || work.HasUnusedKey) && !s.hasFailed
 }

@@ -88,6 +88,9 @@ func (l *Leader) GetReleasedSequence() uint64 {
 func (l *Leader) Step(view *state.View, confirmed uint64) ([]state.Command, error) {
 	l.observeArchive(view)
 	commands, err := l.Erasures.step(view, confirmed)
+	if replacement := view.Replacement; replacement != nil && replacement.AwaitsGrant && replacement.Sequence <= l.GetReleasedSequence() {
+		commands = append(commands, &state.GrantShare{Sequence: replacement.Sequence})
+	}
 	if l.shouldCloseRound(view) {
 		commands = append(commands, &state.CloseRound{Size: view.Round.Checkpoint.Size})
 	}

@@ -136,6 +136,7 @@ func (t *Tracker) decideReplacement(view *state.View, group GroupStatus, candida
 	}
 	return JoinDecision{}, &state.ReplaceMember{
 		Outgoing: outgoing.Signer, Incoming: candidate.Member, RequestedAtMillis: t.clock.GetWallTime().UnixMilli(),
+		NeedsGrant: view.Version >= wire.ClusterVersion4,
 	}, nil
 }
 

@@ -67,6 +67,7 @@ var commandTypes = []reflect.Type{
 	reflect.TypeFor[SkipPositions](),
 	reflect.TypeFor[RestrictUsers](),
 	reflect.TypeFor[AbortClosure](),
+	reflect.TypeFor[GrantShare](),
 }
 
 // Encode returns the log entry of command: a format version, a kind and a body.

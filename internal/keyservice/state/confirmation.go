@@ -53,6 +53,9 @@ func (c *Control) ListAbandonedSigners() (abandoned []receipt.Member) {
 	for _, link := range c.SignerChain {
 		signers = append(signers, link.Members...)
 	}
+	if c.Replacement != nil {
+		signers = append(signers, c.Replacement.ShareHolders...)
+	}
 	for _, signer := range signers {
 		if slices.Contains(c.RetiredKeys, signer.PublicKey) && !slices.Contains(c.DestroyedKeys, signer.PublicKey) &&
 			!slices.Contains(abandoned, signer) {

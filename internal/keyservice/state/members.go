@@ -38,12 +38,36 @@ type Replacement struct {
 	Outgoing Member `json:"outgoing"`
 	// MemberIndex is the index of the incoming member in Control.Members.
 	MemberIndex int `json:"member_index"`
-	// Sequence is the Mark.Sequence of the command that added that member.
+	// Sequence is the Mark.Sequence of the command that added that member, or of its GrantShare.
 	Sequence uint64 `json:"sequence"`
-	// WasSuperseded means that an earlier incoming member may hold shares. It
-	// would complete a threshold with the two members who have not rotated, so
-	// the outgoing member's approval no longer counts.
+	// AwaitsGrant means that no leader may have encrypted a share to that member, even in an
+	// epoch that never committed. It and ShareHolders need wire.ClusterVersion4.
+	AwaitsGrant bool `json:"awaits_grant,omitempty"`
+	// ShareHolders are the earlier incoming members that may hold shares.
+	ShareHolders []receipt.Member `json:"share_holders,omitempty"`
+	// WasSuperseded stands for such a member that an earlier cluster version did not record.
 	WasSuperseded bool `json:"was_superseded"`
+}
+
+// hasSupersededShareHolder reports whether the store of an earlier incoming member may hold a share. It would
+// complete a threshold with the members who have not rotated, so the outgoing member's approval must not count.
+func (c *Control) hasSupersededShareHolder() bool {
+	mayExist := func(holder receipt.Member) bool { return !slices.Contains(c.DestroyedKeys, holder.PublicKey) }
+	return c.Replacement.WasSuperseded || slices.ContainsFunc(c.Replacement.ShareHolders, mayExist)
+}
+
+// GrantShare permits epochs for the incoming member whose Replacement.Sequence is Sequence.
+type GrantShare struct {
+	Sequence uint64 `json:"sequence"`
+}
+
+func (c *GrantShare) apply(tx *transaction) (any, error) {
+	replacement := tx.editControl().Replacement
+	if replacement == nil || replacement.Sequence != c.Sequence {
+		return nil, fmt.Errorf("no replacement of sequence %d is pending: %w", c.Sequence, wire.ErrStale)
+	}
+	replacement.AwaitsGrant, replacement.Sequence = false, tx.next.Mark.Sequence
+	return nil, nil
 }
 
 // Majority returns the number of members that open the root or attest a checkpoint.
@@ -157,6 +181,17 @@ type ReplaceMember struct {
 	Outgoing          receipt.Member `json:"outgoing"`
 	Incoming          Member         `json:"incoming"`
 	RequestedAtMillis int64          `json:"requested_at_millis"`
+	// NeedsGrant is set from wire.ClusterVersion4 on.
+	NeedsGrant bool `json:"needs_grant,omitempty"`
+}
+
+// recordSupersession records whether c.Outgoing, the incoming member of replacement, may hold a share.
+func (c *ReplaceMember) recordSupersession(replacement *Replacement) {
+	if !c.NeedsGrant {
+		replacement.WasSuperseded = true
+	} else if !replacement.AwaitsGrant {
+		replacement.ShareHolders = append(slices.Clip(replacement.ShareHolders), c.Outgoing)
+	}
 }
 
 func (c *ReplaceMember) apply(tx *transaction) (any, error) {
@@ -170,7 +205,7 @@ func (c *ReplaceMember) apply(tx *transaction) (any, error) {
 	case control.Replacement == nil:
 		control.Replacement = &Replacement{Outgoing: control.Members[index], MemberIndex: index}
 	case control.Replacement.MemberIndex == index:
-		control.Replacement.WasSuperseded = true
+		c.recordSupersession(control.Replacement)
 		control.RetiredKeys = append(control.RetiredKeys, c.Outgoing.PublicKey)
 	default:
 		return nil, fmt.Errorf("the replacement of %s is not yet approved: %w",
@@ -184,7 +219,7 @@ func (c *ReplaceMember) apply(tx *transaction) (any, error) {
 	if count := control.CountConfirmed(); count < control.Majority() {
 		return nil, fmt.Errorf("%d seal stores would be confirmed, expected %d: %w", count, control.Majority(), wire.ErrConflict)
 	}
-	control.Replacement.Sequence = tx.next.Mark.Sequence
+	control.Replacement.Sequence, control.Replacement.AwaitsGrant = tx.next.Mark.Sequence, c.NeedsGrant
 	control.Round.IsOpen = false
 	tx.appendLogEntry(receipt.Entry{
 		Kind: receipt.KindMembership, Subject: control.ListSigners().Hash(), RequestedAtMillis: c.RequestedAtMillis,

@@ -39,7 +39,7 @@ func (r *Round) ListCosignatures(signers ...receipt.Member) []receipt.Cosignatur
 
 // AwaitsCosignature reports whether the open round accepts a cosignature of member.
 func (c *Control) AwaitsCosignature(member *Member) bool {
-	if c.IsIncoming(member) || (c.IsOutgoing(member) && c.Replacement.WasSuperseded) {
+	if c.IsIncoming(member) || (c.IsOutgoing(member) && c.hasSupersededShareHolder()) {
 		return false
 	}
 	return c.Round.IsOpen && len(c.Round.ListCosignatures(member.Signer)) == 0
