@@ -44,8 +44,12 @@ func (e *Endpoint) GetClusterVersion() wire.ClusterVersion {
 
 func (s *serverConnection) checkVersion() error {
 	if required := max(s.endpoint.GetClusterVersion(), wire.MinClusterVersion); s.version < required {
+		class := wire.ErrDenied
+		if s.peer.Role == wire.RoleGateway {
+			class = wire.ErrUnavailable // A running gateway would answer its clients with 403 for wire.ErrDenied.
+		}
 		return fmt.Errorf("the cluster is at version %d, and this node's release supports only version %d; upgrade the node: %w",
-			required, s.version, wire.ErrDenied)
+			required, s.version, class)
 	}
 	return nil
 }
