@@ -105,7 +105,7 @@ func (l *leader) checkGatewayRemoval(ctx context.Context, node topology.Node) er
 }
 
 func (l *leader) checkStorageNodeRemoval(ctx context.Context, node topology.Node) error {
-	o, err := l.observeFresh(ctx)
+	o, err := l.observeWithProbes(ctx)
 	if err != nil {
 		return err
 	}
@@ -132,7 +132,7 @@ func (l *leader) checkSafeToStop(ctx context.Context, request adminapi.SafeToSto
 		}
 		stopping, roles = append(stopping, node.ID()), roles|node.Role
 	}
-	o, err := l.observeFresh(ctx)
+	o, err := l.observeWithProbes(ctx)
 	reasons := []string{o.checkPartitionQuorums(stopping), o.assessVolumes().CheckSafeToStop(stopping)}
 	if roles&wire.RoleStorage != 0 {
 		reasons = append(reasons, o.checkRecordSpace(stopping), o.assessVolumes().CheckUploadSpace(stopping), o.assessVolumes().CheckLostVolumes())
@@ -191,13 +191,14 @@ func (o *observation) checkRecordSpace(stopping []wire.NodeID) string {
 
 // keepsMajority checks both ends of a move, which may complete at any time.
 func (o *observation) keepsMajority(partition *topology.Partition, stopping []wire.NodeID) bool {
-	stayingCount := 0
+	var staying []wire.NodeID
 	for _, replica := range partition.Target {
 		if o.isStayingUp(replica.Node(), stopping) {
-			stayingCount++
+			staying = append(staying, replica.Node())
 		}
 	}
-	return stayingCount > len(partition.Target)/2 && o.countHealthyVoters(partition, stopping...) >= partition.GetMajority()
+	return o.countConnectedNodes(staying) > len(partition.Target)/2 &&
+		o.countConnectedNodes(o.listHealthyVoterNodes(partition, stopping)) >= partition.GetMajority()
 }
 
 func (l *leader) checkKeyQuorum(ctx context.Context, o *observation, stopping []wire.NodeID) string {

@@ -9,7 +9,9 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/adminapi"
+	"github.com/harbornote/shredstore/internal/api/blobapi"
 	"github.com/harbornote/shredstore/internal/api/keyapi"
+	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/controller/topology"
 	"github.com/harbornote/shredstore/internal/controller/volumes"
@@ -26,10 +28,14 @@ type observation struct {
 	contacts      map[wire.NodeID]contact
 	replicaCounts map[wire.NodeID]int
 	diskProblems  map[wire.NodeID]string
+	staleReplicas map[placement.PartitionReplica]bool
 	// freshSince is zero unless the observation comes from observeFresh.
-	freshSince   time.Time
-	volumeLeader *volumes.Leader
-	assessment   *volumes.Assessment
+	freshSince time.Time
+	// replicaProbes and probedDisks are nil unless it comes from observeWithProbes.
+	replicaProbes map[wire.NodeID]placement.ReplicaProbeResult
+	probedDisks   map[wire.NodeID][]blobapi.DiskID
+	volumeLeader  *volumes.Leader
+	assessment    *volumes.Assessment
 }
 
 // observe counts a node as up if it made contact after since.
@@ -44,12 +50,22 @@ func (l *leader) observe(since time.Time) *observation {
 			delete(o.contacts, id)
 		}
 	}
+	o.staleReplicas = map[placement.PartitionReplica]bool{}
+	for _, latest := range o.contacts {
+		o.markStale(latest.StaleReplicas)
+	}
 	for _, partition := range o.Records.Partitions {
 		for replica := range partition.Replicas() {
 			o.replicaCounts[replica.Node()]++
 		}
 	}
 	return o
+}
+
+func (o *observation) markStale(replicas []placement.PartitionReplica) {
+	for _, replica := range replicas {
+		o.staleReplicas[replica] = true
+	}
 }
 
 // observeRecent first gives the nodes time to find a leader that is new, or was
@@ -96,16 +112,20 @@ func (l *leader) observeFresh(ctx context.Context) (*observation, error) {
 // countHealthyVoters counts the voters that are up, caught up and not on one of
 // the excluded nodes.
 func (o *observation) countHealthyVoters(partition *topology.Partition, excluded ...wire.NodeID) int {
-	count := 0
+	return len(o.listHealthyVoterNodes(partition, excluded))
+}
+
+func (o *observation) listHealthyVoterNodes(partition *topology.Partition, excluded []wire.NodeID) (nodes []wire.NodeID) {
 	for replica := range partition.Replicas() {
 		latest, isUp := o.contacts[replica.Node()]
 		_, isRecovering := slices.BinarySearch(latest.Recovering, partition.Partition)
 		isStarted := latest.Placement.Index >= partition.CreatedIndex && latest.Placement.Index > 0
-		if isUp && isStarted && !isRecovering && slices.Contains(partition.Voters, replica) && !slices.Contains(excluded, replica.Node()) {
-			count++
+		isStale := o.staleReplicas[placement.PartitionReplica{Partition: partition.Partition, Replica: replica}]
+		if isUp && isStarted && !isRecovering && !isStale && slices.Contains(partition.Voters, replica) && !slices.Contains(excluded, replica.Node()) {
+			nodes = append(nodes, replica.Node())
 		}
 	}
-	return count
+	return nodes
 }
 
 func (o *observation) hasFullDisk(node wire.NodeID) bool {

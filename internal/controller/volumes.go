@@ -131,7 +131,7 @@ func (o *observation) assessVolumes() *volumes.Assessment {
 	if o.assessment == nil && o.freshSince.IsZero() {
 		o.assessment = o.volumeLeader.GetRecentAssessment()
 	} else if o.assessment == nil {
-		o.assessment = o.volumeLeader.Assess(o.freshSince)
+		o.assessment = o.volumeLeader.AssessProbed(o.freshSince, o.probedDisks)
 	}
 	return o.assessment
 }

@@ -24,6 +24,8 @@ const (
 	// MethodListDifferencesPage is like MethodListDifferences. The request and the reply start with the
 	// first bucket of this page and of the next one. It needs wire.ClusterVersion3.
 	MethodListDifferencesPage
+	// MethodProbeDisks returns, in JSON, the DiskID of each disk that completes a write which begins after the call.
+	MethodProbeDisks
 )
 
 // MaxListLength bounds the list of MethodFindChunks and MethodDeleteUploads.

@@ -111,6 +111,9 @@ type Heartbeat struct {
 	// Recovering lists the assigned partitions whose local replica has not caught
 	// up with a leader.
 	Recovering []wire.PartitionID `json:"recovering,omitempty"`
+	// StaleReplicas lists the node's assigned replicas that do not run or know no leader, and the
+	// members that are unreachable or behind in the partitions that it leads.
+	StaleReplicas []PartitionReplica `json:"stale_replicas,omitempty"`
 	// Usage describes the partitions that the node leads, except empty and idle ones.
 	Usage    []PartitionUsage `json:"usage,omitempty"`
 	CPUCount int              `json:"cpu_count,omitempty"`
@@ -124,6 +127,20 @@ type Heartbeat struct {
 	SlowMoves []MoveReport `json:"slow_moves,omitempty"`
 	// ClockOffsetSeconds is as in adminapi.NodeStatus.
 	ClockOffsetSeconds int64 `json:"clock_offset_seconds,omitempty"`
+}
+
+// PartitionReplica identifies one replica in the cluster.
+type PartitionReplica struct {
+	Partition wire.PartitionID `json:"partition"`
+	Replica   wire.ReplicaID   `json:"replica"`
+}
+
+// ReplicaProbeResult is what a storage node measured during a call of MethodProbeReplicas.
+type ReplicaProbeResult struct {
+	// ReachablePeers lists the nodes that share a partition with it and answered its call.
+	ReachablePeers []wire.NodeID `json:"reachable_peers,omitempty"`
+	// StaleReplicas is as in Heartbeat.
+	StaleReplicas []PartitionReplica `json:"stale_replicas,omitempty"`
 }
 
 // MoveReport is one replica's view of a membership change that began Duration ago.

@@ -18,6 +18,8 @@ const (
 	MethodChooseSplitKey
 	// MethodDiscardReplicas takes the names of returned replicas, and deletes those.
 	MethodDiscardReplicas
+	// MethodProbeReplicas returns a ReplicaProbeResult.
+	MethodProbeReplicas
 )
 
 // SplitKeyRequest asks for the storage ID that divides a partition most evenly.

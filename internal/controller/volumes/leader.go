@@ -124,10 +124,15 @@ func (l *Leader) CommitChanges(ctx context.Context, changes []Record) error {
 }
 
 // Assess is Tracker.Assess at the current time.
-func (l *Leader) Assess(since time.Time) *Assessment {
+func (l *Leader) Assess(since time.Time) *Assessment { return l.AssessProbed(since, nil) }
+
+// AssessProbed is Assess with probedDisks as Cluster.ProbedDisks.
+func (l *Leader) AssessProbed(since time.Time, probedDisks map[wire.NodeID][]blobapi.DiskID) *Assessment {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.tracker.Assess(l.host.DescribeCluster(), since, time.Now())
+	cluster := l.host.DescribeCluster()
+	cluster.ProbedDisks = probedDisks
+	return l.tracker.Assess(cluster, since, time.Now())
 }
 
 // GetRecentAssessment may be a few seconds old in a large cluster, where polling for the status

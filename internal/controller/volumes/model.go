@@ -38,6 +38,8 @@ type Cluster struct {
 	ListeningSince time.Time
 	// MayLackDisks means that State was rebuilt recently, so disks that it does not know may hold its volumes.
 	MayLackDisks bool
+	// ProbedDisks lists, for each node that was probed, the disks that passed. Its other disks are not live.
+	ProbedDisks map[wire.NodeID][]blobapi.DiskID
 	// MinVolumeBytes, unless zero, replaces the default. Tests set it.
 	MinVolumeBytes uint64
 }
@@ -178,6 +180,9 @@ func (m *model) assessDisk(record Disk, since time.Time) *diskModel {
 		d.track.goneSince = m.now
 	}
 	d.isLive = !isGone && d.track.liveUntil.After(m.now) && d.track.report.Session == record.Session && !node.receivedAt.Before(since)
+	if passed, isProbed := m.ProbedDisks[record.Node]; isProbed && !slices.Contains(passed, record.ID) {
+		d.isLive = false
+	}
 	if d.isLive {
 		d.isOverdue = d.track.liveUntil.Sub(m.now) < downTimeout/2
 		d.availableBytes = int64(d.track.report.AvailableBytes)

@@ -145,9 +145,15 @@ func (p *prober) run(ctx context.Context) {
 
 // probePeer ignores a failure: that is a matter for the failure detector.
 func (p *prober) probePeer(ctx context.Context, peer wire.NodeID) {
-	request, sentAt := encodeReport(p.buildReport()), time.Now()
-	if reply, err := p.endpoint.Call(ctx, peer, transport.LaneControl, methodExchangeReports, request); err == nil {
+	if sentAt := time.Now(); p.exchangeReports(ctx, peer) == nil {
 		p.recordSample(time.Since(sentAt)+p.server.Host().GetMeanSyncDuration(), sentAt)
+	}
+}
+
+func (p *prober) exchangeReports(ctx context.Context, peer wire.NodeID) error {
+	reply, err := p.endpoint.Call(ctx, peer, transport.LaneControl, methodExchangeReports, encodeReport(p.buildReport()))
+	if err == nil {
 		p.recordReport(peer, reply)
 	}
+	return err
 }

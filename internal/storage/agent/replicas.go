@@ -39,6 +39,7 @@ type replicaSet struct {
 	undecidedCount int
 	// needsMapAgain means that the map of version may not have been applied in full.
 	needsMapAgain bool
+	staleTimers   staleReplicaTimers
 }
 
 func newReplicaSet(server *partition.Server, self wire.NodeID) *replicaSet {

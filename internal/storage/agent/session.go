@@ -143,6 +143,8 @@ func (s *session) serve(ctx context.Context, opened *store) error {
 	defer s.Endpoint.RemoveHandler(placement.MethodDiscardReplicas)
 	transport.HandleJSON(s.Endpoint, placement.MethodChooseSplitKey, wire.RoleKey, s.chooseSplitKey)
 	defer s.Endpoint.RemoveHandler(placement.MethodChooseSplitKey)
+	transport.HandleJSON(s.Endpoint, placement.MethodProbeReplicas, wire.RoleKey, s.probeReplicas)
+	defer s.Endpoint.RemoveHandler(placement.MethodProbeReplicas)
 	defer s.Endpoint.RemoveHandler(placement.MethodDescribeReplicas)
 	// Until its replicas run, a node must not answer that it has none.
 	registerHandler := sync.OnceFunc(func() {
@@ -196,6 +198,7 @@ func (s *session) sendHeartbeat(ctx context.Context) (placement.Version, error) 
 	heartbeat.DiskBytes, heartbeat.FreeBytes = usage.DiskTotalBytes, usage.DiskFreeBytes
 	heartbeat.Disk, heartbeat.Returned = s.disk.GetHealth(), s.returned.ListReplicas()
 	heartbeat.KeptCopyCount = int(s.stores.retiredCount.Load()) + s.replicas.undecidedCount
+	heartbeat.StaleReplicas = s.replicas.staleTimers.recordSample(s.listStaleReplicas(), time.Now())
 	const spaceAmplification = 2
 	heartbeat.ReplicaBytes = spaceAmplification * usage.LiveBytes / uint64(max(len(s.replicas.replicas), 1))
 	reply, err := s.controller.SendHeartbeat(ctx, heartbeat)

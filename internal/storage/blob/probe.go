@@ -51,6 +51,8 @@ type health struct {
 	probeFailedAt  time.Time
 	writeFailure   error
 	writeFailedAt  time.Time
+	// probeSucceededAt is when the last successful probe began.
+	probeSucceededAt time.Time
 	// failedReplica had the latest failed append, which the next probe repeats.
 	failedReplica *replica
 	copyProblem   string
@@ -93,6 +95,38 @@ func (h *health) getWorkingTime(now time.Time) time.Duration {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	return now.Sub(h.probeFailedAt)
+}
+
+func (h *health) hasPassedProbeSince(since time.Time) bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.probeSucceededAt.After(since)
+}
+
+// probeDisks serves blobapi.MethodProbeDisks.
+func (s *Store) probeDisks(ctx context.Context, _ transport.Peer, _ struct{}) (passed []blobapi.DiskID, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, probeInterval+stallTimeout)
+	defer cancel()
+	since, disks := time.Now(), s.listDisks()
+	for _, d := range disks {
+		d.isProbeDue.Store(true)
+	}
+	for _, d := range disks {
+		if registered := d.registration.Load(); registered != nil && d.waitForProbe(ctx, since) {
+			passed = append(passed, registered.id)
+		}
+	}
+	return passed, nil
+}
+
+// waitForProbe reports whether a probe that began after since succeeds before ctx ends.
+func (d *disk) waitForProbe(ctx context.Context, since time.Time) bool {
+	for !d.health.hasPassedProbeSince(since) {
+		if d.health.describeProblem() != "" || wait.Sleep(ctx, probeInterval/20) != nil {
+			return false
+		}
+	}
+	return true
 }
 
 func (d *disk) recordWriteFailure(failed *replica, err error) {
@@ -237,6 +271,9 @@ func (d *disk) probe() {
 	}
 	d.health.mutex.Lock()
 	defer d.health.mutex.Unlock()
+	if err == nil {
+		d.health.probeSucceededAt = d.health.probeStartedAt
+	}
 	d.health.probeStartedAt, d.health.probeFailure = time.Time{}, err
 	if err != nil {
 		d.health.probeFailedAt = time.Now()

@@ -32,7 +32,8 @@ type handler func(ctx context.Context, r *replica, target blobapi.Target, body *
 func (s *Store) registerHandlers() (unregister func()) {
 	const clients = wire.RoleGateway | wire.RoleStorage
 	endpoint := s.config.Endpoint
-	methods := []wire.Method{blobapi.MethodReadChunk, blobapi.MethodCopyChunk}
+	methods := []wire.Method{blobapi.MethodReadChunk, blobapi.MethodCopyChunk, blobapi.MethodProbeDisks}
+	transport.HandleJSON(endpoint, blobapi.MethodProbeDisks, wire.RoleKey, s.probeDisks)
 	endpoint.HandleInline(blobapi.MethodReadChunk, clients, func(request transport.Request) { go s.serveRead(request, readChunk) })
 	endpoint.HandleInline(blobapi.MethodCopyChunk, wire.RoleStorage, func(request transport.Request) { go s.serveRead(request, copyChunk) })
 	register := func(method wire.Method, roles wire.Role, handle handler) {
