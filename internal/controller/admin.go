@@ -94,7 +94,7 @@ func (l *leader) checkKeyNodeRemoval(ctx context.Context, node topology.Node) er
 
 // checkGatewayRemoval keeps the last gateway, which also serves the commands that add another.
 func (l *leader) checkGatewayRemoval(ctx context.Context, node topology.Node) error {
-	o, err := l.observeRecent(ctx)
+	o, err := l.observeFresh(ctx)
 	if err != nil {
 		return err
 	}
@@ -248,7 +248,7 @@ func (l *leader) checkControllerQuorum(o *observation, stopping []wire.NodeID) s
 
 func (o *observation) checkGateways(stopping []wire.NodeID) string {
 	for id, node := range o.Records.Nodes {
-		if node.Role == wire.RoleGateway && o.isStayingUp(id, stopping) {
+		if node.Role == wire.RoleGateway && o.isStayingUp(id, stopping) && !o.contacts[id].IsUnready {
 			return ""
 		}
 	}

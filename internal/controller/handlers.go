@@ -130,7 +130,7 @@ func (l *leader) isRunning(ctx context.Context, node placement.Node) bool {
 
 func (l *leader) buildUpdate(_ context.Context, peer transport.Peer, request placement.UpdateRequest) (update placement.Update, _ error) {
 	if peer.Role != wire.RoleStorage {
-		heartbeat := placement.Heartbeat{Build: request.Build, Disk: request.Disk, ClockOffsetSeconds: request.ClockOffsetSeconds}
+		heartbeat := placement.Heartbeat{Build: request.Build, Disk: request.Disk, IsUnready: request.IsUnready, ClockOffsetSeconds: request.ClockOffsetSeconds}
 		l.contacts.recordContact(peer.ID, heartbeat, time.Now())
 	}
 	l.machine.read(func() { update = l.machine.topology.BuildUpdate(peer.ID, peer.Role, request.Since) })

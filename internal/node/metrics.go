@@ -23,8 +23,10 @@ type readiness struct {
 	isStopping atomic.Bool
 }
 
+func (r *readiness) isReady() bool { return r.Load() && !r.isStopping.Load() }
+
 func (r *readiness) ServeHTTP(writer http.ResponseWriter, _ *http.Request) {
-	if !r.Load() || r.isStopping.Load() {
+	if !r.isReady() {
 		http.Error(writer, "not ready", http.StatusServiceUnavailable)
 		return
 	}

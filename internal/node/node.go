@@ -243,7 +243,7 @@ func (n *instance) runRole(ctx context.Context) error {
 		}
 	}
 	n.watcher = placement.NewWatcher(placement.WatcherConfig{
-		Endpoint: n.endpoint, Self: n.self, PartitionCount: n.Token.Settings.PartitionCount,
+		Endpoint: n.endpoint, Self: n.self, PartitionCount: n.Token.Settings.PartitionCount, IsReady: n.readiness.isReady,
 		InitialVersion: n.Token.Settings.InitialVersion, DescribeKeyWiping: n.describeKeyWiping, Disk: disk, Logger: n.Logger,
 	})
 	isWatching.Store(true)

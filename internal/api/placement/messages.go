@@ -50,6 +50,8 @@ type UpdateRequest struct {
 	Build wire.Build `json:"build"`
 	// BucketDefaultsRevision is that of the caller's copy.
 	BucketDefaultsRevision string `json:"bucket_defaults_revision,omitempty"`
+	// IsUnready means that the caller fails /readyz.
+	IsUnready bool `json:"unready,omitempty"`
 	// Disk describes a key node's data directory.
 	Disk diskprobe.Health `json:"disk,omitzero"`
 	// ClockOffsetSeconds is as in adminapi.NodeStatus.
@@ -101,6 +103,8 @@ type Heartbeat struct {
 	Position  wal.Position `json:"position"`
 	DiskBytes uint64       `json:"disk_bytes"`
 	FreeBytes uint64       `json:"free_bytes"`
+	// IsUnready is set by the controller from an UpdateRequest.
+	IsUnready bool `json:"-"`
 	// Disk describes the store's directory. A node whose disk has a problem is down.
 	Disk diskprobe.Health `json:"disk,omitzero"`
 	// ReplicaBytes estimates the disk space that one more replica would take.

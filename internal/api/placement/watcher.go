@@ -34,7 +34,9 @@ type WatcherConfig struct {
 	Disk *diskprobe.Monitor
 	// DescribeKeyWiping, if not nil, returns wire.Build.KeyWiping.
 	DescribeKeyWiping func() string
-	Logger            *slog.Logger
+	// IsReady, if not nil, reports whether the node passes /readyz.
+	IsReady func() bool
+	Logger  *slog.Logger
 }
 
 // Watcher keeps a node's Map and its endpoint's directory current. The map stays
@@ -161,6 +163,7 @@ func (w *Watcher) fetchUpdate(ctx context.Context) error {
 	if w.config.DescribeKeyWiping != nil {
 		request.Build.KeyWiping = w.config.DescribeKeyWiping()
 	}
+	request.IsUnready = w.config.IsReady != nil && !w.config.IsReady()
 	request.BucketDefaultsRevision = w.GetBucketDefaults().Revision
 	if w.config.Disk != nil {
 		request.Disk = w.config.Disk.GetHealth()
