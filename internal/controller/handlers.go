@@ -50,6 +50,7 @@ func handleOnLeader[Input, Output any](c *Controller, method wire.Method, roles 
 ) {
 	c.methods = append(c.methods, method)
 	transport.HandleJSON(c.config.Endpoint, method, roles, func(ctx context.Context, peer transport.Peer, input Input) (output Output, err error) {
+		c.config.Endpoint.Callers.RecordCall(wire.ControllerGroup, peer.ID)
 		if current := c.leader.Load(); current != nil {
 			return handle(current, ctx, peer, input)
 		}

@@ -36,9 +36,12 @@ func TestRollingRestartAddsOrMovesTheArchive(t *testing.T) {
 	c.requireErased("zofia")
 
 	// A leader that was started without the location destroys no seal key.
-	c.stopNodes(c.nodes...)
 	c.settings.KeyArchive = ""
-	c.startNodes(c.nodes...)
+	for _, node := range c.nodes {
+		c.waitUntilHealthy(c.nodes...)
+		c.stopNodes(node)
+		c.startNodes(node)
+	}
 	c.requestUnarchivedErasure("marek")
 	c.waitForBlocker("the key archive")
 }

@@ -90,10 +90,11 @@ func (a *archiver) writeArchive() error {
 	} else if err != nil {
 		return err
 	}
-	if err := errors.Join(a.markBackupRepository(ctx), a.skipDiscardedPositions(ctx)); err != nil {
+	if err := errors.Join(a.markBackupRepository(ctx), a.skipDiscardedPositions(ctx), a.recordIdentity(ctx, writer)); err != nil {
 		return err
 	}
 	a.writer.Store(writer)
+	a.verifyHistory(writer)
 	a.updateStatus(func() { a.isCompared = true })
 	var loops sync.WaitGroup
 	loops.Go(func() { fail(a.writeBases(ctx, writer)) })
@@ -101,6 +102,13 @@ func (a *archiver) writeArchive() error {
 	fail(a.writeSegments(ctx, writer))
 	loops.Wait()
 	return context.Cause(ctx)
+}
+
+// verifyHistory accepts the comparison that opened writer, unless its repository may be outdated too.
+func (a *archiver) verifyHistory(writer *archive.Writer) {
+	if writer.IsOriginal() {
+		a.term.replica.logic.IsHistoryVerified.Store(true)
+	}
 }
 
 func (a *archiver) writeSegments(ctx context.Context, writer *archive.Writer) error {
@@ -193,6 +201,7 @@ func (a *archiver) publishProgress(ctx context.Context, writer *archive.Writer) 
 			return err
 		}
 	}
+	a.verifyHistory(writer)
 	a.updateStatus(func() {
 		sequence = writer.GetArchivedSequence()
 		a.term.logic.SetArchivedSequence(sequence)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/keyservice/archive"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 )
 
@@ -25,8 +26,12 @@ func (a *archiver) initialize(t *term) {
 	view := t.state.View()
 	a.term, a.currentAt = t, time.Now()
 	a.hadArchive = t.Settings.InitialVersion < wire.ClusterVersion2 && view.UserCount+view.RequestCount > 0
-	// A node that has followed a leader with a working archive was not rolled back with all others.
-	if a.isCompared = t.archive == nil || t.machine.unarchived.GetArchivedSequence() != 0; t.archive != nil {
+	// A leader of release 0.4.0 reports only its archived sequence.
+	isUnarchived := view.Archive.Sequence == 0 && view.Archive.OriginSequence == 0 && (!a.hadArchive || t.archive == nil)
+	if isUnarchived || (t.archive != nil && t.machine.unarchived.GetArchivedSequence() != 0) {
+		t.replica.logic.IsHistoryVerified.Store(true)
+	}
+	if a.isCompared = t.archive == nil || t.logic.CheckHistory() == nil; t.archive != nil {
 		a.conflict = view.Archive.Conflict
 	}
 }
@@ -41,8 +46,8 @@ func (a *archiver) updateStatus(edit func()) {
 }
 
 // startServing lets the term serve, after a cold start only once the state has been
-// compared with the archive or the repository has proved unavailable. It returns false
-// if the term ends first.
+// compared with the archive or the repository has proved unavailable; driver.Term.CheckHistory
+// then restricts the term. It returns false if the term ends first.
 func (a *archiver) startServing() bool {
 	a.advanced.waitUntil(a.term.ctx, comparisonTimeout, func() bool {
 		a.mutex.Lock()
@@ -79,6 +84,22 @@ func (a *archiver) skipDiscardedPositions(ctx context.Context) error {
 	}
 	_, err := a.term.propose(ctx, &state.SkipPositions{AtMillis: time.Now().UnixMilli()})
 	return err
+}
+
+// recordIdentity lets later leaders tell the repository of writer from a copy.
+func (a *archiver) recordIdentity(ctx context.Context, writer *archive.Writer) error {
+	identity, err := writer.CreateIdentity(ctx)
+	if err == nil && identity != (state.ArchiveIdentity{}) {
+		_, err = a.term.propose(ctx, &state.RecordArchive{Conflict: a.term.state.View().Archive.Conflict, Identity: identity})
+	}
+	return err
+}
+
+// isFailing reports whether the repository has returned an error, or has not answered for maxTailCheckAge.
+func (a *archiver) isFailing() bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.lastError != nil || time.Since(a.currentAt) > maxTailCheckAge
 }
 
 func (a *archiver) getStatus(view *state.View) keyapi.ArchiveStatus {

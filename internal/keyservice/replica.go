@@ -34,6 +34,7 @@ type replica struct {
 	// controllerGroup equals group if the node runs no controller.
 	controllerGroup *multiraft.Group
 	logic           *driver.Replica
+	archiveProbe    archiveProbe
 }
 
 // runReplica runs the replica that the record names, and returns why it stopped.
@@ -80,7 +81,7 @@ func (o *storeOwner) runReplica(ctx context.Context) error {
 	watchHost := func(ctx context.Context) error { return leaveGroupsWhenDone(ctx, host) }
 	runMember := func(ctx context.Context) error { return o.runMember(ctx, r) }
 	r.serve(ctx, fail, watchHost, r.machine.runFlushes, r.machine.runScrubs, r.machine.runCacheLoading,
-		r.logic.FollowLeadership, r.followTrust, runMember, detector.reportPositions)
+		r.logic.FollowLeadership, r.followTrust, runMember, detector.reportPositions, r.runArchiveProbes, r.monitorIsolation)
 	return context.Cause(ctx)
 }
 
@@ -106,6 +107,7 @@ func (n *node) newReplica(opened *database.Database) *replica {
 		PartitionCount: n.Settings.PartitionCount, RoundInterval: n.RoundInterval,
 		GetClusterVersion: r.followClusterVersion, PrepareTerm: r.prepareTerm,
 	}
+	r.archiveProbe.requests = make(chan struct{}, 1)
 	r.machine.observeLeadership = r.logic.ObserveLeadership
 	if n.archive != nil {
 		r.machine.unarchived = &archive.Buffer{}

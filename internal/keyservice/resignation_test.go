@@ -2,11 +2,15 @@ package keyservice
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/api/keyapi"
+	"github.com/harbornote/shredstore/internal/api/placement"
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup/repository"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
@@ -14,8 +18,8 @@ import (
 // dependencyFaults selects the key nodes whose calls fail or block.
 type dependencyFaults struct {
 	// The keys are names of nodes.
-	hungRepositories sync.Map
-	hungCallCount    atomic.Int64
+	hungRepositories, missingRepositories, missingPartitions sync.Map
+	hungCallCount                                            atomic.Int64
 }
 
 func hasFault(names *sync.Map, name string) bool {
@@ -34,7 +38,30 @@ func (r faultyRepository) Put(ctx context.Context, name string, content []byte) 
 	for ; hasFault(&r.hungRepositories, r.nodeName); time.Sleep(archivePollInterval) {
 		r.hungCallCount.Add(1)
 	}
+	if hasFault(&r.missingRepositories, r.nodeName) {
+		return repository.ErrNotMounted
+	}
 	return r.Repository.Put(ctx, name, content)
+}
+
+type faultyStorage struct {
+	Storage
+	*dependencyFaults
+	nodeName string
+}
+
+func (s faultyStorage) Fence(ctx context.Context, users []wire.StorageID) []error {
+	if hasFault(&s.missingPartitions, s.nodeName) {
+		return slices.Repeat([]error{wire.ErrUnavailable}, len(users))
+	}
+	return s.Storage.Fence(ctx, users)
+}
+
+func (s faultyStorage) ListFences(ctx context.Context, users wire.Range) ([]wire.StorageID, []wire.Range, error) {
+	if hasFault(&s.missingPartitions, s.nodeName) {
+		return nil, nil, wire.ErrUnavailable
+	}
+	return s.Storage.ListFences(ctx, users)
 }
 
 func startWithDependencyFaults(t *testing.T) (*testCluster, *dependencyFaults) {
@@ -42,6 +69,7 @@ func startWithDependencyFaults(t *testing.T) (*testCluster, *dependencyFaults) {
 	c := startCluster(t, 3, func(c *testCluster) {
 		c.instrumentNode = func(n *node) {
 			n.archive.Repository = faultyRepository{n.archive.Repository, faults, n.Name}
+			n.Storage = faultyStorage{n.Storage, faults, n.Name}
 		}
 	})
 	c.waitUntilHealthy(c.nodes...)
@@ -62,4 +90,54 @@ func TestStoppingLeaderWithAHungRepositoryLeavesItsGroup(t *testing.T) {
 	shutdown.Go(func() { c.stopNodes(leader) })
 	testutil.WaitUntil(t, testTimeout, "another node leads", func() bool { return c.findLeader() != leader })
 	c.requireLive("halina", storageID)
+}
+
+func TestLeaderResignsOnlyForAnOutageThatOthersDoNotShare(t *testing.T) {
+	t.Parallel()
+	for name, selectFault := range map[string]func(*dependencyFaults) *sync.Map{
+		"repository": func(f *dependencyFaults) *sync.Map { return &f.missingRepositories },
+		"partition":  func(f *dependencyFaults) *sync.Map { return &f.missingPartitions },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, faults := startWithDependencyFaults(t)
+			leader := c.findLeader()
+			for _, node := range c.nodes {
+				selectFault(faults).Store(node.name, true)
+			}
+			var request sync.WaitGroup
+			defer request.Wait()
+			request.Go(func() {
+				// Without the archive the call fails, but the erasure is in force.
+				_, _ = c.client.SubmitErasures(c.ctx, newSubmission(c.accessKey.ID, []string{"marek"}))
+			})
+			time.Sleep(isolationTimeout + 3*reachabilityInterval)
+			if c.findLeader() != leader {
+				t.Error("the leader changed during an outage of all nodes")
+			}
+			for _, node := range c.nodes {
+				if node != leader {
+					selectFault(faults).Delete(node.name)
+				}
+			}
+			c.waitForReceipt("marek")
+		})
+	}
+}
+
+func TestLeaderResignsIfACallerReachesOnlyItsFollowers(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, enableControllers)
+	c.waitUntilHealthy(c.nodes...)
+	gateway := c.network.AddEndpoint("gateway-2", wire.RoleGateway)
+	for group, method := range map[wire.GroupID]wire.Method{wire.KeyServiceGroup: keyapi.MethodRenewLease, wire.ControllerGroup: placement.MethodGetStatus} {
+		getLeader := func() wire.NodeID { return c.nodes[0].host.Load().GetGroup(group).GetStatus().Leader }
+		testutil.WaitUntil(t, testTimeout, "the group has a leader", func() bool { return getLeader() != 0 })
+		leader := getLeader()
+		follower := c.nodes[slices.IndexFunc(c.nodes, func(node *testNode) bool { return wire.NewNodeID(node.name) != leader })]
+		testutil.WaitUntil(t, testTimeout, "another node leads", func() bool {
+			_, _ = callWithTimeout[struct{}](c.ctx, time.Second, gateway.To(wire.NewNodeID(follower.name)), method, struct{}{}) // It is redirected.
+			return getLeader() != leader
+		})
+	}
 }

@@ -20,6 +20,7 @@ const (
 	// methodJoinWithUnusedStore is methodJoin. Only release 0.3.0 calls it.
 	methodJoinWithUnusedStore
 	methodRecordDestruction
+	methodGetReachability
 )
 
 // What a handler needs from the term.
@@ -77,6 +78,7 @@ func (n *node) registerPeerHandlers(owner *storeOwner) {
 	transport.HandleJSON(n.Endpoint, methodProbe, withCandidates, owner.answerProbe)
 	transport.HandleJSON(n.Endpoint, methodGetShare, wire.RoleKey, owner.releaseShare)
 	transport.HandleJSON(n.Endpoint, methodConfirmTerm, wire.RoleKey, n.confirmTerm)
+	transport.HandleJSON(n.Endpoint, methodGetReachability, wire.RoleKey, n.reportReachability)
 	transport.HandleJSON(n.Endpoint, methodReport, withCandidates, onLeader(n, withoutRoot, leaderCall.acceptReport))
 	transport.HandleJSON(n.Endpoint, methodJoin, withCandidates, onLeader(n, withoutRoot, leaderCall.admitCandidate))
 	transport.HandleJSON(n.Endpoint, methodJoinWithUnusedStore, withCandidates, onLeader(n, withoutRoot, leaderCall.admitCandidate))
@@ -98,7 +100,12 @@ func (n *node) registerClientHandlers() {
 	handleJSON(n, keyapi.MethodListUsers, gateways, leaderCall.listUsers)
 	handleJSON(n, keyapi.MethodListErased, everyRole, leaderCall.listErased)
 	handleJSON(n, keyapi.MethodCheckErased, everyRole, leaderCall.checkErased)
-	handleJSON(n, keyapi.MethodRenewLease, gateways, leaderCall.renewLease)
+	renewLease := onLeader(n, withRoot, leaderCall.renewLease)
+	transport.HandleJSON(n.Endpoint, keyapi.MethodRenewLease, gateways,
+		func(ctx context.Context, peer transport.Peer, request keyapi.LeaseRequest) (keyapi.LeaseReply, error) {
+			n.Endpoint.Callers.RecordCall(wire.KeyServiceGroup, peer.ID)
+			return renewLease(ctx, peer, request)
+		})
 	handleJSON(n, keyapi.MethodReleaseLease, gateways, leaderCall.releaseLease)
 	handleJSON(n, keyapi.MethodCreateAccessKey, gateways, leaderCall.createAccessKey)
 	handleJSON(n, keyapi.MethodListAccessKeys, gateways, leaderCall.listAccessKeys)

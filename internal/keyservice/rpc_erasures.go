@@ -1,6 +1,7 @@
 package keyservice
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/harbornote/shredstore/internal/api/adminapi"
@@ -24,7 +25,7 @@ func (c leaderCall) describeErasure(subject wire.Subject) (keyapi.Erasure, state
 		if !waiting.State.HasStarted() {
 			erasure.State, erasure.DueAt = keyapi.ParseErasureState(waiting.State), waiting.DueAt
 		}
-		erasure.Existed = waiting.Existed
+		erasure.Existed, err = waiting.Existed, cmp.Or(err, c.logic.CheckHistory())
 	}
 	return erasure, tombstone, err
 }

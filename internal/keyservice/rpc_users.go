@@ -46,6 +46,9 @@ func (c leaderCall) wrapUserKeys(userIDs []string, cipher *keymem.Cipher) ([]loo
 	results := make([]lookupResult, len(userIDs))
 	for _, index := range state.OrderBySubject(subjects) {
 		key, userState, err := c.unlocked.LookupUser(subjects[index])
+		if err == nil && userState == keyapi.UserUnknown {
+			userState, err = c.getMissingUserState()
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -58,6 +61,15 @@ func (c leaderCall) wrapUserKeys(userIDs []string, cipher *keymem.Cipher) ([]loo
 		}
 	}
 	return results, nil
+}
+
+// getMissingUserState avoids an error where gateways allow it, because that fails every lookup of the batch.
+func (c leaderCall) getMissingUserState() (keyapi.UserState, error) {
+	err := c.logic.CheckHistory()
+	if err != nil && c.state.View().Version >= wire.ClusterVersion4 {
+		return keyapi.UserUnverified, nil
+	}
+	return keyapi.UserUnknown, err
 }
 
 // getLiveUserState returns the state of a user whose key the caller has just found.
@@ -101,9 +113,18 @@ func (c leaderCall) checkUsers(userIDs []string) ([]keyapi.UserInfo, error) {
 	if err := keyapi.ValidateUserIDs(userIDs...); err != nil {
 		return nil, err
 	}
-	return mapUntilError(c.unlocked.DeriveSubjects(userIDs), c.unlocked.DescribeUser)
+	return mapUntilError(c.unlocked.DeriveSubjects(userIDs), func(subject wire.Subject) (keyapi.UserInfo, error) {
+		info, err := c.unlocked.DescribeUser(subject)
+		if err == nil && info.State == keyapi.UserUnknown {
+			err = c.logic.CheckHistory()
+		}
+		return info, err
+	})
 }
 
 func (c leaderCall) listUsers(request keyapi.ListUsersRequest) (keyapi.UserPage, error) {
+	if err := c.logic.CheckHistory(); err != nil {
+		return keyapi.UserPage{}, err
+	}
 	return c.unlocked.ListUsers(request)
 }

@@ -3,6 +3,7 @@ package keyservice
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -23,6 +24,10 @@ type term struct {
 	state    *state.State
 	unlocked *lookup.Unlocked
 
+	electedAt time.Time
+	// hasRoot is set by Start.
+	hasRoot atomic.Bool
+
 	archiver archiver
 	// receiptSlots holds one element for each call that is building receipts.
 	receiptSlots chan struct{}
@@ -31,13 +36,14 @@ type term struct {
 }
 
 func (r *replica) prepareTerm(logic *driver.Term) (driver.Services, driver.EpochSchedule) {
-	t := &term{replica: r, logic: logic, ctx: logic.Context, state: logic.State, receiptSlots: newReceiptSlots()}
+	t := &term{replica: r, logic: logic, ctx: logic.Context, state: logic.State, receiptSlots: newReceiptSlots(), electedAt: time.Now()}
 	t.archiver.initialize(t)
 	return t, pacing.NewEpochSchedule(systemScheduler{}, t.state.Tree().Shape())
 }
 
 func (t *term) Start() bool {
 	t.unlocked = t.logic.Unlocked
+	t.hasRoot.Store(true)
 	if !t.retryUntilDone("store initial access key", t.storeInitialAccessKey) {
 		return false
 	}

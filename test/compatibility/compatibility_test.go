@@ -63,6 +63,9 @@ func checkEvidence(f *fixture) {
 }
 
 func checkResumedCluster(f *fixture) {
+	if recognizesCopies := filepath.Base(f.t.Name()) >= "0.5"; recognizesCopies {
+		f.StartOnCopiedRepository()
+	}
 	f.StartNodes(f.ListNodes(wire.AllRoles)...)
 	if f.expected.Version3 != nil {
 		f.checkReturnedReplicas()

@@ -42,6 +42,7 @@ const (
 	methodConfirmTerm
 	methodJoinWithUnusedStore
 	methodRecordDestruction
+	methodGetReachability
 )
 
 const (
@@ -68,7 +69,7 @@ var methodGroups = []methodGroup{
 	{"Raft of key nodes", wire.RoleKey, wire.RoleKey, raftMethods},
 	{"shares, removals, approvals and backup tags", wire.RoleKey, wire.RoleKey, []wire.Method{
 		methodGetShare, methodConfirmTerm, keyapi.MethodRemoveNodes, keyapi.MethodApproveAdminKey, keyapi.MethodListHeld, keyapi.MethodComputeTag,
-		keyapi.MethodSaveControllerState, keyapi.MethodGetControllerState, keyapi.MethodCheckAccessKey,
+		keyapi.MethodSaveControllerState, keyapi.MethodGetControllerState, keyapi.MethodCheckAccessKey, methodGetReachability,
 	}},
 	{"user keys and leases", wire.RoleKey, wire.RoleGateway, []wire.Method{
 		keyapi.MethodLookupKeys, keyapi.MethodLookupKeysUnderLease, keyapi.MethodRenewLease, keyapi.MethodReleaseLease,

@@ -64,3 +64,11 @@ func (n *Node) GetFlag(name string) string { return n.Command[slices.Index(n.Com
 
 // SetFlag changes the value of a flag in the node's command.
 func (n *Node) SetFlag(name, value string) { n.Command[slices.Index(n.Command, name)+1] = value }
+
+// StartOnCopiedRepository starts the stopped key nodes, and confirms the copy that has replaced their repository.
+func (c *Cluster) StartOnCopiedRepository() {
+	c.t.Helper()
+	keyNodes := c.ListNodes(wire.RoleKey)
+	c.StartNodes(keyNodes...)
+	c.RunCLI("key-service", "confirm-archive", "--yes", "--token-file", keyNodes[0].GetFlag("--token-file"))
+}

@@ -173,3 +173,16 @@ func TestRecoveryRefusesAGap(t *testing.T) {
 		t.Errorf("output = %q, expected a warning", output)
 	}
 }
+
+func TestCompleteCopyOfTheRepositoryIsReliedOnOnlyAfterConfirmation(t *testing.T) {
+	t.Parallel()
+	cluster := startWithUsers(t, "marek", "halina")
+	keyNodes, copied := cluster.ListNodes(wire.RoleKey), t.TempDir()
+	harness.ApplyToNodes(keyNodes, (*harness.Node).Freeze)
+	harness.CopyDirectory(t, cluster.BackupRepository, copied)
+	mountRepository(t, cluster, copied)
+	harness.ApplyToNodes(keyNodes, (*harness.Node).Resume)
+	waitForBlockedReceipt(t, cluster, "halina", "confirm-archive")
+	cluster.RunCLI("key-service", "confirm-archive", "--yes", "--token-file", keyNodes[0].GetFlag("--token-file"))
+	cluster.WaitForReceipts("halina")
+}

@@ -178,6 +178,7 @@ func TestCheckerReportsBrokenAssumptions(t *testing.T) {
 	for original, duplicate := range copies {
 		harness.CopyDirectory(t, duplicate, original)
 	}
+	c.StartOnCopiedRepository()
 	c.waitForRepair()
 	harness.RequireNoError(t, c.workload.reread(t.Context(), false))
 	requireViolations(t, checkRecord(c.workload.history, c.trust), promiseDurability, promiseUnreadable, promiseRacingWrite, promiseReceipt, promiseSuspension)

@@ -118,7 +118,8 @@ func TestWitnessCosignsTheLogAndRefusesAFork(t *testing.T) {
 		harness.RequireNoError(t, os.RemoveAll(original))
 		harness.RequireNoError(t, os.Rename(copies[index], original))
 	}
-	cluster.StartNodes(nodes...)
+	cluster.StartOnCopiedRepository()
+	cluster.StartNodes(cluster.ListNodes(wire.RoleStorage | wire.RoleGateway)...)
 	// The forked log is first shorter than the witnessed one, then as long, then longer.
 	for _, userID := range []string{"olga", "zofia", "piotr"} {
 		if result := cluster.TryCLI(publish...); result.ExitCode != 1 || !strings.Contains(result.Stderr, "rewritten or forked") {

@@ -33,6 +33,8 @@ const (
 	UserSuspended
 	// UserHoldPending does so until the user's partition has a new hold. It needs wire.ClusterVersion4.
 	UserHoldPending
+	// UserUnverified replaces UserUnknown in that reply while the key service may be rolled back. It needs wire.ClusterVersion4.
+	UserUnverified
 )
 
 // IsRestricted reports whether the user has a key, and must not be served over S3.
@@ -44,7 +46,7 @@ func (s UserState) IsRestricted() bool {
 func (s UserState) HasKey() bool { return s == UserExists || s.IsRestricted() }
 
 func (s UserState) String() string {
-	return [...]string{"unknown", "created", "exists", "erased", "closed", "suspended", "hold pending"}[s]
+	return [...]string{"unknown", "created", "exists", "erased", "closed", "suspended", "hold pending", "unverified"}[s]
 }
 
 // UserInfo describes a user without the key.

@@ -3,6 +3,7 @@ package keyclient
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -90,6 +91,8 @@ func decodeKey(decoder *wire.Decoder, cipher *keymem.Cipher, state keyapi.UserSt
 		return keymem.Key{}, decoder.Err()
 	case state == keyapi.UserUnknown:
 		return keymem.Key{}, wire.ErrNotFound
+	case state == keyapi.UserUnverified:
+		return keymem.Key{}, fmt.Errorf("the user is %w until the key service has read its archive", wire.ErrUnavailable)
 	case state == keyapi.UserErased:
 		return keymem.Key{}, wire.ErrErased
 	}

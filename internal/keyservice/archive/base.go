@@ -63,7 +63,7 @@ func (w *Writer) WriteBase(ctx context.Context, snapshot keytree.Store, pace fun
 	w.signersHash = signersHash
 	w.advanceArchivedSequence()
 	w.mutex.Unlock()
-	if found.isUnconfirmed {
+	if !w.IsOriginal() {
 		return nil
 	}
 	for _, replaced := range listReplaced(found.files, manifest, view.Archive) {

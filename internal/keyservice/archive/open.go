@@ -136,6 +136,10 @@ func (a Archive) OpenWriter(ctx context.Context, source Source) (*Writer, error)
 	if err != nil {
 		return nil, err
 	}
+	isCopy, err := a.isCopy(ctx, view)
+	if err != nil {
+		return nil, err
+	}
 	if isRolledBack(found, view, expectedSequence) && !found.isUnconfirmed {
 		note := fmt.Appendf(nil, "This key archive lacked the change at sequence %d.\n", expectedSequence)
 		if err := a.Repository.Put(ctx, a.getUnconfirmedName(), note); err != nil {
@@ -145,7 +149,7 @@ func (a Archive) OpenWriter(ctx context.Context, source Source) (*Writer, error)
 	}
 	w := &Writer{
 		archive: a, source: source, incarnation: view.Incarnation, tail: found.latest,
-		isUnconfirmed: found.isUnconfirmed, isConfirming: found.hasConfirmation,
+		isUnconfirmed: found.isUnconfirmed, isConfirming: found.hasConfirmation, isCopy: isCopy,
 	}
 	if found.manifest.incarnation == view.Incarnation {
 		w.baseSequence, w.baseBytes = found.manifest.end.Sequence, found.baseBytes

@@ -22,6 +22,9 @@ func (w *Writer) moveTail(ctx context.Context, written file) error {
 			return fmt.Errorf("read the end of the key archive: %w", err)
 		}
 	}
+	if err := w.checkIdentity(ctx); err != nil {
+		return err
+	}
 	// A base replaces the segment that ends at its mark.
 	if order := compareEnds(written, w.tail); order > 0 || (order == 0 && written.kind == KindManifest) {
 		w.tail = written

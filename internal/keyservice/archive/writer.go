@@ -47,6 +47,9 @@ type Writer struct {
 	signersHash receipt.Hash
 	// isUnconfirmed and isConfirming mirror the files of those names.
 	isUnconfirmed, isConfirming bool
+	// isCopy is the result of Archive.isCopy, and awaitsUpgrade means that the state could not record an
+	// identity yet. Only CreateIdentity changes them, before any other call.
+	isCopy, awaitsUpgrade bool
 	// isDamaged means that a file of the chain fails its checksum.
 	isDamaged bool
 	// unscrubbed are the files that ScrubNextFile has yet to read in this pass.
@@ -58,7 +61,7 @@ type Writer struct {
 func (w *Writer) GetArchivedSequence() uint64 {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.isUnconfirmed || w.isDamaged {
+	if w.isUnconfirmed || w.isCopy || w.isDamaged {
 		return 0
 	}
 	return w.archivedSequence
@@ -71,6 +74,8 @@ func (w *Writer) CheckHealth() error {
 	switch {
 	case w.isUnconfirmed:
 		return ErrUnconfirmed
+	case w.isCopy:
+		return ErrCopied
 	case w.isDamaged:
 		return fmt.Errorf("a new base replaces a damaged file of the key archive: %w", wire.ErrCorrupt)
 	}

@@ -18,7 +18,7 @@ func (t *Term) runErasures() {
 	for t.waitForPredecessorLeases(t.Context) == nil && t.replica.Wait(t.Context, erasureStepInterval) {
 		view := t.State.View()
 		confirmed, expired := t.Leases.CollectLeases(view)
-		commands, err := t.Step(view, confirmed)
+		commands, err := t.Step(view, max(confirmed, t.getExpiredPosition()))
 		t.reportProblem("advance erasures", err)
 		if len(expired) > 0 {
 			commands = append(commands, &state.DropLeases{IDs: expired})
@@ -44,6 +44,9 @@ func (t *Term) runErasures() {
 
 func (t *Term) commitFences(batch pending.FenceBatch) {
 	err := t.replica.Network.CommitFences(t.Context, batch)
+	if err != nil {
+		t.UnreachableUser.Store(new(batch.StorageIDs[0]))
+	}
 	t.Erasures.FinishFence(batch, err == nil)
 	t.reportProblem("fence users", err)
 }

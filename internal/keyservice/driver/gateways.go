@@ -41,3 +41,8 @@ func (t *Term) RenewLease(ctx context.Context, holder state.LeaseHolder, request
 	}
 	return reply, err
 }
+
+// getExpiredPosition returns a feed position that every valid lease includes. An election does not reset it.
+func (t *Term) getExpiredPosition() uint64 {
+	return t.Members.GetExpiredPosition(t.State.View(), t.replica.Record.Get().Replica)
+}

@@ -10,6 +10,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/seal"
 	"github.com/harbornote/shredstore/internal/keyservice/erasure"
+	"github.com/harbornote/shredstore/internal/keyservice/leases"
 	"github.com/harbornote/shredstore/internal/keyservice/membership"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 )
@@ -25,6 +26,7 @@ type memberLoop struct {
 	member           erasure.Member
 	releasedSequence uint64
 	nextReportAt     time.Duration
+	feed             leases.FeedHistory
 }
 
 // RunMember takes part in seal rounds until ctx ends or the leader supersedes replica. It
@@ -58,6 +60,9 @@ func (l *memberLoop) runStep(ctx context.Context) error {
 	changed, view := l.replica.ControlChanged.Subscribe(), l.replica.Group.GetState().View()
 	l.ReportProblem(ctx, "record peers", l.recordPeers(view))
 	report := l.StepMember(&l.member, view, l.releasedSequence)
+	if view.Incarnation == l.Record.Get().Incarnation {
+		report.ExpiredPosition = l.feed.ObservePosition(view.GetFeedPosition(view.RevocationCount), l.GetMonotonicTime())
+	}
 	if report.Problem != "" {
 		l.ReportProblem(ctx, "seal round", errors.New(report.Problem))
 	}
@@ -83,6 +88,9 @@ func (l *memberLoop) sendReport(ctx context.Context, report erasure.Report) (isS
 	reply, err := l.Network.SendReport(ctx, report)
 	l.ReportProblem(ctx, "report to the leader", err)
 	l.releasedSequence = max(l.releasedSequence, reply.ReleasedSequence)
+	if reply.IsHistoryVerified {
+		l.replica.IsHistoryVerified.Store(true)
+	}
 	if reply.MayRelocate {
 		l.ReportProblem(ctx, "move the seal store", l.Store.Relocate(l.recordStoreCopy))
 	}

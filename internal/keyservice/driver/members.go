@@ -27,6 +27,8 @@ type ReportReply struct {
 	membership.StoreApproval
 	ArchivedSequence uint64 `json:"archived_sequence"`
 	ReleasedSequence uint64 `json:"released_sequence"`
+	// IsHistoryVerified is as in Replica.
+	IsHistoryVerified bool `json:"is_history_verified,omitempty"`
 }
 
 // AcceptReport records a member's health, and commits its seal key or cosignature.
@@ -50,10 +52,11 @@ func (t *Term) AcceptReport(ctx context.Context, report erasure.Report) (ReportR
 	}
 	_ = t.Services.WaitForArchive(ctx, report.AwaitedSequence, erasure.ReportInterval) // The reply says how far it is.
 	return ReportReply{
-		IsServing:        group.IsFullVoter(t.State.View(), report.Replica),
-		StoreApproval:    approval,
-		ArchivedSequence: t.GetArchivedSequence(),
-		ReleasedSequence: t.GetReleasedSequence(),
+		IsServing:         group.IsFullVoter(t.State.View(), report.Replica),
+		StoreApproval:     approval,
+		ArchivedSequence:  t.GetArchivedSequence(),
+		ReleasedSequence:  t.GetReleasedSequence(),
+		IsHistoryVerified: t.replica.IsHistoryVerified.Load(),
 	}, nil
 }
 

@@ -30,6 +30,9 @@ type Replica struct {
 	GetClusterVersion func() wire.ClusterVersion
 	// PrepareTerm is called before a term starts.
 	PrepareTerm func(*Term) (Services, EpochSchedule)
+	// IsHistoryVerified means that the key nodes were not all rolled back: since this replica
+	// started, it has compared the state with the key archive, or followed a leader that knew.
+	IsHistoryVerified atomic.Bool
 
 	leadership        atomic.Pointer[leadership]
 	leadershipChanged Signal

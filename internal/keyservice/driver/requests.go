@@ -3,6 +3,7 @@ package driver
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -40,6 +41,9 @@ func (h requestHost) WaitForPredecessor(ctx context.Context) error {
 // ProposeErasures fails with wire.ErrOverloaded, and changes nothing, if the backlog stays
 // too long for command.
 func (h requestHost) ProposeErasures(ctx context.Context, command *state.RequestErasures) (skipped []wire.Subject, err error) {
+	if err := h.CheckHistory(); err != nil {
+		return nil, err
+	}
 	reservation := h.backlog.Enqueue(len(command.Targets))
 	// Waiting requests look again after each epoch, and a refused command causes none.
 	defer func() {
@@ -93,7 +97,7 @@ func (h requestHost) WaitUntilArchived(ctx context.Context) error {
 // than a lease lasts.
 func (h requestHost) WaitForGateways(ctx context.Context, position uint64) error {
 	deadline := h.replica.GetMonotonicTime() + gatewayTimeout
-	for !h.Leases.IsFeedApplied(h.State.View(), position) {
+	for !h.Leases.IsFeedApplied(h.State.View(), position) && h.getExpiredPosition() < position {
 		if h.replica.GetMonotonicTime() > deadline {
 			return fmt.Errorf("a gateway has not confirmed feed position %d, and its lease has not expired: %w", position, wire.ErrOverloaded)
 		}
@@ -107,14 +111,20 @@ func (h requestHost) WaitForGateways(ctx context.Context, position uint64) error
 func (h requestHost) ListWallTimes() []int64 { return h.Members.ListWallTimes(h.State.View()) }
 
 func (h requestHost) SetHolds(ctx context.Context, users []wire.StorageID, isHeld bool, sequence uint64) []error {
-	return h.replica.Network.SetHolds(ctx, users, isHeld, sequence)
+	failures := h.replica.Network.SetHolds(ctx, users, isHeld, sequence)
+	if index := slices.IndexFunc(failures, func(err error) bool { return err != nil }); index >= 0 {
+		h.UnreachableUser.Store(new(users[index]))
+	}
+	return failures
 }
 
 // runSchedules starts erasures as they become due.
 func (t *Term) runSchedules() {
 	for delay := scheduleInterval; t.replica.Wait(t.Context, delay); {
 		startedAt, startedTotal := t.replica.GetMonotonicTime(), t.State.View().Schedules.StartedTotal
-		if t.IsServing() {
+		if err := t.CheckHistory(); err != nil {
+			t.reportProblem("create users and start erasures", err)
+		} else if t.IsServing() {
 			t.reportProblem("start due erasures", t.Requests.StartDueErasures(t.Context))
 		}
 		if delay = scheduleInterval; t.State.View().Schedules.StartedTotal == startedTotal {

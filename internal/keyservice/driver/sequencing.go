@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -61,7 +62,7 @@ func (l *sequencerLoop) proposeCreations() bool {
 	var err error
 	batch.creation, err = l.Unlocked.BuildCreation(batch.userIDs, batch.subjects, l.replica.GetWallTime(), l.sequencer.ListUpdates()...)
 	if err == nil && batch.creation.Command != nil {
-		err = l.Members.CheckStoredShares(l.State.View())
+		err = cmp.Or(l.CheckHistory(), l.Members.CheckStoredShares(l.State.View()))
 	}
 	if err != nil || batch.creation.Command == nil {
 		batch.answerRequests(nil, err)

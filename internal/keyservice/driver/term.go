@@ -31,6 +31,8 @@ type Term struct {
 	// Unlocked and Requests are set before Services.Start.
 	Unlocked *lookup.Unlocked
 	Requests *requests.Leader
+	// UnreachableUser is set to a user whose fence or hold has failed.
+	UnreachableUser atomic.Pointer[wire.StorageID]
 
 	replica     *Replica
 	leaderLease *leases.LeaderLease

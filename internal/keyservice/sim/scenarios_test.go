@@ -200,3 +200,18 @@ func TestMinorityLosesSealStoresDuringAReplacement(t *testing.T) {
 		s.waitUntilSettled()
 	})
 }
+
+func TestFrequentElectionsDoNotProlongTheWaitForAPausedGateway(t *testing.T) {
+	runScenario(t, func(s *simulator) {
+		erased := s.startWithUsers()
+		s.gateways[0].pausedUntil = permanentOutage
+		erased.isErasureRequested = true
+		for range 4 {
+			s.findLeader().pausedUntil = s.now + 3*time.Second
+			s.runFor(20 * time.Second)
+		}
+		if !s.oracle.receipted[erased.subject] {
+			failSimulation(errStuck, "no receipt within 80 s; %s", s.describeNodes())
+		}
+	})
+}

@@ -50,6 +50,7 @@ func (t *term) Start() bool {
 			t.writeArchive()
 		}
 	})
+	t.replica.logic.IsHistoryVerified.Store(true)
 	t.logic.SetServing(true)
 	return true
 }

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"encoding/binary"
 
 	"github.com/harbornote/shredstore/receipt"
@@ -23,6 +24,17 @@ type ArchiveRecord struct {
 	// last recovery started.
 	OriginIncarnation uint64 `json:"origin_incarnation,omitempty"`
 	OriginSequence    uint64 `json:"origin_sequence,omitempty"`
+
+	Identity ArchiveIdentity `json:"identity,omitzero"`
+}
+
+// ArchiveIdentity tells the repository that an incarnation uses from its copies. It needs wire.ClusterVersion4.
+type ArchiveIdentity struct {
+	Incarnation uint64 `json:"incarnation"`
+	FileName    string `json:"file_name"`
+	// Address and ChangeTime are the repository.Fingerprint of that file.
+	Address    string `json:"address"`
+	ChangeTime string `json:"change_time"`
 }
 
 // RecordArchive raises ArchiveRecord.Sequence and replaces ArchiveRecord.Conflict.
@@ -31,6 +43,8 @@ type RecordArchive struct {
 	Conflict string `json:"conflict,omitempty"`
 	// SignersHash takes effect if it is that of the approved members.
 	SignersHash receipt.Hash `json:"signers_hash,omitzero"`
+	// Identity takes effect unless it is zero.
+	Identity ArchiveIdentity `json:"identity,omitzero"`
 }
 
 // GetApprovedSigners returns the last approved member set, which must not be modified.
@@ -51,6 +65,7 @@ func (c *RecordArchive) apply(tx *transaction) (any, error) {
 		}
 	}
 	record.Sequence, record.Conflict = max(first, end), c.Conflict
+	record.Identity = cmp.Or(c.Identity, record.Identity)
 	if c.SignersHash == tx.next.GetApprovedSigners().Hash() {
 		record.SignersHash = c.SignersHash
 	}

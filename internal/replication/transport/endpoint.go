@@ -65,6 +65,9 @@ type Config struct {
 
 // Endpoint is one node's client and server. It is safe for concurrent use.
 type Endpoint struct {
+	// Callers is filled by the handlers of calls to a leader.
+	Callers CallerLog
+
 	config     Config
 	ctx        context.Context
 	cancel     context.CancelFunc
