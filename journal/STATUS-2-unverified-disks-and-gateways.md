@@ -4,7 +4,8 @@
 - **Symptom:** `safe-to-stop` said yes while another blob node accepted no connection, just after another blob disk hung, or while the only other gateway was in its `--drain-delay`. Uploads, or all requests, then failed.
 - **Cause:** a heartbeat was enough. An idle blob disk reports a hang only after up to 7 s, and a gateway polls the controller until it exits.
 - **Fix:** `safe-to-stop` and `node remove` call each node with blob disks, and count only the disks that complete a write which begins after that call. A gateway reports whether it fails
-  `/readyz`, which also covers one without a key lease. The removal of a gateway now waits for fresh reports too. The repair planner sees none of this, so no repair starts sooner.
-- **Tests:** `TestNodeIsNotSafeToStopJustAfterAnotherBlobDiskHangs`, `TestStoppingGatewayIsNotReliedOn`.
-- **Cost:** one RPC and one request field; nothing replicated. The command waits up to 5 s for a node that sends heartbeats but does not answer. A 0.4.0 node counts on its heartbeats as before.
-- **Not fixed:** `status` still counts a blob node that accepts no connection. The caller is the controller, so a fault between the gateways and a blob node alone goes unnoticed.
+  `/readyz`, which also covers one without a key lease. The removal of a gateway now waits for fresh reports too.
+  For `status`, the controller dials each such node every 10 s, and leaves out its disks after two failures. The repair planner sees none of this, so no repair starts sooner.
+- **Tests:** `TestNodeIsNotSafeToStopJustAfterAnotherBlobDiskHangs`, `TestStoppingGatewayIsNotReliedOn`, `TestStatusNamesUnreachableBlobNode`.
+- **Cost:** one RPC, one request field, and one TLS handshake for each blob node every 10 s; nothing replicated. The command waits up to 5 s for a node that sends heartbeats but does not answer. A 0.4.0 node counts on its heartbeats as before.
+- **Not fixed:** The caller is the controller, so a fault between the gateways and a blob node alone goes unnoticed.

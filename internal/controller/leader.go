@@ -96,6 +96,7 @@ func (l *leader) run(ctx context.Context) {
 		l.followDemand,
 		l.sweepVolumes,
 		l.checkLostVolumes,
+		l.checkBlobNodeReachability,
 		l.startJobs,
 		l.probeRepository,
 		l.followRecoveryState,

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 
@@ -63,6 +64,20 @@ func TestNodeIsNotSafeToStopJustAfterAnotherBlobDiskHangs(t *testing.T) {
 	expectRefusal(t, cluster, "current majority", "node", "safe-to-stop", "storage-1")
 	thaw()
 	waitUntilSafeToStop(t, cluster, "storage-1")
+}
+
+func TestStatusNamesUnreachableBlobNode(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{KeyNodeCount: 3, StorageNodeCount: 3, GatewayCount: 1, PartitionCount: 4})
+	node := cluster.AddNode(wire.RoleStorage)
+	node.Command = append(node.Command, "--blobs-only", "--advertise", node.IP+":6999")
+	cluster.StartNodes(node)
+	harness.WaitUntil(t, "status names the node", func() error {
+		if output := cluster.TryCLI("status").Stdout; strings.Count(output, "accepts no connection") != 1 || !strings.Contains(output, "connection at "+node.IP) {
+			return fmt.Errorf("status = %s", output)
+		}
+		return nil
+	})
 }
 
 func TestStoppingGatewayIsNotReliedOn(t *testing.T) {

@@ -57,6 +57,9 @@ func (t *Tracker) Assess(cluster *Cluster, since, now time.Time) *Assessment {
 			}
 			if !disk.isLive && status.Problem == "" {
 				status.Problem = "no recent report"
+				if _, isProbed := m.ProbedDisks[id]; isProbed {
+					status.Problem = "the node accepts no connection at " + m.Nodes[id].Address
+				}
 			}
 			if !m.isReliableDestination(disk) {
 				status.StalledMove = disk.track.stallReason
