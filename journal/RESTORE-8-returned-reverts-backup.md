@@ -19,3 +19,5 @@
 **Cost.** One optional member in indexes and one in returned files. The first backup after the upgrade writes a new index for unchanged partitions too.
 
 **Wrong guess.** The first version read the replica's fill when it was stopped. A killed node has not applied its log by then, so the fill was sometimes empty, and the test failed once.
+
+The first rule asked for two returned replicas after any restore from a backup of 0.4.0, which has no positions. `TestReleasedClustersResume` showed that this stranded the data of a released cluster. One replica may now add an object that the partition lacks, which replaces nothing. It can bring back an object that was deleted while that backup ran, if the replica lagged, as 0.4.0 did.

@@ -89,8 +89,10 @@ func (c control) InterruptRead() {
 func (c control) InterruptWrite() {
 	_ = http.NewResponseController(c.writer).SetWriteDeadline(time.Now())
 }
-func (control) ReportProgress()            {}
-func (control) GetInputAge() time.Duration { return 0 }
+func (control) ReportProgress()               {}
+func (control) GetInputAge() time.Duration    { return 0 }
+func (control) HasClientClosed() bool         { return false }
+func (control) SetMonitor(httpserver.Monitor) {}
 func (c control) RemoteAddr() net.Addr {
 	address, _ := netip.ParseAddrPort(c.remoteAddress) // The server listens on TCP.
 	return net.TCPAddrFromAddrPort(address)

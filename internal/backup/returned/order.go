@@ -105,7 +105,8 @@ func (h *History) compareWithBackup(d *difference, source storageapi.FillSource)
 		return errSuperseded
 	}
 	// The log of a deposed leader can be longer than the source, and still lack entries of it.
-	hasSourceTerm := source.Term != 0 && h.Replica.LastTerm >= source.Term || source.Term == 0 && h.IsNewestOfMajority
+	// Release 0.4.0 recorded no term. One of its replicas may still add what the partition lacks, which replaces nothing.
+	hasSourceTerm := source.Term != 0 && h.Replica.LastTerm >= source.Term || source.Term == 0 && (h.IsNewestOfMajority || !d.existsInPartition)
 	return requireProof(hasSourceTerm && h.Replica.LastIndex >= source.Position.Index, nil)
 }
 

@@ -47,6 +47,14 @@ func (r Row) getDeadlineStart() time.Time {
 	return r.RequestedAt
 }
 
+// getEarliestClosure returns the start of the day if ClosedAt is a date, which the list gives as the day's last millisecond.
+func (r Row) getEarliestClosure() time.Time {
+	if next := r.ClosedAt.Add(time.Millisecond); next.Truncate(15 * time.Minute).Equal(next) {
+		return next.Add(-day)
+	}
+	return r.ClosedAt
+}
+
 // GetTimeToReceipt returns what is compared with the deadline. It requires a CompletedAt.
 func (r Row) GetTimeToReceipt() time.Duration { return r.CompletedAt.Sub(r.getDeadlineStart()) }
 
@@ -139,7 +147,7 @@ func (r *Report) isException(status Status) bool {
 func (r *Report) explainRow(row Row) Explanation {
 	switch {
 	case row.Status == StatusMissing:
-		return row.Statement.explainMissing(row.ClosedAt, r.Summary.CheckpointAt.Add(-r.config.Deadline))
+		return row.Statement.explainMissing(row.getEarliestClosure(), r.Summary.CheckpointAt.Add(-r.config.Deadline))
 	case row.Status == StatusLate && row.GetTimeToReceipt()-row.Statement.measureWait(row.getDeadlineStart(), row.CompletedAt) <= r.config.Deadline:
 		return ExplanationDelayed
 	}
