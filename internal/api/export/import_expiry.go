@@ -57,7 +57,11 @@ func (im *importer) fetchRuleHistories(ctx context.Context, user wire.StorageID,
 }
 
 // getClusterTime uses the local clock only while key leaders of release 0.3.0, which report no time, may run.
-func (im *importer) getClusterTime() (time.Time, error) {
+func (im *importer) getClusterTime(ctx context.Context) (time.Time, error) {
+	// The last reading can be a minute old. The update that carries the history also reports the time.
+	if _, err := im.client.FetchDefaultRuleHistory(ctx, im.options.StartTime); err != nil {
+		return time.Time{}, err
+	}
 	now, err := im.client.GetClusterTime()
 	if err != nil && !im.client.StoresRuleGenerations() {
 		return time.Now(), nil
@@ -69,7 +73,7 @@ func (im *importer) getClusterTime() (time.Time, error) {
 // leaves the others to the current rules. It reports whether the record had ceased to exist.
 func (im *importer) restoreExpiry(ctx context.Context, user wire.StorageID, record *storageapi.Record) (wasExpired bool, _ error) {
 	expiry := &record.Expiry
-	now, err := im.getClusterTime()
+	now, err := im.getClusterTime(ctx)
 	if err != nil || storageapi.IsRetainedKey(record.Key) {
 		return false, err
 	}
@@ -119,7 +123,7 @@ func (im *importer) retainExpiredRecord(ctx context.Context, user wire.StorageID
 // deleteExpiredObject reports whether all records that the cluster has of object have expired,
 // and then deletes them, so that the object no longer counts as existing.
 func (im *importer) deleteExpiredObject(ctx context.Context, object *importedObject) (isExpired bool, _ error) {
-	clusterTime, err := im.getClusterTime()
+	clusterTime, err := im.getClusterTime(ctx)
 	if err != nil {
 		return false, err
 	}
