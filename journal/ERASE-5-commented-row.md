@@ -5,3 +5,5 @@
 - **Fix:** every line that starts with `# ` is skipped, unless it is the header. A row that starts with another comment marker (`#2027`, `//`, `-- `), or with a quoted `# `, has two readings and is refused.
 - **Test:** `TestExportVariantsGiveSameList`, `TestAmbiguousInputIsRefusedWithItsLine` and `TestGeneratedFileGivesItsIDsOrALineError` in internal/evidence/idlist.
 - **Cost:** a table whose first column has values such as `#4711` needs `--literal`.
+
+A tester of the fix found that it skipped a second header that starts with `# `, after which the wrong column was read. Comments are now checked for that, and for quotes that enclose later rows.

@@ -5,3 +5,5 @@
 - **Fix:** a quoted name is taken exactly. An unquoted one with surrounding spaces has two readings and is refused.
 - **Test:** `TestQuotedSourceNameKeepsItsSpaces` in internal/migration.
 - **Cost:** none.
+
+A tester of the fix showed the reverse: a stray space in a quoted name migrated nothing. Such a name without objects is now reported.

@@ -5,3 +5,5 @@
 - **Fix:** a user with the tag of another prefix is reported and left alone.
 - **Test:** `TestSecondPrefixIsNotCopiedToTheSameUser` in test/migration.
 - **Cost:** merging two prefixes on purpose takes the removal of the tag.
+
+A tester of the fix showed that two concurrent runs still merged two people. The gateway now compares and sets the tag in the commit that starts the migration.

@@ -5,3 +5,5 @@
 - **Fix:** the user's own marker is ignored, and markers of subdirectories do not count for the guard. OBJECT-9 protects what clients wrote in any case.
 - **Test:** `TestDirectoryMarkersDoNotLetSyncEmptyASwitchedUser` in test/migration.
 - **Cost:** none.
+
+A tester of the fix showed that markers also defeated the refusal of an empty source. `--sync` now needs one key that is not a marker.

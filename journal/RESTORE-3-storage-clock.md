@@ -5,3 +5,5 @@
 - **Fix:** it takes the cluster time, and fails with a transient error while that is unknown. It deletes an expired record only if both clocks have passed the expiry, as the background expiry does.
 - **Test:** `TestRestoreOnStorageClocksAheadKeepsALiveObject` in test/promises.
 - **Cost:** none measured.
+
+The first fix read a cluster time that could be a minute old, which the model test caught after a step of the clocks. An import now refreshes it first.

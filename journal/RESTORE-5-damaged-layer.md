@@ -5,3 +5,5 @@
 - **Fix:** a span hides only the items of its own and earlier layers. An object is restored from later layers if they have its current record.
 - **Test:** `TestDamagedLayerHidesNoRecordOfALaterLayer` in internal/backup/layers.
 - **Cost:** none.
+
+A tester of the fix found that `--overwrite` then replaced an intact object with one that lacked its older versions. An overwrite omits the whole span, as before. That `--range` does not add such versions from an earlier backup remains part of RESTORE-18.

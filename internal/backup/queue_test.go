@@ -204,3 +204,13 @@ func TestOnlyAWaitingPruneBeforeABackupOrRestoreIsBlocking(t *testing.T) {
 		}
 	}
 }
+
+func TestManualBackupDuringAScheduledOneKeepsItsPrune(t *testing.T) {
+	var queue Queue
+	for _, submission := range []Submission{*newScheduledJob(adminapi.BackupCreate, ""), {Request: adminapi.BackupRequest{Operation: adminapi.BackupCreate, RequestID: "manual"}}} {
+		queue.Finish(Outcome{JobID: testutil.RequireValue(queue.Submit(submission, time.Now())).ID})
+	}
+	if due := queue.FindDueJob(adminapi.Policy{BackupIntervalSeconds: secondsPerDay}, false, time.Now()); due == nil || due.Request.Operation != adminapi.BackupPrune {
+		t.Errorf("due job = %+v, expected a prune", due)
+	}
+}

@@ -21,12 +21,11 @@ func (q *Queue) FindDueJob(policy adminapi.Policy, isLastBackupMissing bool, now
 		return nil
 	}
 	needsEarlyBackup := q.LastBackupID == "" || q.HasDamage() || isLastBackupMissing
+	if due := q.findFollowUpJob(); due != nil {
+		return due
+	}
 	if last != nil && last.isScheduledBackup() {
-		if last.Error == ErrCanceled.Error() {
-			needsEarlyBackup = false
-		} else if due := q.findFollowUpJob(last.Error == ""); due != nil {
-			return due
-		}
+		needsEarlyBackup = needsEarlyBackup && last.Error != ErrCanceled.Error()
 		// A repository that damages every backup must not get a new one each hour.
 		needsEarlyBackup = needsEarlyBackup && (last.Error != "" || q.LastBackupID == "" || (!last.Request.Full && !last.IsRepair))
 	}
@@ -62,19 +61,28 @@ func (q *Queue) getScheduledTimes() (attemptedAt, endedAt time.Time) {
 	return attemptedAt, endedAt
 }
 
-// findFollowUpJob returns the next job after the last backup, or nil: a prune, which also
+// findFollowUpJob returns the next job after the last scheduled backup, or nil: a prune, which also
 // follows a failure because the repository may be full, and then a rolling verification.
-func (q *Queue) findFollowUpJob(includesVerify bool) *Submission {
+func (q *Queue) findFollowUpJob() *Submission {
+	var last *Job
+	for index := range q.Jobs {
+		if q.Jobs[index].isScheduledBackup() {
+			last = &q.Jobs[index]
+		}
+	}
+	if last == nil || last.Error == ErrCanceled.Error() {
+		return nil
+	}
 	// A prune that waited for a verify would block all later backups and restores.
 	if slices.ContainsFunc(q.Jobs, func(job Job) bool { return job.Request.Operation == adminapi.BackupVerify && !job.IsFinished }) {
 		return nil
 	}
-	prune, verify := newScheduledJob(adminapi.BackupPrune, q.LastCreateID), newScheduledJob(adminapi.BackupVerify, q.LastCreateID)
+	prune, verify := newScheduledJob(adminapi.BackupPrune, last.ID), newScheduledJob(adminapi.BackupVerify, last.ID)
 	verify.Request.Rolling = true
 	switch {
 	case q.findRequest(prune.Request.RequestID) == nil:
 		return prune
-	case includesVerify && q.findRequest(verify.Request.RequestID) == nil:
+	case last.Error == "" && q.findRequest(verify.Request.RequestID) == nil:
 		return verify
 	default:
 		return nil

@@ -220,6 +220,7 @@ func (w *Worker) restoreUsers(ctx context.Context, files *taskRepository, task T
 		return TaskResult{}, fmt.Errorf("no entry holds the start of range %s: %w", task.Range, wire.ErrInvalid)
 	}
 	reader := w.newRestoreReader(files)
+	reader.OmitsDamagedSpans = task.Overwrite
 	restored, err := reader.Restore(ctx, entries[0], task.TimeLimit, w.newImporter(task))
 	return describeRestore(restored, reader), err
 }

@@ -1,15 +1,19 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 
 	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
 )
+
+const maxOriginBytes = 64
 
 // migrationState is the part of a bucketConfig that says what `shredstore migrate` may write.
 // A client's first write sets migrationEnded before it commits. Every commit is conditional on
@@ -56,7 +60,7 @@ func (r *userRequest) guardMigration(policy bucketPolicy) error {
 	return errMigrationRefused
 }
 
-// handleStartMigration changes nothing if the user's migration has started before.
+// handleStartMigration sets the origin tag, and the state unless the user's migration has started before.
 func (b *backend) handleStartMigration(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
 	var body adminapi.MigrationRequest
 	if err := request.DecodeJSON(&body); err != nil {
@@ -65,27 +69,38 @@ func (b *backend) handleStartMigration(ctx context.Context, request *s3api.Admin
 	if err := errors.Join(adminapi.ValidateUserID(request.PathValues["user"]), b.getClusterVersion().Require(wire.ClusterVersion4, "a migration")); err != nil {
 		return 0, nil, s3api.ErrInvalidArgument.WithMessage("%v", err)
 	}
+	if len(body.Origin) > maxOriginBytes {
+		return 0, nil, s3api.ErrInvalidArgument.WithMessage("origin exceeds %d bytes", maxOriginBytes)
+	}
 	ctx, cancel := context.WithTimeout(ctx, adminTimeout)
 	defer cancel()
 	return http.StatusOK, struct{}{}, b.runForUser(ctx, request.PathValues["user"], func(r *userRequest) error {
-		if config, err := r.loadOpenConfig(); err != nil || config.Migration != migrationNotStarted {
+		config, err := r.loadOpenConfig()
+		tag := s3api.Field{Name: adminapi.MigrationTagKey, Value: body.Origin}
+		if err != nil || config.Migration != migrationNotStarted && slices.Contains(config.Tags, tag) {
 			return err
 		}
 		if body.Resume {
-			return r.startMigration(migrationExclusive)
+			return r.startMigration(migrationExclusive, tag)
 		}
-		err := r.startMigration(migrationExclusive, storageapi.Condition{Prefix: true})
-		if errors.Is(err, storageapi.ErrConditionFailed) {
-			return r.startMigration(migrationAdditive)
+		if err = r.startMigration(migrationExclusive, tag, storageapi.Condition{Prefix: true}); errors.Is(err, storageapi.ErrConditionFailed) {
+			return r.startMigration(migrationAdditive, tag)
 		}
 		return err
 	})
 }
 
-func (r *userRequest) startMigration(state migrationState, conditions ...storageapi.Condition) error {
-	return r.updateConfig(func(config *bucketConfig) {
-		if config.Migration == migrationNotStarted {
-			config.Migration = state
+func (r *userRequest) startMigration(state migrationState, tag s3api.Field, conditions ...storageapi.Condition) error {
+	return r.transactConfig(storageapi.Commit{Conditions: conditions}, func(config *bucketConfig) error {
+		config.Migration = cmp.Or(config.Migration, state)
+		switch index := slices.IndexFunc(config.Tags, func(other s3api.Field) bool { return other.Name == tag.Name }); {
+		case index < 0:
+			config.Tags = append(config.Tags, tag)
+		case config.Tags[index].Value+adminapi.MigrationListedSuffix == tag.Value:
+			config.Tags[index] = tag
+		case config.Tags[index] != tag && config.Tags[index].Value != tag.Value+adminapi.MigrationListedSuffix:
+			return errMigrationRefused.WithMessage("Another run has copied another prefix to this user.")
 		}
-	}, conditions...)
+		return nil
+	})
 }

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strings"
 )
 
 // listedObject is an entry of a listing.
@@ -17,6 +18,8 @@ type listedObject struct {
 }
 
 var errDiffersFromListing = errors.New("the source sent another size than it listed; the object may have changed since")
+
+func (o listedObject) isFile() bool { return o.Size > 0 || !strings.HasSuffix(o.Key, "/") }
 
 func (o listedObject) checkSize(sizeBytes int64) error {
 	if sizeBytes != o.Size {

@@ -115,6 +115,11 @@ func Run(ctx context.Context, config Config) (_ Result, err error) {
 	if err != nil {
 		return m.result, err
 	}
+	if config.Mode == ModeSync {
+		if err := m.checkSourceHasFile(ctx); err != nil {
+			return m.result, err
+		}
+	}
 	var listings errgroup.Group
 	listings.SetLimit(max(1, config.Concurrency/4))
 	m.transfers.SetLimit(config.Concurrency)
@@ -234,7 +239,7 @@ func (m *migration) migrateUser(ctx context.Context, user sourceUser) error {
 		copied := stored[name]
 		delete(stored, name)
 		hasSourceObjects = true
-		hasSourceFiles = hasSourceFiles || original.Size > 0 || !strings.HasSuffix(name, "/")
+		hasSourceFiles = hasSourceFiles || original.isFile()
 		if recordOrigin() == nil {
 			startTask(name, func(source, target location) error { return m.migrateObject(ctx, source, target, original, copied) })
 		}
@@ -245,6 +250,8 @@ func (m *migration) migrateUser(ctx context.Context, user sourceUser) error {
 		err = recordOrigin()
 	}
 	switch {
+	case err == nil && !isFromSource && m.hasPaddedName(user):
+		return errors.New("the source has no object under this name, whose surrounding spaces in --map may be a mistake")
 	case err != nil || m.config.Mode == ModeCopy || len(stored) == 0:
 		return err
 	case !isFromSource:

@@ -1,14 +1,13 @@
 package migration
 
 import (
-	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/xml"
 	"errors"
 	"fmt"
 	"net/http"
-	"net/url"
 	"slices"
 	"strings"
 	"sync"
@@ -21,11 +20,7 @@ import (
 
 // A user who has deleted every object leaves no trace in the source. A bucket tag tells such a
 // user from one who never was there, whose objects a run must not delete.
-const (
-	originTagKey = "shredstore-migration-source"
-	// selectedSuffix follows the tag's value once a run has named the user in a list.
-	selectedSuffix = "-listed"
-)
+const originTagKey, selectedSuffix = adminapi.MigrationTagKey, adminapi.MigrationListedSuffix
 
 var (
 	errOtherOrigin = errors.New("the user has objects, the source has none, and no run has copied this prefix to the user; nothing was deleted")
@@ -45,7 +40,6 @@ type tagging struct {
 // origin is what the tags of a user's bucket say about earlier runs.
 type origin struct {
 	isThisSource, isOtherPrefix, wasSelected bool
-	otherTags                                []tag
 }
 
 // hashSourcePrefix omits the endpoint, because a source may be reached through several.
@@ -63,18 +57,15 @@ func (m *migration) readOrigin(ctx context.Context, user sourceUser) (found orig
 		return found, err
 	}
 	for _, current := range document.Tags {
-		if hash, hasSuffix := strings.CutSuffix(current.Value, selectedSuffix); current.Key != originTagKey {
-			found.otherTags = append(found.otherTags, current)
-		} else if hash == m.hashSourcePrefix(user) {
-			found.isThisSource, found.wasSelected = true, hasSuffix
-		} else {
-			found.isOtherPrefix = true
+		if hash, hasSuffix := strings.CutSuffix(current.Value, selectedSuffix); current.Key == originTagKey {
+			found.isThisSource = hash == m.hashSourcePrefix(user)
+			found.isOtherPrefix, found.wasSelected = !found.isThisSource, hasSuffix
 		}
 	}
 	return found, nil
 }
 
-// recordOrigin starts the migration at the gateways, and then sets the tag. So a tag without
+// recordOrigin starts the migration at the gateways, which also set the tag. So a tag without
 // a started migration comes from an earlier release, and only a run with a list resumes that.
 func (m *migration) recordOrigin(ctx context.Context, user sourceUser, previous origin) error {
 	if previous.isOtherPrefix {
@@ -84,23 +75,27 @@ func (m *migration) recordOrigin(ctx context.Context, user sourceUser, previous 
 	if m.config.Mode == ModeCheck || previous.isThisSource && !isSelected {
 		return nil
 	}
-	start := client.Request{Method: http.MethodPost, Path: "migrations/" + user.id, Body: adminapi.MigrationRequest{Resume: previous.isThisSource}}
-	if err := m.cluster.Call(ctx, start, &struct{}{}); err != nil || previous.wasSelected {
-		return err
-	}
-	added := tag{originTagKey, m.hashSourcePrefix(user)}
+	body := adminapi.MigrationRequest{Origin: m.hashSourcePrefix(user), Resume: previous.isThisSource}
 	if isSelected {
-		added.Value += selectedSuffix
+		body.Origin += selectedSuffix
 	}
-	body, err := xml.Marshal(tagging{Tags: append(slices.Clip(previous.otherTags), added)})
-	if err != nil {
-		return err
-	}
-	return retryAttempts(ctx, 0, func(ctx context.Context) error {
-		write := request{method: http.MethodPut, query: url.Values{"tagging": {""}}, body: bytes.NewReader(body), bodyBytes: int64(len(body))}
-		_, err := location{service: m.target, bucket: user.id}.call(ctx, write, nil)
-		return err
+	return m.cluster.Call(ctx, client.Request{Method: http.MethodPost, Path: "migrations/" + user.id, Body: body}, &struct{}{})
+}
+
+// checkSourceHasFile fails if the source has only directory markers, as after the deletion of its files.
+func (m *migration) checkSourceHasFile(ctx context.Context) error {
+	ctx, stopListing := context.WithCancel(ctx)
+	defer stopListing()
+	hasFile := false
+	_, err := m.source.listObjects(ctx, "", func(object listedObject) {
+		if hasFile = hasFile || object.isFile(); hasFile {
+			stopListing()
+		}
 	})
+	if hasFile {
+		return nil
+	}
+	return cmp.Or(err, errors.New("the source has only directory markers; nothing was deleted"))
 }
 
 // findEmptiedUsers returns the users of the cluster who came from the source, and are not among

@@ -143,7 +143,7 @@ func (l location) sendRequest(ctx context.Context, sent request) (*http.Response
 	}
 	l.signer.SignHTTP(outgoing, sigv4.UnsignedPayload, time.Now())
 	response, err := l.client.Do(outgoing)
-	if err != nil || response.StatusCode > http.StatusNotImplemented {
+	if !errors.Is(err, context.Canceled) && (err != nil || response.StatusCode > http.StatusNotImplemented) {
 		l.failedAt.Store(endpointIndex, time.Now())
 	}
 	if err != nil || response.StatusCode/100 == 2 {

@@ -151,3 +151,8 @@ func (m *migration) listSourceUsers(ctx context.Context) (users []sourceUser, un
 func isDirectoryMarker(object listedObject, prefix string) bool {
 	return object.Key == prefix && object.Size == 0
 }
+
+func (m *migration) hasPaddedName(user sourceUser) bool {
+	name := strings.TrimSuffix(strings.TrimPrefix(user.prefix, m.source.key), "/")
+	return name != strings.TrimSpace(name)
+}

@@ -99,3 +99,19 @@ func TestCheckReportsASuspendedUserWithoutSourceObjects(t *testing.T) {
 	f.cluster.RunCLI("erase", "marek", "--after", "30d", "--suspend", "--yes")
 	f.expectRefusal("UserSuspended", "--check")
 }
+
+func TestSyncRefusesASourceWithOnlyDirectoryMarkers(t *testing.T) {
+	f := startWithNotes(t)
+	f.expectMigration(migration.Result{Users: 3, CopiedObjects: 3})
+	for _, name := range []string{"halina", "marek", "olga"} {
+		f.deleteSource(name + "/note")
+		harness.RequireNoError(t, f.putSource(name+"/", nil))
+	}
+	f.expectRefusal("only directory markers", "--sync", "--yes")
+	f.expectNote("marek", "")
+}
+
+func TestPaddedSourceNameWithoutObjectsIsReported(t *testing.T) {
+	f := startWithNotes(t)
+	f.expectRefusal("surrounding spaces", f.writeList("u-1\nu-2\n"), "--map", f.writeMap("\"olga \",u-1\nmarek,u-2\n"))
+}

@@ -8,11 +8,20 @@ const (
 	MigrationReplace = "replace"
 )
 
+// MigrationTagKey is the bucket tag that identifies the user's prefix in the source. MigrationListedSuffix
+// follows its value once a run has named the user in a list.
+const (
+	MigrationTagKey       = "shredstore-migration-source"
+	MigrationListedSuffix = "-listed"
+)
+
 // CodeMigrationRefused is the S3 error code of a migration's write that could undo a client's.
 const CodeMigrationRefused = "MigrationRefused"
 
 // MigrationRequest is the body of POST migrations/USER.
 type MigrationRequest struct {
+	// Origin becomes the value of MigrationTagKey. A bucket with the tag of another origin refuses the request.
+	Origin string `json:"origin"`
 	// Resume states that a migration of an earlier release wrote the user's objects.
 	Resume bool `json:"resume,omitempty"`
 }

@@ -36,6 +36,15 @@ func TestDamagedLayerHidesNoRecordOfALaterLayer(t *testing.T) {
 		m.putRecord(recordName{user, formatKey(2, 1)}, 10)
 	}
 	backup := m.createIncrementalBackup(Request{})
+	overwriter := NewReader(m.files)
+	overwriter.OmitsDamagedSpans = true
+	middleUser := slices.SortedFunc(slices.Values(m.users), wire.StorageID.Compare)[len(m.users)/2]
+	index := testutil.RequireValue(overwriter.ReadIndex(t.Context(), backup.entries[0]))
+	for next, err := range overwriter.mergeRecords(t.Context(), index, GetUserRange(middleUser, middleUser)) {
+		if err != nil || next.item != nil {
+			t.Fatalf("error = %v, or an overwrite got an item within a damaged span", err)
+		}
+	}
 	restored, _ := m.restoreBackup(backup, wire.Range{}, 0)
 	for _, user := range m.users {
 		if name := (recordName{user, formatKey(30, 0)}); restored[name] != backup.contents[name] {

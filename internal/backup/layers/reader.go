@@ -18,6 +18,9 @@ import (
 type Reader struct {
 	// CopyPart, unless nil, spares a restore the reading of blobs.
 	CopyPart CopyFunc
+	// OmitsDamagedSpans also omits the objects that later layers have within a damaged span. They
+	// may lack older versions, and so must not replace an existing object.
+	OmitsDamagedSpans bool
 
 	files repository.Repository
 	// cache, unless nil, keeps the segments that were read since rotateCache was last
@@ -142,7 +145,7 @@ func (r *Reader) mergeLayers(ctx context.Context, layers []Layer, users wire.Ran
 			cursors[depth].segments = clipSegments(segments, users)
 		}
 		// mergeCatalog reads all items of a damaged span from the records.
-		filter := spanFilter{keepsNewer: !isCatalog}
+		filter := spanFilter{keepsNewer: !isCatalog && !r.OmitsDamagedSpans}
 		for {
 			next, depth, err := r.takeSmallest(ctx, cursors)
 			switch {

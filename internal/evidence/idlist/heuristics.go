@@ -60,10 +60,11 @@ func resemblesSplitNumber(cells []string, index int) bool {
 
 // startsWithComment reports whether the first line of text that is not blank starts with "# ".
 func startsWithComment(text []byte) bool {
-	return bytes.HasPrefix(bytes.TrimLeft(text, " \t\n"), []byte("# "))
+	return bytes.HasPrefix(bytes.TrimLeft(text, " \n"), []byte("# "))
 }
 
 // resemblesComment reports whether the first cell of a row starts with a usual comment marker.
 func resemblesComment(cell string) bool {
-	return strings.HasPrefix(cell, "#") || strings.HasPrefix(cell, "//") || strings.HasPrefix(cell, "-- ")
+	cell = strings.TrimPrefix(cell, "\ufeff")
+	return strings.HasPrefix(cell, "#") || strings.HasPrefix(cell, "//") || strings.HasPrefix(cell, "--") && strings.Trim(cell, "-") != ""
 }

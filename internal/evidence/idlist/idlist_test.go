@@ -96,6 +96,10 @@ func TestAmbiguousInputIsRefusedWithItsLine(t *testing.T) {
 		{"closed_at,user_id\n2027-01-04,halina\n#2027-01-04,marek\n", "user_id", "line 3: the row starts with"},
 		{"note,user_id\n\"# 1\",marek\n", "user_id", "line 2: the row starts with"},
 		{"1,halina\n// 2,marek\n", "2", "line 2: the row starts with"},
+		{"# day,user_id,manager\n1,halina,olga\n# day,manager,user_id\n2,olga,marek\n", "user_id", "line 3: a second header"},
+		{"day,user_id\n1,halina\n# a,\"b\nmarek\n\",c,d\n", "user_id", "line 3: the quotes of"},
+		{"a\tb\tuser_id\n\t# 4711\tMarek\n", "user_id", `line 2: "Marek"`},
+		{"1,halina\n--2,marek\n", "2", "line 2: the row starts with"},
 		{"owner\nhalina\n", "", `line 1: "owner" could be a header`},
 		{"konto\n730112\n730245\n", "", `line 1: "konto" is the only ID without a digit`},
 	} {

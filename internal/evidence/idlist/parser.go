@@ -77,6 +77,9 @@ func (p *parser) parseText() error {
 		if err != nil {
 			return err
 		}
+		if err := p.checkComment(current); err != nil {
+			return err
+		}
 		if current.isComment || p.isHeaderOrTitle(current) {
 			p.list.SkippedLines = append(p.list.SkippedLines, current.line)
 		} else if err := p.addRow(current); err != nil {
@@ -237,11 +240,22 @@ func (p *parser) addRow(current row) error {
 	return nil
 }
 
+// checkComment refuses a comment that is a second header, or whose quotes enclose later rows.
+func (p *parser) checkComment(current row) error {
+	if !current.isComment {
+		return nil
+	}
+	if slices.ContainsFunc(current.cells, func(cell string) bool { return strings.Contains(cell, "\n") }) {
+		return newLineError(current.line, "the quotes of the comment enclose line breaks and could hide rows; remove them")
+	}
+	return p.checkIsNoHeader(current)
+}
+
 // checkIsNoHeader refuses a row that names the ID column in another position, as
 // when exports with different column orders are joined.
 func (p *parser) checkIsNoHeader(current row) error {
 	for index, cell := range current.cells {
-		if p.header != nil && index != p.columnIndex && normalizeColumnName(cell) == p.headerNames[p.columnIndex] {
+		if p.header != nil && index != p.columnIndex && normalizeColumnName(strings.TrimPrefix(cell, "# ")) == p.headerNames[p.columnIndex] {
 			return newLineError(current.line, "a second header has %q in column %d, but line %d has it in column %d; use one file for each table",
 				cell, index+1, p.firstLine, p.columnIndex+1)
 		}
