@@ -186,7 +186,7 @@ func (r *blobReader) fillWindow() error {
 	// longer one passes it again with each chunk.
 	hasPassedFence := !r.hasFetched && r.cursor.remaining == 0
 	for _, chunk := range chunks {
-		fetch := &chunkFetch{chunkRange: chunk, request: r.request, hasPassedFence: hasPassedFence, isFirst: !r.hasFetched}
+		fetch := &chunkFetch{chunkRange: chunk, request: r.request, hasPassedFence: hasPassedFence, isFirst: !r.hasFetched, isSmallRead: r.isSmall()}
 		fetch.start()
 		r.fetches, r.hasFetched = append(r.fetches, fetch), true
 	}

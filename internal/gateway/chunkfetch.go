@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/api/blobclient"
 	"github.com/harbornote/shredstore/internal/api/storageclient"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/envelope"
@@ -34,6 +35,8 @@ type chunkFetch struct {
 	hasPassedFence bool
 	// isFirst marks the fetch that precedes the response's status line.
 	isFirst bool
+	// isSmallRead marks a request that keeps its ticket of the gateway's queue while it waits.
+	isSmallRead bool
 
 	// The fields below are valid once pending is done.
 	pending    sync.WaitGroup
@@ -70,13 +73,19 @@ func (f *chunkFetch) start() {
 func (f *chunkFetch) waitForCiphertext() error {
 	for deadline := time.Now().Add(chunkRetryTimeout); ; f.start() {
 		f.pending.Wait()
-		isRetriable := f.err != nil && !f.isFirst && !errors.Is(f.err, errBlobReclaimed) &&
-			(wire.IsTransient(f.err) || errors.Is(f.err, context.DeadlineExceeded))
-		if !isRetriable || time.Now().After(deadline) || wait.Sleep(f.request.ctx, chunkRetryDelay) != nil {
+		if !f.isRetriable() || time.Now().After(deadline) || wait.Sleep(f.request.ctx, chunkRetryDelay) != nil {
 			return f.err
 		}
 		f.hasPassedFence = false
 	}
+}
+
+// isRetriable lets a first fetch fail at once, unless its replicas may only be slow.
+func (f *chunkFetch) isRetriable() bool {
+	if f.isFirst {
+		return !f.isSmallRead && errors.Is(f.err, blobclient.ErrReplicaUnresponsive)
+	}
+	return f.err != nil && !errors.Is(f.err, errBlobReclaimed) && (wire.IsTransient(f.err) || errors.Is(f.err, context.DeadlineExceeded))
 }
 
 func (f *chunkFetch) readFromStorage(offset int) error {

@@ -2,8 +2,11 @@ package gateway_test
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"io"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -42,6 +45,45 @@ func TestDownloadOutlivesAnOutageThatOnlyItsReadAheadMet(t *testing.T) {
 	})
 	if _, err := io.Copy(&received, output.Body); err != nil || !bytes.Equal(received.Bytes(), video) {
 		t.Fatalf("read %d bytes with error %v, expected the %d bytes written", received.Len(), err, len(video))
+	}
+}
+
+// Each pause exceeds the ping timeout, and meets some downloads between their record and their first chunk.
+func TestDownloadsOutliveShortPausesOfAllStorageNodes(t *testing.T) {
+	t.Parallel()
+	const readerCount, pauseCount, pauseDuration = 16, 3, 1500 * time.Millisecond
+	cluster := harness.Start(t, harness.Options{KeyNodeCount: 3, GatewayCount: 1})
+	cluster.CreateUsers("user")
+	client := cluster.NewS3Client(0)
+	harness.RequireNoError(t, client.Put(t.Context(), "user", "photo", generateBody(1<<20)))
+	input := &s3.GetObjectInput{Bucket: new("user"), Key: new("photo"), Range: new("bytes=0-99999")} // A partial chunk is never cached.
+	ctx, stopReaders := context.WithCancel(t.Context())
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	defer stopReaders()
+	var downloadCount atomic.Int64
+	for range readerCount {
+		readers.Go(func() {
+			for ; ctx.Err() == nil; downloadCount.Add(1) {
+				output, err := client.GetObject(t.Context(), input, disableRetries)
+				if err == nil {
+					_, err = io.Copy(io.Discard, output.Body)
+					err = errors.Join(err, output.Body.Close())
+				}
+				if err != nil {
+					t.Errorf("download failed: %v", err)
+					stopReaders()
+				}
+			}
+		})
+	}
+	for range pauseCount {
+		for minCount := downloadCount.Load() + 4*readerCount; downloadCount.Load() < minCount && ctx.Err() == nil; {
+			time.Sleep(time.Millisecond)
+		}
+		harness.ApplyToNodes(cluster.ListNodes(wire.RoleStorage), (*harness.Node).Pause)
+		time.Sleep(pauseDuration)
+		harness.ApplyToNodes(cluster.ListNodes(wire.RoleStorage), (*harness.Node).Resume)
 	}
 }
 

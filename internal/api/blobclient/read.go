@@ -23,6 +23,9 @@ const (
 	maxHedgeDelay = 500 * time.Millisecond
 )
 
+// ErrReplicaUnresponsive marks a failed read for which a replica missed a ping. A repetition may succeed.
+var ErrReplicaUnresponsive = errors.New("a replica is unresponsive")
+
 // ChunkRange is a part of a chunk, in a reusable buffer.
 type ChunkRange struct {
 	Bytes []byte
@@ -97,7 +100,11 @@ func (c *Client) readFromAnyReplica(ctx context.Context, volume blobapi.Volume, 
 	} else if len(disks) == 0 {
 		return nil, fmt.Errorf("volume %s: %w", volume.ID, blobapi.ErrNoDisk)
 	}
-	return nil, summarizeFailures(volume, failures, wire.ErrStale, wire.ErrOverloaded, wire.ErrUnavailable, wire.ErrDenied, wire.ErrCorrupt, wire.ErrNotFound)
+	err := summarizeFailures(volume, failures, wire.ErrStale, wire.ErrOverloaded, wire.ErrUnavailable, wire.ErrDenied, wire.ErrCorrupt, wire.ErrNotFound)
+	if errors.Is(err, wire.ErrUnavailable) && slices.ContainsFunc(failures, transport.IsPingTimeout) {
+		return nil, fmt.Errorf("%w: %w", ErrReplicaUnresponsive, err)
+	}
+	return nil, err
 }
 
 func (c *Client) readReplica(ctx context.Context, target blobapi.Target, request blobapi.ReadRequest) diskResult {

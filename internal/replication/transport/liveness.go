@@ -36,6 +36,11 @@ var (
 	errConnectionStalled = errors.New("the connection has stalled, although the peer answers on a new one")
 )
 
+// IsPingTimeout reports whether a call failed because its peer was silent. That peer may only be busy.
+func IsPingTimeout(err error) bool {
+	return errors.Is(err, errPingTimeout) || errors.Is(err, errConnectionStalled)
+}
+
 // livenessMonitor fails the calls of a connection whose peer has stopped
 // answering, long before TCP would notice.
 type livenessMonitor struct {
