@@ -26,6 +26,7 @@ import (
 // lower number, so a write can then remove those closures. After step 2 the user is
 // also restricted (restriction.go), which keeps the bucket closed if its config is lost.
 // A write has the key service abort a closure whose step 2 is overdue, with the same effect.
+// A late attempt gets a new number, so step 2 also carries a wire.RequestIdentity.
 
 // closureTimeout is how long writes wait for step 2. An abort is safe at any time, but fails a DeleteBucket that still runs.
 const closureTimeout = 10 * time.Second
@@ -138,19 +139,23 @@ func (r *userRequest) loadOpenConfig() (*bucketConfig, error) {
 	return config, r.checkExists(r.getPolicy().configRevision)
 }
 
-func (b *backend) DeleteBucket(ctx context.Context, bucket string, accessKey *wire.AccessKey, source string) error {
+func (b *backend) DeleteBucket(ctx context.Context, bucket string, request *s3api.AdminRequest) error {
 	closure, err := serveUser(ctx, b, bucket, (*userRequest).closeEmptyBucket)
 	if err != nil {
 		return err
 	}
-	actor := keyapi.Actor{AccessKeyID: accessKey.ID, Source: source}
-	_, err = b.submitErasures(ctx, keyapi.ErasureSubmission{UsersChange: keyapi.UsersChange{Actor: actor, Users: []string{bucket}}, Closure: closure})
+	actor := keyapi.Actor{AccessKeyID: request.AccessKey.ID, Source: request.Source}
+	submission := keyapi.ErasureSubmission{UsersChange: keyapi.UsersChange{Actor: actor, Users: []string{bucket}}, Closure: closure}
+	_, err = b.submitErasures(b.addRequestIdentity(ctx, request), submission)
 	switch ctx = exemptFromRestrictions(ctx); {
 	case err == nil:
 		// The bucket is deleted in any case. What a failure leaves expires, or is erased with the user.
 		_ = b.runForUser(ctx, bucket, func(r *userRequest) error { return r.abortAllUploads(closure) })
 	case errors.Is(err, wire.ErrQuota), errors.Is(err, wire.ErrDenied):
 		return cmp.Or(b.runForUser(ctx, bucket, func(r *userRequest) error { return r.removeClosure(closure) }), err)
+	case errors.Is(err, wire.ErrStale) && b.getClusterVersion() >= wire.ClusterVersion4:
+		// A superseded attempt must not block writes. If this call fails, a write repeats it after closureTimeout.
+		_ = b.keyService.AbortClosure(ctx, keyapi.AbandonedClosure{User: bucket, Closure: closure})
 	}
 	return err // After another error the erasure may have been accepted, so the bucket stays closed.
 }

@@ -152,18 +152,31 @@ func (x *exchange) serveAdmin() error {
 	if err := x.enterQueue(x.handler.adminRequests); err != nil {
 		return err
 	}
-	if x.request.Method != http.MethodGet && x.request.Control.GetInputAge() > maxUnreadTime {
-		return errUnreadTooLong
+	if err := x.checkUnreadTime(); err != nil {
+		return err
 	}
-	request.Body, request.SignedAt = bytes.Clone(body), x.receivedAt
-	if !x.authorization.Presigned {
-		request.SignedAt = x.authorization.GetSigningTime()
-	}
+	request.Body, request.SignedAt = bytes.Clone(body), x.getSigningTime()
 	status, response, err := x.runAdminRoute(route, request)
 	if err != nil {
 		return err
 	}
 	return x.writeJSON(status, response)
+}
+
+// checkUnreadTime refuses a change that has waited for over maxUnreadTime.
+func (x *exchange) checkUnreadTime() error {
+	if x.request.Method != http.MethodGet && x.request.Control.GetInputAge() > maxUnreadTime {
+		return errUnreadTooLong
+	}
+	return nil
+}
+
+// getSigningTime returns the value of AdminRequest.SignedAt.
+func (x *exchange) getSigningTime() time.Time {
+	if x.authorization.Presigned {
+		return x.receivedAt
+	}
+	return x.authorization.GetSigningTime()
 }
 
 func (x *exchange) isLongPoll() bool { return x.hasParameter("wait") }

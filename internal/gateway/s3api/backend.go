@@ -41,9 +41,9 @@ type BucketBackend interface {
 	CreateBucket(ctx context.Context, bucket string) error
 	// HeadBucket returns nil if the user exists.
 	HeadBucket(ctx context.Context, bucket string) error
-	// DeleteBucket schedules erasure against the quota of accessKey, or returns
-	// ErrBucketNotEmpty.
-	DeleteBucket(ctx context.Context, bucket string, accessKey *wire.AccessKey, source string) error
+	// DeleteBucket schedules erasure against the quota of request.AccessKey, or returns
+	// ErrBucketNotEmpty. request has only the fields that identify it and its sender.
+	DeleteBucket(ctx context.Context, bucket string, request *AdminRequest) error
 	// ListBuckets returns one page of live users.
 	ListBuckets(ctx context.Context, query BucketQuery) (BucketListing, error)
 	// GetBucketConfig returns the configuration in effect, which includes the

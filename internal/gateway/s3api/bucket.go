@@ -43,8 +43,13 @@ func (x *exchange) headBucket() error {
 }
 
 func (x *exchange) deleteBucket() error {
+	if err := x.checkUnreadTime(); err != nil {
+		return err
+	}
 	x.response.Status = http.StatusNoContent
-	return x.backend.DeleteBucket(x.ctx, x.bucket, x.accessKey, x.describeSource())
+	return x.backend.DeleteBucket(x.ctx, x.bucket, &AdminRequest{
+		AccessKey: x.accessKey, Source: x.describeSource(), ReceivedAt: x.receivedAt, SignedAt: x.getSigningTime(), Path: "/" + x.bucket,
+	})
 }
 
 func (x *exchange) getBucketLocation() error {
