@@ -24,10 +24,18 @@ func (b *backend) addRequestIdentity(ctx context.Context, request *s3api.AdminRe
 		ID: deriveRequestID(request), AccessKeyID: request.AccessKey.ID, ReceivedAtMillis: request.ReceivedAt.Add(-clockOffset).UnixMilli(),
 	}
 	if request.IdempotencyKey == "" {
-		identity.ContentID, identity.SignedAtMillis = identity.ID, request.SignedAt.UnixMilli()
+		if !createsCredential(request) {
+			identity.ContentID, identity.SignedAtMillis = identity.ID, request.SignedAt.UnixMilli()
+		}
 		rand.Read(identity.ID[:])
 	}
 	return wire.WithRequestIdentity(ctx, identity)
+}
+
+// createsCredential reports whether request generates an access key or a join token. Identical
+// requests of that kind are independent and undo no other change, so none supersedes another.
+func createsCredential(request *s3api.AdminRequest) bool {
+	return request.Path == s3api.AdminPathPrefix+"access-keys" || request.Path == s3api.AdminPathPrefix+"tokens"
 }
 
 // deriveRequestID covers the path and the body, so that a reused idempotency key suppresses no other

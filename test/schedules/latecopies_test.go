@@ -79,6 +79,20 @@ func TestLateCopyOfARefusedRequestIsRefused(t *testing.T) {
 	}
 }
 
+func TestIdenticalCredentialCreationsSucceedInAnyOrder(t *testing.T) {
+	f := startWithUsers(t, "halina")
+	c := f.NewRecordingClient(f.AccessKey.ID, f.AccessKey.Secret)
+	for _, signatureAge := range []time.Duration{0, time.Minute} {
+		c.GetTime = func() time.Time { return time.Now().Add(-signatureAge) }
+		if _, err := c.CreateAccessKey(t.Context(), client.CreateAccessKeyRequest{Permissions: []string{"read"}}); err != nil {
+			t.Errorf("CreateAccessKey signed %s ago = %v, expected a key", signatureAge, err)
+		}
+		if _, err := c.CreateToken(t.Context(), client.CreateTokenRequest{Role: wire.RoleStorage.String()}); err != nil {
+			t.Errorf("CreateToken signed %s ago = %v, expected a token", signatureAge, err)
+		}
+	}
+}
+
 func TestResumedGatewayRefusesAChangeThatWaited(t *testing.T) {
 	f := startWithUsers(t, "halina")
 	f.RunCLI("hold", "set", "halina")
