@@ -114,3 +114,148 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Testing all features against one model](model-test.md)
 - [Independent check of the promises](independent-check.md)
 - [Dropping release 0.2.0 from mixed clusters](old-releases.md)
+
+## Bugs
+
+- [DISK-1: a brief write fault made every node give up its store](DISK-1-transient-write-error.md)
+- [DISK-2: a retired store was never tried again, and a restore deleted it](DISK-2-retired-store.md)
+- [DISK-3: a lost index passed for an empty one](DISK-3-lost-index.md)
+- [DISK-4: a scrub without peers counted as clean](DISK-4-unfinished-scrub.md)
+- [DISK-5: the only intact copy of a value was given up](DISK-5-only-intact-copy.md)
+- [DISK-6: one replica that lost its last writes elected a stale leader](DISK-6-damaged-last-batch.md)
+- [DISK-7: a diverged replica counted toward majorities](DISK-7-diverged-replica.md)
+- [DISK-8: a node kept writing to a blob directory that had been moved](DISK-8-moved-blob-directory.md)
+- [DISK-9: a drain and a removal gave up the only copies of photos](DISK-9-removal-of-unmerged-replicas.md)
+- [DISK-10: a leader with free space filled both followers](DISK-10-leader-fills-followers.md)
+- [DISK-11: volume files that vanished and returned lost photos](DISK-11-volume-files-that-return.md)
+- [DISK-12: intact disks were unusable after a start on empty mounts](DISK-12-disks-after-empty-mounts.md)
+- [DISK-13: an empty mount point took uploads](DISK-13-empty-mount-point.md)
+- [DISK-14: a node with 500 KiB free exited at every start](DISK-14-exit-on-nearly-full-disk.md)
+- [DISK-15: a disk whose appends always failed was never replaced](DISK-15-failing-appends.md)
+- [DISK-16: retired disks counted as down nodes and as zones](DISK-16-retired-disks.md)
+- [DISK-17: one of three blob nodes could be drained](DISK-17-drain-of-third-blob-node.md)
+- [DISK-18: a replaced `--blobs-only` process kept running](DISK-18-replaced-blob-node.md)
+- [DISK-19: two replicas stayed on one node after a takeover](DISK-19-two-replicas-on-one-node.md)
+- [DISK-20: repair exceeded its limit in the strict long fault run (open)](DISK-20-slow-repair.md)
+- [DISK-21: a chunk without an intact copy gave 500](DISK-21-damaged-chunk-status.md)
+- [DISK-22: "possibly incomplete" never ended](DISK-22-incomplete-count.md)
+- [DISK-23: a replaced disk was not used if its directory was nested](DISK-23-nested-blob-directory.md)
+- [ERASE-1: A paused gateway ran attempts that the client had abandoned](ERASE-1-late-copies.md)
+- [ERASE-2: The gateway's own retry applied one request twice](ERASE-2-repeated-rpc.md)
+- [ERASE-3: An abandoned `bucket-defaults set` brought back a removed rule](ERASE-3-late-bucket-defaults.md)
+- [ERASE-4: A revoked key completed requests that it had opened earlier](ERASE-4-revoked-key.md)
+- [ERASE-5: a commented row of an ID file was erased](ERASE-5-commented-row.md)
+- [ERASE-6: an ID file was split at the wrong separator](ERASE-6-separator.md)
+- [ERASE-7: an empty `--file` cancelled every erasure of a key](ERASE-7-empty-flag.md)
+- [ERASE-8: A repeated JSON member erased another user](ERASE-8-repeated-json-member.md)
+- [ERASE-9: DeleteObject with an empty key deleted the bucket](ERASE-9-empty-key.md)
+- [ERASE-10: a refused DeleteBucket aborted the open uploads](ERASE-10-refused-delete-bucket.md)
+- [ERASE-11: `erase --after` counted from the command's clock](ERASE-11-command-clock.md)
+- [ERASE-12: A hold that had missed its partition kept nothing](ERASE-12-pending-hold.md)
+- [ERASE-13: a DeleteBucket that got 503 blocked all writes](ERASE-13-interrupted-delete-bucket.md)
+- [ERASE-14: a header, or an ID without its leading zeros, named another user](ERASE-14-header-and-zeros.md)
+- [ERASE-15: The revoked `key.token` from `init` poses as the cluster (not fixed)](ERASE-15-init-token.md)
+- [ERASE-16: an unsigned If-Range widened a signed range](ERASE-16-if-range.md)
+- [ERASE-17: A resumed gateway denied an acknowledged access key](ERASE-17-new-key-denied.md)
+- [ERASE-18: DeleteObjects got 404 after it had deleted objects](ERASE-18-delete-objects-refusal.md)
+- [ERASE-19: `policy` changed the repository before its last question](ERASE-19-policy-confirmation.md)
+- [ERASE-20: A gateway that removed itself logged no event](ERASE-20-gateway-removes-itself.md)
+- [ERASE-21: A new hold kept the versions of a released one](ERASE-21-released-versions.md)
+- [ERASE-22: an abort without an upload ID deleted the object](ERASE-22-missing-upload-id.md)
+- [ERASE-23: the photo app example requested at most 2,880 erasures a day](ERASE-23-example-closures.md)
+- [ERASE-24: A batch that got 429 had erased users](ERASE-24-partly-refused-batch.md)
+- [KEY-1: a receipt was issued while copies of moved seal stores opened the user](KEY-1-former-seal-medium.md)
+- [KEY-2: a leader that could not append led for good](KEY-2-leader-that-cannot-append.md)
+- [KEY-3: a leader that alone was cut off never handed over](KEY-3-isolated-leader.md)
+- [KEY-4: SIGTERM to a key leader with a hung mount stopped the cluster](KEY-4-stopping-leader.md)
+- [KEY-5: a node that missed a replacement never found the new key node](KEY-5-missed-replacement.md)
+- [KEY-6: A recovery lost an acknowledged erasure request](KEY-6-unarchived-erasure.md)
+- [KEY-7: A recovery lost new users and their writes](KEY-7-unarchived-user.md)
+- [KEY-8: a recovery from an outdated archive was served](KEY-8-recovery-from-outdated-archive.md)
+- [KEY-9: an error document with status 200 ended a listing of the repository](KEY-9-status-200-with-error-body.md)
+- [KEY-10: a rollback without the repository erased cancelled and held users](KEY-10-rollback-without-repository.md)
+- [KEY-11: key nodes on empty mounts created a second cluster](KEY-11-second-cluster.md)
+- [KEY-12: After an accepted rollback, a hold kept nothing](KEY-12-positions-after-rollback.md)
+- [KEY-13: a recovered key node led with an empty database](KEY-13-lost-recovered-database.md)
+- [KEY-14: a superseded replacement stopped receipts for good](KEY-14-superseded-replacement.md)
+- [KEY-15: a second fault during a replacement ended the controller's quorum](KEY-15-controller-quorum.md)
+- [KEY-16: a copy of the repository passed for the original](KEY-16-copied-repository.md)
+- [KEY-17: writes were acknowledged while most seal stores were unreadable](KEY-17-unreadable-seal-stores.md)
+- [KEY-18: the archive does not open after a repository outage of 12 hours (not fixed)](KEY-18-long-archive-outage.md)
+- [KEY-19: One wrong clock stopped a daily quota from resetting](KEY-19-quota-day.md)
+- [KEY-20: an initial key node advertised its old address](KEY-20-new-listen-address.md)
+- [KEY-21: After an accepted rollback, a stored cursor skipped events](KEY-21-event-cursor-after-rollback.md)
+- [KEY-22: a query for a node panicked the key node that led the controller](KEY-22-node-query-panic.md)
+- [KEY-23: each election restarted the wait for a dead gateway](KEY-23-elections-restart-lease-wait.md)
+- [KEY-24: one slow disk in a bare majority prevented every election](KEY-24-slow-votes.md)
+- [KEY-25: a previously used TPM received the keys without a confirmation](KEY-25-used-tpm.md)
+- [KEY-26: a paused 0.4.0 gateway answered 403 after the cluster version rose](KEY-26-outdated-gateway.md)
+- [LOAD-1: requests with a wrong signature starved a gateway](LOAD-1-quadratic-authentication.md)
+- [LOAD-2: one user's idle connections made a gateway refuse other users](LOAD-2-stalled-empty-uploads.md)
+- [LOAD-3: temporary credentials drove a gateway past its memory limit](LOAD-3-unreserved-memory.md)
+- [LOAD-4: one access key filled the admin queue](LOAD-4-admin-queue.md)
+- [LOAD-5: listings waited for each other's timeouts](LOAD-5-listing-timeouts.md)
+- [LOAD-6: a partition without a majority caused 503s for other users](LOAD-6-stalled-partition-isolation.md)
+- [LOAD-7: a delayed link made a gateway refuse writes after 30 s](LOAD-7-latency-step.md)
+- [LOAD-8: an outage that had ended cut off a slow download](LOAD-8-failed-read-ahead.md)
+- [LOAD-9: a read of 100 bytes got 503 while uploads filled the memory](LOAD-9-small-range-refused.md)
+- [LOAD-10: an upload at a permitted rate was aborted as idle](LOAD-10-slow-upload-expired.md)
+- [LOAD-11: A graceful shutdown failed receipt polls](LOAD-11-poll-during-shutdown.md)
+- [OBJECT-1: a gateway with outdated default rules destroyed data](OBJECT-1-outdated-defaults.md)
+- [OBJECT-2: an undeleted version lost its day](OBJECT-2-undeleted-version.md)
+- [OBJECT-3: one gateway's clock decided expiry](OBJECT-3-gateway-clock.md)
+- [OBJECT-4: replacing a default rule revived what it had expired](OBJECT-4-replaced-default.md)
+- [OBJECT-5: a version listing repeated a key after its null version](OBJECT-5-null-version-marker.md)
+- [OBJECT-6: a version listing ended early](OBJECT-6-empty-version-page.md)
+- [OBJECT-7: the retry of a successful completion was refused](OBJECT-7-repeated-completion.md)
+- [OBJECT-8: a directory marker let `migrate --sync` empty buckets](OBJECT-8-directory-marker.md)
+- [OBJECT-9: `migrate` after the cutover undid acknowledged changes](OBJECT-9-migrate-after-cutover.md)
+- [OBJECT-10: `migrate` exited with 0 after a 410 or a corrupt read](OBJECT-10-unverified-migration.md)
+- [OBJECT-11: a stored rule was never applied after its gateway died](OBJECT-11-unfinished-rule-change.md)
+- [OBJECT-12: `hold export` mishandled expired versions](OBJECT-12-export-of-expired-version.md)
+- [OBJECT-13: some conditions on writes were dropped](OBJECT-13-dropped-conditions.md)
+- [OBJECT-14: a plus sign in a copy source selected another object](OBJECT-14-plus-in-copy-source.md)
+- [OBJECT-15: `user usage` and `erase --suspend` did not leave a dead gateway](OBJECT-15-client-failover.md)
+- [OBJECT-16: a completion used an empty part that had been replaced](OBJECT-16-replaced-empty-part.md)
+- [OBJECT-17: a key was left without a latest version or marker](OBJECT-17-missing-marker.md)
+- [OBJECT-18: a migration with too short a prefix passed its check](OBJECT-18-short-source-prefix.md)
+- [OBJECT-19: `--map` trimmed a quoted source name](OBJECT-19-trimmed-source-name.md)
+- [OBJECT-20: two runs copied two people into one user](OBJECT-20-two-names-one-user.md)
+- [OBJECT-21: a copy onto its own key reverted a concurrent write](OBJECT-21-self-copy.md)
+- [OBJECT-22: `migrate` stored a truncated read, or an error page with status 200](OBJECT-22-response-differs-from-listing.md)
+- [OBJECT-23: `migrate --check` skipped a suspended user who had deleted everything](OBJECT-23-suspended-user.md)
+- [OBJECT-24: `hold export` failed at a round trip of 30 ms](OBJECT-24-slow-held-versions.md)
+- [OBJECT-25: a suspended user reappeared as the erasure started](OBJECT-25-suspended-user-listed.md)
+- [RESTORE-1: a restore undid requests that were acknowledged while it ran](RESTORE-1-concurrent-requests.md)
+- [RESTORE-2: upload records counted as the object](RESTORE-2-upload-records.md)
+- [RESTORE-3: one storage node's clock changed what a restore did](RESTORE-3-storage-clock.md)
+- [RESTORE-4: one key node's clock dated all later backups](RESTORE-4-key-node-clock.md)
+- [RESTORE-5: a damaged block hid the intact objects of later backups](RESTORE-5-damaged-layer.md)
+- [RESTORE-6: a cancelled `--overwrite` left a part of an object](RESTORE-6-interrupted-overwrite.md)
+- [RESTORE-7: a survivor's uncommitted entries hid returned writes](RESTORE-7-diverged-survivor.md)
+- [RESTORE-8: a returned replica replaced restored objects with older ones](RESTORE-8-returned-reverts-backup.md)
+- [RESTORE-9: repairs and expiries counted as a client's change](RESTORE-9-internal-changes.md)
+- [RESTORE-10: a survivor deleted the chunks of an acknowledged photo](RESTORE-10-survivor-aborts-upload.md)
+- [RESTORE-11: a drain and a removal dropped returned replicas](RESTORE-11-removal-of-returned-replicas.md)
+- [RESTORE-12: `returned recover` dropped versioning if the tags had changed](RESTORE-12-bucket-settings.md)
+- [RESTORE-13: `returned recover` undid the deletion of a version](RESTORE-13-version-deletion.md)
+- [RESTORE-14: a replica was not kept after a pause, or after a restore below cluster version 3](RESTORE-14-replica-not-kept.md)
+- [RESTORE-15: a restored log reused the indexes of the lost one](RESTORE-15-reused-log-indexes.md)
+- [RESTORE-16: the documented recovery forfeited the writes on returning disks](RESTORE-16-forfeited-disks.md)
+- [RESTORE-17: `returned recover` left large objects, and everything after 100,000 deletions](RESTORE-17-large-objects-and-deletions.md)
+- [RESTORE-18: what a damaged backup lacks answers 404 (open)](RESTORE-18-damage-answers-404.md)
+- [RESTORE-19: the backup after a damage report still needed the damaged file](RESTORE-19-damage-range.md)
+- [RESTORE-20: a backup after `key-service recover` omitted photos, or failed at once](RESTORE-20-backup-after-key-recovery.md)
+- [RESTORE-21: a restore of a 0.3.0 backup fills the blob disks (open)](RESTORE-21-old-backup-fills-disks.md)
+- [RESTORE-22: frequent manual backups turned pruning off](RESTORE-22-manual-backups.md)
+- [RESTORE-23: a prune that waited for a verification blocked a restore](RESTORE-23-waiting-prune.md)
+- [RESTORE-24: `partition recover` is slow for many partitions (open)](RESTORE-24-slow-partition-recover.md)
+- [RESTORE-25: the recovery of a lost repository failed beside a separate key archive](RESTORE-25-separate-archive.md)
+- [RESTORE-26: a write after a restore drops the returned versions of its object (open)](RESTORE-26-returned-versions.md)
+- [STATUS-1: `status` and `safe-to-stop` counted a replica that was cut off from its peers](STATUS-1-isolated-replica.md)
+- [STATUS-2: `safe-to-stop` counted an unreachable blob node, a hung blob disk and a stopping gateway](STATUS-2-unverified-disks-and-gateways.md)
+- [STATUS-3: one stopped key node silenced the alert for a stolen erase key](STATUS-3-erasure-rate-alert.md)
+- [STATUS-4: `witness publish` reported a fork of an intact log](STATUS-4-false-fork.md)
+- [STATUS-5: a hold or cancellation from before the closure explained an account](STATUS-5-earlier-statement.md)
+- [STATUS-6: a usage error left the earlier HTML report](STATUS-6-stale-html-report.md)
+- [STATUS-7: commands exited with 0 although their output was lost](STATUS-7-failed-output.md)

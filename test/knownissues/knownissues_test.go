@@ -1,0 +1,100 @@
+// Package knownissues runs one script for each case of the README's known issues, and expects it to fail.
+// A script starts real processes, and ends with the line "FAULT:" and exit code 1 while its bug exists.
+package knownissues
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/sys/testutil"
+	"github.com/harbornote/shredstore/test/harness"
+)
+
+const (
+	firstPort, portsPerScript, maxConcurrentScripts = 9100, 100, 6
+	scriptTimeout                                   = 25 * time.Minute
+)
+
+var (
+	verdictPattern = regexp.MustCompile(`(?m)^(OK|FAULT|SETUP ERROR):.*`)
+	readmePattern  = regexp.MustCompile(`(?m)^\| ([A-Z]+-[0-9]+) \|`)
+)
+
+func TestMain(m *testing.M) { harness.Main(m) }
+
+// knownCase is a row of testdata/cases.txt.
+type knownCase struct {
+	id, script string
+	// isRace means that the bug does not show in every run.
+	isRace      bool
+	environment []string
+}
+
+func readCases() (cases []knownCase) {
+	for line := range strings.Lines(string(testutil.RequireValue(os.ReadFile("testdata/cases.txt")))) {
+		if fields := strings.Fields(line); len(fields) > 0 && fields[0] != "#" {
+			cases = append(cases, knownCase{id: fields[0], script: fields[1], isRace: fields[2] == "race", environment: fields[3:]})
+		}
+	}
+	return cases
+}
+
+func TestReadmeListsExactlyTheIssuesThatHaveACase(t *testing.T) {
+	var listedIDs, testedIDs []string
+	for _, match := range readmePattern.FindAllSubmatch(testutil.RequireValue(os.ReadFile("../../README.md")), -1) {
+		listedIDs = append(listedIDs, string(match[1]))
+	}
+	for _, known := range readCases() {
+		testedIDs = append(testedIDs, known.id)
+	}
+	slices.Sort(listedIDs)
+	slices.Sort(testedIDs)
+	if testedIDs = slices.Compact(testedIDs); !slices.Equal(listedIDs, testedIDs) {
+		t.Errorf("the README lists %v, but testdata/cases.txt has %v", listedIDs, testedIDs)
+	}
+}
+
+func TestExpectedFailures(t *testing.T) {
+	basePorts := make(chan int, maxConcurrentScripts)
+	for index := range maxConcurrentScripts {
+		basePorts <- firstPort + index*portsPerScript
+	}
+	for _, known := range readCases() {
+		t.Run(known.id, func(t *testing.T) {
+			t.Parallel()
+			basePort := <-basePorts
+			defer func() { basePorts <- basePort }()
+			known.expectFault(t, basePort)
+		})
+	}
+}
+
+func (c knownCase) expectFault(t *testing.T, basePort int) {
+	ctx, cancel := context.WithTimeout(t.Context(), scriptTimeout)
+	defer cancel()
+	command := exec.CommandContext(ctx, "bash", testutil.RequireValue(filepath.Abs("testdata/"+c.script+".sh")))
+	command.Env = slices.Concat(os.Environ(), c.environment, []string{
+		"BINARY=" + harness.GetExecutable(t), "PREVIOUS_BINARY=" + harness.GetPreviousExecutable(t), fmt.Sprint("BASE_PORT=", basePort),
+	})
+	// After SIGTERM a script stops its nodes.
+	command.Cancel, command.WaitDelay = func() error { return command.Process.Signal(syscall.SIGTERM) }, time.Minute
+	output, err := command.CombinedOutput()
+	verdict := string(verdictPattern.Find(output))
+	switch {
+	case command.ProcessState.ExitCode() == 1 && strings.HasPrefix(verdict, "FAULT:"):
+		t.Log("expected failure:", verdict)
+	case err != nil || !strings.HasPrefix(verdict, "OK:"):
+		t.Errorf("%s failed for another reason than its bug: %v\n%s", c.script, err, output)
+	case !c.isRace:
+		t.Errorf("%s passes; if %s is fixed, remove its case and its row in the README", c.script, c.id)
+	}
+}
