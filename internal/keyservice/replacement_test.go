@@ -83,3 +83,28 @@ func TestAddressOfAReplacedVoterIsRecordedUntilItsRemoval(t *testing.T) {
 	c.startNodes(incoming)
 	testutil.WaitUntil(t, testTimeout, "the record omits the removed voter", func() bool { return !isRecorded() })
 }
+
+func TestReplacedVoterThatLagsStaysUntilItsSuccessorHasCaughtUp(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, enableControllers)
+	c.waitUntilHealthy(c.nodes...)
+	outgoing, remaining := c.nodes[0], c.nodes[1]
+	outgoingReplica := c.readRecord(outgoing).Replica
+	incoming := c.approveSuccessor(outgoing)
+	groupIDs := []wire.GroupID{wire.KeyServiceGroup, wire.ControllerGroup}
+	for _, id := range groupIDs {
+		testutil.WaitUntil(t, testTimeout, "the successor is a learner", func() bool {
+			return len(remaining.getGroup(id).GetStatus().Membership.Learners) > 0
+		})
+	}
+	c.stopNodes(outgoing)
+	// The leaders make every membership change that does not need the successor.
+	time.Sleep(3 * time.Second)
+	for _, id := range groupIDs {
+		if voters := remaining.getGroup(id).GetStatus().Membership.Voters; !slices.Contains(voters, outgoingReplica) {
+			t.Fatalf("group %d has the voters %v, expected %s among them", id, voters, outgoingReplica)
+		}
+	}
+	c.startNodes(incoming)
+	c.waitUntilHealthy(c.nodes[1:]...)
+}

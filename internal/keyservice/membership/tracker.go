@@ -195,22 +195,33 @@ func (t *Tracker) ObserveReport(view *state.View, group GroupStatus, report eras
 // PlanMembership returns the Raft membership to move to from the current voters.
 // An incoming member is a learner until it is approved. The voter that it replaces
 // stays until the promotion, so that the group tolerates as many faults as before,
-// unless that voter is in lagging: then it is removed first.
+// unless that voter is in lagging: then it is removed first, once a successor has caught up.
+// An earlier removal would leave the group one voter short even if the lag was brief.
 func PlanMembership(view *state.View, currentVoters, lagging []wire.ReplicaID) (voters, learners []wire.ReplicaID) {
-	isRemovalPending := slices.ContainsFunc(currentVoters, func(voter wire.ReplicaID) bool {
-		return HasDeparted(view, voter.Node()) && slices.Contains(lagging, voter)
+	laggingDepartedVoters := slices.DeleteFunc(slices.Clone(currentVoters), func(voter wire.ReplicaID) bool {
+		return !HasDeparted(view, voter.Node()) || !slices.Contains(lagging, voter)
 	})
+	var successors []wire.ReplicaID
 	for _, member := range view.ListParticipants() {
 		switch {
 		case view.IsOutgoing(member) && view.FindMemberByName(member.Signer.Name) != nil:
 			// The incoming member runs on the same node, so this replica is gone.
-		case view.IsIncoming(member) || (isRemovalPending && !slices.Contains(currentVoters, member.Replica)):
+		case view.IsIncoming(member):
 			learners = append(learners, member.Replica)
+		case len(laggingDepartedVoters) > 0 && !slices.Contains(currentVoters, member.Replica):
+			successors = append(successors, member.Replica)
 		default:
 			voters = append(voters, member.Replica)
 		}
 	}
-	return voters, learners
+	// Nodes are compared, because the group may still have an earlier replica of the successor.
+	isCaughtUp := func(successor wire.ReplicaID) bool {
+		return !slices.ContainsFunc(lagging, func(replica wire.ReplicaID) bool { return replica.Node() == successor.Node() })
+	}
+	if len(successors) > 0 && !slices.ContainsFunc(successors, isCaughtUp) {
+		voters = append(voters, laggingDepartedVoters...)
+	}
+	return voters, append(learners, successors...)
 }
 
 func hasDepartedVoter(view *state.View, voters []wire.ReplicaID) bool {
