@@ -3,6 +3,7 @@ package multiraft
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -27,6 +28,9 @@ type catchUpPacer struct {
 	window          trafficWindow
 	windowStartTime time.Time
 	lastFetchTime   time.Time
+
+	// queuedFetchCount counts the log reads that wait for slot.
+	queuedFetchCount atomic.Int64
 }
 
 func newCatchUpPacer() *catchUpPacer {
@@ -139,13 +143,13 @@ func (g *Group) reportToPacer(status *Status) {
 }
 
 // ListCatchingUpNodes returns the nodes with a lagging voter in a partition that this host
-// leads. It returns none unless the host has just read its log for a follower, so a replica
-// that makes no progress does not count.
+// leads. It returns none unless the host has just read its log for a follower or waits to do so,
+// so a replica that makes no progress does not count.
 func (h *Host) ListCatchingUpNodes() (nodes []wire.NodeID) {
 	h.pacer.mutex.Lock()
 	isIdle := time.Since(h.pacer.lastFetchTime) >= catchUpIdleTimeout
 	h.pacer.mutex.Unlock()
-	if isIdle {
+	if isIdle && h.pacer.queuedFetchCount.Load() == 0 {
 		return nil
 	}
 	h.visitGroups(func(group *Group) {

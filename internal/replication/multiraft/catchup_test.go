@@ -70,6 +70,7 @@ func TestCatchUpWaitsForThePacerUnlessCommitsNeedIt(t *testing.T) {
 			missedIndex := leader.getGroup().GetStatus().LastIndex
 			cluster.network.Heal()
 			cluster.openHost(returning)
+			time.Sleep(2 * catchUpIdleTimeout) // A queued read still counts after this timeout.
 			testutil.WaitUntil(t, testTimeout, "catch-up has been requested", func() bool {
 				isListed := slices.Equal(leader.host.ListCatchingUpNodes(), []wire.NodeID{returning.replica.Node()})
 				return isListed || returning.getGroup().restore.Load() != nil

@@ -198,7 +198,9 @@ func (e groupEnvironment) startFetch(firstIndex uint64, slots []entrySlot) {
 		if e.isCatchUpPaced() {
 			var sizeBytes int
 			slots, sizeBytes = e.host.pacer.planFetch(slots)
+			e.host.pacer.queuedFetchCount.Add(1)
 			e.waitForCatchUpSlot(sizeBytes)
+			e.host.pacer.queuedFetchCount.Add(-1)
 		}
 		entries, err := readEntries(e.host.log, firstIndex, slots)
 		e.enqueueTask(func(r *replica) {
