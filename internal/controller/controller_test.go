@@ -62,6 +62,11 @@ func startTestCluster(t *testing.T) *testCluster {
 	c.admin, c.storage = placement.NewClient(endpoint), storageclient.New(endpoint, watcher)
 	for partition := range testPartitionCount {
 		user, key := getTestRecord(partition)
+		// On a loaded machine, the start takes longer than the timeout of one request.
+		testutil.WaitUntil(t, testTimeout, "the partition is in service", func() bool {
+			_, err := c.storage.Get(ctx, user, key)
+			return err == nil
+		})
 		_, err := c.storage.Commit(ctx, &storageapi.Commit{User: user, Mutations: []storageapi.Mutation{{Key: key, Value: key}}})
 		testutil.RequireNoError(t, err)
 	}
