@@ -39,10 +39,10 @@ func TestMetricsReportDamagedBackupAndFailedPrune(t *testing.T) {
 	waitForSample(t, d.Cluster, "shredstore_backup_damaged 0")
 	waitForSample(t, d.Cluster, `shredstore_backup_job_failed{operation="prune"} 0`)
 	manifestPaths := d.listFiles("backups/*")
-	harness.RequireNoError(t, harness.FlipBit(manifestPaths[0], 100, 0))
+	harness.RequireNoError(t, harness.FlipBit(manifestPaths[0], 100))
 	d.expectFailure(backup.ID, "verify", backup.ID)
 	waitForSample(t, d.Cluster, "shredstore_backup_damaged 1")
-	harness.RequireNoError(t, harness.FlipBit(manifestPaths[1], 100, 0))
+	harness.RequireNoError(t, harness.FlipBit(manifestPaths[1], 100))
 	d.expectFailure(backup.ID, "prune")
 	waitForSample(t, d.Cluster, `shredstore_backup_job_failed{operation="prune"} 1`)
 }

@@ -41,7 +41,7 @@ func (d *dataset) expectReturnedFailure(message, subcommand string) {
 
 func (d *dataset) restoreDamagedBackup(backup savedBackup) {
 	for _, path := range d.listFiles("records/*/*/*.records") {
-		harness.RequireNoError(d.t, harness.FlipBit(path, 100, 0))
+		harness.RequireNoError(d.t, harness.FlipBit(path, 100))
 	}
 	d.expectFailure("damaged", "restore", backup.ID, "--all", "--lost-only", "--yes")
 }

@@ -126,7 +126,7 @@ func TestReturnedReplicaRecoversObjectsThatADamagedBackupLacked(t *testing.T) {
 	t.Parallel()
 	d := newDataset(t, harness.Start(t, harness.Options{KeyNodeCount: 3, GatewayCount: 1, PartitionCount: 2}), 16)
 	backup, nodes := d.createBackup(), d.ListNodes(wire.RoleStorage)
-	harness.RequireNoError(t, harness.FlipBit(d.listFiles("records/*/*/*.records")[0], 100, 0))
+	harness.RequireNoError(t, harness.FlipBit(d.listFiles("records/*/*/*.records")[0], 100))
 	remount := d.unmountDataDirectories(nodes...)
 	d.expectFailure("damaged", "restore", backup.ID, "--all", "--lost-only", "--yes")
 	d.putObject(d.userIDs[0], "note-0", noteBytes)

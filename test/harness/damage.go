@@ -14,21 +14,25 @@ import (
 	"testing"
 )
 
-// Damage changes the file at path, whose byte at offset has the given value.
-type Damage func(path string, offset int64, value byte) error
+// Damage changes the file at path at offset.
+type Damage func(path string, offset int64) error
 
 // FlipBit is a Damage that inverts one bit.
-func FlipBit(path string, offset int64, value byte) error {
-	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+func FlipBit(path string, offset int64) error {
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
 	if err != nil {
 		return err
 	}
-	_, err = file.WriteAt([]byte{value ^ 1<<(offset%8)}, offset)
+	value := make([]byte, 1)
+	if _, err = file.ReadAt(value, offset); err == nil {
+		value[0] ^= 1 << (offset % 8)
+		_, err = file.WriteAt(value, offset)
+	}
 	return errors.Join(err, file.Close())
 }
 
 // TruncateOrRemove is a Damage that removes a file or its end.
-func TruncateOrRemove(path string, offset int64, _ byte) error {
+func TruncateOrRemove(path string, offset int64) error {
 	if offset%2 == 0 {
 		return os.Remove(path)
 	}
@@ -56,7 +60,7 @@ func DamageFiles(t testing.TB, directory string, count int, random *rand.Rand, d
 		content, _ := os.ReadFile(path) // An earlier call of damage may have removed it.
 		if content = bytes.TrimRight(content, "\x00"); len(content) > 0 {
 			offset := random.IntN(len(content))
-			RequireNoError(t, damage(path, int64(offset), content[offset]))
+			RequireNoError(t, damage(path, int64(offset)))
 			locations = append(locations, fmt.Sprintf("%s@%d/%d", filepath.Base(path), offset, len(content)))
 		}
 	}

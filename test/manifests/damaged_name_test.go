@@ -70,7 +70,7 @@ func (f *fixture) putWithDamagedName(userID, name string) {
 			if offset := bytes.Index(contents, ciphertext); offset >= 0 && len(contents)-offset < len(padding) {
 				err = fmt.Errorf("%s lacks the padding", path)
 			} else if offset >= 0 {
-				harness.RequireNoError(f.t, harness.FlipBit(path, int64(offset), contents[offset]))
+				harness.RequireNoError(f.t, harness.FlipBit(path, int64(offset)))
 			}
 		}
 		return err
