@@ -181,22 +181,29 @@ func matchInitialKeyNode(ctx context.Context, config Config, self *placement.Nod
 	}
 }
 
-// adaptInitialAddress returns the host of initialAddress with the port of listenAddress, or an empty
-// string if the node has moved: that host resolves to no IP address on which the node listens.
+// adaptInitialAddress returns initialAddress unless its host is this machine, because address
+// translation may forward it to listenAddress. Otherwise it returns that host with the port of
+// listenAddress, or an empty string if the node listens on none of the host's IP addresses.
 func adaptInitialAddress(ctx context.Context, initialAddress, listenAddress string) string {
 	ctx, cancel := context.WithTimeout(ctx, addressCheckTimeout)
 	defer cancel()
 	initialHost, _, _ := net.SplitHostPort(initialAddress) // Both addresses have been validated.
 	listenHost, port, _ := net.SplitHostPort(listenAddress)
 	initialIPs, initialErr := net.DefaultResolver.LookupIP(ctx, "ip", initialHost)
-	listenIPs, listenErr := resolveListenHost(ctx, listenHost)
-	isListenIP := func(ip net.IP) bool {
-		return slices.ContainsFunc(listenIPs, ip.Equal) || ip.IsLoopback() && isWildcardHost(listenHost)
+	coversInitialHost := func(host string) bool {
+		ips, err := resolveListenHost(ctx, host)
+		return err == nil && slices.ContainsFunc(initialIPs, func(ip net.IP) bool {
+			return slices.ContainsFunc(ips, ip.Equal) || ip.IsLoopback() && isWildcardHost(host)
+		})
 	}
-	if initialErr == nil && listenErr == nil && !slices.ContainsFunc(initialIPs, isListenIP) {
+	switch {
+	case initialErr != nil || !coversInitialHost(net.IPv4zero.String()):
+		return initialAddress
+	case coversInitialHost(listenHost):
+		return net.JoinHostPort(initialHost, port)
+	default:
 		return ""
 	}
-	return net.JoinHostPort(initialHost, port)
 }
 
 func isWildcardHost(host string) bool { return host == "" || net.ParseIP(host).IsUnspecified() }
