@@ -13,3 +13,9 @@ Take two histories. In the first, B crashes with an intact disk, no write is pen
 A wait can only move the limit. After a crash, a partition's replica now waits 30 s for a silent voter (`TestRolledBackReplicaWaitsForSilentVoter`). That costs 30 s of availability when one node crashes while another is cut off or without power. The write is still lost if A's process is down, if A stays silent for longer, or in a key node's group, where the wait would outlast the gateways' leases. A first version also waited after a clean stop, and failed `TestIncrementsApplyExactlyOnceAcrossLeaderFailures`.
 
 When A returns, its copy is now kept and reported (DISK-7). The same holds for damage while A stays away for more than 10 minutes.
+
+## Regressions of this fix
+
+An independent tester of disks found these.
+
+**A full disk.** With one node stopped, 4 s of ENOSPC on another left a torn batch, and every partition waited for the stopped node. The writer knows that it never acknowledged a batch whose write failed, so it now zeroes that batch's first block. The tester's script resumed writes after 3 s (`TestFailedWriteIsNotReportedAsDamage` in internal/replication/wal). The wait remains if the overwrite fails too, as it may on a copy-on-write filesystem, or if only the sync fails and leaves a partial batch.

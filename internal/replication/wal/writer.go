@@ -116,6 +116,7 @@ func (w *segmentWriter) writeBatch(next *batch) error {
 	}
 	data := next.encode(w.logID)
 	if _, err := w.file.WriteAt(data, int64(next.start.Offset)); err != nil {
+		w.eraseBatchHeader(next)
 		return err
 	}
 	if err := w.file.SyncData(); err != nil {
@@ -132,6 +133,15 @@ func (w *segmentWriter) writeBatch(next *batch) error {
 		w.startPreparing(w.segment+1, w.log.config.SegmentBytes)
 	}
 	return nil
+}
+
+// eraseBatchHeader zeroes the first block of a batch whose write has failed. The batch was never
+// acknowledged, so the replay need not report it as damaged. Overwriting an allocated block
+// needs no free space. Errors are ignored, because they only leave a torn batch.
+func (w *segmentWriter) eraseBatchHeader(failed *batch) {
+	if _, err := w.file.WriteAt(make([]byte, failed.alignmentBytes), int64(failed.start.Offset)); err == nil {
+		_ = w.file.SyncData()
+	}
 }
 
 // startPreparing creates a segment off the path of appends. The manifest names

@@ -1,0 +1,62 @@
+package wal
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/harbornote/shredstore/internal/sys/testutil"
+)
+
+// shortWriteFS stores only the first block of a longer write, and then returns ENOSPC.
+type shortWriteFS struct{ vfs.FS }
+
+type shortWriteFile struct{ vfs.File }
+
+func (f shortWriteFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := f.FS.Create(path, category)
+	return shortWriteFile{file}, err
+}
+
+func (f shortWriteFS) OpenReadWrite(path string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := f.FS.OpenReadWrite(path, category, options...)
+	return shortWriteFile{file}, err
+}
+
+func (f shortWriteFile) WriteAt(data []byte, offset int64) (int, error) {
+	length, err := f.File.WriteAt(data[:min(len(data), blockBytes)], offset)
+	if err == nil && length < len(data) {
+		err = syscall.ENOSPC
+	}
+	return length, err
+}
+
+func TestFailedWriteIsNotReportedAsDamage(t *testing.T) {
+	log, _, err := openTestLog(shortWriteFS{vfs.NewMem()}, testDirectory)
+	testutil.RequireNoError(t, err)
+	log.Append([]byte("acknowledged"), nil)
+	testutil.RequireNoError(t, log.Sync())
+	log.Append(bytes.Repeat([]byte{1}, 2*blockBytes), nil)
+	if err := log.Sync(); !errors.Is(err, syscall.ENOSPC) {
+		t.Fatalf("Sync returned %v, expected ENOSPC", err)
+	}
+	testutil.RequireNoError(t, log.Close())
+
+	var records []string
+	config := log.config
+	config.Replay = func(_ Address, record []byte) error {
+		records = append(records, string(record))
+		return nil
+	}
+	config.ObserveDamagedBatch = func() { t.Error("the replay reported the failed write as a damaged batch") }
+	log, err = Open(config)
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, log.Close())
+	if expected := []string{"acknowledged"}; !slices.Equal(records, expected) {
+		t.Errorf("records = %q, expected %q", records, expected)
+	}
+}
