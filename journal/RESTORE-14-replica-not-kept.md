@@ -16,3 +16,8 @@ So `--discard-minority` now keeps the survivors as returned replicas too.
 **What remains.** A restore below version 3 records neither its source nor later deletions. The replica is now kept and listed, but `recover` cannot prove that an object which only it holds was
 not deleted since, so it leaves the object and exits with 1. The tester's script, adapted to accept cluster version 4, therefore still fails. Refusing restores below version 3 was rejected:
 a cluster that is recovered from an old key archive may need one, and it would not help partitions that are already restored.
+
+**A regression of this fix**, found by an independent tester of disks. After `--discard-minority`, a survivor whose disk was 72% full stayed down. It exported all replicas before it removed
+any, and ENOSPC closed the store. It now removes those that it has saved, keeps the others stopped, and retries after 5 s, doubling up to 10 minutes
+(`TestStoreStaysOpenWhenAnExportHasNoSpace`). The tester's script passed with a disk that was 67% full. A replica whose export never fits keeps its partition's new replica off that node
+until an operator frees space, and each attempt fills the disk briefly.

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/sys/testutil"
 	"github.com/harbornote/shredstore/test/harness"
 )
 
@@ -63,6 +64,25 @@ func TestRunningReplicaIsKeptWhenARestoreReplacesIt(t *testing.T) {
 	d.waitForReturnedNodes(1)
 	d.RunCLI("partition", "returned", "recover", "--yes")
 	d.checkObjects()
+}
+
+func TestStoreStaysOpenWhenAnExportHasNoSpace(t *testing.T) {
+	t.Parallel()
+	d := startDatasetWithBlobDisks(t)
+	backup, nodes := d.createBackup(), d.ListNodes(wire.RoleStorage)
+	// The first export fails with ENOSPC and removes the link.
+	directory := filepath.Join(nodes[0].DataDirectory, "returned")
+	testutil.RequireNoError(t, os.MkdirAll(directory, 0o700))
+	testutil.RequireNoError(t, os.Symlink("/dev/full", filepath.Join(directory, "incomplete")))
+	d.unmountDataDirectories(nodes[1:]...)
+	d.runJob("restore", backup.ID, "--all", "--lost-only", "--discard-minority", "--yes")
+	d.waitForReturnedNodes(1)
+	harness.WaitUntil(t, "the cluster is healthy", d.CheckRepaired)
+	d.checkObjects()
+	log := string(testutil.RequireValue(os.ReadFile(nodes[0].LogFile)))
+	if !strings.Contains(log, "no space left on device") || strings.Contains(log, "keep the returned replica of partition") {
+		t.Errorf("expected an ENOSPC that does not stop the store in the log of %s:\n%s", nodes[0].Name, log)
+	}
 }
 
 func TestDisksResumeAfterEmptyMountsRegisteredWithARebuiltController(t *testing.T) {

@@ -86,7 +86,7 @@ func (s *replicaSet) removeReplicas(current *placement.Map) (isComplete bool, er
 		}
 	}
 	released, err := s.releaseReplicas(unassigned)
-	if err != nil {
+	if err != nil && !errors.Is(err, errSavePostponed) {
 		return false, err
 	}
 	for _, id := range released {

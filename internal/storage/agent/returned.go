@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"syscall"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/placement"
@@ -18,12 +19,21 @@ import (
 // copyVerdictTimeout bounds the delay of the next heartbeat.
 const copyVerdictTimeout = 2 * time.Second
 
+// The delay after a save has failed with ENOSPC doubles between these bounds, because each attempt fills the disk.
+const minSaveRetryDelay, maxSaveRetryDelay = 5 * time.Second, 10 * time.Minute
+
+// errSavePostponed means that a replica stays stored until the disk has space for its export.
+var errSavePostponed = errors.New("the disk has no space for a returned replica")
+
 // copyKeeper decides about the replicas of one open store that must not run.
 type copyKeeper struct {
 	server     *partition.Server
 	returned   *returned.Store
 	controller *placement.Client
 	logger     *slog.Logger
+
+	saveRetryDelay time.Duration
+	nextSaveTime   time.Time
 }
 
 func (a *agent) newCopyKeeper(server *partition.Server) (*copyKeeper, error) {
@@ -33,7 +43,8 @@ func (a *agent) newCopyKeeper(server *partition.Server) (*copyKeeper, error) {
 
 // releaseReplicas stops the replicas of ids, and returns those that may be deleted: they are
 // empty, a running majority holds their writes, or they have been saved as returned replicas.
-func (k *copyKeeper) releaseReplicas(ctx context.Context, ids []wire.PartitionID) (released []wire.PartitionID, _ error) {
+// released is also valid with errSavePostponed.
+func (k *copyKeeper) releaseReplicas(ctx context.Context, ids []wire.PartitionID) (released []wire.PartitionID, saveErr error) {
 	var copies []placement.ReplicaCopy
 	stored := k.server.ListReplicas()
 	for _, id := range ids {
@@ -50,9 +61,10 @@ func (k *copyKeeper) releaseReplicas(ctx context.Context, ids []wire.PartitionID
 	for index, verdict := range k.assessCopies(ctx, copies) {
 		replica := copies[index].ReturnedReplica
 		if verdict == placement.CopyUnique {
-			k.logger.Warn("a replica has returned after its partition was lost or replaced; see `shredstore partition returned list`", "partition", replica.Partition)
-			err := k.returned.SaveReplica(replica, k.server.ExportReturnedReplica)
-			if err != nil {
+			if err := k.saveReplica(replica); errors.Is(err, errSavePostponed) {
+				saveErr = err
+				continue
+			} else if err != nil {
 				return nil, describeKeepError(replica.Partition, err)
 			}
 		}
@@ -60,7 +72,25 @@ func (k *copyKeeper) releaseReplicas(ctx context.Context, ids []wire.PartitionID
 			released = append(released, replica.Partition)
 		}
 	}
-	return released, nil
+	return released, saveErr
+}
+
+// saveReplica returns errSavePostponed after ENOSPC, and then without an attempt until nextSaveTime.
+func (k *copyKeeper) saveReplica(replica placement.ReturnedReplica) error {
+	if time.Now().Before(k.nextSaveTime) {
+		return errSavePostponed
+	}
+	k.logger.Warn("a replica has returned after its partition was lost or replaced; see `shredstore partition returned list`", "partition", replica.Partition)
+	err := k.returned.SaveReplica(replica, k.server.ExportReturnedReplica)
+	if !errors.Is(err, syscall.ENOSPC) {
+		k.saveRetryDelay = 0
+		return err
+	}
+	k.saveRetryDelay = min(max(2*k.saveRetryDelay, minSaveRetryDelay), maxSaveRetryDelay)
+	k.nextSaveTime = time.Now().Add(k.saveRetryDelay)
+	k.logger.Error("postponing the export of a returned replica; free space on the node's disk",
+		"partition", replica.Partition, "retry_delay", k.saveRetryDelay, "error", err)
+	return errSavePostponed
 }
 
 // assessCopies returns no verdicts if the controller does not answer.
