@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/keyservice/erasure"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
 func (g *gateway) servesUser(u *user) bool {
@@ -157,8 +159,15 @@ func TestOutgoingMemberApprovesItsReplacement(t *testing.T) {
 	})
 }
 
+// Below wire.ClusterVersion4 a replacement has no grant, so only the wait for the archive protects it.
 func TestRecoveryForgetsNoShareHolder(t *testing.T) {
+	checkRecoveryDuringReplacement(t, wire.ClusterVersion3)
+	checkRecoveryDuringReplacement(t, wire.ClusterVersion4)
+}
+
+func checkRecoveryDuringReplacement(t *testing.T, version wire.ClusterVersion) {
 	runScenario(t, func(s *simulator) {
+		s.clusterVersion = version
 		erased := s.startWithUsers()
 		s.faults.archiveDownUntil = s.now + 4*time.Second
 		incoming := s.startReplacementWithTwoDown()
