@@ -22,3 +22,6 @@ A request that never got an answer may still take effect later, as docs/promises
 
 ## A failed attempt
 The first version had only the header. The original case still erased all six held users, because it releases holds with plain curl.
+
+## A regression of this fix
+An independent tester of administration ran `access-key create` concurrently, and 36 of 200 commands got 503. That command and `token create` send no `Idempotency-Key`, so commands with equal flags counted as attempts of one request. A late creation undoes nothing, so the gateway no longer orders these two routes by their signatures, for any client. They still require that their access key is valid when they apply. Test: `TestIdenticalCredentialCreationsSucceedInAnyOrder` in test/schedules.

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"context"
 	"encoding/binary"
 	"errors"
 	"sync/atomic"
@@ -12,6 +13,7 @@ import (
 	"github.com/harbornote/shredstore/internal/crypto/envelope"
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
+	"github.com/harbornote/shredstore/internal/sys/progress"
 )
 
 // The current rules of a bucket decide expiry:
@@ -114,15 +116,15 @@ func (r *userRequest) decryptScannedRecord(stored *storageapi.Record) (opened re
 }
 
 // resolveScannedRecord is decryptScannedRecord followed by resolveRecord. It reads the tags
-// of the record only if a rule needs them.
-func (r *userRequest) resolveScannedRecord(rules expiryRules, stored *storageapi.Record) (record, error) {
+// of the record only if a rule needs them, and reports each such read as progress on ctx.
+func (r *userRequest) resolveScannedRecord(ctx context.Context, rules expiryRules, stored *storageapi.Record) (record, error) {
 	opened, err := r.decryptScannedRecord(stored)
 	if err != nil || opened.expiry == (storageapi.Expiry{}) && !rules.evaluatesAllVersions() {
 		return opened, err
 	}
 	now := r.getTime().Unix()
 	if rules.needsEvaluation(&opened.expiry, now) && rules.dependsOnTags(&opened.Summary) {
-		current, err := r.storage.Get(r.ctx, r.keyHandle.StorageID(), stored.Key)
+		current, err := r.storage.Get(ctx, r.keyHandle.StorageID(), stored.Key)
 		defer clear(current.Record.Meta)
 		defer clear(current.Record.Value)
 		if err == nil && len(current.Record.Value) > 0 {
@@ -135,6 +137,7 @@ func (r *userRequest) resolveScannedRecord(rules expiryRules, stored *storageapi
 		if err != nil {
 			return record{}, err
 		}
+		progress.Report(ctx)
 	}
 	rules.resolveExpiry(&opened, now)
 	if opened.UploadID != (envelope.ID{}) {
@@ -232,7 +235,7 @@ func (r *userRequest) scheduleMarker(rules expiryRules, version, demoted *record
 		}
 		olderExpiresAt := stored.Expiry.At
 		if rules.needsEvaluation(&stored.Expiry, r.getTime().Unix()) {
-			older, err := r.resolveScannedRecord(rules, stored)
+			older, err := r.resolveScannedRecord(r.ctx, rules, stored)
 			clear(stored.Meta)
 			if err != nil {
 				return err

@@ -56,7 +56,7 @@ func (r *userRequest) freeExpiredPage(page *storageapi.ScanResult, remainingErr 
 		stored := &page.Records[index]
 		operation, isDue := rules.histories.FindDueOperation(&stored.Expiry, now)
 		if isDamaged := len(stored.Meta) == 0; !isDamaged && rules.needsEvaluation(&stored.Expiry, now) {
-			resolved, err := r.resolveScannedRecord(rules, stored)
+			resolved, err := r.resolveScannedRecord(r.ctx, rules, stored)
 			clear(stored.Meta)
 			if err != nil {
 				return err

@@ -23,19 +23,21 @@ const (
 type listingSource struct {
 	request *userRequest
 	view    listing.View
-	// rules are those of the scan in progress.
+	// ctx and rules are those of the scan in progress.
+	ctx   context.Context
 	rules expiryRules
 }
 
 // scanBatches is a listing.Source.
-func (s *listingSource) scanBatches(since storageapi.PartitionPosition) iter.Seq2[listing.Batch, error] {
+func (s *listingSource) scanBatches(ctx context.Context, since storageapi.PartitionPosition) iter.Seq2[listing.Batch, error] {
 	return func(yield func(listing.Batch, error) bool) {
+		s.ctx = ctx
 		scan := storageapi.Scan{User: s.request.keyHandle.StorageID(), Since: since}
 		first, err := s.scanFirstBatch(&scan)
 		if !first.yieldAndWipe(yield, err) || err != nil || !first.More {
 			return
 		}
-		ctx, cancel := context.WithCancel(s.request.ctx)
+		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		batches := make(chan decryptedBatch)
 		go func() {
@@ -65,7 +67,7 @@ func (s *listingSource) scanBatches(since storageapi.PartitionPosition) iter.Seq
 
 // scanFirstBatch returns the first page of scan, and advances scan.After.
 func (s *listingSource) scanFirstBatch(scan *storageapi.Scan) (decryptedBatch, error) {
-	page, err := s.request.storage.Scan(s.request.ctx, *scan)
+	page, err := s.request.storage.Scan(s.ctx, *scan)
 	if err == nil {
 		err = s.request.checkExists(page.ConfigRevision)
 	}
@@ -139,7 +141,7 @@ func (s *listingSource) decryptEntry(stored *storageapi.Record) (*listing.Entry,
 	if err != nil || stored.Deleted || !isKindInView(key.Kind, s.view) {
 		return nil, err
 	}
-	decrypted, err := s.request.resolveScannedRecord(s.rules, stored)
+	decrypted, err := s.request.resolveScannedRecord(s.ctx, s.rules, stored)
 	if err != nil || decrypted.DeleteMarker && s.view == listing.ViewObjects {
 		return nil, err
 	}

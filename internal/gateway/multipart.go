@@ -121,7 +121,7 @@ func (r *userRequest) findCompletedVersion(object envelope.ObjectID, uploadID en
 		if err != nil {
 			return record{}, err
 		}
-		version, err := r.resolveScannedRecord(rules, stored)
+		version, err := r.resolveScannedRecord(r.ctx, rules, stored)
 		if err != nil || version.UploadID == uploadID {
 			r.plaintext.Adopt(stored.Meta)
 			return version, err

@@ -29,7 +29,8 @@ type Batch struct {
 // Source yields the pages of a scan, with the argument and errors of
 // storageclient.Client.Scan. The pages after the first may come in any order, but
 // none is read before the first. A page need be valid only until the next is requested.
-type Source func(since storageapi.PartitionPosition) iter.Seq2[Batch, error]
+// A source may report progress within a page on ctx, from any goroutine.
+type Source func(ctx context.Context, since storageapi.PartitionPosition) iter.Seq2[Batch, error]
 
 // Index is a sorted copy of one view of a user.
 type Index struct {
@@ -57,8 +58,7 @@ type Index struct {
 // List returns one page as of a moment during the call. It reports progress on ctx for each page of a scan.
 func (x *Index) List(ctx context.Context, source Source, query Query) (Page, error) {
 	earlierPassCount := x.startedPassCount.Load()
-	ctx, err := x.lock.acquire(ctx)
-	if err != nil {
+	if err := x.lock.acquire(ctx); err != nil {
 		return Page{}, err
 	}
 	defer x.lock.release()
@@ -111,9 +111,18 @@ func (x *Index) scanOnce(ctx context.Context, source Source, query Query) (isSin
 	}
 	defer target.sortEntries()
 	var first *Batch
-	releaseBuild := func() {}
-	defer func() { releaseBuild() }()
-	for batch, err := range source(since) {
+	var hasBuildSlot atomic.Bool
+	defer func() {
+		if hasBuildSlot.Load() {
+			x.cache.builds.release()
+		}
+	}()
+	ctx = progress.WithReporter(ctx, func() {
+		if x.lock.recordProgress(); hasBuildSlot.Load() {
+			x.cache.builds.recordProgress()
+		}
+	})
+	for batch, err := range source(ctx, since) {
 		if err != nil {
 			return false, err
 		}
@@ -127,10 +136,10 @@ func (x *Index) scanOnce(ctx context.Context, source Source, query Query) (isSin
 			continue
 		}
 		if first = &batch; first.More {
-			if ctx, err = x.cache.builds.acquire(ctx); err != nil {
+			if err := x.cache.builds.acquire(ctx); err != nil {
 				return false, err
 			}
-			releaseBuild = x.cache.builds.release
+			hasBuildSlot.Store(true)
 		}
 	}
 	x.window, x.position, x.ruleGenerations = target, first.Position, first.RuleGenerations

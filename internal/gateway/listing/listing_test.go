@@ -2,6 +2,7 @@ package listing
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"iter"
@@ -52,7 +53,7 @@ func (s *modelStore) addName(name string) {
 	s.setRecord(name, &Entry{Summary: envelope.Summary{Name: name}})
 }
 
-func (s *modelStore) scanPages(since storageapi.PartitionPosition) iter.Seq2[Batch, error] {
+func (s *modelStore) scanPages(_ context.Context, since storageapi.PartitionPosition) iter.Seq2[Batch, error] {
 	return func(yield func(Batch, error) bool) {
 		for after := ""; ; {
 			if batch, err := s.scanPage(since, &after); !yield(batch, err) || !batch.More {

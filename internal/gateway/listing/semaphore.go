@@ -20,12 +20,12 @@ type semaphore struct {
 
 func newSemaphore(slotCount int) *semaphore { return &semaphore{slots: make(chan struct{}, slotCount)} }
 
-// acquire returns the context on which the holder reports its progress.
-func (s *semaphore) acquire(ctx context.Context) (context.Context, error) {
+// acquire waits for a slot, and meanwhile reports the progress of the holders on ctx.
+func (s *semaphore) acquire(ctx context.Context) error {
 	for seenCount, ticks := s.progressCount.Load(), time.Tick(progressCheckInterval); ctx.Err() == nil; {
 		select {
 		case s.slots <- struct{}{}:
-			return progress.WithReporter(ctx, func() { s.progressCount.Add(1) }), nil
+			return nil
 		case <-ctx.Done():
 		case <-ticks:
 			if count := s.progressCount.Load(); count != seenCount {
@@ -34,7 +34,9 @@ func (s *semaphore) acquire(ctx context.Context) (context.Context, error) {
 			}
 		}
 	}
-	return nil, ctx.Err()
+	return ctx.Err()
 }
+
+func (s *semaphore) recordProgress() { s.progressCount.Add(1) }
 
 func (s *semaphore) release() { <-s.slots }

@@ -1,17 +1,26 @@
 package listing
 
 import (
+	"context"
 	"fmt"
+	"iter"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/sys/progress"
 )
 
 func TestListingsThatWaitForLongScansDoNotStall(t *testing.T) {
+	t.Run("progress between pages", func(t *testing.T) { testLongScans(t, 0) })
+	t.Run("progress within pages", func(t *testing.T) { testLongScans(t, 15) })
+}
+
+// testLongScans lists from a source that reports progress after each of readsPerPage reads of 1 s.
+func testLongScans(t *testing.T, readsPerPage int) {
 	synctest.Test(t, func(t *testing.T) {
 		const nameCount, listingsPerUser = 30, 2
 		cache, store := NewCache(1<<20), newModelStore(1)
@@ -22,12 +31,23 @@ func TestListingsThatWaitForLongScansDoNotStall(t *testing.T) {
 			time.Sleep(time.Second)
 			return nil
 		}
+		source := func(ctx context.Context, since storageapi.PartitionPosition) iter.Seq2[Batch, error] {
+			return func(yield func(Batch, error) bool) {
+				store.scanPages(ctx, since)(func(batch Batch, err error) bool {
+					for range readsPerPage {
+						time.Sleep(time.Second)
+						progress.Report(ctx)
+					}
+					return yield(batch, err)
+				})
+			}
+		}
 		var listings sync.WaitGroup
 		for index := range listingsPerUser * (maxConcurrentBuilds + 1) {
 			listings.Go(func() {
 				ctx, cancel := progress.WithStallTimeout(t.Context(), 10*time.Second)
 				defer cancel()
-				page, err := cache.GetIndex(wire.StorageID{byte(index / listingsPerUser)}, ViewObjects).List(ctx, store.scanPages, Query{MaxCount: nameCount})
+				page, err := cache.GetIndex(wire.StorageID{byte(index / listingsPerUser)}, ViewObjects).List(ctx, source, Query{MaxCount: nameCount})
 				if err != nil || ctx.Err() != nil || len(page.Entries) != nameCount {
 					t.Errorf("listing %d: %d entries, error %v, context error %v", index, len(page.Entries), err, ctx.Err())
 				}
