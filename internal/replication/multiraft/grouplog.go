@@ -144,12 +144,17 @@ func (l *groupLog) writeEntries(entries []raftpb.Entry) {
 }
 
 func (l *groupLog) writeState(kind recordKind, state groupState) {
+	// Retention also rewrites the state of a group that has not started yet.
+	staysClosed := l.isClosed && kind == recordState && !l.mayLackEntries
 	written := record{kind: kind, state: state}
 	address, length := l.writeRecord(&written)
 	if l.mayLackEntries {
 		l.writeTailStatus(tailDamaged) // The segment of the damaged batch may now be retired.
 	}
 	l.indexRecord(&written, address, length)
+	if staysClosed {
+		l.writeTailStatus(tailClosed)
+	}
 }
 
 func (l *groupLog) writeTailStatus(tail tailStatus) {
