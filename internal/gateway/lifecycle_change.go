@@ -40,12 +40,15 @@ func (r *userRequest) startBucketGeneration(config *bucketConfig, previous s3api
 }
 
 // ApplyLifecycle continues if the client has gone or the user is restricted, since the rules are stored already.
-func (b *backend) ApplyLifecycle(ctx context.Context, bucket string) error {
-	return b.finishRuleChange(exemptFromRestrictions(ctx), bucket)
+func (b *backend) ApplyLifecycle(ctx context.Context, bucket string, beginLargeScan func() error) error {
+	return b.finishRuleChange(exemptFromRestrictions(ctx), bucket, beginLargeScan)
 }
 
+// admitBackgroundScan reserves no memory, because its callers bound their concurrency.
+func admitBackgroundScan() error { return nil }
+
 // finishRuleChange stores the times of the bucket's current generation, and then records that.
-func (b *backend) finishRuleChange(ctx context.Context, bucket string) error {
+func (b *backend) finishRuleChange(ctx context.Context, bucket string, beginLargeScan func() error) error {
 	ctx, cancel := context.WithTimeout(ctx, fullScanTimeout)
 	defer cancel()
 	return b.runForUser(ctx, bucket, func(r *userRequest) error {
@@ -54,7 +57,7 @@ func (b *backend) finishRuleChange(ctx context.Context, bucket string) error {
 			return err
 		}
 		generation := config.ruleHistory.GetGeneration()
-		err = b.rescheduleBucket(ctx, bucket)
+		err = b.rescheduleBucket(ctx, bucket, beginLargeScan)
 		for err == nil && config.IsApplyingRules && config.ruleHistory.GetGeneration() == generation {
 			config.ruleChange = ruleChange{}
 			err = r.commitConfig(config, storageapi.Commit{IsInternal: true})
@@ -82,7 +85,7 @@ func (b *backend) finishRuleChanges(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 		case bucket := <-b.unfinishedBuckets:
-			if err := b.finishRuleChange(ctx, bucket); err != nil && ctx.Err() == nil {
+			if err := b.finishRuleChange(ctx, bucket, admitBackgroundScan); err != nil && ctx.Err() == nil {
 				b.config.Logger.Warn("applying a bucket's lifecycle rules failed; a later request for the bucket repeats it", "error", err)
 				_ = wait.Sleep(ctx, ruleChangeTimeout) // The loop's condition sees a cancellation.
 			}

@@ -18,6 +18,9 @@ import (
 const (
 	// maxConcurrentReschedules bounds the commits in flight for one bucket.
 	maxConcurrentReschedules = 256
+	// A small bucket has up to smallBucketRecordCount records. It reserves no memory, so it gets few workers.
+	smallBucketRecordCount = 256
+	smallBucketWorkerCount = 16
 	// maxExpiryChangesPerCommit bounds a commit for versions whose summaries decide their expiry.
 	maxExpiryChangesPerCommit = 128
 )
@@ -29,6 +32,8 @@ type rescheduler struct {
 	bucket  string
 	ctx     context.Context
 	workers errgroup.Group
+	// beginLargeScan reserves the memory for a bucket that is not small.
+	beginLargeScan func() error
 	// markerKeys are the current records that must be read again, after all other records.
 	markerKeys []envelope.RecordKey
 }
@@ -36,9 +41,9 @@ type rescheduler struct {
 // rescheduleBucket stores the times that the rules in effect give, and their generation.
 //  1. It scans the summaries, and changes each record whose expiry is out of date.
 //  2. It does the same for current delete markers, which stay as long as older versions do.
-func (b *backend) rescheduleBucket(ctx context.Context, bucket string) error {
-	s := &rescheduler{backend: b, bucket: bucket, ctx: ctx}
-	s.workers.SetLimit(maxConcurrentReschedules)
+func (b *backend) rescheduleBucket(ctx context.Context, bucket string, beginLargeScan func() error) error {
+	s := &rescheduler{backend: b, bucket: bucket, ctx: ctx, beginLargeScan: beginLargeScan}
+	s.workers.SetLimit(smallBucketWorkerCount)
 	if err := cmp.Or(b.runForUser(ctx, bucket, s.scanBucket), s.workers.Wait()); err != nil {
 		return err
 	}
@@ -49,8 +54,12 @@ func (b *backend) rescheduleBucket(ctx context.Context, bucket string) error {
 }
 
 func (s *rescheduler) scanBucket(r *userRequest) error {
-	for scan := (storageapi.Scan{User: r.keyHandle.StorageID()}); ; {
+	for scan := (storageapi.Scan{User: r.keyHandle.StorageID(), Limit: smallBucketRecordCount}); ; {
 		page, err := r.storage.Scan(r.ctx, scan)
+		if err == nil && page.More && scan.Limit != 0 {
+			s.workers.SetLimit(maxConcurrentReschedules)
+			scan.Limit, err = 0, s.beginLargeScan()
+		}
 		if err == nil {
 			progress.Report(r.ctx)
 			err = s.reschedulePage(r, &page)

@@ -158,7 +158,7 @@ func (b *backend) sweepUser(ctx context.Context, userID string) error {
 	defer cancel()
 	_, err := serveUser(probeContext, b, userID, (*userRequest).loadConfig)
 	if err == nil {
-		err = b.finishRuleChange(ctx, userID)
+		err = b.finishRuleChange(ctx, userID, admitBackgroundScan)
 	}
 	if errors.Is(err, wire.ErrErased) || errors.Is(err, s3api.ErrNoSuchBucket) {
 		return nil

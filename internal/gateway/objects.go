@@ -180,6 +180,7 @@ func (r *userRequest) describeObject(version *record) s3api.ObjectInfo {
 	info := r.describeSummary(&version.Summary)
 	info.Headers, info.Tags = toAPIFields(version.Headers), toAPIFields(version.Tags)
 	info.Expiration, info.Revision = describeExpiration(version), version.revision
+	info.IsLatest = version.key.Kind == envelope.KindCurrent
 	if version.UploadID != (envelope.ID{}) {
 		info.PartSizes = mapSlice(version.Blobs, func(blob envelope.Blob) int64 { return blob.Size })
 	}

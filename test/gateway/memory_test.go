@@ -6,10 +6,31 @@ import (
 	"testing"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/test/harness"
 )
+
+// restartWithoutTransferMemory leaves the gateway 50 KiB for transfers, which admits none.
+func restartWithoutTransferMemory(t *testing.T, cluster *harness.Cluster) {
+	t.Setenv("GOMEMLIMIT", "200KiB")
+	gateway := cluster.ListNodes(wire.RoleGateway)[0]
+	gateway.Stop()
+	cluster.StartNodes(gateway)
+}
+
+func TestVersioningOfASmallBucketNeedsNoTransferMemory(t *testing.T) {
+	cluster := harness.Start(t, harness.Options{KeyNodeCount: 3, GatewayCount: 1})
+	cluster.CreateUsers("user")
+	client := cluster.NewS3Client(0, disableRetries)
+	harness.RequireNoError(t, cluster.NewS3Client(0).Put(t.Context(), "user", "note", nil))
+	restartWithoutTransferMemory(t, cluster)
+	_, err := client.PutBucketVersioning(t.Context(), &s3.PutBucketVersioningInput{
+		Bucket: new("user"), VersioningConfiguration: &types.VersioningConfiguration{Status: types.BucketVersioningStatusEnabled},
+	})
+	harness.RequireNoError(t, err)
+}
 
 func TestSmallRangeAndPartNeedNoTransferMemory(t *testing.T) {
 	const smallBytes = 60_000
@@ -17,11 +38,7 @@ func TestSmallRangeAndPartNeedNoTransferMemory(t *testing.T) {
 	cluster.CreateUsers("user")
 	client, photo, bucket, key := cluster.NewS3Client(0, disableRetries), generateBody(1<<20), new("user"), new("photo")
 	harness.RequireNoError(t, client.Put(t.Context(), *bucket, *key, photo))
-	// A quarter of this limit is less than smallBytes.
-	t.Setenv("GOMEMLIMIT", "200KiB")
-	gateway := cluster.ListNodes(wire.RoleGateway)[0]
-	gateway.Stop()
-	cluster.StartNodes(gateway)
+	restartWithoutTransferMemory(t, cluster)
 
 	if _, err := client.Get(t.Context(), *bucket, *key); harness.GetErrorCode(err) != "SlowDown" {
 		t.Fatalf("error of a whole download = %v, expected SlowDown", err)

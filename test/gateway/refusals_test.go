@@ -66,12 +66,25 @@ func testRefusedDeleteBucketKeepsUploads(t *bucketTest) {
 }
 
 func testSelfCopyRevertsNoWrite(t *bucketTest) {
+	t.raceSelfCopyWithPut("/note")
+	t.raceSelfCopyWithPut("/note?versionId=null")
+
+	// A copy of a noncurrent null version restores it.
+	t.requireSuccess(t.gateways[0].PutBucketVersioning(t.Context(), &s3.PutBucketVersioningInput{
+		Bucket: t.bucket, VersioningConfiguration: &types.VersioningConfiguration{Status: types.BucketVersioningStatusEnabled},
+	}))
+	t.putBody("note", []byte("newest"))
+	t.requireSuccess(t.gateways[0].CopyObject(t.Context(), &s3.CopyObjectInput{Bucket: t.bucket, Key: new("note"), CopySource: new(*t.bucket + "/note?versionId=null")}))
+	t.requireBody(0, s3.GetObjectInput{Key: new("note")}, []byte("new"))
+}
+
+func (t *bucketTest) raceSelfCopyWithPut(source string) {
 	for round := range 60 {
 		t.putBody("note", []byte("old"))
 		var err error
 		runRace(func() { harness.RequireNoError(t, t.gateways[1].Put(t.Context(), *t.bucket, "note", []byte("new"))) }, func() {
 			_, err = t.gateways[0].CopyObject(t.Context(), &s3.CopyObjectInput{
-				Bucket: t.bucket, Key: new("note"), CopySource: new(*t.bucket + "/note"), MetadataDirective: types.MetadataDirectiveReplace,
+				Bucket: t.bucket, Key: new("note"), CopySource: new(*t.bucket + source), MetadataDirective: types.MetadataDirectiveReplace,
 			})
 		}, time.Duration(round)*10*time.Microsecond)
 		if err != nil {

@@ -21,6 +21,11 @@ type copySource struct {
 	content Content
 }
 
+// isReplacedByWriteTo reports whether a write to key in bucket changes the current version that s.ref names.
+func (s *copySource) isReplacedByWriteTo(bucket, key string) bool {
+	return s.ref.Bucket == bucket && s.ref.Key == key && (s.ref.VersionID == "" || s.ref.VersionID == NullVersionID && s.info.IsLatest)
+}
+
 // parseCopySource reads '+' as a space, as S3 does in this header.
 func parseCopySource(arena *wipe.Arena, header string) (ObjectRef, error) {
 	rawPath, rawQuery, _ := strings.Cut(header, "?")
@@ -91,7 +96,7 @@ func (x *exchange) copyObject() error {
 		algorithm == nil && x.getHeader("x-amz-storage-class") == "" && x.getHeader(encryptionHeader) == "" {
 		return ErrInvalidRequest.WithMessage("A copy of an object onto itself must replace its metadata.")
 	}
-	if source.ref == x.getObjectRef() {
+	if source.isReplacedByWriteTo(x.bucket, x.key) {
 		input.Condition.SourceRevision = source.info.Revision
 	}
 	sourceAlgorithm, _ := source.info.splitChecksum()

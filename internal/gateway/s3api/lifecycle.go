@@ -31,13 +31,10 @@ func (x *exchange) replaceLifecycle(status int, rules []LifecycleRule) error {
 	return x.applyLifecycle()
 }
 
-// applyLifecycle runs as a transfer, since it may take seconds.
+// applyLifecycle runs as a transfer for a large bucket, since it may take seconds.
 func (x *exchange) applyLifecycle() error {
 	const scanMemoryBytes = 8 << 20
-	if err := cmp.Or(x.beginTransfer(), x.reserveMemory(scanMemoryBytes)); err != nil {
-		return err
-	}
-	return x.backend.ApplyLifecycle(x.ctx, x.bucket)
+	return x.backend.ApplyLifecycle(x.ctx, x.bucket, func() error { return cmp.Or(x.beginTransfer(), x.reserveMemory(scanMemoryBytes)) })
 }
 
 func (x *exchange) getBucketLifecycle() error {

@@ -45,9 +45,10 @@ type ObjectInfo struct {
 	DeleteMarker bool
 	// Revision is set by GetObject. It changes with each write to the version.
 	Revision uint64
-	// IsLatest and ResumeID are read only from the results of ListVersions. ResumeID, unless empty,
-	// replaces VersionID as the ListQuery.AfterID that continues after this version.
+	// IsLatest is set by GetObject and ListVersions.
 	IsLatest bool
+	// ResumeID is read only from the results of ListVersions. Unless empty, it
+	// replaces VersionID as the ListQuery.AfterID that continues after this version.
 	ResumeID string
 	// Headers holds content-type, x-amz-meta-* and the other stored headers.
 	Headers []Field
