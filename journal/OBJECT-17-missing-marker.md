@@ -11,3 +11,5 @@
 **Test.** `TestExpiryOverDays` in test/gateway. The upgrade was checked only with the tester's script, adapted to wait for cluster version 4 instead of 3.
 
 **Cost.** That one sweep. A time that passes before it arrives still leaves no marker.
+
+**Regression.** `TestPromisesHoldDuringRollingUpgrade` then failed once: a gateway that no client had asked for a user served that user just after the 202 of the erasure, two seconds after the version rose. By the timing, the sweep had cached the key. A client's first request now looks up a key that only the sweep has used.

@@ -13,6 +13,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/gateway/keycache"
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
 	"github.com/harbornote/shredstore/internal/sys/wait"
 )
@@ -130,7 +131,7 @@ func (b *backend) sweepPage(ctx context.Context, sweep *adminapi.LifecycleSweep)
 	var workers errgroup.Group
 	workers.SetLimit(sweepConcurrency)
 	for _, user := range page.Users {
-		workers.Go(func() error { return b.sweepUser(ctx, user.ID) })
+		workers.Go(func() error { return b.sweepUser(keycache.MarkBackground(ctx), user.ID) })
 	}
 	// An unavailable partition must not keep old rules in force for all later users.
 	if err := workers.Wait(); err != nil {

@@ -86,6 +86,16 @@ func New(config Config) *Cache {
 	return cache
 }
 
+type backgroundKey struct{}
+
+// MarkBackground returns a context for work that no client asked for. A client's first request
+// still looks up a key that such work has cached, and so sees an erasure that was just acknowledged.
+func MarkBackground(ctx context.Context) context.Context {
+	return context.WithValue(ctx, backgroundKey{}, true)
+}
+
+func isBackground(ctx context.Context) bool { return ctx.Value(backgroundKey{}) != nil }
+
 // OpenHandle attaches handle, which must not be open, to the key of userID.
 // It fails with wire.ErrNotFound for an unknown user and wire.ErrErased for an
 // erased one.
@@ -95,7 +105,7 @@ func (c *Cache) OpenHandle(ctx context.Context, userID string, handle *Handle) e
 	}
 	user := c.hashUserID(userID)
 	*handle = Handle{cache: c, shard: c.getShard(user)}
-	if handle.shard.attachCached(user, handle) {
+	if handle.shard.attachCached(ctx, user, handle) {
 		return nil
 	}
 	defer handle.shard.finishLoad(handle)
@@ -112,7 +122,7 @@ func (c *Cache) loadKey(ctx context.Context, user hashedUserID, handle *Handle) 
 		if err != nil {
 			return err
 		}
-		if admitted, err := c.admitKey(user, info, handle); admitted || err != nil {
+		if admitted, err := c.admitKey(ctx, user, info, handle); admitted || err != nil {
 			return err
 		}
 	}
@@ -121,7 +131,7 @@ func (c *Cache) loadKey(ctx context.Context, user hashedUserID, handle *Handle) 
 // admitKey caches a key, or destroys it if a revocation may have overtaken it. The
 // checks run under the shard's lock, and a revocation or lease expiry is
 // published before it sweeps the shards, so one of the two sees the other.
-func (c *Cache) admitKey(user hashedUserID, info keyclient.KeyInfo, handle *Handle) (admitted bool, err error) {
+func (c *Cache) admitKey(ctx context.Context, user hashedUserID, info keyclient.KeyInfo, handle *Handle) (admitted bool, err error) {
 	handle.shard.mutex.Lock()
 	defer handle.shard.mutex.Unlock()
 	revoked, isCurrent := c.revocations.findSince(info.Position, info.StorageID)
@@ -133,7 +143,7 @@ func (c *Cache) admitKey(user hashedUserID, info keyclient.KeyInfo, handle *Hand
 		info.Key.Destroy()
 		return false, nil
 	}
-	err = handle.shard.insertLocked(user, info, handle)
+	err = handle.shard.insertLocked(user, info, handle, isBackground(ctx))
 	return err == nil, err
 }
 

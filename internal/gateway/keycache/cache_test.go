@@ -119,7 +119,7 @@ func TestKeyReplyOvertakenByRestrictionIsDiscarded(t *testing.T) {
 		for _, position := range []keyapi.FeedPosition{restrictedAt - 1, restrictedAt} {
 			user := f.cache.hashUserID("halina")
 			info := keyclient.KeyInfo{Key: newUserKey("halina"), StorageID: storageID, Position: position}
-			isAdmitted, err := f.cache.admitKey(user, info, &Handle{cache: f.cache, shard: f.cache.getShard(user)})
+			isAdmitted, err := f.cache.admitKey(f.t.Context(), user, info, &Handle{cache: f.cache, shard: f.cache.getShard(user)})
 			if err != nil || isAdmitted != (position == restrictedAt) {
 				f.t.Errorf("lookup at position %d: admitted = %t, error = %v", position, isAdmitted, err)
 			}
@@ -274,5 +274,18 @@ func TestFeedResetEndsHandlesAndWipesKeys(t *testing.T) {
 		synctest.Wait()
 		f.expectError("Check", handle.Check(), ErrNoLease)
 		f.expectKeyCount(0)
+	})
+}
+
+func TestFirstRequestLooksUpAKeyThatBackgroundWorkCached(t *testing.T) {
+	runWithCache(t, testCapacity, func(f *fixture) {
+		for range 2 {
+			f.expectError("OpenHandle", f.cache.OpenHandle(MarkBackground(f.t.Context()), "halina", new(Handle)), nil)
+		}
+		f.openHandle("halina", nil)
+		f.openHandle("halina", nil)
+		if lookupCount := f.getState().lookupCount; lookupCount != 2 {
+			f.t.Errorf("lookupCount = %d, expected 2", lookupCount)
+		}
 	})
 }

@@ -1,6 +1,7 @@
 package keycache
 
 import (
+	"context"
 	"fmt"
 	"sync"
 
@@ -27,6 +28,8 @@ type slot struct {
 	// referenced is the second-chance bit of the CLOCK eviction policy.
 	referenced   bool
 	isRestricted bool
+	// isBackground means that only contexts of MarkBackground have looked up the key.
+	isBackground bool
 	userIDLength uint8
 	userID       [keyapi.MaxUserIDBytes]byte
 }
@@ -66,11 +69,11 @@ func (s *shard) findLocked(user hashedUserID) (uint32, bool) {
 
 // attachCached attaches handle to the key of user, if that key is cached. Otherwise
 // the caller must call finishLoad.
-func (s *shard) attachCached(user hashedUserID, handle *Handle) bool {
+func (s *shard) attachCached(ctx context.Context, user hashedUserID, handle *Handle) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	index, exists := s.findLocked(user)
-	if !exists {
+	if !exists || s.slots[index].isBackground && !isBackground(ctx) {
 		s.missCount++
 		s.loadingUserIDs[handle] = user.id
 		return false
@@ -88,11 +91,12 @@ func (s *shard) finishLoad(handle *Handle) {
 }
 
 // insertLocked takes ownership of info.Key and attaches handle to the slot of user.
-func (s *shard) insertLocked(user hashedUserID, info keyclient.KeyInfo, handle *Handle) error {
+func (s *shard) insertLocked(user hashedUserID, info keyclient.KeyInfo, handle *Handle, isBackground bool) error {
 	key, storageID := info.Key, info.StorageID
 	if index, exists := s.byUserHash[user.hash]; exists {
-		if s.slots[index].storageID == storageID {
+		if cached := &s.slots[index]; cached.storageID == storageID {
 			key.Destroy()
+			cached.isBackground, cached.isRestricted = cached.isBackground && isBackground, cached.isRestricted || info.State.IsRestricted()
 			s.attachLocked(index, handle)
 			return nil
 		}
@@ -105,7 +109,7 @@ func (s *shard) insertLocked(user hashedUserID, info keyclient.KeyInfo, handle *
 	}
 	inserted := &s.slots[index]
 	inserted.key, inserted.storageID, inserted.userHash = key, storageID, user.hash
-	inserted.isRestricted = info.State.IsRestricted()
+	inserted.isRestricted, inserted.isBackground = info.State.IsRestricted(), isBackground
 	inserted.userIDLength = uint8(copy(inserted.userID[:], user.id))
 	s.byUserHash[user.hash], s.byStorageID[storageID] = index, index
 	s.attachLocked(index, handle)
