@@ -114,6 +114,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Testing all features against one model](model-test.md)
 - [Independent check of the promises](independent-check.md)
 - [Dropping release 0.2.0 from mixed clusters](old-releases.md)
+- [What the fixes of 0.5.0 cost](cost-of-fixes.md)
 
 ## Bugs
 
@@ -164,6 +165,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [ERASE-22: an abort without an upload ID deleted the object](ERASE-22-missing-upload-id.md)
 - [ERASE-23: the photo app example requested at most 2,880 erasures a day](ERASE-23-example-closures.md)
 - [ERASE-24: A batch that got 429 had erased users](ERASE-24-partly-refused-batch.md)
+- [ERASE-25: a late DeleteBucket undid a cancellation](ERASE-25-late-delete-bucket.md)
 - [KEY-1: a receipt was issued while copies of moved seal stores opened the user](KEY-1-former-seal-medium.md)
 - [KEY-2: a leader that could not append led for good](KEY-2-leader-that-cannot-append.md)
 - [KEY-3: a leader that alone was cut off never handed over](KEY-3-isolated-leader.md)
@@ -179,6 +181,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [KEY-13: a recovered key node led with an empty database](KEY-13-lost-recovered-database.md)
 - [KEY-14: a superseded replacement stopped receipts for good](KEY-14-superseded-replacement.md)
 - [KEY-15: a second fault during a replacement ended the controller's quorum](KEY-15-controller-quorum.md)
+- [KEY-15, second case: a brief lag removed a replaced voter too early](KEY-15-early-removal.md)
 - [KEY-16: a copy of the repository passed for the original](KEY-16-copied-repository.md)
 - [KEY-17: writes were acknowledged while most seal stores were unreadable](KEY-17-unreadable-seal-stores.md)
 - [KEY-18: the archive does not open after a repository outage of 12 hours (not fixed)](KEY-18-long-archive-outage.md)
@@ -201,6 +204,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [LOAD-9: a read of 100 bytes got 503 while uploads filled the memory](LOAD-9-small-range-refused.md)
 - [LOAD-10: an upload at a permitted rate was aborted as idle](LOAD-10-slow-upload-expired.md)
 - [LOAD-11: A graceful shutdown failed receipt polls](LOAD-11-poll-during-shutdown.md)
+- [LOAD-12: a download got 503 when its replicas were silent for half a second](LOAD-12-first-chunk-ping-timeout.md)
 - [OBJECT-1: a gateway with outdated default rules destroyed data](OBJECT-1-outdated-defaults.md)
 - [OBJECT-2: an undeleted version lost its day](OBJECT-2-undeleted-version.md)
 - [OBJECT-3: one gateway's clock decided expiry](OBJECT-3-gateway-clock.md)
@@ -226,6 +230,8 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [OBJECT-23: `migrate --check` skipped a suspended user who had deleted everything](OBJECT-23-suspended-user.md)
 - [OBJECT-24: `hold export` failed at a round trip of 30 ms](OBJECT-24-slow-held-versions.md)
 - [OBJECT-25: a suspended user reappeared as the erasure started](OBJECT-25-suspended-user-listed.md)
+- [OBJECT-26: PutBucketVersioning got 503 after it had taken effect](OBJECT-26-versioning-transfer-memory.md)
+- [OBJECT-27: a copy of the null version onto its own key reverted a write](OBJECT-27-self-copy-of-null-version.md)
 - [RESTORE-1: a restore undid requests that were acknowledged while it ran](RESTORE-1-concurrent-requests.md)
 - [RESTORE-2: upload records counted as the object](RESTORE-2-upload-records.md)
 - [RESTORE-3: one storage node's clock changed what a restore did](RESTORE-3-storage-clock.md)

@@ -1,0 +1,14 @@
+# What the fixes of 0.5.0 cost
+
+`scripts/benchmark.sh --rate 100000 --duration 20s` on an otherwise idle virtual machine with 32 cores, whose host was shared. 0.4.0 and 6980e4a ran alternately, three times each. All checks passed in every run.
+
+| Median (range) | 0.4.0 | With the fixes |
+|---|---|---|
+| CPU seconds of a run | 611 (589 to 640) | 605 (604 to 610) |
+| Write p50, ms | 8.8 (8.5 to 51) | 8.5 (7.5 to 8.6) |
+| Write p99, ms | 87 (70 to 1,901) | 123 (44 to 172) |
+| Erasure request p50, ms | 6.5 (6.1 to 9.8) | 23 (21 to 26) |
+| Erasure request p99, ms | 29 (21 to 46) | 134 (49 to 188) |
+| Request to receipt p99, ms | 885 (877 to 1,270) | 766 (750 to 1,139) |
+
+Only the erasure request differs beyond the spread of the runs. It now waits for a write of the key archive (KEY-6).
