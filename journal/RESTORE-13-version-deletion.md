@@ -12,3 +12,7 @@ the others. If the deleted ID is not among the returned noncurrent ones, it may 
 **Cost.** Deleting an absent version takes one more read and a commit.
 
 **Rejected.** Counting the tombstone as a change of the whole object passes the script, but drops the object's other returned versions without an error.
+
+**Missed trigger.** An independent tester of recovery deleted the only restored version by its ID, and the merge dropped a newer returned one with exit status 0. If the current version's key is
+deleted and the returned copy has more versions than the partition has changed keys, the object is now reported (`TestDeletionOfTheCurrentVersionHidesNoOtherReturnedVersion`).
+A deletion that makes an older version current cannot be told from a write, and still supersedes the returned copy.

@@ -12,3 +12,7 @@
 
 **Cost.** A flag in commits and a varint in internal tombstones, from cluster version 4. An expiry or repair from before that version cannot be told from a request.
 An expiry that only the returned replica applied is no longer repeated; the current rules decide.
+
+**Regression.** An independent tester of recovery found that `returned recover` deleted 12 of 12 notes that a restore had brought back, because the restore was no change and the returned
+tombstone counted as newer. A restored object now supersedes a returned copy that has only deletions (`TestReturnedDeletionKeepsARestoredObject`). Rejected: counting a restore over a
+tombstone as a client's change, which would hide a returned write that followed the deletion.

@@ -23,7 +23,9 @@ func (m *Merge) checkNewer(d *difference) error {
 func (m *Merge) compareWithAncestor(d *difference, ancestor Base) error {
 	history := History{Replica: m.Replica, IsNewestOfMajority: m.IsNewestOfMajority, PartitionBase: ancestor, ReplicaBase: m.ReplicaBase}
 	// The backup has not kept the revisions of a survivor, and a merge since then was that of a later incarnation.
-	outcome := history.checkNewer(&difference{user: d.user, returned: d.returned, isRestored: d.isRestored, existsInPartition: d.existsInPartition})
+	outcome := history.checkNewer(&difference{
+		user: d.user, returned: d.returned, isRestored: d.isRestored, existsInPartition: d.existsInPartition, isObjectDeletion: d.isObjectDeletion,
+	})
 	if source, _ := ancestor.FindSource(d.user); ancestor.BackupID == "" && storageapi.GetEntryIndex(d.returned) <= source.Position.Index {
 		outcome = export.ErrUnordered
 	} else if errors.Is(outcome, errSuperseded) {

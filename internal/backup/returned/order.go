@@ -48,6 +48,8 @@ type difference struct {
 	isRewritten bool
 	// existsInPartition is false if the partition has at most deletions.
 	existsInPartition bool
+	// isObjectDeletion means that the returned copy consists of deletions of versions.
+	isObjectDeletion bool
 }
 
 type orderChecker interface {
@@ -73,6 +75,9 @@ func (h *History) checkNewer(d *difference) (err error) {
 	switch {
 	case !exists || h.IsDiverged || source.Position.Incarnation > h.Replica.IncarnationOrder:
 		return export.ErrUnordered
+	case d.isRestored && d.isObjectDeletion:
+		// The restore followed the deletion, and would have added the object to the returned replica too.
+		return errSuperseded
 	case source.Position.Incarnation < h.Replica.IncarnationOrder:
 		err = h.compareLaterIncarnation(d, source)
 	case d.recovered >= d.returned:

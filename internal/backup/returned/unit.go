@@ -70,7 +70,9 @@ func (u *unit) compareContents(current map[string]storageapi.Record, excluded ma
 
 func (u *unit) describeDifference(filledIndex uint64) difference {
 	d := difference{user: u.returned[0].User, key: u.returned[0].Record.Key}
+	d.isObjectDeletion = !storageapi.IsUploadKey(d.key)
 	for _, item := range u.returned {
+		d.isObjectDeletion = d.isObjectDeletion && item.Record.Deleted
 		d.returned, d.isRewritten = max(d.returned, getReturnedRevision(&item.Record)), d.isRewritten || item.Record.Expiry.PayloadRevision != 0
 	}
 	for _, record := range u.stored {
@@ -109,15 +111,21 @@ func (u *unit) planChanges(current map[string]storageapi.Record, state *export.O
 // as they are. It returns nil if the other records can be merged without them.
 func (u *unit) excludeChangedRecords(current map[string]storageapi.Record, filledIndex uint64) error {
 	changedKeys := map[string]bool{}
+	var changedHead *storageapi.Record
 	for _, record := range u.stored {
-		if isChanged := record.IsChangedAfter(filledIndex); isChanged && storageapi.IsHeadKey(record.Key) {
-			return errChanged
-		} else if isChanged {
+		if record.IsChangedAfter(filledIndex) {
 			changedKeys[string(record.Key)] = true
+			if storageapi.IsHeadKey(record.Key) {
+				changedHead = record
+			}
 		}
 	}
 	live := slices.DeleteFunc(slices.Clone(u.returned), func(item *export.Item) bool { return item.Record.Deleted })
 	isUpload := storageapi.IsUploadKey(u.returned[0].Record.Key)
+	if changedHead != nil {
+		// Each changed key accounts for one deleted version, so no client has deleted the returned versions beyond their count.
+		return requireProof(isUpload || !changedHead.Deleted || len(live) <= len(changedKeys), errChanged)
+	}
 	if !u.compareContents(current, changedKeys) || isUpload && len(live) == 0 {
 		return errChanged
 	}
