@@ -14,3 +14,7 @@ the start have been purged, the object is left and the job exits with 1.
 Every partition of the selection must answer before any is restored.
 
 **Rejected.** A condition on tombstones: each replica purges its own, so the replicas would decide differently.
+
+**Regression.** An independent tester of recovery found that deleting an absent version ID during a restore made it skip the whole object, with exit status 0 (20 of 20 notes). If the backup has
+more versions of a missing object than were deleted, the job now reports it and exits with 1, so that it is repeated (`TestImportReportsVersionsThatItSkipsForADeletedVersionID`). The ID of the
+current version is encrypted, so the first job cannot restore the object, and one with no more versions than deleted IDs still counts as deleted.

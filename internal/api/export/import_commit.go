@@ -60,6 +60,8 @@ func (im *importer) commitUnlessChanged(ctx context.Context, object *importedObj
 			return slices.ContainsFunc(records, func(record storageapi.Record) bool { return record.IsChangedAfter(index) })
 		}
 		switch {
+		case object.hasVersionsBeyondDeletions(records, im.options.StartIndex):
+			return ErrUnordered
 		case isChangedAfter(im.options.StartIndex):
 			return errChanged
 		case object.mustBeAbsent && slices.ContainsFunc(records, func(record storageapi.Record) bool { return !record.Deleted }):
@@ -74,4 +76,19 @@ func (im *importer) commitUnlessChanged(ctx context.Context, object *importedObj
 		}
 		return nil
 	}, im.commit)
+}
+
+// hasVersionsBeyondDeletions reports whether o is missing from records, and its only changes after startIndex are deletions of
+// fewer version IDs than o has versions. The ID of o's current version is encrypted, so it may be one of those.
+func (o *importedObject) hasVersionsBeyondDeletions(records []storageapi.Record, startIndex uint64) bool {
+	deletionCount := 0
+	for _, record := range records {
+		isChanged := record.IsChangedAfter(startIndex)
+		if !record.Deleted || isChanged && storageapi.IsHeadKey(record.Key) {
+			return false
+		} else if isChanged {
+			deletionCount++
+		}
+	}
+	return !o.isUploads && deletionCount > 0 && deletionCount < o.recordCount
 }

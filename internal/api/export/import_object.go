@@ -24,8 +24,8 @@ type importedObject struct {
 	mustBeAbsent bool
 	// staging holds the records that did not fit into commit.
 	staging *Staging
-	// hasRecords is false while every record had expired before the backup.
-	hasRecords bool
+	// recordCount excludes the records that had expired before the backup.
+	recordCount int
 	// isRetained means that the object is one record that a hold has kept.
 	isRetained bool
 	renewedAt  time.Time
@@ -107,7 +107,7 @@ func (im *importer) addRecord(ctx context.Context, object *importedObject, recor
 	} else if wasExpired {
 		return im.retainExpiredRecord(ctx, object.commit.User, record)
 	}
-	object.hasRecords, object.isRetained = true, storageapi.IsRetainedKey(record.Key)
+	object.recordCount, object.isRetained = object.recordCount+1, storageapi.IsRetainedKey(record.Key)
 	if im.options.DryRun {
 		return nil
 	}
@@ -195,7 +195,7 @@ func (im *importer) renewUploads(ctx context.Context, current *importedObject) e
 
 func (im *importer) finishUploads(ctx context.Context) error {
 	uploads := im.uploads
-	if im.uploads = nil; uploads == nil || !uploads.hasRecords {
+	if im.uploads = nil; uploads == nil || uploads.recordCount == 0 {
 		return nil
 	}
 	return im.commitObject(ctx, uploads)
@@ -207,7 +207,7 @@ func (im *importer) finishObject(ctx context.Context) error {
 		return err
 	}
 	im.object = nil
-	if !object.hasRecords && object.refusal == nil {
+	if object.recordCount == 0 && object.refusal == nil {
 		return nil
 	}
 	if object.commitBytes > maxConcurrentCommitBytes {
