@@ -29,7 +29,7 @@ func overrideKeyArchive(settings *wire.ClusterSettings, location string) error {
 
 func newConfirmArchiveCommand() *cobra.Command {
 	var tokenFile, location string
-	var isConfirmed bool
+	var isConfirmed, acceptsBackupDirectory bool
 	command := &cobra.Command{
 		Use:   "confirm-archive --token-file FILE",
 		Short: "Accept a new, emptied or rolled-back repository as the key archive",
@@ -37,7 +37,7 @@ func newConfirmArchiveCommand() *cobra.Command {
 cause may be a missing mount. If the old contents are gone for good, run this command
 on a host that sees the right repository. The key leader then writes the whole archive
 again, and erasures continue. The command returns when that is done. If the archive has
-a location of its own, the directory that init was given for backups is accepted too.`,
+a location of its own, an empty backup directory is accepted only with --accept-backup-directory.`,
 		Example: "  shredstore key-service confirm-archive --token-file key.token",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -51,7 +51,7 @@ a location of its own, the directory that init was given for backups is accepted
 			if err == nil && !isConfirmed {
 				question := fmt.Sprintf("After the next erasure no other copy of the key archive will open. "+
 					"Is %s mounted, and the repository that a recovery would read?", token.Settings.GetKeyArchive())
-				if directory := keyservice.GetSeparateBackupDirectory(token.Settings); directory != "" {
+				if directory := keyservice.GetSeparateBackupDirectory(token.Settings); acceptsBackupDirectory && directory != "" {
 					question += fmt.Sprintf(" If this host has the backup repository %s, is that mounted too?", directory)
 				}
 				err = confirmAction(command, question)
@@ -64,11 +64,15 @@ a location of its own, the directory that init was given for backups is accepted
 				return err
 			}
 			fmt.Fprintln(command.OutOrStdout(), "The key archive is complete.")
+			if acceptsBackupDirectory {
+				return keyservice.ConfirmBackupDirectory(command.Context(), token.Settings)
+			}
 			return nil
 		},
 	}
 	command.Flags().StringVar(&tokenFile, "token-file", "", "the key nodes' join token, which names the backup repository")
 	addKeyArchiveFlag(command.Flags(), &location)
+	command.Flags().BoolVar(&acceptsBackupDirectory, "accept-backup-directory", false, "also accept the backup directory that init was given; it must be mounted")
 	command.Flags().BoolVar(&isConfirmed, "yes", false, "do not ask for confirmation")
 	return command
 }

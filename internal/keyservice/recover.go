@@ -22,8 +22,7 @@ var errNoArchive = fmt.Errorf("the token names no backup repository, and --key-a
 
 // ConfirmArchive accepts the key archive's repository as this host sees it, even if
 // it is empty or rolled back. It returns nil once the leader has written a new base
-// there. If ctx ends first, the confirmation stays in effect. It also accepts the directory
-// of GetSeparateBackupDirectory, if this host has it.
+// there. If ctx ends first, the confirmation stays in effect.
 func ConfirmArchive(ctx context.Context, settings wire.ClusterSettings) error {
 	if settings.GetKeyArchive() == "" {
 		return errNoArchive
@@ -36,13 +35,12 @@ func ConfirmArchive(ctx context.Context, settings wire.ClusterSettings) error {
 		waitForEvent(ctx, retryDelay, nil)
 		isPending, err = target.HasConfirmation(ctx)
 	}
-	if err != nil {
-		return err
-	}
-	return confirmBackupDirectory(ctx, settings)
+	return err
 }
 
-func confirmBackupDirectory(ctx context.Context, settings wire.ClusterSettings) error {
+// ConfirmBackupDirectory marks the directory of GetSeparateBackupDirectory as the backup
+// repository, if this host has it. It cannot distinguish an empty repository from a mount point.
+func ConfirmBackupDirectory(ctx context.Context, settings wire.ClusterSettings) error {
 	directory := GetSeparateBackupDirectory(settings)
 	_, directoryError := os.Stat(directory)
 	_, markerError := os.Stat(filepath.Join(directory, repository.GetMarkerName(settings.ClusterID)))

@@ -93,5 +93,9 @@ func TestConfirmArchiveAcceptsALostBackupRepositoryBesideASeparateArchive(t *tes
 	cluster.RunCLI("backup", "create")
 	mountRepository(t, cluster, t.TempDir())
 	cluster.RunCLI("key-service", "confirm-archive", "--yes", "--token-file", node.GetFlag("--token-file"), "--key-archive", archive)
+	if entries, err := os.ReadDir(cluster.BackupRepository); err != nil || len(entries) != 0 {
+		t.Fatalf("without --accept-backup-directory, expected an empty directory; got %v, error %v", entries, err)
+	}
+	cluster.RunCLI("key-service", "confirm-archive", "--yes", "--token-file", node.GetFlag("--token-file"), "--key-archive", archive, "--accept-backup-directory")
 	cluster.RunCLI("backup", "create")
 }
