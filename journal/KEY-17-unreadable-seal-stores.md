@@ -5,3 +5,5 @@
 - **Fix:** while the stores that are not known to be unreadable or lost are no majority, the leader creates no user, and acknowledges no erasure request, schedule or hold. Its replies to lease renewals make gateways refuse S3 writes. Reads and `node confirm` go on.
 - **Tests:** `TestNoCreationIsAcknowledgedWhileAMajorityOfStoresIsDetachedOrLost` in the simulation; `TestNoWriteIsAcknowledgedWhileMostSealStoresAreUnreadable` in test/keyservice.
 - **Cost:** 503 for writes in that state. A gateway learns of it at its next renewal, and an upload that has begun still completes. A crash before the stores are repaired still loses all earlier data, as the loss of a majority of stores always does.
+
+**Still open,** from a tester of the fix: an election forgets that the crashed leader's seal store was lost, so writes are acknowledged with one of three shares. Proposed: members pass the failed stores to the next leader.

@@ -10,3 +10,5 @@ so a change that follows the recovery is not taken for a conflict.
 **Test.** `TestReturnedCopyOfUnknownOrderIsKeptAndReported`.
 
 **Not done.** The settings are not merged by field. That needs the user's key and the common ancestor of both values, and storage nodes have neither.
+
+**Still open,** from a tester of the fix: settings that changed only after `partition recover` count as changed on both sides, so both commands exit with 1. Proposed: leave the digest marker of the replaced settings while replicas are missing.
