@@ -3,6 +3,7 @@ package keyservice
 import (
 	"context"
 	"os"
+	"sync"
 	"testing"
 	"time"
 
@@ -13,12 +14,23 @@ import (
 // Without the archive, current data directories cannot be told from old copies of them.
 func TestColdStartWithoutTheArchiveErasesAndDeniesNoUser(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 3)
+	var started sync.Map
+	c := startCluster(t, 3, func(c *testCluster) { c.instrumentNode = func(n *node) { started.Store(n.Name, n) } })
+	// A member learns of the comparison only from the reply to its next report.
+	isVerifiedEverywhere := func() bool {
+		for _, value := range started.Range {
+			if current := value.(*node).current.Load(); current == nil || !current.logic.IsHistoryVerified.Load() {
+				return false
+			}
+		}
+		return true
+	}
 	storageID, directory := c.createUser("halina"), c.settings.BackupRepository
 	testutil.WaitUntil(t, testTimeout, "the archive is recoverable", func() bool { return c.getStatus().Archive.Recoverable })
 	c.waitUntilHealthy(c.nodes...)
 	testutil.RequireNoError(t, os.Rename(directory, directory+".unmounted"))
 	for _, node := range c.nodes { // A rolling restart restricts nothing.
+		testutil.WaitUntil(t, testTimeout, "every member knows that the history is verified", isVerifiedEverywhere)
 		c.stopNodes(node)
 		c.startNodes(node)
 		c.waitUntilHealthy(c.nodes...)
