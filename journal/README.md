@@ -193,6 +193,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [KEY-24: one slow disk in a bare majority prevented every election](KEY-24-slow-votes.md)
 - [KEY-25: a previously used TPM received the keys without a confirmation](KEY-25-used-tpm.md)
 - [KEY-26: a paused 0.4.0 gateway answered 403 after the cluster version rose](KEY-26-outdated-gateway.md)
+- [KEY-27: a receipt got the time of two wrong clocks (open)](KEY-27-receipt-time.md)
 - [LOAD-1: requests with a wrong signature starved a gateway](LOAD-1-quadratic-authentication.md)
 - [LOAD-2: one user's idle connections made a gateway refuse other users](LOAD-2-stalled-empty-uploads.md)
 - [LOAD-3: temporary credentials drove a gateway past its memory limit](LOAD-3-unreserved-memory.md)
