@@ -1,13 +1,13 @@
 package partition
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/blobapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
-	"github.com/harbornote/shredstore/test/blobtest"
 )
 
 // A later leader may be serving a download that this one cannot know of.
@@ -29,17 +29,25 @@ func TestLeaderWithoutAMajorityDeletesNoChunk(t *testing.T) {
 	}
 }
 
+// writeOrphanChunk writes a chunk of an upload that no partition knows, and waits until a sweep can find it.
+// The member that answers the listing may be outside the write's majority, and lists a chunk only after its sync.
+func (c *testCluster) writeOrphanChunk(volume blobapi.VolumeID, user wire.StorageID) {
+	c.t.Helper()
+	volumes, upload := c.client.GetVolumes(), blobapi.StoredUpload{User: user, Upload: blobapi.NewUploadID()}
+	header := blobapi.ChunkHeader{ChunkID: blobapi.ChunkID{Upload: upload.Upload}, User: user}
+	testutil.RequireNoError(c.t, volumes.WriteChunk(c.t.Context(), volume, header, []byte("orphan")))
+	testutil.WaitUntil(c.t, waitTimeout, "the volume lists the upload", func() bool {
+		uploads, err := volumes.ListUploads(c.t.Context(), volume, blobapi.UploadID{})
+		return err == nil && slices.Contains(uploads, upload)
+	})
+}
+
 // The restore may yet bring the record that refers to the chunk.
 func TestSweepJudgesNoChunkOfARestoringPartition(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t, 1, newSmallConfig())
-	volumes := c.client.GetVolumes()
-	volume := testutil.RequireValue(volumes.ChooseVolume(t.Context()))
-	header := blobapi.ChunkHeader{ChunkID: blobapi.ChunkID{Upload: blobapi.NewUploadID()}, User: newUser(1)}
-	testutil.RequireNoError(t, volumes.WriteChunk(t.Context(), volume, header, []byte("photo")))
-	testutil.WaitUntil(t, waitTimeout, "every member has the chunk", func() bool {
-		return blobtest.CountCopies(t, c.volumes.Directories())[header.ChunkID] == blobapi.ReplicaCount
-	})
+	volume := testutil.RequireValue(c.client.GetVolumes().ChooseVolume(t.Context()))
+	c.writeOrphanChunk(volume, newUser(1))
 	c.setRestoring(true)
 	_, err := c.keyClient.SweepVolume(t.Context(), volume, 0)
 	testutil.RequireError(t, err, wire.ErrConflict)

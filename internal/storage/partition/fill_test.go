@@ -5,12 +5,10 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/harbornote/shredstore/internal/api/blobapi"
 	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
-	"github.com/harbornote/shredstore/test/blobtest"
 )
 
 // fillFixture is a re-created partition and its leader.
@@ -142,11 +140,7 @@ func TestSweepSparesChunksWhileAReturnedReplicaIsKept(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t, 1, newSmallConfig())
 	volume := c.uploadChunks(newUser(1), []byte("open")).Finish().Extents[0].Volume
-	unknown := blobapi.ChunkHeader{ChunkID: blobapi.ChunkID{Upload: blobapi.NewUploadID()}, User: newUser(1)}
-	testutil.RequireNoError(t, c.client.GetVolumes().WriteChunk(t.Context(), volume, unknown, []byte("returned")))
-	testutil.WaitUntil(t, waitTimeout, "every member has the chunk", func() bool {
-		return blobtest.CountCopies(t, c.volumes.Directories())[unknown.ChunkID] == blobapi.ReplicaCount
-	})
+	c.writeOrphanChunk(volume, newUser(1))
 	for expectedCount, hasReturnedReplicas := range []bool{true, false} {
 		for _, node := range c.nodes {
 			node.server.SetReturned(0, hasReturnedReplicas)
