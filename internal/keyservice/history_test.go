@@ -3,34 +3,24 @@ package keyservice
 import (
 	"context"
 	"os"
-	"sync"
 	"testing"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/keyservice/erasure"
+	"github.com/harbornote/shredstore/internal/keyservice/state"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
 
 // Without the archive, current data directories cannot be told from old copies of them.
 func TestColdStartWithoutTheArchiveErasesAndDeniesNoUser(t *testing.T) {
 	t.Parallel()
-	var started sync.Map
-	c := startCluster(t, 3, func(c *testCluster) { c.instrumentNode = func(n *node) { started.Store(n.Name, n) } })
-	// A member learns of the comparison only from the reply to its next report.
-	isVerifiedEverywhere := func() bool {
-		for _, value := range started.Range {
-			if current := value.(*node).current.Load(); current == nil || !current.logic.IsHistoryVerified.Load() {
-				return false
-			}
-		}
-		return true
-	}
+	c := startCluster(t, 3)
 	storageID, directory := c.createUser("halina"), c.settings.BackupRepository
 	testutil.WaitUntil(t, testTimeout, "the archive is recoverable", func() bool { return c.getStatus().Archive.Recoverable })
 	c.waitUntilHealthy(c.nodes...)
 	testutil.RequireNoError(t, os.Rename(directory, directory+".unmounted"))
 	for _, node := range c.nodes { // A rolling restart restricts nothing.
-		testutil.WaitUntil(t, testTimeout, "every member knows that the history is verified", isVerifiedEverywhere)
 		c.stopNodes(node)
 		c.startNodes(node)
 		c.waitUntilHealthy(c.nodes...)
@@ -59,4 +49,26 @@ func TestColdStartWithoutTheArchiveErasesAndDeniesNoUser(t *testing.T) {
 	c.eraseUser("halina")
 	_, err = c.lookupStorageID("marek")
 	requireErrorClass(t, err, wire.ErrNotFound)
+}
+
+func TestLeaderAcceptsOnlyAVerifiedMarkOfItsOwnHistory(t *testing.T) {
+	t.Parallel()
+	c, started := startCluster(t, 1), make(chan *node, 1)
+	testutil.RequireNoError(t, c.client.WaitUntilArchived(c.ctx))
+	c.stopNodes(c.nodes...)
+	c.settings.BackupRepository, c.instrumentNode = "", func(n *node) { started <- n }
+	c.startNodes(c.nodes...)
+	c.waitUntilHealthy(c.nodes...)
+	leader := (<-started).current.Load().logic.GetTerm()
+	member, mark := leader.State.View().Members[0], leader.State.View().Mark
+	testutil.RequireValue(leader.Propose(c.ctx, &state.RecordEvent{}))
+	reportMark := func(mark state.Mark) error {
+		report := erasure.Report{Replica: member.Replica, SigningKey: member.Signer.PublicKey, VerifiedMark: mark}
+		testutil.RequireValue(leader.AcceptReport(c.ctx, report))
+		return leader.CheckHistory()
+	}
+	for _, foreign := range []state.Mark{{}, {Sequence: mark.Sequence, Checksum: mark.Checksum + 1}, {Sequence: mark.Sequence + 1000}} {
+		requireErrorClass(t, reportMark(foreign), wire.ErrUnavailable)
+	}
+	testutil.RequireNoError(t, reportMark(mark))
 }

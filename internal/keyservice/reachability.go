@@ -29,8 +29,6 @@ type reachability struct {
 	HasPartition bool `json:"has_partition,omitempty"`
 	// hasArchiveError tells a failed probe from a slow one.
 	hasArchiveError bool
-	// IsHistoryVerified is as in driver.Replica.
-	IsHistoryVerified bool `json:"is_history_verified,omitempty"`
 	// Callers holds the nodes that have recently called the replica of the query's group.
 	Callers []wire.NodeID `json:"callers,omitempty"`
 }
@@ -93,7 +91,7 @@ func (r *replica) measureReachability(ctx context.Context, query reachabilityQue
 		}
 	}
 	probes.Wait()
-	measured.IsHistoryVerified, measured.Callers = r.logic.IsHistoryVerified.Load(), r.Endpoint.Callers.ListCallers(query.Group)
+	measured.Callers = r.Endpoint.Callers.ListCallers(query.Group)
 	return measured
 }
 

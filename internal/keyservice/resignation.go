@@ -114,7 +114,7 @@ func (m *isolationMonitor) findMissing(ctx context.Context) []string {
 		query.ProbesArchive, query.User = t.archiver.isFailing(), m.probedUser
 	}
 	own, others := m.queryVoters(ctx, status, query)
-	missing := listMissing(m.groupID, own, others)
+	missing := listMissing(own, others)
 	if !slices.Contains(missing, missingPartition) {
 		m.probedUser = nil
 	}
@@ -138,8 +138,8 @@ func (m *isolationMonitor) queryVoters(ctx context.Context, status multiraft.Sta
 	return own, others
 }
 
-// listMissing describes what the leader of group needs, and only others have.
-func listMissing(group wire.GroupID, own reachability, others []reachability) (missing []string) {
+// listMissing describes what the leader needs, and only others have.
+func listMissing(own reachability, others []reachability) (missing []string) {
 	for _, other := range others {
 		if other.HasArchive && own.hasArchiveError {
 			missing = append(missing, missingArchive)
@@ -148,9 +148,6 @@ func listMissing(group wire.GroupID, own reachability, others []reachability) (m
 		}
 		if other.HasPartition && !own.HasPartition {
 			missing = append(missing, missingPartition)
-		}
-		if other.IsHistoryVerified && !own.IsHistoryVerified && group == wire.KeyServiceGroup {
-			missing = append(missing, "a comparison with the key archive")
 		}
 		for _, caller := range other.Callers {
 			if _, hasCalled := slices.BinarySearch(own.Callers, caller); !hasCalled {

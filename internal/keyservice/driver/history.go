@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/keyservice/state"
 )
 
 var errUnverifiedHistory = fmt.Errorf("every key node has restarted, and the key archive has not yet shown that their data directories are current; "+
@@ -16,4 +17,17 @@ func (t *Term) CheckHistory() error {
 		return errUnverifiedHistory
 	}
 	return nil
+}
+
+// acceptVerifiedMark sets Replica.IsHistoryVerified if the state's history contains mark, a voter's
+// erasure.Report.VerifiedMark. A node that is elected right after its restart has had no leader to learn it from.
+func (t *Term) acceptVerifiedMark(mark state.Mark) {
+	if mark.Sequence == 0 || t.CheckHistory() == nil {
+		return
+	}
+	stored, isStored, err := t.State.GetMark(mark.Sequence)
+	t.reportProblem("compare histories", err)
+	if mark == t.State.View().Mark || (isStored && mark == stored) {
+		t.replica.IsHistoryVerified.Store(true)
+	}
 }

@@ -63,6 +63,9 @@ func (l *memberLoop) runStep(ctx context.Context) error {
 	if view.Incarnation == l.Record.Get().Incarnation {
 		report.ExpiredPosition = l.feed.ObservePosition(view.GetFeedPosition(view.RevocationCount), l.GetMonotonicTime())
 	}
+	if l.replica.IsHistoryVerified.Load() {
+		report.VerifiedMark = view.Mark
+	}
 	if report.Problem != "" {
 		l.ReportProblem(ctx, "seal round", errors.New(report.Problem))
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/keyapi"
@@ -36,6 +37,9 @@ func (t *Term) AcceptReport(ctx context.Context, report erasure.Report) (ReportR
 	group := t.GetGroupStatus()
 	if t.Members.ObserveReport(t.State.View(), group, report) {
 		return ReportReply{IsSuperseded: true}, nil
+	}
+	if slices.Contains(group.Voters, report.Replica) {
+		t.acceptVerifiedMark(report.VerifiedMark)
 	}
 	if !group.IsRootOpen {
 		return ReportReply{}, nil

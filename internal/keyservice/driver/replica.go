@@ -31,7 +31,7 @@ type Replica struct {
 	// PrepareTerm is called before a term starts.
 	PrepareTerm func(*Term) (Services, EpochSchedule)
 	// IsHistoryVerified means that the key nodes were not all rolled back: since this replica
-	// started, it has compared the state with the key archive, or followed a leader that knew.
+	// started, it has compared the state with the key archive, or shared a history with a member that knew.
 	IsHistoryVerified atomic.Bool
 
 	leadership        atomic.Pointer[leadership]

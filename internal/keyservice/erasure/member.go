@@ -43,6 +43,9 @@ type Report struct {
 	WallTimeMillis int64 `json:"wall_time_millis,omitempty"`
 	// ExpiredPosition is the result of leases.FeedHistory.ObservePosition. Release 0.4.0 omits it.
 	ExpiredPosition uint64 `json:"expired_position,omitempty"`
+	// VerifiedMark is the end of the member's history, or zero unless the member knows that
+	// the key nodes were not all rolled back. Release 0.4.0 omits it.
+	VerifiedMark state.Mark `json:"verified_mark,omitzero"`
 	// Problem is the failure that ended the member's step.
 	Problem string `json:"problem,omitempty"`
 }
