@@ -31,6 +31,10 @@ const (
 	testPartitionCount = 4
 )
 
+// clusterSemaphore bounds the clusters that run at once. They share one heap, of which each node
+// needs over 20 MiB, and the end of any term forces a garbage collection of all of it.
+var clusterSemaphore = make(chan struct{}, 12)
+
 func requireErrorClass(t testing.TB, err, expected error) {
 	t.Helper()
 	if !errors.Is(err, expected) {
@@ -109,12 +113,16 @@ type testCluster struct {
 	verifier  *receipt.Verifier
 
 	hasControllers bool
-	instrumentNode func(*node)
+	// The keys of excludedControllers are the wire.NodeID values that the controller's group removes.
+	excludedControllers sync.Map
+	instrumentNode      func(*node)
 }
 
 func enableControllers(c *testCluster) { c.hasControllers = true }
 
 func startCluster(t testing.TB, nodeCount int, options ...func(*testCluster)) *testCluster {
+	clusterSemaphore <- struct{}{}
+	t.Cleanup(func() { <-clusterSemaphore })
 	ctx, cancel := context.WithTimeout(t.Context(), 2*testTimeout)
 	t.Cleanup(cancel)
 	c := &testCluster{
@@ -172,7 +180,14 @@ func (c *testCluster) startNode(node *testNode, endpoint *transport.Endpoint) {
 		config.StartController = func(shared ControllerConfig) (func(), error) {
 			started, err := controller.Start(controller.Config{
 				Host: shared.Host, Replica: shared.Replica, InitialVoters: shared.InitialVoters, Directory: shared.Directory,
-				Endpoint: endpoint, Settings: c.settings, Logger: config.Logger, PlanMembership: shared.PlanMembership,
+				Endpoint: endpoint, Settings: c.settings, Logger: config.Logger,
+				PlanMembership: func(currentVoters, lagging []wire.ReplicaID) (voters, learners []wire.ReplicaID) {
+					voters, learners = shared.PlanMembership(currentVoters, lagging)
+					return slices.DeleteFunc(voters, func(voter wire.ReplicaID) bool {
+						_, isExcluded := c.excludedControllers.Load(voter.Node())
+						return isExcluded
+					}), learners
+				},
 			})
 			node.host.Store(shared.Host)
 			return started.Stop, err

@@ -64,3 +64,27 @@ func TestControllerPromotesReplacementBeforeKeyGroup(t *testing.T) {
 		t.Fatal("the controller's group has not promoted the new node, so it tolerates fewer faults than the key group")
 	}
 }
+
+// The controller's group can finish a replacement, and remove the outgoing voter, before the key group starts it.
+func TestKeyGroupCountsVotersThatTheControllerHasRemoved(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 5, enableControllers)
+	c.waitUntilHealthy(c.nodes...)
+	damaged := c.nodes[2]
+	for _, node := range c.nodes[:2] {
+		replica := c.readRecord(node).Replica
+		c.excludedControllers.Store(replica.Node(), true)
+		testutil.WaitUntil(t, testTimeout, "the controller's group has removed "+node.name, func() bool {
+			return !slices.Contains(damaged.getGroup(wire.ControllerGroup).GetStatus().Membership.Voters, replica)
+		})
+		// A removed replica may miss the commit of its removal.
+		testutil.RequireNoError(t, node.host.Load().StopGroup(wire.ControllerGroup))
+	}
+	c.stopNodes(damaged)
+	c.removeDataDirectories(damaged)
+	c.startNodes(damaged)
+	testutil.WaitUntil(t, testTimeout, "the key group has promoted the new replica", func() bool {
+		voters := c.nodes[3].getGroup(wire.KeyServiceGroup).GetStatus().Membership.Voters
+		return slices.ContainsFunc(voters, func(voter wire.ReplicaID) bool { return voter.Generation() > 0 })
+	})
+}

@@ -41,7 +41,7 @@ type machine struct {
 	flushRequests chan struct{}
 
 	observeLeadership func(term uint64, isLeader bool)
-	isControllerVoter func() bool
+	isReadyToVote     func() bool
 	controlChanged    signal
 	// requestsChanged covers erasure requests and access keys.
 	requestsChanged signal
@@ -111,7 +111,7 @@ func (m *machine) ShouldDeferCampaign() bool {
 
 // IsReadyToVote implements multiraft.PromotionGate. The controller's group promotes a replica
 // first, so a fault during a replacement cannot leave the controller alone without a quorum.
-func (m *machine) IsReadyToVote() bool { return m.isControllerVoter() }
+func (m *machine) IsReadyToVote() bool { return m.isReadyToVote() }
 
 // runCacheLoading loads the caches of each state, so that the first lookups
 // after an election do not wait for the disk.

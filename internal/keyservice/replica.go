@@ -128,13 +128,17 @@ func (r *replica) checkOrigin(stored multiraft.StoredGroup) error {
 
 func (r *replica) startGroups(host *multiraft.Host, directory string) (stopController func(), err error) {
 	record := r.record.Get()
-	r.machine.isControllerVoter = func() bool {
+	isVoter := func(id wire.GroupID) bool {
+		group := host.GetGroup(id)
+		return group != nil && slices.Contains(group.GetStatus().Membership.Voters, record.Replica)
+	}
+	r.machine.isReadyToVote = func() bool {
 		// The controller of release 0.4.0 waits for the key group's promotion.
 		if r.StartController == nil || r.machine.getView().Version < wire.ClusterVersion4 {
 			return true
 		}
-		group := host.GetGroup(wire.ControllerGroup)
-		return group != nil && slices.Contains(group.GetStatus().Membership.Voters, record.Replica)
+		// A removal needs a ready majority, which may include a voter that the controller's group has removed.
+		return isVoter(wire.ControllerGroup) || isVoter(wire.KeyServiceGroup)
 	}
 	r.group, err = host.StartGroup(multiraft.GroupConfig{
 		ID: wire.KeyServiceGroup, Replica: record.Replica, InitialVoters: record.ListInitialVoters(), StateMachine: r.machine,
