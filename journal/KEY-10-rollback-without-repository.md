@@ -7,5 +7,3 @@
 - **Cost:** if all key nodes restart during a repository outage, sign-ups and new erasures wait for the repository or for `confirm-archive`. A new state in lookup replies needs cluster version 4; before that, an unknown user fails its whole batch of lookups. A rolled-back service still applies its old access keys and suspensions until it sees the archive.
 
 **Still open,** from a tester of the fix: a rolling upgrade from 0.4.0 during a repository outage stops sign-ups, although `safe-to-stop` approves each step. A copied `dev` directory refuses them too, without naming `confirm-archive`.
-
-`TestColdStartWithoutTheArchiveErasesAndDeniesNoUser` failed once in its rolling restart. It stopped the leader right after the first comparison, of which a member learns only with its next report, up to 500 ms later. The service then rightly counts as unverified. The test now waits until every member knows.

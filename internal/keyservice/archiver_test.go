@@ -96,6 +96,8 @@ func TestOnlyBatchesWaitForTheArchiveAndOnlyUntilItStalls(t *testing.T) {
 		}
 	})
 	time.Sleep(segmentInterval) // The batch arrives first.
+	// Until the archive is maxCreationLag behind, the acknowledgement of any creation waits for it.
+	leader.archiver.updateStatus(func() { leader.archiver.currentAt = blockedAt.Add(-maxCreationLag) })
 	startedAt := time.Now()
 	if c.createUser("marek"); time.Since(startedAt) >= minBatchDelay {
 		t.Errorf("a single creation took %s, expected less than %s", time.Since(startedAt), minBatchDelay)

@@ -116,7 +116,7 @@ func TestReceiptWaitsForTheArchive(t *testing.T) {
 	c := startCluster(t, 3)
 	testutil.RequireNoError(t, c.client.WaitUntilArchived(c.ctx))
 	repository := c.settings.BackupRepository
-	testutil.RequireNoError(t, os.RemoveAll(repository))
+	testutil.RequireNoError(t, os.Rename(repository, repository+".lost"))
 	testutil.RequireNoError(t, os.WriteFile(repository, nil, 0o600))
 	c.requestUnarchivedErasure("halina")
 	c.waitForBlocker("the key archive")

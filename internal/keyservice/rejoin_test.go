@@ -46,8 +46,10 @@ func (c *testCluster) readRecord(node *testNode) *membership.NodeRecord {
 // waitForRefusal waits until calls fail with a message that contains expected.
 func (c *testCluster) waitForRefusal(expected string) {
 	c.t.Helper()
+	var callTimeout time.Duration
 	testutil.WaitUntil(c.t, testTimeout, "the key nodes say "+expected, func() bool {
-		ctx, cancel := context.WithTimeout(c.ctx, 100*time.Millisecond)
+		callTimeout += 100 * time.Millisecond // A call that ends before any reply has no message.
+		ctx, cancel := context.WithTimeout(c.ctx, callTimeout)
 		defer cancel()
 		_, err := c.client.CheckUsers(ctx, []string{"halina"})
 		requireErrorClass(c.t, err, wire.ErrUnavailable)

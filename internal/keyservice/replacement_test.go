@@ -1,6 +1,7 @@
 package keyservice
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -22,7 +23,10 @@ func (c *testCluster) approveSuccessor(outgoing *testNode) *testNode {
 	candidate, err := membership.NewCandidate(c.settings.ClusterID, wire.NamedAddress{Name: incoming.name}, store, generateDirectoryName())
 	testutil.RequireNoError(c.t, err)
 	candidate.Replaces = outgoing.name
-	_, err = transport.CallJSON[membership.JoinDecision](c.ctx, transport.NewLeaderClient(endpoint), transport.LaneControl, methodJoin, candidate)
+	testutil.WaitUntil(c.t, testTimeout, "the leader has recent reports of the other members", func() bool {
+		_, err = transport.CallJSON[membership.JoinDecision](c.ctx, transport.NewLeaderClient(endpoint), transport.LaneControl, methodJoin, candidate)
+		return !errors.Is(err, wire.ErrConflict)
+	})
 	testutil.RequireNoError(c.t, err)
 	testutil.WaitUntil(c.t, testTimeout, "the replacement is approved", func() bool {
 		status := c.getStatus()

@@ -2,7 +2,9 @@ package keyservice
 
 import (
 	"context"
+	"log/slog"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -18,13 +20,44 @@ import (
 // dependencyFaults selects the key nodes whose calls fail or block.
 type dependencyFaults struct {
 	// The keys are names of nodes.
-	hungRepositories, missingRepositories, missingPartitions sync.Map
-	hungCallCount                                            atomic.Int64
+	hungRepositories, missingRepositories, missingPartitions, blockedWriters sync.Map
+	// resignationCount counts the resignations for the archive or a partition.
+	resignationCount atomic.Int64
+}
+
+// resignationCounter is a slog.Handler that maintains resignationCount.
+type resignationCounter struct {
+	slog.Handler
+	*dependencyFaults
+}
+
+func (c resignationCounter) Handle(ctx context.Context, record slog.Record) error {
+	for attribute := range record.Attrs {
+		if value := attribute.Value.String(); attribute.Key == "missing" && (value == missingPartition || strings.Contains(value, "archive")) {
+			c.resignationCount.Add(1)
+		}
+	}
+	return c.Handler.Handle(ctx, record)
 }
 
 func hasFault(names *sync.Map, name string) bool {
 	_, found := names.Load(name)
 	return found
+}
+
+func (c *testCluster) injectFault(names *sync.Map) {
+	for _, node := range c.nodes {
+		names.Store(node.name, true)
+	}
+}
+
+// restrictFault deletes every node but faulty from names.
+func (c *testCluster) restrictFault(names *sync.Map, faulty *testNode) {
+	for _, node := range c.nodes {
+		if node != faulty {
+			names.Delete(node.name)
+		}
+	}
 }
 
 type faultyRepository struct {
@@ -36,7 +69,7 @@ type faultyRepository struct {
 // Put ignores ctx while it blocks, as a system call on a hung mount does.
 func (r faultyRepository) Put(ctx context.Context, name string, content []byte) error {
 	for ; hasFault(&r.hungRepositories, r.nodeName); time.Sleep(archivePollInterval) {
-		r.hungCallCount.Add(1)
+		r.blockedWriters.Store(r.nodeName, true)
 	}
 	if hasFault(&r.missingRepositories, r.nodeName) {
 		return repository.ErrNotMounted
@@ -69,6 +102,7 @@ func startWithDependencyFaults(t *testing.T) (*testCluster, *dependencyFaults) {
 	c := startCluster(t, 3, func(c *testCluster) {
 		c.instrumentNode = func(n *node) {
 			n.archive.Repository = faultyRepository{n.archive.Repository, faults, n.Name}
+			n.Logger = slog.New(resignationCounter{n.Logger.Handler(), faults})
 			n.Storage = faultyStorage{n.Storage, faults, n.Name}
 		}
 	})
@@ -80,13 +114,17 @@ func startWithDependencyFaults(t *testing.T) (*testCluster, *dependencyFaults) {
 func TestStoppingLeaderWithAHungRepositoryLeavesItsGroup(t *testing.T) {
 	t.Parallel()
 	c, faults := startWithDependencyFaults(t)
-	leader := c.findLeader()
-	faults.hungRepositories.Store(leader.name, true)
+	c.injectFault(&faults.hungRepositories)
 	var shutdown sync.WaitGroup
 	defer shutdown.Wait()
 	defer faults.hungRepositories.Clear()
 	storageID := c.createUser("halina")
-	testutil.WaitUntil(t, testTimeout, "a write of the archive blocks", func() bool { return faults.hungCallCount.Load() > 0 })
+	var leader *testNode
+	testutil.WaitUntil(t, testTimeout, "a write of the archive blocks on the leader", func() bool {
+		leader = c.findLeader()
+		return hasFault(&faults.blockedWriters, leader.name)
+	})
+	c.restrictFault(&faults.hungRepositories, leader)
 	shutdown.Go(func() { c.stopNodes(leader) })
 	testutil.WaitUntil(t, testTimeout, "another node leads", func() bool { return c.findLeader() != leader })
 	c.requireLive("halina", storageID)
@@ -101,10 +139,7 @@ func TestLeaderResignsOnlyForAnOutageThatOthersDoNotShare(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c, faults := startWithDependencyFaults(t)
-			leader := c.findLeader()
-			for _, node := range c.nodes {
-				selectFault(faults).Store(node.name, true)
-			}
+			c.injectFault(selectFault(faults))
 			var request sync.WaitGroup
 			defer request.Wait()
 			request.Go(func() {
@@ -112,14 +147,11 @@ func TestLeaderResignsOnlyForAnOutageThatOthersDoNotShare(t *testing.T) {
 				_, _ = c.client.SubmitErasures(c.ctx, newSubmission(c.accessKey.ID, []string{"marek"}))
 			})
 			time.Sleep(isolationTimeout + 3*reachabilityInterval)
-			if c.findLeader() != leader {
-				t.Error("the leader changed during an outage of all nodes")
+			// The leader may also change because of a slow sync or a late ping.
+			if count := faults.resignationCount.Load(); count != 0 {
+				t.Errorf("resignationCount = %d during an outage of all nodes, expected 0", count)
 			}
-			for _, node := range c.nodes {
-				if node != leader {
-					selectFault(faults).Delete(node.name)
-				}
-			}
+			c.restrictFault(selectFault(faults), c.findLeader())
 			c.waitForReceipt("marek")
 		})
 	}
