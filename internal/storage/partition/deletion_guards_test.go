@@ -33,11 +33,12 @@ func TestLeaderWithoutAMajorityDeletesNoChunk(t *testing.T) {
 // The member that answers the listing may be outside the write's majority, and lists a chunk only after its sync.
 func (c *testCluster) writeOrphanChunk(volume blobapi.VolumeID, user wire.StorageID) {
 	c.t.Helper()
-	volumes, upload := c.client.GetVolumes(), blobapi.StoredUpload{User: user, Upload: blobapi.NewUploadID()}
+	upload := blobapi.StoredUpload{User: user, Upload: blobapi.NewUploadID()}
 	header := blobapi.ChunkHeader{ChunkID: blobapi.ChunkID{Upload: upload.Upload}, User: user}
-	testutil.RequireNoError(c.t, volumes.WriteChunk(c.t.Context(), volume, header, []byte("orphan")))
+	testutil.RequireNoError(c.t, c.client.GetVolumes().WriteChunk(c.t.Context(), volume, header, []byte("orphan")))
+	c.volumes.SealVolumes() // A member that missed the write gets the chunk now, instead of at its next periodic repair.
 	testutil.WaitUntil(c.t, waitTimeout, "the volume lists the upload", func() bool {
-		uploads, err := volumes.ListUploads(c.t.Context(), volume, blobapi.UploadID{})
+		uploads, err := c.keyClient.GetVolumes().ListUploads(c.t.Context(), volume, blobapi.UploadID{})
 		return err == nil && slices.Contains(uploads, upload)
 	})
 }
