@@ -6,4 +6,7 @@
 - **Tests:** `TestEmptyMountsCreateNoSecondClusterWithoutAStartMarker` and `TestConfirmArchivePermitsAFirstStartWithoutAStartMarker` in test/keyservice. The unit was checked with `systemd-analyze`, and not run.
 - **Cost:** a new cluster whose tokens are read-only needs `--start-marker` if it has no repository, or a directory that `init` did not see. A host whose marker is on storage that a restart discards, such as a container's writable layer, needs that flag too.
 
-**Still open,** from a tester of the fix: if `init` ran before the repository's first mount, its creation permit stays in the mount point. With an unwritable start marker, empty mounts then still create a second cluster. Proposed: drop the permit.
+A tester of the fix ran `init` before the repository's first mount. The permit stayed in the mount point, `confirm-archive` let the cluster start without it, and empty mounts later created a second one.
+The key token now records that `init` wrote a permit. Without a start marker, only that permit then allows the creation, which deletes it. If a mount hides it, the nodes ask for a new `init`.
+Dropping the permit, as the tester proposed, would have stopped every first start with read-only tokens and a directory repository.
+Test: `TestConfirmationDoesNotReplaceAHiddenCreationPermit`. The tester's script expects the start that is now refused, so a copy of it follows the nodes' advice first.

@@ -6,4 +6,4 @@
 - **Test:** `TestCompleteCopyOfTheRepositoryIsReliedOnOnlyAfterConfirmation` in test/keyservice. The tester's script expects the erasure to be acknowledged on the copy, so a copy of it also accepts the 503.
 - **Cost:** a field that needs cluster version 4, and one `stat` for each archive write. Moving a repository by copying it now needs `confirm-archive`. A block-level clone, or a copy behind the same S3 URL, has no property that differs.
 
-**Still open,** from a tester of the fix: a copy made with `cp -al` passes for the original. Proposed: take the fingerprint from a directory instead of a file.
+A tester of the fix found that a copy made with `cp -al` passed, since hard links share both properties. They are now taken from a directory that holds only that file. Test: `TestFingerprintFollowsARenameButNoCopy`.

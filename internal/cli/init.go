@@ -64,15 +64,18 @@ func (o *initOptions) run(command *cobra.Command) error {
 	if err != nil {
 		return classifyInvalidAsUsage(err)
 	}
+	keyToken := tokens[wire.RoleKey]
+	if err := repository.WriteCreationPermit(command.Context(), settings.GetKeyArchive(), keyToken.Settings.ClusterID); err != nil {
+		fmt.Fprintf(command.ErrOrStderr(), "Warning: key nodes will need a writable --start-marker, because this host cannot %v\n", err)
+	}
+	keyToken.HasCreationPermit = repository.HasCreationPermit(settings.GetKeyArchive(), keyToken.Settings.ClusterID)
+	tokens[wire.RoleKey] = keyToken
 	if err := tokens.WriteFiles(o.directory); err != nil {
 		return err
 	}
 	environment := node.FormatAccessKey(accessKey.ID, accessKey.Secret, settings.Region)
 	if err := node.WritePrivateFile(filepath.Join(o.directory, node.AdminFileName), environment); err != nil {
 		return err
-	}
-	if err := repository.WriteCreationPermit(command.Context(), settings.GetKeyArchive(), tokens[wire.RoleKey].Settings.ClusterID); err != nil {
-		fmt.Fprintf(command.ErrOrStderr(), "Warning: key nodes will need a writable --start-marker, because this host cannot %v\n", err)
 	}
 	fmt.Fprintf(command.OutOrStdout(), `Created cluster %s in %s. Keep these files secret:
   key.token      for key nodes only; start them within 7 days

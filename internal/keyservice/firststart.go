@@ -24,14 +24,17 @@ func (n *node) checkFirstStart(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
 	defer cancel()
 	switch exists, err := n.archive.Exists(ctx); {
-	case errors.Is(err, repository.ErrNotMounted):
-		if hostError != nil && !repository.HasCreationPermit(n.Settings.GetKeyArchive(), n.Settings.ClusterID) {
-			return fmt.Errorf("%w, and %w (if the cluster has never run, 'shredstore key-service confirm-archive' accepts that directory)", hostError, err)
-		}
-	case err != nil:
+	case err != nil && !errors.Is(err, repository.ErrNotMounted):
 		return fmt.Errorf("look for a key archive of this cluster: %w", err)
 	case exists:
 		return errors.New("the backup repository holds a key archive of this cluster")
+	case hostError == nil || repository.HasCreationPermit(n.Settings.GetKeyArchive(), n.Settings.ClusterID):
+	case n.Token.HasCreationPermit:
+		// A mount may hide the permit from the first leader, and it would later admit a second cluster.
+		return fmt.Errorf("%w, and %s lacks the file that 'shredstore init' wrote there (if the cluster has never run, "+
+			"run 'init' again with the repository mounted)", hostError, n.Settings.GetKeyArchive())
+	case err != nil:
+		return fmt.Errorf("%w, and %w (if the cluster has never run, 'shredstore key-service confirm-archive' accepts that directory)", hostError, err)
 	}
 	return nil
 }

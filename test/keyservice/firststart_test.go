@@ -27,6 +27,7 @@ func TestEmptyMountsCreateNoSecondClusterWithoutAStartMarker(t *testing.T) {
 	}
 	for _, node := range keyNodes {
 		waitForLogText(t, node, "not created again, because this host cannot record")
+		waitForLogText(t, node, "lacks the file that 'shredstore init' wrote")
 	}
 	restartKeyNodes(cluster, remounts...)
 	requireUsers(t, cluster, "marek")

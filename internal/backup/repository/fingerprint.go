@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path"
 	"syscall"
 
 	"github.com/minio/minio-go/v7"
@@ -16,7 +17,7 @@ type Fingerprint struct {
 	Address, ChangeTime string
 }
 
-// Fingerprinter is a Repository that tells a file from a copy of it.
+// Fingerprinter is a Repository that tells a file from a copy of it. The file must be alone in its directory.
 type Fingerprinter interface {
 	GetFingerprint(ctx context.Context, name string) (Fingerprint, error)
 	// MatchFingerprint reports whether the file called name has either property of expected.
@@ -27,7 +28,8 @@ type Fingerprinter interface {
 func (d *directory) GetFingerprint(ctx context.Context, name string) (Fingerprint, error) {
 	var info fs.FileInfo
 	err := d.accessFile(ctx, name, func(root *os.Root) (err error) {
-		info, err = root.Stat(name)
+		// A hard link shares every property of its file, but a directory cannot have one.
+		info, err = root.Stat(path.Dir(name))
 		return err
 	})
 	if err != nil {

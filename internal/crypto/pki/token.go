@@ -15,6 +15,9 @@ import (
 const (
 	tokenPrefix       = "shredstore-token-v2."
 	legacyTokenPrefix = "shredstore-token-v1."
+
+	// InitialTokenDescription starts the description of each token from `init`.
+	InitialTokenDescription = "init"
 )
 
 // Token lets a node join one cluster in one role. It is a secret, but the cluster
@@ -34,6 +37,8 @@ type Token struct {
 	// wire.GenerateSplitAccessKey, except in a legacy token.
 	InitialTokens    []TokenRecord  `json:"initial_tokens,omitempty"`
 	InitialAccessKey wire.AccessKey `json:"initial_access_key,omitzero"`
+	// HasCreationPermit means that `init` left a creation permit in the key archive's directory.
+	HasCreationPermit bool `json:"has_creation_permit,omitempty"`
 	// IsLegacy marks a token of release 0.2.0 or earlier.
 	IsLegacy bool `json:"-"`
 }
@@ -106,7 +111,7 @@ func (t Token) ListInitialTokens() []TokenRecord {
 	if !t.IsLegacy {
 		return t.InitialTokens
 	}
-	const description = "init, before release 0.3.0"
+	const description = InitialTokenDescription + ", before release 0.3.0"
 	return []TokenRecord{
 		t.NewRecord(description), t.DeriveLegacyToken(wire.RoleStorage).NewRecord(description), t.DeriveLegacyToken(wire.RoleGateway).NewRecord(description),
 	}

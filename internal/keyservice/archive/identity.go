@@ -46,7 +46,7 @@ func (w *Writer) CreateIdentity(ctx context.Context) (state.ArchiveIdentity, err
 		return state.ArchiveIdentity{}, nil
 	}
 	// The name is random, so that a deposed leader cannot replace the file.
-	name := getClusterPrefix(w.archive.Cluster) + "identity-" + rand.Text()
+	name := getClusterPrefix(w.archive.Cluster) + "identity-" + rand.Text() + "/identity"
 	if err := w.archive.Repository.Put(ctx, name, []byte("This file tells this repository from a copy of it.\n")); err != nil {
 		return state.ArchiveIdentity{}, err
 	}
