@@ -176,7 +176,7 @@ func (l *Layout) getAccessKeyFile() string {
 // resolveSealDirectory records the seal directory, so that a later start finds
 // it without being told.
 func (l *Layout) resolveSealDirectory(clusterID wire.ClusterID) error {
-	recordPath := filepath.Join(l.Directory, "seal-dir")
+	recordPath := l.getSealRecordPath()
 	recorded, err := os.ReadFile(recordPath)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -203,6 +203,8 @@ func (l *Layout) resolveSealDirectory(clusterID wire.ClusterID) error {
 	}
 	return node.WritePrivateFile(recordPath, []byte(l.SealDirectory))
 }
+
+func (l *Layout) getSealRecordPath() string { return filepath.Join(l.Directory, "seal-dir") }
 
 func (l *Layout) getTokenDirectory() string { return filepath.Join(l.Directory, "tokens") }
 

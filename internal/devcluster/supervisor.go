@@ -60,6 +60,9 @@ func Run(ctx context.Context, options Options, output io.Writer) error {
 	if err := WaitUntilReady(ctx, processes, output); err != nil {
 		return err
 	}
+	if err := layout.confirmCopiedArchive(ctx, output); err != nil {
+		return err
+	}
 	if err := layout.WriteClientFiles(ctx); err != nil {
 		return err
 	}

@@ -69,7 +69,7 @@ func runProgram(t *testing.T, directory, program string, arguments ...string) {
 	}
 }
 
-// runMainJob stores, erases and reads with the AWS CLI across a restart of dev.
+// runMainJob stores, erases and reads with the AWS CLI across a restart of dev, and in a copy of its directory.
 func runMainJob(t *testing.T, executable string) {
 	directory := filepath.Join(t.TempDir(), "Halina's $cluster")
 	first := startDev(t, executable, directory)
@@ -93,6 +93,13 @@ func runMainJob(t *testing.T, executable string) {
 		shredstore erase marek --yes --wait
 		shredstore status`)
 	second.stop()
+
+	runProgram(t, ".", "cp", "-a", directory, directory+" copy")
+	copied := startDev(t, executable, directory+" copy")
+	copied.runScript(`
+		aws s3 mb s3://olga
+		shredstore erase olga --yes --wait`)
+	copied.stop()
 }
 
 func TestReleaseArchiveRunsTheMainJob(t *testing.T) {

@@ -1,0 +1,43 @@
+package devcluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/keyservice"
+	"github.com/harbornote/shredstore/internal/node"
+)
+
+// confirmCopiedArchive makes the running cluster rely on its repository if that was copied as a part of
+// the cluster's directory. A repository that was replaced on its own still needs an operator's confirmation.
+func (l *Layout) confirmCopiedArchive(ctx context.Context, output io.Writer) error {
+	// That file is written once, so only a copy has another change time.
+	var status unix.Stat_t
+	if err := unix.Stat(l.getSealRecordPath(), &status); err != nil {
+		return fmt.Errorf("stat %s: %w", l.getSealRecordPath(), err)
+	}
+	fingerprint, recordPath := fmt.Sprintln(status.Ino, status.Ctim.Nano()), filepath.Join(l.getTokenDirectory(), "directory-fingerprint")
+	recorded, err := os.ReadFile(recordPath)
+	if string(recorded) == fingerprint || (err != nil && !errors.Is(err, fs.ErrNotExist)) {
+		return err
+	}
+	if info, err := os.Lstat(l.BackupRepository); len(recorded) > 0 && err == nil && info.IsDir() {
+		fmt.Fprintf(output, "%s is a copy, so its key archive is confirmed.\n", l.Directory)
+		token, err := node.ReadTokenFile(node.GetTokenPath(l.getTokenDirectory(), wire.RoleKey))
+		if err == nil {
+			err = keyservice.ConfirmArchive(ctx, token.Settings)
+		}
+		if err != nil {
+			return fmt.Errorf("confirm the key archive in %s: %w", l.BackupRepository, err)
+		}
+	}
+	return node.WritePrivateFile(recordPath, []byte(fingerprint))
+}
