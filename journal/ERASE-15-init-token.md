@@ -1,16 +1,17 @@
-# ERASE-15: The revoked `key.token` from `init` poses as the cluster (not fixed)
+# ERASE-15: The revoked `key.token` from `init` poses as the cluster (partly fixed)
 
-Found by a tester who reproduced the known issues. Key nodes with a copy of the revoked token ran on the real nodes' addresses. New storage nodes and a gateway with the tokens from `init` joined them.
+- **Found by** a tester who reproduced the known issues. Key nodes with a copy of the revoked token ran on the real nodes' addresses. New storage nodes and a gateway with the tokens from `init` joined them, and wrote to the real repository for them.
+- **Cause:** `init` runs before the cluster has a key of its own, so its tokens trust generation 0 of the authority, which is in `key.token`.
+- **Fix:** once that token is revoked or has expired, the key leader writes generations 0 to 2 to the backup repository, and `token revoke` waits for that. A node with a token from `init` and no saved authority reads the file at its start, and then accepts no other cluster. This also covers the tokens of earlier releases.
+- **Test:** `TestNewNodesRefuseAClusterFromTheRevokedKeyToken` in test/credentials.
+- **Cost:** one file in the repository, which the leader reads once a minute. An unresponsive repository delays such a node's start by 5 s.
 
-## Cause
-`init` runs before the cluster has a key of its own, so its tokens trust generation 0 of the authority, which is in `key.token`.
+## What remains
+A node that cannot read the repository, as most gateways cannot, still joins the second cluster, after a warning in its log. So does any such node if the token's holder can also delete the file.
 
-## Why these tokens cannot be repaired
-A node without state knows only its token. The real cluster was created from `key.token` and nothing else, so a second one that is created from the same file can prove everything that the first can. Only the real cluster knows of the revocation, and the node never reaches it.
+That node knows only its token. The real cluster was created from `key.token` and nothing else, so a second one from the same file can prove everything that the first can. These ways out were considered, and not built:
 
-- Saving the authority beside the token file would protect only hosts that have joined before, and only if that directory is writable. Under the shipped systemd unit it is not.
-- Letting these tokens expire would stop every gateway that still restarts with one, which is the documented deployment.
-
-## What would fix it
-`init` must issue no storage or gateway token. They would come from the running cluster, and name its own key, as those from `token create` do. That needs a way to obtain the first gateway token without a gateway, and changes the procedure of every deployment. It was not attempted.
-Until then, [replace the tokens from `init`](../docs/credentials.md#the-tokens-from-init).
+- Refusing to start without the repository stops every gateway of the documented deployment, and so does an expiry of the tokens.
+- Saving the authority beside the token file protects only hosts that have joined before, and the shipped systemd unit makes that directory read-only.
+- A separate file for the creation of the cluster moves the same power to that file.
+- `init` could issue no storage or gateway token. That closes the gap, but changes the procedure of every deployment. [Replacing the tokens from `init`](../docs/credentials.md#the-tokens-from-init) has the same effect today.

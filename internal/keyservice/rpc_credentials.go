@@ -163,7 +163,15 @@ func (c leaderCall) commitRevocation(command state.Command) error {
 }
 
 func (c leaderCall) revokeToken(id string) (struct{}, error) {
-	return struct{}{}, c.commitRevocation(&state.RevokeToken{ID: id})
+	credentials := &c.state.View().Credentials
+	initialID := credentials.GetInitialKeyTokenID(time.Now())
+	// The state no longer describes a token whose revocation is repeated.
+	mayBeInitial := id == initialID || (initialID == "" && !credentials.HasToken(id))
+	err := c.commitRevocation(&state.RevokeToken{ID: id})
+	if err == nil && mayBeInitial {
+		err = c.waitForAuthorityFile()
+	}
+	return struct{}{}, err
 }
 
 func (c leaderCall) retireLegacyTokens(struct{}) (keyapi.AuthorityStatus, error) {

@@ -33,6 +33,7 @@ type term struct {
 	receiptSlots chan struct{}
 
 	adminKeyApprovals approvalTable
+	authorityFile     authorityFile
 }
 
 func (r *replica) prepareTerm(logic *driver.Term) (driver.Services, driver.EpochSchedule) {
@@ -52,6 +53,7 @@ func (t *term) Start() bool {
 		return false
 	}
 	t.logic.Go(t.maintainAuthority)
+	go t.maintainAuthorityFile()
 	t.logic.Go(func() { t.retryUntilDone("scan fences", t.scanFences) })
 	return true
 }

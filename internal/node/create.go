@@ -62,7 +62,7 @@ func CreateCluster(settings wire.ClusterSettings, storedAccessKey wire.AccessKey
 	if err != nil {
 		return nil, err
 	}
-	const description = "init"
+	const description = pki.InitialTokenDescription
 	tokens, keyToken := Tokens{}, authority.NewBootstrapToken(settings)
 	keyToken.InitialAccessKey, keyToken.InitialTokens = storedAccessKey, []pki.TokenRecord{keyToken.NewRecord(description)}
 	keyToken.InitialTokens[0].ExpiresAt = keyTokenExpiry

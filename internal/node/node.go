@@ -127,6 +127,7 @@ func Run(ctx context.Context, config Config) error {
 		return errors.Join(err, listener.Close())
 	}
 	defer stopSaving()
+	n.adoptAuthorityFile(ctx)
 	n.endpoint = transport.NewEndpoint(transport.Config{
 		Credentials: n.credentials, Logger: n.Logger, Dial: transport.NewTCPDialer(getSourceIP(listener)),
 	})

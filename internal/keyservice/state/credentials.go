@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/adminapi"
@@ -48,6 +49,20 @@ func (c *Credentials) CheckNotRemoved(node wire.NodeID) error {
 func (c *Credentials) HasLegacyTokens() bool {
 	return slices.ContainsFunc(c.Tokens, func(token pki.TokenRecord) bool { return token.IsLegacy })
 }
+
+// GetInitialKeyTokenID returns the ID of the key token from `init`, or an empty string if it is revoked or has expired at now.
+func (c *Credentials) GetInitialKeyTokenID(now time.Time) string {
+	if len(c.Tokens) == 0 {
+		return ""
+	}
+	if first := c.Tokens[0]; first.Role == wire.RoleKey && strings.HasPrefix(first.Description, pki.InitialTokenDescription) && !first.IsExpired(now) {
+		return first.GetID()
+	}
+	return ""
+}
+
+// HasToken reports whether the token called id is recorded, and not revoked.
+func (c *Credentials) HasToken(id string) bool { return c.findToken(id) >= 0 }
 
 func (c *Credentials) findToken(id string) int {
 	return slices.IndexFunc(c.Tokens, func(token pki.TokenRecord) bool { return token.GetID() == id })

@@ -1,0 +1,55 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/backup/repository"
+	"github.com/harbornote/shredstore/internal/crypto/pki"
+)
+
+// authorityFileTimeout bounds how long a repository outage delays the start of a node.
+const authorityFileTimeout = 5 * time.Second
+
+// adoptAuthorityFile keeps a node with a token from `init` and no saved authority from joining another cluster
+// that was created from the revoked key token. The real cluster has then named its authority in the backup repository.
+func (n *instance) adoptAuthorityFile(ctx context.Context) {
+	if n.credentials.GetTrust().GetGeneration() > 0 || n.Token.Settings.BackupRepository == "" {
+		return
+	}
+	chain, err := readAuthorityFile(ctx, n.Token.Settings)
+	if err == nil {
+		err = n.credentials.ExtendAuthorities(chain)
+	}
+	if err == nil {
+		n.Token.Authorities = n.credentials.GetTrust().GetAuthorities()
+	} else if !errors.Is(err, wire.ErrNotFound) {
+		n.Logger.Warn("the node cannot read the backup repository, so it trusts any key node with the key token from init; "+
+			"give it a token from 'shredstore token create'", "error", err)
+	}
+}
+
+// readAuthorityFile returns after authorityFileTimeout even if a hung mount blocks the read.
+func readAuthorityFile(ctx context.Context, settings wire.ClusterSettings) (pki.AuthorityChain, error) {
+	files, err := repository.Open(settings.BackupRepository)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, authorityFileTimeout)
+	defer cancel()
+	var chain pki.AuthorityChain
+	result := make(chan error, 1)
+	go func() {
+		var err error
+		chain, err = repository.ReadAuthorities(ctx, files, settings.ClusterID)
+		result <- err
+	}()
+	select {
+	case err := <-result:
+		return chain, err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
