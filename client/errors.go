@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"time"
 
 	"github.com/harbornote/shredstore/internal/api/adminapi"
 )
@@ -48,6 +49,8 @@ type Error struct {
 	StatusCode int    `json:"-" xml:"-"`
 	Code       string `json:"code" xml:"Code"`
 	Message    string `json:"message" xml:"Message"`
+
+	gatewayTime time.Time
 }
 
 func (e *Error) Error() string {

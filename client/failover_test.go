@@ -2,7 +2,9 @@ package client_test
 
 import (
 	"context"
+	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -54,5 +56,24 @@ func TestLongRequestLeavesAPausedGateway(t *testing.T) {
 	usage, err := newTestClient(t, client.Config{AttemptTimeout: 300 * time.Millisecond}, router, router).GetUsage(ctx, "halina")
 	if err != nil || usage.User != "halina" {
 		t.Errorf("usage = %+v, %v, expected the answer of the second gateway", usage, err)
+	}
+}
+
+func TestClientWithASlowClockSignsByTheGatewayAfterAnOutOfOrderAttempt(t *testing.T) {
+	gatewayTime := time.Now().Add(10 * time.Minute).UTC()
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("X-Amz-Date") < gatewayTime.Format("20060102T150405Z") {
+			w.Header().Set("Date", gatewayTime.Format(http.TimeFormat))
+			w.WriteHeader(http.StatusServiceUnavailable)
+			fmt.Fprint(w, `{"code": "RequestOutOfOrder"}`)
+		}
+	}))
+	defer server.Close()
+	c, err := client.New(client.Config{Endpoints: []string{server.URL}, AccessKeyID: "id", SecretAccessKey: "secret"})
+	if err == nil {
+		err = c.Call(t.Context(), client.Request{Method: http.MethodPost, Path: "holds"}, nil)
+	}
+	if err != nil {
+		t.Fatal(err)
 	}
 }

@@ -143,7 +143,7 @@ func (l *leader) propose(ctx context.Context, c command) (any, error) {
 	c.Version, c.Time = commandVersion, cmp.Or(c.Time, l.clusterClock.GetTime(), time.Now()).UTC()
 	// A split names its generation and a job its own request ID, so a late copy of either changes nothing.
 	if c.Request == nil && c.Splits == nil && c.SubmitJob == nil {
-		c.Request = l.describeRequest(ctx)
+		c.Request = l.describeRequest(ctx, c.listSettings()...)
 	}
 	data, err := json.Marshal(c)
 	if err != nil {

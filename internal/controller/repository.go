@@ -92,8 +92,12 @@ func (l *leader) setRepository(ctx context.Context, request adminapi.BackupRepos
 	if err == nil {
 		err = backup.AdoptRepository(ctx, request.Location, l.config.Settings, l.keys)
 	}
-	if err == nil && request.Location != l.getRepositoryLocation(l.getPolicy()) {
-		_, err = l.propose(ctx, command{SetRepository: request.Location})
+	if err == nil {
+		change := command{SetRepository: request.Location}
+		if request.Location == l.getRepositoryLocation(l.getPolicy()) {
+			change = command{Request: l.describeRequest(ctx, change.listSettings()...)} // It only refuses earlier requests.
+		}
+		_, err = l.propose(ctx, change)
 	}
 	return l.getPolicy(), err
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -12,8 +13,11 @@ import (
 // commandRequest names the operator's request that a command belongs to.
 type commandRequest struct {
 	ID string `json:"id"`
-	// ContentID is that of the wire.RequestIdentity, if Outcome has a SignedAtMillis.
-	ContentID string `json:"content_id,omitempty"`
+	// ContentID is that of the wire.RequestIdentity, if it has one.
+	ContentID string           `json:"content_id,omitempty"`
+	Time      wire.RequestTime `json:"time"`
+	// Settings names what the request sets. It is refused if a later request has set one of them.
+	Settings []string `json:"settings,omitempty"`
 	// Outcome has a Refusal only in a command that changes nothing else.
 	Outcome requestOutcome `json:"outcome"`
 	// ClusterTimeMillis expires the outcomes of other requests. It is zero if the leader lacks the cluster's time.
@@ -24,34 +28,65 @@ type commandRequest struct {
 type requestOutcome struct {
 	ExpiresAtMillis int64        `json:"expires_at_millis"`
 	Refusal         wire.Refusal `json:"refusal,omitempty"`
-	SignedAtMillis  int64        `json:"signed_at_millis,omitempty"`
+	// Latest is of the requests whose content ID, or one of whose settings, is the outcome's index.
+	Latest wire.RequestTime `json:"latest,omitzero"`
 }
 
-// requestOutcomes is indexed by request ID and by content ID. Snapshots share it, so it is replaced and never modified.
+func (r *commandRequest) getTimeMillis() int64 {
+	return cmp.Or(r.ClusterTimeMillis, r.Time.ReceivedAtMillis)
+}
+
+// listSettings returns the value of commandRequest.Settings for c.
+func (c *command) listSettings() []string {
+	switch {
+	case c.SwapBucketDefaults != nil:
+		return []string{"bucket_defaults"}
+	case c.SetPreferredZone != nil:
+		return []string{"preferred_zone"}
+	case c.SetRepository != "":
+		return []string{"backup_repository"}
+	case c.Drain != nil:
+		return []string{"node " + c.Drain.Name}
+	case c.Remove != "":
+		return []string{"node " + c.Remove}
+	}
+	return slices.Sorted(maps.Keys(c.PolicyChanges))
+}
+
+// requestOutcomes is indexed by request ID, content ID and setting. Snapshots share it, so it is replaced and never modified.
 type requestOutcomes map[string]requestOutcome
 
-func (o requestOutcomes) withOutcome(request *commandRequest, outcome requestOutcome) requestOutcomes {
+func (o requestOutcomes) withOutcome(request *commandRequest, outcome requestOutcome, appliedSettings []string) requestOutcomes {
 	next := make(requestOutcomes, len(o)+1)
 	maps.Copy(next, o)
 	maps.DeleteFunc(next, func(_ string, stored requestOutcome) bool { return stored.ExpiresAtMillis < request.ClusterTimeMillis })
 	outcome.ExpiresAtMillis = max(outcome.ExpiresAtMillis, request.Outcome.ExpiresAtMillis)
 	next[request.ID] = outcome
 	if content := o[request.ContentID]; request.ContentID != "" {
-		next[request.ContentID] = requestOutcome{
-			ExpiresAtMillis: max(content.ExpiresAtMillis, outcome.ExpiresAtMillis), SignedAtMillis: max(content.SignedAtMillis, request.Outcome.SignedAtMillis),
-		}
+		content.Latest.SignedAtMillis = max(content.Latest.SignedAtMillis, request.Time.SignedAtMillis)
+		next[request.ContentID] = requestOutcome{ExpiresAtMillis: max(content.ExpiresAtMillis, outcome.ExpiresAtMillis), Latest: content.Latest}
+	}
+	for _, name := range appliedSettings {
+		next[name] = requestOutcome{ExpiresAtMillis: outcome.ExpiresAtMillis, Latest: o[name].Latest.AddRequest(request.Time, request.getTimeMillis())}
 	}
 	return next
 }
 
+func (o requestOutcomes) isOutOfOrder(request *commandRequest) bool {
+	return slices.ContainsFunc(request.Settings, func(name string) bool { return request.Time.CheckOrder(o[name].Latest, request.getTimeMillis()) != nil })
+}
+
 // applyOnce is applyChange, unless a copy of c.Request came first.
 func (m *machine) applyOnce(logIndex uint64, c *command) (result any) {
+	var appliedSettings []string
 	outcome, isRepeated := m.requests[c.Request.ID]
 	switch {
 	case isRepeated:
 		result = outcome.Refusal.Err()
-	case c.Request.Outcome.SignedAtMillis < m.requests[c.Request.ContentID].SignedAtMillis:
+	case c.Request.Time.SignedAtMillis < m.requests[c.Request.ContentID].Latest.SignedAtMillis:
 		return wire.ErrSuperseded
+	case m.requests.isOutOfOrder(c.Request):
+		return wire.ErrOutOfOrder
 	case c.SwapBucketDefaults != nil && c.SwapBucketDefaults.ExpectedRevision != m.policy.BucketDefaults.Revision:
 		return nil // The gateway repeats the request with the current revision.
 	case len(c.Request.Outcome.Refusal) > 0:
@@ -61,21 +96,23 @@ func (m *machine) applyOnce(logIndex uint64, c *command) (result any) {
 		err, _ := result.(error)
 		if outcome.Refusal = wire.EncodeRefusal(err); !wire.IsFinalOutcome(err) {
 			return err
+		} else if err == nil {
+			appliedSettings = c.Request.Settings
 		}
 	}
-	m.requests = m.requests.withOutcome(c.Request, outcome)
+	m.requests = m.requests.withOutcome(c.Request, outcome, appliedSettings)
 	return result
 }
 
 // describeRequest returns nil unless ctx carries a wire.RequestIdentity.
-func (l *leader) describeRequest(ctx context.Context) *commandRequest {
+func (l *leader) describeRequest(ctx context.Context, settings ...string) *commandRequest {
 	identity, found := wire.GetRequestIdentity(ctx)
 	if !found {
 		return nil
 	}
-	request := &commandRequest{ID: identity.ID.String()}
-	if identity.SignedAtMillis != 0 {
-		request.ContentID, request.Outcome.SignedAtMillis = identity.ContentID.String(), identity.SignedAtMillis
+	request := &commandRequest{ID: identity.ID.String(), Time: identity.RequestTime, Settings: settings}
+	if identity.HasContentID() {
+		request.ContentID = identity.ContentID.String()
 	}
 	if now := l.clusterClock.GetTime(); !now.IsZero() {
 		request.ClusterTimeMillis = now.UnixMilli()
@@ -99,10 +136,21 @@ func (l *leader) admitRequest(ctx context.Context) error {
 	if isRepeated, err := l.findOutcome(ctx); isRepeated || !hasIdentity {
 		return err
 	}
-	if err := l.keys.CheckAccessKey(ctx, identity.AccessKeyID); err != nil {
+	nowMillis := cmp.Or(l.clusterClock.GetTime(), time.Now()).UnixMilli()
+	if err := cmp.Or(identity.CheckAge(nowMillis), identity.CheckOrder(l.machine.getRebuildTime(), nowMillis)); err != nil {
 		return err
 	}
-	return identity.CheckAge(cmp.Or(l.clusterClock.GetTime(), time.Now()).UnixMilli())
+	return l.keys.CheckAccessKey(ctx, identity.AccessKeyID)
+}
+
+// getRebuildTime returns the zero time unless the state was rebuilt. The outcomes of earlier requests are then lost.
+func (m *machine) getRebuildTime() (rebuildTime wire.RequestTime) {
+	m.read(func() {
+		if createdAt := m.jobs.CreatedAt; m.topology.IsRebuilt {
+			rebuildTime = wire.RequestTime{ReceivedAtMillis: createdAt.UnixMilli(), SignedAtMillis: createdAt.Truncate(time.Second).UnixMilli()}
+		}
+	})
+	return rebuildTime
 }
 
 // commitRequestOutcome takes the error with which the request of ctx ended, and returns the one to send.

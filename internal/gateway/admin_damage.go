@@ -21,6 +21,8 @@ import (
 // maxConcurrentDamageChecks bounds the users that one request checks at a time.
 const maxConcurrentDamageChecks = 32
 
+var errNoDamagedRecord = fmt.Errorf("the object has no damaged record, apart from any held copy: %w", wire.ErrNotFound)
+
 func (b *backend) listDamageRoutes() []s3api.AdminRoute {
 	return []s3api.AdminRoute{
 		{Method: http.MethodPost, Path: "damage-checks", Permission: wire.PermissionAdmin, Handle: b.handleDamageCheck},
@@ -46,15 +48,19 @@ func (b *backend) handleDamageDeletion(ctx context.Context, request *s3api.Admin
 		records, err := r.storage.FindDamaged(r.ctx, storageapi.Scan{User: r.keyHandle.StorageID(), Prefix: objectID})
 		if err != nil {
 			return 0, err
+		}
+		// This follows the scan, so a late copy deletes no record that was damaged after the request had ended.
+		if isRepeated, err := r.keyService.FindOutcome(r.ctx); isRepeated || err != nil {
+			return 0, err
 		} else if len(records) == 0 {
-			return 0, fmt.Errorf("object %s has no damaged record, apart from any held copy: %w", deletion.ObjectID, wire.ErrNotFound)
+			return 0, r.keyService.CommitOutcome(r.ctx, errNoDamagedRecord)
 		}
 		for batch := range slices.Chunk(records, maxDeletedRecordsPerCommit) {
 			if err := r.deleteUnchangedRecords(batch); err != nil {
 				return 0, err
 			}
 		}
-		return len(records), nil
+		return len(records), r.keyService.CommitOutcome(r.ctx, nil)
 	})
 	return http.StatusOK, deletion, err
 }

@@ -21,11 +21,12 @@ func (b *backend) addRequestIdentity(ctx context.Context, request *s3api.AdminRe
 	clockOffset, _ := b.config.Placement.GetClockOffset(time.Now())
 	clockOffset = min(clockOffset, 0)
 	identity := wire.RequestIdentity{
-		ID: deriveRequestID(request), AccessKeyID: request.AccessKey.ID, ReceivedAtMillis: request.ReceivedAt.Add(-clockOffset).UnixMilli(),
+		ID: deriveRequestID(request), AccessKeyID: request.AccessKey.ID,
+		RequestTime: wire.RequestTime{ReceivedAtMillis: request.ReceivedAt.Add(-clockOffset).UnixMilli(), SignedAtMillis: request.SignedAt.UnixMilli()},
 	}
 	if request.IdempotencyKey == "" {
 		if !createsCredential(request) {
-			identity.ContentID, identity.SignedAtMillis = identity.ID, request.SignedAt.UnixMilli()
+			identity.ContentID = identity.ID
 		}
 		rand.Read(identity.ID[:])
 	}

@@ -35,6 +35,11 @@ func (n *node) registerScheduleHandlers() {
 	handleJSON(n, keyapi.MethodAbortClosure, gateways, func(c leaderCall, abandoned keyapi.AbandonedClosure) (struct{}, error) {
 		return struct{}{}, c.logic.Requests.AbortClosure(c.ctx, abandoned)
 	})
+	handleJSON(n, keyapi.MethodFindOutcome, gateways, func(c leaderCall, identity wire.RequestIdentity) (bool, error) {
+		return c.logic.Requests.FindRecentOutcome(c.ctx, identity)
+	})
+	// onLeader stores the error of the handler.
+	handleJSON(n, keyapi.MethodCommitOutcome, gateways, func(_ leaderCall, refusal wire.Refusal) (struct{}, error) { return struct{}{}, refusal.Err() })
 	handleJSON(n, keyapi.MethodListSchedules, gateways, func(c leaderCall, query keyapi.ScheduleQuery) (keyapi.SchedulePage, error) {
 		return c.logic.Requests.ListSchedules(query)
 	})

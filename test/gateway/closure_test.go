@@ -60,6 +60,25 @@ func TestLateDeleteBucketUndoesNoCancellation(t *testing.T) {
 	test.requireSuccess(test.gateways[1].DeleteBucket(t.Context(), input))
 }
 
+func TestPresignedDeleteBucketUndoesNoLaterCancellation(t *testing.T) {
+	t.Parallel()
+	test := newBucketTest(t, harness.Start(t, harness.Options{KeyNodeCount: 3}))
+	test.cluster.RunCLI("erase", *test.bucket, "--after", "1d", "--yes")
+	presigned, err := s3.NewPresignClient(test.gateways[0].Client).PresignDeleteBucket(t.Context(), &s3.DeleteBucketInput{Bucket: test.bucket})
+	harness.RequireNoError(t, err)
+	time.Sleep(3 * time.Second) // Signatures have whole seconds, and a DeleteBucket may be signed one second early.
+	test.cluster.RunCLI("erasure", "cancel", *test.bucket)
+	request, err := http.NewRequestWithContext(t.Context(), presigned.Method, presigned.URL, nil)
+	harness.RequireNoError(t, err)
+	response, err := http.DefaultClient.Do(request)
+	harness.RequireNoError(t, err)
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusServiceUnavailable {
+		t.Fatalf("status = %d, expected 503", response.StatusCode)
+	}
+	harness.RequireNoError(t, test.gateways[1].Put(t.Context(), *test.bucket, "note", nil))
+}
+
 func TestResumedGatewayRefusesADeleteBucketThatWaited(t *testing.T) {
 	t.Parallel()
 	test := newBucketTest(t, harness.Start(t, harness.Options{KeyNodeCount: 3}))

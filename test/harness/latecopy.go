@@ -16,7 +16,9 @@ import (
 type RecordingClient struct {
 	*client.Client
 	// GetTime dates the signatures. Replace it for a cluster with a WallClock.
-	GetTime     func() time.Time
+	GetTime func() time.Time
+	// beforeSend, unless nil, runs between the signing and the sending of the next request.
+	beforeSend  func()
 	signer      *sigv4.Signer
 	cluster     *Cluster
 	lastRequest *http.Request
@@ -39,7 +41,21 @@ func (c *Cluster) NewRecordingClient(accessKeyID, secret string) *RecordingClien
 func (r *RecordingClient) RoundTrip(request *http.Request) (*http.Response, error) {
 	r.lastRequest = request.Clone(context.WithoutCancel(request.Context()))
 	r.signer.SignHTTP(r.lastRequest, sigv4.UnsignedPayload, r.GetTime())
+	if r.beforeSend != nil {
+		r.beforeSend()
+		return http.DefaultTransport.RoundTrip(r.lastRequest) // The delay may exceed the attempt's timeout.
+	}
 	return http.DefaultTransport.RoundTrip(r.lastRequest.Clone(request.Context()))
+}
+
+// PostLate signs a POST request, runs beforeSend in a later second, and then sends the request once.
+func (r *RecordingClient) PostLate(path string, body any, beforeSend func()) error {
+	r.beforeSend = func() {
+		time.Sleep(2 * time.Second) // The cluster time, which limits the next signature's, can lag.
+		beforeSend()
+	}
+	defer func() { r.beforeSend = nil }()
+	return r.Call(r.cluster.t.Context(), client.Request{Method: http.MethodPost, Path: path, Body: body, AtMostOnce: true}, nil)
 }
 
 // CopyLastRequest returns a function that sends the client's last request again until

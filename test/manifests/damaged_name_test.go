@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -121,4 +122,19 @@ func TestDamagedNameBlocksNoHoldExportAndCanBeDeleted(t *testing.T) {
 	if listing, err := listObjects(); err != nil || len(listing.Contents) != 2 {
 		t.Fatalf("listing = %+v, error = %v, expected the note and the padding", listing, err)
 	}
+	f.checkLateDamageDeletion(user, currentName, currentID)
+}
+
+// checkLateDamageDeletion requires that the object has no damaged record.
+func (f *fixture) checkLateDamageDeletion(user, name, objectID string) {
+	recorder := f.NewRecordingClient(f.AccessKey.ID, f.AccessKey.Secret)
+	if _, err := recorder.DeleteDamagedRecords(f.t.Context(), user, objectID); !errors.Is(err, client.ErrNotFound) {
+		f.t.Fatalf("deletion without damage = %v, expected ErrNotFound", err)
+	}
+	sendCopy := recorder.CopyLastRequest()
+	f.putWithDamagedName(user, name)
+	if statusCode := sendCopy(); statusCode != http.StatusNotFound {
+		f.t.Fatalf("the late copy got status %d, expected 404", statusCode)
+	}
+	f.RunCLI("damage", "delete", user, objectID, "--yes")
 }

@@ -65,6 +65,25 @@ func TestLateCopiesUndoNoLaterRequest(t *testing.T) {
 	f.expectKeptVersions("marek", []byte("marek"))
 }
 
+func TestAbandonedRequestUndoesNoLaterOne(t *testing.T) {
+	f, halina := startWithUsers(t, "halina"), client.HoldsRequest{Users: []string{"halina"}}
+	key, _ := f.newKey("admin", "erase", "hold")
+	c := f.NewRecordingClient(key.ID, key.Secret)
+	expectRefusal := func(path string, body any, laterCommand string) {
+		t.Helper()
+		if err := c.PostLate(path, body, func() { f.RunCLI(strings.Fields(laterCommand)...) }); !errors.Is(err, client.ErrUnavailable) {
+			t.Errorf("POST %s after %q = %v, expected ErrUnavailable", path, laterCommand, err)
+		}
+	}
+	f.RunCLI("erase", "halina", "--after", "1d", "--yes")
+	expectRefusal("policy", map[string]int64{"backup_retention_seconds": 60}, "policy --backup-retention 40d")
+	expectRefusal("erasures", halina, "erasure cancel halina --yes")
+	expectRefusal("hold-releases", halina, "hold set halina")
+	if actual := f.getSchedule("halina"); !actual.IsHeld || actual.State != client.ErasureCancelled {
+		t.Errorf("schedule = %+v, expected a hold and a cancellation", actual)
+	}
+}
+
 func TestLateCopyOfARefusedRequestIsRefused(t *testing.T) {
 	f := startWithUsers(t, "halina")
 	key, _ := f.newKey("admin")

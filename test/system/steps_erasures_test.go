@@ -158,8 +158,12 @@ func releaseHold(r *run) {
 	recorder.GetTime = r.clock.GetTime
 	_, err := recorder.SetHolds(r.t.Context(), client.HoldsRequest{Users: []string{u.id}})
 	harness.RequireNoError(r.t, err)
-	r.runCLI(0, "hold release --yes", u.id)
-	recorder.CopyLastRequest()() // The late copy must not hold the user again.
+	// Neither a late copy nor an abandoned request may hold the user again.
+	sendCopy := recorder.CopyLastRequest()
+	if recorder.PostLate("holds", client.HoldsRequest{Users: []string{u.id}}, func() { r.runCLI(0, "hold release --yes", u.id) }) == nil {
+		r.t.Fatal("a hold that was signed before the release succeeded after it")
+	}
+	sendCopy()
 	u.isHeld = false
 	r.eventCounts["hold_released"]++
 }

@@ -45,8 +45,10 @@ const (
 	MethodRecordEvent
 	MethodListEvents
 	MethodGetPublication
-	// MethodAbortClosure needs wire.ClusterVersion4.
+	// The methods below need wire.ClusterVersion4.
 	MethodAbortClosure
+	MethodFindOutcome
+	MethodCommitOutcome
 
 	// PeerMethodBase is the first method number of RPCs between key nodes.
 	PeerMethodBase = wire.KeyMethodBase + 128

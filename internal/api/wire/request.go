@@ -24,23 +24,24 @@ type RequestID [16]byte
 
 func (id RequestID) String() string { return hex.EncodeToString(id[:]) }
 
-// RequestIdentity lets the key service and the controller apply a request at most once, and
-// only while its access key is valid. It needs ClusterVersion4.
+// RequestIdentity lets the key service and the controller apply a request at most once, never
+// after a later one that it would undo, and only while its access key is valid. It needs ClusterVersion4.
 type RequestIdentity struct {
 	ID          RequestID
 	AccessKeyID string
-	// ReceivedAtMillis is when a gateway received this copy, by the later of its own and the cluster's clock.
-	ReceivedAtMillis int64
-	// SignedAtMillis, by the client's clock, is zero unless the client sent no idempotency key. Each
-	// of its attempts then has another ID, and they share only ContentID.
-	SignedAtMillis int64
-	ContentID      RequestID
+	RequestTime
+	// ContentID is zero unless the client sent no idempotency key. Each of its attempts then has
+	// another ID, and they share only this one.
+	ContentID RequestID
 }
+
+// HasContentID reports whether ContentID is set.
+func (i RequestIdentity) HasContentID() bool { return i.ContentID != RequestID{} }
 
 // AppendTo appends the encoded identity to buffer.
 func (i RequestIdentity) AppendTo(buffer []byte) []byte {
 	buffer = AppendUvarint(AppendString(append(buffer, i.ID[:]...), i.AccessKeyID), uint64(i.ReceivedAtMillis))
-	if buffer = AppendUvarint(buffer, uint64(i.SignedAtMillis)); i.SignedAtMillis == 0 {
+	if buffer = AppendBool(AppendUvarint(buffer, uint64(i.SignedAtMillis)), i.HasContentID()); !i.HasContentID() {
 		return buffer
 	}
 	return append(buffer, i.ContentID[:]...)
@@ -50,7 +51,7 @@ func (i RequestIdentity) AppendTo(buffer []byte) []byte {
 func (d *Decoder) RequestIdentity() (identity RequestIdentity) {
 	d.Fill(identity.ID[:])
 	identity.AccessKeyID, identity.ReceivedAtMillis = d.Text(), int64(d.Uvarint())
-	if identity.SignedAtMillis = int64(d.Uvarint()); identity.SignedAtMillis != 0 {
+	if identity.SignedAtMillis = int64(d.Uvarint()); d.Bool() {
 		d.Fill(identity.ContentID[:])
 	}
 	return identity
@@ -88,7 +89,7 @@ func WithRequestStep(ctx context.Context, stepName string) context.Context {
 		return ctx
 	}
 	digest := sha256.Sum256(append(identity.ID[:], stepName...))
-	identity.ID, identity.SignedAtMillis = RequestID(digest[:]), 0 // Only the first step can be superseded.
+	identity.ID, identity.ContentID = RequestID(digest[:]), RequestID{} // Only the first step can be superseded.
 	return WithRequestIdentity(ctx, identity)
 }
 

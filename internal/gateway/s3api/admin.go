@@ -50,9 +50,9 @@ type AdminRequest struct {
 	AccessKey *wire.AccessKey
 	// Source is the client's network address.
 	Source string
-	// ReceivedAt precedes the check of the signature's time.
+	// ReceivedAt is when a change reached the socket. It precedes the check of the signature's time.
 	ReceivedAt time.Time
-	// SignedAt is by the client's clock. It is ReceivedAt for a presigned URL.
+	// SignedAt is by the client's clock. For the presigned URL of an admin route it is the gateway's time.
 	SignedAt time.Time
 	// PollContext ends a few seconds after the server begins to stop, or when the client closes its
 	// connection. A long poll then answers.
@@ -133,7 +133,7 @@ func (x *exchange) serveAdmin() error {
 		return err
 	}
 	request := &AdminRequest{
-		AccessKey: x.accessKey, Source: x.describeSource(), ReceivedAt: x.receivedAt, PollContext: x.handler.pollContext,
+		AccessKey: x.accessKey, Source: x.describeSource(), PollContext: x.handler.pollContext,
 		IdempotencyKey: strings.Clone(x.getHeader(adminapi.IdempotencyKeyHeader)),
 		ErasureDelay:   strings.Clone(x.getHeader(adminapi.ErasureDelayHeader)),
 		Path:           strings.Clone(x.path), PathValues: pathValues, Query: url.Values{},
@@ -155,7 +155,7 @@ func (x *exchange) serveAdmin() error {
 	if err := x.checkUnreadTime(); err != nil {
 		return err
 	}
-	request.Body, request.SignedAt = bytes.Clone(body), x.getSigningTime()
+	request.Body, request.ReceivedAt, request.SignedAt = bytes.Clone(body), x.getArrivalTime(), x.getSigningTime()
 	status, response, err := x.runAdminRoute(route, request)
 	if err != nil {
 		return err
@@ -169,6 +169,16 @@ func (x *exchange) checkUnreadTime() error {
 		return errUnreadTooLong
 	}
 	return nil
+}
+
+// getArrivalTime returns the value of AdminRequest.ReceivedAt.
+func (x *exchange) getArrivalTime() time.Time {
+	if x.request.Method == http.MethodGet {
+		return x.receivedAt
+	}
+	const inputAgeErrorBound = 20 * time.Millisecond // The kernel counts in ticks of up to 10 ms.
+	inputAge := x.request.Control.GetInputAge() - inputAgeErrorBound
+	return x.receivedAt.Add(min(time.Since(x.receivedAt)-inputAge, 0))
 }
 
 // getSigningTime returns the value of AdminRequest.SignedAt.

@@ -46,9 +46,14 @@ func (x *exchange) deleteBucket() error {
 	if err := x.checkUnreadTime(); err != nil {
 		return err
 	}
+	signedAt := x.receivedAt // Signature Version 2 has no such time.
+	if x.legacyAuthorization == nil {
+		// An SDK that follows the Date header signs up to a second early.
+		signedAt = x.authorization.GetSigningTime().Add(time.Second)
+	}
 	x.response.Status = http.StatusNoContent
 	return x.backend.DeleteBucket(x.ctx, x.bucket, &AdminRequest{
-		AccessKey: x.accessKey, Source: x.describeSource(), ReceivedAt: x.receivedAt, SignedAt: x.getSigningTime(), Path: "/" + x.bucket,
+		AccessKey: x.accessKey, Source: x.describeSource(), ReceivedAt: x.getArrivalTime(), SignedAt: signedAt, Path: "/" + x.bucket,
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/sigv4"
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
@@ -122,6 +123,9 @@ var errorMappings = []struct {
 func classifyError(err error) *Error {
 	if response, ok := errors.AsType[*Error](err); ok {
 		return response
+	}
+	if wire.IsOutOfOrder(err) {
+		return &Error{http.StatusServiceUnavailable, adminapi.OutOfOrderCode, wire.ErrOutOfOrder.Error()}
 	}
 	for _, mapping := range errorMappings {
 		if !errors.Is(err, mapping.class) {

@@ -42,6 +42,12 @@ func (l *Leader) FindOutcome(ctx context.Context) (found bool, _ error) {
 	return found, cmp.Or(err, outcome.Refusal.Err())
 }
 
+// FindRecentOutcome answers keyclient.Client.FindOutcome. It refuses a copy whose outcome may have expired.
+func (l *Leader) FindRecentOutcome(ctx context.Context, identity wire.RequestIdentity) (found bool, _ error) {
+	found, err := l.FindOutcome(wire.WithRequestIdentity(ctx, identity))
+	return found, cmp.Or(err, identity.CheckAge(l.getTimestampMillis()))
+}
+
 // CommitOutcome takes the error with which the request of ctx ended, and returns the one to send.
 // It stores a final outcome that needed no command, since a late copy might need one.
 func (l *Leader) CommitOutcome(ctx context.Context, requestErr error) error {

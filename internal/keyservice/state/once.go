@@ -1,8 +1,10 @@
 package state
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
+	"maps"
 	"slices"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -16,7 +18,7 @@ const (
 )
 
 const (
-	// maxPrunedOutcomeCount bounds the work of one ApplyOnce.
+	// maxPrunedOutcomeCount bounds how many more outcomes one ApplyOnce deletes than it stores.
 	maxPrunedOutcomeCount = 1024
 	// outcomePruneDelayMillis lets expired outcomes accumulate, so that few commands scan the queue.
 	outcomePruneDelayMillis = 1000
@@ -26,13 +28,16 @@ const (
 type RequestOutcome struct {
 	ExpiresAtMillis int64
 	Refusal         wire.Refusal
-	// SignedAtMillis is the latest of the requests whose ContentID is the record's key.
-	SignedAtMillis int64
+	// Latest is of the requests whose ContentID, or one of whose changes (order.go), is the record's key.
+	Latest wire.RequestTime
 }
+
+// outcomeSet holds the records that one ApplyOnce stores.
+type outcomeSet = map[wire.RequestID]RequestOutcome
 
 func (o *RequestOutcome) encode() []byte {
 	buffer := wire.AppendBytes(wire.AppendUvarint(nil, uint64(o.ExpiresAtMillis)), o.Refusal)
-	return wire.AppendUvarint(buffer, uint64(o.SignedAtMillis))
+	return wire.AppendUvarint(wire.AppendUvarint(buffer, uint64(o.Latest.SignedAtMillis)), uint64(o.Latest.ReceivedAtMillis))
 }
 
 // GetRequestOutcome returns the outcome of the request called id, unless it has expired.
@@ -43,7 +48,8 @@ func (s *State) GetRequestOutcome(id wire.RequestID) (outcome RequestOutcome, fo
 	}
 	decoder := wire.NewDecoder(value)
 	outcome = RequestOutcome{ExpiresAtMillis: int64(decoder.Uvarint()), Refusal: decoder.Bytes()}
-	if outcome.SignedAtMillis = int64(decoder.Uvarint()); decoder.Finish() != nil {
+	outcome.Latest = wire.RequestTime{SignedAtMillis: int64(decoder.Uvarint()), ReceivedAtMillis: int64(decoder.Uvarint())}
+	if decoder.Finish() != nil {
 		return outcome, false, newCorruptRecordError("request outcome", value)
 	}
 	return outcome, true, nil
@@ -98,18 +104,19 @@ func (c *ApplyOnce) decodeFrom(decoder *wire.Decoder) (err error) {
 func (c *ApplyOnce) apply(tx *transaction) (value any, _ error) {
 	outcome, isRepeated, err := tx.GetRequestOutcome(c.Request.ID)
 	var content RequestOutcome
-	if err == nil && c.Request.SignedAtMillis != 0 {
+	if err == nil && c.Request.HasContentID() {
 		content, _, err = tx.GetRequestOutcome(c.Request.ContentID)
 	}
+	outcomes := outcomeSet{}
 	switch {
 	case err != nil:
 		return nil, err
 	case isRepeated:
 		value, err = c.repeatOutcome(tx, outcome)
-	case c.Command != nil && c.Request.SignedAtMillis < content.SignedAtMillis:
+	case c.Command != nil && c.Request.SignedAtMillis < content.Latest.SignedAtMillis:
 		return nil, wire.ErrSuperseded
 	default:
-		value, err = c.applyFirstCopy(tx)
+		value, err = c.applyFirstCopy(tx, outcomes)
 		outcome.Refusal = wire.EncodeRefusal(err)
 	}
 	if !wire.IsFinalOutcome(err) {
@@ -117,11 +124,14 @@ func (c *ApplyOnce) apply(tx *transaction) (value any, _ error) {
 	} else if err != nil {
 		value = committedRejection{err}
 	}
-	if c.storeOutcome(tx, c.Request.ID, outcome); c.Request.SignedAtMillis != 0 {
-		content.SignedAtMillis = max(content.SignedAtMillis, c.Request.SignedAtMillis)
-		c.storeOutcome(tx, c.Request.ContentID, content)
+	if outcomes[c.Request.ID] = outcome; c.Request.HasContentID() {
+		content.Latest.SignedAtMillis = max(content.Latest.SignedAtMillis, c.Request.SignedAtMillis)
+		outcomes[c.Request.ContentID] = content
 	}
-	return value, c.advanceCursor(tx)
+	for _, id := range slices.SortedFunc(maps.Keys(outcomes), func(a, b wire.RequestID) int { return bytes.Compare(a[:], b[:]) }) {
+		c.storeOutcome(tx, id, outcomes[id])
+	}
+	return value, c.advanceCursor(tx, outcomes)
 }
 
 func (c *ApplyOnce) repeatOutcome(tx *transaction, first RequestOutcome) (any, error) {
@@ -131,8 +141,8 @@ func (c *ApplyOnce) repeatOutcome(tx *transaction, first RequestOutcome) (any, e
 	return nil, first.Refusal.Err()
 }
 
-// applyFirstCopy leaves tx unchanged if it fails.
-func (c *ApplyOnce) applyFirstCopy(tx *transaction) (any, error) {
+// applyFirstCopy leaves tx and outcomes unchanged if it refuses the command.
+func (c *ApplyOnce) applyFirstCopy(tx *transaction, outcomes outcomeSet) (any, error) {
 	if c.Command == nil {
 		return nil, c.Refusal.Err()
 	}
@@ -142,12 +152,17 @@ func (c *ApplyOnce) applyFirstCopy(tx *transaction) (any, error) {
 			return nil, err
 		}
 	}
+	requested, conflicting := listChangeIDs(c.Command)
+	if err := c.checkOrder(tx, conflicting); err != nil {
+		return nil, err
+	}
 	attempt := *tx
 	value, err := c.Command.apply(&attempt)
-	if err == nil {
-		*tx = attempt
+	if err != nil {
+		return value, err
 	}
-	return value, err
+	*tx = attempt
+	return value, c.addChangeTimes(tx, requested, outcomes)
 }
 
 func (c *ApplyOnce) getExpiryMillis() int64 {
@@ -165,11 +180,11 @@ func (c *ApplyOnce) storeOutcome(tx *transaction, id wire.RequestID, outcome Req
 }
 
 // advanceCursor prunes the queue if that is due, and keeps the cursor at or before the command's own entries.
-func (c *ApplyOnce) advanceCursor(tx *transaction) error {
+func (c *ApplyOnce) advanceCursor(tx *transaction, stored outcomeSet) error {
 	storedMillis, _, err := readFixed[int64](tx.store, []byte{outcomeCursorPrefix})
 	cursorMillis := storedMillis
 	if err == nil && cursorMillis != 0 && cursorMillis+outcomePruneDelayMillis < c.Now.PassedMillis {
-		cursorMillis, err = c.pruneOutcomes(tx, cursorMillis)
+		cursorMillis, err = c.pruneOutcomes(tx, cursorMillis, stored)
 	}
 	if cursorMillis = selectEarlier(cursorMillis, c.getExpiryMillis()); cursorMillis != storedMillis {
 		tx.setRecord([]byte{outcomeCursorPrefix}, encodeFixed(cursorMillis))
@@ -181,16 +196,17 @@ func encodeOutcomeQueueKey(expiresAtMillis int64, id wire.RequestID) []byte {
 	return append(encodeIndexKey(outcomeQueuePrefix, uint64(expiresAtMillis)), id[:]...)
 }
 
-// pruneOutcomes deletes expired outcomes of other requests, and returns the next cursor.
-func (c *ApplyOnce) pruneOutcomes(tx *transaction, cursorMillis int64) (nextMillis int64, _ error) {
+// pruneOutcomes deletes the expired outcomes that are not in stored, and returns the next cursor.
+func (c *ApplyOnce) pruneOutcomes(tx *transaction, cursorMillis int64, stored outcomeSet) (nextMillis int64, _ error) {
 	lower, upper := encodeIndexKey(outcomeQueuePrefix, uint64(cursorMillis)), encodeIndexKey(outcomeQueuePrefix, uint64(c.Now.PassedMillis))
-	visitedCount := 0
-	err := tx.scanRange(lower, upper, maxPrunedOutcomeCount, func(key, _ []byte) error {
-		if id := wire.RequestID(key[len(lower):]); id != c.Request.ID && (id != c.Request.ContentID || c.Request.SignedAtMillis == 0) {
+	visitedCount, maxCount := 0, maxPrunedOutcomeCount+len(stored)
+	err := tx.scanRange(lower, upper, maxCount, func(key, _ []byte) error {
+		id := wire.RequestID(key[len(lower):])
+		if _, isStored := stored[id]; !isStored {
 			tx.deleteRecord(slices.Clone(key))
 			tx.deleteRecord(encodeKey(outcomePrefix, id[:]))
 		}
-		if visitedCount++; visitedCount == maxPrunedOutcomeCount {
+		if visitedCount++; visitedCount == maxCount {
 			nextMillis = int64(binary.BigEndian.Uint64(key[1:]))
 		}
 		return nil

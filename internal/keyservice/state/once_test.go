@@ -12,7 +12,7 @@ import (
 
 func wrapCommand(requestNumber int, nowMillis int64, command state.Command) *state.ApplyOnce {
 	return &state.ApplyOnce{
-		Request: wire.RequestIdentity{ID: wire.RequestID{byte(requestNumber), byte(requestNumber >> 8)}, AccessKeyID: "erase", ReceivedAtMillis: nowMillis},
+		Request: wire.RequestIdentity{ID: wire.RequestID{byte(requestNumber), byte(requestNumber >> 8)}, AccessKeyID: "erase", RequestTime: wire.RequestTime{ReceivedAtMillis: nowMillis}},
 		Now:     schedule.AgreedTime{PassedMillis: nowMillis, UpcomingMillis: nowMillis}, Command: command,
 	}
 }

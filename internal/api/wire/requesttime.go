@@ -1,0 +1,51 @@
+package wire
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+)
+
+// maxRequestTimeLead is how far a stored RequestTime may be ahead of the cluster time. One that is
+// further ahead precedes a backward step of the clocks, and orders nothing.
+const maxRequestTimeLead = 5 * time.Second
+
+// ErrOutOfOrder refuses an attempt that may have been abandoned. A client that still waits repeats it.
+var ErrOutOfOrder = fmt.Errorf("a later change came first, or the client's clock is behind; nothing was changed, so sign and send the request again: %w", ErrStale)
+
+// IsOutOfOrder also recognizes an ErrOutOfOrder from another node, of which only the class and the text arrive.
+func IsOutOfOrder(err error) bool {
+	return errors.Is(err, ErrStale) && strings.Contains(err.Error(), ErrOutOfOrder.Error())
+}
+
+// RequestTime orders an attempt of a request against conflicting requests.
+type RequestTime struct {
+	// ReceivedAtMillis is when the attempt reached a gateway, by the later of its own and the cluster's clock.
+	ReceivedAtMillis int64 `json:"received_at_millis,omitempty"`
+	// SignedAtMillis is a whole second by the client's clock. Only it shows a delay before the gateway.
+	SignedAtMillis int64 `json:"signed_at_millis,omitempty"`
+}
+
+func (t RequestTime) isAhead(nowMillis int64) bool {
+	return t.ReceivedAtMillis > nowMillis+maxRequestTimeLead.Milliseconds()
+}
+
+// CheckOrder fails with ErrOutOfOrder if t precedes latest, which is a result of AddRequest.
+func (t RequestTime) CheckOrder(latest RequestTime, nowMillis int64) error {
+	if !latest.isAhead(nowMillis) && (t.ReceivedAtMillis < latest.ReceivedAtMillis || t.SignedAtMillis < latest.SignedAtMillis) {
+		return ErrOutOfOrder
+	}
+	return nil
+}
+
+// AddRequest returns the later times of t and of a request that is applied at nowMillis. It limits
+// the latter to nowMillis, so that a clock that is ahead delays no other client.
+func (t RequestTime) AddRequest(applied RequestTime, nowMillis int64) RequestTime {
+	if t.isAhead(nowMillis) {
+		t = RequestTime{}
+	}
+	receivedAtMillis := min(applied.ReceivedAtMillis, nowMillis)
+	signedAtMillis := min(applied.SignedAtMillis, time.UnixMilli(receivedAtMillis).Truncate(time.Second).UnixMilli())
+	return RequestTime{ReceivedAtMillis: max(t.ReceivedAtMillis, receivedAtMillis), SignedAtMillis: max(t.SignedAtMillis, signedAtMillis)}
+}

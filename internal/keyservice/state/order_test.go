@@ -1,0 +1,47 @@
+package state_test
+
+import (
+	"testing"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/keyservice/schedule"
+	"github.com/harbornote/shredstore/internal/keyservice/state"
+)
+
+func TestRequestIsRefusedAfterALaterOneThatItWouldUndo(t *testing.T) {
+	f := newScheduleFixture(t)
+	erasure := f.buildRequest(state.OriginCaller, schedule.Timing{}, 1, "halina")
+	scheduled := f.buildRequest(state.OriginCaller, schedule.Timing{NotBeforeMillis: 1 << 30}, 1, "halina")
+	scheduled.Targets[0].IsDeferred = true
+	cancellation := &state.CancelErasures{ScheduleChange: f.buildChange("erase")}
+	cancellationOfAll := &state.CancelErasures{ScheduleChange: state.ScheduleChange{Actor: cancellation.Actor}, RequesterID: "erase"}
+	hold, release := &state.ChangeHolds{ScheduleChange: f.buildChange("hold"), IsHeld: true}, &state.ChangeHolds{ScheduleChange: f.buildChange("hold")}
+	// Some of the later commands change nothing.
+	for index, pair := range []struct{ earlier, later state.Command }{
+		{erasure, cancellation}, {erasure, cancellationOfAll}, {scheduled, cancellation}, {cancellation, scheduled}, {hold, release}, {release, hold},
+		{&state.UpdateErasurePolicy{MinimumDelayMillis: new(int64(1))}, &state.UpdateErasurePolicy{MinimumDelayMillis: new(int64(0))}},
+	} {
+		nowMillis := int64(index+1) * 10_000
+		later, delayedInside, delayedOutside := wrapCommand(2*index, nowMillis, pair.later), wrapCommand(2*index+1, nowMillis, pair.earlier), wrapCommand(2*index+1, nowMillis, pair.earlier)
+		later.Request.SignedAtMillis = nowMillis
+		delayedInside.Request.RequestTime = wire.RequestTime{ReceivedAtMillis: nowMillis - 1, SignedAtMillis: nowMillis}
+		delayedOutside.Request.SignedAtMillis = nowMillis - 1000
+		f.requireAccepted(later)
+		f.reopenState()
+		f.requireRejected(delayedInside, wire.ErrOutOfOrder)
+		f.requireRejected(delayedOutside, wire.ErrOutOfOrder)
+	}
+}
+
+func TestWrongClockOfOneRequestDelaysNoOther(t *testing.T) {
+	const nowMillis, futureMillis = 10_500, 600_000
+	f := newScheduleFixture(t)
+	for index, clusterMillis := range []int64{nowMillis, futureMillis} {
+		release := wrapCommand(2*index, clusterMillis, &state.ChangeHolds{ScheduleChange: f.buildChange("hold")})
+		release.Request.RequestTime = wire.RequestTime{ReceivedAtMillis: futureMillis, SignedAtMillis: futureMillis}
+		f.requireAccepted(release)
+		hold := wrapCommand(2*index+1, nowMillis, &state.ChangeHolds{ScheduleChange: f.buildChange("hold"), IsHeld: true})
+		hold.Request.SignedAtMillis = 10_000
+		f.requireAccepted(hold)
+	}
+}
