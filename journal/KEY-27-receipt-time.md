@@ -1,7 +1,9 @@
-# KEY-27: a receipt got the time of two wrong clocks (open)
+# KEY-27: a receipt got the time of two wrong clocks
 
-Found by `TestPromisesHoldUnderClockSkew`, once, on a machine with a load average of 400. With two of five key nodes 20 days ahead, receipts were dated 20 days ahead.
-
-By the code, which is as in 0.4.0, each member cosigns with its own clock, and a round closes without a member that is late. The wrong clocks are then no minority of the signers.
-
-Not attempted yet. A member whose clock the leader reports as wrong could cosign with the agreed time.
+- **Found by** `TestPromisesHoldUnderClockSkew`, once, at a load average of 400. With two of five key nodes 20 days ahead, receipts were dated 20 days ahead.
+- **Cause,** as in 0.4.0: each member cosigned with its own clock. If a round closes with a bare majority, the latest of their times dates the receipt.
+- **Fix:** key nodes read each other's clocks in their probes, and keep the reading of a peer that is down. A member that is over 1 s ahead of a majority probes again, since all clocks may have stepped, and then cosigns with the majority's time.
+- **Tests:** `TestReceiptHasTheTimeOfAMajorityThatDidNotSign`, `TestOnlyAMajorityOfClocksLowersTheSigningTime`.
+- **Cost:** one field in the probes. A member whose clock is ahead cosigns one round trip later, or 1 s later if a peer hangs.
+- **Rejected:** a time from the leader would let one node date every cosignature. Waiting for all members would stop receipts while one is down.
+- **Limit:** a node must have heard from a majority with right clocks since it started. One that knows only its own time and an earlier one cannot tell which is wrong.

@@ -38,6 +38,7 @@ type node struct {
 	Config
 	record     *recordFile
 	watermarks watermarkTable
+	peerClocks peerClockTable
 	leader     *transport.LeaderClient
 	exchange   keymem.Exchange
 	// archive is nil if the cluster has no backup repository.

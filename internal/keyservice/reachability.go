@@ -31,6 +31,8 @@ type reachability struct {
 	hasArchiveError bool
 	// Callers holds the nodes that have recently called the replica of the query's group.
 	Callers []wire.NodeID `json:"callers,omitempty"`
+	// CanServeCallers is as in replica.
+	CanServeCallers bool `json:"can_serve_callers,omitempty"`
 }
 
 // archiveProbe runs at most one archive.Archive.Probe at a time, since a hung mount blocks it.
@@ -92,6 +94,7 @@ func (r *replica) measureReachability(ctx context.Context, query reachabilityQue
 	}
 	probes.Wait()
 	measured.Callers = r.Endpoint.Callers.ListCallers(query.Group)
+	measured.CanServeCallers = query.Group == wire.KeyServiceGroup && r.canServeCallers.Load()
 	return measured
 }
 

@@ -3,6 +3,7 @@ package keyservice
 import (
 	"context"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -35,14 +36,18 @@ type isolationMonitor struct {
 	// missingSince is keyed by the results of listMissing.
 	missingSince map[string]time.Time
 	probedUser   *wire.StorageID
+	// fallbackLeaders maps the key of a missing caller to a voter that has resigned, but can serve it.
+	fallbackLeaders map[string]wire.NodeID
 	// queriedAt and lastQuery describe the last call of queryVoters.
 	queriedAt time.Time
 	lastQuery reachabilityQuery
 }
 
 const (
-	missingPartition = "a connection to a partition"
-	missingArchive   = "access to the key archive"
+	missingPartition    = "a connection to a partition"
+	missingArchive      = "access to the key archive"
+	missingRoot         = "the root key"
+	missingCallerPrefix = "a connection from node "
 )
 
 func (r *replica) monitorIsolation(ctx context.Context) error {
@@ -74,13 +79,24 @@ func (m *isolationMonitor) run(ctx context.Context) {
 				timeout = archiveErrorTimeout
 			}
 			if m.missingSince[missing] = since; time.Since(since) > timeout {
-				m.Logger.Warn("resigning as leader, because this node lacks what a leader needs", "group", m.groupID, "missing", missing)
-				m.monitored.Resign(resignationDuration)
-				clear(m.missingSince)
+				m.resignLeadership(missing)
 				break
 			}
 		}
 	}
+}
+
+// resignLeadership ranks a caller above the archive and a partition, whose loss only delays erasures.
+func (m *isolationMonitor) resignLeadership(missing string) {
+	m.Logger.Warn("resigning as leader, because this node lacks what a leader needs", "group", m.groupID, "missing", missing)
+	if m.groupID == wire.KeyServiceGroup {
+		m.canServeCallers.Store(missing != missingRoot && !strings.HasPrefix(missing, missingCallerPrefix))
+	}
+	m.monitored.Resign(resignationDuration)
+	if fallback, exists := m.fallbackLeaders[missing]; exists {
+		m.monitored.ForceLeadershipTransfer(fallback) // It has no effect if Resign has found a successor.
+	}
+	delete(m.missingSince, missing)
 }
 
 func (m *isolationMonitor) isQueryDue() bool {
@@ -106,7 +122,7 @@ func (m *isolationMonitor) findMissing(ctx context.Context) []string {
 	query := reachabilityQuery{Group: m.groupID}
 	if t := m.getKeyTerm(); t != nil {
 		if !t.hasRoot.Load() && time.Since(t.electedAt) > termStartTimeout {
-			return []string{"the root key"}
+			return []string{missingRoot}
 		}
 		if m.probedUser == nil {
 			m.probedUser = t.logic.UnreachableUser.Swap(nil)
@@ -114,6 +130,14 @@ func (m *isolationMonitor) findMissing(ctx context.Context) []string {
 		query.ProbesArchive, query.User = t.archiver.isFailing(), m.probedUser
 	}
 	own, others := m.queryVoters(ctx, status, query)
+	m.fallbackLeaders = map[string]wire.NodeID{}
+	for index, other := range others {
+		for _, caller := range other.Callers {
+			if other.CanServeCallers {
+				m.fallbackLeaders[missingCallerPrefix+caller.String()] = status.Membership.Voters[index].Node()
+			}
+		}
+	}
 	missing := listMissing(own, others)
 	if !slices.Contains(missing, missingPartition) {
 		m.probedUser = nil
@@ -151,7 +175,7 @@ func listMissing(own reachability, others []reachability) (missing []string) {
 		}
 		for _, caller := range other.Callers {
 			if _, hasCalled := slices.BinarySearch(own.Callers, caller); !hasCalled {
-				missing = append(missing, "a connection from node "+caller.String())
+				missing = append(missing, missingCallerPrefix+caller.String())
 			}
 		}
 	}

@@ -14,13 +14,14 @@ import (
 	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup/repository"
+	"github.com/harbornote/shredstore/internal/keyservice/state"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
 
 // dependencyFaults selects the key nodes whose calls fail or block.
 type dependencyFaults struct {
 	// The keys are names of nodes.
-	hungRepositories, missingRepositories, missingPartitions, blockedWriters sync.Map
+	hungRepositories, missingRepositories, missingPartitions, blockedWriters, startedNodes sync.Map
 	// resignationCount counts the resignations for the archive or a partition.
 	resignationCount atomic.Int64
 }
@@ -102,6 +103,7 @@ func startWithDependencyFaults(t *testing.T) (*testCluster, *dependencyFaults) {
 	c := startCluster(t, 3, func(c *testCluster) {
 		c.instrumentNode = func(n *node) {
 			n.archive.Repository = faultyRepository{n.archive.Repository, faults, n.Name}
+			faults.startedNodes.Store(n.Name, n)
 			n.Logger = slog.New(resignationCounter{n.Logger.Handler(), faults})
 			n.Storage = faultyStorage{n.Storage, faults, n.Name}
 		}
@@ -172,4 +174,35 @@ func TestLeaderResignsIfACallerReachesOnlyItsFollowers(t *testing.T) {
 			return getLeader() != leader
 		})
 	}
+}
+
+func TestUnreachableLeaderHandsOverToAVoterThatResignedForTheArchive(t *testing.T) {
+	t.Parallel()
+	c, faults := startWithDependencyFaults(t)
+	getReplica := func(running *testNode) *replica {
+		started, _ := faults.startedNodes.Load(running.name)
+		return started.(*node).current.Load()
+	}
+	requestLeadership := func(successor *testNode) {
+		for _, node := range c.nodes {
+			getReplica(node).group.TransferLeadership(wire.NewNodeID(successor.name))
+		}
+	}
+	for _, node := range c.nodes[:2] {
+		faults.missingRepositories.Store(node.name, true)
+		testutil.WaitUntil(t, testTimeout, node.name+" has resigned for the archive", func() bool {
+			requestLeadership(node)
+			if leader := getReplica(node).logic.GetTerm(); leader != nil {
+				_, _ = leader.Propose(c.ctx, &state.RecordEvent{}) // The archive needs a command to write.
+			}
+			return getReplica(node).canServeCallers.Load()
+		})
+	}
+	resigned, unreachable := c.nodes[0], c.nodes[2]
+	testutil.WaitUntil(t, testTimeout, "the node with the archive leads", func() bool { return c.findLeader() == unreachable })
+	caller := c.network.AddEndpoint("gateway-2", wire.RoleGateway).To(wire.NewNodeID(resigned.name))
+	testutil.WaitUntil(t, testTimeout, "the gateway has a lease", func() bool {
+		_, err := callWithTimeout[keyapi.LeaseReply](c.ctx, testTimeout, caller, keyapi.MethodRenewLease, keyapi.LeaseRequest{Session: "session"})
+		return err == nil
+	})
 }

@@ -25,6 +25,7 @@ func newStoreOwner(n *node, store *seal.Store) *storeOwner {
 		Environment: n.getEnvironment(), Store: store, Cluster: n.Settings.ClusterID,
 		Self: wire.NamedAddress{Name: n.Name, Address: n.Address}, Replaces: n.Replaces,
 		GenerateDirectoryName: generateDirectoryName, CheckFirstStart: n.checkFirstStart, StepMember: (*erasure.Member).Step,
+		GetSigningTime: n.getSigningTime,
 	}}
 }
 

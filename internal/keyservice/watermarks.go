@@ -67,6 +67,7 @@ func (o *storeOwner) answerProbe(_ context.Context, peer transport.Peer, reporte
 		running = r.logic
 	}
 	status := o.logic.DescribeSelf(running)
+	status.WallTimeMillis = time.Now().UnixMilli()
 	if status.Watermark = o.watermarks.recordPosition(peer.ID, reported); reported != nil {
 		status.Bootstrap = nil // The peer runs a replica already.
 	}
@@ -85,13 +86,14 @@ func (n *node) probePeers(ctx context.Context, getWatermark func(wire.NodeID) *m
 		if peer.ID == n.Endpoint.ID() {
 			continue
 		}
-		watermark := getWatermark(peer.ID)
+		watermark, sentAt := getWatermark(peer.ID), systemScheduler{}.GetMonotonicTime()
 		calls.Go(func() {
 			status, err := transport.CallJSON[membership.PeerStatus](ctx, n.Endpoint.To(peer.ID), transport.LaneControl, methodProbe, watermark)
 			mutex.Lock()
 			defer mutex.Unlock()
 			if err == nil {
 				statuses[peer.ID] = status
+				n.peerClocks.recordTime(peer.ID, status.WallTimeMillis, sentAt)
 			}
 		})
 	}

@@ -33,7 +33,7 @@ type memberLoop struct {
 // passes each reply of the leader to observeReply, and the zero reply after a failed report.
 func (n *Node) RunMember(ctx context.Context, replica *Replica, observeReply func(ReportReply)) error {
 	loop := memberLoop{Node: n, replica: replica, observeReply: observeReply, member: erasure.Member{
-		Replica: n.Record.Get().Replica, Store: n.Store, Clock: n,
+		Replica: n.Record.Get().Replica, Store: n.Store, Clock: n, GetSigningTime: n.GetSigningTime,
 		RecordCheckpoint: func(size uint64) error {
 			return n.Record.Update(func(record *membership.NodeRecord) { record.CheckpointSize = max(record.CheckpointSize, size) })
 		},

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/seal"
@@ -36,6 +37,8 @@ type Node struct {
 	CheckFirstStart func(context.Context) error
 	// StepMember is erasure.Member.Step, unless a test plants a bug in it.
 	StepMember func(member *erasure.Member, view *state.View, releasedSequence uint64) erasure.Report
+	// GetSigningTime is as in erasure.Member.
+	GetSigningTime func(*state.View) (time.Time, error)
 
 	// offer is set while the node can bootstrap a Raft group.
 	offer atomic.Pointer[membership.Offer]

@@ -69,6 +69,8 @@ type Member struct {
 	Clock   timing.Clock
 	// RecordCheckpoint durably raises NodeRecord.CheckpointSize.
 	RecordCheckpoint func(size uint64) error
+	// GetSigningTime, if set, dates cosignatures instead of Clock.
+	GetSigningTime func(*state.View) (time.Time, error)
 
 	// isVerified is the outcome of the last read-back, which is repeated at verifyAt.
 	isVerified bool
@@ -217,15 +219,21 @@ func (s *memberStep) approveReplacement() error {
 	return s.cosignCheckpoint()
 }
 
-func (s *memberStep) cosignCheckpoint() error {
+func (s *memberStep) cosignCheckpoint() (err error) {
 	if !s.view.AwaitsCosignature(s.self) {
 		return nil
 	}
 	if err := s.verifyStore(); err != nil || s.Store.HasFormerCopy() {
 		return err
 	}
+	signedAt := s.Clock.GetWallTime()
+	if s.GetSigningTime != nil {
+		if signedAt, err = s.GetSigningTime(s.view); err != nil {
+			return err
+		}
+	}
 	// Rounding up keeps the completion time from preceding the request time.
-	cosignature, err := s.view.Round.Checkpoint.Cosign(s.self.Signer, s.Store, s.Clock.GetWallTime().Unix()+1)
+	cosignature, err := s.view.Round.Checkpoint.Cosign(s.self.Signer, s.Store, signedAt.Unix()+1)
 	if err != nil {
 		return fmt.Errorf("cosign checkpoint: %w", err)
 	}

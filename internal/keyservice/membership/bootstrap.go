@@ -42,6 +42,8 @@ type PeerStatus struct {
 	// Watermark is the last position that the probing node reported.
 	Watermark Watermark `json:"witnessed"`
 	HasLeader bool      `json:"has_leader"`
+	// WallTimeMillis is the answering node's clock. Release 0.4.0 omits it.
+	WallTimeMillis int64 `json:"wall_time_millis,omitempty"`
 }
 
 // NewOffer returns what a node with no replica offers to its peers. It is nil for

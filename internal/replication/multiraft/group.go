@@ -167,6 +167,11 @@ func (g *Group) Resign(duration time.Duration) {
 	g.enqueueTask(func(r *replica) { r.resign(duration) })
 }
 
+// ForceLeadershipTransfer is TransferLeadership, but also to a voter that has resigned.
+func (g *Group) ForceLeadershipTransfer(node wire.NodeID) {
+	g.enqueueTask(func(r *replica) { r.forceLeadershipTransfer(node) })
+}
+
 // SetTarget makes the leader change the membership, one replica at a time,
 // until it equals voters and learners: it adds new replicas as learners,
 // promotes each once it is caught up and passes its PromotionGate, and then

@@ -40,6 +40,16 @@ func (r *replica) resign(duration time.Duration) {
 	r.transferLeadership(func(*followerState) bool { return true })
 }
 
+// forceLeadershipTransfer ignores the resignation of node until its next heartbeat response.
+func (r *replica) forceLeadershipTransfer(node wire.NodeID) {
+	for _, voter := range r.membership.Voters {
+		if follower := r.findFollower(voter); follower != nil && voter.Node() == node {
+			follower.declinesLeadership = false
+			r.transferLeadership(func(candidate *followerState) bool { return candidate == follower })
+		}
+	}
+}
+
 // tickCommitStall reports whether the leader keeps the other voters from committing: a majority of them
 // answers heartbeats and waits for neither a disk nor a snapshot, but receives no entries.
 func (r *replica) tickCommitStall() bool {
