@@ -4,6 +4,19 @@
 - **Cause:** only Raft's own health moved the leadership.
 - **Fix:** every 2 s the leader asks the other voters who has called them. After a failure of its own, all of them also probe the archive or that partition. It resigns for 5 minutes if it has lacked for 7 s what another voter has, so an outage of all nodes causes no election. The controller's leader does the same for its callers. A leader that cannot open the root resigns too.
 - **Tests:** `TestLeaderResignsOnlyForAnOutageThatOthersDoNotShare`, `TestLeaderResignsIfACallerReachesOnlyItsFollowers`. The case of the root has none.
-- **Cost:** one new call between key nodes. With a preferred zone, a node whose fault lasts may lead again briefly every 5 minutes. Leaders of partitions have no such check.
+- **Cost:** one new call between key nodes. With a preferred zone, a node whose fault lasts may lead again briefly every 5 minutes.
 
-**Still open,** from a tester of the fix: if the leader and one follower lose the repository, and the third node has no route to the gateways, leadership can end on that node, since the others have resigned. Reads then get 503, which they did not in 0.4.0. Proposed: such a leader may hand over to a voter that has resigned.
+## Resignations stranded the leadership
+
+- **Found by** a tester of the fix. The leader and one follower lost the repository, and the third node had no route to the gateway. It ended as the leader, and reads got 503.
+- **Cause:** no leader handed over to a voter that had resigned.
+- **Fix:** a leader that lacks a caller hands over to a voter that has it and resigned only for the archive or a partition.
+- **Test:** `TestUnreachableLeaderHandsOverToAVoterThatResignedForTheArchive`.
+- **Cost:** while all these faults last, the third node leads for about 10 s every 5 minutes. Gateways serve only cached keys meanwhile.
+
+## Leaders of partitions
+
+- **Found by** a search for the same mistake. A gateway without a route to one storage node got 503 from that node's partition for the whole test, 2 minutes.
+- **Fix:** after 5 s of redirections to a node that it cannot reach, a gateway asks the follower to take over. That follower does not return a leadership to that node for 5 minutes, unless its own disk or shutdown requires it.
+- **Test:** `TestGatewayWritesWithoutARouteToThePreferredLeader`.
+- **Cost:** one new call. While the fault lasts, the 5 s recur every 5 minutes.

@@ -26,8 +26,9 @@ type route struct {
 	// overdueCallCount counts the calls that have been in flight for over admission.MaxQueueDelay.
 	overdueCallCount atomic.Int32
 
-	mutex  sync.Mutex
-	leader wire.NodeID
+	mutex     sync.Mutex
+	leader    wire.NodeID
+	redirects failedRedirects
 	// seen is the latest position in any reply.
 	seen storageapi.PartitionPosition
 }
@@ -80,6 +81,7 @@ func (r *route) callLeader(ctx context.Context, lane transport.Lane, method wire
 		// After a timeout the next request asks a follower, which then verifies the leader.
 		if !errors.Is(ctx.Err(), context.Canceled) {
 			r.recordFailure(node, err)
+			r.replaceUnreachableLeader(ctx, node, err)
 		}
 		const immediateRetryCount = 2
 		if ctx.Err() != nil || (attempt >= immediateRetryCount && !r.refreshAndWait(ctx, attempt-immediateRetryCount)) {
@@ -122,7 +124,7 @@ func (r *route) callNode(ctx context.Context, node wire.NodeID, lane transport.L
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.leader = node
+	r.leader, r.redirects = node, failedRedirects{}
 	if r.seen.Incarnation == position.Incarnation {
 		r.seen.Index = max(r.seen.Index, position.Index)
 	}

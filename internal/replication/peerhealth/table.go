@@ -28,6 +28,9 @@ const (
 	// readLatencyWeightDivisor sets the weight of a sample in the moving average.
 	readLatencyWeightDivisor = 8
 
+	// gatewayFailureLifetime bounds how often leadership returns to a node that a gateway cannot reach.
+	gatewayFailureLifetime = 5 * time.Minute
+
 	// reportLifetime is the age at which a Report is ignored.
 	reportLifetime = 30 * time.Second
 )
@@ -82,6 +85,8 @@ type Peer struct {
 	lateAnswerAt time.Time
 	readLatency  time.Duration
 	readAt       time.Time
+
+	gatewayFailedAt time.Time
 }
 
 // RecordFailure notes that the node refused a connection or left a ping unanswered.
@@ -96,6 +101,20 @@ func (p *Peer) HasFailed(now time.Time) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return now.Sub(p.failedAt) < failureLifetime
+}
+
+// RecordGatewayFailure notes that a gateway cannot reach the node.
+func (p *Peer) RecordGatewayFailure(now time.Time) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.gatewayFailedAt = now
+}
+
+// HasGatewayFailure reports whether RecordGatewayFailure was called within gatewayFailureLifetime.
+func (p *Peer) HasGatewayFailure(now time.Time) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return now.Sub(p.gatewayFailedAt) < gatewayFailureLifetime
 }
 
 // RecordRefusal notes that the node's host refused a connection, so the node's process does not run.

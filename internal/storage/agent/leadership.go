@@ -1,14 +1,17 @@
 package agent
 
 import (
+	"context"
 	"math/bits"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/replication/multiraft"
 	"github.com/harbornote/shredstore/internal/replication/peerhealth"
+	"github.com/harbornote/shredstore/internal/replication/transport"
 )
 
 const (
@@ -76,7 +79,7 @@ func (s *replicaSet) selectSuccessor(r *replica, status multiraft.Status, own pe
 	}
 	var followers []candidate
 	for _, voter := range status.ListSuccessors() {
-		if node := voter.Node(); !slices.Contains(catchingUp, node) {
+		if node := voter.Node(); !slices.Contains(catchingUp, node) && !s.prober.endpoint.GetHealth(node).HasGatewayFailure(now) {
 			followers = append(followers, candidate{node, s.prober.endpoint.GetHealth(node).GetReport(now)})
 		}
 	}
@@ -85,6 +88,16 @@ func (s *replicaSet) selectSuccessor(r *replica, status multiraft.Status, own pe
 		slices.Reverse(followers)
 	}
 	return selectLeader(candidate{s.self, own}, followers, r.PreferredLeader)
+}
+
+// handleTakeoverRequest serves storageapi.MethodRequestTakeover.
+func (p *prober) handleTakeoverRequest(_ context.Context, _ transport.Peer, request storageapi.TakeoverRequest) (struct{}, error) {
+	group := p.server.GetGroup(request.Partition)
+	if group != nil && group.GetStatus().Leader == request.Leader && p.buildReport().Disk != peerhealth.DiskUnusable {
+		p.endpoint.GetHealth(request.Leader).RecordGatewayFailure(time.Now())
+		group.RequestTakeover()
+	}
+	return struct{}{}, nil
 }
 
 // resignLeadership hands over the groups that this node leads, so that stopping

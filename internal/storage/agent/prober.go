@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/replication/peerhealth"
 	"github.com/harbornote/shredstore/internal/replication/transport"
@@ -123,6 +124,8 @@ func (p *prober) run(ctx context.Context) {
 		request.Reply(encodeReport(p.buildReport()), nil)
 	})
 	defer p.endpoint.RemoveHandler(methodExchangeReports)
+	transport.HandleJSON(p.endpoint, storageapi.MethodRequestTakeover, wire.RoleGateway, p.handleTakeoverRequest)
+	defer p.endpoint.RemoveHandler(storageapi.MethodRequestTakeover)
 	host := p.server.Host()
 	position, remainingCount := host.GetPosition(), 0
 	for probeNumber := 0; ctx.Err() == nil; {
