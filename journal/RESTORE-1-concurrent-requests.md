@@ -15,6 +15,7 @@ Every partition of the selection must answer before any is restored.
 
 **Rejected.** A condition on tombstones: each replica purges its own, so the replicas would decide differently.
 
-**Regression.** An independent tester of recovery found that deleting an absent version ID during a restore made it skip the whole object, with exit status 0 (20 of 20 notes). If the backup has
-more versions of a missing object than were deleted, the job now reports it and exits with 1, so that it is repeated (`TestImportReportsVersionsThatItSkipsForADeletedVersionID`). The ID of the
-current version is encrypted, so the first job cannot restore the object, and one with no more versions than deleted IDs still counts as deleted.
+**Regression.** An independent tester of recovery found that deleting an absent version ID during a restore made it skip the whole object, with exit status 0 (20 of 20 notes). The job now
+leaves out the deleted IDs and restores the other versions, by their [labels](RESTORE-26-returned-versions.md) (`TestDeletionOfOneVersionDuringARestoreSkipsNoOther`). It reports the object and exits
+with 1 if the current version has no label, if the object exceeds one commit, or if `--overwrite` meets both a deletion by ID and a write (`TestImportReportsVersionsThatItSkipsForADeletedVersionID`).
+A first attempt compared the numbers of versions and deleted IDs, which missed the deletion of an ID that the backup lacked.

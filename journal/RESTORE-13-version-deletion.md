@@ -5,7 +5,7 @@
 **Cause.** The gateway committed nothing for a version that did not exist.
 
 **Fix.** It now commits a tombstone at the version's noncurrent key, which a running restore respects too. The merge leaves out the noncurrent versions that a client has changed, and recovers
-the others. If the deleted ID is not among the returned noncurrent ones, it may be that of the returned current version, which is encrypted: the object is then reported, and both commands exit with 1.
+the others. If the deleted ID may be that of a returned current version without a [label](RESTORE-26-returned-versions.md), the object is reported, and both commands exit with 1.
 
 **Tests.** `TestReturnedCopyOfUnknownOrderIsKeptAndReported`, `TestOnlyAClientsChangeOfAVersionHidesAReturnedOne`, `TestRestoreUndoesNoRequestThatFollowsItsStart`.
 
@@ -13,6 +13,5 @@ the others. If the deleted ID is not among the returned noncurrent ones, it may 
 
 **Rejected.** Counting the tombstone as a change of the whole object passes the script, but drops the object's other returned versions without an error.
 
-**Missed trigger.** An independent tester of recovery deleted the only restored version by its ID, and the merge dropped a newer returned one with exit status 0. If the current version's key is
-deleted and the returned copy has more versions than the partition has changed keys, the object is now reported (`TestDeletionOfTheCurrentVersionHidesNoOtherReturnedVersion`).
-A deletion that makes an older version current cannot be told from a write, and still supersedes the returned copy.
+**Missed trigger.** An independent tester of recovery deleted the only restored version by its ID, and the merge dropped a newer returned one with exit status 0. So did a deletion
+that made an older version current. The merge by ID of RESTORE-26 recovers both (`TestChangeOfOneVersionHidesNoOtherReturnedVersion`).

@@ -1,5 +1,19 @@
-# RESTORE-26: a write after a restore drops the returned versions of its object (open)
+# RESTORE-26: a write after a restore dropped the returned versions of its object
 
-Found while fixing RESTORE-9. The merge treats all versions of an object as one unit, so a client's later write supersedes the returned ones, although a versioned bucket would have kept both.
+**Found by** a developer while fixing RESTORE-9. `returned recover` exited with 0, and the version got 404.
 
-Not attempted yet. Storage cannot turn a current version into a noncurrent one, because that needs the user's key. A case in test/knownissues shows it.
+**Cause.** The merge treated all versions of an object as one unit, which any change of the current version superseded. It could do no better: the ID of a current
+version was encrypted, and a record opened only under its own key, so storage could neither identify that version nor make it noncurrent.
+
+**Fix.** The Meta of each version starts with an unencrypted `VersionLabel`: its ID, the number of changes of its tags, and which of its two keys the encryption is bound to.
+The merge joins both sides by ID, repeats deletions and tags, and moves versions between the two keys. The deletion of a current version by its ID leaves a tombstone
+under that ID, and `restore --overwrite` leaves a marker. This also ends the remainders of [RESTORE-1](RESTORE-1-concurrent-requests.md) and [RESTORE-13](RESTORE-13-version-deletion.md).
+
+Both copies are kept, with exit code 1, if the returned current version has no label and its bucket may be versioned, if a null version or tags may have changed on both sides,
+or if the later write sorts before a returned version.
+
+**Tests.** `TestChangeOfOneVersionHidesNoOtherReturnedVersion`, `TestVersionsThatChangedOnBothSidesAreMerged`, `TestLabeledVersionOpensOnlyAtItsTwoKeys`, and the model's `planRecovery`.
+
+**Cost.** From cluster version 4, one byte for each unversioned object and at least 20 for each other version. Storage nodes see the IDs of current versions, and how often tags have changed.
+
+**Rejected.** Letting a gateway encrypt the version again: the job would need the key of every affected user, and a second commit for each object.

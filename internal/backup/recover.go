@@ -206,8 +206,8 @@ func (w *Worker) recoverReplica(ctx context.Context, progress *taskProgress, tas
 				IsDiverged:    task.Returned.IncarnationOrder >= target.GetIncarnationOrder(),
 				PartitionBase: newBase(fill), ReplicaBase: newBase(replicaFill),
 			},
-			Ancestors: decodeAncestors(&fill),
-			Users:     task.Range, Target: target, Storage: w.config.Storage, StartIndex: task.StartIndex, IsDryRun: task.DryRun,
+			Ancestors: decodeAncestors(&fill), IsVersionedByDefault: w.config.Repositories.settings.Versioning,
+			Users: task.Range, Target: target, Storage: w.config.Storage, StartIndex: task.StartIndex, IsDryRun: task.DryRun,
 		}
 		summary, err := merge.Run(ctx, items)
 		result.RestoredObjects, result.ExistingObjects = summary.RecoveredObjects, summary.ChangedObjects

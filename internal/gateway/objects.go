@@ -93,7 +93,7 @@ func (b *backend) SetObjectTags(ctx context.Context, ref s3api.ObjectRef, tags [
 		if version.DeleteMarker {
 			return version, s3api.ErrMethodNotAllowed
 		}
-		version.Tags = toStoredFields(tags)
+		version.Tags, version.tagChangeCount = toStoredFields(tags), version.tagChangeCount+1
 		r.transaction.requireRevision(version.key, version.revision)
 		previousExpiresAt := version.expiry.At
 		err = r.putScheduledRecord(&version, nil)

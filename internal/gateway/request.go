@@ -102,6 +102,8 @@ type record struct {
 	// revision is zero if storage has no record at key.
 	revision storageapi.Revision
 	blobRefs []storageapi.BlobRef
+	// tagChangeCount is as in storageapi.VersionLabel.
+	tagChangeCount uint64
 	// expiry is the one in effect once the record has been resolved or scheduled, and ruleID
 	// then names the rule that expires a current version.
 	expiry, storedExpiry storageapi.Expiry
@@ -163,7 +165,8 @@ func (r *userRequest) decryptRecord(stored *storageapi.Record) (record, error) {
 	if stored.Expiry.HasNoValue {
 		return r.decryptScannedRecord(stored)
 	}
-	opened := record{key: key, revision: stored.Revision, blobRefs: stored.Blobs}
+	label, _, _ := storageapi.SplitVersionLabel(stored.Key, stored.Meta)
+	opened := record{key: key, revision: stored.Revision, blobRefs: stored.Blobs, tagChangeCount: label.TagChangeCount}
 	err = r.keyHandle.UseKey(func(userKey keymem.UserKey) (err error) {
 		opened.Record, err = envelope.DecryptRecord(userKey, stored.Key, stored.Meta, stored.Value)
 		return err

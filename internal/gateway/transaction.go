@@ -70,10 +70,14 @@ func (r *userRequest) putRecord(written *record) error {
 	expiry, written.Expiration = written.convertExpiryForStorage(r.storage.StoresRuleGenerations())
 	return r.keyHandle.UseKey(func(userKey keymem.UserKey) error {
 		key := t.encodeKey(written.key)
+		metaStart := len(t.buffer)
+		if written.isVersion() && r.storage.TracksChanges() {
+			t.buffer = written.newLabel(t.policy).Append(t.buffer)
+		}
 		ciphertext, valueLength := envelope.EncryptRecord(t.buffer, userKey, key, &written.Record)
 		valueStart := len(ciphertext) - valueLength
 		t.addMutation(storageapi.Mutation{
-			Key: key, Meta: ciphertext[len(t.buffer):valueStart], Value: ciphertext[valueStart:],
+			Key: key, Meta: ciphertext[metaStart:valueStart], Value: ciphertext[valueStart:],
 			Blobs: written.blobRefs, Expiry: expiry,
 		})
 		t.buffer = ciphertext

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -68,6 +69,18 @@ func (r *record) checkCondition(condition *s3api.Condition) error {
 
 func getNoncurrentKey(object envelope.ObjectID, id envelope.ID) envelope.RecordKey {
 	return envelope.RecordKey{Object: object, Kind: envelope.KindNoncurrent, ID: id}
+}
+
+// newLabel returns the label of a version that is written under policy.
+func (r *record) newLabel(policy bucketPolicy) storageapi.VersionLabel {
+	label := storageapi.VersionLabel{
+		ID: storageapi.VersionID(r.VersionID), TagChangeCount: r.tagChangeCount, IsBoundToNoncurrentKey: r.key.Kind == envelope.KindNoncurrent,
+	}
+	if label.ID.IsNull() && policy.isVersioned() {
+		// Sequences count microseconds, so a version from before versioning sorts first.
+		label.NullSequence = cmp.Or(r.Sequence, uint64(r.ModifiedMillis))
+	}
+	return label
 }
 
 // checkCurrentVersion checks condition and makes the transaction conditional on
@@ -138,6 +151,8 @@ func (r *userRequest) planVersionDeletion(object envelope.ObjectID, versionID st
 	r.transaction.requireRevision(version.key, version.revision)
 	var successor record
 	if version.key.Kind == envelope.KindCurrent {
+		// The tombstone tells a restore, or the merge of a returned replica, which version was deleted.
+		r.transaction.deleteRecord(getNoncurrentKey(object, version.VersionID))
 		if successor, err = r.findNewestNoncurrent(object); err != nil {
 			return record{}, err
 		}

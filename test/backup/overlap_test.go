@@ -63,6 +63,37 @@ func (d *dataset) deleteVersion(userID, name, versionID string) {
 	harness.RequireNoError(d.t, err)
 }
 
+// startStalledRestore returns once a restore of all users reads records from the repository. The reads wait until finish, which requires exit code 0.
+func (d *interruptibleDataset) startStalledRestore(backup savedBackup, arguments ...string) (finish func()) {
+	t := d.t
+	stalled, resumed, results := make(chan struct{}), make(chan struct{}), make(chan harness.Result, 1)
+	reportStall := sync.OnceFunc(func() { close(stalled) })
+	d.proxy.injectFaults(func(request *http.Request) s3Fault {
+		if strings.HasSuffix(request.URL.Path, ".records") {
+			reportStall()
+			select {
+			case <-resumed:
+			case <-t.Context().Done():
+			}
+		}
+		return faultNone
+	})
+	go func() {
+		results <- d.TryCLI(append([]string{"backup", "restore", backup.ID, "--all", "--yes"}, arguments...)...)
+	}()
+	select {
+	case <-stalled:
+	case result := <-results:
+		t.Fatalf("the restore read no records: %+v", result)
+	}
+	return func() {
+		close(resumed)
+		if result := <-results; result.ExitCode != 0 {
+			t.Fatalf("restore %s = %+v, expected exit code 0", arguments, result)
+		}
+	}
+}
+
 func TestRestoreUndoesNoRequestThatFollowsItsStart(t *testing.T) {
 	t.Parallel()
 	d := startInterruptibleDataset(t, 2)
@@ -78,34 +109,14 @@ func TestRestoreUndoesNoRequestThatFollowsItsStart(t *testing.T) {
 		d.deleteObject(objectPath{userID, "deleted-twice"})
 		d.deleteVersion(versionedID, "diary", versionID)
 
-		stalled, resumed, results := make(chan struct{}), make(chan struct{}), make(chan harness.Result, 1)
-		reportStall := sync.OnceFunc(func() { close(stalled) })
-		d.proxy.injectFaults(func(request *http.Request) s3Fault {
-			if strings.HasSuffix(request.URL.Path, ".records") {
-				reportStall()
-				select {
-				case <-resumed:
-				case <-t.Context().Done():
-				}
-			}
-			return faultNone
-		})
-		go func() { results <- d.TryCLI("backup", "restore", backup.ID, "--all", "--yes", mode) }()
-		select {
-		case <-stalled:
-		case result := <-results:
-			t.Fatalf("the restore read no records: %+v", result)
-		}
+		finishRestore := d.startStalledRestore(backup, mode)
 		d.putObject(userID, "overwritten", noteBytes)
 		d.deleteObject(objectPath{userID, "deleted"})
 		d.deleteObject(objectPath{userID, "deleted-twice"})
 		d.deleteVersion(versionedID, "diary", versionID)
 		harness.KillNodes(d.ListNodes(wire.RoleStorage))
 		d.StartNodes(d.ListNodes(wire.RoleStorage)...)
-		close(resumed)
-		if result := <-results; result.ExitCode != 0 {
-			t.Fatalf("restore %s = %+v, expected exit code 0", mode, result)
-		}
+		finishRestore()
 		d.expected[objectPath{userID, "lost"}] = backup.contents[objectPath{userID, "lost"}]
 		delete(d.expected, objectPath{versionedID, "diary"})
 		d.checkObjects()

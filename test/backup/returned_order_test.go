@@ -87,9 +87,9 @@ func TestReturnedCopyOfUnknownOrderIsKeptAndReported(t *testing.T) {
 	d.tagBucket(taggingID)
 	d.remountInTurn(remount, nodes[:2]...)
 
-	d.expectReturnedFailure("recovered 1 object; did not recover 2 objects", "recover")
+	d.expectReturnedFailure("recovered 1 object; did not recover 1 object ", "recover")
 	d.tagBucket(laterTaggingID)
-	d.expectReturnedFailure("discarded: cannot recover 2 objects", "discard")
+	d.expectReturnedFailure("discarded: cannot recover 1 object ", "discard")
 	d.checkObjects()
 }
 

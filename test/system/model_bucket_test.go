@@ -31,7 +31,9 @@ type version struct {
 	// writeNumber identifies the request that wrote the version, and so its blob.
 	writeNumber              int
 	isTagged, isExpiryMarker bool
-	blob                     blobState
+	// hasChangedTags means that a request has replaced the tags since the write.
+	hasChangedTags bool
+	blob           blobState
 
 	writtenAt, noncurrentAt, earliestExpiry time.Time
 }

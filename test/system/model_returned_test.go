@@ -1,6 +1,9 @@
 package system
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 // settingsKey stands for the settings among the keys of a bucket.
 const settingsKey = ""
@@ -13,12 +16,14 @@ type history struct {
 	changedKeys map[string]bool
 	// rewrittenKeys holds those that an expiry, `damage delete` or another restore has changed.
 	rewrittenKeys map[string]bool
-	// deletedVersions holds the noncurrent versions that requests have deleted.
+	// overwrittenKeys holds those that `backup restore --overwrite` has replaced.
+	overwrittenKeys map[string]bool
+	// deletedVersions holds the versions that requests have deleted.
 	deletedVersions map[string][]version
 }
 
 func newHistory(restored *bucket) history {
-	return history{restored.clone(), map[string]bool{}, map[string]bool{}, map[string][]version{}}
+	return history{restored.clone(), map[string]bool{}, map[string]bool{}, map[string]bool{}, map[string][]version{}}
 }
 
 // incarnation describes the partitions between two losses.
@@ -78,35 +83,75 @@ func (m *model) isRecoveryPredictable() bool {
 	return !slices.ContainsFunc(m.listUsers(hasUnmountedBucket), func(u *user) bool {
 		currentRule := m.getEffectiveSettings(u.bucket).rule
 		return currentRule != u.unmounted.effectiveRule && (currentRule != rule{} || len(u.changedKeys)+len(u.rewrittenKeys) > 0) ||
-			len(u.unmounted.listUnreadableBlobs()) > 0
+			len(u.unmounted.listUnreadableBlobs()) > 0 ||
+			slices.ContainsFunc(objectKeys, func(key string) bool {
+				return u.needsVersionMerge(key) && (currentRule != rule{} || u.hasAmbiguousVersions(key))
+			})
 	})
+}
+
+// hasReturnedChange reports whether the returned bucket has a change of key that has not been restored or recovered.
+func (u *user) hasReturnedChange(key string) bool {
+	returned := u.unmounted
+	return !returned.isRecovered[key] &&
+		(returned.changeCounts[key] != u.restored.changeCounts[key] || !returned.rewrittenKeys[key] && !returned.hasSameObject(u.restored, key))
+}
+
+// needsVersionMerge reports whether both sides have changed key, and either has versioning.
+func (u *user) needsVersionMerge(key string) bool {
+	return u.hasReturnedChange(key) && u.changedKeys[key] && !u.overwrittenKeys[key] && u.versioning+u.unmounted.versioning != ""
+}
+
+// hasAmbiguousVersions reports whether the result of merging the versions of key depends on revisions and tombstones.
+func (u *user) hasAmbiguousVersions(key string) bool {
+	return u.rewrittenKeys[key] || u.unmounted.rewrittenKeys[key] || u.changedKeys[settingsKey] || u.versioning != versioningEnabled ||
+		slices.ContainsFunc(slices.Concat(u.objects[key], u.unmounted.objects[key]), func(v version) bool { return v.id == nullVersionID || v.hasChangedTags })
 }
 
 // planRecovery returns the versions that `partition returned recover` gives key, if it replaces them.
 func (u *user) planRecovery(key string) (versions []version, isReplaced bool, _ outcome) {
-	returned := u.unmounted
-	isNewer := returned.changeCounts[key] != u.restored.changeCounts[key] || !returned.rewrittenKeys[key] && !returned.hasSameObject(u.restored, key)
 	switch {
-	case !isNewer || returned.isRecovered[key]:
+	case !u.hasReturnedChange(key):
 		return nil, false, mustSucceed
 	case u.changedKeys[key] && key == settingsKey:
 		return nil, false, mustFail
-	case u.changedKeys[key]:
+	case u.changedKeys[key] && !u.needsVersionMerge(key):
 		return nil, false, mustSucceed
 	}
-	versions = slices.Clone(returned.objects[key])
-	for _, deleted := range u.deletedVersions[key] {
-		index := slices.IndexFunc(versions, func(v version) bool { return v.writeNumber == deleted.writeNumber })
-		if index < 0 || index == len(versions)-1 {
-			// The two copies may be identical, or differ only in their ciphertext.
-			if hasSameVersions(returned.objects[key], u.objects[key]) {
-				return nil, false, mayFail
-			}
-			return nil, false, mustFail
+	versions = slices.DeleteFunc(slices.Clone(u.unmounted.objects[key]), func(v version) bool {
+		return slices.ContainsFunc(u.deletedVersions[key], func(deleted version) bool {
+			return deleted.writeNumber == v.writeNumber || deleted.id == nullVersionID && v.id == nullVersionID
+		})
+	})
+	for _, v := range u.objects[key] {
+		if u.changedKeys[key] && !containsWrite(u.restored.objects[key], v) {
+			versions = append(versions, v)
 		}
-		versions = slices.Delete(versions, index, index+1)
 	}
 	return versions, true, mustSucceed
+}
+
+func containsWrite(versions []version, v version) bool {
+	return slices.ContainsFunc(versions, func(other version) bool { return other.writeNumber == v.writeNumber })
+}
+
+// storeRecoveredVersions replaces the versions of key at now. A version may become current or noncurrent by that.
+func (u *user) storeRecoveredVersions(key string, versions []version, now time.Time) {
+	u.removeVersions(key, u.isHeld, func(v version) bool { return !u.changedKeys[key] || !containsWrite(versions, v) })
+	if len(versions) == 0 {
+		return
+	}
+	u.objects[key] = versions
+	returned := u.unmounted.objects[key]
+	for index := range versions {
+		v, isCurrent := &versions[index], index == len(versions)-1
+		switch wasCurrent := containsWrite(returned[max(len(returned)-1, 0):], *v); {
+		case wasCurrent && !isCurrent:
+			v.noncurrentAt = now
+		case isCurrent && !wasCurrent && containsWrite(returned, *v):
+			v.earliestExpiry = getLaterTime(v.earliestExpiry, now.Add(day))
+		}
+	}
 }
 
 // recoverReturnedRecords repeats what only the returned replicas have, and undoes no later change.
@@ -125,7 +170,7 @@ func (m *model) recoverReturnedRecords() (expected outcome) {
 			if key == settingsKey {
 				u.settings, u.hasSettings = returned.settings, true
 			} else if !hasSameVersions(versions, u.objects[key]) {
-				u.replaceObject(key, versions)
+				u.storeRecoveredVersions(key, versions, m.now)
 			}
 		}
 		u.heldVersions = append(u.heldVersions, returned.heldVersions...)

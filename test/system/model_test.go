@@ -282,6 +282,7 @@ func (m *model) restoreBucket(u *user, source backup, options restoreOptions) {
 		if !options.isLostOnly && !isKept && strings.HasPrefix(key, options.prefix) {
 			u.replaceObject(key, versions)
 			u.changedKeys[key], u.rewrittenKeys[key] = u.changedKeys[key] || options.overwrites || len(u.deletedVersions[key]) > 0, true
+			u.overwrittenKeys[key] = u.overwrittenKeys[key] || options.overwrites
 			u.changeCounts[key]++
 		}
 	}

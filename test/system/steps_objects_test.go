@@ -223,10 +223,10 @@ func (r *run) deleteVersion(u *user, v version) {
 	r.changeObject(u, func(ctx context.Context, gateway harness.S3Client) error {
 		return getError(gateway.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &u.id, Key: &v.key, VersionId: &id}))
 	})
+	u.deletedVersions[v.key] = append(u.deletedVersions[v.key], v)
 	if index == len(versions)-1 {
 		u.recordChange(v.key)
 	} else {
-		u.deletedVersions[v.key] = append(u.deletedVersions[v.key], v)
 		u.changeCounts[v.key]++
 	}
 	versions[len(versions)-1].isExpiryMarker = false
@@ -256,7 +256,7 @@ func tagObject(r *run) {
 	if u.isHeld {
 		u.heldVersions = append(u.heldVersions, *v)
 	}
-	v.isTagged = !v.isTagged
+	v.isTagged, v.hasChangedTags = !v.isTagged, true
 	u.recordChange(v.key)
 	r.logf("%s/%v: isTagged = %v", u.id, v, v.isTagged)
 	r.sendRequest(func(ctx context.Context, gateway harness.S3Client) error {

@@ -54,20 +54,30 @@ func (im *importer) commitUnlessChanged(ctx context.Context, object *importedObj
 	if err != nil {
 		return err
 	}
+	mutations := slices.Clip(object.commit.Mutations)
 	return CommitIfUnchanged(ctx, im.options.Target, object.id, &object.commit, func(state *ObjectState) error {
 		records := slices.DeleteFunc(state.Records, func(record storageapi.Record) bool { return !object.dependsOn(record.Key) })
 		isChangedAfter := func(index uint64) bool {
 			return slices.ContainsFunc(records, func(record storageapi.Record) bool { return record.IsChangedAfter(index) })
 		}
+		changes := FindVersionChanges(records, im.options.StartIndex)
 		switch {
-		case object.hasVersionsBeyondDeletions(records, im.options.StartIndex):
-			return ErrUnordered
-		case isChangedAfter(im.options.StartIndex):
+		case isChangedAfter(im.options.StartIndex) && (object.isUploads || len(changes.DeletedIDs) == 0 || changes.IsOverwritten || changes.IsObjectDeleted):
 			return errChanged
 		case object.mustBeAbsent && slices.ContainsFunc(records, func(record storageapi.Record) bool { return !record.Deleted }):
 			return storageapi.ErrConditionFailed
 		case !state.KnowsChangesAfter(im.options.StartIndex):
 			return ErrUnordered
+		}
+		if object.commit.Mutations = mutations; len(changes.DeletedIDs) > 0 {
+			if err := im.omitDeletedVersions(object, records, changes.DeletedIDs); err != nil {
+				return err
+			}
+		}
+		// A resumed job and the merge of a returned replica must not take the replacement for a client's deletions.
+		if !object.mustBeAbsent && (filledIndex != 0 || slices.ContainsFunc(records, func(record storageapi.Record) bool { return !storageapi.IsHeadKey(record.Key) })) {
+			marker := storageapi.Mutation{Operation: storageapi.OperationDelete, Key: storageapi.NewNoncurrentKey(object.id, overwriteMarkerID)}
+			object.commit.Mutations = append(object.commit.Mutations, marker)
 		}
 		// Adding an object must neither hide a newer copy in a returned replica, nor a client's deletion from it.
 		object.commit.IsInternal = false
@@ -78,17 +88,20 @@ func (im *importer) commitUnlessChanged(ctx context.Context, object *importedObj
 	}, im.commit)
 }
 
-// hasVersionsBeyondDeletions reports whether o is missing from records, and its only changes after startIndex are deletions of
-// fewer version IDs than o has versions. The ID of o's current version is encrypted, so it may be one of those.
-func (o *importedObject) hasVersionsBeyondDeletions(records []storageapi.Record, startIndex uint64) bool {
-	deletionCount := 0
-	for _, record := range records {
-		isChanged := record.IsChangedAfter(startIndex)
-		if !record.Deleted || isChanged && storageapi.IsHeadKey(record.Key) {
-			return false
-		} else if isChanged {
-			deletionCount++
-		}
+// omitDeletedVersions removes the versions deletedIDs from the commit of object. records are the partition's entries of object.
+func (im *importer) omitDeletedVersions(object *importedObject, records []storageapi.Record, deletedIDs map[storageapi.VersionID]bool) error {
+	hasWrite := slices.ContainsFunc(records, func(record storageapi.Record) bool {
+		return !record.Deleted && record.IsChangedAfter(im.options.StartIndex)
+	})
+	switch {
+	case hasWrite && len(deletedIDs) == 1 && deletedIDs[storageapi.VersionID{}]:
+		return errChanged // While versioning is suspended, each write deletes the null version.
+	case hasWrite || object.staging != nil:
+		return ErrUnordered
 	}
-	return !o.isUploads && deletionCount > 0 && deletionCount < o.recordCount
+	mutations, err := omitVersions(object.commit.Mutations, deletedIDs, im.options.StartTime)
+	if err == nil {
+		object.commit.Mutations = mutations
+	}
+	return err
 }

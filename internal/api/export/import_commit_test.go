@@ -21,24 +21,26 @@ func (f fixedStateTarget) ReadObjectState(wire.StorageID, []byte) (ObjectState, 
 }
 
 func TestImportReportsVersionsThatItSkipsForADeletedVersionID(t *testing.T) {
-	id := make([]byte, storageapi.ObjectIDBytes)
-	versionDeletion := storageapi.Record{Key: storageapi.NewNoncurrentPrefix(id), Revision: storageapi.NewRevision(20, 0), Deleted: true}
-	headDeletion := storageapi.Record{Key: id, Revision: versionDeletion.Revision, Deleted: true}
-	head := storageapi.Record{Key: id, Revision: storageapi.NewRevision(5, 0)}
+	id, label := make([]byte, storageapi.ObjectIDBytes), storageapi.VersionLabel{ID: storageapi.VersionID{1}}
+	versionDeletion := storageapi.Record{Key: storageapi.NewNoncurrentKey(id, label.ID), Revision: storageapi.NewRevision(20, 0), Deleted: true}
+	overwriteMarker := storageapi.Record{Key: storageapi.NewNoncurrentKey(id, overwriteMarkerID), Revision: versionDeletion.Revision, Deleted: true}
+	head, changedHead := storageapi.Record{Key: id, Revision: storageapi.NewRevision(5, 0)}, storageapi.Record{Key: id, Revision: versionDeletion.Revision}
 	for name, c := range map[string]struct {
-		stored       []storageapi.Record
-		versionCount int
-		expected     error
+		stored     []storageapi.Record
+		meta       []byte
+		overwrites bool
+		expected   error
 	}{
-		"one of three versions deleted": {[]storageapi.Record{versionDeletion}, 3, ErrUnordered},
-		"only version deleted":          {[]storageapi.Record{versionDeletion}, 1, errChanged},
-		"current version deleted":       {[]storageapi.Record{headDeletion, versionDeletion}, 3, errChanged},
-		"existing object":               {[]storageapi.Record{head, versionDeletion}, 3, errChanged},
+		"current version without a label":   {[]storageapi.Record{versionDeletion}, []byte{1}, false, ErrUnordered},
+		"only version deleted":              {[]storageapi.Record{versionDeletion}, label.Append(nil), false, errChanged},
+		"existing object":                   {[]storageapi.Record{head, versionDeletion}, []byte{1}, false, storageapi.ErrConditionFailed},
+		"older version has become current":  {[]storageapi.Record{changedHead, versionDeletion}, label.Append(nil), true, ErrUnordered},
+		"overwritten by an earlier attempt": {[]storageapi.Record{changedHead, versionDeletion, overwriteMarker}, label.Append(nil), true, errChanged},
 	} {
 		var im importer
 		im.options.StartIndex, im.options.Target = 10, fixedStateTarget{state: ObjectState{Index: 30, Records: c.stored}}
-		object := newImportedVersions(wire.StorageID{}, id, false)
-		object.recordCount = c.versionCount
+		object := newImportedVersions(wire.StorageID{}, id, c.overwrites)
+		object.commit.Mutations = append(object.commit.Mutations, storageapi.Mutation{Key: id, Meta: c.meta})
 		if err := im.commitUnlessChanged(t.Context(), object); !errors.Is(err, c.expected) {
 			t.Errorf("%s: error = %v, expected %v", name, err, c.expected)
 		}

@@ -31,12 +31,14 @@ func (m *Merge) compareWithAncestor(d *difference, ancestor Base) error {
 	} else if errors.Is(outcome, errSuperseded) {
 		return outcome
 	}
-	for _, supersedes := range []bool{true, false} {
+	// A change of any version that has an ID leaves the others, whereas a change of an upload supersedes its parts.
+	isUpload := storageapi.IsUploadKey(d.key)
+	for _, supersedes := range []bool{isUpload, !isUpload} {
 		marker, err := m.Target.ReadObjectState(d.user, export.NewChangeMarkerKey(m.PartitionBase.BackupID, export.NewChangeID(d.key, supersedes)))
 		if err != nil || !marker.KnowsChangesAfter(storageapi.GetEntryIndex(m.PartitionBase.Revision)) {
 			return export.ErrUnordered
 		} else if len(marker.Records) > 0 {
-			return requireProof(supersedes, errChanged)
+			return requireProof(supersedes && !d.mayHaveVersionIDs, errChanged)
 		}
 	}
 	return requireProof(d.recovered == 0, outcome)

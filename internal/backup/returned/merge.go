@@ -7,6 +7,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -52,6 +53,13 @@ type Merge struct {
 	StartIndex uint64
 	// IsDryRun counts without writing.
 	IsDryRun bool
+	// IsVersionedByDefault is wire.ClusterSettings.Versioning.
+	IsVersionedByDefault bool
+
+	// startTime is the cluster's time at the start of Run.
+	startTime time.Time
+	// usersWithConfig is the set of users who have a config in the replica. Configs precede all records.
+	usersWithConfig sync.Map
 
 	mutex   sync.Mutex
 	summary Summary
@@ -59,6 +67,14 @@ type Merge struct {
 
 // Run merges the items of the replica. It is safe to run again.
 func (m *Merge) Run(ctx context.Context, items export.Source) (Summary, error) {
+	// The update that carries the history also reports the time.
+	_, err := m.Storage.FetchDefaultRuleHistory(ctx, time.Now())
+	if err == nil {
+		m.startTime, err = m.Storage.GetClusterTime()
+	}
+	if err != nil {
+		return Summary{}, err
+	}
 	merges, ctx := errgroup.WithContext(ctx)
 	merges.SetLimit(maxConcurrentObjectCount)
 	var object []*export.Item
@@ -68,12 +84,14 @@ func (m *Merge) Run(ctx context.Context, items export.Source) (Summary, error) {
 		}
 		object = nil
 	}
-	err := export.VisitItems(items, func(item *export.Item) error {
+	err = export.VisitItems(items, func(item *export.Item) error {
 		if len(object) > 0 && (item.User != object[0].User || !bytes.Equal(getObjectID(item), getObjectID(object[0]))) {
 			startMerge()
 		}
 		if m.Users.Contains(item.User) {
-			object = append(object, item)
+			if object = append(object, item); item.Kind == export.KindConfig {
+				m.usersWithConfig.Store(item.User, nil)
+			}
 		}
 		return ctx.Err()
 	})
@@ -103,8 +121,12 @@ func (m *Merge) mergeItems(ctx context.Context, items []*export.Item) error {
 	if err != nil {
 		return err
 	}
+	isStored := map[string]bool{} // A merged version may have another key and label.
+	for _, record := range current {
+		isStored[string(export.ParseVersion(record).EncryptedSummary)] = !record.Expiry.HasNoValue
+	}
 	for _, item := range items {
-		if item.Record.Deleted || item.Record.Expiry.HasNoValue || containsRecord(current, &item.Record) {
+		if item.Record.Deleted || item.Record.Expiry.HasNoValue || isStored[string(export.ParseVersion(item.Record).EncryptedSummary)] {
 			continue
 		}
 		retained := *item

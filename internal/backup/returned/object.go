@@ -9,6 +9,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/export"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/storageclient"
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
@@ -38,12 +39,18 @@ func (m *Merge) mergeObject(ctx context.Context, items []*export.Item, order ord
 	if err := cmp.Or(stateErr, indexErr, err); err != nil {
 		return err
 	}
+	c := comparison{current: current, state: &state, filledIndex: filledIndex, order: order, now: m.startTime}
+	if c.mayBeVersioned, err = m.mayBeVersioned(ctx, first, current); err != nil {
+		return err
+	}
 	plan := objectPlan{id: getObjectID(first), units: map[string]*unit{}, index: state.Index}
 	outcome := errSuperseded
 	for id, u := range groupUnits(items, &state) {
-		reason := u.planChanges(current, &state, filledIndex, order)
+		reason := u.planChanges(&c)
 		if reason == nil {
-			plan.units[id] = u
+			if plan.units[id] = u; u.omitsVersions && m.Target.IsHeld(first.User) {
+				reason = errChanged
+			}
 		} else if errors.Is(reason, errIdentical) && m.isRecovered(u, current) {
 			reason = errRecovered
 		}
@@ -62,6 +69,24 @@ func (m *Merge) mergeObject(ctx context.Context, items []*export.Item, order ord
 		return err
 	}
 	return errChanged
+}
+
+// mayBeVersioned returns comparison.mayBeVersioned for the object whose first returned item is first.
+func (m *Merge) mayBeVersioned(ctx context.Context, first *export.Item, current map[string]storageapi.Record) (bool, error) {
+	lacksID := func(record storageapi.Record) bool {
+		version := export.ParseVersion(record)
+		return version.IsCurrent() && !version.Deleted && !version.HasLabel
+	}
+	_, hasReturnedConfig := m.usersWithConfig.Load(first.User)
+	if m.IsVersionedByDefault || hasReturnedConfig || !lacksID(first.Record) && !lacksID(current[string(getObjectID(first))]) {
+		return true, nil
+	}
+	var config storageapi.UserConfig
+	err := storageclient.RetryOverload(ctx, func() (err error) {
+		config, err = m.Storage.GetConfig(ctx, first.User)
+		return err
+	})
+	return len(config.Value) > 0, err
 }
 
 // getBaseIndex returns the index after which a change in the partition is later than every change of the replica.
@@ -96,12 +121,15 @@ func (p *objectPlan) buildCommit(keepsRevisions bool) error {
 				p.reusable[blob.ID] = blob
 			}
 		}
+		if !keepsRevisions {
+			p.commit.Mutations = append(p.commit.Mutations, u.listVersionDeletions()...)
+		}
 		for _, item := range u.written {
 			if item.IsDamaged {
 				return errUnreadable
 			}
 			put := export.NewPut(&item.Record)
-			put.Blobs, put.Expiry.PayloadRevision = slices.Clone(put.Blobs), payloadRevision
+			put.Blobs, put.Expiry.PayloadRevision = slices.Clone(put.Blobs), cmp.Or(int64(u.changeRevisions[string(put.Key)]), payloadRevision)
 			puts = append(puts, put)
 		}
 	}

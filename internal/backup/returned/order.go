@@ -50,6 +50,8 @@ type difference struct {
 	existsInPartition bool
 	// isObjectDeletion means that the returned copy consists of deletions of versions.
 	isObjectDeletion bool
+	// mayHaveVersionIDs is false if the returned copy has at most the null version.
+	mayHaveVersionIDs bool
 }
 
 type orderChecker interface {

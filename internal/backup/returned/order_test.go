@@ -71,7 +71,8 @@ func TestDifferencesOfADivergedReplicaAreUnordered(t *testing.T) {
 		stored := storageapi.Record{Key: key, Revision: newRevision(storedIndex), Value: []byte("stored")}
 		state := export.ObjectState{Index: 4000, Records: []storageapi.Record{stored}}
 		item := &export.Item{Kind: export.KindRecord, Record: storageapi.Record{Key: key, Revision: newRevision(2999), Value: []byte("returned")}}
-		err := groupUnits([]*export.Item{item}, &state)[""].planChanges(map[string]storageapi.Record{string(key): stored}, &state, baseIndex, &m)
+		c := comparison{current: map[string]storageapi.Record{string(key): stored}, state: &state, filledIndex: baseIndex, order: &m}
+		err := groupUnits([]*export.Item{item}, &state)[""].planChanges(&c)
 		if !errors.Is(err, export.ErrUnordered) {
 			t.Errorf("stored at index %d: error = %v, expected %v", storedIndex, err, export.ErrUnordered)
 		}

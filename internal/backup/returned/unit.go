@@ -4,10 +4,30 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/harbornote/shredstore/internal/api/export"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 )
+
+// comparison holds the partition's copy of an object, and what orders it against the returned one.
+type comparison struct {
+	// current holds the records of state that exist, with their contents, by key.
+	current map[string]storageapi.Record
+	state   *export.ObjectState
+	// filledIndex is a result of Merge.getBaseIndex.
+	filledIndex uint64
+	order       orderChecker
+	// mayBeVersioned is false if a current version without a label is proved to be the null version.
+	mayBeVersioned bool
+	now            time.Time
+}
+
+// mayHaveVersionID reports whether item may be a version that a later write would have kept.
+func (c *comparison) mayHaveVersionID(item *export.Item) bool {
+	version := export.ParseVersion(item.Record)
+	return !version.Deleted && (!version.Label.ID.IsNull() || version.IsCurrent() && !version.HasLabel && c.mayBeVersioned)
+}
 
 // unit is the part of an object that is ordered as a whole: its versions, or one multipart upload.
 type unit struct {
@@ -15,11 +35,15 @@ type unit struct {
 	// stored is the unit's part of export.ObjectState.Records.
 	stored []*storageapi.Record
 
-	// compareContents sets the fields below.
+	// planChanges sets the fields below.
 
 	// written are the returned records that the partition lacks, and replaced the partition's records that must go.
 	written  []*export.Item
 	replaced []storageapi.Record
+	// changeRevisions holds, by key, the revision of a client's change that a written record carries over from the partition.
+	changeRevisions map[string]storageapi.Revision
+	// omitsVersions means that a later change supersedes some of the returned versions.
+	omitsVersions bool
 }
 
 // groupUnits returns the units of which the returned replica has a record or a deletion, by upload ID.
@@ -86,12 +110,13 @@ func (u *unit) describeDifference(filledIndex uint64) difference {
 }
 
 // planChanges returns nil if written and replaced must be committed, and otherwise the reason.
-func (u *unit) planChanges(current map[string]storageapi.Record, state *export.ObjectState, filledIndex uint64, order orderChecker) error {
-	if !u.compareContents(current, nil) {
+func (u *unit) planChanges(c *comparison) error {
+	if !u.compareContents(c.current, nil) {
 		return errIdentical
 	}
-	d := u.describeDifference(filledIndex)
-	orderErr := order.checkNewer(&d)
+	d := u.describeDifference(c.filledIndex)
+	d.mayHaveVersionIDs = slices.ContainsFunc(u.returned, c.mayHaveVersionID)
+	orderErr := c.order.checkNewer(&d)
 	if errors.Is(orderErr, errSuperseded) || u.returned[0].Kind == export.KindRetained {
 		// A retained record replaces nothing, so it needs no proof.
 		if errors.Is(orderErr, export.ErrUnordered) {
@@ -99,39 +124,44 @@ func (u *unit) planChanges(current map[string]storageapi.Record, state *export.O
 		}
 		return orderErr
 	}
-	if d.isChanged {
-		if err := u.excludeChangedRecords(current, filledIndex); err != nil {
-			return err
-		}
+	var err error
+	if d.isChanged && storageapi.IsUploadKey(d.key) {
+		err = u.excludeChangedParts(c)
+	} else if d.isChanged {
+		err = u.mergeVersions(c)
 	}
-	return requireProof(state.KnowsChangesAfter(filledIndex), orderErr)
+	return cmp.Or(err, requireProof(c.state.KnowsChangesAfter(c.filledIndex), orderErr))
 }
 
-// excludeChangedRecords keeps the noncurrent versions and parts that a client has changed after filledIndex
-// as they are. It returns nil if the other records can be merged without them.
-func (u *unit) excludeChangedRecords(current map[string]storageapi.Record, filledIndex uint64) error {
+// excludeChangedParts keeps the parts that a client has changed since the fill as they are. It returns
+// errChanged unless the other records of the upload can be merged without them.
+func (u *unit) excludeChangedParts(c *comparison) error {
 	changedKeys := map[string]bool{}
-	var changedHead *storageapi.Record
 	for _, record := range u.stored {
-		if record.IsChangedAfter(filledIndex) {
-			changedKeys[string(record.Key)] = true
-			if storageapi.IsHeadKey(record.Key) {
-				changedHead = record
-			}
+		if changedKeys[string(record.Key)] = record.IsChangedAfter(c.filledIndex); changedKeys[string(record.Key)] && storageapi.IsHeadKey(record.Key) {
+			return errChanged
 		}
 	}
-	live := slices.DeleteFunc(slices.Clone(u.returned), func(item *export.Item) bool { return item.Record.Deleted })
-	isUpload := storageapi.IsUploadKey(u.returned[0].Record.Key)
-	if changedHead != nil {
-		// Each changed key accounts for one deleted version, so no client has deleted the returned versions beyond their count.
-		return requireProof(isUpload || !changedHead.Deleted || len(live) <= len(changedKeys), errChanged)
-	}
-	if !u.compareContents(current, changedKeys) || isUpload && len(live) == 0 {
+	if !u.compareContents(c.current, changedKeys) || !slices.ContainsFunc(u.returned, func(item *export.Item) bool { return !item.Record.Deleted }) {
 		return errChanged
 	}
-	// The ID of the returned current version is encrypted, so that may be a version which the client has deleted.
-	knownCount := len(slices.DeleteFunc(live, func(item *export.Item) bool { return !changedKeys[string(item.Record.Key)] }))
-	return requireProof(isUpload || knownCount == len(changedKeys), nil)
+	return nil
+}
+
+// listVersionDeletions repeats the returned deletions of versions that the partition lacks, so that the merge
+// of an earlier incarnation does not add them.
+func (u *unit) listVersionDeletions() (deletions []storageapi.Mutation) {
+	exists := map[string]bool{}
+	for _, record := range u.stored {
+		exists[string(record.Key)] = !record.Deleted
+	}
+	for _, item := range u.returned {
+		record := &item.Record
+		if _, isNoncurrent := storageapi.ParseNoncurrentKey(record.Key); isNoncurrent && record.Deleted && record.Expiry.PayloadRevision == 0 && !exists[string(record.Key)] {
+			deletions = append(deletions, storageapi.Mutation{Operation: storageapi.OperationDelete, Key: record.Key})
+		}
+	}
+	return deletions
 }
 
 // isWrittenAfter reports whether a client or a merge has changed the partition's copy in an entry after index.

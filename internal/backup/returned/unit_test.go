@@ -3,6 +3,7 @@ package returned
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/harbornote/shredstore/internal/api/export"
 	"github.com/harbornote/shredstore/internal/api/placement"
@@ -10,7 +11,7 @@ import (
 )
 
 // planVersions merges the newest replica of a majority into a partition whose backup ends at index 100, and whose fill ends at index 10.
-func planVersions(stored []storageapi.Record, returned ...storageapi.Record) error {
+func planVersions(stored []storageapi.Record, returned ...storageapi.Record) (*unit, error) {
 	base := newBase("a", 2, 100)
 	source, _ := base.FindSource(export.Item{}.User)
 	replica := placement.ReturnedReplica{IncarnationOrder: source.Position.Incarnation, LastTerm: 2, LastIndex: 300}
@@ -24,28 +25,17 @@ func planVersions(stored []storageapi.Record, returned ...storageapi.Record) err
 			current[string(record.Key)] = record
 		}
 	}
-	return groupUnits(items, &state)[""].planChanges(current, &state, 10, &History{Replica: replica, IsNewestOfMajority: true, PartitionBase: base})
+	u, history := groupUnits(items, &state)[""], &History{Replica: replica, IsNewestOfMajority: true, PartitionBase: base}
+	return u, u.planChanges(&comparison{current: current, state: &state, filledIndex: 10, order: history, mayBeVersioned: true, now: time.Unix(1000, 0)})
 }
 
 func TestReturnedDeletionKeepsARestoredObject(t *testing.T) {
 	key := make([]byte, storageapi.ObjectIDBytes)
 	restored := []storageapi.Record{{Key: key, Revision: newRevision(20), Meta: []byte("restored"), Expiry: storageapi.Expiry{PayloadRevision: storageapi.RestoredRevision}}}
-	if err := planVersions(restored, storageapi.Record{Key: key, Revision: newRevision(200), Deleted: true}); !errors.Is(err, errSuperseded) {
+	if _, err := planVersions(restored, storageapi.Record{Key: key, Revision: newRevision(200), Deleted: true}); !errors.Is(err, errSuperseded) {
 		t.Errorf("returned deletion: error = %v, expected %v", err, errSuperseded)
 	}
-	if err := planVersions(restored, storageapi.Record{Key: key, Revision: newRevision(200), Meta: []byte("newer")}); err != nil {
+	if _, err := planVersions(restored, storageapi.Record{Key: key, Revision: newRevision(200), Meta: []byte("newer")}); err != nil {
 		t.Errorf("returned write: error = %v, expected nil", err)
-	}
-}
-
-func TestDeletionOfTheCurrentVersionHidesNoOtherReturnedVersion(t *testing.T) {
-	key := make([]byte, storageapi.ObjectIDBytes)
-	head := storageapi.Record{Key: key, Revision: newRevision(200), Meta: []byte("second")}
-	noncurrent := storageapi.Record{Key: storageapi.NewNoncurrentPrefix(key), Revision: head.Revision, Meta: []byte("first")}
-	deletions := []storageapi.Record{{Key: key, Revision: newRevision(21), Deleted: true}, {Key: noncurrent.Key, Revision: newRevision(20), Deleted: true}}
-	for deletionCount, expected := range map[int]error{1: export.ErrUnordered, 2: errChanged} {
-		if err := planVersions(deletions[:deletionCount], head, noncurrent); !errors.Is(err, expected) {
-			t.Errorf("%d of 2 versions deleted: error = %v, expected %v", deletionCount, err, expected)
-		}
 	}
 }

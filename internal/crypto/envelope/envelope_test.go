@@ -9,6 +9,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
 )
@@ -77,6 +78,38 @@ func TestModifiedRecordIsRejected(t *testing.T) {
 			fields[fieldIndex] = bytes.Clone(field)
 			fields[fieldIndex][offset] ^= 1
 			expectCorrupt("flipped bit", userKey, fields...)
+		}
+	}
+}
+
+func TestLabeledVersionOpensOnlyAtItsTwoKeys(t *testing.T) {
+	userKey, record := newUserKey(t, 1), newSampleRecord()
+	currentKey, id, otherID := RecordKey{Object: ObjectID{1}}.Append(nil), storageapi.VersionID(record.VersionID), storageapi.VersionID{9}
+	noncurrentKey := storageapi.NewNoncurrentKey(currentKey, id)
+	const corrupt = -1
+	for _, boundKey := range [][]byte{currentKey, noncurrentKey} {
+		meta, value := encryptFields(userKey, boundKey, record)
+		for name, c := range map[string]struct {
+			key                  []byte
+			labelID              storageapi.VersionID
+			expectedSupersededAt int64
+		}{
+			"current":             {currentKey, id, 0},
+			"noncurrent":          {noncurrentKey, id, 77},
+			"other label":         {currentKey, otherID, corrupt},
+			"other key":           {storageapi.NewNoncurrentKey(currentKey, otherID), id, corrupt},
+			"other key and label": {storageapi.NewNoncurrentKey(currentKey, otherID), otherID, corrupt},
+			"other object":        {RecordKey{Object: ObjectID{2}}.Append(nil), id, corrupt},
+			"upload":              {RecordKey{Object: ObjectID{1}, Kind: KindUpload, ID: record.VersionID}.Append(nil), id, corrupt},
+		} {
+			label := storageapi.VersionLabel{ID: c.labelID, SupersededAt: 77, IsBoundToNoncurrentKey: len(boundKey) > len(currentKey)}
+			opened, err := DecryptRecord(userKey, c.key, append(label.Append(nil), meta...), bytes.Clone(value))
+			if errors.Is(err, wire.ErrCorrupt) {
+				opened.SupersededAt, err = corrupt, nil
+			}
+			if err != nil || opened.SupersededAt != c.expectedSupersededAt {
+				t.Errorf("%s: SupersededAt = %d, %v; expected %d", name, opened.SupersededAt, err, c.expectedSupersededAt)
+			}
 		}
 	}
 }

@@ -1,10 +1,12 @@
 package envelope
 
 import (
+	"cmp"
 	"crypto/rand"
 	"fmt"
 	"slices"
 
+	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
 )
@@ -104,7 +106,7 @@ func DecryptSummary(userKey keymem.UserKey, recordKey, meta []byte) (Summary, er
 		return Summary{}, err
 	}
 	defer cipher.Destroy()
-	return decryptSummary(cipher, meta)
+	return decryptSummary(cipher, recordKey, meta)
 }
 
 // DecryptRecord decrypts a record in place: it overwrites meta and value, also on
@@ -115,7 +117,7 @@ func DecryptRecord(userKey keymem.UserKey, recordKey, meta, value []byte) (Recor
 		return Record{}, err
 	}
 	defer cipher.Destroy()
-	summary, err := decryptSummary(cipher, meta)
+	summary, err := decryptSummary(cipher, recordKey, meta)
 	if err != nil {
 		return Record{}, err
 	}
@@ -143,6 +145,18 @@ func DecryptConfig(userKey keymem.UserKey, ciphertext []byte) ([]byte, error) {
 }
 
 func deriveRecordCipher(userKey keymem.UserKey, recordKey, meta []byte) (*keymem.Cipher, error) {
+	label, meta, hasLabel := storageapi.SplitVersionLabel(recordKey, meta)
+	if hasLabel {
+		// A restore may have moved the version between its two keys.
+		switch id, isNoncurrent := storageapi.ParseNoncurrentKey(recordKey); {
+		case isNoncurrent && id != label.ID, !isNoncurrent && len(recordKey) != storageapi.ObjectIDBytes:
+			return nil, fmt.Errorf("record key of %d bytes is not that of the version in its label: %w", len(recordKey), wire.ErrCorrupt)
+		case !label.IsBoundToNoncurrentKey:
+			recordKey = recordKey[:storageapi.ObjectIDBytes]
+		case !isNoncurrent:
+			recordKey = storageapi.NewNoncurrentKey(recordKey, label.ID)
+		}
+	}
 	if len(meta) < headerBytes {
 		return nil, fmt.Errorf("record meta has %d bytes, expected at least %d: %w", len(meta), headerBytes, wire.ErrCorrupt)
 	}
@@ -152,11 +166,23 @@ func deriveRecordCipher(userKey keymem.UserKey, recordKey, meta []byte) (*keymem
 	return userKey.DeriveCipher(recordLabel, meta[:headerBytes], recordKey), nil
 }
 
-func decryptSummary(cipher *keymem.Cipher, meta []byte) (Summary, error) {
+func decryptSummary(cipher *keymem.Cipher, recordKey, meta []byte) (Summary, error) {
+	label, meta, hasLabel := storageapi.SplitVersionLabel(recordKey, meta)
 	ciphertext := meta[headerBytes:]
 	plaintext, err := cipher.Open(ciphertext[:0], metaNonce, ciphertext, nil)
 	if err != nil {
 		return Summary{}, fmt.Errorf("open record meta of %d bytes: %w", len(meta), err)
 	}
-	return decodeSummary(plaintext)
+	summary, err := decodeSummary(plaintext)
+	if err != nil || !hasLabel {
+		return summary, err
+	}
+	isCurrent := len(recordKey) == storageapi.ObjectIDBytes
+	if summary.SupersededAt = cmp.Or(label.SupersededAt, summary.SupersededAt); isCurrent {
+		summary.SupersededAt = 0
+	}
+	if summary.VersionID != ID(label.ID) || !isCurrent && summary.SupersededAt == 0 {
+		return Summary{}, fmt.Errorf("the version label of a record contradicts its summary: %w", wire.ErrCorrupt)
+	}
+	return summary, nil
 }

@@ -33,7 +33,8 @@ func (v *backupView) DescribeAncestry(users wire.Range) ([]export.Ancestry, erro
 		} else if changeCount++; changeCount > export.MaxAncestryChangeCount {
 			return errTooManyChanges
 		}
-		changeIDs[user] = append(changeIDs[user], export.NewChangeID(record.Key, isChanged && storageapi.IsHeadKey(record.Key)))
+		label, _, _ := storageapi.SplitVersionLabel(record.Key, record.Meta)
+		changeIDs[user] = append(changeIDs[user], export.NewChangeID(record.Key, isChanged && storageapi.IsHeadKey(record.Key) && label.ID.IsNull()))
 		return nil
 	}
 	err = errors.Join(
@@ -44,7 +45,7 @@ func (v *backupView) DescribeAncestry(users wire.Range) ([]export.Ancestry, erro
 			return addIfChanged(user, &storageapi.Record{Revision: state.GetRevision()})
 		}),
 		v.visitRange(users, func(item *engine.Item) error {
-			return addIfChanged(item.User, &storageapi.Record{Key: item.Key, Revision: item.Revision, Expiry: item.Expiry})
+			return addIfChanged(item.User, &storageapi.Record{Key: item.Key, Revision: item.Revision, Meta: item.Meta, Expiry: item.Expiry})
 		}),
 	)
 	if errors.Is(err, errTooManyChanges) {
