@@ -33,7 +33,7 @@ func (f *filler) importAncestries(ctx context.Context) error {
 			if !ancestry.Range.Overlaps(index.Range) {
 				continue
 			}
-			f.ancestries = append(f.ancestries, export.Ancestry{Range: ancestry.Range.Intersect(index.Range), Fill: ancestry.Fill})
+			f.ancestries = append(f.ancestries, export.Ancestry{Range: ancestry.Range.Intersect(index.Range), Fill: ancestry.Fill, OmitsWrites: ancestry.OmitsWrites})
 			for _, changes := range ancestry.Changes {
 				if index.Range.Contains(changes.User) {
 					commits.Go(func() error { return f.commitChangeMarkers(ctx, changes) })
@@ -66,12 +66,12 @@ func newBase(fill storageapi.Fill) returned.Base {
 }
 
 // decodeAncestors returns the first contents of the partitions that the backup of fill has copied.
-func decodeAncestors(fill *storageapi.Fill) map[wire.Range]returned.Base {
+func decodeAncestors(fill *storageapi.Fill) map[wire.Range]returned.Ancestor {
 	var report fillReport
 	_ = json.Unmarshal(fill.Report, &report) // Without ancestors the merge reports what it cannot order.
-	ancestors := map[wire.Range]returned.Base{}
+	ancestors := map[wire.Range]returned.Ancestor{}
 	for _, ancestry := range report.Ancestries {
-		ancestors[ancestry.Range] = newBase(storageapi.DecodeFill(wire.NewDecoder(ancestry.Fill)))
+		ancestors[ancestry.Range] = returned.Ancestor{Base: newBase(storageapi.DecodeFill(wire.NewDecoder(ancestry.Fill))), OmitsWrites: ancestry.OmitsWrites}
 	}
 	return ancestors
 }

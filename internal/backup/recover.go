@@ -25,8 +25,9 @@ import (
 type ReturnedReplica struct {
 	placement.ReturnedReplica
 	Node placement.Node `json:"node"`
-	// IsNewestOfMajority is as in returned.History.
-	IsNewestOfMajority bool `json:"newest_of_majority,omitempty"`
+	// These are as in returned.History.
+	IsNewestOfMajority     bool `json:"newest_of_majority,omitempty"`
+	IsOnlyUnorderedRestore bool `json:"only_unordered_restore,omitempty"`
 }
 
 // MergeState says where the merge of the returned replicas of one incarnation began, so that
@@ -163,6 +164,9 @@ func listInexactRanges(fill *storageapi.Fill) []wire.Range {
 	if fill.BackupID == "" {
 		return nil // The source is a surviving replica.
 	}
+	if !fill.IsActive && len(fill.Report) == 0 {
+		return nil // Builds before release 0.4.0 kept no report of a finished fill, and every release does.
+	}
 	var report TaskResult
 	if json.Unmarshal(fill.Report, &report) != nil || report.DivergedUserCount > 0 {
 		return []wire.Range{{}}
@@ -189,7 +193,7 @@ func (w *Worker) recoverReplica(ctx context.Context, progress *taskProgress, tas
 	if err != nil {
 		return result, err
 	}
-	replicaFill, err := returned.DecodeFill(items.Header())
+	replicaFill, tombstoneHorizon, err := returned.DecodeFill(items.Header())
 	if err != nil {
 		return result, err
 	}
@@ -203,11 +207,13 @@ func (w *Worker) recoverReplica(ctx context.Context, progress *taskProgress, tas
 		merge := returned.Merge{
 			History: returned.History{
 				Replica: task.Returned.ReturnedReplica, IsNewestOfMajority: task.Returned.IsNewestOfMajority,
-				IsDiverged:    task.Returned.IncarnationOrder >= target.GetIncarnationOrder(),
-				PartitionBase: newBase(fill), ReplicaBase: newBase(replicaFill),
+				IsDiverged:             task.Returned.IncarnationOrder >= target.GetIncarnationOrder(),
+				IsOnlyUnorderedRestore: task.Returned.IsOnlyUnorderedRestore && target.GetIncarnationOrder() == 0,
+				PartitionBase:          newBase(fill), ReplicaBase: newBase(replicaFill),
 			},
 			Ancestors: decodeAncestors(&fill), IsVersionedByDefault: w.config.Repositories.settings.Versioning,
 			Users: task.Range, Target: target, Storage: w.config.Storage, StartIndex: task.StartIndex, IsDryRun: task.DryRun,
+			TombstoneHorizon: tombstoneHorizon,
 		}
 		summary, err := merge.Run(ctx, items)
 		result.RestoredObjects, result.ExistingObjects = summary.RecoveredObjects, summary.ChangedObjects

@@ -19,6 +19,9 @@ func (r *jobRun) restoreBackup(ctx context.Context) error {
 	if request.FromReturned {
 		return r.recoverReturned(ctx)
 	}
+	if err := r.beginRestoreOfIntact(ctx); err != nil {
+		return fmt.Errorf("nothing was restored: %w", err)
+	}
 	stored, err := r.findBackup(ctx, request.BackupID)
 	if err == nil && request.DiscardMinority && request.All {
 		err = r.verifyReplacement(ctx, stored.Manifest)
@@ -93,8 +96,8 @@ func waitForImports(ctx context.Context) {
 	_ = wait.Sleep(ctx, TaskExpiry)
 }
 
-// verifyReplacement reads back the part of the backup that would replace surviving replicas.
-func (r *jobRun) verifyReplacement(ctx context.Context, manifest *Manifest) error {
+// listReplacedRanges returns the users whose partitions the job would re-create.
+func (r *jobRun) listReplacedRanges(ctx context.Context) ([]wire.Range, error) {
 	dryRun := r.job.Request
 	dryRun.DryRun = true
 	lost, err := r.Cluster.RecreateLostPartitions(ctx, dryRun)
@@ -104,7 +107,13 @@ func (r *jobRun) verifyReplacement(ctx context.Context, manifest *Manifest) erro
 			intact = append(intact, partition.Range)
 		}
 	}
-	if replaced := (wire.Range{}).ListGaps(intact); err == nil && len(replaced) > 0 {
+	return wire.Range{}.ListGaps(intact), err
+}
+
+// verifyReplacement reads back the part of the backup that would replace surviving replicas.
+func (r *jobRun) verifyReplacement(ctx context.Context, manifest *Manifest) error {
+	replaced, err := r.listReplacedRanges(ctx)
+	if err == nil && len(replaced) > 0 {
 		for _, entry := range layers.ClipEntries(manifest.Entries, replaced...) {
 			if entry.IsMissing() {
 				return fmt.Errorf("the backup is partial, and has no copy of range %s: %w", entry.Range, wire.ErrConflict)
@@ -180,7 +189,7 @@ func (r *jobRun) importUsers(ctx context.Context, manifest *Manifest, ranges []w
 		}
 		// A task has one entry, so that a failure affects no other.
 		task.Kind, task.Entries = TaskRestore, layers.ClipEntries(manifest.Entries, task.Range)[:1]
-		task.Range = task.Entries[0].Range
+		task.Range, task.BackupTime = task.Entries[0].Range, r.getCopyTime(manifest, task.Entries[0].Range)
 		return nil
 	}})
 }

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"github.com/harbornote/shredstore/internal/api/export"
@@ -26,21 +27,39 @@ func (r *jobRun) readStartIndexes(ctx context.Context, ranges []wire.Range) (map
 	return indexes, err
 }
 
-// beginRestore commits JobState.StartIndexes, unless an earlier attempt has.
+// beginRestoreOfIntact is beginRestore for the selected partitions that the job will not re-create. It precedes
+// every read of the repository, so that the restore keeps what clients write meanwhile.
+func (r *jobRun) beginRestoreOfIntact(ctx context.Context) (err error) {
+	request := r.job.Request
+	if r.state.StartIndexes != nil || request.DryRun || request.LostOnly || r.Endpoint.GetClusterVersion() < wire.ClusterVersion4 {
+		return nil
+	}
+	var replaced []wire.Range
+	if request.All {
+		if replaced, err = r.listReplacedRanges(ctx); err != nil {
+			return err
+		}
+	}
+	return r.beginRestore(ctx, wire.Range{}.ListGaps(append(wire.Range{}.ListGaps(r.selectRestoredRanges(nil)), replaced...)))
+}
+
+// beginRestore commits JobState.StartIndexes for those of ranges that have none.
 func (r *jobRun) beginRestore(ctx context.Context, ranges []wire.Range) (err error) {
-	if r.state.StartIndexes != nil || r.job.Request.DryRun || r.Endpoint.GetClusterVersion() < wire.ClusterVersion4 {
+	begun := slices.Collect(maps.Keys(r.state.StartIndexes))
+	ranges = wire.Range{}.ListGaps(append(wire.Range{}.ListGaps(ranges), begun...))
+	if len(ranges) == 0 || r.job.Request.DryRun || r.Endpoint.GetClusterVersion() < wire.ClusterVersion4 {
 		return nil
 	}
 	// Whole partitions take one task each, however many of their users are listed.
 	widened, filling := slices.Clone(ranges), []wire.Range{}
 	for _, partition := range r.Cluster.ListOverlapping(wire.Range{}) {
 		if partition.IsFilling {
-			filling = append(filling, partition.Range)
+			filling = append(filling, partition.Range.ListGaps(begun)...)
 		} else if overlapsAny(ranges, partition.Range) {
 			widened = append(widened, partition.Range)
 		}
 	}
-	served := wire.Range{}.ListGaps(append(wire.Range{}.ListGaps(widened), filling...))
+	served := wire.Range{}.ListGaps(slices.Concat(wire.Range{}.ListGaps(widened), filling, begun))
 	indexes, err := r.readStartIndexes(ctx, served)
 	if err != nil {
 		return err
@@ -48,6 +67,7 @@ func (r *jobRun) beginRestore(ctx context.Context, ranges []wire.Range) (err err
 	for _, users := range filling {
 		indexes[users] = 1 // An attempt that follows the fill must keep everything.
 	}
+	maps.Copy(indexes, r.state.StartIndexes)
 	r.state.StartIndexes = indexes
 	return r.saveState(ctx)
 }

@@ -159,7 +159,13 @@ func (l *leader) runJob(ctx context.Context, job backup.Job, policy adminapi.Pol
 		return backup.Outcome{JobID: job.ID, Error: err.Error()}
 	}
 	coordinator := backup.Coordinator{Store: store, Endpoint: l.config.Endpoint, Cluster: l, Keys: l.keys, Fencer: l.config.Storage}
-	return coordinator.RunJob(ctx, job, policy, func(progress adminapi.BackupProgress) { running.progress.Store(&progress) })
+	runCoordinator := func() backup.Outcome {
+		return coordinator.RunJob(ctx, job, policy, func(progress adminapi.BackupProgress) { running.progress.Store(&progress) })
+	}
+	if job.Request.FromReturned && !job.Request.DryRun {
+		return l.recoverAfterExports(ctx, runCoordinator)
+	}
+	return runCoordinator()
 }
 
 // GetClusterVersion implements backup.Cluster.

@@ -5,6 +5,8 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
+	"time"
 
 	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/placement"
@@ -45,10 +47,47 @@ func (l *leader) ListReturned() (replicas []backup.ReturnedReplica) {
 			}
 		}
 	})
+	records := l.machine.takeSnapshot().Records
+	for index := range replicas {
+		replicas[index].IsOnlyUnorderedRestore = !slices.ContainsFunc(records.ListOverlapping(replicas[index].Range), func(partition *topology.Partition) bool {
+			return !partition.IsOnlyUnorderedRestore()
+		})
+	}
 	slices.SortFunc(replicas, func(a, b backup.ReturnedReplica) int {
 		return cmp.Or(a.Range.Start.Compare(b.Range.Start), cmp.Compare(formatReturnedID(a), formatReturnedID(b)))
 	})
 	return replicas
+}
+
+// recoverAfterExports calls runRecovery once no node keeps a store or replica that has yet to become a returned replica.
+// After a timeout it does so anyway, and the outcome is then an error.
+func (l *leader) recoverAfterExports(ctx context.Context, runRecovery func() backup.Outcome) backup.Outcome {
+	const exportTimeout = 15 * time.Second
+	names := l.listUnexportedNodes()
+	for deadline := time.Now().Add(exportTimeout); len(names) > 0 && time.Now().Before(deadline) && wait.Sleep(ctx, tickInterval) == nil; {
+		names = l.listUnexportedNodes()
+	}
+	outcome := runRecovery()
+	if len(names) > 0 {
+		outcome.Error = strings.TrimSpace(fmt.Sprintf("%s\nnodes %q keep retired stores or replicas that they have not exported, so their writes were not recovered; "+
+			"see the logs of those nodes and run the command again, or give the writes up with `shredstore partition returned discard --missing`", outcome.Error, names))
+	}
+	return outcome
+}
+
+// listUnexportedNodes returns no names once the missing replicas have been given up.
+func (l *leader) listUnexportedNodes() (names []string) {
+	records := l.machine.takeSnapshot().Records
+	if len(records.ListWithMissingReplicas()) == 0 {
+		return nil
+	}
+	for id, node := range records.Nodes {
+		if !node.IsRemoved && l.contacts.getContact(id).KeptCopyCount > 0 {
+			names = append(names, node.Name)
+		}
+	}
+	slices.Sort(names)
+	return names
 }
 
 func formatReturnedID(replica backup.ReturnedReplica) string {

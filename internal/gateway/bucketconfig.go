@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+	"slices"
 
+	"github.com/harbornote/shredstore/internal/api/export"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/envelope"
@@ -23,6 +25,8 @@ type bucketConfig struct {
 	// ruleHistory is stored beside the ciphertext, and policy is derived when the config is opened.
 	ruleHistory storageapi.RuleHistory
 	policy      bucketPolicy
+	// markerKey is export.NewConfigMarkerKey of the stored config, or nil if the user has none.
+	markerKey []byte
 }
 
 // bucketPolicy is the part of a bucketConfig that every write needs. It is cached
@@ -133,6 +137,7 @@ func decodeConfig(userKey keymem.UserKey, stored storageapi.UserConfig, config *
 		return nil
 	}
 	defer clear(stored.Value)
+	config.markerKey = export.NewConfigMarkerKey(stored.Value)
 	history, ciphertext, splitErr := storageapi.SplitConfig(stored.Value)
 	config.ruleHistory = history
 	plaintext, err := envelope.DecryptConfig(userKey, ciphertext)
@@ -170,6 +175,10 @@ func (r *userRequest) transactConfig(commit storageapi.Commit, update func(*buck
 // commitConfig completes commit so that it replaces the revision that config was loaded from.
 func (r *userRequest) commitConfig(config *bucketConfig, commit storageapi.Commit) error {
 	commit.User, commit.ConfigRevision = r.keyHandle.StorageID(), config.policy.configRevision
+	if config.markerKey != nil {
+		// A returned replica that has the replaced config then counts as older.
+		commit.Mutations = append(slices.Clip(commit.Mutations), storageapi.Mutation{Operation: storageapi.OperationDelete, Key: config.markerKey})
+	}
 	err := r.keyHandle.UseKey(func(userKey keymem.UserKey) error {
 		plaintext, err := json.Marshal(config)
 		commit.NewConfig = storageapi.JoinConfig(config.ruleHistory, envelope.EncryptConfig(userKey, plaintext))

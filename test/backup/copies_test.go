@@ -36,6 +36,7 @@ func TestUnreadableStoreOutlivesARestoreAndBlocksTheRemovalOfItsNode(t *testing.
 		}
 	}
 	expectRefusal("retired stores", "node", "drain", nodes[0].Name)
+	expectRefusal("have not exported", "partition", "returned", "recover", "--yes")
 
 	harness.RequireNoError(t, os.Rename(nodes[0].DataDirectory+".segment", segment))
 	d.waitForReturnedNodes(1)

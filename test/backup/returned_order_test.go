@@ -188,6 +188,7 @@ func TestUncommittedEntriesOfASurvivorHideNoReturnedWrite(t *testing.T) {
 	t.Parallel()
 	d := startReturningDataset(t, 1)
 	userID := d.userIDs[0]
+	d.tagBucket(userID)
 	d.createBackup() // Every node receives the note meanwhile.
 	partitions, err := d.Client.ListPartitions(t.Context())
 	harness.RequireNoError(t, err)
@@ -220,6 +221,8 @@ func TestUncommittedEntriesOfASurvivorHideNoReturnedWrite(t *testing.T) {
 		return nil
 	})
 	harness.WaitUntil(t, "the cluster is healthy", d.CheckRepaired)
+	d.waitUntilServed(userID, d.expected)
+	d.tagBucket(userID) // Only this side changes the settings.
 	d.remountInTurn(remount, others[0])
 	d.recoverAndDiscardReturned()
 }

@@ -17,8 +17,10 @@ type Ancestry struct {
 	Range wire.Range `json:"range"`
 	// Fill is the partition's encoded storageapi.Fill.
 	Fill []byte `json:"fill"`
-	// Changes lists every change since that fill.
+	// Changes lists every change since that fill, except as OmitsWrites says.
 	Changes []UserChanges `json:"changes,omitempty"`
+	// OmitsWrites means that Changes lacks the written records that never expire, which the backup holds.
+	OmitsWrites bool `json:"omits_writes,omitempty"`
 }
 
 // UserChanges holds results of NewChangeID.
@@ -38,6 +40,9 @@ func NewMarkerKey(parts ...[]byte) []byte {
 	digest := sha256.Sum256(slices.Concat(parts...))
 	return digest[:storageapi.ObjectIDBytes]
 }
+
+// NewConfigMarkerKey returns the key of the tombstone which records that a user's config derives from the config value.
+func NewConfigMarkerKey(value []byte) []byte { return NewMarkerKey(value) }
 
 // NewChangeMarkerKey returns the key of the tombstone with which a fill from backupID records changeID.
 func NewChangeMarkerKey(backupID string, changeID []byte) []byte {

@@ -22,6 +22,8 @@ type Target interface {
 	GetFilledIndex(user wire.StorageID) (uint64, error)
 	// ReadObjectState reads the local index. It fails with wire.ErrErased if user is fenced.
 	ReadObjectState(user wire.StorageID, objectID []byte) (ObjectState, error)
+	// VisitEntries passes visit the ObjectState.Records of all objects in order. It must not retain the record's key.
+	VisitEntries(visit func(wire.StorageID, storageapi.Record) error) error
 	// RecordDeletions commits storageapi.CommandRecordDeletions, and returns an applied index from then on
 	// at which the partition held users. It fails with wire.ErrStale if some of them have moved.
 	RecordDeletions(ctx context.Context, users wire.Range) (uint64, error)

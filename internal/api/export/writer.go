@@ -16,8 +16,9 @@ type Writer struct {
 	payload    []byte
 }
 
-// BeginReplicaFunc starts the stream of a returned replica whose incarnation began with fill.
-type BeginReplicaFunc func(fill *storageapi.Fill) (*Writer, error)
+// BeginReplicaFunc starts the stream of a returned replica whose incarnation began with fill. Deletions up to
+// the entry at tombstoneHorizon may be missing from it.
+type BeginReplicaFunc func(fill *storageapi.Fill, tombstoneHorizon uint64) (*Writer, error)
 
 // NewWriter starts a stream on output.
 func NewWriter(output io.Writer, header Header) (*Writer, error) {

@@ -70,5 +70,5 @@ func (c *Commit) HasPut() bool {
 
 // FreesSpace reports whether the command is one that a full disk should not refuse.
 func (c *Command) FreesSpace() bool {
-	return c.IsDeletion || c.Kind == CommandAbortUpload || (len(c.Mutations) > 0 && !c.HasPut())
+	return c.IsDeletion || c.Kind == CommandAbortUpload || (len(c.Mutations) > 0 && len(c.NewConfig) == 0 && !c.HasPut())
 }

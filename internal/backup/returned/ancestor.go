@@ -7,6 +7,13 @@ import (
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 )
 
+// Ancestor describes the first contents of a partition that a backup has copied.
+type Ancestor struct {
+	Base
+	// OmitsWrites is as in export.Ancestry.
+	OmitsWrites bool
+}
+
 // checkNewer is History.checkNewer, also for a replica that precedes the incarnation of the partition's backup.
 func (m *Merge) checkNewer(d *difference) error {
 	if source, _ := m.PartitionBase.FindSource(d.user); source.Position.Incarnation > m.Replica.IncarnationOrder && !m.PartitionBase.isInexact(d.user) {
@@ -20,8 +27,8 @@ func (m *Merge) checkNewer(d *difference) error {
 }
 
 // compareWithAncestor requires that the returned copy is newer than ancestor, and that nothing has changed between that and the backup.
-func (m *Merge) compareWithAncestor(d *difference, ancestor Base) error {
-	history := History{Replica: m.Replica, IsNewestOfMajority: m.IsNewestOfMajority, PartitionBase: ancestor, ReplicaBase: m.ReplicaBase}
+func (m *Merge) compareWithAncestor(d *difference, ancestor Ancestor) error {
+	history := History{Replica: m.Replica, IsNewestOfMajority: m.IsNewestOfMajority, PartitionBase: ancestor.Base, ReplicaBase: m.ReplicaBase}
 	// The backup has not kept the revisions of a survivor, and a merge since then was that of a later incarnation.
 	outcome := history.checkNewer(&difference{
 		user: d.user, returned: d.returned, isRestored: d.isRestored, existsInPartition: d.existsInPartition, isObjectDeletion: d.isObjectDeletion,
@@ -41,5 +48,7 @@ func (m *Merge) compareWithAncestor(d *difference, ancestor Base) error {
 			return requireProof(supersedes && !d.mayHaveVersionIDs, errChanged)
 		}
 	}
-	return requireProof(d.recovered == 0, outcome)
+	// An omitted write would be among the partition's first contents.
+	mayHaveOmittedWrite := ancestor.OmitsWrites && len(d.key) > 0 && d.stored != 0
+	return requireProof(d.recovered == 0 && !mayHaveOmittedWrite, outcome)
 }

@@ -3,7 +3,6 @@ package returned
 import (
 	"bytes"
 	"context"
-	"crypto/sha256"
 	"errors"
 
 	"github.com/harbornote/shredstore/internal/api/export"
@@ -23,9 +22,7 @@ func (m *Merge) mergeConfig(ctx context.Context, item *export.Item) error {
 	} else if isIdentical {
 		return errIdentical
 	}
-	// A tombstone at a key that no object has shows that the partition's config derives from the returned one.
-	digest := sha256.Sum256(item.Record.Value)
-	markerKey := digest[:storageapi.ObjectIDBytes]
+	markerKey := export.NewConfigMarkerKey(item.Record.Value)
 	marker, markerErr := m.Target.ReadObjectState(item.User, markerKey)
 	filledIndex, err := m.getBaseIndex(item.User)
 	if err := errors.Join(markerErr, err); err != nil {

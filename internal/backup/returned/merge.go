@@ -45,12 +45,14 @@ type Summary struct {
 type Merge struct {
 	History
 	// Ancestors holds the first contents of the partitions that the backup of PartitionBase has copied.
-	Ancestors map[wire.Range]Base
+	Ancestors map[wire.Range]Ancestor
 	Users     wire.Range
 	Target    export.Target
 	Storage   *storageclient.Client
 	// StartIndex, unless zero, is the partition's applied index before the first attempt at the merge.
 	StartIndex uint64
+	// TombstoneHorizon is the index up to which the replica may have purged its deletions.
+	TombstoneHorizon uint64
 	// IsDryRun counts without writing.
 	IsDryRun bool
 	// IsVersionedByDefault is wire.ClusterSettings.Versioning.
@@ -78,14 +80,20 @@ func (m *Merge) Run(ctx context.Context, items export.Source) (Summary, error) {
 	merges, ctx := errgroup.WithContext(ctx)
 	merges.SetLimit(maxConcurrentObjectCount)
 	var object []*export.Item
+	var returnedObjects objectSet
+	mergeAsync := func(complete []*export.Item) {
+		merges.Go(func() error { return m.countOutcome(m.mergeItems(ctx, complete)) })
+	}
 	startMerge := func() {
-		if complete := object; len(complete) > 0 {
-			merges.Go(func() error { return m.countOutcome(m.mergeItems(ctx, complete)) })
+		if len(object) > 0 {
+			if mergeAsync(object); m.mayLackDeletions(object[0].User) {
+				returnedObjects.add(object[0].User, getObjectID(object[0]))
+			}
 		}
 		object = nil
 	}
 	err = export.VisitItems(items, func(item *export.Item) error {
-		if len(object) > 0 && (item.User != object[0].User || !bytes.Equal(getObjectID(item), getObjectID(object[0]))) {
+		if len(object) > 0 && !isSameObject(item, object[0]) {
 			startMerge()
 		}
 		if m.Users.Contains(item.User) {
@@ -97,6 +105,7 @@ func (m *Merge) Run(ctx context.Context, items export.Source) (Summary, error) {
 	})
 	if err == nil {
 		startMerge()
+		err = m.visitPurgedDeletions(ctx, &returnedObjects, mergeAsync)
 	}
 	err = cmp.Or(merges.Wait(), err)
 	return m.summary, err
@@ -105,6 +114,10 @@ func (m *Merge) Run(ctx context.Context, items export.Source) (Summary, error) {
 // getObjectID returns nothing for a config.
 func getObjectID(item *export.Item) []byte {
 	return item.Record.Key[:min(len(item.Record.Key), storageapi.ObjectIDBytes)]
+}
+
+func isSameObject(left, right *export.Item) bool {
+	return left.User == right.User && bytes.Equal(getObjectID(left), getObjectID(right))
 }
 
 // mergeItems merges a config, a retained record, or the records and deletions of one object. It stores the records

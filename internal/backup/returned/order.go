@@ -27,7 +27,9 @@ type History struct {
 	IsNewestOfMajority bool
 	// IsDiverged means that the incarnation of Replica does not precede the partition's: its log has diverged, or the
 	// partition was restored below wire.ClusterVersion3. No change of either is then known to be the later one.
-	IsDiverged                 bool
+	IsDiverged bool
+	// IsOnlyUnorderedRestore means that the partition was restored once, and below wire.ClusterVersion3.
+	IsOnlyUnorderedRestore     bool
 	PartitionBase, ReplicaBase Base
 }
 
@@ -75,6 +77,9 @@ func requireProof(isProved bool, outcome error) error {
 func (h *History) checkNewer(d *difference) (err error) {
 	source, exists := h.PartitionBase.FindSource(d.user)
 	switch {
+	case h.IsOnlyUnorderedRestore && h.IsNewestOfMajority && d.stored == 0:
+		// The replica has every change that the backup had, and the partition has neither a record nor a tombstone.
+		return nil
 	case !exists || h.IsDiverged || source.Position.Incarnation > h.Replica.IncarnationOrder:
 		return export.ErrUnordered
 	case d.isRestored && d.isObjectDeletion:

@@ -55,6 +55,9 @@ func TestReturnedCopyIsNewerOnlyWithProof(t *testing.T) {
 		"created after an older backup":          {newLaterHistory(newBase("a", 2, 50)), created, nil},
 		"written over an older backup":           {newLaterHistory(newBase("a", 2, 50)), replacing, export.ErrUnordered},
 		"written over the same backup":           {newLaterHistory(backup), replacing, nil},
+		"absent after an unordered restore":      {History{IsDiverged: true, IsOnlyUnorderedRestore: true, IsNewestOfMajority: true}, late, nil},
+		"absent after it, in one replica":        {History{IsDiverged: true, IsOnlyUnorderedRestore: true}, late, export.ErrUnordered},
+		"present after it":                       {History{IsDiverged: true, IsOnlyUnorderedRestore: true, IsNewestOfMajority: true}, overwritten, export.ErrUnordered},
 		"in a file without its fill":             {newLaterHistory(Base{}), replacing, export.ErrUnordered},
 	} {
 		if err := c.history.checkNewer(&c.difference); !errors.Is(err, c.expected) {
@@ -75,6 +78,20 @@ func TestDifferencesOfADivergedReplicaAreUnordered(t *testing.T) {
 		err := groupUnits([]*export.Item{item}, &state)[""].planChanges(&c)
 		if !errors.Is(err, export.ErrUnordered) {
 			t.Errorf("stored at index %d: error = %v, expected %v", storedIndex, err, export.ErrUnordered)
+		}
+	}
+}
+
+func TestAncestryWithoutWritesOrdersOnlyMissingObjects(t *testing.T) {
+	base := newBase("b", 2, 500)
+	base.Sources[0].Position.Incarnation = 2
+	m := Merge{
+		History:   History{PartitionBase: base, Replica: placement.ReturnedReplica{LastTerm: 2, LastIndex: 200}},
+		Ancestors: map[wire.Range]Ancestor{{}: {Base: newBase("a", 2, 100), OmitsWrites: true}}, Target: entryTarget{},
+	}
+	for stored, expected := range map[storageapi.Revision]error{0: nil, newRevision(5): export.ErrUnordered} {
+		if err := m.checkNewer(&difference{key: make([]byte, storageapi.ObjectIDBytes), returned: newRevision(150), stored: stored}); !errors.Is(err, expected) {
+			t.Errorf("stored revision %d: error = %v, expected %v", stored, err, expected)
 		}
 	}
 }

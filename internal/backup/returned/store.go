@@ -87,18 +87,19 @@ func (s *Store) addFile(path string) error {
 // fileDescription is the export.Header.ReplicaState of a replica's file.
 type fileDescription struct {
 	placement.ReturnedReplica
-	Fill []byte `json:"fill,omitempty"`
+	Fill             []byte `json:"fill,omitempty"`
+	TombstoneHorizon uint64 `json:"tombstone_horizon,omitempty"`
 }
 
-// DecodeFill returns the fill of the replica whose file has header. It is zero in a file of release 0.4.0.
-func DecodeFill(header export.Header) (storageapi.Fill, error) {
+// DecodeFill returns the arguments of export.BeginReplicaFunc for the file that has header. They are zero in a file of release 0.4.0.
+func DecodeFill(header export.Header) (_ storageapi.Fill, tombstoneHorizon uint64, _ error) {
 	var description fileDescription
 	if err := json.Unmarshal(header.ReplicaState, &description); err != nil || len(description.Fill) == 0 {
-		return storageapi.Fill{}, err
+		return storageapi.Fill{}, 0, err
 	}
 	decoder := wire.NewDecoder(description.Fill)
 	fill := storageapi.DecodeFill(decoder)
-	return fill, decoder.Finish()
+	return fill, description.TombstoneHorizon, decoder.Finish()
 }
 
 // SaveReplica durably stores the items that writeItems writes and counts, if there are any.
@@ -113,8 +114,8 @@ func (s *Store) SaveReplica(replica placement.ReturnedReplica, writeItems func(p
 	}
 	defer func() { _, _ = file.Close(), os.Remove(file.Name()) }()
 	var writer *export.Writer
-	itemCount, err := writeItems(replica, func(fill *storageapi.Fill) (*export.Writer, error) {
-		description, err := json.Marshal(fileDescription{ReturnedReplica: replica, Fill: fill.Append(nil)})
+	itemCount, err := writeItems(replica, func(fill *storageapi.Fill, tombstoneHorizon uint64) (*export.Writer, error) {
+		description, err := json.Marshal(fileDescription{ReturnedReplica: replica, Fill: fill.Append(nil), TombstoneHorizon: tombstoneHorizon})
 		if err == nil {
 			writer, err = export.NewWriter(file, export.Header{Partition: replica.Partition, Index: replica.LastIndex, ReplicaState: description})
 		}

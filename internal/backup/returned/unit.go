@@ -130,7 +130,7 @@ func (u *unit) planChanges(c *comparison) error {
 	} else if d.isChanged {
 		err = u.mergeVersions(c)
 	}
-	return cmp.Or(err, requireProof(c.state.KnowsChangesAfter(c.filledIndex), orderErr))
+	return cmp.Or(err, requireProof(c.state.TombstoneHorizon == 0 || c.state.KnowsChangesAfter(c.filledIndex), orderErr))
 }
 
 // excludeChangedParts keeps the parts that a client has changed since the fill as they are. It returns

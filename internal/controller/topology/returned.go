@@ -34,6 +34,11 @@ func (p *Partition) Supersedes(stored placement.ReplicaCopy) bool {
 		(isUnordered && stored.Replica != 0 && stored.Replica.Generation()+generationMargin <= p.Version)
 }
 
+// IsOnlyUnorderedRestore reports whether the partition has been replaced exactly once, and below wire.ClusterVersion3.
+func (p *Partition) IsOnlyUnorderedRestore() bool {
+	return p.Incarnation != 0 && p.GetIncarnationOrder() == 0 && p.Version < 2*generationMargin
+}
+
 // CountReturnedReplicas returns the number of returned replicas on all nodes.
 func (r *Records) CountReturnedReplicas() (count int) {
 	for _, node := range r.Nodes {

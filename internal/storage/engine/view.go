@@ -105,6 +105,9 @@ func (v *View) KnowsChangesSince(index uint64) bool {
 	return index >= v.state.TombstoneHorizon && index <= v.state.AppliedIndex
 }
 
+// GetTombstoneHorizon returns the index up to which the view may lack deletions.
+func (v *View) GetTombstoneHorizon() uint64 { return v.state.TombstoneHorizon }
+
 // EncodeState returns the replica state that Partition.Restore expects.
 func (v *View) EncodeState() []byte { return v.state.encode(nil) }
 

@@ -158,6 +158,17 @@ func (t restoreTarget) ReadObjectState(user wire.StorageID, objectID []byte) (ex
 	return t.partition.ReadObjectState(user, objectID)
 }
 
+func (t restoreTarget) VisitEntries(visit func(wire.StorageID, storageapi.Record) error) error {
+	view, err := t.partition.OpenCurrentView()
+	if err != nil {
+		return err
+	}
+	defer view.Close()
+	return view.VisitChanges(0, true, func(item *engine.Item) error {
+		return visit(item.User, storageapi.Record{Key: item.Key, Revision: item.Revision, Deleted: item.Deleted, Expiry: item.Expiry})
+	})
+}
+
 func (t restoreTarget) KeepStaged(prefix []byte) (release func()) {
 	t.stagingPrefixes.Store(string(prefix), nil)
 	return func() { t.stagingPrefixes.Delete(string(prefix)) }

@@ -49,7 +49,7 @@ func (s *Server) ExportReturnedReplica(returned placement.ReturnedReplica, begin
 	if err := view.VisitFirstWrites(func(user wire.StorageID, revision uint64, _ string) { firstWrites[user] = revision }); err != nil {
 		return 0, err
 	}
-	writer, err := beginStream(&fill)
+	writer, err := beginStream(&fill, view.GetTombstoneHorizon())
 	if err != nil {
 		return 0, err
 	}

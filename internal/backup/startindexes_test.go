@@ -1,0 +1,51 @@
+package backup
+
+import (
+	"context"
+	"maps"
+	"testing"
+
+	"github.com/harbornote/shredstore/internal/api/adminapi"
+	"github.com/harbornote/shredstore/internal/api/export"
+	"github.com/harbornote/shredstore/internal/api/wire"
+)
+
+const testStartIndex = 42
+
+// startIndexCluster has lost partition 1. The others are at testStartIndex.
+type startIndexCluster struct {
+	*testCluster
+	saved JobState
+}
+
+type startIndexTarget struct{ export.Target }
+
+func (startIndexTarget) RecordDeletions(context.Context, wire.Range) (uint64, error) {
+	return testStartIndex, nil
+}
+
+func (c *startIndexCluster) UseRestoreTarget(ctx context.Context, _ wire.PartitionID, use func(context.Context, export.Target) error) error {
+	return use(ctx, startIndexTarget{})
+}
+
+func (c *startIndexCluster) RecreateLostPartitions(context.Context, adminapi.BackupRequest) ([]wire.PartitionID, error) {
+	return []wire.PartitionID{1}, nil
+}
+
+func (c *startIndexCluster) SaveJobState(_ context.Context, state JobState) error {
+	c.saved = state
+	return nil
+}
+
+func TestRestoreSavesItsStartBeforeItReadsTheBackup(t *testing.T) {
+	c, middle := &startIndexCluster{testCluster: startTestCluster(t, wire.ClusterVersion4)}, wire.StorageID{0x80}
+	c.partitions = []Partition{{Range: wire.Range{End: middle}}, {ID: 1, Range: wire.Range{Start: middle}}}
+	c.Exporter, c.coordinator.Cluster = c, c
+	c.coordinator.Endpoint.RaiseClusterVersion(wire.ClusterVersion4)
+	job := newJob(adminapi.BackupRestore)
+	job.Request.BackupID, job.Request.All, job.Request.DiscardMinority = c.now.Format(idLayout), true, true
+	c.expectError(c.runJob(0, job), "nothing was restored") // The backup does not exist.
+	if expected := (map[wire.Range]uint64{{End: middle}: testStartIndex}); !maps.Equal(c.saved.StartIndexes, expected) {
+		t.Errorf("start indexes = %v, expected %v", c.saved.StartIndexes, expected)
+	}
+}
