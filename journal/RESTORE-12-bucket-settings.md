@@ -11,4 +11,5 @@ so a change that follows the recovery is not taken for a conflict.
 
 **Not done.** The settings are not merged by field. That needs the user's key and the common ancestor of both values, and storage nodes have neither.
 
-**Still open,** from a tester of the fix: settings that changed only after `partition recover` count as changed on both sides, so both commands exit with 1. Proposed: leave the digest marker of the replaced settings while replicas are missing.
+**Missed case,** from a tester of the fix: settings that changed only after `partition recover` counted as changed on both sides. A gateway now leaves the same tombstone for each
+value that it replaces (`TestUncommittedEntriesOfASurvivorHideNoReturnedWrite`), which costs one index entry for each change of the settings.

@@ -13,8 +13,9 @@ So `--discard-minority` now keeps the survivors as returned replicas too.
 
 **Cost.** The survivors of `--discard-minority` take space until they are discarded.
 
-**What remains.** A restore below version 3 records neither its source nor later deletions. The replica is now kept and listed, but `recover` cannot prove that an object which only it holds was
-not deleted since, so it leaves the object and exits with 1. The tester's script, adapted to accept cluster version 4, therefore still fails. Refusing restores below version 3 was rejected:
+**Recovery.** A restore below version 3 does not record its source. If it was the partition's only one and a majority has returned, the newest replica has all that the backup had.
+`recover` then adds each object of which the partition has neither a record nor a tombstone (`TestReturnedCopyIsNewerOnlyWithProof`). The tester's script passes if it returns two disks.
+With its single disk it still fails: that replica may lag behind the backup and hold an object that was deleted before it, so `recover` keeps both copies and exits with 1. Refusing restores below version 3 was rejected:
 a cluster that is recovered from an old key archive may need one, and it would not help partitions that are already restored.
 
 **A regression of this fix**, found by an independent tester of disks. After `--discard-minority`, a survivor whose disk was 72% full stayed down. It exported all replicas before it removed

@@ -18,4 +18,6 @@
 
 **Cost.** A storage node refuses another storage node's directory only once it has reached the key nodes. While replicas are missing, a backup reads the partition's index once more.
 
-**Remaining.** An ancestry holds at most 65,536 changes for each step of a copy. Beyond that, and with backups of 0.4.0, the second case ends as before: both copies are kept, and the commands exit with 1.
+**Busy partitions.** An ancestry holds at most 65,536 changes for each step of a copy. Beyond that it now omits the writes that never expire, since the backup holds those
+(`TestAncestryOfABusyPartitionKeepsItsDeletions`). The merge then recovers the objects that the partition lacks (`TestAncestryWithoutWritesOrdersOnlyMissingObjects`). For the others,
+beyond that many deletions and expiring writes, and with backups of 0.4.0, nothing proves the order: both copies are kept, and the commands exit with 1.

@@ -75,7 +75,7 @@ func (r *jobRun) fillPartition(ctx context.Context, manifest *Manifest, partitio
 		Kind: TaskFill, Partition: partition.ID, Range: partition.Range, BackupID: manifest.ID,
 		Entries: layers.ClipEntries(manifest.Entries, partition.Range), Layers: manifest.selectLayers(partition.Range),
 	}
-	task.BackupTime = r.getCopyTime(manifest, partition.Range)
+	r.setCopyTimes(task, manifest)
 	var isDone bool
 	if r.updateState(func() { isDone = len(partition.Range.ListGaps(r.state.Done)) == 0 }); isDone {
 		return nil

@@ -252,7 +252,8 @@ func (f *filler) restoreRange(ctx context.Context, files *taskRepository, task T
 		if !index.Range.Overlaps(users) {
 			continue
 		}
-		err := reader.RestoreEachUser(ctx, index, index.Range.Intersect(users), f.worker.newImporter(task), func(restored layers.RestoreResult) {
+		selected := index.Range.Intersect(users)
+		err := reader.RestoreEachUser(ctx, index, selected, f.worker.newImporter(task, selected), func(restored layers.RestoreResult) {
 			f.addCompleted(restored.Range, new(describeRestore(restored, reader)), isSweep)
 		})
 		if err != nil {

@@ -157,6 +157,16 @@ func (r *jobRun) selectRestoredRanges(lost []wire.PartitionID) (ranges []wire.Ra
 	return []wire.Range{{}}
 }
 
+// setCopyTimes sets Task.BackupTime and Task.LaterCopyTimes for the range of task.
+func (r *jobRun) setCopyTimes(task *Task, manifest *Manifest) {
+	task.BackupTime, task.LaterCopyTimes = r.getCopyTime(manifest, task.Range), map[wire.Range]time.Time{}
+	for _, entry := range layers.ClipEntries(manifest.Entries, task.Range) {
+		if copyTime := r.getCopyTime(manifest, entry.Range); copyTime.After(task.BackupTime) {
+			task.LaterCopyTimes[entry.Range] = copyTime
+		}
+	}
+}
+
 // getCopyTime returns when the oldest copy in manifest of any of users was made. It returns zero,
 // before which nothing has expired, if a wrong clock has dated the backup after this job.
 func (r *jobRun) getCopyTime(manifest *Manifest, users wire.Range) time.Time {
@@ -178,7 +188,8 @@ func (r *jobRun) importUsers(ctx context.Context, manifest *Manifest, ranges []w
 	}
 	request := r.job.Request
 	return r.runPartitionPhase(ctx, partitionPhase{name: phaseImport, ranges: ranges, completeTask: func(task *Task, _ *TaskResult) error {
-		task.BackupTime, task.ObjectIDs = r.getCopyTime(manifest, task.Range), r.job.ObjectIDs
+		r.setCopyTimes(task, manifest)
+		task.ObjectIDs = r.job.ObjectIDs
 		task.Overwrite, task.DryRun, task.IsLost = request.Overwrite, request.DryRun, request.DryRun && slices.Contains(lost, task.Partition)
 		if users, index := findByUser(r.state.StartIndexes, task.Range.Start); index != 0 {
 			task.Range, task.StartIndex = task.Range.Intersect(users), index
@@ -189,7 +200,7 @@ func (r *jobRun) importUsers(ctx context.Context, manifest *Manifest, ranges []w
 		}
 		// A task has one entry, so that a failure affects no other.
 		task.Kind, task.Entries = TaskRestore, layers.ClipEntries(manifest.Entries, task.Range)[:1]
-		task.Range, task.BackupTime = task.Entries[0].Range, r.getCopyTime(manifest, task.Entries[0].Range)
+		task.Range = task.Entries[0].Range
 		return nil
 	}})
 }

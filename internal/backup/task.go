@@ -69,6 +69,8 @@ type Task struct {
 
 	// BackupTime is when the backup to restore began.
 	BackupTime time.Time `json:"backup_time,omitzero"`
+	// LaterCopyTimes replaces BackupTime for the users of a partial backup who were copied after the others.
+	LaterCopyTimes map[wire.Range]time.Time `json:"later_copy_times,omitempty"`
 	// User, unless zero, limits the import of a chain to that user.
 	User      wire.StorageID `json:"user,omitzero"`
 	Overwrite bool           `json:"overwrite,omitempty"`
@@ -221,7 +223,7 @@ func (w *Worker) restoreUsers(ctx context.Context, files *taskRepository, task T
 	}
 	reader := w.newRestoreReader(files)
 	reader.OmitsDamagedSpans = task.Overwrite
-	restored, err := reader.Restore(ctx, entries[0], task.TimeLimit, w.newImporter(task))
+	restored, err := reader.Restore(ctx, entries[0], task.TimeLimit, w.newImporter(task, entries[0].Range))
 	return describeRestore(restored, reader), err
 }
 
@@ -240,7 +242,15 @@ func describeRestore(restored layers.RestoreResult, reader *layers.Reader) TaskR
 	}
 }
 
-func (w *Worker) newImporter(task Task) layers.ImportFunc {
+// getCopyTime returns when the backup copied user.
+func (t *Task) getCopyTime(user wire.StorageID) time.Time {
+	_, copyTime := findByUser(t.LaterCopyTimes, user)
+	return cmp.Or(copyTime, t.BackupTime)
+}
+
+// newImporter requires that one entry of the backup holds all of users.
+func (w *Worker) newImporter(task Task, users wire.Range) layers.ImportFunc {
+	task.BackupTime = task.getCopyTime(users.Start)
 	return func(ctx context.Context, source export.Source) (export.ImportSummary, error) {
 		return w.importItems(ctx, source, task)
 	}

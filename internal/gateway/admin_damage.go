@@ -141,10 +141,12 @@ func (r *userRequest) dropExpiredDamage(damaged []storageapi.Record) ([]storagea
 	if !slices.ContainsFunc(damaged, func(stored storageapi.Record) bool { return stored.Expiry != storageapi.Expiry{} }) {
 		return damaged, nil
 	}
-	if err := r.reclaimExpiredRecords(); err != nil && !errors.Is(err, wire.ErrCorrupt) {
+	expiredKeys, err := r.reclaimExpiredRecords()
+	if err != nil && !errors.Is(err, wire.ErrCorrupt) {
 		return nil, err
 	}
-	return r.storage.FindDamaged(r.ctx, storageapi.Scan{User: r.keyHandle.StorageID()})
+	damaged, err = r.storage.FindDamaged(r.ctx, storageapi.Scan{User: r.keyHandle.StorageID()})
+	return slices.DeleteFunc(damaged, func(stored storageapi.Record) bool { return expiredKeys[string(stored.Key)] }), err
 }
 
 func (r *userRequest) describeDamage(userID string, stored storageapi.Record, isRetained bool) adminapi.DamagedObject {

@@ -73,7 +73,7 @@ func (r *userRequest) listHeldVersions(request *s3api.AdminRequest) (any, error)
 		return nil, s3api.ErrInvalidArgument.WithMessage("The after parameter is not hexadecimal.")
 	}
 	if len(after) == 0 {
-		if err := r.reclaimExpiredRecords(); err != nil {
+		if _, err := r.reclaimExpiredRecords(); err != nil {
 			return nil, err
 		}
 	}

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"errors"
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
@@ -11,23 +12,45 @@ import (
 // deleteExpiredRecords removes the records that no listing shows, or returns
 // ErrBucketNotEmpty at the first other record that belongs to no multipart upload.
 func (r *userRequest) deleteExpiredRecords() error {
-	return r.freeExpiredRecords(storageapi.Scan{Limit: maxDeletedRecordsPerCommit}, s3api.ErrBucketNotEmpty)
+	return r.freeExpiredRecords(storageapi.Scan{Limit: maxDeletedRecordsPerCommit}, s3api.ErrBucketNotEmpty, r.storage.Commit)
 }
 
-// reclaimExpiredRecords deletes the expired versions now, and not when storage comes to
-// them. Until then a held user's are neither visible nor among the held versions.
-func (r *userRequest) reclaimExpiredRecords() error {
+// reclaimExpiredRecords deletes the expired versions now, and not when storage comes to them, and returns
+// their keys. Until then a held user's are neither visible nor among the held versions. While a missing or
+// returned replica may need their chunks, it only returns the keys, unless a hold keeps the chunks.
+func (r *userRequest) reclaimExpiredRecords() (map[string]bool, error) {
 	const pageRecordCount = 4096 // All of a user's records must be scanned within one request's timeout.
-	return r.freeExpiredRecords(storageapi.Scan{Limit: pageRecordCount, ToleratesDamage: true}, nil)
+	mayDelete := !r.storage.HasEarlierReplicas(r.keyHandle.StorageID())
+	if !mayDelete {
+		page, err := r.keyService.GetSchedules(r.ctx, []string{r.bucket})
+		if err != nil {
+			return nil, err
+		}
+		mayDelete = page.Schedules[0].IsHeld
+	}
+	expiredKeys := map[string]bool{}
+	scan := storageapi.Scan{Limit: pageRecordCount, ToleratesDamage: true}
+	return expiredKeys, r.freeExpiredRecords(scan, nil, func(ctx context.Context, commit *storageapi.Commit) (revision storageapi.Revision, err error) {
+		if mayDelete {
+			revision, err = r.storage.Commit(ctx, commit)
+		}
+		for _, mutation := range commit.Mutations {
+			expiredKeys[string(mutation.Key)] = err == nil
+		}
+		return revision, err
+	})
 }
+
+// commitFunc is storageclient.Client.Commit.
+type commitFunc func(context.Context, *storageapi.Commit) (storageapi.Revision, error)
 
 // freeExpiredRecords stops with remainingErr, unless that is nil, at a version that remains.
-func (r *userRequest) freeExpiredRecords(scan storageapi.Scan, remainingErr error) error {
+func (r *userRequest) freeExpiredRecords(scan storageapi.Scan, remainingErr error, applyCommit commitFunc) error {
 	scan.User = r.keyHandle.StorageID()
 	for {
 		page, err := r.storage.Scan(r.ctx, scan)
 		if err == nil {
-			err = r.freeExpiredPage(&page, remainingErr)
+			err = r.freeExpiredPage(&page, remainingErr, applyCommit)
 		}
 		switch _, isConfigChange := errors.AsType[*storageapi.ConfigChangedError](err); {
 		case isConfigChange, errors.Is(err, wire.ErrConflict):
@@ -40,7 +63,7 @@ func (r *userRequest) freeExpiredRecords(scan storageapi.Scan, remainingErr erro
 }
 
 // freeExpiredPage fails with wire.ErrConflict if an expired record of page has changed.
-func (r *userRequest) freeExpiredPage(page *storageapi.ScanResult, remainingErr error) error {
+func (r *userRequest) freeExpiredPage(page *storageapi.ScanResult, remainingErr error, applyCommit commitFunc) error {
 	rules, err := r.loadRulesAsOf(page.ConfigRevision)
 	if err != nil {
 		return err
@@ -78,7 +101,7 @@ func (r *userRequest) freeExpiredPage(page *storageapi.ScanResult, remainingErr 
 	}
 	_, generation := rules.getGenerations()
 	if err = r.confirmDefaultsAt(generation, now); err == nil {
-		_, err = r.storage.Commit(r.ctx, &commit)
+		_, err = applyCommit(r.ctx, &commit)
 	}
 	return err
 }

@@ -204,6 +204,24 @@ func TestSweepSparesTheChunksOfMissingReplicas(t *testing.T) {
 	d.checkObjects()
 }
 
+func TestListingOfHeldVersionsSparesTheChunksOfMissingReplicas(t *testing.T) {
+	t.Parallel()
+	d := startReturningDataset(t, 1)
+	userID, nodes := d.userIDs[0], d.ListNodes(wire.RoleStorage)
+	d.putPhotos(d.userIDs)
+	backup := d.createBackup()
+	_, err := d.s3.DeleteObjectTagging(t.Context(), &s3.DeleteObjectTaggingInput{Bucket: &userID, Key: new("photo")})
+	harness.RequireNoError(t, err)
+	remount := d.unmountDataDirectories(nodes...)
+	d.restoreLostPartitions(backup)
+	d.expirePhoto(userID)
+	d.requireHeldKeys(userID)
+	d.remountInTurn(remount, nodes[:2]...)
+	if output := d.RunCLI("partition", "returned", "recover", "--yes"); !strings.Contains(output, "Recovered 1 objects") {
+		t.Errorf("recover printed %q, expected 1 object", output)
+	}
+}
+
 func TestRecoveredPartitionAwaitsItsHoldsAfterKeyServiceRecovery(t *testing.T) {
 	t.Parallel()
 	d := startReturningDataset(t, 1)

@@ -64,3 +64,9 @@ func (c *Client) readUserOnLane(ctx context.Context, lane transport.Lane, user w
 func (c *Client) ListPartitions() []*placement.Partition {
 	return c.placement.GetMap().ListPartitions()
 }
+
+// HasEarlierReplicas reports whether replicas of an earlier incarnation of user's partition have returned, or still may.
+func (c *Client) HasEarlierReplicas(user wire.StorageID) bool {
+	partition := c.placement.GetMap().FindPartition(user)
+	return partition == nil || partition.HasMissingReplicas || partition.HasReturnedReplicas
+}

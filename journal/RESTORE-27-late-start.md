@@ -1,0 +1,12 @@
+# RESTORE-27: a restore fixed its start only after it had read the backup
+
+**Found by** a tester of recovery, from reading the code. It was not shown on real processes.
+
+**Cause.** The job stored its [start indexes](RESTORE-1-concurrent-requests.md) after it had read the manifest and, with `--discard-minority`, verified the backup. It could undo what
+clients did to intact partitions meanwhile.
+
+**Fix.** `beginRestoreOfIntact` stores them first, for the partitions that the job will not re-create. The others get theirs afterwards.
+
+**Test.** `TestRestoreSavesItsStartBeforeItReadsTheBackup`.
+
+**Cost.** Without `--lost-only`, a restore of all users assesses the lost partitions once more.
