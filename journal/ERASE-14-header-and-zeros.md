@@ -3,5 +3,6 @@
 - **Found by** a review of the manual's caveats, and shown by an independent tester. A file with the header `owner`, and one with `481` for `000481`, erased the users `owner` and `481`.
 - **Cause:** only a fixed list of words counted as headers, and the check against the cluster asked only whether each ID exists.
 - **Fix:** a first line that is the only one without a digit is refused, and the list of header words is longer. The commands that erase, cancel, hold, release or overwrite look up the zero-padded forms of the 10,000 shortest numeric IDs, and refuse the file if one is an unlisted user. Requiring `--column` or a new flag for every file was rejected, because it breaks each script that passes a plain list. An unusual header above IDs that are words too, which is itself a user, has no sign by which to recognize it.
+- **Second fix:** an independent tester of commands found that the header `konto` above a single ID passed for a user. The rule now also covers a file of two lines, and a header that is repeated. A file such as `halina`, `007` therefore needs `--literal`.
 - **Test:** `TestAmbiguousInputIsRefusedWithItsLine` and `TestMistakenCommandsFailAndChangeNothing`.
 - **Cost:** up to 19 more requests before a command with a numeric file acts.

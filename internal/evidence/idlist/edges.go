@@ -16,8 +16,8 @@ type listedID struct {
 type edges struct {
 	first, last listedID
 	rowCount    int
-	// wordCount is the number of IDs without a digit.
-	wordCount int
+	// hasDigits means that some ID has a digit, and hasOtherWord that one other than first has none.
+	hasDigits, hasOtherWord bool
 	// minLength and maxLength describe the IDs before last.
 	minLength, maxLength int
 }
@@ -32,8 +32,10 @@ func (e *edges) addRow(row listedID) {
 	default:
 		e.minLength, e.maxLength = min(e.minLength, length), max(e.maxLength, length)
 	}
-	if isWord(row.userID) {
-		e.wordCount++
+	if !isWord(row.userID) {
+		e.hasDigits = true
+	} else if row.userID != e.first.userID {
+		e.hasOtherWord = true
 	}
 	e.last = row
 }
@@ -55,7 +57,7 @@ func (e *edges) checkText(text []byte, hasHeader bool) error {
 	if e.first.userID == strconv.Itoa(e.rowCount-1) && len(e.first.userID) < len(e.last.userID) {
 		return newRowCountError(e.first)
 	}
-	if e.rowCount > 2 && e.wordCount == 1 && isWord(e.first.userID) && !hasHeader {
+	if e.hasDigits && !e.hasOtherWord && isWord(e.first.userID) && !hasHeader {
 		return newLineError(e.first.line, "%q is the only ID without a digit, so it could be a header; "+
 			"pass --column %[1]s if it is a header, or --literal if it is an ID", e.first.userID)
 	}

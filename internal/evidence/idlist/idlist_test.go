@@ -13,33 +13,33 @@ import (
 )
 
 func TestExportVariantsGiveSameList(t *testing.T) {
-	utf16, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String("halina\r\n007\r\n")
+	utf16, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String("halina1\r\n007\r\n")
 	for name, test := range map[string]struct{ input, column string }{
-		"plain":                {"halina\n007\n", ""},
-		"BOM and CRLF":         {"\ufeffhalina\r\n007\r\n", ""},
-		"no final line break":  {"user_id,note\nhalina,x\n007,y", "user_id"},
-		"CR":                   {"halina\r007\r", ""},
+		"plain":                {"halina1\n007\n", ""},
+		"BOM and CRLF":         {"\ufeffhalina1\r\n007\r\n", ""},
+		"no final line break":  {"user_id,note\nhalina1,x\n007,y", "user_id"},
+		"CR":                   {"halina1\r007\r", ""},
 		"UTF-16":               {utf16, ""},
-		"blank rows":           {"\n halina\u00a0\n \t\n\n007\t\n\n", ""},
-		"comment":              {"# closed in May\nhalina\n007\n", ""},
-		"duplicates":           {"halina\n007\nhalina\n", ""},
-		"quotes, empty cells":  {"\"halina\";;\n;;\n\"007\";;\n", ""},
-		"title and caption":    {"Closed accounts 2030\n\nUser ID\nhalina\n007\n", ""},
-		"named single column":  {"user_id\nhalina\n007\n", "user_id"},
-		"commas":               {"name, User ID\n\"Nowak H\nK\", halina\nBond,007\n", "user_id"},
-		"semicolons":           {"sep=;\nname;user_id\nNowak, H;halina\nBond;007\n", "user_id"},
-		"tabs and title":       {"Export\t\n\t\nname\tuser_id\n\thalina\nBond\t007\n", "user_id"},
-		"concatenated":         {"a|user_id\n1|halina\na|user_id\n2|007\n", "user_id"},
-		"numeric columns":      {"halina,100\n007,200\n", "1"},
-		"separator line":       {"sep=;\n1;halina\n2;007\n", "2"},
-		"commented row":        {"day,user_id\n1,halina\n# 2,marek\n3,007\n", "user_id"},
-		"comment, no header":   {"# a;b\n1,halina\n # 2,marek\n3,007\n", "2"},
-		"header starts with #": {"#,user_id\n1,halina\n2,007\n", "user_id"},
-		"commented header":     {"# day,user_id\n1,halina\n2,007\n", "user_id"},
-		"numbered column":      {"1,halina\n2,007\n", "2"},
+		"blank rows":           {"\n halina1\u00a0\n \t\n\n007\t\n\n", ""},
+		"comment":              {"# closed in May\nhalina1\n007\n", ""},
+		"duplicates":           {"halina1\n007\nhalina1\n", ""},
+		"quotes, empty cells":  {"\"halina1\";;\n;;\n\"007\";;\n", ""},
+		"title and caption":    {"Closed accounts 2030\n\nUser ID\nhalina1\n007\n", ""},
+		"named single column":  {"user_id\nhalina1\n007\n", "user_id"},
+		"commas":               {"name, User ID\n\"Nowak H\nK\", halina1\nBond,007\n", "user_id"},
+		"semicolons":           {"sep=;\nname;user_id\nNowak, H;halina1\nBond;007\n", "user_id"},
+		"tabs and title":       {"Export\t\n\t\nname\tuser_id\n\thalina1\nBond\t007\n", "user_id"},
+		"concatenated":         {"a|user_id\n1|halina1\na|user_id\n2|007\n", "user_id"},
+		"numeric columns":      {"halina1,100\n007,200\n", "1"},
+		"separator line":       {"sep=;\n1;halina1\n2;007\n", "2"},
+		"commented row":        {"day,user_id\n1,halina1\n# 2,marek\n3,007\n", "user_id"},
+		"comment, no header":   {"# a;b\n1,halina1\n # 2,marek\n3,007\n", "2"},
+		"header starts with #": {"#,user_id\n1,halina1\n2,007\n", "user_id"},
+		"commented header":     {"# day,user_id\n1,halina1\n2,007\n", "user_id"},
+		"numbered column":      {"1,halina1\n2,007\n", "2"},
 	} {
 		list, err := Read(strings.NewReader(test.input), Options{Column: test.column})
-		if err != nil || !slices.Equal(list.UserIDs, []string{"halina", "007"}) {
+		if err != nil || !slices.Equal(list.UserIDs, []string{"halina1", "007"}) {
 			t.Errorf("%s: IDs = %q, error = %v", name, list.UserIDs, err)
 		}
 	}
@@ -101,6 +101,8 @@ func TestAmbiguousInputIsRefusedWithItsLine(t *testing.T) {
 		{"a\tb\tuser_id\n\t# 4711\tMarek\n", "user_id", `line 2: "Marek"`},
 		{"1,halina\n--2,marek\n", "2", "line 2: the row starts with"},
 		{"owner\nhalina\n", "", `line 1: "owner" could be a header`},
+		{"konto\n730112\n", "", `line 1: "konto" is the only ID without a digit`},
+		{"konto\n730112\nkonto\n730245\n", "", `line 1: "konto" is the only ID without a digit`},
 		{"konto\n730112\n730245\n", "", `line 1: "konto" is the only ID without a digit`},
 	} {
 		list, err := Read(strings.NewReader(test.input), Options{Column: test.column})
