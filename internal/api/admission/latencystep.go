@@ -45,7 +45,7 @@ func (d *stepDetector) detectLatency(window windowSummary) time.Duration {
 	earlier.completedCost = mergePlateaus(d.history[plateauLength+2:]).completedCost
 	rise, spread := latest.minDelay-earlier.minDelay, latest.maxDelay-latest.minDelay+earlier.maxDelay-earlier.minDelay
 	switch {
-	case rise > targetQueueDelay && spread <= rise/4 && latest.minDelay <= MaxQueueDelay:
+	case rise > targetQueueDelay && spread <= rise/4 && latest.minDelay < failoverTimeout:
 		d.before, d.after = earlier, latest
 	case latest.maxDelay < (d.before.minDelay+d.after.minDelay)/2:
 		d.before, d.after = plateau{}, plateau{}

@@ -269,7 +269,7 @@ func TestBurstBehindADelayedLinkRefusesNothing(t *testing.T) {
 
 func TestLastingDelayOfALinkRefusesNothing(t *testing.T) {
 	const offeredRate, capacity = 20, 40
-	for _, latency := range []time.Duration{100 * time.Millisecond, 400 * time.Millisecond} {
+	for _, latency := range []time.Duration{100 * time.Millisecond, 400 * time.Millisecond, 700 * time.Millisecond, 1200 * time.Millisecond, 1800 * time.Millisecond} {
 		model := loadModel{queue: NewQueue(Config{MinLimit: minLimit}), minLatency: 5 * time.Millisecond}
 		model.runLoad(10*time.Second-latency/2, offeredRate, capacity)
 		model.minLatency = latency
