@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/harbornote/shredstore/internal/crypto/keymem"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/checksum"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/temporary"
 )
@@ -101,7 +102,17 @@ func (x *exchange) deleteObjects() error {
 		Quiet   bool
 		Objects []*deletion `xml:"Object"`
 	}
-	if err := x.readXML(&request); err != nil {
+	body, err := x.readXMLDocument()
+	if err != nil {
+		return err
+	}
+	keymem.Protect(func() {
+		err = decodeXML(escapeControls(body), &request)
+		for _, entry := range request.Objects {
+			entry.Key = unescapeControls(entry.Key)
+		}
+	})
+	if err != nil {
 		return err
 	}
 	if count := len(request.Objects); count == 0 || count > maxDeleteCount {
