@@ -31,7 +31,12 @@ func (r *userRequest) putObject(input *s3api.PutInput) (result s3api.WriteResult
 	}
 	version.Summary = newSummary(input.Key, input.Body.Size(), input.Body.Digest())
 	version.Headers, version.Tags = toStoredFields(input.Headers), toStoredFields(input.Tags)
-	err = r.transact(version.key.Object, func(*transaction) error { return r.planNewVersion(&version, input.Condition) })
+	err = r.transact(version.key.Object, func(*transaction) error {
+		if err := r.requireNullVersion(version.key.Object, input.NullSource); err != nil {
+			return err
+		}
+		return r.planNewVersion(&version, input.Condition)
+	})
 	return r.describeWrite(&version), err
 }
 

@@ -66,21 +66,33 @@ func testRefusedDeleteBucketKeepsUploads(t *bucketTest) {
 }
 
 func testSelfCopyRevertsNoWrite(t *bucketTest) {
-	t.raceSelfCopyWithPut("/note")
-	t.raceSelfCopyWithPut("/note?versionId=null")
+	t.raceSelfCopyWithPut("/note", func() {})
+	t.raceSelfCopyWithPut("/note?versionId=null", func() {})
+	setVersioning := func(status types.BucketVersioningStatus) {
+		t.requireSuccess(t.gateways[0].PutBucketVersioning(t.Context(), &s3.PutBucketVersioningInput{
+			Bucket: t.bucket, VersioningConfiguration: &types.VersioningConfiguration{Status: status},
+		}))
+	}
 
 	// A copy of a noncurrent null version restores it.
-	t.requireSuccess(t.gateways[0].PutBucketVersioning(t.Context(), &s3.PutBucketVersioningInput{
-		Bucket: t.bucket, VersioningConfiguration: &types.VersioningConfiguration{Status: types.BucketVersioningStatusEnabled},
-	}))
+	setVersioning(types.BucketVersioningStatusEnabled)
 	t.putBody("note", []byte("newest"))
 	t.requireSuccess(t.gateways[0].CopyObject(t.Context(), &s3.CopyObjectInput{Bucket: t.bucket, Key: new("note"), CopySource: new(*t.bucket + "/note?versionId=null")}))
 	t.requireBody(0, s3.GetObjectInput{Key: new("note")}, []byte("new"))
+
+	// While versioning is suspended, a write deletes the noncurrent null version.
+	setVersioning(types.BucketVersioningStatusSuspended)
+	t.raceSelfCopyWithPut("/note?versionId=null", func() {
+		setVersioning(types.BucketVersioningStatusEnabled)
+		t.putBody("note", nil)
+		setVersioning(types.BucketVersioningStatusSuspended)
+	})
 }
 
-func (t *bucketTest) raceSelfCopyWithPut(source string) {
+func (t *bucketTest) raceSelfCopyWithPut(source string, beforeRace func()) {
 	for round := range 60 {
 		t.putBody("note", []byte("old"))
+		beforeRace()
 		var err error
 		runRace(func() { harness.RequireNoError(t, t.gateways[1].Put(t.Context(), *t.bucket, "note", []byte("new"))) }, func() {
 			_, err = t.gateways[0].CopyObject(t.Context(), &s3.CopyObjectInput{

@@ -6,6 +6,9 @@ import (
 	"time"
 )
 
+// ErrCopySourceChanged refuses a copy that would revert a write to its own source.
+var ErrCopySourceChanged = errUnavailable.WithMessage("The object changed while it was copied onto itself. Repeat the request.")
+
 // Condition is the precondition of a write. The backend must decide it
 // atomically with the write. A zero field requires nothing.
 type Condition struct {
@@ -26,7 +29,7 @@ func (c *Condition) IsZero() bool { return *c == Condition{} }
 func (c *Condition) Check(current *ObjectInfo) error {
 	switch lastModified := current.LastModified.Truncate(time.Second); {
 	case c.SourceRevision != 0 && (c.SourceRevision != current.Revision || current.ETag == ""):
-		return errUnavailable.WithMessage("The object changed while it was copied onto itself. Repeat the request.")
+		return ErrCopySourceChanged
 	case current.ETag == "" && c.IfMatch != "":
 		return ErrNoSuchKey
 	case current.ETag == "":

@@ -98,6 +98,8 @@ func (x *exchange) copyObject() error {
 	}
 	if source.isReplacedByWriteTo(x.bucket, x.key) {
 		input.Condition.SourceRevision = source.info.Revision
+	} else if source.ref == (ObjectRef{Bucket: x.bucket, Key: x.key, VersionID: NullVersionID}) {
+		input.NullSource = &source.info
 	}
 	sourceAlgorithm, _ := source.info.splitChecksum()
 	body, err := x.openCopyBody(source.content, byteRange{length: source.info.Size}, cmp.Or(algorithm, sourceAlgorithm))

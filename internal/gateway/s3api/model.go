@@ -66,6 +66,9 @@ type Expiration struct {
 
 // PutInput is the argument of PutObject.
 type PutInput struct {
+	// NullSource, unless nil, is the noncurrent null version of Key that a copy has read. The write
+	// fails with ErrCopySourceChanged if that version has been replaced or deleted.
+	NullSource    *ObjectInfo
 	Bucket, Key   string
 	Body          Body
 	Headers, Tags []Field

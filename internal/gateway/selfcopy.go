@@ -1,0 +1,29 @@
+package gateway
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/harbornote/shredstore/internal/crypto/envelope"
+	"github.com/harbornote/shredstore/internal/gateway/s3api"
+)
+
+// requireNullVersion makes the transaction conditional on the null version of object, which must still
+// be expected, unless that is nil. It compares no revisions, because storing an implicit marker changes them.
+func (r *userRequest) requireNullVersion(object envelope.ObjectID, expected *s3api.ObjectInfo) error {
+	if expected == nil {
+		return nil
+	}
+	version, err := r.findVersionToModify(object, s3api.NullVersionID)
+	if errors.Is(err, s3api.ErrNoSuchVersion) {
+		return s3api.ErrCopySourceChanged
+	} else if err != nil {
+		return err
+	}
+	if actual := r.describeObject(&version); actual.ETag != expected.ETag || !actual.LastModified.Equal(expected.LastModified) ||
+		!slices.Equal(actual.Headers, expected.Headers) || !slices.Equal(actual.Tags, expected.Tags) {
+		return s3api.ErrCopySourceChanged
+	}
+	r.transaction.requireRevision(version.key, version.revision)
+	return nil
+}
