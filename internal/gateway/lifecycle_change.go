@@ -40,15 +40,15 @@ func (r *userRequest) startBucketGeneration(config *bucketConfig, previous s3api
 }
 
 // ApplyLifecycle continues if the client has gone or the user is restricted, since the rules are stored already.
-func (b *backend) ApplyLifecycle(ctx context.Context, bucket string, beginLargeScan func() error) error {
+func (b *backend) ApplyLifecycle(ctx context.Context, bucket string, beginLargeScan func() bool) error {
 	return b.finishRuleChange(exemptFromRestrictions(ctx), bucket, beginLargeScan)
 }
 
 // admitBackgroundScan reserves no memory, because its callers bound their concurrency.
-func admitBackgroundScan() error { return nil }
+func admitBackgroundScan() bool { return true }
 
 // finishRuleChange stores the times of the bucket's current generation, and then records that.
-func (b *backend) finishRuleChange(ctx context.Context, bucket string, beginLargeScan func() error) error {
+func (b *backend) finishRuleChange(ctx context.Context, bucket string, beginLargeScan func() bool) error {
 	ctx, cancel := context.WithTimeout(ctx, fullScanTimeout)
 	defer cancel()
 	return b.runForUser(ctx, bucket, func(r *userRequest) error {

@@ -32,8 +32,8 @@ type rescheduler struct {
 	bucket  string
 	ctx     context.Context
 	workers errgroup.Group
-	// beginLargeScan reserves the memory for a bucket that is not small.
-	beginLargeScan func() error
+	// beginLargeScan reserves the memory for a bucket that is not small. Until it succeeds, the pages stay small.
+	beginLargeScan func() bool
 	// markerKeys are the current records that must be read again, after all other records.
 	markerKeys []envelope.RecordKey
 }
@@ -41,7 +41,7 @@ type rescheduler struct {
 // rescheduleBucket stores the times that the rules in effect give, and their generation.
 //  1. It scans the summaries, and changes each record whose expiry is out of date.
 //  2. It does the same for current delete markers, which stay as long as older versions do.
-func (b *backend) rescheduleBucket(ctx context.Context, bucket string, beginLargeScan func() error) error {
+func (b *backend) rescheduleBucket(ctx context.Context, bucket string, beginLargeScan func() bool) error {
 	s := &rescheduler{backend: b, bucket: bucket, ctx: ctx, beginLargeScan: beginLargeScan}
 	s.workers.SetLimit(smallBucketWorkerCount)
 	if err := cmp.Or(b.runForUser(ctx, bucket, s.scanBucket), s.workers.Wait()); err != nil {
@@ -56,9 +56,9 @@ func (b *backend) rescheduleBucket(ctx context.Context, bucket string, beginLarg
 func (s *rescheduler) scanBucket(r *userRequest) error {
 	for scan := (storageapi.Scan{User: r.keyHandle.StorageID(), Limit: smallBucketRecordCount}); ; {
 		page, err := r.storage.Scan(r.ctx, scan)
-		if err == nil && page.More && scan.Limit != 0 {
+		if err == nil && page.More && scan.Limit != 0 && s.beginLargeScan() {
 			s.workers.SetLimit(maxConcurrentReschedules)
-			scan.Limit, err = 0, s.beginLargeScan()
+			scan.Limit = 0
 		}
 		if err == nil {
 			progress.Report(r.ctx)

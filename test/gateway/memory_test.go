@@ -2,11 +2,13 @@ package gateway_test
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"testing"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/test/harness"
@@ -20,11 +22,18 @@ func restartWithoutTransferMemory(t *testing.T, cluster *harness.Cluster) {
 	cluster.StartNodes(gateway)
 }
 
-func TestVersioningOfASmallBucketNeedsNoTransferMemory(t *testing.T) {
+func TestVersioningNeedsNoTransferMemory(t *testing.T) {
+	const objectCount = 300 // This exceeds the first page of the scan.
 	cluster := harness.Start(t, harness.Options{KeyNodeCount: 3, GatewayCount: 1})
 	cluster.CreateUsers("user")
 	client := cluster.NewS3Client(0, disableRetries)
-	harness.RequireNoError(t, cluster.NewS3Client(0).Put(t.Context(), "user", "note", nil))
+	var writes errgroup.Group
+	writes.SetLimit(16)
+	writer := cluster.NewS3Client(0)
+	for index := range objectCount {
+		writes.Go(func() error { return writer.Put(t.Context(), "user", fmt.Sprint("note-", index), nil) })
+	}
+	harness.RequireNoError(t, writes.Wait())
 	restartWithoutTransferMemory(t, cluster)
 	_, err := client.PutBucketVersioning(t.Context(), &s3.PutBucketVersioningInput{
 		Bucket: new("user"), VersioningConfiguration: &types.VersioningConfiguration{Status: types.BucketVersioningStatusEnabled},

@@ -60,8 +60,8 @@ type BucketBackend interface {
 	// after a conflict. update replaces fields and never modifies a slice.
 	UpdateBucketConfig(ctx context.Context, bucket string, update func(*BucketConfig)) error
 	// ApplyLifecycle gives the existing versions the expiry times of the current rules.
-	// It calls beginLargeScan at most once, before it needs more memory than a small request.
-	ApplyLifecycle(ctx context.Context, bucket string, beginLargeScan func() error) error
+	// It needs more memory than a small request only after beginLargeScan has returned true.
+	ApplyLifecycle(ctx context.Context, bucket string, beginLargeScan func() bool) error
 	// IsPartitionStalled reports whether the partition of bucket is known not to answer. It does not block.
 	IsPartitionStalled(bucket string) bool
 }

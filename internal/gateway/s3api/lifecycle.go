@@ -1,7 +1,6 @@
 package s3api
 
 import (
-	"cmp"
 	"net/http"
 	"time"
 )
@@ -31,10 +30,11 @@ func (x *exchange) replaceLifecycle(status int, rules []LifecycleRule) error {
 	return x.applyLifecycle()
 }
 
-// applyLifecycle runs as a transfer for a large bucket, since it may take seconds.
+// applyLifecycle runs as a transfer for a large bucket, since it may take seconds. Without
+// the memory for that it keeps its ticket, because the change is stored and can no longer be refused.
 func (x *exchange) applyLifecycle() error {
 	const scanMemoryBytes = 8 << 20
-	return x.backend.ApplyLifecycle(x.ctx, x.bucket, func() error { return cmp.Or(x.beginTransfer(), x.reserveMemory(scanMemoryBytes)) })
+	return x.backend.ApplyLifecycle(x.ctx, x.bucket, func() bool { return x.reserveMemory(scanMemoryBytes) == nil && x.beginTransfer() == nil })
 }
 
 func (x *exchange) getBucketLifecycle() error {

@@ -97,7 +97,7 @@ func (b *Backend) GetBucketConfig(context.Context, string) (s3api.BucketConfig, 
 func (*Backend) GetBucketDefaults() *s3api.BucketDefaults { return new(s3api.BucketDefaults) }
 
 // ApplyLifecycle implements s3api.Backend.
-func (*Backend) ApplyLifecycle(context.Context, string, func() error) error { return nil }
+func (*Backend) ApplyLifecycle(context.Context, string, func() bool) error { return nil }
 
 // PeekBucketConfig treats every key as cached.
 func (b *Backend) PeekBucketConfig(ctx context.Context, bucket string) (s3api.BucketConfig, bool, error) {
