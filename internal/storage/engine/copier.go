@@ -115,7 +115,7 @@ func (c *extentCopier) locatePayloads(payloads []reference) ([]extent, error) {
 	for _, next := range payloads {
 		c.source = c.store.findSource(next.address.getSegment())
 		offset, err := c.source.findOffset(&c.locator, next.address)
-		if c.isLoss(err) {
+		if isLoss(err) {
 			c.lostCount++
 			continue
 		}
@@ -209,7 +209,7 @@ func (c *extentCopier) salvageRuns(runs ...extentRun) error {
 		switch err := c.source.readAt(int64(offset), data); {
 		case err == nil:
 			c.addRun(run, data)
-		case !c.isLoss(err):
+		case !isLoss(err):
 			return err
 		case len(run) == 1:
 			c.lostCount++

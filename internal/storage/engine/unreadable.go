@@ -11,10 +11,10 @@ import (
 	"github.com/harbornote/shredstore/internal/sys/durable"
 )
 
-// unreadableSegments holds, for each segment, when the device first failed a read of compaction.
+// unreadableSegments holds, for each segment, when the device last failed a read of compaction.
 type unreadableSegments map[wal.SegmentID]time.Time
 
-// omitPostponed removes the files whose read error is too recent to prove that their values are lost.
+// omitPostponed removes the files whose last read error is recent. Repair from peers makes them garbage in the meantime.
 func (u unreadableSegments) omitPostponed(files []*candidate, now time.Time) []*candidate {
 	isPostponed := func(segment wal.SegmentID) bool {
 		failedAt, hasFailed := u[segment]
@@ -23,13 +23,13 @@ func (u unreadableSegments) omitPostponed(files []*candidate, now time.Time) []*
 	return slices.DeleteFunc(files, func(file *candidate) bool { return slices.ContainsFunc(file.segments, isPostponed) })
 }
 
-// isLoss reports whether err, from a read of the current source, justifies dropping the payload.
-func (c *extentCopier) isLoss(err error) bool {
-	_, hasFailedBefore := c.unreadable[c.source.segment]
-	return errors.Is(err, wire.ErrCorrupt) && (hasFailedBefore || !errors.Is(err, syscall.EIO))
+// isLoss reports whether err, from a read of a payload, justifies dropping it. An I/O error
+// never does, because the same outage may hide the peers' copies, for any duration.
+func isLoss(err error) bool {
+	return errors.Is(err, wire.ErrCorrupt) && !errors.Is(err, syscall.EIO)
 }
 
-// postponeUnreadable returns nil if err is a first read error of the copier's source, which it records.
+// postponeUnreadable returns nil if err is a read error of the copier's source, which it records.
 func (m *marking) postponeUnreadable(copier *extentCopier, err error) error {
 	if !errors.Is(err, wire.ErrCorrupt) || !errors.Is(err, syscall.EIO) {
 		return err

@@ -42,7 +42,7 @@ func TestPackThatWasUnreadableAtTheStartIsKept(t *testing.T) {
 	f.expectPayload(crashUser, newKey(0), newPayload(0))
 }
 
-func TestCompactionDropsValuesOnlyIfTheyStayUnreadable(t *testing.T) {
+func TestCompactionFreesAnUnreadableFileOnlyAfterItsValuesWereReplaced(t *testing.T) {
 	f, isFailing := newPackedFixture(t)
 	for number := 1; number < packedKeyCount; number++ {
 		f.put(crashUser, newKey(number), nil)
@@ -55,7 +55,14 @@ func TestCompactionDropsValuesOnlyIfTheyStayUnreadable(t *testing.T) {
 	f.expectPayload(crashUser, newKey(0), newPayload(0))
 
 	isFailing.Store(true)
-	if report := testutil.RequireValue(f.engine.Reclaim(t.Context(), time.Now().Add(2*time.Hour), math.MaxInt64)); report.FreedBytes == 0 {
+	testutil.RequireValue(f.engine.Reclaim(t.Context(), time.Now().Add(2*time.Hour), math.MaxInt64))
+	isFailing.Store(false)
+	f.expectPayload(crashUser, newKey(0), newPayload(0))
+
+	isFailing.Store(true)
+	f.put(crashUser, newKey(0), newPayload(0))
+	f.reclaim()
+	if report := testutil.RequireValue(f.engine.Reclaim(t.Context(), time.Now().Add(4*time.Hour), math.MaxInt64)); report.FreedBytes == 0 {
 		t.Errorf("report = %+v, expected that the unreadable pack is freed", report)
 	}
 }
