@@ -16,6 +16,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/blobapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/storage/blob/protocol"
+	"github.com/harbornote/shredstore/internal/sys/durable"
 	"github.com/harbornote/shredstore/internal/sys/iosched"
 	"github.com/harbornote/shredstore/internal/sys/wait"
 )
@@ -170,6 +171,7 @@ func (r *replica) readIndex() (protocol.IndexSnapshot, error) {
 
 // openSynced returns nil if the file does not exist. It syncs the file, because a process
 // that was killed may have written it without a sync, and its content will be acknowledged.
+// After a failed sync the page cache has content that the disk lacks, so it is dropped.
 func (r *replica) openSynced(suffix string) (vfs.File, error) {
 	file, err := r.disk.filesystem.Open(r.getPath(suffix))
 	if errors.Is(err, fs.ErrNotExist) {
@@ -177,7 +179,7 @@ func (r *replica) openSynced(suffix string) (vfs.File, error) {
 	} else if err != nil || suffix == indexSuffix {
 		return file, err
 	}
-	if err := file.SyncData(); err != nil {
+	if err := errors.Join(file.SyncData(), durable.DropCachedPages(file)); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	return file, nil
