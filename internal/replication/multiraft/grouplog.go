@@ -50,7 +50,7 @@ type groupLog struct {
 	mayLackEntries bool
 	// isClosed means that the last record is that of a clean stop, so none was lost in a crash.
 	isClosed bool
-	// truncatedTermStarts holds the first entries of the latest terms that were truncated since the replay began.
+	// truncatedTermStarts holds the first entries of the latest truncated terms, in order.
 	truncatedTermStarts []entryID
 	// lastSequence is the batch that holds the group's newest record.
 	lastSequence uint64
@@ -152,6 +152,7 @@ func (l *groupLog) writeState(kind recordKind, state groupState) {
 		l.writeTailStatus(tailDamaged) // The segment of the damaged batch may now be retired.
 	}
 	l.indexRecord(&written, address, length)
+	l.writeTermStarts()
 	if staysClosed {
 		l.writeTailStatus(tailClosed)
 	}
@@ -175,12 +176,10 @@ func (l *groupLog) writeRecord(written *record) (address wal.Address, length int
 func (l *groupLog) indexRecord(indexed *record, address wal.Address, length int) {
 	l.hardState = indexed.hardState
 	l.isClosed = indexed.tail == tailClosed
-	if indexed.tail != tailUnchanged {
+	if indexed.tail != tailUnchanged && indexed.tail < tailTermStart {
 		l.mayLackEntries = indexed.tail == tailDamaged
 	}
-	if indexed.kind == recordState {
-		l.recordTermStarts(indexed.state.base.Index)
-	}
+	l.indexTermStarts(indexed)
 	if indexed.kind == recordEntries {
 		l.indexEntries(indexed.entries, address, length)
 	} else {
@@ -194,28 +193,6 @@ func (l *groupLog) indexRecord(indexed *record, address wal.Address, length int)
 		}
 	}
 	l.publishOldestSegment()
-}
-
-// recordTermStarts precedes a truncation up to baseIndex.
-func (l *groupLog) recordTermStarts(baseIndex uint64) {
-	const maxTermCount = 64
-	starts := l.truncatedTermStarts
-	for offset := 0; offset < len(l.slots) && l.firstIndex+uint64(offset) <= baseIndex; offset++ {
-		if term := l.slots[offset].term; len(starts) == 0 || term > starts[len(starts)-1].Term {
-			starts = append(starts, entryID{Term: term, Index: l.firstIndex + uint64(offset)})
-		}
-	}
-	l.truncatedTermStarts = starts[max(len(starts)-maxTermCount, 0):]
-}
-
-// excludes reports whether the log proves that position is no entry of its history.
-func (l *groupLog) excludes(position entryID) bool {
-	if position.Index >= l.base.Index {
-		return !l.contains(position)
-	}
-	return slices.ContainsFunc(l.truncatedTermStarts, func(start entryID) bool {
-		return start.Index <= position.Index && start.Term > position.Term
-	})
 }
 
 func (l *groupLog) indexEntries(entries []raftpb.Entry, address wal.Address, recordLength int) {

@@ -57,6 +57,8 @@ const (
 	tailComplete
 	tailDamaged
 	tailClosed
+	// tailTermStart is the flag of a value that holds an element of groupLog.truncatedTermStarts.
+	tailTermStart tailStatus = 1 << 63
 )
 
 // record is one change to one group's log.

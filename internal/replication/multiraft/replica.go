@@ -183,7 +183,9 @@ func (r *replica) receive(m *message) {
 	case m.Type == raftpb.MsgPreVote || m.Type == raftpb.MsgVote:
 		r.receiveVoteRequest(m)
 	default:
-		r.step(m.Message)
+		if r.step(m.Message); r.raftStatus.RaftState == raft.StateCandidate {
+			r.skipUnknownTerms(r.raftStatus.Term)
+		}
 		if r.leading != nil && m.Term == r.raftStatus.Term {
 			r.receiveFromFollower(m)
 		}

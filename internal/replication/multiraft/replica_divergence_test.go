@@ -117,6 +117,14 @@ func TestDivergedReplicaCountsTowardNoMajority(t *testing.T) {
 			holders[0].retireSegments()
 			others[0].retireSegments()
 		}
+		// In half of the seeds, both replicas then restart.
+		if seed/4%2 == 1 {
+			for _, node := range slices.Concat(holders, others) {
+				node.crash()
+				node.boot()
+			}
+			s.commitCommand(10 * time.Second)
+		}
 
 		diverged.boot()
 		s.runUntil("the divergence is detected", 5*time.Second, func() bool {
@@ -137,5 +145,35 @@ func TestDivergedReplicaCountsTowardNoMajority(t *testing.T) {
 			diverged.startReplica(nil)
 			s.checkConvergence()
 		}
+	})
+}
+
+func TestRollbackOfAVoteReusesNoTerm(t *testing.T) {
+	runSeeds(t, 12, func(t *testing.T, seed uint64) {
+		s := newSimulation(t, seed, 3, 3)
+		s.allowsRollback = true
+		stale, voters := s.findLeader()
+		rolledBack, diverged := voters[0], voters[1]
+		recordCount, grantedVote := rolledBack.store.syncedCount, rolledBack.grantedVote
+		stale.crash()
+		s.commitCommand(10 * time.Second)
+		lostTerm := diverged.status.Term
+		rolledBack.crash()
+		diverged.crash()
+		s.runFor(time.Second)
+		rolledBack.truncateStore(recordCount)
+		s.history, s.acknowledgedIndex, s.divergedNode, rolledBack.grantedVote = nil, 0, diverged, grantedVote
+		rolledBack.boot()
+		stale.boot()
+		for range 3 {
+			s.commitCommand(10 * time.Second)
+		}
+		if stale.status.Term <= lostTerm {
+			s.fail("term = %d, expected more than the lost term %d", stale.status.Term, lostTerm)
+		}
+		diverged.boot()
+		s.runUntil("the divergence is detected", 5*time.Second, func() bool {
+			return diverged.status.IsDiverged || errors.Is(diverged.failure, ErrRolledBack)
+		})
 	})
 }

@@ -166,7 +166,7 @@ func (r *replica) receiveVoteRequest(m *message) {
 	if candidate == r.getLeader() && m.Term > r.raftStatus.Term {
 		r.forgetLeader()
 	}
-	if !r.canVoteFor(position) {
+	if !r.canVoteFor(position) || m.Type == raftpb.MsgVote && r.skipUnknownTerms(m.Term) {
 		return
 	}
 	if m.Type == raftpb.MsgPreVote && r.outranks(candidate, position) {

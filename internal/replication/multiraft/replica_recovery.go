@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
@@ -21,6 +23,8 @@ const (
 	// damagedTailTimeoutTicks replaces both timeouts while groupLog.mayLackEntries is set. It is
 	// finite, because a torn write looks the same, and a majority must resume after a power loss.
 	damagedTailTimeoutTicks = int(10 * time.Minute / tickInterval)
+	// skippedTermCount exceeds the number of elections that an undetected rollback can undo.
+	skippedTermCount = 256
 )
 
 // recoveryState restricts a replica from its start until it has caught up with
@@ -38,6 +42,8 @@ type recoveryState struct {
 	elapsedTicks int
 	isFirstStart bool
 	followsCrash bool
+	// hasSkippedTerms means that skipUnknownTerms has raised the term.
+	hasSkippedTerms bool
 }
 
 type peerReport struct {
@@ -105,6 +111,23 @@ func (r *replica) canVoteFor(position entryID) bool {
 			return false
 		}
 	}
+	return true
+}
+
+// skipUnknownTerms ends the first election in which a restarted replica would vote without every
+// voter's report, and reports whether it did. The replica may have lost a vote in term, and the
+// entries of two leaders of one term could not be told apart.
+func (r *replica) skipUnknownTerms(term uint64) bool {
+	state := r.recovery
+	if state == nil || state.isFirstStart || state.hasSkippedTerms || state.catchUpIndex > 0 || !slices.ContainsFunc(r.membership.Voters, func(voter wire.ReplicaID) bool {
+		_, exists := state.reports[voter]
+		return !exists && voter.Node() != r.id.Node()
+	}) {
+		return false
+	}
+	state.hasSkippedTerms = true
+	r.step(raftpb.Message{Type: raftpb.MsgVoteResp, From: uint64(r.id), To: uint64(r.id), Term: max(term, r.raftStatus.Term) + skippedTermCount, Reject: true})
+	r.election.campaignDelayTicks = 0
 	return true
 }
 

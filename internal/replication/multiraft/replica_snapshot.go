@@ -17,6 +17,8 @@ type snapshotOffer struct {
 	Term       uint64         `json:"term"`
 	Position   entryID        `json:"position"`
 	Membership Membership     `json:"membership"`
+	// TermStarts come from groupLog.listTermStarts. Releases before 0.5.0 ignore them.
+	TermStarts []entryID `json:"term_starts,omitempty"`
 	// Range and Splits come from a RangeSnapshot.
 	Range  *wire.Range `json:"range,omitempty"`
 	Splits []entryID   `json:"splits,omitempty"`
@@ -49,7 +51,7 @@ func (r *replica) openSnapshot(recipient wire.ReplicaID, term uint64) (Snapshot,
 		snapshot.Close()
 		return nil, offer, fmt.Errorf("snapshot index %d is outside the range %d to %d: %w", index, minIndex, r.appliedIndex, wire.ErrStale)
 	}
-	offer.Position = r.log.getPosition(index)
+	offer.Position, offer.TermStarts = r.log.getPosition(index), r.log.listTermStarts(index)
 	if ranged, hasRange := snapshot.(RangeSnapshot); hasRange {
 		offer.Range = new(ranged.GetRange())
 		for term, index := range ranged.ListSplits() {
@@ -139,6 +141,7 @@ func (r *replica) installSnapshot(offer snapshotOffer, done func(err error)) {
 	state := r.log.groupState
 	state.base, state.baseMembership, state.isRestoring = offer.Position, offer.Membership, false
 	r.log.hardState.Commit = max(r.log.hardState.Commit, offer.Position.Index)
+	r.log.truncatedTermStarts = mergeTermStarts(r.log.truncatedTermStarts, offer.TermStarts...)
 	r.log.writeState(kind, state)
 	r.membershipSequence = r.log.lastSequence
 
